@@ -1,0 +1,44 @@
+package chain
+
+import "github.com/ethereum/go-ethereum/common"
+
+// Prefix names the first Position.Count payments of block Position.Block by their Accumulator root.
+type Prefix struct {
+	Position     Position
+	PaymentsRoot common.Hash
+}
+
+// Prefix returns the payments of the entry's block up to and including the entry.
+func (e *Entry) Prefix() Prefix { return Prefix{Position: e.Position(), PaymentsRoot: e.PaymentsRoot} }
+
+// Statement returns the bytes that a BrokerAck or a Certificate signs.
+func (p Prefix) Statement() []byte {
+	return append(p.Position.appendBinary(make([]byte, 0, 96)), p.PaymentsRoot[:]...)
+}
+
+// BrokerAck is a broker's statement that an entry and its ancestors back to the previous seal are on its disk.
+type BrokerAck struct {
+	Broker    uint8
+	Prefix    Prefix
+	Signature Signature
+}
+
+// Certificate preconfirms the payments of Prefix. The owner of the prefix's epoch signs it once the
+// prefix is committed and a majority of the brokers have acknowledged it. Each of Acks is for a
+// committed entry of the same block, at or after Prefix. A later certificate of a block covers all
+// that an earlier one does, so a node keeps one certificate per block.
+type Certificate struct {
+	Prefix    Prefix
+	Acks      []BrokerAck
+	Signature Signature
+}
+
+// VerifyBrokerAck reports whether the broker that ack names signed it.
+func (v *Verifier) VerifyBrokerAck(ack *BrokerAck) bool {
+	return v.VerifyBroker(ack.Broker, DomainBrokerAck, ack.Prefix.Statement(), ack.Signature)
+}
+
+// VerifyPromise reports whether the owner of the epoch of prefix signed it as a certificate.
+func (v *Verifier) VerifyPromise(prefix Prefix, signature Signature) bool {
+	return v.VerifyProducer(GetEpochOwner(prefix.Position.Epoch), DomainCertificate, prefix.Statement(), signature)
+}

@@ -1,0 +1,141 @@
+package chain
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/holiman/uint256"
+)
+
+// GenesisFormatVersion is the version of the genesis file.
+const GenesisFormatVersion = 1
+
+// Bounds of the genesis parameters.
+const (
+	// MinRecordByteLimit leaves room for a batch that holds one payment of the greatest size.
+	MinRecordByteLimit = 256 << 10
+	MaxRecordByteLimit = 4 << 20
+	MaxBlockByteLimit  = 256 << 20
+	// MinBlockGasLimit leaves room for one payment of the greatest size.
+	MinBlockGasLimit = 30_000_000
+	MaxBrokerCount   = 15
+)
+
+// PublicKey is an Ed25519 public key.
+type PublicKey = common.Hash
+
+// Genesis holds the fixed parameters of a chain. The hash of block 0 commits to all of them.
+type Genesis struct {
+	FormatVersion uint64 `json:"formatVersion"`
+	ChainID       uint64 `json:"chainId"`
+	// Timestamp is the Unix time of block 0.
+	Timestamp                 uint64 `json:"timestamp"`
+	BlockIntervalMilliseconds uint64 `json:"blockIntervalMilliseconds"`
+	// TurnLength is the number of consecutive blocks in one producer's turn.
+	TurnLength uint64 `json:"turnLength"`
+	// BaseFee is the whole price of one unit of gas.
+	BaseFee       uint64         `json:"baseFee"`
+	FeeAccount    common.Address `json:"feeAccount"`
+	BlockGasLimit uint64         `json:"blockGasLimit"`
+	// BlockByteLimit bounds the sum of GetBatchRecordBytes over a block.
+	BlockByteLimit uint64 `json:"blockByteLimit"`
+	// RecordByteLimit bounds one encoded entry. Every broker accepts entries of this size.
+	RecordByteLimit uint64      `json:"recordByteLimit"`
+	ProducerKeys    []PublicKey `json:"producerKeys"`
+	BrokerKeys      []PublicKey `json:"brokerKeys"`
+	// TotalSupply is the sum of the opening balances.
+	TotalSupply *uint256.Int `json:"totalSupply"`
+	// State is the Lattice of the opening balances.
+	State hexutil.Bytes `json:"state"`
+}
+
+// NewDefaultGenesis returns the default parameters, with no keys and no accounts.
+func NewDefaultGenesis() *Genesis {
+	return &Genesis{
+		FormatVersion: GenesisFormatVersion, ChainID: 1234,
+		BlockIntervalMilliseconds: 1000, TurnLength: 4,
+		BaseFee: 1_000_000_000, FeeAccount: common.HexToAddress("0xfee0000000000000000000000000000000000fee"),
+		BlockGasLimit: 10_000_000_000, BlockByteLimit: 64 << 20, RecordByteLimit: 1 << 20,
+		TotalSupply: new(uint256.Int), State: make([]byte, LatticeBytes),
+	}
+}
+
+// ParseGenesis decodes and validates the contents of a genesis file.
+func ParseGenesis(contents []byte) (*Genesis, error) {
+	decoder := json.NewDecoder(bytes.NewReader(contents))
+	decoder.DisallowUnknownFields()
+	genesis := new(Genesis)
+	if err := decoder.Decode(genesis); err != nil {
+		return nil, fmt.Errorf("parse genesis: %w", err)
+	}
+	if err := genesis.Validate(); err != nil {
+		return nil, err
+	}
+	return genesis, nil
+}
+
+// Validate returns an error that names the first field with a value out of range.
+func (g *Genesis) Validate() error {
+	const maxExactJSONInteger = 1<<53 - 1
+	for _, field := range []struct {
+		name                    string
+		value, minimum, maximum uint64
+	}{
+		{"formatVersion", g.FormatVersion, GenesisFormatVersion, GenesisFormatVersion},
+		{"chainId", g.ChainID, 1, maxExactJSONInteger},
+		{"blockIntervalMilliseconds", g.BlockIntervalMilliseconds, 100, 10_000},
+		{"turnLength", g.TurnLength, 1, maxExactJSONInteger},
+		{"baseFee", g.BaseFee, 1, maxExactJSONInteger},
+		{"blockGasLimit", g.BlockGasLimit, MinBlockGasLimit, maxExactJSONInteger},
+		{"blockByteLimit", g.BlockByteLimit, MinRecordByteLimit, MaxBlockByteLimit},
+		{"recordByteLimit", g.RecordByteLimit, MinRecordByteLimit, MaxRecordByteLimit},
+		{"producerKeys (length)", uint64(len(g.ProducerKeys)), ProducerCount, ProducerCount},
+		{"brokerKeys (length)", uint64(len(g.BrokerKeys)), 1, MaxBrokerCount},
+		{"state (length)", uint64(len(g.State)), LatticeBytes, LatticeBytes},
+	} {
+		if field.value < field.minimum || field.value > field.maximum {
+			return fmt.Errorf("genesis field %s is %d, expected %d to %d", field.name, field.value, field.minimum, field.maximum)
+		}
+	}
+	if g.TotalSupply == nil {
+		return fmt.Errorf("genesis field totalSupply is missing")
+	}
+	return nil
+}
+
+// Interval returns the target time between seals.
+func (g *Genesis) Interval() time.Duration {
+	return time.Duration(g.BlockIntervalMilliseconds) * time.Millisecond
+}
+
+// Scale converts a duration that is stated for a 1 s interval to this chain's interval.
+func (g *Genesis) Scale(duration time.Duration) time.Duration {
+	return duration * time.Duration(g.BlockIntervalMilliseconds) / 1000
+}
+
+// BrokerQuorum returns the number of brokers that form a majority.
+func (g *Genesis) BrokerQuorum() int { return len(g.BrokerKeys)/2 + 1 }
+
+// GetTurnOwner returns the index of the producer whose turn includes block.
+func (g *Genesis) GetTurnOwner(block uint64) uint8 {
+	return uint8(block / g.TurnLength % ProducerCount)
+}
+
+// BuildSeal returns the seal entry of block 0, the root of the stream.
+func (g *Genesis) BuildSeal() *Entry {
+	roots := Roots{Transactions: types.EmptyTxsHash, Receipts: types.EmptyReceiptsHash, State: Lattice(g.State)}
+	header := newBlockHeader(g, &roots)
+	header.Time = g.Timestamp
+	parametersHash := sha256.Sum256(MustEncodeRLP(g))
+	header.Extra = parametersHash[:]
+	return newSealEntry(EntryHeader{Kind: KindSeal}, &Seal{Header: header, State: roots.State}, NullSigner{})
+}
+
+// ComputeHash returns the hash of block 0, which identifies the chain.
+func (g *Genesis) ComputeHash() common.Hash { return g.BuildSeal().Seal().BlockHash }

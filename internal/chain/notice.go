@@ -1,0 +1,41 @@
+package chain
+
+import (
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/rlp"
+)
+
+// MaxNoticesPerEntry keeps a notice entry below MinRecordByteLimit.
+const MaxNoticesPerEntry = 1024
+
+// Notice is a permanent public record about a payment whose entry was abandoned.
+type Notice struct {
+	Hash common.Hash
+	// Rejection is the reason why the payment will never be sequenced. It is empty in a void notice.
+	Rejection string
+	// Voided is the slot that a void mark cancelled. It is zero in a rejection.
+	Voided Slot
+}
+
+// NewNoticeEntry returns a signed entry of at most MaxNoticesPerEntry notices.
+func NewNoticeEntry(header EntryHeader, notices []Notice, signer Signer) *Entry {
+	body := MustEncodeRLP(notices)
+	return finishEntry(header, append(header.encode(len(body)), body...), signer)
+}
+
+func decodeNotices(body []byte) ([]Notice, error) {
+	var notices []Notice
+	if err := rlp.DecodeBytes(body, &notices); err != nil {
+		return nil, err
+	}
+	return notices, nil
+}
+
+// MustEncodeRLP encodes a value whose type RLP supports. Any other type is a programming error.
+func MustEncodeRLP(value any) []byte {
+	encoded, err := rlp.EncodeToBytes(value)
+	if err != nil {
+		panic(err)
+	}
+	return encoded
+}

@@ -1,0 +1,107 @@
+package chain
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"math/big"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/rlp"
+)
+
+// LatticeBytes is the size of a Lattice: 1,024 little-endian 16-bit lanes.
+const LatticeBytes = 2048
+
+// Lattice is the homomorphic hash (LtHash) of all accounts. Package commitment computes it.
+type Lattice [LatticeBytes]byte
+
+// StateRoot returns the value of the header's stateRoot field.
+func (l *Lattice) StateRoot() common.Hash { return sha256.Sum256(l[:]) }
+
+// Roots are the commitments of one block.
+type Roots struct {
+	Transactions common.Hash
+	Receipts     common.Hash
+	// State covers all accounts after the block.
+	State Lattice
+}
+
+// Seal is the body of a seal entry. It carries the whole lattice so that any producer can compute
+// the next state root from the next block's account changes alone.
+type Seal struct {
+	Header    *types.Header
+	State     Lattice
+	BlockHash common.Hash `rlp:"-"`
+}
+
+// VoidMark cancels every preconfirmation from its slot on that the chain does not honor.
+type VoidMark = Slot
+
+// The extraData of a block after the genesis is: version, producer, and optionally the index of the void mark.
+const (
+	extraDataVersion    = 1
+	markedExtraDataSize = 6
+)
+
+// SealParameters are the inputs of NewSeal that the entry header does not give.
+type SealParameters struct {
+	Genesis *Genesis
+	// Parent is the seal of the previous block.
+	Parent *Seal
+	Roots  Roots
+	// UnixTime is raised to the parent's timestamp if it is lower.
+	UnixTime uint64
+	// VoidIndex is the index of the first solo open in the block, or nil.
+	VoidIndex *uint32
+}
+
+// NewSeal returns a signed seal entry. header comes from NewChildHeader.
+func NewSeal(header EntryHeader, parameters *SealParameters, signer Signer) *Entry {
+	blockHeader := newBlockHeader(parameters.Genesis, &parameters.Roots)
+	blockHeader.ParentHash = parameters.Parent.BlockHash
+	blockHeader.Number.SetUint64(header.Block)
+	blockHeader.GasUsed = header.GasUsed
+	blockHeader.Time = max(parameters.UnixTime, parameters.Parent.Header.Time)
+	blockHeader.MixDigest = header.PaymentsRoot
+	blockHeader.Extra = []byte{extraDataVersion, header.Producer}
+	if parameters.VoidIndex != nil {
+		blockHeader.Extra = binary.BigEndian.AppendUint32(blockHeader.Extra, *parameters.VoidIndex)
+	}
+	return newSealEntry(header, &Seal{Header: blockHeader, State: parameters.Roots.State}, signer)
+}
+
+func newBlockHeader(genesis *Genesis, roots *Roots) *types.Header {
+	return &types.Header{
+		UncleHash: types.EmptyUncleHash, Coinbase: genesis.FeeAccount,
+		Root: roots.State.StateRoot(), TxHash: roots.Transactions, ReceiptHash: roots.Receipts,
+		Difficulty: new(big.Int), Number: new(big.Int),
+		GasLimit: genesis.BlockGasLimit, BaseFee: new(big.Int).SetUint64(genesis.BaseFee),
+	}
+}
+
+func newSealEntry(header EntryHeader, seal *Seal, signer Signer) *Entry {
+	body := MustEncodeRLP(seal)
+	return finishEntry(header, append(header.encode(len(body)), body...), signer)
+}
+
+func decodeSeal(body []byte) (*Seal, error) {
+	seal := new(Seal)
+	if err := rlp.DecodeBytes(body, seal); err != nil {
+		return nil, err
+	}
+	if seal.Header.BaseFee == nil {
+		return nil, errors.New("block header has no base fee")
+	}
+	seal.BlockHash = seal.Header.Hash()
+	return seal, nil
+}
+
+// GetVoidMark returns the void mark of a block header, if it has one.
+func GetVoidMark(header *types.Header) (VoidMark, bool) {
+	if len(header.Extra) != markedExtraDataSize {
+		return VoidMark{}, false
+	}
+	return VoidMark{Block: header.Number.Uint64(), Index: binary.BigEndian.Uint32(header.Extra[2:])}, true
+}

@@ -1,0 +1,87 @@
+// Package wire defines the messages between nodes and their encoding.
+//
+// Delivery is best effort: a message may be lost, duplicated, or reordered across a reconnection.
+// A message is immutable once it has been sent.
+package wire
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+)
+
+// Role is the kind of a node.
+type Role uint8
+
+// The roles. The values are part of the wire format.
+const (
+	RoleProducer Role = 1 + iota
+	RoleBroker
+	RoleGateway
+)
+
+var roleNames = map[Role]string{RoleProducer: "producer", RoleBroker: "broker", RoleGateway: "gateway"}
+
+func (r Role) String() string { return roleNames[r] }
+
+// NodeID identifies a node. Its text form is the node name, such as "gateway-11".
+type NodeID struct {
+	Role  Role
+	Index uint16
+}
+
+// Producer returns the ID of the producer with that index.
+func Producer(index uint8) NodeID { return NodeID{Role: RoleProducer, Index: uint16(index)} }
+
+// Broker returns the ID of the broker with that index.
+func Broker(index uint8) NodeID { return NodeID{Role: RoleBroker, Index: uint16(index)} }
+
+// Gateway returns the ID of the gateway with that index.
+func Gateway(index uint16) NodeID { return NodeID{Role: RoleGateway, Index: index} }
+
+func (n NodeID) String() string { return n.Role.String() + "-" + strconv.Itoa(int(n.Index)) }
+
+// ParseNodeID parses a node name.
+func ParseNodeID(name string) (NodeID, error) {
+	_, indexText, _ := strings.Cut(name, "-")
+	if index, err := strconv.ParseUint(indexText, 10, 16); err == nil {
+		for role := range roleNames {
+			if node := (NodeID{Role: role, Index: uint16(index)}); node.String() == name {
+				return node, nil
+			}
+		}
+	}
+	return NodeID{}, fmt.Errorf("node name %q is not producer-N, broker-N or gateway-N", name)
+}
+
+// Lane is one of the separate connections between two nodes. Lanes share no queue.
+type Lane uint8
+
+// The lanes.
+const (
+	// LanePeer links a producer to a producer, and a broker to a broker.
+	LanePeer Lane = 1 + iota
+	// LaneLog carries appends to the log and reads of it. A gateway dials producers and brokers.
+	LaneLog
+	// LaneClient carries payments, probes and the followed stream. A gateway dials producers and
+	// brokers, and the gateway that is embedded in a producer dials the other producers.
+	LaneClient
+)
+
+func (l Lane) String() string {
+	return map[Lane]string{LanePeer: "peer", LaneLog: "log", LaneClient: "client"}[l]
+}
+
+// Address names the remote end of a link.
+type Address struct {
+	Node NodeID
+	Lane Lane
+}
+
+func (a Address) String() string { return a.Node.String() + "/" + a.Lane.String() }
+
+// Sender is the network as a state machine sees it.
+type Sender interface {
+	// Send never blocks. It drops the message if the link is down or its queue is full.
+	Send(to Address, message Message)
+}

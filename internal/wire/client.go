@@ -1,0 +1,107 @@
+package wire
+
+import (
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/zamora-pay/zanzibar/internal/chain"
+)
+
+// Probe asks a producer for a ProducerReport, or a broker for a BrokerReport.
+type Probe struct {
+	Nonce uint64
+	// Subscribe asks the receiver to push new entries and heartbeats until a probe without it
+	// arrives or probes stop.
+	Subscribe bool
+	// Barrier asks a leader to answer only when it knows that no newer leader existed when the probe arrived.
+	Barrier bool
+	// Tip and Heartbeat tell a producer without a leader what the gateway holds. The producer trusts
+	// neither without a signature.
+	Tip       chain.Position
+	Heartbeat *Heartbeat `rlp:"nil"`
+}
+
+// NoProducer is the producer index that means "none".
+const NoProducer = 0xff
+
+// ProducerReport answers a Probe.
+type ProducerReport struct {
+	Nonce uint64
+	// Leader is the live quorum leader or solo leader that the sender knows, or NoProducer.
+	Leader uint8
+	// Heartbeat is the sender's own if it leads, and otherwise the newest one from Leader.
+	Heartbeat *Heartbeat `rlp:"nil"`
+	Final     chain.Position
+}
+
+// BrokerReport answers a Probe.
+type BrokerReport struct {
+	Nonce uint64
+	// Recovering is set while the broker catches up after a start. Such a report proves no freshness.
+	Recovering bool
+	// Tip is the quorum entry of highest rank that the broker holds.
+	Tip chain.Position
+}
+
+// submissionOverheadBytes is the size estimate of a Submission without its transaction.
+const submissionOverheadBytes = 48
+
+// Submit carries payments toward the leader.
+type Submit struct {
+	// Origin is the node whose gateway took the payments.
+	Origin NodeID
+	// ForwardCount is the number of producers that have forwarded the message.
+	ForwardCount uint8
+	Payments     []Submission
+}
+
+// Submission is one payment in a Submit.
+type Submission struct {
+	Raw []byte
+	// Sender is zero until a producer has recovered it. A producer ignores a gateway's value.
+	Sender common.Address
+	// MaxWait bounds the wait for an earlier nonce or for funds.
+	MaxWait Microseconds
+	// NeedsAcceptance is set if the client waits for the commit rather than for the preconfirmation.
+	NeedsAcceptance bool
+	// RejectIf is set for an abandoned payment that was refused for this reason at a position that is
+	// now final, and that is not in the chain. If the reason still holds, the leader writes a rejection.
+	RejectIf RefusalCode
+	// Payment is the decoded form. A producer sets it before its state machine sees the message.
+	Payment *chain.Payment `rlp:"-"`
+}
+
+// RefusalCode classifies a Refusal.
+type RefusalCode uint8
+
+// The refusal codes. The values are part of the wire format.
+const (
+	// RefusalUnavailable means overload or no leader. It says nothing about the payment.
+	RefusalUnavailable RefusalCode = 1 + iota
+	// RefusalInvalid means that the payment is invalid in every state.
+	RefusalInvalid
+	// RefusalNonceTooLow is also the answer to a payment that is already in the chain.
+	RefusalNonceTooLow
+	RefusalNonceTooHigh
+	RefusalInsufficientFunds
+	// RefusalRejected means that the chain holds a rejection of the payment.
+	RefusalRejected
+)
+
+// Refusal says that one submission was not sequenced. A sequenced payment gets no message: its
+// origin finds it in the stream.
+type Refusal struct {
+	Hash    common.Hash
+	Code    RefusalCode
+	Message string
+	// ExpectedNonce is the sender's next nonce, for RefusalNonceTooHigh.
+	ExpectedNonce uint64
+	// At is the entry after which the leader judged the payment. The verdict holds once that entry is
+	// accepted. It is zero if the verdict does not depend on state.
+	At chain.Position
+}
+
+// Refusals carries refusals back to the origin of the payments.
+type Refusals struct {
+	Origin   NodeID
+	Refusals []Refusal
+}

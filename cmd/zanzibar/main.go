@@ -1,0 +1,62 @@
+// Command zanzibar runs the nodes of a Zanzibar payments chain, a local devnet, and the client tools.
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/signal"
+	"runtime/debug"
+	"strings"
+	"syscall"
+
+	"github.com/spf13/cobra"
+)
+
+// version is set by the release build with -ldflags "-X main.version=...".
+var version string
+
+var commandConstructors []func() *cobra.Command
+
+// registerCommand adds a top-level command. Each command's file calls it from init. The command's
+// context is cancelled by the first SIGINT or SIGTERM.
+func registerCommand(newCommand func() *cobra.Command) {
+	commandConstructors = append(commandConstructors, newCommand)
+}
+
+func newRootCommand() *cobra.Command {
+	root := &cobra.Command{
+		Use:   "zanzibar",
+		Short: "A payments chain with durable preconfirmations",
+		Long: "Zanzibar is a payments chain: three producers seal one block per second, and wallets get a\n" +
+			"preconfirmation as soon as a payment is stored by a majority of the brokers.",
+		Example:       "  zanzibar devnet up    # start a local cluster with funded wallets",
+		Version:       getVersion(),
+		SilenceErrors: true,
+		SilenceUsage:  true,
+	}
+	root.SetFlagErrorFunc(func(command *cobra.Command, err error) error {
+		return fmt.Errorf("%w (see \"%s --help\")", err, command.CommandPath())
+	})
+	for _, newCommand := range commandConstructors {
+		root.AddCommand(newCommand())
+	}
+	return root
+}
+
+func getVersion() string {
+	if info, ok := debug.ReadBuildInfo(); ok && version == "" {
+		return info.Main.Version
+	}
+	return version
+}
+
+func main() {
+	ctx, restoreSignals := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	// A second signal has its default effect and terminates the process.
+	context.AfterFunc(ctx, restoreSignals)
+	if err := newRootCommand().ExecuteContext(ctx); err != nil {
+		fmt.Fprintln(os.Stderr, "zanzibar:", strings.TrimSpace(err.Error()))
+		os.Exit(1)
+	}
+}

@@ -1,0 +1,127 @@
+package proof
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/common/lru"
+
+	"github.com/zamora-pay/zanzibar/internal/chain"
+)
+
+// Errors of Build.
+var (
+	// ErrNotCovered means that the certificate does not preconfirm the payment.
+	ErrNotCovered = errors.New("the certificate does not cover the payment")
+	// ErrEntriesMissing means that the certificate names entries beyond the given ones. A newer view may hold them.
+	ErrEntriesMissing = errors.New("the certificate is ahead of the entries")
+)
+
+// maxCachedBlocks bounds a Cache. A tree takes 64 bytes per payment.
+const maxCachedBlocks = 8
+
+// Build returns the proof for the payment at index. entries are the entries of one block so far,
+// from its first. It hashes the whole block: use a Cache for more than one proof.
+func Build(entries []*chain.Entry, certificate *chain.Certificate, index uint32) (*Preconfirmation, error) {
+	return new(Cache).Build(entries, certificate, index)
+}
+
+// Cache keeps the Merkle trees of the most recently used blocks. It is safe for concurrent use.
+// The zero value is ready.
+type Cache struct {
+	mutex sync.Mutex
+	trees *lru.BasicLRU[uint64, *cachedTree]
+}
+
+type cachedTree struct {
+	mutex sync.Mutex
+	tree  tree
+}
+
+// NewCache returns an empty Cache.
+func NewCache() *Cache { return new(Cache) }
+
+// Build is the function Build, but hashes only the payments that earlier calls have not seen.
+func (c *Cache) Build(entries []*chain.Entry, certificate *chain.Certificate, index uint32) (*Preconfirmation, error) {
+	if certificate == nil || index >= certificate.Prefix.Position.Count {
+		return nil, fmt.Errorf("%w: index %d", ErrNotCovered, index)
+	}
+	position := certificate.Prefix.Position
+	if len(entries) == 0 || entries[len(entries)-1].Count < position.Count {
+		return nil, fmt.Errorf("%w: %s", ErrEntriesMissing, position)
+	}
+	last := entries[len(entries)-1]
+	if entries[0].FirstIndex != 0 || entries[0].Block != position.Block || last.Block != position.Block {
+		return nil, fmt.Errorf("%w: the entries are not a prefix of block %d", ErrNotCovered, position.Block)
+	}
+
+	cached := c.getTree(position.Block)
+	cached.mutex.Lock()
+	defer cached.mutex.Unlock()
+	if cached.tree.extend(entries); !cached.tree.hasPrefix(last.Prefix()) {
+		// The cached leaves belong to entries that were abandoned.
+		cached.tree = tree{}
+		cached.tree.extend(entries)
+	}
+	return assemble(&cached.tree, certificate, index)
+}
+
+func (c *Cache) getTree(block uint64) *cachedTree {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.trees == nil {
+		trees := lru.NewBasicLRU[uint64, *cachedTree](maxCachedBlocks)
+		c.trees = &trees
+	}
+	cached, isCached := c.trees.Get(block)
+	if !isCached {
+		cached = new(cachedTree)
+		c.trees.Add(block, cached)
+	}
+	return cached
+}
+
+func assemble(payments *tree, certificate *chain.Certificate, index uint32) (*Preconfirmation, error) {
+	prefixes := []chain.Prefix{certificate.Prefix}
+	preconfirmation := &Preconfirmation{
+		Version:          FormatVersion,
+		TransactionHash:  payments.levels[0][index],
+		BlockNumber:      hexutil.Uint64(certificate.Prefix.Position.Block),
+		TransactionIndex: hexutil.Uint64(index),
+		Promise:          newStatement(certificate.Prefix, certificate.Signature),
+	}
+	for _, ack := range certificate.Acks {
+		prefixes = append(prefixes, ack.Prefix)
+		preconfirmation.BrokerAcks = append(preconfirmation.BrokerAcks,
+			BrokerAck{Broker: hexutil.Uint64(ack.Broker), Statement: newStatement(ack.Prefix, ack.Signature)})
+	}
+	slices.SortFunc(preconfirmation.BrokerAcks, func(a, b BrokerAck) int { return cmp.Compare(a.Broker, b.Broker) })
+	slices.SortFunc(prefixes, func(a, b chain.Prefix) int { return cmp.Compare(a.Position.Count, b.Position.Count) })
+
+	for prefixIndex, prefix := range prefixes {
+		count := prefix.Position.Count
+		if count > payments.getLeafCount() {
+			return nil, fmt.Errorf("%w: %s", ErrEntriesMissing, prefix.Position)
+		}
+		if index >= count || !payments.hasPrefix(prefix) {
+			return nil, fmt.Errorf("%w: %s is not a prefix of the entries with index %d", ErrNotCovered, prefix.Position, index)
+		}
+		if prefixIndex == 0 || count != prefixes[prefixIndex-1].Position.Count {
+			preconfirmation.Paths = append(preconfirmation.Paths,
+				Path{TransactionCount: hexutil.Uint64(count), Siblings: payments.buildPath(index, count)})
+		}
+	}
+	return preconfirmation, nil
+}
+
+func newStatement(prefix chain.Prefix, signature chain.Signature) Statement {
+	return Statement{
+		EntryHash: prefix.Position.Hash, Epoch: hexutil.Uint64(prefix.Position.Epoch),
+		Sequence: hexutil.Uint64(prefix.Position.Sequence), TransactionCount: hexutil.Uint64(prefix.Position.Count),
+		Signature: signature[:],
+	}
+}

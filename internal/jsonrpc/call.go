@@ -1,0 +1,107 @@
+package jsonrpc
+
+import (
+	"context"
+	"runtime/debug"
+	"strconv"
+	"time"
+
+	"github.com/tidwall/gjson"
+)
+
+var nullResult = []byte(nullJSON)
+
+// Call is one request.
+type Call struct {
+	request  request
+	exchange *exchange
+	// waitingBudget is the budget that Finish releases, or nil.
+	waitingBudget *budget
+	// body is the encoded result, or the error object if hasFailed.
+	body         []byte
+	hasFailed    bool
+	subscription *Subscription
+}
+
+// Method returns the name of the method.
+func (c *Call) Method() string { return c.request.method }
+
+// IsProvisional reports whether the call arrived at the path /provisional.
+func (c *Call) IsProvisional() bool { return c.exchange.session.isProvisional }
+
+// ArrivalTime returns when the server had read the call's message.
+func (c *Call) ArrivalTime() time.Time { return c.exchange.arrivalTime }
+
+// Context ends when the call's WebSocket closes or the server has shut down.
+func (c *Call) Context() context.Context { return c.exchange.session.ctx }
+
+// ParseParams stores the positional parameters in targets. The first requiredCount of them must be
+// present and not null. An absent parameter leaves its target unchanged. The values point into the
+// request message, so clone a string that outlives the call.
+func (c *Call) ParseParams(requiredCount int, targets ...*gjson.Result) error {
+	count := 0
+	if c.request.params != "" {
+		params := gjson.Parse(c.request.params)
+		if !params.IsArray() {
+			return Errorf(CodeInvalidParams, "params must be an array")
+		}
+		params.ForEach(func(_, value gjson.Result) bool {
+			if count < len(targets) {
+				*targets[count] = value
+			}
+			count++
+			return count <= len(targets)
+		})
+	}
+	if count > len(targets) {
+		return Errorf(CodeInvalidParams, "too many arguments, expected at most %d", len(targets))
+	}
+	for index, target := range targets[:requiredCount] {
+		if index >= count || target.Type == gjson.Null {
+			return Errorf(CodeInvalidParams, "missing value for required argument %d", index)
+		}
+	}
+	return nil
+}
+
+// Finish answers a call that a PaymentHandler received, like the return values of a Handler.
+// It does not block and may be called from any goroutine.
+func (c *Call) Finish(result []byte, err error) {
+	server := c.exchange.session.server
+	if err == nil && len(result) > largeMessageBytes {
+		if refusal := server.responseBytes.acquire(len(result)); refusal != nil {
+			err = refusal
+		} else {
+			c.exchange.largeResultBytes.Add(int64(len(result)))
+		}
+	}
+	switch {
+	case err != nil:
+		rpcError := convertError(err)
+		server.metrics.errors.WithLabelValues(strconv.Itoa(rpcError.Code)).Inc()
+		c.body, c.hasFailed = rpcError.encode(), true
+	case result == nil:
+		c.body = nullResult
+	default:
+		c.body = result
+	}
+	// The response is queued first, so that Shutdown does not close its connection before.
+	c.exchange.finishCall()
+	if c.waitingBudget != nil {
+		c.waitingBudget.release(1)
+	}
+}
+
+func (c *Call) run(handler Handler) { c.Finish(c.invoke(handler)) }
+
+// invoke turns a panic of handler into an error, so that one request cannot stop the node.
+func (c *Call) invoke(handler Handler) (result []byte, err error) {
+	defer func() {
+		if value := recover(); value != nil {
+			c.exchange.session.server.options.Logger.Error("JSON-RPC handler panicked",
+				"method", c.request.method, "panic", value, "stack", string(debug.Stack()))
+			err = Errorf(CodeInternalError, "the handler of %s crashed", c.request.method)
+		}
+	}()
+	return handler(c)
+}

@@ -1,0 +1,52 @@
+package jsonrpc
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+)
+
+// The error codes of JSON-RPC 2.0 and EIP-1474.
+const (
+	CodeParseError     = -32700
+	CodeInvalidRequest = -32600
+	CodeMethodNotFound = -32601
+	CodeInvalidParams  = -32602
+	CodeInternalError  = -32603
+	// CodeInvalidInput is a validation error of well-formed parameters.
+	CodeInvalidInput = -32000
+	// CodeNotFound reports data that has expired or was pruned.
+	CodeNotFound = -32001
+	// CodeOutcomeUnknown means that a payment was forwarded and got no answer.
+	CodeOutcomeUnknown = -32002
+	// CodeUnavailable means "not taken, try again or elsewhere".
+	CodeUnavailable = -32005
+)
+
+// Error is a JSON-RPC error object. A handler's error of any other type is sent as CodeInternalError.
+type Error struct {
+	Code    int    `json:"code"`
+	Message string `json:"message"`
+	Data    string `json:"data,omitempty"`
+}
+
+func (e *Error) Error() string { return e.Message }
+
+// Errorf returns an Error with a formatted message.
+func Errorf(code int, format string, arguments ...any) *Error {
+	return &Error{Code: code, Message: fmt.Sprintf(format, arguments...)}
+}
+
+var errShuttingDown = Errorf(CodeUnavailable, "the node is shutting down")
+
+func convertError(err error) *Error {
+	if rpcError, ok := errors.AsType[*Error](err); ok {
+		return rpcError
+	}
+	return &Error{Code: CodeInternalError, Message: err.Error()}
+}
+
+func (e *Error) encode() []byte {
+	encoded, _ := json.Marshal(e) // An integer and two strings always encode.
+	return encoded
+}

@@ -1,0 +1,110 @@
+package jsonrpc
+
+import (
+	"bufio"
+	"bytes"
+	"io"
+	"sync"
+
+	"github.com/valyala/fasthttp"
+)
+
+const writeBufferBytes = 64 << 10
+
+var writerPool = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, writeBufferBytes) }}
+
+// writeBuffered runs write on a pooled buffer in front of destination, and flushes it.
+func writeBuffered(destination io.Writer, write func(*bufio.Writer)) error {
+	writer := writerPool.Get().(*bufio.Writer)
+	writer.Reset(destination)
+	write(writer)
+	err := writer.Flush()
+	writer.Reset(nil)
+	writerPool.Put(writer)
+	return err
+}
+
+func (s *Server) serveHTTP(request *fasthttp.RequestCtx) {
+	session := &session{server: s, ctx: s.drained, rates: s.clients.getRates(request.RemoteIP())}
+	switch string(request.Path()) {
+	case "/":
+	case "/provisional", "/provisional/":
+		session.isProvisional = true
+	default:
+		refuseHTTP(request, fasthttp.StatusNotFound, "the JSON-RPC API is at / and /provisional")
+		return
+	}
+	// The API has no credentials and no private data, so every origin may call it.
+	request.Response.Header.Set(fasthttp.HeaderAccessControlAllowOrigin, "*")
+	switch {
+	case request.IsPost():
+		session.servePost(request)
+	case request.IsOptions():
+		answerPreflight(request)
+	case request.IsGet() && bytes.EqualFold(request.Request.Header.Peek(fasthttp.HeaderUpgrade), []byte("websocket")):
+		session.upgradeConnection(request)
+	case request.IsGet() || request.IsHead():
+		request.SetBodyString("Zanzibar JSON-RPC: send a POST request or open a WebSocket.\n")
+		closeIfBodyUnread(request)
+	default:
+		refuseHTTP(request, fasthttp.StatusMethodNotAllowed, "send a POST request or open a WebSocket")
+	}
+}
+
+func refuseHTTP(request *fasthttp.RequestCtx, status int, message string) {
+	request.SetStatusCode(status)
+	request.SetBodyString(message + "\n")
+	request.SetConnectionClose()
+}
+
+// closeIfBodyUnread keeps the body of a request from being parsed as the next request.
+func closeIfBodyUnread(request *fasthttp.RequestCtx) {
+	if length := request.Request.Header.ContentLength(); length > 0 || length == -1 {
+		request.SetConnectionClose()
+	}
+}
+
+func answerPreflight(request *fasthttp.RequestCtx) {
+	header := &request.Response.Header
+	header.Set(fasthttp.HeaderAccessControlAllowMethods, "POST, GET, OPTIONS")
+	allowedHeaders := request.Request.Header.Peek(fasthttp.HeaderAccessControlRequestHeaders)
+	if len(allowedHeaders) == 0 {
+		allowedHeaders = []byte("content-type")
+	}
+	header.SetBytesV(fasthttp.HeaderAccessControlAllowHeaders, allowedHeaders)
+	header.Set(fasthttp.HeaderAccessControlMaxAge, "86400")
+	request.SetStatusCode(fasthttp.StatusNoContent)
+	closeIfBodyUnread(request)
+}
+
+func (s *session) servePost(request *fasthttp.RequestCtx) {
+	body := request.RequestBodyStream()
+	if body == nil {
+		body = bytes.NewReader(request.PostBody())
+	}
+	s.httpDone = make(chan struct{})
+	exchange, err := s.receiveMessage(body, int64(request.Request.Header.ContentLength()))
+	if err != nil {
+		refuseHTTP(request, fasthttp.StatusBadRequest, "read request body: "+err.Error())
+		return
+	}
+	s.flushPayments()
+	<-s.httpDone
+	request.SetContentType("application/json")
+	if length := exchange.measureResponse(); length > writeBufferBytes {
+		request.SetBodyStream(streamResponse(exchange), length)
+		return
+	}
+	_ = writeBuffered(request, exchange.writeResponse) // It appends to memory.
+	exchange.release()
+}
+
+// streamResponse avoids a copy of a large response. The HTTP server closes the reader in every case.
+func streamResponse(exchange *exchange) io.ReadCloser {
+	reader, writer := io.Pipe()
+	go func() {
+		defer exchange.release()
+		writer.CloseWithError(writeBuffered(writer, exchange.writeResponse))
+	}()
+	return reader
+}

@@ -1,0 +1,141 @@
+package jsonrpc
+
+import (
+	"fmt"
+	"net"
+	"net/netip"
+	"reflect"
+	"sync/atomic"
+
+	"github.com/ethereum/go-ethereum/common/lru"
+	"golang.org/x/time/rate"
+)
+
+// Limits bounds what clients can make one server hold. Every value must be positive.
+// Payments and reads have separate budgets, so a flood of reads cannot use up that of payments.
+type Limits struct {
+	// MaxRequestBytes bounds one HTTP body or WebSocket message.
+	MaxRequestBytes int `toml:"max_request_bytes"`
+	// MaxBufferedRequestBytes bounds the sum of all unanswered requests of more than largeMessageBytes.
+	MaxBufferedRequestBytes int `toml:"max_buffered_request_bytes"`
+	MaxBatchCalls           int `toml:"max_batch_calls"`
+	MaxNestingDepth         int `toml:"max_nesting_depth"`
+	// MaxConnections applies to HTTP and to WebSocket connections separately.
+	MaxConnections     int `toml:"max_connections"`
+	MaxWaitingPayments int `toml:"max_waiting_payments"`
+	MaxWaitingReads    int `toml:"max_waiting_reads"`
+	// MaxBufferedResponseBytes bounds the sum of all unsent results of more than largeMessageBytes.
+	MaxBufferedResponseBytes int `toml:"max_buffered_response_bytes"`
+	// MaxConnectionQueueBytes bounds the unsent bytes of one WebSocket. Above it the server reads no
+	// further request from the connection, and a notification closes it.
+	MaxConnectionQueueBytes    int `toml:"max_connection_queue_bytes"`
+	MaxSubscriptions           int `toml:"max_subscriptions"`
+	MaxConnectionSubscriptions int `toml:"max_connection_subscriptions"`
+	// A client is an IPv4 address or an IPv6 /64 network. Its burst is one second of its rate.
+	MaxClientPaymentsPerSecond int `toml:"max_client_payments_per_second"`
+	MaxClientReadsPerSecond    int `toml:"max_client_reads_per_second"`
+	// TimeoutSeconds bounds the reading of one request and a write that makes no progress.
+	TimeoutSeconds int `toml:"timeout_seconds"`
+}
+
+// DefaultLimits returns limits that are well above real use.
+func DefaultLimits() Limits {
+	return Limits{
+		MaxRequestBytes: 64 << 20, MaxBufferedRequestBytes: 512 << 20,
+		MaxBatchCalls: 1000, MaxNestingDepth: 32, MaxConnections: 50_000,
+		MaxWaitingPayments: 200_000, MaxWaitingReads: 50_000,
+		MaxBufferedResponseBytes: 512 << 20, MaxConnectionQueueBytes: 64 << 20,
+		MaxSubscriptions: 250_000, MaxConnectionSubscriptions: 10_000,
+		MaxClientPaymentsPerSecond: 500_000, MaxClientReadsPerSecond: 250_000,
+		TimeoutSeconds: 30,
+	}
+}
+
+// Validate returns an error that names the first limit that is not positive.
+func (l Limits) Validate() error {
+	for field, value := range reflect.ValueOf(l).Fields() {
+		if value.Int() <= 0 {
+			return fmt.Errorf("limit %s is %d, expected a positive number", field.Tag.Get("toml"), value.Int())
+		}
+	}
+	return nil
+}
+
+const (
+	// largeMessageBytes is the size above which a request or a result counts against a byte budget.
+	largeMessageBytes = 16 << 10
+	maxTrackedClients = 65_536
+	ipv6ClientBits    = 64
+)
+
+// budget is a counting semaphore that refuses instead of blocking.
+type budget struct {
+	used  atomic.Int64
+	limit int64
+	// refusal is the error of acquire.
+	refusal *Error
+}
+
+func newBudget(name string, limit int) *budget {
+	return &budget{limit: int64(limit), refusal: newLimitError(name, limit)}
+}
+
+func newLimitError(name string, limit int) *Error {
+	return Errorf(CodeUnavailable, "limit exceeded: %s is %d, try again or elsewhere", name, limit)
+}
+
+// acquire takes amount from the budget. An unused budget grants any amount.
+func (b *budget) acquire(amount int) *Error {
+	if used := b.used.Add(int64(amount)); used > b.limit && used > int64(amount) {
+		b.release(amount)
+		return b.refusal
+	}
+	return nil
+}
+
+func (b *budget) release(amount int) { b.used.Add(-int64(amount)) }
+
+// class selects the budgets that a call counts against.
+type class uint8
+
+const (
+	classRead class = iota
+	classPayment
+	classCount
+)
+
+// clientRates holds the token buckets of one client.
+type clientRates [classCount]*rate.Limiter
+
+type clientTable struct {
+	perSecond [classCount]int
+	refusals  [classCount]*Error
+	clients   *lru.Cache[netip.Addr, *clientRates]
+}
+
+func newClientTable(limits Limits) *clientTable {
+	return &clientTable{
+		perSecond: [classCount]int{classRead: limits.MaxClientReadsPerSecond, classPayment: limits.MaxClientPaymentsPerSecond},
+		refusals: [classCount]*Error{
+			classRead:    newLimitError("max_client_reads_per_second", limits.MaxClientReadsPerSecond),
+			classPayment: newLimitError("max_client_payments_per_second", limits.MaxClientPaymentsPerSecond),
+		},
+		clients: lru.NewCache[netip.Addr, *clientRates](maxTrackedClients),
+	}
+}
+
+func (t *clientTable) getRates(remote net.IP) *clientRates {
+	address, _ := netip.AddrFromSlice(remote)
+	if address = address.Unmap(); address.Is6() {
+		address = netip.PrefixFrom(address, ipv6ClientBits).Masked().Addr()
+	}
+	rates, found := t.clients.Get(address)
+	if !found {
+		rates = new(clientRates)
+		for index, perSecond := range t.perSecond {
+			rates[index] = rate.NewLimiter(rate.Limit(perSecond), perSecond)
+		}
+		t.clients.Add(address, rates)
+	}
+	return rates
+}

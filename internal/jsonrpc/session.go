@@ -1,0 +1,160 @@
+package jsonrpc
+
+import (
+	"context"
+	"errors"
+	"io"
+	"slices"
+	"time"
+	"unsafe"
+)
+
+const initialReadBytes = 1024
+
+// session dispatches the messages of one WebSocket, or the message of one HTTP request.
+type session struct {
+	server        *Server
+	ctx           context.Context
+	rates         *clientRates
+	isProvisional bool
+	// conn is nil over HTTP, where httpDone is closed once the response is complete.
+	conn     *Conn
+	httpDone chan struct{}
+	// payments holds the calls for the next flushPayments. Only the reading goroutine uses it.
+	payments []*Call
+}
+
+// receiveMessage reads one message from reader and starts its calls. lengthHint is the length that the
+// client announced, or negative. If a limit refuses the message, the refusal is its response.
+func (s *session) receiveMessage(reader io.Reader, lengthHint int64) (*exchange, error) {
+	exchange := &exchange{session: s}
+	exchange.calls = exchange.single[:]
+	message, err := exchange.readMessage(reader, lengthHint)
+	if err != nil {
+		exchange.release()
+		exchange.largeRequestBytes = 0
+		refusal, isRefusal := errors.AsType[*Error](err)
+		if !isRefusal {
+			return nil, err
+		}
+		// A client reads the refusal only after it has sent the whole message.
+		if _, err := io.Copy(io.Discard, reader); err != nil {
+			return nil, err
+		}
+		exchange.refuse(refusal)
+		return exchange, nil
+	}
+	exchange.arrivalTime = time.Now()
+	// Nothing writes to message from here on.
+	s.dispatchMessage(exchange, unsafe.String(unsafe.SliceData(message), len(message)))
+	return exchange, nil
+}
+
+// readMessage grows its buffer as bytes arrive, so an announced length alone takes nothing from the budget.
+func (e *exchange) readMessage(reader io.Reader, lengthHint int64) ([]byte, error) {
+	server := e.session.server
+	maxBytes := server.options.Limits.MaxRequestBytes
+	if lengthHint < 0 {
+		lengthHint = initialReadBytes
+	}
+	message := make([]byte, 0, min(lengthHint, largeMessageBytes)+1)
+	for {
+		byteCount, err := reader.Read(message[len(message):cap(message)])
+		message = message[:len(message)+byteCount]
+		switch {
+		case len(message) > maxBytes:
+			return nil, Errorf(CodeInvalidRequest, "request too large: max_request_bytes is %d", maxBytes)
+		case err == io.EOF:
+			return message, nil
+		case err != nil:
+			return nil, err
+		case len(message) < cap(message):
+			continue
+		}
+		capacity := min(4*len(message), maxBytes+1)
+		if lengthHint >= int64(len(message)) {
+			capacity = int(min(int64(capacity), lengthHint+1))
+		}
+		if capacity > largeMessageBytes {
+			server.requestBytes.release(e.largeRequestBytes)
+			e.largeRequestBytes = 0
+			if refusal := server.requestBytes.acquire(capacity); refusal != nil {
+				return nil, refusal
+			}
+			e.largeRequestBytes = capacity
+		}
+		message = slices.Grow(message, capacity-len(message))
+	}
+}
+
+// refuse answers the whole message with one error.
+func (e *exchange) refuse(err *Error) {
+	e.unfinishedCount.Store(1)
+	e.single[0] = Call{request: request{id: nullJSON}, exchange: e}
+	e.single[0].Finish(nil, err)
+}
+
+func (s *session) dispatchMessage(exchange *exchange, message string) {
+	var storage [1]string
+	elements, isBatch, err := splitMessage(message, &s.server.options.Limits, storage[:0])
+	if err != nil {
+		exchange.refuse(err)
+		return
+	}
+	if exchange.isBatch = isBatch; isBatch {
+		exchange.calls = make([]Call, len(elements))
+	}
+	exchange.unfinishedCount.Store(int32(len(elements)))
+	for index, element := range elements {
+		call := &exchange.calls[index]
+		call.request, call.exchange = parseRequest(element), exchange
+		method, err := s.admitCall(call)
+		switch {
+		case err != nil:
+			call.Finish(nil, err)
+		case method.class == classPayment:
+			s.payments = append(s.payments, call)
+		case method.isInline || s.conn == nil && !isBatch:
+			call.run(method.handler)
+		default:
+			go call.run(method.handler)
+		}
+	}
+}
+
+// admitCall looks up the method of call and applies the limits of its class.
+func (s *session) admitCall(call *Call) (*method, *Error) {
+	if call.request.err != nil {
+		return nil, call.request.err
+	}
+	method := s.server.methods[call.request.method]
+	if method == nil {
+		return nil, Errorf(CodeMethodNotFound, "the method %s does not exist/is not available", call.request.method)
+	}
+	method.counter.Inc()
+	if method.isInline {
+		return method, nil
+	}
+	if !s.rates[method.class].AllowN(call.exchange.arrivalTime, 1) {
+		return nil, s.server.clients.refusals[method.class]
+	}
+	waitingCalls := s.server.waitingCalls[method.class]
+	if refusal := waitingCalls.acquire(1); refusal != nil {
+		return nil, refusal
+	}
+	// The call is counted before this check, so Shutdown either waits for it or is seen here.
+	call.waitingBudget = waitingCalls
+	if s.server.draining.Err() != nil {
+		return nil, errShuttingDown
+	}
+	return method, nil
+}
+
+// flushPayments hands over the payment calls that were dispatched since the last flush.
+func (s *session) flushPayments() {
+	if len(s.payments) > 0 {
+		s.server.paymentHandler(s.payments)
+		clear(s.payments)
+		s.payments = s.payments[:0]
+	}
+}

@@ -1,0 +1,132 @@
+package jsonrpc
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/hex"
+	"fmt"
+	"strconv"
+
+	"github.com/gobwas/ws"
+	"github.com/tidwall/gjson"
+)
+
+const notificationSuffix = "}}"
+
+// Subscription is a stream of notifications on one WebSocket. It is safe for concurrent use.
+type Subscription struct {
+	conn               *Conn
+	id                 string
+	notificationPrefix string
+	ctx                context.Context
+	cancel             context.CancelFunc
+	run                func(*Subscription)
+}
+
+// Subscribe creates a subscription whose notifications have the method notificationMethod, and returns
+// its encoded id. A Handler calls it once and returns its results.
+//
+// Unless Subscribe fails, run is called exactly once, on a new goroutine, after the response is queued,
+// so the response precedes every notification. The subscription may have ended by then. It outlives
+// run: it ends by Cancel, by Unsubscribe or with the connection.
+func (c *Call) Subscribe(notificationMethod string, run func(*Subscription)) ([]byte, error) {
+	conn := c.exchange.session.conn
+	if conn == nil {
+		return nil, Errorf(CodeMethodNotFound, "notifications not supported: %s needs a WebSocket", c.request.method)
+	}
+	var random [16]byte
+	_, _ = rand.Read(random[:]) // It never fails.
+	random[0] |= 0x10           // A quantity has no leading zero.
+	subscription := &Subscription{conn: conn, id: "0x" + hex.EncodeToString(random[:]), run: run}
+	subscription.notificationPrefix = fmt.Sprintf(`{"jsonrpc":"2.0","method":%q,"params":{"subscription":%q,"result":`,
+		notificationMethod, subscription.id)
+
+	conn.mu.Lock()
+	defer conn.mu.Unlock()
+	if conn.mu.isClosed {
+		return nil, ErrClosed
+	}
+	if limit := conn.server.options.Limits.MaxConnectionSubscriptions; len(conn.mu.subscriptions) >= limit {
+		return nil, newLimitError("max_connection_subscriptions", limit)
+	}
+	if refusal := conn.server.subscriptions.acquire(1); refusal != nil {
+		return nil, refusal
+	}
+	subscription.ctx, subscription.cancel = context.WithCancel(conn.ctx)
+	conn.mu.subscriptions[subscription.id] = subscription
+	c.subscription = subscription
+	return strconv.AppendQuote(nil, subscription.id), nil
+}
+
+// start calls run. isUnannounced is set if the client did not get the id.
+func (s *Subscription) start(isUnannounced bool) {
+	if isUnannounced {
+		s.Cancel()
+	}
+	go s.run(s)
+}
+
+// Unsubscribe is the Handler of a method that cancels the subscription with the given id on the
+// caller's connection. Its result says whether there was one. No notification follows the response.
+func Unsubscribe(call *Call) ([]byte, error) {
+	var id gjson.Result
+	if err := call.ParseParams(1, &id); err != nil {
+		return nil, err
+	}
+	conn := call.exchange.session.conn
+	return strconv.AppendBool(nil, conn != nil && conn.removeSubscription(id.Str)), nil
+}
+
+func (c *Conn) removeSubscription(id string) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	subscription, found := c.mu.subscriptions[id]
+	if found {
+		delete(c.mu.subscriptions, id)
+		c.server.subscriptions.release(1)
+		subscription.cancel()
+	}
+	return found
+}
+
+// ID returns the id that the client received, without quotes.
+func (s *Subscription) ID() string { return s.id }
+
+// Conn returns the connection of the subscription.
+func (s *Subscription) Conn() *Conn { return s.conn }
+
+// Context ends when the subscription ends.
+func (s *Subscription) Context() context.Context { return s.ctx }
+
+// Cancel ends the subscription without telling the client.
+func (s *Subscription) Cancel() { s.conn.removeSubscription(s.id) }
+
+// Notify queues a notification whose params.result is the concatenation of parts. It does not block.
+// The parts and their slice are referenced, not copied: many subscriptions may share them, and nobody
+// may modify them. It returns ErrClosed if the subscription has ended. If more than
+// Limits.MaxConnectionQueueBytes are queued already, it closes the connection and returns ErrClosed.
+func (s *Subscription) Notify(parts ...[]byte) error {
+	frame := newFrame(ws.OpText, parts...)
+	frame.subscription = s
+	frame.length += len(s.notificationPrefix) + len(notificationSuffix)
+	return s.send(frame)
+}
+
+// NotifyBinary is Notify for a binary WebSocket message that consists of parts alone.
+func (s *Subscription) NotifyBinary(parts ...[]byte) error {
+	return s.send(newFrame(ws.OpBinary, parts...))
+}
+
+func (s *Subscription) send(frame frame) error {
+	conn := s.conn
+	if limit := conn.server.options.Limits.MaxConnectionQueueBytes; conn.QueuedBytes() > limit {
+		conn.Close(fmt.Sprintf("the reader is too slow: max_connection_queue_bytes is %d", limit))
+		return ErrClosed
+	}
+	conn.mu.Lock()
+	defer conn.mu.Unlock()
+	if s.ctx.Err() != nil || !conn.enqueueLocked(frame) {
+		return ErrClosed
+	}
+	return nil
+}

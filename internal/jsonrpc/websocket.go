@@ -1,0 +1,145 @@
+package jsonrpc
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"net"
+	"time"
+
+	"github.com/gobwas/ws"
+	"github.com/gobwas/ws/wsutil"
+	"github.com/valyala/fasthttp"
+)
+
+const (
+	readBufferBytes = 16 << 10
+	// closeTimeout bounds the sending of the last frames and the wait for the client's close frame.
+	closeTimeout = time.Second
+)
+
+var errClosedByClient = errors.New("the client closed the connection")
+
+func (s *session) upgradeConnection(request *fasthttp.RequestCtx) {
+	handshake := bytes.Clone(request.Request.Header.Header())
+	request.HijackSetNoResponse(true)
+	request.Hijack(func(socket net.Conn) {
+		var upgrader ws.Upgrader
+		if refusal := s.server.webSockets.acquire(1); refusal == nil {
+			defer s.server.webSockets.release(1)
+		} else {
+			upgrader.OnBeforeUpgrade = func() (ws.HandshakeHeader, error) {
+				return nil, ws.RejectConnectionError(ws.RejectionStatus(fasthttp.StatusServiceUnavailable), ws.RejectionReason(refusal.Message))
+			}
+		}
+		_, err := upgrader.Upgrade(struct {
+			io.Reader
+			io.Writer
+		}{bytes.NewReader(handshake), socket})
+		if err == nil {
+			s.serveWebSocket(socket)
+		}
+	})
+}
+
+// serveWebSocket returns when nothing uses socket any more.
+func (s *session) serveWebSocket(socket net.Conn) {
+	s.conn = newConn(s.server, socket)
+	s.ctx = s.conn.ctx
+	defer context.AfterFunc(s.server.drained, func() { s.conn.closeWithStatus(ws.StatusGoingAway, errShuttingDown.Message) })()
+	writerDone := make(chan struct{})
+	go func() {
+		defer close(writerDone)
+		s.conn.writeFrames()
+	}()
+	err := s.readFrames(socket)
+	s.flushPayments()
+	if errors.Is(err, errClosedByClient) {
+		s.conn.closeWithStatus(ws.StatusNormalClosure, "")
+	} else {
+		s.conn.closeWithStatus(ws.StatusProtocolError, err.Error())
+	}
+	<-writerDone
+}
+
+// frameSource reads the socket. Before it may block, it submits the payments that are already parsed.
+type frameSource struct {
+	session *session
+	socket  net.Conn
+	// messageDeadline is set while a message is being read.
+	messageDeadline time.Time
+	socketDeadline  time.Time
+}
+
+func (f *frameSource) Read(buffer []byte) (int, error) {
+	f.session.flushPayments()
+	if !f.socketDeadline.Equal(f.messageDeadline) {
+		f.socketDeadline = f.messageDeadline
+		f.session.conn.setReadDeadline(f.socketDeadline)
+	}
+	return f.socket.Read(buffer)
+}
+
+func (s *session) readFrames(socket net.Conn) error {
+	source := &frameSource{session: s, socket: socket}
+	reader := &wsutil.Reader{
+		Source: bufio.NewReaderSize(source, readBufferBytes), State: ws.StateServerSide,
+		OnIntermediate: s.handleControlFrame,
+	}
+	maxQueueBytes := s.server.options.Limits.MaxConnectionQueueBytes
+	for {
+		if s.conn.QueuedBytes() > maxQueueBytes {
+			s.flushPayments()
+			_ = s.conn.WaitForDrain(s.ctx, maxQueueBytes) // A closed connection is handled below.
+		}
+		source.messageDeadline = time.Time{}
+		header, err := reader.NextFrame()
+		if err != nil {
+			return err
+		}
+		source.messageDeadline = time.Now().Add(s.server.getTimeout())
+		switch {
+		case header.OpCode.IsControl():
+			err = s.handleControlFrame(header, reader)
+		case s.ctx.Err() != nil:
+			// Unread bytes would reset the connection before the client has read the close frame.
+			err = reader.Discard()
+		case header.Fin:
+			_, err = s.receiveMessage(&messageReader{reader: reader}, header.Length)
+		default:
+			_, err = s.receiveMessage(&messageReader{reader: reader}, -1)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// messageReader repeats io.EOF at the end of a message, where wsutil.Reader reports a usage error.
+type messageReader struct {
+	reader *wsutil.Reader
+	err    error
+}
+
+func (m *messageReader) Read(buffer []byte) (byteCount int, err error) {
+	if m.err == nil {
+		byteCount, m.err = m.reader.Read(buffer)
+	}
+	return byteCount, m.err
+}
+
+func (s *session) handleControlFrame(header ws.Header, reader io.Reader) error {
+	payload, err := io.ReadAll(reader)
+	if err != nil {
+		return err
+	}
+	if header.OpCode == ws.OpClose {
+		return errClosedByClient
+	}
+	if header.OpCode == ws.OpPing {
+		s.conn.enqueue(newFrame(ws.OpPong, payload))
+	}
+	return nil
+}

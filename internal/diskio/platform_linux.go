@@ -1,0 +1,39 @@
+package diskio
+
+import (
+	"errors"
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+// writeBack sends a range of dirty pages to the disk and waits. It flushes neither the disk's cache
+// nor the metadata. It consumes a writeback error, which a later fsync would not report again.
+func writeBack(file *os.File, offset, length int64) error {
+	return os.NewSyscallError("sync_file_range", retryOnInterrupt(func() error {
+		return unix.SyncFileRange(int(file.Fd()), offset, length, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT)
+	}))
+}
+
+// SyncData makes the data of file durable, with the metadata that is needed to read it.
+func SyncData(file *os.File) error {
+	return os.NewSyscallError("fdatasync", retryOnInterrupt(func() error { return unix.Fdatasync(int(file.Fd())) }))
+}
+
+// OpenDirect is os.OpenFile that bypasses the page cache if the file system can. Buffers, offsets
+// and lengths must be multiples of PageBytes.
+func OpenDirect(path string, flags int) (*os.File, error) {
+	file, err := os.OpenFile(path, flags|unix.O_DIRECT, FileMode)
+	if errors.Is(err, unix.EINVAL) {
+		return os.OpenFile(path, flags, FileMode)
+	}
+	return file, err
+}
+
+func retryOnInterrupt(call func() error) error {
+	for {
+		if err := call(); !errors.Is(err, unix.EINTR) {
+			return err
+		}
+	}
+}

@@ -1,0 +1,138 @@
+package entrystore
+
+import (
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/zamora-pay/zanzibar/internal/chain"
+	"github.com/zamora-pay/zanzibar/internal/diskio"
+)
+
+// Contents is what Open found on the disk.
+type Contents struct {
+	// Entries are in write order. They may include entries below the argument of an earlier Trim.
+	Entries []*chain.Entry
+	// State is the newest state, or nil if none was written.
+	State []byte
+	// IsDamaged reports that an acknowledged write may be missing. Entries and State hold what is
+	// readable. Open keeps reporting the damage until a Write has succeeded.
+	IsDamaged bool
+}
+
+// recovery accumulates the segments of a store, in order.
+type recovery struct {
+	contents Contents
+	segments []*segment
+	// newest is the last whole record, and tailIndex is the index of its segment.
+	newest    recordHeader
+	tailIndex int
+	// consecutiveFrom is the first record of the run without a gap that ends at newest.
+	consecutiveFrom uint64
+	// greatestNumber also counts the records of which only the header is readable.
+	greatestNumber uint64
+	// buffer is reused for every file.
+	buffer []byte
+}
+
+func (r *recovery) readSegment(path string, number uint64) error {
+	file, err := diskio.OpenDirect(path, os.O_RDONLY)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = file.Close() }()
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	size := int(info.Size())
+	if len(r.buffer) < size {
+		r.buffer = diskio.AllocateAligned(diskio.RoundUpToPage(size))
+	}
+	if _, err := io.ReadAtLeast(file, r.buffer, size); err != nil {
+		return fmt.Errorf("read %s: %w", path, err)
+	}
+	if err := r.parseSegment(r.buffer[:size], number); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return nil
+}
+
+// parseSegment tries every page that no whole record covers, so it finds the records after a corrupt one.
+func (r *recovery) parseSegment(data []byte, number uint64) error {
+	header, isValid := decodeSegmentHeader(data)
+	if isValid && header.version > FormatVersion {
+		return fmt.Errorf("%w: version %d, this program reads version %d", ErrNewerFormat, header.version, FormatVersion)
+	}
+	current := &segment{
+		number: number, salt: header.salt, size: int64(header.size), end: diskio.PageBytes,
+		isIntact: isValid && header.number == number && uint64(len(data)) >= header.size,
+	}
+	r.segments = append(r.segments, current)
+	for offset := diskio.PageBytes; offset < len(data); offset += diskio.PageBytes {
+		record, isRecord := decodeRecordHeader(data[offset:])
+		if !isValid && offset == diskio.PageBytes {
+			current.salt = record.salt
+		}
+		if !isRecord || record.salt != current.salt || record.segment != number {
+			continue
+		}
+		r.greatestNumber = max(r.greatestNumber, record.number)
+		if r.addRecord(&record, data[offset+recordHeaderBytes:], current) {
+			current.end = int64(offset + diskio.RoundUpToPage(recordHeaderBytes+int(record.payloadBytes)))
+			offset = int(current.end) - diskio.PageBytes
+		}
+	}
+	return nil
+}
+
+// addRecord reports whether the record is whole. remainder starts at its payload.
+func (r *recovery) addRecord(record *recordHeader, remainder []byte, current *segment) bool {
+	if uint64(record.payloadBytes) > uint64(len(remainder)) {
+		return false
+	}
+	payload := remainder[:record.payloadBytes]
+	if diskio.ComputeChecksum(payload) != record.payloadChecksum {
+		return false
+	}
+	state, entries, err := decodePayload(payload)
+	if err != nil {
+		return false
+	}
+	// A record that met a full disk is written again, possibly to the next segment.
+	if record.number > r.newest.number {
+		if record.number != r.newest.number+1 || r.consecutiveFrom == 0 {
+			r.consecutiveFrom = record.number
+		}
+		r.contents.Entries = append(r.contents.Entries, entries...)
+		r.contents.State = state
+		r.newest = *record
+	}
+	r.tailIndex = len(r.segments) - 1
+	current.addRecord(record.number, entries)
+	return true
+}
+
+// describeDamage returns the evidence that an acknowledged record may be missing, or "" if there is none.
+func (r *recovery) describeDamage() string {
+	hasRecords := r.newest.number != 0
+	switch {
+	case hasRecords && r.newest.firstRequired < r.consecutiveFrom:
+		return fmt.Sprintf("record %d is missing or corrupt", r.consecutiveFrom-1)
+	case r.greatestNumber > r.newest.number+1:
+		return fmt.Sprintf("record %d is missing or corrupt", r.newest.number+1)
+	case hasRecords && r.tailIndex == len(r.segments)-1:
+		return fmt.Sprintf("segment %d is missing", r.segments[r.tailIndex].number+1)
+	}
+	expectedNumber := uint64(1)
+	if hasRecords {
+		expectedNumber = r.segments[r.tailIndex].number
+	}
+	for _, current := range r.segments[r.tailIndex:] {
+		if current.number != expectedNumber || !current.isIntact {
+			return fmt.Sprintf("segment %d is missing, truncated or has a corrupt header", expectedNumber)
+		}
+		expectedNumber++
+	}
+	return ""
+}

@@ -1,0 +1,118 @@
+package readerapi
+
+import (
+	"encoding/base64"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/rlp"
+
+	"github.com/zamora-pay/zanzibar/internal/chain"
+)
+
+const (
+	cursorFormatVersion = 1
+	maxCursorBytes      = 256
+)
+
+var errMalformedCursor = errors.New("malformed cursor")
+
+// position is all that a gateway must know to continue a stream. It names only chain data, so it
+// means the same on every gateway. Positions are comparable with ==.
+type position struct {
+	// Block is the first block that the reader has not received as final.
+	Block uint64
+	// FinalCount is the number of payments of Block that the reader has received as final.
+	FinalCount uint32
+	// Head is the newest batch or seal that the reader received before it was final, or zero.
+	Head head `rlp:"optional"`
+	// VoidedBelow is set between the void events of a payments stream: the abandoned payments
+	// before that slot have been reported.
+	VoidedBelow chain.Slot `rlp:"optional"`
+}
+
+// entryID is a prefix of an entry's hash. Producers do not lie, so it need only resist chance collisions.
+type entryID [12]byte
+
+func getEntryID(hash common.Hash) entryID { return entryID(hash[:len(entryID{})]) }
+
+// head names an entry, and through its hash all of its ancestors.
+type head struct {
+	ID     entryID
+	Block  uint64
+	Offset uint32
+	// Count is the number of payments of Block that the reader has received. In a payments stream it
+	// may lie inside the entry.
+	Count uint32
+	Epoch uint64
+	Solo  bool
+}
+
+func newHead(entry *chain.Entry) head {
+	return head{
+		ID: getEntryID(entry.Hash), Block: entry.Block, Offset: entry.Offset, Count: entry.Count,
+		Epoch: entry.Epoch, Solo: entry.Solo,
+	}
+}
+
+func (h head) isZero() bool { return h == head{} }
+
+// withFinalCount returns p after the first count payments of p.Block were received as final.
+func (p position) withFinalCount(count uint32) position {
+	p.FinalCount = count
+	if p.Head.Block <= p.Block {
+		p.Head, p.VoidedBelow = head{}, chain.Slot{}
+	}
+	return p
+}
+
+// withFinalSeal returns p after all of p.Block was received as final.
+func (p position) withFinalSeal() position {
+	p = p.withFinalCount(0)
+	p.Block++
+	return p
+}
+
+// cursorCodec converts the positions of one stream of one chain to and from cursors. A cursor is
+// the unpadded base64url of: version, RLP of the position, CRC-32. The checksum also covers the
+// genesis hash and the stream name, so a cursor of another chain or stream is refused.
+type cursorCodec struct {
+	checksumSeed uint32
+}
+
+func newCursorCodec(genesisHash common.Hash, streamName string) cursorCodec {
+	return cursorCodec{checksumSeed: crc32.ChecksumIEEE(append(genesisHash[:], streamName...))}
+}
+
+func (c cursorCodec) appendCursor(buffer []byte, at position) []byte {
+	encoded := append(append(make([]byte, 0, 64), cursorFormatVersion), chain.MustEncodeRLP(&at)...)
+	encoded = binary.BigEndian.AppendUint32(encoded, crc32.Update(c.checksumSeed, crc32.IEEETable, encoded))
+	return base64.RawURLEncoding.AppendEncode(buffer, encoded)
+}
+
+func (c cursorCodec) formatCursor(at position) string { return string(c.appendCursor(nil, at)) }
+
+func (c cursorCodec) parseCursor(cursor string) (position, error) {
+	if len(cursor) > maxCursorBytes {
+		return position{}, fmt.Errorf("%w: %d bytes, expected at most %d", errMalformedCursor, len(cursor), maxCursorBytes)
+	}
+	encoded, err := base64.RawURLEncoding.DecodeString(cursor)
+	if err != nil || len(encoded) <= crc32.Size || encoded[0] != cursorFormatVersion {
+		return position{}, fmt.Errorf("%w: expected the cursor of an event, unchanged", errMalformedCursor)
+	}
+	body, checksum := encoded[:len(encoded)-crc32.Size], encoded[len(encoded)-crc32.Size:]
+	if crc32.Update(c.checksumSeed, crc32.IEEETable, body) != binary.BigEndian.Uint32(checksum) {
+		return position{}, fmt.Errorf("%w: it is damaged, or belongs to another chain or another kind of subscription", errMalformedCursor)
+	}
+	var at position
+	if err := rlp.DecodeBytes(body[1:], &at); err != nil {
+		return position{}, fmt.Errorf("%w: %w", errMalformedCursor, err)
+	}
+	if !at.Head.isZero() && (at.Head.Block < at.Block || at.Head.Block == 0) {
+		return position{}, fmt.Errorf("%w: its head is in block %d, which is final", errMalformedCursor, at.Head.Block)
+	}
+	return at, nil
+}

@@ -1,0 +1,55 @@
+package readerapi
+
+import (
+	"github.com/zamora-pay/zanzibar/internal/jsonrpc"
+	"github.com/zamora-pay/zanzibar/proto/readerpb"
+)
+
+// subscriber is one subscription.
+type subscriber struct {
+	feed         *feed
+	subscription *jsonrpc.Subscription
+	// addresses is nil in a sequence subscription.
+	addresses addressSet
+	// binaryPrefix is the encoded subscription field. Concatenated protobuf messages merge, so it
+	// completes a shared payload. It is nil in a JSON subscription.
+	binaryPrefix []byte
+
+	// at is a position from which the stream continues with no gap or repeat. The feed owns it while
+	// the subscriber is a member, and the goroutine of catchUp otherwise.
+	at position
+
+	// The feed's mutex guards these.
+	shard        int
+	memberIndex  int
+	isOverflowed bool
+}
+
+func newSubscriber(feed *feed, subscription *jsonrpc.Subscription, addresses addressSet, start position) *subscriber {
+	reader := &subscriber{feed: feed, subscription: subscription, addresses: addresses, at: start, memberIndex: notMember}
+	if feed.stream.format == formatSequenceProtobuf {
+		reader.binaryPrefix = mustMarshal(&readerpb.Event{Subscription: subscription.ID()})
+	}
+	return reader
+}
+
+func (s *subscriber) isMember() bool { return s.memberIndex != notMember }
+
+func (s *subscriber) hasFullQueue() bool {
+	return s.subscription.Conn().QueuedBytes() > s.feed.service.limits.LiveQueueBytes
+}
+
+// send queues one payload. It is variadic so that a feed shares one slice among its members.
+func (s *subscriber) send(payload ...[]byte) error {
+	if s.binaryPrefix != nil {
+		return s.subscription.NotifyBinary(s.binaryPrefix, payload[0])
+	}
+	return s.subscription.Notify(payload...)
+}
+
+func (s *subscriber) disconnect(reason, message string) {
+	if conn := s.subscription.Conn(); conn.Context().Err() == nil {
+		s.feed.service.metrics.disconnects.WithLabelValues(reason).Inc()
+		conn.Close(message)
+	}
+}

@@ -1,8 +1,11 @@
 package chain
 
 import (
+	"bytes"
+
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/params"
 	"github.com/holiman/uint256"
 )
 
@@ -24,13 +27,44 @@ type Payment struct {
 	CumulativeGasUsed uint64
 }
 
-// Decode fills p from a signed transaction and keeps a reference to raw. It does not recover the sender.
+// Decode fills p from a signed transaction and keeps a reference to raw. It checks only the
+// encoding, does not recover the sender, and allocates nothing unless it fails.
 func (p *Payment) Decode(raw []byte) error {
-	var transaction types.Transaction
-	if err := transaction.UnmarshalBinary(raw); err != nil {
+	var fields transactionFields
+	if err := fields.decode(raw); err != nil {
 		return err
 	}
-	*p = Payment{Raw: raw, Hash: transaction.Hash(), To: *transaction.To(), Nonce: transaction.Nonce(), GasUsed: 21000}
-	p.Value.SetFromBig(transaction.Value())
+	p.setFields(raw, &fields)
 	return nil
+}
+
+func (p *Payment) setFields(raw []byte, fields *transactionFields) {
+	*p = Payment{
+		Raw: raw, Hash: ComputeKeccak(raw), To: common.Address(fields.to), Nonce: fields.nonce,
+		GasUsed: ComputeGasUsed(fields.calldata, fields.accessAddressCount, fields.accessKeyCount),
+	}
+	p.Value.SetBytes(fields.value)
+}
+
+// Type returns the EIP-2718 type of a decoded payment.
+func (p *Payment) Type() uint8 {
+	if p.Raw[0] > maxTransactionType {
+		return types.LegacyTxType
+	}
+	return p.Raw[0]
+}
+
+// ComputeGasUsed returns the gas of a transfer under Prague's rules: the greater of the intrinsic gas
+// and the EIP-7623 floor. The counts are the addresses and the storage keys of its access list.
+func ComputeGasUsed(calldata []byte, accessAddressCount, accessKeyCount int) uint64 {
+	return max(computeGasBounds(calldata, accessAddressCount, accessKeyCount))
+}
+
+func computeGasBounds(calldata []byte, accessAddressCount, accessKeyCount int) (intrinsic, floor uint64) {
+	zeroCount := uint64(bytes.Count(calldata, []byte{0}))
+	nonZeroCount := uint64(len(calldata)) - zeroCount
+	intrinsic = params.TxGas + zeroCount*params.TxDataZeroGas + nonZeroCount*params.TxDataNonZeroGasEIP2028 +
+		uint64(accessAddressCount)*params.TxAccessListAddressGas + uint64(accessKeyCount)*params.TxAccessListStorageKeyGas
+	floor = params.TxGas + (zeroCount+nonZeroCount*params.TxTokenPerNonZeroByte)*params.TxCostFloorPerToken
+	return intrinsic, floor
 }

@@ -1,0 +1,174 @@
+package allocation
+
+import (
+	"bytes"
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/holiman/uint256"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+)
+
+// Row is one opening balance.
+type Row struct {
+	Address common.Address
+	Balance uint256.Int
+	// Line is the row's line number in the CSV file, counted from 1.
+	Line int
+}
+
+const (
+	addressColumnName = "address"
+	balanceColumnName = "balance"
+)
+
+var (
+	// headerDelimiterPattern captures the delimiter beside the name of the address column.
+	headerDelimiterPattern = regexp.MustCompile(`(?im)(?:^[" ]*address[" ]*([,;\t])|([,;\t])[" ]*address[" ]*(?:[,;\t\r]|$))`)
+	scientificPattern      = regexp.MustCompile(`^[0-9]+([.,][0-9]+)?[eE][+-]?[0-9]+$`)
+)
+
+// csvLayout is what the header says about the rows.
+type csvLayout struct {
+	addressColumn, balanceColumn int
+	// columnNames has the header's cells in lower case.
+	columnNames []string
+}
+
+// ReadCSV reads opening balances from a file whose header names the columns address and balance.
+//
+// It accepts what spreadsheets save: UTF-8 or UTF-16 with a byte order mark; commas, semicolons or tabs;
+// quotes and padding; blank rows; title rows; other named columns. An error names the line.
+func ReadCSV(input io.Reader) ([]Row, error) {
+	contents, err := io.ReadAll(transform.NewReader(input, unicode.BOMOverride(unicode.UTF8.NewDecoder())))
+	if err != nil {
+		return nil, fmt.Errorf("read balances: %w", err)
+	}
+	reader := newCSVReader(contents)
+	var layout *csvLayout
+	var rows []Row
+	firstLines := make(map[common.Address]int)
+	for {
+		cells, line, err := readCells(reader)
+		if errors.Is(err, io.EOF) {
+			break
+		} else if err != nil {
+			return nil, err
+		}
+		if layout == nil {
+			if layout, err = parseHeader(cells); err != nil {
+				return nil, fmt.Errorf("line %d: %w", line, err)
+			}
+			continue
+		}
+		row := Row{Line: line}
+		if err := layout.parseRow(cells, &row); err != nil {
+			return nil, fmt.Errorf("line %d: %w", line, err)
+		}
+		if firstLine, exists := firstLines[row.Address]; exists {
+			return nil, fmt.Errorf("line %d: duplicate address %s, first on line %d", line, row.Address, firstLine)
+		}
+		firstLines[row.Address] = line
+		rows = append(rows, row)
+	}
+	if layout == nil {
+		return nil, errors.New("line 1: no header found, expected \"address,balance\"")
+	}
+	return rows, nil
+}
+
+func newCSVReader(contents []byte) *csv.Reader {
+	reader := csv.NewReader(bytes.NewReader(contents))
+	if match := headerDelimiterPattern.FindSubmatch(contents); match != nil {
+		reader.Comma = rune(slices.Concat(match[1], match[2])[0])
+	}
+	// TrimLeadingSpace would also consume a tab that delimits an empty cell.
+	reader.FieldsPerRecord, reader.ReuseRecord, reader.TrimLeadingSpace = -1, true, reader.Comma != '\t'
+	return reader
+}
+
+// readCells returns the next row that is not blank, without padding and without empty cells at its end.
+func readCells(reader *csv.Reader) (cells []string, line int, err error) {
+	for len(cells) == 0 {
+		if cells, err = reader.Read(); err != nil {
+			return nil, 0, err
+		}
+		usedCount := 0
+		for index := range cells {
+			if cells[index] = strings.TrimSpace(cells[index]); cells[index] != "" {
+				usedCount = index + 1
+			}
+		}
+		cells = cells[:usedCount]
+	}
+	line, _ = reader.FieldPos(0)
+	return cells, line, nil
+}
+
+// parseHeader returns nil for a title row. A row that holds an address is never skipped as a title.
+func parseHeader(cells []string) (*csvLayout, error) {
+	layout := new(csvLayout)
+	for _, cell := range cells {
+		layout.columnNames = append(layout.columnNames, strings.ToLower(cell))
+	}
+	layout.addressColumn = slices.Index(layout.columnNames, addressColumnName)
+	layout.balanceColumn = slices.Index(layout.columnNames, balanceColumnName)
+	if layout.addressColumn < 0 || layout.balanceColumn < 0 {
+		if slices.ContainsFunc(cells, func(cell string) bool { return strings.HasPrefix(cell, "0x") || common.IsHexAddress(cell) }) {
+			return nil, errors.New("an account precedes the header, expected \"address,balance\" first")
+		}
+		return nil, nil
+	}
+	for _, column := range []int{layout.addressColumn, layout.balanceColumn} {
+		if slices.Contains(layout.columnNames[column+1:], layout.columnNames[column]) {
+			return nil, fmt.Errorf("the header has two %s columns", layout.columnNames[column])
+		}
+	}
+	return layout, nil
+}
+
+func (l *csvLayout) parseRow(cells []string, row *Row) (err error) {
+	// An unquoted 1,000 would otherwise be read as 1.
+	if len(cells) > len(l.columnNames) {
+		return fmt.Errorf("%d cells, but the header has %d; write balances without separators", len(cells), len(l.columnNames))
+	}
+	cells = append(cells, make([]string, len(l.columnNames)-len(cells))...)
+	if row.Address, err = parseAddress(cells[l.addressColumn]); err != nil {
+		return err
+	}
+	return parseBalance(cells[l.balanceColumn], &row.Balance)
+}
+
+// parseAddress verifies the EIP-55 checksum of an address in mixed case.
+func parseAddress(cell string) (common.Address, error) {
+	if !common.IsHexAddress(cell) {
+		return common.Address{}, fmt.Errorf("address %q is invalid, expected 0x and 40 hexadecimal digits", cell)
+	}
+	address, digits := common.HexToAddress(cell), cell[len(cell)-2*common.AddressLength:]
+	if digits != strings.ToLower(digits) && digits != strings.ToUpper(digits) && digits != address.Hex()[2:] {
+		return common.Address{}, fmt.Errorf("address %s fails its EIP-55 checksum; copy it again from its source", cell)
+	}
+	return address, nil
+}
+
+func parseBalance(cell string, balance *uint256.Int) error {
+	switch {
+	case cell == "":
+		return errors.New("balance is empty")
+	case strings.Trim(cell, "0123456789") == "":
+		if err := balance.SetFromDecimal(cell); err != nil {
+			return fmt.Errorf("balance %s exceeds 2^256-1", cell)
+		}
+		return nil
+	case scientificPattern.MatchString(cell):
+		return fmt.Errorf("balance %q is in scientific notation and may have lost digits; format the column as text and enter all digits", cell)
+	}
+	return fmt.Errorf("balance %q is invalid, expected a whole number of base units in decimal digits, with no sign or separator", cell)
+}

@@ -1,0 +1,74 @@
+package chain
+
+import (
+	"errors"
+	"fmt"
+	"math"
+
+	"github.com/holiman/uint256"
+)
+
+// Errors of the stateless checks. Clients match on the texts, which are go-ethereum's where it has the check.
+var (
+	ErrOversizedData    = errors.New("oversized data")
+	ErrContractCreation = errors.New("contract creation is not supported")
+	ErrUnprotected      = errors.New("only replay-protected (EIP-155) transactions allowed over RPC")
+	ErrInvalidSender    = errors.New("invalid sender")
+	ErrGasLimit         = errors.New("exceeds block gas limit")
+	ErrIntrinsicGas     = errors.New("intrinsic gas too low")
+	ErrFloorDataGas     = errors.New("insufficient gas for floor data gas cost")
+	ErrTipAboveFeeCap   = errors.New("max priority fee per gas higher than max fee per gas")
+	ErrFeeCapTooLow     = errors.New("max fee per gas less than block base fee")
+	ErrNonceMax         = errors.New("nonce has max value")
+)
+
+// ParsePayment decodes a signed transaction and makes every check that needs neither the ledger nor
+// signature recovery. The payment keeps a reference to raw.
+func ParsePayment(genesis *Genesis, raw []byte) (*Payment, error) {
+	if len(raw) > MaxPaymentBytes {
+		return nil, fmt.Errorf("%w: transaction size %d, limit %d", ErrOversizedData, len(raw), MaxPaymentBytes)
+	}
+	var fields transactionFields
+	if err := fields.decode(raw); err != nil {
+		return nil, err
+	}
+	if _, err := fields.checkSignature(genesis.ChainID); err != nil {
+		return nil, err
+	}
+	if fields.nonce == math.MaxUint64 {
+		return nil, fmt.Errorf("%w: nonce %d", ErrNonceMax, fields.nonce)
+	}
+	if err := fields.checkGasLimit(genesis.BlockGasLimit); err != nil {
+		return nil, err
+	}
+	if err := fields.checkFeeCaps(genesis.BaseFee); err != nil {
+		return nil, err
+	}
+	payment := new(Payment)
+	payment.setFields(raw, &fields)
+	return payment, nil
+}
+
+func (f *transactionFields) checkGasLimit(blockGasLimit uint64) error {
+	intrinsic, floor := computeGasBounds(f.calldata, f.accessAddressCount, f.accessKeyCount)
+	switch {
+	case f.gasLimit > blockGasLimit:
+		return fmt.Errorf("%w: gas %d, limit %d", ErrGasLimit, f.gasLimit, blockGasLimit)
+	case f.gasLimit < intrinsic:
+		return fmt.Errorf("%w: gas %d, minimum needed %d", ErrIntrinsicGas, f.gasLimit, intrinsic)
+	case f.gasLimit < floor:
+		return fmt.Errorf("%w: gas %d, minimum needed %d", ErrFloorDataGas, f.gasLimit, floor)
+	}
+	return nil
+}
+
+func (f *transactionFields) checkFeeCaps(baseFee uint64) error {
+	tipCap, feeCap := new(uint256.Int).SetBytes(f.tipCap), new(uint256.Int).SetBytes(f.feeCap)
+	switch {
+	case tipCap.Gt(feeCap):
+		return fmt.Errorf("%w: maxPriorityFeePerGas: %s, maxFeePerGas: %s", ErrTipAboveFeeCap, tipCap.Dec(), feeCap.Dec())
+	case feeCap.LtUint64(baseFee):
+		return fmt.Errorf("%w: maxFeePerGas: %s, baseFee: %d", ErrFeeCapTooLow, feeCap.Dec(), baseFee)
+	}
+	return nil
+}

@@ -1,0 +1,160 @@
+package ledger
+
+import (
+	"fmt"
+	"unsafe"
+
+	"github.com/ethereum/go-ethereum/common"
+)
+
+const (
+	recordsPerPage = uint32(hugePageBytes / unsafe.Sizeof(accountRecord{}))
+	minRecordCount = 8
+	minSlotCount   = 16
+	// maxAccountCount keeps an account index below noticeSubject, and the slot count within 32 bits.
+	maxAccountCount = 1 << 30
+
+	// Growth starts at a load of 5/8. Each account creation then does one step of it, and these step
+	// sizes end it before a load of 3/4.
+	touchedSlotsPerStep  = 128
+	movedAccountsPerStep = 8
+)
+
+// accountRecord fills one 64-byte cache line.
+type accountRecord struct {
+	Account
+	address common.Address
+	// newestUndo is described at findNewestUndo.
+	newestUndo uint32
+}
+
+// accountTable holds the accounts in creation order, with a hash index. The zero value is empty.
+//
+// Growth never pauses the caller. Records are added a page at a time. A larger index is filled in the
+// course of many account creations, while the current one stays complete and serves all lookups.
+type accountTable struct {
+	// pages have recordsPerPage records each, except that an only page doubles until it has that many.
+	pages []array[accountRecord]
+	count uint32
+	index accountIndex
+
+	// nextIndex is empty unless the index is growing. First the touchedSlotCount rises, in order to spread
+	// the page faults. Then the movedCount does: nextIndex holds the accounts below it.
+	nextIndex        accountIndex
+	touchedSlotCount int
+	movedCount       uint32
+}
+
+func (t *accountTable) getRecord(index uint32) *accountRecord {
+	return &t.pages[index/recordsPerPage].elements[index%recordsPerPage]
+}
+
+func (t *accountTable) findAccount(address *common.Address) (index uint32, exists bool) {
+	if len(t.index.elements) == 0 {
+		return 0, false
+	}
+	mask := t.index.getMask()
+	slot, tag := splitHash(hashAddress(address), mask)
+	for ; t.index.elements[slot] != 0; slot = (slot + 1) & mask {
+		if value := t.index.elements[slot]; value&^mask == tag && t.getRecord(value&mask-1).address == *address {
+			return value&mask - 1, true
+		}
+	}
+	return 0, false
+}
+
+// createAccount adds a zero account for an address that the table lacks, and returns its index.
+func (t *accountTable) createAccount(address *common.Address) uint32 {
+	if len(t.index.elements) == 0 {
+		t.index = newAccountIndex(minSlotCount)
+	}
+	index := t.count
+	*t.appendRecord() = accountRecord{address: *address}
+	t.index.insertAccount(hashAddress(address), index)
+	t.advanceGrowth()
+	return index
+}
+
+// appendRecord adds a record with undefined contents, and does not index it.
+func (t *accountTable) appendRecord() *accountRecord {
+	switch {
+	case t.count == maxAccountCount:
+		panic(fmt.Errorf("the ledger is full at %d accounts", t.count))
+	case len(t.pages) == 0:
+		t.pages = append(t.pages, allocateArray[accountRecord](minRecordCount))
+	case t.count == uint32(len(t.pages))*recordsPerPage:
+		t.pages = append(t.pages, allocateArray[accountRecord](int(recordsPerPage)))
+	case t.count < recordsPerPage && int(t.count) == len(t.pages[0].elements):
+		t.pages[0] = t.pages[0].copyWithLength(2 * int(t.count))
+	}
+	t.count++
+	return t.getRecord(t.count - 1)
+}
+
+func isOverloaded(accountCount uint32, slotCount int) bool { return 8*int(accountCount) > 5*slotCount }
+
+func (t *accountTable) advanceGrowth() {
+	if len(t.nextIndex.elements) == 0 {
+		if !isOverloaded(t.count, len(t.index.elements)) {
+			return
+		}
+		t.nextIndex = newAccountIndex(2 * len(t.index.elements))
+	}
+	if untouched := t.nextIndex.elements[t.touchedSlotCount:]; len(untouched) > 0 {
+		untouched[0] = 0
+		t.touchedSlotCount += min(touchedSlotsPerStep, len(untouched))
+		return
+	}
+	for end := min(t.movedCount+movedAccountsPerStep, t.count); t.movedCount < end; t.movedCount++ {
+		t.nextIndex.insertAccount(hashAddress(&t.getRecord(t.movedCount).address), t.movedCount)
+	}
+	if t.movedCount == t.count {
+		t.index.free()
+		t.index, t.nextIndex, t.touchedSlotCount, t.movedCount = t.nextIndex, accountIndex{}, 0, 0
+	}
+}
+
+func (t *accountTable) removeNewest() {
+	t.count--
+	hash := hashAddress(&t.getRecord(t.count).address)
+	t.index.removeNewest(hash, t.count)
+	if t.movedCount > t.count {
+		t.nextIndex.removeNewest(hash, t.count)
+		t.movedCount = t.count
+	}
+}
+
+// buildIndex indexes the records of a table that was filled with appendRecord alone.
+func (t *accountTable) buildIndex() error {
+	slotCount := minSlotCount
+	for isOverloaded(t.count, slotCount) {
+		slotCount *= 2
+	}
+	t.index = newAccountIndex(slotCount)
+	for index := range t.count {
+		address := &t.getRecord(index).address
+		if _, exists := t.findAccount(address); exists {
+			return fmt.Errorf("%w: %s", ErrDuplicateAccount, *address)
+		}
+		t.index.insertAccount(hashAddress(address), index)
+	}
+	return nil
+}
+
+func (t *accountTable) clone() accountTable {
+	clone := *t
+	clone.index.array, clone.nextIndex.array = t.index.clone(), t.nextIndex.clone()
+	clone.pages = make([]array[accountRecord], len(t.pages))
+	for index := range t.pages {
+		clone.pages[index] = t.pages[index].clone()
+	}
+	return clone
+}
+
+func (t *accountTable) free() {
+	for index := range t.pages {
+		t.pages[index].free()
+	}
+	t.index.free()
+	t.nextIndex.free()
+}

@@ -1,0 +1,103 @@
+package ledger
+
+import (
+	"fmt"
+	"math/bits"
+	"runtime"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/holiman/uint256"
+
+	"github.com/zamora-pay/zanzibar/internal/chain"
+)
+
+// Check returns the error that Apply would return, and changes nothing.
+func (l *Ledger) Check(payment *chain.Payment) error {
+	defer runtime.KeepAlive(l)
+	var fee uint256.Int
+	_, err := l.checkPayment(payment, &fee)
+	return err
+}
+
+// Apply executes a payment whose Sender is set. It charges the base fee for GasUsed, and pays it to the
+// fee account. A refusal is a *RefusalError and changes nothing.
+func (l *Ledger) Apply(payment *chain.Payment) error {
+	defer runtime.KeepAlive(l)
+	var fee uint256.Int
+	senderIndex, err := l.checkPayment(payment, &fee)
+	if err != nil {
+		return err
+	}
+	sender := l.beginChange(senderIndex, false)
+	sender.Nonce++
+	sender.Balance.Sub(sender.Balance.Sub(&sender.Balance, &fee), &payment.Value)
+	l.creditAccount(&payment.To, &payment.Value)
+	l.creditAccount(&l.genesis.FeeAccount, &fee)
+	return nil
+}
+
+// checkPayment sets fee, and returns the index of the sender if the payment can be executed.
+func (l *Ledger) checkPayment(payment *chain.Payment, fee *uint256.Int) (uint32, error) {
+	fee[1], fee[0] = bits.Mul64(l.genesis.BaseFee, payment.GasUsed)
+	sender := &Account{}
+	index, exists := l.accounts.findAccount(&payment.Sender)
+	if exists {
+		sender = &l.accounts.getRecord(index).Account
+	}
+	var cost uint256.Int
+	_, overflow := cost.AddOverflow(fee, &payment.Value)
+	rejection := l.notices.getRejection(&payment.Hash)
+
+	var reason error
+	switch {
+	case rejection != "":
+		reason = ErrRejected
+	case payment.Nonce < sender.Nonce:
+		reason = ErrNonceTooLow
+	case payment.Nonce > sender.Nonce:
+		reason = ErrNonceTooHigh
+	case !exists || overflow || sender.Balance.Lt(&cost):
+		reason = ErrInsufficientFunds
+	default:
+		return index, nil
+	}
+	return 0, &RefusalError{
+		Reason: reason, Rejection: rejection, Nonce: payment.Nonce, ExpectedNonce: sender.Nonce,
+		Balance: sender.Balance, Value: payment.Value, Fee: *fee,
+	}
+}
+
+// creditAccount creates no account for a zero amount.
+func (l *Ledger) creditAccount(address *common.Address, amount *uint256.Int) {
+	if amount.IsZero() {
+		return
+	}
+	index, exists := l.accounts.findAccount(address)
+	if !exists {
+		index = l.accounts.createAccount(address)
+	}
+	account := l.beginChange(index, !exists)
+	account.Balance.Add(&account.Balance, amount)
+}
+
+// ApplyEntry applies the payments or notices of an entry of any kind, and returns the checkpoint after
+// them. On error nothing has changed.
+func (l *Ledger) ApplyEntry(entry *chain.Entry) (Version, error) {
+	if err := entry.DecodeBody(); err != nil {
+		return 0, err
+	}
+	previousCheckpoint := l.checkpoint
+	start := l.Checkpoint()
+	payments := entry.Payments()
+	for index := range payments {
+		if err := l.Apply(&payments[index]); err != nil {
+			l.Revert(start)
+			l.checkpoint = previousCheckpoint
+			return 0, fmt.Errorf("payment %d of block %d: %w", int(entry.FirstIndex)+index, entry.Block, err)
+		}
+	}
+	for _, notice := range entry.Notices() {
+		l.ApplyNotice(notice)
+	}
+	return l.Checkpoint(), nil
+}

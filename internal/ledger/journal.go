@@ -1,0 +1,172 @@
+package ledger
+
+import (
+	"fmt"
+	"runtime"
+)
+
+const (
+	// Level n of an undo record's links skips the account's other records in the same aligned segment of
+	// 2^(n*skipLevelBits) journal positions, so a read follows at most 2^skipLevelBits links per level.
+	skipLevelCount = 5
+	skipLevelBits  = 5
+
+	// createdFlag marks the undo record of an account that did not exist before.
+	createdFlag = 1 << 31
+	// noticeSubject marks the undo record of a notice. It is no valid account index.
+	noticeSubject = createdFlag - 1
+)
+
+// undoRecord is the value of an account before its first change after a checkpoint. It takes 64 bytes.
+type undoRecord struct {
+	before Account
+	// subject is the account index, possibly with createdFlag, or noticeSubject.
+	subject uint32
+	// distances[n] leads back to the account's newest record in an earlier segment of level n, or is 0
+	// for none. So distances[0] leads to its previous record. A target may have been released.
+	distances [skipLevelCount]uint32
+}
+
+func (u *undoRecord) getAccountIndex() uint32 { return u.subject &^ createdFlag }
+
+// findLinkTarget returns the position that a link of the record at position leads to, if that is at or after minimum.
+func (u *undoRecord) findLinkTarget(level int, position, minimum uint64) (uint64, bool) {
+	distance := uint64(u.distances[level])
+	return position - distance, distance != 0 && distance <= position-minimum
+}
+
+// findNewestUndo returns the newest undo record of an account, or nil if none is at or after minimum.
+//
+// record.newestUndo holds only the low 32 bits of a position, and Release does not clear it. A stale
+// value that wraps around into the journal always meets a record of another subject, because appending
+// a record for this account would have replaced the value.
+func (l *Ledger) findNewestUndo(index uint32, record *accountRecord, minimum uint64) (*undoRecord, uint64) {
+	age := uint64(uint32(l.journal.end) - record.newestUndo)
+	if age == 0 || age > l.journal.end-minimum {
+		return nil, 0
+	}
+	undo := l.journal.getElement(l.journal.end - age)
+	if undo.getAccountIndex() != index {
+		return nil, 0
+	}
+	return undo, l.journal.end - age
+}
+
+// findOldestUndo returns the undo record that holds the value of an account at a readable version, or
+// nil if the account has not changed since.
+func (l *Ledger) findOldestUndo(index uint32, at Version) *undoRecord {
+	undo, position := l.findNewestUndo(index, l.accounts.getRecord(index), uint64(at))
+	if undo == nil {
+		return nil
+	}
+	for level := skipLevelCount - 1; level >= 0; {
+		if target, found := undo.findLinkTarget(level, position, uint64(at)); found {
+			undo, position = l.journal.getElement(target), target
+		} else {
+			level--
+		}
+	}
+	return undo
+}
+
+// readAccount returns the value of an account at a readable version.
+func (l *Ledger) readAccount(index uint32, at Version) *Account {
+	if undo := l.findOldestUndo(index, at); undo != nil {
+		return &undo.before
+	}
+	return &l.accounts.getRecord(index).Account
+}
+
+// beginChange journals an account unless the open group already has, and returns it for modification.
+// The pointer is valid until the next account is created.
+func (l *Ledger) beginChange(index uint32, isCreated bool) *Account {
+	record := l.accounts.getRecord(index)
+	previous, previousPosition := l.findNewestUndo(index, record, l.journal.start)
+	if previous != nil && previousPosition >= uint64(l.checkpoint) {
+		return &record.Account
+	}
+	position := l.journal.end
+	undo := l.journal.appendElement()
+	undo.before, undo.subject = record.Account, index
+	if isCreated {
+		undo.subject |= createdFlag
+	}
+	for level := 0; previous != nil && level < skipLevelCount; level++ {
+		if shift := level * skipLevelBits; position>>shift != previousPosition>>shift {
+			undo.distances[level] = uint32(position - previousPosition)
+		} else if target, found := previous.findLinkTarget(level, previousPosition, l.journal.start); found {
+			undo.distances[level] = uint32(position - target)
+		}
+	}
+	record.newestUndo = uint32(position)
+	return &record.Account
+}
+
+// Checkpoint ends the open group of changes, and returns the version of the newest state.
+func (l *Ledger) Checkpoint() Version {
+	l.checkpoint = Version(l.journal.end)
+	return l.checkpoint
+}
+
+// Revert undoes all changes after a version, those of the open group included. It panics if the version
+// is released or in the future.
+func (l *Ledger) Revert(to Version) {
+	defer runtime.KeepAlive(l)
+	l.requireReadable(to)
+	for position := l.journal.end; position > uint64(to); {
+		position--
+		switch undo := l.journal.getElement(position); {
+		case undo.subject == noticeSubject:
+			l.notices.removeNewest()
+		case undo.subject&createdFlag != 0:
+			l.accounts.removeNewest()
+		default:
+			record := l.accounts.getRecord(undo.subject)
+			record.Account, record.newestUndo = undo.before, uint32(position)-undo.distances[0]
+		}
+	}
+	l.journal.truncateAt(uint64(to))
+	l.checkpoint = to
+}
+
+// Release makes the versions below oldest unreadable, and frees their undo records. The newest
+// checkpoint always stays readable.
+func (l *Ledger) Release(oldest Version) { l.journal.dropBefore(uint64(min(oldest, l.checkpoint))) }
+
+// GetChanges returns one Change for each account that was written between two checkpoints, in the order
+// of first write. It panics if either is released or in the future.
+func (l *Ledger) GetChanges(from, to Version) []Change {
+	defer runtime.KeepAlive(l)
+	l.requireReadable(from)
+	l.requireReadable(to)
+	if from >= to {
+		return nil
+	}
+	changes := make([]Change, 0, to-from)
+	for position := uint64(from); position < uint64(to); position++ {
+		undo := l.journal.getElement(position)
+		if _, isRepeat := undo.findLinkTarget(0, position, uint64(from)); isRepeat || undo.subject == noticeSubject {
+			continue
+		}
+		index := undo.getAccountIndex()
+		changes = append(changes, Change{
+			Address: l.accounts.getRecord(index).address, Before: undo.before, After: *l.readAccount(index, to),
+		})
+	}
+	return changes
+}
+
+// checkReadable returns an ErrVersionUnavailable that names the readable range, or nil.
+func (l *Ledger) checkReadable(version Version) error {
+	if l.isReadable(version) {
+		return nil
+	}
+	return fmt.Errorf("%w: version %d, readable %d to %d, closed %t",
+		ErrVersionUnavailable, version, l.journal.start, l.checkpoint, l.isClosed)
+}
+
+func (l *Ledger) requireReadable(version Version) {
+	if err := l.checkReadable(version); err != nil {
+		panic(err)
+	}
+}

@@ -1,0 +1,66 @@
+package ledger
+
+import (
+	"fmt"
+	"runtime"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+const hugePageBytes = 2 << 20
+
+// array is a zeroed slice of a pointer-free type. From hugePageBytes on it lies outside the Go heap,
+// where it does not count towards the collector's heap target and can use huge pages.
+type array[T any] struct {
+	elements []T
+	// mapping is nil if elements is on the Go heap.
+	mapping *mapping
+}
+
+// mapping owns anonymous memory, which is unmapped when the mapping becomes unreachable.
+type mapping struct {
+	memory  []byte
+	cleanup runtime.Cleanup
+}
+
+// allocateArray panics if the system is out of memory, as make does.
+func allocateArray[T any](length int) array[T] {
+	byteCount := length * int(unsafe.Sizeof(*new(T)))
+	if byteCount < hugePageBytes {
+		return array[T]{elements: make([]T, length)}
+	}
+	// The extra huge page allows alignment. Its memory is never touched.
+	memory, err := unix.Mmap(-1, 0, byteCount+hugePageBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
+	if err != nil {
+		panic(fmt.Errorf("map %d bytes for the ledger: %w", byteCount, err))
+	}
+	aligned := memory[-uintptr(unsafe.Pointer(&memory[0]))%hugePageBytes:][:byteCount]
+	adviseHugePages(aligned)
+	owner := &mapping{memory: memory}
+	owner.cleanup = runtime.AddCleanup(owner, unmapMemory, memory)
+	return array[T]{elements: unsafe.Slice((*T)(unsafe.Pointer(&aligned[0])), length), mapping: owner}
+}
+
+func unmapMemory(memory []byte) {
+	if err := unix.Munmap(memory); err != nil {
+		panic(fmt.Errorf("unmap %d bytes of the ledger: %w", len(memory), err))
+	}
+}
+
+// copyWithLength returns a new array that starts with the elements of a.
+func (a *array[T]) copyWithLength(length int) array[T] {
+	result := allocateArray[T](length)
+	copy(result.elements, a.elements)
+	return result
+}
+
+func (a *array[T]) clone() array[T] { return a.copyWithLength(len(a.elements)) }
+
+func (a *array[T]) free() {
+	if a.mapping != nil {
+		a.mapping.cleanup.Stop()
+		unmapMemory(a.mapping.memory)
+	}
+	*a = array[T]{}
+}

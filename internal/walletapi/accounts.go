@@ -1,0 +1,65 @@
+package walletapi
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/tidwall/gjson"
+
+	"github.com/zamora-pay/zanzibar/internal/chainview"
+	"github.com/zamora-pay/zanzibar/internal/jsonrpc"
+)
+
+// maxAccountAttempts bounds the reads of a state that the node drops between the view and the read.
+const maxAccountAttempts = 3
+
+func (a *api) getBalance(call *jsonrpc.Call) ([]byte, error) {
+	account, err := a.getAccount(call)
+	if err != nil {
+		return nil, err
+	}
+	return []byte(`"` + account.Balance.Hex() + `"`), nil
+}
+
+func (a *api) getNonce(call *jsonrpc.Call) ([]byte, error) {
+	account, err := a.getAccount(call)
+	if err != nil {
+		return nil, err
+	}
+	return appendQuantity(nil, "", account.Nonce), nil
+}
+
+func (a *api) getAccount(call *jsonrpc.Call) (chainview.Account, error) {
+	var addressValue, blockValue gjson.Result
+	if err := call.ParseParams(1, &addressValue, &blockValue); err != nil {
+		return chainview.Account{}, err
+	}
+	address, err := parseAddress(addressValue)
+	if err != nil {
+		return chainview.Account{}, err
+	}
+	selector, err := parseBlockSelector(blockValue)
+	if err != nil {
+		return chainview.Account{}, err
+	}
+	for range maxAccountAttempts {
+		reference, err := a.resolveBlock(call, selector)
+		if err != nil {
+			return chainview.Account{}, err
+		}
+		if reference == nil {
+			return chainview.Account{}, jsonrpc.Errorf(jsonrpc.CodeInvalidInput, "header not found")
+		}
+		entry := reference.view.Head()
+		if reference.status != chainview.StatusAccepted {
+			if entry, err = a.loadSeal(call.Context(), reference.view, reference.number); err != nil {
+				return chainview.Account{}, err
+			}
+		}
+		account, err := a.backend.GetAccount(address, entry.Position())
+		if !errors.Is(err, chainview.ErrPruned) || !selector.isTag() {
+			return account, err
+		}
+	}
+	return chainview.Account{}, fmt.Errorf("%w: the head changed during each of %d reads", chainview.ErrUnavailable, maxAccountAttempts)
+}

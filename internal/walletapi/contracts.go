@@ -1,0 +1,62 @@
+package walletapi
+
+import (
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/tidwall/gjson"
+
+	"github.com/zamora-pay/zanzibar/internal/jsonrpc"
+)
+
+// The chain has no EVM, so these answers are the same for every address at every block.
+var (
+	emptyData    = []byte(`"0x"`)
+	emptyList    = []byte("[]")
+	emptyStorage = appendData(nil, "", common.Hash{}.Bytes())
+)
+
+func callContract(call *jsonrpc.Call) ([]byte, error) {
+	var transaction, block, stateOverrides, blockOverrides gjson.Result
+	if err := call.ParseParams(1, &transaction, &block, &stateOverrides, &blockOverrides); err != nil {
+		return nil, err
+	}
+	if !transaction.IsObject() {
+		return nil, newParamError("transaction", "an object")
+	}
+	_, err := parseBlockSelector(block)
+	return emptyData, err
+}
+
+func getCode(call *jsonrpc.Call) ([]byte, error) {
+	var address, block gjson.Result
+	if err := call.ParseParams(1, &address, &block); err != nil {
+		return nil, err
+	}
+	return emptyData, checkAddressAndBlock(address, block)
+}
+
+func getStorageAt(call *jsonrpc.Call) ([]byte, error) {
+	var address, key, block gjson.Result
+	if err := call.ParseParams(2, &address, &key, &block); err != nil {
+		return nil, err
+	}
+	return emptyStorage, checkAddressAndBlock(address, block)
+}
+
+func checkAddressAndBlock(address, block gjson.Result) error {
+	if _, err := parseAddress(address); err != nil {
+		return err
+	}
+	_, err := parseBlockSelector(block)
+	return err
+}
+
+func getLogs(call *jsonrpc.Call) ([]byte, error) {
+	var filter gjson.Result
+	if err := call.ParseParams(1, &filter); err != nil {
+		return nil, err
+	}
+	if !filter.IsObject() {
+		return nil, newParamError("filter", "an object")
+	}
+	return emptyList, nil
+}

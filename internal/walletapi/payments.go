@@ -1,0 +1,94 @@
+package walletapi
+
+import (
+	"encoding/json"
+
+	"github.com/ethereum/go-ethereum/common/hexutil"
+
+	"github.com/zamora-pay/zanzibar/internal/chain"
+	"github.com/zamora-pay/zanzibar/internal/chainview"
+	"github.com/zamora-pay/zanzibar/internal/jsonrpc"
+)
+
+// findPayment returns the record of the payment that the call names, as the call's path shows it.
+func (a *api) findPayment(call *jsonrpc.Call) (chainview.PaymentRecord, error) {
+	hash, err := parseHashParams(call)
+	if err != nil {
+		return chainview.PaymentRecord{}, err
+	}
+	finalHeight := a.getHeldView().Final.Block
+	record, err := a.backend.GetPayment(call.Context(), hash)
+	if err != nil || record.Status == chainview.StatusFinal || call.IsProvisional() {
+		return record, err
+	}
+	// A solo producer may have answered the barrier of GetPayment, and only a quorum can say that a
+	// payment is not final.
+	view, err := a.waitForBarrier(call)
+	if err == nil && view.Final.Block > finalHeight {
+		record, err = a.backend.GetPayment(call.Context(), hash)
+	}
+	if record.Status == chainview.StatusProvisional {
+		record.Status = chainview.StatusAccepted
+	}
+	return record, err
+}
+
+func (a *api) getReceipt(call *jsonrpc.Call) ([]byte, error) {
+	record, err := a.findPayment(call)
+	if err != nil || !isSealed(record.Status) {
+		return nil, err
+	}
+	return appendReceipt(make([]byte, 0, receiptBytes), &record, a.genesis.BaseFee), nil
+}
+
+func (a *api) getTransactionByHash(call *jsonrpc.Call) ([]byte, error) {
+	record, err := a.findPayment(call)
+	if err != nil || record.Payment == nil {
+		return nil, err
+	}
+	return appendTransaction(make([]byte, 0, transactionBytes), &record, a.genesis.BaseFee)
+}
+
+func (a *api) getRawTransaction(call *jsonrpc.Call) ([]byte, error) {
+	record, err := a.findPayment(call)
+	if err != nil || record.Payment == nil {
+		return nil, err
+	}
+	return appendData(nil, "", record.Payment.Raw), nil
+}
+
+type slotJSON struct {
+	BlockNumber      *hexutil.Uint64 `json:"blockNumber"`
+	TransactionIndex *hexutil.Uint64 `json:"transactionIndex"`
+}
+
+func newSlotJSON(slot chain.Slot) slotJSON {
+	return slotJSON{BlockNumber: new(hexutil.Uint64(slot.Block)), TransactionIndex: new(hexutil.Uint64(slot.Index))}
+}
+
+func (a *api) getTransactionStatus(call *jsonrpc.Call) ([]byte, error) {
+	hash, err := parseHashParams(call)
+	if err != nil {
+		return nil, err
+	}
+	record, err := a.backend.GetPayment(call.Context(), hash)
+	if err != nil {
+		return nil, err
+	}
+	result := struct {
+		Status chainview.Status `json:"status"`
+		slotJSON
+		Reason *string    `json:"reason"`
+		Voided []slotJSON `json:"voided"`
+	}{Status: record.Status, Voided: []slotJSON{}}
+	if record.Payment != nil {
+		result.slotJSON = newSlotJSON(record.Slot)
+	}
+	if record.Status == chainview.StatusRejected {
+		result.Reason = &record.Reason
+	}
+	for _, slot := range record.Voided {
+		result.Voided = append(result.Voided, newSlotJSON(slot))
+	}
+	return json.Marshal(result)
+}

@@ -172,6 +172,7 @@ func (s *Store) resume(recovered *recovery) error {
 func (s *Store) Write(entries []*chain.Entry, state []byte) error {
 	s.writer.Lock()
 	defer s.writer.Unlock()
+	firstRecord := s.writer.nextRecord
 	for s.ctx.Err() == nil {
 		count, entryBytes := 0, 0
 		for ; count < len(entries) && entryBytes < maxRecordEntryBytes; count++ {
@@ -182,7 +183,7 @@ func (s *Store) Write(entries []*chain.Entry, state []byte) error {
 			s.writer.state = append(s.writer.state[:0], state...)
 		}
 		if isLast && s.writer.firstRequired == 0 {
-			s.writer.firstRequired = s.writer.nextRecord
+			s.writer.firstRequired = firstRecord
 		}
 		if err := s.writeRecord(entries[:count], entryBytes); err != nil {
 			s.cancel(fmt.Errorf("write to entry store %s: %w", s.directory, err))

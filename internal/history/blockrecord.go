@@ -1,0 +1,172 @@
+package history
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"sort"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/rlp"
+
+	"github.com/zamora-pay/zanzibar/internal/chain"
+	"github.com/zamora-pay/zanzibar/internal/diskio"
+)
+
+// A block record is a header, a directory with one item per entry, and the RLP encoding of the block.
+const (
+	blockMagic         = "ZNB"
+	blockHeaderBytes   = 72
+	directoryItemBytes = 12
+)
+
+// blockRecord is the header of a record, with the location of the record.
+type blockRecord struct {
+	file   io.ReaderAt
+	offset int64
+
+	number            uint64
+	time              uint64
+	hash              common.Hash
+	entryCount        uint32
+	bodyBytes         uint32
+	directoryChecksum uint32
+	bodyChecksum      uint32
+}
+
+// encodeBlockRecord replaces the contents of buffer with the record of block.
+func encodeBlockRecord(buffer *bytes.Buffer, block *chain.Block) error {
+	bodyOffset := blockHeaderBytes + directoryItemBytes*len(block.Entries)
+	buffer.Reset()
+	buffer.Write(make([]byte, bodyOffset))
+	if err := rlp.Encode(buffer, block); err != nil {
+		return err
+	}
+	record := buffer.Bytes()
+	body := record[bodyOffset:]
+	fields, _, _ := rlp.SplitList(body)
+	remainder, _, _ := rlp.SplitList(fields)
+	directory := record[blockHeaderBytes:blockHeaderBytes]
+	for _, entry := range block.Entries {
+		start := len(body) - len(remainder)
+		_, remainder, _ = rlp.SplitString(remainder)
+		directory = binary.BigEndian.AppendUint32(directory, uint32(start))
+		directory = binary.BigEndian.AppendUint32(directory, entry.Count)
+		directory = binary.BigEndian.AppendUint32(directory, diskio.ComputeChecksum(body[start:len(body)-len(remainder)]))
+	}
+	seal := block.SealEntry().Seal()
+	header := append(append(record[:0], blockMagic...), FormatVersion)
+	header = binary.BigEndian.AppendUint64(header, block.Number())
+	header = binary.BigEndian.AppendUint64(header, seal.Header.Time)
+	header = append(header, seal.BlockHash[:]...)
+	header = binary.BigEndian.AppendUint32(header, uint32(len(block.Entries)))
+	header = binary.BigEndian.AppendUint32(header, uint32(len(body)))
+	header = binary.BigEndian.AppendUint32(header, diskio.ComputeChecksum(directory))
+	header = binary.BigEndian.AppendUint32(header, diskio.ComputeChecksum(body))
+	binary.BigEndian.PutUint32(record[len(header):], diskio.ComputeChecksum(header))
+	return nil
+}
+
+// readAt fills data, and reports a file that ends too early as corrupt.
+func readAt(file io.ReaderAt, data []byte, offset int64) error {
+	count, err := file.ReadAt(data, offset)
+	if count == len(data) {
+		return nil
+	}
+	if errors.Is(err, io.EOF) {
+		return fmt.Errorf("%w: file ends before offset %d", errCorrupt, offset+int64(len(data)))
+	}
+	return fmt.Errorf("%w: %w", errCorrupt, err)
+}
+
+// readBlockRecord reads the header at offset of a file of fileBytes, which must be that of block number.
+func readBlockRecord(file io.ReaderAt, fileBytes, offset int64, number uint64) (*blockRecord, error) {
+	var header [blockHeaderBytes]byte
+	if err := readAt(file, header[:], offset); err != nil {
+		return nil, err
+	}
+	record := &blockRecord{
+		file: file, offset: offset,
+		number: binary.BigEndian.Uint64(header[4:]), time: binary.BigEndian.Uint64(header[12:]), hash: common.Hash(header[20:52]),
+		entryCount: binary.BigEndian.Uint32(header[52:]), bodyBytes: binary.BigEndian.Uint32(header[56:]),
+		directoryChecksum: binary.BigEndian.Uint32(header[60:]), bodyChecksum: binary.BigEndian.Uint32(header[64:]),
+	}
+	if binary.BigEndian.Uint32(header[68:]) != diskio.ComputeChecksum(header[:68]) || string(header[:3]) != blockMagic ||
+		header[3] != FormatVersion || record.number != number || record.entryCount == 0 || record.getEnd() > fileBytes {
+		return nil, fmt.Errorf("%w: no record of block %d at offset %d", errCorrupt, number, offset)
+	}
+	return record, nil
+}
+
+// scanBlockRecords follows the headers from the start of a file, and returns those before the first bad one.
+func scanBlockRecords(file io.ReaderAt, fileBytes int64, firstNumber uint64) []*blockRecord {
+	var records []*blockRecord
+	for offset := int64(0); ; {
+		record, err := readBlockRecord(file, fileBytes, offset, firstNumber+uint64(len(records)))
+		if err != nil {
+			return records
+		}
+		records, offset = append(records, record), record.getEnd()
+	}
+}
+
+func (r *blockRecord) getBodyOffset() int64 {
+	return r.offset + blockHeaderBytes + directoryItemBytes*int64(r.entryCount)
+}
+
+func (r *blockRecord) getEnd() int64 { return r.getBodyOffset() + int64(r.bodyBytes) }
+
+func (r *blockRecord) readChecked(offset, byteCount int64, checksum uint32) ([]byte, error) {
+	data := make([]byte, byteCount)
+	if err := readAt(r.file, data, offset); err != nil {
+		return nil, err
+	}
+	if diskio.ComputeChecksum(data) != checksum {
+		return nil, fmt.Errorf("%w: checksum of %d bytes at offset %d", errCorrupt, byteCount, offset)
+	}
+	return data, nil
+}
+
+func (r *blockRecord) readBody() ([]byte, error) {
+	return r.readChecked(r.getBodyOffset(), int64(r.bodyBytes), r.bodyChecksum)
+}
+
+// entryDirectory has, for each entry, its offset in the body, its Count and its checksum.
+type entryDirectory []byte
+
+func (d entryDirectory) getField(entryIndex, fieldIndex int) uint32 {
+	return binary.BigEndian.Uint32(d[entryIndex*directoryItemBytes+fieldIndex*4:])
+}
+
+// findEntry returns the index of the entry that holds the payment with paymentIndex, or the entry count.
+func (d entryDirectory) findEntry(paymentIndex uint32) int {
+	return sort.Search(len(d)/directoryItemBytes, func(entryIndex int) bool { return d.getField(entryIndex, 1) > paymentIndex })
+}
+
+func (r *blockRecord) readDirectory() (entryDirectory, error) {
+	return r.readChecked(r.offset+blockHeaderBytes, directoryItemBytes*int64(r.entryCount), r.directoryChecksum)
+}
+
+func (r *blockRecord) readEntry(directory entryDirectory, entryIndex int) (*chain.Entry, error) {
+	start, end := directory.getField(entryIndex, 0), r.bodyBytes
+	if entryIndex+1 < int(r.entryCount) {
+		end = directory.getField(entryIndex+1, 0)
+	}
+	if start > end || end > r.bodyBytes {
+		return nil, fmt.Errorf("%w: entry %d spans offsets %d to %d", errCorrupt, entryIndex, start, end)
+	}
+	data, err := r.readChecked(r.getBodyOffset()+int64(start), int64(end-start), directory.getField(entryIndex, 2))
+	if err != nil {
+		return nil, err
+	}
+	entry := new(chain.Entry)
+	if err = rlp.DecodeBytes(data, entry); err == nil {
+		err = entry.DecodeBody()
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", errCorrupt, err)
+	}
+	return entry, nil
+}

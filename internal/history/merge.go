@@ -1,0 +1,114 @@
+package history
+
+import (
+	"container/heap"
+	"io"
+
+	"github.com/zamora-pay/zanzibar/internal/diskio"
+)
+
+const (
+	// mergeGrowth is the least ratio of the output of a merge to its largest input. It bounds how often
+	// an item is rewritten: once per factor of mergeGrowth in the size of its run.
+	mergeGrowth = 8
+	// maxMergeInputs bounds the read buffers of a merge.
+	maxMergeInputs = 64
+	// maxRunItems bounds a file at 8 GiB, and so the free space that a merge needs.
+	maxRunItems = 1 << 29
+)
+
+// chooseMerge returns the adjacent file runs that are cheapest to merge, or nil if none are worth it.
+func chooseMerge(runs []*run) []*run {
+	var chosen []*run
+	chosenCount := int64(maxRunItems)
+	for first := range runs {
+		var total, largest int64
+		for last := first; last < min(len(runs), first+maxMergeInputs) && runs[last].file != nil; last++ {
+			if last > first && runs[last].blocks.First != runs[last-1].blocks.Last+1 {
+				break
+			}
+			total, largest = total+runs[last].itemCount, max(largest, runs[last].itemCount)
+			if last > first && total >= mergeGrowth*largest && total < chosenCount {
+				chosen, chosenCount = runs[first:last+1], total
+			}
+		}
+	}
+	return chosen
+}
+
+// cursor reads a run from start to end.
+type cursor struct {
+	run *run
+	// items are read and not yet merged.
+	items    []item
+	nextPage int64
+	decoded  []item
+}
+
+// refill reads more items if none are left. At the end of the run, items stays empty.
+func (c *cursor) refill(buffer []byte) error {
+	if len(c.items) > 0 || c.run.file == nil {
+		return nil
+	}
+	pageCount := min(mergeReadPages, c.run.getPageCount()-c.nextPage)
+	buffer = buffer[:pageCount*diskio.PageBytes]
+	if err := c.run.readPages(buffer, c.nextPage); err != nil {
+		return err
+	}
+	c.decoded = c.decoded[:0]
+	for ; len(buffer) > 0; buffer = buffer[diskio.PageBytes:] {
+		for index := range page(buffer).getCount() {
+			c.decoded = append(c.decoded, page(buffer).getItem(index))
+		}
+	}
+	c.items, c.nextPage = c.decoded, c.nextPage+pageCount
+	return nil
+}
+
+// cursorHeap orders cursors by their next item.
+type cursorHeap []*cursor
+
+func (h cursorHeap) Len() int           { return len(h) }
+func (h cursorHeap) Less(a, b int) bool { return h[a].items[0].isBefore(h[b].items[0]) }
+func (h cursorHeap) Swap(a, b int)      { h[a], h[b] = h[b], h[a] }
+func (h *cursorHeap) Push(value any)    { *h = append(*h, value.(*cursor)) }
+
+func (h *cursorHeap) Pop() any {
+	last := (*h)[len(*h)-1]
+	*h = (*h)[:len(*h)-1]
+	return last
+}
+
+// mergeRuns writes the run file with the items of inputs that lie in blocks.
+func mergeRuns(output io.Writer, inputs []*run, blocks Range) error {
+	buffer := make([]byte, mergeReadPages*diskio.PageBytes)
+	var cursors cursorHeap
+	for _, input := range inputs {
+		next := &cursor{run: input, items: input.items}
+		if err := next.refill(buffer); err != nil {
+			return err
+		}
+		if len(next.items) > 0 {
+			heap.Push(&cursors, next)
+		}
+	}
+	writer := &runWriter{output: output}
+	for len(cursors) > 0 {
+		least := cursors[0]
+		if next := least.items[0]; next.getSlot().Block >= blocks.First {
+			if err := writer.add(next); err != nil {
+				return err
+			}
+		}
+		least.items = least.items[1:]
+		if err := least.refill(buffer); err != nil {
+			return err
+		}
+		if len(least.items) == 0 {
+			heap.Pop(&cursors)
+		} else {
+			heap.Fix(&cursors, 0)
+		}
+	}
+	return writer.finish(blocks)
+}

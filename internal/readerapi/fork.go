@@ -9,9 +9,11 @@ import (
 // locateHead compares the reader's head with the chain. The result is one of: the chain holds it;
 // the chain holds other entries in its stead; neither, because this gateway is behind the reader.
 func (w *walk) locateHead(at position) (isHeld bool, found *fork, err error) {
-	entries, err := w.getEntries(at.Head.Block)
-	if err != nil {
-		return false, nil, err
+	var entries []*chain.Entry
+	if at.Head.Block <= w.snapshot.Head().Block {
+		if entries, err = w.getEntries(at.Head.Block); err != nil {
+			return false, nil, err
+		}
 	}
 	isReached := int(at.Head.Offset) < len(entries)
 	if isReached && getEntryID(entries[at.Head.Offset].Hash) == at.Head.ID {

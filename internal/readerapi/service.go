@@ -98,16 +98,16 @@ func (s *Service) subscribe(call *jsonrpc.Call) ([]byte, error) {
 	}
 	id, err := call.Subscribe("zanzibar_subscription", func(subscription *jsonrpc.Subscription) {
 		reader := newSubscriber(feed, subscription, request.addresses, start)
-		feed.add(reader)
-		context.AfterFunc(subscription.Context(), func() {
-			feed.remove(reader)
-			s.addressCount.Add(-addressCount)
-		})
 		if request.isFromTail() {
 			// The first checkpoint lets a reader resume before it has seen any event.
 			current, _ := s.observer.takeSnapshot()
 			_ = reader.send(feed.encoding.encodeHeartbeat(current, feed.cursors.formatCursor(start)))
 		}
+		feed.add(reader)
+		context.AfterFunc(subscription.Context(), func() {
+			feed.remove(reader)
+			s.addressCount.Add(-addressCount)
+		})
 		reader.catchUp()
 	})
 	if err != nil {

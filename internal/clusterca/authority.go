@@ -1,0 +1,128 @@
+// Package clusterca is the certificate authority of the links between nodes.
+package clusterca
+
+import (
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/pem"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/google/renameio/v2"
+
+	"github.com/zamora-pay/zanzibar/internal/keyfile"
+	"github.com/zamora-pay/zanzibar/internal/transport"
+	"github.com/zamora-pay/zanzibar/internal/wire"
+)
+
+const (
+	// Validity is the lifetime of the authority's own certificate.
+	Validity = 30 * 365 * 24 * time.Hour
+	// backdating lets a node whose clock is behind accept a new certificate.
+	backdating = 7 * 24 * time.Hour
+
+	authorityCertificateName = "ca.crt"
+	authorityKeyName         = "ca.key"
+)
+
+// NodeFiles are the names of the files that Issue writes.
+var NodeFiles = transport.CredentialFiles{Authority: authorityCertificateName, Certificate: "node.crt", Key: "node.key"}
+
+// Authority issues node certificates.
+type Authority struct {
+	certificate *x509.Certificate
+	key         ed25519.PrivateKey
+}
+
+// Create generates an authority and writes its certificate and key into directory, which it creates.
+func Create(directory string) (*Authority, error) {
+	publicKey, key, err := ed25519.GenerateKey(nil)
+	if err != nil {
+		return nil, err
+	}
+	template := newTemplate("Zanzibar cluster CA", Validity)
+	template.IsCA, template.MaxPathLenZero, template.KeyUsage = true, true, x509.KeyUsageCertSign
+	encoded, err := x509.CreateCertificate(rand.Reader, template, template, publicKey, key)
+	if err != nil {
+		return nil, err
+	}
+	if err := os.Mkdir(directory, 0o700); err != nil {
+		return nil, err
+	}
+	if err := renameio.WriteFile(filepath.Join(directory, authorityKeyName), keyfile.Encode(key), keyfile.Mode); err != nil {
+		return nil, err
+	}
+	if err := writeCertificate(filepath.Join(directory, authorityCertificateName), encoded); err != nil {
+		return nil, err
+	}
+	return Load(directory)
+}
+
+// Load reads the authority that Create wrote into directory.
+func Load(directory string) (*Authority, error) {
+	key, err := keyfile.ReadEd25519(filepath.Join(directory, authorityKeyName))
+	if err != nil {
+		return nil, fmt.Errorf("load the CA key: %w", err)
+	}
+	path := filepath.Join(directory, authorityCertificateName)
+	contents, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	block, _ := pem.Decode(contents)
+	if block == nil {
+		return nil, fmt.Errorf("%s holds no PEM certificate", path)
+	}
+	certificate, err := x509.ParseCertificate(block.Bytes)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return &Authority{certificate: certificate, key: key}, nil
+}
+
+// Issue writes NodeFiles for node into directory and returns their paths. It keeps a key that is
+// already there, so a renewal changes only the certificate, and does so atomically.
+func (a *Authority) Issue(directory string, node wire.NodeID, validity time.Duration) (transport.CredentialFiles, error) {
+	files := transport.CredentialFiles{
+		Authority:   filepath.Join(directory, NodeFiles.Authority),
+		Certificate: filepath.Join(directory, NodeFiles.Certificate),
+		Key:         filepath.Join(directory, NodeFiles.Key),
+	}
+	key, err := keyfile.ReadEd25519(files.Key)
+	if os.IsNotExist(err) {
+		if _, key, err = ed25519.GenerateKey(nil); err == nil {
+			err = renameio.WriteFile(files.Key, keyfile.Encode(key), keyfile.Mode)
+		}
+	}
+	if err != nil {
+		return files, err
+	}
+	template := newTemplate(node.String(), validity)
+	template.DNSNames = []string{node.String()}
+	template.KeyUsage = x509.KeyUsageDigitalSignature
+	template.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth}
+	encoded, err := x509.CreateCertificate(rand.Reader, template, a.certificate, key.Public(), a.key)
+	if err != nil {
+		return files, fmt.Errorf("issue the certificate of %s: %w", node, err)
+	}
+	if err := writeCertificate(files.Authority, a.certificate.Raw); err != nil {
+		return files, err
+	}
+	return files, writeCertificate(files.Certificate, encoded)
+}
+
+func newTemplate(commonName string, validity time.Duration) *x509.Certificate {
+	now := time.Now()
+	return &x509.Certificate{
+		Subject: pkix.Name{CommonName: commonName}, BasicConstraintsValid: true,
+		NotBefore: now.Add(-backdating), NotAfter: now.Add(validity),
+	}
+}
+
+func writeCertificate(path string, encoded []byte) error {
+	return renameio.WriteFile(path, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: encoded}), 0o644)
+}

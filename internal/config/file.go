@@ -1,0 +1,144 @@
+package config
+
+import (
+	"fmt"
+	"reflect"
+
+	"github.com/zamora-pay/zanzibar/internal/jsonrpc"
+	"github.com/zamora-pay/zanzibar/internal/readerapi"
+	"github.com/zamora-pay/zanzibar/internal/transport"
+	"github.com/zamora-pay/zanzibar/internal/wire"
+)
+
+// Defaults of the optional fields.
+const (
+	// DefaultAdminListen is a free port on loopback.
+	DefaultAdminListen    = "127.0.0.1:0"
+	DefaultRetentionBytes = 64 << 20
+)
+
+// File is the TOML form of a node's configuration. Node describes the fields. Relative paths are
+// relative to the directory of the file.
+type File struct {
+	Name                string `toml:"name"`
+	DataDirectory       string `toml:"data_directory"`
+	GenesisFile         string `toml:"genesis_file"`
+	GenesisAccountsFile string `toml:"genesis_accounts_file,omitempty"`
+	SigningKeyFile      string `toml:"signing_key_file,omitempty"`
+
+	ClusterListen string `toml:"cluster_listen,omitempty"`
+	RPCListen     string `toml:"rpc_listen,omitempty"`
+	MetricsListen string `toml:"metrics_listen"`
+	AdminListen   string `toml:"admin_listen,omitempty"`
+
+	Producers       []string `toml:"producers,omitempty"`
+	Brokers         []string `toml:"brokers,omitempty"`
+	AllowedGateways []string `toml:"allowed_gateways,omitempty"`
+
+	RetentionBlocks uint64 `toml:"retention_blocks,omitempty"`
+	RetentionBytes  uint64 `toml:"retention_bytes,omitempty"`
+	RecordByteLimit uint64 `toml:"record_byte_limit,omitempty"`
+
+	ClusterTLS   transport.CredentialFiles `toml:"cluster_tls"`
+	RPCTLS       *PublicTLS                `toml:"rpc_tls,omitempty"`
+	RPCLimits    jsonrpc.Limits            `toml:"rpc_limits,omitempty"`
+	ReaderLimits readerapi.Limits          `toml:"reader_limits,omitempty"`
+}
+
+// PublicTLS holds the paths of the PEM files of the public API.
+type PublicTLS struct {
+	CertificateFile string `toml:"certificate_file"`
+	KeyFile         string `toml:"key_file"`
+}
+
+// parseFile decodes a configuration and makes the checks that need no other file.
+func parseFile(contents []byte) (*File, wire.NodeID, error) {
+	file := &File{AdminListen: DefaultAdminListen, RPCLimits: jsonrpc.DefaultLimits(), ReaderLimits: readerapi.DefaultLimits()}
+	if err := DecodeTOML(contents, file); err != nil {
+		return nil, wire.NodeID{}, err
+	}
+	node, err := wire.ParseNodeID(file.Name)
+	if err != nil {
+		return nil, node, fmt.Errorf("field name: %w", err)
+	}
+	for _, validate := range []func(wire.Role) error{file.validatePresence, file.validateAddresses, file.validateLimits} {
+		if err := validate(node.Role); err != nil {
+			return nil, node, err
+		}
+	}
+	return file, node, nil
+}
+
+// validatePresence checks that the fields that role needs are set, and that those of other roles are not.
+func (f *File) validatePresence(role wire.Role) error {
+	isProducer, isBroker, isGateway := role == wire.RoleProducer, role == wire.RoleBroker, role == wire.RoleGateway
+	const required, optional = true, false
+	for _, field := range []struct {
+		name                       string
+		isSet, applies, isRequired bool
+	}{
+		{"data_directory", f.DataDirectory != "", true, required},
+		{"genesis_file", f.GenesisFile != "", true, required},
+		{"genesis_accounts_file", f.GenesisAccountsFile != "", isProducer, required},
+		{"signing_key_file", f.SigningKeyFile != "", !isGateway, required},
+		{"cluster_listen", f.ClusterListen != "", !isGateway, required},
+		{"rpc_listen", f.RPCListen != "", !isBroker, required},
+		{"metrics_listen", f.MetricsListen != "", true, required},
+		{"admin_listen", f.AdminListen != "", true, required},
+		{"producers", len(f.Producers) > 0, !isBroker, required},
+		{"brokers", len(f.Brokers) > 0, !isProducer, required},
+		{"allowed_gateways", f.AllowedGateways != nil, !isGateway, optional},
+		{"retention_blocks", f.RetentionBlocks != 0, isProducer, optional},
+		{"retention_bytes", f.RetentionBytes != 0, isBroker, optional},
+		{"record_byte_limit", f.RecordByteLimit != 0, isBroker, optional},
+		{"cluster_tls.ca_file", f.ClusterTLS.Authority != "", true, required},
+		{"cluster_tls.certificate_file", f.ClusterTLS.Certificate != "", true, required},
+		{"cluster_tls.key_file", f.ClusterTLS.Key != "", true, required},
+		{"rpc_tls", f.RPCTLS != nil, !isBroker, optional},
+		{"rpc_tls.certificate_file", f.RPCTLS != nil && f.RPCTLS.CertificateFile != "", f.RPCTLS != nil, required},
+		{"rpc_tls.key_file", f.RPCTLS != nil && f.RPCTLS.KeyFile != "", f.RPCTLS != nil, required},
+	} {
+		if field.isSet && !field.applies {
+			return fmt.Errorf("field %s does not apply to a %s", field.name, role)
+		}
+		if !field.isSet && field.applies && field.isRequired {
+			return fmt.Errorf("field %s is missing", field.name)
+		}
+	}
+	return nil
+}
+
+func (f *File) validateAddresses(wire.Role) error {
+	for _, field := range [][2]string{
+		{"cluster_listen", f.ClusterListen}, {"rpc_listen", f.RPCListen},
+		{"metrics_listen", f.MetricsListen}, {"admin_listen", f.AdminListen},
+	} {
+		if err := validateHostPort(field[0], field[1], false); err != nil && field[1] != "" {
+			return err
+		}
+	}
+	for name, endpoints := range map[string][]string{"producers": f.Producers, "brokers": f.Brokers} {
+		for index, endpoint := range endpoints {
+			if err := validateHostPort(fmt.Sprintf("%s[%d]", name, index), endpoint, true); err != nil {
+				return err
+			}
+		}
+	}
+	for index, name := range f.AllowedGateways {
+		if node, err := wire.ParseNodeID(name); err != nil || node.Role != wire.RoleGateway {
+			return fmt.Errorf("field allowed_gateways[%d] is %q, expected gateway-N", index, name)
+		}
+	}
+	return nil
+}
+
+func (f *File) validateLimits(wire.Role) error {
+	for table, limits := range map[string]any{"rpc_limits": f.RPCLimits, "reader_limits": f.ReaderLimits} {
+		for field, value := range reflect.ValueOf(limits).Fields() {
+			if value.CanInt() && value.Int() <= 0 {
+				return fmt.Errorf("field %s.%s is %d, expected a positive number", table, field.Tag.Get("toml"), value.Int())
+			}
+		}
+	}
+	return nil
+}

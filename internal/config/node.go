@@ -1,0 +1,171 @@
+// Package config loads and checks the configuration of one node.
+package config
+
+import (
+	"cmp"
+	"crypto/ed25519"
+	"crypto/tls"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/zamora-pay/zanzibar/internal/chain"
+	"github.com/zamora-pay/zanzibar/internal/jsonrpc"
+	"github.com/zamora-pay/zanzibar/internal/keyfile"
+	"github.com/zamora-pay/zanzibar/internal/readerapi"
+	"github.com/zamora-pay/zanzibar/internal/transport"
+	"github.com/zamora-pay/zanzibar/internal/wire"
+)
+
+// Node is a checked configuration, with its keys loaded and its paths made absolute.
+type Node struct {
+	ID            wire.NodeID
+	DataDirectory string
+	Genesis       *chain.Genesis
+	// GenesisAccountsFile is a producer's snapshot of the opening balances.
+	GenesisAccountsFile string
+	// Signer holds the key that the genesis lists for this node. It is nil on a gateway.
+	Signer      chain.Signer
+	Credentials *transport.Credentials
+
+	// ClusterListen is empty on a gateway, and RPCListen on a broker.
+	ClusterListen string
+	RPCListen     string
+	// RPCTLS is nil if the public API is served without TLS.
+	RPCTLS        *tls.Config
+	MetricsListen string
+	// AdminListen serves profiling and administration, without authentication.
+	AdminListen string
+
+	// Producers and Brokers hold the endpoints (host:port) that this node dials, by index. A producer
+	// has no Brokers, and a broker no Producers.
+	Producers []string
+	Brokers   []string
+	// AllowedGateways names the gateways that may connect. If it is nil, all with a certificate may.
+	AllowedGateways []string
+
+	// RetentionBlocks is the number of final blocks that a producer keeps, or 0 for all.
+	RetentionBlocks uint64
+	// RetentionBytes is the size of a broker's window of entries.
+	RetentionBytes uint64
+	// RecordByteLimit is the largest entry that a broker stores. It is at least the genesis limit.
+	RecordByteLimit uint64
+
+	RPCLimits    jsonrpc.Limits
+	ReaderLimits readerapi.Limits
+}
+
+// AllowGateway reports whether gateway may connect to this node. It suits transport.Options.
+func (n *Node) AllowGateway(gateway wire.NodeID) bool {
+	return n.AllowedGateways == nil || slices.Contains(n.AllowedGateways, gateway.String())
+}
+
+// Load reads the configuration file at path and the files that it names. Its errors name the field.
+func Load(path string) (*Node, error) {
+	contents, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("read configuration: %w", err)
+	}
+	directory, err := filepath.Abs(filepath.Dir(path))
+	if err != nil {
+		return nil, err
+	}
+	file, id, err := parseFile(contents)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	file.resolvePaths(directory)
+	node, err := loadNode(file, id)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return node, nil
+}
+
+// ReadGenesis reads and validates a genesis file.
+func ReadGenesis(path string) (*chain.Genesis, error) {
+	contents, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	return chain.ParseGenesis(contents)
+}
+
+func (f *File) resolvePaths(directory string) {
+	paths := []*string{
+		&f.DataDirectory, &f.GenesisFile, &f.GenesisAccountsFile, &f.SigningKeyFile,
+		&f.ClusterTLS.Authority, &f.ClusterTLS.Certificate, &f.ClusterTLS.Key,
+	}
+	if f.RPCTLS != nil {
+		paths = append(paths, &f.RPCTLS.CertificateFile, &f.RPCTLS.KeyFile)
+	}
+	for _, path := range paths {
+		if *path != "" && !filepath.IsAbs(*path) {
+			*path = filepath.Join(directory, *path)
+		}
+	}
+}
+
+func loadNode(file *File, id wire.NodeID) (*Node, error) {
+	genesis, err := ReadGenesis(file.GenesisFile)
+	if err != nil {
+		return nil, fmt.Errorf("field genesis_file: %w", err)
+	}
+	node := &Node{
+		ID: id, DataDirectory: file.DataDirectory, Genesis: genesis, GenesisAccountsFile: file.GenesisAccountsFile,
+		ClusterListen: file.ClusterListen, RPCListen: file.RPCListen, MetricsListen: file.MetricsListen, AdminListen: file.AdminListen,
+		Producers: file.Producers, Brokers: file.Brokers, AllowedGateways: file.AllowedGateways,
+		RetentionBlocks: file.RetentionBlocks,
+		RetentionBytes:  cmp.Or(file.RetentionBytes, DefaultRetentionBytes),
+		RecordByteLimit: cmp.Or(file.RecordByteLimit, genesis.RecordByteLimit),
+		RPCLimits:       file.RPCLimits, ReaderLimits: file.ReaderLimits,
+	}
+	if err := node.validateAgainstGenesis(); err != nil {
+		return nil, err
+	}
+	if id.Role != wire.RoleGateway {
+		if node.Signer, err = loadSigner(file.SigningKeyFile, id, genesis); err != nil {
+			return nil, fmt.Errorf("field signing_key_file: %w", err)
+		}
+	}
+	if node.Credentials, err = transport.LoadCredentials(id, genesis.ComputeHash(), file.ClusterTLS); err != nil {
+		return nil, fmt.Errorf("field cluster_tls: %w", err)
+	}
+	if file.RPCTLS != nil {
+		if node.RPCTLS, err = newPublicTLSConfig(*file.RPCTLS); err != nil {
+			return nil, fmt.Errorf("field rpc_tls: %w", err)
+		}
+	}
+	return node, nil
+}
+
+func (n *Node) validateAgainstGenesis() error {
+	genesis := n.Genesis
+	switch {
+	case n.Producers != nil && len(n.Producers) != len(genesis.ProducerKeys):
+		return fmt.Errorf("field producers has %d endpoints, but the genesis has %d producers", len(n.Producers), len(genesis.ProducerKeys))
+	case n.Brokers != nil && len(n.Brokers) != len(genesis.BrokerKeys):
+		return fmt.Errorf("field brokers has %d endpoints, but the genesis has %d brokers", len(n.Brokers), len(genesis.BrokerKeys))
+	case n.RecordByteLimit < genesis.RecordByteLimit:
+		return fmt.Errorf("field record_byte_limit is %d, below the recordByteLimit of the genesis, %d", n.RecordByteLimit, genesis.RecordByteLimit)
+	case n.RetentionBytes < genesis.RecordByteLimit:
+		return fmt.Errorf("field retention_bytes is %d, below the recordByteLimit of the genesis, %d", n.RetentionBytes, genesis.RecordByteLimit)
+	}
+	return nil
+}
+
+func loadSigner(path string, id wire.NodeID, genesis *chain.Genesis) (chain.Signer, error) {
+	key, err := keyfile.ReadEd25519(path)
+	if err != nil {
+		return nil, err
+	}
+	publicKeys := genesis.ProducerKeys
+	if id.Role == wire.RoleBroker {
+		publicKeys = genesis.BrokerKeys
+	}
+	if int(id.Index) >= len(publicKeys) || !ed25519.PublicKey(publicKeys[id.Index][:]).Equal(key.Public()) {
+		return nil, fmt.Errorf("%s is not the key that the genesis lists for %s", path, id)
+	}
+	return chain.NewSigner(genesis, [ed25519.SeedSize]byte(key.Seed())), nil
+}

@@ -1,0 +1,58 @@
+// Package keyfile reads and writes files that hold private keys.
+package keyfile
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"crypto/x509"
+	"encoding/pem"
+	"fmt"
+	"os"
+)
+
+// Mode is the permission of a key file.
+const Mode os.FileMode = 0o600
+
+const pemType = "PRIVATE KEY"
+
+// Read returns the contents of a key file. It refuses a file that others than its owner may access.
+func Read(path string) ([]byte, error) {
+	info, err := os.Stat(path)
+	if err != nil {
+		return nil, err
+	}
+	if permission := info.Mode().Perm(); permission&0o077 != 0 {
+		return nil, fmt.Errorf("key file %s has mode %04o, expected access by its owner only (chmod 600)", path, permission)
+	}
+	return os.ReadFile(path)
+}
+
+// Encode returns key in PEM-encoded PKCS #8 form.
+func Encode(key ed25519.PrivateKey) []byte {
+	encoded, err := x509.MarshalPKCS8PrivateKey(key)
+	if err != nil {
+		panic(err) // Only an unsupported key type fails.
+	}
+	return pem.EncodeToMemory(&pem.Block{Type: pemType, Bytes: encoded})
+}
+
+// ReadEd25519 reads a key file that holds the output of Encode.
+func ReadEd25519(path string) (ed25519.PrivateKey, error) {
+	contents, err := Read(path)
+	if err != nil {
+		return nil, err
+	}
+	block, rest := pem.Decode(contents)
+	if block == nil || block.Type != pemType || len(bytes.TrimSpace(rest)) != 0 {
+		return nil, fmt.Errorf("key file %s does not hold exactly one PEM block of type %q", path, pemType)
+	}
+	parsed, err := x509.ParsePKCS8PrivateKey(block.Bytes)
+	if err != nil {
+		return nil, fmt.Errorf("key file %s: %w", path, err)
+	}
+	key, ok := parsed.(ed25519.PrivateKey)
+	if !ok {
+		return nil, fmt.Errorf("key file %s holds a %T, expected an Ed25519 key", path, parsed)
+	}
+	return key, nil
+}

@@ -1,0 +1,67 @@
+package transport
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"time"
+)
+
+// verdict is the accepting side's answer to a hello. The values are part of the wire format.
+type verdict uint8
+
+const (
+	verdictAccepted verdict = iota
+	// verdictForbidden means that the dialer's role may not use the lane, or that it is not on the allow-list.
+	verdictForbidden
+	// verdictOlderProcess and verdictNewerProcess mean that another process with the dialer's identity
+	// holds a live link, and say whether it started before or after the dialer.
+	verdictOlderProcess
+	verdictNewerProcess
+	// verdictSuperseded means that a later connection of the same dialer has already arrived.
+	verdictSuperseded
+)
+
+func (v verdict) Error() string {
+	switch v {
+	case verdictForbidden:
+		return "refused: this node's role or name may not use the lane"
+	case verdictOlderProcess, verdictNewerProcess:
+		return "refused: another process with this node's identity is connected"
+	case verdictSuperseded:
+		return "refused: superseded by a later connection"
+	}
+	return fmt.Sprintf("refused with verdict %d", uint8(v))
+}
+
+// hello is the first frame in each direction. The dialer sends its own first.
+type hello struct {
+	// Incarnation is drawn at random for each Mesh.
+	Incarnation uint64
+	// Attempt orders the connections of one incarnation.
+	Attempt uint64
+	Uptime  time.Duration
+	Verdict verdict
+}
+
+func writeHello(writer io.Writer, message hello) error {
+	payload, err := binary.Append(nil, binary.BigEndian, message)
+	if err != nil {
+		return err
+	}
+	var buffer bytes.Buffer
+	AppendFrame(&buffer, payload)
+	_, err = writer.Write(buffer.Bytes())
+	return err
+}
+
+// readHello ignores trailing bytes, which leaves room for more fields.
+func readHello(reader *FrameReader) (hello, error) {
+	var message hello
+	payload, err := reader.ReadFrame()
+	if err == nil {
+		_, err = binary.Decode(payload, binary.BigEndian, &message)
+	}
+	return message, err
+}

@@ -1,0 +1,107 @@
+package jsonrpc
+
+import (
+	"net"
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/gorilla/websocket"
+	"github.com/stretchr/testify/require"
+	"github.com/tidwall/gjson"
+)
+
+func TestMessageLimits(t *testing.T) {
+	server := startTestServer(t, func(limits *Limits) { limits.MaxRequestBytes, limits.MaxBatchCalls = 100_000, 3 })
+	socket := server.dial(t)
+	request := buildRequest("1", "path", "")
+	for limit, message := range map[string]string{
+		"max_request_bytes": request + strings.Repeat(" ", 100_001-len(request)),
+		"max_batch_calls":   "[" + strings.Repeat(request+",", 3) + request + "]",
+		"max_nesting_depth": strings.Repeat("[", 90_000),
+	} {
+		requireError(t, gjson.Parse(server.post(t, "/", message)), CodeInvalidRequest, limit)
+		requireError(t, socket.call(message), CodeInvalidRequest, limit)
+	}
+	require.True(t, socket.call(request+strings.Repeat(" ", 100_000-len(request))).Get("result").Exists())
+}
+
+func TestWaitingReadsLeaveRoomForPayments(t *testing.T) {
+	server := startTestServer(t, func(limits *Limits) { limits.MaxWaitingReads, limits.MaxWaitingPayments = 1, 1 })
+	socket := server.dial(t)
+	socket.send(buildRequest("1", "wait", ""))
+	release := <-server.waiting
+	requireError(t, socket.call(buildRequest("2", "echo", "1")), CodeUnavailable, "max_waiting_reads")
+	require.True(t, socket.call(buildRequest("3", "path", "")).Get("result").Exists(), "an inline method is never refused")
+
+	socket.send(buildRequest("4", "pay", ""))
+	payment := <-server.payments
+	requireError(t, socket.call(buildRequest("5", "pay", "")), CodeUnavailable, "max_waiting_payments")
+	payment.Finish(nil, nil)
+	close(release)
+}
+
+func TestReadRateLeavesRoomForPayments(t *testing.T) {
+	server := startTestServer(t, func(limits *Limits) { limits.MaxClientReadsPerSecond = 2 })
+	socket := server.dial(t)
+	read := buildRequest("1", "echo", "1")
+	socket.send("[" + strings.Repeat(read+",", 3) + buildRequest("2", "pay", "") + "]")
+	(<-server.payments).Finish([]byte("true"), nil)
+	responses := gjson.Parse(socket.receive()).Array()
+	require.True(t, responses[1].Get("result").Exists())
+	requireError(t, responses[2], CodeUnavailable, "max_client_reads_per_second")
+	require.True(t, responses[3].Get("result").Bool())
+}
+
+func TestClientsAreAddressesOrIPv6Networks(t *testing.T) {
+	clients := newClientTable(DefaultLimits())
+	getRates := func(address string) *clientRates { return clients.getRates(net.ParseIP(address)) }
+	require.Same(t, getRates("2001:db8::1"), getRates("2001:db8::2"))
+	require.NotSame(t, getRates("2001:db8::1"), getRates("2001:db8:0:1::1"))
+	require.NotSame(t, getRates("192.0.2.1"), getRates("192.0.2.2"))
+}
+
+func TestByteBudgets(t *testing.T) {
+	server := startTestServer(t, func(limits *Limits) {
+		limits.MaxBufferedRequestBytes, limits.MaxBufferedResponseBytes = 150_000, 1
+	})
+	socket := server.dial(t)
+	padded := buildRequest("1", "pay", "") + strings.Repeat(" ", 100_000)
+	socket.send(padded)
+	payment := <-server.payments
+	requireError(t, gjson.Parse(server.post(t, "/", padded)), CodeUnavailable, "max_buffered_request_bytes")
+	payment.Finish(nil, nil)
+
+	large := buildRequest("1", "large", "")
+	responses := gjson.Parse(server.post(t, "/", "["+large+","+large+"]")).Array()
+	require.Len(t, responses[0].Get("result").Str, 1<<20, "an unused budget grants one result of any size")
+	requireError(t, responses[1], CodeUnavailable, "max_buffered_response_bytes")
+}
+
+func TestWebSocketLimit(t *testing.T) {
+	server := startTestServer(t, func(limits *Limits) { limits.MaxConnections = 8 })
+	for range 8 {
+		server.dial(t).call(buildRequest("1", "path", ""))
+	}
+	_, response, err := websocket.DefaultDialer.Dial("ws://"+server.address, nil)
+	require.Error(t, err)
+	defer response.Body.Close()
+	require.Equal(t, http.StatusServiceUnavailable, response.StatusCode)
+}
+
+func TestClientThatStopsReadingIsDropped(t *testing.T) {
+	server := startTestServer(t, func(limits *Limits) { limits.TimeoutSeconds = 2 })
+	socket := server.dial(t)
+	socket.call(buildRequest("1", "path", ""))
+	for range 200 {
+		socket.send(buildRequest("1", "large", ""))
+	}
+	require.NoError(t, waitUntilUnused(t.Context(), server.webSockets, server.responseBytes))
+}
+
+func TestValidateNamesTheLimit(t *testing.T) {
+	limits := DefaultLimits()
+	require.NoError(t, limits.Validate())
+	limits.MaxBatchCalls = 0
+	require.ErrorContains(t, limits.Validate(), "max_batch_calls")
+}

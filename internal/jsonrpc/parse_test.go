@@ -1,0 +1,65 @@
+package jsonrpc
+
+import (
+	"bytes"
+	"encoding/json"
+	"net"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"github.com/tidwall/gjson"
+)
+
+// measureDepth is the reference for exceedsDepth on valid JSON.
+func measureDepth(text string) int {
+	decoder := json.NewDecoder(strings.NewReader(text))
+	decoder.UseNumber()
+	depth, maxDepth := 0, 0
+	for token, err := decoder.Token(); err == nil; token, err = decoder.Token() {
+		switch token {
+		case json.Delim('['), json.Delim('{'):
+			depth++
+		case json.Delim(']'), json.Delim('}'):
+			depth--
+		}
+		maxDepth = max(maxDepth, depth)
+	}
+	return maxDepth
+}
+
+// FuzzMessage compares the parser with encoding/json, and checks that every response is valid JSON of the measured length.
+func FuzzMessage(f *testing.F) {
+	for _, seed := range []string{
+		buildRequest(`"\\"`, "echo", `{"a":["]\"["]}`), `[1,{"jsonrpc":"2.0","method":"echo"},[[[[[]]]]]]`,
+		`{"jsonrpc":"2.0","id":-1e5,"method":"\ud800","params":null}`, `"`, `{"id":tru}`,
+	} {
+		f.Add(seed)
+	}
+	limits := DefaultLimits()
+	limits.MaxNestingDepth = 5
+	server := NewServer(Options{Limits: limits})
+	server.HandleInline("echo", func(call *Call) ([]byte, error) {
+		var value gjson.Result
+		err := call.ParseParams(1, &value)
+		return []byte(value.Raw), err
+	})
+	f.Fuzz(func(t *testing.T, message string) {
+		if json.Valid([]byte(message)) {
+			require.Equal(t, measureDepth(message) > limits.MaxNestingDepth, exceedsDepth(message, limits.MaxNestingDepth))
+		}
+		if !exceedsDepth(message, limits.MaxNestingDepth) {
+			_, _, err := splitMessage(message, &limits, nil)
+			require.Equal(t, json.Valid([]byte(message)), err == nil || err.Code != CodeParseError)
+		}
+		session := &session{server: server, rates: server.clients.getRates(net.IPv6loopback), httpDone: make(chan struct{})}
+		exchange, err := session.receiveMessage(strings.NewReader(message), -1)
+		require.NoError(t, err)
+		<-session.httpDone
+		defer exchange.release()
+		var response bytes.Buffer
+		require.NoError(t, writeBuffered(&response, exchange.writeResponse))
+		require.Equal(t, exchange.measureResponse(), response.Len())
+		require.True(t, response.Len() == 0 || json.Valid(response.Bytes()), response.String())
+	})
+}

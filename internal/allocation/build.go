@@ -4,28 +4,55 @@ package allocation
 import (
 	"fmt"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"github.com/zamora-pay/zanzibar/internal/chain"
 	"github.com/zamora-pay/zanzibar/internal/commitment"
 	"github.com/zamora-pay/zanzibar/internal/ledger"
 )
 
-// Build funds the devnet wallets and rows, and sets genesis.State and genesis.TotalSupply.
+// MaxWalletCount bounds the devnet wallets, which take about 75 bytes each in every ledger.
+const MaxWalletCount = 500_000_000
+
+// Build returns a ledger that funds the devnet wallets 0 to walletCount-1 and rows, and sets genesis.State
+// and genesis.TotalSupply from it. progress may be nil. It is called on the caller's goroutine with a rising
+// number of accounts, at most once per percent, and with done equal to total only when all work is finished.
 func Build(genesis *chain.Genesis, walletCount int, rows []Row, progress func(done, total int)) (*ledger.Ledger, error) {
+	if walletCount < 0 || walletCount > MaxWalletCount {
+		return nil, fmt.Errorf("wallet count is %d, expected 0 to %d", walletCount, MaxWalletCount)
+	}
+	if progress == nil {
+		progress = func(int, int) {}
+	}
+	total, reportedPercent := walletCount+len(rows), 0
+	addresses := deriveAddresses(walletCount, func(done int) {
+		if percent := 100 * done / total; percent > reportedPercent && done < total {
+			reportedPercent = percent
+			progress(done, total)
+		}
+	})
 	accounts := ledger.New(genesis)
-	for index := range walletCount {
-		if err := accounts.Fund(DeriveDevnetAddress(uint64(index)), GetDevnetBalance()); err != nil {
-			return nil, err
+	if err := fundAccounts(accounts, addresses, rows); err != nil {
+		accounts.Close()
+		return nil, err
+	}
+	lattice := commitment.ComputeLattice(accounts)
+	genesis.State, genesis.TotalSupply = lattice[:], accounts.GetTotalSupply()
+	progress(total, total)
+	return accounts, nil
+}
+
+func fundAccounts(accounts *ledger.Ledger, wallets []common.Address, rows []Row) error {
+	balance := GetDevnetBalance()
+	for index, address := range wallets {
+		if err := accounts.Fund(address, balance); err != nil {
+			return fmt.Errorf("devnet wallet %d: %w", index, err)
 		}
 	}
 	for _, row := range rows {
 		if err := accounts.Fund(row.Address, &row.Balance); err != nil {
-			return nil, fmt.Errorf("line %d: %w", row.Line, err)
+			return fmt.Errorf("line %d: %w", row.Line, err)
 		}
 	}
-	lattice := commitment.ComputeLattice(accounts)
-	genesis.State, genesis.TotalSupply = lattice[:], accounts.GetTotalSupply()
-	if progress != nil {
-		progress(walletCount+len(rows), walletCount+len(rows))
-	}
-	return accounts, nil
+	return nil
 }

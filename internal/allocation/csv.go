@@ -31,7 +31,7 @@ const (
 
 var (
 	// headerDelimiterPattern captures the delimiter beside the name of the address column.
-	headerDelimiterPattern = regexp.MustCompile(`(?im)(?:^[" ]*address[" ]*([,;\t])|([,;\t])[" ]*address[" ]*(?:[,;\t\r]|$))`)
+	headerDelimiterPattern = regexp.MustCompile(`(?im)(?:^[" ]*address[" ]*([,;\t])|([,;\t])[" ]*address[" ]*(?:[,;\t]|$))`)
 	scientificPattern      = regexp.MustCompile(`^[0-9]+([.,][0-9]+)?[eE][+-]?[0-9]+$`)
 )
 
@@ -85,6 +85,8 @@ func ReadCSV(input io.Reader) ([]Row, error) {
 }
 
 func newCSVReader(contents []byte) *csv.Reader {
+	// Excel for Mac ends lines with a bare carriage return, which package csv does not recognize.
+	contents = bytes.ReplaceAll(bytes.ReplaceAll(contents, []byte("\r\n"), []byte("\n")), []byte("\r"), []byte("\n"))
 	reader := csv.NewReader(bytes.NewReader(contents))
 	if match := headerDelimiterPattern.FindSubmatch(contents); match != nil {
 		reader.Comma = rune(slices.Concat(match[1], match[2])[0])

@@ -2,7 +2,9 @@ package allocation
 
 import (
 	"crypto/ecdsa"
+	"runtime"
 	"strconv"
+	"sync/atomic"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/crypto"
@@ -11,7 +13,11 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/chain"
 )
 
-const devnetKeyPrefix = "zanzibar devnet wallet "
+const (
+	devnetKeyPrefix = "zanzibar devnet wallet "
+	// walletsPerBatch amortizes the inversions of multiplyBatch, and keeps its operands in the cache.
+	walletsPerBatch = 1024
+)
 
 // GetDevnetBalance returns the opening balance of each devnet wallet, 10^24.
 func GetDevnetBalance() *uint256.Int {
@@ -30,7 +36,54 @@ func DeriveDevnetKey(index uint64) *ecdsa.PrivateKey {
 	return crypto.ToECDSAUnsafe(key[:])
 }
 
-// DeriveDevnetAddress returns the address of a devnet wallet.
+// DeriveDevnetAddress returns the address of a devnet wallet. For many, use DeriveDevnetAddresses.
 func DeriveDevnetAddress(index uint64) common.Address {
 	return crypto.PubkeyToAddress(DeriveDevnetKey(index).PublicKey)
+}
+
+// DeriveDevnetAddresses returns the addresses of the devnet wallets 0 to walletCount-1, using all CPUs.
+func DeriveDevnetAddresses(walletCount int) []common.Address {
+	return deriveAddresses(walletCount, func(int) {})
+}
+
+// deriveAddresses calls onProgress on the caller's goroutine, with the number of addresses derived so far.
+func deriveAddresses(walletCount int, onProgress func(doneCount int)) []common.Address {
+	if walletCount == 0 {
+		return nil
+	}
+	addresses, table := make([]common.Address, walletCount), newBaseTable(walletCount)
+	batchCount := (walletCount + walletsPerBatch - 1) / walletsPerBatch
+	finishedLengths := make(chan int, batchCount)
+	var startedCount atomic.Int64
+	for range min(runtime.GOMAXPROCS(0), batchCount) {
+		go func() {
+			for {
+				first := int(startedCount.Add(1)-1) * walletsPerBatch
+				if first >= walletCount {
+					return
+				}
+				batch := addresses[first:min(first+walletsPerBatch, walletCount)]
+				deriveBatch(table, uint64(first), batch)
+				finishedLengths <- len(batch)
+			}
+		}()
+	}
+	for doneCount := 0; doneCount < walletCount; {
+		doneCount += <-finishedLengths
+		onProgress(doneCount)
+	}
+	return addresses
+}
+
+func deriveBatch(table *baseTable, firstIndex uint64, addresses []common.Address) {
+	keys := make([]uint256.Int, len(addresses))
+	for offset := range keys {
+		key := DeriveDevnetKeyBytes(firstIndex + uint64(offset))
+		keys[offset].SetBytes32(key[:])
+	}
+	for offset, publicKey := range table.multiplyBatch(keys) {
+		encoded := publicKey.RawBytes()
+		keyHash := chain.ComputeKeccak(encoded[:])
+		addresses[offset] = common.BytesToAddress(keyHash[:])
+	}
 }

@@ -74,6 +74,9 @@ func ParseGenesis(contents []byte) (*Genesis, error) {
 	if err := decoder.Decode(genesis); err != nil {
 		return nil, fmt.Errorf("parse genesis: %w", err)
 	}
+	if offset := decoder.InputOffset(); len(bytes.TrimSpace(contents[offset:])) != 0 {
+		return nil, fmt.Errorf("parse genesis: data follows the JSON object at offset %d", offset)
+	}
 	if err := genesis.Validate(); err != nil {
 		return nil, err
 	}

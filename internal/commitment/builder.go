@@ -23,19 +23,19 @@ func NewBuilder() *Builder {
 
 // Reset starts a block on the state parent, and drops any unfinished block.
 func (b *Builder) Reset(parent *chain.Lattice) {
-	b.transactions.reset(parent)
-	b.receipts.reset(parent)
+	b.transactions.reset()
+	b.receipts.reset()
 	b.state.reset(parent)
 }
 
 // Add appends the next entry of the block with the account changes that it made.
 func (b *Builder) Add(batch *chain.Entry, changes []ledger.Change) {
-	b.transactions.add(batch, changes)
-	b.receipts.add(batch, changes)
-	b.state.add(batch, changes)
+	b.transactions.addEntry(batch, changes)
+	b.receipts.addEntry(batch, changes)
+	b.state.addEntry(batch, changes)
 }
 
-// Finish returns the roots of the block. The next call must be Reset.
+// Finish returns the roots of the block. Reset must precede the next Add.
 func (b *Builder) Finish() chain.Roots {
 	return chain.Roots{Transactions: b.transactions.finish(), Receipts: b.receipts.finish(), State: b.state.finish()}
 }

@@ -18,7 +18,7 @@ type trieBuilder struct {
 	appendValue func([]byte, *chain.Payment) []byte
 	stackTrie   *trie.StackTrie
 	count       uint64
-	// first is payment 0. A StackTrie needs ascending keys, so it waits for the indexes 1 to 127.
+	// first is payment 0 until it is inserted. A StackTrie needs ascending keys, so it waits for the indexes 1 to 127.
 	first      *chain.Payment
 	key, value []byte
 }
@@ -40,16 +40,16 @@ func appendReceipt(buffer []byte, payment *chain.Payment) []byte {
 	return append(buffer, emptyBloomAndLogs...)
 }
 
-func (b *trieBuilder) reset(*chain.Lattice) { b.count, b.first = 0, nil }
+func (b *trieBuilder) reset() { b.count, b.first = 0, nil }
 
-func (b *trieBuilder) add(batch *chain.Entry, _ []ledger.Change) {
+func (b *trieBuilder) addEntry(batch *chain.Entry, _ []ledger.Change) {
 	payments := batch.Payments()
 	for index := range payments {
 		switch b.count {
 		case 0:
 			b.first, b.stackTrie = &payments[index], trie.NewStackTrie(nil)
 		case firstLongKeyIndex:
-			b.insertPayment(0, b.first)
+			b.insertFirst()
 			fallthrough
 		default:
 			b.insertPayment(b.count, &payments[index])
@@ -58,6 +58,14 @@ func (b *trieBuilder) add(batch *chain.Entry, _ []ledger.Change) {
 	}
 }
 
+func (b *trieBuilder) insertFirst() {
+	if b.first != nil {
+		b.insertPayment(0, b.first)
+		b.first = nil
+	}
+}
+
+// insertPayment panics if the key is not ascending, which means that an entry was added after finish.
 func (b *trieBuilder) insertPayment(index uint64, payment *chain.Payment) {
 	b.key, b.value = rlp.AppendUint64(b.key[:0], index), b.appendValue(b.value[:0], payment)
 	if err := b.stackTrie.Update(b.key, b.value); err != nil {
@@ -69,8 +77,6 @@ func (b *trieBuilder) finish() common.Hash {
 	if b.count == 0 {
 		return types.EmptyRootHash
 	}
-	if b.count <= firstLongKeyIndex {
-		b.insertPayment(0, b.first)
-	}
+	b.insertFirst()
 	return b.stackTrie.Hash()
 }

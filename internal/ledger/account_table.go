@@ -50,11 +50,15 @@ func (t *accountTable) getRecord(index uint32) *accountRecord {
 }
 
 func (t *accountTable) findAccount(address *common.Address) (index uint32, exists bool) {
+	return t.findHashedAccount(address, hashAddress(address))
+}
+
+func (t *accountTable) findHashedAccount(address *common.Address, hash uint64) (index uint32, exists bool) {
 	if len(t.index.elements) == 0 {
 		return 0, false
 	}
 	mask := t.index.getMask()
-	slot, tag := splitHash(hashAddress(address), mask)
+	slot, tag := splitHash(hash, mask)
 	for ; t.index.elements[slot] != 0; slot = (slot + 1) & mask {
 		if value := t.index.elements[slot]; value&^mask == tag && t.getRecord(value&mask-1).address == *address {
 			return value&mask - 1, true
@@ -105,8 +109,9 @@ func (t *accountTable) advanceGrowth() {
 		t.touchedSlotCount += min(touchedSlotsPerStep, len(untouched))
 		return
 	}
-	for end := min(t.movedCount+movedAccountsPerStep, t.count); t.movedCount < end; t.movedCount++ {
-		t.nextIndex.insertAccount(hashAddress(&t.getRecord(t.movedCount).address), t.movedCount)
+	for _, hash := range t.prefetchSlots(&t.nextIndex, t.movedCount, new([movedAccountsPerStep]uint64)[:]) {
+		t.nextIndex.insertAccount(hash, t.movedCount)
+		t.movedCount++
 	}
 	if t.movedCount == t.count {
 		t.index.free()
@@ -131,12 +136,16 @@ func (t *accountTable) buildIndex() error {
 		slotCount *= 2
 	}
 	t.index = newAccountIndex(slotCount)
-	for index := range t.count {
-		address := &t.getRecord(index).address
-		if _, exists := t.findAccount(address); exists {
-			return fmt.Errorf("%w: %s", ErrDuplicateAccount, *address)
+	var hashes [prefetchCount]uint64
+	for index := uint32(0); index < t.count; {
+		for _, hash := range t.prefetchSlots(&t.index, index, hashes[:]) {
+			address := &t.getRecord(index).address
+			if _, exists := t.findHashedAccount(address, hash); exists {
+				return fmt.Errorf("%w: %s", ErrDuplicateAccount, *address)
+			}
+			t.index.insertAccount(hash, index)
+			index++
 		}
-		t.index.insertAccount(hashAddress(address), index)
 	}
 	return nil
 }

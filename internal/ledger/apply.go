@@ -83,6 +83,7 @@ func (l *Ledger) creditAccount(address *common.Address, amount *uint256.Int) {
 // ApplyEntry applies the payments or notices of an entry of any kind, and returns the checkpoint after
 // them. On error nothing has changed.
 func (l *Ledger) ApplyEntry(entry *chain.Entry) (Version, error) {
+	defer runtime.KeepAlive(l)
 	if err := entry.DecodeBody(); err != nil {
 		return 0, err
 	}
@@ -90,6 +91,9 @@ func (l *Ledger) ApplyEntry(entry *chain.Entry) (Version, error) {
 	start := l.Checkpoint()
 	payments := entry.Payments()
 	for index := range payments {
+		if index%paymentsPerPrefetch == 0 {
+			l.accounts.prefetchAccounts(payments[index:min(index+paymentsPerPrefetch, len(payments))])
+		}
 		if err := l.Apply(&payments[index]); err != nil {
 			l.Revert(start)
 			l.checkpoint = previousCheckpoint

@@ -1,0 +1,186 @@
+package archive
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/zamora-pay/zanzibar/internal/chain"
+	"github.com/zamora-pay/zanzibar/internal/chainview"
+	"github.com/zamora-pay/zanzibar/internal/history"
+)
+
+const (
+	// writerWaitTimeout bounds the wait of a read for a block that the writer has not reached.
+	writerWaitTimeout = 250 * time.Millisecond
+	// A page of payments ends at maxPagePayments, or with the block in which it passes maxPageBytes.
+	maxPagePayments = 128
+	maxPageBytes    = 1 << 20
+)
+
+// This file answers queries from the local disk alone. The handler serves these answers, so that two
+// producers with the same gap do not ask each other in a loop.
+
+// waitForHeight gives the writer a moment to reach height. The query itself notices if it has not.
+func (s *Store) waitForHeight(ctx context.Context, height uint64) {
+	if s.height.Load() >= height {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, writerWaitTimeout)
+	defer cancel()
+	_ = s.progress.waitUntil(ctx, func() bool { return s.height.Load() >= height })
+}
+
+func (s *Store) checkRetained(number uint64) error {
+	if floor := s.getFloor(); number < floor {
+		return fmt.Errorf("%w: block %d is below %d, the oldest retained block", chainview.ErrPruned, number, floor)
+	}
+	return nil
+}
+
+// checkIndexed returns an error unless coverage has the retained blocks from first to last.
+func (s *Store) checkIndexed(coverage history.Coverage, first, last uint64) error {
+	if gap, hasGap := coverage.FindGap(max(first, s.getFloor()), last); hasGap {
+		return fmt.Errorf("%w: blocks %d to %d are not indexed", chainview.ErrUnavailable, gap.First, gap.Last)
+	}
+	return nil
+}
+
+func (s *Store) readEncodedBlock(number uint64) ([]byte, error) {
+	if number == 0 {
+		return chain.MustEncodeRLP(&chain.Block{Entries: []*chain.Entry{s.genesisSeal}}), nil
+	}
+	if err := s.checkRetained(number); err != nil {
+		return nil, err
+	}
+	return s.blocks.ReadEncodedBlock(number)
+}
+
+func (s *Store) readSeal(number uint64) (*chain.Entry, error) {
+	if number == 0 {
+		return s.genesisSeal, nil
+	}
+	if err := s.checkRetained(number); err != nil {
+		return nil, err
+	}
+	return s.blocks.ReadSeal(number)
+}
+
+// findByKey returns the first retained match of key that check confirms, or nil if there is none up to through.
+func findByKey[Result any](s *Store, key history.Key, through uint64, check func(chain.Slot) (*Result, error)) (*Result, error) {
+	slots, coverage, err := s.index.Lookup(key, chain.Slot{Block: s.getFloor()}, math.MaxUint64, math.MaxInt)
+	if err != nil {
+		return nil, err
+	}
+	for _, slot := range slots {
+		if result, err := check(slot); result != nil || err != nil {
+			return result, err
+		}
+	}
+	return nil, s.checkIndexed(coverage, 1, through)
+}
+
+func (s *Store) findLocalBlock(hash common.Hash, through uint64) (*blockNumber, error) {
+	if hash == s.genesisSeal.Seal().BlockHash {
+		return &blockNumber{}, nil
+	}
+	return findByKey(s, history.GetBlockKey(hash), through, func(slot chain.Slot) (*blockNumber, error) {
+		if stored, err := s.blocks.ReadBlockHash(slot.Block); err != nil || stored != hash {
+			return nil, err
+		}
+		return &blockNumber{slot.Block}, nil
+	})
+}
+
+func (s *Store) findLocalPayment(hash common.Hash, through uint64) (*PaymentLocation, error) {
+	return findByKey(s, history.GetPaymentKey(hash), through, func(slot chain.Slot) (*PaymentLocation, error) {
+		locations, err := s.blocks.ReadPayments([]chain.Slot{slot})
+		if err != nil || locations[0].Payment.Hash != hash {
+			return nil, err
+		}
+		return &locations[0], nil
+	})
+}
+
+func (s *Store) readCertificate(number uint64) (*chain.Certificate, error) {
+	if number == 0 {
+		return nil, nil
+	}
+	if err := s.checkRetained(number); err != nil {
+		return nil, err
+	}
+	s.mu.Lock()
+	queued := s.mu.certificates[number]
+	s.mu.Unlock()
+	stored, err := s.certificates.Read(number)
+	if certificate := chooseCertificate(stored, queued); certificate != nil || err != nil {
+		return certificate, err
+	}
+	if !s.blocks.GetCoverage().Covers(number, number) {
+		return nil, fmt.Errorf("block %d: %w", number, history.ErrMissing)
+	}
+	return nil, nil
+}
+
+func (s *Store) readVoids(from, to uint64) ([]chain.VoidMark, error) {
+	if from = max(from, 1); from > to {
+		return nil, nil
+	}
+	marks, coverage, err := s.index.Lookup(history.VoidKey, chain.Slot{Block: from}, to, math.MaxInt)
+	if err == nil {
+		err = s.checkIndexed(coverage, from, to)
+	}
+	// The floor only rises, so it is checked last.
+	if prunedErr := s.checkRetained(from); prunedErr != nil {
+		err = prunedErr
+	}
+	if err != nil {
+		return nil, err
+	}
+	return marks, nil
+}
+
+func (s *Store) readPaymentPage(address common.Address, from chain.Slot, through uint64, limit int) (*paymentPage, error) {
+	start, limit := from, max(1, min(limit, maxPagePayments))
+	if from.Block == 0 {
+		start = chain.Slot{Block: s.getFloor()}
+	}
+	slots, coverage, err := s.index.Lookup(history.GetAddressKey(address), start, through, limit)
+	if err != nil {
+		return nil, err
+	}
+	page := &paymentPage{IsLast: len(slots) < limit}
+	if !page.IsLast {
+		through = slots[limit-1].Block
+	}
+	if err := s.checkIndexed(coverage, start.Block, through); err != nil {
+		return nil, err
+	}
+	if from.Block != 0 {
+		if err := s.checkRetained(from.Block); err != nil {
+			return nil, err
+		}
+	}
+	for byteCount := 0; len(slots) > 0 && byteCount < maxPageBytes; {
+		count := 1
+		for count < len(slots) && slots[count].Block == slots[0].Block {
+			count++
+		}
+		locations, err := s.blocks.ReadPayments(slots[:count])
+		if err != nil {
+			return nil, err
+		}
+		for _, location := range locations {
+			if location.Payment.Sender == address || location.Payment.To == address {
+				page.Locations = append(page.Locations, location)
+				byteCount += len(location.Payment.Raw)
+			}
+		}
+		page.Next, slots = chain.Slot{Block: slots[0].Block, Index: slots[count-1].Index + 1}, slots[count:]
+	}
+	page.IsLast = page.IsLast && len(slots) == 0
+	return page, nil
+}

@@ -1,0 +1,173 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/zamora-pay/zanzibar/internal/chain"
+	"github.com/zamora-pay/zanzibar/internal/chainview"
+	"github.com/zamora-pay/zanzibar/internal/diskio"
+	"github.com/zamora-pay/zanzibar/internal/history"
+)
+
+const (
+	// taskInterval is the pause between two runs of a task. After a failure it doubles, up to maxTaskInterval.
+	taskInterval    = 100 * time.Millisecond
+	maxTaskInterval = 5 * time.Second
+	// backfillBytesPerSecond paces the download of missing blocks.
+	backfillBytesPerSecond = 32 << 20
+	// maxBackfillBlocks are fetched at once while their size stays under maxBackfillBytes.
+	maxBackfillBlocks = 8
+	maxBackfillBytes  = 4 << 20
+)
+
+// repeatTask runs task until ctx ends. No failure stops the node: the work is still due at the next run.
+func (s *Store) repeatTask(ctx context.Context, name string, task func(context.Context) error) {
+	for interval := taskInterval; ; {
+		if err := task(ctx); err == nil {
+			interval = taskInterval
+		} else if ctx.Err() == nil {
+			if interval == taskInterval {
+				s.options.Logger.Warn("archive task failed; retrying", "task", name, "error", err)
+			}
+			interval = min(2*interval, maxTaskInterval)
+		}
+		if diskio.Sleep(ctx, interval) != nil {
+			return
+		}
+	}
+}
+
+// compact applies the retention and merges index files. Blocks that a kept snapshot needs for its replay
+// stay on disk, even when they are no longer served.
+func (s *Store) compact(ctx context.Context) error {
+	floor := s.getRetentionFloor()
+	if floor > 1 {
+		if err := errors.Join(s.blocks.Prune(min(floor, s.snapshots.getFallbackHeight()+1)), s.certificates.Prune(floor)); err != nil {
+			return err
+		}
+	}
+	for {
+		if isMoreDue, err := s.index.Compact(ctx, floor); err != nil || !isMoreDue {
+			return err
+		}
+	}
+}
+
+// reindex adds the stored blocks that the index lacks after a restart or a corruption.
+func (s *Store) reindex(ctx context.Context) error {
+	for _, stored := range s.blocks.GetCoverage() {
+		for next := max(stored.First, s.getFloor()); ctx.Err() == nil; {
+			gap, hasGap := s.index.GetCoverage().FindGap(next, min(stored.Last, s.height.Load()))
+			if !hasGap {
+				break
+			}
+			next = gap.First + 1
+			block, err := s.blocks.ReadBlock(gap.First)
+			if errors.Is(err, history.ErrMissing) {
+				continue
+			} else if err != nil {
+				return err
+			}
+			s.index.Add(block)
+			s.progress.notify()
+			if err := s.index.Flush(ctx); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// backfill downloads the retained blocks that are not stored, oldest first, with their certificates.
+// A gap that no peer can fill does not hold up the later ones.
+func (s *Store) backfill(ctx context.Context) error {
+	if s.options.Remote == nil {
+		return nil
+	}
+	var failures error
+	for next := s.getFloor(); ctx.Err() == nil; {
+		gap, hasGap := s.blocks.GetCoverage().FindGap(next, s.height.Load())
+		if !hasGap {
+			break
+		}
+		writer := s.blocks.NewWriter()
+		err := errors.Join(s.fillGap(ctx, writer, gap), writer.Finish(ctx))
+		if errors.Is(err, chainview.ErrPruned) {
+			err = s.adoptPeerFloor(ctx)
+		}
+		failures, next = errors.Join(failures, err), gap.Last+1
+	}
+	return failures
+}
+
+// adoptPeerFloor gives up the blocks that every peer has pruned.
+func (s *Store) adoptPeerFloor(ctx context.Context) error {
+	statuses, err := askAll(ctx, s.options.Remote, statusMethod, &query{}, func(*status) bool { return false })
+	if err != nil {
+		return err
+	}
+	floor := s.height.Load() + 1
+	for _, peer := range statuses {
+		if peer != nil {
+			floor = min(floor, peer.Floor)
+		}
+	}
+	s.options.Logger.Warn("no peer retains the missing blocks; they count as pruned", "belowBlock", floor)
+	s.peerFloor.Store(floor)
+	s.progress.notify()
+	return nil
+}
+
+func (s *Store) fillGap(ctx context.Context, writer *history.BlockWriter, gap history.Range) error {
+	for count := uint64(1); gap.First <= gap.Last; {
+		blocks, certificates, err := s.fetchBlocks(ctx, gap.First, min(count, gap.Last-gap.First+1))
+		if err != nil {
+			return err
+		}
+		if err := s.writeCertificates(ctx, certificates); err != nil {
+			return err
+		}
+		if err := s.storeBlocks(ctx, writer, blocks); err != nil {
+			return err
+		}
+		s.progress.notify()
+		if err := s.index.Flush(ctx); err != nil {
+			return err
+		}
+		byteCount := 0
+		for _, block := range blocks {
+			for _, entry := range block.Entries {
+				byteCount += len(entry.Encoded)
+			}
+		}
+		gap.First += uint64(len(blocks))
+		count = uint64(max(1, min(maxBackfillBlocks, maxBackfillBytes*len(blocks)/byteCount)))
+		if err := diskio.Sleep(ctx, time.Duration(byteCount)*time.Second/backfillBytesPerSecond); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// fetchBlocks downloads count blocks, and those of their certificates that a peer in reach has.
+func (s *Store) fetchBlocks(ctx context.Context, first, count uint64) ([]*chain.Block, []*chain.Certificate, error) {
+	blocks, certificates := make([]*chain.Block, count), make([]*chain.Certificate, count)
+	var group errgroup.Group
+	for offset := range count {
+		group.Go(func() (err error) {
+			blocks[offset], err = s.options.Remote.fetchBlock(ctx, first+offset)
+			if err == nil && blocks[offset].SealEntry().Count > 0 {
+				// A certificate that is missed here is still read from the peers on demand.
+				certificates[offset], _ = s.options.Remote.GetCertificate(ctx, first+offset)
+			}
+			return err
+		})
+	}
+	err := group.Wait()
+	return blocks, slices.DeleteFunc(certificates, func(certificate *chain.Certificate) bool { return certificate == nil }), err
+}

@@ -1,0 +1,96 @@
+package archive
+
+import (
+	"context"
+	"errors"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/zamora-pay/zanzibar/internal/chain"
+	"github.com/zamora-pay/zanzibar/internal/chainview"
+)
+
+// answerQuery returns the local answer, after a short wait for height, or else that of the peers.
+func answerQuery[Result any](ctx context.Context, s *Store, height uint64, local func() (Result, error), remote func(*Client) (Result, error)) (Result, error) {
+	result, err := local()
+	if err != nil && !errors.Is(err, chainview.ErrPruned) {
+		s.waitForHeight(ctx, height)
+		result, err = local()
+	}
+	if err == nil || errors.Is(err, chainview.ErrPruned) || s.options.Remote == nil {
+		return result, markUnavailable(err)
+	}
+	return remote(s.options.Remote)
+}
+
+// GetBlock implements Reader.
+func (s *Store) GetBlock(ctx context.Context, number uint64) (*chain.Block, error) {
+	return answerQuery(ctx, s, number, func() (*chain.Block, error) {
+		encoded, err := s.readEncodedBlock(number)
+		if err != nil {
+			return nil, err
+		}
+		return chain.DecodeBlock(encoded)
+	}, func(remote *Client) (*chain.Block, error) { return remote.GetBlock(ctx, number) })
+}
+
+// GetSeal implements Reader.
+func (s *Store) GetSeal(ctx context.Context, number uint64) (*chain.Entry, error) {
+	return answerQuery(ctx, s, number,
+		func() (*chain.Entry, error) { return s.readSeal(number) },
+		func(remote *Client) (*chain.Entry, error) { return remote.GetSeal(ctx, number) })
+}
+
+// FindBlock implements Reader.
+func (s *Store) FindBlock(ctx context.Context, hash common.Hash, through uint64) (uint64, bool, error) {
+	found, err := answerQuery(ctx, s, through,
+		func() (*blockNumber, error) { return s.findLocalBlock(hash, through) },
+		func(remote *Client) (*blockNumber, error) { return remote.findBlock(ctx, hash, through) })
+	if found == nil {
+		return 0, false, err
+	}
+	return found.Number, true, nil
+}
+
+// FindPayment implements Reader.
+func (s *Store) FindPayment(ctx context.Context, hash common.Hash, through uint64) (*PaymentLocation, error) {
+	return answerQuery(ctx, s, through,
+		func() (*PaymentLocation, error) { return s.findLocalPayment(hash, through) },
+		func(remote *Client) (*PaymentLocation, error) { return remote.FindPayment(ctx, hash, through) })
+}
+
+// GetCertificate implements Reader. A producer misses the certificates that are issued while it is down,
+// so it also asks the peers unless its own covers the whole block.
+func (s *Store) GetCertificate(ctx context.Context, number uint64) (*chain.Certificate, error) {
+	s.waitForHeight(ctx, number)
+	local, err := s.readCertificate(number)
+	if errors.Is(err, chainview.ErrPruned) || s.options.Remote == nil {
+		return local, markUnavailable(err)
+	}
+	if seal, err := s.readSeal(number); err == nil && (seal.Count == 0 || local != nil && local.Prefix.Position.Count >= seal.Count) {
+		return local, nil
+	}
+	remote, err := s.options.Remote.GetCertificate(ctx, number)
+	if certificate := chooseCertificate(local, remote); certificate != nil {
+		return certificate, nil
+	}
+	return nil, err
+}
+
+// GetVoids implements Reader.
+func (s *Store) GetVoids(ctx context.Context, from, to uint64) ([]chain.VoidMark, error) {
+	return answerQuery(ctx, s, to,
+		func() ([]chain.VoidMark, error) { return s.readVoids(from, to) },
+		func(remote *Client) ([]chain.VoidMark, error) { return remote.GetVoids(ctx, from, to) })
+}
+
+// ListPayments implements Reader.
+func (s *Store) ListPayments(ctx context.Context, address common.Address, from chain.Slot, through uint64, limit int) ([]PaymentLocation, error) {
+	return collectPages(from, limit, func(from chain.Slot, limit int) (*paymentPage, error) {
+		return answerQuery(ctx, s, through,
+			func() (*paymentPage, error) { return s.readPaymentPage(address, from, through, limit) },
+			func(remote *Client) (*paymentPage, error) {
+				return remote.fetchPaymentPage(ctx, address, from, through, limit)
+			})
+	})
+}

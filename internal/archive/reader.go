@@ -1,0 +1,83 @@
+// Package archive keeps a producer's final blocks and ledger snapshots, and serves them to other nodes.
+// A Store is the local archive, NewHandler serves it, and a Client reads the archives of the producers.
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/zamora-pay/zanzibar/internal/chain"
+	"github.com/zamora-pay/zanzibar/internal/chainview"
+	"github.com/zamora-pay/zanzibar/internal/history"
+)
+
+// PaymentLocation is a payment in a final block.
+type PaymentLocation = history.PaymentLocation
+
+// Reader reads final history. It is safe for concurrent use, and callers must not modify the results.
+//
+// A negative answer is complete for the retained blocks up to the height through, or to. If no source
+// can give one, the error wraps chainview.ErrUnavailable. For a block below the retention, it wraps
+// chainview.ErrPruned.
+type Reader interface {
+	GetBlock(ctx context.Context, number uint64) (*chain.Block, error)
+	GetSeal(ctx context.Context, number uint64) (*chain.Entry, error)
+	// FindBlock returns the number of the block with hash, which may be above through.
+	FindBlock(ctx context.Context, hash common.Hash, through uint64) (number uint64, found bool, err error)
+	// FindPayment returns the payment with hash, which may be above through, or nil.
+	FindPayment(ctx context.Context, hash common.Hash, through uint64) (*PaymentLocation, error)
+	// GetCertificate returns the certificate that covers the most payments of a block, or nil.
+	GetCertificate(ctx context.Context, number uint64) (*chain.Certificate, error)
+	// GetVoids returns the void marks of the blocks from to to, in order.
+	GetVoids(ctx context.Context, from, to uint64) ([]chain.VoidMark, error)
+	// ListPayments returns up to limit payments from or to address, at or after from and in blocks up to
+	// through, in chain order. A from in block 0 means the oldest retained block.
+	ListPayments(ctx context.Context, address common.Address, from chain.Slot, through uint64, limit int) ([]PaymentLocation, error)
+}
+
+// SnapshotSource is a node's live state. Calls may be concurrent, and writer may block for seconds.
+type SnapshotSource interface {
+	// WriteSnapshot writes the ledger snapshot at the newest final block, and returns that block's seal.
+	WriteSnapshot(writer io.Writer) (seal *chain.Entry, err error)
+}
+
+var (
+	_ Reader = (*Store)(nil)
+	_ Reader = (*Client)(nil)
+)
+
+// paymentPage is one bounded part of the result of ListPayments.
+type paymentPage struct {
+	Locations []PaymentLocation
+	// Next is where the next page starts, unless IsLast is set.
+	Next   chain.Slot
+	IsLast bool
+}
+
+// collectPages joins pages until there are limit payments or no more pages.
+func collectPages(from chain.Slot, limit int, getPage func(from chain.Slot, limit int) (*paymentPage, error)) ([]PaymentLocation, error) {
+	var locations []PaymentLocation
+	for len(locations) < limit {
+		page, err := getPage(from, limit-len(locations))
+		if err != nil {
+			return nil, err
+		}
+		locations, from = append(locations, page.Locations...), page.Next
+		if page.IsLast {
+			break
+		}
+	}
+	return locations, nil
+}
+
+// markUnavailable makes err, unless it is nil, wrap one of the two errors of Reader.
+func markUnavailable(err error) error {
+	if err == nil || errors.Is(err, chainview.ErrUnavailable) || errors.Is(err, chainview.ErrPruned) {
+		return err
+	}
+	return fmt.Errorf("%w: %w", chainview.ErrUnavailable, err)
+}

@@ -1,0 +1,269 @@
+package archive
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/zamora-pay/zanzibar/internal/chain"
+	"github.com/zamora-pay/zanzibar/internal/diskio"
+	"github.com/zamora-pay/zanzibar/internal/history"
+)
+
+// The subdirectories of an archive.
+const (
+	blocksName       = "blocks"
+	certificatesName = "certificates"
+	indexName        = "index"
+	snapshotsName    = "snapshots"
+)
+
+// maxCommitBlocks bounds the blocks of one sync, so that a backlog frees its memory as it drains.
+const maxCommitBlocks = 16
+
+// certificateDelay bounds how long a certificate stays in memory when no block follows it.
+const certificateDelay = 2 * time.Second
+
+// Options configures a Store.
+type Options struct {
+	Directory string
+	Genesis   *chain.Genesis
+	// GenesisAccountsFile is the path of the ledger snapshot at block 0.
+	GenesisAccountsFile string
+	// RetentionBlocks is the number of newest blocks that stay readable. 0 keeps all.
+	RetentionBlocks uint64
+	// Logger defaults to slog.Default.
+	Logger *slog.Logger
+	// Remote reads from the other producers. It may be nil.
+	Remote *Client
+
+	// minSnapshotCost replaces defaultMinSnapshotCost in tests.
+	minSnapshotCost int64
+}
+
+// Store is a producer's archive. It is safe for concurrent use.
+type Store struct {
+	options      Options
+	genesisSeal  *chain.Entry
+	blocks       *history.Blocks
+	certificates *history.Certificates
+	index        *history.Index
+	snapshots    *snapshotSet
+	// snapshotJitter is the fraction by which snapshots come early, so that the producers' do not coincide.
+	snapshotJitter float64
+
+	// height is the newest block that the writer has stored and indexed, or that Restore has returned.
+	height atomic.Uint64
+	// peerFloor is the block below which no peer has anything to fill a gap with.
+	peerFloor atomic.Uint64
+	// replayCost is the sum of getReplayCost over the blocks after the newest snapshot.
+	replayCost atomic.Int64
+	// recentBlockCost is a moving average of getReplayCost.
+	recentBlockCost atomic.Int64
+	// progress is notified when height or the coverage of the index grows.
+	progress signal
+	// queued is notified when mu changes.
+	queued signal
+
+	// mu is never held during I/O. An element leaves it only once it is on disk.
+	mu struct {
+		sync.Mutex
+		blocks       []*chain.Block
+		certificates map[uint64]*chain.Certificate
+	}
+}
+
+// Open opens the archive in options.Directory, which it creates if it is missing. Call Restore, then Run.
+func Open(options Options) (*Store, error) {
+	if options.Logger == nil {
+		options.Logger = slog.Default()
+	}
+	if options.minSnapshotCost == 0 {
+		options.minSnapshotCost = defaultMinSnapshotCost
+	}
+	store := &Store{options: options, genesisSeal: options.Genesis.BuildSeal(), snapshotJitter: rand.Float64() / 4}
+	store.mu.certificates = map[uint64]*chain.Certificate{}
+	if err := store.openFiles(); err != nil {
+		return nil, fmt.Errorf("open archive %s: %w", options.Directory, err)
+	}
+	store.height.Store(max(store.blocks.GetCoverage().GetHeight(), store.snapshots.getNewest().height))
+	return store, nil
+}
+
+func (s *Store) openFiles() (err error) {
+	if s.blocks, err = history.OpenBlocks(s.getPath(blocksName), s.options.Logger); err != nil {
+		return err
+	}
+	if s.certificates, err = history.OpenCertificates(s.getPath(certificatesName), len(s.options.Genesis.BrokerKeys)); err != nil {
+		return err
+	}
+	if s.snapshots, err = openSnapshotSet(s.getPath(snapshotsName)); err != nil {
+		return err
+	}
+	s.index, err = history.OpenIndex(s.getPath(indexName), s.options.Logger)
+	return err
+}
+
+func (s *Store) getPath(name string) string { return filepath.Join(s.options.Directory, name) }
+
+// Close releases the files. Call it after Run has returned.
+func (s *Store) Close() error { return s.index.Close() }
+
+// Append queues the final block that follows the previous one, or the result of the last Restore. It
+// does not block. The caller bounds the queue by watching DurableHeight.
+func (s *Store) Append(block *chain.Block) {
+	s.mu.Lock()
+	s.mu.blocks = append(s.mu.blocks, block)
+	s.mu.Unlock()
+	s.queued.notify()
+}
+
+// PutCertificate queues certificate, unless one of its block with at least its count is queued. It does
+// not block. Certificates reach the disk together with the next block, or after certificateDelay.
+func (s *Store) PutCertificate(certificate *chain.Certificate) {
+	number := certificate.Prefix.Position.Block
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.mu.certificates[number] = chooseCertificate(s.mu.certificates[number], certificate)
+}
+
+// chooseCertificate returns the one with the greater count, or first if they are equal. Either may be nil.
+func chooseCertificate(first, second *chain.Certificate) *chain.Certificate {
+	if first == nil || second != nil && second.Prefix.Position.Count > first.Prefix.Position.Count {
+		return second
+	}
+	return first
+}
+
+// DurableHeight returns a height that Restore would reach from the local disk after a power loss. It does
+// not block. It falls if a block after the newest snapshot turns out to be corrupt.
+func (s *Store) DurableHeight() uint64 {
+	gap, _ := s.blocks.GetCoverage().FindGap(s.snapshots.getNewest().height+1, math.MaxUint64)
+	return gap.First - 1
+}
+
+// getFloor returns the oldest block after the genesis that is retained.
+func (s *Store) getFloor() uint64 { return max(s.getRetentionFloor(), s.peerFloor.Load()) }
+
+func (s *Store) getRetentionFloor() uint64 {
+	if height, retention := s.height.Load(), s.options.RetentionBlocks; retention != 0 && height > retention {
+		return height - retention + 1
+	}
+	return 1
+}
+
+// Run writes blocks, certificates and snapshots, applies the retention and fills gaps. It returns nil
+// once ctx has ended and the queued blocks are written, or the first I/O error of the writer.
+func (s *Store) Run(ctx context.Context, source SnapshotSource) error {
+	group, groupCtx := errgroup.WithContext(ctx)
+	group.Go(func() error { return s.writeQueue(groupCtx) })
+	for name, task := range map[string]func(context.Context) error{
+		"snapshot": func(ctx context.Context) error { return s.saveSnapshotIfDue(ctx, source) },
+		"compact":  s.compact,
+		"reindex":  s.reindex,
+		"backfill": s.backfill,
+	} {
+		group.Go(func() error {
+			s.repeatTask(groupCtx, name, task)
+			return nil
+		})
+	}
+	if err := group.Wait(); err != nil && ctx.Err() == nil {
+		return fmt.Errorf("archive %s: %w", s.options.Directory, err)
+	}
+	return nil
+}
+
+func (s *Store) writeQueue(ctx context.Context) error {
+	writer := s.blocks.NewWriter()
+	defer writer.Close()
+	for {
+		queued := s.queued.getChannel()
+		isStopping := ctx.Err() != nil
+		s.mu.Lock()
+		blocks := s.mu.blocks[:min(len(s.mu.blocks), maxCommitBlocks)]
+		certificates := slices.Collect(maps.Values(s.mu.certificates))
+		s.mu.Unlock()
+
+		if err := s.writeCertificates(ctx, certificates); err != nil {
+			return err
+		}
+		if err := s.writeBlocks(ctx, writer, blocks); err != nil {
+			return err
+		}
+		if len(blocks) > 0 {
+			continue
+		} else if isStopping {
+			return writer.Finish(ctx)
+		}
+		select {
+		case <-queued:
+		case <-time.After(certificateDelay):
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (s *Store) writeCertificates(ctx context.Context, certificates []*chain.Certificate) error {
+	if err := diskio.RetryWhileFull(ctx, s.options.Logger, func() error { return s.certificates.Write(certificates) }); err != nil {
+		return err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	maps.DeleteFunc(s.mu.certificates, func(_ uint64, queued *chain.Certificate) bool { return slices.Contains(certificates, queued) })
+	return nil
+}
+
+// writeBlocks stores blocks, which are the front of the queue, and removes them from it.
+func (s *Store) writeBlocks(ctx context.Context, writer *history.BlockWriter, blocks []*chain.Block) error {
+	if len(blocks) == 0 {
+		return nil
+	}
+	if err := s.storeBlocks(ctx, writer, blocks); err != nil {
+		return err
+	}
+	for _, block := range blocks {
+		s.countReplayCost(block)
+	}
+	s.mu.Lock()
+	s.height.Store(max(s.height.Load(), blocks[len(blocks)-1].Number()))
+	s.mu.blocks = slices.Delete(s.mu.blocks, 0, len(blocks))
+	s.mu.Unlock()
+	s.progress.notify()
+	if ctx.Err() != nil {
+		return nil
+	}
+	if err := s.index.Flush(ctx); ctx.Err() == nil {
+		return err
+	}
+	return nil
+}
+
+// storeBlocks makes blocks durable and indexes them in memory.
+func (s *Store) storeBlocks(ctx context.Context, writer *history.BlockWriter, blocks []*chain.Block) error {
+	for _, block := range blocks {
+		if s.blocks.GetCoverage().Covers(block.Number(), block.Number()) {
+			continue
+		}
+		if err := writer.Append(ctx, block); err != nil {
+			return err
+		}
+	}
+	if err := writer.Commit(); err != nil {
+		return err
+	}
+	for _, block := range blocks {
+		s.index.Add(block)
+	}
+	return nil
+}

@@ -2,6 +2,7 @@
 package clusterca
 
 import (
+	"crypto"
 	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/x509"
@@ -53,7 +54,7 @@ func Create(directory string) (*Authority, error) {
 	if err := os.Mkdir(directory, 0o700); err != nil {
 		return nil, err
 	}
-	if err := renameio.WriteFile(filepath.Join(directory, authorityKeyName), keyfile.Encode(key), keyfile.Mode); err != nil {
+	if err := keyfile.Write(filepath.Join(directory, authorityKeyName), key); err != nil {
 		return nil, err
 	}
 	if err := writeCertificate(filepath.Join(directory, authorityCertificateName), encoded); err != nil {
@@ -68,51 +69,62 @@ func Load(directory string) (*Authority, error) {
 	if err != nil {
 		return nil, fmt.Errorf("load the CA key: %w", err)
 	}
-	path := filepath.Join(directory, authorityCertificateName)
-	contents, err := os.ReadFile(path)
+	certificate, err := readCertificate(filepath.Join(directory, authorityCertificateName))
 	if err != nil {
 		return nil, err
-	}
-	block, _ := pem.Decode(contents)
-	if block == nil {
-		return nil, fmt.Errorf("%s holds no PEM certificate", path)
-	}
-	certificate, err := x509.ParseCertificate(block.Bytes)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return &Authority{certificate: certificate, key: key}, nil
 }
 
-// Issue writes NodeFiles for node into directory and returns their paths. It keeps a key that is
-// already there, so a renewal changes only the certificate, and does so atomically.
-func (a *Authority) Issue(directory string, node wire.NodeID, validity time.Duration) (transport.CredentialFiles, error) {
-	files := transport.CredentialFiles{
+func getNodeFiles(directory string) transport.CredentialFiles {
+	return transport.CredentialFiles{
 		Authority:   filepath.Join(directory, NodeFiles.Authority),
 		Certificate: filepath.Join(directory, NodeFiles.Certificate),
 		Key:         filepath.Join(directory, NodeFiles.Key),
 	}
+}
+
+// Issue writes NodeFiles for node into directory and returns their paths. It keeps a key that is already there.
+func (a *Authority) Issue(directory string, node wire.NodeID, validity time.Duration) (transport.CredentialFiles, error) {
+	files := getNodeFiles(directory)
 	key, err := keyfile.ReadEd25519(files.Key)
 	if os.IsNotExist(err) {
 		if _, key, err = ed25519.GenerateKey(nil); err == nil {
-			err = renameio.WriteFile(files.Key, keyfile.Encode(key), keyfile.Mode)
+			err = keyfile.Write(files.Key, key)
 		}
 	}
 	if err != nil {
 		return files, err
 	}
+	if err := writeCertificate(files.Authority, a.certificate.Raw); err != nil {
+		return files, err
+	}
+	return files, a.writeNodeCertificate(files.Certificate, node, key.Public(), validity)
+}
+
+// Renew atomically replaces the certificate in directory by a new one for the same key. It does not need that key.
+func (a *Authority) Renew(directory string, node wire.NodeID, validity time.Duration) (transport.CredentialFiles, error) {
+	files := getNodeFiles(directory)
+	previous, err := readCertificate(files.Certificate)
+	if err != nil {
+		return files, err
+	}
+	if previous.CheckSignatureFrom(a.certificate) != nil || previous.VerifyHostname(node.String()) != nil {
+		return files, fmt.Errorf("%s is not a certificate that this CA issued to %s", files.Certificate, node)
+	}
+	return files, a.writeNodeCertificate(files.Certificate, node, previous.PublicKey, validity)
+}
+
+func (a *Authority) writeNodeCertificate(path string, node wire.NodeID, publicKey crypto.PublicKey, validity time.Duration) error {
 	template := newTemplate(node.String(), validity)
 	template.DNSNames = []string{node.String()}
 	template.KeyUsage = x509.KeyUsageDigitalSignature
 	template.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth}
-	encoded, err := x509.CreateCertificate(rand.Reader, template, a.certificate, key.Public(), a.key)
+	encoded, err := x509.CreateCertificate(rand.Reader, template, a.certificate, publicKey, a.key)
 	if err != nil {
-		return files, fmt.Errorf("issue the certificate of %s: %w", node, err)
+		return fmt.Errorf("issue the certificate of %s: %w", node, err)
 	}
-	if err := writeCertificate(files.Authority, a.certificate.Raw); err != nil {
-		return files, err
-	}
-	return files, writeCertificate(files.Certificate, encoded)
+	return writeCertificate(path, encoded)
 }
 
 func newTemplate(commonName string, validity time.Duration) *x509.Certificate {
@@ -125,4 +137,20 @@ func newTemplate(commonName string, validity time.Duration) *x509.Certificate {
 
 func writeCertificate(path string, encoded []byte) error {
 	return renameio.WriteFile(path, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: encoded}), 0o644)
+}
+
+func readCertificate(path string) (*x509.Certificate, error) {
+	contents, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	block, _ := pem.Decode(contents)
+	if block == nil {
+		return nil, fmt.Errorf("%s holds no PEM certificate", path)
+	}
+	certificate, err := x509.ParseCertificate(block.Bytes)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return certificate, nil
 }

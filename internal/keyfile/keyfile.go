@@ -8,10 +8,9 @@ import (
 	"encoding/pem"
 	"fmt"
 	"os"
-)
 
-// Mode is the permission of a key file.
-const Mode os.FileMode = 0o600
+	"github.com/google/renameio/v2"
+)
 
 const pemType = "PRIVATE KEY"
 
@@ -27,16 +26,16 @@ func Read(path string) ([]byte, error) {
 	return os.ReadFile(path)
 }
 
-// Encode returns key in PEM-encoded PKCS #8 form.
-func Encode(key ed25519.PrivateKey) []byte {
+// Write atomically writes key in PEM-encoded PKCS #8 form, for its owner only.
+func Write(path string, key ed25519.PrivateKey) error {
 	encoded, err := x509.MarshalPKCS8PrivateKey(key)
 	if err != nil {
-		panic(err) // Only an unsupported key type fails.
+		return err
 	}
-	return pem.EncodeToMemory(&pem.Block{Type: pemType, Bytes: encoded})
+	return renameio.WriteFile(path, pem.EncodeToMemory(&pem.Block{Type: pemType, Bytes: encoded}), 0o600)
 }
 
-// ReadEd25519 reads a key file that holds the output of Encode.
+// ReadEd25519 reads a key file that Write wrote.
 func ReadEd25519(path string) (ed25519.PrivateKey, error) {
 	contents, err := Read(path)
 	if err != nil {

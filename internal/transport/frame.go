@@ -81,3 +81,9 @@ func (r *FrameReader) ReadFrame() ([]byte, error) {
 	_, err = io.ReadFull(r.reader, payload[:payloadBytes])
 	return payload[:payloadBytes], err
 }
+
+// HasBufferedFrame reports whether ReadFrame would return a frame without reading.
+func (r *FrameReader) HasBufferedFrame() bool {
+	buffered, _ := r.reader.Peek(r.reader.Buffered())
+	return len(buffered) >= frameHeaderBytes && binary.BigEndian.Uint32(buffered) <= uint32(len(buffered)-frameHeaderBytes)
+}

@@ -1,0 +1,110 @@
+package main
+
+import (
+	"fmt"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"github.com/zamora-pay/zanzibar/internal/provision"
+)
+
+func init() { registerCommand(newInitCommand) }
+
+func newInitCommand() *cobra.Command {
+	var topologyPath, balancesPath, directory string
+	command := &cobra.Command{
+		Use:   "init --topology FILE --alloc FILE [--dir DIRECTORY]",
+		Short: "Write the genesis and one bundle per node for real machines",
+		Long: "Write the genesis of a new chain, a certificate authority, and one bundle per node with its\n" +
+			"configuration, keys, certificate, systemd unit and first data directory.\n\n" +
+			"The topology file lists three [[producer]] tables, usually five [[broker]] tables and any number\n" +
+			"of [[gateway]] tables, each with a host:\n\n" +
+			"  [[producer]]\n  host = \"10.0.0.1\"\n\n" +
+			"docs/configuration.md describes the optional fields.",
+		Example: "  zanzibar init --topology topology.toml --alloc balances.csv --dir cluster",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			topology, err := provision.ReadTopology(topologyPath)
+			if err != nil {
+				return err
+			}
+			rows, err := provision.ReadBalances(balancesPath)
+			if err != nil {
+				return err
+			}
+			deployment, err := provision.CreateDeployment(command.Context(), directory, topology, rows)
+			if err != nil {
+				return err
+			}
+			output, genesis := command.OutOrStdout(), deployment.Genesis
+			fmt.Fprintf(output, "Created chain %d with %d accounts and a total supply of %s.\nGenesis hash: %s\n\n",
+				genesis.ChainID, len(rows), genesis.TotalSupply.Dec(), genesis.ComputeHash())
+			for _, node := range topology.ListNodes() {
+				fmt.Fprintf(output, "  %-32s for %s\n", provision.GetBundlePath(directory, node), topology.GetMachine(node).Host)
+			}
+			fmt.Fprintf(output, "\nCopy each bundle into %s on its machine, owned by the user %s, and enable its unit.\n"+
+				"Use a bundle's data directory for the first start only: leave it out when you replace a machine.\n"+
+				"Keep %s off the machines. Only \"init add-gateway\" and \"init renew\" need it.\n",
+				topology.Service.Directory, topology.Service.User, filepath.Join(directory, "ca"))
+			return nil
+		},
+	}
+	command.PersistentFlags().StringVar(&directory, "dir", "cluster", "`directory` of the genesis, the CA and the bundles")
+	command.Flags().StringVar(&topologyPath, "topology", "", "TOML `file` that lists the machines (required)")
+	command.Flags().StringVar(&balancesPath, "alloc", "", "CSV `file` of opening balances with the header address,balance (required)")
+	cobra.CheckErr(command.MarkFlagRequired("topology"))
+	cobra.CheckErr(command.MarkFlagRequired("alloc"))
+	command.AddCommand(newAddGatewayCommand(&directory), newRenewCommand(&directory))
+	return command
+}
+
+func newAddGatewayCommand(directory *string) *cobra.Command {
+	var machine provision.Machine
+	command := &cobra.Command{
+		Use:   "add-gateway --host HOST",
+		Short: "Write the bundle of one more gateway",
+		Long: "Write the bundle of one more gateway. The running nodes accept it without a restart, unless\n" +
+			"their configuration has allowed_gateways.",
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			deployment, err := provision.OpenDeployment(*directory)
+			if err != nil {
+				return err
+			}
+			node, err := deployment.AddGateway(machine)
+			if err == nil {
+				fmt.Fprintf(command.OutOrStdout(), "Wrote %s for %s.\n", provision.GetBundlePath(*directory, node), machine.Host)
+			}
+			return err
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&machine.Host, "host", "", "name or IP `address` of the gateway's machine (required)")
+	flags.StringVar(&machine.ListenHost, "listen-host", "", "`address` to bind (default all interfaces)")
+	flags.Uint16Var(&machine.Ports.RPC, "rpc-port", 0, "`port` of the public API (default from the topology)")
+	flags.Uint16Var(&machine.Ports.Metrics, "metrics-port", 0, "`port` of the metrics (default from the topology)")
+	flags.Uint16Var(&machine.Ports.Admin, "admin-port", 0, "`port` of the admin endpoints (default from the topology)")
+	cobra.CheckErr(command.MarkFlagRequired("host"))
+	return command
+}
+
+func newRenewCommand(directory *string) *cobra.Command {
+	return &cobra.Command{
+		Use:   "renew [NODE...]",
+		Short: "Issue new cluster certificates for the named nodes, or for all",
+		Long: "Issue new cluster certificates for the named nodes, or for all. The keys stay the same.\n" +
+			"Copy each node.crt over the old one: a running node uses it for its next connection.",
+		RunE: func(command *cobra.Command, names []string) error {
+			deployment, err := provision.OpenDeployment(*directory)
+			if err != nil {
+				return err
+			}
+			paths, err := deployment.RenewCertificates(names)
+			for _, path := range paths {
+				fmt.Fprintf(command.OutOrStdout(), "Renewed %s for %d days.\n", path, deployment.Topology.CertificateValidityDays)
+			}
+			return err
+		},
+	}
+}

@@ -1,0 +1,151 @@
+package provision
+
+import (
+	"context"
+	_ "embed"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"text/template"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/zamora-pay/zanzibar/internal/allocation"
+	"github.com/zamora-pay/zanzibar/internal/diskio"
+	"github.com/zamora-pay/zanzibar/internal/wire"
+)
+
+const (
+	// TopologyName is the copy of the topology, with all defaults filled in, that later commands read.
+	TopologyName = "topology.toml"
+	// refusedDevnetWalletCount is the number of devnet wallets whose addresses a deployment refuses.
+	refusedDevnetWalletCount = 4096
+)
+
+//go:embed unit.service.tmpl
+var unitTemplateText string
+
+var unitTemplate = template.Must(template.New("unit").Parse(unitTemplateText))
+
+// Deployment is a cluster directory for real machines, with its topology.
+type Deployment struct {
+	*Cluster
+	Topology *Topology
+}
+
+// ReadTopology reads and validates a topology file.
+func ReadTopology(path string) (*Topology, error) {
+	contents, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	topology, err := ParseTopology(contents)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return topology, nil
+}
+
+// CreateDeployment creates a new chain and the bundles of all its nodes in directory, which must be empty or absent.
+func CreateDeployment(ctx context.Context, directory string, topology *Topology, rows []allocation.Row) (*Deployment, error) {
+	if entries, _ := os.ReadDir(directory); len(entries) > 0 {
+		return nil, fmt.Errorf("output directory %s is not empty", directory)
+	}
+	if err := refuseDevnetWallets(topology, rows); err != nil {
+		return nil, err
+	}
+	cluster, err := CreateCluster(ctx, directory, topology, Funding{Rows: rows})
+	if err != nil {
+		return nil, err
+	}
+	deployment := &Deployment{Cluster: cluster, Topology: topology}
+	if err := deployment.writeBundles(topology.ListNodes()); err != nil {
+		return nil, errors.Join(err, RemoveCluster(directory))
+	}
+	return deployment, nil
+}
+
+func refuseDevnetWallets(topology *Topology, rows []allocation.Row) error {
+	walletIndexes := make(map[common.Address]uint64, refusedDevnetWalletCount)
+	for index := range uint64(refusedDevnetWalletCount) {
+		walletIndexes[allocation.DeriveDevnetAddress(index)] = index
+	}
+	if index, isDevnet := walletIndexes[topology.Genesis.FeeAccount]; isDevnet {
+		return fmt.Errorf("field genesis.fee_account is devnet wallet %d, whose private key is public", index)
+	}
+	for _, row := range rows {
+		if index, isDevnet := walletIndexes[row.Address]; isDevnet {
+			return fmt.Errorf("opening balances, line %d: %s is devnet wallet %d, whose private key is public", row.Line, row.Address, index)
+		}
+	}
+	return nil
+}
+
+// OpenDeployment opens a directory that CreateDeployment wrote.
+func OpenDeployment(directory string) (*Deployment, error) {
+	cluster, err := OpenCluster(directory)
+	if err != nil {
+		return nil, err
+	}
+	topology, err := ReadTopology(filepath.Join(directory, TopologyName))
+	if err != nil {
+		return nil, err
+	}
+	return &Deployment{Cluster: cluster, Topology: topology}, nil
+}
+
+// AddGateway writes the bundle of a new gateway with the next free index.
+func (d *Deployment) AddGateway(machine Machine) (wire.NodeID, error) {
+	node := wire.Gateway(uint16(len(d.Topology.Gateways)))
+	d.Topology.Gateways = append(d.Topology.Gateways, machine)
+	if err := d.Topology.Validate(); err != nil {
+		d.Topology.Gateways = d.Topology.Gateways[:node.Index]
+		return node, err
+	}
+	return node, d.writeBundles([]wire.NodeID{node})
+}
+
+// RenewCertificates replaces the certificates of the named nodes, or of all if names is empty, and returns their paths.
+func (d *Deployment) RenewCertificates(names []string) ([]string, error) {
+	nodes := d.Topology.ListNodes()
+	for _, name := range names {
+		if node, _ := wire.ParseNodeID(name); !slices.Contains(nodes, node) {
+			return nil, fmt.Errorf("node %q is not in %s", name, filepath.Join(d.Directory, TopologyName))
+		}
+	}
+	var paths []string
+	for _, node := range nodes {
+		if len(names) > 0 && !slices.Contains(names, node.String()) {
+			continue
+		}
+		files, err := d.authority.Renew(GetBundlePath(d.Directory, node), node, d.getCertificateValidity())
+		if err != nil {
+			return nil, err
+		}
+		paths = append(paths, files.Certificate)
+	}
+	return paths, nil
+}
+
+func (d *Deployment) getCertificateValidity() time.Duration {
+	return time.Duration(d.Topology.CertificateValidityDays) * 24 * time.Hour
+}
+
+func (d *Deployment) writeBundles(nodes []wire.NodeID) error {
+	for _, node := range nodes {
+		if err := d.WriteBundle(node, d.Topology.BuildConfiguration(node), d.getCertificateValidity()); err != nil {
+			return err
+		}
+		unitPath := filepath.Join(GetBundlePath(d.Directory, node), "zanzibar-"+node.String()+".service")
+		if err := diskio.WriteFile(unitPath, func(writer io.Writer) error {
+			return unitTemplate.Execute(writer, map[string]any{"Node": node, "Service": d.Topology.Service, "Configuration": ConfigurationName})
+		}); err != nil {
+			return err
+		}
+	}
+	return writeTOML(filepath.Join(d.Directory, TopologyName), d.Topology)
+}

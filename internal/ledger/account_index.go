@@ -19,8 +19,8 @@ type accountIndex struct {
 	array[uint32]
 }
 
-func newAccountIndex(slotCount int) accountIndex {
-	return accountIndex{allocateArray[uint32](slotCount)}
+func newAccountIndex(slotCount int, mode growthMode) accountIndex {
+	return accountIndex{allocateArray[uint32](slotCount, mode)}
 }
 
 func (x *accountIndex) getMask() uint32 { return uint32(len(x.elements) - 1) }

@@ -16,8 +16,8 @@ const (
 
 	// Growth starts at a load of 5/8. Each account creation then does one step of it, and these step
 	// sizes end it before a load of 3/4.
-	touchedSlotsPerStep  = 128
-	movedAccountsPerStep = 8
+	touchedSlotsPerStep  = 32
+	movedAccountsPerStep = 16
 )
 
 // accountRecord fills one 64-byte cache line.
@@ -68,28 +68,29 @@ func (t *accountTable) findHashedAccount(address *common.Address, hash uint64) (
 }
 
 // createAccount adds a zero account for an address that the table lacks, and returns its index.
-func (t *accountTable) createAccount(address *common.Address) uint32 {
+func (t *accountTable) createAccount(address *common.Address, mode growthMode) uint32 {
 	if len(t.index.elements) == 0 {
-		t.index = newAccountIndex(minSlotCount)
+		t.index = newAccountIndex(minSlotCount, mode)
 	}
 	index := t.count
-	*t.appendRecord() = accountRecord{address: *address}
+	*t.appendRecord(mode) = accountRecord{address: *address}
 	t.index.insertAccount(hashAddress(address), index)
-	t.advanceGrowth()
+	t.advanceGrowth(mode)
 	return index
 }
 
 // appendRecord adds a record with undefined contents, and does not index it.
-func (t *accountTable) appendRecord() *accountRecord {
+func (t *accountTable) appendRecord(mode growthMode) *accountRecord {
 	switch {
 	case t.count == maxAccountCount:
 		panic(fmt.Errorf("the ledger is full at %d accounts", t.count))
 	case len(t.pages) == 0:
-		t.pages = append(t.pages, allocateArray[accountRecord](minRecordCount))
+		t.pages = append(t.pages, allocateArray[accountRecord](minRecordCount, mode))
 	case t.count == uint32(len(t.pages))*recordsPerPage:
-		t.pages = append(t.pages, allocateArray[accountRecord](int(recordsPerPage)))
+		t.pages[len(t.pages)-1].adviseHugePages()
+		t.pages = append(t.pages, allocateArray[accountRecord](int(recordsPerPage), mode))
 	case t.count < recordsPerPage && int(t.count) == len(t.pages[0].elements):
-		t.pages[0] = t.pages[0].copyWithLength(2 * int(t.count))
+		t.pages[0] = t.pages[0].copyWithLength(2*int(t.count), mode)
 	}
 	t.count++
 	return t.getRecord(t.count - 1)
@@ -97,12 +98,12 @@ func (t *accountTable) appendRecord() *accountRecord {
 
 func isOverloaded(accountCount uint32, slotCount int) bool { return 8*int(accountCount) > 5*slotCount }
 
-func (t *accountTable) advanceGrowth() {
+func (t *accountTable) advanceGrowth(mode growthMode) {
 	if len(t.nextIndex.elements) == 0 {
 		if !isOverloaded(t.count, len(t.index.elements)) {
 			return
 		}
-		t.nextIndex = newAccountIndex(2 * len(t.index.elements))
+		t.nextIndex = newAccountIndex(2*len(t.index.elements), mode)
 	}
 	if untouched := t.nextIndex.elements[t.touchedSlotCount:]; len(untouched) > 0 {
 		untouched[0] = 0
@@ -114,7 +115,11 @@ func (t *accountTable) advanceGrowth() {
 		t.movedCount++
 	}
 	if t.movedCount == t.count {
-		t.index.free()
+		// Unmapping many small pages is slow, so forLatency leaves it to the mapping's cleanup.
+		if mode == forThroughput {
+			t.index.free()
+		}
+		t.nextIndex.adviseHugePages()
 		t.index, t.nextIndex, t.touchedSlotCount, t.movedCount = t.nextIndex, accountIndex{}, 0, 0
 	}
 }
@@ -135,7 +140,7 @@ func (t *accountTable) buildIndex() error {
 	for isOverloaded(t.count, slotCount) {
 		slotCount *= 2
 	}
-	t.index = newAccountIndex(slotCount)
+	t.index = newAccountIndex(slotCount, forThroughput)
 	var hashes [prefetchCount]uint64
 	for index := uint32(0); index < t.count; {
 		for _, hash := range t.prefetchSlots(&t.index, index, hashes[:]) {

@@ -74,7 +74,7 @@ func (l *Ledger) creditAccount(address *common.Address, amount *uint256.Int) {
 	}
 	index, exists := l.accounts.findAccount(address)
 	if !exists {
-		index = l.accounts.createAccount(address)
+		index = l.accounts.createAccount(address, forLatency)
 	}
 	account := l.beginChange(index, !exists)
 	account.Balance.Add(&account.Balance, amount)

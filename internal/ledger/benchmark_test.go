@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/holiman/uint256"
 	"github.com/stretchr/testify/require"
 
 	"github.com/zamora-pay/zanzibar/internal/chain"
@@ -72,18 +71,19 @@ func BenchmarkReadOldVersionOfHotAccount(b *testing.B) {
 	}
 }
 
-// BenchmarkGrowth reports the longest time that 1,000 consecutive account creations take.
+// BenchmarkGrowth reports the longest time that 100 consecutive payments to new accounts take.
 func BenchmarkGrowth(b *testing.B) {
 	var longest time.Duration
 	for b.Loop() {
-		ledger := New(chain.NewDefaultGenesis())
-		for index := uint64(0); index < 10*benchmarkAccountCount; {
+		ledger := newFundedLedger(b, 1)
+		for payment := makePayment(0, 0, 0, 1); payment.Nonce < 10*benchmarkAccountCount; {
 			start := time.Now()
-			for end := index + 1000; index < end; index++ {
-				if err := ledger.Fund(makeAddress(index), uint256.NewInt(1)); err != nil {
-					b.Fatal(err)
-				}
+			for range 100 {
+				payment.To = makeAddress(1 + payment.Nonce)
+				mustApply(b, ledger, payment)
+				payment.Nonce++
 			}
+			ledger.Release(ledger.Checkpoint())
 			longest = max(longest, time.Since(start))
 		}
 		ledger.Close()

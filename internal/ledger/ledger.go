@@ -76,7 +76,7 @@ func (l *Ledger) Fund(address common.Address, balance *uint256.Int) error {
 		return fmt.Errorf("%w: balance %s of %s", ErrSupplyOverflow, balance.Dec(), address)
 	}
 	l.totalSupply = totalSupply
-	l.accounts.getRecord(l.accounts.createAccount(&address)).Balance = *balance
+	l.accounts.getRecord(l.accounts.createAccount(&address, forThroughput)).Balance = *balance
 	return nil
 }
 

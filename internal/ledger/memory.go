@@ -10,6 +10,17 @@ import (
 
 const hugePageBytes = 2 << 20
 
+// growthMode says what matters when a table grows.
+type growthMode bool
+
+const (
+	// forThroughput uses huge pages from the first touch. It suits loading a ledger.
+	forThroughput growthMode = false
+	// forLatency starts with small pages, because one huge page fault can take many milliseconds in a
+	// virtual machine. After adviseHugePages the kernel merges them in the background.
+	forLatency growthMode = true
+)
+
 // array is a zeroed slice of a pointer-free type. From hugePageBytes on it lies outside the Go heap,
 // where it does not count towards the collector's heap target and can use huge pages.
 type array[T any] struct {
@@ -20,12 +31,13 @@ type array[T any] struct {
 
 // mapping owns anonymous memory, which is unmapped when the mapping becomes unreachable.
 type mapping struct {
-	memory  []byte
-	cleanup runtime.Cleanup
+	// aligned is the part of memory that is in use.
+	memory, aligned []byte
+	cleanup         runtime.Cleanup
 }
 
 // allocateArray panics if the system is out of memory, as make does.
-func allocateArray[T any](length int) array[T] {
+func allocateArray[T any](length int, mode growthMode) array[T] {
 	byteCount := length * int(unsafe.Sizeof(*new(T)))
 	if byteCount < hugePageBytes {
 		return array[T]{elements: make([]T, length)}
@@ -36,8 +48,10 @@ func allocateArray[T any](length int) array[T] {
 		panic(fmt.Errorf("map %d bytes for the ledger: %w", byteCount, err))
 	}
 	aligned := memory[-uintptr(unsafe.Pointer(&memory[0]))%hugePageBytes:][:byteCount]
-	adviseHugePages(aligned)
-	owner := &mapping{memory: memory}
+	if mode == forThroughput {
+		adviseHugePages(aligned)
+	}
+	owner := &mapping{memory: memory, aligned: aligned}
 	owner.cleanup = runtime.AddCleanup(owner, unmapMemory, memory)
 	return array[T]{elements: unsafe.Slice((*T)(unsafe.Pointer(&aligned[0])), length), mapping: owner}
 }
@@ -49,13 +63,19 @@ func unmapMemory(memory []byte) {
 }
 
 // copyWithLength returns a new array that starts with the elements of a.
-func (a *array[T]) copyWithLength(length int) array[T] {
-	result := allocateArray[T](length)
+func (a *array[T]) copyWithLength(length int, mode growthMode) array[T] {
+	result := allocateArray[T](length, mode)
 	copy(result.elements, a.elements)
 	return result
 }
 
-func (a *array[T]) clone() array[T] { return a.copyWithLength(len(a.elements)) }
+func (a *array[T]) clone() array[T] { return a.copyWithLength(len(a.elements), forThroughput) }
+
+func (a *array[T]) adviseHugePages() {
+	if a.mapping != nil {
+		adviseHugePages(a.mapping.aligned)
+	}
+}
 
 func (a *array[T]) free() {
 	if a.mapping != nil {

@@ -179,7 +179,7 @@ func (l *Ledger) readAccounts(frames *frameReader, accountCount uint64) error {
 			return fmt.Errorf("%w: frame of %d bytes, expected 1 to %d accounts", ErrCorruptSnapshot, len(payload), remainingCount)
 		}
 		for ; len(payload) > 0; payload = payload[EncodedAccountBytes:] {
-			record := l.accounts.appendRecord()
+			record := l.accounts.appendRecord(forThroughput)
 			decodeAccount((*[EncodedAccountBytes]byte)(payload), record)
 			if _, overflow := l.totalSupply.AddOverflow(&l.totalSupply, &record.Balance); overflow {
 				return fmt.Errorf("%w: %w", ErrCorruptSnapshot, ErrSupplyOverflow)

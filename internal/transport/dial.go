@@ -22,8 +22,12 @@ const (
 	// eighth four times, and so on, so few attempts are pending and a slow link still connects.
 	minConnectTimeout       = 250 * time.Millisecond
 	maxConnectTimeoutFactor = 32
-	// overlapInterval is the time after which a TLS handshake that is still pending gets a competitor.
-	overlapInterval = time.Second
+	// minOverlapInterval is the time after which a TLS handshake that is still pending gets a competitor.
+	// It doubles, because a paused node must work through every abandoned handshake when it resumes.
+	minOverlapInterval = time.Second
+	maxOverlapInterval = 4 * time.Second
+	// helloTimeout leaves room for one round trip of 4 s.
+	helloTimeout = 5 * time.Second
 	// maxRefusalInterval is the longest wait after the other side has refused a connection.
 	maxRefusalInterval = time.Second
 	// duplicateTimeout is how long a process is refused in favor of an older one before it must exit.
@@ -144,7 +148,7 @@ func (d *dialer) exchangeHellos(candidate *link) error {
 		return context.Canceled
 	}
 	defer context.AfterFunc(d.mesh.ctx, func() { candidate.close(errClosed) })()
-	if err := candidate.connection.SetDeadline(time.Now().Add(handshakeTimeout / 4)); err != nil {
+	if err := candidate.connection.SetDeadline(time.Now().Add(helloTimeout)); err != nil {
 		return err
 	}
 	if err := writeHello(candidate.connection, d.mesh.newHello()); err != nil {
@@ -176,8 +180,7 @@ func (d *dialer) raceHandshakes(ctx context.Context) (*tls.Conn, error) {
 	defer cancel()
 	results := make(chan result)
 	var isLongPending atomic.Bool
-	runHandshake := func(rawConnection net.Conn) {
-		timeout := overlapInterval
+	runHandshake := func(rawConnection net.Conn, timeout time.Duration) {
 		if isLongPending.CompareAndSwap(false, true) {
 			timeout = handshakeTimeout
 			defer isLongPending.Store(false)
@@ -202,8 +205,12 @@ func (d *dialer) raceHandshakes(ctx context.Context) (*tls.Conn, error) {
 		}
 	}
 	go func() {
-		for rawConnection := d.connect(ctx); rawConnection != nil; rawConnection = d.connect(ctx) {
-			go runHandshake(rawConnection)
+		for overlapInterval := minOverlapInterval; ; overlapInterval = min(2*overlapInterval, maxOverlapInterval) {
+			rawConnection := d.connect(ctx)
+			if rawConnection == nil {
+				return
+			}
+			go runHandshake(rawConnection, overlapInterval)
 			select {
 			case <-ctx.Done():
 				return

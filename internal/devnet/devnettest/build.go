@@ -1,0 +1,58 @@
+package devnettest
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/gofrs/flock"
+	"github.com/stretchr/testify/require"
+)
+
+// executableVariable names an environment variable with the path of a program to test instead of a fresh build.
+const executableVariable = "ZANZIBAR_TEST_EXECUTABLE"
+
+// BuildExecutable returns the path of the zanzibar program, which it builds once per test process,
+// with the race detector if the test has it.
+func BuildExecutable(t testing.TB) string {
+	t.Helper()
+	path, err := buildOnce()
+	require.NoError(t, err)
+	return path
+}
+
+var buildOnce = sync.OnceValues(func() (string, error) {
+	if path := os.Getenv(executableVariable); path != "" {
+		return path, nil
+	}
+	module, err := exec.Command("go", "env", "GOMOD").Output()
+	if err != nil {
+		return "", fmt.Errorf("find the module root: %w", err)
+	}
+	// The path is fixed, so no test has to delete it and an unchanged program is not linked again.
+	root := filepath.Dir(strings.TrimSpace(string(module)))
+	path, raceFlag := filepath.Join(root, "bin", "test", "zanzibar"), "-race=false"
+	if info, ok := debug.ReadBuildInfo(); ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+		path, raceFlag = filepath.Join(root, "bin", "test-race", "zanzibar"), "-race"
+	}
+	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
+		return "", err
+	}
+	lock := flock.New(path + ".lock")
+	if err := lock.Lock(); err != nil {
+		return "", err
+	}
+	defer lock.Close()
+	command := exec.Command("go", "build", raceFlag, "-buildvcs=false", "-o", path, "./cmd/zanzibar")
+	command.Dir = root
+	if output, err := command.CombinedOutput(); err != nil {
+		return "", fmt.Errorf("go build: %w\n%s", err, output)
+	}
+	return path, nil
+})

@@ -1,0 +1,73 @@
+package bench
+
+import (
+	"bytes"
+
+	"github.com/valyala/fastjson"
+
+	"github.com/zamora-pay/zanzibar/internal/bench/pipeline"
+	"github.com/zamora-pay/zanzibar/internal/chain"
+	"github.com/zamora-pay/zanzibar/internal/checker"
+)
+
+// The error codes of the wallet and reader APIs.
+const (
+	codeNotConfirmed  = 4
+	codeNonceGap      = 6
+	codeInvalid       = -32000
+	codeCursorExpired = -32001
+	codeNotTaken      = -32005
+	codeInvalidParams = -32602
+)
+
+// parseSlot reads the position in a receipt, a status or a payment event.
+func parseSlot(value *fastjson.Value) (chain.Slot, bool) {
+	block, hasBlock := pipeline.GetQuantity(value, "blockNumber")
+	index, hasIndex := pipeline.GetQuantity(value, "transactionIndex")
+	return chain.Slot{Block: block, Index: uint32(index)}, hasBlock && hasIndex
+}
+
+// classifySyncAnswer interprets a response to eth_sendRawTransactionSync.
+func classifySyncAnswer(response *fastjson.Value) (checker.Outcome, chain.Slot) {
+	if receipt := response.Get("result"); receipt != nil {
+		slot, hasSlot := parseSlot(receipt)
+		if hasSlot {
+			switch string(receipt.GetStringBytes("confirmation")) {
+			case "preconfirmed":
+				return checker.OutcomePreconfirmed, slot
+			case "final":
+				return checker.OutcomeFinal, slot
+			case "provisional":
+				return checker.OutcomeProvisional, slot
+			}
+		}
+		// A malformed receipt is a wrong answer, as a validation error for a valid payment is.
+		return checker.OutcomeInvalid, chain.Slot{}
+	}
+	switch response.GetInt("error", "code") {
+	case codeNotConfirmed:
+		return checker.OutcomeAccepted, chain.Slot{}
+	case codeNonceGap:
+		return checker.OutcomeNonceGap, chain.Slot{}
+	case codeNotTaken:
+		return checker.OutcomeRefused, chain.Slot{}
+	case codeInvalid, codeInvalidParams:
+		return checker.OutcomeInvalid, chain.Slot{}
+	default:
+		return checker.OutcomeUnanswered, chain.Slot{}
+	}
+}
+
+// classifyPlainAnswer interprets the response of a plain Ethereum node to eth_sendRawTransaction.
+func classifyPlainAnswer(response *fastjson.Value, isResend bool) checker.Outcome {
+	message := response.GetStringBytes("error", "message")
+	mentions := func(text string) bool { return bytes.Contains(message, []byte(text)) }
+	switch {
+	case response.GetStringBytes("result") != nil, mentions("already known"), isResend && mentions("nonce too low"):
+		return checker.OutcomeAccepted
+	case mentions("nonce too low"), mentions("insufficient funds"), mentions("oversized data"), mentions("replacement transaction"):
+		return checker.OutcomeInvalid
+	default:
+		return checker.OutcomeRefused
+	}
+}

@@ -1,0 +1,93 @@
+package bench
+
+import (
+	"slices"
+	"time"
+
+	"golang.org/x/time/rate"
+)
+
+const (
+	minResendDelay = 10 * time.Millisecond
+	maxResendDelay = 320 * time.Millisecond
+	// maxResendBurst bounds what one sender sends at once, so that a refusal wastes few later nonces.
+	maxResendBurst = 256
+	// minResendRate lets a run at a low rate drain its backlog quickly.
+	minResendRate = 1000
+)
+
+// senderBacklog holds the payments of one sender that wait for a resend, or behind one.
+type senderBacklog struct {
+	sender   uint32
+	payments []uint32
+	resendAt time.Duration
+}
+
+// backlog schedules resends. While a sender has a failed payment, its later payments wait behind
+// it, as in a wallet: sent ahead, they could only fail with a nonce gap. Senders take turns, and a
+// token bucket bounds all sends, so overload is not amplified without bound. It is not safe for
+// concurrent use.
+type backlog struct {
+	bySender map[uint32]*senderBacklog
+	// turns holds the values of bySender in round-robin order.
+	turns  []*senderBacklog
+	budget *rate.Limiter
+}
+
+// newBacklog allows resendBudget times paymentRate resends per second on top of the scheduled
+// payments. A payment that is held spends its own share of the budget when it is released.
+func newBacklog(paymentRate, resendBudget float64) *backlog {
+	totalRate := paymentRate + max(paymentRate*resendBudget, minResendRate)
+	return &backlog{
+		bySender: map[uint32]*senderBacklog{},
+		budget:   rate.NewLimiter(rate.Limit(totalRate), max(maxResendBurst, int(totalRate/10))),
+	}
+}
+
+// addFailed queues a payment that has failed attemptCount times.
+func (b *backlog) addFailed(now time.Duration, sender, payment uint32, attemptCount uint8) {
+	queue := b.bySender[sender]
+	if queue == nil {
+		queue = &senderBacklog{sender: sender}
+		b.bySender[sender], b.turns = queue, append(b.turns, queue)
+	}
+	index, _ := slices.BinarySearch(queue.payments, payment)
+	queue.payments = slices.Insert(queue.payments, index, payment)
+	if index == 0 {
+		queue.resendAt = now + min(minResendDelay<<min(max(attemptCount, 1)-1, 16), maxResendDelay)
+	}
+}
+
+// hold queues a new payment and returns true if its sender has a backlog.
+func (b *backlog) hold(sender, payment uint32) bool {
+	queue := b.bySender[sender]
+	if queue != nil {
+		queue.payments = append(queue.payments, payment)
+	}
+	return queue != nil
+}
+
+// release calls send for each payment that is due, in each sender's nonce order. sentCount is the
+// number of payments that were sent on schedule since the last call.
+func (b *backlog) release(now time.Duration, sentCount int, send func(payment uint32)) {
+	budgetTime := time.Unix(0, 0).Add(now)
+	available := max(0, int(b.budget.TokensAt(budgetTime))-sentCount)
+	for visitsLeft := len(b.turns); visitsLeft > 0 && available > 0; visitsLeft-- {
+		queue := b.turns[0]
+		b.turns = b.turns[1:]
+		if queue.resendAt <= now {
+			count := min(len(queue.payments), maxResendBurst, available)
+			for _, payment := range queue.payments[:count] {
+				send(payment)
+			}
+			queue.payments, queue.resendAt = queue.payments[count:], now+minResendDelay
+			available, sentCount = available-count, sentCount+count
+		}
+		if len(queue.payments) == 0 {
+			delete(b.bySender, queue.sender)
+		} else {
+			b.turns = append(b.turns, queue)
+		}
+	}
+	b.budget.ReserveN(budgetTime, min(sentCount, b.budget.Burst()))
+}

@@ -1,0 +1,95 @@
+// Package pipeline sends JSON-RPC calls without waiting for their answers, over WebSocket or HTTP.
+// It allocates nothing per call on a WebSocket: a call is an integer that its Handler encodes.
+package pipeline
+
+import (
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/valyala/fastjson"
+)
+
+// Handler encodes calls and receives their results. Each call that is passed to Send ends in exactly
+// one HandleResponse or HandleFailure. The methods are called concurrently.
+type Handler interface {
+	// AppendCall appends the members "method" and "params" of a call, just before it is written.
+	AppendCall(buffer []byte, id uint32) []byte
+	// HandleResponse receives the response object, which is valid only until it returns.
+	HandleResponse(id uint32, response *fastjson.Value)
+	// HandleFailure reports a call with no response. If mayBeSent is false, the server never got it.
+	HandleFailure(id uint32, mayBeSent bool)
+}
+
+// Options configure a Connection.
+type Options struct {
+	URL     string
+	Handler Handler
+	// BatchSize is the greatest number of calls in one message. A batch size of 1 sends no arrays.
+	BatchSize int
+	// Timeout bounds the wait for each response.
+	Timeout time.Duration
+}
+
+// Connection is a link to one server. It reconnects by itself.
+type Connection interface {
+	// Send queues calls and does not block. It may call HandleFailure before it returns.
+	Send(ids []uint32)
+	// Close fails the calls in flight. The Handler is not called after Close returns.
+	Close()
+}
+
+func (o *Options) appendMessage(buffer []byte, ids []uint32) []byte {
+	if o.BatchSize > 1 {
+		buffer = append(buffer, '[')
+	}
+	for index, id := range ids {
+		if index > 0 {
+			buffer = append(buffer, ',')
+		}
+		buffer = strconv.AppendUint(append(buffer, `{"jsonrpc":"2.0","id":`...), uint64(id), 10)
+		buffer = append(o.Handler.AppendCall(append(buffer, ','), id), '}')
+	}
+	if o.BatchSize > 1 {
+		buffer = append(buffer, ']')
+	}
+	return buffer
+}
+
+// dispatchResponses hands each response in message to the Handler, if claim returns true for its id.
+func (o *Options) dispatchResponses(parser *fastjson.Parser, message []byte, claim func(id uint32) bool) {
+	root, err := parser.ParseBytes(message)
+	if err != nil {
+		return
+	}
+	responses := root.GetArray()
+	if responses == nil {
+		responses = []*fastjson.Value{root}
+	}
+	for _, response := range responses {
+		idValue := response.Get("id")
+		if idValue == nil {
+			continue
+		}
+		if id, err := idValue.Uint(); err == nil && id == uint(uint32(id)) && claim(uint32(id)) {
+			o.Handler.HandleResponse(uint32(id), response)
+		}
+	}
+}
+
+func (o *Options) failCalls(ids []uint32, mayBeSent bool) {
+	// In ascending order, so that a sender's lowest nonce is seen first.
+	for _, id := range slices.Sorted(slices.Values(ids)) {
+		o.Handler.HandleFailure(id, mayBeSent)
+	}
+}
+
+// GetQuantity returns the hexadecimal quantity at keys of value, and whether there is one.
+func GetQuantity(value *fastjson.Value, keys ...string) (uint64, bool) {
+	text := value.GetStringBytes(keys...)
+	if len(text) < 3 || text[0] != '0' || text[1] != 'x' {
+		return 0, false
+	}
+	quantity, err := strconv.ParseUint(string(text[2:]), 16, 64)
+	return quantity, err == nil
+}

@@ -1,0 +1,163 @@
+package pipeline
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/gorilla/websocket"
+	"github.com/valyala/fastjson"
+)
+
+const timeoutScanInterval = 100 * time.Millisecond
+
+type webSocketConnection struct {
+	Options
+	cancel  context.CancelFunc
+	workers sync.WaitGroup
+	wake    chan struct{}
+	created time.Time
+
+	mu struct {
+		sync.Mutex
+		isConnected bool
+		queue       []uint32
+		// queuedAt holds every call without a result, with its time since created.
+		queuedAt map[uint32]time.Duration
+	}
+}
+
+// NewWebSocket returns a Connection that writes all queued calls in one system call. It returns
+// after the first attempt to connect; calls fail at once while there is no connection.
+func NewWebSocket(options Options) Connection {
+	ctx, cancel := context.WithCancel(context.Background())
+	c := &webSocketConnection{Options: options, cancel: cancel, wake: make(chan struct{}, 1), created: time.Now()}
+	c.mu.queuedAt = map[uint32]time.Duration{}
+	socket := c.connect(ctx)
+	c.workers.Go(func() {
+		for ; ctx.Err() == nil || socket != nil; socket = c.connect(ctx) {
+			if socket != nil {
+				c.serve(ctx, socket)
+			}
+			select {
+			case <-ctx.Done():
+			case <-time.After(ReconnectDelay):
+			}
+		}
+	})
+	return c
+}
+
+func (c *webSocketConnection) connect(ctx context.Context) *Socket {
+	socket, err := DialSocket(ctx, c.URL)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.mu.isConnected = err == nil
+	return socket
+}
+
+func (c *webSocketConnection) Send(ids []uint32) {
+	c.mu.Lock()
+	if !c.mu.isConnected {
+		c.mu.Unlock()
+		c.failCalls(ids, false)
+		return
+	}
+	now := time.Since(c.created)
+	for _, id := range ids {
+		c.mu.queuedAt[id] = now
+	}
+	c.mu.queue = append(c.mu.queue, ids...)
+	c.mu.Unlock()
+	select {
+	case c.wake <- struct{}{}:
+	default:
+	}
+}
+
+// serve returns when socket has failed and every call on it has its result.
+func (c *webSocketConnection) serve(ctx context.Context, socket *Socket) {
+	ctx, cancel := context.WithCancel(ctx)
+	var loops sync.WaitGroup
+	loops.Go(func() {
+		c.writeCalls(ctx, socket)
+		socket.Close()
+	})
+	loops.Go(func() {
+		for ticks := time.Tick(timeoutScanInterval); ; {
+			select {
+			case <-ctx.Done():
+				return
+			case <-ticks:
+				c.failCallsOlderThan(c.Timeout)
+			}
+		}
+	})
+	var parser fastjson.Parser
+	for message, _, err := socket.ReadMessage(0); err == nil; message, _, err = socket.ReadMessage(0) {
+		c.dispatchResponses(&parser, message, c.claimCall)
+	}
+	c.mu.Lock()
+	c.mu.isConnected, c.mu.queue = false, nil
+	c.mu.Unlock()
+	cancel()
+	socket.Close()
+	loops.Wait()
+	c.failCallsOlderThan(0)
+}
+
+func (c *webSocketConnection) writeCalls(ctx context.Context, socket *Socket) {
+	var ids []uint32
+	var message []byte
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-c.wake:
+		}
+		c.mu.Lock()
+		ids, c.mu.queue = c.mu.queue, ids[:0]
+		c.mu.Unlock()
+		if len(ids) == 0 {
+			continue
+		}
+		socket.writer.cork()
+		for batch := range slices.Chunk(ids, c.BatchSize) {
+			message = c.appendMessage(message[:0], batch)
+			if socket.conn.WriteMessage(websocket.TextMessage, message) != nil {
+				return
+			}
+		}
+		if socket.writer.flush(c.Timeout) != nil {
+			return
+		}
+	}
+}
+
+func (c *webSocketConnection) claimCall(id uint32) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	_, isPending := c.mu.queuedAt[id]
+	delete(c.mu.queuedAt, id)
+	return isPending
+}
+
+func (c *webSocketConnection) failCallsOlderThan(age time.Duration) {
+	var expired []uint32
+	c.mu.Lock()
+	cutoff := time.Since(c.created) - age
+	for id, queuedAt := range c.mu.queuedAt {
+		if queuedAt <= cutoff {
+			expired = append(expired, id)
+			delete(c.mu.queuedAt, id)
+		}
+	}
+	c.mu.Unlock()
+	c.failCalls(expired, true)
+}
+
+func (c *webSocketConnection) Close() {
+	c.cancel()
+	c.workers.Wait()
+}

@@ -1,0 +1,121 @@
+package bench
+
+import (
+	"context"
+	"encoding/hex"
+	"math/rand/v2"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/valyala/fastjson"
+
+	"github.com/zamora-pay/zanzibar/internal/bench/pipeline"
+	"github.com/zamora-pay/zanzibar/internal/checker"
+)
+
+// meanReadAge is the mean age of the payment that a read asks about. Ages are exponential, so reads
+// cover payments in flight, in the open block and in recent final blocks.
+const meanReadAge = 500 * time.Millisecond
+
+// readCalls holds the text before and after the hash or address of each kind of read.
+var readCalls = [checker.ReadKindCount][2]string{
+	checker.ReadStatus:       {`"method":"zanzibar_getTransactionStatus","params":["0x`, `"]`},
+	checker.ReadBalance:      {`"method":"eth_getBalance","params":["0x`, `","latest"]`},
+	checker.ReadPendingNonce: {`"method":"eth_getTransactionCount","params":["0x`, `","pending"]`},
+	checker.ReadReceipt:      {`"method":"eth_getTransactionReceipt","params":["0x`, `"]`},
+}
+
+// readGenerator makes open-loop lookups about recent payments, round-robin over the nodes.
+// Only the handler of its one result writes to a read, so reads need no lock.
+type readGenerator struct {
+	*clock
+	payments    []checker.Payment
+	addresses   []common.Address
+	reads       []checker.Read
+	connections []pipeline.Connection
+}
+
+func newReadGenerator(r *run) *readGenerator {
+	g := &readGenerator{clock: &r.clock, payments: r.plan.payments, addresses: r.addresses}
+	if r.workload.ReadRate == 0 {
+		return g
+	}
+	random := rand.New(rand.NewPCG(^r.workload.Seed, uint64(r.workload.ShardIndex)))
+	g.reads = make([]checker.Read, int(r.workload.ReadRate*r.workload.Duration.Seconds()))
+	dueCount := 1
+	for index := range g.reads {
+		scheduledAt := time.Duration(float64(index) / r.workload.ReadRate * float64(time.Second))
+		for dueCount < len(g.payments) && g.payments[dueCount].ScheduledAt <= scheduledAt {
+			dueCount++
+		}
+		age := int(random.ExpFloat64() * meanReadAge.Seconds() * r.workload.Rate)
+		g.reads[index] = checker.Read{
+			ScheduledAt: scheduledAt, Payment: uint32(max(0, dueCount-1-age)),
+			Node: r.readNodes[index%len(r.readNodes)], Kind: checker.ReadKind(random.IntN(int(checker.ReadKindCount))),
+		}
+		if r.history.Genesis == nil && g.reads[index].Kind == checker.ReadStatus {
+			g.reads[index].Kind = checker.ReadReceipt
+		}
+	}
+	g.connections = r.connect(r.readNodes, "", r.workload.BatchSize, g)
+	return g
+}
+
+// sendReads sends the reads on schedule until ctx ends, and returns how many it sent.
+func (g *readGenerator) sendReads(ctx context.Context, coalesceInterval time.Duration) int {
+	outgoing := make([][]uint32, len(g.connections))
+	sentCount := 0
+	for now := g.getTime(); sentCount < len(g.reads) && ctx.Err() == nil; {
+		g.sleepUntil(min(max(g.reads[sentCount].ScheduledAt, now+coalesceInterval), now+time.Second))
+		for now = g.getTime(); sentCount < len(g.reads) && g.reads[sentCount].ScheduledAt <= now; sentCount++ {
+			outgoing[sentCount%len(outgoing)] = append(outgoing[sentCount%len(outgoing)], uint32(sentCount))
+		}
+		for connection, indexes := range outgoing {
+			if len(indexes) > 0 {
+				g.connections[connection].Send(indexes)
+				outgoing[connection] = indexes[:0]
+			}
+		}
+	}
+	return sentCount
+}
+
+// AppendCall implements pipeline.Handler.
+func (g *readGenerator) AppendCall(buffer []byte, index uint32) []byte {
+	read := &g.reads[index]
+	argument := g.payments[read.Payment].Hash[:]
+	if read.Kind == checker.ReadBalance || read.Kind == checker.ReadPendingNonce {
+		argument = g.addresses[g.payments[read.Payment].Sender][:]
+	}
+	return append(hex.AppendEncode(append(buffer, readCalls[read.Kind][0]...), argument), readCalls[read.Kind][1]...)
+}
+
+// HandleResponse implements pipeline.Handler.
+func (g *readGenerator) HandleResponse(index uint32, response *fastjson.Value) {
+	read := &g.reads[index]
+	read.Latency = checker.ToMicroseconds(g.getTime() - read.ScheduledAt)
+	if result := response.Get("result"); result != nil {
+		recordReadResult(read, result)
+	}
+}
+
+// HandleFailure implements pipeline.Handler. The zero result of a read is ReadFailed.
+func (g *readGenerator) HandleFailure(uint32, bool) {}
+
+func recordReadResult(read *checker.Read, result *fastjson.Value) {
+	read.Slot, _ = parseSlot(result)
+	quantity, isSmallQuantity := pipeline.GetQuantity(result)
+	status := result.GetStringBytes("status")
+	switch {
+	case read.Kind == checker.ReadPendingNonce:
+		read.Result, read.Nonce = checker.ReadPresent, uint32(quantity)
+	case result.Type() == fastjson.TypeNull, string(status) == checker.StatusUnknown, isSmallQuantity && quantity == 0:
+		read.Result = checker.ReadAbsent
+	case read.Kind == checker.ReadReceipt, string(status) == checker.StatusFinal:
+		read.Result = checker.ReadFinal
+	case string(status) == checker.StatusPreconfirmed:
+		read.Result = checker.ReadPreconfirmed
+	default:
+		read.Result = checker.ReadPresent
+	}
+}

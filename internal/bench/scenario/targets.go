@@ -1,0 +1,110 @@
+package scenario
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/zamora-pay/zanzibar/internal/bench/report"
+	"github.com/zamora-pay/zanzibar/internal/checker"
+)
+
+// Targets are figures that a scenario reports beside their bounds. They never fail a run.
+type Targets struct {
+	WorstGap *Duration `toml:"worst_gap"`
+	// P99 leaves out bursts. P99OtherGateways also leaves out the payments planned for a faulty node.
+	P99              *Duration `toml:"p99"`
+	P99OtherGateways *Duration `toml:"p99_other_gateways"`
+	// PreconfirmationsBack and ReadersCaughtUp count from the start of each measured action.
+	PreconfirmationsBack *Duration `toml:"preconfirmations_back"`
+	ReadersCaughtUp      *Duration `toml:"readers_caught_up"`
+	VoidVisible          *Duration `toml:"void_visible"`
+	VoidCount            *int      `toml:"voids"`
+	// BlockFullness is the least number of payments in a block, as a share of the median.
+	BlockFullness *float64 `toml:"block_fullness"`
+}
+
+// evaluate compares the run with the targets. measured holds the actions of the measured steps.
+func (t *Targets) evaluate(history *checker.History, summary *report.Report, measured []checker.Fault) []checker.Finding {
+	var findings []checker.Finding
+	addTime := func(name string, target *Duration, measure func() report.Milliseconds) {
+		if target != nil {
+			value := measure()
+			findings = append(findings, checker.Finding{
+				Name: name, Measured: value.String(), Target: target.String(), IsMet: value <= report.ToMilliseconds(target.Duration),
+			})
+		}
+	}
+	measureWorst := func(measure func(*checker.History, checker.Fault) report.Milliseconds) func() report.Milliseconds {
+		return func() (worst report.Milliseconds) {
+			for _, fault := range measured {
+				worst = max(worst, measure(history, fault))
+			}
+			return worst
+		}
+	}
+	addTime("Worst block gap", t.WorstGap, func() report.Milliseconds { return summary.Blocks.WorstGap })
+	addTime("p99 of small payments", t.P99, func() report.Milliseconds { return summary.Latency.P99 })
+	addTime("p99 on the other gateways", t.P99OtherGateways, func() report.Milliseconds { return measureUnaffectedP99(history) })
+	addTime("Preconfirmations back", t.PreconfirmationsBack, measureWorst(measurePreconfirmationPause))
+	addTime("All readers caught up", t.ReadersCaughtUp, measureWorst(measureCatchUp))
+	addTime("Voids visible", t.VoidVisible, func() report.Milliseconds { return summary.WorstVoidDelay })
+	if t.VoidCount != nil {
+		findings = append(findings, checker.Finding{
+			Name: "Voided preconfirmations", Measured: fmt.Sprint(summary.VoidedCount), Target: fmt.Sprint(*t.VoidCount),
+			IsMet: summary.VoidedCount <= *t.VoidCount,
+		})
+	}
+	if t.BlockFullness != nil {
+		fullness := float64(summary.Blocks.MinPayments) / float64(max(summary.Blocks.MedianPayments, 1))
+		findings = append(findings, checker.Finding{
+			Name: "Emptiest block over the median block", Measured: fmt.Sprintf("%.2f", fullness),
+			Target: fmt.Sprintf("%.2f", *t.BlockFullness), IsMet: fullness >= *t.BlockFullness,
+		})
+	}
+	return findings
+}
+
+func measureUnaffectedP99(history *checker.History) report.Milliseconds {
+	isFaulty := make([]bool, len(history.Nodes))
+	for index, node := range history.Nodes {
+		isFaulty[index] = slices.ContainsFunc(history.Faults, func(fault checker.Fault) bool { return slices.Contains(fault.From, node.Name) })
+	}
+	return report.MeasureLatency(history.Payments, func(payment *checker.Payment) bool {
+		return !isFaulty[payment.PlannedNode] && payment.Flags&checker.FlagLarge == 0
+	}).P99
+}
+
+// measurePreconfirmationPause returns the time to the first preconfirmation of a payment sent after fault.
+func measurePreconfirmationPause(history *checker.History, fault checker.Fault) report.Milliseconds {
+	pause := report.Miss
+	for index := range history.Payments {
+		if payment := &history.Payments[index]; payment.Outcome == checker.OutcomePreconfirmed && payment.ScheduledAt >= fault.InForceAt {
+			pause = min(pause, report.ToMilliseconds(payment.AnsweredAt()-fault.BeganAt))
+		}
+	}
+	return pause
+}
+
+// measureCatchUp returns the time until every reader that does not stall has received the seal of
+// a block before the next block was seen anywhere.
+func measureCatchUp(history *checker.History, fault checker.Fault) report.Milliseconds {
+	seenAt := map[uint64]time.Duration{}
+	for _, head := range slices.Backward(history.Heads) {
+		seenAt[head.Number] = head.SeenAt
+	}
+	var worst report.Milliseconds
+	for _, reader := range history.Readers {
+		index := slices.IndexFunc(reader.Seals, func(seal checker.ReaderSeal) bool {
+			nextSeenAt, hasNext := seenAt[seal.Number+1]
+			return seal.ReceivedAt >= fault.BeganAt && (!hasNext || seal.ReceivedAt < nextSeenAt)
+		})
+		if reader.IsStalling {
+			continue
+		} else if index < 0 {
+			return report.Miss
+		}
+		worst = max(worst, report.ToMilliseconds(reader.Seals[index].ReceivedAt-fault.BeganAt))
+	}
+	return worst
+}

@@ -1,0 +1,164 @@
+package bench
+
+import (
+	"fmt"
+	"math"
+	"strings"
+	"time"
+
+	"github.com/spf13/pflag"
+)
+
+const (
+	maxBatchSize = 1000
+	// maxMemoBytes leaves room for the other fields in a transaction of 128 KiB.
+	maxMemoBytes = 127 << 10
+	// Above coalesceRate, sends are grouped by defaultCoalesceInterval unless --coalesce is set.
+	coalesceRate            = 10_000
+	defaultCoalesceInterval = time.Millisecond
+)
+
+// Workload describes the traffic of one run. RegisterFlags documents each field and sets its default.
+type Workload struct {
+	Rate     float64
+	Duration time.Duration
+	Seed     uint64
+
+	WalletCount                      int
+	ShardIndex, ShardCount           int
+	ZipfExponent                     float64
+	HotSenderShare, HotReceiverShare float64
+	DuplicateShare, ConflictShare    float64
+	MemoBytes                        int
+
+	BurstCount, BurstMemoBytes int
+	BurstInterval              time.Duration
+
+	SendTo           string
+	Transport        string
+	UsesProvisional  bool
+	BatchSize        int
+	CoalesceInterval time.Duration
+	ConfirmationWait time.Duration
+	ResendBudget     float64
+	DrainTimeout     time.Duration
+	ProofRate        float64
+
+	ReadFrom                            string
+	ReadRate                            float64
+	ReaderCount, StallingReaderCount    int
+	ReaderProtocol                      string
+	MerchantCount, AddressesPerMerchant int
+}
+
+// NewWorkload returns the default workload.
+func NewWorkload() *Workload {
+	workload := new(Workload)
+	workload.RegisterFlags(pflag.NewFlagSet("workload", pflag.ContinueOnError))
+	return workload
+}
+
+// RegisterFlags binds the fields to flags. The keys of a scenario's workload table are these flags.
+func (w *Workload) RegisterFlags(flags *pflag.FlagSet) {
+	flags.Float64Var(&w.Rate, "rate", 3000, "payments per second from this process, with Poisson arrivals")
+	flags.DurationVar(&w.Duration, "duration", time.Minute, "length of the load")
+	flags.Uint64Var(&w.Seed, "seed", 0, "seed of the traffic (default: a fresh one)")
+	flags.IntVar(&w.WalletCount, "wallets", 0, "number of devnet wallets to use (default: all that are funded)")
+	flags.IntVar(&w.ShardIndex, "shard", 0, "index of this process among --shards; each sends from its own wallets")
+	flags.IntVar(&w.ShardCount, "shards", 1, "number of bench processes in the run")
+	flags.Float64Var(&w.ZipfExponent, "zipf", 1.1, "exponent of the Zipf distribution of senders and receivers, above 1")
+	flags.Float64Var(&w.HotSenderShare, "hot-sender", 0, "share of the payments from one sender, spread over all endpoints")
+	flags.Float64Var(&w.HotReceiverShare, "hot-receiver", 0, "share of the payments to one receiver")
+	flags.Float64Var(&w.DuplicateShare, "duplicates", 0, "share of the payments that are also sent to a second endpoint")
+	flags.Float64Var(&w.ConflictShare, "conflicts", 0, "share of the payments that race another with the same nonce")
+	flags.IntVar(&w.MemoBytes, "memo-bytes", 0, "size of the memo of every payment")
+	flags.IntVar(&w.BurstCount, "burst", 0, "large payments in each burst; one more is over the size limit")
+	flags.IntVar(&w.BurstMemoBytes, "burst-memo-bytes", 120<<10, "size of the memo of a large payment")
+	flags.DurationVar(&w.BurstInterval, "burst-interval", 3*time.Second, "time between bursts")
+	flags.StringVar(&w.SendTo, "send-to", "gateways", "nodes that get payments, such as gateway-0..5,producers")
+	flags.StringVar(&w.Transport, "transport", "websocket", "websocket or http")
+	flags.BoolVar(&w.UsesProvisional, "provisional", false, "send to the path /provisional")
+	flags.IntVar(&w.BatchSize, "batch", 1, "payments in one JSON-RPC batch, which share a scheduled time")
+	flags.DurationVar(&w.CoalesceInterval, "coalesce", 0, "least time between writes, counted in the latency (default: 1ms above 10,000 calls/s)")
+	flags.DurationVar(&w.ConfirmationWait, "wait", 5*time.Second, "how long a node may hold a call for its confirmation")
+	flags.Float64Var(&w.ResendBudget, "resend-budget", 1, "bound on resends per second, as a multiple of --rate")
+	flags.DurationVar(&w.DrainTimeout, "drain", 15*time.Second, "how long resends go on after the load")
+	flags.Float64Var(&w.ProofRate, "proofs", 200, "preconfirmations per second whose proofs are fetched and verified")
+	flags.StringVar(&w.ReadFrom, "read-from", "gateways", "nodes that serve reads, readers and merchants")
+	flags.Float64Var(&w.ReadRate, "reads", 0, "status, balance, nonce and receipt reads per second")
+	flags.IntVar(&w.ReaderCount, "readers", 0, "subscribers of the full sequence stream")
+	flags.IntVar(&w.StallingReaderCount, "stalling-readers", 0, "further subscribers that stop reading for 10 s at a time")
+	flags.StringVar(&w.ReaderProtocol, "reader-protocol", "json", "json or binary")
+	flags.IntVar(&w.MerchantCount, "merchants", 0, "subscribers of the payments to their addresses")
+	flags.IntVar(&w.AddressesPerMerchant, "merchant-addresses", 1, "addresses of each merchant, taken from the busiest receivers")
+}
+
+// Validate returns an error that names the first flag with a value out of range.
+func (w *Workload) Validate() error {
+	const million = 1e6
+	for _, flag := range []struct {
+		name                    string
+		value, minimum, maximum float64
+	}{
+		{"rate", w.Rate, 0.001, 10 * million},
+		{"duration (seconds)", w.Duration.Seconds(), 0.001, million},
+		{"rate times --duration", w.Rate * w.Duration.Seconds(), 0, math.MaxInt32 / 4},
+		{"wallets", float64(w.WalletCount), 0, math.MaxInt32},
+		{"shards", float64(w.ShardCount), 1, 1000},
+		{"shard", float64(w.ShardIndex), 0, float64(w.ShardCount - 1)},
+		{"zipf", w.ZipfExponent, 1.0001, 10},
+		{"hot-sender", w.HotSenderShare, 0, 1},
+		{"hot-receiver", w.HotReceiverShare, 0, 1},
+		{"duplicates", w.DuplicateShare, 0, 1},
+		{"conflicts", w.ConflictShare, 0, 1 - w.DuplicateShare},
+		{"memo-bytes", float64(w.MemoBytes), 0, maxMemoBytes},
+		{"burst", float64(w.BurstCount), 0, 10_000},
+		{"burst-memo-bytes", float64(w.BurstMemoBytes), 0, maxMemoBytes},
+		{"burst-interval (seconds)", w.BurstInterval.Seconds(), 0.01, million},
+		{"batch", float64(w.BatchSize), 1, maxBatchSize},
+		{"coalesce (seconds)", w.CoalesceInterval.Seconds(), 0, 1},
+		{"wait (seconds)", w.ConfirmationWait.Seconds(), 0.001, 30},
+		{"resend-budget", w.ResendBudget, 0, 100},
+		{"drain (seconds)", w.DrainTimeout.Seconds(), 0, 3600},
+		{"proofs", w.ProofRate, 0, million},
+		{"reads", w.ReadRate, 0, 10 * million},
+		{"reads times --duration", w.ReadRate * w.Duration.Seconds(), 0, math.MaxInt32},
+		{"readers", float64(w.ReaderCount), 0, million},
+		{"stalling-readers", float64(w.StallingReaderCount), 0, million},
+		{"merchants", float64(w.MerchantCount), 0, million},
+		{"merchant-addresses", float64(w.AddressesPerMerchant), 1, million},
+	} {
+		if !(flag.minimum <= flag.value && flag.value <= flag.maximum) {
+			return fmt.Errorf("--%s is %.10g, expected %.10g to %.10g", flag.name, flag.value, flag.minimum, flag.maximum)
+		}
+	}
+	if w.Transport != "websocket" && w.Transport != "http" {
+		return fmt.Errorf("--transport is %q, expected websocket or http", w.Transport)
+	}
+	if w.ReaderProtocol != "json" && w.ReaderProtocol != "binary" {
+		return fmt.Errorf("--reader-protocol is %q, expected json or binary", w.ReaderProtocol)
+	}
+	return nil
+}
+
+func (w *Workload) getCoalesceInterval(rate float64) time.Duration {
+	if w.CoalesceInterval == 0 && rate > coalesceRate {
+		return defaultCoalesceInterval
+	}
+	return w.CoalesceInterval
+}
+
+// describe lists the main settings, and every other that differs from its default.
+func (w *Workload) describe() string {
+	flags := pflag.NewFlagSet("workload", pflag.ContinueOnError)
+	var bound Workload
+	bound.RegisterFlags(flags)
+	bound = *w
+	settings := []string{fmt.Sprintf("--rate %.10g", w.Rate)}
+	flags.VisitAll(func(flag *pflag.Flag) {
+		if flag.Name != "rate" && flag.Name != "duration" && flag.Value.String() != flag.DefValue {
+			settings = append(settings, fmt.Sprintf("--%s=%s", flag.Name, flag.Value))
+		}
+	})
+	return strings.Join(settings, " ")
+}

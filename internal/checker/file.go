@@ -1,0 +1,139 @@
+package checker
+
+import (
+	"encoding/gob"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+
+	"github.com/google/renameio/v2"
+	"github.com/klauspost/compress/zstd"
+)
+
+// A history file is the line "zanzibar-history VERSION" and one checksummed zstd stream of gob
+// values: History values whose long slices are concatenated, so that no value is large.
+const (
+	// FormatVersion is the version of the history file.
+	FormatVersion     = 1
+	headerFormat      = "zanzibar-history %04d\n"
+	recordsPerSegment = 1 << 16
+)
+
+// Encode writes history in the file format.
+func Encode(writer io.Writer, history *History) error {
+	if _, err := fmt.Fprintf(writer, headerFormat, FormatVersion); err != nil {
+		return err
+	}
+	compressor, err := zstd.NewWriter(writer, zstd.WithEncoderLevel(zstd.SpeedFastest))
+	if err != nil {
+		return err
+	}
+	first := *history
+	first.Payments, first.Reads, first.Blocks = nil, nil, nil
+	segments := []*History{&first}
+	for payments := range slices.Chunk(history.Payments, recordsPerSegment) {
+		segments = append(segments, &History{Payments: payments})
+	}
+	for reads := range slices.Chunk(history.Reads, recordsPerSegment) {
+		segments = append(segments, &History{Reads: reads})
+	}
+	for blocks := range slices.Chunk(history.Blocks, 1) {
+		segments = append(segments, &History{Blocks: blocks})
+	}
+	encoder := gob.NewEncoder(compressor)
+	for _, segment := range segments {
+		if err := encoder.Encode(segment); err != nil {
+			return errors.Join(err, compressor.Close())
+		}
+	}
+	return compressor.Close()
+}
+
+// Decode reads what Encode wrote, and checks that every index in it is in range.
+func Decode(reader io.Reader) (*History, error) {
+	header := make([]byte, len(fmt.Sprintf(headerFormat, FormatVersion)))
+	var version int
+	if _, err := io.ReadFull(reader, header); err != nil {
+		return nil, fmt.Errorf("not a history file: %w", err)
+	}
+	if _, err := fmt.Sscanf(string(header), headerFormat, &version); err != nil {
+		return nil, fmt.Errorf("not a history file: it starts with %q", header)
+	}
+	if version != FormatVersion {
+		return nil, fmt.Errorf("history format version is %d, expected %d", version, FormatVersion)
+	}
+	decompressor, err := zstd.NewReader(reader)
+	if err != nil {
+		return nil, err
+	}
+	defer decompressor.Close()
+	decoder := gob.NewDecoder(decompressor)
+	history := new(History)
+	if err := decoder.Decode(history); err != nil {
+		return nil, fmt.Errorf("history is truncated or corrupt: %w", err)
+	}
+	for {
+		var segment History
+		if err := decoder.Decode(&segment); errors.Is(err, io.EOF) {
+			return history, history.validate()
+		} else if err != nil {
+			return nil, fmt.Errorf("history is truncated or corrupt: %w", err)
+		}
+		history.Payments = append(history.Payments, segment.Payments...)
+		history.Reads = append(history.Reads, segment.Reads...)
+		history.Blocks = append(history.Blocks, segment.Blocks...)
+	}
+}
+
+func (h *History) validate() error {
+	for index := range h.Payments {
+		payment := &h.Payments[index]
+		if int(max(payment.PlannedNode, payment.AnsweringNode)) >= len(h.Nodes) ||
+			payment.Outcome >= OutcomeCount || int(payment.Merchant) > len(h.Merchants) {
+			return fmt.Errorf("payment %d has a node, outcome or merchant out of range", index)
+		}
+	}
+	for index, read := range h.Reads {
+		if int(read.Payment) >= len(h.Payments) || int(read.Node) >= len(h.Nodes) {
+			return fmt.Errorf("read %d has a payment or node out of range", index)
+		}
+	}
+	for index, proof := range h.Proofs {
+		if proof.Payment < 0 || proof.Payment >= len(h.Payments) {
+			return fmt.Errorf("proof %d names payment %d of %d", index, proof.Payment, len(h.Payments))
+		}
+	}
+	if h.Genesis != nil {
+		return h.Genesis.Validate()
+	}
+	return nil
+}
+
+// WriteFile replaces the file at path with history.
+func WriteFile(path string, history *History) error {
+	file, err := renameio.NewPendingFile(path, renameio.WithPermissions(0o644))
+	if err != nil {
+		return fmt.Errorf("write history %s: %w", path, err)
+	}
+	defer func() { _ = file.Cleanup() }()
+	if err := Encode(file, history); err != nil {
+		return fmt.Errorf("write history %s: %w", path, err)
+	}
+	return file.CloseAtomicallyReplace()
+}
+
+// ReadFile reads the history at path.
+func ReadFile(path string) (*History, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	history, err := Decode(file)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return history, nil
+}

@@ -1,0 +1,169 @@
+// Package client is the Go SDK of Zanzibar. A Client spreads its calls over several gateways and
+// retries them safely; a Wallet pays through it; the Follow methods read the chain with no gap or
+// repeat; a Verifier checks preconfirmations offline.
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"net/url"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/ethereum/go-ethereum/rpc"
+
+	"github.com/zamora-pay/zanzibar/internal/chain"
+)
+
+const (
+	defaultAttemptTimeout = 4 * time.Second
+	maxIdleConnections    = 64
+	minRetryDelay         = 10 * time.Millisecond
+	maxRetryDelay         = 500 * time.Millisecond
+)
+
+// Options configures a Client. The zero value of each field selects its default.
+type Options struct {
+	// AttemptTimeout bounds one request to one gateway. The default is 4 s. Keep it above 3 s if
+	// payments can arrive out of order: a gateway holds such a payment for up to 2 s.
+	AttemptTimeout time.Duration
+	// HTTPClient sends the calls. If its Transport is an *http.Transport, subscriptions use its proxy and TLS settings.
+	HTTPClient *http.Client
+	// OnFailover is called, possibly concurrently, when the client leaves a gateway. It must not block.
+	OnFailover func(gatewayURL string, reason error)
+}
+
+// Client is a connection to one chain through a list of gateways. It uses one gateway until that
+// fails, and then the next. A call retries until it has an answer or its context ends, so give the
+// context a deadline. A Client is safe for concurrent use.
+type Client struct {
+	options  Options
+	gateways []*gateway
+	// failoverCount selects the current gateway, modulo their number.
+	failoverCount atomic.Uint64
+	genesis       atomic.Pointer[chain.Genesis]
+}
+
+type gateway struct {
+	url          string
+	webSocketURL string
+	rpc          *rpc.Client
+}
+
+// New returns a Client for gateways of one chain, in order of preference. A URL may have the scheme
+// http, https, ws or wss. New makes no connection.
+func New(gatewayURLs []string, options Options) (*Client, error) {
+	if len(gatewayURLs) == 0 {
+		return nil, errors.New("gatewayURLs is empty")
+	}
+	if options.AttemptTimeout <= 0 {
+		options.AttemptTimeout = defaultAttemptTimeout
+	}
+	if options.HTTPClient == nil {
+		options.HTTPClient = &http.Client{Transport: &http.Transport{
+			Proxy: http.ProxyFromEnvironment, MaxIdleConnsPerHost: maxIdleConnections, IdleConnTimeout: 20 * time.Second,
+		}}
+	}
+	client := &Client{options: options}
+	for _, gatewayURL := range gatewayURLs {
+		next, err := newGateway(gatewayURL, options.HTTPClient)
+		if err != nil {
+			return nil, err
+		}
+		client.gateways = append(client.gateways, next)
+	}
+	return client, nil
+}
+
+func newGateway(gatewayURL string, httpClient *http.Client) (*gateway, error) {
+	suffixes := map[string]string{"http": "", "ws": "", "https": "s", "wss": "s"}
+	parsed, err := url.Parse(gatewayURL)
+	if err != nil {
+		return nil, fmt.Errorf("invalid gateway URL: %w", err)
+	}
+	suffix, isKnown := suffixes[parsed.Scheme]
+	if !isKnown || parsed.Host == "" {
+		return nil, fmt.Errorf("invalid gateway URL %q: expected http://host:port or https://host:port", gatewayURL)
+	}
+	parsed.Path = strings.TrimSuffix(parsed.Path, "/")
+	result := new(gateway)
+	parsed.Scheme = "ws" + suffix
+	result.webSocketURL = parsed.String()
+	parsed.Scheme = "http" + suffix
+	result.url = parsed.String()
+	result.rpc, err = rpc.DialOptions(context.Background(), result.url, rpc.WithHTTPClient(httpClient))
+	return result, err
+}
+
+// Close releases the idle connections. Close each Wallet first.
+func (c *Client) Close() { c.options.HTTPClient.CloseIdleConnections() }
+
+// selectGateway returns the current gateway, and a function that abandons it. Of concurrent
+// failures at one gateway, only the first moves on.
+func (c *Client) selectGateway() (current *gateway, failOver func(reason error)) {
+	count := c.failoverCount.Load()
+	current = c.gateways[count%uint64(len(c.gateways))]
+	return current, func(reason error) {
+		if c.failoverCount.CompareAndSwap(count, count+1) && c.options.OnFailover != nil {
+			c.options.OnFailover(current.url, reason)
+		}
+	}
+}
+
+// Call makes any JSON-RPC call that is safe to repeat, and decodes its answer into result. A
+// definite refusal is an *Error.
+func (c *Client) Call(ctx context.Context, result any, method string, params ...any) error {
+	var lastError error
+	for failureCount := 0; ; failureCount++ {
+		current, failOver := c.selectGateway()
+		attemptContext, cancel := context.WithTimeout(ctx, c.options.AttemptTimeout)
+		err := convertError(current.rpc.CallContext(attemptContext, result, method, params...))
+		cancel()
+		if err == nil || isDefinite(err) {
+			return err
+		}
+		if ctx.Err() == nil {
+			lastError = err
+			failOver(err)
+		}
+		if !sleep(ctx, computeRetryDelay(failureCount)) {
+			return fmt.Errorf("%s: %w", method, describeCancellation(ctx, lastError))
+		}
+	}
+}
+
+// computeRetryDelay returns a random time that grows exponentially with failureCount.
+func computeRetryDelay(failureCount int) time.Duration {
+	limit := min(minRetryDelay<<min(failureCount, 16), maxRetryDelay)
+	return limit/2 + rand.N(limit/2)
+}
+
+// sleep reports false if ctx ends first.
+func sleep(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-time.After(duration):
+		return ctx.Err() == nil
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// getGenesis returns the parameters that a gateway reports. They set fees and timeouts, never trust.
+func (c *Client) getGenesis(ctx context.Context) (*chain.Genesis, error) {
+	if genesis := c.genesis.Load(); genesis != nil {
+		return genesis, nil
+	}
+	genesis := new(chain.Genesis)
+	if err := c.Call(ctx, genesis, "zanzibar_getGenesis"); err != nil {
+		return nil, err
+	}
+	if err := genesis.Validate(); err != nil {
+		return nil, err
+	}
+	c.genesis.Store(genesis)
+	return genesis, nil
+}

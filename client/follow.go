@@ -1,0 +1,182 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"maps"
+	"net"
+	"net/http"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/gorilla/websocket"
+
+	"github.com/zamora-pay/zanzibar/internal/chain"
+)
+
+// maxEventBytes holds the largest batch event.
+const maxEventBytes = 2 * chain.MaxRecordByteLimit
+
+// FollowOptions says where a stream starts. With neither Cursor nor FromBlock, it starts at the tail.
+type FollowOptions struct {
+	// Cursor is that of the last event that was processed. It takes precedence over FromBlock.
+	Cursor string
+	// FromBlock is the first block. Block 1 is the first that can hold payments.
+	FromBlock uint64
+	// Provisional also follows the blocks of a solo producer, which a void may withdraw.
+	Provisional bool
+}
+
+// FollowSequence yields every batch, seal and void of the chain in order, and heartbeats.
+//
+// It resumes by cursor on the next gateway when a connection fails or the gateway's chain falls
+// three block intervals behind schedule. The stream ends with one error: the cause of ctx, or an
+// *Error such as CodeExpired. It reads only as fast as the loop consumes events.
+func (c *Client) FollowSequence(ctx context.Context, options FollowOptions) iter.Seq2[Event, error] {
+	return follower{
+		client: c, options: options, name: "sequence", params: map[string]any{"encoding": "protobuf"}, decode: decodeBinaryEvent,
+	}.newIterator(ctx)
+}
+
+// FollowPayments is FollowSequence for the payments from or to addresses. It yields a Payment event
+// for each change of status. A Void event appears only if a gateway cannot name the voided payments.
+func (c *Client) FollowPayments(ctx context.Context, addresses []common.Address, options FollowOptions) iter.Seq2[Event, error] {
+	return follower{
+		client: c, options: options, name: "payments", params: map[string]any{"addresses": addresses}, decode: decodeJSONEvent,
+	}.newIterator(ctx)
+}
+
+// follower is one stream over a series of connections. options.Cursor advances with each event.
+type follower struct {
+	client  *Client
+	options FollowOptions
+	name    string
+	params  map[string]any
+	decode  func(message []byte) (*Event, error)
+	// failureCount is the number of consecutive connections that delivered nothing.
+	failureCount int
+}
+
+func (f follower) newIterator(ctx context.Context) iter.Seq2[Event, error] {
+	return func(yield func(Event, error) bool) {
+		if err := f.run(ctx, func(event Event) bool { return yield(event, nil) }); err != nil {
+			yield(Event{}, err)
+		}
+	}
+}
+
+// run returns nil when yield returns false.
+func (f *follower) run(ctx context.Context, yield func(Event) bool) error {
+	genesis, err := f.client.getGenesis(ctx)
+	if err != nil {
+		return err
+	}
+	for ; ; f.failureCount++ {
+		current, failOver := f.client.selectGateway()
+		err := f.readConnection(ctx, current, newProgressWatch(genesis.Interval()), yield)
+		// A producer serves the wallet API only, so the next URL may still have the method.
+		if err == nil || isDefinite(err) && (getCode(err) != codeMethodNotFound || f.failureCount >= len(f.client.gateways)) {
+			return err
+		}
+		if ctx.Err() != nil {
+			return context.Cause(ctx)
+		}
+		if failOver(err); !sleep(ctx, computeRetryDelay(f.failureCount)) {
+			return describeCancellation(ctx, err)
+		}
+	}
+}
+
+func (f *follower) readConnection(ctx context.Context, current *gateway, watch *progressWatch, yield func(Event) bool) error {
+	socket, err := f.dial(ctx, current)
+	if err != nil {
+		return err
+	}
+	defer socket.Close()
+	defer context.AfterFunc(ctx, func() { _ = socket.Close() })()
+	if err := f.subscribe(socket); err != nil {
+		return err
+	}
+	for {
+		event, err := f.readEvent(socket, watch)
+		if err != nil {
+			return err
+		}
+		if event == nil {
+			continue
+		}
+		if heartbeat := event.Heartbeat; heartbeat != nil && f.options.Provisional {
+			watch.observeHeight(heartbeat.SealedHeight)
+		} else if heartbeat != nil {
+			watch.observeHeight(heartbeat.FinalHeight)
+		}
+		event.Cursor = cmp.Or(event.Cursor, f.options.Cursor)
+		f.options.Cursor, f.failureCount = event.Cursor, 0
+		if !yield(*event) {
+			return nil
+		}
+	}
+}
+
+func (f *follower) dial(ctx context.Context, current *gateway) (*websocket.Conn, error) {
+	dialer := websocket.Dialer{HandshakeTimeout: f.client.options.AttemptTimeout, ReadBufferSize: 64 << 10}
+	if transport, isTransport := f.client.options.HTTPClient.Transport.(*http.Transport); isTransport {
+		dialer.Proxy, dialer.TLSClientConfig = transport.Proxy, transport.TLSClientConfig.Clone()
+		if dialer.TLSClientConfig != nil {
+			// The transport may offer HTTP/2, which has no upgrade.
+			dialer.TLSClientConfig.NextProtos = nil
+		}
+	}
+	url := current.webSocketURL
+	if f.options.Provisional {
+		url += "/provisional"
+	}
+	socket, response, err := dialer.DialContext(ctx, url, nil)
+	if err != nil {
+		return nil, err
+	}
+	socket.SetReadLimit(maxEventBytes)
+	return socket, response.Body.Close()
+}
+
+func (f *follower) subscribe(socket *websocket.Conn) error {
+	params := maps.Clone(f.params)
+	if f.options.Cursor != "" {
+		params["cursor"] = f.options.Cursor
+	} else if f.options.FromBlock != 0 {
+		params["fromBlock"] = hexutil.Uint64(f.options.FromBlock)
+	}
+	deadline := time.Now().Add(f.client.options.AttemptTimeout)
+	if err := errors.Join(socket.SetWriteDeadline(deadline), socket.SetReadDeadline(deadline)); err != nil {
+		return err
+	}
+	request := map[string]any{"jsonrpc": "2.0", "id": 1, "method": "zanzibar_subscribe", "params": []any{f.name, params}}
+	if err := socket.WriteJSON(request); err != nil {
+		return err
+	}
+	var response struct{ Error *Error }
+	if err := socket.ReadJSON(&response); err != nil || response.Error == nil {
+		return err
+	}
+	return response.Error
+}
+
+func (f *follower) readEvent(socket *websocket.Conn, watch *progressWatch) (*Event, error) {
+	startTime := time.Now()
+	if err := socket.SetReadDeadline(startTime.Add(watch.getRemainingTime())); err != nil {
+		return nil, err
+	}
+	_, message, err := socket.ReadMessage()
+	watch.addWaitingTime(time.Since(startTime))
+	if netError, isNetError := errors.AsType[net.Error](err); isNetError && netError.Timeout() || watch.getRemainingTime() < 0 {
+		return nil, fmt.Errorf("%w: it is at height %d", ErrNoProgress, watch.height)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return f.decode(message)
+}

@@ -1,0 +1,122 @@
+package client_test
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"iter"
+	"net"
+	"sync"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/zamora-pay/zanzibar/client"
+	"github.com/zamora-pay/zanzibar/internal/allocation"
+	"github.com/zamora-pay/zanzibar/internal/chainfixture"
+	"github.com/zamora-pay/zanzibar/internal/jsonrpc"
+	"github.com/zamora-pay/zanzibar/internal/readerapi"
+)
+
+// startReaderGateway serves branch as it is now, and claims to be fresh for ever.
+func startReaderGateway(t *testing.T, branch *chainfixture.Branch) (string, *chainfixture.Backend) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	server, backend := jsonrpc.NewServer(jsonrpc.Options{}), chainfixture.NewBackend(branch)
+	// A short interval makes the follower's breaker open soon.
+	genesis := *network.Genesis
+	genesis.BlockIntervalMilliseconds = 250
+	server.Handle("zanzibar_getGenesis", func(*jsonrpc.Call) ([]byte, error) { return json.Marshal(&genesis) })
+	service := readerapi.Register(server, backend, readerapi.Options{})
+	var group sync.WaitGroup
+	group.Go(func() { _ = server.Serve(listener) })
+	group.Go(func() { service.Run(t.Context()) })
+	t.Cleanup(func() {
+		_ = server.Shutdown(t.Context())
+		group.Wait()
+	})
+	return "ws://" + listener.Addr().String(), backend
+}
+
+// collectEvents returns the first count events other than heartbeats, without their cursors.
+func collectEvents(t *testing.T, stream iter.Seq2[client.Event, error], count int) (events []client.Event) {
+	for event, err := range stream {
+		require.NoError(t, err)
+		if event.Heartbeat == nil {
+			require.NotEmpty(t, event.Cursor)
+			event.Cursor = ""
+			if events = append(events, event); len(events) == count {
+				break
+			}
+		}
+	}
+	return events
+}
+
+func TestFollowersLeaveAFrozenGateway(t *testing.T) {
+	abandoned := network.NewBranch()
+	healthy := abandoned.Fork(abandoned.Head())
+	payment := &abandoned.AddTransfers(chainfixture.Transfer{Receiver: 1, Value: 5}).Payments()[0]
+	healthy.OpenSoloEpoch()
+	firstSeal := healthy.Seal()
+	healthy.OpenQuorumEpoch()
+	healthy.AddPayments(payment)
+	healthy.Seal()
+	frozenURL, _ := startReaderGateway(t, abandoned)
+	healthyURL, _ := startReaderGateway(t, healthy)
+
+	promised, moved := client.Position{BlockNumber: 1}, client.Position{BlockNumber: 2}
+	newBatch := func(position client.Position, status client.Status) client.Event {
+		return client.Event{Batch: &client.Batch{Position: position, Transactions: [][]byte{payment.Raw}, Senders: []common.Address{payment.Sender}, Confirmation: status}}
+	}
+	newPayment := func(position client.Position, status client.Status) client.Event {
+		return client.Event{Payment: &client.Payment{Hash: payment.Hash, From: payment.Sender, To: payment.To, Value: payment.Value.ToBig(), Status: status, Position: position}}
+	}
+	for name, expected := range map[string][]client.Event{
+		"sequence": {
+			newBatch(promised, client.StatusPreconfirmed), {Void: &promised},
+			{Seal: &client.Seal{BlockNumber: 1, BlockHash: firstSeal.Seal().BlockHash, Confirmation: client.StatusFinal}},
+			newBatch(moved, client.StatusFinal),
+		},
+		"payments": {newPayment(promised, client.StatusPreconfirmed), {Void: &promised}, newPayment(moved, client.StatusFinal)},
+	} {
+		var reasons []error
+		connection, err := client.New([]string{frozenURL, healthyURL}, client.Options{OnFailover: func(_ string, reason error) { reasons = append(reasons, reason) }})
+		require.NoError(t, err)
+		stream := connection.FollowSequence(newContext(t), client.FollowOptions{FromBlock: 1})
+		if name == "payments" {
+			stream = connection.FollowPayments(newContext(t), []common.Address{allocation.DeriveDevnetAddress(1)}, client.FollowOptions{FromBlock: 1})
+		}
+		assert.Equal(t, expected, collectEvents(t, stream, len(expected)), name)
+		assert.ErrorIs(t, reasons[0], client.ErrNoProgress)
+	}
+}
+
+func TestStreamEndsWithOneError(t *testing.T) {
+	branch := network.NewBranch()
+	for range 6 {
+		branch.Seal()
+	}
+	url, backend := startReaderGateway(t, branch)
+	backend.Prune(3)
+	connection, err := client.New([]string{url}, client.Options{})
+	require.NoError(t, err)
+
+	var codes []int
+	for _, err := range connection.FollowSequence(newContext(t), client.FollowOptions{FromBlock: 1}) {
+		refusal, _ := errors.AsType[*client.Error](err)
+		require.NotNil(t, refusal, "%v", err)
+		codes = append(codes, refusal.Code)
+	}
+	assert.Equal(t, []int{client.CodeExpired}, codes)
+
+	ctx, cancel := context.WithCancel(newContext(t))
+	var lastError error
+	for _, lastError = range connection.FollowSequence(ctx, client.FollowOptions{}) {
+		cancel()
+	}
+	cancel()
+	assert.ErrorIs(t, lastError, context.Canceled)
+}

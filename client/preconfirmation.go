@@ -1,0 +1,158 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/crypto"
+
+	"github.com/zamora-pay/zanzibar/internal/chain"
+	"github.com/zamora-pay/zanzibar/internal/proof"
+)
+
+type (
+	// Preconfirmation proves that the payment TransactionHash was promised TransactionIndex of
+	// BlockNumber. Store it with encoding/json. docs/verification.md describes all fields.
+	Preconfirmation = proof.Preconfirmation
+	// Statement is a producer's or a broker's signature in a Preconfirmation.
+	Statement = proof.Statement
+	// BrokerAck is one broker's Statement.
+	BrokerAck = proof.BrokerAck
+	// Path is a Merkle path in a Preconfirmation.
+	Path = proof.Path
+)
+
+// ErrInvalidPreconfirmation is wrapped by every error of Verifier.Verify.
+var ErrInvalidPreconfirmation = proof.ErrInvalid
+
+// Verifier checks preconfirmations offline. It is safe for concurrent use.
+type Verifier struct {
+	genesis *chain.Genesis
+	proofs  *proof.Verifier
+}
+
+// NewVerifier returns the Verifier for the contents of a genesis file. Get that file from the
+// chain's operator, not from a gateway: it is all that the Verifier trusts.
+func NewVerifier(genesisJSON []byte) (*Verifier, error) {
+	genesis, err := chain.ParseGenesis(genesisJSON)
+	if err != nil {
+		return nil, err
+	}
+	proofs, err := proof.NewVerifier(genesis)
+	if err != nil {
+		return nil, err
+	}
+	return &Verifier{genesis: genesis, proofs: proofs}, nil
+}
+
+// Verify returns nil if a producer and a majority of the brokers signed the position of the payment with that hash.
+func (v *Verifier) Verify(preconfirmation *Preconfirmation, hash common.Hash) error {
+	if err := v.proofs.Verify(preconfirmation); err != nil {
+		return err
+	}
+	if preconfirmation.TransactionHash != hash {
+		return fmt.Errorf("%w: it is for payment %s, expected %s", ErrInvalidPreconfirmation, preconfirmation.TransactionHash, hash)
+	}
+	return nil
+}
+
+// GetPreconfirmation returns the unverified proof for a payment, or ErrNoPreconfirmation.
+func (c *Client) GetPreconfirmation(ctx context.Context, hash common.Hash) (*Preconfirmation, error) {
+	var preconfirmation *Preconfirmation
+	if err := c.Call(ctx, &preconfirmation, "zanzibar_getPreconfirmation", hash); err != nil {
+		return nil, err
+	}
+	if preconfirmation == nil {
+		return nil, fmt.Errorf("%w: %s", ErrNoPreconfirmation, hash)
+	}
+	return preconfirmation, nil
+}
+
+// VerifyPayment fetches a payment and its preconfirmation, and checks both. Unlike an event or a
+// receipt, the result needs no trust in the gateway: its fields come from the signed transaction
+// whose hash the proof names. Its Status is StatusPreconfirmed, whatever has happened since.
+func (c *Client) VerifyPayment(ctx context.Context, verifier *Verifier, hash common.Hash) (*Payment, *Preconfirmation, error) {
+	preconfirmation, err := c.GetPreconfirmation(ctx, hash)
+	if err != nil {
+		return nil, nil, err
+	}
+	if err := verifier.Verify(preconfirmation, hash); err != nil {
+		return nil, nil, err
+	}
+	var raw *hexutil.Bytes
+	if err := c.Call(ctx, &raw, "eth_getRawTransactionByHash", hash); err != nil {
+		return nil, nil, err
+	}
+	if raw == nil || crypto.Keccak256Hash(*raw) != hash {
+		return nil, nil, fmt.Errorf("the gateway did not send the transaction with hash %s", hash)
+	}
+	signed, err := chain.ParsePayment(verifier.genesis, *raw)
+	if err == nil {
+		err = signed.RecoverSender(verifier.genesis.ChainID)
+	}
+	if err != nil {
+		return nil, nil, fmt.Errorf("transaction %s: %w", hash, err)
+	}
+	return &Payment{
+		Hash: hash, From: signed.Sender, To: signed.To, Value: signed.Value.ToBig(), Status: StatusPreconfirmed,
+		Position: positionJSON{preconfirmation.BlockNumber, preconfirmation.TransactionIndex}.convert(),
+	}, preconfirmation, nil
+}
+
+// Outcome says what became of a preconfirmation.
+type Outcome string
+
+// The outcomes. The first two can still change.
+const (
+	// OutcomePending means that the promised block is not final yet.
+	OutcomePending Outcome = "pending"
+	// OutcomeProvisionallyVoided means that a block that is not final yet voids the position.
+	OutcomeProvisionallyVoided Outcome = "provisionally voided"
+	// OutcomeHonored means that the final block holds the payment at the promised index.
+	OutcomeHonored Outcome = "honored"
+	// OutcomeVoided means that the final block publicly voids the position. The payment itself is
+	// sequenced again or rejected: see Client.GetPaymentStatus.
+	OutcomeVoided Outcome = "voided"
+	// OutcomeBroken means that the final block neither honors nor voids the promise. For a verified
+	// preconfirmation, that is evidence of a faulty cluster or a lying gateway.
+	OutcomeBroken Outcome = "broken"
+)
+
+// GetOutcome asks a gateway whether the chain kept a preconfirmation.
+func (c *Client) GetOutcome(ctx context.Context, preconfirmation *Preconfirmation) (Outcome, error) {
+	block, index := preconfirmation.BlockNumber, preconfirmation.TransactionIndex
+	promised := positionJSON{block, index}.convert()
+	// The height is read first, so that the later answers are about a block that was already final.
+	var node struct{ FinalHeight hexutil.Uint64 }
+	if err := c.Call(ctx, &node, "zanzibar_getStatus"); err != nil {
+		return "", err
+	}
+	status, err := c.GetPaymentStatus(ctx, preconfirmation.TransactionHash)
+	if err != nil {
+		return "", err
+	}
+	if status.Position == promised && status.Status == StatusFinal {
+		return OutcomeHonored, nil
+	}
+	if status.Position == promised && status.Status != StatusVoid {
+		return OutcomePending, nil
+	}
+	var marks []struct{ FirstIndex hexutil.Uint64 }
+	if err := c.Call(ctx, &marks, "zanzibar_getVoids", block, block); err != nil {
+		return "", err
+	}
+	isVoided := len(marks) > 0 && marks[0].FirstIndex <= index || slices.Contains(status.Voided, promised)
+	switch isFinal := node.FinalHeight >= block || status.Status == StatusFinal && status.BlockNumber >= uint64(block); {
+	case isFinal && isVoided:
+		return OutcomeVoided, nil
+	case isFinal:
+		return OutcomeBroken, nil
+	case isVoided:
+		return OutcomeProvisionallyVoided, nil
+	default:
+		return OutcomePending, nil
+	}
+}

@@ -1,0 +1,149 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"math/big"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+)
+
+const finalityPollInterval = 100 * time.Millisecond
+
+// Status is the state of a payment, or the grade of a batch or a seal.
+type Status string
+
+// The statuses. docs/sdk.md says what each guarantees.
+const (
+	StatusUnknown      Status = "unknown"
+	StatusAccepted     Status = "accepted"
+	StatusPreconfirmed Status = "preconfirmed"
+	StatusVoid         Status = "void"
+	StatusProvisional  Status = "provisional"
+	StatusFinal        Status = "final"
+	StatusRejected     Status = "rejected"
+)
+
+// Position is a block number and an index in that block.
+type Position struct {
+	BlockNumber      uint64
+	TransactionIndex uint64
+}
+
+type positionJSON struct{ BlockNumber, TransactionIndex hexutil.Uint64 }
+
+func (p positionJSON) convert() Position {
+	return Position{BlockNumber: uint64(p.BlockNumber), TransactionIndex: uint64(p.TransactionIndex)}
+}
+
+// PaymentStatus is what the chain says about one payment.
+type PaymentStatus struct {
+	Status Status
+	// Position is zero unless the chain holds the payment.
+	Position
+	// Reason is set for StatusRejected.
+	Reason string
+	// Voided lists the earlier positions of the payment that a void cancelled.
+	Voided []Position
+}
+
+// GetPaymentStatus returns the current status of the payment with that hash.
+func (c *Client) GetPaymentStatus(ctx context.Context, hash common.Hash) (*PaymentStatus, error) {
+	var answer struct {
+		Status                        Status
+		BlockNumber, TransactionIndex *hexutil.Uint64
+		Reason                        string
+		Voided                        []positionJSON
+	}
+	if err := c.Call(ctx, &answer, "zanzibar_getTransactionStatus", hash); err != nil {
+		return nil, err
+	}
+	status := &PaymentStatus{Status: answer.Status, Reason: answer.Reason}
+	if answer.BlockNumber != nil && answer.TransactionIndex != nil {
+		status.Position = positionJSON{*answer.BlockNumber, *answer.TransactionIndex}.convert()
+	}
+	for _, voided := range answer.Voided {
+		status.Voided = append(status.Voided, voided.convert())
+	}
+	return status, nil
+}
+
+// WaitForFinal waits until an accepted payment is final. It fails with ErrRejected if it never will be.
+func (c *Client) WaitForFinal(ctx context.Context, hash common.Hash) (*PaymentStatus, error) {
+	for {
+		status, err := c.GetPaymentStatus(ctx, hash)
+		switch {
+		case err != nil || status.Status == StatusFinal:
+			return status, err
+		case status.Status == StatusRejected:
+			return status, fmt.Errorf("%w: %s", ErrRejected, status.Reason)
+		case !sleep(ctx, finalityPollInterval):
+			return status, fmt.Errorf("payment %s is %s, not final: %w", hash, status.Status, context.Cause(ctx))
+		}
+	}
+}
+
+// GetBalance returns the balance of address after all accepted payments.
+func (c *Client) GetBalance(ctx context.Context, address common.Address) (*big.Int, error) {
+	var balance hexutil.Big
+	if err := c.Call(ctx, &balance, "eth_getBalance", address, "pending"); err != nil {
+		return nil, err
+	}
+	return balance.ToInt(), nil
+}
+
+// GetNonce returns the next nonce of address after all accepted payments.
+func (c *Client) GetNonce(ctx context.Context, address common.Address) (uint64, error) {
+	var nonce hexutil.Uint64
+	err := c.Call(ctx, &nonce, "eth_getTransactionCount", address, "pending")
+	return uint64(nonce), err
+}
+
+// Payment is a payment with its status, from a subscription or a listing.
+type Payment struct {
+	Hash     common.Hash
+	From, To common.Address
+	Value    *big.Int
+	Status   Status
+	Position
+}
+
+// UnmarshalJSON decodes a payment as the APIs send it.
+func (p *Payment) UnmarshalJSON(encoded []byte) error {
+	var fields struct {
+		positionJSON
+		Hash     common.Hash
+		From, To common.Address
+		Value    hexutil.Big
+		Status   Status
+	}
+	if err := json.Unmarshal(encoded, &fields); err != nil {
+		return err
+	}
+	*p = Payment{Hash: fields.Hash, From: fields.From, To: fields.To, Value: fields.Value.ToInt(), Status: fields.Status, Position: fields.convert()}
+	return nil
+}
+
+// PaymentPage is one page of the final payments of an address, in chain order.
+type PaymentPage struct {
+	Payments []Payment
+	// Cursor continues the listing, also when later payments become final. It is not a subscription cursor.
+	Cursor  string
+	HasMore bool
+}
+
+// ListPayments returns the final payments from or to address that follow cursor, or the first ones if it is empty.
+func (c *Client) ListPayments(ctx context.Context, address common.Address, cursor string) (*PaymentPage, error) {
+	options := map[string]any{}
+	if cursor != "" {
+		options["cursor"] = cursor
+	}
+	page := new(PaymentPage)
+	if err := c.Call(ctx, page, "zanzibar_listPayments", address, options); err != nil {
+		return nil, err
+	}
+	return page, nil
+}

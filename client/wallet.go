@@ -1,0 +1,218 @@
+package client
+
+import (
+	"context"
+	"crypto/ecdsa"
+	"fmt"
+	"math/big"
+	"sync"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/crypto"
+
+	"github.com/zamora-pay/zanzibar/internal/chain"
+)
+
+const (
+	defaultMaxInFlight = 4096
+	// maxMemoBytes leaves room for the other fields of a transaction.
+	maxMemoBytes = chain.MaxPaymentBytes - 256
+)
+
+// Transfer is a payment before it is signed.
+type Transfer struct {
+	To    common.Address
+	Value *big.Int
+	// Memo becomes the transaction's calldata.
+	Memo []byte
+}
+
+// WalletOptions configures a Wallet. The zero value of each field selects its default.
+type WalletOptions struct {
+	// MaxInFlight bounds the payments that have no outcome yet. The default is 4,096.
+	MaxInFlight int
+}
+
+// Wallet pays from one key, which nothing else may use meanwhile. It assigns the nonces, keeps many
+// payments in flight, and signs each payment once. It is safe for concurrent use.
+//
+// A refused payment would block all later nonces. The wallet then spends its nonce on a transfer of
+// zero to itself, for one base fee, and reports the refusal only when that is confirmed.
+type Wallet struct {
+	client  *Client
+	key     *ecdsa.PrivateKey
+	address common.Address
+	genesis *chain.Genesis
+	signer  types.Signer
+	// slots holds one token for each payment in flight.
+	slots chan struct{}
+	// wakeSender holds a token while mu.ready may have payments.
+	wakeSender chan struct{}
+	// ctx ends when the wallet stops. Its cause is the reason.
+	ctx     context.Context
+	stop    context.CancelCauseFunc
+	senders sync.WaitGroup
+
+	mu struct {
+		sync.Mutex
+		nextNonce uint64
+		// isNonceStale is set after another user of the key took a nonce.
+		isNonceStale bool
+		// inFlight holds the nonces of the payments that have no outcome.
+		inFlight map[uint64]struct{}
+		// ready holds the payments that await an attempt, in nonce order.
+		ready []*PendingPayment
+		// No attempt starts before resumeTime. failureCount is the number of pauses since the last outcome.
+		resumeTime   time.Time
+		failureCount int
+	}
+}
+
+// PendingPayment is a signed payment that a Wallet sends until it has an outcome.
+type PendingPayment struct {
+	// Transaction may be stored, and given to Client.SendAndWait after a crash.
+	Transaction *types.Transaction
+
+	wallet *Wallet
+	// done is closed once receipt or err is set.
+	done    chan struct{}
+	receipt *Receipt
+	err     error
+
+	// The sender that holds the payment owns the fields below.
+
+	// cancellation is sent in place of Transaction while it is set. err then holds the refusal.
+	cancellation *types.Transaction
+	// isNonceSpent is set when a cancellation found the nonce used.
+	isNonceSpent bool
+	// mayBeForwarded is set after an attempt that may still lead to execution.
+	mayBeForwarded bool
+	// foreignGapTime is when the payment began to wait for a nonce that is not in flight, or zero.
+	foreignGapTime time.Time
+}
+
+// NewWallet returns a Wallet for key. Close it when it is no longer needed.
+func (c *Client) NewWallet(ctx context.Context, key *ecdsa.PrivateKey, options WalletOptions) (*Wallet, error) {
+	genesis, err := c.getGenesis(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if options.MaxInFlight <= 0 {
+		options.MaxInFlight = defaultMaxInFlight
+	}
+	w := &Wallet{
+		client: c, key: key, address: crypto.PubkeyToAddress(key.PublicKey), genesis: genesis,
+		signer: types.LatestSignerForChainID(new(big.Int).SetUint64(genesis.ChainID)),
+		slots:  make(chan struct{}, options.MaxInFlight), wakeSender: make(chan struct{}, 1),
+	}
+	w.mu.inFlight = map[uint64]struct{}{}
+	if w.mu.nextNonce, err = c.GetNonce(ctx, w.address); err != nil {
+		return nil, err
+	}
+	w.ctx, w.stop = context.WithCancelCause(context.Background())
+	for range senderCount {
+		w.senders.Go(w.runSender)
+	}
+	return w, nil
+}
+
+// Address returns the address that the wallet pays from.
+func (w *Wallet) Address() common.Address { return w.address }
+
+// Close stops the wallet. The payments in flight end with ErrOutcomeUnknown.
+func (w *Wallet) Close() {
+	w.stop(ErrWalletClosed)
+	w.senders.Wait()
+}
+
+// Pay is Submit followed by Wait.
+func (w *Wallet) Pay(ctx context.Context, transfer Transfer) (*Receipt, error) {
+	payment, err := w.Submit(ctx, transfer)
+	if err != nil {
+		return nil, err
+	}
+	return payment.Wait(ctx)
+}
+
+// Submit signs transfer with the next nonce and starts to send it. It waits while MaxInFlight
+// payments have no outcome. After an error, nothing was sent.
+func (w *Wallet) Submit(ctx context.Context, transfer Transfer) (*PendingPayment, error) {
+	if transfer.Value == nil || transfer.Value.Sign() < 0 || transfer.Value.BitLen() > 256 {
+		return nil, fmt.Errorf("transfer.Value is %v, expected 0 to 2^256-1", transfer.Value)
+	}
+	if len(transfer.Memo) > maxMemoBytes {
+		return nil, fmt.Errorf("transfer.Memo has %d bytes, expected at most %d", len(transfer.Memo), maxMemoBytes)
+	}
+	select {
+	case w.slots <- struct{}{}:
+	case <-w.ctx.Done():
+		return nil, context.Cause(w.ctx)
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	}
+	nonce, err := w.reserveNonce(ctx)
+	if err != nil {
+		<-w.slots
+		return nil, err
+	}
+	payment := &PendingPayment{wallet: w, done: make(chan struct{})}
+	if payment.Transaction, err = w.sign(nonce, transfer); err != nil {
+		return nil, err
+	}
+	w.enqueue(payment)
+	return payment, nil
+}
+
+func (w *Wallet) reserveNonce(ctx context.Context) (uint64, error) {
+	if err := context.Cause(w.ctx); err != nil {
+		return 0, err
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.mu.isNonceStale {
+		w.mu.Unlock()
+		chainNonce, err := w.client.GetNonce(ctx, w.address)
+		w.mu.Lock()
+		if err != nil {
+			return 0, err
+		}
+		w.mu.nextNonce, w.mu.isNonceStale = max(w.mu.nextNonce, chainNonce), false
+	}
+	nonce := w.mu.nextNonce
+	w.mu.nextNonce++
+	w.mu.inFlight[nonce] = struct{}{}
+	return nonce, nil
+}
+
+// sign stops the wallet if it fails, because the nonce can then never be used.
+func (w *Wallet) sign(nonce uint64, transfer Transfer) (*types.Transaction, error) {
+	transaction, err := types.SignNewTx(w.key, w.signer, &types.DynamicFeeTx{
+		ChainID: w.signer.ChainID(), Nonce: nonce, To: &transfer.To, Value: transfer.Value, Data: transfer.Memo,
+		Gas: chain.ComputeGasUsed(transfer.Memo, 0, 0), GasFeeCap: new(big.Int).SetUint64(w.genesis.BaseFee),
+	})
+	if err != nil {
+		err = fmt.Errorf("sign nonce %d: %w", nonce, err)
+		w.stop(err)
+	}
+	return transaction, err
+}
+
+// Wait returns the receipt once the payment is preconfirmed or final, or an *Error if it was
+// refused. Any other error wraps ErrOutcomeUnknown. The payment goes on when ctx ends, and Wait
+// may be called again.
+func (p *PendingPayment) Wait(ctx context.Context) (*Receipt, error) {
+	select {
+	case <-p.done:
+	case <-ctx.Done():
+	case <-p.wallet.ctx.Done():
+		ctx = p.wallet.ctx
+	}
+	select {
+	case <-p.done:
+		return p.receipt, p.err
+	default:
+		return nil, fmt.Errorf("%w: %s: %w", ErrOutcomeUnknown, p.Transaction.Hash(), context.Cause(ctx))
+	}
+}

@@ -1,0 +1,292 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"math/big"
+	"net/http"
+	"net/http/httptest"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/rpc"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/zamora-pay/zanzibar/client"
+	"github.com/zamora-pay/zanzibar/internal/allocation"
+	"github.com/zamora-pay/zanzibar/internal/chain"
+	"github.com/zamora-pay/zanzibar/internal/chainfixture"
+	"github.com/zamora-pay/zanzibar/internal/ledger"
+)
+
+var (
+	network  = chainfixture.NewNetwork(1)
+	merchant = common.Address{0xaa}
+	// unaffordable exceeds the balance of a devnet wallet.
+	unaffordable = new(big.Int).Lsh(big.NewInt(1), 100)
+)
+
+type nodeError struct {
+	code    int
+	message string
+	data    any
+}
+
+func (e nodeError) Error() string  { return e.message }
+func (e nodeError) ErrorCode() int { return e.code }
+func (e nodeError) ErrorData() any { return e.data }
+
+// fakeCluster executes payments on a real ledger. Its exported methods are JSON-RPC methods.
+type fakeCluster struct {
+	mutex    sync.Mutex
+	accounts *ledger.Ledger
+	indexes  map[common.Hash]int
+	// intercept, if set, replaces the answer to a payment. It may call execute.
+	intercept func(payment *chain.Payment) error
+}
+
+func newFakeCluster() *fakeCluster {
+	return &fakeCluster{accounts: network.CloneAccounts(), indexes: map[common.Hash]int{}}
+}
+
+func (c *fakeCluster) GetGenesis() *chain.Genesis { return network.Genesis }
+
+func (c *fakeCluster) GetTransactionCount(address common.Address, _ string) hexutil.Uint64 {
+	return hexutil.Uint64(c.getAccount(address).Nonce)
+}
+
+func (c *fakeCluster) SendRawTransactionSync(raw hexutil.Bytes, _ int) (any, error) {
+	payment, err := chain.ParsePayment(network.Genesis, raw)
+	if err == nil {
+		err = payment.RecoverSender(network.Genesis.ChainID)
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if err == nil && c.intercept != nil {
+		err = c.intercept(payment)
+	}
+	if err == nil {
+		err = c.execute(payment)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return map[string]any{
+		"transactionHash": payment.Hash, "confirmation": "preconfirmed", "blockNumber": "0x1", "transactionIndex": hexutil.Uint64(c.indexes[payment.Hash]),
+	}, nil
+}
+
+func (c *fakeCluster) execute(payment *chain.Payment) error {
+	if _, isExecuted := c.indexes[payment.Hash]; isExecuted {
+		return nil
+	}
+	err := c.accounts.Apply(payment)
+	if refusal, _ := errors.AsType[*ledger.RefusalError](err); errors.Is(err, ledger.ErrNonceTooHigh) {
+		return nodeError{client.CodeNonceGap, err.Error(), hexutil.Uint64(refusal.ExpectedNonce)}
+	} else if err != nil {
+		return nodeError{client.CodeInvalidPayment, err.Error(), nil}
+	}
+	c.indexes[payment.Hash] = len(c.indexes)
+	return nil
+}
+
+func (c *fakeCluster) getAccount(address common.Address) ledger.Account {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	account, _ := c.accounts.GetAccount(address, c.accounts.Checkpoint())
+	return account
+}
+
+func (c *fakeCluster) getMerchantBalance() uint64 {
+	account := c.getAccount(merchant)
+	return account.Balance.Uint64()
+}
+
+// startGateway serves the cluster. If dropResponse returns true, the request runs but its answer is lost.
+func (c *fakeCluster) startGateway(t *testing.T, dropResponse func() bool) string {
+	handler := rpc.NewServer()
+	require.NoError(t, errors.Join(handler.RegisterName("eth", c), handler.RegisterName("zanzibar", c)))
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if dropResponse != nil && dropResponse() {
+			handler.ServeHTTP(httptest.NewRecorder(), request)
+			panic(http.ErrAbortHandler)
+		}
+		handler.ServeHTTP(writer, request)
+	}))
+	t.Cleanup(server.Close)
+	return server.URL
+}
+
+func newContext(t *testing.T) context.Context {
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	t.Cleanup(cancel)
+	return ctx
+}
+
+func newWallet(t *testing.T, walletIndex uint64, urls ...string) (*client.Client, *client.Wallet) {
+	connection, err := client.New(urls, client.Options{})
+	require.NoError(t, err)
+	t.Cleanup(connection.Close)
+	wallet, err := connection.NewWallet(newContext(t), allocation.DeriveDevnetKey(walletIndex), client.WalletOptions{MaxInFlight: 300})
+	require.NoError(t, err)
+	t.Cleanup(wallet.Close)
+	return connection, wallet
+}
+
+func submit(t *testing.T, wallet *client.Wallet, value *big.Int) *client.PendingPayment {
+	payment, err := wallet.Submit(newContext(t), client.Transfer{To: merchant, Value: value})
+	require.NoError(t, err)
+	return payment
+}
+
+func TestLostResponsesNeverPayTwice(t *testing.T) {
+	const paymentCount = 1500
+	cluster := newFakeCluster()
+	var requestCount atomic.Int64
+	dropEveryThird := func() bool { return requestCount.Add(1)%3 == 0 }
+	stopped := httptest.NewServer(nil)
+	stopped.Close()
+	_, wallet := newWallet(t, 0, stopped.URL, cluster.startGateway(t, dropEveryThird), cluster.startGateway(t, dropEveryThird))
+	var payments []*client.PendingPayment
+	for range paymentCount {
+		payments = append(payments, submit(t, wallet, big.NewInt(2)))
+	}
+	for index, payment := range payments {
+		receipt, err := payment.Wait(newContext(t))
+		require.NoError(t, err)
+		require.Equal(t, &client.Receipt{
+			Hash: payment.Transaction.Hash(), Confirmation: client.StatusPreconfirmed, Position: client.Position{BlockNumber: 1, TransactionIndex: uint64(index)},
+		}, receipt)
+	}
+	assert.EqualValues(t, 2*paymentCount, cluster.getMerchantBalance())
+}
+
+func TestRefusalOfTheLastPaymentCostsNothing(t *testing.T) {
+	cluster := newFakeCluster()
+	_, wallet := newWallet(t, 0, cluster.startGateway(t, nil))
+	_, err := wallet.Pay(newContext(t), client.Transfer{To: merchant, Value: unaffordable})
+	assert.ErrorContains(t, err, "insufficient funds")
+	next := submit(t, wallet, big.NewInt(1))
+	assert.Zero(t, next.Transaction.Nonce())
+	_, err = next.Wait(newContext(t))
+	assert.NoError(t, err)
+}
+
+// holdUntilReleased makes the cluster refuse payments as "not taken" until release is called.
+func (c *fakeCluster) holdUntilReleased() (release func()) {
+	var isReleased atomic.Bool
+	c.intercept = func(*chain.Payment) error {
+		if !isReleased.Load() {
+			return nodeError{client.CodeUnavailable, "overloaded", nil}
+		}
+		return nil
+	}
+	return func() { isReleased.Store(true) }
+}
+
+func TestRefusedPaymentDoesNotBlockLaterOnes(t *testing.T) {
+	cluster := newFakeCluster()
+	release := cluster.holdUntilReleased()
+	_, wallet := newWallet(t, 0, cluster.startGateway(t, nil))
+	refused, later := submit(t, wallet, unaffordable), submit(t, wallet, big.NewInt(5))
+	release()
+	_, err := refused.Wait(newContext(t))
+	refusal, isRefusal := errors.AsType[*client.Error](err)
+	require.True(t, isRefusal, "%v", err)
+	assert.Equal(t, client.CodeInvalidPayment, refusal.Code)
+	_, err = later.Wait(newContext(t))
+	require.NoError(t, err)
+	assert.EqualValues(t, 5, cluster.getMerchantBalance())
+	assert.EqualValues(t, 2, cluster.getAccount(wallet.Address()).Nonce)
+}
+
+func TestDelayedAttemptThatBeatsTheCancellationIsReportedAsPaid(t *testing.T) {
+	cluster := newFakeCluster()
+	var delayed *chain.Payment
+	attemptCount := 0
+	cluster.intercept = func(payment *chain.Payment) error {
+		switch attemptCount++; attemptCount {
+		case 1:
+			delayed = payment
+			return nodeError{client.CodeOutcomeUnknown, "outcome unknown", nil}
+		case 2:
+			return nodeError{client.CodeInvalidPayment, "insufficient funds for gas * price + value", nil}
+		default:
+			return cluster.execute(delayed)
+		}
+	}
+	_, wallet := newWallet(t, 0, cluster.startGateway(t, nil))
+	_, err := wallet.Pay(newContext(t), client.Transfer{To: merchant, Value: big.NewInt(7)})
+	require.NoError(t, err)
+	assert.EqualValues(t, 7, cluster.getMerchantBalance())
+}
+
+func TestWalletThatCannotCancelStops(t *testing.T) {
+	const unfundedWallet = 1000
+	cluster := newFakeCluster()
+	release := cluster.holdUntilReleased()
+	_, wallet := newWallet(t, unfundedWallet, cluster.startGateway(t, nil))
+	payments := []*client.PendingPayment{submit(t, wallet, big.NewInt(1)), submit(t, wallet, big.NewInt(1))}
+	release()
+	for _, payment := range payments {
+		_, err := payment.Wait(newContext(t))
+		assert.ErrorIs(t, err, client.ErrOutcomeUnknown)
+		assert.ErrorContains(t, err, "insufficient funds")
+	}
+	_, err := wallet.Submit(newContext(t), client.Transfer{To: merchant, Value: big.NewInt(1)})
+	assert.ErrorContains(t, err, "the wallet has stopped")
+}
+
+func TestWalletRecoversFromAnotherUserOfItsKey(t *testing.T) {
+	cluster := newFakeCluster()
+	_, wallet := newWallet(t, 0, cluster.startGateway(t, nil))
+	for nonce := range uint64(3) {
+		require.NoError(t, cluster.execute(network.SignPayment(0, nonce, merchant, 1, nil)))
+	}
+	transfer := client.Transfer{To: merchant, Value: big.NewInt(10)}
+	_, err := wallet.Pay(newContext(t), transfer)
+	assert.ErrorContains(t, err, "nonce too low")
+	_, err = wallet.Pay(newContext(t), transfer)
+	require.NoError(t, err)
+	assert.EqualValues(t, 13, cluster.getMerchantBalance())
+}
+
+func TestStoredTransactionIsResolvedAfterClose(t *testing.T) {
+	cluster := newFakeCluster()
+	release := cluster.holdUntilReleased()
+	connection, wallet := newWallet(t, 0, cluster.startGateway(t, nil))
+	payment := submit(t, wallet, big.NewInt(3))
+	wallet.Close()
+	_, err := payment.Wait(newContext(t))
+	assert.ErrorIs(t, err, client.ErrOutcomeUnknown)
+	assert.ErrorIs(t, err, client.ErrWalletClosed)
+
+	expired, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
+	defer cancel()
+	_, err = connection.SendAndWait(expired, payment.Transaction)
+	assert.ErrorIs(t, err, client.ErrOutcomeUnknown)
+
+	release()
+	for range 2 {
+		_, err = connection.SendAndWait(newContext(t), payment.Transaction)
+		require.NoError(t, err)
+	}
+	assert.EqualValues(t, 3, cluster.getMerchantBalance())
+}
+
+func TestInvalidArguments(t *testing.T) {
+	for _, urls := range [][]string{nil, {"localhost:8545"}, {"/tmp/geth.ipc"}} {
+		_, err := client.New(urls, client.Options{})
+		assert.Error(t, err, "%q", urls)
+	}
+	_, wallet := newWallet(t, 0, newFakeCluster().startGateway(t, nil))
+	for _, transfer := range []client.Transfer{{}, {Value: big.NewInt(-1)}, {Value: new(big.Int), Memo: make([]byte, 128<<10)}} {
+		_, err := wallet.Submit(newContext(t), transfer)
+		assert.ErrorContains(t, err, "transfer.")
+	}
+}

@@ -164,8 +164,8 @@ func (s *Store) loadState(ctx context.Context) (state, error) {
 		}
 		failures = errors.Join(failures, fmt.Errorf("%s: %w", path, err))
 		if base.height != 0 {
-			s.options.Logger.Error("snapshot is unusable; deleting it", "path", path, "error", err)
-			failures = errors.Join(failures, s.snapshots.remove(base.height))
+			s.options.Logger.Error("snapshot is unusable; renaming it", "path", path+unusableSuffix, "error", err)
+			failures = errors.Join(failures, s.snapshots.setAside(base.height))
 		}
 	}
 	return state{}, failures

@@ -18,6 +18,7 @@ import (
 
 const (
 	snapshotNameFormat = "%012d.snapshot"
+	unusableSuffix     = ".unusable"
 	// keptSnapshotCount leaves one to fall back on if the newest is corrupt.
 	keptSnapshotCount = 2
 	// snapshotBytesPerSecond paces the periodic snapshots.
@@ -115,10 +116,11 @@ func (s *snapshotSet) commit(file *diskio.PendingFile, height uint64) error {
 	return s.refresh()
 }
 
-func (s *snapshotSet) remove(height uint64) error {
+// setAside takes a snapshot out of use. It keeps the file, in case the fault was not in it.
+func (s *snapshotSet) setAside(height uint64) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if err := os.Remove(s.getPath(height)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err := os.Rename(s.getPath(height), s.getPath(height)+unusableSuffix); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	return s.refresh()
@@ -142,33 +144,32 @@ func (s *Store) saveSnapshotIfDue(ctx context.Context, source SnapshotSource) er
 	if s.replayCost.Load() < dueCost && s.height.Load() <= s.DurableHeight() {
 		return nil
 	}
-	_, err := s.saveSnapshot(ctx, source)
-	return err
+	return s.saveSnapshot(ctx, source)
 }
 
-// saveSnapshot stores the live state, and returns its height.
-func (s *Store) saveSnapshot(ctx context.Context, source SnapshotSource) (uint64, error) {
+// saveSnapshot stores the live state.
+func (s *Store) saveSnapshot(ctx context.Context, source SnapshotSource) error {
 	start, cost := time.Now(), s.replayCost.Load()
 	file, err := diskio.CreatePendingFile(s.snapshots.directory)
 	if err != nil {
-		return 0, err
+		return err
 	}
 	defer file.Discard()
 	seal, err := source.WriteSnapshot(diskio.LimitWriter(ctx, file, diskio.NewByteLimiter(snapshotBytesPerSecond)))
 	if err != nil {
-		return 0, fmt.Errorf("write snapshot: %w", err)
+		return fmt.Errorf("write snapshot: %w", err)
 	}
 	if seal.Block == 0 {
-		return 0, nil
+		return nil
 	}
 	// A snapshot ahead of the stored blocks would let a restart skip those blocks, on every producer at once.
 	if err := s.progress.waitUntil(ctx, func() bool { return s.height.Load() >= seal.Block }); err != nil {
-		return 0, err
+		return err
 	}
 	if err := s.snapshots.commit(file, seal.Block); err != nil {
-		return 0, err
+		return err
 	}
 	s.replayCost.Add(-min(cost, s.replayCost.Load()))
 	s.options.Logger.Info("saved snapshot", "block", seal.Block, "duration", time.Since(start))
-	return seal.Block, nil
+	return nil
 }

@@ -2,7 +2,6 @@ package config
 
 import (
 	"fmt"
-	"reflect"
 
 	"github.com/zamora-pay/zanzibar/internal/jsonrpc"
 	"github.com/zamora-pay/zanzibar/internal/readerapi"
@@ -133,12 +132,11 @@ func (f *File) validateAddresses(wire.Role) error {
 }
 
 func (f *File) validateLimits(wire.Role) error {
-	for table, limits := range map[string]any{"rpc_limits": f.RPCLimits, "reader_limits": f.ReaderLimits} {
-		for field, value := range reflect.ValueOf(limits).Fields() {
-			if value.CanInt() && value.Int() <= 0 {
-				return fmt.Errorf("field %s.%s is %d, expected a positive number", table, field.Tag.Get("toml"), value.Int())
-			}
-		}
+	if err := f.RPCLimits.Validate(); err != nil {
+		return fmt.Errorf("table rpc_limits: %w", err)
+	}
+	if err := f.ReaderLimits.Validate(); err != nil {
+		return fmt.Errorf("table reader_limits: %w", err)
 	}
 	return nil
 }

@@ -33,6 +33,9 @@ type controlAddress struct {
 // serveControl starts the control server and publishes its address.
 func (s *supervisor) serveControl(listener net.Listener) (*http.Server, error) {
 	address := controlAddress{URL: "http://" + listener.Addr().String(), Token: rand.Text()}
+	if err := writeJSON(filepath.Join(s.directory, controlName), address); err != nil {
+		return nil, err
+	}
 	routes := http.NewServeMux()
 	routes.HandleFunc("POST "+faultPath, s.handleFault)
 	routes.HandleFunc("POST "+frozenAnswersPath, func(writer http.ResponseWriter, _ *http.Request) {
@@ -50,7 +53,7 @@ func (s *supervisor) serveControl(listener net.Listener) (*http.Server, error) {
 		routes.ServeHTTP(writer, request)
 	})}
 	go func() { _ = server.Serve(listener) }() // It ends when the server is closed.
-	return server, writeJSON(filepath.Join(s.directory, controlName), address)
+	return server, nil
 }
 
 func (s *supervisor) handleFault(writer http.ResponseWriter, request *http.Request) {

@@ -127,10 +127,10 @@ func (s *supervisor) run(ctx context.Context, rows []allocation.Row) error {
 		return err
 	}
 	server, err := s.serveControl(listeners[s.layout.controlPort])
-	defer server.Close()
 	if err != nil {
 		return err
 	}
+	defer server.Close()
 	if err := s.publishManifest(); err != nil {
 		return err
 	}

@@ -2,12 +2,14 @@ package provision
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"math"
 	"net"
 	"path"
 	"regexp"
 	"strconv"
+	"strings"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -26,6 +28,11 @@ var (
 	hostNamePattern = regexp.MustCompile(`^[A-Za-z0-9]([A-Za-z0-9._-]*[A-Za-z0-9])?$`)
 	// unitValuePattern matches the values that need no escaping in a systemd unit.
 	unitValuePattern = regexp.MustCompile(`^[A-Za-z0-9/._-]+$`)
+	// genesisFieldNames rewrites an error about the genesis file to name the topology's field.
+	genesisFieldNames = strings.NewReplacer(
+		"genesis field ", "field genesis.", "chainId", "chain_id", "blockIntervalMilliseconds", "block_interval_milliseconds",
+		"turnLength", "turn_length", "baseFee", "base_fee", "blockGasLimit", "block_gas_limit",
+		"blockByteLimit", "block_byte_limit", "recordByteLimit", "record_byte_limit")
 )
 
 // Topology is the TOML description of a cluster. A node's index is its position in its list.
@@ -125,7 +132,7 @@ func (t *Topology) Validate() error {
 		}
 	}
 	if err := t.newGenesis().Validate(); err != nil {
-		return fmt.Errorf("table genesis: %w", err)
+		return errors.New(genesisFieldNames.Replace(err.Error()))
 	}
 	return t.validateMachines()
 }

@@ -52,12 +52,9 @@ func (v *View) GetEntries(number uint64) []*chain.Entry {
 	if block := v.GetFinalBlock(number); block != nil {
 		return block.Entries
 	}
-	return v.Tail[v.findTailIndex(number):v.findTailIndex(number+1)]
-}
-
-// findTailIndex returns the index of the first tail entry of block number or later.
-func (v *View) findTailIndex(number uint64) int {
-	return sort.Search(len(v.Tail), func(index int) bool { return v.Tail[index].Block >= number })
+	start := sort.Search(len(v.Tail), func(index int) bool { return v.Tail[index].Block >= number })
+	end := sort.Search(len(v.Tail), func(index int) bool { return v.Tail[index].Block > number })
+	return v.Tail[start:end]
 }
 
 // Freshness says what a gateway has proven recently. It is valid only at the moment it was read.

@@ -14,6 +14,9 @@ type Probe struct {
 	Subscribe bool
 	// Barrier asks a leader to answer only when it knows that no newer leader existed when the probe arrived.
 	Barrier bool
+	// Relay asks a follower to pass the probe to its leader, which Origin cannot reach.
+	Relay  bool
+	Origin NodeID
 	// Tip and Heartbeat tell a producer without a leader what the gateway holds. The producer trusts
 	// neither without a signature.
 	Tip       chain.Position
@@ -25,10 +28,16 @@ const NoProducer = 0xff
 
 // ProducerReport answers a Probe.
 type ProducerReport struct {
-	Nonce uint64
+	Nonce  uint64
+	Origin NodeID
+	// Producer is the author of the report, which a follower may have relayed.
+	Producer    uint8
+	Incarnation uint64
+	// Confirmed is set if the report meets Probe.Barrier.
+	Confirmed bool
 	// Leader is the live quorum leader or solo leader that the sender knows, or NoProducer.
 	Leader uint8
-	// Heartbeat is the sender's own if it leads, and otherwise the newest one from Leader.
+	// Heartbeat is set by a leader, and holds its positions at the time of the answer.
 	Heartbeat *Heartbeat `rlp:"nil"`
 	Final     chain.Position
 }

@@ -6,15 +6,16 @@ import "github.com/zamora-pay/zanzibar/internal/chain"
 // promise, the ack, the recovery request and the recovery answer: each is a field that stays set for
 // as long as it holds, so a lost status needs no retransmission logic.
 type PeerStatus struct {
-	// Incarnation is drawn at random at each start. Counter orders the statuses of one incarnation.
+	// Incarnation is drawn at random at each start.
 	Incarnation uint64
-	Counter     uint64
+	// Clock is the sender's monotonic time in nanoseconds. It rises with every status.
+	Clock uint64
 	// Token is the sender's token for the receiver. It changes with either side's incarnation.
 	Token uint64
-	// EchoToken and EchoCounter repeat the newest status from the receiver. A status counts as a
+	// EchoToken and EchoClock repeat the newest status from the receiver. A status counts as a
 	// promise, an ack or a recovery answer only if EchoToken is the receiver's current token.
-	EchoToken   uint64
-	EchoCounter uint64
+	EchoToken uint64
+	EchoClock uint64
 	// HearsReceiver is set if that status arrived recently.
 	HearsReceiver bool
 
@@ -48,6 +49,8 @@ type PeerStatus struct {
 	// LeadingEpoch is the quorum epoch that the sender leads, or 0.
 	LeadingEpoch uint64
 	LeadingSolo  bool
+	// Takeover is described at Heartbeat.
+	Takeover uint64
 	// Leader is the live quorum leader that the sender hears directly, itself included, or NoProducer.
 	Leader uint8
 	// Subscribe asks the receiver to relay the entries and heartbeats of its leader.

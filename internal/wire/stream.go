@@ -21,15 +21,17 @@ type Heartbeat struct {
 	Counter     uint64
 	// Epoch is the sender's latest quorum epoch.
 	Epoch uint64
-	// Solo is set by a solo leader.
-	Solo bool
-	// Live is set by a quorum leader with a committed open and a recent peer ack. A heartbeat with
-	// neither Solo nor Live only reports positions, as a leader does after its handover.
+	// Live is set by a quorum leader with a committed open and a recent peer ack, and Solo by any
+	// other leader. A heartbeat with neither only reports positions, as a leader does after its handover.
 	Live bool
+	Solo bool
+	// Takeover changes whenever an epoch starts without a handover, which may have lost submissions.
+	Takeover uint64
 	// Preconfirming is set while a majority of the brokers show recent progress to the leader.
 	Preconfirming bool
 	// Tip is the newest entry that the sender has written.
-	Tip chain.Position
+	Tip       chain.Position
+	TipIsSeal bool
 	// Committed is the newest entry known to be committed, and Final the newest seal known to be final.
 	Committed chain.Position
 	Final     chain.Position

@@ -1,0 +1,276 @@
+// Package broker is the state machine of a broker of the sequence log.
+//
+// Brokers have no leader and no election. Each stores the entries that reach it, signs an ack after the
+// fsync, streams to the gateways that follow it, and fills its gaps from the other brokers. The machine is
+// deterministic, and has no goroutine, clock, socket or file.
+package broker
+
+import (
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/zamora-pay/zanzibar/internal/chain"
+	"github.com/zamora-pay/zanzibar/internal/entrytree"
+	"github.com/zamora-pay/zanzibar/internal/groupcommit"
+	"github.com/zamora-pay/zanzibar/internal/monotime"
+	"github.com/zamora-pay/zanzibar/internal/wire"
+)
+
+// The durations scale with the interval.
+const (
+	stepPeriod = 20 * time.Millisecond
+	// leaseDuration is how long a gateway stays a subscriber, or a return path for acks, without a message.
+	leaseDuration = 300 * time.Millisecond
+	// minRetainedBlockCount is the number of blocks that are kept whatever their size.
+	minRetainedBlockCount = 3
+)
+
+// Environment is the rest of the broker's process. No method blocks.
+type Environment interface {
+	wire.Sender
+	groupcommit.Disk
+}
+
+// Options are the inputs of New.
+type Options struct {
+	Genesis     *chain.Genesis
+	Index       uint8
+	Signer      chain.Signer
+	Environment Environment
+	Logger      *slog.Logger
+	// RecordByteLimit is the size above which an entry is refused for good.
+	RecordByteLimit int
+	// RetentionBytes bounds the estimated memory of the entries that the broker keeps. The disk holds the same entries.
+	RetentionBytes int
+	// Entries is what the entry store held at the start.
+	Entries []*chain.Entry
+}
+
+// lease is a link that stays in use for leaseDuration after its last renewal.
+type lease struct {
+	address   wire.Address
+	expiresAt monotime.Time
+}
+
+type leases []lease
+
+func (l *leases) renew(address wire.Address, expiresAt monotime.Time) {
+	if index := slices.IndexFunc(*l, func(other lease) bool { return other.address == address }); index >= 0 {
+		(*l)[index].expiresAt = expiresAt
+	} else {
+		*l = append(*l, lease{address, expiresAt})
+	}
+}
+
+func (l *leases) send(now monotime.Time, sender wire.Sender, message wire.Message) {
+	for _, current := range *l {
+		if now < current.expiresAt {
+			sender.Send(current.address, message)
+		}
+	}
+}
+
+// Machine is one broker. The owner passes in all pending input, and then calls Step.
+type Machine struct {
+	Options
+	tree        *entrytree.Tree
+	queue       *groupcommit.Queue
+	subscribers leases
+	authors     [chain.ProducerCount]author
+	repair      repair
+	// isRecovering is set until the broker has caught up from the others or holds a leader's whole open block.
+	isRecovering bool
+	// retainedFrom is the least block number that retention permits.
+	retainedFrom uint64
+	// isPruneDue is set when a block has begun since the last check of the retention.
+	isPruneDue bool
+	counters   Counters
+}
+
+// New returns the machine of a starting broker.
+func New(options Options) *Machine {
+	m := &Machine{Options: options, tree: entrytree.NewUnrooted(), queue: groupcommit.NewQueue(options.Environment), isRecovering: true, isPruneDue: true}
+	m.repair.reportedTips = make([]*chain.Position, len(options.Genesis.BrokerKeys))
+	for _, entry := range options.Entries {
+		m.tree.Insert(entry)
+	}
+	m.Entries = nil
+	return m
+}
+
+// HandleMessage records a message that has passed linkauth.Authenticate.
+func (m *Machine) HandleMessage(now monotime.Time, from wire.Address, message wire.Message) {
+	switch message := message.(type) {
+	case *wire.Append:
+		m.handleAppend(now, from, message.Entry)
+	case *wire.Heartbeat:
+		m.handleHeartbeat(now, from, message)
+	case *wire.LogRead:
+		if !m.isRecovering {
+			m.Environment.Send(from, m.buildView(now, message))
+		}
+	case *wire.Probe:
+		m.handleProbe(now, from, message)
+	case *wire.Fetch:
+		m.Environment.Send(from, m.tree.AnswerFetch(message))
+	case *wire.FetchResult:
+		if from.Lane == wire.LanePeer {
+			m.handleFetchResult(now, message)
+		}
+	case *wire.BrokerReport:
+		if from.Lane == wire.LanePeer {
+			m.handlePeerReport(now, from.Node, message)
+		}
+	}
+}
+
+func (m *Machine) handleAppend(now monotime.Time, from wire.Address, entry *chain.Entry) {
+	source := &m.authors[entry.Producer]
+	source.paths.renew(from, now+m.Genesis.Scale(leaseDuration))
+	source.appendedBlock, source.appendedAt = entry.Block, now
+	if len(entry.Encoded) > m.RecordByteLimit {
+		m.counters.RefusalCount++
+		m.Environment.Send(from, &wire.AppendRefusal{Producer: entry.Producer, Broker: m.Index, Position: entry.Position()})
+		return
+	}
+	m.insert(now, entry)
+	if held := m.tree.Get(entry.Hash); held != nil {
+		m.finishRecovery("holds the leader's open block")
+		source.requestAck(m.tree, held)
+		m.repeatAck(now, source)
+	} else if !m.queue.IsFull() {
+		m.repair.add(now+m.Genesis.Scale(gapDelay), getParentPosition(entry))
+	}
+}
+
+// insert stores entry, and streams what that connects of the newest blocks.
+func (m *Machine) insert(now monotime.Time, entry *chain.Entry) {
+	if m.queue.IsFull() || len(entry.Encoded) > m.RecordByteLimit {
+		return
+	}
+	for _, connected := range m.tree.Insert(entry) {
+		m.queue.Add(connected)
+		m.counters.EntryCount++
+		if connected.Offset == 0 {
+			m.isPruneDue = true
+			m.repair.add(now+m.Genesis.Scale(gapDelay), getParentPosition(connected))
+		}
+		if source := &m.authors[connected.Producer]; connected.Block+1 >= source.appendedBlock && m.isAppending(now, source) {
+			source.requestAck(m.tree, connected)
+			m.subscribers.send(now, m.Environment, &wire.Append{Entry: connected})
+		}
+	}
+}
+
+func (m *Machine) isAppending(now monotime.Time, source *author) bool {
+	return now-source.appendedAt < 2*m.Genesis.Interval()
+}
+
+func getParentPosition(entry *chain.Entry) chain.Position {
+	parent := chain.Position{Hash: entry.Parent, Sequence: entry.Sequence - 1, Block: entry.Block}
+	if entry.Offset == 0 {
+		parent.Block--
+	}
+	return parent
+}
+
+func (m *Machine) handleHeartbeat(now monotime.Time, from wire.Address, heartbeat *wire.Heartbeat) {
+	source := &m.authors[heartbeat.Producer]
+	source.paths.renew(from, now+m.Genesis.Scale(leaseDuration))
+	if heartbeat.Supersedes(source.heartbeat) {
+		source.heartbeat, source.heartbeatAt = heartbeat, now
+		m.subscribers.send(now, m.Environment, heartbeat)
+		if m.tree.Get(heartbeat.Tip.Hash) == nil {
+			m.repair.add(now+m.Genesis.Scale(gapDelay), heartbeat.Tip)
+		}
+	}
+}
+
+func (m *Machine) handleProbe(now monotime.Time, from wire.Address, probe *wire.Probe) {
+	var expiresAt monotime.Time
+	if probe.Subscribe {
+		expiresAt = now + m.Genesis.Scale(leaseDuration)
+	}
+	m.subscribers.renew(from, expiresAt)
+	m.Environment.Send(from, &wire.BrokerReport{Nonce: probe.Nonce, Recovering: m.isRecovering, Tip: m.getTip()})
+}
+
+func (m *Machine) getTip() chain.Position {
+	if best := m.tree.Best(); best != nil {
+		return best.Position()
+	}
+	return chain.Position{}
+}
+
+func (m *Machine) buildView(now monotime.Time, read *wire.LogRead) *wire.LogView {
+	view := &wire.LogView{Producer: read.Producer, Broker: m.Index, Nonce: read.Nonce, Tip: m.getTip()}
+	for index := range m.authors {
+		if source := &m.authors[index]; source.heartbeat != nil {
+			view.Heartbeats = append(view.Heartbeats, wire.AgedHeartbeat{Heartbeat: source.heartbeat, Age: monotime.ToMicroseconds(now - source.heartbeatAt)})
+		}
+	}
+	view.Signature = m.Signer.Sign(chain.DomainLogView, view.Statement())
+	return view
+}
+
+func (m *Machine) finishRecovery(reason string) {
+	if m.isRecovering {
+		m.isRecovering = false
+		m.Logger.Info("recovery finished", "reason", reason, "tip", m.getTip())
+	}
+}
+
+// Step does all that is due at now, and returns the latest time for the next call.
+func (m *Machine) Step(now monotime.Time) monotime.Time {
+	m.startWrite(now)
+	m.stepRepair(now)
+	if m.isPruneDue {
+		m.isPruneDue = false
+		m.prune(now)
+	}
+	return now + m.Genesis.Scale(stepPeriod)
+}
+
+// prune drops the oldest blocks beyond the retention. It spares the blocks that any leader is appending to.
+func (m *Machine) prune(now monotime.Time) {
+	blocks := m.tree.ListBlocks()
+	for ; m.tree.ByteCount() > m.RetentionBytes && len(blocks) > minRetainedBlockCount; blocks = blocks[1:] {
+		for index := range m.authors {
+			if source := &m.authors[index]; m.isAppending(now, source) && blocks[0]+1 >= source.appendedBlock {
+				return
+			}
+		}
+		m.retainedFrom = blocks[1]
+		m.tree.Prune(m.retainedFrom)
+		m.Environment.Trim(m.retainedFrom)
+	}
+}
+
+// Counters count what this broker has done since its start.
+type Counters struct {
+	EntryCount, AckCount, RefusalCount, RepairedEntryCount uint64
+}
+
+// Status is a snapshot of a broker, for metrics and checks.
+type Status struct {
+	Counters
+	IsRecovering bool
+	Tip          chain.Position
+	// ProgressAge is the time since a new heartbeat arrived.
+	ProgressAge   time.Duration
+	DiskLatency   time.Duration
+	RetainedBytes int
+}
+
+// GetStatus returns the status after the last Step.
+func (m *Machine) GetStatus(now monotime.Time) Status {
+	status := Status{
+		Counters: m.counters, IsRecovering: m.isRecovering, Tip: m.getTip(), ProgressAge: now,
+		DiskLatency: m.queue.GetLatency(now), RetainedBytes: m.tree.ByteCount(),
+	}
+	for index := range m.authors {
+		status.ProgressAge = min(status.ProgressAge, now-m.authors[index].heartbeatAt)
+	}
+	return status
+}

@@ -1,0 +1,136 @@
+package broker
+
+import (
+	"slices"
+	"time"
+
+	"github.com/zamora-pay/zanzibar/internal/chain"
+	"github.com/zamora-pay/zanzibar/internal/entrytree"
+	"github.com/zamora-pay/zanzibar/internal/monotime"
+	"github.com/zamora-pay/zanzibar/internal/wire"
+)
+
+// The durations scale with the interval.
+const (
+	// gapDelay is the time for which a missing entry may still arrive through another gateway.
+	gapDelay            = 10 * time.Millisecond
+	repairTimeout       = 150 * time.Millisecond
+	recoveryProbePeriod = 50 * time.Millisecond
+	// maxGapCount bounds the blocks with a known gap.
+	maxGapCount = 256
+)
+
+// gap is an entry that the broker lacks, with its ancestors in its block.
+type gap struct {
+	target   chain.Position
+	repairAt monotime.Time
+	// failureCount is the number of requests for the gap that brought nothing.
+	failureCount int
+}
+
+// repair fills gaps from the other brokers, newest block first. The start of a repaired block reveals
+// whether the previous seal is missing too, so one mechanism also refills a wiped broker.
+type repair struct {
+	// gaps holds at most one gap per block, in ascending order.
+	gaps    []gap
+	fetcher entrytree.Fetcher
+	// peer is the index of the broker to ask. It changes after each failure.
+	peer int
+	// requestedBlock is the block of the request without an answer, or 0.
+	requestedBlock uint64
+
+	// reportedTips holds the tip that each other broker first reported after this broker's start, or nil.
+	reportedTips []*chain.Position
+	probedAt     monotime.Time
+}
+
+func (r *repair) find(block uint64) (int, bool) {
+	return slices.BinarySearchFunc(r.gaps, block, func(known gap, block uint64) int { return int(int64(known.target.Block - block)) })
+}
+
+func (r *repair) add(repairAt monotime.Time, target chain.Position) {
+	if index, isKnown := r.find(target.Block); !isKnown && target.Block > 0 {
+		r.gaps = slices.Insert(r.gaps, index, gap{target: target, repairAt: repairAt})
+		r.gaps = r.gaps[max(0, len(r.gaps)-maxGapCount):]
+	}
+}
+
+func (r *repair) recordFailure() {
+	if index, isKnown := r.find(r.requestedBlock); isKnown {
+		r.gaps[index].failureCount++
+	}
+	r.requestedBlock = 0
+	r.peer++
+}
+
+func (m *Machine) stepRepair(now monotime.Time) {
+	r, brokerCount := &m.repair, len(m.Genesis.BrokerKeys)
+	r.gaps = slices.DeleteFunc(r.gaps, func(known gap) bool {
+		return m.tree.Get(known.target.Hash) != nil || known.failureCount >= 2*(brokerCount-1) ||
+			known.target.Block < m.retainedFrom && m.tree.ByteCount() > m.RetentionBytes/2
+	})
+	m.stepRecovery(now)
+	if !r.fetcher.IsReady(now) || m.queue.IsFull() {
+		return
+	}
+	if r.requestedBlock != 0 {
+		r.recordFailure()
+	}
+	for _, known := range slices.Backward(r.gaps) {
+		if now < known.repairAt {
+			continue
+		}
+		if r.peer%brokerCount == int(m.Index) {
+			r.peer++
+		}
+		r.requestedBlock = known.target.Block
+		request := r.fetcher.NewRequest(now, m.Genesis.Scale(repairTimeout), m.tree, known.target, m.tree.GetNewestInBlock(known.target.Block))
+		m.Environment.Send(wire.Address{Node: wire.Broker(uint8(r.peer % brokerCount)), Lane: wire.LanePeer}, request)
+		return
+	}
+}
+
+func (m *Machine) handleFetchResult(now monotime.Time, result *wire.FetchResult) {
+	r, entryCount := &m.repair, m.counters.EntryCount
+	for _, entry := range result.Entries {
+		m.insert(now, entry)
+	}
+	m.counters.RepairedEntryCount += m.counters.EntryCount - entryCount
+	if !r.fetcher.HandleResult(now, result) {
+		return
+	}
+	if m.counters.EntryCount == entryCount {
+		r.recordFailure()
+	}
+	r.requestedBlock = 0
+}
+
+// stepRecovery ends the recovery once the broker holds the tips of enough other brokers to include one
+// of every majority that it was part of.
+func (m *Machine) stepRecovery(now monotime.Time) {
+	r, brokerCount := &m.repair, len(m.Genesis.BrokerKeys)
+	if !m.isRecovering {
+		return
+	}
+	isProbeDue := now-r.probedAt >= m.Genesis.Scale(recoveryProbePeriod)
+	heldCount := 0
+	for broker, tip := range r.reportedTips {
+		if tip != nil && !m.tree.Lacks(*tip) {
+			heldCount++
+		} else if isProbeDue && broker != int(m.Index) {
+			r.probedAt = now
+			m.Environment.Send(wire.Address{Node: wire.Broker(uint8(broker)), Lane: wire.LanePeer}, &wire.Probe{})
+		}
+	}
+	if heldCount >= min(brokerCount-m.Genesis.BrokerQuorum()+1, brokerCount-1) {
+		m.finishRecovery("caught up from the other brokers")
+	}
+}
+
+func (m *Machine) handlePeerReport(now monotime.Time, from wire.NodeID, report *wire.BrokerReport) {
+	r := &m.repair
+	if _, isKnown := r.find(report.Tip.Block); int(from.Index) < len(r.reportedTips) && (r.reportedTips[from.Index] == nil || !isKnown) {
+		r.reportedTips[from.Index] = &report.Tip
+		r.add(now, report.Tip)
+	}
+}

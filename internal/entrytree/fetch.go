@@ -1,0 +1,95 @@
+package entrytree
+
+import (
+	"time"
+
+	"github.com/zamora-pay/zanzibar/internal/chain"
+	"github.com/zamora-pay/zanzibar/internal/monotime"
+	"github.com/zamora-pay/zanzibar/internal/wire"
+)
+
+const (
+	// maxFetchBytes ends a FetchResult, which always has room for one entry.
+	maxFetchBytes = 1 << 20
+	// maxFetchEntryCount and maxKnownCount bound the work of answering one Fetch.
+	maxFetchEntryCount = 4096
+	maxKnownCount      = 8
+	// emptyResultDelay is the pause before a source that had nothing is asked again.
+	emptyResultDelay = 20 * time.Millisecond
+)
+
+// AnswerFetch returns the result for request.
+func (t *Tree) AnswerFetch(request *wire.Fetch) *wire.FetchResult {
+	result := &wire.FetchResult{ID: request.ID, Producer: request.Producer}
+	target := t.entries[request.Target.Hash]
+	if target == nil || t.runs[target.Hash] == nil {
+		return result
+	}
+	var afterSequence uint64
+	isConnected := request.WithinBlock
+	if request.WithinBlock {
+		afterSequence = target.Sequence - uint64(target.Offset) - 1
+	}
+	for _, known := range request.Known[:min(len(request.Known), maxKnownCount)] {
+		// The child is checked, because the tree may have pruned the known entry itself.
+		if child := t.GetAncestor(target, known.Sequence+1); child != nil && child.Parent == known.Hash &&
+			t.runs[child.Hash] != nil && known.Sequence >= afterSequence {
+			afterSequence, isConnected = known.Sequence, true
+		}
+	}
+	if !isConnected {
+		return result
+	}
+	last := t.GetAncestor(target, min(target.Sequence, afterSequence+maxFetchEntryCount))
+	byteCount := 0
+	for _, entry := range t.GetPath(afterSequence, last) {
+		if byteCount += len(entry.Encoded); byteCount > maxFetchBytes && len(result.Entries) > 0 {
+			break
+		}
+		result.Entries = append(result.Entries, entry)
+	}
+	return result
+}
+
+// Fetcher paces the Fetch requests to one source: one at a time, and again after a timeout.
+type Fetcher struct {
+	lastID uint64
+	nextAt monotime.Time
+	// lastFetched lets a long fetch continue on a fork that the requester does not follow yet.
+	lastFetched chain.Position
+}
+
+// IsReady reports whether the next request may be sent.
+func (f *Fetcher) IsReady(now monotime.Time) bool { return now >= f.nextAt }
+
+// NewRequest returns the request for target. head is the requester's likeliest ancestor of target, or nil.
+func (f *Fetcher) NewRequest(now monotime.Time, timeout time.Duration, tree *Tree, target chain.Position, head *chain.Entry) *wire.Fetch {
+	f.lastID++
+	f.nextAt = now + timeout
+	request := &wire.Fetch{ID: f.lastID, Target: target, WithinBlock: tree.final == nil}
+	for _, known := range []*chain.Entry{tree.entries[f.lastFetched.Hash], head, tree.best, tree.final} {
+		if known != nil {
+			request.Known = append(request.Known, known.Position())
+		}
+	}
+	return request
+}
+
+// HandleResult records an answer, and reports whether it answers the newest request. The caller
+// inserts the entries in either case.
+func (f *Fetcher) HandleResult(now monotime.Time, result *wire.FetchResult) bool {
+	if len(result.Entries) > 0 {
+		f.lastFetched = result.Entries[len(result.Entries)-1].Position()
+	}
+	if result.ID != f.lastID {
+		return false
+	}
+	f.nextAt = now
+	if len(result.Entries) == 0 {
+		f.nextAt += emptyResultDelay
+	}
+	return true
+}
+
+// Skip permits the next request at once, for a caller that will send it to another source.
+func (f *Fetcher) Skip(now monotime.Time) { f.nextAt = now }

@@ -1,0 +1,105 @@
+package gateway
+
+import (
+	"slices"
+	"time"
+
+	"github.com/zamora-pay/zanzibar/internal/chain"
+	"github.com/zamora-pay/zanzibar/internal/chainview"
+	"github.com/zamora-pay/zanzibar/internal/monotime"
+)
+
+const (
+	// freshnessBound is how long after a probe was sent its answer proves freshness. It scales with the interval.
+	freshnessBound = 250 * time.Millisecond
+	// maxWaitingProofCount bounds the answers whose positions have not been applied.
+	maxWaitingProofCount = 64
+)
+
+// Proofs are the times up to which a gateway's view is proven. Readers evaluate them when they answer.
+type Proofs struct {
+	// FinalUntil, ProvisionalUntil and PreconfirmingUntil are the expiries of the fields of chainview.Freshness.
+	FinalUntil, ProvisionalUntil, PreconfirmingUntil monotime.Time
+	// The view holds all that was accepted before FinalBarrier, and all that a leader showed before ProvisionalBarrier.
+	FinalBarrier, ProvisionalBarrier monotime.Time
+	// NextSealAt is the earliest time at which a seal may exist that the view lacks.
+	NextSealAt monotime.Time
+}
+
+// Evaluate returns the freshness at now.
+func (p Proofs) Evaluate(now monotime.Time) chainview.Freshness {
+	return chainview.Freshness{Final: now <= p.FinalUntil, Provisional: now <= p.ProvisionalUntil, Preconfirming: now <= p.PreconfirmingUntil}
+}
+
+// proof is a leader's answer to a probe. It counts once the replica has applied position.
+type proof struct {
+	sentAt     monotime.Time
+	position   chain.Position
+	nextSealAt monotime.Time
+	isLive     bool
+	isBarrier  bool
+}
+
+// GetProofs returns the proofs after the last Step.
+func (m *Machine) GetProofs() Proofs {
+	u := &m.upstream
+	proofs := Proofs{
+		FinalUntil: u.liveLeader.GetExpiry(), ProvisionalUntil: u.anyLeader.GetExpiry(),
+		FinalBarrier: u.finalBarrier, ProvisionalBarrier: u.provisionalBarrier, NextSealAt: u.nextSealAt,
+	}
+	if u.authority.isPreconfirming {
+		proofs.PreconfirmingUntil = min(proofs.FinalUntil, m.getBrokerQuorumExpiry(proofs.FinalUntil))
+	}
+	return proofs
+}
+
+// getBrokerQuorumExpiry returns the time until which a majority of the brokers are proven to be reachable.
+// An embedded gateway has no brokers, and relies on the leader's statement until fallback.
+func (m *Machine) getBrokerQuorumExpiry(fallback monotime.Time) monotime.Time {
+	if len(m.upstream.brokers) == 0 {
+		return fallback
+	}
+	var buffer [chain.MaxBrokerCount]monotime.Time
+	expiries := buffer[:len(m.upstream.brokers)]
+	for index := range expiries {
+		expiries[index] = m.upstream.brokers[index].breaker.GetExpiry()
+	}
+	slices.Sort(expiries)
+	return expiries[len(expiries)-m.genesis.BrokerQuorum()]
+}
+
+// RequestBarrier asks for a proof from a probe that is sent at or after since.
+func (m *Machine) RequestBarrier(since monotime.Time) {
+	m.upstream.barrierRequestedAt = max(m.upstream.barrierRequestedAt, since)
+}
+
+func (m *Machine) addProof(answer proof) {
+	u := &m.upstream
+	u.waitingProofs = append(u.waitingProofs[max(0, len(u.waitingProofs)+1-maxWaitingProofCount):], answer)
+}
+
+func (m *Machine) applyProofs(now monotime.Time) {
+	u := &m.upstream
+	u.waitingProofs = slices.DeleteFunc(u.waitingProofs, func(answer proof) bool {
+		if !m.replica.HasApplied(answer.position) {
+			return now-answer.sentAt > m.genesis.Interval()
+		}
+		u.anyLeader.Observe(now, answer.sentAt)
+		u.nextSealAt = answer.nextSealAt
+		if answer.isLive {
+			u.liveLeader.Observe(now, answer.sentAt)
+		}
+		if answer.isBarrier {
+			u.provisionalBarrier = max(u.provisionalBarrier, answer.sentAt)
+			if answer.isLive {
+				u.finalBarrier = max(u.finalBarrier, answer.sentAt)
+			}
+		}
+		return true
+	})
+	if freshness := m.GetProofs().Evaluate(now); freshness != u.freshness {
+		u.freshness = freshness
+		m.logger.Info("freshness changed", "final", freshness.Final, "provisional", freshness.Provisional, "preconfirming", freshness.Preconfirming,
+			"leader_progress_age", u.anyLeader.GetProgressAge(now), "leader_preconfirming", u.authority.isPreconfirming)
+	}
+}

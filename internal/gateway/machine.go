@@ -1,0 +1,159 @@
+// Package gateway is the state machine behind the public APIs. It follows the stream into a replica,
+// proves that the replica is fresh, and sees each payment through to its outcome. Every gateway runs
+// one, and so does every producer, beside its own state machine and with no lock in common.
+//
+// The machine is deterministic, and has no goroutine, clock, socket or file.
+package gateway
+
+import (
+	"log/slog"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/zamora-pay/zanzibar/internal/chain"
+	"github.com/zamora-pay/zanzibar/internal/chainview"
+	"github.com/zamora-pay/zanzibar/internal/entrytree"
+	"github.com/zamora-pay/zanzibar/internal/ledger"
+	"github.com/zamora-pay/zanzibar/internal/monotime"
+	"github.com/zamora-pay/zanzibar/internal/replica"
+	"github.com/zamora-pay/zanzibar/internal/wire"
+)
+
+// stepPeriod is the greatest time between steps. It scales with the interval.
+const stepPeriod = 10 * time.Millisecond
+
+// Environment is the rest of the process. No method blocks.
+type Environment interface {
+	wire.Sender
+	entrytree.BlockSource
+	// RequestLookup starts a search for a payment in the final blocks up to height through.
+	// HandleLookup is then called exactly once.
+	RequestLookup(hash common.Hash, through uint64)
+}
+
+// Options are the inputs of New.
+type Options struct {
+	Genesis *chain.Genesis
+	// ID is a gateway, or the producer that embeds the machine. An embedded machine has no link to the brokers.
+	ID          wire.NodeID
+	Environment Environment
+	Logger      *slog.Logger
+	// Ledger is the state after the seal Final.
+	Ledger      *ledger.Ledger
+	Final       *chain.Entry
+	WindowBytes int
+	// Archiver is nil unless the machine is embedded.
+	Archiver replica.Archiver
+}
+
+// Machine is one gateway. The owner passes in all pending input, calls Step, and then runs TakeCompletions.
+type Machine struct {
+	genesis     *chain.Genesis
+	id          wire.NodeID
+	environment Environment
+	logger      *slog.Logger
+	windowBytes int
+
+	replica  *replica.Replica
+	upstream upstream
+	stream   stream
+	tracker  tracker
+}
+
+// New returns the machine of a starting gateway.
+func New(options Options) *Machine {
+	m := &Machine{
+		genesis: options.Genesis, id: options.ID, environment: options.Environment, logger: options.Logger, windowBytes: options.WindowBytes,
+		replica: replica.New(options.Ledger, options.Final, options.WindowBytes, options.Archiver),
+		tracker: tracker{byHash: map[common.Hash]*payment{}},
+	}
+	m.initializeUpstream()
+	m.stream.catchUp.Source = options.Environment
+	return m
+}
+
+// Replica returns the copy of the chain. Readers must exclude the methods of the Machine.
+func (m *Machine) Replica() *replica.Replica { return m.replica }
+
+// InstallSnapshot replaces the state of a gateway that is too far behind to catch up block by block.
+func (m *Machine) InstallSnapshot(now monotime.Time, state *ledger.Ledger, final *chain.Entry) {
+	if final.Block <= m.replica.View().Final.Block {
+		return
+	}
+	previous := m.replica
+	m.replica = replica.New(state, final, m.windowBytes, nil)
+	m.replica.ObservePositions(previous.Committed(), previous.KnownFinal())
+	m.requeueDisplaced(now)
+}
+
+// HandleMessage records a message from a producer or a broker on wire.LaneClient. The bodies of its entries are valid.
+func (m *Machine) HandleMessage(now monotime.Time, from wire.Address, message wire.Message) {
+	switch message := message.(type) {
+	case *wire.Append:
+		m.replica.Tree().Insert(message.Entry)
+	case *wire.Heartbeat:
+		m.handleHeartbeat(now, from, message)
+	case *wire.ProducerReport:
+		m.handleProducerReport(now, from, message)
+	case *wire.BrokerReport:
+		m.handleBrokerReport(now, from, message)
+	case *wire.Refusals:
+		for index := range message.Refusals {
+			m.handleRefusal(now, &message.Refusals[index])
+		}
+	case *wire.Fetch:
+		m.environment.Send(from, m.replica.Tree().AnswerFetch(message))
+	case *wire.FetchResult:
+		m.handleFetchResult(now, from, message)
+	}
+}
+
+// Step does all that is due at now, and returns the latest time for the next call.
+func (m *Machine) Step(now monotime.Time) monotime.Time {
+	m.advance(now, nil)
+	m.applyProofs(now)
+	m.stepPayments(now)
+	m.selectSource(now)
+	wakeAt := min(now+m.genesis.Scale(stepPeriod), m.sendProbes(now), m.fillGap(now))
+	return max(wakeAt, now+time.Microsecond)
+}
+
+func (m *Machine) advance(now monotime.Time, finalSeal *chain.Entry) {
+	if update := m.replica.Advance(finalSeal); update.IsChanged {
+		m.trackUpdate(now, &update)
+	}
+}
+
+// Status is a snapshot of a gateway, for metrics and checks.
+type Status struct {
+	Counters
+	Freshness chainview.Freshness
+	// Leader is the index of the producer that leads or is about to, or wire.NoProducer.
+	Leader uint8
+	// Source is the node whose stream the gateway follows.
+	Source                    wire.NodeID
+	SealedHeight, FinalHeight uint64
+	// KnownFinalHeight is ahead of FinalHeight while the gateway catches up.
+	KnownFinalHeight uint64
+	// LeaderProgressAge and BrokerProgressAges are the ages of the newest proofs, from the time of the probe.
+	LeaderProgressAge  time.Duration
+	BrokerProgressAges []time.Duration
+	// TrackedCount is the number of payments that are not yet final or refused.
+	TrackedCount int
+}
+
+// GetStatus returns the status after the last Step.
+func (m *Machine) GetStatus(now monotime.Time) Status {
+	view := m.replica.View()
+	leader, _ := m.getLeader(now)
+	status := Status{
+		Counters: m.tracker.counters, Freshness: m.GetProofs().Evaluate(now), Leader: leader, Source: m.stream.source,
+		SealedHeight: view.Sealed().Block, FinalHeight: view.Final.Block, KnownFinalHeight: max(m.replica.KnownFinal().Block, view.Final.Block),
+		LeaderProgressAge: m.upstream.anyLeader.GetProgressAge(now), TrackedCount: len(m.tracker.byHash),
+	}
+	for index := range m.upstream.brokers {
+		status.BrokerProgressAges = append(status.BrokerProgressAges, m.upstream.brokers[index].breaker.GetProgressAge(now))
+	}
+	return status
+}

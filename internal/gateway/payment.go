@@ -1,0 +1,349 @@
+package gateway
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/zamora-pay/zanzibar/internal/chain"
+	"github.com/zamora-pay/zanzibar/internal/chainview"
+	"github.com/zamora-pay/zanzibar/internal/monotime"
+	"github.com/zamora-pay/zanzibar/internal/replica"
+	"github.com/zamora-pay/zanzibar/internal/sequencer"
+	"github.com/zamora-pay/zanzibar/internal/wire"
+)
+
+const (
+	// maxUnsequencedBytes bounds the clients' payments that are not in the chain yet.
+	maxUnsequencedBytes = 64 << 20
+	// trackedExtraBytes estimates the memory of a tracked payment besides its transaction.
+	trackedExtraBytes = 1024
+	// maxWaiterCount bounds the calls that wait for one payment.
+	maxWaiterCount = 1024
+)
+
+// stage is where a tracked payment is on its way to an outcome.
+type stage uint8
+
+const (
+	// stageQueued waits for a producer to send it to.
+	stageQueued stage = iota
+	// stageSent waits for the payment to appear in the stream, or for a refusal.
+	stageSent
+	// stageRefused waits until the entry that the refusal depends on is applied.
+	stageRefused
+	// stageLookup searches the history for a payment whose nonce is used.
+	stageLookup
+	// stageRetry is an accepted payment that was refused, and waits to be sent again or rejected.
+	stageRetry
+	// stageInChain waits for finality.
+	stageInChain
+	stageDone
+)
+
+type waiter struct {
+	*chainview.Submission
+	deadline monotime.Time
+}
+
+// payment is a payment that this gateway has taken. It stays tracked until it is final or refused.
+type payment struct {
+	*chain.Payment
+	waiters []waiter
+	stage   stage
+	slot    chain.Slot
+	// isAccepted is set once the chain has held the payment. From then on it ends final or rejected.
+	isAccepted bool
+	// isAbandoned is set if it came from the producer's disk rather than from a client.
+	isAbandoned bool
+	// isActive, isSettling and isConfirming say which lists of the tracker hold the payment.
+	isActive, isSettling, isConfirming bool
+
+	// changedAt is when the payment entered its stage.
+	changedAt monotime.Time
+	// parkUntil ends the wait for an earlier nonce or for funds.
+	parkUntil monotime.Time
+	// unansweredCount is the number of sent copies without a refusal. Any of them may still be sequenced.
+	unansweredCount int
+	leader, nextHop uint8
+	refusal         *wire.Refusal
+	firstRefusedAt  monotime.Time
+	rejectIf        wire.RefusalCode
+}
+
+// Completion is a finished call. The owner runs it after it has published the view.
+type Completion struct {
+	Submission *chainview.Submission
+	Record     chainview.PaymentRecord
+	Error      error
+}
+
+// Counters count this gateway's calls by outcome since its start.
+type Counters struct {
+	AcceptedCount, PreconfirmedCount, FinalCount, ProvisionalCount uint64
+	InvalidCount, UnavailableCount, UnknownCount, UnconfirmedCount uint64
+	ResubmittedCount                                               uint64
+}
+
+// tracker holds the payments in flight. A list may hold payments that have left its stage.
+type tracker struct {
+	byHash map[common.Hash]*payment
+	// active holds the payments that have a timer running.
+	active []*payment
+	// queued, refused and lookups hold the payments of those stages.
+	queued, refused, lookups []*payment
+	// settling holds the payments of stageInChain, and confirming those that have waiters.
+	settling, confirming []*payment
+	// outsideCount is the number of payments before stageInChain, and outsideBytes the memory of the clients' among them.
+	outsideCount, outsideBytes int
+
+	scannedAt monotime.Time
+	// isConfirmDue is set when a waiter's goal may have been reached.
+	isConfirmDue     bool
+	wasPreconfirming bool
+	lookupCount      int
+	sendCount        int
+	abandoned        abandonedQueue
+	completions      []Completion
+	counters         Counters
+}
+
+// TakeCompletions returns the calls that have finished. The result is valid until the next call of another method.
+func (m *Machine) TakeCompletions() []Completion {
+	completions := m.tracker.completions
+	m.tracker.completions = completions[:0]
+	return completions
+}
+
+// Submit takes a client's payment.
+func (m *Machine) Submit(now monotime.Time, submission *chainview.Submission) {
+	t := &m.tracker
+	p := t.byHash[submission.Payment.Hash]
+	if p == nil && t.outsideBytes >= maxUnsequencedBytes || p != nil && len(p.waiters) >= maxWaiterCount {
+		m.complete(submission, chainview.PaymentRecord{}, fmt.Errorf("%w: too many payments are in flight at this node", chainview.ErrUnavailable))
+		return
+	}
+	if p == nil {
+		p = m.track(now, submission.Payment, false)
+	}
+	p.parkUntil = max(p.parkUntil, now+min(submission.Timeout, sequencer.MaxWait))
+	p.waiters = append(p.waiters, waiter{submission, now + submission.Timeout})
+	t.activate(p)
+	if p.stage == stageInChain {
+		t.awaitConfirmation(p)
+	}
+}
+
+func (m *Machine) track(now monotime.Time, content *chain.Payment, isAbandoned bool) *payment {
+	p := &payment{Payment: content, stage: stageDone, isAbandoned: isAbandoned, isAccepted: isAbandoned}
+	m.tracker.byHash[content.Hash] = p
+	if slot, isFound := m.replica.FindSlot(content.Hash); isFound {
+		m.enterChain(now, p, slot)
+	} else {
+		m.setStage(now, p, stageQueued)
+	}
+	return p
+}
+
+func (t *tracker) activate(p *payment) {
+	if !p.isActive {
+		p.isActive, t.active = true, append(t.active, p)
+	}
+}
+
+func (t *tracker) awaitConfirmation(p *payment) {
+	if t.isConfirmDue = true; !p.isConfirming {
+		p.isConfirming, t.confirming = true, append(t.confirming, p)
+	}
+}
+
+func (m *Machine) setStage(now monotime.Time, p *payment, next stage) {
+	t := &m.tracker
+	if wasOutside, isOutside := p.stage < stageInChain, next < stageInChain; wasOutside != isOutside {
+		sign := 1
+		if wasOutside {
+			sign = -1
+		}
+		t.outsideCount += sign
+		if !p.isAbandoned {
+			t.outsideBytes += sign * (len(p.Raw) + trackedExtraBytes)
+		}
+	}
+	if p.stage == next {
+		return
+	}
+	p.stage, p.changedAt = next, now
+	switch next {
+	case stageQueued:
+		t.queued = append(t.queued, p)
+		t.activate(p)
+	case stageRefused:
+		t.refused = append(t.refused, p)
+	case stageLookup:
+		t.lookups = append(t.lookups, p)
+	case stageInChain:
+		if !p.isSettling {
+			p.isSettling, t.settling = true, append(t.settling, p)
+		}
+	case stageDone:
+		delete(t.byHash, p.Hash)
+		if p.isAbandoned {
+			t.abandoned.openCount--
+		}
+	case stageSent, stageRetry:
+	}
+}
+
+func (m *Machine) enterChain(now monotime.Time, p *payment, slot chain.Slot) {
+	p.slot, p.isAccepted = slot, true
+	m.setStage(now, p, stageInChain)
+	if len(p.waiters) > 0 {
+		m.tracker.awaitConfirmation(p)
+	}
+}
+
+// trackUpdate moves the payments that an update of the replica reverted, applied or finalized.
+func (m *Machine) trackUpdate(now monotime.Time, update *replica.Update) {
+	t := &m.tracker
+	if len(update.Reverted) > 0 {
+		m.requeueDisplaced(now)
+	}
+	for _, applied := range chain.IteratePayments(update.Applied) {
+		if t.outsideCount == 0 {
+			break
+		}
+		if p := t.byHash[applied.Hash]; p != nil && p.stage != stageInChain {
+			if slot, isFound := m.replica.FindSlot(p.Hash); isFound {
+				m.enterChain(now, p, slot)
+			}
+		}
+	}
+	// With the log down, thousands of calls may wait for the next seal, and a commit alone ends none of them.
+	hasNewSeal := len(update.Finalized) > 0 || m.replica.View().SealedLength > 0
+	t.isConfirmDue = t.isConfirmDue || t.wasPreconfirming || hasNewSeal
+	if len(update.Finalized) > 0 {
+		m.confirm(now)
+		m.settle(now)
+	}
+}
+
+// requeueDisplaced sends again every payment that the view no longer holds at its slot.
+func (m *Machine) requeueDisplaced(now monotime.Time) {
+	for _, p := range m.tracker.settling {
+		if p.stage != stageInChain {
+			continue
+		}
+		if slot, isFound := m.replica.FindSlot(p.Hash); isFound {
+			p.slot = slot
+		} else {
+			p.unansweredCount, p.firstRefusedAt, p.rejectIf, p.parkUntil = 0, 0, 0, now+sequencer.MaxWait
+			m.tracker.counters.ResubmittedCount++
+			m.setStage(now, p, stageQueued)
+		}
+	}
+}
+
+// settle forgets the payments that are final.
+func (m *Machine) settle(now monotime.Time) {
+	finalHeight := m.replica.View().Final.Block
+	m.tracker.settling = slices.DeleteFunc(m.tracker.settling, func(p *payment) bool {
+		if p.stage == stageInChain && p.slot.Block <= finalHeight && len(p.waiters) == 0 {
+			m.setStage(now, p, stageDone)
+		}
+		p.isSettling = p.stage == stageInChain
+		return !p.isSettling
+	})
+}
+
+// confirm completes the calls whose payment is in the chain and has reached their goal.
+func (m *Machine) confirm(now monotime.Time) {
+	t := &m.tracker
+	isPreconfirming := m.GetProofs().Evaluate(now).Preconfirming
+	if !t.isConfirmDue && isPreconfirming == t.wasPreconfirming {
+		return
+	}
+	t.isConfirmDue, t.wasPreconfirming = false, isPreconfirming
+	t.confirming = slices.DeleteFunc(t.confirming, func(p *payment) bool {
+		if p.stage == stageInChain {
+			status := m.replica.GetStatusAt(p.slot, isPreconfirming)
+			p.waiters = slices.DeleteFunc(p.waiters, func(w waiter) bool {
+				if !isGoalReached(w.Goal, status) {
+					return false
+				}
+				if record, _ := m.replica.GetPayment(p.Hash, isPreconfirming); record.Payment != nil {
+					m.complete(w.Submission, record, nil)
+				} else {
+					// The block has left the window already.
+					m.complete(w.Submission, record, chainview.ErrOutcomeUnknown)
+				}
+				return true
+			})
+		}
+		p.isConfirming = p.stage == stageInChain && len(p.waiters) > 0
+		return !p.isConfirming
+	})
+}
+
+func isGoalReached(goal chainview.Goal, status chainview.Status) bool {
+	return goal == chainview.GoalAccepted || status == chainview.StatusPreconfirmed || status == chainview.StatusFinal ||
+		goal == chainview.GoalSealed && status == chainview.StatusProvisional
+}
+
+// finish gives all waiters one outcome, and forgets the payment.
+func (m *Machine) finish(now monotime.Time, p *payment, record chainview.PaymentRecord, err error) {
+	for _, w := range p.waiters {
+		m.complete(w.Submission, record, err)
+	}
+	p.waiters = nil
+	m.setStage(now, p, stageDone)
+}
+
+func (m *Machine) complete(submission *chainview.Submission, record chainview.PaymentRecord, err error) {
+	m.tracker.counters.count(record.Status, err)
+	m.tracker.completions = append(m.tracker.completions, Completion{submission, record, err})
+}
+
+// expireWaiters ends the calls that are out of time. A call for a payment that is not accepted yet gets
+// a grace period, so that it can still end with a verdict instead of "outcome unknown".
+func (m *Machine) expireWaiters(now monotime.Time, p *payment) {
+	grace := m.genesis.Interval() * 3 / 2
+	p.waiters = slices.DeleteFunc(p.waiters, func(w waiter) bool {
+		switch {
+		case p.isAccepted && (now >= w.deadline || w.Goal == chainview.GoalAccepted && p.stage != stageInChain):
+			record, _ := m.replica.GetPayment(p.Hash, false)
+			if w.Goal == chainview.GoalAccepted {
+				m.complete(w.Submission, record, nil)
+			} else {
+				m.complete(w.Submission, record, chainview.ErrNotConfirmed)
+			}
+		case now >= w.deadline+grace:
+			m.complete(w.Submission, chainview.PaymentRecord{}, chainview.ErrOutcomeUnknown)
+		default:
+			return false
+		}
+		return true
+	})
+}
+
+// scanPeriod is the time between checks of the timers.
+const scanPeriod = 10 * time.Millisecond
+
+func (m *Machine) stepPayments(now monotime.Time) {
+	t := &m.tracker
+	m.confirm(now)
+	m.judgeRefused(now)
+	if now-t.scannedAt >= scanPeriod {
+		t.scannedAt = now
+		// runTimers does not add to t.active, as the payment that it handles is still marked as a member.
+		t.active = slices.DeleteFunc(t.active, func(p *payment) bool {
+			m.runTimers(now, p)
+			p.isActive = p.stage < stageInChain || len(p.waiters) > 0
+			return !p.isActive
+		})
+	}
+	m.admitAbandoned(now)
+	m.startLookups()
+	m.sendQueued(now)
+}

@@ -1,0 +1,168 @@
+package gateway
+
+import (
+	"time"
+
+	"github.com/zamora-pay/zanzibar/internal/chain"
+	"github.com/zamora-pay/zanzibar/internal/entrytree"
+	"github.com/zamora-pay/zanzibar/internal/monotime"
+	"github.com/zamora-pay/zanzibar/internal/wire"
+)
+
+// The durations scale with the interval.
+const (
+	// minGapDelay is the time for which a missing entry may still arrive from the source. The delay doubles,
+	// up to maxGapDelay, after each fetch that brought nothing new, so fetching cannot feed an overload.
+	minGapDelay = 10 * time.Millisecond
+	maxGapDelay = 160 * time.Millisecond
+	// fetchTimeout is the wait for entries before the next node is asked.
+	fetchTimeout = 30 * time.Millisecond
+	// logPenalty is how long the gateway follows a producer after the brokers lacked an entry that the producer had.
+	logPenalty = time.Second
+)
+
+// stream chooses the node whose entries the gateway follows, and fills the gaps that it leaves.
+type stream struct {
+	source wire.NodeID
+	// brokerOffset rotates the choice of broker.
+	brokerOffset  int
+	avoidLogUntil monotime.Time
+
+	// gapTarget has been missing since gapSince. attemptCount is the number of fetches for it.
+	gapTarget    chain.Position
+	gapSince     monotime.Time
+	attemptCount int
+	extraDelay   time.Duration
+	fetcher      entrytree.Fetcher
+	catchUp      entrytree.CatchUp
+}
+
+// findBroker returns the healthy broker that comes skipCount healthy brokers after the preferred one.
+func (m *Machine) findBroker(now monotime.Time, skipCount int) (wire.NodeID, bool) {
+	u := &m.upstream
+	if now > m.getBrokerQuorumExpiry(0) || now < m.stream.avoidLogUntil || !u.authority.isPreconfirming {
+		return wire.NodeID{}, false
+	}
+	for offset := int(m.id.Index) + m.stream.brokerOffset; ; offset++ {
+		if index := offset % len(u.brokers); u.brokers[index].breaker.IsClosed(now) {
+			if skipCount == 0 {
+				return wire.Broker(uint8(index)), true
+			}
+			skipCount--
+		}
+	}
+}
+
+// listProducers returns the producers in reach, the followers of the leader first.
+func (m *Machine) listProducers(now monotime.Time) []wire.NodeID {
+	leader, _ := m.getLeader(now)
+	var followers, others []wire.NodeID
+	for offset := range chain.ProducerCount {
+		index := uint8((int(m.id.Index) + offset) % chain.ProducerCount)
+		switch {
+		case !m.isHeard(now, index):
+		case index != leader && m.upstream.producers[index].leader == leader && m.upstream.liveLeader.IsClosed(now):
+			followers = append(followers, wire.Producer(index))
+		case index == leader:
+			others = append([]wire.NodeID{wire.Producer(index)}, others...)
+		default:
+			others = append(others, wire.Producer(index))
+		}
+	}
+	return append(followers, others...)
+}
+
+func (m *Machine) selectSource(now monotime.Time) {
+	source := m.stream.source
+	if m.id.Role == wire.RoleProducer {
+		source = m.id
+	} else if broker, isFound := m.findBroker(now, 0); isFound {
+		source = broker
+	} else if producers := m.listProducers(now); len(producers) > 0 {
+		source = producers[0]
+	}
+	if source == m.stream.source {
+		return
+	}
+	if source.Role != m.stream.source.Role {
+		m.logger.Info("stream source changed", "source", source, "leader_preconfirming", m.upstream.authority.isPreconfirming)
+	}
+	m.stream.source = source
+	if source.Role == wire.RoleBroker {
+		m.upstream.brokers[source.Index].probedAt = 0
+	} else {
+		m.upstream.producers[source.Index].probedAt = 0
+	}
+}
+
+// fillGap fetches an entry that has been missing for too long, from the brokers first and from the
+// leader last. It returns when it next has something to do.
+func (m *Machine) fillGap(now monotime.Time) monotime.Time {
+	s, tree := &m.stream, m.replica.Tree()
+	s.catchUp.Step(now, tree, m.replica.KnownFinal().Block)
+	target, isMissing := m.replica.GetMissing()
+	if !isMissing {
+		s.gapTarget = chain.Position{}
+		return now + m.genesis.Interval()
+	}
+	if !tree.Lacks(s.gapTarget) {
+		if s.attemptCount == 0 {
+			s.gapSince, s.extraDelay = now, s.extraDelay-s.extraDelay/64
+		}
+		s.gapTarget, s.attemptCount = target, 0
+	}
+	if dueAt := s.gapSince + m.genesis.Scale(minGapDelay) + s.extraDelay; now < dueAt {
+		return dueAt
+	}
+	if s.fetcher.IsReady(now) {
+		var sources []wire.NodeID
+		if broker, isFound := m.findBroker(now, 1+s.attemptCount); isFound {
+			sources = append(sources, broker)
+		}
+		if sources = append(sources, m.listProducers(now)...); len(sources) > 0 {
+			timeout := m.genesis.Scale(fetchTimeout) << min(s.attemptCount/len(sources), 3)
+			m.environment.Send(getClientAddress(sources[s.attemptCount%len(sources)]), s.fetcher.NewRequest(now, timeout+s.extraDelay, tree, target, m.replica.View().Head()))
+			s.attemptCount++
+		}
+	}
+	return now + m.genesis.Interval()
+}
+
+func (m *Machine) handleFetchResult(now monotime.Time, from wire.Address, result *wire.FetchResult) {
+	s, connectedCount := &m.stream, 0
+	for _, entry := range result.Entries {
+		connectedCount += len(m.replica.Tree().Insert(entry))
+	}
+	isCurrent := s.fetcher.HandleResult(now, result)
+	switch {
+	case len(result.Entries) == 0:
+		if isCurrent && s.attemptCount <= chain.ProducerCount {
+			s.fetcher.Skip(now)
+		}
+	case connectedCount == 0:
+		s.extraDelay = min(2*s.extraDelay+m.genesis.Scale(minGapDelay), m.genesis.Scale(maxGapDelay))
+	default:
+		s.attemptCount = 0
+		if s.source.Role != wire.RoleBroker || from.Node == s.source {
+			return
+		}
+		// Another node had entries that the source did not deliver, so the source is behind.
+		if from.Node.Role == wire.RoleBroker {
+			s.brokerOffset = int(from.Node.Index) + len(m.upstream.brokers) - int(m.id.Index)%len(m.upstream.brokers)
+		} else {
+			s.brokerOffset, s.avoidLogUntil = s.brokerOffset+1, now+m.genesis.Scale(logPenalty)
+		}
+	}
+}
+
+// HandleBlock records the answer to Environment.RequestBlock, which is nil on failure.
+func (m *Machine) HandleBlock(now monotime.Time, block *chain.Block) {
+	m.stream.catchUp.Finish(now, block != nil)
+	if block == nil {
+		return
+	}
+	for _, entry := range block.Entries {
+		m.replica.Tree().Insert(entry)
+	}
+	m.advance(now, m.replica.Tree().Get(block.SealEntry().Hash))
+}

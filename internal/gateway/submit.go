@@ -1,0 +1,216 @@
+package gateway
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/zamora-pay/zanzibar/internal/chain"
+	"github.com/zamora-pay/zanzibar/internal/chainview"
+	"github.com/zamora-pay/zanzibar/internal/monotime"
+	"github.com/zamora-pay/zanzibar/internal/wire"
+)
+
+const (
+	// leaderWait is how long a new payment waits for a producer in reach. It scales with the interval.
+	leaderWait = 500 * time.Millisecond
+	// answerTimeout is the time after the end of the parking at which a silent submission is sent again.
+	answerTimeout = time.Second
+	// maxSubmitBytes bounds one Submit, and maxSendBytesPerStep all of one step.
+	maxSubmitBytes      = 256 << 10
+	maxSendBytesPerStep = 2 << 20
+	// spreadPaymentsPerSecond is the rate above which followers share the signature checks, at the cost of one hop.
+	spreadPaymentsPerSecond = 10_000
+	maxLookupCount          = 64
+)
+
+// sendQueued sends the queued payments toward the leader.
+func (m *Machine) sendQueued(now monotime.Time) {
+	t := &m.tracker
+	if len(t.queued) == 0 {
+		return
+	}
+	leader, nextHop := m.getLeader(now)
+	if nextHop == wire.NoProducer {
+		t.queued = slices.DeleteFunc(t.queued, func(p *payment) bool { return p.stage != stageQueued })
+		return
+	}
+	nextHop = m.selectVerifier(now, leader, nextHop)
+	for sentBytes := 0; len(t.queued) > 0 && sentBytes < maxSendBytesPerStep; {
+		submit, byteCount := &wire.Submit{Origin: m.id, Payments: make([]wire.Submission, 0, min(len(t.queued), 1024))}, 0
+		for ; len(t.queued) > 0 && byteCount < maxSubmitBytes; t.queued = t.queued[1:] {
+			p := t.queued[0]
+			if t.queued[0] = nil; p.stage != stageQueued {
+				continue
+			}
+			submission := wire.Submission{Raw: p.Raw, MaxWait: monotime.ToMicroseconds(p.parkUntil - now), RejectIf: p.rejectIf}
+			submission.NeedsAcceptance = len(p.waiters) > 0 && p.waiters[0].Goal == chainview.GoalAccepted
+			if p.isAbandoned {
+				submission.Sender = p.Sender
+			}
+			submit.Payments, byteCount = append(submit.Payments, submission), byteCount+len(p.Raw)
+			p.leader, p.nextHop = leader, nextHop
+			p.unansweredCount++
+			m.setStage(now, p, stageSent)
+		}
+		if sentBytes += byteCount; len(submit.Payments) > 0 {
+			m.environment.Send(getClientAddress(wire.Producer(nextHop)), submit)
+		}
+	}
+}
+
+// selectVerifier returns the producer that checks the next signatures. Under heavy load the followers
+// take turns with the leader, which has other work too and so gets one share in five.
+func (m *Machine) selectVerifier(now monotime.Time, leader, nextHop uint8) uint8 {
+	view := m.replica.View()
+	rate := time.Duration(max(view.Final.Count, view.Head().Count)) * time.Second / m.genesis.Interval()
+	if rate < spreadPaymentsPerSecond || m.tracker.abandoned.openCount > 0 {
+		return nextHop
+	}
+	m.tracker.sendCount++
+	verifier := (leader + [...]uint8{1, 2, 1, 2, 0}[m.tracker.sendCount%5]) % chain.ProducerCount
+	if link := &m.upstream.producers[verifier]; now-link.heardAt < m.genesis.Scale(2*probePeriod) && link.leader == leader {
+		return verifier
+	}
+	return nextHop
+}
+
+// resendSubmitted queues again the unanswered payments that match. A duplicate is harmless: its nonce is used.
+func (m *Machine) resendSubmitted(matches func(*payment) bool) {
+	for _, p := range m.tracker.active {
+		if (p.stage == stageSent || p.stage == stageRefused) && matches(p) {
+			m.setStage(p.changedAt, p, stageQueued)
+		}
+	}
+}
+
+func (m *Machine) runTimers(now monotime.Time, p *payment) {
+	m.expireWaiters(now, p)
+	if p.stage >= stageInChain {
+		return
+	}
+	if p.isAccepted {
+		if reason := m.replica.GetRejection(p.Hash); reason != "" {
+			m.finish(now, p, chainview.PaymentRecord{}, &chainview.InvalidPaymentError{Message: reason})
+			return
+		}
+	} else if len(p.waiters) == 0 {
+		m.setStage(now, p, stageDone)
+		return
+	}
+	switch p.stage {
+	case stageQueued:
+		if !p.isAccepted && p.unansweredCount == 0 && p.refusal == nil && now-p.changedAt > m.genesis.Scale(leaderWait) {
+			m.finish(now, p, chainview.PaymentRecord{}, fmt.Errorf("%w: no leading producer is in reach", chainview.ErrUnavailable))
+		}
+	case stageSent, stageRefused:
+		// A solo leader shows a payment only at its next seal.
+		isOverdue := now > max(p.parkUntil, p.changedAt)+answerTimeout+m.genesis.Interval()
+		if isOverdue || p.stage == stageSent && p.nextHop != p.leader && !m.isHeard(now, p.nextHop) {
+			m.setStage(now, p, stageQueued)
+		}
+	case stageRetry:
+		m.retryIfDue(now, p)
+	case stageLookup, stageInChain, stageDone:
+	}
+}
+
+func (m *Machine) handleRefusal(now monotime.Time, refusal *wire.Refusal) {
+	p := m.tracker.byHash[refusal.Hash]
+	if p == nil || p.stage >= stageInChain {
+		return
+	}
+	p.unansweredCount = max(p.unansweredCount-1, 0)
+	isPermanent := refusal.Code == wire.RefusalInvalid || refusal.Code == wire.RefusalNonceTooLow || refusal.Code == wire.RefusalRejected
+	// While another copy may still be sequenced, a temporary refusal is no verdict.
+	if p.stage <= stageRefused && (isPermanent || p.unansweredCount == 0 || p.isAccepted) {
+		p.refusal = refusal
+		m.setStage(now, p, stageRefused)
+	}
+}
+
+// judgeRefused acts on the refusals whose position the view now contains. A payment that is in the chain
+// by then has left stageRefused, so what remains is a payment that the window does not hold.
+func (m *Machine) judgeRefused(now monotime.Time) {
+	t := &m.tracker
+	t.refused = slices.DeleteFunc(t.refused, func(p *payment) bool {
+		if p.stage != stageRefused {
+			return true
+		}
+		if !p.refusal.At.IsZero() && !m.replica.Contains(p.refusal.At) {
+			return false
+		}
+		if p.refusal.Code == wire.RefusalNonceTooLow && m.replica.GetUnindexedHeight() > 0 {
+			m.setStage(now, p, stageLookup)
+		} else {
+			m.applyRefusal(now, p)
+		}
+		return true
+	})
+}
+
+func (m *Machine) applyRefusal(now monotime.Time, p *payment) {
+	refusal := p.refusal
+	switch {
+	case p.isAccepted && refusal.Code != wire.RefusalInvalid:
+		m.scheduleRetry(now, p)
+	case refusal.Code == wire.RefusalUnavailable:
+		m.finish(now, p, chainview.PaymentRecord{}, fmt.Errorf("%w: %s", chainview.ErrUnavailable, refusal.Message))
+	default:
+		m.finish(now, p, chainview.PaymentRecord{}, &chainview.InvalidPaymentError{
+			Message: refusal.Message, IsNonceGap: refusal.Code == wire.RefusalNonceTooHigh, ExpectedNonce: refusal.ExpectedNonce,
+		})
+	}
+}
+
+func (m *Machine) startLookups() {
+	t := &m.tracker
+	for ; len(t.lookups) > 0 && t.lookupCount < maxLookupCount; t.lookups = t.lookups[1:] {
+		if p := t.lookups[0]; p.stage == stageLookup {
+			t.lookupCount++
+			m.environment.RequestLookup(p.Hash, m.replica.GetUnindexedHeight())
+		}
+	}
+}
+
+// HandleLookup records the answer to Environment.RequestLookup. record is nil if the history lacks the payment.
+func (m *Machine) HandleLookup(now monotime.Time, hash common.Hash, record *chainview.PaymentRecord, err error) {
+	m.tracker.lookupCount--
+	p := m.tracker.byHash[hash]
+	switch {
+	case p == nil || p.stage != stageLookup:
+	case err != nil && p.isAccepted:
+		p.refusal = &wire.Refusal{Code: wire.RefusalUnavailable}
+		m.scheduleRetry(now, p)
+	case err != nil:
+		m.finish(now, p, chainview.PaymentRecord{}, chainview.ErrOutcomeUnknown)
+	case record != nil:
+		m.finish(now, p, *record, nil)
+	default:
+		m.applyRefusal(now, p)
+	}
+}
+
+func (c *Counters) count(status chainview.Status, err error) {
+	switch {
+	case errors.Is(err, chainview.ErrUnavailable):
+		c.UnavailableCount++
+	case errors.Is(err, chainview.ErrOutcomeUnknown):
+		c.UnknownCount++
+	case errors.Is(err, chainview.ErrNotConfirmed):
+		c.UnconfirmedCount++
+	case err != nil:
+		c.InvalidCount++
+	case status == chainview.StatusPreconfirmed:
+		c.PreconfirmedCount++
+	case status == chainview.StatusFinal:
+		c.FinalCount++
+	case status == chainview.StatusProvisional:
+		c.ProvisionalCount++
+	default:
+		c.AcceptedCount++
+	}
+}

@@ -1,0 +1,301 @@
+package gateway
+
+import (
+	"time"
+
+	"github.com/zamora-pay/zanzibar/internal/breaker"
+	"github.com/zamora-pay/zanzibar/internal/chain"
+	"github.com/zamora-pay/zanzibar/internal/chainview"
+	"github.com/zamora-pay/zanzibar/internal/monotime"
+	"github.com/zamora-pay/zanzibar/internal/wire"
+)
+
+// The durations scale with the interval.
+const (
+	leaderProbePeriod = 25 * time.Millisecond
+	probePeriod       = 50 * time.Millisecond
+	// silenceTimeout is the time without an answer after which a producer gets no payments.
+	silenceTimeout = 150 * time.Millisecond
+	// barrierRetryDelay is the pause after a barrier probe that proved nothing.
+	barrierRetryDelay = 2 * time.Millisecond
+	// brokerClosingRunLength is the number of consecutive answers that close a broker's breaker.
+	brokerClosingRunLength = 2
+)
+
+type producerLink struct {
+	probedAt, heardAt monotime.Time
+	incarnation       uint64
+	// leader is the leader that the producer last named, or wire.NoProducer.
+	leader uint8
+}
+
+type brokerLink struct {
+	probedAt monotime.Time
+	breaker  breaker.Breaker
+}
+
+// authority is the leader whose seals the replica shows.
+type authority struct {
+	producer             uint8
+	incarnation, counter uint64
+	takeover             uint64
+	sealedHeight         uint64
+	isPreconfirming      bool
+	// seenAt is when it last answered as a leader.
+	seenAt monotime.Time
+}
+
+// upstream is what the gateway has learned from its probes. A probe's nonce is the time at which it was sent.
+type upstream struct {
+	producers [chain.ProducerCount]producerLink
+	brokers   []brokerLink
+	authority authority
+	// liveProducer was a live quorum leader when its heartbeat arrived, at liveAt.
+	liveProducer uint8
+	liveAt       monotime.Time
+	// signedHeartbeat is the newest heartbeat that a producer without a leader can verify, or nil.
+	signedHeartbeat *wire.Heartbeat
+
+	// liveLeader sees the proofs of live quorum leaders, and anyLeader those of solo leaders too.
+	liveLeader, anyLeader breaker.Breaker
+	waitingProofs         []proof
+	freshness             chainview.Freshness
+	nextSealAt            monotime.Time
+
+	barrierRequestedAt, finalBarrier, provisionalBarrier monotime.Time
+	// barrierAnsweredAt is the nonce of the newest answer that meets a barrier, applied or not.
+	barrierAnsweredAt monotime.Time
+	// barrierProbedAt is the nonce of the newest barrier probe, and nextBarrierAt the earliest time of the next.
+	barrierProbedAt, nextBarrierAt monotime.Time
+}
+
+func (m *Machine) initializeUpstream() {
+	u, bound := &m.upstream, m.genesis.Scale(freshnessBound)
+	u.liveLeader, u.anyLeader = breaker.New(bound, 1), breaker.New(bound, 1)
+	u.authority.producer = wire.NoProducer
+	for index := range u.producers {
+		u.producers[index].leader = wire.NoProducer
+	}
+	if m.id.Role == wire.RoleGateway {
+		for range m.genesis.BrokerKeys {
+			u.brokers = append(u.brokers, brokerLink{breaker: breaker.New(bound, brokerClosingRunLength)})
+		}
+	}
+}
+
+func getClientAddress(node wire.NodeID) wire.Address {
+	return wire.Address{Node: node, Lane: wire.LaneClient}
+}
+
+func (m *Machine) isHeard(now monotime.Time, producer uint8) bool {
+	return producer < chain.ProducerCount && now-m.upstream.producers[producer].heardAt < m.genesis.Scale(silenceTimeout)
+}
+
+// getLeader returns the producer that leads or is about to, and the producer to reach it through.
+// Both are wire.NoProducer if there is none. A solo leader counts only if no live leader answers.
+func (m *Machine) getLeader(now monotime.Time) (leader, nextHop uint8) {
+	u := &m.upstream
+	leader = wire.NoProducer
+	if now-u.liveAt < m.genesis.Scale(silenceTimeout) {
+		leader = u.liveProducer
+		if link := &u.producers[leader]; link.heardAt > u.liveAt && link.leader != wire.NoProducer {
+			leader = link.leader
+		}
+	} else if m.isHeard(now, u.authority.producer) && u.producers[u.authority.producer].leader == u.authority.producer && now-u.liveAt > m.genesis.Scale(freshnessBound) {
+		leader = u.authority.producer
+	}
+	for index := range uint8(chain.ProducerCount) {
+		if named := u.producers[index].leader; m.isHeard(now, index) && (leader == wire.NoProducer || named != index && named != wire.NoProducer && !m.isHeard(now, leader) && !m.isNamed(now, leader)) {
+			leader = named
+		}
+	}
+	if m.isHeard(now, leader) {
+		return leader, leader
+	}
+	for index := range uint8(chain.ProducerCount) {
+		if leader != wire.NoProducer && m.isHeard(now, index) && u.producers[index].leader == leader {
+			return leader, index
+		}
+	}
+	return wire.NoProducer, wire.NoProducer
+}
+
+// isNamed reports whether any producer in reach names leader.
+func (m *Machine) isNamed(now monotime.Time, leader uint8) bool {
+	for index := range uint8(chain.ProducerCount) {
+		if m.isHeard(now, index) && m.upstream.producers[index].leader == leader {
+			return true
+		}
+	}
+	return false
+}
+
+// sendProbes sends the probes that are due, and returns when a barrier probe is next due.
+func (m *Machine) sendProbes(now monotime.Time) monotime.Time {
+	u := &m.upstream
+	leader, nextHop := m.getLeader(now)
+	isBarrierPending := u.barrierRequestedAt > u.barrierAnsweredAt && now-u.barrierRequestedAt < m.genesis.Interval() && nextHop != wire.NoProducer
+	for index := range uint8(chain.ProducerCount) {
+		link, period := &u.producers[index], probePeriod
+		isBarrier := index == nextHop && isBarrierPending && now >= u.nextBarrierAt
+		if index == nextHop || !u.liveLeader.IsClosed(now) {
+			period = leaderProbePeriod
+		}
+		if !isBarrier && now-link.probedAt < m.genesis.Scale(period) {
+			continue
+		}
+		link.probedAt = now
+		probe := &wire.Probe{Nonce: uint64(now), Subscribe: m.stream.source == wire.Producer(index), Barrier: isBarrier, Relay: index == nextHop && leader != nextHop}
+		if now-u.liveAt > m.genesis.Scale(probePeriod) {
+			probe.Heartbeat, probe.Tip = u.signedHeartbeat, m.getBestTip()
+		}
+		if isBarrier {
+			u.barrierProbedAt, u.nextBarrierAt = now, now+m.genesis.Scale(leaderProbePeriod)
+		}
+		m.environment.Send(getClientAddress(wire.Producer(index)), probe)
+	}
+	for index := range u.brokers {
+		if link, node := &u.brokers[index], wire.Broker(uint8(index)); now-link.probedAt >= m.genesis.Scale(probePeriod) {
+			link.probedAt = now
+			m.environment.Send(getClientAddress(node), &wire.Probe{Nonce: uint64(now), Subscribe: m.stream.source == node})
+		}
+	}
+	if isBarrierPending {
+		return u.nextBarrierAt
+	}
+	return now + m.genesis.Interval()
+}
+
+// getBestTip returns the tip that a producer without a leader should build on.
+func (m *Machine) getBestTip() chain.Position {
+	if view := m.replica.View(); view.SealedLength > 0 && view.Head().Solo {
+		return view.Head().Position()
+	}
+	return m.replica.Tree().Best().Position()
+}
+
+// getProbeTime returns when the probe with that nonce was sent, if it is recent and from this process.
+func (m *Machine) getProbeTime(now monotime.Time, nonce uint64) (monotime.Time, bool) {
+	sentAt := monotime.Time(nonce)
+	return sentAt, sentAt <= now && sentAt > now-m.genesis.Interval()
+}
+
+func (m *Machine) handleBrokerReport(now monotime.Time, from wire.Address, report *wire.BrokerReport) {
+	sentAt, isRecent := m.getProbeTime(now, report.Nonce)
+	if isRecent && !report.Recovering && from.Node.Role == wire.RoleBroker && int(from.Node.Index) < len(m.upstream.brokers) {
+		m.upstream.brokers[from.Node.Index].breaker.Observe(now, sentAt)
+	}
+}
+
+func (m *Machine) handleProducerReport(now monotime.Time, from wire.Address, report *wire.ProducerReport) {
+	u := &m.upstream
+	m.replica.ObservePositions(chain.Position{}, report.Final)
+	sentAt, isRecent := m.getProbeTime(now, report.Nonce)
+	if !isRecent || report.Producer >= chain.ProducerCount {
+		return
+	}
+	if from.Node == wire.Producer(report.Producer) {
+		link := &u.producers[report.Producer]
+		if link.incarnation != report.Incarnation && link.heardAt != 0 {
+			m.resendSubmitted(func(p *payment) bool { return p.nextHop == report.Producer })
+		}
+		link.heardAt, link.incarnation, link.leader = now, report.Incarnation, report.Leader
+	}
+	if sentAt == u.barrierProbedAt {
+		u.nextBarrierAt = now + barrierRetryDelay
+	}
+	heartbeat := report.Heartbeat
+	if heartbeat == nil {
+		return
+	}
+	m.observePositions(heartbeat)
+	answer := proof{
+		sentAt: sentAt, position: heartbeat.Sealed, isLive: heartbeat.Live, isBarrier: report.Confirmed || !heartbeat.Live,
+		nextSealAt: sentAt - monotime.FromMicroseconds(heartbeat.SealAge) + m.genesis.Interval(),
+	}
+	if heartbeat.Tip.Block > heartbeat.Sealed.Block+1 || heartbeat.TipIsSeal && heartbeat.Tip != heartbeat.Sealed {
+		// The leader has written a seal that it does not show yet.
+		answer.nextSealAt = 0
+	}
+	switch {
+	case m.isCurrentLiveLeader(heartbeat):
+		u.liveProducer, u.liveAt = heartbeat.Producer, now
+		if heartbeat.Committed.Sequence > answer.position.Sequence {
+			answer.position = heartbeat.Committed
+		}
+	case heartbeat.Live || !m.isPreferredSolo(now, heartbeat):
+		return
+	}
+	m.setAuthority(now, heartbeat)
+	m.addProof(answer)
+	if answer.isBarrier {
+		u.barrierAnsweredAt = max(u.barrierAnsweredAt, sentAt)
+		if sentAt == u.barrierProbedAt {
+			u.nextBarrierAt = now
+		}
+	}
+}
+
+func (m *Machine) isCurrentLiveLeader(heartbeat *wire.Heartbeat) bool {
+	return heartbeat.Live && heartbeat.Epoch >= m.replica.Committed().Epoch
+}
+
+// isPreferredSolo reports whether a leader without a quorum is the one to show. The choice is sticky,
+// so that two solo producers do not alternate.
+func (m *Machine) isPreferredSolo(now monotime.Time, heartbeat *wire.Heartbeat) bool {
+	u, bound := &m.upstream, m.genesis.Scale(freshnessBound)
+	current := &u.authority
+	if now-u.liveAt < bound && heartbeat.Producer != current.producer || heartbeat.Final.Block < m.replica.View().Final.Block {
+		return false
+	}
+	// The last live leader only extends the committed chain, unless another leader has committed since.
+	if now-u.liveAt < bound {
+		return heartbeat.Committed == m.replica.Committed() && heartbeat.Sealed == heartbeat.Final
+	}
+	return heartbeat.Producer == current.producer || now-current.seenAt > bound || heartbeat.Sealed.Block > current.sealedHeight+1
+}
+
+func (m *Machine) setAuthority(now monotime.Time, heartbeat *wire.Heartbeat) {
+	current := &m.upstream.authority
+	if heartbeat.Producer == current.producer && heartbeat.Incarnation == current.incarnation && heartbeat.Counter <= current.counter {
+		return
+	}
+	if heartbeat.Takeover != current.takeover {
+		m.resendSubmitted(func(p *payment) bool {
+			return p.leader != heartbeat.Producer || current.producer == heartbeat.Producer && heartbeat.Incarnation != current.incarnation
+		})
+	}
+	*current = authority{
+		producer: heartbeat.Producer, incarnation: heartbeat.Incarnation, counter: heartbeat.Counter, takeover: heartbeat.Takeover,
+		sealedHeight: heartbeat.Sealed.Block, isPreconfirming: heartbeat.Preconfirming, seenAt: now,
+	}
+	m.replica.SetSealed(heartbeat.Sealed)
+}
+
+func (m *Machine) observePositions(heartbeat *wire.Heartbeat) {
+	m.replica.ObservePositions(heartbeat.Committed, heartbeat.Final)
+	for _, certificate := range heartbeat.Certificates {
+		m.replica.AddCertificate(certificate)
+	}
+}
+
+// handleHeartbeat records a pushed heartbeat. It may be of any age, so it moves positions and prompts
+// probes, but proves no freshness.
+func (m *Machine) handleHeartbeat(now monotime.Time, from wire.Address, heartbeat *wire.Heartbeat) {
+	u := &m.upstream
+	m.observePositions(heartbeat)
+	if heartbeat.Signature != (chain.Signature{}) && (u.signedHeartbeat == nil || !u.signedHeartbeat.Committed.Outranks(heartbeat.Committed)) {
+		u.signedHeartbeat = heartbeat
+	}
+	if from.Node != wire.Producer(heartbeat.Producer) {
+		return
+	}
+	current := &u.authority
+	isAuthority := heartbeat.Producer == current.producer && heartbeat.Incarnation == current.incarnation
+	switch {
+	case isAuthority && (m.isCurrentLiveLeader(heartbeat) || heartbeat.Solo && m.isPreferredSolo(now, heartbeat)):
+		m.setAuthority(now, heartbeat)
+	case m.isCurrentLiveLeader(heartbeat) || isAuthority && !heartbeat.Solo && u.producers[heartbeat.Producer].leader == heartbeat.Producer:
+		u.producers[heartbeat.Producer].probedAt = 0
+	}
+}

@@ -1,0 +1,97 @@
+// Package linkauth decides which messages a producer or a broker may believe.
+//
+// TLS proves who sent a message. Producers and brokers do not lie, so their messages need nothing more.
+// A gateway faces the public: it may send only the kinds of message that its role needs, and whatever
+// it relays must carry the signature of its author.
+package linkauth
+
+import (
+	"crypto/sha256"
+	"sync"
+
+	"github.com/zamora-pay/zanzibar/internal/chain"
+	"github.com/zamora-pay/zanzibar/internal/wire"
+)
+
+// cacheSlotCount is the number of recent signatures that are remembered. Each message of the log
+// arrives through two gateways, and is verified once.
+const cacheSlotCount = 256
+
+type cacheSlot struct {
+	mutex   sync.Mutex
+	key     [sha256.Size]byte
+	isValid bool
+}
+
+// Authenticator checks the messages that one node receives. It is safe for concurrent use.
+type Authenticator struct {
+	role     wire.Role
+	verifier *chain.Verifier
+	cache    [cacheSlotCount]cacheSlot
+}
+
+// New returns the authenticator of a node with that role.
+func New(role wire.Role, verifier *chain.Verifier) *Authenticator {
+	return &Authenticator{role: role, verifier: verifier}
+}
+
+// Authenticate reports whether the node's state machine may see message.
+func (a *Authenticator) Authenticate(from wire.Address, message wire.Message) bool {
+	if from.Node.Role != wire.RoleGateway {
+		return true
+	}
+	isProducer, isLog := a.role == wire.RoleProducer, from.Lane == wire.LaneLog
+	switch message := message.(type) {
+	case *wire.Append:
+		return !isProducer && isLog && a.verifyEntry(message.Entry)
+	case *wire.Heartbeat:
+		return !isProducer && isLog && a.verifyHeartbeat(message)
+	case *wire.LogRead:
+		return !isProducer && isLog
+	case *wire.Fetch:
+		return true
+	case *wire.Probe:
+		return !isLog && (message.Heartbeat == nil || a.verifyHeartbeat(message.Heartbeat))
+	case *wire.Submit:
+		return isProducer && !isLog
+	case *wire.AppendRefusal:
+		// A false refusal costs the preconfirmations of one block, as dropping the appends would.
+		return isProducer && isLog
+	case *wire.AppendAck:
+		ack := &message.Ack
+		return isProducer && isLog && a.verify(a.verifier.VerifyBroker, ack.Broker, chain.DomainBrokerAck, ack.Prefix.Statement(), ack.Signature)
+	case *wire.LogView:
+		return isProducer && isLog && a.verify(a.verifier.VerifyBroker, message.Broker, chain.DomainLogView, message.Statement(), message.Signature)
+	case *wire.FetchResult:
+		for _, entry := range message.Entries {
+			if !isProducer || !a.verifyEntry(entry) {
+				return false
+			}
+		}
+		return isProducer
+	default:
+		return false
+	}
+}
+
+func (a *Authenticator) verifyEntry(entry *chain.Entry) bool {
+	return a.verify(a.verifier.VerifyProducer, entry.Producer, chain.DomainEntry, entry.Hash[:], entry.Signature())
+}
+
+func (a *Authenticator) verifyHeartbeat(heartbeat *wire.Heartbeat) bool {
+	return a.verify(a.verifier.VerifyProducer, heartbeat.Producer, chain.DomainHeartbeat, heartbeat.Statement(), heartbeat.Signature)
+}
+
+type verifyFunction func(index uint8, domain chain.Domain, statement []byte, signature chain.Signature) bool
+
+func (a *Authenticator) verify(check verifyFunction, index uint8, domain chain.Domain, statement []byte, signature chain.Signature) bool {
+	var buffer [256]byte
+	key := sha256.Sum256(append(append(append(buffer[:0], index, byte(domain)), signature[:]...), statement...))
+	slot := &a.cache[key[0]]
+	slot.mutex.Lock()
+	defer slot.mutex.Unlock()
+	if slot.key != key {
+		slot.key, slot.isValid = key, check(index, domain, statement, signature)
+	}
+	return slot.isValid
+}

@@ -1,0 +1,165 @@
+package logclient
+
+import (
+	"math/bits"
+	"slices"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/zamora-pay/zanzibar/internal/breaker"
+	"github.com/zamora-pay/zanzibar/internal/chain"
+	"github.com/zamora-pay/zanzibar/internal/monotime"
+	"github.com/zamora-pay/zanzibar/internal/wire"
+)
+
+const (
+	// stallTimeout is the wait for a majority of acks before appends are sent again. It scales with the interval.
+	stallTimeout = 100 * time.Millisecond
+	// maxResendBytes bounds one round of resent entries.
+	maxResendBytes = 4 << 20
+)
+
+// writer tracks the progress of the appends. After an outage it resumes from the start of the open
+// block, so the recovery time does not depend on the length of the outage.
+type writer struct {
+	// breaker sees progress when a majority has acknowledged the awaited entry, dated by awaitedAt.
+	breaker breaker.Breaker
+	// acked holds each broker's newest acknowledged position.
+	acked []chain.Position
+	// awaited is the sequence number of the oldest entry that is timed, or 0 if all are acknowledged.
+	awaited   uint64
+	awaitedAt monotime.Time
+
+	mustResend  bool
+	resentAt    monotime.Time
+	activatedAt monotime.Time
+	// resumeAfter is the sequence number at which a capped resend stopped, or 0.
+	resumeAfter uint64
+
+	// refusedEntries are never sent again. refusingBrokers is a bit set. Both belong to refusedBlock.
+	refusedBlock    uint64
+	refusedEntries  []common.Hash
+	refusingBrokers uint32
+}
+
+// Append sends a new entry of this producer to the log.
+func (c *Client) Append(entry *chain.Entry) {
+	if !c.isBlockRefused(entry.Block) {
+		c.sendToActive(&wire.Append{Entry: entry})
+	}
+}
+
+// SendHeartbeat sends a signed heartbeat to the log.
+func (c *Client) SendHeartbeat(heartbeat *wire.Heartbeat) { c.sendToActive(heartbeat) }
+
+// HandleAck records a broker's ack whose signature is valid.
+func (c *Client) HandleAck(ack *chain.BrokerAck) {
+	entry := c.Tree.Get(ack.Prefix.Position.Hash)
+	if entry == nil || entry.Producer != c.Index || int(ack.Broker) >= len(c.writer.acked) {
+		return
+	}
+	previous := c.Tree.Get(c.writer.acked[ack.Broker].Hash)
+	if previous != nil && c.Tree.Contains(previous, entry.Position()) && previous.Block == entry.Block {
+		return
+	}
+	if previous == nil || !c.Tree.Contains(previous, entry.Position()) {
+		c.writer.acked[ack.Broker] = entry.Position()
+	}
+	if !entry.Solo {
+		c.acks.add(ack)
+	}
+}
+
+// HandleRefusal records that a broker will never store an entry.
+func (c *Client) HandleRefusal(refusal *wire.AppendRefusal) {
+	w, entry := &c.writer, c.Tree.Get(refusal.Position.Hash)
+	if entry == nil || entry.Block < w.refusedBlock || int(refusal.Broker) >= len(w.acked) {
+		return
+	}
+	if entry.Block > w.refusedBlock {
+		w.refusedBlock, w.refusedEntries, w.refusingBrokers = entry.Block, nil, 0
+	}
+	w.refusingBrokers |= 1 << refusal.Broker
+	if !slices.Contains(w.refusedEntries, entry.Hash) {
+		w.refusedEntries = append(w.refusedEntries, entry.Hash)
+		c.Logger.Warn("a broker refused an entry", "broker", wire.Broker(refusal.Broker), "entry", refusal.Position, "byte_count", len(entry.Encoded))
+	}
+}
+
+// isBlockRefused reports whether so many brokers refused an entry of block that its rest cannot be preconfirmed.
+func (c *Client) isBlockRefused(block uint64) bool {
+	return block == c.writer.refusedBlock && bits.OnesCount32(c.writer.refusingBrokers) > len(c.writer.acked)-c.Genesis.BrokerQuorum()
+}
+
+// getQuorumSequence returns the greatest sequence number in the chain of tip that a majority has acknowledged.
+func (c *Client) getQuorumSequence(tip *chain.Entry) uint64 {
+	var buffer [chain.MaxBrokerCount]uint64
+	sequences := buffer[:len(c.writer.acked)]
+	for broker, position := range c.writer.acked {
+		if position.Block+1 >= tip.Block && c.Tree.Contains(tip, position) {
+			sequences[broker] = position.Sequence
+		}
+	}
+	slices.Sort(sequences)
+	return sequences[len(sequences)-c.Genesis.BrokerQuorum()]
+}
+
+func (c *Client) trackAcks(now monotime.Time, tip *chain.Entry) {
+	w := &c.writer
+	var acked uint64
+	if tip != nil {
+		acked = c.getQuorumSequence(tip)
+	}
+	if tip == nil || acked == tip.Sequence {
+		w.awaited, w.resumeAfter, w.mustResend = 0, 0, false
+		w.breaker.Observe(now, now)
+		return
+	}
+	if w.awaited != 0 && acked >= w.awaited {
+		w.breaker.Observe(now, w.awaitedAt)
+	}
+	if acked >= w.awaited || w.awaited > tip.Sequence {
+		w.awaited, w.awaitedAt = tip.Sequence, now
+	}
+	if w.resumeAfter != 0 && acked >= w.resumeAfter {
+		w.mustResend = true
+	}
+}
+
+func (c *Client) getStallTimeout() time.Duration {
+	timeout := c.Genesis.Scale(stallTimeout)
+	for _, g := range c.gateways {
+		if g.isActive {
+			timeout = max(timeout, min(2*g.roundTrip, c.Genesis.Scale(progressBound)))
+		}
+	}
+	return timeout
+}
+
+func (c *Client) isStalled(now monotime.Time) bool {
+	return c.writer.awaited != 0 && now-c.writer.awaitedAt > c.getStallTimeout()
+}
+
+// resendIfStalled sends the unacknowledged entries of the open block again, if a gateway can deliver them.
+func (c *Client) resendIfStalled(now monotime.Time, tip *chain.Entry) {
+	w := &c.writer
+	// The pause between rounds grows with the stall, so that resending cannot sustain an overload.
+	pause := min(now-w.awaitedAt, 2*c.Genesis.Scale(progressBound)) / 2
+	isDue := w.mustResend || c.isStalled(now) && now-w.resentAt > max(pause, c.getStallTimeout())
+	if !isDue || !c.hasClosedGateway(now) || c.isBlockRefused(tip.Block) {
+		return
+	}
+	w.mustResend, w.resentAt, w.resumeAfter = false, now, 0
+	acked, byteCount := c.getQuorumSequence(tip), 0
+	for _, entry := range c.Tree.GetBlockEntries(tip) {
+		if entry.Sequence <= acked || slices.Contains(w.refusedEntries, entry.Hash) {
+			continue
+		}
+		c.sendToActive(&wire.Append{Entry: entry})
+		if byteCount += len(entry.Encoded); byteCount >= maxResendBytes && entry.Producer == c.Index {
+			w.resumeAfter = entry.Sequence
+			return
+		}
+	}
+}

@@ -1,0 +1,133 @@
+package producer
+
+import (
+	"github.com/zamora-pay/zanzibar/internal/monotime"
+	"github.com/zamora-pay/zanzibar/internal/rotation"
+	"github.com/zamora-pay/zanzibar/internal/sequencer"
+	"github.com/zamora-pay/zanzibar/internal/wire"
+)
+
+const (
+	// maxUnfinalizedBytes bounds the memory of the entries after the final seal. A solo leader that
+	// reaches it refuses payments and seals empty blocks.
+	maxUnfinalizedBytes = 1 << 30
+	// maxArchiveLagBlocks is the lag of the history at which a leader refuses payments.
+	maxArchiveLagBlocks = 30
+	// maxBatchesPerWrite bounds the work between two evaluations of the seal timer.
+	maxBatchesPerWrite = 4
+	// maxForwardCount ends a forwarding loop between producers that disagree about the leader.
+	maxForwardCount = 6
+	// maxForwardBytes bounds one forwarded message, and maxForwardBytesPerStep all of one step.
+	maxForwardBytes        = 256 << 10
+	maxForwardBytesPerStep = 1 << 20
+	// maxRefusalsPerMessage keeps a Refusals message small.
+	maxRefusalsPerMessage = 1024
+)
+
+func (m *Machine) handleSubmit(now monotime.Time, from wire.Address, submit *wire.Submit) {
+	origin := from.Node
+	if from.Lane == wire.LanePeer {
+		origin = submit.Origin
+	}
+	overloadReason := m.getOverloadReason()
+	requests := make([]sequencer.Request, len(submit.Payments))
+	for index := range requests {
+		requests[index] = sequencer.Request{
+			Submission: submit.Payments[index], Origin: origin, ReplyTo: from, ForwardCount: submit.ForwardCount, ArrivedAt: now,
+		}
+		if overloadReason != "" {
+			m.sequencer.RefuseUnavailable(&requests[index], overloadReason)
+		} else {
+			m.sequencer.Add(&requests[index])
+		}
+	}
+}
+
+// getOverloadReason returns why the leader admits no payment now, or "".
+func (m *Machine) getOverloadReason() string {
+	switch {
+	case m.rotation.Role() == rotation.RoleFollower:
+		return ""
+	case m.chain.TailBytes() >= maxUnfinalizedBytes:
+		return "too many payments wait for finality"
+	case m.tree.Final().Block > m.environment.GetArchivedHeight()+maxArchiveLagBlocks:
+		return "the history index is behind"
+	default:
+		return ""
+	}
+}
+
+// cutEntries sequences the queued requests. It runs when the leader's disk is idle, so a batch holds
+// what arrived during one fsync and no payment waits for a timer.
+func (m *Machine) cutEntries(now monotime.Time) {
+	for range maxBatchesPerWrite {
+		batch, requests := m.sequencer.CutBatch(now)
+		if batch == nil {
+			break
+		}
+		m.emitEntry(now, batch)
+		m.counters.PaymentCount += uint64(len(requests))
+		var origin *client
+		for _, request := range requests {
+			if origin == nil || origin.address.Node != request.Origin {
+				origin = m.clients.get(request.Origin)
+			}
+			origin.await(batch.Sequence, request.NeedsAcceptance)
+		}
+	}
+	if entry := m.sequencer.CutNotices(); entry != nil {
+		m.emitEntry(now, entry)
+	}
+}
+
+// forwardRequests passes a follower's requests toward the leader. They stay queued while there is none.
+func (m *Machine) forwardRequests(now monotime.Time) {
+	_, nextHop := m.rotation.GetLeader(now)
+	if nextHop == wire.NoProducer {
+		return
+	}
+	var submit *wire.Submit
+	byteCount, sentBytes := 0, 0
+	for sentBytes < maxForwardBytesPerStep {
+		request := m.sequencer.TakeForForwarding(now)
+		if request == nil {
+			break
+		}
+		if request.ForwardCount >= maxForwardCount {
+			m.sequencer.RefuseUnavailable(request, "the producers disagree about the leader")
+			continue
+		}
+		if submit != nil && (submit.Origin != request.Origin || submit.ForwardCount != request.ForwardCount+1 || byteCount >= maxForwardBytes) {
+			m.environment.Send(getPeerAddress(nextHop), submit)
+			submit, byteCount, sentBytes = nil, 0, sentBytes+byteCount
+		}
+		if submit == nil {
+			submit = &wire.Submit{Origin: request.Origin, ForwardCount: request.ForwardCount + 1}
+		}
+		submission := request.Submission
+		submission.MaxWait = monotime.ToMicroseconds(request.GetDeadline() - now)
+		submit.Payments, byteCount = append(submit.Payments, submission), byteCount+len(submission.Raw)
+	}
+	if submit != nil {
+		m.environment.Send(getPeerAddress(nextHop), submit)
+	}
+}
+
+func (m *Machine) sendRefusals(now monotime.Time) {
+	refused := m.sequencer.TakeRefused(now)
+	m.counters.RefusalCount += uint64(len(refused))
+	for len(refused) > 0 {
+		first := refused[0].Request
+		message := &wire.Refusals{Origin: first.Origin}
+		origin := m.clients.get(first.Origin)
+		for ; len(refused) > 0 && refused[0].Request.Origin == first.Origin && len(message.Refusals) < maxRefusalsPerMessage; refused = refused[1:] {
+			message.Refusals = append(message.Refusals, refused[0].Refusal)
+			origin.await(refused[0].Refusal.At.Sequence, true)
+		}
+		if origin.isHeard(now, m.genesis) {
+			m.environment.Send(origin.address, message)
+		} else {
+			m.environment.Send(first.ReplyTo, message)
+		}
+	}
+}

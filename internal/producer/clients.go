@@ -1,0 +1,118 @@
+package producer
+
+import (
+	"slices"
+	"time"
+
+	"github.com/zamora-pay/zanzibar/internal/chain"
+	"github.com/zamora-pay/zanzibar/internal/monotime"
+	"github.com/zamora-pay/zanzibar/internal/rotation"
+	"github.com/zamora-pay/zanzibar/internal/wire"
+)
+
+const (
+	// clientTimeout is the silence after which a gateway gets no more pushes. It scales with the interval.
+	clientTimeout = 500 * time.Millisecond
+	// maxProbeHold is how long a leader holds a barrier probe that it cannot confirm. It scales with the interval.
+	maxProbeHold      = 500 * time.Millisecond
+	maxHeldProbeCount = 4096
+)
+
+// client is a gateway, or the gateway embedded in a producer, as this producer sees it.
+type client struct {
+	address      wire.Address
+	probedAt     monotime.Time
+	isSubscribed bool
+	// The client gets a heartbeat of its own as soon as the committed position advances toward
+	// acceptanceSequence, or the preconfirmed position toward confirmationSequence.
+	acceptanceSequence, confirmationSequence uint64
+}
+
+func (c *client) isHeard(now monotime.Time, genesis *chain.Genesis) bool {
+	return now-c.probedAt < genesis.Scale(clientTimeout)
+}
+
+func (c *client) await(sequence uint64, needsAcceptance bool) {
+	if needsAcceptance {
+		c.acceptanceSequence = max(c.acceptanceSequence, sequence)
+	} else {
+		c.confirmationSequence = max(c.confirmationSequence, sequence)
+	}
+}
+
+type heldProbe struct {
+	*wire.Probe
+	from      wire.Address
+	arrivedAt monotime.Time
+}
+
+// clients holds one record per node with a certificate, which bounds it.
+type clients struct {
+	list   []*client
+	byNode map[wire.NodeID]*client
+	probes []heldProbe
+}
+
+func (c *clients) get(node wire.NodeID) *client {
+	known := c.byNode[node]
+	if known == nil {
+		if c.byNode == nil {
+			c.byNode = map[wire.NodeID]*client{}
+		}
+		known = &client{address: wire.Address{Node: node, Lane: wire.LaneClient}}
+		c.byNode[node], c.list = known, append(c.list, known)
+	}
+	return known
+}
+
+func (m *Machine) sendToSubscribers(now monotime.Time, message wire.Message) {
+	for _, c := range m.clients.list {
+		if c.isSubscribed && c.isHeard(now, m.genesis) {
+			m.environment.Send(c.address, message)
+		}
+	}
+}
+
+func (m *Machine) handleProbe(now monotime.Time, from wire.Address, probe *wire.Probe) {
+	if from.Lane == wire.LaneClient {
+		c := m.clients.get(from.Node)
+		c.probedAt, c.isSubscribed = now, probe.Subscribe
+		if from.Node.Role == wire.RoleGateway {
+			m.log.ObserveGateway(now, from.Node)
+		}
+		if probe.Heartbeat != nil {
+			m.rotation.ObserveHeartbeat(probe.Heartbeat)
+		}
+		m.fetchFromGateway(now, from, probe.Tip)
+		if leader, nextHop := m.rotation.GetLeader(now); probe.Relay && leader == nextHop && leader != m.index && leader != wire.NoProducer {
+			m.environment.Send(getPeerAddress(leader), &wire.Probe{Nonce: probe.Nonce, Barrier: probe.Barrier, Origin: from.Node})
+		}
+	}
+	if len(m.clients.probes) < maxHeldProbeCount {
+		m.clients.probes = append(m.clients.probes, heldProbe{probe, from, now})
+	}
+}
+
+// answerProbes reports the producer's state after this step. A quorum leader holds a barrier probe
+// until it is confirmed, so that a handover shows as latency.
+func (m *Machine) answerProbes(now monotime.Time) {
+	if len(m.clients.probes) == 0 {
+		return
+	}
+	leader, _ := m.rotation.GetLeader(now)
+	var heartbeat *wire.Heartbeat
+	m.clients.probes = slices.DeleteFunc(m.clients.probes, func(probe heldProbe) bool {
+		isConfirmed := m.rotation.IsConfirmed(now, probe.arrivedAt)
+		if probe.Barrier && !isConfirmed && m.rotation.Role() == rotation.RoleLeader && now-probe.arrivedAt < m.genesis.Scale(maxProbeHold) {
+			return false
+		}
+		if heartbeat == nil && leader == m.index {
+			heartbeat = m.buildHeartbeat(now)
+		}
+		m.environment.Send(probe.from, &wire.ProducerReport{
+			Nonce: probe.Nonce, Origin: probe.Origin, Producer: m.index, Incarnation: m.rotation.Incarnation(),
+			Confirmed: isConfirmed, Leader: leader, Heartbeat: heartbeat, Final: m.rotation.KnownFinal(),
+		})
+		return true
+	})
+}

@@ -1,0 +1,94 @@
+package producer
+
+import (
+	"time"
+
+	"github.com/zamora-pay/zanzibar/internal/chain"
+	"github.com/zamora-pay/zanzibar/internal/entrytree"
+	"github.com/zamora-pay/zanzibar/internal/monotime"
+	"github.com/zamora-pay/zanzibar/internal/wire"
+)
+
+// The waits for entries. They scale with the interval.
+const (
+	peerFetchTimeout    = 250 * time.Millisecond
+	gatewayFetchTimeout = 40 * time.Millisecond
+)
+
+// fetchers fill the gaps of the tree. The log client has its own.
+type fetchers struct {
+	peers   [chain.ProducerCount]entrytree.Fetcher
+	gateway entrytree.Fetcher
+	catchUp entrytree.CatchUp
+}
+
+// receiveEntry inserts, stores and relays an entry from another node.
+func (m *Machine) receiveEntry(now monotime.Time, from wire.Address, entry *chain.Entry) {
+	if m.storage.queue.IsFull() {
+		return
+	}
+	for _, connected := range m.tree.Insert(entry) {
+		m.storage.queue.Add(connected)
+		m.rotation.HandleReceivedEntry(now, connected)
+		m.relay(now, from, &wire.Append{Entry: connected})
+	}
+}
+
+// relay passes a message of the leader's stream to the subscribed gateways and peer.
+func (m *Machine) relay(now monotime.Time, from wire.Address, message wire.Message) {
+	m.sendToSubscribers(now, message)
+	for index := range uint8(chain.ProducerCount) {
+		if address := getPeerAddress(index); address != from && m.rotation.IsPeerSubscribed(now, index) {
+			m.environment.Send(address, message)
+		}
+	}
+}
+
+func (m *Machine) fetchMissing(now monotime.Time) {
+	if m.storage.queue.IsFull() {
+		return
+	}
+	m.fetchers.catchUp.Step(now, m.tree, m.rotation.KnownFinal().Block)
+	for index := range uint8(chain.ProducerCount) {
+		if fetcher := &m.fetchers.peers[index]; index != m.index && fetcher.IsReady(now) {
+			if target, isMissing := m.rotation.GetMissing(now, index); isMissing {
+				m.environment.Send(getPeerAddress(index), fetcher.NewRequest(now, m.genesis.Scale(peerFetchTimeout), m.tree, target, m.rotation.Head()))
+			}
+		}
+	}
+}
+
+// fetchFromGateway asks for a tip that a gateway holds, when no peer can supply it.
+func (m *Machine) fetchFromGateway(now monotime.Time, from wire.Address, tip chain.Position) {
+	if fetcher := &m.fetchers.gateway; m.tree.Lacks(tip) && fetcher.IsReady(now) && m.rotation.NeedsLog(now) {
+		m.environment.Send(from, fetcher.NewRequest(now, m.genesis.Scale(gatewayFetchTimeout), m.tree, tip, m.rotation.Head()))
+	}
+}
+
+func (m *Machine) handleFetchResult(now monotime.Time, from wire.Address, result *wire.FetchResult) {
+	switch from.Lane {
+	case wire.LanePeer:
+		m.fetchers.peers[from.Node.Index].HandleResult(now, result)
+	case wire.LaneLog:
+		m.log.HandleFetchResult(now, result)
+	case wire.LaneClient:
+		m.fetchers.gateway.HandleResult(now, result)
+	}
+	for _, entry := range result.Entries {
+		m.receiveEntry(now, from, entry)
+	}
+}
+
+// HandleBlock records the answer to Environment.RequestBlock, which is nil on failure.
+func (m *Machine) HandleBlock(now monotime.Time, block *chain.Block) {
+	m.fetchers.catchUp.Finish(now, block != nil)
+	if block == nil {
+		return
+	}
+	for _, entry := range block.Entries {
+		m.receiveEntry(now, wire.Address{}, entry)
+	}
+	if seal := m.tree.Get(block.SealEntry().Hash); seal != nil && seal.Block > m.tree.Final().Block {
+		m.finalizeSeal(seal)
+	}
+}

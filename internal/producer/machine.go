@@ -1,0 +1,256 @@
+// Package producer is the state machine of a producer. It joins the rotation, the sequencer and the log
+// client around one entry tree and one ledger.
+//
+// The machine is deterministic, and has no goroutine, clock, socket or file. Every call that it makes
+// to its environment returns at once, so nothing outside it can delay a seal.
+package producer
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"github.com/zamora-pay/zanzibar/internal/chain"
+	"github.com/zamora-pay/zanzibar/internal/entrytree"
+	"github.com/zamora-pay/zanzibar/internal/execution"
+	"github.com/zamora-pay/zanzibar/internal/groupcommit"
+	"github.com/zamora-pay/zanzibar/internal/ledger"
+	"github.com/zamora-pay/zanzibar/internal/logclient"
+	"github.com/zamora-pay/zanzibar/internal/monotime"
+	"github.com/zamora-pay/zanzibar/internal/rotation"
+	"github.com/zamora-pay/zanzibar/internal/sequencer"
+	"github.com/zamora-pay/zanzibar/internal/wire"
+)
+
+const (
+	// stepPeriod is the greatest time between steps. It scales with the interval.
+	stepPeriod = 10 * time.Millisecond
+	// maxActionsPerStep allows a solo open, a seal, and a quorum open in one step.
+	maxActionsPerStep = 3
+)
+
+// Environment is the rest of the producer's process. No method blocks.
+type Environment interface {
+	// Send reaches the embedded gateway at this producer's own ID on wire.LaneClient.
+	wire.Sender
+	groupcommit.Disk
+	entrytree.BlockSource
+	// Resubmit hands abandoned batches to the embedded gateway, which submits their payments again.
+	Resubmit(batches []*chain.Entry)
+	// GetResubmittedCount returns the number of those batches whose payments are all final or rejected.
+	GetResubmittedCount() uint64
+	// GetArchivedHeight returns the height up to which final blocks survive without the entry store.
+	GetArchivedHeight() uint64
+	// GetUnixTime returns the wall clock in seconds. It affects only block timestamps.
+	GetUnixTime() uint64
+}
+
+// Options are the inputs of New.
+type Options struct {
+	Genesis     *chain.Genesis
+	Index       uint8
+	Signer      chain.Signer
+	Environment Environment
+	Roots       sequencer.RootBuilder
+	Random      *rand.Rand
+	Logger      *slog.Logger
+	// Ledger is the state after Final, the seal of the newest archived block.
+	Ledger *ledger.Ledger
+	Final  *chain.Entry
+	Stored Stored
+}
+
+// Machine is one producer. The owner passes in all pending input, and then calls Step.
+type Machine struct {
+	genesis     *chain.Genesis
+	index       uint8
+	signer      chain.Signer
+	environment Environment
+	logger      *slog.Logger
+
+	tree      *entrytree.Tree
+	chain     *execution.Chain
+	rotation  *rotation.Machine
+	sequencer *sequencer.Sequencer
+	log       *logclient.Client
+
+	storage   storage
+	fetchers  fetchers
+	clients   clients
+	publisher publisher
+	// isSequencing is set from an open until the sequencer has been told that the producer follows.
+	isSequencing bool
+	counters     Counters
+}
+
+// New returns the machine of a starting producer.
+func New(now monotime.Time, options Options) (*Machine, error) {
+	state, err := options.Stored.decodeState()
+	if err != nil {
+		return nil, err
+	}
+	m := &Machine{
+		genesis: options.Genesis, index: options.Index, signer: options.Signer, environment: options.Environment, logger: options.Logger,
+		tree: entrytree.NewRooted(options.Final), chain: execution.NewChain(options.Ledger, options.Final),
+		storage:  storage{queue: groupcommit.NewQueue(options.Environment)},
+		fetchers: fetchers{catchUp: entrytree.CatchUp{Source: options.Environment}},
+	}
+	m.sequencer = sequencer.New(m.genesis, m.index, m.signer, m.chain, options.Roots)
+	m.log = logclient.New(logclient.Options{
+		Genesis: m.genesis, Index: m.index, Tree: m.tree, Signer: m.signer, Sender: m.environment, Random: options.Random, Logger: m.logger,
+	})
+	connected := m.restoreEntries(&options.Stored, &state)
+	m.rotation = rotation.New(now, rotation.Options{
+		Genesis: m.genesis, Index: m.index, Tree: m.tree, State: state.Rotation, Random: options.Random, Logger: m.logger,
+	})
+	for _, entry := range connected {
+		m.rotation.RestoreEntry(entry)
+	}
+	m.rotation.ObservePositions(chain.Position{}, state.Final)
+	return m, nil
+}
+
+// HandleMessage records a message that has passed linkauth.Authenticate. In a Submit, every payment
+// has its Payment and its sender set.
+func (m *Machine) HandleMessage(now monotime.Time, from wire.Address, message wire.Message) {
+	isFromPeer := from.Lane == wire.LanePeer
+	switch message := message.(type) {
+	case *wire.PeerStatus:
+		if isFromPeer {
+			m.rotation.HandleStatus(now, uint8(from.Node.Index), message)
+		}
+	case *wire.Append:
+		m.receiveEntry(now, from, message.Entry)
+	case *wire.Heartbeat:
+		m.rotation.ObserveHeartbeat(message)
+		m.relay(now, from, message)
+	case *wire.Fetch:
+		m.environment.Send(from, m.tree.AnswerFetch(message))
+	case *wire.FetchResult:
+		m.handleFetchResult(now, from, message)
+	case *wire.AppendAck:
+		m.log.HandleAck(&message.Ack)
+	case *wire.AppendRefusal:
+		m.log.HandleRefusal(message)
+	case *wire.LogView:
+		m.log.HandleView(now, from.Node, message)
+	case *wire.Probe:
+		m.handleProbe(now, from, message)
+	case *wire.Submit:
+		m.handleSubmit(now, from, message)
+	case *wire.ProducerReport:
+		if isFromPeer {
+			m.environment.Send(wire.Address{Node: message.Origin, Lane: wire.LaneClient}, message)
+		}
+	case *wire.Refusals:
+		if isFromPeer {
+			m.environment.Send(wire.Address{Node: message.Origin, Lane: wire.LaneClient}, message)
+		}
+	}
+}
+
+// Resign starts a graceful stop: the producer hands over if it leads.
+func (m *Machine) Resign() { m.rotation.Resign() }
+
+// Step does all that is due at now, and returns the latest time for the next call.
+func (m *Machine) Step(now monotime.Time) monotime.Time {
+	evidence := m.log.GetEvidence(now)
+	m.observeLog(evidence)
+	m.finalize()
+	for range maxActionsPerStep {
+		action := m.rotation.Step(now, m.storage.queue.GetLatency(now), evidence)
+		if action.Kind == rotation.ActionNone {
+			break
+		}
+		m.perform(now, &action)
+	}
+
+	wakeAt := now + m.genesis.Scale(stepPeriod)
+	var ownTip *chain.Entry
+	if m.rotation.Role() != rotation.RoleFollower {
+		if !m.storage.queue.IsWriting() {
+			m.cutEntries(now)
+		}
+		ownTip, wakeAt = m.rotation.Head(), min(wakeAt, m.rotation.GetSealTime())
+	}
+	m.startWrite(now)
+	m.publishHeartbeat(now)
+	m.rotation.SendStatuses(now, m.environment)
+	if ownTip == nil {
+		m.follow(now)
+	}
+	m.sendRefusals(now)
+	m.answerProbes(now)
+	m.log.Step(now, ownTip, m.rotation.NeedsLog(now))
+	m.fetchMissing(now)
+
+	if pacedAt, isPaced := m.sequencer.GetWakeTime(now); isPaced {
+		wakeAt = min(wakeAt, pacedAt)
+	}
+	if m.publisher.isBroadcastPending {
+		wakeAt = min(wakeAt, m.publisher.broadcastAt+minBroadcastSpacing)
+	}
+	return max(wakeAt, now+time.Microsecond)
+}
+
+// observeLog passes the log's heartbeats to the rotation, for their positions and their seal times.
+func (m *Machine) observeLog(evidence *rotation.LogEvidence) {
+	for producer, heartbeat := range evidence.Heartbeats {
+		if heartbeat == nil {
+			continue
+		}
+		m.rotation.ObserveHeartbeat(heartbeat)
+		if tip := m.tree.Get(heartbeat.Tip.Hash); tip != nil && tip.Block >= m.tree.Final().Block && uint8(producer) != m.index {
+			if seal := m.tree.GetLastSeal(tip); seal != nil {
+				m.rotation.ObserveSealTime(seal.Position(), evidence.SentAt[producer]-monotime.FromMicroseconds(heartbeat.SealAge))
+			}
+		}
+	}
+}
+
+func (m *Machine) perform(now monotime.Time, action *rotation.Action) {
+	if action.Kind == rotation.ActionSeal {
+		m.cutEntries(now)
+		m.emitEntry(now, m.sequencer.Seal(m.environment.GetUnixTime()))
+		m.counters.SealCount++
+		return
+	}
+	m.chain.MoveTo(m.tree, action.Parent)
+	m.isSequencing = true
+	m.emitEntry(now, m.sequencer.Open(action.Epoch, action.IsSolo, m.tree.GetLastSeal(action.Parent), action.Voided))
+	for entry := m.sequencer.CutNotices(); entry != nil; entry = m.sequencer.CutNotices() {
+		m.emitEntry(now, entry)
+	}
+}
+
+// emitEntry stores an entry of this leader and sends it to everybody, before its own write is durable.
+func (m *Machine) emitEntry(now monotime.Time, entry *chain.Entry) {
+	m.log.Append(entry)
+	message := &wire.Append{Entry: entry}
+	m.sendToPeers(message)
+	m.sendToSubscribers(now, message)
+	m.tree.Insert(entry)
+	m.storage.queue.Add(entry)
+	m.rotation.HandleOwnEntry(now, entry)
+	m.counters.EntryCount++
+}
+
+func (m *Machine) sendToPeers(message wire.Message) {
+	for offset := uint8(1); offset < chain.ProducerCount; offset++ {
+		m.environment.Send(getPeerAddress((m.index+offset)%chain.ProducerCount), message)
+	}
+}
+
+func getPeerAddress(index uint8) wire.Address {
+	return wire.Address{Node: wire.Producer(index), Lane: wire.LanePeer}
+}
+
+// follow keeps a follower's ledger at the head, so that a takeover has nothing to replay, and passes on its requests.
+func (m *Machine) follow(now monotime.Time) {
+	if m.isSequencing {
+		m.isSequencing = false
+		m.sequencer.Abdicate(now)
+	}
+	m.forwardRequests(now)
+	m.chain.MoveTo(m.tree, m.rotation.Head())
+}

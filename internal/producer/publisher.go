@@ -1,0 +1,98 @@
+package producer
+
+import (
+	"time"
+
+	"github.com/zamora-pay/zanzibar/internal/chain"
+	"github.com/zamora-pay/zanzibar/internal/monotime"
+	"github.com/zamora-pay/zanzibar/internal/rotation"
+	"github.com/zamora-pay/zanzibar/internal/wire"
+)
+
+const (
+	// heartbeatPeriod is the greatest time between two broadcasts of a leader. It scales with the interval.
+	heartbeatPeriod = 25 * time.Millisecond
+	// minBroadcastSpacing paces the heartbeats that reach every node. The gateways that wait for a
+	// position get theirs at once.
+	minBroadcastSpacing = 3 * time.Millisecond
+)
+
+// publisher decides who gets a heartbeat, and when.
+type publisher struct {
+	counter uint64
+	// last holds the positions of the previous step in which the producer had something to report.
+	last wire.Heartbeat
+	// preconfirmedSequence is the end of the newest certificate that has been published.
+	preconfirmedSequence uint64
+	ledAt                monotime.Time
+	broadcastAt          monotime.Time
+	isBroadcastPending   bool
+}
+
+// buildHeartbeat returns an unsigned heartbeat.
+func (m *Machine) buildHeartbeat(now monotime.Time) *wire.Heartbeat {
+	m.publisher.counter++
+	heartbeat := &wire.Heartbeat{
+		Counter: m.publisher.counter, Preconfirming: m.log.IsPreconfirming(now), Certificates: m.log.GetCertificates(m.rotation.Head().Block),
+	}
+	m.rotation.FillHeartbeat(now, heartbeat)
+	return heartbeat
+}
+
+func (m *Machine) publishHeartbeat(now monotime.Time) {
+	p := &m.publisher
+	isLeading := m.rotation.Role() != rotation.RoleFollower
+	if isLeading {
+		p.ledAt = now
+	} else if now-p.ledAt > m.genesis.Interval() {
+		// For one interval after a handover, the old leader still reports on its last entries.
+		p.isBroadcastPending = false
+		return
+	}
+	committed := m.tree.Get(m.rotation.Committed().Hash)
+	isCertified := committed != nil && m.log.Certify(committed)
+	var current wire.Heartbeat
+	m.rotation.FillHeartbeat(now, &current)
+	previous := p.last
+	p.last = current
+	isReportable := isLeading || current.Committed.Epoch == current.Epoch
+	isCommitted := isReportable && current.Committed != previous.Committed
+	isUrgent := isReportable && (current.Final != previous.Final || current.Sealed != previous.Sealed) ||
+		current.Live != previous.Live || current.Solo != previous.Solo || !isLeading && isCertified
+
+	p.isBroadcastPending = p.isBroadcastPending || isCertified || isCommitted && !m.log.IsPreconfirming(now)
+	isBroadcast := isUrgent || p.isBroadcastPending && now-p.broadcastAt >= minBroadcastSpacing ||
+		isLeading && now-p.broadcastAt >= m.genesis.Scale(heartbeatPeriod)
+	if !isBroadcast && !isCommitted && !isCertified {
+		return
+	}
+
+	var heartbeat *wire.Heartbeat
+	getHeartbeat := func() *wire.Heartbeat {
+		if heartbeat == nil {
+			heartbeat = m.buildHeartbeat(now)
+			if isBroadcast {
+				// Only a broadcast passes through gateways. On a direct link, TLS proves the author.
+				heartbeat.Signature = m.signer.Sign(chain.DomainHeartbeat, heartbeat.Statement())
+			}
+		}
+		return heartbeat
+	}
+	for _, c := range m.clients.list {
+		isAwaited := isCommitted && c.acceptanceSequence > previous.Committed.Sequence ||
+			isCertified && c.confirmationSequence > p.preconfirmedSequence
+		if (isAwaited || isUrgent || isBroadcast && c.isSubscribed) && c.isHeard(now, m.genesis) {
+			m.environment.Send(c.address, getHeartbeat())
+		}
+	}
+	if isCertified {
+		for _, certificate := range m.log.GetCertificates(0) {
+			p.preconfirmedSequence = max(p.preconfirmedSequence, certificate.Prefix.Position.Sequence)
+		}
+	}
+	if isBroadcast {
+		p.broadcastAt, p.isBroadcastPending = now, false
+		m.log.SendHeartbeat(getHeartbeat())
+		m.sendToPeers(getHeartbeat())
+	}
+}

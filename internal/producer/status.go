@@ -1,0 +1,51 @@
+package producer
+
+import (
+	"time"
+
+	"github.com/zamora-pay/zanzibar/internal/chain"
+	"github.com/zamora-pay/zanzibar/internal/gate"
+	"github.com/zamora-pay/zanzibar/internal/logclient"
+	"github.com/zamora-pay/zanzibar/internal/monotime"
+	"github.com/zamora-pay/zanzibar/internal/rotation"
+)
+
+// Counters count what this producer has written or refused since its start.
+type Counters struct {
+	SealCount, EntryCount, PaymentCount, RefusalCount uint64
+}
+
+// Status is a snapshot of a producer, for metrics and checks.
+type Status struct {
+	Counters
+	Role rotation.Role
+	// Leader is the index of the producer that leads or is about to, or wire.NoProducer.
+	Leader                 uint8
+	IsVoter, IsLive        bool
+	State                  rotation.State
+	Head, Committed, Final chain.Position
+	// SealedHeight is the newest sealed block in the chain of Head, and SealAge the time since its seal.
+	SealedHeight     uint64
+	SealAge          time.Duration
+	DiskLatency      time.Duration
+	UnfinalizedBytes int
+	// UnresolvedBatchCount is the number of abandoned batches whose payments still lack an outcome.
+	UnresolvedBatchCount uint64
+	IsLogHealthy         bool
+	LogGateways          []logclient.GatewayStatus
+	VerdictCounts        [gate.VerdictCount]uint64
+}
+
+// GetStatus returns the status after the last Step.
+func (m *Machine) GetStatus(now monotime.Time) Status {
+	leader, _ := m.rotation.GetLeader(now)
+	head := m.rotation.Head()
+	return Status{
+		Counters: m.counters, Role: m.rotation.Role(), Leader: leader, IsVoter: m.rotation.IsVoter(), IsLive: m.rotation.IsLive(now),
+		State: m.rotation.State(), Head: head.Position(), Committed: m.rotation.Committed(), Final: m.tree.Final().Position(),
+		SealedHeight: m.tree.GetLastSeal(head).Block, SealAge: m.rotation.GetSealAge(now),
+		DiskLatency: m.storage.queue.GetLatency(now), UnfinalizedBytes: m.chain.TailBytes(),
+		UnresolvedBatchCount: m.storage.abandonedCount - m.environment.GetResubmittedCount(),
+		IsLogHealthy:         m.log.IsPreconfirming(now), LogGateways: m.log.ListActiveGateways(now), VerdictCounts: m.rotation.VerdictCounts(),
+	}
+}

@@ -1,0 +1,260 @@
+// Package replica is the copy of the chain that serves clients: account state, a window of recent
+// blocks and an index of their payments. It applies an entry only once it is committed or in a
+// provisional block, so it reverts only when a solo chain replaces or loses to another.
+//
+// A Replica is deterministic. It is safe for concurrent readers while no writer runs.
+package replica
+
+import (
+	"slices"
+
+	"github.com/zamora-pay/zanzibar/internal/chain"
+	"github.com/zamora-pay/zanzibar/internal/chainview"
+	"github.com/zamora-pay/zanzibar/internal/entrytree"
+	"github.com/zamora-pay/zanzibar/internal/execution"
+	"github.com/zamora-pay/zanzibar/internal/ledger"
+)
+
+const (
+	// DefaultWindowBytes is the default bound of the estimated memory of the recent final blocks.
+	DefaultWindowBytes = 48 << 20
+	// maxWindowBlockCount bounds the window of an idle chain.
+	maxWindowBlockCount = 1024
+	// maxStateBlockCount is the number of final blocks, if the window has them, whose account state stays readable.
+	maxStateBlockCount = 32
+	// maxWaitingCertificateCount bounds the certificates whose entries have not been applied.
+	maxWaitingCertificateCount = 256
+)
+
+// Archiver receives what a producer stores permanently. Neither method blocks.
+type Archiver interface {
+	Append(block *chain.Block)
+	PutCertificate(certificate *chain.Certificate)
+}
+
+// Update is the change that one Advance made.
+type Update struct {
+	// Reverted and Applied are oldest first. Applied includes the entries of Finalized that are new.
+	Reverted, Applied []*chain.Entry
+	Finalized         []*chain.Block
+	// IsChanged is set if the view is a new one.
+	IsChanged bool
+}
+
+// Replica follows one chain.
+type Replica struct {
+	tree     *entrytree.Tree
+	chain    *execution.Chain
+	archiver Archiver
+
+	// committed, knownFinal and sealed are the newest positions heard of. The tree may lack them.
+	committed, knownFinal, sealed chain.Position
+	// committedEntry and sealedEntry are the newest entries in the tree that are known to be such.
+	committedEntry, sealedEntry *chain.Entry
+
+	window                   []*chain.Block
+	windowBytes, windowLimit int
+	index                    paymentIndex
+
+	// certificates holds the best certificate of each block of the window and of the tail.
+	certificates        map[uint64]*chain.Certificate
+	waitingCertificates []*chain.Certificate
+	// pins holds the sequence numbers of the seals whose state a snapshot is reading.
+	pins []uint64
+	view *chainview.View
+}
+
+// New returns the replica whose state after the seal final is state. archiver may be nil.
+func New(state *ledger.Ledger, final *chain.Entry, windowBytes int, archiver Archiver) *Replica {
+	return &Replica{
+		tree: entrytree.NewRooted(final), chain: execution.NewChain(state, final), archiver: archiver,
+		knownFinal: final.Position(), committedEntry: final, sealedEntry: final, windowLimit: windowBytes,
+		index: newPaymentIndex(), certificates: map[uint64]*chain.Certificate{}, view: &chainview.View{Final: final},
+	}
+}
+
+// Tree returns the entries, into which the owner inserts.
+func (r *Replica) Tree() *entrytree.Tree { return r.tree }
+
+// View returns the view after the last Advance.
+func (r *Replica) View() *chainview.View { return r.view }
+
+// Committed returns the newest position heard to be committed.
+func (r *Replica) Committed() chain.Position { return r.committed }
+
+// KnownFinal returns the newest position heard to be final.
+func (r *Replica) KnownFinal() chain.Position { return r.knownFinal }
+
+// HasApplied reports whether the view contains the entry at position, or is final past its block.
+func (r *Replica) HasApplied(position chain.Position) bool {
+	return position.Block <= r.chain.Final().Block || r.chain.Contains(position)
+}
+
+// Contains reports whether the entry at position is a recent entry of the view.
+func (r *Replica) Contains(position chain.Position) bool { return r.chain.Contains(position) }
+
+// ObservePositions records a committed and a final position that a producer has vouched for.
+func (r *Replica) ObservePositions(committed, final chain.Position) {
+	r.committed = chain.MaxPosition(r.committed, committed)
+	if final.Block > r.knownFinal.Block {
+		r.knownFinal = final
+	}
+}
+
+// SetSealed records the newest seal that the current leader shows.
+func (r *Replica) SetSealed(sealed chain.Position) { r.sealed = sealed }
+
+// AddCertificate records a certificate from a producer or a broker.
+func (r *Replica) AddCertificate(certificate *chain.Certificate) {
+	isKnown := func(other *chain.Certificate) bool { return other != nil && other.Prefix == certificate.Prefix }
+	if !isKnown(r.certificates[certificate.Prefix.Position.Block]) && !slices.ContainsFunc(r.waitingCertificates, isKnown) {
+		r.waitingCertificates = append(r.waitingCertificates[max(0, len(r.waitingCertificates)+1-maxWaitingCertificateCount):], certificate)
+	}
+}
+
+// GetMissing returns a position that the view should contain and that the tree lacks, if there is one.
+func (r *Replica) GetMissing() (chain.Position, bool) {
+	for _, position := range [...]chain.Position{r.knownFinal, r.committed, r.sealed} {
+		if r.tree.Lacks(position) {
+			return position, true
+		}
+	}
+	return chain.Position{}, false
+}
+
+// Advance applies what the observed positions and the tree permit. finalSeal, if not nil, is a seal of the
+// tree that the caller knows to be final.
+func (r *Replica) Advance(finalSeal *chain.Entry) Update {
+	var update Update
+	if entry := r.tree.Get(r.committed.Hash); entry != nil {
+		r.committedEntry = entry
+	} else if best := r.tree.Best(); !best.Solo && best.Epoch == r.committed.Epoch && best.Sequence < r.committed.Sequence {
+		// An epoch is linear, so its earlier entries are ancestors of the committed one.
+		r.committedEntry = best
+	}
+	if entry := r.tree.Get(r.sealed.Hash); entry != nil {
+		r.sealedEntry = entry
+	}
+	for _, seal := range [...]*chain.Entry{finalSeal, r.tree.Get(r.knownFinal.Hash), r.tree.GetLastSeal(r.getCommitted())} {
+		if seal != nil && seal.Block > r.chain.Final().Block && r.tree.Get(seal.Hash) != nil {
+			r.finalize(seal, &update)
+		}
+	}
+	target := r.getCommitted()
+	if r.isAfterFinal(r.sealedEntry) && !r.tree.Contains(target, r.sealedEntry.Position()) {
+		target = r.sealedEntry
+	}
+	r.moveTo(target, &update)
+	if isCertified := r.promoteCertificates(); isCertified || len(update.Reverted)+len(update.Applied)+len(update.Finalized) > 0 {
+		update.IsChanged = true
+		r.view = r.buildView()
+	}
+	return update
+}
+
+func (r *Replica) isAfterFinal(entry *chain.Entry) bool {
+	return entry.Block > r.chain.Final().Block && r.tree.Get(entry.Hash) != nil
+}
+
+func (r *Replica) getCommitted() *chain.Entry {
+	if r.isAfterFinal(r.committedEntry) {
+		return r.committedEntry
+	}
+	return r.chain.Final()
+}
+
+func (r *Replica) moveTo(target *chain.Entry, update *Update) {
+	reverted, applied := r.chain.MoveTo(r.tree, target)
+	if len(reverted) > 0 {
+		r.index.remove(reverted, r.chain.Final().Block)
+		for block := reverted[0].Block; block <= reverted[len(reverted)-1].Block; block++ {
+			if certificate := r.certificates[block]; certificate != nil && !r.isApplied(certificate) {
+				delete(r.certificates, block)
+				// The mark may be withdrawn, and then the certificate holds again.
+				r.AddCertificate(certificate)
+			}
+		}
+	}
+	r.index.add(r.tree, applied)
+	update.Reverted, update.Applied = append(update.Reverted, reverted...), append(update.Applied, applied...)
+}
+
+func (r *Replica) finalize(seal *chain.Entry, update *Update) {
+	if !r.chain.Contains(seal.Position()) {
+		r.moveTo(seal, update)
+	}
+	blocks := r.chain.Finalize(seal)
+	r.tree.Finalize(seal)
+	r.tree.Prune(seal.Block + 1 - min(entrytree.RetainedFinalBlockCount, seal.Block+1))
+	update.Finalized = append(update.Finalized, blocks...)
+	for _, block := range blocks {
+		r.windowBytes += block.EstimateMemory()
+		if r.archiver != nil {
+			r.archiver.Append(block)
+			if certificate := r.certificates[block.Number()]; certificate != nil {
+				r.archiver.PutCertificate(certificate)
+			}
+		}
+	}
+	window := slices.Concat(r.window, blocks)
+	for ; len(window) > maxWindowBlockCount || len(window) > entrytree.RetainedFinalBlockCount && r.windowBytes > r.windowLimit; window = window[1:] {
+		r.windowBytes -= window[0].EstimateMemory()
+		r.index.evict(window[0])
+		delete(r.certificates, window[0].Number())
+	}
+	r.window = slices.Clone(window)
+	r.index.expire(seal.Block)
+	oldest := r.window[max(0, len(r.window)-maxStateBlockCount)].Entries[0].Sequence - 1
+	r.chain.Release(slices.Min(append([]uint64{oldest}, r.pins...)))
+}
+
+func (r *Replica) isApplied(certificate *chain.Certificate) bool {
+	for index := range certificate.Acks {
+		if !r.chain.Contains(certificate.Acks[index].Prefix.Position) {
+			return false
+		}
+	}
+	return true
+}
+
+// promoteCertificates adopts the waiting certificates that the view can prove, and reports whether there were any.
+func (r *Replica) promoteCertificates() (isPromoted bool) {
+	r.waitingCertificates = slices.DeleteFunc(r.waitingCertificates, func(certificate *chain.Certificate) bool {
+		position, isFinal := certificate.Prefix.Position, certificate.Prefix.Position.Block <= r.chain.Final().Block
+		if !r.isApplied(certificate) {
+			return isFinal
+		}
+		if current := r.certificates[position.Block]; current == nil || position.Count > current.Prefix.Position.Count {
+			r.certificates[position.Block], isPromoted = certificate, true
+			if isFinal && r.archiver != nil {
+				r.archiver.PutCertificate(certificate)
+			}
+		}
+		return true
+	})
+	return isPromoted
+}
+
+func (r *Replica) buildView() *chainview.View {
+	final, head := r.chain.Final(), r.chain.Head()
+	view := &chainview.View{Final: final, Blocks: r.window, Tail: r.chain.Tail(), SealedLength: int(r.tree.GetLastSeal(head).Sequence - final.Sequence)}
+	if certificate := r.certificates[final.Block+1]; certificate != nil {
+		view.PreconfirmedLength = int(certificate.Prefix.Position.Sequence - final.Sequence)
+	}
+	return view
+}
+
+// Pin returns the final seal and its state, which stays readable until Unpin.
+func (r *Replica) Pin() (*chain.Entry, *ledger.Ledger, ledger.Version) {
+	final := r.chain.Final()
+	version, _ := r.chain.GetVersion(final.Position())
+	r.pins = append(r.pins, final.Sequence)
+	return final, r.chain.Ledger(), version
+}
+
+// Unpin ends one Pin that returned seal.
+func (r *Replica) Unpin(seal *chain.Entry) {
+	if index := slices.Index(r.pins, seal.Sequence); index >= 0 {
+		r.pins = slices.Delete(r.pins, index, index+1)
+	}
+}

@@ -1,0 +1,245 @@
+package rotation
+
+import (
+	"time"
+
+	"github.com/zamora-pay/zanzibar/internal/chain"
+	"github.com/zamora-pay/zanzibar/internal/monotime"
+	"github.com/zamora-pay/zanzibar/internal/wire"
+)
+
+// maxCandidacyIntervalCount bounds the wait for a candidate that holds this producer's promise.
+const maxCandidacyIntervalCount = 2
+
+// election is the state of the choice of a leader.
+type election struct {
+	// leaderSeenAt is the last time at which another producer led or was about to. lastLeader is that producer.
+	leaderSeenAt monotime.Time
+	lastLeader   uint8
+	promisedAt   monotime.Time
+
+	// proposal is the epoch for which this producer asks for promises, or 0.
+	proposal   uint64
+	proposedAt monotime.Time
+	// isHandover is set if the last leader chose the proposal.
+	isHandover bool
+	// handover is the epoch that this producer last handed over to.
+	handover uint64
+	// takeover is described at wire.Heartbeat.
+	takeover uint64
+	// mustReopenSolo is set if a final block replaced the chain of this solo leader.
+	mustReopenSolo bool
+
+	// peerAckAt is when a voter last showed that it follows this leader. confirmedAt is the local time
+	// at which this leader sent the status that the voter had seen by then.
+	peerAckAt   monotime.Time
+	confirmedAt monotime.Time
+
+	// backoff is added to the timeouts after failed proposals.
+	backoff   time.Duration
+	backoffAt monotime.Time
+}
+
+func (m *Machine) getTakeoverTimeout() time.Duration {
+	return m.timing.TakeoverTimeout + m.election.backoff
+}
+
+// hasRecentPeerAck reports whether this producer is a quorum leader that a voter follows.
+func (m *Machine) hasRecentPeerAck(now monotime.Time) bool {
+	return m.role == RoleLeader && now-m.election.peerAckAt < m.timing.PeerAckTimeout+m.election.backoff
+}
+
+// findLiveLeader returns the peer that is a live quorum leader, or nil.
+func (m *Machine) findLiveLeader(now monotime.Time) *peer {
+	var leader *peer
+	for index := range m.peers {
+		p := &m.peers[index]
+		if m.isHeard(now, p) && p.status.Leader == p.index && m.isFitToLead(p) &&
+			(leader == nil || p.status.LeadingEpoch > leader.status.LeadingEpoch) && !m.isSuperseded(now, p) {
+			leader = p
+		}
+	}
+	return leader
+}
+
+// isSuperseded reports whether the epoch that a peer claims to lead has been followed by one that this
+// producer leads, or that the other peer was handed.
+func (m *Machine) isSuperseded(now monotime.Time, p *peer) bool {
+	return p.status.LeadingEpoch < m.current.Promised && (m.role == RoleLeader || m.findCandidate(now) != nil)
+}
+
+func (m *Machine) isFitToLead(p *peer) bool {
+	return !m.isImpaired(p) && m.isOnSchedule(monotime.FromMicroseconds(p.status.SealAge))
+}
+
+// findRelay returns a peer that hears a live leader that this producer does not hear, or nil.
+func (m *Machine) findRelay(now monotime.Time) *peer {
+	return m.findPeer(func(p *peer) bool {
+		if !m.isHeard(now, p) || p.status.Leader == p.index {
+			return false
+		}
+		leader := m.getPeer(p.status.Leader)
+		// The peer's claim must be newer than the silence of the leader, or a dead leader would cost two timeouts.
+		return leader != nil && !m.isHeard(now, leader) && p.heardAt-leader.heardAt > m.getTakeoverTimeout()+m.timing.StatusPeriod
+	})
+}
+
+// findCandidate returns the peer that holds this producer's promise and is opening its epoch, or nil.
+func (m *Machine) findCandidate(now monotime.Time) *peer {
+	p := m.getPeer(chain.GetEpochOwner(m.current.Promised))
+	if p == nil || m.current.promise != m.current.Promised || !m.isHeard(now, p) || m.isImpaired(p) ||
+		now-m.election.promisedAt > maxCandidacyIntervalCount*m.timing.Interval {
+		return nil
+	}
+	isHandoverInTransit := now-m.election.promisedAt < p.roundTrip+m.timing.TakeoverTimeout && p.status.Promised < m.current.Promised
+	if p.status.Proposal == m.current.Promised && p.status.HearsReceiver || isHandoverInTransit {
+		return p
+	}
+	return nil
+}
+
+// findSoloLeader returns a peer that leads a solo epoch on schedule, or nil.
+func (m *Machine) findSoloLeader(now monotime.Time) *peer {
+	return m.findPeer(func(p *peer) bool { return m.isHeard(now, p) && p.status.LeadingSolo && m.isFitToLead(p) })
+}
+
+// isCopying reports whether the producer is still receiving a chain that it needs before an election:
+// a final block, or the solo chain of a peer.
+func (m *Machine) isCopying(now monotime.Time) bool {
+	return m.findPeer(func(p *peer) bool {
+		return m.isHeard(now, p) && now-max(m.receivedAt, p.heardSince) < m.timing.CopyTimeout &&
+			(m.tree.Lacks(p.status.Solo) || m.tree.Lacks(p.status.Final) && p.status.Final.Block > m.tree.Final().Block+1)
+	}) != nil
+}
+
+// getNextEpoch returns the least epoch of producer above every epoch heard of.
+func (m *Machine) getNextEpoch(producer uint8) uint64 {
+	epoch := max(m.current.Promised, m.committed.Epoch, m.tree.Best().Epoch)
+	for index := range m.peers {
+		if status := m.peers[index].status; status != nil {
+			epoch = max(epoch, status.Promised)
+		}
+	}
+	for epoch++; chain.GetEpochOwner(epoch) != producer; epoch++ {
+	}
+	return epoch
+}
+
+func (m *Machine) givePromise(now monotime.Time, epoch uint64) {
+	m.raisePromised(epoch)
+	m.current.promise, m.election.promisedAt = epoch, now
+}
+
+// propose asks for promises, for a new epoch if the current proposal can no longer get one.
+func (m *Machine) propose(now monotime.Time) {
+	e := &m.election
+	if e.proposal != 0 && m.findPeer(func(p *peer) bool { return m.isResponsiveVoter(now, p) && p.status.Promised > e.proposal }) == nil {
+		return
+	}
+	e.proposal, e.proposedAt, e.isHandover = m.getNextEpoch(m.index), now, false
+}
+
+// withdrawProposal ends a candidacy. If the leader was only slow, the timeouts back off.
+func (m *Machine) withdrawProposal(now monotime.Time, leader uint8) {
+	e := &m.election
+	if e.proposal != 0 && leader == e.lastLeader && now-e.proposedAt < m.timing.Interval {
+		e.backoff, e.backoffAt = min(e.backoff+m.timing.MaxBackoff/3, m.timing.MaxBackoff), now
+	}
+	e.proposal = 0
+}
+
+// answerProposals joins a handover, or promises the highest proposal if no leader or candidate stands in its way.
+func (m *Machine) answerProposals(now monotime.Time) {
+	e := &m.election
+	if p := m.findPeer(func(p *peer) bool { return m.isHeard(now, p) && p.status.Handover > m.current.Promised }); p != nil {
+		e.lastLeader, e.leaderSeenAt, e.takeover = p.index, now, p.status.Takeover
+		if epoch := p.status.Handover; chain.GetEpochOwner(epoch) != m.index {
+			m.givePromise(now, epoch)
+		} else {
+			// The old leader has stopped, so promising its own epoch early blocks nothing and saves one fsync.
+			m.raisePromised(epoch)
+			e.proposal, e.proposedAt, e.isHandover = epoch, now, true
+		}
+		return
+	}
+	if m.role == RoleLeader || m.findLiveLeader(now) != nil || m.findCandidate(now) != nil || m.isCopying(now) {
+		return
+	}
+	hasSupport := e.proposal != 0 && now-e.proposedAt < maxCandidacyIntervalCount*m.timing.Interval &&
+		m.findPeer(func(p *peer) bool { return m.isResponsiveVoter(now, p) && p.status.Promised == e.proposal }) != nil
+	epoch := uint64(0)
+	for index := range m.peers {
+		if p := &m.peers[index]; m.isResponsiveVoter(now, p) && !m.isImpaired(p) {
+			epoch = max(epoch, p.status.Proposal)
+		}
+	}
+	if !hasSupport && epoch > max(m.current.Promised, e.proposal) {
+		m.givePromise(now, epoch)
+	}
+}
+
+// tryOpen returns the open of the proposed epoch once a peer's promise and this producer's own are on
+// disk and the tree holds the greater of the two accepted tips.
+func (m *Machine) tryOpen(now monotime.Time) (Action, bool) {
+	e := &m.election
+	for index := range m.peers {
+		p := &m.peers[index]
+		if e.proposal == 0 || !p.hasAnswered() || !p.status.Voter || p.status.Promise != e.proposal || p.status.Promised != e.proposal {
+			continue
+		}
+		m.raisePromised(e.proposal)
+		bestPosition := chain.MaxPosition(m.current.Accepted, p.status.Accepted)
+		if m.durable.Promised < e.proposal || m.knownFinal.Block > m.tree.Final().Block ||
+			bestPosition != m.current.Accepted && m.tree.Lacks(bestPosition) {
+			continue
+		}
+		// A tip that the tree no longer holds is an ancestor of the final seal, or conflicts with it.
+		best := m.tree.Get(bestPosition.Hash)
+		if best == nil || best.Sequence < m.tree.Final().Sequence {
+			best = m.tree.Final()
+		}
+		parent := SelectParent(m.tree, best, m.soloTips)
+		action := Action{Kind: ActionOpen, Parent: parent, Epoch: e.proposal}
+		action.Voided = m.tree.GetPath(m.tree.FindCommonAncestor(parent, best).Sequence, best)
+		reason := "handover"
+		if !e.isHandover {
+			e.takeover, reason = m.random.Uint64(), "takeover"
+		}
+		e.proposal, e.peerAckAt, e.confirmedAt = 0, now, 0
+		m.beginEpoch(RoleLeader, parent, reason)
+		return action, true
+	}
+	return Action{}, false
+}
+
+func (m *Machine) beginEpoch(role Role, parent *chain.Entry, reason string) {
+	m.head, m.schedule.seal = parent, m.tree.GetLastSeal(parent)
+	m.election.lastLeader, m.election.mustReopenSolo = m.index, false
+	m.setRole(role, reason)
+}
+
+// handOverAtTurnEnd passes the lead, after a seal, to the first fit producer from the next turn's owner on.
+func (m *Machine) handOverAtTurnEnd(now monotime.Time) {
+	if m.role != RoleLeader {
+		return
+	}
+	for producer := m.genesis.GetTurnOwner(m.head.Block + 1); producer != m.index; producer = (producer + 1) % chain.ProducerCount {
+		if p := m.getPeer(producer); m.isFitSuccessor(now, p) {
+			m.handOver(now, p, "the turn ended")
+			return
+		}
+	}
+}
+
+// isFitSuccessor reports whether the peer is live, caught up, and has a disk that lets it open in time.
+func (m *Machine) isFitSuccessor(now monotime.Time, p *peer) bool {
+	return m.isResponsiveVoter(now, p) && now-p.heardAt < m.timing.PeerAckTimeout && !p.status.Resigned &&
+		p.status.Ack.Epoch == m.current.Promised && p.status.Ack.Block+1 >= m.head.Block &&
+		p.status.Leader != wire.NoProducer && monotime.FromMicroseconds(p.status.DiskLatency) < m.timing.SlowDisk/2
+}
+
+func (m *Machine) handOver(now monotime.Time, successor *peer, reason string) {
+	m.setRole(RoleFollower, reason)
+	m.election.handover, m.election.leaderSeenAt = m.getNextEpoch(successor.index), now
+	m.givePromise(now, m.election.handover)
+}

@@ -1,0 +1,253 @@
+// Package rotation decides which producer leads, when it seals, and what is committed.
+//
+// It is a Paxos variant over hash-linked entries. Quorum epoch e belongs to producer e mod 3. A
+// producer accepts an entry of an epoch at or above its promise. An entry is committed once its leader
+// and one peer have it on disk. A producer that reaches no peer leads a solo epoch, which changes neither
+// its promise nor its accepted tip, and whose blocks become final when a later quorum epoch builds on them.
+//
+// Safety depends on no clock and not on the log. The package has no goroutine, clock, socket or file.
+package rotation
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/zamora-pay/zanzibar/internal/chain"
+	"github.com/zamora-pay/zanzibar/internal/entrytree"
+	"github.com/zamora-pay/zanzibar/internal/gate"
+	"github.com/zamora-pay/zanzibar/internal/monotime"
+	"github.com/zamora-pay/zanzibar/internal/wire"
+)
+
+// Role is what a producer is doing.
+type Role uint8
+
+// The roles. A candidate is a follower or a solo leader with a proposal.
+const (
+	RoleFollower Role = iota
+	RoleLeader
+	RoleSolo
+)
+
+func (r Role) String() string { return [...]string{"follower", "leader", "solo"}[r] }
+
+// State is what a producer keeps on disk besides its entries.
+type State struct {
+	// Promised is the epoch below which the producer accepts nothing. It never decreases.
+	Promised uint64
+	// Accepted is the quorum entry of highest rank that the producer has accepted. It never decreases.
+	Accepted chain.Position
+	// Marked is set on an empty, restored or damaged disk until two unmarked peers have answered.
+	Marked bool
+}
+
+// Checkpoint is the part of a producer's memory that others may see only after it is on disk.
+type Checkpoint struct {
+	State
+	// promise and ack are the newest votes of this incarnation. Recovery raises State without them.
+	promise uint64
+	ack     chain.Position
+	// ownTip is the newest entry of the quorum epoch that this incarnation opened last.
+	ownTip chain.Position
+	head   chain.Position
+	solo   chain.Position
+}
+
+// Options are the inputs of New.
+type Options struct {
+	Genesis *chain.Genesis
+	Index   uint8
+	// Tree holds the producer's entries. The owner inserts and finalizes; the machine only reads.
+	Tree   *entrytree.Tree
+	State  State
+	Random *rand.Rand
+	Logger *slog.Logger
+}
+
+// Machine is one producer's part in the rotation.
+type Machine struct {
+	genesis *chain.Genesis
+	timing  Timing
+	index   uint8
+	tree    *entrytree.Tree
+	random  *rand.Rand
+	logger  *slog.Logger
+
+	incarnation uint64
+	peers       [chain.ProducerCount - 1]peer
+	// current is the state in memory, and durable the newest checkpoint on disk.
+	current, durable Checkpoint
+	diskLatency      time.Duration
+
+	role       Role
+	isResigned bool
+	recovery   recovery
+	election   election
+	schedule   schedule
+
+	// head is the tip that the producer writes or follows.
+	head *chain.Entry
+	// soloTips holds the newest entry of each solo chain in the tree.
+	soloTips []*chain.Entry
+	// committed and knownFinal are the newest such positions heard of. The tree may lack them.
+	committed  chain.Position
+	knownFinal chain.Position
+	// receivedAt is when an entry of another producer was last connected.
+	receivedAt monotime.Time
+	steppedAt  monotime.Time
+
+	verdictCounts [gate.VerdictCount]uint64
+}
+
+// New returns the machine of a starting producer. The owner then passes each stored entry to RestoreEntry.
+func New(now monotime.Time, options Options) *Machine {
+	final := options.Tree.Final()
+	m := &Machine{
+		genesis: options.Genesis, timing: NewTiming(options.Genesis), index: options.Index,
+		tree: options.Tree, random: options.Random, logger: options.Logger,
+		incarnation: options.Random.Uint64(), head: final, knownFinal: final.Position(), steppedAt: now,
+	}
+	m.current.State = options.State
+	m.durable = m.current
+	for offset := range m.peers {
+		m.peers[offset] = peer{index: (m.index + 1 + uint8(offset)) % chain.ProducerCount, token: m.random.Uint64()}
+	}
+	m.election = election{leaderSeenAt: now, lastLeader: wire.NoProducer}
+	m.schedule = schedule{seal: final, sealedAt: now}
+	m.recovery.listenUntil = now + m.timing.Interval
+	if final.Block == 0 && options.State.Promised == 0 {
+		m.recovery.listenUntil = now + firstStartIntervalCount*m.timing.Interval
+	}
+	return m
+}
+
+// RestoreEntry records an entry that is connected in the tree, without accepting it.
+func (m *Machine) RestoreEntry(entry *chain.Entry) {
+	if !entry.Solo {
+		return
+	}
+	m.soloTips = slices.DeleteFunc(m.soloTips, func(tip *chain.Entry) bool { return tip.Hash == entry.Parent })
+	m.soloTips = append(m.soloTips, entry)
+}
+
+// HandleReceivedEntry records an entry from the network that was connected in the tree and queued for the disk.
+func (m *Machine) HandleReceivedEntry(now monotime.Time, entry *chain.Entry) {
+	m.receivedAt = now
+	m.RestoreEntry(entry)
+	m.accept(entry)
+}
+
+// HandleOwnEntry records an entry that this leader wrote, connected and queued for the disk.
+func (m *Machine) HandleOwnEntry(now monotime.Time, entry *chain.Entry) {
+	m.head = entry
+	m.RestoreEntry(entry)
+	if !entry.Solo {
+		m.current.ownTip = entry.Position()
+		m.accept(entry)
+	}
+	if entry.Kind == chain.KindSeal {
+		m.schedule.recordOwnSeal(now, entry, &m.timing)
+		m.handOverAtTurnEnd(now)
+	}
+}
+
+// accept is the Accept rule. The tree holds all ancestors of entry.
+func (m *Machine) accept(entry *chain.Entry) {
+	if !m.recovery.isVoter || entry.Solo || entry.Epoch < m.current.Promised {
+		return
+	}
+	m.raisePromised(entry.Epoch)
+	m.current.Accepted = chain.MaxPosition(m.current.Accepted, entry.Position())
+	m.current.ack = chain.MaxPosition(m.current.ack, entry.Position())
+}
+
+func (m *Machine) raisePromised(epoch uint64) {
+	if epoch <= m.current.Promised {
+		return
+	}
+	m.current.Promised = epoch
+	if m.role == RoleLeader {
+		m.setRole(RoleFollower, "a higher epoch began")
+	}
+	if m.election.proposal < epoch {
+		m.election.proposal = 0
+	}
+}
+
+func (m *Machine) setRole(role Role, reason string) {
+	if role != m.role {
+		m.role = role
+		m.logger.Info("role changed", "role", role, "reason", reason, "promised", m.current.Promised, "head", m.head.Position())
+	}
+}
+
+// HandleFinalized must follow each Tree.Finalize.
+func (m *Machine) HandleFinalized() {
+	final := m.tree.Final()
+	isAbandoned := func(entry *chain.Entry) bool { return m.tree.Get(entry.Hash) == nil }
+	m.soloTips = slices.DeleteFunc(m.soloTips, func(tip *chain.Entry) bool { return isAbandoned(tip) || tip.Sequence <= final.Sequence })
+	if isAbandoned(m.head) || m.head.Sequence < final.Sequence {
+		m.head = final
+		m.election.mustReopenSolo = m.role == RoleSolo
+		m.setRole(RoleFollower, "a final block replaced the local chain")
+	}
+}
+
+// ObservePositions records a committed and a final position that a producer has vouched for.
+func (m *Machine) ObservePositions(committed, final chain.Position) {
+	m.committed = chain.MaxPosition(m.committed, committed)
+	if final.Block > m.knownFinal.Block {
+		m.knownFinal = final
+	}
+}
+
+// GetNewFinal returns the newest final seal that the tree holds and has not finalized, or nil.
+func (m *Machine) GetNewFinal() *chain.Entry {
+	if committed := m.tree.Get(m.committed.Hash); committed != nil {
+		if seal := m.tree.GetLastSeal(committed); seal != nil {
+			m.ObservePositions(m.committed, seal.Position())
+		}
+	}
+	if m.knownFinal.Block > m.tree.Final().Block {
+		return m.tree.Get(m.knownFinal.Hash)
+	}
+	return nil
+}
+
+// updateCommitted applies the commit rule to the epoch that this producer opened last.
+func (m *Machine) updateCommitted() {
+	own := m.durable.ownTip
+	for index := range m.peers {
+		if ack := m.peers[index].ownEpochAck; !own.IsZero() && ack.Epoch == own.Epoch {
+			if ack.Sequence > own.Sequence {
+				ack = own
+			}
+			m.committed = chain.MaxPosition(m.committed, ack)
+		}
+	}
+}
+
+// TakeCheckpoint returns the state for a write that includes every entry handled so far.
+func (m *Machine) TakeCheckpoint() Checkpoint {
+	m.current.head, m.current.solo = m.head.Position(), chain.Position{}
+	if m.head.Solo && m.head != m.tree.Final() {
+		m.current.solo = m.current.head
+	}
+	return m.current
+}
+
+// NeedsWrite reports whether a vote or a change of State waits for the disk.
+func (m *Machine) NeedsWrite() bool {
+	return m.current.State != m.durable.State || m.current.promise != m.durable.promise || m.current.ack != m.durable.ack
+}
+
+// HandleDurable records that checkpoint is on disk.
+func (m *Machine) HandleDurable(checkpoint Checkpoint) {
+	m.durable = checkpoint
+	m.updateCommitted()
+}
+
+// Resign makes the producer hand over, and never lead again unless it is alone.
+func (m *Machine) Resign() { m.isResigned = true }

@@ -1,0 +1,182 @@
+package rotation
+
+import (
+	"time"
+
+	"github.com/zamora-pay/zanzibar/internal/chain"
+	"github.com/zamora-pay/zanzibar/internal/monotime"
+	"github.com/zamora-pay/zanzibar/internal/wire"
+)
+
+// clockOffsetCreep is added to a peer's least clock offset per status, so that a lasting change of
+// link delay or of clock rate stops counting as delay.
+const clockOffsetCreep = time.Millisecond
+
+// peer is what a producer knows about one other producer.
+type peer struct {
+	index uint8
+	// token is replaced at this producer's start and at each start of the peer. That fences the
+	// promises and acks of earlier incarnations of either.
+	token uint64
+	// status is the newest status, or nil. heardAt is its arrival, and heardSince the start of the
+	// current run of statuses.
+	status     *wire.PeerStatus
+	heardAt    monotime.Time
+	heardSince monotime.Time
+	// leastClockOffset is the local time minus the peer's clock for a status with no queueing delay.
+	leastClockOffset time.Duration
+	roundTrip        time.Duration
+
+	// ownEpochAck is the peer's newest valid ack in the epoch that this producer opened last.
+	ownEpochAck chain.Position
+	// seenPromise and seenAck outlive the peer's incarnation, to detect a rollback of its disk.
+	seenPromise uint64
+	seenAck     chain.Position
+
+	// lastSent is the newest status to the peer, or nil.
+	lastSent *wire.PeerStatus
+}
+
+// hasAnswered reports whether the peer's status echoes the current token, so that its votes count.
+func (p *peer) hasAnswered() bool { return p.status != nil && p.status.EchoToken == p.token }
+
+func (m *Machine) isHeard(now monotime.Time, p *peer) bool {
+	return p.status != nil && now-p.heardAt < m.getTakeoverTimeout()
+}
+
+// isResponsiveVoter reports whether a quorum with the peer is possible now.
+func (m *Machine) isResponsiveVoter(now monotime.Time, p *peer) bool {
+	return m.isHeard(now, p) && p.hasAnswered() && p.status.HearsReceiver && p.status.Voter
+}
+
+// isImpaired reports whether the peer's disk is so much slower than the local one that it must not lead.
+func (m *Machine) isImpaired(p *peer) bool {
+	return m.isMuchSlower(monotime.FromMicroseconds(p.status.DiskLatency), m.diskLatency)
+}
+
+func (m *Machine) isMuchSlower(latency, otherLatency time.Duration) bool {
+	return latency > m.timing.SlowDisk && otherLatency < m.timing.SlowDisk/2
+}
+
+// findPeer returns the first peer in rotation order that matches, or nil.
+func (m *Machine) findPeer(matches func(*peer) bool) *peer {
+	for index := range m.peers {
+		if matches(&m.peers[index]) {
+			return &m.peers[index]
+		}
+	}
+	return nil
+}
+
+func (m *Machine) getPeer(index uint8) *peer {
+	return m.findPeer(func(p *peer) bool { return p.index == index })
+}
+
+// HandleStatus records a status from the producer with index sender.
+func (m *Machine) HandleStatus(now monotime.Time, sender uint8, status *wire.PeerStatus) {
+	p := m.getPeer(sender)
+	if p == nil {
+		return
+	}
+	m.ObservePositions(status.Committed, status.Final)
+	p.seenPromise, p.seenAck = max(p.seenPromise, status.Promise), chain.MaxPosition(p.seenAck, status.Ack)
+	if !m.admitStatus(now, p, status) {
+		return
+	}
+	wasVoter := p.hasAnswered() && p.status.Voter
+	if !m.isHeard(now, p) {
+		p.heardSince = now
+	}
+	p.status, p.heardAt = status, now
+	if entry := m.tree.Get(status.Head.Hash); entry != nil && status.LeadingEpoch != 0 {
+		// The leader's tip may have arrived while this producer could not vote.
+		m.accept(entry)
+	}
+	if !p.hasAnswered() || !status.Voter {
+		return
+	}
+	if !wasVoter && status.Promised == m.election.proposal && status.Promise != status.Promised {
+		// Recovery raised the peer's promise to the proposal, which it therefore cannot grant.
+		m.election.proposal = 0
+	}
+	if status.Ack.Epoch == m.current.ownTip.Epoch && !m.current.ownTip.IsZero() {
+		p.ownEpochAck = status.Ack
+		m.updateCommitted()
+	}
+	if m.role == RoleLeader && status.HearsReceiver && status.Promised <= m.current.Promised {
+		m.election.peerAckAt = now
+		m.election.confirmedAt = max(m.election.confirmedAt, monotime.Time(status.EchoClock))
+	}
+}
+
+// admitStatus fences an earlier incarnation of the peer, and reports whether status is recent. A
+// healed link may deliver statuses that it withheld, which must not pass for a live leader.
+func (m *Machine) admitStatus(now monotime.Time, p *peer, status *wire.PeerStatus) bool {
+	clockOffset := now - time.Duration(status.Clock)
+	if p.status == nil || p.status.Incarnation != status.Incarnation {
+		p.token, p.ownEpochAck, p.leastClockOffset = m.random.Uint64(), chain.Position{}, clockOffset
+		return true
+	}
+	if status.Clock <= p.status.Clock {
+		return false
+	}
+	p.leastClockOffset = min(p.leastClockOffset+clockOffsetCreep, clockOffset)
+	if roundTrip := now - monotime.Time(status.EchoClock); status.EchoToken == p.token && roundTrip < m.timing.MaxStatusDelay*2 {
+		p.leastClockOffset, p.roundTrip = max(p.leastClockOffset, clockOffset-roundTrip), roundTrip
+		return true
+	}
+	return clockOffset-p.leastClockOffset < m.timing.MaxStatusDelay
+}
+
+// SendStatuses sends each peer a status if its contents changed or StatusPeriod has passed.
+func (m *Machine) SendStatuses(now monotime.Time, sender wire.Sender) {
+	status := wire.PeerStatus{
+		Incarnation: m.incarnation, Voter: m.recovery.isVoter, Marked: m.current.Marked || m.durable.Marked,
+		Resigned: m.isResigned, DiskLatency: monotime.ToMicroseconds(m.diskLatency),
+		HighestEpoch: max(m.current.Promised, m.election.proposal), Promised: m.current.Promised,
+		Accepted: m.durable.Accepted, Solo: m.durable.solo, Promise: m.durable.promise, Ack: m.durable.ack,
+		Proposal: m.election.proposal, LeadingSolo: m.role == RoleSolo, Takeover: m.election.takeover,
+		Leader: wire.NoProducer, Head: m.head.Position(), Committed: m.committed, Final: m.knownFinal,
+		HeadSeal: m.schedule.seal.Position(), SealAge: monotime.ToMicroseconds(m.GetSealAge(now)),
+	}
+	if m.election.handover == m.current.Promised {
+		status.Handover = m.election.handover
+	}
+	if m.role == RoleLeader {
+		status.LeadingEpoch = m.current.Promised
+	}
+	if m.hasRecentPeerAck(now) {
+		status.Leader = m.index
+	} else if leader := m.findLiveLeader(now); leader != nil {
+		status.Leader = leader.index
+	}
+	relay := m.findRelay(now)
+	for index := range m.peers {
+		p := &m.peers[index]
+		status.Token, status.SeenPromise, status.SeenAck = p.token, p.seenPromise, p.seenAck
+		status.HearsReceiver, status.Subscribe = m.isHeard(now, p), p == relay
+		status.EchoToken, status.EchoClock, status.Clock = 0, 0, uint64(now)
+		if p.status != nil {
+			status.EchoToken, status.EchoClock = p.status.Token, p.status.Clock
+		}
+		if p.lastSent != nil {
+			if now-monotime.Time(p.lastSent.Clock) < m.timing.StatusPeriod && !isUrgentChange(p, &status) {
+				continue
+			}
+			status.Clock = max(status.Clock, p.lastSent.Clock+1)
+		}
+		p.lastSent = new(status)
+		sender.Send(wire.Address{Node: wire.Producer(p.index), Lane: wire.LanePeer}, p.lastSent)
+	}
+}
+
+// isUrgentChange reports whether status tells the peer something that it may be waiting for.
+func isUrgentChange(p *peer, status *wire.PeerStatus) bool {
+	last := p.lastSent
+	return status.Ack != last.Ack && chain.GetEpochOwner(status.Ack.Epoch) == p.index ||
+		status.Promise != last.Promise || status.Promised != last.Promised || status.Proposal != last.Proposal ||
+		status.Handover != last.Handover || status.LeadingEpoch != last.LeadingEpoch ||
+		status.LeadingSolo != last.LeadingSolo || status.Leader != last.Leader || status.Final != last.Final ||
+		status.Token != last.Token || status.EchoToken != last.EchoToken || status.HearsReceiver != last.HearsReceiver ||
+		status.Voter != last.Voter || status.Subscribe != last.Subscribe || status.Resigned != last.Resigned
+}

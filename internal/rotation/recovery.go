@@ -1,0 +1,103 @@
+package rotation
+
+import (
+	"github.com/zamora-pay/zanzibar/internal/chain"
+	"github.com/zamora-pay/zanzibar/internal/monotime"
+	"github.com/zamora-pay/zanzibar/internal/wire"
+)
+
+// firstStartIntervalCount is how long the producers of a new chain wait for each other, in intervals.
+const firstStartIntervalCount = 10
+
+// recovery is the state of a producer that may not vote yet. A disk cannot tell that it is old, so every
+// start compares it with what the peers hold and with what they have seen from this producer.
+type recovery struct {
+	isVoter bool
+	// listenUntil ends the wait for both peers after a start or a long pause.
+	listenUntil monotime.Time
+	// resumedAt is the end of the last long pause. Statuses from before it say nothing about the present.
+	resumedAt monotime.Time
+	// isBehind is set once anybody has shown a vote of this producer that its disk lacks.
+	isBehind bool
+	// target is a past value of the answers, kept so that catching up does not chase a moving tip.
+	target recoveryTarget
+}
+
+// recoveryTarget is the greatest of each value in the answers of the peers.
+type recoveryTarget struct {
+	promised uint64
+	accepted chain.Position
+	isSet    bool
+	setAt    monotime.Time
+}
+
+// isListening reports whether the producer still waits to hear from both peers before it acts.
+func (m *Machine) isListening(now monotime.Time) bool {
+	if now < m.recovery.listenUntil && m.findPeer(func(p *peer) bool {
+		return !p.hasAnswered() || monotime.Time(p.status.EchoClock) < m.recovery.resumedAt
+	}) == nil {
+		m.recovery.listenUntil = now
+	}
+	return now < m.recovery.listenUntil
+}
+
+// detectPause handles a step that comes more than an interval after the last. The other producers have
+// sealed without this one, so it must not resume its epoch or form a quorum before it has heard them.
+func (m *Machine) detectPause(now monotime.Time) {
+	if now-m.steppedAt > m.timing.Interval {
+		m.logger.Warn("process was paused", "duration", now-m.steppedAt)
+		m.setRole(RoleFollower, "the process was paused")
+		m.election.proposal = 0
+		m.recovery.resumedAt = now
+		m.recovery.listenUntil = max(m.recovery.listenUntil, now+m.timing.MaxSealLateness)
+	}
+	m.steppedAt = now
+}
+
+// ObserveHeartbeat records a heartbeat with a verified author, from any source and of any age.
+func (m *Machine) ObserveHeartbeat(heartbeat *wire.Heartbeat) {
+	m.ObservePositions(heartbeat.Committed, heartbeat.Final)
+	if !m.recovery.isVoter && heartbeat.Producer == m.index && heartbeat.Live &&
+		(heartbeat.Epoch > m.current.Promised || heartbeat.Committed.Outranks(m.current.Accepted)) {
+		m.recovery.isBehind = true
+	}
+}
+
+func (m *Machine) stepRecovery(now monotime.Time) {
+	r := &m.recovery
+	latest := recoveryTarget{isSet: true, setAt: now}
+	answerCount, unmarkedCount := 0, 0
+	for index := range m.peers {
+		p := &m.peers[index]
+		if !p.hasAnswered() {
+			continue
+		}
+		answerCount++
+		if !p.status.Marked {
+			unmarkedCount++
+		}
+		latest.promised = max(latest.promised, p.status.HighestEpoch, p.status.SeenPromise)
+		latest.accepted = chain.MaxPosition(latest.accepted, p.status.Accepted)
+		if p.status.SeenPromise > m.current.Promised || p.status.SeenAck.Outranks(m.current.Accepted) {
+			r.isBehind = true
+		}
+	}
+	isOneAnswerEnough := answerCount > 0 && !m.current.Marked && !r.isBehind && !m.isListening(now)
+	if unmarkedCount < len(m.peers) && !isOneAnswerEnough {
+		r.target = recoveryTarget{}
+		return
+	}
+	if !r.target.isSet || !m.tree.Lacks(latest.accepted) || m.tree.Lacks(r.target.accepted) && now-r.target.setAt > m.timing.Interval {
+		r.target = latest
+	}
+	if m.tree.Lacks(r.target.accepted) {
+		return
+	}
+	m.raisePromised(r.target.promised)
+	m.current.Accepted = chain.MaxPosition(m.current.Accepted, r.target.accepted)
+	m.current.Marked, r.isVoter = false, true
+	m.logger.Info("recovery finished", "answer_count", answerCount, "promised", m.current.Promised, "accepted", m.current.Accepted)
+}
+
+// hasChain reports whether the producer may seal alone. An empty disk first needs a chain from somebody.
+func (m *Machine) hasChain() bool { return !m.current.Marked || m.head.Sequence > 0 }

@@ -1,0 +1,213 @@
+package rotation
+
+import (
+	"time"
+
+	"github.com/zamora-pay/zanzibar/internal/chain"
+	"github.com/zamora-pay/zanzibar/internal/gate"
+	"github.com/zamora-pay/zanzibar/internal/monotime"
+	"github.com/zamora-pay/zanzibar/internal/wire"
+)
+
+// ActionKind is the kind of entry that the owner must write.
+type ActionKind uint8
+
+// The action kinds.
+const (
+	ActionNone ActionKind = iota
+	ActionOpen
+	ActionSeal
+)
+
+// Action tells the owner to write an entry, pass it to HandleOwnEntry, and call Step again.
+type Action struct {
+	Kind ActionKind
+	// Parent, Epoch and IsSolo describe an open.
+	Parent *chain.Entry
+	Epoch  uint64
+	IsSolo bool
+	// Voided holds the accepted entries that the open abandons in favor of a solo chain.
+	Voided []*chain.Entry
+}
+
+// LogEvidence is what the background reader of the log knows. The zero value means "nothing".
+type LogEvidence struct {
+	// IsFresh is set if a majority of the brokers signed a recent nonce.
+	IsFresh bool
+	// Heartbeats holds each producer's newest heartbeat in the log, or nil, and SentAt its local date.
+	Heartbeats [chain.ProducerCount]*wire.Heartbeat
+	SentAt     [chain.ProducerCount]monotime.Time
+}
+
+// Step advances the machine to now. The owner calls it after it has passed in all pending input.
+func (m *Machine) Step(now monotime.Time, diskLatency time.Duration, evidence *LogEvidence) Action {
+	m.diskLatency = diskLatency
+	m.detectPause(now)
+	if now-m.election.backoffAt > m.timing.BackoffReset {
+		m.election.backoff = 0
+	}
+	if !m.recovery.isVoter {
+		m.stepRecovery(now)
+	}
+	isListening := m.isListening(now)
+	if m.recovery.isVoter && !isListening {
+		m.answerProposals(now)
+	}
+	if m.role == RoleLeader {
+		if action := m.stepLeader(now, evidence); m.role != RoleFollower {
+			return action
+		}
+	}
+	hasLiveLeader := m.observeLeaders(now)
+	if m.role == RoleFollower {
+		m.followHead(now, hasLiveLeader)
+	}
+	if hasLiveLeader || isListening {
+		return Action{}
+	}
+	if m.isProposalDue(now) {
+		m.propose(now)
+	}
+	if action, isOpened := m.tryOpen(now); isOpened {
+		return action
+	}
+	if m.role == RoleSolo {
+		return m.sealIfDue(now, evidence)
+	}
+	if m.isSoloDue(now) && m.evaluateGate(now, evidence) != gate.Yield {
+		return m.openSolo("no quorum in time")
+	}
+	return Action{}
+}
+
+func (m *Machine) stepLeader(now monotime.Time, evidence *LogEvidence) Action {
+	if m.isResigned || m.isOwnDiskImpaired(now) {
+		if successor := m.findPeer(func(p *peer) bool { return m.isFitSuccessor(now, p) }); successor != nil {
+			m.handOver(now, successor, "shutting down or the disk is slow")
+			return Action{}
+		}
+	}
+	if timeout := m.getTakeoverTimeout(); now-m.election.peerAckAt > timeout+m.timing.SoloTimeout {
+		// The peers have had their timeouts already, so this producer waits no further.
+		m.setRole(RoleFollower, "no peer ack")
+		m.election.leaderSeenAt = 0
+		return Action{}
+	}
+	if seal := m.schedule.seal; now >= m.GetSealTime() && seal != m.tree.Final() && !seal.Solo && seal.Epoch == m.current.Promised {
+		return m.openSolo("the previous seal is uncommitted")
+	}
+	return m.sealIfDue(now, evidence)
+}
+
+// isOwnDiskImpaired reports whether a responsive peer has a much faster disk.
+func (m *Machine) isOwnDiskImpaired(now monotime.Time) bool {
+	return m.findPeer(func(p *peer) bool {
+		return m.isResponsiveVoter(now, p) && m.isMuchSlower(m.diskLatency, monotime.FromMicroseconds(p.status.DiskLatency))
+	}) != nil
+}
+
+func (m *Machine) sealIfDue(now monotime.Time, evidence *LogEvidence) Action {
+	if now < m.GetSealTime() {
+		return Action{}
+	}
+	if m.evaluateGate(now, evidence) == gate.Yield {
+		m.setRole(RoleFollower, "the log shows another producer advancing a preferred chain")
+		return Action{}
+	}
+	return Action{Kind: ActionSeal}
+}
+
+// observeLeaders notes any producer that leads or is about to, steps back for it if the rules say so,
+// and reports whether it is a live quorum leader.
+func (m *Machine) observeLeaders(now monotime.Time) bool {
+	e := &m.election
+	leader, seenAt := uint8(wire.NoProducer), now
+	if p := m.findLiveLeader(now); p != nil {
+		leader, seenAt = p.index, p.heardAt
+	} else if p := m.findRelay(now); p != nil {
+		leader, seenAt = p.status.Leader, p.heardAt
+	}
+	if leader != wire.NoProducer && (!e.isHandover || e.proposal == 0 || leader != e.lastLeader) {
+		m.withdrawProposal(now, leader)
+		m.setRole(RoleFollower, "another producer is a live leader")
+		e.leaderSeenAt, e.lastLeader, e.mustReopenSolo = seenAt, leader, false
+		return true
+	}
+	if p := m.findCandidate(now); p != nil {
+		e.leaderSeenAt = max(e.leaderSeenAt, p.heardAt)
+	}
+	if p := m.findSoloLeader(now); p != nil {
+		if m.role == RoleSolo && m.isSoloChainPreferred(p.index) {
+			m.setRole(RoleFollower, "another solo chain is preferred")
+		}
+		// A solo leader that can vote is the candidate, because its open loses none of its blocks.
+		if m.role == RoleFollower && (m.isResponsiveVoter(now, p) && e.proposal != m.current.Promised || !m.hasResponsiveVoter(now)) {
+			e.proposal, e.leaderSeenAt, e.lastLeader, e.mustReopenSolo = 0, max(e.leaderSeenAt, p.heardAt), p.index, false
+		}
+	}
+	if m.isOwnDiskImpaired(now) {
+		m.setRole(RoleFollower, "the disk is slow")
+		e.proposal, e.leaderSeenAt = 0, now
+	}
+	return false
+}
+
+func (m *Machine) hasResponsiveVoter(now monotime.Time) bool {
+	return m.findPeer(func(p *peer) bool { return m.isResponsiveVoter(now, p) }) != nil
+}
+
+func (m *Machine) isSoloChainPreferred(producer uint8) bool {
+	preferred := SelectParent(m.tree, m.tree.Best(), m.soloTips)
+	return preferred.Solo && preferred.Producer == producer && preferred != m.tree.Final()
+}
+
+// getTakeoverTime returns when this producer stops waiting for another to lead.
+func (m *Machine) getTakeoverTime() monotime.Time {
+	return m.election.leaderSeenAt + m.getTakeoverTimeout() + time.Duration(m.getOrder())*m.timing.TakeoverStagger
+}
+
+func (m *Machine) isProposalDue(now monotime.Time) bool {
+	return m.recovery.isVoter && !m.isResigned && m.findCandidate(now) == nil && !m.isCopying(now) &&
+		(m.role == RoleSolo || now >= m.getTakeoverTime() || m.election.proposal != 0)
+}
+
+func (m *Machine) isSoloDue(now monotime.Time) bool {
+	e := &m.election
+	switch {
+	case !m.hasChain() || m.isResigned || m.isOwnDiskImpaired(now):
+		return false
+	case e.mustReopenSolo || m.isPastDeadline(now):
+		return true
+	case e.proposal != 0 && now-e.proposedAt >= m.timing.SoloTimeout && now-m.GetSealTime() >= m.timing.MaxSealLateness:
+		return true
+	default:
+		return now >= m.getTakeoverTime()+m.timing.SoloTimeout && !m.hasResponsiveVoter(now)
+	}
+}
+
+func (m *Machine) openSolo(reason string) Action {
+	m.election.takeover = m.random.Uint64()
+	m.beginEpoch(RoleSolo, m.head, reason)
+	return Action{Kind: ActionOpen, Parent: m.head, Epoch: m.head.Epoch, IsSolo: true}
+}
+
+func (m *Machine) evaluateGate(now monotime.Time, evidence *LogEvidence) gate.Verdict {
+	view := gate.View{IsFresh: evidence.IsFresh}
+	for producer, heartbeat := range evidence.Heartbeats {
+		if heartbeat == nil || uint8(producer) == m.index || !heartbeat.Live && !heartbeat.Solo || view.IsPreferred {
+			continue
+		}
+		view.HasClaim = true
+		age := now - evidence.SentAt[producer]
+		if age < m.timing.TakeoverTimeout && m.isOnSchedule(monotime.FromMicroseconds(heartbeat.SealAge)+age) {
+			view.IsAdvancing = true
+			view.IsPreferred = heartbeat.Live && heartbeat.Epoch >= m.current.Accepted.Epoch || m.isSoloChainPreferred(uint8(producer))
+		}
+	}
+	verdict := gate.Evaluate(gate.Input{HasRecentPeerAck: m.hasRecentPeerAck(now), IsPastDeadline: m.isPastDeadline(now), View: view})
+	m.verdictCounts[verdict]++
+	if verdict == gate.Yield {
+		m.election.mustReopenSolo = false
+	}
+	return verdict
+}

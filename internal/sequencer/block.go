@@ -1,0 +1,73 @@
+package sequencer
+
+import (
+	"github.com/zamora-pay/zanzibar/internal/chain"
+)
+
+// openBlock is what the leader accumulates toward the next seal.
+type openBlock struct {
+	epoch  uint64
+	isSolo bool
+	parent *chain.Seal
+	// voidIndex is the index of the first solo open in the block, or nil.
+	voidIndex   *uint32
+	accumulator chain.Accumulator
+	byteCount   int
+}
+
+// Open starts an epoch on the head of the chain, whose newest seal is lastSeal, and returns its open
+// entry. voided holds the entries that a void mark in that chain cancels.
+func (s *Sequencer) Open(epoch uint64, isSolo bool, lastSeal *chain.Entry, voided []*chain.Entry) *chain.Entry {
+	s.block.epoch, s.block.isSolo = epoch, isSolo
+	s.startBlock(lastSeal)
+	open := chain.NewOpen(s.newHeader(chain.KindOpen), s.signer)
+	s.chain.Extend(open)
+	tail := s.chain.Tail()
+	for _, entry := range tail[len(tail)-1-int(open.Offset):] {
+		if entry.Kind == chain.KindOpen && entry.Solo && s.block.voidIndex == nil {
+			s.block.voidIndex = new(entry.Count)
+		}
+		if entry.Kind != chain.KindBatch {
+			continue
+		}
+		for _, payment := range chain.IteratePayments([]*chain.Entry{entry}) {
+			s.block.accumulator.Add(payment.Hash)
+			s.block.byteCount += chain.GetBatchRecordBytes(payment)
+		}
+		s.roots.Add(entry, s.chain.GetChanges(entry))
+	}
+	s.queueVoids(voided)
+	return open
+}
+
+func (s *Sequencer) queueVoids(voided []*chain.Entry) {
+	for _, entry := range voided {
+		for index, payment := range chain.IteratePayments([]*chain.Entry{entry}) {
+			slot := chain.Slot{Block: entry.Block, Index: index}
+			if current := chain.FindPayment(s.chain.Tail(), slot); !entry.Solo && (current == nil || current.Hash != payment.Hash) {
+				s.voids = append(s.voids, chain.Notice{Hash: payment.Hash, Voided: slot})
+			}
+		}
+	}
+}
+
+// Seal returns the seal of the open block, and starts the next block.
+func (s *Sequencer) Seal(unixTime uint64) *chain.Entry {
+	seal := chain.NewSeal(s.newHeader(chain.KindSeal), &chain.SealParameters{
+		Genesis: s.genesis, Parent: s.block.parent, Roots: s.roots.Finish(), UnixTime: unixTime, VoidIndex: s.block.voidIndex,
+	}, s.signer)
+	s.chain.Extend(seal)
+	s.startBlock(seal)
+	return seal
+}
+
+func (s *Sequencer) startBlock(lastSeal *chain.Entry) {
+	s.block = openBlock{epoch: s.block.epoch, isSolo: s.block.isSolo, parent: lastSeal.Seal()}
+	s.roots.Reset(&s.block.parent.State)
+}
+
+func (s *Sequencer) newHeader(kind chain.Kind) chain.EntryHeader {
+	header := chain.NewChildHeader(s.chain.Head(), kind)
+	header.Producer, header.Epoch, header.Solo = s.index, s.block.epoch, s.block.isSolo
+	return header
+}

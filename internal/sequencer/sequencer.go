@@ -1,0 +1,234 @@
+// Package sequencer admits payments in arrival order, executes them, and builds the leader's entries.
+// There is no mempool: a payment is sequenced on arrival, or waits at most MaxWait for an earlier nonce
+// or for funds. The package is deterministic and has no goroutine, clock, socket or file.
+package sequencer
+
+import (
+	"errors"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/zamora-pay/zanzibar/internal/chain"
+	"github.com/zamora-pay/zanzibar/internal/execution"
+	"github.com/zamora-pay/zanzibar/internal/ledger"
+	"github.com/zamora-pay/zanzibar/internal/monotime"
+	"github.com/zamora-pay/zanzibar/internal/wire"
+)
+
+const (
+	// MaxWait bounds the wait of a payment for an earlier nonce or for funds.
+	MaxWait = 2 * time.Second
+	// maxQueueTime bounds the wait for a leader or for room in a block.
+	maxQueueTime = MaxWait + 500*time.Millisecond
+	// expiryPeriod is the least time between two scans of the parking table.
+	expiryPeriod = 20 * time.Millisecond
+	// maxBatchRequestCount bounds the work of one CutBatch, which a seal may have to wait for.
+	maxBatchRequestCount = 4096
+)
+
+// RootBuilder computes the roots of the open block. See package commitment.
+type RootBuilder interface {
+	Reset(parent *chain.Lattice)
+	Add(batch *chain.Entry, changes []ledger.Change)
+	Finish() chain.Roots
+}
+
+// Refused is a request with the reason why it was not sequenced.
+type Refused struct {
+	Request *Request
+	Refusal wire.Refusal
+}
+
+// Sequencer holds a producer's pending requests and, while the producer leads, its open block.
+type Sequencer struct {
+	genesis *chain.Genesis
+	index   uint8
+	signer  chain.Signer
+	chain   *execution.Chain
+	roots   RootBuilder
+
+	inbox   inbox
+	parking parking
+	// rejections holds requests whose RejectIf matched, and voids the void notices, until CutNotices.
+	rejections []*Request
+	voids      []chain.Notice
+	refused    []Refused
+	block      openBlock
+
+	// sequenced and payments are scratch space of CutBatch.
+	sequenced []*Request
+	payments  []*chain.Payment
+}
+
+// New returns the sequencer of the producer with that index.
+func New(genesis *chain.Genesis, index uint8, signer chain.Signer, executed *execution.Chain, roots RootBuilder) *Sequencer {
+	return &Sequencer{
+		genesis: genesis, index: index, signer: signer, chain: executed, roots: roots,
+		parking: parking{bySender: map[common.Address][]*Request{}},
+	}
+}
+
+// Add queues a request, or refuses it if the queue is full.
+func (s *Sequencer) Add(request *Request) {
+	if !s.inbox.add(request) {
+		s.RefuseUnavailable(request, "the producer's queue is full")
+	}
+}
+
+// RefuseUnavailable refuses a request that the caller holds, for a reason that is not the payment's.
+func (s *Sequencer) RefuseUnavailable(request *Request, message string) {
+	s.refused = append(s.refused, Refused{request, wire.Refusal{Hash: request.Payment.Hash, Code: wire.RefusalUnavailable, Message: message}})
+}
+
+// TakeRefused returns the refusals since the last call, after it has refused the requests that waited too long.
+func (s *Sequencer) TakeRefused(now monotime.Time) []Refused {
+	for request := s.inbox.takeOlderThan(now - maxQueueTime); request != nil; request = s.inbox.takeOlderThan(now - maxQueueTime) {
+		s.RefuseUnavailable(request, "no leader sequenced the payment in time")
+	}
+	refused := s.refused
+	s.refused = nil
+	return refused
+}
+
+// Abdicate drops the open block of a producer that no longer leads, and queues its parked requests for TakeForForwarding.
+func (s *Sequencer) Abdicate(now monotime.Time) {
+	s.parking.nextDeadline = 0
+	s.parking.resumeExpired(now+MaxWait, &s.inbox)
+	for _, request := range s.rejections {
+		s.inbox.resume(request)
+	}
+	s.rejections, s.voids = nil, nil
+}
+
+// TakeForForwarding removes and returns the next request that a follower may pass on, or nil.
+func (s *Sequencer) TakeForForwarding(now monotime.Time) *Request {
+	request := s.inbox.take(now, func(*Request) bool { return true })
+	if request != nil {
+		s.inbox.charge(now, request)
+	}
+	return request
+}
+
+// GetWakeTime returns when queued requests can make progress without further input, or false.
+func (s *Sequencer) GetWakeTime(now monotime.Time) (monotime.Time, bool) {
+	hasLarge := s.inbox.large.peek() != nil || s.inbox.resumedLarge.peek() != nil
+	return s.inbox.largeReadyAt, hasLarge && s.inbox.largeReadyAt > now
+}
+
+// CutBatch executes queued requests and returns the batch of those that were valid, or nil, with their
+// requests. The slice is valid until the next call. The batch is cut by encoded bytes, so it is never
+// larger than the brokers' record limit.
+func (s *Sequencer) CutBatch(now monotime.Time) (*chain.Entry, []*Request) {
+	s.parking.resumeExpired(now, &s.inbox)
+	header := s.newHeader(chain.KindBatch)
+	batchBytes, gasUsed := chain.EntryOverheadBytes, header.GasUsed
+	fits := func(request *Request) bool {
+		recordBytes := chain.GetBatchRecordBytes(request.Payment)
+		byteLimit, gasLimit := s.genesis.BlockByteLimit, s.genesis.BlockGasLimit
+		if request.isLarge() && s.block.byteCount > 0 {
+			// Half of each block stays free for small payments.
+			byteLimit, gasLimit = byteLimit/2, gasLimit/2
+		}
+		return uint64(batchBytes+recordBytes) <= s.genesis.RecordByteLimit &&
+			uint64(s.block.byteCount+recordBytes) <= byteLimit && gasUsed+request.Payment.GasUsed <= gasLimit
+	}
+	clear(s.sequenced)
+	clear(s.payments)
+	s.sequenced, s.payments = s.sequenced[:0], s.payments[:0]
+	firstRefusal := len(s.refused)
+	for range maxBatchRequestCount {
+		request := s.inbox.take(now, fits)
+		if request == nil {
+			break
+		}
+		if s.execute(now, request) {
+			recordBytes := chain.GetBatchRecordBytes(request.Payment)
+			batchBytes, s.block.byteCount, gasUsed = batchBytes+recordBytes, s.block.byteCount+recordBytes, gasUsed+request.Payment.GasUsed
+			s.sequenced, s.payments = append(s.sequenced, request), append(s.payments, request.Payment)
+		}
+	}
+	var batch *chain.Entry
+	if len(s.payments) > 0 {
+		batch = chain.NewBatch(header, s.payments, &s.block.accumulator, s.signer)
+		s.chain.Extend(batch)
+		s.roots.Add(batch, s.chain.GetChanges(batch))
+	}
+	for index := firstRefusal; index < len(s.refused); index++ {
+		if refusal := &s.refused[index].Refusal; refusal.Code != wire.RefusalUnavailable {
+			refusal.At = s.chain.Head().Position()
+		}
+	}
+	return batch, s.sequenced
+}
+
+// execute applies, parks or refuses request, and reports whether it was applied.
+func (s *Sequencer) execute(now monotime.Time, request *Request) bool {
+	payment := request.Payment
+	err := s.chain.Ledger().Apply(payment)
+	if err == nil {
+		s.inbox.charge(now, request)
+		if len(s.parking.bySender) > 0 {
+			s.parking.resumeWhile(payment.Sender, &s.inbox, func(parked *Request) bool { return parked.Payment.Nonce <= payment.Nonce+1 })
+			s.parking.resumeWhile(payment.To, &s.inbox, func(parked *Request) bool { return parked.lacksFunds })
+		}
+		return true
+	}
+	cause, code := classifyRefusal(err)
+	if code == request.RejectIf {
+		s.rejections = append(s.rejections, request)
+		return false
+	}
+	if (code == wire.RefusalNonceTooHigh || code == wire.RefusalInsufficientFunds) && now < request.GetDeadline() {
+		request.lacksFunds = code == wire.RefusalInsufficientFunds
+		request.isUnknownSender = cause.ExpectedNonce == 0 && cause.Balance.IsZero()
+		if s.parking.add(request) {
+			return false
+		}
+		if !request.isUnknownSender {
+			s.RefuseUnavailable(request, "too many payments wait for an earlier nonce or for funds")
+			return false
+		}
+	}
+	s.refused = append(s.refused, Refused{request, wire.Refusal{Hash: payment.Hash, Code: code, Message: err.Error(), ExpectedNonce: cause.ExpectedNonce}})
+	return false
+}
+
+func classifyRefusal(err error) (*ledger.RefusalError, wire.RefusalCode) {
+	cause, _ := errors.AsType[*ledger.RefusalError](err)
+	switch {
+	case errors.Is(err, ledger.ErrNonceTooLow):
+		return cause, wire.RefusalNonceTooLow
+	case errors.Is(err, ledger.ErrNonceTooHigh):
+		return cause, wire.RefusalNonceTooHigh
+	case errors.Is(err, ledger.ErrInsufficientFunds):
+		return cause, wire.RefusalInsufficientFunds
+	default:
+		return cause, wire.RefusalRejected
+	}
+}
+
+// CutNotices returns the next entry of pending voids and rejections, or nil.
+func (s *Sequencer) CutNotices() *chain.Entry {
+	voidCount := min(len(s.voids), chain.MaxNoticesPerEntry)
+	notices := s.voids[:voidCount:voidCount]
+	s.voids = s.voids[voidCount:]
+	for ; len(s.rejections) > 0 && len(notices) < chain.MaxNoticesPerEntry; s.rejections = s.rejections[1:] {
+		// Later payments of the batch may have changed the verdict, or may include this very payment.
+		request := s.rejections[0]
+		if cause, code := classifyRefusal(s.chain.Ledger().Check(request.Payment)); cause != nil && code == request.RejectIf {
+			notices = append(notices, chain.Notice{Hash: request.Payment.Hash, Rejection: cause.Reason.Error()})
+		} else {
+			s.inbox.resume(request)
+		}
+	}
+	if len(notices) == 0 {
+		return nil
+	}
+	for _, notice := range notices {
+		s.chain.Ledger().ApplyNotice(notice)
+	}
+	entry := chain.NewNoticeEntry(s.newHeader(chain.KindNotice), notices, s.signer)
+	s.chain.Extend(entry)
+	return entry
+}

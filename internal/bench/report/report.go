@@ -25,7 +25,9 @@ type Report struct {
 	PaymentCount  int            `json:"paymentCount"`
 	OutcomeCounts map[string]int `json:"outcomeCounts"`
 	ResendCount   int            `json:"resendCount"`
-	OfferedRate   float64        `json:"offeredRate"`
+	// StrandedCount is the number of valid payments that no resend got accepted.
+	StrandedCount int     `json:"strandedCount"`
+	OfferedRate   float64 `json:"offeredRate"`
 	// Goodput is the rate of confirmations during the load, resent payments included.
 	Goodput float64 `json:"goodput"`
 	// Latency runs from the scheduled send to the preconfirmation or the final receipt. It leaves out bursts.
@@ -166,6 +168,9 @@ func (r *Report) addPayments(history *checker.History) {
 		payment := &history.Payments[index]
 		outcomeCounts[payment.Outcome]++
 		r.ResendCount += max(0, int(payment.AttemptCount)-1)
+		if payment.Outcome < checker.OutcomeInvalid && payment.Flags&(checker.FlagFailed|checker.FlagHeld) != 0 && payment.Flags&checker.FlagConflict == 0 {
+			r.StrandedCount++
+		}
 		if payment.Outcome.IsConfirmed() && payment.AnsweredAt() <= history.Duration {
 			confirmedCount++
 		}

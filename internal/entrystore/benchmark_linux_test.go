@@ -1,7 +1,10 @@
 package entrystore
 
 import (
+	"context"
+	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -10,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
@@ -128,5 +132,49 @@ func BenchmarkStore(b *testing.B) {
 				})
 			})
 		}
+	}
+}
+
+// BenchmarkBesideSnapshots measures the stores while a file of 128 MiB is written to the same disk.
+func BenchmarkBesideSnapshots(b *testing.B) {
+	snapshot := make([]byte, 128<<20)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(snapshot)
+	writeSmoothly := func(bytesPerSecond int) func(string) error {
+		return func(path string) error {
+			return diskio.WriteFile(path, func(file io.Writer) error {
+				_, err := diskio.LimitWriter(context.Background(), file, diskio.NewByteLimiter(bytesPerSecond)).Write(snapshot)
+				return err
+			})
+		}
+	}
+	for _, background := range []struct {
+		name  string
+		write func(path string) error
+	}{
+		{"none", func(string) error { return nil }},
+		{"fsync", func(path string) error {
+			return errors.Join(os.WriteFile(path, snapshot, diskio.FileMode), diskio.SyncPath(path))
+		}},
+		{"smooth-128MiB/s", writeSmoothly(128 << 20)},
+	} {
+		b.Run(background.name, func(b *testing.B) {
+			entries, directory := slices.Repeat([]*chain.Entry{newEntry(1, 1000)}, 100), b.TempDir()
+			var group sync.WaitGroup
+			defer group.Wait()
+			startBackground := sync.OnceFunc(func() {
+				group.Go(func() { assert.NoError(b, background.write(filepath.Join(directory, "snapshot"))) })
+			})
+			measureWriters(b, 2*benchmarkDuration, func(directory string) func(int) error {
+				store, _, err := Open(directory, Options{})
+				require.NoError(b, err)
+				b.Cleanup(func() { _ = store.Close() })
+				waitForSpares(b, store)
+				store.Trim(2)
+				return func(itemCount int) error {
+					startBackground()
+					return store.Write(entries[:itemCount], nil)
+				}
+			})
+		})
 	}
 }

@@ -1,0 +1,81 @@
+package archive
+
+import (
+	"archive/tar"
+	"bytes"
+	"hash/crc32"
+	"path/filepath"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/stretchr/testify/require"
+
+	"github.com/zamora-pay/zanzibar/internal/datadir"
+	"github.com/zamora-pay/zanzibar/internal/wire"
+)
+
+func TestBackupRestoresAnUninitializedProducer(t *testing.T) {
+	t.Parallel()
+	final := newTestChain(t, 30)
+	node, genesisHash, path := wire.Producer(2), final.network.Genesis.ComputeHash(), t.TempDir()
+	producer := final.startProducer(t, Options{}).advance(10)
+	producer.stop()
+	producer = final.startProducer(t, Options{Directory: producer.options.Directory}).advance(30)
+	var backup bytes.Buffer
+	require.NoError(t, producer.WriteBackup(t.Context(), &backup, producer))
+	encoded := backup.Bytes()
+	require.NoError(t, datadir.Initialize(path, node, genesisHash))
+
+	corrupt := bytes.Clone(encoded)
+	corrupt[len(corrupt)/2]++
+	for name, invalid := range map[string][]byte{
+		"empty": nil, "cut in a file": encoded[:len(encoded)/2], "no checksum": encoded[:len(encoded)-4*512], "corrupt": corrupt,
+	} {
+		_, err := RestoreBackup(bytes.NewReader(invalid), path, node, genesisHash)
+		require.ErrorIs(t, err, ErrInvalidBackup, name)
+	}
+	_, err := RestoreBackup(bytes.NewReader(encoded), t.TempDir(), node, common.Hash{1})
+	require.ErrorIs(t, err, ErrInvalidBackup)
+
+	height, err := RestoreBackup(bytes.NewReader(encoded), path, node, genesisHash)
+	require.NoError(t, err)
+	require.Equal(t, uint64(30), height)
+	_, err = RestoreBackup(bytes.NewReader(encoded), path, node, genesisHash)
+	require.ErrorIs(t, err, datadir.ErrNotEmpty)
+
+	directory, err := datadir.Open(path, node, genesisHash)
+	require.NoError(t, err)
+	defer directory.Close()
+	require.False(t, directory.IsInitialized())
+	restored := final.startProducer(t, Options{Directory: directory.ArchivePath()})
+	require.Equal(t, uint64(30), restored.finalHeight.Load())
+	restored.waitUntilComplete()
+	final.checkReader(t, restored, 0, 30)
+}
+
+func encodeBackup(t testing.TB, fileName string) []byte {
+	var stream bytes.Buffer
+	backup := &backupWriter{tar.NewWriter(&stream), crc32.NewIEEE()}
+	require.NoError(t, backup.addJSON(manifestName, manifest{FormatVersion: BackupFormatVersion}))
+	require.NoError(t, backup.addJSON(fileName, "contents"))
+	require.NoError(t, backup.addJSON(checksumName, backup.checksum.Sum32()))
+	require.NoError(t, backup.tar.Close())
+	return stream.Bytes()
+}
+
+func TestRestoreRefusesUnexpectedNames(t *testing.T) {
+	for _, name := range []string{"../identity.json", "blocks/../../initialized", "blocks/..", "blocks/a/b", "blocks", "entries/1"} {
+		_, err := RestoreBackup(bytes.NewReader(encodeBackup(t, name)), filepath.Join(t.TempDir(), "data"), wire.Producer(0), common.Hash{})
+		require.ErrorIs(t, err, ErrInvalidBackup, name)
+	}
+}
+
+func FuzzRestoreBackup(f *testing.F) {
+	f.Add(encodeBackup(f, "blocks/file"))
+	f.Fuzz(func(t *testing.T, stream []byte) {
+		path := t.TempDir()
+		_, err := RestoreBackup(bytes.NewReader(stream), path, wire.Producer(0), common.Hash{})
+		archives, _ := filepath.Glob(filepath.Join(path, "archive*"))
+		require.Equal(t, err == nil, len(archives) == 1)
+	})
+}

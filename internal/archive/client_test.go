@@ -1,0 +1,211 @@
+package archive
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"math"
+	"net/http"
+	"net/http/httptest"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/stretchr/testify/require"
+
+	"github.com/zamora-pay/zanzibar/internal/chain"
+	"github.com/zamora-pay/zanzibar/internal/chainview"
+	"github.com/zamora-pay/zanzibar/internal/wire"
+)
+
+func hang(request *http.Request) {
+	_, _ = io.Copy(io.Discard, request.Body)
+	<-request.Context().Done()
+}
+
+func TestClientFailsOver(t *testing.T) {
+	t.Parallel()
+	final := newTestChain(t, 5)
+	healthy := final.startProducer(t, Options{}).advance(5)
+	for name, serve := range map[string]http.HandlerFunc{
+		"no headers": func(_ http.ResponseWriter, request *http.Request) { hang(request) },
+		"stalled body": func(writer http.ResponseWriter, request *http.Request) {
+			writer.Header().Set("Content-Length", "100000")
+			_, _ = writer.Write(final.encodeSnapshot(t, 5)[:100])
+			_ = http.NewResponseController(writer).Flush()
+			hang(request)
+		},
+		"aborted": func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) },
+		"refused": func(writer http.ResponseWriter, _ *http.Request) { writer.WriteHeader(http.StatusServiceUnavailable) },
+		"pruned":  func(writer http.ResponseWriter, _ *http.Request) { writer.WriteHeader(http.StatusGone) },
+		"wrong block": func(writer http.ResponseWriter, _ *http.Request) {
+			encoded := chain.MustEncodeRLP(final.blocks[2])
+			writer.Header().Set("Content-Length", strconv.Itoa(len(encoded)))
+			_, _ = writer.Write(encoded)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var requestCount atomic.Int64
+			faulty := startServer(t, func(writer http.ResponseWriter, request *http.Request) {
+				requestCount.Add(1)
+				serve(writer, request)
+			})
+			newClient := func() *Client {
+				client := final.newClient(faulty, healthy.endpoint)
+				client.getLeader = func() (wire.NodeID, bool) { return wire.Producer(1), true }
+				return client
+			}
+			block, err := newClient().GetBlock(t.Context(), 3)
+			require.NoError(t, err)
+			require.Equal(t, final.blocks[3].SealEntry().Hash, block.SealEntry().Hash)
+			accounts, seal, err := newClient().DownloadSnapshot(t.Context())
+			require.NoError(t, err)
+			require.Equal(t, final.encodeSnapshot(t, 5), encodeLedger(t, accounts, seal))
+			height, err := newClient().GetHeight(t.Context())
+			require.NoError(t, err)
+			require.Equal(t, uint64(5), height)
+			waitUntil(t, func() bool { return requestCount.Load() > 0 })
+		})
+	}
+}
+
+func TestPrunedNeedsEveryProducer(t *testing.T) {
+	t.Parallel()
+	final := newTestChain(t, 1)
+	pruned := startServer(t, func(writer http.ResponseWriter, _ *http.Request) { writer.WriteHeader(http.StatusGone) })
+	silent := startServer(t, func(_ http.ResponseWriter, request *http.Request) { hang(request) })
+	_, err := final.newClient(pruned, silent).GetBlock(t.Context(), 1)
+	require.ErrorIs(t, err, chainview.ErrUnavailable)
+	require.NotErrorIs(t, err, chainview.ErrPruned)
+}
+
+func TestClientTakesTheGreatestCertificate(t *testing.T) {
+	t.Parallel()
+	final := newTestChain(t, 1)
+	first, second := final.startProducer(t, Options{}).advance(1), final.startProducer(t, Options{}).advance(1)
+	greater := &chain.Certificate{Prefix: chain.Prefix{Position: chain.Position{Block: 1, Count: 1000}}, Acks: []chain.BrokerAck{}}
+	second.PutCertificate(greater)
+	second.PutCertificate(&chain.Certificate{Prefix: chain.Prefix{Position: chain.Position{Block: 1, Count: 999}}})
+	synctest.Test(t, func(t *testing.T) {
+		certificate, err := final.newClient(serveInMemory(first), serveInMemory(second)).GetCertificate(t.Context(), 1)
+		require.NoError(t, err)
+		require.Equal(t, greater, certificate)
+	})
+}
+
+type transportFunc func(*http.Request) (*http.Response, error)
+
+func (f transportFunc) RoundTrip(request *http.Request) (*http.Response, error) { return f(request) }
+
+// serveInMemory returns an endpoint without sockets, which runs on the virtual clock of synctest.
+func serveInMemory(producer *testProducer, beforeRequest ...func()) Endpoint {
+	handler := NewHandler(producer.Store, producer)
+	return Endpoint{BaseURL: "http://producer", Client: &http.Client{Transport: transportFunc(func(request *http.Request) (*http.Response, error) {
+		for _, observe := range beforeRequest {
+			observe()
+		}
+		recorder := httptest.NewRecorder()
+		handler.ServeHTTP(recorder, request)
+		answer := recorder.Result()
+		answer.ContentLength = int64(recorder.Body.Len())
+		return answer, nil
+	})}}
+}
+
+func TestClientSparesTheLeaderAndSharesFetches(t *testing.T) {
+	t.Parallel()
+	final := newTestChain(t, 3)
+	producer := final.startProducer(t, Options{}).advance(3)
+	synctest.Test(t, func(t *testing.T) {
+		var requestCounts [3]atomic.Int64
+		var endpoints []Endpoint
+		for index := range requestCounts {
+			endpoints = append(endpoints, serveInMemory(producer, func() {
+				requestCounts[index].Add(1)
+				time.Sleep(time.Millisecond)
+			}))
+		}
+		client := final.newClient(endpoints...)
+		client.getLeader = func() (wire.NodeID, bool) { return wire.Producer(1), true }
+
+		var group sync.WaitGroup
+		for range 50 {
+			group.Go(func() {
+				if _, err := client.GetBlock(t.Context(), 2); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		group.Wait()
+		_, err := client.GetSeal(t.Context(), 2)
+		require.NoError(t, err)
+		for range 9 {
+			_, err := client.FindPayment(t.Context(), common.Hash{1}, 3)
+			require.NoError(t, err)
+		}
+		require.Equal(t, []int64{5, 0, 5}, []int64{requestCounts[0].Load(), requestCounts[1].Load(), requestCounts[2].Load()})
+	})
+}
+
+func TestCacheEvictsByBytes(t *testing.T) {
+	block := newTestChain(t, 1).blocks[1]
+	blocks := newCache(2 * block.EstimateMemory())
+	for number := range uint64(3) {
+		blocks.add(cacheKey{number: number}, block)
+	}
+	require.Equal(t, []cacheKey{{number: 1}, {number: 2}}, blocks.mu.blocks.Keys())
+}
+
+func TestBudgetBoundsWorkAndRefusesTheRest(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const workDuration = 300 * time.Microsecond
+		lookups := newBudget(lookupLimits)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		var servedCount, refusedCount atomic.Int64
+		var group sync.WaitGroup
+		for range 2 * lookupLimits.maxQueued {
+			group.Go(func() {
+				for ctx.Err() == nil {
+					release, err := lookups.acquire(ctx)
+					if err != nil {
+						refusedCount.Add(1)
+						time.Sleep(50 * time.Millisecond)
+						continue
+					}
+					time.Sleep(workDuration)
+					servedCount.Add(1)
+					release(workDuration)
+				}
+			})
+		}
+		group.Wait()
+		require.InEpsilon(t, 0.5, (time.Duration(servedCount.Load()) * workDuration).Seconds(), 0.02)
+		require.Positive(t, refusedCount.Load())
+	})
+}
+
+func FuzzHandler(f *testing.F) {
+	final := newTestChain(f, 3)
+	store, err := Open(Options{Directory: f.TempDir(), Genesis: final.network.Genesis})
+	require.NoError(f, err)
+	defer store.Close()
+	require.NoError(f, store.storeBlocks(f.Context(), store.blocks.NewWriter(), final.blocks[1:]))
+	store.height.Store(math.MaxUint64) // No query waits for the writer.
+	handler := NewHandler(store, fixedSource{final.blocks[0].SealEntry(), final.encodeSnapshot(f, 0), func() {}})
+	methods := []string{statusMethod, snapshotMethod, blockMethod, sealMethod, blockNumberMethod, paymentMethod, certificateMethod, voidsMethod, paymentsMethod}
+	for index := range methods {
+		f.Add(uint8(index), chain.MustEncodeRLP(&query{Height: 2, Address: getFirstPayment(final, 1).To, Limit: 3}))
+		f.Add(uint8(index), chain.MustEncodeRLP(&query{Height: math.MaxUint64, From: chain.Slot{Block: math.MaxUint64, Index: math.MaxUint32}}))
+	}
+	f.Fuzz(func(t *testing.T, methodIndex uint8, body []byte) {
+		recorder := httptest.NewRecorder()
+		handler.ServeHTTP(recorder, httptest.NewRequest(http.MethodPost, PathPrefix+methods[int(methodIndex)%len(methods)], bytes.NewReader(body)))
+		require.Contains(t, []int{http.StatusOK, http.StatusNoContent, http.StatusBadRequest, http.StatusServiceUnavailable}, recorder.Code)
+	})
+}

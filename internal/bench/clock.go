@@ -1,9 +1,8 @@
 package bench
 
 import (
+	"runtime"
 	"time"
-
-	"golang.org/x/sys/unix"
 )
 
 // clock measures monotonic time from the start of the load.
@@ -13,11 +12,26 @@ type clock struct {
 
 func (c *clock) getTime() time.Duration { return time.Since(c.origin) }
 
-// sleepUntil blocks the calling thread until target, or until a signal arrives. It overshoots by
-// about 60 µs, where a Go timer in an idle process overshoots by up to 1 ms.
-func (c *clock) sleepUntil(target time.Duration) {
-	if remaining := target - c.getTime(); remaining > 0 {
-		timeout := unix.NsecToTimeval(remaining.Nanoseconds())
-		_, _ = unix.Select(0, nil, nil, nil, &timeout)
+// pacer waits for the scheduled times of one goroutine.
+type pacer struct {
+	*clock
+	timer      *preciseTimer
+	isSpinning bool
+}
+
+func newPacer(clock *clock, isSpinning bool) *pacer {
+	return &pacer{clock: clock, timer: newPreciseTimer(), isSpinning: isSpinning}
+}
+
+func (p *pacer) waitUntil(target time.Duration) {
+	if p.isSpinning {
+		// The writers that the caller has just woken run on this thread, and wait for no other to wake.
+		runtime.Gosched()
+		for p.getTime() < target {
+		}
+	} else if remaining := target - p.getTime(); remaining > 0 {
+		p.timer.sleep(remaining)
 	}
 }
+
+func (p *pacer) close() { p.timer.close() }

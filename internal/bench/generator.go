@@ -87,6 +87,8 @@ func newGenerator(r *run) *generator {
 // sendPayments sends on schedule until the plan or loadContext ends, and then resends until every
 // payment has an answer or the drain timeout passes. It calls onLoadEnd between the two.
 func (g *generator) sendPayments(loadContext context.Context, onLoadEnd func()) {
+	pacer := newPacer(g.clock, g.workload.IsSpinning)
+	defer pacer.close()
 	payments := g.plan.payments
 	coalesceInterval := g.workload.getCoalesceInterval(g.workload.Rate)
 	outgoing := make([][]uint32, len(g.connections))
@@ -134,7 +136,7 @@ func (g *generator) sendPayments(loadContext context.Context, onLoadEnd func()) 
 		if isLoading && g.mu.dueCount < len(payments) {
 			wakeAt = min(wakeAt, payments[g.mu.dueCount].ScheduledAt)
 		}
-		g.sleepUntil(max(wakeAt, now+coalesceInterval))
+		pacer.waitUntil(max(wakeAt, now+coalesceInterval))
 	}
 }
 

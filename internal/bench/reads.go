@@ -63,10 +63,12 @@ func newReadGenerator(r *run) *readGenerator {
 
 // sendReads sends the reads on schedule until ctx ends, and returns how many it sent.
 func (g *readGenerator) sendReads(ctx context.Context, coalesceInterval time.Duration) int {
+	pacer := newPacer(g.clock, false)
+	defer pacer.close()
 	outgoing := make([][]uint32, len(g.connections))
 	sentCount := 0
 	for now := g.getTime(); sentCount < len(g.reads) && ctx.Err() == nil; {
-		g.sleepUntil(min(max(g.reads[sentCount].ScheduledAt, now+coalesceInterval), now+time.Second))
+		pacer.waitUntil(min(max(g.reads[sentCount].ScheduledAt, now+coalesceInterval), now+time.Second))
 		for now = g.getTime(); sentCount < len(g.reads) && g.reads[sentCount].ScheduledAt <= now; sentCount++ {
 			outgoing[sentCount%len(outgoing)] = append(outgoing[sentCount%len(outgoing)], uint32(sentCount))
 		}

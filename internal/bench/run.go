@@ -26,6 +26,8 @@ const (
 	// The load starts connectTime, and connectTimePerStream for each reader and merchant, after they begin to connect.
 	connectTime          = 300 * time.Millisecond
 	connectTimePerStream = time.Millisecond
+	// wakeMargin is how early the coarse sleep before the load ends.
+	wakeMargin = 5 * time.Millisecond
 	// catchUpTimeout bounds the wait for readers and merchants after the load.
 	catchUpTimeout = 30 * time.Second
 )
@@ -190,7 +192,7 @@ func (r *run) execute(ctx context.Context) (*checker.History, error) {
 
 	var scriptErr error
 	var load sync.WaitGroup
-	r.sleepUntil(-time.Millisecond)
+	sleep(ctx, -r.getTime()-wakeMargin)
 	load.Go(func() { r.history.Usage = r.measureUsage(loadContext) })
 	load.Go(func() {
 		sentCount := reads.sendReads(loadContext, r.workload.getCoalesceInterval(r.workload.ReadRate))

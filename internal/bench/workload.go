@@ -39,6 +39,9 @@ type Workload struct {
 	UsesProvisional  bool
 	BatchSize        int
 	CoalesceInterval time.Duration
+	// IsSpinning cuts the scheduling lag, because no thread has to wake. It is off because it takes a
+	// whole core. Turn it on to measure latencies of a few milliseconds. See journal/load-generator.md.
+	IsSpinning       bool
 	ConfirmationWait time.Duration
 	ResendBudget     float64
 	DrainTimeout     time.Duration
@@ -80,6 +83,7 @@ func (w *Workload) RegisterFlags(flags *pflag.FlagSet) {
 	flags.BoolVar(&w.UsesProvisional, "provisional", false, "send to the path /provisional")
 	flags.IntVar(&w.BatchSize, "batch", 1, "payments in one JSON-RPC batch, which share a scheduled time")
 	flags.DurationVar(&w.CoalesceInterval, "coalesce", 0, "least time between writes, counted in the latency (default: 1ms above 10,000 calls/s)")
+	flags.BoolVar(&w.IsSpinning, "spin", false, "busy-wait between sends: less scheduling lag, at the cost of one core")
 	flags.DurationVar(&w.ConfirmationWait, "wait", 5*time.Second, "how long a node may hold a call for its confirmation")
 	flags.Float64Var(&w.ResendBudget, "resend-budget", 1, "bound on resends per second, as a multiple of --rate")
 	flags.DurationVar(&w.DrainTimeout, "drain", 15*time.Second, "how long resends go on after the load")

@@ -37,8 +37,8 @@ func (w *progressWatch) observeHeight(height uint64) {
 	if height <= w.height {
 		return
 	}
-	blockCount := time.Duration(min(height-w.height, maxLagIntervals))
-	dueTime := w.breaker.GetProgressTime() + blockCount*w.interval*blockCreditPercent/100
+	blockCount := min(height-w.height, maxLagIntervals)
+	dueTime := w.breaker.GetProgressTime() + time.Duration(blockCount)*w.interval*blockCreditPercent/100
 	w.breaker.Observe(w.now, min(w.now, dueTime))
 	w.height = height
 }

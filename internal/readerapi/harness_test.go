@@ -37,7 +37,7 @@ type testGateway struct {
 	stop    context.CancelFunc
 }
 
-func startGateway(t *testing.T, branch *chainfixture.Branch, limits Limits) *testGateway {
+func startGateway(t testing.TB, branch *chainfixture.Branch, limits Limits) *testGateway {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	server := jsonrpc.NewServer(jsonrpc.Options{})
@@ -89,14 +89,14 @@ func (e testEvent) String() string {
 }
 
 type testReader struct {
-	t      *testing.T
+	t      testing.TB
 	socket *websocket.Conn
 	id     string
 	// cursor is that of the last event that readEvent returned.
 	cursor string
 }
 
-func (g *testGateway) trySubscribe(t *testing.T, path, name string, start options) (*testReader, *jsonrpc.Error) {
+func (g *testGateway) trySubscribe(t testing.TB, path, name string, start options) (*testReader, *jsonrpc.Error) {
 	socket, response, err := websocket.DefaultDialer.Dial(g.url+path, nil)
 	require.NoError(t, err)
 	require.NoError(t, response.Body.Close())
@@ -111,7 +111,7 @@ func (g *testGateway) trySubscribe(t *testing.T, path, name string, start option
 	return &testReader{t: t, socket: socket, id: reply.Result}, reply.Error
 }
 
-func (g *testGateway) subscribe(t *testing.T, path, name string, start options) *testReader {
+func (g *testGateway) subscribe(t testing.TB, path, name string, start options) *testReader {
 	reader, refusal := g.trySubscribe(t, path, name, start)
 	require.Nil(t, refusal)
 	return reader

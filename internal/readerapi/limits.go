@@ -28,7 +28,7 @@ func DefaultLimits() Limits {
 	return Limits{
 		MaxSubscriptionAddresses: 100_000, MaxAddresses: 1_000_000,
 		LiveQueueBytes: 2 << 20, StallTimeoutSeconds: 15,
-		CatchUpBytesPerSecond: 1 << 30, CatchUpCacheBytes: 128 << 20,
+		CatchUpBytesPerSecond: 2_000_000_000, CatchUpCacheBytes: 128 << 20,
 	}
 }
 

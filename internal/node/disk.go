@@ -1,0 +1,53 @@
+package node
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/zamora-pay/zanzibar/internal/chain"
+	"github.com/zamora-pay/zanzibar/internal/entrystore"
+)
+
+type writeRequest struct {
+	entries []*chain.Entry
+	state   []byte
+}
+
+// diskWriter implements groupcommit.Disk on an entry store.
+type diskWriter struct {
+	store *entrystore.Store
+	// requests has room for the one write that a state machine may have in progress.
+	requests chan writeRequest
+}
+
+func newDiskWriter(store *entrystore.Store) *diskWriter {
+	return &diskWriter{store: store, requests: make(chan writeRequest, 1)}
+}
+
+func (d *diskWriter) Write(entries []*chain.Entry, state []byte) { d.requests <- writeRequest{entries, state} }
+
+func (d *diskWriter) Trim(belowBlock uint64) { d.store.Trim(belowBlock) }
+
+// run performs the writes and calls onDurable after each. It closes the store when ctx ends. A failed
+// write ends the process, because the state of the disk is unknown after a failed fsync.
+func (d *diskWriter) run(ctx context.Context, onDurable func() error) error {
+	closed := make(chan error, 1)
+	context.AfterFunc(ctx, func() { closed <- d.store.Close() })
+	for {
+		select {
+		case err := <-closed:
+			return err
+		case request := <-d.requests:
+			err := d.store.Write(request.entries, request.state)
+			if ctx.Err() != nil {
+				return <-closed
+			}
+			if err == nil {
+				err = onDurable()
+			}
+			if err != nil {
+				return fmt.Errorf("write to the entry store: %w", err)
+			}
+		}
+	}
+}

@@ -1,0 +1,212 @@
+package node
+
+import (
+	"context"
+	"io"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/zamora-pay/zanzibar/internal/archive"
+	"github.com/zamora-pay/zanzibar/internal/chain"
+	"github.com/zamora-pay/zanzibar/internal/chainview"
+	"github.com/zamora-pay/zanzibar/internal/gateway"
+	"github.com/zamora-pay/zanzibar/internal/ledger"
+	"github.com/zamora-pay/zanzibar/internal/monotime"
+	"github.com/zamora-pay/zanzibar/internal/replica"
+	"github.com/zamora-pay/zanzibar/internal/wire"
+)
+
+const (
+	submissionMailboxBytes = 64 << 20
+	blockDownloadTimeout   = 30 * time.Second
+	lookupTimeout          = 2 * time.Second
+)
+
+// published is an immutable value with a channel that is closed when a newer value replaces it.
+type published[T comparable] struct {
+	value    T
+	replaced chan struct{}
+}
+
+// publication hands values from one goroutine to many.
+type publication[T comparable] struct {
+	current atomic.Pointer[published[T]]
+}
+
+func (p *publication[T]) publish(value T) {
+	if previous := p.current.Load(); previous == nil || previous.value != value {
+		p.current.Store(&published[T]{value, make(chan struct{})})
+		if previous != nil {
+			close(previous.replaced)
+		}
+	}
+}
+
+func (p *publication[T]) get() (T, <-chan struct{}) {
+	current := p.current.Load()
+	return current.value, current.replaced
+}
+
+// follower is the event loop of a gateway.Machine, and that machine's environment.
+type follower struct {
+	*process
+	sender        wire.Sender
+	history       archive.Reader
+	downloadBlock func(ctx context.Context, number uint64) (*chain.Block, error)
+
+	wake        wakeSignal
+	messages    *mailbox[envelope]
+	submissions *mailbox[[]*chainview.Submission]
+	events      *mailbox[event]
+	// barrierAt is the newest time for which a reader needs a barrier.
+	barrierAt atomic.Int64
+
+	// mutex guards machine, which is nil until isRunning is set. The loop holds it for one step at a time.
+	mutex     sync.RWMutex
+	machine   *gateway.Machine
+	isRunning atomic.Bool
+
+	view             publication[*chainview.View]
+	proofs           publication[gateway.Proofs]
+	resubmittedCount atomic.Uint64
+	statusAt         monotime.Time
+}
+
+func newFollower(p *process) *follower {
+	wake := newWakeSignal()
+	f := &follower{
+		process: p, wake: wake, messages: newMailbox[envelope](wake, messageMailboxBytes),
+		submissions: newMailbox[[]*chainview.Submission](wake, submissionMailboxBytes), events: newEventMailbox(wake),
+	}
+	f.view.publish(&chainview.View{Final: p.Genesis.BuildSeal()})
+	f.proofs.publish(gateway.Proofs{})
+	return f
+}
+
+func (f *follower) initialize(state *ledger.Ledger, final *chain.Entry, archiver replica.Archiver) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.machine = gateway.New(gateway.Options{
+		Genesis: f.Genesis, ID: f.ID, Environment: f, Logger: f.logger,
+		Ledger: state, Final: final, WindowBytes: replica.DefaultWindowBytes, Archiver: archiver,
+	})
+	f.view.publish(f.machine.Replica().View())
+	f.isRunning.Store(true)
+}
+
+// receive queues a message from a link.
+func (f *follower) receive(from wire.Address, message wire.Message) {
+	if f.isRunning.Load() && decodeBodies(message) {
+		f.messages.put(f.ctx, envelope{from, message}, wire.EstimateBytes(message))
+	}
+}
+
+func (f *follower) run() { runLoop(f.ctx, f.clock, f.wake, f.step) }
+
+func (f *follower) step() monotime.Time {
+	finished, received, submitted := f.events.take(), f.messages.take(), f.submissions.take()
+	f.mutex.Lock()
+	f.machine.RequestBarrier(monotime.Time(f.barrierAt.Load()))
+	now := f.clock.now()
+	for _, handle := range finished {
+		handle(now)
+	}
+	for _, item := range received {
+		f.machine.HandleMessage(now, item.from, item.message)
+	}
+	for _, submissions := range submitted {
+		for _, submission := range submissions {
+			f.machine.Submit(now, submission)
+		}
+	}
+	wakeAt := f.machine.Step(now)
+	// The view goes first, so that a reader who has seen a proof also sees the view that it proves.
+	f.view.publish(f.machine.Replica().View())
+	f.proofs.publish(f.machine.GetProofs())
+	f.mutex.Unlock()
+
+	completions := f.machine.TakeCompletions()
+	for index := range completions {
+		completions[index].Submission.Done(completions[index].Record, completions[index].Error)
+	}
+	clear(completions)
+	f.resubmittedCount.Store(f.machine.GetResubmittedCount())
+	if now-f.statusAt >= statusPeriod {
+		f.statusAt = now
+		f.monitor.gateway.Store(new(f.machine.GetStatus(now)))
+	}
+	return wakeAt
+}
+
+func (f *follower) getLeader() (wire.NodeID, bool) {
+	status := f.monitor.gateway.Load()
+	if status == nil || status.Leader == wire.NoProducer {
+		return wire.NodeID{}, false
+	}
+	return wire.Producer(status.Leader), true
+}
+
+// Send implements gateway.Environment.
+func (f *follower) Send(to wire.Address, message wire.Message) { f.sender.Send(to, message) }
+
+// RequestBlock implements gateway.Environment.
+func (f *follower) RequestBlock(number uint64) {
+	go func() {
+		block := f.tryDownloadBlock(f.downloadBlock, number)
+		f.events.tryPut(func(now monotime.Time) { f.machine.HandleBlock(now, block) }, 0)
+	}()
+}
+
+// tryDownloadBlock returns nil on failure, after which the state machine asks again.
+func (p *process) tryDownloadBlock(download func(context.Context, uint64) (*chain.Block, error), number uint64) *chain.Block {
+	ctx, cancel := context.WithTimeout(p.ctx, blockDownloadTimeout)
+	defer cancel()
+	block, err := download(ctx, number)
+	if err != nil {
+		p.logger.Debug("block download failed", "block", number, "error", err)
+		return nil
+	}
+	return block
+}
+
+// RequestLookup implements gateway.Environment.
+func (f *follower) RequestLookup(hash common.Hash, through uint64) {
+	go func() {
+		record, err := f.findFinalPayment(f.ctx, hash, through)
+		f.events.tryPut(func(now monotime.Time) { f.machine.HandleLookup(now, hash, record, err) }, 0)
+	}()
+}
+
+// findFinalPayment searches the history up to height through. It returns nil if the payment is not there.
+func (f *follower) findFinalPayment(ctx context.Context, hash common.Hash, through uint64) (*chainview.PaymentRecord, error) {
+	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
+	defer cancel()
+	location, err := f.history.FindPayment(ctx, hash, through)
+	if err != nil || location == nil {
+		return nil, err
+	}
+	return new(newFinalRecord(location)), nil
+}
+
+func newFinalRecord(location *archive.PaymentLocation) chainview.PaymentRecord {
+	return chainview.PaymentRecord{
+		Status: chainview.StatusFinal, Payment: location.Payment, Slot: location.Slot, BlockHash: location.BlockHash, BlockTime: location.BlockTime,
+	}
+}
+
+// WriteSnapshot implements archive.SnapshotSource.
+func (f *follower) WriteSnapshot(writer io.Writer) (*chain.Entry, error) {
+	f.mutex.Lock()
+	source := f.machine.Replica()
+	seal, state, version := source.Pin()
+	f.mutex.Unlock()
+	defer func() {
+		f.mutex.Lock()
+		defer f.mutex.Unlock()
+		source.Unpin(seal)
+	}()
+	return seal, state.WriteSnapshot(writer, seal, version, f.mutex.RLocker())
+}

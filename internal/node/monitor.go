@@ -1,0 +1,92 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/http/pprof"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/zamora-pay/zanzibar/internal/broker"
+	"github.com/zamora-pay/zanzibar/internal/gateway"
+	"github.com/zamora-pay/zanzibar/internal/producer"
+)
+
+const (
+	// statusPeriod is the least time between two status snapshots of an event loop.
+	statusPeriod      = 10 * time.Millisecond
+	readHeaderTimeout = 10 * time.Second
+)
+
+// monitor holds the snapshots that the event loops publish. Each is nil until its state machine runs.
+type monitor struct {
+	producer   atomic.Pointer[producer.Status]
+	broker     atomic.Pointer[broker.Status]
+	gateway    atomic.Pointer[gateway.Status]
+	backend    atomic.Pointer[backend]
+	isDraining atomic.Bool
+	// admin serves the private port.
+	admin *http.ServeMux
+}
+
+// checkReady returns why the node should get no traffic, or nil.
+func (m *monitor) checkReady() error {
+	backend, brokerStatus := m.backend.Load(), m.broker.Load()
+	switch {
+	case m.isDraining.Load():
+		return errors.New("the node is stopping")
+	case backend != nil && !backend.GetFreshness().Final:
+		return backend.describeStaleView()
+	case backend == nil && (brokerStatus == nil || brokerStatus.IsRecovering):
+		return errors.New("the node is catching up")
+	default:
+		return nil
+	}
+}
+
+func (p *process) startMonitor() error {
+	p.monitor = &monitor{admin: http.NewServeMux()}
+	prometheus.WrapRegistererWithPrefix("zanzibar_", p.registry).MustRegister(
+		collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+
+	public := http.NewServeMux()
+	public.Handle("GET /metrics", promhttp.HandlerFor(p.registry, promhttp.HandlerOpts{}))
+	public.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) { _, _ = fmt.Fprintln(writer, "ok") })
+	public.HandleFunc("GET /readyz", func(writer http.ResponseWriter, _ *http.Request) {
+		if err := p.monitor.checkReady(); err != nil {
+			http.Error(writer, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		_, _ = fmt.Fprintln(writer, "ok")
+	})
+	p.monitor.admin.HandleFunc("/debug/pprof/", pprof.Index)
+	p.monitor.admin.HandleFunc("/debug/pprof/profile", pprof.Profile)
+	p.monitor.admin.HandleFunc("/debug/pprof/trace", pprof.Trace)
+	if err := p.serveHTTP("metrics_listen", p.MetricsListen, public); err != nil {
+		return err
+	}
+	return p.serveHTTP("admin_listen", p.AdminListen, p.monitor.admin)
+}
+
+func (p *process) serveHTTP(field, address string, handler http.Handler) error {
+	listener, err := p.listen(field, address)
+	if err != nil {
+		return err
+	}
+	p.logger.Info("listening", "field", field, "address", listener.Addr())
+	server := &http.Server{Handler: handler, ReadHeaderTimeout: readHeaderTimeout}
+	context.AfterFunc(p.ctx, func() { _ = server.Close() })
+	p.tasks.Go(func() error {
+		if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+			return fmt.Errorf("serve %s: %w", field, err)
+		}
+		return nil
+	})
+	return nil
+}

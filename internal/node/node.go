@@ -1,0 +1,202 @@
+// Package node holds the process shells: the goroutines, sockets, files and clock around the state
+// machines of a producer, a broker and a gateway.
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/zamora-pay/zanzibar/internal/archive"
+	"github.com/zamora-pay/zanzibar/internal/chain"
+	"github.com/zamora-pay/zanzibar/internal/config"
+	"github.com/zamora-pay/zanzibar/internal/datadir"
+	"github.com/zamora-pay/zanzibar/internal/jsonrpc"
+	"github.com/zamora-pay/zanzibar/internal/linkauth"
+	"github.com/zamora-pay/zanzibar/internal/readerapi"
+	"github.com/zamora-pay/zanzibar/internal/transport"
+	"github.com/zamora-pay/zanzibar/internal/walletapi"
+	"github.com/zamora-pay/zanzibar/internal/wire"
+)
+
+// drainTimeout bounds the wait for the calls in flight at a graceful stop.
+const drainTimeout = 3 * time.Second
+
+// errNeedsSnapshot restarts a producer whose next block the others no longer retain. A start downloads a snapshot.
+var errNeedsSnapshot = errors.New("the other producers no longer retain the next block")
+
+// process is what the shells of all roles share.
+type process struct {
+	*config.Node
+	logger   *slog.Logger
+	clock    clock
+	registry *prometheus.Registry
+	monitor  *monitor
+	// ctx ends when the process has drained or a task has failed. stopping ends earlier, when a stop is requested.
+	ctx, stopping context.Context
+	tasks         *errgroup.Group
+	// drains are the steps of a graceful stop. They run at the same time, while everything else still works.
+	drains []func(ctx context.Context)
+	// closers run in reverse order after all tasks have ended.
+	closers []func() error
+}
+
+// Run runs the node until ctx ends, and then stops it gracefully.
+func Run(ctx context.Context, configuration *config.Node, logger *slog.Logger) error {
+	for {
+		err := runProcess(ctx, configuration, logger)
+		if !errors.Is(err, errNeedsSnapshot) {
+			return err
+		}
+		logger.Warn("restarting to download a snapshot", "reason", err)
+	}
+}
+
+func runProcess(ctx context.Context, configuration *config.Node, logger *slog.Logger) error {
+	running, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	defer cancel()
+	p := &process{Node: configuration, logger: logger, clock: newClock(), registry: prometheus.NewRegistry(), stopping: ctx}
+	p.tasks, p.ctx = errgroup.WithContext(running)
+
+	err := p.start()
+	if err == nil {
+		logger.Info("node started")
+		select {
+		case <-p.ctx.Done():
+		case <-ctx.Done():
+			p.drain()
+		}
+	} else if ctx.Err() != nil {
+		err = nil
+	}
+	cancel()
+	err = errors.Join(err, p.tasks.Wait())
+	for index := len(p.closers) - 1; index >= 0; index-- {
+		err = errors.Join(err, p.closers[index]())
+	}
+	return err
+}
+
+func (p *process) start() error {
+	if err := p.startMonitor(); err != nil {
+		return err
+	}
+	switch p.ID.Role {
+	case wire.RoleProducer:
+		return p.startProducer()
+	case wire.RoleBroker:
+		return p.startBroker()
+	default:
+		return p.startGateway()
+	}
+}
+
+func (p *process) drain() {
+	p.logger.Info("stopping")
+	p.monitor.isDraining.Store(true)
+	ctx, cancel := context.WithTimeout(p.ctx, drainTimeout)
+	defer cancel()
+	var group errgroup.Group
+	for _, drain := range p.drains {
+		group.Go(func() error { drain(ctx); return nil })
+	}
+	_ = group.Wait()
+}
+
+// runTask runs a task that cannot fail until the process ends.
+func (p *process) runTask(task func()) { p.tasks.Go(func() error { task(); return nil }) }
+
+func (p *process) listen(field, address string) (net.Listener, error) {
+	listener, err := new(net.ListenConfig).Listen(p.ctx, "tcp", address)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", field, err)
+	}
+	return listener, nil
+}
+
+func (p *process) openDataDirectory() (*datadir.Directory, error) {
+	directory, err := datadir.Open(p.DataDirectory, p.ID, p.Genesis.ComputeHash())
+	if err == nil {
+		p.closers = append(p.closers, directory.Close)
+	}
+	return directory, err
+}
+
+func (p *process) newAuthenticator() (*linkauth.Authenticator, error) {
+	verifier, err := chain.NewVerifier(p.Genesis)
+	if err != nil {
+		return nil, err
+	}
+	return linkauth.New(p.ID.Role, verifier), nil
+}
+
+// newMesh returns a mesh that is closed with the process. registerer may be nil.
+func (p *process) newMesh(registerer prometheus.Registerer, handler func(wire.Address, wire.Message)) *transport.Mesh {
+	mesh := transport.NewMesh(transport.Options{
+		Credentials: p.Credentials, Handler: handler, Logger: p.logger, Registerer: registerer, AllowGateway: p.AllowGateway,
+	})
+	p.tasks.Go(func() error {
+		defer mesh.Close()
+		select {
+		case <-p.ctx.Done():
+			return nil
+		case err := <-mesh.Errors():
+			return err
+		}
+	})
+	return mesh
+}
+
+func (p *process) serveMesh(mesh *transport.Mesh, archiveHandler http.Handler) error {
+	listener, err := p.listen("cluster_listen", p.ClusterListen)
+	if err == nil {
+		p.tasks.Go(func() error { return mesh.Serve(listener, archiveHandler) })
+	}
+	return err
+}
+
+func dialAll(mesh *transport.Mesh, role wire.Role, endpoints []string, lanes ...wire.Lane) {
+	for index, endpoint := range endpoints {
+		for _, lane := range lanes {
+			mesh.Dial(wire.Address{Node: wire.NodeID{Role: role, Index: uint16(index)}, Lane: lane}, endpoint)
+		}
+	}
+}
+
+// newArchiveClient returns a client of the archives of all producers but this node.
+func (p *process) newArchiveClient(getLeader func() (wire.NodeID, bool)) *archive.Client {
+	options := archive.ClientOptions{Genesis: p.Genesis, GetLeader: getLeader}
+	for index, endpoint := range p.Producers {
+		if producer := wire.Producer(uint8(index)); producer != p.ID {
+			client, baseURL := transport.NewArchiveClient(p.Credentials, producer, endpoint)
+			options.Producers = append(options.Producers, archive.Endpoint{Node: producer, Client: client, BaseURL: baseURL})
+		}
+	}
+	return archive.NewClient(options)
+}
+
+// serveAPI starts the public API. Only gateways serve readers.
+func (p *process) serveAPI(backend *backend) error {
+	listener, err := p.listen("rpc_listen", p.RPCListen)
+	if err != nil {
+		return err
+	}
+	server := jsonrpc.NewServer(jsonrpc.Options{Limits: p.RPCLimits, Logger: p.logger, Registerer: p.registry, TLS: p.RPCTLS})
+	walletapi.Register(server, backend, walletapi.Options{Version: GetVersion()})
+	if p.ID.Role == wire.RoleGateway {
+		readers := readerapi.Register(server, backend, readerapi.Options{Limits: p.ReaderLimits})
+		p.runTask(func() { readers.Run(p.ctx) })
+	}
+	p.tasks.Go(func() error { return server.Serve(listener) })
+	// A shutdown that runs out of time cancels the remaining calls, which is all that its error reports.
+	p.drains = append(p.drains, func(ctx context.Context) { _ = server.Shutdown(ctx) })
+	context.AfterFunc(p.ctx, func() { _ = server.Shutdown(p.ctx) })
+	return nil
+}

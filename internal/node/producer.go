@@ -1,0 +1,245 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	"github.com/zamora-pay/zanzibar/internal/archive"
+	"github.com/zamora-pay/zanzibar/internal/chain"
+	"github.com/zamora-pay/zanzibar/internal/chainview"
+	"github.com/zamora-pay/zanzibar/internal/commitment"
+	"github.com/zamora-pay/zanzibar/internal/datadir"
+	"github.com/zamora-pay/zanzibar/internal/entrystore"
+	"github.com/zamora-pay/zanzibar/internal/linkauth"
+	"github.com/zamora-pay/zanzibar/internal/monotime"
+	"github.com/zamora-pay/zanzibar/internal/producer"
+	"github.com/zamora-pay/zanzibar/internal/rotation"
+	"github.com/zamora-pay/zanzibar/internal/transport"
+	"github.com/zamora-pay/zanzibar/internal/wire"
+)
+
+const (
+	// controlMailboxBytes bounds the messages of the log, and separately the probes, that one step handles.
+	controlMailboxBytes = 2 << 20
+	paymentMailboxBytes = 32 << 20
+	// resignTimeout bounds the wait for a handover at a graceful stop. resignLinger lets the peers learn
+	// that the producer is leaving, and lets its last entries commit.
+	resignTimeout = 500 * time.Millisecond
+	resignLinger  = 100 * time.Millisecond
+)
+
+// sealer is the event loop of a producer.Machine, and that machine's environment.
+//
+// It shares no lock with the embedded gateway, and each source of input has its own mailbox. Only the
+// peers' links wait for room: a full mailbox drops messages of the log and refuses payments.
+type sealer struct {
+	*process
+	*diskWriter
+	machine       *producer.Machine
+	mesh          *transport.Mesh
+	authenticator *linkauth.Authenticator
+	verifier      *verifier
+	follower      *follower
+	archive       *archive.Store
+	remote        *archive.Client
+
+	wake                           wakeSignal
+	peers, log, control, submitted *mailbox[envelope]
+	events                         *mailbox[event]
+	statusAt                       monotime.Time
+}
+
+func (p *process) startProducer() error {
+	wake := newWakeSignal()
+	s := &sealer{
+		process: p, follower: newFollower(p), wake: wake, events: newEventMailbox(wake),
+		peers: newMailbox[envelope](wake, messageMailboxBytes), log: newMailbox[envelope](wake, controlMailboxBytes),
+		control: newMailbox[envelope](wake, controlMailboxBytes), submitted: newMailbox[envelope](wake, paymentMailboxBytes),
+	}
+	var err error
+	if s.authenticator, err = p.newAuthenticator(); err != nil {
+		return err
+	}
+	s.remote = p.newArchiveClient(s.follower.getLeader)
+	s.mesh = p.newMesh(p.registry, s.receive)
+	s.verifier = newVerifier(p.Genesis, s, func(from wire.Address, submit *wire.Submit) bool {
+		return s.submitted.tryPut(envelope{from, submit}, wire.EstimateBytes(submit))
+	})
+	if err := s.restore(); err != nil {
+		return err
+	}
+
+	clientMesh := p.newMesh(nil, s.follower.receive)
+	s.follower.sender, s.follower.history, s.follower.downloadBlock = embeddedSender{s, clientMesh}, s.archive, s.downloadBlock
+	p.runTask(s.follower.run)
+	p.runTask(func() { runLoop(p.ctx, p.clock, wake, s.step) })
+	p.tasks.Go(func() error { return s.archive.Run(p.ctx, s.follower) })
+	p.drains = append(p.drains, s.resign)
+	if err := p.serveMesh(s.mesh, archive.NewHandler(s.archive, s.follower)); err != nil {
+		return err
+	}
+	dialAll(s.mesh, wire.RoleProducer, p.Producers, wire.LanePeer)
+	dialAll(clientMesh, wire.RoleProducer, p.Producers, wire.LaneClient)
+	return p.serveAPI(newBackend(s.follower))
+}
+
+// restore builds both state machines from the data directory, and starts the disk writer.
+func (s *sealer) restore() error {
+	directory, err := s.openDataDirectory()
+	if err != nil {
+		return err
+	}
+	s.archive, err = archive.Open(archive.Options{
+		Directory: directory.ArchivePath(), Genesis: s.Genesis, GenesisAccountsFile: s.GenesisAccountsFile,
+		RetentionBlocks: s.RetentionBlocks, Logger: s.logger, Remote: s.remote,
+	})
+	if err != nil {
+		return err
+	}
+	s.closers = append(s.closers, s.archive.Close)
+	state, final, err := s.archive.Restore(s.stopping)
+	if err != nil {
+		return err
+	}
+	store, contents, err := entrystore.Open(directory.EntriesPath(), entrystore.Options{Logger: s.logger})
+	if err != nil {
+		return err
+	}
+	s.diskWriter = newDiskWriter(store)
+	s.tasks.Go(func() error { return s.runDisk(directory) })
+
+	s.follower.initialize(state.Clone(), final, s.archive)
+	roots := commitment.NewPipeline()
+	s.closers = append(s.closers, func() error { roots.Close(); return nil })
+	s.machine, err = producer.New(s.clock.now(), producer.Options{
+		Genesis: s.Genesis, Index: uint8(s.ID.Index), Signer: s.Signer, Environment: s, Roots: roots,
+		Random: rand.New(cryptoSource{}), Logger: s.logger, Ledger: state, Final: final,
+		Stored: producer.Stored{Entries: contents.Entries, State: contents.State, IsDamaged: contents.IsDamaged, IsInitialized: directory.IsInitialized()},
+	})
+	s.logger.Info("state restored", "height", final.Block, "stored_entry_count", len(contents.Entries), "is_damaged", contents.IsDamaged)
+	return err
+}
+
+func (s *sealer) runDisk(directory *datadir.Directory) error {
+	handleWritten := event(func(now monotime.Time) { s.machine.HandleWritten(now) })
+	return s.run(s.ctx, func() error {
+		// Once a state record exists, a directory without one has lost it.
+		if directory.IsInitialized() {
+			if err := directory.Invalidate(); err != nil {
+				return err
+			}
+		}
+		s.events.tryPut(handleWritten, 0)
+		return nil
+	})
+}
+
+// cryptoSource is the runtime's ChaCha8 generator. Tokens and nonces must be unpredictable to gateways.
+type cryptoSource struct{}
+
+func (cryptoSource) Uint64() uint64 { return rand.Uint64() }
+
+// receive sorts a message into its mailbox. It blocks only for a peer.
+func (s *sealer) receive(from wire.Address, message wire.Message) {
+	if !s.authenticator.Authenticate(from, message) || !decodeBodies(message) {
+		return
+	}
+	item, byteCount := envelope{from, message}, wire.EstimateBytes(message)
+	if submit, isSubmit := message.(*wire.Submit); isSubmit {
+		s.verifier.add(from, submit)
+		return
+	}
+	switch from.Lane {
+	case wire.LanePeer:
+		s.peers.put(s.ctx, item, byteCount)
+	case wire.LaneLog:
+		s.log.tryPut(item, byteCount)
+	case wire.LaneClient:
+		s.control.tryPut(item, byteCount)
+	}
+}
+
+func (s *sealer) step() monotime.Time {
+	finished := s.events.take()
+	received := [...][]envelope{s.peers.take(), s.log.take(), s.control.take(), s.submitted.take()}
+	now := s.clock.now()
+	for _, handle := range finished {
+		handle(now)
+	}
+	for _, items := range received {
+		for _, item := range items {
+			s.machine.HandleMessage(now, item.from, item.message)
+		}
+	}
+	wakeAt := s.machine.Step(now)
+	if now-s.statusAt >= statusPeriod {
+		s.statusAt = now
+		s.monitor.producer.Store(new(s.machine.GetStatus(now)))
+	}
+	return wakeAt
+}
+
+func (s *sealer) resign(ctx context.Context) {
+	s.events.tryPut(func(monotime.Time) { s.machine.Resign() }, 0)
+	for startedAt := time.Now(); ctx.Err() == nil && time.Since(startedAt) < s.Genesis.Scale(resignTimeout); {
+		time.Sleep(s.Genesis.Scale(resignLinger))
+		if status := s.monitor.producer.Load(); status == nil || status.Role == rotation.RoleFollower && status.Leader != uint8(s.ID.Index) {
+			return
+		}
+	}
+}
+
+// Send implements producer.Environment.
+func (s *sealer) Send(to wire.Address, message wire.Message) {
+	if to.Node == s.ID {
+		s.follower.messages.tryPut(envelope{to, message}, wire.EstimateBytes(message))
+	} else {
+		s.mesh.Send(to, message)
+	}
+}
+
+// embeddedSender is the network of a producer's embedded gateway.
+type embeddedSender struct {
+	local *sealer
+	mesh  *transport.Mesh
+}
+
+func (e embeddedSender) Send(to wire.Address, message wire.Message) {
+	if to.Node == e.local.ID {
+		e.local.receive(to, message)
+	} else {
+		e.mesh.Send(to, message)
+	}
+}
+
+func (s *sealer) downloadBlock(ctx context.Context, number uint64) (*chain.Block, error) {
+	block, err := s.remote.GetBlock(ctx, number)
+	if errors.Is(err, chainview.ErrPruned) {
+		s.tasks.Go(func() error { return errNeedsSnapshot })
+	}
+	return block, err
+}
+
+// RequestBlock implements producer.Environment.
+func (s *sealer) RequestBlock(number uint64) {
+	go func() {
+		block := s.tryDownloadBlock(s.downloadBlock, number)
+		s.events.tryPut(func(now monotime.Time) { s.machine.HandleBlock(now, block) }, 0)
+	}()
+}
+
+// Resubmit implements producer.Environment.
+func (s *sealer) Resubmit(batches []*chain.Entry) {
+	s.follower.events.tryPut(func(monotime.Time) { s.follower.machine.Resubmit(batches) }, 0)
+}
+
+// GetResubmittedCount implements producer.Environment.
+func (s *sealer) GetResubmittedCount() uint64 { return s.follower.resubmittedCount.Load() }
+
+// GetArchivedHeight implements producer.Environment.
+func (s *sealer) GetArchivedHeight() uint64 { return s.archive.DurableHeight() }
+
+// GetUnixTime implements producer.Environment.
+func (s *sealer) GetUnixTime() uint64 { return uint64(max(time.Now().Unix(), 0)) }

@@ -1,0 +1,59 @@
+package node
+
+import (
+	"fmt"
+	"sync/atomic"
+
+	"github.com/ethereum/go-ethereum/common"
+	"golang.org/x/time/rate"
+
+	"github.com/zamora-pay/zanzibar/internal/chain"
+	"github.com/zamora-pay/zanzibar/internal/chainview"
+	"github.com/zamora-pay/zanzibar/internal/ledger"
+)
+
+const (
+	// screenSamplePeriod is the number of payments per sampled signature while no unfunded sender has appeared.
+	screenSamplePeriod = 128
+	// screenRunLength is the number of payments that are all checked after each unfunded sender.
+	screenRunLength = 256
+	// unfundedPerSecond and unfundedBurst are the payments of unfunded senders that a node still forwards,
+	// because the payment that funds them may be on its way.
+	unfundedPerSecond = 200
+	unfundedBurst     = 2000
+)
+
+// senderScreen keeps a flood of badly signed payments away from the producers. A bad signature recovers
+// to a random address, and only the recovery, which is the cost to be spared, reveals that. So the screen
+// samples, and checks every payment on the client's own goroutine only while it keeps finding such senders.
+type senderScreen struct {
+	chainID    uint64
+	isUnfunded func(common.Address) bool
+	limiter    *rate.Limiter
+	// count numbers the payments. Those up to checkUntil are all checked.
+	count, checkUntil atomic.Uint64
+}
+
+func newSenderScreen(chainID uint64, isUnfunded func(common.Address) bool) *senderScreen {
+	return &senderScreen{chainID: chainID, isUnfunded: isUnfunded, limiter: rate.NewLimiter(unfundedPerSecond, unfundedBurst)}
+}
+
+// check returns the error of a payment that must not be forwarded, or nil.
+func (s *senderScreen) check(payment *chain.Payment) error {
+	number := s.count.Add(1)
+	if number > s.checkUntil.Load() && number%screenSamplePeriod != 0 {
+		return nil
+	}
+	err := payment.RecoverSender(s.chainID)
+	if err == nil && !s.isUnfunded(payment.Sender) {
+		return nil
+	}
+	s.checkUntil.Store(number + screenRunLength)
+	if err != nil {
+		return &chainview.InvalidPaymentError{Message: err.Error()}
+	}
+	if !s.limiter.Allow() {
+		return &chainview.InvalidPaymentError{Message: fmt.Sprintf("%v: address %s has no balance", ledger.ErrInsufficientFunds, payment.Sender)}
+	}
+	return nil
+}

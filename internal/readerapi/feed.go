@@ -40,9 +40,9 @@ type feed struct {
 		// current is the snapshot that at has been moved through. Both are valid only with subscribers.
 		current snapshot
 		at      position
-		// published is closed and cleared when current changes. It exists only while a reader waits.
-		published chan struct{}
-		members   members
+		// published fires on each flush, and sealed on those that change the final or the sealed block.
+		published, sealed signal
+		members           members
 		// shards holds all subscribers, members or not.
 		shards          [heartbeatShardCount]map[*subscriber]struct{}
 		subscriberCount int
@@ -115,10 +115,28 @@ func (f *feed) tryJoin(reader *subscriber) (isDone bool, current snapshot, publi
 		f.mu.members.add(reader)
 		return true, snapshot{}, nil
 	}
-	if f.mu.published == nil {
-		f.mu.published = make(chan struct{})
+	if max(reader.at.Block, reader.at.Head.Block) > f.mu.current.Head().Block+1 {
+		// A reader that is far ahead must not cost a wake-up for each batch.
+		return false, f.mu.current, f.mu.sealed.getChannel()
 	}
-	return false, f.mu.current, f.mu.published
+	return false, f.mu.current, f.mu.published.getChannel()
+}
+
+// signal wakes all goroutines that wait for it. It allocates nothing while none does.
+type signal struct{ channel chan struct{} }
+
+func (s *signal) getChannel() <-chan struct{} {
+	if s.channel == nil {
+		s.channel = make(chan struct{})
+	}
+	return s.channel
+}
+
+func (s *signal) fire() {
+	if s.channel != nil {
+		close(s.channel)
+		s.channel = nil
+	}
 }
 
 func (f *feed) run(ctx context.Context) {
@@ -164,7 +182,7 @@ func (f *feed) flush() (changed <-chan struct{}, pause time.Duration) {
 	if f.mu.subscriberCount == 0 {
 		return nil, 0
 	}
-	before := f.mu.at
+	before, previous := f.mu.at, f.mu.current
 	f.mu.current, changed = f.service.observer.takeSnapshot()
 	if err := f.advanceLocked(); err != nil {
 		f.mu.overflowed = append(f.mu.overflowed, f.mu.members.all...)
@@ -173,9 +191,9 @@ func (f *feed) flush() (changed <-chan struct{}, pause time.Duration) {
 	f.demoteOverflowedLocked()
 	f.sendHeartbeatsLocked(time.Now())
 	f.demoteOverflowedLocked()
-	if f.mu.published != nil {
-		close(f.mu.published)
-		f.mu.published = nil
+	f.mu.published.fire()
+	if f.mu.current.Final != previous.Final || f.mu.current.Sealed() != previous.Sealed() {
+		f.mu.sealed.fire()
 	}
 	if f.stream.format != formatPayments && f.mu.at != before {
 		pause = min(time.Duration(f.mu.subscriberCount)*flushPausePerReader, maxFlushPause)

@@ -59,7 +59,7 @@ A view is fresh for 250 ms. So a client could get its receipt from one gateway, 
 `latest` from the next. A barrier for every read closes that window, but under read load each gateway would
 probe the leader without pause, and the leader's CPU would grow with the number of gateways.
 
-A barrier that began at time t and shows height h proves that block h+1 became final after t. Block h+2 is
-then not due before about t plus one interval. Reads at height h+1 skip the barrier for 75% of that
-interval. A busy gateway probes for reads during a quarter of the time, and an idle one for each of its few
-reads. If a block became final more than a quarter interval late, `latest` falls back to the 250 ms bound.
+The first solution predicted the next seal in the API: a barrier that began at time t and shows height h
+proves that block h+2 is not due before about t plus one interval, so reads skipped the barrier for 75% of
+that time. It was removed unmeasured, because the node's proof of freshness carries the time of the next
+seal, and `WaitForView` takes a barrier from then on. The predictor is `sealPredictor` in commit 55d8112.

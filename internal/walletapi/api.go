@@ -35,14 +35,12 @@ type Options struct {
 }
 
 type api struct {
-	backend chainview.Backend
-	genesis *chain.Genesis
-	blocks  *blockCache
-	heads   *headFeed
-	proofs  proof.Cache
-	// finalSeals and provisionalSeals predict the next seal of each path.
-	finalSeals, provisionalSeals sealPredictor
-	preconfirmationLatency       prometheus.Histogram
+	backend                chainview.Backend
+	genesis                *chain.Genesis
+	blocks                 *blockCache
+	heads                  *headFeed
+	proofs                 proof.Cache
+	preconfirmationLatency prometheus.Histogram
 }
 
 // Register adds the wallet API to server.
@@ -106,7 +104,7 @@ func Register(server *jsonrpc.Server, backend chainview.Backend, options Options
 		server.Handle(name, func(call *jsonrpc.Call) ([]byte, error) {
 			result, err := handler(call)
 			if err != nil {
-				return nil, a.convertReadError(call, err)
+				return nil, convertReadError(err)
 			}
 			return result, nil
 		})

@@ -17,17 +17,11 @@ const (
 	codeNonceGap     = 6
 )
 
-func (a *api) convertReadError(call *jsonrpc.Call, err error) error {
+func convertReadError(err error) error {
 	switch {
 	case errors.Is(err, chainview.ErrPruned):
 		return &jsonrpc.Error{Code: jsonrpc.CodeNotFound, Message: err.Error()}
 	case errors.Is(err, chainview.ErrUnavailable), errors.Is(err, context.Canceled), errors.Is(err, context.DeadlineExceeded):
-		if freshness := a.backend.GetFreshness(); freshness.Provisional && !freshness.Final && !call.IsProvisional() {
-			view := a.getHeldView()
-			return jsonrpc.Errorf(jsonrpc.CodeUnavailable,
-				"unavailable: no quorum of producers: the final height is %d and the sealed height is %d; /provisional serves the sealed blocks",
-				view.Final.Block, view.Sealed().Block)
-		}
 		return &jsonrpc.Error{Code: jsonrpc.CodeUnavailable, Message: err.Error()}
 	}
 	return err

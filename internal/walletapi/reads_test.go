@@ -3,7 +3,6 @@ package walletapi
 import (
 	"math/big"
 	"testing"
-	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
@@ -64,12 +63,11 @@ func TestOneProducerLeft(t *testing.T) {
 	node.publish()
 	node.SetFreshness(soloFreshness)
 
-	const message = "the final height is 1 and the sealed height is 2; /provisional"
 	for _, call := range [][]any{
 		{"eth_blockNumber"}, {"eth_getBalance", sender, "latest"}, {"eth_getTransactionCount", sender, "pending"},
 		{"eth_getBlockByNumber", "0x2", false}, {"eth_getBlockByHash", hash, false}, {"eth_getTransactionReceipt", payment.Hash},
 	} {
-		node.requireCallError(jsonrpc.CodeUnavailable, message, call[0].(string), call[1:]...)
+		node.requireCallError(jsonrpc.CodeUnavailable, "stale", call[0].(string), call[1:]...)
 	}
 	require.Equal(t, "final", node.call("eth_getTransactionReceipt", finalPayment.Hash).Get("confirmation").Str)
 	require.Equal(t, "provisional", node.call("zanzibar_getTransactionStatus", payment.Hash).Get("status").Str)
@@ -123,18 +121,6 @@ func TestOldBlocksAreCachedAndPrunedBlocksAreErrors(t *testing.T) {
 	require.EqualValues(t, 1, node.blockReads.Load())
 	node.requireCallError(jsonrpc.CodeNotFound, "pruned", "eth_getBlockByNumber", "0x1", true)
 	require.Equal(t, "0x2", node.call("eth_feeHistory", 1024, "latest").Get("oldestBlock").Str)
-}
-
-func TestSealPredictor(t *testing.T) {
-	var predictor sealPredictor
-	at := func(milliseconds int64) time.Time { return time.UnixMilli(1e12 + milliseconds) }
-	predictor.recordBarrier(5, at(0))
-	require.True(t, predictor.isSealDue(5, at(1), time.Second), "block 5 may be of any age")
-	predictor.recordBarrier(6, at(10))
-	predictor.recordBarrier(6, at(20))
-	require.False(t, predictor.isSealDue(6, at(700), time.Second))
-	require.True(t, predictor.isSealDue(6, at(800), time.Second))
-	require.True(t, predictor.isSealDue(5, at(30), time.Second), "an older view needs a barrier")
 }
 
 func TestListPaymentsPagesWithoutGapOrRepeat(t *testing.T) {

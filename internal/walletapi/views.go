@@ -2,8 +2,6 @@ package walletapi
 
 import (
 	"cmp"
-	"sync"
-	"time"
 
 	"github.com/zamora-pay/zanzibar/internal/chain"
 	"github.com/zamora-pay/zanzibar/internal/chainview"
@@ -33,69 +31,8 @@ func getLatestSeal(view *chainview.View, isProvisional bool) *chain.Entry {
 	return view.Final
 }
 
-// waitForLatest returns a fresh view for a read at the tag latest.
-//
-// A fresh view may still lack a block that another gateway has just reported, so a client that got
-// its receipt there would read an old balance here. A barrier rules that out, but costs the leader a
-// probe. So the read takes a barrier only while a new block may be due.
 func (a *api) waitForLatest(call *jsonrpc.Call) (*chainview.View, error) {
-	predictor := &a.finalSeals
-	if call.IsProvisional() {
-		predictor = &a.provisionalSeals
-	}
-	if a.isFresh(call) {
-		view := a.getHeldView()
-		if !predictor.isSealDue(getLatestSeal(view, call.IsProvisional()).Block, call.ArrivalTime(), a.genesis.Interval()) {
-			return view, nil
-		}
-	}
-	view, err := a.waitForBarrier(call)
-	if err == nil {
-		predictor.recordBarrier(getLatestSeal(view, call.IsProvisional()).Block, call.ArrivalTime())
-		return view, nil
-	}
-	if a.isFresh(call) {
-		return a.getHeldView(), nil
-	}
-	return nil, err
-}
-
-// sealPredictor bounds the time of the next seal from below. If a barrier that began at time t shows
-// height h, block h+1 appears after t, and block h+2 about one interval later still.
-type sealPredictor struct {
-	mutex sync.Mutex
-	// current is the newest barrier, and previous the newest one that showed a lower height.
-	current, previous barrierResult
-}
-
-type barrierResult struct {
-	height    uint64
-	startTime time.Time
-}
-
-func (p *sealPredictor) recordBarrier(height uint64, startTime time.Time) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if height > p.current.height {
-		p.previous = p.current
-	} else if !startTime.After(p.current.startTime) {
-		return
-	}
-	p.current = barrierResult{height: height, startTime: startTime}
-}
-
-// isSealDue reports whether the block after height may exist at now.
-func (p *sealPredictor) isSealDue(height uint64, now time.Time, interval time.Duration) bool {
-	// The rest of the interval allows for a block that became final late.
-	const quietPercent = 75
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	for _, barrier := range [...]barrierResult{p.current, p.previous} {
-		if barrier.height+1 == height && now.Sub(barrier.startTime) < interval*quietPercent/100 {
-			return false
-		}
-	}
-	return true
+	return a.backend.WaitForView(call.Context(), chainview.Consistency{Provisional: call.IsProvisional()})
 }
 
 // blockReference is a block that exists.

@@ -58,8 +58,12 @@ func (c *Client) orderProducers() []*producer {
 			followers = append(followers, candidate)
 		}
 	}
-	first := int(c.rotation.Add(1) % uint64(max(1, len(followers))))
-	return slices.Concat(followers[first:], followers[:first], leaders, suspected)
+	turn := c.rotation.Add(1)
+	rotate := func(group []*producer) []*producer {
+		first := turn % uint64(max(1, len(group)))
+		return slices.Concat(group[first:], group[:first])
+	}
+	return slices.Concat(rotate(followers), leaders, rotate(suspected))
 }
 
 // response is an answer whose headers have arrived. Reading it fails once it makes no progress.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -21,7 +22,7 @@ const (
 	maxPageBytes    = 1 << 20
 )
 
-// This file answers queries from the local disk alone. The handler serves these answers, so that two
+// The methods below answer from the local disk alone. The handler serves their answers, so that two
 // producers with the same gap do not ask each other in a loop.
 
 // waitForHeight gives the writer a moment to reach height. The query itself notices if it has not.
@@ -34,17 +35,25 @@ func (s *Store) waitForHeight(ctx context.Context, height uint64) {
 	_ = s.progress.waitUntil(ctx, func() bool { return s.height.Load() >= height })
 }
 
-func (s *Store) checkRetained(number uint64) error {
-	if floor := s.getFloor(); number < floor {
-		return fmt.Errorf("%w: block %d is below %d, the oldest retained block", chainview.ErrPruned, number, floor)
+// checkRetained returns ErrPruned if a block from first to last is below the retention, or lost for good.
+func (s *Store) checkRetained(first, last uint64) error {
+	if floor := s.getRetentionFloor(); first < floor {
+		return fmt.Errorf("%w: block %d is below %d, the oldest retained block", chainview.ErrPruned, first, floor)
+	}
+	if gap, hasGap := s.blocks.GetCoverage().FindGap(first, last); hasGap && gap.First < s.peerFloor.Load() {
+		return fmt.Errorf("%w: no producer retains block %d", chainview.ErrPruned, gap.First)
 	}
 	return nil
 }
 
 // checkIndexed returns an error unless coverage has the retained blocks from first to last.
 func (s *Store) checkIndexed(coverage history.Coverage, first, last uint64) error {
-	if gap, hasGap := coverage.FindGap(max(first, s.getFloor()), last); hasGap {
-		return fmt.Errorf("%w: blocks %d to %d are not indexed", chainview.ErrUnavailable, gap.First, gap.Last)
+	first = max(first, s.getRetentionFloor())
+	retained := append(slices.Clone(s.blocks.GetCoverage()), history.Range{First: s.peerFloor.Load(), Last: last})
+	for _, blocks := range retained {
+		if gap, hasGap := coverage.FindGap(max(first, blocks.First), min(last, blocks.Last)); hasGap {
+			return fmt.Errorf("%w: blocks %d to %d are not indexed", chainview.ErrUnavailable, gap.First, gap.Last)
+		}
 	}
 	return nil
 }
@@ -53,7 +62,7 @@ func (s *Store) readEncodedBlock(number uint64) ([]byte, error) {
 	if number == 0 {
 		return chain.MustEncodeRLP(&chain.Block{Entries: []*chain.Entry{s.genesisSeal}}), nil
 	}
-	if err := s.checkRetained(number); err != nil {
+	if err := s.checkRetained(number, number); err != nil {
 		return nil, err
 	}
 	return s.blocks.ReadEncodedBlock(number)
@@ -63,7 +72,7 @@ func (s *Store) readSeal(number uint64) (*chain.Entry, error) {
 	if number == 0 {
 		return s.genesisSeal, nil
 	}
-	if err := s.checkRetained(number); err != nil {
+	if err := s.checkRetained(number, number); err != nil {
 		return nil, err
 	}
 	return s.blocks.ReadSeal(number)
@@ -71,7 +80,7 @@ func (s *Store) readSeal(number uint64) (*chain.Entry, error) {
 
 // findByKey returns the first retained match of key that check confirms, or nil if there is none up to through.
 func findByKey[Result any](s *Store, key history.Key, through uint64, check func(chain.Slot) (*Result, error)) (*Result, error) {
-	slots, coverage, err := s.index.Lookup(key, chain.Slot{Block: s.getFloor()}, math.MaxUint64, math.MaxInt)
+	slots, coverage, err := s.index.Lookup(key, chain.Slot{Block: s.getRetentionFloor()}, math.MaxUint64, math.MaxInt)
 	if err != nil {
 		return nil, err
 	}
@@ -109,7 +118,7 @@ func (s *Store) readCertificate(number uint64) (*chain.Certificate, error) {
 	if number == 0 {
 		return nil, nil
 	}
-	if err := s.checkRetained(number); err != nil {
+	if err := s.checkRetained(number, number); err != nil {
 		return nil, err
 	}
 	s.mu.Lock()
@@ -134,7 +143,7 @@ func (s *Store) readVoids(from, to uint64) ([]chain.VoidMark, error) {
 		err = s.checkIndexed(coverage, from, to)
 	}
 	// The floor only rises, so it is checked last.
-	if prunedErr := s.checkRetained(from); prunedErr != nil {
+	if prunedErr := s.checkRetained(from, to); prunedErr != nil {
 		err = prunedErr
 	}
 	if err != nil {
@@ -146,7 +155,7 @@ func (s *Store) readVoids(from, to uint64) ([]chain.VoidMark, error) {
 func (s *Store) readPaymentPage(address common.Address, from chain.Slot, through uint64, limit int) (*paymentPage, error) {
 	start, limit := from, max(1, min(limit, maxPagePayments))
 	if from.Block == 0 {
-		start = chain.Slot{Block: s.getFloor()}
+		start = chain.Slot{Block: s.getRetentionFloor()}
 	}
 	slots, coverage, err := s.index.Lookup(history.GetAddressKey(address), start, through, limit)
 	if err != nil {
@@ -160,7 +169,7 @@ func (s *Store) readPaymentPage(address common.Address, from chain.Slot, through
 		return nil, err
 	}
 	if from.Block != 0 {
-		if err := s.checkRetained(from.Block); err != nil {
+		if err := s.checkRetained(from.Block, through); err != nil {
 			return nil, err
 		}
 	}

@@ -3,6 +3,7 @@ package archive
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -61,7 +62,7 @@ func (s *Store) compact(ctx context.Context) error {
 // reindex adds the stored blocks that the index lacks after a restart or a corruption.
 func (s *Store) reindex(ctx context.Context) error {
 	for _, stored := range s.blocks.GetCoverage() {
-		for next := max(stored.First, s.getFloor()); ctx.Err() == nil; {
+		for next := max(stored.First, s.getRetentionFloor()); ctx.Err() == nil; {
 			gap, hasGap := s.index.GetCoverage().FindGap(next, min(stored.Last, s.height.Load()))
 			if !hasGap {
 				break
@@ -90,7 +91,7 @@ func (s *Store) backfill(ctx context.Context) error {
 		return nil
 	}
 	var failures error
-	for next := s.getFloor(); ctx.Err() == nil; {
+	for next := s.getCompleteFloor(); ctx.Err() == nil; {
 		gap, hasGap := s.blocks.GetCoverage().FindGap(next, s.height.Load())
 		if !hasGap {
 			break
@@ -98,28 +99,30 @@ func (s *Store) backfill(ctx context.Context) error {
 		writer := s.blocks.NewWriter()
 		err := errors.Join(s.fillGap(ctx, writer, gap), writer.Finish(ctx))
 		if errors.Is(err, chainview.ErrPruned) {
-			err = s.adoptPeerFloor(ctx)
+			err = s.adoptPeerFloor(ctx, gap)
 		}
 		failures, next = errors.Join(failures, err), gap.Last+1
 	}
 	return failures
 }
 
-// adoptPeerFloor gives up the blocks that every peer has pruned.
-func (s *Store) adoptPeerFloor(ctx context.Context) error {
+// adoptPeerFloor gives up the part of gap that every peer has pruned.
+func (s *Store) adoptPeerFloor(ctx context.Context, gap history.Range) error {
 	statuses, err := askAll(ctx, s.options.Remote, statusMethod, &query{}, func(*status) bool { return false })
 	if err != nil {
 		return err
 	}
-	floor := s.height.Load() + 1
+	floor := gap.Last + 1
 	for _, peer := range statuses {
 		if peer != nil {
 			floor = min(floor, peer.Floor)
 		}
 	}
+	if floor <= gap.First {
+		return fmt.Errorf("every peer refuses block %d as pruned, but one reports blocks from %d", gap.First, floor)
+	}
 	s.options.Logger.Warn("no peer retains the missing blocks; they count as pruned", "belowBlock", floor)
 	s.peerFloor.Store(floor)
-	s.progress.notify()
 	return nil
 }
 

@@ -64,7 +64,7 @@ type Store struct {
 
 	// height is the newest block that the writer has stored and indexed, or that Restore has returned.
 	height atomic.Uint64
-	// peerFloor is the block below which no peer has anything to fill a gap with.
+	// peerFloor is the block below which a gap is permanent, because every peer has pruned it.
 	peerFloor atomic.Uint64
 	// replayCost is the sum of getReplayCost over the blocks after the newest snapshot.
 	replayCost atomic.Int64
@@ -152,9 +152,10 @@ func (s *Store) DurableHeight() uint64 {
 	return gap.First - 1
 }
 
-// getFloor returns the oldest block after the genesis that is retained.
-func (s *Store) getFloor() uint64 { return max(s.getRetentionFloor(), s.peerFloor.Load()) }
+// getCompleteFloor returns the block from which on every block is stored, or can be fetched.
+func (s *Store) getCompleteFloor() uint64 { return max(s.getRetentionFloor(), s.peerFloor.Load()) }
 
+// getRetentionFloor returns the oldest block after the genesis that may be served.
 func (s *Store) getRetentionFloor() uint64 {
 	if height, retention := s.height.Load(), s.options.RetentionBlocks; retention != 0 && height > retention {
 		return height - retention + 1

@@ -227,3 +227,22 @@ func TestCorruptFilesAreRepairedFromPeers(t *testing.T) {
 		})
 	}
 }
+
+func TestPermanentGapHidesNoStoredBlock(t *testing.T) {
+	t.Parallel()
+	final := newTestChain(t, 30)
+	peer := final.startProducer(t, Options{RetentionBlocks: 3}).advance(30)
+	producer := final.startProducer(t, Options{}).advance(10)
+	producer.finalHeight.Store(15)
+	producer.advance(30).takeSnapshot().stop()
+
+	producer = final.startProducer(t, Options{Directory: producer.options.Directory, Remote: final.newClient(peer.endpoint)})
+	producer.waitUntilComplete()
+	peer.stop()
+	final.checkReader(t, producer, 1, 10)
+	final.checkReader(t, producer, 16, 30)
+	_, err := producer.GetBlock(t.Context(), 12)
+	require.ErrorIs(t, err, chainview.ErrPruned)
+	_, err = producer.GetVoids(t.Context(), 1, 30)
+	require.ErrorIs(t, err, chainview.ErrPruned)
+}

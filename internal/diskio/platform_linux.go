@@ -10,9 +10,13 @@ import (
 // writeBack sends a range of dirty pages to the disk and waits. It flushes neither the disk's cache
 // nor the metadata. It consumes a writeback error, which a later fsync would not report again.
 func writeBack(file *os.File, offset, length int64) error {
-	return os.NewSyscallError("sync_file_range", retryOnInterrupt(func() error {
+	err := retryOnInterrupt(func() error {
 		return unix.SyncFileRange(int(file.Fd()), offset, length, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT)
-	}))
+	})
+	if errors.Is(err, errors.ErrUnsupported) {
+		return nil
+	}
+	return os.NewSyscallError("sync_file_range", err)
 }
 
 // SyncData makes the data of file durable, with the metadata that is needed to read it.

@@ -105,8 +105,9 @@ func (r *recovery) addRecord(record *recordHeader, remainder []byte, current *se
 			r.consecutiveFrom = record.number
 		}
 		r.contents.Entries = append(r.contents.Entries, entries...)
-		r.contents.State = state
-		r.newest = *record
+	}
+	if record.number >= r.newest.number {
+		r.contents.State, r.newest = state, *record
 	}
 	r.tailIndex = len(r.segments) - 1
 	current.addRecord(record.number, entries)

@@ -12,7 +12,8 @@
 //   - A segment gets its first record only after its successor exists, so the loss of the newest
 //     segments is visible.
 //   - A segment is recycled only after a durable record has declared that it is not required, so the
-//     loss of the oldest segments is visible.
+//     loss of the oldest segments is visible. On a full disk that record comes just after the
+//     recycling, and a crash between the two is reported as damage.
 package entrystore
 
 import (
@@ -208,28 +209,36 @@ func (s *Store) writeRecord(entries []*chain.Entry, entryBytes int) error {
 	}
 	clear(record[recordHeaderBytes+len(payload):])
 
-	trimCount := s.countTrimmable()
-	header := recordHeader{
-		number: writer.nextRecord, firstRequired: writer.firstRequired,
-		payloadBytes: uint32(len(payload)), payloadChecksum: diskio.ComputeChecksum(payload),
-	}
-	for _, trimmed := range writer.completed[:trimCount] {
-		header.firstRequired = max(header.firstRequired, trimmed.lastRecord+1)
-	}
-	if err := diskio.RetryWhileFull(s.ctx, s.options.Logger, func() error { return s.appendRecord(&header, record) }); err != nil {
+	header := recordHeader{number: writer.nextRecord, payloadBytes: uint32(len(payload)), payloadChecksum: diskio.ComputeChecksum(payload)}
+	err := diskio.RetryWhileFull(s.ctx, s.options.Logger, func() error {
+		trimCount := s.countTrimmable()
+		for _, trimmed := range writer.completed[:trimCount] {
+			writer.firstRequired = max(writer.firstRequired, trimmed.lastRecord+1)
+		}
+		header.firstRequired = writer.firstRequired
+		err := s.appendRecord(&header, record)
+		// On a full disk the trimmed segments may be the only space there will ever be.
+		if trimCount > 0 && (err == nil || diskio.IsDiskFull(err)) {
+			s.releaseSegments(trimCount)
+		}
+		return err
+	})
+	if err != nil {
 		return err
 	}
 	writer.current.end += int64(recordBytes)
 	writer.current.addRecord(header.number, entries)
-	writer.nextRecord, writer.firstRequired = header.number+1, header.firstRequired
-	if trimCount > 0 {
-		s.mu.Lock()
-		s.mu.trimmed = append(s.mu.trimmed, writer.completed[:trimCount]...)
-		s.mu.Unlock()
-		writer.completed = writer.completed[trimCount:]
-		s.wakeMaintenance()
-	}
+	writer.nextRecord++
 	return nil
+}
+
+// releaseSegments hands the oldest count segments to the maintenance goroutine.
+func (s *Store) releaseSegments(count int) {
+	s.mu.Lock()
+	s.mu.trimmed = append(s.mu.trimmed, s.writer.completed[:count]...)
+	s.mu.Unlock()
+	s.writer.completed = s.writer.completed[count:]
+	s.wakeMaintenance()
 }
 
 // countTrimmable returns the number of oldest segments that Trim has released. A store that is still

@@ -223,3 +223,28 @@ func TestNewerFormatIsRefused(t *testing.T) {
 	_, _, err := Open(directory, getTestOptions())
 	require.ErrorIs(t, err, ErrNewerFormat)
 }
+
+func TestTrimFreesAStoreThatFilledTheDisk(t *testing.T) {
+	directory := t.TempDir()
+	oldest := filepath.Join(directory, fmt.Sprintf(segmentNameFormat, 1))
+	var isFull atomic.Bool
+	var store *Store
+	store, _ = openStore(t, directory, interceptWrites(func(file segmentFile, _ string, data []byte, offset int64) error {
+		if _, err := os.Stat(oldest); err == nil && isFull.Load() {
+			store.Trim(2)
+			return syscall.ENOSPC
+		}
+		return file.WriteDurably(data, offset)
+	}))
+	for range 6 {
+		waitForSpares(t, store)
+		require.NoError(t, store.Write([]*chain.Entry{newEntry(1, 10)}, nil))
+	}
+	isFull.Store(true)
+	require.NoError(t, store.Write([]*chain.Entry{newEntry(2, 10)}, nil))
+	require.NoError(t, store.Close())
+
+	contents := readContents(t, directory)
+	require.False(t, contents.IsDamaged)
+	require.Len(t, contents.Entries, 3)
+}

@@ -14,6 +14,9 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/diskio"
 )
 
+// maxUnusedBufferBytes bounds the memory that a writer keeps after a burst of large blocks.
+const maxUnusedBufferBytes = 16 << 20
+
 // BlockWriter appends to one block file at a time. One goroutine uses it; a Blocks may have several.
 // Its methods block while the disk is full.
 type BlockWriter struct {
@@ -54,6 +57,9 @@ func (w *BlockWriter) Append(ctx context.Context, block *chain.Block) error {
 		return fmt.Errorf("write block %d: %w", block.Number(), err)
 	}
 	w.offsets, w.end = append(w.offsets, w.end), w.end+int64(w.buffer.Len())
+	if w.buffer.Available() > maxUnusedBufferBytes {
+		w.buffer = bytes.Buffer{}
+	}
 	return nil
 }
 

@@ -1,0 +1,66 @@
+package archive
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/zamora-pay/zanzibar/internal/chain"
+	"github.com/zamora-pay/zanzibar/internal/diskio"
+	"github.com/zamora-pay/zanzibar/internal/entrystore"
+)
+
+// smallDiskVariable names an empty file system of a few MiB, such as a tmpfs, that the test may fill.
+const smallDiskVariable = "ZANZIBAR_TEST_SMALL_DISK"
+
+func TestStoresSurviveARealFullDisk(t *testing.T) {
+	root := os.Getenv(smallDiskVariable)
+	if root == "" {
+		t.Skip(smallDiskVariable + " is not set")
+	}
+	final := newTestChain(t, 200)
+	producer := final.startProducer(t, Options{Directory: filepath.Join(root, "archive")}).advance(5)
+	entryOptions := entrystore.Options{SegmentBytes: 64 << 10}
+	entries, _, err := entrystore.Open(filepath.Join(root, "entries"), entryOptions)
+	require.NoError(t, err)
+	fillerPath := filepath.Join(root, "filler")
+	require.True(t, diskio.IsDiskFull(os.WriteFile(fillerPath, make([]byte, 64<<20), diskio.FileMode)))
+
+	var expected []*chain.Entry
+	for _, block := range final.blocks[6:] {
+		if certificate := final.certificates[block.Number()]; certificate != nil {
+			producer.PutCertificate(certificate)
+		}
+		producer.Append(block)
+		expected = append(expected, block.Entries...)
+	}
+	producer.finalHeight.Store(200)
+	written := make(chan error, 1)
+	go func() {
+		var err error
+		for index := 0; err == nil && index < len(expected); index++ {
+			err = entries.Write(expected[index:index+1], nil)
+		}
+		written <- err
+	}()
+	require.Never(t, func() bool { return len(written) > 0 || producer.DurableHeight() == 200 }, 500*time.Millisecond, 10*time.Millisecond)
+	final.checkReader(t, producer, 0, 5)
+
+	require.NoError(t, os.Remove(fillerPath))
+	require.NoError(t, <-written)
+	require.NoError(t, entries.Close())
+	producer.waitUntilComplete()
+	producer.stop()
+
+	entries, contents, err := entrystore.Open(filepath.Join(root, "entries"), entryOptions)
+	require.NoError(t, err)
+	require.NoError(t, entries.Close())
+	require.False(t, contents.IsDamaged)
+	require.Equal(t, chain.MustEncodeRLP(expected), chain.MustEncodeRLP(contents.Entries))
+	producer = final.startProducer(t, Options{Directory: producer.options.Directory})
+	producer.waitUntilComplete()
+	final.checkReader(t, producer, 0, 200)
+}

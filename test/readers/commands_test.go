@@ -1,0 +1,175 @@
+package readers
+
+import (
+	"encoding/hex"
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/zamora-pay/zanzibar/client"
+	"github.com/zamora-pay/zanzibar/internal/allocation"
+	"github.com/zamora-pay/zanzibar/internal/clusterstatus"
+	"github.com/zamora-pay/zanzibar/internal/devnet/devnettest"
+)
+
+func TestCommandsAndExamples(t *testing.T) {
+	cluster := startDevnet(t, false)
+	t.Run("send and verify", func(t *testing.T) { testSendAndVerify(t, cluster) })
+	t.Run("send with a key file", func(t *testing.T) { testSendWithKeyFile(t, cluster) })
+	t.Run("till and payroll", func(t *testing.T) { testTillAndPayroll(t, cluster) })
+	t.Run("viem wallet", func(t *testing.T) { testViemWallet(t, cluster) })
+
+	output, err := cluster.Run("verify", "--dir", cluster.Directory)
+	require.NoError(t, err, output)
+	assert.Regexp(t, `valid: blocks 0 to \d+, with [1-9]\d* payments`, output)
+
+	cluster.Fault("kill", "gateway-0,broker-4")
+	output, err = cluster.Run("status", "--dir", cluster.Directory, "--json")
+	require.NoError(t, err, output)
+	var status struct{ Nodes []clusterstatus.NodeStatus }
+	require.NoError(t, json.Unmarshal([]byte(output), &status))
+	require.Len(t, status.Nodes, 11)
+	for _, node := range status.Nodes {
+		isKilled := node.Name == "gateway-0" || node.Name == "broker-4"
+		assert.Equal(t, isKilled, node.State == clusterstatus.StateDown, "%+v", node)
+		assert.Equal(t, isKilled || node.Role == "broker", node.Chain == nil, "%+v", node)
+	}
+	output, err = cluster.Run("send", "--dir", cluster.Directory)
+	require.NoError(t, err, output)
+}
+
+func testSendAndVerify(t *testing.T, cluster *devnettest.Devnet) {
+	proofPath := filepath.Join(t.TempDir(), "proof.json")
+	var output string
+	// A payment in the last moment of a block can become final without a preconfirmation.
+	for attempt := 0; !strings.Contains(output, "\npreconfirmed "); attempt++ {
+		require.Less(t, attempt, 10, output)
+		var err error
+		output, err = cluster.Run("send", "--dir", cluster.Directory, "--proof", proofPath)
+		require.NoError(t, err, output)
+	}
+	stages := regexp.MustCompile(`(?s)transaction +(0x\w+).*preconfirmed +(block \d+, index \d+).*final +(block \d+, index \d+)`).FindStringSubmatch(output)
+	require.NotNil(t, stages, output)
+	assert.Equal(t, stages[2], stages[3])
+
+	offline := []string{"verify", proofPath, "--genesis", cluster.ReadManifest().GenesisFile, "--dir", t.TempDir()}
+	output, err := cluster.Run(offline...)
+	require.NoError(t, err, output)
+	assert.Contains(t, output, fmt.Sprintf("valid: %s is promised %s", stages[1], stages[2]))
+	for _, url := range append(cluster.ListRPCURLs("gateway"), cluster.ListRPCURLs("producer")...) {
+		output, err = cluster.Run("verify", stages[1], "--dir", cluster.Directory, "--url", url)
+		require.NoError(t, err, "%s: %s", url, output)
+		assert.Regexp(t, "outcome: (honored|pending)", output)
+	}
+	output, err = cluster.Run("verify", proofPath, "--dir", cluster.Directory, "--outcome")
+	require.NoError(t, err, output)
+	assert.Contains(t, output, "outcome: honored")
+
+	contents, err := os.ReadFile(proofPath)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(proofPath, []byte(strings.Replace(string(contents), `"blockNumber": "0x`, `"blockNumber": "0x1`, 1)), 0o600))
+	output, err = cluster.Run(offline...)
+	assert.Error(t, err)
+	assert.Contains(t, output, "invalid preconfirmation")
+}
+
+func testSendWithKeyFile(t *testing.T, cluster *devnettest.Devnet) {
+	key, keyPath := allocation.DeriveDevnetKeyBytes(7), filepath.Join(t.TempDir(), "payer.key")
+	require.NoError(t, os.WriteFile(keyPath, []byte(hex.EncodeToString(key[:])+"\n"), 0o600))
+	receiver := allocation.DeriveDevnetAddress(1000)
+	send := func(arguments ...string) (string, error) {
+		return cluster.Run(append([]string{"send", "--url", cluster.ListRPCURLs("gateway")[1], "--key-file", keyPath}, arguments...)...)
+	}
+	for expected, arguments := range map[string][]string{
+		"--key-file needs --value": nil,
+		"wrong checksum":           {"--value", "1", "--to", "0x5aAeb6053F3E94C9b9A09f33669435E7Ef1BeAeD"},
+		"decimal integer":          {"--value", "1.5", "--to", receiver.Hex()},
+		"insufficient funds":       {"--value", "1" + strings.Repeat("0", 30), "--to", receiver.Hex()},
+	} {
+		output, err := send(arguments...)
+		assert.Error(t, err)
+		assert.Contains(t, output, expected)
+	}
+	output, err := send("--value", "123", "--to", receiver.Hex(), "--memo", "rent")
+	require.NoError(t, err, output)
+	balance, err := newClient(t, cluster.ListRPCURLs("gateway")[2]).GetBalance(newContext(t), receiver)
+	require.NoError(t, err)
+	assert.EqualValues(t, 123, balance.Int64())
+}
+
+func runProgram(t *testing.T, directory, name string, arguments ...string) string {
+	command := exec.CommandContext(t.Context(), name, arguments...)
+	command.Dir = directory
+	output, err := command.CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	return string(output)
+}
+
+// lockedOutput collects the output of a running process.
+type lockedOutput struct {
+	mutex sync.Mutex
+	text  strings.Builder
+}
+
+func (o *lockedOutput) Write(data []byte) (int, error) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	return o.text.Write(data)
+}
+
+func (o *lockedOutput) String() string {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	return o.text.String()
+}
+
+func testTillAndPayroll(t *testing.T, cluster *devnettest.Devnet) {
+	directory, urls := t.TempDir(), strings.Join(cluster.ListRPCURLs("gateway"), ",")
+	runProgram(t, "../..", "go", "build", "-o", directory, "./examples/till", "./examples/payroll")
+	const employee = "0x1000000000000000000000000000000000000002"
+	cursorPath, tillOutput := filepath.Join(directory, "till.cursor"), new(lockedOutput)
+	till := exec.CommandContext(t.Context(), filepath.Join(directory, "till"),
+		"-url", urls, "-genesis", cluster.ReadManifest().GenesisFile, "-address", employee, "-cursor", cursorPath)
+	till.Stdout, till.Stderr = tillOutput, tillOutput
+	require.NoError(t, till.Start())
+	t.Cleanup(func() { _ = till.Wait() })
+	require.EventuallyWithT(t, func(t *assert.CollectT) { assert.FileExists(t, cursorPath, tillOutput) }, testTimeout, pollInterval)
+
+	runCount := 0
+	for ; !strings.Contains(tillOutput.String(), "of 275000 is verified"); runCount++ {
+		require.Less(t, runCount, 10, tillOutput)
+		assert.Contains(t, runProgram(t, "../..", filepath.Join(directory, "payroll"), "-url", urls), "paid 3 of 3 salaries")
+		require.EventuallyWithT(t, func(t *assert.CollectT) {
+			assert.Equal(t, runCount+1, strings.Count(tillOutput.String(), "of 275000 is booked"), tillOutput)
+		}, testTimeout, pollInterval)
+	}
+
+	var address [20]byte
+	address[0], address[19] = 0x10, 2
+	page, err := newClient(t, cluster.ListRPCURLs("gateway")...).ListPayments(newContext(t), address, "")
+	require.NoError(t, err)
+	require.Len(t, page.Payments, runCount)
+	assert.Equal(t, []any{client.StatusFinal, "275000"}, []any{page.Payments[0].Status, page.Payments[0].Value.String()})
+}
+
+func testViemWallet(t *testing.T, cluster *devnettest.Devnet) {
+	const directory = "../../examples/wallet"
+	if _, err := exec.LookPath("npm"); err != nil {
+		t.Skip("npm is not installed")
+	}
+	if _, err := os.Stat(filepath.Join(directory, "node_modules")); err != nil {
+		runProgram(t, directory, "npm", "ci", "--no-audit", "--no-fund")
+	}
+	output := runProgram(t, directory, "npm", append([]string{"start", "--"}, cluster.ListRPCURLs("gateway")...)...)
+	assert.Regexp(t, `(preconfirmed|final): 0x\w+ in block \d+, index \d+\nfinal: block \d+`, output)
+	assert.Contains(t, output, ": 1000000000000000000001000")
+}

@@ -1,0 +1,95 @@
+// Package faults runs the fault scenarios against devnets of real processes, under load, and checks
+// the five promises from what the clients recorded.
+package faults
+
+import (
+	"bytes"
+	"flag"
+	"runtime"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/spf13/pflag"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/zamora-pay/zanzibar/internal/bench"
+	"github.com/zamora-pay/zanzibar/internal/bench/scenario"
+	"github.com/zamora-pay/zanzibar/internal/devnet/devnettest"
+)
+
+const (
+	// A machine with cpusPerDevnet CPUs runs one devnet at the full rate.
+	cpusPerDevnet = 8
+	// A smaller machine divides the rate and the number of readers by smallMachineDivisor.
+	smallMachineDivisor = 15
+	maxOutage           = 8 * time.Second
+	walletCount         = 100_000
+)
+
+var (
+	isSmallMachine = runtime.NumCPU() < cpusPerDevnet
+	runsAll        = flag.Bool("all-scenarios", !isSmallMachine, "run every scenario, not only the essential ones")
+	runsInFull     = flag.Bool("full-outages", false, "do not shorten long outages")
+	devnetSlots    = make(chan struct{}, max(1, runtime.NumCPU()/cpusPerDevnet))
+)
+
+// essentialScenarios run on a machine of any size.
+var essentialScenarios = []string{
+	"frozen-tail", "poison-record", "catch-up-herd", "leader-kill", "leader-pause", "leader-cut",
+	"two-producers-lost", "two-producers-lost-log-down", "survivor-voids", "restart-all", "producer-wipe", "broker-wipes",
+}
+
+// acquireDevnetSlot lets the test run beside as many others as the machine has room for.
+func acquireDevnetSlot(t *testing.T) {
+	if testing.Short() {
+		t.Skip("starts 20 processes")
+	}
+	t.Parallel()
+	devnetSlots <- struct{}{}
+	t.Cleanup(func() { <-devnetSlots })
+}
+
+func buildWorkload(t *testing.T, selected *scenario.Scenario) bench.Workload {
+	var workload bench.Workload
+	flags := pflag.NewFlagSet("workload", pflag.ContinueOnError)
+	workload.RegisterFlags(flags)
+	require.NoError(t, selected.ApplyWorkload(flags))
+	if isSmallMachine {
+		workload.Rate = max(workload.Rate/smallMachineDivisor, min(workload.Rate, 1))
+		workload.ReadRate /= smallMachineDivisor
+		workload.ReaderCount = (workload.ReaderCount + smallMachineDivisor - 1) / smallMachineDivisor
+		workload.ProofRate /= smallMachineDivisor
+	}
+	return workload
+}
+
+func TestScenario(t *testing.T) {
+	scenarios, err := scenario.List()
+	require.NoError(t, err)
+	for _, selected := range scenarios {
+		t.Run(selected.Name, func(t *testing.T) {
+			if !*runsAll && !slices.Contains(essentialScenarios, selected.Name) {
+				t.Skip("pass -all-scenarios to run it on a small machine")
+			}
+			acquireDevnetSlot(t)
+			if !*runsInFull {
+				selected.Outage.Duration = min(selected.Outage.Duration, maxOutage)
+			}
+			cluster := devnettest.Start(t, devnettest.Options{WalletCount: walletCount, HasLinkFaults: selected.NeedsLinkFaults()})
+			var log bytes.Buffer
+			_, summary, err := selected.Run(t.Context(), cluster.Directory, buildWorkload(t, selected), bench.Options{Log: &log})
+			if summary != nil {
+				require.NoError(t, summary.WriteText(&log))
+			}
+			t.Log("\n" + log.String())
+			require.NoError(t, err)
+			require.NoError(t, summary.Judge())
+			assert.Zero(t, summary.StrandedCount, "a healthy cluster must take every resent payment")
+			if selected.Name == "survivor-voids" {
+				assert.Positive(t, summary.VoidedCount, "the scenario must exercise a void")
+			}
+		})
+	}
+}

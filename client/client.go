@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"net/url"
 	"strings"
@@ -24,6 +25,9 @@ const (
 	maxIdleConnections    = 64
 	minRetryDelay         = 10 * time.Millisecond
 	maxRetryDelay         = 500 * time.Millisecond
+	// timeoutPenalty is how long failovers skip a gateway that timed out. Without it, each quick
+	// refusal by the healthy gateways would cost another timeout.
+	timeoutPenalty = 30 * time.Second
 )
 
 // Options configures a Client. The zero value of each field selects its default.
@@ -52,6 +56,13 @@ type gateway struct {
 	url          string
 	webSocketURL string
 	rpc          *rpc.Client
+	// timeoutTime is when a request to the gateway last timed out, or nil.
+	timeoutTime atomic.Pointer[time.Time]
+}
+
+func (g *gateway) isPenalized() bool {
+	timeoutTime := g.timeoutTime.Load()
+	return timeoutTime != nil && time.Since(*timeoutTime) < timeoutPenalty
 }
 
 // New returns a Client for gateways of one chain, in order of preference. A URL may have the scheme
@@ -108,10 +119,24 @@ func (c *Client) selectGateway() (current *gateway, failOver func(reason error))
 	count := c.failoverCount.Load()
 	current = c.gateways[count%uint64(len(c.gateways))]
 	return current, func(reason error) {
-		if c.failoverCount.CompareAndSwap(count, count+1) && c.options.OnFailover != nil {
+		if netError, isNetError := errors.AsType[net.Error](reason); isNetError && netError.Timeout() {
+			current.timeoutTime.Store(new(time.Now()))
+		}
+		if c.failoverCount.CompareAndSwap(count, c.findNextGateway(count)) && c.options.OnFailover != nil {
 			c.options.OnFailover(current.url, reason)
 		}
 	}
+}
+
+// findNextGateway returns the failover count of the first other gateway without a penalty, or else of the next one.
+func (c *Client) findNextGateway(count uint64) uint64 {
+	gatewayCount := uint64(len(c.gateways))
+	for next := count + 1; next < count+gatewayCount; next++ {
+		if !c.gateways[next%gatewayCount].isPenalized() {
+			return next
+		}
+	}
+	return count + 1
 }
 
 // Call makes any JSON-RPC call that is safe to repeat, and decodes its answer into result. A

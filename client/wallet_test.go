@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/big"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"sync"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/rpc"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -277,6 +279,36 @@ func TestStoredTransactionIsResolvedAfterClose(t *testing.T) {
 		require.NoError(t, err)
 	}
 	assert.EqualValues(t, 3, cluster.getMerchantBalance())
+}
+
+func TestFailoverSkipsAGatewayThatTimedOut(t *testing.T) {
+	cluster := newFakeCluster()
+	refusalCount := 0
+	cluster.intercept = func(*chain.Payment) error {
+		if refusalCount++; refusalCount <= 5 {
+			return nodeError{client.CodeUnavailable, "overloaded", nil}
+		}
+		return nil
+	}
+	// This socket accepts connections and never answers.
+	paused, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer paused.Close()
+	pausedURL, timeoutCount := "http://"+paused.Addr().String(), 0
+	connection, err := client.New([]string{pausedURL, cluster.startGateway(t, nil), cluster.startGateway(t, nil)}, client.Options{
+		AttemptTimeout: time.Second,
+		OnFailover: func(url string, _ error) {
+			if url == pausedURL {
+				timeoutCount++
+			}
+		},
+	})
+	require.NoError(t, err)
+	transaction := new(types.Transaction)
+	require.NoError(t, transaction.UnmarshalBinary(network.SignPayment(0, 0, merchant, 1, nil).Raw))
+	_, err = connection.SendAndWait(newContext(t), transaction)
+	require.NoError(t, err)
+	assert.Equal(t, 1, timeoutCount)
 }
 
 func TestInvalidArguments(t *testing.T) {

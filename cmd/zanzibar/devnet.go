@@ -48,7 +48,7 @@ func newDevnetUpCommand(directory *string) *cobra.Command {
 			if options.Executable, err = os.Executable(); err != nil {
 				return err
 			}
-			options.Directory, options.Output = *directory, command.OutOrStdout()
+			options.Directory, options.CommandName, options.Output = *directory, os.Args[0], command.OutOrStdout()
 			// Neither a repeated signal nor a closed terminal may interrupt the bounded, orderly shutdown.
 			ctx, restoreSignals := signal.NotifyContext(command.Context(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
 			defer restoreSignals()

@@ -50,7 +50,7 @@ func (c *console) printFundingProgress(done, total int) {
 	}
 }
 
-func (c *console) printEndpoints(manifest *Manifest, directory string) {
+func (c *console) printEndpoints(manifest *Manifest, directory, commandName string) {
 	gateways, producers := manifest.ListNodes(wire.RoleGateway.String()), manifest.ListNodes(wire.RoleProducer.String())
 	formatRange := func(nodes []Node) string {
 		if len(nodes) == 1 {
@@ -73,12 +73,12 @@ Chain %d is ready after %.1f s.
 
 In another terminal, try:
 
-  zanzibar send%s
-  zanzibar devnet fault%[8]s kill leader
+  %s send%s
+  %[8]s devnet fault%[9]s kill leader
 
 Press Ctrl-C to stop.
 `, manifest.ChainID, time.Since(c.startedAt).Seconds(), formatRange(gateways), formatRange(producers), gateways[0].GetMonitoringURL("/"),
-		filepath.Join(directory, ManifestName), filepath.Join(directory, logsName), directoryFlag)
+		filepath.Join(directory, ManifestName), filepath.Join(directory, logsName), quoteForShell(commandName), directoryFlag)
 }
 
 func quoteForShell(text string) string {

@@ -31,7 +31,9 @@ const waitReportInterval = 10 * time.Second
 type Options struct {
 	Directory string
 	// Executable is the program that has the commands producer, broker and gateway.
-	Executable    string
+	Executable string
+	// CommandName is how the user calls that program, for the suggested commands.
+	CommandName   string
 	WalletCount   *int
 	BrokerCount   *int
 	GatewayCount  *int
@@ -134,7 +136,7 @@ func (s *supervisor) run(ctx context.Context, rows []allocation.Row) error {
 	if err := s.publishManifest(); err != nil {
 		return err
 	}
-	s.printEndpoints(s.buildManifest(), s.options.Directory)
+	s.printEndpoints(s.buildManifest(), s.options.Directory, s.options.CommandName)
 	<-ctx.Done()
 	return nil
 }

@@ -66,7 +66,7 @@ func (d *dialer) run() {
 	for d.waitUntilLinkFails(); ctx.Err() == nil; d.waitUntilLinkFails() {
 		startedAt := time.Now()
 		err := d.establishLink()
-		if err == nil || errors.Is(err, context.Canceled) || isDisconnection(err) {
+		if err == nil || ctx.Err() != nil || isDisconnection(err) {
 			retryInterval = 0
 		} else {
 			d.logFailure(err)
@@ -97,30 +97,51 @@ func (d *dialer) logFailure(err error) {
 	})
 }
 
-// waitUntilLinkFails returns when the link is absent, closed or silent, or the mesh closes.
+// waitUntilLinkFails returns when the link is absent or closed, when it is silent because of the
+// network, or when the mesh closes.
 func (d *dialer) waitUntilLinkFails() {
-	for current := d.mesh.getLink(d.remote); current != nil && current.isAlive(); {
+	current := d.mesh.getLink(d.remote)
+	for current != nil {
 		select {
 		case <-d.mesh.ctx.Done():
 			return
 		case <-current.ctx.Done():
+			return
 		case <-current.silent:
+			if !current.isAlive() && !d.isReachable() && !current.isAlive() {
+				return
+			}
 		}
 	}
 }
 
-// establishLink installs a new link. It returns context.Canceled if a silent link recovers first.
-func (d *dialer) establishLink() error {
+// isReachable reports whether the other machine answers a TCP connection at once. It does for a
+// paused or starved node, whose link loses nothing and works again as soon as the node runs.
+func (d *dialer) isReachable() bool {
 	ctx, cancel := context.WithCancel(d.mesh.ctx)
 	defer cancel()
-	if silentLink := d.mesh.getLink(d.remote); silentLink != nil {
-		go cancelOnRecovery(ctx, cancel, silentLink)
+	go func() {
+		// The timeout is counted in steps, so that a stall of this process uses up only one of them.
+		const stepCount = 5
+		for range stepCount {
+			time.Sleep(redialInterval / stepCount)
+		}
+		cancel()
+	}()
+	connection, err := new(net.Dialer).DialContext(ctx, "tcp", d.endpoint)
+	if err == nil {
+		connection.Close()
 	}
-	connection, err := d.raceHandshakes(ctx)
+	return err == nil
+}
+
+// establishLink installs a new link. It replaces an old one even if that is heard again meanwhile,
+// because its other direction may still be in TCP's backoff.
+func (d *dialer) establishLink() error {
+	connection, err := d.raceHandshakes(d.mesh.ctx)
 	if err != nil {
 		return err
 	}
-	cancel()
 	candidate := newLink(d.mesh, d.remote, connection)
 	if err := d.exchangeHellos(candidate); err != nil {
 		candidate.close(err)
@@ -130,23 +151,7 @@ func (d *dialer) establishLink() error {
 	return nil
 }
 
-func cancelOnRecovery(ctx context.Context, cancel context.CancelFunc, silentLink *link) {
-	for !silentLink.isAlive() {
-		select {
-		case <-ctx.Done():
-			return
-		case <-silentLink.ctx.Done():
-			return
-		case <-time.After(tickInterval):
-		}
-	}
-	cancel()
-}
-
 func (d *dialer) exchangeHellos(candidate *link) error {
-	if d.mesh.IsConnected(d.remote) {
-		return context.Canceled
-	}
 	defer context.AfterFunc(d.mesh.ctx, func() { candidate.close(errClosed) })()
 	if err := candidate.connection.SetDeadline(time.Now().Add(helloTimeout)); err != nil {
 		return err

@@ -2,6 +2,7 @@ package transport_test
 
 import (
 	"io"
+	"log/slog"
 	"net"
 	"net/http"
 	"path/filepath"
@@ -57,6 +58,25 @@ type testNode struct {
 	endpoint string
 	inbox    chan delivery
 	registry *prometheus.Registry
+	log      logBuffer
+}
+
+type logBuffer struct {
+	mu   sync.Mutex
+	text []byte
+}
+
+func (l *logBuffer) Write(line []byte) (int, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.text = append(l.text, line...)
+	return len(line), nil
+}
+
+func (l *logBuffer) String() string {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return string(l.text)
 }
 
 // start runs a node that listens on a free port. Its Handler blocks while the inbox is full.
@@ -71,7 +91,7 @@ func (c *cluster) startWith(options transport.Options, archive http.Handler) *te
 		t: c.t, id: options.Credentials.Node(), endpoint: listener.Addr().String(),
 		inbox: make(chan delivery, 16), registry: prometheus.NewRegistry(),
 	}
-	options.Registerer = node.registry
+	options.Registerer, options.Logger = node.registry, slog.New(slog.NewTextHandler(&node.log, nil))
 	if options.Handler == nil {
 		done := c.t.Context().Done()
 		options.Handler = func(from wire.Address, message wire.Message) {
@@ -130,6 +150,7 @@ func waitUntil(t testing.TB, condition func() bool) {
 
 // blackhole is a TCP relay whose partition loses connections for good, as TCP's backoff nearly does.
 type blackhole struct {
+	listener net.Listener
 	endpoint string
 	mu       sync.Mutex
 	target   string
@@ -140,10 +161,16 @@ type blackhole struct {
 }
 
 func newBlackhole(t testing.TB, target string) *blackhole {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	b := &blackhole{target: target}
+	b.listen(t, "127.0.0.1:0")
+	return b
+}
+
+func (b *blackhole) listen(t testing.TB, address string) {
+	listener, err := net.Listen("tcp", address)
 	require.NoError(t, err)
 	t.Cleanup(func() { listener.Close() })
-	b := &blackhole{endpoint: listener.Addr().String(), target: target}
+	b.listener, b.endpoint = listener, listener.Addr().String()
 	go func() {
 		for {
 			connection, err := listener.Accept()
@@ -153,7 +180,6 @@ func newBlackhole(t testing.TB, target string) *blackhole {
 			go b.relay(connection, t.Context().Done())
 		}
 	}()
-	return b
 }
 
 func (b *blackhole) update(isCut bool, target string) {

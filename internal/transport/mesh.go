@@ -10,8 +10,8 @@
 //     and answers with its verdict.
 //
 // Waiting for TCP to recover from a partition does not work: its retransmission timeout doubles for
-// as long as the partition lasts. So the dialer of a silent link keeps dialing a replacement, and
-// whichever works first, the old connection or a new one, carries the link.
+// as long as the partition lasts. So when a link is silent and the other machine answers no new
+// connection, the dialer keeps starting new ones, and the first that succeeds replaces the link.
 package transport
 
 import (

@@ -2,7 +2,10 @@ package transport_test
 
 import (
 	"bytes"
+	"reflect"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -27,7 +30,9 @@ func TestMessagesOfAllSizesArriveInOrderInBothDirections(t *testing.T) {
 			sender.Send(receiver.on(wire.LaneLog), newSubmit(size))
 		}
 		for _, size := range sizes {
-			require.Equal(t, delivery{sender.on(wire.LaneLog), newSubmit(size)}, receiver.receive())
+			received := receiver.receive()
+			require.Equal(t, sender.on(wire.LaneLog), received.from)
+			require.True(t, reflect.DeepEqual(newSubmit(size), received.message), "message of %d bytes", size)
 		}
 	}
 }
@@ -97,10 +102,7 @@ func TestCloseFlushesQueuedMessages(t *testing.T) {
 
 func TestLinkIsReplacedAfterASilentPartition(t *testing.T) {
 	t.Parallel()
-	for name, isDetected := range map[string]func(*testNode, wire.Address) bool{
-		"while it is silent": func(node *testNode, remote wire.Address) bool { return !node.IsConnected(remote) },
-		"after it timed out": func(node *testNode, _ wire.Address) bool { return node.sumMetric("link_up") == 0 },
-	} {
+	for name, isReachable := range map[string]bool{"by timeout": true, "because no new connection is answered": false} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			cluster := newCluster(t)
@@ -108,15 +110,32 @@ func TestLinkIsReplacedAfterASilentPartition(t *testing.T) {
 			relay := newBlackhole(t, broker.endpoint)
 			gateway.connect(broker, wire.LaneLog, relay.endpoint)
 			relay.update(true, "")
-			waitUntil(t, func() bool {
-				return isDetected(gateway, broker.on(wire.LaneLog)) && isDetected(broker, gateway.on(wire.LaneLog))
-			})
+			if !isReachable {
+				relay.listener.Close()
+			}
+			waitUntil(t, func() bool { return !gateway.IsConnected(broker.on(wire.LaneLog)) })
+			time.Sleep(300 * time.Millisecond)
 			relay.update(false, broker.endpoint)
+			if !isReachable {
+				relay.listen(t, relay.endpoint)
+			}
 			waitUntil(t, func() bool { return gateway.IsConnected(broker.on(wire.LaneLog)) })
 			broker.Send(gateway.on(wire.LaneLog), &wire.LogRead{Nonce: 2})
 			require.Equal(t, &wire.LogRead{Nonce: 2}, gateway.receive().message)
 		})
 	}
+}
+
+func TestSilentLinkToAReachableNodeIsKeptUntilItsTimeout(t *testing.T) {
+	t.Parallel()
+	cluster := newCluster(t)
+	gateway, broker := cluster.start(wire.Gateway(0)), cluster.start(wire.Broker(0))
+	relay := newBlackhole(t, broker.endpoint)
+	gateway.connect(broker, wire.LaneLog, relay.endpoint)
+	relay.update(false, broker.endpoint)
+	waitUntil(t, func() bool { return !gateway.IsConnected(broker.on(wire.LaneLog)) })
+	waitUntil(t, func() bool { return strings.Contains(gateway.log.String(), "link down") })
+	require.NotContains(t, gateway.log.String(), "replaced")
 }
 
 func TestSecondProcessIsRefusedUntilTheFirstEnds(t *testing.T) {

@@ -1,0 +1,56 @@
+# The history index
+
+## Problem
+
+A producer must find a final payment by hash and by address, at 100,000 payments a second or more, within about 1.5 cores, on a disk that it
+shares with the entry stores. That is three random keys per payment. A negative answer must never be false, even with gaps and corrupt files.
+
+All figures are from a 32-vCPU AMD EPYC VM with one virtual ext4 disk. **The machine was shared** with other builds and tests, so CPU time
+is more reliable than wall time. The data was in the page cache.
+
+## Options
+
+Both got the same sorted items of 16 bytes: 40 blocks of 100,000 payments, Zipf addresses. The comparison is `BenchmarkIndexEngines` in commit 9d59293.
+
+| Per payment | CPU | Bytes written | Bytes stored |
+| --- | --- | --- | --- |
+| Pebble 2.1.7, no WAL, 64 MiB memtable, one sorted batch per block (one run) | 6.3 µs | 137 | 38 |
+| **Immutable sorted runs** (two runs) | 0.82 and 0.88 µs | 87 | 48 |
+
+Pebble would have met the budget at this size, with 0.63 cores at 100,000/s, and its files are smaller. Its ingestion path was not measured.
+The runs won on a seventh of the CPU, and on failure handling. Each run covers a range of blocks, so a corrupt file, a crash, a backfill and the
+retention are all the same thing: a gap in a set of ranges, which a negative answer is checked against. In one keyspace, a corrupt table
+loses keys of all blocks, and retention needs a delete per key.
+
+Runs are merged when the result is eight times its largest input. So an item is rewritten once per factor of eight, up to files of 8 GiB, and a
+lookup searches several runs per factor. Both grow with the history; only 4 million payments were measured.
+
+## The whole archive
+
+`go test ./internal/archive -run xxx -bench . -benchtime 1x`, twice, at load averages of 4 and 166. 2 million accounts, 1,000 entries per block.
+
+| | Run 1 | Run 2 |
+| --- | --- | --- |
+| Store, sync and index blocks of 100,000, one goroutine | 392,000/s | 376,000/s |
+| CPU per payment, and for the first merge | 2.4 + 0.39 µs | 2.1 + 0.33 µs |
+| Disk per payment at 100,000/s: blocks + index | 138 + 48 B | the same |
+| At 3,000/s: cores, and block bytes per payment | 0.005, 200 B | 0.006, 200 B |
+| Lookup of a stored hash (entry of 100 payments), and of an absent one | 193 and 42 µs | 312 and 37 µs |
+| Open and Restore with the longest replay at 3,000/s (192 blocks) | 1.0 s (2.5 s of CPU) | 1.4 s (3.1 s) |
+| 12 clients each download and load 2 million accounts from 3 handlers, TLS, one process | 1.1 s | 1.6 s |
+| Lookups of stored hashes that one handler serves under a flood | 1,900/s | 1,600/s |
+
+Memory was not measured. Its bounds are 16 MiB of items plus one block's, 32 KiB per run, and the encoding of one block.
+
+## Decisions and corrections
+
+- Blocks go to append-only files with a directory of entries, so a lookup reads one entry. Decoding that entry probably accounts for most of a hit;
+  an offset per payment would avoid it, for more bytes on every payment.
+- A snapshot of the live state can be ahead of the stored blocks. If it were published first, a power loss on all producers would restart each
+  of them after blocks that none had archived. It is published only once those blocks are durable.
+- A snapshot every million payments would write 1.2 GB every 10 s at 20 million accounts and 100,000/s. The interval grows with the ledger, so
+  the replay there takes longer than 1.5 s.
+- The first version deleted a snapshot that failed to load or replay. A fault elsewhere would then have destroyed both. It is now renamed.
+- The first version treated everything below the peers' retention as pruned once one gap could not be filled, which hid a full archive because of
+  one bad block. Only the gap counts as pruned now.
+- The handler's budget is a duty cycle on measured work time, not a request count, because a miss and a page of 128 payments differ greatly in cost.

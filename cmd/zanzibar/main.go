@@ -6,15 +6,13 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
-	"runtime/debug"
 	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
-)
 
-// version is set by the release build with -ldflags "-X main.version=...".
-var version string
+	"github.com/zamora-pay/zanzibar/internal/node"
+)
 
 var commandConstructors []func() *cobra.Command
 
@@ -31,7 +29,7 @@ func newRootCommand() *cobra.Command {
 		Long: "Zanzibar is a payments chain: three producers seal one block per second, and wallets get a\n" +
 			"preconfirmation as soon as a payment is stored by a majority of the brokers.",
 		Example:       "  zanzibar devnet up    # start a local cluster with funded wallets",
-		Version:       getVersion(),
+		Version:       node.GetVersion(),
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}
@@ -42,13 +40,6 @@ func newRootCommand() *cobra.Command {
 		root.AddCommand(newCommand())
 	}
 	return root
-}
-
-func getVersion() string {
-	if info, ok := debug.ReadBuildInfo(); ok && version == "" {
-		return info.Main.Version
-	}
-	return version
 }
 
 func main() {

@@ -3,12 +3,23 @@ package main
 import (
 	"fmt"
 	"log/slog"
+	"os/signal"
+	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/zamora-pay/zanzibar/internal/asynclog"
 	"github.com/zamora-pay/zanzibar/internal/config"
+	"github.com/zamora-pay/zanzibar/internal/monotime"
 	"github.com/zamora-pay/zanzibar/internal/node"
 	"github.com/zamora-pay/zanzibar/internal/wire"
+)
+
+const (
+	// logBufferBytes bounds the log lines that wait for standard error, and logFlushTimeout the wait for them at exit.
+	logBufferBytes  = 1 << 20
+	logFlushTimeout = time.Second
 )
 
 func init() {
@@ -21,9 +32,25 @@ func init() {
 	}
 }
 
+// formatLogAttribute makes the JSON format print roles, positions and durations as the text format does.
+// The age of progress that never happened prints as "never".
+func formatLogAttribute(_ []string, attribute slog.Attr) slog.Attr {
+	switch value := attribute.Value.Any().(type) {
+	case time.Duration:
+		if value >= monotime.Origin {
+			return slog.String(attribute.Key, "never")
+		}
+		return slog.String(attribute.Key, value.Round(time.Microsecond).String())
+	case time.Time:
+	case fmt.Stringer:
+		return slog.String(attribute.Key, fmt.Sprint(value))
+	}
+	return attribute
+}
+
 func newNodeCommand(role wire.Role, summary string) *cobra.Command {
 	var configurationPath, logFormat string
-	var logOptions slog.HandlerOptions
+	logOptions := slog.HandlerOptions{ReplaceAttr: formatLogAttribute}
 	logLevel := slog.LevelInfo
 	command := &cobra.Command{
 		Use:   role.String() + " --config FILE",
@@ -33,12 +60,19 @@ func newNodeCommand(role wire.Role, summary string) *cobra.Command {
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			logOptions.Level = logLevel
+			// A closed standard error must not end the node.
+			signal.Ignore(syscall.SIGPIPE)
+			var logger *slog.Logger
+			output := asynclog.NewWriter(command.ErrOrStderr(), logBufferBytes, func(lineCount int) {
+				logger.Warn("log lines dropped because standard error is slow", "line_count", lineCount)
+			})
+			defer output.Close(logFlushTimeout)
 			var handler slog.Handler
 			switch logFormat {
 			case "text":
-				handler = slog.NewTextHandler(command.ErrOrStderr(), &logOptions)
+				handler = slog.NewTextHandler(output, &logOptions)
 			case "json":
-				handler = slog.NewJSONHandler(command.ErrOrStderr(), &logOptions)
+				handler = slog.NewJSONHandler(output, &logOptions)
 			default:
 				return fmt.Errorf("--log-format is %q, expected text or json", logFormat)
 			}
@@ -49,7 +83,8 @@ func newNodeCommand(role wire.Role, summary string) *cobra.Command {
 			if configuration.ID.Role != role {
 				return fmt.Errorf("%s configures %s; run it with \"zanzibar %s\"", configurationPath, configuration.ID, configuration.ID.Role)
 			}
-			return node.Run(command.Context(), configuration, slog.New(handler).With("node", configuration.ID.String()))
+			logger = slog.New(handler).With("node", configuration.ID.String())
+			return node.Run(command.Context(), configuration, logger)
 		},
 	}
 	flags := command.Flags()

@@ -38,6 +38,8 @@ type File struct {
 	RetentionBytes  uint64 `toml:"retention_bytes,omitempty"`
 	RecordByteLimit uint64 `toml:"record_byte_limit,omitempty"`
 
+	StatusEndpoints map[string]string `toml:"status_endpoints,omitempty"`
+
 	ClusterTLS   transport.CredentialFiles `toml:"cluster_tls"`
 	RPCTLS       *PublicTLS                `toml:"rpc_tls,omitempty"`
 	RPCLimits    jsonrpc.Limits            `toml:"rpc_limits,omitempty"`
@@ -121,6 +123,14 @@ func (f *File) validateAddresses(wire.Role) error {
 			if err := validateHostPort(fmt.Sprintf("%s[%d]", name, index), endpoint, true); err != nil {
 				return err
 			}
+		}
+	}
+	for name, endpoint := range f.StatusEndpoints {
+		if _, err := wire.ParseNodeID(name); err != nil {
+			return fmt.Errorf("table status_endpoints: %w", err)
+		}
+		if err := validateHostPort("status_endpoints."+name, endpoint, true); err != nil {
+			return err
 		}
 	}
 	for index, name := range f.AllowedGateways {

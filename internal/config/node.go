@@ -44,6 +44,8 @@ type Node struct {
 	Brokers   []string
 	// AllowedGateways names the gateways that may connect. If it is nil, all with a certificate may.
 	AllowedGateways []string
+	// StatusEndpoints maps the names of the nodes that the status page shows to their metrics endpoints.
+	StatusEndpoints map[string]string
 
 	// RetentionBlocks is the number of final blocks that a producer keeps, or 0 for all.
 	RetentionBlocks uint64
@@ -115,7 +117,7 @@ func loadNode(file *File, id wire.NodeID) (*Node, error) {
 	node := &Node{
 		ID: id, DataDirectory: file.DataDirectory, Genesis: genesis, GenesisAccountsFile: file.GenesisAccountsFile,
 		ClusterListen: file.ClusterListen, RPCListen: file.RPCListen, MetricsListen: file.MetricsListen, AdminListen: file.AdminListen,
-		Producers: file.Producers, Brokers: file.Brokers, AllowedGateways: file.AllowedGateways,
+		Producers: file.Producers, Brokers: file.Brokers, AllowedGateways: file.AllowedGateways, StatusEndpoints: file.StatusEndpoints,
 		RetentionBlocks: file.RetentionBlocks,
 		RetentionBytes:  cmp.Or(file.RetentionBytes, DefaultRetentionBytes),
 		RecordByteLimit: cmp.Or(file.RecordByteLimit, genesis.RecordByteLimit),

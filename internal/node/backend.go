@@ -30,7 +30,7 @@ type backend struct {
 func newBackend(f *follower) *backend {
 	b := &backend{follower: f}
 	b.screen = newSenderScreen(f.Genesis.ChainID, b.isUnfunded)
-	f.monitor.backend.Store(b)
+	f.monitorBackend(b)
 	return b
 }
 
@@ -67,6 +67,7 @@ func (b *backend) Submit(submissions ...*chainview.Submission) {
 		} else if err := b.screen.check(submission.Payment); err != nil {
 			submission.Done(chainview.PaymentRecord{}, err)
 		} else {
+			f.monitor.observer.TimeSubmission(submission)
 			admitted, byteCount = append(admitted, submission), byteCount+len(submission.Payment.Raw)
 		}
 	}

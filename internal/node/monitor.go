@@ -9,13 +9,17 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/zamora-pay/zanzibar/internal/broker"
+	"github.com/zamora-pay/zanzibar/internal/chainview"
 	"github.com/zamora-pay/zanzibar/internal/gateway"
+	"github.com/zamora-pay/zanzibar/internal/monitoring"
 	"github.com/zamora-pay/zanzibar/internal/producer"
+	"github.com/zamora-pay/zanzibar/internal/statuspage"
 )
 
 const (
@@ -26,9 +30,10 @@ const (
 
 // monitor holds the snapshots that the event loops publish. Each is nil until its state machine runs.
 type monitor struct {
-	producer   atomic.Pointer[producer.Status]
-	broker     atomic.Pointer[broker.Status]
-	gateway    atomic.Pointer[gateway.Status]
+	producer   *monitoring.Snapshot[producer.Status]
+	broker     *monitoring.Snapshot[broker.Status]
+	gateway    *monitoring.Snapshot[gateway.Status]
+	observer   *monitoring.Monitor
 	backend    atomic.Pointer[backend]
 	isDraining atomic.Bool
 	// admin serves the private port.
@@ -50,12 +55,33 @@ func (m *monitor) checkReady() error {
 	}
 }
 
+func (m *monitor) getPayment(ctx context.Context, hash common.Hash) (chainview.PaymentRecord, error) {
+	if backend := m.backend.Load(); backend != nil {
+		return backend.GetPayment(ctx, hash)
+	}
+	return chainview.PaymentRecord{}, fmt.Errorf("%w: the node holds no chain", chainview.ErrUnavailable)
+}
+
+// monitorBackend adds the chain of a producer or gateway to the readiness check, the metrics and the status page.
+func (p *process) monitorBackend(source *backend) {
+	p.monitor.backend.Store(source)
+	p.runTask(func() { p.monitor.observer.WatchChain(p.ctx, source) })
+}
+
 func (p *process) startMonitor() error {
-	p.monitor = &monitor{admin: http.NewServeMux()}
+	m := &monitor{admin: http.NewServeMux()}
+	m.observer = monitoring.New(monitoring.Options{Node: p.ID, Genesis: p.Genesis, Version: GetVersion(), Logger: p.logger, CheckReady: m.checkReady})
+	m.producer, m.broker, m.gateway = &m.observer.Producer, &m.observer.Broker, &m.observer.Gateway
+	p.monitor = m
+	p.runTask(func() { m.observer.Run(p.ctx) })
+	p.registry.MustRegister(m.observer)
 	prometheus.WrapRegistererWithPrefix("zanzibar_", p.registry).MustRegister(
 		collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 
 	public := http.NewServeMux()
+	statuspage.Register(public, statuspage.Options{
+		Node: p.ID, Genesis: p.Genesis, Endpoints: p.StatusEndpoints, BuildReport: m.observer.BuildReport, GetPayment: m.getPayment,
+	})
 	public.Handle("GET /metrics", promhttp.HandlerFor(p.registry, promhttp.HandlerOpts{}))
 	public.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) { _, _ = fmt.Fprintln(writer, "ok") })
 	public.HandleFunc("GET /readyz", func(writer http.ResponseWriter, _ *http.Request) {

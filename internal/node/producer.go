@@ -76,6 +76,7 @@ func (p *process) startProducer() error {
 	p.runTask(s.follower.run)
 	p.runTask(func() { runLoop(p.ctx, p.clock, wake, s.step) })
 	p.tasks.Go(func() error { return s.archive.Run(p.ctx, s.follower) })
+	p.serveArchiveAdmin(s.archive, s.follower)
 	p.drains = append(p.drains, s.resign)
 	if err := p.serveMesh(s.mesh, archive.NewHandler(s.archive, s.follower)); err != nil {
 		return err

@@ -2,8 +2,14 @@ package node
 
 import "runtime/debug"
 
-// GetVersion returns the module version of the program, or "(devel)".
+// version is set by scripts/release with -ldflags "-X".
+var version string
+
+// GetVersion returns the release version, or else the module version of the program, or "(devel)".
 func GetVersion() string {
+	if version != "" {
+		return version
+	}
 	if info, isPresent := debug.ReadBuildInfo(); isPresent && info.Main.Version != "" {
 		return info.Main.Version
 	}

@@ -230,6 +230,10 @@ func (t *Topology) BuildConfiguration(node wire.NodeID) *config.File {
 		MetricsListen: joinHostPort(machine.ListenHost, machine.Ports.Metrics),
 		AdminListen:   joinHostPort(loopbackHost, machine.Ports.Admin),
 	}
+	file.StatusEndpoints = map[string]string{}
+	for _, other := range t.ListNodes() {
+		file.StatusEndpoints[other.String()] = joinHostPort(t.GetMachine(other).Host, t.GetMachine(other).Ports.Metrics)
+	}
 	if node.Role != wire.RoleGateway {
 		file.SigningKeyFile, file.ClusterListen = signingKeyName, joinHostPort(machine.ListenHost, machine.Ports.Cluster)
 	}

@@ -1,0 +1,110 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/zamora-pay/zanzibar/internal/archive"
+	"github.com/zamora-pay/zanzibar/internal/config"
+	"github.com/zamora-pay/zanzibar/internal/diskio"
+	"github.com/zamora-pay/zanzibar/internal/node"
+	"github.com/zamora-pay/zanzibar/internal/wire"
+)
+
+func init() {
+	registerCommand(newBackupCommand)
+	registerCommand(newRestoreCommand)
+}
+
+// withProducerConfiguration gives command the flag --config, and makes it call run with that producer's configuration.
+func withProducerConfiguration(command *cobra.Command, run func(configuration *config.Node, arguments []string) error) *cobra.Command {
+	path := command.Flags().String("config", "", "the producer's TOML `file` (required)")
+	cobra.CheckErr(command.MarkFlagRequired("config"))
+	command.RunE = func(_ *cobra.Command, arguments []string) error {
+		configuration, err := config.Load(*path)
+		if err != nil {
+			return err
+		}
+		if configuration.ID.Role != wire.RoleProducer {
+			return fmt.Errorf("%s configures %s, expected a producer", *path, configuration.ID)
+		}
+		return run(configuration, arguments)
+	}
+	return command
+}
+
+func newBackupCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "backup --config FILE BACKUP",
+		Short: "Save the accounts and blocks of a running producer",
+		Long: "Save the accounts and the retained blocks of a running producer to the new file BACKUP. Run it on\n" +
+			"the producer's machine: it uses the admin port. The file appears only when it is complete.\n" +
+			"It holds no keys and no configuration, and restores any producer of the chain.",
+		Example: "  zanzibar backup --config /var/lib/zanzibar/producer-0/node.toml chain.backup",
+		Args:    cobra.ExactArgs(1),
+	}
+	return withProducerConfiguration(command, func(configuration *config.Node, arguments []string) error {
+		if _, port, _ := net.SplitHostPort(configuration.AdminListen); port == "0" {
+			return fmt.Errorf("field admin_listen is %q, expected a fixed port", configuration.AdminListen)
+		}
+		if _, err := os.Lstat(arguments[0]); err == nil {
+			return fmt.Errorf("%s already exists", arguments[0])
+		}
+		byteCount, err := downloadBackup(command.Context(), configuration.AdminListen, arguments[0])
+		if err != nil {
+			return fmt.Errorf("back up %s: %w", configuration.ID, err)
+		}
+		fmt.Fprintf(command.OutOrStdout(), "Wrote %s: %d bytes from %s.\n", arguments[0], byteCount, configuration.ID)
+		return nil
+	})
+}
+
+func downloadBackup(ctx context.Context, adminEndpoint, path string) (byteCount int64, err error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+adminEndpoint+node.BackupPath, nil)
+	if err != nil {
+		return 0, err
+	}
+	// A zero Transport ignores the proxy variables of the environment.
+	response, err := new(http.Transport).RoundTrip(request)
+	if err != nil {
+		return 0, fmt.Errorf("the producer is not running, or its log has the reason: %w", err)
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return 0, fmt.Errorf("%s answers %s; the producer may still be starting", adminEndpoint, response.Status)
+	}
+	err = diskio.WriteFile(path, func(file io.Writer) (err error) {
+		byteCount, err = io.Copy(file, response.Body)
+		return err
+	})
+	return byteCount, err
+}
+
+func newRestoreCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "restore --config FILE BACKUP",
+		Short: "Fill a stopped producer's empty data directory from a backup",
+		Long: "Fill a stopped producer's empty data directory from the file BACKUP, after checking its chain and\n" +
+			"checksum. The disk gets the needs-recovery mark: the producer catches up from both peers before it votes.",
+		Example: "  zanzibar restore --config /var/lib/zanzibar/producer-0/node.toml chain.backup",
+		Args:    cobra.ExactArgs(1),
+	}
+	return withProducerConfiguration(command, func(configuration *config.Node, arguments []string) error {
+		file, err := os.Open(arguments[0])
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		height, err := archive.RestoreBackup(file, configuration.DataDirectory, configuration.ID, configuration.Genesis.ComputeHash())
+		if err == nil {
+			fmt.Fprintf(command.OutOrStdout(), "Restored %s at block %d.\n", configuration.ID, height)
+		}
+		return err
+	})
+}

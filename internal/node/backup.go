@@ -1,0 +1,24 @@
+package node
+
+import (
+	"net/http"
+
+	"github.com/zamora-pay/zanzibar/internal/archive"
+)
+
+// BackupPath is the path on a producer's admin port that answers a POST with a backup.
+const BackupPath = "/backup"
+
+// serveArchiveAdmin offers backups of store, and adds its lag to the metrics.
+func (p *process) serveArchiveAdmin(store *archive.Store, source archive.SnapshotSource) {
+	p.monitor.observer.SetArchive(store.DurableHeight)
+	p.monitor.admin.HandleFunc("POST "+BackupPath, func(writer http.ResponseWriter, request *http.Request) {
+		writer.Header().Set("Content-Type", "application/x-tar")
+		if err := store.WriteBackup(request.Context(), writer, source); err != nil {
+			p.logger.Error("backup failed", "error", err)
+			// The status may already be sent. A broken connection tells the client that the stream is incomplete.
+			panic(http.ErrAbortHandler)
+		}
+		p.logger.Info("backup sent")
+	})
+}

@@ -1,0 +1,102 @@
+// The tiles of the gateways, producers and brokers.
+
+import { createElement, formatCount, formatDuration, getElement } from "./dom.js";
+
+/** @import { Cluster, ClusterNode } from "./types" */
+
+const producerCount = 3;
+
+/**
+ * @param {ClusterNode} node
+ * @param {HTMLElement[]} details
+ */
+function createTile(node, details) {
+  const link = createElement("a", "", node.name);
+  if (node.url?.startsWith("http://")) link.setAttribute("href", node.url);
+  const tile = createElement("article", `tile ${node.severity}`, createElement("h3", "", link, createElement("span", "state", node.state)));
+  if (node.evidence) tile.append(createElement("p", "", createElement("b", "", node.evidence)));
+  tile.append(...details);
+  tile.dataset.node = node.name;
+  tile.dataset.state = node.state;
+  tile.title = node.report ? `Version ${node.report.version}` : "";
+  return tile;
+}
+
+/** @param {...(Node | string)} parts */
+function createDetail(...parts) {
+  return createElement("p", "muted", ...parts);
+}
+
+/**
+ * @param {Cluster} cluster
+ * @param {ClusterNode} node
+ */
+function describeGateway(cluster, node) {
+  const view = node.report?.gateway;
+  if (!view) return [];
+  const bars = (view.brokerProgressAges ?? []).map((age, index) => {
+    const fill = createElement("i", "");
+    fill.style.width = `${Math.min(age / cluster.progressBound, 1) * 100}%`;
+    const bar = createElement("span", age > cluster.progressBound ? "critical" : "ok", fill);
+    bar.title = `broker-${index}: ${formatDuration(age)}`;
+    return bar;
+  });
+  const users = (cluster.producers ?? []).filter((producer) => producer.report?.producer?.logGateways?.some(({ name }) => name === node.name));
+  const details = [createDetail(`Final ${formatCount(view.finalHeight)} from ${view.source || "nobody"}`)];
+  if (!node.evidence) {
+    details.push(createDetail(`Leader proof ${formatDuration(view.leaderProgressAge)} old`));
+    if (users.length) details.push(createDetail(`Relays for producer ${users.map(({ name }) => name.split("-")[1]).join(", ")}`));
+  }
+  return [...details, createElement("div", "bars", ...bars)];
+}
+
+/** @param {ClusterNode} node */
+function describeProducer(node) {
+  const producer = node.report?.producer;
+  if (!producer) return [];
+  const breakers = (producer.logGateways ?? []).map(({ name, isClosed, progressAge }) =>
+    createElement("span", `breaker ${isClosed ? "ok" : "critical"}`, `${name} ${isClosed ? "closed" : "OPEN"}, ${formatDuration(progressAge)}`));
+  const verdicts = Object.entries(producer.verdictCounts).filter(([, count]) => count > 0).map(([reason, count]) => `${reason} ${formatCount(count)}`);
+  const details = [
+    createDetail("Log breakers: ", ...(breakers.length ? breakers.flatMap((breaker) => [breaker, " "]) : ["no gateway in use"])),
+    createDetail(`Gate verdicts: ${verdicts.join(", ") || "none yet"}`),
+    createDetail(`Epoch ${formatCount(producer.epoch)} · disk ${formatDuration(producer.diskLatency)} · archive lag ${producer.archiveLag}`),
+  ];
+  if (producer.unresolvedBatchCount) details.push(createDetail(`${producer.unresolvedBatchCount} abandoned batches are unresolved`));
+  return details;
+}
+
+/** @param {ClusterNode} node */
+function describeBroker(node) {
+  const broker = node.report?.broker;
+  if (!broker) return [];
+  return [
+    createDetail(`Block ${formatCount(broker.tipHeight)} · disk ${formatDuration(broker.diskLatency)}`),
+    createDetail(`Heartbeat ${formatDuration(broker.progressAge)} old`),
+  ];
+}
+
+/** @param {Cluster} cluster */
+function renderRotation(cluster) {
+  const openTurn = Math.floor((cluster.sealedHeight + 1) / cluster.turnLength);
+  const turns = Array.from({ length: producerCount }, (_, index) => {
+    const turn = openTurn + ((index - (openTurn % producerCount) + producerCount) % producerCount);
+    const firstBlock = turn * cluster.turnLength;
+    const lastBlock = firstBlock + cluster.turnLength - 1;
+    const blocks = cluster.turnLength > 1 ? `blocks ${formatCount(firstBlock)}–${formatCount(lastBlock)}` : `block ${formatCount(firstBlock)}`;
+    const isTakenOver = turn === openTurn && cluster.leader && cluster.leader !== `producer-${index}`;
+    const label = ["Current turn", "Next turn", "Later turn"][turn - openTurn];
+    return createElement("div", turn === openTurn ? "current" : "", `${label}: ${blocks}${isTakenOver ? `, led by ${cluster.leader}` : ""}`);
+  });
+  getElement("rotation").replaceChildren(...turns);
+  getElement("rotation-note").textContent = `fixed rotation, turns of ${cluster.turnLength}`;
+}
+
+/** @param {Cluster} cluster */
+export function renderNodes(cluster) {
+  getElement("gateways").replaceChildren(...(cluster.gateways ?? []).map((node) => createTile(node, describeGateway(cluster, node))));
+  getElement("producers").replaceChildren(...(cluster.producers ?? []).map((node) => createTile(node, describeProducer(node))));
+  getElement("brokers").replaceChildren(...(cluster.brokers ?? []).map((node) => createTile(node, describeBroker(node))));
+  getElement("broker-note").textContent = `a preconfirmation needs ${cluster.brokerQuorum}`;
+  renderRotation(cluster);
+}

@@ -1,0 +1,67 @@
+// The JSON of statuspage.Cluster and statuspage.Payment, as far as the page reads it. Times are in seconds.
+
+export type Severity = "ok" | "warning" | "critical";
+
+export interface Cluster {
+  servedBy: string;
+  chainId: number;
+  interval: number;
+  gapLimit: number;
+  turnLength: number;
+  brokerQuorum: number;
+  progressBound: number;
+  severity: Severity;
+  summary: string;
+  findings?: string[];
+  leader?: string;
+  sealedHeight: number;
+  finalHeight: number;
+  sealedAge: number;
+  gaps?: { height: number; age: number; seconds: number }[];
+  latencies?: Latency[];
+  recentLatency: Latency;
+  voids?: { block: number; firstIndex: number; isFinal: boolean }[];
+  producers?: ClusterNode[];
+  brokers?: ClusterNode[];
+  gateways?: ClusterNode[];
+}
+
+export interface Latency {
+  rate: number;
+  p50: number;
+  p99: number;
+}
+
+export interface ClusterNode {
+  name: string;
+  url?: string;
+  severity: Severity;
+  state: string;
+  evidence?: string;
+  report?: {
+    version: string;
+    producer?: {
+      epoch: number;
+      diskLatency: number;
+      archiveLag: number;
+      unresolvedBatchCount: number;
+      logGateways?: { name: string; isClosed: boolean; progressAge: number }[];
+      verdictCounts: Record<string, number>;
+    };
+    broker?: { tipHeight: number; progressAge: number; diskLatency: number };
+    gateway?: { finalHeight: number; source: string; leaderProgressAge: number; brokerProgressAges?: number[] };
+  };
+}
+
+export interface Slot {
+  block: number;
+  index: number;
+}
+
+export interface Payment {
+  node: string;
+  status: string;
+  slot?: Slot;
+  voided?: Slot[];
+  reason?: string;
+}

@@ -1,0 +1,193 @@
+package statuspage
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/zamora-pay/zanzibar/internal/monitoring"
+	"github.com/zamora-pay/zanzibar/internal/wire"
+)
+
+// Cluster is all that the page shows. Times are in seconds.
+type Cluster struct {
+	ServedBy     string  `json:"servedBy"`
+	ChainID      uint64  `json:"chainId"`
+	Interval     float64 `json:"interval"`
+	GapLimit     float64 `json:"gapLimit"`
+	TurnLength   uint64  `json:"turnLength"`
+	BrokerQuorum int     `json:"brokerQuorum"`
+	// ProgressBound is the age of progress at which a breaker opens.
+	ProgressBound float64 `json:"progressBound"`
+
+	// Severity and Summary describe the whole cluster, and Findings the nodes that are not healthy.
+	Severity Severity `json:"severity"`
+	Summary  string   `json:"summary"`
+	Findings []string `json:"findings,omitempty"`
+	Leader   string   `json:"leader,omitempty"`
+
+	SealedHeight uint64 `json:"sealedHeight"`
+	FinalHeight  uint64 `json:"finalHeight"`
+	// SealedAge is the time since any node first saw SealedHeight.
+	SealedAge float64 `json:"sealedAge"`
+	Gaps      []Gap   `json:"gaps,omitempty"`
+	// Latencies holds one element for each recent second, newest first. RecentLatency covers recentSecondCount of them.
+	Latencies     []Latency         `json:"latencies,omitempty"`
+	RecentLatency Latency           `json:"recentLatency"`
+	Voids         []monitoring.Void `json:"voids,omitempty"`
+
+	Producers []*Node `json:"producers,omitempty"`
+	Brokers   []*Node `json:"brokers,omitempty"`
+	Gateways  []*Node `json:"gateways,omitempty"`
+}
+
+// Node is one node's report, with a diagnosis.
+type Node struct {
+	Name string `json:"name"`
+	URL  string `json:"url,omitempty"`
+	Diagnosis
+	// Report is nil if the node did not answer, and fetchError then says why.
+	Report     *monitoring.Report `json:"report,omitempty"`
+	fetchError error
+	receivedAt time.Time
+}
+
+// Gap is the time between the first sightings, by any node, of a height and the one before it.
+type Gap struct {
+	Height  uint64  `json:"height"`
+	Age     float64 `json:"age"`
+	Seconds float64 `json:"seconds"`
+}
+
+// Latency summarizes the confirmations of all nodes.
+type Latency struct {
+	Rate float64 `json:"rate"`
+	P50  float64 `json:"p50"`
+	P99  float64 `json:"p99"`
+}
+
+const recentSecondCount = 5
+
+func (s *server) getCluster() *Cluster {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if time.Since(s.mu.builtAt) > cacheDuration {
+		s.mu.cluster = s.buildCluster(s.fetchReports(), time.Now())
+		s.mu.builtAt = time.Now()
+	}
+	return s.mu.cluster
+}
+
+func (s *server) fetchReports() map[wire.NodeID]*Node {
+	ctx, cancel := context.WithTimeout(context.Background(), reportTimeout)
+	defer cancel()
+	own := &Node{Name: s.Node.String(), Report: s.BuildReport(), receivedAt: time.Now()}
+	nodes := map[wire.NodeID]*Node{s.Node: own}
+	var group sync.WaitGroup
+	for name, endpoint := range s.Endpoints {
+		id, _ := wire.ParseNodeID(name) // The configuration is checked.
+		if id == s.Node {
+			own.URL = "http://" + endpoint
+			continue
+		}
+		node := &Node{Name: name, URL: "http://" + endpoint}
+		nodes[id] = node
+		group.Go(func() {
+			report := new(monitoring.Report)
+			switch err := s.fetchJSON(ctx, node.URL+nodePath, report); {
+			case errors.Is(err, context.DeadlineExceeded):
+				node.fetchError = fmt.Errorf("no answer in %s", reportTimeout)
+			case err != nil:
+				node.fetchError = getRootCause(err)
+			case report.Name != name:
+				node.fetchError = fmt.Errorf("%s answers as %q", endpoint, report.Name)
+			default:
+				node.Report, node.receivedAt = report, time.Now()
+			}
+		})
+	}
+	group.Wait()
+	return nodes
+}
+
+func getRootCause(err error) error {
+	for errors.Unwrap(err) != nil {
+		err = errors.Unwrap(err)
+	}
+	return err
+}
+
+func (s *server) buildCluster(nodes map[wire.NodeID]*Node, now time.Time) *Cluster {
+	interval := s.Genesis.Interval().Seconds()
+	c := &Cluster{
+		ServedBy: s.Node.String(), ChainID: s.Genesis.ChainID, Interval: interval, GapLimit: monitoring.MaxGapIntervals * interval,
+		TurnLength: s.Genesis.TurnLength, BrokerQuorum: s.Genesis.BrokerQuorum(), ProgressBound: s.Genesis.Scale(progressBound).Seconds(),
+	}
+	lists := map[wire.Role]*[]*Node{wire.RoleProducer: &c.Producers, wire.RoleBroker: &c.Brokers, wire.RoleGateway: &c.Gateways}
+	for _, id := range slices.SortedFunc(maps.Keys(nodes), func(first, second wire.NodeID) int { return cmp.Compare(first.Index, second.Index) }) {
+		*lists[id.Role] = append(*lists[id.Role], nodes[id])
+	}
+	viewers := slices.DeleteFunc(slices.Concat(c.Producers, c.Gateways), func(node *Node) bool { return node.Report == nil || node.Report.Gateway == nil })
+	c.mergeBlocks(viewers, now)
+	c.mergeLatencies(viewers)
+	c.diagnose()
+	for _, node := range viewers {
+		view := node.Report.Gateway
+		view.Sightings, view.Latencies, view.Voids = nil, nil, nil
+	}
+	return c
+}
+
+// mergeBlocks compares ages and no wall clocks, so its error is the time that a report took to arrive.
+func (c *Cluster) mergeBlocks(viewers []*Node, now time.Time) {
+	ages := map[uint64]float64{}
+	var newest *monitoring.GatewayReport
+	for _, node := range viewers {
+		view, reportAge := node.Report.Gateway, now.Sub(node.receivedAt).Seconds()
+		for _, seen := range view.Sightings {
+			ages[seen.Height] = max(ages[seen.Height], seen.Age+reportAge)
+		}
+		if newest == nil || cmp.Or(cmp.Compare(view.SealedHeight, c.SealedHeight), cmp.Compare(view.SealedAge, c.SealedAge)) > 0 {
+			newest, c.SealedHeight, c.SealedAge = view, view.SealedHeight, view.SealedAge
+		}
+		c.FinalHeight = max(c.FinalHeight, view.FinalHeight)
+	}
+	for _, height := range slices.Sorted(maps.Keys(ages)) {
+		if previousAge, isSeen := ages[height-1]; isSeen && ages[height] <= monitoring.HistorySeconds {
+			c.Gaps = append(c.Gaps, Gap{Height: height, Age: ages[height], Seconds: max(previousAge-ages[height], 0)})
+		}
+	}
+	for _, node := range viewers {
+		for _, void := range node.Report.Gateway.Voids {
+			if (void.IsFinal || void.Block > c.FinalHeight) && !slices.Contains(c.Voids, void) {
+				c.Voids = append(c.Voids, void)
+			}
+		}
+	}
+	slices.SortFunc(c.Voids, func(first, second monitoring.Void) int { return cmp.Compare(second.Block, first.Block) })
+}
+
+func (c *Cluster) mergeLatencies(viewers []*Node) {
+	summarize := func(counts monitoring.LatencyCounts, secondCount float64) Latency {
+		return Latency{Rate: float64(counts.Sum()) / secondCount, P50: counts.EstimateQuantile(0.5), P99: counts.EstimateQuantile(0.99)}
+	}
+	var recent monitoring.LatencyCounts
+	for age := range monitoring.HistorySeconds {
+		var second monitoring.LatencyCounts
+		for _, node := range viewers {
+			if seconds := node.Report.Gateway.Latencies; age < len(seconds) {
+				second.Add(seconds[age])
+			}
+		}
+		c.Latencies = append(c.Latencies, summarize(second, 1))
+		if age < recentSecondCount {
+			recent.Add(second)
+		}
+	}
+	c.RecentLatency = summarize(recent, recentSecondCount)
+}

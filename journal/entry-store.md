@@ -27,7 +27,7 @@ Four alternating runs of 1 to 1.5 s. Milliseconds, best to worst run. All use `f
 | **zeroed, `O_DIRECT`** | 0.7 to 2.4 | 2.5 to 14 | 0.9 to 1.9 | 4.4 to 9.3 |
 | zeroed, `O_DIRECT`, `O_DSYNC` | 0.7 to 2.2 | 5.3 to 29 | 0.8 to 1.7 | 3.9 to 5.9 |
 
-- Zeroing is the gain: by itself it takes 22 to 68% off the median of a growing file, run by run. `fallocate` gets only part of that,
+- Zeroing is the gain: by itself it takes 23 to 68% off the median of a growing file, run by run. `fallocate` gets only part of that,
   because the first write to an unwritten extent still changes metadata.
 - `O_DIRECT` on top is within the noise. It stays because it keeps 8 to 20 MB/s per store out of the page cache.
 - `O_DSYNC` is not distinguishable from `fdatasync`: better tails with large items, worse with small ones, and the same two requests

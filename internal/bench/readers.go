@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -24,6 +25,10 @@ const (
 	stallInterval = 3 * time.Second
 	stallDuration = 10 * time.Second
 )
+
+// readerDecodeSlots keeps readers that catch up from taking every CPU of the process, which would
+// delay the payments and show as their latency.
+var readerDecodeSlots = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/4))
 
 type digestPair struct {
 	content, hashes uint64
@@ -48,27 +53,19 @@ func newReader(clock *clock, firstBlock uint64) *reader {
 
 // followSequence reads until ctx ends. After each lost connection it resumes on the next of urls.
 // A stalling reader stalls until loadContext ends.
-func (r *reader) followSequence(ctx, loadContext context.Context, urls []string, isBinary bool) {
+func (r *reader) followSequence(ctx, loadContext context.Context, urls []string) {
 	nextStallAt := stallInterval
-	afterEvent := func() {
-		r.isConnected.Store(true)
+	stream := subscription{method: "zanzibar_subscribe", timeout: streamTimeout, handleEvent: r.handleJSONEvent, handleBinary: r.handleBinaryEvent}
+	stream.decodeSlots = readerDecodeSlots
+	stream.afterMessage = func() {
 		if r.record.IsStalling && r.getTime() > nextStallAt {
 			sleep(loadContext, stallDuration)
 			nextStallAt = r.getTime() + stallInterval
 		}
 	}
-	stream := subscription{method: "zanzibar_subscribe", timeout: streamTimeout}
-	stream.handleEvent = func(event *fastjson.Value) {
-		r.handleJSONEvent(event)
-		afterEvent()
-	}
-	stream.handleBinary = func(message []byte) error {
-		defer afterEvent()
-		return r.handleBinaryEvent(message)
-	}
 	for attempt := 0; attempt == 0 || sleepBeforeReconnect(ctx); attempt++ {
 		options := r.position.buildOptions()
-		if isBinary {
+		if r.record.IsBinary {
 			options["encoding"] = "protobuf"
 		}
 		stream.url, stream.params = urls[attempt%len(urls)], []any{"sequence", options}
@@ -83,6 +80,7 @@ func (r *reader) followSequence(ctx, loadContext context.Context, urls []string,
 }
 
 func (r *reader) handleJSONEvent(event *fastjson.Value) {
+	r.isConnected.Store(true)
 	block, _ := pipeline.GetQuantity(event, "blockNumber")
 	index, _ := pipeline.GetQuantity(event, "firstIndex")
 	switch string(event.GetStringBytes("type")) {
@@ -102,6 +100,7 @@ func (r *reader) handleJSONEvent(event *fastjson.Value) {
 }
 
 func (r *reader) handleBinaryEvent(message []byte) error {
+	r.isConnected.Store(true)
 	var event readerpb.Event
 	if err := proto.Unmarshal(message, &event); err != nil {
 		return err

@@ -225,7 +225,7 @@ func (r *run) execute(ctx context.Context) (*checker.History, error) {
 	closeConnections(reads.connections)
 	if r.history.Genesis != nil {
 		if err := voids.fetchFinalVoids(auditContext, firstBlock); err != nil {
-			r.recordAuditError(err)
+			r.logf("fetch the void marks: %v", err)
 		}
 		r.history.Voids, r.history.Proofs = voids.mu.voids, proofs.fetchMissing(auditContext)
 		r.history.Statuses = outcomes.finish(auditContext)
@@ -259,10 +259,9 @@ func (r *run) startStreams(observers *taskGroup, loadContext context.Context, fi
 	for index := range r.workload.ReaderCount + r.workload.StallingReaderCount {
 		reader := newReader(&r.clock, firstBlock)
 		reader.record.HasHashDigests, reader.record.IsStalling = index == 0, index >= r.workload.ReaderCount
+		reader.record.IsBinary = r.workload.ReaderProtocol == "binary"
 		r.readers = append(r.readers, reader)
-		observers.start(func(ctx context.Context) {
-			reader.followSequence(ctx, loadContext, getURLs(index), r.workload.ReaderProtocol == "binary")
-		})
+		observers.start(func(ctx context.Context) { reader.followSequence(ctx, loadContext, getURLs(index)) })
 	}
 	for index, wallets := range r.plan.merchantWallets {
 		merchant := &merchant{clock: &r.clock, position: streamCursor{fromBlock: firstBlock}}
@@ -302,7 +301,9 @@ func (r *run) collectHistory() {
 	if answer := r.generator.mu.firstInvalidAnswer; answer != "" {
 		r.logf("the first validation error for a valid payment: %s", answer)
 	}
-	if err := r.lastAuditError.Load(); err != nil {
+	isEvidenceMissing := r.blocks.getFetchedHeight()+1 < r.heads.mu.finalHeight ||
+		slices.ContainsFunc(history.Proofs, func(proof checker.Proof) bool { return proof.Preconfirmation == nil })
+	if err := r.lastAuditError.Load(); err != nil && isEvidenceMissing {
 		r.logf("the last failed lookup: %v", *err)
 	}
 }

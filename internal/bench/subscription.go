@@ -30,6 +30,10 @@ type subscription struct {
 	// An event is valid only until its handler returns. handleBinary is set for a binary stream.
 	handleEvent  func(event *fastjson.Value)
 	handleBinary func(message []byte) error
+	// If decodeSlots is set, a message is decoded and handled while one of its slots is held, and
+	// afterMessage is called when the slot is free again.
+	decodeSlots  chan struct{}
+	afterMessage func()
 }
 
 // follow delivers events until the connection ends, and returns why it did.
@@ -45,18 +49,24 @@ func (s *subscription) follow(ctx context.Context) error {
 	var parser fastjson.Parser
 	for {
 		message, isBinary, err := socket.ReadMessage(s.timeout)
-		if err == nil && isBinary && s.handleBinary != nil {
-			err = s.handleBinary(message)
-		} else if err == nil {
-			err = s.handleText(&parser, message)
-		}
 		if err != nil {
+			return err
+		}
+		if err := s.handleMessage(&parser, message, isBinary); err != nil {
 			return err
 		}
 	}
 }
 
-func (s *subscription) handleText(parser *fastjson.Parser, encoded []byte) error {
+func (s *subscription) handleMessage(parser *fastjson.Parser, encoded []byte, isBinary bool) error {
+	if s.decodeSlots != nil {
+		s.decodeSlots <- struct{}{}
+		defer s.afterMessage()
+		defer func() { <-s.decodeSlots }()
+	}
+	if isBinary && s.handleBinary != nil {
+		return s.handleBinary(encoded)
+	}
 	message, err := parser.ParseBytes(encoded)
 	if err != nil {
 		return err

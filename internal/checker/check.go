@@ -2,6 +2,7 @@ package checker
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -54,11 +55,35 @@ type hashKey [16]byte
 
 func toHashKey(hash common.Hash) hashKey { return hashKey(hash[:16]) }
 
+// blocksByNumber holds the first block of a history at each height.
+type blocksByNumber map[uint64]*Block
+
+func indexBlocks(blocks []Block) blocksByNumber {
+	index := make(blocksByNumber, len(blocks))
+	for offset := range slices.Backward(blocks) {
+		index[blocks[offset].Number] = &blocks[offset]
+	}
+	return index
+}
+
+func (b blocksByNumber) findHash(slot chain.Slot) (common.Hash, bool) {
+	if block := b[slot.Block]; block != nil && int(slot.Index) < len(block.Payments) {
+		return block.Payments[slot.Index], true
+	}
+	return common.Hash{}, false
+}
+
+// isFinalAt reports whether the final chain holds hash at slot.
+func (b blocksByNumber) isFinalAt(hash common.Hash, slot chain.Slot) bool {
+	found, exists := b.findHash(slot)
+	return exists && found == hash
+}
+
 // evidence is a history with the indexes that the checks share.
 type evidence struct {
 	*History
 	producerOutages windows
-	blocksByNumber  map[uint64]*Block
+	blocksByNumber
 	// finalSlots holds the first position of each payment in the final chain.
 	finalSlots map[hashKey]chain.Slot
 	// repeatedSlots holds the later positions.
@@ -69,16 +94,15 @@ type evidence struct {
 func newEvidence(history *History) *evidence {
 	e := &evidence{
 		History: history, producerOutages: findProducerOutages(history),
-		blocksByNumber: make(map[uint64]*Block, len(history.Blocks)),
+		blocksByNumber: indexBlocks(history.Blocks),
 		finalSlots:     make(map[hashKey]chain.Slot, len(history.Payments)),
 		statuses:       make(map[common.Hash]*Status, len(history.Statuses)),
 	}
 	for blockIndex := range history.Blocks {
 		block := &history.Blocks[blockIndex]
-		if e.blocksByNumber[block.Number] != nil {
+		if e.blocksByNumber[block.Number] != block {
 			continue
 		}
-		e.blocksByNumber[block.Number] = block
 		for index, hash := range block.Payments {
 			slot := chain.Slot{Block: block.Number, Index: uint32(index)}
 			if _, isRepeated := e.finalSlots[toHashKey(hash)]; isRepeated {
@@ -92,12 +116,6 @@ func newEvidence(history *History) *evidence {
 		e.statuses[history.Statuses[index].Hash] = &history.Statuses[index]
 	}
 	return e
-}
-
-// isFinalAt reports whether the final chain holds hash at slot.
-func (e *evidence) isFinalAt(hash common.Hash, slot chain.Slot) bool {
-	block := e.blocksByNumber[slot.Block]
-	return block != nil && int(slot.Index) < len(block.Payments) && block.Payments[slot.Index] == hash
 }
 
 // findFinalSlot returns the position of payment in the final chain.

@@ -229,6 +229,7 @@ var doctoredHistories = []struct {
 	{"reader without a block", readers, func(h *History) { h.Readers[1].Seals = nil }},
 	{"reader with a wrong count", readers, func(h *History) { h.Readers[1].Seals[0].PaymentCount++ }},
 	{"reader differs from the chain", readers, func(h *History) { h.Readers[0].Seals[0].HashDigest++ }},
+	{"readers in two encodings", "", func(h *History) { h.Readers[1].IsBinary, h.Readers[1].Seals[0].ContentDigest = true, 8 }},
 	{"readers differ", readers, func(h *History) { h.Readers[1].Seals[0].ContentDigest++ }},
 
 	{"merchant misses the final event", merchants, func(h *History) { h.Merchants[0].Events = h.Merchants[0].Events[:1] }},

@@ -8,12 +8,14 @@ import (
 	"os"
 	"slices"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/google/renameio/v2"
 	"github.com/klauspost/compress/zstd"
 )
 
 // A history file is the line "zanzibar-history VERSION" and one checksummed zstd stream of gob
-// values: History values whose long slices are concatenated, so that no value is large.
+// values: History values whose long slices are concatenated, so that no value is large. A payment
+// that is final at its Slot is stored with a zero Hash, because its block holds the hash.
 const (
 	// FormatVersion is the version of the history file.
 	FormatVersion     = 1
@@ -43,10 +45,19 @@ func Encode(writer io.Writer, history *History) error {
 		segments = append(segments, &History{Blocks: blocks})
 	}
 	encoder := gob.NewEncoder(compressor)
+	blocks := indexBlocks(history.Blocks)
 	for _, segment := range segments {
+		payments := slices.Clone(segment.Payments)
+		for index := range payments {
+			if blocks.isFinalAt(payments[index].Hash, payments[index].Slot) {
+				payments[index].Hash = common.Hash{}
+			}
+		}
+		segment.Payments = payments
 		if err := encoder.Encode(segment); err != nil {
 			return errors.Join(err, compressor.Close())
 		}
+		segment.Payments = nil
 	}
 	return compressor.Close()
 }
@@ -77,6 +88,7 @@ func Decode(reader io.Reader) (*History, error) {
 	for {
 		var segment History
 		if err := decoder.Decode(&segment); errors.Is(err, io.EOF) {
+			history.restoreHashes()
 			return history, history.validate()
 		} else if err != nil {
 			return nil, fmt.Errorf("history is truncated or corrupt: %w", err)
@@ -84,6 +96,15 @@ func Decode(reader io.Reader) (*History, error) {
 		history.Payments = append(history.Payments, segment.Payments...)
 		history.Reads = append(history.Reads, segment.Reads...)
 		history.Blocks = append(history.Blocks, segment.Blocks...)
+	}
+}
+
+func (h *History) restoreHashes() {
+	blocks := indexBlocks(h.Blocks)
+	for index := range h.Payments {
+		if payment := &h.Payments[index]; payment.Hash == (common.Hash{}) {
+			payment.Hash, _ = blocks.findHash(payment.Slot)
+		}
 	}
 }
 

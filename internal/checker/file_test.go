@@ -22,6 +22,7 @@ func encodeHistory(t testing.TB, history *History) []byte {
 
 func TestFileRoundTrip(t *testing.T) {
 	history := buildHistory(t)
+	movePayment(history, 7)
 	history.Payments = slices.Repeat(history.Payments, 2000)
 	path := filepath.Join(t.TempDir(), "run.history")
 	require.NoError(t, WriteFile(path, history))

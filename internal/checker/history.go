@@ -240,6 +240,8 @@ type Void struct {
 // Reader is what one subscriber of the sequence stream received, over all its connections.
 type Reader struct {
 	IsStalling bool
+	// IsBinary is the encoding of the stream. Content digests are comparable within one encoding.
+	IsBinary bool
 	// HasHashDigests is set if the reader computed ReaderSeal.HashDigest.
 	HasHashDigests bool
 	Seals          []ReaderSeal

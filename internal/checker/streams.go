@@ -28,7 +28,11 @@ func ComputeHashDigest(hashes []common.Hash) uint64 {
 // hash digests are compared with the chain, and all readers with each other.
 func (e *evidence) checkReaders() Verdict {
 	verdict := Verdict{Name: "Readers get the chain with no gap or repeat"}
-	contentDigests := map[uint64]uint64{}
+	type digestKey struct {
+		number   uint64
+		isBinary bool
+	}
+	contentDigests := map[digestKey]uint64{}
 	sealCount := 0
 	for readerIndex, reader := range e.Readers {
 		for _, event := range reader.Discontinuities {
@@ -44,7 +48,8 @@ func (e *evidence) checkReaders() Verdict {
 				continue
 			}
 			sealCount++
-			expectedDigest, isKnown := contentDigests[seal.Number]
+			key := digestKey{seal.Number, reader.IsBinary}
+			expectedDigest, isKnown := contentDigests[key]
 			switch {
 			case seal.Hash != block.Hash || int(seal.PaymentCount) != len(block.Payments):
 				verdict.addViolation("reader %d received block %d as %s with %d payments, but it is %s with %d",
@@ -54,7 +59,7 @@ func (e *evidence) checkReaders() Verdict {
 			case isKnown && seal.ContentDigest != expectedDigest:
 				verdict.addViolation("reader %d received other payments for block %d than an earlier reader", readerIndex, seal.Number)
 			default:
-				contentDigests[seal.Number] = seal.ContentDigest
+				contentDigests[key] = seal.ContentDigest
 			}
 		}
 	}

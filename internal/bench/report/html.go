@@ -12,7 +12,9 @@ import (
 //go:embed report.html
 var pageSource string
 
-var pageTemplate = template.Must(template.New("report").Parse(pageSource))
+var pageTemplate = template.Must(template.New("report").Funcs(template.FuncMap{
+	"toOrdinal": func(index int) int { return index + 1 },
+}).Parse(pageSource))
 
 // The plot area, in the SVG coordinates of report.html.
 const (

@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/zamora-pay/zanzibar/internal/socket"
 	"github.com/zamora-pay/zanzibar/internal/wire"
 )
 
@@ -80,7 +81,7 @@ func isDisconnection(err error) bool {
 
 func (m *Mesh) acceptConnection(rawConnection net.Conn, archiveListener *connectionListener) error {
 	credentials := m.options.Credentials
-	connection := tls.Server(rawConnection, credentials.NewServerConfig())
+	connection := tls.Server(socket.Wrap(rawConnection), credentials.NewServerConfig())
 	if err := connection.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
 		return err
 	}

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/zamora-pay/zanzibar/internal/socket"
 	"github.com/zamora-pay/zanzibar/internal/wire"
 )
 
@@ -192,7 +193,7 @@ func (d *dialer) raceHandshakes(ctx context.Context) (*tls.Conn, error) {
 		}
 		handshakeContext, cancelHandshake := context.WithTimeout(ctx, timeout)
 		defer cancelHandshake()
-		connection := tls.Client(rawConnection, d.mesh.options.Credentials.NewClientConfig(d.remote))
+		connection := tls.Client(socket.Wrap(rawConnection), d.mesh.options.Credentials.NewClientConfig(d.remote))
 		err := connection.HandshakeContext(handshakeContext)
 		if errors.Is(err, context.DeadlineExceeded) {
 			d.logFailure(fmt.Errorf("TLS handshake: %w", err))

@@ -41,6 +41,19 @@ All 400 readers on one gateway, one run each: 22.1 s with a budget of 1 GiB/s (3
 11.8 s with 2 GB/s (5.4 cores, 5.2 ms). The default is the second. On real machines the link is the limit, so the
 budget must be set below it.
 
+### On the 20-process devnet
+
+These are single runs at 3,000 payments/s on the same VM, while other jobs kept it between 20% and more than
+90% busy and shared its disk. They show correctness and CPU cost. The latencies need a machine of their own.
+
+| Run of `zanzibar bench` | Result |
+| --- | --- |
+| `--merchants 200 --merchant-addresses 5`, twice | A merchant hears 0.1 and 0.3 ms after the payer at the median, and 9.2 and 4.6 ms at p99. |
+| `--readers 2000 --reader-protocol binary --merchants 1000 --merchant-addresses 100`, twice | No gap or repeat. The 12 gateways use 7.1 and 5.5 cores. Preconfirmation p99 is 147 ms and 1.8 s, against a target of 20 ms; the load generator's own p99 lag was 95 ms and 0.95 s. In a gateway's profile, socket writes take 58% and the feeds 10%. |
+| `--scenario catch-up-herd` | No gap or repeat. All 400 readers caught up 14.9 s after the heal, of which 5.9 s passed before their first event. The worst block gap (1.25 s) and the p99 (535 ms) of the whole run missed their targets. |
+
+The payroll example paid 100,000 salaries from one key in 7.3 s.
+
 ## Cursors
 
 A cursor holds the first block that is not final for the reader, and the hash of the newest entry that it got

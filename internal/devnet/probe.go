@@ -63,9 +63,13 @@ func checkHealthy(ctx context.Context, node *Node) error {
 	return requestJSON(ctx, http.MethodGet, node.GetMonitoringURL("/healthz"), "", nil)
 }
 
+func checkReady(ctx context.Context, node *Node) error {
+	return requestJSON(ctx, http.MethodGet, node.GetMonitoringURL("/readyz"), "", nil)
+}
+
 // CheckPreconfirming returns nil if a producer or gateway serves reads and preconfirmations now.
 func CheckPreconfirming(ctx context.Context, node *Node) error {
-	if err := requestJSON(ctx, http.MethodGet, node.GetMonitoringURL("/readyz"), "", nil); err != nil {
+	if err := checkReady(ctx, node); err != nil {
 		return err
 	}
 	status, err := fetchStatus(ctx, node)

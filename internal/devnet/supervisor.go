@@ -201,22 +201,25 @@ func (s *supervisor) listProcesses(roles ...wire.Role) []*nodeProcess {
 	return slices.DeleteFunc(slices.Clone(s.processes), func(process *nodeProcess) bool { return !slices.Contains(roles, process.id.Role) })
 }
 
-// startNodes starts the producers at one instant, so that none finds itself alone and seals solo.
+// startNodes starts the producers at one instant, and the gateways only once the producers have a
+// leader, so that no producer is starved at its start, finds itself alone and seals solo.
 func (s *supervisor) startNodes(ctx context.Context) error {
 	s.printf("Starting %d producers, %d brokers and %d gateways.\n", len(s.layout.topology.Producers), s.settings.BrokerCount, s.settings.GatewayCount)
-	brokers, others := s.listProcesses(wire.RoleBroker), s.listProcesses(wire.RoleProducer, wire.RoleGateway)
-	if err := forEachProcess(brokers, (*nodeProcess).start); err != nil {
-		return err
-	}
-	if err := s.waitForNodes(ctx, brokers, brokers, checkHealthy); err != nil {
-		return err
-	}
-	for _, role := range []wire.Role{wire.RoleProducer, wire.RoleGateway} {
-		if err := forEachProcess(s.listProcesses(role), (*nodeProcess).start); err != nil {
+	var started []*nodeProcess
+	for _, stage := range []struct {
+		role  wire.Role
+		check func(context.Context, *Node) error
+	}{{wire.RoleBroker, checkHealthy}, {wire.RoleProducer, checkReady}, {wire.RoleGateway, checkReady}} {
+		processes := s.listProcesses(stage.role)
+		if err := forEachProcess(processes, (*nodeProcess).start); err != nil {
+			return err
+		}
+		started = append(started, processes...)
+		if err := s.waitForNodes(ctx, processes, started, stage.check); err != nil {
 			return err
 		}
 	}
-	return s.waitForNodes(ctx, others, s.processes, CheckPreconfirming)
+	return s.waitForNodes(ctx, s.listProcesses(wire.RoleProducer, wire.RoleGateway), started, CheckPreconfirming)
 }
 
 // waitForNodes polls each of awaited until check passes. It fails as soon as one of required exits.

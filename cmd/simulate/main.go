@@ -1,0 +1,62 @@
+// Command simulate runs the deterministic simulator on a range of seeds, or prints the trace of one seed.
+// It exits with status 1 if any run violates a check.
+package main
+
+import (
+	"bufio"
+	"context"
+	"flag"
+	"fmt"
+	"os"
+	"os/signal"
+	"runtime"
+	"runtime/debug"
+	"syscall"
+	"time"
+
+	"github.com/zamora-pay/zanzibar/internal/simulator"
+)
+
+// heapBytesPerWorker replaces the collector's default target, which is tiny because a run keeps little memory.
+const heapBytesPerWorker = 64 << 20
+
+func main() {
+	var tracer simulator.Tracer
+	firstSeed := flag.Uint64("seed", 1, "the first seed")
+	seedCount := flag.Uint64("count", 1000, "the number of seeds")
+	workerCount := flag.Int("workers", runtime.GOMAXPROCS(0), "the number of parallel runs")
+	isTraced := flag.Bool("trace", false, "run only the first seed, and print its trace")
+	flag.DurationVar(&tracer.MessagesFrom, "messages-from", 0, "with -trace, the virtual time from which to print every message")
+	flag.DurationVar(&tracer.MessagesUntil, "messages-until", 0, "with -trace, the virtual time until which to print every message")
+	flag.Parse()
+
+	var isClean bool
+	if *isTraced {
+		isClean = traceSeed(*firstSeed, tracer)
+	} else {
+		isClean = runSeeds(*firstSeed, *seedCount, max(*workerCount, 1))
+	}
+	if !isClean {
+		os.Exit(1)
+	}
+}
+
+func traceSeed(seed uint64, tracer simulator.Tracer) bool {
+	output := bufio.NewWriter(os.Stdout)
+	defer output.Flush()
+	tracer.Output = output
+	return simulator.Run(seed, tracer).Violation == nil
+}
+
+func runSeeds(firstSeed, seedCount uint64, workerCount int) bool {
+	debug.SetGCPercent(-1)
+	debug.SetMemoryLimit(int64(workerCount+2) * heapBytesPerWorker)
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	startedAt := time.Now()
+	summary := simulator.RunSeeds(ctx, firstSeed, seedCount, workerCount, func(result simulator.Result) {
+		fmt.Printf("seed %d: %v\n", result.Seed, result.Violation)
+	})
+	fmt.Printf("from seed %d: %v; %s on %d workers\n", firstSeed, summary, time.Since(startedAt).Round(time.Millisecond), workerCount)
+	return summary.ViolationCount == 0 && uint64(summary.SeedCount) == seedCount
+}

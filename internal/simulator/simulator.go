@@ -1,0 +1,191 @@
+// Package simulator runs the real producer, broker and gateway state machines on a virtual clock,
+// network and disk, injects faults, and checks the invariants against the ground truth.
+//
+// A run uses one goroutine and one random generator, so its seed reproduces it exactly. It ends with all
+// faults healed, and the cluster must then finalize, preconfirm, and resolve every accepted payment.
+// Signatures, sockets, files and the archive are models.
+package simulator
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/zamora-pay/zanzibar/internal/replica"
+)
+
+// Check names an invariant of the design, and the promise that it keeps.
+type Check string
+
+// The checks.
+const (
+	CheckSealIsolation   Check = "I1 seal isolation"
+	CheckFinality        Check = "I2 finality"
+	CheckDurability      Check = "I3 durability (promise 2)"
+	CheckPosition        Check = "I4 position (promise 3)"
+	CheckVoidReport      Check = "I4 void report (promise 3)"
+	CheckCadence         Check = "I5 cadence (promise 1)"
+	CheckOutcome         Check = "I6 outcome (promise 4)"
+	CheckFreshness       Check = "I7 freshness (promise 5)"
+	CheckRecovery        Check = "I8 recovery"
+	CheckBounds          Check = "I9 bounds"
+	CheckAnswer          Check = "wrong answer"
+	CheckLinearizability Check = "linearizability"
+	CheckLedger          Check = "ledger"
+	CheckProgress        Check = "progress"
+	CheckPanic           Check = "panic"
+)
+
+// Violation is the first failed check of a run.
+type Violation struct {
+	Check  Check
+	At     time.Duration
+	Detail string
+}
+
+func (v *Violation) Error() string { return fmt.Sprintf("[%s] at %s: %s", v.Check, v.At, v.Detail) }
+
+const (
+	// logFaultSealGap bounds the seal gap when only the log fails, and singleLossSealGap when one producer does too.
+	logFaultSealGap   = 1050 * time.Millisecond
+	singleLossSealGap = 1300 * time.Millisecond
+	// recoveryTimeout bounds the time from the last fault to finality and preconfirmations at every node.
+	// It includes the delivery of messages that a fault has delayed.
+	recoveryTimeout = 15 * time.Second
+)
+
+// Counts are the sums that show what runs have exercised.
+type Counts struct {
+	VirtualTime                                             time.Duration
+	Events, FinalBlocks, Payments, Reads                    int
+	QuorumEpochs, SoloEpochs, Voids, Rejections, OldAnswers int
+}
+
+// Result describes one run.
+type Result struct {
+	Counts
+	Seed uint64
+	// Violation is nil if all checks passed.
+	Violation *Violation
+	// Digest depends on the time and the order of all events.
+	Digest       uint64
+	WorstSealGap time.Duration
+}
+
+// Run runs the random faults and workload of seed.
+func Run(seed uint64, tracer Tracer) Result {
+	random := rand.New(rand.NewPCG(seed, 0x5eed))
+	parameters := settings{
+		gatewayCount: drawElement(random, 2, 3, 3), turnLength: drawElement[uint64](random, 1, 1, 2, 4),
+		windowBytes:     drawElement(random, 1, replica.DefaultWindowBytes),
+		linkDelay:       drawElement(random, 50*time.Microsecond, 250*time.Microsecond, 2*time.Millisecond),
+		fsyncDuration:   drawElement(random, 100*time.Microsecond, time.Millisecond, 4*time.Millisecond),
+		maxClockSkewPPM: drawElement[int64](random, 100, 10_000),
+		paymentPeriod:   drawElement(random, 30*time.Millisecond, 60*time.Millisecond), irregularPercent: 30, walletCount: 24,
+		maxSealGap: promisedSealGap, allowsVoids: true,
+	}
+	logFaultCount, lossCount, producerFaultCount := random.IntN(4), random.IntN(5), 1+random.IntN(4)
+	switch seed % 8 {
+	case 0:
+		logFaultCount, lossCount, producerFaultCount = 2+random.IntN(6), 0, 0
+		parameters.maxSealGap, parameters.allowsVoids = logFaultSealGap, false
+	case 1:
+		lossCount, producerFaultCount = 1, 0
+		parameters.maxSealGap, parameters.allowsVoids = singleLossSealGap, false
+	}
+	c := newCluster(random, parameters, tracer)
+	c.trace("settings %+v", parameters)
+	c.runFor(c.drawDuration(300*time.Millisecond, 1300*time.Millisecond))
+
+	plan, window := faultPlan{cluster: c}, drawElement(random, time.Second, 3*time.Second, 5*time.Second)
+	for range logFaultCount {
+		plan.schedule(window, logFaults)
+	}
+	for range lossCount {
+		plan.schedule(window, producerLosses)
+	}
+	for range producerFaultCount {
+		plan.schedule(window, producerFaults)
+	}
+	c.runFor(window + c.drawDuration(500*time.Millisecond, 3500*time.Millisecond))
+	if c.violation == nil {
+		plan.end()
+		c.finish()
+	}
+	h := &c.history
+	return Result{Seed: seed, Violation: c.violation, Digest: c.digest, WorstSealGap: h.worstSealGap, Counts: Counts{
+		VirtualTime: c.now, Events: int(c.eventCount), FinalBlocks: int(h.getFinalHeight()), Payments: len(c.clients.payments), Reads: c.clients.readCount,
+		QuorumEpochs: h.openCount, SoloEpochs: h.soloOpenCount, Voids: h.voidCount, Rejections: h.rejectionCount, OldAnswers: h.replayCount,
+	}}
+}
+
+// finish demands progress of a healed cluster, stops the load, and makes the checks that need the end of the run.
+func (c *cluster) finish() {
+	healedAt := c.now
+	c.trace("all faults are healed")
+	c.require(CheckProgress, recoveryTimeout, func() string { return c.findUnrecovered(healedAt) })
+	c.clients.isStopped = true
+	c.require(CheckOutcome, outcomeTimeout, c.findUnresolved)
+	if c.violation == nil {
+		c.checkCertifiedBatches()
+		for _, p := range c.clients.payments {
+			c.checkOutcome(p)
+		}
+	}
+}
+
+// require runs until findObstacle returns "", and fails if that takes longer than timeout.
+func (c *cluster) require(check Check, timeout time.Duration, findObstacle func() string) {
+	for deadline := c.now + timeout; c.violation == nil && findObstacle() != ""; c.runFor(monitorPeriod) {
+		if c.now >= deadline {
+			c.fail(check, "after %s without faults, %s", timeout, findObstacle())
+		}
+	}
+}
+
+// findUnrecovered describes a node that has not shown since healedAt that it works, or returns "".
+func (c *cluster) findUnrecovered(healedAt time.Duration) string {
+	isPreconfirmed := false
+	for _, n := range c.nodes {
+		switch {
+		case !n.isRunning() || n.broker == nil && n.follower == nil:
+			return n.String() + " has not started"
+		case n.broker != nil && n.broker.GetStatus(n.readClock()).IsRecovering, n.sealer != nil && !n.votes.isVoter:
+			return n.String() + " is recovering"
+		case n.broker != nil:
+		case c.history.finalAt[n.follower.getFinalHeight()] < healedAt:
+			return n.String() + " has no new final block"
+		case !n.follower.machine.GetProofs().Evaluate(n.readClock()).Preconfirming:
+			return n.String() + " is not preconfirming"
+		default:
+			isPreconfirmed = isPreconfirmed || n.follower.preconfirmedAt > healedAt
+		}
+	}
+	if !isPreconfirmed {
+		return "no payment was preconfirmed"
+	}
+	return ""
+}
+
+// findUnresolved describes a payment that still lacks its outcome, or returns "".
+func (c *cluster) findUnresolved() string {
+	h := &c.history
+	if index := slices.IndexFunc(c.clients.payments, c.isOutcomeDue); index >= 0 {
+		return fmt.Sprintf("the accepted payment %s is neither final nor rejected", c.clients.payments[index])
+	}
+	for n := range c.iterate(c.producers | c.gateways) {
+		if n.incarnation == nil || n.follower == nil {
+			return n.String() + " has not started"
+		}
+		switch status := n.follower.machine.GetStatus(n.readClock()); {
+		case status.TrackedCount > 0:
+			return fmt.Sprintf("%s tracks %d payments", n, status.TrackedCount)
+		case n.sealer != nil && n.getProducerStatus().UnresolvedBatchCount > 0:
+			return n.String() + " holds abandoned batches"
+		case slices.ContainsFunc(h.certified, func(batch *entryRecord) bool { return batch.Block > status.FinalHeight }):
+			return n.String() + " lacks the final block of a preconfirmed payment"
+		}
+	}
+	return ""
+}

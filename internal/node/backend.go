@@ -76,6 +76,7 @@ func (b *backend) Submit(submissions ...*chainview.Submission) {
 			submission.Done(chainview.PaymentRecord{}, fmt.Errorf("%w: the node's submission queue is full", chainview.ErrUnavailable))
 		}
 	}
+	f.loop.poll()
 }
 
 // isUnfunded reports whether a fresh view shows that address has neither a balance nor a history.
@@ -138,7 +139,7 @@ func (f *follower) requestBarrier(since monotime.Time) {
 	for current := f.barrierAt.Load(); current < int64(since); current = f.barrierAt.Load() {
 		f.barrierAt.CompareAndSwap(current, int64(since))
 	}
-	f.wake.notify()
+	f.loop.poll()
 }
 
 func (b *backend) describeStaleView() error {

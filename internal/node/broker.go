@@ -12,7 +12,7 @@ import (
 const messageMailboxBytes = 16 << 20
 
 type brokerEnvironment struct {
-	*transport.Mesh
+	*transport.Outbox
 	*diskWriter
 }
 
@@ -30,25 +30,31 @@ func (p *process) startBroker() error {
 		return err
 	}
 
-	wake := newWakeSignal()
-	messages, events := newMailbox[envelope](wake, messageMailboxBytes), newEventMailbox(wake)
+	loop := newEventLoop(p.clock)
+	messages := newMailbox[envelope](loop, messageMailboxBytes)
 	mesh := p.newMesh(p.registry, func(from wire.Address, message wire.Message) {
 		if authenticator.Authenticate(from, message) {
 			messages.put(p.ctx, envelope{from, message}, wire.EstimateBytes(message))
 		}
-	})
-	disk := newDiskWriter(store)
+	}, func(wire.Address) { loop.poll() })
+	outbox, disk := mesh.NewOutbox(), newDiskWriter(store)
 	machine := broker.New(broker.Options{
-		Genesis: p.Genesis, Index: uint8(p.ID.Index), Signer: p.Signer, Environment: brokerEnvironment{mesh, disk}, Logger: p.logger,
+		Genesis: p.Genesis, Index: uint8(p.ID.Index), Signer: p.Signer, Environment: brokerEnvironment{outbox, disk}, Logger: p.logger,
 		RecordByteLimit: int(p.RecordByteLimit), RetentionBytes: int(p.RetentionBytes), Entries: contents.Entries,
 	})
 	handleWritten := event(machine.HandleWritten)
-	p.tasks.Go(func() error { return disk.run(p.ctx, func() error { events.tryPut(handleWritten, 0); return nil }) })
+	p.tasks.Go(func() error {
+		return disk.run(p.ctx, func() error {
+			loop.events.tryPut(handleWritten, 0)
+			loop.poll()
+			return nil
+		})
+	})
 
 	var statusAt monotime.Time
 	p.runTask(func() {
-		runLoop(p.ctx, p.clock, wake, func() monotime.Time {
-			finished, received := events.take(), messages.take()
+		loop.run(p.ctx, func() monotime.Time {
+			finished, received := loop.events.take(), messages.take()
 			now := p.clock.now()
 			for _, handle := range finished {
 				handle(now)
@@ -57,6 +63,7 @@ func (p *process) startBroker() error {
 				machine.HandleMessage(now, item.from, item.message)
 			}
 			wakeAt := machine.Step(now)
+			outbox.Flush()
 			if now-statusAt >= statusPeriod {
 				statusAt = now
 				p.monitor.broker.Store(new(machine.GetStatus(now)))

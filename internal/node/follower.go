@@ -16,6 +16,7 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/ledger"
 	"github.com/zamora-pay/zanzibar/internal/monotime"
 	"github.com/zamora-pay/zanzibar/internal/replica"
+	"github.com/zamora-pay/zanzibar/internal/transport"
 	"github.com/zamora-pay/zanzibar/internal/wire"
 )
 
@@ -53,14 +54,15 @@ func (p *publication[T]) get() (T, <-chan struct{}) {
 // follower is the event loop of a gateway.Machine, and that machine's environment.
 type follower struct {
 	*process
-	sender        wire.Sender
+	outbox *transport.Outbox
+	// local is the producer that embeds the follower, or nil.
+	local         *sealer
 	history       archive.Reader
 	downloadBlock func(ctx context.Context, number uint64) (*chain.Block, error)
 
-	wake        wakeSignal
+	loop        *eventLoop
 	messages    *mailbox[envelope]
 	submissions *mailbox[[]*chainview.Submission]
-	events      *mailbox[event]
 	// barrierAt is the newest time for which a reader needs a barrier.
 	barrierAt atomic.Int64
 
@@ -76,10 +78,10 @@ type follower struct {
 }
 
 func newFollower(p *process) *follower {
-	wake := newWakeSignal()
+	loop := newEventLoop(p.clock)
 	f := &follower{
-		process: p, wake: wake, messages: newMailbox[envelope](wake, messageMailboxBytes),
-		submissions: newMailbox[[]*chainview.Submission](wake, submissionMailboxBytes), events: newEventMailbox(wake),
+		process: p, loop: loop, messages: newMailbox[envelope](loop, messageMailboxBytes),
+		submissions: newMailbox[[]*chainview.Submission](loop, submissionMailboxBytes),
 	}
 	f.view.publish(&chainview.View{Final: p.Genesis.BuildSeal()})
 	f.proofs.publish(gateway.Proofs{})
@@ -104,10 +106,10 @@ func (f *follower) receive(from wire.Address, message wire.Message) {
 	}
 }
 
-func (f *follower) run() { runLoop(f.ctx, f.clock, f.wake, f.step) }
+func (f *follower) run() { f.loop.run(f.ctx, f.step) }
 
 func (f *follower) step() monotime.Time {
-	finished, received, submitted := f.events.take(), f.messages.take(), f.submissions.take()
+	finished, received, submitted := f.loop.events.take(), f.messages.take(), f.submissions.take()
 	f.mutex.Lock()
 	f.machine.RequestBarrier(monotime.Time(f.barrierAt.Load()))
 	now := f.clock.now()
@@ -127,6 +129,7 @@ func (f *follower) step() monotime.Time {
 	f.view.publish(f.machine.Replica().View())
 	f.proofs.publish(f.machine.GetProofs())
 	f.mutex.Unlock()
+	f.outbox.Flush()
 
 	completions := f.machine.TakeCompletions()
 	for index := range completions {
@@ -150,13 +153,20 @@ func (f *follower) getLeader() (wire.NodeID, bool) {
 }
 
 // Send implements gateway.Environment.
-func (f *follower) Send(to wire.Address, message wire.Message) { f.sender.Send(to, message) }
+func (f *follower) Send(to wire.Address, message wire.Message) {
+	if to.Node != f.ID {
+		f.outbox.Send(to, message)
+		return
+	}
+	f.local.receive(to, message)
+	f.local.loop.notify()
+}
 
 // RequestBlock implements gateway.Environment.
 func (f *follower) RequestBlock(number uint64) {
 	go func() {
 		block := f.tryDownloadBlock(f.downloadBlock, number)
-		f.events.tryPut(func(now monotime.Time) { f.machine.HandleBlock(now, block) }, 0)
+		f.loop.schedule(func(now monotime.Time) { f.machine.HandleBlock(now, block) })
 	}()
 }
 
@@ -176,7 +186,7 @@ func (p *process) tryDownloadBlock(download func(context.Context, uint64) (*chai
 func (f *follower) RequestLookup(hash common.Hash, through uint64) {
 	go func() {
 		record, err := f.findFinalPayment(f.ctx, hash, through)
-		f.events.tryPut(func(now monotime.Time) { f.machine.HandleLookup(now, hash, record, err) }, 0)
+		f.loop.schedule(func(now monotime.Time) { f.machine.HandleLookup(now, hash, record, err) })
 	}()
 }
 

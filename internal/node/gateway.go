@@ -28,15 +28,21 @@ func (p *process) startGateway() error {
 	}
 	follower := newFollower(p)
 	remote := p.newArchiveClient(follower.getLeader)
-	var mesh *transport.Mesh
-	mesh = p.newMesh(p.registry, func(from wire.Address, message wire.Message) {
+	var relayed *transport.Outbox
+	mesh := p.newMesh(p.registry, func(from wire.Address, message wire.Message) {
 		if from.Lane == wire.LaneLog {
-			gateway.Relay(mesh, len(p.Brokers), from, message)
+			gateway.Relay(relayed, len(p.Brokers), from, message)
 		} else {
 			follower.receive(from, message)
 		}
+	}, func(from wire.Address) {
+		if from.Lane == wire.LaneLog {
+			relayed.Flush()
+		} else {
+			follower.loop.poll()
+		}
 	})
-	follower.sender, follower.history = mesh, remote
+	relayed, follower.outbox, follower.history = mesh.NewOutbox(), mesh.NewOutbox(), remote
 	follower.downloadBlock = func(ctx context.Context, number uint64) (*chain.Block, error) {
 		return follower.downloadBlockOrSnapshot(ctx, remote, number)
 	}
@@ -71,7 +77,7 @@ func (f *follower) downloadBlockOrSnapshot(ctx context.Context, remote *archive.
 	state, final, err := remote.DownloadSnapshot(f.ctx)
 	if err == nil {
 		f.logger.Info("snapshot loaded", "height", final.Block, "previous_height", number-1)
-		f.events.tryPut(func(now monotime.Time) { f.machine.InstallSnapshot(now, state, final) }, 0)
+		f.loop.schedule(func(now monotime.Time) { f.machine.InstallSnapshot(now, state, final) })
 	}
 	return nil, err
 }

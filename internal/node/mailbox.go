@@ -2,57 +2,10 @@ package node
 
 import (
 	"context"
-	"math/rand/v2"
 	"sync"
-	"time"
 
-	"github.com/zamora-pay/zanzibar/internal/monotime"
 	"github.com/zamora-pay/zanzibar/internal/wire"
 )
-
-// clock is the process's monotonic clock. Its origin is random, so that a nonce or an echo of an earlier
-// process never passes for a recent reading of this one.
-type clock struct {
-	start  time.Time
-	origin monotime.Time
-}
-
-func newClock() clock { return clock{time.Now(), monotime.Origin + rand.N(100*monotime.Origin)} }
-
-func (c clock) now() monotime.Time { return c.origin + time.Since(c.start) }
-
-// wakeSignal tells an event loop that one of its mailboxes has input.
-type wakeSignal chan struct{}
-
-func newWakeSignal() wakeSignal { return make(wakeSignal, 1) }
-
-func (w wakeSignal) notify() {
-	select {
-	case w <- struct{}{}:
-	default:
-	}
-}
-
-// runLoop calls step whenever wake fires or the time that step returned has come, until ctx ends.
-func runLoop(ctx context.Context, source clock, wake wakeSignal, step func() monotime.Time) {
-	timer := time.NewTimer(0)
-	defer timer.Stop()
-	var timerAt monotime.Time
-	for {
-		// The timer is only ever moved forward in time by firing, which saves a reset per message.
-		if wakeAt := step(); timerAt == 0 || wakeAt < timerAt {
-			timerAt = wakeAt
-			timer.Reset(wakeAt - source.now())
-		}
-		select {
-		case <-ctx.Done():
-			return
-		case <-wake:
-		case <-timer.C:
-			timerAt = 0
-		}
-	}
-}
 
 // envelope is a received message.
 type envelope struct {
@@ -60,9 +13,9 @@ type envelope struct {
 	message wire.Message
 }
 
-// mailbox is a byte-bounded queue from many goroutines to one event loop.
+// mailbox is a byte-bounded queue from many goroutines to one event loop. Adding an item starts no step.
 type mailbox[T any] struct {
-	wake      wakeSignal
+	loop      *eventLoop
 	byteLimit int
 	mu        struct {
 		sync.Mutex
@@ -75,8 +28,8 @@ type mailbox[T any] struct {
 	spare []T
 }
 
-func newMailbox[T any](wake wakeSignal, byteLimit int) *mailbox[T] {
-	return &mailbox[T]{wake: wake, byteLimit: byteLimit}
+func newMailbox[T any](loop *eventLoop, byteLimit int) *mailbox[T] {
+	return &mailbox[T]{loop: loop, byteLimit: byteLimit}
 }
 
 // offer adds item and returns nil, or returns a channel that is closed when the full mailbox has been drained.
@@ -91,7 +44,6 @@ func (m *mailbox[T]) offer(item T, byteCount int) <-chan struct{} {
 	}
 	m.mu.items, m.mu.byteCount = append(m.mu.items, item), m.mu.byteCount+byteCount
 	m.mu.Unlock()
-	m.wake.notify()
 	return nil
 }
 
@@ -101,6 +53,7 @@ func (m *mailbox[T]) tryPut(item T, byteCount int) bool { return m.offer(item, b
 // put waits for room, which slows the sender's link, and drops item if ctx ends first.
 func (m *mailbox[T]) put(ctx context.Context, item T, byteCount int) {
 	for drained := m.offer(item, byteCount); drained != nil; drained = m.offer(item, byteCount) {
+		m.loop.notify()
 		select {
 		case <-drained:
 		case <-ctx.Done():
@@ -121,12 +74,6 @@ func (m *mailbox[T]) take() []T {
 	}
 	return m.spare
 }
-
-// event is the result of background work, which runs on the event loop.
-type event func(now monotime.Time)
-
-// newEventMailbox returns a mailbox that needs no bound, because each event answers a request of the loop itself.
-func newEventMailbox(wake wakeSignal) *mailbox[event] { return newMailbox[event](wake, 1) }
 
 // decodeBodies parses the entries of message on the caller's goroutine, to spare the event loop, and reports whether they are valid.
 func decodeBodies(message wire.Message) bool {

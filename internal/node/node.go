@@ -139,9 +139,9 @@ func (p *process) newAuthenticator() (*linkauth.Authenticator, error) {
 }
 
 // newMesh returns a mesh that is closed with the process. registerer may be nil.
-func (p *process) newMesh(registerer prometheus.Registerer, handler func(wire.Address, wire.Message)) *transport.Mesh {
+func (p *process) newMesh(registerer prometheus.Registerer, handler func(wire.Address, wire.Message), onIdle func(wire.Address)) *transport.Mesh {
 	mesh := transport.NewMesh(transport.Options{
-		Credentials: p.Credentials, Handler: handler, Logger: p.logger, Registerer: registerer, AllowGateway: p.AllowGateway,
+		Credentials: p.Credentials, Handler: handler, OnIdle: onIdle, Logger: p.logger, Registerer: registerer, AllowGateway: p.AllowGateway,
 	})
 	p.tasks.Go(func() error {
 		defer mesh.Close()

@@ -45,36 +45,38 @@ type sealer struct {
 	archive       *archive.Store
 	remote        *archive.Client
 
-	wake                           wakeSignal
+	loop                           *eventLoop
+	outbox                         *transport.Outbox
 	peers, log, control, submitted *mailbox[envelope]
-	events                         *mailbox[event]
 	statusAt                       monotime.Time
 }
 
 func (p *process) startProducer() error {
-	wake := newWakeSignal()
+	loop := newEventLoop(p.clock)
 	s := &sealer{
-		process: p, follower: newFollower(p), wake: wake, events: newEventMailbox(wake),
-		peers: newMailbox[envelope](wake, messageMailboxBytes), log: newMailbox[envelope](wake, controlMailboxBytes),
-		control: newMailbox[envelope](wake, controlMailboxBytes), submitted: newMailbox[envelope](wake, paymentMailboxBytes),
+		process: p, follower: newFollower(p), loop: loop,
+		peers: newMailbox[envelope](loop, messageMailboxBytes), log: newMailbox[envelope](loop, controlMailboxBytes),
+		control: newMailbox[envelope](loop, controlMailboxBytes), submitted: newMailbox[envelope](loop, paymentMailboxBytes),
 	}
 	var err error
 	if s.authenticator, err = p.newAuthenticator(); err != nil {
 		return err
 	}
 	s.remote = p.newArchiveClient(s.follower.getLeader)
-	s.mesh = p.newMesh(p.registry, s.receive)
-	s.verifier = newVerifier(p.Genesis, s, func(from wire.Address, submit *wire.Submit) bool {
+	s.mesh = p.newMesh(p.registry, s.receive, func(wire.Address) { loop.poll() })
+	s.outbox = s.mesh.NewOutbox()
+	s.verifier = newVerifier(p.Genesis, s.ID, s.sendPromptly, loop.poll, func(from wire.Address, submit *wire.Submit) bool {
 		return s.submitted.tryPut(envelope{from, submit}, wire.EstimateBytes(submit))
 	})
 	if err := s.restore(); err != nil {
 		return err
 	}
 
-	clientMesh := p.newMesh(nil, s.follower.receive)
-	s.follower.sender, s.follower.history, s.follower.downloadBlock = embeddedSender{s, clientMesh}, s.archive, s.downloadBlock
+	clientMesh := p.newMesh(nil, s.follower.receive, func(wire.Address) { s.follower.loop.poll() })
+	s.follower.outbox, s.follower.local = clientMesh.NewOutbox(), s
+	s.follower.history, s.follower.downloadBlock = s.archive, s.downloadBlock
 	p.runTask(s.follower.run)
-	p.runTask(func() { runLoop(p.ctx, p.clock, wake, s.step) })
+	p.runTask(func() { loop.run(p.ctx, s.step) })
 	p.tasks.Go(func() error { return s.archive.Run(p.ctx, s.follower) })
 	p.serveArchiveAdmin(s.archive, s.follower)
 	p.drains = append(p.drains, s.resign)
@@ -132,7 +134,8 @@ func (s *sealer) runDisk(directory *datadir.Directory) error {
 				return err
 			}
 		}
-		s.events.tryPut(handleWritten, 0)
+		s.loop.events.tryPut(handleWritten, 0)
+		s.loop.poll()
 		return nil
 	})
 }
@@ -163,7 +166,7 @@ func (s *sealer) receive(from wire.Address, message wire.Message) {
 }
 
 func (s *sealer) step() monotime.Time {
-	finished := s.events.take()
+	finished := s.loop.events.take()
 	received := [...][]envelope{s.peers.take(), s.log.take(), s.control.take(), s.submitted.take()}
 	now := s.clock.now()
 	for _, handle := range finished {
@@ -175,6 +178,7 @@ func (s *sealer) step() monotime.Time {
 		}
 	}
 	wakeAt := s.machine.Step(now)
+	s.outbox.Flush()
 	if now-s.statusAt >= statusPeriod {
 		s.statusAt = now
 		s.monitor.producer.Store(new(s.machine.GetStatus(now)))
@@ -183,7 +187,7 @@ func (s *sealer) step() monotime.Time {
 }
 
 func (s *sealer) resign(ctx context.Context) {
-	s.events.tryPut(func(monotime.Time) { s.machine.Resign() }, 0)
+	s.loop.schedule(func(monotime.Time) { s.machine.Resign() })
 	for startedAt := time.Now(); ctx.Err() == nil && time.Since(startedAt) < s.Genesis.Scale(resignTimeout); {
 		time.Sleep(s.Genesis.Scale(resignLinger))
 		if status := s.monitor.producer.Load(); status == nil || status.Role == rotation.RoleFollower && status.Leader != uint8(s.ID.Index) {
@@ -195,23 +199,22 @@ func (s *sealer) resign(ctx context.Context) {
 // Send implements producer.Environment.
 func (s *sealer) Send(to wire.Address, message wire.Message) {
 	if to.Node == s.ID {
-		s.follower.messages.tryPut(envelope{to, message}, wire.EstimateBytes(message))
+		s.sendPromptly(to, message)
 	} else {
-		s.mesh.Send(to, message)
+		s.outbox.Send(to, message)
 	}
 }
 
-// embeddedSender is the network of a producer's embedded gateway.
-type embeddedSender struct {
-	local *sealer
-	mesh  *transport.Mesh
-}
-
-func (e embeddedSender) Send(to wire.Address, message wire.Message) {
-	if to.Node == e.local.ID {
-		e.local.receive(to, message)
-	} else {
-		e.mesh.Send(to, message)
+// sendPromptly sends a message without waiting for the end of a step.
+func (s *sealer) sendPromptly(to wire.Address, message wire.Message) {
+	if to.Node != s.ID {
+		s.mesh.Send(to, message)
+		return
+	}
+	s.follower.messages.tryPut(envelope{to, message}, wire.EstimateBytes(message))
+	// An entry has no effect until a heartbeat covers it.
+	if _, isEntry := message.(*wire.Append); !isEntry {
+		s.follower.loop.notify()
 	}
 }
 
@@ -227,13 +230,13 @@ func (s *sealer) downloadBlock(ctx context.Context, number uint64) (*chain.Block
 func (s *sealer) RequestBlock(number uint64) {
 	go func() {
 		block := s.tryDownloadBlock(s.downloadBlock, number)
-		s.events.tryPut(func(now monotime.Time) { s.machine.HandleBlock(now, block) }, 0)
+		s.loop.schedule(func(now monotime.Time) { s.machine.HandleBlock(now, block) })
 	}()
 }
 
 // Resubmit implements producer.Environment.
 func (s *sealer) Resubmit(batches []*chain.Entry) {
-	s.follower.events.tryPut(func(monotime.Time) { s.follower.machine.Resubmit(batches) }, 0)
+	s.follower.loop.schedule(func(monotime.Time) { s.follower.machine.Resubmit(batches) })
 }
 
 // GetResubmittedCount implements producer.Environment.

@@ -15,6 +15,8 @@ import (
 const (
 	// verifyChunkCount is the number of payments that one worker takes at a time.
 	verifyChunkCount = 16
+	// maxInlineVerifyBytes is the estimated size of a Submit of about four transfers.
+	maxInlineVerifyBytes = 1200
 	// maxVerifyDelay is the wait of the oldest queued chunk at which new payments are refused, before any
 	// work is spent on them. Bounding the delay rather than the length suits any number of free cores.
 	maxVerifyDelay = 30 * time.Millisecond
@@ -41,8 +43,11 @@ type verifier struct {
 	genesis *chain.Genesis
 	// deliver passes a Submit to the state machine, or reports that its mailbox is full.
 	deliver func(from wire.Address, submit *wire.Submit) bool
-	sender  wire.Sender
-	mu      struct {
+	// poll runs the state machine after a worker's delivery. The caller of add does that for any other.
+	poll func()
+	send func(wire.Address, wire.Message)
+	self wire.NodeID
+	mu   struct {
 		sync.Mutex
 		jobs      []*verifyJob
 		byteCount int
@@ -51,13 +56,13 @@ type verifier struct {
 	}
 }
 
-func newVerifier(genesis *chain.Genesis, sender wire.Sender, deliver func(wire.Address, *wire.Submit) bool) *verifier {
-	v := &verifier{genesis: genesis, sender: sender, deliver: deliver}
+func newVerifier(genesis *chain.Genesis, self wire.NodeID, send func(wire.Address, wire.Message), poll func(), deliver func(wire.Address, *wire.Submit) bool) *verifier {
+	v := &verifier{genesis: genesis, self: self, send: send, poll: poll, deliver: deliver}
 	v.mu.idleCount = max(1, runtime.GOMAXPROCS(0)-reservedCoreCount)
 	return v
 }
 
-// add takes a Submit and does not block.
+// add takes a Submit. It checks a few payments of another node on the caller's goroutine if a core is free, and queues any others.
 func (v *verifier) add(from wire.Address, submit *wire.Submit) {
 	job := &verifyJob{from: from, submit: submit, queuedAt: time.Now(), byteCount: wire.EstimateBytes(submit), errors: make([]error, len(submit.Payments))}
 	job.remainingCount.Store(int64(len(submit.Payments)))
@@ -72,8 +77,21 @@ func (v *verifier) add(from wire.Address, submit *wire.Submit) {
 		v.refuseOverload(job, submit.Payments)
 		return
 	}
+	if len(v.mu.jobs) == 0 && v.mu.idleCount > 0 && job.byteCount <= maxInlineVerifyBytes && from.Node != v.self {
+		v.mu.idleCount--
+		v.mu.Unlock()
+		v.verifyChunk(job, 0, len(submit.Payments))
+		v.mu.Lock()
+		v.mu.idleCount++
+		v.startWorkersAndUnlock(min(len(v.mu.jobs), 1))
+		return
+	}
 	v.mu.jobs, v.mu.byteCount = append(v.mu.jobs, job), v.mu.byteCount+job.byteCount
-	workerCount := min(v.mu.idleCount, len(submit.Payments)/verifyChunkCount+1)
+	v.startWorkersAndUnlock(len(submit.Payments)/verifyChunkCount + 1)
+}
+
+func (v *verifier) startWorkersAndUnlock(workerCount int) {
+	workerCount = min(v.mu.idleCount, workerCount)
 	v.mu.idleCount -= workerCount
 	v.mu.Unlock()
 	for range workerCount {
@@ -96,16 +114,19 @@ func (v *verifier) work() {
 			v.mu.jobs[0], v.mu.jobs, v.mu.byteCount = nil, v.mu.jobs[1:], v.mu.byteCount-job.byteCount
 		}
 		v.mu.Unlock()
-		v.verifyChunk(job, start, end)
+		if v.verifyChunk(job, start, end) {
+			v.poll()
+		}
 	}
 }
 
-func (v *verifier) verifyChunk(job *verifyJob, start, end int) {
+// verifyChunk checks some payments of job. If they were its last, it delivers the job and reports true.
+func (v *verifier) verifyChunk(job *verifyJob, start, end int) bool {
 	for index := start; index < end; index++ {
 		job.errors[index] = v.verify(job.from, &job.submit.Payments[index])
 	}
 	if job.remainingCount.Add(int64(start-end)) != 0 {
-		return
+		return false
 	}
 	var refusals []wire.Refusal
 	valid := job.submit.Payments[:0]
@@ -120,6 +141,7 @@ func (v *verifier) verifyChunk(job *verifyJob, start, end int) {
 	if job.submit.Payments = valid; len(valid) > 0 && !v.deliver(job.from, job.submit) {
 		v.refuseOverload(job, valid)
 	}
+	return true
 }
 
 func (v *verifier) verify(from wire.Address, submission *wire.Submission) error {
@@ -145,6 +167,6 @@ func (v *verifier) refuseOverload(job *verifyJob, submissions []wire.Submission)
 
 func (v *verifier) sendRefusals(job *verifyJob, refusals []wire.Refusal) {
 	if len(refusals) > 0 {
-		v.sender.Send(job.from, &wire.Refusals{Origin: job.submit.Origin, Refusals: refusals})
+		v.send(job.from, &wire.Refusals{Origin: job.submit.Origin, Refusals: refusals})
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/zamora-pay/zanzibar/internal/socket"
 	"github.com/zamora-pay/zanzibar/internal/wire"
 )
 
@@ -17,6 +18,8 @@ const (
 	maxQueuedBytes = 64 << 20
 	// writeChunkBytes is the amount of encoded messages after which the writer stops to write.
 	writeChunkBytes = 256 << 10
+	// maxInlineWriteBytes is the largest queue that Outbox.Flush encodes and writes on its caller's goroutine.
+	maxInlineWriteBytes = 16 << 10
 )
 
 var (
@@ -30,6 +33,7 @@ type link struct {
 	mesh       *Mesh
 	remote     wire.Address
 	connection *tls.Conn
+	socket     *socket.Conn
 	frames     *FrameReader
 	metrics    *laneMetrics
 	// remoteHello is what the other side sent, at establishedAt.
@@ -52,6 +56,13 @@ type link struct {
 	// timeoutTicks is the silence after which the link closes.
 	timeoutTicks int32
 
+	// writer is held while the queue is taken and written, which keeps the messages in order.
+	writer struct {
+		sync.Mutex
+		buffer   bytes.Buffer
+		messages []wire.Message
+	}
+
 	queuedBytes atomic.Int64
 	mu          struct {
 		sync.Mutex
@@ -64,7 +75,7 @@ func newLink(mesh *Mesh, remote wire.Address, connection *tls.Conn) *link {
 		mesh: mesh, remote: remote, connection: connection, metrics: &mesh.metrics.lanes[remote.Lane],
 		wake: make(chan struct{}, 1), silent: make(chan struct{}, 1),
 	}
-	l.frames = NewFrameReader(l)
+	l.socket, l.frames = connection.NetConn().(*socket.Conn), NewFrameReader(l)
 	l.ctx, l.close = context.WithCancelCause(context.Background())
 	// Closing the TLS connection instead would try to write an alert to a peer that may not be reading.
 	context.AfterFunc(l.ctx, func() { connection.NetConn().Close() })
@@ -88,47 +99,62 @@ func notify(channel chan struct{}) {
 	}
 }
 
-func (l *link) enqueue(message wire.Message) {
+// enqueue reports whether message is the first in the queue.
+func (l *link) enqueue(message wire.Message) bool {
 	byteCount := int64(wire.EstimateBytes(message))
 	if l.queuedBytes.Add(byteCount) > maxQueuedBytes {
 		l.queuedBytes.Add(-byteCount)
 		l.metrics.droppedQueueFull.Inc()
-		return
+		return false
 	}
 	l.mu.Lock()
+	defer l.mu.Unlock()
 	l.mu.queue = append(l.mu.queue, message)
-	isFirst := len(l.mu.queue) == 1
-	l.mu.Unlock()
-	if isFirst {
+	return len(l.mu.queue) == 1
+}
+
+// writeInline writes a small queue without waiting, and leaves anything else to the writer goroutine.
+func (l *link) writeInline() {
+	isIncomplete := l.queuedBytes.Load() > maxInlineWriteBytes || !l.writer.TryLock()
+	if !isIncomplete {
+		isIncomplete = l.socket.WriteWithoutWaiting(l.writeQueue)
+		l.writer.Unlock()
+	}
+	if isIncomplete {
 		notify(l.wake)
+	}
+}
+
+// writeQueue writes the queued messages, or a keepalive if there are none. The caller holds l.writer.
+func (l *link) writeQueue() {
+	w := &l.writer
+	l.mu.Lock()
+	w.messages, l.mu.queue = l.mu.queue, w.messages[:0]
+	l.mu.Unlock()
+	if err := l.writeMessages(&w.buffer, w.messages); err != nil {
+		l.close(err)
+	}
+	clear(w.messages)
+	if w.buffer.Cap() > retainedBufferBytes {
+		w.buffer = bytes.Buffer{}
 	}
 }
 
 // runWriter writes until the link fails, or until the mesh closes and the queue is flushed.
 func (l *link) runWriter() {
-	var buffer bytes.Buffer
-	var messages []wire.Message
 	for {
 		<-l.wake
 		if l.ctx.Err() != nil {
 			return
 		}
 		isClosing := l.mesh.isClosing.Load()
-		l.mu.Lock()
-		messages, l.mu.queue = l.mu.queue, messages[:0]
-		l.mu.Unlock()
-		if err := l.writeMessages(&buffer, messages); err != nil {
-			l.close(err)
-			return
-		}
-		clear(messages)
+		l.writer.Lock()
+		l.writeQueue()
+		l.writer.Unlock()
 		if isClosing {
 			// The reader ends the link when the other side closes in turn.
 			_ = l.connection.CloseWrite()
 			return
-		}
-		if buffer.Cap() > retainedBufferBytes {
-			buffer = bytes.Buffer{}
 		}
 	}
 }
@@ -161,7 +187,12 @@ func (l *link) flush(buffer *bytes.Buffer) error {
 
 // runReader passes messages to the Handler until the link fails.
 func (l *link) runReader() error {
+	isIdleDue := false
 	for l.ctx.Err() == nil {
+		if isIdleDue && !l.frames.HasBufferedFrame() {
+			isIdleDue = false
+			l.mesh.options.OnIdle(l.remote)
+		}
 		payload, err := l.frames.ReadFrame()
 		if err != nil {
 			return err
@@ -176,6 +207,7 @@ func (l *link) runReader() error {
 		l.isHandling.Store(true)
 		l.mesh.options.Handler(l.remote, message)
 		l.isHandling.Store(false)
+		isIdleDue = l.mesh.options.OnIdle != nil
 	}
 	return nil
 }

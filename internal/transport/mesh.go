@@ -54,6 +54,8 @@ type Options struct {
 	// Handler receives each message on the reader goroutine of its link. It may block, which stops
 	// the reading of that link only.
 	Handler func(from wire.Address, message wire.Message)
+	// OnIdle, if it is not nil, is called on the same goroutine after the last message that has arrived on a link.
+	OnIdle func(from wire.Address)
 	// Logger and Registerer may be nil.
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
@@ -102,11 +104,20 @@ func NewMesh(options Options) *Mesh {
 
 // Send queues a message. It never blocks, and drops the message if the link is down or its queue is full.
 func (m *Mesh) Send(to wire.Address, message wire.Message) {
-	if link := m.getLink(to); link != nil {
-		link.enqueue(message)
-	} else {
-		m.metrics.lanes[to.Lane].droppedLinkDown.Inc()
+	if link := m.enqueue(to, message); link != nil {
+		notify(link.wake)
 	}
+}
+
+// enqueue returns the link if message is the first in its queue, so that the caller must see to the write.
+func (m *Mesh) enqueue(to wire.Address, message wire.Message) *link {
+	link := m.getLink(to)
+	if link == nil {
+		m.metrics.lanes[to.Lane].droppedLinkDown.Inc()
+	} else if link.enqueue(message) {
+		return link
+	}
+	return nil
 }
 
 // IsConnected reports whether a link to remote exists and has shown recent progress.

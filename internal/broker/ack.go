@@ -19,7 +19,7 @@ const (
 
 // author is what the broker knows about one producer.
 type author struct {
-	// paths are the gateways that the producer's messages came through.
+	// paths are the gateways that the producer's recent appends came through.
 	paths         leases
 	appendedBlock uint64
 	appendedAt    monotime.Time

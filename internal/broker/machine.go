@@ -20,7 +20,7 @@ import (
 // The durations scale with the interval.
 const (
 	stepPeriod = 20 * time.Millisecond
-	// leaseDuration is how long a gateway stays a subscriber, or a return path for acks, without a message.
+	// leaseDuration is how long a gateway stays a subscriber without a probe.
 	leaseDuration = 300 * time.Millisecond
 	// minRetainedBlockCount is the number of blocks that are kept whatever their size.
 	minRetainedBlockCount = 3
@@ -47,7 +47,7 @@ type Options struct {
 	Entries []*chain.Entry
 }
 
-// lease is a link that stays in use for leaseDuration after its last renewal.
+// lease is a link that stays in use until it expires.
 type lease struct {
 	address   wire.Address
 	expiresAt monotime.Time
@@ -105,7 +105,7 @@ func (m *Machine) HandleMessage(now monotime.Time, from wire.Address, message wi
 	case *wire.Append:
 		m.handleAppend(now, from, message.Entry)
 	case *wire.Heartbeat:
-		m.handleHeartbeat(now, from, message)
+		m.handleHeartbeat(now, message)
 	case *wire.LogRead:
 		if !m.isRecovering {
 			m.Environment.Send(from, m.buildView(now, message))
@@ -127,7 +127,7 @@ func (m *Machine) HandleMessage(now monotime.Time, from wire.Address, message wi
 
 func (m *Machine) handleAppend(now monotime.Time, from wire.Address, entry *chain.Entry) {
 	source := &m.authors[entry.Producer]
-	source.paths.renew(from, now+m.Genesis.Scale(leaseDuration))
+	source.paths.renew(from, now+m.Genesis.Interval())
 	source.appendedBlock, source.appendedAt = entry.Block, now
 	if len(entry.Encoded) > m.RecordByteLimit {
 		m.counters.RefusalCount++
@@ -175,9 +175,8 @@ func getParentPosition(entry *chain.Entry) chain.Position {
 	return parent
 }
 
-func (m *Machine) handleHeartbeat(now monotime.Time, from wire.Address, heartbeat *wire.Heartbeat) {
+func (m *Machine) handleHeartbeat(now monotime.Time, heartbeat *wire.Heartbeat) {
 	source := &m.authors[heartbeat.Producer]
-	source.paths.renew(from, now+m.Genesis.Scale(leaseDuration))
 	if heartbeat.Supersedes(source.heartbeat) {
 		source.heartbeat, source.heartbeatAt = heartbeat, now
 		m.subscribers.send(now, m.Environment, heartbeat)

@@ -21,7 +21,7 @@ import (
 
 // The durations are for a 1 s block interval and scale with it.
 const (
-	// activeGatewayCount is the number of gateways that carry each append.
+	// activeGatewayCount is the number of gateways that carry the appends: a primary, and one for hedging.
 	activeGatewayCount = 2
 	// progressBound is the age of proven progress at which a breaker opens.
 	progressBound = 250 * time.Millisecond
@@ -50,10 +50,12 @@ type gateway struct {
 	// roundTrip is the least recent time to that proof.
 	roundTrip time.Duration
 	isActive  bool
-	wasClosed bool
-	reads     [maxPendingReadCount]pendingRead
-	readCount int
-	readAt    monotime.Time
+	// firstAckCount is the number of acks that came through this gateway first, since hedging last began.
+	firstAckCount int
+	wasClosed     bool
+	reads         [maxPendingReadCount]pendingRead
+	readCount     int
+	readAt        monotime.Time
 }
 
 // Options are the inputs of New.
@@ -74,6 +76,7 @@ type Client struct {
 	gateways []*gateway
 	surveyAt monotime.Time
 	writer   writer
+	hedge    hedge
 	reader   reader
 	acks     certifier
 }
@@ -132,6 +135,7 @@ func (c *Client) Step(now monotime.Time, tip *chain.Entry, needsLog bool) {
 		}
 	}
 	if tip != nil {
+		c.hedgeIfLate(now, tip)
 		c.resendIfStalled(now, tip)
 	}
 	if needsLog {

@@ -44,17 +44,24 @@ type writer struct {
 }
 
 // Append sends a new entry of this producer to the log.
-func (c *Client) Append(entry *chain.Entry) {
-	if !c.isBlockRefused(entry.Block) {
-		c.sendToActive(&wire.Append{Entry: entry})
+func (c *Client) Append(now monotime.Time, message *wire.Append) {
+	if !c.isBlockRefused(message.Entry.Block) {
+		c.sendHedged(now, message)
 	}
 }
 
-// SendHeartbeat sends a signed heartbeat to the log.
-func (c *Client) SendHeartbeat(heartbeat *wire.Heartbeat) { c.sendToActive(heartbeat) }
+// SendHeartbeat sends a signed heartbeat to the log. No ack shows a lost heartbeat, so some take both paths.
+func (c *Client) SendHeartbeat(now monotime.Time, heartbeat *wire.Heartbeat) {
+	if now-c.hedge.heartbeatAt < c.Genesis.Scale(hedgedHeartbeatSpacing) {
+		c.sendHedged(now, heartbeat)
+		return
+	}
+	c.hedge.heartbeatAt = now
+	c.sendToActive(heartbeat)
+}
 
-// HandleAck records a broker's ack whose signature is valid.
-func (c *Client) HandleAck(ack *chain.BrokerAck) {
+// HandleAck records a broker's ack whose signature is valid, and the gateway that delivered it.
+func (c *Client) HandleAck(from wire.NodeID, ack *chain.BrokerAck) {
 	entry := c.Tree.Get(ack.Prefix.Position.Hash)
 	if entry == nil || entry.Producer != c.Index || int(ack.Broker) >= len(c.writer.acked) {
 		return
@@ -65,6 +72,7 @@ func (c *Client) HandleAck(ack *chain.BrokerAck) {
 	}
 	if previous == nil || !c.Tree.Contains(previous, entry.Position()) {
 		c.writer.acked[ack.Broker] = entry.Position()
+		c.recordFirstAck(from)
 	}
 	if !entry.Solo {
 		c.acks.add(ack)
@@ -150,13 +158,20 @@ func (c *Client) resendIfStalled(now monotime.Time, tip *chain.Entry) {
 	if !isDue || !c.hasClosedGateway(now) || c.isBlockRefused(tip.Block) {
 		return
 	}
-	w.mustResend, w.resentAt, w.resumeAfter = false, now, 0
+	w.mustResend, w.resentAt = false, now
+	c.resend(tip, c.sendToActive)
+}
+
+// resend passes the unacknowledged entries of the open block to send.
+func (c *Client) resend(tip *chain.Entry, send func(wire.Message)) {
+	w := &c.writer
+	w.resumeAfter = 0
 	acked, byteCount := c.getQuorumSequence(tip), 0
 	for _, entry := range c.Tree.GetBlockEntries(tip) {
 		if entry.Sequence <= acked || slices.Contains(w.refusedEntries, entry.Hash) {
 			continue
 		}
-		c.sendToActive(&wire.Append{Entry: entry})
+		send(&wire.Append{Entry: entry})
 		if byteCount += len(entry.Encoded); byteCount >= maxResendBytes && entry.Producer == c.Index {
 			w.resumeAfter = entry.Sequence
 			return

@@ -129,7 +129,7 @@ func (m *Machine) HandleMessage(now monotime.Time, from wire.Address, message wi
 	case *wire.FetchResult:
 		m.handleFetchResult(now, from, message)
 	case *wire.AppendAck:
-		m.log.HandleAck(&message.Ack)
+		m.log.HandleAck(from.Node, &message.Ack)
 	case *wire.AppendRefusal:
 		m.log.HandleRefusal(message)
 	case *wire.LogView:
@@ -225,8 +225,8 @@ func (m *Machine) perform(now monotime.Time, action *rotation.Action) {
 
 // emitEntry stores an entry of this leader and sends it to everybody, before its own write is durable.
 func (m *Machine) emitEntry(now monotime.Time, entry *chain.Entry) {
-	m.log.Append(entry)
 	message := &wire.Append{Entry: entry}
+	m.log.Append(now, message)
 	m.sendToPeers(message)
 	m.sendToSubscribers(now, message)
 	m.tree.Insert(entry)

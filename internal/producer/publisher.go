@@ -92,7 +92,7 @@ func (m *Machine) publishHeartbeat(now monotime.Time) {
 	}
 	if isBroadcast {
 		p.broadcastAt, p.isBroadcastPending = now, false
-		m.log.SendHeartbeat(getHeartbeat())
+		m.log.SendHeartbeat(now, getHeartbeat())
 		m.sendToPeers(getHeartbeat())
 	}
 }

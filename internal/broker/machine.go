@@ -20,8 +20,6 @@ import (
 // The durations scale with the interval.
 const (
 	stepPeriod = 20 * time.Millisecond
-	// leaseDuration is how long a gateway stays a subscriber without a probe.
-	leaseDuration = 300 * time.Millisecond
 	// minRetainedBlockCount is the number of blocks that are kept whatever their size.
 	minRetainedBlockCount = 3
 )
@@ -74,11 +72,11 @@ func (l *leases) send(now monotime.Time, sender wire.Sender, message wire.Messag
 // Machine is one broker. The owner passes in all pending input, and then calls Step.
 type Machine struct {
 	Options
-	tree        *entrytree.Tree
-	queue       *groupcommit.Queue
-	subscribers leases
-	authors     [chain.ProducerCount]author
-	repair      repair
+	tree    *entrytree.Tree
+	queue   *groupcommit.Queue
+	stream  stream
+	authors [chain.ProducerCount]author
+	repair  repair
 	// isRecovering is set until the broker has caught up from the others or holds a leader's whole open block.
 	isRecovering bool
 	// retainedFrom is the least block number that retention permits.
@@ -104,6 +102,7 @@ func (m *Machine) HandleMessage(now monotime.Time, from wire.Address, message wi
 	switch message := message.(type) {
 	case *wire.Append:
 		m.handleAppend(now, from, message.Entry)
+		m.sendHeld(message.Origins)
 	case *wire.Heartbeat:
 		m.handleHeartbeat(now, message)
 	case *wire.LogRead:
@@ -158,7 +157,7 @@ func (m *Machine) insert(now monotime.Time, entry *chain.Entry) {
 		}
 		if source := &m.authors[connected.Producer]; connected.Block+1 >= source.appendedBlock && m.isAppending(now, source) {
 			source.requestAck(m.tree, connected)
-			m.subscribers.send(now, m.Environment, &wire.Append{Entry: connected})
+			m.holdEntry(now, connected)
 		}
 	}
 }
@@ -179,7 +178,7 @@ func (m *Machine) handleHeartbeat(now monotime.Time, heartbeat *wire.Heartbeat) 
 	source := &m.authors[heartbeat.Producer]
 	if heartbeat.Supersedes(source.heartbeat) {
 		source.heartbeat, source.heartbeatAt = heartbeat, now
-		m.subscribers.send(now, m.Environment, heartbeat)
+		m.flushStream(now, heartbeat)
 		if m.tree.Get(heartbeat.Tip.Hash) == nil {
 			m.repair.add(now+m.Genesis.Scale(gapDelay), heartbeat.Tip)
 		}
@@ -187,11 +186,7 @@ func (m *Machine) handleHeartbeat(now monotime.Time, heartbeat *wire.Heartbeat) 
 }
 
 func (m *Machine) handleProbe(now monotime.Time, from wire.Address, probe *wire.Probe) {
-	var expiresAt monotime.Time
-	if probe.Subscribe {
-		expiresAt = now + m.Genesis.Scale(leaseDuration)
-	}
-	m.subscribers.renew(from, expiresAt)
+	m.updateSubscription(now, from, probe.Subscribe)
 	m.Environment.Send(from, &wire.BrokerReport{Nonce: probe.Nonce, Recovering: m.isRecovering, Tip: m.getTip()})
 }
 
@@ -228,6 +223,10 @@ func (m *Machine) Step(now monotime.Time) monotime.Time {
 		m.isPruneDue = false
 		m.prune(now)
 	}
+	if len(m.stream.held) > 0 && now < m.stream.flushAt {
+		return m.stream.flushAt
+	}
+	m.flushStream(now, nil)
 	return now + m.Genesis.Scale(stepPeriod)
 }
 

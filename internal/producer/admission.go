@@ -1,6 +1,8 @@
 package producer
 
 import (
+	"slices"
+
 	"github.com/zamora-pay/zanzibar/internal/monotime"
 	"github.com/zamora-pay/zanzibar/internal/rotation"
 	"github.com/zamora-pay/zanzibar/internal/sequencer"
@@ -65,15 +67,19 @@ func (m *Machine) cutEntries(now monotime.Time) {
 		if batch == nil {
 			break
 		}
-		m.emitEntry(now, batch)
 		m.counters.PaymentCount += uint64(len(requests))
 		var origin *client
+		var gateways []uint16
 		for _, request := range requests {
 			if origin == nil || origin.address.Node != request.Origin {
 				origin = m.clients.get(request.Origin)
+				if request.Origin.Role == wire.RoleGateway && !slices.Contains(gateways, request.Origin.Index) {
+					gateways = append(gateways, request.Origin.Index)
+				}
 			}
 			origin.await(batch.Sequence, request.NeedsAcceptance)
 		}
+		m.emitEntry(now, batch, gateways...)
 	}
 	if entry := m.sequencer.CutNotices(); entry != nil {
 		m.emitEntry(now, entry)

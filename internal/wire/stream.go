@@ -10,6 +10,8 @@ type Microseconds = uint64
 // Append carries one new entry: from the leader to its peers and to the log, and on to followers.
 type Append struct {
 	Entry *chain.Entry
+	// Origins lists the gateways that took the entry's payments. It is only a hint, which no signature covers.
+	Origins []uint16
 }
 
 // Heartbeat is a leader's signed report of its positions. The leader sends one whenever a position

@@ -38,7 +38,28 @@ that of a receipt, and the handler does no work.
 
 In a profile of the pipelined WebSocket case, system calls took 38% of the CPU and gjson about 20%.
 
-## Wrong guess
+## A flood of reads
+
+The first guess was that separate budgets for payments and reads are enough. They are not: the budgets bound
+memory, but a few batches put thousands of goroutines in Go's run queues, and each step of a payment waits
+behind them.
+
+The test: a devnet with 3 gateways and `GOMAXPROCS=2`, 250 payments/s to one gateway for 7 s, and from about
+the second second 64 HTTP connections that send batches of 1,000 `eth_getBalance` to that gateway in a closed
+loop. Three alternating runs each, on the shared VM at a load average of about 65. One earlier run without a
+flood had a p99 of 10 ms.
+
+| | Payment p99 | Within 100 ms | Reads served per second |
+| --- | --- | --- | --- |
+| budgets only | 1.7 s, 2.1 s, a miss | 25 to 28% | 60,000 to 131,000 |
+| turns (`internal/jsonrpc/turn.go`) | 23, 26, 28 ms | 100% | 226,000 to 267,000 |
+
+After 16 reads in one burst a connection needs one of `GOMAXPROCS/2` turns for each 64 more, and keeps it
+until those goroutines have started. The flood then waits in its sockets, and the short run queues also
+serve more reads. Payments and light readers never take a turn. The table under "Options and numbers" was
+measured before this change.
+
+## One call at a time
 
 A WebSocket was expected to be cheaper than HTTP for one call at a time. It costs more than twice as much.
 The likely cause is the handoff to the writer goroutine, which wakes an idle thread, where HTTP answers on

@@ -25,7 +25,7 @@ func writeBuffered(destination io.Writer, write func(*bufio.Writer)) error {
 }
 
 func (s *Server) serveHTTP(request *fasthttp.RequestCtx) {
-	session := &session{server: s, ctx: s.drained, rates: s.clients.getRates(request.RemoteIP())}
+	session := &session{server: s, ctx: s.drained, rates: s.clients.getRates(request.RemoteIP()), pacer: readPacer{turns: s.readTurns}}
 	switch string(request.Path()) {
 	case "/":
 	case "/provisional", "/provisional/":
@@ -88,7 +88,7 @@ func (s *session) servePost(request *fasthttp.RequestCtx) {
 		refuseHTTP(request, fasthttp.StatusBadRequest, "read request body: "+err.Error())
 		return
 	}
-	s.flushPayments()
+	s.prepareToBlock()
 	<-s.httpDone
 	request.SetContentType("application/json")
 	if length := exchange.measureResponse(); length > writeBufferBytes {

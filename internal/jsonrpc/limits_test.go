@@ -53,6 +53,21 @@ func TestReadRateLeavesRoomForPayments(t *testing.T) {
 	require.True(t, responses[3].Get("result").Bool())
 }
 
+func TestOnlyBulkReadsWaitForATurn(t *testing.T) {
+	server := startTestServer(t, nil)
+	for range cap(server.readTurns) {
+		server.readTurns <- struct{}{}
+	}
+	read, bulkSocket := buildRequest("1", "echo", "1"), server.dial(t)
+	bulkSocket.send("[" + buildRequest("2", "pay", "") + strings.Repeat(","+read, 999) + "]")
+	(<-server.payments).Finish(nil, nil)
+	require.Len(t, server.dial(t).call("["+read+strings.Repeat(","+read, freeCallCount-1)+"]").Array(), freeCallCount)
+
+	<-server.readTurns
+	require.Len(t, gjson.Parse(bulkSocket.receive()).Array(), 1000)
+	require.Len(t, gjson.Parse(server.post(t, "/", "["+read+strings.Repeat(","+read, 999)+"]")).Array(), 1000, "the turn was returned")
+}
+
 func TestClientsAreAddressesOrIPv6Networks(t *testing.T) {
 	clients := newClientTable(DefaultLimits())
 	getRates := func(address string) *clientRates { return clients.getRates(net.ParseIP(address)) }

@@ -53,8 +53,10 @@ func FuzzMessage(f *testing.F) {
 			require.Equal(t, json.Valid([]byte(message)), err == nil || err.Code != CodeParseError)
 		}
 		session := &session{server: server, rates: server.clients.getRates(net.IPv6loopback), httpDone: make(chan struct{})}
+		session.pacer.turns = server.readTurns
 		exchange, err := session.receiveMessage(strings.NewReader(message), -1)
 		require.NoError(t, err)
+		session.prepareToBlock()
 		<-session.httpDone
 		defer exchange.release()
 		var response bytes.Buffer

@@ -11,6 +11,7 @@ import (
 	"errors"
 	"log/slog"
 	"net"
+	"runtime"
 	"sync"
 	"time"
 
@@ -55,6 +56,7 @@ type Server struct {
 	http           *fasthttp.Server
 	metrics        metrics
 	clients        *clientTable
+	readTurns      chan struct{}
 
 	waitingCalls  [classCount]*budget
 	requestBytes  *budget
@@ -80,6 +82,7 @@ func NewServer(options Options) *Server {
 	limits := options.Limits
 	server := &Server{
 		options: options, methods: map[string]*method{}, clients: newClientTable(limits),
+		readTurns: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/coresPerTurn)),
 		waitingCalls: [classCount]*budget{
 			classRead:    newBudget("max_waiting_reads", limits.MaxWaitingReads),
 			classPayment: newBudget("max_waiting_payments", limits.MaxWaitingPayments),

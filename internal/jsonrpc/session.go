@@ -22,6 +22,7 @@ type session struct {
 	httpDone chan struct{}
 	// payments holds the calls for the next flushPayments. Only the reading goroutine uses it.
 	payments []*Call
+	pacer    readPacer
 }
 
 // receiveMessage reads one message from reader and starts its calls. lengthHint is the length that the
@@ -109,6 +110,10 @@ func (s *session) dispatchMessage(exchange *exchange, message string) {
 		call := &exchange.calls[index]
 		call.request, call.exchange = parseRequest(element), exchange
 		method, err := s.admitCall(call)
+		if (err != nil || method.class == classRead) && s.pacer.countRead() {
+			s.flushPayments()
+			s.pacer.takeTurn()
+		}
 		switch {
 		case err != nil:
 			call.Finish(nil, err)
@@ -117,7 +122,7 @@ func (s *session) dispatchMessage(exchange *exchange, message string) {
 		case method.isInline || s.conn == nil && !isBatch:
 			call.run(method.handler)
 		default:
-			go call.run(method.handler)
+			s.pacer.startCall(call, method.handler)
 		}
 	}
 }
@@ -148,6 +153,12 @@ func (s *session) admitCall(call *Call) (*method, *Error) {
 		return nil, errShuttingDown
 	}
 	return method, nil
+}
+
+// prepareToBlock must be called before the session waits for its client or for its calls.
+func (s *session) prepareToBlock() {
+	s.flushPayments()
+	s.pacer.endTurn()
 }
 
 // flushPayments hands over the payment calls that were dispatched since the last flush.

@@ -55,7 +55,7 @@ func (s *session) serveWebSocket(socket net.Conn) {
 		s.conn.writeFrames()
 	}()
 	err := s.readFrames(socket)
-	s.flushPayments()
+	s.prepareToBlock()
 	if errors.Is(err, errClosedByClient) {
 		s.conn.closeWithStatus(ws.StatusNormalClosure, "")
 	} else {
@@ -74,7 +74,7 @@ type frameSource struct {
 }
 
 func (f *frameSource) Read(buffer []byte) (int, error) {
-	f.session.flushPayments()
+	f.session.prepareToBlock()
 	if !f.socketDeadline.Equal(f.messageDeadline) {
 		f.socketDeadline = f.messageDeadline
 		f.session.conn.setReadDeadline(f.socketDeadline)
@@ -91,7 +91,7 @@ func (s *session) readFrames(socket net.Conn) error {
 	maxQueueBytes := s.server.options.Limits.MaxConnectionQueueBytes
 	for {
 		if s.conn.QueuedBytes() > maxQueueBytes {
-			s.flushPayments()
+			s.prepareToBlock()
 			_ = s.conn.WaitForDrain(s.ctx, maxQueueBytes) // A closed connection is handled below.
 		}
 		source.messageDeadline = time.Time{}

@@ -54,8 +54,10 @@ type payment struct {
 	waiters []waiter
 	stage   stage
 	slot    chain.Slot
-	// isAccepted is set once the chain has held the payment. From then on it ends final or rejected.
+	// isAccepted is set once any chain has held the payment. From then on it ends final or rejected.
 	isAccepted bool
+	// wasApplied is set once the view has held it, which proves it durable. Only then is a client told "accepted".
+	wasApplied bool
 	// isAbandoned is set if it came from the producer's disk rather than from a client.
 	isAbandoned bool
 	// isActive, isSettling and isConfirming say which lists of the tracker hold the payment.
@@ -197,7 +199,7 @@ func (m *Machine) setStage(now monotime.Time, p *payment, next stage) {
 }
 
 func (m *Machine) enterChain(now monotime.Time, p *payment, slot chain.Slot) {
-	p.slot, p.isAccepted = slot, true
+	p.slot, p.isAccepted, p.wasApplied = slot, true, true
 	m.setStage(now, p, stageInChain)
 	if len(p.waiters) > 0 {
 		m.tracker.awaitConfirmation(p)
@@ -311,7 +313,7 @@ func (m *Machine) expireWaiters(now monotime.Time, p *payment) {
 	grace := m.genesis.Interval() * 3 / 2
 	p.waiters = slices.DeleteFunc(p.waiters, func(w waiter) bool {
 		switch {
-		case p.isAccepted && (now >= w.deadline || w.Goal == chainview.GoalAccepted && p.stage != stageInChain):
+		case p.wasApplied && (now >= w.deadline || w.Goal == chainview.GoalAccepted && p.stage != stageInChain):
 			record, _ := m.replica.GetPayment(p.Hash, false)
 			if w.Goal == chainview.GoalAccepted {
 				m.complete(w.Submission, record, nil)

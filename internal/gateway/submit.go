@@ -118,54 +118,6 @@ func (m *Machine) runTimers(now monotime.Time, p *payment) {
 	}
 }
 
-func (m *Machine) handleRefusal(now monotime.Time, refusal *wire.Refusal) {
-	p := m.tracker.byHash[refusal.Hash]
-	if p == nil || p.stage >= stageInChain {
-		return
-	}
-	p.unansweredCount = max(p.unansweredCount-1, 0)
-	isPermanent := refusal.Code == wire.RefusalInvalid || refusal.Code == wire.RefusalNonceTooLow || refusal.Code == wire.RefusalRejected
-	// While another copy may still be sequenced, a temporary refusal is no verdict.
-	if p.stage <= stageRefused && (isPermanent || p.unansweredCount == 0 || p.isAccepted) {
-		p.refusal = refusal
-		m.setStage(now, p, stageRefused)
-	}
-}
-
-// judgeRefused acts on the refusals whose position the view now contains. A payment that is in the chain
-// by then has left stageRefused, so what remains is a payment that the window does not hold.
-func (m *Machine) judgeRefused(now monotime.Time) {
-	t := &m.tracker
-	t.refused = slices.DeleteFunc(t.refused, func(p *payment) bool {
-		if p.stage != stageRefused {
-			return true
-		}
-		if !p.refusal.At.IsZero() && !m.replica.Contains(p.refusal.At) {
-			return false
-		}
-		if p.refusal.Code == wire.RefusalNonceTooLow && m.replica.GetUnindexedHeight() > 0 {
-			m.setStage(now, p, stageLookup)
-		} else {
-			m.applyRefusal(now, p)
-		}
-		return true
-	})
-}
-
-func (m *Machine) applyRefusal(now monotime.Time, p *payment) {
-	refusal := p.refusal
-	switch {
-	case p.isAccepted && refusal.Code != wire.RefusalInvalid:
-		m.scheduleRetry(now, p)
-	case refusal.Code == wire.RefusalUnavailable:
-		m.finish(now, p, chainview.PaymentRecord{}, fmt.Errorf("%w: %s", chainview.ErrUnavailable, refusal.Message))
-	default:
-		m.finish(now, p, chainview.PaymentRecord{}, &chainview.InvalidPaymentError{
-			Message: refusal.Message, IsNonceGap: refusal.Code == wire.RefusalNonceTooHigh, ExpectedNonce: refusal.ExpectedNonce,
-		})
-	}
-}
-
 func (m *Machine) startLookups() {
 	t := &m.tracker
 	for ; len(t.lookups) > 0 && t.lookupCount < maxLookupCount; t.lookups = t.lookups[1:] {

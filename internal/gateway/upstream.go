@@ -94,40 +94,46 @@ func (m *Machine) isHeard(now monotime.Time, producer uint8) bool {
 // getLeader returns the producer that leads or is about to, and the producer to reach it through.
 // Both are wire.NoProducer if there is none. A solo leader counts only if no live leader answers.
 func (m *Machine) getLeader(now monotime.Time) (leader, nextHop uint8) {
-	u := &m.upstream
-	leader = wire.NoProducer
-	if now-u.liveAt < m.genesis.Scale(silenceTimeout) {
-		leader = u.liveProducer
-		if link := &u.producers[leader]; link.heardAt > u.liveAt && link.leader != wire.NoProducer {
-			leader = link.leader
-		}
-	} else if m.isHeard(now, u.authority.producer) && u.producers[u.authority.producer].leader == u.authority.producer && now-u.liveAt > m.genesis.Scale(freshnessBound) {
-		leader = u.authority.producer
-	}
-	for index := range uint8(chain.ProducerCount) {
-		if named := u.producers[index].leader; m.isHeard(now, index) && (leader == wire.NoProducer || named != index && named != wire.NoProducer && !m.isHeard(now, leader) && !m.isNamed(now, leader)) {
-			leader = named
+	if leader = m.getExpectedLeader(now); leader != wire.NoProducer {
+		if nextHop = m.findRoute(now, leader); nextHop != wire.NoProducer {
+			return leader, nextHop
 		}
 	}
-	if m.isHeard(now, leader) {
-		return leader, leader
-	}
 	for index := range uint8(chain.ProducerCount) {
-		if leader != wire.NoProducer && m.isHeard(now, index) && u.producers[index].leader == leader {
-			return leader, index
+		if leader = m.upstream.producers[index].leader; leader != wire.NoProducer && m.isHeard(now, index) {
+			return leader, m.findRoute(now, leader)
 		}
 	}
 	return wire.NoProducer, wire.NoProducer
 }
 
-// isNamed reports whether any producer in reach names leader.
-func (m *Machine) isNamed(now monotime.Time, leader uint8) bool {
+// getExpectedLeader returns the last live leader or the successor that it has named, else the solo leader
+// whose blocks the replica shows, else wire.NoProducer.
+func (m *Machine) getExpectedLeader(now monotime.Time) uint8 {
+	u := &m.upstream
+	if now-u.liveAt < m.genesis.Scale(silenceTimeout) {
+		if link := &u.producers[u.liveProducer]; link.heardAt > u.liveAt && link.leader != wire.NoProducer {
+			return link.leader
+		}
+		return u.liveProducer
+	}
+	if solo := u.authority.producer; m.isHeard(now, solo) && u.producers[solo].leader == solo && now-u.liveAt > m.genesis.Scale(freshnessBound) {
+		return solo
+	}
+	return wire.NoProducer
+}
+
+// findRoute returns leader if it answers, else a producer that answers and follows it, else wire.NoProducer.
+func (m *Machine) findRoute(now monotime.Time, leader uint8) uint8 {
+	if m.isHeard(now, leader) {
+		return leader
+	}
 	for index := range uint8(chain.ProducerCount) {
 		if m.isHeard(now, index) && m.upstream.producers[index].leader == leader {
-			return true
+			return index
 		}
 	}
-	return false
+	return wire.NoProducer
 }
 
 // sendProbes sends the probes that are due, and returns when a barrier probe is next due.

@@ -31,9 +31,9 @@ type election struct {
 	mustReopenSolo bool
 
 	// peerAckAt is when a voter last showed that it follows this leader. confirmedAt is the local time
-	// at which this leader sent the status that the voter had seen by then.
-	peerAckAt   monotime.Time
-	confirmedAt monotime.Time
+	// at which this leader sent the status that the voter had seen by then. leasedAt is the same for a
+	// voter that also takes this leader for live, and so refuses other candidates.
+	peerAckAt, confirmedAt, leasedAt monotime.Time
 
 	// backoff is added to the timeouts after failed proposals.
 	backoff   time.Duration
@@ -205,7 +205,7 @@ func (m *Machine) tryOpen(now monotime.Time) (Action, bool) {
 		if !e.isHandover {
 			e.takeover, reason = m.random.Uint64(), "takeover"
 		}
-		e.proposal, e.peerAckAt, e.confirmedAt = 0, now, 0
+		e.proposal, e.peerAckAt, e.confirmedAt, e.leasedAt = 0, now, 0, 0
 		m.beginEpoch(RoleLeader, parent, reason)
 		return action, true
 	}

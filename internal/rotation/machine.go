@@ -39,7 +39,7 @@ type State struct {
 	Promised uint64
 	// Accepted is the quorum entry of highest rank that the producer has accepted. It never decreases.
 	Accepted chain.Position
-	// Marked is set on an empty, restored or damaged disk until two unmarked peers have answered.
+	// Marked is set on a disk that is empty, restored, damaged or shown to be behind, until two unmarked peers have answered.
 	Marked bool
 }
 
@@ -117,7 +117,7 @@ func New(now monotime.Time, options Options) *Machine {
 	m.election = election{leaderSeenAt: now, lastLeader: wire.NoProducer}
 	m.schedule = schedule{seal: final, sealedAt: now}
 	m.recovery.listenUntil = now + m.timing.Interval
-	if final.Block == 0 && options.State.Promised == 0 {
+	if final.Block == 0 && options.State == (State{}) {
 		m.recovery.listenUntil = now + firstStartIntervalCount*m.timing.Interval
 	}
 	return m
@@ -170,6 +170,7 @@ func (m *Machine) raisePromised(epoch uint64) {
 	m.current.Promised = epoch
 	if m.role == RoleLeader {
 		m.setRole(RoleFollower, "a higher epoch began")
+		m.election.leaderSeenAt, m.election.lastLeader = m.steppedAt, chain.GetEpochOwner(epoch)
 	}
 	if m.election.proposal < epoch {
 		m.election.proposal = 0

@@ -88,7 +88,7 @@ func (m *Machine) HandleStatus(now monotime.Time, sender uint8, status *wire.Pee
 		p.heardSince = now
 	}
 	p.status, p.heardAt = status, now
-	if entry := m.tree.Get(status.Head.Hash); entry != nil && status.LeadingEpoch != 0 {
+	if entry := m.tree.Get(status.Head.Hash); entry != nil && entry.Block > m.tree.Final().Block && status.LeadingEpoch != 0 {
 		// The leader's tip may have arrived while this producer could not vote.
 		m.accept(entry)
 	}
@@ -106,6 +106,9 @@ func (m *Machine) HandleStatus(now monotime.Time, sender uint8, status *wire.Pee
 	if m.role == RoleLeader && status.HearsReceiver && status.Promised <= m.current.Promised {
 		m.election.peerAckAt = now
 		m.election.confirmedAt = max(m.election.confirmedAt, monotime.Time(status.EchoClock))
+		if status.Leader == m.index {
+			m.election.leasedAt = m.election.confirmedAt
+		}
 	}
 }
 

@@ -37,9 +37,10 @@ func (m *Machine) IsLive(now monotime.Time) bool {
 }
 
 // IsConfirmed reports whether this live leader knows that no later epoch existed at time since. A
-// follower that has heard this leader grants no promise for TakeoverTimeout, which acts as a lease.
+// follower of a live leader with a working disk grants no promise for TakeoverTimeout, which acts as a lease.
 func (m *Machine) IsConfirmed(now, since monotime.Time) bool {
-	return m.IsLive(now) && since < m.election.confirmedAt+m.timing.PeerAckTimeout
+	isLeased := since < m.election.leasedAt+m.timing.PeerAckTimeout && m.diskLatency <= m.timing.SlowDisk
+	return m.IsLive(now) && (isLeased || since < m.election.confirmedAt)
 }
 
 // FillHeartbeat sets the fields of heartbeat that the rotation decides.

@@ -17,8 +17,6 @@ type recovery struct {
 	listenUntil monotime.Time
 	// resumedAt is the end of the last long pause. Statuses from before it say nothing about the present.
 	resumedAt monotime.Time
-	// isBehind is set once anybody has shown a vote of this producer that its disk lacks.
-	isBehind bool
 	// target is a past value of the answers, kept so that catching up does not chase a moving tip.
 	target recoveryTarget
 }
@@ -59,7 +57,7 @@ func (m *Machine) ObserveHeartbeat(heartbeat *wire.Heartbeat) {
 	m.ObservePositions(heartbeat.Committed, heartbeat.Final)
 	if !m.recovery.isVoter && heartbeat.Producer == m.index && heartbeat.Live &&
 		(heartbeat.Epoch > m.current.Promised || heartbeat.Committed.Outranks(m.current.Accepted)) {
-		m.recovery.isBehind = true
+		m.current.Marked = true
 	}
 }
 
@@ -79,10 +77,10 @@ func (m *Machine) stepRecovery(now monotime.Time) {
 		latest.promised = max(latest.promised, p.status.HighestEpoch, p.status.SeenPromise)
 		latest.accepted = chain.MaxPosition(latest.accepted, p.status.Accepted)
 		if p.status.SeenPromise > m.current.Promised || p.status.SeenAck.Outranks(m.current.Accepted) {
-			r.isBehind = true
+			m.current.Marked = true
 		}
 	}
-	isOneAnswerEnough := answerCount > 0 && !m.current.Marked && !r.isBehind && !m.isListening(now)
+	isOneAnswerEnough := answerCount > 0 && !m.current.Marked && !m.isListening(now)
 	if unmarkedCount < len(m.peers) && !isOneAnswerEnough {
 		r.target = recoveryTarget{}
 		return

@@ -52,7 +52,7 @@ func (m *Machine) followHead(now monotime.Time, hasLiveLeader bool) {
 		}
 	}
 	for index := range m.peers {
-		if p := &m.peers[index]; m.isHeard(now, p) && (p.status.LeadingEpoch != 0 || p.status.LeadingSolo || p.status.Handover != 0) {
+		if p := &m.peers[index]; m.isHeard(now, p) {
 			m.ObserveSealTime(p.status.HeadSeal, p.heardAt-monotime.FromMicroseconds(p.status.SealAge))
 		}
 	}

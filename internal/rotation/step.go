@@ -62,6 +62,10 @@ func (m *Machine) Step(now monotime.Time, diskLatency time.Duration, evidence *L
 	if m.role == RoleFollower {
 		m.followHead(now, hasLiveLeader)
 	}
+	if isListening {
+		// The peers get their time to answer a proposal, which this producer has not made yet.
+		m.election.leaderSeenAt = max(m.election.leaderSeenAt, now-m.timing.TakeoverTimeout)
+	}
 	if hasLiveLeader || isListening {
 		return Action{}
 	}
@@ -145,7 +149,7 @@ func (m *Machine) observeLeaders(now monotime.Time) bool {
 			e.proposal, e.leaderSeenAt, e.lastLeader, e.mustReopenSolo = 0, max(e.leaderSeenAt, p.heardAt), p.index, false
 		}
 	}
-	if m.isOwnDiskImpaired(now) {
+	if m.isOwnDiskImpaired(now) && !m.isPastDeadline(now) {
 		m.setRole(RoleFollower, "the disk is slow")
 		e.proposal, e.leaderSeenAt = 0, now
 	}
@@ -174,9 +178,13 @@ func (m *Machine) isProposalDue(now monotime.Time) bool {
 func (m *Machine) isSoloDue(now monotime.Time) bool {
 	e := &m.election
 	switch {
-	case !m.hasChain() || m.isResigned || m.isOwnDiskImpaired(now):
+	case !m.hasChain() || m.isResigned:
 		return false
-	case e.mustReopenSolo || m.isPastDeadline(now):
+	case m.isPastDeadline(now):
+		return true
+	case m.isOwnDiskImpaired(now):
+		return false
+	case e.mustReopenSolo:
 		return true
 	case e.proposal != 0 && now-e.proposedAt >= m.timing.SoloTimeout && now-m.GetSealTime() >= m.timing.MaxSealLateness:
 		return true

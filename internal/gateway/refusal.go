@@ -1,0 +1,77 @@
+package gateway
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/zamora-pay/zanzibar/internal/chainview"
+	"github.com/zamora-pay/zanzibar/internal/monotime"
+	"github.com/zamora-pay/zanzibar/internal/wire"
+)
+
+// errProvisionalRefusal replaces the verdict of a leader without a quorum, whose chain may lack the
+// payment itself, its predecessors or its funds.
+var errProvisionalRefusal = fmt.Errorf("%w: the payment does not fit the chain of a producer that seals without a quorum", chainview.ErrUnavailable)
+
+func (m *Machine) handleRefusal(now monotime.Time, refusal *wire.Refusal) {
+	p := m.tracker.byHash[refusal.Hash]
+	if p == nil || p.stage >= stageInChain {
+		return
+	}
+	p.unansweredCount = max(p.unansweredCount-1, 0)
+	isPermanent := refusal.Code == wire.RefusalInvalid || refusal.Code == wire.RefusalNonceTooLow || refusal.Code == wire.RefusalRejected
+	// While another copy may still be sequenced, a temporary refusal is no verdict.
+	if p.stage <= stageRefused && (isPermanent || p.unansweredCount == 0 || p.isAccepted) {
+		p.refusal = refusal
+		m.setStage(now, p, stageRefused)
+	}
+}
+
+// judgeRefused acts on the refusals that the view has confirmed.
+func (m *Machine) judgeRefused(now monotime.Time) {
+	t := &m.tracker
+	t.refused = slices.DeleteFunc(t.refused, func(p *payment) bool { return p.stage != stageRefused || m.tryJudgeRefusal(now, p) })
+}
+
+// tryJudgeRefusal reports whether the refusal needs no more waiting. A payment that is in the chain by
+// then has left stageRefused, so what remains is a payment that the window does not hold.
+func (m *Machine) tryJudgeRefusal(now monotime.Time, p *payment) bool {
+	u, at := &m.upstream, p.refusal.At
+	if !at.IsZero() && !m.replica.Contains(at) {
+		return false
+	}
+	if !at.IsZero() && !p.isAccepted {
+		// A client gets a verdict only on a view that a live leader has vouched for since the refusal. While a
+		// copy is unanswered, the verdict must also be final, as a void could make room for that copy.
+		if m.RequestBarrier(p.changedAt); p.unansweredCount > 0 && at.Sequence > m.replica.View().Final.Sequence {
+			return false
+		}
+		if u.finalBarrier < p.changedAt {
+			if u.provisionalBarrier < p.changedAt || u.liveLeader.IsClosed(now) || p.unansweredCount > 0 {
+				return false
+			}
+			m.finish(now, p, chainview.PaymentRecord{}, errProvisionalRefusal)
+			return true
+		}
+	}
+	if p.refusal.Code == wire.RefusalNonceTooLow && m.replica.GetUnindexedHeight() > 0 {
+		m.setStage(now, p, stageLookup)
+	} else {
+		m.applyRefusal(now, p)
+	}
+	return true
+}
+
+func (m *Machine) applyRefusal(now monotime.Time, p *payment) {
+	refusal := p.refusal
+	switch {
+	case p.isAccepted && refusal.Code != wire.RefusalInvalid:
+		m.scheduleRetry(now, p)
+	case refusal.Code == wire.RefusalUnavailable:
+		m.finish(now, p, chainview.PaymentRecord{}, fmt.Errorf("%w: %s", chainview.ErrUnavailable, refusal.Message))
+	default:
+		m.finish(now, p, chainview.PaymentRecord{}, &chainview.InvalidPaymentError{
+			Message: refusal.Message, IsNonceGap: refusal.Code == wire.RefusalNonceTooHigh, ExpectedNonce: refusal.ExpectedNonce,
+		})
+	}
+}

@@ -71,6 +71,13 @@ that was then rejected. It sends a void by position as well. Addresses in the no
 
 ## Wrong guesses
 
+- A merchant's voids first went out in chain order, with a "voided below" slot in the cursor. The random test found
+  a repeated void on two cores: the reader had moved, between two voids, to a gateway that held a fork at another
+  index. The opposite order of forks would have lost a void. Voids now go newest first, so each cursor is an
+  ordinary, shorter position on the abandoned chain, and the extra field is gone. The same review found that a
+  payment that only a provisional block honored got no void when that block was abandoned; the cursor now moves
+  onto that block. 2,000 seeds then passed twice, after two faults of the test's generator were corrected: it
+  opened one epoch on two branches, and its chain could end below an abandoned block.
 - The first merchant p99 was 34 to 39 ms. The cause was the probe: it followed every payment, and spent that time
   decoding the 3,000 `final` events of each seal.
 - Cursors are not authenticated, so they are input. One with the greatest block number overflowed an index and

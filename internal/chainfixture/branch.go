@@ -69,9 +69,12 @@ func (b *Branch) append(entry *chain.Entry) *chain.Entry {
 func (b *Branch) getSigner() chain.Signer { return b.network.Producers[b.Head().Producer] }
 
 // OpenQuorumEpoch appends the open entry of the next quorum epoch.
-func (b *Branch) OpenQuorumEpoch() *chain.Entry {
+func (b *Branch) OpenQuorumEpoch() *chain.Entry { return b.OpenEpoch(b.Head().Epoch + 1) }
+
+// OpenEpoch appends the open entry of a quorum epoch. A real cluster opens each on one branch only.
+func (b *Branch) OpenEpoch(epoch uint64) *chain.Entry {
 	header := chain.NewChildHeader(b.Head(), chain.KindOpen)
-	header.Epoch++
+	header.Epoch = epoch
 	header.Solo, header.Producer = false, chain.GetEpochOwner(header.Epoch)
 	return b.append(chain.NewOpen(header, b.network.Producers[header.Producer]))
 }

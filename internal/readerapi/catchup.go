@@ -156,14 +156,16 @@ func (c *paymentCatchUp) visitFinalBlock(from position) error {
 	return nil
 }
 
-func (c *paymentCatchUp) visitFork(from position, found *fork) error {
+func (c *paymentCatchUp) visitFork(from position, found *fork) (position, error) {
 	if found.abandoned == nil && !from.Head.Solo {
 		voided, err := findVoidedPayments(c.catchUpStep.getEntries, from.Head.Block, c.current.Head().Block)
-		for index := 0; index < len(voided) && err == nil; index++ {
-			err = c.visitAbandonedPayment(from, voided[index].payment, voided[index].slot)
+		for index := len(voided) - 1; index >= 0 && err == nil; index-- {
+			after := from
+			after.Head.Count = voided[index].slot.Index
+			err = c.visitAbandonedPayment(from, after, voided[index].payment, found)
 		}
 		if err != nil {
-			return err
+			return from, err
 		}
 	}
 	return c.paymentVisitor.visitFork(from, found)

@@ -29,9 +29,6 @@ type position struct {
 	FinalCount uint32
 	// Head is the newest batch or seal that the reader received before it was final, or zero.
 	Head head `rlp:"optional"`
-	// VoidedBelow is set between the void events of a payments stream: the abandoned payments
-	// before that slot have been reported.
-	VoidedBelow chain.Slot `rlp:"optional"`
 }
 
 // entryID is a prefix of an entry's hash. Producers do not lie, so it need only resist chance collisions.
@@ -45,7 +42,7 @@ type head struct {
 	Block  uint64
 	Offset uint32
 	// Count is the number of payments of Block that the reader has received. In a payments stream it
-	// may lie inside the entry.
+	// may be less than the entry's.
 	Count uint32
 	Epoch uint64
 	Solo  bool
@@ -60,11 +57,21 @@ func newHead(entry *chain.Entry) head {
 
 func (h head) isZero() bool { return h == head{} }
 
+// getEnd returns the slot after the last payment that the reader has received.
+func (h head) getEnd() chain.Slot { return chain.Slot{Block: h.Block, Index: h.Count} }
+
+// newHeadBefore returns the head of a reader that has received the payments of entry before index.
+func newHeadBefore(entry *chain.Entry, index uint32) head {
+	result := newHead(entry)
+	result.Count = index
+	return result
+}
+
 // withFinalCount returns p after the first count payments of p.Block were received as final.
 func (p position) withFinalCount(count uint32) position {
 	p.FinalCount = count
 	if p.Head.Block <= p.Block {
-		p.Head, p.VoidedBelow = head{}, chain.Slot{}
+		p.Head = head{}
 	}
 	return p
 }

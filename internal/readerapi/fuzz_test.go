@@ -11,7 +11,7 @@ import (
 func FuzzParseCursor(f *testing.F) {
 	codec := newCursorCodec(network.Genesis.ComputeHash(), "sequence")
 	f.Add(codec.formatCursor(position{Block: 7, FinalCount: 3}))
-	f.Add(codec.formatCursor(position{Block: 7, Head: head{ID: entryID{1}, Block: 8, Count: 2, Solo: true}, VoidedBelow: chain.Slot{Block: 7, Index: 1}}))
+	f.Add(codec.formatCursor(position{Block: 7, Head: head{ID: entryID{1}, Block: 8, Count: 2, Solo: true}}))
 	f.Fuzz(func(t *testing.T, cursor string) {
 		if at, err := codec.parseCursor(cursor); err == nil {
 			again, err := codec.parseCursor(codec.formatCursor(at))

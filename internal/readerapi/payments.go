@@ -1,6 +1,8 @@
 package readerapi
 
 import (
+	"slices"
+
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/holiman/uint256"
 
@@ -50,37 +52,65 @@ func (v *paymentVisitor) emitPayment(payment *transfer, slot chain.Slot, status 
 	return v.emit(event{payload: payload, after: after, payment: payment})
 }
 
-// visitFork reports each abandoned payment. If they are unknown, it reports the position instead.
-func (v *paymentVisitor) visitFork(from position, found *fork) error {
-	if found.abandoned == nil {
-		payload := jsonEncoding{}.encodeVoid(found.slot, v.cursors.formatCursor(found.resume))
-		return v.emit(event{payload: payload, after: found.resume})
+// visitFork reports each abandoned payment or, if they are unknown, their position. It goes from the
+// newest to the oldest, so that the cursor of each void is an ordinary position on the abandoned
+// chain. Such a cursor stays correct on a gateway that has another fork, or none yet.
+func (v *paymentVisitor) visitFork(from position, found *fork) (position, error) {
+	resume := found.resume
+	if resume.Head.Block == from.Head.Block {
+		resume.Head.Count = min(resume.Head.Count, from.Head.Count)
 	}
-	for entryIndex, entry := range found.abandoned {
-		for index, payment := range chain.IteratePayments(found.abandoned[entryIndex : entryIndex+1]) {
-			if err := v.visitAbandonedPayment(from, payment, chain.Slot{Block: entry.Block, Index: index}); err != nil {
-				return err
+	if found.abandoned == nil {
+		return resume, v.emit(event{payload: jsonEncoding{}.encodeVoid(found.slot, v.cursors.formatCursor(resume)), after: resume})
+	}
+	kept, err := v.findRepeatedPrefix(from, found)
+	if !kept.isZero() {
+		resume.Head = kept
+	}
+	for _, entry := range slices.Backward(found.abandoned) {
+		payments := entry.Payments()
+		for offset := len(payments) - 1; offset >= 0 && err == nil; offset-- {
+			after := from
+			if after.Head = newHeadBefore(entry, entry.FirstIndex+uint32(offset)); !isBefore(after.Head.getEnd(), kept.getEnd()) {
+				err = v.visitAbandonedPayment(from, after, &payments[offset], found)
 			}
 		}
 	}
-	return nil
+	return resume, err
 }
 
-// visitAbandonedPayment emits a void if the reader received payment at slot and the chain does not hold it there.
-func (v *paymentVisitor) visitAbandonedPayment(from position, payment *chain.Payment, slot chain.Slot) error {
-	isReceived := isBefore(slot, chain.Slot{Block: from.Head.Block, Index: from.Head.Count})
-	if !isReceived || isBefore(slot, from.VoidedBelow) || !v.isSelected(payment) {
+// findRepeatedPrefix returns the head, on the new chain, after the first abandoned payments that it
+// holds at the same slots, or zero. They stay promised, and a later fork voids them.
+func (v *paymentVisitor) findRepeatedPrefix(from position, found *fork) (head, error) {
+	entries, err := v.getEntries(found.slot.Block)
+	end := found.slot
+	for ; err == nil && isBefore(end, from.Head.getEnd()); end.Index++ {
+		abandoned, held := chain.FindPayment(found.abandoned, end), chain.FindPayment(entries, end)
+		if abandoned == nil || held == nil || abandoned.Hash != held.Hash {
+			break
+		}
+	}
+	if end == found.slot {
+		return head{}, err
+	}
+	last := slices.IndexFunc(entries, func(entry *chain.Entry) bool { return entry.Count >= end.Index })
+	return newHeadBefore(entries[last], end.Index), nil
+}
+
+// visitAbandonedPayment emits a void for the payment at the end of after.Head, unless the reader
+// never received it or a final block holds it there.
+func (v *paymentVisitor) visitAbandonedPayment(from, after position, payment *chain.Payment, found *fork) error {
+	slot := after.Head.getEnd()
+	if !isBefore(slot, from.Head.getEnd()) || !v.isSelected(payment) {
 		return nil
 	}
-	entries, err := v.getEntries(slot.Block)
-	if err != nil {
-		return err
+	if slot.Block <= found.finalHeight {
+		entries, err := v.getEntries(slot.Block)
+		if held := chain.FindPayment(entries, slot); err != nil || held != nil && held.Hash == payment.Hash {
+			return err
+		}
 	}
-	if held := chain.FindPayment(entries, slot); held != nil && held.Hash == payment.Hash {
-		return nil
-	}
-	from.VoidedBelow = chain.Slot{Block: slot.Block, Index: slot.Index + 1}
-	return v.emitPayment(newTransfer(payment), slot, statusVoid, from)
+	return v.emitPayment(newTransfer(payment), slot, statusVoid, after)
 }
 
 func (v *paymentVisitor) visitFinalBlock(from position) error {
@@ -103,15 +133,14 @@ func (v *paymentVisitor) emitFinalPayment(from position, payment *transfer, inde
 }
 
 func (v *paymentVisitor) visitTail(from position, entries []*chain.Entry, grade confirmation) error {
-	start := chain.Slot{Block: from.Head.Block, Index: from.Head.Count}
+	start := from.Head.getEnd()
 	for entryIndex, entry := range entries {
 		for index, payment := range chain.IteratePayments(entries[entryIndex : entryIndex+1]) {
 			slot := chain.Slot{Block: entry.Block, Index: index}
 			if isBefore(slot, start) || !v.isSelected(payment) {
 				continue
 			}
-			from.Head = newHead(entry)
-			from.Head.Count = index + 1
+			from.Head = newHeadBefore(entry, index+1)
 			if err := v.emitPayment(newTransfer(payment), slot, string(grade), from); err != nil {
 				return err
 			}

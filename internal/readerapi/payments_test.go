@@ -58,9 +58,9 @@ func TestPaymentVoids(t *testing.T) {
 	solo.AddPayments(&lost[0])
 	solo.Seal()
 	witness.publishAll(solo)
-	live.expect("payment 1/2 void")
-	betweenVoids := options{"addresses": getAddresses(1), "cursor": live.cursor}
 	live.expect("payment 1/3 void")
+	betweenVoids := options{"addresses": getAddresses(1), "cursor": live.cursor}
+	live.expect("payment 1/2 void")
 
 	solo.OpenQuorumEpoch()
 	solo.AddNotices(chain.Notice{Hash: lost[1].Hash, Voided: chain.Slot{Block: 1, Index: 2}}, chain.Notice{Hash: lost[2].Hash, Voided: chain.Slot{Block: 1, Index: 3}})
@@ -69,10 +69,52 @@ func TestPaymentVoids(t *testing.T) {
 	witness.publishAll(solo)
 	finals := []string{"payment 1/0 final", "payment 1/1 final", "payment 2/0 final", "payment 2/1 final"}
 	live.expect(finals...)
-	witness.subscribe(t, "/", "payments", betweenVoids).expect(append([]string{"payment 1/3 void"}, finals...)...)
+	witness.subscribe(t, "/", "payments", betweenVoids).expect(append([]string{"payment 1/2 void"}, finals...)...)
 
 	restarted := startGateway(t, solo, Limits{})
-	restarted.subscribe(t, "/", "payments", beforeVoid).expect(append([]string{"payment 1/2 void", "payment 1/3 void", "void 1/1"}, finals...)...)
+	restarted.subscribe(t, "/", "payments", beforeVoid).expect(append([]string{"payment 1/3 void", "payment 1/2 void", "void 1/1"}, finals...)...)
+}
+
+func TestCursorBetweenVoidsOnAGatewayWithAnEarlierFork(t *testing.T) {
+	t.Parallel()
+	abandoned := network.NewBranch()
+	early := abandoned.Fork(abandoned.Head())
+	late := abandoned.Fork(addBatch(abandoned, 1, 1))
+	addBatch(abandoned, 1, 1)
+	first, second := startGateway(t, abandoned, Limits{}), startGateway(t, abandoned, Limits{})
+	start := options{"addresses": getAddresses(1), "fromBlock": 1}
+	reader := first.subscribe(t, "/", "payments", start)
+	reader.expect("payment 1/0 preconfirmed", "payment 1/1 preconfirmed")
+	second.subscribe(t, "/", "payments", start).expect("payment 1/0 preconfirmed")
+	for gateway, branch := range map[*testGateway]*chainfixture.Branch{first: late, second: early} {
+		branch.OpenSoloEpoch()
+		branch.Seal()
+		gateway.publishAll(branch)
+	}
+	reader.expect("payment 1/1 void")
+	second.subscribe(t, "/", "payments", options{"addresses": getAddresses(1), "cursor": reader.cursor}).expect("payment 1/0 void")
+}
+
+func TestPaymentThatOnlyAProvisionalBlockHonorsIsVoidedWithIt(t *testing.T) {
+	t.Parallel()
+	abandoned := network.NewBranch()
+	honoring, winner := abandoned.Fork(abandoned.Head()), abandoned.Fork(abandoned.Head())
+	payments := addBatch(abandoned, 2, 1).Payments()
+	gateway := startGateway(t, abandoned, Limits{})
+	reader := gateway.subscribe(t, "/", "payments", options{"addresses": getAddresses(1), "fromBlock": 1})
+	reader.expect("payment 1/0 preconfirmed", "payment 1/1 preconfirmed")
+
+	honoring.OpenSoloEpoch()
+	honoring.AddPayments(&payments[0])
+	honoring.Seal()
+	gateway.publishAll(honoring)
+	reader.expect("payment 1/1 void")
+	reader.expectHeartbeats(1)
+
+	winner.OpenQuorumEpoch()
+	winner.Seal()
+	gateway.publishAll(winner)
+	reader.expect("payment 1/0 void")
 }
 
 func TestAddressLimitIsReleasedByUnsubscribe(t *testing.T) {

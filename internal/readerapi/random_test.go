@@ -27,6 +27,7 @@ func generateRevisions(random *rand.Rand) []revision {
 	var revisions []revision
 	branch := network.NewBranch()
 	record := func() { revisions = append(revisions, revision{branch, branch.Head()}) }
+	openNewEpoch := func() { branch.OpenEpoch(uint64(2 + len(revisions))) }
 	addTransfers := func() {
 		transfers := make([]chainfixture.Transfer, 1+random.IntN(3))
 		for index := range transfers {
@@ -45,7 +46,7 @@ func generateRevisions(random *rand.Rand) []revision {
 		case choice < 10:
 			branch.Seal()
 		case choice < 11:
-			branch.OpenQuorumEpoch()
+			openNewEpoch()
 		default:
 			forkWithinTail()
 			branch.OpenSoloEpoch()
@@ -57,16 +58,16 @@ func generateRevisions(random *rand.Rand) []revision {
 			if random.IntN(2) == 0 {
 				forkWithinTail()
 			}
-			// Skipping epochs keeps those of abandoned branches unique.
-			for range 1 + len(revisions) {
-				branch.OpenQuorumEpoch()
-			}
+			openNewEpoch()
 			branch.Seal()
 		}
 		record()
 	}
-	branch.AddTransfers(chainfixture.Transfer{Receiver: 1})
-	branch.Seal()
+	// A gateway that never saw an abandoned block knows of the fork only once it has reached that height.
+	for range 3 {
+		branch.AddTransfers(chainfixture.Transfer{Receiver: 1})
+		branch.Seal()
+	}
 	record()
 	return revisions
 }

@@ -24,8 +24,8 @@ type sequenceVisitor struct {
 	emit       func(event) error
 }
 
-func (v *sequenceVisitor) visitFork(_ position, found *fork) error {
-	return v.emit(event{payload: v.encoding.encodeVoid(found.slot, v.cursors.formatCursor(found.resume)), after: found.resume})
+func (v *sequenceVisitor) visitFork(_ position, found *fork) (position, error) {
+	return found.resume, v.emit(event{payload: v.encoding.encodeVoid(found.slot, v.cursors.formatCursor(found.resume)), after: found.resume})
 }
 
 func (v *sequenceVisitor) visitFinalBlock(from position) error {
@@ -35,7 +35,7 @@ func (v *sequenceVisitor) visitFinalBlock(from position) error {
 	}
 	received := chain.Slot{Block: from.Block, Index: from.FinalCount}
 	if !from.Head.isZero() {
-		received = chain.Slot{Block: from.Head.Block, Index: from.Head.Count}
+		received = from.Head.getEnd()
 	}
 	return v.visitEntries(entries, received, confirmationFinal, func(last *chain.Entry) position {
 		if last.Kind == chain.KindSeal {

@@ -22,7 +22,8 @@ var errNotInMemory = errors.New("the data is not in memory")
 // visitor turns the steps of a walk into the events of one kind of stream. Each method gets the
 // position before the step.
 type visitor interface {
-	visitFork(from position, fork *fork) error
+	// visitFork returns the position after the voids.
+	visitFork(from position, fork *fork) (position, error)
 	// visitFinalBlock reports that block from.Block is final.
 	visitFinalBlock(from position) error
 	// visitTail gets the next entries that are not final. The payments before from.Head.Count of the
@@ -39,8 +40,9 @@ type fork struct {
 	slot chain.Slot
 	// abandoned holds the reader's entries from slot on. It is nil if this gateway does not know them.
 	abandoned []*chain.Entry
-	// resume is the reader's position after the void.
-	resume position
+	// resume is the position of a reader that has discarded everything from slot on.
+	resume      position
+	finalHeight uint64
 }
 
 // walk moves a position through one snapshot. A live feed and a reader that catches up use the same
@@ -63,7 +65,9 @@ func (w *walk) step(from position, visitor visitor) (next position, hasMore bool
 	if !from.Head.isZero() {
 		isHeld, fork, err := w.locateHead(from)
 		if fork != nil {
-			return fork.resume, true, visitor.visitFork(from, fork)
+			fork.finalHeight = w.snapshot.Final.Block
+			next, err := visitor.visitFork(from, fork)
+			return next, true, err
 		}
 		if !isHeld {
 			return from, false, err

@@ -155,7 +155,11 @@ func (m *Machine) Resign() { m.rotation.Resign() }
 // Step does all that is due at now, and returns the latest time for the next call.
 func (m *Machine) Step(now monotime.Time) monotime.Time {
 	evidence := m.log.GetEvidence(now)
-	m.observeLog(evidence)
+	for _, heartbeat := range evidence.Heartbeats {
+		if heartbeat != nil {
+			m.rotation.ObserveHeartbeat(heartbeat)
+		}
+	}
 	m.finalize()
 	for range maxActionsPerStep {
 		action := m.rotation.Step(now, m.storage.queue.GetLatency(now), evidence)
@@ -191,21 +195,6 @@ func (m *Machine) Step(now monotime.Time) monotime.Time {
 		wakeAt = min(wakeAt, m.publisher.broadcastAt+minBroadcastSpacing)
 	}
 	return max(wakeAt, now+time.Microsecond)
-}
-
-// observeLog passes the log's heartbeats to the rotation, for their positions and their seal times.
-func (m *Machine) observeLog(evidence *rotation.LogEvidence) {
-	for producer, heartbeat := range evidence.Heartbeats {
-		if heartbeat == nil {
-			continue
-		}
-		m.rotation.ObserveHeartbeat(heartbeat)
-		if tip := m.tree.Get(heartbeat.Tip.Hash); tip != nil && tip.Block >= m.tree.Final().Block && uint8(producer) != m.index {
-			if seal := m.tree.GetLastSeal(tip); seal != nil {
-				m.rotation.ObserveSealTime(seal.Position(), evidence.SentAt[producer]-monotime.FromMicroseconds(heartbeat.SealAge))
-			}
-		}
-	}
 }
 
 func (m *Machine) perform(now monotime.Time, action *rotation.Action) {

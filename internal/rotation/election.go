@@ -213,7 +213,8 @@ func (m *Machine) tryOpen(now monotime.Time) (Action, bool) {
 }
 
 func (m *Machine) beginEpoch(role Role, parent *chain.Entry, reason string) {
-	m.head, m.schedule.seal = parent, m.tree.GetLastSeal(parent)
+	m.head = parent
+	m.schedule.setSeal(m.tree.GetLastSeal(parent))
 	m.election.lastLeader, m.election.mustReopenSolo = m.index, false
 	m.setRole(role, reason)
 }

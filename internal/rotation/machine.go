@@ -10,6 +10,7 @@ package rotation
 
 import (
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -115,7 +116,7 @@ func New(now monotime.Time, options Options) *Machine {
 		m.peers[offset] = peer{index: (m.index + 1 + uint8(offset)) % chain.ProducerCount, token: m.random.Uint64()}
 	}
 	m.election = election{leaderSeenAt: now, lastLeader: wire.NoProducer}
-	m.schedule = schedule{seal: final, sealedAt: now}
+	m.schedule = schedule{seal: final, sealedAt: now, timedBlock: math.MaxUint64}
 	m.recovery.listenUntil = now + m.timing.Interval
 	if final.Block == 0 && options.State == (State{}) {
 		m.recovery.listenUntil = now + firstStartIntervalCount*m.timing.Interval

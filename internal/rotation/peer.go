@@ -40,6 +40,11 @@ type peer struct {
 // hasAnswered reports whether the peer's status echoes the current token, so that its votes count.
 func (p *peer) hasAnswered() bool { return p.status != nil && p.status.EchoToken == p.token }
 
+// getStatusTime returns when the status would have arrived without queueing.
+func (p *peer) getStatusTime() monotime.Time {
+	return min(p.heardAt, monotime.Time(p.status.Clock)+p.leastClockOffset)
+}
+
 func (m *Machine) isHeard(now monotime.Time, p *peer) bool {
 	return p.status != nil && now-p.heardAt < m.getTakeoverTimeout()
 }
@@ -140,7 +145,7 @@ func (m *Machine) SendStatuses(now monotime.Time, sender wire.Sender) {
 		Accepted: m.durable.Accepted, Solo: m.durable.solo, Promise: m.durable.promise, Ack: m.durable.ack,
 		Proposal: m.election.proposal, LeadingSolo: m.role == RoleSolo, Takeover: m.election.takeover,
 		Leader: wire.NoProducer, Head: m.head.Position(), Committed: m.committed, Final: m.knownFinal,
-		HeadSeal: m.schedule.seal.Position(), SealAge: monotime.ToMicroseconds(m.GetSealAge(now)),
+		HeadSeal: m.schedule.seal.Position(), SealAge: monotime.ToMicroseconds(m.GetSealAge(now)), IsSealTimed: m.schedule.isTimed,
 	}
 	if m.election.handover == m.current.Promised {
 		status.Handover = m.election.handover
@@ -180,6 +185,7 @@ func isUrgentChange(p *peer, status *wire.PeerStatus) bool {
 		status.Promise != last.Promise || status.Promised != last.Promised || status.Proposal != last.Proposal ||
 		status.Handover != last.Handover || status.LeadingEpoch != last.LeadingEpoch ||
 		status.LeadingSolo != last.LeadingSolo || status.Leader != last.Leader || status.Final != last.Final ||
+		status.HeadSeal != last.HeadSeal && status.IsSealTimed ||
 		status.Token != last.Token || status.EchoToken != last.EchoToken || status.HearsReceiver != last.HearsReceiver ||
 		status.Voter != last.Voter || status.Subscribe != last.Subscribe || status.Resigned != last.Resigned
 }

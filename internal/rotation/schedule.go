@@ -5,17 +5,29 @@ import (
 
 	"github.com/zamora-pay/zanzibar/internal/chain"
 	"github.com/zamora-pay/zanzibar/internal/monotime"
+	"github.com/zamora-pay/zanzibar/internal/wire"
 )
 
 // schedule times the next seal from the newest seal in the chain of the head.
 type schedule struct {
 	seal *chain.Entry
-	// sealedAt is when seal was due, if it was on time, and otherwise when it was written or received.
+	// sealedAt is when seal was due, if it was on time, and otherwise when it was written.
 	sealedAt monotime.Time
+	// isTimed is set if this producer wrote seal, or has its time from one that knows it. The arrival of
+	// a seal says nothing about its age, so until then sealedAt stays at an earlier seal or at the start.
+	isTimed bool
+	// timedBlock is the block that sealedAt belongs to, or math.MaxUint64 after a start.
+	timedBlock uint64
+}
+
+func (s *schedule) setSeal(seal *chain.Entry) {
+	if seal != s.seal {
+		s.seal, s.isTimed = seal, false
+	}
 }
 
 func (s *schedule) recordOwnSeal(now monotime.Time, seal *chain.Entry, timing *Timing) {
-	s.seal, s.sealedAt = seal, s.sealedAt+timing.Interval
+	s.seal, s.sealedAt, s.isTimed, s.timedBlock = seal, s.sealedAt+timing.Interval, true, seal.Block
 	if now-s.sealedAt > timing.MaxScheduleSlip {
 		s.sealedAt = now
 	}
@@ -27,15 +39,54 @@ func (m *Machine) GetSealAge(now monotime.Time) time.Duration { return now - m.s
 // GetSealTime returns when the next seal is due.
 func (m *Machine) GetSealTime() monotime.Time { return m.schedule.sealedAt + m.timing.Interval }
 
-// ObserveSealTime corrects the schedule of a follower that received seal late.
-func (m *Machine) ObserveSealTime(seal chain.Position, sealedAt monotime.Time) {
-	if m.role == RoleFollower && seal.Hash == m.schedule.seal.Hash {
-		m.schedule.sealedAt = min(m.schedule.sealedAt, sealedAt)
+func (m *Machine) observeSealTime(sealedAt monotime.Time) {
+	if s := &m.schedule; !s.isTimed {
+		s.sealedAt, s.isTimed, s.timedBlock = sealedAt, true, s.seal.Block
+	} else if m.role == RoleFollower {
+		// Each report is late by its time in transit, so the earliest is the best.
+		s.sealedAt = min(s.sealedAt, sealedAt)
 	}
 }
 
+// observePeerSchedules times the schedule from the peers' statuses. Producers that do not know when the
+// last seal was written agree on the one that has waited longest.
+func (m *Machine) observePeerSchedules(now monotime.Time) {
+	for index := range m.peers {
+		p := &m.peers[index]
+		if !m.isHeard(now, p) || !p.hasAnswered() {
+			continue
+		}
+		sealedAt := p.getStatusTime() - monotime.FromMicroseconds(p.status.SealAge)
+		if p.status.IsSealTimed && p.status.HeadSeal.Hash == m.schedule.seal.Hash {
+			m.observeSealTime(sealedAt)
+		} else if !p.status.IsSealTimed && !m.schedule.isTimed {
+			m.schedule.sealedAt = min(m.schedule.sealedAt, max(sealedAt, now-m.timing.Interval))
+		}
+	}
+}
+
+// observeLogSchedules times the schedule from the log. A heartbeat may have been withheld on its way
+// to the brokers, so it can postpone the next seal by at most an interval for each new block.
+func (m *Machine) observeLogSchedules(evidence *LogEvidence) {
+	s := &m.schedule
+	for producer, heartbeat := range evidence.Heartbeats {
+		if !isTimely(heartbeat) || uint8(producer) == m.index {
+			continue
+		}
+		if tip := m.tree.Get(heartbeat.Tip.Hash); tip != nil && m.tree.GetLastSeal(tip) == s.seal {
+			limit := s.sealedAt + time.Duration(s.seal.Block-min(s.timedBlock, s.seal.Block))*m.timing.Interval + m.timing.MaxScheduleSlip
+			m.observeSealTime(min(limit, evidence.SentAt[producer]-monotime.FromMicroseconds(heartbeat.SealAge)))
+		}
+	}
+}
+
+// isTimely reports whether the author of a heartbeat in the log knew its schedule and had a fast path to the brokers.
+func isTimely(heartbeat *wire.Heartbeat) bool {
+	return heartbeat != nil && heartbeat.IsSealTimed && heartbeat.Preconfirming
+}
+
 // followHead moves the head of a follower to the chain that the parent rules would keep.
-func (m *Machine) followHead(now monotime.Time, hasLiveLeader bool) {
+func (m *Machine) followHead(hasLiveLeader bool) {
 	if best := m.tree.Best(); hasLiveLeader {
 		m.head = best
 		if committed := m.tree.Get(m.committed.Hash); committed != nil && committed.Epoch == best.Epoch && committed.Count > 0 {
@@ -45,17 +96,7 @@ func (m *Machine) followHead(now monotime.Time, hasLiveLeader bool) {
 	} else {
 		m.head = SelectParent(m.tree, best, m.soloTips)
 	}
-	if seal := m.tree.GetLastSeal(m.head); seal != m.schedule.seal {
-		m.schedule.seal = seal
-		if !m.election.mustReopenSolo {
-			m.schedule.sealedAt = now
-		}
-	}
-	for index := range m.peers {
-		if p := &m.peers[index]; m.isHeard(now, p) {
-			m.ObserveSealTime(p.status.HeadSeal, p.heardAt-monotime.FromMicroseconds(p.status.SealAge))
-		}
-	}
+	m.schedule.setSeal(m.tree.GetLastSeal(m.head))
 }
 
 // isOnSchedule reports whether a leader whose newest seal has that age is not yet late.

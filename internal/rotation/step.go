@@ -54,13 +54,18 @@ func (m *Machine) Step(now monotime.Time, diskLatency time.Duration, evidence *L
 		m.answerProposals(now)
 	}
 	if m.role == RoleLeader {
+		m.observePeerSchedules(now)
 		if action := m.stepLeader(now, evidence); m.role != RoleFollower {
 			return action
 		}
 	}
 	hasLiveLeader := m.observeLeaders(now)
 	if m.role == RoleFollower {
-		m.followHead(now, hasLiveLeader)
+		m.followHead(hasLiveLeader)
+	}
+	m.observePeerSchedules(now)
+	if !hasLiveLeader {
+		m.observeLogSchedules(evidence)
 	}
 	if isListening {
 		// The peers get their time to answer a proposal, which this producer has not made yet.
@@ -141,7 +146,7 @@ func (m *Machine) observeLeaders(now monotime.Time) bool {
 		e.leaderSeenAt = max(e.leaderSeenAt, p.heardAt)
 	}
 	if p := m.findSoloLeader(now); p != nil {
-		if m.role == RoleSolo && m.isSoloChainPreferred(p.index) {
+		if m.role == RoleSolo && m.isSoloChainPreferred(p.index) && !m.isPastDeadline(now) {
 			m.setRole(RoleFollower, "another solo chain is preferred")
 		}
 		// A solo leader that can vote is the candidate, because its open loses none of its blocks.
@@ -207,7 +212,7 @@ func (m *Machine) evaluateGate(now monotime.Time, evidence *LogEvidence) gate.Ve
 		}
 		view.HasClaim = true
 		age := now - evidence.SentAt[producer]
-		if age < m.timing.TakeoverTimeout && m.isOnSchedule(monotime.FromMicroseconds(heartbeat.SealAge)+age) {
+		if isTimely(heartbeat) && age < m.timing.TakeoverTimeout && m.isOnSchedule(monotime.FromMicroseconds(heartbeat.SealAge)+age) {
 			view.IsAdvancing = true
 			view.IsPreferred = heartbeat.Live && heartbeat.Epoch >= m.current.Accepted.Epoch || m.isSoloChainPreferred(uint8(producer))
 		}

@@ -124,11 +124,15 @@ func (c *cluster) tryFinishRead(f *follower, now monotime.Time, read *barrierRea
 	}
 	c.clients.readCount++
 	c.checkViewIsFresh(f)
-	head := f.view.Head().Position()
-	isMissing := !c.history.isAncestor(read.committed, head)
+	head, required := f.view.Head().Position(), c.history.entries[read.committed.Hash]
+	for required != nil && required.Kind != chain.KindBatch {
+		required = required.parent
+	}
+	isMissing := required != nil && !c.history.isAncestor(required.Position(), head)
 	if isMissing {
-		divergence := c.history.findDivergence(head, read.committed)
-		isMissing = divergence == nil || !divergence.Solo && divergence.Epoch <= read.committed.Epoch
+		// Only a void may remove a payment that was shown as accepted.
+		divergence := c.history.findDivergence(head, required.Position())
+		isMissing = divergence == nil || !divergence.Solo || divergence.Kind != chain.KindOpen
 	}
 	if isMissing || f.getFinalHeight() < read.height {
 		c.fail(CheckLinearizability, "a barrier read at %s saw %s and final height %d after a gateway had shown %s and %d",

@@ -2,6 +2,7 @@ package simulator
 
 import (
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/zamora-pay/zanzibar/internal/wire"
@@ -67,25 +68,33 @@ var producerFaults = []fault{
 		side := c.drawProducer().toSet() | c.drawSome(c.gateways) | c.drawSome(c.brokers)
 		return c.cut(side, (c.producers|c.brokers|c.gateways)&^side, c.drawPercent(50))
 	},
-	func(c *cluster) func() {
-		// One producer falls behind, and is then the only one left.
-		survivor := c.drawSubset(c.producers, 1)
-		healLinks, healNodes, isHealed := c.cut(survivor, c.producers|drawElement(c.random, 0, c.gateways), false), func() {}, false
-		c.runAfter(c.drawDuration(0, 600*time.Millisecond), func() {
-			if !isHealed {
-				healNodes = c.applyToEach(c.producers&^survivor, drawElement(c.random, (*node).stop, (*node).pause))
-			}
-		})
-		return func() {
-			isHealed = true
-			healLinks()
-			healNodes()
-		}
-	},
+	(*cluster).strandProducer,
 	func(c *cluster) func() {
 		c.drawProducer().wallClockOffset += drawElement(c.random, -time.Hour, time.Hour)
 		return func() {}
 	},
+}
+
+// strandProducer lets one producer fall behind, and then stops the other two, which leads to voids.
+func (c *cluster) strandProducer() (heal func()) {
+	survivor := c.drawSubset(c.producers, 1)
+	healPeers, healLog, healNodes := c.cut(survivor, c.producers, c.drawPercent(30)), func() {}, func() {}
+	if c.drawPercent(80) {
+		healLog = c.cut(survivor, c.gateways, false)
+	}
+	isHealed := false
+	c.runAfter(c.drawDuration(0, 600*time.Millisecond), func() {
+		if !isHealed {
+			healNodes = c.applyToEach(c.producers&^survivor, drawElement(c.random, (*node).stop, (*node).stop, (*node).pause))
+		}
+	})
+	c.runAfter(c.drawDuration(500*time.Millisecond, 3*time.Second), healLog)
+	return func() {
+		isHealed = true
+		healPeers()
+		healLog()
+		healNodes()
+	}
 }
 
 // drawSome returns a subset of set that is not empty.
@@ -215,23 +224,20 @@ type faultPlan struct {
 	isEnded bool
 }
 
+func (p *faultPlan) inject(begin fault, duration time.Duration) {
+	if !p.isEnded {
+		heal := sync.OnceFunc(begin(p.cluster))
+		p.heals = append(p.heals, heal)
+		p.cluster.runAfter(duration, heal)
+	}
+}
+
 // schedule injects one of choices within window from now, for a random duration. Some faults are aimed
 // at a seal or at an election.
 func (p *faultPlan) schedule(window time.Duration, choices []fault) {
 	c := p.cluster
 	inject := func() {
-		if p.isEnded {
-			return
-		}
-		heal, isHealed := drawElement(c.random, choices...)(c), false
-		healOnce := func() {
-			if !isHealed {
-				isHealed = true
-				heal()
-			}
-		}
-		p.heals = append(p.heals, healOnce)
-		c.runAfter(c.drawDuration(0, drawElement[time.Duration](c.random, 30, 400, 1500, 4000, 8000)*time.Millisecond), healOnce)
+		p.inject(drawElement(c.random, choices...), c.drawDuration(0, drawElement[time.Duration](c.random, 30, 400, 1500, 4000, 8000)*time.Millisecond))
 	}
 	c.runAfter(c.drawDuration(0, window), func() {
 		switch c.random.IntN(4) {

@@ -125,6 +125,9 @@ func (c *cluster) addLinkFault(description string, fault linkFault) (heal func()
 	c.network.faults = append(c.network.faults, &fault)
 	c.trace("fault begins: %s, %s > %s, two-way %t", description, c.formatSet(fault.from), c.formatSet(fault.to), fault.isTwoWay)
 	return func() {
+		if !slices.Contains(c.network.faults, &fault) {
+			return
+		}
 		c.trace("fault ends: %s, %s > %s", description, c.formatSet(fault.from), c.formatSet(fault.to))
 		c.network.faults = slices.DeleteFunc(c.network.faults, func(other *linkFault) bool { return other == &fault })
 		for _, t := range fault.withheld {

@@ -99,6 +99,10 @@ func Run(seed uint64, tracer Tracer) Result {
 	c.runFor(c.drawDuration(300*time.Millisecond, 1300*time.Millisecond))
 
 	plan, window := faultPlan{cluster: c}, drawElement(random, time.Second, 3*time.Second, 5*time.Second)
+	if seed%8 == 2 {
+		c.runAfter(c.drawDuration(0, window), func() { plan.inject((*cluster).strandProducer, c.drawDuration(2*time.Second, 4*time.Second)) })
+		window, lossCount, producerFaultCount = window+2*time.Second, lossCount/2, producerFaultCount/2
+	}
 	for range logFaultCount {
 		plan.schedule(window, logFaults)
 	}

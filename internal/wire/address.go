@@ -1,6 +1,7 @@
 // Package wire defines the messages between nodes and their encoding.
 //
-// Delivery is best effort: a message may be lost, duplicated, or reordered across a reconnection.
+// Delivery is best effort: a message may be lost, or reordered across a reconnection. Any message but
+// Submit and Refusals may also be duplicated: a gateway counts those to know that no copy of a payment is in flight.
 // A message is immutable once it has been sent.
 package wire
 

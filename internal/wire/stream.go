@@ -39,8 +39,9 @@ type Heartbeat struct {
 	Final     chain.Position
 	// Sealed is the newest seal to show: Final, or a later provisional seal on the sender's disk.
 	Sealed chain.Position
-	// SealAge is the time since the newest seal in the chain of Tip.
-	SealAge Microseconds
+	// SealAge is the time since the newest seal in the chain of Tip. IsSealTimed is described at PeerStatus.
+	SealAge     Microseconds
+	IsSealTimed bool
 	// Certificates holds the newest certificate of each of the last blocks, at most two.
 	Certificates []*chain.Certificate
 	Signature    chain.Signature

@@ -42,7 +42,7 @@ type monitor struct {
 
 // checkReady returns why the node should get no traffic, or nil.
 func (m *monitor) checkReady() error {
-	backend, brokerStatus := m.backend.Load(), m.broker.Load()
+	backend, brokerStatus, producerStatus := m.backend.Load(), m.broker.Load(), m.producer.Load()
 	switch {
 	case m.isDraining.Load():
 		return errors.New("the node is stopping")
@@ -50,6 +50,8 @@ func (m *monitor) checkReady() error {
 		return backend.describeStaleView()
 	case backend == nil && (brokerStatus == nil || brokerStatus.IsRecovering):
 		return errors.New("the node is catching up")
+	case producerStatus != nil && !producerStatus.IsVoter:
+		return errors.New("the producer does not vote until it has caught up")
 	default:
 		return nil
 	}

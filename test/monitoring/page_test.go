@@ -1,0 +1,121 @@
+package monitoring
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"github.com/chromedp/chromedp"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/zamora-pay/zanzibar/internal/devnet/devnettest"
+)
+
+var screenshotDirectory = flag.String("screenshots", "", "`directory` for a picture of each state of the page")
+
+// page is a browser tab.
+type page struct {
+	t   *testing.T
+	ctx context.Context
+}
+
+func startBrowser(t *testing.T) *page {
+	var executable string
+	for _, name := range []string{"chromium", "chromium-browser", "google-chrome"} {
+		if path, err := exec.LookPath(name); err == nil && executable == "" {
+			executable = path
+		}
+	}
+	if executable == "" {
+		t.Skip("no chromium, chromium-browser or google-chrome is on PATH")
+	}
+	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(executable), chromedp.DisableGPU,
+		chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update", true), chromedp.WindowSize(1360, 1100))
+	if os.Geteuid() == 0 {
+		options = append(options, chromedp.NoSandbox)
+	}
+	ctx, stopBrowser := chromedp.NewExecAllocator(context.Background(), options...)
+	t.Cleanup(stopBrowser)
+	ctx, closeTab := chromedp.NewContext(ctx)
+	t.Cleanup(closeTab)
+	require.NoError(t, chromedp.Do(ctx))
+	return &page{t, ctx}
+}
+
+// waitForText waits until the text of the elements that match selector, one per line, matches pattern.
+func (p *page) waitForText(selector, pattern string) {
+	p.t.Helper()
+	script := fmt.Sprintf(`[...document.querySelectorAll(%q)].map((element) => element.textContent).join("\n")`, selector)
+	require.EventuallyWithT(p.t, func(t *assert.CollectT) {
+		text, err := chromedp.Run(p.ctx, chromedp.Evaluate[string](script))
+		require.NoError(t, err)
+		assert.Regexp(t, pattern, text, selector)
+	}, waitTimeout, pollPeriod)
+}
+
+func (p *page) lookUpPayment(hash string) {
+	require.NoError(p.t, chromedp.Do(p.ctx, chromedp.SetValue("#hash", hash), chromedp.Click("#lookup button")))
+}
+
+func (p *page) saveScreenshot(name string) {
+	if *screenshotDirectory != "" {
+		picture, err := chromedp.Run(p.ctx, chromedp.FullScreenshot(100))
+		require.NoError(p.t, err)
+		require.NoError(p.t, os.WriteFile(filepath.Join(*screenshotDirectory, name+".png"), picture, 0o644))
+	}
+}
+
+func TestStatusPageThroughFaults(t *testing.T) {
+	tab := startBrowser(t)
+	cluster := devnettest.Start(t, devnettest.Options{GatewayCount: 4, HasLinkFaults: true})
+	serving := cluster.GetNode("gateway-0")
+	require.NoError(t, chromedp.Do(tab.ctx, chromedp.Navigate(serving.GetMonitoringURL("/"))))
+
+	tab.waitForText("#summary", "all nodes are healthy")
+	tab.waitForText("#producers .state", "leader")
+	tab.waitForText("#producers", `gateway-\d closed`)
+	tab.waitForText("#producers", `peer_ack \d`)
+	tab.waitForText("#brokers .state", `^(current\n?){5}$`)
+	tab.waitForText("#gaps rect", `Block \d+: `)
+	hash := sendPayment(t, cluster, "gateway-1")
+	tab.waitForText(`svg:has(path.p99[d^="M"])`, "100 ms")
+	tab.lookUpPayment(hash)
+	tab.waitForText("#payment", `^(preconfirmed|final) at block \d+, index 0`)
+	tab.lookUpPayment("<b>text</b>")
+	tab.waitForText("#payment", `the hash is "<b>text</b>"`)
+	tab.saveScreenshot("healthy")
+
+	cluster.Fault("freeze", "gateway-2")
+	tab.waitForText("#gateways .state", `^fresh\nfresh\nfrozen\nfresh$`)
+	tab.waitForText("#findings", `^Frozen: gateway-2$`)
+	tab.saveScreenshot("frozen-gateway")
+	cluster.Fault("heal")
+	tab.waitForText("#summary", "all nodes are healthy")
+
+	// With the brokers dead, no gateway is to blame.
+	cluster.Fault("kill", "brokers")
+	tab.waitForText("#summary", "Preconfirmations are paused")
+	tab.waitForText("#gateways .state", `^(final only\n?){4}$`)
+	tab.waitForText("#producers", `gateway-\d OPEN`)
+	tab.saveScreenshot("log-down")
+
+	cluster.Fault("kill", "gateway-0")
+	cluster.Fault("pause", "gateway-1")
+	tab.waitForText("#gateways .state", `^unreachable\nunreachable\nfinal only\nfinal only$`)
+	tab.lookUpPayment(hash)
+	tab.waitForText("#payment", `^final at block \d+, index 0`)
+
+	cluster.Fault("kill", "producer-0,producer-1")
+	tab.waitForText("#summary", "Blocks are provisional: producer-2 has no quorum")
+	tab.waitForText("#voids", `Block \d+, from index 0: provisional`)
+	tab.saveScreenshot("solo")
+
+	cluster.Fault("kill", "gateway-1,gateway-2,gateway-3,producer-2")
+	tab.waitForText("#summary", "No status for")
+	tab.waitForText("main.outdated", "Gateways")
+}

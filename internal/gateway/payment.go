@@ -329,14 +329,17 @@ func (m *Machine) expireWaiters(now monotime.Time, p *payment) {
 	})
 }
 
-// scanPeriod is the time between checks of the timers.
-const scanPeriod = 10 * time.Millisecond
+// The time between checks of the timers grows with the number of payments, which bounds their share of a core.
+const (
+	scanPeriod         = 10 * time.Millisecond
+	scanCostPerPayment = 2 * time.Microsecond
+)
 
 func (m *Machine) stepPayments(now monotime.Time) {
 	t := &m.tracker
 	m.confirm(now)
 	m.judgeRefused(now)
-	if now-t.scannedAt >= scanPeriod {
+	if now-t.scannedAt >= scanPeriod+time.Duration(len(t.active))*scanCostPerPayment {
 		t.scannedAt = now
 		// runTimers does not add to t.active, as the payment that it handles is still marked as a member.
 		t.active = slices.DeleteFunc(t.active, func(p *payment) bool {

@@ -24,7 +24,9 @@ func newDiskWriter(store *entrystore.Store) *diskWriter {
 	return &diskWriter{store: store, requests: make(chan writeRequest, 1)}
 }
 
-func (d *diskWriter) Write(entries []*chain.Entry, state []byte) { d.requests <- writeRequest{entries, state} }
+func (d *diskWriter) Write(entries []*chain.Entry, state []byte) {
+	d.requests <- writeRequest{entries, state}
+}
 
 func (d *diskWriter) Trim(belowBlock uint64) { d.store.Trim(belowBlock) }
 

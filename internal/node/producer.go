@@ -65,9 +65,7 @@ func (p *process) startProducer() error {
 	s.remote = p.newArchiveClient(s.follower.getLeader)
 	s.mesh = p.newMesh(p.registry, s.receive, func(wire.Address) { loop.poll() })
 	s.outbox = s.mesh.NewOutbox()
-	s.verifier = newVerifier(p.Genesis, s.ID, s.sendPromptly, loop.poll, func(from wire.Address, submit *wire.Submit) bool {
-		return s.submitted.tryPut(envelope{from, submit}, wire.EstimateBytes(submit))
-	})
+	s.verifier = newVerifier(p.Genesis, s.ID, s.sendPromptly, s.submitted)
 	if err := s.restore(); err != nil {
 		return err
 	}
@@ -76,6 +74,7 @@ func (p *process) startProducer() error {
 	s.follower.outbox, s.follower.local = clientMesh.NewOutbox(), s
 	s.follower.history, s.follower.downloadBlock = s.archive, s.downloadBlock
 	p.runTask(s.follower.run)
+	p.runTask(func() { s.verifier.run(p.ctx) })
 	p.runTask(func() { loop.run(p.ctx, s.step) })
 	p.tasks.Go(func() error { return s.archive.Run(p.ctx, s.follower) })
 	p.serveArchiveAdmin(s.archive, s.follower)

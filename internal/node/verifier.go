@@ -1,12 +1,15 @@
 package node
 
 import (
+	"context"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+	"golang.org/x/sys/unix"
 
 	"github.com/zamora-pay/zanzibar/internal/chain"
 	"github.com/zamora-pay/zanzibar/internal/wire"
@@ -17,13 +20,17 @@ const (
 	verifyChunkCount = 16
 	// maxInlineVerifyBytes is the estimated size of a Submit of about four transfers.
 	maxInlineVerifyBytes = 1200
-	// maxVerifyDelay is the wait of the oldest queued chunk at which new payments are refused, before any
-	// work is spent on them. Bounding the delay rather than the length suits any number of free cores.
-	maxVerifyDelay = 30 * time.Millisecond
-	// maxVerifyQueueBytes bounds what can arrive within that delay.
+	// A burst may keep the queue busy for burstDuration. A queue that stands for longer is an overload:
+	// then payments that have waited for overloadDelay are refused, before any work is spent on them,
+	// until none has had to be for burstDuration. Bounding the delay suits any number of free cores.
+	burstDuration       = time.Second
+	overloadDelay       = 25 * time.Millisecond
 	maxVerifyQueueBytes = 64 << 20
 	// reservedCoreCount is the number of cores that signature checks leave to the event loops.
 	reservedCoreCount = 2
+	// workerNiceness makes the kernel prefer every other thread. When the cores run out, it is the
+	// signature checks that fall behind and shed load, and not the seals or the payments already admitted.
+	workerNiceness = 12
 )
 
 // verifyJob is one Submit. It is delivered whole, so its payments keep their order.
@@ -38,86 +45,121 @@ type verifyJob struct {
 	errors []error
 }
 
-// verifier decodes submitted payments and recovers their senders, off the event loop.
+// verifier decodes submitted payments and recovers their senders, outside the steps of the event loop.
 type verifier struct {
 	genesis *chain.Genesis
-	// deliver passes a Submit to the state machine, or reports that its mailbox is full.
-	deliver func(from wire.Address, submit *wire.Submit) bool
-	// poll runs the state machine after a worker's delivery. The caller of add does that for any other.
-	poll func()
-	send func(wire.Address, wire.Message)
-	self wire.NodeID
+	self    wire.NodeID
+	send    func(wire.Address, wire.Message)
+	// output takes the checked payments to loop.
+	output *mailbox[envelope]
+	loop   *eventLoop
+	// wake holds one token for each worker that should look at the queue.
+	wake chan struct{}
 	mu   struct {
 		sync.Mutex
 		jobs      []*verifyJob
 		byteCount int
-		// idleCount is the number of workers that may still be started.
-		idleCount int
+		// busySince is when the queue was last empty.
+		busySince, overloadedUntil time.Time
 	}
 }
 
-func newVerifier(genesis *chain.Genesis, self wire.NodeID, send func(wire.Address, wire.Message), poll func(), deliver func(wire.Address, *wire.Submit) bool) *verifier {
-	v := &verifier{genesis: genesis, self: self, send: send, poll: poll, deliver: deliver}
-	v.mu.idleCount = max(1, runtime.GOMAXPROCS(0)-reservedCoreCount)
-	return v
+func newVerifier(genesis *chain.Genesis, self wire.NodeID, send func(wire.Address, wire.Message), output *mailbox[envelope]) *verifier {
+	workerCount := max(1, runtime.GOMAXPROCS(0)-reservedCoreCount)
+	return &verifier{genesis: genesis, self: self, send: send, output: output, loop: output.loop, wake: make(chan struct{}, workerCount)}
 }
 
-// add takes a Submit. It checks a few payments of another node on the caller's goroutine if a core is free, and queues any others.
+// run runs the workers until ctx ends.
+func (v *verifier) run(ctx context.Context) {
+	var workers sync.WaitGroup
+	for range cap(v.wake) {
+		workers.Go(func() {
+			// The thread stays locked, so it ends with the goroutine and nothing else inherits its priority.
+			runtime.LockOSThread()
+			// If a sandbox forbids this, the worker merely keeps its priority.
+			_ = unix.Setpriority(unix.PRIO_PROCESS, unix.Gettid(), workerNiceness)
+			for {
+				select {
+				case <-ctx.Done():
+					return
+				case <-v.wake:
+					for v.workOnce() {
+					}
+				}
+			}
+		})
+	}
+	workers.Wait()
+}
+
+// add takes a Submit. While nothing is queued, it checks a few payments of another node on the caller's
+// goroutine, which saves two thread wake-ups. The caller then arranges a step.
 func (v *verifier) add(from wire.Address, submit *wire.Submit) {
 	job := &verifyJob{from: from, submit: submit, queuedAt: time.Now(), byteCount: wire.EstimateBytes(submit), errors: make([]error, len(submit.Payments))}
 	job.remainingCount.Store(int64(len(submit.Payments)))
+	// A peer has checked the signatures already, so the rest is little work and must not be thrown away.
 	if from.Lane == wire.LanePeer {
-		// The peer has checked the signatures, so this work is small and must not be thrown away.
 		v.verifyChunk(job, 0, len(submit.Payments))
 		return
 	}
 	v.mu.Lock()
-	if len(v.mu.jobs) > 0 && job.queuedAt.Sub(v.mu.jobs[0].queuedAt) > maxVerifyDelay || v.mu.byteCount > maxVerifyQueueBytes {
-		v.mu.Unlock()
-		v.refuseOverload(job, submit.Payments)
-		return
-	}
-	if len(v.mu.jobs) == 0 && v.mu.idleCount > 0 && job.byteCount <= maxInlineVerifyBytes && from.Node != v.self {
-		v.mu.idleCount--
+	isIdle := len(v.mu.jobs) == 0
+	if isIdle && job.byteCount <= maxInlineVerifyBytes && from.Node != v.self && job.queuedAt.After(v.mu.overloadedUntil) {
 		v.mu.Unlock()
 		v.verifyChunk(job, 0, len(submit.Payments))
-		v.mu.Lock()
-		v.mu.idleCount++
-		v.startWorkersAndUnlock(min(len(v.mu.jobs), 1))
 		return
 	}
+	if isIdle {
+		v.mu.busySince = job.queuedAt
+	}
 	v.mu.jobs, v.mu.byteCount = append(v.mu.jobs, job), v.mu.byteCount+job.byteCount
-	v.startWorkersAndUnlock(len(submit.Payments)/verifyChunkCount + 1)
-}
-
-func (v *verifier) startWorkersAndUnlock(workerCount int) {
-	workerCount = min(v.mu.idleCount, workerCount)
-	v.mu.idleCount -= workerCount
+	// The workers may be starved, so the refusals are sent from here.
+	shed := v.shedLocked(job.queuedAt)
 	v.mu.Unlock()
-	for range workerCount {
-		go v.work()
+	for range len(job.errors)/verifyChunkCount + 1 {
+		select {
+		case v.wake <- struct{}{}:
+		default:
+		}
+	}
+	for _, stale := range shed {
+		v.refuseOverload(stale, stale.submit.Payments)
 	}
 }
 
-func (v *verifier) work() {
-	for {
-		v.mu.Lock()
-		if len(v.mu.jobs) == 0 {
-			v.mu.idleCount++
-			v.mu.Unlock()
-			return
-		}
-		job := v.mu.jobs[0]
-		start := job.nextIndex
-		end := min(start+verifyChunkCount, len(job.errors))
-		if job.nextIndex = end; end == len(job.errors) {
-			v.mu.jobs[0], v.mu.jobs, v.mu.byteCount = nil, v.mu.jobs[1:], v.mu.byteCount-job.byteCount
-		}
-		v.mu.Unlock()
-		if v.verifyChunk(job, start, end) {
-			v.poll()
-		}
+// shedLocked removes and returns the queued jobs that have waited too long. It spares a job that has been started.
+func (v *verifier) shedLocked(now time.Time) (shed []*verifyJob) {
+	isOverloaded := now.Before(v.mu.overloadedUntil) || now.Sub(v.mu.busySince) > burstDuration
+	first := min(v.mu.jobs[0].nextIndex, 1)
+	end := first
+	for ; end < len(v.mu.jobs) && (v.mu.byteCount > maxVerifyQueueBytes || isOverloaded && now.Sub(v.mu.jobs[end].queuedAt) > overloadDelay); end++ {
+		shed, v.mu.byteCount = append(shed, v.mu.jobs[end]), v.mu.byteCount-v.mu.jobs[end].byteCount
 	}
+	if len(shed) > 0 {
+		v.mu.jobs, v.mu.overloadedUntil = slices.Delete(v.mu.jobs, first, end), now.Add(burstDuration)
+	}
+	return shed
+}
+
+// workOnce checks one chunk, and reports whether there was one.
+func (v *verifier) workOnce() bool {
+	v.mu.Lock()
+	if len(v.mu.jobs) == 0 {
+		v.mu.Unlock()
+		return false
+	}
+	job := v.mu.jobs[0]
+	start := job.nextIndex
+	end := min(start+verifyChunkCount, len(job.errors))
+	if job.nextIndex = end; end == len(job.errors) {
+		v.mu.jobs[0], v.mu.jobs, v.mu.byteCount = nil, v.mu.jobs[1:], v.mu.byteCount-job.byteCount
+	}
+	v.mu.Unlock()
+	if v.verifyChunk(job, start, end) {
+		// A step must not run at this thread's priority.
+		v.loop.notify()
+	}
+	return true
 }
 
 // verifyChunk checks some payments of job. If they were its last, it delivers the job and reports true.
@@ -138,7 +180,7 @@ func (v *verifier) verifyChunk(job *verifyJob, start, end int) bool {
 		}
 	}
 	v.sendRefusals(job, refusals)
-	if job.submit.Payments = valid; len(valid) > 0 && !v.deliver(job.from, job.submit) {
+	if job.submit.Payments = valid; len(valid) > 0 && !v.output.tryPut(envelope{job.from, job.submit}, job.byteCount) {
 		v.refuseOverload(job, valid)
 	}
 	return true

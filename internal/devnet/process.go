@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -53,6 +54,8 @@ type nodeProcess struct {
 	// description has no PID and State.
 	description Node
 	executable  string
+	// threadCount is the node's GOMAXPROCS, unless the environment sets one.
+	threadCount int
 	// onUnexpectedExit is called when the process ends without the supervisor's doing.
 	onUnexpectedExit func(process *nodeProcess, exitStatus string)
 
@@ -90,6 +93,7 @@ func (p *nodeProcess) start() error {
 	defer logFile.Close()
 	command := exec.Command(p.executable, p.description.Role, "--config", p.description.ConfigFile)
 	command.Stdout, command.Stderr, command.SysProcAttr = logFile, logFile, NewProcessAttributes()
+	command.Env = append([]string{"GOMAXPROCS=" + strconv.Itoa(p.threadCount)}, os.Environ()...)
 	started := make(chan error)
 	go func() {
 		// The parent-death signal follows the thread that forked, so that thread must outlive the child.

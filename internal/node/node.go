@@ -86,6 +86,7 @@ func runProcess(ctx context.Context, configuration *config.Node, logger *slog.Lo
 }
 
 func (p *process) start() error {
+	p.runTask(func() { paceCollector(p.ctx) })
 	if err := p.startMonitor(); err != nil {
 		return err
 	}

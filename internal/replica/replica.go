@@ -17,7 +17,7 @@ import (
 
 const (
 	// DefaultWindowBytes is the default bound of the estimated memory of the recent final blocks.
-	DefaultWindowBytes = 48 << 20
+	DefaultWindowBytes = 32 << 20
 	// maxWindowBlockCount bounds the window of an idle chain.
 	maxWindowBlockCount = 1024
 	// maxStateBlockCount is the number of final blocks, if the window has them, whose account state stays readable.

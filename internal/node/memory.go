@@ -1,0 +1,52 @@
+package node
+
+import (
+	"context"
+	"os"
+	"runtime/debug"
+	"runtime/metrics"
+	"time"
+)
+
+const (
+	// collectionPeriod is the time between garbage collections that the heap's headroom aims for.
+	collectionPeriod   = 8 * time.Second
+	minHeadroomBytes   = 32 << 20
+	maxHeadroomBytes   = 768 << 20
+	headroomPeriod     = 500 * time.Millisecond
+	minHeadroomPercent = 50
+)
+
+// paceCollector sizes the heap's headroom by the allocation rate until ctx ends, unless GOGC is set.
+//
+// The accounts live outside the Go heap, so the live heap is small, and the default headroom of 100% of
+// it would start several collections a second under load. Each shows in the tail latency.
+func paceCollector(ctx context.Context) {
+	if os.Getenv("GOGC") != "" {
+		return
+	}
+	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}}
+	ticker := time.NewTicker(headroomPeriod)
+	defer ticker.Stop()
+	metrics.Read(samples)
+	var headroom, percent uint64
+	for allocated := samples[0].Value.Uint64(); ; allocated = samples[0].Value.Uint64() {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		metrics.Read(samples)
+		latest := (samples[0].Value.Uint64() - allocated) * uint64(collectionPeriod/headroomPeriod)
+		// Averaging keeps one burst, such as a snapshot, from growing the heap.
+		headroom = (7*headroom + latest) / 8
+		// The runtime's least heap goal is 4 MiB times the percentage, which a smaller live heap must not inflate.
+		live := max(samples[1].Value.Uint64(), 4<<20)
+		expected := max(100*min(max(headroom, minHeadroomBytes), maxHeadroomBytes)/live, minHeadroomPercent)
+		// Setting the percentage stops the world, so small changes are skipped.
+		if 3*expected > 4*percent || 4*expected < 3*percent {
+			percent = expected
+			debug.SetGCPercent(int(percent))
+		}
+	}
+}

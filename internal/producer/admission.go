@@ -2,6 +2,7 @@ package producer
 
 import (
 	"slices"
+	"time"
 
 	"github.com/zamora-pay/zanzibar/internal/monotime"
 	"github.com/zamora-pay/zanzibar/internal/rotation"
@@ -15,6 +16,9 @@ const (
 	maxUnfinalizedBytes = 1 << 30
 	// maxArchiveLagBlocks is the lag of the history at which a leader refuses payments.
 	maxArchiveLagBlocks = 30
+	// maxUncommittedCount is the number of uncommitted entries at which the next batch waits, for at most maxBatchSpacing.
+	maxUncommittedCount = 2
+	maxBatchSpacing     = 6 * time.Millisecond
 	// maxBatchesPerWrite bounds the work between two evaluations of the seal timer.
 	maxBatchesPerWrite = 4
 	// maxForwardCount ends a forwarding loop between producers that disagree about the leader.
@@ -59,14 +63,22 @@ func (m *Machine) getOverloadReason() string {
 	}
 }
 
-// cutEntries sequences the queued requests. It runs when the leader's disk is idle, so a batch holds
-// what arrived during one fsync and no payment waits for a timer.
+// isBatchDue reports whether the leader may cut a batch. Each batch costs every node about as much as fifty
+// payments do, so the next one waits for the disk and for the commit of the earlier ones. Batches then
+// grow by themselves when the cluster is slow, and a payment that arrives at an idle leader waits for nothing.
+func (m *Machine) isBatchDue(now monotime.Time) bool {
+	uncommittedCount := m.rotation.Head().Sequence - min(m.rotation.Head().Sequence, m.rotation.Committed().Sequence)
+	return !m.storage.queue.IsWriting() && (uncommittedCount < maxUncommittedCount || now-m.cutAt >= maxBatchSpacing)
+}
+
+// cutEntries sequences the queued requests.
 func (m *Machine) cutEntries(now monotime.Time) {
 	for range maxBatchesPerWrite {
 		batch, requests := m.sequencer.CutBatch(now)
 		if batch == nil {
 			break
 		}
+		m.cutAt = now
 		m.counters.PaymentCount += uint64(len(requests))
 		var origin *client
 		var gateways []uint16

@@ -80,7 +80,9 @@ type Machine struct {
 	publisher publisher
 	// isSequencing is set from an open until the sequencer has been told that the producer follows.
 	isSequencing bool
-	counters     Counters
+	// cutAt is when the last batch was cut.
+	cutAt    monotime.Time
+	counters Counters
 }
 
 // New returns the machine of a starting producer.
@@ -172,7 +174,7 @@ func (m *Machine) Step(now monotime.Time) monotime.Time {
 	wakeAt := now + m.genesis.Scale(stepPeriod)
 	var ownTip *chain.Entry
 	if m.rotation.Role() != rotation.RoleFollower {
-		if !m.storage.queue.IsWriting() {
+		if m.isBatchDue(now) {
 			m.cutEntries(now)
 		}
 		ownTip, wakeAt = m.rotation.Head(), min(wakeAt, m.rotation.GetSealTime())

@@ -83,5 +83,9 @@ binary encodings, which the two-process test caught as a false violation.
 The first run of all 30 scenarios passed. Overload did not: at 130,000/s offered, about twice what the machine had just served,
 33 payments a second were confirmed and block gaps reached 2.4 s. `TestOverloadBreaksNoPromise` keeps that case.
 
+That test also found a defect in the generator. Payments that an overloaded run left without an answer were sequenced after the next
+run had fetched its nonces, which then reported `nonce too low` as a wrong answer. Such a run now ends only after three final blocks
+without one of its payments.
+
 go-ethereum 1.17.10 in dev mode, with 1 s blocks and 3,000 wallets, for 8 s each (one run, load average 6): at 1,000/s, receipts at p50
 0.80 s and p99 1.42 s; at 2,500/s, p50 1.44 s, p99 2.25 s and a worst gap of 1.48 s.

@@ -42,6 +42,8 @@ type blockFetcher struct {
 		final, provisional []checker.Block
 		// inclusions is indexed by payment.
 		inclusions []inclusion
+		// lastUsedHeight is the newest final block that holds a payment of this run.
+		lastUsedHeight uint64
 	}
 }
 
@@ -98,6 +100,9 @@ func (f *blockFetcher) addBlock(block checker.Block, grade inclusion) {
 	for _, hash := range block.Payments {
 		if index, isOurs := f.indexesByHash[toHashPrefix(hash)]; isOurs {
 			f.mu.inclusions[index] = max(f.mu.inclusions[index], grade)
+			if grade == includedFinally {
+				f.mu.lastUsedHeight = block.Number
+			}
 		}
 	}
 }
@@ -106,6 +111,13 @@ func (f *blockFetcher) getFetchedHeight() uint64 {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	return f.mu.final[len(f.mu.final)-1].Number
+}
+
+// countUnusedBlocks returns the number of fetched final blocks after the last with a payment of this run.
+func (f *blockFetcher) countUnusedBlocks() uint64 {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.mu.final[len(f.mu.final)-1].Number - f.mu.lastUsedHeight
 }
 
 func (f *blockFetcher) getInclusion(index uint32) inclusion {

@@ -256,6 +256,13 @@ func (g *generator) countDueAt(limit time.Duration) int {
 	return sort.Search(g.mu.dueCount, func(index int) bool { return g.plan.payments[index].ScheduledAt >= limit })
 }
 
+// countOpenPayments returns the number of payments that await an answer or a resend.
+func (g *generator) countOpenPayments() int {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.mu.openCount
+}
+
 func (g *generator) takeProofSample() []uint32 {
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -264,12 +271,12 @@ func (g *generator) takeProofSample() []uint32 {
 	return sample
 }
 
-// takeInterval returns the statistics since the last call, and the number of payments without an answer.
-func (g *generator) takeInterval() (intervalStatistics, int) {
+// takeInterval returns the statistics since the last call.
+func (g *generator) takeInterval() intervalStatistics {
 	next := newIntervalStatistics()
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	previous := g.mu.interval
 	g.mu.interval = next
-	return previous, g.mu.openCount
+	return previous
 }

@@ -19,6 +19,8 @@ const (
 	outcomePollInterval = time.Second
 	// overdueAge is the age at which the status of a payment that no block holds is polled.
 	overdueAge = 10 * time.Second
+	// settledBlockCount outlasts the 2 s for which a payment may wait for its nonce.
+	settledBlockCount = 3
 	// maxStatusLookups bounds the lookups of one poll.
 	maxStatusLookups = 10_000
 )
@@ -55,14 +57,17 @@ func (a *outcomeAuditor) findUnresolved(limit time.Duration) []uint32 {
 }
 
 // waitForOutcomes waits until the final chain is fetched through minimumHeight and every accepted
-// payment is final or rejected, for a little longer than the promise allows.
+// payment is final or rejected, for a little longer than the promise allows. A payment without an
+// answer may still be sequenced, so it then also waits for settledBlockCount blocks with no payment
+// of this run: otherwise the next run would fetch nonces that are about to be used.
 func (a *outcomeAuditor) waitForOutcomes(ctx context.Context, minimumHeight uint64) {
 	const timeout = checker.SealDeadline + 2*time.Second
 	deadline := a.getTime() + timeout
+	hasUnanswered := a.generator.countOpenPayments() > 0
 	for lookedUpHeight := uint64(0); sleep(ctx, blockPollInterval/2); {
 		height := a.blocks.getFetchedHeight()
 		unresolved := a.findUnresolved(math.MaxInt64)
-		if height >= minimumHeight && len(unresolved) == 0 {
+		if height >= minimumHeight && len(unresolved) == 0 && (!hasUnanswered || a.blocks.countUnusedBlocks() >= settledBlockCount) {
 			return
 		}
 		isExpired := a.getTime() > deadline

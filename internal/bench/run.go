@@ -310,7 +310,7 @@ func (r *run) collectHistory() {
 
 func (r *run) logProgress(ctx context.Context) {
 	for second := 1; sleep(ctx, time.Duration(second)*time.Second-r.getTime()); second++ {
-		interval, openCount := r.generator.takeInterval()
+		interval, openCount := r.generator.takeInterval(), r.generator.countOpenPayments()
 		sealedHeight, finalHeight := r.heads.getHeights()
 		r.logf("%4d s  preconfirmed %6d  final %6d  failed %6d  waiting %6d  p50 %7.1f ms  p99 %7.1f ms  block %d (final %d)",
 			second, interval.preconfirmedCount, interval.finalCount, interval.failedCount, openCount,

@@ -113,6 +113,14 @@ func (c *Client) getQuorumSequence(tip *chain.Entry) uint64 {
 	return sequences[len(sequences)-c.Genesis.BrokerQuorum()]
 }
 
+// CountUnacknowledged returns the number of entries up to tip that wait for a majority of acks. It is 0 while the log is unhealthy.
+func (c *Client) CountUnacknowledged(now monotime.Time, tip *chain.Entry) uint64 {
+	if !c.IsPreconfirming(now) {
+		return 0
+	}
+	return min(tip.Sequence-c.getQuorumSequence(tip), uint64(tip.Offset)+1)
+}
+
 func (c *Client) trackAcks(now monotime.Time, tip *chain.Entry) {
 	w := &c.writer
 	var acked uint64

@@ -16,9 +16,11 @@ const (
 	maxUnfinalizedBytes = 1 << 30
 	// maxArchiveLagBlocks is the lag of the history at which a leader refuses payments.
 	maxArchiveLagBlocks = 30
-	// maxUncommittedCount is the number of uncommitted entries at which the next batch waits, for at most maxBatchSpacing.
-	maxUncommittedCount = 2
-	maxBatchSpacing     = 6 * time.Millisecond
+	// The next batch waits, for at most maxBatchSpacing, while this many entries are not committed, or
+	// not acknowledged by a healthy log. A seal waits for neither.
+	maxUncommittedCount    = 2
+	maxUnacknowledgedCount = 3
+	maxBatchSpacing        = 10 * time.Millisecond
 	// maxBatchesPerWrite bounds the work between two evaluations of the seal timer.
 	maxBatchesPerWrite = 4
 	// maxForwardCount ends a forwarding loop between producers that disagree about the leader.
@@ -64,11 +66,15 @@ func (m *Machine) getOverloadReason() string {
 }
 
 // isBatchDue reports whether the leader may cut a batch. Each batch costs every node about as much as fifty
-// payments do, so the next one waits for the disk and for the commit of the earlier ones. Batches then
+// payments do, so the next one waits for the disk and for the earlier ones. Batches then
 // grow by themselves when the cluster is slow, and a payment that arrives at an idle leader waits for nothing.
 func (m *Machine) isBatchDue(now monotime.Time) bool {
-	uncommittedCount := m.rotation.Head().Sequence - min(m.rotation.Head().Sequence, m.rotation.Committed().Sequence)
-	return !m.storage.queue.IsWriting() && (uncommittedCount < maxUncommittedCount || now-m.cutAt >= maxBatchSpacing)
+	if m.storage.queue.IsWriting() {
+		return false
+	}
+	head := m.rotation.Head()
+	return now-m.cutAt >= maxBatchSpacing ||
+		head.Sequence < m.rotation.Committed().Sequence+maxUncommittedCount && m.log.CountUnacknowledged(now, head) < maxUnacknowledgedCount
 }
 
 // cutEntries sequences the queued requests.

@@ -22,7 +22,7 @@ func newDevnetCommand() *cobra.Command {
 		RunE:  func(command *cobra.Command, _ []string) error { return command.Help() },
 	}
 	command.PersistentFlags().StringVar(&directory, "dir", devnet.DefaultDirectory, "`directory` of the devnet's chain, logs and devnet.json")
-	command.AddCommand(newDevnetUpCommand(&directory), newDevnetFaultCommand(&directory))
+	command.AddCommand(newDevnetUpCommand(&directory), newDevnetFaultCommand(&directory), newDevnetBundlesCommand(&directory))
 	return command
 }
 

@@ -52,13 +52,18 @@ func ReadTopology(path string) (*Topology, error) {
 
 // CreateDeployment creates a new chain and the bundles of all its nodes in directory, which must be empty or absent.
 func CreateDeployment(ctx context.Context, directory string, topology *Topology, rows []allocation.Row) (*Deployment, error) {
-	if entries, _ := os.ReadDir(directory); len(entries) > 0 {
-		return nil, fmt.Errorf("output directory %s is not empty", directory)
-	}
 	if err := refuseDevnetWallets(topology, rows); err != nil {
 		return nil, err
 	}
-	cluster, err := CreateCluster(ctx, directory, topology, Funding{Rows: rows})
+	return CreateTestDeployment(ctx, directory, topology, Funding{Rows: rows})
+}
+
+// CreateTestDeployment is CreateDeployment for a chain of test money, which may fund the devnet wallets.
+func CreateTestDeployment(ctx context.Context, directory string, topology *Topology, funding Funding) (*Deployment, error) {
+	if entries, _ := os.ReadDir(directory); len(entries) > 0 {
+		return nil, fmt.Errorf("output directory %s is not empty", directory)
+	}
+	cluster, err := CreateCluster(ctx, directory, topology, funding)
 	if err != nil {
 		return nil, err
 	}

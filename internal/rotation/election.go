@@ -29,6 +29,8 @@ type election struct {
 	takeover uint64
 	// mustReopenSolo is set if a final block replaced the chain of this solo leader.
 	mustReopenSolo bool
+	// yieldedAt is when the gate last returned gate.Yield.
+	yieldedAt monotime.Time
 
 	// peerAckAt is when a voter last showed that it follows this leader. confirmedAt is the local time
 	// at which this leader sent the status that the voter had seen by then. leasedAt is the same for a
@@ -133,10 +135,19 @@ func (m *Machine) givePromise(now monotime.Time, epoch uint64) {
 // propose asks for promises, for a new epoch if the current proposal can no longer get one.
 func (m *Machine) propose(now monotime.Time) {
 	e := &m.election
-	if e.proposal != 0 && m.findPeer(func(p *peer) bool { return m.isResponsiveVoter(now, p) && p.status.Promised > e.proposal }) == nil {
-		return
+	if e.proposal == 0 || m.isProposalObsolete(now) {
+		e.proposal, e.proposedAt, e.isHandover = m.getNextEpoch(m.index), now, false
 	}
-	e.proposal, e.proposedAt, e.isHandover = m.getNextEpoch(m.index), now, false
+}
+
+// isProposalObsolete reports whether a voter in reach is past the proposal, or none of them can grant it.
+func (m *Machine) isProposalObsolete(now monotime.Time) bool {
+	proposal := m.election.proposal
+	isPast := func(p *peer) bool { return m.isResponsiveVoter(now, p) && p.status.Promised > proposal }
+	canGrant := func(p *peer) bool {
+		return m.isResponsiveVoter(now, p) && (p.recoveredEpoch != proposal || p.status.Promise == proposal)
+	}
+	return m.findPeer(isPast) != nil || m.hasResponsiveVoter(now) && m.findPeer(canGrant) == nil
 }
 
 // withdrawProposal ends a candidacy. If the leader was only slow, the timeouts back off.
@@ -182,6 +193,12 @@ func (m *Machine) answerProposals(now monotime.Time) {
 // disk and the tree holds the greater of the two accepted tips.
 func (m *Machine) tryOpen(now monotime.Time) (Action, bool) {
 	e := &m.election
+	if now-e.proposedAt < m.timing.SoloTimeout && m.findPeer(func(p *peer) bool {
+		return m.isHeard(now, p) && p.status.Handover == e.proposal && m.tree.Lacks(p.status.Head)
+	}) != nil {
+		// The third producer's promise would do, but would abandon the last entries of the old leader.
+		return Action{}, false
+	}
 	for index := range m.peers {
 		p := &m.peers[index]
 		if e.proposal == 0 || !p.hasAnswered() || !p.status.Voter || p.status.Promise != e.proposal || p.status.Promised != e.proposal {
@@ -199,6 +216,9 @@ func (m *Machine) tryOpen(now monotime.Time) (Action, bool) {
 			best = m.tree.Final()
 		}
 		parent := SelectParent(m.tree, best, m.soloTips)
+		if extension := m.tree.Best(); parent == best && extension.Epoch == best.Epoch {
+			parent = extension
+		}
 		action := Action{Kind: ActionOpen, Parent: parent, Epoch: e.proposal}
 		action.Voided = m.tree.GetPath(m.tree.FindCommonAncestor(parent, best).Sequence, best)
 		reason := "handover"

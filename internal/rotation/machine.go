@@ -119,7 +119,7 @@ func New(now monotime.Time, options Options) *Machine {
 	m.schedule = schedule{seal: final, sealedAt: now, timedBlock: math.MaxUint64}
 	m.recovery.listenUntil = now + m.timing.Interval
 	if final.Block == 0 && options.State == (State{}) {
-		m.recovery.listenUntil = now + firstStartIntervalCount*m.timing.Interval
+		m.recovery.isNewChain, m.recovery.listenUntil = true, now+firstStartIntervalCount*m.timing.Interval
 	}
 	return m
 }

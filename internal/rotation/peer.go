@@ -8,9 +8,9 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/wire"
 )
 
-// clockOffsetCreep is added to a peer's least clock offset per status, so that a lasting change of
-// link delay or of clock rate stops counting as delay.
-const clockOffsetCreep = time.Millisecond
+// clockOffsetCreepDivisor divides the time between two statuses to give the most by which the least clock
+// offset rises. So a lasting change of link delay stops counting as delay, and a burst of old statuses does not.
+const clockOffsetCreepDivisor = 4
 
 // peer is what a producer knows about one other producer.
 type peer struct {
@@ -26,9 +26,13 @@ type peer struct {
 	// leastClockOffset is the local time minus the peer's clock for a status with no queueing delay.
 	leastClockOffset time.Duration
 	roundTrip        time.Duration
+	// arrivedAt is the arrival of the last status, admitted or not.
+	arrivedAt monotime.Time
 
 	// ownEpochAck is the peer's newest valid ack in the epoch that this producer opened last.
 	ownEpochAck chain.Position
+	// recoveredEpoch is an epoch to which recovery may have raised the peer's promise, and which it then cannot grant.
+	recoveredEpoch uint64
 	// seenPromise and seenAck outlive the peer's incarnation, to detect a rollback of its disk.
 	seenPromise uint64
 	seenAck     chain.Position
@@ -100,9 +104,8 @@ func (m *Machine) HandleStatus(now monotime.Time, sender uint8, status *wire.Pee
 	if !p.hasAnswered() || !status.Voter {
 		return
 	}
-	if !wasVoter && status.Promised == m.election.proposal && status.Promise != status.Promised {
-		// Recovery raised the peer's promise to the proposal, which it therefore cannot grant.
-		m.election.proposal = 0
+	if !wasVoter && status.Promise != status.Promised {
+		p.recoveredEpoch = status.Promised
 	}
 	if status.Ack.Epoch == m.current.ownTip.Epoch && !m.current.ownTip.IsZero() {
 		p.ownEpochAck = status.Ack
@@ -128,12 +131,16 @@ func (m *Machine) admitStatus(now monotime.Time, p *peer, status *wire.PeerStatu
 	if status.Clock <= p.status.Clock {
 		return false
 	}
-	p.leastClockOffset = min(p.leastClockOffset+clockOffsetCreep, clockOffset)
+	creep := min(now-p.arrivedAt, m.timing.StatusPeriod) / clockOffsetCreepDivisor
+	p.leastClockOffset, p.arrivedAt = min(p.leastClockOffset+creep, clockOffset), now
 	if roundTrip := now - monotime.Time(status.EchoClock); status.EchoToken == p.token && roundTrip < m.timing.MaxStatusDelay*2 {
+		// The status is no older than its echo, even if the peer's clock has stood still.
 		p.leastClockOffset, p.roundTrip = max(p.leastClockOffset, clockOffset-roundTrip), roundTrip
-		return true
 	}
-	return clockOffset-p.leastClockOffset < m.timing.MaxStatusDelay
+	if m.isHeard(now, p) {
+		return clockOffset-p.leastClockOffset < m.timing.MaxStatusDelay
+	}
+	return clockOffset-p.leastClockOffset < m.getTakeoverTimeout()
 }
 
 // SendStatuses sends each peer a status if its contents changed or StatusPeriod has passed.

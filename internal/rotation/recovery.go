@@ -15,6 +15,8 @@ type recovery struct {
 	isVoter bool
 	// listenUntil ends the wait for both peers after a start or a long pause.
 	listenUntil monotime.Time
+	// isNewChain is set during the first such wait of a chain, after which the first block is timed.
+	isNewChain bool
 	// resumedAt is the end of the last long pause. Statuses from before it say nothing about the present.
 	resumedAt monotime.Time
 	// target is a past value of the answers, kept so that catching up does not chase a moving tip.
@@ -36,6 +38,7 @@ func (m *Machine) isListening(now monotime.Time) bool {
 	}) == nil {
 		m.recovery.listenUntil = now
 	}
+	m.recovery.isNewChain = m.recovery.isNewChain && now < m.recovery.listenUntil
 	return now < m.recovery.listenUntil
 }
 

@@ -1,6 +1,7 @@
 package rotation
 
 import (
+	"slices"
 	"time"
 
 	"github.com/zamora-pay/zanzibar/internal/chain"
@@ -57,10 +58,14 @@ func (m *Machine) observePeerSchedules(now monotime.Time) {
 			continue
 		}
 		sealedAt := p.getStatusTime() - monotime.FromMicroseconds(p.status.SealAge)
-		if p.status.IsSealTimed && p.status.HeadSeal.Hash == m.schedule.seal.Hash {
+		switch s := &m.schedule; {
+		case p.status.IsSealTimed && p.status.HeadSeal.Hash == s.seal.Hash:
 			m.observeSealTime(sealedAt)
-		} else if !p.status.IsSealTimed && !m.schedule.isTimed {
-			m.schedule.sealedAt = min(m.schedule.sealedAt, max(sealedAt, now-m.timing.Interval))
+		case p.status.IsSealTimed && p.status.HeadSeal.Block > s.seal.Block && m.role == RoleFollower:
+			// This producer is behind, but the chain is not late.
+			s.sealedAt, s.isTimed = max(s.sealedAt, sealedAt), false
+		case !p.status.IsSealTimed && !s.isTimed:
+			s.sealedAt = min(s.sealedAt, max(sealedAt, now-m.timing.Interval))
 		}
 	}
 }
@@ -91,7 +96,7 @@ func (m *Machine) followHead(hasLiveLeader bool) {
 		m.head = best
 		if committed := m.tree.Get(m.committed.Hash); committed != nil && committed.Epoch == best.Epoch && committed.Count > 0 {
 			// A working quorum has issued preconfirmations, which an older solo chain must not void.
-			m.soloTips = nil
+			m.soloTips = slices.DeleteFunc(m.soloTips, func(tip *chain.Entry) bool { return !m.tree.Contains(tip, committed.Position()) })
 		}
 	} else {
 		m.head = SelectParent(m.tree, best, m.soloTips)

@@ -67,6 +67,9 @@ func (m *Machine) Step(now monotime.Time, diskLatency time.Duration, evidence *L
 	if !hasLiveLeader {
 		m.observeLogSchedules(evidence)
 	}
+	if m.recovery.isNewChain && !m.schedule.isTimed {
+		m.schedule.sealedAt = now
+	}
 	if isListening {
 		// The peers get their time to answer a proposal, which this producer has not made yet.
 		m.election.leaderSeenAt = max(m.election.leaderSeenAt, now-m.timing.TakeoverTimeout)
@@ -83,7 +86,7 @@ func (m *Machine) Step(now monotime.Time, diskLatency time.Duration, evidence *L
 	if m.role == RoleSolo {
 		return m.sealIfDue(now, evidence)
 	}
-	if m.isSoloDue(now) && m.evaluateGate(now, evidence) != gate.Yield {
+	if m.isSoloDue(now) && m.evaluateGate(now, evidence) != gate.Yield && !m.isYielding(now) {
 		return m.openSolo("no quorum in time")
 	}
 	return Action{}
@@ -145,8 +148,12 @@ func (m *Machine) observeLeaders(now monotime.Time) bool {
 	if p := m.findCandidate(now); p != nil {
 		e.leaderSeenAt = max(e.leaderSeenAt, p.heardAt)
 	}
+	if m.role == RoleSolo && now >= m.GetSealTime() {
+		// The seal comes first. Stepping back now would only pass the deadline and open again.
+		return false
+	}
 	if p := m.findSoloLeader(now); p != nil {
-		if m.role == RoleSolo && m.isSoloChainPreferred(p.index) && !m.isPastDeadline(now) {
+		if m.role == RoleSolo && m.isSoloChainPreferred(p.index) {
 			m.setRole(RoleFollower, "another solo chain is preferred")
 		}
 		// A solo leader that can vote is the candidate, because its open loses none of its blocks.
@@ -154,7 +161,7 @@ func (m *Machine) observeLeaders(now monotime.Time) bool {
 			e.proposal, e.leaderSeenAt, e.lastLeader, e.mustReopenSolo = 0, max(e.leaderSeenAt, p.heardAt), p.index, false
 		}
 	}
-	if m.isOwnDiskImpaired(now) && !m.isPastDeadline(now) {
+	if m.isOwnDiskImpaired(now) {
 		m.setRole(RoleFollower, "the disk is slow")
 		e.proposal, e.leaderSeenAt = 0, now
 	}
@@ -220,7 +227,12 @@ func (m *Machine) evaluateGate(now monotime.Time, evidence *LogEvidence) gate.Ve
 	verdict := gate.Evaluate(gate.Input{HasRecentPeerAck: m.hasRecentPeerAck(now), IsPastDeadline: m.isPastDeadline(now), View: view})
 	m.verdictCounts[verdict]++
 	if verdict == gate.Yield {
-		m.election.mustReopenSolo = false
+		m.election.mustReopenSolo, m.election.yieldedAt = false, now
 	}
 	return verdict
+}
+
+// isYielding bridges the moment of a handover between the other two producers, in which the log shows no leader.
+func (m *Machine) isYielding(now monotime.Time) bool {
+	return now-m.election.yieldedAt < m.timing.SoloTimeout && !m.isPastDeadline(now)
 }

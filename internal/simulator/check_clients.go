@@ -55,15 +55,8 @@ func (c *cluster) checkAnswer(f *follower, finished *call) {
 
 // isSafelyStored reports whether two producers have stored batch, or one has stored a seal after it.
 func (c *cluster) isSafelyStored(batch *entryRecord) bool {
-	if (batch.durableOn & c.producers).count() >= 2 {
-		return true
-	}
-	for _, record := range c.history.entries {
-		if record.Kind == chain.KindSeal && record.Block == batch.Block && record.durableOn&c.producers != 0 && c.history.isAncestor(batch.Position(), record.Position()) {
-			return true
-		}
-	}
-	return false
+	return (batch.durableOn&c.producers).count() >= 2 ||
+		c.history.hasSeal(batch, func(seal *entryRecord) bool { return seal.durableOn&c.producers != 0 })
 }
 
 // checkRecord compares what a gateway says about a payment with the ground truth.
@@ -171,11 +164,13 @@ func (c *cluster) isOutcomeDue(p *payment) bool {
 // checkOutcome is I6 at the end of a run, and compares each refusal with what happened afterwards.
 func (c *cluster) checkOutcome(p *payment) {
 	isAlwaysRefused := !slices.ContainsFunc(p.calls, func(made *call) bool { return !made.isRefused() })
-	isSealedInTime := slices.ContainsFunc(p.batches, func(batch *entryRecord) bool { return batch.writtenAt < p.acceptedAt+outcomeTimeout && batch.Solo })
+	isSealedInTime := func(batch *entryRecord) bool {
+		return c.history.hasSeal(batch, func(seal *entryRecord) bool { return seal.writtenAt < p.acceptedAt+outcomeTimeout })
+	}
 	switch {
 	case c.isOutcomeDue(p):
 		c.fail(CheckOutcome, "payment %s was accepted at %s, and is neither final nor rejected", p, p.acceptedAt)
-	case p.acceptedAt != 0 && p.resolvedAt > p.acceptedAt+outcomeTimeout && !isSealedInTime:
+	case p.acceptedAt != 0 && p.resolvedAt > p.acceptedAt+outcomeTimeout && !slices.ContainsFunc(p.batches, isSealedInTime):
 		c.fail(CheckOutcome, "payment %s was accepted at %s, and got its outcome at %s", p, p.acceptedAt, p.resolvedAt)
 	case p.isFinal() && p.isRejected:
 		c.fail(CheckAnswer, "payment %s is both final at %v and rejected", p, p.finalSlot)

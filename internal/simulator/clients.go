@@ -69,8 +69,8 @@ type clients struct {
 	wallets  []*wallet
 	payments []*payment
 	byHash   map[common.Hash]*payment
-	// finished holds the calls that got an answer, in the order of the answers.
-	finished  []*call
+	// avoided holds the nodes that get no payments.
+	avoided   nodeSet
 	isStopped bool
 	readCount int
 }
@@ -185,7 +185,7 @@ func (c *cluster) submitAnywhere(p *payment) {
 		goal = drawElement(c.random, chainview.GoalAccepted, chainview.GoalSealed, chainview.GoalConfirmed)
 		timeout = drawElement(c.random, 100*time.Millisecond, time.Second, 3*time.Second)
 	}
-	c.submit(c.drawNode(c.producers|c.gateways), goal, timeout, p)
+	c.submit(c.drawNode((c.producers|c.gateways)&^c.clients.avoided), goal, timeout, p)
 }
 
 // submit makes one call for each of payments, unless n does not accept connections.
@@ -225,7 +225,6 @@ func (c *cluster) finishCall(f *follower, made *call, record chainview.PaymentRe
 	}
 	made.endedAt, made.record, made.err = c.now, record, err
 	f.calls = slices.DeleteFunc(f.calls, func(other *call) bool { return other == made })
-	c.clients.finished = append(c.clients.finished, made)
 	if c.tracer.Output != nil {
 		c.trace("%s answers %s: %s %v, error %v", f.node, p, record.Status, record.Slot, err)
 	}

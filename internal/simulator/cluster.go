@@ -18,6 +18,8 @@ const (
 	monitorPeriod = 50 * time.Millisecond
 	// maxEventsPerMonitorPeriod is far above what any workload causes. More means a message loop.
 	maxEventsPerMonitorPeriod = 100_000
+	// maxOpensPerMonitorPeriod allows each producer a few changes of role. More means an election loop.
+	maxOpensPerMonitorPeriod = 12
 )
 
 // settings are the parameters of a cluster that hold for a whole run.
@@ -57,6 +59,7 @@ type cluster struct {
 	violation *Violation
 	// digest depends on the time and the order of all events.
 	digest, eventCount, monitoredEventCount uint64
+	monitoredOpenCount                      int
 }
 
 // newCluster returns a cluster whose nodes and clients have started.
@@ -93,16 +96,6 @@ func (c *cluster) getNode(id wire.NodeID) *node {
 	return c.nodes[[...]int{wire.RoleBroker: chain.ProducerCount, wire.RoleGateway: chain.ProducerCount + brokerCount}[id.Role]+int(id.Index)]
 }
 
-// runUntil runs events until isDone, which it polls every millisecond, a violation, or timeout. It returns isDone().
-func (c *cluster) runUntil(timeout time.Duration, isDone func() bool) bool {
-	for deadline := c.now + timeout; c.violation == nil && c.now < deadline; c.runFor(time.Millisecond) {
-		if isDone() {
-			return true
-		}
-	}
-	return isDone()
-}
-
 // runFor runs the events of the next duration, unless there is a violation.
 func (c *cluster) runFor(duration time.Duration) {
 	defer func() {
@@ -127,7 +120,7 @@ func (c *cluster) runFor(duration time.Duration) {
 }
 
 func (c *cluster) monitor() {
-	c.monitoredEventCount = c.eventCount
+	c.monitoredEventCount, c.monitoredOpenCount = c.eventCount, c.history.openCount+c.history.soloOpenCount
 	c.checkSealGap()
 	for n := range c.iterate(c.producers) {
 		n.updateSealDuty()

@@ -26,6 +26,8 @@ type entryRecord struct {
 // history is the ground truth of a run, as the disks and the links show it.
 type history struct {
 	entries map[common.Hash]*entryRecord
+	// seals lists the seals of all chains by block number.
+	seals map[uint64][]*entryRecord
 	// certified lists the batches that a certificate covers.
 	certified       []*entryRecord
 	lastCertificate *chain.Certificate
@@ -50,8 +52,8 @@ type history struct {
 func (c *cluster) initializeHistory(state *ledger.Ledger) {
 	seal := c.genesis.BuildSeal()
 	c.history = history{
-		entries: map[common.Hash]*entryRecord{seal.Hash: {Entry: seal}},
-		blocks:  []*chain.Block{{Entries: []*chain.Entry{seal}}}, finalAt: []time.Duration{0},
+		entries: map[common.Hash]*entryRecord{seal.Hash: {Entry: seal}}, seals: map[uint64][]*entryRecord{},
+		blocks: []*chain.Block{{Entries: []*chain.Entry{seal}}}, finalAt: []time.Duration{0},
 		genesisLedger: state, finalState: state.Clone(),
 	}
 }
@@ -69,6 +71,11 @@ func (h *history) getAncestor(tip chain.Position, sequence uint64) *entryRecord 
 
 func (h *history) isAncestor(ancestor, tip chain.Position) bool {
 	return ancestor.IsZero() || h.getAncestor(tip, ancestor.Sequence).Hash == ancestor.Hash
+}
+
+// hasSeal reports whether a seal that matches closes the block of batch, in any chain that contains it.
+func (h *history) hasSeal(batch *entryRecord, matches func(*entryRecord) bool) bool {
+	return slices.ContainsFunc(h.seals[batch.Block], func(seal *entryRecord) bool { return matches(seal) && h.isAncestor(batch.Position(), seal.Position()) })
 }
 
 // findDivergence returns the first entry of the chain of tip that the chain of other lacks, or nil.
@@ -139,10 +146,13 @@ func (c *cluster) recordEntry(entry *chain.Entry) {
 	if uint64(len(entry.Encoded)) > c.genesis.RecordByteLimit {
 		c.fail(CheckBounds, "%s has %d bytes, and the brokers' limit is %d", entry.Position(), len(entry.Encoded), c.genesis.RecordByteLimit)
 	}
+	if h.openCount+h.soloOpenCount-c.monitoredOpenCount > maxOpensPerMonitorPeriod {
+		c.fail(CheckBounds, "more than %d epochs in %s", maxOpensPerMonitorPeriod, monitorPeriod)
+	}
 	switch {
 	case entry.Kind == chain.KindSeal:
 		c.checkSealGap()
-		h.sealedAt = c.now
+		h.sealedAt, h.seals[entry.Block] = c.now, append(h.seals[entry.Block], record)
 	case entry.Kind == chain.KindOpen && entry.Solo:
 		h.soloOpenCount++
 	case entry.Kind == chain.KindOpen:

@@ -1,0 +1,45 @@
+package simulator
+
+import (
+	"bytes"
+	"context"
+	"runtime"
+	"testing"
+	"time"
+)
+
+func TestRandomSeeds(t *testing.T) {
+	const seedsPerCore, maxSeedCount = 250, 3000
+	seedCount := min(seedsPerCore*runtime.GOMAXPROCS(0), maxSeedCount)
+	if testing.Short() || isRaceEnabled {
+		seedCount /= 20
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	summary := RunSeeds(ctx, 1, uint64(seedCount), runtime.GOMAXPROCS(0), func(result Result) {
+		t.Errorf("seed %d: %v", result.Seed, result.Violation)
+		cancel()
+	})
+	t.Log(summary)
+	if counts := summary.Counts; !t.Failed() && seedCount >= seedsPerCore && min(counts.SoloEpochs, counts.Voids, counts.Rejections, counts.OldAnswers, counts.Reads) == 0 {
+		t.Errorf("the seeds left a part of the protocol unexercised: %+v", counts)
+	}
+}
+
+func TestSeedReproducesRun(t *testing.T) {
+	t.Parallel()
+	digests := map[uint64]bool{}
+	for seed := range uint64(16) {
+		var firstTrace, secondTrace bytes.Buffer
+		untraced := Run(seed, Tracer{})
+		first := Run(seed, Tracer{Output: &firstTrace, MessagesFrom: 2 * time.Second, MessagesUntil: 2100 * millisecond})
+		second := Run(seed, Tracer{Output: &secondTrace, MessagesFrom: 2 * time.Second, MessagesUntil: 2100 * millisecond})
+		if first != untraced || first != second || !bytes.Equal(firstTrace.Bytes(), secondTrace.Bytes()) {
+			t.Fatalf("seed %d gave different runs:\n%+v\n%+v\n%+v", seed, untraced, first, second)
+		}
+		if digests[first.Digest] {
+			t.Errorf("seed %d repeats the run of an earlier seed", seed)
+		}
+		digests[first.Digest] = true
+	}
+}

@@ -79,7 +79,13 @@ func (m *Machine) isBatchDue(now monotime.Time) bool {
 
 // cutEntries sequences the queued requests.
 func (m *Machine) cutEntries(now monotime.Time) {
+	head := m.rotation.Head()
+	replicated := head.Sequence - m.log.CountUnacknowledged(now, head)
+	if m.rotation.Role() == rotation.RoleLeader {
+		replicated = min(replicated, m.rotation.Committed().Sequence)
+	}
 	for range maxBatchesPerWrite {
+		m.sequencer.ObserveReplication(replicated)
 		batch, requests := m.sequencer.CutBatch(now)
 		if batch == nil {
 			break

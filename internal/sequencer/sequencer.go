@@ -5,6 +5,7 @@ package sequencer
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -48,8 +49,11 @@ type Sequencer struct {
 	chain   *execution.Chain
 	roots   RootBuilder
 
-	inbox   inbox
-	parking parking
+	inbox inbox
+	// largeSequence is the newest batch with a large payment, or 0. isLargeHeld is set until it is replicated.
+	largeSequence uint64
+	isLargeHeld   bool
+	parking       parking
 	// rejections holds requests whose RejectIf matched, and voids the void notices, until CutNotices.
 	rejections []*Request
 	voids      []chain.Notice
@@ -116,6 +120,13 @@ func (s *Sequencer) GetWakeTime(now monotime.Time) (monotime.Time, bool) {
 	return s.inbox.largeReadyAt, hasLarge && s.inbox.largeReadyAt > now
 }
 
+// ObserveReplication tells the leader's sequencer up to which sequence number its entries have been
+// replicated. Large payments then wait while an earlier batch of them is in flight, so that a slow
+// cluster gets them no faster than it can take them.
+func (s *Sequencer) ObserveReplication(sequence uint64) {
+	s.isLargeHeld = sequence < s.largeSequence && s.largeSequence <= s.chain.Head().Sequence
+}
+
 // CutBatch executes queued requests and returns the batch of those that were valid, or nil, with their
 // requests. The slice is valid until the next call. The batch is cut by encoded bytes, so it is never
 // larger than the brokers' record limit.
@@ -124,6 +135,9 @@ func (s *Sequencer) CutBatch(now monotime.Time) (*chain.Entry, []*Request) {
 	header := s.newHeader(chain.KindBatch)
 	batchBytes, gasUsed := chain.EntryOverheadBytes, header.GasUsed
 	fits := func(request *Request) bool {
+		if request.isLarge() && s.isLargeHeld {
+			return false
+		}
 		recordBytes := chain.GetBatchRecordBytes(request.Payment)
 		byteLimit, gasLimit := s.genesis.BlockByteLimit, s.genesis.BlockGasLimit
 		if request.isLarge() && s.block.byteCount > 0 {
@@ -152,6 +166,9 @@ func (s *Sequencer) CutBatch(now monotime.Time) (*chain.Entry, []*Request) {
 	if len(s.payments) > 0 {
 		batch = chain.NewBatch(header, s.payments, &s.block.accumulator, s.signer)
 		s.chain.Extend(batch)
+		if slices.ContainsFunc(s.sequenced, (*Request).isLarge) {
+			s.largeSequence = batch.Sequence
+		}
 		s.roots.Add(batch, s.chain.GetChanges(batch))
 	}
 	for index := firstRefusal; index < len(s.refused); index++ {

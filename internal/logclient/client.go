@@ -27,11 +27,14 @@ const (
 	progressBound = 250 * time.Millisecond
 	// closingRunLength is the number of consecutive proofs that close a gateway's breaker.
 	closingRunLength = 2
-	// readPeriod is the time between reads of an active gateway, searchPeriod that of every gateway while
-	// a replacement is sought, and followPeriod that of an active gateway while the producer needs the log.
-	readPeriod   = 80 * time.Millisecond
-	searchPeriod = 60 * time.Millisecond
-	followPeriod = 25 * time.Millisecond
+	// readPeriod is the time between reads of an active gateway, and followPeriod that while the producer
+	// needs the log. While a replacement is sought, searchPeriod is that of any other gateway that answers,
+	// and the last two are those of one that has not.
+	readPeriod               = 80 * time.Millisecond
+	searchPeriod             = 60 * time.Millisecond
+	followPeriod             = 25 * time.Millisecond
+	unansweredPeriod         = 150 * time.Millisecond
+	followerUnansweredPeriod = 600 * time.Millisecond
 	// surveyPeriod is the time between searches for a nearer gateway, each of which lasts surveyDuration.
 	surveyPeriod   = 10 * time.Second
 	surveyDuration = 200 * time.Millisecond
@@ -125,10 +128,17 @@ func (c *Client) Step(now monotime.Time, tip *chain.Entry, needsLog bool) {
 		switch {
 		case g.isActive && needsLog:
 			period = followPeriod
-		case isSearching || now-c.surveyAt < c.Genesis.Scale(surveyDuration):
-			period = searchPeriod
-		case !g.isActive:
+		case g.isActive:
+		case !isSearching && now-c.surveyAt >= c.Genesis.Scale(surveyDuration):
 			continue
+		case g.readAt > g.breaker.GetProgressTime():
+			// Each read costs every broker a signature. Slow brokers must not get more of them for being slow.
+			period = unansweredPeriod
+			if tip == nil && !needsLog {
+				period = followerUnansweredPeriod
+			}
+		default:
+			period = searchPeriod
 		}
 		if now-g.readAt >= c.Genesis.Scale(period) {
 			c.sendRead(now, g)

@@ -30,7 +30,7 @@ const (
 	reservedCoreCount = 2
 	// workerNiceness makes the kernel prefer every other thread. When the cores run out, it is the
 	// signature checks that fall behind and shed load, and not the seals or the payments already admitted.
-	workerNiceness = 12
+	workerNiceness = 10
 )
 
 // verifyJob is one Submit. It is delivered whole, so its payments keep their order.

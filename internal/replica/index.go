@@ -28,21 +28,23 @@ type localVoid struct {
 
 // paymentIndex locates the payments of the window and of the tail.
 type paymentIndex struct {
-	slots map[paymentKey]chain.Slot
+	slots slotTable
 	// displaced maps a reverted payment to the final height at the time.
 	displaced map[paymentKey]uint64
 	voids     map[paymentKey][]localVoid
 }
 
 func newPaymentIndex() paymentIndex {
-	return paymentIndex{slots: map[paymentKey]chain.Slot{}, displaced: map[paymentKey]uint64{}, voids: map[paymentKey][]localVoid{}}
+	return paymentIndex{displaced: map[paymentKey]uint64{}, voids: map[paymentKey][]localVoid{}}
 }
 
 func (p *paymentIndex) add(tree *entrytree.Tree, applied []*chain.Entry) {
 	for _, entry := range applied {
 		payments := entry.Payments()
 		for offset := range payments {
-			p.slots[getKey(&payments[offset].Hash)] = chain.Slot{Block: entry.Block, Index: entry.FirstIndex + uint32(offset)}
+			key := getKey(&payments[offset].Hash)
+			p.slots.put(key, chain.Slot{Block: entry.Block, Index: entry.FirstIndex + uint32(offset)})
+			delete(p.displaced, key)
 		}
 		if entry.Kind == chain.KindSeal {
 			if mark, isMarked := chain.GetVoidMark(entry.Seal().Header); isMarked {
@@ -52,11 +54,12 @@ func (p *paymentIndex) add(tree *entrytree.Tree, applied []*chain.Entry) {
 	}
 }
 
-// addVoids records the payments that a quorum leader sequenced at or after mark, and that the chain of seal lacks.
+// addVoids records the payments of the quorum chain at or after mark that the chain of seal lacks.
+// They include solo batches, which a quorum epoch in the same block may have preconfirmed.
 func (p *paymentIndex) addVoids(tree *entrytree.Tree, seal *chain.Entry, mark chain.VoidMark) {
 	best := tree.Best()
 	for _, entry := range tree.GetPath(tree.FindCommonAncestor(seal, best).Sequence, best) {
-		if entry.Solo || entry.Block != mark.Block || entry.FirstIndex < mark.Index {
+		if entry.Block != mark.Block || entry.FirstIndex < mark.Index {
 			continue
 		}
 		for index, payment := range chain.IteratePayments([]*chain.Entry{entry}) {
@@ -70,22 +73,13 @@ func (p *paymentIndex) addVoids(tree *entrytree.Tree, seal *chain.Entry, mark ch
 
 func (p *paymentIndex) remove(reverted []*chain.Entry, finalHeight uint64) {
 	for _, payment := range chain.IteratePayments(reverted) {
-		delete(p.slots, getKey(&payment.Hash))
+		p.slots.remove(getKey(&payment.Hash), reverted[0].Block)
 		p.displaced[getKey(&payment.Hash)] = finalHeight
 	}
 }
 
-func (p *paymentIndex) evict(block *chain.Block) {
-	for _, payment := range block.Payments() {
-		key := getKey(&payment.Hash)
-		delete(p.slots, key)
-		if len(p.displaced) > 0 {
-			delete(p.displaced, key)
-		}
-	}
-}
-
-func (p *paymentIndex) expire(finalHeight uint64) {
+func (p *paymentIndex) expire(firstBlock, finalHeight uint64) {
+	p.slots.expire(firstBlock)
 	maps.DeleteFunc(p.displaced, func(_ paymentKey, height uint64) bool { return height+displacedBlockCount < finalHeight })
 	maps.DeleteFunc(p.voids, func(_ paymentKey, voids []localVoid) bool {
 		return voids[len(voids)-1].seal.Block+displacedBlockCount < finalHeight

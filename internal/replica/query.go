@@ -31,8 +31,7 @@ func (r *Replica) GetCertificate(block uint64) *chain.Certificate { return r.cer
 
 // FindSlot returns the slot of a payment of the window or the tail.
 func (r *Replica) FindSlot(hash common.Hash) (chain.Slot, bool) {
-	slot, isFound := r.index.slots[getKey(&hash)]
-	return slot, isFound
+	return r.index.slots.get(getKey(&hash))
 }
 
 // GetStatusAt returns the status of the payment at a slot of the view. A preconfirmed payment shows as

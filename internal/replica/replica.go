@@ -199,11 +199,10 @@ func (r *Replica) finalize(seal *chain.Entry, update *Update) {
 	window := slices.Concat(r.window, blocks)
 	for ; len(window) > maxWindowBlockCount || len(window) > entrytree.RetainedFinalBlockCount && r.windowBytes > r.windowLimit; window = window[1:] {
 		r.windowBytes -= window[0].EstimateMemory()
-		r.index.evict(window[0])
 		delete(r.certificates, window[0].Number())
 	}
 	r.window = slices.Clone(window)
-	r.index.expire(seal.Block)
+	r.index.expire(r.window[0].Number(), seal.Block)
 	oldest := r.window[max(0, len(r.window)-maxStateBlockCount)].Entries[0].Sequence - 1
 	r.chain.Release(slices.Min(append([]uint64{oldest}, r.pins...)))
 }

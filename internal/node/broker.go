@@ -30,7 +30,7 @@ func (p *process) startBroker() error {
 		return err
 	}
 
-	loop := newEventLoop(p.clock)
+	loop := newEventLoop(p.clock, p.logger.With("loop", "broker"))
 	messages := newMailbox[envelope](loop, messageMailboxBytes)
 	mesh := p.newMesh(p.registry, func(from wire.Address, message wire.Message) {
 		if authenticator.Authenticate(from, message) {

@@ -78,7 +78,7 @@ type follower struct {
 }
 
 func newFollower(p *process) *follower {
-	loop := newEventLoop(p.clock)
+	loop := newEventLoop(p.clock, p.logger.With("loop", "gateway"))
 	f := &follower{
 		process: p, loop: loop, messages: newMailbox[envelope](loop, messageMailboxBytes),
 		submissions: newMailbox[[]*chainview.Submission](loop, submissionMailboxBytes),

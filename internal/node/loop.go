@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"log/slog"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -9,6 +10,9 @@ import (
 
 	"github.com/zamora-pay/zanzibar/internal/monotime"
 )
+
+// slowStepDuration is the length of a step that is logged, because it comes near the timeouts of the rotation.
+const slowStepDuration = 50 * time.Millisecond
 
 // clock is the process's monotonic clock. Its origin is random, so that a nonce or an echo of an earlier
 // process never passes for a recent reading of this one.
@@ -41,12 +45,13 @@ type eventLoop struct {
 	// step returns the latest time for the next step.
 	step    func() monotime.Time
 	clock   clock
+	logger  *slog.Logger
 	timer   *time.Timer
 	timerAt monotime.Time
 }
 
-func newEventLoop(source clock) *eventLoop {
-	l := &eventLoop{clock: source, wake: make(chan struct{}, 1)}
+func newEventLoop(source clock, logger *slog.Logger) *eventLoop {
+	l := &eventLoop{clock: source, logger: logger, wake: make(chan struct{}, 1)}
 	l.events = newMailbox[event](l, 1)
 	l.mutex.Lock()
 	return l
@@ -72,10 +77,14 @@ func (l *eventLoop) run(ctx context.Context, step func() monotime.Time) {
 
 func (l *eventLoop) stepAndUnlock() {
 	l.isDirty.Store(false)
+	startedAt := l.clock.now()
 	// An early timer costs one needless step, which is cheaper than a reset per step.
 	if wakeAt := l.step(); l.timerAt == 0 || wakeAt < l.timerAt {
 		l.timerAt = wakeAt
 		l.timer.Reset(wakeAt - l.clock.now())
+	}
+	if duration := l.clock.now() - startedAt; duration > slowStepDuration {
+		l.logger.Warn("slow step of an event loop", "duration", duration)
 	}
 	l.mutex.Unlock()
 	if l.isDirty.Load() {

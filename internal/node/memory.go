@@ -10,11 +10,13 @@ import (
 
 const (
 	// collectionPeriod is the time between garbage collections that the heap's headroom aims for.
-	collectionPeriod   = 8 * time.Second
-	minHeadroomBytes   = 32 << 20
-	maxHeadroomBytes   = 768 << 20
-	headroomPeriod     = 500 * time.Millisecond
-	minHeadroomPercent = 50
+	collectionPeriod = 8 * time.Second
+	minHeadroomBytes = 32 << 20
+	maxHeadroomBytes = 768 << 20
+	// maxHeadroomPerScannedByte keeps a heap of large buffers, which is cheap to collect, from growing.
+	maxHeadroomPerScannedByte = 2
+	headroomPeriod            = 500 * time.Millisecond
+	minHeadroomPercent        = 50
 )
 
 // paceCollector sizes the heap's headroom by the allocation rate until ctx ends, unless GOGC is set.
@@ -25,7 +27,7 @@ func paceCollector(ctx context.Context) {
 	if os.Getenv("GOGC") != "" {
 		return
 	}
-	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}}
+	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/heap:bytes"}}
 	ticker := time.NewTicker(headroomPeriod)
 	defer ticker.Stop()
 	metrics.Read(samples)
@@ -42,7 +44,8 @@ func paceCollector(ctx context.Context) {
 		headroom = (7*headroom + latest) / 8
 		// The runtime's least heap goal is 4 MiB times the percentage, which a smaller live heap must not inflate.
 		live := max(samples[1].Value.Uint64(), 4<<20)
-		expected := max(100*min(max(headroom, minHeadroomBytes), maxHeadroomBytes)/live, minHeadroomPercent)
+		limit := min(maxHeadroomPerScannedByte*samples[2].Value.Uint64(), maxHeadroomBytes)
+		expected := max(100*max(min(headroom, limit), minHeadroomBytes)/live, minHeadroomPercent)
 		// Setting the percentage stops the world, so small changes are skipped.
 		if 3*expected > 4*percent || 4*expected < 3*percent {
 			percent = expected

@@ -52,7 +52,7 @@ type sealer struct {
 }
 
 func (p *process) startProducer() error {
-	loop := newEventLoop(p.clock)
+	loop := newEventLoop(p.clock, p.logger.With("loop", "sealer"))
 	s := &sealer{
 		process: p, follower: newFollower(p), loop: loop,
 		peers: newMailbox[envelope](loop, messageMailboxBytes), log: newMailbox[envelope](loop, controlMailboxBytes),

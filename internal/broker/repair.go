@@ -34,8 +34,9 @@ type repair struct {
 	// gaps holds at most one gap per block, in ascending order.
 	gaps    []gap
 	fetcher entrytree.Fetcher
-	// peer is the index of the broker to ask. It changes after each failure.
-	peer int
+	// peerOffset selects the broker that last helped, and requestedOffset the one that was last asked.
+	// Each failure for a gap moves that gap on to the next broker.
+	peerOffset, requestedOffset int
 	// requestedBlock is the block of the request without an answer, or 0.
 	requestedBlock uint64
 
@@ -60,7 +61,6 @@ func (r *repair) recordFailure() {
 		r.gaps[index].failureCount++
 	}
 	r.requestedBlock = 0
-	r.peer++
 }
 
 func (m *Machine) stepRepair(now monotime.Time) {
@@ -76,18 +76,25 @@ func (m *Machine) stepRepair(now monotime.Time) {
 	if r.requestedBlock != 0 {
 		r.recordFailure()
 	}
-	for _, known := range slices.Backward(r.gaps) {
-		if now < known.repairAt {
-			continue
-		}
-		if r.peer%brokerCount == int(m.Index) {
-			r.peer++
-		}
-		r.requestedBlock = known.target.Block
-		request := r.fetcher.NewRequest(now, m.Genesis.Scale(repairTimeout), m.tree, known.target, m.tree.GetNewestInBlock(known.target.Block))
-		m.Environment.Send(wire.Address{Node: wire.Broker(uint8(r.peer % brokerCount)), Lane: wire.LanePeer}, request)
+	next := r.findNext(now)
+	if next == nil || brokerCount == 1 {
 		return
 	}
+	r.requestedBlock, r.requestedOffset = next.target.Block, (r.peerOffset+next.failureCount)%(brokerCount-1)
+	peer := wire.Broker(uint8((int(m.Index) + 1 + r.requestedOffset) % brokerCount))
+	request := r.fetcher.NewRequest(now, m.Genesis.Scale(repairTimeout), m.tree, next.target, m.tree.GetNewestInBlock(next.target.Block))
+	m.Environment.Send(wire.Address{Node: peer, Lane: wire.LanePeer}, request)
+}
+
+// findNext returns the newest due gap among those with the fewest failures, or nil. So a gap that no
+// broker can fill does not starve the others.
+func (r *repair) findNext(now monotime.Time) (next *gap) {
+	for index := range r.gaps {
+		if known := &r.gaps[index]; now >= known.repairAt && (next == nil || known.failureCount <= next.failureCount) {
+			next = known
+		}
+	}
+	return next
 }
 
 func (m *Machine) handleFetchResult(now monotime.Time, result *wire.FetchResult) {
@@ -101,8 +108,12 @@ func (m *Machine) handleFetchResult(now monotime.Time, result *wire.FetchResult)
 	}
 	if m.counters.EntryCount == entryCount {
 		r.recordFailure()
+		return
 	}
-	r.requestedBlock = 0
+	if index, isKnown := r.find(r.requestedBlock); isKnown {
+		r.gaps[index].failureCount = 0
+	}
+	r.requestedBlock, r.peerOffset = 0, r.requestedOffset
 }
 
 // stepRecovery ends the recovery once the broker holds the tips of enough other brokers to include one

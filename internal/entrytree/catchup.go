@@ -3,6 +3,7 @@ package entrytree
 import (
 	"time"
 
+	"github.com/zamora-pay/zanzibar/internal/chain"
 	"github.com/zamora-pay/zanzibar/internal/monotime"
 )
 
@@ -12,6 +13,8 @@ const (
 	// maxFetchLagBlocks is the lag beyond which a node asks the archive, as its peers may have pruned the next block.
 	maxFetchLagBlocks = RetainedFinalBlockCount - 2
 	blockRetryDelay   = 100 * time.Millisecond
+	// maxFetchWait is the wait for a nearer final block. A peer that has restarted holds it only in its archive.
+	maxFetchWait = 200 * time.Millisecond
 )
 
 // BlockSource is the producers' archive as a state machine sees it.
@@ -21,16 +24,22 @@ type BlockSource interface {
 	RequestBlock(number uint64)
 }
 
-// CatchUp downloads final blocks, one at a time, while a node is too far behind to fetch entries.
+// CatchUp downloads final blocks, one at a time, while a node cannot fetch their entries.
 type CatchUp struct {
 	Source    BlockSource
 	isPending bool
 	nextAt    monotime.Time
+	// progressAt is the last time at which the tree held the newest known final block, or got a new best.
+	progressAt monotime.Time
+	best       *chain.Entry
 }
 
-// Step requests the block after the tree's final seal if knownHeight, a final height, is far ahead.
+// Step requests the block after the tree's final seal if knownHeight, a final height, is far ahead or fetching has stalled.
 func (c *CatchUp) Step(now monotime.Time, tree *Tree, knownHeight uint64) {
-	if !c.isPending && now >= c.nextAt && knownHeight > tree.final.Block+maxFetchLagBlocks {
+	if knownHeight <= tree.final.Block || c.best != tree.best {
+		c.progressAt, c.best = now, tree.best
+	}
+	if !c.isPending && now >= c.nextAt && (knownHeight > tree.final.Block+maxFetchLagBlocks || now-c.progressAt > maxFetchWait) {
 		c.isPending = true
 		c.Source.RequestBlock(tree.final.Block + 1)
 	}

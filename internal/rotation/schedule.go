@@ -19,6 +19,8 @@ type schedule struct {
 	isTimed bool
 	// timedBlock is the block that sealedAt belongs to, or math.MaxUint64 after a start.
 	timedBlock uint64
+	// laterSealAt is the time of a later seal that a peer has reported. A producer that is behind is not late.
+	laterSealAt monotime.Time
 }
 
 func (s *schedule) setSeal(seal *chain.Entry) {
@@ -62,8 +64,7 @@ func (m *Machine) observePeerSchedules(now monotime.Time) {
 		case p.status.IsSealTimed && p.status.HeadSeal.Hash == s.seal.Hash:
 			m.observeSealTime(sealedAt)
 		case p.status.IsSealTimed && p.status.HeadSeal.Block > s.seal.Block && m.role == RoleFollower:
-			// This producer is behind, but the chain is not late.
-			s.sealedAt, s.isTimed = max(s.sealedAt, sealedAt), false
+			s.laterSealAt = max(s.laterSealAt, sealedAt)
 		case !p.status.IsSealTimed && !s.isTimed:
 			s.sealedAt = min(s.sealedAt, max(sealedAt, now-m.timing.Interval))
 		}
@@ -109,13 +110,22 @@ func (m *Machine) isOnSchedule(sealAge time.Duration) bool {
 	return sealAge < m.timing.Interval+m.timing.MaxSealLateness
 }
 
+// getLateness returns for how long no producer is known to have written a seal that was due.
+func (m *Machine) getLateness(now monotime.Time) time.Duration {
+	return now - max(m.schedule.sealedAt, m.schedule.laterSealAt) - m.timing.Interval
+}
+
 func (m *Machine) isPastDeadline(now monotime.Time) bool {
-	return now-m.GetSealTime() >= m.timing.SealDeadline+time.Duration(m.getOrder())*m.timing.DeadlineStagger
+	return m.getLateness(now) >= m.timing.SealDeadline+time.Duration(m.getOrder())*m.timing.DeadlineStagger
 }
 
 // getOrder returns the number of producers that have the right to replace the leader before this one.
 // The order starts at the owner of the open block's turn, and the last leader comes last.
 func (m *Machine) getOrder() int {
+	if m.role != RoleFollower {
+		// A producer that opened at its deadline must still be past it when it seals.
+		return 0
+	}
 	if m.election.lastLeader == m.index {
 		return chain.ProducerCount - 1
 	}

@@ -198,7 +198,7 @@ func (m *Machine) isSoloDue(now monotime.Time) bool {
 		return false
 	case e.mustReopenSolo:
 		return true
-	case e.proposal != 0 && now-e.proposedAt >= m.timing.SoloTimeout && now-m.GetSealTime() >= m.timing.MaxSealLateness:
+	case e.proposal != 0 && now-e.proposedAt >= m.timing.SoloTimeout && m.getLateness(now) >= m.timing.MaxSealLateness:
 		return true
 	default:
 		return now >= m.getTakeoverTime()+m.timing.SoloTimeout && !m.hasResponsiveVoter(now)

@@ -44,7 +44,7 @@ func (s *Sequencer) queueVoids(voided []*chain.Entry) {
 	for _, entry := range voided {
 		for index, payment := range chain.IteratePayments([]*chain.Entry{entry}) {
 			slot := chain.Slot{Block: entry.Block, Index: index}
-			if current := chain.FindPayment(s.chain.Tail(), slot); !entry.Solo && (current == nil || current.Hash != payment.Hash) {
+			if current := chain.FindPayment(s.chain.Tail(), slot); current == nil || current.Hash != payment.Hash {
 				s.voids = append(s.voids, chain.Notice{Hash: payment.Hash, Voided: slot})
 			}
 		}

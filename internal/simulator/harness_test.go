@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 )
 
 // traceVariable names the environment variable that makes the scenarios print their traces.
+// A value such as "2s-2.1s" adds the messages of that time.
 const traceVariable = "ZANZIBAR_TRACE"
 
 const millisecond = time.Millisecond
@@ -43,6 +45,10 @@ func startScenario(t *testing.T, seed uint64, adjust func(*settings)) scenario {
 	var tracer Tracer
 	if os.Getenv(traceVariable) != "" {
 		tracer.Output = t.Output()
+		if from, until, isRange := strings.Cut(os.Getenv(traceVariable), "-"); isRange {
+			tracer.MessagesFrom, _ = time.ParseDuration(from)
+			tracer.MessagesUntil, _ = time.ParseDuration(until)
+		}
 		fmt.Fprintf(tracer.Output, "scenario seed %d\n", seed)
 	}
 	return scenario{newCluster(rand.New(rand.NewPCG(seed, 0)), parameters, tracer), t}

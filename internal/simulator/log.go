@@ -16,7 +16,7 @@ const brokerRetentionBytes = 256 << 10
 func (n *node) startBroker() {
 	c := n.cluster
 	machine := broker.New(broker.Options{
-		Genesis: c.genesis, Index: uint8(n.id.Index), Signer: chain.NullSigner{}, Environment: n, Logger: n.logger,
+		Genesis: c.genesis, Index: uint8(n.id.Index), Signer: fakeSigner{}, Environment: n, Logger: n.logger,
 		RecordByteLimit: int(c.genesis.RecordByteLimit), RetentionBytes: brokerRetentionBytes, Entries: slices.Clone(n.disk.entries),
 	})
 	n.broker = machine

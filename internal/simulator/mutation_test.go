@@ -72,7 +72,7 @@ var mutations = []mutation{
 	{
 		name:    "a solo chain without a void mark wins",
 		patches: []patch{{"rotation/parent.go", "divergence.Kind == chain.KindOpen && divergence.Solo", "divergence != nil"}},
-		test:    "TestUnmarkedDivergenceDoesNotWin", check: CheckPosition,
+		test:    "TestUnmarkedDivergenceDoesNotWin", check: CheckLinearizability,
 	},
 	{
 		name:    "a commit does not wait for the leader's disk",

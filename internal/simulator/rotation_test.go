@@ -24,17 +24,12 @@ func (s scenario) isolate(n *node) (heal func()) {
 	return s.cut(n.toSet(), s.producers|s.gateways, false)
 }
 
-// finalizeWithout finalizes a block that absent does not get, and stops the log and the gateways, which witnessed it.
+// finalizeWithout finalizes a block while absent is down, and stops the log and the gateways, which witnessed it.
 func (s scenario) finalizeWithout(absent *node) (startLog func()) {
-	heal, height := s.isolate(absent), s.history.getFinalHeight()
-	resume := absent.pause()
+	absent.crash()
+	height := s.history.getFinalHeight()
 	s.waitUntil("a block is final", 2*time.Second, func() bool { return s.history.getFinalHeight() > height })
-	startLog = s.applyToEach(s.gateways|s.brokers, (*node).stop)
-	s.runAfter(0, func() {
-		heal()
-		resume()
-	})
-	return startLog
+	return s.applyToEach(s.gateways|s.brokers, (*node).stop)
 }
 
 func (s scenario) requireNoFinality(duration time.Duration) {
@@ -72,11 +67,11 @@ func TestCommitNeedsTheLeadersDisk(t *testing.T) {
 	heal := leader.hangDisk()
 	s.advance(20 * millisecond)
 	committed := s.history.committed
-	s.advanceToSeal(0)
+	s.advance(100 * millisecond)
 	if head := second.getProducerStatus().State.Accepted; !head.Outranks(committed) || !s.history.entries[head.Hash].durableOn.contains(third) {
 		t.Fatalf("the followers hold nothing after %s", committed)
 	}
-	if last := s.history.committed; last.Epoch == committed.Epoch && last != committed {
+	if last := s.history.committed; last != committed {
 		t.Errorf("%s was committed while the leader's disk hung", last)
 	}
 	heal()
@@ -102,6 +97,7 @@ func TestLostDiskDoesNotVoteOnOneAnswer(t *testing.T) {
 			startLog := s.finalizeWithout(third)
 			startLeader := leader.stop()
 			lose(second, old)
+			third.start()
 			second.start()
 			s.requireNoFinality(3 * time.Second)
 			if len(second.disk.entries) == 0 {

@@ -19,6 +19,11 @@ const (
 	snapshotPercent = 25
 )
 
+// fakeSigner returns a constant signature, which the state machines can tell from an absent one.
+type fakeSigner struct{}
+
+func (fakeSigner) Sign(chain.Domain, []byte) chain.Signature { return chain.Signature{1} }
+
 // sealer is the shell and the environment of a producer.Machine.
 type sealer struct {
 	*node
@@ -42,7 +47,7 @@ func (n *node) startProducer() {
 	n.beginVoteRecord()
 	var err error
 	s.machine, err = producer.New(n.readClock(), producer.Options{
-		Genesis: c.genesis, Index: uint8(n.id.Index), Signer: chain.NullSigner{}, Environment: s, Roots: commitment.NewBuilder(),
+		Genesis: c.genesis, Index: uint8(n.id.Index), Signer: fakeSigner{}, Environment: s, Roots: commitment.NewBuilder(),
 		Random: rand.New(rand.NewPCG(c.random.Uint64(), 0)), Logger: n.logger, Ledger: state, Final: final,
 		Stored: producer.Stored{Entries: slices.Clone(d.entries), State: d.state, IsDamaged: d.isMarked, IsInitialized: d.isInitialized},
 	})

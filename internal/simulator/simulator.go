@@ -115,6 +115,9 @@ func Run(seed uint64, tracer Tracer) Result {
 	c.runFor(window + c.drawDuration(500*time.Millisecond, 3500*time.Millisecond))
 	if c.violation == nil {
 		plan.end()
+		if seed%8 >= 5 {
+			c.requireQuorumOfTwo()
+		}
 		c.finish()
 	}
 	h := &c.history
@@ -122,6 +125,27 @@ func Run(seed uint64, tracer Tracer) Result {
 		VirtualTime: c.now, Events: int(c.eventCount), FinalBlocks: int(h.getFinalHeight()), Payments: len(c.clients.payments), Reads: c.clients.readCount,
 		QuorumEpochs: h.openCount, SoloEpochs: h.soloOpenCount, Voids: h.voidCount, Rejections: h.rejectionCount, OldAnswers: h.replayCount,
 	}}
+}
+
+// requireQuorumOfTwo stops one producer as the faults end, and demands that the other two finalize a block
+// which every node then shows. A lost disk needs both peers for its recovery, so its producer is the one to stop.
+func (c *cluster) requireQuorumOfTwo() {
+	stopped, healedAt := c.drawNode(c.producers), c.now
+	for n := range c.iterate(c.producers) {
+		if n.disk.isLost || n.disk.decodeState().Marked {
+			stopped = n
+		}
+	}
+	start := stopped.stop()
+	c.require(CheckProgress, recoveryTimeout, func() string {
+		for n := range c.iterate((c.producers | c.gateways) &^ stopped.toSet()) {
+			if n.incarnation == nil || n.follower == nil || c.history.finalAt[n.follower.getFinalHeight()] < healedAt {
+				return fmt.Sprintf("%s has no new final block while only %s is down", n, stopped)
+			}
+		}
+		return ""
+	})
+	start()
 }
 
 // finish demands progress of a healed cluster, stops the load, and makes the checks that need the end of the run.

@@ -1,0 +1,83 @@
+package linkauth
+
+import (
+	"testing"
+
+	"github.com/zamora-pay/zanzibar/internal/chain"
+	"github.com/zamora-pay/zanzibar/internal/chainfixture"
+	"github.com/zamora-pay/zanzibar/internal/wire"
+)
+
+func TestGatewayCannotForge(t *testing.T) {
+	network := chainfixture.NewNetwork(1)
+	verifier, err := chain.NewVerifier(network.Genesis)
+	if err != nil {
+		t.Fatal(err)
+	}
+	producer, broker := network.Producers[0], network.Brokers[0]
+	newEntry := func(signer chain.Signer) *chain.Entry {
+		return chain.NewOpen(chain.NewChildHeader(network.Genesis.BuildSeal(), chain.KindOpen), signer)
+	}
+	newHeartbeat := func(signer chain.Signer, change func(*wire.Heartbeat)) *wire.Heartbeat {
+		heartbeat := &wire.Heartbeat{Counter: 1}
+		heartbeat.Signature = signer.Sign(chain.DomainHeartbeat, heartbeat.Statement())
+		change(heartbeat)
+		return heartbeat
+	}
+	newAck := func(signer chain.Signer, change func(*chain.BrokerAck)) *wire.AppendAck {
+		ack := chain.BrokerAck{Prefix: newEntry(producer).Prefix()}
+		ack.Signature = signer.Sign(chain.DomainBrokerAck, ack.Prefix.Statement())
+		change(&ack)
+		return &wire.AppendAck{Ack: ack}
+	}
+	newView := func(nonce uint64) *wire.LogView {
+		view := &wire.LogView{Nonce: 1}
+		view.Signature, view.Nonce = broker.Sign(chain.DomainLogView, view.Statement()), nonce
+		return view
+	}
+	keepHeartbeat, keepAck := func(*wire.Heartbeat) {}, func(*chain.BrokerAck) {}
+	advanced := newHeartbeat(producer, func(heartbeat *wire.Heartbeat) { heartbeat.Final.Block++ })
+
+	// Each genuine message comes first, so that its cached signature is there for the forgery to reuse.
+	authenticators := map[wire.Role]*Authenticator{wire.RoleProducer: New(wire.RoleProducer, verifier), wire.RoleBroker: New(wire.RoleBroker, verifier)}
+	for _, test := range []struct {
+		name       string
+		receiver   wire.Role
+		lane       wire.Lane
+		message    wire.Message
+		isAccepted bool
+	}{
+		{"entry", wire.RoleBroker, wire.LaneLog, &wire.Append{Entry: newEntry(producer)}, true},
+		{"entry with another key", wire.RoleBroker, wire.LaneLog, &wire.Append{Entry: newEntry(network.Producers[1])}, false},
+		{"unsigned entry", wire.RoleBroker, wire.LaneLog, &wire.Append{Entry: newEntry(chain.NullSigner{})}, false},
+		{"entry pushed to a producer", wire.RoleProducer, wire.LaneLog, &wire.Append{Entry: newEntry(producer)}, false},
+		{"fetched entry", wire.RoleProducer, wire.LaneLog, &wire.FetchResult{Entries: []*chain.Entry{newEntry(producer)}}, true},
+		{"forged entry after a genuine one", wire.RoleProducer, wire.LaneClient, &wire.FetchResult{Entries: []*chain.Entry{newEntry(producer), newEntry(broker)}}, false},
+		{"heartbeat", wire.RoleBroker, wire.LaneLog, newHeartbeat(producer, keepHeartbeat), true},
+		{"changed heartbeat", wire.RoleBroker, wire.LaneLog, advanced, false},
+		{"heartbeat with a broker's key", wire.RoleBroker, wire.LaneLog, newHeartbeat(broker, keepHeartbeat), false},
+		{"heartbeat in a probe", wire.RoleProducer, wire.LaneClient, &wire.Probe{Heartbeat: newHeartbeat(producer, keepHeartbeat)}, true},
+		{"changed heartbeat in a probe", wire.RoleProducer, wire.LaneClient, &wire.Probe{Heartbeat: advanced}, false},
+		{"ack", wire.RoleProducer, wire.LaneLog, newAck(broker, keepAck), true},
+		{"ack for more payments", wire.RoleProducer, wire.LaneLog, newAck(broker, func(ack *chain.BrokerAck) { ack.Prefix.Position.Count++ }), false},
+		{"ack in another broker's name", wire.RoleProducer, wire.LaneLog, newAck(broker, func(ack *chain.BrokerAck) { ack.Broker = 1 }), false},
+		{"ack of an unknown broker", wire.RoleProducer, wire.LaneLog, newAck(broker, func(ack *chain.BrokerAck) { ack.Broker = 200 }), false},
+		{"ack with a producer's key", wire.RoleProducer, wire.LaneLog, newAck(producer, keepAck), false},
+		{"view", wire.RoleProducer, wire.LaneLog, newView(1), true},
+		{"old view with a new nonce", wire.RoleProducer, wire.LaneLog, newView(2), false},
+		{"status", wire.RoleProducer, wire.LaneLog, &wire.PeerStatus{Voter: true}, false},
+		{"status on the peers' lane", wire.RoleProducer, wire.LanePeer, &wire.PeerStatus{Voter: true}, false},
+		{"producer report", wire.RoleProducer, wire.LaneClient, &wire.ProducerReport{}, false},
+		{"broker report", wire.RoleBroker, wire.LaneClient, &wire.BrokerReport{}, false},
+		{"refusals", wire.RoleProducer, wire.LaneClient, &wire.Refusals{}, false},
+		{"payments", wire.RoleProducer, wire.LaneClient, &wire.Submit{}, true},
+	} {
+		from := wire.Address{Node: wire.Gateway(0), Lane: test.lane}
+		if isAccepted := authenticators[test.receiver].Authenticate(from, test.message); isAccepted != test.isAccepted {
+			t.Errorf("%s: Authenticate is %t, expected %t", test.name, isAccepted, test.isAccepted)
+		}
+	}
+	if !authenticators[wire.RoleProducer].Authenticate(wire.Address{Node: wire.Producer(1), Lane: wire.LanePeer}, &wire.PeerStatus{}) {
+		t.Error("a peer's status was refused")
+	}
+}

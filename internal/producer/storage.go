@@ -148,9 +148,10 @@ func (m *Machine) finalizeSeal(seal *chain.Entry) {
 	if !m.chain.Contains(seal.Position()) {
 		m.chain.MoveTo(m.tree, seal)
 	}
-	m.chain.Finalize(seal)
+	blocks, abandoned := m.chain.Finalize(seal), m.tree.Finalize(seal)
 	m.chain.Release(seal.Sequence)
-	m.resubmit(m.tree.Finalize(seal))
+	m.sequencer.HandleFinalized(blocks, abandoned)
+	m.resubmit(abandoned)
 	m.rotation.HandleFinalized()
 
 	// The embedded gateway fetches from this tree what it has not yet passed to the archive.

@@ -116,7 +116,7 @@ func (m *Machine) getLateness(now monotime.Time) time.Duration {
 }
 
 func (m *Machine) isPastDeadline(now monotime.Time) bool {
-	return m.getLateness(now) >= m.timing.SealDeadline+time.Duration(m.getOrder())*m.timing.DeadlineStagger
+	return m.getLateness(now) >= m.timing.SealDeadline+time.Duration(min(m.getOrder(), 1))*m.timing.DeadlineStagger
 }
 
 // getOrder returns the number of producers that have the right to replace the leader before this one.

@@ -26,7 +26,7 @@ type Timing struct {
 	ProvisionalDelay time.Duration
 	// MaxSealLateness is the lateness of its seal at which a leader stops being live.
 	MaxSealLateness time.Duration
-	// SealDeadline is the lateness at which any producer seals. Each later producer in order adds DeadlineStagger.
+	// SealDeadline is the lateness at which any producer seals. All but the first in order add DeadlineStagger.
 	SealDeadline    time.Duration
 	DeadlineStagger time.Duration
 	// MaxScheduleSlip is the lateness beyond which a seal restarts the schedule instead of shortening the next block.
@@ -41,7 +41,9 @@ type Timing struct {
 
 // NewTiming returns the timeouts for the chain's interval.
 func NewTiming(genesis *chain.Genesis) Timing {
-	scale := func(milliseconds time.Duration) time.Duration { return genesis.Scale(milliseconds * time.Millisecond) }
+	scale := func(milliseconds int) time.Duration {
+		return genesis.Scale(time.Duration(milliseconds) * time.Millisecond)
+	}
 	return Timing{
 		Interval: genesis.Interval(), StatusPeriod: scale(25), PeerAckTimeout: scale(100),
 		TakeoverTimeout: scale(150), TakeoverStagger: scale(75), MaxBackoff: scale(150), BackoffReset: scale(5000),

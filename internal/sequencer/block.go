@@ -36,19 +36,8 @@ func (s *Sequencer) Open(epoch uint64, isSolo bool, lastSeal *chain.Entry, voide
 		}
 		s.roots.Add(entry, s.chain.GetChanges(entry))
 	}
-	s.queueVoids(voided)
+	s.voids, s.areFinalVoidsQueued = appendVoids(s.voids, voided, s.chain.Tail()), false
 	return open
-}
-
-func (s *Sequencer) queueVoids(voided []*chain.Entry) {
-	for _, entry := range voided {
-		for index, payment := range chain.IteratePayments([]*chain.Entry{entry}) {
-			slot := chain.Slot{Block: entry.Block, Index: index}
-			if current := chain.FindPayment(s.chain.Tail(), slot); current == nil || current.Hash != payment.Hash {
-				s.voids = append(s.voids, chain.Notice{Hash: payment.Hash, Voided: slot})
-			}
-		}
-	}
 }
 
 // Seal returns the seal of the open block, and starts the next block.

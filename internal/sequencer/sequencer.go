@@ -59,6 +59,9 @@ type Sequencer struct {
 	voids      []chain.Notice
 	refused    []Refused
 	block      openBlock
+	// finalVoids is described at HandleFinalized.
+	finalVoids          []chain.Notice
+	areFinalVoidsQueued bool
 
 	// sequenced and payments are scratch space of CutBatch.
 	sequenced []*Request
@@ -227,6 +230,7 @@ func classifyRefusal(err error) (*ledger.RefusalError, wire.RefusalCode) {
 
 // CutNotices returns the next entry of pending voids and rejections, or nil.
 func (s *Sequencer) CutNotices() *chain.Entry {
+	s.queueFinalVoids()
 	voidCount := min(len(s.voids), chain.MaxNoticesPerEntry)
 	notices := s.voids[:voidCount:voidCount]
 	s.voids = s.voids[voidCount:]

@@ -100,14 +100,13 @@ func (c *cluster) checkCertifiedBatches() {
 			slot := chain.Slot{Block: batch.Block, Index: index}
 			if c.clients.byHash[content.Hash].finalSlot != slot {
 				c.checkVoid(batch, block, slot)
-				c.checkVoidIsReported(content, slot)
+				h.voids = append(h.voids, chain.Notice{Hash: content.Hash, Voided: slot})
 			}
 		}
 	}
 }
 
 func (c *cluster) checkVoid(batch *entryRecord, block *chain.Block, slot chain.Slot) {
-	c.history.voidCount++
 	open := c.history.findDivergence(block.SealEntry().Position(), batch.Position())
 	mark, isMarked := chain.GetVoidMark(block.SealEntry().Seal().Header)
 	author := c.nodes[open.Producer]

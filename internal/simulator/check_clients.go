@@ -2,6 +2,7 @@ package simulator
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -136,13 +137,16 @@ func (c *cluster) tryFinishRead(f *follower, now monotime.Time, read *barrierRea
 	return true
 }
 
-// checkVoidIsReported requires that every node lists slot among the voided slots of the payment.
-func (c *cluster) checkVoidIsReported(content *chain.Payment, slot chain.Slot) {
-	for n := range c.iterate(c.producers | c.gateways) {
-		if record, _ := n.follower.machine.Replica().GetPayment(content.Hash, false); !slices.Contains(record.Voided, slot) {
-			c.fail(CheckVoidReport, "%s does not report that payment %x lost its preconfirmed slot %v", n, content.Hash[:4], slot)
+// findUnreportedVoid describes a node that does not list a voided slot in its payment's record, or returns "".
+func (c *cluster) findUnreportedVoid() string {
+	for _, void := range c.history.voids {
+		for n := range c.iterate(c.producers | c.gateways) {
+			if record, _ := n.follower.machine.Replica().GetPayment(void.Hash, false); !slices.Contains(record.Voided, void.Voided) {
+				return fmt.Sprintf("%s does not report that payment %x lost its preconfirmed slot %v", n, void.Hash[:4], void.Voided)
+			}
 		}
 	}
+	return ""
 }
 
 // isOutcomeDue reports whether the payment was accepted and is neither final nor rejected. A payment

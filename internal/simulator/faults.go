@@ -166,7 +166,7 @@ func (n *node) impairDisk() (heal func()) {
 	if n.cluster.drawPercent(35) {
 		return n.hangDisk()
 	}
-	return n.slowDisk(drawElement[time.Duration](n.cluster.random, 20, 100, 200, 400, 900) * time.Millisecond)
+	return n.slowDisk(n.cluster.drawMilliseconds(20, 100, 200, 400, 900))
 }
 
 // impairLinks applies a random link fault, in one direction or in both.
@@ -183,10 +183,10 @@ func (c *cluster) impairLinks(first, second nodeSet) (heal func()) {
 	case 2:
 		impairment.lossPercent = drawElement(c.random, 1, 5, 30, 70)
 	case 3:
-		impairment.delay = drawElement[time.Duration](c.random, 20, 45, 70, 100, 120, 240, 600, 2000) * time.Millisecond
+		impairment.delay = c.drawMilliseconds(20, 45, 70, 100, 120, 240, 600, 2000)
 	default:
 		impairment.duplicatePercent, impairment.reorderPercent = drawElement(c.random, 0, 20), drawElement(c.random, 5, 50)
-		impairment.maxReorderDelay = drawElement[time.Duration](c.random, 5, 100, 1500) * time.Millisecond
+		impairment.maxReorderDelay = c.drawMilliseconds(5, 100, 1500)
 	}
 	return c.addLinkFault(fmt.Sprintf("loss %d%%, withholding %t, delay %s, reordering %d%% by %s", impairment.lossPercent,
 		impairment.isWithholding, impairment.delay, impairment.reorderPercent, impairment.maxReorderDelay), impairment)
@@ -237,7 +237,7 @@ func (p *faultPlan) inject(begin fault, duration time.Duration) {
 func (p *faultPlan) schedule(window time.Duration, choices []fault) {
 	c := p.cluster
 	inject := func() {
-		p.inject(drawElement(c.random, choices...), c.drawDuration(0, drawElement[time.Duration](c.random, 30, 400, 1500, 4000, 8000)*time.Millisecond))
+		p.inject(drawElement(c.random, choices...), c.drawDuration(0, c.drawMilliseconds(30, 400, 1500, 4000, 8000)))
 	}
 	c.runAfter(c.drawDuration(0, window), func() {
 		switch c.random.IntN(4) {

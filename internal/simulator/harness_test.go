@@ -54,6 +54,13 @@ func startScenario(t *testing.T, seed uint64, adjust func(*settings)) scenario {
 	return scenario{newCluster(rand.New(rand.NewPCG(seed, 0)), parameters, tracer), t}
 }
 
+func listMilliseconds(counts ...int) (durations []time.Duration) {
+	for _, count := range counts {
+		durations = append(durations, time.Duration(count)*millisecond)
+	}
+	return durations
+}
+
 func limitToLogFaults(parameters *settings) { parameters.maxSealGap = logFaultSealGap }
 
 func limitToSingleLoss(parameters *settings) { parameters.maxSealGap = singleLossSealGap }

@@ -31,6 +31,8 @@ type history struct {
 	// certified lists the batches that a certificate covers.
 	certified       []*entryRecord
 	lastCertificate *chain.Certificate
+	// voids lists the preconfirmations that the final chain does not honor.
+	voids []chain.Notice
 	// blocks is the final chain, from block 0, and finalAt the time at which each was first called final.
 	blocks  []*chain.Block
 	finalAt []time.Duration
@@ -46,7 +48,7 @@ type history struct {
 
 	sealedAt, worstSealGap time.Duration
 	// The counts show that a fault took effect.
-	openCount, soloOpenCount, replayCount, refusalCount, voidCount, rejectionCount int
+	openCount, soloOpenCount, replayCount, refusalCount, rejectionCount int
 }
 
 func (c *cluster) initializeHistory(state *ledger.Ledger) {

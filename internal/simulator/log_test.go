@@ -41,7 +41,7 @@ func TestLogOutage(t *testing.T) {
 				figures.record("preconfirmations back", s.waitForPreconfirmation(500*millisecond))
 				s.end()
 				s.requireFullBlocks(since, until)
-				if latencies := s.listLatencies(s.producers, since+600*millisecond, until-200*millisecond, chainview.StatusFinal); len(latencies) > 0 && duration > time.Second*2 && latencies[len(latencies)/2] > 1100*millisecond {
+				if latencies := s.listLatencies(s.producers, since+600*millisecond, until-200*millisecond, chainview.StatusFinal); duration > 2*time.Second && latencies[len(latencies)/2] > 1100*millisecond {
 					t.Errorf("the median call of the outage did not end with a final receipt at the next seal: %s", latencies[len(latencies)/2])
 				}
 				figures.record("seal gap", s.history.worstSealGap)
@@ -78,10 +78,10 @@ func TestLogFlaps(t *testing.T) {
 
 func TestLogDelay(t *testing.T) {
 	t.Parallel()
-	for _, delay := range []time.Duration{25, 45, 49, 55, 120, 124, 130, 245, 500, 1000, 2000} {
-		t.Run((delay * millisecond).String(), func(t *testing.T) {
+	for _, delay := range listMilliseconds(25, 45, 49, 55, 120, 124, 130, 245, 500, 1000, 2000) {
+		t.Run(delay.String(), func(t *testing.T) {
 			s := newScenario(t, 1, limitToLogFaults)
-			heal, since := s.addLinkFault("delay", linkFault{from: s.gateways, to: s.brokers, isTwoWay: true, delay: delay * millisecond}), s.now
+			heal, since := s.addLinkFault("delay", linkFault{from: s.gateways, to: s.brokers, isTwoWay: true, delay: delay}), s.now
 			s.advance(5 * time.Second)
 			heal()
 			until := s.now

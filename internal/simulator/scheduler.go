@@ -76,6 +76,11 @@ func (s *scheduler) drawDuration(low, high time.Duration) time.Duration {
 	return low + time.Duration(s.random.Int64N(int64(high-low)+1))
 }
 
+// drawMilliseconds returns one of counts, as a duration.
+func (s *scheduler) drawMilliseconds(counts ...int) time.Duration {
+	return time.Duration(drawElement(s.random, counts...)) * time.Millisecond
+}
+
 // drawPercent returns true with that probability.
 func (s *scheduler) drawPercent(percent int) bool { return percent > 0 && s.random.IntN(100) < percent }
 

@@ -123,7 +123,7 @@ func Run(seed uint64, tracer Tracer) Result {
 	h := &c.history
 	return Result{Seed: seed, Violation: c.violation, Digest: c.digest, WorstSealGap: h.worstSealGap, Counts: Counts{
 		VirtualTime: c.now, Events: int(c.eventCount), FinalBlocks: int(h.getFinalHeight()), Payments: len(c.clients.payments), Reads: c.clients.readCount,
-		QuorumEpochs: h.openCount, SoloEpochs: h.soloOpenCount, Voids: h.voidCount, Rejections: h.rejectionCount, OldAnswers: h.replayCount,
+		QuorumEpochs: h.openCount, SoloEpochs: h.soloOpenCount, Voids: len(h.voids), Rejections: h.rejectionCount, OldAnswers: h.replayCount,
 	}}
 }
 
@@ -160,6 +160,8 @@ func (c *cluster) finish() {
 		for _, p := range c.clients.payments {
 			c.checkOutcome(p)
 		}
+		// The public mark is there already. A notice whose leader stopped waits for the turn of a producer that held the batch.
+		c.require(CheckVoidReport, time.Duration(2*c.turnLength)*c.genesis.Interval(), c.findUnreportedVoid)
 	}
 }
 

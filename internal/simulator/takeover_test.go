@@ -10,18 +10,19 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/chain"
 	"github.com/zamora-pay/zanzibar/internal/chainview"
 	"github.com/zamora-pay/zanzibar/internal/rotation"
+	"github.com/zamora-pay/zanzibar/internal/wire"
 )
 
 // listInstants returns offsets from a seal: the whole block in steps of 50 ms, and the seal itself in steps of 0.5 ms.
 func listInstants() (offsets []time.Duration) {
-	step := time.Duration(1)
+	step := 1
 	if testing.Short() || isRaceEnabled {
 		step = 5
 	}
-	for offset := -475 * millisecond; offset < 500*millisecond; offset += step * 50 * millisecond {
+	for offset := -475 * millisecond; offset < 500*millisecond; offset += time.Duration(step) * 50 * millisecond {
 		offsets = append(offsets, offset)
 	}
-	for offset := -2 * millisecond; offset < 8*millisecond; offset += step * millisecond / 2 {
+	for offset := -2 * millisecond; offset < 8*millisecond; offset += time.Duration(step) * millisecond / 2 {
 		offsets = append(offsets, offset)
 	}
 	return offsets
@@ -198,10 +199,40 @@ func TestSurvivorVoidsWithTheLogDown(t *testing.T) {
 		start()
 		startBrokers()
 		s.end()
-		if s.history.voidCount == 0 || slices.ContainsFunc(voided, func(p *payment) bool { return !p.isFinal() }) {
-			t.Errorf("seed %d: %d voids, expected some, and all their payments to be final", seed, s.history.voidCount)
+		if len(s.history.voids) == 0 || slices.ContainsFunc(voided, func(p *payment) bool { return !p.isFinal() }) {
+			t.Errorf("seed %d: %d voids, expected some, and all their payments to be final", seed, len(s.history.voids))
 		}
 		figures.record("seal gap", s.history.worstSealGap)
+	}
+}
+
+// The leader whose open made a void final may stop before its notices are stored anywhere else.
+func TestVoidNoticesOutliveTheirLeader(t *testing.T) {
+	t.Parallel()
+	s := newScenario(t, 1, allowVoids)
+	survivor, _, start := s.strandSurvivor(s.gateways)
+	healLog := s.cut(survivor.toSet(), s.gateways, false)
+	s.advance(3 * time.Second)
+	healNotices := s.addLinkFault("drop notices", linkFault{from: survivor.toSet(), to: s.producers, lossPercent: 100, matches: func(message wire.Message) bool {
+		switch message := message.(type) {
+		case *wire.Append:
+			return message.Entry.Kind == chain.KindNotice
+		case *wire.FetchResult:
+			return slices.ContainsFunc(message.Entries, func(entry *chain.Entry) bool { return entry.Kind == chain.KindNotice })
+		default:
+			return false
+		}
+	}})
+	height := s.history.getFinalHeight()
+	start()
+	s.waitUntil("the solo blocks are final", time.Second, func() bool { return s.history.getFinalHeight() > height })
+	startSurvivor := survivor.stop()
+	healNotices()
+	healLog()
+	s.advance(2 * time.Second)
+	startSurvivor()
+	if s.end(); len(s.history.voids) == 0 {
+		t.Error("no preconfirmation was voided")
 	}
 }
 
@@ -302,8 +333,8 @@ func TestProducerReturnsBeforeItsTurn(t *testing.T) {
 		"restored": func(n *node) { n.rollBack(true) }, "rolled back": func(n *node) { n.rollBack(false) },
 	}
 	for name, lose := range losses {
-		for seed, lead := range []time.Duration{1, 3, 10, 30, 100, 400} {
-			t.Run(fmt.Sprintf("%s/%s", name, lead*millisecond), func(t *testing.T) {
+		for seed, lead := range listMilliseconds(1, 3, 10, 30, 100, 400) {
+			t.Run(fmt.Sprintf("%s/%s", name, lead), func(t *testing.T) {
 				s := newScenario(t, uint64(seed), func(parameters *settings) { parameters.maxSealGap, parameters.turnLength = logFaultSealGap, 1 })
 				next := s.nodes[s.genesis.GetTurnOwner(7)]
 				s.waitUntil("block 4 is final", 3*time.Second, func() bool { return s.history.getFinalHeight() == 4 })
@@ -313,7 +344,7 @@ func TestProducerReturnsBeforeItsTurn(t *testing.T) {
 				}
 				lose(next)
 				s.advance(time.Second)
-				s.advanceToSeal(-lead * millisecond)
+				s.advanceToSeal(-lead)
 				next.start()
 				since := s.now
 				s.advance(3 * time.Second)

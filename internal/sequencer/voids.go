@@ -1,0 +1,65 @@
+package sequencer
+
+import (
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/zamora-pay/zanzibar/internal/chain"
+)
+
+// appendVoids adds a notice for each payment of voided that kept, a run of consecutive entries, lacks at its slot.
+func appendVoids(notices []chain.Notice, voided, kept []*chain.Entry) []chain.Notice {
+	for _, entry := range voided {
+		for index, payment := range chain.IteratePayments([]*chain.Entry{entry}) {
+			slot := chain.Slot{Block: entry.Block, Index: index}
+			if current := chain.FindPayment(kept, slot); current == nil || current.Hash != payment.Hash {
+				notices = append(notices, chain.Notice{Hash: payment.Hash, Voided: slot})
+			}
+		}
+	}
+	return notices
+}
+
+// HandleFinalized records blocks that became final, and the entries that they abandoned, parents first.
+// The leader that adopts a void mark writes its notices, but may stop before they commit. So every
+// producer that held a voided batch keeps its notices until they are final, and writes them if it leads.
+func (s *Sequencer) HandleFinalized(blocks []*chain.Block, abandoned []*chain.Entry) {
+	for _, block := range blocks {
+		if mark, isMarked := chain.GetVoidMark(block.SealEntry().Seal().Header); isMarked {
+			s.finalVoids, s.areFinalVoidsQueued = appendVoids(s.finalVoids, listVoided(abandoned, mark), block.Entries), false
+		}
+	}
+	s.finalVoids = slices.DeleteFunc(s.finalVoids, func(notice chain.Notice) bool { return s.hasNotice(notice, s.chain.Final()) })
+}
+
+// listVoided returns the entries that mark covers and that can have been preconfirmed: those of a
+// quorum epoch, and their ancestors.
+func listVoided(abandoned []*chain.Entry, mark chain.VoidMark) (voided []*chain.Entry) {
+	hasQuorumChild := map[common.Hash]bool{}
+	for _, entry := range slices.Backward(abandoned) {
+		if entry.Block == mark.Block && entry.FirstIndex >= mark.Index && (!entry.Solo || hasQuorumChild[entry.Hash]) {
+			voided, hasQuorumChild[entry.Parent] = append(voided, entry), true
+		}
+	}
+	slices.Reverse(voided)
+	return voided
+}
+
+func (s *Sequencer) hasNotice(notice chain.Notice, after *chain.Entry) bool {
+	version, _ := s.chain.GetVersion(after.Position())
+	return slices.Contains(s.chain.Ledger().GetNotices(notice.Hash, version), notice)
+}
+
+// queueFinalVoids queues the notices of final voids that the leader's chain lacks.
+func (s *Sequencer) queueFinalVoids() {
+	if s.areFinalVoidsQueued {
+		return
+	}
+	s.areFinalVoidsQueued = true
+	for _, notice := range s.finalVoids {
+		if !s.hasNotice(notice, s.chain.Head()) {
+			s.voids = append(s.voids, notice)
+		}
+	}
+}

@@ -106,10 +106,11 @@ type tracker struct {
 	isConfirmDue     bool
 	wasPreconfirming bool
 	lookupCount      int
-	sendCount        int
-	abandoned        abandonedQueue
-	completions      []Completion
-	counters         Counters
+	// sentCounts holds the number of payments of stageSent for each next hop.
+	sentCounts  [chain.ProducerCount]int
+	abandoned   abandonedQueue
+	completions []Completion
+	counters    Counters
 }
 
 // TakeCompletions returns the calls that have finished. The result is valid until the next call of another method.
@@ -176,6 +177,9 @@ func (m *Machine) setStage(now monotime.Time, p *payment, next stage) {
 	if p.stage == next {
 		return
 	}
+	if p.stage == stageSent {
+		t.sentCounts[p.nextHop]--
+	}
 	p.stage, p.changedAt = next, now
 	switch next {
 	case stageQueued:
@@ -194,7 +198,9 @@ func (m *Machine) setStage(now monotime.Time, p *payment, next stage) {
 		if p.isAbandoned {
 			t.abandoned.openCount--
 		}
-	case stageSent, stageRetry:
+	case stageSent:
+		t.sentCounts[p.nextHop]++
+	case stageRetry:
 	}
 }
 

@@ -62,20 +62,22 @@ func (m *Machine) sendQueued(now monotime.Time) {
 	}
 }
 
-// selectVerifier returns the producer that checks the next signatures. Under heavy load the followers
-// take turns with the leader, which has other work too and so gets one share in five.
+// selectVerifier returns the producer that checks the next signatures. Under heavy load it is the one with
+// the fewest payments in flight, so a slow machine gets fewer. The leader has other work too, and counts double.
 func (m *Machine) selectVerifier(now monotime.Time, leader, nextHop uint8) uint8 {
 	view := m.replica.View()
 	rate := time.Duration(max(view.Final.Count, view.Head().Count)) * time.Second / m.genesis.Interval()
 	if rate < spreadPaymentsPerSecond || m.tracker.abandoned.openCount > 0 {
 		return nextHop
 	}
-	m.tracker.sendCount++
-	verifier := (leader + [...]uint8{1, 2, 1, 2, 0}[m.tracker.sendCount%5]) % chain.ProducerCount
-	if link := &m.upstream.producers[verifier]; now-link.heardAt < m.genesis.Scale(2*probePeriod) && link.leader == leader {
-		return verifier
+	verifier, leastCount := nextHop, 2*m.tracker.sentCounts[nextHop]
+	for index := range uint8(chain.ProducerCount) {
+		link, count := &m.upstream.producers[index], m.tracker.sentCounts[index]
+		if index != nextHop && count < leastCount && now-link.heardAt < m.genesis.Scale(2*probePeriod) && link.leader == leader {
+			verifier, leastCount = index, count
+		}
 	}
-	return nextHop
+	return verifier
 }
 
 // resendSubmitted queues again the unanswered payments that match. A duplicate is harmless: its nonce is used.

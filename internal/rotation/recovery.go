@@ -73,15 +73,19 @@ func (m *Machine) stepRecovery(now monotime.Time) {
 		if !p.hasAnswered() {
 			continue
 		}
+		latest.promised = max(latest.promised, p.status.HighestEpoch, p.status.SeenPromise)
+		if p.status.SeenPromise > m.current.Promised || p.status.SeenAck.Outranks(m.current.Accepted) {
+			m.current.Marked = true
+		}
+		if now-p.heardAt > m.timing.Interval && m.tree.Lacks(p.status.Accepted) {
+			// The peer fell silent before its tip was copied, so its answer counts as lost.
+			continue
+		}
 		answerCount++
 		if !p.status.Marked {
 			unmarkedCount++
 		}
-		latest.promised = max(latest.promised, p.status.HighestEpoch, p.status.SeenPromise)
 		latest.accepted = chain.MaxPosition(latest.accepted, p.status.Accepted)
-		if p.status.SeenPromise > m.current.Promised || p.status.SeenAck.Outranks(m.current.Accepted) {
-			m.current.Marked = true
-		}
 	}
 	isOneAnswerEnough := answerCount > 0 && !m.current.Marked && !m.isListening(now)
 	if unmarkedCount < len(m.peers) && !isOneAnswerEnough {

@@ -9,6 +9,9 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/wire"
 )
 
+// echoSlackPeriodCount is the number of status periods after its echo within which a status counts as prompt.
+const echoSlackPeriodCount = 3
+
 // schedule times the next seal from the newest seal in the chain of the head.
 type schedule struct {
 	seal *chain.Entry
@@ -42,9 +45,11 @@ func (m *Machine) GetSealAge(now monotime.Time) time.Duration { return now - m.s
 // GetSealTime returns when the next seal is due.
 func (m *Machine) GetSealTime() monotime.Time { return m.schedule.sealedAt + m.timing.Interval }
 
-func (m *Machine) observeSealTime(sealedAt monotime.Time) {
+// observeSealTime records a report of the time of the schedule's seal. The report may have been long in
+// transit, so it cannot postpone that time beyond limit.
+func (m *Machine) observeSealTime(sealedAt, limit monotime.Time) {
 	if s := &m.schedule; !s.isTimed {
-		s.sealedAt, s.isTimed, s.timedBlock = sealedAt, true, s.seal.Block
+		s.sealedAt, s.isTimed, s.timedBlock = min(sealedAt, limit), true, s.seal.Block
 	} else if m.role == RoleFollower {
 		// Each report is late by its time in transit, so the earliest is the best.
 		s.sealedAt = min(s.sealedAt, sealedAt)
@@ -59,20 +64,30 @@ func (m *Machine) observePeerSchedules(now monotime.Time) {
 		if !m.isHeard(now, p) || !p.hasAnswered() {
 			continue
 		}
-		sealedAt := p.getStatusTime() - monotime.FromMicroseconds(p.status.SealAge)
+		age := monotime.FromMicroseconds(p.status.SealAge)
+		sealedAt, limit := p.getStatusTime()-age, m.extrapolateSealTime()
+		if p.status.HearsReceiver {
+			// The status was sent soon after the one that it echoes, however slow the link is.
+			limit = monotime.Time(p.status.EchoClock) + echoSlackPeriodCount*m.timing.StatusPeriod - age
+		}
 		switch s := &m.schedule; {
 		case p.status.IsSealTimed && p.status.HeadSeal.Hash == s.seal.Hash:
-			m.observeSealTime(sealedAt)
+			m.observeSealTime(sealedAt, limit)
 		case p.status.IsSealTimed && p.status.HeadSeal.Block > s.seal.Block && m.role == RoleFollower:
-			s.laterSealAt = max(s.laterSealAt, sealedAt)
+			s.laterSealAt = max(s.laterSealAt, min(sealedAt, limit))
 		case !p.status.IsSealTimed && !s.isTimed:
 			s.sealedAt = min(s.sealedAt, max(sealedAt, now-m.timing.Interval))
 		}
 	}
 }
 
-// observeLogSchedules times the schedule from the log. A heartbeat may have been withheld on its way
-// to the brokers, so it can postpone the next seal by at most an interval for each new block.
+// extrapolateSealTime is the limit for a report of unknown delay: one interval for each new block.
+func (m *Machine) extrapolateSealTime() monotime.Time {
+	s := &m.schedule
+	return s.sealedAt + time.Duration(s.seal.Block-min(s.timedBlock, s.seal.Block))*m.timing.Interval + m.timing.MaxScheduleSlip
+}
+
+// observeLogSchedules times the schedule from the log. A heartbeat may have been withheld on its way to the brokers.
 func (m *Machine) observeLogSchedules(evidence *LogEvidence) {
 	s := &m.schedule
 	for producer, heartbeat := range evidence.Heartbeats {
@@ -80,8 +95,7 @@ func (m *Machine) observeLogSchedules(evidence *LogEvidence) {
 			continue
 		}
 		if tip := m.tree.Get(heartbeat.Tip.Hash); tip != nil && m.tree.GetLastSeal(tip) == s.seal {
-			limit := s.sealedAt + time.Duration(s.seal.Block-min(s.timedBlock, s.seal.Block))*m.timing.Interval + m.timing.MaxScheduleSlip
-			m.observeSealTime(min(limit, evidence.SentAt[producer]-monotime.FromMicroseconds(heartbeat.SealAge)))
+			m.observeSealTime(evidence.SentAt[producer]-monotime.FromMicroseconds(heartbeat.SealAge), m.extrapolateSealTime())
 		}
 	}
 }

@@ -1,0 +1,82 @@
+# The deterministic simulator
+
+## Problem
+
+The state machines had barely run, and the rotation model covers safety only: no timing, no gateway, no client.
+
+## Design
+
+- One goroutine, one PCG generator, one heap of events. Each event loop of `internal/node` is a `process` with a mailbox
+  and a timer. Messages are shared pointers; only `Submit` is copied, because the verifier fills it in.
+- The ground truth is taken at the edges, with no hook in the product: every entry when its author first sends it, and
+  every disk write when it completes. Checkers compare each ack, certificate, status and client answer with that.
+- The archive is a height per producer over the one final chain. A ledger for a restart is a replay from the genesis.
+- Payments are well-formed RLP with a serial number for a signature, which saves the cost of secp256k1.
+- Faults are functions that return their own undo, so the random plan and the scripted scenarios share them.
+- The documented limit (an unmarked rollback with no witness in reach) is detected at the moment that the producer would
+  trust one answer, and turned into a marked restore. Forbidding other faults during such a recovery would test less.
+- `Submit` and `Refusals` are never duplicated. The gateway counts refusals to know that no copy is in flight, so it
+  depends on that. `wire` used to allow it and now says so.
+
+Cost: about 47,000 events and 75 ms per seed on one AMD EPYC core, against a goal of 50 ms. The profile is flat (the
+largest items are RLP statements at 11% and allocation at 15%), so I left it.
+
+## Bugs
+
+A seed reproduces a run only on the same source, so each seed is for the commit before its fix.
+
+| Symptom | Found by | Cause | Fix |
+| --- | --- | --- | --- |
+| "Accepted" for a payment on one disk | seed 28, 130 of 5,000 | An abandoned batch, perhaps never committed, set the flag that answers clients | `wasApplied`: only the view proves acceptance |
+| "Nonce too high" or "too low" for a final payment; a refused payment became final | 973, 3460, 1034 | The verdict of a solo or stale leader was passed on | A verdict needs a live leader's barrier after it, and finality while a copy is unanswered. A solo verdict becomes "unavailable" |
+| Ack of an entry that is only in a snapshot | 53 | A leader's status made a voter accept the final seal | Accept only entries after it |
+| No seal for up to 10 s after a wipe | 683 | An empty disk took itself for a new chain | Only an unmarked one does |
+| Gap over 1.5 s with a slow disk | 693 | Stepping back for a faster peer outranked the deadline | The deadline comes first |
+| Three solo epochs after a common restart | 1270 | The takeover timers ran during the listening period | They start at its end |
+| Gaps over 1.5 s after restarts and healed cuts | 69, 620, 1756, 2035, then 621, 4934, 103123 | A seal was timed by its arrival, and later by reports that a link had withheld or delayed | A seal is timed by a producer that knows its time; the report is bounded by its echo, or by one interval per block |
+| A solo producer dropped its blocks | 5183 | A status 600 ms late passed for a live leader, which cleared all solo tips | A status that ends a silence must be prompt; tips that contain the committed entry stay |
+| Thousands of solo opens, no seal | 11750, 10507, 31331 | Opening changed the producer's order, which moved its deadline into the future, so it stepped back | A due seal comes first, and a leader has order 0 |
+| A voided preconfirmation had no notice | 13826 | Solo batches were skipped, but a quorum epoch in the same block can preconfirm them | They count |
+| Void notices lost for good | `TestVoidNoticesOutliveTheirLeader` | Only the leader of the open wrote them | Each holder keeps them until they are final |
+| No finality with one producer down | `TestLostDisk...`, then 32318 | A restarted peer has final blocks only in its archive, which was asked only from a lag of 3 | Also ask it when fetching stalls for 200 ms |
+| The same, in recovery | 111358 | The tip of a peer that answered and then died was awaited for ever | That answer counts as lost after one interval |
+| A handover dropped the old leader's seal | 30% loss scenario | The third producer's promise came first | Wait up to 100 ms for the old leader's head; extend `best` within its epoch (rule 3) |
+| A returning producer cost a handover 150 ms | `TestProducerReturnsBeforeItsTurn` | Its recovery cancelled the proposal that the other peer had granted | Cancel only if no voter can grant it |
+| A cut-off producer went solo at each handover of the others | `TestCutLeaderYieldsToTheLog` | The log shows no leader for a moment | A yield holds for 100 ms |
+| A producer that was behind went solo | 30% loss scenario | Its deadline counted from its own last seal | A later seal at a peer counts |
+| Restarted brokers stayed in recovery | `TestLogOutage`, brokers killed | The newest gap, which nobody could fill, starved the older one | Fewest failures first |
+| Block 1 was solo after a staggered first start | real processes | The deadline ran during the wait for the peers | The schedule starts after it |
+
+Two changes come from reading, with no failing seed: the read lease counts only a peer that takes the leader for live
+(another may promise at once), and a detected rollback marks the disk (a restart used to forget it). The last producer in
+order also got the second one's deadline, after a seed reached 1.477 s.
+
+## Checkers that were wrong
+
+- Linearizability demanded the newest committed *entry*. Seed 3690 legally replaced a committed `open` with no payment
+  after it. It now demands the newest batch, and accepts only a solo open as the excuse, where it used to accept any later epoch.
+- The 30 s bound took "in a solo batch" for "sealed". It missed a quorum batch under a solo seal, and passed a solo batch
+  with no seal. It now looks for the seal.
+- The void report was checked at the arbitrary instant at which a run ended. It now has two turns from that instant,
+  because a lost notice is written by the next leader that held the batch. The public mark is still checked at once.
+- The void scenario expected a per-payment report at every gateway with all brokers dead, including gateways that had
+  never received the batch. It now expects the mark at every gateway, and the report at the one that gave the preconfirmation.
+
+## Wrong guesses
+
+- `chain.NullSigner` looked harmless, but a gateway takes a zero signature for "unsigned" and never passed heartbeats to a
+  lone producer. The simulator signs with a constant.
+- Progress checked only on a fully healed cluster hid both bugs that stop finality with one producer down.
+- Bounding events per 50 ms did not bound the run time: a loop of solo opens made one seed run for minutes. Opens have their own bound.
+- Letting a peer's later seal move the *schedule* of a producer that is behind lost 3 blocks in 16 under loss, as a
+  successor without the seal waited a whole interval. It moves only the deadline.
+- The first test of voting from an empty disk did not catch its mutation: the peer remembered the lost acks. That peer now restarts too.
+
+## Known weaknesses
+
+- The seal gap is measured where seals are written. A producer that follows a leader only over a slow one-way path can
+  inherit that delay, 50 ms per block, and would then replace a dead leader late.
+- Per-payment void notices are lost if the leader that adopts the mark stops before they commit, and every other holder
+  restarts before its turn. The public mark remains.
+- With 30% of the messages between producers lost, a fetch can miss its 250 ms timeout twice, and a successor then seals
+  solo. That breaks no promise, but `TestDegradedQuorum` forbids it, so its loss case is sensitive to changes of timing.

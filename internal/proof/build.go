@@ -42,9 +42,6 @@ type cachedTree struct {
 	tree  tree
 }
 
-// NewCache returns an empty Cache.
-func NewCache() *Cache { return new(Cache) }
-
 // Build is the function Build, but hashes only the payments that earlier calls have not seen.
 func (c *Cache) Build(entries []*chain.Entry, certificate *chain.Certificate, index uint32) (*Preconfirmation, error) {
 	if certificate == nil || index >= certificate.Prefix.Position.Count {

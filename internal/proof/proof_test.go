@@ -47,7 +47,7 @@ func TestEveryIndexOfEveryPrefixVerifies(t *testing.T) {
 	entries := buildBlock(0, slices.Repeat([]int{1}, 34)...)
 	verifier, err := proof.NewVerifier(network.Genesis)
 	require.NoError(t, err)
-	cache := proof.NewCache()
+	cache := new(proof.Cache)
 	for count := 1; count < len(entries); count++ {
 		newest := entries[min(count+3, len(entries)-1)]
 		certificate := network.Certify(entries[count], newest, entries[count], newest)
@@ -173,7 +173,7 @@ func TestBuildRefuses(t *testing.T) {
 }
 
 func TestCacheServesCompetingVersionsOfOneBlock(t *testing.T) {
-	cache := proof.NewCache()
+	cache := new(proof.Cache)
 	var group sync.WaitGroup
 	for salt := range byte(4) {
 		entries := buildBlock(salt, 5, 10+int(salt))
@@ -213,7 +213,7 @@ func BenchmarkProof(b *testing.B) {
 		entries := buildBlock(0, slices.Repeat([]int{50}, paymentCount/50)...)
 		newest := entries[len(entries)-3:]
 		certificate := network.Certify(newest[0], newest[0], newest[1], newest[1])
-		cache := proof.NewCache()
+		cache := new(proof.Cache)
 		preconfirmation, err := cache.Build(entries, certificate, 1234)
 		require.NoError(b, err)
 		encoded, err := json.Marshal(preconfirmation)

@@ -7,7 +7,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
-	"runtime"
 	"strings"
 	"syscall"
 	"testing"
@@ -34,9 +33,6 @@ func isRunning(pid int) bool {
 }
 
 func TestNodesDieWithAKilledSupervisorAndTheChainResumes(t *testing.T) {
-	if runtime.GOOS != "linux" {
-		t.Skip("only Linux has a parent-death signal")
-	}
 	cluster := devnettest.Start(t, smallDevnet)
 	genesisHash := cluster.ReadGenesis().ComputeHash()
 	cluster.Fault("pause", "gateway-1")

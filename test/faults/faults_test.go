@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zamora-pay/zanzibar/internal/bench"
+	"github.com/zamora-pay/zanzibar/internal/bench/report"
 	"github.com/zamora-pay/zanzibar/internal/bench/scenario"
 	"github.com/zamora-pay/zanzibar/internal/devnet/devnettest"
 )
@@ -51,18 +52,29 @@ func acquireDevnetSlot(t *testing.T) {
 	t.Cleanup(func() { <-devnetSlots })
 }
 
-func buildWorkload(t *testing.T, selected *scenario.Scenario) bench.Workload {
+func buildWorkload(t *testing.T, selected *scenario.Scenario, isReduced bool) bench.Workload {
 	var workload bench.Workload
 	flags := pflag.NewFlagSet("workload", pflag.ContinueOnError)
 	workload.RegisterFlags(flags)
 	require.NoError(t, selected.ApplyWorkload(flags))
-	if isSmallMachine {
+	if isReduced {
 		workload.Rate = max(workload.Rate/smallMachineDivisor, min(workload.Rate, 1))
 		workload.ReadRate /= smallMachineDivisor
 		workload.ReaderCount = (workload.ReaderCount + smallMachineDivisor - 1) / smallMachineDivisor
 		workload.ProofRate /= smallMachineDivisor
 	}
 	return workload
+}
+
+func runScenario(t *testing.T, cluster *devnettest.Devnet, selected *scenario.Scenario, workload bench.Workload) *report.Report {
+	var log bytes.Buffer
+	_, summary, err := selected.Run(t.Context(), cluster.Directory, workload, bench.Options{Log: &log})
+	if summary != nil {
+		require.NoError(t, summary.WriteText(&log))
+	}
+	t.Log("\n" + log.String())
+	require.NoError(t, err)
+	return summary
 }
 
 func TestScenario(t *testing.T) {
@@ -78,13 +90,7 @@ func TestScenario(t *testing.T) {
 				selected.Outage.Duration = min(selected.Outage.Duration, maxOutage)
 			}
 			cluster := devnettest.Start(t, devnettest.Options{WalletCount: walletCount, HasLinkFaults: selected.NeedsLinkFaults()})
-			var log bytes.Buffer
-			_, summary, err := selected.Run(t.Context(), cluster.Directory, buildWorkload(t, selected), bench.Options{Log: &log})
-			if summary != nil {
-				require.NoError(t, summary.WriteText(&log))
-			}
-			t.Log("\n" + log.String())
-			require.NoError(t, err)
+			summary := runScenario(t, cluster, selected, buildWorkload(t, selected, isSmallMachine))
 			require.NoError(t, summary.Judge())
 			assert.Zero(t, summary.StrandedCount, "a healthy cluster must take every resent payment")
 			if selected.Name == "survivor-voids" {

@@ -5,7 +5,6 @@ import (
 	"flag"
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"testing"
 
@@ -25,15 +24,7 @@ type page struct {
 }
 
 func startBrowser(t *testing.T) *page {
-	var executable string
-	for _, name := range []string{"chromium", "chromium-browser", "google-chrome"} {
-		if path, err := exec.LookPath(name); err == nil && executable == "" {
-			executable = path
-		}
-	}
-	if executable == "" {
-		t.Skip("no chromium, chromium-browser or google-chrome is on PATH")
-	}
+	executable := devnettest.FindTool(t, "chromium", "chromium-browser", "google-chrome")
 	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(executable), chromedp.DisableGPU,
 		chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update", true), chromedp.WindowSize(1360, 1100))
 	if os.Geteuid() == 0 {

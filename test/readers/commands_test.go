@@ -163,9 +163,7 @@ func testTillAndPayroll(t *testing.T, cluster *devnettest.Devnet) {
 
 func testViemWallet(t *testing.T, cluster *devnettest.Devnet) {
 	const directory = "../../examples/wallet"
-	if _, err := exec.LookPath("npm"); err != nil {
-		t.Skip("npm is not installed")
-	}
+	devnettest.FindTool(t, "npm")
 	if _, err := os.Stat(filepath.Join(directory, "node_modules")); err != nil {
 		runProgram(t, directory, "npm", "ci", "--no-audit", "--no-fund")
 	}

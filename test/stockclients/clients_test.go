@@ -13,6 +13,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
+
+	"github.com/zamora-pay/zanzibar/internal/devnet/devnettest"
 )
 
 // clientRun tells a client what to test. Every client pays in a loop until stopPaying is closed. Then
@@ -97,9 +99,7 @@ func (c *cluster) runClients(t *testing.T, isLogDown bool, applyFault func()) {
 
 // buildScripts installs the locked packages and compiles the TypeScript, which also checks its types.
 func buildScripts(t *testing.T) {
-	if _, err := exec.LookPath("npm"); err != nil {
-		t.Skip("the stock clients need Node.js 20 or later, and npm")
-	}
+	devnettest.FindTool(t, "npm")
 	commands := [][]string{{"run", "build"}}
 	if exec.Command("npm", "ls").Run() != nil {
 		commands = [][]string{{"ci", "--ignore-scripts", "--no-audit"}, {"run", "build"}}

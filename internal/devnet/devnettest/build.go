@@ -22,25 +22,37 @@ const executableVariable = "ZANZIBAR_TEST_EXECUTABLE"
 // with the race detector if the test has it.
 func BuildExecutable(t testing.TB) string {
 	t.Helper()
+	return selectExecutable(t, false)
+}
+
+func selectExecutable(t testing.TB, hasRaceDetector bool) string {
+	t.Helper()
+	buildOnce := buildPlainOnce
+	if info, ok := debug.ReadBuildInfo(); hasRaceDetector || ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+		buildOnce = buildRaceOnce
+	}
+	if path := os.Getenv(executableVariable); path != "" && !hasRaceDetector {
+		return path
+	}
 	path, err := buildOnce()
 	require.NoError(t, err)
 	return path
 }
 
-var buildOnce = sync.OnceValues(func() (string, error) {
-	if path := os.Getenv(executableVariable); path != "" {
-		return path, nil
-	}
+var (
+	buildPlainOnce = sync.OnceValues(func() (string, error) { return buildProgram("test", "-race=false") })
+	buildRaceOnce  = sync.OnceValues(func() (string, error) { return buildProgram("test-race", "-race") })
+)
+
+// buildProgram writes the program to bin/outputDirectory in the module root.
+func buildProgram(outputDirectory, raceFlag string) (string, error) {
 	module, err := exec.Command("go", "env", "GOMOD").Output()
 	if err != nil {
 		return "", fmt.Errorf("find the module root: %w", err)
 	}
 	// The path is fixed, so no test has to delete it and an unchanged program is not linked again.
 	root := filepath.Dir(strings.TrimSpace(string(module)))
-	path, raceFlag := filepath.Join(root, "bin", "test", "zanzibar"), "-race=false"
-	if info, ok := debug.ReadBuildInfo(); ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
-		path, raceFlag = filepath.Join(root, "bin", "test-race", "zanzibar"), "-race"
-	}
+	path := filepath.Join(root, "bin", outputDirectory, "zanzibar")
 	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
 		return "", err
 	}
@@ -55,4 +67,4 @@ var buildOnce = sync.OnceValues(func() (string, error) {
 		return "", fmt.Errorf("go build: %w\n%s", err, output)
 	}
 	return path, nil
-})
+}

@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -26,9 +25,6 @@ import (
 const (
 	// DefaultWalletCount is the number of wallets of a devnet whose Options set none.
 	DefaultWalletCount = 10_000
-	// The port ranges lie below those that Linux gives to outgoing connections.
-	firstBasePort = 20_000
-	lastBasePort  = 31_000
 	// readyTimeout leaves room for the race detector on two cores.
 	readyTimeout     = 3 * time.Minute
 	pollInterval     = 20 * time.Millisecond
@@ -42,6 +38,8 @@ type Options struct {
 	GatewayCount int
 	// HasLinkFaults enables cut, delay, loss and freeze.
 	HasLinkFaults bool
+	// HasRaceDetector builds the nodes with -race even if the test is built without it.
+	HasRaceDetector bool
 	// Arguments are added to the command line of "devnet up", and override the fields above.
 	Arguments []string
 }
@@ -64,7 +62,7 @@ type Devnet struct {
 // of each log if the test has failed.
 func Start(t testing.TB, options Options) *Devnet {
 	t.Helper()
-	d := &Devnet{Directory: filepath.Join(t.TempDir(), "devnet"), Executable: BuildExecutable(t), BasePort: ReservePortRange(t), t: t}
+	d := &Devnet{Directory: filepath.Join(t.TempDir(), "devnet"), Executable: selectExecutable(t, options.HasRaceDetector), BasePort: ReservePortRange(t), t: t}
 	d.arguments = append([]string{
 		"devnet", "up", "--dir", d.Directory, "--base-port", strconv.Itoa(d.BasePort),
 		"--wallets", strconv.Itoa(cmp.Or(options.WalletCount, DefaultWalletCount)),
@@ -75,39 +73,6 @@ func Start(t testing.TB, options Options) *Devnet {
 	t.Cleanup(d.cleanUp)
 	d.Resume()
 	return d
-}
-
-// ReservePortRange returns a base port whose range is free, and keeps other tests off it until this one ends.
-func ReservePortRange(t testing.TB) int {
-	t.Helper()
-	listen := func(port int) (net.Listener, error) {
-		return net.Listen("tcp", net.JoinHostPort("127.0.0.1", strconv.Itoa(port)))
-	}
-	isFree := func(basePort int) bool {
-		for port := basePort; port < basePort+devnet.PortCount-1; port++ {
-			listener, err := listen(port)
-			if err != nil {
-				return false
-			}
-			listener.Close()
-		}
-		return true
-	}
-	for deadline := time.Now().Add(readyTimeout); time.Now().Before(deadline); time.Sleep(time.Second) {
-		for basePort := firstBasePort; basePort <= lastBasePort; basePort += devnet.PortCount {
-			lock, err := listen(basePort + devnet.PortCount - 1)
-			if err != nil {
-				continue
-			}
-			if isFree(basePort) {
-				t.Cleanup(func() { lock.Close() })
-				return basePort
-			}
-			lock.Close()
-		}
-	}
-	t.Fatalf("no range of %d ports from %d to %d is free", devnet.PortCount, firstBasePort, lastBasePort+devnet.PortCount-1)
-	return 0
 }
 
 func (d *Devnet) getSupervisorLogPath() string { return d.Directory + ".log" }
@@ -186,17 +151,6 @@ func (d *Devnet) Fault(arguments ...string) *devnet.FaultResult {
 	result, err := devnet.ApplyFault(d.t.Context(), d.Directory, arguments...)
 	require.NoError(d.t, err, "fault %v", arguments)
 	return result
-}
-
-// CountFrozenAnswers returns how many producer requests all gateways together have answered from a frozen window.
-func (d *Devnet) CountFrozenAnswers() (total uint64) {
-	d.t.Helper()
-	counts, err := devnet.CountFrozenAnswers(d.t.Context(), d.Directory)
-	require.NoError(d.t, err)
-	for _, count := range counts {
-		total += count
-	}
-	return total
 }
 
 // ReadManifest returns the current devnet.json.

@@ -26,11 +26,11 @@ const (
 	burstDuration       = time.Second
 	overloadDelay       = 25 * time.Millisecond
 	maxVerifyQueueBytes = 64 << 20
-	// reservedCoreCount is the number of cores that signature checks leave to the event loops.
-	reservedCoreCount = 2
 	// workerNiceness makes the kernel prefer every other thread. When the cores run out, it is the
 	// signature checks that fall behind and shed load, and not the seals or the payments already admitted.
 	workerNiceness = 10
+	// workerTimeSlice bounds how long a woken thread waits for a worker's core. Linux honors it from 6.12 on.
+	workerTimeSlice = 200 * time.Microsecond
 )
 
 // verifyJob is one Submit. It is delivered whole, so its payments keep their order.
@@ -64,9 +64,17 @@ type verifier struct {
 	}
 }
 
+// reserveWorkerThreads returns the number of workers, and raises GOMAXPROCS by it. Busy workers would
+// otherwise keep other goroutines waiting inside the Go scheduler, which knows no priorities.
+var reserveWorkerThreads = sync.OnceValue(func() int {
+	coreCount := runtime.GOMAXPROCS(0)
+	workerCount := max(1, coreCount-1)
+	runtime.GOMAXPROCS(coreCount + workerCount)
+	return workerCount
+})
+
 func newVerifier(genesis *chain.Genesis, self wire.NodeID, send func(wire.Address, wire.Message), output *mailbox[envelope]) *verifier {
-	workerCount := max(1, runtime.GOMAXPROCS(0)-reservedCoreCount)
-	return &verifier{genesis: genesis, self: self, send: send, output: output, loop: output.loop, wake: make(chan struct{}, workerCount)}
+	return &verifier{genesis: genesis, self: self, send: send, output: output, loop: output.loop, wake: make(chan struct{}, reserveWorkerThreads())}
 }
 
 // run runs the workers until ctx ends.
@@ -77,7 +85,7 @@ func (v *verifier) run(ctx context.Context) {
 			// The thread stays locked, so it ends with the goroutine and nothing else inherits its priority.
 			runtime.LockOSThread()
 			// If a sandbox forbids this, the worker merely keeps its priority.
-			_ = unix.Setpriority(unix.PRIO_PROCESS, unix.Gettid(), workerNiceness)
+			_ = unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_NORMAL, Nice: workerNiceness, Runtime: uint64(workerTimeSlice)}, 0)
 			for {
 				select {
 				case <-ctx.Done():

@@ -33,7 +33,7 @@ func TestBatchDerivationMatchesLibrary(t *testing.T) {
 		expected[index] = DeriveDevnetAddress(uint64(index))
 	}
 	for _, walletCount := range []int{1, 500, walletsPerBatch, len(expected)} {
-		require.Equal(t, expected[:walletCount], DeriveDevnetAddresses(walletCount))
+		require.Equal(t, expected[:walletCount], deriveAddresses(walletCount, func(int) {}))
 	}
 	// These counts select a window that does not divide the scalar evenly, and the widest window.
 	for _, scalarCount := range []int{200_000, 2_000_000} {

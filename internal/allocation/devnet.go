@@ -36,17 +36,13 @@ func DeriveDevnetKey(index uint64) *ecdsa.PrivateKey {
 	return crypto.ToECDSAUnsafe(key[:])
 }
 
-// DeriveDevnetAddress returns the address of a devnet wallet. For many, use DeriveDevnetAddresses.
+// DeriveDevnetAddress returns the address of a devnet wallet.
 func DeriveDevnetAddress(index uint64) common.Address {
 	return crypto.PubkeyToAddress(DeriveDevnetKey(index).PublicKey)
 }
 
-// DeriveDevnetAddresses returns the addresses of the devnet wallets 0 to walletCount-1, using all CPUs.
-func DeriveDevnetAddresses(walletCount int) []common.Address {
-	return deriveAddresses(walletCount, func(int) {})
-}
-
-// deriveAddresses calls onProgress on the caller's goroutine, with the number of addresses derived so far.
+// deriveAddresses returns the addresses of the devnet wallets 0 to walletCount-1, using all CPUs.
+// It calls onProgress on the caller's goroutine, with the number of addresses derived so far.
 func deriveAddresses(walletCount int, onProgress func(doneCount int)) []common.Address {
 	if walletCount == 0 {
 		return nil

@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"slices"
+	"strconv"
 	"sync/atomic"
 	"time"
 
@@ -26,6 +27,9 @@ var (
 	clientLookupLimits = limits{maxConcurrent: 32, maxQueued: 2048, queueTimeout: 500 * time.Millisecond}
 	clientBlockLimits  = limits{maxConcurrent: 8, maxQueued: 1024, queueTimeout: 5 * time.Second}
 )
+
+// maxReadAheadBlocks leaves half of clientBlockLimits to other callers.
+const maxReadAheadBlocks = 3
 
 // Endpoint is the archive handler of one producer.
 type Endpoint struct {
@@ -53,6 +57,8 @@ type Client struct {
 	lookups     *budget
 	blocks      *budget
 	cache       *cache
+	// storedHeight is the height that came with the last block. A request beyond it would wait and then fail.
+	storedHeight atomic.Uint64
 }
 
 // NewClient returns a client. It starts no goroutine.
@@ -122,7 +128,27 @@ func (c *Client) GetBlock(ctx context.Context, number uint64) (*chain.Block, err
 	if number == 0 {
 		return &chain.Block{Entries: []*chain.Entry{c.genesisSeal}}, nil
 	}
+	c.readAhead(ctx, number)
+	return c.loadBlock(ctx, number)
+}
+
+func (c *Client) loadBlock(ctx context.Context, number uint64) (*chain.Block, error) {
 	return c.cache.load(ctx, cacheKey{number: number}, func(ctx context.Context) (*chain.Block, error) { return c.fetchBlock(ctx, number) })
+}
+
+// readAhead starts to fetch the blocks after number if the one before it is cached, so that a caller who
+// reads in order applies one block while the next ones download. See journal/catch-up-herd.md.
+func (c *Client) readAhead(ctx context.Context, number uint64) {
+	previous, isCached := c.cache.get(cacheKey{number: number - 1})
+	if !isCached {
+		return
+	}
+	blockCount := min(maxReadAheadBlocks, c.cache.maxBytes/2/previous.EstimateMemory())
+	for next := number + 1; next <= min(number+uint64(blockCount), c.storedHeight.Load()); next++ {
+		if _, isCached := c.cache.get(cacheKey{number: next}); !isCached {
+			go c.loadBlock(ctx, next) //nolint:errcheck // The caller that needs the block fetches it again.
+		}
+	}
 }
 
 // fetchBlock bypasses the cache.
@@ -143,6 +169,9 @@ func (c *Client) fetchBlock(ctx context.Context, number uint64) (*chain.Block, e
 			return err
 		} else if block.Number() != number {
 			return fmt.Errorf("answer is block %d, expected %d", block.Number(), number)
+		}
+		if height, err := strconv.ParseUint(answer.Header.Get(heightHeader), 10, 64); err == nil {
+			c.storedHeight.Store(height)
 		}
 		result = block
 		return nil

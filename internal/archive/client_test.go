@@ -27,6 +27,32 @@ func hang(request *http.Request) {
 	<-request.Context().Done()
 }
 
+func TestClientReadsAheadUpToTheStoredHeight(t *testing.T) {
+	t.Parallel()
+	final := newTestChain(t, 7)
+	client := final.newClient(final.startProducer(t, Options{}).advance(7).endpoint)
+	isCached := func(number uint64) bool {
+		_, isCached := client.cache.get(cacheKey{number: number})
+		return isCached
+	}
+	readBlock := func(number uint64) {
+		block, err := client.GetBlock(t.Context(), number)
+		require.NoError(t, err)
+		require.Equal(t, final.blocks[number].SealEntry().Hash, block.SealEntry().Hash)
+	}
+	readBlock(1)
+	require.False(t, isCached(2))
+	readBlock(2)
+	require.Eventually(t, func() bool { return isCached(3) && isCached(4) && isCached(5) }, time.Minute, time.Millisecond)
+	require.False(t, isCached(6))
+	for number := uint64(3); number <= 7; number++ {
+		readBlock(number)
+	}
+	// A request for block 8 would get the producer suspected once hedgeDelay has passed.
+	client.producers[0].suspectedAt.Store(nil)
+	require.Never(t, client.producers[0].isSuspected, 3*hedgeDelay, time.Millisecond)
+}
+
 func TestClientFailsOver(t *testing.T) {
 	t.Parallel()
 	final := newTestChain(t, 5)

@@ -152,6 +152,7 @@ func (h *handler) serveAnswer(class requestClass, answer func(*query) ([]byte, e
 			return nil
 		}
 		writer.Header().Set("Content-Length", strconv.Itoa(len(encoded)))
+		writer.Header().Set(heightHeader, strconv.FormatUint(h.store.height.Load(), 10))
 		return sendBody(ctx, writer, class.limiter, func(body io.Writer) error {
 			_, err := body.Write(encoded)
 			return err

@@ -49,3 +49,6 @@ type status struct {
 }
 
 type blockNumber struct{ Number uint64 }
+
+// heightHeader is the response header with the height of the producer's archive, in decimal.
+const heightHeader = "Archive-Height"

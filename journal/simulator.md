@@ -70,7 +70,8 @@ order also got the second one's deadline, after a seed reached 1.477 s.
 - Bounding events per 50 ms did not bound the run time: a loop of solo opens made one seed run for minutes. Opens have their own bound.
 - Letting a peer's later seal move the *schedule* of a producer that is behind lost 3 blocks in 16 under loss, as a
   successor without the seal waited a whole interval. It moves only the deadline.
-- The first test of voting from an empty disk did not catch its mutation: the peer remembered the lost acks. That peer now restarts too.
+- The first test of voting from an empty disk did not catch its mutation: the peer remembered the lost acks. That peer now
+  restarts too. The test was also shorter than the wait of a new chain, which is what an unmarked empty disk looks like.
 
 ## Known weaknesses
 

@@ -99,7 +99,8 @@ func TestLostDiskDoesNotVoteOnOneAnswer(t *testing.T) {
 			lose(second, old)
 			third.start()
 			second.start()
-			s.requireNoFinality(3 * time.Second)
+			// This outlasts the ten intervals for which the producers of a new chain wait for each other.
+			s.requireNoFinality(12 * time.Second)
 			if len(second.disk.entries) == 0 {
 				t.Fatalf("%s has stored nothing", second)
 			}

@@ -11,7 +11,9 @@ import (
 func TestRandomSeeds(t *testing.T) {
 	const seedsPerCore, maxSeedCount = 250, 3000
 	seedCount := min(seedsPerCore*runtime.GOMAXPROCS(0), maxSeedCount)
-	if testing.Short() || isRaceEnabled {
+	if isRaceEnabled {
+		seedCount = runtime.GOMAXPROCS(0)
+	} else if testing.Short() {
 		seedCount /= 20
 	}
 	ctx, cancel := context.WithCancel(t.Context())
@@ -27,6 +29,9 @@ func TestRandomSeeds(t *testing.T) {
 }
 
 func TestSeedReproducesRun(t *testing.T) {
+	if isRaceEnabled {
+		t.Skip("a run has one goroutine, so the race detector only slows it")
+	}
 	t.Parallel()
 	digests := map[uint64]bool{}
 	for seed := range uint64(16) {

@@ -16,7 +16,7 @@ import (
 // listInstants returns offsets from a seal: the whole block in steps of 50 ms, and the seal itself in steps of 0.5 ms.
 func listInstants() (offsets []time.Duration) {
 	step := 1
-	if testing.Short() || isRaceEnabled {
+	if testing.Short() {
 		step = 5
 	}
 	for offset := -475 * millisecond; offset < 500*millisecond; offset += time.Duration(step) * 50 * millisecond {

@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -29,6 +30,8 @@ const (
 	readyTimeout     = 3 * time.Minute
 	pollInterval     = 20 * time.Millisecond
 	logTailLineCount = 25
+	// producerLogTailLineCount reaches back to the elections of a whole scenario.
+	producerLogTailLineCount = 400
 )
 
 // Options configure a devnet. Zero values mean 10,000 wallets, 5 brokers and 12 gateways.
@@ -140,9 +143,23 @@ func (d *Devnet) cleanUp() {
 	}
 	if d.t.Failed() {
 		for _, path := range paths {
-			d.t.Logf("end of %s:\n%s", filepath.Base(path), devnet.ReadLogTail(path, logTailLineCount))
+			d.t.Logf("end of %s, without changes of links:\n%s", filepath.Base(path), readStateChanges(path))
 		}
 	}
+}
+
+// readStateChanges returns the last lines of a log, without those on links, of which each start and stop has dozens.
+func readStateChanges(path string) string {
+	contents, err := os.ReadFile(path)
+	if err != nil {
+		return err.Error()
+	}
+	lines := slices.DeleteFunc(slices.Collect(strings.Lines(string(contents))), func(line string) bool { return strings.Contains(line, `msg="link `) })
+	lineCount := logTailLineCount
+	if strings.HasPrefix(filepath.Base(path), "producer-") {
+		lineCount = producerLogTailLineCount
+	}
+	return strings.Join(lines[max(0, len(lines)-lineCount):], "")
 }
 
 // Fault applies a fault with the arguments of "devnet fault", and returns the nodes that it selected.

@@ -17,7 +17,12 @@ func TestNodesHaveNoDataRace(t *testing.T) {
 	require.NoError(t, err)
 	workload := buildWorkload(t, selected, true)
 	workload.ReadRate, workload.ReaderCount, workload.MerchantCount = 20, 2, 2
-	cluster := devnettest.Start(t, devnettest.Options{GatewayCount: 2, HasRaceDetector: true})
+	options := devnettest.Options{GatewayCount: 2, HasRaceDetector: true}
+	if isSmallMachine {
+		// Ten instrumented nodes saturate two cores, and then the log never counts as fresh.
+		options.BrokerCount, workload.Rate = 1, 20
+	}
+	cluster := devnettest.Start(t, options)
 	summary := runScenario(t, cluster, selected, workload)
 	// The race detector slows a node about tenfold, so block gaps are left to TestScenario, which runs the same steps.
 	require.Contains(t, summary.Verdicts[0].Name, "Promise 1")

@@ -6,7 +6,7 @@
 5.9 s from the heal to the first event and 14.9 s until all readers were current, against a target of 15 s.
 
 All figures are from the 20-process devnet with `--faults` and 100,000 wallets, on one 32-core AMD EPYC machine, over loopback. Other
-programs kept its load average between 45 and 100, so single runs vary by a factor of two. The fsync time was not measured.
+programs kept its load average between 45 and 190, so single runs vary by a factor of two or more. The fsync time was not measured.
 
 ## Where the time went
 
@@ -27,7 +27,7 @@ block at a time, so `entrytree.CatchUp` and the simulator are unchanged, and a r
 A request beyond the archive's height waits, fails and gets the producer suspected. So each answer carries the height, and the
 read-ahead stops there. It also takes at most half of the cache, which turns it off for blocks above 16 MiB.
 
-Old and new ran alternately, 25 s apart, so each healed while the other's devnet was under load:
+Old and new first ran alternately with the full 90 s, the new one starting 25 s later:
 
 | Run | First event, old | new | All readers current, old | new | Payment p99, old | new | Worst gap, old | new |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -35,9 +35,18 @@ Old and new ran alternately, 25 s apart, so each healed while the other's devnet
 | 2 | 1.46 s | 0.75 s | 7.1 s | 5.1 s | 38 ms | 27 ms | 1.013 s | 1.087 s |
 | 3 | 2.12 s | 1.32 s | 10.4 s | 8.0 s | 94 ms | 58 ms | 1.012 s | 1.023 s |
 
-Only the first event is the read-ahead's own gain. The old build always ran beside a second loaded devnet, while the new one's partner had
-ended before its readers finished, which favors the new build in the other columns. The new build also has commit 827b20a, which changes
-the producers' signature workers. Each build missed the gap target of 1.05 s once.
+That comparison was a mistake: the old build healed beside a second loaded devnet, and the new one after its partner had ended. So both
+then ran at the same time, with `--outage 30s`, on a saturated machine (load average up to 190), which missed the p99 target in every run:
+
+| Run | First event, old | new | All readers current, old | new | Worst gap, old | new |
+| --- | --- | --- | --- | --- | --- | --- |
+| 4 | 0.81 s | 0.61 s | 6.4 s | 6.5 s | 1.075 s | 1.019 s |
+| 5 | 1.79 s | 1.63 s | 13.2 s | 12.8 s | 1.078 s | 1.152 s |
+| 6 | 3.22 s | 2.51 s | 12.6 s | 11.6 s | 1.206 s | 1.067 s |
+
+With no idle core to overlap on, the read-ahead brings the first event 9 to 24% earlier. Its gain on a quiet machine was not measured.
+Most of the original 14.9 s was probably the machine's load: the old build needed 7 to 11 s in four runs of 90 s. The new build also has commit
+827b20a, which changes the producers' signature workers.
 
 ## The log's return
 

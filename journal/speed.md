@@ -1,0 +1,58 @@
+# Speed after the baseline
+
+The baseline is `cac8b52`, tagged `baseline`: the first commit that did the main job. Unless a line says otherwise, runs are on an
+idle 32-vCPU EPYC virtual machine, 3,000 payments/s, and are single runs of 10 to 15 s. Two runs of one build differed by up to 3 ms at
+p99, so **most differences below are within the noise**. Only the last comparison was alternated and repeated.
+
+## Roofline
+
+A preconfirmation is 8 network hops, one fsync (0.4 ms), one sender recovery (49 µs), three signatures and four verifications.
+With hot caches that is about 1 ms. A bare 3-of-5 write has a p99 of 1.0 to 1.8 ms. Throughput is bound by recovery: about 70 µs on a busy
+core, so 7 cores per 100,000 payments/s.
+
+The baseline had p50 4.6 ms and p99 9.2 ms, and used 15 cores for about 95,000 messages/s (estimated from the fan-out). Profiles showed
+socket writes, futexes and Ed25519, and no single hot spot.
+
+## Diagnosis
+
+| Experiment | p50 / p99, ms | Reading |
+| --- | --- | --- |
+| Baseline, `GOMAXPROCS` 4, 2, 1 | 4.2 / 8.4, 4.9 / 10.2, 12.2 / 25.2 | One thread is useless: an fsync stops the network. |
+| `c888223` | 4.0 / 13.2 | The first four changes below: 10 cores. |
+| The same on tmpfs | 3.5 / 8.7 | The disk is not the main cost. |
+| The same at 300/s | 3.0 / 6.0 | Nor is queueing. Cold caches and wake-ups are the likely rest. |
+| No garbage collection, 4 threads | 4.0 / 8.0 | |
+| The same, each node pinned to its own cores | 3.0 / 6.0 | The best result. Not adopted: a fixed split of the cores would cap the peak rate. |
+| The same, all nodes on 14 cores | 3.3 / 6.4 | |
+| The same, idle-priority spinners on all cores | 5.2 / 12.6 | Wrong guess: keeping the vCPUs awake made it worse. |
+
+## Changes
+
+| Commit | Change | Measured |
+| --- | --- | --- |
+| `693f3f0` | Socket calls that do not wake the runtime's monitor thread | These four only together: 15.2 to 9.9 cores. |
+| `9732fd6` | Steps and writes on the goroutine that has the input | |
+| `b74e4aa` | One gateway per append, hedged through a second | |
+| `dcdd15b` | Entries streamed at once only to the gateways that wait for them | |
+| | At most 2 uncommitted batches, against 1 | 60,000/s: p99 26 against 70 ms. 3,000/s: 10.4 against 7.6 ms. |
+| | At most 3 batches without a majority of acks | Not measured alone. |
+| | Heap headroom from the allocation rate | `GOGC=400` alone moved p99 at 60,000/s from 95 to 73 ms. |
+| | Payment index expired by generations | Eviction took about 30 ms per seal. With a smaller heap headroom, 100,000/s on separate machines: p99 250 to 109 ms. |
+| | Least-loaded verifier, and extra threads for its workers | 109 to 130 ms: no gain. |
+| `827b20a` | 200 µs time slices for the workers | 109 ms. Slow steps coincided with steal time on two of the three producers' hosts. |
+
+## Result
+
+Three alternating 60 s runs, `cac8b52` against `827b20a`: **CPU fell from 17 to 9.6 cores, and p99 rose from 5.8 to 7.2 ms to 7.2 to 7.4 ms.**
+The guess that fewer messages and wake-ups would lower latency was wrong on an idle machine. The cause is not isolated. The suspects are the batch windows,
+serial inline writes to five brokers, and the loss of the race between two gateways. Each should be measured alone next.
+
+## Overload
+
+At 130,000/s offered on a shared machine, the first verifier confirmed 33 payments/s and blocks were 2.4 s apart: 90 worker threads starved the event loops, and kept
+verifying payments whose clients had given up. Its 30 ms queue bound also refused a single batch of 1,000 on 2 cores. Now the workers run at a low priority, a burst may
+queue for 1 s, and only a standing queue is shed. At 150,000/s offered, the median block held 129,000 payments and the worst gap was 1.21 s. Refusals are still not quick there.
+
+On 2 cores, two feedback loops appeared. A search for a gateway asked slow brokers for more signatures. And a heap headroom that followed the
+allocation rate grew with large payments, on a machine where first touching memory costs about 4 ms per MB. Both are bounded now, but bursts of large payments can
+still overload 2 contended cores.

@@ -70,3 +70,14 @@ The state is that of bc2c2cc. No code was changed for these findings before the 
 Power loss, rolled-back or corrupt disks, slow disks, clock steps, a duplicate producer key, 400 readers after 90 s, stalled readers,
 the binary stream, viem, ethers and cast, 2 million wallets, overload by valid payments, and real networks. Promise 2 was checked
 by signatures and outages, not by reading the brokers' disks.
+
+## Fixes after the last run
+
+The independent check has **not** been repeated since these.
+
+| Finding | Fix | Evidence |
+| --- | --- | --- |
+| `unknown` or a null proof on a solo producer's word | On the default path both need a quorum barrier, or give -32005. | The contract tests ask a cut-off producer and a lone one. |
+| An early solo seal, and then a gap of up to 1.95 s | A seal without a timed report is dated one interval after the previous one. It used to keep the previous seal's time. | `TestSurvivorDoesNotSealEarlyAfterAnUntimedSeal` failed on all 8 seeds before the fix. |
+| Valid large payments rejected while their predecessor waited for the leader (`poison-then-kill`, 1 of 2 runs) | The reject delay starts again while any accepted payment lacks a verdict, for at most 24 s. | `internal/gateway/resubmit_test.go`. The cause was inferred from the code, not from a trace of that run. |
+| Proofs lost with the leader | A producer without a leader archives the certificates in the heartbeats that gateways show it. | Untested, and partial: a certificate that was never broadcast is still lost. |

@@ -60,6 +60,8 @@ type PaymentRecord struct {
 	Reason string
 	// Voided lists the slots that the payment had and that a void mark cancelled.
 	Voided []chain.Slot
+	// IsSoloView is set by GetPayment if no quorum leader vouches for the record, so a majority elsewhere may know more.
+	IsSoloView bool
 }
 
 // Goal is what a Submission waits for.

@@ -205,6 +205,9 @@ func (m *Machine) setStage(now monotime.Time, p *payment, next stage) {
 }
 
 func (m *Machine) enterChain(now monotime.Time, p *payment, slot chain.Slot) {
+	if p.isAccepted {
+		m.tracker.abandoned.undecidedAt = now
+	}
 	p.slot, p.isAccepted, p.wasApplied = slot, true, true
 	m.setStage(now, p, stageInChain)
 	if len(p.waiters) > 0 {

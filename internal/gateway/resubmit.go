@@ -21,6 +21,9 @@ const (
 	// producers submit its predecessors in order meanwhile.
 	abandonedRejectDelay = 2 * time.Second
 	takenRejectDelay     = 10 * time.Second
+	// Both delays start again while another accepted payment, which may be the missing one, is on its way.
+	// maxRejectDelay ends that, so that the payment has its outcome within 30 s.
+	maxRejectDelay = 24 * time.Second
 )
 
 // abandonedQueue holds the batches that a final block abandoned, until each of their payments is final or rejected.
@@ -29,6 +32,8 @@ type abandonedQueue struct {
 	// openCount is the number of tracked payments with isAbandoned.
 	openCount  int
 	admittedAt monotime.Time
+	// undecidedAt is when an accepted payment last re-entered the chain, or lacked a verdict on its validity.
+	undecidedAt monotime.Time
 	// receivedCount counts all batches so far, and resolvedCount those before the queue was last empty.
 	receivedCount, resolvedCount uint64
 }
@@ -94,7 +99,8 @@ func (m *Machine) retryIfDue(now monotime.Time, p *payment) {
 		if refusal.At.Sequence > view.Final.Sequence {
 			return
 		}
-		if refusal.Code == wire.RefusalNonceTooLow || refusal.Code != wire.RefusalRejected && now-p.firstRefusedAt >= m.genesis.Scale(rejectDelay) {
+		rejectAt := min(max(p.firstRefusedAt, m.tracker.abandoned.undecidedAt)+m.genesis.Scale(rejectDelay), p.firstRefusedAt+m.genesis.Scale(maxRejectDelay))
+		if refusal.Code == wire.RefusalNonceTooLow || refusal.Code != wire.RefusalRejected && now >= rejectAt {
 			p.rejectIf = refusal.Code
 		}
 	}

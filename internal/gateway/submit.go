@@ -95,6 +95,9 @@ func (m *Machine) runTimers(now monotime.Time, p *payment) {
 		return
 	}
 	if p.isAccepted {
+		if p.refusal == nil || p.refusal.Code == wire.RefusalUnavailable {
+			m.tracker.abandoned.undecidedAt = now
+		}
 		if reason := m.replica.GetRejection(p.Hash); reason != "" {
 			m.finish(now, p, chainview.PaymentRecord{}, &chainview.InvalidPaymentError{Message: reason})
 			return

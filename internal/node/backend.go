@@ -182,7 +182,9 @@ func (b *backend) GetPayment(ctx context.Context, hash common.Hash) (chainview.P
 	if err := b.readReplica(read); err != nil || record.Status == chainview.StatusFinal || record.Status == chainview.StatusRejected {
 		return record, err
 	}
+	startedAt := b.follower.clock.now()
 	_, staleError := b.WaitForView(ctx, chainview.Consistency{Provisional: true, Barrier: true})
+	proofs, _ := b.follower.proofs.get()
 	if err := b.readReplica(read); err != nil {
 		return record, err
 	}
@@ -199,6 +201,7 @@ func (b *backend) GetPayment(ctx context.Context, hash common.Hash) (chainview.P
 	if record.Status == chainview.StatusFinal {
 		return record, nil
 	}
+	record.IsSoloView = proofs.FinalBarrier < startedAt
 	return record, staleError
 }
 

@@ -82,6 +82,10 @@ func (m *Machine) handleProbe(now monotime.Time, from wire.Address, probe *wire.
 		}
 		if probe.Heartbeat != nil {
 			m.rotation.ObserveHeartbeat(probe.Heartbeat)
+			if len(probe.Heartbeat.Certificates) > 0 && from.Node != wire.Producer(m.index) && m.rotation.NeedsLog(now) {
+				// The lost leader's last certificates may exist only at gateways. The embedded gateway archives them.
+				m.environment.Send(m.clients.get(wire.Producer(m.index)).address, probe.Heartbeat)
+			}
 		}
 		m.fetchFromGateway(now, from, probe.Tip)
 		if leader, nextHop := m.rotation.GetLeader(now); probe.Relay && leader == nextHop && leader != m.index && leader != wire.NoProducer {

@@ -226,15 +226,15 @@ func (m *Machine) tryOpen(now monotime.Time) (Action, bool) {
 			e.takeover, reason = m.random.Uint64(), "takeover"
 		}
 		e.proposal, e.peerAckAt, e.confirmedAt, e.leasedAt = 0, now, 0, 0
-		m.beginEpoch(RoleLeader, parent, reason)
+		m.beginEpoch(now, RoleLeader, parent, reason)
 		return action, true
 	}
 	return Action{}, false
 }
 
-func (m *Machine) beginEpoch(role Role, parent *chain.Entry, reason string) {
+func (m *Machine) beginEpoch(now monotime.Time, role Role, parent *chain.Entry, reason string) {
 	m.head = parent
-	m.schedule.setSeal(m.tree.GetLastSeal(parent))
+	m.schedule.setSeal(now, m.tree.GetLastSeal(parent), &m.timing)
 	m.election.lastLeader, m.election.mustReopenSolo = m.index, false
 	m.setRole(role, reason)
 }

@@ -18,7 +18,7 @@ type schedule struct {
 	// sealedAt is when seal was due, if it was on time, and otherwise when it was written.
 	sealedAt monotime.Time
 	// isTimed is set if this producer wrote seal, or has its time from one that knows it. The arrival of
-	// a seal says nothing about its age, so until then sealedAt stays at an earlier seal or at the start.
+	// a seal says nothing about its age, so until then sealedAt is an estimate, or the time of the start.
 	isTimed bool
 	// timedBlock is the block that sealedAt belongs to, or math.MaxUint64 after a start.
 	timedBlock uint64
@@ -26,9 +26,14 @@ type schedule struct {
 	laterSealAt monotime.Time
 }
 
-func (s *schedule) setSeal(seal *chain.Entry) {
-	if seal != s.seal {
-		s.seal, s.isTimed = seal, false
+// setSeal adopts another producer's seal. Until a report times it, it is dated as early as the schedule permits.
+func (s *schedule) setSeal(now monotime.Time, seal *chain.Entry, timing *Timing) {
+	if seal == s.seal {
+		return
+	}
+	s.seal, s.isTimed = seal, false
+	if seal.Block > s.timedBlock {
+		s.sealedAt, s.timedBlock = min(now, s.sealedAt+time.Duration(seal.Block-s.timedBlock)*timing.Interval), seal.Block
 	}
 }
 
@@ -81,10 +86,9 @@ func (m *Machine) observePeerSchedules(now monotime.Time) {
 	}
 }
 
-// extrapolateSealTime is the limit for a report of unknown delay: one interval for each new block.
+// extrapolateSealTime is the limit for a report of unknown delay.
 func (m *Machine) extrapolateSealTime() monotime.Time {
-	s := &m.schedule
-	return s.sealedAt + time.Duration(s.seal.Block-min(s.timedBlock, s.seal.Block))*m.timing.Interval + m.timing.MaxScheduleSlip
+	return m.schedule.sealedAt + m.timing.MaxScheduleSlip
 }
 
 // observeLogSchedules times the schedule from the log. A heartbeat may have been withheld on its way to the brokers.
@@ -106,7 +110,7 @@ func isTimely(heartbeat *wire.Heartbeat) bool {
 }
 
 // followHead moves the head of a follower to the chain that the parent rules would keep.
-func (m *Machine) followHead(hasLiveLeader bool) {
+func (m *Machine) followHead(now monotime.Time, hasLiveLeader bool) {
 	if best := m.tree.Best(); hasLiveLeader {
 		m.head = best
 		if committed := m.tree.Get(m.committed.Hash); committed != nil && committed.Epoch == best.Epoch && committed.Count > 0 {
@@ -116,7 +120,7 @@ func (m *Machine) followHead(hasLiveLeader bool) {
 	} else {
 		m.head = SelectParent(m.tree, best, m.soloTips)
 	}
-	m.schedule.setSeal(m.tree.GetLastSeal(m.head))
+	m.schedule.setSeal(now, m.tree.GetLastSeal(m.head), &m.timing)
 }
 
 // isOnSchedule reports whether a leader whose newest seal has that age is not yet late.

@@ -61,7 +61,7 @@ func (m *Machine) Step(now monotime.Time, diskLatency time.Duration, evidence *L
 	}
 	hasLiveLeader := m.observeLeaders(now)
 	if m.role == RoleFollower {
-		m.followHead(hasLiveLeader)
+		m.followHead(now, hasLiveLeader)
 	}
 	m.observePeerSchedules(now)
 	if !hasLiveLeader {
@@ -87,7 +87,7 @@ func (m *Machine) Step(now monotime.Time, diskLatency time.Duration, evidence *L
 		return m.sealIfDue(now, evidence)
 	}
 	if m.isSoloDue(now) && m.evaluateGate(now, evidence) != gate.Yield && !m.isYielding(now) {
-		return m.openSolo("no quorum in time")
+		return m.openSolo(now, "no quorum in time")
 	}
 	return Action{}
 }
@@ -106,7 +106,7 @@ func (m *Machine) stepLeader(now monotime.Time, evidence *LogEvidence) Action {
 		return Action{}
 	}
 	if seal := m.schedule.seal; now >= m.GetSealTime() && seal != m.tree.Final() && !seal.Solo && seal.Epoch == m.current.Promised {
-		return m.openSolo("the previous seal is uncommitted")
+		return m.openSolo(now, "the previous seal is uncommitted")
 	}
 	return m.sealIfDue(now, evidence)
 }
@@ -205,9 +205,9 @@ func (m *Machine) isSoloDue(now monotime.Time) bool {
 	}
 }
 
-func (m *Machine) openSolo(reason string) Action {
+func (m *Machine) openSolo(now monotime.Time, reason string) Action {
 	m.election.takeover = m.random.Uint64()
-	m.beginEpoch(RoleSolo, m.head, reason)
+	m.beginEpoch(now, RoleSolo, m.head, reason)
 	return Action{Kind: ActionOpen, Parent: m.head, Epoch: m.head.Epoch, IsSolo: true}
 }
 

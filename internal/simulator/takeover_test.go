@@ -422,3 +422,28 @@ func TestSoloProducerGivesNoVerdict(t *testing.T) {
 	start()
 	s.end()
 }
+
+// A survivor that gets the last seal from a gateway learns nothing about its time.
+func TestSurvivorDoesNotSealEarlyAfterAnUntimedSeal(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(8) {
+		s := newScenario(t, seed, func(parameters *settings) { parameters.allowsVoids, parameters.turnLength = true, 1000 })
+		survivor := s.findFollower()
+		s.freeze(s.gateways)
+		s.advance(time.Second)
+		s.advanceToSeal(-50 * millisecond)
+		height := survivor.getSealedHead().Block
+		s.cut(survivor.toSet(), s.producers, true)
+		s.advance(100 * millisecond)
+		for _, other := range s.nodes[:chain.ProducerCount] {
+			if other != survivor {
+				other.stop()
+			}
+		}
+		s.advance(800 * millisecond)
+		if actual := survivor.getSealedHead().Block; actual != height+1 {
+			t.Errorf("seed %d: the survivor shows block %d at 850 ms after block %d was due", seed, actual, height+1)
+		}
+		s.waitUntil("the survivor seals the next block", 300*millisecond, func() bool { return survivor.getSealedHead().Block >= height+2 })
+	}
+}

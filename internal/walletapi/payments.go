@@ -2,7 +2,9 @@ package walletapi
 
 import (
 	"encoding/json"
+	"slices"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"github.com/zamora-pay/zanzibar/internal/chain"
@@ -66,12 +68,25 @@ func newSlotJSON(slot chain.Slot) slotJSON {
 	return slotJSON{BlockNumber: new(hexutil.Uint64(slot.Block)), TransactionIndex: new(hexutil.Uint64(slot.Index))}
 }
 
+// getProvenPayment returns the record of a payment. On the default path, a status among negativeStatuses needs
+// a quorum leader's word, because a solo leader may be cut off from a majority that has confirmed the payment.
+func (a *api) getProvenPayment(call *jsonrpc.Call, hash common.Hash, negativeStatuses ...chainview.Status) (chainview.PaymentRecord, error) {
+	record, err := a.backend.GetPayment(call.Context(), hash)
+	if err != nil || !record.IsSoloView || call.IsProvisional() || !slices.Contains(negativeStatuses, record.Status) {
+		return record, err
+	}
+	if _, err := a.waitForBarrier(call); err != nil {
+		return record, err
+	}
+	return a.backend.GetPayment(call.Context(), hash)
+}
+
 func (a *api) getTransactionStatus(call *jsonrpc.Call) ([]byte, error) {
 	hash, err := parseHashParams(call)
 	if err != nil {
 		return nil, err
 	}
-	record, err := a.backend.GetPayment(call.Context(), hash)
+	record, err := a.getProvenPayment(call, hash, chainview.StatusUnknown)
 	if err != nil {
 		return nil, err
 	}

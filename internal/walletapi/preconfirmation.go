@@ -24,7 +24,7 @@ func (a *api) getPreconfirmation(call *jsonrpc.Call) ([]byte, error) {
 		return nil, err
 	}
 	for {
-		record, err := a.backend.GetPayment(call.Context(), hash)
+		record, err := a.getProvenPayment(call, hash, chainview.StatusUnknown, chainview.StatusAccepted, chainview.StatusProvisional)
 		if err != nil || record.Payment == nil || record.Status == chainview.StatusProvisional {
 			return nil, err
 		}

@@ -61,7 +61,7 @@ type PeerStatus struct {
 	Committed chain.Position
 	Final     chain.Position
 	// HeadSeal is the newest seal in the chain of Head, and SealAge the time since it was sealed.
-	// Unless IsSealTimed is set, SealAge counts from an earlier seal or from the sender's start.
+	// Unless IsSealTimed is set, SealAge is an estimate, or counts from the sender's start.
 	HeadSeal    chain.Position
 	SealAge     Microseconds
 	IsSealTimed bool

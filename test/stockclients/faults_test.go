@@ -43,6 +43,7 @@ func requireHeadRefused(t *testing.T, node endpoint, message string, heldReceipt
 	for _, call := range [][]any{
 		{"eth_blockNumber"}, {"eth_getBalance", address, "latest"}, {"eth_getTransactionCount", address, "pending"},
 		{"eth_getBlockByNumber", "0xffffff", false}, {"eth_getTransactionReceipt", common.Hash{1}},
+		{getStatus, common.Hash{1}}, {"zanzibar_getPreconfirmation", common.Hash{1}},
 	} {
 		node.requireRefusal(jsonrpc.CodeUnavailable, message, call[0].(string), call[1:]...)
 	}

@@ -81,3 +81,6 @@ The independent check has **not** been repeated since these.
 | An early solo seal, and then a gap of up to 1.95 s | A seal without a timed report is dated one interval after the previous one. It used to keep the previous seal's time. | `TestSurvivorDoesNotSealEarlyAfterAnUntimedSeal` failed on all 8 seeds before the fix. |
 | Valid large payments rejected while their predecessor waited for the leader (`poison-then-kill`, 1 of 2 runs) | The reject delay starts again while any accepted payment lacks a verdict, for at most 24 s. | `internal/gateway/resubmit_test.go`. The cause was inferred from the code, not from a trace of that run. |
 | Proofs lost with the leader | A producer without a leader archives the certificates in the heartbeats that gateways show it. | Untested, and partial: a certificate that was never broadcast is still lost. |
+
+The first version of the schedule fix also advanced the estimate when a final block replaced a solo chain. Seed 12523 of 30,000 then showed a gap of 1.518 s,
+and passed without the fix. The estimate now advances only along one chain. Seeds 1 to 30,000 pass, with a worst gap of 1.409 s.

@@ -234,7 +234,7 @@ func (m *Machine) tryOpen(now monotime.Time) (Action, bool) {
 
 func (m *Machine) beginEpoch(now monotime.Time, role Role, parent *chain.Entry, reason string) {
 	m.head = parent
-	m.schedule.setSeal(now, m.tree.GetLastSeal(parent), &m.timing)
+	m.adoptSeal(now, m.tree.GetLastSeal(parent))
 	m.election.lastLeader, m.election.mustReopenSolo = m.index, false
 	m.setRole(role, reason)
 }

@@ -26,15 +26,17 @@ type schedule struct {
 	laterSealAt monotime.Time
 }
 
-// setSeal adopts another producer's seal. Until a report times it, it is dated as early as the schedule permits.
-func (s *schedule) setSeal(now monotime.Time, seal *chain.Entry, timing *Timing) {
+// adoptSeal makes seal the schedule's. Until a report times it, a descendant of the previous seal is dated
+// as early as the schedule permits. The height of another chain says nothing about the time.
+func (m *Machine) adoptSeal(now monotime.Time, seal *chain.Entry) {
+	s := &m.schedule
 	if seal == s.seal {
 		return
 	}
-	s.seal, s.isTimed = seal, false
-	if seal.Block > s.timedBlock {
-		s.sealedAt, s.timedBlock = min(now, s.sealedAt+time.Duration(seal.Block-s.timedBlock)*timing.Interval), seal.Block
+	if s.timedBlock == s.seal.Block && m.tree.Contains(seal, s.seal.Position()) {
+		s.sealedAt, s.timedBlock = min(now, s.sealedAt+time.Duration(seal.Block-s.timedBlock)*m.timing.Interval), seal.Block
 	}
+	s.seal, s.isTimed = seal, false
 }
 
 func (s *schedule) recordOwnSeal(now monotime.Time, seal *chain.Entry, timing *Timing) {
@@ -86,9 +88,10 @@ func (m *Machine) observePeerSchedules(now monotime.Time) {
 	}
 }
 
-// extrapolateSealTime is the limit for a report of unknown delay.
+// extrapolateSealTime is the limit for a report of unknown delay: one interval for each block after timedBlock.
 func (m *Machine) extrapolateSealTime() monotime.Time {
-	return m.schedule.sealedAt + m.timing.MaxScheduleSlip
+	s := &m.schedule
+	return s.sealedAt + time.Duration(s.seal.Block-min(s.timedBlock, s.seal.Block))*m.timing.Interval + m.timing.MaxScheduleSlip
 }
 
 // observeLogSchedules times the schedule from the log. A heartbeat may have been withheld on its way to the brokers.
@@ -120,7 +123,7 @@ func (m *Machine) followHead(now monotime.Time, hasLiveLeader bool) {
 	} else {
 		m.head = SelectParent(m.tree, best, m.soloTips)
 	}
-	m.schedule.setSeal(now, m.tree.GetLastSeal(m.head), &m.timing)
+	m.adoptSeal(now, m.tree.GetLastSeal(m.head))
 }
 
 // isOnSchedule reports whether a leader whose newest seal has that age is not yet late.

@@ -22,3 +22,9 @@ With the last option, every quorum includes the survivor or the producer that ca
 
 `zanzibar clear-recovery-mark` refuses a disk without a final block. It works offline and sees one disk, so it cannot stop an operator from clearing both.
 That same freedom restores a chain whose three producers are all lost: there, two of three disks restored from one backup must be cleared.
+
+## A race found later
+
+A later fix made a producer mark its own disk when anybody shows it a vote that the disk lacks. The survivor always shows that to a cleared replacement,
+so the procedure worked only if the other replacement saw it unmarked first. `TestTwoProducersLostForGood` failed once that way, with finality stopped for good.
+The state record now has a `Cleared` flag. Such a disk still needs both answers, but does not mark itself again. `TestClearedMarkSurvivesEvidenceOfLostVotes` forces the order.

@@ -31,6 +31,6 @@ func (s *Stored) ClearMark() ([]byte, chain.Position, error) {
 	case state.Final.Block == 0:
 		return nil, state.Final, ErrNoChain
 	}
-	state.Rotation.Marked = false
+	state.Rotation.Marked, state.Rotation.Cleared = false, true
 	return append([]byte{StateFormatVersion}, chain.MustEncodeRLP(&state)...), state.Final, nil
 }

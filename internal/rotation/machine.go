@@ -42,6 +42,8 @@ type State struct {
 	Accepted chain.Position
 	// Marked is set on a disk that is empty, restored, damaged or shown to be behind, until two unmarked peers have answered.
 	Marked bool
+	// Cleared is set from an operator's removal of the mark until the recovery ends.
+	Cleared bool `rlp:"optional"`
 }
 
 // Checkpoint is the part of a producer's memory that others may see only after it is on disk.

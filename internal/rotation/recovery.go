@@ -19,6 +19,8 @@ type recovery struct {
 	isNewChain bool
 	// resumedAt is the end of the last long pause. Statuses from before it say nothing about the present.
 	resumedAt monotime.Time
+	// isBehind is set once anybody has shown a vote of this producer that its disk lacks.
+	isBehind bool
 	// target is a past value of the answers, kept so that catching up does not chase a moving tip.
 	target recoveryTarget
 }
@@ -60,8 +62,14 @@ func (m *Machine) ObserveHeartbeat(heartbeat *wire.Heartbeat) {
 	m.ObservePositions(heartbeat.Committed, heartbeat.Final)
 	if !m.recovery.isVoter && heartbeat.Producer == m.index && heartbeat.Live &&
 		(heartbeat.Epoch > m.current.Promised || heartbeat.Committed.Outranks(m.current.Accepted)) {
-		m.current.Marked = true
+		m.recordLostVote()
 	}
+}
+
+// recordLostVote makes the recovery need both answers. It marks the disk, unless an operator has accepted the loss.
+func (m *Machine) recordLostVote() {
+	m.recovery.isBehind = true
+	m.current.Marked = m.current.Marked || !m.current.Cleared
 }
 
 func (m *Machine) stepRecovery(now monotime.Time) {
@@ -75,7 +83,7 @@ func (m *Machine) stepRecovery(now monotime.Time) {
 		}
 		latest.promised = max(latest.promised, p.status.HighestEpoch, p.status.SeenPromise)
 		if p.status.SeenPromise > m.current.Promised || p.status.SeenAck.Outranks(m.current.Accepted) {
-			m.current.Marked = true
+			m.recordLostVote()
 		}
 		if now-p.heardAt > m.timing.Interval && m.tree.Lacks(p.status.Accepted) {
 			// The peer fell silent before its tip was copied, so its answer counts as lost.
@@ -87,7 +95,7 @@ func (m *Machine) stepRecovery(now monotime.Time) {
 		}
 		latest.accepted = chain.MaxPosition(latest.accepted, p.status.Accepted)
 	}
-	isOneAnswerEnough := answerCount > 0 && !m.current.Marked && !m.isListening(now)
+	isOneAnswerEnough := answerCount > 0 && !m.current.Marked && !r.isBehind && !m.isListening(now)
 	if unmarkedCount < len(m.peers) && !isOneAnswerEnough {
 		r.target = recoveryTarget{}
 		return
@@ -100,7 +108,7 @@ func (m *Machine) stepRecovery(now monotime.Time) {
 	}
 	m.raisePromised(r.target.promised)
 	m.current.Accepted = chain.MaxPosition(m.current.Accepted, r.target.accepted)
-	m.current.Marked, r.isVoter = false, true
+	m.current.Marked, m.current.Cleared, r.isVoter = false, false, true
 	m.logger.Info("recovery finished", "answer_count", answerCount, "promised", m.current.Promised, "accepted", m.current.Accepted)
 }
 

@@ -153,6 +153,30 @@ func TestTwoLostDisksNeedAnOperator(t *testing.T) {
 	s.end()
 }
 
+// The survivor remembers the lost disk's votes, and may be heard long before the other replacement.
+func TestClearedMarkSurvivesEvidenceOfLostVotes(t *testing.T) {
+	t.Parallel()
+	s := newScenario(t, 1, nil)
+	leader, second, _ := s.listByRole()
+	s.applyToEach(leader.toSet()|second.toSet(), func(n *node) func() {
+		n.wipe()
+		return n.start
+	})()
+	s.advance(100 * millisecond)
+	s.requireNoFinality(4 * time.Second)
+	second.crash()
+	state, _, err := (&producer.Stored{State: second.disk.state}).ClearMark()
+	if err != nil {
+		t.Fatal(err)
+	}
+	second.disk.state, second.disk.isLost = state, false
+	startOther := leader.stop()
+	second.start()
+	s.requireNoFinality(3 * time.Second)
+	startOther()
+	s.end()
+}
+
 // A leader sends before its own fsync, so a peer may hold more than its intact disk. That is no rollback.
 func TestIntactDiskVotesOnOneAnswer(t *testing.T) {
 	t.Parallel()

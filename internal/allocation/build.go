@@ -3,6 +3,7 @@ package allocation
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -42,14 +43,26 @@ func Build(genesis *chain.Genesis, walletCount int, rows []Row, progress func(do
 	return accounts, nil
 }
 
+// fundAccounts adds the balance of a row to that of a wallet with the same address.
 func fundAccounts(accounts *ledger.Ledger, wallets []common.Address, rows []Row) error {
-	balance := GetDevnetBalance()
+	rowIndexes := make(map[common.Address]int, len(rows))
+	for index := range slices.Backward(rows) {
+		rowIndexes[rows[index].Address] = index
+	}
+	walletBalance, isWallet := GetDevnetBalance(), make([]bool, len(rows))
 	for index, address := range wallets {
-		if err := accounts.Fund(address, balance); err != nil {
+		if rowIndex, hasRow := rowIndexes[address]; hasRow {
+			isWallet[rowIndex] = true
+		} else if err := accounts.Fund(address, walletBalance); err != nil {
 			return fmt.Errorf("devnet wallet %d: %w", index, err)
 		}
 	}
-	for _, row := range rows {
+	for index, row := range rows {
+		if isWallet[index] {
+			if _, isOverflow := row.Balance.AddOverflow(&row.Balance, walletBalance); isOverflow {
+				return fmt.Errorf("line %d: %w: balance of %s", row.Line, ledger.ErrSupplyOverflow, row.Address)
+			}
+		}
 		if err := accounts.Fund(row.Address, &row.Balance); err != nil {
 			return fmt.Errorf("line %d: %w", row.Line, err)
 		}

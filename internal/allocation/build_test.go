@@ -68,6 +68,17 @@ func TestBuildFundsWalletsAndRows(t *testing.T) {
 	}
 }
 
+func TestBuildAddsRowToWalletBalance(t *testing.T) {
+	genesis, rows := chain.NewDefaultGenesis(), []Row{{Address: DeriveDevnetAddress(1), Balance: *uint256.NewInt(7), Line: 2}}
+	accounts, err := Build(genesis, 3, rows, nil)
+	require.NoError(t, err)
+	require.EqualValues(t, 3, accounts.AccountCount())
+	require.Equal(t, "3000000000000000000000007", genesis.TotalSupply.Dec())
+	account, _ := accounts.GetAccount(rows[0].Address, 0)
+	require.Equal(t, "1000000000000000000000007", account.Balance.Dec())
+	require.Equal(t, "7", rows[0].Balance.Dec())
+}
+
 func TestBuildWithoutAccounts(t *testing.T) {
 	genesis := chain.NewDefaultGenesis()
 	accounts, err := Build(genesis, 0, nil, nil)
@@ -78,8 +89,10 @@ func TestBuildWithoutAccounts(t *testing.T) {
 
 func TestBuildRefusesInvalidAllocation(t *testing.T) {
 	genesis := chain.NewDefaultGenesis()
-	_, err := Build(genesis, 2, []Row{{Address: DeriveDevnetAddress(1), Line: 9}}, nil)
+	_, err := Build(genesis, 2, []Row{{Address: DeriveDevnetAddress(1), Line: 8}, {Address: DeriveDevnetAddress(1), Line: 9}}, nil)
 	require.ErrorContains(t, err, "line 9: duplicate account")
+	_, err = Build(genesis, 1, []Row{{Address: DeriveDevnetAddress(0), Balance: *new(uint256.Int).SetAllOne(), Line: 3}}, nil)
+	require.ErrorContains(t, err, "line 3: total supply exceeds")
 	_, err = Build(genesis, 1, []Row{{Balance: *new(uint256.Int).SetAllOne(), Line: 4}}, nil)
 	require.ErrorContains(t, err, "line 4: total supply exceeds")
 	_, err = Build(genesis, -1, nil, nil)

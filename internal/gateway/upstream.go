@@ -226,6 +226,7 @@ func (m *Machine) handleProducerReport(now monotime.Time, from wire.Address, rep
 	switch {
 	case m.isCurrentLiveLeader(heartbeat):
 		u.liveProducer, u.liveAt = heartbeat.Producer, now
+		m.resendFromSilentLinks(sentAt)
 		if heartbeat.Committed.Sequence > answer.position.Sequence {
 			answer.position = heartbeat.Committed
 		}
@@ -238,6 +239,16 @@ func (m *Machine) handleProducerReport(now monotime.Time, from wire.Address, rep
 		u.barrierAnsweredAt = max(u.barrierAnsweredAt, sentAt)
 		if sentAt == u.barrierProbedAt {
 			u.nextBarrierAt = now
+		}
+	}
+}
+
+// resendFromSilentLinks queues again the payments that went to a producer which had been silent for long at
+// probedAt, when a live leader answered over another link. Without a takeover, only answerTimeout would resend them.
+func (m *Machine) resendFromSilentLinks(probedAt monotime.Time) {
+	for index := range uint8(chain.ProducerCount) {
+		if m.tracker.sentCounts[index] > 0 && !m.isHeard(probedAt, index) {
+			m.resendSubmitted(func(p *payment) bool { return p.stage == stageSent && p.nextHop == index })
 		}
 	}
 }

@@ -63,10 +63,12 @@ type Options struct {
 	Genesis *chain.Genesis
 	Index   uint8
 	// Tree holds the producer's entries. The owner inserts and finalizes; the machine only reads.
-	Tree   *entrytree.Tree
-	State  State
-	Random *rand.Rand
-	Logger *slog.Logger
+	Tree  *entrytree.Tree
+	State State
+	// LoadDuration is the time from the start of the process until New. It counts toward the wait for the peers.
+	LoadDuration time.Duration
+	Random       *rand.Rand
+	Logger       *slog.Logger
 }
 
 // Machine is one producer's part in the rotation.
@@ -84,11 +86,12 @@ type Machine struct {
 	current, durable Checkpoint
 	diskLatency      time.Duration
 
-	role       Role
-	isResigned bool
-	recovery   recovery
-	election   election
-	schedule   schedule
+	role         Role
+	isResigned   bool
+	recovery     recovery
+	election     election
+	schedule     schedule
+	reachability reachability
 
 	// head is the tip that the producer writes or follows.
 	head *chain.Entry
@@ -119,9 +122,12 @@ func New(now monotime.Time, options Options) *Machine {
 	}
 	m.election = election{leaderSeenAt: now, lastLeader: wire.NoProducer}
 	m.schedule = schedule{seal: final, sealedAt: now, timedBlock: math.MaxUint64}
-	m.recovery.listenUntil = now + m.timing.Interval
+	m.reachability = reachability{reachedAt: now, relayedAt: map[wire.NodeID]monotime.Time{}}
+	m.recovery = recovery{listenUntil: now + max(m.timing.Interval-options.LoadDuration, m.timing.MinListenDuration), oneAnswerAt: now + m.timing.Interval}
 	if final.Block == 0 && options.State == (State{}) {
 		m.recovery.isNewChain, m.recovery.listenUntil = true, now+firstStartIntervalCount*m.timing.Interval
+	} else {
+		m.schedule.firstSealAt = m.recovery.listenUntil
 	}
 	return m
 }

@@ -28,6 +28,8 @@ type peer struct {
 	roundTrip        time.Duration
 	// arrivedAt is the arrival of the last status, admitted or not.
 	arrivedAt monotime.Time
+	// relayedAt is when the peer last relayed the probe of a gateway that does not hear this producer.
+	relayedAt monotime.Time
 
 	// ownEpochAck is the peer's newest valid ack in the epoch that this producer opened last.
 	ownEpochAck chain.Position
@@ -147,7 +149,7 @@ func (m *Machine) admitStatus(now monotime.Time, p *peer, status *wire.PeerStatu
 func (m *Machine) SendStatuses(now monotime.Time, sender wire.Sender) {
 	status := wire.PeerStatus{
 		Incarnation: m.incarnation, Voter: m.recovery.isVoter, Marked: m.current.Marked || m.durable.Marked,
-		Resigned: m.isResigned, DiskLatency: monotime.ToMicroseconds(m.diskLatency),
+		Resigned: m.isResigned || m.reachability.isUnreachable, DiskLatency: monotime.ToMicroseconds(m.diskLatency),
 		HighestEpoch: max(m.current.Promised, m.election.proposal), Promised: m.current.Promised,
 		Accepted: m.durable.Accepted, Solo: m.durable.solo, Promise: m.durable.promise, Ack: m.durable.ack,
 		Proposal: m.election.proposal, LeadingSolo: m.role == RoleSolo, Takeover: m.election.takeover,

@@ -15,6 +15,8 @@ type recovery struct {
 	isVoter bool
 	// listenUntil ends the wait for both peers after a start or a long pause.
 	listenUntil monotime.Time
+	// oneAnswerAt ends the wait for the second answer, which may expose a rollback. A slow load does not shorten it.
+	oneAnswerAt monotime.Time
 	// isNewChain is set during the first such wait of a chain, after which the first block is timed.
 	isNewChain bool
 	// resumedAt is the end of the last long pause. Statuses from before it say nothing about the present.
@@ -35,10 +37,10 @@ type recoveryTarget struct {
 
 // isListening reports whether the producer still waits to hear from both peers before it acts.
 func (m *Machine) isListening(now monotime.Time) bool {
-	if now < m.recovery.listenUntil && m.findPeer(func(p *peer) bool {
+	if now < max(m.recovery.listenUntil, m.recovery.oneAnswerAt) && m.findPeer(func(p *peer) bool {
 		return !p.hasAnswered() || monotime.Time(p.status.EchoClock) < m.recovery.resumedAt
 	}) == nil {
-		m.recovery.listenUntil = now
+		m.recovery.listenUntil, m.recovery.oneAnswerAt = now, now
 	}
 	m.recovery.isNewChain = m.recovery.isNewChain && now < m.recovery.listenUntil
 	return now < m.recovery.listenUntil
@@ -95,7 +97,7 @@ func (m *Machine) stepRecovery(now monotime.Time) {
 		}
 		latest.accepted = chain.MaxPosition(latest.accepted, p.status.Accepted)
 	}
-	isOneAnswerEnough := answerCount > 0 && !m.current.Marked && !r.isBehind && !m.isListening(now)
+	isOneAnswerEnough := answerCount > 0 && !m.current.Marked && !r.isBehind && !m.isListening(now) && now >= r.oneAnswerAt
 	if unmarkedCount < len(m.peers) && !isOneAnswerEnough {
 		r.target = recoveryTarget{}
 		return

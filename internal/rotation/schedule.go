@@ -1,6 +1,7 @@
 package rotation
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -24,6 +25,18 @@ type schedule struct {
 	timedBlock uint64
 	// laterSealAt is the time of a later seal that a peer has reported. A producer that is behind is not late.
 	laterSealAt monotime.Time
+	// firstSealAt is when a seal is due if nobody has timed one since the start. It is 0 for a new chain.
+	firstSealAt monotime.Time
+}
+
+// scheduleFirstSeal times the first seal after a start, for as long as no report has.
+func (m *Machine) scheduleFirstSeal(now monotime.Time) {
+	switch s := &m.schedule; {
+	case m.recovery.isNewChain && !s.isTimed:
+		s.sealedAt = now
+	case s.firstSealAt != 0 && now >= s.firstSealAt && s.timedBlock == math.MaxUint64:
+		s.sealedAt = min(s.sealedAt, s.firstSealAt-m.timing.Interval)
+	}
 }
 
 // adoptSeal makes seal the schedule's. Until a report times it, a descendant of the previous seal is dated

@@ -67,9 +67,7 @@ func (m *Machine) Step(now monotime.Time, diskLatency time.Duration, evidence *L
 	if !hasLiveLeader {
 		m.observeLogSchedules(evidence)
 	}
-	if m.recovery.isNewChain && !m.schedule.isTimed {
-		m.schedule.sealedAt = now
-	}
+	m.scheduleFirstSeal(now)
 	if isListening {
 		// The peers get their time to answer a proposal, which this producer has not made yet.
 		m.election.leaderSeenAt = max(m.election.leaderSeenAt, now-m.timing.TakeoverTimeout)
@@ -98,6 +96,11 @@ func (m *Machine) stepLeader(now monotime.Time, evidence *LogEvidence) Action {
 			m.handOver(now, successor, "shutting down or the disk is slow")
 			return Action{}
 		}
+	}
+	if successor := m.findReachableSuccessor(now); successor != nil {
+		m.reachability.isUnreachable = true
+		m.handOver(now, successor, "the gateways reach only a peer")
+		return Action{}
 	}
 	if timeout := m.getTakeoverTimeout(); now-m.election.peerAckAt > timeout+m.timing.SoloTimeout {
 		// The peers have had their timeouts already, so this producer waits no further.

@@ -31,6 +31,8 @@ type Timing struct {
 	DeadlineStagger time.Duration
 	// MaxScheduleSlip is the lateness beyond which a seal restarts the schedule instead of shortening the next block.
 	MaxScheduleSlip time.Duration
+	// MinListenDuration is the least wait for the peers after a start, however long the state took to load.
+	MinListenDuration time.Duration
 	// CopyTimeout is the wait for a copy of a peer's chain that has stopped advancing.
 	CopyTimeout time.Duration
 	// MaxStatusDelay is the time in transit beyond which a status is ignored.
@@ -49,6 +51,6 @@ func NewTiming(genesis *chain.Genesis) Timing {
 		TakeoverTimeout: scale(150), TakeoverStagger: scale(75), MaxBackoff: scale(150), BackoffReset: scale(5000),
 		SoloTimeout: scale(100), ProvisionalDelay: scale(200), MaxSealLateness: scale(250),
 		SealDeadline: scale(350), DeadlineStagger: scale(50), MaxScheduleSlip: scale(50),
-		CopyTimeout: scale(300), MaxStatusDelay: scale(500), SlowDisk: scale(250),
+		MinListenDuration: scale(500), CopyTimeout: scale(300), MaxStatusDelay: scale(500), SlowDisk: scale(250),
 	}
 }

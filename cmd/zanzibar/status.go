@@ -6,13 +6,17 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
+	"github.com/zamora-pay/zanzibar/internal/chain"
 	"github.com/zamora-pay/zanzibar/internal/clusterstatus"
+	"github.com/zamora-pay/zanzibar/internal/config"
+	"github.com/zamora-pay/zanzibar/internal/provision"
 )
 
 func init() { registerCommand(newStatusCommand) }
@@ -23,8 +27,9 @@ func newStatusCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "status",
 		Short: "Show the state of every node",
-		Long: "Show whether each node is ready, and the leader and heights that it knows. Without --watch, the\n" +
-			"exit status is 1 if no node answers.",
+		Long: "Show whether each node is ready, and the leader and heights that it knows. With --dir it also shows\n" +
+			"what the status page does: frozen gateways, block gaps, latency and void marks. Without --watch,\n" +
+			"the exit status is 1 if no node answers.",
 		Example: "  zanzibar status --watch\n  zanzibar status --url http://gateway.example:8545 --json",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -32,17 +37,23 @@ func newStatusCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			var genesis *chain.Genesis
+			if len(target.urls) == 0 {
+				if genesis, err = config.ReadGenesis(filepath.Join(target.directory, provision.GenesisName)); err != nil {
+					return err
+				}
+			}
 			ctx, ticks := command.Context(), time.Tick(time.Second)
 			for {
-				statuses := clusterstatus.Collect(ctx, nodes)
+				status := clusterstatus.Collect(ctx, genesis, nodes)
 				if ctx.Err() != nil {
 					return nil
 				}
-				if err := printStatuses(command.OutOrStdout(), statuses, isJSON, isWatching); err != nil {
+				if err := printStatus(command.OutOrStdout(), status, isJSON, isWatching); err != nil {
 					return err
 				}
 				if !isWatching {
-					return checkAnyNodeAnswered(statuses)
+					return checkAnyNodeAnswered(status.Nodes)
 				}
 				select {
 				case <-ticks:
@@ -57,9 +68,9 @@ func newStatusCommand() *cobra.Command {
 	return command
 }
 
-func printStatuses(output io.Writer, statuses []clusterstatus.NodeStatus, isJSON, isWatching bool) error {
+func printStatus(output io.Writer, status clusterstatus.Status, isJSON, isWatching bool) error {
 	if isJSON {
-		return json.NewEncoder(output).Encode(map[string]any{"nodes": statuses})
+		return json.NewEncoder(output).Encode(status)
 	}
 	if isWatching {
 		const clearScreen = "\x1b[H\x1b[2J"
@@ -69,7 +80,7 @@ func printStatuses(output io.Writer, statuses []clusterstatus.NodeStatus, isJSON
 		}
 		fmt.Fprintf(output, "%s%s\n\n", separator, time.Now().Format(time.DateTime))
 	}
-	return clusterstatus.WriteTable(output, statuses)
+	return clusterstatus.WriteTable(output, status)
 }
 
 func checkAnyNodeAnswered(statuses []clusterstatus.NodeStatus) error {

@@ -6,25 +6,21 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"net"
-	"net/http"
 	"net/url"
-	"strings"
 	"sync"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/rpc"
 
+	"github.com/zamora-pay/zanzibar/internal/chain"
 	"github.com/zamora-pay/zanzibar/internal/endpoints"
+	"github.com/zamora-pay/zanzibar/internal/statuspage"
 )
 
-const (
-	// probeTimeout outlasts the 500 ms for which a stale node holds a read.
-	probeTimeout   = 1500 * time.Millisecond
-	maxDetailBytes = 160
-)
+// probeTimeout outlasts the wait for a report, and then the 500 ms for which a stale node holds a read.
+const probeTimeout = 1500 * time.Millisecond
 
 // State is the health of one node.
 type State string
@@ -41,7 +37,9 @@ const (
 type NodeStatus struct {
 	endpoints.Node
 	State State `json:"state"`
-	// Detail says why the node is not ready.
+	// Health is the state on the status page, such as "frozen". It is empty if the metrics port did not answer.
+	Health string `json:"health,omitempty"`
+	// Detail says why the node is not ready or not healthy.
 	Detail string `json:"detail,omitempty"`
 	// Chain is nil for a broker, and for a node that did not answer.
 	Chain *ChainStatus `json:"chain,omitempty"`
@@ -56,28 +54,75 @@ type ChainStatus struct {
 	LogGateways   []string `json:"logGateways"`
 }
 
-// Collect probes all nodes at once. The result is in the order of nodes.
-func Collect(ctx context.Context, nodes []endpoints.Node) []NodeStatus {
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
-	defer cancel()
-	statuses := make([]NodeStatus, len(nodes))
-	var probes sync.WaitGroup
-	for index, node := range nodes {
-		statuses[index].Node = node
-		probes.Go(func() {
-			if err := statuses[index].probe(ctx); err != nil {
-				statuses[index].State, statuses[index].Detail = StateDown, describeFailure(err)
-			}
-		})
-	}
-	probes.Wait()
-	return statuses
+// Status is the state of a cluster.
+type Status struct {
+	Nodes []NodeStatus `json:"nodes"`
+	// Cluster is the data of the status page. It is nil unless a metrics port answered.
+	Cluster *statuspage.Cluster `json:"-"`
 }
 
-func (s *NodeStatus) probe(ctx context.Context) error {
-	if s.RPCURL == "" {
-		return s.probeReadiness(ctx)
+// Collect asks all nodes at once: on the metrics port, or else on the public API. Status.Nodes is in the
+// order of nodes. genesis is needed only if a node has a MetricsURL.
+func Collect(ctx context.Context, genesis *chain.Genesis, nodes []endpoints.Node) Status {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	metricsEndpoints := map[string]string{}
+	for _, node := range nodes {
+		if address, err := url.Parse(node.MetricsURL); err == nil && address.Host != "" {
+			metricsEndpoints[node.Name] = address.Host
+		}
 	}
+	status, diagnosed := Status{Nodes: make([]NodeStatus, len(nodes))}, map[string]*statuspage.Node{}
+	if len(metricsEndpoints) > 0 {
+		cluster := statuspage.FetchCluster(ctx, genesis, metricsEndpoints)
+		for _, node := range cluster.ListNodes() {
+			if diagnosed[node.Name] = node; node.Report != nil {
+				status.Cluster = cluster
+			}
+		}
+	}
+	var probes sync.WaitGroup
+	for index, node := range nodes {
+		result, diagnosis := &status.Nodes[index], diagnosed[node.Name]
+		result.Node = node
+		switch {
+		case diagnosis != nil && diagnosis.Report != nil:
+			result.setFromReport(diagnosis)
+		case diagnosis != nil && node.RPCURL == "":
+			result.State, result.Detail = StateDown, diagnosis.Evidence
+		default:
+			probes.Go(func() {
+				if err := result.probeAPI(ctx); err != nil {
+					result.State, result.Detail = StateDown, describeFailure(err)
+				}
+			})
+		}
+	}
+	probes.Wait()
+	return status
+}
+
+func (s *NodeStatus) setFromReport(node *statuspage.Node) {
+	report := node.Report
+	s.State, s.Health, s.Detail = StateReady, node.State, cmp.Or(node.Evidence, report.NotReadyReason)
+	if report.NotReadyReason != "" {
+		s.State = StateNotReady
+	}
+	view := report.Gateway
+	if view == nil {
+		return
+	}
+	s.Chain = &ChainStatus{Leader: view.Leader, SealedHeight: view.SealedHeight, FinalHeight: view.FinalHeight, Preconfirming: view.IsPreconfirming}
+	if report.Producer != nil {
+		for _, gateway := range report.Producer.LogGateways {
+			if gateway.IsClosed {
+				s.Chain.LogGateways = append(s.Chain.LogGateways, gateway.Name)
+			}
+		}
+	}
+}
+
+func (s *NodeStatus) probeAPI(ctx context.Context) error {
 	node, err := rpc.DialContext(ctx, s.RPCURL)
 	if err != nil {
 		return err
@@ -94,37 +139,12 @@ func (s *NodeStatus) probe(ctx context.Context) error {
 	}
 	s.Role, s.Chain = answer.Role, &answer.ChainStatus
 	s.Chain.SealedHeight, s.Chain.FinalHeight = uint64(answer.SealedHeight), uint64(answer.FinalHeight)
-	if s.MetricsURL != "" && s.probeReadiness(ctx) == nil {
-		return nil
-	}
 	// Without the metrics port, a read at the head gives the verdict of /readyz.
 	s.State = StateReady
 	if err := node.CallContext(ctx, new(hexutil.Uint64), "eth_blockNumber"); err != nil {
 		s.State, s.Detail = StateNotReady, describeFailure(err)
 	}
 	return nil
-}
-
-func (s *NodeStatus) probeReadiness(ctx context.Context) error {
-	address, err := url.Parse(s.MetricsURL)
-	if err != nil {
-		return err
-	}
-	address.Path = "/readyz"
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, address.String(), nil)
-	if err != nil {
-		return err
-	}
-	response, err := http.DefaultClient.Do(request)
-	if err != nil {
-		return err
-	}
-	defer response.Body.Close()
-	body, err := io.ReadAll(io.LimitReader(response.Body, maxDetailBytes))
-	if s.State = StateReady; response.StatusCode != http.StatusOK {
-		s.State, s.Detail = StateNotReady, cmp.Or(strings.Join(strings.Fields(string(body)), " "), response.Status)
-	}
-	return err
 }
 
 func describeFailure(err error) string {

@@ -6,13 +6,16 @@ import (
 	"io"
 	"strings"
 	"text/tabwriter"
+
+	"github.com/zamora-pay/zanzibar/internal/monitoring"
+	"github.com/zamora-pay/zanzibar/internal/statuspage"
 )
 
 // WriteTable prints one row per node, and a summary.
-func WriteTable(output io.Writer, statuses []NodeStatus) error {
+func WriteTable(output io.Writer, cluster Status) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "NODE\tSTATE\tLEADER\tSEALED\tFINAL\tPRECONFIRMING\tDETAIL")
-	for _, status := range statuses {
+	fmt.Fprintln(table, "NODE\tSTATE\tHEALTH\tLEADER\tSEALED\tFINAL\tPRECONFIRMING\tDETAIL")
+	for _, status := range cluster.Nodes {
 		columns, detail := "-\t-\t-\t-", status.Detail
 		if chain := status.Chain; chain != nil {
 			preconfirming := map[bool]string{true: "yes", false: "no"}[chain.Preconfirming]
@@ -21,13 +24,33 @@ func WriteTable(output io.Writer, statuses []NodeStatus) error {
 				detail = "appends through " + strings.Join(chain.LogGateways, ", ")
 			}
 		}
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", status.Name, status.State, columns, detail)
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", status.Name, status.State, cmp.Or(status.Health, "-"), columns, detail)
 	}
 	if err := table.Flush(); err != nil {
 		return err
 	}
-	_, err := fmt.Fprintf(output, "\n%s\n", summarize(statuses))
+	lines := []string{summarize(cluster.Nodes)}
+	if cluster.Cluster != nil {
+		lines = append(lines, describeCluster(cluster.Cluster)...)
+	}
+	_, err := fmt.Fprintf(output, "\n%s\n", strings.Join(lines, "\n"))
 	return err
+}
+
+// describeCluster returns the figures and the findings of the status page as lines.
+func describeCluster(cluster *statuspage.Cluster) []string {
+	worstGap := cluster.SealedAge
+	for _, gap := range cluster.Gaps {
+		worstGap = max(worstGap, gap.Seconds)
+	}
+	lines := []string{fmt.Sprintf("Worst block gap in the last %d s: %.2f s (limit %.2f s).", monitoring.HistorySeconds, worstGap, cluster.GapLimit)}
+	if latency := cluster.RecentLatency; latency.Rate > 0 {
+		lines = append(lines, fmt.Sprintf("Confirmations: %.0f/s, p50 %.1f ms, p99 %.1f ms.", latency.Rate, 1000*latency.P50, 1000*latency.P99))
+	}
+	if len(cluster.Voids) > 0 {
+		lines = append(lines, fmt.Sprintf("Newest void mark: block %d, from index %d.", cluster.Voids[0].Block, cluster.Voids[0].FirstIndex))
+	}
+	return append(append(lines, cluster.Summary+"."), cluster.Findings...)
 }
 
 func summarize(statuses []NodeStatus) string {

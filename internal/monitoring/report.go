@@ -61,6 +61,7 @@ type GatewayReport struct {
 	IsProvisionalFresh bool      `json:"isProvisionalFresh"`
 	IsPreconfirming    bool      `json:"isPreconfirming"`
 	Source             string    `json:"source"`
+	Leader             string    `json:"leader,omitempty"`
 	LeaderProgressAge  float64   `json:"leaderProgressAge"`
 	BrokerProgressAges []float64 `json:"brokerProgressAges,omitempty"`
 	// Latencies holds one element for each recent second, newest first.
@@ -151,6 +152,9 @@ func (m *Monitor) buildGatewayReport(status *gateway.Status, snapshotAge time.Du
 	}
 	if status.Source != (wire.NodeID{}) {
 		report.Source = status.Source.String()
+	}
+	if status.Leader != wire.NoProducer {
+		report.Leader = wire.Producer(status.Leader).String()
 	}
 	for _, age := range status.BrokerProgressAges {
 		report.BrokerProgressAges = append(report.BrokerProgressAges, m.convertAge(age+snapshotAge))

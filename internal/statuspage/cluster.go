@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/zamora-pay/zanzibar/internal/chain"
 	"github.com/zamora-pay/zanzibar/internal/monitoring"
 	"github.com/zamora-pay/zanzibar/internal/wire"
 )
@@ -77,29 +78,41 @@ func (s *server) getCluster() *Cluster {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if time.Since(s.mu.builtAt) > cacheDuration {
-		s.mu.cluster = s.buildCluster(s.fetchReports(), time.Now())
-		s.mu.builtAt = time.Now()
+		own := &Node{Name: s.Node.String(), Report: s.BuildReport(), receivedAt: time.Now()}
+		s.mu.cluster = buildCluster(s.Genesis, fetchReports(context.Background(), s.Endpoints, map[wire.NodeID]*Node{s.Node: own}), time.Now())
+		s.mu.cluster.ServedBy, s.mu.builtAt = own.Name, time.Now()
 	}
 	return s.mu.cluster
 }
 
-func (s *server) fetchReports() map[wire.NodeID]*Node {
-	ctx, cancel := context.WithTimeout(context.Background(), reportTimeout)
+// FetchCluster returns what the page would show on a machine that is not a node.
+// endpoints maps node names to the host:port of their metrics ports.
+func FetchCluster(ctx context.Context, genesis *chain.Genesis, endpoints map[string]string) *Cluster {
+	return buildCluster(genesis, fetchReports(ctx, endpoints, map[wire.NodeID]*Node{}), time.Now())
+}
+
+// ListNodes returns the producers, then the brokers, then the gateways.
+func (c *Cluster) ListNodes() []*Node { return slices.Concat(c.Producers, c.Brokers, c.Gateways) }
+
+// fetchReports adds the nodes of endpoints that are not yet in nodes, and returns nodes.
+func fetchReports(ctx context.Context, endpoints map[string]string, nodes map[wire.NodeID]*Node) map[wire.NodeID]*Node {
+	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
-	own := &Node{Name: s.Node.String(), Report: s.BuildReport(), receivedAt: time.Now()}
-	nodes := map[wire.NodeID]*Node{s.Node: own}
 	var group sync.WaitGroup
-	for name, endpoint := range s.Endpoints {
-		id, _ := wire.ParseNodeID(name) // The configuration is checked.
-		if id == s.Node {
-			own.URL = "http://" + endpoint
+	for name, endpoint := range endpoints {
+		id, err := wire.ParseNodeID(name)
+		if err != nil {
+			continue
+		}
+		if known := nodes[id]; known != nil {
+			known.URL = "http://" + endpoint
 			continue
 		}
 		node := &Node{Name: name, URL: "http://" + endpoint}
 		nodes[id] = node
 		group.Go(func() {
 			report := new(monitoring.Report)
-			switch err := s.fetchJSON(ctx, node.URL+nodePath, report); {
+			switch err := fetchJSON(ctx, node.URL+nodePath, report); {
 			case errors.Is(err, context.DeadlineExceeded):
 				node.fetchError = fmt.Errorf("no answer in %s", reportTimeout)
 			case err != nil:
@@ -122,11 +135,11 @@ func getRootCause(err error) error {
 	return err
 }
 
-func (s *server) buildCluster(nodes map[wire.NodeID]*Node, now time.Time) *Cluster {
-	interval := s.Genesis.Interval().Seconds()
+func buildCluster(genesis *chain.Genesis, nodes map[wire.NodeID]*Node, now time.Time) *Cluster {
+	interval := genesis.Interval().Seconds()
 	c := &Cluster{
-		ServedBy: s.Node.String(), ChainID: s.Genesis.ChainID, Interval: interval, GapLimit: monitoring.MaxGapIntervals * interval,
-		TurnLength: s.Genesis.TurnLength, BrokerQuorum: s.Genesis.BrokerQuorum(), ProgressBound: s.Genesis.Scale(progressBound).Seconds(),
+		ChainID: genesis.ChainID, Interval: interval, GapLimit: monitoring.MaxGapIntervals * interval,
+		TurnLength: genesis.TurnLength, BrokerQuorum: genesis.BrokerQuorum(), ProgressBound: genesis.Scale(progressBound).Seconds(),
 	}
 	lists := map[wire.Role]*[]*Node{wire.RoleProducer: &c.Producers, wire.RoleBroker: &c.Brokers, wire.RoleGateway: &c.Gateways}
 	for _, id := range slices.SortedFunc(maps.Keys(nodes), func(first, second wire.NodeID) int { return cmp.Compare(first.Index, second.Index) }) {

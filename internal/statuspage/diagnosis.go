@@ -129,7 +129,7 @@ func (c *Cluster) summarize(leader *monitoring.ProducerReport) {
 	namesByState := map[string][]string{}
 	var hasView, isFinalFresh, isPreconfirming bool
 	for _, severity := range []Severity{SeverityCritical, SeverityWarning, SeverityOK} {
-		for _, node := range slices.Concat(c.Producers, c.Brokers, c.Gateways) {
+		for _, node := range c.ListNodes() {
 			if node.Severity != severity {
 				continue
 			}

@@ -102,5 +102,5 @@ func (s *server) askForPayment(ctx context.Context, node *Node, hash common.Hash
 		return s.findLocalPayment(ctx, hash)
 	}
 	payment := new(Payment)
-	return payment, s.fetchJSON(ctx, node.URL+nodePaymentPath+hash.Hex(), payment)
+	return payment, fetchJSON(ctx, node.URL+nodePaymentPath+hash.Hex(), payment)
 }

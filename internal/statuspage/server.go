@@ -34,6 +34,12 @@ const (
 //go:embed assets/index.html assets/status.css assets/*.js
 var assets embed.FS
 
+var httpClient = &http.Client{
+	// A zero Transport ignores the proxy variables of the environment.
+	Transport:     &http.Transport{IdleConnTimeout: time.Minute},
+	CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+}
+
 // Options are the inputs of Register.
 type Options struct {
 	Node    wire.NodeID
@@ -47,8 +53,7 @@ type Options struct {
 
 type server struct {
 	Options
-	client *http.Client
-	mu     struct {
+	mu struct {
 		sync.Mutex
 		cluster *Cluster
 		builtAt time.Time
@@ -57,11 +62,7 @@ type server struct {
 
 // Register adds the page at / and its data under /status/.
 func Register(mux *http.ServeMux, options Options) {
-	s := &server{Options: options, client: &http.Client{
-		// A zero Transport ignores the proxy variables of the environment.
-		Transport:     &http.Transport{IdleConnTimeout: time.Minute},
-		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
-	}}
+	s := &server{Options: options}
 	files, _ := fs.Sub(assets, "assets") // The name is valid.
 	mux.HandleFunc("GET /", func(writer http.ResponseWriter, request *http.Request) {
 		writer.Header().Set("Content-Security-Policy", "default-src 'self'; connect-src 'self' http:; img-src data:; frame-ancestors 'none'")
@@ -91,12 +92,12 @@ func (s *server) writeJSON(writer http.ResponseWriter, request *http.Request, st
 	_ = json.NewEncoder(writer).Encode(value) // It fails only if the client has gone.
 }
 
-func (s *server) fetchJSON(ctx context.Context, url string, target any) error {
+func fetchJSON(ctx context.Context, url string, target any) error {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
 		return err
 	}
-	response, err := s.client.Do(request)
+	response, err := httpClient.Do(request)
 	if err != nil {
 		return err
 	}

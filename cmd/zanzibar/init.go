@@ -45,8 +45,11 @@ func newInitCommand() *cobra.Command {
 			}
 			fmt.Fprintf(output, "\nCopy each bundle into %s on its machine, owned by the user %s, and enable its unit.\n"+
 				"Use a bundle's data directory for the first start only: leave it out when you replace a machine.\n"+
-				"Keep %s off the machines. Only \"init add-gateway\" and \"init renew\" need it.\n",
+				"Keep %s off the machines. Only the subcommands of \"init\" need it.\n",
 				topology.Service.Directory, topology.Service.User, filepath.Join(directory, "ca"))
+			for _, warning := range topology.ListWarnings() {
+				fmt.Fprintf(command.ErrOrStderr(), "Warning: %s.\n", warning)
+			}
 			return nil
 		},
 	}
@@ -55,7 +58,7 @@ func newInitCommand() *cobra.Command {
 	command.Flags().StringVar(&balancesPath, "alloc", "", "CSV `file` of opening balances with the header address,balance (required)")
 	cobra.CheckErr(command.MarkFlagRequired("topology"))
 	cobra.CheckErr(command.MarkFlagRequired("alloc"))
-	command.AddCommand(newAddGatewayCommand(&directory), newRenewCommand(&directory))
+	command.AddCommand(newAddGatewayCommand(&directory), newRemoveGatewayCommand(&directory), newRenewCommand(&directory))
 	return command
 }
 
@@ -87,6 +90,26 @@ func newAddGatewayCommand(directory *string) *cobra.Command {
 	flags.Uint16Var(&machine.Ports.Admin, "admin-port", 0, "`port` of the admin endpoints (default from the topology)")
 	cobra.CheckErr(command.MarkFlagRequired("host"))
 	return command
+}
+
+func newRemoveGatewayCommand(directory *string) *cobra.Command {
+	return &cobra.Command{
+		Use:   "remove-gateway NAME",
+		Short: "Remove a gateway from the topology, and delete its bundle",
+		Long: "Mark a gateway as removed in the topology, and delete its bundle and its line in the other bundles'\n" +
+			"status_endpoints. Its name is never used again. Its certificate stays valid: allowed_gateways locks it out.",
+		Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, names []string) error {
+			deployment, err := provision.OpenDeployment(*directory)
+			if err != nil {
+				return err
+			}
+			if err = deployment.RemoveGateway(names[0]); err == nil {
+				fmt.Fprintf(command.OutOrStdout(), "Removed %s.\n", names[0])
+			}
+			return err
+		},
+	}
 }
 
 func newRenewCommand(directory *string) *cobra.Command {

@@ -6,9 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
+	"strings"
 	"text/template"
 	"time"
 
@@ -103,7 +106,7 @@ func OpenDeployment(directory string) (*Deployment, error) {
 	return &Deployment{Cluster: cluster, Topology: topology}, nil
 }
 
-// AddGateway writes the bundle of a new gateway with the next free index.
+// AddGateway writes the bundle of a new gateway with the next free index, and lists it in the status_endpoints of the others.
 func (d *Deployment) AddGateway(machine Machine) (wire.NodeID, error) {
 	node := wire.Gateway(uint16(len(d.Topology.Gateways)))
 	d.Topology.Gateways = append(d.Topology.Gateways, machine)
@@ -111,7 +114,54 @@ func (d *Deployment) AddGateway(machine Machine) (wire.NodeID, error) {
 		d.Topology.Gateways = d.Topology.Gateways[:node.Index]
 		return node, err
 	}
+	if err := d.setStatusEndpoint(node, d.Topology.getMetricsEndpoint(node)); err != nil {
+		return node, err
+	}
 	return node, d.writeBundles([]wire.NodeID{node})
+}
+
+// RemoveGateway marks the named gateway as removed, and deletes its bundle and its line in the status_endpoints of the others.
+func (d *Deployment) RemoveGateway(name string) error {
+	node, _ := wire.ParseNodeID(name)
+	if node.Role != wire.RoleGateway || !slices.Contains(d.Topology.ListNodes(), node) {
+		return fmt.Errorf("%q is not a gateway in %s", name, filepath.Join(d.Directory, TopologyName))
+	}
+	d.Topology.Gateways[node.Index].IsRemoved = true
+	if err := d.Topology.Validate(); err != nil {
+		d.Topology.Gateways[node.Index].IsRemoved = false
+		return fmt.Errorf("%s cannot be removed: %w", name, err)
+	}
+	if err := d.setStatusEndpoint(node, ""); err != nil {
+		return err
+	}
+	if err := os.RemoveAll(GetBundlePath(d.Directory, node)); err != nil {
+		return err
+	}
+	return writeTOML(filepath.Join(d.Directory, TopologyName), d.Topology)
+}
+
+// setStatusEndpoint sets the line of node in every configuration that has a status_endpoints table, or deletes it
+// if endpoint is empty. It edits the text, which keeps the operator's fields and comments.
+func (d *Deployment) setStatusEndpoint(node wire.NodeID, endpoint string) error {
+	const tableHeader = "[status_endpoints]\n"
+	linePattern := regexp.MustCompile(`(?m)^[ \t]*` + node.String() + `[ \t]*=.*\n?`)
+	for _, other := range d.Topology.ListNodes() {
+		path := filepath.Join(GetBundlePath(d.Directory, other), ConfigurationName)
+		contents, err := os.ReadFile(path)
+		if errors.Is(err, fs.ErrNotExist) {
+			continue
+		} else if err != nil {
+			return err
+		}
+		text := linePattern.ReplaceAllString(string(contents), "")
+		if endpoint != "" {
+			text = strings.Replace(text, tableHeader, fmt.Sprintf("%s%s = '%s'\n", tableHeader, node, endpoint), 1)
+		}
+		if err := diskio.WriteFile(path, func(writer io.Writer) error { _, err := io.WriteString(writer, text); return err }); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // RenewCertificates replaces the certificates of the named nodes, or of all if names is empty, and returns their paths.

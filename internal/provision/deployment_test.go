@@ -144,6 +144,48 @@ func TestAddGatewayTakesTheNextIndex(t *testing.T) {
 	}
 }
 
+func TestAddingAndRemovingGatewaysUpdatesTheOtherBundles(t *testing.T) {
+	directory := createDeployment(t)
+	openDeployment := func() *provision.Deployment {
+		deployment, err := provision.OpenDeployment(directory)
+		require.NoError(t, err)
+		return deployment
+	}
+	path := filepath.Join(provision.GetBundlePath(directory, wire.Producer(0)), provision.ConfigurationName)
+	contents, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(path, append([]byte("retention_blocks = 7 # edited\n"), contents...), 0o600))
+
+	require.ErrorContains(t, openDeployment().RemoveGateway("gateway-0"), "expected at least 1")
+	_, err = openDeployment().AddGateway(provision.Machine{Host: "10.0.3.1"})
+	require.NoError(t, err)
+	require.NoError(t, openDeployment().RemoveGateway("gateway-0"))
+	require.NoDirExists(t, provision.GetBundlePath(directory, wire.Gateway(0)))
+	for _, name := range []string{"gateway-0", "gateway-9", "broker-0", "x"} {
+		require.ErrorContains(t, openDeployment().RemoveGateway(name), "is not a gateway")
+	}
+	node, err := openDeployment().AddGateway(provision.Machine{Host: "10.0.2.1"})
+	require.NoError(t, err, "the host of a removed gateway is free")
+	require.Equal(t, wire.Gateway(2), node, "the name of a removed gateway is not")
+
+	paths, err := openDeployment().RenewCertificates(nil)
+	require.NoError(t, err)
+	require.Len(t, paths, 6)
+	producer, err := config.Load(path)
+	require.NoError(t, err)
+	require.EqualValues(t, 7, producer.RetentionBlocks)
+	require.Equal(t, openDeployment().Topology.BuildConfiguration(wire.Producer(0)).StatusEndpoints, producer.StatusEndpoints)
+	require.NotContains(t, producer.StatusEndpoints, "gateway-0")
+}
+
+func TestDevnetDefaultsInTheGenesisGiveWarnings(t *testing.T) {
+	topology := provision.NewDefaultTopology()
+	require.Len(t, topology.ListWarnings(), 2)
+	topology.Genesis.ChainID++
+	topology.Genesis.FeeAccount[0]++
+	require.Empty(t, topology.ListWarnings())
+}
+
 func TestRenewedCertificateMatchesAKeyThatTheOperatorNoLongerHolds(t *testing.T) {
 	directory := createDeployment(t)
 	bundle := provision.GetBundlePath(directory, wire.Broker(0))
@@ -179,6 +221,7 @@ func TestTopologyErrorsNameTheField(t *testing.T) {
 		{"cluster = 7000", "cluster = 0", "ports.cluster of producer-0 is 0"},
 		{"metrics = 7101, ", "", "ports.metrics of producer-0 and ports.metrics of broker-0 both use 10.0.0.1:7601"},
 		{`"10.0.2.1"`, `"10.0.2.1:8545"`, "gateway-0: field host"},
+		{"[[broker]]", "[[broker]]\nremoved = true", "field removed applies only to a gateway"},
 		{"[[gateway]]", "[[producer]]", "4 [[producer]] tables"},
 		{"[ports]\ncluster = 7000", "[service]\ndirectory = \"a b\"", "field service.directory"},
 	} {

@@ -8,6 +8,7 @@ import (
 	"net"
 	"path"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -83,6 +84,8 @@ type Machine struct {
 	ListenHost string `toml:"listen_host,omitempty"`
 	// Ports overrides Topology.Ports.
 	Ports Ports `toml:"ports,omitempty,inline"`
+	// IsRemoved marks a gateway that is gone. It stays in the list, so that no later gateway gets its name.
+	IsRemoved bool `toml:"removed,omitempty"`
 }
 
 // NewDefaultTopology returns the defaults of all optional fields, and no machines.
@@ -121,6 +124,10 @@ func (t *Topology) Validate() error {
 		return fmt.Errorf("there are %d [[broker]] tables, expected 1 to %d", len(t.Brokers), chain.MaxBrokerCount)
 	case len(t.Gateways) < 1 || len(t.Gateways) > math.MaxUint16:
 		return fmt.Errorf("there are %d [[gateway]] tables, expected 1 to %d", len(t.Gateways), math.MaxUint16)
+	case slices.ContainsFunc(slices.Concat(t.Producers, t.Brokers), func(machine Machine) bool { return machine.IsRemoved }):
+		return errors.New("field removed applies only to a gateway")
+	case !slices.ContainsFunc(t.Gateways, func(machine Machine) bool { return !machine.IsRemoved }):
+		return errors.New("field removed is set on every gateway, expected at least 1 without it")
 	case t.CertificateValidityDays < 1 || t.CertificateValidityDays > maxCertificateValidityDays:
 		return fmt.Errorf("field certificate_validity_days is %d, expected 1 to %d", t.CertificateValidityDays, maxCertificateValidityDays)
 	case !unitValuePattern.MatchString(t.Service.User):
@@ -192,12 +199,14 @@ func (t *Topology) getMachines(role wire.Role) []Machine {
 	return map[wire.Role][]Machine{wire.RoleProducer: t.Producers, wire.RoleBroker: t.Brokers, wire.RoleGateway: t.Gateways}[role]
 }
 
-// ListNodes returns the producers, then the brokers, then the gateways.
+// ListNodes returns the producers, then the brokers, then the gateways that are not removed.
 func (t *Topology) ListNodes() []wire.NodeID {
 	var nodes []wire.NodeID
 	for role := wire.RoleProducer; role <= wire.RoleGateway; role++ {
-		for index := range t.getMachines(role) {
-			nodes = append(nodes, wire.NodeID{Role: role, Index: uint16(index)})
+		for index, machine := range t.getMachines(role) {
+			if !machine.IsRemoved {
+				nodes = append(nodes, wire.NodeID{Role: role, Index: uint16(index)})
+			}
 		}
 	}
 	return nodes
@@ -222,6 +231,24 @@ func (t *Topology) listEndpoints(role wire.Role) []string {
 	return endpoints
 }
 
+func (t *Topology) getMetricsEndpoint(node wire.NodeID) string {
+	machine := t.GetMachine(node)
+	return joinHostPort(machine.Host, machine.Ports.Metrics)
+}
+
+// ListWarnings describes the genesis fields that have defaults which suit only a devnet.
+func (t *Topology) ListWarnings() []string {
+	var warnings []string
+	defaults := NewDefaultTopology().Genesis
+	if t.Genesis.ChainID == defaults.ChainID {
+		warnings = append(warnings, fmt.Sprintf("field genesis.chain_id is %d, as on every devnet, so payments can be replayed between them", defaults.ChainID))
+	}
+	if t.Genesis.FeeAccount == defaults.FeeAccount {
+		warnings = append(warnings, "field genesis.fee_account has its default, for which nobody has a key, so all fees are lost")
+	}
+	return warnings
+}
+
 // BuildConfiguration returns the configuration of a node, with paths that are relative to its bundle.
 func (t *Topology) BuildConfiguration(node wire.NodeID) *config.File {
 	machine := t.GetMachine(node)
@@ -232,7 +259,7 @@ func (t *Topology) BuildConfiguration(node wire.NodeID) *config.File {
 	}
 	file.StatusEndpoints = map[string]string{}
 	for _, other := range t.ListNodes() {
-		file.StatusEndpoints[other.String()] = joinHostPort(t.GetMachine(other).Host, t.GetMachine(other).Ports.Metrics)
+		file.StatusEndpoints[other.String()] = t.getMetricsEndpoint(other)
 	}
 	if node.Role != wire.RoleGateway {
 		file.SigningKeyFile, file.ClusterListen = signingKeyName, joinHostPort(machine.ListenHost, machine.Ports.Cluster)

@@ -84,6 +84,9 @@ func TestAddAndRemoveAGateway(t *testing.T) {
 		return regexp.MustCompile(`refused a connection.*gateway-2`).MatchString(c.readFile("producer-0.log"))
 	}, waitTimeout, pollPeriod, "producer-0 must refuse the removed gateway")
 	c.stopNode("gateway-2")
+	c.runCommand("init", "remove-gateway", "gateway-1")
+	c.runCommand("init", "remove-gateway", "gateway-2")
+	assert.Contains(t, c.runCommand("status", "--dir", "cluster"), " of 10 nodes are ready")
 	load.finish()
 }
 

@@ -1,0 +1,77 @@
+# shellcheck shell=bash
+# Bash functions for docs/deployment.md and docs/operations.md. Source this file in the directory that holds
+# zanzibar, cluster/ and nodes.txt, whose lines are NAME HOST. They assume the defaults of `service` and `ports`.
+
+# get_host NAME
+get_host() {
+	awk -v name="$1" '$1 == name { print $2; found = 1 } END { exit !found }' nodes.txt || { echo "$1 is not in nodes.txt" >&2; return 1; }
+}
+
+# list_nodes [ROLE]
+list_nodes() { awk -v role="${1-}" 'role == "" || index($1, role) == 1 { print $1 }' nodes.txt; }
+
+# list_urls ROLE prints the URLs of the public API, separated by commas.
+list_urls() { awk -v role="$1" 'index($1, role) == 1 { print "http://" $2 ":8545" }' nodes.txt | paste -sd,; }
+
+# run_on_node NAME COMMAND
+run_on_node() {
+	local host
+	host=$(get_host "$1") && ssh "$host" "$2"
+}
+
+# wait_until_ready NAME [TIMEOUT_SECONDS] prints the reason, and fails, if the node is not ready in time.
+wait_until_ready() {
+	local host answer timeout_seconds=${2-600}
+	local deadline=$((SECONDS + timeout_seconds))
+	host=$(get_host "$1") || return
+	until answer=$(curl -sS --max-time 2 "http://$host:7601/readyz" 2>&1) && [[ $answer == ok ]]; do
+		if ((SECONDS >= deadline)); then
+			echo "$1 is not ready after $timeout_seconds s: $answer" >&2
+			return 1
+		fi
+		sleep 1
+	done
+	echo "$1 is ready"
+}
+
+# install_program NAME
+install_program() {
+	run_on_node "$1" 'cat > zanzibar.new && sudo install zanzibar.new /usr/local/bin/zanzibar && rm zanzibar.new' <zanzibar
+}
+
+# install_file NAME FILE replaces one file of an installed bundle with the workstation's copy.
+install_file() {
+	run_on_node "$1" "sudo -u zanzibar sh -c 'umask 077 && cd /var/lib/zanzibar/$1 && cat > $2.new && mv $2.new $2'" <"cluster/nodes/$1/$2"
+}
+
+# install_node NAME copies the program, the bundle and the unit. It then deletes the workstation's copy of
+# the first data directory, which says that the node has never voted and so must reach a machine only once.
+install_node() {
+	install_program "$1" &&
+		tar -c -C cluster/nodes "$1" | run_on_node "$1" "set -e
+			id zanzibar > /dev/null 2>&1 || sudo useradd --system --home-dir /var/lib/zanzibar --shell /usr/sbin/nologin zanzibar
+			sudo install -d -m 755 /var/lib/zanzibar
+			sudo tar -x -C /var/lib/zanzibar
+			sudo chown -R zanzibar: /var/lib/zanzibar/$1
+			sudo install -m 644 /var/lib/zanzibar/$1/zanzibar-$1.service /etc/systemd/system/
+			sudo systemctl daemon-reload" &&
+		rm -rf "cluster/nodes/$1/data"
+}
+
+# start_node NAME also enables the unit.
+start_node() { run_on_node "$1" "sudo systemctl enable --now zanzibar-$1" </dev/null; }
+
+# restart_nodes NAME... gives each node the workstation's program and node.toml, and restarts it. It stops at the
+# first failure, and restarts a producer only while the other two are ready.
+restart_nodes() {
+	local name other
+	for name in "$@"; do
+		for other in $(list_nodes producer); do
+			if [[ $name == producer-* && $other != "$name" ]]; then
+				wait_until_ready "$other" 10 >/dev/null || return
+			fi
+		done
+		install_program "$name" && install_file "$name" node.toml &&
+			run_on_node "$name" "sudo systemctl restart zanzibar-$name" </dev/null && wait_until_ready "$name" || return
+	done
+}

@@ -177,7 +177,7 @@ func sleep(ctx context.Context, duration time.Duration) bool {
 	}
 }
 
-// getGenesis returns the parameters that a gateway reports. They set fees and timeouts, never trust.
+// getGenesis returns the parameters that a gateway reports. They set the chain ID, fees and timeouts, and verify no proof.
 func (c *Client) getGenesis(ctx context.Context) (*chain.Genesis, error) {
 	if genesis := c.genesis.Load(); genesis != nil {
 		return genesis, nil

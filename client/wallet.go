@@ -5,6 +5,7 @@ import (
 	"crypto/ecdsa"
 	"fmt"
 	"math/big"
+	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -19,6 +20,9 @@ const (
 	defaultMaxInFlight = 4096
 	// maxMemoBytes leaves room for the other fields of a transaction.
 	maxMemoBytes = chain.MaxPaymentBytes - 256
+	// feeCapSpread is the range of a random addition to the fee cap, which is not charged. A rejection bans a
+	// hash permanently and signatures are deterministic, so a repeated transfer must differ from a rejected one.
+	feeCapSpread = 1 << 24
 )
 
 // Transfer is a payment before it is signed.
@@ -33,6 +37,9 @@ type Transfer struct {
 type WalletOptions struct {
 	// MaxInFlight bounds the payments that have no outcome yet. The default is 4,096.
 	MaxInFlight int
+	// ChainID, if it is not 0, is the only chain that the wallet signs for. Otherwise it takes the gateway's
+	// word, so set it if the key also holds funds on another chain.
+	ChainID uint64
 }
 
 // Wallet pays from one key, which nothing else may use meanwhile. It assigns the nonces, keeps many
@@ -98,6 +105,9 @@ func (c *Client) NewWallet(ctx context.Context, key *ecdsa.PrivateKey, options W
 	genesis, err := c.getGenesis(ctx)
 	if err != nil {
 		return nil, err
+	}
+	if options.ChainID != 0 && options.ChainID != genesis.ChainID {
+		return nil, fmt.Errorf("the gateway reports chain ID %d, expected %d", genesis.ChainID, options.ChainID)
 	}
 	if options.MaxInFlight <= 0 {
 		options.MaxInFlight = defaultMaxInFlight
@@ -190,7 +200,7 @@ func (w *Wallet) reserveNonce(ctx context.Context) (uint64, error) {
 func (w *Wallet) sign(nonce uint64, transfer Transfer) (*types.Transaction, error) {
 	transaction, err := types.SignNewTx(w.key, w.signer, &types.DynamicFeeTx{
 		ChainID: w.signer.ChainID(), Nonce: nonce, To: &transfer.To, Value: transfer.Value, Data: transfer.Memo,
-		Gas: chain.ComputeGasUsed(transfer.Memo, 0, 0), GasFeeCap: new(big.Int).SetUint64(w.genesis.BaseFee),
+		Gas: chain.ComputeGasUsed(transfer.Memo, 0, 0), GasFeeCap: new(big.Int).SetUint64(w.genesis.BaseFee + rand.Uint64N(feeCapSpread)),
 	})
 	if err != nil {
 		err = fmt.Errorf("sign nonce %d: %w", nonce, err)

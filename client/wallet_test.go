@@ -322,3 +322,33 @@ func TestInvalidArguments(t *testing.T) {
 		assert.ErrorContains(t, err, "transfer.")
 	}
 }
+
+func TestRejectedTransferCanBePaidAgain(t *testing.T) {
+	cluster := newFakeCluster()
+	var rejected common.Hash
+	cluster.intercept = func(payment *chain.Payment) error {
+		if rejected == (common.Hash{}) {
+			rejected = payment.Hash
+			cluster.accounts.ApplyNotice(chain.Notice{Hash: rejected, Rejection: ledger.ErrInsufficientFunds.Error()})
+		}
+		return nil
+	}
+	url, transfer := cluster.startGateway(t, nil), client.Transfer{To: merchant, Value: big.NewInt(7)}
+	_, wallet := newWallet(t, 0, url)
+	_, err := wallet.Pay(newContext(t), transfer)
+	require.ErrorContains(t, err, ledger.ErrRejected.Error())
+	_, wallet = newWallet(t, 0, url)
+	_, err = wallet.Pay(newContext(t), transfer)
+	require.NoError(t, err)
+	assert.EqualValues(t, 7, cluster.getMerchantBalance())
+}
+
+func TestWalletSignsOnlyForTheExpectedChain(t *testing.T) {
+	connection, _ := newWallet(t, 0, newFakeCluster().startGateway(t, nil))
+	key := allocation.DeriveDevnetKey(0)
+	_, err := connection.NewWallet(newContext(t), key, client.WalletOptions{ChainID: network.Genesis.ChainID + 1})
+	require.ErrorContains(t, err, "chain ID")
+	wallet, err := connection.NewWallet(newContext(t), key, client.WalletOptions{ChainID: network.Genesis.ChainID})
+	require.NoError(t, err)
+	wallet.Close()
+}

@@ -57,6 +57,9 @@ func runTill(ctx context.Context) error {
 		return err
 	}
 
+	// A payment is preconfirmed again after a void, and a gateway can repeat a valid proof. A real till
+	// keeps this set in its database.
+	isReleased := map[common.Hash]bool{}
 	fmt.Println("waiting for payments to", merchant)
 	for event, err := range chain.FollowPayments(ctx, []common.Address{merchant}, client.FollowOptions{Cursor: string(cursor)}) {
 		if err != nil {
@@ -65,7 +68,7 @@ func runTill(ctx context.Context) error {
 		if event.Void != nil {
 			fmt.Printf("void: recheck the sales from block %d, index %d on\n", event.Void.BlockNumber, event.Void.TransactionIndex)
 		} else if event.Payment != nil && event.Payment.To == merchant {
-			handlePayment(ctx, chain, verifier, event.Payment)
+			handlePayment(ctx, chain, verifier, event.Payment, isReleased)
 		}
 		// A real till stores the cursor in the same database transaction as the sale.
 		if err := renameio.WriteFile(*cursorPath, []byte(event.Cursor), 0o600); err != nil {
@@ -75,14 +78,18 @@ func runTill(ctx context.Context) error {
 	return nil
 }
 
-func handlePayment(ctx context.Context, chain *client.Client, verifier *client.Verifier, reported *client.Payment) {
+func handlePayment(ctx context.Context, chain *client.Client, verifier *client.Verifier, reported *client.Payment, isReleased map[common.Hash]bool) {
 	switch reported.Status {
 	case client.StatusPreconfirmed:
+		if isReleased[reported.Hash] {
+			return
+		}
 		proven, _, err := chain.VerifyPayment(ctx, verifier, reported.Hash)
 		if err != nil || proven.To != reported.To {
 			fmt.Printf("unproven: %s must become final first (%v)\n", reported.Hash, err)
 			return
 		}
+		isReleased[reported.Hash] = true
 		fmt.Printf("preconfirmed: %s of %s is verified; release the goods\n", proven.Hash, proven.Value)
 	case client.StatusVoid:
 		fmt.Printf("void: %s will be sequenced again or rejected; do not ask for a second payment\n", reported.Hash)

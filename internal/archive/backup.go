@@ -81,6 +81,9 @@ func (w *backupWriter) addFile(name string, file *os.File) error {
 // WriteBackup saves a snapshot of source, and writes it with all stored blocks and certificates as a tar
 // stream. Run must be running. The index is left out: a restored producer rebuilds it in the background.
 func (s *Store) WriteBackup(ctx context.Context, writer io.Writer, source SnapshotSource) error {
+	if err := s.checkBackfilled(ctx); err != nil {
+		return fmt.Errorf("backup: %w", err)
+	}
 	if err := s.saveSnapshot(ctx, source); err != nil {
 		return fmt.Errorf("backup: %w", err)
 	}
@@ -88,6 +91,22 @@ func (s *Store) WriteBackup(ctx context.Context, writer io.Writer, source Snapsh
 	if err := s.addBackupFiles(&backupWriter{tar.NewWriter(output), crc32.NewIEEE()}); err != nil {
 		return fmt.Errorf("backup: %w", err)
 	}
+	return nil
+}
+
+// checkBackfilled fails while the disk lacks retained blocks that a peer can supply. A gap that no peer
+// can fill is only logged, because the accounts must still be saved.
+func (s *Store) checkBackfilled(ctx context.Context) error {
+	gap, hasGap := s.blocks.GetCoverage().FindGap(s.getCompleteFloor(), s.height.Load())
+	if !hasGap {
+		return nil
+	}
+	if s.options.Remote != nil {
+		if _, err := s.options.Remote.fetchBlock(ctx, gap.First); err == nil {
+			return fmt.Errorf("blocks %d to %d are not copied from the peers yet; try again later, or back up another producer", gap.First, gap.Last)
+		}
+	}
+	s.options.Logger.Warn("the backup lacks blocks that no peer supplies", "first", gap.First, "last", gap.Last)
 	return nil
 }
 

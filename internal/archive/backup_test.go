@@ -4,6 +4,8 @@ import (
 	"archive/tar"
 	"bytes"
 	"hash/crc32"
+	"io"
+	"log/slog"
 	"path/filepath"
 	"testing"
 
@@ -51,6 +53,24 @@ func TestBackupRestoresAnUninitializedProducer(t *testing.T) {
 	require.Equal(t, uint64(30), restored.finalHeight.Load())
 	restored.waitUntilComplete()
 	final.checkReader(t, restored, 0, 30)
+}
+
+func TestBackupIsRefusedWhileAPeerHasBlocksThatItWouldLack(t *testing.T) {
+	t.Parallel()
+	final := newTestChain(t, 30)
+	peer := final.startProducer(t, Options{}).advance(30)
+	// Without the genesis accounts the store starts from the peer's snapshot, and without Run it copies no block.
+	store, err := Open(Options{
+		Directory: t.TempDir(), Genesis: final.network.Genesis, Logger: slog.New(slog.DiscardHandler), Remote: final.newClient(peer.endpoint),
+	})
+	require.NoError(t, err)
+	defer store.Close()
+	_, _, err = store.Restore(t.Context())
+	require.NoError(t, err)
+	require.ErrorContains(t, store.WriteBackup(t.Context(), io.Discard, peer), "blocks 1 to 30")
+
+	peer.stop()
+	require.NoError(t, store.WriteBackup(t.Context(), io.Discard, peer), "the accounts are worth saving when no peer has the blocks")
 }
 
 func encodeBackup(t testing.TB, fileName string) []byte {

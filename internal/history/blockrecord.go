@@ -93,11 +93,23 @@ func readBlockRecord(file io.ReaderAt, fileBytes, offset int64, number uint64) (
 		entryCount: binary.BigEndian.Uint32(header[52:]), bodyBytes: binary.BigEndian.Uint32(header[56:]),
 		directoryChecksum: binary.BigEndian.Uint32(header[60:]), bodyChecksum: binary.BigEndian.Uint32(header[64:]),
 	}
-	if binary.BigEndian.Uint32(header[68:]) != diskio.ComputeChecksum(header[:68]) || string(header[:3]) != blockMagic ||
-		header[3] != FormatVersion || record.number != number || record.entryCount == 0 || record.getEnd() > fileBytes {
+	if !isHeaderIntact(&header) || header[3] != FormatVersion || record.number != number || record.entryCount == 0 || record.getEnd() > fileBytes {
 		return nil, fmt.Errorf("%w: no record of block %d at offset %d", errCorrupt, number, offset)
 	}
 	return record, nil
+}
+
+// checkBlockFormat fails if file starts with an intact header of a newer format.
+func checkBlockFormat(file io.ReaderAt) error {
+	var header [blockHeaderBytes]byte
+	if readAt(file, header[:], 0) == nil && isHeaderIntact(&header) && header[3] > FormatVersion {
+		return fmt.Errorf("it has format version %d, this program reads version %d", header[3], FormatVersion)
+	}
+	return nil
+}
+
+func isHeaderIntact(header *[blockHeaderBytes]byte) bool {
+	return binary.BigEndian.Uint32(header[68:]) == diskio.ComputeChecksum(header[:68]) && string(header[:3]) == blockMagic
 }
 
 // scanBlockRecords follows the headers from the start of a file, and returns those before the first bad one.

@@ -2,6 +2,7 @@ package history
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"os"
 	"testing"
@@ -92,6 +93,20 @@ func TestTornBlockFileKeepsItsWholeRecords(t *testing.T) {
 	}
 }
 
+func TestActiveFileOfANewerFormatIsKept(t *testing.T) {
+	directory := t.TempDir()
+	appendBlocks(t, openBlocks(t, directory), buildBlocks(2)[1:])
+	path := listFiles(t, directory)[0]
+	contents, err := os.ReadFile(path)
+	require.NoError(t, err)
+	contents[len(blockMagic)]++
+	binary.BigEndian.PutUint32(contents[blockHeaderBytes-4:], diskio.ComputeChecksum(contents[:blockHeaderBytes-4]))
+	require.NoError(t, os.WriteFile(path, contents, diskio.FileMode))
+	_, err = OpenBlocks(directory, discardLogger)
+	require.ErrorContains(t, err, "format version 2")
+	require.FileExists(t, path)
+}
+
 func TestCorruptionAtEveryOffsetLosesAtMostOneBlock(t *testing.T) {
 	directory, blocks := t.TempDir(), buildBlocks(2)[1:]
 	store := openBlocks(t, directory)
@@ -151,6 +166,28 @@ func TestCertificatesKeepTheGreatestCount(t *testing.T) {
 	require.Len(t, listFiles(t, directory), 1)
 	require.NoError(t, store.Prune(certificatesPerFile))
 	require.Empty(t, listFiles(t, directory))
+}
+
+func FuzzCertificateSlot(f *testing.F) {
+	network := chainfixture.NewNetwork(1)
+	branch := network.NewBranch()
+	branch.OpenQuorumEpoch()
+	batch := branch.AddTransfers(chainfixture.Transfer{Receiver: 1})
+	store, err := OpenCertificates(f.TempDir(), len(network.Brokers))
+	require.NoError(f, err)
+	f.Add(chain.MustEncodeRLP(network.Certify(batch, batch)), uint16(0))
+	f.Fuzz(func(t *testing.T, encoded []byte, extraLength uint16) {
+		// The checksum is always valid, so that the input reaches the decoder.
+		slot := make([]byte, store.slotBytes)
+		binary.BigEndian.PutUint16(slot[4:], FormatVersion)
+		binary.BigEndian.PutUint16(slot[6:], uint16(len(encoded))+extraLength)
+		copy(slot[certificateHeaderBytes:], encoded)
+		binary.BigEndian.PutUint32(slot, diskio.ComputeChecksum(slot[4:]))
+		if certificate := store.readSlot(bytes.NewReader(slot), 0, batch.Block); certificate != nil {
+			require.Equal(t, batch.Block, certificate.Prefix.Position.Block)
+			require.True(t, bytes.HasPrefix(slot[certificateHeaderBytes:], chain.MustEncodeRLP(certificate)))
+		}
+	})
 }
 
 func FuzzBlockRecord(f *testing.F) {

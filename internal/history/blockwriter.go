@@ -146,6 +146,9 @@ func (b *Blocks) recoverFile(name string, first uint64) error {
 	if err != nil {
 		return err
 	}
+	if err := checkBlockFormat(file); err != nil {
+		return err
+	}
 	records := scanBlockRecords(file, info.Size(), first)
 	for len(records) > 0 && !isRecordIntact(records[len(records)-1]) {
 		records = records[:len(records)-1]

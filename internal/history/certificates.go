@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -59,7 +60,7 @@ func (c *Certificates) Read(number uint64) (*chain.Certificate, error) {
 	return c.readSlot(file, offset, number), nil
 }
 
-func (c *Certificates) readSlot(file *os.File, offset int64, number uint64) *chain.Certificate {
+func (c *Certificates) readSlot(file io.ReaderAt, offset int64, number uint64) *chain.Certificate {
 	slot := make([]byte, c.slotBytes)
 	if readAt(file, slot, offset) != nil || binary.BigEndian.Uint32(slot) != diskio.ComputeChecksum(slot[4:]) {
 		return nil

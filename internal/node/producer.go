@@ -117,7 +117,7 @@ func (s *sealer) restore() error {
 	s.closers = append(s.closers, func() error { roots.Close(); return nil })
 	s.machine, err = producer.New(s.clock.now(), producer.Options{
 		Genesis: s.Genesis, Index: uint8(s.ID.Index), Signer: s.Signer, Environment: s, Roots: roots,
-		Random: rand.New(cryptoSource{}), Logger: s.logger, Ledger: state, Final: final,
+		Random: rand.New(cryptoSource{}), Logger: s.logger, Ledger: state, Final: final, LoadDuration: time.Since(s.clock.start),
 		Stored: producer.Stored{Entries: contents.Entries, State: contents.State, IsDamaged: contents.IsDamaged, IsInitialized: directory.IsInitialized()},
 	})
 	s.logger.Info("state restored", "height", final.Block, "stored_entry_count", len(contents.Entries), "is_damaged", contents.IsDamaged)

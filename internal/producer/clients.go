@@ -74,6 +74,7 @@ func (m *Machine) sendToSubscribers(now monotime.Time, message wire.Message) {
 }
 
 func (m *Machine) handleProbe(now monotime.Time, from wire.Address, probe *wire.Probe) {
+	m.rotation.ObserveProbe(now, from, probe)
 	if from.Lane == wire.LaneClient {
 		c := m.clients.get(from.Node)
 		c.probedAt, c.isSubscribed = now, probe.Subscribe

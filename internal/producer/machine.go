@@ -58,6 +58,8 @@ type Options struct {
 	Ledger *ledger.Ledger
 	Final  *chain.Entry
 	Stored Stored
+	// LoadDuration is the time from the start of the process until New.
+	LoadDuration time.Duration
 }
 
 // Machine is one producer. The owner passes in all pending input, and then calls Step.
@@ -103,7 +105,7 @@ func New(now monotime.Time, options Options) (*Machine, error) {
 	})
 	connected := m.restoreEntries(&options.Stored, &state)
 	m.rotation = rotation.New(now, rotation.Options{
-		Genesis: m.genesis, Index: m.index, Tree: m.tree, State: state.Rotation, Random: options.Random, Logger: m.logger,
+		Genesis: m.genesis, Index: m.index, Tree: m.tree, State: state.Rotation, LoadDuration: options.LoadDuration, Random: options.Random, Logger: m.logger,
 	})
 	for _, entry := range connected {
 		m.rotation.RestoreEntry(entry)

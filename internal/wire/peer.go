@@ -22,7 +22,7 @@ type PeerStatus struct {
 	// Voter is clear during recovery. Marked is the disk's needs-recovery flag.
 	Voter  bool
 	Marked bool
-	// Resigned is set by a producer that is shutting down and must not be chosen to lead.
+	// Resigned is set by a producer that must get no handover: it is shutting down, or no gateway reaches it.
 	Resigned bool
 	// DiskLatency is the duration of the last write, or the age of the pending one if that is greater.
 	DiskLatency Microseconds

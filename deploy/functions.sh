@@ -14,6 +14,7 @@ list_nodes() { awk -v role="${1-}" 'role == "" || index($1, role) == 1 { print $
 list_urls() { awk -v role="$1" 'index($1, role) == 1 { print "http://" $2 ":8545" }' nodes.txt | paste -sd,; }
 
 # run_on_node NAME COMMAND
+# shellcheck disable=SC2029 # COMMAND is meant for the remote shell.
 run_on_node() {
 	local host
 	host=$(get_host "$1") && ssh "$host" "$2"

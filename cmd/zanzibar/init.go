@@ -13,6 +13,7 @@ func init() { registerCommand(newInitCommand) }
 
 func newInitCommand() *cobra.Command {
 	var topologyPath, balancesPath, directory string
+	var isRoundingAccepted bool
 	command := &cobra.Command{
 		Use:   "init --topology FILE --alloc FILE [--dir DIRECTORY]",
 		Short: "Write the genesis and one bundle per node for real machines",
@@ -32,6 +33,13 @@ func newInitCommand() *cobra.Command {
 			rows, err := provision.ReadBalances(balancesPath)
 			if err != nil {
 				return err
+			}
+			if len(rows) == 0 {
+				return fmt.Errorf("%s has no rows, so the chain would never have any money", balancesPath)
+			}
+			if row, isFound := provision.FindRoundedBalance(rows); isFound && !isRoundingAccepted {
+				return fmt.Errorf("%s: line %d: balance %s looks rounded to a spreadsheet's 15 digits; format the column as text and "+
+					"enter all digits, or confirm the file with --accept-rounded-balances", balancesPath, row.Line, row.Balance.Dec())
 			}
 			deployment, err := provision.CreateDeployment(command.Context(), directory, topology, rows)
 			if err != nil {
@@ -56,6 +64,7 @@ func newInitCommand() *cobra.Command {
 	command.PersistentFlags().StringVar(&directory, "dir", "cluster", "`directory` of the genesis, the CA and the bundles")
 	command.Flags().StringVar(&topologyPath, "topology", "", "TOML `file` that lists the machines (required)")
 	command.Flags().StringVar(&balancesPath, "alloc", "", "CSV `file` of opening balances with the header address,balance (required)")
+	command.Flags().BoolVar(&isRoundingAccepted, "accept-rounded-balances", false, "confirm that balances with only zeros after their 15th digit are exact")
 	cobra.CheckErr(command.MarkFlagRequired("topology"))
 	cobra.CheckErr(command.MarkFlagRequired("alloc"))
 	command.AddCommand(newAddGatewayCommand(&directory), newRemoveGatewayCommand(&directory), newRenewCommand(&directory))

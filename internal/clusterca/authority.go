@@ -9,12 +9,12 @@ import (
 	"crypto/x509/pkix"
 	"encoding/pem"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"time"
 
-	"github.com/google/renameio/v2"
-
+	"github.com/zamora-pay/zanzibar/internal/diskio"
 	"github.com/zamora-pay/zanzibar/internal/keyfile"
 	"github.com/zamora-pay/zanzibar/internal/transport"
 	"github.com/zamora-pay/zanzibar/internal/wire"
@@ -136,7 +136,11 @@ func newTemplate(commonName string, validity time.Duration) *x509.Certificate {
 }
 
 func writeCertificate(path string, encoded []byte) error {
-	return renameio.WriteFile(path, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: encoded}), 0o644)
+	block := &pem.Block{Type: "CERTIFICATE", Bytes: encoded}
+	if err := diskio.WriteFile(path, func(file io.Writer) error { return pem.Encode(file, block) }); err != nil {
+		return err
+	}
+	return os.Chmod(path, 0o644)
 }
 
 func readCertificate(path string) (*x509.Certificate, error) {

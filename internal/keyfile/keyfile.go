@@ -7,9 +7,10 @@ import (
 	"crypto/x509"
 	"encoding/pem"
 	"fmt"
+	"io"
 	"os"
 
-	"github.com/google/renameio/v2"
+	"github.com/zamora-pay/zanzibar/internal/diskio"
 )
 
 const pemType = "PRIVATE KEY"
@@ -26,13 +27,13 @@ func Read(path string) ([]byte, error) {
 	return os.ReadFile(path)
 }
 
-// Write atomically writes key in PEM-encoded PKCS #8 form, for its owner only.
+// Write atomically and durably writes key in PEM-encoded PKCS #8 form, for its owner only.
 func Write(path string, key ed25519.PrivateKey) error {
 	encoded, err := x509.MarshalPKCS8PrivateKey(key)
 	if err != nil {
 		return err
 	}
-	return renameio.WriteFile(path, pem.EncodeToMemory(&pem.Block{Type: pemType, Bytes: encoded}), 0o600)
+	return diskio.WriteFile(path, func(file io.Writer) error { return pem.Encode(file, &pem.Block{Type: pemType, Bytes: encoded}) })
 }
 
 // ReadEd25519 reads a key file that Write wrote.

@@ -17,6 +17,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/pelletier/go-toml/v2"
@@ -76,6 +77,23 @@ func ReadBalances(path string) ([]allocation.Row, error) {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return rows, nil
+}
+
+// FindRoundedBalance returns the first row that a spreadsheet's number format has probably rounded: a balance of
+// over 15 digits, with 14 or 15 before its trailing zeros. A balance with more proves that the column was text.
+func FindRoundedBalance(rows []allocation.Row) (rounded allocation.Row, isFound bool) {
+	const spreadsheetDigitCount = 15
+	for _, row := range rows {
+		digits := row.Balance.Dec()
+		significantCount := len(strings.TrimRight(digits, "0"))
+		if significantCount > spreadsheetDigitCount {
+			return allocation.Row{}, false
+		}
+		if !isFound && len(digits) > spreadsheetDigitCount && significantCount >= spreadsheetDigitCount-1 {
+			rounded, isFound = row, true
+		}
+	}
+	return rounded, isFound
 }
 
 // OpenCluster opens a directory that CreateCluster wrote.

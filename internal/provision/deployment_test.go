@@ -128,6 +128,23 @@ func TestCreateDeploymentRefusesDevnetWalletsAndAUsedDirectory(t *testing.T) {
 	require.FileExists(t, filepath.Join(directory, provision.GenesisName))
 }
 
+func TestFindRoundedBalance(t *testing.T) {
+	for balances, expectedLine := range map[string]int{
+		"2500000000000000000000 123456789012345 0":      0,
+		"7 1234567890123460000000 1234567890123470000":  2,
+		"1234567890123400000000":                        1,
+		"1234567890123460000000 1234567890123456789012": 0,
+	} {
+		var rows []allocation.Row
+		for index, balance := range strings.Fields(balances) {
+			rows = append(rows, allocation.Row{Line: index + 1, Balance: *uint256.MustFromDecimal(balance)})
+		}
+		row, isFound := provision.FindRoundedBalance(rows)
+		require.Equal(t, expectedLine != 0, isFound, balances)
+		require.Equal(t, expectedLine, row.Line, balances)
+	}
+}
+
 func TestAddGatewayTakesTheNextIndex(t *testing.T) {
 	directory := createDeployment(t)
 	for index := uint16(1); index <= 2; index++ {

@@ -31,6 +31,8 @@ type settings struct {
 	// linkDelay and fsyncDuration are the least values. Each message and write takes up to twice as long.
 	linkDelay, fsyncDuration time.Duration
 	maxClockSkewPPM          int64
+	// loadDuration is how long before each start of a producer its process began.
+	loadDuration time.Duration
 	// paymentPeriod is the mean time between payments. irregularPercent of them are not plain transfers.
 	paymentPeriod    time.Duration
 	irregularPercent int

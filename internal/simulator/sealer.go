@@ -48,7 +48,7 @@ func (n *node) startProducer() {
 	var err error
 	s.machine, err = producer.New(n.readClock(), producer.Options{
 		Genesis: c.genesis, Index: uint8(n.id.Index), Signer: fakeSigner{}, Environment: s, Roots: commitment.NewBuilder(),
-		Random: rand.New(rand.NewPCG(c.random.Uint64(), 0)), Logger: n.logger, Ledger: state, Final: final,
+		Random: rand.New(rand.NewPCG(c.random.Uint64(), 0)), Logger: n.logger, Ledger: state, Final: final, LoadDuration: c.loadDuration,
 		Stored: producer.Stored{Entries: slices.Clone(d.entries), State: d.state, IsDamaged: d.isMarked, IsInitialized: d.isInitialized},
 	})
 	if err != nil {

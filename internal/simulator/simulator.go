@@ -83,7 +83,7 @@ func Run(seed uint64, tracer Tracer) Result {
 		fsyncDuration:   drawElement(random, 100*time.Microsecond, time.Millisecond, 4*time.Millisecond),
 		maxClockSkewPPM: drawElement[int64](random, 100, 10_000),
 		paymentPeriod:   drawElement(random, 30*time.Millisecond, 60*time.Millisecond), irregularPercent: 30, walletCount: 24,
-		maxSealGap: promisedSealGap, allowsVoids: true,
+		maxSealGap: promisedSealGap, allowsVoids: true, loadDuration: drawElement(random, 0, 200*time.Millisecond, time.Second),
 	}
 	logFaultCount, lossCount, producerFaultCount := random.IntN(4), random.IntN(5), 1+random.IntN(4)
 	switch seed % 8 {

@@ -447,3 +447,81 @@ func TestSurvivorDoesNotSealEarlyAfterAnUntimedSeal(t *testing.T) {
 		s.waitUntil("the survivor seals the next block", 300*millisecond, func() bool { return survivor.getSealedHead().Block >= height+2 })
 	}
 }
+
+// Promise 1 counts from the start of the process, which includes the loading of the state.
+func TestProducerThatStartsAloneSealsInTime(t *testing.T) {
+	t.Parallel()
+	figures := newWorst(t)
+	for _, loadDuration := range listMilliseconds(0, 300, 700) {
+		for seed := range uint64(12) {
+			s := newScenario(t, seed, func(parameters *settings) { parameters.loadDuration = loadDuration })
+			start := s.applyToEach(s.producers|[]nodeSet{0, s.brokers}[seed%2], (*node).stop)
+			s.advance(2*time.Second + loadDuration)
+			startedAt := s.now - loadDuration
+			s.applyToEach(s.drawSubset(s.producers, 1+int(seed/6)), func(n *node) func() { n.start(); return func() {} })
+			s.waitUntil("a producer seals", promisedSealGap-loadDuration, func() bool { return s.history.sealedAt > startedAt })
+			figures.record("first seal", s.history.sealedAt-startedAt)
+			s.advance(time.Second)
+			start()
+			s.end()
+		}
+	}
+}
+
+// The second answer may be the only witness of a rollback, so a slow load must not shorten the wait for it.
+func TestSlowLoadDoesNotHastenTheVote(t *testing.T) {
+	t.Parallel()
+	s := newScenario(t, 1, func(parameters *settings) { parameters.loadDuration = time.Second })
+	_, second, third := s.listByRole()
+	start := third.stop()
+	second.stop()()
+	if delay := s.waitUntil("the producer votes", 2*time.Second, func() bool { return second.votes.isVoter }); delay < 990*millisecond {
+		t.Errorf("%s voted on one answer after %s, expected one interval", second, delay)
+	}
+	start()
+	s.end()
+}
+
+func TestLeaderCutFromGatewaysHandsOver(t *testing.T) {
+	t.Parallel()
+	figures := newWorst(t)
+	for seed, offset := range listInstants() {
+		s := newScenario(t, uint64(seed), limitToLogFaults)
+		s.advanceToSeal(offset)
+		leader := s.findLeader()
+		heal, since := s.cut(leader.toSet(), s.gateways, seed%2 == 0), s.now
+		s.advance(20 * millisecond)
+		figures.record("preconfirmations back", 20*millisecond+s.waitForPreconfirmation(380*millisecond))
+		// This includes the next turn of the cut producer, if the instant is one of the first.
+		s.advance(time.Duration(max(2, 13-seed)) * time.Second)
+		heal()
+		until := s.now
+		s.end()
+		latencies := s.listLatencies(s.gateways, since-50*millisecond, until, chainview.StatusPreconfirmed, chainview.StatusFinal)
+		figures.record("slowest call", slices.Max(latencies))
+		figures.record("later p99", s.requireP99(s.gateways, since+400*millisecond, until, 100*millisecond))
+		if seed == 0 {
+			s.waitUntil("the producer leads again", 13*time.Second, func() bool { return s.cluster.findLeader() == leader })
+		}
+	}
+	if figures["slowest call"] > 400*millisecond {
+		t.Errorf("the slowest call took %s, expected at most 400 ms", figures["slowest call"])
+	}
+}
+
+// A gateway must not wait for an answer over a link that has fallen silent, although the leader stays the same.
+func TestGatewayCutFromLeaderResendsThroughAPeer(t *testing.T) {
+	t.Parallel()
+	s := newScenario(t, 1, func(parameters *settings) { parameters.maxSealGap, parameters.turnLength = logFaultSealGap, 1000 })
+	leader, gateway := s.findLeader(), s.drawSubset(s.gateways, 1)
+	heal, since := s.cut(leader.toSet(), gateway, true), s.now
+	s.advance(5 * time.Second)
+	if s.findLeader() != leader {
+		t.Errorf("%s handed over although other gateways reach it", leader)
+	}
+	heal()
+	s.end()
+	if slowest := slices.Max(s.listLatencies(gateway, since, since+time.Second, chainview.StatusPreconfirmed, chainview.StatusFinal)); slowest > 400*millisecond {
+		t.Errorf("the slowest call took %s, expected at most 400 ms", slowest)
+	}
+}

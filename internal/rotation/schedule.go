@@ -11,7 +11,7 @@ import (
 )
 
 // echoSlackPeriodCount is the number of status periods after its echo within which a status counts as prompt.
-const echoSlackPeriodCount = 3
+const echoSlackPeriodCount = 2
 
 // schedule times the next seal from the newest seal in the chain of the head.
 type schedule struct {
@@ -23,7 +23,10 @@ type schedule struct {
 	isTimed bool
 	// timedBlock is the block that sealedAt belongs to, or math.MaxUint64 after a start.
 	timedBlock uint64
-	// laterSealAt is the time of a later seal that a peer has reported. A producer that is behind is not late.
+	// isRival is set if seal is another chain's, of a height that was reached already. It cannot postpone the schedule.
+	isRival bool
+	// laterSealAt is the latest time of a seal of any chain that this producer wrote, or that a peer has reported
+	// and dated by an echo, or that lies past seal. A producer that is behind, or has one slow link, is not late.
 	laterSealAt monotime.Time
 	// firstSealAt is when a seal is due if nobody has timed one since the start. It is 0 for a new chain.
 	firstSealAt monotime.Time
@@ -33,7 +36,7 @@ type schedule struct {
 func (m *Machine) scheduleFirstSeal(now monotime.Time) {
 	switch s := &m.schedule; {
 	case m.recovery.isNewChain && !s.isTimed:
-		s.sealedAt = now
+		s.sealedAt, s.timedBlock = now, s.seal.Block
 	case s.firstSealAt != 0 && now >= s.firstSealAt && s.timedBlock == math.MaxUint64:
 		s.sealedAt = min(s.sealedAt, s.firstSealAt-m.timing.Interval)
 	}
@@ -46,8 +49,12 @@ func (m *Machine) adoptSeal(now monotime.Time, seal *chain.Entry) {
 	if seal == s.seal {
 		return
 	}
+	s.isRival = s.timedBlock != math.MaxUint64 && seal.Block <= s.timedBlock
 	if s.timedBlock == s.seal.Block && m.tree.Contains(seal, s.seal.Position()) {
-		s.sealedAt, s.timedBlock = min(now, s.sealedAt+time.Duration(seal.Block-s.timedBlock)*m.timing.Interval), seal.Block
+		// A seal that arrives long before it was due is off this schedule, and may be as old as the previous one.
+		if dueAt := s.sealedAt + time.Duration(seal.Block-s.timedBlock)*m.timing.Interval; dueAt < now+m.timing.MaxSealLateness {
+			s.sealedAt, s.timedBlock = min(now, dueAt), seal.Block
+		}
 	}
 	s.seal, s.isTimed = seal, false
 }
@@ -57,6 +64,7 @@ func (s *schedule) recordOwnSeal(now monotime.Time, seal *chain.Entry, timing *T
 	if now-s.sealedAt > timing.MaxScheduleSlip {
 		s.sealedAt = now
 	}
+	s.laterSealAt = max(s.laterSealAt, s.sealedAt)
 }
 
 // GetSealAge returns the time since the newest seal in the chain of Head.
@@ -69,6 +77,9 @@ func (m *Machine) GetSealTime() monotime.Time { return m.schedule.sealedAt + m.t
 // transit, so it cannot postpone that time beyond limit.
 func (m *Machine) observeSealTime(sealedAt, limit monotime.Time) {
 	if s := &m.schedule; !s.isTimed {
+		if s.isRival {
+			limit = min(limit, s.sealedAt-time.Duration(s.timedBlock-s.seal.Block)*m.timing.Interval)
+		}
 		s.sealedAt, s.isTimed, s.timedBlock = min(sealedAt, limit), true, s.seal.Block
 	} else if m.role == RoleFollower {
 		// Each report is late by its time in transit, so the earliest is the best.
@@ -90,12 +101,15 @@ func (m *Machine) observePeerSchedules(now monotime.Time) {
 			// The status was sent soon after the one that it echoes, however slow the link is.
 			limit = monotime.Time(p.status.EchoClock) + echoSlackPeriodCount*m.timing.StatusPeriod - age
 		}
-		switch s := &m.schedule; {
+		s := &m.schedule
+		if p.status.IsSealTimed && m.role == RoleFollower &&
+			(p.status.HeadSeal.Block > s.seal.Block || p.status.HeadSeal.Hash == s.seal.Hash && p.status.HearsReceiver) {
+			s.laterSealAt = max(s.laterSealAt, min(sealedAt, limit))
+		}
+		switch {
 		case p.status.IsSealTimed && p.status.HeadSeal.Hash == s.seal.Hash:
 			m.observeSealTime(sealedAt, limit)
-		case p.status.IsSealTimed && p.status.HeadSeal.Block > s.seal.Block && m.role == RoleFollower:
-			s.laterSealAt = max(s.laterSealAt, min(sealedAt, limit))
-		case !p.status.IsSealTimed && !s.isTimed:
+		case !p.status.IsSealTimed && !s.isTimed && (s.timedBlock == math.MaxUint64 || p.status.HeadSeal.Block >= s.seal.Block):
 			s.sealedAt = min(s.sealedAt, max(sealedAt, now-m.timing.Interval))
 		}
 	}
@@ -151,6 +165,12 @@ func (m *Machine) getLateness(now monotime.Time) time.Duration {
 
 func (m *Machine) isPastDeadline(now monotime.Time) bool {
 	return m.getLateness(now) >= m.timing.SealDeadline+time.Duration(min(m.getOrder(), 1))*m.timing.DeadlineStagger
+}
+
+// isLeaderOverdue reports whether the last deadline has passed. Then no claim of a live leader counts,
+// because a slow link delivers such claims long after the leader has stopped.
+func (m *Machine) isLeaderOverdue(now monotime.Time) bool {
+	return m.getLateness(now) >= m.timing.SealDeadline+m.timing.DeadlineStagger
 }
 
 // getOrder returns the number of producers that have the right to replace the leader before this one.

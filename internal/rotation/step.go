@@ -59,6 +59,9 @@ func (m *Machine) Step(now monotime.Time, diskLatency time.Duration, evidence *L
 			return action
 		}
 	}
+	if m.role == RoleSolo && m.isLeaderOverdue(now) {
+		return m.sealIfDue(now, evidence)
+	}
 	hasLiveLeader := m.observeLeaders(now)
 	if m.role == RoleFollower {
 		m.followHead(now, hasLiveLeader)
@@ -71,6 +74,10 @@ func (m *Machine) Step(now monotime.Time, diskLatency time.Duration, evidence *L
 	if isListening {
 		// The peers get their time to answer a proposal, which this producer has not made yet.
 		m.election.leaderSeenAt = max(m.election.leaderSeenAt, now-m.timing.TakeoverTimeout)
+	}
+	if hasLiveLeader && !isListening && m.isLeaderOverdue(now) && m.hasChain() && !m.isResigned {
+		m.followHead(now, false)
+		return m.openSolo(now, "the leader's seal is overdue")
 	}
 	if hasLiveLeader || isListening {
 		return Action{}

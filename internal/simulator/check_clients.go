@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -137,6 +138,42 @@ func (c *cluster) tryFinishRead(f *follower, now monotime.Time, read *barrierRea
 	return true
 }
 
+// voidTimeout is the bound of promise 3.
+const voidTimeout = 5 * time.Second
+
+// promise is a preconfirmation that a node gave.
+type promise struct {
+	payment *payment
+	slot    chain.Slot
+	// unreportedSince is when the node began to show a mark that voids slot without reporting that for the payment, or 0.
+	unreportedSince time.Duration
+}
+
+// checkPromises requires that a node reports the void of its own preconfirmation within voidTimeout of showing the mark.
+func (c *cluster) checkPromises(f *follower) {
+	f.promises = slices.DeleteFunc(f.promises, func(given *promise) bool {
+		entries, isFinal := f.view.GetEntries(given.slot.Block), given.slot.Block <= f.view.Final.Block
+		if isFinal {
+			entries = c.history.blocks[given.slot.Block].Entries
+		} else if given.slot.Block > f.view.Sealed().Block {
+			given.unreportedSince = 0
+			return false
+		}
+		mark, isMarked := chain.GetVoidMark(entries[len(entries)-1].Seal().Header)
+		content := chain.FindPayment(entries, given.slot)
+		record, _ := f.machine.Replica().GetPayment(given.payment.Hash, false)
+		if !isMarked || mark.Index > given.slot.Index || content != nil && content.Hash == given.payment.Hash || slices.Contains(record.Voided, given.slot) {
+			given.unreportedSince = 0
+			return isFinal
+		}
+		if given.unreportedSince = cmp.Or(given.unreportedSince, c.now); c.now-given.unreportedSince > voidTimeout {
+			c.fail(CheckVoidReport, "%s has shown mark %v for %s, and still reports payment %s, preconfirmed at %v, as %s with no void",
+				f.node, mark, c.now-given.unreportedSince, given.payment, given.slot, record.Status)
+		}
+		return false
+	})
+}
+
 // findUnreportedVoid describes a node that does not list a voided slot in its payment's record, or returns "".
 func (c *cluster) findUnreportedVoid() string {
 	for _, void := range c.history.voids {
@@ -169,7 +206,9 @@ func (c *cluster) isOutcomeDue(p *payment) bool {
 func (c *cluster) checkOutcome(p *payment) {
 	isAlwaysRefused := !slices.ContainsFunc(p.calls, func(made *call) bool { return !made.isRefused() })
 	isSealedInTime := func(batch *entryRecord) bool {
-		return c.history.hasSeal(batch, func(seal *entryRecord) bool { return seal.writtenAt < p.acceptedAt+outcomeTimeout })
+		return c.history.hasSeal(batch, func(seal *entryRecord) bool {
+			return seal.writtenAt < p.acceptedAt+outcomeTimeout && seal.durableOn&c.producers != 0
+		})
 	}
 	switch {
 	case c.isOutcomeDue(p):

@@ -24,6 +24,8 @@ type diskImage struct {
 type pendingWrite struct {
 	entries []*chain.Entry
 	state   []byte
+	// isFromVoter is set if a producer issued the write after its recovery.
+	isFromVoter bool
 }
 
 // disk is the entry store and the archive of one node.
@@ -35,7 +37,8 @@ type disk struct {
 	// extraDuration is added to each write. No write completes while hangCount is positive.
 	extraDuration time.Duration
 	hangCount     int
-	// isLost is set from a wipe or a rollback of a producer until its recovery is durable.
+	// isLost is set from a wipe or a rollback of a producer until its recovery is durable and the disk is not
+	// behind an ack that it has sent. Before that, another start needs the answers of both peers again.
 	isLost bool
 	// lostAt is the time of the last wipe or rollback, or 0.
 	lostAt time.Duration
@@ -46,7 +49,7 @@ const hungDiskPollPeriod = 10 * time.Millisecond
 
 // Write implements groupcommit.Disk.
 func (n *node) Write(entries []*chain.Entry, state []byte) {
-	c, write := n.cluster, &pendingWrite{entries, state}
+	c, write := n.cluster, &pendingWrite{entries, state, n.disk.isLost && n.getProducerStatus().IsVoter}
 	if n.disk.pending != nil {
 		c.fail(CheckBounds, "%s started a write while another is in progress", n)
 	}
@@ -83,10 +86,10 @@ func (n *node) completeWrite() {
 	for _, entry := range d.pending.entries {
 		n.cluster.recordDurable(n, entry)
 	}
-	d.pending, d.backups = nil, append(d.backups, d.diskImage)
-	if d.isLost && n.votes.isVoter && !d.decodeState().Marked {
-		d.isLost = false
+	if d.isLost && d.pending.isFromVoter {
+		d.isLost = n.votes.ack.Outranks(d.decodeState().Accepted)
 	}
+	d.pending, d.backups = nil, append(d.backups, d.diskImage)
 }
 
 // Trim implements groupcommit.Disk. It deletes as early as the entry store may.

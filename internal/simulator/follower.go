@@ -32,6 +32,8 @@ type follower struct {
 	appendedHeight uint64
 	// preconfirmedAt is the start of the newest call that ended with a preconfirmation.
 	preconfirmedAt time.Duration
+	// promises holds the preconfirmations that this process gave and has not yet shown as honored or void.
+	promises []*promise
 }
 
 func (n *node) startGateway() {
@@ -74,6 +76,7 @@ func (f *follower) step(now monotime.Time) monotime.Time {
 	if view := f.machine.Replica().View(); view != f.view {
 		c.checkView(f, view)
 		f.view = view
+		c.checkPromises(f)
 	}
 	for _, completion := range f.machine.TakeCompletions() {
 		completion.Submission.Done(completion.Record, completion.Error)

@@ -70,6 +70,11 @@ var mutations = []mutation{
 		test:    "TestRandomSeeds", check: CheckPosition,
 	},
 	{
+		name:    "a gateway does not report a provisional void",
+		patches: []patch{{"replica/index.go", "p.addVoids(tree, entry, mark)", "_ = mark"}},
+		test:    "TestSurvivorVoidsWithTheLogDown", check: CheckVoidReport,
+	},
+	{
 		name:    "a solo chain without a void mark wins",
 		patches: []patch{{"rotation/parent.go", "divergence.Kind == chain.KindOpen && divergence.Solo", "divergence != nil"}},
 		test:    "TestUnmarkedDivergenceDoesNotWin", check: CheckLinearizability,

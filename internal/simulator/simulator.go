@@ -161,7 +161,7 @@ func (c *cluster) finish() {
 			c.checkOutcome(p)
 		}
 		// The public mark is there already. A notice whose leader stopped waits for the turn of a producer that held the batch.
-		c.require(CheckVoidReport, time.Duration(2*c.turnLength)*c.genesis.Interval(), c.findUnreportedVoid)
+		c.require(CheckVoidReport, min(time.Duration(2*c.turnLength)*c.genesis.Interval(), voidTimeout), c.findUnreportedVoid)
 	}
 }
 

@@ -185,10 +185,21 @@ func TestSurvivorVoidsWithTheLogDown(t *testing.T) {
 		}
 		var voided []*payment
 		for _, p := range s.clients.payments {
-			if len(p.calls) > 0 && s.gateways.contains(p.calls[0].node) && p.calls[0].record.Status == chainview.StatusPreconfirmed && !p.batches[0].durableOn.contains(survivor) {
+			if len(p.calls) > 0 && s.gateways.contains(p.calls[0].node) && p.calls[0].record.Status == chainview.StatusPreconfirmed && !s.history.isAncestor(p.batches[0].Position(), survivor.getProducerStatus().Head) {
 				voided = append(voided, p)
 				if record, _ := p.calls[0].node.follower.machine.Replica().GetPayment(p.Hash, false); !slices.Contains(record.Voided, p.calls[0].record.Slot) {
-					t.Errorf("seed %d: %s does not report the void of payment %s", seed, p.calls[0].node, p)
+					s.fail(CheckVoidReport, "seed %d: %s does not report the void of payment %s", seed, p.calls[0].node, p)
+				}
+			}
+		}
+		if len(voided) == 0 {
+			t.Errorf("seed %d: no gateway preconfirmed a payment that the survivor lacks", seed)
+		}
+		for n := range s.iterate(s.gateways) {
+			replica := n.follower.machine.Replica()
+			for _, p := range voided {
+				if record, _ := replica.GetPayment(p.Hash, false); replica.Tree().Get(p.batches[0].Hash) != nil && !slices.Contains(record.Voided, p.calls[0].record.Slot) {
+					t.Errorf("seed %d: %s holds the batch of payment %s, and does not report its void", seed, n, p)
 				}
 			}
 		}

@@ -20,7 +20,7 @@ func TestNodesHaveNoDataRace(t *testing.T) {
 	options := devnettest.Options{GatewayCount: 2, HasRaceDetector: true}
 	if isSmallMachine {
 		// Ten instrumented nodes saturate two cores, and then the log never counts as fresh.
-		options.BrokerCount, workload.Rate = 1, 20
+		options.BrokerCount, workload.Rate = 3, 20
 	}
 	cluster := devnettest.Start(t, options)
 	summary := runScenario(t, cluster, selected, workload)

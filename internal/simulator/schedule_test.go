@@ -1,0 +1,71 @@
+package simulator
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+// A slow link goes on delivering the statuses of a leader that has stopped.
+func TestLateStatusesDoNotPostponeTheDeadline(t *testing.T) {
+	t.Parallel()
+	for _, delay := range listMilliseconds(240, 600, 2000) {
+		t.Run(delay.String(), func(t *testing.T) {
+			t.Parallel()
+			figures := newWorst(t)
+			for seed := range uint64(10) {
+				s := newScenario(t, seed, func(parameters *settings) {
+					parameters.allowsVoids, parameters.turnLength, parameters.paymentPeriod = true, 1000, 50*millisecond
+				})
+				survivor := s.findFollower()
+				heal := s.addLinkFault("delay", linkFault{from: survivor.toSet(), to: s.producers, isTwoWay: true, delay: delay})
+				s.advance(10*time.Second + time.Duration(seed)*100*millisecond)
+				start := s.applyToEach(s.producers&^survivor.toSet(), (*node).stop)
+				s.advance(3 * time.Second)
+				heal()
+				start()
+				s.end()
+				figures.record("seal gap", s.history.worstSealGap)
+			}
+		})
+	}
+}
+
+// The deadline rests on the earliest time at which the leader can have sealed, which must leave room for long links.
+func TestLongLinksCauseNoSoloSeal(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(4) {
+		s := newScenario(t, seed, func(parameters *settings) { parameters.paymentPeriod = 50 * millisecond })
+		heal := s.addLinkFault("delay", linkFault{from: s.producers, to: s.producers, delay: 200 * millisecond})
+		s.advance(4 * time.Second)
+		soloOpenCount := s.history.soloOpenCount
+		if s.advance(12 * time.Second); s.history.soloOpenCount > soloOpenCount {
+			t.Errorf("seed %d: %d solo epochs began", seed, s.history.soloOpenCount-soloOpenCount)
+		}
+		heal()
+		s.end()
+	}
+}
+
+// Restarted producers date their last seal by heartbeats that a cut withheld, and their chain replaces the survivor's.
+func TestRivalSealDoesNotPostponeTheSchedule(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(16) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			s := newScenario(t, seed, func(parameters *settings) { parameters.allowsVoids, parameters.turnLength = true, 1000 })
+			leader, survivor, third := s.listByRole()
+			s.advanceToSeal(-300 * millisecond)
+			healSurvivor := s.isolate(survivor)
+			s.advanceToSeal(-5 * millisecond)
+			healLog := s.cut(leader.toSet(), s.gateways, true)
+			s.advance(30 * millisecond)
+			start := s.applyToEach(leader.toSet()|third.toSet(), (*node).stop)
+			s.advance(600*millisecond + time.Duration(seed)*20*millisecond)
+			healLog()
+			healSurvivor()
+			start()
+			s.advance(2 * time.Second)
+			s.end()
+		})
+	}
+}

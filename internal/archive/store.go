@@ -152,6 +152,18 @@ func (s *Store) DurableHeight() uint64 {
 	return gap.First - 1
 }
 
+// CountMissingBlocks returns the number of retained blocks that are not stored, and that the backfill
+// has yet to download. It does not block.
+func (s *Store) CountMissingBlocks() (blockCount uint64) {
+	// A block enters the coverage before height reaches it, so height is read first.
+	height := s.height.Load()
+	coverage := s.blocks.GetCoverage()
+	for gap, hasGap := coverage.FindGap(s.getCompleteFloor(), height); hasGap; gap, hasGap = coverage.FindGap(gap.Last+1, height) {
+		blockCount += gap.Last - gap.First + 1
+	}
+	return blockCount
+}
+
 // getCompleteFloor returns the block from which on every block is stored, or can be fetched.
 func (s *Store) getCompleteFloor() uint64 { return max(s.getRetentionFloor(), s.peerFloor.Load()) }
 

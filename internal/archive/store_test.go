@@ -90,6 +90,7 @@ func TestEmptyProducerDownloadsAndBackfills(t *testing.T) {
 	final.checkReader(t, producer, 0, 10)
 
 	producer.advance(600).waitUntilComplete()
+	require.Zero(t, producer.CountMissingBlocks())
 	peer.stop()
 	producer.stop()
 	producer = final.startProducer(t, Options{Directory: producer.options.Directory})
@@ -113,6 +114,7 @@ func TestJumpInAppendTriggersASnapshot(t *testing.T) {
 	producer.advance(12)
 	waitUntil(t, func() bool { return producer.DurableHeight() == 12 })
 	checkUnavailable(t, producer, 5)
+	require.Equal(t, uint64(7), producer.CountMissingBlocks(), "blocks 4 to 10")
 }
 
 type fixedSource struct {

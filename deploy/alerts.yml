@@ -131,6 +131,12 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "The archive of {{ $labels.instance }} is more than 16 blocks behind."
+      - alert: ZanzibarHistoryIncomplete
+        expr: zanzibar_producer_missing_blocks > 0
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} lacks older blocks that only its peers hold."
       - alert: ZanzibarCertificateExpiring
         expr: zanzibar_transport_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: { severity: warning }

@@ -243,6 +243,16 @@ tests:
         exp_alerts:
           - exp_labels: { severity: warning, instance: a }
             exp_annotations: { summary: "The archive of a is more than 16 blocks behind." }
+  - interval: 5s
+    input_series:
+      - { series: 'zanzibar_producer_missing_blocks{instance="a"}', values: 0x23 900x71 }
+    alert_rule_test:
+      - { alertname: ZanzibarHistoryIncomplete, eval_time: 115s }
+      - alertname: ZanzibarHistoryIncomplete
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: a }
+            exp_annotations: { summary: "a lacks older blocks that only its peers hold." }
   # The certificate expires 30 days and 2 minutes after the start.
   - interval: 5s
     input_series:

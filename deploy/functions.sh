@@ -35,6 +35,17 @@ wait_until_ready() {
 	echo "$1 is ready"
 }
 
+# wait_for_history NAME waits until a producer is ready and holds all the blocks that it retains.
+wait_for_history() {
+	local host block_count
+	host=$(get_host "$1") && wait_until_ready "$1" || return
+	while block_count=$(curl -fsS --max-time 2 "http://$host:7601/metrics" | awk '$1 == "zanzibar_producer_missing_blocks" { printf "%d", $2 }'); [[ $block_count != 0 ]]; do
+		[[ $block_count ]] || { echo "$1 does not report zanzibar_producer_missing_blocks" >&2; return 1; }
+		echo "$1 lacks $block_count blocks"
+		sleep 5
+	done
+}
+
 # install_program NAME
 install_program() {
 	run_on_node "$1" 'cat > zanzibar.new && sudo install zanzibar.new /usr/local/bin/zanzibar && rm zanzibar.new' <zanzibar

@@ -53,6 +53,12 @@ type Chain interface {
 	GetFreshness() chainview.Freshness
 }
 
+// Archive is the part of archive.Store that does not block.
+type Archive interface {
+	DurableHeight() uint64
+	CountMissingBlocks() uint64
+}
+
 // Options are the inputs of New.
 type Options struct {
 	Node    wire.NodeID
@@ -69,12 +75,12 @@ type Monitor struct {
 	Broker   Snapshot[broker.Status]
 	Gateway  Snapshot[gateway.Status]
 
-	options           Options
-	startedAt         time.Time
-	chain             atomic.Pointer[Chain]
-	getArchivedHeight atomic.Pointer[func() uint64]
-	blocks            *blockObserver
-	latencies         latencyRecorder
+	options   Options
+	startedAt time.Time
+	chain     atomic.Pointer[Chain]
+	archive   atomic.Pointer[Archive]
+	blocks    *blockObserver
+	latencies latencyRecorder
 }
 
 // New returns the monitor of a starting node.
@@ -82,10 +88,8 @@ func New(options Options) *Monitor {
 	return &Monitor{options: options, startedAt: time.Now(), blocks: newBlockObserver(options.Genesis.Interval(), options.Logger)}
 }
 
-// SetArchive adds a producer's archive. getArchivedHeight must not block.
-func (m *Monitor) SetArchive(getArchivedHeight func() uint64) {
-	m.getArchivedHeight.Store(&getArchivedHeight)
-}
+// SetArchive adds a producer's archive.
+func (m *Monitor) SetArchive(archive Archive) { m.archive.Store(&archive) }
 
 // Run rotates the latency history and logs stalls of the event loops, until ctx ends.
 func (m *Monitor) Run(ctx context.Context) {

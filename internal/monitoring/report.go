@@ -24,17 +24,18 @@ type Report struct {
 
 // ProducerReport describes the state machine that seals.
 type ProducerReport struct {
-	Role            string            `json:"role"`
-	IsVoter         bool              `json:"isVoter"`
-	NeedsRecovery   bool              `json:"needsRecovery"`
-	IsLogHealthy    bool              `json:"isLogHealthy"`
-	Epoch           uint64            `json:"epoch"`
-	SealAge         float64           `json:"sealAge"`
-	DiskLatency     float64           `json:"diskLatency"`
-	ArchiveLag      uint64            `json:"archiveLag"`
-	LogGateways     []LogGateway      `json:"logGateways,omitempty"`
-	VerdictCounts   map[string]uint64 `json:"verdictCounts"`
-	UnresolvedCount uint64            `json:"unresolvedBatchCount"`
+	Role              string            `json:"role"`
+	IsVoter           bool              `json:"isVoter"`
+	NeedsRecovery     bool              `json:"needsRecovery"`
+	IsLogHealthy      bool              `json:"isLogHealthy"`
+	Epoch             uint64            `json:"epoch"`
+	SealAge           float64           `json:"sealAge"`
+	DiskLatency       float64           `json:"diskLatency"`
+	ArchiveLag        uint64            `json:"archiveLag"`
+	MissingBlockCount uint64            `json:"missingBlockCount"`
+	LogGateways       []LogGateway      `json:"logGateways,omitempty"`
+	VerdictCounts     map[string]uint64 `json:"verdictCounts"`
+	UnresolvedCount   uint64            `json:"unresolvedBatchCount"`
 
 	status *producer.Status
 }
@@ -131,8 +132,9 @@ func (m *Monitor) buildProducerReport(status *producer.Status, snapshotAge time.
 		Epoch: status.State.Promised, SealAge: m.convertAge(status.SealAge + snapshotAge), DiskLatency: status.DiskLatency.Seconds(),
 		VerdictCounts: map[string]uint64{}, UnresolvedCount: status.UnresolvedBatchCount, status: status,
 	}
-	if getArchivedHeight := m.getArchivedHeight.Load(); getArchivedHeight != nil {
-		report.ArchiveLag = status.Final.Block - min(status.Final.Block, (*getArchivedHeight)())
+	if archive := m.archive.Load(); archive != nil {
+		report.ArchiveLag = status.Final.Block - min(status.Final.Block, (*archive).DurableHeight())
+		report.MissingBlockCount = (*archive).CountMissingBlocks()
 	}
 	for _, active := range status.LogGateways {
 		report.LogGateways = append(report.LogGateways, LogGateway{active.Node.String(), active.IsClosed, m.convertAge(active.ProgressAge + snapshotAge)})

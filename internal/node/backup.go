@@ -11,7 +11,7 @@ const BackupPath = "/backup"
 
 // serveArchiveAdmin offers backups of store, and adds its lag to the metrics.
 func (p *process) serveArchiveAdmin(store *archive.Store, source archive.SnapshotSource) {
-	p.monitor.observer.SetArchive(store.DurableHeight)
+	p.monitor.observer.SetArchive(store)
 	p.monitor.admin.HandleFunc("POST "+BackupPath, func(writer http.ResponseWriter, request *http.Request) {
 		writer.Header().Set("Content-Type", "application/x-tar")
 		if err := store.WriteBackup(request.Context(), writer, source); err != nil {

@@ -119,6 +119,8 @@ func diagnoseProducer(report *monitoring.Report) Diagnosis {
 		return Diagnosis{SeverityWarning, "needs recovery", "Does not vote until two unmarked producers have answered."}
 	case !producer.IsVoter:
 		return Diagnosis{SeverityWarning, "recovering", "Does not vote until it has caught up."}
+	case producer.MissingBlockCount > 0:
+		return Diagnosis{SeverityWarning, "backfilling", fmt.Sprintf("Lacks %d older blocks, so keep its peers' disks.", producer.MissingBlockCount)}
 	default:
 		return Diagnosis{SeverityOK, producer.Role, ""}
 	}

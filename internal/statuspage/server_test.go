@@ -51,6 +51,11 @@ func TestGatewayDiagnosis(t *testing.T) {
 	}
 }
 
+func TestVotingProducerWithMissingBlocksIsNotHealthy(t *testing.T) {
+	producer := &monitoring.ProducerReport{Role: "follower", IsVoter: true, MissingBlockCount: 9}
+	assert.Equal(t, Diagnosis{SeverityWarning, "backfilling", "Lacks 9 older blocks, so keep its peers' disks."}, diagnoseProducer(&monitoring.Report{Producer: producer}))
+}
+
 func TestBrokerServesThePageFromTheOtherNodes(t *testing.T) {
 	endpoints := map[string]string{}
 	addNode := func(listedName string, id wire.NodeID, report *monitoring.Report, lookupError error) *httptest.Server {

@@ -101,6 +101,8 @@ func TestReplaceTheMachinesOfABrokerAndAProducer(t *testing.T) {
 		c.waitUntilReady(name)
 	}
 
+	c.waitForReport(leader, "holding all blocks", func(report *monitoring.Report) bool { return report.Producer.MissingBlockCount == 0 })
+
 	// Both quorums now need the replacements.
 	c.stopNode("broker-1")
 	c.stopNode("broker-2")

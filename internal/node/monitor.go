@@ -57,6 +57,27 @@ func (m *monitor) checkReady() error {
 	}
 }
 
+// checkPreconfirming is checkReady for a load balancer that prefers the nodes that serve preconfirmations.
+func (m *monitor) checkPreconfirming() error {
+	if err := m.checkReady(); err != nil {
+		return err
+	}
+	if backend := m.backend.Load(); backend == nil || !backend.GetFreshness().Preconfirming {
+		return errors.New("the node serves no preconfirmations")
+	}
+	return nil
+}
+
+func newCheckHandler(check func() error) http.HandlerFunc {
+	return func(writer http.ResponseWriter, _ *http.Request) {
+		if err := check(); err != nil {
+			http.Error(writer, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		_, _ = fmt.Fprintln(writer, "ok")
+	}
+}
+
 func (m *monitor) getPayment(ctx context.Context, hash common.Hash) (chainview.PaymentRecord, error) {
 	if backend := m.backend.Load(); backend != nil {
 		return backend.GetPayment(ctx, hash)
@@ -86,13 +107,8 @@ func (p *process) startMonitor() error {
 	})
 	public.Handle("GET /metrics", promhttp.HandlerFor(p.registry, promhttp.HandlerOpts{}))
 	public.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) { _, _ = fmt.Fprintln(writer, "ok") })
-	public.HandleFunc("GET /readyz", func(writer http.ResponseWriter, _ *http.Request) {
-		if err := p.monitor.checkReady(); err != nil {
-			http.Error(writer, err.Error(), http.StatusServiceUnavailable)
-			return
-		}
-		_, _ = fmt.Fprintln(writer, "ok")
-	})
+	public.HandleFunc("GET /readyz", newCheckHandler(m.checkReady))
+	public.HandleFunc("GET /readyz/preconfirming", newCheckHandler(m.checkPreconfirming))
 	p.monitor.admin.HandleFunc("/debug/pprof/", pprof.Index)
 	p.monitor.admin.HandleFunc("/debug/pprof/profile", pprof.Profile)
 	p.monitor.admin.HandleFunc("/debug/pprof/trace", pprof.Trace)

@@ -81,6 +81,24 @@ func TestMetricsFollowPaymentsAndAFrozenGateway(t *testing.T) {
 	waitForSample("gateway-1", `zanzibar_view_fresh\{view="preconfirming"\} 0$`)
 	waitForSample("gateway-1", `zanzibar_gateway_broker_progress_age_seconds\{broker="broker-0"\} [1-9]`)
 	waitForSample("gateway-0", `zanzibar_view_fresh\{view="preconfirming"\} 1$`)
+
+	// The frozen gateway follows a producer, so it stays ready and its payments become final.
+	sendPayment(t, cluster, "gateway-1")
+	require.EventuallyWithT(t, func(t *assert.CollectT) {
+		assert.Equal(t, http.StatusOK, getStatusCode(t, cluster, "gateway-1", "/readyz"))
+		assert.Equal(t, http.StatusServiceUnavailable, getStatusCode(t, cluster, "gateway-1", "/readyz/preconfirming"))
+		assert.Equal(t, http.StatusOK, getStatusCode(t, cluster, "gateway-0", "/readyz/preconfirming"))
+		output, err := cluster.Run("status", "--dir", cluster.Directory)
+		require.NoError(t, err, output)
+		assert.Regexp(t, `(?m)^gateway-1 +ready +frozen +producer-\d`, output)
+	}, waitTimeout, pollPeriod)
+}
+
+func getStatusCode(t require.TestingT, cluster *devnettest.Devnet, name, path string) int {
+	response, err := http.Get(strings.TrimSuffix(cluster.GetNode(name).MetricsURL, "/metrics") + path)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	return response.StatusCode
 }
 
 // sendPayment returns the hash of a new payment.

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/zamora-pay/zanzibar/internal/chain"
+	"github.com/zamora-pay/zanzibar/internal/chainview"
 	"github.com/zamora-pay/zanzibar/internal/monotime"
 	"github.com/zamora-pay/zanzibar/internal/wire"
 )
@@ -17,7 +18,7 @@ const (
 	// The durations below scale with the interval.
 	retryDelay = 250 * time.Millisecond
 	// abandonedRejectDelay is how long a payment from the producer's disk may lack an earlier nonce or
-	// funds before it is rejected. A gateway waits longer for one that it took from a client, as the
+	// funds before it is rejected. A node waits longer for one that it took from a client, as the
 	// producers submit its predecessors in order meanwhile.
 	abandonedRejectDelay = 2 * time.Second
 	takenRejectDelay     = 10 * time.Second
@@ -84,7 +85,8 @@ func (m *Machine) scheduleRetry(now monotime.Time, p *payment) {
 }
 
 // retryIfDue sends a refused accepted payment again. Once the refusal's position is final, the payment is
-// certainly absent up to there, and the leader may reject it if the same reason still holds.
+// certainly absent up to there, and the leader may reject it if the same reason still holds. Only a producer
+// may ask for that, so a gateway process stops tracking the payment instead.
 func (m *Machine) retryIfDue(now monotime.Time, p *payment) {
 	refusal, view := p.refusal, m.replica.View()
 	if now-p.changedAt < m.genesis.Scale(retryDelay) {
@@ -104,5 +106,13 @@ func (m *Machine) retryIfDue(now monotime.Time, p *payment) {
 			p.rejectIf = refusal.Code
 		}
 	}
-	m.setStage(now, p, stageQueued)
+	switch {
+	case p.rejectIf == 0 || m.id.Role == wire.RoleProducer:
+		m.setStage(now, p, stageQueued)
+	case p.rejectIf == wire.RefusalNonceTooLow:
+		m.finish(now, p, chainview.PaymentRecord{}, &chainview.InvalidPaymentError{Message: refusal.Message})
+	default:
+		// A producer that is down may hold the payment and its predecessors, and submits them when it returns.
+		m.finish(now, p, chainview.PaymentRecord{}, chainview.ErrOutcomeUnknown)
+	}
 }

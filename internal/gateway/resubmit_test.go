@@ -26,19 +26,23 @@ func (*leaderInbox) RequestBlock(uint64)               {}
 func (*leaderInbox) RequestLookup(common.Hash, uint64) {}
 
 // measureRejectDelay resubmits two payments of one sender to a leader that refuses the first with
-// predecessorCode and the second for its nonce. It returns when the gateway asks to reject the second.
-func measureRejectDelay(t *testing.T, predecessorCode wire.RefusalCode) time.Duration {
+// predecessorCode and the second for its nonce. It returns when the gateway of node id asks to reject the
+// second, or has stopped tracking both.
+func measureRejectDelay(t *testing.T, id wire.NodeID, predecessorCode wire.RefusalCode) time.Duration {
 	genesis, inbox, leader := chain.NewDefaultGenesis(), new(leaderInbox), getClientAddress(wire.Producer(0))
 	final := genesis.BuildSeal()
 	machine := New(Options{
-		Genesis: genesis, ID: wire.Producer(1), Environment: inbox, Logger: slog.New(slog.DiscardHandler), Ledger: ledger.New(genesis), Final: final,
+		Genesis: genesis, ID: id, Environment: inbox, Logger: slog.New(slog.DiscardHandler), Ledger: ledger.New(genesis), Final: final,
 	})
 	payments := []*chain.Payment{{Raw: []byte{0}, Hash: common.Hash{1}}, {Raw: []byte{1}, Hash: common.Hash{2}, Nonce: 1}}
 	machine.Resubmit([]*chain.Entry{chain.NewBatch(chain.NewChildHeader(final, chain.KindBatch), payments, new(chain.Accumulator), chain.NullSigner{})})
 
 	for elapsed := time.Duration(0); elapsed < 30*time.Second; elapsed += 10 * time.Millisecond {
 		now := monotime.Origin + elapsed
-		machine.Step(now)
+		if machine.Step(now); machine.GetResubmittedCount() > 0 {
+			require.Equal(t, wire.RoleGateway, id.Role, "a producer dropped an abandoned payment without a rejection")
+			return elapsed
+		}
 		for _, message := range inbox.messages {
 			switch message := message.(type) {
 			case *wire.Probe:
@@ -48,6 +52,7 @@ func measureRejectDelay(t *testing.T, predecessorCode wire.RefusalCode) time.Dur
 				for _, submission := range message.Payments {
 					index := submission.Raw[0]
 					if index == 1 && submission.RejectIf != 0 {
+						require.Equal(t, wire.RoleProducer, id.Role, "a gateway process set RejectIf")
 						return elapsed
 					}
 					code := []wire.RefusalCode{predecessorCode, wire.RefusalNonceTooHigh}[index]
@@ -62,9 +67,13 @@ func measureRejectDelay(t *testing.T, predecessorCode wire.RefusalCode) time.Dur
 }
 
 func TestSuccessorOfAnInvalidPaymentIsRejectedPromptly(t *testing.T) {
-	require.Less(t, measureRejectDelay(t, wire.RefusalInsufficientFunds), abandonedRejectDelay+time.Second)
+	require.Less(t, measureRejectDelay(t, wire.Producer(1), wire.RefusalInsufficientFunds), abandonedRejectDelay+time.Second)
 }
 
 func TestSuccessorIsNotRejectedWhileItsPredecessorWaitsForTheLeader(t *testing.T) {
-	require.GreaterOrEqual(t, measureRejectDelay(t, wire.RefusalUnavailable), maxRejectDelay)
+	require.GreaterOrEqual(t, measureRejectDelay(t, wire.Producer(1), wire.RefusalUnavailable), maxRejectDelay)
+}
+
+func TestGatewayProcessStopsTrackingAPaymentThatNoProducerRejects(t *testing.T) {
+	require.GreaterOrEqual(t, measureRejectDelay(t, wire.Gateway(0), wire.RefusalInsufficientFunds), abandonedRejectDelay)
 }

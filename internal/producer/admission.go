@@ -43,6 +43,10 @@ func (m *Machine) handleSubmit(now monotime.Time, from wire.Address, submit *wir
 		requests[index] = sequencer.Request{
 			Submission: submit.Payments[index], Origin: origin, ReplyTo: from, ForwardCount: submit.ForwardCount, ArrivedAt: now,
 		}
+		if from.Node.Role != wire.RoleProducer {
+			// A rejection is permanent, and the leader cannot check that the payment was ever abandoned.
+			requests[index].RejectIf = 0
+		}
 		if overloadReason != "" {
 			m.sequencer.RefuseUnavailable(&requests[index], overloadReason)
 		} else {

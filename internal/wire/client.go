@@ -74,6 +74,7 @@ type Submission struct {
 	NeedsAcceptance bool
 	// RejectIf is set for an abandoned payment that was refused for this reason at a position that is
 	// now final, and that is not in the chain. If the reason still holds, the leader writes a rejection.
+	// A producer ignores a gateway's value.
 	RejectIf RefusalCode
 	// Payment is the decoded form. A producer sets it before its state machine sees the message.
 	Payment *chain.Payment `rlp:"-"`

@@ -130,7 +130,9 @@ func (m *Machine) handleAppend(now monotime.Time, from wire.Address, entry *chai
 	source.appendedBlock, source.appendedAt = entry.Block, now
 	if len(entry.Encoded) > m.RecordByteLimit {
 		m.counters.RefusalCount++
-		m.Environment.Send(from, &wire.AppendRefusal{Producer: entry.Producer, Broker: m.Index, Position: entry.Position()})
+		refusal := &wire.AppendRefusal{Producer: entry.Producer, Broker: m.Index, Position: entry.Position()}
+		refusal.Signature = m.Signer.Sign(chain.DomainAppendRefusal, refusal.Statement())
+		m.Environment.Send(from, refusal)
 		return
 	}
 	m.insert(now, entry)

@@ -20,6 +20,7 @@ const (
 	DomainCertificate
 	DomainHeartbeat
 	DomainLogView
+	DomainAppendRefusal
 )
 
 // Signer signs the statements of one node.

@@ -55,8 +55,7 @@ func (a *Authenticator) Authenticate(from wire.Address, message wire.Message) bo
 	case *wire.Submit:
 		return isProducer && !isLog
 	case *wire.AppendRefusal:
-		// A false refusal costs the preconfirmations of one block, as dropping the appends would.
-		return isProducer && isLog
+		return isProducer && isLog && a.verify(a.verifier.VerifyBroker, message.Broker, chain.DomainAppendRefusal, message.Statement(), message.Signature)
 	case *wire.AppendAck:
 		ack := &message.Ack
 		return isProducer && isLog && a.verify(a.verifier.VerifyBroker, ack.Broker, chain.DomainBrokerAck, ack.Prefix.Statement(), ack.Signature)

@@ -35,6 +35,12 @@ func TestGatewayCannotForge(t *testing.T) {
 		view.Signature, view.Nonce = broker.Sign(chain.DomainLogView, view.Statement()), nonce
 		return view
 	}
+	newRefusal := func(change func(*wire.AppendRefusal)) *wire.AppendRefusal {
+		refusal := &wire.AppendRefusal{Position: newEntry(producer).Position()}
+		refusal.Signature = broker.Sign(chain.DomainAppendRefusal, refusal.Statement())
+		change(refusal)
+		return refusal
+	}
 	keepHeartbeat, keepAck := func(*wire.Heartbeat) {}, func(*chain.BrokerAck) {}
 	advanced := newHeartbeat(producer, func(heartbeat *wire.Heartbeat) { heartbeat.Final.Block++ })
 
@@ -63,6 +69,10 @@ func TestGatewayCannotForge(t *testing.T) {
 		{"ack in another broker's name", wire.RoleProducer, wire.LaneLog, newAck(broker, func(ack *chain.BrokerAck) { ack.Broker = 1 }), false},
 		{"ack of an unknown broker", wire.RoleProducer, wire.LaneLog, newAck(broker, func(ack *chain.BrokerAck) { ack.Broker = 200 }), false},
 		{"ack with a producer's key", wire.RoleProducer, wire.LaneLog, newAck(producer, keepAck), false},
+		{"refusal", wire.RoleProducer, wire.LaneLog, newRefusal(func(*wire.AppendRefusal) {}), true},
+		{"unsigned refusal", wire.RoleProducer, wire.LaneLog, &wire.AppendRefusal{}, false},
+		{"refusal of another entry", wire.RoleProducer, wire.LaneLog, newRefusal(func(refusal *wire.AppendRefusal) { refusal.Position.Hash[0]++ }), false},
+		{"refusal in another broker's name", wire.RoleProducer, wire.LaneLog, newRefusal(func(refusal *wire.AppendRefusal) { refusal.Broker = 1 }), false},
 		{"view", wire.RoleProducer, wire.LaneLog, newView(1), true},
 		{"old view with a new nonce", wire.RoleProducer, wire.LaneLog, newView(2), false},
 		{"status", wire.RoleProducer, wire.LaneLog, &wire.PeerStatus{Voter: true}, false},

@@ -79,7 +79,7 @@ func (c *Client) HandleAck(from wire.NodeID, ack *chain.BrokerAck) {
 	}
 }
 
-// HandleRefusal records that a broker will never store an entry.
+// HandleRefusal records that a broker will never store an entry. The signature of refusal is valid.
 func (c *Client) HandleRefusal(refusal *wire.AppendRefusal) {
 	w, entry := &c.writer, c.Tree.Get(refusal.Position.Hash)
 	if entry == nil || entry.Block < w.refusedBlock || int(refusal.Broker) >= len(w.acked) {

@@ -13,6 +13,15 @@ type AppendRefusal struct {
 	Producer uint8
 	Broker   uint8
 	Position chain.Position
+	// Signature keeps a gateway from forging refusals, after which the leader would stop appending its block.
+	Signature chain.Signature
+}
+
+// Statement returns the bytes that Signature covers.
+func (r *AppendRefusal) Statement() []byte {
+	unsigned := *r
+	unsigned.Signature = chain.Signature{}
+	return chain.MustEncodeRLP(&unsigned)
 }
 
 // LogRead asks every broker, through a gateway, for a LogView that repeats Nonce.

@@ -123,6 +123,9 @@ func (m *Mesh) acceptLink(connection *tls.Conn, remote wire.Address) (err error)
 	if err != nil {
 		return err
 	}
+	// install makes the link visible to senders, and no message may precede the hello.
+	candidate.writer.Lock()
+	defer candidate.writer.Unlock()
 	var refusal error = verdictForbidden
 	if m.isPermitted(remote) {
 		refusal = m.install(candidate, remoteHello)

@@ -183,3 +183,19 @@ func TestRestartedProcessReplacesALinkThatWasNeverClosed(t *testing.T) {
 	require.Equal(t, &wire.LogRead{Nonce: 1}, restarted.receive().message)
 	require.Empty(t, restarted.Errors())
 }
+
+func TestHelloPrecedesEveryMessage(t *testing.T) {
+	cluster := newCluster(t)
+	broker := cluster.start(wire.Broker(0))
+	outbox := broker.NewOutbox()
+	for index := range uint16(200) {
+		gateway := cluster.startWith(transport.Options{Credentials: cluster.newCredentials(wire.Gateway(index)), Handler: func(wire.Address, wire.Message) {}}, nil)
+		gateway.Dial(broker.on(wire.LaneLog), broker.endpoint)
+		for !gateway.IsConnected(broker.on(wire.LaneLog)) {
+			outbox.Send(gateway.on(wire.LaneLog), &wire.LogRead{})
+			outbox.Flush()
+		}
+		require.NotContains(t, gateway.log.String(), "cannot connect")
+		gateway.Close()
+	}
+}

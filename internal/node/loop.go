@@ -2,8 +2,10 @@ package node
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -96,7 +98,18 @@ func (l *eventLoop) stepAndUnlock() {
 func (l *eventLoop) poll() {
 	l.isDirty.Store(true)
 	if l.mutex.TryLock() {
+		defer crashOnPanic()
 		l.stepAndUnlock()
+	}
+}
+
+// crashOnPanic ends the process if the goroutine is panicking. A caller of poll may be a request handler
+// whose server recovers from panics, which would leave the process running with the loop locked for ever.
+func crashOnPanic() {
+	if cause := recover(); cause != nil {
+		message := fmt.Sprintf("%v\n\n%s", cause, debug.Stack())
+		go func() { panic(message) }()
+		select {}
 	}
 }
 

@@ -9,7 +9,6 @@ import (
 
 	"github.com/zamora-pay/zanzibar/internal/chain"
 	"github.com/zamora-pay/zanzibar/internal/chainview"
-	"github.com/zamora-pay/zanzibar/internal/ledger"
 )
 
 const (
@@ -53,7 +52,8 @@ func (s *senderScreen) check(payment *chain.Payment) error {
 		return &chainview.InvalidPaymentError{Message: err.Error()}
 	}
 	if !s.limiter.Allow() {
-		return &chainview.InvalidPaymentError{Message: fmt.Sprintf("%v: address %s has no balance", ledger.ErrInsufficientFunds, payment.Sender)}
+		// This is no verdict: the view may lack the payment that funds the sender.
+		return fmt.Errorf("%w: address %s has no balance yet, and too many payments of such senders are arriving", chainview.ErrUnavailable, payment.Sender)
 	}
 	return nil
 }

@@ -202,13 +202,10 @@ func (s *Sequencer) execute(now monotime.Time, request *Request) bool {
 	if (code == wire.RefusalNonceTooHigh || code == wire.RefusalInsufficientFunds) && now < request.GetDeadline() {
 		request.lacksFunds = code == wire.RefusalInsufficientFunds
 		request.isUnknownSender = cause.ExpectedNonce == 0 && cause.Balance.IsZero()
-		if s.parking.add(request) {
-			return false
-		}
-		if !request.isUnknownSender {
+		if !s.parking.add(request) {
 			s.RefuseUnavailable(request, "too many payments wait for an earlier nonce or for funds")
-			return false
 		}
+		return false
 	}
 	s.refused = append(s.refused, Refused{request, wire.Refusal{Hash: payment.Hash, Code: code, Message: err.Error(), ExpectedNonce: cause.ExpectedNonce}})
 	return false

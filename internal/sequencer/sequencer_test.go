@@ -97,6 +97,23 @@ func TestWaitEndsWithTheValidationError(t *testing.T) {
 	l.requireRefusal(t, gap, wire.RefusalNonceTooHigh)
 }
 
+func TestFullParkingGivesNoValidationError(t *testing.T) {
+	l := newLeader()
+	for nonce := range uint64(2 * maxParkedUnknownBytes / (2 << 10)) {
+		l.submitTransfer(chainfixture.WalletCount, nonce, 2<<10)
+	}
+	l.requireBatch(t)
+	refused := l.TakeRefused(l.now)
+	if len(refused) == 0 {
+		t.Fatal("the parking of unknown senders did not overflow")
+	}
+	for _, overflow := range refused {
+		if overflow.Refusal.Code != wire.RefusalUnavailable {
+			t.Fatalf("a payment that has not waited got %q", overflow.Refusal.Message)
+		}
+	}
+}
+
 func TestLargePaymentsFitTheRecordLimitAndDoNotDelaySmallOnes(t *testing.T) {
 	const largeCount = 64
 	l := newLeader()

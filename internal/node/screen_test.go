@@ -1,0 +1,24 @@
+package node
+
+import (
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/time/rate"
+
+	"github.com/zamora-pay/zanzibar/internal/chainfixture"
+	"github.com/zamora-pay/zanzibar/internal/chainview"
+)
+
+func TestScreenGivesNoVerdictOnAnUnfundedSender(t *testing.T) {
+	const burst = 3
+	network := chainfixture.NewNetwork(1)
+	screen := newSenderScreen(network.Genesis.ChainID, func(common.Address) bool { return true })
+	screen.limiter = rate.NewLimiter(0, burst)
+	payment := network.SignPayment(0, 0, common.Address{1}, 1, nil)
+	for range screenSamplePeriod - 1 + burst {
+		require.NoError(t, screen.check(payment))
+	}
+	require.ErrorIs(t, screen.check(payment), chainview.ErrUnavailable)
+}

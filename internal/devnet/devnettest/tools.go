@@ -17,9 +17,15 @@ func FindTool(t testing.TB, names ...string) string {
 			return path
 		}
 	}
-	if os.Getenv(requireToolsVariable) != "" {
-		t.Fatalf("none of %v is on PATH, and %s is set", names, requireToolsVariable)
-	}
-	t.Skipf("none of %v is on PATH", names)
+	SkipUnlessRequired(t, "none of %v is on PATH", names)
 	return ""
+}
+
+// SkipUnlessRequired ends a test for which the machine lacks something. It fails the test if requireToolsVariable is set.
+func SkipUnlessRequired(t testing.TB, format string, arguments ...any) {
+	t.Helper()
+	if os.Getenv(requireToolsVariable) != "" {
+		t.Fatalf(format+", and "+requireToolsVariable+" is set", arguments...)
+	}
+	t.Skipf(format, arguments...)
 }

@@ -1,6 +1,7 @@
 package broker
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -15,6 +16,8 @@ const (
 	ackRepeatDelay = 50 * time.Millisecond
 	// maxUnackedCount is the number of blocks of one producer that one write acknowledges.
 	maxUnackedCount = 2
+	// maxIncarnationCount bounds the earlier incarnations of one producer that the broker remembers.
+	maxIncarnationCount = 4096
 )
 
 // author is what the broker knows about one producer.
@@ -25,23 +28,54 @@ type author struct {
 	appendedAt    monotime.Time
 	heartbeat     *wire.Heartbeat
 	heartbeatAt   monotime.Time
+	// lastCounters holds, for each incarnation that another has replaced, the counter of its newest heartbeat.
+	lastCounters map[uint64]uint64
 
 	// newest is the last entry for which an ack was requested. unacked waits for the next write, and
-	// writing for the one in progress. Each holds one entry per block, as an ack is cumulative within its block.
+	// writing for the one in progress. Each holds one entry per block, in ascending order, as an ack is cumulative within its block.
 	newest           *chain.Entry
 	unacked, writing []*chain.Entry
 	lastAck          *wire.AppendAck
 	lastAckAt        monotime.Time
 }
 
-// requestAck arranges an ack for entry, unless an earlier request covers it.
+// recordHeartbeat keeps heartbeat if it is new, and reports whether it is. Incarnations have no order, so
+// without lastCounters a gateway could alternate two old heartbeats to make a dead producer look live.
+func (a *author) recordHeartbeat(now monotime.Time, heartbeat *wire.Heartbeat) bool {
+	previous := a.heartbeat
+	if !heartbeat.Supersedes(previous) {
+		return false
+	}
+	if previous != nil && previous.Incarnation != heartbeat.Incarnation {
+		if counter, isKnown := a.lastCounters[heartbeat.Incarnation]; isKnown && heartbeat.Counter <= counter {
+			return false
+		}
+		if a.lastCounters == nil || len(a.lastCounters) >= maxIncarnationCount {
+			a.lastCounters = map[uint64]uint64{}
+		}
+		a.lastCounters[previous.Incarnation] = previous.Counter
+	}
+	a.heartbeat, a.heartbeatAt = heartbeat, now
+	return true
+}
+
+// requestAck arranges an ack for entry, unless an earlier request covers it. A replay of an old entry
+// displaces no request for a later one.
 func (a *author) requestAck(tree *entrytree.Tree, entry *chain.Entry) {
-	if a.newest != nil && a.newest.Sequence >= entry.Sequence && tree.Contains(a.newest, entry.Position()) {
+	isCoveredBy := func(other *chain.Entry) bool {
+		return other != nil && other.Sequence >= entry.Sequence && tree.Contains(other, entry.Position())
+	}
+	index, hasBlock := slices.BinarySearchFunc(a.unacked, entry.Block, func(other *chain.Entry, block uint64) int { return cmp.Compare(other.Block, block) })
+	switch {
+	case isCoveredBy(a.newest), hasBlock && isCoveredBy(a.unacked[index]), !hasBlock && index == 0 && len(a.unacked) == maxUnackedCount:
 		return
+	case hasBlock:
+		a.unacked[index] = entry
+	default:
+		a.unacked = slices.Insert(a.unacked, index, entry)
+		a.unacked = a.unacked[max(0, len(a.unacked)-maxUnackedCount):]
 	}
 	a.newest = entry
-	a.unacked = slices.DeleteFunc(a.unacked, func(other *chain.Entry) bool { return other.Block == entry.Block })
-	a.unacked = append(a.unacked[max(0, len(a.unacked)+1-maxUnackedCount):], entry)
 }
 
 func (m *Machine) repeatAck(now monotime.Time, source *author) {

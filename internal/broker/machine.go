@@ -22,6 +22,9 @@ const (
 	stepPeriod = 20 * time.Millisecond
 	// minRetainedBlockCount is the number of blocks that are kept whatever their size.
 	minRetainedBlockCount = 3
+	// maxSparedBlockCount bounds the blocks beyond the retention that are kept for a leader whose chain is behind
+	// another's. A gateway can imitate such a leader for ever, by replaying old appends.
+	maxSparedBlockCount = 8
 )
 
 // Environment is the rest of the broker's process. No method blocks.
@@ -88,7 +91,10 @@ type Machine struct {
 
 // New returns the machine of a starting broker.
 func New(options Options) *Machine {
-	m := &Machine{Options: options, tree: entrytree.NewUnrooted(), queue: groupcommit.NewQueue(options.Environment), isRecovering: true, isPruneDue: true}
+	m := &Machine{
+		Options: options, tree: entrytree.NewUnrooted(), queue: groupcommit.NewQueue(options.Environment),
+		isRecovering: true, isPruneDue: true,
+	}
 	m.repair.reportedTips = make([]*chain.Position, len(options.Genesis.BrokerKeys))
 	for _, entry := range options.Entries {
 		m.tree.Insert(entry)
@@ -137,7 +143,9 @@ func (m *Machine) handleAppend(now monotime.Time, from wire.Address, entry *chai
 	}
 	m.insert(now, entry)
 	if held := m.tree.Get(entry.Hash); held != nil {
-		m.finishRecovery("holds the leader's open block")
+		if m.isRecovering && m.isPlausibleOpenBlock(now, held.Block) {
+			m.finishRecovery("holds the leader's open block")
+		}
 		source.requestAck(m.tree, held)
 		m.repeatAck(now, source)
 	} else if !m.queue.IsFull() {
@@ -178,8 +186,7 @@ func getParentPosition(entry *chain.Entry) chain.Position {
 
 func (m *Machine) handleHeartbeat(now monotime.Time, heartbeat *wire.Heartbeat) {
 	source := &m.authors[heartbeat.Producer]
-	if heartbeat.Supersedes(source.heartbeat) {
-		source.heartbeat, source.heartbeatAt = heartbeat, now
+	if source.recordHeartbeat(now, heartbeat) {
 		m.flushStream(now, heartbeat)
 		if m.tree.Get(heartbeat.Tip.Hash) == nil {
 			m.repair.add(now+m.Genesis.Scale(gapDelay), heartbeat.Tip)
@@ -211,10 +218,8 @@ func (m *Machine) buildView(now monotime.Time, read *wire.LogRead) *wire.LogView
 }
 
 func (m *Machine) finishRecovery(reason string) {
-	if m.isRecovering {
-		m.isRecovering = false
-		m.Logger.Info("recovery finished", "reason", reason, "tip", m.getTip())
-	}
+	m.isRecovering = false
+	m.Logger.Info("recovery finished", "reason", reason, "tip", m.getTip())
 }
 
 // Step does all that is due at now, and returns the latest time for the next call.
@@ -232,12 +237,14 @@ func (m *Machine) Step(now monotime.Time) monotime.Time {
 	return now + m.Genesis.Scale(stepPeriod)
 }
 
-// prune drops the oldest blocks beyond the retention. It spares the blocks that any leader is appending to.
+// prune drops the oldest blocks beyond the retention. It spares the blocks that any leader is appending to,
+// up to twice the retention or maxSparedBlockCount blocks, whichever is more.
 func (m *Machine) prune(now monotime.Time) {
 	blocks := m.tree.ListBlocks()
 	for ; m.tree.ByteCount() > m.RetentionBytes && len(blocks) > minRetainedBlockCount; blocks = blocks[1:] {
+		maySpare := m.tree.ByteCount() <= 2*m.RetentionBytes || len(blocks) <= maxSparedBlockCount
 		for index := range m.authors {
-			if source := &m.authors[index]; m.isAppending(now, source) && blocks[0]+1 >= source.appendedBlock {
+			if source := &m.authors[index]; maySpare && m.isAppending(now, source) && blocks[0]+1 >= source.appendedBlock {
 				return
 			}
 		}

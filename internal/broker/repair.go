@@ -1,6 +1,7 @@
 package broker
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -16,6 +17,8 @@ const (
 	gapDelay            = 10 * time.Millisecond
 	repairTimeout       = 150 * time.Millisecond
 	recoveryProbePeriod = 50 * time.Millisecond
+	// peerReportTimeout is how long a starting broker waits for the other brokers' tips before it relies on an append alone.
+	peerReportTimeout = 500 * time.Millisecond
 	// maxGapCount bounds the blocks with a known gap.
 	maxGapCount = 256
 )
@@ -42,7 +45,8 @@ type repair struct {
 
 	// reportedTips holds the tip that each other broker first reported after this broker's start, or nil.
 	reportedTips []*chain.Position
-	probedAt     monotime.Time
+	// firstProbedAt and probedAt are the times of the first and the last request for them.
+	firstProbedAt, probedAt monotime.Time
 }
 
 func (r *repair) find(block uint64) (int, bool) {
@@ -129,13 +133,28 @@ func (m *Machine) stepRecovery(now monotime.Time) {
 		if tip != nil && !m.tree.Lacks(*tip) {
 			heldCount++
 		} else if isProbeDue && broker != int(m.Index) {
-			r.probedAt = now
+			r.firstProbedAt, r.probedAt = cmp.Or(r.firstProbedAt, now), now
 			m.Environment.Send(wire.Address{Node: wire.Broker(uint8(broker)), Lane: wire.LanePeer}, &wire.Probe{})
 		}
 	}
 	if heldCount >= min(brokerCount-m.Genesis.BrokerQuorum()+1, brokerCount-1) {
 		m.finishRecovery("caught up from the other brokers")
 	}
+}
+
+// isPlausibleOpenBlock reports whether the other brokers' tips permit block to be the open one. An append has no
+// date, so it may be a gateway's replay of an old one.
+func (m *Machine) isPlausibleOpenBlock(now monotime.Time, block uint64) bool {
+	r, reportCount := &m.repair, 0
+	for _, tip := range r.reportedTips {
+		if tip == nil {
+			continue
+		}
+		if reportCount++; tip.Block >= block && m.tree.Lacks(*tip) {
+			return false
+		}
+	}
+	return reportCount >= m.Genesis.BrokerQuorum()-1 || r.firstProbedAt != 0 && now-r.firstProbedAt >= m.Genesis.Scale(peerReportTimeout)
 }
 
 func (m *Machine) handlePeerReport(now monotime.Time, from wire.NodeID, report *wire.BrokerReport) {

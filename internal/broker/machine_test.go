@@ -1,0 +1,135 @@
+package broker
+
+import (
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/zamora-pay/zanzibar/internal/chain"
+	"github.com/zamora-pay/zanzibar/internal/chainfixture"
+	"github.com/zamora-pay/zanzibar/internal/monotime"
+	"github.com/zamora-pay/zanzibar/internal/wire"
+)
+
+var (
+	honestGateway    = wire.Address{Node: wire.Gateway(0), Lane: wire.LaneLog}
+	replayingGateway = wire.Address{Node: wire.Gateway(1), Lane: wire.LaneLog}
+)
+
+// testBroker is broker 0 with a clock, and is its environment.
+type testBroker struct {
+	*Machine
+	now  monotime.Time
+	sent []wire.Message
+}
+
+func (b *testBroker) Send(_ wire.Address, message wire.Message) { b.sent = append(b.sent, message) }
+func (*testBroker) Write([]*chain.Entry, []byte)                {}
+func (*testBroker) Trim(uint64)                                 {}
+
+// newTestBroker returns an empty broker with the least retention, and blockCount blocks of one producer with three entries each.
+func newTestBroker(blockCount int) (*testBroker, [][]*chain.Entry) {
+	network := chainfixture.NewNetwork(1)
+	b := &testBroker{now: monotime.Origin}
+	b.Machine = New(Options{
+		Genesis: network.Genesis, Signer: network.Brokers[0], Environment: b, Logger: slog.New(slog.DiscardHandler),
+		RecordByteLimit: int(network.Genesis.RecordByteLimit), RetentionBytes: 1,
+	})
+	b.Step(b.now)
+	branch, blocks := network.NewBranch(), make([][]*chain.Entry, blockCount)
+	// The branch starts inside block 1, which is left out.
+	branch.Seal()
+	for index := range blocks {
+		epoch := uint64(index+1) * 2 * chain.ProducerCount
+		blocks[index] = []*chain.Entry{branch.OpenEpoch(epoch), branch.OpenEpoch(epoch + chain.ProducerCount), branch.Seal()}
+	}
+	return b, blocks
+}
+
+func (b *testBroker) receiveEntries(from wire.Address, entries ...*chain.Entry) {
+	for _, entry := range entries {
+		b.HandleMessage(b.now, from, &wire.Append{Entry: entry})
+	}
+}
+
+// stepAndWrite runs a step, and completes the write that it starts.
+func (b *testBroker) stepAndWrite() {
+	if b.Step(b.now); b.queue.IsWriting() {
+		b.HandleWritten(b.now)
+	}
+}
+
+func TestReplayedAppendDoesNotStopPruning(t *testing.T) {
+	b, blocks := newTestBroker(4 * maxSparedBlockCount)
+	for _, block := range blocks {
+		b.now += time.Second
+		b.receiveEntries(honestGateway, block...)
+		b.receiveEntries(replayingGateway, blocks[0][0])
+		b.stepAndWrite()
+	}
+	require.Len(t, b.tree.ListBlocks(), maxSparedBlockCount)
+}
+
+func TestReplayedAppendsDoNotDisplaceAnAck(t *testing.T) {
+	b, blocks := newTestBroker(3)
+	// The gaps in the earlier blocks hide that the replayed entries are ancestors of the open one.
+	open := blocks[2]
+	b.receiveEntries(honestGateway, open[:2]...)
+	b.receiveEntries(replayingGateway, blocks[0][0], blocks[1][0], open[0])
+	b.stepAndWrite()
+	var acked []chain.Position
+	for _, message := range b.sent {
+		if ack, isAck := message.(*wire.AppendAck); isAck {
+			acked = append(acked, ack.Ack.Prefix.Position)
+		}
+	}
+	require.Contains(t, acked, open[1].Position())
+}
+
+func TestReplayedAppendDoesNotEndRecovery(t *testing.T) {
+	b, blocks := newTestBroker(3)
+	b.receiveEntries(replayingGateway, blocks[0][0])
+	require.True(t, b.isRecovering, "before any other broker has reported")
+
+	for peer := range uint8(2) {
+		b.HandleMessage(b.now, wire.Address{Node: wire.Broker(1 + peer), Lane: wire.LanePeer}, &wire.BrokerReport{Tip: blocks[1][1].Position()})
+	}
+	b.now += peerReportTimeout
+	b.receiveEntries(replayingGateway, blocks[0][0], blocks[1][0])
+	require.True(t, b.isRecovering, "behind the reported tips")
+
+	b.receiveEntries(honestGateway, blocks[2][0])
+	require.False(t, b.isRecovering)
+}
+
+func TestBrokerWithoutPeersRecoversFromTheOpenBlock(t *testing.T) {
+	b, blocks := newTestBroker(1)
+	b.now += peerReportTimeout
+	b.receiveEntries(honestGateway, blocks[0][0])
+	require.False(t, b.isRecovering)
+}
+
+func TestReplayedHeartbeatsAreNoProgress(t *testing.T) {
+	b, _ := newTestBroker(0)
+	for range 5 {
+		b.HandleMessage(b.now, replayingGateway, &wire.Heartbeat{Incarnation: 1, Counter: 7})
+		b.HandleMessage(b.now, replayingGateway, &wire.Heartbeat{Incarnation: 2, Counter: 9})
+		b.now += time.Second
+	}
+	require.Equal(t, 5*time.Second, b.GetStatus(b.now).ProgressAge)
+
+	b.HandleMessage(b.now, honestGateway, &wire.Heartbeat{Incarnation: 1, Counter: 8})
+	require.Zero(t, b.GetStatus(b.now).ProgressAge)
+}
+
+func TestRefusalIsSigned(t *testing.T) {
+	b, blocks := newTestBroker(1)
+	b.RecordByteLimit, b.sent = 1, nil
+	b.receiveEntries(honestGateway, blocks[0][0])
+	verifier, err := chain.NewVerifier(b.Genesis)
+	require.NoError(t, err)
+	refusal := b.sent[0].(*wire.AppendRefusal)
+	require.True(t, verifier.VerifyBroker(refusal.Broker, chain.DomainAppendRefusal, refusal.Statement(), refusal.Signature))
+}

@@ -75,11 +75,12 @@ func (l *leases) send(now monotime.Time, sender wire.Sender, message wire.Messag
 // Machine is one broker. The owner passes in all pending input, and then calls Step.
 type Machine struct {
 	Options
-	tree    *entrytree.Tree
-	queue   *groupcommit.Queue
-	stream  stream
-	authors [chain.ProducerCount]author
-	repair  repair
+	tree        *entrytree.Tree
+	queue       *groupcommit.Queue
+	stream      stream
+	authors     [chain.ProducerCount]author
+	repair      repair
+	fetchBudget entrytree.FetchBudget
 	// isRecovering is set until the broker has caught up from the others or holds a leader's whole open block.
 	isRecovering bool
 	// retainedFrom is the least block number that retention permits.
@@ -93,7 +94,7 @@ type Machine struct {
 func New(options Options) *Machine {
 	m := &Machine{
 		Options: options, tree: entrytree.NewUnrooted(), queue: groupcommit.NewQueue(options.Environment),
-		isRecovering: true, isPruneDue: true,
+		fetchBudget: entrytree.FetchBudget{}, isRecovering: true, isPruneDue: true,
 	}
 	m.repair.reportedTips = make([]*chain.Position, len(options.Genesis.BrokerKeys))
 	for _, entry := range options.Entries {
@@ -118,7 +119,9 @@ func (m *Machine) HandleMessage(now monotime.Time, from wire.Address, message wi
 	case *wire.Probe:
 		m.handleProbe(now, from, message)
 	case *wire.Fetch:
-		m.Environment.Send(from, m.tree.AnswerFetch(message))
+		if m.fetchBudget.TryTake(from) {
+			m.Environment.Send(from, m.tree.AnswerFetch(message))
+		}
 	case *wire.FetchResult:
 		if from.Lane == wire.LanePeer {
 			m.handleFetchResult(now, message)
@@ -224,6 +227,7 @@ func (m *Machine) finishRecovery(reason string) {
 
 // Step does all that is due at now, and returns the latest time for the next call.
 func (m *Machine) Step(now monotime.Time) monotime.Time {
+	clear(m.fetchBudget)
 	m.startWrite(now)
 	m.stepRepair(now)
 	if m.isPruneDue {

@@ -11,9 +11,10 @@ import (
 const (
 	// maxFetchBytes ends a FetchResult, which always has room for one entry.
 	maxFetchBytes = 1 << 20
-	// maxFetchEntryCount and maxKnownCount bound the work of answering one Fetch.
+	// maxFetchEntryCount bounds the work of answering one Fetch.
 	maxFetchEntryCount = 4096
-	maxKnownCount      = 8
+	// maxFetchesPerStep is the budget of one link. A gateway's log link relays one request of each producer.
+	maxFetchesPerStep = 2 * chain.ProducerCount
 	// emptyResultDelay is the pause before a source that had nothing is asked again.
 	emptyResultDelay = 20 * time.Millisecond
 )
@@ -30,7 +31,7 @@ func (t *Tree) AnswerFetch(request *wire.Fetch) *wire.FetchResult {
 	if request.WithinBlock {
 		afterSequence = target.Sequence - uint64(target.Offset) - 1
 	}
-	for _, known := range request.Known[:min(len(request.Known), maxKnownCount)] {
+	for _, known := range request.Known[:min(len(request.Known), wire.MaxKnownCount)] {
 		// The child is checked, because the tree may have pruned the known entry itself.
 		if child := t.GetAncestor(target, known.Sequence+1); child != nil && child.Parent == known.Hash &&
 			t.runs[child.Hash] != nil && known.Sequence >= afterSequence {
@@ -49,6 +50,16 @@ func (t *Tree) AnswerFetch(request *wire.Fetch) *wire.FetchResult {
 		result.Entries = append(result.Entries, entry)
 	}
 	return result
+}
+
+// FetchBudget counts each link's requests in one step of a state machine, so that a gateway cannot make
+// the step long. The owner clears it after each step.
+type FetchBudget map[wire.Address]int
+
+// TryTake counts a request from that link, and reports whether it may be answered.
+func (b FetchBudget) TryTake(from wire.Address) bool {
+	b[from]++
+	return b[from] <= maxFetchesPerStep
 }
 
 // Fetcher paces the Fetch requests to one source: one at a time, and again after a timeout.

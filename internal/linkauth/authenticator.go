@@ -43,13 +43,13 @@ func (a *Authenticator) Authenticate(from wire.Address, message wire.Message) bo
 	isProducer, isLog := a.role == wire.RoleProducer, from.Lane == wire.LaneLog
 	switch message := message.(type) {
 	case *wire.Append:
-		return !isProducer && isLog && a.verifyEntry(message.Entry)
+		return !isProducer && isLog && len(message.Origins) <= wire.MaxOriginCount && a.verifyEntry(message.Entry)
 	case *wire.Heartbeat:
 		return !isProducer && isLog && a.verifyHeartbeat(message)
 	case *wire.LogRead:
 		return !isProducer && isLog
 	case *wire.Fetch:
-		return true
+		return len(message.Known) <= wire.MaxKnownCount
 	case *wire.Probe:
 		return !isLog && (message.Heartbeat == nil || a.verifyHeartbeat(message.Heartbeat))
 	case *wire.Submit:

@@ -76,10 +76,11 @@ type Machine struct {
 	sequencer *sequencer.Sequencer
 	log       *logclient.Client
 
-	storage   storage
-	fetchers  fetchers
-	clients   clients
-	publisher publisher
+	storage     storage
+	fetchers    fetchers
+	fetchBudget entrytree.FetchBudget
+	clients     clients
+	publisher   publisher
 	// isSequencing is set from an open until the sequencer has been told that the producer follows.
 	isSequencing bool
 	// cutAt is when the last batch was cut.
@@ -97,7 +98,7 @@ func New(now monotime.Time, options Options) (*Machine, error) {
 		genesis: options.Genesis, index: options.Index, signer: options.Signer, environment: options.Environment, logger: options.Logger,
 		tree: entrytree.NewRooted(options.Final), chain: execution.NewChain(options.Ledger, options.Final),
 		storage:  storage{queue: groupcommit.NewQueue(options.Environment)},
-		fetchers: fetchers{catchUp: entrytree.CatchUp{Source: options.Environment}},
+		fetchers: fetchers{catchUp: entrytree.CatchUp{Source: options.Environment}}, fetchBudget: entrytree.FetchBudget{},
 	}
 	m.sequencer = sequencer.New(m.genesis, m.index, m.signer, m.chain, options.Roots)
 	m.log = logclient.New(logclient.Options{
@@ -129,7 +130,9 @@ func (m *Machine) HandleMessage(now monotime.Time, from wire.Address, message wi
 		m.rotation.ObserveHeartbeat(message)
 		m.relay(now, from, message)
 	case *wire.Fetch:
-		m.environment.Send(from, m.tree.AnswerFetch(message))
+		if m.fetchBudget.TryTake(from) {
+			m.environment.Send(from, m.tree.AnswerFetch(message))
+		}
 	case *wire.FetchResult:
 		m.handleFetchResult(now, from, message)
 	case *wire.AppendAck:
@@ -158,6 +161,7 @@ func (m *Machine) Resign() { m.rotation.Resign() }
 
 // Step does all that is due at now, and returns the latest time for the next call.
 func (m *Machine) Step(now monotime.Time) monotime.Time {
+	clear(m.fetchBudget)
 	evidence := m.log.GetEvidence(now)
 	for _, heartbeat := range evidence.Heartbeats {
 		if heartbeat != nil {

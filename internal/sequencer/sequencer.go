@@ -24,8 +24,8 @@ const (
 	maxQueueTime = MaxWait + 500*time.Millisecond
 	// expiryPeriod is the least time between two scans of the parking table.
 	expiryPeriod = 20 * time.Millisecond
-	// maxBatchRequestCount bounds the work of one CutBatch, which a seal may have to wait for.
-	maxBatchRequestCount = 4096
+	// maxBatchRequestCount bounds the work of one CutBatch, which a seal may have to wait for. Each request may have its own origin.
+	maxBatchRequestCount = wire.MaxOriginCount
 )
 
 // RootBuilder computes the roots of the open block. See package commitment.

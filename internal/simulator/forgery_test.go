@@ -26,3 +26,28 @@ func TestGatewayCannotRejectAFinalPayment(t *testing.T) {
 		}
 	}
 }
+
+func TestFetchFloodIsNotAnsweredInOneStep(t *testing.T) {
+	const requestCount, floodID = 1000, 1 << 40
+	s := newScenario(t, 1, nil)
+	sender, producer, broker := s.drawNode(s.gateways), s.findLeader(), s.drawNode(s.brokers)
+	answerCount := 0
+	s.addLinkFault("observer", linkFault{from: s.producers | s.brokers, to: sender.toSet(), matches: func(message wire.Message) bool {
+		if result, isResult := message.(*wire.FetchResult); isResult && result.ID == floodID {
+			answerCount++
+		}
+		return false
+	}})
+	from, request := wire.Address{Node: sender.id, Lane: wire.LaneClient}, &wire.Fetch{ID: floodID}
+	for round := range 2 {
+		for range requestCount {
+			producer.sealer.machine.HandleMessage(producer.readClock(), from, request)
+			broker.broker.HandleMessage(broker.readClock(), from, request)
+		}
+		if answerCount == 0 || answerCount > 20 {
+			t.Errorf("round %d: %d of %d requests were answered in one step", round, answerCount, 2*requestCount)
+		}
+		answerCount = 0
+		s.advance(100 * millisecond)
+	}
+}

@@ -83,7 +83,7 @@ func EstimateBytes(message Message) int {
 	byteCount := smallMessageBytes
 	switch message := message.(type) {
 	case *Append:
-		byteCount += len(message.Entry.Encoded)
+		byteCount += len(message.Entry.Encoded) + 2*len(message.Origins)
 	case *FetchResult:
 		for _, entry := range message.Entries {
 			byteCount += len(entry.Encoded)

@@ -7,6 +7,12 @@ import (
 // Microseconds is a duration on the wire.
 type Microseconds = uint64
 
+// The greatest lengths of the lists that no signature covers. A receiver drops a gateway's message that exceeds one.
+const (
+	MaxOriginCount = 4096
+	MaxKnownCount  = 8
+)
+
 // Append carries one new entry: from the leader to its peers and to the log, and on to followers.
 type Append struct {
 	Entry *chain.Entry

@@ -30,6 +30,8 @@ type Environment interface {
 	// RequestLookup starts a search for a payment in the final blocks up to height through.
 	// HandleLookup is then called exactly once.
 	RequestLookup(hash common.Hash, through uint64)
+	// RequestFinalBlock starts a read of a block from the history. HandleFinalBlock is then called exactly once.
+	RequestFinalBlock(number uint64)
 }
 
 // Options are the inputs of New.

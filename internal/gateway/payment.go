@@ -73,6 +73,8 @@ type payment struct {
 	refusal         *wire.Refusal
 	firstRefusedAt  monotime.Time
 	rejectIf        wire.RefusalCode
+	// batchNumber is the number of batches that Resubmit got before that of an abandoned payment.
+	batchNumber uint64
 }
 
 // Completion is a finished call. The owner runs it after it has published the view.
@@ -129,25 +131,28 @@ func (m *Machine) Submit(now monotime.Time, submission *chainview.Submission) {
 		return
 	}
 	if p == nil {
-		p = m.track(now, submission.Payment, false)
+		p = &payment{Payment: submission.Payment, stage: stageDone}
+		m.track(now, p, stageQueued)
 	}
 	p.parkUntil = max(p.parkUntil, now+min(submission.Timeout, sequencer.MaxWait))
 	p.waiters = append(p.waiters, waiter{submission, now + submission.Timeout})
 	t.activate(p)
 	if p.stage == stageInChain {
 		t.awaitConfirmation(p)
+	} else if p.stage == stageLookup && p.isAbandoned && len(p.waiters) == 1 {
+		// The call must not wait behind the lookups of the other abandoned payments.
+		t.lookups = append(t.lookups, p)
 	}
 }
 
-func (m *Machine) track(now monotime.Time, content *chain.Payment, isAbandoned bool) *payment {
-	p := &payment{Payment: content, stage: stageDone, isAbandoned: isAbandoned, isAccepted: isAbandoned}
-	m.tracker.byHash[content.Hash] = p
-	if slot, isFound := m.replica.FindSlot(content.Hash); isFound {
+// track adds a new payment, at stage first unless the view holds it.
+func (m *Machine) track(now monotime.Time, p *payment, first stage) {
+	m.tracker.byHash[p.Hash] = p
+	if slot, isFound := m.replica.FindSlot(p.Hash); isFound {
 		m.enterChain(now, p, slot)
 	} else {
-		m.setStage(now, p, stageQueued)
+		m.setStage(now, p, first)
 	}
-	return p
 }
 
 func (t *tracker) activate(p *payment) {
@@ -188,7 +193,11 @@ func (m *Machine) setStage(now monotime.Time, p *payment, next stage) {
 	case stageRefused:
 		t.refused = append(t.refused, p)
 	case stageLookup:
-		t.lookups = append(t.lookups, p)
+		if p.isAbandoned && len(p.waiters) == 0 {
+			t.abandoned.lookups = append(t.abandoned.lookups, p)
+		} else {
+			t.lookups = append(t.lookups, p)
+		}
 	case stageInChain:
 		if !p.isSettling {
 			p.isSettling, t.settling = true, append(t.settling, p)
@@ -196,11 +205,12 @@ func (m *Machine) setStage(now monotime.Time, p *payment, next stage) {
 	case stageDone:
 		delete(t.byHash, p.Hash)
 		if p.isAbandoned {
-			t.abandoned.openCount--
+			t.abandoned.remove(p)
 		}
 	case stageSent:
 		t.sentCounts[p.nextHop]++
 	case stageRetry:
+		t.activate(p)
 	}
 }
 

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"slices"
 	"time"
 
 	"github.com/zamora-pay/zanzibar/internal/chain"
@@ -15,6 +16,11 @@ const (
 	// maxAbandonedPerStep spreads them over steps, so that they do not fill the leader's queue.
 	maxAbandonedPerStep = 512
 	abandonedPeriod     = 10 * time.Millisecond
+	// Those that need only a lookup load no leader, and have bounds of their own.
+	maxAbandonedLookupCount = 1 << 20
+	maxExaminedPerStep      = 2048
+	// minLookupsPerBlockRead is the number of waiting lookups from which reading a full block costs less than they do.
+	minLookupsPerBlockRead = 256
 	// The durations below scale with the interval.
 	retryDelay = 250 * time.Millisecond
 	// abandonedRejectDelay is how long a payment from the producer's disk may lack an earlier nonce or
@@ -29,52 +35,120 @@ const (
 
 // abandonedQueue holds the batches that a final block abandoned, until each of their payments is final or rejected.
 type abandonedQueue struct {
+	// batches holds those that are not admitted yet.
 	batches []*chain.Entry
-	// openCount is the number of tracked payments with isAbandoned.
-	openCount  int
-	admittedAt monotime.Time
+	// resolvedCount is the number of batches before the first unresolved one. From that one on, openCounts
+	// holds the number of tracked payments of each admitted batch, and openCount is their sum.
+	resolvedCount uint64
+	openCounts    []int
+	openCount     int
+	admittedAt    monotime.Time
 	// undecidedAt is when an accepted payment last re-entered the chain, or lacked a verdict on its validity.
 	undecidedAt monotime.Time
-	// receivedCount counts all batches so far, and resolvedCount those before the queue was last empty.
-	receivedCount, resolvedCount uint64
+	// lookups holds the abandoned payments of stageLookup, which wait behind those of the clients.
+	lookups []*payment
+	// isReadingBlock is set from Environment.RequestFinalBlock until its answer.
+	isReadingBlock bool
 }
 
 // Resubmit takes the abandoned batches of the producer that embeds this gateway.
 func (m *Machine) Resubmit(batches []*chain.Entry) {
-	queue := &m.tracker.abandoned
-	queue.batches, queue.receivedCount = append(queue.batches, batches...), queue.receivedCount+uint64(len(batches))
+	m.tracker.abandoned.batches = append(m.tracker.abandoned.batches, batches...)
 }
 
-// GetResubmittedCount returns the number of batches from Resubmit whose payments are all final or rejected.
+// GetResubmittedCount returns the greatest n for which all payments of the first n batches from Resubmit are final or rejected.
 func (m *Machine) GetResubmittedCount() uint64 { return m.tracker.abandoned.resolvedCount }
+
+// add counts p as a payment of the batch that is being admitted.
+func (q *abandonedQueue) add(p *payment) {
+	last := len(q.openCounts) - 1
+	p.isAbandoned, p.isAccepted, p.batchNumber = true, true, q.resolvedCount+uint64(last)
+	q.openCounts[last]++
+	q.openCount++
+}
+
+func (q *abandonedQueue) remove(p *payment) {
+	q.openCounts[p.batchNumber-q.resolvedCount]--
+	q.openCount--
+}
+
+func (q *abandonedQueue) hasRoom() bool {
+	return q.openCount-len(q.lookups) < maxOpenAbandonedCount && len(q.lookups) < maxAbandonedLookupCount
+}
 
 func (m *Machine) admitAbandoned(now monotime.Time) {
 	t, queue := &m.tracker, &m.tracker.abandoned
-	if len(queue.batches) == 0 && queue.openCount == 0 {
-		queue.resolvedCount = queue.receivedCount
+	for ; len(queue.openCounts) > 0 && queue.openCounts[0] == 0; queue.openCounts = queue.openCounts[1:] {
+		queue.resolvedCount++
 	}
 	if len(queue.batches) == 0 || now-queue.admittedAt < abandonedPeriod || !m.upstream.anyLeader.IsClosed(now) {
 		return
 	}
 	queue.admittedAt = now
-	for admittedCount := 0; len(queue.batches) > 0 && admittedCount < maxAbandonedPerStep && queue.openCount < maxOpenAbandonedCount; queue.batches = queue.batches[1:] {
+	queuedLimit, examinedCount := len(t.queued)+maxAbandonedPerStep, 0
+	for ; len(queue.batches) > 0 && len(t.queued) < queuedLimit && examinedCount < maxExaminedPerStep && queue.hasRoom(); queue.batches = queue.batches[1:] {
+		queue.openCounts = append(queue.openCounts, 0)
 		for _, content := range chain.IteratePayments(queue.batches[:1]) {
-			if p := t.byHash[content.Hash]; p == nil {
-				queue.openCount++
-				m.track(now, content, true)
-				admittedCount++
-				t.counters.ResubmittedCount++
-			} else if !p.isAbandoned {
-				// A client's call is tracking the payment, which must now outlive that call.
-				if p.stage < stageInChain {
-					t.outsideBytes -= len(p.Raw) + trackedExtraBytes
-				}
-				p.Payment, p.isAbandoned, p.isAccepted = content, true, true
-				queue.openCount++
-			}
+			m.admitAbandonedPayment(now, content)
+			examinedCount++
 		}
 		queue.batches[0] = nil
 	}
+}
+
+func (m *Machine) admitAbandonedPayment(now monotime.Time, content *chain.Payment) {
+	t := &m.tracker
+	if p := t.byHash[content.Hash]; p != nil {
+		if !p.isAbandoned {
+			// A client's call is tracking the payment, which must now outlive that call.
+			if p.stage < stageInChain {
+				t.outsideBytes -= len(p.Raw) + trackedExtraBytes
+			}
+			p.Payment = content
+			t.abandoned.add(p)
+		}
+		return
+	}
+	if m.replica.GetRejection(content.Hash) != "" {
+		return
+	}
+	p := &payment{Payment: content, stage: stageDone}
+	t.abandoned.add(p)
+	t.counters.ResubmittedCount++
+	// A payment whose nonce is used has most likely been sequenced again through another node. No leader can take it.
+	next := stageQueued
+	if account, err := m.replica.GetAccount(content.Sender, m.replica.View().Final.Position()); err == nil && content.Nonce < account.Nonce {
+		next = stageLookup
+	}
+	m.track(now, p, next)
+}
+
+// readBlockOfLookup requests the block in which a lookup has found an abandoned payment, if many more wait for a
+// lookup. They were sequenced again together, and reading their block is far cheaper than a lookup for each.
+func (m *Machine) readBlockOfLookup(number uint64) {
+	if queue := &m.tracker.abandoned; !queue.isReadingBlock && len(queue.lookups) >= minLookupsPerBlockRead {
+		queue.isReadingBlock = true
+		m.environment.RequestFinalBlock(number)
+	}
+}
+
+// HandleFinalBlock records the answer to Environment.RequestFinalBlock, which is nil on failure.
+func (m *Machine) HandleFinalBlock(now monotime.Time, block *chain.Block) {
+	queue := &m.tracker.abandoned
+	queue.isReadingBlock = false
+	if block == nil {
+		return
+	}
+	seal := block.SealEntry().Seal()
+	for index, content := range chain.IteratePayments(block.Entries) {
+		if p := m.tracker.byHash[content.Hash]; p != nil && p.stage == stageLookup {
+			m.finish(now, p, chainview.PaymentRecord{
+				Status: chainview.StatusFinal, Payment: content, Slot: chain.Slot{Block: block.Number(), Index: index},
+				BlockHash: seal.BlockHash, BlockTime: seal.Header.Time,
+			}, nil)
+		}
+	}
+	queue.lookups = slices.DeleteFunc(queue.lookups, func(p *payment) bool { return p.stage != stageLookup })
 }
 
 func (m *Machine) scheduleRetry(now monotime.Time, p *payment) {

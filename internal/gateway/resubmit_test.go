@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"log/slog"
+	"slices"
 	"testing"
 	"time"
 
@@ -9,21 +10,34 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zamora-pay/zanzibar/internal/chain"
+	"github.com/zamora-pay/zanzibar/internal/chainfixture"
+	"github.com/zamora-pay/zanzibar/internal/chainview"
 	"github.com/zamora-pay/zanzibar/internal/ledger"
 	"github.com/zamora-pay/zanzibar/internal/monotime"
 	"github.com/zamora-pay/zanzibar/internal/wire"
 )
 
-// leaderInbox is an Environment that keeps the messages to producer 0.
-type leaderInbox struct{ messages []wire.Message }
+// leaderInbox is an Environment that keeps the messages to producer 0, and the requests to the history.
+type leaderInbox struct {
+	messages   []wire.Message
+	lookups    []common.Hash
+	blockReads []uint64
+}
 
 func (l *leaderInbox) Send(to wire.Address, message wire.Message) {
 	if to.Node == wire.Producer(0) {
 		l.messages = append(l.messages, message)
 	}
 }
-func (*leaderInbox) RequestBlock(uint64)               {}
-func (*leaderInbox) RequestLookup(common.Hash, uint64) {}
+func (*leaderInbox) RequestBlock(uint64)                        {}
+func (l *leaderInbox) RequestLookup(hash common.Hash, _ uint64) { l.lookups = append(l.lookups, hash) }
+func (l *leaderInbox) RequestFinalBlock(number uint64)          { l.blockReads = append(l.blockReads, number) }
+
+// answerProbe reports producer 0 as the live leader at the seal final.
+func answerProbe(machine *Machine, now monotime.Time, probe *wire.Probe, final *chain.Entry) {
+	heartbeat := &wire.Heartbeat{Counter: probe.Nonce, Live: true, Final: final.Position(), Sealed: final.Position()}
+	machine.HandleMessage(now, getClientAddress(wire.Producer(0)), &wire.ProducerReport{Nonce: probe.Nonce, Confirmed: true, Heartbeat: heartbeat})
+}
 
 // measureRejectDelay resubmits two payments of one sender to a leader that refuses the first with
 // predecessorCode and the second for its nonce. It returns when the gateway of node id asks to reject the
@@ -46,8 +60,7 @@ func measureRejectDelay(t *testing.T, id wire.NodeID, predecessorCode wire.Refus
 		for _, message := range inbox.messages {
 			switch message := message.(type) {
 			case *wire.Probe:
-				heartbeat := &wire.Heartbeat{Counter: message.Nonce, Live: true, Final: final.Position(), Sealed: final.Position()}
-				machine.HandleMessage(now, leader, &wire.ProducerReport{Nonce: message.Nonce, Confirmed: true, Heartbeat: heartbeat})
+				answerProbe(machine, now, message, final)
 			case *wire.Submit:
 				for _, submission := range message.Payments {
 					index := submission.Raw[0]
@@ -76,4 +89,125 @@ func TestSuccessorIsNotRejectedWhileItsPredecessorWaitsForTheLeader(t *testing.T
 
 func TestGatewayProcessStopsTrackingAPaymentThatNoProducerRejects(t *testing.T) {
 	require.GreaterOrEqual(t, measureRejectDelay(t, wire.Gateway(0), wire.RefusalInsufficientFunds), abandonedRejectDelay)
+}
+
+// resubmission is an embedded gateway whose window is empty, after one final block of several batches.
+type resubmission struct {
+	*Machine
+	leaderInbox
+	network *chainfixture.Network
+	block   *chain.Block
+	batches []*chain.Entry
+	now     monotime.Time
+
+	lookupCount int
+	submits     []*wire.Submit
+}
+
+func newResubmission(t *testing.T, batchCount, paymentsPerBatch int) *resubmission {
+	r := &resubmission{network: chainfixture.NewNetwork(1), now: monotime.Origin}
+	branch, state := r.network.NewBranch(), r.network.CloneAccounts()
+	for range batchCount {
+		r.batches = append(r.batches, branch.AddTransfers(slices.Repeat([]chainfixture.Transfer{{Receiver: 1, Value: 1}}, paymentsPerBatch)...))
+	}
+	branch.Seal()
+	r.block = branch.Blocks[1]
+	for _, entry := range r.block.Entries {
+		_, err := state.ApplyEntry(entry)
+		require.NoError(t, err)
+	}
+	state.Release(state.Checkpoint())
+	r.Machine = New(Options{
+		Genesis: r.network.Genesis, ID: wire.Producer(1), Environment: &r.leaderInbox, Logger: slog.New(slog.DiscardHandler), Ledger: state, Final: r.block.SealEntry(),
+	})
+	return r
+}
+
+// newBatch returns an abandoned batch of block 1 with one payment.
+func (r *resubmission) newBatch(sender, nonce uint64) (*chain.Entry, *chain.Payment) {
+	payment := r.network.SignPayment(sender, nonce, common.Address{1}, 2, nil)
+	return chain.NewBatch(chain.NewChildHeader(r.block.Entries[0], chain.KindBatch), []*chain.Payment{payment}, new(chain.Accumulator), chain.NullSigner{}), payment
+}
+
+// advance runs the machine with a history that answers at once, and a leader that sequences nothing and refuses used nonces.
+func (r *resubmission) advance(duration time.Duration) {
+	final := r.block.SealEntry()
+	for end := r.now + duration; r.now < end; r.now += 10 * time.Millisecond {
+		r.Step(r.now)
+		requests := r.leaderInbox
+		r.messages, r.lookups, r.blockReads = nil, nil, nil
+		for _, message := range requests.messages {
+			switch message := message.(type) {
+			case *wire.Probe:
+				answerProbe(r.Machine, r.now, message, final)
+			case *wire.Submit:
+				r.submits = append(r.submits, message)
+				r.refuseUsedNonces(message)
+			}
+		}
+		for _, hash := range requests.lookups {
+			var record *chainview.PaymentRecord
+			for index, payment := range chain.IteratePayments(r.batches) {
+				if payment.Hash == hash {
+					record = &chainview.PaymentRecord{Status: chainview.StatusFinal, Payment: payment, Slot: chain.Slot{Block: 1, Index: index}}
+				}
+			}
+			r.lookupCount++
+			r.HandleLookup(r.now, hash, record, nil)
+		}
+		for range requests.blockReads {
+			r.HandleFinalBlock(r.now, r.block)
+		}
+	}
+}
+
+// refuseUsedNonces refuses the payments of the sender of the final block.
+func (r *resubmission) refuseUsedNonces(submit *wire.Submit) {
+	for _, submission := range submit.Payments {
+		if submission.Sender == r.batches[0].Payments()[0].Sender {
+			refusal := wire.Refusal{Hash: chain.ComputeKeccak(submission.Raw), Code: wire.RefusalNonceTooLow, At: r.block.SealEntry().Position()}
+			r.HandleMessage(r.now, getClientAddress(wire.Producer(0)), &wire.Refusals{Refusals: []wire.Refusal{refusal}})
+		}
+	}
+}
+
+func TestAbandonedPaymentsThatAreFinalNeedNoLeaderAndFewLookups(t *testing.T) {
+	const batchCount, paymentsPerBatch = 4, 500
+	r := newResubmission(t, batchCount, paymentsPerBatch)
+	missing, payment := r.newBatch(2, 0)
+	r.Resubmit(append(slices.Clone(r.batches), missing))
+	r.advance(200 * time.Millisecond)
+	require.Len(t, r.submits, 1)
+	require.Len(t, r.submits[0].Payments, 1)
+	require.Equal(t, payment.Raw, r.submits[0].Payments[0].Raw)
+	require.Less(t, r.lookupCount, paymentsPerBatch/10)
+	require.EqualValues(t, batchCount, r.GetResubmittedCount(), "the batches before the unresolved one")
+}
+
+func TestResolvedBatchDoesNotCountBeforeAnUnresolvedOne(t *testing.T) {
+	r := newResubmission(t, 1, 1)
+	missing, _ := r.newBatch(2, 0)
+	r.Resubmit([]*chain.Entry{missing, r.batches[0]})
+	r.advance(200 * time.Millisecond)
+	require.Equal(t, 1, r.lookupCount)
+	require.Zero(t, r.GetResubmittedCount())
+}
+
+func TestAbandonedPaymentWhoseNonceAnotherTookIsRejected(t *testing.T) {
+	r := newResubmission(t, 1, 1)
+	conflicting, _ := r.newBatch(0, 0)
+	r.Resubmit([]*chain.Entry{conflicting})
+	r.advance(time.Second)
+	require.Equal(t, wire.RefusalNonceTooLow, r.submits[len(r.submits)-1].Payments[0].RejectIf)
+}
+
+func TestAbandonedPaymentsShareNoSubmitWithUncheckedOnes(t *testing.T) {
+	r := newResubmission(t, 1, 1)
+	r.advance(100 * time.Millisecond)
+	missing, _ := r.newBatch(2, 0)
+	_, taken := r.newBatch(3, 0)
+	r.Resubmit([]*chain.Entry{missing})
+	r.Submit(r.now, &chainview.Submission{Payment: taken, Timeout: time.Second})
+	r.advance(10 * time.Millisecond)
+	require.Len(t, r.submits, 2)
 }

@@ -24,7 +24,10 @@ const (
 	maxSendBytesPerStep = 2 << 20
 	// spreadPaymentsPerSecond is the rate above which followers share the signature checks, at the cost of one hop.
 	spreadPaymentsPerSecond = 10_000
-	maxLookupCount          = 64
+	// maxLookupCount bounds the lookups in progress. Those of abandoned payments start only below
+	// maxBackgroundLookupCount, which leaves the history to the clients.
+	maxLookupCount           = 64
+	maxBackgroundLookupCount = 8
 )
 
 // sendQueued sends the queued payments toward the leader.
@@ -41,14 +44,19 @@ func (m *Machine) sendQueued(now monotime.Time) {
 	nextHop = m.selectVerifier(now, leader, nextHop)
 	for sentBytes := 0; len(t.queued) > 0 && sentBytes < maxSendBytesPerStep; {
 		submit, byteCount := &wire.Submit{Origin: m.id, Payments: make([]wire.Submission, 0, min(len(t.queued), 1024))}, 0
+		var isAbandoned bool
 		for ; len(t.queued) > 0 && byteCount < maxSubmitBytes; t.queued = t.queued[1:] {
 			p := t.queued[0]
+			// A Submit of only abandoned payments needs no signature check, so an overloaded producer does not refuse it.
+			if len(submit.Payments) > 0 && p.stage == stageQueued && p.isAbandoned != isAbandoned {
+				break
+			}
 			if t.queued[0] = nil; p.stage != stageQueued {
 				continue
 			}
 			submission := wire.Submission{Raw: p.Raw, MaxWait: monotime.ToMicroseconds(p.parkUntil - now), RejectIf: p.rejectIf}
 			submission.NeedsAcceptance = len(p.waiters) > 0 && p.waiters[0].Goal == chainview.GoalAccepted
-			if p.isAbandoned {
+			if isAbandoned = p.isAbandoned; isAbandoned {
 				submission.Sender = p.Sender
 			}
 			submit.Payments, byteCount = append(submit.Payments, submission), byteCount+len(p.Raw)
@@ -125,12 +133,21 @@ func (m *Machine) runTimers(now monotime.Time, p *payment) {
 
 func (m *Machine) startLookups() {
 	t := &m.tracker
-	for ; len(t.lookups) > 0 && t.lookupCount < maxLookupCount; t.lookups = t.lookups[1:] {
-		if p := t.lookups[0]; p.stage == stageLookup {
+	t.lookups = m.startLookupsOf(t.lookups, maxLookupCount)
+	if !t.abandoned.isReadingBlock {
+		t.abandoned.lookups = m.startLookupsOf(t.abandoned.lookups, maxBackgroundLookupCount)
+	}
+}
+
+// startLookupsOf starts lookups until lookupLimit are in progress, and returns the rest of waiting.
+func (m *Machine) startLookupsOf(waiting []*payment, lookupLimit int) []*payment {
+	for t := &m.tracker; len(waiting) > 0 && t.lookupCount < lookupLimit; waiting[0], waiting = nil, waiting[1:] {
+		if p := waiting[0]; p.stage == stageLookup {
 			t.lookupCount++
 			m.environment.RequestLookup(p.Hash, m.replica.GetUnindexedHeight())
 		}
 	}
+	return waiting
 }
 
 // HandleLookup records the answer to Environment.RequestLookup. record is nil if the history lacks the payment.
@@ -145,7 +162,13 @@ func (m *Machine) HandleLookup(now monotime.Time, hash common.Hash, record *chai
 	case err != nil:
 		m.finish(now, p, chainview.PaymentRecord{}, chainview.ErrOutcomeUnknown)
 	case record != nil:
+		if p.isAbandoned {
+			m.readBlockOfLookup(record.Slot.Block)
+		}
 		m.finish(now, p, *record, nil)
+	case p.refusal == nil:
+		// No leader has seen this abandoned payment yet. Its refusal starts the rejection.
+		m.setStage(now, p, stageQueued)
 	default:
 		m.applyRefusal(now, p)
 	}

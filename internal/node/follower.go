@@ -190,6 +190,14 @@ func (f *follower) RequestLookup(hash common.Hash, through uint64) {
 	}()
 }
 
+// RequestFinalBlock implements gateway.Environment.
+func (f *follower) RequestFinalBlock(number uint64) {
+	go func() {
+		block := f.tryDownloadBlock(f.history.GetBlock, number)
+		f.loop.schedule(func(now monotime.Time) { f.machine.HandleFinalBlock(now, block) })
+	}()
+}
+
 // findFinalPayment searches the history up to height through. It returns nil if the payment is not there.
 func (f *follower) findFinalPayment(ctx context.Context, hash common.Hash, through uint64) (*chainview.PaymentRecord, error) {
 	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)

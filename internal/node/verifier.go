@@ -105,8 +105,8 @@ func (v *verifier) run(ctx context.Context) {
 func (v *verifier) add(from wire.Address, submit *wire.Submit) {
 	job := &verifyJob{from: from, submit: submit, queuedAt: time.Now(), byteCount: wire.EstimateBytes(submit), errors: make([]error, len(submit.Payments))}
 	job.remainingCount.Store(int64(len(submit.Payments)))
-	// A peer has checked the signatures already, so the rest is little work and must not be thrown away.
-	if from.Lane == wire.LanePeer {
+	// A producer has checked the signatures of forwarded and of abandoned payments, so the rest is little work and must not be thrown away.
+	if from.Lane == wire.LanePeer || from.Node.Role == wire.RoleProducer && !slices.ContainsFunc(submit.Payments, lacksSender) {
 		v.verifyChunk(job, 0, len(submit.Payments))
 		return
 	}
@@ -134,6 +134,8 @@ func (v *verifier) add(from wire.Address, submit *wire.Submit) {
 		v.refuseOverload(stale, stale.submit.Payments)
 	}
 }
+
+func lacksSender(submission wire.Submission) bool { return submission.Sender == common.Address{} }
 
 // shedLocked removes and returns the queued jobs that have waited too long. It spares a job that has been started.
 func (v *verifier) shedLocked(now time.Time) (shed []*verifyJob) {

@@ -37,7 +37,7 @@ type Environment interface {
 	entrytree.BlockSource
 	// Resubmit hands abandoned batches to the embedded gateway, which submits their payments again.
 	Resubmit(batches []*chain.Entry)
-	// GetResubmittedCount returns the number of those batches whose payments are all final or rejected.
+	// GetResubmittedCount returns the greatest n for which all payments of the first n of those batches are final or rejected.
 	GetResubmittedCount() uint64
 	// GetArchivedHeight returns the height up to which final blocks survive without the entry store.
 	GetArchivedHeight() uint64

@@ -32,5 +32,5 @@ func (s *Stored) ClearMark() ([]byte, chain.Position, error) {
 		return nil, state.Final, ErrNoChain
 	}
 	state.Rotation.Marked, state.Rotation.Cleared = false, true
-	return append([]byte{StateFormatVersion}, chain.MustEncodeRLP(&state)...), state.Final, nil
+	return state.encode(), state.Final, nil
 }

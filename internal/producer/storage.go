@@ -1,9 +1,11 @@
 package producer
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/rlp"
 
 	"github.com/zamora-pay/zanzibar/internal/chain"
@@ -39,11 +41,18 @@ type storedState struct {
 	ResubmitFromBlock uint64
 }
 
+func (s *storedState) encode() []byte {
+	return append([]byte{StateFormatVersion}, chain.MustEncodeRLP(s)...)
+}
+
 func (s *Stored) decodeState() (storedState, error) {
 	var state storedState
 	if s.State == nil {
 		state.Rotation.Marked = !s.IsInitialized || s.IsDamaged
 		return state, nil
+	}
+	if len(s.State) == 0 {
+		return state, errors.New("producer state is empty")
 	}
 	if s.State[0] != StateFormatVersion {
 		return state, fmt.Errorf("producer state has format version %d, expected %d", s.State[0], StateFormatVersion)
@@ -65,25 +74,42 @@ type storage struct {
 	hasWritten                         bool
 	trimmedBelow                       uint64
 
-	// abandonedCount is the number of batches passed to Resubmit, and abandonedFromBlock the least
-	// block number among those that may be unresolved.
-	abandonedCount     uint64
-	abandonedFromBlock uint64
+	// abandonedCount is the number of batches passed to Resubmit.
+	abandonedCount uint64
+	// unresolved ascends in both fields, so its first element has the least block with a batch that may be unresolved.
+	unresolved []unresolvedBlock
+}
+
+// unresolvedBlock says that the entries from block on are needed until batchCount batches are resolved.
+type unresolvedBlock struct {
+	block, batchCount uint64
+}
+
+// listAbandoned returns the entries of the blocks from state.ResubmitFromBlock on that are neither in tree nor
+// known to be in the archive. The result includes final entries only where the store has a gap in their chain.
+func listAbandoned(entries []*chain.Entry, tree *entrytree.Tree, state *storedState) []*chain.Entry {
+	parents := make(map[common.Hash]common.Hash, len(entries))
+	for _, entry := range entries {
+		parents[entry.Hash] = entry.Parent
+	}
+	isFinal := map[common.Hash]bool{}
+	for _, hash := range []common.Hash{tree.Final().Parent, state.Final.Hash} {
+		for ; !isFinal[hash]; hash = parents[hash] {
+			isFinal[hash] = true
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(entries), func(entry *chain.Entry) bool {
+		return entry.Block < state.ResubmitFromBlock || tree.Get(entry.Hash) != nil || isFinal[entry.Hash] && entry.Block <= tree.Final().Block
+	})
 }
 
 // restoreEntries inserts the stored entries, resubmits those that were abandoned, and returns those that are connected.
 func (m *Machine) restoreEntries(stored *Stored, state *storedState) []*chain.Entry {
-	var connected, abandoned []*chain.Entry
+	var connected []*chain.Entry
 	for _, entry := range stored.Entries {
 		connected = append(connected, m.tree.Insert(entry)...)
 	}
-	for _, entry := range stored.Entries {
-		// This includes final entries if the cursor is behind the archive. Resubmitting those changes nothing.
-		if entry.Block >= state.ResubmitFromBlock && m.tree.Get(entry.Hash) == nil {
-			abandoned = append(abandoned, entry)
-		}
-	}
-	m.resubmit(abandoned)
+	m.resubmit(listAbandoned(stored.Entries, m.tree, state))
 	m.storage.durableFromBlock = state.ResubmitFromBlock
 	// Entries that do not connect mean that the archive lost blocks, or that a newer snapshot replaced them.
 	accepted := state.Rotation.Accepted
@@ -99,13 +125,13 @@ func (m *Machine) resubmit(abandoned []*chain.Entry) {
 		return
 	}
 	s := &m.storage
-	if m.environment.GetResubmittedCount() == s.abandonedCount {
-		s.abandonedFromBlock = batches[0].Block
-	}
 	for _, batch := range batches {
-		s.abandonedFromBlock = min(s.abandonedFromBlock, batch.Block)
+		for len(s.unresolved) > 0 && s.unresolved[len(s.unresolved)-1].block >= batch.Block {
+			s.unresolved = s.unresolved[:len(s.unresolved)-1]
+		}
+		s.abandonedCount++
+		s.unresolved = append(s.unresolved, unresolvedBlock{batch.Block, s.abandonedCount})
 	}
-	s.abandonedCount += uint64(len(batches))
 	m.logger.Info("resubmitting abandoned batches", "batch_count", len(batches), "first", batches[0].Position())
 	m.environment.Resubmit(batches)
 }
@@ -118,11 +144,14 @@ func (m *Machine) startWrite(now monotime.Time) {
 	}
 	s.writing, s.hasWritten = m.rotation.TakeCheckpoint(), true
 	s.writtenFromBlock = m.tree.Final().Block + 1
-	if m.environment.GetResubmittedCount() != s.abandonedCount {
-		s.writtenFromBlock = min(s.writtenFromBlock, s.abandonedFromBlock)
+	for len(s.unresolved) > 0 && s.unresolved[0].batchCount <= m.environment.GetResubmittedCount() {
+		s.unresolved = s.unresolved[1:]
+	}
+	if len(s.unresolved) > 0 {
+		s.writtenFromBlock = min(s.writtenFromBlock, s.unresolved[0].block)
 	}
 	state := storedState{Rotation: s.writing.State, Final: m.tree.Final().Position(), ResubmitFromBlock: s.writtenFromBlock}
-	s.queue.StartWrite(now, append([]byte{StateFormatVersion}, chain.MustEncodeRLP(&state)...))
+	s.queue.StartWrite(now, state.encode())
 }
 
 // HandleWritten records that the write in progress is durable.

@@ -113,3 +113,9 @@ func (f *follower) RequestLookup(hash common.Hash, through uint64) {
 	record, duration, err := f.node.cluster.findFinalPayment(f.node, hash, through)
 	f.process.post(duration, func(now monotime.Time) { f.machine.HandleLookup(now, hash, record, err) })
 }
+
+// RequestFinalBlock implements gateway.Environment. Only a producer calls it, for a block of its own archive.
+func (f *follower) RequestFinalBlock(number uint64) {
+	c := f.node.cluster
+	f.process.post(c.fsyncDuration, func(now monotime.Time) { f.machine.HandleFinalBlock(now, c.history.blocks[number]) })
+}

@@ -1,0 +1,107 @@
+package producer
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/zamora-pay/zanzibar/internal/chain"
+	"github.com/zamora-pay/zanzibar/internal/chainfixture"
+	"github.com/zamora-pay/zanzibar/internal/commitment"
+	"github.com/zamora-pay/zanzibar/internal/monotime"
+	"github.com/zamora-pay/zanzibar/internal/rotation"
+)
+
+// storageEnvironment records the state record and the resubmitted batches.
+type storageEnvironment struct {
+	Environment
+	state            []byte
+	resubmitted      []*chain.Entry
+	resubmittedCount uint64
+}
+
+func (e *storageEnvironment) Write(_ []*chain.Entry, state []byte) { e.state = state }
+func (e *storageEnvironment) GetResubmittedCount() uint64          { return e.resubmittedCount }
+func (e *storageEnvironment) Resubmit(batches []*chain.Entry) {
+	e.resubmitted = append(e.resubmitted, batches...)
+}
+
+// forkedStore holds a final chain of four blocks with one batch each, and a fork with a batch in each of the blocks 2 and 3.
+type forkedStore struct {
+	network   *chainfixture.Network
+	final     *chainfixture.Branch
+	entries   []*chain.Entry
+	abandoned []*chain.Entry
+}
+
+func newForkedStore() *forkedStore {
+	s := &forkedStore{network: chainfixture.NewNetwork(1)}
+	s.final = s.network.NewBranch()
+	for range 4 {
+		s.final.AddTransfers(chainfixture.Transfer{Receiver: 1, Value: 1})
+		s.final.Seal()
+	}
+	fork := s.final.Fork(s.final.Blocks[1].SealEntry())
+	sharedCount := len(fork.Entries)
+	fork.OpenSoloEpoch()
+	for range 2 {
+		s.abandoned = append(s.abandoned, fork.AddTransfers(chainfixture.Transfer{Sender: 2, Value: 1}))
+		fork.Seal()
+	}
+	s.entries = append(fork.Entries[sharedCount:], s.final.Entries[1:]...)
+	return s
+}
+
+// restore starts a producer whose archive ends at the seal archived, and whose cursor is block 1.
+func (s *forkedStore) restore(t *testing.T, archived *chain.Entry) (*Machine, *storageEnvironment) {
+	environment, state := new(storageEnvironment), storedState{Final: s.final.Blocks[4].SealEntry().Position(), ResubmitFromBlock: 1}
+	machine, err := New(monotime.Origin, Options{
+		Genesis: s.network.Genesis, Signer: s.network.Producers[0], Environment: environment, Roots: commitment.NewBuilder(),
+		Random: rand.New(rand.NewPCG(1, 1)), Logger: slog.New(slog.DiscardHandler), Ledger: s.network.CloneAccounts(), Final: archived,
+		Stored: Stored{Entries: s.entries, State: state.encode()},
+	})
+	require.NoError(t, err)
+	return machine, environment
+}
+
+func TestRestartResubmitsNoFinalBatch(t *testing.T) {
+	s := newForkedStore()
+	_, environment := s.restore(t, s.final.Head())
+	require.Equal(t, s.abandoned, environment.resubmitted)
+
+	// A downloaded snapshot is ahead of the store.
+	s.final.Seal()
+	_, environment = s.restore(t, s.final.Seal())
+	require.Equal(t, s.abandoned, environment.resubmitted)
+}
+
+func TestCursorAdvancesWithEachResolvedBlock(t *testing.T) {
+	s := newForkedStore()
+	machine, environment := s.restore(t, s.final.Head())
+	for resolvedCount, expectedBlock := range []uint64{2, 3, 5} {
+		environment.resubmittedCount = uint64(resolvedCount)
+		machine.storage.queue.Add(s.final.Head())
+		machine.startWrite(monotime.Origin)
+		machine.storage.queue.FinishWrite(monotime.Origin)
+		state, err := (&Stored{State: environment.state}).decodeState()
+		require.NoError(t, err)
+		require.Equal(t, expectedBlock, state.ResubmitFromBlock, "with %d resolved batches", resolvedCount)
+	}
+}
+
+// FuzzDecodeState requires that a state record is either refused, or survives another write unchanged.
+func FuzzDecodeState(f *testing.F) {
+	encoded := (&storedState{Rotation: rotation.State{Promised: 7, Marked: true}, ResubmitFromBlock: 3}).encode()
+	for _, seed := range [][]byte{encoded, encoded[:len(encoded)/2], {}, {StateFormatVersion + 1}} {
+		f.Add(seed)
+	}
+	f.Fuzz(func(t *testing.T, record []byte) {
+		if state, err := (&Stored{State: record}).decodeState(); err == nil {
+			rewritten, err := (&Stored{State: state.encode()}).decodeState()
+			require.NoError(t, err)
+			require.Equal(t, state, rewritten)
+		}
+	})
+}

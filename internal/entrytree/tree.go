@@ -66,7 +66,7 @@ func NewRooted(final *chain.Entry) *Tree {
 // Final returns the newest final seal of a rooted tree.
 func (t *Tree) Final() *chain.Entry { return t.final }
 
-// Best returns the quorum entry of highest rank after Final, or else Final. It is nil in an empty unrooted tree.
+// Best returns the quorum entry of highest rank after Final, or else Final. It is nil in an unrooted tree without one.
 func (t *Tree) Best() *chain.Entry { return t.best }
 
 // ByteCount returns the estimated memory of the entries.
@@ -200,6 +200,15 @@ func (t *Tree) Prune(belowBlock uint64) {
 				t.remove(entry)
 			}
 			delete(t.blocks, block)
+		}
+	}
+	if t.best != nil && t.best.Block < belowBlock {
+		// Solo blocks have displaced it. A broker must not report a tip that nobody can fetch from it.
+		t.best = nil
+		for _, block := range t.ListBlocks() {
+			for _, entry := range t.blocks[block] {
+				t.updateBest(entry)
+			}
 		}
 	}
 	t.dropOrphans(belowBlock)

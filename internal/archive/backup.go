@@ -97,7 +97,7 @@ func (s *Store) WriteBackup(ctx context.Context, writer io.Writer, source Snapsh
 // checkBackfilled fails while the disk lacks retained blocks that a peer can supply. A gap that no peer
 // can fill is only logged, because the accounts must still be saved.
 func (s *Store) checkBackfilled(ctx context.Context) error {
-	gap, hasGap := s.blocks.GetCoverage().FindGap(s.getCompleteFloor(), s.height.Load())
+	gap, hasGap := s.blocks.GetCoverage().FindGap(s.GetCompleteFloor(), s.height.Load())
 	if !hasGap {
 		return nil
 	}

@@ -115,7 +115,7 @@ func serveRequest(writer http.ResponseWriter, request *http.Request, serve func(
 
 func (h *handler) serveStatus(_ context.Context, writer http.ResponseWriter, _ *query) error {
 	_, _ = writer.Write(chain.MustEncodeRLP(&status{
-		Floor: h.store.getCompleteFloor(), Height: h.store.height.Load(), BlockCost: uint64(h.store.recentBlockCost.Load()),
+		Floor: h.store.GetCompleteFloor(), Height: h.store.height.Load(), BlockCost: uint64(h.store.recentBlockCost.Load()),
 	}))
 	return nil
 }

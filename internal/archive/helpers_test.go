@@ -144,7 +144,7 @@ func (p *testProducer) takeSnapshot() *testProducer {
 // waitUntilComplete waits until the local disk has the retained blocks and their index.
 func (p *testProducer) waitUntilComplete() {
 	waitUntil(p.t, func() bool {
-		floor, height := p.getCompleteFloor(), p.finalHeight.Load()
+		floor, height := p.GetCompleteFloor(), p.finalHeight.Load()
 		return p.blocks.GetCoverage().Covers(floor, height) && p.index.GetCoverage().Covers(floor, height)
 	})
 }

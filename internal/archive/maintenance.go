@@ -91,7 +91,7 @@ func (s *Store) backfill(ctx context.Context) error {
 		return nil
 	}
 	var failures error
-	for next := s.getCompleteFloor(); ctx.Err() == nil; {
+	for next := s.GetCompleteFloor(); ctx.Err() == nil; {
 		gap, hasGap := s.blocks.GetCoverage().FindGap(next, s.height.Load())
 		if !hasGap {
 			break

@@ -158,14 +158,14 @@ func (s *Store) CountMissingBlocks() (blockCount uint64) {
 	// A block enters the coverage before height reaches it, so height is read first.
 	height := s.height.Load()
 	coverage := s.blocks.GetCoverage()
-	for gap, hasGap := coverage.FindGap(s.getCompleteFloor(), height); hasGap; gap, hasGap = coverage.FindGap(gap.Last+1, height) {
+	for gap, hasGap := coverage.FindGap(s.GetCompleteFloor(), height); hasGap; gap, hasGap = coverage.FindGap(gap.Last+1, height) {
 		blockCount += gap.Last - gap.First + 1
 	}
 	return blockCount
 }
 
-// getCompleteFloor returns the block from which on every block is stored, or can be fetched.
-func (s *Store) getCompleteFloor() uint64 { return max(s.getRetentionFloor(), s.peerFloor.Load()) }
+// GetCompleteFloor returns the block from which on every block is stored, or can be fetched.
+func (s *Store) GetCompleteFloor() uint64 { return max(s.getRetentionFloor(), s.peerFloor.Load()) }
 
 // getRetentionFloor returns the oldest block after the genesis that may be served.
 func (s *Store) getRetentionFloor() uint64 {

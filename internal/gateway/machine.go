@@ -32,6 +32,8 @@ type Environment interface {
 	RequestLookup(hash common.Hash, through uint64)
 	// RequestFinalBlock starts a read of a block from the history. HandleFinalBlock is then called exactly once.
 	RequestFinalBlock(number uint64)
+	// GetOldestHeight returns the oldest block that a lookup covers. Only an embedded machine calls it.
+	GetOldestHeight() uint64
 }
 
 // Options are the inputs of New.

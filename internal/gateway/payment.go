@@ -74,7 +74,8 @@ type payment struct {
 	firstRefusedAt  monotime.Time
 	rejectIf        wire.RefusalCode
 	// batchNumber is the number of batches that Resubmit got before that of an abandoned payment.
-	batchNumber uint64
+	// firstBlock is described at abandonedBatch.
+	batchNumber, firstBlock uint64
 }
 
 // Completion is a finished call. The owner runs it after it has published the view.

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -36,7 +37,7 @@ const (
 // abandonedQueue holds the batches that a final block abandoned, until each of their payments is final or rejected.
 type abandonedQueue struct {
 	// batches holds those that are not admitted yet.
-	batches []*chain.Entry
+	batches []abandonedBatch
 	// resolvedCount is the number of batches before the first unresolved one. From that one on, openCounts
 	// holds the number of tracked payments of each admitted batch, and openCount is their sum.
 	resolvedCount uint64
@@ -51,9 +52,21 @@ type abandonedQueue struct {
 	isReadingBlock bool
 }
 
+type abandonedBatch struct {
+	*chain.Entry
+	// firstBlock is the least block that was abandoned with the batch. None of its payments is final in an earlier one.
+	firstBlock uint64
+}
+
 // Resubmit takes the abandoned batches of the producer that embeds this gateway.
 func (m *Machine) Resubmit(batches []*chain.Entry) {
-	m.tracker.abandoned.batches = append(m.tracker.abandoned.batches, batches...)
+	firstBlock := uint64(math.MaxUint64)
+	for _, batch := range batches {
+		firstBlock = min(firstBlock, batch.Block)
+	}
+	for _, batch := range batches {
+		m.tracker.abandoned.batches = append(m.tracker.abandoned.batches, abandonedBatch{batch, firstBlock})
+	}
 }
 
 // GetResubmittedCount returns the greatest n for which all payments of the first n batches from Resubmit are final or rejected.
@@ -62,7 +75,7 @@ func (m *Machine) GetResubmittedCount() uint64 { return m.tracker.abandoned.reso
 // add counts p as a payment of the batch that is being admitted.
 func (q *abandonedQueue) add(p *payment) {
 	last := len(q.openCounts) - 1
-	p.isAbandoned, p.isAccepted, p.batchNumber = true, true, q.resolvedCount+uint64(last)
+	p.isAbandoned, p.isAccepted, p.batchNumber, p.firstBlock = true, true, q.resolvedCount+uint64(last), q.batches[0].firstBlock
 	q.openCounts[last]++
 	q.openCount++
 }
@@ -88,11 +101,11 @@ func (m *Machine) admitAbandoned(now monotime.Time) {
 	queuedLimit, examinedCount := len(t.queued)+maxAbandonedPerStep, 0
 	for ; len(queue.batches) > 0 && len(t.queued) < queuedLimit && examinedCount < maxExaminedPerStep && queue.hasRoom(); queue.batches = queue.batches[1:] {
 		queue.openCounts = append(queue.openCounts, 0)
-		for _, content := range chain.IteratePayments(queue.batches[:1]) {
+		for _, content := range chain.IteratePayments([]*chain.Entry{queue.batches[0].Entry}) {
 			m.admitAbandonedPayment(now, content)
 			examinedCount++
 		}
-		queue.batches[0] = nil
+		queue.batches[0] = abandonedBatch{}
 	}
 }
 
@@ -181,6 +194,9 @@ func (m *Machine) retryIfDue(now monotime.Time, p *payment) {
 		}
 	}
 	switch {
+	case p.rejectIf == wire.RefusalNonceTooLow && p.isAbandoned && p.firstBlock < m.environment.GetOldestHeight():
+		// The payment itself may have used the nonce, in a block that the history has pruned.
+		m.finish(now, p, chainview.PaymentRecord{}, &chainview.InvalidPaymentError{Message: refusal.Message})
 	case p.rejectIf == 0 || m.id.Role == wire.RoleProducer:
 		m.setStage(now, p, stageQueued)
 	case p.rejectIf == wire.RefusalNonceTooLow:

@@ -19,9 +19,10 @@ import (
 
 // leaderInbox is an Environment that keeps the messages to producer 0, and the requests to the history.
 type leaderInbox struct {
-	messages   []wire.Message
-	lookups    []common.Hash
-	blockReads []uint64
+	messages     []wire.Message
+	lookups      []common.Hash
+	blockReads   []uint64
+	oldestHeight uint64
 }
 
 func (l *leaderInbox) Send(to wire.Address, message wire.Message) {
@@ -32,6 +33,7 @@ func (l *leaderInbox) Send(to wire.Address, message wire.Message) {
 func (*leaderInbox) RequestBlock(uint64)                        {}
 func (l *leaderInbox) RequestLookup(hash common.Hash, _ uint64) { l.lookups = append(l.lookups, hash) }
 func (l *leaderInbox) RequestFinalBlock(number uint64)          { l.blockReads = append(l.blockReads, number) }
+func (l *leaderInbox) GetOldestHeight() uint64                  { return l.oldestHeight }
 
 // answerProbe reports producer 0 as the live leader at the seal final.
 func answerProbe(machine *Machine, now monotime.Time, probe *wire.Probe, final *chain.Entry) {
@@ -199,6 +201,18 @@ func TestAbandonedPaymentWhoseNonceAnotherTookIsRejected(t *testing.T) {
 	r.Resubmit([]*chain.Entry{conflicting})
 	r.advance(time.Second)
 	require.Equal(t, wire.RefusalNonceTooLow, r.submits[len(r.submits)-1].Payments[0].RejectIf)
+}
+
+func TestAbandonedPaymentThatMayBeInAPrunedBlockIsNotRejected(t *testing.T) {
+	r := newResubmission(t, 1, 1)
+	pruned, _ := r.newBatch(0, 0)
+	r.oldestHeight = pruned.Block + 1
+	r.Resubmit([]*chain.Entry{pruned})
+	r.advance(time.Second)
+	for _, submit := range r.submits {
+		require.Zero(t, submit.Payments[0].RejectIf)
+	}
+	require.EqualValues(t, 1, r.GetResubmittedCount())
 }
 
 func TestAbandonedPaymentsShareNoSubmitWithUncheckedOnes(t *testing.T) {

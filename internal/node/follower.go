@@ -198,6 +198,9 @@ func (f *follower) RequestFinalBlock(number uint64) {
 	}()
 }
 
+// GetOldestHeight implements gateway.Environment.
+func (f *follower) GetOldestHeight() uint64 { return f.local.archive.GetCompleteFloor() }
+
 // findFinalPayment searches the history up to height through. It returns nil if the payment is not there.
 func (f *follower) findFinalPayment(ctx context.Context, hash common.Hash, through uint64) (*chainview.PaymentRecord, error) {
 	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)

@@ -119,3 +119,6 @@ func (f *follower) RequestFinalBlock(number uint64) {
 	c := f.node.cluster
 	f.process.post(c.fsyncDuration, func(now monotime.Time) { f.machine.HandleFinalBlock(now, c.history.blocks[number]) })
 }
+
+// GetOldestHeight implements gateway.Environment. The model of the archive prunes nothing.
+func (*follower) GetOldestHeight() uint64 { return 0 }

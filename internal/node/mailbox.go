@@ -3,15 +3,7 @@ package node
 import (
 	"context"
 	"sync"
-
-	"github.com/zamora-pay/zanzibar/internal/wire"
 )
-
-// envelope is a received message.
-type envelope struct {
-	from    wire.Address
-	message wire.Message
-}
 
 // mailbox is a byte-bounded queue from many goroutines to one event loop. Adding an item starts no step.
 type mailbox[T any] struct {
@@ -73,19 +65,4 @@ func (m *mailbox[T]) take() []T {
 		m.mu.drained = nil
 	}
 	return m.spare
-}
-
-// decodeBodies parses the entries of message on the caller's goroutine, to spare the event loop, and reports whether they are valid.
-func decodeBodies(message wire.Message) bool {
-	switch message := message.(type) {
-	case *wire.Append:
-		return message.Entry.DecodeBody() == nil
-	case *wire.FetchResult:
-		for _, entry := range message.Entries {
-			if entry.DecodeBody() != nil {
-				return false
-			}
-		}
-	}
-	return true
 }

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	cryptorand "crypto/rand"
 	"errors"
 	"math/rand/v2"
 	"time"
@@ -115,9 +116,12 @@ func (s *sealer) restore() error {
 	s.follower.initialize(state.Clone(), final, s.archive)
 	roots := commitment.NewPipeline()
 	s.closers = append(s.closers, func() error { roots.Close(); return nil })
+	// Tokens and nonces must be unpredictable to gateways.
+	var seed [32]byte
+	cryptorand.Read(seed[:])
 	s.machine, err = producer.New(s.clock.now(), producer.Options{
 		Genesis: s.Genesis, Index: uint8(s.ID.Index), Signer: s.Signer, Environment: s, Roots: roots,
-		Random: rand.New(cryptoSource{}), Logger: s.logger, Ledger: state, Final: final, LoadDuration: time.Since(s.clock.start),
+		Random: rand.New(rand.NewChaCha8(seed)), Logger: s.logger, Ledger: state, Final: final, LoadDuration: time.Since(s.clock.start),
 		Stored: producer.Stored{Entries: contents.Entries, State: contents.State, IsDamaged: contents.IsDamaged, IsInitialized: directory.IsInitialized()},
 	})
 	s.logger.Info("state restored", "height", final.Block, "stored_entry_count", len(contents.Entries), "is_damaged", contents.IsDamaged)
@@ -138,11 +142,6 @@ func (s *sealer) runDisk(directory *datadir.Directory) error {
 		return nil
 	})
 }
-
-// cryptoSource is the runtime's ChaCha8 generator. Tokens and nonces must be unpredictable to gateways.
-type cryptoSource struct{}
-
-func (cryptoSource) Uint64() uint64 { return rand.Uint64() }
 
 // receive sorts a message into its mailbox. It blocks only for a peer.
 func (s *sealer) receive(from wire.Address, message wire.Message) {

@@ -1,0 +1,24 @@
+package node
+
+import "github.com/zamora-pay/zanzibar/internal/wire"
+
+// envelope is a received message.
+type envelope struct {
+	from    wire.Address
+	message wire.Message
+}
+
+// decodeBodies parses the entries of message on the caller's goroutine, to spare the event loop, and reports whether they are valid.
+func decodeBodies(message wire.Message) bool {
+	switch message := message.(type) {
+	case *wire.Append:
+		return message.Entry.DecodeBody() == nil
+	case *wire.FetchResult:
+		for _, entry := range message.Entries {
+			if entry.DecodeBody() != nil {
+				return false
+			}
+		}
+	}
+	return true
+}

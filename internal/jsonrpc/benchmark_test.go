@@ -44,7 +44,7 @@ func BenchmarkCall(b *testing.B) {
 			call.Finish(handler(call))
 		}
 	}, "test_pay")
-	reads.Handle("test_pay", handler)
+	reads.HandleStaged("test_pay", handler)
 	for _, server := range []*Server{payments, reads} {
 		server.clients.perSecond = [classCount]int{1e9, 1e9}
 	}

@@ -2,6 +2,7 @@ package jsonrpc
 
 import (
 	"context"
+	"errors"
 	"runtime/debug"
 	"strconv"
 	"time"
@@ -9,12 +10,18 @@ import (
 	"github.com/tidwall/gjson"
 )
 
+// maxInlinePaymentCount is the number of waiting payments up to which Finish writes the response itself, which
+// saves a wake-up. With more, the caller's time matters more, and the writer joins responses.
+const maxInlinePaymentCount = 8
+
 var nullResult = []byte(nullJSON)
 
 // Call is one request.
 type Call struct {
 	request  request
 	exchange *exchange
+	method   *method
+	stage    Stage
 	// waitingBudget is the budget that Finish releases, or nil.
 	waitingBudget *budget
 	// body is the encoded result, or the error object if hasFailed.
@@ -31,6 +38,12 @@ func (c *Call) IsProvisional() bool { return c.exchange.session.isProvisional }
 
 // ArrivalTime returns when the server had read the call's message.
 func (c *Call) ArrivalTime() time.Time { return c.exchange.arrivalTime }
+
+// ConnectionID identifies the call's connection within the server.
+func (c *Call) ConnectionID() uint64 { return c.exchange.session.connectionID }
+
+// Stage returns how long the handler may block.
+func (c *Call) Stage() Stage { return c.stage }
 
 // Context ends when the call's WebSocket closes or the server has shut down.
 func (c *Call) Context() context.Context { return c.exchange.session.ctx }
@@ -67,8 +80,19 @@ func (c *Call) ParseParams(requiredCount int, targets ...*gjson.Result) error {
 // Finish answers a call that a PaymentHandler received, like the return values of a Handler.
 // It does not block and may be called from any goroutine.
 func (c *Call) Finish(result []byte, err error) {
+	session := c.exchange.session
+	if session.server.waitingCalls[classPayment].used.Load() > maxInlinePaymentCount {
+		c.finish(result, err, flushByWriter)
+		return
+	}
+	c.finish(result, err, flushByCaller)
+	session.flushResponses()
+}
+
+func (c *Call) finish(result []byte, err error, mode flushMode) {
 	server := c.exchange.session.server
-	if err == nil && len(result) > largeMessageBytes {
+	// The result of a payment is never refused, because the refusal would say "not taken".
+	if err == nil && len(result) > c.exchange.getFreeResultBytes() && c.method.class == classRead {
 		if refusal := server.responseBytes.acquire(len(result)); refusal != nil {
 			err = refusal
 		} else {
@@ -86,16 +110,25 @@ func (c *Call) Finish(result []byte, err error) {
 		c.body = result
 	}
 	// The response is queued first, so that Shutdown does not close its connection before.
-	c.exchange.finishCall()
+	c.exchange.finishCall(mode)
 	if c.waitingBudget != nil {
 		c.waitingBudget.release(1)
 	}
 }
 
-func (c *Call) run(handler Handler) { c.Finish(c.invoke(handler)) }
+// runStage runs the handler, and reports whether that finished the call. The caller then flushes the connection.
+func (c *Call) runStage(stage Stage) (isFinished bool) {
+	c.stage = stage
+	result, err := c.invoke()
+	if stage != StageAlone && errors.Is(err, ErrNextStage) {
+		return false
+	}
+	c.finish(result, err, flushByCaller)
+	return true
+}
 
-// invoke turns a panic of handler into an error, so that one request cannot stop the node.
-func (c *Call) invoke(handler Handler) (result []byte, err error) {
+// invoke turns a panic of the handler into an error, so that one request cannot stop the node.
+func (c *Call) invoke() (result []byte, err error) {
 	defer func() {
 		if value := recover(); value != nil {
 			c.exchange.session.server.options.Logger.Error("JSON-RPC handler panicked",
@@ -103,5 +136,5 @@ func (c *Call) invoke(handler Handler) (result []byte, err error) {
 			err = Errorf(CodeInternalError, "the handler of %s crashed", c.request.method)
 		}
 	}()
-	return handler(c)
+	return c.method.handler(c)
 }

@@ -1,60 +1,50 @@
 package jsonrpc
 
 import (
-	"bufio"
 	"context"
 	"errors"
 	"net"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/gobwas/ws"
+
+	"github.com/zamora-pay/zanzibar/internal/socket"
 )
 
 const (
 	// frameMemoryBytes is what a queued frame counts for beyond its payload.
-	frameMemoryBytes = 128
-	// writeChunkBytes is the progress that a client must make within the timeout.
-	writeChunkBytes     = 256 << 10
+	frameMemoryBytes    = 128
 	maxCloseReasonBytes = 123
 )
 
 // ErrClosed reports that a connection or a subscription has ended.
 var ErrClosed = errors.New("the connection or subscription is closed")
 
-// frame is one queued WebSocket message: a response, or else the parts, which a subscription wraps.
-type frame struct {
-	length       int
-	response     *exchange
-	opCode       ws.OpCode
-	subscription *Subscription
-	parts        [][]byte
-}
-
-func newFrame(opCode ws.OpCode, parts ...[]byte) frame {
-	length := 0
-	for _, part := range parts {
-		length += len(part)
-	}
-	return frame{opCode: opCode, parts: parts, length: length}
-}
-
 // Conn is the sending side of one WebSocket. It is safe for concurrent use.
 type Conn struct {
 	server *Server
+	id     uint64
 	socket net.Conn
+	// tcp is the connection beneath socket, or nil if it cannot write without waiting.
+	tcp    *socket.Conn
 	ctx    context.Context
 	cancel context.CancelFunc
-	// wakeWriter holds a token while the queue may have frames that the writer has not seen.
+	// wakeWriter passes the right to write to the writer goroutine.
 	wakeWriter  chan struct{}
 	queuedBytes atomic.Int64
+	// The goroutine that has the right to write owns these: the frames that it writes, and whether
+	// tcp has kept bytes that the socket did not accept.
+	writing    []frame
+	hasBacklog bool
 
 	mu struct {
 		sync.Mutex
 		queue []frame
+		// isWriting is set while a goroutine has the right to write. It is cleared only on an empty queue.
+		isWriting bool
 		// isClosed is set once the close frame is queued. No frame follows it.
 		isClosed bool
 		// progress is closed and cleared after a write. It exists only while WaitForDrain waits.
@@ -63,12 +53,15 @@ type Conn struct {
 	}
 }
 
-func newConn(server *Server, socket net.Conn) *Conn {
-	conn := &Conn{server: server, socket: socket, wakeWriter: make(chan struct{}, 1)}
+func newConn(server *Server, id uint64, hijacked net.Conn, tcp *socket.Conn) *Conn {
+	conn := &Conn{server: server, id: id, socket: hijacked, tcp: tcp, wakeWriter: make(chan struct{}, 1)}
 	conn.ctx, conn.cancel = context.WithCancel(context.Background())
 	conn.mu.subscriptions = map[string]*Subscription{}
 	return conn
 }
+
+// ID returns a number that no other connection of the server has. Numbers are consecutive.
+func (c *Conn) ID() uint64 { return c.id }
 
 // Context ends when the connection closes.
 func (c *Conn) Context() context.Context { return c.ctx }
@@ -111,7 +104,7 @@ func (c *Conn) closeWithStatus(status ws.StatusCode, reason string) {
 	reason = strings.ToValidUTF8(reason[:min(len(reason), maxCloseReasonBytes)], "")
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if !c.enqueueLocked(newFrame(ws.OpClose, ws.NewCloseFrameBody(status, reason))) {
+	if !c.enqueueLocked(newFrame(ws.OpClose, ws.NewCloseFrameBody(status, reason)), flushByWriter) {
 		return
 	}
 	c.mu.isClosed = true
@@ -138,106 +131,24 @@ func (c *Conn) setWriteDeadline(deadline time.Time) {
 	}
 }
 
-func (c *Conn) enqueue(frame frame) {
+// enqueue queues the answer to a message or a ping.
+func (c *Conn) enqueue(frame frame, mode flushMode) {
+	c.server.responseBytes.charge(frame.chargedBytes)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	isEmptyResponse := frame.response != nil && frame.length == 0
-	if isEmptyResponse || !c.enqueueLocked(frame) {
-		frame.release()
+	if isEmptyResponse || !c.enqueueLocked(frame, mode) {
+		frame.release(c.server)
 	}
 }
 
-func (c *Conn) enqueueLocked(frame frame) bool {
+func (c *Conn) enqueueLocked(frame frame, mode flushMode) bool {
 	if c.mu.isClosed {
 		return false
 	}
-	c.queuedBytes.Add(int64(frame.length + frameMemoryBytes))
-	if c.mu.queue = append(c.mu.queue, frame); len(c.mu.queue) == 1 {
-		select {
-		case c.wakeWriter <- struct{}{}:
-		default:
-		}
+	c.mu.queue = append(c.mu.queue, frame)
+	if c.queuedBytes.Add(int64(frame.getMemoryBytes())) > maxInlineWriteBytes || mode == flushByWriter {
+		c.startWriterLocked()
 	}
 	return true
-}
-
-// writeFrames writes the queue until it has passed the close frame. After a failed write it discards frames.
-func (c *Conn) writeFrames() {
-	var frames []frame
-	var err error
-	for isClosed := false; !isClosed; {
-		<-c.wakeWriter
-		c.mu.Lock()
-		frames, c.mu.queue, isClosed = c.mu.queue, frames[:0], c.mu.isClosed
-		c.mu.Unlock()
-		if err == nil {
-			err = writeBuffered(socketWriter{c}, func(writer *bufio.Writer) {
-				for index := range frames {
-					frames[index].write(writer)
-				}
-			})
-		}
-		if err != nil {
-			c.Close(err.Error())
-		}
-		c.releaseFrames(frames)
-	}
-}
-
-func (c *Conn) releaseFrames(frames []frame) {
-	byteCount := 0
-	for index := range frames {
-		byteCount += frames[index].length + frameMemoryBytes
-		frames[index].release()
-	}
-	clear(frames)
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.queuedBytes.Add(-int64(byteCount))
-	if c.mu.progress != nil {
-		close(c.mu.progress)
-		c.mu.progress = nil
-	}
-}
-
-func (f *frame) release() {
-	if f.response != nil {
-		f.response.release()
-	}
-}
-
-// write relies on writer to keep its first error.
-func (f *frame) write(writer *bufio.Writer) {
-	header := ws.Header{Fin: true, OpCode: f.opCode, Length: int64(f.length)}
-	if f.response != nil {
-		header.OpCode = ws.OpText
-		_ = ws.WriteHeader(writer, header)
-		f.response.writeResponse(writer)
-		return
-	}
-	_ = ws.WriteHeader(writer, header)
-	if f.subscription != nil {
-		_, _ = writer.WriteString(f.subscription.notificationPrefix)
-	}
-	for _, part := range f.parts {
-		_, _ = writer.Write(part)
-	}
-	if f.subscription != nil {
-		_, _ = writer.WriteString(notificationSuffix)
-	}
-}
-
-// socketWriter fails when a client stops reading, however long the whole write takes.
-type socketWriter struct{ conn *Conn }
-
-func (w socketWriter) Write(data []byte) (int, error) {
-	total := 0
-	for chunk := range slices.Chunk(data, writeChunkBytes) {
-		w.conn.setWriteDeadline(time.Now().Add(w.conn.server.getTimeout()))
-		byteCount, err := w.conn.socket.Write(chunk)
-		if total += byteCount; err != nil {
-			return total, err
-		}
-	}
-	return total, nil
 }

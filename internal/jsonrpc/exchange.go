@@ -4,6 +4,8 @@ import (
 	"bufio"
 	"sync/atomic"
 	"time"
+
+	"github.com/gobwas/ws"
 )
 
 const (
@@ -20,21 +22,33 @@ type exchange struct {
 	// single is the storage of calls for a message that is not a batch.
 	single          [1]Call
 	isBatch         bool
+	messageBytes    int
 	unfinishedCount atomic.Int32
 	// largeRequestBytes and largeResultBytes are held from the server's byte budgets until release.
 	largeRequestBytes int
 	largeResultBytes  atomic.Int64
 }
 
-func (e *exchange) finishCall() {
+// getFreeResultBytes returns the length above which a result needs room in the response budget.
+func (e *exchange) getFreeResultBytes() int {
+	if e.isBatch {
+		return batchResultBytes
+	}
+	return largeMessageBytes
+}
+
+func (e *exchange) finishCall(mode flushMode) {
 	if e.unfinishedCount.Add(-1) > 0 {
 		return
 	}
 	if e.session.conn == nil {
-		close(e.session.httpDone)
+		e.session.httpDone.Done()
 		return
 	}
-	e.session.conn.enqueue(frame{response: e, length: e.measureResponse()})
+	response := frame{opCode: ws.OpText, response: e, length: e.measureResponse(), retainedBytes: e.messageBytes + len(e.calls)*callBytes}
+	// What acquire has not counted yet.
+	response.chargedBytes = response.getMemoryBytes() - int(e.largeResultBytes.Load())
+	e.session.conn.enqueue(response, mode)
 	for index := range e.calls {
 		if call := &e.calls[index]; call.subscription != nil {
 			call.subscription.start(call.hasFailed || call.request.id == "")

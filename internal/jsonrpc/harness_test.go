@@ -12,6 +12,8 @@ import (
 	"github.com/gorilla/websocket"
 	"github.com/stretchr/testify/require"
 	"github.com/tidwall/gjson"
+
+	"github.com/zamora-pay/zanzibar/internal/socket"
 )
 
 // testServer has the methods echo, path, panic, large, wait, pay, subscribe and unsubscribe.
@@ -69,7 +71,7 @@ func startTestServerWithTLS(t testing.TB, limits Limits, tlsConfig *tls.Config) 
 	}, "pay")
 	server.HandleInline("subscribe", func(call *Call) ([]byte, error) {
 		return call.Subscribe("event", func(subscription *Subscription) {
-			_ = subscription.Notify([]byte(`"fir`), []byte(`st"`))
+			_ = subscription.Notify([]byte(`"first"`))
 			server.subscriptions <- subscription
 		})
 	})
@@ -83,7 +85,7 @@ func serveOnLoopback(t testing.TB, server *Server) string {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	served := make(chan error, 1)
-	go func() { served <- server.Serve(listener) }()
+	go func() { served <- server.Serve(socket.Listener{Listener: listener}) }()
 	t.Cleanup(func() {
 		ctx, cancel := context.WithTimeout(context.Background(), server.getTimeout())
 		defer cancel()

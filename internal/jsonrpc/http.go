@@ -25,7 +25,9 @@ func writeBuffered(destination io.Writer, write func(*bufio.Writer)) error {
 }
 
 func (s *Server) serveHTTP(request *fasthttp.RequestCtx) {
-	session := &session{server: s, ctx: s.drained, rates: s.clients.getRates(request.RemoteIP()), pacer: readPacer{turns: s.readTurns}}
+	session := &session{
+		server: s, ctx: s.drained, connectionID: request.ConnID(), rates: s.clients.getRates(request.RemoteIP()), pacer: readPacer{turns: s.readTurns},
+	}
 	switch string(request.Path()) {
 	case "/":
 	case "/provisional", "/provisional/":
@@ -82,14 +84,14 @@ func (s *session) servePost(request *fasthttp.RequestCtx) {
 	if body == nil {
 		body = bytes.NewReader(request.PostBody())
 	}
-	s.httpDone = make(chan struct{})
+	s.httpDone.Add(1)
 	exchange, err := s.receiveMessage(body, int64(request.Request.Header.ContentLength()))
 	if err != nil {
 		refuseHTTP(request, fasthttp.StatusBadRequest, "read request body: "+err.Error())
 		return
 	}
 	s.prepareToBlock()
-	<-s.httpDone
+	s.httpDone.Wait()
 	request.SetContentType("application/json")
 	if length := exchange.measureResponse(); length > writeBufferBytes {
 		request.SetBodyStream(streamResponse(exchange), length)

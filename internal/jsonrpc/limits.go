@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"reflect"
 	"sync/atomic"
+	"unsafe"
 
 	"github.com/ethereum/go-ethereum/common/lru"
 	"golang.org/x/time/rate"
@@ -16,7 +17,7 @@ import (
 type Limits struct {
 	// MaxRequestBytes bounds one HTTP body or WebSocket message.
 	MaxRequestBytes int `toml:"max_request_bytes"`
-	// MaxBufferedRequestBytes bounds the sum of all unanswered requests of more than largeMessageBytes.
+	// MaxBufferedRequestBytes bounds the sum of all unanswered requests of more than largeMessageBytes or largeBatchCalls.
 	MaxBufferedRequestBytes int `toml:"max_buffered_request_bytes"`
 	MaxBatchCalls           int `toml:"max_batch_calls"`
 	MaxNestingDepth         int `toml:"max_nesting_depth"`
@@ -24,7 +25,8 @@ type Limits struct {
 	MaxConnections     int `toml:"max_connections"`
 	MaxWaitingPayments int `toml:"max_waiting_payments"`
 	MaxWaitingReads    int `toml:"max_waiting_reads"`
-	// MaxBufferedResponseBytes bounds the sum of all unsent results of more than largeMessageBytes.
+	// MaxBufferedResponseBytes bounds the memory of all unsent responses. Above it a large result is
+	// refused, and the server reads no further request from a WebSocket that has a backlog.
 	MaxBufferedResponseBytes int `toml:"max_buffered_response_bytes"`
 	// MaxConnectionQueueBytes bounds the unsent bytes of one WebSocket. Above it the server reads no
 	// further request from the connection, and a notification closes it.
@@ -64,6 +66,14 @@ func (l Limits) Validate() error {
 const (
 	// largeMessageBytes is the size above which a request or a result counts against a byte budget.
 	largeMessageBytes = 16 << 10
+	// A batch of more than largeBatchCalls counts batchCallBytes per call against the request budget. That
+	// covers the call's state and a result of up to batchResultBytes, such as a receipt.
+	largeBatchCalls  = 32
+	batchResultBytes = 1280
+	batchCallBytes   = batchResultBytes + callBytes
+	callBytes        = int(unsafe.Sizeof(Call{}))
+	// crowdedQueueBytes replaces MaxConnectionQueueBytes for requests while the response budget is used up.
+	crowdedQueueBytes = 64 << 10
 	maxTrackedClients = 65_536
 	ipv6ClientBits    = 64
 )
@@ -92,6 +102,11 @@ func (b *budget) acquire(amount int) *Error {
 	}
 	return nil
 }
+
+// charge takes amount even if that exceeds the limit.
+func (b *budget) charge(amount int) { b.used.Add(int64(amount)) }
+
+func (b *budget) isExceeded() bool { return b.used.Load() > b.limit }
 
 func (b *budget) release(amount int) { b.used.Add(-int64(amount)) }
 

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/gorilla/websocket"
 	"github.com/stretchr/testify/require"
@@ -91,6 +92,23 @@ func TestByteBudgets(t *testing.T) {
 	responses := gjson.Parse(server.post(t, "/", "["+large+","+large+"]")).Array()
 	require.Len(t, responses[0].Get("result").Str, 1<<20, "an unused budget grants one result of any size")
 	requireError(t, responses[1], CodeUnavailable, "max_buffered_response_bytes")
+}
+
+func TestUnreadSmallResponsesAreBounded(t *testing.T) {
+	const limitBytes, socketCount = 4 << 20, 4
+	server := startTestServer(t, func(limits *Limits) { limits.MaxBufferedResponseBytes = limitBytes })
+	// Each response is 50 times as long as its request.
+	batch := []byte("[" + strings.Repeat("1,", 999) + "1]")
+	for range socketCount {
+		socket := server.dial(t)
+		go func() {
+			for socket.WriteMessage(websocket.TextMessage, batch) == nil {
+			}
+		}()
+	}
+	require.Eventually(t, server.responseBytes.isExceeded, time.Minute, time.Millisecond)
+	require.Never(t, func() bool { return server.responseBytes.used.Load() > limitBytes+socketCount<<20 }, time.Second, time.Millisecond)
+	require.Equal(t, "1", server.dial(t).call(buildRequest("1", "echo", "1")).Get("result").Raw, "a client that reads is still served")
 }
 
 func TestWebSocketLimit(t *testing.T) {

@@ -52,12 +52,13 @@ func FuzzMessage(f *testing.F) {
 			_, _, err := splitMessage(message, &limits, nil)
 			require.Equal(t, json.Valid([]byte(message)), err == nil || err.Code != CodeParseError)
 		}
-		session := &session{server: server, rates: server.clients.getRates(net.IPv6loopback), httpDone: make(chan struct{})}
+		session := &session{server: server, rates: server.clients.getRates(net.IPv6loopback)}
+		session.httpDone.Add(1)
 		session.pacer.turns = server.readTurns
 		exchange, err := session.receiveMessage(strings.NewReader(message), -1)
 		require.NoError(t, err)
 		session.prepareToBlock()
-		<-session.httpDone
+		session.httpDone.Wait()
 		defer exchange.release()
 		var response bytes.Buffer
 		require.NoError(t, writeBuffered(&response, exchange.writeResponse))

@@ -2,7 +2,8 @@
 //
 // The goroutine that reads a message parses it in place and starts its calls in order. A call is
 // answered from any goroutine with encoded JSON, which the server references until it is written.
-// Each WebSocket has one writer that sends all queued frames with one system call.
+// All queued frames of a WebSocket go out in one system call, from the goroutine that queued them or,
+// if that one must not spend the time or the socket is full, from the connection's writer.
 package jsonrpc
 
 import (
@@ -17,6 +18,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/valyala/fasthttp"
+
+	"github.com/zamora-pay/zanzibar/internal/fdtable"
 )
 
 const (
@@ -33,10 +36,13 @@ type Handler func(call *Call) (result []byte, err error)
 type PaymentHandler func(calls []*Call)
 
 type method struct {
-	class    class
-	handler  Handler
-	isInline bool
-	counter  prometheus.Counter
+	class   class
+	handler Handler
+	// firstStage is where the handler first runs.
+	firstStage Stage
+	// isUnlimited is set if the calls count against no limit.
+	isUnlimited bool
+	counter     prometheus.Counter
 }
 
 // Options configures a Server. The zero value of each field selects its default.
@@ -57,6 +63,7 @@ type Server struct {
 	metrics        metrics
 	clients        *clientTable
 	readTurns      chan struct{}
+	workers        *workerPool
 
 	waitingCalls  [classCount]*budget
 	requestBytes  *budget
@@ -94,6 +101,7 @@ func NewServer(options Options) *Server {
 	}
 	server.draining, server.startDraining = context.WithCancel(context.Background())
 	server.drained, server.endDraining = context.WithCancel(context.Background())
+	server.workers = newWorkerPool(server.drained.Done())
 	server.metrics = newMetrics(server)
 	server.http = &fasthttp.Server{
 		Handler: server.serveHTTP, Logger: slog.NewLogLogger(options.Logger.Handler(), slog.LevelDebug),
@@ -114,12 +122,20 @@ func (s *Server) getTimeout() time.Duration {
 func (s *Server) Registerer() prometheus.Registerer { return s.options.Registerer }
 
 // Handle registers a method whose handler may block. Its calls run concurrently.
-func (s *Server) Handle(name string, handler Handler) { s.register(name, &method{handler: handler}) }
+func (s *Server) Handle(name string, handler Handler) {
+	s.register(name, &method{handler: handler, firstStage: StageAlone})
+}
+
+// HandleStaged registers a method that takes microseconds unless it has to wait. Its handler obeys
+// Call.Stage, and returns ErrNextStage where it would block.
+func (s *Server) HandleStaged(name string, handler Handler) {
+	s.register(name, &method{handler: handler})
+}
 
 // HandleInline registers a method whose handler never blocks. It runs on the goroutine that reads the
 // connection and is never refused: it costs no more than a refusal.
 func (s *Server) HandleInline(name string, handler Handler) {
-	s.register(name, &method{handler: handler, isInline: true})
+	s.register(name, &method{handler: handler, isUnlimited: true})
 }
 
 // HandlePayments registers the one handler of all methods that count against the payment limits.
@@ -146,6 +162,7 @@ func (s *Server) Serve(listener net.Listener) error {
 		return err
 	}
 	defer context.AfterFunc(s.draining, func() { _ = listener.Close() })()
+	fdtable.Reserve()
 	return s.http.Serve(listener)
 }
 

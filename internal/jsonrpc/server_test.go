@@ -159,7 +159,7 @@ func TestTLS(t *testing.T) {
 	require.NoError(t, err)
 	defer upgrade.Body.Close()
 	defer conn.Close()
-	require.EqualValues(t, 6, (&testSocket{Conn: conn, t: t}).call(buildRequest("1", "echo", "6")).Get("result").Int())
+	requireFlushesKeepOrder(t, server, &testSocket{Conn: conn, t: t})
 }
 
 func TestShutdownAnswersCallsInFlight(t *testing.T) {

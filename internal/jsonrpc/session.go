@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"sync"
 	"time"
 	"unsafe"
 )
@@ -16,13 +17,18 @@ type session struct {
 	server        *Server
 	ctx           context.Context
 	rates         *clientRates
+	connectionID  uint64
 	isProvisional bool
-	// conn is nil over HTTP, where httpDone is closed once the response is complete.
+	// conn is nil over HTTP, where httpDone counts the incomplete response.
 	conn     *Conn
-	httpDone chan struct{}
-	// payments holds the calls for the next flushPayments. Only the reading goroutine uses it.
-	payments []*Call
-	pacer    readPacer
+	httpDone sync.WaitGroup
+
+	// Only the reading goroutine uses these.
+	// readAt is when the last read from a WebSocket returned.
+	readAt time.Time
+	// payments holds the calls for the next flushPayments, and group those for the next runGroup.
+	payments, group []*Call
+	pacer           readPacer
 }
 
 // receiveMessage reads one message from reader and starts its calls. lengthHint is the length that the
@@ -45,7 +51,10 @@ func (s *session) receiveMessage(reader io.Reader, lengthHint int64) (*exchange,
 		exchange.refuse(refusal)
 		return exchange, nil
 	}
-	exchange.arrivalTime = time.Now()
+	if exchange.arrivalTime = s.readAt; s.conn == nil {
+		exchange.arrivalTime = time.Now()
+	}
+	exchange.messageBytes = cap(message)
 	// Nothing writes to message from here on.
 	s.dispatchMessage(exchange, unsafe.String(unsafe.SliceData(message), len(message)))
 	return exchange, nil
@@ -102,6 +111,13 @@ func (s *session) dispatchMessage(exchange *exchange, message string) {
 		exchange.refuse(err)
 		return
 	}
+	if len(elements) > largeBatchCalls {
+		if refusal := s.server.requestBytes.acquire(len(elements) * batchCallBytes); refusal != nil {
+			exchange.refuse(refusal)
+			return
+		}
+		exchange.largeRequestBytes += len(elements) * batchCallBytes
+	}
 	if exchange.isBatch = isBatch; isBatch {
 		exchange.calls = make([]Call, len(elements))
 	}
@@ -116,13 +132,15 @@ func (s *session) dispatchMessage(exchange *exchange, message string) {
 		}
 		switch {
 		case err != nil:
-			call.Finish(nil, err)
+			call.finish(nil, err, flushByCaller)
 		case method.class == classPayment:
 			s.payments = append(s.payments, call)
-		case method.isInline || s.conn == nil && !isBatch:
-			call.run(method.handler)
-		default:
-			s.pacer.startCall(call, method.handler)
+		case s.conn == nil && !isBatch:
+			call.runStage(StageAlone)
+		case method.firstStage == StageAlone:
+			s.pacer.startCall(call)
+		case !call.runStage(StageInline):
+			s.group = append(s.group, call)
 		}
 	}
 }
@@ -137,7 +155,7 @@ func (s *session) admitCall(call *Call) (*method, *Error) {
 		return nil, Errorf(CodeMethodNotFound, "the method %s does not exist/is not available", call.request.method)
 	}
 	method.counter.Inc()
-	if method.isInline {
+	if call.method = method; method.isUnlimited {
 		return method, nil
 	}
 	if !s.rates[method.class].AllowN(call.exchange.arrivalTime, 1) {
@@ -159,6 +177,21 @@ func (s *session) admitCall(call *Call) (*method, *Error) {
 func (s *session) prepareToBlock() {
 	s.flushPayments()
 	s.pacer.endTurn()
+	if group := s.group; len(group) > 0 {
+		if s.group = nil; s.conn == nil {
+			s.runGroup(group)
+		} else {
+			s.server.workers.startTask(func() { s.runGroup(group) })
+		}
+	}
+	s.flushResponses()
+}
+
+// flushResponses writes the responses that were queued with flushByCaller.
+func (s *session) flushResponses() {
+	if s.conn != nil {
+		s.conn.Flush()
+	}
 }
 
 // flushPayments hands over the payment calls that were dispatched since the last flush.

@@ -11,16 +11,17 @@ import (
 	"github.com/tidwall/gjson"
 )
 
-const notificationSuffix = "}}"
-
 // Subscription is a stream of notifications on one WebSocket. It is safe for concurrent use.
 type Subscription struct {
-	conn               *Conn
-	id                 string
-	notificationPrefix string
-	ctx                context.Context
-	cancel             context.CancelFunc
-	run                func(*Subscription)
+	conn *Conn
+	id   string
+	// envelope is a notification without its payload.
+	envelope frame
+	// isRemoved is guarded by conn.mu.
+	isRemoved bool
+	ctx       context.Context
+	cancel    context.CancelFunc
+	run       func(*Subscription)
 }
 
 // Subscribe creates a subscription whose notifications have the method notificationMethod, and returns
@@ -38,8 +39,8 @@ func (c *Call) Subscribe(notificationMethod string, run func(*Subscription)) ([]
 	_, _ = rand.Read(random[:]) // It never fails.
 	random[0] |= 0x10           // A quantity has no leading zero.
 	subscription := &Subscription{conn: conn, id: "0x" + hex.EncodeToString(random[:]), run: run}
-	subscription.notificationPrefix = fmt.Sprintf(`{"jsonrpc":"2.0","method":%q,"params":{"subscription":%q,"result":`,
-		notificationMethod, subscription.id)
+	prefix := fmt.Sprintf(`{"jsonrpc":"2.0","method":%q,"params":{"subscription":%q,"result":`, notificationMethod, subscription.id)
+	subscription.envelope = frame{opCode: ws.OpText, prefix: prefix, suffix: "}}"}
 
 	conn.mu.Lock()
 	defer conn.mu.Unlock()
@@ -84,6 +85,7 @@ func (c *Conn) removeSubscription(id string) bool {
 	if found {
 		delete(c.mu.subscriptions, id)
 		c.server.subscriptions.release(1)
+		subscription.isRemoved = true
 		subscription.cancel()
 	}
 	return found
@@ -101,31 +103,32 @@ func (s *Subscription) Context() context.Context { return s.ctx }
 // Cancel ends the subscription without telling the client.
 func (s *Subscription) Cancel() { s.conn.removeSubscription(s.id) }
 
-// Notify queues a notification whose params.result is the concatenation of parts. It does not block.
-// The parts and their slice are referenced, not copied: many subscriptions may share them, and nobody
-// may modify them. It returns ErrClosed if the subscription has ended. If more than
-// Limits.MaxConnectionQueueBytes are queued already, it closes the connection and returns ErrClosed.
-func (s *Subscription) Notify(parts ...[]byte) error {
-	frame := newFrame(ws.OpText, parts...)
-	frame.subscription = s
-	frame.length += len(s.notificationPrefix) + len(notificationSuffix)
-	return s.send(frame)
+// UseBinaryMessages makes each later notification a binary WebSocket message that consists of prefix and
+// the payload. It must not run concurrently with Notify or Queue.
+func (s *Subscription) UseBinaryMessages(prefix []byte) {
+	s.envelope = frame{opCode: ws.OpBinary, prefix: string(prefix)}
 }
 
-// NotifyBinary is Notify for a binary WebSocket message that consists of parts alone.
-func (s *Subscription) NotifyBinary(parts ...[]byte) error {
-	return s.send(newFrame(ws.OpBinary, parts...))
-}
+// Notify queues a notification whose params.result is payload. It does not block. The payload is
+// referenced, not copied: many subscriptions may share it, and nobody may modify it. It returns ErrClosed
+// if the subscription has ended. If more than Limits.MaxConnectionQueueBytes are queued already, it closes
+// the connection and returns ErrClosed.
+func (s *Subscription) Notify(payload []byte) error { return s.send(payload, flushByWriter) }
 
-func (s *Subscription) send(frame frame) error {
+// Queue is Notify, but leaves the write to the caller's next Conn.Flush.
+func (s *Subscription) Queue(payload []byte) error { return s.send(payload, flushByCaller) }
+
+func (s *Subscription) send(payload []byte, mode flushMode) error {
 	conn := s.conn
 	if limit := conn.server.options.Limits.MaxConnectionQueueBytes; conn.QueuedBytes() > limit {
 		conn.Close(fmt.Sprintf("the reader is too slow: max_connection_queue_bytes is %d", limit))
 		return ErrClosed
 	}
+	frame := s.envelope
+	frame.payload, frame.length = payload, len(frame.prefix)+len(payload)+len(frame.suffix)
 	conn.mu.Lock()
 	defer conn.mu.Unlock()
-	if s.ctx.Err() != nil || !conn.enqueueLocked(frame) {
+	if s.isRemoved || !conn.enqueueLocked(frame, mode) {
 		return ErrClosed
 	}
 	return nil

@@ -14,7 +14,7 @@ const (
 // Go's scheduler has no priorities. Without turns, a few batches of reads put thousands of goroutines
 // in the run queues, and each step of a payment waits behind them. A turn ends only when the
 // goroutines that it created have started, so the run queues stay short and the rest of a flood
-// waits in its sockets. Only the goroutine that reads the connection calls the methods.
+// waits in its sockets. One goroutine calls the methods.
 type readPacer struct {
 	turns     chan struct{}
 	callCount int
@@ -34,19 +34,28 @@ func (p *readPacer) takeTurn() {
 	p.hasTurn = true
 }
 
-// endTurn must be called before the session blocks.
-func (p *readPacer) endTurn() {
+// releaseTurn must be called before the goroutine blocks.
+func (p *readPacer) releaseTurn() {
 	if p.hasTurn {
 		p.unstarted.Wait()
 		<-p.turns
+		p.hasTurn = false
 	}
-	p.hasTurn, p.callCount = false, 0
 }
 
-func (p *readPacer) startCall(call *Call, handler Handler) {
+// endTurn is releaseTurn at the end of a burst.
+func (p *readPacer) endTurn() {
+	p.releaseTurn()
+	p.callCount = 0
+}
+
+// startCall runs call in StageAlone.
+func (p *readPacer) startCall(call *Call) {
 	p.unstarted.Add(1)
-	go func() {
+	session := call.exchange.session
+	session.server.workers.startTask(func() {
 		p.unstarted.Done()
-		call.run(handler)
-	}()
+		call.runStage(StageAlone)
+		session.flushResponses()
+	})
 }

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"context"
+	"crypto/tls"
 	"errors"
 	"io"
 	"net"
@@ -12,6 +13,8 @@ import (
 	"github.com/gobwas/ws"
 	"github.com/gobwas/ws/wsutil"
 	"github.com/valyala/fasthttp"
+
+	"github.com/zamora-pay/zanzibar/internal/socket"
 )
 
 const (
@@ -24,6 +27,7 @@ var errClosedByClient = errors.New("the client closed the connection")
 
 func (s *session) upgradeConnection(request *fasthttp.RequestCtx) {
 	handshake := bytes.Clone(request.Request.Header.Header())
+	tcp := getTCPConn(request.Conn())
 	request.HijackSetNoResponse(true)
 	request.Hijack(func(socket net.Conn) {
 		var upgrader ws.Upgrader
@@ -39,20 +43,29 @@ func (s *session) upgradeConnection(request *fasthttp.RequestCtx) {
 			io.Writer
 		}{bytes.NewReader(handshake), socket})
 		if err == nil {
+			s.conn = newConn(s.server, s.connectionID, socket, tcp)
 			s.serveWebSocket(socket)
 		}
 	})
 }
 
+// getTCPConn returns the socket.Conn that carries connection, or nil.
+func getTCPConn(connection net.Conn) *socket.Conn {
+	if secured, isTLS := connection.(*tls.Conn); isTLS {
+		connection = secured.NetConn()
+	}
+	tcp, _ := connection.(*socket.Conn)
+	return tcp
+}
+
 // serveWebSocket returns when nothing uses socket any more.
 func (s *session) serveWebSocket(socket net.Conn) {
-	s.conn = newConn(s.server, socket)
 	s.ctx = s.conn.ctx
 	defer context.AfterFunc(s.server.drained, func() { s.conn.closeWithStatus(ws.StatusGoingAway, errShuttingDown.Message) })()
 	writerDone := make(chan struct{})
 	go func() {
 		defer close(writerDone)
-		s.conn.writeFrames()
+		s.conn.runWriter()
 	}()
 	err := s.readFrames(socket)
 	s.prepareToBlock()
@@ -79,7 +92,9 @@ func (f *frameSource) Read(buffer []byte) (int, error) {
 		f.socketDeadline = f.messageDeadline
 		f.session.conn.setReadDeadline(f.socketDeadline)
 	}
-	return f.socket.Read(buffer)
+	byteCount, err := f.socket.Read(buffer)
+	f.session.readAt = time.Now()
+	return byteCount, err
 }
 
 func (s *session) readFrames(socket net.Conn) error {
@@ -88,8 +103,11 @@ func (s *session) readFrames(socket net.Conn) error {
 		Source: bufio.NewReaderSize(source, readBufferBytes), State: ws.StateServerSide,
 		OnIntermediate: s.handleControlFrame,
 	}
-	maxQueueBytes := s.server.options.Limits.MaxConnectionQueueBytes
 	for {
+		maxQueueBytes := s.server.options.Limits.MaxConnectionQueueBytes
+		if s.server.responseBytes.isExceeded() {
+			maxQueueBytes = min(maxQueueBytes, crowdedQueueBytes)
+		}
 		if s.conn.QueuedBytes() > maxQueueBytes {
 			s.prepareToBlock()
 			_ = s.conn.WaitForDrain(s.ctx, maxQueueBytes) // A closed connection is handled below.
@@ -139,7 +157,9 @@ func (s *session) handleControlFrame(header ws.Header, reader io.Reader) error {
 		return errClosedByClient
 	}
 	if header.OpCode == ws.OpPing {
-		s.conn.enqueue(newFrame(ws.OpPong, payload))
+		pong := newFrame(ws.OpPong, bytes.Clone(payload))
+		pong.chargedBytes = pong.getMemoryBytes()
+		s.conn.enqueue(pong, flushByCaller)
 	}
 	return nil
 }

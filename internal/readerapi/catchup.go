@@ -115,7 +115,7 @@ func (c *catchUpStep) emit(next event) error {
 	}
 	c.history.metrics.catchUpBytes.Add(float64(len(next.payload)))
 	c.reader.at = next.after
-	return c.reader.send(next.payload)
+	return c.reader.subscription.Notify(next.payload)
 }
 
 // sequenceCatchUp sends whole final blocks from the shared cache.

@@ -6,11 +6,12 @@ import (
 	"time"
 
 	"github.com/zamora-pay/zanzibar/internal/chain"
+	"github.com/zamora-pay/zanzibar/internal/jsonrpc"
 )
 
 const (
 	// Each subscriber gets a heartbeat every heartbeatShardCount*heartbeatStep. Shards spread the
-	// writes over that period.
+	// writes over that period. The subscriptions of a connection share a shard, and so a write.
 	heartbeatStep       = 25 * time.Millisecond
 	heartbeatShardCount = 12
 	// staleTimeout outlasts a takeover, which therefore closes no connection.
@@ -18,7 +19,8 @@ const (
 
 	// A flush costs one socket write per reader, so a sequence feed pauses after each for a time
 	// that grows with the number of readers, and merges the batches that arrive meanwhile.
-	flushPausePerReader = 60 * time.Microsecond
+	// See journal/reader-scale.md.
+	flushPausePerReader = 120 * time.Microsecond
 	minFlushPause       = 500 * time.Microsecond
 	maxFlushPause       = 50 * time.Millisecond
 
@@ -46,15 +48,19 @@ type feed struct {
 		// shards holds all subscribers, members or not.
 		shards          [heartbeatShardCount]map[*subscriber]struct{}
 		subscriberCount int
-		addedCount      int
 		// overflowed lists the members that missed an event. They leave before mu is released.
 		overflowed []*subscriber
 	}
 
 	// The goroutine of run owns these.
-	nextShard         int
-	nextHeartbeatTime time.Time
-	lastFreshTime     time.Time
+	round uint64
+	// unwritten lists the connections that got frames in this round. The first eventConnectionCount got
+	// more than a heartbeat.
+	unwritten            []*jsonrpc.Conn
+	eventConnectionCount int
+	nextShard            int
+	nextHeartbeatTime    time.Time
+	lastFreshTime        time.Time
 }
 
 func newFeed(service *Service, key stream) *feed {
@@ -78,9 +84,8 @@ func (f *feed) add(reader *subscriber) {
 	f.service.metrics.subscriptions.WithLabelValues(string(f.stream.format)).Inc()
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	reader.shard = f.mu.addedCount % heartbeatShardCount
+	reader.shard = int(reader.subscription.Conn().ID() % heartbeatShardCount)
 	f.mu.shards[reader.shard][reader] = struct{}{}
-	f.mu.addedCount++
 	if f.mu.subscriberCount++; f.mu.subscriberCount == 1 {
 		f.mu.current, _ = f.service.observer.takeSnapshot()
 		f.mu.at = f.newWalk(f.mu.current, nil).getTailPosition()
@@ -160,6 +165,7 @@ func (f *feed) serve(ctx context.Context) {
 	f.nextHeartbeatTime, f.lastFreshTime = time.Now(), time.Now()
 	for {
 		changed, pause := f.flush()
+		f.writeQueued()
 		if changed == nil {
 			return
 		}
@@ -182,6 +188,7 @@ func (f *feed) flush() (changed <-chan struct{}, pause time.Duration) {
 	if f.mu.subscriberCount == 0 {
 		return nil, 0
 	}
+	f.round++
 	before, previous := f.mu.at, f.mu.current
 	f.mu.current, changed = f.service.observer.takeSnapshot()
 	if err := f.advanceLocked(); err != nil {
@@ -189,6 +196,7 @@ func (f *feed) flush() (changed <-chan struct{}, pause time.Duration) {
 		f.mu.at = f.newWalk(f.mu.current, nil).getTailPosition()
 	}
 	f.demoteOverflowedLocked()
+	f.eventConnectionCount = len(f.unwritten)
 	f.sendHeartbeatsLocked(time.Now())
 	f.demoteOverflowedLocked()
 	f.mu.published.fire()
@@ -199,6 +207,22 @@ func (f *feed) flush() (changed <-chan struct{}, pause time.Duration) {
 		pause = min(time.Duration(f.mu.subscriberCount)*flushPausePerReader, maxFlushPause)
 	}
 	return changed, pause
+}
+
+// writeQueued writes the frames of the round. Heartbeats go last and apart, so that they delay no event.
+func (f *feed) writeQueued() {
+	f.service.flusher.flushConnections(f.unwritten[:f.eventConnectionCount])
+	f.service.flusher.flushConnections(f.unwritten[f.eventConnectionCount:])
+	clear(f.unwritten)
+	f.unwritten, f.eventConnectionCount = f.unwritten[:0], 0
+}
+
+// queueLocked queues a frame for writeQueued.
+func (f *feed) queueLocked(reader *subscriber, payload []byte) {
+	// Queue fails only after the subscription has ended, and remove follows.
+	if reader.subscription.Queue(payload) == nil && reader.listedRound != f.round {
+		reader.listedRound, f.unwritten = f.round, append(f.unwritten, reader.subscription.Conn())
+	}
 }
 
 // advanceLocked fails with errNotInMemory if the members must continue through catch-up.
@@ -228,24 +252,23 @@ func (f *feed) advanceLocked() error {
 }
 
 func (f *feed) broadcastLocked(next event) error {
-	parts, readerCount := [][]byte{next.payload}, 0
+	readerCount := 0
 	for reader := range f.mu.members.selectRecipients(next.payment) {
-		f.deliverLocked(reader, parts, next.after)
+		f.deliverLocked(reader, next.payload, next.after)
 		readerCount++
 	}
 	f.service.metrics.liveBytes.Add(float64(readerCount * len(next.payload)))
 	return nil
 }
 
-func (f *feed) deliverLocked(member *subscriber, parts [][]byte, after position) {
+func (f *feed) deliverLocked(member *subscriber, payload []byte, after position) {
 	switch {
 	case member.isOverflowed:
 	case member.hasFullQueue():
 		member.isOverflowed = true
 		f.mu.overflowed = append(f.mu.overflowed, member)
 	default:
-		// A send fails only after the subscription has ended, and remove follows.
-		_ = member.send(parts...)
+		f.queueLocked(member, payload)
 		member.at = after
 	}
 }
@@ -276,14 +299,14 @@ func (f *feed) sendHeartbeatsLocked(now time.Time) {
 	}
 	dueCount := int(now.Sub(f.nextHeartbeatTime)/heartbeatStep) + 1
 	f.nextHeartbeatTime = f.nextHeartbeatTime.Add(time.Duration(dueCount) * heartbeatStep)
-	plain := [][]byte{f.encoding.encodeHeartbeat(f.mu.current, "")}
-	withCheckpoint := [][]byte{f.encoding.encodeHeartbeat(f.mu.current, f.cursors.formatCursor(f.mu.at))}
+	plain := f.encoding.encodeHeartbeat(f.mu.current, "")
+	withCheckpoint := f.encoding.encodeHeartbeat(f.mu.current, f.cursors.formatCursor(f.mu.at))
 	for range min(dueCount, heartbeatShardCount) {
 		for reader := range f.mu.shards[f.nextShard] {
 			if reader.isMember() {
 				f.deliverLocked(reader, withCheckpoint, f.mu.at)
 			} else if !reader.hasFullQueue() {
-				_ = reader.send(plain...)
+				f.queueLocked(reader, plain)
 			}
 		}
 		f.nextShard = (f.nextShard + 1) % heartbeatShardCount

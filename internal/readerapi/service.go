@@ -35,6 +35,7 @@ type Service struct {
 	observer *observer
 	history  *history
 	metrics  *metrics
+	flusher  *flusher
 	feeds    map[stream]*feed
 	// addressCount is the sum of the filters of all payments subscriptions.
 	addressCount atomic.Int64
@@ -47,7 +48,7 @@ func Register(server *jsonrpc.Server, backend chainview.Backend, options Options
 	}
 	service := &Service{
 		backend: backend, limits: options.Limits, observer: newObserver(backend),
-		metrics: newMetrics(server.Registerer()), feeds: map[stream]*feed{},
+		metrics: newMetrics(server.Registerer()), flusher: newFlusher(), feeds: map[stream]*feed{},
 	}
 	service.history = newHistory(backend, options.Limits, service.metrics)
 	for _, format := range []format{formatSequenceJSON, formatSequenceProtobuf, formatPayments} {
@@ -101,7 +102,7 @@ func (s *Service) subscribe(call *jsonrpc.Call) ([]byte, error) {
 		if request.isFromTail() {
 			// The first checkpoint lets a reader resume before it has seen any event.
 			current, _ := s.observer.takeSnapshot()
-			_ = reader.send(feed.encoding.encodeHeartbeat(current, feed.cursors.formatCursor(start)))
+			_ = subscription.Notify(feed.encoding.encodeHeartbeat(current, feed.cursors.formatCursor(start)))
 		}
 		feed.add(reader)
 		context.AfterFunc(subscription.Context(), func() {

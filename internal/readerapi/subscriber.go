@@ -11,9 +11,6 @@ type subscriber struct {
 	subscription *jsonrpc.Subscription
 	// addresses is nil in a sequence subscription.
 	addresses addressSet
-	// binaryPrefix is the encoded subscription field. Concatenated protobuf messages merge, so it
-	// completes a shared payload. It is nil in a JSON subscription.
-	binaryPrefix []byte
 
 	// at is a position from which the stream continues with no gap or repeat. The feed owns it while
 	// the subscriber is a member, and the goroutine of catchUp otherwise.
@@ -23,12 +20,15 @@ type subscriber struct {
 	shard        int
 	memberIndex  int
 	isOverflowed bool
+	// listedRound is the feed's round in which the connection was last listed for a write.
+	listedRound uint64
 }
 
 func newSubscriber(feed *feed, subscription *jsonrpc.Subscription, addresses addressSet, start position) *subscriber {
 	reader := &subscriber{feed: feed, subscription: subscription, addresses: addresses, at: start, memberIndex: notMember}
 	if feed.stream.format == formatSequenceProtobuf {
-		reader.binaryPrefix = mustMarshal(&readerpb.Event{Subscription: subscription.ID()})
+		// Concatenated protobuf messages merge, so the subscription field completes a shared payload.
+		subscription.UseBinaryMessages(mustMarshal(&readerpb.Event{Subscription: subscription.ID()}))
 	}
 	return reader
 }
@@ -37,14 +37,6 @@ func (s *subscriber) isMember() bool { return s.memberIndex != notMember }
 
 func (s *subscriber) hasFullQueue() bool {
 	return s.subscription.Conn().QueuedBytes() > s.feed.service.limits.LiveQueueBytes
-}
-
-// send queues one payload. It is variadic so that a feed shares one slice among its members.
-func (s *subscriber) send(payload ...[]byte) error {
-	if s.binaryPrefix != nil {
-		return s.subscription.NotifyBinary(s.binaryPrefix, payload[0])
-	}
-	return s.subscription.Notify(payload...)
 }
 
 func (s *subscriber) disconnect(reason, message string) {

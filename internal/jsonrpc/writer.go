@@ -1,0 +1,161 @@
+package jsonrpc
+
+import (
+	"bufio"
+	"cmp"
+	"io"
+	"slices"
+	"time"
+)
+
+const (
+	// maxInlineWriteBytes bounds the queue that is written without waiting, and so the copy that a full socket keeps.
+	maxInlineWriteBytes = 256 << 10
+	// writeChunkBytes is the progress that a client must make within the timeout.
+	writeChunkBytes = 256 << 10
+)
+
+// flushMode says which goroutine writes a queued frame.
+type flushMode uint8
+
+const (
+	// flushByWriter wakes the connection's writer goroutine.
+	flushByWriter flushMode = iota
+	// flushByCaller leaves the frame for the caller's next Flush.
+	flushByCaller
+)
+
+// Flush writes the queued frames on the caller's goroutine, which saves the wake-up of a thread. It
+// never waits for the client: the writer goroutine takes over what the socket does not accept.
+func (c *Conn) Flush() {
+	c.mu.Lock()
+	if c.mu.isWriting || len(c.mu.queue) == 0 {
+		c.mu.Unlock()
+		return
+	}
+	if c.tcp == nil {
+		c.startWriterLocked()
+		c.mu.Unlock()
+		return
+	}
+	c.mu.isWriting = true
+	c.takeQueueLocked()
+	c.mu.Unlock()
+	isWritten, err := c.tryWrite()
+	if err != nil {
+		c.Close(err.Error())
+	}
+	if !isWritten || c.finishWrite() {
+		c.wakeWriter <- struct{}{}
+	}
+}
+
+func (c *Conn) takeQueueLocked() {
+	if len(c.writing) == 0 {
+		c.writing, c.mu.queue = c.mu.queue, c.writing
+	} else {
+		c.writing, c.mu.queue = append(c.writing, c.mu.queue...), nil
+	}
+}
+
+func (c *Conn) startWriterLocked() {
+	if !c.mu.isWriting {
+		c.mu.isWriting = true
+		c.wakeWriter <- struct{}{}
+	}
+}
+
+// runWriter writes the queue until it has passed the close frame. After a failed write it discards frames.
+func (c *Conn) runWriter() {
+	var err error
+	for range c.wakeWriter {
+		for hasMore := true; hasMore; {
+			c.mu.Lock()
+			c.takeQueueLocked()
+			isClosed := c.mu.isClosed
+			c.mu.Unlock()
+			if err == nil {
+				if err = c.writeWithTimeout(); err != nil {
+					c.Close(err.Error())
+				}
+			}
+			if hasMore = c.finishWrite(); isClosed {
+				return
+			}
+		}
+	}
+}
+
+func (c *Conn) writeFrames(destination io.Writer) error {
+	return writeBuffered(destination, func(writer *bufio.Writer) {
+		for index := range c.writing {
+			c.writing[index].write(writer)
+		}
+	})
+}
+
+// tryWrite writes c.writing without waiting, unless the TLS layer is writing a record of its own.
+func (c *Conn) tryWrite() (isWritten bool, err error) {
+	c.hasBacklog = c.tcp.WriteWithoutWaiting(func() { isWritten, err = true, c.writeFrames(c.socket) })
+	return isWritten, err
+}
+
+// writeWithTimeout writes the backlog and c.writing. It sets a deadline only if it may have to wait.
+func (c *Conn) writeWithTimeout() error {
+	if err := c.writeBacklog(); err != nil {
+		return err
+	}
+	if c.tcp != nil && c.QueuedBytes() <= maxInlineWriteBytes {
+		if isWritten, err := c.tryWrite(); isWritten {
+			return cmp.Or(err, c.writeBacklog())
+		}
+	}
+	defer c.setWriteDeadline(time.Time{})
+	return c.writeFrames(socketWriter{c})
+}
+
+func (c *Conn) writeBacklog() error {
+	if !c.hasBacklog {
+		return nil
+	}
+	c.hasBacklog = false
+	c.setWriteDeadline(time.Now().Add(c.server.getTimeout()))
+	defer c.setWriteDeadline(time.Time{})
+	_, err := c.tcp.Write(nil)
+	return err
+}
+
+// finishWrite releases c.writing. It keeps the right to write, and returns true, if anything is left to write.
+func (c *Conn) finishWrite() (hasMore bool) {
+	byteCount := 0
+	for index := range c.writing {
+		byteCount += c.writing[index].getMemoryBytes()
+		c.writing[index].release(c.server)
+	}
+	clear(c.writing)
+	c.writing = c.writing[:0]
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.queuedBytes.Add(-int64(byteCount))
+	if c.mu.progress != nil {
+		close(c.mu.progress)
+		c.mu.progress = nil
+	}
+	c.mu.isWriting = c.hasBacklog || len(c.mu.queue) > 0
+	return c.mu.isWriting
+}
+
+// socketWriter fails when a client stops reading, however long the whole write takes.
+type socketWriter struct{ conn *Conn }
+
+func (w socketWriter) Write(data []byte) (int, error) {
+	total := 0
+	for chunk := range slices.Chunk(data, writeChunkBytes) {
+		w.conn.setWriteDeadline(time.Now().Add(w.conn.server.getTimeout()))
+		byteCount, err := w.conn.socket.Write(chunk)
+		if total += byteCount; err != nil {
+			return total, err
+		}
+	}
+	return total, nil
+}

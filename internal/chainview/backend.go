@@ -93,7 +93,7 @@ type Submission struct {
 type Consistency struct {
 	// Provisional accepts a solo leader's proof of freshness.
 	Provisional bool
-	// Barrier demands a proof from a probe sent after the call began, so that the view holds all that
+	// Barrier demands a proof from a probe sent after the Request arrived, so that the view holds all that
 	// any gateway had reported by then. Pending reads and null answers need it.
 	Barrier bool
 }

@@ -7,6 +7,9 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/chain"
 )
 
+// MaxStateBlockCount is the number of final blocks, if the window has them, whose account state stays readable.
+const MaxStateBlockCount = 32
+
 // View is an immutable snapshot of the chain as one gateway holds it.
 type View struct {
 	// Final is the seal entry of the newest final block.

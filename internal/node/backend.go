@@ -2,22 +2,34 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/zamora-pay/zanzibar/internal/archive"
 	"github.com/zamora-pay/zanzibar/internal/chain"
 	"github.com/zamora-pay/zanzibar/internal/chainview"
 	"github.com/zamora-pay/zanzibar/internal/gateway"
+	"github.com/zamora-pay/zanzibar/internal/ledger"
+	"github.com/zamora-pay/zanzibar/internal/lookupguard"
 	"github.com/zamora-pay/zanzibar/internal/monotime"
 	"github.com/zamora-pay/zanzibar/internal/replica"
 	"github.com/zamora-pay/zanzibar/internal/wire"
 )
 
-// freshViewTimeout is how long a read waits for a fresh view. It scales with the interval.
-const freshViewTimeout = 500 * time.Millisecond
+// These scale with the interval.
+const (
+	// freshViewTimeout is how long after its arrival a read waits for a fresh view. One that was
+	// delayed by something else still gets minViewTimeout.
+	freshViewTimeout = 500 * time.Millisecond
+	minViewTimeout   = 250 * time.Millisecond
+	// probeTimeout is the bound of chainview.WaitForProbe.
+	probeTimeout = 100 * time.Millisecond
+)
 
 var errLoading = fmt.Errorf("%w: the node is loading its state", chainview.ErrUnavailable)
 
@@ -25,10 +37,15 @@ var errLoading = fmt.Errorf("%w: the node is loading its state", chainview.ErrUn
 type backend struct {
 	follower *follower
 	screen   *senderScreen
+	barriers *barrierPacer
+	lookups  *lookupguard.Guard
 }
 
 func newBackend(f *follower) *backend {
-	b := &backend{follower: f}
+	b := &backend{follower: f, barriers: newBarrierPacer(f), lookups: lookupguard.New()}
+	if f.ID.Role == wire.RoleGateway {
+		f.runTask(func() { b.lookups.Follow(f.ctx, b) })
+	}
 	b.screen = newSenderScreen(f.Genesis.ChainID, b.isUnfunded)
 	f.monitorBackend(b)
 	return b
@@ -95,36 +112,56 @@ func (b *backend) GetFreshness() chainview.Freshness {
 }
 
 func (b *backend) WaitForView(ctx context.Context, consistency chainview.Consistency) (*chainview.View, error) {
-	f := b.follower
-	startedAt := f.clock.now()
-	proofs, replaced := f.proofs.get()
-	// Around a seal, another gateway may have announced a block that this one has not applied yet.
-	needsBarrier := consistency.Barrier || startedAt >= proofs.NextSealAt
-	if needsBarrier {
-		f.requestBarrier(startedAt)
-	}
-	var timeout <-chan time.Time
-	for !isProven(proofs, f.clock.now(), consistency.Provisional, needsBarrier, startedAt) {
-		if timeout == nil {
-			timer := time.NewTimer(f.Genesis.Scale(freshViewTimeout))
-			defer timer.Stop()
-			timeout = timer.C
-		}
-		select {
-		case <-replaced:
-			proofs, replaced = f.proofs.get()
-		case <-ctx.Done():
-			return nil, fmt.Errorf("%w: %w", chainview.ErrUnavailable, ctx.Err())
-		case <-timeout:
-			if needsBarrier = consistency.Barrier; !isProven(proofs, f.clock.now(), consistency.Provisional, needsBarrier, startedAt) {
-				return nil, b.describeStaleView()
-			}
-			view, _ := b.GetView()
-			return view, nil
-		}
+	if err := b.waitForProofs(chainview.GetRequest(ctx), consistency); err != nil {
+		return nil, err
 	}
 	view, _ := b.GetView()
 	return view, nil
+}
+
+func (b *backend) getArrivalTime(request chainview.Request) monotime.Time {
+	return b.follower.clock.origin + request.ArrivalTime.Sub(b.follower.clock.start)
+}
+
+func (b *backend) waitForProofs(request chainview.Request, consistency chainview.Consistency) error {
+	f, arrivedAt := b.follower, b.getArrivalTime(request)
+	proofs, replaced := f.proofs.get()
+	// Around a seal, another gateway may have announced a block that this one has not applied yet.
+	needsBarrier := consistency.Barrier || arrivedAt >= proofs.NextSealAt
+	isMet := func() bool { return isProven(proofs, f.clock.now(), consistency.Provisional, needsBarrier, arrivedAt) }
+	if isMet() {
+		return nil
+	}
+	if request.WaitLimit == chainview.WaitNever {
+		return chainview.ErrWouldWait
+	}
+	if needsBarrier {
+		b.barriers.requestBarrier(arrivedAt)
+	}
+	age := f.clock.now() - arrivedAt
+	timeout := max(f.Genesis.Scale(freshViewTimeout)-age, f.Genesis.Scale(minViewTimeout))
+	if request.WaitLimit == chainview.WaitForProbe {
+		timeout = f.Genesis.Scale(probeTimeout) - age
+	}
+	timer := time.NewTimer(timeout)
+	defer timer.Stop()
+	for !isMet() {
+		select {
+		case <-replaced:
+			proofs, replaced = f.proofs.get()
+		case <-request.Done():
+			return fmt.Errorf("%w: %w", chainview.ErrUnavailable, request.Err())
+		case <-timer.C:
+			if request.WaitLimit == chainview.WaitForProbe {
+				return chainview.ErrWouldWait
+			}
+			if needsBarrier = consistency.Barrier; !isMet() {
+				return b.describeStaleView()
+			}
+			return nil
+		}
+	}
+	return nil
 }
 
 func isProven(proofs gateway.Proofs, now monotime.Time, isProvisional, needsBarrier bool, since monotime.Time) bool {
@@ -133,13 +170,6 @@ func isProven(proofs gateway.Proofs, now monotime.Time, isProvisional, needsBarr
 		freshUntil, barrier = proofs.ProvisionalUntil, proofs.ProvisionalBarrier
 	}
 	return now <= freshUntil && (!needsBarrier || barrier >= since)
-}
-
-func (f *follower) requestBarrier(since monotime.Time) {
-	for current := f.barrierAt.Load(); current < int64(since); current = f.barrierAt.Load() {
-		f.barrierAt.CompareAndSwap(current, int64(since))
-	}
-	f.loop.poll()
 }
 
 func (b *backend) describeStaleView() error {
@@ -179,30 +209,87 @@ func (b *backend) GetPayment(ctx context.Context, hash common.Hash) (chainview.P
 		record, isComplete = r.GetPayment(hash, b.GetFreshness().Preconfirming)
 		unindexedHeight = r.GetUnindexedHeight()
 	}
-	if err := b.readReplica(read); err != nil || record.Status == chainview.StatusFinal || record.Status == chainview.StatusRejected {
+	if err := b.readReplica(read); err != nil || record.Status == chainview.StatusFinal {
 		return record, err
 	}
-	startedAt := b.follower.clock.now()
-	_, staleError := b.WaitForView(ctx, chainview.Consistency{Provisional: true, Barrier: true})
+	if record.Status == chainview.StatusRejected {
+		return b.confirmRejection(ctx, hash, record, unindexedHeight)
+	}
+	if !isComplete {
+		if final := b.lookups.GetCachedPayment(hash); final != nil {
+			return withVoidedSlots(final, record.Voided), nil
+		}
+	}
+	request := chainview.GetRequest(ctx)
+	staleError := b.waitForProofs(request, chainview.Consistency{Provisional: true, Barrier: true})
+	if errors.Is(staleError, chainview.ErrWouldWait) {
+		return chainview.PaymentRecord{}, staleError
+	}
 	proofs, _ := b.follower.proofs.get()
 	if err := b.readReplica(read); err != nil {
 		return record, err
 	}
+	if record.Status == chainview.StatusRejected {
+		return b.confirmRejection(ctx, hash, record, unindexedHeight)
+	}
 	if !isComplete && (staleError == nil || b.follower.ID.Role == wire.RoleProducer) {
-		final, err := b.follower.findFinalPayment(ctx, hash, unindexedHeight)
+		final, err := b.findUnindexedPayment(request, hash, unindexedHeight)
 		if err != nil {
 			return chainview.PaymentRecord{}, err
 		}
 		if final != nil {
-			final.Voided = slices.DeleteFunc(record.Voided, func(slot chain.Slot) bool { return slot == final.Slot })
-			record = *final
+			record = withVoidedSlots(final, record.Voided)
 		}
 	}
 	if record.Status == chainview.StatusFinal {
 		return record, nil
 	}
-	record.IsSoloView = proofs.FinalBarrier < startedAt
+	record.IsSoloView = proofs.FinalBarrier < b.getArrivalTime(request)
 	return record, staleError
+}
+
+// confirmRejection returns rejected, unless the payment that used its nonce is the payment itself.
+func (b *backend) confirmRejection(ctx context.Context, hash common.Hash, rejected chainview.PaymentRecord, through uint64) (chainview.PaymentRecord, error) {
+	if through == 0 || !strings.HasPrefix(rejected.Reason, ledger.ErrNonceTooLow.Error()) {
+		return rejected, nil
+	}
+	final, err := b.findUnindexedPayment(chainview.GetRequest(ctx), hash, through)
+	if final == nil {
+		return rejected, err
+	}
+	return withVoidedSlots(final, rejected.Voided), nil
+}
+
+// withVoidedSlots returns final with those of voided that it does not occupy.
+func withVoidedSlots(final *chainview.PaymentRecord, voided []chain.Slot) chainview.PaymentRecord {
+	final.Voided = slices.DeleteFunc(voided, func(slot chain.Slot) bool { return slot == final.Slot })
+	return *final
+}
+
+// findUnindexedPayment returns a payment of the final blocks up to height through, or nil.
+func (b *backend) findUnindexedPayment(request chainview.Request, hash common.Hash, through uint64) (*chainview.PaymentRecord, error) {
+	presence := b.lookups.GetPresence(hash, through)
+	if presence == lookupguard.Absent {
+		return nil, nil
+	}
+	return lookUpHistory(b, request, presence, func(ctx context.Context) (*chainview.PaymentRecord, error) {
+		return b.follower.findFinalPayment(ctx, hash, through)
+	})
+}
+
+// lookUpHistory calls lookUp, which may ask a producer, within the share of the request's connection.
+func lookUpHistory[Result any](b *backend, request chainview.Request, presence lookupguard.Presence, lookUp func(context.Context) (Result, error)) (result Result, _ error) {
+	if request.WaitLimit != chainview.WaitUnlimited {
+		return result, chainview.ErrWouldWait
+	}
+	if request.ConnectionID != 0 {
+		release, err := b.lookups.WaitForTurn(request.Context, request.ConnectionID, presence)
+		if err != nil {
+			return result, err
+		}
+		defer release()
+	}
+	return lookUp(request.Context)
 }
 
 func (b *backend) GetFinalBlock(ctx context.Context, number uint64) (*chain.Block, error) {
@@ -221,7 +308,9 @@ func (b *backend) GetFinalSeal(ctx context.Context, number uint64) (*chain.Entry
 	if block := view.GetFinalBlock(number); block != nil {
 		return block.SealEntry(), nil
 	}
-	return b.follower.history.GetSeal(ctx, number)
+	return lookUpHistory(b, chainview.GetRequest(ctx), lookupguard.Likely, func(ctx context.Context) (*chain.Entry, error) {
+		return b.follower.history.GetSeal(ctx, number)
+	})
 }
 
 func (b *backend) FindFinalBlock(ctx context.Context, hash common.Hash) (uint64, bool, error) {
@@ -234,7 +323,12 @@ func (b *backend) FindFinalBlock(ctx context.Context, hash common.Hash) (uint64,
 			return block.Number(), true, nil
 		}
 	}
-	return b.follower.history.FindBlock(ctx, hash, view.Final.Block-uint64(len(view.Blocks)))
+	var isFound bool
+	number, err := lookUpHistory(b, chainview.GetRequest(ctx), lookupguard.Unlikely, func(ctx context.Context) (number uint64, err error) {
+		number, isFound, err = b.follower.history.FindBlock(ctx, hash, view.Final.Block-uint64(len(view.Blocks)))
+		return number, err
+	})
+	return number, isFound, err
 }
 
 func (b *backend) GetCertificate(ctx context.Context, number uint64) (*chain.Certificate, error) {
@@ -278,7 +372,9 @@ func (b *backend) GetVoids(ctx context.Context, view *chainview.View, fromBlock,
 
 func (b *backend) ListPayments(ctx context.Context, address common.Address, from chain.Slot, limit int) ([]chainview.PaymentRecord, error) {
 	view, _ := b.GetView()
-	locations, err := b.follower.history.ListPayments(ctx, address, from, view.Final.Block, limit)
+	locations, err := lookUpHistory(b, chainview.GetRequest(ctx), lookupguard.Likely, func(ctx context.Context) ([]archive.PaymentLocation, error) {
+		return b.follower.history.ListPayments(ctx, address, from, view.Final.Block, limit)
+	})
 	records := make([]chainview.PaymentRecord, len(locations))
 	for index := range locations {
 		records[index] = newFinalRecord(&locations[index])

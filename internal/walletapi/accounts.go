@@ -50,16 +50,28 @@ func (a *api) getAccount(call *jsonrpc.Call) (chainview.Account, error) {
 		if reference == nil {
 			return chainview.Account{}, jsonrpc.Errorf(jsonrpc.CodeInvalidInput, "header not found")
 		}
+		if reference.number+uint64(len(reference.view.Blocks)) < reference.view.Final.Block {
+			return chainview.Account{}, newOldStateError(reference)
+		}
 		entry := reference.view.Head()
 		if reference.status != chainview.StatusAccepted {
-			if entry, err = a.loadSeal(call.Context(), reference.view, reference.number); err != nil {
+			if entry, err = a.loadSeal(newRequest(call), reference.view, reference.number); err != nil {
 				return chainview.Account{}, err
 			}
 		}
 		account, err := a.backend.GetAccount(address, entry.Position())
-		if !errors.Is(err, chainview.ErrPruned) || !selector.isTag() {
+		if !errors.Is(err, chainview.ErrPruned) {
 			return account, err
+		}
+		if !selector.isTag() {
+			return chainview.Account{}, newOldStateError(reference)
 		}
 	}
 	return chainview.Account{}, fmt.Errorf("%w: the head changed during each of %d reads", chainview.ErrUnavailable, maxAccountAttempts)
+}
+
+func newOldStateError(reference *blockReference) error {
+	return jsonrpc.Errorf(jsonrpc.CodeNotFound,
+		"historical state is not available: block %d is %d blocks before the final height, and balances and nonces are kept for at most %d",
+		reference.number, reference.view.Final.Block-min(reference.number, reference.view.Final.Block), chainview.MaxStateBlockCount)
 }

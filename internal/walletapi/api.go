@@ -52,7 +52,7 @@ func Register(server *jsonrpc.Server, backend chainview.Backend, options Options
 		options.MaxHeavyReads = max(1, runtime.GOMAXPROCS(0)/coresPerHeavyRead)
 	}
 	a := &api{
-		backend: backend, genesis: backend.Genesis(), blocks: newBlockCache(options), heads: &headFeed{backend: backend},
+		backend: backend, genesis: backend.Genesis(), blocks: newBlockCache(options), heads: newHeadFeed(backend),
 		preconfirmationLatency: promauto.With(server.Registerer()).NewHistogram(prometheus.HistogramOpts{
 			Name: "zanzibar_preconfirmation_latency_seconds",
 			Help: "Time from the arrival of eth_sendRawTransactionSync to its preconfirmed or final receipt.",
@@ -79,9 +79,15 @@ func Register(server *jsonrpc.Server, backend chainview.Backend, options Options
 		server.HandleInline(name, handler)
 	}
 	for name, handler := range map[string]jsonrpc.Handler{
-		"eth_blockNumber":                         a.getBlockNumber,
-		"eth_getBalance":                          a.getBalance,
-		"eth_getTransactionCount":                 a.getNonce,
+		"eth_blockNumber":               a.getBlockNumber,
+		"eth_getBalance":                a.getBalance,
+		"eth_getTransactionCount":       a.getNonce,
+		"eth_getTransactionReceipt":     a.getReceipt,
+		"zanzibar_getTransactionStatus": a.getTransactionStatus,
+	} {
+		server.HandleStaged(name, withReadErrors(handler))
+	}
+	for name, handler := range map[string]jsonrpc.Handler{
 		"eth_feeHistory":                          a.getFeeHistory,
 		"eth_getBlockByNumber":                    a.getBlock,
 		"eth_getBlockByHash":                      a.getBlock,
@@ -94,20 +100,12 @@ func Register(server *jsonrpc.Server, backend chainview.Backend, options Options
 		"eth_getTransactionByBlockHashAndIndex":   a.getTransactionByIndex,
 		"eth_getTransactionByHash":                a.getTransactionByHash,
 		"eth_getRawTransactionByHash":             a.getRawTransaction,
-		"eth_getTransactionReceipt":               a.getReceipt,
-		"zanzibar_getTransactionStatus":           a.getTransactionStatus,
 		"zanzibar_getPreconfirmation":             a.getPreconfirmation,
 		"zanzibar_getVoids":                       a.getVoids,
 		"zanzibar_listPayments":                   a.listPayments,
 		"zanzibar_getRawBlock":                    a.getRawBlock,
 	} {
-		server.Handle(name, func(call *jsonrpc.Call) ([]byte, error) {
-			result, err := handler(call)
-			if err != nil {
-				return nil, convertReadError(err)
-			}
-			return result, nil
-		})
+		server.Handle(name, withReadErrors(handler))
 	}
 }
 

@@ -20,6 +20,7 @@ import (
 
 // Typical sizes of the encodings, for the capacity of buffers.
 const (
+	statusBytes      = 112
 	receiptBytes     = 1088
 	transactionBytes = 720
 	headerBytes      = 1536
@@ -81,6 +82,30 @@ func appendReceipt(buffer []byte, record *chainview.PaymentRecord, baseFee uint6
 	buffer = appendQuantity(buffer, `,"effectiveGasPrice":`, baseFee)
 	buffer = append(buffer, `,"status":"0x1","contractAddress":null,"logs":[],"logsBloom":`...)
 	return append(append(buffer, emptyBloom...), '}')
+}
+
+func appendSlot(buffer []byte, slot chain.Slot) []byte {
+	return appendQuantity(appendQuantity(buffer, `"blockNumber":`, slot.Block), `,"transactionIndex":`, uint64(slot.Index))
+}
+
+func appendStatus(buffer []byte, record *chainview.PaymentRecord) []byte {
+	buffer = append(append(append(buffer, `{"status":"`...), record.Status...), `",`...)
+	if record.Payment != nil {
+		buffer = appendSlot(buffer, record.Slot)
+	} else {
+		buffer = append(buffer, `"blockNumber":null,"transactionIndex":null`...)
+	}
+	if buffer = append(buffer, `,"reason":`...); record.Status == chainview.StatusRejected {
+		reason, _ := json.Marshal(record.Reason) // A string always encodes.
+		buffer = append(buffer, reason...)
+	} else {
+		buffer = append(buffer, "null"...)
+	}
+	buffer = append(buffer, `,"voided":[`...)
+	for _, slot := range record.Voided {
+		buffer = append(appendSlot(append(appendSeparator(buffer), '{'), slot), '}')
+	}
+	return append(buffer, "]}"...)
 }
 
 // appendTransaction encodes a payment that is not sealed as a pending transaction.

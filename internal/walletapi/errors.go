@@ -17,8 +17,21 @@ const (
 	codeNonceGap     = 6
 )
 
+// withReadErrors returns handler with the backend's errors converted to those of the API.
+func withReadErrors(handler jsonrpc.Handler) jsonrpc.Handler {
+	return func(call *jsonrpc.Call) ([]byte, error) {
+		result, err := handler(call)
+		if err != nil {
+			return nil, convertReadError(err)
+		}
+		return result, nil
+	}
+}
+
 func convertReadError(err error) error {
 	switch {
+	case errors.Is(err, chainview.ErrWouldWait):
+		return jsonrpc.ErrNextStage
 	case errors.Is(err, chainview.ErrPruned):
 		return &jsonrpc.Error{Code: jsonrpc.CodeNotFound, Message: err.Error()}
 	case errors.Is(err, chainview.ErrUnavailable), errors.Is(err, context.Canceled), errors.Is(err, context.DeadlineExceeded):

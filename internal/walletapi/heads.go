@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync"
 
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/lru"
 	"github.com/tidwall/gjson"
 
 	"github.com/zamora-pay/zanzibar/internal/chain"
@@ -54,8 +56,7 @@ func (a *api) sendHeads(subscription *jsonrpc.Subscription, sentView *chainview.
 				subscription.Conn().Close("newHeads: " + err.Error())
 				return
 			}
-			seal := entry.Seal()
-			if subscription.Notify(append(appendHeaderFields(make([]byte, 0, headerBytes), seal.Header, &seal.BlockHash), '}')) != nil {
+			if subscription.Notify(a.heads.encodeHeader(entry.Seal())) != nil {
 				return
 			}
 		}
@@ -77,11 +78,26 @@ func holdsSeal(view *chainview.View, seal *chain.Entry) bool {
 // Its goroutine runs while there is a subscriber.
 type headFeed struct {
 	backend chainview.Backend
+	// headers lets all subscriptions queue the same bytes.
+	headers *lru.Cache[common.Hash, []byte]
 
 	mutex           sync.Mutex
 	subscriberCount int
 	stop            context.CancelFunc
 	changed         chan struct{}
+}
+
+func newHeadFeed(backend chainview.Backend) *headFeed {
+	return &headFeed{backend: backend, headers: lru.NewCache[common.Hash, []byte](2 * maxHeadBacklog)}
+}
+
+func (f *headFeed) encodeHeader(seal *chain.Seal) []byte {
+	encoded, isCached := f.headers.Get(seal.BlockHash)
+	if !isCached {
+		encoded = append(appendHeaderFields(make([]byte, 0, headerBytes), seal.Header, &seal.BlockHash), '}')
+		f.headers.Add(seal.BlockHash, encoded)
+	}
+	return encoded
 }
 
 // addSubscriber returns the function that removes the subscriber.

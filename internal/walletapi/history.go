@@ -112,7 +112,7 @@ func (a *api) listPayments(call *jsonrpc.Call) ([]byte, error) {
 	}
 	// The last page says that no later payment is final, which needs a barrier.
 	_, barrierError := a.waitForBarrier(call)
-	records, err := a.backend.ListPayments(call.Context(), address, next, pageSize+1)
+	records, err := a.backend.ListPayments(newRequest(call), address, next, pageSize+1)
 	if err != nil {
 		return nil, err
 	}

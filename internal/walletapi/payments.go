@@ -1,13 +1,10 @@
 package walletapi
 
 import (
-	"encoding/json"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/common/hexutil"
 
-	"github.com/zamora-pay/zanzibar/internal/chain"
 	"github.com/zamora-pay/zanzibar/internal/chainview"
 	"github.com/zamora-pay/zanzibar/internal/jsonrpc"
 )
@@ -19,7 +16,7 @@ func (a *api) findPayment(call *jsonrpc.Call) (chainview.PaymentRecord, error) {
 		return chainview.PaymentRecord{}, err
 	}
 	finalHeight := a.getHeldView().Final.Block
-	record, err := a.backend.GetPayment(call.Context(), hash)
+	record, err := a.backend.GetPayment(newRequest(call), hash)
 	if err != nil || record.Status == chainview.StatusFinal || call.IsProvisional() {
 		return record, err
 	}
@@ -27,7 +24,7 @@ func (a *api) findPayment(call *jsonrpc.Call) (chainview.PaymentRecord, error) {
 	// payment is not final.
 	view, err := a.waitForBarrier(call)
 	if err == nil && view.Final.Block > finalHeight {
-		record, err = a.backend.GetPayment(call.Context(), hash)
+		record, err = a.backend.GetPayment(newRequest(call), hash)
 	}
 	if record.Status == chainview.StatusProvisional {
 		record.Status = chainview.StatusAccepted
@@ -59,26 +56,17 @@ func (a *api) getRawTransaction(call *jsonrpc.Call) ([]byte, error) {
 	return appendData(nil, "", record.Payment.Raw), nil
 }
 
-type slotJSON struct {
-	BlockNumber      *hexutil.Uint64 `json:"blockNumber"`
-	TransactionIndex *hexutil.Uint64 `json:"transactionIndex"`
-}
-
-func newSlotJSON(slot chain.Slot) slotJSON {
-	return slotJSON{BlockNumber: new(hexutil.Uint64(slot.Block)), TransactionIndex: new(hexutil.Uint64(slot.Index))}
-}
-
 // getProvenPayment returns the record of a payment. On the default path, a status among negativeStatuses needs
 // a quorum leader's word, because a solo leader may be cut off from a majority that has confirmed the payment.
 func (a *api) getProvenPayment(call *jsonrpc.Call, hash common.Hash, negativeStatuses ...chainview.Status) (chainview.PaymentRecord, error) {
-	record, err := a.backend.GetPayment(call.Context(), hash)
+	record, err := a.backend.GetPayment(newRequest(call), hash)
 	if err != nil || !record.IsSoloView || call.IsProvisional() || !slices.Contains(negativeStatuses, record.Status) {
 		return record, err
 	}
 	if _, err := a.waitForBarrier(call); err != nil {
 		return record, err
 	}
-	return a.backend.GetPayment(call.Context(), hash)
+	return a.backend.GetPayment(newRequest(call), hash)
 }
 
 func (a *api) getTransactionStatus(call *jsonrpc.Call) ([]byte, error) {
@@ -90,20 +78,5 @@ func (a *api) getTransactionStatus(call *jsonrpc.Call) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	result := struct {
-		Status chainview.Status `json:"status"`
-		slotJSON
-		Reason *string    `json:"reason"`
-		Voided []slotJSON `json:"voided"`
-	}{Status: record.Status, Voided: []slotJSON{}}
-	if record.Payment != nil {
-		result.slotJSON = newSlotJSON(record.Slot)
-	}
-	if record.Status == chainview.StatusRejected {
-		result.Reason = &record.Reason
-	}
-	for _, slot := range record.Voided {
-		result.Voided = append(result.Voided, newSlotJSON(slot))
-	}
-	return json.Marshal(result)
+	return appendStatus(make([]byte, 0, statusBytes), &record), nil
 }

@@ -8,6 +8,17 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/jsonrpc"
 )
 
+var waitLimits = [...]chainview.WaitLimit{
+	jsonrpc.StageInline: chainview.WaitNever, jsonrpc.StageGroup: chainview.WaitForProbe, jsonrpc.StageAlone: chainview.WaitUnlimited,
+}
+
+// newRequest returns the context in which the backend serves call.
+func newRequest(call *jsonrpc.Call) *chainview.Request {
+	return &chainview.Request{
+		Context: call.Context(), ArrivalTime: call.ArrivalTime(), ConnectionID: call.ConnectionID(), WaitLimit: waitLimits[call.Stage()],
+	}
+}
+
 // getHeldView returns the newest view, fresh or not.
 func (a *api) getHeldView() *chainview.View {
 	view, _ := a.backend.GetView()
@@ -15,7 +26,7 @@ func (a *api) getHeldView() *chainview.View {
 }
 
 func (a *api) waitForBarrier(call *jsonrpc.Call) (*chainview.View, error) {
-	return a.backend.WaitForView(call.Context(), chainview.Consistency{Provisional: call.IsProvisional(), Barrier: true})
+	return a.backend.WaitForView(newRequest(call), chainview.Consistency{Provisional: call.IsProvisional(), Barrier: true})
 }
 
 func (a *api) isFresh(call *jsonrpc.Call) bool {
@@ -32,7 +43,7 @@ func getLatestSeal(view *chainview.View, isProvisional bool) *chain.Entry {
 }
 
 func (a *api) waitForLatest(call *jsonrpc.Call) (*chainview.View, error) {
-	return a.backend.WaitForView(call.Context(), chainview.Consistency{Provisional: call.IsProvisional()})
+	return a.backend.WaitForView(newRequest(call), chainview.Consistency{Provisional: call.IsProvisional()})
 }
 
 // blockReference is a block that exists.
@@ -80,7 +91,7 @@ func (a *api) resolveBlock(call *jsonrpc.Call, selector blockSelector) (*blockRe
 	if selector.kind == selectNumber {
 		return nil, barrierError
 	}
-	number, found, err := a.backend.FindFinalBlock(call.Context(), selector.hash)
+	number, found, err := a.backend.FindFinalBlock(newRequest(call), selector.hash)
 	// A producer may know a block that became final after the barrier. It counts as absent until it is here.
 	if view = a.getHeldView(); found && number <= view.Final.Block {
 		return referToSealedBlock(view, number), nil

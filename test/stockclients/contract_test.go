@@ -82,8 +82,6 @@ func (c *cluster) testEveryNode(t *testing.T) {
 		promises[payment.hash] = receipt.Get(positionFields).Raw
 		requireProof(nodes[(index+1)%gatewayCount], payment.hash)
 	}
-	// A producer that starts before its peers seals alone, and so marks its first block.
-	voids := nodes[0].call("zanzibar_getVoids", "0x0", "0x270f").Raw
 	for _, node := range nodes {
 		for hash, position := range promises {
 			require.Equal(t, position, node.waitForReceipt(hash).Get(positionFields).Raw)
@@ -95,7 +93,7 @@ func (c *cluster) testEveryNode(t *testing.T) {
 		}
 		require.Equal(t, c.genesis.ComputeHash().Hex(), node.call("eth_getBlockByNumber", "0x0", false).Get("hash").Str)
 		require.Equal(t, "0x0", node.call("eth_getBlockByHash", c.genesis.ComputeHash(), false).Get("number").Str)
-		require.Equal(t, voids, node.call("zanzibar_getVoids", "0x0", "0x270f").Raw)
+		require.Equal(t, "[]", node.call("zanzibar_getVoids", "0x0", "0x270f").Raw)
 	}
 }
 

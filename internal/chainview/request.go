@@ -1,0 +1,42 @@
+package chainview
+
+import (
+	"context"
+	"errors"
+	"time"
+)
+
+// ErrWouldWait is the error of a Backend method that would have to wait longer than its Request permits.
+var ErrWouldWait = errors.New("the read would have to wait")
+
+// WaitLimit says what a Backend method may wait for.
+type WaitLimit uint8
+
+// The limits.
+const (
+	// WaitUnlimited permits every wait, and calls to a producer.
+	WaitUnlimited WaitLimit = iota
+	// WaitForProbe permits a wait for a view that ends a few round trips after the request's arrival.
+	WaitForProbe
+	// WaitNever permits only what the node can answer at once.
+	WaitNever
+)
+
+// Request is the context of a client's call. A Backend treats any other context as a request that has just
+// arrived, with WaitUnlimited.
+type Request struct {
+	context.Context
+	// ArrivalTime is after the client sent the call. One probe after it meets every barrier of the call.
+	ArrivalTime time.Time
+	// ConnectionID identifies the client, which gets a fair share of the lookups at the producers. It is 0 for the node itself.
+	ConnectionID uint64
+	WaitLimit    WaitLimit
+}
+
+// GetRequest returns the request that ctx is, or the default one.
+func GetRequest(ctx context.Context) Request {
+	if request, isRequest := ctx.(*Request); isRequest {
+		return *request
+	}
+	return Request{Context: ctx, ArrivalTime: time.Now()}
+}

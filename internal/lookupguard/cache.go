@@ -1,0 +1,110 @@
+package lookupguard
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/zamora-pay/zanzibar/internal/chain"
+	"github.com/zamora-pay/zanzibar/internal/chainview"
+)
+
+const (
+	// A full cache holds about 450,000 plain transfers in 90 MiB.
+	segmentPaymentCount = 56_000
+	segmentRawBytes     = 7 << 20
+	maxSegmentCount     = 8
+	// maxCachedRawBytes keeps large memos from evicting everything else.
+	maxCachedRawBytes = 1 << 10
+)
+
+// cachedPayment holds what chain.Payment.Decode does not restore from the signed bytes.
+type cachedPayment struct {
+	sender               common.Address
+	index, blockIndex    uint32
+	rawOffset, rawLength uint32
+	cumulativeGasUsed    uint64
+}
+
+type cachedBlock struct {
+	number, time uint64
+	hash         common.Hash
+}
+
+// segment holds consecutive payments. Its contents have no pointers, so the garbage collector skips them.
+type segment struct {
+	// indexes maps the start of a hash to an element of payments.
+	indexes  map[uint64]uint32
+	payments []cachedPayment
+	blocks   []cachedBlock
+	raw      []byte
+}
+
+// paymentCache holds the newest final payments. It evicts, and reuses, a whole segment at a time.
+type paymentCache struct {
+	// segments are in order of age.
+	segments []*segment
+	capacity int
+}
+
+func newPaymentCache() paymentCache { return paymentCache{capacity: segmentPaymentCount} }
+
+func getCacheKey(hash common.Hash) uint64 { return binary.LittleEndian.Uint64(hash[:]) }
+
+// getWritableSegment returns the newest segment, with room for one payment.
+func (c *paymentCache) getWritableSegment() *segment {
+	if count := len(c.segments); count > 0 {
+		if newest := c.segments[count-1]; len(newest.payments) < c.capacity && len(newest.raw)+maxCachedRawBytes <= segmentRawBytes {
+			return newest
+		}
+	}
+	var next *segment
+	if len(c.segments) < maxSegmentCount {
+		next = &segment{indexes: map[uint64]uint32{}, payments: make([]cachedPayment, 0, c.capacity), raw: make([]byte, 0, segmentRawBytes)}
+	} else {
+		next, c.segments = c.segments[0], c.segments[1:]
+		clear(next.indexes)
+		next.payments, next.blocks, next.raw = next.payments[:0], next.blocks[:0], next.raw[:0]
+	}
+	c.segments = append(c.segments, next)
+	return next
+}
+
+func (c *paymentCache) add(payment *chain.Payment, slot chain.Slot, seal *chain.Seal) {
+	if len(payment.Raw) > maxCachedRawBytes {
+		return
+	}
+	target := c.getWritableSegment()
+	if count := len(target.blocks); count == 0 || target.blocks[count-1].number != slot.Block {
+		target.blocks = append(target.blocks, cachedBlock{number: slot.Block, time: seal.Header.Time, hash: seal.BlockHash})
+	}
+	target.indexes[getCacheKey(payment.Hash)] = uint32(len(target.payments))
+	target.payments = append(target.payments, cachedPayment{
+		sender: payment.Sender, index: slot.Index, blockIndex: uint32(len(target.blocks) - 1),
+		rawOffset: uint32(len(target.raw)), rawLength: uint32(len(payment.Raw)), cumulativeGasUsed: payment.CumulativeGasUsed,
+	})
+	target.raw = append(target.raw, payment.Raw...)
+}
+
+// get returns a record that shares no memory with the cache, or nil.
+func (c *paymentCache) get(hash common.Hash) *chainview.PaymentRecord {
+	for _, source := range slices.Backward(c.segments) {
+		index, isFound := source.indexes[getCacheKey(hash)]
+		if !isFound {
+			continue
+		}
+		cached, payment := &source.payments[index], new(chain.Payment)
+		if payment.Decode(bytes.Clone(source.raw[cached.rawOffset:][:cached.rawLength])) != nil || payment.Hash != hash {
+			continue
+		}
+		payment.Sender, payment.CumulativeGasUsed = cached.sender, cached.cumulativeGasUsed
+		block := &source.blocks[cached.blockIndex]
+		return &chainview.PaymentRecord{
+			Status: chainview.StatusFinal, Payment: payment, Slot: chain.Slot{Block: block.number, Index: cached.index},
+			BlockHash: block.hash, BlockTime: block.time,
+		}
+	}
+	return nil
+}

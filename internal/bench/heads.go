@@ -39,8 +39,8 @@ func newHeadWatcher(r *run) *headWatcher {
 
 // watchNode follows newHeads on one path of one node until ctx ends.
 func (w *headWatcher) watchNode(ctx context.Context, node uint8, path string) {
-	heads := subscription{url: w.cluster.Nodes[node].WebSocketURL + path, method: "eth_subscribe", params: []any{"newHeads"}}
-	heads.handleEvent = func(header *fastjson.Value) {
+	heads := subscriptions{url: w.cluster.Nodes[node].WebSocketURL + path, method: "eth_subscribe", params: [][]any{{"newHeads"}}}
+	heads.handleEvent = func(_ int, header *fastjson.Value) {
 		if number, hasNumber := pipeline.GetQuantity(header, "number"); hasNumber {
 			w.recordHead(node, number, common.HexToHash(string(header.GetStringBytes("hash"))), path == "")
 		}

@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -11,39 +12,73 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/checker"
 )
 
-// merchant follows the payments stream of some addresses.
+// merchant follows the payments stream of some addresses, over one connection.
 type merchant struct {
 	*clock
+	filters []addressFilter
+	record  checker.Merchant
+}
+
+// addressFilter is one subscription of a merchant.
+type addressFilter struct {
 	addresses []common.Address
 	position  streamCursor
-	record    checker.Merchant
 	// finalHeight is a height through which all events were received. Other goroutines may read it.
 	finalHeight atomic.Uint64
 }
 
+// newMerchant splits addresses over subscriptionCount subscriptions, or fewer if there are fewer addresses.
+func newMerchant(clock *clock, addresses []common.Address, subscriptionCount int, firstBlock uint64) *merchant {
+	m := &merchant{clock: clock, filters: make([]addressFilter, min(subscriptionCount, len(addresses)))}
+	for index, address := range addresses {
+		filter := &m.filters[index%len(m.filters)]
+		filter.addresses, filter.position.fromBlock = append(filter.addresses, address), firstBlock
+	}
+	return m
+}
+
 // followPayments reads until ctx ends. After each lost connection it resumes on the next of urls.
 func (m *merchant) followPayments(ctx context.Context, urls []string) {
-	stream := subscription{method: "zanzibar_subscribe", timeout: streamTimeout, handleEvent: m.handleEvent}
+	stream := subscriptions{method: "zanzibar_subscribe", timeout: streamTimeout, handleEvent: m.handleEvent}
 	for attempt := 0; attempt == 0 || sleepBeforeReconnect(ctx); attempt++ {
-		options := m.position.buildOptions()
-		options["addresses"] = m.addresses
-		stream.url, stream.params = urls[attempt%len(urls)], []any{"payments", options}
+		stream.url, stream.params = urls[attempt%len(urls)], nil
+		for index := range m.filters {
+			options := m.filters[index].position.buildOptions()
+			options["addresses"] = m.filters[index].addresses
+			stream.params = append(stream.params, []any{"payments", options})
+		}
 		_ = stream.follow(ctx)
 	}
 }
 
-func (m *merchant) handleEvent(event *fastjson.Value) {
-	if slot, isPayment := parseSlot(event); isPayment {
+// hasReceived reports whether every subscription has received its events through height.
+func (m *merchant) hasReceived(height uint64) bool {
+	for index := range m.filters {
+		if m.filters[index].finalHeight.Load() < height {
+			return false
+		}
+	}
+	return true
+}
+
+func (m *merchant) handleEvent(index int, event *fastjson.Value) {
+	filter := &m.filters[index]
+	// A payment between two subscriptions of one merchant has an event in each. That of the receiver is recorded.
+	if slot, isPayment := parseSlot(event); isPayment && (len(m.filters) == 1 || filter.containsReceiver(event)) {
 		m.record.Events = append(m.record.Events, checker.MerchantEvent{
 			ReceivedAt: m.getTime(), Slot: slot,
 			Hash: common.HexToHash(string(event.GetStringBytes("hash"))), Status: string(event.GetStringBytes("status")),
 		})
 	}
-	m.position.advance(event.GetStringBytes("cursor"))
+	filter.position.advance(event.GetStringBytes("cursor"))
 	// A heartbeat has a checkpoint only when the subscription has caught up.
 	if checkpoint := event.GetStringBytes("checkpoint"); len(checkpoint) > 0 {
 		height, _ := pipeline.GetQuantity(event, "finalHeight")
-		m.finalHeight.Store(height)
-		m.position.advance(checkpoint)
+		filter.finalHeight.Store(height)
+		filter.position.advance(checkpoint)
 	}
+}
+
+func (f *addressFilter) containsReceiver(event *fastjson.Value) bool {
+	return slices.Contains(f.addresses, common.HexToAddress(string(event.GetStringBytes("to"))))
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/hex"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -12,10 +13,6 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/bench/pipeline"
 	"github.com/zamora-pay/zanzibar/internal/checker"
 )
-
-// meanReadAge is the mean age of the payment that a read asks about. Ages are exponential, so reads
-// cover payments in flight, in the open block and in recent final blocks.
-const meanReadAge = 500 * time.Millisecond
 
 // readCalls holds the text before and after the hash or address of each kind of read.
 var readCalls = [checker.ReadKindCount][2]string{
@@ -48,16 +45,17 @@ func newReadGenerator(r *run) *readGenerator {
 		for dueCount < len(g.payments) && g.payments[dueCount].ScheduledAt <= scheduledAt {
 			dueCount++
 		}
-		age := int(random.ExpFloat64() * meanReadAge.Seconds() * r.workload.Rate)
+		// Exponential ages cover payments in flight, in the open block and in final blocks.
+		age := int(random.ExpFloat64() * r.workload.MeanReadAge.Seconds() * r.workload.Rate)
 		g.reads[index] = checker.Read{
-			ScheduledAt: scheduledAt, Payment: uint32(max(0, dueCount-1-age)),
+			ScheduledAt: scheduledAt, Payment: uint32(dueCount - 1 - age%dueCount),
 			Node: r.readNodes[index%len(r.readNodes)], Kind: checker.ReadKind(random.IntN(int(checker.ReadKindCount))),
 		}
 		if r.history.Genesis == nil && g.reads[index].Kind == checker.ReadStatus {
 			g.reads[index].Kind = checker.ReadReceipt
 		}
 	}
-	g.connections = r.connect(r.readNodes, "", r.workload.BatchSize, g)
+	g.connections = r.connect(slices.Repeat(r.readNodes, r.workload.ReadConnectionCount), "", r.workload.BatchSize, g)
 	return g
 }
 

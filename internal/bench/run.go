@@ -20,16 +20,22 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/bench/floor"
 	"github.com/zamora-pay/zanzibar/internal/bench/pipeline"
 	"github.com/zamora-pay/zanzibar/internal/checker"
+	"github.com/zamora-pay/zanzibar/internal/fdtable"
 )
 
 const (
 	// The load starts connectTime, and connectTimePerStream for each reader and merchant, after they begin to connect.
 	connectTime          = 300 * time.Millisecond
 	connectTimePerStream = time.Millisecond
+	// subscribeTime is added for each subscription of a merchant.
+	subscribeTime = 10 * time.Microsecond
 	// wakeMargin is how early the coarse sleep before the load ends.
 	wakeMargin = 5 * time.Millisecond
 	// catchUpTimeout bounds the wait for readers and merchants after the load.
 	catchUpTimeout = 30 * time.Second
+
+	ballastBytesPerStream = 512 << 10
+	maxBallastBytes       = 1536 << 20
 )
 
 // Options are the settings of a run that are not traffic.
@@ -76,6 +82,7 @@ func Run(ctx context.Context, cluster *Cluster, workload Workload, options Optio
 	if err := workload.Validate(); err != nil {
 		return nil, err
 	}
+	fdtable.Reserve()
 	if workload.Seed == 0 {
 		workload.Seed = 1 + rand.Uint64N(1<<53-1)
 	}
@@ -148,8 +155,8 @@ func closeConnections(connections []pipeline.Connection) {
 
 // setOrigin fixes the start of the load, and returns shortly before it.
 func (r *run) setOrigin(ctx context.Context) error {
-	streamCount := r.workload.ReaderCount + r.workload.StallingReaderCount + r.workload.MerchantCount
-	leadTime := connectTime + time.Duration(streamCount)*connectTimePerStream
+	leadTime := connectTime + time.Duration(r.workload.getStreamCount())*connectTimePerStream +
+		time.Duration(r.workload.MerchantCount*r.workload.SubscriptionsPerMerchant)*subscribeTime
 	r.origin = time.Now().Add(leadTime)
 	r.history.Origin = r.origin.Round(0)
 	if startAt := r.options.StartAt; !startAt.IsZero() {
@@ -168,6 +175,9 @@ func (r *run) execute(ctx context.Context) (*checker.History, error) {
 	r.generator = newGenerator(r)
 	reads := newReadGenerator(r)
 	defer closeConnections(slices.Concat(r.generator.connections, reads.connections))
+	// A collection beside thousands of busy streams stops the sends for tens of milliseconds. The
+	// ballast is never touched, and postpones it. See journal/reader-scale.md.
+	defer runtime.KeepAlive(make([]byte, min(r.workload.getStreamCount()*ballastBytesPerStream, maxBallastBytes)))
 	runtime.GC()
 	if err := r.setOrigin(ctx); err != nil {
 		return nil, err
@@ -256,18 +266,20 @@ func (r *run) startStreams(observers *taskGroup, loadContext context.Context, fi
 		}
 		return urls
 	}
+	batches := new(batchCache)
 	for index := range r.workload.ReaderCount + r.workload.StallingReaderCount {
-		reader := newReader(&r.clock, firstBlock)
+		reader := newReader(&r.clock, batches, firstBlock)
 		reader.record.HasHashDigests, reader.record.IsStalling = index == 0, index >= r.workload.ReaderCount
 		reader.record.IsBinary = r.workload.ReaderProtocol == "binary"
 		r.readers = append(r.readers, reader)
 		observers.start(func(ctx context.Context) { reader.followSequence(ctx, loadContext, getURLs(index)) })
 	}
 	for index, wallets := range r.plan.merchantWallets {
-		merchant := &merchant{clock: &r.clock, position: streamCursor{fromBlock: firstBlock}}
+		var addresses []common.Address
 		for _, wallet := range wallets {
-			merchant.addresses = append(merchant.addresses, r.addresses[wallet])
+			addresses = append(addresses, r.addresses[wallet])
 		}
+		merchant := newMerchant(&r.clock, addresses, r.workload.SubscriptionsPerMerchant, firstBlock)
 		r.merchants = append(r.merchants, merchant)
 		observers.start(func(ctx context.Context) { merchant.followPayments(ctx, getURLs(index)) })
 	}
@@ -277,7 +289,7 @@ func (r *run) startStreams(observers *taskGroup, loadContext context.Context, fi
 func (r *run) waitForStreams(ctx context.Context, height uint64) {
 	deadline := r.getTime() + catchUpTimeout
 	for slices.ContainsFunc(r.readers, func(reader *reader) bool { return reader.sealedHeight.Load() < height }) ||
-		slices.ContainsFunc(r.merchants, func(merchant *merchant) bool { return merchant.finalHeight.Load() < height }) {
+		slices.ContainsFunc(r.merchants, func(merchant *merchant) bool { return !merchant.hasReceived(height) }) {
 		if r.getTime() > deadline {
 			r.logf("after %s, some readers or merchants have not received block %d", catchUpTimeout, height)
 			return

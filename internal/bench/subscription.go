@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -19,65 +20,75 @@ const (
 	maxReconnectJitter = 400 * time.Millisecond
 )
 
-var errCursorExpired = errors.New("cursor expired")
+var (
+	errCursorExpired = errors.New("cursor expired")
+	eventParsers     fastjson.ParserPool
+)
 
-// subscription is one subscription on its own WebSocket.
-type subscription struct {
+// subscriptions are the subscriptions of one WebSocket.
+type subscriptions struct {
 	url, method string
-	params      []any
+	// params holds the parameters of each subscription.
+	params [][]any
 	// timeout ends a silent connection. Zero means none.
 	timeout time.Duration
-	// An event is valid only until its handler returns. handleBinary is set for a binary stream.
-	handleEvent  func(event *fastjson.Value)
-	handleBinary func(message []byte) error
-	// If decodeSlots is set, a message is decoded and handled while one of its slots is held, and
-	// afterMessage is called when the slot is free again.
-	decodeSlots  chan struct{}
-	afterMessage func()
+	// handleEvent gets the index of the subscription. An event is valid only until its handler returns.
+	handleEvent func(index int, event *fastjson.Value)
+	// handleRaw, if set, sees each message first, and reports whether it has handled it.
+	handleRaw func(message []byte, isBinary bool) (bool, error)
+	// aroundRead is pipeline.Receiver.AroundRead.
+	aroundRead func(byteCount int, handleMessages func())
+	// indexes maps the ids of the current connection's subscriptions to their indexes.
+	indexes map[string]int
 }
 
 // follow delivers events until the connection ends, and returns why it did.
-func (s *subscription) follow(ctx context.Context) error {
+func (s *subscriptions) follow(ctx context.Context) error {
 	socket, err := pipeline.DialSocket(ctx, s.url)
 	if err != nil {
 		return err
 	}
 	defer socket.Close()
-	if err := socket.WriteJSON(map[string]any{"jsonrpc": "2.0", "id": 1, "method": s.method, "params": s.params}); err != nil {
-		return err
-	}
-	var parser fastjson.Parser
-	for {
-		message, isBinary, err := socket.ReadMessage(s.timeout)
+	var frames []byte
+	for index, params := range s.params {
+		request, err := json.Marshal(map[string]any{"jsonrpc": "2.0", "id": index, "method": s.method, "params": params})
 		if err != nil {
 			return err
 		}
-		if err := s.handleMessage(&parser, message, isBinary); err != nil {
+		frames = pipeline.AppendFrame(frames, request)
+	}
+	if err := socket.WriteFrames(frames, streamTimeout); err != nil {
+		return err
+	}
+	s.indexes = make(map[string]int, len(s.params))
+	return socket.ReadMessages(pipeline.Receiver{HandleMessage: s.handleMessage, AroundRead: s.aroundRead, Timeout: s.timeout})
+}
+
+func (s *subscriptions) handleMessage(encoded []byte, isBinary bool) error {
+	if s.handleRaw != nil {
+		if isHandled, err := s.handleRaw(encoded, isBinary); isHandled || err != nil {
 			return err
 		}
 	}
-}
-
-func (s *subscription) handleMessage(parser *fastjson.Parser, encoded []byte, isBinary bool) error {
-	if s.decodeSlots != nil {
-		s.decodeSlots <- struct{}{}
-		defer s.afterMessage()
-		defer func() { <-s.decodeSlots }()
-	}
-	if isBinary && s.handleBinary != nil {
-		return s.handleBinary(encoded)
-	}
+	parser := eventParsers.Get()
+	defer eventParsers.Put(parser)
 	message, err := parser.ParseBytes(encoded)
 	if err != nil {
 		return err
 	}
-	if event := message.Get("params", "result"); event != nil {
-		s.handleEvent(event)
-	} else if message.GetInt("error", "code") == codeCursorExpired {
+	params := message.Get("params")
+	if index, isKnown := s.indexes[string(params.GetStringBytes("subscription"))]; isKnown {
+		s.handleEvent(index, params.Get("result"))
+		return nil
+	}
+	if message.GetInt("error", "code") == codeCursorExpired {
 		return errCursorExpired
-	} else if !message.Exists("result") {
+	}
+	id, index := message.GetStringBytes("result"), message.GetInt("id")
+	if len(id) == 0 || index < 0 || index >= len(s.params) {
 		return fmt.Errorf("%s: %s", s.method, encoded)
 	}
+	s.indexes[string(id)] = index
 	return nil
 }
 

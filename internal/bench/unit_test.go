@@ -93,10 +93,10 @@ func formatBatch(block, firstIndex int, transaction string) string {
 }
 
 func readEvents(events ...string) checker.Reader {
-	reader := newReader(&clock{time.Now()}, 5)
+	reader := newReader(&clock{time.Now()}, new(batchCache), 5)
 	reader.record.HasHashDigests = true
 	for _, event := range events {
-		reader.handleJSONEvent(fastjson.MustParse(event))
+		reader.handleJSONEvent(0, fastjson.MustParse(event))
 	}
 	return reader.record
 }
@@ -148,14 +148,14 @@ func FuzzServerMessages(f *testing.F) {
 	f.Add(`{"type":"seal","blockNumber":"0x5","transactionCount":"0x2","blockHash":"0x01"}`)
 	f.Add(`{"result":{"blockNumber":"0x5","transactionIndex":"0x1f","confirmation":"final","status":"final"}}`)
 	f.Fuzz(func(t *testing.T, message string) {
-		reader := newReader(&clock{time.Now()}, 5)
-		_ = reader.handleBinaryEvent([]byte(message))
+		reader := newReader(&clock{time.Now()}, new(batchCache), 5)
+		_, _ = reader.handleRawMessage([]byte(message), true)
 		value, err := fastjson.Parse(message)
 		if err != nil {
 			return
 		}
-		reader.handleJSONEvent(value)
-		(&merchant{clock: reader.clock, addresses: []common.Address{{}}}).handleEvent(value)
+		reader.handleJSONEvent(0, value)
+		newMerchant(reader.clock, []common.Address{{1}, {2}}, 2, 5).handleEvent(0, value)
 		recordReadResult(new(checker.Read), value)
 		outcome, _ := classifySyncAnswer(value)
 		require.True(t, !outcome.IsConfirmed() || value.Exists("result", "blockNumber"))

@@ -49,6 +49,9 @@ type Workload struct {
 
 	ReadFrom                            string
 	ReadRate                            float64
+	MeanReadAge                         time.Duration
+	ReadConnectionCount                 int
+	SubscriptionsPerMerchant            int
 	ReaderCount, StallingReaderCount    int
 	ReaderProtocol                      string
 	MerchantCount, AddressesPerMerchant int
@@ -90,11 +93,14 @@ func (w *Workload) RegisterFlags(flags *pflag.FlagSet) {
 	flags.Float64Var(&w.ProofRate, "proofs", 200, "preconfirmations per second whose proofs are fetched and verified")
 	flags.StringVar(&w.ReadFrom, "read-from", "gateways", "nodes that serve reads, readers and merchants")
 	flags.Float64Var(&w.ReadRate, "reads", 0, "status, balance, nonce and receipt reads per second")
+	flags.DurationVar(&w.MeanReadAge, "read-age", 500*time.Millisecond, "mean age of the payment that a read asks about")
+	flags.IntVar(&w.ReadConnectionCount, "read-connections", 1, "WebSockets to each node for the reads")
 	flags.IntVar(&w.ReaderCount, "readers", 0, "subscribers of the full sequence stream")
 	flags.IntVar(&w.StallingReaderCount, "stalling-readers", 0, "further subscribers that stop reading for 10 s at a time")
 	flags.StringVar(&w.ReaderProtocol, "reader-protocol", "json", "json or binary")
 	flags.IntVar(&w.MerchantCount, "merchants", 0, "subscribers of the payments to their addresses")
 	flags.IntVar(&w.AddressesPerMerchant, "merchant-addresses", 1, "addresses of each merchant, taken from the busiest receivers")
+	flags.IntVar(&w.SubscriptionsPerMerchant, "merchant-subscriptions", 1, "subscriptions on a merchant's connection, which split its addresses")
 }
 
 // Validate returns an error that names the first flag with a value out of range.
@@ -127,10 +133,13 @@ func (w *Workload) Validate() error {
 		{"proofs", w.ProofRate, 0, million},
 		{"reads", w.ReadRate, 0, 10 * million},
 		{"reads times --duration", w.ReadRate * w.Duration.Seconds(), 0, math.MaxInt32},
+		{"read-age (seconds)", w.MeanReadAge.Seconds(), 0, million},
+		{"read-connections", float64(w.ReadConnectionCount), 1, 10_000},
 		{"readers", float64(w.ReaderCount), 0, million},
 		{"stalling-readers", float64(w.StallingReaderCount), 0, million},
 		{"merchants", float64(w.MerchantCount), 0, million},
 		{"merchant-addresses", float64(w.AddressesPerMerchant), 1, million},
+		{"merchant-subscriptions", float64(w.SubscriptionsPerMerchant), 1, float64(w.AddressesPerMerchant)},
 	} {
 		if !(flag.minimum <= flag.value && flag.value <= flag.maximum) {
 			return fmt.Errorf("--%s is %.10g, expected %.10g to %.10g", flag.name, flag.value, flag.minimum, flag.maximum)
@@ -143,6 +152,10 @@ func (w *Workload) Validate() error {
 		return fmt.Errorf("--reader-protocol is %q, expected json or binary", w.ReaderProtocol)
 	}
 	return nil
+}
+
+func (w *Workload) getStreamCount() int {
+	return w.ReaderCount + w.StallingReaderCount + w.MerchantCount
 }
 
 func (w *Workload) getCoalesceInterval(rate float64) time.Duration {

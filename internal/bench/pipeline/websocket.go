@@ -6,7 +6,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/gorilla/websocket"
 	"github.com/valyala/fastjson"
 )
 
@@ -95,9 +94,10 @@ func (c *webSocketConnection) serve(ctx context.Context, socket *Socket) {
 		}
 	})
 	var parser fastjson.Parser
-	for message, _, err := socket.ReadMessage(0); err == nil; message, _, err = socket.ReadMessage(0) {
+	_ = socket.ReadMessages(Receiver{HandleMessage: func(message []byte, _ bool) error {
 		c.dispatchResponses(&parser, message, c.claimCall)
-	}
+		return nil
+	}})
 	c.mu.Lock()
 	c.mu.isConnected, c.mu.queue = false, nil
 	c.mu.Unlock()
@@ -109,7 +109,7 @@ func (c *webSocketConnection) serve(ctx context.Context, socket *Socket) {
 
 func (c *webSocketConnection) writeCalls(ctx context.Context, socket *Socket) {
 	var ids []uint32
-	var message []byte
+	var message, frames []byte
 	for {
 		select {
 		case <-ctx.Done():
@@ -122,14 +122,12 @@ func (c *webSocketConnection) writeCalls(ctx context.Context, socket *Socket) {
 		if len(ids) == 0 {
 			continue
 		}
-		socket.writer.cork()
+		frames = frames[:0]
 		for batch := range slices.Chunk(ids, c.BatchSize) {
 			message = c.appendMessage(message[:0], batch)
-			if socket.conn.WriteMessage(websocket.TextMessage, message) != nil {
-				return
-			}
+			frames = AppendFrame(frames, message)
 		}
-		if socket.writer.flush(c.Timeout) != nil {
+		if socket.WriteFrames(frames, c.Timeout) != nil {
 			return
 		}
 	}

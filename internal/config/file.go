@@ -38,6 +38,8 @@ type File struct {
 	RetentionBytes  uint64 `toml:"retention_bytes,omitempty"`
 	RecordByteLimit uint64 `toml:"record_byte_limit,omitempty"`
 
+	PreferredCPUs []int `toml:"preferred_cpus,omitempty"`
+
 	StatusEndpoints map[string]string `toml:"status_endpoints,omitempty"`
 
 	ClusterTLS   transport.CredentialFiles `toml:"cluster_tls"`

@@ -53,6 +53,8 @@ type Node struct {
 	RetentionBytes uint64
 	// RecordByteLimit is the largest entry that a broker stores. It is at least the genesis limit.
 	RecordByteLimit uint64
+	// PreferredCPUs are the CPUs that the node keeps to while they suffice, or nil.
+	PreferredCPUs []int
 
 	RPCLimits    jsonrpc.Limits
 	ReaderLimits readerapi.Limits
@@ -118,7 +120,7 @@ func loadNode(file *File, id wire.NodeID) (*Node, error) {
 		ID: id, DataDirectory: file.DataDirectory, Genesis: genesis, GenesisAccountsFile: file.GenesisAccountsFile,
 		ClusterListen: file.ClusterListen, RPCListen: file.RPCListen, MetricsListen: file.MetricsListen, AdminListen: file.AdminListen,
 		Producers: file.Producers, Brokers: file.Brokers, AllowedGateways: file.AllowedGateways, StatusEndpoints: file.StatusEndpoints,
-		RetentionBlocks: file.RetentionBlocks,
+		PreferredCPUs: file.PreferredCPUs, RetentionBlocks: file.RetentionBlocks,
 		RetentionBytes:  cmp.Or(file.RetentionBytes, DefaultRetentionBytes),
 		RecordByteLimit: cmp.Or(file.RecordByteLimit, genesis.RecordByteLimit),
 		RPCLimits:       file.RPCLimits, ReaderLimits: file.ReaderLimits,

@@ -81,6 +81,7 @@ func isDialedBy(target, dialer wire.NodeID) bool {
 // buildConfiguration returns a node's configuration, with the proxies in place of the nodes that it dials.
 func (l *layout) buildConfiguration(node wire.NodeID) *config.File {
 	file := l.topology.BuildConfiguration(node)
+	file.PreferredCPUs = assignCPUs(l.topology.ListNodes(), listCPUs())[node]
 	for role, endpoints := range map[wire.Role][]string{wire.RoleProducer: file.Producers, wire.RoleBroker: file.Brokers} {
 		for index := range endpoints {
 			if port, isProxied := l.proxyPorts[[2]wire.NodeID{node, {Role: role, Index: uint16(index)}}]; isProxied {

@@ -14,8 +14,6 @@ import (
 	"syscall"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/zamora-pay/zanzibar/internal/wire"
 )
 
@@ -26,10 +24,6 @@ const (
 	logTailBytes      = 64 << 10
 	errorLogLineCount = 10
 )
-
-// logNiceness gives the producers the cores first, as machines of their own would. Otherwise a busy log
-// could delay a seal on a small machine. A devnet that already runs at a lower priority is left as it is.
-const logNiceness = 5
 
 // child is one run of a node.
 type child struct {
@@ -104,10 +98,8 @@ func (p *nodeProcess) start() error {
 	go func() {
 		// The parent-death signal follows the thread that forked, so that thread must outlive the child.
 		runtime.LockOSThread()
-		if p.id.Role != wire.RoleProducer {
-			// The child inherits the priority. The thread stays locked, so it ends with the goroutine.
-			_ = unix.Setpriority(unix.PRIO_PROCESS, unix.Gettid(), logNiceness)
-		}
+		// The thread stays locked, so it ends with the goroutine and nothing else inherits its scheduling.
+		setThreadScheduling(p.id.Role)
 		if err := command.Start(); err != nil {
 			started <- fmt.Errorf("start %s: %w", p.id, err)
 			return

@@ -10,7 +10,6 @@ import (
 	"net"
 	"os"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -183,15 +182,6 @@ func (s *supervisor) newProcess(node wire.NodeID) *nodeProcess {
 		id: node, description: description, executable: s.options.Executable, onUnexpectedExit: s.reportExit,
 		threadCount: getThreadCount(node.Role, s.settings.GatewayCount),
 	}
-}
-
-// getThreadCount returns a node's share of the cores. A node that took itself for the machine's only
-// process would collect garbage on every core at once, and delay all the others.
-func getThreadCount(role wire.Role, gatewayCount int) int {
-	coreCount := runtime.GOMAXPROCS(0)
-	share := map[wire.Role]int{wire.RoleProducer: coreCount/4 + 2, wire.RoleBroker: 3, wire.RoleGateway: 3 * coreCount / (2 * gatewayCount)}[role]
-	// With one thread, an fsync would stop the network.
-	return max(2, min(share, coreCount))
 }
 
 func (s *supervisor) startProxies(ctx context.Context, listeners map[int]net.Listener) error {

@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/zamora-pay/zanzibar/internal/affinity"
 	"github.com/zamora-pay/zanzibar/internal/archive"
 	"github.com/zamora-pay/zanzibar/internal/chain"
 	"github.com/zamora-pay/zanzibar/internal/config"
@@ -69,6 +70,7 @@ func runProcess(ctx context.Context, configuration *config.Node, logger *slog.Lo
 	err := p.start()
 	if err == nil {
 		logger.Info("node started")
+		p.keepToPreferredCPUs()
 		select {
 		case <-p.ctx.Done():
 		case <-ctx.Done():
@@ -97,6 +99,16 @@ func (p *process) start() error {
 		return p.startBroker()
 	default:
 		return p.startGateway()
+	}
+}
+
+func (p *process) keepToPreferredCPUs() {
+	if len(p.PreferredCPUs) > 0 {
+		p.runTask(func() {
+			if err := affinity.Run(p.ctx, p.PreferredCPUs); err != nil {
+				p.logger.Warn("field preferred_cpus has no effect", "error", err)
+			}
+		})
 	}
 }
 

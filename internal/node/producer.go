@@ -130,9 +130,11 @@ func (s *sealer) restore() error {
 
 func (s *sealer) runDisk(directory *datadir.Directory) error {
 	handleWritten := event(func(now monotime.Time) { s.machine.HandleWritten(now) })
+	isInitialized := directory.IsInitialized()
 	return s.run(s.ctx, func() error {
 		// Once a state record exists, a directory without one has lost it.
-		if directory.IsInitialized() {
+		if isInitialized {
+			isInitialized = false
 			if err := directory.Invalidate(); err != nil {
 				return err
 			}

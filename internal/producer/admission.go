@@ -1,7 +1,6 @@
 package producer
 
 import (
-	"slices"
 	"time"
 
 	"github.com/zamora-pay/zanzibar/internal/monotime"
@@ -97,17 +96,13 @@ func (m *Machine) cutEntries(now monotime.Time) {
 		m.cutAt = now
 		m.counters.PaymentCount += uint64(len(requests))
 		var origin *client
-		var gateways []uint16
 		for _, request := range requests {
 			if origin == nil || origin.address.Node != request.Origin {
 				origin = m.clients.get(request.Origin)
-				if request.Origin.Role == wire.RoleGateway && !slices.Contains(gateways, request.Origin.Index) {
-					gateways = append(gateways, request.Origin.Index)
-				}
 			}
 			origin.await(batch.Sequence, request.NeedsAcceptance)
 		}
-		m.emitEntry(now, batch, gateways...)
+		m.emitEntry(now, batch)
 	}
 	if entry := m.sequencer.CutNotices(); entry != nil {
 		m.emitEntry(now, entry)

@@ -65,6 +65,18 @@ func (c *clients) get(node wire.NodeID) *client {
 	return known
 }
 
+// listWaitingGateways returns the gateways that wait for a position. Acks are cumulative, so the heartbeat
+// that ends the wait may name any later entry, and the gateway can use it only if it holds that entry too.
+func (m *Machine) listWaitingGateways() (indexes []uint16) {
+	for _, c := range m.clients.list {
+		isWaiting := c.confirmationSequence > m.publisher.preconfirmedSequence || c.acceptanceSequence > m.rotation.Committed().Sequence
+		if isWaiting && c.address.Node.Role == wire.RoleGateway && len(indexes) < wire.MaxOriginCount {
+			indexes = append(indexes, c.address.Node.Index)
+		}
+	}
+	return indexes
+}
+
 func (m *Machine) sendToSubscribers(now monotime.Time, message wire.Message) {
 	for _, c := range m.clients.list {
 		if c.isSubscribed && c.isHeard(now, m.genesis) {

@@ -221,8 +221,8 @@ func (m *Machine) perform(now monotime.Time, action *rotation.Action) {
 }
 
 // emitEntry stores an entry of this leader and sends it to everybody, before its own write is durable.
-func (m *Machine) emitEntry(now monotime.Time, entry *chain.Entry, origins ...uint16) {
-	message := &wire.Append{Entry: entry, Origins: origins}
+func (m *Machine) emitEntry(now monotime.Time, entry *chain.Entry) {
+	message := &wire.Append{Entry: entry, Origins: m.listWaitingGateways()}
 	m.log.Append(now, message)
 	m.sendToPeers(message)
 	m.sendToSubscribers(now, message)

@@ -14,7 +14,7 @@ const (
 	heartbeatPeriod = 25 * time.Millisecond
 	// minBroadcastSpacing paces the heartbeats that reach every node. The gateways that wait for a
 	// position get theirs at once.
-	minBroadcastSpacing = 3 * time.Millisecond
+	minBroadcastSpacing = 4 * time.Millisecond
 )
 
 // publisher decides who gets a heartbeat, and when.

@@ -30,6 +30,9 @@ type transfer struct {
 // Conn implements net.Conn.
 type Conn struct {
 	net.Conn
+	// BeforeRead, if it is not nil, is called by Read, which may then wait. Only the reader may set it.
+	BeforeRead func()
+
 	raw         syscall.RawConn
 	read, write transfer
 	// isBuffering and backlog are guarded by write.
@@ -75,6 +78,9 @@ func (c *Conn) send(descriptor uintptr) (isDone bool) {
 func (c *Conn) Read(buffer []byte) (int, error) {
 	if len(buffer) == 0 {
 		return 0, nil
+	}
+	if c.BeforeRead != nil {
+		c.BeforeRead()
 	}
 	r := &c.read
 	r.Lock()

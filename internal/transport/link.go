@@ -188,11 +188,14 @@ func (l *link) flush(buffer *bytes.Buffer) error {
 // runReader passes messages to the Handler until the link fails.
 func (l *link) runReader() error {
 	isIdleDue := false
-	for l.ctx.Err() == nil {
-		if isIdleDue && !l.frames.HasBufferedFrame() {
+	// One read of the socket may bring several TLS records, which then share one call.
+	l.socket.BeforeRead = func() {
+		if isIdleDue {
 			isIdleDue = false
 			l.mesh.options.OnIdle(l.remote)
 		}
+	}
+	for l.ctx.Err() == nil {
 		payload, err := l.frames.ReadFrame()
 		if err != nil {
 			return err

@@ -16,7 +16,7 @@ const (
 // Append carries one new entry: from the leader to its peers and to the log, and on to followers.
 type Append struct {
 	Entry *chain.Entry
-	// Origins lists the gateways that took the entry's payments. It is only a hint, which no signature covers.
+	// Origins lists the gateways whose clients wait for this entry or an earlier one. It is only a hint, which no signature covers.
 	Origins []uint16
 }
 

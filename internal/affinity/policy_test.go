@@ -1,0 +1,48 @@
+package affinity
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// measureConfinedShare returns the share of a minute in which a process with that use is confined.
+func measureConfinedShare(getShares func(now time.Duration) (own, total float64)) float64 {
+	var decider policy
+	var confined time.Duration
+	for now := ownPeriod; now <= time.Minute; now += ownPeriod {
+		if own, total := getShares(now); decider.observe(now, own, total) {
+			confined += ownPeriod
+		}
+	}
+	return float64(confined) / float64(time.Minute)
+}
+
+func useWithBursts(share float64, burstPeriod time.Duration) func(time.Duration) (float64, float64) {
+	return func(now time.Duration) (float64, float64) {
+		if now%burstPeriod == 0 {
+			return 1, 0
+		}
+		return share, 0
+	}
+}
+
+func TestRareBurstsKeepTheProcessConfined(t *testing.T) {
+	share := measureConfinedShare(useWithBursts(0.6, 8*time.Second))
+	require.Greater(t, share, 0.95)
+	require.Less(t, share, 1.0)
+}
+
+func TestFrequentBurstsReleaseTheProcess(t *testing.T) {
+	require.Less(t, measureConfinedShare(useWithBursts(0.6, time.Second)), 0.05)
+}
+
+func TestOtherProcessesReleaseTheProcess(t *testing.T) {
+	require.Less(t, measureConfinedShare(func(now time.Duration) (float64, float64) {
+		if now%totalPeriod == 0 {
+			return 0.3, 1
+		}
+		return 0.3, 0
+	}), 0.1)
+}

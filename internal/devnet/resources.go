@@ -1,0 +1,74 @@
+package devnet
+
+import (
+	"runtime"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/zamora-pay/zanzibar/internal/wire"
+)
+
+const (
+	// logNiceness gives the producers the cores first, as machines of their own would. Otherwise a busy log
+	// could delay a seal on a small machine. A devnet that already runs at a lower priority is left as it is.
+	logNiceness = 5
+	// timeSlice bounds how long a woken thread waits behind a busy one, such as a garbage collector's.
+	// Linux honors it from 6.12 on.
+	timeSlice = 300 * time.Microsecond
+	// producerCPUCount is the number of a producer's preferred CPUs. Other nodes get one.
+	producerCPUCount = 3
+	// clientCPUCount is the number of CPUs that must remain for the clients.
+	clientCPUCount = 2
+)
+
+// getThreadCount returns a node's share of the cores. A node that took itself for the machine's only
+// process would collect garbage on every core at once, and delay all the others.
+func getThreadCount(role wire.Role, gatewayCount int) int {
+	coreCount := runtime.GOMAXPROCS(0)
+	share := map[wire.Role]int{wire.RoleProducer: coreCount/4 + 2, wire.RoleBroker: 3, wire.RoleGateway: 3 * coreCount / (2 * gatewayCount)}[role]
+	// With one thread, an fsync would stop the network.
+	return max(2, min(share, coreCount))
+}
+
+// listCPUs returns the CPUs that this process may use, as many as its quota allows.
+func listCPUs() (cpus []int) {
+	var allowed unix.CPUSet
+	_ = unix.SchedGetaffinity(0, &allowed) // On failure the set is empty, and no node gets preferred CPUs.
+	for cpu := 0; len(cpus) < min(allowed.Count(), runtime.GOMAXPROCS(0)); cpu++ {
+		if allowed.IsSet(cpu) {
+			cpus = append(cpus, cpu)
+		}
+	}
+	return cpus
+}
+
+// assignCPUs gives each node preferred CPUs of its own, or returns nil if there are too few. The first
+// CPUs, which the kernel tries first for other processes, and the last, which often takes interrupts, stay free.
+func assignCPUs(nodes []wire.NodeID, cpus []int) map[wire.NodeID][]int {
+	assigned, end := map[wire.NodeID][]int{}, len(cpus)-1
+	for _, node := range nodes {
+		start := end - 1
+		if node.Role == wire.RoleProducer {
+			start = end - producerCPUCount
+		}
+		if start < clientCPUCount {
+			return nil
+		}
+		assigned[node], end = cpus[start:end], start
+	}
+	return assigned
+}
+
+// setThreadScheduling sets the priority and the time slice of the calling thread, which a child inherits.
+// If a sandbox forbids this, the nodes merely keep the defaults.
+func setThreadScheduling(role wire.Role) {
+	attributes, err := unix.SchedGetAttr(0, 0)
+	if err != nil {
+		return
+	}
+	if attributes.Runtime = uint64(timeSlice); role != wire.RoleProducer {
+		attributes.Nice = max(attributes.Nice, logNiceness)
+	}
+	_ = unix.SchedSetAttr(0, attributes, 0)
+}

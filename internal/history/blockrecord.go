@@ -41,21 +41,26 @@ func encodeBlockRecord(buffer *bytes.Buffer, block *chain.Block) error {
 	bodyOffset := blockHeaderBytes + directoryItemBytes*len(block.Entries)
 	buffer.Reset()
 	buffer.Write(make([]byte, bodyOffset))
-	if err := rlp.Encode(buffer, block); err != nil {
-		return err
+	// Encoding the block in one call would build a second copy of it, in a buffer that grows by small steps.
+	var entryBytes uint64
+	for _, entry := range block.Entries {
+		entryBytes += rlp.BytesSize(entry.Encoded)
 	}
+	buffer.Grow(int(rlp.ListSize(rlp.ListSize(entryBytes))))
+	writeLongListHeader(buffer, rlp.ListSize(entryBytes))
+	writeLongListHeader(buffer, entryBytes)
 	record := buffer.Bytes()
-	body := record[bodyOffset:]
-	fields, _, _ := rlp.SplitList(body)
-	remainder, _, _ := rlp.SplitList(fields)
 	directory := record[blockHeaderBytes:blockHeaderBytes]
 	for _, entry := range block.Entries {
-		start := len(body) - len(remainder)
-		_, remainder, _ = rlp.SplitString(remainder)
-		directory = binary.BigEndian.AppendUint32(directory, uint32(start))
+		start := buffer.Len()
+		if err := entry.EncodeRLP(buffer); err != nil {
+			return err
+		}
+		directory = binary.BigEndian.AppendUint32(directory, uint32(start-bodyOffset))
 		directory = binary.BigEndian.AppendUint32(directory, entry.Count)
-		directory = binary.BigEndian.AppendUint32(directory, diskio.ComputeChecksum(body[start:len(body)-len(remainder)]))
+		directory = binary.BigEndian.AppendUint32(directory, diskio.ComputeChecksum(buffer.Bytes()[start:]))
 	}
+	body := buffer.Bytes()[bodyOffset:]
 	seal := block.SealEntry().Seal()
 	header := append(append(record[:0], blockMagic...), FormatVersion)
 	header = binary.BigEndian.AppendUint64(header, block.Number())
@@ -67,6 +72,13 @@ func encodeBlockRecord(buffer *bytes.Buffer, block *chain.Block) error {
 	header = binary.BigEndian.AppendUint32(header, diskio.ComputeChecksum(body))
 	binary.BigEndian.PutUint32(record[len(header):], diskio.ComputeChecksum(header))
 	return nil
+}
+
+// writeLongListHeader writes the RLP header of a list of more than 55 bytes, which one entry's signature exceeds.
+func writeLongListHeader(buffer *bytes.Buffer, contentBytes uint64) {
+	length := bytes.TrimLeft(binary.BigEndian.AppendUint64(nil, contentBytes), "\x00")
+	buffer.WriteByte(0xf7 + byte(len(length)))
+	buffer.Write(length)
 }
 
 // readAt fills data, and reports a file that ends too early as corrupt.

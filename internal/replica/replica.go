@@ -20,8 +20,6 @@ const (
 	DefaultWindowBytes = 32 << 20
 	// maxWindowBlockCount bounds the window of an idle chain.
 	maxWindowBlockCount = 1024
-	// maxStateBlockCount is the number of final blocks, if the window has them, whose account state stays readable.
-	maxStateBlockCount = 32
 	// maxWaitingCertificateCount bounds the certificates whose entries have not been applied.
 	maxWaitingCertificateCount = 256
 )
@@ -203,7 +201,7 @@ func (r *Replica) finalize(seal *chain.Entry, update *Update) {
 	}
 	r.window = slices.Clone(window)
 	r.index.expire(r.window[0].Number(), seal.Block)
-	oldest := r.window[max(0, len(r.window)-maxStateBlockCount)].Entries[0].Sequence - 1
+	oldest := r.window[max(0, len(r.window)-chainview.MaxStateBlockCount)].Entries[0].Sequence - 1
 	r.chain.Release(slices.Min(append([]uint64{oldest}, r.pins...)))
 }
 

@@ -1,0 +1,64 @@
+# Code review
+
+A model that wrote none of the code reviewed commit 317feb5. It read the storage, transport, state machines, process shells,
+JSON-RPC server, reader API, most of the wallet API, and the SDK. It did not read `bench`, `checker`, `devnet`, `provision`, `monitoring`,
+`commitment` or the ledger's tables. It opened the source of gobwas/ws, fasthttp's body stream, renameio and go-ethereum's
+`SendRawTransactionSync`, and a draft of EIP-7966 that predates error 6. It checked the system calls and `crypto/tls` from its own knowledge.
+
+## Replaced fault tests
+
+| Change | Was the old test wrong? | Was the new one as strict as the promises? |
+| --- | --- | --- |
+| Linearizability demands the newest batch | Yes: nothing is promised about an `open`. | Yes, and its excuse is narrower than before. |
+| The 30 s bound looks for a seal | Yes, in both directions. | Yes. The seal must now also have reached a disk. |
+| A void report gets two turns | Yes: the end of a run is an arbitrary instant. | **No.** Two turns are 8 s, and neither version checked a report during the run. |
+| A void report only at the preconfirming gateway | Yes: a gateway that never had the batch does not know the hash. | **No.** Its list of voided payments was empty in all 8 seeds. |
+| `TestNodesHaveNoDataRace` with one broker | Yes: promise 5 permits refusals on saturated cores. | **No.** One broker runs no code between brokers. Three pass on two cores (one run). |
+| "The same voids on every node" | Only until 9592d48 made a new chain wait for its producers. The old version was never committed. | **No.** A false void on every node passed. "No voids" passed 3 of 3 runs. |
+| A lost disk recovers only with a voter's write that covers its acks | Yes: a write from before the recovery cannot make it durable. | Yes. |
+
+All four were made stricter (1b89ca9, e862f72). The void scenario selected payments that the survivor had not stored, but the survivor
+fetches them once its links heal. With `replica.addVoids` disabled, all void scenarios passed; now one fails. A node must also report the
+void of its own preconfirmation within 5 s of showing the mark. In 10,000 seeds the slowest took 0.85 s, and none used the wait at the end.
+
+## Findings that were fixed
+
+| Finding | Evidence | Fix |
+| --- | --- | --- |
+| A gateway could have any payment rejected, even a final one, through `RejectIf`. | All 7 simulated nodes showed a final payment as `rejected`. | 602452c |
+| One gateway could stop all preconfirmations with unsigned append refusals. | 3 of 306 calls were preconfirmed. | cd612a9 |
+| Unread small responses counted against no server-wide budget. | 8 connections held 1,315 MiB, and 26 MiB after the fix. | 11ca901 |
+| A message could precede a link's hello. | 24 of 200 connections failed under a busy sender. | fe925d4 |
+| An RPC handler recovered a panic of the event loop, which then stayed locked. | Reading | 6d64840 |
+| Under a flood, a newly funded sender got a definite "insufficient funds". | Reading | aae175a |
+| Replays could stop a broker's pruning, end its recovery, and renew a dead producer's heartbeat. | Reading | 7c825ad |
+| A gateway's fetches and unsigned lists were not bounded. | Reading | c80972d |
+| Keys were renamed into place with no sync of their directory. | renameio's source | 16dbce4 |
+| The SDK could never repeat a rejected transfer: the same nonce gave the same banned hash. | Test | 02c806b |
+| The SDK signed for any chain ID that a gateway named. The till example delivered twice after a void. | Reading | 02c806b |
+| The backup of a replaced producer silently lacked the blocks that it had not copied yet. | Test | 48bb384 |
+| Recovery deleted an active block file of a newer format. | Test | 8787909 |
+
+The gateway findings share a cause: `linkauth` was judged by message type, and the simulator's gateways fail but never lie. An unsigned
+field inside a permitted message was enough.
+
+No fault was found in the entry store's order of writes and syncs, in the raw socket calls, in the payment decoder or in the proof verifier.
+Only the benchmark's fsync floor imports Pebble, for its `vfs`.
+
+## Open
+
+- A solo producer that diverged before its `open` can seal a provisional block with another payment at a preconfirmed slot, and no mark
+  that covers it (13 of 3,000 seeds, such as 186). The preconfirmation stands, and that block is abandoned when a peer returns. Until then it
+  is neither honored nor void, which can take longer than 5 s.
+- A corrupt record header in the active block file drops that producer's later blocks of the file, up to 1,023, at its next start. Its peers
+  supply them again. Searching for the next header is unsafe, because records have no salt and a memo can imitate one.
+- A certificate slot is overwritten in place, so a power loss can lose that producer's earlier certificate of the block.
+- A backup copies block files without checking their checksums.
+- Certificates and the gateway allow-list are checked only at a handshake.
+
+## Style
+
+`deadcode -test` finds nothing. The largest pairs of `duplicates` are generated code, test tables, imports and constant blocks. Reading found more: waking
+all waiters by closing a channel is written five times, and `archive/cache.go` and `readerapi/bytecache.go` are the same byte-bounded LRU.
+Both remain. A search for non-standard vocabulary and diary comments found none. Fuzz tests were added for certificate slots, the hello and a
+gateway's messages.

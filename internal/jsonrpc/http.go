@@ -3,6 +3,7 @@ package jsonrpc
 import (
 	"bufio"
 	"bytes"
+	"errors"
 	"io"
 	"sync"
 
@@ -94,19 +95,31 @@ func (s *session) servePost(request *fasthttp.RequestCtx) {
 	s.httpDone.Wait()
 	request.SetContentType("application/json")
 	if length := exchange.measureResponse(); length > writeBufferBytes {
-		request.SetBodyStream(streamResponse(exchange), length)
+		request.SetBodyStream(responseStream{exchange, length}, length)
 		return
 	}
 	_ = writeBuffered(request, exchange.writeResponse) // It appends to memory.
 	exchange.release()
 }
 
-// streamResponse avoids a copy of a large response. The HTTP server closes the reader in every case.
-func streamResponse(exchange *exchange) io.ReadCloser {
-	reader, writer := io.Pipe()
-	go func() {
-		defer exchange.release()
-		writer.CloseWithError(writeBuffered(writer, exchange.writeResponse))
-	}()
-	return reader
+// responseStream writes a large response without a copy of it. The HTTP server closes it in every case.
+type responseStream struct {
+	exchange *exchange
+	length   int
+}
+
+var _ fasthttp.BodyWriterTo = responseStream{}
+
+// SupportsBodyWriteTo makes the HTTP server call WriteTo. It would otherwise copy and write 4 KiB at a time.
+func (responseStream) SupportsBodyWriteTo() bool { return true }
+
+func (s responseStream) WriteTo(destination io.Writer) (int64, error) {
+	return int64(s.length), writeBuffered(destination, s.exchange.writeResponse)
+}
+
+func (responseStream) Read([]byte) (int, error) { return 0, errors.ErrUnsupported }
+
+func (s responseStream) Close() error {
+	s.exchange.release()
+	return nil
 }

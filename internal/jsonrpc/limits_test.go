@@ -87,6 +87,8 @@ func TestByteBudgets(t *testing.T) {
 	payment := <-server.payments
 	requireError(t, gjson.Parse(server.post(t, "/", padded)), CodeUnavailable, "max_buffered_request_bytes")
 	payment.Finish(nil, nil)
+	// The payment's response counts until it is written.
+	require.NoError(t, waitUntilUnused(t.Context(), server.responseBytes))
 
 	large := buildRequest("1", "large", "")
 	responses := gjson.Parse(server.post(t, "/", "["+large+","+large+"]")).Array()

@@ -536,3 +536,27 @@ func TestGatewayCutFromLeaderResendsThroughAPeer(t *testing.T) {
 		t.Errorf("the slowest call took %s, expected at most 400 ms", slowest)
 	}
 }
+
+// The burst is still in the leader's queue, or on its way to the peers, at the seal and at the loss of the leader.
+func TestBurstAtTheEndOfABlock(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(24) {
+		s := newScenario(t, seed, func(parameters *settings) {
+			parameters.maxSealGap, parameters.turnLength = singleLossSealGap, 1+seed%2*3
+		})
+		leader := s.findLeader()
+		s.advanceToSeal(-time.Duration(1+seed%4*6) * millisecond)
+		burst := s.submitLargeBurst(s.drawNode(s.gateways), 4)
+		for range 500 {
+			burst = append(burst, s.newTransfer(drawElement(s.random, s.clients.wallets...), 0))
+		}
+		s.submit(s.drawNode(s.gateways), chainview.GoalConfirmed, 5*time.Second, burst[4:]...)
+		s.advance(time.Duration(seed) * millisecond)
+		heal := []func(*node) func(){(*node).stop, (*node).pause, s.isolate}[seed%3](leader)
+		s.advance(2 * time.Second)
+		heal()
+		if s.end(); slices.ContainsFunc(burst, func(p *payment) bool { return !p.isFinal() }) {
+			t.Errorf("seed %d: a payment of the burst is not final", seed)
+		}
+	}
+}

@@ -2,7 +2,6 @@ package faults
 
 import (
 	"bytes"
-	"context"
 	"fmt"
 	"os"
 	"os/exec"
@@ -17,7 +16,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zamora-pay/zanzibar/internal/bench"
-	"github.com/zamora-pay/zanzibar/internal/bench/report"
 	"github.com/zamora-pay/zanzibar/internal/checker"
 	"github.com/zamora-pay/zanzibar/internal/devnet"
 	"github.com/zamora-pay/zanzibar/internal/devnet/devnettest"
@@ -42,37 +40,11 @@ func TestKernelPacketLoss(t *testing.T) {
 	if isSmallMachine {
 		workload.Rate, workload.ProofRate = workload.Rate/smallMachineDivisor, workload.ProofRate/smallMachineDivisor
 	}
-	// The script only times the phases, because the helpers must run on the test's goroutine.
-	sessions, finished := make(chan *bench.Session), make(chan struct{})
-	var log bytes.Buffer
-	var history *checker.History
-	var runErr error
-	go func() {
-		defer close(sessions)
-		history, runErr = bench.Run(t.Context(), cluster, *workload, bench.Options{Log: &log, Script: func(ctx context.Context, session *bench.Session) error {
-			sessions <- session
-			select {
-			case <-finished:
-			case <-ctx.Done():
-			}
-			return nil
-		}})
-	}()
-	session := <-sessions
-	if session != nil {
+	runScript(t, cluster, workload, func(session *bench.Session) {
 		for _, percent := range []int{1, 5, 30, 0} {
 			runLossPhase(t, session, hosts, percent)
 		}
-		close(finished)
-		<-sessions
-	}
-	require.NoError(t, runErr, log.String())
-	summary := report.Build(history)
-	require.NoError(t, summary.WriteText(&log))
-	t.Log("\n" + log.String())
-	require.NoError(t, summary.Judge())
-	assert.Zero(t, summary.StrandedCount, "a healthy cluster must take every resent payment")
-	assert.Zero(t, summary.VoidedCount, "no producer failed")
+	})
 }
 
 func runLossPhase(t *testing.T, session *bench.Session, hosts []host, percent int) {

@@ -13,6 +13,10 @@ const (
 	// logNiceness gives the producers the cores first, as machines of their own would. Otherwise a busy log
 	// could delay a seal on a small machine. A devnet that already runs at a lower priority is left as it is.
 	logNiceness = 5
+	// fewCoreLogNiceness replaces it below fewCoreCount cores. A garbage collection in a producer waits for its signature
+	// workers, which run at niceness 10. Dozens of runnable threads above that priority made such a pause last 200 ms.
+	fewCoreLogNiceness = 10
+	fewCoreCount       = 8
 	// timeSlice bounds how long a woken thread waits behind a busy one, such as a garbage collector's.
 	// Linux honors it from 6.12 on.
 	timeSlice = 300 * time.Microsecond
@@ -69,6 +73,9 @@ func setThreadScheduling(role wire.Role) {
 	}
 	if attributes.Runtime = uint64(timeSlice); role != wire.RoleProducer {
 		attributes.Nice = max(attributes.Nice, logNiceness)
+		if runtime.NumCPU() < fewCoreCount {
+			attributes.Nice = max(attributes.Nice, fewCoreLogNiceness)
+		}
 	}
 	_ = unix.SchedSetAttr(0, attributes, 0)
 }

@@ -115,7 +115,7 @@ func startNode(t *testing.T, h host, executable, directory string) {
 	arguments := h.wrapCommand(executable, role, "--config", filepath.Join(directory, "cluster", "nodes", h.name, "node.toml"))
 	if role != checker.RoleProducer {
 		// As on a devnet, the producers get the cores first.
-		arguments = append([]string{"nice", "-n", "5", "env", "GOMAXPROCS=2"}, arguments...)
+		arguments = append([]string{"nice", "-n", "10", "env", "GOMAXPROCS=2"}, arguments...)
 	}
 	var log bytes.Buffer
 	command := exec.Command(arguments[0], arguments[1:]...)

@@ -42,7 +42,7 @@ func TestProducerReturnsWithADamagedDisk(t *testing.T) {
 	dataDirectory, backupDirectory := cluster.GetNode(victim).DataDirectory, filepath.Join(t.TempDir(), "backup")
 	editData := func(edit func([]byte) []byte) {
 		editFiles(t, filepath.Join(dataDirectory, "entries", "*.segment"), edit)
-		editFiles(t, filepath.Join(dataDirectory, "archive", "blocks", "*.blocks"), edit)
+		editFiles(t, filepath.Join(dataDirectory, "archive", "blocks", "*"), edit)
 	}
 	damages := []func(){
 		func() {
@@ -74,10 +74,9 @@ func TestProducerReturnsWithADamagedDisk(t *testing.T) {
 			}, 20*time.Second, 20*time.Millisecond, "%s must lead", name)
 		}
 		for _, damage := range damages {
-			// The victim's turn is the next one.
-			session.Sleep(t.Context(), time.Second)
+			// The victim's turn is the next one. By then it has archived some blocks.
 			waitForLeader("producer-0")
-			session.Sleep(t.Context(), time.Second)
+			session.Sleep(t.Context(), 2*time.Second)
 			applyFault("kill")
 			damage()
 			applyFault("start")

@@ -37,7 +37,7 @@ type election struct {
 	// voter that also takes this leader for live, and so refuses other candidates.
 	peerAckAt, confirmedAt, leasedAt monotime.Time
 
-	// backoff is added to the timeouts after failed proposals.
+	// backoff is added to the timeouts after failed proposals, and after a short silence of a peer.
 	backoff   time.Duration
 	backoffAt monotime.Time
 }
@@ -157,6 +157,14 @@ func (m *Machine) withdrawProposal(now monotime.Time, leader uint8) {
 		e.backoff, e.backoffAt = min(e.backoff+m.timing.MaxBackoff/3, m.timing.MaxBackoff), now
 	}
 	e.proposal = 0
+}
+
+// backOffAfterSilence records that a peer which passed for dead was only busy. An open is a long step on a loaded
+// producer, so with the same timeouts each takeover would cause the next one.
+func (m *Machine) backOffAfterSilence(now monotime.Time, silence time.Duration) {
+	if e := &m.election; silence < m.timing.MaxStatusDelay {
+		e.backoff, e.backoffAt = min(silence-m.timing.TakeoverTimeout+m.timing.MaxBackoff/3, m.timing.MaxBackoff), now
+	}
 }
 
 // answerProposals joins a handover, or promises the highest proposal if no leader or candidate stands in its way.

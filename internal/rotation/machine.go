@@ -208,6 +208,10 @@ func (m *Machine) HandleFinalized() {
 // ObservePositions records a committed and a final position that a producer has vouched for.
 func (m *Machine) ObservePositions(committed, final chain.Position) {
 	m.committed = chain.MaxPosition(m.committed, committed)
+	// An entry commits only once it is on the disk of its epoch's owner.
+	if !m.recovery.isVoter && chain.GetEpochOwner(committed.Epoch) == m.index && committed.Outranks(m.current.Accepted) {
+		m.recordLostVote()
+	}
 	if final.Block > m.knownFinal.Block {
 		m.knownFinal = final
 	}

@@ -91,12 +91,18 @@ func (m *Machine) HandleStatus(now monotime.Time, sender uint8, status *wire.Pee
 	}
 	m.ObservePositions(status.Committed, status.Final)
 	p.seenPromise, p.seenAck = max(p.seenPromise, status.Promise), chain.MaxPosition(p.seenAck, status.Ack)
+	// A vote was on disk before anybody saw it, so this evidence needs neither a token nor a recent status.
+	if !m.recovery.isVoter && (status.SeenPromise > m.current.Promised || status.SeenAck.Outranks(m.current.Accepted)) {
+		m.recordLostVote()
+	}
 	if !m.admitStatus(now, p, status) {
 		return
 	}
 	wasVoter := p.hasAnswered() && p.status.Voter
 	if !m.isHeard(now, p) {
-		p.heardSince = now
+		if p.heardSince = now; wasVoter {
+			m.backOffAfterSilence(now, now-p.heardAt)
+		}
 	}
 	p.status, p.heardAt = status, now
 	if entry := m.tree.Get(status.Head.Hash); entry != nil && entry.Block > m.tree.Final().Block && status.LeadingEpoch != 0 {

@@ -84,9 +84,6 @@ func (m *Machine) stepRecovery(now monotime.Time) {
 			continue
 		}
 		latest.promised = max(latest.promised, p.status.HighestEpoch, p.status.SeenPromise)
-		if p.status.SeenPromise > m.current.Promised || p.status.SeenAck.Outranks(m.current.Accepted) {
-			m.recordLostVote()
-		}
 		if now-p.heardAt > m.timing.Interval && m.tree.Lacks(p.status.Accepted) {
 			// The peer fell silent before its tip was copied, so its answer counts as lost.
 			continue

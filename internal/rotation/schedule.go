@@ -23,6 +23,8 @@ type schedule struct {
 	isTimed bool
 	// timedBlock is the block that sealedAt belongs to, or math.MaxUint64 after a start.
 	timedBlock uint64
+	// isEstimated is set if sealedAt was extrapolated to seal along its chain.
+	isEstimated bool
 	// isRival is set if seal is another chain's, of a height that was reached already. It cannot postpone the schedule.
 	isRival bool
 	// laterSealAt is the latest time of a seal of any chain that this producer wrote, or that a peer has reported
@@ -36,7 +38,7 @@ type schedule struct {
 func (m *Machine) scheduleFirstSeal(now monotime.Time) {
 	switch s := &m.schedule; {
 	case m.recovery.isNewChain && !s.isTimed:
-		s.sealedAt, s.timedBlock = now, s.seal.Block
+		s.sealedAt, s.timedBlock, s.isEstimated = now, s.seal.Block, true
 	case s.firstSealAt != 0 && now >= s.firstSealAt && s.timedBlock == math.MaxUint64:
 		s.sealedAt = min(s.sealedAt, s.firstSealAt-m.timing.Interval)
 	}
@@ -50,13 +52,20 @@ func (m *Machine) adoptSeal(now monotime.Time, seal *chain.Entry) {
 		return
 	}
 	s.isRival = s.timedBlock != math.MaxUint64 && seal.Block <= s.timedBlock
-	if s.timedBlock == s.seal.Block && m.tree.Contains(seal, s.seal.Position()) {
-		// A seal that arrives long before it was due is off this schedule, and may be as old as the previous one.
-		if dueAt := s.sealedAt + time.Duration(seal.Block-s.timedBlock)*m.timing.Interval; dueAt < now+m.timing.MaxSealLateness {
-			s.sealedAt, s.timedBlock = min(now, dueAt), seal.Block
-		}
+	if s.isEstimated = (s.isTimed || s.isEstimated) && m.continuesSchedule(now, seal); s.isEstimated {
+		s.sealedAt, s.timedBlock = min(now, s.sealedAt+time.Duration(seal.Block-s.timedBlock)*m.timing.Interval), seal.Block
 	}
 	s.seal, s.isTimed = seal, false
+}
+
+// continuesSchedule reports whether seal can be taken for on time. One that follows a solo open, or arrives long
+// before it was due, may be as old as the previous seal: a producer that has just started knows no schedule.
+func (m *Machine) continuesSchedule(now monotime.Time, seal *chain.Entry) bool {
+	s := &m.schedule
+	if !m.tree.Contains(seal, s.seal.Position()) || s.sealedAt+time.Duration(seal.Block-s.timedBlock)*m.timing.Interval >= now+m.timing.MaxSealLateness {
+		return false
+	}
+	return !slices.ContainsFunc(m.tree.GetPath(s.seal.Sequence, seal), func(entry *chain.Entry) bool { return entry.Kind == chain.KindOpen && entry.Solo })
 }
 
 func (s *schedule) recordOwnSeal(now monotime.Time, seal *chain.Entry, timing *Timing) {
@@ -106,9 +115,11 @@ func (m *Machine) observePeerSchedules(now monotime.Time) {
 			(p.status.HeadSeal.Block > s.seal.Block || p.status.HeadSeal.Hash == s.seal.Hash && p.status.HearsReceiver) {
 			s.laterSealAt = max(s.laterSealAt, min(sealedAt, limit))
 		}
-		switch {
-		case p.status.IsSealTimed && p.status.HeadSeal.Hash == s.seal.Hash:
+		switch isSameSeal := p.status.IsSealTimed && p.status.HeadSeal.Hash == s.seal.Hash; {
+		case isSameSeal && p.status.HearsReceiver:
 			m.observeSealTime(sealedAt, limit)
+		case isSameSeal:
+			m.observeUndatedReport(sealedAt)
 		case !p.status.IsSealTimed && !s.isTimed && (s.timedBlock == math.MaxUint64 || p.status.HeadSeal.Block >= s.seal.Block):
 			s.sealedAt = min(s.sealedAt, max(sealedAt, now-m.timing.Interval))
 		}
@@ -121,6 +132,14 @@ func (m *Machine) extrapolateSealTime() monotime.Time {
 	return s.sealedAt + time.Duration(s.seal.Block-min(s.timedBlock, s.seal.Block))*m.timing.Interval + m.timing.MaxScheduleSlip
 }
 
+// observeUndatedReport records a report of unknown delay. Before the first timed seal the limit is only the time
+// of the start, and extrapolating from that would postpone the first seal, so a later report is ignored.
+func (m *Machine) observeUndatedReport(sealedAt monotime.Time) {
+	if limit := m.extrapolateSealTime(); sealedAt <= limit || m.schedule.timedBlock != math.MaxUint64 {
+		m.observeSealTime(sealedAt, limit)
+	}
+}
+
 // observeLogSchedules times the schedule from the log. A heartbeat may have been withheld on its way to the brokers.
 func (m *Machine) observeLogSchedules(evidence *LogEvidence) {
 	s := &m.schedule
@@ -129,7 +148,7 @@ func (m *Machine) observeLogSchedules(evidence *LogEvidence) {
 			continue
 		}
 		if tip := m.tree.Get(heartbeat.Tip.Hash); tip != nil && m.tree.GetLastSeal(tip) == s.seal {
-			m.observeSealTime(evidence.SentAt[producer]-monotime.FromMicroseconds(heartbeat.SealAge), m.extrapolateSealTime())
+			m.observeUndatedReport(evidence.SentAt[producer] - monotime.FromMicroseconds(heartbeat.SealAge))
 		}
 	}
 }

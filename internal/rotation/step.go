@@ -76,8 +76,11 @@ func (m *Machine) Step(now monotime.Time, diskLatency time.Duration, evidence *L
 		m.election.leaderSeenAt = max(m.election.leaderSeenAt, now-m.timing.TakeoverTimeout)
 	}
 	if hasLiveLeader && !isListening && m.isLeaderOverdue(now) && m.hasChain() && !m.isResigned {
-		m.followHead(now, false)
-		return m.openSolo(now, "the leader's seal is overdue")
+		if m.followHead(now, false); m.isLeaderOverdue(now) {
+			return m.openSolo(now, "the leader's seal is overdue")
+		}
+		// A solo chain holds the seal that was due.
+		m.schedule.laterSealAt = m.schedule.sealedAt
 	}
 	if hasLiveLeader || isListening {
 		return Action{}

@@ -17,7 +17,7 @@ type Timing struct {
 	// TakeoverTimeout is the wait for a live leader. Each later producer in order adds TakeoverStagger.
 	TakeoverTimeout time.Duration
 	TakeoverStagger time.Duration
-	// MaxBackoff bounds what failed proposals add to the timeouts. BackoffReset is the time without one that clears it.
+	// MaxBackoff bounds what failed proposals and short silences add to the timeouts. BackoffReset is the time without one that clears it.
 	MaxBackoff   time.Duration
 	BackoffReset time.Duration
 	// SoloTimeout is the wait for a promise before a candidate goes solo.

@@ -28,6 +28,8 @@ type history struct {
 	entries map[common.Hash]*entryRecord
 	// seals lists the seals of all chains by block number.
 	seals map[uint64][]*entryRecord
+	// rewrittenSeals lists the seals that repeat an earlier one byte for byte.
+	rewrittenSeals []*chain.Entry
 	// certified lists the batches that a certificate covers.
 	certified       []*entryRecord
 	lastCertificate *chain.Certificate
@@ -137,7 +139,13 @@ func (c *cluster) observeBrokerMessage(sender *node, message wire.Message) {
 // recordEntry sees each entry first when its author sends it.
 func (c *cluster) recordEntry(entry *chain.Entry) {
 	h := &c.history
-	if h.entries[entry.Hash] != nil {
+	if known := h.entries[entry.Hash]; known != nil {
+		// A producer that lost a seal in a crash may write the same bytes again. Every other copy shares the first one's pointer.
+		if entry.Kind == chain.KindSeal && entry != known.Entry && !slices.Contains(h.rewrittenSeals, entry) {
+			c.trace("%s writes %s again", wire.Producer(entry.Producer), formatEntry(entry))
+			c.checkSealGap()
+			h.sealedAt, h.rewrittenSeals = c.now, append(h.rewrittenSeals, entry)
+		}
 		return
 	}
 	record := &entryRecord{Entry: entry, parent: h.entries[entry.Parent], writtenAt: c.now}

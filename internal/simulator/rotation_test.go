@@ -274,3 +274,22 @@ func TestStaggeredFirstStartNeedsNoSoloEpoch(t *testing.T) {
 		t.Errorf("%d solo epochs began", s.history.soloOpenCount)
 	}
 }
+
+// A witness's first status changes the token, so it is no answer. It still proves the rollback.
+func TestRollbackIsDetectedByOneStatus(t *testing.T) {
+	t.Parallel()
+	s := newScenario(t, 1, nil)
+	leader, second, third := s.listByRole()
+	old := second.disk.diskImage
+	s.advance(200 * millisecond)
+	second.replaceDisk("rolled back", old)
+	startThird := third.stop()
+	heal := s.addLinkFault("cut", linkFault{from: second.toSet(), to: s.producers, lossPercent: 100})
+	second.start()
+	if s.advance(100 * millisecond); !second.disk.decodeState().Marked {
+		t.Errorf("%s heard %s and did not mark its disk", second, leader)
+	}
+	heal()
+	startThird()
+	s.end()
+}

@@ -69,3 +69,42 @@ func TestRivalSealDoesNotPostponeTheSchedule(t *testing.T) {
 		})
 	}
 }
+
+// Long steps of a loaded leader look like pauses. Only the first may cost a takeover.
+func TestLongStepsCauseNoDuel(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(8) {
+		s := newScenario(t, seed, func(parameters *settings) { parameters.turnLength, parameters.paymentPeriod = 1000, 50*millisecond })
+		takeoverCount := 0
+		for range 6 {
+			leader := s.findLeader()
+			resume := leader.pause()
+			s.advance(230 * millisecond)
+			if s.cluster.findLeader() != nil {
+				takeoverCount++
+			}
+			resume()
+			s.advance(200 * millisecond)
+		}
+		if s.end(); takeoverCount > 1 {
+			t.Errorf("seed %d: %d of 6 pauses caused a takeover", seed, takeoverCount)
+		}
+	}
+}
+
+// Both followers pass the deadline. The second has the first one's solo seal by then, and must not open epoch after epoch.
+func TestOverdueLeaderCausesNoElectionLoop(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(12) {
+		s := newScenario(t, seed, func(parameters *settings) {
+			parameters.allowsVoids, parameters.turnLength, parameters.paymentPeriod = true, 1000, 50*millisecond
+		})
+		leader, second, third := s.listByRole()
+		healFirst := s.addLinkFault("delay", linkFault{from: leader.toSet(), to: second.toSet(), isTwoWay: true, delay: 240 * millisecond})
+		healSecond := s.addLinkFault("delay", linkFault{from: leader.toSet(), to: third.toSet(), isTwoWay: true, delay: time.Duration(215+2*seed) * millisecond})
+		s.advance(8 * time.Second)
+		healFirst()
+		healSecond()
+		s.end()
+	}
+}

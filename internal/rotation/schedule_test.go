@@ -1,0 +1,52 @@
+package rotation
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/zamora-pay/zanzibar/internal/chain"
+	"github.com/zamora-pay/zanzibar/internal/entrytree"
+	"github.com/zamora-pay/zanzibar/internal/monotime"
+)
+
+// A seal without a report of its time postpones the next one only if it must have been on schedule.
+func TestUntimedSealPostponesTheSchedule(t *testing.T) {
+	for _, test := range []struct {
+		name string
+		// The parts of adopted arrive one by one, arrivalDelay after the producer's own seal. They follow that seal unless isFork.
+		adopted       string
+		isFork        bool
+		arrivalDelay  time.Duration
+		expectedDelay time.Duration
+	}{
+		{"on schedule", "bs", false, 1100 * time.Millisecond, time.Second},
+		{"two on schedule", "bs bs", false, 2100 * time.Millisecond, 2 * time.Second},
+		{"long before it was due", "bs", false, 600 * time.Millisecond, 0},
+		{"after a solo open", "Os", false, 900 * time.Millisecond, 0},
+		{"one block after a solo open", "Osbs", false, 2100 * time.Millisecond, 0},
+		{"another chain passes the height", "Os bs", true, 900 * time.Millisecond, 0},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			root := &chain.Entry{EntryHeader: chain.EntryHeader{Kind: chain.KindSeal}, Hash: [32]byte{1}}
+			tree := entrytree.NewRooted(root)
+			m := New(monotime.Origin, Options{
+				Genesis: chain.NewDefaultGenesis(), Tree: tree, State: State{Promised: 1}, Random: rand.New(rand.NewPCG(1, 1)), Logger: slog.New(slog.DiscardHandler),
+			})
+			sealedAt, tip := m.GetSealTime(), extendChain(tree, root, 0, "obs")
+			m.HandleOwnEntry(sealedAt, tip)
+			if test.isFork {
+				tip = root
+			}
+			for letters := range strings.FieldsSeq(test.adopted) {
+				tip = extendChain(tree, tip, 1, letters)
+				m.adoptSeal(sealedAt+test.arrivalDelay, tip)
+			}
+			if delay := m.GetSealTime() - sealedAt - time.Second; delay != test.expectedDelay {
+				t.Errorf("the next seal was postponed by %s, expected %s", delay, test.expectedDelay)
+			}
+		})
+	}
+}

@@ -77,9 +77,9 @@ func newGenerator(r *run) *generator {
 	if r.workload.UsesProvisional {
 		path = provisionalPath
 	}
-	g.connections = r.connect(r.sendNodes, path, r.workload.BatchSize, g)
+	g.connections = r.connect(r.sendNodes, path, pipeline.Options{Handler: g, BatchSize: r.workload.BatchSize})
 	if r.workload.BurstCount > 0 {
-		g.connections = append(g.connections, r.connect(r.sendNodes, path, 1, g)...)
+		g.connections = append(g.connections, r.connect(r.sendNodes, path, pipeline.Options{Handler: g, BatchSize: 1})...)
 	}
 	return g
 }

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
 	"math/rand/v2"
@@ -13,6 +14,8 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/bench/pipeline"
 	"github.com/zamora-pay/zanzibar/internal/checker"
 )
+
+const defaultHTTPReadConnectionCount = 128
 
 // readCalls holds the text before and after the hash or address of each kind of read.
 var readCalls = [checker.ReadKindCount][2]string{
@@ -55,7 +58,13 @@ func newReadGenerator(r *run) *readGenerator {
 			g.reads[index].Kind = checker.ReadReceipt
 		}
 	}
-	g.connections = r.connect(slices.Repeat(r.readNodes, r.workload.ReadConnectionCount), "", r.workload.BatchSize, g)
+	nodes, connectionCount := r.readNodes, r.workload.ReadConnectionCount
+	if r.workload.Transport != "http" {
+		nodes = slices.Repeat(nodes, max(1, connectionCount))
+	}
+	g.connections = r.connect(nodes, "", pipeline.Options{
+		Handler: g, BatchSize: r.workload.BatchSize, HTTPPoolSize: cmp.Or(connectionCount, defaultHTTPReadConnectionCount),
+	})
 	return g
 }
 

@@ -130,11 +130,12 @@ func (r *run) recordAuditError(err error) {
 	}
 }
 
-func (r *run) connect(nodes []uint8, path string, batchSize int, handler pipeline.Handler) []pipeline.Connection {
+func (r *run) connect(nodes []uint8, path string, options pipeline.Options) []pipeline.Connection {
 	connections := make([]pipeline.Connection, len(nodes))
 	var dials sync.WaitGroup
 	for index, node := range nodes {
-		options := pipeline.Options{Handler: handler, BatchSize: batchSize, Timeout: r.workload.ConfirmationWait + answerSlack}
+		options := options
+		options.Timeout = r.workload.ConfirmationWait + answerSlack
 		if r.workload.Transport == "http" {
 			options.URL = r.cluster.Nodes[node].RPCURL + path
 			connections[index] = pipeline.NewHTTP(options)

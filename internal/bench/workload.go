@@ -94,7 +94,7 @@ func (w *Workload) RegisterFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&w.ReadFrom, "read-from", "gateways", "nodes that serve reads, readers and merchants")
 	flags.Float64Var(&w.ReadRate, "reads", 0, "status, balance, nonce and receipt reads per second")
 	flags.DurationVar(&w.MeanReadAge, "read-age", 500*time.Millisecond, "mean age of the payment that a read asks about")
-	flags.IntVar(&w.ReadConnectionCount, "read-connections", 1, "WebSockets to each node for the reads")
+	flags.IntVar(&w.ReadConnectionCount, "read-connections", 0, "connections to each node for the reads (default: 1 WebSocket, or up to 128 over HTTP)")
 	flags.IntVar(&w.ReaderCount, "readers", 0, "subscribers of the full sequence stream")
 	flags.IntVar(&w.StallingReaderCount, "stalling-readers", 0, "further subscribers that stop reading for 10 s at a time")
 	flags.StringVar(&w.ReaderProtocol, "reader-protocol", "json", "json or binary")
@@ -134,7 +134,7 @@ func (w *Workload) Validate() error {
 		{"reads", w.ReadRate, 0, 10 * million},
 		{"reads times --duration", w.ReadRate * w.Duration.Seconds(), 0, math.MaxInt32},
 		{"read-age (seconds)", w.MeanReadAge.Seconds(), 0, million},
-		{"read-connections", float64(w.ReadConnectionCount), 1, 10_000},
+		{"read-connections", float64(w.ReadConnectionCount), 0, 10_000},
 		{"readers", float64(w.ReaderCount), 0, million},
 		{"stalling-readers", float64(w.StallingReaderCount), 0, million},
 		{"merchants", float64(w.MerchantCount), 0, million},

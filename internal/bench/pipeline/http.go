@@ -4,13 +4,17 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/valyala/fasthttp"
 	"github.com/valyala/fastjson"
 )
 
-// maxHTTPConnections bounds the requests in flight to one server.
-const maxHTTPConnections = 1024
+const (
+	// maxHTTPConnections bounds the requests in flight to one server.
+	maxHTTPConnections = 1024
+	maxQueuedRequests  = 1 << 14
+)
 
 var parserPool fastjson.ParserPool
 
@@ -18,19 +22,47 @@ type httpConnection struct {
 	Options
 	client   *fasthttp.Client
 	requests sync.WaitGroup
+	// queue feeds the goroutines of a pool. It is nil if each request has its own.
+	queue    chan []uint32
+	isClosed atomic.Bool
 }
 
 // NewHTTP returns a Connection that makes one request per batch, on kept-alive connections.
 // Its Close waits for the requests in flight.
 func NewHTTP(options Options) Connection {
-	return &httpConnection{Options: options, client: &fasthttp.Client{
-		MaxConnsPerHost: maxHTTPConnections, MaxIdemponentCallAttempts: 1, NoDefaultUserAgentHeader: true,
+	c := &httpConnection{Options: options, client: &fasthttp.Client{
+		MaxConnsPerHost: max(maxHTTPConnections, options.HTTPPoolSize), MaxIdemponentCallAttempts: 1, NoDefaultUserAgentHeader: true,
 	}}
+	if options.HTTPPoolSize > 0 {
+		c.queue = make(chan []uint32, maxQueuedRequests)
+	}
+	for range options.HTTPPoolSize {
+		c.requests.Go(c.postQueued)
+	}
+	return c
 }
 
 func (c *httpConnection) Send(ids []uint32) {
 	for batch := range slices.Chunk(slices.Clone(ids), c.BatchSize) {
-		c.requests.Go(func() { c.post(batch) })
+		if c.queue == nil {
+			c.requests.Go(func() { c.post(batch) })
+			continue
+		}
+		select {
+		case c.queue <- batch:
+		default:
+			c.failCalls(batch, false)
+		}
+	}
+}
+
+func (c *httpConnection) postQueued() {
+	for batch := range c.queue {
+		if c.isClosed.Load() {
+			c.failCalls(batch, false)
+		} else {
+			c.post(batch)
+		}
 	}
 }
 
@@ -60,6 +92,9 @@ func (c *httpConnection) post(ids []uint32) {
 }
 
 func (c *httpConnection) Close() {
+	if !c.isClosed.Swap(true) && c.queue != nil {
+		close(c.queue)
+	}
 	c.requests.Wait()
 	c.client.CloseIdleConnections()
 }

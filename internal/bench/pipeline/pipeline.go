@@ -29,6 +29,9 @@ type Options struct {
 	BatchSize int
 	// Timeout bounds the wait for each response.
 	Timeout time.Duration
+	// HTTPPoolSize, if set, bounds the HTTP connections, and makes further requests wait for one. Otherwise
+	// every request in flight gets its own, and a short delay causes a storm of new connections.
+	HTTPPoolSize int
 }
 
 // Connection is a link to one server. It reconnects by itself.

@@ -65,6 +65,7 @@ A WebSocket was expected to be cheaper than HTTP for one call at a time. It cost
 The likely cause is the handoff to the writer goroutine, which wakes an idle thread, where HTTP answers on
 the goroutine that read the request. A payment is answered from the node's event loop, which must not
 write to a client's socket, so it needs that handoff in any design. It is amortized once calls overlap.
+That was wrong: a write that never waits is safe there. See [reader-scale.md](reader-scale.md), which also replaces the goroutine per read.
 
 ## Blocks
 

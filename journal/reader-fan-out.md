@@ -35,7 +35,7 @@ the chosen design; the ranges give the best and worst runs.
 | | encoded for each reader | 10.1 to 10.7 | 12 to 18 ms | 1.0 to 1.3 s |
 
 Without the pause, 12 gateways would need more than 70 cores for 2,000 readers. It costs full-stream readers
-about 6 ms at the median, and merchants nothing.
+about 6 ms at the median, and merchants nothing. The pause has since doubled: see [reader-scale.md](reader-scale.md).
 
 All 400 readers on one gateway, one run each: 22.1 s with a budget of 1 GiB/s (3.4 cores, live p99 8.3 ms), and
 11.8 s with 2 GB/s (5.4 cores, 5.2 ms). The default is the second. On real machines the link is the limit, so the

@@ -21,3 +21,107 @@ so only its CPU figures are comparable. Latencies are p50 / p99 / p99.9 in ms. U
 
 Writes and wake-ups dominate, not bytes or JSON. The binary stream therefore costs the same as JSON here: 5.8 against 5.7 gateway cores,
 and 7.0 in the generator for both. Its gain is on a real link.
+
+## Each load alone, and together
+
+Idle. "Before" is `de3c3e5` with its own generator. "After" has the staged reads, the inline writes and the generator's shared decoding.
+R is `--readers 2000`, Q is `--reads 100000`, M is `--merchants 1000 --merchant-addresses 100`, and S is M with `--merchant-subscriptions 100`.
+
+| Load | Variant | Preconfirmation | Generator's lag, p99 | Gateway cores | Other |
+| --- | --- | --- | --- | --- | --- |
+| none | before | 3.6 / 7.2 / 11.7 | 0.7 | 3.6 | |
+| | after | 3.2 / 6.2 / 9.4 | 0.6 | 3.6 | |
+| Q | before | 4.2 / 7.7 / 10.8 | 1.2 | 10.5 | Producers 4.2 cores |
+| | after, probes not paced | 3.6 / 6.4 / 7.9 | 0.9 | 6.7 | Producers 3.9, reads 1.7 / 5.2 |
+| | after, 300 probes/s | 3.5 / 6.7 / 9.1 | 0.8 | 6.2 | Producers 3.4, reads 2.2 / 7.1 |
+| S | before | 3.7 / 8.8 / 15.7 | 2.3 | 5.1 | |
+| | after | 3.4 / 7.3 / 15.8 | 0.9 | 3.9 | |
+| R | before, pause of 60 µs per reader | 4.7 / 15.2 / 56 | 4.8 | 6.7 | Seal at the reader 5.5 / 38 |
+| | after, 60 µs | 4.5 / 18.4 / 68 | 8.5 | 5.7 | 5.9 / 17 |
+| | after, 150 µs | 4.1 / 25.3 / 77 | 9.9 | 4.6 | 10 / 30 |
+| Q, R, M | before | 7.4 / 37.8 / 68 | 11.6 | 11.3 | Generator 7.0 cores |
+| | after, 60 µs | 5.1 / 19.1 / 91 | 5.9 | 8.5 | Generator 7.5, seal 6.2 / 19 |
+| | after, 150 µs | 4.1 / 22.0 / 66 | 8.0 | 7.5 | Generator 5.9, seal 10 / 29 |
+| | after, 300 µs | 3.7 / 34.8 / 97 | 24.6 | 7.2 | Generator 4.9, seal 17 / 56 |
+
+The medians follow the number of writes. The tails of the runs with R are the generator's own: see below. The pause is now 120 µs, which is
+20 ms at 167 readers: between the two best rows, as a longer one only delays readers. Pacing the probes costs a read 0.5 ms at the median
+and removes all of the leader's extra load, which would otherwise grow with the number of gateways.
+
+## Changes in the node
+
+| Change | Why | Gain by itself |
+| --- | --- | --- |
+| Reads run in stages: on the reading goroutine, then as a group behind one probe, and alone only for I/O or a long wait. A barrier counts from the call's arrival, so a receipt poll needs one probe, not two. | A goroutine, its stack growth and a timer cost more than the read. | Q above: 6.9 cores over the idle load became 3.1. Not separated from the inline writes. |
+| A feed writes to its readers in a loop on at most half of the threads, without waiting. | Go polls the network only when a thread has no goroutine, so 167 woken writers held up every message of a payment. | R above: 6.7 to 5.7 cores. |
+| A connection's subscriptions share a heartbeat shard. | 100 subscriptions got 12 writes per period. | S above: 5.1 to 3.9 cores, with the inline writes. |
+| A payment's response is written inside the step while at most 8 payments wait. | It saves a wake-up. | 50 to 27 µs per call below. On the shared devnet, three alternating runs gave a p50 of 3.6, 3.1 and 7.2 against 10.1, 2.9 and 5.5 without: not resolved. |
+| A large HTTP response is written directly. | It went through a pipe, and a system call per 4 KiB. | 13 to 8 µs per payment in batches of 100. |
+| The descriptor table is grown at the start. | A loop of `dup` in a process with two threads stalled for 20 to 36 ms at 256, 512, 1,024, 2,048 and 4,096. | Not measured on a node. |
+
+CPU per call of the wallet API and a minimal client in one process, in µs, with a backend that answers at once. Shared, 2 threads, three
+alternating runs. The harness was `BenchmarkCall` of `internal/jsonrpc` with the real handlers.
+
+| | WebSocket, one call | WebSocket, 100 in flight | HTTP, one call | HTTP, batch of 100 |
+| --- | --- | --- | --- | --- |
+| `eth_getBalance`, before | 45 to 60 | 12.9 to 13.4 | 25 to 27 | 6.7 to 7.6 |
+| after | 23 to 24 | 3.0 to 3.8 | 25 to 28 | 2.6 to 3.1 |
+| `zanzibar_getTransactionStatus`, before | 46 to 58 | 13.4 to 14.7 | 25 to 27 | 7.6 to 8.3 |
+| after | 22 to 23 | 3.2 to 3.5 | 25 to 28 | 2.3 to 2.8 |
+| `eth_sendRawTransactionSync`, before | 48 to 54 | 10.4 to 11.0 | 31 to 32 | 12.5 to 13.4 |
+| after | 26 to 28 | 10.5 to 11.3 | 31 to 33 | 7.3 to 9.0 |
+
+A single call now costs about one loopback exchange. Pipelined payments did not gain: their profile is flat, over the hash, the receipt, the
+copies and the JSON. A hand-written parser for plain requests was not built: gjson takes 24% of the profile of the batched cases, which is
+under 1 µs beside the 49 µs of a sender's recovery.
+
+### A flood of pending reads
+
+64 HTTP connections sent batches of 1,000 `eth_getBalance` in a closed loop to a gateway that also took 250 payments/s. Shared, two
+alternating runs of 6 s. Without a flood, the payments' p99 was 6 to 17 ms.
+
+| Tag | | Payment p99 | Reads per second |
+| --- | --- | --- | --- |
+| `latest` | before | 11, 21 | 595,000, 458,000 |
+| | after | 26, 15 | 636,000, 753,000 |
+| `pending` | before | 303, 182 | 95,000, 100,000 |
+| | after | 25, 22 | 644,000, 749,000 |
+
+The turns of [json-rpc-server.md](json-rpc-server.md) paced only the start of a read. Each answer to a probe then woke up to 50,000 goroutines.
+A group now waits once, and takes turns again afterwards.
+
+## Unknown hashes and old receipts
+
+A hash that is not in the window went to a producer, which serves about 2,000 hits or 5,000 misses a second. Polls of unknown hashes filled that
+queue, and reads of payments older than the window could not exceed it however many gateways there were.
+
+| Option | Verdict |
+| --- | --- |
+| Batched lookups | Not built. A miss takes 40 µs in the producer's index, so 40,000/s need 1.6 cores there, and a larger flood starves the rest again. |
+| A cache of absent hashes | Not built. It helps only with repeated hashes. |
+| A larger window | Not built. Its entries are full of pointers, which every collection scans. |
+| A cache without pointers, a Bloom filter, and turns by connection (`internal/lookupguard`) | Chosen. The filter answers misses only while it covers the whole chain. After that, and after a restart, the turns protect other clients. |
+
+Shared. Four WebSockets polled 40,000 random hashes a second on one gateway, while 1,000 receipts from beyond its window were read over HTTP at 200/s.
+
+| | Old receipts refused | Their p50 / p99 | Polls refused |
+| --- | --- | --- | --- |
+| before | 571 | 199 / 345 | 79% |
+| after | 0 | 0.6 / 1.4 | 0 |
+| after, on a gateway restarted at height 71: the turns alone | 0 | 8.2 / 16.5 | 83% |
+
+`--reads 100000 --read-age 30s` for 60 s, shared: 160,873 of 6 million reads were refused before, and none after.
+
+## The generator
+
+| Finding | Change | Result |
+| --- | --- | --- |
+| Every reader parsed JSON in buffers of its own, under a semaphore. | Shared read buffers, and one decoding per distinct event. | Shared, Q, R and M: a seal reached the readers after 459 / 1,133 ms before, and 7 / 22 ms after. The CPU stayed at 7 to 8 cores, of which 4.3 are system calls. |
+| A collection took 87 ms and stopped the sends. `GOGC=400` did not help. | Readers keep references to batches, not 48 KB of digests each. An untouched ballast postpones collections. | Shared: the lag's p99.9 fell from 58 to 12 ms with the first change. |
+| 100,000 single HTTP reads/s opened thousands of connections in the first second, and 3% failed. | A pool of 128 goroutines and connections per node. | No failed read. Waiting inside fasthttp's pool instead piled up 3.4 GiB of goroutines. All three runs were on a saturated machine. |
+
+## Unsent responses
+
+A review found that results of up to 16 KiB counted against no shared budget: 8 WebSockets that sent `[1,1,…]` and never read held 1.3 GiB. Every
+queued response is now charged with the request that it retains. Past the budget, a connection with a backlog is not read, which costs an honest
+client nothing that closing it would. A payment's result is charged but never refused, because -32005 would say that it was not taken.

@@ -40,6 +40,8 @@ payments/s for 42 s. `producer-0` and three gateways are cut off from 2 s to 14 
 | Batches resubmitted at the restart | 4,992; 3,879; 5,310 | 0; 0; 0 |
 
 The gateways survived in this scenario and resubmitted the payments themselves, so promise 4 held in all six runs: the figures show the backlog, not a
-violation. The changes were measured only together. The 20-machine run has not been repeated here.
+violation. The changes were measured only together.
 
 A producer resubmits at most about 50,000 payments/s. A backlog above 1.5 million that no gateway holds therefore takes more than 30 s.
+
+A later run on those machines, at 50,000/s, recovered after each fault and rejected no payment for its nonce.

@@ -32,9 +32,12 @@ type stream struct {
 	gapTarget    chain.Position
 	gapSince     monotime.Time
 	attemptCount int
-	extraDelay   time.Duration
-	fetcher      entrytree.Fetcher
-	catchUp      entrytree.CatchUp
+	// failedRoundCount is the number of times that every source was asked in vain. Each moves on to another missing
+	// position: a committed entry may exist only on stopped nodes, while a solo leader has blocks to show.
+	failedRoundCount int
+	extraDelay       time.Duration
+	fetcher          entrytree.Fetcher
+	catchUp          entrytree.CatchUp
 }
 
 // findBroker returns the healthy broker that comes skipCount healthy brokers after the preferred one.
@@ -100,9 +103,9 @@ func (m *Machine) selectSource(now monotime.Time) {
 func (m *Machine) fillGap(now monotime.Time) monotime.Time {
 	s, tree := &m.stream, m.replica.Tree()
 	s.catchUp.Step(now, tree, m.replica.KnownFinal().Block)
-	target, isMissing := m.replica.GetMissing()
+	target, isMissing := m.replica.GetMissing(s.failedRoundCount)
 	if !isMissing {
-		s.gapTarget = chain.Position{}
+		s.gapTarget, s.failedRoundCount = chain.Position{}, 0
 		return now + m.genesis.Interval()
 	}
 	if !tree.Lacks(s.gapTarget) {
@@ -120,6 +123,10 @@ func (m *Machine) fillGap(now monotime.Time) monotime.Time {
 			sources = append(sources, broker)
 		}
 		if sources = append(sources, m.listProducers(now)...); len(sources) > 0 {
+			if s.attemptCount > 0 && s.attemptCount%len(sources) == 0 {
+				s.failedRoundCount++
+				target, _ = m.replica.GetMissing(s.failedRoundCount)
+			}
 			timeout := m.genesis.Scale(fetchTimeout) << min(s.attemptCount/len(sources), 3)
 			m.environment.Send(getClientAddress(sources[s.attemptCount%len(sources)]), s.fetcher.NewRequest(now, timeout+s.extraDelay, tree, target, m.replica.View().Head()))
 			s.attemptCount++

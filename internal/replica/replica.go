@@ -111,13 +111,18 @@ func (r *Replica) AddCertificate(certificate *chain.Certificate) {
 }
 
 // GetMissing returns a position that the view should contain and that the tree lacks, if there is one.
-func (r *Replica) GetMissing() (chain.Position, bool) {
+// Consecutive values of selector cycle through all of them.
+func (r *Replica) GetMissing(selector int) (chain.Position, bool) {
+	missing := make([]chain.Position, 0, 3)
 	for _, position := range [...]chain.Position{r.knownFinal, r.committed, r.sealed} {
 		if r.tree.Lacks(position) {
-			return position, true
+			missing = append(missing, position)
 		}
 	}
-	return chain.Position{}, false
+	if len(missing) == 0 {
+		return chain.Position{}, false
+	}
+	return missing[selector%len(missing)], true
 }
 
 // Advance applies what the observed positions and the tree permit. finalSeal, if not nil, is a seal of the

@@ -98,12 +98,28 @@ func (s *Store) backfill(ctx context.Context) error {
 		}
 		writer := s.blocks.NewWriter()
 		err := errors.Join(s.fillGap(ctx, writer, gap), writer.Finish(ctx))
-		if errors.Is(err, chainview.ErrPruned) {
+		if next = gap.Last + 1; errors.Is(err, chainview.ErrPruned) {
 			err = s.adoptPeerFloor(ctx, gap)
+		} else if err != nil {
+			next = s.findNextPeerFloor(ctx, gap)
 		}
-		failures, next = errors.Join(failures, err), gap.Last+1
+		failures = errors.Join(failures, err)
 	}
 	return failures
+}
+
+// findNextPeerFloor returns the lowest floor of a peer that is above gap.First, or at most gap.Last+1. One peer
+// may retain the end of a gap whose start it has pruned, while the other is down or has an empty disk too.
+func (s *Store) findNextPeerFloor(ctx context.Context, gap history.Range) uint64 {
+	// A peer that does not answer has no floor to offer.
+	statuses, _ := askAll(ctx, s.options.Remote, statusMethod, &query{}, func(*status) bool { return false })
+	floor := gap.Last + 1
+	for _, peer := range statuses {
+		if peer != nil && peer.Floor > gap.First {
+			floor = min(floor, peer.Floor)
+		}
+	}
+	return floor
 }
 
 // adoptPeerFloor gives up the part of gap that every peer has pruned.

@@ -230,6 +230,22 @@ func TestCorruptFilesAreRepairedFromPeers(t *testing.T) {
 	}
 }
 
+func TestTwoEmptyProducersCopyWhatTheSurvivorRetains(t *testing.T) {
+	t.Parallel()
+	final := newTestChain(t, 30)
+	survivor := final.startProducer(t, Options{RetentionBlocks: 10}).advance(30)
+	// The other replacement neither holds block 1 nor calls it pruned.
+	other := final.startProducer(t, Options{})
+	other.finalHeight.Store(29)
+	other.advance(30)
+	producer := final.startProducer(t, Options{})
+	producer.finalHeight.Store(29)
+	producer.advance(30).takeSnapshot().stop()
+
+	producer = final.startProducer(t, Options{Directory: producer.options.Directory, Remote: final.newClient(survivor.endpoint, other.endpoint)})
+	waitUntil(t, func() bool { return producer.blocks.GetCoverage().Covers(21, 30) })
+}
+
 func TestPermanentGapHidesNoStoredBlock(t *testing.T) {
 	t.Parallel()
 	final := newTestChain(t, 30)

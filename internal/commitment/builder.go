@@ -35,6 +35,9 @@ func (b *Builder) Add(batch *chain.Entry, changes []ledger.Change) {
 	b.state.addEntry(batch, changes)
 }
 
+// GetBacklogCount returns 0, because Add does all the work.
+func (*Builder) GetBacklogCount() int { return 0 }
+
 // Finish returns the roots of the block. Reset must precede the next Add.
 func (b *Builder) Finish() chain.Roots {
 	return chain.Roots{Transactions: b.transactions.finish(), Receipts: b.receipts.finish(), State: b.state.finish()}

@@ -43,6 +43,18 @@ func (p *Pipeline) Add(batch *chain.Entry, changes []ledger.Change) {
 	}
 }
 
+// GetBacklogCount returns the number of payments that the slowest stage has not begun.
+func (p *Pipeline) GetBacklogCount() (paymentCount int) {
+	for _, stage := range p.stages {
+		stage.mu.Lock()
+		if backlog := stage.mu.backlog; len(backlog) > 0 {
+			paymentCount = max(paymentCount, int(backlog[len(backlog)-1].batch.Count-backlog[0].batch.FirstIndex))
+		}
+		stage.mu.Unlock()
+	}
+	return paymentCount
+}
+
 // Finish waits for the backlog and returns the roots of the block. Reset must precede the next Add.
 func (p *Pipeline) Finish() chain.Roots {
 	for _, stage := range p.stages {

@@ -131,6 +131,10 @@ func (m *Machine) Submit(now monotime.Time, submission *chainview.Submission) {
 		m.complete(submission, chainview.PaymentRecord{}, fmt.Errorf("%w: too many payments are in flight at this node", chainview.ErrUnavailable))
 		return
 	}
+	if p == nil && m.isUpstreamOverloaded(now) && !m.isSequenced(submission.Payment.Hash) {
+		m.complete(submission, chainview.PaymentRecord{}, errOverloaded)
+		return
+	}
 	if p == nil {
 		p = &payment{Payment: submission.Payment, stage: stageDone}
 		m.track(now, p, stageQueued)
@@ -144,6 +148,11 @@ func (m *Machine) Submit(now monotime.Time, submission *chainview.Submission) {
 		// The call must not wait behind the lookups of the other abandoned payments.
 		t.lookups = append(t.lookups, p)
 	}
+}
+
+func (m *Machine) isSequenced(hash common.Hash) bool {
+	_, isFound := m.replica.FindSlot(hash)
+	return isFound
 }
 
 // track adds a new payment, at stage first unless the view holds it.

@@ -26,7 +26,8 @@ type producerLink struct {
 	probedAt, heardAt monotime.Time
 	incarnation       uint64
 	// leader is the leader that the producer last named, or wire.NoProducer.
-	leader uint8
+	leader       uint8
+	isOverloaded bool
 }
 
 type brokerLink struct {
@@ -205,7 +206,7 @@ func (m *Machine) handleProducerReport(now monotime.Time, from wire.Address, rep
 		if link.incarnation != report.Incarnation && link.heardAt != 0 {
 			m.resendSubmitted(func(p *payment) bool { return p.nextHop == report.Producer })
 		}
-		link.heardAt, link.incarnation, link.leader = now, report.Incarnation, report.Leader
+		link.heardAt, link.incarnation, link.leader, link.isOverloaded = now, report.Incarnation, report.Leader, report.Overloaded
 	}
 	if sentAt == u.barrierProbedAt {
 		u.nextBarrierAt = now + barrierRetryDelay

@@ -47,8 +47,7 @@ func encodeBlockRecord(buffer *bytes.Buffer, block *chain.Block) error {
 		entryBytes += rlp.BytesSize(entry.Encoded)
 	}
 	buffer.Grow(int(rlp.ListSize(rlp.ListSize(entryBytes))))
-	writeLongListHeader(buffer, rlp.ListSize(entryBytes))
-	writeLongListHeader(buffer, entryBytes)
+	buffer.Write(chain.AppendListHeader(chain.AppendListHeader(nil, int(rlp.ListSize(entryBytes))), int(entryBytes)))
 	record := buffer.Bytes()
 	directory := record[blockHeaderBytes:blockHeaderBytes]
 	for _, entry := range block.Entries {
@@ -72,13 +71,6 @@ func encodeBlockRecord(buffer *bytes.Buffer, block *chain.Block) error {
 	header = binary.BigEndian.AppendUint32(header, diskio.ComputeChecksum(body))
 	binary.BigEndian.PutUint32(record[len(header):], diskio.ComputeChecksum(header))
 	return nil
-}
-
-// writeLongListHeader writes the RLP header of a list of more than 55 bytes, which one entry's signature exceeds.
-func writeLongListHeader(buffer *bytes.Buffer, contentBytes uint64) {
-	length := bytes.TrimLeft(binary.BigEndian.AppendUint64(nil, contentBytes), "\x00")
-	buffer.WriteByte(0xf7 + byte(len(length)))
-	buffer.Write(length)
 }
 
 // readAt fills data, and reports a file that ends too early as corrupt.

@@ -245,5 +245,8 @@ func (s *sealer) GetResubmittedCount() uint64 { return s.follower.resubmittedCou
 // GetArchivedHeight implements producer.Environment.
 func (s *sealer) GetArchivedHeight() uint64 { return s.archive.DurableHeight() }
 
+// IsVerifierOverloaded implements producer.Environment.
+func (s *sealer) IsVerifierOverloaded() bool { return s.verifier.isOverloaded(time.Now()) }
+
 // GetUnixTime implements producer.Environment.
 func (s *sealer) GetUnixTime() uint64 { return uint64(max(time.Now().Unix(), 0)) }

@@ -20,11 +20,8 @@ const (
 	verifyChunkCount = 16
 	// maxInlineVerifyBytes is the estimated size of a Submit of about four transfers.
 	maxInlineVerifyBytes = 1200
-	// A burst may keep the queue busy for burstDuration. A queue that stands for longer is an overload:
-	// then payments that have waited for overloadDelay are refused, before any work is spent on them,
-	// until none has had to be for burstDuration. Bounding the delay suits any number of free cores.
-	burstDuration       = time.Second
-	overloadDelay       = 25 * time.Millisecond
+	// Gateways stop sending to an overloaded producer. These two bound the queue if one does not.
+	maxVerifyDelay      = 2 * time.Second
 	maxVerifyQueueBytes = 64 << 20
 	// workerNiceness makes the kernel prefer every other thread. When the cores run out, it is the
 	// signature checks that fall behind and shed load, and not the seals or the payments already admitted.
@@ -59,8 +56,7 @@ type verifier struct {
 		sync.Mutex
 		jobs      []*verifyJob
 		byteCount int
-		// busySince is when the queue was last empty.
-		busySince, overloadedUntil time.Time
+		backlog   backlogMonitor
 	}
 }
 
@@ -112,14 +108,12 @@ func (v *verifier) add(from wire.Address, submit *wire.Submit) {
 	}
 	v.mu.Lock()
 	isIdle := len(v.mu.jobs) == 0
-	if isIdle && job.byteCount <= maxInlineVerifyBytes && from.Node != v.self && job.queuedAt.After(v.mu.overloadedUntil) {
+	if isIdle && job.byteCount <= maxInlineVerifyBytes && from.Node != v.self && !v.mu.backlog.isRecentlyOverloaded(job.queuedAt) {
 		v.mu.Unlock()
 		v.verifyChunk(job, 0, len(submit.Payments))
 		return
 	}
-	if isIdle {
-		v.mu.busySince = job.queuedAt
-	}
+	v.mu.backlog.add(job.queuedAt, len(job.errors))
 	v.mu.jobs, v.mu.byteCount = append(v.mu.jobs, job), v.mu.byteCount+job.byteCount
 	// The workers may be starved, so the refusals are sent from here.
 	shed := v.shedLocked(job.queuedAt)
@@ -139,16 +133,20 @@ func lacksSender(submission wire.Submission) bool { return submission.Sender == 
 
 // shedLocked removes and returns the queued jobs that have waited too long. It spares a job that has been started.
 func (v *verifier) shedLocked(now time.Time) (shed []*verifyJob) {
-	isOverloaded := now.Before(v.mu.overloadedUntil) || now.Sub(v.mu.busySince) > burstDuration
 	first := min(v.mu.jobs[0].nextIndex, 1)
 	end := first
-	for ; end < len(v.mu.jobs) && (v.mu.byteCount > maxVerifyQueueBytes || isOverloaded && now.Sub(v.mu.jobs[end].queuedAt) > overloadDelay); end++ {
+	for ; end < len(v.mu.jobs) && (v.mu.byteCount > maxVerifyQueueBytes || now.Sub(v.mu.jobs[end].queuedAt) > maxVerifyDelay); end++ {
+		v.mu.backlog.queuedCount -= len(v.mu.jobs[end].errors)
 		shed, v.mu.byteCount = append(shed, v.mu.jobs[end]), v.mu.byteCount-v.mu.jobs[end].byteCount
 	}
-	if len(shed) > 0 {
-		v.mu.jobs, v.mu.overloadedUntil = slices.Delete(v.mu.jobs, first, end), now.Add(burstDuration)
-	}
+	v.mu.jobs = slices.Delete(v.mu.jobs, first, end)
 	return shed
+}
+
+func (v *verifier) isOverloaded(now time.Time) bool {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return v.mu.backlog.isOverloaded(now)
 }
 
 // workOnce checks one chunk, and reports whether there was one.
@@ -161,6 +159,7 @@ func (v *verifier) workOnce() bool {
 	job := v.mu.jobs[0]
 	start := job.nextIndex
 	end := min(start+verifyChunkCount, len(job.errors))
+	v.mu.backlog.serve(end - start)
 	if job.nextIndex = end; end == len(job.errors) {
 		v.mu.jobs[0], v.mu.jobs, v.mu.byteCount = nil, v.mu.jobs[1:], v.mu.byteCount-job.byteCount
 	}

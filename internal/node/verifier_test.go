@@ -28,7 +28,7 @@ func TestOnlyAProducersCheckedPaymentsBypassTheSignatureQueue(t *testing.T) {
 		output := newMailbox[envelope](newEventLoop(newClock(), slog.New(slog.DiscardHandler)), paymentMailboxBytes)
 		// The verifier is overloaded, and has no workers.
 		v := newVerifier(network.Genesis, wire.Producer(0), func(wire.Address, wire.Message) {}, output)
-		v.mu.overloadedUntil = time.Now().Add(time.Hour)
+		v.mu.backlog.overloadedAt = time.Now().Add(time.Hour)
 		v.add(wire.Address{Node: test.from, Lane: wire.LaneClient}, &wire.Submit{Payments: []wire.Submission{{Raw: payment.Raw, Sender: test.sender}}})
 		require.Equal(t, test.isDelivered, len(output.take()) == 1, "from %s with sender %s", test.from, test.sender)
 	}

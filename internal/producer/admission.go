@@ -21,7 +21,7 @@ const (
 	maxUnacknowledgedCount = 3
 	maxBatchSpacing        = 10 * time.Millisecond
 	// maxBatchesPerWrite bounds the work between two evaluations of the seal timer.
-	maxBatchesPerWrite = 4
+	maxBatchesPerWrite = 2
 	// maxForwardCount ends a forwarding loop between producers that disagree about the leader.
 	maxForwardCount = 6
 	// maxForwardBytes bounds one forwarded message, and maxForwardBytesPerStep all of one step.

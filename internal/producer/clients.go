@@ -117,6 +117,7 @@ func (m *Machine) answerProbes(now monotime.Time) {
 		return
 	}
 	leader, _ := m.rotation.GetLeader(now)
+	isOverloaded := m.environment.IsVerifierOverloaded() || leader == m.index && m.sequencer.IsOverloaded()
 	var heartbeat *wire.Heartbeat
 	m.clients.probes = slices.DeleteFunc(m.clients.probes, func(probe heldProbe) bool {
 		isConfirmed := m.rotation.IsConfirmed(now, probe.arrivedAt)
@@ -128,7 +129,7 @@ func (m *Machine) answerProbes(now monotime.Time) {
 		}
 		m.environment.Send(probe.from, &wire.ProducerReport{
 			Nonce: probe.Nonce, Origin: probe.Origin, Producer: m.index, Incarnation: m.rotation.Incarnation(),
-			Confirmed: isConfirmed, Leader: leader, Heartbeat: heartbeat, Final: m.rotation.KnownFinal(),
+			Confirmed: isConfirmed, Leader: leader, Heartbeat: heartbeat, Final: m.rotation.KnownFinal(), Overloaded: isOverloaded,
 		})
 		return true
 	})

@@ -41,6 +41,8 @@ type Environment interface {
 	GetResubmittedCount() uint64
 	// GetArchivedHeight returns the height up to which final blocks survive without the entry store.
 	GetArchivedHeight() uint64
+	// IsVerifierOverloaded reports whether payments arrive faster than their signatures are checked.
+	IsVerifierOverloaded() bool
 	// GetUnixTime returns the wall clock in seconds. It affects only block timestamps.
 	GetUnixTime() uint64
 }
@@ -214,7 +216,7 @@ func (m *Machine) perform(now monotime.Time, action *rotation.Action) {
 	}
 	m.chain.MoveTo(m.tree, action.Parent)
 	m.isSequencing = true
-	m.emitEntry(now, m.sequencer.Open(action.Epoch, action.IsSolo, m.tree.GetLastSeal(action.Parent), action.Voided))
+	m.emitEntry(now, m.sequencer.Open(action.Epoch, action.IsSolo, action.Voided))
 	for entry := m.sequencer.CutNotices(); entry != nil; entry = m.sequencer.CutNotices() {
 		m.emitEntry(now, entry)
 	}
@@ -250,4 +252,5 @@ func (m *Machine) follow(now monotime.Time) {
 	}
 	m.forwardRequests(now)
 	m.chain.MoveTo(m.tree, m.rotation.Head())
+	m.sequencer.Follow()
 }

@@ -4,26 +4,50 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/chain"
 )
 
-// openBlock is what the leader accumulates toward the next seal.
+// openBlock is what a producer accumulates toward the next seal.
 type openBlock struct {
 	epoch  uint64
 	isSolo bool
 	parent *chain.Seal
+	// accumulated is the newest entry that the roots and the fields below include.
+	accumulated chain.Position
 	// voidIndex is the index of the first solo open in the block, or nil.
 	voidIndex   *uint32
 	accumulator chain.Accumulator
 	byteCount   int
 }
 
-// Open starts an epoch on the head of the chain, whose newest seal is lastSeal, and returns its open
-// entry. voided holds the entries that a void mark in that chain cancels.
-func (s *Sequencer) Open(epoch uint64, isSolo bool, lastSeal *chain.Entry, voided []*chain.Entry) *chain.Entry {
+// Open starts an epoch on the head of the chain, and returns its open entry. voided holds the entries
+// that a void mark in that chain cancels.
+func (s *Sequencer) Open(epoch uint64, isSolo bool, voided []*chain.Entry) *chain.Entry {
 	s.block.epoch, s.block.isSolo = epoch, isSolo
-	s.startBlock(lastSeal)
 	open := chain.NewOpen(s.newHeader(chain.KindOpen), s.signer)
 	s.chain.Extend(open)
-	tail := s.chain.Tail()
-	for _, entry := range tail[len(tail)-1-int(open.Offset):] {
+	s.accumulate()
+	s.voids, s.areFinalVoidsQueued = appendVoids(s.voids, voided, s.chain.Tail()), false
+	return open
+}
+
+// Follow keeps a follower's roots current while blocks are large, so that the seal after a takeover does
+// not wait for the hashing of a whole block.
+func (s *Sequencer) Follow() {
+	if max(s.chain.Final().Count, s.chain.Head().Count) >= maxRootBacklogCount {
+		s.accumulate()
+	}
+}
+
+// accumulate brings the open block to the head of the chain. It starts again if the chain has left that block.
+func (s *Sequencer) accumulate() {
+	head, tail, lastSeal := s.chain.Head(), s.chain.Tail(), s.chain.Final()
+	if head.Kind == chain.KindSeal {
+		lastSeal = head
+	} else if index := len(tail) - 2 - int(head.Offset); index >= 0 {
+		lastSeal = tail[index]
+	}
+	if s.block.accumulated.Sequence < lastSeal.Sequence || !s.chain.Contains(s.block.accumulated) {
+		s.startBlock(lastSeal)
+	}
+	for _, entry := range tail[len(tail)-int(head.Sequence-s.block.accumulated.Sequence):] {
 		if entry.Kind == chain.KindOpen && entry.Solo && s.block.voidIndex == nil {
 			s.block.voidIndex = new(entry.Count)
 		}
@@ -36,8 +60,7 @@ func (s *Sequencer) Open(epoch uint64, isSolo bool, lastSeal *chain.Entry, voide
 		}
 		s.roots.Add(entry, s.chain.GetChanges(entry))
 	}
-	s.voids, s.areFinalVoidsQueued = appendVoids(s.voids, voided, s.chain.Tail()), false
-	return open
+	s.block.accumulated = head.Position()
 }
 
 // Seal returns the seal of the open block, and starts the next block.
@@ -51,7 +74,7 @@ func (s *Sequencer) Seal(unixTime uint64) *chain.Entry {
 }
 
 func (s *Sequencer) startBlock(lastSeal *chain.Entry) {
-	s.block = openBlock{epoch: s.block.epoch, isSolo: s.block.isSolo, parent: lastSeal.Seal()}
+	s.block = openBlock{epoch: s.block.epoch, isSolo: s.block.isSolo, parent: lastSeal.Seal(), accumulated: lastSeal.Position()}
 	s.roots.Reset(&s.block.parent.State)
 }
 

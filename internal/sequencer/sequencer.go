@@ -26,12 +26,18 @@ const (
 	expiryPeriod = 20 * time.Millisecond
 	// maxBatchRequestCount bounds the work of one CutBatch, which a seal may have to wait for. Each request may have its own origin.
 	maxBatchRequestCount = wire.MaxOriginCount
+	// maxRootBacklogCount bounds the payments whose hashing, about 3 µs each, a seal may have to wait for.
+	maxRootBacklogCount = 16384
+	// overloadRequestCount is the number of queued small payments from which a leader is overloaded.
+	overloadRequestCount = 24576
 )
 
 // RootBuilder computes the roots of the open block. See package commitment.
 type RootBuilder interface {
 	Reset(parent *chain.Lattice)
 	Add(batch *chain.Entry, changes []ledger.Change)
+	// GetBacklogCount returns the number of added payments that Finish would have to wait for.
+	GetBacklogCount() int
 	Finish() chain.Roots
 }
 
@@ -82,6 +88,9 @@ func (s *Sequencer) Add(request *Request) {
 		s.RefuseUnavailable(request, "the producer's queue is full")
 	}
 }
+
+// IsOverloaded reports whether the queue is longer than a short stall explains.
+func (s *Sequencer) IsOverloaded() bool { return len(s.inbox.small.requests) >= overloadRequestCount }
 
 // RefuseUnavailable refuses a request that the caller holds, for a reason that is not the payment's.
 func (s *Sequencer) RefuseUnavailable(request *Request, message string) {
@@ -134,6 +143,9 @@ func (s *Sequencer) ObserveReplication(sequence uint64) {
 // requests. The slice is valid until the next call. The batch is cut by encoded bytes, so it is never
 // larger than the brokers' record limit.
 func (s *Sequencer) CutBatch(now monotime.Time) (*chain.Entry, []*Request) {
+	if s.roots.GetBacklogCount() >= maxRootBacklogCount {
+		return nil, nil
+	}
 	s.parking.resumeExpired(now, &s.inbox)
 	header := s.newHeader(chain.KindBatch)
 	batchBytes, gasUsed := chain.EntryOverheadBytes, header.GasUsed
@@ -173,6 +185,7 @@ func (s *Sequencer) CutBatch(now monotime.Time) (*chain.Entry, []*Request) {
 			s.largeSequence = batch.Sequence
 		}
 		s.roots.Add(batch, s.chain.GetChanges(batch))
+		s.block.accumulated = batch.Position()
 	}
 	for index := firstRefusal; index < len(s.refused); index++ {
 		if refusal := &s.refused[index].Refusal; refusal.Code != wire.RefusalUnavailable {

@@ -29,7 +29,7 @@ func newLeader() *leader {
 	final := network.Genesis.BuildSeal()
 	l := &leader{network: network, now: monotime.Origin}
 	l.Sequencer = New(network.Genesis, 0, network.Producers[0], execution.NewChain(network.CloneAccounts(), final), commitment.NewBuilder())
-	l.Open(3, false, final, nil)
+	l.Open(3, false, nil)
 	return l
 }
 
@@ -164,9 +164,9 @@ func TestVoidMarkIsTheFirstSoloOpenOfItsBlock(t *testing.T) {
 	l := newLeader()
 	for nonce := range uint64(2) {
 		l.requireBatch(t, l.submitTransfer(0, nonce, 0))
-		l.Open(3, true, l.chain.Final(), nil)
+		l.Open(3, true, nil)
 	}
-	l.Open(6, false, l.chain.Final(), nil)
+	l.Open(6, false, nil)
 	if mark, isMarked := chain.GetVoidMark(l.Seal(1).Seal().Header); !isMarked || mark != (chain.VoidMark{Block: 1, Index: 1}) {
 		t.Errorf("the mark is %v, present %t, expected index 1 of block 1", mark, isMarked)
 	}

@@ -126,6 +126,9 @@ func (s *sealer) GetResubmittedCount() uint64 { return s.follower.machine.GetRes
 // GetArchivedHeight implements producer.Environment.
 func (s *sealer) GetArchivedHeight() uint64 { return s.disk.archivedHeight }
 
+// IsVerifierOverloaded implements producer.Environment. Computation is free.
+func (*sealer) IsVerifierOverloaded() bool { return false }
+
 // GetUnixTime implements producer.Environment.
 func (s *sealer) GetUnixTime() uint64 {
 	return uint64((simulatedEpoch + s.cluster.now + s.wallClockOffset) / time.Second)

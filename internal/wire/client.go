@@ -40,6 +40,8 @@ type ProducerReport struct {
 	// Heartbeat is set by a leader, and holds its positions at the time of the answer.
 	Heartbeat *Heartbeat `rlp:"nil"`
 	Final     chain.Position
+	// Overloaded is set while the producer has a standing queue of payments.
+	Overloaded bool
 }
 
 // BrokerReport answers a Probe.

@@ -8,7 +8,7 @@ Deployment and the day-two procedures had run only on loopback. This trial follo
 - The network ran through tunnels on the nodes' own cores. A TCP connect took 3 to 8 ms, and a durable write 0.4 to 2.9 ms by the nodes' own metric.
 - `zanzibar init` from the example topology with host names, and a CSV with a byte order mark, quotes and CRLF.
 - The load was step 5's: `zanzibar bench --wallets 10000 --rate 3000`, straight at the gateways with no load balancer, then `zanzibar check`.
-- One chain served all runs. It began at `317feb5`, and was upgraded under load to `cc8b9df` (a branch with the status and history changes below), then, except for the brokers, to `f2c34dd`.
+- One chain served all runs. It began at `317feb5`, and was upgraded under load to a build with the status and history changes below, then, except for the brokers, to `f2c34dd`.
 
 Not exercised there:
 

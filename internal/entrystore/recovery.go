@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"sync"
 
 	"github.com/zamora-pay/zanzibar/internal/chain"
 	"github.com/zamora-pay/zanzibar/internal/diskio"
@@ -31,31 +32,59 @@ type recovery struct {
 	consecutiveFrom uint64
 	// greatestNumber also counts the records of which only the header is readable.
 	greatestNumber uint64
-	// buffer is reused for every file.
-	buffer []byte
 }
 
-func (r *recovery) readSegment(path string, number uint64) error {
+// readAheadCount is the number of segments that are read at once. A broker's start is mostly this reading.
+const readAheadCount = 3
+
+// readSegments parses the files at paths, which have those numbers, in order, while it reads the next ones.
+func (r *recovery) readSegments(paths []string, numbers []uint64) error {
+	var reads [readAheadCount]struct {
+		sync.WaitGroup
+		data []byte
+		err  error
+	}
+	startRead := func(index int) {
+		if read := &reads[index%readAheadCount]; index < len(paths) {
+			read.Go(func() { read.data, read.err = readSegmentFile(paths[index], read.data) })
+		}
+	}
+	for index := range reads {
+		startRead(index)
+		defer reads[index].Wait()
+	}
+	for index, path := range paths {
+		read := &reads[index%readAheadCount]
+		if read.Wait(); read.err != nil {
+			return read.err
+		}
+		if err := r.parseSegment(read.data, numbers[index]); err != nil {
+			return fmt.Errorf("%s: %w", path, err)
+		}
+		startRead(index + readAheadCount)
+	}
+	return nil
+}
+
+// readSegmentFile reuses buffer, which is an earlier result or nil, if it has room.
+func readSegmentFile(path string, buffer []byte) ([]byte, error) {
 	file, err := diskio.OpenDirect(path, os.O_RDONLY)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer func() { _ = file.Close() }()
 	info, err := file.Stat()
 	if err != nil {
-		return err
+		return nil, err
 	}
 	size := int(info.Size())
-	if len(r.buffer) < size {
-		r.buffer = diskio.AllocateAligned(diskio.RoundUpToPage(size))
+	if cap(buffer) < diskio.RoundUpToPage(size) {
+		buffer = diskio.AllocateAligned(diskio.RoundUpToPage(size))
 	}
-	if _, err := io.ReadAtLeast(file, r.buffer, size); err != nil {
-		return fmt.Errorf("read %s: %w", path, err)
+	if _, err := io.ReadAtLeast(file, buffer[:diskio.RoundUpToPage(size)], size); err != nil {
+		return nil, fmt.Errorf("read %s: %w", path, err)
 	}
-	if err := r.parseSegment(r.buffer[:size], number); err != nil {
-		return fmt.Errorf("%s: %w", path, err)
-	}
-	return nil
+	return buffer[:size], nil
 }
 
 // parseSegment tries every page that no whole record covers, so it finds the records after a corrupt one.

@@ -114,16 +114,18 @@ func (s *Store) load() (*Contents, error) {
 		return nil, err
 	}
 	var recovered recovery
+	var paths []string
+	var numbers []uint64
 	s.nextSegment = 1
 	for _, name := range names {
 		var number uint64
 		if _, err := fmt.Sscanf(name, segmentNameFormat, &number); err != nil || name != fmt.Sprintf(segmentNameFormat, number) {
 			continue
 		}
-		if err := recovered.readSegment(s.getSegmentPath(number), number); err != nil {
-			return nil, err
-		}
-		s.nextSegment = number + 1
+		paths, numbers, s.nextSegment = append(paths, s.getSegmentPath(number)), append(numbers, number), number+1
+	}
+	if err := recovered.readSegments(paths, numbers); err != nil {
+		return nil, err
 	}
 	if recovered.newest.number != 0 {
 		// The previous process may have ended between the write of its last record and the sync.

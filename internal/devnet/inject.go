@@ -2,7 +2,9 @@ package devnet
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"net"
 	"slices"
 	"time"
 
@@ -48,7 +50,20 @@ func (s *supervisor) applyFault(ctx context.Context, fault *Fault) (*FaultResult
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
 	processes = slices.DeleteFunc(processes, func(process *nodeProcess) bool { return process.describe().State == StatePaused })
-	return result, s.waitForNodes(ctx, processes, processes, checkHealthy)
+	return result, s.waitForNodes(ctx, processes, processes, s.checkStarted)
+}
+
+// checkStarted also requires that a broker has read its disk, which needs no other node, and so listens for links.
+func (s *supervisor) checkStarted(ctx context.Context, node *Node) error {
+	id, err := wire.ParseNodeID(node.Name)
+	if err != nil || id.Role != wire.RoleBroker {
+		return errors.Join(err, checkHealthy(ctx, node))
+	}
+	connection, err := new(net.Dialer).DialContext(ctx, "tcp", formatEndpoint(int(s.layout.topology.Brokers[id.Index].Ports.Cluster)))
+	if err != nil {
+		return err
+	}
+	return errors.Join(connection.Close(), checkHealthy(ctx, node))
 }
 
 func (s *supervisor) runProcessAction(processes []*nodeProcess, action func(*nodeProcess) error) error {

@@ -2,7 +2,9 @@ package faults
 
 import (
 	"bytes"
+	"context"
 	"runtime"
+	"slices"
 	"testing"
 	"time"
 
@@ -11,11 +13,15 @@ import (
 
 	"github.com/zamora-pay/zanzibar/internal/bench"
 	"github.com/zamora-pay/zanzibar/internal/bench/report"
+	"github.com/zamora-pay/zanzibar/internal/checker"
 	"github.com/zamora-pay/zanzibar/internal/devnet/devnettest"
 )
 
 // overloadRatePerCPU is more than a CPU can verify and serve while it also runs the load generator.
 const overloadRatePerCPU = 7000
+
+// recoveryTimeout bounds the time from the end of an overload until every new payment is confirmed.
+const recoveryTimeout = 2 * time.Second
 
 // TestOverloadBreaksNoPromise takes every CPU, so it does not run in parallel with other tests.
 func TestOverloadBreaksNoPromise(t *testing.T) {
@@ -25,19 +31,33 @@ func TestOverloadBreaksNoPromise(t *testing.T) {
 	directory := devnettest.Start(t, devnettest.Options{WalletCount: walletCount}).Directory
 	cluster, err := bench.LoadDevnet(directory)
 	require.NoError(t, err)
-	runLoad := func(rate float64) *report.Report {
-		workload := bench.NewWorkload()
-		workload.Rate, workload.Duration, workload.DrainTimeout, workload.ReadRate = rate, 5*time.Second, time.Second, rate/50
+	overload, steady := bench.NewWorkload(), bench.NewWorkload()
+	overload.Rate, overload.Duration, overload.DrainTimeout = float64(overloadRatePerCPU*runtime.NumCPU()), 5*time.Second, time.Second
+	overload.ReadRate, overload.ShardCount = overload.Rate/50, 2
+	steady.Rate, steady.Duration, steady.ShardCount, steady.ShardIndex = 20, 3*time.Minute, 2, 1
+	runScript(t, cluster, steady, func(session *bench.Session) {
 		var log bytes.Buffer
-		history, err := bench.Run(t.Context(), cluster, *workload, bench.Options{Log: &log})
+		var droppedAt time.Duration
+		history, err := bench.Run(t.Context(), cluster, *overload, bench.Options{Log: &log, Script: func(ctx context.Context, own *bench.Session) error {
+			droppedAt = session.GetTime() + overload.Duration + overload.DrainTimeout
+			own.Sleep(ctx, overload.Duration)
+			return nil
+		}})
 		require.NoError(t, err, log.String())
 		summary := report.Build(history)
 		require.NoError(t, summary.WriteText(&log))
 		t.Log("\n" + log.String())
 		require.NoError(t, summary.Judge())
-		return summary
-	}
-	overloaded := runLoad(float64(overloadRatePerCPU * runtime.NumCPU()))
-	assert.Positive(t, overloaded.Latency.MissCount, "the load must exceed the capacity")
-	assert.Zero(t, runLoad(100).StrandedCount, "the cluster must recover")
+		assert.Positive(t, summary.Latency.MissCount, "the load must exceed the capacity")
+
+		// These payments are sent in the second after recoveryTimeout, and have 1.5 s more for a confirmation.
+		start := droppedAt + recoveryTimeout
+		session.Sleep(t.Context(), start+2500*time.Millisecond-session.GetTime())
+		payments := slices.DeleteFunc(session.GetPaymentsSince(start), func(payment checker.Payment) bool { return payment.ScheduledAt > start+time.Second })
+		require.NotEmpty(t, payments)
+		for _, payment := range payments {
+			require.True(t, payment.Outcome.IsConfirmed() && payment.Latency.Duration() < 1500*time.Millisecond,
+				"%s after the overload, a payment had outcome %v after %s", payment.ScheduledAt-droppedAt, payment.Outcome, payment.Latency.Duration())
+		}
+	})
 }

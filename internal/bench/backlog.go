@@ -12,15 +12,18 @@ const (
 	maxResendDelay = 320 * time.Millisecond
 	// maxResendBurst bounds what one sender sends at once, so that a refusal wastes few later nonces.
 	maxResendBurst = 256
+	// maxVisitCount bounds the senders that one release looks at, during which no call is written or answered.
+	maxVisitCount = 4096
 	// minResendRate lets a run at a low rate drain its backlog quickly.
 	minResendRate = 1000
 )
 
 // senderBacklog holds the payments of one sender that wait for a resend, or behind one.
 type senderBacklog struct {
-	sender   uint32
-	payments []uint32
-	resendAt time.Duration
+	sender uint32
+	// failed precedes held. They are separate because an insertion into a hot sender's held payments would move megabytes.
+	failed, held []uint32
+	resendAt     time.Duration
 }
 
 // backlog schedules resends. While a sender has a failed payment, its later payments wait behind
@@ -51,8 +54,8 @@ func (b *backlog) addFailed(now time.Duration, sender, payment uint32, attemptCo
 		queue = &senderBacklog{sender: sender}
 		b.bySender[sender], b.turns = queue, append(b.turns, queue)
 	}
-	index, _ := slices.BinarySearch(queue.payments, payment)
-	queue.payments = slices.Insert(queue.payments, index, payment)
+	index, _ := slices.BinarySearch(queue.failed, payment)
+	queue.failed = slices.Insert(queue.failed, index, payment)
 	if index == 0 {
 		queue.resendAt = now + min(minResendDelay<<min(max(attemptCount, 1)-1, 16), maxResendDelay)
 	}
@@ -62,7 +65,7 @@ func (b *backlog) addFailed(now time.Duration, sender, payment uint32, attemptCo
 func (b *backlog) hold(sender, payment uint32) bool {
 	queue := b.bySender[sender]
 	if queue != nil {
-		queue.payments = append(queue.payments, payment)
+		queue.held = append(queue.held, payment)
 	}
 	return queue != nil
 }
@@ -72,18 +75,19 @@ func (b *backlog) hold(sender, payment uint32) bool {
 func (b *backlog) release(now time.Duration, sentCount int, send func(payment uint32)) {
 	budgetTime := time.Unix(0, 0).Add(now)
 	available := max(0, int(b.budget.TokensAt(budgetTime))-sentCount)
-	for visitsLeft := len(b.turns); visitsLeft > 0 && available > 0; visitsLeft-- {
+	for visitsLeft := min(len(b.turns), maxVisitCount); visitsLeft > 0 && available > 0; visitsLeft-- {
 		queue := b.turns[0]
 		b.turns = b.turns[1:]
 		if queue.resendAt <= now {
-			count := min(len(queue.payments), maxResendBurst, available)
-			for _, payment := range queue.payments[:count] {
+			count := min(len(queue.failed)+len(queue.held), maxResendBurst, available)
+			failedCount := min(count, len(queue.failed))
+			for _, payment := range slices.Concat(queue.failed[:failedCount], queue.held[:count-failedCount]) {
 				send(payment)
 			}
-			queue.payments, queue.resendAt = queue.payments[count:], now+minResendDelay
+			queue.failed, queue.held, queue.resendAt = queue.failed[failedCount:], queue.held[count-failedCount:], now+minResendDelay
 			available, sentCount = available-count, sentCount+count
 		}
-		if len(queue.payments) == 0 {
+		if len(queue.failed)+len(queue.held) == 0 {
 			delete(b.bySender, queue.sender)
 		} else {
 			b.turns = append(b.turns, queue)

@@ -59,10 +59,11 @@ type Machine struct {
 	logger      *slog.Logger
 	windowBytes int
 
-	replica  *replica.Replica
-	upstream upstream
-	stream   stream
-	tracker  tracker
+	replica    *replica.Replica
+	upstream   upstream
+	stream     stream
+	tracker    tracker
+	shedNonces shedNonces
 }
 
 // New returns the machine of a starting gateway.

@@ -131,7 +131,7 @@ func (m *Machine) Submit(now monotime.Time, submission *chainview.Submission) {
 		m.complete(submission, chainview.PaymentRecord{}, fmt.Errorf("%w: too many payments are in flight at this node", chainview.ErrUnavailable))
 		return
 	}
-	if p == nil && m.isUpstreamOverloaded(now) && !m.isSequenced(submission.Payment.Hash) {
+	if p == nil && m.shed(now, submission.Payment) {
 		m.complete(submission, chainview.PaymentRecord{}, errOverloaded)
 		return
 	}
@@ -148,11 +148,6 @@ func (m *Machine) Submit(now monotime.Time, submission *chainview.Submission) {
 		// The call must not wait behind the lookups of the other abandoned payments.
 		t.lookups = append(t.lookups, p)
 	}
-}
-
-func (m *Machine) isSequenced(hash common.Hash) bool {
-	_, isFound := m.replica.FindSlot(hash)
-	return isFound
 }
 
 // track adds a new payment, at stage first unless the view holds it.

@@ -13,8 +13,6 @@ import (
 // payment itself, its predecessors or its funds.
 var errProvisionalRefusal = fmt.Errorf("%w: the payment does not fit the chain of a producer that seals without a quorum", chainview.ErrUnavailable)
 
-var errOverloaded = fmt.Errorf("%w: the producers are overloaded", chainview.ErrUnavailable)
-
 func (m *Machine) handleRefusal(now monotime.Time, refusal *wire.Refusal) {
 	p := m.tracker.byHash[refusal.Hash]
 	if p == nil || p.stage >= stageInChain {

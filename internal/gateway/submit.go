@@ -88,21 +88,6 @@ func (m *Machine) selectVerifier(now monotime.Time, leader, nextHop uint8) uint8
 	return verifier
 }
 
-// isUpstreamOverloaded reports whether the leader is overloaded, or both followers, which
-// share its signature checks. New payments are then refused here, all of them until the next report.
-// Shedding some at the producers instead would leave nonce gaps, and waste the checks of all later payments.
-func (m *Machine) isUpstreamOverloaded(now monotime.Time) bool {
-	overloadedCount := 0
-	for index := range uint8(chain.ProducerCount) {
-		if link := &m.upstream.producers[index]; link.isOverloaded && m.isHeard(now, index) {
-			if overloadedCount++; overloadedCount > 1 || link.leader == index {
-				return true
-			}
-		}
-	}
-	return false
-}
-
 // resendSubmitted queues again the unanswered payments that match. A duplicate is harmless: its nonce is used.
 func (m *Machine) resendSubmitted(matches func(*payment) bool) {
 	for _, p := range m.tracker.active {

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"slices"
 	"sort"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -17,6 +18,8 @@ const (
 	// recovers to such a sender, so a flood of them cannot displace funded senders.
 	maxParkedUnknownBytes = 4 << 20
 	maxParkedPerSender    = 16384
+	// The time between scans grows with the table, which bounds their share of a core.
+	parkedBytesPerExpiryPeriod = 8 << 20
 )
 
 // parking holds the requests that are ahead of their nonce or of the money that funds them.
@@ -78,11 +81,12 @@ func (p *parking) resumeExpired(cutoff monotime.Time, destination *inbox) {
 		return
 	}
 	var expired []*Request
+	period := expiryPeriod * time.Duration(1+p.byteCount/parkedBytesPerExpiryPeriod)
 	p.nextDeadline = cutoff + MaxWait
 	for sender, requests := range p.bySender {
 		p.store(sender, slices.DeleteFunc(requests, func(request *Request) bool {
 			if request.GetDeadline() > cutoff {
-				p.nextDeadline = min(p.nextDeadline, max(request.GetDeadline(), cutoff+expiryPeriod))
+				p.nextDeadline = min(p.nextDeadline, max(request.GetDeadline(), cutoff+period))
 				return false
 			}
 			expired = append(expired, request)

@@ -1,0 +1,58 @@
+package gateway
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/zamora-pay/zanzibar/internal/chain"
+	"github.com/zamora-pay/zanzibar/internal/chainview"
+	"github.com/zamora-pay/zanzibar/internal/monotime"
+)
+
+const (
+	// successorWindow is how long a client may go on sending before it has read a refusal.
+	successorWindow = 100 * time.Millisecond
+	shedNonceCount  = 4096
+)
+
+var errOverloaded = fmt.Errorf("%w: the producers are overloaded", chainview.ErrUnavailable)
+
+// shedNonces holds the nonces that were refused last, indexed by their low bits.
+type shedNonces [shedNonceCount]struct {
+	nonce     uint64
+	expiresAt monotime.Time
+}
+
+// shed reports whether a new payment must be refused for overload.
+//
+// A payment that follows a refused one costs a signature check and then waits in vain for its nonce. So
+// the gateway refuses all payments while the overload is reported, and afterwards those that continue a
+// refused run of nonces. It does not know the senders, so it may also refuse another sender's payment
+// with such a nonce.
+func (m *Machine) shed(now monotime.Time, payment *chain.Payment) bool {
+	previous, own := &m.shedNonces[(payment.Nonce-1)%shedNonceCount], &m.shedNonces[payment.Nonce%shedNonceCount]
+	if !m.isUpstreamOverloaded(now) && (now >= previous.expiresAt || previous.nonce != payment.Nonce-1) {
+		if own.nonce == payment.Nonce {
+			own.expiresAt = 0
+		}
+		return false
+	}
+	if _, isSequenced := m.replica.FindSlot(payment.Hash); isSequenced {
+		return false
+	}
+	own.nonce, own.expiresAt = payment.Nonce, now+successorWindow
+	return true
+}
+
+// isUpstreamOverloaded reports whether the leader is overloaded, or both followers, which share its signature checks.
+func (m *Machine) isUpstreamOverloaded(now monotime.Time) bool {
+	overloadedCount := 0
+	for index := range uint8(chain.ProducerCount) {
+		if link := &m.upstream.producers[index]; link.isOverloaded && m.isHeard(now, index) {
+			if overloadedCount++; overloadedCount > 1 || link.leader == index {
+				return true
+			}
+		}
+	}
+	return false
+}

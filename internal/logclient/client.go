@@ -38,7 +38,8 @@ const (
 	// surveyPeriod is the time between searches for a nearer gateway, each of which lasts surveyDuration.
 	surveyPeriod   = 10 * time.Second
 	surveyDuration = 200 * time.Millisecond
-	// minRoundTripGain is the least improvement for which a healthy gateway is replaced.
+	// A healthy gateway is replaced for a gain of minRoundTripGain and a quarter. Across sites, a local
+	// gateway gains just under half: one round trip to a majority instead of two.
 	minRoundTripGain = 3 * time.Millisecond
 	// gatewayExpiry is the silence after which a gateway is forgotten.
 	gatewayExpiry = time.Minute
@@ -175,7 +176,7 @@ func (c *Client) selectGateways(now monotime.Time) (isSearching bool) {
 		}
 	}
 	isSearching = activeCount < min(activeGatewayCount, len(c.gateways)) || worst != nil && !c.isHealthy(now, worst)
-	if best == nil || !isSearching && (best.roundTrip > worst.roundTrip/2 || worst.roundTrip-best.roundTrip < minRoundTripGain) {
+	if best == nil || !isSearching && (best.roundTrip > worst.roundTrip*3/4 || worst.roundTrip-best.roundTrip < minRoundTripGain) {
 		return isSearching
 	}
 	if activeCount == activeGatewayCount {

@@ -1,0 +1,64 @@
+package gateway
+
+import (
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/stretchr/testify/require"
+
+	"github.com/zamora-pay/zanzibar/internal/chain"
+	"github.com/zamora-pay/zanzibar/internal/chainview"
+	"github.com/zamora-pay/zanzibar/internal/ledger"
+	"github.com/zamora-pay/zanzibar/internal/monotime"
+	"github.com/zamora-pay/zanzibar/internal/wire"
+)
+
+// newProbedMachine returns a gateway that has a report of each producer, with producer 0 as the leader.
+func newProbedMachine(isOverloaded [chain.ProducerCount]bool) *Machine {
+	genesis, now := chain.NewDefaultGenesis(), monotime.Origin
+	machine := New(Options{
+		Genesis: genesis, ID: wire.Gateway(0), Environment: new(leaderInbox), Logger: slog.New(slog.DiscardHandler),
+		Ledger: ledger.New(genesis), Final: genesis.BuildSeal(),
+	})
+	for index := range uint8(chain.ProducerCount) {
+		report := &wire.ProducerReport{Nonce: uint64(now), Producer: index, Overloaded: isOverloaded[index]}
+		machine.HandleMessage(now, getClientAddress(wire.Producer(index)), report)
+	}
+	return machine
+}
+
+func TestOverloadIsRefusedAtTheGateway(t *testing.T) {
+	for name, test := range map[string]struct {
+		isOverloaded [chain.ProducerCount]bool
+		reportAge    time.Duration
+		isRefused    bool
+	}{
+		"the leader":     {isOverloaded: [3]bool{0: true}, isRefused: true},
+		"both followers": {isOverloaded: [3]bool{1: true, 2: true}, isRefused: true},
+		"one follower":   {isOverloaded: [3]bool{1: true}},
+		"an old report":  {isOverloaded: [3]bool{0: true}, reportAge: silenceTimeout},
+	} {
+		machine, now := newProbedMachine(test.isOverloaded), monotime.Origin
+		machine.Submit(now+test.reportAge, &chainview.Submission{Payment: &chain.Payment{Hash: common.Hash{1}}, Timeout: time.Second})
+		if completions := machine.TakeCompletions(); test.isRefused {
+			require.Len(t, completions, 1, name)
+			require.ErrorIs(t, completions[0].Error, chainview.ErrUnavailable, name)
+		} else {
+			require.Empty(t, completions, name)
+		}
+	}
+}
+
+func TestSuccessorsOfARefusedPaymentAreRefusedUntilItReturns(t *testing.T) {
+	machine, now := newProbedMachine([3]bool{0: true}), monotime.Origin
+	require.True(t, machine.shed(now, &chain.Payment{Nonce: 70}))
+	machine.upstream.producers[0].isOverloaded = false
+	require.True(t, machine.shed(now, &chain.Payment{Nonce: 71}))
+	require.False(t, machine.shed(now, &chain.Payment{Nonce: 5}))
+	require.False(t, machine.shed(now+successorWindow, &chain.Payment{Nonce: 72}))
+	for nonce := uint64(70); nonce <= 72; nonce++ {
+		require.False(t, machine.shed(now, &chain.Payment{Nonce: nonce}))
+	}
+}

@@ -44,6 +44,14 @@ A mailbox counted 512 bytes for `Fetch.Known` and `Append.Origins`, which could 
 - Under a flood of unfunded senders, the sender screen and the full parking table answered "insufficient funds" without the 2 s wait. That is
   wrong for a wallet whose funds are on their way, so both answer -32005.
 
+## Certificates from gateways
+
+A trial on separate machines lost the proof of a preconfirmed payment when the leader and a peer were killed. The newest certificates go to the waiting gateways
+in unsigned heartbeats, and gateways handed a producer only signed ones. That is the probable cause: the simulator loses the certificate in the same way.
+
+Signing those heartbeats would add a signature to every batch. Instead, a gateway that has lost the leader puts its two newest certificates into its probes for 5 s.
+The author's signature does not cover the acks, so `linkauth` checks each of them, and the replica requires the promised entry in its chain as well as the acked ones.
+
 ## The fuzz target
 
 `FuzzGatewayMessages` sends random messages through the real `linkauth`, and replays of signed ones, to every producer and broker of a simulated

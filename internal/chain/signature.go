@@ -55,9 +55,10 @@ func buildSignedMessage(genesisHash common.Hash, domain Domain, statement []byte
 
 // Verifier checks signatures against the keys in a genesis. It is safe for concurrent use.
 type Verifier struct {
-	genesisHash common.Hash
-	producers   []*ed25519.ExpandedPublicKey
-	brokers     []*ed25519.ExpandedPublicKey
+	genesisHash  common.Hash
+	producers    []*ed25519.ExpandedPublicKey
+	brokers      []*ed25519.ExpandedPublicKey
+	brokerQuorum int
 }
 
 // NewVerifier returns the Verifier for genesis.
@@ -70,8 +71,11 @@ func NewVerifier(genesis *Genesis) (*Verifier, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Verifier{genesisHash: genesis.ComputeHash(), producers: producers, brokers: brokers}, nil
+	return &Verifier{genesisHash: genesis.ComputeHash(), producers: producers, brokers: brokers, brokerQuorum: genesis.BrokerQuorum()}, nil
 }
+
+// BrokerQuorum returns the number of acks in a Certificate.
+func (v *Verifier) BrokerQuorum() int { return v.brokerQuorum }
 
 func expandKeys(field string, keys []PublicKey) ([]*ed25519.ExpandedPublicKey, error) {
 	expanded := make([]*ed25519.ExpandedPublicKey, len(keys))

@@ -18,6 +18,8 @@ const (
 	silenceTimeout = 150 * time.Millisecond
 	// barrierRetryDelay is the pause after a barrier probe that proved nothing.
 	barrierRetryDelay = 2 * time.Millisecond
+	// certificateOfferDuration is how long after the loss of the leader the probes carry its last certificates.
+	certificateOfferDuration = 5 * time.Second
 	// brokerClosingRunLength is the number of consecutive answers that close a broker's breaker.
 	brokerClosingRunLength = 2
 )
@@ -56,6 +58,8 @@ type upstream struct {
 	liveAt       monotime.Time
 	// signedHeartbeat is the newest heartbeat that a producer without a leader can verify, or nil.
 	signedHeartbeat *wire.Heartbeat
+	// certificates holds the newest certificate of the last blocks, indexed by block number modulo its length.
+	certificates [wire.MaxCertificateCount]*chain.Certificate
 
 	// liveLeader sees the proofs of live quorum leaders, and anyLeader those of solo leaders too.
 	liveLeader, anyLeader breaker.Breaker
@@ -155,6 +159,9 @@ func (m *Machine) sendProbes(now monotime.Time) monotime.Time {
 		probe := &wire.Probe{Nonce: uint64(now), Subscribe: m.stream.source == wire.Producer(index), Barrier: isBarrier, Relay: index == nextHop && leader != nextHop}
 		if now-u.liveAt > m.genesis.Scale(probePeriod) {
 			probe.Heartbeat, probe.Tip = u.signedHeartbeat, m.getBestTip()
+			if now-u.liveAt < m.genesis.Scale(certificateOfferDuration) {
+				probe.Certificates = u.listCertificates()
+			}
 		}
 		if isBarrier {
 			u.barrierProbedAt, u.nextBarrierAt = now, now+m.genesis.Scale(leaderProbePeriod)
@@ -171,6 +178,15 @@ func (m *Machine) sendProbes(now monotime.Time) monotime.Time {
 		return u.nextBarrierAt
 	}
 	return now + m.genesis.Interval()
+}
+
+func (u *upstream) listCertificates() (certificates []*chain.Certificate) {
+	for _, certificate := range u.certificates {
+		if certificate != nil {
+			certificates = append(certificates, certificate)
+		}
+	}
+	return certificates
 }
 
 // getBestTip returns the tip that a producer without a leader should build on.
@@ -294,6 +310,10 @@ func (m *Machine) observePositions(heartbeat *wire.Heartbeat) {
 	m.replica.ObservePositions(heartbeat.Committed, heartbeat.Final)
 	for _, certificate := range heartbeat.Certificates {
 		m.replica.AddCertificate(certificate)
+		position := certificate.Prefix.Position
+		if newest := &m.upstream.certificates[position.Block%wire.MaxCertificateCount]; *newest == nil || position.Outranks((*newest).Prefix.Position) {
+			*newest = certificate
+		}
 	}
 }
 

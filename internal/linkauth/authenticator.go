@@ -7,6 +7,7 @@ package linkauth
 
 import (
 	"crypto/sha256"
+	"slices"
 	"sync"
 
 	"github.com/zamora-pay/zanzibar/internal/chain"
@@ -51,7 +52,9 @@ func (a *Authenticator) Authenticate(from wire.Address, message wire.Message) bo
 	case *wire.Fetch:
 		return len(message.Known) <= wire.MaxKnownCount
 	case *wire.Probe:
-		return !isLog && (message.Heartbeat == nil || a.verifyHeartbeat(message.Heartbeat))
+		return !isLog && (message.Heartbeat == nil || a.verifyHeartbeat(message.Heartbeat)) &&
+			// A broker does not read the certificates.
+			len(message.Certificates) <= wire.MaxCertificateCount && (!isProducer || !slices.ContainsFunc(message.Certificates, a.isForged))
 	case *wire.Submit:
 		return isProducer && !isLog
 	case *wire.AppendRefusal:
@@ -79,6 +82,23 @@ func (a *Authenticator) verifyEntry(entry *chain.Entry) bool {
 
 func (a *Authenticator) verifyHeartbeat(heartbeat *wire.Heartbeat) bool {
 	return a.verify(a.verifier.VerifyProducer, heartbeat.Producer, chain.DomainHeartbeat, heartbeat.Statement(), heartbeat.Signature)
+}
+
+// isForged reports whether certificate lacks its author's signature, or the acks of exactly a majority of the brokers
+// at or after its prefix. The author's signature does not cover the acks.
+func (a *Authenticator) isForged(certificate *chain.Certificate) bool {
+	promised := certificate.Prefix.Position
+	if len(certificate.Acks) != a.verifier.BrokerQuorum() {
+		return true
+	}
+	for index, ack := range certificate.Acks {
+		isRepeated := slices.ContainsFunc(certificate.Acks[:index], func(other chain.BrokerAck) bool { return other.Broker == ack.Broker })
+		if acked := ack.Prefix.Position; isRepeated || acked.Block != promised.Block || acked.Sequence < promised.Sequence ||
+			!a.verify(a.verifier.VerifyBroker, ack.Broker, chain.DomainBrokerAck, ack.Prefix.Statement(), ack.Signature) {
+			return true
+		}
+	}
+	return !a.verify(a.verifier.VerifyProducer, chain.GetEpochOwner(promised.Epoch), chain.DomainCertificate, certificate.Prefix.Statement(), certificate.Signature)
 }
 
 type verifyFunction func(index uint8, domain chain.Domain, statement []byte, signature chain.Signature) bool

@@ -41,6 +41,14 @@ func TestGatewayCannotForge(t *testing.T) {
 		change(refusal)
 		return refusal
 	}
+	branch := network.NewBranch()
+	earlier, promised := branch.Head(), branch.AddTransfers(chainfixture.Transfer{})
+	offer := func(change func(*chain.Certificate), acknowledged ...*chain.Entry) *wire.Probe {
+		certificate := network.Certify(promised, acknowledged...)
+		change(certificate)
+		return &wire.Probe{Certificates: []*chain.Certificate{certificate}}
+	}
+	keep, majority := func(*chain.Certificate) {}, []*chain.Entry{promised, promised, promised}
 	keepHeartbeat, keepAck := func(*wire.Heartbeat) {}, func(*chain.BrokerAck) {}
 	advanced := newHeartbeat(producer, func(heartbeat *wire.Heartbeat) { heartbeat.Final.Block++ })
 
@@ -67,6 +75,12 @@ func TestGatewayCannotForge(t *testing.T) {
 		{"heartbeat with a broker's key", wire.RoleBroker, wire.LaneLog, newHeartbeat(broker, keepHeartbeat), false},
 		{"heartbeat in a probe", wire.RoleProducer, wire.LaneClient, &wire.Probe{Heartbeat: newHeartbeat(producer, keepHeartbeat)}, true},
 		{"changed heartbeat in a probe", wire.RoleProducer, wire.LaneClient, &wire.Probe{Heartbeat: advanced}, false},
+		{"certificate", wire.RoleProducer, wire.LaneClient, offer(keep, majority...), true},
+		{"certificate of a minority", wire.RoleProducer, wire.LaneClient, offer(keep, promised, promised), false},
+		{"certificate with an earlier ack", wire.RoleProducer, wire.LaneClient, offer(keep, promised, promised, earlier), false},
+		{"certificate with a repeated ack", wire.RoleProducer, wire.LaneClient, offer(func(c *chain.Certificate) { c.Acks[2] = c.Acks[0] }, majority...), false},
+		{"certificate with a forged ack", wire.RoleProducer, wire.LaneClient, offer(func(c *chain.Certificate) { c.Acks[2].Broker = 4 }, majority...), false},
+		{"certificate for more payments", wire.RoleProducer, wire.LaneClient, offer(func(c *chain.Certificate) { c.Prefix.Position.Count++ }, majority...), false},
 		{"ack", wire.RoleProducer, wire.LaneLog, newAck(broker, keepAck), true},
 		{"ack for more payments", wire.RoleProducer, wire.LaneLog, newAck(broker, func(ack *chain.BrokerAck) { ack.Prefix.Position.Count++ }), false},
 		{"ack in another broker's name", wire.RoleProducer, wire.LaneLog, newAck(broker, func(ack *chain.BrokerAck) { ack.Broker = 1 }), false},

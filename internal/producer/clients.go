@@ -100,6 +100,11 @@ func (m *Machine) handleProbe(now monotime.Time, from wire.Address, probe *wire.
 				m.environment.Send(m.clients.get(wire.Producer(m.index)).address, probe.Heartbeat)
 			}
 		}
+		if len(probe.Certificates) > 0 && from.Node != wire.Producer(m.index) {
+			m.environment.Send(m.clients.get(wire.Producer(m.index)).address, &wire.Heartbeat{
+				Producer: wire.NoProducer, Committed: m.rotation.Committed(), Final: m.rotation.KnownFinal(), Certificates: probe.Certificates,
+			})
+		}
 		m.fetchFromGateway(now, from, probe.Tip)
 		if leader, nextHop := m.rotation.GetLeader(now); probe.Relay && leader == nextHop && leader != m.index && leader != wire.NoProducer {
 			m.environment.Send(getPeerAddress(leader), &wire.Probe{Nonce: probe.Nonce, Barrier: probe.Barrier, Origin: from.Node})

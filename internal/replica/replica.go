@@ -102,9 +102,11 @@ func (r *Replica) ObservePositions(committed, final chain.Position) {
 // SetSealed records the newest seal that the current leader shows.
 func (r *Replica) SetSealed(sealed chain.Position) { r.sealed = sealed }
 
-// AddCertificate records a certificate from a producer or a broker.
+// AddCertificate records a certificate whose signatures are valid.
 func (r *Replica) AddCertificate(certificate *chain.Certificate) {
-	isKnown := func(other *chain.Certificate) bool { return other != nil && other.Prefix == certificate.Prefix }
+	isKnown := func(other *chain.Certificate) bool {
+		return other != nil && other.Prefix == certificate.Prefix && slices.Equal(other.Acks, certificate.Acks)
+	}
 	if !isKnown(r.certificates[certificate.Prefix.Position.Block]) && !slices.ContainsFunc(r.waitingCertificates, isKnown) {
 		r.waitingCertificates = append(r.waitingCertificates[max(0, len(r.waitingCertificates)+1-maxWaitingCertificateCount):], certificate)
 	}
@@ -216,7 +218,8 @@ func (r *Replica) isApplied(certificate *chain.Certificate) bool {
 			return false
 		}
 	}
-	return true
+	// A gateway that passes on a certificate could have replaced its acks with those of another fork.
+	return r.chain.Contains(certificate.Prefix.Position)
 }
 
 // promoteCertificates adopts the waiting certificates that the view can prove, and reports whether there were any.

@@ -71,6 +71,10 @@ func (f *forger) fill(value reflect.Value) {
 	case **chain.Entry:
 		*target = drawRecorded(f.choices, f.entries)
 		return
+	case **chain.Certificate:
+		*target = new(chain.Certificate)
+		f.fill(value.Elem())
+		return
 	case *wire.Submission:
 		*target = wire.Submission{Raw: drawRecorded(f.choices, f.payments).Raw, MaxWait: f.choices.Uint64(), RejectIf: wire.RefusalCode(f.choices.IntN(8))}
 		return
@@ -104,8 +108,6 @@ func (f *forger) sendForgery(receiver *node) {
 	message, lane := content.Interface().(wire.Message), drawElement(f.choices, wire.LaneLog, wire.LaneClient)
 	if view, isView := message.(*wire.LogView); isView {
 		view.Heartbeats = nil // A nil heartbeat has no encoding.
-	} else if heartbeat, isHeartbeat := message.(*wire.Heartbeat); isHeartbeat {
-		heartbeat.Certificates = nil
 	}
 	if f.authenticators[receiver.id.Role].Authenticate(wire.Address{Node: f.gateway.id, Lane: lane}, message) {
 		f.send(f.gateway, true, wire.Address{Node: receiver.id, Lane: lane}, message)
@@ -120,7 +122,7 @@ func (f *forger) sendReplay(receiver *node) {
 		message = drawElement[wire.Message](f.choices, &wire.FetchResult{Entries: []*chain.Entry{entry}}, drawRecorded(f.choices, f.answers))
 	}
 	f.send(f.gateway, true, wire.Address{Node: receiver.id, Lane: wire.LaneLog}, message)
-	f.send(f.gateway, true, wire.Address{Node: receiver.id, Lane: wire.LaneClient}, &wire.Probe{Tip: entry.Position(), Heartbeat: heartbeat})
+	f.send(f.gateway, true, wire.Address{Node: receiver.id, Lane: wire.LaneClient}, &wire.Probe{Tip: entry.Position(), Heartbeat: heartbeat, Certificates: heartbeat.Certificates})
 }
 
 // FuzzGatewayMessages requires that no invariant depends on a gateway, and that one cannot stop the

@@ -21,6 +21,9 @@ type Probe struct {
 	// neither without a signature.
 	Tip       chain.Position
 	Heartbeat *Heartbeat `rlp:"nil"`
+	// Certificates holds the gateway's newest ones after it has lost the leader, at most MaxCertificateCount. The last
+	// of them may have reached only the gateways whose clients were waiting, in a heartbeat without a signature.
+	Certificates []*chain.Certificate `rlp:"optional"`
 }
 
 // NoProducer is the producer index that means "none".

@@ -9,8 +9,9 @@ type Microseconds = uint64
 
 // The greatest lengths of the lists that no signature covers. A receiver drops a gateway's message that exceeds one.
 const (
-	MaxOriginCount = 4096
-	MaxKnownCount  = 8
+	MaxOriginCount      = 4096
+	MaxKnownCount       = 8
+	MaxCertificateCount = 2
 )
 
 // Append carries one new entry: from the leader to its peers and to the log, and on to followers.

@@ -45,13 +45,13 @@ socket writes, futexes and Ed25519, and no single hot spot.
 
 Three alternating 60 s runs, `cac8b52` against `827b20a`: **CPU fell from 17 to 9.6 cores, and p99 rose from 5.8 to 7.2 ms to 7.2 to 7.4 ms.**
 The guess that fewer messages and wake-ups would lower latency was wrong on an idle machine. The cause is not isolated. The suspects are the batch windows,
-serial inline writes to five brokers, and the loss of the race between two gateways. Each should be measured alone next.
+serial inline writes to five brokers, and the loss of the race between two gateways. [cpu-affinity.md](cpu-affinity.md) found another cause.
 
 ## Overload
 
 At 130,000/s offered on a shared machine, the first verifier confirmed 33 payments/s and blocks were 2.4 s apart: 90 worker threads starved the event loops, and kept
 verifying payments whose clients had given up. Its 30 ms queue bound also refused a single batch of 1,000 on 2 cores. Now the workers run at a low priority, a burst may
-queue for 1 s, and only a standing queue is shed. At 150,000/s offered, the median block held 129,000 payments and the worst gap was 1.21 s. Refusals are still not quick there.
+queue for 1 s, and only a standing queue is shed. At 150,000/s offered, the median block held 129,000 payments and the worst gap was 1.21 s. [overload.md](overload.md) replaces that shedding.
 
 On 2 cores, two feedback loops appeared. A search for a gateway asked slow brokers for more signatures. And a heap headroom that followed the
 allocation rate grew with large payments, on a machine where first touching memory costs about 4 ms per MB. Both are bounded now, but bursts of large payments can

@@ -1,0 +1,42 @@
+# Overload
+
+## Problem
+
+Signature checks bound the throughput, and each producer shed its own queue: payments that had waited 25 ms were refused. Two failures followed.
+
+- On one machine at 250,000 payments/s offered, 45,000/s were served, of a capacity near 130,000/s.
+- On separate machines at 200,000/s, two block gaps were 1.50 and 1.53 s, which breaks promise 1. An audit under faults at 50,000/s saw up to 1.64 s.
+
+## The late seals
+
+The logs showed sealer steps of 300 to 440 ms, each after a takeover late in a block. Opening an epoch fed the whole open block to the root
+builders again, about 3 µs a payment, and the seal waited for them. The other producers then took the new leader for dead.
+
+Now followers feed their builders as entries arrive once blocks hold 16,384 payments, the leader cuts no batch while that many wait to be
+hashed, and one step cuts two batches, not four. The same run then had a worst gap of 1.27 s. Following costs two producers the hashing that only the
+leader did: the three used 14.3 cores against 13.3.
+
+## The lost throughput
+
+A shed payment leaves a nonce gap. Its sender's later payments are checked, parked for 2 s and refused. With three queues shedding independently,
+and gateways preferring the queue with the fewest payments in flight, which is the one that refuses, hot senders had gaps all the time.
+
+| Option | Separate machines | One machine |
+| --- | --- | --- |
+| Each producer sheds its oldest payments | 200,000/s offered: a median block of 140,000 | 45,000/s |
+| Producers report a standing queue, and gateways refuse everything until the next report | 200,000/s offered: 169,000 | 42,000/s |
+| Gateways also refuse a payment that continues a refused run of nonces | 352,000/s offered: 159,000 | See below |
+| A window of payments in flight per gateway | Not built: parked payments would fill it. | |
+| Not reading the socket | Not built: it serves everything, but refuses nothing quickly. | |
+
+A queue is overloaded when it has not been empty for 1 s and holds more than it served in the last 75 ms. The age of its oldest payment would
+stay high until the queue is empty, and the workers would idle until the gateways heard of that.
+
+The single-machine figures were partly the load generator's. One process inserted each failure into a list of 200,000 held payments, and visited
+every sender every 5 ms, under the lock that its writers and readers need. It read refusals seconds late and went on sending behind them. Fixing the two
+loops gave 82,000 to 98,000/s. Its single lock still limits one process to about 200,000 answers a second, so overload is measured with several shards.
+
+## History writes
+
+Encoding a block for the history in one RLP call grew a pooled buffer by small steps: 32% of all that a producer allocated at 100,000/s. It now
+writes entry by entry. The effect on latency was not measured alone.

@@ -130,7 +130,8 @@ func (m *Machine) stepRecovery(now monotime.Time) {
 	isProbeDue := now-r.probedAt >= m.Genesis.Scale(recoveryProbePeriod)
 	heldCount := 0
 	for broker, tip := range r.reportedTips {
-		if tip != nil && !m.tree.Lacks(*tip) {
+		// A tip below the retention is never fetched.
+		if tip != nil && (!m.tree.Lacks(*tip) || tip.Block < m.retainedFrom) {
 			heldCount++
 		} else if isProbeDue && broker != int(m.Index) {
 			r.firstProbedAt, r.probedAt = cmp.Or(r.firstProbedAt, now), now

@@ -98,6 +98,13 @@ func (m *Machine) resendSubmitted(matches func(*payment) bool) {
 }
 
 func (m *Machine) runTimers(now monotime.Time, p *payment) {
+	// A rejection comes first, or a call that waits only for acceptance would succeed.
+	if p.isAccepted && p.stage < stageInChain {
+		if reason := m.replica.GetRejection(p.Hash); reason != "" {
+			m.finish(now, p, chainview.PaymentRecord{}, &chainview.InvalidPaymentError{Message: reason})
+			return
+		}
+	}
 	m.expireWaiters(now, p)
 	if p.stage >= stageInChain {
 		return
@@ -105,10 +112,6 @@ func (m *Machine) runTimers(now monotime.Time, p *payment) {
 	if p.isAccepted {
 		if p.refusal == nil || p.refusal.Code == wire.RefusalUnavailable {
 			m.tracker.abandoned.undecidedAt = now
-		}
-		if reason := m.replica.GetRejection(p.Hash); reason != "" {
-			m.finish(now, p, chainview.PaymentRecord{}, &chainview.InvalidPaymentError{Message: reason})
-			return
 		}
 	} else if len(p.waiters) == 0 {
 		m.setStage(now, p, stageDone)

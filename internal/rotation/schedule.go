@@ -25,6 +25,8 @@ type schedule struct {
 	timedBlock uint64
 	// isEstimated is set if sealedAt was extrapolated to seal along its chain.
 	isEstimated bool
+	// isDetached is set if seal does not descend from the seal that sealedAt belongs to.
+	isDetached bool
 	// isRival is set if seal is another chain's, of a height that was reached already. It cannot postpone the schedule.
 	isRival bool
 	// laterSealAt is the latest time of a seal of any chain that this producer wrote, or that a peer has reported
@@ -52,6 +54,7 @@ func (m *Machine) adoptSeal(now monotime.Time, seal *chain.Entry) {
 		return
 	}
 	s.isRival = s.timedBlock != math.MaxUint64 && seal.Block <= s.timedBlock
+	s.isDetached = s.isDetached && !s.isTimed || !m.tree.Contains(seal, s.seal.Position())
 	if s.isEstimated = (s.isTimed || s.isEstimated) && m.continuesSchedule(now, seal); s.isEstimated {
 		s.sealedAt, s.timedBlock = min(now, s.sealedAt+time.Duration(seal.Block-s.timedBlock)*m.timing.Interval), seal.Block
 	}
@@ -111,8 +114,8 @@ func (m *Machine) observePeerSchedules(now monotime.Time) {
 			limit = monotime.Time(p.status.EchoClock) + echoSlackPeriodCount*m.timing.StatusPeriod - age
 		}
 		s := &m.schedule
-		if p.status.IsSealTimed && m.role == RoleFollower &&
-			(p.status.HeadSeal.Block > s.seal.Block || p.status.HeadSeal.Hash == s.seal.Hash && p.status.HearsReceiver) {
+		if p.status.IsSealTimed && m.role == RoleFollower && (p.status.HeadSeal.Block > s.seal.Block ||
+			p.status.HeadSeal.Hash == s.seal.Hash && p.status.HearsReceiver && !(s.isTimed && s.seal.Producer == m.index)) {
 			s.laterSealAt = max(s.laterSealAt, min(sealedAt, limit))
 		}
 		switch isSameSeal := p.status.IsSealTimed && p.status.HeadSeal.Hash == s.seal.Hash; {
@@ -126,16 +129,20 @@ func (m *Machine) observePeerSchedules(now monotime.Time) {
 	}
 }
 
-// extrapolateSealTime is the limit for a report of unknown delay: one interval for each block after timedBlock.
+// extrapolateSealTime is the limit for a report of unknown delay: one interval for each block after timedBlock, along one chain.
 func (m *Machine) extrapolateSealTime() monotime.Time {
 	s := &m.schedule
+	if s.isDetached && !s.isTimed {
+		return s.sealedAt + m.timing.MaxScheduleSlip
+	}
 	return s.sealedAt + time.Duration(s.seal.Block-min(s.timedBlock, s.seal.Block))*m.timing.Interval + m.timing.MaxScheduleSlip
 }
 
-// observeUndatedReport records a report of unknown delay. Before the first timed seal the limit is only the time
-// of the start, and extrapolating from that would postpone the first seal, so a later report is ignored.
+// observeUndatedReport records a report of unknown delay. After a start or a move to a longer chain, the limit is no
+// time of that chain, and extrapolating from it would postpone the next seal, so a later report is ignored.
 func (m *Machine) observeUndatedReport(sealedAt monotime.Time) {
-	if limit := m.extrapolateSealTime(); sealedAt <= limit || m.schedule.timedBlock != math.MaxUint64 {
+	s := &m.schedule
+	if limit := m.extrapolateSealTime(); sealedAt <= limit || s.timedBlock != math.MaxUint64 && (!s.isDetached || s.isRival) {
 		m.observeSealTime(sealedAt, limit)
 	}
 }

@@ -12,6 +12,14 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/monotime"
 )
 
+func newMachine() (m *Machine, root *chain.Entry) {
+	root = &chain.Entry{EntryHeader: chain.EntryHeader{Kind: chain.KindSeal}, Hash: [32]byte{1}}
+	return New(monotime.Origin, Options{
+		Genesis: chain.NewDefaultGenesis(), Tree: entrytree.NewRooted(root), State: State{Promised: 1},
+		Random: rand.New(rand.NewPCG(1, 1)), Logger: slog.New(slog.DiscardHandler),
+	}), root
+}
+
 // A seal without a report of its time postpones the next one only if it must have been on schedule.
 func TestUntimedSealPostponesTheSchedule(t *testing.T) {
 	for _, test := range []struct {
@@ -30,23 +38,31 @@ func TestUntimedSealPostponesTheSchedule(t *testing.T) {
 		{"another chain passes the height", "Os bs", true, 900 * time.Millisecond, 0},
 	} {
 		t.Run(test.name, func(t *testing.T) {
-			root := &chain.Entry{EntryHeader: chain.EntryHeader{Kind: chain.KindSeal}, Hash: [32]byte{1}}
-			tree := entrytree.NewRooted(root)
-			m := New(monotime.Origin, Options{
-				Genesis: chain.NewDefaultGenesis(), Tree: tree, State: State{Promised: 1}, Random: rand.New(rand.NewPCG(1, 1)), Logger: slog.New(slog.DiscardHandler),
-			})
-			sealedAt, tip := m.GetSealTime(), extendChain(tree, root, 0, "obs")
+			m, root := newMachine()
+			sealedAt, tip := m.GetSealTime(), extendChain(m.tree, root, 0, "obs")
 			m.HandleOwnEntry(sealedAt, tip)
 			if test.isFork {
 				tip = root
 			}
 			for letters := range strings.FieldsSeq(test.adopted) {
-				tip = extendChain(tree, tip, 1, letters)
+				tip = extendChain(m.tree, tip, 1, letters)
 				m.adoptSeal(sealedAt+test.arrivalDelay, tip)
 			}
 			if delay := m.GetSealTime() - sealedAt - time.Second; delay != test.expectedDelay {
 				t.Errorf("the next seal was postponed by %s, expected %s", delay, test.expectedDelay)
 			}
 		})
+	}
+}
+
+// A withheld heartbeat looks recent, and the height of another chain does not bound its error.
+func TestUndatedReportOfALongerChainPostponesNothing(t *testing.T) {
+	m, root := newMachine()
+	sealedAt := m.GetSealTime()
+	m.HandleOwnEntry(sealedAt, extendChain(m.tree, root, 0, "Obs"))
+	now := sealedAt + 800*time.Millisecond
+	m.adoptSeal(now, extendChain(m.tree, root, 1, "osss"))
+	if m.observeUndatedReport(now); m.GetSealTime() != sealedAt+time.Second {
+		t.Errorf("the next seal is due %s after the producer's own, expected 1 s", m.GetSealTime()-sealedAt)
 	}
 }

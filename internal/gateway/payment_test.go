@@ -1,0 +1,33 @@
+package gateway
+
+import (
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/stretchr/testify/require"
+
+	"github.com/zamora-pay/zanzibar/internal/chain"
+	"github.com/zamora-pay/zanzibar/internal/chainview"
+	"github.com/zamora-pay/zanzibar/internal/ledger"
+	"github.com/zamora-pay/zanzibar/internal/monotime"
+	"github.com/zamora-pay/zanzibar/internal/wire"
+)
+
+// The rejection became final since the last scan, so the gateway still tracks the payment as accepted.
+func TestRejectedPaymentIsNotAcceptedAgain(t *testing.T) {
+	genesis, content := chain.NewDefaultGenesis(), &chain.Payment{Raw: []byte{0}, Hash: common.Hash{1}}
+	state := ledger.New(genesis)
+	state.ApplyNotice(chain.Notice{Hash: content.Hash, Rejection: "nonce too low"})
+	machine := New(Options{
+		Genesis: genesis, ID: wire.Gateway(0), Environment: new(leaderInbox), Logger: slog.New(slog.DiscardHandler), Ledger: state, Final: genesis.BuildSeal(),
+	})
+	machine.Submit(monotime.Origin, &chainview.Submission{Payment: content, Goal: chainview.GoalAccepted, Timeout: time.Second})
+	tracked := machine.tracker.byHash[content.Hash]
+	tracked.isAccepted, tracked.wasApplied = true, true
+	machine.Step(monotime.Origin)
+	completions := machine.TakeCompletions()
+	require.Len(t, completions, 1)
+	require.EqualError(t, completions[0].Error, "nonce too low")
+}

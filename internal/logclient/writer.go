@@ -16,7 +16,9 @@ import (
 const (
 	// stallTimeout is the wait for a majority of acks before appends are sent again. It scales with the interval.
 	stallTimeout = 100 * time.Millisecond
-	// maxResendBytes bounds one round of resent entries.
+	// A round of resent entries ends at minResendBytes, and each acknowledged round doubles that, up to maxResendBytes.
+	// Most stalls are an overload, in which nothing was lost and every resent byte delays the acks further.
+	minResendBytes = 64 << 10
 	maxResendBytes = 4 << 20
 )
 
@@ -36,6 +38,8 @@ type writer struct {
 	activatedAt monotime.Time
 	// resumeAfter is the sequence number at which a capped resend stopped, or 0.
 	resumeAfter uint64
+	// resendBytes is the size of the last round.
+	resendBytes int
 
 	// refusedEntries are never sent again. refusingBrokers is a bit set. Both belong to refusedBlock.
 	refusedBlock    uint64
@@ -121,6 +125,15 @@ func (c *Client) CountUnacknowledged(now monotime.Time, tip *chain.Entry) uint64
 	return min(tip.Sequence-c.getQuorumSequence(tip), uint64(tip.Offset)+1)
 }
 
+// GetPacingSequence returns the sequence number up to which the log has taken the entries of tip, or that of tip if
+// the log is down. A log that is merely late still counts, because more large entries would keep it late.
+func (c *Client) GetPacingSequence(now monotime.Time, tip *chain.Entry) uint64 {
+	if timeout := c.Genesis.Interval(); now-c.reader.provenAt > timeout || c.writer.awaited != 0 && now-c.writer.awaitedAt > timeout {
+		return tip.Sequence
+	}
+	return max(c.getQuorumSequence(tip), tip.Sequence-uint64(tip.Offset)-1)
+}
+
 func (c *Client) trackAcks(now monotime.Time, tip *chain.Entry) {
 	w := &c.writer
 	var acked uint64
@@ -173,14 +186,17 @@ func (c *Client) resendIfStalled(now monotime.Time, tip *chain.Entry) {
 // resend passes the unacknowledged entries of the open block to send.
 func (c *Client) resend(tip *chain.Entry, send func(wire.Message)) {
 	w := &c.writer
-	w.resumeAfter = 0
 	acked, byteCount := c.getQuorumSequence(tip), 0
+	if w.resumeAfter == 0 || acked < w.resumeAfter {
+		w.resendBytes = 0
+	}
+	w.resumeAfter, w.resendBytes = 0, min(max(2*w.resendBytes, minResendBytes), maxResendBytes)
 	for _, entry := range c.Tree.GetBlockEntries(tip) {
 		if entry.Sequence <= acked || slices.Contains(w.refusedEntries, entry.Hash) {
 			continue
 		}
 		send(&wire.Append{Entry: entry})
-		if byteCount += len(entry.Encoded); byteCount >= maxResendBytes && entry.Producer == c.Index {
+		if byteCount += len(entry.Encoded); byteCount >= w.resendBytes && entry.Producer == c.Index {
 			w.resumeAfter = entry.Sequence
 			return
 		}

@@ -83,7 +83,7 @@ func (m *Machine) isBatchDue(now monotime.Time) bool {
 // cutEntries sequences the queued requests.
 func (m *Machine) cutEntries(now monotime.Time) {
 	head := m.rotation.Head()
-	replicated := head.Sequence - m.log.CountUnacknowledged(now, head)
+	replicated := m.log.GetPacingSequence(now, head)
 	if m.rotation.Role() == rotation.RoleLeader {
 		replicated = min(replicated, m.rotation.Committed().Sequence)
 	}

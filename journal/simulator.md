@@ -73,8 +73,40 @@ order also got the second one's deadline, after a seed reached 1.477 s.
 - The first test of voting from an empty disk did not catch its mutation: the peer remembered the lost acks. That peer now
   restarts too. The test was also shorter than the wait of a new chain, which is what an unmarked empty disk looks like.
 
+## A million seeds
+
+Each round ran seeds 1 to 1,000,000, for about 30 core-hours. The first 30,000 seeds had passed before round 1.
+
+| Round | Commit | Failures |
+| --- | --- | --- |
+| 1 | 317feb5 | 41: 32 gaps over 1.5 s, 8 without progress, 1 election loop |
+| 2 | d77beb2, 18 of 20 shards | 36: 28 election loops, 7 gaps, 1 vote from a rolled-back disk |
+| 3 | a561b40 | 4: 2 gaps, 1 without progress, 1 wrong answer |
+
+Any change of timing changes what a seed does, so a seed that passes after a fix proves little. The regression tests are scripted instead.
+
+| Symptom | Round, seed | Cause | Fix |
+| --- | --- | --- | --- |
+| A rolled-back producer voted | 2, 617803 | A witness's first status changes the token, so it was no answer, and its evidence was ignored too | Any status is evidence, and so is a committed position of an own epoch |
+| "Accepted" for a rejected payment | 3, 993859 | The scan ended the waiting calls before it looked for a rejection | The rejection comes first |
+| Gaps | 1, 39052 | A slow link went on delivering a dead leader's statuses, and a live leader outranked the deadline | From 400 ms on the deadline outranks it |
+| Gaps | 1, 337876; 3, 611758 | A withheld heartbeat dated another chain's seal | Such a seal cannot postpone the schedule, unless an echo dates it |
+| Gaps | 1, 737132; 2, 244639 | A restarted producer seals early, and its peer took that seal for on time | No estimate across a solo open, or for a seal that arrives 250 ms early |
+| Election loops | 2, 67836 | My fix of round 1: overdue on the leader's chain but not on the solo chain, so it opened and stepped back | Check again on the solo chain before opening |
+| Brokers in recovery for ever | 1, 516811; 3, 425078 | They waited for a tip that its holder had pruned, or that their own retention excluded | The tree drops a pruned tip; one below the retention counts as held |
+
+Two faults were the simulator's. A model that did not write the changes checked the first; the second was sent to it.
+
+- A lost disk counted as recovered after a write that was issued before the recovery (32596, 357055). The run then lost a second disk.
+- A restarted producer can write a lost seal again byte for byte, which did not count as a seal (681815).
+
+The deadline has a price. A follower whose link to the leader takes over about 225 ms each way cannot tell a late seal from none, so it
+seals a provisional block, and steps back. By calculation that is the threshold; `TestLongLinksCauseNoSoloSeal` holds at 200 ms.
+
 ## Known weaknesses
 
+- A solo producer that diverged before its open seals a provisional block that contradicts a standing preconfirmation with no covering
+  mark (13 of 3,000 seeds at 317feb5). The block is abandoned later, but until a peer returns that preconfirmation is neither honored nor void.
 - The seal gap is measured where seals are written. A producer that follows a leader only over a slow one-way path can
   inherit that delay, 50 ms per block, and would then replace a dead leader late.
 - Per-payment void notices are lost if the leader that adopts the mark stops before they commit, and every other holder

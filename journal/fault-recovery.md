@@ -1,0 +1,78 @@
+# Recovery times under real faults
+
+Hardware: a 32-vCPU AMD EPYC VM on loopback, shared with other builds and tests (load average 9 to 43). The fsync cost was not
+measured. Each figure is one run.
+
+## The first seal after all producers were down
+
+The wait of one interval for the peers began after the state was loaded, which took 0.1 to 1.0 s, while `/healthz` already answered.
+With 2 million wallets the first seal came 1.32 to 1.48 s after that answer, and the independent check saw 1.8 s.
+
+The loading now counts toward that wait, down to 500 ms. Below that, a restarted follower on a long link would seal solo before its links
+are up. A vote on one answer still waits the whole interval, because the second answer may be the only witness of a rollback. On the
+virtual clock the first seal comes at most 750 ms after a load of 500 ms or more, so a load of over 750 ms can still miss 1.5 s from the exec.
+
+## A leader that no gateway reaches
+
+It kept its turn for up to 4 s without preconfirming, and a payment on the silent link waited 4 s for its resend.
+
+| Option | Verdict |
+| --- | --- |
+| Hand over when the log is stale | No: the log would choose the leader, and a flapping log would cause elections. |
+| A status field "no gateway reaches me" | No: it changes the wire format, and races when all gateways return. |
+| Hand over to the peer that relays the gateways' probes, if none arrives directly | Chosen. A relayed probe proves both facts, and an outage of the log causes none. |
+
+A gateway also resends once a live leader answers over another link. At 3,000 payments/s preconfirmations were back in 162 ms.
+
+## Takeovers that cause each other
+
+At 50,000 payments/s an open took a step of over 200 ms, which looked like a dead leader. A peer that returns from a silence under
+500 ms now raises the timeouts for 5 s. In the simulator 6 of 6 pauses of 230 ms caused a takeover before, and at most 1 after.
+
+## Restarting all brokers
+
+From the moment that the brokers listened, preconfirmations took about 190 ms. The rest is reading the entry store: with full retention five
+brokers read 720 MB from one disk, which `dd` alone needed 330 to 380 ms for.
+
+| Reading | From the start of the processes to a preconfirmation, 4 restarts each |
+| --- | --- |
+| One segment at a time | 711 to 766 ms; 774 to 940 ms |
+| Three at once (chosen) | 571 to 714 ms; 611 to 765 ms |
+
+That still misses 500 ms when counted from the exec. After 2 s of load it took 290 ms. Not tried: serving before the old segments are read, which
+changes how the store detects damage, and a smaller retention, which leaves a stranded producer less to honor.
+
+## Poison bursts on 2 cores
+
+The 20 idle processes take one of the two cores, and the bursts saturate the other. Steps of the sealer took up to 421 ms, and a stop-the-world
+pause 209 ms: the collector waits for the signature workers, whose niceness 10 was below that of the 17 log nodes.
+
+| Change | Worst gaps | Wait for a preconfirmation during the bursts |
+| --- | --- | --- |
+| None | 1.31, 1.41, 1.48 s | under 4 s |
+| Workers at niceness 0 | 1.20 s | about 14 s |
+| Log nodes at niceness 15 | 1.03, 1.06 s | about 5 s; none in 20 s |
+| Log nodes at niceness 10 | 1.03, 1.05, 1.05 s | none in 20 s; 11 s; 7 s |
+| The same, and almost no resends of large entries | 1.03 s | about 2 s; the brokers got 98 MB instead of 163 MB, with no better latency |
+| Niceness 10, growing resend rounds, and large payments paced by a late log (chosen) | 1.03, 1.03, 1.03 s | 0.9, 5.1, 1.4 s |
+
+Priority alone moved the failure: faster producers flooded the gateways, because large payments stopped waiting for acks once the log was 250 ms
+late. They now wait unless it has been silent for 1 s. The price is that a slow log slows large payments. The p99 of 100 ms is still missed on 2 cores.
+
+## Packet loss in the kernel
+
+This kernel has no netem, so nftables drops at random. At 3,000 payments/s, in 4 s each:
+
+| Loss | Dropped packets | Preconfirmed payments |
+| --- | --- | --- |
+| 1% | 2,368 of 239,683 | 11,951 of 12,008 |
+| 5% | 15,814 of 317,123 | 11,394 of 11,962 |
+| 30% | 35,824 of 120,151 | 0 of 12,113 |
+
+All five promises held, with a worst gap of 1.016 s. The test takes 24 s, and 35 s on 2 cores as an unprivileged user.
+
+## Coverage of the 24 fault scenarios
+
+Three had a part without a test: bursts in the last 20 ms of a block (12), a torn, corrupted or old disk under a real producer (17),
+and recovery within 2 s of an overload (24). Each has one now. A leader that sends heartbeats but cannot seal (16) exists only as a hung disk
+in the simulator. The bound on memory under a herd (11) is tested in `internal/readerapi`, and not asserted on processes.

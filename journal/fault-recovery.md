@@ -11,6 +11,7 @@ With 2 million wallets the first seal came 1.32 to 1.48 s after that answer, and
 The loading now counts toward that wait, down to 500 ms. Below that, a restarted follower on a long link would seal solo before its links
 are up. A vote on one answer still waits the whole interval, because the second answer may be the only witness of a rollback. On the
 virtual clock the first seal comes at most 750 ms after a load of 500 ms or more, so a load of over 750 ms can still miss 1.5 s from the exec.
+On processes with 2 million wallets it now came 1.01 to 1.04 s after `/healthz`, in 6 restarts.
 
 ## A leader that no gateway reaches
 

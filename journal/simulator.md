@@ -92,6 +92,7 @@ Any change of timing changes what a seed does, so a seed that passes after a fix
 | Gaps | 1, 39052 | A slow link went on delivering a dead leader's statuses, and a live leader outranked the deadline | From 400 ms on the deadline outranks it |
 | Gaps | 1, 337876; 3, 611758 | A withheld heartbeat dated another chain's seal | Such a seal cannot postpone the schedule, unless an echo dates it |
 | Gaps | 1, 737132; 2, 244639 | A restarted producer seals early, and its peer took that seal for on time | No estimate across a solo open, or for a seal that arrives 250 ms early |
+| A gap | after 3, 5017331 | Restarted producers dated a seal by a withheld heartbeat, and vouched for that time to the survivor | Such a time is not passed on |
 | Election loops | 2, 67836 | My fix of round 1: overdue on the leader's chain but not on the solo chain, so it opened and stepped back | Check again on the solo chain before opening |
 | Brokers in recovery for ever | 1, 516811; 3, 425078 | They waited for a tip that its holder had pruned, or that their own retention excluded | The tree drops a pruned tip; one below the retention counts as held |
 

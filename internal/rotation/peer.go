@@ -160,7 +160,7 @@ func (m *Machine) SendStatuses(now monotime.Time, sender wire.Sender) {
 		Accepted: m.durable.Accepted, Solo: m.durable.solo, Promise: m.durable.promise, Ack: m.durable.ack,
 		Proposal: m.election.proposal, LeadingSolo: m.role == RoleSolo, Takeover: m.election.takeover,
 		Leader: wire.NoProducer, Head: m.head.Position(), Committed: m.committed, Final: m.knownFinal,
-		HeadSeal: m.schedule.seal.Position(), SealAge: monotime.ToMicroseconds(m.GetSealAge(now)), IsSealTimed: m.schedule.isTimed,
+		HeadSeal: m.schedule.seal.Position(), SealAge: monotime.ToMicroseconds(m.GetSealAge(now)), IsSealTimed: m.schedule.isSealTimeReliable(),
 	}
 	if m.election.handover == m.current.Promised {
 		status.Handover = m.election.handover

@@ -51,7 +51,7 @@ func (m *Machine) FillHeartbeat(now monotime.Time, heartbeat *wire.Heartbeat) {
 	heartbeat.Takeover, heartbeat.TipIsSeal = m.election.takeover, m.head.Kind == chain.KindSeal
 	heartbeat.Tip, heartbeat.Committed, heartbeat.Final = m.head.Position(), m.committed, m.knownFinal
 	heartbeat.Sealed = m.GetSealed(now).Position()
-	heartbeat.SealAge, heartbeat.IsSealTimed = monotime.ToMicroseconds(m.GetSealAge(now)), m.schedule.isTimed
+	heartbeat.SealAge, heartbeat.IsSealTimed = monotime.ToMicroseconds(m.GetSealAge(now)), m.schedule.isSealTimeReliable()
 }
 
 // GetLeader returns the producer that leads or is about to, and the peer to reach it through. Both are

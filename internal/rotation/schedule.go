@@ -23,6 +23,8 @@ type schedule struct {
 	isTimed bool
 	// timedBlock is the block that sealedAt belongs to, or math.MaxUint64 after a start.
 	timedBlock uint64
+	// undatedSeal is a seal that only a report of unknown delay has timed, with no earlier time to bound it. The peers must not rely on that.
+	undatedSeal *chain.Entry
 	// isEstimated is set if sealedAt was extrapolated to seal along its chain.
 	isEstimated bool
 	// isDetached is set if seal does not descend from the seal that sealedAt belongs to.
@@ -115,7 +117,7 @@ func (m *Machine) observePeerSchedules(now monotime.Time) {
 		}
 		s := &m.schedule
 		if p.status.IsSealTimed && m.role == RoleFollower && (p.status.HeadSeal.Block > s.seal.Block ||
-			p.status.HeadSeal.Hash == s.seal.Hash && p.status.HearsReceiver && !(s.isTimed && s.seal.Producer == m.index)) {
+			p.status.HeadSeal.Hash == s.seal.Hash && p.status.HearsReceiver && (!s.isTimed || s.seal.Producer != m.index)) {
 			s.laterSealAt = max(s.laterSealAt, min(sealedAt, limit))
 		}
 		switch isSameSeal := p.status.IsSealTimed && p.status.HeadSeal.Hash == s.seal.Hash; {
@@ -143,9 +145,15 @@ func (m *Machine) extrapolateSealTime() monotime.Time {
 func (m *Machine) observeUndatedReport(sealedAt monotime.Time) {
 	s := &m.schedule
 	if limit := m.extrapolateSealTime(); sealedAt <= limit || s.timedBlock != math.MaxUint64 && (!s.isDetached || s.isRival) {
+		if s.timedBlock == math.MaxUint64 {
+			s.undatedSeal = s.seal
+		}
 		m.observeSealTime(sealedAt, limit)
 	}
 }
+
+// isSealTimeReliable reports whether the peers may take the seal's time from this producer.
+func (s *schedule) isSealTimeReliable() bool { return s.isTimed && s.seal != s.undatedSeal }
 
 // observeLogSchedules times the schedule from the log. A heartbeat may have been withheld on its way to the brokers.
 func (m *Machine) observeLogSchedules(evidence *LogEvidence) {

@@ -10,6 +10,7 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/chain"
 	"github.com/zamora-pay/zanzibar/internal/entrytree"
 	"github.com/zamora-pay/zanzibar/internal/monotime"
+	"github.com/zamora-pay/zanzibar/internal/wire"
 )
 
 func newMachine() (m *Machine, root *chain.Entry) {
@@ -64,5 +65,15 @@ func TestUndatedReportOfALongerChainPostponesNothing(t *testing.T) {
 	m.adoptSeal(now, extendChain(m.tree, root, 1, "osss"))
 	if m.observeUndatedReport(now); m.GetSealTime() != sealedAt+time.Second {
 		t.Errorf("the next seal is due %s after the producer's own, expected 1 s", m.GetSealTime()-sealedAt)
+	}
+}
+
+// After a start, a withheld heartbeat makes an old seal look as recent as the start.
+func TestUndatedReportAfterAStartIsNotPassedOn(t *testing.T) {
+	m, _ := newMachine()
+	m.observeUndatedReport(monotime.Origin - time.Millisecond)
+	var heartbeat wire.Heartbeat
+	if m.FillHeartbeat(monotime.Origin, &heartbeat); !m.schedule.isTimed || heartbeat.IsSealTimed {
+		t.Errorf("the schedule is timed: %t, and reported as timed: %t", m.schedule.isTimed, heartbeat.IsSealTimed)
 	}
 }

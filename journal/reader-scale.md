@@ -92,7 +92,7 @@ A group now waits once, and takes turns again afterwards.
 
 ## Unknown hashes and old receipts
 
-A hash that is not in the window went to a producer, which serves about 2,000 hits or 5,000 misses a second. Polls of unknown hashes filled that
+A hash that is not in the window went to a producer, which serves about 2,000 hits or 4,000 misses a second. Polls of unknown hashes filled that
 queue, and reads of payments older than the window could not exceed it however many gateways there were.
 
 | Option | Verdict |

@@ -125,3 +125,27 @@ Shared. Four WebSockets polled 40,000 random hashes a second on one gateway, whi
 A review found that results of up to 16 KiB counted against no shared budget: 8 WebSockets that sent `[1,1,…]` and never read held 1.3 GiB. Every
 queued response is now charged with the request that it retains. Past the budget, a connection with a backlog is not read, which costs an honest
 client nothing that closing it would. A payment's result is charged but never refused, because -32005 would say that it was not taken.
+
+## Result
+
+Main at `41d8dbf`, which also has the devnet's preferred CPUs, with the same generator throughout. A fresh devnet per run. No check failed and no
+payment or read was refused. The host made the vCPUs wait for 0.1 to 4.7% of the time.
+
+| Load | Runs | Preconfirmation | Reads | Merchant after payer | Gateway cores |
+| --- | --- | --- | --- | --- | --- |
+| Q, R, M | 3 of 20 s | 4.3 / 11.0 / 17, 4.4 / 10.4 / 15, 4.2 / 9.9 / 15 | 3.0 / 9.1 to 9.5 | 0.5 / 5.2 to 5.6 | 6.8 to 7.2 |
+| the same without preferred CPUs, alternating | 3 of 20 s | 4.7 / 12.2 / 19, 4.5 / 10.1 / 14, 6.2 / 14.7 / 20 | 3.2 to 3.7 / 9.5 to 11 | 0.3 / 5.2 to 5.7 | 8.0 to 8.4 |
+| the same on the nodes of `de3c3e5` | 1 of 12 s | 7.9 / 23.1 / 38 | 4.3 / 21 | 0.1 / 9.7 | 11.4 |
+| Q, binary R, M | 1 of 12 s | 4.3 / 11.2 / 16 | 3.0 / 9.3 | 0.5 / 5.5 | 7.0 |
+| Q, R, S | 1 of 12 s | 4.2 / 10.1 / 14 | 2.9 / 9.1 | 0.4 / 5.3 | 7.9 |
+| Q, R, M, with one HTTP request per read and payment | 1 of 12 s | 6.9 / 21.5 / 44 | 5.0 / 19 | 0.2 / 7.9 | 11.2 |
+| M | 2 of 12 s | 7.9 / 22.1 / 34, 3.9 / 10.2 / 14 | | 0.2 / 6.3, 0.6 / 5.1 | 3.1, 3.8 |
+| `--rate 5000 --hot-sender 1` | 1 of 60 s | 3.0 / 6.9 / 13 | | | 3.7 |
+
+A seal reaches the readers after 10 / 23 to 25 ms with Q, R and M. The first run of M shared its call with the host's longest waits. Single HTTP requests miss the
+target by 1.5 ms: with their clients they take 7 more cores than a WebSocket.
+
+Ten minutes earlier, another sandbox made its vCPUs wait for 14 to 22% of the time, and nothing met the target there. With Q, R and M, three runs of 12 s each
+had these p99s: `de3c3e5` 90, 205 and 62; main 86, 102 and 42; main without preferred CPUs 30, 65 and 31; and with them for all but the gateways 65, 32
+and 58. Preferred CPUs seem to hurt on such a host, perhaps because a confined node cannot leave a vCPU that is not running. The host's load varied too
+much to be sure.

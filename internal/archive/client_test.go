@@ -235,3 +235,26 @@ func FuzzHandler(f *testing.F) {
 		require.Contains(t, []int{http.StatusOK, http.StatusNoContent, http.StatusBadRequest, http.StatusServiceUnavailable}, recorder.Code)
 	})
 }
+
+func TestLookupThatLosesARaceKeepsItsConnection(t *testing.T) {
+	t.Parallel()
+	final := newTestChain(t, 3)
+	healthy := final.startProducer(t, Options{}).advance(3)
+	isAnswered, outcome := make(chan struct{}), make(chan error, 1)
+	slow := startServer(t, func(writer http.ResponseWriter, request *http.Request) {
+		_, _ = io.Copy(io.Discard, request.Body)
+		<-isAnswered
+		select {
+		case <-request.Context().Done():
+		case <-time.After(hedgeDelay):
+		}
+		outcome <- request.Context().Err()
+		writer.WriteHeader(http.StatusNoContent)
+	})
+	client := final.newClient(slow, healthy.endpoint)
+	client.getLeader = func() (wire.NodeID, bool) { return wire.Producer(1), true }
+	_, err := client.FindPayment(t.Context(), common.Hash{1}, 3)
+	close(isAnswered)
+	require.NoError(t, err)
+	require.NoError(t, <-outcome, "the client closed the connection")
+}

@@ -27,6 +27,8 @@ const (
 	// suspicionDuration is how long a producer that failed or was slow is asked last.
 	suspicionDuration = 3 * time.Second
 	maxErrorBytes     = 512
+	// maxDrainBytes is how much of an unneeded answer is read so that its connection can be used again.
+	maxDrainBytes = 4 << 10
 )
 
 var errNoProgress = errors.New("no progress within the timeout")
@@ -86,6 +88,11 @@ func (r *response) close() {
 
 // send returns a response with status 200 or 204, which the caller must close.
 func (p *producer) send(ctx context.Context, method string, arguments *query) (*response, error) {
+	// Canceling a request closes its connection. Under a flood of lookups, which makes them slow and so
+	// hedged, each would cost the producer a TLS handshake. The timeouts still end a lookup that has lost.
+	if method != snapshotMethod && method != blockMethod {
+		ctx = context.WithoutCancel(ctx)
+	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	timeout := headerTimeout
 	if method == snapshotMethod {
@@ -192,6 +199,7 @@ func race(ctx context.Context, candidates []*producer, method string, arguments 
 				case outcomes <- outcome{source, answer, err}:
 				case <-isOver:
 					if err == nil {
+						_, _ = io.CopyN(io.Discard, answer, maxDrainBytes)
 						answer.close()
 					}
 				}

@@ -81,7 +81,9 @@ func isDisconnection(err error) bool {
 
 func (m *Mesh) acceptConnection(rawConnection net.Conn, archiveListener *connectionListener) error {
 	credentials := m.options.Credentials
-	connection := tls.Server(socket.Wrap(rawConnection), credentials.NewServerConfig())
+	config := credentials.NewServerConfig()
+	config.GetConfigForClient = m.paceArchiveHandshake
+	connection := tls.Server(socket.Wrap(rawConnection), config)
 	if err := connection.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
 		return err
 	}

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -13,9 +14,14 @@ import (
 )
 
 const (
-	maxIdleArchiveConnections = 16
+	// maxIdleArchiveConnections exceeds a client's concurrent requests, so that none ends by closing its connection.
+	maxIdleArchiveConnections = 128
 	// archiveIdleTimeout is the client's. The server waits twice as long, so the client closes first.
 	archiveIdleTimeout = 30 * time.Second
+	// A handshake takes about 1 ms of CPU. When many gateways start to look up history at once, thousands would delay a seal.
+	archiveHandshakesPerSecond = 250
+	archiveHandshakeBurst      = 32
+	maxArchiveHandshakeWait    = 2 * time.Second
 )
 
 // NewArchiveClient returns a client for the archive handler of a producer at endpoint, and the base
@@ -33,6 +39,16 @@ func NewArchiveClient(credentials *Credentials, node wire.NodeID, endpoint strin
 		IdleConnTimeout:     archiveIdleTimeout,
 		DisableCompression:  true,
 	}}, "https://" + node.String()
+}
+
+// paceArchiveHandshake is a tls.Config.GetConfigForClient that delays or refuses an archive client, and never a link.
+func (m *Mesh) paceArchiveHandshake(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+	if !slices.Contains(hello.SupportedProtos, m.options.Credentials.GetProtocol(laneArchive)) {
+		return nil, nil
+	}
+	ctx, cancel := context.WithTimeout(hello.Context(), maxArchiveHandshakeWait)
+	defer cancel()
+	return nil, m.archiveHandshakes.Wait(ctx)
 }
 
 func startArchiveServer(listener net.Listener, archive http.Handler, logger *slog.Logger) *http.Server {

@@ -25,6 +25,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
 
 	"github.com/zamora-pay/zanzibar/internal/wire"
 )
@@ -65,13 +66,14 @@ type Options struct {
 
 // Mesh holds the links of one node. It implements wire.Sender and is safe for concurrent use.
 type Mesh struct {
-	options     Options
-	logger      *slog.Logger
-	metrics     *metrics
-	incarnation uint64
-	startedAt   time.Time
-	attempts    atomic.Uint64
-	fatalErrors chan error
+	options           Options
+	logger            *slog.Logger
+	metrics           *metrics
+	incarnation       uint64
+	startedAt         time.Time
+	attempts          atomic.Uint64
+	fatalErrors       chan error
+	archiveHandshakes *rate.Limiter
 
 	// ctx ends when Close begins. isClosing is set just before, for the per-message paths.
 	ctx       context.Context
@@ -91,6 +93,7 @@ func NewMesh(options Options) *Mesh {
 	m := &Mesh{
 		options: options, logger: options.Logger, metrics: newMetrics(options.Registerer, options.Credentials),
 		incarnation: rand.Uint64(), startedAt: time.Now(), fatalErrors: make(chan error, 1),
+		archiveHandshakes: rate.NewLimiter(archiveHandshakesPerSecond, archiveHandshakeBurst),
 	}
 	if m.logger == nil {
 		m.logger = slog.New(slog.DiscardHandler)

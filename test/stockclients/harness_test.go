@@ -2,6 +2,7 @@
 package stockclients
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -55,7 +56,15 @@ func startCluster(t *testing.T) *cluster {
 	}
 	var requestCount atomic.Uint64
 	proxy := httptest.NewServer(&httputil.ReverseProxy{
-		Rewrite:   func(request *httputil.ProxyRequest) { request.SetURL(targets[requestCount.Add(1)%gatewayCount]) },
+		Rewrite: func(request *httputil.ProxyRequest) {
+			request.SetURL(targets[requestCount.Add(1)%gatewayCount])
+			// The proxy's server closes the inbound body when the response starts. If the transport has not
+			// yet seen that body end, it aborts the connection and truncates the response.
+			if request.Out.Body != nil {
+				body, _ := io.ReadAll(request.Out.Body)
+				request.Out.Body = io.NopCloser(bytes.NewReader(body))
+			}
+		},
 		Transport: &http.Transport{MaxIdleConnsPerHost: 64},
 		ErrorLog:  log.New(io.Discard, "", 0),
 	})

@@ -61,6 +61,9 @@ Fixed CPUs would cap every node, so a node leaves them when its use of them pass
 `GOMAXPROCS` follows. The first policy returned after 300 ms below 70%. At 60,000/s gateways then switched at every seal, and the p99 was 66 ms against
 15 ms without affinity. The delay now grows fourfold with each quick release, up to 10 s.
 
+On a host with 14 to 22% steal time, three runs with readers had a p99 of 86, 102 and 42 ms with affinity, and 30, 65 and 31 without: a confined thread
+cannot leave a stolen CPU. A node therefore also leaves while its CPUs have over 3% steal time.
+
 The goal of three times a bare 3-of-5 write, about 3.3 ms, is out of reach on this machine: the path has eight hops of 100 to 170 µs each, and the bare write has two.
 Appending to the brokers directly would save two hops, but the log would no longer be behind the gateways.
 

@@ -17,13 +17,6 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const (
-	// ownPeriod is the window of the process's own use. It bounds the delay of a sudden load.
-	ownPeriod = 25 * time.Millisecond
-	// totalPeriod is the window of the use by all processes, which the kernel reports in steps of 10 ms.
-	totalPeriod = 500 * time.Millisecond
-)
-
 // placement is a set of CPUs and the GOMAXPROCS that goes with it.
 type placement struct {
 	cpus        unix.CPUSet
@@ -72,25 +65,19 @@ func Run(ctx context.Context, preferredCPUs []int) (err error) {
 	ticker := time.NewTicker(ownPeriod)
 	defer ticker.Stop()
 	var decider policy
-	var own, idle meter
+	gauge := usageGauge{cpus: preferredCPUs}
 	for startedAt, wasConfined := time.Now(), false; err == nil; {
 		select {
 		case <-ctx.Done():
 			return nil
 		case <-ticker.C:
 		}
-		now, totalShare := time.Since(startedAt), 0.0
-		if now-idle.readAt >= totalPeriod || idle.readAt == 0 {
-			isFirst := idle.readAt == 0
-			idleTime, err := readIdleTime(preferredCPUs)
-			if err != nil {
-				return err
-			}
-			if share := 1 - idle.advance(now, idleTime)/float64(len(preferredCPUs)); !isFirst {
-				totalShare = share
-			}
+		now := time.Since(startedAt)
+		var shares usage
+		if shares, err = gauge.measure(now); err != nil {
+			return err
 		}
-		isConfined := decider.observe(now, own.advance(now, readOwnTime())/float64(len(preferredCPUs)), totalShare)
+		isConfined := decider.observe(now, shares)
 		if isConfined && !wasConfined {
 			err = confined.apply()
 		} else if wasConfined && !isConfined {
@@ -99,34 +86,4 @@ func Run(ctx context.Context, preferredCPUs []int) (err error) {
 		wasConfined = isConfined
 	}
 	return err
-}
-
-// meter turns readings of a CPU time into a number of CPUs.
-type meter struct{ readAt, reading time.Duration }
-
-func (m *meter) advance(now, reading time.Duration) float64 {
-	previous := *m
-	*m = meter{now, reading}
-	return float64(reading-previous.reading) / float64(now-previous.readAt)
-}
-
-func readOwnTime() time.Duration {
-	var reading unix.Timespec
-	_ = unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &reading) // This clock always exists.
-	return time.Duration(reading.Nano())
-}
-
-// readIdleTime returns the time in which no process of this machine ran on cpus.
-func readIdleTime(cpus []int) (time.Duration, error) {
-	files, err := procfs.NewDefaultFS()
-	if err != nil {
-		return 0, err
-	}
-	statistics, err := files.Stat()
-	var seconds float64
-	for _, cpu := range cpus {
-		times := statistics.CPU[int64(cpu)]
-		seconds += times.Idle + times.Iowait + times.Steal
-	}
-	return time.Duration(seconds * float64(time.Second)), err
 }

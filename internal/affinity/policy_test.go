@@ -8,23 +8,23 @@ import (
 )
 
 // measureConfinedShare returns the share of a minute in which a process with that use is confined.
-func measureConfinedShare(getShares func(now time.Duration) (own, total float64)) float64 {
+func measureConfinedShare(getShares func(now time.Duration) usage) float64 {
 	var decider policy
 	var confined time.Duration
 	for now := ownPeriod; now <= time.Minute; now += ownPeriod {
-		if own, total := getShares(now); decider.observe(now, own, total) {
+		if decider.observe(now, getShares(now)) {
 			confined += ownPeriod
 		}
 	}
 	return float64(confined) / float64(time.Minute)
 }
 
-func useWithBursts(share float64, burstPeriod time.Duration) func(time.Duration) (float64, float64) {
-	return func(now time.Duration) (float64, float64) {
+func useWithBursts(share float64, burstPeriod time.Duration) func(time.Duration) usage {
+	return func(now time.Duration) usage {
 		if now%burstPeriod == 0 {
-			return 1, 0
+			return usage{own: 1}
 		}
-		return share, 0
+		return usage{own: share}
 	}
 }
 
@@ -39,10 +39,14 @@ func TestFrequentBurstsReleaseTheProcess(t *testing.T) {
 }
 
 func TestOtherProcessesReleaseTheProcess(t *testing.T) {
-	require.Less(t, measureConfinedShare(func(now time.Duration) (float64, float64) {
+	require.Less(t, measureConfinedShare(func(now time.Duration) usage {
 		if now%totalPeriod == 0 {
-			return 0.3, 1
+			return usage{own: 0.3, total: 1}
 		}
-		return 0.3, 0
+		return usage{own: 0.3}
 	}), 0.1)
+}
+
+func TestStealTimeReleasesTheProcess(t *testing.T) {
+	require.Zero(t, measureConfinedShare(func(time.Duration) usage { return usage{own: 0.3, steal: 0.1} }))
 }

@@ -59,6 +59,8 @@ pause 209 ms: the collector waits for the signature workers, whose niceness 10 w
 
 Priority alone moved the failure: faster producers flooded the gateways, because large payments stopped waiting for acks once the log was 250 ms
 late. They now wait unless it has been silent for 1 s. The price is that a slow log slows large payments. The p99 of 100 ms is still missed on 2 cores.
+A fourth run, at a load average of 61, kept all promises with a gap of 1.10 s but failed the test: 88 payments were not yet taken when the
+15 s of resending ended. The bursts are about all that two cores can carry, so the scenario still depends on how fast those cores are.
 
 ## Packet loss in the kernel
 

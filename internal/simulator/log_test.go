@@ -268,3 +268,15 @@ func TestBrokersKeepAcknowledgedEntries(t *testing.T) {
 	s.clients.isStopped = false
 	s.end()
 }
+
+// Solo blocks push the last quorum entry out of the retention. No leader appends to brokers that are recovering.
+func TestBrokersRecoverAfterPruningTheirTip(t *testing.T) {
+	t.Parallel()
+	s := newScenario(t, 1, nil)
+	survivor := s.findFollower()
+	start := s.applyToEach(s.producers&^survivor.toSet(), (*node).stop)
+	s.advance(15 * time.Second)
+	s.applyToEach(s.drawSubset(s.brokers, 3)|survivor.toSet(), (*node).stop)()
+	start()
+	s.end()
+}

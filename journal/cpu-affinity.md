@@ -61,6 +61,9 @@ Fixed CPUs would cap every node, so a node leaves them when its use of them pass
 `GOMAXPROCS` follows. The first policy returned after 300 ms below 70%. At 60,000/s gateways then switched at every seal, and the p99 was 66 ms against
 15 ms without affinity. The delay now grows fourfold with each quick release, up to 10 s.
 
+Short slices for all nodes at all times raised the p99 under heavy load: 48 to 77 ms against 15 ms at 60,000/s, and 110 to 920 ms against 73 to 161 ms at
+100,000/s, with unequal steal time. A node now has them only while it is confined.
+
 On a host with 14 to 22% steal time, three runs with readers had a p99 of 86, 102 and 42 ms with affinity, and 30, 65 and 31 without: a confined thread
 cannot leave a stolen CPU. A node therefore also leaves while its CPUs have over 3% steal time.
 

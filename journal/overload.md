@@ -40,3 +40,15 @@ loops gave 82,000 to 98,000/s. Its single lock still limits one process to about
 
 Encoding a block for the history in one RLP call grew a pooled buffer by small steps: 32% of all that a producer allocated at 100,000/s. It now
 writes entry by entry. The effect on latency was not measured alone.
+
+## Handshakes for history lookups
+
+With 48 gateways that each began 30,000 reads a second at the same moment, payments stalled for 2 s, and gateways saw block gaps of 1.65 s. TLS handshakes took 40 to 55% of
+the producers' CPU. The first reads were for unknown hashes, which go to a producer. Slow lookups are hedged, the loser was canceled, and a canceled HTTP/1
+request closes its connection.
+
+| Change | Result, one run each |
+| --- | --- |
+| A losing lookup runs to its end, and 128 idle connections are kept, not 16 | Gaps at the producers 1.01 s, but the first connections alone were a storm. The gateways that took the payments were stale for 5 s at a time, for a reason that was not found. |
+| A producer also admits 250 such handshakes a second | Gap 1.04 s, no payment refused, 0.8% of the reads refused. |
+| HTTP/2 | Not built. One dead connection would hold up every request after a partition. |

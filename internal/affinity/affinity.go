@@ -17,10 +17,16 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// placement is a set of CPUs and the GOMAXPROCS that goes with it.
+// confinedTimeSlice bounds how long a woken thread waits behind a busy one, such as a garbage collector's.
+// Linux honors it from 6.12 on. On a saturated machine, such short slices raise the tail latency.
+const confinedTimeSlice = 300 * time.Microsecond
+
+// placement is a set of CPUs, and the GOMAXPROCS and time slice that go with it.
 type placement struct {
 	cpus        unix.CPUSet
 	threadCount int
+	// timeSlice is 0 for the kernel's default.
+	timeSlice time.Duration
 }
 
 // apply moves every thread of the process. A new thread inherits its creator's CPUs, so the passes end only when one finds none.
@@ -41,6 +47,11 @@ func (p *placement) apply() error {
 			if err := unix.SchedSetaffinity(thread.PID, &p.cpus); err != nil && !errors.Is(err, unix.ESRCH) {
 				return os.NewSyscallError("sched_setaffinity", err)
 			}
+			// A thread that has chosen a shorter slice keeps it, and so do all if a sandbox forbids the change.
+			if attributes, err := unix.SchedGetAttr(thread.PID, 0); err == nil && attributes.Runtime >= uint64(confinedTimeSlice) {
+				attributes.Runtime = uint64(p.timeSlice)
+				_ = unix.SchedSetAttr(thread.PID, attributes, 0)
+			}
 		}
 	}
 	return nil
@@ -53,7 +64,7 @@ func Run(ctx context.Context, preferredCPUs []int) (err error) {
 		return os.NewSyscallError("sched_getaffinity", err)
 	}
 	// The extra thread runs while another is in an fsync.
-	confined := placement{threadCount: min(len(preferredCPUs)+1, released.threadCount)}
+	confined := placement{threadCount: min(len(preferredCPUs)+1, released.threadCount), timeSlice: confinedTimeSlice}
 	for _, cpu := range preferredCPUs {
 		if cpu < 0 || !released.cpus.IsSet(cpu) {
 			return fmt.Errorf("CPU %d is not available to this process", cpu)

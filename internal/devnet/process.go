@@ -98,8 +98,8 @@ func (p *nodeProcess) start() error {
 	go func() {
 		// The parent-death signal follows the thread that forked, so that thread must outlive the child.
 		runtime.LockOSThread()
-		// The thread stays locked, so it ends with the goroutine and nothing else inherits its scheduling.
-		setThreadScheduling(p.id.Role)
+		// The thread stays locked, so it ends with the goroutine and nothing else inherits its priority.
+		lowerThreadPriority(p.id.Role)
 		if err := command.Start(); err != nil {
 			started <- fmt.Errorf("start %s: %w", p.id, err)
 			return

@@ -2,7 +2,6 @@ package devnet
 
 import (
 	"runtime"
-	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -17,9 +16,6 @@ const (
 	// workers, which run at niceness 10. Dozens of runnable threads above that priority made such a pause last 200 ms.
 	fewCoreLogNiceness = 10
 	fewCoreCount       = 8
-	// timeSlice bounds how long a woken thread waits behind a busy one, such as a garbage collector's.
-	// Linux honors it from 6.12 on.
-	timeSlice = 300 * time.Microsecond
 	// producerCPUCount is the number of a producer's preferred CPUs. Other nodes get one.
 	producerCPUCount = 3
 	// clientCPUCount is the number of CPUs that must remain for the clients.
@@ -64,18 +60,14 @@ func assignCPUs(nodes []wire.NodeID, cpus []int) map[wire.NodeID][]int {
 	return assigned
 }
 
-// setThreadScheduling sets the priority and the time slice of the calling thread, which a child inherits.
-// If a sandbox forbids this, the nodes merely keep the defaults.
-func setThreadScheduling(role wire.Role) {
-	attributes, err := unix.SchedGetAttr(0, 0)
-	if err != nil {
-		return
+// lowerThreadPriority sets the priority of the calling thread, which a child inherits, for a node of that role.
+func lowerThreadPriority(role wire.Role) {
+	niceness := logNiceness
+	if runtime.NumCPU() < fewCoreCount {
+		niceness = fewCoreLogNiceness
 	}
-	if attributes.Runtime = uint64(timeSlice); role != wire.RoleProducer {
-		attributes.Nice = max(attributes.Nice, logNiceness)
-		if runtime.NumCPU() < fewCoreCount {
-			attributes.Nice = max(attributes.Nice, fewCoreLogNiceness)
-		}
+	if role != wire.RoleProducer {
+		// If a sandbox forbids this, the node merely keeps its priority.
+		_ = unix.Setpriority(unix.PRIO_PROCESS, unix.Gettid(), niceness)
 	}
-	_ = unix.SchedSetAttr(0, attributes, 0)
 }

@@ -258,3 +258,21 @@ func TestLookupThatLosesARaceKeepsItsConnection(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, <-outcome, "the client closed the connection")
 }
+
+func TestQueryOfAllProducersDoesNotWaitForAPausedOne(t *testing.T) {
+	t.Parallel()
+	final := newTestChain(t, 1)
+	healthy := final.startProducer(t, Options{}).advance(1)
+	healthy.PutCertificate(&chain.Certificate{Prefix: chain.Prefix{Position: chain.Position{Block: 1, Count: 1000}}})
+	paused := Endpoint{BaseURL: "http://paused", Client: &http.Client{Transport: transportFunc(func(request *http.Request) (*http.Response, error) {
+		hang(request)
+		return nil, request.Context().Err()
+	})}}
+	synctest.Test(t, func(t *testing.T) {
+		startedAt := time.Now()
+		certificate, err := final.newClient(paused, serveInMemory(healthy)).GetCertificate(t.Context(), 1)
+		require.NoError(t, err)
+		require.NotNil(t, certificate)
+		require.Equal(t, hedgeDelay, time.Since(startedAt))
+	})
+}

@@ -88,11 +88,6 @@ func (r *response) close() {
 
 // send returns a response with status 200 or 204, which the caller must close.
 func (p *producer) send(ctx context.Context, method string, arguments *query) (*response, error) {
-	// Canceling a request closes its connection. Under a flood of lookups, which makes them slow and so
-	// hedged, each would cost the producer a TLS handshake. The timeouts still end a lookup that has lost.
-	if method != snapshotMethod && method != blockMethod {
-		ctx = context.WithoutCancel(ctx)
-	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	timeout := headerTimeout
 	if method == snapshotMethod {
@@ -193,6 +188,11 @@ func race(ctx context.Context, candidates []*producer, method string, arguments 
 			source := candidates[next]
 			attemptCtx, cancel := context.WithCancel(ctx)
 			next, pending[source], hedge = next+1, cancel, time.After(hedgeDelay)
+			// Canceling a request closes its connection. Under a flood of lookups, which makes them slow and so
+			// hedged, each would cost the producer a TLS handshake. The timeouts still end a lookup that has lost.
+			if method != snapshotMethod && method != blockMethod {
+				attemptCtx = context.WithoutCancel(attemptCtx)
+			}
 			go func() {
 				answer, err := source.send(attemptCtx, method, arguments)
 				select {

@@ -62,3 +62,32 @@ Only the benchmark's fsync floor imports Pebble, for its `vfs`.
 all waiters by closing a channel is written five times, and `archive/cache.go` and `readerapi/bytecache.go` are the same byte-bounded LRU.
 Both remain. A search for non-standard vocabulary and diary comments found none. Fuzz tests were added for certificate slots, the hello and a
 gateway's messages.
+
+## Second review
+
+Another model, which wrote none of the code, read the product's changes from 71c278b to a226d36, except those of `bench`.
+
+**The cadence check counts a seal that is written again byte for byte (d7e36ef).** The old check was wrong. In seed 681815 at d77beb2, producer-0 sealed
+block 2 at 2.015 s, crashed before that seal was on any disk, started at 2.097 s, and sealed the same bytes at 2.837 s. The check dropped that seal as a
+copy and reported 1.55 s without one. A seal with one different byte would have counted. With only the check changed, that run passes.
+
+The new check is as strict as the old one for everything else. It tells a new seal from a copy by its pointer, and in the simulator only sealing allocates one.
+It counted no extra seal in 8,625 seeds at a108ad9. Both versions measure seals as promise 1 words it, and not new heights as `zanzibar check` does:
+in that run, the first seals of blocks 2 and 3 were 1.82 s apart. `docs/guarantees.md` has this limit. No test pins the new branch.
+
+**`devnet fault start` waits until a broker listens.** This improves no reported "Preconfirmations back". That figure counts from the start of the action, and
+takes only payments sent after its end, so a later end can only raise it. An effect's "seen after" and its 20 s timeout do count from the end, and so leave out
+the brokers' reading of their disks. `docs/bench.md` now says so. The window of promise 5 ends at the start of the action, as before.
+
+| Finding | Evidence | Fix |
+| --- | --- | --- |
+| 8ce6429 kept lookups alive after their cancellation, on which `askAll` relies. With one producer paused, a certificate lookup held one of a node's 32 lookup slots for 2 s, and a starting producer waited as long for its peers' status. | Test: 2 s instead of 100 ms | a108ad9 |
+
+It found no wrong answer, loss of data or race. `duplicates --change --base 317feb5` lists 8 pairs: imports, constants, test setup and two flag blocks. These remain, from reading only:
+
+- A gateway refuses a payment whose nonce follows one that it refused in the last 100 ms, and that refusal starts the window again. A sender that keeps
+  sending over 10 payments/s to it, and retries each refusal only on another gateway, is refused there after the overload has ended.
+- `ProducerReport.Overloaded` is a new required field, and the message version is still 1. Builds from before a561b40 connect to newer ones, but cannot exchange that message.
+- Only tests call `archive.Client.GetHeight`.
+- The simulator never reaches `Sequencer.Follow`'s threshold or reports an overloaded verifier, so only unit and process tests cover those paths.
+- A devnet that root starts at a niceness above 5 raises the priority of its gateways and brokers, although the comment of `logNiceness` says otherwise.

@@ -96,7 +96,7 @@ Any change of timing changes what a seed does, so a seed that passes after a fix
 | Election loops | 2, 67836 | My fix of round 1: overdue on the leader's chain but not on the solo chain, so it opened and stepped back | Check again on the solo chain before opening |
 | Brokers in recovery for ever | 1, 516811; 3, 425078 | They waited for a tip that its holder had pruned, or that their own retention excluded | The tree drops a pruned tip; one below the retention counts as held |
 
-Two faults were the simulator's. A model that did not write the changes checked the first; the second was sent to it.
+Two faults were the simulator's. A model that did not write the changes checked each; see `code-review.md`.
 
 - A lost disk counted as recovered after a write that was issued before the recovery (32596, 357055). The run then lost a second disk.
 - A restarted producer can write a lost seal again byte for byte, which did not count as a seal (681815).

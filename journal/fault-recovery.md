@@ -79,3 +79,30 @@ All five promises held, with a worst gap of 1.016 s. The test takes 24 s, and 35
 Three had a part without a test: bursts in the last 20 ms of a block (12), a torn, corrupted or old disk under a real producer (17),
 and recovery within 2 s of an overload (24). Each has one now. A leader that sends heartbeats but cannot seal (16) exists only as a hung disk
 in the simulator. The bound on memory under a herd (11) is tested in `internal/readerapi`, and not asserted on processes.
+
+## The fault tests on 2 cores
+
+At a226d36, `scripts/test` passed on a fresh clone as an unprivileged user, on 32 cores, in 8 min 39 s. At a108ad9, one run of
+`taskset -c 4,5 go test ./test/faults` failed 4 of its 17 tests and scenarios, and was not repeated. A simulator used 20 other cores for at least part of it.
+
+| Test | Failure |
+| --- | --- |
+| `survivor-voids` | The check of promise 2: no node returned the proof of one sampled payment, which is final at its promised position. |
+| `poison-record` | No preconfirmation in 20 s. The five promises held. |
+| `TestOverloadBreaksNoPromise` | A payment sent 2 s after the overload took 3.2 s. The five promises held during the overload. |
+| `TestKernelPacketLoss` | 0 of 816 payments were preconfirmed at 1% loss, and 332 of 752 at none. The five promises held. |
+
+The payment without a proof was sent 190 ms before the survivor was cut off, and preconfirmed 70 ms before the other producers were killed. The probable cause, from
+reading and not reproduced: the survivor held its batch, but every certificate of it also covers later entries, which the void removed. A replica drops such a
+certificate, and until then the gateway refused the lookup as stale.
+
+The other three look like saturated cores. `scripts/benchmark --rate 200` with 100,000 wallets on those two cores, alternately, beside the simulator:
+
+| Build | p50 in ms | p99 in ms |
+| --- | --- | --- |
+| ff16970, with short time slices for all nodes, 8 s | 149, 225, 107 | 763, 1,100, 995 |
+| a108ad9, 8 s | 183, 121, 125 | 1,442, 984, 742 |
+| 657a157, which recorded a p50 of 31 ms and a p99 of 94 ms, 6 s | 55, 68, 62 | 144, 152, 444 |
+| a108ad9, 6 s | 119, 157, 50 | 549, 1,024, 229 |
+
+My first guess, the time slices, was wrong. The cores were slower than at the earlier measurement, and the current build was slower than 657a157 in two of three pairs.

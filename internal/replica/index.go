@@ -56,15 +56,16 @@ func (p *paymentIndex) add(tree *entrytree.Tree, applied []*chain.Entry) {
 
 // addVoids records the payments of the quorum chain at or after mark that the chain of seal lacks.
 // They include solo batches, which a quorum epoch in the same block may have preconfirmed.
+// If the chains diverge before the solo open, mark.Index can lie inside a batch.
 func (p *paymentIndex) addVoids(tree *entrytree.Tree, seal *chain.Entry, mark chain.VoidMark) {
 	best := tree.Best()
 	for _, entry := range tree.GetPath(tree.FindCommonAncestor(seal, best).Sequence, best) {
-		if entry.Block != mark.Block || entry.FirstIndex < mark.Index {
+		if entry.Block != mark.Block {
 			continue
 		}
 		for index, payment := range chain.IteratePayments([]*chain.Entry{entry}) {
 			key, void := getKey(&payment.Hash), localVoid{chain.Slot{Block: entry.Block, Index: index}, seal.Position()}
-			if !slices.Contains(p.voids[key], void) {
+			if index >= mark.Index && !slices.Contains(p.voids[key], void) {
 				p.voids[key] = append(p.voids[key], void)
 			}
 		}

@@ -35,3 +35,28 @@ func TestCertificateWithReplacedAcksHasNoEffect(t *testing.T) {
 	genuine := certify(kept, kept)
 	require.Same(t, genuine, r.GetCertificate(1), "a waiting copy must not hide the genuine certificate")
 }
+
+// A solo chain that diverged before its open has a mark that need not lie at a batch boundary of the quorum chain.
+func TestVoidMarkInsideABatchVoidsItsLaterPayments(t *testing.T) {
+	network := chainfixture.NewNetwork(1)
+	quorum := network.NewBranch()
+	solo := quorum.Fork(quorum.Head())
+	solo.AddTransfers(chainfixture.Transfer{Sender: 1})
+	solo.OpenSoloEpoch()
+	seal := solo.Seal()
+	quorum.OpenEpoch(5)
+	batch := quorum.AddTransfers(chainfixture.Transfer{Sender: 2}, chainfixture.Transfer{Sender: 3}, chainfixture.Transfer{Sender: 4})
+	r := New(network.CloneAccounts(), quorum.Entries[0], DefaultWindowBytes, nil)
+	for _, entry := range slices.Concat(quorum.Entries, solo.Entries) {
+		r.Tree().Insert(entry)
+	}
+	r.ObservePositions(batch.Position(), chain.Position{})
+	r.Advance(nil)
+	r.SetSealed(seal.Position())
+	r.Advance(nil)
+
+	for index, expected := range [][]chain.Slot{nil, {{Block: 1, Index: 1}}, {{Block: 1, Index: 2}}} {
+		record, _ := r.GetPayment(batch.Payments()[index].Hash, false)
+		require.Equal(t, expected, record.Voided, "payment %d under a mark at index 1", index)
+	}
+}

@@ -27,7 +27,7 @@ type recovery struct {
 	target recoveryTarget
 }
 
-// recoveryTarget is the greatest of each value in the answers of the peers.
+// recoveryTarget is the greatest of each value in the answers of the peers. The local tip counts too.
 type recoveryTarget struct {
 	promised uint64
 	accepted chain.Position
@@ -98,6 +98,10 @@ func (m *Machine) stepRecovery(now monotime.Time) {
 	if unmarkedCount < len(m.peers) && !isOneAnswerEnough {
 		r.target = recoveryTarget{}
 		return
+	}
+	if !m.tree.Lacks(m.current.Accepted) {
+		// A lesser tip would not change Accepted, and nobody can supply it if a final block has abandoned it.
+		latest.accepted = chain.MaxPosition(latest.accepted, m.current.Accepted)
 	}
 	if !r.target.isSet || !m.tree.Lacks(latest.accepted) || m.tree.Lacks(r.target.accepted) && now-r.target.setAt > m.timing.Interval {
 		r.target = latest

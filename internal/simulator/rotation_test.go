@@ -113,6 +113,36 @@ func TestLostDiskDoesNotVoteOnOneAnswer(t *testing.T) {
 	}
 }
 
+// A final block abandons the accepted tip of a peer, so nobody can supply that tip. A producer whose own
+// tip is greater must finish its recovery without it.
+func TestRecoveryDoesNotWaitForALesserAbandonedTip(t *testing.T) {
+	t.Parallel()
+	s := newScenario(t, 1, nil)
+	leader, second, third := s.listByRole()
+	s.advanceToSeal(-50 * millisecond)
+	heal := s.isolate(leader)
+	s.advanceToSeal(20 * millisecond)
+	s.submitLargeBurst(leader, 1)
+	s.advance(500 * millisecond)
+	s.applyToEach(s.producers, (*node).stop)
+	second.wipe()
+	heal()
+	// The old leader learns the final block before it may vote, and then recovers from the answer of the wiped peer.
+	leader.start()
+	s.advance(2 * time.Second)
+	second.start()
+	s.advance(time.Second)
+	startSecond := second.stop()
+	height, status := s.history.getFinalHeight(), leader.getProducerStatus()
+	if tip := status.State.Accepted; !status.IsVoter || tip.Block <= height || s.history.isAncestor(s.history.blocks[height].SealEntry().Position(), tip) {
+		t.Fatalf("%s has voter %t and tip %s, expected a voter with an abandoned tip after block %d", leader, status.IsVoter, tip, height)
+	}
+	third.start()
+	s.waitUntil("a block is final", 3*time.Second, func() bool { return s.history.getFinalHeight() > height })
+	startSecond()
+	s.end()
+}
+
 // A peer that has seen a vote which the disk lacks exposes an unmarked rollback.
 func TestRollbackIsDetectedByOneWitness(t *testing.T) {
 	t.Parallel()

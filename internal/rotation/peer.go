@@ -121,9 +121,10 @@ func (m *Machine) HandleStatus(now monotime.Time, sender uint8, status *wire.Pee
 	}
 	if m.role == RoleLeader && status.HearsReceiver && status.Promised <= m.current.Promised {
 		m.election.peerAckAt = now
-		m.election.confirmedAt = max(m.election.confirmedAt, monotime.Time(status.EchoClock))
-		if status.Leader == m.index {
-			m.election.leasedAt = m.election.confirmedAt
+		echoedAt := monotime.Time(status.EchoClock)
+		m.election.confirmedAt = max(m.election.confirmedAt, echoedAt)
+		if status.Leader == m.index && echoedAt > m.election.unacknowledgedAt {
+			m.election.leasedAt = max(m.election.leasedAt, echoedAt)
 		}
 	}
 }
@@ -170,8 +171,11 @@ func (m *Machine) SendStatuses(now monotime.Time, sender wire.Sender) {
 	}
 	if m.hasRecentPeerAck(now) {
 		status.Leader = m.index
-	} else if leader := m.findLiveLeader(now); leader != nil {
-		status.Leader = leader.index
+	} else {
+		m.election.unacknowledgedAt = now
+		if leader := m.findLiveLeader(now); leader != nil {
+			status.Leader = leader.index
+		}
 	}
 	relay := m.findRelay(now)
 	for index := range m.peers {

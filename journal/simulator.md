@@ -82,6 +82,7 @@ Each round ran seeds 1 to 1,000,000, for about 30 core-hours. The first 30,000 s
 | 1 | 317feb5 | 41: 32 gaps over 1.5 s, 8 without progress, 1 election loop |
 | 2 | d77beb2, 18 of 20 shards | 36: 28 election loops, 7 gaps, 1 vote from a rolled-back disk |
 | 3 | a561b40 | 4: 2 gaps, 1 without progress, 1 wrong answer |
+| 4 | a226d36 | 2: 1 unreported void, 1 without progress |
 
 Any change of timing changes what a seed does, so a seed that passes after a fix proves little. The regression tests are scripted instead.
 
@@ -103,6 +104,29 @@ Two faults were the simulator's. A model that did not write the changes checked 
 
 The deadline has a price. A follower whose link to the leader takes over about 225 ms each way cannot tell a late seal from none, so it
 seals a provisional block, and steps back. By calculation that is the threshold; `TestLongLinksCauseNoSoloSeal` holds at 200 ms.
+
+### Round 4
+
+Both failures were the system's, and no check changed. The fresh seeds after their fixes found a third bug, which the million had missed.
+
+| Symptom | Seed | Cause | Fix | Regression test |
+| --- | --- | --- | --- | --- |
+| A gateway showed a mark, but no void for its own preconfirmation | 112723 | The solo chain diverged before its open, so its mark (index 7) lay inside a quorum batch (6 to 9). The replica compared only the batch's first index | Compare each payment's index | `TestVoidMarkInsideABatchVoidsItsLaterPayments` |
+| No finality with one producer down | 86094 | A peer's accepted tip had been abandoned by a final block, so nobody held it. A restarted producer waited for it, although its own tip was greater | The local tip counts in the recovery's maximum | `TestRecoveryDoesNotWaitForALesserAbandonedTip` |
+| A stale barrier read at a replaced leader | 2062886, also at a108ad9 | The lease combined one peer's recent echo with the other's older statement that the leader was live. The first peer promised at once | The lease starts at the echo of the peer that grants it | `TestLeaseStartsAtTheEchoOfThePeerThatGrantsIt` |
+
+In 86094 the check was right: the restarted producer's disk was unmarked and not behind its votes, so one answer lets it vote. The
+fix leaves the resulting `accepted` as it was, so the modelled rule is unchanged.
+
+One change comes from reading, with no failing seed. A leader without a recent ack sends a status that claims no lead, after which a peer
+may promise at once. That peer's delayed echo of an earlier status still gave a lease (`TestStatusWithoutALeaderCancelsEarlierLeases`).
+
+Each of the four tests fails without its fix. The million has not been repeated after them.
+
+| Source | Seeds | Failures |
+| --- | --- | --- |
+| a108ad9 and the first two fixes | 2,000,001 to 2,070,000 | 1 (2062886) |
+| c2a5071 and all four | 2,070,001 to 2,150,000 | 0; worst seal gap 1.44 s |
 
 ## Known weaknesses
 

@@ -25,7 +25,7 @@ and gateways preferring the queue with the fewest payments in flight, which is t
 | --- | --- | --- |
 | Each producer sheds its oldest payments | 200,000/s offered: a median block of 140,000 | 45,000/s |
 | Producers report a standing queue, and gateways refuse everything until the next report | 200,000/s offered: 169,000 | 42,000/s |
-| Gateways also refuse a payment that continues a refused run of nonces | 352,000/s offered: 159,000 | See below |
+| Gateways also refuse a payment that continues a refused run of nonces | 352,000/s offered: 159,000 | 84,000/s at 240,000/s, from six shards. Its own gain was not isolated. |
 | A window of payments in flight per gateway | Not built: parked payments would fill it. | |
 | Not reading the socket | Not built: it serves everything, but refuses nothing quickly. | |
 

@@ -56,3 +56,10 @@ queue for 1 s, and only a standing queue is shed. At 150,000/s offered, the medi
 On 2 cores, two feedback loops appeared. A search for a gateway asked slow brokers for more signatures. And a heap headroom that followed the
 allocation rate grew with large payments, on a machine where first touching memory costs about 4 ms per MB. Both are bounded now, but bursts of large payments can
 still overload 2 contended cores.
+
+## 100,000 payments/s on separate machines
+
+Two runs of 10 minutes gave a p99 of 115 ms and, with up to half of one producer's vCPUs stolen, 619 ms. Hot senders couple the three producers: a payment waits
+for its predecessor at whichever one stalls. A producer collected garbage every 2 to 3 s, marking for 15 to 57 ms, so collections were the first guess. `GOGC=500` gave
+104 ms over 100 s for 1.6 GiB more, which is within the spread of the default, and was not adopted. Sending a sender's payments to one verifier was not built,
+because a gateway does not know the sender. In the profile, sender recovery is 54% of a producer's CPU, and no other part exceeds 6%, the sealer's steps apart (9%).

@@ -1,86 +1,94 @@
 # Independent check
 
-This check is by a model that did not write the code. It used its own client, recorder and checker, built on go-ethereum and
-gorilla/websocket, and none of the product's `bench`, `checker` or `client` packages. That code is not in the repository.
+Both audits here are by models that did not write the code. Each wrote its own client, recorder and checker on go-ethereum and
+gorilla/websocket, and used none of the product's `bench`, `checker` or `client` packages. That code is not in the repository.
+The verdict for each promise is in [docs/guarantees.md](../docs/guarantees.md#audit).
 
-## Method
+## Method on separate machines
 
-The expected behavior came from the requirements, the contract, the design, the fault list and `docs/`. All runs used the
-devnet on loopback, with 100,000 wallets, on one 32-core machine shared with other work (load average 11 to 150). The fsync
-cost was not measured, so the times below are not performance figures.
+Twenty virtual machines on shared hosts: producers with 8 vCPUs, gateways with 2, brokers with 1, and 2 million wallets. The network ran
+through tunnels on the nodes' own cores. The round trip and the fsync cost were not measured again, so no time here is a performance figure.
 
-**Contract tests**, one case at a time: the flags of `devnet up`, resuming and every fault action; 28 valid and invalid
-payments; batches of 1,000, and 10,000 calls on one WebSocket; each column of the fault table on both paths; voids; conflicting
-spends across a partition; resending after finality and after a restart of every node; cursors, their expiry, heartbeats and
-stale gateways; `/metrics` and `/readyz`; ethclient, with recomputed transaction and receipt roots; and floods.
+**Load.** One more machine sent Poisson arrivals, open loop, to random gateways and producers. Receivers were Zipf, and a tenth of the payments
+came from 100 busy wallets with pipelined nonces. Of the payments, 0.5% had a conflicting twin, 0.5% went to two nodes at once and 0.1% were
+unfunded. Every 47 s, 64 had 120 KiB. Half of the refused ones were dropped, and the rest sent again up to three times. An accepted payment was never
+sent again before it was final, so the client could not help promise 4.
 
-**Fault runs** offered about 1,000 payments/s to random gateways and producers, with retries of the same bytes, pairs with one
-nonce and some payments of 120 KiB. Each episode applied 2 to 7 random overlapping faults and then restored the cluster. An
-episode wiped at most one producer and two brokers. The recorder kept every answer to a payment, and polled the status,
-receipt, nonce and proof of about 4% of them. Nine readers resumed by cursor on random gateways. The checker compared all of it,
-and about 3,000 balances, with the final chain. Proofs were verified from `docs/verification.md` alone.
+**Record.** Every answer to a payment; the status, receipt, nonce and proof of 100 payments a second, from random nodes; 100 heights a second; three
+to five `sequence` readers and one `payments` reader that resumed by cursor on random gateways; and void marks from every node. An agent on each
+machine reported its node's state and heights every 25 ms, and which machines it could hear. Afterwards the chain was read again from block 1.
 
-| Commit | Faults | Seconds | Payments | Actions | Voided preconfirmations | Slowest void | Gaps over 1.5 s |
+**Faults.** Two independent random schedules overlapped. One killed, stopped and paused processes, filled, wiped, corrupted and rolled back disks,
+and stepped clocks by up to an hour. The other cut power, which drops unsynced writes, destroyed machines, and set partitions, loss of up to 30%,
+delay and disks of 20 operations a second. A producer's disk was lost only while both peers were voting. This is far denser than any real outage:
+all three producers were down several times in each run.
+
+**The checker can fail.** Ten corruptions of a passing record were each reported: hidden seals, three brokers marked down, a gateway marked cut, a moved
+preconfirmation, a dropped payment, a repeated one, a refusal of a sealed one, a null receipt, a changed reader block and a changed balance.
+
+| Commit | Payments/s | Seconds | Accepted | Worst gap, s | Voided answers | Slowest void, s | Findings |
 | --- | --- | --- | --- | --- | --- | --- | --- |
-| 24ec95f | random | 150 | 158,460 | 43 | 58 | 0.91 s | none |
-| 45662e0 | random | 241 | 253,246 | 76 | 236 | 0.82 s | none |
-| 9aac11a | random | 241 | 252,382 | 127 | 0 | | none |
-| 5c0e845 | random | 272 | 284,714 | 145 | 297 | 0.95 s | 1.52 s (A10) |
-| 5c0e845 | scripted partitions | 128 | 134,739 | 32 | 0 | | 2.30 s (A6) |
-| cf43078 | random | 241 | 252,416 | 143 | 43 | 0.57 s | none |
-| bc2c2cc, the last run | random | 203 | 213,706 | 131 | 149 | 0.97 s | 1.95 s (A11) |
+| de3c3e5 | 3,000 | 200 | 581,226 | 1.19 | 850 | 0.38 | |
+| de3c3e5 | 50,000 | 400 | 12,862,514 | 1.66 | 0 | | B1 to B4 |
+| 602452c | 3,000 | 480 | 1,322,955 | 1.495 | 2,711 | 0.87 | |
+| f2c34dd | 50,000 | 420 | 18,910,861 | 4.22 | 27,572 | 4.75 | B4 to B6 |
+| cd9ad7e | 3,000 | 540 | 1,392,153 | 1.24 | 0 | | B7 |
+| 6eaa13c | 50,000 | 420 | 18,724,702 | 1.32 | 0 | | B7, B8 |
+| 41d8dbf | 50,000 | 420 | 18,718,592 | 1.40 | 0 | | B7 |
+| d6e8c57 | 3,000 | 540 | 1,262,199 | 1.41 | 2,157 | 0.63 | B7 |
+| **a108ad9, final** | 50,000 | 420 | 16,610,683 | 2.84 | 55,714 | 5.31 | C1 to C3, B9 |
+| **a108ad9, final** | 3,000 | 1,380 | 3,918,695 | 1.43 | 11,856 | 8.88 | C4, C5, B9 |
 
-A gap is the time between increases of the greatest `sealedHeight` on any node. Random episodes that killed all producers are
-excluded. A second measure, from the producers' answers only, also showed 3.44, 1.55 and 1.77 s. Gateways saw a new height in time
-in all three. The first is in A7. In the other two a producer's log shows a seal on time, and the late observation is unexplained.
-
-## Result for each promise
-
-| Promise | Result |
-| --- | --- |
-| 1. Seals at most 1.5 s apart | Missed three times: A6, A10 and A11. Each involved a solo producer. Log faults alone caused no miss. |
-| 2. A majority of brokers first | Held. Every sampled proof verified, with three distinct acks. Of over 118,000 payments first sent while the log was certainly down, none was preconfirmed during that outage. |
-| 3. Honored, or void in 5 s | Held. Each preconfirmation was final at its position or covered by a final void mark: 783 were, the slowest after 0.97 s. |
-| 4. One outcome in 30 s | No payment was sealed twice, and no refused payment was sealed. Every accepted payment was final or rejected, except those of A9. |
-| 5. No frozen view | Held. No call sent from 300 ms after the start of such an outage was answered `preconfirmed` before its end. |
-
-No node panicked. No reader had a gap or a repeat, and every compared balance and final block hash agreed. Beside floods of 44,000
-to 49,000 bad signatures or polls a second, 500 of 500 honest payments were confirmed each time, with gaps up to 1.02 s.
+A gap is the time without a new `sealedHeight` during which some producer was up throughout, to about 40 ms. A producer is up from one interval after
+its first answer. A solo seal below the greatest height counts. A voided position is counted once for each answer or event that promised it.
 
 ## Findings
 
-The state is that of bc2c2cc. No code was changed for these findings before the last run, so the check must be repeated after their fixes.
+B1 to B5 showed only at 50,000 payments/s. C1 to C5 are from the final commit, and no code has been audited since: not the fixes efb7ee5, 70b6043 and 8442c84.
 
 | # | Finding | State |
 | --- | --- | --- |
-| A3 | **Wrong answer.** A solo producer, or a gateway that follows it, answers `unknown` and a null proof on the default path for payments that are preconfirmed or final. Reproduce: `cut producer-1 producers,gateways`, pay through a gateway, ask producer-1. Receipts correctly give -32005. | Open |
-| A4 | The proof of a preconfirmed payment is null while its block is provisional, and can stay null after it is final in place. Reproduce: cut one producer off, kill the other two 100 ms later, let it honor the log, restart them. `docs/wallet-api.md` says that the proof stays available. | Open |
-| A11 | In a three-way partition that began just before a seal, a solo producer sealed the following block about 1 s early. Its chain was dropped, and the greatest height stood still for 1.95 s. Some producer's own height rose at least every 1.32 s. Seen once, at a low load. | Open |
-| A10 | A gap of 1.52 s, at a load average of about 150: one step of the survivor's event loop took 551 ms. | Probably CPU starvation; seen once |
-| A9 | 98 payments were lost for good. A cut-off solo producer accepted them and was wiped before it met a peer. Two more that were accepted there became final after 30 s, once the client had sent them again. | A limit of the design; the docs say that such a payment has one disk |
-| A6 | After all producers were down, one that starts alone first seals 1.7 to 1.8 s later. | Documented |
-| A1 | A producer that is cut from its peers and follows through the log answers payments with -32005. The contract's table says "accepted at the next seal". | Documented; differs from the contract |
-| A5 | A payment that only a solo producer accepted is `unknown` on the other side of a partition. | Documented |
-| A2 | A fee cap that the balance cannot cover is accepted, because only the base fee is charged. Balances at old blocks give -32001. | Documented |
-| A7 | Preconfirmations resumed 686 ms after all brokers were restarted (target 500 ms). With the leader cut from all gateways, calls took up to 4.0 s. A producer that heard a solo peer one way reported an old `sealedHeight` for 4.4 s. One run each. | Open, minor |
-| A8 | `--alloc` refuses an address that is also a numbered wallet. At 40,000 polls/s of unknown hashes, 48% of reads of an old receipt on that gateway got -32005; at 10,000/s none did. | Open, minor |
+| B1 | **Promise 4.** After a solo chain was abandoned, 13,900 accepted payments had no outcome seen in 30 s, and 130 had none after 395 s. Each restart resubmitted every stored batch, final ones too. | Fixed in 323e6dc: [resubmission.md](resubmission.md) |
+| B2 | **Wrong outcome.** Valid accepted payments were rejected as "nonce too high" while their predecessors waited in that queue: 10,319 of 11,606 sampled rejections. | Fixed with B1; none since |
+| B3 | After one long fault the cluster stayed overloaded for the remaining 300 s, and refused 25 to 45% of the calls. | Fixed with B1; not seen since |
+| B4 | **Promise 1.** Six gaps of 1.50 to 1.66 s. Sealer steps of 100 to 430 ms, after a catch-up or a replaced chain, looked like a dead leader and caused more takeovers. | Reduced by d7e36ef and a561b40: none in the next two runs at that rate. Long steps remain: see C1. |
+| B5 | **Promises 1 and 3.** With both peers killed and all gateways paused, a solo producer's API showed no block for 4.2 s, until the gateways returned. Its void mark took 4.75 s. Its embedded gateway waited for a committed entry that nobody in reach had. | Fixed in 80aef1c; not seen since |
+| B6 | 22 conflicting twins that a solo producer had accepted were never rejected: its disk was rolled back 7 s after the partition healed. | Outside the fault model; the limit is now documented |
+| B7 | The final outcome of a payment in an abandoned solo block can take over 30 s: 91 s across a partition of 90 s, and 31 to 50 s when producers also restarted. Meanwhile the other side answers `unknown`. | Documented limit |
+| B8 | A producer with a slow disk and then 200 ms of delay stayed 10 blocks behind. When its peers were paused, it sealed from its own height. | Documented limit |
+| B9 | A solo side answers `accepted`, `provisional` or `void` for a payment that is final on the other side. At 3,000/s on the final commit, a few more `accepted` answers followed a `final`; the one shown came from a producer just resumed from a pause. | Documented limit |
+| B10 | `eth_blockNumber` went back by one between two nodes, at most twice in 40,000 reads, and never later than 300 ms after that block was final. | Within the documented 250 ms of a view |
+| C1 | **Promise 1.** No node showed a new block for 2.84 s; the leader's own log says 2.36 s. Part of a solo chain of 8 blocks was replaced while the third producer restarted. Steps of the embedded gateways took 0.66 and 1.52 s, and one of a sealer 0.83 s. The seals may have been on time, but no client could see them. | **Open** |
+| C2 | **Promise 3.** A void was visible 5.31 s after its first preconfirmation, and 5.0 s after the crash. The survivor had just restarted and lacked two seals when both peers were killed and all gateways were paused for 4.2 s. Its mark was two blocks too early to cover those positions. The right one came 0.6 s after the gateways resumed, so a longer outage would delay it further. | **Open** |
+| C3 | **Promise 4, but for the provisional seal.** 939 payments of abandoned solo blocks had no final outcome after 30 s. The two that were traced were conflicting twins. They stayed `accepted` for 30 s beside a working quorum, and then their producer restarted five times, each time from the same cursor. The rejection came after more than 95 s and less than 242 s. | **Open** |
+| C4 | **Promise 3, at 3,000/s.** A void of 412 answers was visible only after 8.9 s, when the peers returned. The survivor had been paused when both peers and all gateways were killed. It sealed on time, and the gateways were back after 4 to 5 s, but no node reported a mark that covered those positions. The cause was not traced. | **Open** |
+| C5 | B6 again: 27 payments that a solo producer had accepted got no outcome, because its disk was rolled back as the partition healed. The five that were traced were conflicting twins. | Outside the fault model |
+
+The checker itself was wrong three times. It took the quorum's seals below an abandoned solo height for a gap. It missed a gap that ended with the
+producer's death, which was B5's second case. And 641 answers looked stale because the agent's pings were late on a busy machine: they vanished when the
+tolerance after the answer rose from 30 to 60 ms, and the agent has had priority since. The rules did not change during the final runs.
+
+## The earlier audit, on loopback
+
+It ran about 1,000 payments/s for 25 minutes on the devnet, up to bc2c2cc, and also tested the contract case by case: the flags and fault actions of the devnet,
+28 valid and invalid payments, batches, each column of the fault table, cursors and their expiry, heartbeats and ethclient. Those cases were not repeated.
+
+| # | Finding | State |
+| --- | --- | --- |
+| A3 | A solo producer answered `unknown` and a null proof for payments that were preconfirmed or final. | Fixed: both need a quorum barrier. No `unknown` followed a confirmation in any run above. |
+| A4 | The proof of a preconfirmed payment could be lost with the leader. | Partly fixed, and documented. On the final commit, 26 of about 27,000 answered requests at 50,000/s, and 37 of about 132,000 at 3,000/s, gave null for a final, preconfirmed payment. |
+| A11 | A solo producer sealed 1 s early, and the greatest height then stood still for 1.95 s. | Fixed, with `TestSurvivorDoesNotSealEarlyAfterAnUntimedSeal`. The first fix also advanced the estimate across chains, which gave 1.518 s on one simulator seed in 30,000. |
+| A10 | A gap of 1.52 s at a load average of 150, with a step of 551 ms. | The same kind as B4 |
+| A9 | 98 payments were lost when the solo producer that accepted them was wiped. | Documented limit |
+| A6 | After all producers were down, one that started alone first sealed after 1.8 s. | Shortened: [fault-recovery.md](fault-recovery.md). Not measured by this audit. |
+| A7 | Preconfirmations resumed 686 ms after all brokers restarted. A leader cut from all gateways kept its turn. | The second is fixed. The first still misses 500 ms from the start of the processes: [fault-recovery.md](fault-recovery.md). |
+| A1 | A producer that is cut from its peers and follows through the log answers payments with -32005. | Documented; differs from the contract |
+| A2, A5 | A fee cap above the balance is accepted. A solo producer's payment is `unknown` across a partition. | Documented |
+| A8 | `--alloc` refused a numbered wallet. A flood of unknown hashes made old receipts unavailable. | Changed by the authors; not checked again |
 
 ## Not checked
 
-Power loss, rolled-back or corrupt disks, slow disks, clock steps, a duplicate producer key, 400 readers after 90 s, stalled readers,
-the binary stream, viem, ethers and cast, 2 million wallets, overload by valid payments, and real networks. Promise 2 was checked
-by signatures and outages, not by reading the brokers' disks.
-
-## Fixes after the last run
-
-The independent check has **not** been repeated since these.
-
-| Finding | Fix | Evidence |
-| --- | --- | --- |
-| `unknown` or a null proof on a solo producer's word | On the default path both need a quorum barrier, or give -32005. | The contract tests ask a cut-off producer and a lone one. |
-| An early solo seal, and then a gap of up to 1.95 s | A seal without a timed report is dated one interval after the previous one. It used to keep the previous seal's time. | `TestSurvivorDoesNotSealEarlyAfterAnUntimedSeal` failed on all 8 seeds before the fix. |
-| Valid large payments rejected while their predecessor waited for the leader (`poison-then-kill`, 1 of 2 runs) | The reject delay starts again while any accepted payment lacks a verdict, for at most 24 s. | `internal/gateway/resubmit_test.go`. The cause was inferred from the code, not from a trace of that run. |
-| Proofs lost with the leader | A producer without a leader archives the certificates in the heartbeats that gateways show it. | Untested, and partial: a certificate that was never broadcast is still lost. |
-
-The first version of the schedule fix also advanced the estimate when a final block replaced a solo chain. Seed 12523 of 30,000 then showed a gap of 1.518 s,
-and passed without the fix. The estimate now advances only along one chain. Seeds 1 to 30,000 pass, with a worst gap of 1.409 s.
+Brokers' disks were not read: promise 2 rests on signatures, outages and power losses. Provisional blocks were checked for continuity, not against
+preconfirmations. Also not checked: a gateway that lies or keeps answering producers from a frozen window, 400 readers at once, stalled readers, heartbeat
+periods, recovery times, twice the capacity, a duplicate producer key, two lost producer disks, retention, torn 4 KiB writes, header roots, stock clients
+and the SDK.

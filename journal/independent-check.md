@@ -61,7 +61,7 @@ B1 to B5 showed only at 50,000 payments/s. C1 to C5 are from the final commit, a
 | C1 | **Promise 1.** No node showed a new block for 2.84 s; the leader's own log says 2.36 s. Part of a solo chain of 8 blocks was replaced while the third producer restarted. Steps of the embedded gateways took 0.66 and 1.52 s, and one of a sealer 0.83 s. The seals may have been on time, but no client could see them. | **Open** |
 | C2 | **Promise 3.** A void was visible 5.31 s after its first preconfirmation, and 5.0 s after the crash. The survivor had just restarted and lacked two seals when both peers were killed and all gateways were paused for 4.2 s. Its mark was two blocks too early to cover those positions. The right one came 0.6 s after the gateways resumed, so a longer outage would delay it further. | **Open** |
 | C3 | **Promise 4, but for the provisional seal.** 939 payments of abandoned solo blocks had no final outcome after 30 s. The two that were traced were conflicting twins. They stayed `accepted` for 30 s beside a working quorum, and then their producer restarted five times, each time from the same cursor. The rejection came after more than 95 s and less than 242 s. | **Open** |
-| C4 | **Promise 3, at 3,000/s.** A void of 412 answers was visible only after 8.9 s, when the peers returned. The survivor had been paused when both peers and all gateways were killed. Its log shows the right mark sealed after 0.3 s, but `zanzibar_getVoids`, polled on every node for the last 30 blocks, did not return it. Failed polls were not recorded, so the cause is unknown. | **Open** |
+| C4 | **Promise 3, at 3,000/s.** A void of 412 answers was visible only after 8.9 s, when the peers returned. The survivor had been paused when both peers and all gateways were killed. Its log shows the right mark sealed after 0.3 s, but `zanzibar_getVoids`, polled on every node for the last 30 blocks, did not return it. The survivor had been wiped 31 s earlier, so it probably lacked part of that range and refused the whole call. Failed polls were not recorded, so that is a guess. | **Open** |
 | C5 | B6 again: 27 payments that a solo producer had accepted got no outcome, because its disk was rolled back as the partition healed. The five that were traced were conflicting twins. | Outside the fault model |
 
 The checker itself was wrong three times. It took the quorum's seals below an abandoned solo height for a gap. It missed a gap that ended with the

@@ -162,11 +162,10 @@ func TestRollbackIsDetectedByOneWitness(t *testing.T) {
 	s.end()
 }
 
-// A marked peer's answer does not count toward two answers, so two lost disks need an operator.
-func TestTwoLostDisksNeedAnOperator(t *testing.T) {
-	t.Parallel()
-	s := newScenario(t, 1, nil)
-	leader, second, _ := s.listByRole()
+// loseTwoDisksAndClearOneMark wipes two producers, requires that nothing becomes final, and leaves second stopped with its mark cleared.
+func loseTwoDisksAndClearOneMark(t *testing.T, s scenario) (leader, second *node) {
+	t.Helper()
+	leader, second, _ = s.listByRole()
 	s.applyToEach(leader.toSet()|second.toSet(), func(n *node) func() {
 		n.wipe()
 		return n.start
@@ -179,6 +178,14 @@ func TestTwoLostDisksNeedAnOperator(t *testing.T) {
 		t.Fatal(err)
 	}
 	second.disk.state, second.disk.isLost = state, false
+	return leader, second
+}
+
+// A marked peer's answer does not count toward two answers, so two lost disks need an operator.
+func TestTwoLostDisksNeedAnOperator(t *testing.T) {
+	t.Parallel()
+	s := newScenario(t, 1, nil)
+	_, second := loseTwoDisksAndClearOneMark(t, s)
 	second.start()
 	s.end()
 }
@@ -187,19 +194,7 @@ func TestTwoLostDisksNeedAnOperator(t *testing.T) {
 func TestClearedMarkSurvivesEvidenceOfLostVotes(t *testing.T) {
 	t.Parallel()
 	s := newScenario(t, 1, nil)
-	leader, second, _ := s.listByRole()
-	s.applyToEach(leader.toSet()|second.toSet(), func(n *node) func() {
-		n.wipe()
-		return n.start
-	})()
-	s.advance(100 * millisecond)
-	s.requireNoFinality(4 * time.Second)
-	second.crash()
-	state, _, err := (&producer.Stored{State: second.disk.state}).ClearMark()
-	if err != nil {
-		t.Fatal(err)
-	}
-	second.disk.state, second.disk.isLost = state, false
+	leader, second := loseTwoDisksAndClearOneMark(t, s)
 	startOther := leader.stop()
 	second.start()
 	s.requireNoFinality(3 * time.Second)

@@ -52,3 +52,11 @@ request closes its connection.
 | A losing lookup runs to its end, and 128 idle connections are kept, not 16 | Gaps at the producers 1.01 s, but the first connections alone were a storm. The gateways that took the payments were stale for 5 s at a time, for a reason that was not found. |
 | A producer also admits 250 such handshakes a second | Gap 1.04 s, no payment refused, 0.8% of the reads refused. |
 | HTTP/2 | Not built. One dead connection would hold up every request after a partition. |
+
+## Failures beside these runs
+
+One run at 100,000/s on one machine, with the gateways' refusals in place, had a block gap of 1.56 s and sealer steps of up to 0.9 s. Its host kept the vCPUs
+waiting for 408 s in a run of 61 s. Runs on quieter hosts had gaps of at most 1.27 s, so the steal time is the probable cause.
+
+`TestStockClients` failed once with "unexpected EOF". The test's `httputil.ReverseProxy` causes that: in front of a plain `net/http` server it truncated 4 of
+40,198 responses, and none of 50,568 once it buffered each request, as the test's proxy now does.

@@ -26,9 +26,6 @@ func (r *Replica) GetAccount(address common.Address, after chain.Position) (chai
 // GetUnindexedHeight returns the newest final block that the window does not cover.
 func (r *Replica) GetUnindexedHeight() uint64 { return r.chain.Final().Block - uint64(len(r.window)) }
 
-// GetCertificate returns the best certificate of a block of the window or the tail, or nil.
-func (r *Replica) GetCertificate(block uint64) *chain.Certificate { return r.certificates[block] }
-
 // FindSlot returns the slot of a payment of the window or the tail.
 func (r *Replica) FindSlot(hash common.Hash) (chain.Slot, bool) {
 	return r.index.slots.get(getKey(&hash))

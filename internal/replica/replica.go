@@ -20,8 +20,6 @@ const (
 	DefaultWindowBytes = 32 << 20
 	// maxWindowBlockCount bounds the window of an idle chain.
 	maxWindowBlockCount = 1024
-	// maxWaitingCertificateCount bounds the certificates whose entries have not been applied.
-	maxWaitingCertificateCount = 256
 )
 
 // Archiver receives what a producer stores permanently. Neither method blocks.
@@ -54,9 +52,7 @@ type Replica struct {
 	windowBytes, windowLimit int
 	index                    paymentIndex
 
-	// certificates holds the best certificate of each block of the window and of the tail.
-	certificates        map[uint64]*chain.Certificate
-	waitingCertificates []*chain.Certificate
+	certificates certificateSet
 	// pins holds the sequence numbers of the seals whose state a snapshot is reading.
 	pins []uint64
 	view *chainview.View
@@ -64,10 +60,11 @@ type Replica struct {
 
 // New returns the replica whose state after the seal final is state. archiver may be nil.
 func New(state *ledger.Ledger, final *chain.Entry, windowBytes int, archiver Archiver) *Replica {
+	applied := execution.NewChain(state, final)
 	return &Replica{
-		tree: entrytree.NewRooted(final), chain: execution.NewChain(state, final), archiver: archiver,
+		tree: entrytree.NewRooted(final), chain: applied, archiver: archiver,
 		knownFinal: final.Position(), committedEntry: final, sealedEntry: final, windowLimit: windowBytes,
-		index: newPaymentIndex(), certificates: map[uint64]*chain.Certificate{}, view: &chainview.View{Final: final},
+		index: newPaymentIndex(), certificates: newCertificateSet(applied, archiver), view: &chainview.View{Final: final},
 	}
 }
 
@@ -101,16 +98,6 @@ func (r *Replica) ObservePositions(committed, final chain.Position) {
 
 // SetSealed records the newest seal that the current leader shows.
 func (r *Replica) SetSealed(sealed chain.Position) { r.sealed = sealed }
-
-// AddCertificate records a certificate whose signatures are valid.
-func (r *Replica) AddCertificate(certificate *chain.Certificate) {
-	isKnown := func(other *chain.Certificate) bool {
-		return other != nil && other.Prefix == certificate.Prefix && slices.Equal(other.Acks, certificate.Acks)
-	}
-	if !isKnown(r.certificates[certificate.Prefix.Position.Block]) && !slices.ContainsFunc(r.waitingCertificates, isKnown) {
-		r.waitingCertificates = append(r.waitingCertificates[max(0, len(r.waitingCertificates)+1-maxWaitingCertificateCount):], certificate)
-	}
-}
 
 // GetMissing returns a position that the view should contain and that the tree lacks, if there is one.
 // Consecutive values of selector cycle through all of them.
@@ -150,7 +137,7 @@ func (r *Replica) Advance(finalSeal *chain.Entry) Update {
 		target = r.sealedEntry
 	}
 	r.moveTo(target, &update)
-	if isCertified := r.promoteCertificates(); isCertified || len(update.Reverted)+len(update.Applied)+len(update.Finalized) > 0 {
+	if isCertified := r.certificates.promote(); isCertified || len(update.Reverted)+len(update.Applied)+len(update.Finalized) > 0 {
 		update.IsChanged = true
 		r.view = r.buildView()
 	}
@@ -172,13 +159,7 @@ func (r *Replica) moveTo(target *chain.Entry, update *Update) {
 	reverted, applied := r.chain.MoveTo(r.tree, target)
 	if len(reverted) > 0 {
 		r.index.remove(reverted, r.chain.Final().Block)
-		for block := reverted[0].Block; block <= reverted[len(reverted)-1].Block; block++ {
-			if certificate := r.certificates[block]; certificate != nil && !r.isApplied(certificate) {
-				delete(r.certificates, block)
-				// The mark may be withdrawn, and then the certificate holds again.
-				r.AddCertificate(certificate)
-			}
-		}
+		r.certificates.revert(reverted)
 	}
 	r.index.add(r.tree, applied)
 	update.Reverted, update.Applied = append(update.Reverted, reverted...), append(update.Applied, applied...)
@@ -196,15 +177,13 @@ func (r *Replica) finalize(seal *chain.Entry, update *Update) {
 		r.windowBytes += block.EstimateMemory()
 		if r.archiver != nil {
 			r.archiver.Append(block)
-			if certificate := r.certificates[block.Number()]; certificate != nil {
-				r.archiver.PutCertificate(certificate)
-			}
 		}
+		r.certificates.archive(block.Number())
 	}
 	window := slices.Concat(r.window, blocks)
 	for ; len(window) > maxWindowBlockCount || len(window) > entrytree.RetainedFinalBlockCount && r.windowBytes > r.windowLimit; window = window[1:] {
 		r.windowBytes -= window[0].EstimateMemory()
-		delete(r.certificates, window[0].Number())
+		r.certificates.expire(window[0].Number())
 	}
 	r.window = slices.Clone(window)
 	r.index.expire(r.window[0].Number(), seal.Block)
@@ -212,41 +191,12 @@ func (r *Replica) finalize(seal *chain.Entry, update *Update) {
 	r.chain.Release(slices.Min(append([]uint64{oldest}, r.pins...)))
 }
 
-func (r *Replica) isApplied(certificate *chain.Certificate) bool {
-	for index := range certificate.Acks {
-		if !r.chain.Contains(certificate.Acks[index].Prefix.Position) {
-			return false
-		}
-	}
-	// A gateway that passes on a certificate could have replaced its acks with those of another fork.
-	return r.chain.Contains(certificate.Prefix.Position)
-}
-
-// promoteCertificates adopts the waiting certificates that the view can prove, and reports whether there were any.
-func (r *Replica) promoteCertificates() (isPromoted bool) {
-	r.waitingCertificates = slices.DeleteFunc(r.waitingCertificates, func(certificate *chain.Certificate) bool {
-		position, isFinal := certificate.Prefix.Position, certificate.Prefix.Position.Block <= r.chain.Final().Block
-		if !r.isApplied(certificate) {
-			return isFinal
-		}
-		if current := r.certificates[position.Block]; current == nil || position.Count > current.Prefix.Position.Count {
-			r.certificates[position.Block], isPromoted = certificate, true
-			if isFinal && r.archiver != nil {
-				r.archiver.PutCertificate(certificate)
-			}
-		}
-		return true
-	})
-	return isPromoted
-}
-
 func (r *Replica) buildView() *chainview.View {
 	final, head := r.chain.Final(), r.chain.Head()
-	view := &chainview.View{Final: final, Blocks: r.window, Tail: r.chain.Tail(), SealedLength: int(r.tree.GetLastSeal(head).Sequence - final.Sequence)}
-	if certificate := r.certificates[final.Block+1]; certificate != nil {
-		view.PreconfirmedLength = int(certificate.Prefix.Position.Sequence - final.Sequence)
+	return &chainview.View{
+		Final: final, Blocks: r.window, Tail: r.chain.Tail(), PreconfirmedLength: r.certificates.getPreconfirmedLength(),
+		SealedLength: int(r.tree.GetLastSeal(head).Sequence - final.Sequence),
 	}
-	return view
 }
 
 // Pin returns the final seal and its state, which stays readable until Unpin.

@@ -80,6 +80,7 @@ func NewHandler(store *Store, source SnapshotSource) http.Handler {
 			marks, err := store.readVoids(q.From.Block, q.Height)
 			return encodeAnswer(&marks, err)
 		},
+		voidSetMethod: func(q *query) ([]byte, error) { return encodeAnswer(store.readVoidSet(q.From.Block, q.Height)) },
 		paymentsMethod: func(q *query) ([]byte, error) {
 			return encodeAnswer(store.readPaymentPage(q.Address, q.From, q.Height, int(q.Limit)))
 		},

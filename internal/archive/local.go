@@ -134,24 +134,6 @@ func (s *Store) readCertificate(number uint64) (*chain.Certificate, error) {
 	return nil, nil
 }
 
-func (s *Store) readVoids(from, to uint64) ([]chain.VoidMark, error) {
-	if from = max(from, 1); from > to {
-		return nil, nil
-	}
-	marks, coverage, err := s.index.Lookup(history.VoidKey, chain.Slot{Block: from}, to, math.MaxInt)
-	if err == nil {
-		err = s.checkIndexed(coverage, from, to)
-	}
-	// The floor only rises, so it is checked last.
-	if prunedErr := s.checkRetained(from, to); prunedErr != nil {
-		err = prunedErr
-	}
-	if err != nil {
-		return nil, err
-	}
-	return marks, nil
-}
-
 func (s *Store) readPaymentPage(address common.Address, from chain.Slot, through uint64, limit int) (*paymentPage, error) {
 	start, limit := from, max(1, min(limit, maxPagePayments))
 	if from.Block == 0 {

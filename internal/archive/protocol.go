@@ -21,6 +21,7 @@ const (
 	paymentMethod     = "payment"      // PaymentLocation
 	certificateMethod = "certificate"  // chain.Certificate
 	voidsMethod       = "voids"        // []chain.VoidMark
+	voidSetMethod     = "void-set"     // history.VoidSet
 	paymentsMethod    = "payments"     // paymentPage
 )
 

@@ -134,6 +134,9 @@ func (s *Store) downloadState(ctx context.Context, minHeight uint64) (downloaded
 	if err == nil {
 		s.replayCost.Store(0)
 		s.options.Logger.Info("downloaded snapshot", "block", downloaded.seal.Block, "duration", time.Since(start))
+		if err := s.copyVoids(ctx, downloaded.seal.Block); err != nil {
+			s.options.Logger.Warn("void marks before the snapshot are not copied yet", "error", err)
+		}
 	}
 	return downloaded, err
 }

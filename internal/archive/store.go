@@ -66,6 +66,8 @@ type Store struct {
 	height atomic.Uint64
 	// peerFloor is the block below which a gap is permanent, because every peer has pruned it.
 	peerFloor atomic.Uint64
+	// copiedVoids holds the void marks that peers supplied for blocks that were not indexed.
+	copiedVoids atomic.Pointer[history.VoidSet]
 	// replayCost is the sum of getReplayCost over the blocks after the newest snapshot.
 	replayCost atomic.Int64
 	// recentBlockCost is a moving average of getReplayCost.
@@ -96,11 +98,15 @@ func Open(options Options) (*Store, error) {
 	if err := store.openFiles(); err != nil {
 		return nil, fmt.Errorf("open archive %s: %w", options.Directory, err)
 	}
+	store.loadCopiedVoids()
 	store.height.Store(max(store.blocks.GetCoverage().GetHeight(), store.snapshots.getNewest().height))
 	return store, nil
 }
 
 func (s *Store) openFiles() (err error) {
+	if _, err = diskio.PrepareDirectory(s.options.Directory); err != nil {
+		return err
+	}
 	if s.blocks, err = history.OpenBlocks(s.getPath(blocksName), s.options.Logger); err != nil {
 		return err
 	}
@@ -185,6 +191,7 @@ func (s *Store) Run(ctx context.Context, source SnapshotSource) error {
 		"compact":  s.compact,
 		"reindex":  s.reindex,
 		"backfill": s.backfill,
+		"voids":    func(ctx context.Context) error { return s.copyVoids(ctx, s.height.Load()) },
 	} {
 		group.Go(func() error {
 			s.repeatTask(groupCtx, name, task)

@@ -1,0 +1,109 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/zamora-pay/zanzibar/internal/chain"
+	"github.com/zamora-pay/zanzibar/internal/history"
+)
+
+// A producer that is left alone must report void marks, also of blocks that it has not downloaded yet. So it
+// copies the marks that its index lacks ahead of those blocks, and keeps them in one file.
+
+const (
+	copiedVoidsName = "voids"
+	// maxCopiedVoidBlocks is the range of one request. If every block has a mark, the answer has about 8 MiB.
+	maxCopiedVoidBlocks = 1 << 20
+)
+
+// loadCopiedVoids starts from the empty set if the file is unreadable, so that its marks are copied again.
+func (s *Store) loadCopiedVoids() {
+	copied, err := history.ReadVoidSet(s.getPath(copiedVoidsName))
+	if err != nil {
+		s.options.Logger.Error("copied void marks are unreadable; they will be copied again", "error", err)
+	}
+	s.copiedVoids.Store(&copied)
+}
+
+// collectVoids returns what the write queue, the index and the copied marks hold of blocks.
+func (s *Store) collectVoids(blocks history.Range) (history.VoidSet, error) {
+	// A block is indexed before it leaves the queue, so the queue is read first.
+	s.mu.Lock()
+	queued := history.NewVoidSet(s.mu.blocks)
+	s.mu.Unlock()
+	marks, coverage, err := s.index.Lookup(history.VoidKey, chain.Slot{Block: blocks.First}, blocks.Last, math.MaxInt)
+	indexed := history.VoidSet{Coverage: coverage, Marks: marks}
+	return indexed.Merge(queued).Merge(s.copiedVoids.Load().Select(blocks)).Select(blocks), err
+}
+
+func (s *Store) readVoids(from, to uint64) ([]chain.VoidMark, error) {
+	if from = max(from, 1); from > to {
+		return nil, nil
+	}
+	known, err := s.collectVoids(history.Range{First: from, Last: to})
+	if err == nil {
+		err = s.checkIndexed(known.Coverage, from, to)
+	}
+	// The floor only rises, so it is checked last.
+	if prunedErr := s.checkRetained(from, to); prunedErr != nil {
+		err = prunedErr
+	}
+	if err != nil {
+		return nil, err
+	}
+	return known.Marks, nil
+}
+
+// readVoidSet answers a peer that copies marks. Unlike readVoids, it may cover only a part of the range.
+func (s *Store) readVoidSet(from, to uint64) (*history.VoidSet, error) {
+	known, err := s.collectVoids(history.Range{First: max(from, s.getRetentionFloor()), Last: to})
+	return &known, err
+}
+
+// copyVoids downloads the marks of the retained blocks up to height that are not indexed, newest first.
+func (s *Store) copyVoids(ctx context.Context, height uint64) (err error) {
+	if s.options.Remote == nil {
+		return nil
+	}
+	previous := s.copiedVoids.Load()
+	known := history.VoidSet{Coverage: s.index.GetCoverage()}.Merge(history.VoidSet{Coverage: previous.Coverage}).Coverage
+	var gaps []history.Range
+	for gap, hasGap := known.FindGap(s.GetCompleteFloor(), height); hasGap; gap, hasGap = known.FindGap(gap.Last+1, height) {
+		gap.Last = min(gap.Last, gap.First+maxCopiedVoidBlocks-1)
+		gaps = append(gaps, gap)
+	}
+	copied := previous
+	for _, gap := range slices.Backward(gaps) {
+		var received history.VoidSet
+		if received, err = s.options.Remote.fetchVoidSet(ctx, gap); err != nil {
+			break
+		}
+		if len(received.Coverage) > 0 {
+			copied = new(copied.Merge(received))
+		}
+	}
+	if copied == previous && len(gaps) > 0 && err == nil {
+		return fmt.Errorf("no peer has the void marks of blocks %d to %d", gaps[0].First, gaps[0].Last)
+	} else if copied == previous {
+		return err
+	}
+	// On a full disk the marks are still served from memory.
+	s.copiedVoids.Store(copied)
+	return errors.Join(err, copied.WriteFile(s.getPath(copiedVoidsName)))
+}
+
+// fetchVoidSet returns all that the producers in reach know of blocks. It fails only if none answers.
+func (c *Client) fetchVoidSet(ctx context.Context, blocks history.Range) (merged history.VoidSet, _ error) {
+	answers, err := askAll(ctx, c, voidSetMethod, &query{From: chain.Slot{Block: blocks.First}, Height: blocks.Last},
+		func(answer *history.VoidSet) bool { return answer.Coverage.Covers(blocks.Last, blocks.Last) })
+	for _, answer := range answers {
+		if answer != nil {
+			merged, err = merged.Merge(*answer), nil
+		}
+	}
+	return merged, err
+}

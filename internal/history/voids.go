@@ -1,0 +1,89 @@
+package history
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/rlp"
+
+	"github.com/zamora-pay/zanzibar/internal/chain"
+	"github.com/zamora-pay/zanzibar/internal/diskio"
+)
+
+// A void file is: checksum, version, and the RLP of a VoidSet.
+const voidHeaderBytes = 6
+
+// VoidSet holds all void marks of the final blocks of Coverage, in order. It is immutable.
+type VoidSet struct {
+	Coverage Coverage
+	Marks    []chain.VoidMark
+}
+
+// NewVoidSet returns the marks of blocks, which are consecutive.
+func NewVoidSet(blocks []*chain.Block) (set VoidSet) {
+	for _, block := range blocks {
+		if mark, isMarked := chain.GetVoidMark(block.SealEntry().Seal().Header); isMarked {
+			set.Marks = append(set.Marks, mark)
+		}
+	}
+	if len(blocks) > 0 {
+		set.Coverage = Coverage{{blocks[0].Number(), blocks[len(blocks)-1].Number()}}
+	}
+	return set
+}
+
+func compareMarkToBlock(mark chain.VoidMark, number uint64) int {
+	return cmp.Compare(mark.Block, number)
+}
+
+// Merge returns the union of s and other.
+func (s VoidSet) Merge(other VoidSet) VoidSet {
+	marks := slices.Concat(s.Marks, other.Marks)
+	slices.SortFunc(marks, func(a, b chain.VoidMark) int { return compareMarkToBlock(a, b.Block) })
+	return VoidSet{buildCoverage(slices.Concat(s.Coverage, other.Coverage)), slices.Compact(marks)}
+}
+
+// Select returns the part of s that lies in blocks.
+func (s VoidSet) Select(blocks Range) (selected VoidSet) {
+	for _, covered := range s.Coverage {
+		if shared := (Range{max(covered.First, blocks.First), min(covered.Last, blocks.Last)}); shared.First <= shared.Last {
+			selected.Coverage = append(selected.Coverage, shared)
+		}
+	}
+	start, _ := slices.BinarySearchFunc(s.Marks, blocks.First, compareMarkToBlock)
+	for ; start < len(s.Marks) && s.Marks[start].Block <= blocks.Last; start++ {
+		selected.Marks = append(selected.Marks, s.Marks[start])
+	}
+	return selected
+}
+
+// ReadVoidSet returns the set in the file at path, or the empty set if there is no such file.
+func ReadVoidSet(path string) (set VoidSet, err error) {
+	contents, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return set, nil
+	} else if err != nil {
+		return set, err
+	}
+	if len(contents) < voidHeaderBytes || binary.BigEndian.Uint32(contents) != diskio.ComputeChecksum(contents[4:]) ||
+		binary.BigEndian.Uint16(contents[4:]) != FormatVersion || rlp.DecodeBytes(contents[voidHeaderBytes:], &set) != nil {
+		return VoidSet{}, fmt.Errorf("%s: %w", path, errCorrupt)
+	}
+	return set, nil
+}
+
+// WriteFile replaces the file at path atomically.
+func (s VoidSet) WriteFile(path string) error {
+	contents := append(binary.BigEndian.AppendUint16(make([]byte, 4), FormatVersion), chain.MustEncodeRLP(&s)...)
+	binary.BigEndian.PutUint32(contents, diskio.ComputeChecksum(contents[4:]))
+	return diskio.WriteFile(path, func(output io.Writer) error {
+		_, err := output.Write(contents)
+		return err
+	})
+}

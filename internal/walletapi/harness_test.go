@@ -161,6 +161,7 @@ func (n *testNode) GetPayment(ctx context.Context, hash common.Hash) (chainview.
 	_, err := n.WaitForView(ctx, chainview.Consistency{Provisional: true, Barrier: true})
 	for _, record := range n.getRecords() {
 		if record.Payment.Hash == hash && (err == nil || record.Status == chainview.StatusFinal) {
+			record.IsSoloView = record.Status != chainview.StatusFinal && !n.GetFreshness().Final
 			return record, nil
 		}
 	}

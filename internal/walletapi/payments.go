@@ -74,7 +74,7 @@ func (a *api) getTransactionStatus(call *jsonrpc.Call) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	record, err := a.getProvenPayment(call, hash, chainview.StatusUnknown)
+	record, err := a.getProvenPayment(call, hash, chainview.StatusUnknown, chainview.StatusAccepted)
 	if err != nil {
 		return nil, err
 	}

@@ -164,6 +164,17 @@ func TestPreconfirmationVerifiesOffline(t *testing.T) {
 	require.Equal(t, "null", node.call("zanzibar_getPreconfirmation", uncovered.Hash).Raw)
 }
 
+// A majority elsewhere may have made the open block of a solo view final.
+func TestSoloViewDoesNotAnswerAccepted(t *testing.T) {
+	node := startTestNode(t)
+	payment := node.addPayment()
+	node.SetFreshness(soloFreshness)
+	node.requireCallError(jsonrpc.CodeUnavailable, "stale", "zanzibar_getTransactionStatus", payment.Hash)
+	node.branch.OpenSoloEpoch()
+	node.branch.Seal()
+	require.Equal(t, "provisional", node.call("zanzibar_getTransactionStatus", payment.Hash).Get("status").Str)
+}
+
 func TestNewHeadsSendsEveryHeaderAndFollowsAReorganization(t *testing.T) {
 	node := startTestNode(t)
 	subscribe := func(path string) func(...*chain.Entry) {

@@ -197,9 +197,7 @@ func (a *Auditor) checkSenders(payments []chain.Payment) error {
 func (a *Auditor) checkSeal(block *chain.Block) error {
 	sealed := block.SealEntry().Seal()
 	parameters := &chain.SealParameters{Genesis: a.genesis, Parent: a.parentSeal.Seal(), Roots: a.roots.Finish(), UnixTime: sealed.Header.Time}
-	if offset := slices.IndexFunc(block.Entries, func(entry *chain.Entry) bool { return entry.Kind == chain.KindOpen && entry.Solo }); offset >= 0 {
-		parameters.VoidIndex = &block.Entries[offset].Count
-	}
+	parameters.VoidIndex = chain.FindVoidIndex(block.Entries[:len(block.Entries)-1], block.SealEntry().Solo)
 	expected := chain.NewSeal(block.SealEntry().EntryHeader, parameters, chain.NullSigner{}).Seal()
 	for _, field := range []struct {
 		name             string

@@ -53,7 +53,7 @@ type SealParameters struct {
 	Roots  Roots
 	// UnixTime is raised to the parent's timestamp if it is lower.
 	UnixTime uint64
-	// VoidIndex is the index of the first solo open in the block, or nil.
+	// VoidIndex is the result of FindVoidIndex.
 	VoidIndex *uint32
 }
 
@@ -96,6 +96,22 @@ func decodeSeal(body []byte) (*Seal, error) {
 	}
 	seal.BlockHash = seal.Header.Hash()
 	return seal, nil
+}
+
+// FindVoidIndex returns the index of the void mark that a seal must carry, or nil. entries precede it in its block.
+//
+// A producer that goes solo cannot know what was preconfirmed after its open. It may be several blocks behind, so
+// each later block that it begins and seals alone is marked from its start.
+func FindVoidIndex(entries []*Entry, isSoloSeal bool) *uint32 {
+	if isSoloSeal && (len(entries) == 0 || entries[0].Solo) {
+		return new(uint32(0))
+	}
+	for _, entry := range entries {
+		if entry.Kind == KindOpen && entry.Solo {
+			return new(entry.Count)
+		}
+	}
+	return nil
 }
 
 // GetVoidMark returns the void mark of a block header, if it has one.

@@ -21,7 +21,6 @@ type Branch struct {
 	accounts    *ledger.Ledger
 	roots       *commitment.Builder
 	accumulator chain.Accumulator
-	voidIndex   *uint32
 }
 
 // NewBranch returns a branch that holds the genesis and the open entry of epoch 1.
@@ -52,16 +51,13 @@ func (b *Branch) append(entry *chain.Entry) *chain.Entry {
 	if entry.Kind == chain.KindSeal {
 		b.Blocks = append(b.Blocks, &chain.Block{Entries: slices.Clip(b.Entries[len(b.Entries)-1-int(entry.Offset):])})
 		b.roots.Reset(&entry.Seal().State)
-		b.accumulator, b.voidIndex = chain.Accumulator{}, nil
+		b.accumulator = chain.Accumulator{}
 		return entry
 	}
 	before := b.accounts.Checkpoint()
 	b.roots.Add(entry, b.accounts.GetChanges(before, must(b.accounts.ApplyEntry(entry))))
 	for _, payment := range entry.Payments() {
 		b.accumulator.Add(payment.Hash)
-	}
-	if entry.Kind == chain.KindOpen && entry.Solo && b.voidIndex == nil {
-		b.voidIndex = &entry.Count
 	}
 	return entry
 }
@@ -122,12 +118,13 @@ func (b *Branch) Seal() *chain.Entry { return b.SealWith(func(*chain.SealParamet
 
 // SealWith is Seal for a producer that signs the parameters as change leaves them.
 func (b *Branch) SealWith(change func(*chain.SealParameters)) *chain.Entry {
+	header := chain.NewChildHeader(b.Head(), chain.KindSeal)
 	parameters := &chain.SealParameters{
 		Genesis: b.network.Genesis, Parent: b.Blocks[len(b.Blocks)-1].SealEntry().Seal(),
-		Roots: b.roots.Finish(), UnixTime: uint64(len(b.Blocks)), VoidIndex: b.voidIndex,
+		Roots: b.roots.Finish(), UnixTime: uint64(len(b.Blocks)), VoidIndex: chain.FindVoidIndex(b.Entries[len(b.Entries)-int(header.Offset):], header.Solo),
 	}
 	change(parameters)
-	return b.append(chain.NewSeal(chain.NewChildHeader(b.Head(), chain.KindSeal), parameters, b.getSigner()))
+	return b.append(chain.NewSeal(header, parameters, b.getSigner()))
 }
 
 // windowBlocks is the number of final blocks in a view.

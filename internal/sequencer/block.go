@@ -11,8 +11,6 @@ type openBlock struct {
 	parent *chain.Seal
 	// accumulated is the newest entry that the roots and the fields below include.
 	accumulated chain.Position
-	// voidIndex is the index of the first solo open in the block, or nil.
-	voidIndex   *uint32
 	accumulator chain.Accumulator
 	byteCount   int
 }
@@ -48,9 +46,6 @@ func (s *Sequencer) accumulate() {
 		s.startBlock(lastSeal)
 	}
 	for _, entry := range tail[len(tail)-int(head.Sequence-s.block.accumulated.Sequence):] {
-		if entry.Kind == chain.KindOpen && entry.Solo && s.block.voidIndex == nil {
-			s.block.voidIndex = new(entry.Count)
-		}
 		if entry.Kind != chain.KindBatch {
 			continue
 		}
@@ -65,8 +60,10 @@ func (s *Sequencer) accumulate() {
 
 // Seal returns the seal of the open block, and starts the next block.
 func (s *Sequencer) Seal(unixTime uint64) *chain.Entry {
-	seal := chain.NewSeal(s.newHeader(chain.KindSeal), &chain.SealParameters{
-		Genesis: s.genesis, Parent: s.block.parent, Roots: s.roots.Finish(), UnixTime: unixTime, VoidIndex: s.block.voidIndex,
+	header, tail := s.newHeader(chain.KindSeal), s.chain.Tail()
+	voidIndex := chain.FindVoidIndex(tail[len(tail)-int(header.Offset):], header.Solo)
+	seal := chain.NewSeal(header, &chain.SealParameters{
+		Genesis: s.genesis, Parent: s.block.parent, Roots: s.roots.Finish(), UnixTime: unixTime, VoidIndex: voidIndex,
 	}, s.signer)
 	s.chain.Extend(seal)
 	s.startBlock(seal)

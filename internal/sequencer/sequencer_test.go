@@ -160,6 +160,26 @@ func TestNoRejectionOfAPaymentThatBecameValid(t *testing.T) {
 	l.requireBatch(t, hash)
 }
 
+func TestEveryBlockOfASoloEpochHasAVoidMark(t *testing.T) {
+	l := newLeader()
+	requireMark := func(expected chain.VoidMark) {
+		t.Helper()
+		if mark, _ := chain.GetVoidMark(l.Seal(1).Seal().Header); mark != expected {
+			t.Errorf("the mark is %v, expected %v", mark, expected)
+		}
+	}
+	l.requireBatch(t, l.submitTransfer(0, 0, 0))
+	l.Open(3, true, nil)
+	requireMark(chain.VoidMark{Block: 1, Index: 1})
+	requireMark(chain.VoidMark{Block: 2})
+	l.requireBatch(t, l.submitTransfer(0, 1, 0))
+	l.Open(3, true, nil)
+	requireMark(chain.VoidMark{Block: 3})
+	l.requireBatch(t, l.submitTransfer(0, 2, 0))
+	l.Open(6, false, nil)
+	requireMark(chain.VoidMark{})
+}
+
 func TestVoidMarkIsTheFirstSoloOpenOfItsBlock(t *testing.T) {
 	l := newLeader()
 	for nonce := range uint64(2) {

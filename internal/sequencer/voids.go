@@ -25,20 +25,24 @@ func appendVoids(notices []chain.Notice, voided, kept []*chain.Entry) []chain.No
 // The leader that adopts a void mark writes its notices, but may stop before they commit. So every
 // producer that held a voided batch keeps its notices until they are final, and writes them if it leads.
 func (s *Sequencer) HandleFinalized(blocks []*chain.Block, abandoned []*chain.Entry) {
+	abandonedByBlock := map[uint64][]*chain.Entry{}
+	for _, entry := range abandoned {
+		abandonedByBlock[entry.Block] = append(abandonedByBlock[entry.Block], entry)
+	}
 	for _, block := range blocks {
 		if mark, isMarked := chain.GetVoidMark(block.SealEntry().Seal().Header); isMarked {
-			s.finalVoids, s.areFinalVoidsQueued = appendVoids(s.finalVoids, listVoided(abandoned, mark), block.Entries), false
+			s.finalVoids, s.areFinalVoidsQueued = appendVoids(s.finalVoids, listVoided(abandonedByBlock[mark.Block], mark), block.Entries), false
 		}
 	}
 	s.finalVoids = slices.DeleteFunc(s.finalVoids, func(notice chain.Notice) bool { return s.hasNotice(notice, s.chain.Final()) })
 }
 
-// listVoided returns the entries that mark covers and that can have been preconfirmed: those of a
-// quorum epoch, and their ancestors.
+// listVoided returns the abandoned entries of the block of mark that it covers and that can have been
+// preconfirmed: those of a quorum epoch, and their ancestors.
 func listVoided(abandoned []*chain.Entry, mark chain.VoidMark) (voided []*chain.Entry) {
 	hasQuorumChild := map[common.Hash]bool{}
 	for _, entry := range slices.Backward(abandoned) {
-		if entry.Block == mark.Block && entry.FirstIndex >= mark.Index && (!entry.Solo || hasQuorumChild[entry.Hash]) {
+		if entry.FirstIndex >= mark.Index && (!entry.Solo || hasQuorumChild[entry.Hash]) {
 			voided, hasQuorumChild[entry.Parent] = append(voided, entry), true
 		}
 	}

@@ -66,7 +66,7 @@ var mutations = []mutation{
 	},
 	{
 		name:    "a solo seal has no void mark",
-		patches: []patch{{"sequencer/block.go", "VoidIndex: s.block.voidIndex", "VoidIndex: nil"}},
+		patches: []patch{{"sequencer/block.go", "FindVoidIndex(tail[len(tail)-int(header.Offset):], header.Solo)", "FindVoidIndex(tail[:0], false)"}},
 		test:    "TestRandomSeeds", check: CheckPosition,
 	},
 	{

@@ -166,6 +166,29 @@ func TestSurvivorHonorsTheLog(t *testing.T) {
 	}
 }
 
+// The survivor is two blocks behind, so the mark of its open does not cover the newest preconfirmations.
+func TestSurvivorThatIsBehindMarksEveryBlock(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(4) {
+		s := newScenario(t, seed, allowVoids)
+		survivor := s.findFollower()
+		resume := survivor.pause()
+		heal := s.cut(survivor.toSet(), s.producers|s.gateways, false)
+		s.advance(2 * time.Second)
+		start, lostAt := s.applyToEach(s.producers&^survivor.toSet(), (*node).stop), s.now
+		lacked := s.history.certified[len(s.history.certified)-1]
+		resume()
+		s.waitUntil("the survivor seals the preconfirmed block", lostAt+voidTimeout-s.now, func() bool { return survivor.getSealedHead().Block >= lacked.Block })
+		entries := survivor.follower.view.GetEntries(lacked.Block)
+		if mark, _ := chain.GetVoidMark(entries[len(entries)-1].Seal().Header); mark != (chain.VoidMark{Block: lacked.Block}) {
+			t.Errorf("seed %d: block %d lacks %s and has the mark %v, expected index 0", seed, lacked.Block, lacked.Position(), mark)
+		}
+		heal()
+		start()
+		s.end()
+	}
+}
+
 func TestSurvivorVoidsWithTheLogDown(t *testing.T) {
 	t.Parallel()
 	figures := newWorst(t)

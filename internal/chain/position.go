@@ -3,6 +3,7 @@
 package chain
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 
@@ -61,6 +62,11 @@ func (p Position) appendBinary(buffer []byte) []byte {
 type Slot struct {
 	Block uint64
 	Index uint32
+}
+
+// Compare orders slots by block and then by index.
+func (s Slot) Compare(other Slot) int {
+	return cmp.Or(cmp.Compare(s.Block, other.Block), cmp.Compare(s.Index, other.Index))
 }
 
 // GetEpochOwner returns the index of the producer that may lead a quorum epoch.

@@ -12,6 +12,9 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/ledger"
 )
 
+// DefaultStepPaymentCount is the default argument of FindStop. Applying that many payments takes about 10 ms.
+const DefaultStepPaymentCount = 16384
+
 // checkpoint is the ledger version after one applied entry.
 type checkpoint struct {
 	hash    common.Hash
@@ -86,6 +89,20 @@ func (c *Chain) Extend(entry *chain.Entry) {
 	c.tail = append(c.tail, entry)
 	c.tailBytes += entry.EstimateMemory()
 	c.checkpoints = append(c.checkpoints, checkpoint{entry.Hash, c.ledger.Checkpoint()})
+}
+
+// FindStop returns how far one step of an event loop moves toward target, an entry of tree at or after Final:
+// to the first seal at which MoveTo has applied paymentCount payments, or else to target.
+func (c *Chain) FindStop(tree *entrytree.Tree, target *chain.Entry, paymentCount int) *chain.Entry {
+	if target.Block <= c.final.Block+1 || target == c.Head() {
+		return target
+	}
+	for _, entry := range tree.GetPath(tree.FindCommonAncestor(c.Head(), target).Sequence, target) {
+		if paymentCount -= int(entry.Count - entry.FirstIndex); paymentCount <= 0 && entry.Kind == chain.KindSeal {
+			return entry
+		}
+	}
+	return target
 }
 
 // MoveTo makes target, an entry of tree at or after Final, the head. It returns the entries that it

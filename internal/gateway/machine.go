@@ -44,9 +44,9 @@ type Options struct {
 	Environment Environment
 	Logger      *slog.Logger
 	// Ledger is the state after the seal Final.
-	Ledger      *ledger.Ledger
-	Final       *chain.Entry
-	WindowBytes int
+	Ledger *ledger.Ledger
+	Final  *chain.Entry
+	Limits replica.Limits
 	// Archiver is nil unless the machine is embedded.
 	Archiver replica.Archiver
 }
@@ -57,7 +57,7 @@ type Machine struct {
 	id          wire.NodeID
 	environment Environment
 	logger      *slog.Logger
-	windowBytes int
+	limits      replica.Limits
 
 	replica    *replica.Replica
 	upstream   upstream
@@ -69,8 +69,8 @@ type Machine struct {
 // New returns the machine of a starting gateway.
 func New(options Options) *Machine {
 	m := &Machine{
-		genesis: options.Genesis, id: options.ID, environment: options.Environment, logger: options.Logger, windowBytes: options.WindowBytes,
-		replica: replica.New(options.Ledger, options.Final, options.WindowBytes, options.Archiver),
+		genesis: options.Genesis, id: options.ID, environment: options.Environment, logger: options.Logger, limits: options.Limits,
+		replica: replica.New(options.Ledger, options.Final, options.Limits, options.Archiver),
 		tracker: tracker{byHash: map[common.Hash]*payment{}},
 	}
 	m.initializeUpstream()
@@ -87,7 +87,7 @@ func (m *Machine) InstallSnapshot(now monotime.Time, state *ledger.Ledger, final
 		return
 	}
 	previous := m.replica
-	m.replica = replica.New(state, final, m.windowBytes, nil)
+	m.replica = replica.New(state, final, m.limits, nil)
 	m.replica.ObservePositions(previous.Committed(), previous.KnownFinal())
 	m.requeueDisplaced(now)
 }
@@ -116,18 +116,24 @@ func (m *Machine) HandleMessage(now monotime.Time, from wire.Address, message wi
 
 // Step does all that is due at now, and returns the latest time for the next call.
 func (m *Machine) Step(now monotime.Time) monotime.Time {
-	m.advance(now, nil)
+	isPartial := m.advance(now, nil)
 	m.applyProofs(now)
 	m.stepPayments(now)
 	m.selectSource(now)
 	wakeAt := min(now+m.genesis.Scale(stepPeriod), m.sendProbes(now), m.fillGap(now))
+	if isPartial {
+		wakeAt = now
+	}
 	return max(wakeAt, now+time.Microsecond)
 }
 
-func (m *Machine) advance(now monotime.Time, finalSeal *chain.Entry) {
-	if update := m.replica.Advance(finalSeal); update.IsChanged {
+// advance reports whether the replica has more to apply.
+func (m *Machine) advance(now monotime.Time, finalSeal *chain.Entry) bool {
+	update := m.replica.Advance(finalSeal)
+	if update.IsChanged {
 		m.trackUpdate(now, &update)
 	}
+	return update.IsPartial
 }
 
 // Status is a snapshot of a gateway, for metrics and checks.

@@ -1,6 +1,13 @@
 package node
 
-import "github.com/zamora-pay/zanzibar/internal/wire"
+import (
+	"runtime"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/zamora-pay/zanzibar/internal/chain"
+	"github.com/zamora-pay/zanzibar/internal/wire"
+)
 
 // envelope is a received message.
 type envelope struct {
@@ -21,4 +28,16 @@ func decodeBodies(message wire.Message) bool {
 		}
 	}
 	return true
+}
+
+// decodeTail parses the stored entries after block finalHeight on all cores, to spare the event loop.
+func decodeTail(entries []*chain.Entry, finalHeight uint64) error {
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for _, entry := range entries {
+		if entry.Block > finalHeight {
+			group.Go(entry.DecodeBody)
+		}
+	}
+	return group.Wait()
 }

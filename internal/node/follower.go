@@ -93,7 +93,7 @@ func (f *follower) initialize(state *ledger.Ledger, final *chain.Entry, archiver
 	defer f.mutex.Unlock()
 	f.machine = gateway.New(gateway.Options{
 		Genesis: f.Genesis, ID: f.ID, Environment: f, Logger: f.logger,
-		Ledger: state, Final: final, WindowBytes: replica.DefaultWindowBytes, Archiver: archiver,
+		Ledger: state, Final: final, Limits: replica.DefaultLimits, Archiver: archiver,
 	})
 	f.view.publish(f.machine.Replica().View())
 	f.isRunning.Store(true)

@@ -13,6 +13,7 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/commitment"
 	"github.com/zamora-pay/zanzibar/internal/datadir"
 	"github.com/zamora-pay/zanzibar/internal/entrystore"
+	"github.com/zamora-pay/zanzibar/internal/execution"
 	"github.com/zamora-pay/zanzibar/internal/linkauth"
 	"github.com/zamora-pay/zanzibar/internal/monotime"
 	"github.com/zamora-pay/zanzibar/internal/producer"
@@ -112,6 +113,9 @@ func (s *sealer) restore() error {
 	}
 	s.diskWriter = newDiskWriter(store)
 	s.tasks.Go(func() error { return s.runDisk(directory) })
+	if err := decodeTail(contents.Entries, final.Block); err != nil {
+		return err
+	}
 
 	s.follower.initialize(state.Clone(), final, s.archive)
 	roots := commitment.NewPipeline()
@@ -122,7 +126,8 @@ func (s *sealer) restore() error {
 	s.machine, err = producer.New(s.clock.now(), producer.Options{
 		Genesis: s.Genesis, Index: uint8(s.ID.Index), Signer: s.Signer, Environment: s, Roots: roots,
 		Random: rand.New(rand.NewChaCha8(seed)), Logger: s.logger, Ledger: state, Final: final, LoadDuration: time.Since(s.clock.start),
-		Stored: producer.Stored{Entries: contents.Entries, State: contents.State, IsDamaged: contents.IsDamaged, IsInitialized: directory.IsInitialized()},
+		StepPaymentCount: execution.DefaultStepPaymentCount,
+		Stored:           producer.Stored{Entries: contents.Entries, State: contents.State, IsDamaged: contents.IsDamaged, IsInitialized: directory.IsInitialized()},
 	})
 	s.logger.Info("state restored", "height", final.Block, "stored_entry_count", len(contents.Entries), "is_damaged", contents.IsDamaged)
 	return err

@@ -62,6 +62,8 @@ type Options struct {
 	Stored Stored
 	// LoadDuration is the time from the start of the process until New.
 	LoadDuration time.Duration
+	// StepPaymentCount is the argument of execution.Chain.FindStop.
+	StepPaymentCount int
 }
 
 // Machine is one producer. The owner passes in all pending input, and then calls Step.
@@ -71,6 +73,8 @@ type Machine struct {
 	signer      chain.Signer
 	environment Environment
 	logger      *slog.Logger
+	// stepPaymentCount keeps a producer that catches up sending its acks and statuses.
+	stepPaymentCount int
 
 	tree      *entrytree.Tree
 	chain     *execution.Chain
@@ -98,7 +102,8 @@ func New(now monotime.Time, options Options) (*Machine, error) {
 	}
 	m := &Machine{
 		genesis: options.Genesis, index: options.Index, signer: options.Signer, environment: options.Environment, logger: options.Logger,
-		tree: entrytree.NewRooted(options.Final), chain: execution.NewChain(options.Ledger, options.Final),
+		stepPaymentCount: options.StepPaymentCount,
+		tree:             entrytree.NewRooted(options.Final), chain: execution.NewChain(options.Ledger, options.Final),
 		storage:  storage{queue: groupcommit.NewQueue(options.Environment)},
 		fetchers: fetchers{catchUp: entrytree.CatchUp{Source: options.Environment}}, fetchBudget: entrytree.FetchBudget{},
 	}
@@ -204,6 +209,9 @@ func (m *Machine) Step(now monotime.Time) monotime.Time {
 	if m.publisher.isBroadcastPending {
 		wakeAt = min(wakeAt, m.publisher.broadcastAt+minBroadcastSpacing)
 	}
+	if m.chain.Head() != m.rotation.Head() || m.rotation.GetNewFinal() != nil {
+		wakeAt = now
+	}
 	return max(wakeAt, now+time.Microsecond)
 }
 
@@ -251,6 +259,9 @@ func (m *Machine) follow(now monotime.Time) {
 		m.sequencer.Abdicate(now)
 	}
 	m.forwardRequests(now)
-	m.chain.MoveTo(m.tree, m.rotation.Head())
-	m.sequencer.Follow()
+	head := m.rotation.Head()
+	m.chain.MoveTo(m.tree, m.chain.FindStop(m.tree, head, m.stepPaymentCount))
+	if m.chain.Head() == head {
+		m.sequencer.Follow()
+	}
 }

@@ -166,9 +166,12 @@ func (m *Machine) HandleWritten(now monotime.Time) {
 	}
 }
 
-// finalize makes the newest seal that is known to be final the root of the tree.
+// finalize moves the root of the tree toward the newest seal that is known to be final.
 func (m *Machine) finalize() {
 	if seal := m.rotation.GetNewFinal(); seal != nil {
+		if !m.chain.Contains(seal.Position()) {
+			seal = m.chain.FindStop(m.tree, seal, m.stepPaymentCount)
+		}
 		m.finalizeSeal(seal)
 	}
 }

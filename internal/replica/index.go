@@ -29,22 +29,18 @@ type localVoid struct {
 // paymentIndex locates the payments of the window and of the tail.
 type paymentIndex struct {
 	slots slotTable
-	// displaced maps a reverted payment to the final height at the time.
-	displaced map[paymentKey]uint64
-	voids     map[paymentKey][]localVoid
+	voids map[paymentKey][]localVoid
 }
 
 func newPaymentIndex() paymentIndex {
-	return paymentIndex{displaced: map[paymentKey]uint64{}, voids: map[paymentKey][]localVoid{}}
+	return paymentIndex{voids: map[paymentKey][]localVoid{}}
 }
 
 func (p *paymentIndex) add(tree *entrytree.Tree, applied []*chain.Entry) {
 	for _, entry := range applied {
 		payments := entry.Payments()
 		for offset := range payments {
-			key := getKey(&payments[offset].Hash)
-			p.slots.put(key, chain.Slot{Block: entry.Block, Index: entry.FirstIndex + uint32(offset)})
-			delete(p.displaced, key)
+			p.slots.put(getKey(&payments[offset].Hash), chain.Slot{Block: entry.Block, Index: entry.FirstIndex + uint32(offset)})
 		}
 		if entry.Kind == chain.KindSeal {
 			if mark, isMarked := chain.GetVoidMark(entry.Seal().Header); isMarked {
@@ -72,16 +68,8 @@ func (p *paymentIndex) addVoids(tree *entrytree.Tree, seal *chain.Entry, mark ch
 	}
 }
 
-func (p *paymentIndex) remove(reverted []*chain.Entry, finalHeight uint64) {
-	for _, payment := range chain.IteratePayments(reverted) {
-		p.slots.remove(getKey(&payment.Hash), reverted[0].Block)
-		p.displaced[getKey(&payment.Hash)] = finalHeight
-	}
-}
-
 func (p *paymentIndex) expire(firstBlock, finalHeight uint64) {
-	p.slots.expire(firstBlock)
-	maps.DeleteFunc(p.displaced, func(_ paymentKey, height uint64) bool { return height+displacedBlockCount < finalHeight })
+	p.slots.expire(firstBlock, finalHeight)
 	maps.DeleteFunc(p.voids, func(_ paymentKey, voids []localVoid) bool {
 		return voids[len(voids)-1].seal.Block+displacedBlockCount < finalHeight
 	})

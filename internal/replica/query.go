@@ -79,14 +79,15 @@ func (r *Replica) GetPayment(hash common.Hash, isPreconfirming bool) (record cha
 		record.Status = chainview.StatusRejected
 		return record, true
 	}
-	_, isDisplaced := r.index.displaced[getKey(&hash)]
+	revertedHeight, isDisplaced := r.index.slots.getRevertedHeight(getKey(&hash))
 	if len(record.Voided) > 0 {
 		record.Status = chainview.StatusVoid
 	} else if isDisplaced {
 		record.Status = chainview.StatusAccepted
 	}
 	isRecentlyVoided := len(record.Voided) > 0 && record.Voided[0].Block > r.GetUnindexedHeight()
-	return record, isDisplaced || isRecentlyVoided || r.GetUnindexedHeight() == 0
+	// A payment that was reverted before the window may be final in a block that has left it.
+	return record, isDisplaced && revertedHeight >= r.GetUnindexedHeight() || isRecentlyVoided || r.GetUnindexedHeight() == 0
 }
 
 // listVoidedSlots returns the cancelled slots of a payment. Its current slot was honored, so it is not one.

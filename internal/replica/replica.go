@@ -16,8 +16,6 @@ import (
 )
 
 const (
-	// DefaultWindowBytes is the default bound of the estimated memory of the recent final blocks.
-	DefaultWindowBytes = 32 << 20
 	// maxWindowBlockCount bounds the window of an idle chain.
 	maxWindowBlockCount = 1024
 )
@@ -35,22 +33,36 @@ type Update struct {
 	Finalized         []*chain.Block
 	// IsChanged is set if the view is a new one.
 	IsChanged bool
+	// IsPartial is set if the next Advance will apply more.
+	IsPartial bool
 }
+
+// Limits bound the memory of a replica and the work of one Advance.
+type Limits struct {
+	// WindowBytes bounds the estimated memory of the recent final blocks.
+	WindowBytes int
+	// StepPaymentCount is the argument of execution.Chain.FindStop.
+	StepPaymentCount int
+}
+
+// DefaultLimits are the limits of a node.
+var DefaultLimits = Limits{WindowBytes: 32 << 20, StepPaymentCount: execution.DefaultStepPaymentCount}
 
 // Replica follows one chain.
 type Replica struct {
 	tree     *entrytree.Tree
 	chain    *execution.Chain
 	archiver Archiver
+	limits   Limits
 
 	// committed, knownFinal and sealed are the newest positions heard of. The tree may lack them.
 	committed, knownFinal, sealed chain.Position
 	// committedEntry and sealedEntry are the newest entries in the tree that are known to be such.
 	committedEntry, sealedEntry *chain.Entry
 
-	window                   []*chain.Block
-	windowBytes, windowLimit int
-	index                    paymentIndex
+	window      []*chain.Block
+	windowBytes int
+	index       paymentIndex
 
 	certificates certificateSet
 	// pins holds the sequence numbers of the seals whose state a snapshot is reading.
@@ -59,11 +71,11 @@ type Replica struct {
 }
 
 // New returns the replica whose state after the seal final is state. archiver may be nil.
-func New(state *ledger.Ledger, final *chain.Entry, windowBytes int, archiver Archiver) *Replica {
+func New(state *ledger.Ledger, final *chain.Entry, limits Limits, archiver Archiver) *Replica {
 	applied := execution.NewChain(state, final)
 	return &Replica{
 		tree: entrytree.NewRooted(final), chain: applied, archiver: archiver,
-		knownFinal: final.Position(), committedEntry: final, sealedEntry: final, windowLimit: windowBytes,
+		knownFinal: final.Position(), committedEntry: final, sealedEntry: final, limits: limits,
 		index: newPaymentIndex(), certificates: newCertificateSet(applied, archiver), view: &chainview.View{Final: final},
 	}
 }
@@ -114,8 +126,8 @@ func (r *Replica) GetMissing(selector int) (chain.Position, bool) {
 	return missing[selector%len(missing)], true
 }
 
-// Advance applies what the observed positions and the tree permit. finalSeal, if not nil, is a seal of the
-// tree that the caller knows to be final.
+// Advance applies what the observed positions and the tree permit, up to Limits.StepPaymentCount. finalSeal, if
+// not nil, is a seal of the tree that the caller knows to be final.
 func (r *Replica) Advance(finalSeal *chain.Entry) Update {
 	var update Update
 	if entry := r.tree.Get(r.committed.Hash); entry != nil {
@@ -128,7 +140,10 @@ func (r *Replica) Advance(finalSeal *chain.Entry) Update {
 		r.sealedEntry = entry
 	}
 	for _, seal := range [...]*chain.Entry{finalSeal, r.tree.Get(r.knownFinal.Hash), r.tree.GetLastSeal(r.getCommitted())} {
-		if seal != nil && seal.Block > r.chain.Final().Block && r.tree.Get(seal.Hash) != nil {
+		if seal != nil && r.isAfterFinal(seal) && !update.IsPartial {
+			if !r.chain.Contains(seal.Position()) {
+				seal = r.moveToward(seal, &update)
+			}
 			r.finalize(seal, &update)
 		}
 	}
@@ -136,7 +151,9 @@ func (r *Replica) Advance(finalSeal *chain.Entry) Update {
 	if r.isAfterFinal(r.sealedEntry) && !r.tree.Contains(target, r.sealedEntry.Position()) {
 		target = r.sealedEntry
 	}
-	r.moveTo(target, &update)
+	if !update.IsPartial {
+		r.moveToward(target, &update)
+	}
 	if isCertified := r.certificates.promote(); isCertified || len(update.Reverted)+len(update.Applied)+len(update.Finalized) > 0 {
 		update.IsChanged = true
 		r.view = r.buildView()
@@ -155,20 +172,21 @@ func (r *Replica) getCommitted() *chain.Entry {
 	return r.chain.Final()
 }
 
-func (r *Replica) moveTo(target *chain.Entry, update *Update) {
-	reverted, applied := r.chain.MoveTo(r.tree, target)
+// moveToward returns the new head, which is target or an earlier seal.
+func (r *Replica) moveToward(target *chain.Entry, update *Update) *chain.Entry {
+	stop := r.chain.FindStop(r.tree, target, r.limits.StepPaymentCount)
+	reverted, applied := r.chain.MoveTo(r.tree, stop)
 	if len(reverted) > 0 {
-		r.index.remove(reverted, r.chain.Final().Block)
+		r.index.slots.revert(chain.Slot{Block: reverted[0].Block, Index: reverted[0].FirstIndex}, r.chain.Final().Block)
 		r.certificates.revert(reverted)
 	}
 	r.index.add(r.tree, applied)
 	update.Reverted, update.Applied = append(update.Reverted, reverted...), append(update.Applied, applied...)
+	update.IsPartial = stop != target
+	return stop
 }
 
 func (r *Replica) finalize(seal *chain.Entry, update *Update) {
-	if !r.chain.Contains(seal.Position()) {
-		r.moveTo(seal, update)
-	}
 	blocks := r.chain.Finalize(seal)
 	r.tree.Finalize(seal)
 	r.tree.Prune(seal.Block + 1 - min(entrytree.RetainedFinalBlockCount, seal.Block+1))
@@ -181,7 +199,7 @@ func (r *Replica) finalize(seal *chain.Entry, update *Update) {
 		r.certificates.archive(block.Number())
 	}
 	window := slices.Concat(r.window, blocks)
-	for ; len(window) > maxWindowBlockCount || len(window) > entrytree.RetainedFinalBlockCount && r.windowBytes > r.windowLimit; window = window[1:] {
+	for ; len(window) > maxWindowBlockCount || len(window) > entrytree.RetainedFinalBlockCount && r.windowBytes > r.limits.WindowBytes; window = window[1:] {
 		r.windowBytes -= window[0].EstimateMemory()
 		r.certificates.expire(window[0].Number())
 	}

@@ -17,7 +17,7 @@ func TestCertificateWithReplacedAcksHasNoEffect(t *testing.T) {
 	branch.OpenEpoch(4)
 	kept := branch.AddTransfers(chainfixture.Transfer{Sender: 2})
 	unknown := branch.Fork(kept).AddTransfers(chainfixture.Transfer{Sender: 3})
-	r := New(network.CloneAccounts(), branch.Entries[0], DefaultWindowBytes, nil)
+	r := New(network.CloneAccounts(), branch.Entries[0], DefaultLimits, nil)
 	for _, entry := range branch.Entries {
 		r.Tree().Insert(entry)
 	}
@@ -46,7 +46,7 @@ func TestVoidMarkInsideABatchVoidsItsLaterPayments(t *testing.T) {
 	seal := solo.Seal()
 	quorum.OpenEpoch(5)
 	batch := quorum.AddTransfers(chainfixture.Transfer{Sender: 2}, chainfixture.Transfer{Sender: 3}, chainfixture.Transfer{Sender: 4})
-	r := New(network.CloneAccounts(), quorum.Entries[0], DefaultWindowBytes, nil)
+	r := New(network.CloneAccounts(), quorum.Entries[0], DefaultLimits, nil)
 	for _, entry := range slices.Concat(quorum.Entries, solo.Entries) {
 		r.Tree().Insert(entry)
 	}

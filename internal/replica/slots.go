@@ -6,51 +6,78 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/chain"
 )
 
-// generationSlotCount is the number of payments in one generation of a slotTable.
+// generationSlotCount is the greatest number of payments in one generation of a slotTable.
 const generationSlotCount = 50_000
 
+// slotGeneration holds payments that were applied one after the other.
 type slotGeneration struct {
 	slots map[paymentKey]chain.Slot
-	// newestBlock is the greatest block number that was ever stored.
-	newestBlock uint64
+	// end follows the last slot that is still applied. The payments from there on are reverted.
+	end chain.Slot
+	// revertedHeight is the final height at the first revert, if isReverted is set.
+	revertedHeight uint64
+	isReverted     bool
 }
 
-// slotTable maps payments to their slots. It expires whole generations, because deleting the payments
-// of a large block one by one would stop the node for tens of milliseconds at every seal.
+// slotTable maps payments to their slots. It reverts and expires whole generations, because doing so
+// payment by payment would stop the node for tens of milliseconds per large block.
 type slotTable struct {
 	generations []slotGeneration
 	// firstBlock is the least block number that has not expired.
 	firstBlock uint64
 }
 
+// put records a payment at the slot after all those that are applied.
 func (t *slotTable) put(key paymentKey, slot chain.Slot) {
-	if count := len(t.generations); count == 0 || len(t.generations[count-1].slots) >= generationSlotCount {
+	if count := len(t.generations); count == 0 || t.generations[count-1].isReverted {
+		t.generations = append(t.generations, slotGeneration{slots: map[paymentKey]chain.Slot{}})
+	} else if len(t.generations[count-1].slots) >= generationSlotCount {
 		// Only a chain that has filled a generation gets the next one at full size.
-		t.generations = append(t.generations, slotGeneration{slots: make(map[paymentKey]chain.Slot, min(count, 1)*generationSlotCount)})
+		t.generations = append(t.generations, slotGeneration{slots: make(map[paymentKey]chain.Slot, generationSlotCount)})
 	}
 	newest := &t.generations[len(t.generations)-1]
-	newest.slots[key], newest.newestBlock = slot, max(newest.newestBlock, slot.Block)
+	newest.slots[key], newest.end = slot, chain.Slot{Block: slot.Block, Index: slot.Index + 1}
 }
 
+// findNewest returns the generation in which key was put last, or nil.
+func (t *slotTable) findNewest(key paymentKey) (*slotGeneration, chain.Slot) {
+	for index := range slices.Backward(t.generations) {
+		if slot, isFound := t.generations[index].slots[key]; isFound {
+			return &t.generations[index], slot
+		}
+	}
+	return nil, chain.Slot{}
+}
+
+// get returns the slot of a payment that is applied and has not expired.
 func (t *slotTable) get(key paymentKey) (chain.Slot, bool) {
-	for _, generation := range slices.Backward(t.generations) {
-		if slot, isFound := generation.slots[key]; isFound {
-			return slot, slot.Block >= t.firstBlock
-		}
-	}
-	return chain.Slot{}, false
+	generation, slot := t.findNewest(key)
+	return slot, generation != nil && slot.Compare(generation.end) < 0 && slot.Block >= t.firstBlock
 }
 
-func (t *slotTable) remove(key paymentKey, block uint64) {
-	for _, generation := range t.generations {
-		if generation.newestBlock >= block {
-			delete(generation.slots, key)
+// getRevertedHeight returns a final height at or before the revert of a payment that is not applied again in an unexpired block.
+func (t *slotTable) getRevertedHeight(key paymentKey) (uint64, bool) {
+	if generation, slot := t.findNewest(key); generation != nil && slot.Compare(generation.end) >= 0 {
+		return generation.revertedHeight, true
+	}
+	return 0, false
+}
+
+// revert marks the payments from first on as reverted at finalHeight.
+func (t *slotTable) revert(first chain.Slot, finalHeight uint64) {
+	for index := range t.generations {
+		if generation := &t.generations[index]; first.Compare(generation.end) < 0 {
+			if generation.end = first; !generation.isReverted {
+				generation.isReverted, generation.revertedHeight = true, finalHeight
+			}
 		}
 	}
 }
 
-// expire forgets the payments of the blocks below firstBlock.
-func (t *slotTable) expire(firstBlock uint64) {
+// expire forgets the payments of the blocks below firstBlock, and those that were reverted displacedBlockCount blocks ago.
+func (t *slotTable) expire(firstBlock, finalHeight uint64) {
 	t.firstBlock = firstBlock
-	t.generations = slices.DeleteFunc(t.generations, func(generation slotGeneration) bool { return generation.newestBlock < firstBlock })
+	t.generations = slices.DeleteFunc(t.generations, func(generation slotGeneration) bool {
+		return generation.end.Block < firstBlock && (!generation.isReverted || generation.revertedHeight+displacedBlockCount < finalHeight)
+	})
 }

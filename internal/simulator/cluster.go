@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/zamora-pay/zanzibar/internal/chain"
+	"github.com/zamora-pay/zanzibar/internal/replica"
 	"github.com/zamora-pay/zanzibar/internal/wire"
 )
 
@@ -26,8 +27,8 @@ const (
 type settings struct {
 	gatewayCount int
 	turnLength   uint64
-	// windowBytes is the gateways' window of final blocks. A small one makes them search the archive.
-	windowBytes int
+	// limits are those of every replica, and its step also that of every sealer. A small window makes the gateways search the archive.
+	limits replica.Limits
 	// linkDelay and fsyncDuration are the least values. Each message and write takes up to twice as long.
 	linkDelay, fsyncDuration time.Duration
 	maxClockSkewPPM          int64

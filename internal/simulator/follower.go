@@ -54,7 +54,7 @@ func (n *node) startGateway() {
 
 func (n *node) startFollower(state *ledger.Ledger, final *chain.Entry) {
 	c, f := n.cluster, &follower{node: n, appendedHeight: final.Block}
-	options := gateway.Options{Genesis: c.genesis, ID: n.id, Environment: f, Logger: n.logger, Ledger: state, Final: final, WindowBytes: c.windowBytes}
+	options := gateway.Options{Genesis: c.genesis, ID: n.id, Environment: f, Logger: n.logger, Ledger: state, Final: final, Limits: c.limits}
 	if n.id.Role == wire.RoleProducer {
 		options.Archiver = f
 	}

@@ -132,7 +132,9 @@ func FuzzGatewayMessages(f *testing.F) {
 		f.Add(seed)
 	}
 	f.Fuzz(func(t *testing.T, seed uint64) {
-		s := newScenario(t, seed, func(parameters *settings) { parameters.windowBytes, parameters.maxSealGap = 1, singleLossSealGap })
+		s := newScenario(t, seed, func(parameters *settings) {
+			parameters.limits.WindowBytes, parameters.maxSealGap = 1, singleLossSealGap
+		})
 		sender := newForger(s, seed)
 		s.clients.avoided = sender.gateway.toSet()
 		s.advance(2 * time.Second)

@@ -10,7 +10,7 @@ import (
 )
 
 func TestGatewayCannotRejectAFinalPayment(t *testing.T) {
-	s := newScenario(t, 1, func(parameters *settings) { parameters.windowBytes = 1 })
+	s := newScenario(t, 1, func(parameters *settings) { parameters.limits.WindowBytes = 1 })
 	s.advance(8 * time.Second)
 	p := s.clients.payments[slices.IndexFunc(s.clients.payments, (*payment).isFinal)]
 	sender := s.drawNode(s.gateways)

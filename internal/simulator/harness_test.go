@@ -39,7 +39,7 @@ func startScenario(t *testing.T, seed uint64, adjust func(*settings)) scenario {
 		t.Skip("a scenario has one goroutine, so the race detector only slows it")
 	}
 	parameters := settings{
-		gatewayCount: 4, turnLength: 4, windowBytes: replica.DefaultWindowBytes, linkDelay: 250 * time.Microsecond, fsyncDuration: millisecond,
+		gatewayCount: 4, turnLength: 4, limits: replica.DefaultLimits, linkDelay: 250 * time.Microsecond, fsyncDuration: millisecond,
 		maxClockSkewPPM: 100, paymentPeriod: 5 * millisecond, walletCount: 256, maxSealGap: promisedSealGap,
 	}
 	if adjust != nil {

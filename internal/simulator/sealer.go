@@ -49,7 +49,8 @@ func (n *node) startProducer() {
 	s.machine, err = producer.New(n.readClock(), producer.Options{
 		Genesis: c.genesis, Index: uint8(n.id.Index), Signer: fakeSigner{}, Environment: s, Roots: commitment.NewBuilder(),
 		Random: rand.New(rand.NewPCG(c.random.Uint64(), 0)), Logger: n.logger, Ledger: state, Final: final, LoadDuration: c.loadDuration,
-		Stored: producer.Stored{Entries: slices.Clone(d.entries), State: d.state, IsDamaged: d.isMarked, IsInitialized: d.isInitialized},
+		StepPaymentCount: c.limits.StepPaymentCount,
+		Stored:           producer.Stored{Entries: slices.Clone(d.entries), State: d.state, IsDamaged: d.isMarked, IsInitialized: d.isInitialized},
 	})
 	if err != nil {
 		panic(err)

@@ -78,7 +78,7 @@ func Run(seed uint64, tracer Tracer) Result {
 	random := rand.New(rand.NewPCG(seed, 0x5eed))
 	parameters := settings{
 		gatewayCount: drawElement(random, 2, 3, 3), turnLength: drawElement[uint64](random, 1, 1, 2, 4),
-		windowBytes:     drawElement(random, 1, replica.DefaultWindowBytes),
+		limits:          replica.Limits{WindowBytes: drawElement(random, 1, replica.DefaultLimits.WindowBytes), StepPaymentCount: drawElement(random, 1, 1, 100)},
 		linkDelay:       drawElement(random, 50*time.Microsecond, 250*time.Microsecond, 2*time.Millisecond),
 		fsyncDuration:   drawElement(random, 100*time.Microsecond, time.Millisecond, 4*time.Millisecond),
 		maxClockSkewPPM: drawElement[int64](random, 100, 10_000),

@@ -45,7 +45,7 @@ func TestOldReceiptsAreServedDuringPollsOfUnknownHashes(t *testing.T) {
 	// A gateway caches the small payment, and must ask a producer for the large ones, which also fill its window.
 	const memoBytes = 120 << 10
 	expected := map[common.Hash]string{}
-	for index := range 2 + replica.DefaultWindowBytes/memoBytes {
+	for index := range 2 + replica.DefaultLimits.WindowBytes/memoBytes {
 		transfer := client.Transfer{To: allocation.DeriveDevnetAddress(1), Value: big.NewInt(1), Memo: make([]byte, min(index, 1)*memoBytes)}
 		receipt, err := wallet.Pay(ctx, transfer)
 		require.NoError(t, err)

@@ -1,0 +1,115 @@
+package replica
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/zamora-pay/zanzibar/internal/chain"
+	"github.com/zamora-pay/zanzibar/internal/chainfixture"
+	"github.com/zamora-pay/zanzibar/internal/chainview"
+)
+
+// addBlocks seals blockCount blocks with two payments of sender each.
+func addBlocks(branch *chainfixture.Branch, blockCount int, sender uint64) (lastBatch, lastSeal *chain.Entry) {
+	for range blockCount {
+		lastBatch = branch.AddTransfers(chainfixture.Transfer{Sender: sender}, chainfixture.Transfer{Sender: sender})
+		lastSeal = branch.Seal()
+	}
+	return lastBatch, lastSeal
+}
+
+func insertAll(r *Replica, branch *chainfixture.Branch) {
+	for _, entry := range branch.Entries {
+		r.Tree().Insert(entry)
+	}
+}
+
+func TestReplacingAChainTakesBoundedSteps(t *testing.T) {
+	network := chainfixture.NewNetwork(1)
+	quorum := network.NewBranch()
+	solo := quorum.Fork(quorum.Head())
+	solo.OpenSoloEpoch()
+	_, soloSeal := addBlocks(solo, 5, 1)
+	_, finalSeal := addBlocks(quorum, 5, 2)
+	r := New(network.CloneAccounts(), quorum.Entries[0], Limits{WindowBytes: 1, StepPaymentCount: 3}, nil)
+	listHeights := func() (heights [][2]uint64) {
+		for isPartial := true; isPartial; {
+			isPartial = r.Advance(nil).IsPartial
+			heights = append(heights, [2]uint64{r.View().Final.Block, r.View().Sealed().Block})
+		}
+		return heights
+	}
+
+	insertAll(r, solo)
+	r.SetSealed(soloSeal.Position())
+	require.Equal(t, [][2]uint64{{0, 2}, {0, 4}, {0, 5}}, listHeights())
+	insertAll(r, quorum)
+	r.ObservePositions(finalSeal.Position(), finalSeal.Position())
+	require.Equal(t, [][2]uint64{{2, 2}, {4, 4}, {5, 5}}, listHeights())
+}
+
+// The index may forget the new slot of a payment before it forgets the revert.
+func TestRevertedPaymentNeedsTheHistoryOnceTheWindowHasMoved(t *testing.T) {
+	network := chainfixture.NewNetwork(1)
+	quorum := network.NewBranch()
+	solo := quorum.Fork(quorum.Head())
+	solo.OpenSoloEpoch()
+	batch, soloSeal := addBlocks(solo, 1, 1)
+	hash := batch.Payments()[0].Hash
+	r := New(network.CloneAccounts(), quorum.Entries[0], Limits{WindowBytes: 1, StepPaymentCount: 100}, nil)
+	insertAll(r, solo)
+	r.SetSealed(soloSeal.Position())
+	r.Advance(nil)
+	requireAfterBlocks := func(blockCount int, expected chainview.Status, expectsComplete bool) {
+		t.Helper()
+		_, seal := addBlocks(quorum, blockCount, 2)
+		insertAll(r, quorum)
+		for r.Advance(seal).IsPartial {
+			require.Less(t, r.View().Final.Block, seal.Block)
+		}
+		record, isComplete := r.GetPayment(hash, false)
+		require.Equal(t, expected, record.Status)
+		require.Equal(t, expectsComplete, isComplete)
+	}
+
+	requireAfterBlocks(1, chainview.StatusAccepted, true)
+	requireAfterBlocks(8, chainview.StatusAccepted, false)
+	requireAfterBlocks(displacedBlockCount, chainview.StatusUnknown, false)
+}
+
+func TestSlotTableMatchesAList(t *testing.T) {
+	const keyCount, slotsPerBlock = 200, 5
+	getSlot := func(position int) chain.Slot {
+		return chain.Slot{Block: uint64(position / slotsPerBlock), Index: uint32(position % slotsPerBlock)}
+	}
+	for seed := range uint64(50) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		var table slotTable
+		var applied []byte
+		positions, wasApplied := map[byte]int{}, map[byte]bool{}
+		for range 300 {
+			if key := byte(random.IntN(keyCount)); random.IntN(10) == 0 {
+				keptCount := max(0, len(applied)-random.IntN(20))
+				table.revert(getSlot(keptCount), 0)
+				for _, reverted := range applied[keptCount:] {
+					delete(positions, reverted)
+				}
+				applied = applied[:keptCount]
+			} else if _, isApplied := positions[key]; !isApplied {
+				table.put(paymentKey{key}, getSlot(len(applied)))
+				positions[key], wasApplied[key], applied = len(applied), true, append(applied, key)
+			}
+			key := byte(random.IntN(keyCount))
+			position, isApplied := positions[key]
+			slot, isFound := table.get(paymentKey{key})
+			_, isReverted := table.getRevertedHeight(paymentKey{key})
+			require.Equal(t, isApplied, isFound, "seed %d", seed)
+			require.Equal(t, wasApplied[key] && !isApplied, isReverted, "seed %d", seed)
+			if isApplied {
+				require.Equal(t, getSlot(position), slot, "seed %d", seed)
+			}
+		}
+	}
+}

@@ -26,9 +26,9 @@ func DecodeBlock(encoded []byte) (*Block, error) {
 		if index > 0 && entry.Parent != block.Entries[index-1].Hash {
 			return nil, fmt.Errorf("%w: %s does not follow the entry before it", ErrMalformedEntry, entry.Position())
 		}
-		if err := entry.DecodeBody(); err != nil {
-			return nil, err
-		}
+	}
+	if err := DecodeBodies(block.Entries); err != nil {
+		return nil, err
 	}
 	return block, nil
 }

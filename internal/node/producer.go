@@ -5,6 +5,7 @@ import (
 	cryptorand "crypto/rand"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/zamora-pay/zanzibar/internal/archive"
@@ -113,7 +114,8 @@ func (s *sealer) restore() error {
 	}
 	s.diskWriter = newDiskWriter(store)
 	s.tasks.Go(func() error { return s.runDisk(directory) })
-	if err := decodeTail(contents.Entries, final.Block); err != nil {
+	tail := slices.DeleteFunc(slices.Clone(contents.Entries), func(entry *chain.Entry) bool { return entry.Block <= final.Block })
+	if err := chain.DecodeBodies(tail); err != nil {
 		return err
 	}
 

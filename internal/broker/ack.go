@@ -98,7 +98,7 @@ func (m *Machine) startWrite(now monotime.Time) {
 		isNeeded = isNeeded || len(source.writing) > 0
 	}
 	if isNeeded {
-		m.queue.StartWrite(now, nil)
+		m.queue.StartWrite(now, m.encodeState())
 	}
 }
 

@@ -46,6 +46,8 @@ type Options struct {
 	RetentionBytes int
 	// Entries is what the entry store held at the start.
 	Entries []*chain.Entry
+	// IsPartial is set if Entries are only the newest, which satisfy CanStartWith. HandleStored then supplies the rest.
+	IsPartial bool
 }
 
 // lease is a link that stays in use until it expires.
@@ -80,6 +82,7 @@ type Machine struct {
 	stream      stream
 	authors     [chain.ProducerCount]author
 	repair      repair
+	loading     loading
 	fetchBudget entrytree.FetchBudget
 	// isRecovering is set until the broker has caught up from the others or holds a leader's whole open block.
 	isRecovering bool
@@ -98,7 +101,9 @@ func New(options Options) *Machine {
 	}
 	m.repair.reportedTips = make([]*chain.Position, len(options.Genesis.BrokerKeys))
 	for _, entry := range options.Entries {
-		m.tree.Insert(entry)
+		if m.tree.Insert(entry); options.IsPartial {
+			m.loading = loading{options.Entries, max(m.loading.greatestBlock, entry.Block)}
+		}
 	}
 	m.Entries = nil
 	return m
@@ -120,7 +125,7 @@ func (m *Machine) HandleMessage(now monotime.Time, from wire.Address, message wi
 		m.handleProbe(now, from, message)
 	case *wire.Fetch:
 		if m.fetchBudget.TryTake(from) {
-			m.Environment.Send(from, m.tree.AnswerFetch(message))
+			m.handleFetch(from, message)
 		}
 	case *wire.FetchResult:
 		if from.Lane == wire.LanePeer {

@@ -21,12 +21,13 @@ var (
 // testBroker is broker 0 with a clock, and is its environment.
 type testBroker struct {
 	*Machine
-	now  monotime.Time
-	sent []wire.Message
+	now   monotime.Time
+	sent  []wire.Message
+	state []byte
 }
 
 func (b *testBroker) Send(_ wire.Address, message wire.Message) { b.sent = append(b.sent, message) }
-func (*testBroker) Write([]*chain.Entry, []byte)                {}
+func (b *testBroker) Write(_ []*chain.Entry, state []byte)      { b.state = state }
 func (*testBroker) Trim(uint64)                                 {}
 
 // newTestBroker returns an empty broker with the least retention, and blockCount blocks of one producer with three entries each.

@@ -53,7 +53,7 @@ func (s *supervisor) applyFault(ctx context.Context, fault *Fault) (*FaultResult
 	return result, s.waitForNodes(ctx, processes, processes, s.checkStarted)
 }
 
-// checkStarted also requires that a broker has read its disk, which needs no other node, and so listens for links.
+// checkStarted also requires that a broker listens for links, which needs no other node.
 func (s *supervisor) checkStarted(ctx context.Context, node *Node) error {
 	id, err := wire.ParseNodeID(node.Name)
 	if err != nil || id.Role != wire.RoleBroker {

@@ -32,7 +32,7 @@ func WriteSmoothly(file *os.File, data []byte, offset int64) error {
 	return nil
 }
 
-// NewByteLimiter returns a limiter for LimitWriter.
+// NewByteLimiter returns a limiter for LimitWriter and LimitReader.
 func NewByteLimiter(bytesPerSecond int) *rate.Limiter {
 	return rate.NewLimiter(rate.Limit(bytesPerSecond), max(ChunkBytes, bytesPerSecond/100))
 }
@@ -57,6 +57,21 @@ func LimitWriter(ctx context.Context, writer io.Writer, limiter *rate.Limiter) i
 			}
 		}
 		return written, nil
+	})
+}
+
+type readerFunc func(buffer []byte) (int, error)
+
+func (f readerFunc) Read(buffer []byte) (int, error) { return f(buffer) }
+
+// LimitReader returns a reader that reads from reader in chunks, at the rate of limiter.
+func LimitReader(ctx context.Context, reader io.Reader, limiter *rate.Limiter) io.Reader {
+	return readerFunc(func(buffer []byte) (int, error) {
+		chunk := buffer[:min(len(buffer), ChunkBytes)]
+		if err := limiter.WaitN(ctx, len(chunk)); err != nil {
+			return 0, err
+		}
+		return reader.Read(chunk)
 	})
 }
 

@@ -1,10 +1,16 @@
 package entrystore
 
 import (
+	"cmp"
+	"context"
 	"fmt"
 	"io"
+	"math"
 	"os"
+	"slices"
 	"sync"
+
+	"golang.org/x/time/rate"
 
 	"github.com/zamora-pay/zanzibar/internal/chain"
 	"github.com/zamora-pay/zanzibar/internal/diskio"
@@ -19,6 +25,8 @@ type Contents struct {
 	// IsDamaged reports that an acknowledged write may be missing. Entries and State hold what is
 	// readable. Open keeps reporting the damage until a Write has succeeded.
 	IsDamaged bool
+	// IsPartial reports that Entries are only the newest. See LazyLoading.
+	IsPartial bool
 }
 
 // recovery accumulates the segments of a store, in order.
@@ -34,40 +42,46 @@ type recovery struct {
 	greatestNumber uint64
 }
 
-// readAheadCount is the number of segments that are read at once. A broker's start is mostly this reading.
-const readAheadCount = 3
+const (
+	// readAheadCount is the number of segments that are read at once.
+	readAheadCount = 3
+	wholeFile      = math.MaxInt
+)
 
-// readSegments parses the files at paths, which have those numbers, in order, while it reads the next ones.
-func (r *recovery) readSegments(paths []string, numbers []uint64) error {
+// readSegments adds the segments with those numbers to recovered, in order, while it reads the next ones.
+func (s *Store) readSegments(recovered *recovery, numbers []uint64) error {
 	var reads [readAheadCount]struct {
 		sync.WaitGroup
 		data []byte
 		err  error
 	}
 	startRead := func(index int) {
-		if read := &reads[index%readAheadCount]; index < len(paths) {
-			read.Go(func() { read.data, read.err = readSegmentFile(paths[index], read.data) })
+		if read := &reads[index%readAheadCount]; index < len(numbers) {
+			read.Go(func() {
+				read.data, read.err = readSegmentFile(s.ctx, s.getSegmentPath(numbers[index]), read.data, wholeFile, nil)
+			})
 		}
 	}
 	for index := range reads {
 		startRead(index)
 		defer reads[index].Wait()
 	}
-	for index, path := range paths {
+	for index, number := range numbers {
 		read := &reads[index%readAheadCount]
 		if read.Wait(); read.err != nil {
 			return read.err
 		}
-		if err := r.parseSegment(read.data, numbers[index]); err != nil {
-			return fmt.Errorf("%s: %w", path, err)
+		if err := recovered.parseSegment(read.data, number); err != nil {
+			return err
 		}
 		startRead(index + readAheadCount)
 	}
 	return nil
 }
 
-// readSegmentFile reuses buffer, which is an earlier result or nil, if it has room.
-func readSegmentFile(path string, buffer []byte) ([]byte, error) {
+// readSegmentFile returns up to maxBytes of a file. It reuses buffer, which is an earlier result or nil, if it has
+// room. It reads in chunks at the rate of limiter, unless that is nil.
+func readSegmentFile(ctx context.Context, path string, buffer []byte, maxBytes int, limiter *rate.Limiter) ([]byte, error) {
 	file, err := diskio.OpenDirect(path, os.O_RDONLY)
 	if err != nil {
 		return nil, err
@@ -77,11 +91,15 @@ func readSegmentFile(path string, buffer []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	size := int(info.Size())
+	size := min(int(info.Size()), maxBytes)
 	if cap(buffer) < diskio.RoundUpToPage(size) {
 		buffer = diskio.AllocateAligned(diskio.RoundUpToPage(size))
 	}
-	if _, err := io.ReadAtLeast(file, buffer[:diskio.RoundUpToPage(size)], size); err != nil {
+	var reader io.Reader = file
+	if limiter != nil {
+		reader = diskio.LimitReader(ctx, file, limiter)
+	}
+	if _, err := io.ReadAtLeast(reader, buffer[:diskio.RoundUpToPage(size)], size); err != nil {
 		return nil, fmt.Errorf("read %s: %w", path, err)
 	}
 	return buffer[:size], nil
@@ -91,7 +109,7 @@ func readSegmentFile(path string, buffer []byte) ([]byte, error) {
 func (r *recovery) parseSegment(data []byte, number uint64) error {
 	header, isValid := decodeSegmentHeader(data)
 	if isValid && header.version > FormatVersion {
-		return fmt.Errorf("%w: version %d, this program reads version %d", ErrNewerFormat, header.version, FormatVersion)
+		return fmt.Errorf("%w: segment %d has version %d, this program reads version %d", ErrNewerFormat, number, header.version, FormatVersion)
 	}
 	current := &segment{
 		number: number, salt: header.salt, size: int64(header.size), end: diskio.PageBytes,
@@ -143,12 +161,30 @@ func (r *recovery) addRecord(record *recordHeader, remainder []byte, current *se
 	return true
 }
 
+// prepend adds the segments that precede those of r, which has a record.
+func (r *recovery) prepend(older *recovery) {
+	r.contents.Entries = append(older.contents.Entries, r.contents.Entries...)
+	r.segments, r.tailIndex = slices.Concat(older.segments, r.segments), r.tailIndex+len(older.segments)
+	if older.newest.number != 0 && older.newest.number+1 >= r.consecutiveFrom {
+		r.consecutiveFrom = min(r.consecutiveFrom, older.consecutiveFrom)
+	}
+}
+
 // describeDamage returns the evidence that an acknowledged record may be missing, or "" if there is none.
-func (r *recovery) describeDamage() string {
+func (r *recovery) describeDamage() string { return cmp.Or(r.describeGap(), r.describeTailDamage()) }
+
+// describeGap is the part of describeDamage that concerns the records before the newest.
+func (r *recovery) describeGap() string {
+	if r.newest.number != 0 && r.newest.firstRequired < r.consecutiveFrom {
+		return fmt.Sprintf("record %d is missing or corrupt", r.consecutiveFrom-1)
+	}
+	return ""
+}
+
+// describeTailDamage is the part of describeDamage that concerns the records after the newest.
+func (r *recovery) describeTailDamage() string {
 	hasRecords := r.newest.number != 0
 	switch {
-	case hasRecords && r.newest.firstRequired < r.consecutiveFrom:
-		return fmt.Sprintf("record %d is missing or corrupt", r.consecutiveFrom-1)
 	case r.greatestNumber > r.newest.number+1:
 		return fmt.Sprintf("record %d is missing or corrupt", r.newest.number+1)
 	case hasRecords && r.tailIndex == len(r.segments)-1:

@@ -138,10 +138,18 @@ func (s *Store) addSpare(recycled *segment, chunkPause time.Duration) error {
 	if err := diskio.RenameDurably(preparingPath, s.getSegmentPath(spare.number)); err != nil {
 		return err
 	}
-	if spare.file, err = s.options.openFile(s.getSegmentPath(spare.number)); err != nil {
+	if err := s.openSpare(spare); err != nil {
 		return err
 	}
 	s.nextSegment++
+	return nil
+}
+
+// openSpare makes spare available to the writer.
+func (s *Store) openSpare(spare *segment) (err error) {
+	if spare.file, err = s.options.openFile(s.getSegmentPath(spare.number)); err != nil {
+		return err
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.mu.spares = append(s.mu.spares, spare)

@@ -45,6 +45,8 @@ type Options struct {
 	SegmentBytes int64
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
+	// Lazy, if it is not nil, lets Open return before the older segments are read.
+	Lazy *LazyLoading
 
 	openFile func(path string) (segmentFile, error)
 }
@@ -57,6 +59,8 @@ type Store struct {
 	ctx       context.Context
 	cancel    context.CancelCauseFunc
 	trimBelow atomic.Uint64
+	// loaded is nil until a lazyLoader has read the older segments.
+	loaded atomic.Pointer[[]*segment]
 
 	// The maintenance goroutine owns nextSegment and zeros.
 	maintenance sync.WaitGroup
@@ -74,6 +78,8 @@ type Store struct {
 		firstRequired uint64
 		state         []byte
 		buffer        []byte
+		// isLoading is set while completed lacks the segments that Open left unread.
+		isLoading bool
 	}
 
 	// mu is never held during I/O.
@@ -99,34 +105,57 @@ func Open(directory string, options Options) (*Store, *Contents, error) {
 	}
 	store := &Store{directory: directory, options: options, wakeUp: make(chan struct{}, 1), zeros: diskio.AllocateAligned(zeroChunkBytes)}
 	store.ctx, store.cancel = context.WithCancelCause(context.Background())
-	contents, err := store.load()
+	contents, loader, err := store.load()
 	if err != nil {
 		return nil, nil, errors.Join(fmt.Errorf("open entry store %s: %w", directory, err), store.Close())
 	}
-	store.maintenance.Go(store.maintainSegments)
+	if loader != nil {
+		store.maintenance.Go(loader.run)
+	} else {
+		store.maintenance.Go(store.maintainSegments)
+	}
 	store.wakeMaintenance()
 	return store, contents, nil
 }
 
-func (s *Store) load() (*Contents, error) {
+// listSegments returns the numbers of the segments in ascending order, and sets nextSegment.
+func (s *Store) listSegments() (numbers []uint64, err error) {
 	names, err := diskio.PrepareDirectory(s.directory)
-	if err != nil {
-		return nil, err
-	}
-	var recovered recovery
-	var paths []string
-	var numbers []uint64
 	s.nextSegment = 1
 	for _, name := range names {
 		var number uint64
 		if _, err := fmt.Sscanf(name, segmentNameFormat, &number); err != nil || name != fmt.Sprintf(segmentNameFormat, number) {
 			continue
 		}
-		paths, numbers, s.nextSegment = append(paths, s.getSegmentPath(number)), append(numbers, number), number+1
+		numbers, s.nextSegment = append(numbers, number), number+1
 	}
-	if err := recovered.readSegments(paths, numbers); err != nil {
-		return nil, err
+	return numbers, err
+}
+
+// load returns a loader if it leaves segments unread.
+func (s *Store) load() (contents *Contents, loader *lazyLoader, err error) {
+	var recovered *recovery
+	numbers, err := s.listSegments()
+	if err == nil && s.options.Lazy != nil {
+		recovered, loader, err = s.readNewest(numbers)
 	}
+	if err == nil && recovered == nil {
+		recovered = new(recovery)
+		err = s.readSegments(recovered, numbers)
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	recovered.contents.IsPartial, s.writer.isLoading = loader != nil, loader != nil
+	contents, err = s.prepareWriter(recovered)
+	return contents, loader, err
+}
+
+func (s *Store) logDamage(evidence string) {
+	s.options.Logger.Error("entry store is damaged", "directory", s.directory, "evidence", evidence)
+}
+
+func (s *Store) prepareWriter(recovered *recovery) (*Contents, error) {
 	if recovered.newest.number != 0 {
 		// The previous process may have ended between the write of its last record and the sync.
 		if err := diskio.SyncPath(s.getSegmentPath(recovered.segments[recovered.tailIndex].number)); err != nil {
@@ -135,13 +164,13 @@ func (s *Store) load() (*Contents, error) {
 	}
 	contents := recovered.contents
 	s.writer.state = append([]byte(nil), contents.State...)
-	if damage := recovered.describeDamage(); damage != "" {
-		s.options.Logger.Error("entry store is damaged", "directory", s.directory, "evidence", damage)
+	if damage := recovered.describeDamage(); damage != "" && !contents.IsPartial {
+		s.logDamage(damage)
 		contents.IsDamaged = true
 		// The gap in the segment numbers keeps the evidence until a record follows it.
 		s.nextSegment++
 		s.writer.completed, s.writer.nextRecord = recovered.segments, recovered.greatestNumber+1
-	} else if err := s.resume(&recovered); err != nil {
+	} else if err := s.resume(recovered); err != nil {
 		return nil, err
 	}
 	// A store without space still opens. Its first Write then waits for the maintenance goroutine.
@@ -160,11 +189,9 @@ func (s *Store) resume(recovered *recovery) error {
 	s.writer.nextRecord, s.writer.firstRequired = recovered.newest.number+1, max(recovered.newest.firstRequired, 1)
 	s.writer.completed = recovered.segments[:recovered.tailIndex:recovered.tailIndex]
 	for _, spare := range recovered.segments[recovered.tailIndex:] {
-		var err error
-		if spare.file, err = s.options.openFile(s.getSegmentPath(spare.number)); err != nil {
+		if err := s.openSpare(spare); err != nil {
 			return err
 		}
-		s.mu.spares = append(s.mu.spares, spare)
 	}
 	return nil
 }
@@ -213,6 +240,7 @@ func (s *Store) writeRecord(entries []*chain.Entry, entryBytes int) error {
 
 	header := recordHeader{number: writer.nextRecord, payloadBytes: uint32(len(payload)), payloadChecksum: diskio.ComputeChecksum(payload)}
 	err := diskio.RetryWhileFull(s.ctx, s.options.Logger, func() error {
+		s.adoptLoadedSegments()
 		trimCount := s.countTrimmable()
 		for _, trimmed := range writer.completed[:trimCount] {
 			writer.firstRequired = max(writer.firstRequired, trimmed.lastRecord+1)
@@ -244,10 +272,10 @@ func (s *Store) releaseSegments(count int) {
 }
 
 // countTrimmable returns the number of oldest segments that Trim has released. A store that is still
-// marked as damaged releases none.
+// marked as damaged, or is loading, releases none.
 func (s *Store) countTrimmable() int {
 	count, belowBlock := 0, s.trimBelow.Load()
-	for s.writer.firstRequired != 0 && count < len(s.writer.completed) && s.writer.completed[count].greatestBlock < belowBlock {
+	for s.writer.firstRequired != 0 && !s.writer.isLoading && count < len(s.writer.completed) && s.writer.completed[count].greatestBlock < belowBlock {
 		count++
 	}
 	return count

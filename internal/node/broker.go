@@ -2,6 +2,7 @@ package node
 
 import (
 	"github.com/zamora-pay/zanzibar/internal/broker"
+	"github.com/zamora-pay/zanzibar/internal/chain"
 	"github.com/zamora-pay/zanzibar/internal/entrystore"
 	"github.com/zamora-pay/zanzibar/internal/monotime"
 	"github.com/zamora-pay/zanzibar/internal/transport"
@@ -25,11 +26,6 @@ func (p *process) startBroker() error {
 	if err != nil {
 		return err
 	}
-	store, contents, err := entrystore.Open(directory.EntriesPath(), entrystore.Options{Logger: p.logger})
-	if err != nil {
-		return err
-	}
-
 	loop := newEventLoop(p.clock, p.logger.With("loop", "broker"))
 	messages := newMailbox[envelope](loop, messageMailboxBytes)
 	mesh := p.newMesh(p.registry, func(from wire.Address, message wire.Message) {
@@ -37,10 +33,27 @@ func (p *process) startBroker() error {
 			messages.put(p.ctx, envelope{from, message}, wire.EstimateBytes(message))
 		}
 	}, func(wire.Address) { loop.poll() })
+	// The links come up while the store is read. Their messages wait in the mailbox.
+	dialAll(mesh, wire.RoleBroker, p.Brokers, wire.LanePeer)
+	if err := p.serveMesh(mesh, nil); err != nil {
+		return err
+	}
+
+	var machine *broker.Machine
+	store, contents, err := entrystore.Open(directory.EntriesPath(), entrystore.Options{Logger: p.logger, Lazy: &entrystore.LazyLoading{
+		IsSufficient: broker.CanStartWith,
+		HandleEntries: func(entries []*chain.Entry, isLast bool) {
+			loop.schedule(func(monotime.Time) { machine.HandleStored(entries, isLast) })
+		},
+	}})
+	if err != nil {
+		return err
+	}
+	p.logger.Info("entry store opened", "entry_count", len(contents.Entries), "is_partial", contents.IsPartial)
 	outbox, disk := mesh.NewOutbox(), newDiskWriter(store)
-	machine := broker.New(broker.Options{
+	machine = broker.New(broker.Options{
 		Genesis: p.Genesis, Index: uint8(p.ID.Index), Signer: p.Signer, Environment: brokerEnvironment{outbox, disk}, Logger: p.logger,
-		RecordByteLimit: int(p.RecordByteLimit), RetentionBytes: int(p.RetentionBytes), Entries: contents.Entries,
+		RecordByteLimit: int(p.RecordByteLimit), RetentionBytes: int(p.RetentionBytes), Entries: contents.Entries, IsPartial: contents.IsPartial,
 	})
 	handleWritten := event(machine.HandleWritten)
 	p.tasks.Go(func() error {
@@ -71,6 +84,5 @@ func (p *process) startBroker() error {
 			return wakeAt
 		})
 	})
-	dialAll(mesh, wire.RoleBroker, p.Brokers, wire.LanePeer)
-	return p.serveMesh(mesh, nil)
+	return nil
 }

@@ -2,6 +2,8 @@ package simulator
 
 import (
 	"slices"
+	"sort"
+	"time"
 
 	"github.com/zamora-pay/zanzibar/internal/broker"
 	"github.com/zamora-pay/zanzibar/internal/chain"
@@ -13,14 +15,26 @@ import (
 // brokerRetentionBytes is small enough for the brokers to prune after a burst of large payments.
 const brokerRetentionBytes = 256 << 10
 
+// maxBrokerLoadDuration bounds the time for which a started broker lacks its older entries.
+const maxBrokerLoadDuration = 3 * time.Second
+
 func (n *node) startBroker() {
-	c := n.cluster
+	c, stored := n.cluster, slices.Clone(n.disk.entries)
+	// The broker starts with the fewest entries that it permits, and gets the others later.
+	olderCount := sort.Search(len(stored), func(index int) bool { return !broker.CanStartWith(stored[index+1:], n.disk.state) })
 	machine := broker.New(broker.Options{
 		Genesis: c.genesis, Index: uint8(n.id.Index), Signer: fakeSigner{}, Environment: n, Logger: n.logger,
-		RecordByteLimit: int(c.genesis.RecordByteLimit), RetentionBytes: brokerRetentionBytes, Entries: slices.Clone(n.disk.entries),
+		RecordByteLimit: int(c.genesis.RecordByteLimit), RetentionBytes: brokerRetentionBytes, Entries: stored[olderCount:], IsPartial: olderCount > 0,
 	})
 	n.broker = machine
 	n.linkProcess = n.addProcess(func(now monotime.Time, received *input) { machine.HandleMessage(now, received.from, received.message) }, machine.Step)
+	if olderCount > 0 {
+		c.runAfter(c.drawDuration(time.Millisecond, maxBrokerLoadDuration), func() {
+			if n.incarnation != nil && n.broker == machine {
+				n.linkProcess.receive(input{handle: func(monotime.Time) { machine.HandleStored(stored[:olderCount], true) }})
+			}
+		})
+	}
 }
 
 // Send implements wire.Sender for a broker and for the relay of a gateway.

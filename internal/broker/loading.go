@@ -1,0 +1,62 @@
+package broker
+
+import (
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/zamora-pay/zanzibar/internal/chain"
+	"github.com/zamora-pay/zanzibar/internal/wire"
+)
+
+// stateFormatVersion is the first byte of a broker's state record. The hash of its tip follows, or zeros without one.
+const stateFormatVersion = 1
+
+// loading is the state of a broker that has started with only the newest of its stored entries.
+type loading struct {
+	// newest are those entries. It is nil once all have arrived.
+	newest        []*chain.Entry
+	greatestBlock uint64
+}
+
+func (m *Machine) encodeState() []byte {
+	return append([]byte{stateFormatVersion}, m.getTip().Hash.Bytes()...)
+}
+
+// CanStartWith reports whether entries, the newest of a store with that state, hold the broker's tip and its ancestors
+// in its block. The broker then reports no lower tip than before it stopped. Repairs and solo epochs write other
+// entries after the tip, so the newest entries alone do not show this.
+func CanStartWith(entries []*chain.Entry, state []byte) bool {
+	if len(state) != 1+common.HashLength || state[0] != stateFormatVersion {
+		return false
+	}
+	missing := common.Hash(state[1:])
+	for _, entry := range slices.Backward(entries) {
+		if entry.Hash == missing {
+			if entry.Offset == 0 {
+				return true
+			}
+			missing = entry.Parent
+		}
+	}
+	return missing == common.Hash{}
+}
+
+// HandleStored adds older entries of the store, oldest first, to a broker that was started with Options.IsPartial.
+func (m *Machine) HandleStored(entries []*chain.Entry, isLast bool) {
+	if isLast {
+		// Those that waited for an older parent may have been dropped at the tree's bound.
+		entries, m.loading = slices.Concat(entries, m.loading.newest), loading{}
+	}
+	for _, entry := range entries {
+		m.tree.Insert(entry)
+	}
+	m.isPruneDue = true
+}
+
+// handleFetch gives no empty answer about a block that is still being read, because the requester would give it up.
+func (m *Machine) handleFetch(from wire.Address, request *wire.Fetch) {
+	if result := m.tree.AnswerFetch(request); len(result.Entries) > 0 || request.Target.Block >= m.loading.greatestBlock {
+		m.Environment.Send(from, result)
+	}
+}

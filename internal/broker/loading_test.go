@@ -1,0 +1,41 @@
+package broker
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/zamora-pay/zanzibar/internal/chain"
+	"github.com/zamora-pay/zanzibar/internal/wire"
+)
+
+func TestStartNeedsTheTipAndItsAncestorsInItsBlock(t *testing.T) {
+	b, blocks := newTestBroker(2)
+	// A repair writes the older block last.
+	stored := slices.Concat(blocks[1], blocks[0])
+	b.receiveEntries(honestGateway, stored...)
+	b.stepAndWrite()
+	require.True(t, CanStartWith(stored, b.state))
+	require.False(t, CanStartWith(stored[1:], b.state))
+	require.False(t, CanStartWith(blocks[0], b.state))
+	require.False(t, CanStartWith(stored, nil), "a store of an earlier release has no state")
+}
+
+func TestLoadingBrokerDoesNotDenyAnOlderBlock(t *testing.T) {
+	b, blocks := newTestBroker(3)
+	options := b.Options
+	options.Entries, options.IsPartial = slices.Concat(blocks[0][1:], blocks[1]), true
+	b.Machine = New(options)
+	fetchBlock := func(block []*chain.Entry) []wire.Message {
+		b.sent = nil
+		b.HandleMessage(b.now, honestGateway, &wire.Fetch{Target: block[2].Position(), WithinBlock: true})
+		return b.sent
+	}
+	require.Empty(t, fetchBlock(blocks[0]))
+	require.Equal(t, []wire.Message{&wire.FetchResult{Entries: blocks[1]}}, fetchBlock(blocks[1]))
+	require.Equal(t, []wire.Message{&wire.FetchResult{}}, fetchBlock(blocks[2]))
+
+	b.HandleStored(blocks[0][:1], true)
+	require.Equal(t, []wire.Message{&wire.FetchResult{Entries: blocks[0]}}, fetchBlock(blocks[0]))
+}

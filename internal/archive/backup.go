@@ -21,6 +21,7 @@ import (
 
 	"github.com/zamora-pay/zanzibar/internal/datadir"
 	"github.com/zamora-pay/zanzibar/internal/diskio"
+	"github.com/zamora-pay/zanzibar/internal/history"
 	"github.com/zamora-pay/zanzibar/internal/wire"
 )
 
@@ -81,6 +82,9 @@ func (w *backupWriter) addFile(name string, file *os.File) error {
 // WriteBackup saves a snapshot of source, and writes it with all stored blocks and certificates as a tar
 // stream. Run must be running. The index is left out: a restored producer rebuilds it in the background.
 func (s *Store) WriteBackup(ctx context.Context, writer io.Writer, source SnapshotSource) error {
+	if err := s.verifyBlocks(ctx); err != nil {
+		return fmt.Errorf("backup: %w", err)
+	}
 	if err := s.checkBackfilled(ctx); err != nil {
 		return fmt.Errorf("backup: %w", err)
 	}
@@ -94,6 +98,28 @@ func (s *Store) WriteBackup(ctx context.Context, writer io.Writer, source Snapsh
 	return nil
 }
 
+// verifyBlocks checks the checksums of every stored block. A corrupt one becomes a gap, which the peers then fill.
+func (s *Store) verifyBlocks(ctx context.Context) error {
+	pacer := diskio.LimitWriter(ctx, io.Discard, diskio.NewByteLimiter(backupBytesPerSecond))
+	for _, stored := range s.blocks.GetCoverage() {
+		for number := stored.First; number <= stored.Last; number++ {
+			// The first read checks the header and the directory of the record, and the second its body.
+			_, err := s.blocks.ReadSeal(number)
+			var body []byte
+			if err == nil {
+				body, err = s.blocks.ReadEncodedBlock(number)
+			}
+			if err != nil && !errors.Is(err, history.ErrMissing) {
+				return err
+			}
+			if _, err := pacer.Write(body); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
 // checkBackfilled fails while the disk lacks retained blocks that a peer can supply. A gap that no peer
 // can fill is only logged, because the accounts must still be saved.
 func (s *Store) checkBackfilled(ctx context.Context) error {
@@ -103,7 +129,7 @@ func (s *Store) checkBackfilled(ctx context.Context) error {
 	}
 	if s.options.Remote != nil {
 		if _, err := s.options.Remote.fetchBlock(ctx, gap.First); err == nil {
-			return fmt.Errorf("blocks %d to %d are not copied from the peers yet; try again later, or back up another producer", gap.First, gap.Last)
+			return fmt.Errorf("blocks %d to %d are corrupt or missing, and not copied from the peers yet; try again later, or back up another producer", gap.First, gap.Last)
 		}
 	}
 	s.options.Logger.Warn("the backup lacks blocks that no peer supplies", "first", gap.First, "last", gap.Last)

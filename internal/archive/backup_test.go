@@ -6,6 +6,7 @@ import (
 	"hash/crc32"
 	"io"
 	"log/slog"
+	"os"
 	"path/filepath"
 	"testing"
 
@@ -13,6 +14,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zamora-pay/zanzibar/internal/datadir"
+	"github.com/zamora-pay/zanzibar/internal/diskio"
+	"github.com/zamora-pay/zanzibar/internal/history"
 	"github.com/zamora-pay/zanzibar/internal/wire"
 )
 
@@ -98,4 +101,33 @@ func FuzzRestoreBackup(f *testing.F) {
 		archives, _ := filepath.Glob(filepath.Join(path, "archive*"))
 		require.Equal(t, err == nil, len(archives) == 1)
 	})
+}
+
+func TestBackupWaitsForTheRepairOfACorruptBlock(t *testing.T) {
+	t.Parallel()
+	final := newTestChain(t, 30)
+	peer := final.startProducer(t, Options{}).advance(30)
+	producer := final.startProducer(t, Options{Remote: final.newClient(peer.endpoint)}).advance(30)
+	producer.waitUntilComplete()
+	paths, err := filepath.Glob(filepath.Join(producer.options.Directory, blocksName, "*"))
+	require.NoError(t, err)
+	contents, err := os.ReadFile(paths[0])
+	require.NoError(t, err)
+	contents[bytes.Index(contents, final.blocks[7].Entries[0].Encoded)+10]++
+	require.NoError(t, os.WriteFile(paths[0], contents, diskio.FileMode))
+
+	var backup bytes.Buffer
+	waitUntil(t, func() bool {
+		backup.Reset()
+		return producer.WriteBackup(t.Context(), &backup, producer) == nil
+	})
+	path := t.TempDir()
+	_, err = RestoreBackup(&backup, path, wire.Producer(0), final.network.Genesis.ComputeHash())
+	require.NoError(t, err)
+	blocks, err := history.OpenBlocks(filepath.Join(path, "archive", blocksName), slog.New(slog.DiscardHandler))
+	require.NoError(t, err)
+	for number := uint64(1); number <= 30; number++ {
+		_, err := blocks.ReadBlock(number)
+		require.NoError(t, err)
+	}
 }

@@ -33,7 +33,11 @@ func NewArchiveClient(credentials *Credentials, node wire.NodeID, endpoint strin
 				NetDialer: &net.Dialer{Timeout: handshakeTimeout},
 				Config:    credentials.NewClientConfig(wire.Address{Node: node, Lane: laneArchive}),
 			}
-			return dialer.DialContext(ctx, network, endpoint)
+			connection, err := dialer.DialContext(ctx, network, endpoint)
+			if err != nil {
+				return nil, err
+			}
+			return newExpiringConnection(connection.(*tls.Conn)), nil
 		},
 		MaxIdleConnsPerHost: maxIdleArchiveConnections,
 		IdleConnTimeout:     archiveIdleTimeout,
@@ -72,12 +76,14 @@ func newConnectionListener(address net.Addr) *connectionListener {
 	return &connectionListener{address: address, connections: make(chan net.Conn), closed: make(chan struct{})}
 }
 
-func (l *connectionListener) add(connection net.Conn) error {
-	// The wrapper hides the *tls.Conn, which http.Server would close for its unknown ALPN identifier.
+func (l *connectionListener) add(connection *tls.Conn) error {
+	// The wrapper also hides the *tls.Conn, which http.Server would close for its unknown ALPN identifier.
+	wrapped := newExpiringConnection(connection)
 	select {
-	case l.connections <- struct{ net.Conn }{connection}:
+	case l.connections <- wrapped:
 		return nil
 	case <-l.closed:
+		wrapped.Close()
 		return net.ErrClosed
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -135,4 +136,46 @@ func TestLoadCredentialsRefusesUnusableFiles(t *testing.T) {
 	require.NoError(t, err)
 	_, err = transport.LoadCredentials(wire.Gateway(0), cluster.genesisHash, files)
 	require.ErrorContains(t, err, "expired")
+}
+
+// shortValidity outlasts the setup of a link. A certificate's expiry is rounded down to a second.
+const shortValidity = 4 * time.Second
+
+func TestLinkClosesWhenItsCertificateExpires(t *testing.T) {
+	t.Parallel()
+	cluster := newCluster(t)
+	broker, directory := cluster.start(wire.Broker(0)), t.TempDir()
+	expiring := cluster.startWith(transport.Options{Credentials: cluster.issue(t.TempDir(), wire.Gateway(0), shortValidity)}, nil)
+	renewed := cluster.startWith(transport.Options{Credentials: cluster.issue(directory, wire.Gateway(1), shortValidity)}, nil)
+	expiring.connect(broker, wire.LaneLog, broker.endpoint)
+	renewed.connect(broker, wire.LaneLog, broker.endpoint)
+	cluster.issue(directory, renewed.id, time.Hour)
+
+	waitUntil(t, func() bool {
+		return strings.Count(broker.log.String(), "the other side's certificate has expired") >= 2
+	})
+	waitUntil(t, func() bool {
+		return broker.IsConnected(renewed.on(wire.LaneLog)) && !broker.IsConnected(expiring.on(wire.LaneLog))
+	})
+}
+
+func TestArchiveConnectionClosesWhenItsCertificateExpires(t *testing.T) {
+	t.Parallel()
+	for name, validities := range map[string][2]time.Duration{"client": {shortValidity, time.Hour}, "server": {time.Hour, shortValidity}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := newCluster(t)
+			producer := cluster.startWith(transport.Options{Credentials: cluster.issue(t.TempDir(), wire.Producer(0), validities[1])}, http.NotFoundHandler())
+			client, baseURL := transport.NewArchiveClient(cluster.issue(t.TempDir(), wire.Gateway(0), validities[0]), producer.id, producer.endpoint)
+			sendRequest := func() error {
+				response, err := client.Head(baseURL)
+				if err != nil {
+					return err
+				}
+				return response.Body.Close()
+			}
+			require.NoError(t, sendRequest())
+			waitUntil(t, func() bool { return sendRequest() != nil })
+		})
+	}
 }

@@ -79,6 +79,8 @@ func newLink(mesh *Mesh, remote wire.Address, connection *tls.Conn) *link {
 	l.ctx, l.close = context.WithCancelCause(context.Background())
 	// Closing the TLS connection instead would try to write an alert to a peer that may not be reading.
 	context.AfterFunc(l.ctx, func() { connection.NetConn().Close() })
+	expiry := runAtExpiry(connection, func() { l.close(errExpired) })
+	context.AfterFunc(l.ctx, func() { expiry.Stop() })
 	return l
 }
 

@@ -60,13 +60,19 @@ func assignCPUs(nodes []wire.NodeID, cpus []int) map[wire.NodeID][]int {
 	return assigned
 }
 
+func getThreadNiceness() int {
+	// The system call returns 20 minus the niceness, and cannot fail for the calling thread.
+	priority, _ := unix.Getpriority(unix.PRIO_PROCESS, unix.Gettid())
+	return 20 - priority
+}
+
 // lowerThreadPriority sets the priority of the calling thread, which a child inherits, for a node of that role.
 func lowerThreadPriority(role wire.Role) {
 	niceness := logNiceness
 	if runtime.NumCPU() < fewCoreCount {
 		niceness = fewCoreLogNiceness
 	}
-	if role != wire.RoleProducer {
+	if role != wire.RoleProducer && getThreadNiceness() < niceness {
 		// If a sandbox forbids this, the node merely keeps its priority.
 		_ = unix.Setpriority(unix.PRIO_PROCESS, unix.Gettid(), niceness)
 	}

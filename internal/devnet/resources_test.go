@@ -1,9 +1,11 @@
 package devnet
 
 import (
+	"runtime"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/zamora-pay/zanzibar/internal/wire"
 )
@@ -14,4 +16,20 @@ func TestNodesGetSeparateCPUsOnlyIfThereAreEnough(t *testing.T) {
 	require.Equal(t, map[wire.NodeID][]int{nodes[0]: {8, 10, 12}, nodes[1]: {6}, nodes[2]: {4}}, assignCPUs(nodes, cpus))
 	require.Nil(t, assignCPUs(nodes, cpus[1:]))
 	require.Nil(t, assignCPUs(nodes, nil))
+}
+
+// Only a privileged process could raise a priority, so the second case can fail only as root.
+func TestLogNodesNeverGetAHigherPriority(t *testing.T) {
+	getNicenessAfter := func(initial int) int {
+		result := make(chan int)
+		go func() {
+			runtime.LockOSThread()
+			_ = unix.Setpriority(unix.PRIO_PROCESS, unix.Gettid(), initial)
+			lowerThreadPriority(wire.RoleBroker)
+			result <- getThreadNiceness()
+		}()
+		return <-result
+	}
+	require.GreaterOrEqual(t, getNicenessAfter(0), logNiceness)
+	require.Equal(t, 19, getNicenessAfter(19))
 }

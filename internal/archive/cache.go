@@ -3,12 +3,10 @@ package archive
 import (
 	"context"
 	"fmt"
-	"math"
-	"sync"
 
-	"github.com/hashicorp/golang-lru/v2/simplelru"
 	"golang.org/x/sync/singleflight"
 
+	"github.com/zamora-pay/zanzibar/internal/bytecache"
 	"github.com/zamora-pay/zanzibar/internal/chain"
 )
 
@@ -25,36 +23,19 @@ type cacheKey struct {
 type cache struct {
 	maxBytes int
 	fetches  singleflight.Group
-	mu       struct {
-		sync.Mutex
-		blocks    *simplelru.LRU[cacheKey, *chain.Block]
-		byteCount int
-	}
+	blocks   *bytecache.Cache[cacheKey, *chain.Block]
 }
 
 func newCache(maxBytes int) *cache {
-	created := &cache{maxBytes: maxBytes}
-	// NewLRU fails only for a size below 1.
-	created.mu.blocks, _ = simplelru.NewLRU(math.MaxInt, func(_ cacheKey, block *chain.Block) { created.mu.byteCount -= block.EstimateMemory() })
-	return created
+	return &cache{maxBytes: maxBytes, blocks: bytecache.New[cacheKey, *chain.Block](maxBytes)}
 }
 
-func (c *cache) get(key cacheKey) (*chain.Block, bool) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.mu.blocks.Get(key)
-}
+func (c *cache) get(key cacheKey) (*chain.Block, bool) { return c.blocks.Get(key) }
 
+// add leaves out a block that would displace all others and still exceed the bound.
 func (c *cache) add(key cacheKey, block *chain.Block) {
-	byteCount := block.EstimateMemory()
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if byteCount > c.maxBytes || c.mu.blocks.Contains(key) {
-		return
-	}
-	c.mu.blocks.Add(key, block)
-	for c.mu.byteCount += byteCount; c.mu.byteCount > c.maxBytes; {
-		c.mu.blocks.RemoveOldest()
+	if byteCount := block.EstimateMemory(); byteCount <= c.maxBytes {
+		c.blocks.Add(key, block, byteCount)
 	}
 }
 

@@ -264,12 +264,6 @@ func (c *Client) fetchPaymentPage(ctx context.Context, address common.Address, f
 	})
 }
 
-// GetHeight returns the greatest stored height among the producers that answer promptly.
-func (c *Client) GetHeight(ctx context.Context) (uint64, error) {
-	best, err := c.getBestStatus(ctx)
-	return best.Height, err
-}
-
 // getBestStatus returns the status with the greatest height.
 func (c *Client) getBestStatus(ctx context.Context) (status, error) {
 	answers, err := askAll(ctx, c, statusMethod, &query{}, func(*status) bool { return true })

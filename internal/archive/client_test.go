@@ -92,9 +92,9 @@ func TestClientFailsOver(t *testing.T) {
 			accounts, seal, err := newClient().DownloadSnapshot(t.Context())
 			require.NoError(t, err)
 			require.Equal(t, final.encodeSnapshot(t, 5), encodeLedger(t, accounts, seal))
-			height, err := newClient().GetHeight(t.Context())
+			best, err := newClient().getBestStatus(t.Context())
 			require.NoError(t, err)
-			require.Equal(t, uint64(5), height)
+			require.Equal(t, uint64(5), best.Height)
 			waitUntil(t, func() bool { return requestCount.Load() > 0 })
 		})
 	}
@@ -184,7 +184,10 @@ func TestCacheEvictsByBytes(t *testing.T) {
 	for number := range uint64(3) {
 		blocks.add(cacheKey{number: number}, block)
 	}
-	require.Equal(t, []cacheKey{{number: 1}, {number: 2}}, blocks.mu.blocks.Keys())
+	for number := range uint64(3) {
+		_, isCached := blocks.get(cacheKey{number: number})
+		require.Equal(t, number > 0, isCached)
+	}
 }
 
 func TestBudgetBoundsWorkAndRefusesTheRest(t *testing.T) {

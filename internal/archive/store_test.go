@@ -29,9 +29,9 @@ func TestStoreAndClientAnswerAcrossARestart(t *testing.T) {
 	client := final.newClient(producer.endpoint)
 	final.checkReader(t, client, 0, 30)
 
-	height, err := client.GetHeight(t.Context())
+	best, err := client.getBestStatus(t.Context())
 	require.NoError(t, err)
-	require.Equal(t, uint64(30), height)
+	require.Equal(t, uint64(30), best.Height)
 	accounts, seal, err := client.DownloadSnapshot(t.Context())
 	require.NoError(t, err)
 	require.Equal(t, final.encodeSnapshot(t, 30), encodeLedger(t, accounts, seal))

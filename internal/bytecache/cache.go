@@ -1,4 +1,5 @@
-package readerapi
+// Package bytecache is an LRU cache with a bound in bytes.
+package bytecache
 
 import (
 	"math"
@@ -7,9 +8,9 @@ import (
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 )
 
-// byteCache is an LRU cache that is bounded by the sum of its values' sizes. It always keeps the
+// Cache is an LRU cache that is bounded by the sum of its values' sizes. It always keeps the
 // newest value. It is safe for concurrent use.
-type byteCache[Key comparable, Value any] struct {
+type Cache[Key comparable, Value any] struct {
 	maxBytes int
 
 	mutex     sync.Mutex
@@ -22,20 +23,23 @@ type sizedValue[Value any] struct {
 	byteCount int
 }
 
-func newByteCache[Key comparable, Value any](maxBytes int) *byteCache[Key, Value] {
+// New returns an empty cache.
+func New[Key comparable, Value any](maxBytes int) *Cache[Key, Value] {
 	// NewLRU fails only for a size below 1.
 	items, _ := simplelru.NewLRU[Key, sizedValue[Value]](math.MaxInt, nil)
-	return &byteCache[Key, Value]{maxBytes: maxBytes, items: items}
+	return &Cache[Key, Value]{maxBytes: maxBytes, items: items}
 }
 
-func (c *byteCache[Key, Value]) get(key Key) (Value, bool) {
+// Get returns the value of key, which becomes the most recently used.
+func (c *Cache[Key, Value]) Get(key Key) (Value, bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	item, isCached := c.items.Get(key)
 	return item.value, isCached
 }
 
-func (c *byteCache[Key, Value]) add(key Key, value Value, byteCount int) {
+// Add stores or replaces the value of key, whose size is byteCount.
+func (c *Cache[Key, Value]) Add(key Key, value Value, byteCount int) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	replaced, _ := c.items.Peek(key)
@@ -47,7 +51,8 @@ func (c *byteCache[Key, Value]) add(key Key, value Value, byteCount int) {
 	}
 }
 
-func (c *byteCache[Key, Value]) clear() {
+// Clear removes all values.
+func (c *Cache[Key, Value]) Clear() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.items.Purge()

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"sync"
 
+	"github.com/zamora-pay/zanzibar/internal/broadcast"
 	"github.com/zamora-pay/zanzibar/internal/chain"
 	"github.com/zamora-pay/zanzibar/internal/chainview"
 )
@@ -20,14 +21,14 @@ type Backend struct {
 	mutex       sync.Mutex
 	view        *chainview.View
 	blocks      []*chain.Block
-	changed     chan struct{}
+	changed     broadcast.Signal
 	freshness   chainview.Freshness
 	oldestBlock uint64
 }
 
 // NewBackend returns a fresh backend that shows all of branch.
 func NewBackend(branch *Branch) *Backend {
-	backend := &Backend{genesis: branch.network.Genesis, changed: make(chan struct{}), freshness: Fresh}
+	backend := &Backend{genesis: branch.network.Genesis, freshness: Fresh}
 	backend.Publish(branch, branch.Head())
 	return backend
 }
@@ -38,8 +39,7 @@ func (b *Backend) Publish(branch *Branch, last *chain.Entry) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.view, b.blocks = view, branch.Blocks
-	close(b.changed)
-	b.changed = make(chan struct{})
+	b.changed.Notify()
 }
 
 // SetFreshness sets the result of GetFreshness.
@@ -63,7 +63,7 @@ func (b *Backend) Genesis() *chain.Genesis { return b.genesis }
 func (b *Backend) GetView() (*chainview.View, <-chan struct{}) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	return b.view, b.changed
+	return b.view, b.changed.GetChannel()
 }
 
 // GetFreshness implements chainview.Backend.

@@ -9,8 +9,9 @@ import (
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/google/renameio/v2"
 	"github.com/klauspost/compress/zstd"
+
+	"github.com/zamora-pay/zanzibar/internal/diskio"
 )
 
 // A history file is the line "zanzibar-history VERSION" and one checksummed zstd stream of gob
@@ -134,15 +135,10 @@ func (h *History) validate() error {
 
 // WriteFile replaces the file at path with history.
 func WriteFile(path string, history *History) error {
-	file, err := renameio.NewPendingFile(path, renameio.WithPermissions(0o644))
-	if err != nil {
+	if err := diskio.WriteFile(path, func(file io.Writer) error { return Encode(file, history) }); err != nil {
 		return fmt.Errorf("write history %s: %w", path, err)
 	}
-	defer func() { _ = file.Cleanup() }()
-	if err := Encode(file, history); err != nil {
-		return fmt.Errorf("write history %s: %w", path, err)
-	}
-	return file.CloseAtomicallyReplace()
+	return nil
 }
 
 // ReadFile reads the history at path.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/gobwas/ws"
 
+	"github.com/zamora-pay/zanzibar/internal/broadcast"
 	"github.com/zamora-pay/zanzibar/internal/socket"
 )
 
@@ -47,8 +48,8 @@ type Conn struct {
 		isWriting bool
 		// isClosed is set once the close frame is queued. No frame follows it.
 		isClosed bool
-		// progress is closed and cleared after a write. It exists only while WaitForDrain waits.
-		progress      chan struct{}
+		// progress is notified after a write.
+		progress      broadcast.Signal
 		subscriptions map[string]*Subscription
 	}
 }
@@ -77,10 +78,7 @@ func (c *Conn) WaitForDrain(ctx context.Context, maxBytes int) error {
 			c.mu.Unlock()
 			return nil
 		}
-		if c.mu.progress == nil {
-			c.mu.progress = make(chan struct{})
-		}
-		progress := c.mu.progress
+		progress := c.mu.progress.GetChannel()
 		c.mu.Unlock()
 		select {
 		case <-progress:

@@ -137,10 +137,7 @@ func (c *Conn) finishWrite() (hasMore bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.queuedBytes.Add(-int64(byteCount))
-	if c.mu.progress != nil {
-		close(c.mu.progress)
-		c.mu.progress = nil
-	}
+	c.mu.progress.Notify()
 	c.mu.isWriting = c.hasBacklog || len(c.mu.queue) > 0
 	return c.mu.isWriting
 }

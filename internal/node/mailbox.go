@@ -3,6 +3,8 @@ package node
 import (
 	"context"
 	"sync"
+
+	"github.com/zamora-pay/zanzibar/internal/broadcast"
 )
 
 // mailbox is a byte-bounded queue from many goroutines to one event loop. Adding an item starts no step.
@@ -13,9 +15,9 @@ type mailbox[T any] struct {
 		sync.Mutex
 		items     []T
 		byteCount int
-		// drained is closed by the next take. It exists only while a sender waits.
-		drained chan struct{}
 	}
+	// drained is notified by each take.
+	drained broadcast.Signal
 	// spare is the buffer that the loop has finished with.
 	spare []T
 }
@@ -29,10 +31,7 @@ func (m *mailbox[T]) offer(item T, byteCount int) <-chan struct{} {
 	m.mu.Lock()
 	if m.mu.byteCount >= m.byteLimit {
 		defer m.mu.Unlock()
-		if m.mu.drained == nil {
-			m.mu.drained = make(chan struct{})
-		}
-		return m.mu.drained
+		return m.drained.GetChannel()
 	}
 	m.mu.items, m.mu.byteCount = append(m.mu.items, item), m.mu.byteCount+byteCount
 	m.mu.Unlock()
@@ -60,9 +59,6 @@ func (m *mailbox[T]) take() []T {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.spare, m.mu.items, m.mu.byteCount = m.mu.items, m.spare[:0], 0
-	if m.mu.drained != nil {
-		close(m.mu.drained)
-		m.mu.drained = nil
-	}
+	m.drained.Notify()
 	return m.spare
 }

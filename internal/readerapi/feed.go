@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/zamora-pay/zanzibar/internal/broadcast"
 	"github.com/zamora-pay/zanzibar/internal/chain"
 	"github.com/zamora-pay/zanzibar/internal/jsonrpc"
 )
@@ -43,7 +44,7 @@ type feed struct {
 		current snapshot
 		at      position
 		// published fires on each flush, and sealed on those that change the final or the sealed block.
-		published, sealed signal
+		published, sealed broadcast.Signal
 		members           members
 		// shards holds all subscribers, members or not.
 		shards          [heartbeatShardCount]map[*subscriber]struct{}
@@ -122,26 +123,9 @@ func (f *feed) tryJoin(reader *subscriber) (isDone bool, current snapshot, publi
 	}
 	if max(reader.at.Block, reader.at.Head.Block) > f.mu.current.Head().Block+1 {
 		// A reader that is far ahead must not cost a wake-up for each batch.
-		return false, f.mu.current, f.mu.sealed.getChannel()
+		return false, f.mu.current, f.mu.sealed.GetChannel()
 	}
-	return false, f.mu.current, f.mu.published.getChannel()
-}
-
-// signal wakes all goroutines that wait for it. It allocates nothing while none does.
-type signal struct{ channel chan struct{} }
-
-func (s *signal) getChannel() <-chan struct{} {
-	if s.channel == nil {
-		s.channel = make(chan struct{})
-	}
-	return s.channel
-}
-
-func (s *signal) fire() {
-	if s.channel != nil {
-		close(s.channel)
-		s.channel = nil
-	}
+	return false, f.mu.current, f.mu.published.GetChannel()
 }
 
 func (f *feed) run(ctx context.Context) {
@@ -199,9 +183,9 @@ func (f *feed) flush() (changed <-chan struct{}, pause time.Duration) {
 	f.eventConnectionCount = len(f.unwritten)
 	f.sendHeartbeatsLocked(time.Now())
 	f.demoteOverflowedLocked()
-	f.mu.published.fire()
+	f.mu.published.Notify()
 	if f.mu.current.Final != previous.Final || f.mu.current.Sealed() != previous.Sealed() {
-		f.mu.sealed.fire()
+		f.mu.sealed.Notify()
 	}
 	if f.stream.format != formatPayments && f.mu.at != before {
 		pause = min(time.Duration(f.mu.subscriberCount)*flushPausePerReader, maxFlushPause)

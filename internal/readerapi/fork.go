@@ -34,7 +34,7 @@ func (w *walk) locateHead(at position) (isHeld bool, found *fork, err error) {
 func (w *walk) collectDisplaced(at position) ([]*chain.Entry, error) {
 	var displaced []*chain.Entry
 	for id := at.Head.ID; ; {
-		entry, isKnown := w.displaced.get(id)
+		entry, isKnown := w.displaced.Get(id)
 		if !isKnown || entry.Block < at.Block {
 			return nil, nil
 		}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/zamora-pay/zanzibar/internal/bytecache"
 	"github.com/zamora-pay/zanzibar/internal/chain"
 )
 
@@ -47,10 +48,10 @@ func FuzzWalk(f *testing.F) {
 		addBatch(solo, 2, 2)
 		solo.Seal()
 	}
-	displaced := newByteCache[entryID, *chain.Entry](maxDisplacedBytes)
+	displaced := bytecache.New[entryID, *chain.Entry](maxDisplacedBytes)
 	entries := append(abandoned.Entries, solo.Entries...)
 	for _, entry := range entries {
-		displaced.add(getEntryID(entry.Hash), entry, 1)
+		displaced.Add(getEntryID(entry.Hash), entry, 1)
 	}
 	current := snapshot{View: solo.BuildView(solo.Head())}
 	current.freshness.Provisional, current.freshness.Preconfirming = true, true

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/singleflight"
 	"golang.org/x/time/rate"
 
+	"github.com/zamora-pay/zanzibar/internal/bytecache"
 	"github.com/zamora-pay/zanzibar/internal/chain"
 	"github.com/zamora-pay/zanzibar/internal/chainview"
 )
@@ -31,7 +32,7 @@ type history struct {
 	backend chainview.Backend
 	metrics *metrics
 	budget  *rate.Limiter
-	cache   *byteCache[historyKey, any]
+	cache   *bytecache.Cache[historyKey, any]
 	flights singleflight.Group
 	loads   *semaphore.Weighted
 	// wasUsed is set by each lookup. lastUseTime belongs to the caller of releaseIfIdle.
@@ -49,7 +50,7 @@ func newHistory(backend chainview.Backend, limits Limits, metrics *metrics) *his
 	return &history{
 		backend: backend, metrics: metrics, loads: semaphore.NewWeighted(maxConcurrentLoads),
 		budget: rate.NewLimiter(rate.Limit(limits.CatchUpBytesPerSecond), max(limits.CatchUpBytesPerSecond/budgetBurstsPerSecond, 1)),
-		cache:  newByteCache[historyKey, any](limits.CatchUpCacheBytes),
+		cache:  bytecache.New[historyKey, any](limits.CatchUpCacheBytes),
 	}
 }
 
@@ -67,7 +68,7 @@ func (h *history) releaseIfIdle(now time.Time) {
 	if h.wasUsed.Swap(false) {
 		h.lastUseTime = now
 	} else if now.Sub(h.lastUseTime) > cacheIdleTimeout {
-		h.cache.clear()
+		h.cache.Clear()
 		h.lastUseTime = now
 	}
 }
@@ -105,7 +106,7 @@ func (h *history) getEvents(ctx context.Context, current snapshot, feed *feed, n
 // getDerived returns the cached result of derive for a final block. Concurrent misses share one load.
 func getDerived[Value any](ctx context.Context, h *history, current snapshot, key historyKey, derive func(*chain.Block) (Value, int)) (Value, error) {
 	h.wasUsed.Store(true)
-	if value, isCached := h.cache.get(key); isCached {
+	if value, isCached := h.cache.Get(key); isCached {
 		return value.(Value), nil
 	}
 	value, err, _ := h.flights.Do(fmt.Sprint(key), func() (any, error) {
@@ -116,7 +117,7 @@ func getDerived[Value any](ctx context.Context, h *history, current snapshot, ke
 			return nil, err
 		}
 		defer h.loads.Release(1)
-		if value, isCached := h.cache.get(key); isCached {
+		if value, isCached := h.cache.Get(key); isCached {
 			return value, nil
 		}
 		block, err := h.loadBlock(ctx, current, key.block)
@@ -124,7 +125,7 @@ func getDerived[Value any](ctx context.Context, h *history, current snapshot, ke
 			return nil, err
 		}
 		value, byteCount := derive(block)
-		h.cache.add(key, value, cacheItemBytes+byteCount)
+		h.cache.Add(key, value, cacheItemBytes+byteCount)
 		return value, nil
 	})
 	result, _ := value.(Value)

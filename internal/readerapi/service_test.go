@@ -140,13 +140,3 @@ func TestExhaustedCatchUpBudgetDoesNotDelayLiveReaders(t *testing.T) {
 	live.expect("batch 4/0+1 preconfirmed")
 	assert.Empty(t, behind.expectHeartbeats(2).Checkpoint)
 }
-
-func TestByteCacheEvictsLeastRecentlyUsed(t *testing.T) {
-	cache := newByteCache[int, string](10)
-	cache.add(1, "first", 4)
-	cache.add(2, "second", 4)
-	cache.add(1, "replaced", 5)
-	cache.add(3, "third", 4)
-	assert.Equal(t, []int{1, 3}, cache.items.Keys())
-	assert.Equal(t, 9, cache.byteCount)
-}

@@ -3,6 +3,7 @@ package readerapi
 import (
 	"sync"
 
+	"github.com/zamora-pay/zanzibar/internal/bytecache"
 	"github.com/zamora-pay/zanzibar/internal/chain"
 	"github.com/zamora-pay/zanzibar/internal/chainview"
 )
@@ -36,14 +37,14 @@ func (s snapshot) getProvisionalLength() int {
 // longer holds. They give the exact position of a void, and the payments that it cancels.
 type observer struct {
 	backend   chainview.Backend
-	displaced *byteCache[entryID, *chain.Entry]
+	displaced *bytecache.Cache[entryID, *chain.Entry]
 
 	mutex    sync.Mutex
 	previous *chainview.View
 }
 
 func newObserver(backend chainview.Backend) *observer {
-	return &observer{backend: backend, displaced: newByteCache[entryID, *chain.Entry](maxDisplacedBytes)}
+	return &observer{backend: backend, displaced: bytecache.New[entryID, *chain.Entry](maxDisplacedBytes)}
 }
 
 // takeSnapshot returns the newest snapshot, and a channel that is closed when a newer view exists.
@@ -55,7 +56,7 @@ func (o *observer) takeSnapshot() (snapshot, <-chan struct{}) {
 	if o.previous != nil && o.previous != view {
 		tail := o.previous.Tail
 		for index := len(tail) - 1; index >= 0 && !holdsEntry(view, tail[index]); index-- {
-			o.displaced.add(getEntryID(tail[index].Hash), tail[index], tail[index].EstimateMemory())
+			o.displaced.Add(getEntryID(tail[index].Hash), tail[index], tail[index].EstimateMemory())
 		}
 	}
 	o.previous = view

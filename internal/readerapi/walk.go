@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/zamora-pay/zanzibar/internal/bytecache"
 	"github.com/zamora-pay/zanzibar/internal/chain"
 )
 
@@ -51,7 +52,7 @@ type walk struct {
 	snapshot      snapshot
 	isProvisional bool
 	getEntries    entrySource
-	displaced     *byteCache[entryID, *chain.Entry]
+	displaced     *bytecache.Cache[entryID, *chain.Entry]
 }
 
 // step visits what follows from: a fork, or one final block, or the tail. It returns the position

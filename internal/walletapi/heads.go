@@ -8,6 +8,7 @@ import (
 	"github.com/ethereum/go-ethereum/common/lru"
 	"github.com/tidwall/gjson"
 
+	"github.com/zamora-pay/zanzibar/internal/broadcast"
 	"github.com/zamora-pay/zanzibar/internal/chain"
 	"github.com/zamora-pay/zanzibar/internal/chainview"
 	"github.com/zamora-pay/zanzibar/internal/jsonrpc"
@@ -43,7 +44,7 @@ func (a *api) sendHeads(subscription *jsonrpc.Subscription, sentView *chainview.
 	defer a.heads.addSubscriber()()
 	ctx := subscription.Context()
 	for {
-		changed := a.heads.getChangeSignal()
+		changed := a.heads.changed.GetChannel()
 		view := a.getHeldView()
 		sent, latest := getLatestSeal(sentView, isProvisional), getLatestSeal(view, isProvisional)
 		next := sent.Block + 1
@@ -80,11 +81,12 @@ type headFeed struct {
 	backend chainview.Backend
 	// headers lets all subscriptions queue the same bytes.
 	headers *lru.Cache[common.Hash, []byte]
+	// changed is notified when the final or the sealed head changes.
+	changed broadcast.Signal
 
 	mutex           sync.Mutex
 	subscriberCount int
 	stop            context.CancelFunc
-	changed         chan struct{}
 }
 
 func newHeadFeed(backend chainview.Backend) *headFeed {
@@ -107,7 +109,6 @@ func (f *headFeed) addSubscriber() func() {
 	if f.subscriberCount++; f.subscriberCount == 1 {
 		var ctx context.Context
 		ctx, f.stop = context.WithCancel(context.Background())
-		f.changed = make(chan struct{})
 		go f.watchSeals(ctx)
 	}
 	return func() {
@@ -119,23 +120,13 @@ func (f *headFeed) addSubscriber() func() {
 	}
 }
 
-// getChangeSignal returns a channel that is closed when the final or the sealed head changes.
-func (f *headFeed) getChangeSignal() <-chan struct{} {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	return f.changed
-}
-
 func (f *headFeed) watchSeals(ctx context.Context) {
 	var final, sealed *chain.Entry
 	for {
 		view, viewChanged := f.backend.GetView()
 		if view.Final != final || view.Sealed() != sealed {
 			final, sealed = view.Final, view.Sealed()
-			f.mutex.Lock()
-			close(f.changed)
-			f.changed = make(chan struct{})
-			f.mutex.Unlock()
+			f.changed.Notify()
 		}
 		select {
 		case <-viewChanged:

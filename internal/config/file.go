@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/zamora-pay/zanzibar/internal/jsonrpc"
+	"github.com/zamora-pay/zanzibar/internal/lookupguard"
 	"github.com/zamora-pay/zanzibar/internal/readerapi"
 	"github.com/zamora-pay/zanzibar/internal/transport"
 	"github.com/zamora-pay/zanzibar/internal/wire"
@@ -12,8 +13,9 @@ import (
 // Defaults of the optional fields.
 const (
 	// DefaultAdminListen is a free port on loopback.
-	DefaultAdminListen    = "127.0.0.1:0"
-	DefaultRetentionBytes = 64 << 20
+	DefaultAdminListen       = "127.0.0.1:0"
+	DefaultRetentionBytes    = 64 << 20
+	DefaultPaymentCacheBytes = 128 << 20
 )
 
 // File is the TOML form of a node's configuration. Node describes the fields. Relative paths are
@@ -37,6 +39,9 @@ type File struct {
 	RetentionBlocks uint64 `toml:"retention_blocks,omitempty"`
 	RetentionBytes  uint64 `toml:"retention_bytes,omitempty"`
 	RecordByteLimit uint64 `toml:"record_byte_limit,omitempty"`
+
+	PaymentCacheBytes uint64 `toml:"payment_cache_bytes,omitempty"`
+	BlockCacheBytes   uint64 `toml:"block_cache_bytes,omitempty"`
 
 	PreferredCPUs []int `toml:"preferred_cpus,omitempty"`
 
@@ -94,6 +99,8 @@ func (f *File) validatePresence(role wire.Role) error {
 		{"retention_blocks", f.RetentionBlocks != 0, isProducer, optional},
 		{"retention_bytes", f.RetentionBytes != 0, isBroker, optional},
 		{"record_byte_limit", f.RecordByteLimit != 0, isBroker, optional},
+		{"payment_cache_bytes", f.PaymentCacheBytes != 0, isGateway, optional},
+		{"block_cache_bytes", f.BlockCacheBytes != 0, !isBroker, optional},
 		{"cluster_tls.ca_file", f.ClusterTLS.Authority != "", true, required},
 		{"cluster_tls.certificate_file", f.ClusterTLS.Certificate != "", true, required},
 		{"cluster_tls.key_file", f.ClusterTLS.Key != "", true, required},
@@ -144,6 +151,9 @@ func (f *File) validateAddresses(wire.Role) error {
 }
 
 func (f *File) validateLimits(wire.Role) error {
+	if f.PaymentCacheBytes != 0 && f.PaymentCacheBytes < lookupguard.MinBytes {
+		return fmt.Errorf("field payment_cache_bytes is %d, expected at least %d", f.PaymentCacheBytes, lookupguard.MinBytes)
+	}
 	if err := f.RPCLimits.Validate(); err != nil {
 		return fmt.Errorf("table rpc_limits: %w", err)
 	}

@@ -53,6 +53,10 @@ type Node struct {
 	RetentionBytes uint64
 	// RecordByteLimit is the largest entry that a broker stores. It is at least the genesis limit.
 	RecordByteLimit uint64
+	// PaymentCacheBytes bounds what a gateway remembers of the final payments that have left its window.
+	PaymentCacheBytes uint64
+	// BlockCacheBytes bounds the wallet API's cache of encoded blocks. It is 0 for the default of that API.
+	BlockCacheBytes uint64
 	// PreferredCPUs are the CPUs that the node keeps to while they suffice, or nil.
 	PreferredCPUs []int
 
@@ -121,9 +125,10 @@ func loadNode(file *File, id wire.NodeID) (*Node, error) {
 		ClusterListen: file.ClusterListen, RPCListen: file.RPCListen, MetricsListen: file.MetricsListen, AdminListen: file.AdminListen,
 		Producers: file.Producers, Brokers: file.Brokers, AllowedGateways: file.AllowedGateways, StatusEndpoints: file.StatusEndpoints,
 		PreferredCPUs: file.PreferredCPUs, RetentionBlocks: file.RetentionBlocks,
-		RetentionBytes:  cmp.Or(file.RetentionBytes, DefaultRetentionBytes),
-		RecordByteLimit: cmp.Or(file.RecordByteLimit, genesis.RecordByteLimit),
-		RPCLimits:       file.RPCLimits, ReaderLimits: file.ReaderLimits,
+		RetentionBytes:    cmp.Or(file.RetentionBytes, DefaultRetentionBytes),
+		RecordByteLimit:   cmp.Or(file.RecordByteLimit, genesis.RecordByteLimit),
+		PaymentCacheBytes: cmp.Or(file.PaymentCacheBytes, DefaultPaymentCacheBytes), BlockCacheBytes: file.BlockCacheBytes,
+		RPCLimits: file.RPCLimits, ReaderLimits: file.ReaderLimits,
 	}
 	if err := node.validateAgainstGenesis(); err != nil {
 		return nil, err

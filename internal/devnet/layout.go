@@ -82,6 +82,7 @@ func isDialedBy(target, dialer wire.NodeID) bool {
 func (l *layout) buildConfiguration(node wire.NodeID) *config.File {
 	file := l.topology.BuildConfiguration(node)
 	file.PreferredCPUs = assignCPUs(l.topology.ListNodes(), listCPUs())[node]
+	limitCaches(file, node.Role, len(l.topology.Gateways))
 	for role, endpoints := range map[wire.Role][]string{wire.RoleProducer: file.Producers, wire.RoleBroker: file.Brokers} {
 		for index := range endpoints {
 			if port, isProxied := l.proxyPorts[[2]wire.NodeID{node, {Role: role, Index: uint16(index)}}]; isProxied {

@@ -5,6 +5,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/zamora-pay/zanzibar/internal/config"
+	"github.com/zamora-pay/zanzibar/internal/lookupguard"
 	"github.com/zamora-pay/zanzibar/internal/wire"
 )
 
@@ -20,6 +22,10 @@ const (
 	producerCPUCount = 3
 	// clientCPUCount is the number of CPUs that must remain for the clients.
 	clientCPUCount = 2
+	// totalPaymentCacheBytes is shared by the gateways. With the defaults of a machine of its own, the caches of
+	// 12 gateways alone would grow to 3 GiB.
+	totalPaymentCacheBytes = 768 << 20
+	blockCacheBytes        = 16 << 20
 )
 
 // getThreadCount returns a node's share of the cores. A node that took itself for the machine's only
@@ -29,6 +35,16 @@ func getThreadCount(role wire.Role, gatewayCount int) int {
 	share := map[wire.Role]int{wire.RoleProducer: coreCount/4 + 2, wire.RoleBroker: 3, wire.RoleGateway: 3 * coreCount / (2 * gatewayCount)}[role]
 	// With one thread, an fsync would stop the network.
 	return max(2, min(share, coreCount))
+}
+
+// limitCaches gives a node's caches their share of the machine's memory.
+func limitCaches(file *config.File, role wire.Role, gatewayCount int) {
+	if role != wire.RoleBroker {
+		file.BlockCacheBytes = blockCacheBytes
+	}
+	if role == wire.RoleGateway {
+		file.PaymentCacheBytes = uint64(max(lookupguard.MinBytes, min(totalPaymentCacheBytes/gatewayCount, config.DefaultPaymentCacheBytes)))
+	}
 }
 
 // listCPUs returns the CPUs that this process may use, as many as its quota allows.

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/zamora-pay/zanzibar/internal/config"
 	"github.com/zamora-pay/zanzibar/internal/wire"
 )
 
@@ -32,4 +33,12 @@ func TestLogNodesNeverGetAHigherPriority(t *testing.T) {
 	}
 	require.GreaterOrEqual(t, getNicenessAfter(0), logNiceness)
 	require.Equal(t, 19, getNicenessAfter(19))
+}
+
+func TestGatewaysShareTheMemoryForCaches(t *testing.T) {
+	for gatewayCount, expectedMiB := range map[int]uint64{1: 128, DefaultGatewayCount: 64, 100: 32} {
+		var file config.File
+		limitCaches(&file, wire.RoleGateway, gatewayCount)
+		require.Equal(t, config.File{PaymentCacheBytes: expectedMiB << 20, BlockCacheBytes: blockCacheBytes}, file)
+	}
 }

@@ -12,10 +12,9 @@ import (
 )
 
 const (
-	// A full cache holds about 450,000 plain transfers in 90 MiB.
+	// A full segment takes 12 MiB.
 	segmentPaymentCount = 56_000
 	segmentRawBytes     = 7 << 20
-	maxSegmentCount     = 8
 	// maxCachedRawBytes keeps large memos from evicting everything else.
 	maxCachedRawBytes = 1 << 10
 )
@@ -45,11 +44,14 @@ type segment struct {
 // paymentCache holds the newest final payments. It evicts, and reuses, a whole segment at a time.
 type paymentCache struct {
 	// segments are in order of age.
-	segments []*segment
-	capacity int
+	segments        []*segment
+	capacity        int
+	maxSegmentCount int
 }
 
-func newPaymentCache() paymentCache { return paymentCache{capacity: segmentPaymentCount} }
+func newPaymentCache(maxSegmentCount int) paymentCache {
+	return paymentCache{capacity: segmentPaymentCount, maxSegmentCount: maxSegmentCount}
+}
 
 func getCacheKey(hash common.Hash) uint64 { return binary.LittleEndian.Uint64(hash[:]) }
 
@@ -61,7 +63,7 @@ func (c *paymentCache) getWritableSegment() *segment {
 		}
 	}
 	var next *segment
-	if len(c.segments) < maxSegmentCount {
+	if len(c.segments) < c.maxSegmentCount {
 		next = &segment{indexes: map[uint64]uint32{}, payments: make([]cachedPayment, 0, c.capacity), raw: make([]byte, 0, segmentRawBytes)}
 	} else {
 		next, c.segments = c.segments[0], c.segments[1:]

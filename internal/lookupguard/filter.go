@@ -8,28 +8,28 @@ import (
 )
 
 const (
-	// A generation has 16 bits per hash, which gives about 0.1% of false positives. All of them take 32 MiB.
+	// A generation has 16 bits per hash, which gives about 0.1% of false positives. It takes 4 MiB.
 	generationBucketCount = 1 << 16
 	generationHashCount   = 2 << 20
-	maxGenerationCount    = 8
 )
 
 // bucket is one cache line. A hash sets one bit in each word.
 type bucket [8]uint64
 
-// hashFilter is a blocked Bloom filter of the newest 14 to 16 million hashes.
+// hashFilter is a blocked Bloom filter of the newest hashes.
 type hashFilter struct {
 	// seed keeps a sender from choosing hashes that share a bucket.
 	seed maphash.Seed
 	// generations are in order of age. The last one holds newestCount hashes.
-	generations [][]bucket
-	newestCount int
-	capacity    int
-	hasEvicted  bool
+	generations        [][]bucket
+	newestCount        int
+	capacity           int
+	maxGenerationCount int
+	hasEvicted         bool
 }
 
-func newHashFilter() hashFilter {
-	return hashFilter{seed: maphash.MakeSeed(), capacity: generationHashCount}
+func newHashFilter(maxGenerationCount int) hashFilter {
+	return hashFilter{seed: maphash.MakeSeed(), capacity: generationHashCount, maxGenerationCount: maxGenerationCount}
 }
 
 func (f *hashFilter) locateBits(hash *common.Hash) (bucketIndex uint64, bits bucket) {
@@ -43,7 +43,7 @@ func (f *hashFilter) locateBits(hash *common.Hash) (bucketIndex uint64, bits buc
 
 func (f *hashFilter) add(hash *common.Hash) {
 	if len(f.generations) == 0 || f.newestCount == f.capacity {
-		if len(f.generations) == maxGenerationCount {
+		if len(f.generations) == f.maxGenerationCount {
 			f.generations, f.hasEvicted = slices.Delete(f.generations, 0, 1), true
 		}
 		f.generations, f.newestCount = append(f.generations, make([]bucket, generationBucketCount)), 0

@@ -45,10 +45,16 @@ type Guard struct {
 	}
 }
 
-// New returns an empty guard, which allocates its memory as payments arrive.
-func New() *Guard {
+// UnitBytes is the memory of one segment of the cache and one generation of the filter.
+const UnitBytes = 16 << 20
+
+// MinBytes is the least size of a guard, because it evicts a whole unit at a time.
+const MinBytes = 2 * UnitBytes
+
+// New returns an empty guard, which allocates up to about maxBytes as payments arrive. maxBytes is at least MinBytes.
+func New(maxBytes int) *Guard {
 	guard := &Guard{queue: newFairQueue()}
-	guard.mu.cache, guard.mu.filter = newPaymentCache(), newHashFilter()
+	guard.mu.cache, guard.mu.filter = newPaymentCache(maxBytes/UnitBytes), newHashFilter(maxBytes/UnitBytes)
 	return guard
 }
 

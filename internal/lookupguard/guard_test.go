@@ -53,11 +53,11 @@ func buildHash(number int) (hash common.Hash) {
 }
 
 func TestCacheReturnsTheNewestPaymentsUnchanged(t *testing.T) {
-	source, guard := newSource(10), New()
+	source, guard := newSource(10), New(4*UnitBytes)
 	guard.mu.cache.capacity = 3
 	guard.addNewBlocks(t.Context(), source)
-	// 40 payments fill 13 segments and start another, of which 8 remain.
-	const evictedCount = 6 * 3
+	// 40 payments fill 13 segments and start another, of which 4 remain.
+	const evictedCount = 10 * 3
 	number := 0
 	for _, block := range source.branch.Blocks[1:] {
 		for index, payment := range block.Payments() {
@@ -79,17 +79,17 @@ func TestCacheReturnsTheNewestPaymentsUnchanged(t *testing.T) {
 }
 
 func TestAbsenceNeedsEveryBlock(t *testing.T) {
-	source, guard := newSource(5), New()
+	source, guard := newSource(5), New(8*UnitBytes)
 	require.Equal(t, Unlikely, guard.GetPresence(buildHash(1), 1), "nothing was added")
 	guard.addNewBlocks(t.Context(), source)
 	require.Equal(t, Absent, guard.GetPresence(buildHash(1), 5))
 	require.Equal(t, Unlikely, guard.GetPresence(buildHash(1), 6), "block 6 was not added")
 
-	source.isPruned, guard = true, New()
+	source.isPruned, guard = true, New(8*UnitBytes)
 	guard.addNewBlocks(t.Context(), source)
 	require.Equal(t, Unlikely, guard.GetPresence(buildHash(1), 5), "blocks 1 to 3 are missing")
 
-	source.isPruned, guard = false, New()
+	source.isPruned, guard = false, New(8*UnitBytes)
 	guard.mu.filter.capacity = 2
 	guard.addNewBlocks(t.Context(), source)
 	evicted := chain.FindPayment(source.branch.Blocks[1].Entries, chain.Slot{Block: 1})
@@ -97,7 +97,7 @@ func TestAbsenceNeedsEveryBlock(t *testing.T) {
 }
 
 func TestFullGenerationHasNoFalseNegativeAndFewFalsePositives(t *testing.T) {
-	filter := newHashFilter()
+	filter := newHashFilter(1)
 	for number := range generationHashCount {
 		filter.add(new(buildHash(number)))
 	}
@@ -114,7 +114,7 @@ func TestFullGenerationHasNoFalseNegativeAndFewFalsePositives(t *testing.T) {
 
 func TestFloodWaitsBehindItself(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		guard, releases := New(), make(chan func(), 2*maxLaneLength)
+		guard, releases := New(8*UnitBytes), make(chan func(), 2*maxLaneLength)
 		errs := make(chan error, 2*maxLaneLength)
 		startLookups := func(count int, connectionID uint64, presence Presence) {
 			for range count {

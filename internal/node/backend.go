@@ -42,7 +42,7 @@ type backend struct {
 }
 
 func newBackend(f *follower) *backend {
-	b := &backend{follower: f, barriers: newBarrierPacer(f), lookups: lookupguard.New()}
+	b := &backend{follower: f, barriers: newBarrierPacer(f), lookups: lookupguard.New(int(f.PaymentCacheBytes))}
 	if f.ID.Role == wire.RoleGateway {
 		f.runTask(func() { b.lookups.Follow(f.ctx, b) })
 	}

@@ -16,7 +16,7 @@ const (
 	// maxHeadroomPerScannedByte keeps a heap of large buffers, which is cheap to collect, from growing.
 	maxHeadroomPerScannedByte = 2
 	headroomPeriod            = 500 * time.Millisecond
-	minHeadroomPercent        = 50
+	minHeadroomPercent        = 10
 )
 
 // paceCollector sizes the heap's headroom by the allocation rate until ctx ends, unless GOGC is set.
@@ -42,14 +42,20 @@ func paceCollector(ctx context.Context) {
 		latest := (samples[0].Value.Uint64() - allocated) * uint64(collectionPeriod/headroomPeriod)
 		// Averaging keeps one burst, such as a snapshot, from growing the heap.
 		headroom = (7*headroom + latest) / 8
-		// The runtime's least heap goal is 4 MiB times the percentage, which a smaller live heap must not inflate.
-		live := max(samples[1].Value.Uint64(), 4<<20)
-		limit := min(maxHeadroomPerScannedByte*samples[2].Value.Uint64(), maxHeadroomBytes)
-		expected := max(100*max(min(headroom, limit), minHeadroomBytes)/live, minHeadroomPercent)
+		expected := computeHeadroomPercent(headroom, samples[1].Value.Uint64(), samples[2].Value.Uint64())
 		// Setting the percentage stops the world, so small changes are skipped.
 		if 3*expected > 4*percent || 4*expected < 3*percent {
 			percent = expected
 			debug.SetGCPercent(int(percent))
 		}
 	}
+}
+
+// computeHeadroomPercent returns the collector's percentage for a process that allocates periodBytes per collectionPeriod.
+// Caches without pointers add no headroom unless the allocation rate needs it.
+func computeHeadroomPercent(periodBytes, liveBytes, scannedBytes uint64) uint64 {
+	// The runtime's least heap goal is 4 MiB times the percentage, which a smaller live heap must not inflate.
+	liveBytes = max(liveBytes, 4<<20)
+	limit := max(min(maxHeadroomPerScannedByte*scannedBytes, maxHeadroomBytes), liveBytes/2)
+	return max(100*max(min(periodBytes, limit), scannedBytes/2, minHeadroomBytes)/liveBytes, minHeadroomPercent)
 }

@@ -203,7 +203,7 @@ func (p *process) serveAPI(backend *backend) error {
 		return err
 	}
 	server := jsonrpc.NewServer(jsonrpc.Options{Limits: p.RPCLimits, Logger: p.logger, Registerer: p.registry, TLS: p.RPCTLS})
-	walletapi.Register(server, backend, walletapi.Options{Version: GetVersion()})
+	walletapi.Register(server, backend, walletapi.Options{Version: GetVersion(), BlockCacheBytes: p.BlockCacheBytes})
 	if p.ID.Role == wire.RoleGateway {
 		readers := readerapi.Register(server, backend, readerapi.Options{Limits: p.ReaderLimits})
 		p.runTask(func() { readers.Run(p.ctx) })

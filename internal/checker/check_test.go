@@ -152,7 +152,8 @@ var doctoredHistories = []struct {
 	{"voided late", order, func(h *History) { movePayment(h, 7); addVoid(h, chain.Slot{Block: 5}, 10*second, true) }},
 	{"mark after the position", order, func(h *History) { movePayment(h, 7); addVoid(h, chain.Slot{Block: 5, Index: 1}, 6*second, true) }},
 	{"mark withdrawn", order, func(h *History) { movePayment(h, 7); addVoid(h, chain.Slot{Block: 5}, 6*second, false) }},
-	{"mark older than the payment", order, func(h *History) { movePayment(h, 7); addVoid(h, chain.Slot{Block: 2}, 2*second, true) }},
+	{"mark older than the payment", order, func(h *History) { movePayment(h, 7); addVoid(h, chain.Slot{Block: 5}, 2*second, true) }},
+	{"mark of an earlier block", order, func(h *History) { movePayment(h, 7); addVoid(h, chain.Slot{Block: 4}, 6*second, true) }},
 
 	{"sealed twice", sealing, func(h *History) { h.Blocks[9].Payments = append(h.Blocks[9].Payments, h.Payments[4].Hash) }},
 	{"accepted and lost", sealing, func(h *History) { movePayment(h, 0).Outcome = OutcomeAccepted }},

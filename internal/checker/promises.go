@@ -125,10 +125,10 @@ func (e *evidence) countPreconfirmed() int {
 }
 
 // findVoidMark returns the first sighting of a final mark that can cancel slot for a payment sent
-// at sentAt: a mark at or before slot that did not exist when the payment was sent.
+// at sentAt: a mark of its block, at or before slot, that did not exist when the payment was sent.
 func (e *evidence) findVoidMark(slot chain.Slot, sentAt time.Duration) (found Void, exists bool) {
 	for _, void := range e.Voids {
-		isCovering := void.Mark.Block < slot.Block || void.Mark.Block == slot.Block && void.Mark.Index <= slot.Index
+		isCovering := void.Mark.Block == slot.Block && void.Mark.Index <= slot.Index
 		if isCovering && void.IsFinal && void.SeenAt >= sentAt && (!exists || void.SeenAt < found.SeenAt) {
 			found, exists = void, true
 		}

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -22,6 +23,8 @@ const (
 	trackedExtraBytes = 1024
 	// maxWaiterCount bounds the calls that wait for one payment.
 	maxWaiterCount = 1024
+	// maxSettledPerStep bounds the work of a step in which a long provisional chain becomes final.
+	maxSettledPerStep = 32768
 )
 
 // stage is where a tracked payment is on its way to an outcome.
@@ -38,6 +41,8 @@ const (
 	stageLookup
 	// stageRetry is an accepted payment that was refused, and waits to be sent again or rejected.
 	stageRetry
+	// stageDisplaced is an accepted payment that the view has lost, and waits for its turn to be sent again.
+	stageDisplaced
 	// stageInChain waits for finality.
 	stageInChain
 	stageDone
@@ -73,8 +78,7 @@ type payment struct {
 	refusal         *wire.Refusal
 	firstRefusedAt  monotime.Time
 	rejectIf        wire.RefusalCode
-	// batchNumber is the number of batches that Resubmit got before that of an abandoned payment.
-	// firstBlock is described at abandonedBatch.
+	// batchNumber and firstBlock are those of the abandonedBatch of an abandoned payment.
 	batchNumber, firstBlock uint64
 }
 
@@ -95,20 +99,21 @@ type Counters struct {
 // tracker holds the payments in flight. A list may hold payments that have left its stage.
 type tracker struct {
 	byHash map[common.Hash]*payment
-	// active holds the payments that have a timer running.
+	// active holds the payments that have a timer running. A scan that spans steps leaves nil elements in it.
 	active []*payment
-	// queued, refused and lookups hold the payments of those stages.
-	queued, refused, lookups []*payment
+	// queued, refused, lookups and displaced hold the payments of those stages.
+	queued, refused, lookups, displaced []*payment
 	// settling holds the payments of stageInChain, and confirming those that have waiters.
 	settling, confirming []*payment
 	// outsideCount is the number of payments before stageInChain, and outsideBytes the memory of the clients' among them.
 	outsideCount, outsideBytes int
 
-	scannedAt monotime.Time
-	// isConfirmDue is set when a waiter's goal may have been reached.
-	isConfirmDue     bool
-	wasPreconfirming bool
-	lookupCount      int
+	scan       timerScan
+	requeuedAt monotime.Time
+	// isConfirmDue is set when a waiter's goal may have been reached, and isSettleDue when a payment may be final.
+	isConfirmDue, isSettleDue bool
+	wasPreconfirming          bool
+	lookupCount               int
 	// sentCounts holds the number of payments of stageSent for each next hop.
 	sentCounts  [chain.ProducerCount]int
 	abandoned   abandonedQueue
@@ -172,25 +177,29 @@ func (t *tracker) awaitConfirmation(p *payment) {
 	}
 }
 
+// countOutside adds p to the totals of the payments before stageInChain if it is one, or removes it if sign is -1.
+func (t *tracker) countOutside(p *payment, sign int) {
+	if p.stage >= stageInChain {
+		return
+	}
+	if t.outsideCount += sign; p.isAbandoned {
+		t.abandoned.outsideCount += sign
+	} else {
+		t.outsideBytes += sign * (len(p.Raw) + trackedExtraBytes)
+	}
+}
+
 func (m *Machine) setStage(now monotime.Time, p *payment, next stage) {
 	t := &m.tracker
-	if wasOutside, isOutside := p.stage < stageInChain, next < stageInChain; wasOutside != isOutside {
-		sign := 1
-		if wasOutside {
-			sign = -1
-		}
-		t.outsideCount += sign
-		if !p.isAbandoned {
-			t.outsideBytes += sign * (len(p.Raw) + trackedExtraBytes)
-		}
-	}
 	if p.stage == next {
 		return
 	}
+	t.countOutside(p, -1)
 	if p.stage == stageSent {
 		t.sentCounts[p.nextHop]--
 	}
 	p.stage, p.changedAt = next, now
+	t.countOutside(p, 1)
 	switch next {
 	case stageQueued:
 		t.queued = append(t.queued, p)
@@ -210,12 +219,13 @@ func (m *Machine) setStage(now monotime.Time, p *payment, next stage) {
 	case stageDone:
 		delete(t.byHash, p.Hash)
 		if p.isAbandoned {
-			t.abandoned.remove(p)
+			t.abandoned.resolve(p.batchNumber)
 		}
 	case stageSent:
 		t.sentCounts[p.nextHop]++
 	case stageRetry:
 		t.activate(p)
+	case stageDisplaced:
 	}
 }
 
@@ -234,7 +244,11 @@ func (m *Machine) enterChain(now monotime.Time, p *payment, slot chain.Slot) {
 func (m *Machine) trackUpdate(now monotime.Time, update *replica.Update) {
 	t := &m.tracker
 	if len(update.Reverted) > 0 {
-		m.requeueDisplaced(now)
+		// The update may hold several reverts. Each removes a suffix of the chain.
+		first := slices.MinFunc(update.Reverted, func(left, right *chain.Entry) int {
+			return cmp.Or(cmp.Compare(left.Block, right.Block), cmp.Compare(left.FirstIndex, right.FirstIndex))
+		})
+		m.displaceFrom(now, chain.Slot{Block: first.Block, Index: first.FirstIndex})
 	}
 	for _, applied := range chain.IteratePayments(update.Applied) {
 		if t.outsideCount == 0 {
@@ -251,36 +265,28 @@ func (m *Machine) trackUpdate(now monotime.Time, update *replica.Update) {
 	t.isConfirmDue = t.isConfirmDue || t.wasPreconfirming || hasNewSeal
 	if len(update.Finalized) > 0 {
 		m.confirm(now)
-		m.settle(now)
-	}
-}
-
-// requeueDisplaced sends again every payment that the view no longer holds at its slot.
-func (m *Machine) requeueDisplaced(now monotime.Time) {
-	for _, p := range m.tracker.settling {
-		if p.stage != stageInChain {
-			continue
-		}
-		if slot, isFound := m.replica.FindSlot(p.Hash); isFound {
-			p.slot = slot
-		} else {
-			p.unansweredCount, p.firstRefusedAt, p.rejectIf, p.parkUntil = 0, 0, 0, now+sequencer.MaxWait
-			m.tracker.counters.ResubmittedCount++
-			m.setStage(now, p, stageQueued)
-		}
+		t.isSettleDue = true
 	}
 }
 
 // settle forgets the payments that are final.
 func (m *Machine) settle(now monotime.Time) {
-	finalHeight := m.replica.View().Final.Block
-	m.tracker.settling = slices.DeleteFunc(m.tracker.settling, func(p *payment) bool {
+	t, finalHeight, settledCount := &m.tracker, m.replica.View().Final.Block, 0
+	if !t.isSettleDue {
+		return
+	}
+	t.settling = slices.DeleteFunc(t.settling, func(p *payment) bool {
+		if settledCount == maxSettledPerStep {
+			return false
+		}
 		if p.stage == stageInChain && p.slot.Block <= finalHeight && len(p.waiters) == 0 {
 			m.setStage(now, p, stageDone)
+			settledCount++
 		}
 		p.isSettling = p.stage == stageInChain
 		return !p.isSettling
 	})
+	t.isSettleDue = settledCount == maxSettledPerStep
 }
 
 // confirm completes the calls whose payment is in the chain and has reached their goal.
@@ -357,22 +363,44 @@ func (m *Machine) expireWaiters(now monotime.Time, p *payment) {
 const (
 	scanPeriod         = 10 * time.Millisecond
 	scanCostPerPayment = 2 * time.Microsecond
+	maxScannedPerStep  = 16384
 )
 
-func (m *Machine) stepPayments(now monotime.Time) {
-	t := &m.tracker
-	m.confirm(now)
-	m.judgeRefused(now)
-	if now-t.scannedAt >= scanPeriod+time.Duration(len(t.active))*scanCostPerPayment {
-		t.scannedAt = now
-		// runTimers does not add to t.active, as the payment that it handles is still marked as a member.
-		t.active = slices.DeleteFunc(t.active, func(p *payment) bool {
-			m.runTimers(now, p)
-			p.isActive = p.stage < stageInChain || len(p.waiters) > 0
-			return !p.isActive
-		})
+// timerScan is a pass over tracker.active[:endIndex]. It has moved the payments before nextIndex that stay active to the first keptCount elements.
+type timerScan struct {
+	startedAt                      monotime.Time
+	keptCount, nextIndex, endIndex int
+}
+
+func (m *Machine) scanTimers(now monotime.Time) {
+	t, scan := &m.tracker, &m.tracker.scan
+	if scan.nextIndex == scan.endIndex {
+		if now-scan.startedAt < scanPeriod+time.Duration(len(t.active))*scanCostPerPayment {
+			return
+		}
+		*scan = timerScan{startedAt: now, endIndex: len(t.active)}
 	}
-	m.admitAbandoned(now)
+	for limit := min(scan.endIndex, scan.nextIndex+maxScannedPerStep); scan.nextIndex < limit; scan.nextIndex++ {
+		p := t.active[scan.nextIndex]
+		t.active[scan.nextIndex] = nil
+		m.runTimers(now, p)
+		if p.isActive = p.stage < stageInChain || len(p.waiters) > 0; p.isActive {
+			t.active[scan.keptCount] = p
+			scan.keptCount++
+		}
+	}
+	if scan.nextIndex == scan.endIndex {
+		t.active = slices.Delete(t.active, scan.keptCount, scan.endIndex)
+	}
+}
+
+func (m *Machine) stepPayments(now monotime.Time) {
+	m.confirm(now)
+	m.settle(now)
+	m.judgeRefused(now)
+	m.scanTimers(now)
+	m.stepAbandoned(now)
+	m.stepDisplaced(now)
 	m.startLookups()
 	m.sendQueued(now)
 }

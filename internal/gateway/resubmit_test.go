@@ -1,7 +1,9 @@
 package gateway
 
 import (
+	"bytes"
 	"log/slog"
+	"math/big"
 	"slices"
 	"testing"
 	"time"
@@ -14,6 +16,7 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/chainview"
 	"github.com/zamora-pay/zanzibar/internal/ledger"
 	"github.com/zamora-pay/zanzibar/internal/monotime"
+	"github.com/zamora-pay/zanzibar/internal/replica"
 	"github.com/zamora-pay/zanzibar/internal/wire"
 )
 
@@ -51,7 +54,7 @@ func measureRejectDelay(t *testing.T, id wire.NodeID, predecessorCode wire.Refus
 		Genesis: genesis, ID: id, Environment: inbox, Logger: slog.New(slog.DiscardHandler), Ledger: ledger.New(genesis), Final: final,
 	})
 	payments := []*chain.Payment{{Raw: []byte{0}, Hash: common.Hash{1}}, {Raw: []byte{1}, Hash: common.Hash{2}, Nonce: 1}}
-	machine.Resubmit([]*chain.Entry{chain.NewBatch(chain.NewChildHeader(final, chain.KindBatch), payments, new(chain.Accumulator), chain.NullSigner{})})
+	machine.Resubmit([]*chain.Entry{chain.NewBatch(chain.NewChildHeader(final, chain.KindBatch), payments, new(chain.Accumulator), chain.NullSigner{})}, 1)
 
 	for elapsed := time.Duration(0); elapsed < 30*time.Second; elapsed += 10 * time.Millisecond {
 		now := monotime.Origin + elapsed
@@ -101,13 +104,16 @@ type resubmission struct {
 	block   *chain.Block
 	batches []*chain.Entry
 	now     monotime.Time
+	// refusalCode is the leader's answer to a used nonce.
+	refusalCode       wire.RefusalCode
+	isBlockUnreadable bool
 
-	lookupCount int
-	submits     []*wire.Submit
+	lookupCount, blockReadCount int
+	submits                     []*wire.Submit
 }
 
 func newResubmission(t *testing.T, batchCount, paymentsPerBatch int) *resubmission {
-	r := &resubmission{network: chainfixture.NewNetwork(1), now: monotime.Origin}
+	r := &resubmission{network: chainfixture.NewNetwork(1), now: monotime.Origin, refusalCode: wire.RefusalNonceTooLow}
 	branch, state := r.network.NewBranch(), r.network.CloneAccounts()
 	for range batchCount {
 		r.batches = append(r.batches, branch.AddTransfers(slices.Repeat([]chainfixture.Transfer{{Receiver: 1, Value: 1}}, paymentsPerBatch)...))
@@ -158,7 +164,12 @@ func (r *resubmission) advance(duration time.Duration) {
 			r.HandleLookup(r.now, hash, record, nil)
 		}
 		for range requests.blockReads {
-			r.HandleFinalBlock(r.now, r.block)
+			r.blockReadCount++
+			if r.isBlockUnreadable {
+				r.HandleFinalBlock(r.now, nil)
+			} else {
+				r.HandleFinalBlock(r.now, r.block)
+			}
 		}
 	}
 }
@@ -166,30 +177,31 @@ func (r *resubmission) advance(duration time.Duration) {
 // refuseUsedNonces refuses the payments of the sender of the final block.
 func (r *resubmission) refuseUsedNonces(submit *wire.Submit) {
 	for _, submission := range submit.Payments {
-		if submission.Sender == r.batches[0].Payments()[0].Sender {
-			refusal := wire.Refusal{Hash: chain.ComputeKeccak(submission.Raw), Code: wire.RefusalNonceTooLow, At: r.block.SealEntry().Position()}
+		if submission.Sender == r.batches[0].Payments()[0].Sender && submission.RejectIf != r.refusalCode {
+			refusal := wire.Refusal{Hash: chain.ComputeKeccak(submission.Raw), Code: r.refusalCode, At: r.block.SealEntry().Position()}
 			r.HandleMessage(r.now, getClientAddress(wire.Producer(0)), &wire.Refusals{Refusals: []wire.Refusal{refusal}})
 		}
 	}
 }
 
-func TestAbandonedPaymentsThatAreFinalNeedNoLeaderAndFewLookups(t *testing.T) {
+func TestAbandonedPaymentsThatAreFinalNeedNoLeaderAndNoLookup(t *testing.T) {
 	const batchCount, paymentsPerBatch = 4, 500
 	r := newResubmission(t, batchCount, paymentsPerBatch)
 	missing, payment := r.newBatch(2, 0)
-	r.Resubmit(append(slices.Clone(r.batches), missing))
+	r.Resubmit(append(slices.Clone(r.batches), missing), 1)
 	r.advance(200 * time.Millisecond)
 	require.Len(t, r.submits, 1)
 	require.Len(t, r.submits[0].Payments, 1)
 	require.Equal(t, payment.Raw, r.submits[0].Payments[0].Raw)
-	require.Less(t, r.lookupCount, paymentsPerBatch/10)
+	require.Zero(t, r.lookupCount)
+	require.Equal(t, 1, r.blockReadCount)
 	require.EqualValues(t, batchCount, r.GetResubmittedCount(), "the batches before the unresolved one")
 }
 
 func TestResolvedBatchDoesNotCountBeforeAnUnresolvedOne(t *testing.T) {
 	r := newResubmission(t, 1, 1)
 	missing, _ := r.newBatch(2, 0)
-	r.Resubmit([]*chain.Entry{missing, r.batches[0]})
+	r.Resubmit([]*chain.Entry{missing, r.batches[0]}, 1)
 	r.advance(200 * time.Millisecond)
 	require.Equal(t, 1, r.lookupCount)
 	require.Zero(t, r.GetResubmittedCount())
@@ -198,16 +210,103 @@ func TestResolvedBatchDoesNotCountBeforeAnUnresolvedOne(t *testing.T) {
 func TestAbandonedPaymentWhoseNonceAnotherTookIsRejected(t *testing.T) {
 	r := newResubmission(t, 1, 1)
 	conflicting, _ := r.newBatch(0, 0)
-	r.Resubmit([]*chain.Entry{conflicting})
+	r.Resubmit([]*chain.Entry{conflicting}, 1)
 	r.advance(time.Second)
 	require.Equal(t, wire.RefusalNonceTooLow, r.submits[len(r.submits)-1].Payments[0].RejectIf)
+}
+
+// newTwins returns an abandoned batch with another payment for each of the first count nonces of the final block's sender.
+func (r *resubmission) newTwins(count int) *chain.Entry {
+	twins := make([]*chain.Payment, count)
+	for nonce := range twins {
+		_, twins[nonce] = r.newBatch(0, uint64(nonce))
+	}
+	return chain.NewBatch(chain.NewChildHeader(r.block.Entries[0], chain.KindBatch), twins, new(chain.Accumulator), chain.NullSigner{})
+}
+
+func (r *resubmission) listSubmissions() (submissions []wire.Submission) {
+	for _, submit := range r.submits {
+		submissions = append(submissions, submit.Payments...)
+	}
+	return submissions
+}
+
+func TestConflictingTwinsAreRejectedWithOneSubmissionAndNoLookup(t *testing.T) {
+	const twinCount = 300
+	r := newResubmission(t, 1, twinCount)
+	r.Resubmit([]*chain.Entry{r.newTwins(twinCount)}, 1)
+	r.advance(100 * time.Millisecond)
+	require.Zero(t, r.lookupCount)
+	require.Len(t, r.listSubmissions(), twinCount)
+	for _, submission := range r.listSubmissions() {
+		require.Equal(t, wire.RefusalNonceTooLow, submission.RejectIf)
+	}
+}
+
+func TestOverloadedLeaderDoesNotRestartARejection(t *testing.T) {
+	r := newResubmission(t, 1, 1)
+	r.refusalCode = wire.RefusalUnavailable
+	r.Resubmit([]*chain.Entry{r.newTwins(1)}, 1)
+	r.advance(time.Second)
+	require.Greater(t, len(r.listSubmissions()), 1)
+	for _, submission := range r.listSubmissions() {
+		require.Equal(t, wire.RefusalNonceTooLow, submission.RejectIf)
+	}
+}
+
+func TestSearchThatMissesABlockFallsBackToLookups(t *testing.T) {
+	const paymentCount = 100
+	r := newResubmission(t, 1, paymentCount)
+	r.isBlockUnreadable = true
+	r.Resubmit(r.batches, 1)
+	r.advance(time.Second)
+	require.Equal(t, 1, r.blockReadCount)
+	require.Equal(t, paymentCount, r.lookupCount)
+	require.Empty(t, r.submits)
+	require.EqualValues(t, 1, r.GetResubmittedCount())
+}
+
+func TestAbandonedPaymentMayWaitForItsPredecessor(t *testing.T) {
+	r := newResubmission(t, 1, 1)
+	missing, _ := r.newBatch(2, 1)
+	r.Resubmit([]*chain.Entry{missing}, 1)
+	r.advance(100 * time.Millisecond)
+	require.Equal(t, reorderWait, monotime.FromMicroseconds(r.listSubmissions()[0].MaxWait))
+}
+
+// A step's work is bounded by the number of payments that it sends and settles.
+func TestLargeRevertIsSpreadOverSteps(t *testing.T) {
+	const paymentCount = 2 * maxSettledPerStep
+	r := newResubmission(t, 1, 1)
+	r.advance(100 * time.Millisecond)
+	trackInChain := func(block uint64) {
+		for index := range uint32(paymentCount) {
+			hash := common.BigToHash(big.NewInt(int64(block)<<32 | int64(index)))
+			p := &payment{Payment: &chain.Payment{Raw: hash[:], Hash: hash}, stage: stageDone}
+			r.tracker.byHash[hash] = p
+			r.enterChain(r.now, p, chain.Slot{Block: block, Index: index})
+		}
+	}
+	trackInChain(1)
+	trackInChain(2)
+	reverted := chain.NewOpen(chain.NewChildHeader(r.block.SealEntry(), chain.KindOpen), chain.NullSigner{})
+	r.trackUpdate(r.now, &replica.Update{Reverted: []*chain.Entry{reverted}, Finalized: []*chain.Block{r.block}})
+	r.advance(10 * time.Millisecond)
+	require.Len(t, r.listSubmissions(), maxRequeuedPerPeriod)
+	require.Equal(t, 2*paymentCount-maxSettledPerStep, r.GetStatus(r.now).TrackedCount)
+
+	r.advance((paymentCount/maxRequeuedPerPeriod - 1) * admissionPeriod)
+	require.Equal(t, paymentCount, r.GetStatus(r.now).TrackedCount)
+	submissions := r.listSubmissions()
+	require.Len(t, submissions, paymentCount)
+	require.True(t, slices.IsSortedFunc(submissions, func(left, right wire.Submission) int { return bytes.Compare(left.Raw, right.Raw) }))
 }
 
 func TestAbandonedPaymentThatMayBeInAPrunedBlockIsNotRejected(t *testing.T) {
 	r := newResubmission(t, 1, 1)
 	pruned, _ := r.newBatch(0, 0)
 	r.oldestHeight = pruned.Block + 1
-	r.Resubmit([]*chain.Entry{pruned})
+	r.Resubmit([]*chain.Entry{pruned}, 1)
 	r.advance(time.Second)
 	for _, submit := range r.submits {
 		require.Zero(t, submit.Payments[0].RejectIf)
@@ -220,7 +319,7 @@ func TestAbandonedPaymentsShareNoSubmitWithUncheckedOnes(t *testing.T) {
 	r.advance(100 * time.Millisecond)
 	missing, _ := r.newBatch(2, 0)
 	_, taken := r.newBatch(3, 0)
-	r.Resubmit([]*chain.Entry{missing})
+	r.Resubmit([]*chain.Entry{missing}, 1)
 	r.Submit(r.now, &chainview.Submission{Payment: taken, Timeout: time.Second})
 	r.advance(10 * time.Millisecond)
 	require.Len(t, r.submits, 2)

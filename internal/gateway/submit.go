@@ -75,7 +75,7 @@ func (m *Machine) sendQueued(now monotime.Time) {
 func (m *Machine) selectVerifier(now monotime.Time, leader, nextHop uint8) uint8 {
 	view := m.replica.View()
 	rate := time.Duration(max(view.Final.Count, view.Head().Count)) * time.Second / m.genesis.Interval()
-	if rate < spreadPaymentsPerSecond || m.tracker.abandoned.openCount > 0 {
+	if rate < spreadPaymentsPerSecond || m.tracker.abandoned.outsideCount > 0 {
 		return nextHop
 	}
 	verifier, leastCount := nextHop, 2*m.tracker.sentCounts[nextHop]
@@ -91,7 +91,7 @@ func (m *Machine) selectVerifier(now monotime.Time, leader, nextHop uint8) uint8
 // resendSubmitted queues again the unanswered payments that match. A duplicate is harmless: its nonce is used.
 func (m *Machine) resendSubmitted(matches func(*payment) bool) {
 	for _, p := range m.tracker.active {
-		if (p.stage == stageSent || p.stage == stageRefused) && matches(p) {
+		if p != nil && (p.stage == stageSent || p.stage == stageRefused) && matches(p) {
 			m.setStage(p.changedAt, p, stageQueued)
 		}
 	}
@@ -110,7 +110,7 @@ func (m *Machine) runTimers(now monotime.Time, p *payment) {
 		return
 	}
 	if p.isAccepted {
-		if p.refusal == nil || p.refusal.Code == wire.RefusalUnavailable {
+		if p.rejectIf != wire.RefusalNonceTooLow && (p.refusal == nil || p.refusal.Code == wire.RefusalUnavailable) {
 			m.tracker.abandoned.undecidedAt = now
 		}
 	} else if len(p.waiters) == 0 {
@@ -130,16 +130,14 @@ func (m *Machine) runTimers(now monotime.Time, p *payment) {
 		}
 	case stageRetry:
 		m.retryIfDue(now, p)
-	case stageLookup, stageInChain, stageDone:
+	case stageLookup, stageDisplaced, stageInChain, stageDone:
 	}
 }
 
 func (m *Machine) startLookups() {
 	t := &m.tracker
 	t.lookups = m.startLookupsOf(t.lookups, maxLookupCount)
-	if !t.abandoned.isReadingBlock {
-		t.abandoned.lookups = m.startLookupsOf(t.abandoned.lookups, maxBackgroundLookupCount)
-	}
+	t.abandoned.lookups = m.startLookupsOf(t.abandoned.lookups, maxBackgroundLookupCount)
 }
 
 // startLookupsOf starts lookups until lookupLimit are in progress, and returns the rest of waiting.
@@ -165,13 +163,10 @@ func (m *Machine) HandleLookup(now monotime.Time, hash common.Hash, record *chai
 	case err != nil:
 		m.finish(now, p, chainview.PaymentRecord{}, chainview.ErrOutcomeUnknown)
 	case record != nil:
-		if p.isAbandoned {
-			m.readBlockOfLookup(record.Slot.Block)
-		}
 		m.finish(now, p, *record, nil)
 	case p.refusal == nil:
-		// No leader has seen this abandoned payment yet. Its refusal starts the rejection.
-		m.setStage(now, p, stageQueued)
+		// The nonce of this abandoned payment was used in the final state when the window lacked it.
+		m.handleUsedNonce(now, p)
 	default:
 		m.applyRefusal(now, p)
 	}

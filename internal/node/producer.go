@@ -242,8 +242,8 @@ func (s *sealer) RequestBlock(number uint64) {
 }
 
 // Resubmit implements producer.Environment.
-func (s *sealer) Resubmit(batches []*chain.Entry) {
-	s.follower.loop.schedule(func(monotime.Time) { s.follower.machine.Resubmit(batches) })
+func (s *sealer) Resubmit(batches []*chain.Entry, firstBlock uint64) {
+	s.follower.loop.schedule(func(monotime.Time) { s.follower.machine.Resubmit(batches, firstBlock) })
 }
 
 // GetResubmittedCount implements producer.Environment.

@@ -36,7 +36,8 @@ type Environment interface {
 	groupcommit.Disk
 	entrytree.BlockSource
 	// Resubmit hands abandoned batches to the embedded gateway, which submits their payments again.
-	Resubmit(batches []*chain.Entry)
+	// Their chains hold every final block below firstBlock.
+	Resubmit(batches []*chain.Entry, firstBlock uint64)
 	// GetResubmittedCount returns the greatest n for which all payments of the first n of those batches are final or rejected.
 	GetResubmittedCount() uint64
 	// GetArchivedHeight returns the height up to which final blocks survive without the entry store.

@@ -1,6 +1,7 @@
 package producer
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -39,6 +40,8 @@ type storedState struct {
 	Final    chain.Position
 	// ResubmitFromBlock is the cursor of resubmission: every abandoned batch of a lower block is resolved.
 	ResubmitFromBlock uint64
+	// ForkBlock, unless it is 0, is the block below the cursor in which the chain of an unresolved batch left the final one.
+	ForkBlock uint64 `rlp:"optional"`
 }
 
 func (s *storedState) encode() []byte {
@@ -76,13 +79,34 @@ type storage struct {
 
 	// abandonedCount is the number of batches passed to Resubmit.
 	abandonedCount uint64
-	// unresolved ascends in both fields, so its first element has the least block with a batch that may be unresolved.
-	unresolved []unresolvedBlock
+	// unresolved holds the blocks of the batches, and forks the blocks in which their chains left the final one.
+	unresolved, forks unresolvedBlocks
 }
 
-// unresolvedBlock says that the entries from block on are needed until batchCount batches are resolved.
+// unresolvedBlock says that block is needed until batchCount batches are resolved.
 type unresolvedBlock struct {
 	block, batchCount uint64
+}
+
+// unresolvedBlocks ascends in both fields, so its first element has the least block that is still needed.
+type unresolvedBlocks []unresolvedBlock
+
+func (u *unresolvedBlocks) add(block, batchCount uint64) {
+	for len(*u) > 0 && (*u)[len(*u)-1].block >= block {
+		*u = (*u)[:len(*u)-1]
+	}
+	*u = append(*u, unresolvedBlock{block, batchCount})
+}
+
+// advance drops the elements that resolvedCount batches release, and returns the least block of the others, at most limit.
+func (u *unresolvedBlocks) advance(resolvedCount, limit uint64) uint64 {
+	for len(*u) > 0 && (*u)[0].batchCount <= resolvedCount {
+		*u = (*u)[1:]
+	}
+	if len(*u) == 0 {
+		return limit
+	}
+	return min(limit, (*u)[0].block)
 }
 
 // listAbandoned returns the entries of the blocks from state.ResubmitFromBlock on that are neither in tree nor
@@ -109,7 +133,7 @@ func (m *Machine) restoreEntries(stored *Stored, state *storedState) []*chain.En
 	for _, entry := range stored.Entries {
 		connected = append(connected, m.tree.Insert(entry)...)
 	}
-	m.resubmit(listAbandoned(stored.Entries, m.tree, state))
+	m.resubmit(listAbandoned(stored.Entries, m.tree, state), cmp.Or(state.ForkBlock, state.ResubmitFromBlock, 1))
 	m.storage.durableFromBlock = state.ResubmitFromBlock
 	// Entries that do not connect mean that the archive lost blocks, or that a newer snapshot replaced them.
 	accepted := state.Rotation.Accepted
@@ -119,21 +143,20 @@ func (m *Machine) restoreEntries(stored *Stored, state *storedState) []*chain.En
 	return connected
 }
 
-func (m *Machine) resubmit(abandoned []*chain.Entry) {
+// resubmit passes on the batches of abandoned, whose chains hold every final block below forkBlock.
+func (m *Machine) resubmit(abandoned []*chain.Entry, forkBlock uint64) {
 	batches := slices.DeleteFunc(abandoned, func(entry *chain.Entry) bool { return entry.Kind != chain.KindBatch })
 	if len(batches) == 0 {
 		return
 	}
 	s := &m.storage
 	for _, batch := range batches {
-		for len(s.unresolved) > 0 && s.unresolved[len(s.unresolved)-1].block >= batch.Block {
-			s.unresolved = s.unresolved[:len(s.unresolved)-1]
-		}
 		s.abandonedCount++
-		s.unresolved = append(s.unresolved, unresolvedBlock{batch.Block, s.abandonedCount})
+		s.unresolved.add(batch.Block, s.abandonedCount)
 	}
+	s.forks.add(forkBlock, s.abandonedCount)
 	m.logger.Info("resubmitting abandoned batches", "batch_count", len(batches), "first", batches[0].Position())
-	m.environment.Resubmit(batches)
+	m.environment.Resubmit(batches, forkBlock)
 }
 
 // startWrite begins the next write if there is anything to store and the disk is idle.
@@ -143,14 +166,12 @@ func (m *Machine) startWrite(now monotime.Time) {
 		return
 	}
 	s.writing, s.hasWritten = m.rotation.TakeCheckpoint(), true
-	s.writtenFromBlock = m.tree.Final().Block + 1
-	for len(s.unresolved) > 0 && s.unresolved[0].batchCount <= m.environment.GetResubmittedCount() {
-		s.unresolved = s.unresolved[1:]
-	}
-	if len(s.unresolved) > 0 {
-		s.writtenFromBlock = min(s.writtenFromBlock, s.unresolved[0].block)
-	}
+	resolvedCount := m.environment.GetResubmittedCount()
+	s.writtenFromBlock = s.unresolved.advance(resolvedCount, m.tree.Final().Block+1)
 	state := storedState{Rotation: s.writing.State, Final: m.tree.Final().Position(), ResubmitFromBlock: s.writtenFromBlock}
+	if forkBlock := s.forks.advance(resolvedCount, s.writtenFromBlock); forkBlock < s.writtenFromBlock {
+		state.ForkBlock = forkBlock
+	}
 	s.queue.StartWrite(now, state.encode())
 }
 
@@ -183,7 +204,7 @@ func (m *Machine) finalizeSeal(seal *chain.Entry) {
 	blocks, abandoned := m.chain.Finalize(seal), m.tree.Finalize(seal)
 	m.chain.Release(seal.Sequence)
 	m.sequencer.HandleFinalized(blocks, abandoned)
-	m.resubmit(abandoned)
+	m.resubmit(abandoned, blocks[0].Number())
 	m.rotation.HandleFinalized()
 
 	// The embedded gateway fetches from this tree what it has not yet passed to the archive.

@@ -20,12 +20,13 @@ type storageEnvironment struct {
 	state            []byte
 	resubmitted      []*chain.Entry
 	resubmittedCount uint64
+	firstBlock       uint64
 }
 
 func (e *storageEnvironment) Write(_ []*chain.Entry, state []byte) { e.state = state }
 func (e *storageEnvironment) GetResubmittedCount() uint64          { return e.resubmittedCount }
-func (e *storageEnvironment) Resubmit(batches []*chain.Entry) {
-	e.resubmitted = append(e.resubmitted, batches...)
+func (e *storageEnvironment) Resubmit(batches []*chain.Entry, firstBlock uint64) {
+	e.resubmitted, e.firstBlock = append(e.resubmitted, batches...), firstBlock
 }
 
 // forkedStore holds a final chain of four blocks with one batch each, and a fork with a batch in each of the blocks 2 and 3.
@@ -56,11 +57,16 @@ func newForkedStore() *forkedStore {
 
 // restore starts a producer whose archive ends at the seal archived, and whose cursor is block 1.
 func (s *forkedStore) restore(t *testing.T, archived *chain.Entry) (*Machine, *storageEnvironment) {
-	environment, state := new(storageEnvironment), storedState{Final: s.final.Blocks[4].SealEntry().Position(), ResubmitFromBlock: 1}
+	state := storedState{Final: s.final.Blocks[4].SealEntry().Position(), ResubmitFromBlock: 1}
+	return s.restoreState(t, archived, state.encode())
+}
+
+func (s *forkedStore) restoreState(t *testing.T, archived *chain.Entry, state []byte) (*Machine, *storageEnvironment) {
+	environment := new(storageEnvironment)
 	machine, err := New(monotime.Origin, Options{
 		Genesis: s.network.Genesis, Signer: s.network.Producers[0], Environment: environment, Roots: commitment.NewBuilder(),
 		Random: rand.New(rand.NewPCG(1, 1)), Logger: slog.New(slog.DiscardHandler), Ledger: s.network.CloneAccounts(), Final: archived,
-		Stored: Stored{Entries: s.entries, State: state.encode()},
+		Stored: Stored{Entries: s.entries, State: state},
 	})
 	require.NoError(t, err)
 	return machine, environment
@@ -89,6 +95,25 @@ func TestCursorAdvancesWithEachResolvedBlock(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, expectedBlock, state.ResubmitFromBlock, "with %d resolved batches", resolvedCount)
 	}
+}
+
+// A payment of the fork's block 3 can be final in block 2, so a restart must not take the cursor for the fork.
+func TestForkBlockOutlivesTheCursor(t *testing.T) {
+	s := newForkedStore()
+	machine, environment := s.restore(t, s.final.Head())
+	environment.resubmittedCount = 1
+	machine.startWrite(monotime.Origin)
+	_, restarted := s.restoreState(t, s.final.Head(), environment.state)
+	require.Equal(t, s.abandoned[1:], restarted.resubmitted)
+	require.LessOrEqual(t, restarted.firstBlock, s.abandoned[0].Block)
+}
+
+func TestStateWithoutAForkBlockOpens(t *testing.T) {
+	s := newForkedStore()
+	record := chain.MustEncodeRLP([]any{rotation.State{}, s.final.Head().Position(), uint64(2)})
+	_, environment := s.restoreState(t, s.final.Head(), append([]byte{StateFormatVersion}, record...))
+	require.Equal(t, s.abandoned, environment.resubmitted)
+	require.EqualValues(t, 2, environment.firstBlock)
 }
 
 // FuzzDecodeState requires that a state record is either refused, or survives another write unchanged.

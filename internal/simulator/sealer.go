@@ -116,9 +116,9 @@ func (s *sealer) RequestBlock(number uint64) {
 }
 
 // Resubmit implements producer.Environment.
-func (s *sealer) Resubmit(batches []*chain.Entry) {
+func (s *sealer) Resubmit(batches []*chain.Entry, firstBlock uint64) {
 	f := s.follower
-	f.process.post(localDelay, func(monotime.Time) { f.machine.Resubmit(batches) })
+	f.process.post(localDelay, func(monotime.Time) { f.machine.Resubmit(batches, firstBlock) })
 }
 
 // GetResubmittedCount implements producer.Environment.

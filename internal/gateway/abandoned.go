@@ -1,0 +1,196 @@
+package gateway
+
+import (
+	"time"
+
+	"github.com/zamora-pay/zanzibar/internal/chain"
+	"github.com/zamora-pay/zanzibar/internal/monotime"
+)
+
+const (
+	// maxClassifiedPerStep bounds the work of decoding abandoned payments and reading their senders' nonces.
+	maxClassifiedPerStep = 4096
+	// maxAdmittedPerPeriod and maxOutsideAbandonedCount keep the abandoned payments below the capacity of the leader's queue.
+	maxAdmittedPerPeriod     = 1024
+	admissionPeriod          = 10 * time.Millisecond
+	maxOutsideAbandonedCount = 49152
+	// maxAbandonedLookupCount bounds those that wait for a lookup, which load no leader.
+	maxAbandonedLookupCount = 1 << 18
+)
+
+// abandonedQueue holds the batches that a final block abandoned, until each of their payments is final or rejected.
+//
+// A payment whose nonce is free goes to the leader, in its original order. One whose nonce is used goes
+// to a nonceSearch instead, so neither kind waits for the other.
+type abandonedQueue struct {
+	unclassified []abandonedEntry
+	// unspent holds the payments whose nonce was free, until they are tracked.
+	unspent []abandonedBatch
+	// search is in progress, and nextSearch collects payments meanwhile.
+	search, nextSearch nonceSearch
+
+	// resolvedCount is the number of batches before the first unresolved one. From that one on, openCounts
+	// holds the number of unresolved payments of each classified batch.
+	resolvedCount uint64
+	openCounts    []int
+	// outsideCount is the number of tracked payments before stageInChain.
+	outsideCount int
+	admittedAt   monotime.Time
+	// undecidedAt is when an accepted payment last re-entered the chain, or lacked a verdict on its validity.
+	undecidedAt monotime.Time
+	// lookups holds the abandoned payments of stageLookup, which wait behind those of the clients.
+	lookups []*payment
+}
+
+type abandonedEntry struct {
+	*chain.Entry
+	firstBlock uint64
+}
+
+// abandonedBatch is some of the payments of one abandoned batch.
+type abandonedBatch struct {
+	payments []*chain.Payment
+	// number is the number of batches that Resubmit got before this one.
+	number uint64
+	// firstBlock is the least final block that can have used the nonce of one of the payments.
+	firstBlock uint64
+}
+
+// Resubmit takes the abandoned batches of the producer that embeds this gateway. Their chains hold every
+// final block below firstBlock.
+func (m *Machine) Resubmit(batches []*chain.Entry, firstBlock uint64) {
+	for _, batch := range batches {
+		m.tracker.abandoned.unclassified = append(m.tracker.abandoned.unclassified, abandonedEntry{batch, firstBlock})
+	}
+}
+
+// GetResubmittedCount returns the greatest n for which all payments of the first n batches from Resubmit are final or rejected.
+func (m *Machine) GetResubmittedCount() uint64 { return m.tracker.abandoned.resolvedCount }
+
+// resolve records the outcome of one payment of the batch with that number.
+func (q *abandonedQueue) resolve(batchNumber uint64) { q.openCounts[batchNumber-q.resolvedCount]-- }
+
+// takeFirst removes and returns the first element of queue, and leaves no reference to it.
+func takeFirst[Element any](queue *[]Element) Element {
+	var zero Element
+	first := (*queue)[0]
+	(*queue)[0], *queue = zero, (*queue)[1:]
+	return first
+}
+
+func (m *Machine) stepAbandoned(now monotime.Time) {
+	queue := &m.tracker.abandoned
+	m.stepSearch()
+	// The nonces of a view that is behind would send final payments to the leader.
+	if m.upstream.anyLeader.IsClosed(now) {
+		m.classifyAbandoned()
+		m.admitAbandoned(now)
+	}
+	for ; len(queue.openCounts) > 0 && queue.openCounts[0] == 0; queue.openCounts = queue.openCounts[1:] {
+		queue.resolvedCount++
+	}
+}
+
+func (m *Machine) classifyAbandoned() {
+	queue := &m.tracker.abandoned
+	for classifiedCount := 0; len(queue.unclassified) > 0 && classifiedCount < maxClassifiedPerStep; {
+		entry := takeFirst(&queue.unclassified)
+		batch := abandonedBatch{number: queue.resolvedCount + uint64(len(queue.openCounts)), firstBlock: entry.firstBlock}
+		for _, content := range chain.IteratePayments([]*chain.Entry{entry.Entry}) {
+			batch.payments = append(batch.payments, content)
+		}
+		queue.openCounts, classifiedCount = append(queue.openCounts, len(batch.payments)), classifiedCount+len(batch.payments)
+		m.tracker.counters.ResubmittedCount += uint64(len(batch.payments))
+		if batch = m.selectUnspent(batch); len(batch.payments) > 0 {
+			queue.unspent = append(queue.unspent, batch)
+		}
+	}
+}
+
+// selectUnspent returns the payments of batch whose nonce is free in the final state. It resolves those
+// whose outcome the replica holds, and adds the others to the next search.
+func (m *Machine) selectUnspent(batch abandonedBatch) abandonedBatch {
+	queue, final := &m.tracker.abandoned, m.replica.View().Final.Position()
+	unspent := abandonedBatch{payments: batch.payments[:0], number: batch.number, firstBlock: max(batch.firstBlock, final.Block+1)}
+	spent := abandonedBatch{number: batch.number, firstBlock: batch.firstBlock}
+	for _, content := range batch.payments {
+		if m.replica.GetRejection(content.Hash) != "" {
+			queue.resolve(batch.number)
+		} else if account, _ := m.replica.GetAccount(content.Sender, final); content.Nonce >= account.Nonce {
+			unspent.payments = append(unspent.payments, content)
+		} else if _, isFinal := m.replica.FindSlot(content.Hash); isFinal {
+			queue.resolve(batch.number)
+		} else {
+			spent.payments = append(spent.payments, content)
+		}
+	}
+	queue.nextSearch.add(spent, final.Block)
+	return unspent
+}
+
+// admitAbandoned tracks the next payments that a search has left without an outcome, and then those whose nonce is free.
+func (m *Machine) admitAbandoned(now monotime.Time) {
+	t, queue := &m.tracker, &m.tracker.abandoned
+	if now-queue.admittedAt < admissionPeriod {
+		return
+	}
+	queue.admittedAt = now
+	queuedLimit, examinedCount := len(t.queued)+maxAdmittedPerPeriod, 0
+	hasRoom := func() bool {
+		return len(t.queued) < queuedLimit && examinedCount < 2*maxClassifiedPerStep &&
+			queue.outsideCount-len(queue.lookups) < maxOutsideAbandonedCount && len(queue.lookups) < maxAbandonedLookupCount
+	}
+	for queue.search.isComplete() && len(queue.search.batches) > 0 && hasRoom() {
+		batch := takeFirst(&queue.search.batches)
+		examinedCount += len(batch.payments)
+		m.admitSpent(now, batch)
+	}
+	for len(queue.unspent) > 0 && hasRoom() {
+		batch := takeFirst(&queue.unspent)
+		examinedCount += len(batch.payments)
+		batch = m.selectUnspent(batch)
+		for _, content := range batch.payments {
+			if p := m.trackAbandoned(now, content, batch); p != nil && p.stage != stageLookup {
+				m.requeueAccepted(now, p, now+m.genesis.Scale(reorderWait))
+			}
+		}
+	}
+}
+
+func (m *Machine) admitSpent(now monotime.Time, batch abandonedBatch) {
+	queue := &m.tracker.abandoned
+	for _, content := range batch.payments {
+		winner, isFound := queue.search.getWinner(content)
+		if winner == content.Hash {
+			queue.resolve(batch.number)
+		} else if p := m.trackAbandoned(now, content, batch); p != nil && isFound {
+			m.requestNonceRejection(now, p)
+		} else if p != nil {
+			p.refusal = nil
+			m.setStage(now, p, stageLookup)
+		}
+	}
+}
+
+// trackAbandoned makes the tracker resolve a payment of batch. It returns the payment if the caller must choose its stage.
+func (m *Machine) trackAbandoned(now monotime.Time, content *chain.Payment, batch abandonedBatch) *payment {
+	t := &m.tracker
+	p := t.byHash[content.Hash]
+	if p == nil {
+		p = &payment{Payment: content, stage: stageDone, isAccepted: true}
+		m.track(now, p, stageDisplaced)
+	} else if p.isAbandoned {
+		// Another batch holds the payment too. The cursor must wait for the earlier of the two.
+		t.abandoned.resolve(max(p.batchNumber, batch.number))
+		p.batchNumber = min(p.batchNumber, batch.number)
+		return nil
+	}
+	// If a client's call is tracking the payment, it must now outlive that call.
+	t.countOutside(p, -1)
+	p.Payment, p.isAbandoned, p.isAccepted, p.batchNumber, p.firstBlock = content, true, true, batch.number, batch.firstBlock
+	t.countOutside(p, 1)
+	if p.stage == stageInChain {
+		return nil
+	}
+	return p
+}

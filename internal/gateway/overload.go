@@ -26,21 +26,25 @@ type shedNonces [shedNonceCount]struct {
 // shed reports whether a new payment must be refused for overload.
 //
 // A payment that follows a refused one costs a signature check and then waits in vain for its nonce. So
-// the gateway refuses all payments while the overload is reported, and afterwards those that continue a
-// refused run of nonces. It does not know the senders, so it may also refuse another sender's payment
-// with such a nonce.
+// the gateway refuses all payments while the overload is reported, and for successorWindow afterwards those
+// that continue a refused run of nonces. It does not know the senders, so it may also refuse another
+// sender's payment with such a nonce.
 func (m *Machine) shed(now monotime.Time, payment *chain.Payment) bool {
 	previous, own := &m.shedNonces[(payment.Nonce-1)%shedNonceCount], &m.shedNonces[payment.Nonce%shedNonceCount]
-	if !m.isUpstreamOverloaded(now) && (now >= previous.expiresAt || previous.nonce != payment.Nonce-1) {
-		if own.nonce == payment.Nonce {
-			own.expiresAt = 0
+	expiresAt := now + successorWindow
+	if !m.isUpstreamOverloaded(now) {
+		if now >= previous.expiresAt || previous.nonce != payment.Nonce-1 {
+			if own.nonce == payment.Nonce {
+				own.expiresAt = 0
+			}
+			return false
 		}
-		return false
+		expiresAt = previous.expiresAt
 	}
 	if _, isSequenced := m.replica.FindSlot(payment.Hash); isSequenced {
 		return false
 	}
-	own.nonce, own.expiresAt = payment.Nonce, now+successorWindow
+	own.nonce, own.expiresAt = payment.Nonce, expiresAt
 	return true
 }
 

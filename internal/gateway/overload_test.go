@@ -62,3 +62,13 @@ func TestSuccessorsOfARefusedPaymentAreRefusedUntilItReturns(t *testing.T) {
 		require.False(t, machine.shed(now, &chain.Payment{Nonce: nonce}))
 	}
 }
+
+func TestRunOfRefusalsEndsOneWindowAfterTheOverload(t *testing.T) {
+	machine, start := newProbedMachine([3]bool{0: true}), monotime.Origin
+	require.True(t, machine.shed(start, &chain.Payment{Nonce: 0}))
+	machine.upstream.producers[0].isOverloaded = false
+	for nonce := range uint64(10) {
+		elapsed := time.Duration(nonce) * successorWindow / 4
+		require.Equal(t, elapsed < successorWindow, machine.shed(start+elapsed, &chain.Payment{Nonce: nonce + 1}), "after %s", elapsed)
+	}
+}

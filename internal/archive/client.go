@@ -17,7 +17,6 @@ import (
 	"github.com/ethereum/go-ethereum/rlp"
 
 	"github.com/zamora-pay/zanzibar/internal/chain"
-	"github.com/zamora-pay/zanzibar/internal/chainview"
 	"github.com/zamora-pay/zanzibar/internal/ledger"
 	"github.com/zamora-pay/zanzibar/internal/wire"
 )
@@ -56,7 +55,9 @@ type Client struct {
 	rotation    atomic.Uint64
 	lookups     *budget
 	blocks      *budget
-	cache       *cache
+	// certificates is apart from lookups, because its requests also wait for a silent producer.
+	certificates *budget
+	cache        *cache
 	// storedHeight is the height that came with the last block. A request beyond it would wait and then fail.
 	storedHeight atomic.Uint64
 }
@@ -65,7 +66,7 @@ type Client struct {
 func NewClient(options ClientOptions) *Client {
 	client := &Client{
 		genesis: options.Genesis, genesisSeal: options.Genesis.BuildSeal(), getLeader: options.GetLeader,
-		lookups: newBudget(clientLookupLimits), blocks: newBudget(clientBlockLimits), cache: newCache(cacheBytes),
+		lookups: newBudget(clientLookupLimits), blocks: newBudget(clientBlockLimits), certificates: newBudget(clientLookupLimits), cache: newCache(cacheBytes),
 	}
 	if client.getLeader == nil {
 		client.getLeader = func() (wire.NodeID, bool) { return wire.NodeID{}, false }
@@ -220,25 +221,6 @@ func (c *Client) FindPayment(ctx context.Context, hash common.Hash, through uint
 	return lookUp(ctx, c, paymentMethod, &query{Hash: hash, Height: through}, func(location *PaymentLocation) bool {
 		return location == nil || location.Payment.Hash == hash
 	})
-}
-
-// GetCertificate implements Reader. It asks all producers, because each has only the certificates that
-// were issued while it ran, and it reports an absence only if all of them do.
-func (c *Client) GetCertificate(ctx context.Context, number uint64) (*chain.Certificate, error) {
-	release, err := c.lookups.acquire(ctx)
-	if err != nil {
-		return nil, err
-	}
-	defer release(0)
-	answers, err := askAll(ctx, c, certificateMethod, &query{Height: number}, func(*chain.Certificate) bool { return true })
-	var best *chain.Certificate
-	for _, answer := range answers {
-		best = chooseCertificate(best, answer)
-	}
-	if best != nil || len(answers) > 0 && errors.Is(err, chainview.ErrPruned) {
-		return best, nil
-	}
-	return nil, err
 }
 
 // GetVoids implements Reader.

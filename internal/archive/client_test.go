@@ -110,20 +110,6 @@ func TestPrunedNeedsEveryProducer(t *testing.T) {
 	require.NotErrorIs(t, err, chainview.ErrPruned)
 }
 
-func TestClientTakesTheGreatestCertificate(t *testing.T) {
-	t.Parallel()
-	final := newTestChain(t, 1)
-	first, second := final.startProducer(t, Options{}).advance(1), final.startProducer(t, Options{}).advance(1)
-	greater := &chain.Certificate{Prefix: chain.Prefix{Position: chain.Position{Block: 1, Count: 1000}}, Acks: []chain.BrokerAck{}}
-	second.PutCertificate(greater)
-	second.PutCertificate(&chain.Certificate{Prefix: chain.Prefix{Position: chain.Position{Block: 1, Count: 999}}})
-	synctest.Test(t, func(t *testing.T) {
-		certificate, err := final.newClient(serveInMemory(first), serveInMemory(second)).GetCertificate(t.Context(), 1)
-		require.NoError(t, err)
-		require.Equal(t, greater, certificate)
-	})
-}
-
 type transportFunc func(*http.Request) (*http.Response, error)
 
 func (f transportFunc) RoundTrip(request *http.Request) (*http.Response, error) { return f(request) }
@@ -227,7 +213,10 @@ func FuzzHandler(f *testing.F) {
 	require.NoError(f, store.storeBlocks(f.Context(), store.blocks.NewWriter(), final.blocks[1:]))
 	store.height.Store(math.MaxUint64) // No query waits for the writer.
 	handler := NewHandler(store, fixedSource{final.blocks[0].SealEntry(), final.encodeSnapshot(f, 0), func() {}})
-	methods := []string{statusMethod, snapshotMethod, blockMethod, sealMethod, blockNumberMethod, paymentMethod, certificateMethod, voidsMethod, paymentsMethod}
+	methods := []string{
+		statusMethod, snapshotMethod, blockMethod, sealMethod, blockNumberMethod, paymentMethod, certificatesMethod,
+		attachedMethod, uploadMethod, voidsMethod, voidSetMethod, paymentsMethod,
+	}
 	for index := range methods {
 		f.Add(uint8(index), chain.MustEncodeRLP(&query{Height: 2, Address: getFirstPayment(final, 1).To, Limit: 3}))
 		f.Add(uint8(index), chain.MustEncodeRLP(&query{Height: math.MaxUint64, From: chain.Slot{Block: math.MaxUint64, Index: math.MaxUint32}}))
@@ -266,16 +255,16 @@ func TestQueryOfAllProducersDoesNotWaitForAPausedOne(t *testing.T) {
 	t.Parallel()
 	final := newTestChain(t, 1)
 	healthy := final.startProducer(t, Options{}).advance(1)
-	healthy.PutCertificate(&chain.Certificate{Prefix: chain.Prefix{Position: chain.Position{Block: 1, Count: 1000}}})
+	healthy.PutCertificates(chain.BlockCertificates{Block: 1, Attached: &chain.Certificate{Prefix: chain.Prefix{Position: chain.Position{Block: 1, Count: 1000}}}})
 	paused := Endpoint{BaseURL: "http://paused", Client: &http.Client{Transport: transportFunc(func(request *http.Request) (*http.Response, error) {
 		hang(request)
 		return nil, request.Context().Err()
 	})}}
 	synctest.Test(t, func(t *testing.T) {
 		startedAt := time.Now()
-		certificate, err := final.newClient(paused, serveInMemory(healthy)).GetCertificate(t.Context(), 1)
+		certificate, err := final.newClient(paused, serveInMemory(healthy)).FindCertificate(t.Context(), chain.Slot{Block: 1}, common.Hash{1})
 		require.NoError(t, err)
-		require.NotNil(t, certificate)
+		require.NotNil(t, certificate.Attached)
 		require.Equal(t, hedgeDelay, time.Since(startedAt))
 	})
 }

@@ -88,6 +88,11 @@ func (r *response) close() {
 
 // send returns a response with status 200 or 204, which the caller must close.
 func (p *producer) send(ctx context.Context, method string, arguments *query) (*response, error) {
+	return p.post(ctx, method, chain.MustEncodeRLP(arguments))
+}
+
+// post is send for any body.
+func (p *producer) post(ctx context.Context, method string, requestBody []byte) (*response, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	timeout := headerTimeout
 	if method == snapshotMethod {
@@ -95,7 +100,7 @@ func (p *producer) send(ctx context.Context, method string, arguments *query) (*
 	}
 	answer := &response{cancel: cancel, timer: time.AfterFunc(timeout, func() { cancel(errNoProgress) })}
 	defer answer.timer.Stop()
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, p.BaseURL+PathPrefix+method, bytes.NewReader(chain.MustEncodeRLP(arguments)))
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, p.BaseURL+PathPrefix+method, bytes.NewReader(requestBody))
 	if err == nil {
 		// The key with no value lets net/http repeat the request if an idle connection turns out to be closed.
 		request.Header["Idempotency-Key"] = nil

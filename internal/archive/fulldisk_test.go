@@ -32,7 +32,7 @@ func TestStoresSurviveARealFullDisk(t *testing.T) {
 	var expected []*chain.Entry
 	for _, block := range final.blocks[6:] {
 		if certificate := final.certificates[block.Number()]; certificate != nil {
-			producer.PutCertificate(certificate)
+			producer.PutCertificates(chain.BlockCertificates{Block: block.Number(), Attached: certificate})
 		}
 		producer.Append(block)
 		expected = append(expected, block.Entries...)

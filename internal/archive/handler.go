@@ -49,6 +49,7 @@ type handler struct {
 	store     *Store
 	source    SnapshotSource
 	snapshots requestClass
+	uploads   *budget
 	waiting   chan struct{}
 }
 
@@ -56,7 +57,7 @@ type handler struct {
 // alone. The caller authenticates the clients.
 func NewHandler(store *Store, source SnapshotSource) http.Handler {
 	server := &handler{
-		store: store, source: source, waiting: make(chan struct{}, maxWaitingRequests),
+		store: store, source: source, uploads: newBudget(uploadLimits), waiting: make(chan struct{}, maxWaitingRequests),
 		snapshots: requestClass{budget: newBudget(snapshotLimits), limiter: diskio.NewByteLimiter(servedSnapshotBytesPerSecond)},
 	}
 	lookups := requestClass{budget: newBudget(lookupLimits), limiter: diskio.NewByteLimiter(lookupBytesPerSecond)}
@@ -68,14 +69,19 @@ func NewHandler(store *Store, source SnapshotSource) http.Handler {
 			serveRequest(writer, request, serve)
 		})
 	}
+	mux.HandleFunc(http.MethodPost+" "+PathPrefix+uploadMethod, server.serveUpload)
 	route(statusMethod, server.serveStatus)
 	route(snapshotMethod, server.serveSnapshot)
 	route(blockMethod, server.serveAnswer(blocks, func(q *query) ([]byte, error) { return store.readEncodedBlock(q.Height) }))
 	for method, answer := range map[string]func(*query) ([]byte, error){
-		sealMethod:        func(q *query) ([]byte, error) { return encodeAnswer(store.readSeal(q.Height)) },
-		blockNumberMethod: func(q *query) ([]byte, error) { return encodeAnswer(store.findLocalBlock(q.Hash, q.Height)) },
-		paymentMethod:     func(q *query) ([]byte, error) { return encodeAnswer(store.findLocalPayment(q.Hash, q.Height)) },
-		certificateMethod: func(q *query) ([]byte, error) { return encodeAnswer(store.readCertificate(q.Height)) },
+		sealMethod:         func(q *query) ([]byte, error) { return encodeAnswer(store.readSeal(q.Height)) },
+		blockNumberMethod:  func(q *query) ([]byte, error) { return encodeAnswer(store.findLocalBlock(q.Hash, q.Height)) },
+		paymentMethod:      func(q *query) ([]byte, error) { return encodeAnswer(store.findLocalPayment(q.Hash, q.Height)) },
+		certificatesMethod: func(q *query) ([]byte, error) { return encodeAnswer(store.findLocalCertificates(q.From, q.Hash)) },
+		attachedMethod: func(q *query) ([]byte, error) {
+			held, _, err := store.readCertificates(q.Height)
+			return encodeAnswer(held.Attached, err)
+		},
 		voidsMethod: func(q *query) ([]byte, error) {
 			marks, err := store.readVoids(q.From.Block, q.Height)
 			return encodeAnswer(&marks, err)

@@ -127,7 +127,7 @@ func (p *testProducer) WriteSnapshot(writer io.Writer) (*chain.Entry, error) {
 func (p *testProducer) advance(height uint64) *testProducer {
 	for _, block := range p.chain.blocks[p.finalHeight.Load()+1 : height+1] {
 		if certificate := p.chain.certificates[block.Number()]; certificate != nil {
-			p.PutCertificate(certificate)
+			p.PutCertificates(chain.BlockCertificates{Block: block.Number(), Attached: certificate})
 		}
 		p.finalHeight.Store(block.Number())
 		p.Append(block)
@@ -195,9 +195,6 @@ func (c *testChain) checkReader(t *testing.T, reader Reader, first, last uint64)
 		require.NoError(t, err)
 		require.True(t, isFound)
 		require.Equal(t, number, foundNumber)
-		certificate, err := reader.GetCertificate(ctx, number)
-		require.NoError(t, err)
-		require.Equal(t, c.certificates[number], certificate)
 		if mark, isMarked := chain.GetVoidMark(seal.Header); isMarked {
 			marks = append(marks, mark)
 		}
@@ -206,6 +203,9 @@ func (c *testChain) checkReader(t *testing.T, reader Reader, first, last uint64)
 			found, err := reader.FindPayment(ctx, payment.Hash, last)
 			require.NoError(t, err)
 			require.Equal(t, &location, found)
+			certificates, err := reader.FindCertificate(ctx, location.Slot, payment.Hash)
+			require.NoError(t, err)
+			require.Equal(t, c.certificates[number], certificates.Attached)
 			for address := range map[common.Address]bool{payment.Sender: true, payment.To: true} {
 				locations[address] = append(locations[address], location)
 			}

@@ -114,26 +114,6 @@ func (s *Store) findLocalPayment(hash common.Hash, through uint64) (*PaymentLoca
 	})
 }
 
-func (s *Store) readCertificate(number uint64) (*chain.Certificate, error) {
-	if number == 0 {
-		return nil, nil
-	}
-	if err := s.checkRetained(number, number); err != nil {
-		return nil, err
-	}
-	s.mu.Lock()
-	queued := s.mu.certificates[number]
-	s.mu.Unlock()
-	stored, err := s.certificates.Read(number)
-	if certificate := chooseCertificate(stored, queued); certificate != nil || err != nil {
-		return certificate, err
-	}
-	if !s.blocks.GetCoverage().Covers(number, number) {
-		return nil, fmt.Errorf("block %d: %w", number, history.ErrMissing)
-	}
-	return nil, nil
-}
-
 func (s *Store) readPaymentPage(address common.Address, from chain.Slot, through uint64, limit int) (*paymentPage, error) {
 	start, limit := from, max(1, min(limit, maxPagePayments))
 	if from.Block == 0 {

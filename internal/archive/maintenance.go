@@ -174,19 +174,18 @@ func (s *Store) fillGap(ctx context.Context, writer *history.BlockWriter, gap hi
 }
 
 // fetchBlocks downloads count blocks, and those of their certificates that a peer in reach has.
-func (s *Store) fetchBlocks(ctx context.Context, first, count uint64) ([]*chain.Block, []*chain.Certificate, error) {
-	blocks, certificates := make([]*chain.Block, count), make([]*chain.Certificate, count)
+func (s *Store) fetchBlocks(ctx context.Context, first, count uint64) ([]*chain.Block, []chain.BlockCertificates, error) {
+	blocks, certificates := make([]*chain.Block, count), make([]chain.BlockCertificates, count)
 	var group errgroup.Group
 	for offset := range count {
 		group.Go(func() (err error) {
 			blocks[offset], err = s.options.Remote.fetchBlock(ctx, first+offset)
-			if err == nil && blocks[offset].SealEntry().Count > 0 {
-				// A certificate that is missed here is still read from the peers on demand.
-				certificates[offset], _ = s.options.Remote.GetCertificate(ctx, first+offset)
+			if err == nil {
+				certificates[offset] = s.copyCertificates(ctx, blocks[offset])
 			}
 			return err
 		})
 	}
 	err := group.Wait()
-	return blocks, slices.DeleteFunc(certificates, func(certificate *chain.Certificate) bool { return certificate == nil }), err
+	return blocks, slices.DeleteFunc(certificates, chain.BlockCertificates.IsEmpty), err
 }

@@ -13,16 +13,21 @@ const PathPrefix = "/archive/v1/"
 
 // The methods, with the type of their answer.
 const (
-	statusMethod      = "status"       // status
-	snapshotMethod    = "snapshot"     // a ledger snapshot
-	blockMethod       = "block"        // chain.Block
-	sealMethod        = "seal"         // chain.Entry
-	blockNumberMethod = "block-number" // blockNumber
-	paymentMethod     = "payment"      // PaymentLocation
-	certificateMethod = "certificate"  // chain.Certificate
-	voidsMethod       = "voids"        // []chain.VoidMark
-	voidSetMethod     = "void-set"     // history.VoidSet
-	paymentsMethod    = "payments"     // paymentPage
+	statusMethod       = "status"       // status
+	snapshotMethod     = "snapshot"     // a ledger snapshot
+	blockMethod        = "block"        // chain.Block
+	sealMethod         = "seal"         // chain.Entry
+	blockNumberMethod  = "block-number" // blockNumber
+	paymentMethod      = "payment"      // PaymentLocation
+	certificatesMethod = "certificates" // chain.BlockCertificates
+	voidsMethod        = "voids"        // []chain.VoidMark
+	voidSetMethod      = "void-set"     // history.VoidSet
+	paymentsMethod     = "payments"     // paymentPage
+	// attachedMethod gives a chain.Certificate. Only builds from before certificatesMethod ask for it.
+	attachedMethod = "certificate"
+	// uploadMethod has no query. Its body is the RLP of the greatest block, and then that of a list of
+	// chain.BlockCertificates. The answer lists the blocks whose certificates need not be sent again.
+	uploadMethod = "upload-certificates"
 )
 
 const (

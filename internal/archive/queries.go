@@ -59,24 +59,6 @@ func (s *Store) FindPayment(ctx context.Context, hash common.Hash, through uint6
 		func(remote *Client) (*PaymentLocation, error) { return remote.FindPayment(ctx, hash, through) })
 }
 
-// GetCertificate implements Reader. A producer misses the certificates that are issued while it is down,
-// so it also asks the peers unless its own covers the whole block.
-func (s *Store) GetCertificate(ctx context.Context, number uint64) (*chain.Certificate, error) {
-	s.waitForHeight(ctx, number)
-	local, err := s.readCertificate(number)
-	if errors.Is(err, chainview.ErrPruned) || s.options.Remote == nil {
-		return local, markUnavailable(err)
-	}
-	if seal, err := s.readSeal(number); err == nil && (seal.Count == 0 || local != nil && local.Prefix.Position.Count >= seal.Count) {
-		return local, nil
-	}
-	remote, err := s.options.Remote.GetCertificate(ctx, number)
-	if certificate := chooseCertificate(local, remote); certificate != nil {
-		return certificate, nil
-	}
-	return nil, err
-}
-
 // GetVoids implements Reader.
 func (s *Store) GetVoids(ctx context.Context, from, to uint64) ([]chain.VoidMark, error) {
 	return answerQuery(ctx, s, to,

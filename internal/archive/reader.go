@@ -30,8 +30,8 @@ type Reader interface {
 	FindBlock(ctx context.Context, hash common.Hash, through uint64) (number uint64, found bool, err error)
 	// FindPayment returns the payment with hash, which may be above through, or nil.
 	FindPayment(ctx context.Context, hash common.Hash, through uint64) (*PaymentLocation, error)
-	// GetCertificate returns the certificate that covers the most payments of a block, or nil.
-	GetCertificate(ctx context.Context, number uint64) (*chain.Certificate, error)
+	// FindCertificate returns one certificate that proves the final payment with hash at slot, or none.
+	FindCertificate(ctx context.Context, slot chain.Slot, hash common.Hash) (chain.BlockCertificates, error)
 	// GetVoids returns the void marks of the blocks from to to, in order.
 	GetVoids(ctx context.Context, from, to uint64) ([]chain.VoidMark, error)
 	// ListPayments returns up to limit payments from or to address, at or after from and in blocks up to

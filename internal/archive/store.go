@@ -18,6 +18,8 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/chain"
 	"github.com/zamora-pay/zanzibar/internal/diskio"
 	"github.com/zamora-pay/zanzibar/internal/history"
+	"github.com/zamora-pay/zanzibar/internal/linkauth"
+	"github.com/zamora-pay/zanzibar/internal/wire"
 )
 
 // The subdirectories of an archive.
@@ -30,9 +32,6 @@ const (
 
 // maxCommitBlocks bounds the blocks of one sync, so that a backlog frees its memory as it drains.
 const maxCommitBlocks = 16
-
-// certificateDelay bounds how long a certificate stays in memory when no block follows it.
-const certificateDelay = 2 * time.Second
 
 // Options configures a Store.
 type Options struct {
@@ -59,6 +58,9 @@ type Store struct {
 	certificates *history.Certificates
 	index        *history.Index
 	snapshots    *snapshotSet
+	// uploader is nil without Options.Remote.
+	uploader      *Uploader
+	authenticator *linkauth.Authenticator
 	// snapshotJitter is the fraction by which snapshots come early, so that the producers' do not coincide.
 	snapshotJitter float64
 
@@ -81,7 +83,7 @@ type Store struct {
 	mu struct {
 		sync.Mutex
 		blocks       []*chain.Block
-		certificates map[uint64]*chain.Certificate
+		certificates map[uint64]chain.BlockCertificates
 	}
 }
 
@@ -94,7 +96,15 @@ func Open(options Options) (*Store, error) {
 		options.minSnapshotCost = defaultMinSnapshotCost
 	}
 	store := &Store{options: options, genesisSeal: options.Genesis.BuildSeal(), snapshotJitter: rand.Float64() / 4}
-	store.mu.certificates = map[uint64]*chain.Certificate{}
+	store.mu.certificates = map[uint64]chain.BlockCertificates{}
+	verifier, err := chain.NewVerifier(options.Genesis)
+	if err != nil {
+		return nil, err
+	}
+	store.authenticator = linkauth.New(wire.RoleProducer, verifier)
+	if options.Remote != nil {
+		store.uploader = NewUploader(options.Remote)
+	}
 	if err := store.openFiles(); err != nil {
 		return nil, fmt.Errorf("open archive %s: %w", options.Directory, err)
 	}
@@ -134,23 +144,6 @@ func (s *Store) Append(block *chain.Block) {
 	s.queued.notify()
 }
 
-// PutCertificate queues certificate, unless one of its block with at least its count is queued. It does
-// not block. Certificates reach the disk together with the next block, or after certificateDelay.
-func (s *Store) PutCertificate(certificate *chain.Certificate) {
-	number := certificate.Prefix.Position.Block
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.mu.certificates[number] = chooseCertificate(s.mu.certificates[number], certificate)
-}
-
-// chooseCertificate returns the one with the greater count, or first if they are equal. Either may be nil.
-func chooseCertificate(first, second *chain.Certificate) *chain.Certificate {
-	if first == nil || second != nil && second.Prefix.Position.Count > first.Prefix.Position.Count {
-		return second
-	}
-	return first
-}
-
 // DurableHeight returns a height that Restore would reach from the local disk after a power loss. It does
 // not block. It falls if a block after the newest snapshot turns out to be corrupt.
 func (s *Store) DurableHeight() uint64 {
@@ -186,6 +179,12 @@ func (s *Store) getRetentionFloor() uint64 {
 func (s *Store) Run(ctx context.Context, source SnapshotSource) error {
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.Go(func() error { return s.writeQueue(groupCtx) })
+	if s.uploader != nil {
+		group.Go(func() error {
+			s.uploader.Run(groupCtx)
+			return nil
+		})
+	}
 	for name, task := range map[string]func(context.Context) error{
 		"snapshot": func(ctx context.Context) error { return s.saveSnapshotIfDue(ctx, source) },
 		"compact":  s.compact,
@@ -232,16 +231,6 @@ func (s *Store) writeQueue(ctx context.Context) error {
 		case <-ctx.Done():
 		}
 	}
-}
-
-func (s *Store) writeCertificates(ctx context.Context, certificates []*chain.Certificate) error {
-	if err := diskio.RetryWhileFull(ctx, s.options.Logger, func() error { return s.certificates.Write(certificates) }); err != nil {
-		return err
-	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	maps.DeleteFunc(s.mu.certificates, func(_ uint64, queued *chain.Certificate) bool { return slices.Contains(certificates, queued) })
-	return nil
 }
 
 // writeBlocks stores blocks, which are the front of the queue, and removes them from it.

@@ -43,7 +43,7 @@ func checkUnavailable(t *testing.T, reader Reader, number uint64) {
 	for name, read := range map[string]func() (any, error){
 		"block":       func() (any, error) { return reader.GetBlock(ctx, number) },
 		"seal":        func() (any, error) { return reader.GetSeal(ctx, number) },
-		"certificate": func() (any, error) { return reader.GetCertificate(ctx, number) },
+		"certificate": func() (any, error) { return reader.FindCertificate(ctx, chain.Slot{Block: number}, common.Hash{1}) },
 		"payment":     func() (any, error) { return reader.FindPayment(ctx, common.Hash{1}, number) },
 		"voids":       func() (any, error) { return reader.GetVoids(ctx, 1, number) },
 		"payments":    func() (any, error) { return reader.ListPayments(ctx, common.Address{1}, chain.Slot{}, number, 10) },

@@ -26,7 +26,7 @@ type BrokerAck struct {
 // Certificate preconfirms the payments of Prefix. The owner of the prefix's epoch signs it once the
 // prefix is committed and a majority of the brokers have acknowledged it. Each of Acks is for a
 // committed entry of the same block, at or after Prefix. A later certificate of a block covers all
-// that an earlier one does, so a node keeps one certificate per block.
+// that an earlier one of the same fork does.
 type Certificate struct {
 	Prefix    Prefix
 	Acks      []BrokerAck

@@ -150,8 +150,9 @@ type Backend interface {
 	GetFinalSeal(ctx context.Context, number uint64) (*chain.Entry, error)
 	// FindFinalBlock returns the number of the final block with that hash. It does not wait for a barrier.
 	FindFinalBlock(ctx context.Context, hash common.Hash) (number uint64, found bool, err error)
-	// GetCertificate returns the certificate that covers the most payments of a block, or nil.
-	GetCertificate(ctx context.Context, number uint64) (*chain.Certificate, error)
+	// FindCertificate returns one certificate that proves the payment with hash at slot, or none. For a block
+	// that is not final, it searches only the certificates of this node.
+	FindCertificate(ctx context.Context, slot chain.Slot, hash common.Hash) (chain.BlockCertificates, error)
 	// GetVoids returns the void marks of the blocks fromBlock to toBlock of view, in order.
 	GetVoids(ctx context.Context, view *View, fromBlock, toBlock uint64) ([]Void, error)
 	// ListPayments returns up to limit final payments from or to address, at or after from, in chain order.

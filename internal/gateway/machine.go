@@ -47,7 +47,7 @@ type Options struct {
 	Ledger *ledger.Ledger
 	Final  *chain.Entry
 	Limits replica.Limits
-	// Archiver is nil unless the machine is embedded.
+	// Archiver may be nil.
 	Archiver replica.Archiver
 }
 
@@ -57,6 +57,7 @@ type Machine struct {
 	id          wire.NodeID
 	environment Environment
 	logger      *slog.Logger
+	archiver    replica.Archiver
 	limits      replica.Limits
 
 	replica    *replica.Replica
@@ -71,7 +72,7 @@ func New(options Options) *Machine {
 	m := &Machine{
 		genesis: options.Genesis, id: options.ID, environment: options.Environment, logger: options.Logger, limits: options.Limits,
 		replica: replica.New(options.Ledger, options.Final, options.Limits, options.Archiver),
-		tracker: tracker{byHash: map[common.Hash]*payment{}},
+		tracker: tracker{byHash: map[common.Hash]*payment{}}, archiver: options.Archiver,
 	}
 	m.initializeUpstream()
 	m.stream.catchUp.Source = options.Environment
@@ -87,7 +88,8 @@ func (m *Machine) InstallSnapshot(now monotime.Time, state *ledger.Ledger, final
 		return
 	}
 	previous := m.replica
-	m.replica = replica.New(state, final, m.limits, nil)
+	previous.ArchiveTailCertificates()
+	m.replica = replica.New(state, final, m.limits, m.archiver)
 	m.replica.ObservePositions(previous.Committed(), previous.KnownFinal())
 	m.requeueDisplaced(now)
 }

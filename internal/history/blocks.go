@@ -256,6 +256,28 @@ func (b *Blocks) ReadSeal(number uint64) (seal *chain.Entry, err error) {
 	return seal, err
 }
 
+// ContainsPrefixes reports whether each of prefixes is that of an entry of a block. It reads only those entries and the seal.
+func (b *Blocks) ContainsPrefixes(number uint64, prefixes []chain.Prefix) (isContained bool, err error) {
+	seal, err := b.ReadSeal(number)
+	if err != nil {
+		return false, err
+	}
+	err = b.readRecord(number, func(record *blockRecord) error {
+		directory, err := record.readDirectory()
+		isContained = err == nil && !slices.ContainsFunc(prefixes, func(prefix chain.Prefix) bool {
+			distance := seal.Sequence - prefix.Position.Sequence
+			if distance >= uint64(record.entryCount) {
+				return true
+			}
+			var entry *chain.Entry
+			entry, err = record.readEntry(directory, int(record.entryCount)-1-int(distance))
+			return err != nil || entry.Prefix() != prefix
+		})
+		return err
+	})
+	return isContained, err
+}
+
 // ReadPayments reads only the entries that hold the payments at slots, which are in order and in one
 // block. The payments share no memory with those entries.
 func (b *Blocks) ReadPayments(slots []chain.Slot) (locations []PaymentLocation, err error) {

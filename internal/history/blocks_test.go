@@ -150,20 +150,30 @@ func TestCertificatesKeepTheGreatestCount(t *testing.T) {
 	greatest := network.Certify(second, second, second, second, second, second)
 	store, err := OpenCertificates(directory, len(network.Brokers))
 	require.NoError(t, err)
-	require.NoError(t, store.Write([]*chain.Certificate{network.Certify(first, first), greatest, network.Certify(first, second)}))
-
-	for number, expected := range map[uint64]*chain.Certificate{0: nil, 1: greatest, 2: nil, 1 << 63: nil} {
+	lesser := network.Certify(first, first)
+	for _, certificate := range []*chain.Certificate{lesser, greatest, network.Certify(first, second)} {
+		require.NoError(t, store.Write([]chain.BlockCertificates{{Block: 1, Attached: certificate}}))
+	}
+	requireAttached := func(number uint64, expected *chain.Certificate) {
 		actual, err := store.Read(number)
 		require.NoError(t, err)
-		require.Equal(t, expected, actual)
+		require.Equal(t, expected, actual.Attached)
 	}
-	flipByte(t, listFiles(t, directory)[0], store.slotBytes+100)
-	actual, err := store.Read(1)
-	require.NoError(t, err)
-	require.Nil(t, actual)
+	for number, expected := range map[uint64]*chain.Certificate{0: nil, 1: greatest, 2: nil, 1 << 63: nil} {
+		requireAttached(number, expected)
+	}
+	// A torn write of the greatest certificate leaves the previous one.
+	for index, expected := range []*chain.Certificate{lesser, nil} {
+		flipByte(t, listFiles(t, directory)[index], store.slotBytes+100)
+		requireAttached(1, expected)
+	}
 
+	detached := []*chain.DetachedCertificate{chain.DetachCertificate(greatest, branch.Entries[1:])}
+	require.NoError(t, store.Write([]chain.BlockCertificates{{Block: 1, Detached: detached}}))
+	require.NoError(t, store.Prune(1))
+	require.Len(t, listFiles(t, directory), 3)
 	require.NoError(t, store.Prune(certificatesPerFile-1))
-	require.Len(t, listFiles(t, directory), 1)
+	require.Len(t, listFiles(t, directory), 2)
 	require.NoError(t, store.Prune(certificatesPerFile))
 	require.Empty(t, listFiles(t, directory))
 }

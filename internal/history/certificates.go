@@ -16,21 +16,28 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/diskio"
 )
 
-// A certificate file has one slot per block: checksum, version, length, and the RLP of the certificate.
+// A slot file has one slot per block: checksum, version, length, and the RLP of the attached certificate.
+// A block with detached certificates also has a checked file with the list of those.
 const (
-	certificateSuffix      = ".certificates"
+	detachedSuffix         = ".detached"
 	certificatesPerFile    = 4096
 	certificateHeaderBytes = 8
 	// maxSignedPrefixBytes bounds the RLP of a BrokerAck, and of a Certificate without its acks.
 	maxSignedPrefixBytes = 192
 )
 
-// Certificates holds the certificate with the greatest count for each block. It is safe for concurrent use.
+// slotSuffixes name the two slot files of a range. A write replaces the lesser certificate of a block, so a torn
+// write leaves the greater one. The second file is optional.
+var slotSuffixes = [...]string{".certificates", ".alternate-certificates"}
+
+// Certificates holds the certificates of each block. It is safe for concurrent use.
 type Certificates struct {
 	directory string
 	slotBytes int
 	// mu orders the writes, and keeps a read from seeing half of one.
 	mu sync.RWMutex
+	// detachedMutex orders the writes of detached certificates. Those are atomic, so reads need no lock.
+	detachedMutex sync.Mutex
 }
 
 // OpenCertificates opens the certificate files in directory, for a chain with brokerCount brokers.
@@ -39,25 +46,54 @@ func OpenCertificates(directory string, brokerCount int) (*Certificates, error) 
 	return &Certificates{directory: directory, slotBytes: certificateHeaderBytes + maxSignedPrefixBytes*(brokerCount+1)}, err
 }
 
-func (c *Certificates) locateSlot(number uint64) (path string, offset int64) {
+func (c *Certificates) locateSlot(number uint64, suffix string) (path string, offset int64) {
 	first := number - number%certificatesPerFile
-	name := Range{first, first + certificatesPerFile - 1}.formatName(certificateSuffix)
+	name := Range{first, first + certificatesPerFile - 1}.formatName(suffix)
 	return filepath.Join(c.directory, name), int64(number-first) * int64(c.slotBytes)
 }
 
-// Read returns the certificate of a block, or nil if none is stored or it is corrupt.
-func (c *Certificates) Read(number uint64) (*chain.Certificate, error) {
+func (c *Certificates) getDetachedPath(number uint64) string {
+	return filepath.Join(c.directory, Range{number, number}.formatName(detachedSuffix))
+}
+
+// Read returns the certificates of a block that are stored and not corrupt.
+func (c *Certificates) Read(number uint64) (chain.BlockCertificates, error) {
 	c.mu.RLock()
-	defer c.mu.RUnlock()
-	path, offset := c.locateSlot(number)
-	file, err := os.Open(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
-	} else if err != nil {
-		return nil, err
+	stored, _, err := c.readAttached(number)
+	c.mu.RUnlock()
+	if err != nil {
+		return stored, err
 	}
-	defer file.Close()
-	return c.readSlot(file, offset, number), nil
+	detached, err := c.readDetached(number)
+	return stored.Merge(detached), err
+}
+
+// readAttached returns the greater certificate of the two slots, and the index of its file in slotSuffixes.
+// If both are empty, that index is 1.
+func (c *Certificates) readAttached(number uint64) (_ chain.BlockCertificates, fileIndex int, _ error) {
+	best, fileIndex := chain.BlockCertificates{Block: number}, 1
+	for index, suffix := range slotSuffixes {
+		path, offset := c.locateSlot(number, suffix)
+		file, err := os.Open(path)
+		if errors.Is(err, fs.ErrNotExist) {
+			continue
+		} else if err != nil {
+			return best, 0, err
+		}
+		if stored := c.readSlot(file, offset, number); stored != nil && stored.Prefix.Position.Count > best.GetAttachedCount() {
+			best.Attached, fileIndex = stored, index
+		}
+		_ = file.Close()
+	}
+	return best, fileIndex, nil
+}
+
+func (c *Certificates) readDetached(number uint64) (chain.BlockCertificates, error) {
+	detached, err := readCheckedFile[[]*chain.DetachedCertificate](c.getDetachedPath(number))
+	if errors.Is(err, errCorrupt) {
+		err = nil
+	}
+	return chain.BlockCertificates{Block: number, Detached: detached}, err
 }
 
 func (c *Certificates) readSlot(file io.ReaderAt, offset int64, number uint64) *chain.Certificate {
@@ -73,12 +109,19 @@ func (c *Certificates) readSlot(file io.ReaderAt, offset int64, number uint64) *
 	return certificate
 }
 
-// Write durably stores each certificate that covers more payments than the stored one of its block.
-func (c *Certificates) Write(certificates []*chain.Certificate) error {
+// Write durably stores each certificate that promises more than the stored ones of its block.
+func (c *Certificates) Write(blocks []chain.BlockCertificates) error {
 	changedPaths := map[string]bool{}
-	for _, certificate := range certificates {
-		if err := c.writeSlot(certificate, changedPaths); err != nil {
-			return err
+	for _, certificates := range blocks {
+		if certificates.Attached != nil {
+			if err := c.writeSlot(certificates.Attached, changedPaths); err != nil {
+				return err
+			}
+		}
+		if len(certificates.Detached) > 0 {
+			if err := c.writeDetached(certificates); err != nil {
+				return err
+			}
 		}
 	}
 	for path := range changedPaths {
@@ -89,6 +132,16 @@ func (c *Certificates) Write(certificates []*chain.Certificate) error {
 	return nil
 }
 
+func (c *Certificates) writeDetached(certificates chain.BlockCertificates) error {
+	c.detachedMutex.Lock()
+	defer c.detachedMutex.Unlock()
+	stored, err := c.readDetached(certificates.Block)
+	if err != nil || len(certificates.Subtract(stored).Detached) == 0 {
+		return err
+	}
+	return writeCheckedFile(c.getDetachedPath(certificates.Block), stored.Merge(certificates).Detached)
+}
+
 func (c *Certificates) writeSlot(certificate *chain.Certificate, changedPaths map[string]bool) error {
 	position, encoded := certificate.Prefix.Position, chain.MustEncodeRLP(certificate)
 	if certificateHeaderBytes+len(encoded) > c.slotBytes {
@@ -96,7 +149,17 @@ func (c *Certificates) writeSlot(certificate *chain.Certificate, changedPaths ma
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	path, offset := c.locateSlot(position.Block)
+	stored, fileIndex, err := c.readAttached(position.Block)
+	if err != nil {
+		return err
+	}
+	if stored.GetAttachedCount() >= position.Count {
+		// An earlier call may have failed between that write and its sync.
+		path, _ := c.locateSlot(position.Block, slotSuffixes[fileIndex])
+		changedPaths[path] = true
+		return nil
+	}
+	path, offset := c.locateSlot(position.Block, slotSuffixes[1-fileIndex])
 	if _, err := os.Stat(path); err != nil {
 		changedPaths[c.directory] = true
 	}
@@ -106,9 +169,6 @@ func (c *Certificates) writeSlot(certificate *chain.Certificate, changedPaths ma
 	}
 	defer file.Close()
 	changedPaths[path] = true
-	if stored := c.readSlot(file, offset, position.Block); stored != nil && stored.Prefix.Position.Count >= position.Count {
-		return nil
-	}
 	slot := make([]byte, c.slotBytes)
 	binary.BigEndian.PutUint16(slot[4:], FormatVersion)
 	binary.BigEndian.PutUint16(slot[6:], uint16(len(encoded)))
@@ -123,8 +183,10 @@ func (c *Certificates) listFiles(matches func(Range) bool) ([]string, error) {
 	entries, err := os.ReadDir(c.directory)
 	var names []string
 	for _, entry := range entries {
-		if blocks, isValid := parseRangeName(entry.Name(), certificateSuffix); isValid && matches(blocks) {
-			names = append(names, entry.Name())
+		for _, suffix := range append(slotSuffixes[:], detachedSuffix) {
+			if blocks, isValid := parseRangeName(entry.Name(), suffix); isValid && matches(blocks) {
+				names = append(names, entry.Name())
+			}
 		}
 	}
 	return names, err

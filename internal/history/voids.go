@@ -2,22 +2,10 @@ package history
 
 import (
 	"cmp"
-	"encoding/binary"
-	"errors"
-	"fmt"
-	"io"
-	"io/fs"
-	"os"
 	"slices"
 
-	"github.com/ethereum/go-ethereum/rlp"
-
 	"github.com/zamora-pay/zanzibar/internal/chain"
-	"github.com/zamora-pay/zanzibar/internal/diskio"
 )
-
-// A void file is: checksum, version, and the RLP of a VoidSet.
-const voidHeaderBytes = 6
 
 // VoidSet holds all void marks of the final blocks of Coverage, in order. It is immutable.
 type VoidSet struct {
@@ -64,26 +52,7 @@ func (s VoidSet) Select(blocks Range) (selected VoidSet) {
 }
 
 // ReadVoidSet returns the set in the file at path, or the empty set if there is no such file.
-func ReadVoidSet(path string) (set VoidSet, err error) {
-	contents, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return set, nil
-	} else if err != nil {
-		return set, err
-	}
-	if len(contents) < voidHeaderBytes || binary.BigEndian.Uint32(contents) != diskio.ComputeChecksum(contents[4:]) ||
-		binary.BigEndian.Uint16(contents[4:]) != FormatVersion || rlp.DecodeBytes(contents[voidHeaderBytes:], &set) != nil {
-		return VoidSet{}, fmt.Errorf("%s: %w", path, errCorrupt)
-	}
-	return set, nil
-}
+func ReadVoidSet(path string) (VoidSet, error) { return readCheckedFile[VoidSet](path) }
 
 // WriteFile replaces the file at path atomically.
-func (s VoidSet) WriteFile(path string) error {
-	contents := append(binary.BigEndian.AppendUint16(make([]byte, 4), FormatVersion), chain.MustEncodeRLP(&s)...)
-	binary.BigEndian.PutUint32(contents, diskio.ComputeChecksum(contents[4:]))
-	return diskio.WriteFile(path, func(output io.Writer) error {
-		_, err := output.Write(contents)
-		return err
-	})
-}
+func (s VoidSet) WriteFile(path string) error { return writeCheckedFile(path, &s) }

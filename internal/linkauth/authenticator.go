@@ -54,7 +54,7 @@ func (a *Authenticator) Authenticate(from wire.Address, message wire.Message) bo
 	case *wire.Probe:
 		return !isLog && (message.Heartbeat == nil || a.verifyHeartbeat(message.Heartbeat)) &&
 			// A broker does not read the certificates.
-			len(message.Certificates) <= wire.MaxCertificateCount && (!isProducer || !slices.ContainsFunc(message.Certificates, a.isForged))
+			len(message.Certificates) <= wire.MaxCertificateCount && (!isProducer || !slices.ContainsFunc(message.Certificates, a.IsForged))
 	case *wire.Submit:
 		return isProducer && !isLog
 	case *wire.AppendRefusal:
@@ -84,9 +84,9 @@ func (a *Authenticator) verifyHeartbeat(heartbeat *wire.Heartbeat) bool {
 	return a.verify(a.verifier.VerifyProducer, heartbeat.Producer, chain.DomainHeartbeat, heartbeat.Statement(), heartbeat.Signature)
 }
 
-// isForged reports whether certificate lacks its author's signature, or the acks of exactly a majority of the brokers
+// IsForged reports whether certificate lacks its author's signature, or the acks of exactly a majority of the brokers
 // at or after its prefix. The author's signature does not cover the acks.
-func (a *Authenticator) isForged(certificate *chain.Certificate) bool {
+func (a *Authenticator) IsForged(certificate *chain.Certificate) bool {
 	promised := certificate.Prefix.Position
 	if len(certificate.Acks) != a.verifier.BrokerQuorum() {
 		return true

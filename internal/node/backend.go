@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/lru"
 
 	"github.com/zamora-pay/zanzibar/internal/archive"
 	"github.com/zamora-pay/zanzibar/internal/chain"
@@ -35,14 +36,16 @@ var errLoading = fmt.Errorf("%w: the node is loading its state", chainview.ErrUn
 
 // backend implements chainview.Backend on a follower.
 type backend struct {
-	follower *follower
-	screen   *senderScreen
-	barriers *barrierPacer
-	lookups  *lookupguard.Guard
+	follower     *follower
+	screen       *senderScreen
+	barriers     *barrierPacer
+	lookups      *lookupguard.Guard
+	certificates *lru.Cache[uint64, chain.BlockCertificates]
 }
 
 func newBackend(f *follower) *backend {
 	b := &backend{follower: f, barriers: newBarrierPacer(f), lookups: lookupguard.New(int(f.PaymentCacheBytes))}
+	b.certificates = lru.NewCache[uint64, chain.BlockCertificates](cachedCertificateBlockCount)
 	if f.ID.Role == wire.RoleGateway {
 		f.runTask(func() { b.lookups.Follow(f.ctx, b) })
 	}
@@ -329,24 +332,6 @@ func (b *backend) FindFinalBlock(ctx context.Context, hash common.Hash) (uint64,
 		return number, err
 	})
 	return number, isFound, err
-}
-
-func (b *backend) GetCertificate(ctx context.Context, number uint64) (*chain.Certificate, error) {
-	var held *chain.Certificate
-	if err := b.readReplica(func(r *replica.Replica) { held = r.GetCertificate(number) }); err != nil {
-		return nil, err
-	}
-	view, _ := b.GetView()
-	block := view.GetFinalBlock(number)
-	if number > view.Final.Block || held != nil && block != nil && held.Prefix.Position.Count == block.SealEntry().Count {
-		return held, nil
-	}
-	// This node may have missed the block's last heartbeats, which a producer has stored.
-	stored, err := b.follower.history.GetCertificate(ctx, number)
-	if held != nil && (err != nil || stored == nil || stored.Prefix.Position.Count <= held.Prefix.Position.Count) {
-		return held, nil
-	}
-	return stored, err
 }
 
 func (b *backend) GetVoids(ctx context.Context, view *chainview.View, fromBlock, toBlock uint64) ([]chainview.Void, error) {

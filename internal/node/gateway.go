@@ -49,12 +49,14 @@ func (p *process) startGateway() error {
 	dialAll(mesh, wire.RoleProducer, p.Producers, wire.LaneLog, wire.LaneClient)
 	dialAll(mesh, wire.RoleBroker, p.Brokers, wire.LaneLog, wire.LaneClient)
 
+	uploader := archive.NewUploader(remote)
+	p.runTask(func() { uploader.Run(p.ctx) })
 	p.runTask(func() {
 		for attempt := 1; p.ctx.Err() == nil; attempt++ {
 			state, final, err := remote.DownloadSnapshot(p.ctx)
 			if err == nil {
 				p.logger.Info("snapshot loaded", "height", final.Block, "account_count", state.AccountCount())
-				follower.initialize(state, final, nil)
+				follower.initialize(state, final, uploader)
 				follower.run()
 				return
 			}

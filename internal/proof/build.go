@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/common/lru"
 
@@ -34,7 +35,13 @@ func Build(entries []*chain.Entry, certificate *chain.Certificate, index uint32)
 // The zero value is ready.
 type Cache struct {
 	mutex sync.Mutex
-	trees *lru.BasicLRU[uint64, *cachedTree]
+	trees *lru.BasicLRU[treeKey, *cachedTree]
+}
+
+// treeKey names the payments of a block, or with a non-zero root those of a detached certificate.
+type treeKey struct {
+	block uint64
+	root  common.Hash
 }
 
 type cachedTree struct {
@@ -56,7 +63,7 @@ func (c *Cache) Build(entries []*chain.Entry, certificate *chain.Certificate, in
 		return nil, fmt.Errorf("%w: the entries are not a prefix of block %d", ErrNotCovered, position.Block)
 	}
 
-	cached := c.getTree(position.Block)
+	cached := c.getTree(treeKey{block: position.Block})
 	cached.mutex.Lock()
 	defer cached.mutex.Unlock()
 	if cached.tree.extend(entries); !cached.tree.hasPrefix(last.Prefix()) {
@@ -67,23 +74,43 @@ func (c *Cache) Build(entries []*chain.Entry, certificate *chain.Certificate, in
 	return assemble(&cached.tree, certificate, index)
 }
 
-func (c *Cache) getTree(block uint64) *cachedTree {
+// BuildDetached returns the proof for the payment at index of detached.PaymentHashes.
+func (c *Cache) BuildDetached(detached *chain.DetachedCertificate, index uint32) (*Preconfirmation, error) {
+	// The longest prefix identifies all the leaves.
+	longest := slices.MaxFunc(detached.Certificate.ListPrefixes(), compareCounts)
+	cached := c.getTree(treeKey{longest.Position.Block, longest.PaymentsRoot})
+	cached.mutex.Lock()
+	defer cached.mutex.Unlock()
+	if cached.tree.getLeafCount() == 0 {
+		for _, hash := range detached.PaymentHashes {
+			cached.tree.addLeaf(hash)
+		}
+	}
+	if index >= cached.tree.getLeafCount() {
+		return nil, fmt.Errorf("%w: index %d", ErrNotCovered, index)
+	}
+	return assemble(&cached.tree, detached.Certificate, index)
+}
+
+func compareCounts(a, b chain.Prefix) int { return cmp.Compare(a.Position.Count, b.Position.Count) }
+
+func (c *Cache) getTree(key treeKey) *cachedTree {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.trees == nil {
-		trees := lru.NewBasicLRU[uint64, *cachedTree](maxCachedBlocks)
+		trees := lru.NewBasicLRU[treeKey, *cachedTree](maxCachedBlocks)
 		c.trees = &trees
 	}
-	cached, isCached := c.trees.Get(block)
+	cached, isCached := c.trees.Get(key)
 	if !isCached {
 		cached = new(cachedTree)
-		c.trees.Add(block, cached)
+		c.trees.Add(key, cached)
 	}
 	return cached
 }
 
 func assemble(payments *tree, certificate *chain.Certificate, index uint32) (*Preconfirmation, error) {
-	prefixes := []chain.Prefix{certificate.Prefix}
+	prefixes := certificate.ListPrefixes()
 	preconfirmation := &Preconfirmation{
 		Version:          FormatVersion,
 		TransactionHash:  payments.levels[0][index],
@@ -92,12 +119,11 @@ func assemble(payments *tree, certificate *chain.Certificate, index uint32) (*Pr
 		Promise:          newStatement(certificate.Prefix, certificate.Signature),
 	}
 	for _, ack := range certificate.Acks {
-		prefixes = append(prefixes, ack.Prefix)
 		preconfirmation.BrokerAcks = append(preconfirmation.BrokerAcks,
 			BrokerAck{Broker: hexutil.Uint64(ack.Broker), Statement: newStatement(ack.Prefix, ack.Signature)})
 	}
 	slices.SortFunc(preconfirmation.BrokerAcks, func(a, b BrokerAck) int { return cmp.Compare(a.Broker, b.Broker) })
-	slices.SortFunc(prefixes, func(a, b chain.Prefix) int { return cmp.Compare(a.Position.Count, b.Position.Count) })
+	slices.SortFunc(prefixes, compareCounts)
 
 	for prefixIndex, prefix := range prefixes {
 		count := prefix.Position.Count

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/zamora-pay/zanzibar/internal/chain"
@@ -10,60 +11,87 @@ import (
 // maxWaitingCertificateCount bounds the certificates whose entries have not been applied.
 const maxWaitingCertificateCount = 256
 
-// certificateSet holds the certificates of the window and of the tail.
+// certificateSet holds the certificates of the window and of the tail. It forgets none that it has adopted
+// before it has passed that one, or a better one, to the archiver.
 type certificateSet struct {
 	chain *execution.Chain
 	// archiver may be nil.
 	archiver Archiver
-	// best holds the certificate of each block that covers the most payments.
-	best    map[uint64]*chain.Certificate
-	waiting []*chain.Certificate
+	byBlock  map[uint64]chain.BlockCertificates
+	waiting  []*chain.Certificate
 }
 
 func newCertificateSet(applied *execution.Chain, archiver Archiver) certificateSet {
-	return certificateSet{chain: applied, archiver: archiver, best: map[uint64]*chain.Certificate{}}
+	return certificateSet{chain: applied, archiver: archiver, byBlock: map[uint64]chain.BlockCertificates{}}
 }
 
 // AddCertificate records a certificate whose signatures are valid.
 func (r *Replica) AddCertificate(certificate *chain.Certificate) { r.certificates.add(certificate) }
 
-// GetCertificate returns the best certificate of a block of the window or the tail, or nil.
-func (r *Replica) GetCertificate(block uint64) *chain.Certificate { return r.certificates.best[block] }
+// GetCertificates returns the certificates of a block of the window or the tail.
+func (r *Replica) GetCertificates(block uint64) chain.BlockCertificates {
+	return r.certificates.byBlock[block]
+}
+
+// ArchiveTailCertificates passes the certificates of the blocks that are not final to the archiver, as detached
+// ones. Call it before the replica is discarded.
+func (r *Replica) ArchiveTailCertificates() {
+	s := &r.certificates
+	for _, block := range slices.Sorted(maps.Keys(s.byBlock)) {
+		if block > s.chain.Final().Block {
+			s.detach(block, s.chain.Tail())
+			s.archive(block)
+		}
+	}
+}
 
 func (s *certificateSet) add(certificate *chain.Certificate) {
 	isKnown := func(other *chain.Certificate) bool {
 		return other != nil && other.Prefix == certificate.Prefix && slices.Equal(other.Acks, certificate.Acks)
 	}
-	if !isKnown(s.best[certificate.Prefix.Position.Block]) && !slices.ContainsFunc(s.waiting, isKnown) {
+	if !isKnown(s.byBlock[certificate.Prefix.Position.Block].Attached) && !slices.ContainsFunc(s.waiting, isKnown) {
 		s.waiting = append(s.waiting[max(0, len(s.waiting)+1-maxWaitingCertificateCount):], certificate)
 	}
 }
 
-// revert withdraws the certificates that depend on reverted, the entries that just left the chain.
+// revert detaches the certificates that depend on reverted, the entries that just left the chain.
 func (s *certificateSet) revert(reverted []*chain.Entry) {
 	for block := reverted[0].Block; block <= reverted[len(reverted)-1].Block; block++ {
-		if certificate := s.best[block]; certificate != nil && !s.isApplied(certificate) {
-			delete(s.best, block)
+		if certificate := s.byBlock[block].Attached; certificate != nil && !s.isApplied(certificate) {
+			kept := s.chain.Tail()[:reverted[0].Sequence-1-s.chain.Final().Sequence]
+			s.detach(block, slices.Concat(kept, reverted))
 			// The mark may be withdrawn, and then the certificate holds again.
 			s.add(certificate)
 		}
 	}
 }
 
-// archive stores the certificate of a final block.
+// detach turns the attached certificate of block, which certifies entries of tail, into a detached one.
+func (s *certificateSet) detach(block uint64, tail []*chain.Entry) {
+	held := s.byBlock[block]
+	if held.Attached == nil {
+		return
+	}
+	entries := slices.DeleteFunc(slices.Clone(tail), func(entry *chain.Entry) bool { return entry.Block != block })
+	detached := chain.DetachCertificate(held.Attached, entries)
+	held.Attached = nil
+	s.byBlock[block] = held.Merge(chain.BlockCertificates{Block: block, Detached: []*chain.DetachedCertificate{detached}})
+}
+
+// archive passes on the certificates of a final block.
 func (s *certificateSet) archive(block uint64) {
-	if certificate := s.best[block]; certificate != nil && s.archiver != nil {
-		s.archiver.PutCertificate(certificate)
+	if held := s.byBlock[block]; !held.IsEmpty() && s.archiver != nil {
+		s.archiver.PutCertificates(held)
 	}
 }
 
-// expire drops the certificate of a block that leaves the window.
-func (s *certificateSet) expire(block uint64) { delete(s.best, block) }
+// expire drops the certificates of a block that leaves the window.
+func (s *certificateSet) expire(block uint64) { delete(s.byBlock, block) }
 
 // getPreconfirmedLength returns the number of entries of the tail that a certificate covers.
 func (s *certificateSet) getPreconfirmedLength() int {
 	final := s.chain.Final()
-	if certificate := s.best[final.Block+1]; certificate != nil {
+	if certificate := s.byBlock[final.Block+1].Attached; certificate != nil {
 		return int(certificate.Prefix.Position.Sequence - final.Sequence)
 	}
 	return 0
@@ -86,8 +114,9 @@ func (s *certificateSet) promote() (isPromoted bool) {
 		if !s.isApplied(certificate) {
 			return isFinal
 		}
-		if current := s.best[position.Block]; current == nil || position.Count > current.Prefix.Position.Count {
-			s.best[position.Block], isPromoted = certificate, true
+		if held := s.byBlock[position.Block]; position.Count > held.GetAttachedCount() {
+			detached := slices.DeleteFunc(slices.Clone(held.Detached), func(other *chain.DetachedCertificate) bool { return other.Certificate == certificate })
+			s.byBlock[position.Block], isPromoted = chain.BlockCertificates{Block: position.Block, Attached: certificate, Detached: detached}, true
 			if isFinal {
 				s.archive(position.Block)
 			}

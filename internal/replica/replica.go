@@ -20,10 +20,10 @@ const (
 	maxWindowBlockCount = 1024
 )
 
-// Archiver receives what a producer stores permanently. Neither method blocks.
+// Archiver receives what the producers store permanently. Neither method blocks.
 type Archiver interface {
 	Append(block *chain.Block)
-	PutCertificate(certificate *chain.Certificate)
+	PutCertificates(certificates chain.BlockCertificates)
 }
 
 // Update is the change that one Advance made.

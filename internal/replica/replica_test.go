@@ -30,10 +30,10 @@ func TestCertificateWithReplacedAcksHasNoEffect(t *testing.T) {
 	}
 
 	certify(abandoned, kept)
-	require.Nil(t, r.GetCertificate(1), "a promise of another fork")
+	require.Nil(t, r.GetCertificates(1).Attached, "a promise of another fork")
 	certify(kept, unknown)
 	genuine := certify(kept, kept)
-	require.Same(t, genuine, r.GetCertificate(1), "a waiting copy must not hide the genuine certificate")
+	require.Same(t, genuine, r.GetCertificates(1).Attached, "a waiting copy must not hide the genuine certificate")
 }
 
 // A solo chain that diverged before its open has a mark that need not lie at a batch boundary of the quorum chain.

@@ -19,8 +19,8 @@ const (
 	maxArchiveLag          = 300 * time.Millisecond
 )
 
-// Append implements replica.Archiver.
-func (f *follower) Append(block *chain.Block) {
+// archiveBlock stores a final block of a producer.
+func (f *follower) archiveBlock(block *chain.Block) {
 	n, c := f.node, f.node.cluster
 	if f.appendedHeight++; block.Number() != f.appendedHeight {
 		c.fail(CheckFinality, "%s archived block %d, expected %d", n, block.Number(), f.appendedHeight)
@@ -35,14 +35,6 @@ func (f *follower) Append(block *chain.Block) {
 		}
 	}
 	c.runAfter(c.drawDuration(c.fsyncDuration, maxArchiveLag)+n.disk.extraDuration, finish)
-}
-
-// PutCertificate implements replica.Archiver.
-func (f *follower) PutCertificate(certificate *chain.Certificate) {
-	c, position := f.node.cluster, certificate.Prefix.Position
-	if !c.history.isAncestor(position, f.machine.Replica().Tree().Final().Position()) {
-		c.fail(CheckAnswer, "%s archived a certificate of %s, which is not in its final chain", f.node, position)
-	}
 }
 
 // findArchive returns another producer in reach of client that has the block, or nil, and the duration of the request.

@@ -36,9 +36,7 @@ func TestCertificateThatOnlyAGatewayGotOutlivesTheLeader(t *testing.T) {
 			block := s.history.getFinalHeight() + 1
 			getCertifiedCount := func(nodes nodeSet) (count uint32) {
 				for n := range s.iterate(nodes) {
-					if certificate := n.follower.machine.Replica().GetCertificate(block); certificate != nil {
-						count = max(count, certificate.Prefix.Position.Count)
-					}
+					count = max(count, n.follower.machine.Replica().GetCertificates(block).GetAttachedCount())
 				}
 				return count
 			}

@@ -34,6 +34,7 @@ type follower struct {
 	preconfirmedAt time.Duration
 	// promises holds the preconfirmations that this process gave and has not yet shown as honored or void.
 	promises []*promise
+	proofs   proofArchiver
 }
 
 func (n *node) startGateway() {
@@ -55,9 +56,8 @@ func (n *node) startGateway() {
 func (n *node) startFollower(state *ledger.Ledger, final *chain.Entry) {
 	c, f := n.cluster, &follower{node: n, appendedHeight: final.Block}
 	options := gateway.Options{Genesis: c.genesis, ID: n.id, Environment: f, Logger: n.logger, Ledger: state, Final: final, Limits: c.limits}
-	if n.id.Role == wire.RoleProducer {
-		options.Archiver = f
-	}
+	f.proofs = proofArchiver{follower: f, archived: map[uint64]chain.BlockCertificates{}}
+	options.Archiver = &f.proofs
 	f.machine = gateway.New(options)
 	f.view, f.process, n.follower = f.machine.Replica().View(), n.addProcess(f.handleMessage, f.step), f
 }
@@ -77,6 +77,7 @@ func (f *follower) step(now monotime.Time) monotime.Time {
 		c.checkView(f, view)
 		f.view = view
 		c.checkPromises(f)
+		c.checkProofs(f)
 	}
 	for _, completion := range f.machine.TakeCompletions() {
 		completion.Submission.Done(completion.Record, completion.Error)

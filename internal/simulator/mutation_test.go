@@ -89,6 +89,11 @@ var mutations = []mutation{
 		patches: []patch{{"gateway/freshness.go", "min(proofs.FinalUntil, m.getBrokerQuorumExpiry(proofs.FinalUntil))", "proofs.FinalUntil"}},
 		test:    "TestElevenOfTwelveGatewaysFrozen", check: CheckFreshness,
 	},
+	{
+		name:    "a void drops the certificate of its block",
+		patches: []patch{{"replica/certificates.go", "[]*chain.DetachedCertificate{detached}", "[]*chain.DetachedCertificate{detached}[:0]"}},
+		test:    "TestSurvivorVoidsWithTheLogDown", check: CheckProof,
+	},
 }
 
 // TestMutations shows that the checks can fail. It builds this package's tests against patched sources.

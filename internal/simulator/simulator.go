@@ -31,6 +31,7 @@ const (
 	CheckRecovery        Check = "I8 recovery"
 	CheckBounds          Check = "I9 bounds"
 	CheckAnswer          Check = "wrong answer"
+	CheckProof           Check = "lost proof"
 	CheckLinearizability Check = "linearizability"
 	CheckLedger          Check = "ledger"
 	CheckProgress        Check = "progress"

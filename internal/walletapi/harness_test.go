@@ -38,7 +38,7 @@ type testNode struct {
 	address string
 	// submissions receives the payments of Submit, unanswered.
 	submissions   chan *chainview.Submission
-	certificate   atomic.Pointer[chain.Certificate]
+	certificates  atomic.Pointer[chain.BlockCertificates]
 	blockReads    atomic.Int64
 	publishMutex  sync.Mutex
 	defaultClient *rpc.Client
@@ -188,8 +188,8 @@ func (n *testNode) FindFinalBlock(_ context.Context, hash common.Hash) (uint64, 
 	return 0, false, nil
 }
 
-func (n *testNode) GetCertificate(context.Context, uint64) (*chain.Certificate, error) {
-	return n.certificate.Load(), nil
+func (n *testNode) FindCertificate(_ context.Context, slot chain.Slot, hash common.Hash) (chain.BlockCertificates, error) {
+	return n.certificates.Load().Select(slot.Index, hash), nil
 }
 
 func (n *testNode) GetVoids(_ context.Context, view *chainview.View, fromBlock, toBlock uint64) (voids []chainview.Void, _ error) {

@@ -3,10 +3,10 @@ package walletapi
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"time"
 
+	"github.com/zamora-pay/zanzibar/internal/chain"
 	"github.com/zamora-pay/zanzibar/internal/chainview"
 	"github.com/zamora-pay/zanzibar/internal/jsonrpc"
 	"github.com/zamora-pay/zanzibar/internal/proof"
@@ -18,54 +18,55 @@ const (
 	certificatePollInterval = 5 * time.Millisecond
 )
 
+// errProofWithheld keeps promise 5: a certificate that the node still holds is not served as current.
+var errProofWithheld = fmt.Errorf("%w: the payment's proof is served once the log is fresh or the block is final", chainview.ErrUnavailable)
+
 func (a *api) getPreconfirmation(call *jsonrpc.Call) ([]byte, error) {
 	hash, err := parseHashParams(call)
 	if err != nil {
 		return nil, err
 	}
 	for {
-		record, err := a.getProvenPayment(call, hash, chainview.StatusUnknown, chainview.StatusAccepted, chainview.StatusProvisional)
-		if err != nil || record.Payment == nil || record.Status == chainview.StatusProvisional {
+		record, err := a.getProvenPayment(call, hash, chainview.StatusUnknown, chainview.StatusAccepted, chainview.StatusVoid, chainview.StatusProvisional)
+		if err != nil || record.Payment == nil {
 			return nil, err
 		}
 		preconfirmation, err := a.buildProof(call.Context(), &record)
-		if err == nil {
+		if preconfirmation != nil {
 			return json.Marshal(preconfirmation)
-		}
-		if !errors.Is(err, proof.ErrNotCovered) && !errors.Is(err, proof.ErrEntriesMissing) {
-			return nil, err
 		}
 		isCertificateExpected := a.backend.GetFreshness().Preconfirming && record.Slot.Block >= a.getHeldView().Final.Block
 		if !isCertificateExpected || time.Since(call.ArrivalTime()) > maxCertificateWait {
-			if record.Status == chainview.StatusPreconfirmed {
-				return nil, fmt.Errorf("%w: the proof is not complete on this node yet: %w", chainview.ErrUnavailable, err)
-			}
-			return nil, nil
+			return nil, err
 		}
 		time.Sleep(certificatePollInterval)
 	}
 }
 
+// buildProof returns neither a proof nor an error only if no certificate is known to cover the payment.
 func (a *api) buildProof(ctx context.Context, record *chainview.PaymentRecord) (*proof.Preconfirmation, error) {
-	// While the log is stale, a certificate that the node still holds is not served as current.
-	if record.Status == chainview.StatusAccepted {
-		return nil, proof.ErrNotCovered
-	}
-	certificate, err := a.backend.GetCertificate(ctx, record.Slot.Block)
-	if err != nil {
+	found, err := a.backend.FindCertificate(ctx, record.Slot, record.Payment.Hash)
+	var preconfirmation *proof.Preconfirmation
+	switch {
+	case err != nil || found.IsEmpty() && record.Status != chainview.StatusPreconfirmed:
 		return nil, err
+	case record.Status == chainview.StatusAccepted || record.Status == chainview.StatusProvisional:
+		return nil, errProofWithheld
+	case len(found.Detached) > 0:
+		preconfirmation, err = a.proofs.BuildDetached(found.Detached[0], record.Slot.Index)
+	default:
+		var entries []*chain.Entry
+		if entries, err = a.loadEntries(ctx, a.getHeldView(), record.Slot.Block); err != nil {
+			return nil, err
+		}
+		preconfirmation, err = a.proofs.Build(entries, found.Attached, record.Slot.Index)
 	}
-	if certificate == nil || record.Slot.Index >= certificate.Prefix.Position.Count {
-		return nil, proof.ErrNotCovered
-	}
-	entries, err := a.loadEntries(ctx, a.getHeldView(), record.Slot.Block)
-	if err != nil {
-		return nil, err
-	}
-	preconfirmation, err := a.proofs.Build(entries, certificate, record.Slot.Index)
 	if err == nil && preconfirmation.TransactionHash != record.Payment.Hash {
 		// The payment's entry was abandoned after its record was read.
-		return nil, proof.ErrNotCovered
+		err = proof.ErrNotCovered
 	}
-	return preconfirmation, err
+	if err != nil {
+		return nil, fmt.Errorf("%w: the proof is not complete on this node yet: %w", chainview.ErrUnavailable, err)
+	}
+	return preconfirmation, nil
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zamora-pay/zanzibar/internal/chain"
+	"github.com/zamora-pay/zanzibar/internal/chainfixture"
 	"github.com/zamora-pay/zanzibar/internal/chainview"
 	"github.com/zamora-pay/zanzibar/internal/jsonrpc"
 	"github.com/zamora-pay/zanzibar/internal/proof"
@@ -149,19 +150,42 @@ func TestPreconfirmationVerifiesOffline(t *testing.T) {
 	node := startTestNode(t)
 	payment, batch := node.addPayment(), node.branch.Head()
 	uncovered := node.addPayment()
-	node.certificate.Store(node.network.Certify(batch, batch, batch, batch))
-	requireProof := func() {
-		preconfirmation, err := proof.Parse([]byte(node.call("zanzibar_getPreconfirmation", payment.Hash).Raw))
-		require.NoError(t, err)
-		require.NoError(t, proof.Verify(node.network.Genesis, preconfirmation))
-		require.Equal(t, payment.Hash, preconfirmation.TransactionHash)
-	}
-	requireProof()
+	node.certificates.Store(&chain.BlockCertificates{Block: 1, Attached: node.network.Certify(batch, batch, batch, batch)})
+	node.requireProof(payment, 0)
 	node.SetFreshness(chainview.Freshness{Final: true, Provisional: true})
-	require.Equal(t, "null", node.call("zanzibar_getPreconfirmation", payment.Hash).Raw, "the log is stale")
-	node.branch.Seal()
-	requireProof()
+	node.requireCallError(jsonrpc.CodeUnavailable, "once the log is fresh", "zanzibar_getPreconfirmation", payment.Hash)
 	require.Equal(t, "null", node.call("zanzibar_getPreconfirmation", uncovered.Hash).Raw)
+	node.branch.Seal()
+	node.requireProof(payment, 0)
+	require.Equal(t, "null", node.call("zanzibar_getPreconfirmation", uncovered.Hash).Raw)
+}
+
+func (n *testNode) requireProof(payment *chain.Payment, index uint32) {
+	n.t.Helper()
+	preconfirmation, err := proof.Parse([]byte(n.call("zanzibar_getPreconfirmation", payment.Hash).Raw))
+	require.NoError(n.t, err)
+	require.NoError(n.t, proof.Verify(n.network.Genesis, preconfirmation))
+	require.Equal(n.t, payment.Hash, preconfirmation.TransactionHash)
+	require.EqualValues(n.t, index, preconfirmation.TransactionIndex)
+}
+
+func TestHonoredPaymentsKeepTheirProofsWhenAVoidCutsTheBlock(t *testing.T) {
+	node := startTestNode(t)
+	node.SetFreshness(chainview.Freshness{Final: true, Provisional: true})
+	beforeMark := node.addPayment()
+	fork := node.branch.Fork(node.branch.Head())
+	abandoned := fork.AddTransfers(chainfixture.Transfer{Sender: 2}, chainfixture.Transfer{Sender: 3}, chainfixture.Transfer{Sender: 4})
+	detached := chain.DetachCertificate(node.network.Certify(abandoned, abandoned, abandoned, abandoned), fork.Entries[1:])
+	node.certificates.Store(&chain.BlockCertificates{Block: 1, Detached: []*chain.DetachedCertificate{detached}})
+	node.branch.OpenSoloEpoch()
+	replacement, sameSlot := node.addPayment(), &abandoned.Payments()[1]
+	node.branch.AddPayments(sameSlot)
+	node.branch.OpenQuorumEpoch()
+	node.branch.Seal()
+
+	node.requireProof(beforeMark, 0)
+	node.requireProof(sameSlot, 2)
+	require.Equal(t, "null", node.call("zanzibar_getPreconfirmation", replacement.Hash).Raw)
 }
 
 // A majority elsewhere may have made the open block of a solo view final.

@@ -1,0 +1,167 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/zamora-pay/zanzibar/internal/chain"
+	"github.com/zamora-pay/zanzibar/internal/chainview"
+	"github.com/zamora-pay/zanzibar/internal/diskio"
+	"github.com/zamora-pay/zanzibar/internal/history"
+)
+
+const (
+	// certificateDelay bounds how long a certificate stays in memory when no block follows it.
+	certificateDelay = 2 * time.Second
+	// certificateLookupTimeout bounds the wait for a silent producer, which may have a better certificate.
+	certificateLookupTimeout = time.Second
+)
+
+// PutCertificates queues certificates of this producer's final chain for the disk and for the peers. It does
+// not block. Certificates reach the disk together with the next block, or after certificateDelay.
+func (s *Store) PutCertificates(certificates chain.BlockCertificates) {
+	s.queueCertificates(certificates)
+	if s.uploader != nil {
+		s.uploader.PutCertificates(certificates)
+	}
+}
+
+func (s *Store) queueCertificates(certificates chain.BlockCertificates) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.mu.certificates[certificates.Block] = s.mu.certificates[certificates.Block].Merge(certificates)
+}
+
+func (s *Store) writeCertificates(ctx context.Context, written []chain.BlockCertificates) error {
+	if err := diskio.RetryWhileFull(ctx, s.options.Logger, func() error { return s.certificates.Write(written) }); err != nil {
+		return err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, certificates := range written {
+		if s.mu.certificates[certificates.Block].Subtract(certificates).IsEmpty() {
+			delete(s.mu.certificates, certificates.Block)
+		}
+	}
+	return nil
+}
+
+// readCertificates returns the stored and the queued certificates of a block, and reports whether all are on disk.
+func (s *Store) readCertificates(number uint64) (_ chain.BlockCertificates, isDurable bool, _ error) {
+	if number == 0 {
+		return chain.BlockCertificates{}, true, nil
+	}
+	if err := s.checkRetained(number, number); err != nil {
+		return chain.BlockCertificates{}, false, err
+	}
+	// A certificate leaves the queue after its sync, so the queue is read first.
+	s.mu.Lock()
+	queued := s.mu.certificates[number]
+	s.mu.Unlock()
+	stored, err := s.certificates.Read(number)
+	held := queued.Merge(stored)
+	if err == nil && held.IsEmpty() && !s.blocks.GetCoverage().Covers(number, number) {
+		err = fmt.Errorf("block %d: %w", number, history.ErrMissing)
+	}
+	return held, queued.IsEmpty(), err
+}
+
+// findLocalCertificates answers certificatesMethod. A zero hash asks for all certificates of the block.
+func (s *Store) findLocalCertificates(slot chain.Slot, hash common.Hash) (*chain.BlockCertificates, error) {
+	held, _, err := s.readCertificates(slot.Block)
+	if hash != (common.Hash{}) {
+		held = held.Select(slot.Index, hash)
+	}
+	return &held, err
+}
+
+// FindCertificate implements Reader. A producer misses the certificates that are issued while it is down,
+// so it also asks the peers.
+func (s *Store) FindCertificate(ctx context.Context, slot chain.Slot, hash common.Hash) (chain.BlockCertificates, error) {
+	s.waitForHeight(ctx, slot.Block)
+	local, err := s.findLocalCertificates(slot, hash)
+	if !local.IsEmpty() {
+		return *local, nil
+	} else if errors.Is(err, chainview.ErrPruned) || s.options.Remote == nil {
+		return *local, markUnavailable(err)
+	}
+	return s.options.Remote.FindCertificate(ctx, slot, hash)
+}
+
+// FindCertificate implements Reader. It asks all producers, and reports an absence only if all of them do.
+func (c *Client) FindCertificate(ctx context.Context, slot chain.Slot, hash common.Hash) (chain.BlockCertificates, error) {
+	merged, err := c.fetchCertificates(ctx, slot, hash)
+	if merged = merged.Select(slot.Index, hash); !merged.IsEmpty() {
+		return merged, nil
+	}
+	return merged, err
+}
+
+// fetchCertificates merges the answers to certificatesMethod. The error is nil if no producer can have more.
+func (c *Client) fetchCertificates(ctx context.Context, slot chain.Slot, hash common.Hash) (merged chain.BlockCertificates, _ error) {
+	release, err := c.certificates.acquire(ctx)
+	if err != nil {
+		return merged, err
+	}
+	defer release(0)
+	ctx, cancel := context.WithTimeout(ctx, certificateLookupTimeout)
+	defer cancel()
+	answers, err := askAll(ctx, c, certificatesMethod, &query{Height: slot.Block, From: slot, Hash: hash},
+		func(answer *chain.BlockCertificates) bool { return !answer.Select(slot.Index, hash).IsEmpty() })
+	for _, answer := range answers {
+		if answer != nil {
+			merged = merged.Merge(*answer)
+		}
+	}
+	if len(answers) > 0 && errors.Is(err, chainview.ErrPruned) {
+		return merged, nil
+	}
+	return merged, err
+}
+
+// acceptCertificates queues those of another node's certificates that are new and valid. It reports whether that
+// node may forget them: it need not send again what is on disk, invalid or pruned.
+func (s *Store) acceptCertificates(uploaded chain.BlockCertificates) bool {
+	held, isDurable, err := s.readCertificates(uploaded.Block)
+	if err != nil {
+		return errors.Is(err, chainview.ErrPruned)
+	}
+	added := uploaded.Subtract(held)
+	if added.Attached != nil {
+		added.Detached = append(added.Detached, &chain.DetachedCertificate{Certificate: added.Attached})
+	}
+	// The sender may not know the final chain, and a gateway is not trusted, so the stored block decides what is attached.
+	for _, candidate := range added.Detached {
+		if candidate.Certificate.Prefix.Position.Block != uploaded.Block || s.authenticator.IsForged(candidate.Certificate) {
+			break
+		}
+		isAttached, err := s.blocks.ContainsPrefixes(uploaded.Block, candidate.Certificate.ListPrefixes())
+		valid := chain.BlockCertificates{Block: uploaded.Block}
+		switch {
+		case err != nil:
+			return false
+		case isAttached:
+			valid.Attached = candidate.Certificate
+		case candidate.IsConsistent():
+			valid.Detached = []*chain.DetachedCertificate{candidate}
+		}
+		if !valid.Subtract(held).IsEmpty() {
+			s.queueCertificates(valid)
+			isDurable = false
+		}
+	}
+	return isDurable
+}
+
+// copyCertificates returns the certificates that the peers in reach have of a block that is being downloaded.
+// One that is missed here is still read from the peers on demand.
+func (s *Store) copyCertificates(ctx context.Context, block *chain.Block) (certificates chain.BlockCertificates) {
+	if count := block.SealEntry().Count; count > 0 {
+		certificates, _ = s.options.Remote.fetchCertificates(ctx, chain.Slot{Block: block.Number(), Index: count - 1}, common.Hash{})
+	}
+	return certificates
+}

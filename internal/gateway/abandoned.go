@@ -82,7 +82,7 @@ func (m *Machine) stepAbandoned(now monotime.Time) {
 	queue := &m.tracker.abandoned
 	m.stepSearch()
 	// The nonces of a view that is behind would send final payments to the leader.
-	if m.upstream.anyLeader.IsClosed(now) {
+	if m.isFollowingLeader(now) {
 		m.classifyAbandoned()
 		m.admitAbandoned(now)
 	}

@@ -105,6 +105,8 @@ func (m *Machine) HandleMessage(now monotime.Time, from wire.Address, message wi
 		m.handleProducerReport(now, from, message)
 	case *wire.BrokerReport:
 		m.handleBrokerReport(now, from, message)
+	case *wire.Submit:
+		m.handleDelegated(now, message)
 	case *wire.Refusals:
 		for index := range message.Refusals {
 			m.handleRefusal(now, &message.Refusals[index])

@@ -61,7 +61,7 @@ func (m *Machine) stepDisplaced(now monotime.Time) {
 		return
 	}
 	t.requeuedAt, t.abandoned.undecidedAt = now, now
-	if !m.upstream.anyLeader.IsClosed(now) {
+	if !m.isFollowingLeader(now) {
 		return
 	}
 	queuedLimit := len(t.queued) + maxRequeuedPerPeriod

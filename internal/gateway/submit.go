@@ -37,11 +37,16 @@ func (m *Machine) sendQueued(now monotime.Time) {
 		return
 	}
 	leader, nextHop := m.getLeader(now)
-	if nextHop == wire.NoProducer {
+	switch {
+	case nextHop != wire.NoProducer:
+		nextHop = m.selectVerifier(now, leader, nextHop)
+	case m.isDelegating(now):
+		// With no leader recorded, the payments are sent again to whichever producer takes over.
+		leader, nextHop = wire.NoProducer, uint8(m.id.Index)
+	default:
 		t.queued = slices.DeleteFunc(t.queued, func(p *payment) bool { return p.stage != stageQueued })
 		return
 	}
-	nextHop = m.selectVerifier(now, leader, nextHop)
 	for sentBytes := 0; len(t.queued) > 0 && sentBytes < maxSendBytesPerStep; {
 		submit, byteCount := &wire.Submit{Origin: m.id, Payments: make([]wire.Submission, 0, min(len(t.queued), 1024))}, 0
 		var isAbandoned bool

@@ -28,8 +28,8 @@ type producerLink struct {
 	probedAt, heardAt monotime.Time
 	incarnation       uint64
 	// leader is the leader that the producer last named, or wire.NoProducer.
-	leader       uint8
-	isOverloaded bool
+	leader                     uint8
+	isOverloaded, isDelegating bool
 }
 
 type brokerLink struct {
@@ -223,6 +223,7 @@ func (m *Machine) handleProducerReport(now monotime.Time, from wire.Address, rep
 			m.resendSubmitted(func(p *payment) bool { return p.nextHop == report.Producer })
 		}
 		link.heardAt, link.incarnation, link.leader, link.isOverloaded = now, report.Incarnation, report.Leader, report.Overloaded
+		m.observeDelegation(link, report.Delegating)
 	}
 	if sentAt == u.barrierProbedAt {
 		u.nextBarrierAt = now + barrierRetryDelay

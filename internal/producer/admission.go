@@ -32,6 +32,9 @@ const (
 )
 
 func (m *Machine) handleSubmit(now monotime.Time, from wire.Address, submit *wire.Submit) {
+	if from.Node == wire.Producer(m.index) && m.tryDelegate(now, submit) {
+		return
+	}
 	origin := from.Node
 	if from.Lane == wire.LanePeer {
 		origin = submit.Origin

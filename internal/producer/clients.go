@@ -23,6 +23,8 @@ type client struct {
 	address      wire.Address
 	probedAt     monotime.Time
 	isSubscribed bool
+	// reachedLeaderAt is the time of the last probe that showed the client in touch with a live leader.
+	reachedLeaderAt monotime.Time
 	// The client gets a heartbeat of its own as soon as the committed position advances toward
 	// acceptanceSequence, or the preconfirmed position toward confirmationSequence.
 	acceptanceSequence, confirmationSequence uint64
@@ -90,6 +92,9 @@ func (m *Machine) handleProbe(now monotime.Time, from wire.Address, probe *wire.
 	if from.Lane == wire.LaneClient {
 		c := m.clients.get(from.Node)
 		c.probedAt, c.isSubscribed = now, probe.Subscribe
+		if probe.Tip.IsZero() {
+			c.reachedLeaderAt = now
+		}
 		if from.Node.Role == wire.RoleGateway {
 			m.log.ObserveGateway(now, from.Node)
 		}
@@ -135,6 +140,7 @@ func (m *Machine) answerProbes(now monotime.Time) {
 		m.environment.Send(probe.from, &wire.ProducerReport{
 			Nonce: probe.Nonce, Origin: probe.Origin, Producer: m.index, Incarnation: m.rotation.Incarnation(),
 			Confirmed: isConfirmed, Leader: leader, Heartbeat: heartbeat, Final: m.rotation.KnownFinal(), Overloaded: isOverloaded,
+			Delegating: probe.from.Node == wire.Producer(m.index) && m.findDelegate(now) != nil,
 		})
 		return true
 	})

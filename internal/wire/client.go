@@ -18,7 +18,7 @@ type Probe struct {
 	Relay  bool
 	Origin NodeID
 	// Tip and Heartbeat tell a producer without a leader what the gateway holds. The producer trusts
-	// neither without a signature.
+	// neither without a signature. Tip is zero exactly while the gateway hears a live leader.
 	Tip       chain.Position
 	Heartbeat *Heartbeat `rlp:"nil"`
 	// Certificates holds the gateway's newest ones after it has lost the leader, at most MaxCertificateCount. The last
@@ -45,6 +45,8 @@ type ProducerReport struct {
 	Final     chain.Position
 	// Overloaded is set while the producer has a standing queue of payments.
 	Overloaded bool
+	// Delegating tells the producer's embedded gateway that its payments reach the leader through a gateway process.
+	Delegating bool `rlp:"optional"`
 }
 
 // BrokerReport answers a Probe.
@@ -59,7 +61,7 @@ type BrokerReport struct {
 // submissionOverheadBytes is the size estimate of a Submission without its transaction.
 const submissionOverheadBytes = 48
 
-// Submit carries payments toward the leader.
+// Submit carries payments toward the leader. A producer that cannot reach it sends them to a gateway.
 type Submit struct {
 	// Origin is the node whose gateway took the payments.
 	Origin NodeID

@@ -1,0 +1,44 @@
+package gateway
+
+import (
+	"github.com/zamora-pay/zanzibar/internal/chain"
+	"github.com/zamora-pay/zanzibar/internal/chainview"
+	"github.com/zamora-pay/zanzibar/internal/monotime"
+	"github.com/zamora-pay/zanzibar/internal/sequencer"
+	"github.com/zamora-pay/zanzibar/internal/wire"
+)
+
+// A producer that is cut from its peers can still follow their chain through the log. It then delegates the
+// payments of its embedded gateway to a gateway process that reaches the leader. Nothing is answered, as
+// nobody takes a gateway's word: the embedded gateway finds the payments in the final blocks, or reports
+// their outcome as unknown.
+
+// isDelegating reports whether this is an embedded gateway whose producer passes payments on to a gateway process.
+func (m *Machine) isDelegating(now monotime.Time) bool {
+	index := uint8(m.id.Index)
+	return m.id.Role == wire.RoleProducer && m.isHeard(now, index) && m.upstream.producers[index].isDelegating
+}
+
+// observeDelegation records ProducerReport.Delegating. The payments that went to the last leader are then sent again.
+func (m *Machine) observeDelegation(link *producerLink, isDelegating bool) {
+	if isDelegating && !link.isDelegating {
+		m.resendSubmitted(func(p *payment) bool { return p.leader != wire.NoProducer })
+	}
+	link.isDelegating = isDelegating
+}
+
+// isFollowingLeader reports whether the view is near the head of a leader that payments can reach.
+func (m *Machine) isFollowingLeader(now monotime.Time) bool {
+	return m.upstream.anyLeader.IsClosed(now) || m.isDelegating(now) && m.replica.KnownFinal().Block <= m.replica.View().Final.Block
+}
+
+// handleDelegated takes the payments of a producer's Submit like those of a client.
+func (m *Machine) handleDelegated(now monotime.Time, submit *wire.Submit) {
+	for _, submission := range submit.Payments {
+		if content, err := chain.ParsePayment(m.genesis, submission.Raw); err == nil {
+			m.Submit(now, &chainview.Submission{Payment: content, Goal: chainview.GoalAccepted, Timeout: sequencer.MaxWait, Done: ignoreOutcome})
+		}
+	}
+}
+
+func ignoreOutcome(chainview.PaymentRecord, error) {}

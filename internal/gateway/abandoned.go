@@ -8,8 +8,11 @@ import (
 )
 
 const (
-	// maxClassifiedPerStep bounds the work of decoding abandoned payments and reading their senders' nonces.
-	maxClassifiedPerStep = 4096
+	// maxClassifiedPerStep bounds the work of reading the nonces of the senders.
+	maxClassifiedPerStep = 16384
+	// maxClassificationLag is the number of final blocks that the view may lack. Further behind, most nonces would be free in
+	// the view and used in the chain.
+	maxClassificationLag = 4
 	// maxAdmittedPerPeriod and maxOutsideAbandonedCount keep the abandoned payments below the capacity of the leader's queue.
 	maxAdmittedPerPeriod     = 1024
 	admissionPeriod          = 10 * time.Millisecond
@@ -81,9 +84,11 @@ func takeFirst[Element any](queue *[]Element) Element {
 func (m *Machine) stepAbandoned(now monotime.Time) {
 	queue := &m.tracker.abandoned
 	m.stepSearch()
+	if m.replica.KnownFinal().Block <= m.replica.View().Final.Block+maxClassificationLag {
+		m.classifyAbandoned()
+	}
 	// The nonces of a view that is behind would send final payments to the leader.
 	if m.isFollowingLeader(now) {
-		m.classifyAbandoned()
 		m.admitAbandoned(now)
 	}
 	for ; len(queue.openCounts) > 0 && queue.openCounts[0] == 0; queue.openCounts = queue.openCounts[1:] {
@@ -108,7 +113,7 @@ func (m *Machine) classifyAbandoned() {
 }
 
 // selectUnspent returns the payments of batch whose nonce is free in the final state. It resolves those
-// whose outcome the replica holds, and adds the others to the next search.
+// that are rejected, and adds the others to the next search.
 func (m *Machine) selectUnspent(batch abandonedBatch) abandonedBatch {
 	queue, final := &m.tracker.abandoned, m.replica.View().Final.Position()
 	unspent := abandonedBatch{payments: batch.payments[:0], number: batch.number, firstBlock: max(batch.firstBlock, final.Block+1)}
@@ -118,8 +123,6 @@ func (m *Machine) selectUnspent(batch abandonedBatch) abandonedBatch {
 			queue.resolve(batch.number)
 		} else if account, _ := m.replica.GetAccount(content.Sender, final); content.Nonce >= account.Nonce {
 			unspent.payments = append(unspent.payments, content)
-		} else if _, isFinal := m.replica.FindSlot(content.Hash); isFinal {
-			queue.resolve(batch.number)
 		} else {
 			spent.payments = append(spent.payments, content)
 		}
@@ -137,7 +140,7 @@ func (m *Machine) admitAbandoned(now monotime.Time) {
 	queue.admittedAt = now
 	queuedLimit, examinedCount := len(t.queued)+maxAdmittedPerPeriod, 0
 	hasRoom := func() bool {
-		return len(t.queued) < queuedLimit && examinedCount < 2*maxClassifiedPerStep &&
+		return len(t.queued) < queuedLimit && examinedCount < maxClassifiedPerStep &&
 			queue.outsideCount-len(queue.lookups) < maxOutsideAbandonedCount && len(queue.lookups) < maxAbandonedLookupCount
 	}
 	for queue.search.isComplete() && len(queue.search.batches) > 0 && hasRoom() {

@@ -11,7 +11,7 @@ const (
 	// maxSearchBlockCount bounds the blocks that are being read or wait to be matched.
 	maxSearchBlockCount = 4
 	// maxMatchedPerStep bounds the final payments that one step compares with the nonces of a search.
-	maxMatchedPerStep = 32768
+	maxMatchedPerStep = 65536
 	// minNoncesPerBlockRead is the number of missing nonces per unread block below which lookups cost less than the reads.
 	minNoncesPerBlockRead = 16
 )

@@ -170,7 +170,7 @@ func (m *Machine) HandleLookup(now monotime.Time, hash common.Hash, record *chai
 	case record != nil:
 		m.finish(now, p, *record, nil)
 	case p.refusal == nil:
-		// The nonce of this abandoned payment was used in the final state when the window lacked it.
+		// The nonce of this abandoned payment is used in the final state, and the window lacked the payment.
 		m.handleUsedNonce(now, p)
 	default:
 		m.applyRefusal(now, p)

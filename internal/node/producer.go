@@ -243,6 +243,8 @@ func (s *sealer) RequestBlock(number uint64) {
 
 // Resubmit implements producer.Environment.
 func (s *sealer) Resubmit(batches []*chain.Entry, firstBlock uint64) {
+	// Batches from the disk are not decoded yet, which would take most of the event loop's time for them.
+	go func() { _ = chain.DecodeBodies(batches) }()
 	s.follower.loop.schedule(func(monotime.Time) { s.follower.machine.Resubmit(batches, firstBlock) })
 }
 

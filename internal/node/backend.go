@@ -49,6 +49,7 @@ func newBackend(f *follower) *backend {
 	if f.ID.Role == wire.RoleGateway {
 		f.runTask(func() { b.lookups.Follow(f.ctx, b) })
 	}
+	f.runTask(f.fillVoidCache)
 	b.screen = newSenderScreen(f.Genesis.ChainID, b.isUnfunded)
 	f.monitorBackend(b)
 	return b
@@ -332,27 +333,6 @@ func (b *backend) FindFinalBlock(ctx context.Context, hash common.Hash) (uint64,
 		return number, err
 	})
 	return number, isFound, err
-}
-
-func (b *backend) GetVoids(ctx context.Context, view *chainview.View, fromBlock, toBlock uint64) ([]chainview.Void, error) {
-	var voids []chainview.Void
-	unindexedHeight := view.Final.Block - uint64(len(view.Blocks))
-	if fromBlock <= unindexedHeight && unindexedHeight > 0 {
-		marks, err := b.follower.history.GetVoids(ctx, fromBlock, min(toBlock, unindexedHeight))
-		if err != nil {
-			return nil, err
-		}
-		for _, mark := range marks {
-			voids = append(voids, chainview.Void{Mark: mark, Final: true})
-		}
-	}
-	for number := max(fromBlock, unindexedHeight+1); number <= min(toBlock, view.Sealed().Block); number++ {
-		entries := view.GetEntries(number)
-		if mark, isMarked := chain.GetVoidMark(entries[len(entries)-1].Seal().Header); isMarked {
-			voids = append(voids, chainview.Void{Mark: mark, Final: number <= view.Final.Block})
-		}
-	}
-	return voids, nil
 }
 
 func (b *backend) ListPayments(ctx context.Context, address common.Address, from chain.Slot, limit int) ([]chainview.PaymentRecord, error) {

@@ -58,6 +58,7 @@ type follower struct {
 	// local is the producer that embeds the follower, or nil.
 	local         *sealer
 	history       archive.Reader
+	voids         *voidCache
 	downloadBlock func(ctx context.Context, number uint64) (*chain.Block, error)
 
 	loop        *eventLoop
@@ -80,7 +81,7 @@ type follower struct {
 func newFollower(p *process) *follower {
 	loop := newEventLoop(p.clock, p.logger.With("loop", "gateway"))
 	f := &follower{
-		process: p, loop: loop, messages: newMailbox[envelope](loop, messageMailboxBytes),
+		process: p, voids: newVoidCache(), loop: loop, messages: newMailbox[envelope](loop, messageMailboxBytes),
 		submissions: newMailbox[[]*chainview.Submission](loop, submissionMailboxBytes),
 	}
 	f.view.publish(&chainview.View{Final: p.Genesis.BuildSeal()})
@@ -93,7 +94,7 @@ func (f *follower) initialize(state *ledger.Ledger, final *chain.Entry, archiver
 	defer f.mutex.Unlock()
 	f.machine = gateway.New(gateway.Options{
 		Genesis: f.Genesis, ID: f.ID, Environment: f, Logger: f.logger,
-		Ledger: state, Final: final, Limits: replica.DefaultLimits, Archiver: archiver,
+		Ledger: state, Final: final, Limits: replica.DefaultLimits, Archiver: voidRecorder{archiver, f.voids},
 	})
 	f.view.publish(f.machine.Replica().View())
 	f.isRunning.Store(true)

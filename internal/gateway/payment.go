@@ -24,7 +24,7 @@ const (
 	// maxWaiterCount bounds the calls that wait for one payment.
 	maxWaiterCount = 1024
 	// maxSettledPerStep bounds the work of a step in which a long provisional chain becomes final.
-	maxSettledPerStep = 32768
+	maxSettledPerStep = 8192
 )
 
 // stage is where a tracked payment is on its way to an outcome.
@@ -59,6 +59,8 @@ type payment struct {
 	waiters []waiter
 	stage   stage
 	slot    chain.Slot
+	// byteCount is the estimated memory of the payment. Reading Raw instead would double the cache misses of a revert.
+	byteCount int
 	// isAccepted is set once any chain has held the payment. From then on it ends final or rejected.
 	isAccepted bool
 	// wasApplied is set once the view has held it, which proves it durable. Only then is a client told "accepted".
@@ -157,7 +159,7 @@ func (m *Machine) Submit(now monotime.Time, submission *chainview.Submission) {
 
 // track adds a new payment, at stage first unless the view holds it.
 func (m *Machine) track(now monotime.Time, p *payment, first stage) {
-	m.tracker.byHash[p.Hash] = p
+	m.tracker.byHash[p.Hash], p.byteCount = p, len(p.Raw)+trackedExtraBytes
 	if slot, isFound := m.replica.FindSlot(p.Hash); isFound {
 		m.enterChain(now, p, slot)
 	} else {
@@ -185,7 +187,7 @@ func (t *tracker) countOutside(p *payment, sign int) {
 	if t.outsideCount += sign; p.isAbandoned {
 		t.abandoned.outsideCount += sign
 	} else {
-		t.outsideBytes += sign * (len(p.Raw) + trackedExtraBytes)
+		t.outsideBytes += sign * p.byteCount
 	}
 }
 
@@ -363,7 +365,7 @@ func (m *Machine) expireWaiters(now monotime.Time, p *payment) {
 const (
 	scanPeriod         = 10 * time.Millisecond
 	scanCostPerPayment = 2 * time.Microsecond
-	maxScannedPerStep  = 16384
+	maxScannedPerStep  = 8192
 )
 
 // timerScan is a pass over tracker.active[:endIndex]. It has moved the payments before nextIndex that stay active to the first keptCount elements.

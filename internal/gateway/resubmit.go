@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"slices"
 	"time"
 
 	"github.com/zamora-pay/zanzibar/internal/chain"
@@ -15,7 +16,7 @@ const (
 	// maxRequeuedPerPeriod paces the displaced payments of the clients, each of which costs another signature check.
 	// Their producer submits them faster, and without one.
 	maxRequeuedPerPeriod = 256
-	maxSkippedPerPeriod  = 65536
+	maxSkippedPerPeriod  = 16384
 	// The durations below scale with the interval.
 	retryDelay = 250 * time.Millisecond
 	// reorderWait is how long the leader holds an abandoned payment that has overtaken its predecessor, as in a handover.
@@ -37,21 +38,17 @@ func (m *Machine) requeueDisplaced(now monotime.Time) { m.displaceFrom(now, chai
 // may be hundreds of thousands of them.
 func (m *Machine) displaceFrom(now monotime.Time, first chain.Slot) {
 	t := &m.tracker
-	var displaced []*payment
-	for index, p := range t.settling {
+	displaced := make([]*payment, 0, len(t.settling)+len(t.displaced))
+	t.settling = slices.DeleteFunc(t.settling, func(p *payment) bool {
 		if p.stage == stageInChain && (p.slot.Block > first.Block || p.slot.Block == first.Block && p.slot.Index >= first.Index) {
-			if displaced == nil {
-				displaced = make([]*payment, 0, len(t.settling)-index+len(t.displaced))
-			}
-			p.unansweredCount, p.firstRefusedAt, p.rejectIf = 0, 0, 0
+			p.unansweredCount, p.firstRefusedAt, p.rejectIf, p.isSettling = 0, 0, 0, false
 			m.setStage(now, p, stageDisplaced)
 			displaced = append(displaced, p)
 		}
-	}
-	if displaced != nil {
-		// Those that still wait came later in the chain.
-		t.displaced = append(displaced, t.displaced...)
-	}
+		return !p.isSettling
+	})
+	// Those that still wait came later in the chain.
+	t.displaced = append(displaced, t.displaced...)
 }
 
 // stepDisplaced queues the next displaced payments, in the order of their former slots.

@@ -22,7 +22,7 @@ func (s *Sequencer) Open(epoch uint64, isSolo bool, voided []*chain.Entry) *chai
 	open := chain.NewOpen(s.newHeader(chain.KindOpen), s.signer)
 	s.chain.Extend(open)
 	s.accumulate()
-	s.voids, s.areFinalVoidsQueued = appendVoids(s.voids, voided, s.chain.Tail()), false
+	s.voids, s.queuedVoidCount = appendVoids(s.voids, voided, s.chain.Tail()), 0
 	return open
 }
 

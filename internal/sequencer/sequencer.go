@@ -65,9 +65,9 @@ type Sequencer struct {
 	voids      []chain.Notice
 	refused    []Refused
 	block      openBlock
-	// finalVoids is described at HandleFinalized.
-	finalVoids          []chain.Notice
-	areFinalVoidsQueued bool
+	// finalVoids is described at HandleFinalized. queueFinalVoids has checked the first queuedVoidCount in this epoch.
+	finalVoids      []chain.Notice
+	queuedVoidCount int
 
 	// sequenced and payments are scratch space of CutBatch.
 	sequenced []*Request

@@ -8,8 +8,16 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/chain"
 )
 
+// maxCheckedVoidCount bounds the notices that one call looks up in the ledger, at nearly 1 µs each.
+const maxCheckedVoidCount = 8192
+
 // appendVoids adds a notice for each payment of voided that kept, a run of consecutive entries, lacks at its slot.
 func appendVoids(notices []chain.Notice, voided, kept []*chain.Entry) []chain.Notice {
+	paymentCount := 0
+	for _, entry := range voided {
+		paymentCount += len(entry.Payments())
+	}
+	notices = slices.Grow(notices, paymentCount)
 	for _, entry := range voided {
 		for index, payment := range chain.IteratePayments([]*chain.Entry{entry}) {
 			slot := chain.Slot{Block: entry.Block, Index: index}
@@ -31,10 +39,17 @@ func (s *Sequencer) HandleFinalized(blocks []*chain.Block, abandoned []*chain.En
 	}
 	for _, block := range blocks {
 		if mark, isMarked := chain.GetVoidMark(block.SealEntry().Seal().Header); isMarked {
-			s.finalVoids, s.areFinalVoidsQueued = appendVoids(s.finalVoids, listVoided(abandonedByBlock[mark.Block], mark), block.Entries), false
+			s.finalVoids = appendVoids(s.finalVoids, listVoided(abandonedByBlock[mark.Block], mark), block.Entries)
 		}
 	}
-	s.finalVoids = slices.DeleteFunc(s.finalVoids, func(notice chain.Notice) bool { return s.hasNotice(notice, s.chain.Final()) })
+	finalCount := 0
+	for finalCount < min(len(s.finalVoids), maxCheckedVoidCount) && s.hasNotice(s.finalVoids[finalCount], s.chain.Final()) {
+		finalCount++
+	}
+	s.finalVoids, s.queuedVoidCount = s.finalVoids[finalCount:], max(s.queuedVoidCount-finalCount, 0)
+	if len(s.finalVoids) == 0 {
+		s.finalVoids = nil
+	}
 }
 
 // listVoided returns the abandoned entries of the block of mark that it covers and that can have been
@@ -55,14 +70,10 @@ func (s *Sequencer) hasNotice(notice chain.Notice, after *chain.Entry) bool {
 	return slices.Contains(s.chain.Ledger().GetNotices(notice.Hash, version), notice)
 }
 
-// queueFinalVoids queues the notices of final voids that the leader's chain lacks.
+// queueFinalVoids queues the next notices of final voids that the leader's chain lacks.
 func (s *Sequencer) queueFinalVoids() {
-	if s.areFinalVoidsQueued {
-		return
-	}
-	s.areFinalVoidsQueued = true
-	for _, notice := range s.finalVoids {
-		if !s.hasNotice(notice, s.chain.Head()) {
+	for end := min(len(s.finalVoids), s.queuedVoidCount+maxCheckedVoidCount); s.queuedVoidCount < end; s.queuedVoidCount++ {
+		if notice := s.finalVoids[s.queuedVoidCount]; !s.hasNotice(notice, s.chain.Head()) {
 			s.voids = append(s.voids, notice)
 		}
 	}

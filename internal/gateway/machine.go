@@ -134,6 +134,7 @@ func (m *Machine) Step(now monotime.Time) monotime.Time {
 // advance reports whether the replica has more to apply.
 func (m *Machine) advance(now monotime.Time, finalSeal *chain.Entry) bool {
 	update := m.replica.Advance(finalSeal)
+	m.tracker.isConfirmDue = m.tracker.isConfirmDue || update.IsStoredChanged
 	if update.IsChanged {
 		m.trackUpdate(now, &update)
 	}

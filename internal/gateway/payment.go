@@ -63,8 +63,8 @@ type payment struct {
 	byteCount int
 	// isAccepted is set once any chain has held the payment. From then on it ends final or rejected.
 	isAccepted bool
-	// wasApplied is set once the view has held it, which proves it durable. Only then is a client told "accepted".
-	wasApplied bool
+	// wasStored is set once the view has held it at a stored slot. Only then is a client told "accepted".
+	wasStored bool
 	// isAbandoned is set if it came from the producer's disk rather than from a client.
 	isAbandoned bool
 	// isActive, isSettling and isConfirming say which lists of the tracker hold the payment.
@@ -235,7 +235,7 @@ func (m *Machine) enterChain(now monotime.Time, p *payment, slot chain.Slot) {
 	if p.isAccepted {
 		m.tracker.abandoned.undecidedAt = now
 	}
-	p.slot, p.isAccepted, p.wasApplied = slot, true, true
+	p.slot, p.isAccepted, p.wasStored = slot, true, p.wasStored || m.replica.IsStored(slot)
 	m.setStage(now, p, stageInChain)
 	if len(p.waiters) > 0 {
 		m.tracker.awaitConfirmation(p)
@@ -300,7 +300,8 @@ func (m *Machine) confirm(now monotime.Time) {
 	}
 	t.isConfirmDue, t.wasPreconfirming = false, isPreconfirming
 	t.confirming = slices.DeleteFunc(t.confirming, func(p *payment) bool {
-		if p.stage == stageInChain {
+		if p.stage == stageInChain && m.replica.IsStored(p.slot) {
+			p.wasStored = true
 			status := m.replica.GetStatusAt(p.slot, isPreconfirming)
 			p.waiters = slices.DeleteFunc(p.waiters, func(w waiter) bool {
 				if !isGoalReached(w.Goal, status) {
@@ -345,7 +346,7 @@ func (m *Machine) expireWaiters(now monotime.Time, p *payment) {
 	grace := m.genesis.Interval() * 3 / 2
 	p.waiters = slices.DeleteFunc(p.waiters, func(w waiter) bool {
 		switch {
-		case p.wasApplied && (now >= w.deadline || w.Goal == chainview.GoalAccepted && p.stage != stageInChain):
+		case p.wasStored && (now >= w.deadline || w.Goal == chainview.GoalAccepted && p.stage != stageInChain):
 			record, _ := m.replica.GetPayment(p.Hash, false)
 			if w.Goal == chainview.GoalAccepted {
 				m.complete(w.Submission, record, nil)

@@ -25,7 +25,7 @@ func TestRejectedPaymentIsNotAcceptedAgain(t *testing.T) {
 	})
 	machine.Submit(monotime.Origin, &chainview.Submission{Payment: content, Goal: chainview.GoalAccepted, Timeout: time.Second})
 	tracked := machine.tracker.byHash[content.Hash]
-	tracked.isAccepted, tracked.wasApplied = true, true
+	tracked.isAccepted, tracked.wasStored = true, true
 	machine.Step(monotime.Origin)
 	completions := machine.TakeCompletions()
 	require.Len(t, completions, 1)

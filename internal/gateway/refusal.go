@@ -53,6 +53,10 @@ func (m *Machine) tryJudgeRefusal(now monotime.Time, p *payment) bool {
 			m.finish(now, p, chainview.PaymentRecord{}, errProvisionalRefusal)
 			return true
 		}
+		if at.Sequence > m.replica.Committed().Sequence {
+			// The view holds the entry only as part of an uncommitted seal.
+			return false
+		}
 	}
 	if p.refusal.Code == wire.RefusalNonceTooLow && m.replica.GetUnindexedHeight() > 0 {
 		m.setStage(now, p, stageLookup)

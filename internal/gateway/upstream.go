@@ -42,7 +42,7 @@ type authority struct {
 	producer             uint8
 	incarnation, counter uint64
 	takeover             uint64
-	sealedHeight         uint64
+	storedHeight         uint64
 	isPreconfirming      bool
 	// seenAt is when it last answered as a leader.
 	seenAt monotime.Time
@@ -287,7 +287,7 @@ func (m *Machine) isPreferredSolo(now monotime.Time, heartbeat *wire.Heartbeat) 
 	if now-u.liveAt < bound {
 		return heartbeat.Committed == m.replica.Committed() && heartbeat.Sealed == heartbeat.Final
 	}
-	return heartbeat.Producer == current.producer || now-current.seenAt > bound || heartbeat.Sealed.Block > current.sealedHeight+1
+	return heartbeat.Producer == current.producer || now-current.seenAt > bound || heartbeat.GetStoredHeight() > current.storedHeight+1
 }
 
 func (m *Machine) setAuthority(now monotime.Time, heartbeat *wire.Heartbeat) {
@@ -302,9 +302,9 @@ func (m *Machine) setAuthority(now monotime.Time, heartbeat *wire.Heartbeat) {
 	}
 	*current = authority{
 		producer: heartbeat.Producer, incarnation: heartbeat.Incarnation, counter: heartbeat.Counter, takeover: heartbeat.Takeover,
-		sealedHeight: heartbeat.Sealed.Block, isPreconfirming: heartbeat.Preconfirming, seenAt: now,
+		storedHeight: heartbeat.GetStoredHeight(), isPreconfirming: heartbeat.Preconfirming, seenAt: now,
 	}
-	m.replica.SetSealed(heartbeat.Sealed)
+	m.replica.SetSealed(heartbeat.Sealed, heartbeat.GetStoredHeight())
 }
 
 func (m *Machine) observePositions(heartbeat *wire.Heartbeat) {

@@ -134,7 +134,7 @@ func (m *Machine) answerProbes(now monotime.Time) {
 		if probe.Barrier && !isConfirmed && m.rotation.Role() == rotation.RoleLeader && now-probe.arrivedAt < m.genesis.Scale(maxProbeHold) {
 			return false
 		}
-		if heartbeat == nil && leader == m.index {
+		if heartbeat == nil && (leader == m.index || m.rotation.HasLeaderlessSeal(now)) {
 			heartbeat = m.buildHeartbeat(now)
 		}
 		m.environment.Send(probe.from, &wire.ProducerReport{

@@ -57,7 +57,7 @@ func (m *Machine) publishHeartbeat(now monotime.Time) {
 	p.last = current
 	isReportable := isLeading || current.Committed.Epoch == current.Epoch
 	isCommitted := isReportable && current.Committed != previous.Committed
-	isUrgent := isReportable && (current.Final != previous.Final || current.Sealed != previous.Sealed) ||
+	isUrgent := isReportable && (current.Final != previous.Final || current.Sealed != previous.Sealed || current.UnstoredCount != previous.UnstoredCount) ||
 		current.Live != previous.Live || current.Solo != previous.Solo || !isLeading && isCertified
 
 	p.isBroadcastPending = p.isBroadcastPending || isCertified || isCommitted && !m.log.IsPreconfirming(now)

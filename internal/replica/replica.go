@@ -6,6 +6,7 @@
 package replica
 
 import (
+	"math"
 	"slices"
 
 	"github.com/zamora-pay/zanzibar/internal/chain"
@@ -33,6 +34,8 @@ type Update struct {
 	Finalized         []*chain.Block
 	// IsChanged is set if the view is a new one.
 	IsChanged bool
+	// IsStoredChanged is set if IsStored has new answers.
+	IsStoredChanged bool
 	// IsPartial is set if the next Advance will apply more.
 	IsPartial bool
 }
@@ -59,6 +62,9 @@ type Replica struct {
 	committed, knownFinal, sealed chain.Position
 	// committedEntry and sealedEntry are the newest entries in the tree that are known to be such.
 	committedEntry, sealedEntry *chain.Entry
+	// storedHeight and entryStoredHeight are the newest blocks of the chains of sealed and sealedEntry that are on their
+	// leader's disk. viewStoredHeight is the same for the view, or math.MaxUint64 if the view ends at a committed entry.
+	storedHeight, entryStoredHeight, viewStoredHeight uint64
 
 	window      []*chain.Block
 	windowBytes int
@@ -108,8 +114,13 @@ func (r *Replica) ObservePositions(committed, final chain.Position) {
 	}
 }
 
-// SetSealed records the newest seal that the current leader shows.
-func (r *Replica) SetSealed(sealed chain.Position) { r.sealed = sealed }
+// SetSealed records the newest seal that the current leader shows, and the newest of its blocks that it has on disk.
+func (r *Replica) SetSealed(sealed chain.Position, storedHeight uint64) {
+	r.sealed, r.storedHeight = sealed, storedHeight
+}
+
+// IsStored reports whether the payment at a slot of the view is known to be on disk, which makes it accepted.
+func (r *Replica) IsStored(slot chain.Slot) bool { return slot.Block <= r.viewStoredHeight }
 
 // GetMissing returns a position that the view should contain and that the tree lacks, if there is one.
 // Consecutive values of selector cycle through all of them.
@@ -137,7 +148,7 @@ func (r *Replica) Advance(finalSeal *chain.Entry) Update {
 		r.committedEntry = best
 	}
 	if entry := r.tree.Get(r.sealed.Hash); entry != nil {
-		r.sealedEntry = entry
+		r.sealedEntry, r.entryStoredHeight = entry, r.storedHeight
 	}
 	for _, seal := range [...]*chain.Entry{finalSeal, r.tree.Get(r.knownFinal.Hash), r.tree.GetLastSeal(r.getCommitted())} {
 		if seal != nil && r.isAfterFinal(seal) && !update.IsPartial {
@@ -147,10 +158,11 @@ func (r *Replica) Advance(finalSeal *chain.Entry) Update {
 			r.finalize(seal, &update)
 		}
 	}
-	target := r.getCommitted()
+	target, storedHeight := r.getCommitted(), uint64(math.MaxUint64)
 	if r.isAfterFinal(r.sealedEntry) && !r.tree.Contains(target, r.sealedEntry.Position()) {
-		target = r.sealedEntry
+		target, storedHeight = r.sealedEntry, max(r.entryStoredHeight, r.chain.Final().Block)
 	}
+	update.IsStoredChanged, r.viewStoredHeight = storedHeight != r.viewStoredHeight, storedHeight
 	if !update.IsPartial {
 		r.moveToward(target, &update)
 	}

@@ -52,7 +52,7 @@ func TestVoidMarkInsideABatchVoidsItsLaterPayments(t *testing.T) {
 	}
 	r.ObservePositions(batch.Position(), chain.Position{})
 	r.Advance(nil)
-	r.SetSealed(seal.Position())
+	r.SetSealed(seal.Position(), seal.Block)
 	r.Advance(nil)
 
 	for index, expected := range [][]chain.Slot{nil, {{Block: 1, Index: 1}}, {{Block: 1, Index: 2}}} {

@@ -43,7 +43,7 @@ func TestReplacingAChainTakesBoundedSteps(t *testing.T) {
 	}
 
 	insertAll(r, solo)
-	r.SetSealed(soloSeal.Position())
+	r.SetSealed(soloSeal.Position(), soloSeal.Block)
 	require.Equal(t, [][2]uint64{{0, 2}, {0, 4}, {0, 5}}, listHeights())
 	insertAll(r, quorum)
 	r.ObservePositions(finalSeal.Position(), finalSeal.Position())
@@ -60,7 +60,7 @@ func TestRevertedPaymentNeedsTheHistoryOnceTheWindowHasMoved(t *testing.T) {
 	hash := batch.Payments()[0].Hash
 	r := New(network.CloneAccounts(), quorum.Entries[0], Limits{WindowBytes: 1, StepPaymentCount: 100}, nil)
 	insertAll(r, solo)
-	r.SetSealed(soloSeal.Position())
+	r.SetSealed(soloSeal.Position(), soloSeal.Block)
 	r.Advance(nil)
 	requireAfterBlocks := func(blockCount int, expected chainview.Status, expectsComplete bool) {
 		t.Helper()

@@ -50,7 +50,8 @@ func (m *Machine) FillHeartbeat(now monotime.Time, heartbeat *wire.Heartbeat) {
 	heartbeat.Solo = m.role != RoleFollower && !heartbeat.Live
 	heartbeat.Takeover, heartbeat.TipIsSeal = m.election.takeover, m.head.Kind == chain.KindSeal
 	heartbeat.Tip, heartbeat.Committed, heartbeat.Final = m.head.Position(), m.committed, m.knownFinal
-	heartbeat.Sealed = m.GetSealed(now).Position()
+	sealed, unstoredCount := m.getShownSeal(now)
+	heartbeat.Sealed, heartbeat.UnstoredCount = sealed.Position(), unstoredCount
 	heartbeat.SealAge, heartbeat.IsSealTimed = monotime.ToMicroseconds(m.GetSealAge(now)), m.schedule.isSealTimeReliable()
 }
 

@@ -18,6 +18,8 @@ type schedule struct {
 	seal *chain.Entry
 	// sealedAt is when seal was due, if it was on time, and otherwise when it was written.
 	sealedAt monotime.Time
+	// lateness is by how much sealedAt missed the schedule, if this producer wrote seal.
+	lateness time.Duration
 	// isTimed is set if this producer wrote seal, or has its time from one that knows it. The arrival of
 	// a seal says nothing about its age, so until then sealedAt is an estimate, or the time of the start.
 	isTimed bool
@@ -55,12 +57,17 @@ func (m *Machine) adoptSeal(now monotime.Time, seal *chain.Entry) {
 	if seal == s.seal {
 		return
 	}
+	if m.isOwnSoloSealUnshown(now) && !m.tree.Contains(seal, s.seal.Position()) {
+		// No client will see that seal, so the one before it times the next.
+		s.sealedAt, s.timedBlock = s.sealedAt-s.lateness-m.timing.Interval, s.timedBlock-1
+		s.laterSealAt = min(s.laterSealAt, s.sealedAt)
+	}
 	s.isRival = s.timedBlock != math.MaxUint64 && seal.Block <= s.timedBlock
 	s.isDetached = s.isDetached && !s.isTimed || !m.tree.Contains(seal, s.seal.Position())
 	if s.isEstimated = (s.isTimed || s.isEstimated) && m.continuesSchedule(now, seal); s.isEstimated {
 		s.sealedAt, s.timedBlock = min(now, s.sealedAt+time.Duration(seal.Block-s.timedBlock)*m.timing.Interval), seal.Block
 	}
-	s.seal, s.isTimed = seal, false
+	s.seal, s.isTimed, s.lateness = seal, false, 0
 }
 
 // continuesSchedule reports whether seal can be taken for on time. One that follows a solo open, or arrives long
@@ -74,9 +81,9 @@ func (m *Machine) continuesSchedule(now monotime.Time, seal *chain.Entry) bool {
 }
 
 func (s *schedule) recordOwnSeal(now monotime.Time, seal *chain.Entry, timing *Timing) {
-	s.seal, s.sealedAt, s.isTimed, s.timedBlock = seal, s.sealedAt+timing.Interval, true, seal.Block
+	s.seal, s.sealedAt, s.isTimed, s.timedBlock, s.lateness = seal, s.sealedAt+timing.Interval, true, seal.Block, 0
 	if now-s.sealedAt > timing.MaxScheduleSlip {
-		s.sealedAt = now
+		s.sealedAt, s.lateness = now, now-s.sealedAt
 	}
 	s.laterSealAt = max(s.laterSealAt, s.sealedAt)
 }
@@ -224,19 +231,4 @@ func (m *Machine) getOrder() int {
 		}
 	}
 	return order
-}
-
-// GetSealed returns the newest seal to show to clients: the final seal, or a later seal on this
-// leader's disk that is solo or has stayed uncommitted for ProvisionalDelay.
-func (m *Machine) GetSealed(now monotime.Time) *chain.Entry {
-	final := m.tree.Final()
-	durableHead := m.tree.Get(m.durable.head.Hash)
-	if m.schedule.seal == final || durableHead == nil || durableHead.Sequence < final.Sequence {
-		return final
-	}
-	seal := m.tree.GetLastSeal(m.tree.FindCommonAncestor(m.head, durableHead))
-	if seal != final && seal == m.schedule.seal && !seal.Solo && m.GetSealAge(now) < m.timing.ProvisionalDelay {
-		return m.tree.Get(m.tree.GetBlockEntries(seal)[0].Parent)
-	}
-	return seal
 }

@@ -59,7 +59,7 @@ func (m *Machine) Step(now monotime.Time, diskLatency time.Duration, evidence *L
 			return action
 		}
 	}
-	if m.role == RoleSolo && m.isLeaderOverdue(now) {
+	if m.role == RoleSolo && (m.isLeaderOverdue(now) || m.isAnnouncingLateSeal(now)) {
 		return m.sealIfDue(now, evidence)
 	}
 	hasLiveLeader := m.observeLeaders(now)

@@ -42,6 +42,9 @@ func (c *cluster) checkSealGap() {
 			}
 			c.fail(check, "no seal for %s while %s runs, and the limit is %s", gap, n, c.maxSealGap)
 		}
+		if gap := c.now - max(c.history.shownAt, n.sealer.dutySince); gap > promisedSealGap {
+			c.fail(CheckCadence, "no node has shown a new seal for %s while %s runs", gap, n)
+		}
 	}
 }
 

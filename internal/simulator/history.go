@@ -49,6 +49,8 @@ type history struct {
 	brokerAnsweredAt [brokerCount]time.Duration
 
 	sealedAt, worstSealGap time.Duration
+	// shownAt is when a node last showed a seal that it had not shown, above its final block or as the newest final one.
+	shownAt time.Duration
 	// The counts show that a fault took effect.
 	openCount, soloOpenCount, replayCount, refusalCount, rejectionCount int
 }

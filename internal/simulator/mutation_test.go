@@ -90,6 +90,16 @@ var mutations = []mutation{
 		test:    "TestElevenOfTwelveGatewaysFrozen", check: CheckFreshness,
 	},
 	{
+		name:    "a payment is accepted from a seal that is not on disk",
+		patches: []patch{{"replica/replica.go", "return slot.Block <= r.viewStoredHeight", "return slot.Block > 0"}},
+		test:    "TestSoloProducerWithAHungDisk", check: CheckOutcome,
+	},
+	{
+		name:    "a seal is shown only once it is on disk",
+		patches: []patch{{"rotation/visibility.go", "return seal, seal.Block - min(stored.Block, seal.Block)", "return stored, 0"}},
+		test:    "TestSoloProducerWithAHungDisk", check: CheckCadence,
+	},
+	{
 		name:    "a void drops the certificate of its block",
 		patches: []patch{{"replica/certificates.go", "[]*chain.DetachedCertificate{detached}", "[]*chain.DetachedCertificate{detached}[:0]"}},
 		test:    "TestSurvivorVoidsWithTheLogDown", check: CheckProof,

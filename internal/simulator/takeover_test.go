@@ -166,6 +166,40 @@ func TestSurvivorHonorsTheLog(t *testing.T) {
 	}
 }
 
+// The checks of every run require that clients see the seals on time, and that no payment is accepted before it is on disk.
+func TestSoloProducerWithAHungDisk(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(8) {
+		s := newScenario(t, seed, nil)
+		s.advance(time.Duration(seed) * 125 * millisecond)
+		survivor := s.findFollower()
+		start := s.applyToEach(s.producers&^survivor.toSet(), (*node).stop)
+		s.advance(time.Duration(seed%2) * 2 * time.Second)
+		heal, height := survivor.hangDisk(), survivor.getSealedHead().Block
+		s.advance(5 * time.Second)
+		if shown := survivor.getSealedHead().Block; shown < height+4 {
+			t.Errorf("seed %d: the survivor shows block %d, 5 s after block %d", seed, shown, height)
+		}
+		heal()
+		start()
+		s.end()
+	}
+}
+
+func TestBothFollowersLostAtAHandover(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(4) {
+		s := newScenario(t, seed, func(parameters *settings) { parameters.turnLength = 1 })
+		leader := s.findLeader()
+		s.advanceToSeal(-10 * millisecond)
+		start := s.applyToEach(s.producers&^leader.toSet(), (*node).stop)
+		s.waitUntil("the leader hands over", 20*millisecond, func() bool { return leader.getProducerStatus().Role == rotation.RoleFollower })
+		s.waitUntil("its seal is shown", 350*millisecond, func() bool { return leader.follower.view.SealedLength > 0 })
+		start()
+		s.end()
+	}
+}
+
 // The survivor is two blocks behind, so the mark of its open does not cover the newest preconfirmations.
 func TestSurvivorThatIsBehindMarksEveryBlock(t *testing.T) {
 	t.Parallel()

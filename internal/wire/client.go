@@ -40,7 +40,8 @@ type ProducerReport struct {
 	Confirmed bool
 	// Leader is the live quorum leader or solo leader that the sender knows, or NoProducer.
 	Leader uint8
-	// Heartbeat is set by a leader, and holds its positions at the time of the answer.
+	// Heartbeat holds the sender's positions at the time of the answer. It is set by a leader, and by a
+	// follower that has no leader and holds a provisional seal.
 	Heartbeat *Heartbeat `rlp:"nil"`
 	Final     chain.Position
 	// Overloaded is set while the producer has a standing queue of payments.

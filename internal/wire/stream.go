@@ -44,7 +44,7 @@ type Heartbeat struct {
 	// Committed is the newest entry known to be committed, and Final the newest seal known to be final.
 	Committed chain.Position
 	Final     chain.Position
-	// Sealed is the newest seal to show: Final, or a later provisional seal on the sender's disk.
+	// Sealed is the newest seal to show: Final, or a later provisional seal.
 	Sealed chain.Position
 	// SealAge is the time since the newest seal in the chain of Tip. IsSealTimed is described at PeerStatus.
 	SealAge     Microseconds
@@ -52,7 +52,12 @@ type Heartbeat struct {
 	// Certificates holds the newest certificate of each of the last blocks, at most two.
 	Certificates []*chain.Certificate
 	Signature    chain.Signature
+	// UnstoredCount is the number of blocks up to Sealed that are not on the sender's disk yet. Their payments are not accepted.
+	UnstoredCount uint64 `rlp:"optional"`
 }
+
+// GetStoredHeight returns the newest block up to Sealed that is on the sender's disk.
+func (h *Heartbeat) GetStoredHeight() uint64 { return h.Sealed.Block - h.UnstoredCount }
 
 // Statement returns the bytes that Signature covers.
 func (h *Heartbeat) Statement() []byte {

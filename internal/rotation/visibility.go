@@ -1,0 +1,48 @@
+package rotation
+
+import (
+	"github.com/zamora-pay/zanzibar/internal/chain"
+	"github.com/zamora-pay/zanzibar/internal/monotime"
+)
+
+// getShownSeal returns the newest seal to show to clients, and how many seals up to it this producer's disk lacks.
+// A stored seal is shown if it is solo or has stayed uncommitted for ProvisionalDelay. A slow disk delays no seal past its deadline.
+func (m *Machine) getShownSeal(now monotime.Time) (seal *chain.Entry, unstoredCount uint64) {
+	final := m.tree.Final()
+	seal, stored := m.tree.GetLastSeal(m.head), final
+	if seal == final {
+		return final, 0
+	}
+	if durableHead := m.tree.Get(m.durable.head.Hash); durableHead != nil && durableHead.Sequence >= final.Sequence {
+		stored = m.tree.GetLastSeal(m.tree.FindCommonAncestor(m.head, durableHead))
+	}
+	if isReady := stored == seal && (seal.Solo || m.GetSealAge(now) >= m.timing.ProvisionalDelay); !isReady && !m.isShowingOverdue(now) {
+		seal = m.tree.Get(m.tree.GetBlockEntries(seal)[0].Parent)
+	}
+	return seal, seal.Block - min(stored.Block, seal.Block)
+}
+
+// HasLeaderlessSeal reports whether this follower holds a provisional seal that no leader shows. That is so
+// when a handover fails, or while every disk is too slow to open an epoch.
+func (m *Machine) HasLeaderlessSeal(now monotime.Time) bool {
+	seal, _ := m.getShownSeal(now)
+	return seal != m.tree.Final() && m.findLiveLeader(now) == nil && m.findRelay(now) == nil && m.findSoloLeader(now) == nil
+}
+
+// isOwnSoloSealUnshown reports whether the schedule's seal is this producer's, and still waits for its disk or for the gateways' probes.
+func (m *Machine) isOwnSoloSealUnshown(now monotime.Time) bool {
+	s := &m.schedule
+	return s.seal.Solo && s.seal.Producer == m.index && s.isTimed &&
+		(m.isAnnouncingLateSeal(now) || m.durable.head.Sequence < s.seal.Sequence && !m.isShowingOverdue(now))
+}
+
+// isShowingOverdue reports whether the schedule's seal must be shown, on disk or not.
+func (m *Machine) isShowingOverdue(now monotime.Time) bool {
+	return m.GetSealAge(now)+m.schedule.lateness >= m.timing.SealDeadline
+}
+
+// isAnnouncingLateSeal reports whether this producer has just sealed at its deadline. It must go on leading until
+// the gateways have probed it, because a slow link may still deliver the claims of a leader that has stopped.
+func (m *Machine) isAnnouncingLateSeal(now monotime.Time) bool {
+	return m.schedule.lateness >= m.timing.SealDeadline && m.GetSealAge(now) < m.timing.SoloTimeout
+}

@@ -1,0 +1,25 @@
+# A seal that nobody shows
+
+The [audit](independent-check.md) saw no new block for 5.7 s (D1) and for 1.65 s (D2), although the producers' logs had every seal on time. The simulator's
+cadence check timed the writing of seals, so a million seeds could not find either. A second check now times what the nodes show. With the fix of D1 alone,
+it failed 18 of 2,000 seeds.
+
+| Cause | Found by | Fix |
+| --- | --- | --- |
+| A solo seal was shown only after its fsync, on a disk of 20 operations a second. | D1 | Show it at its deadline. The heartbeat counts the unstored blocks, and a gateway answers no send from them. |
+| A leader handed over with its seal, and no epoch opened: the peers were dead, or every disk was slow. Only leaders sent positions. | Most of those seeds; probably D2 | A follower with no leader answers probes with its provisional seal. |
+| A producer sealed at its deadline and stepped back in the same step, for a dead leader whose statuses a slow link still delivered. | `TestLateStatusesDoNotPostponeTheDeadline` with the new check | It leads for 100 ms after such a seal. |
+| A final block replaced a solo seal before anybody had seen it, and that seal still timed the next. | Seed 1098, and that test | The seal before it times the next. |
+
+Options for the first:
+
+| Option | Verdict |
+| --- | --- |
+| Document a slow disk as a limit | Promise 1 has no such exception. |
+| Refuse payments on a slow disk, and show the empty blocks | They follow the unstored block, so the first stall remains. |
+| Count the brokers' acks as storage | Nobody resubmits an abandoned batch from a broker, and the log may be down. |
+| Show every solo seal at once | The simplest, and it removes the last cause too. But any power loss in the milliseconds of a normal fsync would drop a block that readers have seen. |
+| Show a solo seal at once when the disk is known to be slow | Tried. Seed 1098 still failed, because that disk hung while it was idle. Removed. |
+| **Wait for the disk until the deadline** | Unchanged on a working disk. |
+
+A refusal that depends on an uncommitted entry counted once the view held that entry, which an uncommitted seal could bring about. It now waits for the commit.

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/common/lru"
 
 	"github.com/zamora-pay/zanzibar/internal/archive"
 	"github.com/zamora-pay/zanzibar/internal/chain"
@@ -40,12 +39,12 @@ type backend struct {
 	screen       *senderScreen
 	barriers     *barrierPacer
 	lookups      *lookupguard.Guard
-	certificates *lru.Cache[uint64, chain.BlockCertificates]
+	certificates *certificateCache
 }
 
 func newBackend(f *follower) *backend {
 	b := &backend{follower: f, barriers: newBarrierPacer(f), lookups: lookupguard.New(int(f.PaymentCacheBytes))}
-	b.certificates = lru.NewCache[uint64, chain.BlockCertificates](cachedCertificateBlockCount)
+	b.certificates = newCertificateCache()
 	if f.ID.Role == wire.RoleGateway {
 		f.runTask(func() { b.lookups.Follow(f.ctx, b) })
 	}

@@ -17,6 +17,8 @@ const (
 	maxAdmittedPerPeriod     = 1024
 	admissionPeriod          = 10 * time.Millisecond
 	maxOutsideAbandonedCount = 49152
+	// maxAdmittedPeriodCount bounds the periods that one step makes up for, which keeps the rate on a busy event loop.
+	maxAdmittedPeriodCount = 4
 	// maxAbandonedLookupCount bounds those that wait for a lookup, which load no leader.
 	maxAbandonedLookupCount = 1 << 18
 )
@@ -137,8 +139,9 @@ func (m *Machine) admitAbandoned(now monotime.Time) {
 	if now-queue.admittedAt < admissionPeriod {
 		return
 	}
+	periodCount := int(min((now-queue.admittedAt)/admissionPeriod, maxAdmittedPeriodCount))
+	queuedLimit, examinedCount := len(t.queued)+periodCount*maxAdmittedPerPeriod, 0
 	queue.admittedAt = now
-	queuedLimit, examinedCount := len(t.queued)+maxAdmittedPerPeriod, 0
 	hasRoom := func() bool {
 		return len(t.queued) < queuedLimit && examinedCount < maxClassifiedPerStep &&
 			queue.outsideCount-len(queue.lookups) < maxOutsideAbandonedCount && len(queue.lookups) < maxAbandonedLookupCount

@@ -274,6 +274,21 @@ func TestAbandonedPaymentMayWaitForItsPredecessor(t *testing.T) {
 	require.Equal(t, reorderWait, monotime.FromMicroseconds(r.listSubmissions()[0].MaxWait))
 }
 
+func TestSlowStepsDoNotLowerTheRateOfResubmission(t *testing.T) {
+	r := newResubmission(t, 1, 1)
+	r.advance(100 * time.Millisecond)
+	for batchIndex := range byte(2 * maxAdmittedPeriodCount) {
+		payments := make([]*chain.Payment, maxAdmittedPerPeriod)
+		for index := range payments {
+			payments[index] = &chain.Payment{Raw: []byte{0}, Hash: common.Hash{1, batchIndex, byte(index), byte(index >> 8)}}
+		}
+		r.Resubmit([]*chain.Entry{chain.NewBatch(chain.NewChildHeader(r.block.Entries[0], chain.KindBatch), payments, new(chain.Accumulator), chain.NullSigner{})}, 1)
+	}
+	r.now += 10 * admissionPeriod
+	r.advance(admissionPeriod)
+	require.Len(t, r.listSubmissions(), maxAdmittedPeriodCount*maxAdmittedPerPeriod)
+}
+
 // A step's work is bounded by the number of payments that it sends and settles.
 func TestLargeRevertIsSpreadOverSteps(t *testing.T) {
 	const paymentCount = 2 * maxSettledPerStep

@@ -25,7 +25,7 @@ const (
 	// totalPaymentCacheBytes is shared by the gateways. With the defaults of a machine of its own, the caches of
 	// 12 gateways alone would grow to 3 GiB.
 	totalPaymentCacheBytes = 768 << 20
-	blockCacheBytes        = 16 << 20
+	blockCacheBytes        = 8 << 20
 )
 
 // getThreadCount returns a node's share of the cores. A node that took itself for the machine's only

@@ -56,7 +56,7 @@ func (a *Authenticator) Authenticate(from wire.Address, message wire.Message) bo
 			// A broker does not read the certificates.
 			len(message.Certificates) <= wire.MaxCertificateCount && (!isProducer || !slices.ContainsFunc(message.Certificates, a.IsForged))
 	case *wire.Submit:
-		return isProducer && !isLog
+		return isProducer && !isLog && wire.EstimateBytes(message) <= wire.MaxSubmitBytes
 	case *wire.AppendRefusal:
 		return isProducer && isLog && a.verify(a.verifier.VerifyBroker, message.Broker, chain.DomainAppendRefusal, message.Statement(), message.Signature)
 	case *wire.AppendAck:

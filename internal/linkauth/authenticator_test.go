@@ -1,6 +1,7 @@
 package linkauth
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/zamora-pay/zanzibar/internal/chain"
@@ -98,6 +99,10 @@ func TestGatewayCannotForge(t *testing.T) {
 		{"broker report", wire.RoleBroker, wire.LaneClient, &wire.BrokerReport{}, false},
 		{"refusals", wire.RoleProducer, wire.LaneClient, &wire.Refusals{}, false},
 		{"payments", wire.RoleProducer, wire.LaneClient, &wire.Submit{}, true},
+		{"the most payments that a gateway sends", wire.RoleProducer, wire.LaneClient, &wire.Submit{
+			Payments: append(slices.Repeat([]wire.Submission{{Raw: make([]byte, 30)}}, 256<<10/30), wire.Submission{Raw: make([]byte, chain.MaxPaymentBytes)}),
+		}, true},
+		{"too many payments", wire.RoleProducer, wire.LaneClient, &wire.Submit{Payments: make([]wire.Submission, 25_000)}, false},
 	} {
 		from := wire.Address{Node: wire.Gateway(0), Lane: test.lane}
 		if isAccepted := authenticators[test.receiver].Authenticate(from, test.message); isAccepted != test.isAccepted {

@@ -2,6 +2,8 @@ package node
 
 import (
 	"context"
+	"math"
+	"slices"
 	"sync"
 
 	"github.com/zamora-pay/zanzibar/internal/broadcast"
@@ -13,7 +15,9 @@ type mailbox[T any] struct {
 	byteLimit int
 	mu        struct {
 		sync.Mutex
-		items     []T
+		items []T
+		// sizes holds the byte count of each item.
+		sizes     []int
 		byteCount int
 	}
 	// drained is notified by each take.
@@ -33,7 +37,7 @@ func (m *mailbox[T]) offer(item T, byteCount int) <-chan struct{} {
 		defer m.mu.Unlock()
 		return m.drained.GetChannel()
 	}
-	m.mu.items, m.mu.byteCount = append(m.mu.items, item), m.mu.byteCount+byteCount
+	m.mu.items, m.mu.sizes, m.mu.byteCount = append(m.mu.items, item), append(m.mu.sizes, byteCount), m.mu.byteCount+byteCount
 	m.mu.Unlock()
 	return nil
 }
@@ -54,11 +58,23 @@ func (m *mailbox[T]) put(ctx context.Context, item T, byteCount int) {
 }
 
 // take removes all items. The result is valid until the next call.
-func (m *mailbox[T]) take() []T {
+func (m *mailbox[T]) take() []T { return m.takeUpTo(math.MaxInt) }
+
+// takeUpTo is take for the oldest items, until they reach byteLimit. If it leaves some, it arranges another step.
+func (m *mailbox[T]) takeUpTo(byteLimit int) []T {
 	clear(m.spare)
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.spare, m.mu.items, m.mu.byteCount = m.mu.items, m.spare[:0], 0
+	count := 0
+	for takenBytes := 0; count < len(m.mu.sizes) && takenBytes < byteLimit; count++ {
+		takenBytes, m.mu.byteCount = takenBytes+m.mu.sizes[count], m.mu.byteCount-m.mu.sizes[count]
+	}
+	remaining := append(m.spare[:0], m.mu.items[count:]...)
+	clear(m.mu.items[count:])
+	m.spare, m.mu.items, m.mu.sizes = m.mu.items[:count], remaining, slices.Delete(m.mu.sizes, 0, count)
+	if len(remaining) > 0 {
+		m.loop.notify()
+	}
 	m.drained.Notify()
 	return m.spare
 }

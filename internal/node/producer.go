@@ -27,6 +27,8 @@ const (
 	// controlMailboxBytes bounds the messages of the log, and separately the probes, that one step handles.
 	controlMailboxBytes = 2 << 20
 	paymentMailboxBytes = 32 << 20
+	// paymentBytesPerStep is about 6,000 transfers. It bounds the delay of a seal by a backlog of checked payments.
+	paymentBytesPerStep = 1 << 20
 	// resignTimeout bounds the wait for a handover at a graceful stop. resignLinger lets the peers learn
 	// that the producer is leaving, and lets its last entries commit.
 	resignTimeout = 500 * time.Millisecond
@@ -174,7 +176,7 @@ func (s *sealer) receive(from wire.Address, message wire.Message) {
 
 func (s *sealer) step() monotime.Time {
 	finished := s.loop.events.take()
-	received := [...][]envelope{s.peers.take(), s.log.take(), s.control.take(), s.submitted.take()}
+	received := [...][]envelope{s.peers.take(), s.log.take(), s.control.take(), s.submitted.takeUpTo(paymentBytesPerStep)}
 	now := s.clock.now()
 	for _, handle := range finished {
 		handle(now)

@@ -62,6 +62,10 @@ type BrokerReport struct {
 // submissionOverheadBytes is the size estimate of a Submission without its transaction.
 const submissionOverheadBytes = 48
 
+// MaxSubmitBytes bounds EstimateBytes of a gateway's Submit, which a producer handles in one step and drops if it is larger.
+// It has room for 256 KiB of the shortest transactions and one of the longest.
+const MaxSubmitBytes = 1 << 20
+
 // Submit carries payments toward the leader. A producer that cannot reach it sends them to a gateway.
 type Submit struct {
 	// Origin is the node whose gateway took the payments.
@@ -104,6 +108,9 @@ const (
 	// RefusalRejected means that the chain holds a rejection of the payment.
 	RefusalRejected
 )
+
+// refusalOverheadBytes is the size estimate of a Refusal without its text.
+const refusalOverheadBytes = 128
 
 // Refusal says that one submission was not sequenced. A sequenced payment gets no message: its
 // origin finds it in the stream.

@@ -88,6 +88,10 @@ func EstimateBytes(message Message) int {
 		for _, entry := range message.Entries {
 			byteCount += len(entry.Encoded)
 		}
+	case *Refusals:
+		for index := range message.Refusals {
+			byteCount += len(message.Refusals[index].Message) + refusalOverheadBytes
+		}
 	case *Submit:
 		for index := range message.Payments {
 			byteCount += len(message.Payments[index].Raw) + submissionOverheadBytes

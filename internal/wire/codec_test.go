@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"reflect"
+	"slices"
 	"testing"
 
 	"github.com/zamora-pay/zanzibar/internal/chain"
@@ -70,4 +71,12 @@ func FuzzDecode(f *testing.F) {
 			t.Fatalf("an entry names producer %d", appended.Entry.Producer)
 		}
 	})
+}
+
+// A link's queue is bounded by the estimates, and a gateway decides how many refusals it is sent.
+func TestEstimateCoversRefusals(t *testing.T) {
+	message := &Refusals{Refusals: slices.Repeat([]Refusal{{Message: "the producers are overloaded"}}, 1000)}
+	if estimate, byteCount := EstimateBytes(message), len(encodeMessage(t, message)); estimate < byteCount {
+		t.Errorf("the estimate is %d bytes, and the encoding has %d", estimate, byteCount)
+	}
 }

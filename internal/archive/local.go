@@ -32,7 +32,7 @@ func (s *Store) waitForHeight(ctx context.Context, height uint64) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, writerWaitTimeout)
 	defer cancel()
-	_ = s.progress.waitUntil(ctx, func() bool { return s.height.Load() >= height })
+	_ = s.progress.WaitUntil(ctx, func() bool { return s.height.Load() >= height })
 }
 
 // checkRetained returns ErrPruned if a block from first to last is below the retention, or lost for good.

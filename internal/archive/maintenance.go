@@ -75,7 +75,7 @@ func (s *Store) reindex(ctx context.Context) error {
 				return err
 			}
 			s.index.Add(block)
-			s.progress.notify()
+			s.progress.Notify()
 			if err := s.index.Flush(ctx); err != nil {
 				return err
 			}
@@ -154,7 +154,7 @@ func (s *Store) fillGap(ctx context.Context, writer *history.BlockWriter, gap hi
 		if err := s.storeBlocks(ctx, writer, blocks); err != nil {
 			return err
 		}
-		s.progress.notify()
+		s.progress.Notify()
 		if err := s.index.Flush(ctx); err != nil {
 			return err
 		}

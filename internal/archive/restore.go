@@ -45,7 +45,7 @@ func (s *Store) Restore(ctx context.Context) (*ledger.Ledger, *chain.Entry, erro
 			s.mu.Lock()
 			s.height.Store(restored.seal.Block)
 			s.mu.Unlock()
-			s.progress.notify()
+			s.progress.Notify()
 			return restored.ledger, restored.seal, nil
 		}
 		if s.options.Remote == nil || ctx.Err() != nil {

@@ -163,7 +163,7 @@ func (s *Store) saveSnapshot(ctx context.Context, source SnapshotSource) error {
 		return nil
 	}
 	// A snapshot ahead of the stored blocks would let a restart skip those blocks, on every producer at once.
-	if err := s.progress.waitUntil(ctx, func() bool { return s.height.Load() >= seal.Block }); err != nil {
+	if err := s.progress.WaitUntil(ctx, func() bool { return s.height.Load() >= seal.Block }); err != nil {
 		return err
 	}
 	if err := s.snapshots.commit(file, seal.Block); err != nil {

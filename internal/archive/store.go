@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/zamora-pay/zanzibar/internal/broadcast"
 	"github.com/zamora-pay/zanzibar/internal/chain"
 	"github.com/zamora-pay/zanzibar/internal/diskio"
 	"github.com/zamora-pay/zanzibar/internal/history"
@@ -75,9 +76,9 @@ type Store struct {
 	// recentBlockCost is a moving average of getReplayCost.
 	recentBlockCost atomic.Int64
 	// progress is notified when height or the coverage of the index grows.
-	progress signal
+	progress broadcast.Signal
 	// queued is notified when mu changes.
-	queued signal
+	queued broadcast.Signal
 
 	// mu is never held during I/O. An element leaves it only once it is on disk.
 	mu struct {
@@ -141,7 +142,7 @@ func (s *Store) Append(block *chain.Block) {
 	s.mu.Lock()
 	s.mu.blocks = append(s.mu.blocks, block)
 	s.mu.Unlock()
-	s.queued.notify()
+	s.queued.Notify()
 }
 
 // DurableHeight returns a height that Restore would reach from the local disk after a power loss. It does
@@ -207,7 +208,7 @@ func (s *Store) writeQueue(ctx context.Context) error {
 	writer := s.blocks.NewWriter()
 	defer writer.Close()
 	for {
-		queued := s.queued.getChannel()
+		queued := s.queued.GetChannel()
 		isStopping := ctx.Err() != nil
 		s.mu.Lock()
 		blocks := s.mu.blocks[:min(len(s.mu.blocks), maxCommitBlocks)]
@@ -248,7 +249,7 @@ func (s *Store) writeBlocks(ctx context.Context, writer *history.BlockWriter, bl
 	s.height.Store(max(s.height.Load(), blocks[len(blocks)-1].Number()))
 	s.mu.blocks = slices.Delete(s.mu.blocks, 0, len(blocks))
 	s.mu.Unlock()
-	s.progress.notify()
+	s.progress.Notify()
 	if ctx.Err() != nil {
 		return nil
 	}

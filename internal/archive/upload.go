@@ -11,6 +11,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/rlp"
 
+	"github.com/zamora-pay/zanzibar/internal/broadcast"
 	"github.com/zamora-pay/zanzibar/internal/chain"
 	"github.com/zamora-pay/zanzibar/internal/diskio"
 )
@@ -44,7 +45,7 @@ type pendingUpload struct {
 // disk. The node that gave a preconfirmation may be the only one that got its certificate. It is safe for concurrent use.
 type Uploader struct {
 	client  *Client
-	changed signal
+	changed broadcast.Signal
 	mu      struct {
 		sync.Mutex
 		pending map[uint64]*pendingUpload
@@ -63,7 +64,7 @@ func (*Uploader) Append(*chain.Block) {}
 
 // PutCertificates implements replica.Archiver. It does not block.
 func (u *Uploader) PutCertificates(certificates chain.BlockCertificates) {
-	defer u.changed.notify()
+	defer u.changed.Notify()
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	if previous := u.mu.pending[certificates.Block]; previous != nil {
@@ -81,7 +82,7 @@ func (u *Uploader) Run(ctx context.Context) {
 	for producerIndex := range u.client.producers {
 		group.Go(func() {
 			for diskio.Sleep(ctx, minUploadSpacing) == nil {
-				changed := u.changed.getChannel()
+				changed := u.changed.GetChannel()
 				if due := u.takeDue(producerIndex); len(due) > 0 {
 					u.upload(ctx, producerIndex, due)
 					continue

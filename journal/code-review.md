@@ -38,6 +38,9 @@ void of its own preconfirmation within 5 s of showing the mark. In 10,000 seeds 
 | The SDK signed for any chain ID that a gateway named. The till example delivered twice after a void. | Reading | 02c806b |
 | The backup of a replaced producer silently lacked the blocks that it had not copied yet. | Test | 48bb384 |
 | Recovery deleted an active block file of a newer format. | Test | 8787909 |
+| A backup copied corrupt blocks unnoticed. | Test | It checks all blocks first, and waits for their repair. |
+| A link or an archive connection outlived its certificate. | Test | A timer closes it. The allow-list cannot change while a node runs. |
+| A devnet that root started at a niceness above 5 raised the priority of its log nodes (second review). | Test | It only lowers a priority. |
 
 The gateway findings share a cause: `linkauth` was judged by message type, and the simulator's gateways fail but never lie. An unsigned
 field inside a permitted message was enough.
@@ -53,14 +56,14 @@ Only the benchmark's fsync floor imports Pebble, for its `vfs`.
 - A corrupt record header in the active block file drops that producer's later blocks of the file, up to 1,023, at its next start. Its peers
   supply them again. Searching for the next header is unsafe, because records have no salt and a memo can imitate one.
 - A certificate slot is overwritten in place, so a power loss can lose that producer's earlier certificate of the block.
-- A backup copies block files without checking their checksums.
-- Certificates and the gateway allow-list are checked only at a handshake.
 
 ## Style
 
 `deadcode -test` finds nothing. The largest pairs of `duplicates` are generated code, test tables, imports and constant blocks. Reading found more: waking
 all waiters by closing a channel is written five times, and `archive/cache.go` and `readerapi/bytecache.go` are the same byte-bounded LRU.
-Both remain. A search for non-standard vocabulary and diary comments found none. Fuzz tests were added for certificate slots, the hello and a
+They are now `internal/broadcast` and `internal/bytecache`. `node.publication` stays, because it pairs a value with its channel without a lock. `diskio.WriteFile` is the
+only atomic writer under `internal/`; the till example uses renameio, as an outside program would. Without `-test`, `deadcode` lists two functions of the product's internal packages, which
+tests use: `bench.NewWorkload` and `proof.Build`. A search for non-standard vocabulary and diary comments found none. Fuzz tests were added for certificate slots, the hello and a
 gateway's messages.
 
 ## Second review
@@ -88,6 +91,4 @@ It found no wrong answer, loss of data or race. `duplicates --change --base 317f
 - A gateway refuses a payment whose nonce follows one that it refused in the last 100 ms, and that refusal starts the window again. A sender that keeps
   sending over 10 payments/s to it, and retries each refusal only on another gateway, is refused there after the overload has ended.
 - `ProducerReport.Overloaded` is a new required field, and the message version is still 1. Builds from before a561b40 connect to newer ones, but cannot exchange that message.
-- Only tests call `archive.Client.GetHeight`.
 - The simulator never reaches `Sequencer.Follow`'s threshold or reports an overloaded verifier, so only unit and process tests cover those paths.
-- A devnet that root starts at a niceness above 5 raises the priority of its gateways and brokers, although the comment of `logNiceness` says otherwise.

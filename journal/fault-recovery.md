@@ -40,8 +40,76 @@ brokers read 720 MB from one disk, which `dd` alone needed 330 to 380 ms for.
 | One segment at a time | 711 to 766 ms; 774 to 940 ms |
 | Three at once (chosen) | 571 to 714 ms; 611 to 765 ms |
 
-That still misses 500 ms when counted from the exec. After 2 s of load it took 290 ms. Not tried: serving before the old segments are read, which
-changes how the store detects damage, and a smaller retention, which leaves a stranded producer less to honor.
+That still missed 500 ms when counted from the exec, and grew with the store. A broker now starts on the end of its store.
+
+| Option | Verdict |
+| --- | --- |
+| A smaller retention | No: it leaves a stranded producer less to honor. |
+| Serve at once, like an empty broker | No: when all restart, each would report a lower tip than it has acknowledged, and end the others' recovery with it. |
+| Read a fixed number of the newest segments | No: repairs and solo epochs write after the tip, so it can be in any segment. |
+| Store the tip's hash in every record, read back to the start of its block, and check the rest in the background | Chosen. The broker also listens and dials first, so its links come up during the read. |
+
+Three or more of a store's segments are spares, which had to be scanned in full too. Now only the first is. The writer gets another only once the
+background has checked it, and recycles nothing until the older segments are read. A test damages every page of a store and compares both ways of reading.
+The loader first took the writer's lock to hand over the old segments. That would have deadlocked a full disk, whose write waits for their space.
+
+Alternately, on one devnet that 120 s at 3,000 payments/s had filled (about 200 MB per broker), with a simulator running on 8 of the cores. Each figure is the worse
+of two restarts, from before the exec to the first preconfirmation:
+
+| Build | Three runs |
+| --- | --- |
+| Reads everything first (7599c73) | 924, 955, 1,063 ms |
+| Reads the end first | 345, 382, 369 ms |
+
+In one restart's log the store was open 71 ms after the broker's first line, and its recovery ended at 138 ms. The rest was not traced. From reading, it is the leader's two
+proofs of a gateway, 80 ms apart, and the resending of the open block. The gain of listening first was not measured alone, nor was a larger store.
+Everything is still read first after an upgrade, when the end of the store is damaged, and when the first record of a segment is torn.
+
+Asking for the other brokers' tips every 20 ms instead of 50 might save 30 ms. It was dropped unmeasured: with it, two cases of `TestProducerReturnsBeforeItsTurn` had a p99 of
+101.2 ms against their limit of 100. No broker restarts in that test, so the change only moved the random draws, and that limit has little slack.
+
+## The memory of the default devnet
+
+The sum of the 20 resident sets at 3,000 payments/s, on 8 of the cores. It counts the program's 29 MiB twenty times, so the machine holds about 0.55 GiB less.
+
+| Build | 160 s | 450 s | End |
+| --- | --- | --- | --- |
+| 7599c73 | 6.12 GiB | 6.47 GiB | Still rising by 0.03 GiB a minute |
+| Smaller caches and headroom | 5.32 GiB | 5.64 GiB | 5.66 to 5.75 GiB in the last 6 of 15 minutes of load |
+
+Producers (430 MiB) and brokers (115 MiB) level off within two minutes. All growth was in the 12 gateways, which had the caches of a machine of their own:
+
+| Part of a gateway | Before | Now, on a devnet |
+| --- | --- | --- |
+| Cache of final payments, full after 150 s | 97 MiB | 47 MiB, the last 56 to 75 s |
+| Encoded blocks, which the benchmark's checker reads once | Up to 128 MiB, in about two hours | 8 MiB |
+| Filter of hashes, 4 MiB more every 12 minutes | Up to 32 MiB | 16 MiB |
+| The collector's headroom | At least half of the live heap, 80 MiB | 8 s of allocation, or 32 MiB |
+
+The filter had 8 MiB to go at the end of the run, so the computed ceiling is about 5.85 GiB. A gateway now collects about as often with full caches as it did in its first
+minute, and a high allocation rate gets the same headroom as before. The effect on latency was not measured: the load average was 60 to 150 during the later runs.
+Smaller defaults for all gateways were rejected, because the cache keeps reads away from the producers ([reader-scale.md](reader-scale.md)).
+
+## A gateway that floods the producers
+
+`TestFloodingGatewayBreaksNoPromise` takes a gateway's identity and sends eight kinds of message as fast as the links take them, for 3 s each, beside 1,000 payments/s.
+The load average was 60 to 110. In separate runs, floods of probes, fetches, replayed entries and forged acks gave gaps of at most 1.009 s. Payments found three gaps in the bounds:
+
+| Finding | Bound |
+| --- | --- |
+| One step took the whole mailbox of checked payments, up to 32 MiB. Steps lasted up to 161 ms. | 1 MiB per step |
+| One message could hold 50,000 payments. | 1 MiB per `Submit` of a gateway |
+| A link's queue counted any list of refusals as 512 bytes. | Their real size |
+
+| Build | Worst gap | Largest producer |
+| --- | --- | --- |
+| Before | 1.066, 1.137 s | 1,757, 1,740 MiB |
+| The first two bounds | 1.022, 1.067 s | 1,483, 1,554 MiB |
+| All three | 1.044 s | 937 MiB |
+| The same, without the older bounds on fetches and on the mailboxes of the log and the probes | 15.8 s; the test fails | 2,632 MiB |
+
+A flood of validly signed payments still fills the shared queue of signature checks, and the other gateways then refuse their clients: a fifth of the run's payments missed 100 ms.
+A share of that queue per gateway was not built, because it changes the tuning of [overload.md](overload.md). Floods of handshakes for links, and floods of brokers, were not tried.
 
 ## Poison bursts on 2 cores
 

@@ -38,6 +38,8 @@ void of its own preconfirmation within 5 s of showing the mark. In 10,000 seeds 
 | The SDK signed for any chain ID that a gateway named. The till example delivered twice after a void. | Reading | 02c806b |
 | The backup of a replaced producer silently lacked the blocks that it had not copied yet. | Test | 48bb384 |
 | Recovery deleted an active block file of a newer format. | Test | 8787909 |
+| A power loss could lose a certificate whose slot was being overwritten. | Reading | 2bfdfc7 |
+| A gateway kept refusing a run of nonces after the overload had ended (second review). | Test | 8c5db91 |
 | A backup copied corrupt blocks unnoticed. | Test | It checks all blocks first, and waits for their repair. |
 | A link or an archive connection outlived its certificate. | Test | A timer closes it. The allow-list cannot change while a node runs. |
 | A devnet that root started at a niceness above 5 raised the priority of its log nodes (second review). | Test | It only lowers a priority. |
@@ -55,7 +57,6 @@ Only the benchmark's fsync floor imports Pebble, for its `vfs`.
   is neither honored nor void, which can take longer than 5 s.
 - A corrupt record header in the active block file drops that producer's later blocks of the file, up to 1,023, at its next start. Its peers
   supply them again. Searching for the next header is unsafe, because records have no salt and a memo can imitate one.
-- A certificate slot is overwritten in place, so a power loss can lose that producer's earlier certificate of the block.
 
 ## Style
 
@@ -88,7 +89,5 @@ the brokers' reading of their disks. `docs/bench.md` now says so. The window of 
 
 It found no wrong answer, loss of data or race. `duplicates --change --base 317feb5` lists 8 pairs: imports, constants, test setup and two flag blocks. These remain, from reading only:
 
-- A gateway refuses a payment whose nonce follows one that it refused in the last 100 ms, and that refusal starts the window again. A sender that keeps
-  sending over 10 payments/s to it, and retries each refusal only on another gateway, is refused there after the overload has ended.
 - `ProducerReport.Overloaded` is a new required field, and the message version is still 1. Builds from before a561b40 connect to newer ones, but cannot exchange that message.
 - The simulator never reaches `Sequencer.Follow`'s threshold or reports an overloaded verifier, so only unit and process tests cover those paths.

@@ -10,6 +10,8 @@ it failed 18 of 2,000 seeds.
 | A leader handed over with its seal, and no epoch opened: the peers were dead, or every disk was slow. Only leaders sent positions. | Most of those seeds; probably D2 | A follower with no leader answers probes with its provisional seal. |
 | A producer sealed at its deadline and stepped back in the same step, for a dead leader whose statuses a slow link still delivered. | `TestLateStatusesDoNotPostponeTheDeadline` with the new check | It leads for 100 ms after such a seal. |
 | A final block replaced a solo seal before anybody had seen it, and that seal still timed the next. | Seed 1098, and that test | The seal before it times the next. |
+| A gateway ignored a solo producer for 250 ms after the arrival of a live leader's answer, however old that was. | Seed 17071 | The time counts from the probe. |
+| A producer inherited an unshown seal that was late already, and waited the whole 350 ms again. | Seed 36349 | The deadline counts from the previous seal. |
 
 Options for the first:
 

@@ -39,11 +39,11 @@ type brokerLink struct {
 
 // authority is the leader whose seals the replica shows.
 type authority struct {
-	producer             uint8
-	incarnation, counter uint64
-	takeover             uint64
-	storedHeight         uint64
-	isPreconfirming      bool
+	producer                uint8
+	incarnation, counter    uint64
+	takeover                uint64
+	storedHeight            uint64
+	isLive, isPreconfirming bool
 	// seenAt is when it last answered as a leader.
 	seenAt monotime.Time
 }
@@ -56,6 +56,8 @@ type upstream struct {
 	// liveProducer was a live quorum leader when its heartbeat arrived, at liveAt.
 	liveProducer uint8
 	liveAt       monotime.Time
+	// liveProbedAt is when the newest probe that a live leader answered was sent.
+	liveProbedAt monotime.Time
 	// signedHeartbeat is the newest heartbeat that a producer without a leader can verify, or nil.
 	signedHeartbeat *wire.Heartbeat
 	// certificates holds the newest certificate of the last blocks, indexed by block number modulo its length.
@@ -243,8 +245,12 @@ func (m *Machine) handleProducerReport(now monotime.Time, from wire.Address, rep
 	}
 	switch {
 	case m.isCurrentLiveLeader(heartbeat):
-		u.liveProducer, u.liveAt = heartbeat.Producer, now
+		u.liveProducer, u.liveAt, u.liveProbedAt = heartbeat.Producer, now, max(u.liveProbedAt, sentAt)
 		m.resendFromSilentLinks(sentAt)
+		if bound := m.genesis.Scale(freshnessBound); now-u.liveProbedAt >= bound && !u.authority.isLive && now-u.authority.seenAt < bound {
+			// The leader may have stopped since, and the solo leader answers promptly.
+			return
+		}
 		if heartbeat.Committed.Sequence > answer.position.Sequence {
 			answer.position = heartbeat.Committed
 		}
@@ -280,14 +286,14 @@ func (m *Machine) isCurrentLiveLeader(heartbeat *wire.Heartbeat) bool {
 func (m *Machine) isPreferredSolo(now monotime.Time, heartbeat *wire.Heartbeat) bool {
 	u, bound := &m.upstream, m.genesis.Scale(freshnessBound)
 	current := &u.authority
-	if now-u.liveAt < bound && heartbeat.Producer != current.producer || heartbeat.Final.Block < m.replica.View().Final.Block {
+	if now-u.liveProbedAt < bound && heartbeat.Producer != current.producer || heartbeat.Final.Block < m.replica.View().Final.Block {
 		return false
 	}
 	// The last live leader only extends the committed chain, unless another leader has committed since.
-	if now-u.liveAt < bound {
+	if now-u.liveProbedAt < bound {
 		return heartbeat.Committed == m.replica.Committed() && heartbeat.Sealed == heartbeat.Final
 	}
-	return heartbeat.Producer == current.producer || now-current.seenAt > bound || heartbeat.GetStoredHeight() > current.storedHeight+1
+	return heartbeat.Producer == current.producer || current.isLive || now-current.seenAt > bound || heartbeat.GetStoredHeight() > current.storedHeight+1
 }
 
 func (m *Machine) setAuthority(now monotime.Time, heartbeat *wire.Heartbeat) {
@@ -302,7 +308,7 @@ func (m *Machine) setAuthority(now monotime.Time, heartbeat *wire.Heartbeat) {
 	}
 	*current = authority{
 		producer: heartbeat.Producer, incarnation: heartbeat.Incarnation, counter: heartbeat.Counter, takeover: heartbeat.Takeover,
-		storedHeight: heartbeat.GetStoredHeight(), isPreconfirming: heartbeat.Preconfirming, seenAt: now,
+		storedHeight: heartbeat.GetStoredHeight(), isLive: heartbeat.Live, isPreconfirming: heartbeat.Preconfirming, seenAt: now,
 	}
 	m.replica.SetSealed(heartbeat.Sealed, heartbeat.GetStoredHeight())
 }

@@ -18,8 +18,8 @@ type schedule struct {
 	seal *chain.Entry
 	// sealedAt is when seal was due, if it was on time, and otherwise when it was written.
 	sealedAt monotime.Time
-	// lateness is by how much sealedAt missed the schedule, if this producer wrote seal.
-	lateness time.Duration
+	// dueAt is one interval after the time of the schedule's previous seal.
+	dueAt monotime.Time
 	// isTimed is set if this producer wrote seal, or has its time from one that knows it. The arrival of
 	// a seal says nothing about its age, so until then sealedAt is an estimate, or the time of the start.
 	isTimed bool
@@ -59,15 +59,16 @@ func (m *Machine) adoptSeal(now monotime.Time, seal *chain.Entry) {
 	}
 	if m.isOwnSoloSealUnshown(now) && !m.tree.Contains(seal, s.seal.Position()) {
 		// No client will see that seal, so the one before it times the next.
-		s.sealedAt, s.timedBlock = s.sealedAt-s.lateness-m.timing.Interval, s.timedBlock-1
+		s.sealedAt, s.timedBlock = s.dueAt-m.timing.Interval, s.timedBlock-1
 		s.laterSealAt = min(s.laterSealAt, s.sealedAt)
 	}
+	s.dueAt = s.sealedAt + m.timing.Interval
 	s.isRival = s.timedBlock != math.MaxUint64 && seal.Block <= s.timedBlock
 	s.isDetached = s.isDetached && !s.isTimed || !m.tree.Contains(seal, s.seal.Position())
 	if s.isEstimated = (s.isTimed || s.isEstimated) && m.continuesSchedule(now, seal); s.isEstimated {
 		s.sealedAt, s.timedBlock = min(now, s.sealedAt+time.Duration(seal.Block-s.timedBlock)*m.timing.Interval), seal.Block
 	}
-	s.seal, s.isTimed, s.lateness = seal, false, 0
+	s.seal, s.isTimed = seal, false
 }
 
 // continuesSchedule reports whether seal can be taken for on time. One that follows a solo open, or arrives long
@@ -81,9 +82,10 @@ func (m *Machine) continuesSchedule(now monotime.Time, seal *chain.Entry) bool {
 }
 
 func (s *schedule) recordOwnSeal(now monotime.Time, seal *chain.Entry, timing *Timing) {
-	s.seal, s.sealedAt, s.isTimed, s.timedBlock, s.lateness = seal, s.sealedAt+timing.Interval, true, seal.Block, 0
+	s.dueAt = s.sealedAt + timing.Interval
+	s.seal, s.sealedAt, s.isTimed, s.timedBlock = seal, s.dueAt, true, seal.Block
 	if now-s.sealedAt > timing.MaxScheduleSlip {
-		s.sealedAt, s.lateness = now, now-s.sealedAt
+		s.sealedAt = now
 	}
 	s.laterSealAt = max(s.laterSealAt, s.sealedAt)
 }

@@ -38,11 +38,12 @@ func (m *Machine) isOwnSoloSealUnshown(now monotime.Time) bool {
 
 // isShowingOverdue reports whether the schedule's seal must be shown, on disk or not.
 func (m *Machine) isShowingOverdue(now monotime.Time) bool {
-	return m.GetSealAge(now)+m.schedule.lateness >= m.timing.SealDeadline
+	return now-min(m.schedule.dueAt, m.schedule.sealedAt) >= m.timing.SealDeadline
 }
 
 // isAnnouncingLateSeal reports whether this producer has just sealed at its deadline. It must go on leading until
 // the gateways have probed it, because a slow link may still deliver the claims of a leader that has stopped.
 func (m *Machine) isAnnouncingLateSeal(now monotime.Time) bool {
-	return m.schedule.lateness >= m.timing.SealDeadline && m.GetSealAge(now) < m.timing.SoloTimeout
+	s := &m.schedule
+	return s.seal.Producer == m.index && s.isTimed && s.sealedAt-s.dueAt >= m.timing.SealDeadline && m.GetSealAge(now) < m.timing.SoloTimeout
 }

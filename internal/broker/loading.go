@@ -6,6 +6,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/zamora-pay/zanzibar/internal/chain"
+	"github.com/zamora-pay/zanzibar/internal/monotime"
 	"github.com/zamora-pay/zanzibar/internal/wire"
 )
 
@@ -43,13 +44,16 @@ func CanStartWith(entries []*chain.Entry, state []byte) bool {
 }
 
 // HandleStored adds older entries of the store, oldest first, to a broker that was started with Options.IsPartial.
-func (m *Machine) HandleStored(entries []*chain.Entry, isLast bool) {
+func (m *Machine) HandleStored(now monotime.Time, entries []*chain.Entry, isLast bool) {
 	if isLast {
 		// Those that waited for an older parent may have been dropped at the tree's bound.
 		entries, m.loading = slices.Concat(entries, m.loading.newest), loading{}
 	}
 	for _, entry := range entries {
-		m.tree.Insert(entry)
+		// An entry from the network may have waited for this one, and is not on the disk yet.
+		if connected := m.tree.Insert(entry); len(connected) > 0 {
+			m.storeConnected(now, connected[1:])
+		}
 	}
 	m.isPruneDue = true
 }

@@ -36,6 +36,17 @@ func TestLoadingBrokerDoesNotDenyAnOlderBlock(t *testing.T) {
 	require.Equal(t, []wire.Message{&wire.FetchResult{Entries: blocks[1]}}, fetchBlock(blocks[1]))
 	require.Equal(t, []wire.Message{&wire.FetchResult{}}, fetchBlock(blocks[2]))
 
-	b.HandleStored(blocks[0][:1], true)
+	b.HandleStored(b.now, blocks[0][:1], true)
 	require.Equal(t, []wire.Message{&wire.FetchResult{Entries: blocks[0]}}, fetchBlock(blocks[0]))
+}
+
+func TestEntryThatWaitedForAStoredParentIsWritten(t *testing.T) {
+	b, blocks := newTestBroker(2)
+	options := b.Options
+	options.Entries, options.IsPartial = blocks[1], true
+	b.Machine = New(options)
+	b.receiveEntries(honestGateway, blocks[0][2])
+	b.HandleStored(b.now, blocks[0][:2], true)
+	b.stepAndWrite()
+	require.Equal(t, blocks[0][2:], b.written)
 }

@@ -161,12 +161,15 @@ func (m *Machine) handleAppend(now monotime.Time, from wire.Address, entry *chai
 	}
 }
 
-// insert stores entry, and streams what that connects of the newest blocks.
 func (m *Machine) insert(now monotime.Time, entry *chain.Entry) {
-	if m.queue.IsFull() || len(entry.Encoded) > m.RecordByteLimit {
-		return
+	if !m.queue.IsFull() && len(entry.Encoded) <= m.RecordByteLimit {
+		m.storeConnected(now, m.tree.Insert(entry))
 	}
-	for _, connected := range m.tree.Insert(entry) {
+}
+
+// storeConnected queues entries that joined the tree for the disk, and streams those of the newest blocks.
+func (m *Machine) storeConnected(now monotime.Time, entries []*chain.Entry) {
+	for _, connected := range entries {
 		m.queue.Add(connected)
 		m.counters.EntryCount++
 		if connected.Offset == 0 {

@@ -21,14 +21,17 @@ var (
 // testBroker is broker 0 with a clock, and is its environment.
 type testBroker struct {
 	*Machine
-	now   monotime.Time
-	sent  []wire.Message
-	state []byte
+	now     monotime.Time
+	sent    []wire.Message
+	state   []byte
+	written []*chain.Entry
 }
 
 func (b *testBroker) Send(_ wire.Address, message wire.Message) { b.sent = append(b.sent, message) }
-func (b *testBroker) Write(_ []*chain.Entry, state []byte)      { b.state = state }
-func (*testBroker) Trim(uint64)                                 {}
+func (b *testBroker) Write(entries []*chain.Entry, state []byte) {
+	b.state, b.written = state, append(b.written, entries...)
+}
+func (*testBroker) Trim(uint64) {}
 
 // newTestBroker returns an empty broker with the least retention, and blockCount blocks of one producer with three entries each.
 func newTestBroker(blockCount int) (*testBroker, [][]*chain.Entry) {

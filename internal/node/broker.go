@@ -43,7 +43,7 @@ func (p *process) startBroker() error {
 	store, contents, err := entrystore.Open(directory.EntriesPath(), entrystore.Options{Logger: p.logger, Lazy: &entrystore.LazyLoading{
 		IsSufficient: broker.CanStartWith,
 		HandleEntries: func(entries []*chain.Entry, isLast bool) {
-			loop.schedule(func(monotime.Time) { machine.HandleStored(entries, isLast) })
+			loop.schedule(func(now monotime.Time) { machine.HandleStored(now, entries, isLast) })
 		},
 	}})
 	if err != nil {

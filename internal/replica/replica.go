@@ -62,6 +62,8 @@ type Replica struct {
 	committed, knownFinal, sealed chain.Position
 	// committedEntry and sealedEntry are the newest entries in the tree that are known to be such.
 	committedEntry, sealedEntry *chain.Entry
+	// overdue holds each producer's newest seal that was not final at its deadline.
+	overdue [chain.ProducerCount]chain.Position
 	// storedHeight and entryStoredHeight are the newest blocks of the chains of sealed and sealedEntry that are on their
 	// leader's disk. viewStoredHeight is the same for the view, or math.MaxUint64 if the view ends at a committed entry.
 	storedHeight, entryStoredHeight, viewStoredHeight uint64
@@ -119,6 +121,10 @@ func (r *Replica) SetSealed(sealed chain.Position, storedHeight uint64) {
 	r.sealed, r.storedHeight = sealed, storedHeight
 }
 
+// SetOverdue records a producer's seal that was not final at its deadline. The view shows it if it only extends
+// what the leader has shown, so that a leader which stops right after a seal does not hide it.
+func (r *Replica) SetOverdue(producer uint8, seal chain.Position) { r.overdue[producer] = seal }
+
 // IsStored reports whether the payment at a slot of the view is known to be on disk, which makes it accepted.
 func (r *Replica) IsStored(slot chain.Slot) bool { return slot.Block <= r.viewStoredHeight }
 
@@ -158,10 +164,7 @@ func (r *Replica) Advance(finalSeal *chain.Entry) Update {
 			r.finalize(seal, &update)
 		}
 	}
-	target, storedHeight := r.getCommitted(), uint64(math.MaxUint64)
-	if r.isAfterFinal(r.sealedEntry) && !r.tree.Contains(target, r.sealedEntry.Position()) {
-		target, storedHeight = r.sealedEntry, max(r.entryStoredHeight, r.chain.Final().Block)
-	}
+	target, storedHeight := r.selectHead()
 	update.IsStoredChanged, r.viewStoredHeight = storedHeight != r.viewStoredHeight, storedHeight
 	if !update.IsPartial {
 		r.moveToward(target, &update)
@@ -171,6 +174,23 @@ func (r *Replica) Advance(finalSeal *chain.Entry) Update {
 		r.view = r.buildView()
 	}
 	return update
+}
+
+// selectHead returns the entry at which the view must end, and its value of viewStoredHeight.
+func (r *Replica) selectHead() (head *chain.Entry, storedHeight uint64) {
+	head, storedHeight = r.getCommitted(), math.MaxUint64
+	if r.isAfterFinal(r.sealedEntry) && !r.tree.Contains(head, r.sealedEntry.Position()) {
+		head, storedHeight = r.sealedEntry, max(r.entryStoredHeight, r.chain.Final().Block)
+	}
+	for _, position := range r.overdue {
+		if position.Sequence <= head.Sequence {
+			continue
+		}
+		if seal := r.tree.Get(position.Hash); seal != nil && r.tree.Contains(seal, head.Position()) {
+			head, storedHeight = seal, min(storedHeight, r.tree.GetLastSeal(head).Block)
+		}
+	}
+	return head, storedHeight
 }
 
 func (r *Replica) isAfterFinal(entry *chain.Entry) bool {

@@ -29,6 +29,14 @@ func (m *Machine) HasLeaderlessSeal(now monotime.Time) bool {
 	return seal != m.tree.Final() && m.findLiveLeader(now) == nil && m.findRelay(now) == nil && m.findSoloLeader(now) == nil
 }
 
+// GetOverdueSeal returns the head's newest seal if it is past its deadline and not final, or else the zero position.
+func (m *Machine) GetOverdueSeal(now monotime.Time) chain.Position {
+	if seal := m.tree.GetLastSeal(m.head); seal.Block > m.knownFinal.Block && m.isShowingOverdue(now) {
+		return seal.Position()
+	}
+	return chain.Position{}
+}
+
 // isOwnSoloSealUnshown reports whether the schedule's seal is this producer's, and still waits for its disk or for the gateways' probes.
 func (m *Machine) isOwnSoloSealUnshown(now monotime.Time) bool {
 	s := &m.schedule

@@ -31,7 +31,7 @@ func (n *node) startBroker() {
 	if olderCount > 0 {
 		c.runAfter(c.drawDuration(time.Millisecond, maxBrokerLoadDuration), func() {
 			if n.incarnation != nil && n.broker == machine {
-				n.linkProcess.receive(input{handle: func(monotime.Time) { machine.HandleStored(stored[:olderCount], true) }})
+				n.linkProcess.receive(input{handle: func(now monotime.Time) { machine.HandleStored(now, stored[:olderCount], true) }})
 			}
 		})
 	}

@@ -227,7 +227,7 @@ func (m *Machine) handleProducerReport(now monotime.Time, from wire.Address, rep
 		link.heardAt, link.incarnation, link.leader, link.isOverloaded = now, report.Incarnation, report.Leader, report.Overloaded
 		m.observeDelegation(link, report.Delegating)
 	}
-	m.replica.SetOverdue(report.Producer, report.Overdue)
+	m.replica.SetProvisional(report.Producer, report.Provisional)
 	if sentAt == u.barrierProbedAt {
 		u.nextBarrierAt = now + barrierRetryDelay
 	}

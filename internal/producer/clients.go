@@ -140,7 +140,7 @@ func (m *Machine) answerProbes(now monotime.Time) {
 		m.environment.Send(probe.from, &wire.ProducerReport{
 			Nonce: probe.Nonce, Origin: probe.Origin, Producer: m.index, Incarnation: m.rotation.Incarnation(),
 			Confirmed: isConfirmed, Leader: leader, Heartbeat: heartbeat, Final: m.rotation.KnownFinal(), Overloaded: isOverloaded,
-			Overdue: m.rotation.GetOverdueSeal(now), Delegating: probe.from.Node == wire.Producer(m.index) && m.findDelegate(now) != nil,
+			Provisional: m.rotation.GetProvisionalSeal(now), Delegating: probe.from.Node == wire.Producer(m.index) && m.findDelegate(now) != nil,
 		})
 		return true
 	})

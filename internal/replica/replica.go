@@ -62,8 +62,8 @@ type Replica struct {
 	committed, knownFinal, sealed chain.Position
 	// committedEntry and sealedEntry are the newest entries in the tree that are known to be such.
 	committedEntry, sealedEntry *chain.Entry
-	// overdue holds each producer's newest seal that was not final at its deadline.
-	overdue [chain.ProducerCount]chain.Position
+	// provisional holds the newest provisional seal that each producer has reported.
+	provisional [chain.ProducerCount]chain.Position
 	// storedHeight and entryStoredHeight are the newest blocks of the chains of sealed and sealedEntry that are on their
 	// leader's disk. viewStoredHeight is the same for the view, or math.MaxUint64 if the view ends at a committed entry.
 	storedHeight, entryStoredHeight, viewStoredHeight uint64
@@ -121,9 +121,9 @@ func (r *Replica) SetSealed(sealed chain.Position, storedHeight uint64) {
 	r.sealed, r.storedHeight = sealed, storedHeight
 }
 
-// SetOverdue records a producer's seal that was not final at its deadline. The view shows it if it only extends
+// SetProvisional records the newest provisional seal of any producer. The view shows it if it only extends
 // what the leader has shown, so that a leader which stops right after a seal does not hide it.
-func (r *Replica) SetOverdue(producer uint8, seal chain.Position) { r.overdue[producer] = seal }
+func (r *Replica) SetProvisional(producer uint8, seal chain.Position) { r.provisional[producer] = seal }
 
 // IsStored reports whether the payment at a slot of the view is known to be on disk, which makes it accepted.
 func (r *Replica) IsStored(slot chain.Slot) bool { return slot.Block <= r.viewStoredHeight }
@@ -182,7 +182,7 @@ func (r *Replica) selectHead() (head *chain.Entry, storedHeight uint64) {
 	if r.isAfterFinal(r.sealedEntry) && !r.tree.Contains(head, r.sealedEntry.Position()) {
 		head, storedHeight = r.sealedEntry, max(r.entryStoredHeight, r.chain.Final().Block)
 	}
-	for _, position := range r.overdue {
+	for _, position := range r.provisional {
 		if position.Sequence <= head.Sequence {
 			continue
 		}

@@ -104,6 +104,10 @@ func (m *Machine) HandleStatus(now monotime.Time, sender uint8, status *wire.Pee
 			m.backOffAfterSilence(now, now-p.heardAt)
 		}
 	}
+	if s := &m.schedule; p.status != nil && status.HeadSeal.Block < p.status.HeadSeal.Block {
+		// The peer has abandoned a seal, which no client may have seen.
+		s.laterSealAt = min(s.laterSealAt, s.sealedAt)
+	}
 	p.status, p.heardAt = status, now
 	if entry := m.tree.Get(status.Head.Hash); entry != nil && entry.Block > m.tree.Final().Block && status.LeadingEpoch != 0 {
 		// The leader's tip may have arrived while this producer could not vote.

@@ -57,7 +57,7 @@ func (m *Machine) adoptSeal(now monotime.Time, seal *chain.Entry) {
 	if seal == s.seal {
 		return
 	}
-	if m.isOwnSoloSealUnshown(now) && !m.tree.Contains(seal, s.seal.Position()) {
+	if m.isOwnSealUnseen(now) && !m.tree.Contains(seal, s.seal.Position()) {
 		// No client will see that seal, so the one before it times the next.
 		s.sealedAt, s.timedBlock = s.dueAt-m.timing.Interval, s.timedBlock-1
 		s.laterSealAt = min(s.laterSealAt, s.sealedAt)

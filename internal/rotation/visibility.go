@@ -29,19 +29,20 @@ func (m *Machine) HasLeaderlessSeal(now monotime.Time) bool {
 	return seal != m.tree.Final() && m.findLiveLeader(now) == nil && m.findRelay(now) == nil && m.findSoloLeader(now) == nil
 }
 
-// GetOverdueSeal returns the head's newest seal if it is past its deadline and not final, or else the zero position.
-func (m *Machine) GetOverdueSeal(now monotime.Time) chain.Position {
-	if seal := m.tree.GetLastSeal(m.head); seal.Block > m.knownFinal.Block && m.isShowingOverdue(now) {
+// GetProvisionalSeal returns the newest seal to show to clients if it is not final, or else the zero position.
+func (m *Machine) GetProvisionalSeal(now monotime.Time) chain.Position {
+	if seal, _ := m.getShownSeal(now); seal.Block > m.knownFinal.Block {
 		return seal.Position()
 	}
 	return chain.Position{}
 }
 
-// isOwnSoloSealUnshown reports whether the schedule's seal is this producer's, and still waits for its disk or for the gateways' probes.
-func (m *Machine) isOwnSoloSealUnshown(now monotime.Time) bool {
-	s := &m.schedule
-	return s.seal.Solo && s.seal.Producer == m.index && s.isTimed &&
-		(m.isAnnouncingLateSeal(now) || m.durable.head.Sequence < s.seal.Sequence && !m.isShowingOverdue(now))
+// isOwnSealUnseen reports whether the schedule's seal is this producer's, and may not have reached any client yet.
+// The gateways need up to SoloTimeout to probe a producer that shows it.
+func (m *Machine) isOwnSealUnseen(now monotime.Time) bool {
+	s, probedAt := &m.schedule, now-m.timing.SoloTimeout
+	isStoredSolo := s.seal.Solo && m.durable.head.Sequence >= s.seal.Sequence
+	return s.seal.Producer == m.index && s.isTimed && (probedAt < s.sealedAt || !isStoredSolo && !m.isShowingOverdue(probedAt))
 }
 
 // isShowingOverdue reports whether the schedule's seal must be shown, on disk or not.

@@ -48,8 +48,8 @@ type ProducerReport struct {
 	Overloaded bool
 	// Delegating tells the producer's embedded gateway that its payments reach the leader through a gateway process.
 	Delegating bool `rlp:"optional"`
-	// Overdue is a seal that the sender holds and that was not final at its deadline, or zero.
-	Overdue chain.Position `rlp:"optional"`
+	// Provisional is the newest provisional seal of the sender's chain, or zero. It is set by followers too.
+	Provisional chain.Position `rlp:"optional"`
 }
 
 // BrokerReport answers a Probe.

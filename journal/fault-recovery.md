@@ -174,3 +174,6 @@ The other three look like saturated cores. `scripts/benchmark --rate 200` with 1
 | a108ad9, 6 s | 119, 157, 50 | 549, 1,024, 229 |
 
 My first guess, the time slices, was wrong. The cores were slower than at the earlier measurement, and the current build was slower than 657a157 in two of three pairs.
+
+Starting on a part of the store first had a durability bug, which seed 603275 of a million found. An entry from the network that waited for a stored parent joined the tree when
+that parent was read, but not the write queue, and was then acknowledged. `TestEntryThatWaitedForAStoredParentIsWritten` pins the fix.

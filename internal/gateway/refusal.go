@@ -53,7 +53,7 @@ func (m *Machine) tryJudgeRefusal(now monotime.Time, p *payment) bool {
 			m.finish(now, p, chainview.PaymentRecord{}, errProvisionalRefusal)
 			return true
 		}
-		if at.Sequence > m.replica.Committed().Sequence {
+		if !m.replica.IsCommitted(at) {
 			// The view holds the entry only as part of an uncommitted seal.
 			return false
 		}

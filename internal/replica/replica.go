@@ -108,6 +108,12 @@ func (r *Replica) HasApplied(position chain.Position) bool {
 // Contains reports whether the entry at position is a recent entry of the view.
 func (r *Replica) Contains(position chain.Position) bool { return r.chain.Contains(position) }
 
+// IsCommitted reports whether a recent entry of the view is known to be committed. Sequence numbers cannot
+// tell, because Committed may lie on a fork that the tree still lacks.
+func (r *Replica) IsCommitted(position chain.Position) bool {
+	return position.Block <= r.chain.Final().Block || r.tree.Contains(r.getCommitted(), position)
+}
+
 // ObservePositions records a committed and a final position that a producer has vouched for.
 func (r *Replica) ObservePositions(committed, final chain.Position) {
 	r.committed = chain.MaxPosition(r.committed, committed)

@@ -1,0 +1,50 @@
+package gateway
+
+import (
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/stretchr/testify/require"
+
+	"github.com/zamora-pay/zanzibar/internal/chainfixture"
+	"github.com/zamora-pay/zanzibar/internal/chainview"
+	"github.com/zamora-pay/zanzibar/internal/monotime"
+	"github.com/zamora-pay/zanzibar/internal/replica"
+	"github.com/zamora-pay/zanzibar/internal/wire"
+)
+
+// A heartbeat can arrive before its entries, so the view may still hold a fork that the committed position has abandoned.
+func TestCommitOfAnotherForkDoesNotConfirmARefusal(t *testing.T) {
+	network, leader, now := chainfixture.NewNetwork(1), getClientAddress(wire.Producer(0)), monotime.Origin
+	abandoned := network.NewBranch()
+	committed := abandoned.OpenEpoch(3)
+	twin, seal := abandoned.AddTransfers(chainfixture.Transfer{Sender: 1}), abandoned.Seal()
+	replacement := abandoned.Fork(committed).OpenEpoch(4)
+	machine := New(Options{
+		Genesis: network.Genesis, ID: wire.Gateway(0), Environment: new(leaderInbox), Logger: slog.New(slog.DiscardHandler),
+		Ledger: network.CloneAccounts(), Final: abandoned.Entries[0], Limits: replica.DefaultLimits,
+	})
+	for _, entry := range abandoned.Entries[1:] {
+		machine.HandleMessage(now, leader, &wire.Append{Entry: entry})
+	}
+	deliver := func(message wire.Message) {
+		machine.HandleMessage(now, leader, message)
+		machine.Step(now)
+		now += time.Millisecond
+	}
+	showUncommittedSeal := func() {
+		heartbeat := &wire.Heartbeat{Counter: uint64(now), Epoch: 3, Live: true, Committed: committed.Position(), Sealed: seal.Position()}
+		deliver(&wire.ProducerReport{Nonce: uint64(now), Confirmed: true, Heartbeat: heartbeat})
+	}
+
+	content := network.SignPayment(1, 0, common.Address{1}, 2, nil)
+	machine.Submit(now, &chainview.Submission{Payment: content, Timeout: time.Second})
+	showUncommittedSeal()
+	deliver(&wire.Refusals{Refusals: []wire.Refusal{{Hash: content.Hash, Code: wire.RefusalNonceTooLow, Message: "nonce too low", At: twin.Position()}}})
+	showUncommittedSeal()
+	require.Empty(t, machine.TakeCompletions(), "the twin is uncommitted")
+	deliver(&wire.Heartbeat{Producer: 1, Epoch: 4, Committed: replacement.Position()})
+	require.Empty(t, machine.TakeCompletions(), "the twin is abandoned, so the nonce is free")
+}

@@ -175,6 +175,7 @@ func (r *Replica) Advance(finalSeal *chain.Entry) Update {
 	if !update.IsPartial {
 		r.moveToward(target, &update)
 	}
+	r.index.slots.markStored(storedHeight)
 	if isCertified := r.certificates.promote(); isCertified || len(update.Reverted)+len(update.Applied)+len(update.Finalized) > 0 {
 		update.IsChanged = true
 		r.view = r.buildView()

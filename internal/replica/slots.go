@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"iter"
 	"slices"
 
 	"github.com/zamora-pay/zanzibar/internal/chain"
@@ -14,6 +15,8 @@ type slotGeneration struct {
 	slots map[paymentKey]chain.Slot
 	// end follows the last slot that is still applied. The payments from there on are reverted.
 	end chain.Slot
+	// storedEnd follows the last slot that was known to be on disk while it was applied.
+	storedEnd chain.Slot
 	// revertedHeight is the final height at the first revert, if isReverted is set.
 	revertedHeight uint64
 	isReverted     bool
@@ -39,26 +42,49 @@ func (t *slotTable) put(key paymentKey, slot chain.Slot) {
 	newest.slots[key], newest.end = slot, chain.Slot{Block: slot.Block, Index: slot.Index + 1}
 }
 
-// findNewest returns the generation in which key was put last, or nil.
-func (t *slotTable) findNewest(key paymentKey) (*slotGeneration, chain.Slot) {
-	for index := range slices.Backward(t.generations) {
-		if slot, isFound := t.generations[index].slots[key]; isFound {
-			return &t.generations[index], slot
+// markStored records that the applied payments of the blocks up to storedHeight are on disk.
+func (t *slotTable) markStored(storedHeight uint64) {
+	for index := range t.generations {
+		generation := &t.generations[index]
+		storedEnd := generation.end
+		if storedEnd.Block > storedHeight {
+			storedEnd = chain.Slot{Block: storedHeight + 1}
+		}
+		if storedEnd.Compare(generation.storedEnd) > 0 {
+			generation.storedEnd = storedEnd
 		}
 	}
-	return nil, chain.Slot{}
+}
+
+// iterateSlots yields each slot at which key was put, with its generation, newest first.
+func (t *slotTable) iterateSlots(key paymentKey) iter.Seq2[*slotGeneration, chain.Slot] {
+	return func(yield func(*slotGeneration, chain.Slot) bool) {
+		for index := range slices.Backward(t.generations) {
+			if slot, isFound := t.generations[index].slots[key]; isFound && !yield(&t.generations[index], slot) {
+				return
+			}
+		}
+	}
 }
 
 // get returns the slot of a payment that is applied and has not expired.
 func (t *slotTable) get(key paymentKey) (chain.Slot, bool) {
-	generation, slot := t.findNewest(key)
-	return slot, generation != nil && slot.Compare(generation.end) < 0 && slot.Block >= t.firstBlock
+	for generation, slot := range t.iterateSlots(key) {
+		return slot, slot.Compare(generation.end) < 0 && slot.Block >= t.firstBlock
+	}
+	return chain.Slot{}, false
 }
 
 // getRevertedHeight returns a final height at or before the revert of a payment that is not applied again in an unexpired block.
+// It ignores slots that were not on disk, because no producer submits their payments again.
 func (t *slotTable) getRevertedHeight(key paymentKey) (uint64, bool) {
-	if generation, slot := t.findNewest(key); generation != nil && slot.Compare(generation.end) >= 0 {
-		return generation.revertedHeight, true
+	for generation, slot := range t.iterateSlots(key) {
+		if slot.Compare(generation.end) < 0 {
+			break
+		}
+		if slot.Compare(generation.storedEnd) < 0 {
+			return generation.revertedHeight, true
+		}
 	}
 	return 0, false
 }

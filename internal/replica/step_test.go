@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"math"
 	"math/rand/v2"
 	"testing"
 
@@ -99,6 +100,7 @@ func TestSlotTableMatchesAList(t *testing.T) {
 				applied = applied[:keptCount]
 			} else if _, isApplied := positions[key]; !isApplied {
 				table.put(paymentKey{key}, getSlot(len(applied)))
+				table.markStored(math.MaxUint64)
 				positions[key], wasApplied[key], applied = len(applied), true, append(applied, key)
 			}
 			key := byte(random.IntN(keyCount))
@@ -111,5 +113,29 @@ func TestSlotTableMatchesAList(t *testing.T) {
 				require.Equal(t, getSlot(position), slot, "seed %d", seed)
 			}
 		}
+	}
+}
+
+// No producer submits a payment again that was on no disk, so its revert must not promise an outcome.
+func TestRevertedPaymentIsAcceptedOnlyIfItWasStored(t *testing.T) {
+	network := chainfixture.NewNetwork(1)
+	quorum := network.NewBranch()
+	solo := quorum.Fork(quorum.Head())
+	solo.OpenSoloEpoch()
+	stored, _ := addBlocks(solo, 1, 1)
+	unstored, soloSeal := addBlocks(solo, 1, 1)
+	r := New(network.CloneAccounts(), quorum.Entries[0], DefaultLimits, nil)
+	insertAll(r, solo)
+	r.SetSealed(soloSeal.Position(), stored.Block)
+	r.Advance(nil)
+	open := quorum.OpenQuorumEpoch()
+	insertAll(r, quorum)
+	r.ObservePositions(open.Position(), chain.Position{})
+	r.SetSealed(quorum.Entries[0].Position(), 0)
+	r.Advance(nil)
+
+	for batch, expected := range map[*chain.Entry]chainview.Status{stored: chainview.StatusAccepted, unstored: chainview.StatusUnknown} {
+		record, _ := r.GetPayment(batch.Payments()[0].Hash, false)
+		require.Equal(t, expected, record.Status, "block %d", batch.Block)
 	}
 }

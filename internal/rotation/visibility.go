@@ -23,10 +23,11 @@ func (m *Machine) getShownSeal(now monotime.Time) (seal *chain.Entry, unstoredCo
 }
 
 // HasLeaderlessSeal reports whether this follower holds a provisional seal that no leader shows. That is so
-// when a handover fails, or while every disk is too slow to open an epoch.
+// when a handover fails, or while every disk is too slow to open an epoch. A producer that still listens for
+// its peers cannot tell, and its seal may be of any age.
 func (m *Machine) HasLeaderlessSeal(now monotime.Time) bool {
-	seal, _ := m.getShownSeal(now)
-	return seal != m.tree.Final() && m.findLiveLeader(now) == nil && m.findRelay(now) == nil && m.findSoloLeader(now) == nil
+	return now >= m.recovery.listenUntil && !m.GetProvisionalSeal(now).IsZero() &&
+		m.findLiveLeader(now) == nil && m.findRelay(now) == nil && m.findSoloLeader(now) == nil
 }
 
 // GetProvisionalSeal returns the newest seal to show to clients if it is not final, or else the zero position.

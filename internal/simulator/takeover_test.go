@@ -617,3 +617,22 @@ func TestBurstAtTheEndOfABlock(t *testing.T) {
 		}
 	}
 }
+
+// I8: the solo seals on a disk may be of any age, so they prove no freshness before the producer has listened for its peers.
+func TestStartingProducerDoesNotServeItsOldSoloSeals(t *testing.T) {
+	t.Parallel()
+	s := newScenario(t, 1, allowVoids)
+	solo := s.findLeader()
+	heal := s.isolate(solo)
+	s.advance(3 * time.Second)
+	start := solo.stop()
+	s.advance(10 * time.Second)
+	start()
+	for startedAt := s.now; s.now-startedAt < 500*millisecond; s.advance(millisecond) {
+		if solo.follower.machine.GetProofs().Evaluate(solo.readClock()).Provisional {
+			t.Fatalf("%s after its start, %s serves block %d as current, and block %d is final", s.now-startedAt, solo, solo.getSealedHead().Block, s.history.getFinalHeight())
+		}
+	}
+	heal()
+	s.end()
+}

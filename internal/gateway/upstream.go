@@ -164,6 +164,9 @@ func (m *Machine) sendProbes(now monotime.Time) monotime.Time {
 			if now-u.liveAt < m.genesis.Scale(certificateOfferDuration) {
 				probe.Certificates = u.listCertificates()
 			}
+		} else if !m.isHeard(now, index) {
+			// The producer must not delegate its payments over a link that delivers nothing.
+			probe.Tip = m.getBestTip()
 		}
 		if isBarrier {
 			u.barrierProbedAt, u.nextBarrierAt = now, now+m.genesis.Scale(leaderProbePeriod)

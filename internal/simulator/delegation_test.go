@@ -93,3 +93,21 @@ func TestProducerThatCannotFollowTheLogDelegatesNothing(t *testing.T) {
 	heal()
 	s.end()
 }
+
+// A gateway whose probes arrive, but that receives nothing from the producer, would lose every delegated payment.
+func TestYieldingProducerAvoidsAGatewayBehindAOneWayCut(t *testing.T) {
+	t.Parallel()
+	s := newScenario(t, 1, nil)
+	yielding := s.findLeader()
+	healPeers := s.cut(yielding.toSet(), s.producers&^yielding.toSet(), true)
+	for gateway := range s.iterate(s.gateways) {
+		heal := s.addLinkFault("cut", linkFault{from: yielding.toSet(), to: gateway.toSet(), lossPercent: 100, isWithholding: true})
+		s.advance(2500 * millisecond)
+		p := s.newTransfer(drawElement(s.random, s.clients.wallets...), 0)
+		s.submit(yielding, chainview.GoalAccepted, 3*time.Second, p)
+		s.waitUntil("the payment is accepted despite the cut to "+gateway.String(), 1500*millisecond, p.calls[0].isAccepted)
+		heal()
+	}
+	healPeers()
+	s.end()
+}

@@ -18,7 +18,7 @@ type Probe struct {
 	Relay  bool
 	Origin NodeID
 	// Tip and Heartbeat tell a producer without a leader what the gateway holds. The producer trusts
-	// neither without a signature. Tip is zero exactly while the gateway hears a live leader.
+	// neither without a signature. Tip is zero exactly while the gateway hears both a live leader and the receiver.
 	Tip       chain.Position
 	Heartbeat *Heartbeat `rlp:"nil"`
 	// Certificates holds the gateway's newest ones after it has lost the leader, at most MaxCertificateCount. The last

@@ -70,6 +70,8 @@ The payments were honored. Closing that needs an fsync before each answer, or br
 On the default path only `unknown` needed a quorum leader's word. A node that followed a solo leader, or had just resumed from a pause and gone solo
 for 20 ms, answered `accepted` for its open block, which the majority had made final. The barrier itself was right. `accepted` now needs a quorum
 too. `provisional` and `void` can still follow a `final` from the other side, as the contract's table permits.
+A later run had 13 such answers from producers that had just resumed beside a working quorum. So a solo view that is under 250 ms old now waits for a quorum
+before it answers. Only a unit test covers that.
 
 ## A corrupt header in the active block file
 

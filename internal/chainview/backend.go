@@ -62,6 +62,8 @@ type PaymentRecord struct {
 	Voided []chain.Slot
 	// IsSoloView is set by GetPayment if no quorum leader vouches for the record, so a majority elsewhere may know more.
 	IsSoloView bool
+	// IsNewSoloView is set beside IsSoloView if the solo leader has only just appeared, so a quorum may be about to answer.
+	IsNewSoloView bool
 }
 
 // Goal is what a Submission waits for.

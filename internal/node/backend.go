@@ -29,6 +29,8 @@ const (
 	minViewTimeout   = 250 * time.Millisecond
 	// probeTimeout is the bound of chainview.WaitForProbe.
 	probeTimeout = 100 * time.Millisecond
+	// newSoloViewDuration is how long a solo view counts as new.
+	newSoloViewDuration = 250 * time.Millisecond
 )
 
 var errLoading = fmt.Errorf("%w: the node is loading its state", chainview.ErrUnavailable)
@@ -248,6 +250,8 @@ func (b *backend) GetPayment(ctx context.Context, hash common.Hash) (chainview.P
 		return record, nil
 	}
 	record.IsSoloView = proofs.FinalBarrier < b.getArrivalTime(request)
+	soloDuration := b.follower.clock.now() - monotime.Time(b.follower.soloSince.Load())
+	record.IsNewSoloView = record.IsSoloView && soloDuration < b.follower.Genesis.Scale(newSoloViewDuration)
 	return record, staleError
 }
 

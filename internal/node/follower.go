@@ -66,6 +66,8 @@ type follower struct {
 	submissions *mailbox[[]*chainview.Submission]
 	// barrierAt is the newest time for which a reader needs a barrier.
 	barrierAt atomic.Int64
+	// soloSince is the time of the last step after which the view was stale or had a quorum leader.
+	soloSince atomic.Int64
 
 	// mutex guards machine, which is nil until isRunning is set. The loop holds it for one step at a time.
 	mutex     sync.RWMutex
@@ -128,7 +130,11 @@ func (f *follower) step() monotime.Time {
 	wakeAt := f.machine.Step(now)
 	// The view goes first, so that a reader who has seen a proof also sees the view that it proves.
 	f.view.publish(f.machine.Replica().View())
-	f.proofs.publish(f.machine.GetProofs())
+	proofs := f.machine.GetProofs()
+	if freshness := proofs.Evaluate(now); freshness.Final || !freshness.Provisional {
+		f.soloSince.Store(int64(now))
+	}
+	f.proofs.publish(proofs)
 	f.mutex.Unlock()
 	f.outbox.Flush()
 

@@ -37,11 +37,13 @@ type testNode struct {
 	branch  *chainfixture.Branch
 	address string
 	// submissions receives the payments of Submit, unanswered.
-	submissions   chan *chainview.Submission
-	certificates  atomic.Pointer[chain.BlockCertificates]
-	blockReads    atomic.Int64
-	publishMutex  sync.Mutex
-	defaultClient *rpc.Client
+	submissions  chan *chainview.Submission
+	certificates atomic.Pointer[chain.BlockCertificates]
+	// isQuorumReturning ends a solo view right after the next record that is read from it.
+	isQuorumReturning atomic.Bool
+	blockReads        atomic.Int64
+	publishMutex      sync.Mutex
+	defaultClient     *rpc.Client
 }
 
 func startTestNode(t testing.TB) *testNode {
@@ -162,6 +164,12 @@ func (n *testNode) GetPayment(ctx context.Context, hash common.Hash) (chainview.
 	for _, record := range n.getRecords() {
 		if record.Payment.Hash == hash && (err == nil || record.Status == chainview.StatusFinal) {
 			record.IsSoloView = record.Status != chainview.StatusFinal && !n.GetFreshness().Final
+			if record.IsSoloView && n.isQuorumReturning.Swap(false) {
+				record.IsNewSoloView = true
+				n.branch.OpenQuorumEpoch()
+				n.branch.Seal()
+				n.SetFreshness(chainfixture.Fresh)
+			}
 			return record, nil
 		}
 	}

@@ -1,6 +1,7 @@
 package walletapi
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -58,12 +59,17 @@ func (a *api) getRawTransaction(call *jsonrpc.Call) ([]byte, error) {
 
 // getProvenPayment returns the record of a payment. On the default path, a status among negativeStatuses needs
 // a quorum leader's word, because a solo leader may be cut off from a majority that has confirmed the payment.
+// From a new solo view any other status waits for that word too, but stands without it.
 func (a *api) getProvenPayment(call *jsonrpc.Call, hash common.Hash, negativeStatuses ...chainview.Status) (chainview.PaymentRecord, error) {
 	record, err := a.backend.GetPayment(newRequest(call), hash)
-	if err != nil || !record.IsSoloView || call.IsProvisional() || !slices.Contains(negativeStatuses, record.Status) {
+	needsQuorum := slices.Contains(negativeStatuses, record.Status)
+	if err != nil || !record.IsSoloView || call.IsProvisional() || !needsQuorum && !record.IsNewSoloView {
 		return record, err
 	}
 	if _, err := a.waitForBarrier(call); err != nil {
+		if !needsQuorum && errors.Is(err, chainview.ErrUnavailable) {
+			return record, nil
+		}
 		return record, err
 	}
 	return a.backend.GetPayment(newRequest(call), hash)

@@ -199,6 +199,17 @@ func TestSoloViewDoesNotAnswerAccepted(t *testing.T) {
 	require.Equal(t, "provisional", node.call("zanzibar_getTransactionStatus", payment.Hash).Get("status").Str)
 }
 
+// A producer that resumes from a pause can seal alone for a moment, before it hears the quorum.
+func TestNewSoloViewWaitsForAQuorum(t *testing.T) {
+	node := startTestNode(t)
+	payment := node.addPayment()
+	node.branch.OpenSoloEpoch()
+	node.branch.Seal()
+	node.SetFreshness(soloFreshness)
+	node.isQuorumReturning.Store(true)
+	require.Equal(t, "final", node.call("zanzibar_getTransactionStatus", payment.Hash).Get("status").Str)
+}
+
 func TestNewHeadsSendsEveryHeaderAndFollowsAReorganization(t *testing.T) {
 	node := startTestNode(t)
 	subscribe := func(path string) func(...*chain.Entry) {

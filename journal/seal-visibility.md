@@ -12,8 +12,9 @@ it failed 18 of 2,000 seeds.
 | A final block replaced a solo seal before anybody had seen it, and that seal still timed the next. | Seed 1098, and that test | The seal before it times the next. |
 | A gateway ignored a solo producer for 250 ms after the arrival of a live leader's answer, however old that was. | Seed 17071 | The time counts from the probe. |
 | A producer inherited an unshown seal that was late already, and waited the whole 350 ms again. | Seed 36349 | The deadline counts from the previous seal. |
-| A leader stopped between its seal and the commit. Its followers held the seal, but waited out their timeouts, and the gateways theirs. | 12 of the 19 seeds that failed this check in a million | Every producer reports its newest provisional seal, and a gateway shows one that only extends its view. |
+| A leader stopped between its seal and the commit. Its followers held the seal, but waited out their timeouts, and the gateways theirs. | 12 of the first 19 seeds that failed this check in a run of a million | Every producer reports its newest provisional seal, and a gateway shows one that only extends its view. |
 | A seal was abandoned within one probe period, or after a peer had reported it. | Seeds 601311, 354797 and 341267 | Neither postpones the deadline. |
+| A survivor had heard of a seal that it lacked, from a leader that died before showing it. | Seeds 74135, 374878 and 526039 | A peer's seal postpones the deadline only once it is final or old enough to be shown. |
 
 Reporting a follower's seal only while it was overdue was wrong: a view then fell back for 350 ms after each new seal. A mutation test showed that.
 

@@ -127,7 +127,12 @@ func (m *Machine) observePeerSchedules(now monotime.Time) {
 		s := &m.schedule
 		if p.status.IsSealTimed && m.role == RoleFollower && (p.status.HeadSeal.Block > s.seal.Block ||
 			p.status.HeadSeal.Hash == s.seal.Hash && p.status.HearsReceiver && (!s.isTimed || s.seal.Producer != m.index)) {
-			s.laterSealAt = max(s.laterSealAt, min(sealedAt, limit))
+			seenAt := min(sealedAt, limit)
+			if p.status.HeadSeal.Hash != s.seal.Hash && !m.hasPeerShownSeal(p) {
+				// If the peer stops now, nobody else can show that seal.
+				seenAt -= m.timing.Interval
+			}
+			s.laterSealAt = max(s.laterSealAt, seenAt)
 		}
 		switch isSameSeal := p.status.IsSealTimed && p.status.HeadSeal.Hash == s.seal.Hash; {
 		case isSameSeal && p.status.HearsReceiver:

@@ -46,6 +46,13 @@ func (m *Machine) isOwnSealUnseen(now monotime.Time) bool {
 	return s.seal.Producer == m.index && s.isTimed && (probedAt < s.sealedAt || !isStoredSolo && !m.isShowingOverdue(probedAt))
 }
 
+// hasPeerShownSeal reports whether clients can have seen the newest seal in the peer's status.
+func (m *Machine) hasPeerShownSeal(p *peer) bool {
+	seal, age := p.status.HeadSeal, monotime.FromMicroseconds(p.status.SealAge)
+	isStoredSolo := p.status.Solo.Sequence >= seal.Sequence
+	return p.status.Final.Block >= seal.Block || isStoredSolo && age >= m.timing.SoloTimeout || age >= m.timing.ProvisionalDelay+m.timing.SoloTimeout
+}
+
 // isShowingOverdue reports whether the schedule's seal must be shown, on disk or not.
 func (m *Machine) isShowingOverdue(now monotime.Time) bool {
 	return now-min(m.schedule.dueAt, m.schedule.sealedAt) >= m.timing.SealDeadline

@@ -18,6 +18,8 @@ type loading struct {
 	// newest are those entries. It is nil once all have arrived.
 	newest        []*chain.Entry
 	greatestBlock uint64
+	// trimmedBelow is the greatest argument of Trim so far. The store may delete its entries below that block.
+	trimmedBelow uint64
 }
 
 func (m *Machine) encodeState() []byte {
@@ -45,17 +47,29 @@ func CanStartWith(entries []*chain.Entry, state []byte) bool {
 
 // HandleStored adds older entries of the store, oldest first, to a broker that was started with Options.IsPartial.
 func (m *Machine) HandleStored(now monotime.Time, entries []*chain.Entry, isLast bool) {
+	trimmedBelow := m.loading.trimmedBelow
 	if isLast {
 		// Those that waited for an older parent may have been dropped at the tree's bound.
 		entries, m.loading = slices.Concat(entries, m.loading.newest), loading{}
 	}
 	for _, entry := range entries {
+		// The broker acknowledges what the tree holds without writing it again.
+		if entry.Block < trimmedBelow {
+			continue
+		}
 		// An entry from the network may have waited for this one, and is not on the disk yet.
 		if connected := m.tree.Insert(entry); len(connected) > 0 {
 			m.storeConnected(now, connected[1:])
 		}
 	}
 	m.isPruneDue = true
+}
+
+// HandleSalvaged adds entries that the store has read from a damaged segment and then deleted. They are written again.
+func (m *Machine) HandleSalvaged(now monotime.Time, entries []*chain.Entry) {
+	for _, entry := range entries {
+		m.insert(now, entry)
+	}
 }
 
 // handleFetch gives no empty answer about a block that is still being read, because the requester would give it up.

@@ -50,3 +50,23 @@ func TestEntryThatWaitedForAStoredParentIsWritten(t *testing.T) {
 	b.stepAndWrite()
 	require.Equal(t, blocks[0][2:], b.written)
 }
+
+func TestStoredEntryOfATrimmedBlockIsNotAcknowledgedWithoutAWrite(t *testing.T) {
+	b, blocks := newTestBroker(minRetainedBlockCount + 2)
+	options := b.Options
+	options.Entries, options.IsPartial = slices.Concat(blocks[1:]...), true
+	b.Machine = New(options)
+	// This step permits the store to delete the first two blocks.
+	b.stepAndWrite()
+	b.HandleStored(b.now, blocks[0], true)
+	b.receiveEntries(honestGateway, slices.Concat(blocks[0], blocks[1])...)
+	b.stepAndWrite()
+	require.Equal(t, slices.Concat(blocks[0], blocks[1]), b.written)
+}
+
+func TestSalvagedEntriesAreWrittenAgain(t *testing.T) {
+	b, blocks := newTestBroker(1)
+	b.HandleSalvaged(b.now, blocks[0])
+	b.stepAndWrite()
+	require.Equal(t, blocks[0], b.written)
+}

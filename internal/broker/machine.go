@@ -102,7 +102,7 @@ func New(options Options) *Machine {
 	m.repair.reportedTips = make([]*chain.Position, len(options.Genesis.BrokerKeys))
 	for _, entry := range options.Entries {
 		if m.tree.Insert(entry); options.IsPartial {
-			m.loading = loading{options.Entries, max(m.loading.greatestBlock, entry.Block)}
+			m.loading = loading{newest: options.Entries, greatestBlock: max(m.loading.greatestBlock, entry.Block)}
 		}
 	}
 	m.Entries = nil
@@ -260,7 +260,7 @@ func (m *Machine) prune(now monotime.Time) {
 				return
 			}
 		}
-		m.retainedFrom = blocks[1]
+		m.retainedFrom, m.loading.trimmedBelow = blocks[1], max(m.loading.trimmedBelow, blocks[1])
 		m.tree.Prune(m.retainedFrom)
 		m.Environment.Trim(m.retainedFrom)
 	}

@@ -1,6 +1,7 @@
 package entrystore
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -25,6 +26,9 @@ type LazyLoading struct {
 	// HandleEntries receives the entries that Open left out, oldest first, on another goroutine. It is called
 	// only if Contents.IsPartial is set. Close or an error may prevent the call with isLast.
 	HandleEntries func(entries []*chain.Entry, isLast bool)
+	// HandleSalvaged receives, on that goroutine, the entries of a segment that follows lost records. The store
+	// deletes that segment, so they are stored only if the owner writes them again.
+	HandleSalvaged func(entries []*chain.Entry)
 }
 
 // lazyLoader holds the numbers of the segments that Open left unread.
@@ -95,25 +99,22 @@ func (l *lazyLoader) run() {
 	}
 }
 
-// readSegment adds a segment to recovered, and passes its entries to the owner.
-func (l *lazyLoader) readSegment(recovered *recovery, number uint64) (err error) {
+// readSegment adds a segment to recovered, except for its entries, which it returns.
+func (l *lazyLoader) readSegment(recovered *recovery, number uint64) (entries []*chain.Entry, err error) {
 	s := l.store
 	if l.buffer, err = readSegmentFile(s.ctx, s.getSegmentPath(number), l.buffer, wholeFile, l.limiter); err != nil {
-		return err
+		return nil, err
 	}
-	if err := recovered.parseSegment(l.buffer, number); err != nil {
-		return err
-	}
-	s.options.Lazy.HandleEntries(recovered.contents.Entries, false)
-	recovered.contents.Entries = nil
-	return nil
+	err = recovered.parseSegment(l.buffer, number)
+	entries, recovered.contents.Entries = recovered.contents.Entries, nil
+	return entries, err
 }
 
 func (l *lazyLoader) checkSpares() error {
 	s := l.store
 	for _, number := range l.spares {
 		var recovered recovery
-		err := l.readSegment(&recovered, number)
+		entries, err := l.readSegment(&recovered, number)
 		if err != nil {
 			return err
 		}
@@ -122,7 +123,8 @@ func (l *lazyLoader) checkSpares() error {
 		} else {
 			// The writer has reused the numbers of any records here, so they must not be read at the next start.
 			s.logDamage(fmt.Sprintf("segment %d is truncated, has a corrupt header, or follows lost records", number))
-			err = os.Remove(s.getSegmentPath(number))
+			s.options.Lazy.HandleSalvaged(entries)
+			err = errors.Join(os.Remove(s.getSegmentPath(number)), diskio.SyncPath(s.directory))
 		}
 		if err != nil {
 			return err
@@ -134,9 +136,11 @@ func (l *lazyLoader) checkSpares() error {
 func (l *lazyLoader) readOlder() error {
 	s, older := l.store, new(recovery)
 	for _, number := range l.older {
-		if err := l.readSegment(older, number); err != nil {
+		entries, err := l.readSegment(older, number)
+		if err != nil {
 			return err
 		}
+		s.options.Lazy.HandleEntries(entries, false)
 	}
 	l.newest.prepend(older)
 	if damage := l.newest.describeGap(); damage != "" {

@@ -23,7 +23,7 @@ type lazyStore struct {
 	*Store
 	contents          *Contents
 	log               bytes.Buffer
-	older             []*chain.Entry
+	older, salvaged   []*chain.Entry
 	resumed, finished chan struct{}
 }
 
@@ -43,12 +43,13 @@ func openLazyStore(t *testing.T, directory string, options Options, sufficientCo
 				close(s.finished)
 			}
 		},
+		HandleSalvaged: func(entries []*chain.Entry) { s.salvaged = append(s.salvaged, entries...) },
 	}
 	s.Store, s.contents = openStore(t, directory, options)
 	return s
 }
 
-// finishLoading returns the sequence numbers of all entries that were read.
+// finishLoading returns the sequence numbers of all entries that were reported as stored.
 func (s *lazyStore) finishLoading() []uint64 {
 	if close(s.resumed); s.contents.IsPartial {
 		<-s.finished
@@ -164,9 +165,10 @@ func TestLazyLoadingFindsRecordsInAnApparentSpare(t *testing.T) {
 	}
 	flipByte(t, filepath.Join(directory, fmt.Sprintf(segmentNameFormat, 3)), diskio.PageBytes)
 	store := openLazyStore(t, directory, getTestOptions(), 1)
-	require.Contains(t, store.finishLoading(), sequences[9])
-
 	expected := sequences[:4:4]
+	require.Equal(t, expected, store.finishLoading(), "an entry of a deleted segment is reported as stored")
+	require.Equal(t, sequences[9:], getSequences(store.salvaged))
+
 	for range 8 {
 		entry := newEntry(2, 20)
 		require.NoError(t, store.Write([]*chain.Entry{entry}, nil))

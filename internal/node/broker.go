@@ -45,6 +45,9 @@ func (p *process) startBroker() error {
 		HandleEntries: func(entries []*chain.Entry, isLast bool) {
 			loop.schedule(func(now monotime.Time) { machine.HandleStored(now, entries, isLast) })
 		},
+		HandleSalvaged: func(entries []*chain.Entry) {
+			loop.schedule(func(now monotime.Time) { machine.HandleSalvaged(now, entries) })
+		},
 	}})
 	if err != nil {
 		return err

@@ -124,8 +124,8 @@ func (c *Client) fetchCertificates(ctx context.Context, slot chain.Slot, hash co
 }
 
 // acceptCertificates queues those of another node's certificates that are new and valid. It reports whether that
-// node may forget them: it need not send again what is on disk, invalid or pruned.
-func (s *Store) acceptCertificates(uploaded chain.BlockCertificates) bool {
+// node may forget them: it need not send again what is on disk, invalid or pruned. It checks none after ctx ends.
+func (s *Store) acceptCertificates(ctx context.Context, uploaded chain.BlockCertificates) bool {
 	held, isDurable, err := s.readCertificates(uploaded.Block)
 	if err != nil {
 		return errors.Is(err, chainview.ErrPruned)
@@ -136,6 +136,9 @@ func (s *Store) acceptCertificates(uploaded chain.BlockCertificates) bool {
 	}
 	// The sender may not know the final chain, and a gateway is not trusted, so the stored block decides what is attached.
 	for _, candidate := range added.Detached {
+		if ctx.Err() != nil {
+			return false
+		}
 		if candidate.Certificate.Prefix.Position.Block != uploaded.Block || s.authenticator.IsForged(candidate.Certificate) {
 			break
 		}

@@ -1,10 +1,16 @@
 package archive
 
 import (
+	"bytes"
 	"context"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"runtime"
 	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -127,7 +133,7 @@ func TestInvalidUploadHasNoEffect(t *testing.T) {
 		"another hash":   {Block: 1, Detached: []*chain.DetachedCertificate{{Certificate: cut.detached.Certificate, PaymentHashes: otherHashes}}},
 		"too few hashes": {Block: 1, Detached: []*chain.DetachedCertificate{{Certificate: cut.detached.Certificate, PaymentHashes: otherHashes[:2]}}},
 	} {
-		require.True(t, producer.acceptCertificates(uploaded), name)
+		require.True(t, producer.acceptCertificates(t.Context(), uploaded), name)
 		cut.requireSecond(t, producer, chain.BlockCertificates{Block: 1})
 	}
 }
@@ -149,4 +155,32 @@ func TestLesserCertificateProvesNoAbsence(t *testing.T) {
 	for _, reader := range readers {
 		cut.requireSecond(t, reader, chain.BlockCertificates{Block: 1, Attached: cut.greater})
 	}
+}
+
+// postUpload sends the RLP of a list of chain.BlockCertificates up to block 1.
+func postUpload(producer *testProducer, encoded []byte) *httptest.ResponseRecorder {
+	recorder, body := httptest.NewRecorder(), io.MultiReader(bytes.NewReader(chain.MustEncodeRLP(uint64(1))), bytes.NewReader(encoded))
+	NewHandler(producer.Store, producer).ServeHTTP(recorder, httptest.NewRequest(http.MethodPost, PathPrefix+uploadMethod, body))
+	return recorder
+}
+
+func TestUploadOfTooManyBlocksIsRefusedBeforeItIsDecoded(t *testing.T) {
+	producer := newCutChain(t).startProducer(t, Options{}).advance(1)
+	encoded := chain.MustEncodeRLP(make([]chain.BlockCertificates, 1<<20))
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	require.Equal(t, http.StatusBadRequest, postUpload(producer, encoded).Code)
+	runtime.ReadMemStats(&after)
+	require.Less(t, after.TotalAlloc-before.TotalAlloc, uint64(len(encoded)))
+}
+
+func TestUploadOfReplayedCertificatesEndsAtItsWorkLimit(t *testing.T) {
+	t.Parallel()
+	cut := newCutChain(t)
+	producer := cut.startProducer(t, Options{}).advance(1)
+	// Each copy is compared with the stored block. The block is confirmed only after the last.
+	replayed := slices.Repeat([]*chain.DetachedCertificate{{Certificate: cut.lesser}}, 100_000)
+	startedAt := time.Now()
+	answer := postUpload(producer, chain.MustEncodeRLP([]chain.BlockCertificates{{Block: 1, Detached: replayed}}))
+	require.Equal(t, chain.MustEncodeRLP([]uint64{}), answer.Body.Bytes(), "the upload took %s", time.Since(startedAt))
 }

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"net/http"
 	"slices"
@@ -28,6 +29,9 @@ const (
 	maxUploadHashBytes = 1 << 20
 	// uploadReadTimeout frees the slot of a client that has stopped sending.
 	uploadReadTimeout = 2 * time.Second
+	// uploadWorkTimeout bounds the checks of one request, whose sender repeats what is not confirmed. With the rest
+	// that follows it fills uploadLimits.queueTimeout.
+	uploadWorkTimeout = 250 * time.Millisecond
 )
 
 var uploadLimits = limits{maxConcurrent: 2, maxQueued: 256, queueTimeout: time.Second, dutyCycle: 0.25}
@@ -162,16 +166,31 @@ func (h *handler) serveUpload(writer http.ResponseWriter, request *http.Request)
 	start := time.Now()
 	defer func() { release(time.Since(start) + requestOverhead) }()
 	_ = http.NewResponseController(writer).SetReadDeadline(start.Add(uploadReadTimeout)) // A recorder has no deadline.
-	var uploaded []chain.BlockCertificates
-	if err := stream.Decode(&uploaded); err != nil || len(uploaded) > maxUploadBlocks {
-		http.Error(writer, "malformed upload: expected a list of at most 256 blocks", http.StatusBadRequest)
+	uploaded, err := decodeUpload(stream)
+	if err != nil {
+		http.Error(writer, "malformed upload: "+err.Error(), http.StatusBadRequest)
 		return
 	}
+	ctx, cancel := context.WithTimeout(request.Context(), uploadWorkTimeout)
+	defer cancel()
 	var confirmed []uint64
 	for _, certificates := range uploaded {
-		if h.store.acceptCertificates(certificates) {
+		if h.store.acceptCertificates(ctx, certificates) {
 			confirmed = append(confirmed, certificates.Block)
 		}
 	}
 	_, _ = writer.Write(chain.MustEncodeRLP(confirmed))
+}
+
+// decodeUpload counts the blocks while it decodes them, because an empty one takes ten times its encoding in memory.
+func decodeUpload(stream *rlp.Stream) (uploaded []chain.BlockCertificates, err error) {
+	for _, err = stream.List(); err == nil && stream.MoreDataInList(); {
+		if len(uploaded) == maxUploadBlocks {
+			return nil, fmt.Errorf("the list has more than %d blocks", maxUploadBlocks)
+		}
+		var certificates chain.BlockCertificates
+		err = stream.Decode(&certificates)
+		uploaded = append(uploaded, certificates)
+	}
+	return uploaded, err
 }

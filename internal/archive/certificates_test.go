@@ -143,6 +143,7 @@ func TestLesserCertificateProvesNoAbsence(t *testing.T) {
 	cut := newCutChain(t)
 	holder := cut.startProducer(t, Options{}).advance(1)
 	holder.PutCertificates(chain.BlockCertificates{Block: 1, Attached: cut.greater})
+	holder.PutCertificates(chain.BlockCertificates{Block: 1, Attached: cut.lesser})
 	var isHolderUp atomic.Bool
 	toHolder := startFilter(t, holder, func(string) bool { return isHolderUp.Load() })
 	producer := cut.startProducer(t, Options{Remote: cut.newClient(toHolder)}).advance(1)

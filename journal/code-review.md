@@ -91,3 +91,26 @@ It found no wrong answer, loss of data or race. `duplicates --change --base 317f
 
 - `ProducerReport.Overloaded` is a new required field, and the message version is still 1. Builds from before a561b40 connect to newer ones, but cannot exchange that message.
 - The simulator never reaches `Sequencer.Follow`'s threshold or reports an overloaded verifier, so only unit and process tests cover those paths.
+
+## Third review: storage, links and process shells
+
+A model that wrote none of the code read the changes from a108ad9 to f193d9e in the broker, the stores, the transport, the caches and `test/`.
+Each fix has a test that failed without it.
+
+| Finding | Evidence | Fix |
+| --- | --- | --- |
+| A starting broker could prune before its older segments were read. It then took their entries as stored while the store was free to recycle them. | Six entries of trimmed blocks were held, and appending them again wrote nothing. | It skips stored entries below any earlier `Trim`. |
+| The background read passed on the entries of a segment after lost records as stored, and then deleted that segment. The broker would acknowledge them. | The existing test demanded exactly that. | The broker writes them again. The deletion is synced too, which no test checks. |
+| An upload's list of blocks was counted only after it was decoded, and its body may have 130 MiB. | 4 MiB from a gateway allocated 144 MiB. | Decoding ends at 256 blocks. |
+| Each replayed certificate of an upload cost disk reads, with no bound on their number. | One request held its slot for 6.1 s. | 250 ms of checks per request; the sender repeats the rest. |
+| The storage formats lacked the second slot file, detached certificates, copied void marks and uploads. | Reading | Documented |
+| Removing `TestClientTakesTheGreatestCertificate` lost the check that a lesser certificate displaces no queued one. | Reading | Another test has it, and fails with the merge removed. |
+
+No other test was weakened, and the race detector found nothing. A devnet that 7599c73 had filled with 75,000 payments and a void started on f193d9e, twice, and passed `bench`.
+All six nodes with an API returned the old mark and an old proof. These remain, from reading only:
+
+- The older segments are read oldest first, so the block before a starting broker's tip can be the last that it serves: about 3 s for 200 MB.
+- If the first write to a new certificate file meets a full disk, the retry syncs the file but not its directory.
+- A producer from 7599c73 lacks the method `certificates`. During a rolling upgrade, proofs from the history can fail with -32005.
+- go-ethereum's `rlp` refuses surplus fields, so a build from 7599c73 cannot decode a heartbeat or report whose new optional field is set.
+- Certificates that were issued together expire together, so all links that predate a renewal reconnect at the same instant. That was not run on a cluster.

@@ -114,3 +114,26 @@ All six nodes with an API returned the old mark and an old proof. These remain, 
 - A producer from 7599c73 lacks the method `certificates`. During a rolling upgrade, proofs from the history can fail with -32005.
 - go-ethereum's `rlp` refuses surplus fields, so a build from 7599c73 cannot decode a heartbeat or report whose new optional field is set.
 - Certificates that were issued together expire together, so all links that predate a renewal reconnect at the same instant. That was not run on a cluster.
+
+## Third review: state machines
+
+Another model that wrote none of the code read the same range in the state machines, the wallet API, the auditor and the simulator.
+Each fix has a test that failed without it. With all four, 12,000 new seeds passed.
+
+| Finding | Evidence | Fix |
+| --- | --- | --- |
+| A refusal counted as committed by its sequence number alone. A new epoch's heartbeat can arrive before its entries. | A valid payment got "nonce too low" from an abandoned seal. | 42caf14 checks the ancestry. |
+| A payment of a seal that was on no disk showed as `accepted` for 64 blocks after its revert. No producer would submit it again. | Test | 18803b1 remembers only stored slots. |
+| A starting producer counted as a follower without a leader, and vouched for the solo seals on its disk (I8). | Its provisional view was fresh at block 3 while block 14 was final. With working links that lasted 6 to 240 ms, by their delay. | a81bd2d waits until it has listened for its peers. |
+| A yielding producer kept delegating to a gateway behind a one-way cut. | None of 20 payments was accepted. | 88d9ac2: only a gateway that hears the producer offers itself. |
+
+Reading found no way for the nonce search to reject a payment that is final, and no fault in the partial steps or the detached certificates.
+
+No existing test or check became weaker. The checker's rule for void marks and the test of final abandoned payments became stricter. A proof under a stale log is now
+expected to give -32005 instead of null. These remain:
+
+- The rule for void marks changed under the same version of the extra data. `zanzibar verify` therefore rejects a chain from before 01d34a7 that has two solo
+  blocks in a row (shown by a test). Accepting both rules without a new version would let a missing mark pass.
+- A gateway's claim to reach the leader has no signature. One that lies can attract and drop all delegated payments, which then get -32002. From reading only.
+- A `pending` read includes an uncommitted seal that a live leader shows, although its payments are not accepted yet. From reading only.
+- The simulator's check of shown seals counts any change of a node's provisional head, also a step back or a catch-up. It can miss a gap, but not invent one.

@@ -15,6 +15,7 @@ it failed 18 of 2,000 seeds.
 | A leader stopped between its seal and the commit. Its followers held the seal, but waited out their timeouts, and the gateways theirs. | 12 of the first 19 seeds that failed this check in a run of a million | Every producer reports its newest provisional seal, and a gateway shows one that only extends its view. |
 | A seal was abandoned within one probe period, or after a peer had reported it. | Seeds 601311, 354797 and 341267 | Neither postpones the deadline. |
 | A survivor had heard of a seal that it lacked, from a leader that died before showing it. | Seeds 74135, 374878 and 526039 | A peer's seal postpones the deadline only once it is final or old enough to be shown. |
+| A height was sealed a second time, late, and that restarted the schedule. Clients saw 1.515 s without a new height. | The audit, D3 | The first seal of a height times the next. |
 
 Reporting a follower's seal only while it was overdue was wrong: a view then fell back for 350 ms after each new seal. A mutation test showed that.
 

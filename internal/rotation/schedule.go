@@ -36,6 +36,9 @@ type schedule struct {
 	// laterSealAt is the latest time of a seal of any chain that this producer wrote, or that a peer has reported
 	// and dated by an echo, or that lies past seal. A producer that is behind, or has one slow link, is not late.
 	laterSealAt monotime.Time
+	// reachedBlock is the greatest height that any producer has sealed recently, first at reachedAt.
+	reachedBlock uint64
+	reachedAt    monotime.Time
 	// firstSealAt is when a seal is due if nobody has timed one since the start. It is 0 for a new chain.
 	firstSealAt monotime.Time
 }
@@ -87,7 +90,17 @@ func (s *schedule) recordOwnSeal(now monotime.Time, seal *chain.Entry, timing *T
 	if now-s.sealedAt > timing.MaxScheduleSlip {
 		s.sealedAt = now
 	}
+	if s.recordHeight(seal.Block, s.sealedAt, timing); seal.Block == s.reachedBlock {
+		// Sealing a height again is no progress to a client, so it does not postpone the next height.
+		s.sealedAt = min(s.sealedAt, s.reachedAt)
+	}
 	s.laterSealAt = max(s.laterSealAt, s.sealedAt)
+}
+
+func (s *schedule) recordHeight(block uint64, sealedAt monotime.Time, timing *Timing) {
+	if block > s.reachedBlock || sealedAt-s.reachedAt > timing.Interval+timing.SealDeadline {
+		s.reachedBlock, s.reachedAt = block, sealedAt
+	}
 }
 
 // GetSealAge returns the time since the newest seal in the chain of Head.
@@ -128,6 +141,7 @@ func (m *Machine) observePeerSchedules(now monotime.Time) {
 		if p.status.IsSealTimed && m.role == RoleFollower && (p.status.HeadSeal.Block > s.seal.Block ||
 			p.status.HeadSeal.Hash == s.seal.Hash && p.status.HearsReceiver && (!s.isTimed || s.seal.Producer != m.index)) {
 			seenAt := min(sealedAt, limit)
+			s.recordHeight(p.status.HeadSeal.Block, seenAt, &m.timing)
 			if p.status.HeadSeal.Hash != s.seal.Hash && !m.hasPeerShownSeal(p) {
 				// If the peer stops now, nobody else can show that seal.
 				seenAt -= m.timing.Interval

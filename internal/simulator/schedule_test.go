@@ -108,3 +108,23 @@ func TestOverdueLeaderCausesNoElectionLoop(t *testing.T) {
 		s.end()
 	}
 }
+
+// The peers return with preconfirmed batches that the survivor's one solo block lacks, so that height is sealed again.
+func TestSealingAHeightAgainDoesNotPostponeTheNext(t *testing.T) {
+	t.Parallel()
+	for _, outage := range listMilliseconds(100, 400, 700) {
+		s := newScenario(t, 1, nil)
+		healLog := s.cut(s.findFollower().toSet(), s.gateways, false)
+		survivor, lacked, start := s.strandSurvivor(s.gateways)
+		s.waitUntil("the survivor seals", time.Second, func() bool { return survivor.getSealedHead().Block == lacked.Block })
+		shownAt := s.now
+		s.advance(outage)
+		start()
+		s.waitUntil("the next height is shown", shownAt+1100*millisecond-s.now, func() bool { return survivor.getSealedHead().Block > lacked.Block })
+		if len(s.history.seals[lacked.Block]) != 2 {
+			t.Errorf("outage of %s: block %d has %d seals, expected 2", outage, lacked.Block, len(s.history.seals[lacked.Block]))
+		}
+		healLog()
+		s.end()
+	}
+}

@@ -31,8 +31,8 @@ func (c *cluster) checkView(f *follower, view *chainview.View) {
 	if view.Final.Block < f.view.Final.Block {
 		c.fail(CheckFinality, "the final height of %s fell from %d to %d", f.node, f.view.Final.Block, view.Final.Block)
 	}
-	if view.Final.Block > h.shownHeight || view.SealedLength > 0 && view.Sealed() != f.view.Sealed() {
-		h.shownAt = c.now
+	for record := h.entries[view.Sealed().Hash]; record != nil && !record.isShown; record = record.parent {
+		record.isShown, h.shownAt = true, c.now
 	}
 	h.shownHeight = max(h.shownHeight, view.Final.Block)
 	if head := view.Head(); view.SealedLength == 0 && !head.Solo {

@@ -21,6 +21,8 @@ type entryRecord struct {
 	durableAt [chain.ProducerCount]time.Duration
 	// isCertified is set once a certificate covers the entry.
 	isCertified bool
+	// isShown is set once the entry is in a sealed block of any view.
+	isShown bool
 }
 
 // history is the ground truth of a run, as the disks and the links show it.
@@ -49,7 +51,7 @@ type history struct {
 	brokerAnsweredAt [brokerCount]time.Duration
 
 	sealedAt, worstSealGap time.Duration
-	// shownAt is when a node last showed a seal that it had not shown, above its final block or as the newest final one.
+	// shownAt is when a node last showed a seal that no node had shown.
 	shownAt time.Duration
 	// The counts show that a fault took effect.
 	openCount, soloOpenCount, replayCount, refusalCount, rejectionCount int

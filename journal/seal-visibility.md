@@ -16,6 +16,8 @@ it failed 18 of 2,000 seeds.
 | A seal was abandoned within one probe period, or after a peer had reported it. | Seeds 601311, 354797 and 341267 | Neither postpones the deadline. |
 | A survivor had heard of a seal that it lacked, from a leader that died before showing it. | Seeds 74135, 374878 and 526039 | A peer's seal postpones the deadline only once it is final or old enough to be shown. |
 | A height was sealed a second time, late, and that restarted the schedule. Clients saw 1.515 s without a new height. | The audit, D3 | The first seal of a height times the next. |
+| A sealer was behind its own embedded gateway, which shows no seal below its final block. After a replay from block 0 that hid blocks for 5.4 s. | The audit, D4; seed 2694651 | The gateway downloads in step with its sealer and tells it its final seal. The sealer reads blocks from the local archive first. |
+| A gateway waited out a fetch timeout for an entry that nobody had, while a solo leader had a new seal. | Seed 2698946 | A new solo seal restarts the fetch. |
 
 Reporting a follower's seal only while it was overdue was wrong: a view then fell back for 350 ms after each new seal. A mutation test showed that.
 

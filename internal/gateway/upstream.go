@@ -39,11 +39,11 @@ type brokerLink struct {
 
 // authority is the leader whose seals the replica shows.
 type authority struct {
-	producer                uint8
-	incarnation, counter    uint64
-	takeover                uint64
-	storedHeight            uint64
-	isLive, isPreconfirming bool
+	producer                   uint8
+	incarnation, counter       uint64
+	takeover                   uint64
+	sealedHeight, storedHeight uint64
+	isLive, isPreconfirming    bool
 	// seenAt is when it last answered as a leader.
 	seenAt monotime.Time
 }
@@ -167,6 +167,9 @@ func (m *Machine) sendProbes(now monotime.Time) monotime.Time {
 		} else if !m.isHeard(now, index) {
 			// The producer must not delegate its payments over a link that delivers nothing.
 			probe.Tip = m.getBestTip()
+		}
+		if m.id == wire.Producer(index) {
+			probe.Final = m.replica.View().Final.Position()
 		}
 		if isBarrier {
 			u.barrierProbedAt, u.nextBarrierAt = now, now+m.genesis.Scale(leaderProbePeriod)
@@ -310,9 +313,14 @@ func (m *Machine) setAuthority(now monotime.Time, heartbeat *wire.Heartbeat) {
 			return p.leader != heartbeat.Producer || current.producer == heartbeat.Producer && heartbeat.Incarnation != current.incarnation
 		})
 	}
+	if !heartbeat.Live && heartbeat.Sealed.Block != current.sealedHeight {
+		// A fetch may be waiting out its timeout for an entry that no running node has.
+		m.stream.attemptCount = 0
+		m.stream.fetcher.Skip(now)
+	}
 	*current = authority{
 		producer: heartbeat.Producer, incarnation: heartbeat.Incarnation, counter: heartbeat.Counter, takeover: heartbeat.Takeover,
-		storedHeight: heartbeat.GetStoredHeight(), isLive: heartbeat.Live, isPreconfirming: heartbeat.Preconfirming, seenAt: now,
+		sealedHeight: heartbeat.Sealed.Block, storedHeight: heartbeat.GetStoredHeight(), isLive: heartbeat.Live, isPreconfirming: heartbeat.Preconfirming, seenAt: now,
 	}
 	m.replica.SetSealed(heartbeat.Sealed, heartbeat.GetStoredHeight())
 }

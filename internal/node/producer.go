@@ -49,11 +49,14 @@ type sealer struct {
 	follower      *follower
 	archive       *archive.Store
 	remote        *archive.Client
+	catchUp       catchUpPacer
 
 	loop                           *eventLoop
 	outbox                         *transport.Outbox
 	peers, log, control, submitted *mailbox[envelope]
 	statusAt                       monotime.Time
+	// downloadingBlock is the argument of the pending RequestBlock, or 0.
+	downloadingBlock uint64
 }
 
 func (p *process) startProducer() error {
@@ -77,7 +80,11 @@ func (p *process) startProducer() error {
 
 	clientMesh := p.newMesh(nil, s.follower.receive, func(wire.Address) { s.follower.loop.poll() })
 	s.follower.outbox, s.follower.local = clientMesh.NewOutbox(), s
-	s.follower.history, s.follower.downloadBlock = s.archive, s.downloadBlock
+	s.follower.history = s.archive
+	s.follower.downloadBlock = func(ctx context.Context, number uint64) (*chain.Block, error) {
+		s.catchUp.waitForSealer(ctx, number)
+		return s.downloadBlock(ctx, number)
+	}
 	p.runTask(s.follower.run)
 	p.runTask(func() { s.verifier.run(p.ctx) })
 	p.runTask(func() { loop.run(p.ctx, s.step) })
@@ -187,6 +194,7 @@ func (s *sealer) step() monotime.Time {
 		}
 	}
 	wakeAt := s.machine.Step(now)
+	s.catchUp.setSealerBlock(s.downloadingBlock)
 	s.outbox.Flush()
 	if now-s.statusAt >= statusPeriod {
 		s.statusAt = now
@@ -228,7 +236,12 @@ func (s *sealer) sendPromptly(to wire.Address, message wire.Message) {
 }
 
 func (s *sealer) downloadBlock(ctx context.Context, number uint64) (*chain.Block, error) {
-	block, err := s.remote.GetBlock(ctx, number)
+	source := archive.Reader(s.remote)
+	if number <= s.archive.DurableHeight() {
+		// The embedded gateway has stored it, and the peers may have stopped since.
+		source = s.archive
+	}
+	block, err := source.GetBlock(ctx, number)
 	if errors.Is(err, chainview.ErrPruned) {
 		s.tasks.Go(func() error { return errNeedsSnapshot })
 	}
@@ -237,9 +250,13 @@ func (s *sealer) downloadBlock(ctx context.Context, number uint64) (*chain.Block
 
 // RequestBlock implements producer.Environment.
 func (s *sealer) RequestBlock(number uint64) {
+	s.downloadingBlock = number
 	go func() {
 		block := s.tryDownloadBlock(s.downloadBlock, number)
-		s.loop.schedule(func(now monotime.Time) { s.machine.HandleBlock(now, block) })
+		s.loop.schedule(func(now monotime.Time) {
+			s.machine.HandleBlock(now, block)
+			s.downloadingBlock = 0
+		})
 	}()
 }
 

@@ -110,6 +110,11 @@ func (m *Machine) handleProbe(now monotime.Time, from wire.Address, probe *wire.
 				Producer: wire.NoProducer, Committed: m.rotation.Committed(), Final: m.rotation.KnownFinal(), Certificates: probe.Certificates,
 			})
 		}
+		if from.Node == wire.Producer(m.index) && m.rotation.NeedsLog(now) {
+			// The embedded gateway has links of its own, and would show no seal on a chain that lacks its final block.
+			m.rotation.ObservePositions(chain.Position{}, probe.Final)
+			m.fetchFromGateway(now, from, probe.Final)
+		}
 		m.fetchFromGateway(now, from, probe.Tip)
 		if leader, nextHop := m.rotation.GetLeader(now); probe.Relay && leader == nextHop && leader != m.index && leader != wire.NoProducer {
 			m.environment.Send(getPeerAddress(leader), &wire.Probe{Nonce: probe.Nonce, Barrier: probe.Barrier, Origin: from.Node})

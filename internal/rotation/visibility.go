@@ -1,6 +1,8 @@
 package rotation
 
 import (
+	"time"
+
 	"github.com/zamora-pay/zanzibar/internal/chain"
 	"github.com/zamora-pay/zanzibar/internal/monotime"
 )
@@ -42,15 +44,20 @@ func (m *Machine) GetProvisionalSeal(now monotime.Time) chain.Position {
 // The gateways need up to SoloTimeout to probe a producer that shows it.
 func (m *Machine) isOwnSealUnseen(now monotime.Time) bool {
 	s, probedAt := &m.schedule, now-m.timing.SoloTimeout
-	isStoredSolo := s.seal.Solo && m.durable.head.Sequence >= s.seal.Sequence
+	isStoredSolo := s.seal.Solo && m.durable.head.Sequence >= s.seal.Sequence && m.isProbedAfterWrite(m.GetSealAge(now), m.diskLatency)
 	return s.seal.Producer == m.index && s.isTimed && (probedAt < s.sealedAt || !isStoredSolo && !m.isShowingOverdue(probedAt))
 }
 
 // hasPeerShownSeal reports whether clients can have seen the newest seal in the peer's status.
 func (m *Machine) hasPeerShownSeal(p *peer) bool {
 	seal, age := p.status.HeadSeal, monotime.FromMicroseconds(p.status.SealAge)
-	isStoredSolo := p.status.Solo.Sequence >= seal.Sequence
-	return p.status.Final.Block >= seal.Block || isStoredSolo && age >= m.timing.SoloTimeout || age >= m.timing.ProvisionalDelay+m.timing.SoloTimeout
+	isStoredSolo := p.status.Solo.Sequence >= seal.Sequence && m.isProbedAfterWrite(age, monotime.FromMicroseconds(p.status.DiskLatency))
+	return p.status.Final.Block >= seal.Block || isStoredSolo || age >= m.timing.ProvisionalDelay+m.timing.SoloTimeout
+}
+
+// isProbedAfterWrite reports whether the gateways have had time to probe since a seal of that age reached the disk. It may have waited for an earlier write.
+func (m *Machine) isProbedAfterWrite(sealAge, diskLatency time.Duration) bool {
+	return sealAge >= 2*diskLatency+m.timing.SoloTimeout
 }
 
 // isShowingOverdue reports whether the schedule's seal must be shown, on disk or not.

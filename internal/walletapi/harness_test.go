@@ -41,9 +41,11 @@ type testNode struct {
 	certificates atomic.Pointer[chain.BlockCertificates]
 	// isQuorumReturning ends a solo view right after the next record that is read from it.
 	isQuorumReturning atomic.Bool
-	blockReads        atomic.Int64
-	publishMutex      sync.Mutex
-	defaultClient     *rpc.Client
+	// peerRecord is the answer to every GetPayment, if it is set.
+	peerRecord    atomic.Pointer[chainview.PaymentRecord]
+	blockReads    atomic.Int64
+	publishMutex  sync.Mutex
+	defaultClient *rpc.Client
 }
 
 func startTestNode(t testing.TB) *testNode {
@@ -160,6 +162,9 @@ func (n *testNode) getRecords() (records []chainview.PaymentRecord) {
 }
 
 func (n *testNode) GetPayment(ctx context.Context, hash common.Hash) (chainview.PaymentRecord, error) {
+	if record := n.peerRecord.Load(); record != nil {
+		return *record, nil
+	}
 	_, err := n.WaitForView(ctx, chainview.Consistency{Provisional: true, Barrier: true})
 	for _, record := range n.getRecords() {
 		if record.Payment.Hash == hash && (err == nil || record.Status == chainview.StatusFinal) {

@@ -45,6 +45,10 @@ func (a *api) getPreconfirmation(call *jsonrpc.Call) ([]byte, error) {
 
 // buildProof returns neither a proof nor an error only if no certificate is known to cover the payment.
 func (a *api) buildProof(ctx context.Context, record *chainview.PaymentRecord) (*proof.Preconfirmation, error) {
+	if finalHeight := a.getHeldView().Final.Block; record.Status == chainview.StatusFinal && record.Slot.Block > finalHeight {
+		// A peer's history supplied the record.
+		return nil, fmt.Errorf("%w: the payment is in block %d, and this node is at block %d", chainview.ErrUnavailable, record.Slot.Block, finalHeight)
+	}
 	found, err := a.backend.FindCertificate(ctx, record.Slot, record.Payment.Hash)
 	var preconfirmation *proof.Preconfirmation
 	switch {

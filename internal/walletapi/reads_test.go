@@ -160,6 +160,14 @@ func TestPreconfirmationVerifiesOffline(t *testing.T) {
 	require.Equal(t, "null", node.call("zanzibar_getPreconfirmation", uncovered.Hash).Raw)
 }
 
+func TestNodeThatIsBehindGivesNoNullProof(t *testing.T) {
+	node := startTestNode(t)
+	node.SetFreshness(soloFreshness)
+	payment := node.addPayment()
+	node.peerRecord.Store(&chainview.PaymentRecord{Status: chainview.StatusFinal, Payment: payment, Slot: chain.Slot{Block: 9}})
+	node.requireCallError(jsonrpc.CodeUnavailable, "is in block 9", "zanzibar_getPreconfirmation", payment.Hash)
+}
+
 func (n *testNode) requireProof(payment *chain.Payment, index uint32) {
 	n.t.Helper()
 	preconfirmation, err := proof.Parse([]byte(n.call("zanzibar_getPreconfirmation", payment.Hash).Raw))

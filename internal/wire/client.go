@@ -24,6 +24,8 @@ type Probe struct {
 	// Certificates holds the gateway's newest ones after it has lost the leader, at most MaxCertificateCount. The last
 	// of them may have reached only the gateways whose clients were waiting, in a heartbeat without a signature.
 	Certificates []*chain.Certificate `rlp:"optional"`
+	// Final is the final seal of an embedded gateway, in a probe of its own producer. Any other receiver ignores it.
+	Final chain.Position `rlp:"optional"`
 }
 
 // NoProducer is the producer index that means "none".

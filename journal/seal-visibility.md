@@ -13,7 +13,8 @@ it failed 18 of 2,000 seeds.
 | A gateway ignored a solo producer for 250 ms after the arrival of a live leader's answer, however old that was. | Seed 17071 | The time counts from the probe. |
 | A producer inherited an unshown seal that was late already, and waited the whole 350 ms again. | Seed 36349 | The deadline counts from the previous seal. |
 | A leader stopped between its seal and the commit. Its followers held the seal, but waited out their timeouts, and the gateways theirs. | 12 of the first 19 seeds that failed this check in a run of a million | Every producer reports its newest provisional seal, and a gateway shows one that only extends its view. |
-| A seal was abandoned within one probe period, or after a peer had reported it. | Seeds 601311, 354797 and 341267 | Neither postpones the deadline. |
+| A seal was abandoned within one probe period, or after a peer had reported it. | Seeds 601311, 354797 and 341267; then 2174693 | Neither postpones the deadline. Taking a stored solo seal for seen after 100 ms was too optimistic. |
+| Gateways stayed with a solo producer for 250 ms after it had stepped back for another. | Seed 2056111 | They leave one that names another leader or none. |
 | A survivor had heard of a seal that it lacked, from a leader that died before showing it. | Seeds 74135, 374878 and 526039 | A peer's seal postpones the deadline only once it is final or old enough to be shown. |
 | A height was sealed a second time, late, and that restarted the schedule. Clients saw 1.515 s without a new height. | The audit, D3 | The first seal of a height times the next. |
 | A sealer was behind its own embedded gateway, which shows no seal below its final block. After a replay from block 0 that hid blocks for 5.4 s. | The audit, D4; seed 2694651 | The gateway downloads in step with its sealer and tells it its final seal. The sealer reads blocks from the local archive first. |

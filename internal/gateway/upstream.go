@@ -300,7 +300,8 @@ func (m *Machine) isPreferredSolo(now monotime.Time, heartbeat *wire.Heartbeat) 
 	if now-u.liveProbedAt < bound {
 		return heartbeat.Committed == m.replica.Committed() && heartbeat.Sealed == heartbeat.Final
 	}
-	return heartbeat.Producer == current.producer || current.isLive || now-current.seenAt > bound || heartbeat.GetStoredHeight() > current.storedHeight+1
+	hasSteppedBack := heartbeat.Solo && m.isHeard(now, current.producer) && u.producers[current.producer].leader != current.producer
+	return heartbeat.Producer == current.producer || current.isLive || hasSteppedBack || now-current.seenAt > bound || heartbeat.GetStoredHeight() > current.storedHeight+1
 }
 
 func (m *Machine) setAuthority(now monotime.Time, heartbeat *wire.Heartbeat) {

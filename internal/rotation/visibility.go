@@ -1,8 +1,6 @@
 package rotation
 
 import (
-	"time"
-
 	"github.com/zamora-pay/zanzibar/internal/chain"
 	"github.com/zamora-pay/zanzibar/internal/monotime"
 )
@@ -41,23 +39,18 @@ func (m *Machine) GetProvisionalSeal(now monotime.Time) chain.Position {
 }
 
 // isOwnSealUnseen reports whether the schedule's seal is this producer's, and may not have reached any client yet.
-// The gateways need up to SoloTimeout to probe a producer that shows it.
+// It waits for the disk, or for gateways that still follow another producer, and then up to SoloTimeout for a probe.
 func (m *Machine) isOwnSealUnseen(now monotime.Time) bool {
 	s, probedAt := &m.schedule, now-m.timing.SoloTimeout
-	isStoredSolo := s.seal.Solo && m.durable.head.Sequence >= s.seal.Sequence && m.isProbedAfterWrite(m.GetSealAge(now), m.diskLatency)
-	return s.seal.Producer == m.index && s.isTimed && (probedAt < s.sealedAt || !isStoredSolo && !m.isShowingOverdue(probedAt))
+	return s.seal.Producer == m.index && s.isTimed && (probedAt < s.sealedAt || !m.isShowingOverdue(probedAt))
 }
 
 // hasPeerShownSeal reports whether clients can have seen the newest seal in the peer's status.
 func (m *Machine) hasPeerShownSeal(p *peer) bool {
 	seal, age := p.status.HeadSeal, monotime.FromMicroseconds(p.status.SealAge)
-	isStoredSolo := p.status.Solo.Sequence >= seal.Sequence && m.isProbedAfterWrite(age, monotime.FromMicroseconds(p.status.DiskLatency))
+	// The seal may have waited for an earlier write.
+	isStoredSolo := p.status.Solo.Sequence >= seal.Sequence && age >= 2*monotime.FromMicroseconds(p.status.DiskLatency)+m.timing.SoloTimeout
 	return p.status.Final.Block >= seal.Block || isStoredSolo || age >= m.timing.ProvisionalDelay+m.timing.SoloTimeout
-}
-
-// isProbedAfterWrite reports whether the gateways have had time to probe since a seal of that age reached the disk. It may have waited for an earlier write.
-func (m *Machine) isProbedAfterWrite(sealAge, diskLatency time.Duration) bool {
-	return sealAge >= 2*diskLatency+m.timing.SoloTimeout
 }
 
 // isShowingOverdue reports whether the schedule's seal must be shown, on disk or not.

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/zamora-pay/zanzibar/internal/wire"
 )
 
 // A slow link goes on delivering the statuses of a leader that has stopped.
@@ -127,4 +129,27 @@ func TestSealingAHeightAgainDoesNotPostponeTheNext(t *testing.T) {
 		healLog()
 		s.end()
 	}
+}
+
+// Only the client links of the survivor work, so its embedded gateway has final blocks that its sealer has not heard of.
+func TestSealerTakesFinalBlocksFromItsEmbeddedGateway(t *testing.T) {
+	t.Parallel()
+	s := newScenario(t, 1, func(parameters *settings) { parameters.allowsVoids, parameters.turnLength = true, 1000 })
+	survivor := s.findFollower()
+	peers := s.producers &^ survivor.toSet()
+	s.applyToEach(s.gateways, (*node).stop)
+	s.addLinkFault("peer messages lost", linkFault{from: peers, to: survivor.toSet(), lossPercent: 100, matches: func(message wire.Message) bool {
+		switch message.(type) {
+		case *wire.PeerStatus, *wire.Append, *wire.Heartbeat:
+			return true
+		}
+		return false
+	}})
+	s.advance(3 * time.Second)
+	height := survivor.follower.getFinalHeight()
+	if height != s.history.getFinalHeight() {
+		t.Fatalf("the embedded gateway is at block %d, expected %d", height, s.history.getFinalHeight())
+	}
+	s.applyToEach(peers, (*node).stop)
+	s.waitUntil("the survivor shows the next block", time.Second, func() bool { return survivor.getSealedHead().Block > height })
 }

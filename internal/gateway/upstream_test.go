@@ -1,0 +1,48 @@
+package gateway
+
+import (
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/zamora-pay/zanzibar/internal/chain"
+	"github.com/zamora-pay/zanzibar/internal/chainfixture"
+	"github.com/zamora-pay/zanzibar/internal/monotime"
+	"github.com/zamora-pay/zanzibar/internal/replica"
+	"github.com/zamora-pay/zanzibar/internal/wire"
+)
+
+func TestGatewayLeavesASoloProducerOnlyOnceItHasSteppedBack(t *testing.T) {
+	network, now := chainfixture.NewNetwork(1), monotime.Origin
+	machine := New(Options{
+		Genesis: network.Genesis, ID: wire.Gateway(0), Environment: new(leaderInbox), Logger: slog.New(slog.DiscardHandler),
+		Ledger: network.CloneAccounts(), Final: network.Genesis.BuildSeal(), Limits: replica.DefaultLimits,
+	})
+	var seals [2]*chain.Entry
+	for producer := range seals {
+		branch := network.NewBranch()
+		branch.OpenSoloEpoch()
+		branch.AddTransfers(chainfixture.Transfer{Sender: uint64(producer)})
+		seals[producer] = branch.Seal()
+		for _, entry := range branch.Entries[1:] {
+			machine.HandleMessage(now, getClientAddress(wire.Producer(0)), &wire.Append{Entry: entry})
+		}
+	}
+	deliverReport := func(producer, leader uint8) *chain.Entry {
+		now += time.Millisecond
+		report := &wire.ProducerReport{Nonce: uint64(now), Producer: producer, Leader: leader}
+		if producer == leader {
+			report.Heartbeat = &wire.Heartbeat{Producer: producer, Counter: uint64(now), Solo: true, Sealed: seals[producer].Position()}
+		}
+		machine.HandleMessage(now, getClientAddress(wire.Producer(producer)), report)
+		machine.Step(now)
+		return machine.Replica().View().Sealed()
+	}
+
+	require.Same(t, seals[0], deliverReport(0, 0))
+	require.Same(t, seals[0], deliverReport(1, 1), "two solo producers must not alternate")
+	deliverReport(0, 1)
+	require.Same(t, seals[1], deliverReport(1, 1))
+}

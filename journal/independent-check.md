@@ -1,7 +1,8 @@
 # Independent check
 
-Both audits here are by models that did not write the code. Each wrote its own client, recorder and checker on go-ethereum and
-gorilla/websocket, and used none of the product's `bench`, `checker` or `client` packages. That code is not in the repository.
+The three audits here are by models that did not write the code. The first two each wrote a client, recorder and checker on go-ethereum and
+gorilla/websocket. [The third](#the-third-audit), whose result stands, read and extended those of the second. None used the product's `bench`,
+`checker` or `client` packages. That code is not in the repository.
 The verdict for each promise is in [docs/guarantees.md](../docs/guarantees.md#audit).
 
 ## Method on separate machines
@@ -36,15 +37,15 @@ preconfirmation, a dropped payment, a repeated one, a refusal of a sealed one, a
 | 6eaa13c | 50,000 | 420 | 18,724,702 | 1.32 | 0 | | B7, B8 |
 | 41d8dbf | 50,000 | 420 | 18,718,592 | 1.40 | 0 | | B7 |
 | d6e8c57 | 3,000 | 540 | 1,262,199 | 1.41 | 2,157 | 0.63 | B7 |
-| **a108ad9, final** | 50,000 | 420 | 16,610,683 | 2.84 | 55,714 | 5.31 | C1 to C3, B9 |
-| **a108ad9, final** | 3,000 | 1,380 | 3,918,695 | 1.43 | 11,856 | 8.88 | C4, C5, B9 |
+| a108ad9 | 50,000 | 420 | 16,610,683 | 2.84 | 55,714 | 5.31 | C1 to C3, B9 |
+| a108ad9 | 3,000 | 1,380 | 3,918,695 | 1.43 | 11,856 | 8.88 | C4, C5, B9 |
 
 A gap is the time without a new `sealedHeight` during which some producer was up throughout, to about 40 ms. A producer is up from one interval after
 its first answer. A solo seal below the greatest height counts. A voided position is counted once for each answer or event that promised it.
 
-## Findings
+## Findings of the second audit
 
-B1 to B5 showed only at 50,000 payments/s. C1 to C5 are from the final commit, and no code has been audited since: not the fixes efb7ee5, 70b6043 and 8442c84.
+B1 to B5 showed only at 50,000 payments/s. C1 to C5 are from a108ad9, its last commit.
 
 | # | Finding | State |
 | --- | --- | --- |
@@ -56,19 +57,89 @@ B1 to B5 showed only at 50,000 payments/s. C1 to C5 are from the final commit, a
 | B6 | 22 conflicting twins that a solo producer had accepted were never rejected: its disk was rolled back 7 s after the partition healed. | Outside the fault model; the limit is now documented |
 | B7 | The final outcome of a payment in an abandoned solo block can take over 30 s: 91 s across a partition of 90 s, and 31 to 50 s when producers also restarted. Meanwhile the other side answers `unknown`. | Documented limit |
 | B8 | A producer with a slow disk and then 200 ms of delay stayed 10 blocks behind. When its peers were paused, it sealed from its own height. | Documented limit |
-| B9 | A solo side answers `accepted`, `provisional` or `void` for a payment that is final on the other side. At 3,000/s on the final commit, a few more `accepted` answers followed a `final`; the one shown came from a producer just resumed from a pause. | Documented limit |
+| B9 | A solo side answers `accepted`, `provisional` or `void` for a payment that is final on the other side. At 3,000/s on a108ad9, a few more `accepted` answers followed a `final`; the one shown came from a producer just resumed from a pause. | `accepted` is fixed in fb168bf; the rest is a documented limit |
 | B10 | `eth_blockNumber` went back by one between two nodes, at most twice in 40,000 reads, and never later than 300 ms after that block was final. | Within the documented 250 ms of a view |
-| C1 | **Promise 1.** No node showed a new block for 2.84 s; the leader's own log says 2.36 s. Part of a solo chain of 8 blocks was replaced while the third producer restarted. Steps of the embedded gateways took 0.66 and 1.52 s, and one of a sealer 0.83 s. The seals may have been on time, but no client could see them. | **Open** |
-| C2 | **Promise 3.** A void was visible 5.31 s after its first preconfirmation, and 5.0 s after the crash. The survivor had just restarted and lacked two seals when both peers were killed and all gateways were paused for 4.2 s. Its mark was two blocks too early to cover those positions. The right one came 0.6 s after the gateways resumed, so a longer outage would delay it further. | **Open** |
-| C3 | **Promise 4, but for the provisional seal.** 939 payments of abandoned solo blocks had no final outcome after 30 s. The two that were traced were conflicting twins. They stayed `accepted` for 30 s beside a working quorum, and then their producer restarted five times, each time from the same cursor. The rejection came after more than 95 s and less than 242 s. | **Open** |
-| C4 | **Promise 3, at 3,000/s.** A void of 412 answers was visible only after 8.9 s, when the peers returned. The survivor had been paused when both peers and all gateways were killed. Its log shows the right mark sealed after 0.3 s, but `zanzibar_getVoids`, polled on every node for the last 30 blocks, did not return it. The survivor had been wiped 31 s earlier, so it probably lacked part of that range and refused the whole call. Failed polls were not recorded, so that is a guess. | **Open** |
+| C1 | **Promise 1.** No node showed a new block for 2.84 s; the leader's own log says 2.36 s. Part of a solo chain of 8 blocks was replaced while the third producer restarted. Steps of the embedded gateways took 0.66 and 1.52 s, and one of a sealer 0.83 s. The seals may have been on time, but no client could see them. | Fixed in 1409a54: [chain-replacement.md](chain-replacement.md). Shorter steps remain: see D6. |
+| C2 | **Promise 3.** A void was visible 5.31 s after its first preconfirmation, and 5.0 s after the crash. The survivor had just restarted and lacked two seals when both peers were killed and all gateways were paused for 4.2 s. Its mark was two blocks too early to cover those positions. The right one came 0.6 s after the gateways resumed, so a longer outage would delay it further. | Fixed in 01d34a7; no void has taken over 2.1 s since |
+| C3 | **Promise 4, but for the provisional seal.** 939 payments of abandoned solo blocks had no final outcome after 30 s. The two that were traced were conflicting twins. They stayed `accepted` for 30 s beside a working quorum, and then their producer restarted five times, each time from the same cursor. The rejection came after more than 95 s and less than 242 s. | Fixed in 45f7c0b and f8a1250: [resubmission.md](resubmission.md) |
+| C4 | **Promise 3, at 3,000/s.** A void of 412 answers was visible only after 8.9 s, when the peers returned. The survivor had been paused when both peers and all gateways were killed. Its log shows the right mark sealed after 0.3 s, but `zanzibar_getVoids`, polled on every node for the last 30 blocks, did not return it. The survivor had been wiped 31 s earlier, so it probably lacked part of that range and refused the whole call. Failed polls were not recorded, so that is a guess. | The third audit recorded such refusals from a solo leader, with a slow disk and no wipe. Fixed in 6e8ed20 and c4315c0: [proof-retention.md](proof-retention.md) |
 | C5 | B6 again: 27 payments that a solo producer had accepted got no outcome, because its disk was rolled back as the partition healed. The five that were traced were conflicting twins. | Outside the fault model |
 
 The checker itself was wrong three times. It took the quorum's seals below an abandoned solo height for a gap. It missed a gap that ended with the
 producer's death, which was B5's second case. And 641 answers looked stale because the agent's pings were late on a busy machine: they vanished when the
-tolerance after the answer rose from 30 to 60 ms, and the agent has had priority since. The rules did not change during the final runs.
+tolerance after the answer rose from 30 to 60 ms, and the agent has had priority since. The rules did not change during the runs on a108ad9.
 
-## The earlier audit, on loopback
+## The third audit
+
+It used the same machine sizes, load and faults, and one more machine for readers. The least round trip was 2 ms, and the fsync cost was not measured.
+It ran on the newest commit while the findings were being fixed, with a new seed each time, and then for 30 minutes on 4a4f163.
+
+**Added to the record and the checker.**
+
+- Every failed poll of `zanzibar_getVoids`, with its error. A mark now counts for a void only if it was still returned after the preconfirmation.
+  That became necessary when every solo block got a mark.
+- The blocks at `/provisional`, from each producer and from a reader. A preconfirmation that one of them contradicts must be honored or marked
+  within 5 s, or within 0.3 s of that block's being seen. On 4a4f163 that held for all 1.28 million such preconfirmations; 79,557 were honored with no mark.
+- The time to `final` or `rejected`, where a provisional seal does not count. From f193d9e on, every conflicting twin that is open after 20 s is polled.
+- Heartbeats, on a loopback subscription to each gateway.
+- At 3,000 payments/s, every 4 minutes, 400 readers start 90 blocks behind, and 20 of them stall for 20 s. All 1,600 got the same blocks with no gap or repeat.
+- The hash and `mixHash` of 150 headers a run, and the transaction and receipt roots of 3 to 15 blocks of up to 10,000 payments.
+
+Fourteen corruptions of the last record were each reported: the ten above, a hidden heartbeat, a refused poll, a contradicting provisional block and a late outcome.
+
+**Faults.** Process faults came every 8 s on average at 50,000/s and every 5 to 5.5 s at 3,000/s, and network, disk-speed and power faults every 12 to 14 s.
+Two cases were added because they had found something: a disk of 20 operations a second under a producer that is left alone, and an empty producer that
+starts while both peers are down. One was removed: a producer that has sealed alone loses its disk only after 12 s of finality beside both peers.
+An earlier loss is C5, which is outside the fault model. With a shorter guard, 1,148 payments that only that disk held were lost on c4315c0.
+At 50,000/s, 12 to 17% of the payments of the final runs were refused, and the p99 of a preconfirmation was over 2 s.
+
+| Commit | Payments/s | Seconds | Accepted | Worst gap, s | Voided answers | Slowest void, s | Findings |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 049cfb2 | 50,000 | 330 | 14,074,729 | 5.66 | 0 | | D1, C2 to C4, B8 |
+| 1409a54 | 50,000 | 400 | 18,885,965 | 1.45 | 4,428 | 2.08 | C3 |
+| 2bfdfc7 | 50,000 | 400 | 17,742,115 | 1.65 | 3,168 | 0.70 | D2 |
+| c4315c0 | 50,000 | 400 | 17,245,175 | 4.01 | 101,438 | 0.95 | D1, B8, C5 |
+| 88140f4 | 3,000 | 420 | 1,162,974 | 1.24 | 0 | | D7 |
+| 92251e1 | 50,000 | 420 | 16,736,699 | 1.52 | 16,486 | 1.90 | D3 |
+| f193d9e | 50,000 | 450 | 17,741,775 | 1.38 | 0 | | |
+| e7b8edf | 50,000 | 450 | 20,451,801 | 5.39 | 0 | | D4, D5, B7 |
+| e7b8edf | 50,000 | 450 | 18,982,867 | 1.32 | 0 | | |
+| **4a4f163, final** | 50,000 | 450 | 18,397,416 | 1.34 | 11,438 | 0.87 | B8, B9, D8, D9 |
+| **4a4f163, final** | 50,000 | 450 | 19,426,282 | 1.56 | 87,527 | 0.93 | D6, B9, D8 to D10 |
+| **4a4f163, final** | 3,000 | 900 | 2,576,020 | 1.45 | 0 | | B9, D8, D9 |
+
+No process exited by itself in any run. No void occurred at 3,000/s, so the 5 s were measured only at 50,000/s.
+
+| # | Finding | State |
+| --- | --- | --- |
+| D1 | **Promise 1.** With a disk of 20 operations a second, a solo producer kept sealing, but no node showed a block for 5.7 s, and in another run for 4.0 s. | Fixed in 88140f4: [seal-visibility.md](seal-visibility.md). Not seen since. |
+| D2 | **Promise 1.** 1.65 s. The leader handed over to a producer that had just been paused. The auditor guessed that the deadline restarted; in fact the block was sealed, and nobody led to show it. | Fixed in 88140f4 |
+| D3 | **Promise 1.** 1.515 s. A solo producer sealed one height twice, and timed the next block from the second seal. | Fixed in 66f531a |
+| D4 | **Promise 1.** 5.4 s. A replaced producer started while both peers were down, so it replayed the chain from block 0. When it was left alone again, its sealer was six blocks behind its own gateway, so nothing showed its seals. | Fixed in 8317cc2. Repeated once on 4a4f163: its seals were shown, 35 blocks below the greatest height, which stood still for 8 s (B8). |
+| D5 | **Wrong answer.** That producer gave a null proof for payments that were final in blocks that it had not reached. | Fixed in 8317cc2; not seen in that repeat |
+| D6 | A solo producer's own API showed two blocks 1.561 s apart; its log says 1.539 s. It was resubmitting 654 batches and serving a peer's catch-up, and one step of its embedded gateway took 577 ms. Gateways showed those blocks 1.07 s apart, so the seal was on time. The checker reports a violation, because it counts a seal below the greatest height only on its producer's API. It was not changed. | **Open**, as a lag of one node's view |
+| D7 | A producer that resumed from a pause answered `provisional` for 13 final payments, while the other two had a quorum. | Fixed in c4bbe52; not seen since |
+| D8 | 43 requests gave a null proof for a final, preconfirmed payment. 33 were preconfirmed just before a power loss of every node. For 10, all gateways and two producers were killed, and the solo third 4 to 7 s later, before the block was final. | Documented limit |
+| D9 | 3,841 of 155,358 polls of `zanzibar_getVoids` got an error, nearly all "stale view" from a node that had heard no leader for 500 ms. For 18, the node could not get the history. No void was late because of them. | Not a broken promise; ask another node |
+| D10 | One conflicting twin that a solo producer had accepted was first seen rejected after 32 s. Polls began at 20 s, and all failed until then, while that producer was down and then every node lost power. | Not known to be late, nor to be on time |
+
+The new checks were wrong three times. A null proof counted although it came before any preconfirmation. A provisional block counted as a contradiction
+for 9 s, although it was replaced after 0.3 s by one that honored the payments. And five corruptions went unreported on a record that began late; they were
+reported once they were placed where it had traffic. The rules did not change during the final runs.
+
+The product's simulator ran beside the audit, on 96 more cores:
+
+| Commit | First seed | Seeds | Failures |
+| --- | --- | --- | --- |
+| 88140f4 | 1 | 1,000,000 | 73 gaps of just over 1.5 s, and 3 of promise 2: a broker acknowledged an entry that was not on its disk |
+| f193d9e | 1,000,001 | 723,490 | 1 gap |
+| e7b8edf | 2,000,001 | 1,000,000 | 4 gaps |
+| 8317cc2 | 3,000,001 | 229,145 | None |
+| **4a4f163** | 4,000,001 | 1,000,000 | None. The 81 seeds that failed before pass too. |
+
+The audit on machines did not find that durability bug, because it reads no broker's disk.
+
+## The first audit, on loopback
 
 It ran about 1,000 payments/s for 25 minutes on the devnet, up to bc2c2cc, and also tested the contract case by case: the flags and fault actions of the devnet,
 28 valid and invalid payments, batches, each column of the fault table, cursors and their expiry, heartbeats and ethclient. Those cases were not repeated.
@@ -76,19 +147,18 @@ It ran about 1,000 payments/s for 25 minutes on the devnet, up to bc2c2cc, and a
 | # | Finding | State |
 | --- | --- | --- |
 | A3 | A solo producer answered `unknown` and a null proof for payments that were preconfirmed or final. | Fixed: both need a quorum barrier. No `unknown` followed a confirmation in any run above. |
-| A4 | The proof of a preconfirmed payment could be lost with the leader. | Partly fixed, and documented. On the final commit, 26 of about 27,000 answered requests at 50,000/s, and 37 of about 132,000 at 3,000/s, gave null for a final, preconfirmed payment. |
+| A4 | The proof of a preconfirmed payment could be lost with the leader. | Fixed in 2bfdfc7, unless all producers and gateways stop. On a108ad9, 26 of about 27,000 answered requests at 50,000/s, and 37 of about 132,000 at 3,000/s, gave null for a final, preconfirmed payment. |
 | A11 | A solo producer sealed 1 s early, and the greatest height then stood still for 1.95 s. | Fixed, with `TestSurvivorDoesNotSealEarlyAfterAnUntimedSeal`. The first fix also advanced the estimate across chains, which gave 1.518 s on one simulator seed in 30,000. |
 | A10 | A gap of 1.52 s at a load average of 150, with a step of 551 ms. | The same kind as B4 |
 | A9 | 98 payments were lost when the solo producer that accepted them was wiped. | Documented limit |
 | A6 | After all producers were down, one that started alone first sealed after 1.8 s. | Shortened: [fault-recovery.md](fault-recovery.md). Not measured by this audit. |
 | A7 | Preconfirmations resumed 686 ms after all brokers restarted. A leader cut from all gateways kept its turn. | The second is fixed. The first still misses 500 ms from the start of the processes: [fault-recovery.md](fault-recovery.md). |
-| A1 | A producer that is cut from its peers and follows through the log answers payments with -32005. | Documented; differs from the contract |
+| A1 | A producer that is cut from its peers and follows through the log answers payments with -32005. | Changed in c72d99c; not checked as a case of its own |
 | A2, A5 | A fee cap above the balance is accepted. A solo producer's payment is `unknown` across a partition. | Documented |
 | A8 | `--alloc` refused a numbered wallet. A flood of unknown hashes made old receipts unavailable. | Changed by the authors; not checked again |
 
 ## Not checked
 
-Brokers' disks were not read: promise 2 rests on signatures, outages and power losses. Provisional blocks were checked for continuity, not against
-preconfirmations. Also not checked: a gateway that lies or keeps answering producers from a frozen window, 400 readers at once, stalled readers, heartbeat
-periods, recovery times, twice the capacity, a duplicate producer key, two lost producer disks, retention, torn 4 KiB writes, header roots, stock clients
-and the SDK.
+Brokers' disks were not read: promise 2 rests on signatures, outages and power losses. Also not checked: a gateway that lies or keeps answering producers
+from a frozen window, whether a gateway had a fresh source during a late heartbeat, 400 readers at 50,000 payments/s, recovery times, twice the capacity,
+a duplicate producer key, two lost producer disks, the loss of a solo producer's disk, retention, torn 4 KiB writes, state roots, stock clients and the SDK.

@@ -215,7 +215,7 @@ func FuzzHandler(f *testing.F) {
 	handler := NewHandler(store, fixedSource{final.blocks[0].SealEntry(), final.encodeSnapshot(f, 0), func() {}})
 	methods := []string{
 		statusMethod, snapshotMethod, blockMethod, sealMethod, blockNumberMethod, paymentMethod, certificatesMethod,
-		attachedMethod, uploadMethod, voidsMethod, voidSetMethod, paymentsMethod,
+		uploadMethod, voidsMethod, voidSetMethod, paymentsMethod,
 	}
 	for index := range methods {
 		f.Add(uint8(index), chain.MustEncodeRLP(&query{Height: 2, Address: getFirstPayment(final, 1).To, Limit: 3}))

@@ -78,10 +78,6 @@ func NewHandler(store *Store, source SnapshotSource) http.Handler {
 		blockNumberMethod:  func(q *query) ([]byte, error) { return encodeAnswer(store.findLocalBlock(q.Hash, q.Height)) },
 		paymentMethod:      func(q *query) ([]byte, error) { return encodeAnswer(store.findLocalPayment(q.Hash, q.Height)) },
 		certificatesMethod: func(q *query) ([]byte, error) { return encodeAnswer(store.findLocalCertificates(q.From, q.Hash)) },
-		attachedMethod: func(q *query) ([]byte, error) {
-			held, _, err := store.readCertificates(q.Height)
-			return encodeAnswer(held.Attached, err)
-		},
 		voidsMethod: func(q *query) ([]byte, error) {
 			marks, err := store.readVoids(q.From.Block, q.Height)
 			return encodeAnswer(&marks, err)

@@ -23,8 +23,6 @@ const (
 	voidsMethod        = "voids"        // []chain.VoidMark
 	voidSetMethod      = "void-set"     // history.VoidSet
 	paymentsMethod     = "payments"     // paymentPage
-	// attachedMethod gives a chain.Certificate. Only builds from before certificatesMethod ask for it.
-	attachedMethod = "certificate"
 	// uploadMethod has no query. Its body is the RLP of the greatest block, and then that of a list of
 	// chain.BlockCertificates. The answer lists the blocks whose certificates need not be sent again.
 	uploadMethod = "upload-certificates"

@@ -40,7 +40,7 @@ func (m *Machine) displaceFrom(now monotime.Time, first chain.Slot) {
 	t := &m.tracker
 	displaced := make([]*payment, 0, len(t.settling)+len(t.displaced))
 	t.settling = slices.DeleteFunc(t.settling, func(p *payment) bool {
-		if p.stage == stageInChain && (p.slot.Block > first.Block || p.slot.Block == first.Block && p.slot.Index >= first.Index) {
+		if p.stage == stageInChain && p.slot.Compare(first) >= 0 {
 			p.unansweredCount, p.firstRefusedAt, p.rejectIf, p.isSettling = 0, 0, 0, false
 			m.setStage(now, p, stageDisplaced)
 			displaced = append(displaced, p)

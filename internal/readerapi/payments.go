@@ -71,7 +71,7 @@ func (v *paymentVisitor) visitFork(from position, found *fork) (position, error)
 		payments := entry.Payments()
 		for offset := len(payments) - 1; offset >= 0 && err == nil; offset-- {
 			after := from
-			if after.Head = newHeadBefore(entry, entry.FirstIndex+uint32(offset)); !isBefore(after.Head.getEnd(), kept.getEnd()) {
+			if after.Head = newHeadBefore(entry, entry.FirstIndex+uint32(offset)); after.Head.getEnd().Compare(kept.getEnd()) >= 0 {
 				err = v.visitAbandonedPayment(from, after, &payments[offset], found)
 			}
 		}
@@ -84,7 +84,7 @@ func (v *paymentVisitor) visitFork(from position, found *fork) (position, error)
 func (v *paymentVisitor) findRepeatedPrefix(from position, found *fork) (head, error) {
 	entries, err := v.getEntries(found.slot.Block)
 	end := found.slot
-	for ; err == nil && isBefore(end, from.Head.getEnd()); end.Index++ {
+	for ; err == nil && end.Compare(from.Head.getEnd()) < 0; end.Index++ {
 		abandoned, held := chain.FindPayment(found.abandoned, end), chain.FindPayment(entries, end)
 		if abandoned == nil || held == nil || abandoned.Hash != held.Hash {
 			break
@@ -101,7 +101,7 @@ func (v *paymentVisitor) findRepeatedPrefix(from position, found *fork) (head, e
 // never received it or a final block holds it there.
 func (v *paymentVisitor) visitAbandonedPayment(from, after position, payment *chain.Payment, found *fork) error {
 	slot := after.Head.getEnd()
-	if !isBefore(slot, from.Head.getEnd()) || !v.isSelected(payment) {
+	if slot.Compare(from.Head.getEnd()) >= 0 || !v.isSelected(payment) {
 		return nil
 	}
 	if slot.Block <= found.finalHeight {
@@ -137,7 +137,7 @@ func (v *paymentVisitor) visitTail(from position, entries []*chain.Entry, grade 
 	for entryIndex, entry := range entries {
 		for index, payment := range chain.IteratePayments(entries[entryIndex : entryIndex+1]) {
 			slot := chain.Slot{Block: entry.Block, Index: index}
-			if isBefore(slot, start) || !v.isSelected(payment) {
+			if slot.Compare(start) < 0 || !v.isSelected(payment) {
 				continue
 			}
 			from.Head = newHeadBefore(entry, index+1)

@@ -90,7 +90,7 @@ func listFinalPayments(branch *chainfixture.Branch, isSelected func(*chain.Payme
 }
 
 func discardFrom(payments []placedPayment, slot chain.Slot) []placedPayment {
-	return slices.DeleteFunc(payments, func(payment placedPayment) bool { return !isBefore(payment.slot, slot) })
+	return slices.DeleteFunc(payments, func(payment placedPayment) bool { return payment.slot.Compare(slot) >= 0 })
 }
 
 // sequenceModel is a reader that requires each event to continue exactly where the last one ended.
@@ -110,7 +110,7 @@ func (m *sequenceModel) apply(t *testing.T, received testEvent, final *chainfixt
 			m.next.Index++
 		}
 	case "void":
-		require.True(t, isBefore(slot, m.next) && slot.Block > m.finalHeight, "%v at %v", received, m.next)
+		require.True(t, slot.Compare(m.next) < 0 && slot.Block > m.finalHeight, "%v at %v", received, m.next)
 		m.payments, m.next = discardFrom(m.payments, slot), slot
 	case "seal":
 		if received.Confirmation == "final" {
@@ -146,7 +146,7 @@ func (m *paymentsModel) apply(t *testing.T, received testEvent, _ *chainfixture.
 		require.Equal(t, m.expected[0], payment)
 		m.expected, m.promised = m.expected[1:], slices.DeleteFunc(m.promised, func(other placedPayment) bool { return other == payment })
 	default:
-		require.False(t, isBefore(payment.slot, chain.Slot{Block: m.expected[0].slot.Block}) && slices.Contains(m.expected, payment))
+		require.False(t, payment.slot.Compare(chain.Slot{Block: m.expected[0].slot.Block}) < 0 && slices.Contains(m.expected, payment))
 		require.False(t, slices.ContainsFunc(m.promised, func(other placedPayment) bool { return other.slot == payment.slot }), "%v repeats a slot", received)
 		m.promised = append(m.promised, payment)
 	}

@@ -59,7 +59,7 @@ func (v *sequenceVisitor) visitEntries(entries []*chain.Entry, start chain.Slot,
 	byteCount := 0
 	for entryIndex, entry := range entries {
 		for index, payment := range chain.IteratePayments(entries[entryIndex : entryIndex+1]) {
-			if !isBefore(chain.Slot{Block: entry.Block, Index: index}, start) {
+			if start.Compare(chain.Slot{Block: entry.Block, Index: index}) <= 0 {
 				payments, lastBatch, byteCount = append(payments, payment), entry, byteCount+len(payment.Raw)
 			}
 		}
@@ -80,8 +80,4 @@ func (v *sequenceVisitor) visitEntries(entries []*chain.Entry, start chain.Slot,
 		}
 	}
 	return nil
-}
-
-func isBefore(first, second chain.Slot) bool {
-	return first.Block < second.Block || first.Block == second.Block && first.Index < second.Index
 }

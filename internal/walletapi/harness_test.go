@@ -183,7 +183,7 @@ func (n *testNode) GetPayment(ctx context.Context, hash common.Hash) (chainview.
 
 func (n *testNode) ListPayments(_ context.Context, address common.Address, from chain.Slot, limit int) (page []chainview.PaymentRecord, _ error) {
 	for _, record := range n.getRecords() {
-		isInRange := record.Slot.Block > from.Block || record.Slot.Block == from.Block && record.Slot.Index >= from.Index
+		isInRange := record.Slot.Compare(from) >= 0
 		if isInRange && record.Payment.To == address && record.Status == chainview.StatusFinal && len(page) < limit {
 			page = append(page, record)
 		}

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 
 	"github.com/ethereum/go-ethereum/rlp"
 
@@ -38,12 +39,17 @@ type Certificates struct {
 	mu sync.RWMutex
 	// detachedMutex orders the writes of detached certificates. Those are atomic, so reads need no lock.
 	detachedMutex sync.Mutex
+	// directoryVersion counts the changes of the directory that need a sync, and the last successful sync covered
+	// syncedDirectoryVersion. They outlast a failed Write, whose retry finds the new file and cannot tell that it is new.
+	directoryVersion, syncedDirectoryVersion atomic.Uint64
+	// syncPath is diskio.SyncPath, except in tests.
+	syncPath func(path string) error
 }
 
 // OpenCertificates opens the certificate files in directory, for a chain with brokerCount brokers.
 func OpenCertificates(directory string, brokerCount int) (*Certificates, error) {
 	_, err := diskio.PrepareDirectory(directory)
-	return &Certificates{directory: directory, slotBytes: certificateHeaderBytes + maxSignedPrefixBytes*(brokerCount+1)}, err
+	return &Certificates{directory: directory, slotBytes: certificateHeaderBytes + maxSignedPrefixBytes*(brokerCount+1), syncPath: diskio.SyncPath}, err
 }
 
 func (c *Certificates) locateSlot(number uint64, suffix string) (path string, offset int64) {
@@ -125,9 +131,15 @@ func (c *Certificates) Write(blocks []chain.BlockCertificates) error {
 		}
 	}
 	for path := range changedPaths {
-		if err := diskio.SyncPath(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if err := c.syncPath(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
+	}
+	if version := c.directoryVersion.Load(); version != c.syncedDirectoryVersion.Load() {
+		if err := c.syncPath(c.directory); err != nil {
+			return err
+		}
+		c.syncedDirectoryVersion.Store(version)
 	}
 	return nil
 }
@@ -139,7 +151,11 @@ func (c *Certificates) writeDetached(certificates chain.BlockCertificates) error
 	if err != nil || len(certificates.Subtract(stored).Detached) == 0 {
 		return err
 	}
-	return writeCheckedFile(c.getDetachedPath(certificates.Block), stored.Merge(certificates).Detached)
+	if err = writeCheckedFile(c.getDetachedPath(certificates.Block), stored.Merge(certificates).Detached); err != nil {
+		// It may have failed between the rename and the sync of the directory.
+		c.directoryVersion.Add(1)
+	}
+	return err
 }
 
 func (c *Certificates) writeSlot(certificate *chain.Certificate, changedPaths map[string]bool) error {
@@ -160,14 +176,15 @@ func (c *Certificates) writeSlot(certificate *chain.Certificate, changedPaths ma
 		return nil
 	}
 	path, offset := c.locateSlot(position.Block, slotSuffixes[1-fileIndex])
-	if _, err := os.Stat(path); err != nil {
-		changedPaths[c.directory] = true
-	}
+	_, statError := os.Stat(path)
 	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, diskio.FileMode)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
+	if statError != nil {
+		c.directoryVersion.Add(1)
+	}
 	changedPaths[path] = true
 	slot := make([]byte, c.slotBytes)
 	binary.BigEndian.PutUint16(slot[4:], FormatVersion)

@@ -98,7 +98,7 @@ func (m *Machine) InstallSnapshot(now monotime.Time, state *ledger.Ledger, final
 func (m *Machine) HandleMessage(now monotime.Time, from wire.Address, message wire.Message) {
 	switch message := message.(type) {
 	case *wire.Append:
-		m.replica.Tree().Insert(message.Entry)
+		m.insertEntry(message.Entry)
 	case *wire.Heartbeat:
 		m.handleHeartbeat(now, from, message)
 	case *wire.ProducerReport:

@@ -3,6 +3,8 @@ package gateway
 import (
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"github.com/zamora-pay/zanzibar/internal/chain"
 	"github.com/zamora-pay/zanzibar/internal/entrytree"
 	"github.com/zamora-pay/zanzibar/internal/monotime"
@@ -27,6 +29,8 @@ type stream struct {
 	// brokerOffset rotates the choice of broker.
 	brokerOffset  int
 	avoidLogUntil monotime.Time
+	// lastConnected is the hash of the received entry that joined the tree last. A gap in the stream starts after it.
+	lastConnected common.Hash
 
 	// gapTarget has been missing since gapSince. attemptCount is the number of fetches for it.
 	gapTarget    chain.Position
@@ -128,17 +132,37 @@ func (m *Machine) fillGap(now monotime.Time) monotime.Time {
 				target, _ = m.replica.GetMissing(s.failedRoundCount)
 			}
 			timeout := m.genesis.Scale(fetchTimeout) << min(s.attemptCount/len(sources), 3)
-			m.environment.Send(getClientAddress(sources[s.attemptCount%len(sources)]), s.fetcher.NewRequest(now, timeout+s.extraDelay, tree, target, m.replica.View().Head()))
+			m.environment.Send(getClientAddress(sources[s.attemptCount%len(sources)]), m.buildFetch(now, timeout+s.extraDelay, target))
 			s.attemptCount++
 		}
 	}
 	return now + m.genesis.Interval()
 }
 
+// buildFetch returns the request for target. The view of a solo chain ends at a seal, so without
+// lastConnected the answers would repeat the block from its start, which is several MiB under load.
+func (m *Machine) buildFetch(now monotime.Time, timeout time.Duration, target chain.Position) *wire.Fetch {
+	tree := m.replica.Tree()
+	request := m.stream.fetcher.NewRequest(now, timeout, tree, target, m.replica.View().Head())
+	if entry := tree.Get(m.stream.lastConnected); entry != nil {
+		request.Known = append(request.Known, entry.Position())
+	}
+	return request
+}
+
+// insertEntry adds a received entry to the tree, and returns the number of entries that became connected.
+func (m *Machine) insertEntry(entry *chain.Entry) int {
+	connected := m.replica.Tree().Insert(entry)
+	if len(connected) > 0 {
+		m.stream.lastConnected = connected[len(connected)-1].Hash
+	}
+	return len(connected)
+}
+
 func (m *Machine) handleFetchResult(now monotime.Time, from wire.Address, result *wire.FetchResult) {
 	s, connectedCount := &m.stream, 0
 	for _, entry := range result.Entries {
-		connectedCount += len(m.replica.Tree().Insert(entry))
+		connectedCount += m.insertEntry(entry)
 	}
 	isCurrent := s.fetcher.HandleResult(now, result)
 	switch {
@@ -169,7 +193,7 @@ func (m *Machine) HandleBlock(now monotime.Time, block *chain.Block) {
 		return
 	}
 	for _, entry := range block.Entries {
-		m.replica.Tree().Insert(entry)
+		m.insertEntry(entry)
 	}
 	m.advance(now, m.replica.Tree().Get(block.SealEntry().Hash))
 }

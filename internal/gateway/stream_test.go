@@ -1,0 +1,58 @@
+package gateway
+
+import (
+	"log/slog"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/zamora-pay/zanzibar/internal/chain"
+	"github.com/zamora-pay/zanzibar/internal/chainfixture"
+	"github.com/zamora-pay/zanzibar/internal/entrytree"
+	"github.com/zamora-pay/zanzibar/internal/monotime"
+	"github.com/zamora-pay/zanzibar/internal/replica"
+	"github.com/zamora-pay/zanzibar/internal/wire"
+)
+
+func TestFetchStartsAtEachGapOfASoloBlock(t *testing.T) {
+	network, inbox, leader := chainfixture.NewNetwork(1), new(leaderInbox), getClientAddress(wire.Producer(0))
+	machine := New(Options{
+		Genesis: network.Genesis, ID: wire.Producer(0), Environment: inbox, Logger: slog.New(slog.DiscardHandler),
+		Ledger: network.CloneAccounts(), Final: network.Genesis.BuildSeal(), Limits: replica.DefaultLimits,
+	})
+	branch, leaderTree := network.NewBranch(), entrytree.NewRooted(network.Genesis.BuildSeal())
+	branch.OpenSoloEpoch()
+	var batches []*chain.Entry
+	for range 8 {
+		batches = append(batches, branch.AddTransfers(chainfixture.Transfer{Receiver: 1, Value: 1}))
+	}
+	seal, lost := branch.Seal(), []*chain.Entry{batches[3], batches[6]}
+	for _, entry := range branch.Entries[1:] {
+		if leaderTree.Insert(entry); !slices.Contains(lost, entry) {
+			machine.HandleMessage(monotime.Origin, leader, &wire.Append{Entry: entry})
+		}
+	}
+
+	var fetched []*chain.Entry
+	for now := monotime.Origin; now < monotime.Origin+time.Second; now += time.Millisecond {
+		machine.Step(now)
+		for _, message := range inbox.messages {
+			switch message := message.(type) {
+			case *wire.Probe:
+				heartbeat := &wire.Heartbeat{Counter: message.Nonce, Solo: true, Sealed: seal.Position()}
+				machine.HandleMessage(now, leader, &wire.ProducerReport{Nonce: message.Nonce, Heartbeat: heartbeat})
+			case *wire.Fetch:
+				// One entry per result stands for the byte limit of a result.
+				result := leaderTree.AnswerFetch(message)
+				result.Entries = result.Entries[:1]
+				fetched = append(fetched, result.Entries...)
+				machine.HandleMessage(now, leader, result)
+			}
+		}
+		inbox.messages = nil
+	}
+	require.Len(t, fetched, len(lost), "the gateway fetched entries that it held")
+	require.Same(t, seal, machine.Replica().View().Sealed())
+}

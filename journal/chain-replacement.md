@@ -1,6 +1,6 @@
 # Replacing a chain, and a survivor that is behind
 
-Two findings of the [audit](independent-check.md) at 50,000 payments/s, C1 and C2.
+Two findings of the [audit](independent-check.md) at 50,000 payments/s, C1 and C2. A later one, D6, is in [view-lag.md](view-lag.md).
 
 ## C1: one step replaced the whole chain
 

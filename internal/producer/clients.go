@@ -79,9 +79,11 @@ func (m *Machine) listWaitingGateways() (indexes []uint16) {
 	return indexes
 }
 
+// sendToSubscribers exempts the embedded gateway from clientTimeout. Its silence is only a long step, and it
+// would notice the missed entries of a solo block no earlier than at the seal.
 func (m *Machine) sendToSubscribers(now monotime.Time, message wire.Message) {
 	for _, c := range m.clients.list {
-		if c.isSubscribed && c.isHeard(now, m.genesis) {
+		if c.isSubscribed && (c.address.Node == wire.Producer(m.index) || c.isHeard(now, m.genesis)) {
 			m.environment.Send(c.address, message)
 		}
 	}

@@ -27,6 +27,8 @@ const (
 type producerLink struct {
 	probedAt, heardAt monotime.Time
 	incarnation       uint64
+	// forwardingLossCount is that of the newest report.
+	forwardingLossCount uint64
 	// leader is the leader that the producer last named, or wire.NoProducer.
 	leader                     uint8
 	isOverloaded, isDelegating bool
@@ -227,9 +229,10 @@ func (m *Machine) handleProducerReport(now monotime.Time, from wire.Address, rep
 	}
 	if from.Node == wire.Producer(report.Producer) {
 		link := &u.producers[report.Producer]
-		if link.incarnation != report.Incarnation && link.heardAt != 0 {
+		if (link.incarnation != report.Incarnation || link.forwardingLossCount != report.ForwardingLossCount) && link.heardAt != 0 {
 			m.resendSubmitted(func(p *payment) bool { return p.nextHop == report.Producer })
 		}
+		link.forwardingLossCount = report.ForwardingLossCount
 		link.heardAt, link.incarnation, link.leader, link.isOverloaded = now, report.Incarnation, report.Leader, report.Overloaded
 		m.observeDelegation(link, report.Delegating)
 	}

@@ -270,6 +270,12 @@ func (s *sealer) Resubmit(batches []*chain.Entry, firstBlock uint64) {
 // GetResubmittedCount implements producer.Environment.
 func (s *sealer) GetResubmittedCount() uint64 { return s.follower.resubmittedCount.Load() }
 
+// GetShownSeal implements producer.Environment.
+func (s *sealer) GetShownSeal() chain.Position {
+	view, _ := s.follower.view.get()
+	return view.Sealed().Position()
+}
+
 // GetArchivedHeight implements producer.Environment.
 func (s *sealer) GetArchivedHeight() uint64 { return s.archive.DurableHeight() }
 

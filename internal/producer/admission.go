@@ -22,11 +22,6 @@ const (
 	maxBatchSpacing        = 10 * time.Millisecond
 	// maxBatchesPerWrite bounds the work between two evaluations of the seal timer.
 	maxBatchesPerWrite = 2
-	// maxForwardCount ends a forwarding loop between producers that disagree about the leader.
-	maxForwardCount = 6
-	// maxForwardBytes bounds one forwarded message, and maxForwardBytesPerStep all of one step.
-	maxForwardBytes        = 256 << 10
-	maxForwardBytesPerStep = 1 << 20
 	// maxRefusalsPerMessage keeps a Refusals message small.
 	maxRefusalsPerMessage = 1024
 )
@@ -109,39 +104,6 @@ func (m *Machine) cutEntries(now monotime.Time) {
 	}
 	if entry := m.sequencer.CutNotices(); entry != nil {
 		m.emitEntry(now, entry)
-	}
-}
-
-// forwardRequests passes a follower's requests toward the leader. They stay queued while there is none.
-func (m *Machine) forwardRequests(now monotime.Time) {
-	_, nextHop := m.rotation.GetLeader(now)
-	if nextHop == wire.NoProducer {
-		return
-	}
-	var submit *wire.Submit
-	byteCount, sentBytes := 0, 0
-	for sentBytes < maxForwardBytesPerStep {
-		request := m.sequencer.TakeForForwarding(now)
-		if request == nil {
-			break
-		}
-		if request.ForwardCount >= maxForwardCount {
-			m.sequencer.RefuseUnavailable(request, "the producers disagree about the leader")
-			continue
-		}
-		if submit != nil && (submit.Origin != request.Origin || submit.ForwardCount != request.ForwardCount+1 || byteCount >= maxForwardBytes) {
-			m.environment.Send(getPeerAddress(nextHop), submit)
-			submit, byteCount, sentBytes = nil, 0, sentBytes+byteCount
-		}
-		if submit == nil {
-			submit = &wire.Submit{Origin: request.Origin, ForwardCount: request.ForwardCount + 1}
-		}
-		submission := request.Submission
-		submission.MaxWait = monotime.ToMicroseconds(request.GetDeadline() - now)
-		submit.Payments, byteCount = append(submit.Payments, submission), byteCount+len(submission.Raw)
-	}
-	if submit != nil {
-		m.environment.Send(getPeerAddress(nextHop), submit)
 	}
 }
 

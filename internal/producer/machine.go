@@ -40,6 +40,8 @@ type Environment interface {
 	Resubmit(batches []*chain.Entry, firstBlock uint64)
 	// GetResubmittedCount returns the greatest n for which all payments of the first n of those batches are final or rejected.
 	GetResubmittedCount() uint64
+	// GetShownSeal returns the newest seal, provisional or final, in the view of the embedded gateway.
+	GetShownSeal() chain.Position
 	// GetArchivedHeight returns the height up to which final blocks survive without the entry store.
 	GetArchivedHeight() uint64
 	// IsVerifierOverloaded reports whether payments arrive faster than their signatures are checked.
@@ -88,6 +90,7 @@ type Machine struct {
 	fetchBudget entrytree.FetchBudget
 	clients     clients
 	publisher   publisher
+	forwarding  forwarding
 	// isSequencing is set from an open until the sequencer has been told that the producer follows.
 	isSequencing bool
 	// cutAt is when the last batch was cut.
@@ -176,6 +179,7 @@ func (m *Machine) Step(now monotime.Time) monotime.Time {
 			m.rotation.ObserveHeartbeat(heartbeat)
 		}
 	}
+	m.rotation.ObserveShownSeal(m.environment.GetShownSeal())
 	m.finalize()
 	for range maxActionsPerStep {
 		action := m.rotation.Step(now, m.storage.queue.GetLatency(now), evidence)
@@ -199,6 +203,7 @@ func (m *Machine) Step(now monotime.Time) monotime.Time {
 	if ownTip == nil {
 		m.follow(now)
 	}
+	m.detectForwardingLoss(now)
 	m.sendRefusals(now)
 	m.answerProbes(now)
 	m.log.Step(now, ownTip, m.rotation.NeedsLog(now))

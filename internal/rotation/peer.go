@@ -166,6 +166,7 @@ func (m *Machine) SendStatuses(now monotime.Time, sender wire.Sender) {
 		Proposal: m.election.proposal, LeadingSolo: m.role == RoleSolo, Takeover: m.election.takeover,
 		Leader: wire.NoProducer, Head: m.head.Position(), Committed: m.committed, Final: m.knownFinal,
 		HeadSeal: m.schedule.seal.Position(), SealAge: monotime.ToMicroseconds(m.GetSealAge(now)), IsSealTimed: m.schedule.isSealTimeReliable(),
+		OwnSealBlock: m.schedule.own.seal.Block, OwnSealAge: monotime.ToMicroseconds(now - m.schedule.own.writtenAt),
 	}
 	if m.election.handover == m.current.Promised {
 		status.Handover = m.election.handover

@@ -56,7 +56,7 @@ func (m *Machine) FillHeartbeat(now monotime.Time, heartbeat *wire.Heartbeat) {
 }
 
 // GetLeader returns the producer that leads or is about to, and the peer to reach it through. Both are
-// this producer if it leads, and wire.NoProducer if it knows no leader.
+// this producer if it leads, and wire.NoProducer if it can reach no leader.
 func (m *Machine) GetLeader(now monotime.Time) (leader, nextHop uint8) {
 	if m.role != RoleFollower {
 		return m.index, m.index
@@ -64,24 +64,40 @@ func (m *Machine) GetLeader(now monotime.Time) (leader, nextHop uint8) {
 	if p := m.findCandidate(now); p != nil {
 		return p.index, p.index
 	}
-	if p := m.findLiveLeader(now); p != nil {
-		return p.index, p.index
-	}
-	if p := m.findRelay(now); p != nil {
-		return p.status.Leader, p.index
-	}
-	if p := m.findSoloLeader(now); p != nil {
-		return p.index, p.index
+	if leader, source := m.findStreamSource(now); source != nil && source.status.HearsReceiver {
+		return leader, source.index
 	}
 	return wire.NoProducer, wire.NoProducer
 }
 
-// NeedsLog reports whether the producer has lost touch with the quorum, so that the log may know more than it does.
-func (m *Machine) NeedsLog(now monotime.Time) bool {
-	if m.role == RoleFollower {
-		return now-m.election.leaderSeenAt > m.timing.PeerAckTimeout
+// findStreamSource returns the leader that this follower hears of, and the peer that has its entries, or nil.
+func (m *Machine) findStreamSource(now monotime.Time) (leader uint8, source *peer) {
+	if p := m.findLiveLeader(now); p != nil {
+		return p.index, p
 	}
-	return !m.hasRecentPeerAck(now)
+	if p := m.findRelay(now); p != nil {
+		return p.status.Leader, p
+	}
+	if p := m.findSoloLeader(now); p != nil {
+		return p.index, p
+	}
+	return wire.NoProducer, nil
+}
+
+// NeedsLog reports whether the producer has lost touch with the quorum, so that the log may know more than it does.
+// A peer that does not hear this producer relays nothing to it, and answers no fetch.
+func (m *Machine) NeedsLog(now monotime.Time) bool {
+	if m.role != RoleFollower {
+		return !m.hasRecentPeerAck(now)
+	}
+	_, source := m.findStreamSource(now)
+	return now-m.election.leaderSeenAt > m.timing.PeerAckTimeout || source != nil && !source.status.HearsReceiver
+}
+
+// IsInTouch reports whether statuses pass in both directions between this producer and the peer.
+func (m *Machine) IsInTouch(now monotime.Time, index uint8) bool {
+	p := m.getPeer(index)
+	return p != nil && m.isHeard(now, p) && p.status.HearsReceiver
 }
 
 // IsPeerSubscribed reports whether the peer has asked this producer to relay its leader's stream.

@@ -41,6 +41,17 @@ type schedule struct {
 	reachedAt    monotime.Time
 	// firstSealAt is when a seal is due if nobody has timed one since the start. It is 0 for a new chain.
 	firstSealAt monotime.Time
+	own         ownSeal
+}
+
+// ownSeal describes the newest seal that this producer wrote, which may have been abandoned since.
+type ownSeal struct {
+	seal      chain.Position
+	writtenAt monotime.Time
+	// previous is the seal before it in its chain.
+	previous *chain.Entry
+	// isShown is set once the embedded gateway has shown it.
+	isShown bool
 }
 
 // scheduleFirstSeal times the first seal after a start, for as long as no report has.
@@ -62,7 +73,7 @@ func (m *Machine) adoptSeal(now monotime.Time, seal *chain.Entry) {
 	}
 	if m.isOwnSealUnseen(now) && !m.tree.Contains(seal, s.seal.Position()) {
 		// No client will see that seal, so the one before it times the next.
-		s.sealedAt, s.timedBlock = s.dueAt-m.timing.Interval, s.timedBlock-1
+		s.seal, s.sealedAt, s.timedBlock = s.own.previous, s.dueAt-m.timing.Interval, s.timedBlock-1
 		s.laterSealAt = min(s.laterSealAt, s.sealedAt)
 	}
 	s.dueAt = s.sealedAt + m.timing.Interval
@@ -85,6 +96,7 @@ func (m *Machine) continuesSchedule(now monotime.Time, seal *chain.Entry) bool {
 }
 
 func (s *schedule) recordOwnSeal(now monotime.Time, seal *chain.Entry, timing *Timing) {
+	s.own = ownSeal{seal: seal.Position(), writtenAt: now, previous: s.seal}
 	s.dueAt = s.sealedAt + timing.Interval
 	s.seal, s.sealedAt, s.isTimed, s.timedBlock = seal, s.dueAt, true, seal.Block
 	if now-s.sealedAt > timing.MaxScheduleSlip {
@@ -156,6 +168,27 @@ func (m *Machine) observePeerSchedules(now monotime.Time) {
 		case !p.status.IsSealTimed && !s.isTimed && (s.timedBlock == math.MaxUint64 || p.status.HeadSeal.Block >= s.seal.Block):
 			s.sealedAt = min(s.sealedAt, max(sealedAt, now-m.timing.Interval))
 		}
+	}
+}
+
+// advanceScheduleToFirstSeal makes a leader time its next seal from the first seal of the final height, on any chain. A
+// producer that was cut off may have shown that height early, and clients wait for the next one from then on.
+func (m *Machine) advanceScheduleToFirstSeal(now monotime.Time) {
+	s := &m.schedule
+	if s.seal != m.tree.Final() || s.seal.Block == 0 {
+		return
+	}
+	firstSealAt := now
+	if s.own.seal.Block == s.seal.Block {
+		firstSealAt = s.own.writtenAt
+	}
+	for index := range m.peers {
+		if p := &m.peers[index]; p.status != nil && p.status.OwnSealBlock == s.seal.Block {
+			firstSealAt = min(firstSealAt, p.getStatusTime()-monotime.FromMicroseconds(p.status.OwnSealAge))
+		}
+	}
+	if s.sealedAt-firstSealAt > m.timing.MaxScheduleSlip {
+		s.sealedAt = min(s.sealedAt, max(firstSealAt, now-m.timing.Interval))
 	}
 }
 

@@ -77,3 +77,32 @@ func TestUndatedReportAfterAStartIsNotPassedOn(t *testing.T) {
 		t.Errorf("the schedule is timed: %t, and reported as timed: %t", m.schedule.isTimed, heartbeat.IsSealTimed)
 	}
 }
+
+// A seal of the same height replaces the producer's own, which is the last of ownChain, 30 ms after it was written.
+func TestReplacedSealCausesNoEarlySeal(t *testing.T) {
+	for _, test := range []struct {
+		name, ownChain, adopted string
+		isShown                 bool
+		expectedDelay           time.Duration
+	}{
+		{"after a common seal", "Os", "os", false, time.Second},
+		{"shown, on a longer fork", "Os s", "oss", true, time.Second},
+		{"not shown, on a longer fork", "Os s", "oss", false, 0},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			m, root := newMachine()
+			tip, sealedAt := root, monotime.Origin
+			for letters := range strings.FieldsSeq(test.ownChain) {
+				tip, sealedAt = extendChain(m.tree, tip, 0, letters), m.GetSealTime()
+				m.HandleOwnEntry(sealedAt, tip)
+			}
+			if test.isShown {
+				m.ObserveShownSeal(tip.Position())
+			}
+			m.adoptSeal(sealedAt+30*time.Millisecond, extendChain(m.tree, root, 1, test.adopted))
+			if delay := m.GetSealTime() - sealedAt; delay != test.expectedDelay {
+				t.Errorf("the next seal is due %s after the producer's own, expected %s", delay, test.expectedDelay)
+			}
+		})
+	}
+}

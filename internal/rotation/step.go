@@ -55,6 +55,7 @@ func (m *Machine) Step(now monotime.Time, diskLatency time.Duration, evidence *L
 	}
 	if m.role == RoleLeader {
 		m.observePeerSchedules(now)
+		m.advanceScheduleToFirstSeal(now)
 		if action := m.stepLeader(now, evidence); m.role != RoleFollower {
 			return action
 		}

@@ -26,8 +26,8 @@ func (m *Machine) getShownSeal(now monotime.Time) (seal *chain.Entry, unstoredCo
 // when a handover fails, or while every disk is too slow to open an epoch. A producer that still listens for
 // its peers cannot tell, and its seal may be of any age.
 func (m *Machine) HasLeaderlessSeal(now monotime.Time) bool {
-	return now >= m.recovery.listenUntil && !m.GetProvisionalSeal(now).IsZero() &&
-		m.findLiveLeader(now) == nil && m.findRelay(now) == nil && m.findSoloLeader(now) == nil
+	_, source := m.findStreamSource(now)
+	return source == nil && now >= m.recovery.listenUntil && !m.GetProvisionalSeal(now).IsZero()
 }
 
 // GetProvisionalSeal returns the newest seal to show to clients if it is not final, or else the zero position.
@@ -38,11 +38,18 @@ func (m *Machine) GetProvisionalSeal(now monotime.Time) chain.Position {
 	return chain.Position{}
 }
 
+// ObserveShownSeal records the newest seal that the embedded gateway shows to its clients.
+func (m *Machine) ObserveShownSeal(seal chain.Position) {
+	if s := &m.schedule; seal.Hash == s.own.seal.Hash {
+		s.own.isShown = true
+	}
+}
+
 // isOwnSealUnseen reports whether the schedule's seal is this producer's, and may not have reached any client yet.
 // It waits for the disk, or for gateways that still follow another producer, and then up to SoloTimeout for a probe.
 func (m *Machine) isOwnSealUnseen(now monotime.Time) bool {
 	s, probedAt := &m.schedule, now-m.timing.SoloTimeout
-	return s.seal.Producer == m.index && s.isTimed && (probedAt < s.sealedAt || !m.isShowingOverdue(probedAt))
+	return s.seal.Hash == s.own.seal.Hash && s.isTimed && !s.own.isShown && (probedAt < s.sealedAt || !m.isShowingOverdue(probedAt))
 }
 
 // hasPeerShownSeal reports whether clients can have seen the newest seal in the peer's status.

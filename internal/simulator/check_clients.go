@@ -34,6 +34,10 @@ func (c *cluster) checkView(f *follower, view *chainview.View) {
 	for record := h.entries[view.Sealed().Hash]; record != nil && !record.isShown; record = record.parent {
 		record.isShown, h.shownAt = true, c.now
 	}
+	if height := view.Sealed().Block; height > h.sealedHeight {
+		c.checkSealGap()
+		h.sealedHeight, h.sealedHeightAt = height, c.now
+	}
 	h.shownHeight = max(h.shownHeight, view.Final.Block)
 	if head := view.Head(); view.SealedLength == 0 && !head.Solo {
 		h.shownCommitted = chain.MaxPosition(h.shownCommitted, head.Position())

@@ -43,6 +43,7 @@ var producerLosses = []fault{
 	func(c *cluster) func() { return c.drawProducer().loseDisk() },
 	func(c *cluster) func() { return c.drawProducer().stopGracefully() },
 	func(c *cluster) func() { return c.cut(c.drawProducer().toSet(), c.producers, c.drawPercent(50)) },
+	func(c *cluster) func() { return c.cutOneWay(c.drawProducer(), c.drawPercent(70)) },
 	func(c *cluster) func() {
 		return c.cut(c.drawProducer().toSet(), c.producers|drawElement(c.random, c.gateways, c.drawSome(c.gateways)), c.drawPercent(50))
 	},
@@ -94,6 +95,31 @@ func (c *cluster) strandProducer() (heal func()) {
 		healPeers()
 		healLog()
 		healNodes()
+	}
+}
+
+// cutOneWay withholds what a producer sends to its peers, or else what it receives from them. The end of a link
+// that hears nothing closes it, so the other direction of each link fails too, after a time of its own.
+func (c *cluster) cutOneWay(producer *node, isOutbound bool) (heal func()) {
+	isHealed := false
+	var heals []func()
+	for peer := range c.iterate(c.producers &^ producer.toSet()) {
+		from, to := producer.toSet(), peer.toSet()
+		if !isOutbound {
+			from, to = to, from
+		}
+		heals = append(heals, c.addLinkFault("one-way cut", linkFault{from: from, to: to, isWithholding: true}))
+		c.runAfter(c.drawDuration(0, 4*time.Second), func() {
+			if !isHealed {
+				heals = append(heals, c.addLinkFault("link closed", linkFault{from: to, to: from, lossPercent: 100}))
+			}
+		})
+	}
+	return func() {
+		isHealed = true
+		for _, heal := range heals {
+			heal()
+		}
 	}
 }
 

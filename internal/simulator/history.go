@@ -53,6 +53,9 @@ type history struct {
 	sealedAt, worstSealGap time.Duration
 	// shownAt is when a node last showed a seal that no node had shown.
 	shownAt time.Duration
+	// sealedHeight is the greatest height that any node has shown, provisional or final, first at sealedHeightAt.
+	sealedHeight   uint64
+	sealedHeightAt time.Duration
 	// The counts show that a fault took effect.
 	openCount, soloOpenCount, replayCount, refusalCount, rejectionCount int
 }

@@ -153,3 +153,19 @@ func TestSealerTakesFinalBlocksFromItsEmbeddedGateway(t *testing.T) {
 	s.applyToEach(peers, (*node).stop)
 	s.waitUntil("the survivor shows the next block", time.Second, func() bool { return survivor.getSealedHead().Block > height })
 }
+
+// A producer that starts in isolation knows no schedule, and shows the open block's height before the quorum seals it.
+func TestLeaderTimesTheNextSealFromAnEarlySoloSeal(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(4) {
+		s := newScenario(t, seed, func(parameters *settings) { parameters.turnLength, parameters.loadDuration = 1+seed%2*999, time.Second })
+		s.advanceToSeal(20 * millisecond)
+		early, finalHeight := s.findFollower(), s.history.getFinalHeight()
+		heal := s.isolate(early)
+		early.stop()()
+		s.waitUntil("the isolated producer shows a seal", 800*millisecond, func() bool { return s.history.sealedHeight > finalHeight })
+		heal()
+		s.waitUntil("the next height is final", 1100*millisecond, func() bool { return s.history.getFinalHeight() > finalHeight+1 })
+		s.end()
+	}
+}

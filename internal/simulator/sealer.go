@@ -124,6 +124,9 @@ func (s *sealer) Resubmit(batches []*chain.Entry, firstBlock uint64) {
 // GetResubmittedCount implements producer.Environment.
 func (s *sealer) GetResubmittedCount() uint64 { return s.follower.machine.GetResubmittedCount() }
 
+// GetShownSeal implements producer.Environment.
+func (s *sealer) GetShownSeal() chain.Position { return s.follower.view.Sealed().Position() }
+
 // GetArchivedHeight implements producer.Environment.
 func (s *sealer) GetArchivedHeight() uint64 { return s.disk.archivedHeight }
 

@@ -65,4 +65,7 @@ type PeerStatus struct {
 	HeadSeal    chain.Position
 	SealAge     Microseconds
 	IsSealTimed bool
+	// OwnSealBlock is the height of the newest seal that the sender wrote, on any chain, or 0. OwnSealAge is the time since then.
+	OwnSealBlock uint64
+	OwnSealAge   Microseconds
 }

@@ -148,7 +148,11 @@ func (m *Machine) admitStatus(now monotime.Time, p *peer, status *wire.PeerStatu
 	p.leastClockOffset, p.arrivedAt = min(p.leastClockOffset+creep, clockOffset), now
 	if roundTrip := now - monotime.Time(status.EchoClock); status.EchoToken == p.token && roundTrip < m.timing.MaxStatusDelay*2 {
 		// The status is no older than its echo, even if the peer's clock has stood still.
-		p.leastClockOffset, p.roundTrip = max(p.leastClockOffset, clockOffset-roundTrip), roundTrip
+		p.leastClockOffset = max(p.leastClockOffset, clockOffset-roundTrip)
+		if status.EchoClock != p.status.EchoClock {
+			// A peer that hears nothing repeats its last echo, which would look like an ever slower link.
+			p.roundTrip = roundTrip
+		}
 	}
 	if m.isHeard(now, p) {
 		return clockOffset-p.leastClockOffset < m.timing.MaxStatusDelay

@@ -40,6 +40,22 @@ func TestLeaderLossDelaysNoPaymentForLong(t *testing.T) {
 	}
 }
 
+// The successor still sends statuses, but never hears of the handover.
+func TestHandoverToAProducerThatCannotReceive(t *testing.T) {
+	t.Parallel()
+	for seed, lead := range listMilliseconds(1, 30, 60, 90, 120) {
+		s := newScenario(t, uint64(seed), func(parameters *settings) { parameters.turnLength = 1 })
+		_, successor, _ := s.listByRole()
+		s.advanceToSeal(-lead)
+		heal := s.addLinkFault("one-way cut", linkFault{from: s.producers, to: successor.toSet(), isWithholding: true})
+		s.clients.avoided = successor.toSet()
+		s.advance(lead + 20*millisecond)
+		s.waitForPreconfirmation(380 * millisecond)
+		heal()
+		s.end()
+	}
+}
+
 // The link from the leader closes first, so the other peer still names a leader whose entries it is never asked to relay.
 func TestUnheardProducerFollowsTheLog(t *testing.T) {
 	t.Parallel()

@@ -176,7 +176,7 @@ func (c *Client) selectGateways(now monotime.Time) (isSearching bool) {
 		}
 	}
 	isSearching = activeCount < min(activeGatewayCount, len(c.gateways)) || worst != nil && !c.isHealthy(now, worst)
-	if best == nil || !isSearching && (best.roundTrip > worst.roundTrip*3/4 || worst.roundTrip-best.roundTrip < minRoundTripGain) {
+	if best == nil || !isSearching && !c.isMuchNearer(now, best, worst) {
 		return isSearching
 	}
 	if activeCount == activeGatewayCount {
@@ -187,6 +187,13 @@ func (c *Client) selectGateways(now monotime.Time) (isSearching bool) {
 	c.writer.mustResend = c.writer.mustResend || c.isStalled(now)
 	c.Logger.Info("log gateway selected", "gateway", best.address.Node, "round_trip", best.roundTrip)
 	return isSearching
+}
+
+// isMuchNearer reports whether candidate should replace the healthy gateway active. That waits while an ack is late: the
+// shorter round trip would shorten the stall timeout, and the stall would then undo the replacement, in every step.
+func (c *Client) isMuchNearer(now monotime.Time, candidate, active *gateway) bool {
+	return candidate.roundTrip <= active.roundTrip*3/4 && active.roundTrip-candidate.roundTrip >= minRoundTripGain &&
+		!c.writer.hasWaited(now, c.Genesis.Scale(stallTimeout))
 }
 
 // isHealthy reports whether the gateway's breaker is closed. While appends are stalled it demands a

@@ -128,7 +128,7 @@ func (c *Client) CountUnacknowledged(now monotime.Time, tip *chain.Entry) uint64
 // GetPacingSequence returns the sequence number up to which the log has taken the entries of tip, or that of tip if
 // the log is down. A log that is merely late still counts, because more large entries would keep it late.
 func (c *Client) GetPacingSequence(now monotime.Time, tip *chain.Entry) uint64 {
-	if timeout := c.Genesis.Interval(); now-c.reader.provenAt > timeout || c.writer.awaited != 0 && now-c.writer.awaitedAt > timeout {
+	if timeout := c.Genesis.Interval(); now-c.reader.provenAt > timeout || c.writer.hasWaited(now, timeout) {
 		return tip.Sequence
 	}
 	return max(c.getQuorumSequence(tip), tip.Sequence-uint64(tip.Offset)-1)
@@ -167,7 +167,12 @@ func (c *Client) getStallTimeout() time.Duration {
 }
 
 func (c *Client) isStalled(now monotime.Time) bool {
-	return c.writer.awaited != 0 && now-c.writer.awaitedAt > c.getStallTimeout()
+	return c.writer.hasWaited(now, c.getStallTimeout())
+}
+
+// hasWaited reports whether an entry has lacked a majority of acks for longer than timeout.
+func (w *writer) hasWaited(now monotime.Time, timeout time.Duration) bool {
+	return w.awaited != 0 && now-w.awaitedAt > timeout
 }
 
 // resendIfStalled sends the unacknowledged entries of the open block again, if a gateway can deliver them.

@@ -10,6 +10,7 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/chain"
 	"github.com/zamora-pay/zanzibar/internal/chainview"
 	"github.com/zamora-pay/zanzibar/internal/monotime"
+	"github.com/zamora-pay/zanzibar/internal/wire"
 )
 
 const (
@@ -33,6 +34,9 @@ func (c *cluster) checkView(f *follower, view *chainview.View) {
 	}
 	for record := h.entries[view.Sealed().Hash]; record != nil && !record.isShown; record = record.parent {
 		record.isShown, h.shownAt = true, c.now
+	}
+	if record := h.entries[view.Sealed().Hash]; record != nil && record.isRewriteUnshown && f.node.id == wire.Producer(record.Producer) {
+		record.isRewriteUnshown, h.shownAt = false, c.now
 	}
 	if height := view.Sealed().Block; height > h.sealedHeight {
 		c.checkSealGap()

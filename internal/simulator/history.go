@@ -23,6 +23,8 @@ type entryRecord struct {
 	isCertified bool
 	// isShown is set once the entry is in a sealed block of any view.
 	isShown bool
+	// isRewriteUnshown is set from when a producer that lost this seal writes the same bytes again, until its own view shows them.
+	isRewriteUnshown bool
 }
 
 // history is the ground truth of a run, as the disks and the links show it.
@@ -152,6 +154,7 @@ func (c *cluster) recordEntry(entry *chain.Entry) {
 			c.trace("%s writes %s again", wire.Producer(entry.Producer), formatEntry(entry))
 			c.checkSealGap()
 			h.sealedAt, h.rewrittenSeals = c.now, append(h.rewrittenSeals, entry)
+			known.isRewriteUnshown = true
 		}
 		return
 	}

@@ -1,6 +1,8 @@
 package producer
 
 import (
+	"time"
+
 	"github.com/zamora-pay/zanzibar/internal/chain"
 	"github.com/zamora-pay/zanzibar/internal/monotime"
 	"github.com/zamora-pay/zanzibar/internal/wire"
@@ -12,14 +14,18 @@ const (
 	// maxForwardBytes bounds one forwarded message, and maxForwardBytesPerStep all of one step.
 	maxForwardBytes        = 256 << 10
 	maxForwardBytesPerStep = 1 << 20
+	// minLossReportSpacing bounds the resends that a flapping link causes. It scales with the interval.
+	minLossReportSpacing = 250 * time.Millisecond
 )
 
 // forwarding records where a follower has passed requests. It keeps no copy of them: their gateways do.
 type forwarding struct {
 	// sentAt holds the time of the last Submit to each peer, or 0.
 	sentAt [chain.ProducerCount]monotime.Time
-	// lossCount is described at wire.ProducerReport.
-	lossCount uint64
+	// lossCount is described at wire.ProducerReport. It last rose at countedAt.
+	lossCount     uint64
+	countedAt     monotime.Time
+	isLossPending bool
 }
 
 // forwardRequests passes a follower's requests toward the leader. They stay queued while there is none.
@@ -56,13 +62,15 @@ func (m *Machine) forwardRequests(now monotime.Time) {
 	}
 }
 
-// detectForwardingLoss counts each peer that went out of touch soon after requests were passed to it.
+// detectForwardingLoss counts the loss of a peer soon after requests were passed to it.
 func (m *Machine) detectForwardingLoss(now monotime.Time) {
 	f := &m.forwarding
 	for index, sentAt := range f.sentAt {
-		if now-sentAt < m.genesis.Interval() && !m.rotation.IsInTouch(now, uint8(index)) {
-			f.sentAt[index] = 0
-			f.lossCount++
+		if now-sentAt < m.genesis.Interval() && !m.rotation.IsPeerConnected(now, uint8(index)) {
+			f.sentAt[index], f.isLossPending = 0, true
 		}
+	}
+	if f.isLossPending && now-f.countedAt >= m.genesis.Scale(minLossReportSpacing) {
+		f.lossCount, f.countedAt, f.isLossPending = f.lossCount+1, now, false
 	}
 }

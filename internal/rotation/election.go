@@ -263,9 +263,9 @@ func (m *Machine) handOverAtTurnEnd(now monotime.Time) {
 	}
 }
 
-// isFitSuccessor reports whether the peer is live, caught up, and has a disk that lets it open in time.
+// isFitSuccessor reports whether the peer is live, caught up, and has a disk and a link that let it lead on time.
 func (m *Machine) isFitSuccessor(now monotime.Time, p *peer) bool {
-	return m.isResponsiveVoter(now, p) && now-p.heardAt < m.timing.PeerAckTimeout && !p.status.Resigned &&
+	return m.isResponsiveVoter(now, p) && now-p.heardAt < m.timing.PeerAckTimeout && !p.status.Resigned && !m.hasSlowLink(now, p) &&
 		p.status.Ack.Epoch == m.current.Promised && p.status.Ack.Block+1 >= m.head.Block &&
 		p.status.Leader != wire.NoProducer && monotime.FromMicroseconds(p.status.DiskLatency) < m.timing.SlowDisk/2
 }

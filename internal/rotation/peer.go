@@ -65,6 +65,14 @@ func (m *Machine) isImpaired(p *peer) bool {
 	return m.isMuchSlower(monotime.FromMicroseconds(p.status.DiskLatency), m.diskLatency)
 }
 
+// hasSlowLink reports whether the peer has a round trip at which its seals would look overdue, while the other peer has a short one.
+func (m *Machine) hasSlowLink(now monotime.Time, p *peer) bool {
+	return p.roundTrip > m.timing.SealDeadline &&
+		m.findPeer(func(other *peer) bool {
+			return m.isResponsiveVoter(now, other) && other.roundTrip < m.timing.SealDeadline/2
+		}) != nil
+}
+
 func (m *Machine) isMuchSlower(latency, otherLatency time.Duration) bool {
 	return latency > m.timing.SlowDisk && otherLatency < m.timing.SlowDisk/2
 }
@@ -146,12 +154,14 @@ func (m *Machine) admitStatus(now monotime.Time, p *peer, status *wire.PeerStatu
 	}
 	creep := min(now-p.arrivedAt, m.timing.StatusPeriod) / clockOffsetCreepDivisor
 	p.leastClockOffset, p.arrivedAt = min(p.leastClockOffset+creep, clockOffset), now
-	if roundTrip := now - monotime.Time(status.EchoClock); status.EchoToken == p.token && roundTrip < m.timing.MaxStatusDelay*2 {
-		// The status is no older than its echo, even if the peer's clock has stood still.
-		p.leastClockOffset = max(p.leastClockOffset, clockOffset-roundTrip)
+	if roundTrip, maxRoundTrip := now-monotime.Time(status.EchoClock), 2*m.timing.MaxStatusDelay; status.EchoToken == p.token {
+		if roundTrip < maxRoundTrip {
+			// The status is no older than its echo, even if the peer's clock has stood still.
+			p.leastClockOffset = max(p.leastClockOffset, clockOffset-roundTrip)
+		}
 		if status.EchoClock != p.status.EchoClock {
 			// A peer that hears nothing repeats its last echo, which would look like an ever slower link.
-			p.roundTrip = roundTrip
+			p.roundTrip = min(roundTrip, maxRoundTrip)
 		}
 	}
 	if m.isHeard(now, p) {

@@ -94,8 +94,8 @@ func (m *Machine) NeedsLog(now monotime.Time) bool {
 	return now-m.election.leaderSeenAt > m.timing.PeerAckTimeout || source != nil && !source.status.HearsReceiver
 }
 
-// IsInTouch reports whether statuses pass in both directions between this producer and the peer.
-func (m *Machine) IsInTouch(now monotime.Time, index uint8) bool {
+// IsPeerConnected reports whether statuses pass in both directions between this producer and the peer.
+func (m *Machine) IsPeerConnected(now monotime.Time, index uint8) bool {
 	p := m.getPeer(index)
 	return p != nil && m.isHeard(now, p) && p.status.HearsReceiver
 }

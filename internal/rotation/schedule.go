@@ -171,24 +171,24 @@ func (m *Machine) observePeerSchedules(now monotime.Time) {
 	}
 }
 
-// advanceScheduleToFirstSeal makes a leader time its next seal from the first seal of the final height, on any chain. A
+// advanceScheduleToRivalSeal makes a leader time its next seal from the earliest seal of the final height, on any chain. A
 // producer that was cut off may have shown that height early, and clients wait for the next one from then on.
-func (m *Machine) advanceScheduleToFirstSeal(now monotime.Time) {
+func (m *Machine) advanceScheduleToRivalSeal(now monotime.Time) {
 	s := &m.schedule
 	if s.seal != m.tree.Final() || s.seal.Block == 0 {
 		return
 	}
-	firstSealAt := now
+	earliestAt := now
 	if s.own.seal.Block == s.seal.Block {
-		firstSealAt = s.own.writtenAt
+		earliestAt = s.own.writtenAt
 	}
 	for index := range m.peers {
 		if p := &m.peers[index]; p.status != nil && p.status.OwnSealBlock == s.seal.Block {
-			firstSealAt = min(firstSealAt, p.getStatusTime()-monotime.FromMicroseconds(p.status.OwnSealAge))
+			earliestAt = min(earliestAt, p.getStatusTime()-monotime.FromMicroseconds(p.status.OwnSealAge))
 		}
 	}
-	if s.sealedAt-firstSealAt > m.timing.MaxScheduleSlip {
-		s.sealedAt = min(s.sealedAt, max(firstSealAt, now-m.timing.Interval))
+	if s.sealedAt-earliestAt > m.timing.MaxScheduleSlip {
+		s.sealedAt = min(s.sealedAt, max(earliestAt, now-m.timing.Interval))
 	}
 }
 

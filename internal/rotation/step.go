@@ -55,7 +55,7 @@ func (m *Machine) Step(now monotime.Time, diskLatency time.Duration, evidence *L
 	}
 	if m.role == RoleLeader {
 		m.observePeerSchedules(now)
-		m.advanceScheduleToFirstSeal(now)
+		m.advanceScheduleToRivalSeal(now)
 		if action := m.stepLeader(now, evidence); m.role != RoleFollower {
 			return action
 		}

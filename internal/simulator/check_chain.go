@@ -45,7 +45,8 @@ func (c *cluster) checkSealGap() {
 		if gap := c.now - max(c.history.shownAt, n.sealer.dutySince); gap > promisedSealGap {
 			c.fail(CheckCadence, "no node has shown a new seal for %s while %s runs", gap, n)
 		}
-		// Once two producers have failed, a shorter chain may replace a longer one, whose heights are then sealed again.
+		// Without a lasting quorum, a shorter chain may replace a longer one, whose heights are then sealed again.
+		// Only the runs with a tighter maxSealGap exclude that.
 		if gap := c.now - max(c.history.sealedHeightAt, n.sealer.dutySince); c.maxSealGap < promisedSealGap && gap > promisedSealGap {
 			c.fail(CheckCadence, "no node has shown a new height for %s while %s runs", gap, n)
 		}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/zamora-pay/zanzibar/internal/chainview"
+	"github.com/zamora-pay/zanzibar/internal/wire"
 )
 
 // A leader that is lost at its handover names a successor which still passes payments back to it.
@@ -22,7 +23,7 @@ func TestLeaderLossDelaysNoPaymentForLong(t *testing.T) {
 			t.Parallel()
 			figures := newWorst(t)
 			for seed, offset := range append(listInstants(), -75*millisecond, -20*millisecond) {
-				s := newScenario(t, uint64(seed), func(parameters *settings) { parameters.turnLength = 1 })
+				s := newScenario(t, uint64(seed), func(parameters *settings) { parameters.maxSealGap, parameters.turnLength = singleLossSealGap, 1 })
 				leader := s.findLeader()
 				s.advanceToSeal(offset)
 				lostAt, heal := s.now, begin(leader)
@@ -44,7 +45,7 @@ func TestLeaderLossDelaysNoPaymentForLong(t *testing.T) {
 func TestHandoverToAProducerThatCannotReceive(t *testing.T) {
 	t.Parallel()
 	for seed, lead := range listMilliseconds(1, 30, 60, 90, 120) {
-		s := newScenario(t, uint64(seed), func(parameters *settings) { parameters.turnLength = 1 })
+		s := newScenario(t, uint64(seed), func(parameters *settings) { parameters.maxSealGap, parameters.turnLength = singleLossSealGap, 1 })
 		_, successor, _ := s.listByRole()
 		s.advanceToSeal(-lead)
 		heal := s.addLinkFault("one-way cut", linkFault{from: s.producers, to: successor.toSet(), isWithholding: true})
@@ -61,7 +62,9 @@ func TestUnheardProducerFollowsTheLog(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(8) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			s := newScenario(t, seed, func(parameters *settings) { parameters.turnLength = 1 + seed%2*999 })
+			s := newScenario(t, seed, func(parameters *settings) {
+				parameters.maxSealGap, parameters.turnLength = singleLossSealGap, 1+seed%2*999
+			})
 			leader, unheard, _ := s.listByRole()
 			healOutbound := s.addLinkFault("one-way cut", linkFault{from: unheard.toSet(), to: s.producers, isWithholding: true})
 			s.advance(time.Second + time.Duration(seed)*125*millisecond)
@@ -80,4 +83,36 @@ func TestUnheardProducerFollowsTheLog(t *testing.T) {
 			s.end()
 		})
 	}
+}
+
+// Only a follower can pass the payment on, and its direction of the link to the leader fails. The nonce gap keeps the payment unanswered.
+func TestLostForwardingCausesOneResend(t *testing.T) {
+	t.Parallel()
+	s := newScenario(t, 1, func(parameters *settings) { parameters.turnLength = 1000 })
+	leader, follower, third := s.listByRole()
+	gateway := s.drawNode(s.gateways)
+	s.clients.isStopped = true
+	healGateway := s.cut(gateway.toSet(), leader.toSet()|third.toSet(), false)
+	s.advance(time.Second)
+	submitCount := 0
+	s.addLinkFault("observer", linkFault{from: gateway.toSet(), to: follower.toSet(), matches: func(message wire.Message) bool {
+		if _, isSubmit := message.(*wire.Submit); isSubmit {
+			submitCount++
+		}
+		return false
+	}})
+	healPeer := s.addLinkFault("one-way cut", linkFault{from: follower.toSet(), to: leader.toSet(), lossPercent: 100, matches: func(message wire.Message) bool {
+		_, isProbe := message.(*wire.Probe)
+		return !isProbe
+	}})
+	sender := s.clients.wallets[0]
+	s.submit(gateway, chainview.GoalAccepted, 5*time.Second, s.newPayment(sender, sender.nextNonce+1, sender.address, 1, 0))
+	s.advance(700 * millisecond)
+	healPeer()
+	if s.advance(time.Second); submitCount != 2 {
+		t.Errorf("the gateway submitted the payment %d times, expected 2", submitCount)
+	}
+	healGateway()
+	s.clients.isStopped = false
+	s.end()
 }

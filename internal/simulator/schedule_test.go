@@ -169,3 +169,48 @@ func TestLeaderTimesTheNextSealFromAnEarlySoloSeal(t *testing.T) {
 		s.end()
 	}
 }
+
+// The followers would find every seal of that producer overdue, and show heights of their own ahead of it.
+func TestProducerWithSlowLinksGetsNoTurn(t *testing.T) {
+	t.Parallel()
+	for _, delay := range listMilliseconds(450, 600, 750, 900) {
+		for seed := range uint64(4) {
+			s := newScenario(t, seed, func(parameters *settings) {
+				parameters.maxSealGap, parameters.turnLength, parameters.paymentPeriod = singleLossSealGap, 4, 50*millisecond
+			})
+			_, _, slow := s.listByRole()
+			heal := s.addLinkFault("delay", linkFault{from: s.producers, to: slow.toSet(), isTwoWay: seed%2 == 0, delay: delay})
+			height := s.history.getFinalHeight()
+			s.advance(14 * time.Second)
+			if duration := s.history.finalAt[height+12] - s.history.finalAt[height]; (duration - 12*time.Second).Abs() > 50*millisecond {
+				t.Errorf("delay of %s, seed %d: 12 blocks took %s", delay, seed, duration)
+			}
+			for _, block := range s.history.blocks[height+1:] {
+				if block.SealEntry().Producer == uint8(slow.id.Index) {
+					t.Errorf("delay of %s, seed %d: %s sealed block %d", delay, seed, slow, block.Number())
+				}
+			}
+			heal()
+			s.end()
+		}
+	}
+}
+
+// Only the gateways reach the solo producer again, so no peer dates the final block that replaces its chain.
+func TestShownSoloSealTimesTheNextAfterItsReplacement(t *testing.T) {
+	t.Parallel()
+	for seed, offset := range listMilliseconds(50, 150, 250, 350) {
+		s := newScenario(t, uint64(seed), func(parameters *settings) { parameters.maxSealGap, parameters.turnLength = singleLossSealGap, 1000 })
+		solo := s.findFollower().toSet()
+		healPeers, healGateways := s.cut(solo, s.producers, false), s.cut(solo, s.gateways, false)
+		s.advance(3 * time.Second)
+		s.advanceToSeal(offset)
+		height := s.history.sealedHeight
+		healGateways()
+		if s.advance(900*millisecond - offset); s.history.sealedHeight != height {
+			t.Errorf("heal %s after the seal of block %d: block %d was shown within 900 ms of it", offset, height, s.history.sealedHeight)
+		}
+		healPeers()
+		s.end()
+	}
+}

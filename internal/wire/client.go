@@ -52,7 +52,7 @@ type ProducerReport struct {
 	Delegating bool `rlp:"optional"`
 	// Provisional is the newest provisional seal of the sender's chain, or zero. It is set by followers too.
 	Provisional chain.Position `rlp:"optional"`
-	// ForwardingLossCount rises when the sender loses touch with a peer to which it has just passed payments.
+	// ForwardingLossCount rises when the sender loses its connection to a peer to which it has just passed payments.
 	// The gateways then submit theirs again.
 	ForwardingLossCount uint64 `rlp:"optional"`
 }

@@ -23,7 +23,7 @@ type client struct {
 	address      wire.Address
 	probedAt     monotime.Time
 	isSubscribed bool
-	// reachedLeaderAt is the time of the last probe that showed the client in touch with a live leader and with this producer.
+	// reachedLeaderAt is the time of the last probe that showed that the client hears a live leader and this producer.
 	reachedLeaderAt monotime.Time
 	// The client gets a heartbeat of its own as soon as the committed position advances toward
 	// acceptanceSequence, or the preconfirmed position toward confirmationSequence.

@@ -256,16 +256,16 @@ func (m *Machine) handOverAtTurnEnd(now monotime.Time) {
 		return
 	}
 	for producer := m.genesis.GetTurnOwner(m.head.Block + 1); producer != m.index; producer = (producer + 1) % chain.ProducerCount {
-		if p := m.getPeer(producer); m.isFitSuccessor(now, p) {
+		if p := m.getPeer(producer); m.isFitSuccessor(now, p) && !m.hasSlowLink(now, p) {
 			m.handOver(now, p, "the turn ended")
 			return
 		}
 	}
 }
 
-// isFitSuccessor reports whether the peer is live, caught up, and has a disk and a link that let it lead on time.
+// isFitSuccessor reports whether the peer is live, caught up, and has a disk that lets it open in time.
 func (m *Machine) isFitSuccessor(now monotime.Time, p *peer) bool {
-	return m.isResponsiveVoter(now, p) && now-p.heardAt < m.timing.PeerAckTimeout && !p.status.Resigned && !m.hasSlowLink(now, p) &&
+	return m.isResponsiveVoter(now, p) && now-p.heardAt < m.timing.PeerAckTimeout && !p.status.Resigned &&
 		p.status.Ack.Epoch == m.current.Promised && p.status.Ack.Block+1 >= m.head.Block &&
 		p.status.Leader != wire.NoProducer && monotime.FromMicroseconds(p.status.DiskLatency) < m.timing.SlowDisk/2
 }

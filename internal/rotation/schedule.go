@@ -1,6 +1,7 @@
 package rotation
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -48,7 +49,7 @@ type schedule struct {
 type ownSeal struct {
 	seal      chain.Position
 	writtenAt monotime.Time
-	// previous is the seal before it in its chain.
+	// previous is the seal before it in its chain, or nil if the time of that one was unknown.
 	previous *chain.Entry
 	// isShown is set once the embedded gateway has shown it.
 	isShown bool
@@ -73,7 +74,7 @@ func (m *Machine) adoptSeal(now monotime.Time, seal *chain.Entry) {
 	}
 	if m.isOwnSealUnseen(now) && !m.tree.Contains(seal, s.seal.Position()) {
 		// No client will see that seal, so the one before it times the next.
-		s.seal, s.sealedAt, s.timedBlock = s.own.previous, s.dueAt-m.timing.Interval, s.timedBlock-1
+		s.seal, s.sealedAt, s.timedBlock = cmp.Or(s.own.previous, s.seal), s.dueAt-m.timing.Interval, s.timedBlock-1
 		s.laterSealAt = min(s.laterSealAt, s.sealedAt)
 	}
 	s.dueAt = s.sealedAt + m.timing.Interval
@@ -96,7 +97,9 @@ func (m *Machine) continuesSchedule(now monotime.Time, seal *chain.Entry) bool {
 }
 
 func (s *schedule) recordOwnSeal(now monotime.Time, seal *chain.Entry, timing *Timing) {
-	s.own = ownSeal{seal: seal.Position(), writtenAt: now, previous: s.seal}
+	if s.own = (ownSeal{seal: seal.Position(), writtenAt: now}); s.isTimed || s.isEstimated {
+		s.own.previous = s.seal
+	}
 	s.dueAt = s.sealedAt + timing.Interval
 	s.seal, s.sealedAt, s.isTimed, s.timedBlock = seal, s.dueAt, true, seal.Block
 	if now-s.sealedAt > timing.MaxScheduleSlip {
@@ -161,6 +164,8 @@ func (m *Machine) observePeerSchedules(now monotime.Time) {
 			s.laterSealAt = max(s.laterSealAt, seenAt)
 		}
 		switch isSameSeal := p.status.IsSealTimed && p.status.HeadSeal.Hash == s.seal.Hash; {
+		case isSameSeal && s.timedBlock == math.MaxUint64 && !m.hasPeerShownSeal(p):
+			// If that seal is abandoned unseen, no earlier time remains to bound the next one.
 		case isSameSeal && p.status.HearsReceiver:
 			m.observeSealTime(sealedAt, limit)
 		case isSameSeal:

@@ -82,15 +82,19 @@ func TestUndatedReportAfterAStartIsNotPassedOn(t *testing.T) {
 func TestReplacedSealCausesNoEarlySeal(t *testing.T) {
 	for _, test := range []struct {
 		name, ownChain, adopted string
-		isShown                 bool
+		isShown, isAfterStart   bool
 		expectedDelay           time.Duration
 	}{
-		{"after a common seal", "Os", "os", false, time.Second},
-		{"shown, on a longer fork", "Os s", "oss", true, time.Second},
-		{"not shown, on a longer fork", "Os s", "oss", false, 0},
+		{"after a common seal", "Os", "os", false, false, time.Second},
+		{"after a common seal of unknown age", "Os", "os", false, true, 0},
+		{"shown, on a longer fork", "Os s", "oss", true, false, time.Second},
+		{"not shown, on a longer fork", "Os s", "oss", false, false, 0},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			m, root := newMachine()
+			if !test.isAfterStart {
+				m.observeSealTime(monotime.Origin, monotime.Origin)
+			}
 			tip, sealedAt := root, monotime.Origin
 			for letters := range strings.FieldsSeq(test.ownChain) {
 				tip, sealedAt = extendChain(m.tree, tip, 0, letters), m.GetSealTime()
@@ -104,5 +108,20 @@ func TestReplacedSealCausesNoEarlySeal(t *testing.T) {
 				t.Errorf("the next seal is due %s after the producer's own, expected %s", delay, test.expectedDelay)
 			}
 		})
+	}
+}
+
+// The peer may stop before anybody sees its seal.
+func TestOnlyAShownSealTimesTheScheduleAfterAStart(t *testing.T) {
+	for age, expected := range map[time.Duration]bool{3 * time.Millisecond: false, 300 * time.Millisecond: true} {
+		m, root := newMachine()
+		now, seal := monotime.Origin+time.Second, extendChain(m.tree, root, 1, "Os")
+		m.adoptSeal(now, seal)
+		status := wire.PeerStatus{Clock: 1, HearsReceiver: true, EchoClock: uint64(now), HeadSeal: seal.Position(), SealAge: monotime.ToMicroseconds(age), IsSealTimed: true}
+		m.HandleStatus(now, 1, &status)
+		status.EchoToken = m.getPeer(1).token
+		if m.observePeerSchedules(now); m.schedule.isTimed != expected {
+			t.Errorf("a seal of age %s times the schedule: %t, expected %t", age, m.schedule.isTimed, expected)
+		}
 	}
 }

@@ -1,6 +1,7 @@
 package rotation
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/zamora-pay/zanzibar/internal/chain"
@@ -103,7 +104,8 @@ func (m *Machine) Step(now monotime.Time, diskLatency time.Duration, evidence *L
 
 func (m *Machine) stepLeader(now monotime.Time, evidence *LogEvidence) Action {
 	if m.isResigned || m.isOwnDiskImpaired(now) {
-		if successor := m.findPeer(func(p *peer) bool { return m.isFitSuccessor(now, p) }); successor != nil {
+		isFit := func(p *peer) bool { return m.isFitSuccessor(now, p) }
+		if successor := cmp.Or(m.findPeer(func(p *peer) bool { return isFit(p) && !m.hasSlowLink(now, p) }), m.findPeer(isFit)); successor != nil {
 			m.handOver(now, successor, "shutting down or the disk is slow")
 			return Action{}
 		}

@@ -214,3 +214,32 @@ func TestShownSoloSealTimesTheNextAfterItsReplacement(t *testing.T) {
 		s.end()
 	}
 }
+
+func TestProducerWithASlowLinkLeadsIfNoOtherCan(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		begin           func(s scenario, leader, slow, fast *node)
+		isSlowSuccessor bool
+	}{
+		"the leader resigns":               {func(_ scenario, leader, _, _ *node) { leader.resign() }, false},
+		"the fast peer has resigned too":   {func(s scenario, leader, _, fast *node) { fast.resign(); s.advance(20 * millisecond); leader.resign() }, true},
+		"the gateways reach only the slow": {func(s scenario, _, slow, _ *node) { s.cut(s.gateways, s.producers&^slow.toSet(), false) }, true},
+		"both links are slow at the turn's end": {func(s scenario, leader, _, fast *node) {
+			s.addLinkFault("delay", linkFault{from: leader.toSet(), to: fast.toSet(), isTwoWay: true, delay: 190 * millisecond})
+			s.advance(3 * time.Second)
+		}, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newScenario(t, 1, func(parameters *settings) { parameters.turnLength, parameters.paymentPeriod = 8, 20*millisecond })
+			leader, slow, fast := s.listByRole()
+			s.addLinkFault("delay", linkFault{from: leader.toSet(), to: slow.toSet(), isTwoWay: true, delay: 190 * millisecond})
+			s.advance(2 * time.Second)
+			test.begin(s, leader, slow, fast)
+			s.waitUntil("another producer leads", 1500*millisecond, func() bool { return s.cluster.findLeader() != nil && s.cluster.findLeader() != leader })
+			if successor := s.cluster.findLeader(); (successor == slow) != test.isSlowSuccessor {
+				t.Errorf("%s leads, and %s has the slow link", successor, slow)
+			}
+		})
+	}
+}

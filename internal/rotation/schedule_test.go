@@ -40,6 +40,7 @@ func TestUntimedSealPostponesTheSchedule(t *testing.T) {
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			m, root := newMachine()
+			m.observeSealTime(monotime.Origin, monotime.Origin)
 			sealedAt, tip := m.GetSealTime(), extendChain(m.tree, root, 0, "obs")
 			m.HandleOwnEntry(sealedAt, tip)
 			if test.isFork {
@@ -59,6 +60,7 @@ func TestUntimedSealPostponesTheSchedule(t *testing.T) {
 // A withheld heartbeat looks recent, and the height of another chain does not bound its error.
 func TestUndatedReportOfALongerChainPostponesNothing(t *testing.T) {
 	m, root := newMachine()
+	m.observeSealTime(monotime.Origin, monotime.Origin)
 	sealedAt := m.GetSealTime()
 	m.HandleOwnEntry(sealedAt, extendChain(m.tree, root, 0, "Obs"))
 	now := sealedAt + 800*time.Millisecond
@@ -78,7 +80,7 @@ func TestUndatedReportAfterAStartIsNotPassedOn(t *testing.T) {
 	}
 }
 
-// A seal of the same height replaces the producer's own, which is the last of ownChain, 30 ms after it was written.
+// A seal of the same height replaces the producer's own, which is the last of ownChain.
 func TestReplacedSealCausesNoEarlySeal(t *testing.T) {
 	for _, test := range []struct {
 		name, ownChain, adopted string
@@ -103,7 +105,11 @@ func TestReplacedSealCausesNoEarlySeal(t *testing.T) {
 			if test.isShown {
 				m.ObserveShownSeal(tip.Position())
 			}
-			m.adoptSeal(sealedAt+30*time.Millisecond, extendChain(m.tree, root, 1, test.adopted))
+			age := 30 * time.Millisecond
+			if test.isAfterStart {
+				age = 600 * time.Millisecond
+			}
+			m.adoptSeal(sealedAt+age, extendChain(m.tree, root, 1, test.adopted))
 			if delay := m.GetSealTime() - sealedAt; delay != test.expectedDelay {
 				t.Errorf("the next seal is due %s after the producer's own, expected %s", delay, test.expectedDelay)
 			}

@@ -47,9 +47,10 @@ func (m *Machine) ObserveShownSeal(seal chain.Position) {
 
 // isOwnSealUnseen reports whether the schedule's seal is this producer's, and may not have reached any client yet.
 // It waits for the disk, or for gateways that still follow another producer, and then up to SoloTimeout for a probe.
+// The first seal after a start may be below the gateways' final block, so no wait proves that it was shown.
 func (m *Machine) isOwnSealUnseen(now monotime.Time) bool {
 	s, probedAt := &m.schedule, now-m.timing.SoloTimeout
-	return s.seal.Hash == s.own.seal.Hash && s.isTimed && !s.own.isShown && (probedAt < s.sealedAt || !m.isShowingOverdue(probedAt))
+	return s.seal.Hash == s.own.seal.Hash && s.isTimed && !s.own.isShown && (s.own.previous == nil || probedAt < s.sealedAt || !m.isShowingOverdue(probedAt))
 }
 
 // hasPeerShownSeal reports whether clients can have seen the newest seal in the peer's status.

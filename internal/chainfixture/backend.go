@@ -33,9 +33,10 @@ func NewBackend(branch *Branch) *Backend {
 	return backend
 }
 
-// Publish shows branch up to last.
-func (b *Backend) Publish(branch *Branch, last *chain.Entry) {
+// Publish shows branch up to last. unapplied is described at chainview.View.
+func (b *Backend) Publish(branch *Branch, last *chain.Entry, unapplied ...*chain.Entry) {
 	view := branch.BuildView(last)
+	view.Unapplied = unapplied
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.view, b.blocks = view, branch.Blocks

@@ -24,6 +24,9 @@ type View struct {
 	PreconfirmedLength int
 	// Tail[:SealedLength] is empty or ends with the newest provisional seal.
 	SealedLength int
+	// Unapplied holds the first entries that followed the tail which a solo chain last replaced. No view of this
+	// gateway held them, but another gateway may have served them to a reader that resumes here.
+	Unapplied []*chain.Entry
 }
 
 // Sealed returns the seal entry of the newest sealed block, provisional or final.

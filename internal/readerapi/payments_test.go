@@ -75,6 +75,25 @@ func TestPaymentVoids(t *testing.T) {
 	restarted.subscribe(t, "/", "payments", beforeVoid).expect(append([]string{"payment 1/3 void", "payment 1/2 void", "void 1/1"}, finals...)...)
 }
 
+func TestPaymentVoidsOnAGatewayThatWasBehindTheReader(t *testing.T) {
+	t.Parallel()
+	abandoned := network.NewBranch()
+	solo := abandoned.Fork(abandoned.Head())
+	addBatch(abandoned, 1, 1)
+	behind := startGateway(t, abandoned, Limits{})
+	start := options{"addresses": getAddresses(1), "fromBlock": 1}
+	observer := behind.subscribe(t, "/", "payments", start)
+	observer.expect("payment 1/0 preconfirmed")
+	last := addBatch(abandoned, 1, 1)
+	reader := startGateway(t, abandoned, Limits{}).subscribe(t, "/", "payments", start)
+	reader.expect("payment 1/0 preconfirmed", "payment 1/1 preconfirmed")
+
+	solo.OpenSoloEpoch()
+	behind.Publish(solo, solo.Seal(), last)
+	observer.expect("payment 1/0 void")
+	behind.subscribe(t, "/", "payments", options{"addresses": getAddresses(1), "cursor": reader.cursor}).expect("payment 1/1 void", "payment 1/0 void")
+}
+
 func TestCursorBetweenVoidsOnAGatewayWithAnEarlierFork(t *testing.T) {
 	t.Parallel()
 	abandoned := network.NewBranch()

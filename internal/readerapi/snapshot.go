@@ -1,6 +1,7 @@
 package readerapi
 
 import (
+	"slices"
 	"sync"
 
 	"github.com/zamora-pay/zanzibar/internal/bytecache"
@@ -56,11 +57,20 @@ func (o *observer) takeSnapshot() (snapshot, <-chan struct{}) {
 	if o.previous != nil && o.previous != view {
 		tail := o.previous.Tail
 		for index := len(tail) - 1; index >= 0 && !holdsEntry(view, tail[index]); index-- {
-			o.displaced.Add(getEntryID(tail[index].Hash), tail[index], tail[index].EstimateMemory())
+			o.addDisplaced(tail[index])
+		}
+		if !slices.Equal(view.Unapplied, o.previous.Unapplied) {
+			for _, entry := range view.Unapplied {
+				o.addDisplaced(entry)
+			}
 		}
 	}
 	o.previous = view
 	return snapshot{View: view, freshness: freshness}, changed
+}
+
+func (o *observer) addDisplaced(entry *chain.Entry) {
+	o.displaced.Add(getEntryID(entry.Hash), entry, entry.EstimateMemory())
 }
 
 func holdsEntry(view *chainview.View, entry *chain.Entry) bool {

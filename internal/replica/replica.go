@@ -19,6 +19,8 @@ import (
 const (
 	// maxWindowBlockCount bounds the window of an idle chain.
 	maxWindowBlockCount = 1024
+	// maxUnappliedCount bounds View.Unapplied. Gateways that keep up differ by a few entries.
+	maxUnappliedCount = 64
 )
 
 // Archiver receives what the producers store permanently. Neither method blocks.
@@ -75,7 +77,9 @@ type Replica struct {
 	certificates certificateSet
 	// pins holds the sequence numbers of the seals whose state a snapshot is reading.
 	pins []uint64
-	view *chainview.View
+	// unapplied is described at chainview.View.
+	unapplied []*chain.Entry
+	view      *chainview.View
 }
 
 // New returns the replica whose state after the seal final is state. archiver may be nil.
@@ -214,6 +218,9 @@ func (r *Replica) getCommitted() *chain.Entry {
 // moveToward returns the new head, which is target or an earlier seal.
 func (r *Replica) moveToward(target *chain.Entry, update *Update) *chain.Entry {
 	stop := r.chain.FindStop(r.tree, target, r.limits.StepPaymentCount)
+	if stop.Solo {
+		r.keepUnapplied(stop)
+	}
 	reverted, applied := r.chain.MoveTo(r.tree, stop)
 	if len(reverted) > 0 {
 		r.index.slots.revert(chain.Slot{Block: reverted[0].Block, Index: reverted[0].FirstIndex}, r.chain.Final().Block)
@@ -223,6 +230,14 @@ func (r *Replica) moveToward(target *chain.Entry, update *Update) *chain.Entry {
 	update.Reverted, update.Applied = append(update.Reverted, reverted...), append(update.Applied, applied...)
 	update.IsPartial = stop != target
 	return stop
+}
+
+// keepUnapplied records the quorum entries after the head, if the move to the solo entry stop abandons them.
+func (r *Replica) keepUnapplied(stop *chain.Entry) {
+	if head, best := r.chain.Head(), r.tree.Best(); !head.Solo && r.tree.Contains(best, head.Position()) && !r.tree.Contains(stop, best.Position()) {
+		last := r.tree.GetAncestor(best, min(best.Sequence, head.Sequence+maxUnappliedCount))
+		r.unapplied = slices.Clone(r.tree.GetPath(head.Sequence, last))
+	}
 }
 
 func (r *Replica) finalize(seal *chain.Entry, update *Update) {
@@ -252,7 +267,7 @@ func (r *Replica) buildView() *chainview.View {
 	final, head := r.chain.Final(), r.chain.Head()
 	return &chainview.View{
 		Final: final, Blocks: r.window, Tail: r.chain.Tail(), PreconfirmedLength: r.certificates.getPreconfirmedLength(),
-		SealedLength: int(r.tree.GetLastSeal(head).Sequence - final.Sequence),
+		SealedLength: int(r.tree.GetLastSeal(head).Sequence - final.Sequence), Unapplied: r.unapplied,
 	}
 }
 

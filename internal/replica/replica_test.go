@@ -60,3 +60,26 @@ func TestVoidMarkInsideABatchVoidsItsLaterPayments(t *testing.T) {
 		require.Equal(t, expected, record.Voided, "payment %d under a mark at index 1", index)
 	}
 }
+
+// Another gateway may have heard that the second batch was committed, and served it.
+func TestViewKeepsTheAbandonedEntriesThatItNeverApplied(t *testing.T) {
+	network := chainfixture.NewNetwork(1)
+	quorum := network.NewBranch()
+	quorum.OpenEpoch(5)
+	solo := quorum.Fork(quorum.Head())
+	solo.OpenSoloEpoch()
+	seal := solo.Seal()
+	applied, unapplied := quorum.AddTransfers(chainfixture.Transfer{Sender: 2}), quorum.AddTransfers(chainfixture.Transfer{Sender: 3})
+	r := New(network.CloneAccounts(), quorum.Entries[0], DefaultLimits, nil)
+	for _, entry := range slices.Concat(quorum.Entries, solo.Entries) {
+		r.Tree().Insert(entry)
+	}
+	r.ObservePositions(applied.Position(), chain.Position{})
+	r.Advance(nil)
+	require.Empty(t, r.View().Unapplied)
+
+	r.SetSealed(seal.Position(), seal.Block)
+	r.Advance(nil)
+	r.Advance(seal)
+	require.Equal(t, []*chain.Entry{unapplied}, r.View().Unapplied)
+}

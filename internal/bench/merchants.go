@@ -9,6 +9,7 @@ import (
 	"github.com/valyala/fastjson"
 
 	"github.com/zamora-pay/zanzibar/internal/bench/pipeline"
+	"github.com/zamora-pay/zanzibar/internal/chain"
 	"github.com/zamora-pay/zanzibar/internal/checker"
 )
 
@@ -17,6 +18,8 @@ type merchant struct {
 	*clock
 	filters []addressFilter
 	record  checker.Merchant
+	// hasResumed is set after the first connection, whose gateway knows every payment that it served.
+	hasResumed bool
 }
 
 // addressFilter is one subscription of a merchant.
@@ -48,6 +51,7 @@ func (m *merchant) followPayments(ctx context.Context, urls []string) {
 			stream.params = append(stream.params, []any{"payments", options})
 		}
 		_ = stream.follow(ctx)
+		m.hasResumed = true
 	}
 }
 
@@ -68,6 +72,13 @@ func (m *merchant) handleEvent(index int, event *fastjson.Value) {
 		m.record.Events = append(m.record.Events, checker.MerchantEvent{
 			ReceivedAt: m.getTime(), Slot: slot,
 			Hash: common.HexToHash(string(event.GetStringBytes("hash"))), Status: string(event.GetStringBytes("status")),
+		})
+	}
+	if m.hasResumed && string(event.GetStringBytes("type")) == checker.StatusVoid {
+		block, _ := pipeline.GetQuantity(event, "blockNumber")
+		firstIndex, _ := pipeline.GetQuantity(event, "firstIndex")
+		m.record.Events = append(m.record.Events, checker.MerchantEvent{
+			ReceivedAt: m.getTime(), Slot: chain.Slot{Block: block, Index: uint32(firstIndex)}, Status: checker.StatusVoid,
 		})
 	}
 	filter.position.advance(event.GetStringBytes("cursor"))

@@ -236,6 +236,16 @@ var doctoredHistories = []struct {
 	{"merchant misses the final event", merchants, func(h *History) { h.Merchants[0].Events = h.Merchants[0].Events[:1] }},
 	{"merchant hears twice", merchants, func(h *History) { h.Merchants[0].Events = slices.Repeat(h.Merchants[0].Events, 2) }},
 	{"merchant misses a void", merchants, func(h *History) { h.Merchants[0].Events[0].Slot.Index++ }},
+	{"merchant gets the void of the position", "", func(h *History) { insertPositionVoid(h, 1, 1) }},
+	{"merchant gets the void of a later position", merchants, func(h *History) { insertPositionVoid(h, 1, 2) }},
+	{"merchant gets the void before the preconfirmation", merchants, func(h *History) { insertPositionVoid(h, 0, 1) }},
+}
+
+// insertPositionVoid moves the merchant's preconfirmation to index 1, which is not honored, and inserts a void from firstIndex on.
+func insertPositionVoid(h *History, eventIndex int, firstIndex uint32) {
+	events := h.Merchants[0].Events
+	events[0].Slot.Index = 1
+	h.Merchants[0].Events = slices.Insert(events, eventIndex, MerchantEvent{Slot: chain.Slot{Block: events[0].Slot.Block, Index: firstIndex}, Status: StatusVoid})
 }
 
 func TestDoctoredHistoryFailsExactlyTheExpectedCheck(t *testing.T) {

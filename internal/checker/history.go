@@ -273,7 +273,8 @@ type Merchant struct {
 	Events []MerchantEvent
 }
 
-// MerchantEvent is one payment event.
+// MerchantEvent is one payment event. One without a Hash is the void of all positions from Slot on, which
+// a gateway sends to a merchant that resumes there with payments that it never saw.
 type MerchantEvent struct {
 	Hash       common.Hash
 	Slot       chain.Slot

@@ -79,8 +79,16 @@ func (e *evidence) checkMerchants() Verdict {
 	}
 	eventCounts := map[eventKey]int{}
 	for merchantIndex, merchant := range e.Merchants {
-		for _, event := range merchant.Events {
+		for index, event := range merchant.Events {
 			eventCounts[eventKey{uint32(merchantIndex), event.Hash, event.Slot, event.Status}]++
+			if event.Hash != (common.Hash{}) {
+				continue
+			}
+			for _, earlier := range merchant.Events[:index] {
+				if earlier.Status == StatusPreconfirmed && earlier.Slot.Compare(event.Slot) >= 0 {
+					eventCounts[eventKey{uint32(merchantIndex), earlier.Hash, earlier.Slot, StatusVoid}]++
+				}
+			}
 		}
 	}
 	for key, count := range eventCounts {

@@ -51,3 +51,9 @@ A later change also opens it after six reads of the same tail.
 - An idle chain opens no breaker, and a slow drip of progress opens one.
 - The first block of an outage is on time, not only the later ones.
 - The poison test builds a batch that would really exceed the record limit.
+
+## The choice of gateways flapped
+
+One simulator seed in a million, 10787024, sent about 20,000 appends in 2 ms. The stall timeout grows with the round trip of the active gateways. Both near gateways had just frozen, so
+the stall selected a distant one. That raised the timeout above the wait so far, so the stall was over, and the rule for a nearer gateway brought a frozen one back. Each round resent the open block.
+A healthy gateway is now replaced by a nearer one only while no ack has been awaited for 100 ms. A minimum time between replacements would also do, but a survey could then replace only one of the two.

@@ -88,3 +88,18 @@ that was then rejected. It sends a void by position as well. Addresses in the no
 - In the SDK, each of a wallet's 16 senders first backed off alone. The retries then left out of nonce order and
   failed again: against a test server that drops every third response and refuses gaps at once, 1,500 payments
   took 52 s under the race detector. With one pause for the whole wallet, the package's tests take 4.7 s in all.
+
+## Voids for a merchant that resumes elsewhere
+
+`survivor-voids` failed once in CI: a merchant got no `void` event for 171 preconfirmed payments. Its gateway went stale, so it resumed on the next. When the leader was killed,
+the gateways' views ended up to three entries apart. The second gateway had not applied the entry in the cursor, so it could match none of the others either, and sent only the void of the position.
+That is documented, but the checker ignored that event, and the notices that name the payments come only when a producer returns.
+
+| Option | Runs that lacked the events, four devnets at once on 32 shared cores |
+| --- | --- |
+| As it was | 4 of 16 |
+| **A view also lists the entries that the gateway held but had not applied when a solo chain replaced them** | 1 of 32. That gateway probably had not received the entry. |
+| Void the known payments of the same epoch, then the position | Not built. The newest payments would still lack their events. |
+| Hold back the void until the notices exist | Not built. It would come later than 5 s. |
+
+For the rest, the checker now records the void of a position, but only on a resumed connection, and only for payments before it in the stream.

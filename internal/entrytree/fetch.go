@@ -11,6 +11,9 @@ import (
 const (
 	// maxFetchBytes ends a FetchResult, which always has room for one entry.
 	maxFetchBytes = 1 << 20
+	// maxPeerFetchBytes ends the result for a producer, which otherwise runs on to the end of the block. At one
+	// maxFetchBytes per round trip, the copy of a busy solo chain would be slower than its growth.
+	maxPeerFetchBytes = wire.MaxMessageBytes - maxFetchBytes
 	// maxFetchEntryCount bounds the work of answering one Fetch.
 	maxFetchEntryCount = 4096
 	// maxFetchesPerStep is the budget of one link. A gateway's log link relays one request of each producer.
@@ -21,6 +24,16 @@ const (
 
 // AnswerFetch returns the result for request.
 func (t *Tree) AnswerFetch(request *wire.Fetch) *wire.FetchResult {
+	return t.answerFetch(request, maxFetchBytes)
+}
+
+// AnswerPeerFetch returns the result for a request of another producer.
+func (t *Tree) AnswerPeerFetch(request *wire.Fetch) *wire.FetchResult {
+	return t.answerFetch(request, maxPeerFetchBytes)
+}
+
+// answerFetch ends the result with the block that reaches maxFetchBytes, or at byteLimit.
+func (t *Tree) answerFetch(request *wire.Fetch, byteLimit int) *wire.FetchResult {
 	result := &wire.FetchResult{ID: request.ID, Producer: request.Producer}
 	target := t.entries[request.Target.Hash]
 	if target == nil || t.runs[target.Hash] == nil {
@@ -44,7 +57,7 @@ func (t *Tree) AnswerFetch(request *wire.Fetch) *wire.FetchResult {
 	last := t.GetAncestor(target, min(target.Sequence, afterSequence+maxFetchEntryCount))
 	byteCount := 0
 	for _, entry := range t.GetPath(afterSequence, last) {
-		if byteCount += len(entry.Encoded); byteCount > maxFetchBytes && len(result.Entries) > 0 {
+		if byteCount += len(entry.Encoded); len(result.Entries) > 0 && (byteCount > byteLimit || byteCount > maxFetchBytes && entry.Offset == 0) {
 			break
 		}
 		result.Entries = append(result.Entries, entry)
@@ -68,6 +81,8 @@ type Fetcher struct {
 	nextAt monotime.Time
 	// lastFetched lets a long fetch continue on a fork that the requester does not follow yet.
 	lastFetched chain.Position
+	// lastByteCount is the size of the last result. The next may be as large, and takes longer to arrive.
+	lastByteCount int
 }
 
 // IsReady reports whether the next request may be sent.
@@ -76,7 +91,7 @@ func (f *Fetcher) IsReady(now monotime.Time) bool { return now >= f.nextAt }
 // NewRequest returns the request for target. head is the requester's likeliest ancestor of target, or nil.
 func (f *Fetcher) NewRequest(now monotime.Time, timeout time.Duration, tree *Tree, target chain.Position, head *chain.Entry) *wire.Fetch {
 	f.lastID++
-	f.nextAt = now + timeout
+	f.nextAt = now + timeout*time.Duration(max(1, f.lastByteCount/maxFetchBytes))
 	request := &wire.Fetch{ID: f.lastID, Target: target, WithinBlock: tree.final == nil}
 	for _, known := range []*chain.Entry{tree.entries[f.lastFetched.Hash], head, tree.best, tree.final} {
 		if known != nil {
@@ -89,8 +104,9 @@ func (f *Fetcher) NewRequest(now monotime.Time, timeout time.Duration, tree *Tre
 // HandleResult records an answer, and reports whether it answers the newest request. The caller
 // inserts the entries in either case.
 func (f *Fetcher) HandleResult(now monotime.Time, result *wire.FetchResult) bool {
-	if len(result.Entries) > 0 {
-		f.lastFetched = result.Entries[len(result.Entries)-1].Position()
+	f.lastByteCount = 0
+	for _, entry := range result.Entries {
+		f.lastFetched, f.lastByteCount = entry.Position(), f.lastByteCount+len(entry.Encoded)
 	}
 	if result.ID != f.lastID {
 		return false

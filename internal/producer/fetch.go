@@ -65,6 +65,16 @@ func (m *Machine) fetchFromGateway(now monotime.Time, from wire.Address, tip cha
 	}
 }
 
+func (m *Machine) answerFetch(from wire.Address, request *wire.Fetch) {
+	switch {
+	case !m.fetchBudget.TryTake(from):
+	case from.Lane == wire.LanePeer:
+		m.environment.Send(from, m.tree.AnswerPeerFetch(request))
+	default:
+		m.environment.Send(from, m.tree.AnswerFetch(request))
+	}
+}
+
 func (m *Machine) handleFetchResult(now monotime.Time, from wire.Address, result *wire.FetchResult) {
 	switch from.Lane {
 	case wire.LanePeer:

@@ -141,9 +141,7 @@ func (m *Machine) HandleMessage(now monotime.Time, from wire.Address, message wi
 		m.rotation.ObserveHeartbeat(message)
 		m.relay(now, from, message)
 	case *wire.Fetch:
-		if m.fetchBudget.TryTake(from) {
-			m.environment.Send(from, m.tree.AnswerFetch(message))
-		}
+		m.answerFetch(from, message)
 	case *wire.FetchResult:
 		m.handleFetchResult(now, from, message)
 	case *wire.AppendAck:

@@ -24,3 +24,25 @@ from 1,219 to 1,228 ms, and `Seal` still waited up to 76 ms. The first was not m
 The steps of a catch-up are still unbounded. A producer that restarted with ten minutes of provisional blocks, at 3,000/s, took 4.7 s for one step, most likely
 to apply them. Slicing that work would make the rotation decide on a tree whose final seal lags the one it knows, and a producer that must lead would still have to apply
 the rest first. It was not built.
+
+## The copy of a solo chain did not converge
+
+In the [audit](independent-check.md) (F1), two producers returned to a solo chain of 20 blocks at 50,000 payments/s, and nothing became final for 15 s. They fetched one MiB per round trip.
+The solo producer's steps took 100 to 200 ms, so the copy ran at about the rate at which the chain grew. The auditor guessed that each solo seal of a copying producer restarted its copy; the fetch continues from its last entry, so it does not.
+
+On a devnet with 3 brokers and 4 gateways at 50,000/s, two producers were killed for 14 s. The figure is the time from their start until the solo blocks were final, one run each unless two are given. The machine was shared.
+
+| Result for a peer | No delay | 80 ms each way |
+| --- | --- | --- |
+| 1 MiB | 6.2 s | Not within the 16 s of load that remained |
+| To the end of the block, at most 4 MiB | 5.1 s | 11.2 s, 11.1 s |
+| **To the end of the block, at most 7 MiB** | 4.1 s | 7.1 s, 9.1 s |
+
+A fixed larger size was not tried: it would hold up the statuses on a slow link. A link that carries the chain at all carries one block in well under an interval.
+Refusing payments during the copy would also converge, at the cost of an outage. Above 7 MiB per block, the copy still needs round trips well under 1 s.
+
+## A survivor used up its margin
+
+Two more gaps of that run, 1.616 s (F2) and 1.512 s (F3), ended with a survivor that went solo only at its deadline, 400 ms late, and whose open and seal then took over 100 ms.
+It had waited for its backoff and stagger, or for a faster disk, with no voter in reach. It now goes solo once the seal is 250 ms late. In `TestSurvivorSealsBeforeItsDeadline`, the block is shown
+259 to 281 ms late, and was shown 354 to 374 ms late. The deadlines themselves stay, because followers on links of 200 ms need them.

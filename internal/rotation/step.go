@@ -210,6 +210,9 @@ func (m *Machine) isSoloDue(now monotime.Time) bool {
 		return false
 	case m.isPastDeadline(now):
 		return true
+	case m.getLateness(now) >= m.timing.MaxSealLateness && now-e.leaderSeenAt >= m.timing.TakeoverTimeout && !m.hasResponsiveVoter(now):
+		// The backoff and the stagger would leave a loaded producer too little time before the promised gap ends.
+		return true
 	case m.isOwnDiskImpaired(now):
 		return false
 	case e.mustReopenSolo:

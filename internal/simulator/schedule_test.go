@@ -243,3 +243,23 @@ func TestProducerWithASlowLinkLeadsIfNoOtherCan(t *testing.T) {
 		})
 	}
 }
+
+// A short silence of its peers has raised the survivor's timeouts, and they stop just before the seal.
+func TestSurvivorSealsBeforeItsDeadline(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(4) {
+		s := newScenario(t, seed, func(parameters *settings) { parameters.allowsVoids, parameters.turnLength = true, 1000 })
+		survivor := s.findFollower()
+		peers := s.producers &^ survivor.toSet()
+		heal := s.addLinkFault("one-way cut", linkFault{from: peers, to: survivor.toSet(), lossPercent: 100})
+		s.advance(230 * millisecond)
+		heal()
+		s.advance(time.Second)
+		s.advanceToSeal(-20 * millisecond)
+		height, start := s.history.sealedHeight, s.applyToEach(peers, (*node).stop)
+		// The seal is written 250 ms late, and a probe then finds it. The first deadline is 100 ms later.
+		s.waitUntil("the survivor shows the next block", 320*millisecond, func() bool { return s.history.sealedHeight > height })
+		start()
+		s.end()
+	}
+}

@@ -64,3 +64,8 @@ The simulator's messages have no transport or mailboxes, so it says nothing abou
 - A broker that has restarted takes each old heartbeat as new, once and in order. A gateway can so replay a recorded run of a dead leader. The seal deadline bounds the effect.
 - Both need a nonce of the broker in the producer's signed messages, which is a new message format.
 - Gateways share a producer's log and probe mailboxes. One that floods them makes the producer drop messages of the others. This was not measured.
+
+## A proof counted before its final block
+
+Seed 12719172 gave a stale barrier read. A wiped producer's gateway was catching up, and held the leader's committed position only as part of a provisional block. Its newest committed and final positions
+were two blocks further, so it had finalized nothing on the way. The proof counted, with a final height one below the leader's. A live leader's proof now also waits for that leader's final height.

@@ -31,13 +31,15 @@ func (p Proofs) Evaluate(now monotime.Time) chainview.Freshness {
 	return chainview.Freshness{Final: now <= p.FinalUntil, Provisional: now <= p.ProvisionalUntil, Preconfirming: now <= p.PreconfirmingUntil}
 }
 
-// proof is a leader's answer to a probe. It counts once the replica has applied position.
+// proof is a leader's answer to a probe. It counts once the replica has applied position and finalized
+// finalHeight. A replica that catches up may hold position only as part of a provisional block.
 type proof struct {
-	sentAt     monotime.Time
-	position   chain.Position
-	nextSealAt monotime.Time
-	isLive     bool
-	isBarrier  bool
+	sentAt      monotime.Time
+	position    chain.Position
+	finalHeight uint64
+	nextSealAt  monotime.Time
+	isLive      bool
+	isBarrier   bool
 }
 
 // GetProofs returns the proofs after the last Step.
@@ -81,7 +83,7 @@ func (m *Machine) addProof(answer proof) {
 func (m *Machine) applyProofs(now monotime.Time) {
 	u := &m.upstream
 	u.waitingProofs = slices.DeleteFunc(u.waitingProofs, func(answer proof) bool {
-		if !m.replica.HasApplied(answer.position) {
+		if !m.replica.HasApplied(answer.position) || m.replica.View().Final.Block < answer.finalHeight {
 			return now-answer.sentAt > m.genesis.Interval()
 		}
 		u.anyLeader.Observe(now, answer.sentAt)

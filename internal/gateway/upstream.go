@@ -261,6 +261,7 @@ func (m *Machine) handleProducerReport(now monotime.Time, from wire.Address, rep
 			// The leader may have stopped since, and the solo leader answers promptly.
 			return
 		}
+		answer.finalHeight = heartbeat.Final.Block
 		if heartbeat.Committed.Sequence > answer.position.Sequence {
 			answer.position = heartbeat.Committed
 		}

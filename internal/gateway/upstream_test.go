@@ -14,12 +14,16 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/wire"
 )
 
-func TestGatewayLeavesASoloProducerOnlyOnceItHasSteppedBack(t *testing.T) {
-	network, now := chainfixture.NewNetwork(1), monotime.Origin
-	machine := New(Options{
+func newGateway(network *chainfixture.Network) *Machine {
+	return New(Options{
 		Genesis: network.Genesis, ID: wire.Gateway(0), Environment: new(leaderInbox), Logger: slog.New(slog.DiscardHandler),
 		Ledger: network.CloneAccounts(), Final: network.Genesis.BuildSeal(), Limits: replica.DefaultLimits,
 	})
+}
+
+func TestGatewayLeavesASoloProducerOnlyOnceItHasSteppedBack(t *testing.T) {
+	network, now := chainfixture.NewNetwork(1), monotime.Origin
+	machine := newGateway(network)
 	var seals [2]*chain.Entry
 	for producer := range seals {
 		branch := network.NewBranch()
@@ -45,4 +49,30 @@ func TestGatewayLeavesASoloProducerOnlyOnceItHasSteppedBack(t *testing.T) {
 	require.Same(t, seals[0], deliverReport(1, 1), "two solo producers must not alternate")
 	deliverReport(0, 1)
 	require.Same(t, seals[1], deliverReport(1, 1))
+}
+
+// The gateway is catching up. It holds the leader's position only as part of a provisional block, and lacks the newer positions.
+func TestViewIsFreshOnlyOnceItHasFinalizedTheLeadersFinalBlock(t *testing.T) {
+	network, now := chainfixture.NewNetwork(1), monotime.Origin
+	machine, leader := newGateway(network), getClientAddress(wire.Producer(1))
+	branch := network.NewBranch()
+	branch.OpenEpoch(4)
+	final, committed, provisional := branch.Seal(), branch.AddTransfers(chainfixture.Transfer{Sender: 1}), branch.Seal()
+	held := branch.Entries[1:]
+	branch.OpenEpoch(5)
+	newest := branch.Seal()
+	heartbeat := &wire.Heartbeat{Producer: 1, Epoch: 4, Live: true, Committed: committed.Position(), Final: final.Position(), Sealed: final.Position()}
+	machine.HandleMessage(now, leader, &wire.ProducerReport{Nonce: uint64(now), Producer: 1, Leader: 1, Heartbeat: heartbeat, Provisional: provisional.Position()})
+	machine.HandleMessage(now, getClientAddress(wire.Producer(2)), &wire.Heartbeat{Producer: 2, Committed: newest.Position(), Final: newest.Position()})
+	isFreshWith := func(entries []*chain.Entry) bool {
+		for _, entry := range entries {
+			machine.HandleMessage(now, leader, &wire.Append{Entry: entry})
+		}
+		machine.Step(now)
+		return machine.GetProofs().Evaluate(now).Final
+	}
+
+	require.False(t, isFreshWith(held))
+	require.Same(t, provisional, machine.Replica().View().Sealed())
+	require.True(t, isFreshWith(branch.Entries[1:]))
 }

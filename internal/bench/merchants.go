@@ -18,7 +18,7 @@ type merchant struct {
 	*clock
 	filters []addressFilter
 	record  checker.Merchant
-	// hasResumed is set after the first connection, whose gateway knows every payment that it served.
+	// hasResumed is set after the first connection with events, whose gateway knows every payment that it served.
 	hasResumed bool
 }
 
@@ -51,7 +51,7 @@ func (m *merchant) followPayments(ctx context.Context, urls []string) {
 			stream.params = append(stream.params, []any{"payments", options})
 		}
 		_ = stream.follow(ctx)
-		m.hasResumed = true
+		m.hasResumed = len(m.record.Events) > 0
 	}
 }
 

@@ -3,6 +3,7 @@ package checker
 import (
 	"encoding/binary"
 	"fmt"
+	"maps"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -71,37 +72,9 @@ func (e *evidence) checkReaders() Verdict {
 // and that each preconfirmed event is honored or followed by a void event.
 func (e *evidence) checkMerchants() Verdict {
 	verdict := Verdict{Name: "Merchants hear of each payment once"}
-	type eventKey struct {
-		merchant uint32
-		hash     common.Hash
-		slot     chain.Slot
-		status   string
-	}
-	eventCounts := map[eventKey]int{}
-	for merchantIndex, merchant := range e.Merchants {
-		for index, event := range merchant.Events {
-			eventCounts[eventKey{uint32(merchantIndex), event.Hash, event.Slot, event.Status}]++
-			if event.Hash != (common.Hash{}) {
-				continue
-			}
-			for _, earlier := range merchant.Events[:index] {
-				if earlier.Status == StatusPreconfirmed && earlier.Slot.Compare(event.Slot) >= 0 {
-					eventCounts[eventKey{uint32(merchantIndex), earlier.Hash, earlier.Slot, StatusVoid}]++
-				}
-			}
-		}
-	}
-	for key, count := range eventCounts {
-		voidCount := eventCounts[eventKey{key.merchant, key.hash, key.slot, StatusVoid}]
-		isHonored := e.isFinalAt(key.hash, key.slot)
-		switch {
-		case key.status == StatusVoid || e.blocksByNumber[key.slot.Block] == nil:
-		case count > 1+voidCount:
-			verdict.addViolation("merchant %d received %d %s events for payment %s", key.merchant, count, key.status, key.hash)
-		case !isHonored && (key.status == StatusFinal || voidCount == 0):
-			verdict.addViolation("merchant %d received payment %s as %s at %s, but it %s",
-				key.merchant, key.hash, key.status, formatSlot(key.slot), e.describeFinalSlot(key.hash))
-		}
+	finals, eventCount := make([]map[placement]bool, len(e.Merchants)), 0
+	for index, merchant := range e.Merchants {
+		finals[index], eventCount = e.checkMerchantEvents(index, merchant.Events, &verdict), eventCount+len(merchant.Events)
 	}
 	for index := range e.Payments {
 		payment := &e.Payments[index]
@@ -109,10 +82,43 @@ func (e *evidence) checkMerchants() Verdict {
 			continue
 		}
 		slot, isFinal := e.findFinalSlot(payment)
-		if isFinal && eventCounts[eventKey{payment.Merchant - 1, payment.Hash, slot, StatusFinal}] == 0 {
+		if isFinal && !finals[payment.Merchant-1][placement{payment.Hash, slot}] {
 			verdict.addViolation("merchant %d received no final event for %s", payment.Merchant-1, e.describePayment(payment))
 		}
 	}
-	verdict.Evidence = fmt.Sprintf("%d merchants, %d events", len(e.Merchants), len(eventCounts))
+	verdict.Evidence = fmt.Sprintf("%d merchants, %d events", len(e.Merchants), eventCount)
 	return verdict
+}
+
+// placement is a payment at a slot.
+type placement struct {
+	hash common.Hash
+	slot chain.Slot
+}
+
+// checkMerchantEvents checks one merchant's events in their order, and returns those that were final.
+func (e *evidence) checkMerchantEvents(merchantIndex int, events []MerchantEvent, verdict *Verdict) map[placement]bool {
+	preconfirmed, final := map[placement]bool{}, map[placement]bool{}
+	received := map[string]map[placement]bool{StatusPreconfirmed: preconfirmed, StatusFinal: final}
+	for _, event := range events {
+		switch key, standing := (placement{event.Hash, event.Slot}), received[event.Status]; {
+		case event.Status == StatusVoid && event.Hash == (common.Hash{}):
+			maps.DeleteFunc(preconfirmed, func(key placement, _ bool) bool { return key.slot.Compare(event.Slot) >= 0 })
+		case event.Status == StatusVoid:
+			delete(preconfirmed, key)
+		case standing[key]:
+			verdict.addViolation("merchant %d received payment %s as %s twice", merchantIndex, event.Hash, event.Status)
+		case standing != nil:
+			standing[key] = true
+		}
+	}
+	for status, standing := range received {
+		for key := range standing {
+			if e.blocksByNumber[key.slot.Block] != nil && !e.isFinalAt(key.hash, key.slot) {
+				verdict.addViolation("merchant %d received payment %s as %s at %s, but it %s",
+					merchantIndex, key.hash, status, formatSlot(key.slot), e.describeFinalSlot(key.hash))
+			}
+		}
+	}
+	return final
 }

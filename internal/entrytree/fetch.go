@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// maxFetchBytes ends a FetchResult, which always has room for one entry.
+	// maxFetchBytes ends a FetchResult for a gateway or a broker. A result always has room for one entry.
 	maxFetchBytes = 1 << 20
 	// maxPeerFetchBytes ends the result for a producer, which otherwise runs on to the end of the block. At one
 	// maxFetchBytes per round trip, the copy of a busy solo chain would be slower than its growth.
@@ -81,7 +81,7 @@ type Fetcher struct {
 	nextAt monotime.Time
 	// lastFetched lets a long fetch continue on a fork that the requester does not follow yet.
 	lastFetched chain.Position
-	// lastByteCount is the size of the last result. The next may be as large, and takes longer to arrive.
+	// lastByteCount is the size of the last result, until the next request. If that follows at once, its result may be as large.
 	lastByteCount int
 }
 
@@ -91,7 +91,10 @@ func (f *Fetcher) IsReady(now monotime.Time) bool { return now >= f.nextAt }
 // NewRequest returns the request for target. head is the requester's likeliest ancestor of target, or nil.
 func (f *Fetcher) NewRequest(now monotime.Time, timeout time.Duration, tree *Tree, target chain.Position, head *chain.Entry) *wire.Fetch {
 	f.lastID++
-	f.nextAt = now + timeout*time.Duration(max(1, f.lastByteCount/maxFetchBytes))
+	if now-f.nextAt < timeout {
+		timeout *= time.Duration(max(1, f.lastByteCount/maxFetchBytes))
+	}
+	f.nextAt, f.lastByteCount = now+timeout, 0
 	request := &wire.Fetch{ID: f.lastID, Target: target, WithinBlock: tree.final == nil}
 	for _, known := range []*chain.Entry{tree.entries[f.lastFetched.Hash], head, tree.best, tree.final} {
 		if known != nil {

@@ -42,4 +42,7 @@ func TestPeerFetchRunsToTheEndOfTheBlock(t *testing.T) {
 		}
 	}
 	require.False(t, requester.Lacks(branch.Head().Position()))
+	later := monotime.Origin + time.Minute
+	fetcher.NewRequest(later, time.Second, requester, branch.Head().Position(), nil)
+	require.Equal(t, later+time.Second, fetcher.nextAt, "the first request of a later fetch")
 }

@@ -112,6 +112,10 @@ func (m *Machine) findSoloLeader(now monotime.Time) *peer {
 // a final block, or the solo chain of a peer.
 func (m *Machine) isCopying(now monotime.Time) bool {
 	return m.findPeer(func(p *peer) bool {
+		if p.status != nil && p.status.Solo.Block > m.head.Block+1 && m.tree.Lacks(p.status.Solo) {
+			// Whole blocks are in transit, and the peer's statuses wait behind them.
+			return now-min(p.heardAt, max(m.receivedAt, p.heardSince)) < m.timing.Interval
+		}
 		return m.isHeard(now, p) && now-max(m.receivedAt, p.heardSince) < m.timing.CopyTimeout &&
 			(m.tree.Lacks(p.status.Solo) || m.tree.Lacks(p.status.Final) && p.status.Final.Block > m.tree.Final().Block+1)
 	}) != nil

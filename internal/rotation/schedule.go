@@ -97,7 +97,8 @@ func (m *Machine) continuesSchedule(now monotime.Time, seal *chain.Entry) bool {
 }
 
 func (s *schedule) recordOwnSeal(now monotime.Time, seal *chain.Entry, timing *Timing) {
-	if s.own = (ownSeal{seal: seal.Position(), writtenAt: now}); s.isTimed || s.isEstimated {
+	s.own = ownSeal{seal: seal.Position(), writtenAt: now}
+	if s.isTimed || s.isEstimated {
 		s.own.previous = s.seal
 	}
 	s.dueAt = s.sealedAt + timing.Interval
@@ -239,9 +240,11 @@ func isTimely(heartbeat *wire.Heartbeat) bool {
 	return heartbeat != nil && heartbeat.IsSealTimed && heartbeat.Preconfirming
 }
 
-// followHead moves the head of a follower to the chain that the parent rules would keep.
+// followHead moves the head of a follower to the chain that the parent rules would keep. Until the tree holds a live leader's
+// open, that may be the solo chain on which the leader built: leaving it would mean executing all of it again in one step.
 func (m *Machine) followHead(now monotime.Time, hasLiveLeader bool) {
-	if best := m.tree.Best(); hasLiveLeader {
+	best := m.tree.Best()
+	if hasLiveLeader && m.findPeer(func(p *peer) bool { return m.isHeard(now, p) && p.status.LeadingEpoch > best.Epoch }) == nil {
 		m.head = best
 		if committed := m.tree.Get(m.committed.Hash); committed != nil && committed.Epoch == best.Epoch && committed.Count > 0 {
 			// A working quorum has issued preconfirmations, which an older solo chain must not void.

@@ -131,3 +131,18 @@ func TestOnlyAShownSealTimesTheScheduleAfterAStart(t *testing.T) {
 		}
 	}
 }
+
+func TestFollowerKeepsASoloChainUntilItHasTheLeadersOpen(t *testing.T) {
+	m, root := newMachine()
+	now, solo := monotime.Origin, extendChain(m.tree, root, 1, "Osss")
+	m.RestoreEntry(solo)
+	open := &chain.Entry{EntryHeader: chain.EntryHeader{Kind: chain.KindOpen, Epoch: 5, Parent: root.Hash, Sequence: 1, Block: 1}, Hash: [32]byte{2}}
+	m.HandleStatus(now, 2, &wire.PeerStatus{Clock: 1, Leader: 2, LeadingEpoch: open.Epoch})
+	if m.followHead(now, true); m.head != solo {
+		t.Errorf("without the open, the head is %s, expected the solo tip", m.head.Position())
+	}
+	m.tree.Insert(open)
+	if m.followHead(now, true); m.head != open {
+		t.Errorf("the head is %s, expected the open", m.head.Position())
+	}
+}

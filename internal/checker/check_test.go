@@ -237,6 +237,7 @@ var doctoredHistories = []struct {
 	{"merchant hears twice", merchants, func(h *History) { h.Merchants[0].Events = slices.Repeat(h.Merchants[0].Events, 2) }},
 	{"merchant misses a void", merchants, func(h *History) { h.Merchants[0].Events[0].Slot.Index++ }},
 	{"merchant gets the void of the position", "", func(h *History) { insertPositionVoid(h, 1, 1) }},
+	{"merchant gets a provisional event", merchants, func(h *History) { h.Merchants[0].Events[0].Status = "provisional" }},
 	{"merchant gets a second final event after a void", merchants, func(h *History) {
 		events := h.Merchants[0].Events
 		h.Merchants[0].Events = append(events, MerchantEvent{Slot: events[0].Slot, Status: StatusVoid}, events[1])

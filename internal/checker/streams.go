@@ -74,7 +74,8 @@ func (e *evidence) checkMerchants() Verdict {
 	verdict := Verdict{Name: "Merchants hear of each payment once"}
 	finals, eventCount := make([]map[placement]bool, len(e.Merchants)), 0
 	for index, merchant := range e.Merchants {
-		finals[index], eventCount = e.checkMerchantEvents(index, merchant.Events, &verdict), eventCount+len(merchant.Events)
+		finals[index] = e.checkMerchantEvents(index, merchant.Events, &verdict)
+		eventCount += len(merchant.Events)
 	}
 	for index := range e.Payments {
 		payment := &e.Payments[index]
@@ -108,7 +109,9 @@ func (e *evidence) checkMerchantEvents(merchantIndex int, events []MerchantEvent
 			delete(preconfirmed, key)
 		case standing[key]:
 			verdict.addViolation("merchant %d received payment %s as %s twice", merchantIndex, event.Hash, event.Status)
-		case standing != nil:
+		case standing == nil:
+			verdict.addViolation("merchant %d received payment %s with the status %q", merchantIndex, event.Hash, event.Status)
+		default:
 			standing[key] = true
 		}
 	}

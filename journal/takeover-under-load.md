@@ -42,7 +42,7 @@ A fixed larger size was not tried: it would hold up the statuses on a slow link.
 Refusing payments during the copy would also converge, at the cost of an outage. Above 7 MiB per block, the copy still needs round trips well under 1 s.
 
 A review showed the cost of larger results: the statuses wait behind them, and after 150 ms of silence the two returning producers opened an epoch without the solo chain. With results delayed by 200 ms or more and no
-gateway, that lost it in 5 of 6 seeds. A producer that lacks more than a block of a solo chain now waits an interval for its peer. The longer fetch timeout applies only to the request right after a large result.
+gateway, that lost it in 5 of 6 seeds. A producer that lacks more than a block of a solo chain now waits an interval for its peer, so losing that peer in mid-copy delays the election by up to 1 s. The first version also waited for a peer that could not hear it, and whose statuses came in bursts; nothing became final for 60 s. The longer fetch timeout applies only to the request right after a large result.
 
 In F5 a follower had copied and executed 18 solo blocks. It then saw a live leader whose open it lacked, and moved back to its best quorum entry. When both peers died it executed all of them again, in a step
 of 1.4 s that it took for a pause. That is read from the logs and the code, and was not reproduced under load. A follower now stays on the solo chain until it holds the leader's open.

@@ -112,8 +112,8 @@ func (m *Machine) findSoloLeader(now monotime.Time) *peer {
 // a final block, or the solo chain of a peer.
 func (m *Machine) isCopying(now monotime.Time) bool {
 	return m.findPeer(func(p *peer) bool {
-		if p.status != nil && p.status.Solo.Block > m.head.Block+1 && m.tree.Lacks(p.status.Solo) {
-			// Whole blocks are in transit, and the peer's statuses wait behind them.
+		if p.status != nil && p.status.HearsReceiver && p.status.Solo.Block > m.head.Block+1 && m.tree.Lacks(p.status.Solo) {
+			// Whole blocks are in transit, and the peer's statuses wait behind them, so the timeout is one interval.
 			return now-min(p.heardAt, max(m.receivedAt, p.heardSince)) < m.timing.Interval
 		}
 		return m.isHeard(now, p) && now-max(m.receivedAt, p.heardSince) < m.timing.CopyTimeout &&

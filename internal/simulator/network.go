@@ -50,6 +50,8 @@ type network struct {
 	faults []*linkFault
 	// lastArrival is indexed by sender, receiver and lane.
 	lastArrival [maxNodeCount][maxNodeCount][wire.LaneClient + 1]time.Duration
+	// latestArrival is the greatest value in lastArrival.
+	latestArrival time.Duration
 }
 
 // send carries a message of sender. isFromFollower is set if a gateway machine sent it.
@@ -104,7 +106,7 @@ func (c *cluster) transmit(t transmission) {
 	}
 	if last := &c.network.lastArrival[t.sender.index][receiver.index][t.input.from.Lane]; isOrdered {
 		arrivalAt = max(arrivalAt, *last) + time.Duration(byteCount)*byteDuration
-		*last = arrivalAt
+		*last, c.network.latestArrival = arrivalAt, max(c.network.latestArrival, arrivalAt)
 	}
 	c.schedule(arrivalAt, content)
 }

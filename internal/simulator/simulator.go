@@ -54,6 +54,8 @@ const (
 	// recoveryTimeout bounds the time from the last fault to finality and preconfirmations at every node.
 	// It includes the delivery of messages that a fault has delayed.
 	recoveryTimeout = 15 * time.Second
+	// deliveredRecoveryTimeout bounds the time from that delivery, if overlapping faults have delayed it for longer.
+	deliveredRecoveryTimeout = time.Second
 )
 
 // Counts are the sums that show what runs have exercised.
@@ -153,7 +155,8 @@ func (c *cluster) requireQuorumOfTwo() {
 func (c *cluster) finish() {
 	healedAt := c.now
 	c.trace("all faults are healed")
-	c.require(CheckProgress, recoveryTimeout, func() string { return c.findUnrecovered(healedAt) })
+	timeout := max(recoveryTimeout, c.network.latestArrival-healedAt+deliveredRecoveryTimeout)
+	c.require(CheckProgress, timeout, func() string { return c.findUnrecovered(healedAt) })
 	c.clients.isStopped = true
 	c.require(CheckOutcome, outcomeTimeout, c.findUnresolved)
 	if c.violation == nil {

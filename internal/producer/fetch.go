@@ -27,7 +27,12 @@ func (m *Machine) receiveEntry(now monotime.Time, from wire.Address, entry *chai
 	if m.storage.queue.IsFull() {
 		return
 	}
-	for _, connected := range m.tree.Insert(entry) {
+	m.storeReceived(now, from, m.tree.Insert(entry))
+}
+
+// storeReceived must get every entry of another node that the tree connects, or a later ack would cover one that is not on disk.
+func (m *Machine) storeReceived(now monotime.Time, from wire.Address, entries []*chain.Entry) {
+	for _, connected := range entries {
 		m.storage.queue.Add(connected)
 		m.rotation.HandleReceivedEntry(now, connected)
 		m.relay(now, from, &wire.Append{Entry: connected})

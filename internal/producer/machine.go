@@ -240,9 +240,11 @@ func (m *Machine) emitEntry(now monotime.Time, entry *chain.Entry) {
 	m.log.Append(now, message)
 	m.sendToPeers(message)
 	m.sendToSubscribers(now, message)
-	m.tree.Insert(entry)
+	connected := m.tree.Insert(entry)
 	m.storage.queue.Add(entry)
 	m.rotation.HandleOwnEntry(now, entry)
+	// After a rollback of the disk, a solo entry can equal a lost one whose descendants have already arrived.
+	m.storeReceived(now, wire.Address{}, connected[min(1, len(connected)):])
 	m.counters.EntryCount++
 }
 

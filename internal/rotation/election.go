@@ -36,7 +36,7 @@ type election struct {
 	// at which this leader sent the status that the voter had seen by then. leasedAt is the same for a
 	// voter that also takes this leader for live, and so refuses other candidates.
 	peerAckAt, confirmedAt, leasedAt monotime.Time
-	// unacknowledgedAt is the last time at which this producer's status did not claim a live lead. A peer that
+	// unacknowledgedAt is the last time at which this producer's status did not claim a live lead, or showed a slow disk. A peer that
 	// receives such a status may promise at once, so its echo of an earlier one grants no lease.
 	unacknowledgedAt monotime.Time
 

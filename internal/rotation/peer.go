@@ -196,6 +196,10 @@ func (m *Machine) SendStatuses(now monotime.Time, sender wire.Sender) {
 			status.Leader = leader.index
 		}
 	}
+	if m.diskLatency > m.timing.SlowDisk {
+		// A peer that has this status may promise another candidate at any time, even after the disk has recovered.
+		m.election.unacknowledgedAt, m.election.leasedAt = now, 0
+	}
 	relay := m.findRelay(now)
 	for index := range m.peers {
 		p := &m.peers[index]

@@ -165,7 +165,7 @@ func (m *Machine) observePeerSchedules(now monotime.Time) {
 			s.laterSealAt = max(s.laterSealAt, seenAt)
 		}
 		switch isSameSeal := p.status.IsSealTimed && p.status.HeadSeal.Hash == s.seal.Hash; {
-		case isSameSeal && s.timedBlock == math.MaxUint64 && !m.hasPeerShownSeal(p):
+		case isSameSeal && s.seal.Solo && s.timedBlock == math.MaxUint64 && !m.hasPeerShownSeal(p):
 			// If that seal is abandoned unseen, no earlier time remains to bound the next one.
 		case isSameSeal && p.status.HearsReceiver:
 			m.observeSealTime(sealedAt, limit)

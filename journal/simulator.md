@@ -138,3 +138,14 @@ Each of the four tests fails without its fix. The million has not been repeated 
   restarts before its turn. The public mark remains.
 - With 30% of the messages between producers lost, a fetch can miss its 250 ms timeout twice, and a successor then seals
   solo. That breaks no promise, but `TestDegradedQuorum` forbids it, so its loss case is sensitive to changes of timing.
+
+## Rare seeds after a new fault
+
+Adding a fault shifts every seed's draws, so each million is a new sample. One million on `9a6b6ac` failed four times. Two were old safety defects that several earlier millions had missed, so a clean million bounds such defects only loosely.
+
+| Seed | Cause | Change |
+| --- | --- | --- |
+| 15066228 | A rolled-back producer wrote a solo open with the same bytes as one that it had lost. That connected entries which waited for it, and only the network's path queued connected entries for the disk. It then acknowledged them. | Both paths store what they connect. |
+| 15576131 | A leader reported a slow disk, so its peers replaced it without waiting for its read lease. Its disk recovered, the lease held again, and a barrier read missed a committed batch. | A status with a slow disk ends the lease. |
+| 15403094 | The rule for [the first time after a start](early-solo-seal.md#after-a-start) also ignored a quorum seal, so the next leader sealed at once. A producer that was cut off later took that seal for punctual: 1.54 s. | The rule applies only to solo seals. |
+| 15262800 | The simulator's own error: three overlapping drips held a link for 16.7 s after the faults ended, and recovery had 15 s. | Such a run gets 1 s from the last delivery on any link. |

@@ -64,3 +64,17 @@ func TestStatusWithoutALeaderCancelsEarlierLeases(t *testing.T) {
 	receiveEcho(m, now, 1, now-time.Millisecond, 0)
 	require.True(t, m.IsConfirmed(now, now))
 }
+
+func TestStatusWithASlowDiskCancelsEarlierLeases(t *testing.T) {
+	m, now := newLeader(), leaseStart+10*time.Millisecond
+	receiveEcho(m, now, 1, now-time.Millisecond, 0)
+	m.diskLatency = 2 * m.timing.SlowDisk
+	m.SendStatuses(now, discardingSender{})
+	m.diskLatency = 0
+	receiveEcho(m, now+time.Millisecond, 1, now, 0)
+	now += 2 * time.Millisecond
+	require.False(t, m.IsConfirmed(now, now), "the peer may promise until it hears of the fast disk")
+
+	receiveEcho(m, now, 1, now-time.Millisecond, 0)
+	require.True(t, m.IsConfirmed(now, now))
+}

@@ -117,17 +117,21 @@ func TestReplacedSealCausesNoEarlySeal(t *testing.T) {
 	}
 }
 
-// The peer may stop before anybody sees its seal.
+// The peer may stop before anybody sees its solo seal. A quorum seal becomes final with this producer's ack.
 func TestOnlyAShownSealTimesTheScheduleAfterAStart(t *testing.T) {
-	for age, expected := range map[time.Duration]bool{3 * time.Millisecond: false, 300 * time.Millisecond: true} {
+	for _, test := range []struct {
+		letters  string
+		age      time.Duration
+		expected bool
+	}{{"Os", 3 * time.Millisecond, false}, {"Os", 300 * time.Millisecond, true}, {"os", 3 * time.Millisecond, true}} {
 		m, root := newMachine()
-		now, seal := monotime.Origin+time.Second, extendChain(m.tree, root, 1, "Os")
+		now, seal := monotime.Origin+time.Second, extendChain(m.tree, root, 1, test.letters)
 		m.adoptSeal(now, seal)
-		status := wire.PeerStatus{Clock: 1, HearsReceiver: true, EchoClock: uint64(now), HeadSeal: seal.Position(), SealAge: monotime.ToMicroseconds(age), IsSealTimed: true}
+		status := wire.PeerStatus{Clock: 1, HearsReceiver: true, EchoClock: uint64(now), HeadSeal: seal.Position(), SealAge: monotime.ToMicroseconds(test.age), IsSealTimed: true}
 		m.HandleStatus(now, 1, &status)
 		status.EchoToken = m.getPeer(1).token
-		if m.observePeerSchedules(now); m.schedule.isTimed != expected {
-			t.Errorf("a seal of age %s times the schedule: %t, expected %t", age, m.schedule.isTimed, expected)
+		if m.observePeerSchedules(now); m.schedule.isTimed != test.expected {
+			t.Errorf("the seal of %q at age %s times the schedule: %t, expected %t", test.letters, test.age, m.schedule.isTimed, test.expected)
 		}
 	}
 }

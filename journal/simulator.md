@@ -149,3 +149,13 @@ Adding a fault shifts every seed's draws, so each million is a new sample. One m
 | 15576131 | A leader reported a slow disk, so its peers replaced it without waiting for its read lease. Its disk recovered, the lease held again, and a barrier read missed a committed batch. | A status with a slow disk ends the lease. |
 | 15403094 | The rule for [the first time after a start](early-solo-seal.md#after-a-start) also ignored a quorum seal, so the next leader sealed at once. A producer that was cut off later took that seal for punctual: 1.54 s. | The rule applies only to solo seals. |
 | 15262800 | The simulator's own error: three overlapping drips held a link for 16.7 s after the faults ended, and recovery had 15 s. | Such a run gets 1 s from the last delivery on any link. |
+
+Two seeds of the next million, on `b1a712b`, fail the cadence check and are **open**. In both, every producer had been down. The check counts from a producer's start or resume, which is stricter than
+[the promise](../docs/guarantees.md#1-blocks-stay-on-schedule): that counts from the end of its wait for the peers.
+
+| Seed | What happens | New seal shown |
+| --- | --- | --- |
+| 16679924 | A restarted producer with a 900 ms disk seals a height that is final elsewhere, so nobody can show it. The next seal comes a second later. | 1.9 s after the start, 1.1 s after the wait |
+| 16857399 | A producer whose disk was rolled back to `init` takes the chain for new. It keeps that long wait, although it has copied two blocks, until its second peer answers. | 1.9 s after its resume, 1.0 s after the wait |
+
+Ending the wait of a new chain at the first copied seal would probably fix the second. Neither is fixed yet.

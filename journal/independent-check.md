@@ -188,7 +188,7 @@ A broker exited twice in one run, because it started with an empty, full disk an
 The checker was wrong once. It reported a stale preconfirmation whose call spanned a power loss, from the pings of the new boot only; it now uses both boots.
 The recorder missed provisional blocks that replaced longer ones, and was fixed. Before and just after that, 145 and 59 late payments were seen in no provisional block, so their seal is unverified.
 In the runs on 5ed4f0c, the client's own polls overloaded it, and it skipped 1.8 million and 238,000 payments; later runs skipped at most 16,400.
-Three corruptions of the rejection notices in the first record were each reported.
+Seven corruptions were each reported: three of the rejection notices in the first record, and hidden seals, a cut gateway, a moved preconfirmation and a dropped payment in the last complete one.
 
 | Simulator on | First seed | Seeds | Failures |
 | --- | --- | --- | --- |

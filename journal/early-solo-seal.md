@@ -21,7 +21,7 @@ So height 23 came early, and height 24 depended on the deadline. The chain repla
 
 The simulator timed any new seal, and the test on real processes times new heights. Also, a simulated one-way cut never closed the other
 direction, as TCP does, one link at a time. With a check of heights at 1.3 s and that fault, 23 of 1,500 seeds with one lost producer failed.
-Seeds 1217 and 3177 had the timeline above. Ten of the 17 others that were sorted by fault had a plain two-way cut, so the defect was not specific to one-way cuts.
+Seeds 1217 and 3177 had the timeline above. Ten of the 17 others that were sorted by fault had no one-way cut, so the defect was not specific to one-way cuts.
 Some seals came a whole second early.
 
 ## Causes and changes
@@ -109,4 +109,6 @@ The count rises at most every 250 ms: with 95% loss into one producer it rose 15
 A sweep of 17 faults of one producer, at 600 random instants each, then timed every call at the other nodes. Its first 120 instants had found one more stall, of 1.27 s:
 a successor that could not receive repeated its last echo, so its round trip seemed to grow, and the others kept waiting for its epoch. Only a new echo counts now.
 After that, the slowest call took 396 ms after a kill, a pause or a cut, and about 490 ms when a disk hung or slowed at the handover.
+Two more faults were left out of that result. In one, the sweep itself sent payments to the cut producer. The other is **open**: when the leader's links to the gateways dropped messages for 30 to 130 ms,
+too briefly to count as silence, the lost payments were still unanswered 3 s later. TCP loses messages only with the connection, so this needs a reset and a quick reconnect; that was not tried on real processes.
 A producer that loses one peer link still answers some calls of its own API only at the final block.

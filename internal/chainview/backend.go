@@ -60,6 +60,10 @@ type PaymentRecord struct {
 	Reason string
 	// Voided lists the slots that the payment had and that a void mark cancelled.
 	Voided []chain.Slot
+	// FinalHeight is the final height of the view that the record was read from. GetPayment sets it.
+	FinalHeight uint64
+	// HasQuorum is set by GetPayment if a live quorum leader vouches for that view.
+	HasQuorum bool
 	// IsSoloView is set by GetPayment if no quorum leader vouches for the record, so a majority elsewhere may know more.
 	IsSoloView bool
 	// IsNewSoloView is set beside IsSoloView if the solo leader has only just appeared, so a quorum may be about to answer.

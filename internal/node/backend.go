@@ -207,12 +207,22 @@ func (b *backend) GetAccount(address common.Address, after chain.Position) (acco
 }
 
 func (b *backend) GetPayment(ctx context.Context, hash common.Hash) (chainview.PaymentRecord, error) {
+	var finalHeight uint64
+	record, err := b.readPayment(ctx, hash, &finalHeight)
+	record.FinalHeight, record.HasQuorum = finalHeight, !record.IsSoloView && b.GetFreshness().Final
+	if record.Status == chainview.StatusFinal {
+		record.FinalHeight = max(finalHeight, record.Slot.Block)
+	}
+	return record, err
+}
+
+func (b *backend) readPayment(ctx context.Context, hash common.Hash, finalHeight *uint64) (chainview.PaymentRecord, error) {
 	var record chainview.PaymentRecord
 	var isComplete bool
 	var unindexedHeight uint64
 	read := func(r *replica.Replica) {
 		record, isComplete = r.GetPayment(hash, b.GetFreshness().Preconfirming)
-		unindexedHeight = r.GetUnindexedHeight()
+		unindexedHeight, *finalHeight = r.GetUnindexedHeight(), r.View().Final.Block
 	}
 	if err := b.readReplica(read); err != nil || record.Status == chainview.StatusFinal {
 		return record, err

@@ -101,6 +101,8 @@ func appendStatus(buffer []byte, record *chainview.PaymentRecord) []byte {
 	} else {
 		buffer = append(buffer, "null"...)
 	}
+	buffer = appendQuantity(buffer, `,"finalHeight":`, record.FinalHeight)
+	buffer = strconv.AppendBool(append(buffer, `,"hasQuorum":`...), record.HasQuorum)
 	buffer = append(buffer, `,"voided":[`...)
 	for _, slot := range record.Voided {
 		buffer = append(appendSlot(append(appendSeparator(buffer), '{'), slot), '}')

@@ -49,6 +49,8 @@ func convertSubmitError(err error, hash common.Hash, isSync bool) error {
 		return &jsonrpc.Error{Code: jsonrpc.CodeInvalidInput, Message: invalid.Message}
 	}
 	switch {
+	case errors.Is(err, chainview.ErrPruned):
+		return convertReadError(err)
 	case errors.Is(err, chainview.ErrNotConfirmed):
 		return &jsonrpc.Error{Code: codeNotConfirmed, Message: err.Error(), Data: hash.Hex()}
 	case errors.Is(err, chainview.ErrUnavailable) && !errors.Is(err, chainview.ErrOutcomeUnknown):

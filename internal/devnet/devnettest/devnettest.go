@@ -43,6 +43,8 @@ type Options struct {
 	HasLinkFaults bool
 	// HasRaceDetector builds the nodes with -race even if the test is built without it.
 	HasRaceDetector bool
+	// Directory holds a stored chain to resume. The default is a new temporary directory.
+	Directory string
 	// Arguments are added to the command line of "devnet up", and override the fields above.
 	Arguments []string
 }
@@ -65,7 +67,7 @@ type Devnet struct {
 // of each log if the test has failed.
 func Start(t testing.TB, options Options) *Devnet {
 	t.Helper()
-	d := &Devnet{Directory: filepath.Join(t.TempDir(), "devnet"), Executable: selectExecutable(t, options.HasRaceDetector), BasePort: ReservePortRange(t), t: t}
+	d := &Devnet{Directory: cmp.Or(options.Directory, filepath.Join(t.TempDir(), "devnet")), Executable: selectExecutable(t, options.HasRaceDetector), BasePort: ReservePortRange(t), t: t}
 	d.arguments = append([]string{
 		"devnet", "up", "--dir", d.Directory, "--base-port", strconv.Itoa(d.BasePort),
 		"--wallets", strconv.Itoa(cmp.Or(options.WalletCount, DefaultWalletCount)),

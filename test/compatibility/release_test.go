@@ -1,0 +1,144 @@
+package compatibility
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/zamora-pay/zanzibar/client"
+	"github.com/zamora-pay/zanzibar/internal/clusterca"
+	"github.com/zamora-pay/zanzibar/internal/devnet/devnettest"
+)
+
+// volatileFields describe the answering node or the encoding of a cursor, not the chain.
+var volatileFields = []string{"cursor", "finalHeight", "hasQuorum"}
+
+func TestChainOfEachReleaseOpensWhole(t *testing.T) {
+	paths, err := filepath.Glob("testdata/*.tar.gz")
+	require.NoError(t, err)
+	require.NotEmpty(t, paths)
+	for _, path := range paths {
+		t.Run(filepath.Base(path), func(t *testing.T) {
+			cluster, recorded := startFixture(t, path)
+			gateway := newClient(t, cluster.ListRPCURLs("gateway")...)
+			checkAnswers(t, cluster, recorded.AtEnd)
+			for _, hash := range recorded.AtEnd.Preconfirmed {
+				runCommand(t, cluster, "verify", filepath.Join(cluster.Directory, proofsName, hash.Hex()+".json"), "--genesis", cluster.ReadManifest().GenesisFile)
+			}
+			for name, events := range recorded.Streams {
+				checkCursors(t, gateway, name, events)
+			}
+			payMerchant(t, gateway, 1)
+			runCommand(t, cluster, "verify", "--dir", cluster.Directory)
+
+			restoreAllProducers(t, cluster)
+			checkAnswers(t, cluster, recorded.AtBackup)
+			payMerchant(t, gateway, 1)
+			runCommand(t, cluster, "verify", "--dir", cluster.Directory)
+		})
+	}
+}
+
+func startFixture(t *testing.T, path string) (*devnettest.Devnet, manifest) {
+	directory := filepath.Join(t.TempDir(), "devnet")
+	require.NoError(t, os.Mkdir(directory, 0o700))
+	output, err := exec.Command("tar", "--extract", "--gzip", "--no-same-owner", "--file", path, "--directory", directory).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	_, err = clusterca.Create(filepath.Join(directory, "ca"))
+	require.NoError(t, err)
+	encoded, err := os.ReadFile(filepath.Join(directory, manifestName))
+	require.NoError(t, err)
+	var recorded manifest
+	require.NoError(t, json.Unmarshal(encoded, &recorded))
+	return devnettest.Start(t, devnettest.Options{Directory: directory, WalletCount: 10, GatewayCount: 1}), recorded
+}
+
+// checkAnswers requires that every gateway and producer gives the recorded answers, and still proves each preconfirmation.
+func checkAnswers(t *testing.T, cluster *devnettest.Devnet, recorded checkpoint) {
+	ctx := newContext(t)
+	genesisJSON, err := os.ReadFile(cluster.ReadManifest().GenesisFile)
+	require.NoError(t, err)
+	verifier, err := client.NewVerifier(genesisJSON)
+	require.NoError(t, err)
+	for _, url := range slices.Concat(cluster.ListRPCURLs("gateway"), cluster.ListRPCURLs("producer")) {
+		connection := newClient(t, url)
+		waitForHeights(t, connection, func(current heights) bool { return current.FinalHeight >= hexutil.Uint64(recorded.FinalHeight) })
+		for _, call := range recorded.Calls {
+			var expected, actual any
+			description := fmt.Sprint(url, " ", call.Method, call.Params)
+			require.NoError(t, json.Unmarshal(call.Result, &expected))
+			require.NoError(t, connection.Call(ctx, &actual, call.Method, call.Params...), description)
+			assertContainsFields(t, expected, actual, description)
+		}
+		for _, hash := range recorded.Preconfirmed {
+			preconfirmation, err := connection.GetPreconfirmation(ctx, hash)
+			require.NoError(t, err, url)
+			assert.NoError(t, verifier.Verify(preconfirmation, hash), url)
+		}
+	}
+}
+
+// assertContainsFields compares decoded JSON values. An object of actual may have more fields.
+func assertContainsFields(t *testing.T, expected, actual any, path string) {
+	switch expected := expected.(type) {
+	case map[string]any:
+		require.IsType(t, expected, actual, path)
+		for name, value := range expected {
+			require.Contains(t, actual, name, path)
+			if !slices.Contains(volatileFields, name) {
+				assertContainsFields(t, value, actual.(map[string]any)[name], path+"."+name)
+			}
+		}
+	case []any:
+		require.Len(t, actual, len(expected), path)
+		for index, value := range expected {
+			assertContainsFields(t, value, actual.([]any)[index], fmt.Sprintf("%s[%d]", path, index))
+		}
+	default:
+		assert.Equal(t, expected, actual, path)
+	}
+}
+
+// checkCursors resumes from the cursor of each event, and expects exactly the rest of the stream.
+func checkCursors(t *testing.T, connection *client.Client, name string, events []streamEvent) {
+	require.NotEmpty(t, events, name)
+	for index, start := range events {
+		var expected, actual []string
+		for _, event := range events[index+1:] {
+			expected = append(expected, event.Items...)
+		}
+		for event, err := range followStream(newContext(t), connection, name, client.FollowOptions{Cursor: start.Cursor}) {
+			require.NoError(t, err, "%s, cursor %d", name, index)
+			if actual = append(actual, describeItems(event)...); len(actual) >= len(expected) {
+				break
+			}
+		}
+		assert.True(t, slices.Equal(expected, actual[:len(expected)]), "%s, cursor %d: expected %v, got %v", name, index, expected, actual)
+	}
+}
+
+// restoreAllProducers follows "All producers lost" of docs/operations.md, so that the backup is the only source of the chain.
+func restoreAllProducers(t *testing.T, cluster *devnettest.Devnet) {
+	cluster.Fault("wipe", "gateways,brokers,producers")
+	producers := cluster.ReadManifest().ListNodes("producer")
+	for _, producer := range producers {
+		runCommand(t, cluster, "restore", "--config", producer.ConfigFile, filepath.Join(cluster.Directory, backupName))
+	}
+	cluster.Fault("start", "producers")
+	for _, producer := range producers[:2] {
+		waitForHeights(t, newClient(t, producer.RPCURL), func(current heights) bool { return current.SealedHeight > current.FinalHeight })
+		cluster.Fault("stop", producer.Name)
+		runCommand(t, cluster, "clear-recovery-mark", "--config", producer.ConfigFile, "--accept-data-loss")
+		cluster.Fault("start", producer.Name)
+	}
+	cluster.Fault("start", "brokers,gateways")
+	cluster.WaitUntilPreconfirming()
+}

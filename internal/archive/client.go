@@ -57,6 +57,7 @@ type Client struct {
 	blocks      *budget
 	// certificates is apart from lookups, because its requests also wait for a silent producer.
 	certificates *budget
+	finality     *finalityLookups
 	cache        *cache
 	// storedHeight is the height that came with the last block. A request beyond it would wait and then fail.
 	storedHeight atomic.Uint64
@@ -74,6 +75,7 @@ func NewClient(options ClientOptions) *Client {
 	for _, endpoint := range options.Producers {
 		client.producers = append(client.producers, &producer{Endpoint: endpoint})
 	}
+	client.finality = newFinalityLookups(options.Genesis, client.producers)
 	client.rotation.Store(uint64(rand.Uint32()))
 	return client
 }

@@ -70,6 +70,7 @@ func NewHandler(store *Store, source SnapshotSource) http.Handler {
 		})
 	}
 	mux.HandleFunc(http.MethodPost+" "+PathPrefix+uploadMethod, server.serveUpload)
+	route(finalityMethod, server.serveFinality(requestClass{budget: newBudget(finalityLimits), limiter: diskio.NewByteLimiter(lookupBytesPerSecond)}))
 	route(statusMethod, server.serveStatus)
 	route(snapshotMethod, server.serveSnapshot)
 	route(blockMethod, server.serveAnswer(blocks, func(q *query) ([]byte, error) { return store.readEncodedBlock(q.Height) }))
@@ -125,9 +126,14 @@ func (h *handler) serveStatus(_ context.Context, writer http.ResponseWriter, _ *
 
 // waitForHeight waits for the writer without holding a slot.
 func (h *handler) waitForHeight(ctx context.Context, height uint64) {
+	h.runBoundedWait(func() { h.store.waitForHeight(ctx, height) })
+}
+
+// runBoundedWait calls wait, unless maxWaitingRequests are waiting already.
+func (h *handler) runBoundedWait(wait func()) {
 	select {
 	case h.waiting <- struct{}{}:
-		h.store.waitForHeight(ctx, height)
+		wait()
 		<-h.waiting
 	default:
 	}

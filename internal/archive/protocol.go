@@ -20,6 +20,7 @@ const (
 	blockNumberMethod  = "block-number" // blockNumber
 	paymentMethod      = "payment"      // PaymentLocation
 	certificatesMethod = "certificates" // chain.BlockCertificates
+	finalityMethod     = "finality"     // []chain.FinalityCertificate, of the blocks From.Block to Height
 	voidsMethod        = "voids"        // []chain.VoidMark
 	voidSetMethod      = "void-set"     // history.VoidSet
 	paymentsMethod     = "payments"     // paymentPage

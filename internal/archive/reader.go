@@ -32,6 +32,8 @@ type Reader interface {
 	FindPayment(ctx context.Context, hash common.Hash, through uint64) (*PaymentLocation, error)
 	// FindCertificate returns one certificate that proves the final payment with hash at slot, or none.
 	FindCertificate(ctx context.Context, slot chain.Slot, hash common.Hash) (chain.BlockCertificates, error)
+	// GetFinalityCertificate returns a complete certificate of a final block.
+	GetFinalityCertificate(ctx context.Context, block chain.BlockSummary) (chain.FinalityCertificate, error)
 	// GetVoids returns the void marks of the blocks from to to, in order.
 	GetVoids(ctx context.Context, from, to uint64) ([]chain.VoidMark, error)
 	// ListPayments returns up to limit payments from or to address, at or after from and in blocks up to

@@ -27,6 +27,7 @@ import (
 const (
 	blocksName       = "blocks"
 	certificatesName = "certificates"
+	finalityName     = "finality"
 	indexName        = "index"
 	snapshotsName    = "snapshots"
 )
@@ -46,6 +47,9 @@ type Options struct {
 	Logger *slog.Logger
 	// Remote reads from the other producers. It may be nil.
 	Remote *Client
+	// Signer signs final blocks as the producer with ProducerIndex. It may be nil.
+	Signer        chain.Signer
+	ProducerIndex uint8
 
 	// minSnapshotCost replaces defaultMinSnapshotCost in tests.
 	minSnapshotCost int64
@@ -57,6 +61,7 @@ type Store struct {
 	genesisSeal  *chain.Entry
 	blocks       *history.Blocks
 	certificates *history.Certificates
+	finality     *history.FinalityFiles
 	index        *history.Index
 	snapshots    *snapshotSet
 	// uploader is nil without Options.Remote.
@@ -124,6 +129,9 @@ func (s *Store) openFiles() (err error) {
 	if s.certificates, err = history.OpenCertificates(s.getPath(certificatesName), len(s.options.Genesis.BrokerKeys)); err != nil {
 		return err
 	}
+	if s.finality, err = history.OpenFinalityFiles(s.getPath(finalityName)); err != nil {
+		return err
+	}
 	if s.snapshots, err = openSnapshotSet(s.getPath(snapshotsName)); err != nil {
 		return err
 	}
@@ -180,6 +188,10 @@ func (s *Store) getRetentionFloor() uint64 {
 func (s *Store) Run(ctx context.Context, source SnapshotSource) error {
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.Go(func() error { return s.writeQueue(groupCtx) })
+	group.Go(func() error {
+		s.exchangeSignatures(groupCtx)
+		return nil
+	})
 	if s.uploader != nil {
 		group.Go(func() error {
 			s.uploader.Run(groupCtx)

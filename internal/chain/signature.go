@@ -21,6 +21,7 @@ const (
 	DomainHeartbeat
 	DomainLogView
 	DomainAppendRefusal
+	DomainFinality
 )
 
 // Signer signs the statements of one node.

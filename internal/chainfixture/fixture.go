@@ -81,3 +81,12 @@ func (n *Network) Certify(promised *chain.Entry, acknowledged ...*chain.Entry) *
 	}
 	return certificate
 }
+
+// SignFinality returns the certificate of block with the signatures of the producers with those indexes.
+func (n *Network) SignFinality(block chain.BlockSummary, producers ...uint8) chain.FinalityCertificate {
+	certificate := chain.FinalityCertificate{Block: block}
+	for _, producer := range producers {
+		certificate.Signatures = append(certificate.Signatures, chain.SignFinality(block, producer, n.Producers[producer]))
+	}
+	return certificate
+}

@@ -159,6 +159,8 @@ type Backend interface {
 	// FindCertificate returns one certificate that proves the payment with hash at slot, or none. For a block
 	// that is not final, it searches only the certificates of this node.
 	FindCertificate(ctx context.Context, slot chain.Slot, hash common.Hash) (chain.BlockCertificates, error)
+	// GetFinalityCertificate returns a complete certificate of a final block.
+	GetFinalityCertificate(ctx context.Context, block chain.BlockSummary) (chain.FinalityCertificate, error)
 	// GetVoids returns the void marks of the blocks fromBlock to toBlock of view, in order.
 	GetVoids(ctx context.Context, view *View, fromBlock, toBlock uint64) ([]Void, error)
 	// ListPayments returns up to limit final payments from or to address, at or after from, in chain order.

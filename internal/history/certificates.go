@@ -1,7 +1,6 @@
 package history
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -11,18 +10,14 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/ethereum/go-ethereum/rlp"
-
 	"github.com/zamora-pay/zanzibar/internal/chain"
 	"github.com/zamora-pay/zanzibar/internal/diskio"
 )
 
-// A slot file has one slot per block: checksum, version, length, and the RLP of the attached certificate.
+// A slot file holds the RLP of the attached certificate of each block.
 // A block with detached certificates also has a checked file with the list of those.
 const (
-	detachedSuffix         = ".detached"
-	certificatesPerFile    = 4096
-	certificateHeaderBytes = 8
+	detachedSuffix = ".detached"
 	// maxSignedPrefixBytes bounds the RLP of a BrokerAck, and of a Certificate without its acks.
 	maxSignedPrefixBytes = 192
 )
@@ -53,9 +48,7 @@ func OpenCertificates(directory string, brokerCount int) (*Certificates, error) 
 }
 
 func (c *Certificates) locateSlot(number uint64, suffix string) (path string, offset int64) {
-	first := number - number%certificatesPerFile
-	name := Range{first, first + certificatesPerFile - 1}.formatName(suffix)
-	return filepath.Join(c.directory, name), int64(number-first) * int64(c.slotBytes)
+	return locateSlot(c.directory, number, suffix, c.slotBytes)
 }
 
 func (c *Certificates) getDetachedPath(number uint64) string {
@@ -103,13 +96,8 @@ func (c *Certificates) readDetached(number uint64) (chain.BlockCertificates, err
 }
 
 func (c *Certificates) readSlot(file io.ReaderAt, offset int64, number uint64) *chain.Certificate {
-	slot := make([]byte, c.slotBytes)
-	if readAt(file, slot, offset) != nil || binary.BigEndian.Uint32(slot) != diskio.ComputeChecksum(slot[4:]) {
-		return nil
-	}
-	certificate, end := new(chain.Certificate), certificateHeaderBytes+int(binary.BigEndian.Uint16(slot[6:]))
-	if binary.BigEndian.Uint16(slot[4:]) != FormatVersion || end > len(slot) ||
-		rlp.DecodeBytes(slot[certificateHeaderBytes:end], certificate) != nil || certificate.Prefix.Position.Block != number {
+	slot, certificate := make([]byte, c.slotBytes), new(chain.Certificate)
+	if readAt(file, slot, offset) != nil || !decodeSlot(slot, certificate) || certificate.Prefix.Position.Block != number {
 		return nil
 	}
 	return certificate
@@ -186,12 +174,7 @@ func (c *Certificates) writeSlot(certificate *chain.Certificate, changedPaths ma
 		c.directoryVersion.Add(1)
 	}
 	changedPaths[path] = true
-	slot := make([]byte, c.slotBytes)
-	binary.BigEndian.PutUint16(slot[4:], FormatVersion)
-	binary.BigEndian.PutUint16(slot[6:], uint16(len(encoded)))
-	copy(slot[certificateHeaderBytes:], encoded)
-	binary.BigEndian.PutUint32(slot, diskio.ComputeChecksum(slot[4:]))
-	_, err = file.WriteAt(slot, offset)
+	_, err = file.WriteAt(encodeSlot(encoded, c.slotBytes), offset)
 	return err
 }
 

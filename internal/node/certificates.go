@@ -65,3 +65,7 @@ func (b *backend) FindCertificate(ctx context.Context, slot chain.Slot, hash com
 	// The block has left the window, or this node missed its last heartbeats.
 	return b.certificates.findCertificate(ctx, b.follower.history, slot, hash)
 }
+
+func (b *backend) GetFinalityCertificate(ctx context.Context, block chain.BlockSummary) (chain.FinalityCertificate, error) {
+	return b.follower.history.GetFinalityCertificate(ctx, block)
+}

@@ -107,7 +107,7 @@ func (s *sealer) restore() error {
 	}
 	s.archive, err = archive.Open(archive.Options{
 		Directory: directory.ArchivePath(), Genesis: s.Genesis, GenesisAccountsFile: s.GenesisAccountsFile,
-		RetentionBlocks: s.RetentionBlocks, Logger: s.logger, Remote: s.remote,
+		RetentionBlocks: s.RetentionBlocks, Logger: s.logger, Remote: s.remote, Signer: s.Signer, ProducerIndex: uint8(s.ID.Index),
 	})
 	if err != nil {
 		return err

@@ -66,11 +66,7 @@ func (c *Cache) Build(entries []*chain.Entry, certificate *chain.Certificate, in
 	cached := c.getTree(treeKey{block: position.Block})
 	cached.mutex.Lock()
 	defer cached.mutex.Unlock()
-	if cached.tree.extend(entries); !cached.tree.hasPrefix(last.Prefix()) {
-		// The cached leaves belong to entries that were abandoned.
-		cached.tree = tree{}
-		cached.tree.extend(entries)
-	}
+	cached.tree.update(entries, last.Prefix())
 	return assemble(&cached.tree, certificate, index)
 }
 

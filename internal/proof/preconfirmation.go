@@ -1,14 +1,9 @@
-// Package proof builds and verifies preconfirmations: self-contained evidence that a producer
-// promised a payment its block and index, and that a majority of the brokers stored that promise.
+// Package proof builds and verifies the self-contained proofs of a payment. A preconfirmation shows that a producer
+// promised the payment its block and index, and that a majority of the brokers stored that promise. A finality
+// proof shows that the payment is in a block that two producers hold as final.
 package proof
 
 import (
-	"bytes"
-	"encoding/json"
-	"errors"
-	"fmt"
-	"io"
-
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 )
@@ -55,14 +50,5 @@ type Path struct {
 
 // Parse decodes the JSON form of a Preconfirmation. It refuses unknown fields and verifies nothing.
 func Parse(contents []byte) (*Preconfirmation, error) {
-	decoder := json.NewDecoder(bytes.NewReader(contents))
-	decoder.DisallowUnknownFields()
-	preconfirmation := new(Preconfirmation)
-	if err := decoder.Decode(preconfirmation); err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
-	}
-	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
-		return nil, fmt.Errorf("%w: data follows the JSON object", ErrInvalid)
-	}
-	return preconfirmation, nil
+	return decodeStrictly[Preconfirmation](contents, ErrInvalid)
 }

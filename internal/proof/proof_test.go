@@ -105,26 +105,73 @@ func generateMutations(value any) []any {
 	return mutations
 }
 
+// buildFinalityExample returns the finality proof of index among count payments, signed by producers.
+func buildFinalityExample(t testing.TB, index, count int, producers ...uint8) *proof.Finality {
+	branch := network.NewBranch()
+	branch.OpenQuorumEpoch()
+	branch.AddTransfers(make([]chainfixture.Transfer, count)...)
+	branch.Seal()
+	block := branch.Blocks[1]
+	finality, err := new(proof.Cache).BuildFinality(block.SealEntry(), network.SignFinality(chain.SummarizeBlock(block.SealEntry()), producers...).Signatures,
+		uint32(index), func() ([]*chain.Entry, error) { return block.Entries, nil })
+	require.NoError(t, err)
+	return finality
+}
+
+func TestFinalityProofOfEveryIndexVerifies(t *testing.T) {
+	verifier, err := proof.NewVerifier(network.Genesis)
+	require.NoError(t, err)
+	for count := 1; count <= 9; count++ {
+		for index := range count {
+			require.NoError(t, verifier.VerifyPaymentProof(&proof.PaymentProof{Finality: buildFinalityExample(t, index, count, uint8(index%2), 2)}))
+		}
+	}
+}
+
+func TestFinalityProofNeedsTwoProducersOfItsGenesis(t *testing.T) {
+	verifier, err := proof.NewVerifier(network.Genesis)
+	require.NoError(t, err)
+	otherVerifier, err := proof.NewVerifier(chainfixture.NewNetwork(2).Genesis)
+	require.NoError(t, err)
+	build := func(producers ...uint8) *proof.PaymentProof {
+		return &proof.PaymentProof{Finality: buildFinalityExample(t, 0, 4, producers...)}
+	}
+	assert.ErrorContains(t, verifier.VerifyPaymentProof(build(1)), "1 signatures")
+	assert.ErrorContains(t, verifier.VerifyPaymentProof(build(1, 1)), "ascending indexes")
+	assert.ErrorContains(t, otherVerifier.VerifyPaymentProof(build(0, 1)), "did not sign")
+
+	inner := build(0, 1).Finality
+	inner.TransactionHash, inner.Siblings = chain.HashChildren(inner.TransactionHash, inner.Siblings[0]), inner.Siblings[1:]
+	assert.ErrorContains(t, verifier.VerifyPaymentProof(&proof.PaymentProof{Finality: inner}), "not the depth")
+	inner.TransactionCount = 2
+	assert.ErrorContains(t, verifier.VerifyPaymentProof(&proof.PaymentProof{Finality: inner}), "did not sign")
+}
+
 func TestChangingAnyFieldFails(t *testing.T) {
+	t.Run("preconfirmation", func(t *testing.T) { requireEveryMutationFails(t, buildExample(t), 1000) })
+	t.Run("finality", func(t *testing.T) { requireEveryMutationFails(t, buildFinalityExample(t, 5, 13, 0, 2), 400) })
+}
+
+func requireEveryMutationFails(t *testing.T, example any, minMutationCount int) {
 	verifier, err := proof.NewVerifier(network.Genesis)
 	require.NoError(t, err)
 	verifyJSON := func(document any) error {
 		encoded, err := json.Marshal(document)
 		require.NoError(t, err)
-		preconfirmation, err := proof.Parse(encoded)
+		parsed, err := proof.ParsePaymentProof(encoded)
 		if err != nil {
 			return err
 		}
-		return verifier.Verify(preconfirmation)
+		return verifier.VerifyPaymentProof(parsed)
 	}
-	encoded, err := json.Marshal(buildExample(t))
+	encoded, err := json.Marshal(example)
 	require.NoError(t, err)
 	var document any
 	require.NoError(t, json.Unmarshal(encoded, &document))
 	require.NoError(t, verifyJSON(document))
 
 	mutations := generateMutations(document)
-	require.Greater(t, len(mutations), 1000)
+	require.Greater(t, len(mutations), minMutationCount)
 	for _, mutation := range mutations {
 		require.ErrorIs(t, verifyJSON(mutation), proof.ErrInvalid, "%v", mutation)
 	}
@@ -193,15 +240,17 @@ func TestCacheServesCompetingVersionsOfOneBlock(t *testing.T) {
 
 // FuzzParse checks that no document verifies unless it makes the claim of the signed one.
 func FuzzParse(f *testing.F) {
-	example := buildExample(f)
-	encoded, err := json.Marshal(example)
-	require.NoError(f, err)
-	f.Add(encoded)
+	examples := []*proof.PaymentProof{{Preconfirmation: buildExample(f)}, {Finality: buildFinalityExample(f, 5, 13, 0, 2)}}
+	for _, example := range examples {
+		encoded, err := json.Marshal(example)
+		require.NoError(f, err)
+		f.Add(encoded)
+	}
 	verifier, err := proof.NewVerifier(network.Genesis)
 	require.NoError(f, err)
 	f.Fuzz(func(t *testing.T, document []byte) {
-		if parsed, err := proof.Parse(document); err == nil && verifier.Verify(parsed) == nil {
-			require.Equal(t, example, parsed)
+		if parsed, err := proof.ParsePaymentProof(document); err == nil && verifier.VerifyPaymentProof(parsed) == nil {
+			require.Contains(t, examples, parsed)
 		}
 	})
 }

@@ -41,6 +41,15 @@ func (t *tree) extend(entries []*chain.Entry) {
 	}
 }
 
+// update makes t hold the payments of entries, which end at prefix.
+func (t *tree) update(entries []*chain.Entry, prefix chain.Prefix) {
+	if t.extend(entries); !t.hasPrefix(prefix) {
+		// The leaves belong to entries that were abandoned.
+		*t = tree{}
+		t.extend(entries)
+	}
+}
+
 // hasPrefix reports whether the first leaves of t are the payments that prefix names.
 func (t *tree) hasPrefix(prefix chain.Prefix) bool {
 	count := prefix.Position.Count

@@ -23,7 +23,7 @@ func Verify(genesis *chain.Genesis, preconfirmation *Preconfirmation) error {
 	return verifier.Verify(preconfirmation)
 }
 
-// Verifier checks the preconfirmations of one chain. It is safe for concurrent use.
+// Verifier checks the proofs of one chain. It is safe for concurrent use.
 type Verifier struct {
 	signatures  *chain.Verifier
 	quorum      int

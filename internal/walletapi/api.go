@@ -101,6 +101,7 @@ func Register(server *jsonrpc.Server, backend chainview.Backend, options Options
 		"eth_getTransactionByHash":                a.getTransactionByHash,
 		"eth_getRawTransactionByHash":             a.getRawTransaction,
 		"zanzibar_getPreconfirmation":             a.getPreconfirmation,
+		"zanzibar_getPaymentProof":                a.getPaymentProof,
 		"zanzibar_getVoids":                       a.getVoids,
 		"zanzibar_listPayments":                   a.listPayments,
 		"zanzibar_getRawBlock":                    a.getRawBlock,

@@ -42,10 +42,12 @@ type testNode struct {
 	// isQuorumReturning ends a solo view right after the next record that is read from it.
 	isQuorumReturning atomic.Bool
 	// peerRecord is the answer to every GetPayment, if it is set.
-	peerRecord    atomic.Pointer[chainview.PaymentRecord]
-	blockReads    atomic.Int64
-	publishMutex  sync.Mutex
-	defaultClient *rpc.Client
+	peerRecord atomic.Pointer[chainview.PaymentRecord]
+	// isSignerMissing makes GetFinalityCertificate fail.
+	isSignerMissing atomic.Bool
+	blockReads      atomic.Int64
+	publishMutex    sync.Mutex
+	defaultClient   *rpc.Client
 }
 
 func startTestNode(t testing.TB) *testNode {

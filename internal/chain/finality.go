@@ -1,0 +1,66 @@
+package chain
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+)
+
+// FinalityQuorum is the number of signatures in a complete FinalityCertificate.
+const FinalityQuorum = ProducerCount/2 + 1
+
+// BlockSummary is what a producer signs to state that a block is final. The block header has the Merkle root
+// of the payments but not their number, which a verifier needs to fix the depth of each leaf.
+type BlockSummary struct {
+	Number       uint64
+	Hash         common.Hash
+	PaymentCount uint32
+}
+
+// SummarizeBlock returns the summary of the block that seal ends.
+func SummarizeBlock(seal *Entry) BlockSummary {
+	return BlockSummary{Number: seal.Block, Hash: seal.Seal().BlockHash, PaymentCount: seal.Count}
+}
+
+func (b BlockSummary) encodeStatement() []byte {
+	return binary.BigEndian.AppendUint32(append(binary.BigEndian.AppendUint64(nil, b.Number), b.Hash[:]...), b.PaymentCount)
+}
+
+// FinalitySignature is one producer's statement that a block is in its final chain.
+type FinalitySignature struct {
+	Producer  uint8
+	Signature Signature
+}
+
+// SignFinality returns the signature of the producer with that index. The caller must know that block is final.
+func SignFinality(block BlockSummary, producer uint8, signer Signer) FinalitySignature {
+	return FinalitySignature{Producer: producer, Signature: signer.Sign(DomainFinality, block.encodeStatement())}
+}
+
+// VerifyFinality reports whether the producer that signature names signed block as final.
+func (v *Verifier) VerifyFinality(block BlockSummary, signature FinalitySignature) bool {
+	return v.VerifyProducer(signature.Producer, DomainFinality, block.encodeStatement(), signature.Signature)
+}
+
+// FinalityCertificate collects the signatures of one final block.
+type FinalityCertificate struct {
+	Block BlockSummary
+	// Signatures are of distinct producers, in ascending order. There are at most FinalityQuorum.
+	Signatures []FinalitySignature
+}
+
+// IsComplete reports whether c proves that its block is final.
+func (c FinalityCertificate) IsComplete() bool { return len(c.Signatures) >= FinalityQuorum }
+
+// Merge returns c with those of signatures that it needs and that are valid for its block. It does not modify c.
+func (c FinalityCertificate) Merge(signatures []FinalitySignature, verifier *Verifier) FinalityCertificate {
+	for _, signature := range signatures {
+		index, isKnown := slices.BinarySearchFunc(c.Signatures, signature, func(a, b FinalitySignature) int { return cmp.Compare(a.Producer, b.Producer) })
+		if !c.IsComplete() && !isKnown && verifier.VerifyFinality(c.Block, signature) {
+			c.Signatures = slices.Insert(slices.Clone(c.Signatures), index, signature)
+		}
+	}
+	return c
+}

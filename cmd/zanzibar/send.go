@@ -19,6 +19,7 @@ import (
 
 	"github.com/zamora-pay/zanzibar/client"
 	"github.com/zamora-pay/zanzibar/internal/allocation"
+	"github.com/zamora-pay/zanzibar/internal/chain"
 	"github.com/zamora-pay/zanzibar/internal/keyfile"
 )
 
@@ -87,14 +88,11 @@ func (f *sendFlags) parseTransfer() (transfer client.Transfer, err error) {
 		transfer.To = allocation.DeriveDevnetAddress(index)
 		return transfer, nil
 	}
-	address, err := common.NewMixedcaseAddressFromString(f.receiver)
-	if err != nil {
-		return transfer, fmt.Errorf("--to is %q, expected an address of 40 hex digits or a wallet index", f.receiver)
+	if transfer.To, err = chain.ParseAddress(f.receiver); err == nil {
+		err = chain.ValidateReceiver(transfer.To)
 	}
-	transfer.To = address.Address()
-	digits := f.receiver[len(f.receiver)-2*common.AddressLength:]
-	if digits != strings.ToLower(digits) && digits != strings.ToUpper(digits) && "0x"+digits != transfer.To.Hex() {
-		return transfer, fmt.Errorf("--to %s has a wrong checksum: check it for a typing error", f.receiver)
+	if err != nil {
+		return transfer, fmt.Errorf("--to takes an address or a wallet index: %w", err)
 	}
 	return transfer, nil
 }

@@ -14,6 +14,8 @@ import (
 	"github.com/holiman/uint256"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
+
+	"github.com/zamora-pay/zanzibar/internal/chain"
 )
 
 // Row is one opening balance.
@@ -39,7 +41,8 @@ var (
 type csvLayout struct {
 	addressColumn, balanceColumn int
 	// columnNames has the header's cells in lower case.
-	columnNames []string
+	columnNames  []string
+	splitNumbers splitNumberCheck
 }
 
 // ReadCSV reads opening balances from a file whose header names the columns address and balance.
@@ -51,11 +54,14 @@ func ReadCSV(input io.Reader) ([]Row, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read balances: %w", err)
 	}
+	// Excel for Mac ends lines with a bare carriage return, which package csv does not recognize.
+	contents = bytes.ReplaceAll(bytes.ReplaceAll(contents, []byte("\r\n"), []byte("\n")), []byte("\r"), []byte("\n"))
 	reader := newCSVReader(contents)
 	var layout *csvLayout
 	var rows []Row
 	firstLines := make(map[common.Address]int)
 	for {
+		rowOffset := reader.InputOffset()
 		cells, line, err := readCells(reader)
 		if errors.Is(err, io.EOF) {
 			break
@@ -72,6 +78,9 @@ func ReadCSV(input io.Reader) ([]Row, error) {
 		if err := layout.parseRow(cells, &row); err != nil {
 			return nil, fmt.Errorf("line %d: %w", line, err)
 		}
+		if err := layout.splitNumbers.addRow(cells, string(contents[rowOffset:reader.InputOffset()]), line); err != nil {
+			return nil, err
+		}
 		if firstLine, exists := firstLines[row.Address]; exists {
 			return nil, fmt.Errorf("line %d: duplicate address %s, first on line %d", line, row.Address, firstLine)
 		}
@@ -85,8 +94,6 @@ func ReadCSV(input io.Reader) ([]Row, error) {
 }
 
 func newCSVReader(contents []byte) *csv.Reader {
-	// Excel for Mac ends lines with a bare carriage return, which package csv does not recognize.
-	contents = bytes.ReplaceAll(bytes.ReplaceAll(contents, []byte("\r\n"), []byte("\n")), []byte("\r"), []byte("\n"))
 	reader := csv.NewReader(bytes.NewReader(contents))
 	if match := headerDelimiterPattern.FindSubmatch(contents); match != nil {
 		reader.Comma = rune(slices.Concat(match[1], match[2])[0])
@@ -133,6 +140,7 @@ func parseHeader(cells []string) (*csvLayout, error) {
 			return nil, fmt.Errorf("the header has two %s columns", layout.columnNames[column])
 		}
 	}
+	layout.splitNumbers.balanceColumn = layout.balanceColumn
 	return layout, nil
 }
 
@@ -142,22 +150,10 @@ func (l *csvLayout) parseRow(cells []string, row *Row) (err error) {
 		return fmt.Errorf("%d cells, but the header has %d; write balances without separators", len(cells), len(l.columnNames))
 	}
 	cells = append(cells, make([]string, len(l.columnNames)-len(cells))...)
-	if row.Address, err = parseAddress(cells[l.addressColumn]); err != nil {
+	if row.Address, err = chain.ParseAddress(cells[l.addressColumn]); err != nil {
 		return err
 	}
 	return parseBalance(cells[l.balanceColumn], &row.Balance)
-}
-
-// parseAddress verifies the EIP-55 checksum of an address in mixed case.
-func parseAddress(cell string) (common.Address, error) {
-	if !common.IsHexAddress(cell) {
-		return common.Address{}, fmt.Errorf("address %q is invalid, expected 0x and 40 hexadecimal digits", cell)
-	}
-	address, digits := common.HexToAddress(cell), cell[len(cell)-2*common.AddressLength:]
-	if digits != strings.ToLower(digits) && digits != strings.ToUpper(digits) && digits != address.Hex()[2:] {
-		return common.Address{}, fmt.Errorf("address %s fails its EIP-55 checksum; copy it again from its source", cell)
-	}
-	return address, nil
 }
 
 func parseBalance(cell string, balance *uint256.Int) error {

@@ -101,6 +101,8 @@ func (f *File) validatePresence(role wire.Role) error {
 		{"record_byte_limit", f.RecordByteLimit != 0, isBroker, optional},
 		{"payment_cache_bytes", f.PaymentCacheBytes != 0, isGateway, optional},
 		{"block_cache_bytes", f.BlockCacheBytes != 0, !isBroker, optional},
+		{"rpc_limits", f.RPCLimits != jsonrpc.DefaultLimits(), !isBroker, optional},
+		{"reader_limits", f.ReaderLimits != readerapi.DefaultLimits(), isGateway, optional},
 		{"cluster_tls.ca_file", f.ClusterTLS.Authority != "", true, required},
 		{"cluster_tls.certificate_file", f.ClusterTLS.Certificate != "", true, required},
 		{"cluster_tls.key_file", f.ClusterTLS.Key != "", true, required},

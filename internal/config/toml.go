@@ -9,11 +9,32 @@ import (
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
+	"github.com/pelletier/go-toml/v2/unstable"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 )
 
-// DecodeTOML decodes contents into target. It refuses unknown fields, and its errors name the line and the field.
+// ConvertToUTF8 returns the text of a file without the byte order mark, UTF-8 or UTF-16, that an editor may have saved.
+func ConvertToUTF8(contents []byte) ([]byte, error) {
+	text, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), contents)
+	return text, err
+}
+
+// DecodeTOML decodes contents into target, all of whose keys are in lower case. It refuses any other key,
+// and its errors name the line and the field.
 func DecodeTOML(contents []byte, target any) error {
-	err := toml.NewDecoder(bytes.NewReader(contents)).DisallowUnknownFields().Decode(target)
+	contents, err := ConvertToUTF8(contents)
+	if err != nil {
+		return err
+	}
+	// The decoder matches keys in any case, so Chain_ID would silently replace chain_id. It reports the syntax errors.
+	var parser unstable.Parser
+	for parser.Reset(contents); parser.NextExpression(); {
+		if err := validateKeyCase(&parser, parser.Expression()); err != nil {
+			return err
+		}
+	}
+	err = toml.NewDecoder(bytes.NewReader(contents)).DisallowUnknownFields().Decode(target)
 	var unknownFields *toml.StrictMissingError
 	var decodeError *toml.DecodeError
 	switch {
@@ -29,6 +50,19 @@ func DecodeTOML(contents []byte, target any) error {
 		return fmt.Errorf("line %d: %w", line, err)
 	}
 	return err
+}
+
+// validateKeyCase refuses the first key in or below node that is not in lower case.
+func validateKeyCase(parser *unstable.Parser, node *unstable.Node) error {
+	if key := string(node.Data); node.Kind == unstable.Key && key != strings.ToLower(key) {
+		return fmt.Errorf("line %d: unknown field %s; field names are in lower case", parser.Shape(node.Raw).Start.Line, key)
+	}
+	for children := node.Children(); children.Next(); {
+		if err := validateKeyCase(parser, children.Node()); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // validateHostPort checks that value is host:port. An empty host is valid only for listening.

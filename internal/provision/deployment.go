@@ -11,13 +11,14 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
-	"strings"
 	"text/template"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/zamora-pay/zanzibar/internal/allocation"
+	"github.com/zamora-pay/zanzibar/internal/chain"
+	"github.com/zamora-pay/zanzibar/internal/config"
 	"github.com/zamora-pay/zanzibar/internal/diskio"
 	"github.com/zamora-pay/zanzibar/internal/wire"
 )
@@ -55,7 +56,7 @@ func ReadTopology(path string) (*Topology, error) {
 
 // CreateDeployment creates a new chain and the bundles of all its nodes in directory, which must be empty or absent.
 func CreateDeployment(ctx context.Context, directory string, topology *Topology, rows []allocation.Row) (*Deployment, error) {
-	if err := refuseDevnetWallets(topology, rows); err != nil {
+	if err := refuseUnownedAddresses(topology, rows); err != nil {
 		return nil, err
 	}
 	return CreateTestDeployment(ctx, directory, topology, Funding{Rows: rows})
@@ -77,15 +78,22 @@ func CreateTestDeployment(ctx context.Context, directory string, topology *Topol
 	return deployment, nil
 }
 
-func refuseDevnetWallets(topology *Topology, rows []allocation.Row) error {
+// refuseUnownedAddresses refuses the addresses whose key nobody has, or everybody.
+func refuseUnownedAddresses(topology *Topology, rows []allocation.Row) error {
 	walletIndexes := make(map[common.Address]uint64, refusedDevnetWalletCount)
 	for index := range uint64(refusedDevnetWalletCount) {
 		walletIndexes[allocation.DeriveDevnetAddress(index)] = index
 	}
-	if index, isDevnet := walletIndexes[topology.Genesis.FeeAccount]; isDevnet {
+	if err := chain.ValidateReceiver(topology.Genesis.FeeAccount.Address); err != nil {
+		return fmt.Errorf("field genesis.fee_account: %w", err)
+	}
+	if index, isDevnet := walletIndexes[topology.Genesis.FeeAccount.Address]; isDevnet {
 		return fmt.Errorf("field genesis.fee_account is devnet wallet %d, whose private key is public", index)
 	}
 	for _, row := range rows {
+		if err := chain.ValidateReceiver(row.Address); err != nil {
+			return fmt.Errorf("opening balances, line %d: %w", row.Line, err)
+		}
 		if index, isDevnet := walletIndexes[row.Address]; isDevnet {
 			return fmt.Errorf("opening balances, line %d: %s is devnet wallet %d, whose private key is public", row.Line, row.Address, index)
 		}
@@ -143,7 +151,7 @@ func (d *Deployment) RemoveGateway(name string) error {
 // setStatusEndpoint sets the line of node in every configuration that has a status_endpoints table, or deletes it
 // if endpoint is empty. It edits the text, which keeps the operator's fields and comments.
 func (d *Deployment) setStatusEndpoint(node wire.NodeID, endpoint string) error {
-	const tableHeader = "[status_endpoints]\n"
+	headerPattern := regexp.MustCompile(`(?m)^[ \t]*\[status_endpoints\].*\n`)
 	linePattern := regexp.MustCompile(`(?m)^[ \t]*` + node.String() + `[ \t]*=.*\n?`)
 	for _, other := range d.Topology.ListNodes() {
 		path := filepath.Join(GetBundlePath(d.Directory, other), ConfigurationName)
@@ -153,9 +161,12 @@ func (d *Deployment) setStatusEndpoint(node wire.NodeID, endpoint string) error 
 		} else if err != nil {
 			return err
 		}
+		if contents, err = config.ConvertToUTF8(contents); err != nil {
+			return fmt.Errorf("%s: %w", path, err)
+		}
 		text := linePattern.ReplaceAllString(string(contents), "")
 		if endpoint != "" {
-			text = strings.Replace(text, tableHeader, fmt.Sprintf("%s%s = '%s'\n", tableHeader, node, endpoint), 1)
+			text = headerPattern.ReplaceAllString(text, fmt.Sprintf("${0}%s = '%s'\n", node, endpoint))
 		}
 		if err := diskio.WriteFile(path, func(writer io.Writer) error { _, err := io.WriteString(writer, text); return err }); err != nil {
 			return err

@@ -199,7 +199,7 @@ func TestDevnetDefaultsInTheGenesisGiveWarnings(t *testing.T) {
 	topology := provision.NewDefaultTopology()
 	require.Len(t, topology.ListWarnings(), 2)
 	topology.Genesis.ChainID++
-	topology.Genesis.FeeAccount[0]++
+	topology.Genesis.FeeAccount.Address[0]++
 	require.Empty(t, topology.ListWarnings())
 }
 
@@ -233,6 +233,8 @@ func TestTopologyErrorsNameTheField(t *testing.T) {
 		{"chain_id", "chainid", "line 3: unknown field genesis.chainid"},
 		{"chain_id = 77", `chain_id = "77"`, "line 3: field genesis.chain_id"},
 		{"turn_length = 1", "turn_length = 0", "genesis.turn_length is 0"},
+		{"turn_length = 1", `fee_account = "0x5aAeb6053F3E94C9b9A09f33669435E7Ef1BeAee"`, "fails its EIP-55 checksum"},
+		{"turn_length = 1", "chain_id = 5\nChain_ID = 6", "line 5: unknown field Chain_ID"},
 		{"turn_length = 1", `fee_account = "0x12"`, "line 4: field genesis.fee_account"},
 		{"cluster = 7000", "cluster = 70000", "line 7: field ports.cluster"},
 		{"cluster = 7000", "cluster = 0", "ports.cluster of producer-0 is 0"},
@@ -256,4 +258,13 @@ func FuzzParseTopology(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestDeploymentRefusesTheZeroAddress(t *testing.T) {
+	topology := provision.NewDefaultTopology()
+	_, err := provision.CreateDeployment(t.Context(), t.TempDir(), topology, []allocation.Row{{Line: 2}})
+	require.ErrorContains(t, err, "line 2: 0x0000000000000000000000000000000000000000 is the zero address")
+	topology.Genesis.FeeAccount.Address = [20]byte{}
+	_, err = provision.CreateDeployment(t.Context(), t.TempDir(), topology, nil)
+	require.ErrorContains(t, err, "genesis.fee_account: 0x0000000000000000000000000000000000000000 is the zero address")
 }

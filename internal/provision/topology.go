@@ -12,8 +12,6 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/ethereum/go-ethereum/common"
-
 	"github.com/zamora-pay/zanzibar/internal/chain"
 	"github.com/zamora-pay/zanzibar/internal/clusterca"
 	"github.com/zamora-pay/zanzibar/internal/config"
@@ -50,14 +48,14 @@ type Topology struct {
 
 // GenesisParameters are the fields of chain.Genesis that an operator chooses.
 type GenesisParameters struct {
-	ChainID                   uint64         `toml:"chain_id"`
-	BlockIntervalMilliseconds uint64         `toml:"block_interval_milliseconds"`
-	TurnLength                uint64         `toml:"turn_length"`
-	BaseFee                   uint64         `toml:"base_fee"`
-	FeeAccount                common.Address `toml:"fee_account"`
-	BlockGasLimit             uint64         `toml:"block_gas_limit"`
-	BlockByteLimit            uint64         `toml:"block_byte_limit"`
-	RecordByteLimit           uint64         `toml:"record_byte_limit"`
+	ChainID                   uint64               `toml:"chain_id"`
+	BlockIntervalMilliseconds uint64               `toml:"block_interval_milliseconds"`
+	TurnLength                uint64               `toml:"turn_length"`
+	BaseFee                   uint64               `toml:"base_fee"`
+	FeeAccount                chain.CheckedAddress `toml:"fee_account"`
+	BlockGasLimit             uint64               `toml:"block_gas_limit"`
+	BlockByteLimit            uint64               `toml:"block_byte_limit"`
+	RecordByteLimit           uint64               `toml:"record_byte_limit"`
 }
 
 // Service holds the settings of the systemd units.
@@ -95,7 +93,7 @@ func NewDefaultTopology() *Topology {
 		CertificateValidityDays: 365,
 		Genesis: GenesisParameters{
 			ChainID: genesis.ChainID, BlockIntervalMilliseconds: genesis.BlockIntervalMilliseconds, TurnLength: genesis.TurnLength,
-			BaseFee: genesis.BaseFee, FeeAccount: genesis.FeeAccount, BlockGasLimit: genesis.BlockGasLimit,
+			BaseFee: genesis.BaseFee, FeeAccount: chain.CheckedAddress{Address: genesis.FeeAccount}, BlockGasLimit: genesis.BlockGasLimit,
 			BlockByteLimit: genesis.BlockByteLimit, RecordByteLimit: genesis.RecordByteLimit,
 		},
 		Service: Service{User: "zanzibar", Executable: "/usr/local/bin/zanzibar", Directory: "/var/lib/zanzibar"},
@@ -188,7 +186,7 @@ func joinHostPort(host string, port uint16) string {
 func (t *Topology) newGenesis() *chain.Genesis {
 	genesis, chosen := chain.NewDefaultGenesis(), &t.Genesis
 	genesis.ChainID, genesis.BlockIntervalMilliseconds, genesis.TurnLength = chosen.ChainID, chosen.BlockIntervalMilliseconds, chosen.TurnLength
-	genesis.BaseFee, genesis.FeeAccount = chosen.BaseFee, chosen.FeeAccount
+	genesis.BaseFee, genesis.FeeAccount = chosen.BaseFee, chosen.FeeAccount.Address
 	genesis.BlockGasLimit, genesis.BlockByteLimit, genesis.RecordByteLimit = chosen.BlockGasLimit, chosen.BlockByteLimit, chosen.RecordByteLimit
 	genesis.ProducerKeys = make([]chain.PublicKey, len(t.Producers))
 	genesis.BrokerKeys = make([]chain.PublicKey, len(t.Brokers))

@@ -91,7 +91,8 @@ func testSendWithKeyFile(t *testing.T, cluster *devnettest.Devnet) {
 	}
 	for expected, arguments := range map[string][]string{
 		"--key-file needs --value": nil,
-		"wrong checksum":           {"--value", "1", "--to", "0x5aAeb6053F3E94C9b9A09f33669435E7Ef1BeAeD"},
+		"zero address":             {"--value", "1", "--to", "0x0000000000000000000000000000000000000000"},
+		"EIP-55 checksum":          {"--value", "1", "--to", "0x5aAeb6053F3E94C9b9A09f33669435E7Ef1BeAeD"},
 		"decimal integer":          {"--value", "1.5", "--to", receiver.Hex()},
 		"insufficient funds":       {"--value", "1" + strings.Repeat("0", 30), "--to", receiver.Hex()},
 	} {

@@ -3,7 +3,6 @@
 package scenario
 
 import (
-	"bytes"
 	"embed"
 	"errors"
 	"fmt"
@@ -13,8 +12,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/pelletier/go-toml/v2"
 	"github.com/spf13/pflag"
+	"github.com/zamora-pay/zanzibar/internal/config"
 
 	"github.com/zamora-pay/zanzibar/internal/devnet"
 )
@@ -103,10 +102,7 @@ func Load(name string) (*Scenario, error) {
 // Parse decodes and validates a scenario file.
 func Parse(contents []byte) (*Scenario, error) {
 	scenario := new(Scenario)
-	err := toml.NewDecoder(bytes.NewReader(contents)).DisallowUnknownFields().Decode(scenario)
-	if unknown, isUnknownField := errors.AsType[*toml.StrictMissingError](err); isUnknownField {
-		return nil, fmt.Errorf("unknown key:\n%s", unknown.String())
-	} else if err != nil {
+	if err := config.DecodeTOML(contents, scenario); err != nil {
 		return nil, err
 	}
 	if len(scenario.Steps) == 0 {

@@ -56,12 +56,12 @@ func newNodeCommand(role wire.Role, summary string) *cobra.Command {
 		Use:   role.String() + " --config FILE",
 		Short: summary,
 		Long: summary + ".\n\n\"zanzibar init\" writes the configuration. The log goes to standard error.\n" +
-			"SIGINT or SIGTERM stops the node gracefully.",
+			"SIGINT or SIGTERM stops the node gracefully. SIGHUP is ignored.",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			logOptions.Level = logLevel
-			// A closed standard error must not end the node.
-			signal.Ignore(syscall.SIGPIPE)
+			// A closed standard error or terminal must not end the node, nor a tool that sends SIGHUP to reload certificates.
+			signal.Ignore(syscall.SIGPIPE, syscall.SIGHUP)
 			var logger *slog.Logger
 			output := asynclog.NewWriter(command.ErrOrStderr(), logBufferBytes, func(lineCount int) {
 				logger.Warn("log lines dropped because standard error is slow", "line_count", lineCount)

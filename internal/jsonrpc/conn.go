@@ -129,7 +129,7 @@ func (c *Conn) setWriteDeadline(deadline time.Time) {
 	}
 }
 
-// enqueue queues the answer to a message or a ping.
+// enqueue queues a ping, or the answer to a message or a ping.
 func (c *Conn) enqueue(frame frame, mode flushMode) {
 	c.server.responseBytes.charge(frame.chargedBytes)
 	c.mu.Lock()

@@ -5,9 +5,13 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"net"
 	"sync"
+	"time"
 
 	"github.com/valyala/fasthttp"
+
+	"github.com/zamora-pay/zanzibar/internal/connlimit"
 )
 
 const writeBufferBytes = 64 << 10
@@ -26,6 +30,7 @@ func writeBuffered(destination io.Writer, write func(*bufio.Writer)) error {
 }
 
 func (s *Server) serveHTTP(request *fasthttp.RequestCtx) {
+	connlimit.SetIdle(request.Conn(), false)
 	session := &session{
 		server: s, ctx: s.drained, connectionID: request.ConnID(), rates: s.clients.getRates(request.RemoteIP()), pacer: readPacer{turns: s.readTurns},
 	}
@@ -95,7 +100,7 @@ func (s *session) servePost(request *fasthttp.RequestCtx) {
 	s.httpDone.Wait()
 	request.SetContentType("application/json")
 	if length := exchange.measureResponse(); length > writeBufferBytes {
-		request.SetBodyStream(responseStream{exchange, length}, length)
+		request.SetBodyStream(responseStream{exchange, length, request.Conn()}, length)
 		return
 	}
 	_ = writeBuffered(request, exchange.writeResponse) // It appends to memory.
@@ -106,6 +111,7 @@ func (s *session) servePost(request *fasthttp.RequestCtx) {
 type responseStream struct {
 	exchange *exchange
 	length   int
+	socket   net.Conn
 }
 
 var _ fasthttp.BodyWriterTo = responseStream{}
@@ -114,7 +120,8 @@ var _ fasthttp.BodyWriterTo = responseStream{}
 func (responseStream) SupportsBodyWriteTo() bool { return true }
 
 func (s responseStream) WriteTo(destination io.Writer) (int64, error) {
-	return int64(s.length), writeBuffered(destination, s.exchange.writeResponse)
+	setDeadline := func(deadline time.Time) { _ = s.socket.SetWriteDeadline(deadline) }
+	return int64(s.length), writeBuffered(progressWriter{destination, s.exchange.session.server.getTimeout(), setDeadline}, s.exchange.writeResponse)
 }
 
 func (responseStream) Read([]byte) (int, error) { return 0, errors.ErrUnsupported }

@@ -2,6 +2,7 @@ package jsonrpc
 
 import (
 	"strings"
+	"unicode/utf8"
 
 	"github.com/tidwall/gjson"
 )
@@ -28,6 +29,10 @@ type request struct {
 func splitMessage(message string, limits *Limits, elements []string) (_ []string, isBatch bool, _ *Error) {
 	if exceedsDepth(message, limits.MaxNestingDepth) {
 		return nil, false, Errorf(CodeInvalidRequest, "request is nested deeper than max_nesting_depth %d", limits.MaxNestingDepth)
+	}
+	// A response echoes the id, and a client fails a WebSocket that carries a text frame of invalid UTF-8.
+	if !utf8.ValidString(message) {
+		return nil, false, Errorf(CodeParseError, "parse error: the request is not valid UTF-8")
 	}
 	if !gjson.Valid(message) {
 		return nil, false, Errorf(CodeParseError, "parse error: the request is not valid JSON")

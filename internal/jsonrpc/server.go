@@ -19,7 +19,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/valyala/fasthttp"
 
+	"github.com/zamora-pay/zanzibar/internal/connlimit"
 	"github.com/zamora-pay/zanzibar/internal/fdtable"
+	"github.com/zamora-pay/zanzibar/internal/socket"
 )
 
 const (
@@ -110,6 +112,12 @@ func NewServer(options Options) *Server {
 		StreamRequestBody: true, MaxRequestBodySize: largeMessageBytes, DisablePreParseMultipartForm: true,
 		ReadTimeout: server.getTimeout(), WriteTimeout: server.getTimeout(), IdleTimeout: httpIdleTimeout,
 		NoDefaultServerHeader: true, CloseOnShutdown: true,
+		// serveHTTP marks a connection as busy, so one that never completes its header stays idle.
+		ConnState: func(connection net.Conn, state fasthttp.ConnState) {
+			if state == fasthttp.StateIdle {
+				connlimit.SetIdle(connection, true)
+			}
+		},
 	}
 	return server
 }
@@ -151,8 +159,9 @@ func (s *Server) register(name string, method *method) {
 	s.methods[name] = method
 }
 
-// Serve accepts connections until Shutdown, and then returns nil. It closes listener.
+// Serve accepts connections until Shutdown, and then returns nil. It closes listener, which must be a TCP listener.
 func (s *Server) Serve(listener net.Listener) error {
+	listener = socket.Listener{Listener: connlimit.NewListener(listener, connlimit.GetBudget().RPCCount, s.options.Logger)}
 	if s.options.TLS != nil {
 		listener = tls.NewListener(listener, s.options.TLS)
 	}

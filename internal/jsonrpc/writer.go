@@ -6,6 +6,8 @@ import (
 	"io"
 	"slices"
 	"time"
+
+	"github.com/gobwas/ws"
 )
 
 const (
@@ -13,6 +15,8 @@ const (
 	maxInlineWriteBytes = 256 << 10
 	// writeChunkBytes is the progress that a client must make within the timeout.
 	writeChunkBytes = 256 << 10
+	// maxPingInterval is half of the shortest idle timeout that is common among load balancers.
+	maxPingInterval = 15 * time.Second
 )
 
 // flushMode says which goroutine writes a queued frame.
@@ -66,9 +70,18 @@ func (c *Conn) startWriterLocked() {
 }
 
 // runWriter writes the queue until it has passed the close frame. After a failed write it discards frames.
+// It also sends the pings, which keep a proxy from closing a connection that carries nothing else.
 func (c *Conn) runWriter() {
+	pings := time.NewTicker(min(maxPingInterval, c.server.getTimeout()/2))
+	defer pings.Stop()
 	var err error
-	for range c.wakeWriter {
+	for {
+		select {
+		case <-pings.C:
+			c.enqueue(newFrame(ws.OpPing, nil), flushByWriter)
+			continue
+		case <-c.wakeWriter:
+		}
 		for hasMore := true; hasMore; {
 			c.mu.Lock()
 			c.takeQueueLocked()
@@ -111,7 +124,7 @@ func (c *Conn) writeWithTimeout() error {
 		}
 	}
 	defer c.setWriteDeadline(time.Time{})
-	return c.writeFrames(socketWriter{c})
+	return c.writeFrames(progressWriter{c.socket, c.server.getTimeout(), c.setWriteDeadline})
 }
 
 func (c *Conn) writeBacklog() error {
@@ -142,14 +155,18 @@ func (c *Conn) finishWrite() (hasMore bool) {
 	return c.mu.isWriting
 }
 
-// socketWriter fails when a client stops reading, however long the whole write takes.
-type socketWriter struct{ conn *Conn }
+// progressWriter fails when a client stops reading, however long the whole write takes.
+type progressWriter struct {
+	destination io.Writer
+	timeout     time.Duration
+	setDeadline func(time.Time)
+}
 
-func (w socketWriter) Write(data []byte) (int, error) {
+func (w progressWriter) Write(data []byte) (int, error) {
 	total := 0
 	for chunk := range slices.Chunk(data, writeChunkBytes) {
-		w.conn.setWriteDeadline(time.Now().Add(w.conn.server.getTimeout()))
-		byteCount, err := w.conn.socket.Write(chunk)
+		w.setDeadline(time.Now().Add(w.timeout))
+		byteCount, err := w.destination.Write(chunk)
 		if total += byteCount; err != nil {
 			return total, err
 		}

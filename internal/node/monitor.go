@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
 	"net/http/pprof"
 	"sync/atomic"
@@ -16,6 +17,7 @@ import (
 
 	"github.com/zamora-pay/zanzibar/internal/broker"
 	"github.com/zamora-pay/zanzibar/internal/chainview"
+	"github.com/zamora-pay/zanzibar/internal/connlimit"
 	"github.com/zamora-pay/zanzibar/internal/gateway"
 	"github.com/zamora-pay/zanzibar/internal/monitoring"
 	"github.com/zamora-pay/zanzibar/internal/producer"
@@ -26,6 +28,9 @@ const (
 	// statusPeriod is the least time between two status snapshots of an event loop.
 	statusPeriod      = 10 * time.Millisecond
 	readHeaderTimeout = 10 * time.Second
+	httpIdleTimeout   = 5 * time.Minute
+	// metricsRequestTimeout bounds a request to the metrics port. One to the admin port, such as a backup, has no bound.
+	metricsRequestTimeout = 30 * time.Second
 )
 
 // monitor holds the snapshots that the event loops publish. Each is nil until its state machine runs.
@@ -112,19 +117,24 @@ func (p *process) startMonitor() error {
 	p.monitor.admin.HandleFunc("/debug/pprof/", pprof.Index)
 	p.monitor.admin.HandleFunc("/debug/pprof/profile", pprof.Profile)
 	p.monitor.admin.HandleFunc("/debug/pprof/trace", pprof.Trace)
-	if err := p.serveHTTP("metrics_listen", p.MetricsListen, public); err != nil {
+	budget := connlimit.GetBudget()
+	if err := p.serveHTTP("metrics_listen", p.MetricsListen, budget.MetricsCount, &http.Server{Handler: public, ReadTimeout: metricsRequestTimeout, WriteTimeout: metricsRequestTimeout}); err != nil {
 		return err
 	}
-	return p.serveHTTP("admin_listen", p.AdminListen, p.monitor.admin)
+	return p.serveHTTP("admin_listen", p.AdminListen, budget.AdminCount, &http.Server{Handler: p.monitor.admin})
 }
 
-func (p *process) serveHTTP(field, address string, handler http.Handler) error {
+func (p *process) serveHTTP(field, address string, maxConnectionCount int, server *http.Server) error {
 	listener, err := p.listen(field, address)
 	if err != nil {
 		return err
 	}
 	p.logger.Info("listening", "field", field, "address", listener.Addr())
-	server := &http.Server{Handler: handler, ReadHeaderTimeout: readHeaderTimeout}
+	listener = connlimit.NewListener(listener, maxConnectionCount, p.logger)
+	server.ReadHeaderTimeout, server.IdleTimeout = readHeaderTimeout, httpIdleTimeout
+	server.ConnState = func(connection net.Conn, state http.ConnState) {
+		connlimit.SetIdle(connection, state != http.StateActive)
+	}
 	context.AfterFunc(p.ctx, func() { _ = server.Close() })
 	p.tasks.Go(func() error {
 		if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {

@@ -40,7 +40,7 @@ type Conn struct {
 	backlog     []byte
 }
 
-// Wrap takes over connection, which must be a *net.TCPConn.
+// Wrap takes over connection, which must be or embed a *net.TCPConn.
 func Wrap(connection net.Conn) *Conn {
 	// SyscallConn fails only for a nil connection.
 	raw, _ := connection.(syscall.Conn).SyscallConn()
@@ -48,6 +48,9 @@ func Wrap(connection net.Conn) *Conn {
 	c.read.callback, c.write.callback = c.receive, c.send
 	return c
 }
+
+// NetConn returns the connection that Wrap took over.
+func (c *Conn) NetConn() net.Conn { return c.Conn }
 
 func (t *transfer) call(trap, descriptor, flags uintptr) {
 	remaining := t.buffer[t.count:]

@@ -13,18 +13,13 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/zamora-pay/zanzibar/internal/connlimit"
 	"github.com/zamora-pay/zanzibar/internal/socket"
 	"github.com/zamora-pay/zanzibar/internal/wire"
 )
 
-const (
-	// maxPendingHandshakes bounds the accepted connections that are not yet links.
-	maxPendingHandshakes = 4096
-	// acceptRetryInterval is the wait after a failed accept, such as one for lack of file descriptors.
-	acceptRetryInterval = 50 * time.Millisecond
-	// refusalLogInterval limits the log lines about refused connections.
-	refusalLogInterval = 5 * time.Second
-)
+// refusalLogInterval limits the log lines about refused connections.
+const refusalLogInterval = 5 * time.Second
 
 // Serve accepts links on listener until Close, and then closes it and returns nil. If archive is not
 // nil, the same port also serves it to the clients of NewArchiveClient.
@@ -36,29 +31,17 @@ func (m *Mesh) Serve(listener net.Listener, archive http.Handler) error {
 		archiveListener = newConnectionListener(listener.Addr())
 		defer startArchiveServer(archiveListener, archive, m.logger).Close()
 	}
-	pending := make(chan struct{}, maxPendingHandshakes)
+	handshakes := connlimit.NewListener(listener, connlimit.GetBudget().HandshakeCount, m.logger)
 	refusalLog := rate.Sometimes{First: 3, Interval: refusalLogInterval}
 	for {
-		connection, err := listener.Accept()
-		switch {
-		case err == nil:
-		case m.ctx.Err() != nil:
-			return nil
-		case errors.Is(err, net.ErrClosed):
+		connection, err := handshakes.Accept()
+		if err != nil {
+			if m.ctx.Err() != nil {
+				return nil
+			}
 			return err
-		default:
-			refusalLog.Do(func() { m.logger.Warn("accept failed", "error", err) })
-			time.Sleep(acceptRetryInterval)
-			continue
-		}
-		select {
-		case pending <- struct{}{}:
-		default:
-			connection.Close()
-			continue
 		}
 		go func() {
-			defer func() { <-pending }()
 			err := m.acceptConnection(connection, archiveListener)
 			if err == nil {
 				return
@@ -72,11 +55,11 @@ func (m *Mesh) Serve(listener net.Listener, archive http.Handler) error {
 	}
 }
 
-// isDisconnection reports whether err only says that the other side went away or fell silent.
+// isDisconnection reports whether err only says that the other side went away, fell silent or was evicted as idle.
 func isDisconnection(err error) bool {
 	var networkError net.Error
 	return errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, syscall.ECONNRESET) ||
-		errors.Is(err, syscall.EPIPE) || errors.As(err, &networkError) && networkError.Timeout()
+		errors.Is(err, syscall.EPIPE) || errors.Is(err, net.ErrClosed) || errors.As(err, &networkError) && networkError.Timeout()
 }
 
 func (m *Mesh) acceptConnection(rawConnection net.Conn, archiveListener *connectionListener) error {
@@ -94,6 +77,7 @@ func (m *Mesh) acceptConnection(rawConnection net.Conn, archiveListener *connect
 	if err != nil {
 		return err
 	}
+	connlimit.Exempt(rawConnection)
 	if remote.Lane != laneArchive {
 		if err := m.acceptLink(connection, remote); err != nil {
 			return fmt.Errorf("%s: %w", remote, err)

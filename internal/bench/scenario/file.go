@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/spf13/pflag"
+
 	"github.com/zamora-pay/zanzibar/internal/config"
 
 	"github.com/zamora-pay/zanzibar/internal/devnet"

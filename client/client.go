@@ -50,6 +50,7 @@ type Client struct {
 	// failoverCount selects the current gateway, modulo their number.
 	failoverCount atomic.Uint64
 	genesis       atomic.Pointer[chain.Genesis]
+	outcomes      *outcomeCache
 }
 
 type gateway struct {
@@ -79,7 +80,7 @@ func New(gatewayURLs []string, options Options) (*Client, error) {
 			Proxy: http.ProxyFromEnvironment, MaxIdleConnsPerHost: maxIdleConnections, IdleConnTimeout: 20 * time.Second,
 		}}
 	}
-	client := &Client{options: options}
+	client := &Client{options: options, outcomes: newOutcomeCache(maxCachedOutcomes)}
 	for _, gatewayURL := range gatewayURLs {
 		next, err := newGateway(gatewayURL, options.HTTPClient)
 		if err != nil {
@@ -142,11 +143,18 @@ func (c *Client) findNextGateway(count uint64) uint64 {
 // Call makes any JSON-RPC call that is safe to repeat, and decodes its answer into result. A
 // definite refusal is an *Error.
 func (c *Client) Call(ctx context.Context, result any, method string, params ...any) error {
+	return c.retry(ctx, method, func(ctx context.Context, current *gateway) error {
+		return convertError(current.rpc.CallContext(ctx, result, method, params...))
+	})
+}
+
+// retry runs attempt on one gateway after another, until it succeeds or fails definitely.
+func (c *Client) retry(ctx context.Context, method string, attempt func(context.Context, *gateway) error) error {
 	var lastError error
 	for failureCount := 0; ; failureCount++ {
 		current, failOver := c.selectGateway()
 		attemptContext, cancel := context.WithTimeout(ctx, c.options.AttemptTimeout)
-		err := convertError(current.rpc.CallContext(attemptContext, result, method, params...))
+		err := attempt(attemptContext, current)
 		cancel()
 		if err == nil || isDefinite(err) {
 			return err

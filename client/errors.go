@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/rpc"
 )
 
@@ -35,6 +36,9 @@ var (
 	ErrRejected = errors.New("the payment was rejected")
 	// ErrNoPreconfirmation means that the payment is unknown, or that no certificate covers it.
 	ErrNoPreconfirmation = errors.New("the payment has no preconfirmation")
+	// ErrChainReplaced means that the chain no longer holds a block that was final, because its
+	// operator restored an older backup. Reconcile your records with the chain before you go on.
+	ErrChainReplaced = errors.New("the chain was replaced")
 	// ErrWalletClosed is the reason why a Wallet stopped after Close.
 	ErrWalletClosed = errors.New("the wallet is closed")
 	// ErrNoProgress is the failover reason for a gateway whose chain does not advance on schedule.
@@ -77,6 +81,15 @@ func isDefinite(err error) bool {
 		return true
 	}
 	return false
+}
+
+// resolvePruned interprets a node's CodeExpired about a payment. It returns the position of a payment
+// that is final. Otherwise the error wraps ErrOutcomeUnknown, and no *Error, which would pass for a refusal.
+func resolvePruned(hash common.Hash, pruned error) (position Position, err error) {
+	if _, err := fmt.Sscanf(pruned.Error(), "pruned: the payment is final in block %d at index %d", &position.BlockNumber, &position.TransactionIndex); err != nil {
+		return Position{}, fmt.Errorf("%w: %s: %s", ErrOutcomeUnknown, hash, pruned.Error())
+	}
+	return position, nil
 }
 
 // describeCancellation wraps the cause of ctx. lastError is only quoted, so that it does not pass for a definite *Error.

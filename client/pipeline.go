@@ -106,6 +106,8 @@ func (w *Wallet) handleResult(payment *PendingPayment, result sendResult) (needs
 		w.finish(payment, nil, payment.err)
 	case result.err == nil:
 		w.finish(payment, result.receipt, nil)
+	case errors.Is(result.err, ErrOutcomeUnknown):
+		w.finishWithStaleNonce(payment, result.err)
 	case code == CodeNonceGap:
 		w.checkGap(payment, result.err)
 		return true
@@ -129,10 +131,7 @@ func (w *Wallet) handleRefusal(payment *PendingPayment, refusal error) (needsRet
 		w.stop(fmt.Errorf("the wallet has stopped: nonce %d was refused (%s), and so was its cancellation (%s)",
 			nonce, payment.err.Error(), refusal.Error()))
 	case isNonceTooLow || payment.isNonceSpent:
-		w.mu.Lock()
-		w.mu.isNonceStale = true
-		w.mu.Unlock()
-		w.finish(payment, nil, refusal)
+		w.finishWithStaleNonce(payment, refusal)
 	case !payment.mayBeForwarded && w.releaseNonce(nonce):
 		w.complete(payment, nil, refusal)
 	default:
@@ -171,6 +170,14 @@ func (w *Wallet) checkGap(payment *PendingPayment, gap error) {
 	case time.Since(payment.foreignGapTime) > foreignGapTimeout:
 		w.stop(fmt.Errorf("the wallet has stopped: the chain expects nonce %d, whose payment is no longer in flight", expectedNonce))
 	}
+}
+
+// finishWithStaleNonce ends a payment whose nonce the chain has already passed.
+func (w *Wallet) finishWithStaleNonce(payment *PendingPayment, err error) {
+	w.mu.Lock()
+	w.mu.isNonceStale = true
+	w.mu.Unlock()
+	w.finish(payment, nil, err)
 }
 
 func (w *Wallet) finish(payment *PendingPayment, receipt *Receipt, err error) {

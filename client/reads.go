@@ -3,15 +3,11 @@ package client
 import (
 	"context"
 	"encoding/json"
-	"fmt"
 	"math/big"
-	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 )
-
-const finalityPollInterval = 100 * time.Millisecond
 
 // Status is the state of a payment, or the grade of a batch or a seal.
 type Status string
@@ -37,53 +33,6 @@ type positionJSON struct{ BlockNumber, TransactionIndex hexutil.Uint64 }
 
 func (p positionJSON) convert() Position {
 	return Position{BlockNumber: uint64(p.BlockNumber), TransactionIndex: uint64(p.TransactionIndex)}
-}
-
-// PaymentStatus is what the chain says about one payment.
-type PaymentStatus struct {
-	Status Status
-	// Position is zero unless the chain holds the payment.
-	Position
-	// Reason is set for StatusRejected.
-	Reason string
-	// Voided lists the earlier positions of the payment that a void cancelled.
-	Voided []Position
-}
-
-// GetPaymentStatus returns the current status of the payment with that hash.
-func (c *Client) GetPaymentStatus(ctx context.Context, hash common.Hash) (*PaymentStatus, error) {
-	var answer struct {
-		Status                        Status
-		BlockNumber, TransactionIndex *hexutil.Uint64
-		Reason                        string
-		Voided                        []positionJSON
-	}
-	if err := c.Call(ctx, &answer, "zanzibar_getTransactionStatus", hash); err != nil {
-		return nil, err
-	}
-	status := &PaymentStatus{Status: answer.Status, Reason: answer.Reason}
-	if answer.BlockNumber != nil && answer.TransactionIndex != nil {
-		status.Position = positionJSON{*answer.BlockNumber, *answer.TransactionIndex}.convert()
-	}
-	for _, voided := range answer.Voided {
-		status.Voided = append(status.Voided, voided.convert())
-	}
-	return status, nil
-}
-
-// WaitForFinal waits until an accepted payment is final. It fails with ErrRejected if it never will be.
-func (c *Client) WaitForFinal(ctx context.Context, hash common.Hash) (*PaymentStatus, error) {
-	for {
-		status, err := c.GetPaymentStatus(ctx, hash)
-		switch {
-		case err != nil || status.Status == StatusFinal:
-			return status, err
-		case status.Status == StatusRejected:
-			return status, fmt.Errorf("%w: %s", ErrRejected, status.Reason)
-		case !sleep(ctx, finalityPollInterval):
-			return status, fmt.Errorf("payment %s is %s, not final: %w", hash, status.Status, context.Cause(ctx))
-		}
-	}
 }
 
 // GetBalance returns the balance of address after all accepted payments.

@@ -27,12 +27,12 @@ type sendResult struct {
 
 // SendAndWait sends a signed transaction and waits until it is preconfirmed or final. It repeats the
 // same bytes, which can never pay twice, until a gateway answers. A refusal is an *Error. If ctx
-// ends first, the error wraps ErrOutcomeUnknown.
+// ends first, or the history that would tell is pruned, the error wraps ErrOutcomeUnknown.
 func (c *Client) SendAndWait(ctx context.Context, transaction *types.Transaction) (*Receipt, error) {
 	var lastError error
 	for failureCount := 0; ; failureCount++ {
 		result := c.attemptSend(ctx, []*types.Transaction{transaction})[0]
-		if result.err == nil || isDefinite(result.err) {
+		if result.err == nil || isDefinite(result.err) || errors.Is(result.err, ErrOutcomeUnknown) {
 			return result.receipt, result.err
 		}
 		if ctx.Err() == nil {
@@ -79,9 +79,19 @@ func (c *Client) attemptSend(ctx context.Context, transactions []*types.Transact
 		default:
 			result.receipt = &Receipt{Hash: answer.TransactionHash, Confirmation: answer.Confirmation, Position: answer.convert()}
 		}
-		if result.err != nil && !isDefinite(result.err) && ctx.Err() == nil {
+		if getCode(result.err) == CodeExpired {
+			*result = resolvePrunedSend(transactions[index].Hash(), result.err)
+		} else if result.err != nil && !isDefinite(result.err) && ctx.Err() == nil {
 			failOver(result.err)
 		}
 	}
 	return results
+}
+
+func resolvePrunedSend(hash common.Hash, pruned error) sendResult {
+	position, err := resolvePruned(hash, pruned)
+	if err != nil {
+		return sendResult{err: err}
+	}
+	return sendResult{receipt: &Receipt{Hash: hash, Confirmation: StatusFinal, Position: position}}
 }

@@ -1,0 +1,207 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/common/lru"
+)
+
+const (
+	statusMethod         = "zanzibar_getTransactionStatus"
+	finalityPollInterval = 100 * time.Millisecond
+	// quorumSearchTimeout outlasts the 500 ms for which a node waits for a fresh view.
+	quorumSearchTimeout = 750 * time.Millisecond
+	maxCachedOutcomes   = 1 << 14
+)
+
+// PaymentStatus is what the chain says about one payment.
+type PaymentStatus struct {
+	Status Status
+	// Position is zero unless the chain holds the payment.
+	Position
+	// Reason is set for StatusRejected.
+	Reason string
+	// Voided lists the earlier positions of the payment that a void cancelled.
+	Voided []Position
+	// FinalHeight is that of the node that answered. A payment with another status than StatusFinal is in no block up to it.
+	FinalHeight uint64
+	// HasQuorum is false if the node reached only a solo producer, so that the other two may know more.
+	HasQuorum bool
+}
+
+// ParsePaymentStatus decodes the result of zanzibar_getTransactionStatus.
+func ParsePaymentStatus(result []byte) (*PaymentStatus, error) {
+	var answer struct {
+		Status                        Status
+		BlockNumber, TransactionIndex *hexutil.Uint64
+		Reason                        string
+		Voided                        []positionJSON
+		FinalHeight                   hexutil.Uint64
+		HasQuorum                     bool
+	}
+	if err := json.Unmarshal(result, &answer); err != nil {
+		return nil, err
+	}
+	if answer.Status == "" {
+		return nil, fmt.Errorf("the answer %.100q has no status", result)
+	}
+	status := &PaymentStatus{Status: answer.Status, Reason: answer.Reason, FinalHeight: uint64(answer.FinalHeight), HasQuorum: answer.HasQuorum}
+	if answer.BlockNumber != nil && answer.TransactionIndex != nil {
+		status.Position = positionJSON{*answer.BlockNumber, *answer.TransactionIndex}.convert()
+	}
+	for _, voided := range answer.Voided {
+		status.Voided = append(status.Voided, voided.convert())
+	}
+	return status, nil
+}
+
+func (s *PaymentStatus) isPermanent() bool {
+	return s.Status == StatusFinal || s.Status == StatusRejected
+}
+
+// MergeStatus returns the better informed of two nodes' answers about one payment. Either may be nil.
+// The first of these criteria that differs decides, and next wins a tie: the status is final; it is
+// rejected; it is not unknown; the FinalHeight is greater; the node has a quorum.
+func MergeStatus(known, next *PaymentStatus) *PaymentStatus {
+	if known == nil || next == nil {
+		return cmp.Or(known, next)
+	}
+	order := cmp.Or(cmp.Compare(getStatusRank(known.Status), getStatusRank(next.Status)), cmp.Compare(known.FinalHeight, next.FinalHeight))
+	if order > 0 || order == 0 && known.HasQuorum && !next.HasQuorum {
+		return known
+	}
+	return next
+}
+
+// getStatusRank is equal for the statuses between which a payment can move in both directions.
+func getStatusRank(status Status) int {
+	switch status {
+	case StatusFinal:
+		return 3
+	case StatusRejected:
+		return 2
+	case StatusUnknown:
+		return 0
+	default:
+		return 1
+	}
+}
+
+// GetPaymentStatus returns the current status of the payment with that hash. If the gateway has no
+// quorum, its answer is merged with those of the others. A status that this Client has returned as
+// final stays final, or fails with ErrChainReplaced. If pruning has made the status unknowable, the
+// error wraps ErrOutcomeUnknown.
+func (c *Client) GetPaymentStatus(ctx context.Context, hash common.Hash) (*PaymentStatus, error) {
+	var status *PaymentStatus
+	err := c.retry(ctx, statusMethod, func(ctx context.Context, current *gateway) (err error) {
+		if status, err = current.fetchStatus(ctx, hash); err != nil {
+			return err
+		}
+		if !status.isPermanent() && !status.HasQuorum {
+			status = MergeStatus(status, c.fetchOtherStatuses(ctx, current, hash))
+		}
+		return c.outcomes.checkHeight(status)
+	})
+	if getCode(err) == CodeExpired {
+		status = &PaymentStatus{Status: StatusFinal}
+		status.Position, err = resolvePruned(hash, err)
+		status.FinalHeight = status.BlockNumber
+	}
+	if err != nil {
+		return nil, err
+	}
+	return c.outcomes.merge(hash, status)
+}
+
+func (g *gateway) fetchStatus(ctx context.Context, hash common.Hash) (*PaymentStatus, error) {
+	var result json.RawMessage
+	if err := g.rpc.CallContext(ctx, &result, statusMethod, hash); err != nil {
+		return nil, convertError(err)
+	}
+	return ParsePaymentStatus(result)
+}
+
+// fetchOtherStatuses returns the merged answers of all gateways but current, or nil if none answers in time.
+func (c *Client) fetchOtherStatuses(ctx context.Context, current *gateway, hash common.Hash) (merged *PaymentStatus) {
+	ctx, cancel := context.WithTimeout(ctx, quorumSearchTimeout)
+	defer cancel()
+	answers := make(chan *PaymentStatus, len(c.gateways))
+	for _, other := range c.gateways {
+		go func() {
+			var status *PaymentStatus
+			if other != current && !other.isPenalized() {
+				status, _ = other.fetchStatus(ctx, hash) // A gateway that fails adds nothing.
+			}
+			answers <- status
+		}()
+	}
+	for range c.gateways {
+		if merged = MergeStatus(merged, <-answers); merged != nil && (merged.isPermanent() || merged.HasQuorum) {
+			break
+		}
+	}
+	return merged
+}
+
+// WaitForFinal waits until an accepted payment is final. It fails with ErrRejected if it never will be.
+func (c *Client) WaitForFinal(ctx context.Context, hash common.Hash) (*PaymentStatus, error) {
+	for {
+		status, err := c.GetPaymentStatus(ctx, hash)
+		switch {
+		case err != nil || status.Status == StatusFinal:
+			return status, err
+		case status.Status == StatusRejected:
+			return status, fmt.Errorf("%w: %s", ErrRejected, status.Reason)
+		case !sleep(ctx, finalityPollInterval):
+			return status, fmt.Errorf("payment %s is %s, not final: %w", hash, status.Status, context.Cause(ctx))
+		}
+	}
+}
+
+// outcomeCache keeps a Client's statuses from going back, in bounded memory. It holds the newest
+// permanent statuses. Every final payment that it has evicted lies in a block up to evictedHeight,
+// so a node that has reached that height reports it as final too.
+type outcomeCache struct {
+	mutex         sync.Mutex
+	statuses      lru.BasicLRU[common.Hash, PaymentStatus]
+	evictedHeight uint64
+}
+
+func newOutcomeCache(capacity int) *outcomeCache {
+	return &outcomeCache{statuses: lru.NewBasicLRU[common.Hash, PaymentStatus](capacity)}
+}
+
+// checkHeight refuses an answer that could contradict an evicted status.
+func (c *outcomeCache) checkHeight(answer *PaymentStatus) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	// A FinalHeight of 0 comes from a node that does not send the field.
+	if !answer.isPermanent() && answer.FinalHeight != 0 && answer.FinalHeight < c.evictedHeight {
+		return fmt.Errorf("the node's final height is %d, but block %d is final", answer.FinalHeight, c.evictedHeight)
+	}
+	return nil
+}
+
+func (c *outcomeCache) merge(hash common.Hash, answer *PaymentStatus) (*PaymentStatus, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if known, isCached := c.statuses.Get(hash); isCached {
+		if known.Status == StatusFinal && answer.Status != StatusFinal && answer.FinalHeight >= known.BlockNumber {
+			return nil, fmt.Errorf("%w: payment %s was final in block %d, and is %s at final height %d",
+				ErrChainReplaced, hash, known.BlockNumber, answer.Status, answer.FinalHeight)
+		}
+		answer = MergeStatus(&known, answer)
+	}
+	if answer.isPermanent() {
+		_, evicted, _ := c.statuses.Add3(hash, *answer)
+		c.evictedHeight = max(c.evictedHeight, evicted.BlockNumber)
+	}
+	return answer, nil
+}

@@ -19,33 +19,54 @@ var (
 	ErrFloorDataGas     = errors.New("insufficient gas for floor data gas cost")
 	ErrTipAboveFeeCap   = errors.New("max priority fee per gas higher than max fee per gas")
 	ErrFeeCapTooLow     = errors.New("max fee per gas less than block base fee")
+	ErrCostOverflow     = errors.New("insufficient funds for gas * price + value: gas * maxFeePerGas + value exceeds 256 bits")
 	ErrNonceMax         = errors.New("nonce has max value")
 )
 
 // ParsePayment decodes a signed transaction and makes every check that needs neither the ledger nor
 // signature recovery. The payment keeps a reference to raw.
 func ParsePayment(genesis *Genesis, raw []byte) (*Payment, error) {
+	var fields transactionFields
+	return fields.parsePayment(genesis, raw)
+}
+
+// ParseNewPayment is ParsePayment for a client's submission. It also refuses a payment whose greatest cost does
+// not fit 256 bits, which Ethereum's tools cannot process. That is no rule of the chain, whose blocks may hold one.
+func ParseNewPayment(genesis *Genesis, raw []byte) (*Payment, error) {
+	var fields transactionFields
+	payment, err := fields.parsePayment(genesis, raw)
+	if err != nil {
+		return nil, err
+	}
+	var cost uint256.Int
+	_, isFeeOverflow := cost.MulOverflow(cost.SetBytes(fields.feeCap), uint256.NewInt(fields.gasLimit))
+	if _, isSumOverflow := cost.AddOverflow(&cost, &payment.Value); isFeeOverflow || isSumOverflow {
+		return nil, ErrCostOverflow
+	}
+	return payment, nil
+}
+
+func (f *transactionFields) parsePayment(genesis *Genesis, raw []byte) (*Payment, error) {
 	if len(raw) > MaxPaymentBytes {
 		return nil, fmt.Errorf("%w: transaction size %d, limit %d", ErrOversizedData, len(raw), MaxPaymentBytes)
 	}
-	var fields transactionFields
-	if err := fields.decode(raw); err != nil {
+	if err := f.decode(raw); err != nil {
 		return nil, err
 	}
-	if _, err := fields.checkSignature(genesis.ChainID); err != nil {
+	if _, err := f.checkSignature(genesis.ChainID); err != nil {
 		return nil, err
 	}
-	if fields.nonce == math.MaxUint64 {
-		return nil, fmt.Errorf("%w: nonce %d", ErrNonceMax, fields.nonce)
+	if f.nonce == math.MaxUint64 {
+		return nil, fmt.Errorf("%w: nonce %d", ErrNonceMax, f.nonce)
 	}
-	if err := fields.checkGasLimit(genesis.BlockGasLimit); err != nil {
+	if err := f.checkGasLimit(genesis.BlockGasLimit); err != nil {
 		return nil, err
 	}
-	if err := fields.checkFeeCaps(genesis.BaseFee); err != nil {
+	if err := f.checkFeeCaps(genesis.BaseFee); err != nil {
 		return nil, err
 	}
 	payment := new(Payment)
-	payment.setFields(raw, &fields)
+	payment.setFields(raw, f)
 	return payment, nil
 }
 

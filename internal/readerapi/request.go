@@ -2,12 +2,11 @@ package readerapi
 
 import (
 	"encoding/json"
-	"strings"
 
-	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/math"
 	"github.com/tidwall/gjson"
 
+	"github.com/zamora-pay/zanzibar/internal/chain"
 	"github.com/zamora-pay/zanzibar/internal/jsonrpc"
 )
 
@@ -60,15 +59,16 @@ func parseOptions(name, optionsJSON string, limits Limits) (*request, error) {
 		return nil, newParamsError("the options have %d bytes: max_subscription_addresses is %d", len(optionsJSON), limits.MaxSubscriptionAddresses)
 	}
 	var options struct {
-		FromBlock *math.HexOrDecimal64 `json:"fromBlock"`
-		Cursor    *string              `json:"cursor"`
-		Encoding  string               `json:"encoding"`
-		Addresses []common.Address     `json:"addresses"`
+		FromBlock *math.HexOrDecimal64   `json:"fromBlock"`
+		Cursor    *string                `json:"cursor"`
+		Encoding  string                 `json:"encoding"`
+		Addresses []chain.CheckedAddress `json:"addresses"`
 	}
 	if optionsJSON != "" {
-		decoder := json.NewDecoder(strings.NewReader(optionsJSON))
-		decoder.DisallowUnknownFields()
-		if err := decoder.Decode(&options); err != nil {
+		if err := jsonrpc.ValidateOptions("options", gjson.Parse(optionsJSON), "fromBlock", "cursor", "encoding", "addresses"); err != nil {
+			return nil, err
+		}
+		if err := json.Unmarshal([]byte(optionsJSON), &options); err != nil {
 			return nil, newParamsError("invalid subscription options: %.200v", err)
 		}
 	}
@@ -93,7 +93,7 @@ func parseOptions(name, optionsJSON string, limits Limits) (*request, error) {
 	default:
 		parsed.stream.format, parsed.addresses = formatPayments, make(addressSet, len(options.Addresses))
 		for _, address := range options.Addresses {
-			parsed.addresses[address] = struct{}{}
+			parsed.addresses[address.Address] = struct{}{}
 		}
 	}
 	return parsed, nil

@@ -27,6 +27,8 @@ func TestInvalidSubscriptions(t *testing.T) {
 	}{
 		{"blocks", nil, "unknown subscription"},
 		{"sequence", options{"from_block": 1}, "unknown field"},
+		{"sequence", options{"fromBlock": 1, "FromBlock": 2}, `unknown field "FromBlock"`},
+		{"payments", options{"addresses": []string{"0x5aAeb6053F3E94C9b9A09f33669435E7Ef1BeAee"}}, "EIP-55 checksum"},
 		{"sequence", options{"fromBlock": -1}, "invalid subscription options"},
 		{"sequence", options{"fromBlock": 1, "cursor": cursor}, "not both"},
 		{"sequence", options{"cursor": ""}, "malformed cursor"},

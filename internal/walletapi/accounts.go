@@ -70,8 +70,15 @@ func (a *api) getAccount(call *jsonrpc.Call) (chainview.Account, error) {
 	return chainview.Account{}, fmt.Errorf("%w: the head changed during each of %d reads", chainview.ErrUnavailable, maxAccountAttempts)
 }
 
+// newOldStateError is permanent only for a block that no node serves. A node that has just started, or whose
+// blocks are large, holds fewer states than another may.
 func newOldStateError(reference *blockReference) error {
+	age := reference.view.Final.Block - min(reference.number, reference.view.Final.Block)
+	if age <= chainview.MaxStateBlockCount {
+		return fmt.Errorf("%w: this node does not hold the state of block %d, %d blocks before the final height; try another node",
+			chainview.ErrUnavailable, reference.number, age)
+	}
 	return jsonrpc.Errorf(jsonrpc.CodeNotFound,
 		"historical state is not available: block %d is %d blocks before the final height, and balances and nonces are kept for at most %d",
-		reference.number, reference.view.Final.Block-min(reference.number, reference.view.Final.Block), chainview.MaxStateBlockCount)
+		reference.number, age, chainview.MaxStateBlockCount)
 }

@@ -38,6 +38,7 @@ type api struct {
 	backend                chainview.Backend
 	genesis                *chain.Genesis
 	blocks                 *blockCache
+	gasUsed                *gasUsedReader
 	heads                  *headFeed
 	proofs                 proof.Cache
 	preconfirmationLatency prometheus.Histogram
@@ -52,7 +53,7 @@ func Register(server *jsonrpc.Server, backend chainview.Backend, options Options
 		options.MaxHeavyReads = max(1, runtime.GOMAXPROCS(0)/coresPerHeavyRead)
 	}
 	a := &api{
-		backend: backend, genesis: backend.Genesis(), blocks: newBlockCache(options), heads: newHeadFeed(backend),
+		backend: backend, genesis: backend.Genesis(), blocks: newBlockCache(options), heads: newHeadFeed(backend), gasUsed: newGasUsedReader(backend),
 		preconfirmationLatency: promauto.With(server.Registerer()).NewHistogram(prometheus.HistogramOpts{
 			Name: "zanzibar_preconfirmation_latency_seconds",
 			Help: "Time from the arrival of eth_sendRawTransactionSync to its preconfirmed or final receipt.",

@@ -15,14 +15,7 @@ var (
 )
 
 func callContract(call *jsonrpc.Call) ([]byte, error) {
-	var transaction, block, stateOverrides, blockOverrides gjson.Result
-	if err := call.ParseParams(1, &transaction, &block, &stateOverrides, &blockOverrides); err != nil {
-		return nil, err
-	}
-	if !transaction.IsObject() {
-		return nil, newParamError("transaction", "an object")
-	}
-	_, err := parseBlockSelector(block)
+	_, err := parseCallParams(call)
 	return emptyData, err
 }
 
@@ -55,8 +48,9 @@ func getLogs(call *jsonrpc.Call) ([]byte, error) {
 	if err := call.ParseParams(1, &filter); err != nil {
 		return nil, err
 	}
-	if !filter.IsObject() {
-		return nil, newParamError("filter", "an object")
-	}
-	return emptyList, nil
+	return emptyList, validateLogFilter(filter)
+}
+
+func validateLogFilter(filter gjson.Result) error {
+	return jsonrpc.ValidateOptions("filter", filter, "address", "topics", "fromBlock", "toBlock", "blockHash")
 }

@@ -1,59 +1,20 @@
 package walletapi
 
 import (
-	"context"
 	"encoding/json"
 	"slices"
-	"time"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
-	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/tidwall/gjson"
 
-	"github.com/zamora-pay/zanzibar/internal/chain"
+	"github.com/zamora-pay/zanzibar/internal/chainview"
 	"github.com/zamora-pay/zanzibar/internal/jsonrpc"
 )
 
 const (
 	maxFeeHistoryBlocks = 1024
 	maxPercentiles      = 100
-	// maxFeeHistoryLookups and feeHistoryTimeout bound the reads of seals that the view does not hold.
-	maxFeeHistoryLookups = 32
-	feeHistoryTimeout    = 200 * time.Millisecond
 )
-
-// estimateGas returns the exact gas of a transfer. It reads no state, so it does not check the balance.
-func (a *api) estimateGas(call *jsonrpc.Call) ([]byte, error) {
-	var transaction, block, stateOverrides, blockOverrides gjson.Result
-	if err := call.ParseParams(1, &transaction, &block, &stateOverrides, &blockOverrides); err != nil {
-		return nil, err
-	}
-	if !transaction.IsObject() {
-		return nil, newParamError("transaction", "an object")
-	}
-	// The JSON of an access list takes less than three times its RLP, and both input and data may be given.
-	if maxBytes := 8 * chain.MaxPaymentBytes; len(transaction.Raw) > maxBytes {
-		return nil, jsonrpc.Errorf(jsonrpc.CodeInvalidInput, "%v: transaction object of %d bytes, limit %d", chain.ErrOversizedData, len(transaction.Raw), maxBytes)
-	}
-	var arguments struct {
-		To          *hexutil.Bytes
-		Input, Data hexutil.Bytes
-		AccessList  types.AccessList
-	}
-	if err := json.Unmarshal([]byte(transaction.Raw), &arguments); err != nil {
-		return nil, jsonrpc.Errorf(jsonrpc.CodeInvalidParams, "invalid argument transaction: %v", err)
-	}
-	if arguments.Input == nil {
-		arguments.Input = arguments.Data
-	}
-	if arguments.To == nil && len(arguments.Input) > 0 {
-		return nil, jsonrpc.Errorf(jsonrpc.CodeInvalidInput, "%v: the transaction has no recipient", chain.ErrContractCreation)
-	}
-	if len(arguments.Input) > chain.MaxPaymentBytes {
-		return nil, jsonrpc.Errorf(jsonrpc.CodeInvalidInput, "%v: input of %d bytes, limit %d", chain.ErrOversizedData, len(arguments.Input), chain.MaxPaymentBytes)
-	}
-	return appendQuantity(nil, "", chain.ComputeGasUsed(arguments.Input, len(arguments.AccessList), arguments.AccessList.StorageKeys())), nil
-}
 
 func countPercentiles(percentiles gjson.Result) (int, error) {
 	count, previous, isValid := 0, 0.0, percentiles.IsArray()
@@ -71,7 +32,8 @@ func countPercentiles(percentiles gjson.Result) (int, error) {
 	return count, nil
 }
 
-// getFeeHistory needs no fresh view: it shortens the range to the blocks that it can get quickly.
+// getFeeHistory serves all retained blocks of the range, or fails. A node that is cut off from the producers
+// answers from the blocks that it holds instead, because a stale view is no reason to refuse a fee call.
 func (a *api) getFeeHistory(call *jsonrpc.Call) ([]byte, error) {
 	var countValue, newestValue, percentiles gjson.Result
 	if err := call.ParseParams(2, &countValue, &newestValue, &percentiles); err != nil {
@@ -81,7 +43,12 @@ func (a *api) getFeeHistory(call *jsonrpc.Call) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	_, staleError := a.backend.WaitForView(newRequest(call), chainview.Consistency{Provisional: true})
 	view := a.getHeldView()
+	if staleError != nil && view.Sealed().Block == 0 {
+		// The node has not loaded the chain yet.
+		return nil, staleError
+	}
 	latest := getLatestSeal(view, call.IsProvisional()).Block
 	newest, err := parseHeight("newestBlock", newestValue, latest, view.Final.Block)
 	if err != nil {
@@ -92,23 +59,21 @@ func (a *api) getFeeHistory(call *jsonrpc.Call) ([]byte, error) {
 		return nil, err
 	}
 	newest = min(newest, latest)
+	blockCount = min(blockCount, maxFeeHistoryBlocks, newest+1)
 
-	ctx, cancel := context.WithTimeout(call.Context(), feeHistoryTimeout)
-	defer cancel()
-	ratios, lookupCount := []float64{}, 0
-	for age := range min(blockCount, maxFeeHistoryBlocks, newest+1) {
-		if getHeldSeal(view, newest-age) == nil {
-			if lookupCount++; lookupCount > maxFeeHistoryLookups {
-				break
-			}
-		}
-		seal, err := a.loadSeal(ctx, view, newest-age)
-		if err != nil {
-			break
-		}
-		ratios = append(ratios, float64(seal.GasUsed)/float64(a.genesis.BlockGasLimit))
+	var gasUsed []uint64
+	if staleError != nil {
+		gasUsed = a.gasUsed.listHeld(view, newest, blockCount)
 	}
-	slices.Reverse(ratios)
+	if len(gasUsed) == 0 {
+		if gasUsed, err = a.gasUsed.listRetained(call.Context(), view, newest, blockCount); err != nil {
+			return nil, err
+		}
+	}
+	ratios := make([]float64, len(gasUsed))
+	for index, gas := range gasUsed {
+		ratios[index] = float64(gas) / float64(a.genesis.BlockGasLimit)
+	}
 	history := struct {
 		OldestBlock   hexutil.Uint64     `json:"oldestBlock"`
 		BaseFeePerGas []hexutil.Uint64   `json:"baseFeePerGas"`

@@ -46,6 +46,7 @@ type testNode struct {
 	// isSignerMissing makes GetFinalityCertificate fail.
 	isSignerMissing atomic.Bool
 	blockReads      atomic.Int64
+	isHistoryDown   atomic.Bool
 	publishMutex    sync.Mutex
 	defaultClient   *rpc.Client
 }

@@ -3,6 +3,8 @@ package walletapi
 import (
 	"context"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/lru"
@@ -18,6 +20,11 @@ const (
 	ethNotificationMethod = "eth_subscription"
 	// maxHeadBacklog bounds the headers that a subscription gets after its node has fallen behind.
 	maxHeadBacklog = 256
+	// staleHeadsTimeout is how long a node is without a fresh source before it closes its newHeads connections. It
+	// outlasts any takeover, because stock clients do not all reconnect. It scales with the interval.
+	staleHeadsTimeout     = 3 * time.Second
+	freshnessPollInterval = 100 * time.Millisecond
+	staleHeadsReason      = "stale: this node has no fresh source for newHeads; subscribe on another node"
 )
 
 func (a *api) subscribe(call *jsonrpc.Call) ([]byte, error) {
@@ -27,11 +34,17 @@ func (a *api) subscribe(call *jsonrpc.Call) ([]byte, error) {
 	}
 	switch kind.Str {
 	case "newHeads":
+		if err := jsonrpc.ValidateOptions("options of newHeads", filter); err != nil {
+			return nil, err
+		}
 		view, isProvisional := a.getHeldView(), call.IsProvisional()
 		return call.Subscribe(ethNotificationMethod, func(subscription *jsonrpc.Subscription) {
 			a.sendHeads(subscription, view, isProvisional)
 		})
 	case "logs":
+		if err := validateLogFilter(filter); err != nil {
+			return nil, err
+		}
 		// Payments emit no logs, so the subscription is complete without a notification.
 		return call.Subscribe(ethNotificationMethod, func(*jsonrpc.Subscription) {})
 	}
@@ -41,7 +54,8 @@ func (a *api) subscribe(call *jsonrpc.Call) ([]byte, error) {
 // sendHeads sends each header after those of sentView, in order. After a provisional block is
 // abandoned, it starts again after the last block that was final.
 func (a *api) sendHeads(subscription *jsonrpc.Subscription, sentView *chainview.View, isProvisional bool) {
-	defer a.heads.addSubscriber()()
+	isStale := a.heads.addSubscriber()
+	defer a.heads.removeSubscriber()
 	ctx := subscription.Context()
 	for {
 		changed := a.heads.changed.GetChannel()
@@ -61,6 +75,10 @@ func (a *api) sendHeads(subscription *jsonrpc.Subscription, sentView *chainview.
 				return
 			}
 		}
+		if isStale.Load() {
+			subscription.Conn().Close(staleHeadsReason)
+			return
+		}
 		sentView = view
 		select {
 		case <-changed:
@@ -76,17 +94,19 @@ func holdsSeal(view *chainview.View, seal *chain.Entry) bool {
 }
 
 // headFeed wakes subscriptions once per seal, where the view changes with every batch.
-// Its goroutine runs while there is a subscriber.
+// Its goroutines run while there is a subscriber.
 type headFeed struct {
 	backend chainview.Backend
 	// headers lets all subscriptions queue the same bytes.
 	headers *lru.Cache[common.Hash, []byte]
-	// changed is notified when the final or the sealed head changes.
+	// changed is notified when the final or the sealed head changes, and when the node becomes stale.
 	changed broadcast.Signal
 
 	mutex           sync.Mutex
 	subscriberCount int
 	stop            context.CancelFunc
+	// isStale belongs to the running watchFreshness.
+	isStale *atomic.Bool
 }
 
 func newHeadFeed(backend chainview.Backend) *headFeed {
@@ -102,20 +122,45 @@ func (f *headFeed) encodeHeader(seal *chain.Seal) []byte {
 	return encoded
 }
 
-// addSubscriber returns the function that removes the subscriber.
-func (f *headFeed) addSubscriber() func() {
+// addSubscriber returns a flag that is set while the node has had no fresh source for staleHeadsTimeout.
+func (f *headFeed) addSubscriber() (isStale *atomic.Bool) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if f.subscriberCount++; f.subscriberCount == 1 {
 		var ctx context.Context
 		ctx, f.stop = context.WithCancel(context.Background())
+		f.isStale = new(atomic.Bool)
 		go f.watchSeals(ctx)
+		go f.watchFreshness(ctx, f.isStale)
 	}
-	return func() {
-		f.mutex.Lock()
-		defer f.mutex.Unlock()
-		if f.subscriberCount--; f.subscriberCount == 0 {
-			f.stop()
+	return f.isStale
+}
+
+func (f *headFeed) removeSubscriber() {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.subscriberCount--; f.subscriberCount == 0 {
+		f.stop()
+	}
+}
+
+// watchFreshness counts polls instead of time, so that a pause of this process alone closes no connection.
+// A solo producer is a fresh source: its clients keep waiting for the block that makes their payment final.
+func (f *headFeed) watchFreshness(ctx context.Context, isStale *atomic.Bool) {
+	maxStalePollCount := int(max(staleHeadsTimeout, f.backend.Genesis().Scale(staleHeadsTimeout)) / freshnessPollInterval)
+	ticker := time.NewTicker(freshnessPollInterval)
+	defer ticker.Stop()
+	for stalePollCount := 0; ; {
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+			return
+		}
+		if stalePollCount++; f.backend.GetFreshness().Provisional {
+			stalePollCount = 0
+		}
+		if isStale.Store(stalePollCount >= maxStalePollCount); stalePollCount == maxStalePollCount {
+			f.changed.Notify()
 		}
 	}
 }

@@ -98,6 +98,10 @@ func (s blockSelector) isTag() bool { return s.kind < selectNumber }
 // parseBlockSelector accepts a tag, a number, a hash or an EIP-1898 object. An absent value is latest.
 func parseBlockSelector(value gjson.Result) (selector blockSelector, err error) {
 	if value.IsObject() {
+		// requireCanonical always holds: no method serves an abandoned block.
+		if err := jsonrpc.ValidateOptions("block", value, "blockHash", "blockNumber", "requireCanonical"); err != nil {
+			return selector, err
+		}
 		hash, number := value.Get("blockHash"), value.Get("blockNumber")
 		if hash.Exists() == number.Exists() {
 			return selector, newParamError("block", "either blockHash or blockNumber")

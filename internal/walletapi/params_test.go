@@ -16,16 +16,24 @@ import (
 func TestInvalidParamsNameTheArgument(t *testing.T) {
 	node := startTestNode(t)
 	for message, call := range map[string][]any{
-		"address":           {"eth_getBalance", "0x12", "latest"},
-		"block":             {"eth_getBalance", sender, "0x01"},
-		"either blockHash":  {"eth_getBalance", sender, map[string]any{}},
-		"hash":              {"eth_getBlockByHash", "latest", false},
-		"fullTransactions":  {"eth_getBlockByNumber", "latest", "yes"},
-		"rewardPercentiles": {"eth_feeHistory", "0x1", "latest", []int{50, 10}},
-		"1 to 10000 blocks": {"zanzibar_getVoids", "0x0", "0x2710"},
-		"range 2 to 1":      {"zanzibar_getVoids", "0x2", "0x1"},
-		"cursor":            {"zanzibar_listPayments", sender, map[string]any{"cursor": "0x00"}},
-		"limit":             {"zanzibar_listPayments", sender, map[string]any{"limit": 1001}},
+		"address":                               {"eth_getBalance", "0x12", "latest"},
+		"block":                                 {"eth_getBalance", sender, "0x01"},
+		"either blockHash":                      {"eth_getBalance", sender, map[string]any{}},
+		"hash":                                  {"eth_getBlockByHash", "latest", false},
+		"fullTransactions":                      {"eth_getBlockByNumber", "latest", "yes"},
+		"rewardPercentiles":                     {"eth_feeHistory", "0x1", "latest", []int{50, 10}},
+		"1 to 10000 blocks":                     {"zanzibar_getVoids", "0x0", "0x2710"},
+		"range 2 to 1":                          {"zanzibar_getVoids", "0x2", "0x1"},
+		"cursor":                                {"zanzibar_listPayments", sender, map[string]any{"cursor": "0x00"}},
+		"limit":                                 {"zanzibar_listPayments", sender, map[string]any{"limit": 1001}},
+		`"blocknumber", expected "blockNumber"`: {"eth_getBalance", sender, map[string]any{"blocknumber": "0x1"}},
+		`"blockNumber" occurs twice`:            {"eth_getBalance", sender, json.RawMessage(`{"blockNumber":"0x0","blockNumber":"0x1"}`)},
+		`unknown field "topic"`:                 {"eth_getLogs", map[string]any{"topic": nil}},
+		`unknown field "includeTransactions"`:   {"eth_subscribe", "newHeads", map[string]any{"includeTransactions": true}},
+		`"Data", expected "data"`:               {"eth_estimateGas", map[string]any{"to": receiver, "data": "0x01", "Data": "0x"}},
+		"input and data":                        {"eth_estimateGas", map[string]any{"to": receiver, "data": "0x01", "input": "0x02"}},
+		"has length 4, want 40":                 {"eth_estimateGas", map[string]any{"to": "0x1234"}},
+		`unknown field "code"`:                  {"eth_call", map[string]any{"to": receiver}, "latest", map[string]any{receiver.Hex(): map[string]any{"code": "0x60"}}},
 	} {
 		node.requireCallError(jsonrpc.CodeInvalidParams, message, call[0].(string), call[1:]...)
 	}

@@ -121,7 +121,6 @@ func TestOldBlocksAreCachedAndPrunedBlocksAreErrors(t *testing.T) {
 	require.Equal(t, node.call("eth_getBlockByHash", hash, true).Raw, node.call("eth_getBlockByNumber", "0x3", true).Raw)
 	require.EqualValues(t, 1, node.blockReads.Load())
 	node.requireCallError(jsonrpc.CodeNotFound, "pruned", "eth_getBlockByNumber", "0x1", true)
-	node.requireCallError(jsonrpc.CodeNotFound, "historical state is not available: block 3 is 7 blocks before", "eth_getBalance", sender, "0x3")
 	require.Equal(t, "0x2", node.call("eth_feeHistory", 1024, "latest").Get("oldestBlock").Str)
 }
 

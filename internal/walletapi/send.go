@@ -62,7 +62,7 @@ func (s *sendCall) parse() (err error) {
 	if err != nil {
 		return err
 	}
-	if s.submission.Payment, err = chain.ParsePayment(s.api.genesis, raw); err != nil {
+	if s.submission.Payment, err = chain.ParseNewPayment(s.api.genesis, raw); err != nil {
 		return &jsonrpc.Error{Code: jsonrpc.CodeInvalidInput, Message: err.Error()}
 	}
 	return nil

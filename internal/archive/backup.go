@@ -11,6 +11,7 @@ import (
 	"hash/crc32"
 	"io"
 	"io/fs"
+	"math"
 	"os"
 	"path"
 	"path/filepath"
@@ -21,12 +22,13 @@ import (
 
 	"github.com/zamora-pay/zanzibar/internal/datadir"
 	"github.com/zamora-pay/zanzibar/internal/diskio"
-	"github.com/zamora-pay/zanzibar/internal/history"
+	"github.com/zamora-pay/zanzibar/internal/ledger"
 	"github.com/zamora-pay/zanzibar/internal/wire"
 )
 
 // BackupFormatVersion is the version of the backup stream: a tar of the manifest, the files, and a checksum.
-const BackupFormatVersion = 1
+// Version 1 has no index files.
+const BackupFormatVersion = 2
 
 const (
 	manifestName     = "manifest.json"
@@ -34,6 +36,8 @@ const (
 	maxManifestBytes = 4096
 	// backupBytesPerSecond paces the reads of a running producer's disk.
 	backupBytesPerSecond = 128 << 20
+	// backupDutyCycle is the fraction of the time for which the scrub before a backup keeps the disk busy.
+	backupDutyCycle = 0.5
 	// restoringSuffix names the archive directory until it is complete.
 	restoringSuffix = ".restoring"
 )
@@ -80,10 +84,14 @@ func (w *backupWriter) addFile(name string, file *os.File) error {
 }
 
 // WriteBackup saves a snapshot of source, and writes it with all stored blocks and certificates as a tar
-// stream. Run must be running. The index is left out: a restored producer rebuilds it in the background.
+// stream. Run must be running. The index of retained blocks is left out: a restored producer rebuilds it.
+// It scrubs the archive first, and checks the snapshot and each block and index file again as it copies them.
 func (s *Store) WriteBackup(ctx context.Context, writer io.Writer, source SnapshotSource) error {
-	if err := s.verifyBlocks(ctx); err != nil {
+	if err := (scrubber{s, source, diskio.NewPacer(backupBytesPerSecond, backupDutyCycle)}).scrubArchive(ctx); err != nil {
 		return fmt.Errorf("backup: %w", err)
+	}
+	if err := s.copyPrunedIndex(ctx); err != nil {
+		s.options.Logger.Warn("the backup lacks a part of the pruned index that no peer supplies", "error", err)
 	}
 	if err := s.checkBackfilled(ctx); err != nil {
 		return fmt.Errorf("backup: %w", err)
@@ -94,28 +102,6 @@ func (s *Store) WriteBackup(ctx context.Context, writer io.Writer, source Snapsh
 	output := diskio.LimitWriter(ctx, writer, diskio.NewByteLimiter(backupBytesPerSecond))
 	if err := s.addBackupFiles(&backupWriter{tar.NewWriter(output), crc32.NewIEEE()}); err != nil {
 		return fmt.Errorf("backup: %w", err)
-	}
-	return nil
-}
-
-// verifyBlocks checks the checksums of every stored block. A corrupt one becomes a gap, which the peers then fill.
-func (s *Store) verifyBlocks(ctx context.Context) error {
-	pacer := diskio.LimitWriter(ctx, io.Discard, diskio.NewByteLimiter(backupBytesPerSecond))
-	for _, stored := range s.blocks.GetCoverage() {
-		for number := stored.First; number <= stored.Last; number++ {
-			// The first read checks the header and the directory of the record, and the second its body.
-			_, err := s.blocks.ReadSeal(number)
-			var body []byte
-			if err == nil {
-				body, err = s.blocks.ReadEncodedBlock(number)
-			}
-			if err != nil && !errors.Is(err, history.ErrMissing) {
-				return err
-			}
-			if _, err := pacer.Write(body); err != nil {
-				return err
-			}
-		}
 	}
 	return nil
 }
@@ -136,21 +122,41 @@ func (s *Store) checkBackfilled(ctx context.Context) error {
 	return nil
 }
 
+func (s *Store) addSnapshotFile(backup *backupWriter, height uint64) error {
+	file, err := os.Open(s.snapshots.getPath(height))
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if err := ledger.VerifySnapshot(io.NewSectionReader(file, 0, math.MaxInt64), s.options.Genesis); err != nil {
+		return fmt.Errorf("%s: %w", file.Name(), err)
+	}
+	return backup.addFile(path.Join(snapshotsName, filepath.Base(file.Name())), file)
+}
+
 func (s *Store) addBackupFiles(backup *backupWriter) error {
+	s.rewriteMutex.RLock()
+	defer s.rewriteMutex.RUnlock()
 	height := s.snapshots.getNewest().height
 	if err := backup.addJSON(manifestName, manifest{BackupFormatVersion, s.genesisSeal.Seal().BlockHash, height}); err != nil {
 		return err
 	}
 	if height > 0 {
-		file, err := os.Open(s.snapshots.getPath(height))
-		if err != nil {
-			return err
-		}
-		if err := errors.Join(backup.addFile(path.Join(snapshotsName, filepath.Base(file.Name())), file), file.Close()); err != nil {
+		if err := s.addSnapshotFile(backup, height); err != nil {
 			return err
 		}
 	}
-	err := s.blocks.VisitFiles(func(name string, file *os.File) error { return backup.addFile(path.Join(blocksName, name), file) })
+	addTo := func(subdirectory string) func(string, *os.File) error {
+		return func(name string, file *os.File) error { return backup.addFile(path.Join(subdirectory, name), file) }
+	}
+	// The retention moves a block from the block files to the index and on to the pruned index, so this order misses none.
+	err := s.blocks.VisitFiles(addTo(blocksName))
+	if err == nil && s.GetCompleteFloor() > 1 {
+		err = s.index.VisitFiles(s.GetCompleteFloor(), addTo(indexName))
+	}
+	if err == nil {
+		err = s.prunedIndex.VisitFiles(math.MaxUint64, addTo(prunedIndexName))
+	}
 	if err != nil {
 		return err
 	}
@@ -233,8 +239,8 @@ func readManifest(name string, contents io.Reader, genesisHash common.Hash) (*ma
 	switch {
 	case name != manifestName || readJSON(contents, described) != nil:
 		return nil, fmt.Errorf("%w: the first file is not a valid %s", ErrInvalidBackup, manifestName)
-	case described.FormatVersion != BackupFormatVersion:
-		return nil, fmt.Errorf("%w: format version %d, expected %d", ErrInvalidBackup, described.FormatVersion, BackupFormatVersion)
+	case described.FormatVersion < 1 || described.FormatVersion > BackupFormatVersion:
+		return nil, fmt.Errorf("%w: format version %d, expected 1 to %d", ErrInvalidBackup, described.FormatVersion, BackupFormatVersion)
 	case described.GenesisHash != genesisHash:
 		return nil, fmt.Errorf("%w: genesis hash %s, expected %s", ErrInvalidBackup, described.GenesisHash, genesisHash)
 	}
@@ -243,7 +249,7 @@ func readManifest(name string, contents io.Reader, genesisHash common.Hash) (*ma
 
 func extractFile(name string, contents io.Reader, target string) error {
 	subdirectory, fileName, _ := strings.Cut(name, "/")
-	if !fs.ValidPath(name) || fileName != path.Base(name) || !slices.Contains([]string{snapshotsName, blocksName, certificatesName}, subdirectory) {
+	if !fs.ValidPath(name) || fileName != path.Base(name) || !slices.Contains([]string{snapshotsName, blocksName, certificatesName, indexName, prunedIndexName}, subdirectory) {
 		return fmt.Errorf("%w: unexpected file %q", ErrInvalidBackup, name)
 	}
 	if err := diskio.CreateDirectory(filepath.Join(target, subdirectory)); err != nil {

@@ -13,6 +13,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/stretchr/testify/require"
 
+	"github.com/zamora-pay/zanzibar/internal/chain"
 	"github.com/zamora-pay/zanzibar/internal/datadir"
 	"github.com/zamora-pay/zanzibar/internal/diskio"
 	"github.com/zamora-pay/zanzibar/internal/history"
@@ -124,7 +125,9 @@ func TestBackupWaitsForTheRepairOfACorruptBlock(t *testing.T) {
 	path := t.TempDir()
 	_, err = RestoreBackup(&backup, path, wire.Producer(0), final.network.Genesis.ComputeHash())
 	require.NoError(t, err)
-	blocks, err := history.OpenBlocks(filepath.Join(path, "archive", blocksName), slog.New(slog.DiscardHandler))
+	verifier, err := chain.NewVerifier(final.network.Genesis)
+	require.NoError(t, err)
+	blocks, err := history.OpenBlocks(filepath.Join(path, "archive", blocksName), verifier, slog.New(slog.DiscardHandler))
 	require.NoError(t, err)
 	for number := uint64(1); number <= 30; number++ {
 		_, err := blocks.ReadBlock(number)

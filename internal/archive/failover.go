@@ -95,7 +95,7 @@ func (p *producer) send(ctx context.Context, method string, arguments *query) (*
 func (p *producer) post(ctx context.Context, method string, requestBody []byte) (*response, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	timeout := headerTimeout
-	if method == snapshotMethod {
+	if method == snapshotMethod || method == indexMethod {
 		timeout = snapshotHeaderTimeout
 	}
 	answer := &response{cancel: cancel, timer: time.AfterFunc(timeout, func() { cancel(errNoProgress) })}
@@ -117,7 +117,7 @@ func (p *producer) post(ctx context.Context, method string, requestBody []byte) 
 	body, _ := io.ReadAll(io.LimitReader(answer, maxErrorBytes))
 	message := strings.TrimSpace(string(body))
 	if answer.StatusCode == http.StatusGone {
-		return nil, fmt.Errorf("%w: %s", chainview.ErrPruned, strings.TrimPrefix(message, chainview.ErrPruned.Error()+": "))
+		return nil, parsePrunedError(message)
 	}
 	return nil, fmt.Errorf("status %d: %s", answer.StatusCode, message)
 }
@@ -132,7 +132,9 @@ type failures struct {
 func (f *failures) add(source *producer, err error) {
 	f.messages = append(f.messages, fmt.Sprintf("%s: %s", source.Node, err))
 	if errors.Is(err, chainview.ErrPruned) {
-		f.pruned, f.prunedCount = err, f.prunedCount+1
+		if f.prunedCount++; !errors.Is(f.pruned, chainview.ErrPaymentPruned) {
+			f.pruned = err
+		}
 	}
 }
 

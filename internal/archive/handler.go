@@ -73,6 +73,7 @@ func NewHandler(store *Store, source SnapshotSource) http.Handler {
 	route(finalityMethod, server.serveFinality(requestClass{budget: newBudget(finalityLimits), limiter: diskio.NewByteLimiter(lookupBytesPerSecond)}))
 	route(statusMethod, server.serveStatus)
 	route(snapshotMethod, server.serveSnapshot)
+	route(indexMethod, server.serveIndex)
 	route(blockMethod, server.serveAnswer(blocks, func(q *query) ([]byte, error) { return store.readEncodedBlock(q.Height) }))
 	for method, answer := range map[string]func(*query) ([]byte, error){
 		sealMethod:         func(q *query) ([]byte, error) { return encodeAnswer(store.readSeal(q.Height)) },
@@ -83,7 +84,9 @@ func NewHandler(store *Store, source SnapshotSource) http.Handler {
 			marks, err := store.readVoids(q.From.Block, q.Height)
 			return encodeAnswer(&marks, err)
 		},
-		voidSetMethod: func(q *query) ([]byte, error) { return encodeAnswer(store.readVoidSet(q.From.Block, q.Height)) },
+		inventoryMethod:         func(*query) ([]byte, error) { return encodeAnswer(store.getInventory(), nil) },
+		certificateCountsMethod: func(q *query) ([]byte, error) { return encodeAnswer(store.countCertificates(q.From.Block, q.Height)) },
+		voidSetMethod:           func(q *query) ([]byte, error) { return encodeAnswer(store.readVoidSet(q.From.Block, q.Height)) },
 		paymentsMethod: func(q *query) ([]byte, error) {
 			return encodeAnswer(store.readPaymentPage(q.Address, q.From, q.Height, int(q.Limit)))
 		},

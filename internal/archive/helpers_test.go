@@ -141,11 +141,12 @@ func (p *testProducer) takeSnapshot() *testProducer {
 	return p
 }
 
-// waitUntilComplete waits until the local disk has the retained blocks and their index.
+// waitUntilComplete waits until the local disk has the retained blocks and their index, and the index of the others.
 func (p *testProducer) waitUntilComplete() {
 	waitUntil(p.t, func() bool {
 		floor, height := p.GetCompleteFloor(), p.finalHeight.Load()
-		return p.blocks.GetCoverage().Covers(floor, height) && p.index.GetCoverage().Covers(floor, height)
+		return p.blocks.GetCoverage().Covers(floor, height) && p.index.GetCoverage().Covers(floor, height) &&
+			p.index.GetCoverage().Merge(p.prunedIndex.GetCoverage()).Covers(1, height)
 	})
 }
 
@@ -173,8 +174,11 @@ func corruptFile(t *testing.T, pattern ...string) {
 	require.NoError(t, err)
 	contents, err := os.ReadFile(paths[len(paths)-1])
 	require.NoError(t, err)
-	contents[len(contents)/2] ^= 0x10
-	require.NoError(t, os.WriteFile(paths[len(paths)-1], contents, 0o600))
+	file, err := os.OpenFile(paths[len(paths)-1], os.O_WRONLY, 0)
+	require.NoError(t, err)
+	defer file.Close()
+	_, err = file.WriteAt([]byte{contents[len(contents)/2] ^ 0x10}, int64(len(contents)/2))
+	require.NoError(t, err)
 }
 
 // checkReader compares every answer of reader about the blocks first to last with the chain.

@@ -3,7 +3,6 @@ package archive
 import (
 	"context"
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
@@ -78,46 +77,59 @@ func (s *Store) readSeal(number uint64) (*chain.Entry, error) {
 	return s.blocks.ReadSeal(number)
 }
 
-// findByKey returns the first retained match of key that check confirms, or nil if there is none up to through.
-func findByKey[Result any](s *Store, key history.Key, through uint64, check func(chain.Slot) (*Result, error)) (*Result, error) {
-	slots, coverage, err := s.index.Lookup(key, chain.Slot{Block: s.getRetentionFloor()}, math.MaxUint64, math.MaxInt)
+func (s *Store) findLocalBlock(hash common.Hash, through uint64) (*blockNumber, error) {
+	if hash == s.genesisSeal.Seal().BlockHash {
+		return &blockNumber{}, nil
+	}
+	slots, coverage, _, err := s.lookUpIndexes(history.GetBlockKey(hash))
 	if err != nil {
 		return nil, err
 	}
 	for _, slot := range slots {
-		if result, err := check(slot); result != nil || err != nil {
-			return result, err
+		if err := s.checkRetained(slot.Block, slot.Block); err != nil {
+			return nil, err
+		}
+		if stored, err := s.blocks.ReadBlockHash(slot.Block); err != nil {
+			return nil, err
+		} else if stored == hash {
+			return &blockNumber{slot.Block}, nil
 		}
 	}
 	return nil, s.checkIndexed(coverage, 1, through)
 }
 
-func (s *Store) findLocalBlock(hash common.Hash, through uint64) (*blockNumber, error) {
-	if hash == s.genesisSeal.Seal().BlockHash {
-		return &blockNumber{}, nil
-	}
-	return findByKey(s, history.GetBlockKey(hash), through, func(slot chain.Slot) (*blockNumber, error) {
-		if stored, err := s.blocks.ReadBlockHash(slot.Block); err != nil || stored != hash {
-			return nil, err
-		}
-		return &blockNumber{slot.Block}, nil
-	})
-}
-
+// findLocalPayment returns nil only if no block up to through, retained or pruned, holds the payment.
 func (s *Store) findLocalPayment(hash common.Hash, through uint64) (*PaymentLocation, error) {
-	return findByKey(s, history.GetPaymentKey(hash), through, func(slot chain.Slot) (*PaymentLocation, error) {
-		locations, err := s.blocks.ReadPayments([]chain.Slot{slot})
-		if err != nil || locations[0].Payment.Hash != hash {
+	slots, coverage, totalCoverage, err := s.lookUpIndexes(history.GetPaymentKey(hash))
+	if err != nil {
+		return nil, err
+	}
+	for _, slot := range slots {
+		if s.checkRetained(slot.Block, slot.Block) != nil {
+			err = fmt.Errorf("%w in block %d at index %d, which is no longer retained; do not pay again", chainview.ErrPaymentPruned, slot.Block, slot.Index)
+		} else if locations, err := s.blocks.ReadPayments([]chain.Slot{slot}); err != nil {
 			return nil, err
+		} else if locations[0].Payment.Hash == hash {
+			return &locations[0], nil
 		}
-		return &locations[0], nil
-	})
+	}
+	if err == nil {
+		err = s.checkIndexed(coverage, 1, through)
+	}
+	if gap, hasGap := totalCoverage.FindGap(1, through); err == nil && hasGap {
+		if s.blocks.GetCoverage().Covers(gap.First, gap.Last) {
+			return nil, fmt.Errorf("%w: blocks %d to %d are not indexed yet", chainview.ErrUnavailable, gap.First, gap.Last)
+		}
+		return nil, fmt.Errorf("%w: no retained block holds it, and blocks %d to %d were pruned with their index; do not pay again without other evidence",
+			chainview.ErrPaymentMaybePruned, gap.First, gap.Last)
+	}
+	return nil, err
 }
 
 func (s *Store) readPaymentPage(address common.Address, from chain.Slot, through uint64, limit int) (*paymentPage, error) {
 	start, limit := from, max(1, min(limit, maxPagePayments))
-	if from.Block == 0 {
-		start = chain.Slot{Block: s.getRetentionFloor()}
+	if floor := s.getRetentionFloor(); from.Block < floor {
+		start = chain.Slot{Block: floor}
 	}
 	slots, coverage, err := s.index.Lookup(history.GetAddressKey(address), start, through, limit)
 	if err != nil {
@@ -130,10 +142,12 @@ func (s *Store) readPaymentPage(address common.Address, from chain.Slot, through
 	if err := s.checkIndexed(coverage, start.Block, through); err != nil {
 		return nil, err
 	}
-	if from.Block != 0 {
-		if err := s.checkRetained(from.Block, through); err != nil {
-			return nil, err
-		}
+	// The floor only rises, so it is checked last.
+	if from.Block == 0 {
+		from = chain.Slot{Block: 1}
+	}
+	if err := s.checkNoPrunedPayment(address, from, through); err != nil {
+		return nil, err
 	}
 	for byteCount := 0; len(slots) > 0 && byteCount < maxPageBytes; {
 		count := 1

@@ -43,27 +43,13 @@ func (s *Store) repeatTask(ctx context.Context, name string, task func(context.C
 	}
 }
 
-// compact applies the retention and merges index files. Blocks that a kept snapshot needs for its replay
-// stay on disk, even when they are no longer served.
-func (s *Store) compact(ctx context.Context) error {
-	floor := s.getRetentionFloor()
-	if floor > 1 {
-		if err := errors.Join(s.blocks.Prune(min(floor, s.snapshots.getFallbackHeight()+1)), s.certificates.Prune(floor)); err != nil {
-			return err
-		}
-	}
-	for {
-		if isMoreDue, err := s.index.Compact(ctx, floor); err != nil || !isMoreDue {
-			return err
-		}
-	}
-}
-
-// reindex adds the stored blocks that the index lacks after a restart or a corruption.
+// reindex adds the stored blocks that the index lacks after a restart or a corruption. One below the
+// retention needs only the pruned index.
 func (s *Store) reindex(ctx context.Context) error {
 	for _, stored := range s.blocks.GetCoverage() {
-		for next := max(stored.First, s.getRetentionFloor()); ctx.Err() == nil; {
-			gap, hasGap := s.index.GetCoverage().FindGap(next, min(stored.Last, s.height.Load()))
+		for next := stored.First; ctx.Err() == nil; {
+			indexed := s.index.GetCoverage().Merge(s.prunedIndex.GetCoverage().Intersect(history.Coverage{{Last: s.getRetentionFloor() - 1}}))
+			gap, hasGap := indexed.FindGap(next, min(stored.Last, s.height.Load()))
 			if !hasGap {
 				break
 			}

@@ -17,10 +17,16 @@ func answerQuery[Result any](ctx context.Context, s *Store, height uint64, local
 		s.waitForHeight(ctx, height)
 		result, err = local()
 	}
-	if err == nil || errors.Is(err, chainview.ErrPruned) || s.options.Remote == nil {
+	// A peer may have the part of the pruned index that this producer lacks.
+	isUncertain := errors.Is(err, chainview.ErrPaymentMaybePruned)
+	if err == nil || errors.Is(err, chainview.ErrPruned) && !isUncertain || s.options.Remote == nil {
 		return result, markUnavailable(err)
 	}
-	return remote(s.options.Remote)
+	result, remoteErr := remote(s.options.Remote)
+	if isUncertain && errors.Is(remoteErr, chainview.ErrUnavailable) {
+		return result, err
+	}
+	return result, remoteErr
 }
 
 // GetBlock implements Reader.

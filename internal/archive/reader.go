@@ -22,13 +22,14 @@ type PaymentLocation = history.PaymentLocation
 //
 // A negative answer is complete for the retained blocks up to the height through, or to. If no source
 // can give one, the error wraps chainview.ErrUnavailable. For a block below the retention, it wraps
-// chainview.ErrPruned.
+// chainview.ErrPruned, and so it does for a result that would omit a pruned payment.
 type Reader interface {
 	GetBlock(ctx context.Context, number uint64) (*chain.Block, error)
 	GetSeal(ctx context.Context, number uint64) (*chain.Entry, error)
 	// FindBlock returns the number of the block with hash, which may be above through.
 	FindBlock(ctx context.Context, hash common.Hash, through uint64) (number uint64, found bool, err error)
-	// FindPayment returns the payment with hash, which may be above through, or nil.
+	// FindPayment returns the payment with hash, which may be above through, or nil. It fails with
+	// chainview.ErrPaymentPruned or chainview.ErrPaymentMaybePruned rather than return nil for a pruned one.
 	FindPayment(ctx context.Context, hash common.Hash, through uint64) (*PaymentLocation, error)
 	// FindCertificate returns one certificate that proves the final payment with hash at slot, or none.
 	FindCertificate(ctx context.Context, slot chain.Slot, hash common.Hash) (chain.BlockCertificates, error)
@@ -37,7 +38,7 @@ type Reader interface {
 	// GetVoids returns the void marks of the blocks from to to, in order.
 	GetVoids(ctx context.Context, from, to uint64) ([]chain.VoidMark, error)
 	// ListPayments returns up to limit payments from or to address, at or after from and in blocks up to
-	// through, in chain order. A from in block 0 means the oldest retained block.
+	// through, in chain order.
 	ListPayments(ctx context.Context, address common.Address, from chain.Slot, through uint64, limit int) ([]PaymentLocation, error)
 }
 

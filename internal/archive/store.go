@@ -1,7 +1,9 @@
 package archive
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -29,6 +31,7 @@ const (
 	certificatesName = "certificates"
 	finalityName     = "finality"
 	indexName        = "index"
+	prunedIndexName  = "pruned-index"
 	snapshotsName    = "snapshots"
 )
 
@@ -53,6 +56,8 @@ type Options struct {
 
 	// minSnapshotCost replaces defaultMinSnapshotCost in tests.
 	minSnapshotCost int64
+	// scrubPause and inventoryPeriod replace their defaults in tests.
+	scrubPause, inventoryPeriod time.Duration
 }
 
 // Store is a producer's archive. It is safe for concurrent use.
@@ -63,7 +68,11 @@ type Store struct {
 	certificates *history.Certificates
 	finality     *history.FinalityFiles
 	index        *history.Index
+	prunedIndex  history.PrunedIndex
 	snapshots    *snapshotSet
+	scrubs       scrubState
+	// rewriteMutex keeps a backup from missing the blocks that a rewrite moves between files.
+	rewriteMutex sync.RWMutex
 	// uploader is nil without Options.Remote.
 	uploader      *Uploader
 	authenticator *linkauth.Authenticator
@@ -98,11 +107,12 @@ func Open(options Options) (*Store, error) {
 	if options.Logger == nil {
 		options.Logger = slog.Default()
 	}
-	if options.minSnapshotCost == 0 {
-		options.minSnapshotCost = defaultMinSnapshotCost
-	}
+	options.minSnapshotCost = cmp.Or(options.minSnapshotCost, defaultMinSnapshotCost)
+	options.scrubPause = cmp.Or(options.scrubPause, defaultScrubPause)
+	options.inventoryPeriod = cmp.Or(options.inventoryPeriod, defaultInventoryPeriod)
 	store := &Store{options: options, genesisSeal: options.Genesis.BuildSeal(), snapshotJitter: rand.Float64() / 4}
 	store.mu.certificates = map[uint64]chain.BlockCertificates{}
+	store.scrubs.completedAt.Store(new(time.Now()))
 	verifier, err := chain.NewVerifier(options.Genesis)
 	if err != nil {
 		return nil, err
@@ -111,7 +121,7 @@ func Open(options Options) (*Store, error) {
 	if options.Remote != nil {
 		store.uploader = NewUploader(options.Remote)
 	}
-	if err := store.openFiles(); err != nil {
+	if err := store.openFiles(verifier); err != nil {
 		return nil, fmt.Errorf("open archive %s: %w", options.Directory, err)
 	}
 	store.loadCopiedVoids()
@@ -119,11 +129,11 @@ func Open(options Options) (*Store, error) {
 	return store, nil
 }
 
-func (s *Store) openFiles() (err error) {
+func (s *Store) openFiles(verifier *chain.Verifier) (err error) {
 	if _, err = diskio.PrepareDirectory(s.options.Directory); err != nil {
 		return err
 	}
-	if s.blocks, err = history.OpenBlocks(s.getPath(blocksName), s.options.Logger); err != nil {
+	if s.blocks, err = history.OpenBlocks(s.getPath(blocksName), verifier, s.options.Logger); err != nil {
 		return err
 	}
 	if s.certificates, err = history.OpenCertificates(s.getPath(certificatesName), len(s.options.Genesis.BrokerKeys)); err != nil {
@@ -135,6 +145,9 @@ func (s *Store) openFiles() (err error) {
 	if s.snapshots, err = openSnapshotSet(s.getPath(snapshotsName)); err != nil {
 		return err
 	}
+	if s.prunedIndex, err = history.OpenPrunedIndex(s.getPath(prunedIndexName), s.options.Logger); err != nil {
+		return err
+	}
 	s.index, err = history.OpenIndex(s.getPath(indexName), s.options.Logger)
 	return err
 }
@@ -142,7 +155,7 @@ func (s *Store) openFiles() (err error) {
 func (s *Store) getPath(name string) string { return filepath.Join(s.options.Directory, name) }
 
 // Close releases the files. Call it after Run has returned.
-func (s *Store) Close() error { return s.index.Close() }
+func (s *Store) Close() error { return errors.Join(s.index.Close(), s.prunedIndex.Close()) }
 
 // Append queues the final block that follows the previous one, or the result of the last Restore. It
 // does not block. The caller bounds the queue by watching DurableHeight.
@@ -162,14 +175,10 @@ func (s *Store) DurableHeight() uint64 {
 
 // CountMissingBlocks returns the number of retained blocks that are not stored, and that the backfill
 // has yet to download. It does not block.
-func (s *Store) CountMissingBlocks() (blockCount uint64) {
+func (s *Store) CountMissingBlocks() uint64 {
 	// A block enters the coverage before height reaches it, so height is read first.
 	height := s.height.Load()
-	coverage := s.blocks.GetCoverage()
-	for gap, hasGap := coverage.FindGap(s.GetCompleteFloor(), height); hasGap; gap, hasGap = coverage.FindGap(gap.Last+1, height) {
-		blockCount += gap.Last - gap.First + 1
-	}
-	return blockCount
+	return s.blocks.GetCoverage().CountMissing(s.GetCompleteFloor(), height)
 }
 
 // GetCompleteFloor returns the block from which on every block is stored, or can be fetched.
@@ -183,8 +192,8 @@ func (s *Store) getRetentionFloor() uint64 {
 	return 1
 }
 
-// Run writes blocks, certificates and snapshots, applies the retention and fills gaps. It returns nil
-// once ctx has ended and the queued blocks are written, or the first I/O error of the writer.
+// Run writes blocks, certificates and snapshots, applies the retention, scrubs and fills gaps. It returns
+// nil once ctx has ended and the queued blocks are written, or the first I/O error of the writer.
 func (s *Store) Run(ctx context.Context, source SnapshotSource) error {
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.Go(func() error { return s.writeQueue(groupCtx) })
@@ -199,11 +208,15 @@ func (s *Store) Run(ctx context.Context, source SnapshotSource) error {
 		})
 	}
 	for name, task := range map[string]func(context.Context) error{
-		"snapshot": func(ctx context.Context) error { return s.saveSnapshotIfDue(ctx, source) },
-		"compact":  s.compact,
-		"reindex":  s.reindex,
-		"backfill": s.backfill,
-		"voids":    func(ctx context.Context) error { return s.copyVoids(ctx, s.height.Load()) },
+		"snapshot":     func(ctx context.Context) error { return s.saveSnapshotIfDue(ctx, source) },
+		"compact":      s.compact,
+		"reindex":      s.reindex,
+		"backfill":     s.backfill,
+		"pruned index": s.copyPrunedIndex,
+		"scrub":        func(ctx context.Context) error { return s.scrubAfterPause(ctx, source) },
+		"rewrite":      s.rewriteBlockFiles,
+		"replication":  s.measureReplication,
+		"voids":        func(ctx context.Context) error { return s.copyVoids(ctx, s.height.Load()) },
 	} {
 		group.Go(func() error {
 			s.repeatTask(groupCtx, name, task)

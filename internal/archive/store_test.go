@@ -160,18 +160,14 @@ func TestRetention(t *testing.T) {
 	joined := final.startProducer(t, Options{Remote: final.newClient(producer.endpoint)})
 	require.Equal(t, uint64(30), joined.finalHeight.Load())
 	joined.waitUntilComplete()
-	prunedPayment := getFirstPayment(final, 1)
+	producer.waitUntilComplete()
 	for _, reader := range []Reader{producer, joined, final.newClient(producer.endpoint, joined.endpoint)} {
 		final.checkReader(t, reader, 26, 30)
 		_, err := reader.GetBlock(t.Context(), 25)
 		require.ErrorIs(t, err, chainview.ErrPruned)
 		_, err = reader.GetVoids(t.Context(), 25, 30)
 		require.ErrorIs(t, err, chainview.ErrPruned)
-		_, err = reader.ListPayments(t.Context(), prunedPayment.To, chain.Slot{Block: 25}, 30, 1)
-		require.ErrorIs(t, err, chainview.ErrPruned)
-		location, err := reader.FindPayment(t.Context(), prunedPayment.Hash, 30)
-		require.NoError(t, err)
-		require.Nil(t, location)
+		final.checkPrunedAnswers(t, reader, 26, 30)
 	}
 }
 

@@ -5,6 +5,7 @@ package diskio
 import (
 	"context"
 	"errors"
+	"hash"
 	"hash/crc32"
 	"io/fs"
 	"log/slog"
@@ -26,6 +27,9 @@ var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 
 // ComputeChecksum returns the CRC-32C of data.
 func ComputeChecksum(data []byte) uint32 { return crc32.Checksum(data, castagnoliTable) }
+
+// NewChecksum returns the incremental form of ComputeChecksum.
+func NewChecksum() hash.Hash32 { return crc32.New(castagnoliTable) }
 
 // SyncPath makes the contents of a file, or the entries of a directory, durable.
 func SyncPath(path string) error {

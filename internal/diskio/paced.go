@@ -113,6 +113,9 @@ func (p *PendingFile) flush() error {
 	return nil
 }
 
+// Flush makes what was written readable at the path that it returns, until Commit or Discard. It is not durable.
+func (p *PendingFile) Flush() (path string, _ error) { return p.file.Name(), p.flush() }
+
 // Commit makes the file durable under name, in the directory that it was created in.
 func (p *PendingFile) Commit(name string) error {
 	if err := p.flush(); err != nil {

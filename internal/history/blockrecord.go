@@ -149,6 +149,33 @@ func (r *blockRecord) readBody() ([]byte, error) {
 	return r.readChecked(r.getBodyOffset(), int64(r.bodyBytes), r.bodyChecksum)
 }
 
+// verify checks the directory and the body, in bounded memory.
+func (r *blockRecord) verify() error {
+	if _, err := r.readDirectory(); err != nil {
+		return err
+	}
+	checksum := diskio.NewChecksum()
+	if _, err := io.Copy(checksum, io.NewSectionReader(r.file, r.getBodyOffset(), int64(r.bodyBytes))); err != nil {
+		return fmt.Errorf("%w: %w", errCorrupt, err)
+	} else if checksum.Sum32() != r.bodyChecksum {
+		return fmt.Errorf("%w: checksum of the body of block %d", errCorrupt, r.number)
+	}
+	return nil
+}
+
+// readWhole returns the checked bytes of the record.
+func (r *blockRecord) readWhole() ([]byte, error) {
+	encoded := make([]byte, r.getEnd()-r.offset)
+	if err := readAt(r.file, encoded, r.offset); err != nil {
+		return nil, err
+	}
+	copied, err := readBlockRecord(bytes.NewReader(encoded), int64(len(encoded)), 0, r.number)
+	if err != nil {
+		return nil, err
+	}
+	return encoded, copied.verify()
+}
+
 // entryDirectory has, for each entry, its offset in the body, its Count and its checksum.
 type entryDirectory []byte
 

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"log/slog"
 	"os"
@@ -38,14 +39,18 @@ type blockFile struct {
 	offsets []int64
 	// corrupt lists, in order, the blocks that failed a check since the start of the process.
 	corrupt []uint64
+	// isTableCorrupt is set if a scrub found the records intact, but not the table.
+	isTableCorrupt bool
 }
 
 // Blocks is the set of block files. It is safe for concurrent use.
 type Blocks struct {
 	directory string
 	logger    *slog.Logger
-	coverage  atomic.Pointer[Coverage]
-	mu        struct {
+	// syncData is diskio.SyncData, except in tests.
+	syncData func(*os.File) error
+	coverage atomic.Pointer[Coverage]
+	mu       struct {
 		sync.RWMutex
 		// files is ordered by first block.
 		files []*blockFile
@@ -61,18 +66,22 @@ type PaymentLocation struct {
 }
 
 // OpenBlocks opens the block files in directory, and finishes those that were being written.
-func OpenBlocks(directory string, logger *slog.Logger) (*Blocks, error) {
+func OpenBlocks(directory string, verifier *chain.Verifier, logger *slog.Logger) (*Blocks, error) {
 	names, err := diskio.PrepareDirectory(directory)
 	if err != nil {
 		return nil, err
 	}
-	blocks := &Blocks{directory: directory, logger: logger}
+	blocks := &Blocks{directory: directory, logger: logger, syncData: diskio.SyncData}
 	for _, name := range names {
-		var first uint64
 		if numbers, isFinished := parseRangeName(name, finishedSuffix); isFinished {
 			blocks.insertFile(&blockFile{blocks: numbers, name: name})
-		} else if _, err := fmt.Sscanf(name, "%d", &first); err == nil && filepath.Ext(name) == filepath.Ext(activeNameFormat) {
-			if err := blocks.recoverFile(name, first); err != nil {
+		}
+	}
+	blocks.rebuildCoverage()
+	for _, name := range names {
+		var first uint64
+		if _, err := fmt.Sscanf(name, "%d", &first); err == nil && filepath.Ext(name) == filepath.Ext(activeNameFormat) {
+			if err := blocks.recoverFile(name, first, verifier); err != nil {
 				return nil, fmt.Errorf("recover block file %s: %w", name, err)
 			}
 		}
@@ -139,18 +148,30 @@ func (b *Blocks) readRecord(number uint64, read func(*blockRecord) error) error 
 	for {
 		source, file, offsets, err := b.openFile(number)
 		if err == nil {
-			var record *blockRecord
-			if record, err = locateRecord(file, source.blocks.First, offsets, number); err == nil {
-				err = read(record)
-			}
+			err = readRecordInFile(file, source.blocks.First, offsets, number, read)
 			_ = file.Close()
 		}
 		if !errors.Is(err, errCorrupt) && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 		b.logger.Error("stored block is unreadable", "block", number, "directory", b.directory, "error", err)
-		b.markCorrupt(source, number, errors.Is(err, fs.ErrNotExist))
+		b.markCorrupt(source, number)
+		if errors.Is(err, fs.ErrNotExist) {
+			b.markLost(source)
+		}
 	}
+}
+
+func readRecordInFile(file *os.File, firstNumber uint64, offsets recordOffsets, number uint64, read func(*blockRecord) error) error {
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	record, err := locateRecord(file, info.Size(), firstNumber, offsets, number)
+	if err != nil {
+		return err
+	}
+	return read(record)
 }
 
 // recordOffsets says where the offset of a record is: in memory, or in the table that ends at lastNumber.
@@ -174,41 +195,41 @@ func (b *Blocks) openFile(number uint64) (*blockFile, *os.File, recordOffsets, e
 	return nil, nil, recordOffsets{}, fmt.Errorf("block %d: %w", number, ErrMissing)
 }
 
-func locateRecord(file *os.File, firstNumber uint64, offsets recordOffsets, number uint64) (*blockRecord, error) {
-	info, err := file.Stat()
-	if err != nil {
-		return nil, err
-	}
+func locateRecord(file io.ReaderAt, fileBytes int64, firstNumber uint64, offsets recordOffsets, number uint64) (*blockRecord, error) {
 	if offsets.active != nil {
-		return readBlockRecord(file, info.Size(), offsets.active[number-firstNumber], number)
+		return readBlockRecord(file, fileBytes, offsets.active[number-firstNumber], number)
 	}
 	var item [tableItemBytes]byte
-	if err = readAt(file, item[:], info.Size()-tableItemBytes*int64(offsets.lastNumber-number+1)); err == nil {
+	err := readAt(file, item[:], fileBytes-tableItemBytes*int64(offsets.lastNumber-number+1))
+	if err == nil {
 		var record *blockRecord
-		if record, err = readBlockRecord(file, info.Size(), int64(binary.BigEndian.Uint64(item[:])), number); err == nil {
+		if record, err = readBlockRecord(file, fileBytes, int64(binary.BigEndian.Uint64(item[:])), number); err == nil {
 			return record, nil
 		}
 	}
 	// The table may be corrupt or cut off while the record is intact.
-	if records := scanBlockRecords(file, info.Size(), firstNumber); number-firstNumber < uint64(len(records)) {
+	if records := scanBlockRecords(file, fileBytes, firstNumber); number-firstNumber < uint64(len(records)) {
 		return records[number-firstNumber], nil
 	}
 	return nil, err
 }
 
-func (b *Blocks) markCorrupt(file *blockFile, number uint64, isWholeFile bool) {
+func (b *Blocks) markCorrupt(file *blockFile, numbers ...uint64) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	numbers := Range{number, number}
-	if isWholeFile {
-		numbers = file.blocks
-	}
-	for number := numbers.First; number <= numbers.Last; number++ {
-		if index, isKnown := slices.BinarySearch(file.corrupt, number); !isKnown {
-			file.corrupt = slices.Insert(file.corrupt, index, number)
-		}
-	}
+	file.corrupt = slices.Compact(slices.Sorted(slices.Values(slices.Concat(file.corrupt, numbers))))
 	b.rebuildCoverage()
+}
+
+// markLost marks every block of a file that no longer exists.
+func (b *Blocks) markLost(file *blockFile) {
+	var numbers []uint64
+	b.mu.RLock()
+	for number := file.blocks.First; number <= file.blocks.Last; number++ {
+		numbers = append(numbers, number)
+	}
+	b.mu.RUnlock()
+	b.markCorrupt(file, numbers...)
 }
 
 // ReadEncodedBlock returns the input of chain.DecodeBlock.
@@ -306,27 +327,4 @@ func (b *Blocks) ReadPayments(slots []chain.Slot) (locations []PaymentLocation, 
 		return nil
 	})
 	return locations, err
-}
-
-// VisitFiles calls visit with each block file, open, and its name at that moment. Files may be
-// appended to, finished and pruned meanwhile.
-func (b *Blocks) VisitFiles(visit func(name string, file *os.File) error) error {
-	b.mu.RLock()
-	sources := slices.Clone(b.mu.files)
-	b.mu.RUnlock()
-	for _, source := range sources {
-		b.mu.RLock()
-		name := source.name
-		file, err := os.Open(filepath.Join(b.directory, name))
-		b.mu.RUnlock()
-		if err == nil {
-			err = errors.Join(visit(name, file), file.Close())
-		} else if errors.Is(err, fs.ErrNotExist) {
-			continue
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
 }

@@ -14,8 +14,14 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/diskio"
 )
 
+func newVerifier(t testing.TB) *chain.Verifier {
+	verifier, err := chain.NewVerifier(chainfixture.NewNetwork(1).Genesis)
+	require.NoError(t, err)
+	return verifier
+}
+
 func openBlocks(t testing.TB, directory string) *Blocks {
-	blocks, err := OpenBlocks(directory, discardLogger)
+	blocks, err := OpenBlocks(directory, newVerifier(t), discardLogger)
 	require.NoError(t, err)
 	return blocks
 }
@@ -102,7 +108,7 @@ func TestActiveFileOfANewerFormatIsKept(t *testing.T) {
 	contents[len(blockMagic)]++
 	binary.BigEndian.PutUint32(contents[blockHeaderBytes-4:], diskio.ComputeChecksum(contents[:blockHeaderBytes-4]))
 	require.NoError(t, os.WriteFile(path, contents, diskio.FileMode))
-	_, err = OpenBlocks(directory, discardLogger)
+	_, err = OpenBlocks(directory, newVerifier(t), discardLogger)
 	require.ErrorContains(t, err, "format version 2")
 	require.FileExists(t, path)
 }

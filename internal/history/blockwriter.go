@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -34,7 +35,7 @@ func (b *Blocks) NewWriter() *BlockWriter { return &BlockWriter{blocks: b} }
 
 // Append writes block, to a new file unless it follows the previous one. Commit makes it readable.
 func (w *BlockWriter) Append(ctx context.Context, block *chain.Block) error {
-	if w.file != nil && (block.Number() != w.source.blocks.First+uint64(len(w.offsets)) || len(w.offsets) == maxFileBlocks || w.end >= maxFileBytes) {
+	if w.file != nil && !w.canContinue(block.Number()) {
 		if err := w.Finish(ctx); err != nil {
 			return err
 		}
@@ -63,20 +64,41 @@ func (w *BlockWriter) Append(ctx context.Context, block *chain.Block) error {
 	return nil
 }
 
-// Commit makes the appended blocks durable and adds them to the coverage.
+// canContinue reports whether block number belongs in the current file. A damaged file ends, so that it can be rewritten.
+func (w *BlockWriter) canContinue(number uint64) bool {
+	w.blocks.mu.RLock()
+	defer w.blocks.mu.RUnlock()
+	return number == w.source.blocks.First+uint64(len(w.offsets)) && len(w.offsets) < maxFileBlocks && w.end < maxFileBytes && len(w.source.corrupt) == 0
+}
+
+// sync makes the appended blocks durable, with the name of a new file. After a failed sync the kernel counts
+// the pages as written, so a second sync proves nothing. The blocks are dropped instead, and with them a new file.
+func (w *BlockWriter) sync() error {
+	committedCount := len(w.source.offsets)
+	err := w.blocks.syncData(w.file)
+	if err == nil && committedCount == 0 {
+		err = diskio.SyncPath(w.blocks.directory)
+	}
+	if err == nil {
+		return nil
+	}
+	w.offsets, w.end = w.offsets[:committedCount], w.offsets[committedCount]
+	if committedCount > 0 {
+		return errors.Join(err, w.file.Truncate(w.end))
+	}
+	defer w.Close()
+	return errors.Join(err, os.Remove(w.file.Name()))
+}
+
+// Commit makes the appended blocks durable and adds them to the coverage. If it fails, they must be appended again.
 func (w *BlockWriter) Commit() error {
 	if w.file == nil || len(w.offsets) == len(w.source.offsets) {
 		return nil
 	}
-	if err := diskio.SyncData(w.file); err != nil {
+	if err := w.sync(); err != nil {
 		return err
 	}
 	isNew := w.source.offsets == nil
-	if isNew {
-		if err := diskio.SyncPath(w.blocks.directory); err != nil {
-			return err
-		}
-	}
 	added := Range{w.source.blocks.First + uint64(len(w.source.offsets)), w.source.blocks.First + uint64(len(w.offsets)) - 1}
 	w.blocks.mu.Lock()
 	defer w.blocks.mu.Unlock()
@@ -100,7 +122,14 @@ func (w *BlockWriter) Finish(ctx context.Context) error {
 	if err := w.Commit(); err != nil {
 		return err
 	}
-	return diskio.RetryWhileFull(ctx, w.blocks.logger, func() error { return w.blocks.finishFile(w.source, w.file, w.end) })
+	// The records are durable, and each attempt writes the table again.
+	err := diskio.RetryWhileFull(ctx, w.blocks.logger, func() error { return w.blocks.finishFile(w.source, w.file, w.end) })
+	if errors.Is(err, fs.ErrNotExist) {
+		w.blocks.logger.Error("the active block file was deleted", "error", err)
+		w.blocks.markLost(w.source)
+		return nil
+	}
+	return err
 }
 
 // Close releases the current file without finishing it. OpenBlocks finishes it.
@@ -111,12 +140,16 @@ func (w *BlockWriter) Close() {
 	}
 }
 
-// finishFile writes the table of source at end, and gives the file its final name.
-func (b *Blocks) finishFile(source *blockFile, file *os.File, end int64) error {
-	var table []byte
-	for _, offset := range source.offsets {
+func encodeTable(offsets []int64) (table []byte) {
+	for _, offset := range offsets {
 		table = binary.BigEndian.AppendUint64(table, uint64(offset))
 	}
+	return table
+}
+
+// finishFile writes the table of source at end, and gives the file its final name.
+func (b *Blocks) finishFile(source *blockFile, file *os.File, end int64) error {
+	table := encodeTable(source.offsets)
 	if _, err := file.WriteAt(table, end); err != nil {
 		return err
 	}
@@ -133,46 +166,4 @@ func (b *Blocks) finishFile(source *blockFile, file *os.File, end int64) error {
 	b.mu.files = slices.DeleteFunc(b.mu.files, func(replaced *blockFile) bool { return replaced.name == name })
 	source.name, source.offsets = name, nil
 	return nil
-}
-
-// recoverFile finishes a file that was being written, without its torn records at the end.
-func (b *Blocks) recoverFile(name string, first uint64) error {
-	file, err := os.OpenFile(filepath.Join(b.directory, name), os.O_RDWR, 0)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	info, err := file.Stat()
-	if err != nil {
-		return err
-	}
-	if err := checkBlockFormat(file); err != nil {
-		return err
-	}
-	records := scanBlockRecords(file, info.Size(), first)
-	for len(records) > 0 && !isRecordIntact(records[len(records)-1]) {
-		records = records[:len(records)-1]
-	}
-	if len(records) == 0 {
-		return os.Remove(file.Name())
-	}
-	source := &blockFile{blocks: Range{first, first + uint64(len(records)) - 1}, name: name}
-	for _, record := range records {
-		source.offsets = append(source.offsets, record.offset)
-	}
-	b.insertFile(source)
-	if err := file.Sync(); err != nil {
-		return err
-	}
-	// On a full disk the file stays readable through its offsets in memory.
-	if err := b.finishFile(source, file, records[len(records)-1].getEnd()); !diskio.IsDiskFull(err) {
-		return err
-	}
-	return nil
-}
-
-func isRecordIntact(record *blockRecord) bool {
-	_, directoryErr := record.readDirectory()
-	_, bodyErr := record.readBody()
-	return directoryErr == nil && bodyErr == nil
 }

@@ -26,7 +26,7 @@ func readCheckedFile[Value any](path string) (zero Value, _ error) {
 		return zero, err
 	}
 	var value Value
-	if len(contents) < checkedHeaderBytes || binary.BigEndian.Uint32(contents) != diskio.ComputeChecksum(contents[4:]) ||
+	if len(contents) < checkedHeaderBytes || !hasValidChecksum(contents) ||
 		binary.BigEndian.Uint16(contents[4:]) != FormatVersion || rlp.DecodeBytes(contents[checkedHeaderBytes:], &value) != nil {
 		return zero, fmt.Errorf("%s: %w", path, errCorrupt)
 	}

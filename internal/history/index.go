@@ -40,7 +40,9 @@ type Index struct {
 	flushLimiter  *rate.Limiter
 	mergeLimiter  *rate.Limiter
 	maxMemoryRuns int
-	coverage      atomic.Pointer[Coverage]
+	// isCondensed is set for a PrunedIndex.
+	isCondensed bool
+	coverage    atomic.Pointer[Coverage]
 	// flushMutex lets one caller at a time flush.
 	flushMutex sync.Mutex
 	// mu is held for reading during a lookup, so that no file is closed under it.
@@ -124,7 +126,7 @@ func (x *Index) Flush(ctx context.Context) error {
 	x.flushMutex.Lock()
 	defer x.flushMutex.Unlock()
 	for inputs := x.chooseFlush(); inputs != nil; inputs = x.chooseFlush() {
-		err := diskio.RetryWhileFull(ctx, x.logger, func() error { return x.replaceRuns(ctx, inputs, 0, x.flushLimiter) })
+		err := diskio.RetryWhileFull(ctx, x.logger, func() error { return x.replaceRuns(ctx, inputs, x.flushLimiter) })
 		if err != nil {
 			return fmt.Errorf("flush the index: %w", err)
 		}
@@ -152,32 +154,35 @@ func (x *Index) chooseFlush() []*run {
 	return nil
 }
 
-// Compact deletes the runs below floor and does at most one merge. It reports whether more may be due.
-// A merge that meets a full disk is given up, which frees its space. One caller at a time.
-func (x *Index) Compact(ctx context.Context, floor uint64) (bool, error) {
-	x.flushMutex.Lock()
-	err := x.removeRuns(func(current *run) bool { return current.blocks.Last < floor }, nil)
-	x.flushMutex.Unlock()
-	x.mu.RLock()
-	inputs := slices.Clone(chooseMerge(x.mu.runs))
-	x.mu.RUnlock()
-	if err != nil || len(inputs) == 0 {
-		return false, err
+// Compact does at most one merge. It reports whether more may be due. A merge that meets a full disk is
+// given up, which frees its space. One caller at a time.
+func (x *Index) Compact(ctx context.Context) (bool, error) {
+	inputs := chooseMerge(x.listRuns())
+	if len(inputs) == 0 {
+		return false, nil
 	}
-	err = x.replaceRuns(ctx, inputs, floor, x.mergeLimiter)
+	err := x.replaceRuns(ctx, inputs, x.mergeLimiter)
 	if corrupt, isCorrupt := errors.AsType[*runError](err); isCorrupt {
 		return true, x.dropCorruptRun(corrupt)
 	}
 	return err == nil, err
 }
 
-// replaceRuns replaces adjacent runs with one file, without the blocks below floor.
-func (x *Index) replaceRuns(ctx context.Context, inputs []*run, floor uint64, limiter *rate.Limiter) error {
-	blocks := Range{max(inputs[0].blocks.First, floor), inputs[len(inputs)-1].blocks.Last}
-	path := filepath.Join(x.directory, blocks.formatName(runSuffix))
-	err := diskio.WriteFile(path, func(output io.Writer) error {
-		return mergeRuns(diskio.LimitWriter(ctx, output, limiter), inputs, blocks)
+// replaceRuns replaces adjacent runs with one file.
+func (x *Index) replaceRuns(ctx context.Context, inputs []*run, limiter *rate.Limiter) error {
+	blocks := Range{inputs[0].blocks.First, inputs[len(inputs)-1].blocks.Last}
+	return x.writeRun(ctx, blocks, limiter, func(output io.Writer) error {
+		if x.isCondensed {
+			return condenseRuns(output, inputs, blocks, true)
+		}
+		return mergeRuns(output, inputs, blocks)
 	})
+}
+
+// writeRun stores what write produces as the file of blocks, in place of the runs in that range.
+func (x *Index) writeRun(ctx context.Context, blocks Range, limiter *rate.Limiter, write func(io.Writer) error) error {
+	path := x.getPath(blocks)
+	err := diskio.WriteFile(path, func(output io.Writer) error { return write(diskio.LimitWriter(ctx, output, limiter)) })
 	if err != nil {
 		return err
 	}
@@ -187,7 +192,7 @@ func (x *Index) replaceRuns(ctx context.Context, inputs []*run, floor uint64, li
 	}
 	// A run that replaced a corrupt input during the merge is superseded too.
 	return x.removeRuns(func(current *run) bool {
-		return current.blocks.Last >= inputs[0].blocks.First && current.blocks.First <= blocks.Last
+		return current.blocks.Last >= blocks.First && current.blocks.First <= blocks.Last
 	}, merged)
 }
 

@@ -43,10 +43,10 @@ func addBlocks(t testing.TB, index *Index, first, last uint64) {
 	}
 }
 
-func compactFully(t testing.TB, index *Index, floor uint64) {
+func compactFully(t testing.TB, index *Index) {
 	for isMoreDue := true; isMoreDue; {
 		var err error
-		isMoreDue, err = index.Compact(t.Context(), floor)
+		isMoreDue, err = index.Compact(t.Context())
 		require.NoError(t, err)
 	}
 }
@@ -84,11 +84,9 @@ func TestIndexMatchesAScan(t *testing.T) {
 			first := 1 + random.Uint64N(200)
 			addBlocks(t, index, first, first+random.Uint64N(60))
 			checkLookups(t, random, index)
-			coverage, floor := index.GetCoverage(), random.Uint64N(40)
-			compactFully(t, index, floor)
-			for _, blocks := range coverage {
-				require.True(t, index.GetCoverage().Covers(max(blocks.First, floor), blocks.Last))
-			}
+			coverage := index.GetCoverage()
+			compactFully(t, index)
+			require.Equal(t, coverage, index.GetCoverage())
 			if random.IntN(3) == 0 {
 				require.NoError(t, index.Close())
 				index = openIndex(t, directory)
@@ -103,7 +101,7 @@ func TestMergesBoundTheFileCount(t *testing.T) {
 	index := openIndex(t, directory)
 	for first := uint64(1); first < 600; first += 10 {
 		addBlocks(t, index, first, first+9)
-		compactFully(t, index, 0)
+		compactFully(t, index)
 	}
 	require.Equal(t, Coverage{{1, 600}}, index.GetCoverage())
 	require.Less(t, len(listFiles(t, directory)), 4*mergeGrowth)
@@ -114,7 +112,7 @@ func TestCrashAfterAMergeLeavesNoDuplicates(t *testing.T) {
 	index := openIndex(t, directory)
 	addBlocks(t, index, 1, 60)
 	require.NoError(t, os.CopyFS(inputs, os.DirFS(directory)))
-	compactFully(t, index, 0)
+	compactFully(t, index)
 	require.NoError(t, index.Close())
 	mergedFiles := listFiles(t, directory)
 	for _, path := range listFiles(t, inputs) {
@@ -133,7 +131,7 @@ func TestCorruptIndexFileBecomesAGap(t *testing.T) {
 			_, _, err := index.Lookup(0, chain.Slot{}, math.MaxUint64, math.MaxInt)
 			require.ErrorIs(t, err, ErrMissing)
 		},
-		"merge": func(t *testing.T, index *Index) { compactFully(t, index, 0) },
+		"merge": func(t *testing.T, index *Index) { compactFully(t, index) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			directory := t.TempDir()

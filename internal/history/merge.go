@@ -79,8 +79,17 @@ func (h *cursorHeap) Pop() any {
 	return last
 }
 
-// mergeRuns writes the run file with the items of inputs that lie in blocks.
+// mergeRuns writes the run file of blocks, with the items of inputs.
 func mergeRuns(output io.Writer, inputs []*run, blocks Range) error {
+	writer := &runWriter{output: output}
+	if err := mergeItems(inputs, writer.add); err != nil {
+		return err
+	}
+	return writer.finish(blocks)
+}
+
+// mergeItems calls visit with the items of inputs, in order.
+func mergeItems(inputs []*run, visit func(item) error) error {
 	buffer := make([]byte, mergeReadPages*diskio.PageBytes)
 	var cursors cursorHeap
 	for _, input := range inputs {
@@ -92,13 +101,10 @@ func mergeRuns(output io.Writer, inputs []*run, blocks Range) error {
 			heap.Push(&cursors, next)
 		}
 	}
-	writer := &runWriter{output: output}
 	for len(cursors) > 0 {
 		least := cursors[0]
-		if next := least.items[0]; next.getSlot().Block >= blocks.First {
-			if err := writer.add(next); err != nil {
-				return err
-			}
+		if err := visit(least.items[0]); err != nil {
+			return err
 		}
 		least.items = least.items[1:]
 		if err := least.refill(buffer); err != nil {
@@ -110,5 +116,5 @@ func mergeRuns(output io.Writer, inputs []*run, blocks Range) error {
 			heap.Fix(&cursors, 0)
 		}
 	}
-	return writer.finish(blocks)
+	return nil
 }

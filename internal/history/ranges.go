@@ -53,6 +53,9 @@ func buildCoverage(ranges []Range) Coverage {
 	return coverage
 }
 
+// Merge returns the union of c and other.
+func (c Coverage) Merge(other Coverage) Coverage { return buildCoverage(slices.Concat(c, other)) }
+
 // FindGap returns the first run of blocks from first to last that c lacks.
 func (c Coverage) FindGap(first, last uint64) (Range, bool) {
 	index := sort.Search(len(c), func(index int) bool { return c[index].Last >= first })
@@ -64,6 +67,29 @@ func (c Coverage) FindGap(first, last uint64) (Range, bool) {
 		last = min(last, c[index].First-1)
 	}
 	return Range{first, last}, first <= last
+}
+
+// Intersect returns the blocks that are in both c and other.
+func (c Coverage) Intersect(other Coverage) (shared Coverage) {
+	for len(c) > 0 && len(other) > 0 {
+		if blocks := (Range{max(c[0].First, other[0].First), min(c[0].Last, other[0].Last)}); blocks.First <= blocks.Last {
+			shared = append(shared, blocks)
+		}
+		if c[0].Last < other[0].Last {
+			c = c[1:]
+		} else {
+			other = other[1:]
+		}
+	}
+	return shared
+}
+
+// CountMissing returns the number of blocks from first to last that c lacks.
+func (c Coverage) CountMissing(first, last uint64) (blockCount uint64) {
+	for gap, hasGap := c.FindGap(first, last); hasGap; gap, hasGap = c.FindGap(gap.Last+1, last) {
+		blockCount += gap.Last - gap.First + 1
+	}
+	return blockCount
 }
 
 // Covers reports whether c has every block from first to last.

@@ -99,7 +99,11 @@ func (p page) getItem(index int) item {
 
 // readPages fills buffer with the pages from firstIndex on, and checks them.
 func (r *run) readPages(buffer []byte, firstIndex int64) error {
-	if err := readAt(r.file, buffer, firstIndex*diskio.PageBytes); err != nil {
+	return r.readPagesFrom(r.file, buffer, firstIndex)
+}
+
+func (r *run) readPagesFrom(file io.ReaderAt, buffer []byte, firstIndex int64) error {
+	if err := readAt(file, buffer, firstIndex*diskio.PageBytes); err != nil {
 		return &runError{r, err}
 	}
 	for index := firstIndex; len(buffer) > 0; index, buffer = index+1, buffer[diskio.PageBytes:] {

@@ -39,6 +39,6 @@ func encodeSlot(encoded []byte, slotBytes int) []byte {
 // decodeSlot decodes slot into value, and reports false if slot is empty or corrupt.
 func decodeSlot(slot []byte, value any) bool {
 	end := certificateHeaderBytes + int(binary.BigEndian.Uint16(slot[6:]))
-	return binary.BigEndian.Uint32(slot) == diskio.ComputeChecksum(slot[4:]) && binary.BigEndian.Uint16(slot[4:]) == FormatVersion &&
+	return hasValidChecksum(slot) && binary.BigEndian.Uint16(slot[4:]) == FormatVersion &&
 		end <= len(slot) && rlp.DecodeBytes(slot[certificateHeaderBytes:end], value) == nil
 }

@@ -39,11 +39,7 @@ func (s VoidSet) Merge(other VoidSet) VoidSet {
 
 // Select returns the part of s that lies in blocks.
 func (s VoidSet) Select(blocks Range) (selected VoidSet) {
-	for _, covered := range s.Coverage {
-		if shared := (Range{max(covered.First, blocks.First), min(covered.Last, blocks.Last)}); shared.First <= shared.Last {
-			selected.Coverage = append(selected.Coverage, shared)
-		}
-	}
+	selected.Coverage = s.Coverage.Intersect(Coverage{blocks})
 	start, _ := slices.BinarySearchFunc(s.Marks, blocks.First, compareMarkToBlock)
 	for ; start < len(s.Marks) && s.Marks[start].Block <= blocks.Last; start++ {
 		selected.Marks = append(selected.Marks, s.Marks[start])

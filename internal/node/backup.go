@@ -9,9 +9,10 @@ import (
 // BackupPath is the path on a producer's admin port that answers a POST with a backup.
 const BackupPath = "/backup"
 
-// serveArchiveAdmin offers backups of store, and adds its lag to the metrics.
+// serveArchiveAdmin offers backups of store, and adds its health to the metrics.
 func (p *process) serveArchiveAdmin(store *archive.Store, source archive.SnapshotSource) {
 	p.monitor.observer.SetArchive(store)
+	registerScrubMetrics(p.registry, store)
 	p.monitor.admin.HandleFunc("POST "+BackupPath, func(writer http.ResponseWriter, request *http.Request) {
 		writer.Header().Set("Content-Type", "application/x-tar")
 		if err := store.WriteBackup(request.Context(), writer, source); err != nil {

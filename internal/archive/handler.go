@@ -90,6 +90,9 @@ func NewHandler(store *Store, source SnapshotSource) http.Handler {
 		paymentsMethod: func(q *query) ([]byte, error) {
 			return encodeAnswer(store.readPaymentPage(q.Address, q.From, q.Height, int(q.Limit)))
 		},
+		pageStartMethod: func(q *query) ([]byte, error) {
+			return encodeAnswer(store.findLocalPageStart(q.Address, q.From, int(q.Limit)))
+		},
 	} {
 		route(method, server.serveAnswer(lookups, answer))
 	}

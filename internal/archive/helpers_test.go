@@ -240,6 +240,9 @@ func (c *testChain) checkReader(t *testing.T, reader Reader, first, last uint64)
 			actual, err = reader.ListPayments(ctx, address, expected[3].Slot, last, 5)
 			require.NoError(t, err)
 			require.Equal(t, expected[3:8], actual)
+			start, err := reader.FindPageStart(ctx, address, expected[8].Slot, 5)
+			require.NoError(t, err)
+			require.Equal(t, expected[3].Slot, *start)
 		}
 	}
 }

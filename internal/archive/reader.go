@@ -40,6 +40,9 @@ type Reader interface {
 	// ListPayments returns up to limit payments from or to address, at or after from and in blocks up to
 	// through, in chain order.
 	ListPayments(ctx context.Context, address common.Address, from chain.Slot, through uint64, limit int) ([]PaymentLocation, error)
+	// FindPageStart returns the slot from which ListPayments gives the last limit retained payments of address before
+	// end, which is at most the first slot after a final block. It returns end if there is none.
+	FindPageStart(ctx context.Context, address common.Address, end chain.Slot, limit int) (*chain.Slot, error)
 }
 
 // SnapshotSource is a node's live state. Calls may be concurrent, and writer may block for seconds.

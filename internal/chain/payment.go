@@ -54,6 +54,13 @@ func (p *Payment) Type() uint8 {
 	return p.Raw[0]
 }
 
+// GetMemo returns the calldata of a decoded payment, as a part of Raw.
+func (p *Payment) GetMemo() []byte {
+	var fields transactionFields
+	_ = fields.decode(p.Raw) // Raw has been decoded before.
+	return fields.calldata
+}
+
 // ComputeGasUsed returns the gas of a transfer under Prague's rules: the greater of the intrinsic gas
 // and the EIP-7623 floor. The counts are the addresses and the storage keys of its access list.
 func ComputeGasUsed(calldata []byte, accessAddressCount, accessKeyCount int) uint64 {

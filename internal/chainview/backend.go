@@ -165,4 +165,7 @@ type Backend interface {
 	GetVoids(ctx context.Context, view *View, fromBlock, toBlock uint64) ([]Void, error)
 	// ListPayments returns up to limit final payments from or to address, at or after from, in chain order.
 	ListPayments(ctx context.Context, address common.Address, from chain.Slot, limit int) ([]PaymentRecord, error)
+	// FindPageStart returns the slot from which ListPayments gives the last limit retained payments of address before
+	// end, which is at most the first slot after a final block. It returns end if there is none.
+	FindPageStart(ctx context.Context, address common.Address, end chain.Slot, limit int) (*chain.Slot, error)
 }

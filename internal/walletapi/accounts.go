@@ -75,7 +75,7 @@ func (a *api) getAccount(call *jsonrpc.Call) (chainview.Account, error) {
 func newOldStateError(reference *blockReference) error {
 	age := reference.view.Final.Block - min(reference.number, reference.view.Final.Block)
 	if age <= chainview.MaxStateBlockCount {
-		return fmt.Errorf("%w: this node does not hold the state of block %d, %d blocks before the final height; try another node",
+		return fmt.Errorf("%w: historical state is not available on this node: block %d is %d blocks before the final height; try another node",
 			chainview.ErrUnavailable, reference.number, age)
 	}
 	return jsonrpc.Errorf(jsonrpc.CodeNotFound,

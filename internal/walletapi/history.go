@@ -1,26 +1,16 @@
 package walletapi
 
 import (
-	"encoding/binary"
 	"encoding/json"
-	"fmt"
-	"strconv"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/tidwall/gjson"
 
-	"github.com/zamora-pay/zanzibar/internal/chain"
 	"github.com/zamora-pay/zanzibar/internal/chainview"
 	"github.com/zamora-pay/zanzibar/internal/jsonrpc"
 )
 
-const (
-	maxVoidRangeBlocks = 10_000
-	defaultPageSize    = 100
-	maxPageSize        = 1000
-	// A page cursor is the slot to continue at: block (8 bytes), index (4 bytes).
-	pageCursorBytes = 12
-)
+const maxVoidRangeBlocks = 10_000
 
 func parseVoidRange(call *jsonrpc.Call, view *chainview.View) (fromBlock, toBlock uint64, isFinal bool, err error) {
 	var from, to gjson.Result
@@ -69,75 +59,4 @@ func (a *api) getVoids(call *jsonrpc.Call) ([]byte, error) {
 		}
 	}
 	return json.Marshal(result)
-}
-
-func parsePageOptions(options gjson.Result) (start chain.Slot, pageSize int, err error) {
-	if options.Type != gjson.Null && !options.IsObject() {
-		return start, 0, newParamError("options", "an object with cursor, fromBlock or limit")
-	}
-	if cursor := options.Get("cursor"); cursor.Type != gjson.Null {
-		var encoded [pageCursorBytes]byte
-		if parseFixedData("cursor", cursor, encoded[:]) != nil {
-			return start, 0, newParamError("cursor", "the cursor of an earlier page")
-		}
-		start = chain.Slot{Block: binary.BigEndian.Uint64(encoded[:]), Index: binary.BigEndian.Uint32(encoded[8:])}
-	} else if fromBlock := options.Get("fromBlock"); fromBlock.Type != gjson.Null {
-		if start.Block, err = parseQuantity("fromBlock", fromBlock); err != nil {
-			return start, 0, err
-		}
-	}
-	limit := options.Get("limit")
-	if limit.Type == gjson.Null {
-		return start, defaultPageSize, nil
-	}
-	size, err := parseQuantity("limit", limit)
-	if err != nil || size == 0 || size > maxPageSize {
-		return start, 0, newParamError("limit", fmt.Sprintf("1 to %d", maxPageSize))
-	}
-	return start, int(size), nil
-}
-
-func (a *api) listPayments(call *jsonrpc.Call) ([]byte, error) {
-	var addressValue, options gjson.Result
-	if err := call.ParseParams(1, &addressValue, &options); err != nil {
-		return nil, err
-	}
-	address, err := parseAddress(addressValue)
-	if err != nil {
-		return nil, err
-	}
-	next, pageSize, err := parsePageOptions(options)
-	if err != nil {
-		return nil, err
-	}
-	// The last page says that no later payment is final, which needs a barrier.
-	_, barrierError := a.waitForBarrier(call)
-	records, err := a.backend.ListPayments(newRequest(call), address, next, pageSize+1)
-	if err != nil {
-		return nil, err
-	}
-	hasMore := len(records) > pageSize
-	if !hasMore && barrierError != nil {
-		return nil, barrierError
-	}
-	buffer := []byte(`{"payments":[`)
-	for _, record := range records[:min(len(records), pageSize)] {
-		buffer = appendListedPayment(appendSeparator(buffer), &record)
-		next = chain.Slot{Block: record.Slot.Block, Index: record.Slot.Index + 1}
-	}
-	buffer = appendData(buffer, `],"cursor":`, binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(nil, next.Block), next.Index))
-	return append(strconv.AppendBool(append(buffer, `,"hasMore":`...), hasMore), '}'), nil
-}
-
-// appendListedPayment uses the fields of a payment event of the reader API.
-func appendListedPayment(buffer []byte, record *chainview.PaymentRecord) []byte {
-	payment := record.Payment
-	buffer = appendData(buffer, `{"hash":`, payment.Hash[:])
-	buffer = appendData(buffer, `,"from":`, payment.Sender[:])
-	buffer = appendData(buffer, `,"to":`, payment.To[:])
-	buffer = appendBigQuantity(buffer, `,"value":`, payment.Value.ToBig())
-	buffer = appendQuantity(buffer, `,"status":"final","blockNumber":`, record.Slot.Block)
-	buffer = appendQuantity(buffer, `,"transactionIndex":`, uint64(record.Slot.Index))
-	buffer = appendData(buffer, `,"blockHash":`, record.BlockHash[:])
-	return append(appendQuantity(buffer, `,"blockTimestamp":`, record.BlockTime), '}')
 }

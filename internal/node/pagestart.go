@@ -1,0 +1,17 @@
+package node
+
+import (
+	"context"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/zamora-pay/zanzibar/internal/chain"
+	"github.com/zamora-pay/zanzibar/internal/chainview"
+	"github.com/zamora-pay/zanzibar/internal/lookupguard"
+)
+
+func (b *backend) FindPageStart(ctx context.Context, address common.Address, end chain.Slot, limit int) (*chain.Slot, error) {
+	return lookUpHistory(b, chainview.GetRequest(ctx), lookupguard.Likely, func(ctx context.Context) (*chain.Slot, error) {
+		return b.follower.history.FindPageStart(ctx, address, end, limit)
+	})
+}

@@ -1,0 +1,108 @@
+package walletapi
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+
+	"github.com/holiman/uint256"
+
+	"github.com/zamora-pay/zanzibar/internal/chain"
+	"github.com/zamora-pay/zanzibar/internal/chainview"
+	"github.com/zamora-pay/zanzibar/internal/jsonrpc"
+)
+
+// maxPageBytes is the size of a result from which a page takes no further payment. Only large memos reach it.
+const maxPageBytes = 4 << 20
+
+func (a *api) listPayments(call *jsonrpc.Call) ([]byte, error) {
+	finalHeight := a.getHeldView().Final.Block
+	query, err := parseListingQuery(call, finalHeight)
+	if err != nil {
+		return nil, err
+	}
+	// A page that reaches the head says that no later payment is final, which needs a barrier.
+	var barrierError error
+	if query.end.Compare(chain.Slot{Block: finalHeight + 1}) > 0 {
+		_, barrierError = a.waitForBarrier(call)
+	}
+	var records []chainview.PaymentRecord
+	var hasMore bool
+	switch {
+	case !query.isDescending:
+		if records, err = a.listRange(newRequest(call), query, query.start, query.end, query.pageSize+1); err == nil && len(records) <= query.pageSize {
+			err = barrierError
+		}
+	case barrierError != nil:
+		err = barrierError
+	default:
+		query.end = getEarlierSlot(query.end, chain.Slot{Block: a.getHeldView().Final.Block + 1})
+		records, hasMore, err = a.listNewestFirst(newRequest(call), query)
+	}
+	if err != nil {
+		return nil, err
+	}
+	buffer := []byte(`{"payments":[`)
+	var last *chain.Slot
+	for index := range records {
+		if index == query.pageSize || len(buffer) >= maxPageBytes {
+			hasMore = true
+			break
+		}
+		buffer, last = a.appendListedPayment(appendSeparator(buffer), &records[index]), &records[index].Slot
+	}
+	buffer = appendData(buffer, `],"cursor":`, query.encodeCursor(last))
+	return append(strconv.AppendBool(append(buffer, `,"hasMore":`...), hasMore), '}'), nil
+}
+
+// listRange returns the first payments of the query's address from start up to, and excluding, end.
+func (a *api) listRange(ctx context.Context, query *listingQuery, start, end chain.Slot, limit int) ([]chainview.PaymentRecord, error) {
+	if start.Compare(end) >= 0 {
+		return nil, nil
+	}
+	records, err := a.backend.ListPayments(ctx, query.address, start, limit)
+	return slices.DeleteFunc(records, func(record chainview.PaymentRecord) bool { return record.Slot.Compare(end) >= 0 }), err
+}
+
+// listNewestFirst finds where the page starts and reads it forward, so both orders share the checks
+// that no payment is missing. Pruned payments count as more, and are an error on the page that would hold them.
+func (a *api) listNewestFirst(ctx context.Context, query *listingQuery) (records []chainview.PaymentRecord, hasMore bool, _ error) {
+	found, err := a.backend.FindPageStart(ctx, query.address, query.end, query.pageSize)
+	if err != nil {
+		return nil, false, err
+	}
+	start := getLaterSlot(query.start, *found)
+	if *found == query.end {
+		start = query.start
+	}
+	if records, err = a.listRange(ctx, query, start, query.end, query.pageSize+1); err != nil {
+		return nil, false, err
+	}
+	if len(records) > query.pageSize {
+		return nil, false, fmt.Errorf("%w: the index changed during the read", chainview.ErrUnavailable)
+	}
+	slices.Reverse(records)
+	older, err := a.listRange(ctx, query, query.start, start, 1)
+	if errors.Is(err, chainview.ErrPruned) && len(records) > 0 {
+		return records, true, nil
+	}
+	return records, len(older) > 0, err
+}
+
+// appendListedPayment starts with the fields of a payment event of the reader API.
+func (a *api) appendListedPayment(buffer []byte, record *chainview.PaymentRecord) []byte {
+	payment := record.Payment
+	fee := uint256.NewInt(payment.GasUsed)
+	buffer = appendData(buffer, `{"hash":`, payment.Hash[:])
+	buffer = appendData(buffer, `,"from":`, payment.Sender[:])
+	buffer = appendData(buffer, `,"to":`, payment.To[:])
+	buffer = appendBigQuantity(buffer, `,"value":`, payment.Value.ToBig())
+	buffer = appendQuantity(buffer, `,"status":"final","blockNumber":`, record.Slot.Block)
+	buffer = appendQuantity(buffer, `,"transactionIndex":`, uint64(record.Slot.Index))
+	buffer = appendData(buffer, `,"blockHash":`, record.BlockHash[:])
+	buffer = appendQuantity(buffer, `,"blockTimestamp":`, record.BlockTime)
+	buffer = appendBigQuantity(buffer, `,"fee":`, fee.Mul(fee, uint256.NewInt(a.genesis.BaseFee)).ToBig())
+	return append(appendData(buffer, `,"memo":`, payment.GetMemo()), '}')
+}

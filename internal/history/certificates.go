@@ -8,7 +8,6 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
-	"sync/atomic"
 
 	"github.com/zamora-pay/zanzibar/internal/chain"
 	"github.com/zamora-pay/zanzibar/internal/diskio"
@@ -30,13 +29,10 @@ var slotSuffixes = [...]string{".certificates", ".alternate-certificates"}
 type Certificates struct {
 	directory string
 	slotBytes int
-	// mu orders the writes, and keeps a read from seeing half of one.
+	// mu keeps a read from seeing half of a slot. Detached certificates are replaced atomically.
 	mu sync.RWMutex
-	// detachedMutex orders the writes of detached certificates. Those are atomic, so reads need no lock.
-	detachedMutex sync.Mutex
-	// directoryVersion counts the changes of the directory that need a sync, and the last successful sync covered
-	// syncedDirectoryVersion. They outlast a failed Write, whose retry finds the new file and cannot tell that it is new.
-	directoryVersion, syncedDirectoryVersion atomic.Uint64
+	// writeMutex is held for a whole Write, because a failed sync also drops the pages of a concurrent one.
+	writeMutex sync.Mutex
 	// syncPath is diskio.SyncPath, except in tests.
 	syncPath func(path string) error
 }
@@ -103,8 +99,11 @@ func (c *Certificates) readSlot(file io.ReaderAt, offset int64, number uint64) *
 	return certificate
 }
 
-// Write durably stores each certificate that promises more than the stored ones of its block.
+// Write durably stores each certificate that promises more than the stored ones of its block. After a failed sync,
+// a read may return bytes that will never reach the disk, so Write also writes those that seem to be stored already.
 func (c *Certificates) Write(blocks []chain.BlockCertificates) error {
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
 	changedPaths := map[string]bool{}
 	for _, certificates := range blocks {
 		if certificates.Attached != nil {
@@ -123,57 +122,42 @@ func (c *Certificates) Write(blocks []chain.BlockCertificates) error {
 			return err
 		}
 	}
-	if version := c.directoryVersion.Load(); version != c.syncedDirectoryVersion.Load() {
-		if err := c.syncPath(c.directory); err != nil {
-			return err
-		}
-		c.syncedDirectoryVersion.Store(version)
-	}
 	return nil
 }
 
 func (c *Certificates) writeDetached(certificates chain.BlockCertificates) error {
-	c.detachedMutex.Lock()
-	defer c.detachedMutex.Unlock()
 	stored, err := c.readDetached(certificates.Block)
-	if err != nil || len(certificates.Subtract(stored).Detached) == 0 {
-		return err
-	}
-	if err = writeCheckedFile(c.getDetachedPath(certificates.Block), stored.Merge(certificates).Detached); err != nil {
-		// It may have failed between the rename and the sync of the directory.
-		c.directoryVersion.Add(1)
-	}
-	return err
-}
-
-func (c *Certificates) writeSlot(certificate *chain.Certificate, changedPaths map[string]bool) error {
-	position, encoded := certificate.Prefix.Position, chain.MustEncodeRLP(certificate)
-	if certificateHeaderBytes+len(encoded) > c.slotBytes {
-		return fmt.Errorf("certificate of block %d has %d acks, more than there are brokers", position.Block, len(certificate.Acks))
-	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	stored, fileIndex, err := c.readAttached(position.Block)
 	if err != nil {
 		return err
 	}
-	if stored.GetAttachedCount() >= position.Count {
-		// An earlier call may have failed between that write and its sync.
-		path, _ := c.locateSlot(position.Block, slotSuffixes[fileIndex])
-		changedPaths[path] = true
-		return nil
+	return writeCheckedFile(c.getDetachedPath(certificates.Block), stored.Merge(certificates).Detached)
+}
+
+func (c *Certificates) writeSlot(certificate *chain.Certificate, changedPaths map[string]bool) error {
+	number := certificate.Prefix.Position.Block
+	stored, fileIndex, err := c.readAttached(number)
+	if err != nil {
+		return err
 	}
-	path, offset := c.locateSlot(position.Block, slotSuffixes[1-fileIndex])
-	_, statError := os.Stat(path)
-	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, diskio.FileMode)
+	if stored.Attached != nil && stored.GetAttachedCount() >= certificate.Prefix.Position.Count {
+		// A torn write of the same bytes changes nothing.
+		certificate = stored.Attached
+	} else {
+		fileIndex = 1 - fileIndex
+	}
+	encoded := chain.MustEncodeRLP(certificate)
+	if certificateHeaderBytes+len(encoded) > c.slotBytes {
+		return fmt.Errorf("certificate of block %d has %d acks, more than there are brokers", number, len(certificate.Acks))
+	}
+	path, offset := c.locateSlot(number, slotSuffixes[fileIndex])
+	file, err := openSlotFile(path, c.syncPath)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	if statError != nil {
-		c.directoryVersion.Add(1)
-	}
 	changedPaths[path] = true
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	_, err = file.WriteAt(encodeSlot(encoded, c.slotBytes), offset)
 	return err
 }

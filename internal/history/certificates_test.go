@@ -1,9 +1,11 @@
 package history
 
 import (
+	"os"
 	"slices"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -11,7 +13,7 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/chainfixture"
 )
 
-func TestRetryAfterAFullDiskSyncsTheDirectoryOfANewCertificateFile(t *testing.T) {
+func TestRetryAfterAFailedSyncWritesTheCertificateAgain(t *testing.T) {
 	network, directory := chainfixture.NewNetwork(1), t.TempDir()
 	branch := network.NewBranch()
 	branch.OpenQuorumEpoch()
@@ -33,13 +35,19 @@ func TestRetryAfterAFullDiskSyncsTheDirectoryOfANewCertificateFile(t *testing.T)
 	}
 
 	slotPath, _ := store.locateSlot(1, slotSuffixes[0])
-	for _, failingPaths := range [][]string{{slotPath, directory}, {directory}} {
-		_, err = write(failingPaths...)
-		require.ErrorIs(t, err, syscall.ENOSPC)
-	}
-	for _, expected := range [][]string{{slotPath, directory}, {slotPath}} {
-		syncedPaths, err := write()
-		require.NoError(t, err)
-		require.Equal(t, expected, syncedPaths)
-	}
+	_, err = write(directory)
+	require.ErrorIs(t, err, syscall.ENOSPC)
+	require.NoFileExists(t, slotPath, "the retry must create the directory entry again")
+	syncedPaths, err := write(slotPath)
+	require.ErrorIs(t, err, syscall.ENOSPC)
+	require.Equal(t, []string{directory}, syncedPaths)
+
+	earlier := time.Now().Add(-time.Hour)
+	require.NoError(t, os.Chtimes(slotPath, earlier, earlier))
+	syncedPaths, err = write()
+	require.NoError(t, err)
+	require.Equal(t, []string{slotPath}, syncedPaths)
+	info, err := os.Stat(slotPath)
+	require.NoError(t, err)
+	require.Greater(t, info.ModTime(), earlier.Add(time.Minute), "the slot was readable, and must be written again")
 }

@@ -21,8 +21,6 @@ type FinalityFiles struct {
 	directory string
 	// writeMutex keeps a write from trusting a new file whose directory entry another write has yet to sync.
 	writeMutex sync.Mutex
-	// syncedPath is the last file whose directory entry was synced.
-	syncedPath string
 }
 
 // OpenFinalityFiles opens the finality files in directory.
@@ -73,7 +71,7 @@ func (f *FinalityFiles) Write(certificates []chain.FinalityCertificate) error {
 // writeFile writes and syncs certificates that belong to one file.
 func (f *FinalityFiles) writeFile(certificates []chain.FinalityCertificate) error {
 	path, _ := locateSlot(f.directory, certificates[0].Block.Number, finalitySuffix, finalitySlotBytes)
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, diskio.FileMode)
+	file, err := openSlotFile(path, diskio.SyncPath)
 	if err != nil {
 		return err
 	}
@@ -84,14 +82,7 @@ func (f *FinalityFiles) writeFile(certificates []chain.FinalityCertificate) erro
 			return err
 		}
 	}
-	if err := file.Sync(); err != nil || path == f.syncedPath {
-		return err
-	}
-	if err := diskio.SyncPath(f.directory); err != nil {
-		return err
-	}
-	f.syncedPath = path
-	return nil
+	return file.Sync()
 }
 
 // Prune deletes the files that hold only blocks below floor.

@@ -124,7 +124,7 @@ func (f *FinalityFiles) Scrub(ctx context.Context, pace diskio.Pacer, logger *sl
 // Scrub checks every file on the disk, removes the corrupt certificates, and returns the number of damaged files.
 func (c *Certificates) Scrub(ctx context.Context, pace diskio.Pacer, logger *slog.Logger) (damagedCount int, _ error) {
 	for _, suffix := range slotSuffixes {
-		count, err := scrubSlotFiles(ctx, pace, logger, c.directory, suffix, c.slotBytes, &c.mu)
+		count, err := scrubSlotFiles(ctx, pace, logger, c.directory, suffix, c.slotBytes, &c.writeMutex)
 		if damagedCount += count; err != nil {
 			return damagedCount, err
 		}
@@ -147,8 +147,8 @@ func (c *Certificates) Scrub(ctx context.Context, pace diskio.Pacer, logger *slo
 
 // rewriteDetached writes the file at path again if the page cache holds an intact copy, and deletes it otherwise.
 func (c *Certificates) rewriteDetached(path string) error {
-	c.detachedMutex.Lock()
-	defer c.detachedMutex.Unlock()
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
 	if detached, _ := readCheckedFile[[]*chain.DetachedCertificate](path); len(detached) > 0 {
 		return writeCheckedFile(path, detached)
 	}

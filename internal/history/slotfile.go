@@ -2,6 +2,9 @@ package history
 
 import (
 	"encoding/binary"
+	"errors"
+	"io/fs"
+	"os"
 	"path/filepath"
 
 	"github.com/ethereum/go-ethereum/rlp"
@@ -24,6 +27,22 @@ func getSlotFileRange(number uint64) Range {
 func locateSlot(directory string, number uint64, suffix string, slotBytes int) (path string, offset int64) {
 	blocks := getSlotFileRange(number)
 	return filepath.Join(directory, blocks.formatName(suffix)), int64(number-blocks.First) * int64(slotBytes)
+}
+
+// openSlotFile opens the file at path for writing, and creates it durably if it is missing. If the sync of the
+// directory fails, it removes the file, so that the next call creates it again. Calls for one path must not overlap.
+func openSlotFile(path string, syncPath func(string) error) (*os.File, error) {
+	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	if !errors.Is(err, fs.ErrNotExist) {
+		return file, err
+	}
+	if file, err = os.OpenFile(path, os.O_WRONLY|os.O_CREATE, diskio.FileMode); err != nil {
+		return nil, err
+	}
+	if err := syncPath(filepath.Dir(path)); err != nil {
+		return nil, errors.Join(err, file.Close(), os.Remove(path))
+	}
+	return file, nil
 }
 
 // encodeSlot returns the slot that holds encoded, which must fit.

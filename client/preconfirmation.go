@@ -7,7 +7,6 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
-	"github.com/ethereum/go-ethereum/crypto"
 
 	"github.com/zamora-pay/zanzibar/internal/chain"
 	"github.com/zamora-pay/zanzibar/internal/proof"
@@ -28,7 +27,7 @@ type (
 // ErrInvalidPreconfirmation is wrapped by every error of Verifier.Verify.
 var ErrInvalidPreconfirmation = proof.ErrInvalid
 
-// Verifier checks preconfirmations offline. It is safe for concurrent use.
+// Verifier checks proofs offline. It is safe for concurrent use.
 type Verifier struct {
 	genesis *chain.Genesis
 	proofs  *proof.Verifier
@@ -50,13 +49,7 @@ func NewVerifier(genesisJSON []byte) (*Verifier, error) {
 
 // Verify returns nil if a producer and a majority of the brokers signed the position of the payment with that hash.
 func (v *Verifier) Verify(preconfirmation *Preconfirmation, hash common.Hash) error {
-	if err := v.proofs.Verify(preconfirmation); err != nil {
-		return err
-	}
-	if preconfirmation.TransactionHash != hash {
-		return fmt.Errorf("%w: it is for payment %s, expected %s", ErrInvalidPreconfirmation, preconfirmation.TransactionHash, hash)
-	}
-	return nil
+	return v.VerifyPaymentProof(&PaymentProof{Preconfirmation: preconfirmation}, hash)
 }
 
 // GetPreconfirmation returns the unverified proof for a payment, or ErrNoPreconfirmation.
@@ -71,35 +64,18 @@ func (c *Client) GetPreconfirmation(ctx context.Context, hash common.Hash) (*Pre
 	return preconfirmation, nil
 }
 
-// VerifyPayment fetches a payment and its preconfirmation, and checks both. Unlike an event or a
-// receipt, the result needs no trust in the gateway: its fields come from the signed transaction
-// whose hash the proof names. Its Status is StatusPreconfirmed, whatever has happened since.
+// VerifyPayment is ProvePayment for callers that need the preconfirmation. A payment can become final without
+// one, and then the error is ErrNoPreconfirmation. The Status is StatusPreconfirmed, whatever has happened since.
 func (c *Client) VerifyPayment(ctx context.Context, verifier *Verifier, hash common.Hash) (*Payment, *Preconfirmation, error) {
 	preconfirmation, err := c.GetPreconfirmation(ctx, hash)
 	if err != nil {
 		return nil, nil, err
 	}
-	if err := verifier.Verify(preconfirmation, hash); err != nil {
-		return nil, nil, err
-	}
-	var raw *hexutil.Bytes
-	if err := c.Call(ctx, &raw, "eth_getRawTransactionByHash", hash); err != nil {
-		return nil, nil, err
-	}
-	if raw == nil || crypto.Keccak256Hash(*raw) != hash {
-		return nil, nil, fmt.Errorf("the gateway did not send the transaction with hash %s", hash)
-	}
-	signed, err := chain.ParsePayment(verifier.genesis, *raw)
-	if err == nil {
-		err = signed.RecoverSender(verifier.genesis.ChainID)
-	}
+	payment, err := c.fetchProvenPayment(ctx, verifier, &PaymentProof{Preconfirmation: preconfirmation}, hash)
 	if err != nil {
-		return nil, nil, fmt.Errorf("transaction %s: %w", hash, err)
+		return nil, nil, err
 	}
-	return &Payment{
-		Hash: hash, From: signed.Sender, To: signed.To, Value: signed.Value.ToBig(), Status: StatusPreconfirmed,
-		Position: positionJSON{preconfirmation.BlockNumber, preconfirmation.TransactionIndex}.convert(),
-	}, preconfirmation, nil
+	return payment, preconfirmation, nil
 }
 
 // Outcome says what became of a preconfirmation.

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zamora-pay/zanzibar/client"
+	"github.com/zamora-pay/zanzibar/internal/chain"
 	"github.com/zamora-pay/zanzibar/internal/chainfixture"
 	"github.com/zamora-pay/zanzibar/internal/proof"
 )
@@ -32,15 +33,20 @@ func newScriptedClient(t *testing.T, results map[string]string) *client.Client {
 	return connection
 }
 
+func newVerifier(t *testing.T) *client.Verifier {
+	genesisJSON, err := json.Marshal(network.Genesis)
+	require.NoError(t, err)
+	verifier, err := client.NewVerifier(genesisJSON)
+	require.NoError(t, err)
+	return verifier
+}
+
 func TestVerifyPaymentCatchesALyingGateway(t *testing.T) {
 	branch := network.NewBranch()
 	batch := branch.AddTransfers(chainfixture.Transfer{Receiver: 1, Value: 5})
 	preconfirmation, err := proof.Build(branch.Entries[1:], network.Certify(batch, batch, batch, batch), 0)
 	require.NoError(t, err)
-	genesisJSON, err := json.Marshal(network.Genesis)
-	require.NoError(t, err)
-	verifier, err := client.NewVerifier(genesisJSON)
-	require.NoError(t, err)
+	verifier := newVerifier(t)
 	proofJSON, err := json.Marshal(preconfirmation)
 	require.NoError(t, err)
 	paid, unpaid := &batch.Payments()[0], network.SignPayment(0, 0, merchant, 1000, nil)
@@ -60,6 +66,39 @@ func TestVerifyPaymentCatchesALyingGateway(t *testing.T) {
 	assert.ErrorIs(t, err, client.ErrInvalidPreconfirmation)
 	_, err = verify(unpaid.Hash, "null", unpaid.Raw)
 	assert.ErrorIs(t, err, client.ErrNoPreconfirmation)
+}
+
+func TestProvePaymentTakesBothKindsOfProof(t *testing.T) {
+	branch := network.NewBranch()
+	batch := branch.AddTransfers(chainfixture.Transfer{Receiver: 1, Value: 5})
+	branch.Seal()
+	block, paid := branch.Blocks[1], &batch.Payments()[0]
+	preconfirmation, err := proof.Build(block.Entries, network.Certify(batch, batch, batch, batch), 0)
+	require.NoError(t, err)
+	finality, err := new(proof.Cache).BuildFinality(block.SealEntry(), network.SignFinality(chain.SummarizeBlock(block.SealEntry()), 0, 1).Signatures,
+		0, func() ([]*chain.Entry, error) { return block.Entries, nil })
+	require.NoError(t, err)
+	prove := func(hash common.Hash, served any) (*client.Payment, error) {
+		proofJSON, err := json.Marshal(served)
+		require.NoError(t, err)
+		payment, _, err := newScriptedClient(t, map[string]string{
+			"zanzibar_getPaymentProof": string(proofJSON), "eth_getRawTransactionByHash": fmt.Sprintf(`"%#x"`, paid.Raw),
+		}).ProvePayment(newContext(t), newVerifier(t), hash)
+		return payment, err
+	}
+
+	for status, served := range map[client.Status]any{client.StatusPreconfirmed: preconfirmation, client.StatusFinal: finality} {
+		payment, err := prove(paid.Hash, served)
+		require.NoError(t, err)
+		assert.Equal(t, []any{status, paid.To, "5", client.Position{BlockNumber: 1}}, []any{payment.Status, payment.To, payment.Value.String(), payment.Position})
+		_, err = prove(common.Hash{1}, served)
+		assert.ErrorIs(t, err, client.ErrInvalidProof)
+	}
+	finality.Signatures[1].Signature[0]++
+	_, err = prove(paid.Hash, finality)
+	assert.ErrorIs(t, err, client.ErrInvalidProof)
+	_, err = prove(paid.Hash, nil)
+	assert.ErrorIs(t, err, client.ErrNoProof)
 }
 
 func TestGetOutcome(t *testing.T) {

@@ -57,7 +57,7 @@ func newSendCommand() *cobra.Command {
 	command.Flags().StringVar(&flags.receiver, "to", "1", "receiver: an `address`, or the index of a devnet wallet")
 	command.Flags().StringVar(&flags.value, "value", "1", "`amount` in the smallest unit, as a decimal integer")
 	command.Flags().StringVar(&flags.memo, "memo", "", "`text` to attach to the payment")
-	command.Flags().StringVar(&flags.proofPath, "proof", "", "`file` to write the preconfirmation to, for \"zanzibar verify\"")
+	command.Flags().StringVar(&flags.proofPath, "proof", "", "`file` to write the payment's proof to, for \"zanzibar verify\"")
 	command.Flags().DurationVar(&flags.timeout, "timeout", 35*time.Second, "time limit of the whole command")
 	command.MarkFlagsMutuallyExclusive("from", "key-file")
 	return command
@@ -135,7 +135,7 @@ func (f *sendFlags) send(ctx context.Context, output io.Writer) error {
 	printStage(receipt.Confirmation, receipt.Position)
 	if f.proofPath != "" {
 		// The payment is made, so a missing proof must not look like a failure that invites a second one.
-		if err := writePreconfirmation(ctx, cluster, hash, f.proofPath); err != nil {
+		if err := writeProof(ctx, cluster, hash, f.proofPath); err != nil {
 			fmt.Fprintf(output, "proof         not written: %v\n", err)
 		} else {
 			fmt.Fprintf(output, "proof         %s\n", f.proofPath)
@@ -155,12 +155,12 @@ func (f *sendFlags) send(ctx context.Context, output io.Writer) error {
 	return nil
 }
 
-func writePreconfirmation(ctx context.Context, cluster *client.Client, hash common.Hash, path string) error {
-	preconfirmation, err := cluster.GetPreconfirmation(ctx, hash)
+func writeProof(ctx context.Context, cluster *client.Client, hash common.Hash, path string) error {
+	paymentProof, err := cluster.GetPaymentProof(ctx, hash)
 	if err != nil {
 		return err
 	}
-	encoded, err := json.MarshalIndent(preconfirmation, "", "  ")
+	encoded, err := json.MarshalIndent(paymentProof, "", "  ")
 	if err != nil {
 		return err
 	}

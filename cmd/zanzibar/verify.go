@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -42,9 +43,10 @@ func newVerifyCommand() *cobra.Command {
 	var flags verifyFlags
 	command := &cobra.Command{
 		Use:   "verify [FILE | HASH]",
-		Short: "Check a preconfirmation, or audit the whole chain",
-		Long: "With a FILE (- for standard input), check the preconfirmation in it offline, against the genesis alone.\n" +
-			"With a transaction HASH, fetch its preconfirmation, check it, and ask whether it was honored or voided.\n" +
+		Short: "Check the proof of a payment, or audit the whole chain",
+		Long: "With a FILE (- for standard input), check the preconfirmation or finality proof in it offline, against\n" +
+			"the genesis alone.\n" +
+			"With a transaction HASH, fetch its proof, check it, and ask whether it was honored or voided.\n" +
 			"With no argument, replay the chain from the genesis and check its links, the signatures of producers\n" +
 			"and senders, all roots, and the conservation of money.\n\n" +
 			"The exit status is 1 if a check fails.",
@@ -60,19 +62,19 @@ func newVerifyCommand() *cobra.Command {
 			if len(arguments) == 0 {
 				return flags.auditChain(command, genesis)
 			}
-			return flags.verifyPreconfirmation(command, genesis, arguments[0])
+			return flags.verifyProof(command, genesis, arguments[0])
 		},
 	}
 	flags.target.addFlags(command)
 	command.Flags().StringVar(&flags.genesisPath, "genesis", "", "genesis `file` (default: the one in --dir)")
-	command.Flags().BoolVar(&flags.needsOutcome, "outcome", false, "also ask a node whether the preconfirmation in FILE was honored or voided")
+	command.Flags().BoolVar(&flags.needsOutcome, "outcome", false, "also ask a node whether the position in FILE was honored or voided")
 	command.Flags().StringVar(&flags.accountsPath, "accounts", "", "`file` of opening balances, for an audit (default: that of producer-0 in --dir)")
 	command.Flags().Uint64Var(&flags.lastBlock, "to-block", 0, "`number` of the last block to audit (default: the newest final block)")
 	command.Flags().DurationVar(&flags.timeout, "timeout", 30*time.Second, "time limit of each question to the cluster")
 	return command
 }
 
-func (f *verifyFlags) verifyPreconfirmation(command *cobra.Command, genesis *chain.Genesis, argument string) (err error) {
+func (f *verifyFlags) verifyProof(command *cobra.Command, genesis *chain.Genesis, argument string) (err error) {
 	ctx, cancel := context.WithTimeout(command.Context(), f.timeout)
 	defer cancel()
 	var hash common.Hash
@@ -84,40 +86,60 @@ func (f *verifyFlags) verifyPreconfirmation(command *cobra.Command, genesis *cha
 		}
 		defer cluster.Close()
 	}
-	var preconfirmation *proof.Preconfirmation
+	var paymentProof *proof.PaymentProof
 	if !isHash {
-		preconfirmation, err = readPreconfirmation(argument, command.InOrStdin())
-	} else if preconfirmation, err = cluster.GetPreconfirmation(ctx, hash); err == nil && preconfirmation.TransactionHash != hash {
-		err = fmt.Errorf("the node sent the preconfirmation of %s", preconfirmation.TransactionHash)
+		paymentProof, err = readProof(argument, command.InOrStdin())
+	} else if paymentProof, err = cluster.GetPaymentProof(ctx, hash); err == nil && paymentProof.GetClaim().TransactionHash != hash {
+		err = fmt.Errorf("the node sent the proof of %s", paymentProof.GetClaim().TransactionHash)
 	}
 	if err != nil {
 		return err
 	}
-	if err := proof.Verify(genesis, preconfirmation); err != nil {
+	verifier, err := proof.NewVerifier(genesis)
+	if err != nil {
 		return err
 	}
-	output := command.OutOrStdout()
-	fmt.Fprintf(output, "valid: %s is promised block %d, index %d\nsigned by: %s", preconfirmation.TransactionHash,
-		preconfirmation.BlockNumber, preconfirmation.TransactionIndex, wire.Producer(chain.GetEpochOwner(uint64(preconfirmation.Promise.Epoch))))
-	for _, ack := range preconfirmation.BrokerAcks {
-		fmt.Fprintf(output, ", %s", wire.Broker(uint8(ack.Broker)))
+	if err := verifier.VerifyPaymentProof(paymentProof); err != nil {
+		return err
 	}
-	fmt.Fprintln(output)
-	if cluster == nil {
+	output, claim := command.OutOrStdout(), paymentProof.GetClaim()
+	if printValidProof(output, paymentProof); cluster == nil {
 		return nil
 	}
-	outcome, err := cluster.GetOutcome(ctx, preconfirmation)
+	// The outcome depends only on the claim, whichever kind of proof made it.
+	outcome, err := cluster.GetOutcome(ctx, &client.Preconfirmation{
+		TransactionHash: claim.TransactionHash, BlockNumber: claim.BlockNumber, TransactionIndex: claim.TransactionIndex,
+	})
 	if err != nil {
 		return err
 	}
 	if fmt.Fprintf(output, "outcome: %s\n", outcome); outcome == client.OutcomeBroken {
-		return errors.New("the final block neither honors nor voids the preconfirmation")
+		return errors.New("the final block neither honors nor voids the proven position")
 	}
 	return nil
 }
 
-// readPreconfirmation also accepts the whole response of zanzibar_getPreconfirmation.
-func readPreconfirmation(path string, standardInput io.Reader) (*proof.Preconfirmation, error) {
+// printValidProof prints what a verified proof states, and who signed it.
+func printValidProof(output io.Writer, paymentProof *proof.PaymentProof) {
+	claim, predicate := paymentProof.GetClaim(), "is promised"
+	var signers []string
+	if finality := paymentProof.Finality; finality != nil {
+		predicate = "is final in"
+		for _, signature := range finality.Signatures {
+			signers = append(signers, wire.Producer(uint8(signature.Producer)).String())
+		}
+	} else {
+		signers = append(signers, wire.Producer(chain.GetEpochOwner(uint64(paymentProof.Preconfirmation.Promise.Epoch))).String())
+		for _, ack := range paymentProof.Preconfirmation.BrokerAcks {
+			signers = append(signers, wire.Broker(uint8(ack.Broker)).String())
+		}
+	}
+	fmt.Fprintf(output, "valid: %s %s block %d, index %d\nsigned by: %s\n",
+		claim.TransactionHash, predicate, claim.BlockNumber, claim.TransactionIndex, strings.Join(signers, ", "))
+}
+
+// readProof also accepts the whole response of zanzibar_getPaymentProof or zanzibar_getPreconfirmation.
+func readProof(path string, standardInput io.Reader) (*proof.PaymentProof, error) {
 	readContents := func() ([]byte, error) { return os.ReadFile(path) }
 	if path == "-" {
 		readContents = func() ([]byte, error) { return io.ReadAll(standardInput) }
@@ -130,7 +152,7 @@ func readPreconfirmation(path string, standardInput io.Reader) (*proof.Preconfir
 	if document := gjson.ParseBytes(contents); document.Get("result").IsObject() && !document.Get("transactionHash").Exists() {
 		contents = []byte(document.Get("result").Raw)
 	}
-	return proof.Parse(contents)
+	return proof.ParsePaymentProof(contents)
 }
 
 func (f *verifyFlags) auditChain(command *cobra.Command, genesis *chain.Genesis) error {

@@ -1,8 +1,9 @@
-// Command till is a merchant's till: it releases the goods on a verified preconfirmation, and books
-// the payment when it is final. It resumes where it stopped, on any gateway.
+// Command till is a merchant's till: it releases the goods on a verified preconfirmation or finality proof,
+// and books the payment when it is final. It resumes where it stopped, on any gateway.
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"flag"
@@ -11,6 +12,7 @@ import (
 	"log"
 	"os"
 	"os/signal"
+	"path/filepath"
 	"strings"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -20,10 +22,11 @@ import (
 )
 
 var (
-	gatewayURLs = flag.String("url", "http://127.0.0.1:8545", "comma-separated gateway URLs")
-	genesisPath = flag.String("genesis", "devnet/genesis.json", "genesis file")
-	address     = flag.String("address", "", "the merchant's address (required)")
-	cursorPath  = flag.String("cursor", "till.cursor", "file that keeps the position in the stream")
+	gatewayURLs  = flag.String("url", "http://127.0.0.1:8545", "comma-separated gateway URLs")
+	genesisPath  = flag.String("genesis", "devnet/genesis.json", "genesis file")
+	address      = flag.String("address", "", "the merchant's address (required)")
+	cursorPath   = flag.String("cursor", "till.cursor", "file that keeps the position in the stream")
+	releasedPath = flag.String("released", "", "directory with one file per released sale (default: the -cursor file with the suffix .released)")
 )
 
 func main() {
@@ -57,9 +60,12 @@ func runTill(ctx context.Context) error {
 		return err
 	}
 
-	// A payment is preconfirmed again after a void, and a gateway can repeat a valid proof. A real till
-	// keeps this set in its database.
-	isReleased := map[common.Hash]bool{}
+	// One payment has several events, also across a restart, and a gateway can repeat a valid proof. A real
+	// till keeps the released sales in its database.
+	releasedDirectory := cmp.Or(*releasedPath, *cursorPath+".released")
+	if err := os.MkdirAll(releasedDirectory, 0o700); err != nil {
+		return err
+	}
 	fmt.Println("waiting for payments to", merchant)
 	for event, err := range chain.FollowPayments(ctx, []common.Address{merchant}, client.FollowOptions{Cursor: string(cursor)}) {
 		if err != nil {
@@ -68,7 +74,9 @@ func runTill(ctx context.Context) error {
 		if event.Void != nil {
 			fmt.Printf("void: recheck the sales from block %d, index %d on\n", event.Void.BlockNumber, event.Void.TransactionIndex)
 		} else if event.Payment != nil && event.Payment.To == merchant {
-			handlePayment(ctx, chain, verifier, event.Payment, isReleased)
+			if err := handlePayment(ctx, chain, verifier, event.Payment, releasedDirectory); err != nil {
+				return err
+			}
 		}
 		// A real till stores the cursor in the same database transaction as the sale.
 		if err := renameio.WriteFile(*cursorPath, []byte(event.Cursor), 0o600); err != nil {
@@ -78,22 +86,30 @@ func runTill(ctx context.Context) error {
 	return nil
 }
 
-func handlePayment(ctx context.Context, chain *client.Client, verifier *client.Verifier, reported *client.Payment, isReleased map[common.Hash]bool) {
-	switch reported.Status {
-	case client.StatusPreconfirmed:
-		if isReleased[reported.Hash] {
-			return
-		}
-		proven, _, err := chain.VerifyPayment(ctx, verifier, reported.Hash)
-		if err != nil || proven.To != reported.To {
-			fmt.Printf("unproven: %s must become final first (%v)\n", reported.Hash, err)
-			return
-		}
-		isReleased[reported.Hash] = true
-		fmt.Printf("preconfirmed: %s of %s is verified; release the goods\n", proven.Hash, proven.Value)
-	case client.StatusVoid:
+func handlePayment(ctx context.Context, chain *client.Client, verifier *client.Verifier, reported *client.Payment, releasedDirectory string) error {
+	if reported.Status == client.StatusVoid {
 		fmt.Printf("void: %s will be sequenced again or rejected; do not ask for a second payment\n", reported.Hash)
-	case client.StatusFinal:
+		return nil
+	}
+	// A payment can become final without a preconfirmation, so either event may be the one that releases the goods.
+	salePath := filepath.Join(releasedDirectory, reported.Hash.Hex())
+	if _, err := os.Stat(salePath); errors.Is(err, fs.ErrNotExist) {
+		proven, _, err := chain.ProvePayment(ctx, verifier, reported.Hash)
+		if err == nil && proven.To != reported.To {
+			err = fmt.Errorf("it pays %s", proven.To)
+		}
+		if err != nil {
+			fmt.Printf("unproven: %s; keep the goods (%v)\n", reported.Hash, err)
+			// After an interrupt the cursor must not advance, so that the next run tries again.
+			return ctx.Err()
+		}
+		if err := renameio.WriteFile(salePath, nil, 0o600); err != nil {
+			return err
+		}
+		fmt.Printf("%s: %s of %s is verified; release the goods\n", proven.Status, proven.Hash, proven.Value)
+	}
+	if reported.Status == client.StatusFinal {
 		fmt.Printf("final: %s of %s is booked in block %d\n", reported.Hash, reported.Value, reported.BlockNumber)
 	}
+	return nil
 }

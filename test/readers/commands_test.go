@@ -64,7 +64,7 @@ func testSendAndVerify(t *testing.T, cluster *devnettest.Devnet) {
 	offline := []string{"verify", proofPath, "--genesis", cluster.ReadManifest().GenesisFile, "--dir", t.TempDir()}
 	output, err := cluster.Run(offline...)
 	require.NoError(t, err, output)
-	assert.Contains(t, output, fmt.Sprintf("valid: %s is promised %s", stages[1], stages[2]))
+	assert.Regexp(t, fmt.Sprintf("valid: %s is (promised|final in) %s\n", stages[1], stages[2]), output)
 	for _, url := range append(cluster.ListRPCURLs("gateway"), cluster.ListRPCURLs("producer")...) {
 		output, err = cluster.Run("verify", stages[1], "--dir", cluster.Directory, "--url", url)
 		require.NoError(t, err, "%s: %s", url, output)
@@ -79,7 +79,7 @@ func testSendAndVerify(t *testing.T, cluster *devnettest.Devnet) {
 	require.NoError(t, os.WriteFile(proofPath, []byte(strings.Replace(string(contents), `"blockNumber": "0x`, `"blockNumber": "0x1`, 1)), 0o600))
 	output, err = cluster.Run(offline...)
 	assert.Error(t, err)
-	assert.Contains(t, output, "invalid preconfirmation")
+	assert.Regexp(t, "invalid (preconfirmation|finality proof)", output)
 }
 
 func testSendWithKeyFile(t *testing.T, cluster *devnettest.Devnet) {

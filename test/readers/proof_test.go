@@ -2,12 +2,16 @@ package readers
 
 import (
 	"os"
+	"os/exec"
+	"path/filepath"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/zamora-pay/zanzibar/client"
+	"github.com/zamora-pay/zanzibar/internal/devnet/devnettest"
 )
 
 // TestProofThatOnlyAGatewayHoldsReachesEveryNode kills all producers while a certificate is in memory only.
@@ -41,5 +45,46 @@ func TestProofThatOnlyAGatewayHoldsReachesEveryNode(t *testing.T) {
 			_, _, err := node.VerifyPayment(newContext(t), verifier, receipt.Hash)
 			return err == nil
 		}, testTimeout, pollInterval, address)
+	}
+
+	t.Run("finality proofs", func(t *testing.T) { testFinalityProofs(t, cluster, verifier, receipt) })
+}
+
+// testFinalityProofs runs with the log down, so no new payment gets a preconfirmation.
+func testFinalityProofs(t *testing.T, cluster *devnettest.Devnet, verifier *client.Verifier, old *client.Receipt) {
+	requireFinalityProof := func(node string, receipt *client.Receipt) {
+		payment, _, err := newClient(t, cluster.GetNode(node).RPCURL).ProvePayment(newContext(t), verifier, receipt.Hash)
+		require.NoError(t, err, node)
+		require.Equal(t, []any{client.StatusFinal, receipt.Position}, []any{payment.Status, payment.Position}, node)
+	}
+	directory, genesisPath, gatewayURL := t.TempDir(), cluster.ReadManifest().GenesisFile, cluster.GetNode("gateway-1").RPCURL
+	runProgram(t, "../..", "go", "build", "-o", directory, "./examples/till")
+	cursorPath, tillOutput := filepath.Join(directory, "till.cursor"), new(lockedOutput)
+	till := exec.CommandContext(t.Context(), filepath.Join(directory, "till"), "-url", gatewayURL, "-genesis", genesisPath, "-address", merchant.Hex(), "-cursor", cursorPath)
+	till.Stdout, till.Stderr = tillOutput, tillOutput
+	require.NoError(t, till.Start())
+	t.Cleanup(func() { _ = till.Wait() })
+	require.EventuallyWithT(t, func(t *assert.CollectT) { assert.FileExists(t, cursorPath, tillOutput) }, testTimeout, pollInterval)
+
+	cluster.Fault("kill", "producer-0")
+	proofPath := filepath.Join(directory, "proof.json")
+	output, err := cluster.Run("send", "--url", gatewayURL, "--from", "5", "--to", merchant.Hex(), "--value", "77", "--proof", proofPath)
+	require.NoError(t, err, output)
+	output, err = cluster.Run("verify", proofPath, "--genesis", genesisPath, "--dir", directory)
+	require.NoError(t, err, output)
+	assert.Regexp(t, `is final in block \d+, index 0\nsigned by: producer-\d, producer-\d\n`, output)
+	require.EventuallyWithT(t, func(t *assert.CollectT) {
+		assert.Regexp(t, `final: 0x\w+ of 77 is verified; release the goods`, tillOutput.String())
+	}, testTimeout, pollInterval)
+
+	recent := pay(t, newWallet(t, newClient(t, gatewayURL), 6), merchant)
+	require.Equal(t, client.StatusFinal, recent.Confirmation)
+	requireFinalityProof("gateway-1", recent)
+	survivor := newClient(t, cluster.GetNode("producer-2").RPCURL)
+	require.Eventually(t, func() bool { return uint64(getHeights(t, survivor).FinalHeight) > recent.BlockNumber+1 }, testTimeout, pollInterval)
+	cluster.Fault("kill", "producer-1")
+	for _, node := range []string{"producer-2", "gateway-0", "gateway-2"} {
+		requireFinalityProof(node, old)
+		requireFinalityProof(node, recent)
 	}
 }

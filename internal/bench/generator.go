@@ -44,9 +44,9 @@ type generator struct {
 		backlog             *backlog
 		// failoverCounts holds, per wallet, how many endpoints its payments are moved from the planned one.
 		failoverCounts []uint8
-		// proofSample holds sampled preconfirmed payments until they are taken.
+		// proofSample holds sampled confirmed payments until they are taken. Each outcome is sampled apart, because few are final.
 		proofSample  []uint32
-		lastSampleAt time.Duration
+		lastSampleAt [checker.OutcomeCount]time.Duration
 		interval     intervalStatistics
 		// firstInvalidAnswer is the first validation error for a payment that should be valid.
 		firstInvalidAnswer string
@@ -228,11 +228,11 @@ func (g *generator) recordOutcome(now time.Duration, index uint32, outcome check
 	_ = g.mu.interval.latencies.RecordValue(int64(payment.Latency))
 	if outcome == checker.OutcomeFinal {
 		g.mu.interval.finalCount++
-		return
+	} else {
+		g.mu.interval.preconfirmedCount++
 	}
-	g.mu.interval.preconfirmedCount++
-	if proofRate := g.workload.ProofRate; proofRate >= g.workload.Rate || (now-g.mu.lastSampleAt).Seconds()*proofRate >= 1 {
-		g.mu.proofSample, g.mu.lastSampleAt = append(g.mu.proofSample, index), now
+	if proofRate := g.workload.ProofRate; proofRate >= g.workload.Rate || (now-g.mu.lastSampleAt[outcome]).Seconds()*proofRate >= 1 {
+		g.mu.proofSample, g.mu.lastSampleAt[outcome] = append(g.mu.proofSample, index), now
 	}
 }
 

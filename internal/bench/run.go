@@ -315,7 +315,7 @@ func (r *run) collectHistory() {
 		r.logf("the first validation error for a valid payment: %s", answer)
 	}
 	isEvidenceMissing := r.blocks.getFetchedHeight()+1 < r.heads.mu.finalHeight ||
-		slices.ContainsFunc(history.Proofs, func(proof checker.Proof) bool { return proof.Preconfirmation == nil })
+		slices.ContainsFunc(history.Proofs, r.isProofMissing)
 	if err := r.lastAuditError.Load(); err != nil && isEvidenceMissing {
 		r.logf("the last failed lookup: %v", *err)
 	}

@@ -90,7 +90,7 @@ func (w *Workload) RegisterFlags(flags *pflag.FlagSet) {
 	flags.DurationVar(&w.ConfirmationWait, "wait", 5*time.Second, "how long a node may hold a call for its confirmation")
 	flags.Float64Var(&w.ResendBudget, "resend-budget", 1, "bound on resends per second, as a multiple of --rate")
 	flags.DurationVar(&w.DrainTimeout, "drain", 15*time.Second, "how long resends go on after the load")
-	flags.Float64Var(&w.ProofRate, "proofs", 200, "preconfirmations per second whose proofs are fetched and verified")
+	flags.Float64Var(&w.ProofRate, "proofs", 200, "preconfirmed payments per second, and as many final ones, whose proofs are fetched and verified")
 	flags.StringVar(&w.ReadFrom, "read-from", "gateways", "nodes that serve reads, readers and merchants")
 	flags.Float64Var(&w.ReadRate, "reads", 0, "status, balance, nonce and receipt reads per second")
 	flags.DurationVar(&w.MeanReadAge, "read-age", 500*time.Millisecond, "mean age of the payment that a read asks about")

@@ -157,6 +157,9 @@ func Check(history *History) *Result {
 		}
 	}
 	result.Verdicts = append(result.Verdicts, e.checkChain(), e.checkAnswers())
+	if slices.ContainsFunc(history.Proofs, func(sample Proof) bool { return sample.IsPaymentProofRequested }) {
+		result.Verdicts = append(result.Verdicts, e.checkPaymentProofs())
+	}
 	if len(history.Reads) > 0 {
 		result.Verdicts = append(result.Verdicts, e.checkReads())
 	}

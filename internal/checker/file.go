@@ -19,7 +19,7 @@ import (
 // that is final at its Slot is stored with a zero Hash, because its block holds the hash.
 const (
 	// FormatVersion is the version of the history file.
-	FormatVersion     = 1
+	FormatVersion     = 2
 	headerFormat      = "zanzibar-history %04d\n"
 	recordsPerSegment = 1 << 16
 )
@@ -73,8 +73,8 @@ func Decode(reader io.Reader) (*History, error) {
 	if _, err := fmt.Sscanf(string(header), headerFormat, &version); err != nil {
 		return nil, fmt.Errorf("not a history file: it starts with %q", header)
 	}
-	if version != FormatVersion {
-		return nil, fmt.Errorf("history format version is %d, expected %d", version, FormatVersion)
+	if version < 1 || version > FormatVersion {
+		return nil, fmt.Errorf("history format version is %d, expected 1 to %d", version, FormatVersion)
 	}
 	decompressor, err := zstd.NewReader(reader)
 	if err != nil {

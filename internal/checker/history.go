@@ -27,7 +27,7 @@ type History struct {
 	Payments []Payment
 	// Statuses holds a last lookup for accepted payments that are not where their answer put them.
 	Statuses []Status
-	// Proofs is a sample of the preconfirmed payments.
+	// Proofs is a sample of the confirmed payments.
 	Proofs []Proof
 	Reads  []Read
 
@@ -165,11 +165,15 @@ type Status struct {
 	Voided         []chain.Slot
 }
 
-// Proof is the answer to zanzibar_getPreconfirmation for History.Payments[Payment].
+// Proof holds the proofs of History.Payments[Payment].
 type Proof struct {
 	Payment int
-	// Preconfirmation is nil if no node returned one.
+	// Preconfirmation is nil if the payment was answered as final, or if no node returned one.
 	Preconfirmation *proof.Preconfirmation
+	// PaymentProof is the answer to zanzibar_getPaymentProof, or nil if no node returned one.
+	PaymentProof *proof.PaymentProof
+	// IsPaymentProofRequested is false only in a history of format version 1.
+	IsPaymentProofRequested bool
 }
 
 // ReadKind is the method of a Read.

@@ -77,6 +77,9 @@ func (e *evidence) checkDurability() Verdict {
 	verifiedCount, lostCount := 0, 0
 	for _, sample := range e.Proofs {
 		payment, claim := &e.Payments[sample.Payment], sample.Preconfirmation
+		if payment.Outcome == OutcomeFinal {
+			continue
+		}
 		if claim == nil {
 			if e.mayHaveLostProof(payment) {
 				lostCount++
@@ -100,7 +103,7 @@ func (e *evidence) checkDurability() Verdict {
 	}
 	verdict.Evidence = fmt.Sprintf("signed acks verified for %d of %d preconfirmations", verifiedCount, e.countPreconfirmed())
 	if lostCount > 0 {
-		verdict.Evidence += fmt.Sprintf("; %d sampled proofs were lost with their node or voided", lostCount)
+		verdict.Evidence += fmt.Sprintf("; %d sampled preconfirmations were lost with their node or voided", lostCount)
 	}
 	return verdict
 }
@@ -108,10 +111,14 @@ func (e *evidence) checkDurability() Verdict {
 // mayHaveLostProof reports whether payment was voided, or its answering node stopped right after the answer.
 func (e *evidence) mayHaveLostProof(payment *Payment) bool {
 	return !e.isFinalAt(payment.Hash, payment.Slot) || slices.ContainsFunc(e.Faults, func(fault Fault) bool {
-		return slices.Contains([]string{"stop", "kill", "wipe"}, fault.Action) &&
-			slices.Contains(fault.From, e.Nodes[payment.AnsweringNode].Name) &&
-			fault.InForceAt >= payment.ScheduledAt && fault.BeganAt <= payment.AnsweredAt()+proofLossWindow
+		return fault.EndsProcessesSoonAfter(payment) && slices.Contains(fault.From, e.Nodes[payment.AnsweringNode].Name)
 	})
+}
+
+// EndsProcessesSoonAfter reports whether f ended processes that may have held the certificate of payment only in memory.
+func (f *Fault) EndsProcessesSoonAfter(payment *Payment) bool {
+	return slices.Contains([]string{"stop", "kill", "wipe"}, f.Action) &&
+		f.InForceAt >= payment.ScheduledAt && f.BeganAt <= payment.AnsweredAt()+proofLossWindow
 }
 
 func (e *evidence) countPreconfirmed() int {

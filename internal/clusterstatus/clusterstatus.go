@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/rpc"
 
@@ -139,9 +140,9 @@ func (s *NodeStatus) probeAPI(ctx context.Context) error {
 	}
 	s.Role, s.Chain = answer.Role, &answer.ChainStatus
 	s.Chain.SealedHeight, s.Chain.FinalHeight = uint64(answer.SealedHeight), uint64(answer.FinalHeight)
-	// Without the metrics port, a read at the head gives the verdict of /readyz.
+	// Without the metrics port, a state read at the head gives the verdict of /readyz. A node without a quorum still serves eth_blockNumber.
 	s.State = StateReady
-	if err := node.CallContext(ctx, new(hexutil.Uint64), "eth_blockNumber"); err != nil {
+	if err := node.CallContext(ctx, new(hexutil.Big), "eth_getBalance", common.Address{}, "latest"); err != nil {
 		s.State, s.Detail = StateNotReady, describeFailure(err)
 	}
 	return nil

@@ -27,7 +27,7 @@ func startStaleAPI(t *testing.T) *httptest.Server {
 		}
 		assert.NoError(t, json.NewDecoder(request.Body).Decode(&call))
 		answer := `"result":{"role":"gateway","leader":"producer-1","sealedHeight":"0x11","finalHeight":"0x10","preconfirming":false}`
-		if call.Method == "eth_blockNumber" {
+		if call.Method == "eth_getBalance" {
 			answer = `"error":{"code":-32005,"message":"stale view"}`
 		}
 		fmt.Fprintf(writer, `{"jsonrpc":"2.0","id":%d,%s}`, call.ID, answer)
@@ -74,11 +74,11 @@ gateway-2|down|-|-|-|-|-|connect: connection refused
 
 func TestTableShowsWhatTheStatusPageShows(t *testing.T) {
 	blocks := monitoring.BlockReport{
-		SealedHeight: 16, FinalHeight: 16, Sightings: []monitoring.Sighting{{Height: 15, Age: 1.5}, {Height: 16, Age: 0.25}},
-		Voids: []monitoring.Void{{Block: 9, FirstIndex: 4, IsFinal: true}},
+		SealedHeight: 16, FinalHeight: 16, Sightings: []monitoring.Sighting{{Height: 15, Age: 1.5}, {Height: 16, PaymentCount: 500, Age: 0.25}},
+		Voids: []monitoring.Void{{Block: 9, FirstIndex: 4, LastBlock: 12, IsFinal: true}},
 	}
 	frozen := monitoring.GatewayReport{BlockReport: blocks, Leader: "producer-0", IsFinalFresh: true, IsProvisionalFresh: true, BrokerProgressAges: []float64{7}}
-	fresh := monitoring.GatewayReport{BlockReport: blocks, Leader: "producer-0", IsPreconfirming: true, Latencies: []monitoring.LatencyCounts{{2: 500}}}
+	fresh := monitoring.GatewayReport{BlockReport: blocks, Leader: "producer-0", IsPreconfirming: true, IsFinalFresh: true, IsProvisionalFresh: true, Latencies: []monitoring.LatencyCounts{{2: 500}}}
 	leader := monitoring.ProducerReport{Role: "leader", IsVoter: true, LogGateways: []monitoring.LogGateway{{Name: "gateway-0"}, {Name: "gateway-2", IsClosed: true}}}
 	assert.Equal(t, `NODE|STATE|HEALTH|LEADER|SEALED|FINAL|PRECONFIRMING|DETAIL
 producer-0|ready|leader|producer-0|16|16|yes|appends through gateway-2
@@ -88,9 +88,10 @@ gateway-1|not ready|starting|-|-|-|-|Loading its state.
 
 3 of 4 nodes are ready. Block 16 is final.
 Worst block gap in the last 60 s: 1.25 s (limit 1.50 s).
-Confirmations: 100/s, p50 1.5 ms, p99 2.0 ms.
-Newest void mark: block 9, from index 4.
-Blocks are on schedule and preconfirmations continue, but some nodes need attention.
+Payments in recent blocks: 400.0/s.
+Confirmations: 100.0/s, p50 1.5 ms, p99 2.0 ms.
+Newest void mark: block 9, from index 4, and every block up to 12.
+Preconfirmations are paused; blocks are on schedule.
 Frozen: gateway-0
 Starting: gateway-1
 `, formatTable(t,

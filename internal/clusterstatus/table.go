@@ -44,11 +44,18 @@ func describeCluster(cluster *statuspage.Cluster) []string {
 		worstGap = max(worstGap, gap.Seconds)
 	}
 	lines := []string{fmt.Sprintf("Worst block gap in the last %d s: %.2f s (limit %.2f s).", monitoring.HistorySeconds, worstGap, cluster.GapLimit)}
+	if cluster.PaymentRate > 0 {
+		lines = append(lines, fmt.Sprintf("Payments in recent blocks: %.1f/s.", cluster.PaymentRate))
+	}
 	if latency := cluster.RecentLatency; latency.Rate > 0 {
-		lines = append(lines, fmt.Sprintf("Confirmations: %.0f/s, p50 %.1f ms, p99 %.1f ms.", latency.Rate, 1000*latency.P50, 1000*latency.P99))
+		lines = append(lines, fmt.Sprintf("Confirmations: %.1f/s, p50 %.1f ms, p99 %.1f ms.", latency.Rate, 1000*latency.P50, 1000*latency.P99))
 	}
 	if len(cluster.Voids) > 0 {
-		lines = append(lines, fmt.Sprintf("Newest void mark: block %d, from index %d.", cluster.Voids[0].Block, cluster.Voids[0].FirstIndex))
+		newest, laterBlocks := cluster.Voids[0], ""
+		if newest.LastBlock > newest.Block {
+			laterBlocks = fmt.Sprintf(", and every block up to %d", newest.LastBlock)
+		}
+		lines = append(lines, fmt.Sprintf("Newest void mark: block %d, from index %d%s.", newest.Block, newest.FirstIndex, laterBlocks))
 	}
 	return append(append(lines, cluster.Summary+"."), cluster.Findings...)
 }

@@ -3,13 +3,11 @@ package monitoring
 import (
 	"context"
 	"log/slog"
-	"slices"
 	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/zamora-pay/zanzibar/internal/chain"
 	"github.com/zamora-pay/zanzibar/internal/chainview"
 )
 
@@ -18,20 +16,20 @@ const (
 	MaxGapIntervals = 1.5
 	// viewPeriod is the least time between two views that the observer reads, and so the resolution of a gap.
 	viewPeriod = 5 * time.Millisecond
-	// maxSightingCount and maxVoidCount bound the recent blocks and void marks.
+	// maxSightingCount bounds the recent blocks.
 	maxSightingCount = 1024
-	maxVoidCount     = 20
 )
 
 // sighting is the first view with a sealed height.
 type sighting struct {
-	height uint64
-	seenAt time.Time
+	height       uint64
+	paymentCount uint32
+	seenAt       time.Time
 	// gap is the time since the previous sighting, or 0 for the first.
 	gap time.Duration
 }
 
-// blockObserver records when new heights and void marks appear in a node's view.
+// blockObserver records when new heights appear in a node's view.
 type blockObserver struct {
 	interval time.Duration
 	logger   *slog.Logger
@@ -41,8 +39,6 @@ type blockObserver struct {
 		sealedHeight, finalHeight uint64
 		sealedAt, finalAt         time.Time
 		sightings                 []sighting
-		voids                     []Void
-		voidCount                 uint64
 	}
 }
 
@@ -61,10 +57,21 @@ func newBlockObserver(interval time.Duration, logger *slog.Logger) *blockObserve
 // WatchChain observes the views of a producer or gateway until ctx ends.
 func (m *Monitor) WatchChain(ctx context.Context, source Chain) {
 	m.chain.Store(&source)
+	// Reading void marks may wait for the history, which must not delay a sighting.
+	var group sync.WaitGroup
+	group.Go(func() {
+		watchViews(ctx, source, voidPeriod, func(view *chainview.View) { m.voids.observe(ctx, source, view) })
+	})
+	watchViews(ctx, source, viewPeriod, func(view *chainview.View) { m.blocks.observe(time.Now(), view) })
+	group.Wait()
+}
+
+// watchViews calls observe with the newest view, at most once in period, until ctx ends.
+func watchViews(ctx context.Context, source Chain, period time.Duration, observe func(*chainview.View)) {
 	for {
 		view, replaced := source.GetView()
-		m.blocks.observe(time.Now(), view)
-		time.Sleep(viewPeriod)
+		observe(view)
+		time.Sleep(period)
 		select {
 		case <-replaced:
 		case <-ctx.Done():
@@ -76,10 +83,6 @@ func (m *Monitor) WatchChain(ctx context.Context, source Chain) {
 func (o *blockObserver) observe(now time.Time, view *chainview.View) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	// A provisional block can be replaced at the same height, so the marks are read again until it is final.
-	if sealedHeight := view.Sealed().Block; view.Final.Block != o.mu.finalHeight || sealedHeight != o.mu.sealedHeight {
-		o.updateVoids(view)
-	}
 	if view.Final.Block > o.mu.finalHeight {
 		o.mu.finalHeight, o.mu.finalAt = view.Final.Block, now
 	}
@@ -93,7 +96,7 @@ func (o *blockObserver) observe(now time.Time, view *chainview.View) {
 	if previousHeight == 0 {
 		return
 	}
-	seen := sighting{height: height, seenAt: now}
+	seen := sighting{height: height, paymentCount: view.Sealed().Count, seenAt: now}
 	if count := len(o.mu.sightings); count > 0 {
 		seen.gap = now.Sub(o.mu.sightings[count-1].seenAt)
 		o.gaps.Observe(seen.gap.Seconds())
@@ -104,38 +107,12 @@ func (o *blockObserver) observe(now time.Time, view *chainview.View) {
 	o.mu.sightings = append(o.mu.sightings[max(0, len(o.mu.sightings)+1-maxSightingCount):], seen)
 }
 
-// updateVoids replaces the marks above the last observed final height with those of view.
-func (o *blockObserver) updateVoids(view *chainview.View) {
-	previous := o.mu.voids
-	voids := slices.DeleteFunc(slices.Clone(previous), func(void Void) bool { return !void.IsFinal })
-	for number := max(o.mu.finalHeight, view.Final.Block-uint64(len(view.Blocks))) + 1; number <= view.Sealed().Block; number++ {
-		entries := view.GetEntries(number)
-		mark, isMarked := chain.GetVoidMark(entries[len(entries)-1].Seal().Header)
-		if !isMarked {
-			continue
-		}
-		void := Void{Block: mark.Block, FirstIndex: mark.Index}
-		if !slices.Contains(previous, void) {
-			o.mu.voidCount++
-			o.logger.Warn("void mark sealed", "block", mark.Block, "first_index", mark.Index)
-		}
-		void.IsFinal = number <= view.Final.Block
-		voids = append(voids, void)
-	}
-	// Marks that are not final stay, because dropping one would count it again.
-	for len(voids) > maxVoidCount && voids[0].IsFinal {
-		voids = voids[1:]
-	}
-	o.mu.voids = voids
-}
-
 func (o *blockObserver) buildReport(now time.Time) BlockReport {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	report := BlockReport{
 		SealedHeight: o.mu.sealedHeight, FinalHeight: o.mu.finalHeight,
 		SealedAge: now.Sub(o.mu.sealedAt).Seconds(), FinalAge: now.Sub(o.mu.finalAt).Seconds(),
-		Voids: o.mu.voids, VoidCount: o.mu.voidCount,
 	}
 	for index, seen := range o.mu.sightings {
 		isRecent := now.Sub(seen.seenAt) <= HistorySeconds*time.Second
@@ -144,7 +121,7 @@ func (o *blockObserver) buildReport(now time.Time) BlockReport {
 		}
 		// The sighting before a recent one is the start of its gap.
 		if next := min(index+1, len(o.mu.sightings)-1); now.Sub(o.mu.sightings[next].seenAt) <= HistorySeconds*time.Second {
-			report.Sightings = append(report.Sightings, Sighting{Height: seen.height, Age: now.Sub(seen.seenAt).Seconds()})
+			report.Sightings = append(report.Sightings, Sighting{Height: seen.height, PaymentCount: seen.paymentCount, Age: now.Sub(seen.seenAt).Seconds()})
 		}
 	}
 	return report

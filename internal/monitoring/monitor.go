@@ -49,6 +49,7 @@ func (s *Snapshot[T]) getAge() time.Duration {
 
 // Chain is the part of chainview.Backend that takes no lock.
 type Chain interface {
+	voidReader
 	GetView() (*chainview.View, <-chan struct{})
 	GetFreshness() chainview.Freshness
 }
@@ -57,6 +58,11 @@ type Chain interface {
 type Archive interface {
 	DurableHeight() uint64
 	CountMissingBlocks() uint64
+}
+
+// Links is the part of transport.Mesh that lists the working links.
+type Links interface {
+	ListConnectedNodes() []wire.NodeID
 }
 
 // Options are the inputs of New.
@@ -79,17 +85,25 @@ type Monitor struct {
 	startedAt time.Time
 	chain     atomic.Pointer[Chain]
 	archive   atomic.Pointer[Archive]
+	links     atomic.Pointer[Links]
 	blocks    *blockObserver
+	voids     voidObserver
 	latencies latencyRecorder
 }
 
 // New returns the monitor of a starting node.
 func New(options Options) *Monitor {
-	return &Monitor{options: options, startedAt: time.Now(), blocks: newBlockObserver(options.Genesis.Interval(), options.Logger)}
+	return &Monitor{
+		options: options, startedAt: time.Now(), blocks: newBlockObserver(options.Genesis.Interval(), options.Logger),
+		voids: voidObserver{logger: options.Logger},
+	}
 }
 
 // SetArchive adds a producer's archive.
 func (m *Monitor) SetArchive(archive Archive) { m.archive.Store(&archive) }
+
+// SetLinks adds the node's mesh.
+func (m *Monitor) SetLinks(links Links) { m.links.Store(&links) }
 
 // Run rotates the latency history and logs stalls of the event loops, until ctx ends.
 func (m *Monitor) Run(ctx context.Context) {

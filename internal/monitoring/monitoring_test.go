@@ -14,6 +14,7 @@ import (
 
 	"github.com/zamora-pay/zanzibar/internal/broker"
 	"github.com/zamora-pay/zanzibar/internal/chain"
+	"github.com/zamora-pay/zanzibar/internal/chainfixture"
 	"github.com/zamora-pay/zanzibar/internal/chainview"
 	"github.com/zamora-pay/zanzibar/internal/wire"
 )
@@ -86,4 +87,57 @@ func TestLatencyCountsOnlyConfirmations(t *testing.T) {
 		assert.EqualValues(t, 1, seconds[1].Sum())
 		assert.InDelta(t, 0.004, seconds[1].EstimateQuantile(0.5), 1e-9)
 	})
+}
+
+// branchVoids reads the void marks of a branch.
+type branchVoids struct{ *chainfixture.Branch }
+
+func (b branchVoids) GetVoids(_ context.Context, view *chainview.View, fromBlock, toBlock uint64) (voids []chainview.Void, _ error) {
+	for number := fromBlock; number <= toBlock; number++ {
+		if mark, isMarked := chain.GetVoidMark(b.Blocks[number].SealEntry().Seal().Header); isMarked {
+			voids = append(voids, chainview.Void{Mark: mark, Final: number <= view.Final.Block})
+		}
+	}
+	return voids, nil
+}
+
+func TestLongSoloRunIsOneRangeThatKeepsItsFirstMark(t *testing.T) {
+	const soloBlockCount = maxVoidRangeCount + 10
+	observer, branch := &newTestMonitor(new(bytes.Buffer)).voids, chainfixture.NewNetwork(1).NewBranch()
+	observeHead := func() (report BlockReport) {
+		observer.observe(t.Context(), branchVoids{branch}, branch.BuildView(branch.Head()))
+		report.Voids, report.VoidCount = observer.getVoids()
+		return report
+	}
+	branch.Seal()
+	observeHead()
+	branch.AddTransfers(chainfixture.Transfer{Sender: 0, Receiver: 1, Value: 1}, chainfixture.Transfer{Sender: 1, Receiver: 2, Value: 1})
+	branch.OpenSoloEpoch()
+	for range soloBlockCount {
+		branch.Seal()
+		observeHead()
+	}
+	report, expected := observeHead(), Void{Block: 2, FirstIndex: 2, LastBlock: 1 + soloBlockCount}
+	assert.Equal(t, []Void{expected}, report.Voids)
+
+	branch.OpenQuorumEpoch()
+	branch.Seal()
+	report, expected.IsFinal = observeHead(), true
+	assert.Equal(t, []Void{expected}, report.Voids)
+	assert.EqualValues(t, soloBlockCount, report.VoidCount)
+}
+
+func TestMergeVoids(t *testing.T) {
+	assert.Equal(t, []Void{
+		{Block: 41, LastBlock: 45},
+		{Block: 31, FirstIndex: 7, LastBlock: 31, IsFinal: true},
+		{Block: 10, FirstIndex: 4, LastBlock: 30, IsFinal: true},
+	}, MergeVoids([]Void{
+		// One node stopped during the run, one started during it, and one is cut off with replaced blocks.
+		{Block: 10, FirstIndex: 4, LastBlock: 20, IsFinal: true},
+		{Block: 15, LastBlock: 30, IsFinal: true},
+		{Block: 31, FirstIndex: 7, LastBlock: 31, IsFinal: true},
+		{Block: 33, FirstIndex: 1, LastBlock: 34},
+		{Block: 38, FirstIndex: 2, LastBlock: 45},
+	}, 40))
 }

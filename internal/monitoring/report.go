@@ -1,6 +1,7 @@
 package monitoring
 
 import (
+	"slices"
 	"time"
 
 	"github.com/zamora-pay/zanzibar/internal/gate"
@@ -17,9 +18,11 @@ type Report struct {
 	// NotReadyReason is empty if /readyz succeeds.
 	NotReadyReason string             `json:"notReadyReason,omitempty"`
 	LoopAges       map[string]float64 `json:"loopAges"`
-	Producer       *ProducerReport    `json:"producer,omitempty"`
-	Broker         *BrokerReport      `json:"broker,omitempty"`
-	Gateway        *GatewayReport     `json:"gateway,omitempty"`
+	// ConnectedNodes names the nodes whose links to this one all show recent progress. It is nil until the node has a mesh.
+	ConnectedNodes []string        `json:"connectedNodes"`
+	Producer       *ProducerReport `json:"producer,omitempty"`
+	Broker         *BrokerReport   `json:"broker,omitempty"`
+	Gateway        *GatewayReport  `json:"gateway,omitempty"`
 }
 
 // ProducerReport describes the state machine that seals.
@@ -84,17 +87,11 @@ type BlockReport struct {
 	VoidCount uint64     `json:"voidCount"`
 }
 
-// Sighting is the time since a node first saw a sealed height.
+// Sighting is the time since a node first saw a sealed height, with the number of payments in that block.
 type Sighting struct {
-	Height uint64  `json:"height"`
-	Age    float64 `json:"age"`
-}
-
-// Void is a void mark.
-type Void struct {
-	Block      uint64 `json:"block"`
-	FirstIndex uint32 `json:"firstIndex"`
-	IsFinal    bool   `json:"isFinal"`
+	Height       uint64  `json:"height"`
+	PaymentCount uint32  `json:"paymentCount"`
+	Age          float64 `json:"age"`
 }
 
 // BuildReport returns the current state. Its ages keep growing while an event loop is stalled.
@@ -105,6 +102,13 @@ func (m *Monitor) BuildReport() *Report {
 	}
 	for loop, age := range m.getLoopAges() {
 		report.LoopAges[loop] = age.Seconds()
+	}
+	if links := m.links.Load(); links != nil {
+		report.ConnectedNodes = []string{}
+		for _, node := range (*links).ListConnectedNodes() {
+			report.ConnectedNodes = append(report.ConnectedNodes, node.String())
+		}
+		slices.Sort(report.ConnectedNodes)
 	}
 	if status := m.Producer.Load(); status != nil {
 		report.Producer = m.buildProducerReport(status, m.Producer.getAge())
@@ -152,6 +156,7 @@ func (m *Monitor) buildGatewayReport(status *gateway.Status, snapshotAge time.Du
 		IsFinalFresh: freshness.Final, IsProvisionalFresh: freshness.Provisional, IsPreconfirming: freshness.Preconfirming,
 		LeaderProgressAge: m.convertAge(status.LeaderProgressAge + snapshotAge), Latencies: m.latencies.getRecentSeconds(), status: status,
 	}
+	report.Voids, report.VoidCount = m.voids.getVoids()
 	if status.Source != (wire.NodeID{}) {
 		report.Source = status.Source.String()
 	}

@@ -150,7 +150,7 @@ func (p *process) newAuthenticator() (*linkauth.Authenticator, error) {
 	return linkauth.New(p.ID.Role, verifier), nil
 }
 
-// newMesh returns a mesh that is closed with the process. registerer may be nil.
+// newMesh returns a mesh that is closed with the process. Only the mesh with a registerer is monitored.
 func (p *process) newMesh(registerer prometheus.Registerer, handler func(wire.Address, wire.Message), onIdle func(wire.Address)) *transport.Mesh {
 	mesh := transport.NewMesh(transport.Options{
 		Credentials: p.Credentials, Handler: handler, OnIdle: onIdle, Logger: p.logger, Registerer: registerer, AllowGateway: p.AllowGateway,
@@ -164,6 +164,9 @@ func (p *process) newMesh(registerer prometheus.Registerer, handler func(wire.Ad
 			return err
 		}
 	})
+	if registerer != nil {
+		p.monitor.observer.SetLinks(mesh)
+	}
 	return mesh
 }
 

@@ -37,6 +37,8 @@ type Cluster struct {
 	// SealedAge is the time since any node first saw SealedHeight.
 	SealedAge float64 `json:"sealedAge"`
 	Gaps      []Gap   `json:"gaps,omitempty"`
+	// PaymentRate is the number of payments per second in the recent blocks, however they were sent.
+	PaymentRate float64 `json:"paymentRate"`
 	// Latencies holds one element for each recent second, newest first. RecentLatency covers recentSecondCount of them.
 	Latencies     []Latency         `json:"latencies,omitempty"`
 	RecentLatency Latency           `json:"recentLatency"`
@@ -65,7 +67,7 @@ type Gap struct {
 	Seconds float64 `json:"seconds"`
 }
 
-// Latency summarizes the confirmations of all nodes.
+// Latency summarizes the calls that waited for a confirmation, on all nodes.
 type Latency struct {
 	Rate float64 `json:"rate"`
 	P50  float64 `json:"p50"`
@@ -145,7 +147,7 @@ func buildCluster(genesis *chain.Genesis, nodes map[wire.NodeID]*Node, now time.
 	for _, id := range slices.SortedFunc(maps.Keys(nodes), func(first, second wire.NodeID) int { return cmp.Compare(first.Index, second.Index) }) {
 		*lists[id.Role] = append(*lists[id.Role], nodes[id])
 	}
-	viewers := slices.DeleteFunc(slices.Concat(c.Producers, c.Gateways), func(node *Node) bool { return node.Report == nil || node.Report.Gateway == nil })
+	viewers := slices.DeleteFunc(slices.Concat(c.Producers, c.Gateways), func(node *Node) bool { return node.getView() == nil })
 	c.mergeBlocks(viewers, now)
 	c.mergeLatencies(viewers)
 	c.diagnose()
@@ -158,31 +160,47 @@ func buildCluster(genesis *chain.Genesis, nodes map[wire.NodeID]*Node, now time.
 
 // mergeBlocks compares ages and no wall clocks, so its error is the time that a report took to arrive.
 func (c *Cluster) mergeBlocks(viewers []*Node, now time.Time) {
-	ages := map[uint64]float64{}
+	ages, paymentCounts := map[uint64]float64{}, map[uint64]uint32{}
+	var voids []monitoring.Void
 	var newest *monitoring.GatewayReport
 	for _, node := range viewers {
 		view, reportAge := node.Report.Gateway, now.Sub(node.receivedAt).Seconds()
 		for _, seen := range view.Sightings {
 			ages[seen.Height] = max(ages[seen.Height], seen.Age+reportAge)
+			paymentCounts[seen.Height] = max(paymentCounts[seen.Height], seen.PaymentCount)
 		}
+		voids = append(voids, view.Voids...)
 		if newest == nil || cmp.Or(cmp.Compare(view.SealedHeight, c.SealedHeight), cmp.Compare(view.SealedAge, c.SealedAge)) > 0 {
 			newest, c.SealedHeight, c.SealedAge = view, view.SealedHeight, view.SealedAge
 		}
 		c.FinalHeight = max(c.FinalHeight, view.FinalHeight)
 	}
-	for _, height := range slices.Sorted(maps.Keys(ages)) {
+	// A block is no younger than a later one. This dates the blocks that only a lagging node still lists.
+	heights, laterAge := slices.Sorted(maps.Keys(ages)), 0.0
+	for _, height := range slices.Backward(heights) {
+		laterAge = max(laterAge, ages[height])
+		ages[height] = laterAge
+	}
+	for _, height := range heights {
 		if previousAge, isSeen := ages[height-1]; isSeen && ages[height] <= monitoring.HistorySeconds {
 			c.Gaps = append(c.Gaps, Gap{Height: height, Age: ages[height], Seconds: max(previousAge-ages[height], 0)})
 		}
 	}
-	for _, node := range viewers {
-		for _, void := range node.Report.Gateway.Voids {
-			if (void.IsFinal || void.Block > c.FinalHeight) && !slices.Contains(c.Voids, void) {
-				c.Voids = append(c.Voids, void)
-			}
+	c.PaymentRate, c.Voids = c.computePaymentRate(paymentCounts), monitoring.MergeVoids(voids, c.FinalHeight)
+}
+
+// computePaymentRate divides the payments of the recent blocks by their gaps. c.Gaps must be set.
+func (c *Cluster) computePaymentRate(paymentCounts map[uint64]uint32) float64 {
+	var paymentCount, seconds float64
+	for _, gap := range c.Gaps {
+		if gap.Age <= max(recentSecondCount, c.GapLimit) {
+			paymentCount, seconds = paymentCount+float64(paymentCounts[gap.Height]), seconds+gap.Seconds
 		}
 	}
-	slices.SortFunc(c.Voids, func(first, second monitoring.Void) int { return cmp.Compare(second.Block, first.Block) })
+	if paymentCount == 0 {
+		return 0
+	}
+	return paymentCount / max(seconds, c.Interval)
 }
 
 func (c *Cluster) mergeLatencies(viewers []*Node) {

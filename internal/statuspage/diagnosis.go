@@ -1,9 +1,9 @@
 package statuspage
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/zamora-pay/zanzibar/internal/monitoring"
@@ -21,6 +21,12 @@ const (
 	SeverityOK       Severity = "ok"
 	SeverityWarning  Severity = "warning"
 	SeverityCritical Severity = "critical"
+)
+
+// The states in which a node's report does not describe a running state machine.
+const (
+	stateStarting = "starting"
+	stateStalled  = "stalled"
 )
 
 // Diagnosis is a node's state in a word or two, and the evidence for it.
@@ -43,17 +49,30 @@ func (c *Cluster) diagnose() {
 			return c.diagnoseGateway(report.Gateway, servingBrokerCount >= c.BrokerQuorum)
 		})
 	}
-	var leader *monitoring.ProducerReport
 	for _, node := range c.Producers {
 		node.diagnose(diagnoseProducer)
-		if node.Report == nil || node.Report.Producer == nil {
-			continue
-		}
-		if report := node.Report.Producer; report.Role != rotation.RoleFollower.String() && (leader == nil || report.Epoch > leader.Epoch) {
-			leader, c.Leader = report, node.Name
-		}
 	}
-	c.summarize(leader)
+	c.diagnoseLinks()
+	leader := c.findLeader()
+	if leader != nil {
+		c.Leader = leader.Name
+	}
+	c.Findings = c.listFindings()
+	c.Severity, c.Summary = c.summarize(leader != nil && leader.Report.Producer.Role == rotation.RoleSolo.String())
+}
+
+// findLeader returns the producer that seals, or nil. One with a quorum outranks a solo producer of any epoch.
+func (c *Cluster) findLeader() *Node {
+	sealers := slices.DeleteFunc(slices.Clone(c.Producers), func(node *Node) bool {
+		return node.Report == nil || node.Report.Producer == nil || node.Report.Producer.Role == rotation.RoleFollower.String()
+	})
+	if len(sealers) == 0 {
+		return nil
+	}
+	return slices.MaxFunc(sealers, func(first, second *Node) int {
+		return cmp.Or(cmp.Compare(min(first.getService(), serviceFinal), min(second.getService(), serviceFinal)),
+			cmp.Compare(first.Report.Producer.Epoch, second.Report.Producer.Epoch))
+	})
 }
 
 // diagnose handles the states that all roles share, and leaves the rest to diagnoseRole.
@@ -64,14 +83,14 @@ func (n *Node) diagnose(diagnoseRole func(*monitoring.Report) Diagnosis) {
 	}
 	for loop, age := range n.Report.LoopAges {
 		if age > monitoring.StallThreshold.Seconds() {
-			n.Diagnosis = Diagnosis{SeverityCritical, "stalled", fmt.Sprintf("The %s event loop has not run for %.1f s.", loop, age)}
+			n.Diagnosis = Diagnosis{SeverityCritical, stateStalled, fmt.Sprintf("The %s event loop has not run for %.1f s.", loop, age)}
 			return
 		}
 	}
 	n.Diagnosis = diagnoseRole(n.Report)
 }
 
-var starting = Diagnosis{SeverityWarning, "starting", "Loading its state."}
+var starting = Diagnosis{SeverityWarning, stateStarting, "Loading its state."}
 
 func (c *Cluster) diagnoseBroker(report *monitoring.Report) Diagnosis {
 	switch broker := report.Broker; {
@@ -98,15 +117,19 @@ func (c *Cluster) diagnoseGateway(view *monitoring.GatewayReport, areBrokersServ
 	switch {
 	case view.IsPreconfirming:
 		return Diagnosis{SeverityOK, "fresh", ""}
+	case !view.IsProvisionalFresh:
+		return diagnoseStaleView(view)
 	case quorumAge > c.ProgressBound && areBrokersServing:
 		return Diagnosis{SeverityCritical, "frozen", fmt.Sprintf("No progress from a broker majority for %.1f s.", quorumAge)}
-	case !view.IsProvisionalFresh:
-		return Diagnosis{SeverityCritical, "stale", fmt.Sprintf("No proof from a leader for %.1f s.", view.LeaderProgressAge)}
 	case !view.IsFinalFresh:
 		return Diagnosis{SeverityWarning, "provisional", "Serves /provisional only."}
 	default:
 		return Diagnosis{SeverityWarning, "final only", "Confirms at each seal."}
 	}
+}
+
+func diagnoseStaleView(view *monitoring.GatewayReport) Diagnosis {
+	return Diagnosis{SeverityCritical, "stale", fmt.Sprintf("No proof from a leader for %.1f s.", view.LeaderProgressAge)}
 }
 
 func diagnoseProducer(report *monitoring.Report) Diagnosis {
@@ -119,49 +142,11 @@ func diagnoseProducer(report *monitoring.Report) Diagnosis {
 		return Diagnosis{SeverityWarning, "needs recovery", "Does not vote until two unmarked producers have answered."}
 	case !producer.IsVoter:
 		return Diagnosis{SeverityWarning, "recovering", "Does not vote until it has caught up."}
+	case report.Gateway != nil && !report.Gateway.IsProvisionalFresh:
+		return diagnoseStaleView(report.Gateway)
 	case producer.MissingBlockCount > 0:
 		return Diagnosis{SeverityWarning, "backfilling", fmt.Sprintf("Lacks %d older blocks, so keep its peers' disks.", producer.MissingBlockCount)}
 	default:
 		return Diagnosis{SeverityOK, producer.Role, ""}
-	}
-}
-
-func (c *Cluster) summarize(leader *monitoring.ProducerReport) {
-	var states []string
-	namesByState := map[string][]string{}
-	var hasView, isFinalFresh, isPreconfirming bool
-	for _, severity := range []Severity{SeverityCritical, SeverityWarning, SeverityOK} {
-		for _, node := range c.ListNodes() {
-			if node.Severity != severity {
-				continue
-			}
-			if severity != SeverityOK {
-				if namesByState[node.State] == nil {
-					states = append(states, node.State)
-				}
-				namesByState[node.State] = append(namesByState[node.State], node.Name)
-			}
-			if node.Report != nil && node.Report.Gateway != nil {
-				view := node.Report.Gateway
-				hasView, isFinalFresh, isPreconfirming = true, isFinalFresh || view.IsFinalFresh, isPreconfirming || view.IsPreconfirming
-			}
-		}
-	}
-	for _, state := range states {
-		c.Findings = append(c.Findings, fmt.Sprintf("%s%s: %s", strings.ToUpper(state[:1]), state[1:], strings.Join(namesByState[state], ", ")))
-	}
-	switch {
-	case !hasView:
-		c.Severity, c.Summary = SeverityCritical, "No producer or gateway reports a chain"
-	case c.SealedAge > c.GapLimit:
-		c.Severity, c.Summary = SeverityCritical, fmt.Sprintf("No block for %.1f s", c.SealedAge)
-	case !isFinalFresh && leader != nil && leader.Role == rotation.RoleSolo.String():
-		c.Severity, c.Summary = SeverityCritical, "Blocks are provisional: "+c.Leader+" has no quorum"
-	case !isPreconfirming:
-		c.Severity, c.Summary = SeverityWarning, "Preconfirmations are paused; blocks are on schedule"
-	case len(states) > 0:
-		c.Severity, c.Summary = SeverityWarning, "Blocks are on schedule and preconfirmations continue, but some nodes need attention"
-	default:
-		c.Severity, c.Summary = SeverityOK, "Blocks are on schedule and all nodes are healthy"
 	}
 }

@@ -33,6 +33,20 @@ func TestGapsUseTheFirstSightingByAnyNode(t *testing.T) {
 	assert.Equal(t, []Gap{{Height: 11, Age: 3, Seconds: 1}, {Height: 12, Age: 1, Seconds: 2}}, cluster.Gaps)
 }
 
+func TestOutageOfOneNodeIsNoGapAfterTheOthersHaveDroppedItsBlocks(t *testing.T) {
+	var cluster Cluster
+	var viewers []*Node
+	now := time.Now()
+	for _, sightings := range [][]monitoring.Sighting{
+		{{Height: 6, Age: 63}, {Height: 7, Age: 58}, {Height: 9, Age: 58}},
+		{{Height: 8, Age: 61}, {Height: 9, Age: 60}},
+	} {
+		viewers = append(viewers, &Node{Report: &monitoring.Report{Gateway: &monitoring.GatewayReport{BlockReport: monitoring.BlockReport{Sightings: sightings}}}, receivedAt: now})
+	}
+	cluster.mergeBlocks(viewers, now)
+	assert.Equal(t, []Gap{{Height: 9, Age: 60, Seconds: 1}}, cluster.Gaps)
+}
+
 func TestGatewayDiagnosis(t *testing.T) {
 	cluster := Cluster{BrokerQuorum: 2, ProgressBound: 0.25}
 	cutOff, connected := []float64{0.1, 9, 9}, []float64{0.1, 9, 0.1}

@@ -49,8 +49,37 @@ func (p *page) waitForText(selector, pattern string) {
 	}, waitTimeout, pollPeriod)
 }
 
+func evaluate[Result any](p *page, script string) Result {
+	p.t.Helper()
+	result, err := chromedp.Run(p.ctx, chromedp.Evaluate[Result](script))
+	require.NoError(p.t, err)
+	return result
+}
+
 func (p *page) lookUpPayment(hash string) {
-	require.NoError(p.t, chromedp.Do(p.ctx, chromedp.SetValue("#hash", hash), chromedp.Click("#lookup button")))
+	evaluate[string](p, fmt.Sprintf(`document.getElementById("hash").value = %q`, hash))
+	require.NoError(p.t, chromedp.Do(p.ctx, chromedp.Click("#lookup button")))
+}
+
+// checkFocusAndSelection focuses a link and selects a label, and checks both once another block is shown.
+func (p *page) checkFocusAndSelection() {
+	const newestGap = `document.querySelector("#gaps rect:last-of-type").textContent`
+	shownGap := evaluate[string](p, `document.querySelector('[data-node="broker-1"] a').focus();
+		getSelection().selectAllChildren(document.querySelector("#figures span"));`+newestGap)
+	require.Eventually(p.t, func() bool { return evaluate[string](p, newestGap) != shownGap }, waitTimeout, pollPeriod)
+	assert.Equal(p.t, "broker-1 Leader", evaluate[string](p, `document.activeElement.textContent + " " + getSelection()`))
+}
+
+// checkPhoneLayout narrows the window to a phone's, and restores it.
+func (p *page) checkPhoneLayout() {
+	require.NoError(p.t, chromedp.Do(p.ctx, chromedp.EmulateViewport(360, 740)))
+	require.EventuallyWithT(p.t, func(t *assert.CollectT) {
+		assert.GreaterOrEqual(t, evaluate[float64](p, `Math.min(...[...document.querySelectorAll("svg text:not(:empty)")].map(
+			(label) => parseFloat(getComputedStyle(label).fontSize) * label.getScreenCTM().a))`), 11.0, "font size of the chart labels, in pixels")
+	}, waitTimeout, pollPeriod)
+	assert.LessOrEqual(p.t, evaluate[int](p, `document.documentElement.scrollWidth`), 360)
+	p.saveScreenshot("phone")
+	require.NoError(p.t, chromedp.Do(p.ctx, chromedp.EmulateViewport(1360, 1100)))
 }
 
 func (p *page) saveScreenshot(name string) {
@@ -77,9 +106,28 @@ func TestStatusPageThroughFaults(t *testing.T) {
 	tab.waitForText(`svg:has(path.p99[d^="M"])`, "100 ms")
 	tab.lookUpPayment(hash)
 	tab.waitForText("#payment", `^(preconfirmed|final) at block \d+, index 0`)
+	tab.waitForText("#figures", `Payments, recent blocks0\.\d /s`)
+	require.NoError(t, chromedp.Do(tab.ctx, chromedp.SendKeys("#hash", "0")))
+	tab.waitForText("#payment", `^$`)
+	tab.lookUpPayment(" ")
+	tab.waitForText("#payment", `^Enter 0x and 64 hexadecimal digits\.$`)
 	tab.lookUpPayment("<b>text</b>")
-	tab.waitForText("#payment", `the hash is "<b>text</b>"`)
+	tab.waitForText("#payment", `^"<b>text</b>" is not a transaction hash`)
 	tab.saveScreenshot("healthy")
+	tab.checkFocusAndSelection()
+	tab.checkPhoneLayout()
+
+	cluster.Fault("cut", "producer-0", "producers")
+	tab.waitForText("#findings", `producer-0`)
+	tab.waitForText(`[data-node="producer-0"]`, `No link with producer-1, producer-2\.`)
+	tab.saveScreenshot("producer-cut-off")
+	cluster.Fault("heal")
+	cluster.Fault("cut", "gateways", "producers")
+	tab.waitForText("#summary", "No gateway accepts payments")
+	tab.waitForText("#gateways .state", `^(stale\n?){4}$`)
+	tab.saveScreenshot("gateways-cut-off")
+	cluster.Fault("heal")
+	tab.waitForText("#summary", "all nodes are healthy")
 
 	cluster.Fault("freeze", "gateway-2")
 	tab.waitForText("#gateways .state", `^fresh\nfresh\nfrozen\nfresh$`)
@@ -103,7 +151,7 @@ func TestStatusPageThroughFaults(t *testing.T) {
 
 	cluster.Fault("kill", "producer-0,producer-1")
 	tab.waitForText("#summary", "Blocks are provisional: producer-2 has no quorum")
-	tab.waitForText("#voids", `Block \d+, from index 0: provisional`)
+	tab.waitForText("#voids", `Block \d+, from index 0, and every block up to \d+: provisional`)
 	tab.saveScreenshot("solo")
 
 	cluster.Fault("kill", "gateway-1,gateway-2,gateway-3,producer-2")

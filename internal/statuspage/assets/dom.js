@@ -1,4 +1,4 @@
-// Element construction and number formats. Strings always become text nodes.
+// Element construction, updates in place, and number formats. Strings always become text nodes.
 
 /** @param {string} id */
 export function getElement(id) {
@@ -29,6 +29,64 @@ export function createShape(tagName, attributes, ...children) {
   for (const [name, value] of Object.entries(attributes)) shape.setAttribute(name, String(value));
   shape.append(...children);
   return shape;
+}
+
+/**
+ * Gives parent the content of children, and keeps the existing nodes where it can. Replacing them would drop the
+ * focus, the selection and any open tooltip at each poll.
+ *
+ * @param {Element} parent
+ * @param {(Node | string)[]} children
+ */
+function updateChildren(parent, children) {
+  children.forEach((child, index) => {
+    const next = typeof child === "string" ? new Text(child) : child;
+    const current = parent.childNodes[index];
+    if (!current) parent.append(next);
+    else if (current instanceof Text && next instanceof Text) updateText(current, next.data);
+    else if (current instanceof Element && next instanceof Element && current.nodeName === next.nodeName) updateElement(current, next);
+    else current.replaceWith(next);
+  });
+  while (parent.childNodes.length > children.length) parent.lastChild?.remove();
+}
+
+/**
+ * Replaces only the characters that differ, so that a selection of the others stays.
+ *
+ * @param {Text} node
+ * @param {string} text
+ */
+function updateText(node, text) {
+  if (node.data === text) return;
+  const commonLength = Math.min(node.length, text.length);
+  let prefixLength = 0;
+  let suffixLength = 0;
+  while (prefixLength < commonLength && node.data[prefixLength] === text[prefixLength]) prefixLength++;
+  while (prefixLength + suffixLength < commonLength && node.data.at(-1 - suffixLength) === text.at(-1 - suffixLength)) suffixLength++;
+  node.replaceData(prefixLength, node.length - prefixLength - suffixLength, text.slice(prefixLength, text.length - suffixLength));
+}
+
+/**
+ * @param {Element} current
+ * @param {Element} next
+ */
+function updateElement(current, next) {
+  for (const name of current.getAttributeNames()) if (!next.hasAttribute(name)) current.removeAttribute(name);
+  for (const { name, value } of next.attributes) {
+    if (current.getAttribute(name) === value) continue;
+    // The content security policy forbids setting the style attribute, but not the property.
+    if (name === "style" && current instanceof HTMLElement) current.style.cssText = value;
+    else current.setAttribute(name, value);
+  }
+  updateChildren(current, [...next.childNodes]);
+}
+
+/**
+ * @param {string} id
+ * @param {...(Node | string)} children
+ */
+export function renderInto(id, ...children) {
+  updateChildren(getElement(id), children);
 }
 
 /** @param {number} seconds */

@@ -1,6 +1,6 @@
 // The tiles of the gateways, producers and brokers.
 
-import { createElement, formatCount, formatDuration, getElement } from "./dom.js";
+import { createElement, formatCount, formatDuration, renderInto } from "./dom.js";
 
 /** @import { Cluster, ClusterNode } from "./types" */
 
@@ -14,8 +14,8 @@ function createTile(node, details) {
   const link = createElement("a", "", node.name);
   if (node.url?.startsWith("http://")) link.setAttribute("href", node.url);
   const tile = createElement("article", `tile ${node.severity}`, createElement("h3", "", link, createElement("span", "state", node.state)));
-  if (node.evidence) tile.append(createElement("p", "", createElement("b", "", node.evidence)));
-  tile.append(...details);
+  // The paragraph exists without evidence too, so that the details keep their elements when evidence appears.
+  tile.append(createElement("p", "", createElement("b", "", node.evidence ?? "")), ...details);
   tile.dataset.node = node.name;
   tile.dataset.state = node.state;
   tile.title = node.report ? `Version ${node.report.version}` : "";
@@ -86,17 +86,17 @@ function renderRotation(cluster) {
     const blocks = cluster.turnLength > 1 ? `blocks ${formatCount(firstBlock)}–${formatCount(lastBlock)}` : `block ${formatCount(firstBlock)}`;
     const isTakenOver = turn === openTurn && cluster.leader && cluster.leader !== `producer-${index}`;
     const label = ["Current turn", "Next turn", "Later turn"][turn - openTurn];
-    return createElement("div", turn === openTurn ? "current" : "", `${label}: ${blocks}${isTakenOver ? `, led by ${cluster.leader}` : ""}`);
+    return createElement("div", turn === openTurn ? "current" : "", `${label}, producer-${index}: ${blocks}${isTakenOver ? `, led by ${cluster.leader}` : ""}`);
   });
-  getElement("rotation").replaceChildren(...turns);
-  getElement("rotation-note").textContent = `fixed rotation, turns of ${cluster.turnLength}`;
+  renderInto("rotation", ...turns);
+  renderInto("rotation-note", `fixed rotation, turns of ${cluster.turnLength}`);
 }
 
 /** @param {Cluster} cluster */
 export function renderNodes(cluster) {
-  getElement("gateways").replaceChildren(...(cluster.gateways ?? []).map((node) => createTile(node, describeGateway(cluster, node))));
-  getElement("producers").replaceChildren(...(cluster.producers ?? []).map((node) => createTile(node, describeProducer(node))));
-  getElement("brokers").replaceChildren(...(cluster.brokers ?? []).map((node) => createTile(node, describeBroker(node))));
-  getElement("broker-note").textContent = `a preconfirmation needs ${cluster.brokerQuorum}`;
+  renderInto("gateways", ...(cluster.gateways ?? []).map((node) => createTile(node, describeGateway(cluster, node))));
+  renderInto("producers", ...(cluster.producers ?? []).map((node) => createTile(node, describeProducer(node))));
+  renderInto("brokers", ...(cluster.brokers ?? []).map((node) => createTile(node, describeBroker(node))));
+  renderInto("broker-note", `a preconfirmation needs ${cluster.brokerQuorum}`);
   renderRotation(cluster);
 }

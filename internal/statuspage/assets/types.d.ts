@@ -18,9 +18,10 @@ export interface Cluster {
   finalHeight: number;
   sealedAge: number;
   gaps?: { height: number; age: number; seconds: number }[];
+  paymentRate: number;
   latencies?: Latency[];
   recentLatency: Latency;
-  voids?: { block: number; firstIndex: number; isFinal: boolean }[];
+  voids?: { block: number; firstIndex: number; lastBlock: number; isFinal: boolean }[];
   producers?: ClusterNode[];
   brokers?: ClusterNode[];
   gateways?: ClusterNode[];
@@ -49,7 +50,7 @@ export interface ClusterNode {
       verdictCounts: Record<string, number>;
     };
     broker?: { tipHeight: number; progressAge: number; diskLatency: number };
-    gateway?: { finalHeight: number; source: string; leaderProgressAge: number; brokerProgressAges?: number[] };
+    gateway?: { isPreconfirming: boolean; finalHeight: number; source: string; leaderProgressAge: number; brokerProgressAges?: number[] };
   };
 }
 
@@ -61,6 +62,8 @@ export interface Slot {
 export interface Payment {
   node: string;
   status: string;
+  finalHeight: number;
+  hasQuorum: boolean;
   slot?: Slot;
   voided?: Slot[];
   reason?: string;

@@ -137,6 +137,22 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} lacks older blocks that only its peers hold."
+      - alert: ZanzibarBlocksUnderReplicated
+        expr: max(zanzibar_producer_under_replicated_blocks) > 0
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: "Some final blocks have fewer than two good copies."
+      - alert: ZanzibarHistoryCorrupted
+        expr: increase(zanzibar_producer_scrub_corrupt_files_total[1h]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "The scrub of {{ $labels.instance }} found a corrupt file in the last hour."
+      - alert: ZanzibarScrubOverdue
+        expr: zanzibar_producer_scrub_age_seconds > 14 * 86400
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has not completed a scrub of its history for 14 days."
       - alert: ZanzibarCertificateExpiring
         expr: zanzibar_transport_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: { severity: warning }

@@ -253,6 +253,38 @@ tests:
         exp_alerts:
           - exp_labels: { severity: warning, instance: a }
             exp_annotations: { summary: "a lacks older blocks that only its peers hold." }
+  # A block that is repaired within 2 minutes raises no alert.
+  - interval: 5s
+    input_series:
+      - { series: 'zanzibar_producer_under_replicated_blocks{instance="a"}', values: 1x20 0x2 3x71 }
+      - { series: 'zanzibar_producer_under_replicated_blocks{instance="b"}', values: 0x95 }
+    alert_rule_test:
+      - { alertname: ZanzibarBlocksUnderReplicated, eval_time: 115s }
+      - alertname: ZanzibarBlocksUnderReplicated
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations: { summary: "Some final blocks have fewer than two good copies." }
+  - interval: 5s
+    input_series:
+      - { series: 'zanzibar_producer_scrub_corrupt_files_total{instance="a"}', values: 0x23 1x71 }
+    alert_rule_test:
+      - { alertname: ZanzibarHistoryCorrupted, eval_time: 115s }
+      - alertname: ZanzibarHistoryCorrupted
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: a }
+            exp_annotations: { summary: "The scrub of a found a corrupt file in the last hour." }
+  - interval: 5s
+    input_series:
+      - { series: 'zanzibar_producer_scrub_age_seconds{instance="a"}', values: 1209480+5x95 }
+    alert_rule_test:
+      - { alertname: ZanzibarScrubOverdue, eval_time: 115s }
+      - alertname: ZanzibarScrubOverdue
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: a }
+            exp_annotations: { summary: "a has not completed a scrub of its history for 14 days." }
   # The certificate expires 30 days and 2 minutes after the start.
   - interval: 5s
     input_series:

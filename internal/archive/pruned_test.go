@@ -26,7 +26,7 @@ func (c *testChain) checkPrunedAnswers(t *testing.T, reader Reader, floor, heigh
 		for index, payment := range block.Payments() {
 			_, err := reader.FindPayment(ctx, payment.Hash, height)
 			require.ErrorIs(t, err, chainview.ErrPaymentPruned)
-			require.ErrorContains(t, err, fmt.Sprintf("pruned: the payment is final in block %d at index %d,", block.Number(), index))
+			require.ErrorContains(t, err, fmt.Sprintf("pruned: cannot tell whether the payment is final: its hash prefix matches a payment in block %d at index %d,", block.Number(), index))
 			lastSlots[payment.Sender] = chain.Slot{Block: block.Number(), Index: index}
 			lastSlots[payment.To] = lastSlots[payment.Sender]
 		}

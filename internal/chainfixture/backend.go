@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
 
 	"github.com/zamora-pay/zanzibar/internal/broadcast"
 	"github.com/zamora-pay/zanzibar/internal/chain"
@@ -24,6 +25,7 @@ type Backend struct {
 	changed     broadcast.Signal
 	freshness   chainview.Freshness
 	oldestBlock uint64
+	isLagging   atomic.Bool
 }
 
 // NewBackend returns a fresh backend that shows all of branch.
@@ -49,6 +51,9 @@ func (b *Backend) SetFreshness(freshness chainview.Freshness) {
 	defer b.mutex.Unlock()
 	b.freshness = freshness
 }
+
+// FailBarriers models a gateway that may be behind others, and so cannot pass a barrier.
+func (b *Backend) FailBarriers() { b.isLagging.Store(true) }
 
 // Prune makes the blocks before oldestBlock unavailable.
 func (b *Backend) Prune(oldestBlock uint64) {
@@ -78,6 +83,9 @@ func (b *Backend) GetFreshness() chainview.Freshness {
 func (b *Backend) WaitForView(_ context.Context, consistency chainview.Consistency) (*chainview.View, error) {
 	if freshness := b.GetFreshness(); !freshness.Final && (!consistency.Provisional || !freshness.Provisional) {
 		return nil, fmt.Errorf("%w: the view is stale", chainview.ErrUnavailable)
+	}
+	if consistency.Barrier && b.isLagging.Load() {
+		return nil, fmt.Errorf("%w: the view is behind the leader's", chainview.ErrUnavailable)
 	}
 	view, _ := b.GetView()
 	return view, nil

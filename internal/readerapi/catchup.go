@@ -32,6 +32,9 @@ func (s *subscriber) catchUp() {
 		case errors.Is(err, errStalled):
 			s.disconnect(reasonStalled, "stalled: the reader is too slow; resume from your last cursor")
 			return
+		case errors.Is(err, errChainReplaced):
+			s.disconnect(reasonReplaced, err.Error())
+			return
 		case errors.Is(err, chainview.ErrPruned):
 			s.disconnect(reasonExpired, fmt.Sprintf("cursor expired: block %d is no longer retained", s.at.Block))
 			return
@@ -50,6 +53,16 @@ func (s *subscriber) runCatchUpStep(ctx context.Context) (isDone bool, err error
 	if isDone {
 		return true, nil
 	}
+	if s.anchor != anchorChecked {
+		if s.anchor, err = s.feed.service.checkAnchor(ctx, current, &s.at, s.anchor); err != nil {
+			return false, err
+		}
+		// Nothing is delivered on top of final events that this chain may not hold.
+		if s.anchor == anchorUnchecked && s.at.Anchor != (entryID{}) {
+			waitForSignal(ctx, published)
+			return false, nil
+		}
+	}
 	history := s.feed.service.history
 	step := &catchUpStep{ctx: ctx, reader: s, history: history, current: current, isBudgeted: s.at.Block < current.Final.Block}
 	var visitor visitor = &sequenceCatchUp{step, sequenceVisitor{
@@ -64,12 +77,16 @@ func (s *subscriber) runCatchUpStep(ctx context.Context) (isDone bool, err error
 		return false, err
 	}
 	if s.at = next; !hasMore && next == before {
-		select {
-		case <-published:
-		case <-ctx.Done():
-		}
+		waitForSignal(ctx, published)
 	}
 	return false, nil
+}
+
+func waitForSignal(ctx context.Context, signal <-chan struct{}) {
+	select {
+	case <-signal:
+	case <-ctx.Done():
+	}
 }
 
 func (s *subscriber) waitForDrain(ctx context.Context) error {
@@ -124,15 +141,15 @@ type sequenceCatchUp struct {
 	sequenceVisitor
 }
 
-func (c *sequenceCatchUp) visitFinalBlock(from position) error {
-	if from != (position{Block: from.Block}) {
+func (c *sequenceCatchUp) visitFinalBlock(from position) (seal entryID, err error) {
+	if from.FinalCount > 0 || !from.Head.isZero() {
 		return c.sequenceVisitor.visitFinalBlock(from)
 	}
 	events, err := c.history.getEvents(c.ctx, c.current, c.reader.feed, from.Block)
 	for index := 0; index < len(events) && err == nil; index++ {
-		err = c.catchUpStep.emit(events[index])
+		seal, err = events[index].after.Anchor, c.catchUpStep.emit(events[index])
 	}
-	return err
+	return seal, err
 }
 
 // paymentCatchUp finds final payments through the shared index, and voids through the chain's notices.
@@ -141,19 +158,19 @@ type paymentCatchUp struct {
 	paymentVisitor
 }
 
-func (c *paymentCatchUp) visitFinalBlock(from position) error {
+func (c *paymentCatchUp) visitFinalBlock(from position) (entryID, error) {
 	block, err := c.history.getTransferIndex(c.ctx, c.current, from.Block)
 	if err != nil {
-		return err
+		return entryID{}, err
 	}
 	for _, index := range block.findPayments(c.reader.addresses) {
 		if index >= from.FinalCount {
-			if err := c.emitFinalPayment(from, &block.transfers[index], index); err != nil {
-				return err
+			if err := c.emitFinalPayment(from, block.seal, &block.transfers[index], index); err != nil {
+				return block.seal, err
 			}
 		}
 	}
-	return nil
+	return block.seal, nil
 }
 
 func (c *paymentCatchUp) visitFork(from position, found *fork) (position, error) {

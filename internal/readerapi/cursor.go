@@ -14,8 +14,10 @@ import (
 )
 
 const (
-	cursorFormatVersion = 1
-	maxCursorBytes      = 256
+	cursorFormatVersion = 2
+	// anchorlessCursorVersion is still accepted. It has no position.Anchor.
+	anchorlessCursorVersion = 1
+	maxCursorBytes          = 256
 )
 
 var errMalformedCursor = errors.New("malformed cursor")
@@ -27,6 +29,9 @@ type position struct {
 	Block uint64
 	// FinalCount is the number of payments of Block that the reader has received as final.
 	FinalCount uint32
+	// Anchor names the seal of getAnchorBlock, and through its hash all that the reader has received as
+	// final. It is zero until it is known, for a stream that began at fromBlock or at a cursor of version 1.
+	Anchor entryID `rlp:"-"`
 	// Head is the newest batch or seal that the reader received before it was final, or zero.
 	Head head `rlp:"optional"`
 }
@@ -35,6 +40,9 @@ type position struct {
 type entryID [12]byte
 
 func getEntryID(hash common.Hash) entryID { return entryID(hash[:len(entryID{})]) }
+
+// getSealID returns the ID of the last of the entries of a sealed block.
+func getSealID(entries []*chain.Entry) entryID { return getEntryID(entries[len(entries)-1].Hash) }
 
 // head names an entry, and through its hash all of its ancestors.
 type head struct {
@@ -67,9 +75,17 @@ func newHeadBefore(entry *chain.Entry, index uint32) head {
 	return result
 }
 
-// withFinalCount returns p after the first count payments of p.Block were received as final.
-func (p position) withFinalCount(count uint32) position {
-	p.FinalCount = count
+// getAnchorBlock returns the newest block that the reader has received as final, in whole or in part.
+func (p position) getAnchorBlock() uint64 {
+	if p.FinalCount > 0 || p.Block == 0 {
+		return p.Block
+	}
+	return p.Block - 1
+}
+
+// withFinalCount returns p after the first count payments of p.Block, which ends with seal, were received as final.
+func (p position) withFinalCount(seal entryID, count uint32) position {
+	p.Anchor, p.FinalCount = seal, count
 	if p.Head.Block <= p.Block {
 		p.Head = head{}
 	}
@@ -77,14 +93,14 @@ func (p position) withFinalCount(count uint32) position {
 }
 
 // withFinalSeal returns p after all of p.Block was received as final.
-func (p position) withFinalSeal() position {
-	p = p.withFinalCount(0)
+func (p position) withFinalSeal(seal entryID) position {
+	p = p.withFinalCount(seal, 0)
 	p.Block++
 	return p
 }
 
 // cursorCodec converts the positions of one stream of one chain to and from cursors. A cursor is
-// the unpadded base64url of: version, RLP of the position, CRC-32. The checksum also covers the
+// the unpadded base64url of: version, anchor, RLP of the position, CRC-32. The checksum also covers the
 // genesis hash and the stream name, so a cursor of another chain or stream is refused.
 type cursorCodec struct {
 	checksumSeed uint32
@@ -95,7 +111,8 @@ func newCursorCodec(genesisHash common.Hash, streamName string) cursorCodec {
 }
 
 func (c cursorCodec) appendCursor(buffer []byte, at position) []byte {
-	encoded := append(append(make([]byte, 0, 64), cursorFormatVersion), chain.MustEncodeRLP(&at)...)
+	encoded := append(append(make([]byte, 0, 80), cursorFormatVersion), at.Anchor[:]...)
+	encoded = append(encoded, chain.MustEncodeRLP(&at)...)
 	encoded = binary.BigEndian.AppendUint32(encoded, crc32.Update(c.checksumSeed, crc32.IEEETable, encoded))
 	return base64.RawURLEncoding.AppendEncode(buffer, encoded)
 }
@@ -107,7 +124,7 @@ func (c cursorCodec) parseCursor(cursor string) (position, error) {
 		return position{}, fmt.Errorf("%w: %d bytes, expected at most %d", errMalformedCursor, len(cursor), maxCursorBytes)
 	}
 	encoded, err := base64.RawURLEncoding.DecodeString(cursor)
-	if err != nil || len(encoded) <= crc32.Size || encoded[0] != cursorFormatVersion {
+	if err != nil || len(encoded) <= crc32.Size || encoded[0] < anchorlessCursorVersion || encoded[0] > cursorFormatVersion {
 		return position{}, fmt.Errorf("%w: expected the cursor of an event, unchanged", errMalformedCursor)
 	}
 	body, checksum := encoded[:len(encoded)-crc32.Size], encoded[len(encoded)-crc32.Size:]
@@ -115,7 +132,11 @@ func (c cursorCodec) parseCursor(cursor string) (position, error) {
 		return position{}, fmt.Errorf("%w: it is damaged, or belongs to another chain or another kind of subscription", errMalformedCursor)
 	}
 	var at position
-	if err := rlp.DecodeBytes(body[1:], &at); err != nil {
+	version, body := body[0], body[1:]
+	if version != anchorlessCursorVersion {
+		body = body[copy(at.Anchor[:], body):]
+	}
+	if err := rlp.DecodeBytes(body, &at); err != nil {
 		return position{}, fmt.Errorf("%w: %w", errMalformedCursor, err)
 	}
 	if !at.Head.isZero() && (at.Head.Block < at.Block || at.Head.Block == 0) {

@@ -71,7 +71,7 @@ func (w *walk) findExactFork(at position, abandoned []*chain.Entry) (*fork, erro
 	if err != nil || int(first.Offset) >= len(entries) || entries[first.Offset].Hash == first.Hash {
 		return nil, err
 	}
-	resume := position{Block: at.Block, FinalCount: at.FinalCount, Head: findHead(entries[:first.Offset])}
+	resume := position{Block: at.Block, FinalCount: at.FinalCount, Anchor: at.Anchor, Head: findHead(entries[:first.Offset])}
 	if resume.Head.isZero() && first.Block > at.Block {
 		if entries, err = w.getEntries(first.Block - 1); err != nil {
 			return nil, err
@@ -88,7 +88,7 @@ func (w *walk) findExactFork(at position, abandoned []*chain.Entry) (*fork, erro
 func (w *walk) findSafeFork(at position) (*fork, error) {
 	found := &fork{
 		slot:   chain.Slot{Block: at.Block, Index: at.FinalCount},
-		resume: position{Block: at.Block, FinalCount: at.FinalCount},
+		resume: position{Block: at.Block, FinalCount: at.FinalCount, Anchor: at.Anchor},
 	}
 	if at.Head.Solo || at.Head.Block != at.Block {
 		return found, nil

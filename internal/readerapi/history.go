@@ -98,7 +98,7 @@ func (h *history) getEvents(ctx context.Context, current snapshot, feed *feed, n
 				return nil
 			},
 		}
-		_ = visitor.visitFinalBlock(position{Block: number}) // Neither callback fails.
+		_, _ = visitor.visitFinalBlock(position{Block: number}) // Neither callback fails.
 		return events, byteCount
 	})
 }

@@ -10,6 +10,7 @@ const (
 	reasonStale    = "stale"
 	reasonStalled  = "stalled"
 	reasonExpired  = "expired"
+	reasonReplaced = "replaced"
 	reasonShutdown = "shutdown"
 )
 

@@ -113,23 +113,24 @@ func (v *paymentVisitor) visitAbandonedPayment(from, after position, payment *ch
 	return v.emitPayment(newTransfer(payment), slot, statusVoid, after)
 }
 
-func (v *paymentVisitor) visitFinalBlock(from position) error {
+func (v *paymentVisitor) visitFinalBlock(from position) (entryID, error) {
 	entries, err := v.getEntries(from.Block)
 	if err != nil {
-		return err
+		return entryID{}, err
 	}
+	seal := getSealID(entries)
 	for index, payment := range chain.IteratePayments(entries) {
 		if index >= from.FinalCount && v.isSelected(payment) {
-			if err := v.emitFinalPayment(from, newTransfer(payment), index); err != nil {
-				return err
+			if err := v.emitFinalPayment(from, seal, newTransfer(payment), index); err != nil {
+				return seal, err
 			}
 		}
 	}
-	return nil
+	return seal, nil
 }
 
-func (v *paymentVisitor) emitFinalPayment(from position, payment *transfer, index uint32) error {
-	return v.emitPayment(payment, chain.Slot{Block: from.Block, Index: index}, string(confirmationFinal), from.withFinalCount(index+1))
+func (v *paymentVisitor) emitFinalPayment(from position, seal entryID, payment *transfer, index uint32) error {
+	return v.emitPayment(payment, chain.Slot{Block: from.Block, Index: index}, string(confirmationFinal), from.withFinalCount(seal, index+1))
 }
 
 func (v *paymentVisitor) visitTail(from position, entries []*chain.Entry, grade confirmation) error {

@@ -179,6 +179,7 @@ func TestReadersThatSwitchGateways(t *testing.T) {
 			var gateways []*testGateway
 			for gatewayIndex := range uint64(3) {
 				gateway := startGateway(t, network.NewBranch(), Limits{})
+				gateway.FailBarriers()
 				gateways = append(gateways, gateway)
 				go func() {
 					random := rand.New(rand.NewPCG(seed, 1+gatewayIndex))

@@ -28,20 +28,21 @@ func (v *sequenceVisitor) visitFork(_ position, found *fork) (position, error) {
 	return found.resume, v.emit(event{payload: v.encoding.encodeVoid(found.slot, v.cursors.formatCursor(found.resume)), after: found.resume})
 }
 
-func (v *sequenceVisitor) visitFinalBlock(from position) error {
+func (v *sequenceVisitor) visitFinalBlock(from position) (entryID, error) {
 	entries, err := v.getEntries(from.Block)
 	if err != nil {
-		return err
+		return entryID{}, err
 	}
+	seal := getSealID(entries)
 	received := chain.Slot{Block: from.Block, Index: from.FinalCount}
 	if !from.Head.isZero() {
 		received = from.Head.getEnd()
 	}
-	return v.visitEntries(entries, received, confirmationFinal, func(last *chain.Entry) position {
+	return seal, v.visitEntries(entries, received, confirmationFinal, func(last *chain.Entry) position {
 		if last.Kind == chain.KindSeal {
-			return from.withFinalSeal()
+			return from.withFinalSeal(seal)
 		}
-		return from.withFinalCount(last.Count)
+		return from.withFinalCount(seal, last.Count)
 	})
 }
 

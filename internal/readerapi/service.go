@@ -88,7 +88,7 @@ func (s *Service) subscribe(call *jsonrpc.Call) ([]byte, error) {
 		return nil, err
 	}
 	feed := s.feeds[request.stream]
-	start, err := s.findStart(call.Context(), feed, request)
+	start, anchor, err := s.findStart(call.Context(), feed, request)
 	if err != nil {
 		return nil, err
 	}
@@ -98,7 +98,7 @@ func (s *Service) subscribe(call *jsonrpc.Call) ([]byte, error) {
 		return nil, jsonrpc.Errorf(jsonrpc.CodeUnavailable, "limit exceeded: max_addresses is %d; try another gateway", s.limits.MaxAddresses)
 	}
 	id, err := call.Subscribe("zanzibar_subscription", func(subscription *jsonrpc.Subscription) {
-		reader := newSubscriber(feed, subscription, request.addresses, start)
+		reader := newSubscriber(feed, subscription, request.addresses, start, anchor)
 		if request.isFromTail() {
 			// The first checkpoint lets a reader resume before it has seen any event.
 			current, _ := s.observer.takeSnapshot()
@@ -118,31 +118,38 @@ func (s *Service) subscribe(call *jsonrpc.Call) ([]byte, error) {
 }
 
 // findStart returns the first position of a subscription, or the reason why it cannot be served.
-func (s *Service) findStart(ctx context.Context, feed *feed, request *request) (start position, err error) {
+func (s *Service) findStart(ctx context.Context, feed *feed, request *request) (start position, anchor anchorState, err error) {
 	switch {
 	case request.cursor != nil:
+		anchor = anchorUnchecked
 		if start, err = feed.cursors.parseCursor(*request.cursor); err != nil {
-			return start, jsonrpc.Errorf(jsonrpc.CodeInvalidParams, "%v", err)
+			return start, anchor, jsonrpc.Errorf(jsonrpc.CodeInvalidParams, "%v", err)
 		}
 	case request.fromBlock != nil:
 		start.Block = *request.fromBlock
 	}
 	if _, err := s.backend.WaitForView(ctx, chainview.Consistency{Provisional: true}); err != nil {
-		return start, jsonrpc.Errorf(jsonrpc.CodeUnavailable, "%v", err)
+		return start, anchor, jsonrpc.Errorf(jsonrpc.CodeUnavailable, "%v", err)
 	}
 	current, _ := s.observer.takeSnapshot()
 	if request.isFromTail() {
-		return feed.newWalk(current, nil).getTailPosition(), nil
+		return feed.newWalk(current, nil).getTailPosition(), anchorChecked, nil
 	}
 	// Block 0 comes from the genesis, so block 1 is the oldest that can be missing.
 	oldest := max(start.Block, 1)
-	if oldest > current.Final.Block || current.GetFinalBlock(oldest) != nil {
-		return start, nil
+	if oldest <= current.Final.Block && current.GetFinalBlock(oldest) == nil {
+		_, err = s.backend.GetFinalSeal(ctx, oldest)
 	}
-	if _, err = s.backend.GetFinalSeal(ctx, oldest); errors.Is(err, chainview.ErrPruned) {
-		return start, jsonrpc.Errorf(jsonrpc.CodeNotFound, "cursor expired: block %d is no longer retained", oldest)
-	} else if err != nil {
-		return start, jsonrpc.Errorf(jsonrpc.CodeUnavailable, "read block %d: %v", oldest, err)
+	if err == nil {
+		anchor, err = s.checkAnchor(ctx, current, &start, anchor)
 	}
-	return start, nil
+	switch {
+	case errors.Is(err, errChainReplaced):
+		err = jsonrpc.Errorf(jsonrpc.CodeNotFound, "%v", err)
+	case errors.Is(err, chainview.ErrPruned):
+		err = jsonrpc.Errorf(jsonrpc.CodeNotFound, "cursor expired: block %d is no longer retained", oldest)
+	case err != nil:
+		err = jsonrpc.Errorf(jsonrpc.CodeUnavailable, "read block %d: %v", oldest, err)
+	}
+	return start, anchor, err
 }

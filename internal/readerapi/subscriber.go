@@ -15,6 +15,8 @@ type subscriber struct {
 	// at is a position from which the stream continues with no gap or repeat. The feed owns it while
 	// the subscriber is a member, and the goroutine of catchUp otherwise.
 	at position
+	// anchor belongs to the goroutine of catchUp.
+	anchor anchorState
 
 	// The feed's mutex guards these.
 	shard        int
@@ -24,8 +26,8 @@ type subscriber struct {
 	listedRound uint64
 }
 
-func newSubscriber(feed *feed, subscription *jsonrpc.Subscription, addresses addressSet, start position) *subscriber {
-	reader := &subscriber{feed: feed, subscription: subscription, addresses: addresses, at: start, memberIndex: notMember}
+func newSubscriber(feed *feed, subscription *jsonrpc.Subscription, addresses addressSet, start position, anchor anchorState) *subscriber {
+	reader := &subscriber{feed: feed, subscription: subscription, addresses: addresses, at: start, anchor: anchor, memberIndex: notMember}
 	if feed.stream.format == formatSequenceProtobuf {
 		// Concatenated protobuf messages merge, so the subscription field completes a shared payload.
 		subscription.UseBinaryMessages(mustMarshal(&readerpb.Event{Subscription: subscription.ID()}))

@@ -13,6 +13,7 @@ import (
 
 // transferIndex finds the payments of an address in one final block without a scan. It holds no pointer to the block.
 type transferIndex struct {
+	seal      entryID
 	transfers []transfer
 	// postings has one element for each sender and each receiver, sorted by key.
 	postings []posting
@@ -29,7 +30,7 @@ func getPostingKey(address common.Address) uint64 {
 
 func newTransferIndex(block *chain.Block) *transferIndex {
 	count := int(block.SealEntry().Count)
-	result := &transferIndex{transfers: make([]transfer, 0, count), postings: make([]posting, 0, 2*count)}
+	result := &transferIndex{seal: getSealID(block.Entries), transfers: make([]transfer, 0, count), postings: make([]posting, 0, 2*count)}
 	for index, payment := range block.Payments() {
 		result.transfers = append(result.transfers, *newTransfer(payment))
 		result.postings = append(result.postings,

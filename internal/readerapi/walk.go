@@ -26,7 +26,7 @@ type visitor interface {
 	// visitFork returns the position after the voids.
 	visitFork(from position, fork *fork) (position, error)
 	// visitFinalBlock reports that block from.Block is final.
-	visitFinalBlock(from position) error
+	visitFinalBlock(from position) (seal entryID, err error)
 	// visitTail gets the next entries that are not final. The payments before from.Head.Count of the
 	// first one have been delivered if it is from.Head.
 	visitTail(from position, entries []*chain.Entry, grade confirmation) error
@@ -75,7 +75,8 @@ func (w *walk) step(from position, visitor visitor) (next position, hasMore bool
 		}
 	}
 	if isBlockFinal {
-		return from.withFinalSeal(), true, visitor.visitFinalBlock(from)
+		seal, err := visitor.visitFinalBlock(from)
+		return from.withFinalSeal(seal), true, err
 	}
 
 	tail := w.snapshot.Tail
@@ -126,5 +127,5 @@ func (w *walk) getTailPosition() position {
 	if w.isProvisional {
 		length = max(length, w.snapshot.getProvisionalLength())
 	}
-	return position{Block: w.snapshot.Final.Block + 1, Head: findHead(w.snapshot.Tail[:length])}
+	return position{Block: w.snapshot.Final.Block + 1, Anchor: getEntryID(w.snapshot.Final.Hash), Head: findHead(w.snapshot.Tail[:length])}
 }

@@ -38,9 +38,16 @@ func TestChainOfEachReleaseOpensWhole(t *testing.T) {
 			}
 			payMerchant(t, gateway, 1)
 			runCommand(t, cluster, "verify", "--dir", cluster.Directory)
+			lostCursors := map[string]string{}
+			for name := range recorded.Streams {
+				lostCursors[name] = getTailCursor(t, gateway, name)
+			}
 
 			restoreAllProducers(t, cluster)
 			checkAnswers(t, cluster, recorded.AtBackup)
+			for name, cursor := range lostCursors {
+				requireChainReplaced(t, gateway, name, cursor)
+			}
 			payMerchant(t, gateway, 1)
 			runCommand(t, cluster, "verify", "--dir", cluster.Directory)
 		})
@@ -122,6 +129,24 @@ func checkCursors(t *testing.T, connection *client.Client, name string, events [
 			}
 		}
 		assert.True(t, slices.Equal(expected, actual[:len(expected)]), "%s, cursor %d: expected %v, got %v", name, index, expected, actual)
+	}
+}
+
+func getTailCursor(t *testing.T, connection *client.Client, name string) (cursor string) {
+	for event, err := range followStream(newContext(t), connection, name, client.FollowOptions{}) {
+		require.NoError(t, err)
+		cursor = event.Cursor
+		break
+	}
+	return cursor
+}
+
+// requireChainReplaced expects that a follower gets no event of the restored chain.
+func requireChainReplaced(t *testing.T, connection *client.Client, name, cursor string) {
+	for event, err := range followStream(newContext(t), connection, name, client.FollowOptions{Cursor: cursor}) {
+		if event.Heartbeat == nil {
+			require.ErrorIs(t, err, client.ErrChainReplaced, "%s: %+v", name, event)
+		}
 	}
 }
 

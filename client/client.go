@@ -35,7 +35,7 @@ type Options struct {
 	// AttemptTimeout bounds one request to one gateway. The default is 4 s. Keep it above 3 s if
 	// payments can arrive out of order: a gateway holds such a payment for up to 2 s.
 	AttemptTimeout time.Duration
-	// HTTPClient sends the calls. If its Transport is an *http.Transport, subscriptions use its proxy and TLS settings.
+	// HTTPClient sends the calls and the handshakes of subscriptions, so its credentials, proxy and TLS settings apply to both.
 	HTTPClient *http.Client
 	// OnFailover is called, possibly concurrently, when the client leaves a gateway. It must not block.
 	OnFailover func(gatewayURL string, reason error)
@@ -54,9 +54,10 @@ type Client struct {
 }
 
 type gateway struct {
-	url          string
-	webSocketURL string
-	rpc          *rpc.Client
+	// url is endpoint without its password.
+	url      string
+	endpoint *url.URL
+	rpc      *rpc.Client
 	// timeoutTime is when a request to the gateway last timed out, or nil.
 	timeoutTime atomic.Pointer[time.Time]
 }
@@ -102,12 +103,9 @@ func newGateway(gatewayURL string, httpClient *http.Client) (*gateway, error) {
 		return nil, fmt.Errorf("invalid gateway URL %q: expected http://host:port or https://host:port", gatewayURL)
 	}
 	parsed.Path = strings.TrimSuffix(parsed.Path, "/")
-	result := new(gateway)
-	parsed.Scheme = "ws" + suffix
-	result.webSocketURL = parsed.String()
 	parsed.Scheme = "http" + suffix
-	result.url = parsed.String()
-	result.rpc, err = rpc.DialOptions(context.Background(), result.url, rpc.WithHTTPClient(httpClient))
+	result := &gateway{url: parsed.Redacted(), endpoint: parsed}
+	result.rpc, err = rpc.DialOptions(context.Background(), parsed.String(), rpc.WithHTTPClient(httpClient))
 	return result, err
 }
 

@@ -36,6 +36,9 @@ var (
 	ErrRejected = errors.New("the payment was rejected")
 	// ErrNoPreconfirmation means that the payment is unknown, or that no certificate covers it.
 	ErrNoPreconfirmation = errors.New("the payment has no preconfirmation")
+	// ErrPaymentPruned means that a payment is final in a block that is no longer retained. Its payer
+	// must not pay again. It proves nothing to a receiver, because nodes keep only a prefix of such a hash.
+	ErrPaymentPruned = errors.New("the payment is final, and its block is pruned")
 	// ErrChainReplaced means that the chain no longer holds a block that was final, because its
 	// operator restored an older backup. Reconcile your records with the chain before you go on.
 	ErrChainReplaced = errors.New("the chain was replaced")

@@ -3,17 +3,16 @@ package client
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"iter"
 	"maps"
-	"net"
-	"net/http"
+	"strings"
 	"time"
 
+	"github.com/coder/websocket"
+	"github.com/coder/websocket/wsjson"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
-	"github.com/gorilla/websocket"
 
 	"github.com/zamora-pay/zanzibar/internal/chain"
 )
@@ -78,6 +77,9 @@ func (f *follower) run(ctx context.Context, yield func(Event) bool) error {
 	for ; ; f.failureCount++ {
 		current, failOver := f.client.selectGateway()
 		err := f.readConnection(ctx, current, newProgressWatch(genesis.Interval()), yield)
+		if getCode(err) == CodeExpired && strings.HasPrefix(err.Error(), "chain replaced") {
+			return fmt.Errorf("%w: %w", ErrChainReplaced, err)
+		}
 		// A producer serves the wallet API only, so the next URL may still have the method.
 		if err == nil || isDefinite(err) && (getCode(err) != codeMethodNotFound || f.failureCount >= len(f.client.gateways)) {
 			return err
@@ -92,17 +94,15 @@ func (f *follower) run(ctx context.Context, yield func(Event) bool) error {
 }
 
 func (f *follower) readConnection(ctx context.Context, current *gateway, watch *progressWatch, yield func(Event) bool) error {
-	socket, err := f.dial(ctx, current)
+	dialContext, cancel := context.WithTimeout(ctx, f.client.options.AttemptTimeout)
+	socket, err := f.dial(dialContext, current)
+	cancel()
 	if err != nil {
 		return err
 	}
-	defer socket.Close()
-	defer context.AfterFunc(ctx, func() { _ = socket.Close() })()
-	if err := f.subscribe(socket); err != nil {
-		return err
-	}
+	defer func() { _ = socket.CloseNow() }()
 	for {
-		event, err := f.readEvent(socket, watch)
+		event, err := f.readEvent(ctx, socket, watch)
 		if err != nil {
 			return err
 		}
@@ -122,57 +122,49 @@ func (f *follower) readConnection(ctx context.Context, current *gateway, watch *
 	}
 }
 
+// dial connects and subscribes. It sends the handshake through Options.HTTPClient, so that it has the same credentials as a call.
 func (f *follower) dial(ctx context.Context, current *gateway) (*websocket.Conn, error) {
-	dialer := websocket.Dialer{HandshakeTimeout: f.client.options.AttemptTimeout, ReadBufferSize: 64 << 10}
-	if transport, isTransport := f.client.options.HTTPClient.Transport.(*http.Transport); isTransport {
-		dialer.Proxy, dialer.TLSClientConfig = transport.Proxy, transport.TLSClientConfig.Clone()
-		if dialer.TLSClientConfig != nil {
-			// The transport may offer HTTP/2, which has no upgrade.
-			dialer.TLSClientConfig.NextProtos = nil
-		}
-	}
-	url := current.webSocketURL
+	target := current.endpoint
 	if f.options.Provisional {
-		url += "/provisional"
+		target = target.JoinPath("provisional")
 	}
-	socket, response, err := dialer.DialContext(ctx, url, nil)
+	socket, _, err := websocket.Dial(ctx, target.String(), &websocket.DialOptions{HTTPClient: f.client.options.HTTPClient}) //nolint:bodyclose // Dial owns the body.
 	if err != nil {
 		return nil, err
 	}
 	socket.SetReadLimit(maxEventBytes)
-	return socket, response.Body.Close()
+	if err := f.subscribe(ctx, socket); err != nil {
+		_ = socket.CloseNow()
+		return nil, err
+	}
+	return socket, nil
 }
 
-func (f *follower) subscribe(socket *websocket.Conn) error {
+func (f *follower) subscribe(ctx context.Context, socket *websocket.Conn) error {
 	params := maps.Clone(f.params)
 	if f.options.Cursor != "" {
 		params["cursor"] = f.options.Cursor
 	} else if f.options.FromBlock != 0 {
 		params["fromBlock"] = hexutil.Uint64(f.options.FromBlock)
 	}
-	deadline := time.Now().Add(f.client.options.AttemptTimeout)
-	if err := errors.Join(socket.SetWriteDeadline(deadline), socket.SetReadDeadline(deadline)); err != nil {
-		return err
-	}
 	request := map[string]any{"jsonrpc": "2.0", "id": 1, "method": "zanzibar_subscribe", "params": []any{f.name, params}}
-	if err := socket.WriteJSON(request); err != nil {
+	if err := wsjson.Write(ctx, socket, request); err != nil {
 		return err
 	}
 	var response struct{ Error *Error }
-	if err := socket.ReadJSON(&response); err != nil || response.Error == nil {
+	if err := wsjson.Read(ctx, socket, &response); err != nil || response.Error == nil {
 		return err
 	}
 	return response.Error
 }
 
-func (f *follower) readEvent(socket *websocket.Conn, watch *progressWatch) (*Event, error) {
+func (f *follower) readEvent(ctx context.Context, socket *websocket.Conn, watch *progressWatch) (*Event, error) {
 	startTime := time.Now()
-	if err := socket.SetReadDeadline(startTime.Add(watch.getRemainingTime())); err != nil {
-		return nil, err
-	}
-	_, message, err := socket.ReadMessage()
+	readContext, cancel := context.WithTimeout(ctx, watch.getRemainingTime())
+	defer cancel()
+	_, message, err := socket.Read(readContext)
 	watch.addWaitingTime(time.Since(startTime))
-	if netError, isNetError := errors.AsType[net.Error](err); isNetError && netError.Timeout() || watch.getRemainingTime() < 0 {
+	if watch.getRemainingTime() <= 0 {
 		return nil, fmt.Errorf("%w: it is at height %d", ErrNoProgress, watch.height)
 	}
 	if err != nil {

@@ -6,6 +6,11 @@ import (
 	"errors"
 	"iter"
 	"net"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"strings"
 	"sync"
 	"testing"
 
@@ -119,4 +124,37 @@ func TestStreamEndsWithOneError(t *testing.T) {
 	}
 	cancel()
 	assert.ErrorIs(t, lastError, context.Canceled)
+}
+
+// authorizingTransport adds credentials, as an OAuth client does.
+type authorizingTransport struct{}
+
+func (authorizingTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	request = request.Clone(request.Context())
+	request.SetBasicAuth("till", "secret")
+	return http.DefaultTransport.RoundTrip(request)
+}
+
+func TestFollowerSendsTheCredentialsOfItsCalls(t *testing.T) {
+	branch := network.NewBranch()
+	branch.Seal()
+	gatewayURL, _ := startReaderGateway(t, branch)
+	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: strings.TrimPrefix(gatewayURL, "ws://")})
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		user, password, _ := request.BasicAuth()
+		if assert.Equal(t, "till:secret?key=7", user+":"+password+"?"+request.URL.RawQuery) {
+			proxy.ServeHTTP(writer, request)
+		}
+	}))
+	t.Cleanup(server.Close)
+	for gatewayURL, httpClient := range map[string]*http.Client{
+		strings.Replace(server.URL, "//", "//till:secret@", 1): nil,
+		server.URL: {Transport: authorizingTransport{}},
+	} {
+		connection, err := client.New([]string{gatewayURL + "?key=7"}, client.Options{HTTPClient: httpClient})
+		require.NoError(t, err)
+		events := collectEvents(t, connection.FollowSequence(newContext(t), client.FollowOptions{FromBlock: 1, Provisional: true}), 1)
+		assert.EqualValues(t, 1, events[0].Seal.BlockNumber)
+		connection.Close()
+	}
 }

@@ -96,8 +96,8 @@ func getStatusRank(status Status) int {
 
 // GetPaymentStatus returns the current status of the payment with that hash. If the gateway has no
 // quorum, its answer is merged with those of the others. A status that this Client has returned as
-// final stays final, or fails with ErrChainReplaced. If pruning has made the status unknowable, the
-// error wraps ErrOutcomeUnknown.
+// final stays final, or fails with ErrChainReplaced. A pruned payment fails with ErrPaymentPruned, or
+// with ErrOutcomeUnknown if the nodes cannot tell whether it was executed.
 func (c *Client) GetPaymentStatus(ctx context.Context, hash common.Hash) (*PaymentStatus, error) {
 	var status *PaymentStatus
 	err := c.retry(ctx, statusMethod, func(ctx context.Context, current *gateway) (err error) {
@@ -110,14 +110,22 @@ func (c *Client) GetPaymentStatus(ctx context.Context, hash common.Hash) (*Payme
 		return c.outcomes.checkHeight(status)
 	})
 	if getCode(err) == CodeExpired {
-		status = &PaymentStatus{Status: StatusFinal}
-		status.Position, err = resolvePruned(hash, err)
-		status.FinalHeight = status.BlockNumber
+		return c.resolvePrunedStatus(hash, err)
 	}
 	if err != nil {
 		return nil, err
 	}
 	return c.outcomes.merge(hash, status)
+}
+
+func (c *Client) resolvePrunedStatus(hash common.Hash, pruned error) (*PaymentStatus, error) {
+	if known, isCached := c.outcomes.get(hash); isCached {
+		return &known, nil
+	}
+	if _, err := resolvePruned(hash, pruned); err != nil {
+		return nil, err
+	}
+	return nil, fmt.Errorf("%w: %s: %s", ErrPaymentPruned, hash, pruned.Error())
 }
 
 func (g *gateway) fetchStatus(ctx context.Context, hash common.Hash) (*PaymentStatus, error) {
@@ -176,6 +184,12 @@ type outcomeCache struct {
 
 func newOutcomeCache(capacity int) *outcomeCache {
 	return &outcomeCache{statuses: lru.NewBasicLRU[common.Hash, PaymentStatus](capacity)}
+}
+
+func (c *outcomeCache) get(hash common.Hash) (status PaymentStatus, isCached bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.statuses.Get(hash)
 }
 
 // checkHeight refuses an answer that could contradict an evicted status.

@@ -122,9 +122,10 @@ func TestStatusOfAPrunedPaymentIsFinalOrUnknowable(t *testing.T) {
 	node := startStatusNode(t)
 	_, getStatus := newStatusClient(t, node.url)
 	node.setError(CodeExpired, "pruned: the payment is final in block 3 at index 4, which is no longer retained; do not pay again")
-	expectStatus(t, StatusFinal)(getStatus(1))
+	_, err := getStatus(1)
+	require.ErrorIs(t, err, ErrPaymentPruned)
 	node.setError(CodeExpired, "pruned: cannot tell whether the payment is final")
-	_, err := getStatus(2)
+	_, err = getStatus(2)
 	require.ErrorIs(t, err, ErrOutcomeUnknown)
 	require.Zero(t, getCode(err))
 }

@@ -35,6 +35,7 @@ type File struct {
 	Producers       []string `toml:"producers,omitempty"`
 	Brokers         []string `toml:"brokers,omitempty"`
 	AllowedGateways []string `toml:"allowed_gateways,omitempty"`
+	TrustedProxies  []string `toml:"trusted_proxies,omitempty"`
 
 	RetentionBlocks uint64 `toml:"retention_blocks,omitempty"`
 	RetentionBytes  uint64 `toml:"retention_bytes,omitempty"`
@@ -96,6 +97,7 @@ func (f *File) validatePresence(role wire.Role) error {
 		{"producers", len(f.Producers) > 0, !isBroker, required},
 		{"brokers", len(f.Brokers) > 0, !isProducer, required},
 		{"allowed_gateways", f.AllowedGateways != nil, !isGateway, optional},
+		{"trusted_proxies", f.TrustedProxies != nil, !isBroker, optional},
 		{"retention_blocks", f.RetentionBlocks != 0, isProducer, optional},
 		{"retention_bytes", f.RetentionBytes != 0, isBroker, optional},
 		{"record_byte_limit", f.RecordByteLimit != 0, isBroker, optional},

@@ -44,6 +44,8 @@ type Node struct {
 	Brokers   []string
 	// AllowedGateways names the gateways that may connect. If it is nil, all with a certificate may.
 	AllowedGateways []string
+	// TrustedProxies may name the clients of the public API.
+	TrustedProxies jsonrpc.TrustedProxies
 	// StatusEndpoints maps the names of the nodes that the status page shows to their metrics endpoints.
 	StatusEndpoints map[string]string
 
@@ -131,6 +133,9 @@ func loadNode(file *File, id wire.NodeID) (*Node, error) {
 		RPCLimits: file.RPCLimits, ReaderLimits: file.ReaderLimits,
 	}
 	if err := node.validateAgainstGenesis(); err != nil {
+		return nil, err
+	}
+	if node.TrustedProxies, err = jsonrpc.ParseTrustedProxies(file.TrustedProxies); err != nil {
 		return nil, err
 	}
 	if id.Role != wire.RoleGateway {

@@ -107,6 +107,8 @@ func TestLoadErrorsNameTheField(t *testing.T) {
 		{producer, "genesis_file = 'absent.json'", "field genesis_file"},
 		{broker, "record_byte_limit = 1000000", "field record_byte_limit is 1000000, below"},
 		{broker, "retention_blocks = 5", "field retention_blocks does not apply to a broker"},
+		{broker, "[rpc_limits]\nmax_connections = 9", "field rpc_limits does not apply to a broker"},
+		{gateway, "trusted_proxies = ['10.0.0.0/24', 'balancer']", `field trusted_proxies[1] is "balancer"`},
 		{gateway, "payment_cache_bytes = 1000", "field payment_cache_bytes is 1000, expected at least"},
 		{gateway, "name = 'gateway-1'", "field cluster_tls: certificate"},
 		{gateway, "[rpc_tls]\ncertificate_file = 'node.crt'", "field rpc_tls.key_file is missing"},

@@ -32,7 +32,8 @@ func writeBuffered(destination io.Writer, write func(*bufio.Writer)) error {
 func (s *Server) serveHTTP(request *fasthttp.RequestCtx) {
 	connlimit.SetIdle(request.Conn(), false)
 	session := &session{
-		server: s, ctx: s.drained, connectionID: request.ConnID(), rates: s.clients.getRates(request.RemoteIP()), pacer: readPacer{turns: s.readTurns},
+		server: s, ctx: s.drained, connectionID: request.ConnID(), pacer: readPacer{turns: s.readTurns},
+		rates: s.clients.getRates(s.options.TrustedProxies.findClient(request)),
 	}
 	switch string(request.Path()) {
 	case "/":

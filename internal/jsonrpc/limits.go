@@ -2,7 +2,6 @@ package jsonrpc
 
 import (
 	"fmt"
-	"net"
 	"net/netip"
 	"reflect"
 	"sync/atomic"
@@ -139,9 +138,8 @@ func newClientTable(limits Limits) *clientTable {
 	}
 }
 
-func (t *clientTable) getRates(remote net.IP) *clientRates {
-	address, _ := netip.AddrFromSlice(remote)
-	if address = address.Unmap(); address.Is6() {
+func (t *clientTable) getRates(address netip.Addr) *clientRates {
+	if address.Is6() {
 		address = netip.PrefixFrom(address, ipv6ClientBits).Masked().Addr()
 	}
 	rates, found := t.clients.Get(address)

@@ -1,8 +1,8 @@
 package jsonrpc
 
 import (
-	"net"
 	"net/http"
+	"net/netip"
 	"strings"
 	"testing"
 	"time"
@@ -71,7 +71,7 @@ func TestOnlyBulkReadsWaitForATurn(t *testing.T) {
 
 func TestClientsAreAddressesOrIPv6Networks(t *testing.T) {
 	clients := newClientTable(DefaultLimits())
-	getRates := func(address string) *clientRates { return clients.getRates(net.ParseIP(address)) }
+	getRates := func(address string) *clientRates { return clients.getRates(netip.MustParseAddr(address)) }
 	require.Same(t, getRates("2001:db8::1"), getRates("2001:db8::2"))
 	require.NotSame(t, getRates("2001:db8::1"), getRates("2001:db8:0:1::1"))
 	require.NotSame(t, getRates("192.0.2.1"), getRates("192.0.2.2"))

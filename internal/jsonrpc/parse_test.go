@@ -3,7 +3,7 @@ package jsonrpc
 import (
 	"bytes"
 	"encoding/json"
-	"net"
+	"net/netip"
 	"strings"
 	"testing"
 
@@ -52,7 +52,7 @@ func FuzzMessage(f *testing.F) {
 			_, _, err := splitMessage(message, &limits, nil)
 			require.Equal(t, json.Valid([]byte(message)), err == nil || err.Code != CodeParseError)
 		}
-		session := &session{server: server, rates: server.clients.getRates(net.IPv6loopback)}
+		session := &session{server: server, rates: server.clients.getRates(netip.IPv6Loopback())}
 		session.httpDone.Add(1)
 		session.pacer.turns = server.readTurns
 		exchange, err := session.receiveMessage(strings.NewReader(message), -1)

@@ -54,6 +54,8 @@ type Options struct {
 	Registerer prometheus.Registerer
 	// TLS makes the server speak HTTPS and WSS.
 	TLS *tls.Config
+	// TrustedProxies may name the client whose rates a request counts against.
+	TrustedProxies TrustedProxies
 }
 
 // Server serves the registered methods at the paths / and /provisional. Register them before Serve.

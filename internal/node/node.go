@@ -204,7 +204,9 @@ func (p *process) serveAPI(backend *backend) error {
 	if err != nil {
 		return err
 	}
-	server := jsonrpc.NewServer(jsonrpc.Options{Limits: p.RPCLimits, Logger: p.logger, Registerer: p.registry, TLS: p.RPCTLS})
+	server := jsonrpc.NewServer(jsonrpc.Options{
+		Limits: p.RPCLimits, Logger: p.logger, Registerer: p.registry, TLS: p.RPCTLS, TrustedProxies: p.TrustedProxies,
+	})
 	walletapi.Register(server, backend, walletapi.Options{Version: GetVersion(), BlockCacheBytes: p.BlockCacheBytes})
 	if p.ID.Role == wire.RoleGateway {
 		readers := readerapi.Register(server, backend, readerapi.Options{Limits: p.ReaderLimits})

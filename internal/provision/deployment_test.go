@@ -268,3 +268,16 @@ func TestDeploymentRefusesTheZeroAddress(t *testing.T) {
 	_, err = provision.CreateDeployment(t.Context(), t.TempDir(), topology, nil)
 	require.ErrorContains(t, err, "genesis.fee_account: 0x0000000000000000000000000000000000000000 is the zero address")
 }
+
+func TestTrustedProxiesOfTheTopologyReachTheGateways(t *testing.T) {
+	topology, err := provision.ParseTopology([]byte("trusted_proxies = ['10.0.3.0/24']\n" +
+		"producer = [{host = 'a'}, {host = 'b'}, {host = 'c'}]\nbroker = [{host = 'd'}]\ngateway = [{host = 'e'}]"))
+	require.NoError(t, err)
+	directory := t.TempDir()
+	_, err = provision.CreateDeployment(t.Context(), directory, topology, nil)
+	require.NoError(t, err)
+	gateway, err := config.Load(filepath.Join(provision.GetBundlePath(directory, wire.Gateway(0)), provision.ConfigurationName))
+	require.NoError(t, err)
+	require.Len(t, gateway.TrustedProxies, 1)
+	require.Equal(t, "10.0.3.0/24", gateway.TrustedProxies[0].String())
+}

@@ -15,6 +15,7 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/chain"
 	"github.com/zamora-pay/zanzibar/internal/clusterca"
 	"github.com/zamora-pay/zanzibar/internal/config"
+	"github.com/zamora-pay/zanzibar/internal/jsonrpc"
 	"github.com/zamora-pay/zanzibar/internal/wire"
 )
 
@@ -36,9 +37,11 @@ var (
 
 // Topology is the TOML description of a cluster. A node's index is its position in its list.
 type Topology struct {
-	CertificateValidityDays int               `toml:"certificate_validity_days"`
-	Genesis                 GenesisParameters `toml:"genesis"`
-	Service                 Service           `toml:"service"`
+	CertificateValidityDays int `toml:"certificate_validity_days"`
+	// TrustedProxies is copied to the configuration of every gateway.
+	TrustedProxies []string          `toml:"trusted_proxies,omitempty"`
+	Genesis        GenesisParameters `toml:"genesis"`
+	Service        Service           `toml:"service"`
 	// Ports holds the defaults for all machines.
 	Ports     Ports     `toml:"ports"`
 	Producers []Machine `toml:"producer"`
@@ -138,6 +141,9 @@ func (t *Topology) Validate() error {
 	}
 	if err := t.newGenesis().Validate(); err != nil {
 		return errors.New(genesisFieldNames.Replace(err.Error()))
+	}
+	if _, err := jsonrpc.ParseTrustedProxies(t.TrustedProxies); err != nil {
+		return err
 	}
 	return t.validateMachines()
 }
@@ -261,6 +267,8 @@ func (t *Topology) BuildConfiguration(node wire.NodeID) *config.File {
 	}
 	if node.Role != wire.RoleGateway {
 		file.SigningKeyFile, file.ClusterListen = signingKeyName, joinHostPort(machine.ListenHost, machine.Ports.Cluster)
+	} else {
+		file.TrustedProxies = t.TrustedProxies
 	}
 	if node.Role != wire.RoleBroker {
 		file.Producers, file.RPCListen = t.listEndpoints(wire.RoleProducer), joinHostPort(machine.ListenHost, machine.Ports.RPC)

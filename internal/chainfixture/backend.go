@@ -81,7 +81,7 @@ func (b *Backend) GetFreshness() chainview.Freshness {
 
 // WaitForView implements chainview.Backend, but does not wait.
 func (b *Backend) WaitForView(_ context.Context, consistency chainview.Consistency) (*chainview.View, error) {
-	if freshness := b.GetFreshness(); !freshness.Final && (!consistency.Provisional || !freshness.Provisional) {
+	if freshness := b.GetFreshness(); !freshness.Final && (!consistency.Provisional && !consistency.AllowsNoQuorum || !freshness.Provisional) {
 		return nil, fmt.Errorf("%w: the view is stale", chainview.ErrUnavailable)
 	}
 	if consistency.Barrier && b.isLagging.Load() {

@@ -62,11 +62,9 @@ type PaymentRecord struct {
 	Voided []chain.Slot
 	// FinalHeight is the final height of the view that the record was read from. GetPayment sets it.
 	FinalHeight uint64
-	// HasQuorum is set by GetPayment if a live quorum leader vouches for that view.
+	// HasQuorum is set by GetPayment if a live quorum leader vouches for that view. Otherwise a majority elsewhere may know more.
 	HasQuorum bool
-	// IsSoloView is set by GetPayment if no quorum leader vouches for the record, so a majority elsewhere may know more.
-	IsSoloView bool
-	// IsNewSoloView is set beside IsSoloView if the solo leader has only just appeared, so a quorum may be about to answer.
+	// IsNewSoloView is set by GetPayment if the view lost its quorum only just now, so a quorum leader may be about to answer.
 	IsNewSoloView bool
 }
 
@@ -99,6 +97,9 @@ type Submission struct {
 type Consistency struct {
 	// Provisional accepts a solo leader's proof of freshness.
 	Provisional bool
+	// AllowsNoQuorum falls back to the view of a node that accepts payments although no quorum leader vouches for it. A majority
+	// elsewhere may have newer final blocks.
+	AllowsNoQuorum bool
 	// Barrier demands a proof from a probe sent after the Request arrived, so that the view holds all that
 	// any gateway had reported by then. Pending reads and null answers need it.
 	Barrier bool
@@ -147,7 +148,7 @@ type Backend interface {
 	// GetAccount returns the state of address after an entry of a recent view: its Head, or a seal.
 	// It fails with ErrPruned if the node no longer holds that state.
 	GetAccount(address common.Address, after chain.Position) (Account, error)
-	// GetPayment returns the current record of a payment. It waits for a barrier unless the payment is final.
+	// GetPayment returns the current record of a payment. It waits for a barrier of any leader unless the payment is final or rejected.
 	GetPayment(ctx context.Context, hash common.Hash) (PaymentRecord, error)
 
 	// GetFinalBlock returns a block whose number is at most the final height of a view.

@@ -19,6 +19,18 @@ func (m *Machine) isDelegating(now monotime.Time) bool {
 	return m.id.Role == wire.RoleProducer && m.isHeard(now, index) && m.upstream.producers[index].isDelegating
 }
 
+// getDelegationExpiry returns the time at which isDelegating ends without another report, or 0. It is also 0 while the
+// view lacks more than the newest final block.
+func (m *Machine) getDelegationExpiry() monotime.Time {
+	if m.id.Role != wire.RoleProducer || m.replica.KnownFinal().Block > m.replica.View().Final.Block+1 {
+		return 0
+	}
+	if link := &m.upstream.producers[m.id.Index]; link.isDelegating {
+		return link.heardAt + m.genesis.Scale(silenceTimeout)
+	}
+	return 0
+}
+
 // observeDelegation records ProducerReport.Delegating. The payments that went to the last leader are then sent again.
 func (m *Machine) observeDelegation(link *producerLink, isDelegating bool) {
 	if isDelegating && !link.isDelegating {

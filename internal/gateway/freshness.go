@@ -1,12 +1,14 @@
 package gateway
 
 import (
+	"math"
 	"slices"
 	"time"
 
 	"github.com/zamora-pay/zanzibar/internal/chain"
 	"github.com/zamora-pay/zanzibar/internal/chainview"
 	"github.com/zamora-pay/zanzibar/internal/monotime"
+	"github.com/zamora-pay/zanzibar/internal/wire"
 )
 
 const (
@@ -20,15 +22,36 @@ const (
 type Proofs struct {
 	// FinalUntil, ProvisionalUntil and PreconfirmingUntil are the expiries of the fields of chainview.Freshness.
 	FinalUntil, ProvisionalUntil, PreconfirmingUntil monotime.Time
+	// AcceptingUntil is ProvisionalUntil, or later on a producer that delegates its payments and follows the chain through the log.
+	AcceptingUntil monotime.Time
 	// The view holds all that was accepted before FinalBarrier, and all that a leader showed before ProvisionalBarrier.
 	FinalBarrier, ProvisionalBarrier monotime.Time
 	// NextSealAt is the earliest time at which a seal may exist that the view lacks.
 	NextSealAt monotime.Time
+	// ForkedUntil holds, for each producer, the latest time at which it may have held accepted payments that a barrier
+	// view lacks. It is math.MaxInt64 while it still may, and outOfReach for a producer that does not answer.
+	ForkedUntil [chain.ProducerCount]monotime.Time
+}
+
+const outOfReach monotime.Time = math.MinInt64
+
+// IsInReach reports whether producer answers probes.
+func (p Proofs) IsInReach(producer wire.NodeID) bool {
+	return p.ForkedUntil[producer.Index] != outOfReach
 }
 
 // Evaluate returns the freshness at now.
 func (p Proofs) Evaluate(now monotime.Time) chainview.Freshness {
 	return chainview.Freshness{Final: now <= p.FinalUntil, Provisional: now <= p.ProvisionalUntil, Preconfirming: now <= p.PreconfirmingUntil}
+}
+
+// IsProven reports whether the view meets consistency at now, for a request that arrived at arrivedAt.
+func (p Proofs) IsProven(now monotime.Time, consistency chainview.Consistency, arrivedAt monotime.Time) bool {
+	freshUntil, barrier := p.FinalUntil, p.FinalBarrier
+	if consistency.Provisional {
+		freshUntil, barrier = p.ProvisionalUntil, p.ProvisionalBarrier
+	}
+	return now <= freshUntil && (!consistency.Barrier || barrier >= arrivedAt)
 }
 
 // proof is a leader's answer to a probe. It counts once the replica has applied position and finalized
@@ -48,6 +71,13 @@ func (m *Machine) GetProofs() Proofs {
 	proofs := Proofs{
 		FinalUntil: u.liveLeader.GetExpiry(), ProvisionalUntil: u.anyLeader.GetExpiry(),
 		FinalBarrier: u.finalBarrier, ProvisionalBarrier: u.provisionalBarrier, NextSealAt: u.nextSealAt,
+	}
+	proofs.AcceptingUntil = max(proofs.ProvisionalUntil, m.getDelegationExpiry())
+	for index := range u.producers {
+		link, isOwn := &u.producers[index], m.id == wire.Producer(uint8(index))
+		if proofs.ForkedUntil[index] = link.forkedUntil; link.unansweredProbeCount > maxUnansweredProbeCount && !isOwn {
+			proofs.ForkedUntil[index] = outOfReach
+		}
 	}
 	if u.authority.isPreconfirming {
 		proofs.PreconfirmingUntil = min(proofs.FinalUntil, m.getBrokerQuorumExpiry(proofs.FinalUntil))

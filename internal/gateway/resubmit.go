@@ -87,10 +87,13 @@ func (m *Machine) requestNonceRejection(now monotime.Time, p *payment) {
 // handleUsedNonce takes an accepted payment whose nonce is used in the final state, and that no retained block holds.
 // Only a producer may ask for a rejection, so a gateway process stops tracking the payment instead.
 func (m *Machine) handleUsedNonce(now monotime.Time, p *payment) {
-	// The payment itself may have used the nonce, in a block that the history has pruned.
-	if m.id.Role != wire.RoleProducer || p.isAbandoned && p.firstBlock < m.environment.GetOldestHeight() {
+	switch {
+	case m.id.Role != wire.RoleProducer:
 		m.finish(now, p, chainview.PaymentRecord{}, &chainview.InvalidPaymentError{Message: ledger.ErrNonceTooLow.Error()})
-	} else {
+	case p.isAbandoned && p.firstBlock < m.environment.GetOldestHeight():
+		// The payment itself may have used the nonce, in a block that the history has pruned.
+		m.finish(now, p, chainview.PaymentRecord{}, chainview.ErrPaymentMaybePruned)
+	default:
 		m.requestNonceRejection(now, p)
 	}
 }

@@ -159,13 +159,15 @@ func (m *Machine) startLookupsOf(waiting []*payment, lookupLimit int) []*payment
 // HandleLookup records the answer to Environment.RequestLookup. record is nil if the history lacks the payment.
 func (m *Machine) HandleLookup(now monotime.Time, hash common.Hash, record *chainview.PaymentRecord, err error) {
 	m.tracker.lookupCount--
-	p := m.tracker.byHash[hash]
+	p, isFailure := m.tracker.byHash[hash], err != nil && !errors.Is(err, chainview.ErrPruned)
 	switch {
 	case p == nil || p.stage != stageLookup:
-	case err != nil && p.isAccepted:
+	case errors.Is(err, chainview.ErrPruned) && (!p.isAccepted || !errors.Is(err, chainview.ErrPaymentMaybePruned)):
+		m.finish(now, p, chainview.PaymentRecord{}, err)
+	case isFailure && p.isAccepted:
 		p.refusal = &wire.Refusal{Code: wire.RefusalUnavailable}
 		m.scheduleRetry(now, p)
-	case err != nil:
+	case isFailure:
 		m.finish(now, p, chainview.PaymentRecord{}, chainview.ErrOutcomeUnknown)
 	case record != nil:
 		m.finish(now, p, *record, nil)

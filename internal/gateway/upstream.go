@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"math"
 	"time"
 
 	"github.com/zamora-pay/zanzibar/internal/breaker"
@@ -20,6 +21,9 @@ const (
 	barrierRetryDelay = 2 * time.Millisecond
 	// certificateOfferDuration is how long after the loss of the leader the probes carry its last certificates.
 	certificateOfferDuration = 5 * time.Second
+	// maxUnansweredProbeCount is the number of periodic probes without an answer after which a producer is out of reach.
+	// Unlike a timeout, it does not elapse while this node is paused.
+	maxUnansweredProbeCount = 6
 	// brokerClosingRunLength is the number of consecutive answers that close a broker's breaker.
 	brokerClosingRunLength = 2
 )
@@ -32,6 +36,11 @@ type producerLink struct {
 	// leader is the leader that the producer last named, or wire.NoProducer.
 	leader                     uint8
 	isOverloaded, isDelegating bool
+	unansweredProbeCount       int
+	// forkedUntil is this producer's element of Proofs.ForkedUntil while it is in reach.
+	forkedUntil monotime.Time
+	// reportedAt is when the newest probe that the producer answered was sent.
+	reportedAt monotime.Time
 }
 
 type brokerLink struct {
@@ -83,7 +92,7 @@ func (m *Machine) initializeUpstream() {
 	u.liveLeader, u.anyLeader = breaker.New(bound, 1), breaker.New(bound, 1)
 	u.authority.producer = wire.NoProducer
 	for index := range u.producers {
-		u.producers[index].leader = wire.NoProducer
+		u.producers[index].leader, u.producers[index].forkedUntil = wire.NoProducer, math.MaxInt64
 	}
 	if m.id.Role == wire.RoleGateway {
 		for range m.genesis.BrokerKeys {
@@ -94,6 +103,18 @@ func (m *Machine) initializeUpstream() {
 
 func getClientAddress(node wire.NodeID) wire.Address {
 	return wire.Address{Node: node, Lane: wire.LaneClient}
+}
+
+// observeForks records ProducerReport.Forked, from the answer at now to the probe of sentAt.
+func (l *producerLink) observeForks(now, sentAt monotime.Time, isForked bool) {
+	if l.unansweredProbeCount = 0; sentAt < l.reportedAt {
+		return
+	}
+	if l.reportedAt = sentAt; isForked {
+		l.forkedUntil = math.MaxInt64
+	} else {
+		l.forkedUntil = min(l.forkedUntil, now)
+	}
 }
 
 func (m *Machine) isHeard(now monotime.Time, producer uint8) bool {
@@ -158,6 +179,9 @@ func (m *Machine) sendProbes(now monotime.Time) monotime.Time {
 		}
 		if !isBarrier && now-link.probedAt < m.genesis.Scale(period) {
 			continue
+		}
+		if !isBarrier {
+			link.unansweredProbeCount++
 		}
 		link.probedAt = now
 		probe := &wire.Probe{Nonce: uint64(now), Subscribe: m.stream.source == wire.Producer(index), Barrier: isBarrier, Relay: index == nextHop && leader != nextHop}
@@ -235,6 +259,7 @@ func (m *Machine) handleProducerReport(now monotime.Time, from wire.Address, rep
 		link.forwardingLossCount = report.ForwardingLossCount
 		link.heardAt, link.incarnation, link.leader, link.isOverloaded = now, report.Incarnation, report.Leader, report.Overloaded
 		m.observeDelegation(link, report.Delegating)
+		link.observeForks(now, sentAt, report.Forked)
 	}
 	m.replica.SetProvisional(report.Producer, report.Provisional)
 	if sentAt == u.barrierProbedAt {

@@ -25,6 +25,7 @@ type Queue struct {
 	disk         Disk
 	pending      []*chain.Entry
 	pendingBytes int
+	writing      []*chain.Entry
 	isWriting    bool
 	startedAt    monotime.Time
 	lastLatency  time.Duration
@@ -50,14 +51,14 @@ func (q *Queue) IsWriting() bool { return q.isWriting }
 
 // StartWrite writes the queued entries and state. No write may be in progress.
 func (q *Queue) StartWrite(now monotime.Time, state []byte) {
-	entries := q.pending
-	q.pending, q.pendingBytes, q.isWriting, q.startedAt = nil, 0, true, now
-	q.disk.Write(entries, state)
+	q.writing, q.pending, q.pendingBytes, q.isWriting, q.startedAt = q.pending, nil, 0, true, now
+	q.disk.Write(q.writing, state)
 }
 
-// FinishWrite records that the write in progress is durable.
-func (q *Queue) FinishWrite(now monotime.Time) {
-	q.isWriting, q.lastLatency = false, now-q.startedAt
+// FinishWrite records that the write in progress is durable, and returns its entries.
+func (q *Queue) FinishWrite(now monotime.Time) (written []*chain.Entry) {
+	written, q.writing, q.isWriting, q.lastLatency = q.writing, nil, false, now-q.startedAt
+	return written
 }
 
 // GetLatency returns the duration of the last write, or the age of the current one if that is greater.

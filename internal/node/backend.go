@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -13,8 +12,6 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/archive"
 	"github.com/zamora-pay/zanzibar/internal/chain"
 	"github.com/zamora-pay/zanzibar/internal/chainview"
-	"github.com/zamora-pay/zanzibar/internal/gateway"
-	"github.com/zamora-pay/zanzibar/internal/ledger"
 	"github.com/zamora-pay/zanzibar/internal/lookupguard"
 	"github.com/zamora-pay/zanzibar/internal/monotime"
 	"github.com/zamora-pay/zanzibar/internal/replica"
@@ -29,8 +26,6 @@ const (
 	minViewTimeout   = 250 * time.Millisecond
 	// probeTimeout is the bound of chainview.WaitForProbe.
 	probeTimeout = 100 * time.Millisecond
-	// newSoloViewDuration is how long a solo view counts as new.
-	newSoloViewDuration = 250 * time.Millisecond
 )
 
 var errLoading = fmt.Errorf("%w: the node is loading its state", chainview.ErrUnavailable)
@@ -117,8 +112,14 @@ func (b *backend) GetFreshness() chainview.Freshness {
 }
 
 func (b *backend) WaitForView(ctx context.Context, consistency chainview.Consistency) (*chainview.View, error) {
+	if freshness := b.GetFreshness(); consistency.AllowsNoQuorum && freshness.Provisional && !freshness.Final && !b.isSoloViewNew() {
+		consistency.Provisional = true
+	}
 	if err := b.waitForProofs(chainview.GetRequest(ctx), consistency); err != nil {
-		return nil, err
+		proofs, _ := b.follower.proofs.get()
+		if !consistency.AllowsNoQuorum || errors.Is(err, chainview.ErrWouldWait) || b.follower.clock.now() > proofs.AcceptingUntil {
+			return nil, err
+		}
 	}
 	view, _ := b.GetView()
 	return view, nil
@@ -133,7 +134,9 @@ func (b *backend) waitForProofs(request chainview.Request, consistency chainview
 	proofs, replaced := f.proofs.get()
 	// Around a seal, another gateway may have announced a block that this one has not applied yet.
 	needsBarrier := consistency.Barrier || arrivedAt >= proofs.NextSealAt
-	isMet := func() bool { return isProven(proofs, f.clock.now(), consistency.Provisional, needsBarrier, arrivedAt) }
+	isMet := func() bool {
+		return proofs.IsProven(f.clock.now(), chainview.Consistency{Provisional: consistency.Provisional, Barrier: needsBarrier}, arrivedAt)
+	}
 	if isMet() {
 		return nil
 	}
@@ -169,22 +172,17 @@ func (b *backend) waitForProofs(request chainview.Request, consistency chainview
 	return nil
 }
 
-func isProven(proofs gateway.Proofs, now monotime.Time, isProvisional, needsBarrier bool, since monotime.Time) bool {
-	freshUntil, barrier := proofs.FinalUntil, proofs.FinalBarrier
-	if isProvisional {
-		freshUntil, barrier = proofs.ProvisionalUntil, proofs.ProvisionalBarrier
-	}
-	return now <= freshUntil && (!needsBarrier || barrier >= since)
-}
-
+// describeStaleView recommends /provisional only while that path is served.
 func (b *backend) describeStaleView() error {
 	view, _ := b.GetView()
-	reason := "no leading producer has answered recently"
-	if b.GetFreshness().Provisional {
-		reason = "a producer is sealing without a quorum"
+	proofs, _ := b.follower.proofs.get()
+	reason, advice := "no leading producer has answered recently", "try another node"
+	if now := b.follower.clock.now(); now <= proofs.ProvisionalUntil {
+		reason, advice = "a producer is sealing without a quorum", "/provisional serves blocks that are sealed but not final"
+	} else if now <= proofs.AcceptingUntil {
+		reason, advice = "this producer reaches the leader only through a gateway", "/provisional is stale too, so try another node"
 	}
-	return fmt.Errorf("%w: stale view, %s: final height %d, sealed height %d; /provisional serves blocks that are sealed but not final",
-		chainview.ErrUnavailable, reason, view.Final.Block, view.Sealed().Block)
+	return fmt.Errorf("%w: stale view, %s: final height %d, sealed height %d; %s", chainview.ErrUnavailable, reason, view.Final.Block, view.Sealed().Block, advice)
 }
 
 // readReplica calls read while the event loop is between steps.
@@ -204,94 +202,6 @@ func (b *backend) GetAccount(address common.Address, after chain.Position) (acco
 		return account, loadError
 	}
 	return account, err
-}
-
-func (b *backend) GetPayment(ctx context.Context, hash common.Hash) (chainview.PaymentRecord, error) {
-	var finalHeight uint64
-	record, err := b.readPayment(ctx, hash, &finalHeight)
-	record.FinalHeight, record.HasQuorum = finalHeight, !record.IsSoloView && b.GetFreshness().Final
-	if record.Status == chainview.StatusFinal {
-		record.FinalHeight = max(finalHeight, record.Slot.Block)
-	}
-	return record, err
-}
-
-func (b *backend) readPayment(ctx context.Context, hash common.Hash, finalHeight *uint64) (chainview.PaymentRecord, error) {
-	var record chainview.PaymentRecord
-	var isComplete bool
-	var unindexedHeight uint64
-	read := func(r *replica.Replica) {
-		record, isComplete = r.GetPayment(hash, b.GetFreshness().Preconfirming)
-		unindexedHeight, *finalHeight = r.GetUnindexedHeight(), r.View().Final.Block
-	}
-	if err := b.readReplica(read); err != nil || record.Status == chainview.StatusFinal {
-		return record, err
-	}
-	if record.Status == chainview.StatusRejected {
-		return b.confirmRejection(ctx, hash, record, unindexedHeight)
-	}
-	if !isComplete {
-		if final := b.lookups.GetCachedPayment(hash); final != nil {
-			return withVoidedSlots(final, record.Voided), nil
-		}
-	}
-	request := chainview.GetRequest(ctx)
-	staleError := b.waitForProofs(request, chainview.Consistency{Provisional: true, Barrier: true})
-	if errors.Is(staleError, chainview.ErrWouldWait) {
-		return chainview.PaymentRecord{}, staleError
-	}
-	proofs, _ := b.follower.proofs.get()
-	if err := b.readReplica(read); err != nil {
-		return record, err
-	}
-	if record.Status == chainview.StatusRejected {
-		return b.confirmRejection(ctx, hash, record, unindexedHeight)
-	}
-	if !isComplete && (staleError == nil || b.follower.ID.Role == wire.RoleProducer) {
-		final, err := b.findUnindexedPayment(request, hash, unindexedHeight)
-		if err != nil {
-			return chainview.PaymentRecord{}, err
-		}
-		if final != nil {
-			record = withVoidedSlots(final, record.Voided)
-		}
-	}
-	if record.Status == chainview.StatusFinal {
-		return record, nil
-	}
-	record.IsSoloView = proofs.FinalBarrier < b.getArrivalTime(request)
-	soloDuration := b.follower.clock.now() - monotime.Time(b.follower.soloSince.Load())
-	record.IsNewSoloView = record.IsSoloView && soloDuration < b.follower.Genesis.Scale(newSoloViewDuration)
-	return record, staleError
-}
-
-// confirmRejection returns rejected, unless the payment that used its nonce is the payment itself.
-func (b *backend) confirmRejection(ctx context.Context, hash common.Hash, rejected chainview.PaymentRecord, through uint64) (chainview.PaymentRecord, error) {
-	if through == 0 || !strings.HasPrefix(rejected.Reason, ledger.ErrNonceTooLow.Error()) {
-		return rejected, nil
-	}
-	final, err := b.findUnindexedPayment(chainview.GetRequest(ctx), hash, through)
-	if final == nil {
-		return rejected, err
-	}
-	return withVoidedSlots(final, rejected.Voided), nil
-}
-
-// withVoidedSlots returns final with those of voided that it does not occupy.
-func withVoidedSlots(final *chainview.PaymentRecord, voided []chain.Slot) chainview.PaymentRecord {
-	final.Voided = slices.DeleteFunc(voided, func(slot chain.Slot) bool { return slot == final.Slot })
-	return *final
-}
-
-// findUnindexedPayment returns a payment of the final blocks up to height through, or nil.
-func (b *backend) findUnindexedPayment(request chainview.Request, hash common.Hash, through uint64) (*chainview.PaymentRecord, error) {
-	presence := b.lookups.GetPresence(hash, through)
-	if presence == lookupguard.Absent {
-		return nil, nil
-	}
-	return lookUpHistory(b, request, presence, func(ctx context.Context) (*chainview.PaymentRecord, error) {
-		return b.follower.findFinalPayment(ctx, hash, through)
-	})
 }
 
 // lookUpHistory calls lookUp, which may ask a producer, within the share of the request's connection.

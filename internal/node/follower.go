@@ -58,6 +58,7 @@ type follower struct {
 	// local is the producer that embeds the follower, or nil.
 	local         *sealer
 	history       archive.Reader
+	producers     *archive.Client
 	voids         *voidCache
 	downloadBlock func(ctx context.Context, number uint64) (*chain.Block, error)
 

@@ -43,6 +43,7 @@ func (p *process) startGateway() error {
 		}
 	})
 	relayed, follower.outbox, follower.history = mesh.NewOutbox(), mesh.NewOutbox(), remote
+	follower.producers = remote
 	follower.downloadBlock = func(ctx context.Context, number uint64) (*chain.Block, error) {
 		return follower.downloadBlockOrSnapshot(ctx, remote, number)
 	}

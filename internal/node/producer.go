@@ -6,9 +6,11 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/zamora-pay/zanzibar/internal/archive"
+	"github.com/zamora-pay/zanzibar/internal/batchindex"
 	"github.com/zamora-pay/zanzibar/internal/chain"
 	"github.com/zamora-pay/zanzibar/internal/chainview"
 	"github.com/zamora-pay/zanzibar/internal/commitment"
@@ -57,6 +59,9 @@ type sealer struct {
 	statusAt                       monotime.Time
 	// downloadingBlock is the argument of the pending RequestBlock, or 0.
 	downloadingBlock uint64
+	// unresolvedBatches is the machine's list after the last step. Only readers use unresolvedIndex.
+	unresolvedBatches atomic.Pointer[batchindex.List]
+	unresolvedIndex   batchindex.Index
 }
 
 func (p *process) startProducer() error {
@@ -80,18 +85,20 @@ func (p *process) startProducer() error {
 
 	clientMesh := p.newMesh(nil, s.follower.receive, func(wire.Address) { s.follower.loop.poll() })
 	s.follower.outbox, s.follower.local = clientMesh.NewOutbox(), s
-	s.follower.history = s.archive
+	s.follower.history, s.follower.producers = s.archive, s.remote
 	s.follower.downloadBlock = func(ctx context.Context, number uint64) (*chain.Block, error) {
 		s.catchUp.waitForSealer(ctx, number)
 		return s.downloadBlock(ctx, number)
 	}
+	s.unresolvedBatches.Store(s.machine.GetUnresolvedBatches())
+	p.runTask(s.releaseUnresolvedIndex)
 	p.runTask(s.follower.run)
 	p.runTask(func() { s.verifier.run(p.ctx) })
 	p.runTask(func() { loop.run(p.ctx, s.step) })
 	p.tasks.Go(func() error { return s.archive.Run(p.ctx, s.follower) })
 	p.serveArchiveAdmin(s.archive, s.follower)
 	p.drains = append(p.drains, s.resign)
-	if err := p.serveMesh(s.mesh, archive.NewHandler(s.archive, s.follower)); err != nil {
+	if err := p.serveMesh(s.mesh, archive.AddUnresolvedHandler(archive.NewHandler(s.archive, s.follower), s.hasUnresolvedPayment)); err != nil {
 		return err
 	}
 	dialAll(s.mesh, wire.RoleProducer, p.Producers, wire.LanePeer)
@@ -194,6 +201,7 @@ func (s *sealer) step() monotime.Time {
 		}
 	}
 	wakeAt := s.machine.Step(now)
+	s.unresolvedBatches.Store(s.machine.GetUnresolvedBatches())
 	s.catchUp.setSealerBlock(s.downloadingBlock)
 	s.outbox.Flush()
 	if now-s.statusAt >= statusPeriod {

@@ -9,6 +9,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/rlp"
 
+	"github.com/zamora-pay/zanzibar/internal/batchindex"
 	"github.com/zamora-pay/zanzibar/internal/chain"
 	"github.com/zamora-pay/zanzibar/internal/entrytree"
 	"github.com/zamora-pay/zanzibar/internal/groupcommit"
@@ -81,6 +82,8 @@ type storage struct {
 	abandonedCount uint64
 	// unresolved holds the blocks of the batches, and forks the blocks in which their chains left the final one.
 	unresolved, forks unresolvedBlocks
+	// unresolvedBatches is the result of GetUnresolvedBatches.
+	unresolvedBatches *batchindex.List
 }
 
 // unresolvedBlock says that block is needed until batchCount batches are resolved.
@@ -133,7 +136,9 @@ func (m *Machine) restoreEntries(stored *Stored, state *storedState) []*chain.En
 	for _, entry := range stored.Entries {
 		connected = append(connected, m.tree.Insert(entry)...)
 	}
-	m.resubmit(listAbandoned(stored.Entries, m.tree, state), cmp.Or(state.ForkBlock, state.ResubmitFromBlock, 1))
+	abandoned := listAbandoned(stored.Entries, m.tree, state)
+	m.addUnresolvedBatches(slices.Concat(abandoned, connected))
+	m.resubmit(abandoned, cmp.Or(state.ForkBlock, state.ResubmitFromBlock, 1))
 	m.storage.durableFromBlock = state.ResubmitFromBlock
 	// Entries that do not connect mean that the archive lost blocks, or that a newer snapshot replaced them.
 	accepted := state.Rotation.Accepted
@@ -178,7 +183,7 @@ func (m *Machine) startWrite(now monotime.Time) {
 // HandleWritten records that the write in progress is durable.
 func (m *Machine) HandleWritten(now monotime.Time) {
 	s := &m.storage
-	s.queue.FinishWrite(now)
+	m.addUnresolvedBatches(s.queue.FinishWrite(now))
 	m.rotation.HandleDurable(s.writing)
 	s.durableFromBlock = s.writtenFromBlock
 	if below := min(s.durableFromBlock, m.environment.GetArchivedHeight()+1); below > s.trimmedBelow {
@@ -205,6 +210,7 @@ func (m *Machine) finalizeSeal(seal *chain.Entry) {
 	m.chain.Release(seal.Sequence)
 	m.sequencer.HandleFinalized(blocks, abandoned)
 	m.resubmit(abandoned, blocks[0].Number())
+	m.dropResolvedBatches()
 	m.rotation.HandleFinalized()
 
 	// The embedded gateway fetches from this tree what it has not yet passed to the archive.

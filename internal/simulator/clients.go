@@ -70,9 +70,9 @@ type clients struct {
 	payments []*payment
 	byHash   map[common.Hash]*payment
 	// avoided holds the nodes that get no payments.
-	avoided   nodeSet
-	isStopped bool
-	readCount int
+	avoided                nodeSet
+	isStopped              bool
+	readCount, statusCount int
 }
 
 // createWallets funds the wallets in the genesis, and returns the opening state.
@@ -263,8 +263,9 @@ func (c *cluster) startRead(f *follower) {
 	h := &c.history
 	recent := c.clients.payments[max(0, len(c.clients.payments)-16):]
 	read := barrierRead{startedAt: f.node.readClock(), committed: h.shownCommitted, height: h.shownHeight, payment: drawElement(c.random, recent...)}
-	f.process.post(1, func(monotime.Time) {
+	f.process.post(1, func(now monotime.Time) {
 		f.reads = append(f.reads, read)
+		f.startStatusLookups(now, read.payment)
 		f.machine.RequestBarrier(read.startedAt)
 	})
 }

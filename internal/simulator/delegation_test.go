@@ -17,11 +17,14 @@ func TestYieldingProducerAcceptsPayments(t *testing.T) {
 		// One gateway reaches the yielding producer and the log, but no leader.
 		stranded := s.nodes[slices.IndexFunc(s.nodes, s.gateways.contains)].toSet()
 		s.clients.avoided = stranded
+		// A refusal of the background load during the takeover would leave a nonce gap in its wallet.
+		senders := s.clients.wallets[:32]
+		s.clients.wallets = s.clients.wallets[len(senders):]
 		heal := s.cut(yielding.toSet()|stranded, s.producers&^yielding.toSet(), true)
 		s.advance(2500 * millisecond)
 		var calls []*call
 		for range 50 {
-			p := s.newTransfer(drawElement(s.random, s.clients.wallets...), 0)
+			p := s.newTransfer(drawElement(s.random, senders...), 0)
 			s.submit(yielding, chainview.GoalAccepted, 3*time.Second, p)
 			calls = append(calls, p.calls[0])
 			s.advance(100 * millisecond)

@@ -26,6 +26,9 @@ type follower struct {
 	view  *chainview.View
 	calls []*call
 	reads []barrierRead
+	// statusLookups holds those that wait for a barrier.
+	statusLookups []*statusLookup
+	reachability  [chain.ProducerCount]reachability
 	// brokerSentAt holds the send time of each broker's newest report that has arrived.
 	brokerSentAt [brokerCount]time.Duration
 	// appendedHeight is the newest block that a producer has passed to its archive.
@@ -85,6 +88,7 @@ func (f *follower) step(now monotime.Time) monotime.Time {
 	if len(f.reads) > 0 {
 		f.reads = slices.DeleteFunc(f.reads, func(read barrierRead) bool { return c.tryFinishRead(f, now, &read) })
 	}
+	f.stepStatusLookups(now)
 	return wakeAt
 }
 

@@ -23,6 +23,11 @@ type mutation struct {
 
 var mutations = []mutation{
 	{
+		name:    "a status ignores the forks and the abandoned batches of the producers",
+		patches: []patch{{"gateway/status.go", " && query.isHeld {", " && false {"}},
+		test:    "TestStoredPaymentIsNeverUnknown", check: CheckStatus,
+	},
+	{
 		name: "the gate trusts a successful read",
 		patches: []patch{
 			// Any answer makes the view fresh and its heartbeats recent.

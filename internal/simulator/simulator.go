@@ -31,6 +31,7 @@ const (
 	CheckRecovery        Check = "I8 recovery"
 	CheckBounds          Check = "I9 bounds"
 	CheckAnswer          Check = "wrong answer"
+	CheckStatus          Check = "wrong status"
 	CheckProof           Check = "lost proof"
 	CheckLinearizability Check = "linearizability"
 	CheckLedger          Check = "ledger"
@@ -61,7 +62,7 @@ const (
 // Counts are the sums that show what runs have exercised.
 type Counts struct {
 	VirtualTime                                             time.Duration
-	Events, FinalBlocks, Payments, Reads                    int
+	Events, FinalBlocks, Payments, Reads, Statuses          int
 	QuorumEpochs, SoloEpochs, Voids, Rejections, OldAnswers int
 }
 
@@ -126,6 +127,7 @@ func Run(seed uint64, tracer Tracer) Result {
 	h := &c.history
 	return Result{Seed: seed, Violation: c.violation, Digest: c.digest, WorstSealGap: h.worstSealGap, Counts: Counts{
 		VirtualTime: c.now, Events: int(c.eventCount), FinalBlocks: int(h.getFinalHeight()), Payments: len(c.clients.payments), Reads: c.clients.readCount,
+		Statuses:     c.clients.statusCount,
 		QuorumEpochs: h.openCount, SoloEpochs: h.soloOpenCount, Voids: len(h.voids), Rejections: h.rejectionCount, OldAnswers: h.replayCount,
 	}}
 }

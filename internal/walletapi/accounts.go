@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/tidwall/gjson"
 
 	"github.com/zamora-pay/zanzibar/internal/chainview"
@@ -14,7 +15,11 @@ import (
 const maxAccountAttempts = 3
 
 func (a *api) getBalance(call *jsonrpc.Call) ([]byte, error) {
-	account, err := a.getAccount(call)
+	address, selector, err := parseAccountParams(call)
+	if err != nil {
+		return nil, err
+	}
+	account, err := a.getAccount(call, address, selector)
 	if err != nil {
 		return nil, err
 	}
@@ -22,26 +27,45 @@ func (a *api) getBalance(call *jsonrpc.Call) ([]byte, error) {
 }
 
 func (a *api) getNonce(call *jsonrpc.Call) ([]byte, error) {
-	account, err := a.getAccount(call)
+	address, selector, err := parseAccountParams(call)
+	if err != nil {
+		return nil, err
+	}
+	account, err := a.getAccount(call, address, selector)
+	if errors.Is(err, chainview.ErrUnavailable) && selector.kind == selectLatest && !call.IsProvisional() {
+		if nonce, isWaiting := a.getNonceOfWaitingSender(address); isWaiting {
+			account.Nonce, err = nonce, nil
+		}
+	}
 	if err != nil {
 		return nil, err
 	}
 	return appendQuantity(nil, "", account.Nonce), nil
 }
 
-func (a *api) getAccount(call *jsonrpc.Call) (chainview.Account, error) {
+// getNonceOfWaitingSender returns the final nonce of address if a solo leader's chain holds a payment from it that is not final.
+// ethers reads that nonce while it waits for the payment, and reports an error as the payment's failure. A payment that
+// is signed with an outdated nonce can only be refused.
+func (a *api) getNonceOfWaitingSender(address common.Address) (nonce uint64, isWaiting bool) {
+	isFresh := a.backend.GetFreshness().Provisional
+	view := a.getHeldView()
+	final, finalError := a.backend.GetAccount(address, view.Final.Position())
+	head, headError := a.backend.GetAccount(address, view.Head().Position())
+	return final.Nonce, isFresh && finalError == nil && headError == nil && head.Nonce > final.Nonce
+}
+
+func parseAccountParams(call *jsonrpc.Call) (address common.Address, selector blockSelector, err error) {
 	var addressValue, blockValue gjson.Result
 	if err := call.ParseParams(1, &addressValue, &blockValue); err != nil {
-		return chainview.Account{}, err
+		return address, selector, err
 	}
-	address, err := parseAddress(addressValue)
-	if err != nil {
-		return chainview.Account{}, err
+	if address, err = parseAddress(addressValue); err == nil {
+		selector, err = parseBlockSelector(blockValue)
 	}
-	selector, err := parseBlockSelector(blockValue)
-	if err != nil {
-		return chainview.Account{}, err
-	}
+	return address, selector, err
+}
+
+func (a *api) getAccount(call *jsonrpc.Call, address common.Address, selector blockSelector) (chainview.Account, error) {
 	for range maxAccountAttempts {
 		reference, err := a.resolveBlock(call, selector)
 		if err != nil {

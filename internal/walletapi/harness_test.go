@@ -169,10 +169,11 @@ func (n *testNode) GetPayment(ctx context.Context, hash common.Hash) (chainview.
 		return *record, nil
 	}
 	_, err := n.WaitForView(ctx, chainview.Consistency{Provisional: true, Barrier: true})
+	view, _ := n.GetView()
 	for _, record := range n.getRecords() {
 		if record.Payment.Hash == hash && (err == nil || record.Status == chainview.StatusFinal) {
-			record.IsSoloView = record.Status != chainview.StatusFinal && !n.GetFreshness().Final
-			if record.IsSoloView && n.isQuorumReturning.Swap(false) {
+			record.FinalHeight, record.HasQuorum = view.Final.Block, n.GetFreshness().Final
+			if !record.HasQuorum && n.isQuorumReturning.Swap(false) {
 				record.IsNewSoloView = true
 				n.branch.OpenQuorumEpoch()
 				n.branch.Seal()
@@ -181,7 +182,7 @@ func (n *testNode) GetPayment(ctx context.Context, hash common.Hash) (chainview.
 			return record, nil
 		}
 	}
-	return chainview.PaymentRecord{Status: chainview.StatusUnknown}, err
+	return chainview.PaymentRecord{Status: chainview.StatusUnknown, FinalHeight: view.Final.Block, HasQuorum: n.GetFreshness().Final}, err
 }
 
 func (n *testNode) ListPayments(_ context.Context, address common.Address, from chain.Slot, limit int) (page []chainview.PaymentRecord, _ error) {

@@ -2,6 +2,7 @@ package walletapi
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -10,24 +11,18 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/jsonrpc"
 )
 
+// maxStatusAttempts bounds the reads of a payment whose view loses its quorum between the barrier and the read.
+const maxStatusAttempts = 3
+
 // findPayment returns the record of the payment that the call names, as the call's path shows it.
 func (a *api) findPayment(call *jsonrpc.Call) (chainview.PaymentRecord, error) {
 	hash, err := parseHashParams(call)
 	if err != nil {
 		return chainview.PaymentRecord{}, err
 	}
-	finalHeight := a.getHeldView().Final.Block
-	record, err := a.backend.GetPayment(newRequest(call), hash)
-	if err != nil || record.Status == chainview.StatusFinal || call.IsProvisional() {
-		return record, err
-	}
-	// A solo producer may have answered the barrier of GetPayment, and only a quorum can say that a
-	// payment is not final.
-	view, err := a.waitForBarrier(call)
-	if err == nil && view.Final.Block > finalHeight {
-		record, err = a.backend.GetPayment(newRequest(call), hash)
-	}
-	if record.Status == chainview.StatusProvisional {
+	// A stock client takes an error for a failure of the payment, so a payment that is held as not final gets its null without a quorum.
+	record, err := a.getProvenPayment(call, hash, chainview.StatusUnknown)
+	if record.Status == chainview.StatusProvisional && !call.IsProvisional() {
 		record.Status = chainview.StatusAccepted
 	}
 	return record, err
@@ -58,21 +53,23 @@ func (a *api) getRawTransaction(call *jsonrpc.Call) ([]byte, error) {
 }
 
 // getProvenPayment returns the record of a payment. On the default path, a status among negativeStatuses needs
-// a quorum leader's word, because a solo leader may be cut off from a majority that has confirmed the payment.
-// From a new solo view any other status waits for that word too, but stands without it.
+// a quorum, because a solo leader may be cut off from a majority that has confirmed the payment.
+// From a new solo view any other status waits for a quorum too, but is served without one.
 func (a *api) getProvenPayment(call *jsonrpc.Call, hash common.Hash, negativeStatuses ...chainview.Status) (chainview.PaymentRecord, error) {
-	record, err := a.backend.GetPayment(newRequest(call), hash)
-	needsQuorum := slices.Contains(negativeStatuses, record.Status)
-	if err != nil || !record.IsSoloView || call.IsProvisional() || !needsQuorum && !record.IsNewSoloView {
-		return record, err
-	}
-	if _, err := a.waitForBarrier(call); err != nil {
-		if !needsQuorum && errors.Is(err, chainview.ErrUnavailable) {
-			return record, nil
+	for range maxStatusAttempts {
+		record, err := a.backend.GetPayment(newRequest(call), hash)
+		isPermanent := record.Status == chainview.StatusFinal || record.Status == chainview.StatusRejected
+		needsQuorum := slices.Contains(negativeStatuses, record.Status)
+		if err != nil || record.HasQuorum || isPermanent || call.IsProvisional() || !needsQuorum && !record.IsNewSoloView {
+			return record, err
 		}
-		return record, err
+		if _, err := a.waitForBarrier(call); !needsQuorum && errors.Is(err, chainview.ErrUnavailable) {
+			return record, nil
+		} else if err != nil {
+			return record, err
+		}
 	}
-	return a.backend.GetPayment(newRequest(call), hash)
+	return chainview.PaymentRecord{}, fmt.Errorf("%w: the quorum was lost during each of %d reads", chainview.ErrUnavailable, maxStatusAttempts)
 }
 
 func (a *api) getTransactionStatus(call *jsonrpc.Call) ([]byte, error) {

@@ -26,7 +26,7 @@ func TestLaggingNodeGivesNoFalseNull(t *testing.T) {
 	require.Equal(t, "null", node.call("eth_getBlockByNumber", "0x3", false).Raw)
 	require.Equal(t, "null", node.call("eth_getBlockByHash", common.Hash{1}, false).Raw)
 	require.Equal(t, "null", node.call("eth_getTransactionReceipt", common.Hash{1}).Raw)
-	require.JSONEq(t, `{"status":"unknown","blockNumber":null,"transactionIndex":null,"reason":null,"finalHeight":"0x0","hasQuorum":false,"voided":[]}`,
+	require.JSONEq(t, `{"status":"unknown","blockNumber":null,"transactionIndex":null,"reason":null,"finalHeight":"0x2","hasQuorum":true,"voided":[]}`,
 		node.call("zanzibar_getTransactionStatus", common.Hash{1}).Raw)
 }
 
@@ -50,7 +50,7 @@ func TestPendingAddsAcceptedPayments(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, parent.BlockHash, block.ParentHash())
 	require.Equal(t, payment.Hash, block.Transactions()[0].Hash())
-	require.JSONEq(t, `{"status":"preconfirmed","blockNumber":"0x2","transactionIndex":"0x0","reason":null,"finalHeight":"0x0","hasQuorum":false,"voided":[]}`,
+	require.JSONEq(t, `{"status":"preconfirmed","blockNumber":"0x2","transactionIndex":"0x0","reason":null,"finalHeight":"0x1","hasQuorum":true,"voided":[]}`,
 		node.call("zanzibar_getTransactionStatus", payment.Hash).Raw)
 }
 
@@ -65,11 +65,16 @@ func TestOneProducerLeft(t *testing.T) {
 	node.SetFreshness(soloFreshness)
 
 	for _, call := range [][]any{
-		{"eth_blockNumber"}, {"eth_getBalance", sender, "latest"}, {"eth_getTransactionCount", sender, "pending"},
-		{"eth_getBlockByNumber", "0x2", false}, {"eth_getBlockByHash", hash, false}, {"eth_getTransactionReceipt", payment.Hash},
+		{"eth_getBalance", sender, "latest"}, {"eth_getTransactionCount", sender, "pending"}, {"eth_getTransactionCount", receiver, "latest"},
+		{"eth_getBlockByNumber", "0x2", false}, {"eth_getBlockByHash", hash, false}, {"eth_getTransactionReceipt", common.Hash{1}},
 	} {
 		node.requireCallError(jsonrpc.CodeUnavailable, "stale", call[0].(string), call[1:]...)
 	}
+	// Stock clients make these calls while they wait for a payment.
+	require.Equal(t, "0x1", node.call("eth_blockNumber").Str)
+	require.Equal(t, "0x1", node.call("eth_getTransactionCount", sender, "latest").Str)
+	require.Equal(t, "null", node.call("eth_getTransactionReceipt", payment.Hash).Raw)
+	require.Equal(t, "null", node.call("eth_getTransactionByHash", payment.Hash).Get("blockNumber").Raw)
 	require.Equal(t, "final", node.call("eth_getTransactionReceipt", finalPayment.Hash).Get("confirmation").Str)
 	require.Equal(t, "provisional", node.call("zanzibar_getTransactionStatus", payment.Hash).Get("status").Str)
 	require.JSONEq(t, `[{"blockNumber":"0x2","firstIndex":"0x0","final":false}]`, node.call("zanzibar_getVoids", "0x0", "0x270f").Raw)

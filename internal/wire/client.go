@@ -55,6 +55,8 @@ type ProducerReport struct {
 	// ForwardingLossCount rises when the sender loses its connection to a peer to which it has just passed payments.
 	// The gateways then submit theirs again.
 	ForwardingLossCount uint64 `rlp:"optional"`
+	// Forked is set while the sender may have accepted payments on disk that the chain of the live quorum leader lacks.
+	Forked bool `rlp:"optional"`
 }
 
 // BrokerReport answers a Probe.

@@ -53,6 +53,7 @@ func TestStockClients(t *testing.T) {
 		defer cluster.startNodes("brokers")
 		cluster.runClients(t, true, func() {})
 	})
+	t.Run("one producer left", cluster.testClientsWithOneProducerLeft)
 	t.Run("leader killed", func(t *testing.T) {
 		cluster.runClients(t, false, func() { require.Len(t, cluster.Fault("kill", "leader").Nodes, 1) })
 	})

@@ -39,9 +39,9 @@ func (c *cluster) payUntilFinal(node endpoint) gjson.Result {
 // requireHeadRefused waits until node refuses reads at the head with message, and checks what it still serves.
 func requireHeadRefused(t *testing.T, node endpoint, message string, heldReceipt gjson.Result) {
 	address := allocation.DeriveDevnetAddress(0)
-	node.waitUntil(func(_ gjson.Result, err error) bool { return err != nil && strings.Contains(err.Error(), message) }, "eth_blockNumber")
+	node.waitUntil(func(_ gjson.Result, err error) bool { return err != nil && strings.Contains(err.Error(), message) }, "eth_getBalance", address, "latest")
 	for _, call := range [][]any{
-		{"eth_blockNumber"}, {"eth_getBalance", address, "latest"}, {"eth_getTransactionCount", address, "pending"},
+		{"eth_getBalance", address, "latest"}, {"eth_getTransactionCount", address, "latest"}, {"eth_getTransactionCount", address, "pending"},
 		{"eth_getBlockByNumber", "0xffffff", false}, {"eth_getTransactionReceipt", common.Hash{1}},
 		{getStatus, common.Hash{1}}, {"zanzibar_getPreconfirmation", common.Hash{1}},
 	} {
@@ -61,7 +61,10 @@ func (c *cluster) testGatewayCutOff(t *testing.T) {
 	gateway := dialEndpoint(t, c.GetNode("gateway-0").RPCURL)
 	heldReceipt := c.payUntilFinal(gateway)
 	c.Fault("cut", "gateway-0", "producers")
-	requireHeadRefused(t, gateway, "", heldReceipt)
+	requireHeadRefused(t, gateway, "try another node", heldReceipt)
+	_, err := gateway.tryCall("eth_blockNumber")
+	require.Equal(t, jsonrpc.CodeUnavailable, getErrorCode(err))
+	require.NotContains(t, err.Error(), "/provisional", "that path is refused too")
 	payment := c.signPayment(c.takeWallet(), 0, nil)
 	gateway.requireRefusal(jsonrpc.CodeUnavailable, "", send, payment.raw)
 	gateway.requireRefusal(jsonrpc.CodeUnavailable, "", sendSync, payment.raw)
@@ -79,9 +82,12 @@ func (c *cluster) requireSoloService(t *testing.T, address string, heldReceipt g
 	requireHeadRefused(t, node, "/provisional", heldReceipt)
 	payment := c.signPayment(c.takeWallet(), 0, nil)
 	require.Equal(t, payment.hash.Hex(), node.call(send, payment.raw).Str)
-	require.Equal(t, "provisional", node.call(getStatus, payment.hash).Get("status").Str)
+	status := node.call(getStatus, payment.hash)
+	require.Equal(t, `["provisional",false]`, status.Get("[status,hasQuorum]").Raw)
+	require.Equal(t, status.Get("finalHeight").Str, node.call("eth_blockNumber").Str)
+	require.Equal(t, status.Get("finalHeight").Str, node.call("zanzibar_getStatus").Get("finalHeight").Str)
 	require.Equal(t, payment.hash.Hex(), node.requireRefusal(codeNotConfirmed, "", sendSync, payment.raw, 300))
-	node.requireRefusal(jsonrpc.CodeUnavailable, "/provisional", "eth_getTransactionReceipt", payment.hash)
+	require.Equal(t, "null", node.call("eth_getTransactionReceipt", payment.hash).Raw)
 	require.Equal(t, "false", node.call("zanzibar_getVoids", "0x0", "0x270f").Get("@reverse.0.final").Raw)
 
 	receipt := provisional.call(sendSync, payment.raw)
@@ -96,8 +102,13 @@ func (c *cluster) testProducerCutOff(t *testing.T) {
 	heldReceipt := c.payUntilFinal(dialEndpoint(t, address))
 	c.Fault("cut", "producer-2", "producers,gateways,brokers")
 	hash := c.requireSoloService(t, address, heldReceipt)
+	// The gateways follow the other two producers, whose chain lacks the payment.
+	c.Fault("heal", "producer-2", "gateways")
+	gateway := dialEndpoint(t, c.rpcURL)
+	status := gateway.waitUntil(func(status gjson.Result, err error) bool { return err == nil && status.Get("status").Str != "unknown" }, getStatus, hash)
+	require.Contains(t, []string{"accepted", "preconfirmed", "final"}, status.Get("status").Str)
 	c.Fault("heal")
-	dialEndpoint(t, c.rpcURL).waitForReceipt(hash)
+	gateway.waitForReceipt(hash)
 	c.WaitUntilPreconfirming()
 }
 

@@ -1,0 +1,68 @@
+package gateway
+
+import (
+	"errors"
+	"math"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/zamora-pay/zanzibar/internal/chain"
+	"github.com/zamora-pay/zanzibar/internal/chainview"
+	"github.com/zamora-pay/zanzibar/internal/monotime"
+)
+
+func TestResolveStatus(t *testing.T) {
+	const barrier, ask, search = StepWaitForBarrier, StepAskProducers, StepSearchHistory
+	const unknown, accepted, final, rejected = chainview.StatusUnknown, chainview.StatusAccepted, chainview.StatusFinal, chainview.StatusRejected
+	failure := errors.New("failure")
+	for name, test := range map[string]struct {
+		local, expected                           chainview.Status
+		isForked, isSolo, isHeld, isInHistory     bool
+		barrierError, producerError, historyError error
+		expectedSteps                             []StatusStep
+		expectedError                             error
+	}{
+		"final needs no step":               {local: final, expected: final},
+		"a healthy cluster is not asked":    {local: unknown, expected: unknown, expectedSteps: []StatusStep{barrier, search}},
+		"held on a fork":                    {local: unknown, isForked: true, isHeld: true, expected: accepted, expectedSteps: []StatusStep{barrier, ask, search}},
+		"held outside a solo chain":         {local: unknown, isSolo: true, isHeld: true, expected: accepted, expectedSteps: []StatusStep{barrier, ask, search}},
+		"held, but final in the history":    {local: unknown, isForked: true, isHeld: true, isInHistory: true, expected: final, expectedSteps: []StatusStep{barrier, ask, search}},
+		"not held needs a second barrier":   {local: unknown, isForked: true, expected: unknown, expectedSteps: []StatusStep{barrier, ask, barrier, search}},
+		"a producer in reach fails":         {local: unknown, isForked: true, producerError: failure, expectedError: failure, expectedSteps: []StatusStep{barrier, ask, search}},
+		"a stale view":                      {local: accepted, barrierError: failure, expectedError: failure, expectedSteps: []StatusStep{barrier}},
+		"the history fails":                 {local: accepted, historyError: failure, expectedError: failure, expectedSteps: []StatusStep{barrier, search}},
+		"rejected for its own nonce":        {local: rejected, isInHistory: true, expected: final, expectedSteps: []StatusStep{search}},
+		"known despite a pruned history":    {local: accepted, historyError: chainview.ErrPaymentMaybePruned, expected: accepted, expectedSteps: []StatusStep{barrier, search}},
+		"not unknown with a pruned history": {local: unknown, historyError: chainview.ErrPaymentMaybePruned, expectedError: chainview.ErrPaymentMaybePruned, expectedSteps: []StatusStep{barrier, search}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			local := LocalStatus{Record: chainview.PaymentRecord{Status: test.local, Reason: "nonce too low"}, IsComplete: test.local == rejected, UnindexedHeight: 5}
+			if test.isForked {
+				local.Proofs.ForkedUntil[1] = math.MaxInt64
+			}
+			if !test.isSolo {
+				local.Proofs.FinalBarrier = math.MaxInt64
+			}
+			query := StatusQuery{BarrierAt: monotime.Origin, Local: local}
+			var steps []StatusStep
+			step, record, err := ResolveStatus(&query)
+			for ; step != StepDone && len(steps) <= len(test.expectedSteps); step, record, err = ResolveStatus(&query) {
+				switch steps = append(steps, step); {
+				case step == barrier:
+					query.RecordBarrier(local, test.barrierError)
+				case step == ask:
+					query.RecordProducers(monotime.Origin+1, test.isHeld, test.producerError)
+				case test.isInHistory:
+					query.RecordHistory(&chainview.PaymentRecord{Status: final, Slot: chain.Slot{Block: 3}}, nil)
+				default:
+					query.RecordHistory(nil, test.historyError)
+				}
+			}
+			require.Equal(t, test.expectedSteps, steps)
+			if require.ErrorIs(t, err, test.expectedError); err == nil {
+				require.Equal(t, test.expected, record.Status)
+			}
+		})
+	}
+}

@@ -1,0 +1,159 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/zamora-pay/zanzibar/internal/chainview"
+	"github.com/zamora-pay/zanzibar/internal/gateway"
+	"github.com/zamora-pay/zanzibar/internal/lookupguard"
+	"github.com/zamora-pay/zanzibar/internal/monotime"
+	"github.com/zamora-pay/zanzibar/internal/replica"
+	"github.com/zamora-pay/zanzibar/internal/wire"
+)
+
+const (
+	// newSoloViewDuration is how long a solo view counts as new. It scales with the interval.
+	newSoloViewDuration = 250 * time.Millisecond
+	// unresolvedIndexLifetime is the time between the releases of an outdated index of unresolved batches.
+	unresolvedIndexLifetime = 10 * time.Second
+)
+
+// GetPayment performs the steps of gateway.ResolveStatus.
+func (b *backend) GetPayment(ctx context.Context, hash common.Hash) (chainview.PaymentRecord, error) {
+	f, request := b.follower, chainview.GetRequest(ctx)
+	query := gateway.StatusQuery{BarrierAt: b.getArrivalTime(request), HasLocalHistory: f.ID.Role == wire.RoleProducer}
+	var err error
+	if query.Local, err = b.getLocalStatus(hash); err != nil {
+		return chainview.PaymentRecord{}, err
+	}
+	if !query.Local.IsComplete {
+		if final := b.lookups.GetCachedPayment(hash); final != nil {
+			query.RecordHistory(final, nil)
+		}
+	}
+	for {
+		step, record, err := gateway.ResolveStatus(&query)
+		switch step {
+		case gateway.StepAskProducers:
+			var isHeld bool
+			isHeld, err = b.askHolders(request, query.ListHolders(), hash)
+			query.RecordProducers(f.clock.now(), isHeld, err)
+		case gateway.StepWaitForBarrier:
+			request.ArrivalTime = f.clock.start.Add(query.BarrierAt - f.clock.origin)
+			err = b.waitForProofs(request, chainview.Consistency{Provisional: true, Barrier: true})
+			// The node is running, so the read cannot fail.
+			local, _ := b.getLocalStatus(hash)
+			query.RecordBarrier(local, err)
+		case gateway.StepSearchHistory:
+			var final *chainview.PaymentRecord
+			final, err = b.findUnindexedPayment(request, hash, query.Local.UnindexedHeight)
+			query.RecordHistory(final, err)
+		case gateway.StepDone:
+			record.IsNewSoloView = !record.HasQuorum && b.isSoloViewNew()
+			return record, err
+		}
+		if errors.Is(err, chainview.ErrWouldWait) {
+			return chainview.PaymentRecord{}, err
+		}
+	}
+}
+
+// isSoloViewNew reports whether a quorum may be about to answer, as after a pause of the solo producer.
+func (b *backend) isSoloViewNew() bool {
+	f := b.follower
+	return f.clock.now()-monotime.Time(f.soloSince.Load()) < f.Genesis.Scale(newSoloViewDuration)
+}
+
+func (b *backend) getLocalStatus(hash common.Hash) (local gateway.LocalStatus, err error) {
+	f := b.follower
+	err = b.readReplica(func(*replica.Replica) { local = f.machine.GetLocalStatus(f.clock.now(), hash) })
+	return local, err
+}
+
+// askHolders reports whether the unresolved batches of one of holders contain the payment.
+func (b *backend) askHolders(request chainview.Request, holders []wire.NodeID, hash common.Hash) (bool, error) {
+	return lookUpHistory(b, request, lookupguard.Unlikely, func(ctx context.Context) (bool, error) {
+		var failure error
+		for _, holder := range holders {
+			isHeld, err := b.askHolder(ctx, holder, hash)
+			if isHeld {
+				return true, nil
+			}
+			if err != nil {
+				failure = fmt.Errorf("%s may hold the payment: %w", holder, err)
+			}
+		}
+		return false, failure
+	})
+}
+
+// askHolder waits for the answer of holder, or until the probes show that it is out of reach.
+func (b *backend) askHolder(ctx context.Context, holder wire.NodeID, hash common.Hash) (bool, error) {
+	f := b.follower
+	if holder == f.ID {
+		return f.local.hasUnresolvedPayment(hash), nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
+	defer cancel()
+	type answer struct {
+		isHeld bool
+		err    error
+	}
+	answers := make(chan answer, 1)
+	go func() {
+		isHeld, err := f.producers.HasUnresolvedPayment(ctx, holder, hash)
+		answers <- answer{isHeld, err}
+	}()
+	var failure error
+	var failureTimeout <-chan time.Time
+	for {
+		proofs, replaced := f.proofs.get()
+		if !proofs.IsInReach(holder) {
+			return false, nil
+		}
+		select {
+		case received := <-answers:
+			if received.err == nil {
+				return received.isHeld, nil
+			}
+			// A producer that has stopped refuses the connection before the probes show its absence.
+			failure, failureTimeout = received.err, time.After(f.Genesis.Scale(freshViewTimeout))
+		case <-failureTimeout:
+			return false, failure
+		case <-replaced:
+		}
+	}
+}
+
+// findUnindexedPayment returns a payment of the final blocks up to height through, or nil.
+func (b *backend) findUnindexedPayment(request chainview.Request, hash common.Hash, through uint64) (*chainview.PaymentRecord, error) {
+	presence := b.lookups.GetPresence(hash, through)
+	if presence == lookupguard.Absent {
+		return nil, nil
+	}
+	return lookUpHistory(b, request, presence, func(ctx context.Context) (*chainview.PaymentRecord, error) {
+		return b.follower.findFinalPayment(ctx, hash, through)
+	})
+}
+
+// hasUnresolvedPayment takes no lock that the event loop takes.
+func (s *sealer) hasUnresolvedPayment(hash common.Hash) bool {
+	return s.unresolvedIndex.Contains(s.unresolvedBatches.Load(), hash)
+}
+
+// releaseUnresolvedIndex runs until the process stops. Without it the last search would retain its batches.
+func (s *sealer) releaseUnresolvedIndex() {
+	for {
+		select {
+		case <-time.After(unresolvedIndexLifetime):
+			s.unresolvedIndex.ReleaseIfOutdated(s.unresolvedBatches.Load())
+		case <-s.ctx.Done():
+			return
+		}
+	}
+}

@@ -1,0 +1,53 @@
+package producer
+
+import (
+	"slices"
+
+	"github.com/zamora-pay/zanzibar/internal/batchindex"
+	"github.com/zamora-pay/zanzibar/internal/chain"
+	"github.com/zamora-pay/zanzibar/internal/monotime"
+)
+
+// GetUnresolvedBatches returns every batch on this producer's disk that may hold a payment which is neither
+// final nor rejected: the batches of its own chain, of stored forks and of the abandoned queue. The result may be nil.
+// A batch leaves the list only after the outcomes of its payments are final.
+func (m *Machine) GetUnresolvedBatches() *batchindex.List { return m.storage.unresolvedBatches }
+
+// addUnresolvedBatches takes entries that are on disk.
+func (m *Machine) addUnresolvedBatches(entries []*chain.Entry) {
+	var batches []*chain.Entry
+	if list := m.storage.unresolvedBatches; list != nil {
+		batches = list.Batches
+	}
+	previousCount := len(batches)
+	for _, entry := range entries {
+		if entry.Kind == chain.KindBatch {
+			// Readers of an earlier list do not see the elements past its length.
+			batches = append(batches, entry)
+		}
+	}
+	if len(batches) > previousCount {
+		m.storage.unresolvedBatches = &batchindex.List{Batches: batches}
+	}
+}
+
+// dropResolvedBatches must run between Tree.Finalize and Tree.Prune, when the tree lacks only the abandoned batches.
+func (m *Machine) dropResolvedBatches() {
+	s, finalHeight := &m.storage, m.tree.Final().Block
+	if s.unresolvedBatches == nil {
+		return
+	}
+	fromBlock := s.unresolved.advance(m.environment.GetResubmittedCount(), finalHeight+1)
+	batches := slices.DeleteFunc(slices.Clone(s.unresolvedBatches.Batches), func(batch *chain.Entry) bool {
+		return batch.Block < fromBlock || batch.Block <= finalHeight && m.tree.Get(batch.Hash) != nil
+	})
+	if s.unresolvedBatches = nil; len(batches) > 0 {
+		s.unresolvedBatches = &batchindex.List{Batches: batches}
+	}
+}
+
+// mayHoldForkedPayments is false only if the chain of a live quorum leader contains all unresolved batches.
+func (m *Machine) mayHoldForkedPayments(now monotime.Time) bool {
+	head := m.rotation.Head()
+	return head.Solo || m.storage.unresolvedBatches != nil && (len(m.storage.unresolved) > 0 || m.rotation.NeedsLog(now) || m.tree.HasForks(head))
+}

@@ -1,0 +1,117 @@
+package simulator
+
+import (
+	"slices"
+	"time"
+
+	"github.com/zamora-pay/zanzibar/internal/batchindex"
+	"github.com/zamora-pay/zanzibar/internal/chainview"
+	"github.com/zamora-pay/zanzibar/internal/gateway"
+	"github.com/zamora-pay/zanzibar/internal/monotime"
+	"github.com/zamora-pay/zanzibar/internal/wire"
+)
+
+const (
+	// Each read asks for up to maxMissingLookupCount accepted payments that the view lacks, among the newest scannedPaymentCount.
+	maxMissingLookupCount = 4
+	scannedPaymentCount   = 256
+)
+
+// statusLookup is a client's call of zanzibar_getTransactionStatus. It performs the steps of gateway.ResolveStatus as a node does.
+type statusLookup struct {
+	gateway.StatusQuery
+	follower  *follower
+	payment   *payment
+	startedAt time.Duration
+	// shownHeight is the newest final block that any view had shown at startedAt.
+	shownHeight uint64
+}
+
+// startStatusLookups asks f for recent, for one payment of any age, and for some whose status is the hardest to know.
+func (f *follower) startStatusLookups(now monotime.Time, recent *payment) {
+	c := f.node.cluster
+	payments, offset := c.clients.payments, c.clients.readCount
+	selected := []*payment{recent, payments[offset%len(payments)]}
+	candidates, missingCount := payments[max(0, len(payments)-scannedPaymentCount):], 0
+	for index := 0; index < len(candidates) && missingCount < maxMissingLookupCount; index++ {
+		if p := candidates[(index+offset)%len(candidates)]; p.acceptedAt != 0 && !p.isFinal() && !p.isRejected {
+			if _, isInView := f.machine.Replica().FindSlot(p.Hash); !isInView {
+				selected, missingCount = append(selected, p), missingCount+1
+			}
+		}
+	}
+	for _, p := range selected {
+		lookup := &statusLookup{follower: f, payment: p, startedAt: c.now, shownHeight: c.history.shownHeight}
+		lookup.BarrierAt, lookup.HasLocalHistory, lookup.Local = now, f.node.sealer != nil, f.machine.GetLocalStatus(now, p.Hash)
+		lookup.performStep()
+	}
+}
+
+func (l *statusLookup) performStep() {
+	f, c := l.follower, l.follower.node.cluster
+	switch step, record, err := gateway.ResolveStatus(&l.StatusQuery); step {
+	case gateway.StepAskProducers:
+		l.askHolders(l.ListHolders(), nil)
+	case gateway.StepWaitForBarrier:
+		f.machine.RequestBarrier(l.BarrierAt)
+		f.statusLookups = append(f.statusLookups, l)
+	case gateway.StepSearchHistory:
+		final, duration, err := c.findFinalPayment(f.node, l.payment.Hash, l.Local.UnindexedHeight)
+		f.process.post(duration, func(monotime.Time) {
+			l.RecordHistory(final, err)
+			l.performStep()
+		})
+	case gateway.StepDone:
+		if err == nil {
+			c.checkStatus(l, &record)
+		}
+	}
+}
+
+// askHolders asks one producer after the other. failure is the error of an earlier one.
+func (l *statusLookup) askHolders(holders []wire.NodeID, failure error) {
+	f, c := l.follower, l.follower.node.cluster
+	if len(holders) == 0 {
+		l.RecordProducers(f.node.readClock(), false, failure)
+		l.performStep()
+		return
+	}
+	holder := c.getNode(holders[0])
+	duration, isReachable := c.getRoundTrip(f.node, holder)
+	if !isReachable {
+		duration = readTimeout
+	}
+	isHeld := isReachable && new(batchindex.Index).Contains(holder.sealer.machine.GetUnresolvedBatches(), l.payment.Hash)
+	f.process.post(duration, func(now monotime.Time) {
+		if isHeld {
+			l.RecordProducers(now, true, nil)
+			l.performStep()
+			return
+		}
+		if !isReachable && f.machine.GetProofs().IsInReach(holder.id) {
+			failure = chainview.ErrUnavailable
+		}
+		l.askHolders(holders[1:], failure)
+	})
+}
+
+// stepStatusLookups ends the waits for a barrier that is met or has timed out.
+func (f *follower) stepStatusLookups(now monotime.Time) {
+	f.updateReachability()
+	if len(f.statusLookups) == 0 {
+		return
+	}
+	proofs := f.machine.GetProofs()
+	f.statusLookups = slices.DeleteFunc(f.statusLookups, func(l *statusLookup) bool {
+		var err error
+		if !proofs.IsProven(now, chainview.Consistency{Provisional: true, Barrier: true}, l.BarrierAt) {
+			if now-l.BarrierAt <= readTimeout {
+				return false
+			}
+			err = chainview.ErrUnavailable
+		}
+		l.RecordBarrier(f.machine.GetLocalStatus(now, l.payment.Hash), err)
+		l.performStep()
+		return true
+	})
+}

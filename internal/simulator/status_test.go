@@ -1,0 +1,60 @@
+package simulator
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/zamora-pay/zanzibar/internal/chainview"
+	"github.com/zamora-pay/zanzibar/internal/wire"
+)
+
+// A payment that only an isolated producer has accepted is on a stored fork, and then in the abandoned queue.
+// checkStatus requires every node that reaches that producer to know it, also after the producer has restarted.
+func TestStoredPaymentIsNeverUnknown(t *testing.T) {
+	t.Parallel()
+	for seed, isRestarted := range []bool{false, true} {
+		s := newScenario(t, uint64(seed), allowVoids)
+		var accepted *payment
+		var healSubmissions func()
+		solo, _, heal := s.isolateLeader(func(solo *node, senders []*wallet) {
+			accepted = s.newTransfer(senders[0], 0)
+			s.submit(solo, chainview.GoalAccepted, 3*time.Second, accepted)
+			s.waitUntil("the solo producer accepts the payment", 3*time.Second, func() bool { return accepted.acceptedAt != 0 })
+			// The payment stays unresolved while the producer cannot submit it again through a gateway.
+			healSubmissions = s.addLinkFault("submissions are lost", linkFault{from: solo.toSet(), to: s.gateways, lossPercent: 100, matches: isSubmit})
+		})
+		if isRestarted {
+			solo.stop()()
+		}
+		s.advance(2 * time.Second)
+		if accepted.isFinal() {
+			t.Fatalf("payment %s is final, expected it to be only on the disk of %s", accepted, solo)
+		}
+		heal()
+		healSubmissions()
+		s.end()
+	}
+}
+
+func isSubmit(message wire.Message) bool {
+	_, isMatch := message.(*wire.Submit)
+	return isMatch
+}
+
+// Polls of unknown hashes must not load the producers of a healthy cluster, at a handover either.
+func TestHealthyClusterNeedsNoQueryOfAProducer(t *testing.T) {
+	t.Parallel()
+	s := newScenario(t, 0, func(parameters *settings) { parameters.turnLength = 1 })
+	for range 4000 {
+		s.advance(millisecond)
+		for n := range s.iterate(s.producers | s.gateways) {
+			now := n.readClock()
+			if forkedUntil := n.follower.machine.GetLocalStatus(now, common.Hash{}).Proofs.ForkedUntil; slices.Max(forkedUntil[:]) >= now {
+				t.Fatalf("at %s: %s has ForkedUntil %v, expected times before %s", s.now, n, forkedUntil, now)
+			}
+		}
+	}
+}

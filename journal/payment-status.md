@@ -1,0 +1,48 @@
+# The status of a payment
+
+## Problem
+
+The status came from three layers: the replica, the node's backend and the wallet API. The simulator ran only the first, and checked only
+`final`, `rejected` and `preconfirmed`. A prototype check for `unknown` failed in 22 of 1,000 seeds: a producer answered `provisional`, restarted, and
+answered `unknown` for an accepted payment on its own disk. Nothing read the abandoned queue or stored forks, and the replica's record of reverted
+payments was lost at a restart. A gateway could not know such a payment at all.
+
+With two producers paused, ethers threw from `broadcastTransaction`, whose `eth_blockNumber` was refused, although the payment became final.
+
+## Where the knowledge comes from
+
+These options were compared by reading the code. Only the last was built.
+
+| Option | Verdict |
+| --- | --- |
+| Keep the replica's revert record for longer | It is in memory, and exists only where the view once held the payment. |
+| Index every stored batch by hash on the sealer | One map insertion per payment on the seal path. |
+| Ask the producers about every unknown hash | Brings back the load that `lookupguard` removes. |
+| Refuse `unknown` while a producer reports a fork | Needs no query, but one stranded producer would stop these answers in the whole cluster. |
+| A flag in the probe's answer, and a query only while it is set | Chosen. |
+
+The sealer publishes an immutable list of its unresolved batches, which costs one pointer per batch. Readers index the list when they search it.
+`TestHealthyClusterNeedsNoQueryOfAProducer` requires that the flag stays clear with a handover at every block.
+
+## The order of the steps
+
+The first version asked the producers before the barrier, to save a second barrier. 20 of 2,000 seeds failed, all without a quorum: the cluster was
+healthy when the call arrived, and a solo leader whose chain lacked a committed batch answered the barrier. The query now follows the barrier, and goes
+to every producer in reach if the view has no quorum. A negative answer needs another barrier, because the producer may have dropped the batch for
+an outcome that the first one does not cover. Then 5,000 seeds, with 1,673,079 checked statuses, had no violation.
+
+"In reach" counts unanswered probes, not time. After a pause of the asking node, a timeout would put every producer out of reach.
+
+The lookups shifted the simulator's random numbers, and `TestYieldingProducerAcceptsPayments` failed. It had drawn a wallet whose previous payment was refused,
+and expected a payment behind that nonce gap to be accepted within 1.5 s. Its senders are now apart from the background load.
+
+## Stock clients with one producer left
+
+The sources of ethers 6.18 and viem 2.58 show what a wait calls: `eth_blockNumber`, the receipt, the transaction, the newest final block, and in ethers'
+`TransactionResponse.wait` the sender's nonce at `latest`. An error in any of them can end the wait. That nonce is a read at the head, which a node without a quorum
+refuses. It is now served for one kind of address: a sender whose payment the node holds as not final.
+
+## Error 5 of EIP-7966
+
+The EIP says that a node should return 5 if it is not ready for a transaction, or if the transaction is erroneous. The wallet API has -32005 for the first, and
+-32000 or 6 for the second, and clients match on those. A third code for the same cases would hide whether a retry can help, so 5 is not returned.

@@ -53,6 +53,8 @@ func TestRollingRestart(t *testing.T) {
 	for _, name := range slices.Concat(brokers, gateways, producers) {
 		c.restartNode(name)
 	}
+	// The restart has finished the first block file, which no request reads any more.
+	c.requireRepairOfAFlippedByte("producer-0")
 	load.finish()
 }
 
@@ -114,16 +116,20 @@ func TestReplaceTheMachinesOfABrokerAndAProducer(t *testing.T) {
 }
 
 func (c *cluster) getCertificateExpiry(name string) float64 {
+	return c.getMetric(name, "zanzibar_transport_certificate_expiry_timestamp_seconds")
+}
+
+func (c *cluster) getMetric(name, metricName string) float64 {
 	response, err := httpClient.Get(c.getMonitoringURL(name) + "/metrics")
 	require.NoError(c.t, err)
 	defer response.Body.Close()
 	metrics, err := io.ReadAll(response.Body)
 	require.NoError(c.t, err)
-	match := regexp.MustCompile(`(?m)^zanzibar_transport_certificate_expiry_timestamp_seconds (.*)$`).FindSubmatch(metrics)
+	match := regexp.MustCompile(`(?m)^` + metricName + ` (.*)$`).FindSubmatch(metrics)
 	require.NotNil(c.t, match)
-	expiry, err := strconv.ParseFloat(string(match[1]), 64)
+	value, err := strconv.ParseFloat(string(match[1]), 64)
 	require.NoError(c.t, err)
-	return expiry
+	return value
 }
 
 func TestRenewCertificates(t *testing.T) {
@@ -189,6 +195,7 @@ func TestRetentionDeletesBlocksAndALateProducerReturns(t *testing.T) {
 		require.NoError(t, err)
 		return paths
 	}
+	pruned := c.getRecentPayment("producer-0")
 	// A block file ends after 1,024 blocks or at a stop.
 	c.restartNode("producer-0")
 	require.NotEmpty(t, listFirstBlockFiles())
@@ -207,6 +214,11 @@ func TestRetentionDeletesBlocksAndALateProducerReturns(t *testing.T) {
 	assert.Contains(t, c.readFile("producer-2.log"), "downloaded snapshot")
 	_, err := c.fetchBlockHash("producer-2", "", stoppedHeight+1)
 	require.ErrorContains(t, err, "pruned")
+	// A restart empties the gateway's own cache of payments.
+	c.restartNode("gateway-2")
+	for _, name := range []string{"producer-2", "gateway-2"} {
+		c.requirePrunedAnswers(name, pruned)
+	}
 
 	// The quorum now needs the late producer.
 	c.stopNode("producer-1")

@@ -1,0 +1,92 @@
+package operations
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/rpc"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+// requireRepairOfAFlippedByte corrupts the first block file of a running producer, and waits for its original contents.
+func (c *cluster) requireRepairOfAFlippedByte(name string) {
+	paths, err := filepath.Glob(filepath.Join(c.getDataPath(name), "archive/blocks/*.blocks"))
+	require.NoError(c.t, err)
+	expected, err := os.ReadFile(paths[0])
+	require.NoError(c.t, err)
+	file, err := os.OpenFile(paths[0], os.O_WRONLY, 0)
+	require.NoError(c.t, err)
+	_, err = file.WriteAt([]byte{^expected[len(expected)/2]}, int64(len(expected)/2))
+	require.NoError(c.t, err)
+	require.NoError(c.t, file.Close())
+
+	start := time.Now()
+	require.Eventually(c.t, func() bool {
+		actual, _ := os.ReadFile(paths[0])
+		return bytes.Equal(expected, actual)
+	}, waitTimeout, pollPeriod, "%s must be repaired", paths[0])
+	c.t.Logf("repaired after %s", time.Since(start))
+	require.Eventually(c.t, func() bool {
+		return c.getMetric(name, "zanzibar_producer_scrub_age_seconds") < time.Since(start).Seconds()
+	}, waitTimeout, pollPeriod)
+	assert.EqualValues(c.t, 1, c.getMetric(name, "zanzibar_producer_scrub_corrupt_files_total"))
+}
+
+type finalPayment struct {
+	Hash                          common.Hash
+	From                          common.Address
+	BlockNumber, TransactionIndex hexutil.Uint64
+	raw                           hexutil.Bytes
+}
+
+func (c *cluster) dialNode(name string) *rpc.Client {
+	client, err := rpc.DialOptions(c.t.Context(), c.getRPCURL(name), rpc.WithHTTPClient(httpClient))
+	require.NoError(c.t, err)
+	c.t.Cleanup(client.Close)
+	return client
+}
+
+func (c *cluster) getRecentPayment(name string) finalPayment {
+	client := c.dialNode(name)
+	var block struct{ Transactions []finalPayment }
+	require.Eventually(c.t, func() bool {
+		return client.Call(&block, "eth_getBlockByNumber", "latest", true) == nil && len(block.Transactions) > 0
+	}, waitTimeout, pollPeriod)
+	payment := block.Transactions[0]
+	require.NoError(c.t, client.Call(&payment.raw, "eth_getRawTransactionByHash", payment.Hash))
+	return payment
+}
+
+// requirePrunedAnswers checks that a node reports payment as pruned in every method, and an unknown hash as absent.
+func (c *cluster) requirePrunedAnswers(name string, payment finalPayment) {
+	client := c.dialNode(name)
+	matchText := fmt.Sprintf("pruned: cannot tell whether the payment is final: its hash prefix matches a payment in block %d at index %d,", payment.BlockNumber, payment.TransactionIndex)
+	for _, call := range []struct {
+		method       string
+		argument     any
+		expectedText string
+	}{
+		{"eth_getTransactionReceipt", payment.Hash, matchText},
+		{"eth_getTransactionByHash", payment.Hash, matchText},
+		{"zanzibar_getTransactionStatus", payment.Hash, matchText},
+		{"zanzibar_getPreconfirmation", payment.Hash, matchText},
+		{"zanzibar_getPaymentProof", payment.Hash, matchText},
+		{"eth_sendRawTransaction", payment.raw, matchText},
+		{"eth_sendRawTransactionSync", payment.raw, matchText},
+		{"zanzibar_listPayments", payment.From, "pruned: "},
+	} {
+		var rpcError rpc.Error
+		require.ErrorAs(c.t, client.Call(new(any), call.method, call.argument), &rpcError, "%s on %s", call.method, name)
+		assert.Equal(c.t, -32001, rpcError.ErrorCode(), "%s on %s", call.method, name)
+		assert.ErrorContains(c.t, rpcError, call.expectedText, "%s on %s", call.method, name)
+	}
+	var receipt any
+	require.NoError(c.t, client.Call(&receipt, "eth_getTransactionReceipt", common.Hash{1}))
+	assert.Nil(c.t, receipt)
+}

@@ -63,10 +63,7 @@ func NewUploader(client *Client) *Uploader {
 	return uploader
 }
 
-// Append implements replica.Archiver. The producers have the block already.
-func (*Uploader) Append(*chain.Block) {}
-
-// PutCertificates implements replica.Archiver. It does not block.
+// PutCertificates queues certificates for the upload. It does not block.
 func (u *Uploader) PutCertificates(certificates chain.BlockCertificates) {
 	defer u.changed.Notify()
 	u.mu.Lock()

@@ -57,7 +57,7 @@ func (p *process) startGateway() error {
 			state, final, err := remote.DownloadSnapshot(p.ctx)
 			if err == nil {
 				p.logger.Info("snapshot loaded", "height", final.Block, "account_count", state.AccountCount())
-				follower.initialize(state, final, uploader)
+				follower.initialize(state, final, archive.NewUploadFilter(p.Genesis, uploader.PutCertificates))
 				follower.run()
 				return
 			}

@@ -44,7 +44,7 @@ func TestRecentVoidsNeedNoHistory(t *testing.T) {
 	source := &voidHistory{marks: history.NewVoidSet(branch.Blocks[1:]), floor: floor}
 	f := &follower{history: source, voids: newVoidCache()}
 	for _, block := range branch.Blocks[snapshotHeight+1:] {
-		voidRecorder{archive.NewUploader(nil), f.voids}.Append(block)
+		voidRecorder{archive.NewUploadFilter(chain.NewDefaultGenesis(), nil), f.voids}.Append(block)
 	}
 	requireVoids := func(from uint64, expectedError error) {
 		t.Helper()

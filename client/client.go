@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/rpc"
 
 	"github.com/zamora-pay/zanzibar/internal/chain"
@@ -181,6 +182,24 @@ func sleep(ctx context.Context, duration time.Duration) bool {
 	case <-ctx.Done():
 		return false
 	}
+}
+
+// GetGenesisHash returns the hash of block 0, which identifies the chain.
+func (c *Client) GetGenesisHash(ctx context.Context) (common.Hash, error) {
+	genesis, err := c.getGenesis(ctx)
+	if err != nil {
+		return common.Hash{}, err
+	}
+	return genesis.ComputeHash(), nil
+}
+
+// getGenesisOfChain is getGenesis, and requires expectedChainID unless that is 0.
+func (c *Client) getGenesisOfChain(ctx context.Context, expectedChainID uint64) (*chain.Genesis, error) {
+	genesis, err := c.getGenesis(ctx)
+	if err == nil && expectedChainID != 0 && expectedChainID != genesis.ChainID {
+		return nil, fmt.Errorf("the gateway reports chain ID %d, expected %d", genesis.ChainID, expectedChainID)
+	}
+	return genesis, err
 }
 
 // getGenesis returns the parameters that a gateway reports. They set the chain ID, fees and timeouts, and verify no proof.

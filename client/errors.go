@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/rpc"
@@ -28,6 +29,9 @@ const (
 	codeInvalidParams  = -32602
 )
 
+// prunedMatchFormat starts the message for a hash that the index of the pruned blocks has.
+const prunedMatchFormat = "pruned: cannot tell whether the payment is final: its hash prefix matches a payment in block %d at index %d"
+
 var (
 	// ErrOutcomeUnknown means that a payment may still be executed. Send the same signed transaction
 	// again, or ask for its status. Never sign a second one for the same debt.
@@ -36,9 +40,9 @@ var (
 	ErrRejected = errors.New("the payment was rejected")
 	// ErrNoPreconfirmation means that the payment is unknown, or that no certificate covers it.
 	ErrNoPreconfirmation = errors.New("the payment has no preconfirmation")
-	// ErrPaymentPruned means that a payment is final in a block that is no longer retained. Its payer
-	// must not pay again. It proves nothing to a receiver, because nodes keep only a prefix of such a hash.
-	ErrPaymentPruned = errors.New("the payment is final, and its block is pruned")
+	// ErrPaymentPruned means that a pruned block held a payment whose hash has the same prefix. To the
+	// signer, the payment is final. It proves nothing to a receiver, because a payer can construct a match.
+	ErrPaymentPruned = errors.New("the hash matches a payment in a pruned block")
 	// ErrChainReplaced means that the chain no longer holds a block that was final, because its
 	// operator restored an older backup. Reconcile your records with the chain before you go on.
 	ErrChainReplaced = errors.New("the chain was replaced")
@@ -86,10 +90,12 @@ func isDefinite(err error) bool {
 	return false
 }
 
-// resolvePruned interprets a node's CodeExpired about a payment. It returns the position of a payment
-// that is final. Otherwise the error wraps ErrOutcomeUnknown, and no *Error, which would pass for a refusal.
+func isNonceTooLow(err error) bool { return strings.HasPrefix(err.Error(), "nonce too low") }
+
+// resolvePruned interprets a node's CodeExpired about a payment. It returns the position of the pruned
+// payment that matches hash. Otherwise the error wraps ErrOutcomeUnknown, and no *Error, which would pass for a refusal.
 func resolvePruned(hash common.Hash, pruned error) (position Position, err error) {
-	if _, err := fmt.Sscanf(pruned.Error(), "pruned: the payment is final in block %d at index %d", &position.BlockNumber, &position.TransactionIndex); err != nil {
+	if _, err := fmt.Sscanf(pruned.Error(), prunedMatchFormat, &position.BlockNumber, &position.TransactionIndex); err != nil {
 		return Position{}, fmt.Errorf("%w: %s: %s", ErrOutcomeUnknown, hash, pruned.Error())
 	}
 	return position, nil

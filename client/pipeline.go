@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math/big"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -121,16 +120,16 @@ func (w *Wallet) handleResult(payment *PendingPayment, result sendResult) (needs
 }
 
 func (w *Wallet) handleRefusal(payment *PendingPayment, refusal error) (needsRetry bool) {
-	nonce, isNonceTooLow := payment.Transaction.Nonce(), strings.HasPrefix(refusal.Error(), "nonce too low")
+	nonce, isNonceUsed := payment.Transaction.Nonce(), isNonceTooLow(refusal)
 	switch {
-	case payment.cancellation != nil && isNonceTooLow:
+	case payment.cancellation != nil && isNonceUsed:
 		// An earlier attempt may have won the nonce. Sending the payment again returns its outcome.
 		payment.cancellation, payment.isNonceSpent = nil, true
 		return true
 	case payment.cancellation != nil:
 		w.stop(fmt.Errorf("the wallet has stopped: nonce %d was refused (%s), and so was its cancellation (%s)",
 			nonce, payment.err.Error(), refusal.Error()))
-	case isNonceTooLow || payment.isNonceSpent:
+	case isNonceUsed || payment.isNonceSpent:
 		w.finishWithStaleNonce(payment, refusal)
 	case !payment.mayBeForwarded && w.releaseNonce(nonce):
 		w.complete(payment, nil, refusal)

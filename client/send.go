@@ -88,6 +88,7 @@ func (c *Client) attemptSend(ctx context.Context, transactions []*types.Transact
 	return results
 }
 
+// resolvePrunedSend takes a match as final, because the sender of a payment is its signer.
 func resolvePrunedSend(hash common.Hash, pruned error) sendResult {
 	position, err := resolvePruned(hash, pruned)
 	if err != nil {

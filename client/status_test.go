@@ -118,10 +118,10 @@ func TestStatusWithoutAQuorumIsMergedWithTheOtherGateways(t *testing.T) {
 	expectStatus(t, StatusFinal)(getStatus(1))
 }
 
-func TestStatusOfAPrunedPaymentIsFinalOrUnknowable(t *testing.T) {
+func TestStatusOfAPrunedPaymentIsAnErrorThatIsNoRefusal(t *testing.T) {
 	node := startStatusNode(t)
 	_, getStatus := newStatusClient(t, node.url)
-	node.setError(CodeExpired, "pruned: the payment is final in block 3 at index 4, which is no longer retained; do not pay again")
+	node.setError(CodeExpired, "pruned: cannot tell whether the payment is final: its hash prefix matches a payment in block 3 at index 4, which is no longer retained; do not pay again")
 	_, err := getStatus(1)
 	require.ErrorIs(t, err, ErrPaymentPruned)
 	node.setError(CodeExpired, "pruned: cannot tell whether the payment is final")

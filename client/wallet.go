@@ -33,6 +33,24 @@ type Transfer struct {
 	Memo []byte
 }
 
+func (t Transfer) validate() error {
+	if t.Value == nil || t.Value.Sign() < 0 || t.Value.BitLen() > 256 {
+		return fmt.Errorf("transfer.Value is %v, expected 0 to 2^256-1", t.Value)
+	}
+	if len(t.Memo) > maxMemoBytes {
+		return fmt.Errorf("transfer.Memo has %d bytes, expected at most %d", len(t.Memo), maxMemoBytes)
+	}
+	return nil
+}
+
+func signTransfer(key *ecdsa.PrivateKey, genesis *chain.Genesis, nonce uint64, transfer Transfer) (*types.Transaction, error) {
+	chainID := new(big.Int).SetUint64(genesis.ChainID)
+	return types.SignNewTx(key, types.LatestSignerForChainID(chainID), &types.DynamicFeeTx{
+		ChainID: chainID, Nonce: nonce, To: &transfer.To, Value: transfer.Value, Data: transfer.Memo,
+		Gas: chain.ComputeGasUsed(transfer.Memo, 0, 0), GasFeeCap: new(big.Int).SetUint64(genesis.BaseFee + rand.Uint64N(feeCapSpread)),
+	})
+}
+
 // WalletOptions configures a Wallet. The zero value of each field selects its default.
 type WalletOptions struct {
 	// MaxInFlight bounds the payments that have no outcome yet. The default is 4,096.
@@ -52,7 +70,6 @@ type Wallet struct {
 	key     *ecdsa.PrivateKey
 	address common.Address
 	genesis *chain.Genesis
-	signer  types.Signer
 	// slots holds one token for each payment in flight.
 	slots chan struct{}
 	// wakeSender holds a token while mu.ready may have payments.
@@ -102,20 +119,16 @@ type PendingPayment struct {
 
 // NewWallet returns a Wallet for key. Close it when it is no longer needed.
 func (c *Client) NewWallet(ctx context.Context, key *ecdsa.PrivateKey, options WalletOptions) (*Wallet, error) {
-	genesis, err := c.getGenesis(ctx)
+	genesis, err := c.getGenesisOfChain(ctx, options.ChainID)
 	if err != nil {
 		return nil, err
-	}
-	if options.ChainID != 0 && options.ChainID != genesis.ChainID {
-		return nil, fmt.Errorf("the gateway reports chain ID %d, expected %d", genesis.ChainID, options.ChainID)
 	}
 	if options.MaxInFlight <= 0 {
 		options.MaxInFlight = defaultMaxInFlight
 	}
 	w := &Wallet{
 		client: c, key: key, address: crypto.PubkeyToAddress(key.PublicKey), genesis: genesis,
-		signer: types.LatestSignerForChainID(new(big.Int).SetUint64(genesis.ChainID)),
-		slots:  make(chan struct{}, options.MaxInFlight), wakeSender: make(chan struct{}, 1),
+		slots: make(chan struct{}, options.MaxInFlight), wakeSender: make(chan struct{}, 1),
 	}
 	w.mu.inFlight = map[uint64]struct{}{}
 	if w.mu.nextNonce, err = c.GetNonce(ctx, w.address); err != nil {
@@ -149,11 +162,8 @@ func (w *Wallet) Pay(ctx context.Context, transfer Transfer) (*Receipt, error) {
 // Submit signs transfer with the next nonce and starts to send it. It waits while MaxInFlight
 // payments have no outcome. After an error, nothing was sent.
 func (w *Wallet) Submit(ctx context.Context, transfer Transfer) (*PendingPayment, error) {
-	if transfer.Value == nil || transfer.Value.Sign() < 0 || transfer.Value.BitLen() > 256 {
-		return nil, fmt.Errorf("transfer.Value is %v, expected 0 to 2^256-1", transfer.Value)
-	}
-	if len(transfer.Memo) > maxMemoBytes {
-		return nil, fmt.Errorf("transfer.Memo has %d bytes, expected at most %d", len(transfer.Memo), maxMemoBytes)
+	if err := transfer.validate(); err != nil {
+		return nil, err
 	}
 	select {
 	case w.slots <- struct{}{}:
@@ -198,10 +208,7 @@ func (w *Wallet) reserveNonce(ctx context.Context) (uint64, error) {
 
 // sign stops the wallet if it fails, because the nonce can then never be used.
 func (w *Wallet) sign(nonce uint64, transfer Transfer) (*types.Transaction, error) {
-	transaction, err := types.SignNewTx(w.key, w.signer, &types.DynamicFeeTx{
-		ChainID: w.signer.ChainID(), Nonce: nonce, To: &transfer.To, Value: transfer.Value, Data: transfer.Memo,
-		Gas: chain.ComputeGasUsed(transfer.Memo, 0, 0), GasFeeCap: new(big.Int).SetUint64(w.genesis.BaseFee + rand.Uint64N(feeCapSpread)),
-	})
+	transaction, err := signTransfer(w.key, w.genesis, nonce, transfer)
 	if err != nil {
 		err = fmt.Errorf("sign nonce %d: %w", nonce, err)
 		w.stop(err)

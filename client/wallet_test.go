@@ -50,6 +50,10 @@ type fakeCluster struct {
 	indexes  map[common.Hash]int
 	// intercept, if set, replaces the answer to a payment. It may call execute.
 	intercept func(payment *chain.Payment) error
+	// interceptStatus, if set, replaces a status with another or with an error, unless it returns neither.
+	interceptStatus func(hash common.Hash, isExecuted bool) (client.Status, error)
+	// isFinalityStopped keeps every nonce that is not pending at 0.
+	isFinalityStopped atomic.Bool
 }
 
 func newFakeCluster() *fakeCluster {
@@ -58,7 +62,10 @@ func newFakeCluster() *fakeCluster {
 
 func (c *fakeCluster) GetGenesis() *chain.Genesis { return network.Genesis }
 
-func (c *fakeCluster) GetTransactionCount(address common.Address, _ string) hexutil.Uint64 {
+func (c *fakeCluster) GetTransactionCount(address common.Address, tag string) hexutil.Uint64 {
+	if tag != "pending" && c.isFinalityStopped.Load() {
+		return 0
+	}
 	return hexutil.Uint64(c.getAccount(address).Nonce)
 }
 

@@ -1,15 +1,14 @@
-// Command payroll pays every row of a CSV file (address,amount) from one key, with thousands of
-// payments in flight. PAYROLL_KEY holds the private key in hex; without it, devnet wallet 0 pays.
+// Command payroll pays every row of a CSV file (address,amount) exactly once. If it is killed or
+// fails, run it again: its journal says who has been paid. PAYROLL_KEY holds the private key in hex;
+// without it, devnet wallet 0 pays.
 package main
 
 import (
 	"context"
-	"encoding/csv"
 	"errors"
 	"flag"
 	"fmt"
 	"log"
-	"math/big"
 	"os"
 	"strings"
 	"time"
@@ -18,46 +17,43 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 
 	"github.com/zamora-pay/zanzibar/client"
+	"github.com/zamora-pay/zanzibar/client/payoutcsv"
 )
+
+const maxPrintedPayouts = 20
 
 var (
 	gatewayURLs = flag.String("url", "http://127.0.0.1:8545", "comma-separated gateway URLs")
 	inputPath   = flag.String("file", "examples/payroll/salaries.csv", "CSV file with the header address,amount")
+	journalPath = flag.String("journal", "", "journal of this payroll; a new one pays everyone again (default: FILE.CHAIN.journal)")
+	timeout     = flag.Duration("timeout", 10*time.Minute, "time limit of the run")
 )
 
 func main() {
 	flag.Parse()
-	ctx, cancel := context.WithTimeout(context.Background(), 10*time.Minute)
-	defer cancel()
-	if err := runPayroll(ctx); err != nil {
+	ctx, cancel := context.WithTimeout(context.Background(), *timeout)
+	err := runPayroll(ctx)
+	cancel()
+	if errors.Is(err, client.ErrJournalMismatch) {
+		log.Fatalf("%v\nUndo the edit to finish that payroll. For a new payroll, which pays every row, give another -journal.", err)
+	} else if err != nil {
 		log.Fatal(err)
 	}
 }
 
-func readSalaries() ([]client.Transfer, error) {
-	contents, err := os.ReadFile(*inputPath)
+func readSalaries() ([]client.Payout, error) {
+	file, err := os.Open(*inputPath)
 	if err != nil {
 		return nil, err
 	}
-	rows, err := csv.NewReader(strings.NewReader(string(contents))).ReadAll()
-	if err != nil || len(rows) < 2 || strings.Join(rows[0], ",") != "address,amount" {
-		return nil, errors.Join(errors.New("expected the header address,amount and at least one row"), err)
-	}
-	var salaries []client.Transfer
-	for index, row := range rows[1:] {
-		amount, isInteger := new(big.Int).SetString(row[1], 10)
-		if !isInteger || amount.Sign() < 0 || amount.BitLen() > 256 || !common.IsHexAddress(row[0]) {
-			return nil, fmt.Errorf("line %d: expected an address and an amount", index+2)
-		}
-		salaries = append(salaries, client.Transfer{To: common.HexToAddress(row[0]), Value: amount})
-	}
-	return salaries, nil
+	defer file.Close()
+	return payoutcsv.Read(file)
 }
 
 func runPayroll(ctx context.Context) error {
 	salaries, err := readSalaries()
 	if err != nil {
-		return err
+		return fmt.Errorf("%s: %w", *inputPath, err)
 	}
 	keyBytes := crypto.Keccak256([]byte("zanzibar devnet wallet 0"))
 	if keyHex := os.Getenv("PAYROLL_KEY"); keyHex != "" {
@@ -71,34 +67,41 @@ func runPayroll(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	wallet, err := chain.NewWallet(ctx, key, client.WalletOptions{})
-	if err != nil {
-		return err
+	defer chain.Close()
+	if *journalPath == "" {
+		// A rehearsal on a devnet gets another journal than the real run.
+		genesisHash, err := chain.GetGenesisHash(ctx)
+		if err != nil {
+			return err
+		}
+		*journalPath = fmt.Sprintf("%s.%x.journal", *inputPath, genesisHash[:4])
 	}
-	defer wallet.Close()
 
 	startTime := time.Now()
-	var payments []*client.PendingPayment
-	for index, salary := range salaries {
-		payment, err := wallet.Submit(ctx, salary)
-		if err != nil {
-			fmt.Printf("line %d and all later lines were not sent: %v\n", index+2, err)
-			break
+	results, err := chain.RunPayouts(ctx, key, *journalPath, salaries, client.PayoutOptions{})
+	if results != nil {
+		printResults(results, time.Since(startTime))
+	}
+	return err
+}
+
+func printResults(results []client.PayoutResult, duration time.Duration) {
+	unpaidCount, earlierCount := 0, 0
+	for _, result := range results {
+		switch {
+		case result.WasPaidEarlier:
+			earlierCount++
+		case result.Err != nil:
+			unpaidCount++
+			fmt.Printf("%s: %v\n", result.ID, result.Err)
+		case !result.IsPaid:
+			if unpaidCount++; unpaidCount <= maxPrintedPayouts {
+				fmt.Printf("%s: not final yet; do not pay it in another way\n", result.ID)
+			}
 		}
-		payments = append(payments, payment)
 	}
-	paidCount := 0
-	for index, payment := range payments {
-		if _, err := payment.Wait(ctx); err != nil {
-			// After client.ErrOutcomeUnknown, look up the hash in the error before paying the line again.
-			fmt.Printf("line %d: %v\n", index+2, err)
-		} else {
-			paidCount++
-		}
+	fmt.Printf("paid %d of %d salaries in %s; the journal is %s\n", len(results)-unpaidCount, len(results), duration.Round(time.Millisecond), *journalPath)
+	if earlierCount > 0 {
+		fmt.Printf("earlier runs had paid %d of them; to pay everyone again, give another -journal\n", earlierCount)
 	}
-	fmt.Printf("paid %d of %d salaries in %s\n", paidCount, len(salaries), time.Since(startTime).Round(time.Millisecond))
-	if paidCount < len(salaries) {
-		return errors.New("the payroll is incomplete")
-	}
-	return nil
 }

@@ -18,7 +18,7 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/chain"
 )
 
-// Row is one opening balance.
+// Row is one opening balance, or one amount of another file.
 type Row struct {
 	Address common.Address
 	Balance uint256.Int
@@ -46,20 +46,32 @@ type csvLayout struct {
 }
 
 // ReadCSV reads opening balances from a file whose header names the columns address and balance.
+func ReadCSV(input io.Reader) ([]Row, error) {
+	rows, err := ReadAmounts(input, balanceColumnName)
+	firstLines := make(map[common.Address]int, len(rows))
+	for _, row := range rows {
+		if firstLine, exists := firstLines[row.Address]; exists {
+			return nil, fmt.Errorf("line %d: duplicate address %s, first on line %d", row.Line, row.Address, firstLine)
+		}
+		firstLines[row.Address] = row.Line
+	}
+	return rows, err
+}
+
+// ReadAmounts reads a file whose header names the columns address and amountName, which is in lower case.
 //
 // It accepts what spreadsheets save: UTF-8 or UTF-16 with a byte order mark; commas, semicolons or tabs;
 // quotes and padding; blank rows; title rows; other named columns. An error names the line.
-func ReadCSV(input io.Reader) ([]Row, error) {
+func ReadAmounts(input io.Reader, amountName string) ([]Row, error) {
 	contents, err := io.ReadAll(transform.NewReader(input, unicode.BOMOverride(unicode.UTF8.NewDecoder())))
 	if err != nil {
-		return nil, fmt.Errorf("read balances: %w", err)
+		return nil, fmt.Errorf("read %ss: %w", amountName, err)
 	}
 	// Excel for Mac ends lines with a bare carriage return, which package csv does not recognize.
 	contents = bytes.ReplaceAll(bytes.ReplaceAll(contents, []byte("\r\n"), []byte("\n")), []byte("\r"), []byte("\n"))
 	reader := newCSVReader(contents)
 	var layout *csvLayout
 	var rows []Row
-	firstLines := make(map[common.Address]int)
 	for {
 		rowOffset := reader.InputOffset()
 		cells, line, err := readCells(reader)
@@ -69,7 +81,7 @@ func ReadCSV(input io.Reader) ([]Row, error) {
 			return nil, err
 		}
 		if layout == nil {
-			if layout, err = parseHeader(cells); err != nil {
+			if layout, err = parseHeader(cells, amountName); err != nil {
 				return nil, fmt.Errorf("line %d: %w", line, err)
 			}
 			continue
@@ -81,14 +93,10 @@ func ReadCSV(input io.Reader) ([]Row, error) {
 		if err := layout.splitNumbers.addRow(cells, string(contents[rowOffset:reader.InputOffset()]), line); err != nil {
 			return nil, err
 		}
-		if firstLine, exists := firstLines[row.Address]; exists {
-			return nil, fmt.Errorf("line %d: duplicate address %s, first on line %d", line, row.Address, firstLine)
-		}
-		firstLines[row.Address] = line
 		rows = append(rows, row)
 	}
 	if layout == nil {
-		return nil, errors.New("line 1: no header found, expected \"address,balance\"")
+		return nil, fmt.Errorf("line 1: no header found, expected \"address,%s\"", amountName)
 	}
 	return rows, nil
 }
@@ -122,16 +130,16 @@ func readCells(reader *csv.Reader) (cells []string, line int, err error) {
 }
 
 // parseHeader returns nil for a title row. A row that holds an address is never skipped as a title.
-func parseHeader(cells []string) (*csvLayout, error) {
+func parseHeader(cells []string, amountName string) (*csvLayout, error) {
 	layout := new(csvLayout)
 	for _, cell := range cells {
 		layout.columnNames = append(layout.columnNames, strings.ToLower(cell))
 	}
 	layout.addressColumn = slices.Index(layout.columnNames, addressColumnName)
-	layout.balanceColumn = slices.Index(layout.columnNames, balanceColumnName)
+	layout.balanceColumn = slices.Index(layout.columnNames, amountName)
 	if layout.addressColumn < 0 || layout.balanceColumn < 0 {
 		if slices.ContainsFunc(cells, func(cell string) bool { return strings.HasPrefix(cell, "0x") || common.IsHexAddress(cell) }) {
-			return nil, errors.New("an account precedes the header, expected \"address,balance\" first")
+			return nil, fmt.Errorf("an account precedes the header, expected \"address,%s\" first", amountName)
 		}
 		return nil, nil
 	}
@@ -140,33 +148,34 @@ func parseHeader(cells []string) (*csvLayout, error) {
 			return nil, fmt.Errorf("the header has two %s columns", layout.columnNames[column])
 		}
 	}
-	layout.splitNumbers.balanceColumn = layout.balanceColumn
+	layout.splitNumbers = splitNumberCheck{balanceColumn: layout.balanceColumn, amountName: amountName}
 	return layout, nil
 }
 
 func (l *csvLayout) parseRow(cells []string, row *Row) (err error) {
+	amountName := l.columnNames[l.balanceColumn]
 	// An unquoted 1,000 would otherwise be read as 1.
 	if len(cells) > len(l.columnNames) {
-		return fmt.Errorf("%d cells, but the header has %d; write balances without separators", len(cells), len(l.columnNames))
+		return fmt.Errorf("%d cells, but the header has %d; write %ss without separators", len(cells), len(l.columnNames), amountName)
 	}
 	cells = append(cells, make([]string, len(l.columnNames)-len(cells))...)
 	if row.Address, err = chain.ParseAddress(cells[l.addressColumn]); err != nil {
 		return err
 	}
-	return parseBalance(cells[l.balanceColumn], &row.Balance)
+	return parseAmount(amountName, cells[l.balanceColumn], &row.Balance)
 }
 
-func parseBalance(cell string, balance *uint256.Int) error {
+func parseAmount(name, cell string, amount *uint256.Int) error {
 	switch {
 	case cell == "":
-		return errors.New("balance is empty")
+		return fmt.Errorf("%s is empty", name)
 	case strings.Trim(cell, "0123456789") == "":
-		if err := balance.SetFromDecimal(cell); err != nil {
-			return fmt.Errorf("balance %s exceeds 2^256-1", cell)
+		if err := amount.SetFromDecimal(cell); err != nil {
+			return fmt.Errorf("%s %s exceeds 2^256-1", name, cell)
 		}
 		return nil
 	case scientificPattern.MatchString(cell):
-		return fmt.Errorf("balance %q is in scientific notation and may have lost digits; format the column as text and enter all digits", cell)
+		return fmt.Errorf("%s %q is in scientific notation and may have lost digits; format the column as text and enter all digits", name, cell)
 	}
-	return fmt.Errorf("balance %q is invalid, expected a whole number of base units in decimal digits, with no sign or separator", cell)
+	return fmt.Errorf("%s %q is invalid, expected a whole number of base units in decimal digits, with no sign or separator", name, cell)
 }

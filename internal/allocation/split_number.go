@@ -21,6 +21,7 @@ var (
 // numbers, so it is refused only if that column does not hold a number in every row.
 type splitNumberCheck struct {
 	balanceColumn int
+	amountName    string
 	// decimalCommaError describes the first row that may have a decimal comma.
 	decimalCommaError error
 	hasOtherCell      bool
@@ -37,17 +38,17 @@ func (c *splitNumberCheck) addRow(cells []string, text string, line int) error {
 	for column := range nextColumn {
 		if number := groupedNumberPattern.FindString(strings.Join(cells[column:], ",")); number != "" {
 			if number = strings.TrimSuffix(number, ","); strings.Contains(text, number) {
-				return newSplitNumberError(line, number)
+				return c.newError(line, number)
 			}
 		}
 	}
 	number := cells[c.balanceColumn] + "," + cells[nextColumn]
 	if decimalCommaPattern.MatchString(number) && strings.Contains(text, number) {
 		if cells[nextColumn] == "00" {
-			return newSplitNumberError(line, number)
+			return c.newError(line, number)
 		}
 		if c.decimalCommaError == nil {
-			c.decimalCommaError = newSplitNumberError(line, number)
+			c.decimalCommaError = c.newError(line, number)
 		}
 	}
 	if c.hasOtherCell {
@@ -56,7 +57,7 @@ func (c *splitNumberCheck) addRow(cells []string, text string, line int) error {
 	return nil
 }
 
-func newSplitNumberError(line int, number string) error {
+func (c *splitNumberCheck) newError(line int, number string) error {
 	return fmt.Errorf("line %d: %s may be one number or separate cells; write numbers without separators, "+
-		"or if the cells are separate, quote them or make balance the last column", line, number)
+		"or if the cells are separate, quote them or make %s the last column", line, number, c.amountName)
 }

@@ -26,6 +26,7 @@ func TestCommandsAndExamples(t *testing.T) {
 	t.Run("send and verify", func(t *testing.T) { testSendAndVerify(t, cluster) })
 	t.Run("send with a key file", func(t *testing.T) { testSendWithKeyFile(t, cluster) })
 	t.Run("till and payroll", func(t *testing.T) { testTillAndPayroll(t, cluster) })
+	t.Run("killed payroll", func(t *testing.T) { testKilledPayroll(t, cluster) })
 	t.Run("viem wallet", func(t *testing.T) { testViemWallet(t, cluster) })
 
 	output, err := cluster.Run("verify", "--dir", cluster.Directory)
@@ -148,7 +149,7 @@ func testTillAndPayroll(t *testing.T, cluster *devnettest.Devnet) {
 	runCount := 0
 	for ; !strings.Contains(tillOutput.String(), "of 275000 is verified"); runCount++ {
 		require.Less(t, runCount, 10, tillOutput)
-		assert.Contains(t, runProgram(t, "../..", filepath.Join(directory, "payroll"), "-url", urls), "paid 3 of 3 salaries")
+		assert.Contains(t, runProgram(t, "../..", filepath.Join(directory, "payroll"), "-url", urls, "-journal", filepath.Join(t.TempDir(), "journal")), "paid 3 of 3 salaries")
 		require.EventuallyWithT(t, func(t *assert.CollectT) {
 			assert.Equal(t, runCount+1, strings.Count(tillOutput.String(), "of 275000 is booked"), tillOutput)
 		}, testTimeout, pollInterval)

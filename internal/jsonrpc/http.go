@@ -31,9 +31,10 @@ func writeBuffered(destination io.Writer, write func(*bufio.Writer)) error {
 
 func (s *Server) serveHTTP(request *fasthttp.RequestCtx) {
 	connlimit.SetIdle(request.Conn(), false)
+	client := s.options.TrustedProxies.findClient(request)
 	session := &session{
 		server: s, ctx: s.drained, connectionID: request.ConnID(), pacer: readPacer{turns: s.readTurns},
-		rates: s.clients.getRates(s.options.TrustedProxies.findClient(request)),
+		rates: s.clients.getRates(client),
 	}
 	switch string(request.Path()) {
 	case "/":
@@ -51,7 +52,7 @@ func (s *Server) serveHTTP(request *fasthttp.RequestCtx) {
 	case request.IsOptions():
 		answerPreflight(request)
 	case request.IsGet() && bytes.EqualFold(request.Request.Header.Peek(fasthttp.HeaderUpgrade), []byte("websocket")):
-		session.upgradeConnection(request)
+		session.upgradeConnection(request, client)
 	case request.IsGet() || request.IsHead():
 		request.SetBodyString("Zanzibar JSON-RPC: send a POST request or open a WebSocket.\n")
 		closeIfBodyUnread(request)

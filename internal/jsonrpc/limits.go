@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/netip"
 	"reflect"
+	"sync"
 	"sync/atomic"
 	"unsafe"
 
@@ -35,6 +36,7 @@ type Limits struct {
 	// A client is an IPv4 address or an IPv6 /64 network. Its burst is one second of its rate.
 	MaxClientPaymentsPerSecond int `toml:"max_client_payments_per_second"`
 	MaxClientReadsPerSecond    int `toml:"max_client_reads_per_second"`
+	MaxClientWebSockets        int `toml:"max_client_websockets"`
 	// TimeoutSeconds bounds the reading of one request and a write that makes no progress.
 	TimeoutSeconds int `toml:"timeout_seconds"`
 }
@@ -47,7 +49,7 @@ func DefaultLimits() Limits {
 		MaxWaitingPayments: 200_000, MaxWaitingReads: 50_000,
 		MaxBufferedResponseBytes: 512 << 20, MaxConnectionQueueBytes: 64 << 20,
 		MaxSubscriptions: 250_000, MaxConnectionSubscriptions: 10_000,
-		MaxClientPaymentsPerSecond: 500_000, MaxClientReadsPerSecond: 250_000,
+		MaxClientPaymentsPerSecond: 500_000, MaxClientReadsPerSecond: 250_000, MaxClientWebSockets: 50_000,
 		TimeoutSeconds: 30,
 	}
 }
@@ -125,23 +127,57 @@ type clientTable struct {
 	perSecond [classCount]int
 	refusals  [classCount]*Error
 	clients   *lru.Cache[netip.Addr, *clientRates]
+
+	maxWebSocketCount int
+	mu                struct {
+		sync.Mutex
+		// webSocketCounts has the clients with an open WebSocket. Unlike clients, it forgets none.
+		webSocketCounts map[netip.Addr]int
+	}
 }
 
 func newClientTable(limits Limits) *clientTable {
-	return &clientTable{
+	table := &clientTable{
 		perSecond: [classCount]int{classRead: limits.MaxClientReadsPerSecond, classPayment: limits.MaxClientPaymentsPerSecond},
 		refusals: [classCount]*Error{
 			classRead:    newLimitError("max_client_reads_per_second", limits.MaxClientReadsPerSecond),
 			classPayment: newLimitError("max_client_payments_per_second", limits.MaxClientPaymentsPerSecond),
 		},
-		clients: lru.NewCache[netip.Addr, *clientRates](maxTrackedClients),
+		clients: lru.NewCache[netip.Addr, *clientRates](maxTrackedClients), maxWebSocketCount: limits.MaxClientWebSockets,
+	}
+	table.mu.webSocketCounts = map[netip.Addr]int{}
+	return table
+}
+
+func getClientKey(address netip.Addr) netip.Addr {
+	if address.Is6() {
+		return netip.PrefixFrom(address, ipv6ClientBits).Masked().Addr()
+	}
+	return address
+}
+
+// addWebSocket counts a WebSocket until removeWebSocket, even if it returns a refusal.
+func (t *clientTable) addWebSocket(address netip.Addr) *Error {
+	key := getClientKey(address)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.mu.webSocketCounts[key]++; t.mu.webSocketCounts[key] > t.maxWebSocketCount {
+		return newLimitError("max_client_websockets", t.maxWebSocketCount)
+	}
+	return nil
+}
+
+func (t *clientTable) removeWebSocket(address netip.Addr) {
+	key := getClientKey(address)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.mu.webSocketCounts[key]--; t.mu.webSocketCounts[key] == 0 {
+		delete(t.mu.webSocketCounts, key)
 	}
 }
 
 func (t *clientTable) getRates(address netip.Addr) *clientRates {
-	if address.Is6() {
-		address = netip.PrefixFrom(address, ipv6ClientBits).Masked().Addr()
-	}
+	address = getClientKey(address)
 	rates, found := t.clients.Get(address)
 	if !found {
 		rates = new(clientRates)

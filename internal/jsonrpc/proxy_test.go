@@ -8,12 +8,15 @@ import (
 	"net/netip"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/gorilla/websocket"
 	"github.com/stretchr/testify/require"
 	"github.com/tidwall/gjson"
 	"github.com/valyala/fasthttp"
 )
+
+var loopbackProxy = TrustedProxies{netip.MustParsePrefix("127.0.0.1/32")}
 
 func findClient(t *testing.T, peer string, headers ...string) string {
 	proxies, err := ParseTrustedProxies([]string{"10.0.0.0/24", "fd00::1"})
@@ -63,7 +66,7 @@ func TestParseTrustedProxiesRefusesUnsafeNetworks(t *testing.T) {
 func TestClientsBehindATrustedProxyHaveSeparateRates(t *testing.T) {
 	limits := DefaultLimits()
 	limits.MaxClientReadsPerSecond = 1
-	server := NewServer(Options{Limits: limits, TrustedProxies: TrustedProxies{netip.MustParsePrefix("127.0.0.1/32")}})
+	server := NewServer(Options{Limits: limits, TrustedProxies: loopbackProxy})
 	server.Handle("read", func(*Call) ([]byte, error) { return []byte("true"), nil })
 	address, read := serveOnLoopback(t, server), buildRequest("1", "read", "")
 	for _, client := range []string{"192.0.2.1", "192.0.2.2", "192.0.2.3"} {
@@ -86,4 +89,26 @@ func TestClientsBehindATrustedProxyHaveSeparateRates(t *testing.T) {
 		require.NoError(t, errors.Join(err, response.Body.Close()))
 		require.True(t, gjson.GetBytes(body, "result").Bool())
 	}
+}
+
+func TestOneClientCannotHoldAllWebSockets(t *testing.T) {
+	limits := DefaultLimits()
+	limits.MaxClientWebSockets = 1
+	address := serveOnLoopback(t, NewServer(Options{Limits: limits, TrustedProxies: loopbackProxy}))
+	dial := func(client string) (*websocket.Conn, int) {
+		conn, response, err := websocket.DefaultDialer.Dial("ws://"+address, http.Header{fasthttp.HeaderXForwardedFor: {client}})
+		require.NotNil(t, response, err)
+		require.NoError(t, response.Body.Close())
+		if conn != nil {
+			t.Cleanup(func() { _ = conn.Close() })
+		}
+		return conn, response.StatusCode
+	}
+	first, _ := dial("192.0.2.1")
+	_, status := dial("192.0.2.1")
+	require.Equal(t, http.StatusServiceUnavailable, status)
+	_, status = dial("192.0.2.2")
+	require.Equal(t, http.StatusSwitchingProtocols, status)
+	require.NoError(t, first.Close())
+	require.Eventually(t, func() bool { conn, _ := dial("192.0.2.1"); return conn != nil }, time.Minute, time.Millisecond)
 }

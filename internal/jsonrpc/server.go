@@ -21,7 +21,6 @@ import (
 
 	"github.com/zamora-pay/zanzibar/internal/connlimit"
 	"github.com/zamora-pay/zanzibar/internal/fdtable"
-	"github.com/zamora-pay/zanzibar/internal/socket"
 )
 
 const (
@@ -161,9 +160,9 @@ func (s *Server) register(name string, method *method) {
 	s.methods[name] = method
 }
 
-// Serve accepts connections until Shutdown, and then returns nil. It closes listener, which must be a TCP listener.
+// Serve accepts connections until Shutdown, and then returns nil. It closes listener.
+// Any error of Accept ends it, so a node passes a connlimit.Listener.
 func (s *Server) Serve(listener net.Listener) error {
-	listener = socket.Listener{Listener: connlimit.NewListener(listener, connlimit.GetBudget().RPCCount, s.options.Logger)}
 	if s.options.TLS != nil {
 		listener = tls.NewListener(listener, s.options.TLS)
 	}

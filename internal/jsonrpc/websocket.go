@@ -8,6 +8,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"net/netip"
 	"time"
 
 	"github.com/gobwas/ws"
@@ -25,13 +26,18 @@ const (
 
 var errClosedByClient = errors.New("the client closed the connection")
 
-func (s *session) upgradeConnection(request *fasthttp.RequestCtx) {
+func (s *session) upgradeConnection(request *fasthttp.RequestCtx, client netip.Addr) {
 	handshake := bytes.Clone(request.Request.Header.Header())
 	tcp := getTCPConn(request.Conn())
 	request.HijackSetNoResponse(true)
 	request.Hijack(func(socket net.Conn) {
 		var upgrader ws.Upgrader
-		if refusal := s.server.webSockets.acquire(1); refusal == nil {
+		refusal := s.server.clients.addWebSocket(client)
+		defer s.server.clients.removeWebSocket(client)
+		if refusal == nil {
+			refusal = s.server.webSockets.acquire(1)
+		}
+		if refusal == nil {
 			defer s.server.webSockets.release(1)
 		} else {
 			upgrader.OnBeforeUpgrade = func() (ws.HandshakeHeader, error) {

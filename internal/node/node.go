@@ -18,10 +18,12 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/archive"
 	"github.com/zamora-pay/zanzibar/internal/chain"
 	"github.com/zamora-pay/zanzibar/internal/config"
+	"github.com/zamora-pay/zanzibar/internal/connlimit"
 	"github.com/zamora-pay/zanzibar/internal/datadir"
 	"github.com/zamora-pay/zanzibar/internal/jsonrpc"
 	"github.com/zamora-pay/zanzibar/internal/linkauth"
 	"github.com/zamora-pay/zanzibar/internal/readerapi"
+	"github.com/zamora-pay/zanzibar/internal/socket"
 	"github.com/zamora-pay/zanzibar/internal/transport"
 	"github.com/zamora-pay/zanzibar/internal/walletapi"
 	"github.com/zamora-pay/zanzibar/internal/wire"
@@ -212,7 +214,8 @@ func (p *process) serveAPI(backend *backend) error {
 		readers := readerapi.Register(server, backend, readerapi.Options{Limits: p.ReaderLimits})
 		p.runTask(func() { readers.Run(p.ctx) })
 	}
-	p.tasks.Go(func() error { return server.Serve(listener) })
+	listener = connlimit.NewListener(listener, connlimit.GetBudget().RPCCount, p.logger)
+	p.tasks.Go(func() error { return server.Serve(socket.Listener{Listener: listener}) })
 	// A shutdown that runs out of time cancels the remaining calls, which is all that its error reports.
 	p.drains = append(p.drains, func(ctx context.Context) { _ = server.Shutdown(ctx) })
 	context.AfterFunc(p.ctx, func() { _ = server.Shutdown(p.ctx) })

@@ -171,7 +171,7 @@ func TestAddingAndRemovingGatewaysUpdatesTheOtherBundles(t *testing.T) {
 	path := filepath.Join(provision.GetBundlePath(directory, wire.Producer(0)), provision.ConfigurationName)
 	contents, err := os.ReadFile(path)
 	require.NoError(t, err)
-	require.NoError(t, os.WriteFile(path, append([]byte("retention_blocks = 7 # edited\n"), contents...), 0o600))
+	require.NoError(t, os.WriteFile(path, []byte(strings.ReplaceAll("\ufeffretention_blocks = 7 # edited on Windows\n"+string(contents), "\n", "\r\n")), 0o600))
 
 	require.ErrorContains(t, openDeployment().RemoveGateway("gateway-0"), "expected at least 1")
 	_, err = openDeployment().AddGateway(provision.Machine{Host: "10.0.3.1"})

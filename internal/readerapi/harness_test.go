@@ -21,6 +21,7 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/chain"
 	"github.com/zamora-pay/zanzibar/internal/chainfixture"
 	"github.com/zamora-pay/zanzibar/internal/jsonrpc"
+	"github.com/zamora-pay/zanzibar/internal/socket"
 )
 
 const testTimeout = 30 * time.Second
@@ -45,7 +46,7 @@ func startGateway(t testing.TB, branch *chainfixture.Branch, limits Limits) *tes
 	gateway := &testGateway{Backend: chainfixture.NewBackend(branch), url: "ws://" + listener.Addr().String(), stop: cancel}
 	gateway.service = Register(server, gateway.Backend, Options{Limits: limits})
 	var group sync.WaitGroup
-	group.Go(func() { _ = server.Serve(listener) })
+	group.Go(func() { _ = server.Serve(socket.Listener{Listener: listener}) })
 	group.Go(func() { gateway.service.Run(ctx) })
 	t.Cleanup(func() {
 		cancel()

@@ -44,11 +44,12 @@ type testNode struct {
 	// peerRecord is the answer to every GetPayment, if it is set.
 	peerRecord atomic.Pointer[chainview.PaymentRecord]
 	// isSignerMissing makes GetFinalityCertificate fail.
-	isSignerMissing atomic.Bool
-	blockReads      atomic.Int64
-	isHistoryDown   atomic.Bool
-	publishMutex    sync.Mutex
-	defaultClient   *rpc.Client
+	isSignerMissing   atomic.Bool
+	blockReads        atomic.Int64
+	oldestListedBlock atomic.Uint64
+	isHistoryDown     atomic.Bool
+	publishMutex      sync.Mutex
+	defaultClient     *rpc.Client
 }
 
 func startTestNode(t testing.TB) *testNode {
@@ -188,6 +189,9 @@ func (n *testNode) GetPayment(ctx context.Context, hash common.Hash) (chainview.
 func (n *testNode) ListPayments(_ context.Context, address common.Address, from chain.Slot, limit int) (page []chainview.PaymentRecord, _ error) {
 	for _, record := range n.getRecords() {
 		isInRange := record.Slot.Compare(from) >= 0
+		if isInRange && record.Slot.Block < n.oldestListedBlock.Load() {
+			return nil, chainview.ErrPruned
+		}
 		if isInRange && record.Payment.To == address && record.Status == chainview.StatusFinal && len(page) < limit {
 			page = append(page, record)
 		}

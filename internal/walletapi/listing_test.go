@@ -20,7 +20,7 @@ import (
 )
 
 func (n *testNode) FindPageStart(ctx context.Context, address common.Address, end chain.Slot, limit int) (*chain.Slot, error) {
-	records, err := n.ListPayments(ctx, address, chain.Slot{}, math.MaxInt)
+	records, err := n.ListPayments(ctx, address, chain.Slot{Block: n.oldestListedBlock.Load()}, math.MaxInt)
 	records = slices.DeleteFunc(records, func(record chainview.PaymentRecord) bool { return record.Slot.Compare(end) >= 0 })
 	if len(records) == 0 {
 		return &end, err
@@ -106,4 +106,19 @@ func TestListedPaymentsHaveTheirMemoAndFeeInBoundedPages(t *testing.T) {
 		require.Len(t, hashes, paymentCount)
 		require.Equal(t, 2, pageCount)
 	}
+}
+
+func TestNewestFirstListsTheRetainedPaymentsAndThenReportsThePrunedOnes(t *testing.T) {
+	node := startTestNode(t)
+	for range 3 {
+		node.addPayment()
+		node.branch.Seal()
+	}
+	node.oldestListedBlock.Store(2)
+	page := node.call("zanzibar_listPayments", receiver, map[string]any{"order": "desc"})
+	require.Equal(t, `["0x3","0x2"]`, page.Get("payments.#.blockNumber").Raw)
+	require.True(t, page.Get("hasMore").Bool())
+	node.requireCallError(jsonrpc.CodeNotFound, "pruned", "zanzibar_listPayments", receiver, map[string]any{"cursor": page.Get("cursor").Str})
+	hashes, _ := node.listAllPages(map[string]any{"order": "desc", "fromBlock": 2})
+	require.Len(t, hashes, 2)
 }

@@ -39,8 +39,8 @@ func main() {
 }
 
 func runTill(ctx context.Context) error {
-	var merchant common.Address
-	if err := merchant.UnmarshalText([]byte(*address)); err != nil {
+	merchant, err := client.ParseAddress(*address)
+	if err != nil {
 		return fmt.Errorf("-address: %w", err)
 	}
 	genesisJSON, err := os.ReadFile(*genesisPath)

@@ -45,7 +45,7 @@ var (
 	ErrPaymentPruned = errors.New("the hash matches a payment in a pruned block")
 	// ErrChainReplaced means that the chain no longer holds a block that was final, because its
 	// operator restored an older backup. Reconcile your records with the chain before you go on.
-	ErrChainReplaced = errors.New("the chain was replaced")
+	ErrChainReplaced = errors.New("final blocks were lost")
 	// ErrWalletClosed is the reason why a Wallet stopped after Close.
 	ErrWalletClosed = errors.New("the wallet is closed")
 	// ErrNoProgress is the failover reason for a gateway whose chain does not advance on schedule.
@@ -88,6 +88,14 @@ func isDefinite(err error) bool {
 		return true
 	}
 	return false
+}
+
+// markChainReplaced adds ErrChainReplaced to a node's refusal of a cursor from before a restore.
+func markChainReplaced(err error) error {
+	if getCode(err) == CodeExpired && strings.HasPrefix(err.Error(), "chain replaced") {
+		return fmt.Errorf("%w: %w", ErrChainReplaced, err)
+	}
+	return err
 }
 
 func isNonceTooLow(err error) bool { return strings.HasPrefix(err.Error(), "nonce too low") }

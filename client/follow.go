@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"iter"
 	"maps"
-	"strings"
 	"time"
 
 	"github.com/coder/websocket"
@@ -77,9 +76,6 @@ func (f *follower) run(ctx context.Context, yield func(Event) bool) error {
 	for ; ; f.failureCount++ {
 		current, failOver := f.client.selectGateway()
 		err := f.readConnection(ctx, current, newProgressWatch(genesis.Interval()), yield)
-		if getCode(err) == CodeExpired && strings.HasPrefix(err.Error(), "chain replaced") {
-			return fmt.Errorf("%w: %w", ErrChainReplaced, err)
-		}
 		// A producer serves the wallet API only, so the next URL may still have the method.
 		if err == nil || isDefinite(err) && (getCode(err) != codeMethodNotFound || f.failureCount >= len(f.client.gateways)) {
 			return err
@@ -155,7 +151,7 @@ func (f *follower) subscribe(ctx context.Context, socket *websocket.Conn) error 
 	if err := wsjson.Read(ctx, socket, &response); err != nil || response.Error == nil {
 		return err
 	}
-	return response.Error
+	return markChainReplaced(response.Error)
 }
 
 func (f *follower) readEvent(ctx context.Context, socket *websocket.Conn, watch *progressWatch) (*Event, error) {

@@ -92,7 +92,7 @@ func (c *Client) ListPayments(ctx context.Context, address common.Address, curso
 	}
 	page := new(PaymentPage)
 	if err := c.Call(ctx, page, "zanzibar_listPayments", address, options); err != nil {
-		return nil, err
+		return nil, markChainReplaced(err)
 	}
 	return page, nil
 }

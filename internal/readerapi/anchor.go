@@ -3,19 +3,10 @@ package readerapi
 import (
 	"context"
 	"errors"
-	"fmt"
 
 	"github.com/zamora-pay/zanzibar/internal/chain"
 	"github.com/zamora-pay/zanzibar/internal/chainview"
 )
-
-// maxAnchorLeadBlocks is how far a block that another gateway reported may lie past the head of a
-// view that has passed a barrier. The barrier alone implies 0; the rest is slack.
-const maxAnchorLeadBlocks = 2
-
-// errChainReplaced means that a reader holds final blocks which this chain lacks. Final blocks are
-// replaced only when all producers are restored from an older backup.
-var errChainReplaced = errors.New("chain replaced")
 
 // anchorState says whether a reader's position is known to be on this gateway's chain.
 type anchorState uint8
@@ -47,7 +38,7 @@ func (s *Service) checkAnchor(ctx context.Context, current snapshot, at *positio
 		return state, err
 	}
 	if isKnown && seal != at.Anchor {
-		return state, fmt.Errorf("%w: the cursor's final block %d differs from this chain's, which was restored from a backup", errChainReplaced, number)
+		return state, chainview.NewReplacedBlockError(number)
 	}
 	at.Anchor = seal
 	return anchorChecked, nil
@@ -56,14 +47,12 @@ func (s *Service) checkAnchor(ctx context.Context, current snapshot, at *positio
 // checkHeight fails if a quorum vouches that the chain has not reached the block with that number.
 // Without it, a reader would wait in silence until a restored chain regained the lost height.
 func (s *Service) checkHeight(ctx context.Context, current snapshot, number uint64) error {
-	isFarAhead := func(view *chainview.View) bool { return number > view.Head().Block+maxAnchorLeadBlocks }
-	if !current.freshness.Final || !isFarAhead(current.View) {
+	if !current.freshness.Final || current.CheckReportedBlock(number) == nil {
 		return nil
 	}
-	view, err := s.backend.WaitForView(ctx, chainview.Consistency{Barrier: true})
 	// A gateway that fails the barrier cannot tell, and its reader keeps waiting.
-	if err == nil && isFarAhead(view) {
-		return fmt.Errorf("%w: the cursor's block %d is past this chain's final block %d; it was restored from a backup", errChainReplaced, number, view.Final.Block)
+	if view, err := s.backend.WaitForView(ctx, chainview.Consistency{Barrier: true}); err == nil {
+		return view.CheckReportedBlock(number)
 	}
 	return nil
 }

@@ -32,7 +32,7 @@ func (s *subscriber) catchUp() {
 		case errors.Is(err, errStalled):
 			s.disconnect(reasonStalled, "stalled: the reader is too slow; resume from your last cursor")
 			return
-		case errors.Is(err, errChainReplaced):
+		case errors.Is(err, chainview.ErrChainReplaced):
 			s.disconnect(reasonReplaced, err.Error())
 			return
 		case errors.Is(err, chainview.ErrPruned):

@@ -144,7 +144,7 @@ func (s *Service) findStart(ctx context.Context, feed *feed, request *request) (
 		anchor, err = s.checkAnchor(ctx, current, &start, anchor)
 	}
 	switch {
-	case errors.Is(err, errChainReplaced):
+	case errors.Is(err, chainview.ErrChainReplaced):
 		err = jsonrpc.Errorf(jsonrpc.CodeNotFound, "%v", err)
 	case errors.Is(err, chainview.ErrPruned):
 		err = jsonrpc.Errorf(jsonrpc.CodeNotFound, "cursor expired: block %d is no longer retained", oldest)

@@ -1,6 +1,7 @@
 package walletapi
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -21,6 +22,9 @@ func (a *api) listPayments(call *jsonrpc.Call) ([]byte, error) {
 	finalHeight := a.getHeldView().Final.Block
 	query, err := parseListingQuery(call, finalHeight)
 	if err != nil {
+		return nil, err
+	}
+	if err := a.checkPageAnchor(call, query); err != nil {
 		return nil, err
 	}
 	// A page that reaches the head says that no later payment is final, which needs a barrier.
@@ -45,16 +49,45 @@ func (a *api) listPayments(call *jsonrpc.Call) ([]byte, error) {
 		return nil, err
 	}
 	buffer := []byte(`{"payments":[`)
-	var last *chain.Slot
+	var last *chainview.PaymentRecord
 	for index := range records {
 		if index == query.pageSize || len(buffer) >= maxPageBytes {
 			hasMore = true
 			break
 		}
-		buffer, last = a.appendListedPayment(appendSeparator(buffer), &records[index]), &records[index].Slot
+		buffer, last = a.appendListedPayment(appendSeparator(buffer), &records[index]), &records[index]
 	}
 	buffer = appendData(buffer, `],"cursor":`, query.encodeCursor(last))
 	return append(strconv.AppendBool(append(buffer, `,"hasMore":`...), hasMore), '}'), nil
+}
+
+// checkPageAnchor refuses a cursor whose last payment was in a block that a restore has replaced.
+func (a *api) checkPageAnchor(call *jsonrpc.Call, query *listingQuery) (err error) {
+	if len(query.anchor) == 0 {
+		return nil
+	}
+	view, number := a.getHeldView(), query.anchorSlot.Block
+	if number > view.Final.Block {
+		if view, err = a.backend.WaitForView(newRequest(call), chainview.Consistency{Barrier: true}); err != nil {
+			return err
+		}
+	}
+	if number > view.Final.Block {
+		if err := view.CheckReportedBlock(number); err != nil {
+			return jsonrpc.Errorf(jsonrpc.CodeNotFound, "%v", err)
+		}
+		return fmt.Errorf("%w: the cursor's block %d is not final on this node yet", chainview.ErrUnavailable, number)
+	}
+	switch seal, err := a.loadSeal(newRequest(call), view, number); {
+	case errors.Is(err, chainview.ErrPruned):
+		// An address may have had no payment for longer than the retention.
+		return nil
+	case err != nil:
+		return err
+	case !bytes.HasPrefix(seal.Seal().BlockHash[:], query.anchor):
+		return jsonrpc.Errorf(jsonrpc.CodeNotFound, "%v", chainview.NewReplacedBlockError(number))
+	}
+	return nil
 }
 
 // listRange returns the first payments of the query's address from start up to, and excluding, end.

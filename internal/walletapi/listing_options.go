@@ -1,7 +1,6 @@
 package walletapi
 
 import (
-	"cmp"
 	"encoding/binary"
 	"fmt"
 	"math"
@@ -11,6 +10,7 @@ import (
 	"github.com/tidwall/gjson"
 
 	"github.com/zamora-pay/zanzibar/internal/chain"
+	"github.com/zamora-pay/zanzibar/internal/chainview"
 	"github.com/zamora-pay/zanzibar/internal/jsonrpc"
 )
 
@@ -19,7 +19,9 @@ const (
 	maxPageSize     = 1000
 	// A page cursor is a slot: block (8 bytes), index (4 bytes). In ascending order the next page starts at it.
 	// In descending order descendingCursorMark follows, and the next page ends before it.
+	// In ascending order an anchor follows once a payment was listed: a prefix of the hash of the slot's block.
 	pageCursorBytes      = 12
+	pageAnchorBytes      = 12
 	descendingCursorMark = 1
 
 	orderAscending  = "asc"
@@ -32,6 +34,9 @@ type listingQuery struct {
 	start, end   chain.Slot
 	pageSize     int
 	isDescending bool
+	// anchor is that of the cursor, or empty. It is about anchorSlot.Block.
+	anchor     []byte
+	anchorSlot chain.Slot
 }
 
 // parseListingQuery resolves the tags of fromBlock and toBlock to finalHeight.
@@ -87,7 +92,7 @@ func (q *listingQuery) parseCursor(cursor, order gjson.Result) error {
 	}
 	encoded, err := parseData("cursor", cursor)
 	q.isDescending = len(encoded) == pageCursorBytes+1 && encoded[pageCursorBytes] == descendingCursorMark
-	if err != nil || len(encoded) != pageCursorBytes && !q.isDescending {
+	if err != nil || len(encoded) != pageCursorBytes && len(encoded) != pageCursorBytes+pageAnchorBytes && !q.isDescending {
 		return newParamError("cursor", "the cursor of an earlier page")
 	}
 	if q.isDescending != (order.Str == orderDescending) && order.Type != gjson.Null {
@@ -97,18 +102,23 @@ func (q *listingQuery) parseCursor(cursor, order gjson.Result) error {
 	if q.isDescending {
 		q.end = getEarlierSlot(q.end, slot)
 	} else {
-		q.start = getLaterSlot(q.start, slot)
+		q.start, q.anchorSlot, q.anchor = getLaterSlot(q.start, slot), slot, encoded[pageCursorBytes:]
 	}
 	return nil
 }
 
-// encodeCursor returns the cursor of the page that follows the payment at last, or of the same page if last is nil.
-func (q *listingQuery) encodeCursor(last *chain.Slot) []byte {
+// encodeCursor returns the cursor of the page that follows the payment last, or of the same page if last is nil.
+func (q *listingQuery) encodeCursor(last *chainview.PaymentRecord) []byte {
 	slot, suffix := q.start, []byte(nil)
-	if q.isDescending {
-		slot, suffix = *cmp.Or(last, &q.end), []byte{descendingCursorMark}
-	} else if last != nil {
-		slot = chain.Slot{Block: last.Block, Index: last.Index + 1}
+	switch {
+	case q.isDescending && last != nil:
+		slot, suffix = last.Slot, []byte{descendingCursorMark}
+	case q.isDescending:
+		slot, suffix = q.end, []byte{descendingCursorMark}
+	case last != nil:
+		slot, suffix = chain.Slot{Block: last.Slot.Block, Index: last.Slot.Index + 1}, last.BlockHash[:pageAnchorBytes]
+	case slot == q.anchorSlot:
+		suffix = q.anchor
 	}
 	return append(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(nil, slot.Block), slot.Index), suffix...)
 }

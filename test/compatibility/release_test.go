@@ -42,12 +42,16 @@ func TestChainOfEachReleaseOpensWhole(t *testing.T) {
 			for name := range recorded.Streams {
 				lostCursors[name] = getTailCursor(t, gateway, name)
 			}
+			lostPage, err := gateway.ListPayments(newContext(t), merchant, "")
+			require.NoError(t, err)
 
 			restoreAllProducers(t, cluster)
 			checkAnswers(t, cluster, recorded.AtBackup)
 			for name, cursor := range lostCursors {
 				requireChainReplaced(t, gateway, name, cursor)
 			}
+			_, err = gateway.ListPayments(newContext(t), merchant, lostPage.Cursor)
+			require.ErrorIs(t, err, client.ErrChainReplaced)
 			payMerchant(t, gateway, 1)
 			runCommand(t, cluster, "verify", "--dir", cluster.Directory)
 		})

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/zamora-pay/zanzibar/internal/devnet/browsertest"
 	"github.com/zamora-pay/zanzibar/internal/devnet/devnettest"
 )
 
@@ -21,21 +22,6 @@ var screenshotDirectory = flag.String("screenshots", "", "`directory` for a pict
 type page struct {
 	t   *testing.T
 	ctx context.Context
-}
-
-func startBrowser(t *testing.T) *page {
-	executable := devnettest.FindTool(t, "chromium", "chromium-browser", "google-chrome")
-	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(executable), chromedp.DisableGPU,
-		chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update", true), chromedp.WindowSize(1360, 1100))
-	if os.Geteuid() == 0 {
-		options = append(options, chromedp.NoSandbox)
-	}
-	ctx, stopBrowser := chromedp.NewExecAllocator(context.Background(), options...)
-	t.Cleanup(stopBrowser)
-	ctx, closeTab := chromedp.NewContext(ctx)
-	t.Cleanup(closeTab)
-	require.NoError(t, chromedp.Do(ctx))
-	return &page{t, ctx}
 }
 
 // waitForText waits until the text of the elements that match selector, one per line, matches pattern.
@@ -91,7 +77,7 @@ func (p *page) saveScreenshot(name string) {
 }
 
 func TestStatusPageThroughFaults(t *testing.T) {
-	tab := startBrowser(t)
+	tab := &page{t, browsertest.OpenTab(t)}
 	cluster := devnettest.Start(t, devnettest.Options{GatewayCount: 4, HasLinkFaults: true})
 	serving := cluster.GetNode("gateway-0")
 	require.NoError(t, chromedp.Do(tab.ctx, chromedp.Navigate(serving.GetMonitoringURL("/"))))

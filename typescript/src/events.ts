@@ -1,0 +1,66 @@
+// The events of the payments subscription. docs/reader-api.md specifies them.
+import { type Address, getAddress, type Hash } from "viem";
+
+import {
+  createLiteralDecoder, createObjectDecoder, createQuantityDecoder, decodeAddress, decodeBoolean, decodeHash, type Decoder, decodeString, decodeUint32,
+  decodeUint64, isRecord,
+} from "./decode.js";
+
+/** A payment has a new status. This is the gateway's word: call provePayment before you deliver. */
+export interface PaymentEvent {
+  type: "payment";
+  cursor: string;
+  hash: Hash;
+  from: Address;
+  to: Address;
+  value: bigint;
+  /** "provisional" appears only if the URL has the path /provisional. */
+  status: "preconfirmed" | "provisional" | "void" | "final";
+  blockNumber: bigint;
+  transactionIndex: number;
+}
+
+/** Every payment from this position on is unconfirmed until its next event. */
+export interface VoidEvent {
+  type: "void";
+  cursor: string;
+  blockNumber: bigint;
+  firstIndex: number;
+}
+
+/** The gateway's state, which is ahead of the events while the reader catches up. */
+export interface HeartbeatEvent {
+  type: "heartbeat";
+  /** It is undefined only before the first other event of a stream that started at fromBlock. */
+  cursor: string | undefined;
+  preconfirming: boolean;
+  sealedHeight: bigint;
+  finalHeight: bigint;
+}
+
+export type PaymentsEvent = PaymentEvent | VoidEvent | HeartbeatEvent;
+
+const decodeChecksumAddress: Decoder<Address> = (value, field) => getAddress(decodeAddress(value, field));
+
+const decodePayment = createObjectDecoder({
+  cursor: decodeString, hash: decodeHash, from: decodeChecksumAddress, to: decodeChecksumAddress, value: createQuantityDecoder(256),
+  status: createLiteralDecoder("preconfirmed", "provisional", "void", "final"), blockNumber: decodeUint64, transactionIndex: decodeUint32,
+});
+const decodeVoid = createObjectDecoder({ cursor: decodeString, blockNumber: decodeUint64, firstIndex: decodeUint32 });
+const decodeHeartbeat = createObjectDecoder({ preconfirming: decodeBoolean, sealedHeight: decodeUint64, finalHeight: decodeUint64 });
+
+/** Returns the event of a notification, or undefined for a type of a later version. previousCursor is that of the last event. */
+export function decodeEvent(notification: unknown, previousCursor: string | undefined): PaymentsEvent | undefined {
+  const event = isRecord(notification) && isRecord(notification.params) ? notification.params.result : undefined;
+  if (!isRecord(event)) return undefined;
+  switch (event.type) {
+    case "payment":
+      return { type: event.type, ...decodePayment(event, "event") };
+    case "void":
+      return { type: event.type, ...decodeVoid(event, "event") };
+    case "heartbeat":
+      return { type: event.type, ...decodeHeartbeat(event, "event"), cursor: event.checkpoint ? decodeString(event.checkpoint, "event.checkpoint") : previousCursor };
+    default:
+      return undefined;
+  }
+}

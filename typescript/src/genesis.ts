@@ -1,0 +1,97 @@
+// The genesis file: the chain's identity and its signing keys.
+import { type Hash, type Hex, keccak256, pad, sha256, toBytes, toHex, toRlp, zeroHash } from "viem";
+
+import {
+  createArrayDecoder, createBytesDecoder, createLiteralDecoder, createStrictObjectDecoder, decodeAddress, decodeHash, type Decoder, failDecoding,
+} from "./decode.js";
+
+export const producerCount = 3;
+export const maxBrokerCount = 15;
+const latticeByteCount = 2048;
+const bloomByteCount = 256;
+const nonceByteCount = 8;
+
+/** The Ed25519 public keys that sign for one block, by node index. */
+export interface SigningKeys {
+  readonly producers: readonly Hex[];
+  readonly brokers: readonly Hex[];
+}
+
+export interface Genesis {
+  readonly chainId: number;
+  /** The hash of block 0. It commits to the whole file, and every signature covers it. */
+  readonly hash: Hash;
+  /** The keys that the chain starts with. Verifiers use getSigningKeys. */
+  readonly initialKeys: SigningKeys;
+}
+
+export const decodeInteger: Decoder<number> = (value, field) =>
+  typeof value === "number" && Number.isSafeInteger(value) && value >= 0 ? value : failDecoding(value, field, "an integer from 0 to 2^53 - 1");
+
+const decodeAmount: Decoder<bigint> = (value, field) =>
+  typeof value === "string" && /^(\d{1,78}|0x[0-9a-fA-F]{1,64})$/.test(value) ? BigInt(value) : BigInt(decodeInteger(value, field));
+
+const decodeGenesis = createStrictObjectDecoder({
+  formatVersion: createLiteralDecoder(1),
+  chainId: decodeInteger,
+  timestamp: decodeInteger,
+  blockIntervalMilliseconds: decodeInteger,
+  turnLength: decodeInteger,
+  baseFee: decodeInteger,
+  feeAccount: decodeAddress,
+  blockGasLimit: decodeInteger,
+  blockByteLimit: decodeInteger,
+  recordByteLimit: decodeInteger,
+  producerKeys: createArrayDecoder(decodeHash, producerCount, producerCount),
+  brokerKeys: createArrayDecoder(decodeHash, 1, maxBrokerCount),
+  totalSupply: decodeAmount,
+  state: createBytesDecoder(latticeByteCount),
+});
+
+/** Returns the RLP content of an integer: big-endian, and empty for 0. */
+function encodeInteger(value: number | bigint): Hex {
+  return BigInt(value) === 0n ? "0x" : toHex(toBytes(value));
+}
+
+function computeGenesisHash(file: ReturnType<typeof decodeGenesis>): Hash {
+  const parametersHash = sha256(toRlp([
+    ...[file.formatVersion, file.chainId, file.timestamp, file.blockIntervalMilliseconds, file.turnLength, file.baseFee].map(encodeInteger),
+    file.feeAccount,
+    ...[file.blockGasLimit, file.blockByteLimit, file.recordByteLimit].map(encodeInteger),
+    file.producerKeys, file.brokerKeys, encodeInteger(file.totalSupply), file.state,
+  ]));
+  const emptyTrieRoot = keccak256(toRlp("0x"));
+  const header = {
+    parentHash: zeroHash,
+    sha3Uncles: keccak256(toRlp([])),
+    miner: file.feeAccount,
+    stateRoot: sha256(file.state),
+    transactionsRoot: emptyTrieRoot,
+    receiptsRoot: emptyTrieRoot,
+    logsBloom: pad("0x", { size: bloomByteCount }),
+    difficulty: encodeInteger(0),
+    number: encodeInteger(0),
+    gasLimit: encodeInteger(file.blockGasLimit),
+    gasUsed: encodeInteger(0),
+    timestamp: encodeInteger(file.timestamp),
+    extraData: parametersHash,
+    mixHash: zeroHash,
+    nonce: pad("0x", { size: nonceByteCount }),
+    baseFeePerGas: encodeInteger(file.baseFee),
+  } satisfies Record<string, Hex>;
+  return keccak256(toRlp(Object.values(header)));
+}
+
+/**
+ * Reads genesis.json, given as its text or its parsed value. Take the file from the chain's operator and not from a
+ * gateway, because it decides which proofs are valid.
+ */
+export function parseGenesis(contents: string | object): Genesis {
+  const file = decodeGenesis(typeof contents === "string" ? JSON.parse(contents) : contents, "genesis");
+  return { chainId: file.chainId, hash: computeGenesisHash(file), initialKeys: { producers: file.producerKeys, brokers: file.brokerKeys } };
+}
+
+/** Returns the keys that sign for a block. Every signature check takes its key from here. */
+export function getSigningKeys(genesis: Genesis, _blockNumber: bigint): SigningKeys {
+  return genesis.initialKeys;
+}

@@ -1,0 +1,5 @@
+export type { HeartbeatEvent, PaymentEvent, PaymentsEvent, VoidEvent } from "./events.js";
+export { type FollowOptions, followPayments, SubscriptionError } from "./follow.js";
+export { type Genesis, parseGenesis } from "./genesis.js";
+export { NoProofError, type ProvenPayment, provePayment, verifyPayment } from "./payment.js";
+export { InvalidProofError, type ProvenPosition, verifyProof } from "./proof.js";

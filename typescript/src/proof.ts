@@ -1,0 +1,144 @@
+// Verifies the two kinds of payment proof. docs/verification.md specifies them.
+import { ed25519 } from "@noble/curves/ed25519";
+import { concatHex, encodePacked, fromRlp, type Hash, type Hex, hexToBytes, keccak256, numberToHex, sha256 } from "viem";
+
+import {
+  createArrayDecoder, createBytesDecoder, createLiteralDecoder, createStrictObjectDecoder, decodeHash, decodeUint32, decodeUint64, isRecord,
+} from "./decode.js";
+import { type Genesis, getSigningKeys, maxBrokerCount, producerCount } from "./genesis.js";
+
+/** The first byte of a signed statement, after the genesis hash. */
+const domains = { brokerAck: 2, promise: 3, finality: 7 } as const;
+const finalityQuorum = 2;
+const maxTreeDepth = 32;
+const mixHashFieldIndex = 13;
+
+/** Reports a proof that proves nothing. */
+export class InvalidProofError extends Error {
+  override readonly name = "InvalidProofError";
+}
+
+/** What a valid proof establishes. */
+export interface ProvenPosition {
+  hash: Hash;
+  /** "final" for a finality proof. A preconfirmed position holds unless a void mark cancels it. */
+  status: "preconfirmed" | "final";
+  blockNumber: bigint;
+  transactionIndex: number;
+}
+
+const decodeSignature = createBytesDecoder(64);
+const claimFields = { version: createLiteralDecoder("0x1"), transactionHash: decodeHash, blockNumber: decodeUint64, transactionIndex: decodeUint32 };
+const pathFields = { transactionCount: decodeUint32, siblings: createArrayDecoder(decodeHash, 0, maxTreeDepth) };
+const statementFields = { entryHash: decodeHash, epoch: decodeUint64, sequence: decodeUint64, transactionCount: decodeUint32, signature: decodeSignature };
+
+const decodePreconfirmation = createStrictObjectDecoder({
+  ...claimFields,
+  promise: createStrictObjectDecoder(statementFields),
+  brokerAcks: createArrayDecoder(createStrictObjectDecoder({ broker: decodeUint32, ...statementFields }), 1, maxBrokerCount),
+  paths: createArrayDecoder(createStrictObjectDecoder(pathFields), 1, 1 + maxBrokerCount),
+});
+
+const decodeFinality = createStrictObjectDecoder({
+  type: createLiteralDecoder("finality"),
+  ...claimFields,
+  blockHash: decodeHash,
+  header: createBytesDecoder(),
+  ...pathFields,
+  signatures: createArrayDecoder(createStrictObjectDecoder({ producer: decodeUint32, signature: decodeSignature }), finalityQuorum, finalityQuorum),
+});
+
+type Preconfirmation = ReturnType<typeof decodePreconfirmation>;
+type Finality = ReturnType<typeof decodeFinality>;
+
+/** Returns the root of the RFC 9162 tree of leafCount leaves that has leaf at index. siblings run from the leaf to the root. */
+function foldPath(leaf: Hash, index: number, leafCount: number, siblings: Hash[]): Hash {
+  if (index >= leafCount) throw new Error(`transactionCount is ${leafCount}, expected more than transactionIndex ${index}`);
+  const sibling = siblings.at(-1);
+  if (leafCount === 1 && sibling === undefined) return leaf;
+  if (leafCount === 1 || sibling === undefined) throw new Error("the number of siblings is not the depth of the transaction");
+  const leftCount = 2 ** (31 - Math.clz32(leafCount - 1));
+  const lowerSiblings = siblings.slice(0, -1);
+  return sha256(concatHex(index < leftCount
+    ? [foldPath(leaf, index, leftCount, lowerSiblings), sibling]
+    : [sibling, foldPath(leaf, index - leftCount, leafCount - leftCount, lowerSiblings)]));
+}
+
+function checkAscending(field: string, values: number[]): void {
+  if (values.some((value, index) => value <= (values[index - 1] ?? -1))) throw new Error(`${field} are ${values.join(", ")}, expected distinct ascending values`);
+}
+
+interface SignedStatement {
+  role: "producer" | "broker";
+  signerIndex: number;
+  domain: keyof typeof domains;
+  statement: Hex;
+  signature: Hex;
+}
+
+function checkSignature(genesis: Genesis, blockNumber: bigint, { role, signerIndex, domain, statement, signature }: SignedStatement): void {
+  const key = getSigningKeys(genesis, blockNumber)[`${role}s`][signerIndex];
+  const message = concatHex([genesis.hash, numberToHex(domains[domain], { size: 1 }), statement]);
+  // Without zip215 the library refuses non-canonical points and small-order keys, as the nodes do.
+  if (!key || !ed25519.verify(hexToBytes(signature), hexToBytes(message), hexToBytes(key), { zip215: false })) {
+    throw new Error(`${role} ${signerIndex} of this genesis did not sign the ${domain} statement`);
+  }
+}
+
+function checkPreconfirmation(genesis: Genesis, proof: Preconfirmation): void {
+  const { blockNumber, promise, brokerAcks, paths } = proof;
+  const quorum = Math.floor(getSigningKeys(genesis, blockNumber).brokers.length / 2) + 1;
+  if (brokerAcks.length < quorum) throw new Error(`${brokerAcks.length} broker acks, expected at least ${quorum}`);
+  checkAscending("the brokers of brokerAcks", brokerAcks.map(({ broker }) => broker));
+  checkAscending("the transaction counts of paths", paths.map(({ transactionCount }) => transactionCount));
+
+  const signedCounts = new Set([promise, ...brokerAcks].map(({ transactionCount }) => transactionCount));
+  const roots = new Map(paths.map(({ transactionCount, siblings }) => {
+    if (!signedCounts.has(transactionCount)) throw new Error(`no statement uses the path with transactionCount ${transactionCount}`);
+    return [transactionCount, foldPath(proof.transactionHash, proof.transactionIndex, transactionCount, siblings)];
+  }));
+  const encodeStatement = ({ entryHash, epoch, sequence, transactionCount }: Preconfirmation["promise"]): Hex => {
+    const root = roots.get(transactionCount);
+    if (!root) throw new Error(`no path has transactionCount ${transactionCount}`);
+    return encodePacked(["bytes32", "uint64", "uint64", "uint64", "uint32", "bytes32"], [entryHash, epoch, sequence, blockNumber, transactionCount, root]);
+  };
+
+  checkSignature(genesis, blockNumber, {
+    role: "producer", signerIndex: Number(promise.epoch % BigInt(producerCount)), domain: "promise", statement: encodeStatement(promise), signature: promise.signature,
+  });
+  for (const ack of brokerAcks) {
+    checkSignature(genesis, blockNumber, { role: "broker", signerIndex: ack.broker, domain: "brokerAck", statement: encodeStatement(ack), signature: ack.signature });
+  }
+}
+
+function checkFinality(genesis: Genesis, proof: Finality): void {
+  const { blockNumber, blockHash, transactionCount, signatures } = proof;
+  const root = foldPath(proof.transactionHash, proof.transactionIndex, transactionCount, proof.siblings);
+  if (keccak256(proof.header) !== blockHash) throw new Error("blockHash is not the hash of header");
+  checkAscending("the producers of signatures", signatures.map(({ producer }) => producer));
+  const statement = encodePacked(["uint64", "bytes32", "uint32"], [blockNumber, blockHash, transactionCount]);
+  for (const { producer, signature } of signatures) {
+    checkSignature(genesis, blockNumber, { role: "producer", signerIndex: producer, domain: "finality", statement, signature });
+  }
+  // The header is parsed last, once two producers are known to have signed it.
+  const mixHash = fromRlp(proof.header)[mixHashFieldIndex];
+  if (mixHash !== root) throw new Error(`the path leads to ${root}, expected the header's mixHash ${mixHash}`);
+}
+
+/**
+ * Verifies a preconfirmation or a finality proof, offline. proof is the result of zanzibar_getPaymentProof or
+ * zanzibar_getPreconfirmation, or its JSON text. Throws InvalidProofError unless it proves the payment with expectedHash.
+ */
+export function verifyProof(genesis: Genesis, proof: unknown, expectedHash: Hash): ProvenPosition {
+  const hash = decodeHash(expectedHash, "expectedHash");
+  try {
+    const value: unknown = typeof proof === "string" ? JSON.parse(proof) : proof;
+    const decoded = isRecord(value) && "type" in value ? decodeFinality(value, "proof") : decodePreconfirmation(value, "proof");
+    if (decoded.transactionHash !== hash) throw new Error(`it is for payment ${decoded.transactionHash}, expected ${hash}`);
+    if ("type" in decoded) checkFinality(genesis, decoded);
+    else checkPreconfirmation(genesis, decoded);
+    return { hash, status: "type" in decoded ? "final" : "preconfirmed", blockNumber: decoded.blockNumber, transactionIndex: decoded.transactionIndex };
+  } catch (cause) {
+    throw new InvalidProofError(`invalid proof: ${cause instanceof Error ? cause.message : String(cause)}`, { cause });
+  }
+}

@@ -1,0 +1,127 @@
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import type { AddressInfo } from "node:net";
+import { test, type TestContext } from "node:test";
+
+import { numberToHex, zeroAddress, zeroHash } from "viem";
+import { type WebSocket, WebSocketServer } from "ws";
+
+import { maxQueuedMessageCount } from "../src/connection.js";
+import { type FollowOptions, followPayments } from "../src/index.js";
+
+const addresses = [zeroAddress];
+
+interface Subscription {
+  socket: WebSocket;
+  start: { cursor?: string; fromBlock?: string };
+  sendEvent(event: object): void;
+}
+
+/** Starts a mock gateway that refuses subscriptions with an error code, or passes each to a function. Returns its URL. */
+async function startGateway(context: TestContext, behavior: number | ((subscription: Subscription) => void), blockIntervalMilliseconds = 10_000): Promise<string> {
+  const server = new WebSocketServer({ host: "127.0.0.1", port: 0 });
+  context.after(() => server.close());
+  server.on("connection", (socket) => socket.on("message", (data) => {
+    const { id, method, params } = JSON.parse(String(data));
+    if (method === "zanzibar_getGenesis") return socket.send(JSON.stringify({ id, result: { blockIntervalMilliseconds } }));
+    if (typeof behavior === "number") return socket.send(JSON.stringify({ id, error: { code: behavior, message: "refused" } }));
+    socket.send(JSON.stringify({ id, result: "0x1" }));
+    behavior({ socket, start: params[1], sendEvent: (result) => socket.send(JSON.stringify({ method: "zanzibar_subscription", params: { result } })) });
+  }));
+  await once(server, "listening");
+  return `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
+}
+
+/** Sends the payments after the subscription's cursor, up to lastIndex. The cursor of a payment is its index. */
+function sendPayments({ start, sendEvent }: Subscription, lastIndex: number): void {
+  for (let index = Number(start.cursor ?? -1) + 1; index <= lastIndex; index++) {
+    sendEvent({
+      type: "payment", cursor: String(index), hash: zeroHash, from: zeroAddress, to: zeroAddress, value: "0x1", status: "final",
+      blockNumber: "0x1", transactionIndex: numberToHex(index), laterField: true,
+    });
+  }
+}
+
+/** Checks that the stream yields the payments 0 to lastIndex, each once and in order. */
+async function checkPayments(options: Omit<FollowOptions, "addresses">, lastIndex: number, onFirstPayment = async (): Promise<unknown> => undefined): Promise<void> {
+  let expectedIndex = 0;
+  for await (const event of followPayments({ addresses, ...options })) {
+    if (event.type !== "payment") continue;
+    assert.equal(event.transactionIndex, expectedIndex);
+    if (expectedIndex === 0) await onFirstPayment();
+    if (expectedIndex++ === lastIndex) return;
+  }
+}
+
+const heartbeat = { type: "heartbeat", preconfirming: true, sealedHeight: "0x5", finalHeight: "0x5" };
+
+test("the stream resumes by cursor after each kind of failure", async (context) => {
+  const failures: string[] = [];
+  const urls = [
+    await startGateway(context, (subscription) => {
+      assert.equal(subscription.start.fromBlock, "0x1");
+      sendPayments(subscription, 2);
+      subscription.sendEvent(heartbeat);
+      subscription.sendEvent({ type: "of a later version" });
+      subscription.socket.close(1013, "stale");
+    }),
+    await startGateway(context, -32005),
+    await startGateway(context, -32601),
+    await startGateway(context, (subscription) => {
+      const timer = setInterval(() => subscription.sendEvent(heartbeat), 10);
+      subscription.socket.on("close", () => clearInterval(timer));
+    }, 100),
+    await startGateway(context, (subscription) => {
+      sendPayments(subscription, 4);
+      subscription.sendEvent({ type: "payment", cursor: "9" });
+    }),
+    await startGateway(context, (subscription) => sendPayments(subscription, 7)),
+  ];
+  await checkPayments({ urls, fromBlock: 1n, onFailover: (_, reason) => failures.push(String(reason)) }, 7);
+  assert.match(failures.join("\n"), /^.*1013 stale\n.*-32005.*\n.*-32601.*\n.*not advancing.*\n.*event\.hash is missing.*$/);
+});
+
+test("a slow consumer holds a bounded queue and loses nothing", async (context) => {
+  const lastIndex = 2 * maxQueuedMessageCount;
+  const closings: Promise<unknown>[] = [];
+  const url = await startGateway(context, (subscription) => {
+    closings.push(once(subscription.socket, "close"));
+    sendPayments(subscription, lastIndex);
+  });
+  await checkPayments({ urls: [url], onFailover: (_, reason) => assert.fail(String(reason)) }, lastIndex, async () => closings[0]);
+  assert.ok(closings.length > 1);
+});
+
+test("a heartbeat's checkpoint becomes the cursor, and a void is passed on", async (context) => {
+  const url = await startGateway(context, ({ start, socket, sendEvent }) => {
+    if (start.cursor === "checkpoint") return sendEvent({ type: "void", cursor: "void", blockNumber: "0x6", firstIndex: "0x2" });
+    sendEvent({ ...heartbeat, checkpoint: "checkpoint" });
+    socket.close();
+  });
+  const events = followPayments({ urls: [url], addresses });
+  assert.equal((await events.next()).value.cursor, "checkpoint");
+  assert.deepEqual((await events.next()).value, { type: "void", cursor: "void", blockNumber: 6n, firstIndex: 2 });
+  await events.return(undefined as never);
+});
+
+test("a refusal that every gateway would give ends the stream", async (context) => {
+  for (const code of [-32001, -32602, -32601]) {
+    await assert.rejects(checkPayments({ urls: [await startGateway(context, code), await startGateway(context, code)] }, 0), { name: "SubscriptionError", code });
+  }
+});
+
+test("the signal ends a stream that waits for an event or for a retry", async (context) => {
+  const reason = new Error("stopped");
+  const reading = new AbortController();
+  await assert.rejects(checkPayments({ urls: [await startGateway(context, () => reading.abort(reason))], signal: reading.signal }, 0), reason);
+  const retrying = new AbortController();
+  await assert.rejects(checkPayments({ urls: [await startGateway(context, -32005)], signal: retrying.signal, onFailover: () => retrying.abort(reason) }, 0), reason);
+});
+
+test("bad options are refused by name", async (context) => {
+  const urls = [await startGateway(context, -32602)];
+  await assert.rejects(followPayments({ urls: [], addresses }).next(), /urls is \[\]/);
+  await assert.rejects(followPayments({ urls: ["gateway"], addresses }).next(), /urls\[0\] is "gateway"/);
+  await assert.rejects(followPayments({ urls, addresses, fromBlock: -1n }).next(), /fromBlock is -1/);
+  await assert.rejects(followPayments({ urls, addresses: ["0xFee0000000000000000000000000000000000fEE"] }).next(), /addresses\[0\].*checksum/);
+});

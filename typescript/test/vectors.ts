@@ -1,0 +1,45 @@
+// Checks the published test vectors. It uses nothing of Node, so a browser runs it too.
+import { getAddress, type Hash, type Hex, zeroHash } from "viem";
+
+import { InvalidProofError, parseGenesis, verifyPayment, verifyProof } from "../src/index.js";
+
+export interface VectorFile {
+  genesis: Record<string, unknown>;
+  genesisHash: Hash;
+  valid: {
+    name: string;
+    proof: Record<string, unknown>;
+    payment: Record<"hash" | "blockNumber" | "transactionIndex" | "from" | "to" | "value" | "memo" | "rawTransaction", Hex> & { status: string };
+  }[];
+  invalid: { name: string; proof: { transactionHash?: Hash } | null }[];
+}
+
+/** Throws unless actual has every field of expected. */
+export function checkFields(description: string, actual: object, expected: Record<string, unknown>): void {
+  for (const [name, value] of Object.entries(expected)) {
+    const actualValue = (actual as Record<string, unknown>)[name];
+    if (actualValue !== value) throw new Error(`${description}: ${name} is ${actualValue}, expected ${value}`);
+  }
+}
+
+/** Returns the number of vectors, and throws if one gets the wrong verdict. */
+export async function checkVectors(file: VectorFile): Promise<number> {
+  const genesis = parseGenesis(file.genesis);
+  checkFields("genesis", genesis, { hash: file.genesisHash });
+  for (const { name, proof, payment } of file.valid) {
+    checkFields(name, await verifyPayment(genesis, proof, payment.rawTransaction), {
+      ...payment, blockNumber: BigInt(payment.blockNumber), transactionIndex: Number(payment.transactionIndex),
+      from: getAddress(payment.from), to: getAddress(payment.to), value: BigInt(payment.value),
+    });
+  }
+  for (const { name, proof } of file.invalid) {
+    try {
+      verifyProof(genesis, proof, proof?.transactionHash ?? zeroHash);
+    } catch (error) {
+      if (error instanceof InvalidProofError) continue;
+      throw error;
+    }
+    throw new Error(`the invalid vector "${name}" passed`);
+  }
+  return file.valid.length + file.invalid.length;
+}

@@ -149,6 +149,7 @@ type Backend interface {
 	// It fails with ErrPruned if the node no longer holds that state.
 	GetAccount(address common.Address, after chain.Position) (Account, error)
 	// GetPayment returns the current record of a payment. It waits for a barrier of any leader unless the payment is final or rejected.
+	// If the barrier fails, the record that the stale view holds comes with the error.
 	GetPayment(ctx context.Context, hash common.Hash) (PaymentRecord, error)
 
 	// GetFinalBlock returns a block whose number is at most the final height of a view.

@@ -71,4 +71,9 @@ type Freshness struct {
 	Provisional bool
 	// Preconfirming is set if Final is and a majority of the brokers show recent progress.
 	Preconfirming bool
+	// Delegating is set on a producer that reaches the leader only through a gateway. It follows the final blocks, without a proof.
+	Delegating bool
 }
+
+// IsAccepting reports whether the node can accept payments.
+func (f Freshness) IsAccepting() bool { return f.Provisional || f.Delegating }

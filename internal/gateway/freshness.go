@@ -20,10 +20,8 @@ const (
 
 // Proofs are the times up to which a gateway's view is proven. Readers evaluate them when they answer.
 type Proofs struct {
-	// FinalUntil, ProvisionalUntil and PreconfirmingUntil are the expiries of the fields of chainview.Freshness.
-	FinalUntil, ProvisionalUntil, PreconfirmingUntil monotime.Time
-	// AcceptingUntil is ProvisionalUntil, or later on a producer that delegates its payments and follows the chain through the log.
-	AcceptingUntil monotime.Time
+	// These are the expiries of the fields of chainview.Freshness.
+	FinalUntil, ProvisionalUntil, PreconfirmingUntil, DelegatingUntil monotime.Time
 	// The view holds all that was accepted before FinalBarrier, and all that a leader showed before ProvisionalBarrier.
 	FinalBarrier, ProvisionalBarrier monotime.Time
 	// NextSealAt is the earliest time at which a seal may exist that the view lacks.
@@ -42,7 +40,9 @@ func (p Proofs) IsInReach(producer wire.NodeID) bool {
 
 // Evaluate returns the freshness at now.
 func (p Proofs) Evaluate(now monotime.Time) chainview.Freshness {
-	return chainview.Freshness{Final: now <= p.FinalUntil, Provisional: now <= p.ProvisionalUntil, Preconfirming: now <= p.PreconfirmingUntil}
+	return chainview.Freshness{
+		Final: now <= p.FinalUntil, Provisional: now <= p.ProvisionalUntil, Preconfirming: now <= p.PreconfirmingUntil, Delegating: now <= p.DelegatingUntil,
+	}
 }
 
 // IsProven reports whether the view meets consistency at now, for a request that arrived at arrivedAt.
@@ -72,7 +72,7 @@ func (m *Machine) GetProofs() Proofs {
 		FinalUntil: u.liveLeader.GetExpiry(), ProvisionalUntil: u.anyLeader.GetExpiry(),
 		FinalBarrier: u.finalBarrier, ProvisionalBarrier: u.provisionalBarrier, NextSealAt: u.nextSealAt,
 	}
-	proofs.AcceptingUntil = max(proofs.ProvisionalUntil, m.getDelegationExpiry())
+	proofs.DelegatingUntil = m.getDelegationExpiry()
 	for index := range u.producers {
 		link, isOwn := &u.producers[index], m.id == wire.Producer(uint8(index))
 		if proofs.ForkedUntil[index] = link.forkedUntil; link.unansweredProbeCount > maxUnansweredProbeCount && !isOwn {
@@ -132,6 +132,6 @@ func (m *Machine) applyProofs(now monotime.Time) {
 	if freshness := m.GetProofs().Evaluate(now); freshness != u.freshness {
 		u.freshness = freshness
 		m.logger.Info("freshness changed", "final", freshness.Final, "provisional", freshness.Provisional, "preconfirming", freshness.Preconfirming,
-			"leader_progress_age", u.anyLeader.GetProgressAge(now), "leader_preconfirming", u.authority.isPreconfirming)
+			"delegating", freshness.Delegating, "leader_progress_age", u.anyLeader.GetProgressAge(now), "leader_preconfirming", u.authority.isPreconfirming)
 	}
 }

@@ -115,11 +115,9 @@ func (b *backend) WaitForView(ctx context.Context, consistency chainview.Consist
 	if freshness := b.GetFreshness(); consistency.AllowsNoQuorum && freshness.Provisional && !freshness.Final && !b.isSoloViewNew() {
 		consistency.Provisional = true
 	}
-	if err := b.waitForProofs(chainview.GetRequest(ctx), consistency); err != nil {
-		proofs, _ := b.follower.proofs.get()
-		if !consistency.AllowsNoQuorum || errors.Is(err, chainview.ErrWouldWait) || b.follower.clock.now() > proofs.AcceptingUntil {
-			return nil, err
-		}
+	err := b.waitForProofs(chainview.GetRequest(ctx), consistency)
+	if isTolerated := consistency.AllowsNoQuorum && errors.Is(err, chainview.ErrUnavailable) && b.GetFreshness().IsAccepting(); err != nil && !isTolerated {
+		return nil, err
 	}
 	view, _ := b.GetView()
 	return view, nil
@@ -175,11 +173,10 @@ func (b *backend) waitForProofs(request chainview.Request, consistency chainview
 // describeStaleView recommends /provisional only while that path is served.
 func (b *backend) describeStaleView() error {
 	view, _ := b.GetView()
-	proofs, _ := b.follower.proofs.get()
 	reason, advice := "no leading producer has answered recently", "try another node"
-	if now := b.follower.clock.now(); now <= proofs.ProvisionalUntil {
+	if freshness := b.GetFreshness(); freshness.Provisional {
 		reason, advice = "a producer is sealing without a quorum", "/provisional serves blocks that are sealed but not final"
-	} else if now <= proofs.AcceptingUntil {
+	} else if freshness.Delegating {
 		reason, advice = "this producer reaches the leader only through a gateway", "/provisional is stale too, so try another node"
 	}
 	return fmt.Errorf("%w: stale view, %s: final height %d, sealed height %d; %s", chainview.ErrUnavailable, reason, view.Final.Block, view.Sealed().Block, advice)

@@ -172,7 +172,10 @@ func (n *testNode) GetPayment(ctx context.Context, hash common.Hash) (chainview.
 	_, err := n.WaitForView(ctx, chainview.Consistency{Provisional: true, Barrier: true})
 	view, _ := n.GetView()
 	for _, record := range n.getRecords() {
-		if record.Payment.Hash == hash && (err == nil || record.Status == chainview.StatusFinal) {
+		if record.Payment.Hash == hash {
+			if err != nil && record.Status != chainview.StatusFinal {
+				return record, err
+			}
 			record.FinalHeight, record.HasQuorum = view.Final.Block, n.GetFreshness().Final
 			if !record.HasQuorum && n.isQuorumReturning.Swap(false) {
 				record.IsNewSoloView = true

@@ -22,6 +22,9 @@ func (a *api) findPayment(call *jsonrpc.Call) (chainview.PaymentRecord, error) {
 	}
 	// A stock client takes an error for a failure of the payment, so a payment that is held as not final gets its null without a quorum.
 	record, err := a.getProvenPayment(call, hash, chainview.StatusUnknown)
+	if errors.Is(err, chainview.ErrUnavailable) && record.Payment != nil && !call.IsProvisional() && a.backend.GetFreshness().Delegating {
+		err = nil
+	}
 	if record.Status == chainview.StatusProvisional && !call.IsProvisional() {
 		record.Status = chainview.StatusAccepted
 	}

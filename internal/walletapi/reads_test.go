@@ -94,6 +94,20 @@ func TestOneProducerLeft(t *testing.T) {
 	require.Equal(t, "final", callMethod(t, provisional, "eth_getBlockReceipts", "0x2").Get("0.confirmation").Str)
 }
 
+func TestOnlyANodeThatAcceptsPaymentsGivesANullWithoutALeader(t *testing.T) {
+	node := startTestNode(t)
+	payment := node.addPayment()
+	node.publish()
+	node.SetFreshness(chainview.Freshness{})
+	node.requireCallError(jsonrpc.CodeUnavailable, "stale", "eth_getTransactionReceipt", payment.Hash)
+	node.requireCallError(jsonrpc.CodeUnavailable, "stale", "eth_getTransactionCount", sender, "latest")
+
+	node.SetFreshness(chainview.Freshness{Delegating: true})
+	require.Equal(t, "null", node.call("eth_getTransactionReceipt", payment.Hash).Raw)
+	require.Equal(t, "0x0", node.call("eth_getTransactionCount", sender, "latest").Str)
+	node.requireCallError(jsonrpc.CodeUnavailable, "stale", "eth_getTransactionReceipt", common.Hash{1})
+}
+
 func TestStaleNodeServesHeldAndStatelessAnswers(t *testing.T) {
 	node := startTestNode(t)
 	hash := node.branch.Seal().Seal().BlockHash

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/chromedp/chromedp"
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -138,9 +139,13 @@ func TestStatusPageThroughFaults(t *testing.T) {
 	cluster.Fault("kill", "producer-0,producer-1")
 	tab.waitForText("#summary", "Blocks are provisional: producer-2 has no quorum")
 	tab.waitForText("#voids", `Block \d+, from index 0, and every block up to \d+: provisional`)
+	tab.lookUpPayment(common.Hash{1}.Hex())
+	tab.waitForText("#payment", `^Cannot tell: `)
 	tab.saveScreenshot("solo")
 
 	cluster.Fault("kill", "gateway-1,gateway-2,gateway-3,producer-2")
 	tab.waitForText("#summary", "No status for")
 	tab.waitForText("main.outdated", "Gateways")
+	tab.lookUpPayment(hash)
+	tab.waitForText("#payment", `^final at block \d+, index 0`)
 }

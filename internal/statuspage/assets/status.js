@@ -51,7 +51,7 @@ function renderFigures(cluster) {
     ["Leader", cluster.leader ?? "none", ""],
     ["Sealed / final", `${formatCount(cluster.sealedHeight)} / ${formatCount(cluster.finalHeight)}`, cluster.sealedHeight > cluster.finalHeight + 1 ? "critical" : ""],
     ["Worst gap, last minute", formatDuration(worstGap), worstGap > cluster.gapLimit ? "critical" : ""],
-    ["Latency p99, last 5\u00a0s", rate ? formatDuration(p99) : "no waiting calls", p99 > latencyTarget ? "warning" : ""],
+    ["Latency p99, last 5\u00a0s", rate ? formatDuration(p99) : "no samples", p99 > latencyTarget ? "warning" : ""],
     ["Payments, recent blocks", `${cluster.paymentRate < 10 ? +cluster.paymentRate.toFixed(1) : formatCount(cluster.paymentRate)} /s`, ""],
     ["Fresh gateways", `${freshCount} of ${gateways.length}`, freshCount < gateways.length ? "critical" : ""],
   ];

@@ -46,6 +46,8 @@ type heldProbe struct {
 	*wire.Probe
 	from      wire.Address
 	arrivedAt monotime.Time
+	// barrierRound is set for a barrier probe.
+	barrierRound uint64
 }
 
 // clients holds one record per node with a certificate, which bounds it.
@@ -123,7 +125,11 @@ func (m *Machine) handleProbe(now monotime.Time, from wire.Address, probe *wire.
 		}
 	}
 	if len(m.clients.probes) < maxHeldProbeCount {
-		m.clients.probes = append(m.clients.probes, heldProbe{probe, from, now})
+		held := heldProbe{Probe: probe, from: from, arrivedAt: now}
+		if probe.Barrier {
+			held.barrierRound = m.rotation.RequestBarrier()
+		}
+		m.clients.probes = append(m.clients.probes, held)
 	}
 }
 
@@ -137,7 +143,7 @@ func (m *Machine) answerProbes(now monotime.Time) {
 	isOverloaded := m.environment.IsVerifierOverloaded() || leader == m.index && m.sequencer.IsOverloaded()
 	var heartbeat *wire.Heartbeat
 	m.clients.probes = slices.DeleteFunc(m.clients.probes, func(probe heldProbe) bool {
-		isConfirmed := m.rotation.IsConfirmed(now, probe.arrivedAt)
+		isConfirmed := probe.Barrier && m.rotation.IsConfirmed(now, probe.barrierRound)
 		if probe.Barrier && !isConfirmed && m.rotation.Role() == rotation.RoleLeader && now-probe.arrivedAt < m.genesis.Scale(maxProbeHold) {
 			return false
 		}

@@ -32,13 +32,8 @@ type election struct {
 	// yieldedAt is when the gate last returned gate.Yield.
 	yieldedAt monotime.Time
 
-	// peerAckAt is when a voter last showed that it follows this leader. confirmedAt is the local time
-	// at which this leader sent the status that the voter had seen by then. leasedAt is the same for a
-	// voter that also takes this leader for live, and so refuses other candidates.
-	peerAckAt, confirmedAt, leasedAt monotime.Time
-	// unacknowledgedAt is the last time at which this producer's status did not claim a live lead, or showed a slow disk. A peer that
-	// receives such a status may promise at once, so its echo of an earlier one grants no lease.
-	unacknowledgedAt monotime.Time
+	// peerAckAt is when a voter last showed that it follows this leader.
+	peerAckAt monotime.Time
 
 	// backoff is added to the timeouts after failed proposals, and after a short silence of a peer.
 	backoff   time.Duration
@@ -240,7 +235,7 @@ func (m *Machine) tryOpen(now monotime.Time) (Action, bool) {
 		if !e.isHandover {
 			e.takeover, reason = m.random.Uint64(), "takeover"
 		}
-		e.proposal, e.peerAckAt, e.confirmedAt, e.leasedAt = 0, now, 0, 0
+		e.proposal, e.peerAckAt = 0, now
 		m.beginEpoch(now, RoleLeader, parent, reason)
 		return action, true
 	}

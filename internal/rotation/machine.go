@@ -92,6 +92,7 @@ type Machine struct {
 	election     election
 	schedule     schedule
 	reachability reachability
+	barrier      barrier
 
 	// head is the tip that the producer writes or follows.
 	head *chain.Entry

@@ -133,11 +133,7 @@ func (m *Machine) HandleStatus(now monotime.Time, sender uint8, status *wire.Pee
 	}
 	if m.role == RoleLeader && status.HearsReceiver && status.Promised <= m.current.Promised {
 		m.election.peerAckAt = now
-		echoedAt := monotime.Time(status.EchoClock)
-		m.election.confirmedAt = max(m.election.confirmedAt, echoedAt)
-		if status.Leader == m.index && echoedAt > m.election.unacknowledgedAt {
-			m.election.leasedAt = max(m.election.leasedAt, echoedAt)
-		}
+		m.barrier.confirm(status.EchoBarrierRound)
 	}
 }
 
@@ -173,7 +169,7 @@ func (m *Machine) admitStatus(now monotime.Time, p *peer, status *wire.PeerStatu
 // SendStatuses sends each peer a status if its contents changed or StatusPeriod has passed.
 func (m *Machine) SendStatuses(now monotime.Time, sender wire.Sender) {
 	status := wire.PeerStatus{
-		Incarnation: m.incarnation, Voter: m.recovery.isVoter, Marked: m.current.Marked || m.durable.Marked,
+		Incarnation: m.incarnation, BarrierRound: m.barrier.advance(now, m.timing.StatusPeriod), Voter: m.recovery.isVoter, Marked: m.current.Marked || m.durable.Marked,
 		Resigned: m.isResigned || m.reachability.isUnreachable, DiskLatency: monotime.ToMicroseconds(m.diskLatency),
 		HighestEpoch: max(m.current.Promised, m.election.proposal), Promised: m.current.Promised,
 		Accepted: m.durable.Accepted, Solo: m.durable.solo, Promise: m.durable.promise, Ack: m.durable.ack,
@@ -190,24 +186,17 @@ func (m *Machine) SendStatuses(now monotime.Time, sender wire.Sender) {
 	}
 	if m.hasRecentPeerAck(now) {
 		status.Leader = m.index
-	} else {
-		m.election.unacknowledgedAt = now
-		if leader := m.findLiveLeader(now); leader != nil {
-			status.Leader = leader.index
-		}
-	}
-	if m.diskLatency > m.timing.SlowDisk {
-		// A peer that has this status may promise another candidate at any time, even after the disk has recovered.
-		m.election.unacknowledgedAt, m.election.leasedAt = now, 0
+	} else if leader := m.findLiveLeader(now); leader != nil {
+		status.Leader = leader.index
 	}
 	relay := m.findRelay(now)
 	for index := range m.peers {
 		p := &m.peers[index]
 		status.Token, status.SeenPromise, status.SeenAck = p.token, p.seenPromise, p.seenAck
 		status.HearsReceiver, status.Subscribe = m.isHeard(now, p), p == relay
-		status.EchoToken, status.EchoClock, status.Clock = 0, 0, uint64(now)
+		status.EchoToken, status.EchoClock, status.EchoBarrierRound, status.Clock = 0, 0, 0, uint64(now)
 		if p.status != nil {
-			status.EchoToken, status.EchoClock = p.status.Token, p.status.Clock
+			status.EchoToken, status.EchoClock, status.EchoBarrierRound = p.status.Token, p.status.Clock, p.status.BarrierRound
 		}
 		if p.lastSent != nil {
 			if now-monotime.Time(p.lastSent.Clock) < m.timing.StatusPeriod && !isUrgentChange(p, &status) {
@@ -228,6 +217,7 @@ func isUrgentChange(p *peer, status *wire.PeerStatus) bool {
 		status.Handover != last.Handover || status.LeadingEpoch != last.LeadingEpoch ||
 		status.LeadingSolo != last.LeadingSolo || status.Leader != last.Leader || status.Final != last.Final ||
 		status.HeadSeal != last.HeadSeal && status.IsSealTimed ||
+		status.BarrierRound != last.BarrierRound || status.EchoBarrierRound != last.EchoBarrierRound ||
 		status.Token != last.Token || status.EchoToken != last.EchoToken || status.HearsReceiver != last.HearsReceiver ||
 		status.Voter != last.Voter || status.Subscribe != last.Subscribe || status.Resigned != last.Resigned
 }

@@ -36,13 +36,6 @@ func (m *Machine) IsLive(now monotime.Time) bool {
 	return m.hasRecentPeerAck(now) && m.committed.Epoch == m.current.Promised
 }
 
-// IsConfirmed reports whether this live leader knows that no later epoch existed at time since. A
-// follower of a live leader with a working disk grants no promise for TakeoverTimeout, which acts as a lease.
-func (m *Machine) IsConfirmed(now, since monotime.Time) bool {
-	isLeased := since < m.election.leasedAt+m.timing.PeerAckTimeout && m.diskLatency <= m.timing.SlowDisk
-	return m.IsLive(now) && (isLeased || since < m.election.confirmedAt)
-}
-
 // FillHeartbeat sets the fields of heartbeat that the rotation decides.
 func (m *Machine) FillHeartbeat(now monotime.Time, heartbeat *wire.Heartbeat) {
 	heartbeat.Producer, heartbeat.Incarnation, heartbeat.Epoch = m.index, m.incarnation, m.current.ownTip.Epoch

@@ -11,8 +11,7 @@ type Timing struct {
 	Interval time.Duration
 	// StatusPeriod is the greatest time between two statuses to a peer.
 	StatusPeriod time.Duration
-	// PeerAckTimeout is the age of the newest peer ack at which a leader stops being live. It is also
-	// the leader's read lease, so it must be less than TakeoverTimeout.
+	// PeerAckTimeout is the age of the newest peer ack at which a leader stops being live.
 	PeerAckTimeout time.Duration
 	// TakeoverTimeout is the wait for a live leader. Each later producer in order adds TakeoverStagger.
 	TakeoverTimeout time.Duration

@@ -102,14 +102,22 @@ func (c *cluster) checkLogIsFresh(f *follower) {
 		times, maxAge = c.history.brokerAnsweredAt, 2*maxProofAge
 	}
 	slices.Sort(times[:])
-	if age := c.now - times[brokerCount-c.genesis.BrokerQuorum()]; age > maxAge {
+	answeredAt := times[brokerCount-c.genesis.BrokerQuorum()]
+	age := f.node.getVisibleAge(answeredAt)
+	if f.node.sealer != nil {
+		// The leader's proof ages on the leader's clock.
+		for n := range c.iterate(c.producers) {
+			age = min(age, n.getVisibleAge(answeredAt))
+		}
+	}
+	if age > maxAge {
 		c.fail(CheckFreshness, "%s served a preconfirmation %s after the last answer of a broker majority", f.node, age)
 	}
 }
 
 // checkViewIsFresh is I7 for a view that is served as current.
 func (c *cluster) checkViewIsFresh(f *follower) {
-	if next := f.getFinalHeight() + 1; next <= c.history.getFinalHeight() && c.now-c.history.finalAt[next] > maxViewLag {
+	if next := f.getFinalHeight() + 1; next <= c.history.getFinalHeight() && f.node.getVisibleAge(c.history.finalAt[next]) > maxViewLag {
 		c.fail(CheckFreshness, "%s serves a view without block %d, which has been final for %s", f.node, next, c.now-c.history.finalAt[next])
 	}
 }

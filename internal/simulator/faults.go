@@ -17,7 +17,9 @@ var logFaults = []fault{
 	func(c *cluster) func() { return c.freeze(c.gateways) },
 	func(c *cluster) func() { return c.applyToEach(c.drawSome(c.gateways), (*node).stop) },
 	func(c *cluster) func() { return c.applyToEach(c.drawSome(c.brokers), (*node).stop) },
-	func(c *cluster) func() { return c.applyToEach(c.drawSome(c.brokers|c.gateways), (*node).pause) },
+	func(c *cluster) func() {
+		return c.applyToEach(c.drawSome(c.brokers|c.gateways), (*node).pauseOrSuspend)
+	},
 	func(c *cluster) func() { return c.applyToEach(c.drawSubset(c.brokers, 1), (*node).loseDisk) },
 	func(c *cluster) func() { return c.applyToEach(c.drawSome(c.brokers), (*node).impairDisk) },
 	func(c *cluster) func() { return c.impairLinks(c.drawSome(c.gateways), c.drawSome(c.brokers)) },
@@ -39,7 +41,7 @@ var logFaults = []fault{
 // Faults that remove one producer completely.
 var producerLosses = []fault{
 	func(c *cluster) func() { return c.drawProducer().stop() },
-	func(c *cluster) func() { return c.drawProducer().pause() },
+	func(c *cluster) func() { return c.drawProducer().pauseOrSuspend() },
 	func(c *cluster) func() { return c.drawProducer().loseDisk() },
 	func(c *cluster) func() { return c.drawProducer().stopGracefully() },
 	func(c *cluster) func() { return c.cut(c.drawProducer().toSet(), c.producers, c.drawPercent(50)) },
@@ -52,7 +54,7 @@ var producerLosses = []fault{
 // The other faults of the producers.
 var producerFaults = []fault{
 	func(c *cluster) func() { return c.applyToEach(c.drawSubset(c.producers, 2), (*node).stop) },
-	func(c *cluster) func() { return c.applyToEach(c.drawSubset(c.producers, 2), (*node).pause) },
+	func(c *cluster) func() { return c.applyToEach(c.drawSubset(c.producers, 2), (*node).pauseOrSuspend) },
 	func(c *cluster) func() {
 		return c.applyToEach(drawElement(c.random, c.producers, c.producers|c.brokers|c.gateways), (*node).stop)
 	},
@@ -86,7 +88,7 @@ func (c *cluster) strandProducer() (heal func()) {
 	isHealed := false
 	c.runAfter(c.drawDuration(0, 600*time.Millisecond), func() {
 		if !isHealed {
-			healNodes = c.applyToEach(c.producers&^survivor, drawElement(c.random, (*node).stop, (*node).stop, (*node).pause))
+			healNodes = c.applyToEach(c.producers&^survivor, drawElement(c.random, (*node).stop, (*node).stop, (*node).pauseOrSuspend))
 		}
 	})
 	c.runAfter(c.drawDuration(500*time.Millisecond, 3*time.Second), healLog)

@@ -129,6 +129,8 @@ func (s scenario) listLatencies(nodes nodeSet, since, until time.Duration, statu
 			latency := time.Hour
 			if made.err == nil && slices.Contains(statuses, made.record.Status) {
 				latency = made.endedAt - made.startedAt
+			} else {
+				s.t.Logf("the call for %s at %s from %s until %s ended with status %q and error %v", p, made.node, made.startedAt, made.endedAt, made.record.Status, made.err)
 			}
 			latencies = append(latencies, latency)
 		}

@@ -60,6 +60,11 @@ var mutations = []mutation{
 		test:    "TestRandomSeeds", check: CheckDurability,
 	},
 	{
+		name:    "a recent peer ack passes for a barrier",
+		patches: []patch{{"rotation/barrier.go", " && round <= m.barrier.confirmedRound", ""}},
+		test:    "TestSuspendedLeaderServesNoStaleBarrierRead", check: CheckLinearizability,
+	},
+	{
 		name:    "a producer ignores its promise",
 		patches: []patch{{"rotation/machine.go", " || entry.Epoch < m.current.Promised {", " {"}},
 		test:    "TestPromiseFencesTheOldLeader", check: CheckFinality,

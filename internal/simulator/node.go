@@ -65,6 +65,8 @@ type node struct {
 	// freezeCount is the number of freezes in force on a gateway.
 	freezeCount int
 	votes       voteRecord
+	// hiddenPauses lists the pauses that the clock did not see. The last may still be in force.
+	hiddenPauses []*timeRange
 }
 
 // incarnation is what a node loses when it stops.
@@ -92,7 +94,7 @@ func (n *node) isRunning() bool { return n.incarnation != nil && n.pauseCount ==
 
 // readClock returns the node's monotonic time.
 func (n *node) readClock() monotime.Time {
-	elapsed := n.cluster.now - n.startedAt
+	elapsed := n.getVisibleAge(n.startedAt)
 	return n.clockOrigin + elapsed + elapsed*time.Duration(n.skewPPM)/partsPerMillion
 }
 
@@ -133,10 +135,11 @@ func (n *node) crash() {
 	if n.follower != nil {
 		n.follower.dropCalls()
 	}
+	n.endHiddenPause()
 	n.disk.pending, n.incarnation = nil, nil
 }
 
-// pause suspends the node until the result is called. Its clock and its disk go on.
+// pause stops the node's processes until the result is called. Its clock and its disk go on.
 func (n *node) pause() (resume func()) {
 	c, paused := n.cluster, n.incarnation
 	if paused == nil {

@@ -16,6 +16,9 @@ type PeerStatus struct {
 	// promise, an ack or a recovery answer only if EchoToken is the receiver's current token.
 	EchoToken uint64
 	EchoClock uint64
+	// BarrierRound rises when a leader needs an echo for a read barrier. EchoBarrierRound repeats the receiver's.
+	BarrierRound     uint64
+	EchoBarrierRound uint64
 	// HearsReceiver is set if that status arrived recently.
 	HearsReceiver bool
 

@@ -33,7 +33,19 @@ type Chain struct {
 	// checkpoints[index] belongs to the entry with sequence number firstSequence+index.
 	checkpoints   []checkpoint
 	firstSequence uint64
+	work          Work
 }
+
+// Work counts the payments that a Chain has handled.
+type Work struct {
+	// SequencedCount counts those of Extend. AppliedCount and RevertedCount count those of MoveTo.
+	SequencedCount, AppliedCount, RevertedCount int
+}
+
+// GetWork returns the counts since NewChain.
+func (c *Chain) GetWork() Work { return c.work }
+
+func countPayments(entry *chain.Entry) int { return int(entry.Count - entry.FirstIndex) }
 
 // NewChain returns the chain whose state after the seal final is state.
 func NewChain(state *ledger.Ledger, final *chain.Entry) *Chain {
@@ -86,6 +98,11 @@ func (c *Chain) GetChanges(entry *chain.Entry) []ledger.Change {
 
 // Extend appends a child of Head whose effects the caller has already applied to the ledger.
 func (c *Chain) Extend(entry *chain.Entry) {
+	c.work.SequencedCount += countPayments(entry)
+	c.appendEntry(entry)
+}
+
+func (c *Chain) appendEntry(entry *chain.Entry) {
 	c.tail = append(c.tail, entry)
 	c.tailBytes += entry.EstimateMemory()
 	c.checkpoints = append(c.checkpoints, checkpoint{entry.Hash, c.ledger.Checkpoint()})
@@ -98,7 +115,7 @@ func (c *Chain) FindStop(tree *entrytree.Tree, target *chain.Entry, paymentCount
 		return target
 	}
 	for _, entry := range tree.GetPath(tree.FindCommonAncestor(c.Head(), target).Sequence, target) {
-		if paymentCount -= int(entry.Count - entry.FirstIndex); paymentCount <= 0 && entry.Kind == chain.KindSeal {
+		if paymentCount -= countPayments(entry); paymentCount <= 0 && entry.Kind == chain.KindSeal {
 			return entry
 		}
 	}
@@ -116,6 +133,7 @@ func (c *Chain) MoveTo(tree *entrytree.Tree, target *chain.Entry) (reverted, app
 		reverted, c.tail = c.tail[keptCount:], slices.Clip(c.tail[:keptCount])
 		for _, entry := range reverted {
 			c.tailBytes -= entry.EstimateMemory()
+			c.work.RevertedCount += countPayments(entry)
 		}
 		c.checkpoints = c.checkpoints[:len(c.checkpoints)-len(reverted)]
 		c.ledger.Revert(c.checkpoints[len(c.checkpoints)-1].version)
@@ -126,7 +144,8 @@ func (c *Chain) MoveTo(tree *entrytree.Tree, target *chain.Entry) (reverted, app
 			// Producers do not lie, so this node's state is wrong. It must stop rather than serve it.
 			panic(fmt.Errorf("ledger diverged from the chain at %s: %w", entry.Position(), err))
 		}
-		c.Extend(entry)
+		c.work.AppliedCount += countPayments(entry)
+		c.appendEntry(entry)
 	}
 	return reverted, applied
 }

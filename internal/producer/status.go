@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/zamora-pay/zanzibar/internal/chain"
+	"github.com/zamora-pay/zanzibar/internal/execution"
 	"github.com/zamora-pay/zanzibar/internal/gate"
 	"github.com/zamora-pay/zanzibar/internal/logclient"
 	"github.com/zamora-pay/zanzibar/internal/monotime"
@@ -49,3 +50,6 @@ func (m *Machine) GetStatus(now monotime.Time) Status {
 		IsLogHealthy:         m.log.IsPreconfirming(now), LogGateways: m.log.ListActiveGateways(now), VerdictCounts: m.rotation.VerdictCounts(),
 	}
 }
+
+// GetWork returns what the producer's ledger has done since the start.
+func (m *Machine) GetWork() execution.Work { return m.chain.GetWork() }

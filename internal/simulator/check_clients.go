@@ -33,9 +33,11 @@ func (c *cluster) checkView(f *follower, view *chainview.View) {
 		c.fail(CheckFinality, "the final height of %s fell from %d to %d", f.node, f.view.Final.Block, view.Final.Block)
 	}
 	for record := h.entries[view.Sealed().Hash]; record != nil && !record.isShown; record = record.parent {
+		c.checkSealGap()
 		record.isShown, h.shownAt = true, c.now
 	}
 	if record := h.entries[view.Sealed().Hash]; record != nil && record.isRewriteUnshown && f.node.id == wire.Producer(record.Producer) {
+		c.checkSealGap()
 		record.isRewriteUnshown, h.shownAt = false, c.now
 	}
 	if height := view.Sealed().Block; height > h.sealedHeight {

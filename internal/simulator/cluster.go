@@ -38,6 +38,8 @@ type settings struct {
 	paymentPeriod    time.Duration
 	irregularPercent int
 	walletCount      int
+	// paymentWeight is the number of real payments whose CPU time a sealer spends on each simulated one. With 0, computation is free.
+	paymentWeight int
 	// maxSealGap and allowsVoids state what the faults of the run may cost.
 	maxSealGap  time.Duration
 	allowsVoids bool

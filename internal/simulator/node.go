@@ -172,9 +172,11 @@ type process struct {
 	node          *node
 	handleMessage func(now monotime.Time, received *input)
 	// step returns the latest time for the next call. It is nil for a process without timers.
-	step      func(now monotime.Time) monotime.Time
-	mailbox   []input
-	timerAt   time.Duration
+	step    func(now monotime.Time) monotime.Time
+	mailbox []input
+	timerAt time.Duration
+	// busyUntil is the end of the last step, which the model of the CPU decides. Input waits until then.
+	busyUntil time.Duration
 	isStopped bool
 }
 
@@ -210,6 +212,10 @@ func (p *process) run() {
 	if p.isStopped || n.pauseCount > 0 {
 		return
 	}
+	if c.now < p.busyUntil {
+		p.setTimer(p.busyUntil)
+		return
+	}
 	now := n.readClock()
 	for index := range p.mailbox {
 		if received := &p.mailbox[index]; received.handle != nil {
@@ -225,8 +231,12 @@ func (p *process) run() {
 	if p.isStopped {
 		return
 	}
-	if wakeAt := c.now + delay*partsPerMillion/time.Duration(partsPerMillion+n.skewPPM) + time.Microsecond; p.timerAt == 0 || wakeAt < p.timerAt {
+	p.setTimer(c.now + delay*partsPerMillion/time.Duration(partsPerMillion+n.skewPPM) + time.Microsecond)
+}
+
+func (p *process) setTimer(wakeAt time.Duration) {
+	if p.timerAt == 0 || wakeAt < p.timerAt {
 		p.timerAt = wakeAt
-		c.schedule(wakeAt, event{receiver: p})
+		p.node.cluster.schedule(wakeAt, event{receiver: p})
 	}
 }

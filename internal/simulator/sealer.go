@@ -27,7 +27,8 @@ func (fakeSigner) Sign(chain.Domain, []byte) chain.Signature { return chain.Sign
 // sealer is the shell and the environment of a producer.Machine.
 type sealer struct {
 	*node
-	machine *producer.Machine
+	machine   *producer.Machine
+	processor *processor
 	// dutySince is the time from which promise 1 holds this producer to seal, or 0 if it does not.
 	dutySince time.Duration
 	// isNewChain is set on a first start, which waits for both peers.
@@ -42,12 +43,12 @@ func (n *node) startProducer() {
 	}
 	state, final := c.buildLedger(d.archivedHeight)
 	s := &sealer{node: n, isNewChain: d.isInitialized || d.state != nil && d.decodeState().Promised == 0}
-	n.sealer = s
+	n.sealer, s.processor = s, &processor{Builder: commitment.NewBuilder(), sealer: s}
 	n.startFollower(state.Clone(), final)
 	n.beginVoteRecord()
 	var err error
 	s.machine, err = producer.New(n.readClock(), producer.Options{
-		Genesis: c.genesis, Index: uint8(n.id.Index), Signer: fakeSigner{}, Environment: s, Roots: commitment.NewBuilder(),
+		Genesis: c.genesis, Index: uint8(n.id.Index), Signer: fakeSigner{}, Environment: s, Roots: s.processor,
 		Random: rand.New(rand.NewPCG(c.random.Uint64(), 0)), Logger: n.logger, Ledger: state, Final: final, LoadDuration: c.loadDuration,
 		StepPaymentCount: c.limits.StepPaymentCount,
 		Stored:           producer.Stored{Entries: slices.Clone(d.entries), State: d.state, IsDamaged: d.isMarked, IsInitialized: d.isInitialized},
@@ -77,7 +78,9 @@ func (s *sealer) step(now monotime.Time) monotime.Time {
 		s.start()
 		return now
 	}
-	return s.machine.Step(now)
+	wakeAt := s.machine.Step(now)
+	s.processor.chargeWork()
+	return wakeAt
 }
 
 // verifySubmit returns a copy of submit with the decoded payments and their senders.
@@ -106,7 +109,7 @@ func (n *node) resign() {
 // Send implements producer.Environment.
 func (s *sealer) Send(to wire.Address, message wire.Message) {
 	s.cluster.observeProducerMessage(s.node, to, message)
-	s.cluster.send(s.node, false, to, message)
+	s.processor.runAfterWork(func() { s.cluster.send(s.node, false, to, message) })
 }
 
 // RequestBlock implements producer.Environment.
@@ -130,7 +133,7 @@ func (s *sealer) GetShownSeal() chain.Position { return s.follower.view.Sealed()
 // GetArchivedHeight implements producer.Environment.
 func (s *sealer) GetArchivedHeight() uint64 { return s.disk.archivedHeight }
 
-// IsVerifierOverloaded implements producer.Environment. Computation is free.
+// IsVerifierOverloaded implements producer.Environment. Signature checks cost no time.
 func (*sealer) IsVerifierOverloaded() bool { return false }
 
 // GetUnixTime implements producer.Environment.

@@ -89,6 +89,9 @@ func Run(seed uint64, tracer Tracer) Result {
 		paymentPeriod:   drawElement(random, 30*time.Millisecond, 60*time.Millisecond), irregularPercent: 30, walletCount: 24,
 		maxSealGap: promisedSealGap, allowsVoids: true, loadDuration: drawElement(random, 0, 200*time.Millisecond, time.Second),
 	}
+	if seed/8%2 == 1 {
+		parameters.setPaymentRate(loadedPaymentRate)
+	}
 	logFaultCount, lossCount, producerFaultCount := random.IntN(4), random.IntN(5), 1+random.IntN(4)
 	switch seed % 8 {
 	case 0:

@@ -158,4 +158,4 @@ Two seeds of the next million, on `b1a712b`, fail the cadence check and are **op
 | 16679924 | A restarted producer with a 900 ms disk seals a height that is final elsewhere, so nobody can show it. The next seal comes a second later. | 1.9 s after the start, 1.1 s after the wait |
 | 16857399 | A producer whose disk was rolled back to `init` takes the chain for new. It keeps that long wait, although it has copied two blocks, until its second peer answers. | 1.9 s after its resume, 1.0 s after the wait |
 
-Ending the wait of a new chain at the first copied seal would probably fix the second. Neither is fixed yet.
+Ending the wait of a new chain at the first copied seal would probably fix the second. Both causes went away with the [watchdog](seal-watchdog.md).

@@ -218,7 +218,7 @@ func (m *Machine) getTip() chain.Position {
 }
 
 func (m *Machine) buildView(now monotime.Time, read *wire.LogRead) *wire.LogView {
-	view := &wire.LogView{Producer: read.Producer, Broker: m.Index, Nonce: read.Nonce, Tip: m.getTip()}
+	view := &wire.LogView{Producer: read.Producer, Broker: m.Index, Nonce: read.Nonce, Clock: uint64(now), Tip: m.getTip()}
 	for index := range m.authors {
 		if source := &m.authors[index]; source.heartbeat != nil {
 			view.Heartbeats = append(view.Heartbeats, wire.AgedHeartbeat{Heartbeat: source.heartbeat, Age: monotime.ToMicroseconds(now - source.heartbeatAt)})

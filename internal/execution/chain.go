@@ -122,6 +122,29 @@ func (c *Chain) FindStop(tree *entrytree.Tree, target *chain.Entry, paymentCount
 	return target
 }
 
+// FindEntryStop is FindStop for an owner that can stop at any entry, and it also bounds what MoveTo reverts.
+// The result may therefore be an applied entry that target does not contain.
+func (c *Chain) FindEntryStop(tree *entrytree.Tree, target *chain.Entry, paymentCount int) *chain.Entry {
+	if target == c.Head() {
+		return target
+	}
+	ancestor := tree.FindCommonAncestor(c.Head(), target)
+	for _, entry := range slices.Backward(c.tail[ancestor.Sequence-c.final.Sequence:]) {
+		if paymentCount <= 0 {
+			return entry
+		}
+		paymentCount -= countPayments(entry)
+	}
+	stop := ancestor
+	for _, entry := range tree.GetPath(ancestor.Sequence, target) {
+		if paymentCount <= 0 && entry.Kind == chain.KindBatch {
+			break
+		}
+		stop, paymentCount = entry, paymentCount-countPayments(entry)
+	}
+	return stop
+}
+
 // MoveTo makes target, an entry of tree at or after Final, the head. It returns the entries that it
 // reverted and those that it applied, both oldest first. The tree must still hold Head.
 func (c *Chain) MoveTo(tree *entrytree.Tree, target *chain.Entry) (reverted, applied []*chain.Entry) {

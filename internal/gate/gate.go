@@ -18,9 +18,7 @@ type View struct {
 // Input is the state that the gate judges.
 type Input struct {
 	HasRecentPeerAck bool
-	// IsPastDeadline is set if no producer is known to have sealed the block that was due.
-	IsPastDeadline bool
-	View           View
+	View             View
 }
 
 // Verdict is the gate's decision with its reason. Every verdict but Yield means "proceed".
@@ -29,6 +27,7 @@ type Verdict uint8
 // The verdicts.
 const (
 	ProceedPeerAck Verdict = iota
+	// ProceedDeadline counts the seals that the watchdog forces. The gate is not asked about them.
 	ProceedDeadline
 	ProceedStaleView
 	ProceedNoClaim
@@ -49,8 +48,6 @@ func Evaluate(input Input) Verdict {
 	switch {
 	case input.HasRecentPeerAck:
 		return ProceedPeerAck
-	case input.IsPastDeadline:
-		return ProceedDeadline
 	case !input.View.IsFresh:
 		return ProceedStaleView
 	case !input.View.HasClaim:

@@ -5,9 +5,9 @@ import "testing"
 var provenClaim = View{IsFresh: true, HasClaim: true, IsAdvancing: true, IsPreferred: true}
 
 func TestOnlyAProvenClaimYields(t *testing.T) {
-	for bits := range 1 << 6 {
+	for bits := range 1 << 5 {
 		isSet := func(bit int) bool { return bits>>bit&1 == 1 }
-		input := Input{HasRecentPeerAck: isSet(0), IsPastDeadline: isSet(1), View: View{isSet(2), isSet(3), isSet(4), isSet(5)}}
+		input := Input{HasRecentPeerAck: isSet(0), View: View{isSet(1), isSet(2), isSet(3), isSet(4)}}
 		if verdict := Evaluate(input); (verdict == Yield) != (input == Input{View: provenClaim}) {
 			t.Errorf("Evaluate(%+v) is %s", input, verdict)
 		}
@@ -17,7 +17,6 @@ func TestOnlyAProvenClaimYields(t *testing.T) {
 func TestVerdictNamesTheReason(t *testing.T) {
 	for expected, input := range map[string]Input{
 		"peer_ack":            {HasRecentPeerAck: true, View: provenClaim},
-		"deadline":            {IsPastDeadline: true, View: provenClaim},
 		"stale_view":          {View: View{HasClaim: true, IsAdvancing: true, IsPreferred: true}},
 		"no_claim":            {View: View{IsFresh: true}},
 		"claim_stalled":       {View: View{IsFresh: true, HasClaim: true, IsPreferred: true}},

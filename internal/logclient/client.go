@@ -82,6 +82,7 @@ type Client struct {
 	writer   writer
 	hedge    hedge
 	reader   reader
+	proofs   proofRelay
 	acks     certifier
 }
 
@@ -92,6 +93,7 @@ func New(options Options) *Client {
 		Options: options,
 		writer:  writer{breaker: breaker.New(options.Genesis.Scale(progressBound), 1), acked: make([]chain.Position, brokerCount)},
 		reader:  reader{views: make([]brokerView, brokerCount)},
+		proofs:  newProofRelay(&options),
 		acks:    certifier{waiting: make([][]chain.BrokerAck, brokerCount)},
 	}
 }

@@ -65,6 +65,7 @@ func (c *Client) HandleView(now monotime.Time, from wire.NodeID, view *wire.LogV
 		}
 		read.brokers |= 1 << view.Broker
 		c.reader.record(view, read.sentAt, g.address)
+		c.recordProofs(now, read.sentAt, view)
 		if bits.OnesCount32(read.brokers) == c.Genesis.BrokerQuorum() {
 			if roundTrip := now - read.sentAt; g.breaker.IsClosed(now) {
 				// The estimate falls at once and rises slowly, so that jitter does not cause a replacement.

@@ -57,6 +57,8 @@ type sealer struct {
 	outbox                         *transport.Outbox
 	peers, log, control, submitted *mailbox[envelope]
 	statusAt                       monotime.Time
+	// publishedSeal is the argument of the last PublishSeal.
+	publishedSeal publication[*chain.Entry]
 	// downloadingBlock is the argument of the pending RequestBlock, or 0.
 	downloadingBlock uint64
 	// unresolvedBatches is the machine's list after the last step. Only readers use unresolvedIndex.
@@ -71,6 +73,7 @@ func (p *process) startProducer() error {
 		peers: newMailbox[envelope](loop, messageMailboxBytes), log: newMailbox[envelope](loop, controlMailboxBytes),
 		control: newMailbox[envelope](loop, controlMailboxBytes), submitted: newMailbox[envelope](loop, paymentMailboxBytes),
 	}
+	s.PublishSeal(nil)
 	var err error
 	if s.authenticator, err = p.newAuthenticator(); err != nil {
 		return err
@@ -202,7 +205,9 @@ func (s *sealer) step() monotime.Time {
 	}
 	wakeAt := s.machine.Step(now)
 	s.unresolvedBatches.Store(s.machine.GetUnresolvedBatches())
-	s.catchUp.setSealerBlock(s.downloadingBlock)
+	if s.downloadingBlock != 0 || !s.machine.IsFinalizing() {
+		s.catchUp.setSealerBlock(s.downloadingBlock)
+	}
 	s.outbox.Flush()
 	if now-s.statusAt >= statusPeriod {
 		s.statusAt = now
@@ -277,12 +282,6 @@ func (s *sealer) Resubmit(batches []*chain.Entry, firstBlock uint64) {
 
 // GetResubmittedCount implements producer.Environment.
 func (s *sealer) GetResubmittedCount() uint64 { return s.follower.resubmittedCount.Load() }
-
-// GetShownSeal implements producer.Environment.
-func (s *sealer) GetShownSeal() chain.Position {
-	view, _ := s.follower.view.get()
-	return view.Sealed().Position()
-}
 
 // GetArchivedHeight implements producer.Environment.
 func (s *sealer) GetArchivedHeight() uint64 { return s.archive.DurableHeight() }

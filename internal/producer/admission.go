@@ -27,9 +27,6 @@ const (
 )
 
 func (m *Machine) handleSubmit(now monotime.Time, from wire.Address, submit *wire.Submit) {
-	if from.Node == wire.Producer(m.index) && m.tryDelegate(now, submit) {
-		return
-	}
 	origin := from.Node
 	if from.Lane == wire.LanePeer {
 		origin = submit.Origin
@@ -57,6 +54,8 @@ func (m *Machine) getOverloadReason() string {
 	switch {
 	case m.rotation.Role() == rotation.RoleFollower:
 		return ""
+	case m.rotation.IsBehind():
+		return "the producer lacks a final block"
 	case m.chain.TailBytes() >= maxUnfinalizedBytes:
 		return "too many payments wait for finality"
 	case m.tree.Final().Block > m.environment.GetArchivedHeight()+maxArchiveLagBlocks:
@@ -78,8 +77,11 @@ func (m *Machine) isBatchDue(now monotime.Time) bool {
 		head.Sequence < m.rotation.Committed().Sequence+maxUncommittedCount && m.log.CountUnacknowledged(now, head) < maxUnacknowledgedCount
 }
 
-// cutEntries sequences the queued requests.
+// cutEntries sequences the queued requests, unless a final block is sure to abandon them.
 func (m *Machine) cutEntries(now monotime.Time) {
+	if m.rotation.IsBehind() {
+		return
+	}
 	head := m.rotation.Head()
 	replicated := m.log.GetPacingSequence(now, head)
 	if m.rotation.Role() == rotation.RoleLeader {
@@ -118,7 +120,7 @@ func (m *Machine) sendRefusals(now monotime.Time) {
 			message.Refusals = append(message.Refusals, refused[0].Refusal)
 			origin.await(refused[0].Refusal.At.Sequence, true)
 		}
-		if origin.isHeard(now, m.genesis) {
+		if origin.isReachable(now, m.genesis) {
 			m.environment.Send(origin.address, message)
 		} else {
 			m.environment.Send(first.ReplyTo, message)

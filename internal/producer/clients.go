@@ -30,7 +30,7 @@ type client struct {
 	acceptanceSequence, confirmationSequence uint64
 }
 
-func (c *client) isHeard(now monotime.Time, genesis *chain.Genesis) bool {
+func (c *client) isReachable(now monotime.Time, genesis *chain.Genesis) bool {
 	return now-c.probedAt < genesis.Scale(clientTimeout)
 }
 
@@ -85,7 +85,7 @@ func (m *Machine) listWaitingGateways() (indexes []uint16) {
 // would notice the missed entries of a solo block no earlier than at the seal.
 func (m *Machine) sendToSubscribers(now monotime.Time, message wire.Message) {
 	for _, c := range m.clients.list {
-		if c.isSubscribed && (c.address.Node == wire.Producer(m.index) || c.isHeard(now, m.genesis)) {
+		if c.isSubscribed && (c.address.Node == wire.Producer(m.index) || c.isReachable(now, m.genesis)) {
 			m.environment.Send(c.address, message)
 		}
 	}
@@ -103,7 +103,7 @@ func (m *Machine) handleProbe(now monotime.Time, from wire.Address, probe *wire.
 			m.log.ObserveGateway(now, from.Node)
 		}
 		if probe.Heartbeat != nil {
-			m.rotation.ObserveHeartbeat(probe.Heartbeat)
+			m.rotation.ObserveHeartbeat(now, probe.Heartbeat)
 			if len(probe.Heartbeat.Certificates) > 0 && from.Node != wire.Producer(m.index) && m.rotation.NeedsLog(now) {
 				// The lost leader's last certificates may exist only at gateways. The embedded gateway archives them.
 				m.environment.Send(m.clients.get(wire.Producer(m.index)).address, probe.Heartbeat)
@@ -144,7 +144,8 @@ func (m *Machine) answerProbes(now monotime.Time) {
 	var heartbeat *wire.Heartbeat
 	m.clients.probes = slices.DeleteFunc(m.clients.probes, func(probe heldProbe) bool {
 		isConfirmed := probe.Barrier && m.rotation.IsConfirmed(now, probe.barrierRound)
-		if probe.Barrier && !isConfirmed && m.rotation.Role() == rotation.RoleLeader && now-probe.arrivedAt < m.genesis.Scale(maxProbeHold) {
+		// A client may have seen the header of a published seal, and then expects the block from any node.
+		if probe.Barrier && (!isConfirmed || m.rotation.HasUnshownSeal(now)) && m.rotation.Role() == rotation.RoleLeader && now-probe.arrivedAt < m.genesis.Scale(maxProbeHold) {
 			return false
 		}
 		if heartbeat == nil && (leader == m.index || m.rotation.HasLeaderlessSeal(now)) {

@@ -16,7 +16,7 @@ func (m *Machine) findDelegate(now monotime.Time) *client {
 	if leader, _ := m.rotation.GetLeader(now); leader != wire.NoProducer || !m.rotation.NeedsLog(now) {
 		return nil
 	}
-	// A producer that cannot fetch the chain would see no outcome. It goes solo at the deadline instead.
+	// A producer that cannot fetch the chain would see no outcome.
 	if m.rotation.KnownFinal().Block > m.tree.Final().Block+1 {
 		return nil
 	}
@@ -28,21 +28,20 @@ func (m *Machine) findDelegate(now monotime.Time) *client {
 	return nil
 }
 
-// tryDelegate passes a Submit of the embedded gateway to a gateway process if the leader is out of reach.
-func (m *Machine) tryDelegate(now monotime.Time, submit *wire.Submit) bool {
-	delegate := m.findDelegate(now)
+// delegateRequests passes the queued requests of the embedded gateway to a gateway process, if one reaches the leader.
+func (m *Machine) delegateRequests(now monotime.Time) {
+	delegate, origin := m.findDelegate(now), wire.Producer(m.index)
 	if delegate == nil {
-		return false
+		return
 	}
-	delegated := &wire.Submit{Origin: submit.Origin}
-	for _, submission := range submit.Payments {
+	submit := &wire.Submit{Origin: origin}
+	for _, request := range m.sequencer.TakeByOrigin(origin, maxForwardBytesPerStep) {
 		// A gateway cannot ask for a rejection. The embedded gateway repeats the request until a leader gets it.
-		if submission.RejectIf == 0 {
-			delegated.Payments = append(delegated.Payments, wire.Submission{Raw: submission.Raw})
+		if request.RejectIf == 0 {
+			submit.Payments = append(submit.Payments, wire.Submission{Raw: request.Raw})
 		}
 	}
-	if len(delegated.Payments) > 0 {
-		m.environment.Send(delegate.address, delegated)
+	if len(submit.Payments) > 0 {
+		m.environment.Send(delegate.address, submit)
 	}
-	return true
 }

@@ -12,8 +12,12 @@ import (
 // The waits for entries. They scale with the interval.
 const (
 	peerFetchTimeout    = 250 * time.Millisecond
+	smallFetchTimeout   = 80 * time.Millisecond
 	gatewayFetchTimeout = 40 * time.Millisecond
 )
+
+// maxSmallFetchPaymentCount bounds a gap that costs little to request twice. A commit may be waiting for it.
+const maxSmallFetchPaymentCount = 1024
 
 // fetchers fill the gaps of the tree. The log client has its own.
 type fetchers struct {
@@ -53,14 +57,27 @@ func (m *Machine) fetchMissing(now monotime.Time) {
 	if m.storage.queue.IsFull() {
 		return
 	}
-	m.fetchers.catchUp.Step(now, m.tree, m.rotation.KnownFinal().Block)
+	if m.rotation.GetNewFinal() == nil {
+		m.fetchers.catchUp.Step(now, m.tree, m.rotation.KnownFinal().Block)
+	}
 	for index := range uint8(chain.ProducerCount) {
 		if fetcher := &m.fetchers.peers[index]; index != m.index && fetcher.IsReady(now) {
 			if target, isMissing := m.rotation.GetMissing(now, index); isMissing {
-				m.environment.Send(getPeerAddress(index), fetcher.NewRequest(now, m.genesis.Scale(peerFetchTimeout), m.tree, target, m.rotation.Head()))
+				m.environment.Send(getPeerAddress(index), fetcher.NewRequest(now, m.getPeerFetchTimeout(target), m.tree, target, m.rotation.Head()))
 			}
 		}
 	}
+}
+
+func (m *Machine) getPeerFetchTimeout(target chain.Position) time.Duration {
+	head, heldCount := m.rotation.Head(), uint32(0)
+	if target.Block == head.Block {
+		heldCount = head.Count
+	}
+	if target.Block <= head.Block+1 && target.Count <= heldCount+maxSmallFetchPaymentCount {
+		return m.genesis.Scale(smallFetchTimeout)
+	}
+	return m.genesis.Scale(peerFetchTimeout)
 }
 
 // fetchFromGateway asks for a tip that a gateway holds, when no peer can supply it.
@@ -104,6 +121,6 @@ func (m *Machine) HandleBlock(now monotime.Time, block *chain.Block) {
 		m.receiveEntry(now, wire.Address{}, entry)
 	}
 	if seal := m.tree.Get(block.SealEntry().Hash); seal != nil && seal.Block > m.tree.Final().Block {
-		m.finalizeSeal(seal)
+		m.rotation.ObserveFinalSeal(seal)
 	}
 }

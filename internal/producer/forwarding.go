@@ -32,6 +32,7 @@ type forwarding struct {
 func (m *Machine) forwardRequests(now monotime.Time) {
 	_, nextHop := m.rotation.GetLeader(now)
 	if nextHop == wire.NoProducer {
+		m.delegateRequests(now)
 		return
 	}
 	var submit *wire.Submit

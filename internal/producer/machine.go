@@ -27,6 +27,10 @@ const (
 	stepPeriod = 10 * time.Millisecond
 	// maxActionsPerStep allows a solo open, a seal, and a quorum open in one step.
 	maxActionsPerStep = 3
+	// maxFollowerSealCount bounds the empty blocks of one action that passes the final height of the embedded gateway.
+	maxFollowerSealCount = 64
+	// hashingPollPeriod is the time between steps while a follower waits for the hashing of its open block.
+	hashingPollPeriod = time.Millisecond
 )
 
 // Environment is the rest of the producer's process. No method blocks.
@@ -40,8 +44,10 @@ type Environment interface {
 	Resubmit(batches []*chain.Entry, firstBlock uint64)
 	// GetResubmittedCount returns the greatest n for which all payments of the first n of those batches are final or rejected.
 	GetResubmittedCount() uint64
-	// GetShownSeal returns the newest seal, provisional or final, in the view of the embedded gateway.
-	GetShownSeal() chain.Position
+	// PublishSeal shows the header of this producer's newest seal to its clients, without the embedded gateway. nil withdraws it.
+	PublishSeal(seal *chain.Entry)
+	// GetShownFinalHeight returns the final height in the view of the embedded gateway. Clients are shown no other seal up to it.
+	GetShownFinalHeight() uint64
 	// GetArchivedHeight returns the height up to which final blocks survive without the entry store.
 	GetArchivedHeight() uint64
 	// IsVerifierOverloaded reports whether payments arrive faster than their signatures are checked.
@@ -65,7 +71,7 @@ type Options struct {
 	Stored Stored
 	// LoadDuration is the time from the start of the process until New.
 	LoadDuration time.Duration
-	// StepPaymentCount is the argument of execution.Chain.FindStop.
+	// StepPaymentCount bounds the payments that one part of a step executes, reverts or passes on for hashing.
 	StepPaymentCount int
 }
 
@@ -93,6 +99,8 @@ type Machine struct {
 	forwarding  forwarding
 	// isSequencing is set from an open until the sequencer has been told that the producer follows.
 	isSequencing bool
+	// publishedSeal is the argument of the last PublishSeal.
+	publishedSeal *chain.Entry
 	// cutAt is when the last batch was cut.
 	cutAt    monotime.Time
 	counters Counters
@@ -117,11 +125,9 @@ func New(now monotime.Time, options Options) (*Machine, error) {
 	})
 	connected := m.restoreEntries(&options.Stored, &state)
 	m.rotation = rotation.New(now, rotation.Options{
-		Genesis: m.genesis, Index: m.index, Tree: m.tree, State: state.Rotation, LoadDuration: options.LoadDuration, Random: options.Random, Logger: m.logger,
+		Genesis: m.genesis, Index: m.index, Tree: m.tree, Entries: connected, Ledger: (*preparation)(m), State: state.Rotation,
+		LoadDuration: options.LoadDuration, Random: options.Random, Logger: m.logger,
 	})
-	for _, entry := range connected {
-		m.rotation.RestoreEntry(entry)
-	}
 	m.rotation.ObservePositions(chain.Position{}, state.Final)
 	return m, nil
 }
@@ -138,7 +144,7 @@ func (m *Machine) HandleMessage(now monotime.Time, from wire.Address, message wi
 	case *wire.Append:
 		m.receiveEntry(now, from, message.Entry)
 	case *wire.Heartbeat:
-		m.rotation.ObserveHeartbeat(message)
+		m.rotation.ObserveHeartbeat(now, message)
 		m.relay(now, from, message)
 	case *wire.Fetch:
 		m.answerFetch(from, message)
@@ -174,32 +180,33 @@ func (m *Machine) Step(now monotime.Time) monotime.Time {
 	evidence := m.log.GetEvidence(now)
 	for _, heartbeat := range evidence.Heartbeats {
 		if heartbeat != nil {
-			m.rotation.ObserveHeartbeat(heartbeat)
+			m.rotation.ObserveHeartbeat(now, heartbeat)
 		}
 	}
-	m.rotation.ObserveShownSeal(m.environment.GetShownSeal())
-	m.finalize()
+	m.finalize(now)
 	for range maxActionsPerStep {
 		action := m.rotation.Step(now, m.storage.queue.GetLatency(now), evidence)
 		if action.Kind == rotation.ActionNone {
 			break
 		}
-		m.perform(now, &action)
+		m.performAction(now, &action)
 	}
 
-	wakeAt := now + m.genesis.Scale(stepPeriod)
+	wakeAt := min(now+m.genesis.Scale(stepPeriod), m.rotation.GetDeadline())
 	var ownTip *chain.Entry
 	if m.rotation.Role() != rotation.RoleFollower {
 		if m.isBatchDue(now) {
 			m.cutEntries(now)
 		}
-		ownTip, wakeAt = m.rotation.Head(), min(wakeAt, m.rotation.GetSealTime())
+		if ownTip = m.rotation.Head(); m.rotation.GetSealTime() > now {
+			wakeAt = min(wakeAt, m.rotation.GetSealTime())
+		}
 	}
 	m.startWrite(now)
 	m.publishHeartbeat(now)
 	m.rotation.SendStatuses(now, m.environment)
 	if ownTip == nil {
-		m.follow(now)
+		wakeAt = min(wakeAt, m.follow(now))
 	}
 	m.detectForwardingLoss(now)
 	m.sendRefusals(now)
@@ -213,25 +220,46 @@ func (m *Machine) Step(now monotime.Time) monotime.Time {
 	if m.publisher.isBroadcastPending {
 		wakeAt = min(wakeAt, m.publisher.broadcastAt+minBroadcastSpacing)
 	}
-	if m.chain.Head() != m.rotation.Head() || m.rotation.GetNewFinal() != nil {
+	if m.rotation.GetNewFinal() != nil {
 		wakeAt = now
 	}
 	return max(wakeAt, now+time.Microsecond)
 }
 
-func (m *Machine) perform(now monotime.Time, action *rotation.Action) {
+func (m *Machine) performAction(now monotime.Time, action *rotation.Action) {
 	if action.Kind == rotation.ActionSeal {
 		m.cutEntries(now)
-		m.emitEntry(now, m.sequencer.Seal(m.environment.GetUnixTime()))
-		m.counters.SealCount++
+		m.sealBlock(now)
 		return
 	}
 	m.chain.MoveTo(m.tree, action.Parent)
 	m.isSequencing = true
 	m.emitEntry(now, m.sequencer.Open(action.Epoch, action.IsSolo, action.Voided))
+	if action.Kind == rotation.ActionFollowerSeal {
+		for range maxFollowerSealCount {
+			if m.sealBlock(now) {
+				break
+			}
+		}
+		return
+	}
 	for entry := m.sequencer.CutNotices(); entry != nil; entry = m.sequencer.CutNotices() {
 		m.emitEntry(now, entry)
 	}
+}
+
+// sealBlock writes a seal, and publishes it unless the clients have seen a final block of that height.
+func (m *Machine) sealBlock(now monotime.Time) (isPublished bool) {
+	seal := m.sequencer.Seal(m.environment.GetUnixTime())
+	m.emitEntry(now, seal)
+	m.counters.SealCount++
+	if seal.Block <= m.environment.GetShownFinalHeight() {
+		return false
+	}
+	m.publishedSeal = seal
+	m.environment.PublishSeal(seal)
+	m.rotation.HandlePublished(now, seal.Block)
+	return true
 }
 
 // emitEntry stores an entry of this leader and sends it to everybody, before its own write is durable.
@@ -256,18 +284,4 @@ func (m *Machine) sendToPeers(message wire.Message) {
 
 func getPeerAddress(index uint8) wire.Address {
 	return wire.Address{Node: wire.Producer(index), Lane: wire.LanePeer}
-}
-
-// follow keeps a follower's ledger at the head, so that a takeover has nothing to replay, and passes on its requests.
-func (m *Machine) follow(now monotime.Time) {
-	if m.isSequencing {
-		m.isSequencing = false
-		m.sequencer.Abdicate(now)
-	}
-	m.forwardRequests(now)
-	head := m.rotation.Head()
-	m.chain.MoveTo(m.tree, m.chain.FindStop(m.tree, head, m.stepPaymentCount))
-	if m.chain.Head() == head {
-		m.sequencer.Follow()
-	}
 }

@@ -72,6 +72,7 @@ func (m *Machine) publishHeartbeat(now monotime.Time) {
 		if heartbeat == nil {
 			heartbeat = m.buildHeartbeat(now)
 			if isBroadcast {
+				heartbeat.Proof = m.rotation.ExportProof(now, m.log.ListBrokerClocks)
 				// Only a broadcast passes through gateways. On a direct link, TLS proves the author.
 				heartbeat.Signature = m.signer.Sign(chain.DomainHeartbeat, heartbeat.Statement())
 			}
@@ -81,7 +82,7 @@ func (m *Machine) publishHeartbeat(now monotime.Time) {
 	for _, c := range m.clients.list {
 		isAwaited := isCommitted && c.acceptanceSequence > previous.Committed.Sequence ||
 			isCertified && c.confirmationSequence > p.preconfirmedSequence
-		if (isAwaited || isUrgent || isBroadcast && c.isSubscribed) && c.isHeard(now, m.genesis) {
+		if (isAwaited || isUrgent || isBroadcast && c.isSubscribed) && c.isReachable(now, m.genesis) {
 			m.environment.Send(c.address, getHeartbeat())
 		}
 	}

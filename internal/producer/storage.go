@@ -20,8 +20,6 @@ import (
 const (
 	// StateFormatVersion is the first byte of the state record in the entry store.
 	StateFormatVersion = 1
-	// maxUnarchivedBlockCount bounds the final blocks that the tree keeps for a lagging archive.
-	maxUnarchivedBlockCount = 64
 )
 
 // Stored is what the entry store held at the start.
@@ -190,31 +188,4 @@ func (m *Machine) HandleWritten(now monotime.Time) {
 		s.trimmedBelow = below
 		m.environment.Trim(below)
 	}
-}
-
-// finalize moves the root of the tree toward the newest seal that is known to be final.
-func (m *Machine) finalize() {
-	if seal := m.rotation.GetNewFinal(); seal != nil {
-		if !m.chain.Contains(seal.Position()) {
-			seal = m.chain.FindStop(m.tree, seal, m.stepPaymentCount)
-		}
-		m.finalizeSeal(seal)
-	}
-}
-
-func (m *Machine) finalizeSeal(seal *chain.Entry) {
-	if !m.chain.Contains(seal.Position()) {
-		m.chain.MoveTo(m.tree, seal)
-	}
-	blocks, abandoned := m.chain.Finalize(seal), m.tree.Finalize(seal)
-	m.chain.Release(seal.Sequence)
-	m.sequencer.HandleFinalized(blocks, abandoned)
-	m.resubmit(abandoned, blocks[0].Number())
-	m.dropResolvedBatches()
-	m.rotation.HandleFinalized()
-
-	// The embedded gateway fetches from this tree what it has not yet passed to the archive.
-	unarchivedCount := seal.Block - min(seal.Block, m.environment.GetArchivedHeight())
-	keptCount := min(max(unarchivedCount, entrytree.RetainedFinalBlockCount), maxUnarchivedBlockCount)
-	m.tree.Prune(seal.Block + 1 - min(keptCount, seal.Block+1))
 }

@@ -27,26 +27,16 @@ type election struct {
 	handover uint64
 	// takeover is described at wire.Heartbeat.
 	takeover uint64
-	// mustReopenSolo is set if a final block replaced the chain of this solo leader.
-	mustReopenSolo bool
 	// yieldedAt is when the gate last returned gate.Yield.
 	yieldedAt monotime.Time
 
 	// peerAckAt is when a voter last showed that it follows this leader.
 	peerAckAt monotime.Time
-
-	// backoff is added to the timeouts after failed proposals, and after a short silence of a peer.
-	backoff   time.Duration
-	backoffAt monotime.Time
-}
-
-func (m *Machine) getTakeoverTimeout() time.Duration {
-	return m.timing.TakeoverTimeout + m.election.backoff
 }
 
 // hasRecentPeerAck reports whether this producer is a quorum leader that a voter follows.
 func (m *Machine) hasRecentPeerAck(now monotime.Time) bool {
-	return m.role == RoleLeader && now-m.election.peerAckAt < m.timing.PeerAckTimeout+m.election.backoff
+	return m.role == RoleLeader && now-m.election.peerAckAt < m.timing.PeerAckTimeout+m.detector.backoff
 }
 
 // findLiveLeader returns the peer that is a live quorum leader, or nil.
@@ -54,7 +44,7 @@ func (m *Machine) findLiveLeader(now monotime.Time) *peer {
 	var leader *peer
 	for index := range m.peers {
 		p := &m.peers[index]
-		if m.isHeard(now, p) && p.status.Leader == p.index && m.isFitToLead(p) &&
+		if m.isReachable(now, p) && p.status.Leader == p.index && m.isFitToLead(p) &&
 			(leader == nil || p.status.LeadingEpoch > leader.status.LeadingEpoch) && !m.isSuperseded(now, p) {
 			leader = p
 		}
@@ -68,26 +58,31 @@ func (m *Machine) isSuperseded(now monotime.Time, p *peer) bool {
 	return p.status.LeadingEpoch < m.current.Promised && (m.role == RoleLeader || m.findCandidate(now) != nil)
 }
 
+// isOnSchedule reports whether a leader whose newest seal has that age is not yet late.
+func (m *Machine) isOnSchedule(sealAge time.Duration) bool {
+	return sealAge < m.timing.Interval+m.timing.MaxSealLateness
+}
+
 func (m *Machine) isFitToLead(p *peer) bool {
-	return !m.isImpaired(p) && m.isOnSchedule(monotime.FromMicroseconds(p.status.SealAge))
+	return !m.hasSlowDisk(p) && m.isOnSchedule(monotime.FromMicroseconds(p.status.SealAge))
 }
 
 // findRelay returns a peer that hears a live leader that this producer does not hear, or nil.
 func (m *Machine) findRelay(now monotime.Time) *peer {
 	return m.findPeer(func(p *peer) bool {
-		if !m.isHeard(now, p) || p.status.Leader == p.index {
+		if !m.isReachable(now, p) || p.status.Leader == p.index {
 			return false
 		}
 		leader := m.getPeer(p.status.Leader)
 		// The peer's claim must be newer than the silence of the leader, or a dead leader would cost two timeouts.
-		return leader != nil && !m.isHeard(now, leader) && p.heardAt-leader.heardAt > m.getTakeoverTimeout()+m.timing.StatusPeriod
+		return leader != nil && !m.isReachable(now, leader) && p.heardAt-leader.heardAt > m.detector.getTimeout()+m.timing.StatusPeriod
 	})
 }
 
 // findCandidate returns the peer that holds this producer's promise and is opening its epoch, or nil.
 func (m *Machine) findCandidate(now monotime.Time) *peer {
 	p := m.getPeer(chain.GetEpochOwner(m.current.Promised))
-	if p == nil || m.current.promise != m.current.Promised || !m.isHeard(now, p) || m.isImpaired(p) ||
+	if p == nil || m.current.promise != m.current.Promised || !m.isReachable(now, p) || m.hasSlowDisk(p) ||
 		now-m.election.promisedAt > maxCandidacyIntervalCount*m.timing.Interval {
 		return nil
 	}
@@ -100,20 +95,41 @@ func (m *Machine) findCandidate(now monotime.Time) *peer {
 
 // findSoloLeader returns a peer that leads a solo epoch on schedule, or nil.
 func (m *Machine) findSoloLeader(now monotime.Time) *peer {
-	return m.findPeer(func(p *peer) bool { return m.isHeard(now, p) && p.status.LeadingSolo && m.isFitToLead(p) })
+	return m.findPeer(func(p *peer) bool { return m.isReachable(now, p) && p.status.LeadingSolo && m.isFitToLead(p) })
 }
 
-// isCopying reports whether the producer is still receiving a chain that it needs before an election:
+// isCopying reports whether the producer is still receiving a chain that it needs before it leads:
 // a final block, or the solo chain of a peer.
 func (m *Machine) isCopying(now monotime.Time) bool {
 	return m.findPeer(func(p *peer) bool {
-		if p.status != nil && p.status.HearsReceiver && p.status.Solo.Block > m.head.Block+1 && m.tree.Lacks(p.status.Solo) {
+		if m.hasLongerSoloChain(p) {
 			// Whole blocks are in transit, and the peer's statuses wait behind them, so the timeout is one interval.
 			return now-min(p.heardAt, max(m.receivedAt, p.heardSince)) < m.timing.Interval
 		}
-		return m.isHeard(now, p) && now-max(m.receivedAt, p.heardSince) < m.timing.CopyTimeout &&
+		return m.isReachable(now, p) && now-max(m.receivedAt, p.heardSince) < m.timing.CopyTimeout &&
 			(m.tree.Lacks(p.status.Solo) || m.tree.Lacks(p.status.Final) && p.status.Final.Block > m.tree.Final().Block+1)
 	}) != nil
+}
+
+// hasLongerSoloChain reports whether the peer can supply a solo chain that is more than a block ahead of the head.
+func (m *Machine) hasLongerSoloChain(p *peer) bool {
+	return p.status != nil && p.status.HearsReceiver && p.status.Solo.Block > m.head.Block+1 && m.tree.Lacks(p.status.Solo)
+}
+
+// getOrder returns the number of producers that have the right to replace the leader before this one.
+// The order starts at the owner of the open block's turn, and the last leader comes last.
+func (m *Machine) getOrder(now monotime.Time) int {
+	if m.election.lastLeader == m.index {
+		return chain.ProducerCount - 1
+	}
+	order := 0
+	for producer := m.genesis.GetTurnOwner(m.lastSeal.Block + 1); producer != m.index; producer = (producer + 1) % chain.ProducerCount {
+		// A peer that sends but does not receive can collect no promise.
+		if p := m.getPeer(producer); producer != m.election.lastLeader && (!m.isReachable(now, p) || p.status.HearsReceiver) {
+			order++
+		}
+	}
+	return order
 }
 
 // getNextEpoch returns the least epoch of producer above every epoch heard of.
@@ -156,23 +172,15 @@ func (m *Machine) isProposalObsolete(now monotime.Time) bool {
 func (m *Machine) withdrawProposal(now monotime.Time, leader uint8) {
 	e := &m.election
 	if e.proposal != 0 && leader == e.lastLeader && now-e.proposedAt < m.timing.Interval {
-		e.backoff, e.backoffAt = min(e.backoff+m.timing.MaxBackoff/3, m.timing.MaxBackoff), now
+		m.detector.setBackoff(now, m.detector.backoff)
 	}
 	e.proposal = 0
-}
-
-// backOffAfterSilence records that a peer which passed for dead was only busy. An open is a long step on a loaded
-// producer, so with the same timeouts each takeover would cause the next one.
-func (m *Machine) backOffAfterSilence(now monotime.Time, silence time.Duration) {
-	if e := &m.election; silence < m.timing.MaxStatusDelay {
-		e.backoff, e.backoffAt = min(silence-m.timing.TakeoverTimeout+m.timing.MaxBackoff/3, m.timing.MaxBackoff), now
-	}
 }
 
 // answerProposals joins a handover, or promises the highest proposal if no leader or candidate stands in its way.
 func (m *Machine) answerProposals(now monotime.Time) {
 	e := &m.election
-	if p := m.findPeer(func(p *peer) bool { return m.isHeard(now, p) && p.status.Handover > m.current.Promised }); p != nil {
+	if p := m.findPeer(func(p *peer) bool { return m.isReachable(now, p) && p.status.Handover > m.current.Promised }); p != nil {
 		e.lastLeader, e.leaderSeenAt, e.takeover = p.index, now, p.status.Takeover
 		if epoch := p.status.Handover; chain.GetEpochOwner(epoch) != m.index {
 			m.givePromise(now, epoch)
@@ -190,7 +198,7 @@ func (m *Machine) answerProposals(now monotime.Time) {
 		m.findPeer(func(p *peer) bool { return m.isResponsiveVoter(now, p) && p.status.Promised == e.proposal }) != nil
 	epoch := uint64(0)
 	for index := range m.peers {
-		if p := &m.peers[index]; m.isResponsiveVoter(now, p) && !m.isImpaired(p) {
+		if p := &m.peers[index]; m.isResponsiveVoter(now, p) && !m.hasSlowDisk(p) {
 			epoch = max(epoch, p.status.Proposal)
 		}
 	}
@@ -200,11 +208,11 @@ func (m *Machine) answerProposals(now monotime.Time) {
 }
 
 // tryOpen returns the open of the proposed epoch once a peer's promise and this producer's own are on
-// disk and the tree holds the greater of the two accepted tips.
+// disk and the tree holds the greater of the two accepted tips. It returns no action and true while the owner executes the parent.
 func (m *Machine) tryOpen(now monotime.Time) (Action, bool) {
 	e := &m.election
 	if now-e.proposedAt < m.timing.SoloTimeout && m.findPeer(func(p *peer) bool {
-		return m.isHeard(now, p) && p.status.Handover == e.proposal && m.tree.Lacks(p.status.Head)
+		return m.isReachable(now, p) && p.status.Handover == e.proposal && m.tree.Lacks(p.status.Head)
 	}) != nil {
 		// The third producer's promise would do, but would abandon the last entries of the old leader.
 		return Action{}, false
@@ -229,6 +237,11 @@ func (m *Machine) tryOpen(now monotime.Time) (Action, bool) {
 		if extension := m.tree.Best(); parent == best && extension.Epoch == best.Epoch {
 			parent = extension
 		}
+		if isOwnTip := m.role == RoleSolo && parent == m.head; !isOwnTip && !m.ledger.IsPrepared(parent) {
+			m.setHead(now, parent)
+			m.setRole(RoleFollower, "the parent of the next epoch is not executed yet")
+			return Action{}, true
+		}
 		action := Action{Kind: ActionOpen, Parent: parent, Epoch: e.proposal}
 		action.Voided = m.tree.GetPath(m.tree.FindCommonAncestor(parent, best).Sequence, best)
 		reason := "handover"
@@ -243,9 +256,8 @@ func (m *Machine) tryOpen(now monotime.Time) (Action, bool) {
 }
 
 func (m *Machine) beginEpoch(now monotime.Time, role Role, parent *chain.Entry, reason string) {
-	m.head = parent
-	m.adoptSeal(now, m.tree.GetLastSeal(parent))
-	m.election.lastLeader, m.election.mustReopenSolo = m.index, false
+	m.setHead(now, parent)
+	m.election.lastLeader = m.index
 	m.setRole(role, reason)
 }
 

@@ -5,12 +5,15 @@
 // and one peer have it on disk. A producer that reaches no peer leads a solo epoch, which changes neither
 // its promise nor its accepted tip, and whose blocks become final when a later quorum epoch builds on them.
 //
-// Safety depends on no clock and not on the log. The package has no goroutine, clock, socket or file.
+// Safety depends on no clock and not on the log. Three parts that do read the clock surround that protocol: the
+// failureDetector says who is reachable, the pacer says when a seal is due, and package watchdog forces a seal when
+// either is wrong.
+//
+// The package has no goroutine, clock, socket or file.
 package rotation
 
 import (
 	"log/slog"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -19,6 +22,7 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/entrytree"
 	"github.com/zamora-pay/zanzibar/internal/gate"
 	"github.com/zamora-pay/zanzibar/internal/monotime"
+	"github.com/zamora-pay/zanzibar/internal/watchdog"
 	"github.com/zamora-pay/zanzibar/internal/wire"
 )
 
@@ -58,13 +62,24 @@ type Checkpoint struct {
 	solo   chain.Position
 }
 
+// Ledger is what the machine asks about the owner's execution of the tree, so that no action is a long step.
+type Ledger interface {
+	// IsPrepared reports whether an open on parent and a seal after it are little work. If not, the owner is moving toward Head.
+	IsPrepared(parent *chain.Entry) bool
+	// GetAppliedSeal returns the newest seal that the owner has executed.
+	GetAppliedSeal() *chain.Entry
+}
+
 // Options are the inputs of New.
 type Options struct {
 	Genesis *chain.Genesis
 	Index   uint8
 	// Tree holds the producer's entries. The owner inserts and finalizes; the machine only reads.
-	Tree  *entrytree.Tree
-	State State
+	Tree *entrytree.Tree
+	// Entries are those of Tree after its final seal, parents first.
+	Entries []*chain.Entry
+	Ledger  Ledger
+	State   State
 	// LoadDuration is the time from the start of the process until New. It counts toward the wait for the peers.
 	LoadDuration time.Duration
 	Random       *rand.Rand
@@ -77,6 +92,7 @@ type Machine struct {
 	timing  Timing
 	index   uint8
 	tree    *entrytree.Tree
+	ledger  Ledger
 	random  *rand.Rand
 	logger  *slog.Logger
 
@@ -90,17 +106,21 @@ type Machine struct {
 	isResigned   bool
 	recovery     recovery
 	election     election
-	schedule     schedule
+	detector     failureDetector
+	pacer        pacer
+	watchdog     *watchdog.Watchdog
 	reachability reachability
 	barrier      barrier
 
-	// head is the tip that the producer writes or follows.
-	head *chain.Entry
+	// head is the tip that the producer writes or follows, and lastSeal the newest seal in its chain.
+	head, lastSeal *chain.Entry
 	// soloTips holds the newest entry of each solo chain in the tree.
 	soloTips []*chain.Entry
 	// committed and knownFinal are the newest such positions heard of. The tree may lack them.
 	committed  chain.Position
 	knownFinal chain.Position
+	// downloadedFinal is the seal of the newest block that came from an archive, or nil.
+	downloadedFinal *chain.Entry
 	// receivedAt is when an entry of another producer was last connected.
 	receivedAt monotime.Time
 	steppedAt  monotime.Time
@@ -108,33 +128,38 @@ type Machine struct {
 	verdictCounts [gate.VerdictCount]uint64
 }
 
-// New returns the machine of a starting producer. The owner then passes each stored entry to RestoreEntry.
+// New returns the machine of a starting producer.
 func New(now monotime.Time, options Options) *Machine {
 	final := options.Tree.Final()
 	m := &Machine{
 		genesis: options.Genesis, timing: NewTiming(options.Genesis), index: options.Index,
-		tree: options.Tree, random: options.Random, logger: options.Logger,
-		incarnation: options.Random.Uint64(), head: final, knownFinal: final.Position(), steppedAt: now,
+		tree: options.Tree, ledger: options.Ledger, watchdog: watchdog.New(now, options.Genesis, options.Index), random: options.Random, logger: options.Logger,
+		incarnation: options.Random.Uint64(), knownFinal: final.Position(), steppedAt: now,
 	}
+	for _, entry := range options.Entries {
+		m.recordSoloTip(entry)
+	}
+	m.head = SelectParent(m.tree, m.tree.Best(), m.soloTips)
+	m.lastSeal = m.tree.GetLastSeal(m.head)
 	m.current.State = options.State
 	m.durable = m.current
 	for offset := range m.peers {
 		m.peers[offset] = peer{index: (m.index + 1 + uint8(offset)) % chain.ProducerCount, token: m.random.Uint64()}
 	}
 	m.election = election{leaderSeenAt: now, lastLeader: wire.NoProducer}
-	m.schedule = schedule{seal: final, sealedAt: now, timedBlock: math.MaxUint64}
+	m.detector = failureDetector{timing: &m.timing}
 	m.reachability = reachability{reachedAt: now, relayedAt: map[wire.NodeID]monotime.Time{}}
 	m.recovery = recovery{listenUntil: now + max(m.timing.Interval-options.LoadDuration, m.timing.MinListenDuration), oneAnswerAt: now + m.timing.Interval}
+	// Unless a peer knows better, the first seal is due when the wait for the peers ends.
+	m.pacer = pacer{timing: &m.timing, height: m.lastSeal.Block, assumedAt: m.recovery.listenUntil - m.timing.Interval}
 	if final.Block == 0 && options.State == (State{}) {
 		m.recovery.isNewChain, m.recovery.listenUntil = true, now+firstStartIntervalCount*m.timing.Interval
-	} else {
-		m.schedule.firstSealAt = m.recovery.listenUntil
 	}
 	return m
 }
 
-// RestoreEntry records an entry that is connected in the tree, without accepting it.
-func (m *Machine) RestoreEntry(entry *chain.Entry) {
+// recordSoloTip must get every entry that the tree connects.
+func (m *Machine) recordSoloTip(entry *chain.Entry) {
 	if !entry.Solo {
 		return
 	}
@@ -145,20 +170,23 @@ func (m *Machine) RestoreEntry(entry *chain.Entry) {
 // HandleReceivedEntry records an entry from the network that was connected in the tree and queued for the disk.
 func (m *Machine) HandleReceivedEntry(now monotime.Time, entry *chain.Entry) {
 	m.receivedAt = now
-	m.RestoreEntry(entry)
+	m.recordSoloTip(entry)
 	m.accept(entry)
 }
 
 // HandleOwnEntry records an entry that this leader wrote, connected and queued for the disk.
 func (m *Machine) HandleOwnEntry(now monotime.Time, entry *chain.Entry) {
-	m.head = entry
-	m.RestoreEntry(entry)
+	if m.head = entry; entry.Kind == chain.KindOpen {
+		m.setHead(now, entry)
+	}
+	m.recordSoloTip(entry)
 	if !entry.Solo {
 		m.current.ownTip = entry.Position()
 		m.accept(entry)
 	}
 	if entry.Kind == chain.KindSeal {
-		m.schedule.recordOwnSeal(now, entry, &m.timing)
+		m.lastSeal = entry
+		m.pacer.recordOwnSeal(now, entry.Block)
 		m.handOverAtTurnEnd(now)
 	}
 }
@@ -194,18 +222,6 @@ func (m *Machine) setRole(role Role, reason string) {
 	}
 }
 
-// HandleFinalized must follow each Tree.Finalize.
-func (m *Machine) HandleFinalized() {
-	final := m.tree.Final()
-	isAbandoned := func(entry *chain.Entry) bool { return m.tree.Get(entry.Hash) == nil }
-	m.soloTips = slices.DeleteFunc(m.soloTips, func(tip *chain.Entry) bool { return isAbandoned(tip) || tip.Sequence <= final.Sequence })
-	if isAbandoned(m.head) || m.head.Sequence < final.Sequence {
-		m.head = final
-		m.election.mustReopenSolo = m.role == RoleSolo
-		m.setRole(RoleFollower, "a final block replaced the local chain")
-	}
-}
-
 // ObservePositions records a committed and a final position that a producer has vouched for.
 func (m *Machine) ObservePositions(committed, final chain.Position) {
 	m.committed = chain.MaxPosition(m.committed, committed)
@@ -225,10 +241,18 @@ func (m *Machine) GetNewFinal() *chain.Entry {
 			m.ObservePositions(m.committed, seal.Position())
 		}
 	}
-	if m.knownFinal.Block > m.tree.Final().Block {
-		return m.tree.Get(m.knownFinal.Hash)
+	for _, seal := range [...]*chain.Entry{m.tree.Get(m.knownFinal.Hash), m.downloadedFinal} {
+		if seal != nil && seal.Block > m.tree.Final().Block {
+			return seal
+		}
 	}
 	return nil
+}
+
+// ObserveFinalSeal records a seal of the tree that came from an archive, which holds only final blocks.
+func (m *Machine) ObserveFinalSeal(seal *chain.Entry) {
+	m.downloadedFinal = seal
+	m.ObservePositions(chain.Position{}, seal.Position())
 }
 
 // updateCommitted applies the commit rule to the epoch that this producer opened last.

@@ -5,12 +5,9 @@ import (
 
 	"github.com/zamora-pay/zanzibar/internal/chain"
 	"github.com/zamora-pay/zanzibar/internal/monotime"
+	"github.com/zamora-pay/zanzibar/internal/watchdog"
 	"github.com/zamora-pay/zanzibar/internal/wire"
 )
-
-// clockOffsetCreepDivisor divides the time between two statuses to give the most by which the least clock
-// offset rises. So a lasting change of link delay stops counting as delay, and a burst of old statuses does not.
-const clockOffsetCreepDivisor = 4
 
 // peer is what a producer knows about one other producer.
 type peer struct {
@@ -18,16 +15,12 @@ type peer struct {
 	// token is replaced at this producer's start and at each start of the peer. That fences the
 	// promises and acks of earlier incarnations of either.
 	token uint64
-	// status is the newest status, or nil. heardAt is its arrival, and heardSince the start of the
-	// current run of statuses.
-	status     *wire.PeerStatus
-	heardAt    monotime.Time
-	heardSince monotime.Time
-	// leastClockOffset is the local time minus the peer's clock for a status with no queueing delay.
-	leastClockOffset time.Duration
-	roundTrip        time.Duration
-	// arrivedAt is the arrival of the last status, admitted or not.
-	arrivedAt monotime.Time
+	// status is the newest admitted status, or nil.
+	status *wire.PeerStatus
+	link
+	// clocks maps the peer's clock to the local one. provenClock is the reading of the peer's clock before the local provenAt.
+	clocks                watchdog.ClockMap
+	provenAt, provenClock monotime.Time
 	// relayedAt is when the peer last relayed the probe of a gateway that does not hear this producer.
 	relayedAt monotime.Time
 
@@ -51,25 +44,25 @@ func (p *peer) getStatusTime() monotime.Time {
 	return min(p.heardAt, monotime.Time(p.status.Clock)+p.leastClockOffset)
 }
 
-func (m *Machine) isHeard(now monotime.Time, p *peer) bool {
-	return p.status != nil && now-p.heardAt < m.getTakeoverTimeout()
+func (m *Machine) isReachable(now monotime.Time, p *peer) bool {
+	return p.status != nil && m.detector.isReachable(now, &p.link)
 }
 
 // isResponsiveVoter reports whether a quorum with the peer is possible now.
 func (m *Machine) isResponsiveVoter(now monotime.Time, p *peer) bool {
-	return m.isHeard(now, p) && p.hasAnswered() && p.status.HearsReceiver && p.status.Voter
+	return m.isReachable(now, p) && p.hasAnswered() && p.status.HearsReceiver && p.status.Voter
 }
 
-// isImpaired reports whether the peer's disk is so much slower than the local one that it must not lead.
-func (m *Machine) isImpaired(p *peer) bool {
+// hasSlowDisk reports whether the peer's disk is so much slower than the local one that it must not lead.
+func (m *Machine) hasSlowDisk(p *peer) bool {
 	return m.isMuchSlower(monotime.FromMicroseconds(p.status.DiskLatency), m.diskLatency)
 }
 
 // hasSlowLink reports whether the peer has a round trip at which its seals would look overdue, while the other peer has a short one.
 func (m *Machine) hasSlowLink(now monotime.Time, p *peer) bool {
-	return p.roundTrip > m.timing.SealDeadline &&
+	return p.roundTrip > m.timing.SlowRoundTrip &&
 		m.findPeer(func(other *peer) bool {
-			return m.isResponsiveVoter(now, other) && other.roundTrip < m.timing.SealDeadline/2
+			return m.isResponsiveVoter(now, other) && other.roundTrip < m.timing.SlowRoundTrip/2
 		}) != nil
 }
 
@@ -103,20 +96,15 @@ func (m *Machine) HandleStatus(now monotime.Time, sender uint8, status *wire.Pee
 	if !m.recovery.isVoter && (status.SeenPromise > m.current.Promised || status.SeenAck.Outranks(m.current.Accepted)) {
 		m.recordLostVote()
 	}
+	// A proof holds however long it was in transit.
+	m.recordProof(now, watchdog.Proof{Height: status.ProvenHeight, At: monotime.Time(status.ProvenClock)})
 	if !m.admitStatus(now, p, status) {
 		return
 	}
 	wasVoter := p.hasAnswered() && p.status.Voter
-	if !m.isHeard(now, p) {
-		if p.heardSince = now; wasVoter {
-			m.backOffAfterSilence(now, now-p.heardAt)
-		}
-	}
-	if s := &m.schedule; p.status != nil && status.HeadSeal.Block < p.status.HeadSeal.Block {
-		// The peer has abandoned a seal, which no client may have seen.
-		s.laterSealAt = min(s.laterSealAt, s.sealedAt)
-	}
-	p.status, p.heardAt = status, now
+	m.detector.admitStatus(now, &p.link, wasVoter)
+	p.status = status
+	p.clocks.Record(monotime.Time(status.Clock), now)
 	if entry := m.tree.Get(status.Head.Hash); entry != nil && entry.Block > m.tree.Final().Block && status.LeadingEpoch != 0 {
 		// The leader's tip may have arrived while this producer could not vote.
 		m.accept(entry)
@@ -137,37 +125,28 @@ func (m *Machine) HandleStatus(now monotime.Time, sender uint8, status *wire.Pee
 	}
 }
 
-// admitStatus fences an earlier incarnation of the peer, and reports whether status is recent. A
-// healed link may deliver statuses that it withheld, which must not pass for a live leader.
+// admitStatus fences an earlier incarnation of the peer, and reports whether status is recent.
 func (m *Machine) admitStatus(now monotime.Time, p *peer, status *wire.PeerStatus) bool {
-	clockOffset := now - time.Duration(status.Clock)
+	peerClock := monotime.Time(status.Clock)
 	if p.status == nil || p.status.Incarnation != status.Incarnation {
-		p.token, p.ownEpochAck, p.leastClockOffset = m.random.Uint64(), chain.Position{}, clockOffset
+		p.token, p.ownEpochAck, p.leastClockOffset = m.random.Uint64(), chain.Position{}, now-peerClock
+		p.clocks, p.provenClock = watchdog.NewClockMap(m.timing.Interval), 0
 		return true
 	}
 	if status.Clock <= p.status.Clock {
 		return false
 	}
-	creep := min(now-p.arrivedAt, m.timing.StatusPeriod) / clockOffsetCreepDivisor
-	p.leastClockOffset, p.arrivedAt = min(p.leastClockOffset+creep, clockOffset), now
-	if roundTrip, maxRoundTrip := now-monotime.Time(status.EchoClock), 2*m.timing.MaxStatusDelay; status.EchoToken == p.token {
-		if roundTrip < maxRoundTrip {
-			// The status is no older than its echo, even if the peer's clock has stood still.
-			p.leastClockOffset = max(p.leastClockOffset, clockOffset-roundTrip)
-		}
-		if status.EchoClock != p.status.EchoClock {
-			// A peer that hears nothing repeats its last echo, which would look like an ever slower link.
-			p.roundTrip = min(roundTrip, maxRoundTrip)
-		}
+	var echoedAt monotime.Time
+	if status.EchoToken == p.token {
+		echoedAt = monotime.Time(status.EchoClock)
 	}
-	if m.isHeard(now, p) {
-		return clockOffset-p.leastClockOffset < m.timing.MaxStatusDelay
-	}
-	return clockOffset-p.leastClockOffset < m.getTakeoverTimeout()
+	m.detector.measureStatus(now, &p.link, peerClock, echoedAt, status.EchoClock != p.status.EchoClock)
+	return m.detector.isRecent(now, &p.link, peerClock)
 }
 
 // SendStatuses sends each peer a status if its contents changed or StatusPeriod has passed.
 func (m *Machine) SendStatuses(now monotime.Time, sender wire.Sender) {
+	proof := m.watchdog.GetProof()
 	status := wire.PeerStatus{
 		Incarnation: m.incarnation, BarrierRound: m.barrier.advance(now, m.timing.StatusPeriod), Voter: m.recovery.isVoter, Marked: m.current.Marked || m.durable.Marked,
 		Resigned: m.isResigned || m.reachability.isUnreachable, DiskLatency: monotime.ToMicroseconds(m.diskLatency),
@@ -175,8 +154,8 @@ func (m *Machine) SendStatuses(now monotime.Time, sender wire.Sender) {
 		Accepted: m.durable.Accepted, Solo: m.durable.solo, Promise: m.durable.promise, Ack: m.durable.ack,
 		Proposal: m.election.proposal, LeadingSolo: m.role == RoleSolo, Takeover: m.election.takeover,
 		Leader: wire.NoProducer, Head: m.head.Position(), Committed: m.committed, Final: m.knownFinal,
-		HeadSeal: m.schedule.seal.Position(), SealAge: monotime.ToMicroseconds(m.GetSealAge(now)), IsSealTimed: m.schedule.isSealTimeReliable(),
-		OwnSealBlock: m.schedule.own.seal.Block, OwnSealAge: monotime.ToMicroseconds(now - m.schedule.own.writtenAt),
+		HeadSeal: m.lastSeal.Position(), SealAge: monotime.ToMicroseconds(m.GetSealAge(now)), IsSealTimed: m.pacer.isTimed(),
+		ProvenHeight: proof.Height,
 	}
 	if m.election.handover == m.current.Promised {
 		status.Handover = m.election.handover
@@ -192,8 +171,9 @@ func (m *Machine) SendStatuses(now monotime.Time, sender wire.Sender) {
 	relay := m.findRelay(now)
 	for index := range m.peers {
 		p := &m.peers[index]
+		status.ProvenClock = p.translateProof(proof)
 		status.Token, status.SeenPromise, status.SeenAck = p.token, p.seenPromise, p.seenAck
-		status.HearsReceiver, status.Subscribe = m.isHeard(now, p), p == relay
+		status.HearsReceiver, status.Subscribe = m.isReachable(now, p), p == relay
 		status.EchoToken, status.EchoClock, status.EchoBarrierRound, status.Clock = 0, 0, 0, uint64(now)
 		if p.status != nil {
 			status.EchoToken, status.EchoClock, status.EchoBarrierRound = p.status.Token, p.status.Clock, p.status.BarrierRound
@@ -216,7 +196,7 @@ func isUrgentChange(p *peer, status *wire.PeerStatus) bool {
 		status.Promise != last.Promise || status.Promised != last.Promised || status.Proposal != last.Proposal ||
 		status.Handover != last.Handover || status.LeadingEpoch != last.LeadingEpoch ||
 		status.LeadingSolo != last.LeadingSolo || status.Leader != last.Leader || status.Final != last.Final ||
-		status.HeadSeal != last.HeadSeal && status.IsSealTimed ||
+		status.HeadSeal != last.HeadSeal && status.IsSealTimed || status.ProvenHeight != last.ProvenHeight ||
 		status.BarrierRound != last.BarrierRound || status.EchoBarrierRound != last.EchoBarrierRound ||
 		status.Token != last.Token || status.EchoToken != last.EchoToken || status.HearsReceiver != last.HearsReceiver ||
 		status.Voter != last.Voter || status.Subscribe != last.Subscribe || status.Resigned != last.Resigned

@@ -1,6 +1,8 @@
 package rotation
 
 import (
+	"time"
+
 	"github.com/zamora-pay/zanzibar/internal/chain"
 	"github.com/zamora-pay/zanzibar/internal/gate"
 	"github.com/zamora-pay/zanzibar/internal/monotime"
@@ -28,6 +30,12 @@ func (m *Machine) IsVoter() bool { return m.recovery.isVoter }
 // State returns the state in memory.
 func (m *Machine) State() State { return m.current.State }
 
+// GetSealAge returns the estimated time since the height of the newest seal in the chain of Head was first sealed.
+func (m *Machine) GetSealAge(now monotime.Time) time.Duration { return now - m.pacer.getSealedTime() }
+
+// GetSealTime returns when the next seal is due.
+func (m *Machine) GetSealTime() monotime.Time { return m.pacer.getDueTime() }
+
 // VerdictCounts returns how often the gate gave each verdict.
 func (m *Machine) VerdictCounts() [gate.VerdictCount]uint64 { return m.verdictCounts }
 
@@ -45,7 +53,7 @@ func (m *Machine) FillHeartbeat(now monotime.Time, heartbeat *wire.Heartbeat) {
 	heartbeat.Tip, heartbeat.Committed, heartbeat.Final = m.head.Position(), m.committed, m.knownFinal
 	sealed, unstoredCount := m.getShownSeal(now)
 	heartbeat.Sealed, heartbeat.UnstoredCount = sealed.Position(), unstoredCount
-	heartbeat.SealAge, heartbeat.IsSealTimed = monotime.ToMicroseconds(m.GetSealAge(now)), m.schedule.isSealTimeReliable()
+	heartbeat.SealAge = monotime.ToMicroseconds(m.GetSealAge(now))
 }
 
 // GetLeader returns the producer that leads or is about to, and the peer to reach it through. Both are
@@ -90,19 +98,19 @@ func (m *Machine) NeedsLog(now monotime.Time) bool {
 // IsPeerConnected reports whether statuses pass in both directions between this producer and the peer.
 func (m *Machine) IsPeerConnected(now monotime.Time, index uint8) bool {
 	p := m.getPeer(index)
-	return p != nil && m.isHeard(now, p) && p.status.HearsReceiver
+	return p != nil && m.isReachable(now, p) && p.status.HearsReceiver
 }
 
 // IsPeerSubscribed reports whether the peer has asked this producer to relay its leader's stream.
 func (m *Machine) IsPeerSubscribed(now monotime.Time, index uint8) bool {
 	p := m.getPeer(index)
-	return p != nil && m.isHeard(now, p) && p.status.Subscribe
+	return p != nil && m.isReachable(now, p) && p.status.Subscribe
 }
 
 // GetMissing returns a position that the peer holds and that this producer needs, if there is one.
 func (m *Machine) GetMissing(now monotime.Time, index uint8) (chain.Position, bool) {
 	p := m.getPeer(index)
-	if !m.isHeard(now, p) || m.hasRecentPeerAck(now) {
+	if !m.isReachable(now, p) || m.hasRecentPeerAck(now) {
 		return chain.Position{}, false
 	}
 	candidates := []chain.Position{p.status.Head}

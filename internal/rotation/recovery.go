@@ -3,6 +3,7 @@ package rotation
 import (
 	"github.com/zamora-pay/zanzibar/internal/chain"
 	"github.com/zamora-pay/zanzibar/internal/monotime"
+	"github.com/zamora-pay/zanzibar/internal/watchdog"
 	"github.com/zamora-pay/zanzibar/internal/wire"
 )
 
@@ -21,8 +22,8 @@ type recovery struct {
 	isNewChain bool
 	// resumedAt is the end of the last long pause. Statuses from before it say nothing about the present.
 	resumedAt monotime.Time
-	// isBehind is set once anybody has shown a vote of this producer that its disk lacks.
-	isBehind bool
+	// hasLostVote is set once anybody has shown a vote of this producer that its disk lacks.
+	hasLostVote bool
 	// target is a past value of the answers, kept so that catching up does not chase a moving tip.
 	target recoveryTarget
 }
@@ -35,32 +36,48 @@ type recoveryTarget struct {
 	setAt    monotime.Time
 }
 
-// isListening reports whether the producer still waits to hear from both peers before it acts.
-func (m *Machine) isListening(now monotime.Time) bool {
-	if now < max(m.recovery.listenUntil, m.recovery.oneAnswerAt) && m.findPeer(func(p *peer) bool {
-		return !p.hasAnswered() || monotime.Time(p.status.EchoClock) < m.recovery.resumedAt
+// isListening reports whether the producer still waits to hear from both peers before it leads or promises.
+func (m *Machine) isListening(now monotime.Time) bool { return now < m.recovery.listenUntil }
+
+// updateListening ends the wait for the peers once both have answered.
+func (m *Machine) updateListening(now monotime.Time) {
+	r := &m.recovery
+	if now < max(r.listenUntil, r.oneAnswerAt) && m.findPeer(func(p *peer) bool {
+		return !p.hasAnswered() || monotime.Time(p.status.EchoClock) < r.resumedAt
 	}) == nil {
-		m.recovery.listenUntil, m.recovery.oneAnswerAt = now, now
+		r.listenUntil, r.oneAnswerAt = now, now
 	}
-	m.recovery.isNewChain = m.recovery.isNewChain && now < m.recovery.listenUntil
-	return now < m.recovery.listenUntil
+	if !r.isNewChain {
+		return
+	}
+	// The first block is timed from the end of the wait. An entry shows that the chain has begun without this producer.
+	m.pacer.assumedAt = now
+	if m.tree.Best().Sequence > 0 || m.head.Sequence > 0 || m.knownFinal.Block > 0 {
+		r.listenUntil = min(r.listenUntil, now+m.timing.MinListenDuration)
+		r.isNewChain = false
+	}
+	r.isNewChain = r.isNewChain && m.isListening(now)
 }
 
-// detectPause handles a step that comes more than an interval after the last. The other producers have
+// detectPause handles a step that comes long after the last. After an interval, the other producers have
 // sealed without this one, so it must not resume its epoch or form a quorum before it has heard them.
 func (m *Machine) detectPause(now monotime.Time) {
-	if now-m.steppedAt > m.timing.Interval {
-		m.logger.Warn("process was paused", "duration", now-m.steppedAt)
+	duration := now - m.steppedAt
+	if m.steppedAt = now; duration > m.timing.MinPauseDuration {
+		m.watchdog.Restart(now)
+	}
+	if duration > m.timing.Interval {
+		m.logger.Warn("process was paused", "duration", duration)
 		m.setRole(RoleFollower, "the process was paused")
 		m.election.proposal = 0
 		m.recovery.resumedAt = now
 		m.recovery.listenUntil = max(m.recovery.listenUntil, now+m.timing.MaxSealLateness)
 	}
-	m.steppedAt = now
 }
 
 // ObserveHeartbeat records a heartbeat with a verified author, from any source and of any age.
-func (m *Machine) ObserveHeartbeat(heartbeat *wire.Heartbeat) {
+func (m *Machine) ObserveHeartbeat(now monotime.Time, heartbeat *wire.Heartbeat) {
+	m.recordProof(now, watchdog.Proof{Height: heartbeat.Proof.Height, At: monotime.Time(heartbeat.Proof.ProducerClocks[m.index])})
 	m.ObservePositions(heartbeat.Committed, heartbeat.Final)
 	if !m.recovery.isVoter && heartbeat.Producer == m.index && heartbeat.Live &&
 		(heartbeat.Epoch > m.current.Promised || heartbeat.Committed.Outranks(m.current.Accepted)) {
@@ -70,7 +87,7 @@ func (m *Machine) ObserveHeartbeat(heartbeat *wire.Heartbeat) {
 
 // recordLostVote makes the recovery need both answers. It marks the disk, unless an operator has accepted the loss.
 func (m *Machine) recordLostVote() {
-	m.recovery.isBehind = true
+	m.recovery.hasLostVote = true
 	m.current.Marked = m.current.Marked || !m.current.Cleared
 }
 
@@ -94,7 +111,7 @@ func (m *Machine) stepRecovery(now monotime.Time) {
 		}
 		latest.accepted = chain.MaxPosition(latest.accepted, p.status.Accepted)
 	}
-	isOneAnswerEnough := answerCount > 0 && !m.current.Marked && !r.isBehind && !m.isListening(now) && now >= r.oneAnswerAt
+	isOneAnswerEnough := answerCount > 0 && !m.current.Marked && !r.hasLostVote && !m.isListening(now) && now >= r.oneAnswerAt
 	if unmarkedCount < len(m.peers) && !isOneAnswerEnough {
 		r.target = recoveryTarget{}
 		return

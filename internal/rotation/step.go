@@ -7,6 +7,7 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/chain"
 	"github.com/zamora-pay/zanzibar/internal/gate"
 	"github.com/zamora-pay/zanzibar/internal/monotime"
+	"github.com/zamora-pay/zanzibar/internal/watchdog"
 	"github.com/zamora-pay/zanzibar/internal/wire"
 )
 
@@ -18,6 +19,8 @@ const (
 	ActionNone ActionKind = iota
 	ActionOpen
 	ActionSeal
+	// ActionFollowerSeal is a solo open and a seal with no payment between them. The producer stays a follower.
+	ActionFollowerSeal
 )
 
 // Action tells the owner to write an entry, pass it to HandleOwnEntry, and call Step again.
@@ -38,59 +41,75 @@ type LogEvidence struct {
 	// Heartbeats holds each producer's newest heartbeat in the log, or nil, and SentAt its local date.
 	Heartbeats [chain.ProducerCount]*wire.Heartbeat
 	SentAt     [chain.ProducerCount]monotime.Time
+	// Proofs holds the newest proof of a published seal in each producer's heartbeats.
+	Proofs [chain.ProducerCount]watchdog.Proof
 }
 
 // Step advances the machine to now. The owner calls it after it has passed in all pending input.
 func (m *Machine) Step(now monotime.Time, diskLatency time.Duration, evidence *LogEvidence) Action {
 	m.diskLatency = diskLatency
 	m.detectPause(now)
-	if now-m.election.backoffAt > m.timing.BackoffReset {
-		m.election.backoff = 0
+	m.updateListening(now)
+	for _, proof := range evidence.Proofs {
+		m.recordProof(now, proof)
 	}
+	if !m.isUp() {
+		m.watchdog.Restart(now)
+	}
+	if m.watchdog.IsExpired(now) {
+		return m.sealAtDeadline(now)
+	}
+
+	m.detector.expireBackoff(now)
 	if !m.recovery.isVoter {
 		m.stepRecovery(now)
 	}
-	isListening := m.isListening(now)
-	if m.recovery.isVoter && !isListening {
+	if m.recovery.isVoter && !m.isListening(now) {
 		m.answerProposals(now)
 	}
 	if m.role == RoleLeader {
-		m.observePeerSchedules(now)
-		m.advanceScheduleToRivalSeal(now)
+		m.observeSealTimes(now)
 		if action := m.stepLeader(now, evidence); m.role != RoleFollower {
 			return action
 		}
-	}
-	if m.role == RoleSolo && (m.isLeaderOverdue(now) || m.isAnnouncingLateSeal(now)) {
-		return m.sealIfDue(now, evidence)
 	}
 	hasLiveLeader := m.observeLeaders(now)
 	if m.role == RoleFollower {
 		m.followHead(now, hasLiveLeader)
 	}
-	m.observePeerSchedules(now)
-	if !hasLiveLeader {
-		m.observeLogSchedules(evidence)
-	}
-	m.scheduleFirstSeal(now)
-	if isListening {
+	m.observeSealTimes(now)
+	if m.isListening(now) {
 		// The peers get their time to answer a proposal, which this producer has not made yet.
 		m.election.leaderSeenAt = max(m.election.leaderSeenAt, now-m.timing.TakeoverTimeout)
-	}
-	if hasLiveLeader && !isListening && m.isLeaderOverdue(now) && m.hasChain() && !m.isResigned {
-		if m.followHead(now, false); m.isLeaderOverdue(now) {
-			return m.openSolo(now, "the leader's seal is overdue")
-		}
-		// A solo chain holds the seal that was due.
-		m.schedule.laterSealAt = m.schedule.sealedAt
-	}
-	if hasLiveLeader || isListening {
 		return Action{}
 	}
+	if hasLiveLeader {
+		return Action{}
+	}
+	return m.stepWithoutLeader(now, evidence)
+}
+
+// observeSealTimes passes the peers' times of their last seals to the pacer.
+func (m *Machine) observeSealTimes(now monotime.Time) {
+	for index := range m.peers {
+		p := &m.peers[index]
+		if !m.isReachable(now, p) || !p.hasAnswered() {
+			continue
+		}
+		if sealedAt := p.getStatusTime() - monotime.FromMicroseconds(p.status.SealAge); p.status.IsSealTimed {
+			m.pacer.recordReport(p.status.HeadSeal.Block, sealedAt, m.detector.estimateTransit(&p.link))
+		} else {
+			m.pacer.recordAssumption(p.status.HeadSeal.Block, sealedAt)
+		}
+	}
+}
+
+// stepWithoutLeader is the step of a solo leader, or of a follower that hears no live leader.
+func (m *Machine) stepWithoutLeader(now monotime.Time, evidence *LogEvidence) Action {
 	if m.isProposalDue(now) {
 		m.propose(now)
 	}
-	if action, isOpened := m.tryOpen(now); isOpened {
+	if action, isElected := m.tryOpen(now); isElected {
 		return action
 	}
 	if m.role == RoleSolo {
@@ -103,7 +122,7 @@ func (m *Machine) Step(now monotime.Time, diskLatency time.Duration, evidence *L
 }
 
 func (m *Machine) stepLeader(now monotime.Time, evidence *LogEvidence) Action {
-	if m.isResigned || m.isOwnDiskImpaired(now) {
+	if m.isResigned || m.hasSlowOwnDisk(now) {
 		isFit := func(p *peer) bool { return m.isFitSuccessor(now, p) }
 		if successor := cmp.Or(m.findPeer(func(p *peer) bool { return isFit(p) && !m.hasSlowLink(now, p) }), m.findPeer(isFit)); successor != nil {
 			m.handOver(now, successor, "shutting down or the disk is slow")
@@ -115,27 +134,36 @@ func (m *Machine) stepLeader(now monotime.Time, evidence *LogEvidence) Action {
 		m.handOver(now, successor, "the gateways reach only a peer")
 		return Action{}
 	}
-	if timeout := m.getTakeoverTimeout(); now-m.election.peerAckAt > timeout+m.timing.SoloTimeout {
+	if timeout := m.detector.getTimeout(); now-m.election.peerAckAt > timeout+m.timing.SoloTimeout {
 		// The peers have had their timeouts already, so this producer waits no further.
 		m.setRole(RoleFollower, "no peer ack")
 		m.election.leaderSeenAt = 0
 		return Action{}
 	}
-	if seal := m.schedule.seal; now >= m.GetSealTime() && seal != m.tree.Final() && !seal.Solo && seal.Epoch == m.current.Promised {
+	if !m.hasUncommittedSeal() {
+		return m.sealIfDue(now, evidence)
+	}
+	if now-m.pacer.adoptedAt >= m.timing.Interval {
 		return m.openSolo(now, "the previous seal is uncommitted")
 	}
-	return m.sealIfDue(now, evidence)
+	return Action{}
 }
 
-// isOwnDiskImpaired reports whether a responsive peer has a much faster disk.
-func (m *Machine) isOwnDiskImpaired(now monotime.Time) bool {
+// hasUncommittedSeal reports whether the last seal is of this leader's epoch and not final. The next one must wait, or be solo.
+func (m *Machine) hasUncommittedSeal() bool {
+	return m.lastSeal != m.tree.Final() && !m.lastSeal.Solo && m.lastSeal.Epoch == m.current.Promised
+}
+
+// hasSlowOwnDisk reports whether a responsive peer has a much faster disk.
+func (m *Machine) hasSlowOwnDisk(now monotime.Time) bool {
 	return m.findPeer(func(p *peer) bool {
 		return m.isResponsiveVoter(now, p) && m.isMuchSlower(m.diskLatency, monotime.FromMicroseconds(p.status.DiskLatency))
 	}) != nil
 }
 
 func (m *Machine) sealIfDue(now monotime.Time, evidence *LogEvidence) Action {
-	if now < m.GetSealTime() {
+	// Once a follower has published the open height, clients wait for its final block.
+	if isOvertaken := m.role == RoleLeader && m.watchdog.GetProof().Height == m.lastSeal.Block+1; now < m.GetSealTime() && !isOvertaken {
 		return Action{}
 	}
 	if m.evaluateGate(now, evidence) == gate.Yield {
@@ -158,26 +186,22 @@ func (m *Machine) observeLeaders(now monotime.Time) bool {
 	if leader != wire.NoProducer && (!e.isHandover || e.proposal == 0 || leader != e.lastLeader) {
 		m.withdrawProposal(now, leader)
 		m.setRole(RoleFollower, "another producer is a live leader")
-		e.leaderSeenAt, e.lastLeader, e.mustReopenSolo = seenAt, leader, false
+		e.leaderSeenAt, e.lastLeader = seenAt, leader
 		return true
 	}
 	if p := m.findCandidate(now); p != nil {
 		e.leaderSeenAt = max(e.leaderSeenAt, p.heardAt)
 	}
-	if m.role == RoleSolo && now >= m.GetSealTime() {
-		// The seal comes first. Stepping back now would only pass the deadline and open again.
-		return false
-	}
 	if p := m.findSoloLeader(now); p != nil {
-		if m.role == RoleSolo && m.isSoloChainPreferred(p.index) {
+		if isCopyWorthwhile := m.hasLongerSoloChain(p) && p.status.Final.Block >= m.tree.Final().Block && m.isCopying(now); m.role == RoleSolo && (isCopyWorthwhile || m.isSoloChainPreferred(p.index)) {
 			m.setRole(RoleFollower, "another solo chain is preferred")
 		}
 		// A solo leader that can vote is the candidate, because its open loses none of its blocks.
 		if m.role == RoleFollower && (m.isResponsiveVoter(now, p) && e.proposal != m.current.Promised || !m.hasResponsiveVoter(now)) {
-			e.proposal, e.leaderSeenAt, e.lastLeader, e.mustReopenSolo = 0, max(e.leaderSeenAt, p.heardAt), p.index, false
+			e.proposal, e.leaderSeenAt, e.lastLeader = 0, max(e.leaderSeenAt, p.heardAt), p.index
 		}
 	}
-	if m.isOwnDiskImpaired(now) {
+	if m.hasSlowOwnDisk(now) {
 		m.setRole(RoleFollower, "the disk is slow")
 		e.proposal, e.leaderSeenAt = 0, now
 	}
@@ -194,34 +218,21 @@ func (m *Machine) isSoloChainPreferred(producer uint8) bool {
 }
 
 // getTakeoverTime returns when this producer stops waiting for another to lead.
-func (m *Machine) getTakeoverTime() monotime.Time {
-	return m.election.leaderSeenAt + m.getTakeoverTimeout() + time.Duration(m.getOrder())*m.timing.TakeoverStagger
+func (m *Machine) getTakeoverTime(now monotime.Time) monotime.Time {
+	return m.election.leaderSeenAt + m.detector.getTimeout() + time.Duration(m.getOrder(now))*m.timing.TakeoverStagger
 }
 
 func (m *Machine) isProposalDue(now monotime.Time) bool {
 	return m.recovery.isVoter && !m.isResigned && m.findCandidate(now) == nil && !m.isCopying(now) &&
-		(m.role == RoleSolo || now >= m.getTakeoverTime() || m.election.proposal != 0)
+		(m.role == RoleSolo || now >= m.getTakeoverTime(now) || m.election.proposal != 0)
 }
 
+// isSoloDue reports whether a follower without a leader should stop waiting for a quorum.
 func (m *Machine) isSoloDue(now monotime.Time) bool {
-	e := &m.election
-	switch {
-	case !m.hasChain() || m.isResigned:
-		return false
-	case m.isPastDeadline(now):
-		return true
-	case m.getLateness(now) >= m.timing.MaxSealLateness && now-e.leaderSeenAt >= m.timing.TakeoverTimeout && !m.hasResponsiveVoter(now):
-		// The backoff and the stagger would leave a loaded producer too little time before the promised gap ends.
-		return true
-	case m.isOwnDiskImpaired(now):
-		return false
-	case e.mustReopenSolo:
-		return true
-	case e.proposal != 0 && now-e.proposedAt >= m.timing.SoloTimeout && m.getLateness(now) >= m.timing.MaxSealLateness:
-		return true
-	default:
-		return now >= m.getTakeoverTime()+m.timing.SoloTimeout && !m.hasResponsiveVoter(now)
-	}
+	isTimedOut := now >= m.getTakeoverTime(now)+m.timing.SoloTimeout
+	// The backoff and the stagger would otherwise leave a late seal to the watchdog.
+	isSealLate := now-m.GetSealTime() >= m.timing.MaxSealLateness && now-m.election.leaderSeenAt >= m.timing.TakeoverTimeout
+	return (isTimedOut || isSealLate) && m.isUp() && !m.hasResponsiveVoter(now) && !m.isCopying(now) && m.ledger.IsPrepared(m.head)
 }
 
 func (m *Machine) openSolo(now monotime.Time, reason string) Action {
@@ -238,20 +249,20 @@ func (m *Machine) evaluateGate(now monotime.Time, evidence *LogEvidence) gate.Ve
 		}
 		view.HasClaim = true
 		age := now - evidence.SentAt[producer]
-		if isTimely(heartbeat) && age < m.timing.TakeoverTimeout && m.isOnSchedule(monotime.FromMicroseconds(heartbeat.SealAge)+age) {
+		if heartbeat.Preconfirming && age < m.timing.TakeoverTimeout && m.isOnSchedule(monotime.FromMicroseconds(heartbeat.SealAge)+age) {
 			view.IsAdvancing = true
 			view.IsPreferred = heartbeat.Live && heartbeat.Epoch >= m.current.Accepted.Epoch || m.isSoloChainPreferred(uint8(producer))
 		}
 	}
-	verdict := gate.Evaluate(gate.Input{HasRecentPeerAck: m.hasRecentPeerAck(now), IsPastDeadline: m.isPastDeadline(now), View: view})
+	verdict := gate.Evaluate(gate.Input{HasRecentPeerAck: m.hasRecentPeerAck(now), View: view})
 	m.verdictCounts[verdict]++
 	if verdict == gate.Yield {
-		m.election.mustReopenSolo, m.election.yieldedAt = false, now
+		m.election.yieldedAt = now
 	}
 	return verdict
 }
 
 // isYielding bridges the moment of a handover between the other two producers, in which the log shows no leader.
 func (m *Machine) isYielding(now monotime.Time) bool {
-	return now-m.election.yieldedAt < m.timing.SoloTimeout && !m.isPastDeadline(now)
+	return now-m.election.yieldedAt < m.timing.SoloTimeout
 }

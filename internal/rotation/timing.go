@@ -21,13 +21,14 @@ type Timing struct {
 	BackoffReset time.Duration
 	// SoloTimeout is the wait for a promise before a candidate goes solo.
 	SoloTimeout time.Duration
-	// ProvisionalDelay is the age at which an uncommitted seal is shown as provisional.
+	// ProvisionalDelay is how long after it was due an uncommitted seal is shown as provisional.
 	ProvisionalDelay time.Duration
 	// MaxSealLateness is the lateness of its seal at which a leader stops being live.
 	MaxSealLateness time.Duration
-	// SealDeadline is the lateness at which any producer seals. All but the first in order add DeadlineStagger.
-	SealDeadline    time.Duration
-	DeadlineStagger time.Duration
+	// SlowRoundTrip is the round trip at which a peer's watchdog would expire before the proof of a punctual seal arrives.
+	SlowRoundTrip time.Duration
+	// MinPauseDuration is the time between two steps from which the process counts as paused, and so as not up.
+	MinPauseDuration time.Duration
 	// MaxScheduleSlip is the lateness beyond which a seal restarts the schedule instead of shortening the next block.
 	MaxScheduleSlip time.Duration
 	// MinListenDuration is the least wait for the peers after a start, however long the state took to load.
@@ -49,7 +50,7 @@ func NewTiming(genesis *chain.Genesis) Timing {
 		Interval: genesis.Interval(), StatusPeriod: scale(25), PeerAckTimeout: scale(100),
 		TakeoverTimeout: scale(150), TakeoverStagger: scale(75), MaxBackoff: scale(150), BackoffReset: scale(5000),
 		SoloTimeout: scale(100), ProvisionalDelay: scale(200), MaxSealLateness: scale(250),
-		SealDeadline: scale(350), DeadlineStagger: scale(50), MaxScheduleSlip: scale(50),
+		SlowRoundTrip: scale(350), MinPauseDuration: scale(250), MaxScheduleSlip: scale(50),
 		MinListenDuration: scale(500), CopyTimeout: scale(300), MaxStatusDelay: scale(500), SlowDisk: scale(250),
 	}
 }

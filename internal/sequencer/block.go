@@ -1,7 +1,10 @@
 package sequencer
 
 import (
+	"math"
+
 	"github.com/zamora-pay/zanzibar/internal/chain"
+	"github.com/zamora-pay/zanzibar/internal/entrytree"
 )
 
 // openBlock is what a producer accumulates toward the next seal.
@@ -21,21 +24,38 @@ func (s *Sequencer) Open(epoch uint64, isSolo bool, voided []*chain.Entry) *chai
 	s.block.epoch, s.block.isSolo = epoch, isSolo
 	open := chain.NewOpen(s.newHeader(chain.KindOpen), s.signer)
 	s.chain.Extend(open)
-	s.accumulate()
+	s.accumulate(math.MaxInt)
 	s.voids, s.queuedVoidCount = appendVoids(s.voids, voided, s.chain.Tail()), 0
 	return open
 }
 
-// Follow keeps a follower's roots current while blocks are large, so that the seal after a takeover does
-// not wait for the hashing of a whole block.
-func (s *Sequencer) Follow() {
-	if max(s.chain.Final().Count, s.chain.Head().Count) >= maxRootBacklogCount {
-		s.accumulate()
+// Follow keeps a follower's roots current while blocks have paymentCount payments or more, so that the seal after a takeover
+// does not wait for the hashing of a whole block. It adds about that many, and reports whether more remain.
+func (s *Sequencer) Follow(paymentCount int) (isPartial bool) {
+	if int(max(s.chain.Final().Count, s.chain.Head().Count)) < paymentCount {
+		return false
 	}
+	if s.roots.GetBacklogCount() < maxRootBacklogCount {
+		s.accumulate(paymentCount)
+	}
+	return s.block.accumulated != s.chain.Head().Position()
 }
 
-// accumulate brings the open block to the head of the chain. It starts again if the chain has left that block.
-func (s *Sequencer) accumulate() {
+// IsNearlyHashed reports whether an open on parent, an entry of tree, would add at most paymentCount payments to a backlog within its bound.
+func (s *Sequencer) IsNearlyHashed(tree *entrytree.Tree, parent *chain.Entry, paymentCount int) bool {
+	if parent.Kind == chain.KindSeal {
+		return true
+	}
+	accumulated := tree.Get(s.block.accumulated.Hash)
+	if accumulated == nil || accumulated.Block != parent.Block || !tree.Contains(parent, s.block.accumulated) {
+		return int(parent.Count) <= paymentCount
+	}
+	return int(parent.Count-accumulated.Count) <= paymentCount && s.roots.GetBacklogCount() < maxRootBacklogCount
+}
+
+// accumulate moves the open block toward the head of the chain, until it has added paymentCount payments.
+// It starts again if the chain has left that block.
+func (s *Sequencer) accumulate(paymentCount int) {
 	head, tail, lastSeal := s.chain.Head(), s.chain.Tail(), s.chain.Final()
 	if head.Kind == chain.KindSeal {
 		lastSeal = head
@@ -46,16 +66,19 @@ func (s *Sequencer) accumulate() {
 		s.startBlock(lastSeal)
 	}
 	for _, entry := range tail[len(tail)-int(head.Sequence-s.block.accumulated.Sequence):] {
-		if entry.Kind != chain.KindBatch {
+		if paymentCount <= 0 {
+			return
+		}
+		if s.block.accumulated = entry.Position(); entry.Kind != chain.KindBatch {
 			continue
 		}
+		paymentCount -= int(entry.Count - entry.FirstIndex)
 		for _, payment := range chain.IteratePayments([]*chain.Entry{entry}) {
 			s.block.accumulator.Add(payment.Hash)
 			s.block.byteCount += chain.GetBatchRecordBytes(payment)
 		}
 		s.roots.Add(entry, s.chain.GetChanges(entry))
 	}
-	s.block.accumulated = head.Position()
 }
 
 // Seal returns the seal of the open block, and starts the next block.

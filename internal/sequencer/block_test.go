@@ -42,7 +42,8 @@ func TestTakeoverOfALargeBlockHashesNothingAgain(t *testing.T) {
 		s := New(l.network.Genesis, 1, l.network.Producers[1], execution.NewChain(l.network.CloneAccounts(), l.chain.Final()), roots)
 		for _, head := range heads {
 			if s.chain.MoveTo(tree, head); isFollowing {
-				s.Follow()
+				for s.Follow(maxRootBacklogCount) {
+				}
 			}
 		}
 		roots.addedCount = 0

@@ -107,8 +107,8 @@ func (s *Sequencer) TakeRefused(now monotime.Time) []Refused {
 	return refused
 }
 
-// Abdicate drops the open block of a producer that no longer leads, and queues its parked requests for TakeForForwarding.
-func (s *Sequencer) Abdicate(now monotime.Time) {
+// StepDown drops the open block of a producer that no longer leads, and queues its parked requests for TakeForForwarding.
+func (s *Sequencer) StepDown(now monotime.Time) {
 	s.parking.nextDeadline = 0
 	s.parking.resumeExpired(now+MaxWait, &s.inbox)
 	for _, request := range s.rejections {
@@ -124,6 +124,21 @@ func (s *Sequencer) TakeForForwarding(now monotime.Time) *Request {
 		s.inbox.charge(now, request)
 	}
 	return request
+}
+
+// TakeByOrigin removes and returns the queued requests that origin took from its clients, until they exceed maxBytes.
+func (s *Sequencer) TakeByOrigin(origin wire.NodeID, maxBytes int) (taken []*Request) {
+	for _, queue := range s.inbox.listQueues() {
+		queue.requests = slices.DeleteFunc(queue.requests, func(request *Request) bool {
+			if request.Origin != origin || maxBytes <= 0 {
+				return false
+			}
+			taken, maxBytes = append(taken, request), maxBytes-len(request.Raw)
+			queue.byteCount -= request.getMemoryBytes()
+			return true
+		})
+	}
+	return taken
 }
 
 // GetWakeTime returns when queued requests can make progress without further input, or false.

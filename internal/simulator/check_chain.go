@@ -1,57 +1,11 @@
 package simulator
 
 import (
-	"time"
-
 	"github.com/holiman/uint256"
 
 	"github.com/zamora-pay/zanzibar/internal/chain"
 	"github.com/zamora-pay/zanzibar/internal/commitment"
 )
-
-// promisedSealGap is the bound of promise 1.
-const promisedSealGap = 1500 * time.Millisecond
-
-// updateSealDuty notes whether the node is a running producer with a chain.
-func (n *node) updateSealDuty() {
-	if n.incarnation == nil || n.sealer == nil {
-		return
-	}
-	s := n.sealer
-	if n.pauseCount > 0 || s.isResigned {
-		s.dutySince = 0
-	} else if s.dutySince == 0 {
-		if status := n.getProducerStatus(); (status.IsVoter || !s.isNewChain) && (!status.State.Marked || status.Head.Sequence > 0) {
-			s.dutySince = n.cluster.now
-		}
-	}
-}
-
-// checkSealGap is I5 and, in a run whose faults permit less than promisedSealGap, I1.
-func (c *cluster) checkSealGap() {
-	for n := range c.iterate(c.producers) {
-		if n.incarnation == nil || n.sealer.dutySince == 0 {
-			continue
-		}
-		gap := c.now - max(c.history.sealedAt, n.sealer.dutySince)
-		c.history.worstSealGap = max(c.history.worstSealGap, gap)
-		if gap > c.maxSealGap {
-			check := CheckCadence
-			if c.maxSealGap == logFaultSealGap {
-				check = CheckSealIsolation
-			}
-			c.fail(check, "no seal for %s while %s runs, and the limit is %s", gap, n, c.maxSealGap)
-		}
-		if gap := c.now - max(c.history.shownAt, n.sealer.dutySince); gap > promisedSealGap {
-			c.fail(CheckCadence, "no node has shown a new seal for %s while %s runs", gap, n)
-		}
-		// Without a lasting quorum, a shorter chain may replace a longer one, whose heights are then sealed again.
-		// Only the runs with a tighter maxSealGap exclude that.
-		if gap := c.now - max(c.history.sealedHeightAt, n.sealer.dutySince); c.maxSealGap < promisedSealGap && gap > promisedSealGap {
-			c.fail(CheckCadence, "no node has shown a new height for %s while %s runs", gap, n)
-		}
-	}
-}
 
 // checkCommit requires that a newly committed entry is on two disks and extends the final chain.
 func (c *cluster) checkCommit(claimant *node, committed chain.Position) {

@@ -10,7 +10,6 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/chain"
 	"github.com/zamora-pay/zanzibar/internal/chainview"
 	"github.com/zamora-pay/zanzibar/internal/monotime"
-	"github.com/zamora-pay/zanzibar/internal/wire"
 )
 
 const (
@@ -32,18 +31,8 @@ func (c *cluster) checkView(f *follower, view *chainview.View) {
 	if view.Final.Block < f.view.Final.Block {
 		c.fail(CheckFinality, "the final height of %s fell from %d to %d", f.node, f.view.Final.Block, view.Final.Block)
 	}
-	for record := h.entries[view.Sealed().Hash]; record != nil && !record.isShown; record = record.parent {
-		c.checkSealGap()
-		record.isShown, h.shownAt = true, c.now
-	}
-	if record := h.entries[view.Sealed().Hash]; record != nil && record.isRewriteUnshown && f.node.id == wire.Producer(record.Producer) {
-		c.checkSealGap()
-		record.isRewriteUnshown, h.shownAt = false, c.now
-	}
-	if height := view.Sealed().Block; height > h.sealedHeight {
-		c.checkSealGap()
-		h.sealedHeight, h.sealedHeightAt = height, c.now
-	}
+	c.recordShownSeal(f, view.Sealed())
+	c.recordServedSeal(f, view.Sealed())
 	h.shownHeight = max(h.shownHeight, view.Final.Block)
 	if head := view.Head(); view.SealedLength == 0 && !head.Solo {
 		h.shownCommitted = chain.MaxPosition(h.shownCommitted, head.Position())

@@ -211,7 +211,7 @@ func (c *cluster) submit(n *node, goal chainview.Goal, timeout time.Duration, pa
 		for _, submission := range submissions {
 			f.machine.Submit(now, submission)
 		}
-		f.process.post(timeout+timeout/50+maxCallOverrun, func(monotime.Time) {
+		f.runAfterVisible(timeout+timeout/50+maxCallOverrun, func() {
 			// The process may have been paused until now, so it gets one more step.
 			f.process.post(monitorPeriod, func(monotime.Time) { c.checkCallsEnded(calls) })
 		})
@@ -252,10 +252,15 @@ func (p *payment) releaseNonce() {
 	}
 }
 
-// dropCalls handles the clients of a node that has stopped. Their outcome is unknown.
+// dropCalls handles the clients of a node that has stopped. Their payments may still be in transit, so they send the same bytes to another node.
 func (f *follower) dropCalls() {
+	c := f.node.cluster
 	for _, dropped := range f.calls {
-		dropped.payment.releaseNonce()
+		c.runAfter(0, func() {
+			if others := (c.producers | c.gateways) &^ c.clients.avoided &^ f.node.toSet(); others != 0 && !c.clients.isStopped {
+				c.submit(c.drawNode(others), chainview.GoalConfirmed, 5*time.Second, dropped.payment)
+			}
+		})
 	}
 }
 

@@ -40,9 +40,9 @@ type settings struct {
 	walletCount      int
 	// paymentWeight is the number of real payments whose CPU time a sealer spends on each simulated one. With 0, computation is free.
 	paymentWeight int
-	// maxSealGap and allowsVoids state what the faults of the run may cost.
-	maxSealGap  time.Duration
-	allowsVoids bool
+	// maxSealGap, maxServedSealGap and allowsVoids state what the faults of the run may cost.
+	maxSealGap, maxServedSealGap time.Duration
+	allowsVoids                  bool
 }
 
 // cluster is one simulation.

@@ -61,11 +61,11 @@ func (p *processor) Reset(parent *chain.Lattice) {
 // Add implements sequencer.RootBuilder.
 func (p *processor) Add(batch *chain.Entry, changes []ledger.Change) {
 	p.Builder.Add(batch, changes)
-	paymentCount := time.Duration(min(int(batch.Count-batch.FirstIndex)*p.sealer.cluster.paymentWeight, maxBatchPaymentCount))
+	paymentCount := min(int(batch.Count-batch.FirstIndex)*p.sealer.cluster.paymentWeight, maxBatchPaymentCount)
 	if work := p.sealer.machine.GetWork(); work.SequencedCount != p.charged.SequencedCount {
-		p.sealer.linkProcess.busyUntil = p.chargeWork() + paymentCount*executeDuration
+		p.sealer.linkProcess.busyUntil = p.chargeWork() + time.Duration(paymentCount)*executeDuration
 	}
-	p.hashedAt = max(p.hashedAt, p.chargeWork()) + paymentCount*hashDuration
+	p.hashedAt = max(p.hashedAt, p.chargeWork()) + time.Duration(paymentCount)*hashDuration
 }
 
 // GetBacklogCount implements sequencer.RootBuilder.

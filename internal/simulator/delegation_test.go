@@ -75,11 +75,12 @@ func TestYieldingProducerResubmitsItsAbandonedPayments(t *testing.T) {
 	s.end()
 }
 
-// The brokers have pruned what the producer lacks, so it alternates between yielding and sealing alone.
-func TestProducerThatCannotFollowTheLogDelegatesNothing(t *testing.T) {
+// The brokers have pruned what the producer lacks. It could see no outcome of a delegated payment, and a block of its own would be abandoned.
+func TestProducerThatCannotFollowTheLogRefusesPayments(t *testing.T) {
 	t.Parallel()
 	s := newScenario(t, 1, allowVoids)
 	solo, senders, heal := s.isolateLeader(func(*node, []*wallet) { s.advance(3 * time.Second) })
+	s.advance(500 * millisecond)
 	var payments []*payment
 	for _, sender := range senders {
 		p := s.newTransfer(sender, 0)
@@ -89,8 +90,8 @@ func TestProducerThatCannotFollowTheLogDelegatesNothing(t *testing.T) {
 	}
 	s.advance(2 * time.Second)
 	for _, p := range payments {
-		if made := p.calls[0]; !made.isAccepted() || p.isFinal() {
-			t.Errorf("payment %s ended with error %v and final slot %v, expected acceptance in a solo block only", p, made.err, p.finalSlot)
+		if made := p.calls[0]; !errors.Is(made.err, chainview.ErrUnavailable) || slices.ContainsFunc(p.batches, func(batch *entryRecord) bool { return batch.Solo }) {
+			t.Errorf("payment %s ended with error %v, expected %v and no solo batch", p, made.err, chainview.ErrUnavailable)
 		}
 	}
 	heal()

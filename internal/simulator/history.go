@@ -21,10 +21,8 @@ type entryRecord struct {
 	durableAt [chain.ProducerCount]time.Duration
 	// isCertified is set once a certificate covers the entry.
 	isCertified bool
-	// isShown is set once the entry is in a sealed block of any view.
-	isShown bool
-	// isRewriteUnshown is set from when a producer that lost this seal writes the same bytes again, until its own view shows them.
-	isRewriteUnshown bool
+	// shown is about the header of a seal, and served about its block in a view.
+	shown, served sighting
 }
 
 // history is the ground truth of a run, as the disks and the links show it.
@@ -53,8 +51,8 @@ type history struct {
 	brokerAnsweredAt [brokerCount]time.Duration
 
 	sealedAt, worstSealGap time.Duration
-	// shownAt is when a node last showed a seal that no node had shown.
-	shownAt time.Duration
+	// shownAt is when a node last showed a seal that no node had shown, and servedAt the same for the blocks in views.
+	shownAt, servedAt time.Duration
 	// sealedHeight is the greatest height that any node has shown, provisional or final, first at sealedHeightAt.
 	sealedHeight   uint64
 	sealedHeightAt time.Duration
@@ -154,7 +152,7 @@ func (c *cluster) recordEntry(entry *chain.Entry) {
 			c.trace("%s writes %s again", wire.Producer(entry.Producer), formatEntry(entry))
 			c.checkSealGap()
 			h.sealedAt, h.rewrittenSeals = c.now, append(h.rewrittenSeals, entry)
-			known.isRewriteUnshown = true
+			known.shown.isRewriteUnseen, known.served.isRewriteUnseen = true, true
 		}
 		return
 	}

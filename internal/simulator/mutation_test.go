@@ -30,18 +30,27 @@ var mutations = []mutation{
 	{
 		name: "the gate trusts a successful read",
 		patches: []patch{
-			// Any answer makes the view fresh and its heartbeats recent.
+			// Any answer makes the view fresh and its heartbeats and their proofs recent.
 			{"logclient/reader.go", "	for index := range g.reads {\n", `	c.reader.provenAt = now
 	c.reader.record(view, now, g.address)
 	for _, aged := range view.Heartbeats {
 		c.reader.evidence.SentAt[aged.Heartbeat.Producer] = now
+		c.reader.evidence.Proofs[aged.Heartbeat.Producer].Height, c.reader.evidence.Proofs[aged.Heartbeat.Producer].At = aged.Heartbeat.Tip.Block, now
 	}
 	for index := range g.reads {
 `},
-			// The gate believes that view.
-			{"gate/gate.go", "	case input.IsPastDeadline:\n", "	case input.View.IsFresh && input.View.IsAdvancing && input.View.IsPreferred:\n		return Yield\n	case input.IsPastDeadline:\n"},
 		},
 		test: "TestFrozenTail", check: CheckCadence,
+	},
+	{
+		name:    "the watchdog never expires",
+		patches: []patch{{"watchdog/watchdog.go", "return now >= w.deadline", "return false"}, {"rotation/deadline.go", "return m.watchdog.GetDeadline()", "return 1 << 62"}},
+		test:    "TestWatchdogSealsWhileAnElectionHangs", check: CheckCadence,
+	},
+	{
+		name:    "an open executes its whole parent in one step",
+		patches: []patch{{"execution/chain.go", "paymentCount <= 0 && entry.Kind == chain.KindBatch", "false"}},
+		test:    "TestSurvivorSealsWhileItExecutesALongChain", check: CheckCadence,
 	},
 	{
 		name:    "batches are capped by count only",
@@ -77,7 +86,7 @@ var mutations = []mutation{
 	{
 		name:    "a solo seal has no void mark",
 		patches: []patch{{"sequencer/block.go", "FindVoidIndex(tail[len(tail)-int(header.Offset):], header.Solo)", "FindVoidIndex(tail[:0], false)"}},
-		test:    "TestRandomSeeds", check: CheckPosition,
+		test:    "TestVoidNoticesOutliveTheirLeader", check: CheckPosition,
 	},
 	{
 		name:    "a gateway does not report a provisional void",

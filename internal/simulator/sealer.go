@@ -127,8 +127,15 @@ func (s *sealer) Resubmit(batches []*chain.Entry, firstBlock uint64) {
 // GetResubmittedCount implements producer.Environment.
 func (s *sealer) GetResubmittedCount() uint64 { return s.follower.machine.GetResubmittedCount() }
 
-// GetShownSeal implements producer.Environment.
-func (s *sealer) GetShownSeal() chain.Position { return s.follower.view.Sealed().Position() }
+// PublishSeal implements producer.Environment.
+func (s *sealer) PublishSeal(seal *chain.Entry) {
+	if seal != nil {
+		s.processor.runAfterWork(func() { s.cluster.recordShownSeal(s.follower, seal) })
+	}
+}
+
+// GetShownFinalHeight implements producer.Environment.
+func (s *sealer) GetShownFinalHeight() uint64 { return s.follower.getFinalHeight() }
 
 // GetArchivedHeight implements producer.Environment.
 func (s *sealer) GetArchivedHeight() uint64 { return s.disk.archivedHeight }

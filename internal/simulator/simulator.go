@@ -87,7 +87,8 @@ func Run(seed uint64, tracer Tracer) Result {
 		fsyncDuration:   drawElement(random, 100*time.Microsecond, time.Millisecond, 4*time.Millisecond),
 		maxClockSkewPPM: drawElement[int64](random, 100, 10_000),
 		paymentPeriod:   drawElement(random, 30*time.Millisecond, 60*time.Millisecond), irregularPercent: 30, walletCount: 24,
-		maxSealGap: promisedSealGap, allowsVoids: true, loadDuration: drawElement(random, 0, 200*time.Millisecond, time.Second),
+		maxSealGap: promisedSealGap, maxServedSealGap: maxRandomServedSealGap, allowsVoids: true,
+		loadDuration: drawElement(random, 0, 200*time.Millisecond, time.Second),
 	}
 	if seed/8%2 == 1 {
 		parameters.setPaymentRate(loadedPaymentRate)
@@ -96,7 +97,7 @@ func Run(seed uint64, tracer Tracer) Result {
 	switch seed % 8 {
 	case 0:
 		logFaultCount, lossCount, producerFaultCount = 2+random.IntN(6), 0, 0
-		parameters.maxSealGap, parameters.allowsVoids = logFaultSealGap, false
+		parameters.maxSealGap, parameters.maxServedSealGap, parameters.allowsVoids = logFaultSealGap, promisedSealGap, false
 	case 1:
 		lossCount, producerFaultCount = 1, 0
 		parameters.maxSealGap, parameters.allowsVoids = singleLossSealGap, false

@@ -3,6 +3,8 @@ package simulator
 import (
 	"math"
 	"time"
+
+	"github.com/zamora-pay/zanzibar/internal/monotime"
 )
 
 // timeRange is a range of the cluster's time.
@@ -46,4 +48,16 @@ func (n *node) getVisibleAge(since time.Duration) time.Duration {
 		age -= max(0, min(hidden.end, n.cluster.now)-max(hidden.start, since))
 	}
 	return age
+}
+
+// runAfterVisible runs action on the follower's event loop once delay has passed outside the node's hidden pauses.
+func (f *follower) runAfterVisible(delay time.Duration, action func()) {
+	since := f.node.cluster.now
+	f.process.post(delay, func(monotime.Time) {
+		if remaining := delay - f.node.getVisibleAge(since); remaining > 0 {
+			f.runAfterVisible(remaining, action)
+		} else {
+			action()
+		}
+	})
 }

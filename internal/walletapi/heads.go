@@ -38,8 +38,9 @@ func (a *api) subscribe(call *jsonrpc.Call) ([]byte, error) {
 			return nil, err
 		}
 		view, isProvisional := a.getHeldView(), call.IsProvisional()
+		published, _ := chainview.GetPublishedSeal(a.backend)
 		return call.Subscribe(ethNotificationMethod, func(subscription *jsonrpc.Subscription) {
-			a.sendHeads(subscription, view, isProvisional)
+			a.sendHeads(subscription, view, &earlyHeads{published: published}, isProvisional)
 		})
 	case "logs":
 		if err := validateLogFilter(filter); err != nil {
@@ -52,8 +53,8 @@ func (a *api) subscribe(call *jsonrpc.Call) ([]byte, error) {
 }
 
 // sendHeads sends each header after those of sentView, in order. After a provisional block is
-// abandoned, it starts again after the last block that was final.
-func (a *api) sendHeads(subscription *jsonrpc.Subscription, sentView *chainview.View, isProvisional bool) {
+// abandoned, it starts again after the last block that was final. At /provisional, a producer's own seal does not wait for a view.
+func (a *api) sendHeads(subscription *jsonrpc.Subscription, sentView *chainview.View, early *earlyHeads, isProvisional bool) {
 	isStale := a.heads.addSubscriber()
 	defer a.heads.removeSubscriber()
 	ctx := subscription.Context()
@@ -71,11 +72,16 @@ func (a *api) sendHeads(subscription *jsonrpc.Subscription, sentView *chainview.
 				subscription.Conn().Close("newHeads: " + err.Error())
 				return
 			}
-			if subscription.Notify(a.heads.encodeHeader(entry.Seal())) != nil {
+			if !early.takeSent(entry) && subscription.Notify(a.heads.encodeHeader(entry.Seal())) != nil {
 				return
 			}
 		}
-		if isStale.Load() {
+		if published, _ := chainview.GetPublishedSeal(a.backend); isProvisional && early.add(view, published) &&
+			subscription.Notify(a.heads.encodeHeader(published.Seal())) != nil {
+			return
+		}
+		// A producer whose seals are ahead of its view is itself a fresh source.
+		if isStale.Load() && len(early.sent) == 0 {
 			subscription.Conn().Close(staleHeadsReason)
 			return
 		}
@@ -86,6 +92,38 @@ func (a *api) sendHeads(subscription *jsonrpc.Subscription, sentView *chainview.
 			return
 		}
 	}
+}
+
+// earlyHeads records the seals of this producer that one subscription got before a view held them.
+type earlyHeads struct {
+	// published is the last argument of add.
+	published *chain.Entry
+	// sent holds at most maxHeadBacklog of those seals, oldest first.
+	sent []*chain.Entry
+}
+
+// add reports whether the subscription must get published now, because it is new and view lacks it.
+func (e *earlyHeads) add(view *chainview.View, published *chain.Entry) bool {
+	isNew := published != e.published
+	e.published = published
+	if published == nil {
+		e.sent = nil
+	}
+	if published == nil || !isNew || published.Block <= view.Final.Block || holdsSeal(view, published) {
+		return false
+	}
+	e.sent = append(e.sent[max(0, len(e.sent)+1-maxHeadBacklog):], published)
+	return true
+}
+
+// takeSent reports whether the subscription already has seal, the next of the view. Any other seal replaces those that it got early.
+func (e *earlyHeads) takeSent(seal *chain.Entry) bool {
+	if len(e.sent) == 0 || e.sent[0].Hash != seal.Hash {
+		e.sent = nil
+		return false
+	}
+	e.sent = e.sent[1:]
+	return true
 }
 
 func holdsSeal(view *chainview.View, seal *chain.Entry) bool {
@@ -99,7 +137,7 @@ type headFeed struct {
 	backend chainview.Backend
 	// headers lets all subscriptions queue the same bytes.
 	headers *lru.Cache[common.Hash, []byte]
-	// changed is notified when the final or the sealed head changes, and when the node becomes stale.
+	// changed is notified when the final, the sealed or the published head changes, and when the node becomes stale.
 	changed broadcast.Signal
 
 	mutex           sync.Mutex
@@ -166,15 +204,17 @@ func (f *headFeed) watchFreshness(ctx context.Context, isStale *atomic.Bool) {
 }
 
 func (f *headFeed) watchSeals(ctx context.Context) {
-	var final, sealed *chain.Entry
+	var final, sealed, published *chain.Entry
 	for {
 		view, viewChanged := f.backend.GetView()
-		if view.Final != final || view.Sealed() != sealed {
-			final, sealed = view.Final, view.Sealed()
+		own, ownChanged := chainview.GetPublishedSeal(f.backend)
+		if view.Final != final || view.Sealed() != sealed || own != published {
+			final, sealed, published = view.Final, view.Sealed(), own
 			f.changed.Notify()
 		}
 		select {
 		case <-viewChanged:
+		case <-ownChanged:
 		case <-ctx.Done():
 			return
 		}

@@ -5,11 +5,15 @@ import (
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
+	"github.com/zamora-pay/zanzibar/internal/chainview"
 	"github.com/zamora-pay/zanzibar/internal/jsonrpc"
 )
 
 func (a *api) getNodeStatus(*jsonrpc.Call) ([]byte, error) {
 	status := a.backend.GetStatus()
+	if seal, _ := chainview.GetPublishedSeal(a.backend); seal != nil {
+		status.SealedHeight = max(status.SealedHeight, seal.Block)
+	}
 	return json.Marshal(struct {
 		Role          string         `json:"role"`
 		Leader        string         `json:"leader"`

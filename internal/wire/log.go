@@ -36,6 +36,8 @@ type LogView struct {
 	Producer uint8
 	Broker   uint8
 	Nonce    uint64
+	// Clock is the broker's monotonic time in nanoseconds.
+	Clock uint64
 	// Tip is the quorum entry of highest rank that the broker holds.
 	Tip chain.Position
 	// Heartbeats holds the newest heartbeat of each producer that has sent one.

@@ -63,12 +63,12 @@ type PeerStatus struct {
 	Head      chain.Position
 	Committed chain.Position
 	Final     chain.Position
-	// HeadSeal is the newest seal in the chain of Head, and SealAge the time since it was sealed.
+	// HeadSeal is the newest seal in the chain of Head, and SealAge the time since its height was first sealed.
 	// Unless IsSealTimed is set, SealAge is an estimate, or counts from the sender's start.
 	HeadSeal    chain.Position
 	SealAge     Microseconds
 	IsSealTimed bool
-	// OwnSealBlock is the height of the newest seal that the sender wrote, on any chain, or 0. OwnSealAge is the time since then.
-	OwnSealBlock uint64
-	OwnSealAge   Microseconds
+	// ProvenClock is a Clock of the receiver that happened before a seal of block ProvenHeight was published, or 0.
+	ProvenHeight uint64
+	ProvenClock  uint64
 }

@@ -46,14 +46,23 @@ type Heartbeat struct {
 	Final     chain.Position
 	// Sealed is the newest seal to show: Final, or a later provisional seal.
 	Sealed chain.Position
-	// SealAge is the time since the newest seal in the chain of Tip. IsSealTimed is described at PeerStatus.
-	SealAge     Microseconds
-	IsSealTimed bool
+	// SealAge is the time since the newest seal in the chain of Tip.
+	SealAge Microseconds
+	// Proof is set only in a signed heartbeat.
+	Proof SealProof
 	// Certificates holds the newest certificate of each of the last blocks, at most two.
 	Certificates []*chain.Certificate
 	Signature    chain.Signature
 	// UnstoredCount is the number of blocks up to Sealed that are not on the sender's disk yet. Their payments are not accepted.
 	UnstoredCount uint64 `rlp:"optional"`
+}
+
+// SealProof holds clock readings of other nodes that happened before a seal of block Height was published. An unknown one is 0.
+type SealProof struct {
+	Height uint64
+	// ProducerClocks holds a PeerStatus.Clock of each producer, and BrokerClocks a LogView.Clock of each broker.
+	ProducerClocks [chain.ProducerCount]uint64
+	BrokerClocks   []uint64
 }
 
 // GetStoredHeight returns the newest block up to Sealed that is on the sender's disk.

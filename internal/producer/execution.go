@@ -1,0 +1,82 @@
+package producer
+
+import (
+	"github.com/zamora-pay/zanzibar/internal/chain"
+	"github.com/zamora-pay/zanzibar/internal/entrytree"
+	"github.com/zamora-pay/zanzibar/internal/monotime"
+)
+
+// maxUnarchivedBlockCount bounds the final blocks that the tree keeps for a lagging archive.
+const maxUnarchivedBlockCount = 64
+
+// preparation implements rotation.Ledger.
+type preparation Machine
+
+func (p *preparation) IsPrepared(parent *chain.Entry) bool {
+	return p.rotation.GetNewFinal() == nil && p.chain.FindEntryStop(p.tree, parent, p.stepPaymentCount) == parent &&
+		p.sequencer.IsNearlyHashed(p.tree, parent, p.stepPaymentCount)
+}
+
+func (p *preparation) GetAppliedSeal() *chain.Entry { return p.tree.GetLastSeal(p.chain.Head()) }
+
+// moveToward moves the ledger by at most about stepPaymentCount payments.
+func (m *Machine) moveToward(target *chain.Entry) {
+	m.chain.MoveTo(m.tree, m.chain.FindEntryStop(m.tree, target, m.stepPaymentCount))
+}
+
+// follow keeps a follower's ledger at the head, so that a takeover has nothing to replay, and passes on its requests.
+// It returns when it can do more.
+func (m *Machine) follow(now monotime.Time) monotime.Time {
+	if m.isSequencing {
+		m.isSequencing = false
+		m.sequencer.StepDown(now)
+	}
+	m.forwardRequests(now)
+	if m.rotation.GetNewFinal() != nil {
+		// The ledger is on its way to that seal.
+		return now
+	}
+	head := m.rotation.Head()
+	wasPrepared := (*preparation)(m).IsPrepared(head)
+	if m.moveToward(head); m.chain.Head() != head {
+		return now
+	}
+	if isPartial := m.sequencer.Follow(m.stepPaymentCount); isPartial || !wasPrepared {
+		// An open may be waiting for this work.
+		return now + hashingPollPeriod
+	}
+	return now + m.genesis.Interval()
+}
+
+// finalize moves the root of the tree toward the newest seal that is known to be final.
+func (m *Machine) finalize(now monotime.Time) {
+	seal := m.rotation.GetNewFinal()
+	if seal == nil {
+		return
+	}
+	if !m.chain.Contains(seal.Position()) {
+		m.rotation.FollowFinal(now, seal)
+		m.moveToward(seal)
+		if seal = m.tree.GetLastSeal(m.tree.FindCommonAncestor(m.chain.Head(), seal)); seal == m.tree.Final() {
+			return
+		}
+	}
+	blocks, abandoned := m.chain.Finalize(seal), m.tree.Finalize(seal)
+	m.chain.Release(seal.Sequence)
+	m.sequencer.HandleFinalized(blocks, abandoned)
+	m.resubmit(abandoned, blocks[0].Number())
+	m.dropResolvedBatches()
+	m.rotation.HandleFinalized(now)
+	if m.publishedSeal != nil && m.tree.Get(m.publishedSeal.Hash) == nil {
+		m.publishedSeal = nil
+		m.environment.PublishSeal(nil)
+	}
+
+	// The embedded gateway fetches from this tree what it has not yet passed to the archive.
+	unarchivedCount := seal.Block - min(seal.Block, m.environment.GetArchivedHeight())
+	keptCount := min(max(unarchivedCount, entrytree.RetainedFinalBlockCount), maxUnarchivedBlockCount)
+	m.tree.Prune(seal.Block + 1 - min(keptCount, seal.Block+1))
+}
+
+// IsFinalizing reports whether the producer holds a final block that it has not finished applying.
+func (m *Machine) IsFinalizing() bool { return m.rotation.GetNewFinal() != nil }

@@ -1,0 +1,25 @@
+package simulator
+
+import "testing"
+
+// failedSeeds lists every seed that has failed in a recorded run. A change of timing changes what a seed does, so the
+// scripted scenarios guard the causes. These guard against a return to the code that a seed exposed.
+var failedSeeds = []uint64{
+	28, 37, 53, 69, 573, 620, 621, 683, 693, 973, 1034, 1098, 1217, 1270, 1756, 2035, 2482, 3177, 3460, 3690, 4934, 5183,
+	10507, 11750, 13826, 17071, 31331, 32318, 32596, 36349, 39052, 67836, 74135, 86094, 103123, 111358, 112723, 244639,
+	337876, 341267, 354797, 357055, 374878, 425078, 516811, 526039, 601311, 603275, 611758, 617803, 681815, 737132, 993859,
+	2056111, 2062886, 2174693, 2694651, 2698946, 5017331, 10302069, 10306090, 10614538, 10616853, 10653623, 11267915,
+	11302831, 12719172, 15066228, 15262800, 15403094, 15576131, 16679924, 16857399,
+}
+
+func TestSeedsThatOnceFailed(t *testing.T) {
+	if isRaceEnabled {
+		t.Skip("a run has one goroutine, so the race detector only slows it")
+	}
+	t.Parallel()
+	for _, seed := range failedSeeds {
+		if result := Run(seed, Tracer{}); result.Violation != nil {
+			t.Errorf("seed %d: %v", seed, result.Violation)
+		}
+	}
+}

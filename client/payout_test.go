@@ -120,6 +120,12 @@ func (p *payroll) finishAndRequirePaidOnce() []client.PayoutResult {
 	return results
 }
 
+func (p *payroll) assertInJournal(payment *chain.Payment) {
+	journal, err := os.ReadFile(p.journalPath)
+	assert.NoError(p.t, err)
+	assert.Contains(p.t, string(journal), `"hash":"`+payment.Hash.Hex())
+}
+
 // payFromAnotherProgram uses the payer's next count nonces.
 func (p *payroll) payFromAnotherProgram(count int) {
 	_, wallet := newWallet(p.t, 0, p.url)
@@ -145,9 +151,7 @@ func TestPayoutIsInTheJournalBeforeItIsSent(t *testing.T) {
 	p.runUntilNonce(2)
 	p.payFromAnotherProgram(2)
 	p.setInterceptors(func(payment *chain.Payment) error {
-		journal, err := os.ReadFile(p.journalPath)
-		assert.NoError(t, err)
-		assert.Contains(t, string(journal), `"hash":"`+payment.Hash.Hex())
+		p.assertInJournal(payment)
 		return nil
 	}, nil)
 	p.finishAndRequirePaidOnce()
@@ -171,7 +175,12 @@ func TestPayoutIsNotReplacedUntilAQuorumHasFinalizedItsNonce(t *testing.T) {
 			p.cluster.isFinalityStopped.Store(isFinalityStopped)
 			p.setInterceptors(
 				func(*chain.Payment) error { countQuestion(); return nil },
-				func(common.Hash, bool) (client.Status, error) { countQuestion(); return client.StatusUnknown, nil })
+				func(common.Hash, bool) (status client.Status, _ error) {
+					if countQuestion(); !isFinalityStopped {
+						status = client.StatusUnknown
+					}
+					return status, nil
+				})
 			_, err := p.run(ctx)
 			require.ErrorIs(t, err, client.ErrOutcomeUnknown)
 			require.Zero(t, p.getReceivedAmount(p.payouts[0]))
@@ -187,6 +196,7 @@ func TestRejectedPayoutIsSignedAgain(t *testing.T) {
 	p := newPayroll(t, 4)
 	var rejected common.Hash
 	p.setInterceptors(func(payment *chain.Payment) error {
+		p.assertInJournal(payment)
 		if payment.Nonce == 1 && rejected == (common.Hash{}) {
 			rejected = payment.Hash
 		}

@@ -51,6 +51,7 @@ type fakeCluster struct {
 	// intercept, if set, replaces the answer to a payment. It may call execute.
 	intercept func(payment *chain.Payment) error
 	// interceptStatus, if set, replaces a status with another or with an error, unless it returns neither.
+	// A StatusUnknown from it is the answer of a node without a quorum.
 	interceptStatus func(hash common.Hash, isExecuted bool) (client.Status, error)
 	// isFinalityStopped keeps every nonce that is not pending at 0.
 	isFinalityStopped atomic.Bool

@@ -31,6 +31,11 @@ healthy when the call arrived, and a solo leader whose chain lacked a committed 
 to every producer in reach if the view has no quorum. A negative answer needs another barrier, because the producer may have dropped the batch for
 an outcome that the first one does not cover. Then 5,000 seeds, with 1,673,079 checked statuses, had no violation.
 
+A longer run of 25,000 seeds found one more case, twice. With slow disks, a follower that had lost the leader showed the leader's uncommitted seal and accepted
+its payments, while the live leader did not show it yet. No fork existed, so no flag was set. A seal that is late to become final now sets the flag too, and the leader's
+flag applies to all producers in reach. A window remains: a producer that is out of reach can accept, in a solo seal, a batch that the live leader is still committing.
+Until that commit, or 100 ms after the leader's seal, the others answer `unknown`. Closing it would take a query or a wait for every batch in flight.
+
 "In reach" counts unanswered probes, not time. After a pause of the asking node, a timeout would put every producer out of reach.
 
 The lookups shifted the simulator's random numbers, and `TestYieldingProducerAcceptsPayments` failed. It had drawn a wallet whose previous payment was refused,

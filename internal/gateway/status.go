@@ -31,18 +31,31 @@ func (m *Machine) GetLocalStatus(now monotime.Time, hash common.Hash) LocalStatu
 	freshness := local.Proofs.Evaluate(now)
 	local.Record, local.IsComplete = m.replica.GetPayment(hash, freshness.Preconfirming)
 	local.Record.FinalHeight, local.Record.HasQuorum = m.replica.View().Final.Block, freshness.Final
-	for index := range m.upstream.producers {
-		// An old report says nothing about what the producer has accepted since.
-		if isOld := now-m.upstream.producers[index].reportedAt > m.genesis.Scale(freshnessBound); isOld && local.Proofs.ForkedUntil[index] != outOfReach {
-			local.Proofs.ForkedUntil[index] = math.MaxInt64
-		}
-	}
 	if local.Record.Status == chainview.StatusUnknown {
+		m.extendForkedUntil(now, &local.Proofs.ForkedUntil)
 		if p := m.tracker.byHash[hash]; p != nil && p.wasStored {
 			local.Record.Status = chainview.StatusAccepted
 		}
 	}
 	return local
+}
+
+// extendForkedUntil includes the producers in reach whose own report cannot rule out a fork at now.
+func (m *Machine) extendForkedUntil(now monotime.Time, forkedUntil *[chain.ProducerCount]monotime.Time) {
+	// The leader's report comes with the barrier, so it is the newest. The batches of its late seal may be only on its peers' disks.
+	leaderUntil := outOfReach
+	if leader := m.upstream.authority.producer; leader != wire.NoProducer {
+		leaderUntil = forkedUntil[leader]
+	}
+	for index, until := range forkedUntil {
+		switch {
+		case until == outOfReach:
+		case now-m.upstream.producers[index].reportedAt > m.genesis.Scale(freshnessBound):
+			forkedUntil[index] = math.MaxInt64
+		default:
+			forkedUntil[index] = max(until, leaderUntil)
+		}
+	}
 }
 
 // StatusStep is the input that ResolveStatus needs next.

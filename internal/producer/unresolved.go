@@ -2,11 +2,16 @@ package producer
 
 import (
 	"slices"
+	"time"
 
 	"github.com/zamora-pay/zanzibar/internal/batchindex"
 	"github.com/zamora-pay/zanzibar/internal/chain"
 	"github.com/zamora-pay/zanzibar/internal/monotime"
 )
+
+// lateSealAge is below the time after a seal at which a producer that has lost the leader can accept its payments.
+// It scales with the interval.
+const lateSealAge = 100 * time.Millisecond
 
 // GetUnresolvedBatches returns every batch on this producer's disk that may hold a payment which is neither
 // final nor rejected: the batches of its own chain, of stored forks and of the abandoned queue. The result may be nil.
@@ -46,8 +51,16 @@ func (m *Machine) dropResolvedBatches() {
 	}
 }
 
-// mayHoldForkedPayments is false only if the chain of a live quorum leader contains all unresolved batches.
+// mayHoldForkedPayments is false only if a barrier of the live quorum leader covers all accepted payments that this producer knows of.
 func (m *Machine) mayHoldForkedPayments(now monotime.Time) bool {
 	head := m.rotation.Head()
-	return head.Solo || m.storage.unresolvedBatches != nil && (len(m.storage.unresolved) > 0 || m.rotation.NeedsLog(now) || m.tree.HasForks(head))
+	return head.Solo || m.hasLateSeal(now) ||
+		m.storage.unresolvedBatches != nil && (len(m.storage.unresolved) > 0 || m.rotation.NeedsLog(now) || m.tree.HasForks(head))
+}
+
+// hasLateSeal reports whether the newest seal is slow to become final. A producer that has lost the leader may
+// then show it, and accept its payments, before the leader does.
+func (m *Machine) hasLateSeal(now monotime.Time) bool {
+	isFinal := m.tree.GetLastSeal(m.rotation.Head()).Block <= m.rotation.KnownFinal().Block
+	return !isFinal && (m.rotation.GetSealAge(now) >= m.genesis.Scale(lateSealAge) || !m.rotation.GetProvisionalSeal(now).IsZero())
 }

@@ -39,6 +39,28 @@ func TestStoredPaymentIsNeverUnknown(t *testing.T) {
 	}
 }
 
+// A producer that has lost the leader may accept the payments of a seal that the leader has neither committed nor shown.
+func TestLateSealMakesEveryNodeQueryTheFollowers(t *testing.T) {
+	t.Parallel()
+	s := newScenario(t, 0, allowVoids)
+	s.advanceToSeal(-10 * millisecond)
+	leader := s.findLeader()
+	heal := leader.hangDisk()
+	// The seal is late after 100 ms, a follower is probed every 50 ms, and the seal is shown after 200 ms.
+	s.advance(180 * millisecond)
+	for n := range s.iterate(s.producers | s.gateways) {
+		now := n.readClock()
+		forkedUntil := n.follower.machine.GetLocalStatus(now, common.Hash{}).Proofs.ForkedUntil
+		for follower := range s.iterate(s.producers &^ leader.toSet()) {
+			if forkedUntil[follower.index] < now {
+				t.Errorf("%s would not query %s, which has the late seal on disk", n, follower)
+			}
+		}
+	}
+	heal()
+	s.end()
+}
+
 func isSubmit(message wire.Message) bool {
 	_, isMatch := message.(*wire.Submit)
 	return isMatch

@@ -50,12 +50,19 @@ func (m *Machine) extendForkedUntil(now monotime.Time, forkedUntil *[chain.Produ
 	for index, until := range forkedUntil {
 		switch {
 		case until == outOfReach:
-		case now-m.upstream.producers[index].reportedAt > m.genesis.Scale(freshnessBound):
+		case m.isReportOld(now, &m.upstream.producers[index]):
 			forkedUntil[index] = math.MaxInt64
 		default:
 			forkedUntil[index] = max(until, leaderUntil)
 		}
 	}
+}
+
+// isReportOld also dates the producer's newest report by the leader's seals, because this node's clock may have missed a pause.
+func (m *Machine) isReportOld(now monotime.Time, link *producerLink) bool {
+	leader := &m.upstream.authority
+	lacksOldSeal := leader.finalHeight > link.finalHeight+1 || leader.finalHeight > link.finalHeight && leader.sealAge > m.genesis.Scale(silenceTimeout)
+	return lacksOldSeal || now-link.reportedAt > m.genesis.Scale(freshnessBound)
 }
 
 // StatusStep is the input that ResolveStatus needs next.

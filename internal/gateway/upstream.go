@@ -39,8 +39,9 @@ type producerLink struct {
 	unansweredProbeCount       int
 	// forkedUntil is this producer's element of Proofs.ForkedUntil while it is in reach.
 	forkedUntil monotime.Time
-	// reportedAt is when the newest probe that the producer answered was sent.
-	reportedAt monotime.Time
+	// reportedAt is when the newest probe that the producer answered was sent, and finalHeight is that of the answer.
+	reportedAt  monotime.Time
+	finalHeight uint64
 }
 
 type brokerLink struct {
@@ -55,6 +56,9 @@ type authority struct {
 	takeover                   uint64
 	sealedHeight, storedHeight uint64
 	isLive, isPreconfirming    bool
+	// finalHeight and sealAge are those of its newest heartbeat.
+	finalHeight uint64
+	sealAge     time.Duration
 	// seenAt is when it last answered as a leader.
 	seenAt monotime.Time
 }
@@ -106,11 +110,11 @@ func getClientAddress(node wire.NodeID) wire.Address {
 }
 
 // observeForks records ProducerReport.Forked, from the answer at now to the probe of sentAt.
-func (l *producerLink) observeForks(now, sentAt monotime.Time, isForked bool) {
+func (l *producerLink) observeForks(now, sentAt monotime.Time, report *wire.ProducerReport) {
 	if l.unansweredProbeCount = 0; sentAt < l.reportedAt {
 		return
 	}
-	if l.reportedAt = sentAt; isForked {
+	if l.reportedAt, l.finalHeight = sentAt, report.Final.Block; report.Forked {
 		l.forkedUntil = math.MaxInt64
 	} else {
 		l.forkedUntil = min(l.forkedUntil, now)
@@ -259,7 +263,7 @@ func (m *Machine) handleProducerReport(now monotime.Time, from wire.Address, rep
 		link.forwardingLossCount = report.ForwardingLossCount
 		link.heardAt, link.incarnation, link.leader, link.isOverloaded = now, report.Incarnation, report.Leader, report.Overloaded
 		m.observeDelegation(link, report.Delegating)
-		link.observeForks(now, sentAt, report.Forked)
+		link.observeForks(now, sentAt, report)
 	}
 	m.replica.SetProvisional(report.Producer, report.Provisional)
 	if sentAt == u.barrierProbedAt {
@@ -351,6 +355,7 @@ func (m *Machine) setAuthority(now monotime.Time, heartbeat *wire.Heartbeat) {
 	*current = authority{
 		producer: heartbeat.Producer, incarnation: heartbeat.Incarnation, counter: heartbeat.Counter, takeover: heartbeat.Takeover,
 		sealedHeight: heartbeat.Sealed.Block, storedHeight: heartbeat.GetStoredHeight(), isLive: heartbeat.Live, isPreconfirming: heartbeat.Preconfirming, seenAt: now,
+		finalHeight: heartbeat.Final.Block, sealAge: monotime.FromMicroseconds(heartbeat.SealAge),
 	}
 	m.replica.SetSealed(heartbeat.Sealed, heartbeat.GetStoredHeight())
 }

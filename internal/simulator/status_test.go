@@ -7,6 +7,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/zamora-pay/zanzibar/internal/chain"
 	"github.com/zamora-pay/zanzibar/internal/chainview"
 	"github.com/zamora-pay/zanzibar/internal/wire"
 )
@@ -58,6 +59,27 @@ func TestLateSealMakesEveryNodeQueryTheFollowers(t *testing.T) {
 		}
 	}
 	heal()
+	s.end()
+}
+
+// The gateway's last report of the producer is from before the fork, and recent by the gateway's clock.
+func TestSuspendedGatewayQueriesAProducerThatHasForkedSince(t *testing.T) {
+	t.Parallel()
+	s := newScenario(t, 0, allowVoids)
+	solo, gateway := s.nodes[(s.findLeader().index+2)%chain.ProducerCount], s.nodes[slices.IndexFunc(s.nodes, s.gateways.contains)]
+	s.clients.avoided = gateway.toSet()
+	resume := gateway.suspend()
+	heal := s.cut(solo.toSet(), s.producers, false)
+	healReports := s.addLinkFault("late reports", linkFault{from: solo.toSet(), to: gateway.toSet(), delay: 100 * millisecond})
+	s.advance(3 * time.Second)
+	resume()
+	s.advance(40 * millisecond)
+	now := gateway.readClock()
+	if gateway.follower.machine.GetLocalStatus(now, common.Hash{}).Proofs.ForkedUntil[solo.index] < now {
+		t.Errorf("%s would not query %s, whose last report is from before the suspension", gateway, solo)
+	}
+	heal()
+	healReports()
 	s.end()
 }
 

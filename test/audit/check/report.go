@@ -1,0 +1,119 @@
+package check
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+)
+
+// Name identifies a check. The README gives the promise of each.
+type Name string
+
+// Names of the checks.
+const (
+	RecordComplete  Name = "record"
+	SealGap         Name = "seal-gap"
+	Durability      Name = "durability"
+	HonoredOrVoid   Name = "honored-or-void"
+	VoidDelay       Name = "void-delay"
+	OneOutcome      Name = "one-outcome"
+	OutcomeDelay    Name = "outcome-delay"
+	FrozenView      Name = "frozen-view"
+	SendAnswers     Name = "send-answers"
+	Statuses        Name = "statuses"
+	Reads           Name = "reads"
+	Preconfirmation Name = "preconfirmation-proofs"
+	Finality        Name = "finality-proofs"
+	ProofAvailable  Name = "proof-availability"
+	VoidMarks       Name = "void-marks"
+	ChainIntegrity  Name = "chain"
+	Scrub           Name = "scrub"
+	Accounts        Name = "accounts"
+	SequenceReaders Name = "sequence-readers"
+	PaymentReaders  Name = "payment-readers"
+	Heartbeats      Name = "heartbeats"
+)
+
+// Names lists the checks in the order of the report.
+var Names = []Name{
+	RecordComplete, SealGap, Durability, HonoredOrVoid, VoidDelay, OneOutcome, OutcomeDelay, FrozenView, SendAnswers, Statuses, Reads,
+	Preconfirmation, Finality, ProofAvailable, VoidMarks, ChainIntegrity, Scrub, Accounts, SequenceReaders, PaymentReaders, Heartbeats,
+}
+
+const maxExampleCount = 8
+
+// Result is the outcome of one check. With no cases, the run says nothing about that promise.
+type Result struct {
+	CaseCount, ViolationCount int64
+	Examples                  []string
+}
+
+// Report is the outcome of all checks. Counts and Maxima are observations, not violations.
+type Report struct {
+	Results map[Name]*Result
+	Counts  map[string]int64
+	Maxima  map[string]time.Duration
+}
+
+func newReport() *Report {
+	report := &Report{Results: map[Name]*Result{}, Counts: map[string]int64{}, Maxima: map[string]time.Duration{}}
+	for _, name := range Names {
+		report.Results[name] = &Result{}
+	}
+	return report
+}
+
+// expect counts a case, and a violation unless isMet. describe runs only for the first violations.
+func (r *Report) expect(name Name, isMet bool, describe func() string) {
+	result := r.Results[name]
+	result.CaseCount++
+	if isMet {
+		return
+	}
+	if result.ViolationCount++; len(result.Examples) < maxExampleCount {
+		result.Examples = append(result.Examples, describe())
+	}
+}
+
+func (r *Report) expectf(name Name, isMet bool, format string, arguments ...any) {
+	r.expect(name, isMet, func() string { return fmt.Sprintf(format, arguments...) })
+}
+
+func (r *Report) updateMaximum(label string, nanoseconds int64) {
+	r.Maxima[label] = max(r.Maxima[label], time.Duration(nanoseconds))
+}
+
+// ListFailed returns the checks that have violations.
+func (r *Report) ListFailed() []Name {
+	return slices.DeleteFunc(slices.Clone(Names), func(name Name) bool { return r.Results[name].ViolationCount == 0 })
+}
+
+// ListUntested returns the checks that have no cases.
+func (r *Report) ListUntested() []Name {
+	return slices.DeleteFunc(slices.Clone(Names), func(name Name) bool { return r.Results[name].CaseCount > 0 })
+}
+
+func (r *Report) String() string {
+	var text strings.Builder
+	for _, name := range Names {
+		result, verdict := r.Results[name], "held"
+		if result.ViolationCount > 0 {
+			verdict = "VIOLATED"
+		} else if result.CaseCount == 0 {
+			verdict = "untested"
+		}
+		fmt.Fprintf(&text, "%-24s %-9s %10d cases %8d violations\n", name, verdict, result.CaseCount, result.ViolationCount)
+		for _, example := range result.Examples {
+			fmt.Fprintf(&text, "    %s\n", example)
+		}
+	}
+	for _, label := range slices.Sorted(maps.Keys(r.Counts)) {
+		fmt.Fprintf(&text, "%s: %d\n", label, r.Counts[label])
+	}
+	for _, label := range slices.Sorted(maps.Keys(r.Maxima)) {
+		fmt.Fprintf(&text, "%s: %v\n", label, r.Maxima[label].Round(time.Millisecond))
+	}
+	return text.String()
+}

@@ -1,0 +1,203 @@
+package drive
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"runtime"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/tidwall/gjson"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/zamora-pay/zanzibar/test/audit/record"
+)
+
+const (
+	collectTimeout     = 20 * time.Second
+	chunkTimeout       = 3 * time.Minute
+	chunkBlockCount    = 32
+	maxVoidRangeBlocks = 10_000
+	// Accounts are compared for the busiest wallets, and as many random ones.
+	busyAccountCount   = 100
+	settledSampleCount = 500
+	maxMissingPayments = 200_000
+	probeConcurrency   = 64
+)
+
+type collector struct {
+	plan                   record.Plan
+	directory              string
+	writer                 *record.Writer
+	connections, producers []*connection
+}
+
+// CollectChain reads the final chain, its void marks and a sample of accounts into directory/chain. It then asks for
+// the outcome of each accepted payment that the chain lacks, and for the proofs and receipts of a sample of the others.
+// It needs the records of all shards, and a cluster without faults or load. It replaces an earlier collection.
+func CollectChain(ctx context.Context, directory string) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	plan, err := record.ReadJSON[record.Plan](filepath.Join(directory, record.PlanFile))
+	if err != nil {
+		return err
+	}
+	c := &collector{plan: plan, directory: directory}
+	c.producers = openConnections(ctx, plan.Cluster, plan.Cluster.ListIndexes(record.Producer), "")
+	c.connections = append(openConnections(ctx, plan.Cluster, plan.Cluster.ListIndexes(record.Gateway), ""), c.producers...)
+	head := c.connections[0].callWithRetries(ctx, collectTimeout, "eth_getBlockByNumber", `"latest",false`)
+	if head.err != nil {
+		return fmt.Errorf("read the newest final block: %w", head.err)
+	}
+	// The earlier collection is replaced only by a complete one, because its cluster may be gone.
+	temporaryDirectory, chainDirectory := filepath.Join(directory, "partial", "chain"), filepath.Join(directory, "chain")
+	if err := os.RemoveAll(temporaryDirectory); err != nil {
+		return err
+	}
+	if c.writer, err = record.CreateWriter(temporaryDirectory); err != nil {
+		return err
+	}
+	chain := record.Chain{Height: uint32(record.ParseQuantity(head.result, "number"))}
+	err = errors.Join(c.collectBlocks(ctx, chain.Height), c.collectMarks(ctx, &chain), c.collectAccounts(ctx, &chain))
+	if err := errors.Join(err, c.writer.Close(), record.WriteJSON(filepath.Join(temporaryDirectory, record.ChainFile), chain)); err != nil {
+		return err
+	}
+	outcomesDirectory := filepath.Join(directory, "outcomes")
+	if err := errors.Join(os.RemoveAll(chainDirectory), os.RemoveAll(outcomesDirectory), os.Rename(temporaryDirectory, chainDirectory)); err != nil {
+		return err
+	}
+	if c.writer, err = record.CreateWriter(outcomesDirectory); err != nil {
+		return err
+	}
+	return errors.Join(c.collectOutcomes(ctx), c.writer.Close())
+}
+
+func (c *collector) collectBlocks(ctx context.Context, height uint32) error {
+	c.recordBlock(ctx, record.Block{})
+	var group errgroup.Group
+	group.SetLimit(min(runtime.GOMAXPROCS(0), len(c.connections)))
+	for fromBlock := uint32(1); fromBlock <= height; fromBlock += chunkBlockCount {
+		group.Go(func() error { return c.collectChunk(ctx, fromBlock, min(height, fromBlock+chunkBlockCount-1)) })
+	}
+	return group.Wait()
+}
+
+func (c *collector) collectChunk(ctx context.Context, fromBlock, toBlock uint32) error {
+	streamContext, cancel := context.WithTimeout(ctx, chunkTimeout)
+	defer cancel()
+	var block openBlock
+	var blocks []record.Block
+	s := stream{cluster: c.plan.Cluster, fromBlock: fromBlock}
+	s.onEvent = func(_ int, eventType string, event gjson.Result) bool {
+		entry, payments := block.applyEvent(eventType, event)
+		if eventType == "seal" {
+			record.AppendRows(c.writer, record.PaymentsFile, payments...)
+			blocks = append(blocks, record.Block{Number: entry.Position.Block, StreamHash: entry.BlockHash, PaymentsRoot: entry.PaymentsRoot, PaymentCount: uint32(len(payments))})
+		}
+		return eventType != "error" && len(blocks) <= int(toBlock-fromBlock)
+	}
+	s.followEvents(streamContext)
+	// A block that no stream delivers is a finding of the checker, not a failure of the collection.
+	for _, block := range blocks {
+		c.recordBlock(ctx, block)
+	}
+	return ctx.Err()
+}
+
+// recordBlock adds the header, which it reads from every producer.
+func (c *collector) recordBlock(ctx context.Context, block record.Block) {
+	for _, producer := range c.producers {
+		answer := producer.callWithRetries(ctx, collectTimeout, "eth_getBlockByNumber", fmt.Sprintf(`"%#x",false`, block.Number))
+		var hash common.Hash
+		if answer.result.IsObject() {
+			header := map[string]json.RawMessage{}
+			answer.result.ForEach(func(key, value gjson.Result) bool {
+				header[key.Str] = json.RawMessage(value.Raw)
+				return true
+			})
+			delete(header, "transactions")
+			block.Header, _ = json.Marshal(header) // The checker reports a block without a header.
+			hash = record.ParseHash(answer.result, "hash")
+		}
+		block.ProducerHashes = append(block.ProducerHashes, hash)
+	}
+	c.writer.AppendJSON(record.BlocksFile, block)
+}
+
+func (c *collector) collectMarks(ctx context.Context, chain *record.Chain) error {
+	for fromBlock := uint32(1); fromBlock <= chain.Height; fromBlock += maxVoidRangeBlocks {
+		parameters := encodeRange(fromBlock, min(chain.Height, fromBlock+maxVoidRangeBlocks-1))
+		answer := c.connections[0].callWithRetries(ctx, collectTimeout, "zanzibar_getVoids", parameters)
+		if answer.err != nil {
+			return fmt.Errorf("zanzibar_getVoids(%s): %w", parameters, answer.err)
+		}
+		chain.Marks = append(chain.Marks, parseMarks(answer.result)...)
+	}
+	return nil
+}
+
+// collectAccounts leaves the balance nil if a node gives no answer.
+func (c *collector) collectAccounts(ctx context.Context, chain *record.Chain) error {
+	chain.Accounts = make([]record.Account, 2*busyAccountCount)
+	var group errgroup.Group
+	group.SetLimit(probeConcurrency)
+	for index := range chain.Accounts {
+		group.Go(func() error {
+			node, wallet := c.connections[index%len(c.connections)], uint32(index%c.plan.WalletCount)
+			if index >= busyAccountCount {
+				wallet = rand.Uint32N(uint32(c.plan.WalletCount))
+			}
+			parameters := fmt.Sprintf(`"%s","latest"`, getWalletAddress(wallet))
+			balance, balanceError := hexutil.DecodeBig(node.callWithRetries(ctx, collectTimeout, "eth_getBalance", parameters).result.Str)
+			nonce, nonceError := hexutil.DecodeUint64(node.callWithRetries(ctx, collectTimeout, record.MethodNonce, parameters).result.Str)
+			chain.Accounts[index] = record.Account{Node: node.node, Wallet: wallet, Nonce: nonce}
+			if balanceError == nil && nonceError == nil {
+				chain.Accounts[index].Balance = (*hexutil.Big)(balance)
+			}
+			return ctx.Err()
+		})
+	}
+	return group.Wait()
+}
+
+func (c *collector) collectOutcomes(ctx context.Context) error {
+	var isFinal record.Table[bool]
+	finalCount := 0
+	if err := record.ScanRows(c.directory, record.PaymentsFile, func(payment *record.ChainPayment) {
+		*isFinal.Get(payment.ID) = true
+		finalCount++
+	}); err != nil {
+		return err
+	}
+	var group errgroup.Group
+	group.SetLimit(probeConcurrency)
+	startProbes := func(call record.Call, methods ...string) {
+		for _, method := range methods {
+			group.Go(func() error {
+				node := c.connections[rand.IntN(len(c.connections))]
+				probe := newProbe(call, node.node, method, node.callWithRetries(ctx, collectTimeout, method, encodeProbeParameters(call, method)))
+				probe.IsSettled = true
+				c.writer.AppendJSON(record.ProbesFile, probe)
+				return ctx.Err()
+			})
+		}
+	}
+	missingCount := 0
+	err := record.ScanRows(c.directory, record.CallsFile, func(call *record.Call) {
+		switch {
+		case !call.Outcome.IsAccepted():
+		case !*isFinal.Get(call.ID) && missingCount < maxMissingPayments:
+			missingCount++
+			startProbes(*call, record.MethodStatus)
+		case rand.IntN(finalCount+1) < settledSampleCount:
+			startProbes(*call, record.MethodStatus, record.MethodReceipt, record.MethodPaymentProof)
+		}
+	})
+	return errors.Join(err, group.Wait())
+}

@@ -1,0 +1,162 @@
+package schedule
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/zamora-pay/zanzibar/test/audit/record"
+)
+
+const (
+	startMargin = 3 * time.Second
+	// A schedule has one of each episode in each of these intervals, if it fits.
+	producerLossInterval = 110 * time.Second
+	corruptionInterval   = 200 * time.Second
+	voidInterval         = 55 * time.Second
+	logOutageInterval    = 60 * time.Second
+	totalOutageInterval  = 240 * time.Second
+	maxPlacementAttempts = 200
+)
+
+// Options selects a schedule. The same options and cluster give the same schedule.
+type Options struct {
+	Seed     uint64
+	Duration time.Duration
+	// MeanGap is the mean time between the starts of the random faults that are added to the episodes.
+	MeanGap time.Duration
+	Kinds   []Kind
+}
+
+type generator struct {
+	Options
+	cluster                      record.Cluster
+	random                       *rand.Rand
+	producers, brokers, gateways []string
+	faults                       []Fault
+}
+
+// Generate returns a schedule that passes Validate, in the order of the start times.
+// It first places the episodes that the checks of the promises need, and then random faults that overlap them and each other.
+func Generate(cluster record.Cluster, options Options) []Fault {
+	g := &generator{
+		Options: options, cluster: cluster, random: rand.New(rand.NewPCG(options.Seed, 0)),
+		producers: cluster.ListNames(record.Producer), brokers: cluster.ListNames(record.Broker), gateways: cluster.ListNames(record.Gateway),
+	}
+	g.addEpisodes(producerLossInterval, g.drawProducerLoss)
+	g.addEpisodes(corruptionInterval, g.drawCorruption)
+	g.addEpisodes(voidInterval, g.drawVoid)
+	g.addEpisodes(logOutageInterval, g.drawLogOutage)
+	g.addEpisodes(totalOutageInterval, g.drawTotalOutage)
+	g.addEpisodes(options.MeanGap, g.drawRandomFault)
+	slices.SortStableFunc(g.faults, func(a, b Fault) int { return cmp.Compare(a.StartMilliseconds, b.StartMilliseconds) })
+	return g.faults
+}
+
+// addEpisodes draws episodes, whose times start at 0, and moves each to a random time at which the guard allows it.
+func (g *generator) addEpisodes(interval time.Duration, drawEpisode func() []Fault) {
+	for range int(g.Duration / interval) {
+		for range maxPlacementAttempts {
+			if g.tryEpisode(drawEpisode(), g.drawBetween(startMargin.Milliseconds(), g.Duration.Milliseconds())) {
+				break
+			}
+		}
+	}
+}
+
+func (g *generator) tryEpisode(episode []Fault, offsetMilliseconds int64) (isAdded bool) {
+	faults := g.faults
+	for _, fault := range episode {
+		fault.ID = len(faults) + 1
+		fault.StartMilliseconds += offsetMilliseconds
+		fault.EndMilliseconds += offsetMilliseconds
+		if !slices.Contains(g.Kinds, fault.Kind) || validateAddition(g.cluster, faults, fault, g.Duration) != nil {
+			return false
+		}
+		faults = append(faults, fault)
+	}
+	g.faults = faults
+	return true
+}
+
+func (g *generator) drawBetween(low, high int64) int64 {
+	return low + g.random.Int64N(max(1, high-low))
+}
+
+func drawOne[T any](g *generator, values ...T) T { return values[g.random.IntN(len(values))] }
+
+// drawSubset returns count of the names, and the others.
+func (g *generator) drawSubset(names []string, count int) (selected, others []string) {
+	names = slices.Clone(names)
+	g.random.Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
+	return names[:count:count], names[count:]
+}
+
+// drawNodes returns nodes of one role: one node in half of the draws, and otherwise any number.
+func (g *generator) drawNodes(names []string) []string {
+	selected, _ := g.drawSubset(names, drawOne(g, 1, 1+g.random.IntN(len(names))))
+	return selected
+}
+
+func (g *generator) drawProducerLoss() []Fault {
+	return []Fault{{Kind: drawOne(g, Wipe, Replace, OldDisk), Nodes: []string{drawOne(g, g.producers...)}, EndMilliseconds: g.drawBetween(500, 3000)}}
+}
+
+func (g *generator) drawCorruption() []Fault {
+	return []Fault{{Kind: CorruptDisk, Nodes: []string{drawOne(g, g.producers...)}, EndMilliseconds: 1000}}
+}
+
+// drawVoid isolates a producer and kills its peers just after they have preconfirmed payments that it lacks. They stay
+// down for longer than a void may take. There is no void if the survivor was the leader, or a seal came in between.
+func (g *generator) drawVoid() []Fault {
+	survivor, peers := g.drawSubset(g.producers, 1)
+	killAt := g.drawBetween(100, 300)
+	return []Fault{
+		{Kind: Cut, Nodes: survivor, Peers: slices.Concat(peers, g.gateways), EndMilliseconds: 6000},
+		{Kind: Kill, Nodes: peers, StartMilliseconds: killAt, EndMilliseconds: 6500},
+	}
+}
+
+func (g *generator) drawLogOutage() []Fault {
+	majority, _ := g.drawSubset(g.brokers, len(g.brokers)/2+1)
+	return []Fault{{Kind: drawOne(g, Kill, Pause, PowerLoss), Nodes: majority, EndMilliseconds: g.drawBetween(2000, 6000)}}
+}
+
+func (g *generator) drawTotalOutage() []Fault {
+	return []Fault{{Kind: drawOne(g, Kill, PowerLoss, PowerLoss), Nodes: slices.Concat(g.producers, g.brokers, g.gateways), EndMilliseconds: g.drawBetween(1000, 4000)}}
+}
+
+func (g *generator) drawRandomFault() []Fault {
+	fault := Fault{Kind: drawOne(g, g.Kinds...), EndMilliseconds: g.drawBetween(300, drawOne[int64](g, 2000, 6000, 14000))}
+	switch {
+	case fault.Kind == Freeze:
+		fault.Nodes, fault.Peers = drawOne(g, g.drawNodes(g.gateways), g.gateways), slices.Concat(g.producers, g.brokers)
+	case fault.Kind.IsLinkFault():
+		first, others := g.drawSubset(g.producers, 1)
+		sides := drawOne(g,
+			[2][]string{first, others}, [2][]string{first, others[:1]}, [2][]string{first, slices.Concat(others, g.gateways)},
+			[2][]string{g.drawNodes(g.gateways), g.producers}, [2][]string{g.drawNodes(g.gateways), g.brokers}, [2][]string{g.gateways, g.drawNodes(g.brokers)})
+		direction := g.random.IntN(2)
+		fault.Nodes, fault.Peers = sides[direction], sides[1-direction]
+	case fault.Kind == CorruptDisk:
+		fault.Nodes = []string{drawOne(g, g.brokers...)}
+	case fault.Kind.IsDiskLoss():
+		fault.Nodes = []string{drawOne(g, drawOne(g, g.brokers, g.gateways)...)}
+	default:
+		fault.Nodes = g.drawNodes(drawOne(g, g.producers, g.producers, g.brokers, g.gateways))
+	}
+	switch fault.Kind {
+	case Delay:
+		fault.Value = drawOne(g, 25, 100, 240, 900)
+	case Loss:
+		fault.Value = drawOne(g, 1, 5, 30)
+	case SlowDisk:
+		fault.Value = drawOne(g, 20, 100)
+	case CPUStarvation:
+		fault.Value = 32
+	case ClockStep:
+		fault.Value = drawOne(g, -3600, -2, 2, 3600)
+	}
+	return []Fault{fault}
+}

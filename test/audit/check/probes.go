@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"slices"
+	"sort"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/tidwall/gjson"
@@ -55,7 +56,12 @@ func (c *checker) checkProbes() {
 		case record.MethodReceipt:
 			isRight := p.position == p.state.position && record.ParseHash(p.result, "blockHash") == c.getBlockHash(p.position.Block) &&
 				record.ParseHash(p.result, "transactionHash") == probe.Hash && p.result.Get("status").Str == "0x1"
-			c.expect(Reads, isRight || p.result.Type == gjson.Null && !p.wasFinal, p.describe)
+			isNull := p.result.Type == gjson.Null
+			if isNull && p.wasFinal && c.isBehindWithoutQuorum(p) {
+				c.Counts["null receipts of final payments, from a node that had no quorum and lacked the final block"]++
+				continue
+			}
+			c.expect(Reads, isRight || isNull && !p.wasFinal, p.describe)
 		case record.MethodNonce:
 			nonce, err := hexutil.DecodeUint64(p.result.Str)
 			isOwnWriteRequired := p.wasFinal || p.wasPreconfirmed || p.wasAccepted && !c.isPossiblySolo(p.state)
@@ -64,6 +70,24 @@ func (c *checker) checkProbes() {
 			c.checkProof(verifier, p)
 		}
 	}
+}
+
+// isBehindWithoutQuorum reports whether the contract's column for a producer that is alone or cut off applies: a fault on
+// the producers was recent, and the node's last status before the read showed neither the final block nor preconfirmations.
+func (c *checker) isBehindWithoutQuorum(p probeCase) bool {
+	count := sort.Search(len(c.Statuses), func(index int) bool { return c.Statuses[index].AnsweredAt > p.SentAt })
+	isBehind, isWithoutQuorum := false, false
+	for _, status := range slices.Backward(c.Statuses[:count]) {
+		if status.Node == p.Node {
+			isBehind, isWithoutQuorum = status.FinalHeight < p.state.position.Block, !status.IsPreconfirming
+			break
+		}
+	}
+	// The node may have lost its quorum since that status.
+	if next := slices.IndexFunc(c.Statuses[count:], func(status record.Status) bool { return status.Node == p.Node && status.SentAt > p.AnsweredAt }); next >= 0 {
+		isWithoutQuorum = isWithoutQuorum || !c.Statuses[count+next].IsPreconfirming
+	}
+	return isBehind && isWithoutQuorum && c.isNearProducerFault(p.SentAt, p.AnsweredAt)
 }
 
 func (c *checker) noteProvisionalSeal(hashPrefix uint64, at int64) {

@@ -3,6 +3,7 @@ package check
 import (
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -11,7 +12,11 @@ import (
 	"github.com/zamora-pay/zanzibar/test/audit/record"
 )
 
-const maxHeartbeatInterval = int64(500 * time.Millisecond)
+const (
+	maxHeartbeatInterval = int64(500 * time.Millisecond)
+	// A reader of a herd must finish if the load went on for maxCatchUpDuration after its start.
+	maxCatchUpDuration = int64(30 * time.Second)
+)
 
 func (c *checker) checkReaders() {
 	readers := map[string][]record.ReaderEvent{}
@@ -68,6 +73,10 @@ func (c *checker) checkSequenceReader(events []record.ReaderEvent, roots map[uin
 		c.expect(SequenceReaders, isRight, func() string {
 			return fmt.Sprintf("%s, expected position %v of the final chain", c.describeEvent(event), expected)
 		})
+	}
+	start := events[0]
+	if isHerd := start.Count < math.MaxUint32; isHerd && start.At+maxCatchUpDuration < c.Plan.StartAt+int64(c.Plan.Duration) {
+		c.expectf(SequenceReaders, next.Block == start.Position.Block+start.Count, "%s got only to block %d, expected %d blocks from %d", start.Reader, next.Block, start.Count, start.Position.Block)
 	}
 }
 

@@ -171,7 +171,7 @@ func (c *checker) listOutages(gateway string, nodes []string) []intervals {
 	return outages
 }
 
-// findUpTimes applies the definition in docs/guarantees.md. After a start, a producer is up one interval after its
+// findUpTimes applies the definition in docs/guarantees.md. After a start, a producer is up from its
 // first answer. With an empty disk, that answer must show a chain. It is not up while it is paused or starved of CPU.
 func (c *checker) findUpTimes(node int) intervals {
 	down := []interval{{0, c.Plan.StartAt}, {c.Plan.StartAt + int64(c.Plan.Duration), never}}
@@ -188,7 +188,7 @@ func (c *checker) findUpTimes(node int) intervals {
 			c.expectf(RecordComplete, index >= 0, "%s never answered after fault %d", c.getNodeName(node), fault.ID)
 			upAt := int64(never)
 			if index >= 0 {
-				upAt = c.Statuses[index].AnsweredAt + c.blockInterval
+				upAt = c.Statuses[index].AnsweredAt
 				c.updateMaximum("slowest first answer of a restarted producer", c.Statuses[index].AnsweredAt-fault.certain.to)
 			}
 			down = append(down, interval{fault.possible.from, upAt})

@@ -146,7 +146,7 @@ func (r *reader) recordEvent(node int, entry record.ReaderEvent) {
 
 // readSequence records the blocks from fromBlock to toBlock. onFinal may be nil.
 func (r *reader) readSequence(ctx context.Context, fromBlock, toBlock uint32, onFinal func(record.PaymentID)) {
-	r.recordEvent(0, record.ReaderEvent{At: record.Now(), Type: "start", Position: record.Position{Block: fromBlock}})
+	r.recordEvent(0, record.ReaderEvent{At: record.Now(), Type: "start", Position: record.Position{Block: fromBlock}, Count: toBlock - fromBlock + 1})
 	var block openBlock
 	s := stream{cluster: r.shard.plan.Cluster, fromBlock: fromBlock}
 	s.onEvent = func(node int, eventType string, event gjson.Result) bool {

@@ -36,8 +36,9 @@ its payments, while the live leader did not show it yet. No fork existed, so no 
 flag applies to all producers in reach. A window remains: a producer that is out of reach can accept, in a solo seal, a batch that the live leader is still committing.
 Until that commit, or 100 ms after the leader's seal, the others answer `unknown`. Closing it would take a query or a wait for every batch in flight.
 
-The simulator's pauses that no clock sees then found a gateway that trusted a producer's report from before its pause. A report is now also old if it lacks a final block
-that the leader sealed over 150 ms ago. A report from before such a pause can still pass for one probe period, if the gateway resumes within 150 ms of the next seal.
+The simulator's pauses that no clock sees then failed 8 of 40,000 seeds, most because a node trusted a report from before its pause. Dating reports by the
+leader's seal age was a wrong guess, as the paused node can be the leader. Now no age counts: every barrier also probes the other producers, and a producer is queried
+unless it has answered a probe that was sent after the request arrived. That adds up to 300 probes a second from a busy gateway to each follower.
 
 "In reach" counts unanswered probes, not time. After a pause of the asking node, a timeout would put every producer out of reach.
 

@@ -29,9 +29,22 @@ type Proofs struct {
 	// ForkedUntil holds, for each producer, the latest time at which it may have held accepted payments that a barrier
 	// view lacks. It is math.MaxInt64 while it still may, and outOfReach for a producer that does not answer.
 	ForkedUntil [chain.ProducerCount]monotime.Time
+	// ReportedAt holds the send time of the newest probe that each producer answered, or 0 while the view lacks the final
+	// block of that answer. ForkedUntil says nothing about a later time.
+	ReportedAt [chain.ProducerCount]monotime.Time
 }
 
 const outOfReach monotime.Time = math.MinInt64
+
+// HasReportsSince reports whether every producer in reach has answered a probe that was sent at or after since.
+func (p Proofs) HasReportsSince(since monotime.Time) bool {
+	for index, reportedAt := range p.ReportedAt {
+		if reportedAt < since && p.ForkedUntil[index] != outOfReach {
+			return false
+		}
+	}
+	return true
+}
 
 // IsInReach reports whether producer answers probes.
 func (p Proofs) IsInReach(producer wire.NodeID) bool {
@@ -77,6 +90,9 @@ func (m *Machine) GetProofs() Proofs {
 		link, isOwn := &u.producers[index], m.id == wire.Producer(uint8(index))
 		if proofs.ForkedUntil[index] = link.forkedUntil; link.unansweredProbeCount > maxUnansweredProbeCount && !isOwn {
 			proofs.ForkedUntil[index] = outOfReach
+		}
+		if link.finalHeight <= m.replica.View().Final.Block {
+			proofs.ReportedAt[index] = link.reportedAt
 		}
 	}
 	if u.authority.isPreconfirming {

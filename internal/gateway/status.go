@@ -3,7 +3,6 @@ package gateway
 import (
 	"cmp"
 	"errors"
-	"math"
 	"slices"
 	"strings"
 
@@ -32,7 +31,7 @@ func (m *Machine) GetLocalStatus(now monotime.Time, hash common.Hash) LocalStatu
 	local.Record, local.IsComplete = m.replica.GetPayment(hash, freshness.Preconfirming)
 	local.Record.FinalHeight, local.Record.HasQuorum = m.replica.View().Final.Block, freshness.Final
 	if local.Record.Status == chainview.StatusUnknown {
-		m.extendForkedUntil(now, &local.Proofs.ForkedUntil)
+		m.extendForkedUntil(&local.Proofs.ForkedUntil)
 		if p := m.tracker.byHash[hash]; p != nil && p.wasStored {
 			local.Record.Status = chainview.StatusAccepted
 		}
@@ -40,29 +39,14 @@ func (m *Machine) GetLocalStatus(now monotime.Time, hash common.Hash) LocalStatu
 	return local
 }
 
-// extendForkedUntil includes the producers in reach whose own report cannot rule out a fork at now.
-func (m *Machine) extendForkedUntil(now monotime.Time, forkedUntil *[chain.ProducerCount]monotime.Time) {
-	// The leader's report comes with the barrier, so it is the newest. The batches of its late seal may be only on its peers' disks.
-	leaderUntil := outOfReach
-	if leader := m.upstream.authority.producer; leader != wire.NoProducer {
-		leaderUntil = forkedUntil[leader]
-	}
+// extendForkedUntil applies the leader's value to all producers in reach, because the batches of its late seal may be only on their disks.
+func (m *Machine) extendForkedUntil(forkedUntil *[chain.ProducerCount]monotime.Time) {
+	leader := m.upstream.authority.producer
 	for index, until := range forkedUntil {
-		switch {
-		case until == outOfReach:
-		case m.isReportOld(now, &m.upstream.producers[index]):
-			forkedUntil[index] = math.MaxInt64
-		default:
-			forkedUntil[index] = max(until, leaderUntil)
+		if leader != wire.NoProducer && until != outOfReach {
+			forkedUntil[index] = max(until, forkedUntil[leader])
 		}
 	}
-}
-
-// isReportOld also dates the producer's newest report by the leader's seals, because this node's clock may have missed a pause.
-func (m *Machine) isReportOld(now monotime.Time, link *producerLink) bool {
-	leader := &m.upstream.authority
-	lacksOldSeal := leader.finalHeight > link.finalHeight+1 || leader.finalHeight > link.finalHeight && leader.sealAge > m.genesis.Scale(silenceTimeout)
-	return lacksOldSeal || now-link.reportedAt > m.genesis.Scale(freshnessBound)
 }
 
 // StatusStep is the input that ResolveStatus needs next.
@@ -72,6 +56,8 @@ type StatusStep uint8
 const (
 	// StepWaitForBarrier waits for a barrier of any leader at StatusQuery.BarrierAt.
 	StepWaitForBarrier StatusStep = iota
+	// StepWaitForReports waits briefly for Proofs.HasReportsSince(StatusQuery.BarrierAt), which spares the next step.
+	StepWaitForReports
 	// StepAskProducers asks each of StatusQuery.ListHolders whether its unresolved batches hold the payment.
 	StepAskProducers
 	// StepSearchHistory searches the final blocks up to LocalStatus.UnindexedHeight.
@@ -92,17 +78,17 @@ type StatusQuery struct {
 	HasLocalHistory bool
 	Local           LocalStatus
 
-	hasAskedProducers, hasWaited, hasSearched bool
-	isHeld                                    bool
-	final                                     *chainview.PaymentRecord
-	producerError, barrierError, historyError error
+	hasWaited, hasWaitedForReports, hasAskedProducers, hasSearched bool
+	isHeld                                                         bool
+	final                                                          *chainview.PaymentRecord
+	producerError, barrierError, historyError                      error
 }
 
 // ListHolders returns the producers in reach that may hold accepted payments which the view lacks.
 func (q *StatusQuery) ListHolders() (holders []wire.NodeID) {
 	for index, until := range q.Local.Proofs.ForkedUntil {
 		// A solo chain may lack any batch, forked or not.
-		if until >= q.BarrierAt || until != outOfReach && !q.hasQuorum() {
+		if until >= q.BarrierAt || until != outOfReach && (!q.hasQuorum() || q.Local.Proofs.ReportedAt[index] < q.BarrierAt) {
 			holders = append(holders, wire.Producer(uint8(index)))
 		}
 	}
@@ -112,6 +98,9 @@ func (q *StatusQuery) ListHolders() (holders []wire.NodeID) {
 func (q *StatusQuery) hasQuorum() bool {
 	return q.barrierError == nil && q.Local.Proofs.FinalBarrier >= q.BarrierAt
 }
+
+// RecordReports ends StepWaitForReports, whether or not all have arrived. local was read after the wait.
+func (q *StatusQuery) RecordReports(local LocalStatus) { q.hasWaitedForReports, q.Local = true, local }
 
 // RecordProducers ends StepAskProducers at now. err is the failure of a producer that is still in reach.
 func (q *StatusQuery) RecordProducers(now monotime.Time, isHeld bool, err error) {
@@ -143,6 +132,7 @@ func ResolveStatus(query *StatusQuery) (StatusStep, chainview.PaymentRecord, err
 	// The payment that used the nonce of a rejected payment may be that payment itself.
 	mayBeInHistory := !local.IsComplete || isRejected && local.UnindexedHeight > 0 && strings.HasPrefix(record.Reason, ledger.ErrNonceTooLow.Error())
 	canSearchHistory := isRejected || query.barrierError == nil || query.HasLocalHistory
+	needsProducers := record.Status == chainview.StatusUnknown && query.barrierError == nil && !query.hasAskedProducers
 	switch {
 	case record.Status == chainview.StatusFinal:
 		return StepDone, record, nil
@@ -150,7 +140,9 @@ func ResolveStatus(query *StatusQuery) (StatusStep, chainview.PaymentRecord, err
 		return StepDone, buildFinalRecord(*query.final, &record), nil
 	case !isRejected && !query.hasWaited:
 		return StepWaitForBarrier, chainview.PaymentRecord{}, nil
-	case record.Status == chainview.StatusUnknown && query.barrierError == nil && !query.hasAskedProducers && len(query.ListHolders()) > 0:
+	case needsProducers && !query.hasWaitedForReports && !local.Proofs.HasReportsSince(query.BarrierAt):
+		return StepWaitForReports, chainview.PaymentRecord{}, nil
+	case needsProducers && len(query.ListHolders()) > 0:
 		return StepAskProducers, chainview.PaymentRecord{}, nil
 	case mayBeInHistory && canSearchHistory && !query.hasSearched:
 		return StepSearchHistory, chainview.PaymentRecord{}, nil

@@ -13,18 +13,19 @@ import (
 )
 
 func TestResolveStatus(t *testing.T) {
-	const barrier, ask, search = StepWaitForBarrier, StepAskProducers, StepSearchHistory
+	const barrier, reports, ask, search = StepWaitForBarrier, StepWaitForReports, StepAskProducers, StepSearchHistory
 	const unknown, accepted, final, rejected = chainview.StatusUnknown, chainview.StatusAccepted, chainview.StatusFinal, chainview.StatusRejected
 	failure := errors.New("failure")
 	for name, test := range map[string]struct {
-		local, expected                           chainview.Status
-		isForked, isSolo, isHeld, isInHistory     bool
-		barrierError, producerError, historyError error
-		expectedSteps                             []StatusStep
-		expectedError                             error
+		local, expected                                     chainview.Status
+		isForked, isSolo, isHeld, isInHistory, isUnreported bool
+		barrierError, producerError, historyError           error
+		expectedSteps                                       []StatusStep
+		expectedError                                       error
 	}{
 		"final needs no step":               {local: final, expected: final},
 		"a healthy cluster is not asked":    {local: unknown, expected: unknown, expectedSteps: []StatusStep{barrier, search}},
+		"a producer has not reported":       {local: unknown, isUnreported: true, isHeld: true, expected: accepted, expectedSteps: []StatusStep{barrier, reports, ask, search}},
 		"held on a fork":                    {local: unknown, isForked: true, isHeld: true, expected: accepted, expectedSteps: []StatusStep{barrier, ask, search}},
 		"held outside a solo chain":         {local: unknown, isSolo: true, isHeld: true, expected: accepted, expectedSteps: []StatusStep{barrier, ask, search}},
 		"held, but final in the history":    {local: unknown, isForked: true, isHeld: true, isInHistory: true, expected: final, expectedSteps: []StatusStep{barrier, ask, search}},
@@ -38,6 +39,9 @@ func TestResolveStatus(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			local := LocalStatus{Record: chainview.PaymentRecord{Status: test.local, Reason: "nonce too low"}, IsComplete: test.local == rejected, UnindexedHeight: 5}
+			if !test.isUnreported {
+				local.Proofs.ReportedAt = [chain.ProducerCount]monotime.Time{monotime.Origin, monotime.Origin, monotime.Origin}
+			}
 			if test.isForked {
 				local.Proofs.ForkedUntil[1] = math.MaxInt64
 			}
@@ -51,6 +55,8 @@ func TestResolveStatus(t *testing.T) {
 				switch steps = append(steps, step); {
 				case step == barrier:
 					query.RecordBarrier(local, test.barrierError)
+				case step == reports:
+					query.RecordReports(local)
 				case step == ask:
 					query.RecordProducers(monotime.Origin+1, test.isHeld, test.producerError)
 				case test.isInHistory:

@@ -56,9 +56,6 @@ type authority struct {
 	takeover                   uint64
 	sealedHeight, storedHeight uint64
 	isLive, isPreconfirming    bool
-	// finalHeight and sealAge are those of its newest heartbeat.
-	finalHeight uint64
-	sealAge     time.Duration
 	// seenAt is when it last answered as a leader.
 	seenAt monotime.Time
 }
@@ -175,19 +172,24 @@ func (m *Machine) sendProbes(now monotime.Time) monotime.Time {
 	u := &m.upstream
 	leader, nextHop := m.getLeader(now)
 	isBarrierPending := u.barrierRequestedAt > u.barrierAnsweredAt && now-u.barrierRequestedAt < m.genesis.Interval() && nextHop != wire.NoProducer
+	isBarrierDue := isBarrierPending && now >= u.nextBarrierAt
 	for index := range uint8(chain.ProducerCount) {
 		link, period := &u.producers[index], probePeriod
-		isBarrier := index == nextHop && isBarrierPending && now >= u.nextBarrierAt
+		isBarrier := index == nextHop && isBarrierDue
 		if index == nextHop || !u.liveLeader.IsClosed(now) {
 			period = leaderProbePeriod
 		}
-		if !isBarrier && now-link.probedAt < m.genesis.Scale(period) {
+		// Every producer in reach is probed with a barrier, so that its report of forks is as new as the barrier.
+		isPeriodDue := now-link.probedAt >= m.genesis.Scale(period)
+		if !isBarrier && !isPeriodDue && (!isBarrierDue || !m.isHeard(now, index)) {
 			continue
 		}
-		if !isBarrier {
+		if isPeriodDue && !isBarrier {
 			link.unansweredProbeCount++
 		}
-		link.probedAt = now
+		if isPeriodDue || isBarrier {
+			link.probedAt = now
+		}
 		probe := &wire.Probe{Nonce: uint64(now), Subscribe: m.stream.source == wire.Producer(index), Barrier: isBarrier, Relay: index == nextHop && leader != nextHop}
 		if now-u.liveAt > m.genesis.Scale(probePeriod) {
 			probe.Heartbeat, probe.Tip = u.signedHeartbeat, m.getBestTip()
@@ -355,7 +357,6 @@ func (m *Machine) setAuthority(now monotime.Time, heartbeat *wire.Heartbeat) {
 	*current = authority{
 		producer: heartbeat.Producer, incarnation: heartbeat.Incarnation, counter: heartbeat.Counter, takeover: heartbeat.Takeover,
 		sealedHeight: heartbeat.Sealed.Block, storedHeight: heartbeat.GetStoredHeight(), isLive: heartbeat.Live, isPreconfirming: heartbeat.Preconfirming, seenAt: now,
-		finalHeight: heartbeat.Final.Block, sealAge: monotime.FromMicroseconds(heartbeat.SealAge),
 	}
 	m.replica.SetSealed(heartbeat.Sealed, heartbeat.GetStoredHeight())
 }

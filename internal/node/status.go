@@ -49,6 +49,10 @@ func (b *backend) GetPayment(ctx context.Context, hash common.Hash) (chainview.P
 			// The node is running, so the read cannot fail.
 			local, _ := b.getLocalStatus(hash)
 			query.RecordBarrier(local, err)
+		case gateway.StepWaitForReports:
+			err = b.waitForReports(request, query.BarrierAt)
+			local, _ := b.getLocalStatus(hash)
+			query.RecordReports(local)
 		case gateway.StepSearchHistory:
 			var final *chainview.PaymentRecord
 			final, err = b.findUnindexedPayment(request, hash, query.Local.UnindexedHeight)
@@ -73,6 +77,23 @@ func (b *backend) getLocalStatus(hash common.Hash) (local gateway.LocalStatus, e
 	f := b.follower
 	err = b.readReplica(func(*replica.Replica) { local = f.machine.GetLocalStatus(f.clock.now(), hash) })
 	return local, err
+}
+
+// waitForReports waits until every producer in reach has reported since that time, or until probeTimeout after it.
+func (b *backend) waitForReports(request chainview.Request, since monotime.Time) error {
+	if request.WaitLimit == chainview.WaitNever {
+		return chainview.ErrWouldWait
+	}
+	f := b.follower
+	timeout := time.After(since + f.Genesis.Scale(probeTimeout) - f.clock.now())
+	for proofs, replaced := f.proofs.get(); !proofs.HasReportsSince(since); proofs, replaced = f.proofs.get() {
+		select {
+		case <-replaced:
+		case <-timeout:
+			return nil
+		}
+	}
+	return nil
 }
 
 // askHolders reports whether the unresolved batches of one of holders contain the payment.

@@ -15,6 +15,8 @@ const (
 	// Each read asks for up to maxMissingLookupCount accepted payments that the view lacks, among the newest scannedPaymentCount.
 	maxMissingLookupCount = 4
 	scannedPaymentCount   = 256
+	reportPollPeriod      = 10 * time.Millisecond
+	reportTimeout         = 100 * time.Millisecond
 )
 
 // statusLookup is a client's call of zanzibar_getTransactionStatus. It performs the steps of gateway.ResolveStatus as a node does.
@@ -55,6 +57,8 @@ func (l *statusLookup) performStep() {
 	case gateway.StepWaitForBarrier:
 		f.machine.RequestBarrier(l.BarrierAt)
 		f.statusLookups = append(f.statusLookups, l)
+	case gateway.StepWaitForReports:
+		l.waitForReports()
 	case gateway.StepSearchHistory:
 		final, duration, err := c.findFinalPayment(f.node, l.payment.Hash, l.Local.UnindexedHeight)
 		f.process.post(duration, func(monotime.Time) {
@@ -66,6 +70,18 @@ func (l *statusLookup) performStep() {
 			c.checkStatus(l, &record)
 		}
 	}
+}
+
+func (l *statusLookup) waitForReports() {
+	f := l.follower
+	f.process.post(reportPollPeriod, func(now monotime.Time) {
+		if !f.machine.GetProofs().HasReportsSince(l.BarrierAt) && now-l.BarrierAt < reportTimeout {
+			l.waitForReports()
+			return
+		}
+		l.RecordReports(f.machine.GetLocalStatus(now, l.payment.Hash))
+		l.performStep()
+	})
 }
 
 // askHolders asks one producer after the other. failure is the error of an earlier one.

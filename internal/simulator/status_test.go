@@ -9,6 +9,7 @@ import (
 
 	"github.com/zamora-pay/zanzibar/internal/chain"
 	"github.com/zamora-pay/zanzibar/internal/chainview"
+	gatewaymachine "github.com/zamora-pay/zanzibar/internal/gateway"
 	"github.com/zamora-pay/zanzibar/internal/wire"
 )
 
@@ -73,9 +74,11 @@ func TestSuspendedGatewayQueriesAProducerThatHasForkedSince(t *testing.T) {
 	healReports := s.addLinkFault("late reports", linkFault{from: solo.toSet(), to: gateway.toSet(), delay: 100 * millisecond})
 	s.advance(3 * time.Second)
 	resume()
+	resumedAt := gateway.readClock()
 	s.advance(40 * millisecond)
-	now := gateway.readClock()
-	if gateway.follower.machine.GetLocalStatus(now, common.Hash{}).Proofs.ForkedUntil[solo.index] < now {
+	query := gatewaymachine.StatusQuery{BarrierAt: resumedAt, Local: gateway.follower.machine.GetLocalStatus(gateway.readClock(), common.Hash{})}
+	// With a quorum's barrier, only the age of the report can cause the query.
+	if query.Local.Proofs.FinalBarrier = resumedAt; !slices.Contains(query.ListHolders(), solo.id) {
 		t.Errorf("%s would not query %s, whose last report is from before the suspension", gateway, solo)
 	}
 	heal()

@@ -119,8 +119,10 @@ func (c *checker) checkStatus(p probeCase) {
 	case "provisional":
 		c.noteProvisionalSeal(p.state.hashPrefix, p.AnsweredAt)
 	case "unknown":
-		isOnQuorum := c.isBefore(p.state.preconfirmedAt, p.SentAt) || p.wasAccepted && !c.isPossiblySolo(p.state)
-		if isTrue = isTrue && !isOnQuorum && !p.wasFinal; isTrue && p.wasAccepted {
+		// A solo producer's payment may be unknown only while that producer may be out of reach.
+		isOutOfReach := c.isPossiblySolo(p.state) && c.producerFaults.measureOverlap(p.SentAt-sourceRecoveryTime, p.AnsweredAt) > 0
+		isHeldInReach := c.isBefore(p.state.preconfirmedAt, p.SentAt) || p.wasAccepted && !isOutOfReach
+		if isTrue = isTrue && !isHeldInReach && !p.wasFinal; isTrue && p.wasAccepted {
 			c.Counts["unknown for a payment that a solo producer may have accepted"]++
 		}
 	case "accepted", "void":

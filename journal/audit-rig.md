@@ -19,3 +19,23 @@ A model that wrote none of the product wrote it, from the contract and the docs.
 | A rejection that no poll saw in time | Parse the producers' block files, as the fourth audit did | Count it as undecided. Parsing would tie the rig to a storage format, and needs access to the disks. |
 | How to show that it can fail | Edit the files | Edit the record in memory, which costs no copy of several gigabytes. The count of the matching check must rise, so it also works on a record with real violations. |
 
+## Measurements
+
+All were made on one shared machine of 32 vCPUs, at load averages of 30 to 100, so none is a figure of the product's speed.
+
+| Run | Result |
+| --- | --- |
+| Two shards against a mock server that answers at once, 60,000 payments/s for 15 s | 909,480 calls recorded. About 100 µs of CPU for each. Sends were late by 24 to 29 ms at the median and 0.6 s at the 99th percentile, at a load average of 100. |
+| `check` on a synthetic record of 54 million payments, with no reads | 6.9 GB on disk, 4.5 GB of memory, 30 s |
+| The devnet at 60,000 payments/s for 25 s | The machine was saturated: 37% of the sent payments became final, and the check `record` failed the run, as it should. Six heartbeats were late, by up to 0.97 s. The other checks held. |
+| The devnet at 1,500 payments/s for 230 s, with 60 faults | Voids were marked within 1.05 s, and a corrupt block was found in 1.8 s. All 31 corruptions were reported. |
+| The test on two cores | Passes in 136 s. |
+
+The rig has not run on separate machines, and the fault kinds that only such machines have were generated and validated, but never applied.
+
+## Mistakes
+
+- The first check of receipts reported every null for a final payment, and failed the test with six of them. All came from a producer that was alone, and held
+  the payment as not final. The contract allows exactly that. The check now allows it only on a node that lacks the block and is not preconfirming, near a fault on producers, and counts those cases.
+- Three checks were too lenient at first. A producer counted as up one interval after its first answer, an `unknown` was excused long after a solo producer was back in reach, and a herd reader did not have to finish.
+- The void episode voids nothing in about half of the tries, because the survivor was the leader or a seal came in between. The test therefore does not require a void, and a run of 15 minutes has 16 episodes.

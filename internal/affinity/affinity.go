@@ -1,3 +1,5 @@
+//go:build linux
+
 // Package affinity keeps a lightly loaded process on a few preferred CPUs, and lets a busy one use them all.
 //
 // When many nodes share a machine, the kernel tends to wake a receiver on its sender's CPU, where it waits

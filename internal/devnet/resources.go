@@ -3,8 +3,6 @@ package devnet
 import (
 	"runtime"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/zamora-pay/zanzibar/internal/config"
 	"github.com/zamora-pay/zanzibar/internal/lookupguard"
 	"github.com/zamora-pay/zanzibar/internal/wire"
@@ -47,18 +45,6 @@ func limitCaches(file *config.File, role wire.Role, gatewayCount int) {
 	}
 }
 
-// listCPUs returns the CPUs that this process may use, as many as its quota allows.
-func listCPUs() (cpus []int) {
-	var allowed unix.CPUSet
-	_ = unix.SchedGetaffinity(0, &allowed) // On failure the set is empty, and no node gets preferred CPUs.
-	for cpu := 0; len(cpus) < min(allowed.Count(), runtime.GOMAXPROCS(0)); cpu++ {
-		if allowed.IsSet(cpu) {
-			cpus = append(cpus, cpu)
-		}
-	}
-	return cpus
-}
-
 // assignCPUs gives each node preferred CPUs of its own, or returns nil if there are too few. The first
 // CPUs, which the kernel tries first for other processes, and the last, which often takes interrupts, stay free.
 func assignCPUs(nodes []wire.NodeID, cpus []int) map[wire.NodeID][]int {
@@ -74,22 +60,4 @@ func assignCPUs(nodes []wire.NodeID, cpus []int) map[wire.NodeID][]int {
 		assigned[node], end = cpus[start:end], start
 	}
 	return assigned
-}
-
-func getThreadNiceness() int {
-	// The system call returns 20 minus the niceness, and cannot fail for the calling thread.
-	priority, _ := unix.Getpriority(unix.PRIO_PROCESS, unix.Gettid())
-	return 20 - priority
-}
-
-// lowerThreadPriority sets the priority of the calling thread, which a child inherits, for a node of that role.
-func lowerThreadPriority(role wire.Role) {
-	niceness := logNiceness
-	if runtime.NumCPU() < fewCoreCount {
-		niceness = fewCoreLogNiceness
-	}
-	if role != wire.RoleProducer && getThreadNiceness() < niceness {
-		// If a sandbox forbids this, the node merely keeps its priority.
-		_ = unix.Setpriority(unix.PRIO_PROCESS, unix.Gettid(), niceness)
-	}
 }

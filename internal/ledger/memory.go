@@ -84,6 +84,3 @@ func (a *array[T]) free() {
 	}
 	*a = array[T]{}
 }
-
-// adviseHugePages ignores errors: a kernel without transparent huge pages is slower, but correct.
-func adviseHugePages(memory []byte) { _ = unix.Madvise(memory, unix.MADV_HUGEPAGE) }

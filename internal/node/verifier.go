@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
-	"golang.org/x/sys/unix"
 
 	"github.com/zamora-pay/zanzibar/internal/chain"
 	"github.com/zamora-pay/zanzibar/internal/wire"
@@ -80,8 +79,7 @@ func (v *verifier) run(ctx context.Context) {
 		workers.Go(func() {
 			// The thread stays locked, so it ends with the goroutine and nothing else inherits its priority.
 			runtime.LockOSThread()
-			// If a sandbox forbids this, the worker merely keeps its priority.
-			_ = unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_NORMAL, Nice: workerNiceness, Runtime: uint64(workerTimeSlice)}, 0)
+			lowerWorkerPriority()
 			for {
 				select {
 				case <-ctx.Done():

@@ -13,6 +13,8 @@ import (
 	"sync"
 	"syscall"
 	"unsafe"
+
+	"golang.org/x/sys/unix"
 )
 
 // maxTransferBytes bounds one system call, during which the thread cannot be preempted.
@@ -72,7 +74,7 @@ func (c *Conn) receive(descriptor uintptr) (isDone bool) {
 func (c *Conn) send(descriptor uintptr) (isDone bool) {
 	w := &c.write
 	for w.errno = 0; w.errno == 0 && w.count < len(w.buffer); {
-		w.call(syscall.SYS_SENDTO, descriptor, syscall.MSG_NOSIGNAL)
+		w.call(syscall.SYS_SENDTO, descriptor, unix.MSG_NOSIGNAL)
 	}
 	return w.errno != syscall.EAGAIN || c.isBuffering
 }

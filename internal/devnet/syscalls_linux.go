@@ -4,9 +4,12 @@ import (
 	"errors"
 	"io"
 	"os"
+	"runtime"
 	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/zamora-pay/zanzibar/internal/wire"
 )
 
 // NewProcessAttributes puts a child in its own process group, so that Ctrl-C reaches only the
@@ -36,4 +39,34 @@ func reservePort(port int) (io.Closer, error) {
 		return nil, errors.Join(err, socket.Close())
 	}
 	return socket, nil
+}
+
+// listCPUs returns the CPUs that this process may use, as many as its quota allows.
+func listCPUs() (cpus []int) {
+	var allowed unix.CPUSet
+	_ = unix.SchedGetaffinity(0, &allowed) // On failure the set is empty, and no node gets preferred CPUs.
+	for cpu := 0; len(cpus) < min(allowed.Count(), runtime.GOMAXPROCS(0)); cpu++ {
+		if allowed.IsSet(cpu) {
+			cpus = append(cpus, cpu)
+		}
+	}
+	return cpus
+}
+
+func getThreadNiceness() int {
+	// The system call returns 20 minus the niceness, and cannot fail for the calling thread.
+	priority, _ := unix.Getpriority(unix.PRIO_PROCESS, unix.Gettid())
+	return 20 - priority
+}
+
+// lowerThreadPriority sets the priority of the calling thread, which a child inherits, for a node of that role.
+func lowerThreadPriority(role wire.Role) {
+	niceness := logNiceness
+	if runtime.NumCPU() < fewCoreCount {
+		niceness = fewCoreLogNiceness
+	}
+	if role != wire.RoleProducer && getThreadNiceness() < niceness {
+		// If a sandbox forbids this, the node merely keeps its priority.
+		_ = unix.Setpriority(unix.PRIO_PROCESS, unix.Gettid(), niceness)
+	}
 }

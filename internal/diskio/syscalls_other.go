@@ -1,0 +1,14 @@
+//go:build !linux
+
+package diskio
+
+import "os"
+
+// writeBack leaves the dirty pages to the next sync.
+func writeBack(*os.File, int64, int64) error { return nil }
+
+// SyncData makes file durable. On macOS, os.File.Sync uses F_FULLFSYNC, which also flushes the disk's cache.
+func SyncData(file *os.File) error { return file.Sync() }
+
+// OpenDirect is os.OpenFile, because there is no O_DIRECT.
+func OpenDirect(path string, flags int) (*os.File, error) { return os.OpenFile(path, flags, FileMode) }

@@ -33,8 +33,8 @@ an outcome that the first one does not cover. Then 5,000 seeds, with 1,673,079 c
 
 A longer run of 25,000 seeds found one more case, twice. With slow disks, a follower that had lost the leader showed the leader's uncommitted seal and accepted
 its payments, while the live leader did not show it yet. No fork existed, so no flag was set. A seal that is late to become final now sets the flag too, and the leader's
-flag applies to all producers in reach. A window remains: a producer that is out of reach can accept, in a solo seal, a batch that the live leader is still committing.
-Until that commit, or 100 ms after the leader's seal, the others answer `unknown`. Closing it would take a query or a wait for every batch in flight.
+flag applies to all producers in reach. Another case took longer to close: a solo producer that is out of reach can accept a batch that the live leader is still committing.
+The leader's report therefore counts only once the view has applied the tip in it, which adds one commit to the latency of `unknown`.
 
 The simulator's pauses that no clock sees then failed 8 of 40,000 seeds, most because a node trusted a report from before its pause. Dating reports by the
 leader's seal age was a wrong guess, as the paused node can be the leader. Now no age counts: every barrier also probes the other producers, and a producer is queried

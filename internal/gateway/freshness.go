@@ -29,8 +29,8 @@ type Proofs struct {
 	// ForkedUntil holds, for each producer, the latest time at which it may have held accepted payments that a barrier
 	// view lacks. It is math.MaxInt64 while it still may, and outOfReach for a producer that does not answer.
 	ForkedUntil [chain.ProducerCount]monotime.Time
-	// ReportedAt holds the send time of the newest probe that each producer answered, or 0 while the view lacks the final
-	// block of that answer. ForkedUntil says nothing about a later time.
+	// ReportedAt holds the send time of the newest probe that each producer answered with a final block, and as a live
+	// leader with a tip, that the view has applied. ForkedUntil says nothing about a later time.
 	ReportedAt [chain.ProducerCount]monotime.Time
 }
 
@@ -91,9 +91,7 @@ func (m *Machine) GetProofs() Proofs {
 		if proofs.ForkedUntil[index] = link.forkedUntil; link.unansweredProbeCount > maxUnansweredProbeCount && !isOwn {
 			proofs.ForkedUntil[index] = outOfReach
 		}
-		if link.finalHeight <= m.replica.View().Final.Block {
-			proofs.ReportedAt[index] = link.reportedAt
-		}
+		proofs.ReportedAt[index] = link.appliedReportAt
 	}
 	if u.authority.isPreconfirming {
 		proofs.PreconfirmingUntil = min(proofs.FinalUntil, m.getBrokerQuorumExpiry(proofs.FinalUntil))
@@ -126,10 +124,29 @@ func (m *Machine) addProof(answer proof) {
 	u.waitingProofs = append(u.waitingProofs[max(0, len(u.waitingProofs)+1-maxWaitingProofCount):], answer)
 }
 
+func (m *Machine) hasApplied(answer *proof) bool {
+	return m.replica.HasApplied(answer.position) && m.replica.View().Final.Block >= answer.finalHeight
+}
+
+// applyReports advances Proofs.ReportedAt.
+func (m *Machine) applyReports() {
+	for index := range m.upstream.producers {
+		link := &m.upstream.producers[index]
+		for reportIndex := range slices.Backward(link.waitingReports) {
+			if report := &link.waitingReports[reportIndex]; m.hasApplied(report) {
+				link.appliedReportAt = report.sentAt
+				link.waitingReports = slices.Delete(link.waitingReports, 0, reportIndex+1)
+				break
+			}
+		}
+	}
+}
+
 func (m *Machine) applyProofs(now monotime.Time) {
 	u := &m.upstream
+	m.applyReports()
 	u.waitingProofs = slices.DeleteFunc(u.waitingProofs, func(answer proof) bool {
-		if !m.replica.HasApplied(answer.position) || m.replica.View().Final.Block < answer.finalHeight {
+		if !m.hasApplied(&answer) {
 			return now-answer.sentAt > m.genesis.Interval()
 		}
 		u.anyLeader.Observe(now, answer.sentAt)

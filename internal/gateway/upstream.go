@@ -39,9 +39,11 @@ type producerLink struct {
 	unansweredProbeCount       int
 	// forkedUntil is this producer's element of Proofs.ForkedUntil while it is in reach.
 	forkedUntil monotime.Time
-	// reportedAt is when the newest probe that the producer answered was sent, and finalHeight is that of the answer.
-	reportedAt  monotime.Time
-	finalHeight uint64
+	// reportedAt is when the newest probe that the producer answered was sent.
+	reportedAt monotime.Time
+	// appliedReportAt is its element of Proofs.ReportedAt. waitingReports holds the later reports, oldest first.
+	appliedReportAt monotime.Time
+	waitingReports  []proof
 }
 
 type brokerLink struct {
@@ -111,7 +113,13 @@ func (l *producerLink) observeForks(now, sentAt monotime.Time, report *wire.Prod
 	if l.unansweredProbeCount = 0; sentAt < l.reportedAt {
 		return
 	}
-	if l.reportedAt, l.finalHeight = sentAt, report.Final.Block; report.Forked {
+	waiting := proof{sentAt: sentAt, finalHeight: report.Final.Block}
+	if report.Heartbeat != nil && report.Heartbeat.Live {
+		// A solo producer that is out of reach may have accepted the batches that the leader is still committing.
+		waiting.position = report.Heartbeat.Tip
+	}
+	l.waitingReports = append(l.waitingReports[max(0, len(l.waitingReports)+1-maxWaitingProofCount):], waiting)
+	if l.reportedAt = sentAt; report.Forked {
 		l.forkedUntil = math.MaxInt64
 	} else {
 		l.forkedUntil = min(l.forkedUntil, now)

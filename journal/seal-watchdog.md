@@ -70,3 +70,23 @@ apply to published headers, and the views get 3 s. With 1.5 s for views too, 0 o
 the gateways' fetch, so that check could never be made to hold by construction.
 
 Two faults were the simulator's. A client of a crashed node reused the nonce of a payment that was still in transit; it now sends the same bytes again. The bound on a call counted time that the node's clock had not seen.
+
+## Results
+
+| Source | Seeds | Cadence failures | Worst gap between seals |
+| --- | --- | --- | --- |
+| The old rotation | 1 to 8,000 | 16 | 1.55 s |
+| The watchdog, before the last tests and the check of statuses | 100,000 to 115,544 | 0 | 1.383 s |
+| 876680e | 200,000 to 202,999, and 1,000,001 to 1,040,000 | 0 | 1.389 s |
+| The same with no seal ever due and no solo timeout, and the CPU load in every seed | 1 to 6,000, and 10,000 to 39,999 | 0 in written or shown seals; 1 in served blocks (14918) | 1.452 s |
+
+The last row is the test of the argument: only the watchdog seals there. In seed 14918 a leader that never seals stayed the gateways' source. Eight seeds of the third row failed the check of `unknown` statuses.
+
+On real processes at 3,000 payments/s, the ten scenarios that lose the leader, two producers or their links pass. The worst gap was 1.172 s after a lost leader, and 1.007 s after two lost producers.
+
+Two producers that return after 20 s at 60,000 payments/s, with 100,000 wallets and 4 gateways, on one machine of 32 cores at a load average of 70 to 90. There was one run of each, so only the counts of solo epochs are comparable.
+
+| | Solo epochs of the two | Final again after | Worst gap |
+| --- | --- | --- | --- |
+| Before | 1 and 2 | 10.9 s | 1.173 s |
+| After | 0 and 0 | 4.0 s | 1.041 s |

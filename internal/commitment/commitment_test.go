@@ -174,11 +174,32 @@ func TestZeroAccountContributesNothing(t *testing.T) {
 	require.Zero(t, ComputeLattice(accounts))
 }
 
-func BenchmarkAddAccount(b *testing.B) {
-	sum, address, account := new(accountSum), deriveAddress(0), ledger.Account{}
+func TestLaneSumSurvivesExtremeLanes(t *testing.T) {
+	// The first words have every combination of lanes that rise and fall by the greatest step.
+	var added, removed, expected chain.Lattice
+	const stepCount = 2*maxUnreducedCount + 5
+	for lane := range 64 {
+		plus, minus := uint16(0xffff), uint16(0)
+		if lane/4>>(lane%4)&1 == 1 {
+			plus, minus = minus, plus
+		}
+		binary.LittleEndian.PutUint16(added[2*lane:], plus)
+		binary.LittleEndian.PutUint16(removed[2*lane:], minus)
+		binary.LittleEndian.PutUint16(expected[2*lane:], (plus-minus)*(stepCount%(1<<16)))
+	}
+	var sum laneSum
+	for range stepCount {
+		sum.addDifference(&added, &removed)
+	}
+	require.Equal(t, expected, sum.computeLattice())
+}
+
+func BenchmarkAddChange(b *testing.B) {
+	sum, change := new(accountSum), ledger.Change{Address: deriveAddress(0), After: ledger.Account{Nonce: 1}}
 	for b.Loop() {
-		account.Nonce++
-		sum.addAccount(&address, &account)
+		change.Before.Nonce++
+		change.After.Nonce++
+		sum.addChange(&change)
 	}
 }
 

@@ -1,7 +1,6 @@
 package commitment
 
 import (
-	"encoding/binary"
 	"runtime"
 	"sync"
 
@@ -19,25 +18,28 @@ const (
 	minAccountsPerWorker = 4096
 )
 
-// subtractLanes is the inverse of addLanes.
-func subtractLanes(sum, element *chain.Lattice) {
-	for offset := 0; offset < chain.LatticeBytes; offset += 2 {
-		binary.LittleEndian.PutUint16(sum[offset:], binary.LittleEndian.Uint16(sum[offset:])-binary.LittleEndian.Uint16(element[offset:]))
-	}
-}
+// zeroLattice is never written.
+var zeroLattice chain.Lattice
 
 // accountSum is the lattice hash of a multiset of accounts. The zero value is that of the empty set.
 type accountSum struct {
-	sum chain.Lattice
-	// element is scratch memory.
-	element chain.Lattice
+	laneSum
+	// before and after are scratch memory.
+	before, after chain.Lattice
 }
 
-// addAccount adds the first chain.LatticeBytes of the BLAKE3 output for the encoded account. An account
-// with the zero value adds nothing, so it makes no difference whether a ledger stores it.
-func (s *accountSum) addAccount(address *common.Address, account *ledger.Account) {
+// addChange replaces the account change.Before with change.After.
+func (s *accountSum) addChange(change *ledger.Change) {
+	if change.Before != change.After {
+		s.addDifference(computeElement(&s.after, &change.Address, &change.After), computeElement(&s.before, &change.Address, &change.Before))
+	}
+}
+
+// computeElement returns the first chain.LatticeBytes of the BLAKE3 output for the encoded account, in buffer. An account
+// with the zero value has the zero element, so it makes no difference whether a ledger stores it.
+func computeElement(buffer *chain.Lattice, address *common.Address, account *ledger.Account) *chain.Lattice {
 	if account.Nonce == 0 && account.Balance.IsZero() {
-		return
+		return &zeroLattice
 	}
 	// The input fits in one block, which is then the root of the hash tree. blake3.OutputReader gives
 	// the same bytes, but starts goroutines for a read of this size.
@@ -49,9 +51,9 @@ func (s *accountSum) addAccount(address *common.Address, account *ledger.Account
 	}
 	for offset := 0; offset < chain.LatticeBytes; offset += outputBytes {
 		root.Counter = uint64(offset / guts.BlockSize)
-		guts.CompressBlocks((*[outputBytes]byte)(s.element[offset:]), root)
+		guts.CompressBlocks((*[outputBytes]byte)(buffer[offset:]), root)
 	}
-	addLanes(&s.sum, &s.element)
+	return buffer
 }
 
 // ComputeLattice returns the lattice hash of the newest state of accounts, which must not change meanwhile.
@@ -61,7 +63,7 @@ func ComputeLattice(accounts *ledger.Ledger) chain.Lattice {
 	addShard := func(shard int) {
 		for index := accountCount * shard / len(sums); index < accountCount*(shard+1)/len(sums); index++ {
 			address, account := accounts.GetAccountByIndex(index)
-			sums[shard].addAccount(&address, &account)
+			sums[shard].addChange(&ledger.Change{Address: address, After: account})
 		}
 	}
 	var workers sync.WaitGroup
@@ -71,9 +73,8 @@ func ComputeLattice(accounts *ledger.Ledger) chain.Lattice {
 	addShard(0)
 	workers.Wait()
 
-	var total chain.Lattice
-	for shard := range sums {
-		addLanes(&total, &sums[shard].sum)
+	for shard := 1; shard < len(sums); shard++ {
+		sums[0].addDifference(new(sums[shard].computeLattice()), &zeroLattice)
 	}
-	return total
+	return sums[0].computeLattice()
 }

@@ -9,7 +9,7 @@ import (
 
 // stateBuilder updates a lattice hash with account changes.
 type stateBuilder struct {
-	added, removed accountSum
+	sum accountSum
 	// deferred is a direct-mapped cache, indexed by the last address byte, of changes that are not hashed yet.
 	// Consecutive changes of a hot account merge there. A collision costs only the merge, and the size
 	// bounds the work that is left for finish.
@@ -17,7 +17,8 @@ type stateBuilder struct {
 }
 
 func (b *stateBuilder) reset(parent *chain.Lattice) {
-	b.added.sum, b.removed.sum = *parent, chain.Lattice{}
+	b.sum.laneSum = laneSum{}
+	b.sum.addDifference(parent, &zeroLattice)
 	clear(b.deferred[:])
 }
 
@@ -28,23 +29,16 @@ func (b *stateBuilder) addEntry(_ *chain.Entry, changes []ledger.Change) {
 		if deferred.Address == change.Address && deferred.After == change.Before {
 			deferred.After = change.After
 		} else {
-			b.hashChange(deferred)
+			b.sum.addChange(deferred)
 			*deferred = *change
 		}
 	}
 }
 
-func (b *stateBuilder) hashChange(change *ledger.Change) {
-	b.removed.addAccount(&change.Address, &change.Before)
-	b.added.addAccount(&change.Address, &change.After)
-}
-
 func (b *stateBuilder) finish() chain.Lattice {
 	for index := range b.deferred {
-		b.hashChange(&b.deferred[index])
+		b.sum.addChange(&b.deferred[index])
 	}
 	clear(b.deferred[:])
-	lattice := b.added.sum
-	subtractLanes(&lattice, &b.removed.sum)
-	return lattice
+	return b.sum.computeLattice()
 }

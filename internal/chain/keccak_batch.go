@@ -11,15 +11,15 @@ import (
 const (
 	keccakRateBytes  = 136
 	keccakStateWords = 25
-	// keccakWayCount is the number of sponges that one SIMD permutation advances.
-	keccakWayCount = 4
+	// KeccakWayCount is the number of sponges that one SIMD permutation advances.
+	KeccakWayCount = 4
 )
 
 // keccakStates are on the heap, because the permutation needs an aligned state and a stack may move.
 var keccakStates = sync.Pool{New: func() any { return new(keccakf1600.StateX4) }}
 
-// interleavedState holds word w of sponge s at index w*keccakWayCount+s.
-type interleavedState [keccakStateWords * keccakWayCount]uint64
+// interleavedState holds word w of sponge s at index w*KeccakWayCount+s.
+type interleavedState [keccakStateWords * KeccakWayCount]uint64
 
 // absorbBlock adds the next block of message to the sponge way, with the padding if it is the last, and returns the remainder.
 func (s *interleavedState) absorbBlock(way int, message []byte) (remainder []byte, isLast bool) {
@@ -32,7 +32,7 @@ func (s *interleavedState) absorbBlock(way int, message []byte) (remainder []byt
 		block, remainder = (*[keccakRateBytes]byte)(message), message[keccakRateBytes:]
 	}
 	for word := range keccakRateBytes / 8 {
-		s[word*keccakWayCount+way&(keccakWayCount-1)] ^= binary.LittleEndian.Uint64(block[8*word:])
+		s[word*KeccakWayCount+way&(KeccakWayCount-1)] ^= binary.LittleEndian.Uint64(block[8*word:])
 	}
 	return remainder, isLast
 }
@@ -40,10 +40,10 @@ func (s *interleavedState) absorbBlock(way int, message []byte) (remainder []byt
 // squeezeHash reads the hash of the sponge way, and clears that sponge.
 func (s *interleavedState) squeezeHash(way int, hash *common.Hash) {
 	for word := range common.HashLength / 8 {
-		binary.LittleEndian.PutUint64(hash[8*word:], s[word*keccakWayCount+way&(keccakWayCount-1)])
+		binary.LittleEndian.PutUint64(hash[8*word:], s[word*KeccakWayCount+way&(KeccakWayCount-1)])
 	}
 	for word := range keccakStateWords {
-		s[word*keccakWayCount+way&(keccakWayCount-1)] = 0
+		s[word*KeccakWayCount+way&(KeccakWayCount-1)] = 0
 	}
 }
 
@@ -61,7 +61,7 @@ func ComputeKeccaks(messages [][]byte, hashes []common.Hash) {
 	state := (*interleavedState)(permutation.Initialize(false))
 	clear(state[:])
 	// A sponge is idle while its hash is nil. Once no message is left for it, its state is meaningless.
-	var sponges [keccakWayCount]struct {
+	var sponges [KeccakWayCount]struct {
 		remainder []byte
 		hash      *common.Hash
 		isLast    bool

@@ -11,7 +11,18 @@ import (
 type Builder struct {
 	transactions, receipts trieBuilder
 	state                  stateBuilder
+	// begun is the checkpoint of the last BeginCheckpoint, until it is taken.
+	begun *checkpoint
 }
+
+// part computes one of the three roots. The parts of a Builder share no memory.
+type part struct {
+	addEntry func(*chain.Entry, []ledger.Change)
+	// save sets the part's field of a checkpoint.
+	save func(*checkpoint)
+}
+
+const partCount = 3
 
 // NewBuilder returns a Builder at the start of a block whose parent has no accounts.
 func NewBuilder() *Builder {
@@ -21,11 +32,29 @@ func NewBuilder() *Builder {
 	}
 }
 
+func (b *Builder) listParts() [partCount]part {
+	return [...]part{
+		{b.transactions.addEntry, func(saved *checkpoint) { saved.Transactions = b.transactions.clone() }},
+		{b.receipts.addEntry, func(saved *checkpoint) { saved.Receipts = b.receipts.clone() }},
+		{b.state.addEntry, func(saved *checkpoint) { saved.State = b.state.computeLattice() }},
+	}
+}
+
 // Reset starts a block on the state parent, and drops any unfinished block.
-func (b *Builder) Reset(parent *chain.Lattice) {
-	b.transactions.reset()
-	b.receipts.reset()
-	b.state.reset(parent)
+func (b *Builder) Reset(parent *chain.Lattice) { b.load(&checkpoint{State: *parent}) }
+
+// Restore continues from a result of TakeCheckpoint, and drops any unfinished block. On error nothing has changed.
+func (b *Builder) Restore(encoded []byte) error {
+	decoded, err := decodeCheckpoint(encoded)
+	if err == nil {
+		b.load(decoded)
+	}
+	return err
+}
+
+func (b *Builder) load(saved *checkpoint) {
+	b.transactions.trieState, b.receipts.trieState, b.begun = saved.Transactions, saved.Receipts, nil
+	b.state.reset(&saved.State)
 }
 
 // Add appends the next entry of the block with the account changes that it made.
@@ -35,10 +64,28 @@ func (b *Builder) Add(batch *chain.Entry, changes []ledger.Change) {
 	b.state.addEntry(batch, changes)
 }
 
+// BeginCheckpoint saves the state after the added entries for TakeCheckpoint, in place of an earlier one.
+func (b *Builder) BeginCheckpoint() {
+	b.begun = new(checkpoint)
+	for _, part := range b.listParts() {
+		part.save(b.begun)
+	}
+}
+
+// TakeCheckpoint returns the encoded checkpoint that was begun in this block, once. It returns nil if none is complete.
+func (b *Builder) TakeCheckpoint() []byte {
+	if b.begun == nil || b.begun.missingCount.Load() > 0 {
+		return nil
+	}
+	encoded := chain.MustEncodeRLP(b.begun)
+	b.begun = nil
+	return encoded
+}
+
 // GetBacklogCount returns 0, because Add does all the work.
 func (*Builder) GetBacklogCount() int { return 0 }
 
-// Finish returns the roots of the block. Reset must precede the next Add.
+// Finish returns the roots of the added entries.
 func (b *Builder) Finish() chain.Roots {
-	return chain.Roots{Transactions: b.transactions.finish(), Receipts: b.receipts.finish(), State: b.state.finish()}
+	return chain.Roots{Transactions: b.transactions.computeRoot(), Receipts: b.receipts.computeRoot(), State: b.state.computeLattice()}
 }

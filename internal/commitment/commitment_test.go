@@ -1,10 +1,12 @@
 package commitment
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"math/big"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -121,11 +123,18 @@ func computeReferenceRoots(t testing.TB, jobs []job, accounts *ledger.Ledger) ch
 type rootBuilder interface {
 	Reset(*chain.Lattice)
 	Add(*chain.Entry, []ledger.Change)
+	Restore([]byte) error
+	BeginCheckpoint()
+	TakeCheckpoint() []byte
 	Finish() chain.Roots
 }
 
 func addBlock(builder rootBuilder, parent *chain.Lattice, jobs []job) {
 	builder.Reset(parent)
+	addJobs(builder, jobs)
+}
+
+func addJobs(builder rootBuilder, jobs []job) {
 	for _, job := range jobs {
 		builder.Add(job.batch, job.changes)
 	}
@@ -147,6 +156,63 @@ func TestIncrementalRootsMatchReference(t *testing.T) {
 		}
 		parent = expected.State
 	}
+}
+
+// The counts surround each change in the shape of the trie, up to keys of four bytes.
+func TestTrieRootsMatchStackTrie(t *testing.T) {
+	jobs := newTestChain(t, 300).executeBlock(t, 200, 1)
+	builder, transactions := trieBuilder{appendValue: appendTransaction}, rawList{}
+	for count := 1; count <= 1<<16+1<<12+1; count++ {
+		batch := jobs[count%len(jobs)].batch
+		builder.addEntry(batch, nil)
+		transactions = append(transactions, batch.Payments()[0].Raw)
+		if count <= 300 || slices.Contains([]int{512, 513, 4095, 4096, 4097, 4112, 4353, 8192, 1 << 16, 1<<16 + 1, 1<<16 + 1<<12 + 1}, count) {
+			require.Equal(t, types.DeriveSha(transactions, trie.NewStackTrie(nil)), builder.computeRoot(), "%d payments", count)
+		}
+	}
+}
+
+// rawList implements types.DerivableList.
+type rawList [][]byte
+
+func (l rawList) Len() int                                    { return len(l) }
+func (l rawList) EncodeIndex(index int, buffer *bytes.Buffer) { buffer.Write(l[index]) }
+
+func TestRestoredCheckpointGivesTheSameRoots(t *testing.T) {
+	c, pipeline := newTestChain(t, 300), NewPipeline()
+	defer pipeline.Close()
+	parent := ComputeLattice(c.accounts)
+	jobs := c.executeBlock(t, 600, 30)
+	expected := computeReferenceRoots(t, jobs, c.accounts)
+	for _, builders := range [][2]rootBuilder{{NewBuilder(), pipeline}, {pipeline, NewBuilder()}} {
+		source, destination := builders[0], builders[1]
+		for jobCount := range len(jobs) + 1 {
+			addBlock(source, &parent, jobs[:jobCount])
+			require.Nil(t, source.TakeCheckpoint())
+			source.BeginCheckpoint()
+			addJobs(source, jobs[jobCount:])
+			require.Equal(t, expected, source.Finish(), "%T, checkpoint after %d batches", source, jobCount)
+
+			require.NoError(t, destination.Restore(source.TakeCheckpoint()))
+			require.Error(t, destination.Restore(chain.MustEncodeRLP(&checkpoint{Receipts: trieState{Count: 2}})))
+			addJobs(destination, jobs[jobCount:])
+			require.Equal(t, expected, destination.Finish(), "%T, restored after %d batches", destination, jobCount)
+		}
+	}
+}
+
+func FuzzRestore(f *testing.F) {
+	builder, jobs := NewBuilder(), newTestChain(f, 10).executeBlock(f, 40, 20)
+	addJobs(builder, jobs)
+	builder.BeginCheckpoint()
+	f.Add(builder.TakeCheckpoint())
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		if builder := NewBuilder(); builder.Restore(encoded) == nil {
+			builder.BeginCheckpoint()
+			require.Equal(t, encoded, builder.TakeCheckpoint())
+			builder.Finish()
+		}
+	})
 }
 
 func TestResetDropsUnfinishedBlock(t *testing.T) {
@@ -206,7 +272,7 @@ func BenchmarkAddChange(b *testing.B) {
 func BenchmarkBlock(b *testing.B) {
 	const paymentCount = 20_000
 	c, builder := newTestChain(b, 2_000_000), NewBuilder()
-	for _, maxBatchLength := range []int{1, 100} {
+	for _, maxBatchLength := range []int{1, 100, 2000} {
 		jobs := c.executeBlock(b, paymentCount, maxBatchLength)
 		for _, part := range []struct {
 			name     string

@@ -15,7 +15,7 @@ const minPaymentsPerRun = 32
 // backlog of at most one block. Its methods must not be called concurrently.
 type Pipeline struct {
 	builder *Builder
-	stages  [3]*stage
+	stages  [partCount]*stage
 }
 
 // NewPipeline returns a Pipeline at the start of a block whose parent has no accounts.
@@ -27,14 +27,37 @@ func NewPipeline() *Pipeline {
 
 // Reset starts a block on the state parent, and drops any unfinished block. It does not wait: running
 // goroutines keep the previous Builder.
-func (p *Pipeline) Reset(parent *chain.Lattice) {
+func (p *Pipeline) Reset(parent *chain.Lattice) { p.load(&checkpoint{State: *parent}) }
+
+// Restore is Reset for a result of TakeCheckpoint. On error nothing has changed.
+func (p *Pipeline) Restore(encoded []byte) error {
+	decoded, err := decodeCheckpoint(encoded)
+	if err == nil {
+		p.load(decoded)
+	}
+	return err
+}
+
+func (p *Pipeline) load(saved *checkpoint) {
 	p.dropBacklogs()
 	p.builder = NewBuilder()
-	p.builder.Reset(parent)
-	p.stages = [...]*stage{
-		{addEntry: p.builder.transactions.addEntry}, {addEntry: p.builder.receipts.addEntry}, {addEntry: p.builder.state.addEntry},
+	p.builder.load(saved)
+	for index, part := range p.builder.listParts() {
+		p.stages[index] = &stage{part: part}
 	}
 }
+
+// BeginCheckpoint queues the saving of the state after the added entries, in place of an earlier one. It never waits.
+func (p *Pipeline) BeginCheckpoint() {
+	p.builder.begun = new(checkpoint)
+	p.builder.begun.missingCount.Store(partCount)
+	for _, stage := range p.stages {
+		stage.enqueueJob(job{saved: p.builder.begun})
+	}
+}
+
+// TakeCheckpoint is Builder.TakeCheckpoint. It never waits.
+func (p *Pipeline) TakeCheckpoint() []byte { return p.builder.TakeCheckpoint() }
 
 // Add queues the next entry of the block and never waits. The caller must not modify changes afterwards.
 func (p *Pipeline) Add(batch *chain.Entry, changes []ledger.Change) {
@@ -47,15 +70,13 @@ func (p *Pipeline) Add(batch *chain.Entry, changes []ledger.Change) {
 func (p *Pipeline) GetBacklogCount() (paymentCount int) {
 	for _, stage := range p.stages {
 		stage.mu.Lock()
-		if backlog := stage.mu.backlog; len(backlog) > 0 {
-			paymentCount = max(paymentCount, int(backlog[len(backlog)-1].batch.Count-backlog[0].batch.FirstIndex))
-		}
+		paymentCount = max(paymentCount, stage.mu.paymentCount)
 		stage.mu.Unlock()
 	}
 	return paymentCount
 }
 
-// Finish waits for the backlog and returns the roots of the block. Reset must precede the next Add.
+// Finish waits for the backlog and returns the roots of the block.
 func (p *Pipeline) Finish() chain.Roots {
 	for _, stage := range p.stages {
 		stage.worker.Wait()
@@ -76,27 +97,36 @@ func (p *Pipeline) dropBacklogs() {
 	for _, stage := range p.stages {
 		if stage != nil {
 			stage.mu.Lock()
-			stage.mu.backlog = nil
+			stage.mu.backlog, stage.mu.paymentCount = nil, 0
 			stage.mu.Unlock()
 		}
 	}
 }
 
+// job is an entry to add or, if batch is nil, a checkpoint to save.
 type job struct {
 	batch   *chain.Entry
 	changes []ledger.Change
+	saved   *checkpoint
 }
 
-// stage passes jobs to addEntry in order, on at most one goroutine at a time.
+func (j *job) countPayments() int {
+	if j.batch == nil {
+		return 0
+	}
+	return int(j.batch.Count - j.batch.FirstIndex)
+}
+
+// stage passes jobs to a part in order, on at most one goroutine at a time.
 type stage struct {
-	addEntry func(*chain.Entry, []ledger.Change)
-	worker   sync.WaitGroup
-	mu       struct {
+	part
+	worker sync.WaitGroup
+	mu     struct {
 		sync.Mutex
 		backlog []job
-		// paymentCount counts the payments that were queued since the backlog was last empty.
-		// A worker is running if and only if it is at least minPaymentsPerRun.
-		paymentCount uint32
+		// paymentCount counts the payments of backlog.
+		paymentCount int
+		isRunning    bool
 	}
 }
 
@@ -104,16 +134,21 @@ func (s *stage) enqueueJob(next job) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.mu.backlog = append(s.mu.backlog, next)
-	if s.mu.paymentCount < minPaymentsPerRun {
-		if s.mu.paymentCount += next.batch.Count - next.batch.FirstIndex; s.mu.paymentCount >= minPaymentsPerRun {
-			s.worker.Go(s.drainBacklog)
-		}
+	s.mu.paymentCount += next.countPayments()
+	if isDue := s.mu.paymentCount >= minPaymentsPerRun || next.saved != nil; isDue && !s.mu.isRunning {
+		s.mu.isRunning = true
+		s.worker.Go(s.drainBacklog)
 	}
 }
 
 func (s *stage) drainBacklog() {
 	for next, found := s.dequeueJob(); found; next, found = s.dequeueJob() {
-		s.addEntry(next.batch, next.changes)
+		if next.batch != nil {
+			s.addEntry(next.batch, next.changes)
+		} else {
+			s.save(next.saved)
+			next.saved.missingCount.Add(-1)
+		}
 	}
 }
 
@@ -121,11 +156,11 @@ func (s *stage) dequeueJob() (job, bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if len(s.mu.backlog) == 0 {
-		s.mu.paymentCount = 0
+		s.mu.isRunning = false
 		return job{}, false
 	}
 	next := s.mu.backlog[0]
 	s.mu.backlog[0] = job{}
-	s.mu.backlog = s.mu.backlog[1:]
+	s.mu.backlog, s.mu.paymentCount = s.mu.backlog[1:], s.mu.paymentCount-next.countPayments()
 	return next, true
 }

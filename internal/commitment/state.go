@@ -12,7 +12,7 @@ type stateBuilder struct {
 	sum accountSum
 	// deferred is a direct-mapped cache, indexed by the last address byte, of changes that are not hashed yet.
 	// Consecutive changes of a hot account merge there. A collision costs only the merge, and the size
-	// bounds the work that is left for finish.
+	// bounds the work that is left for computeLattice.
 	deferred [256]ledger.Change
 }
 
@@ -35,7 +35,7 @@ func (b *stateBuilder) addEntry(_ *chain.Entry, changes []ledger.Change) {
 	}
 }
 
-func (b *stateBuilder) finish() chain.Lattice {
+func (b *stateBuilder) computeLattice() chain.Lattice {
 	for index := range b.deferred {
 		b.sum.addChange(&b.deferred[index])
 	}

@@ -38,4 +38,5 @@ The rig has not run on separate machines, and the fault kinds that only such mac
 - The first check of receipts reported every null for a final payment, and failed the test with six of them. All came from a producer that was alone, and held
   the payment as not final. The contract allows exactly that. The check now allows it only on a node that lacks the block and is not preconfirming, near a fault on producers, and counts those cases.
 - Three checks were too lenient at first. A producer counted as up one interval after its first answer, an `unknown` was excused long after a solo producer was back in reach, and a herd reader did not have to finish.
-- The void episode voids nothing in about half of the tries, because the survivor was the leader or a seal came in between. The test therefore does not require a void, and a run of 15 minutes has 16 episodes.
+- At 3,000 payments/s for 220 s, all checks held, but none of four void episodes voided anything. Random faults may no longer overlap the 2 s before an episode.
+  That was not shown to help: the next run of the test timed no void either. Four of nine runs with faults timed one. An episode also voids nothing if the survivor was the leader or a seal came in between. The test therefore does not require a void, and a run of 15 minutes has 16 episodes.

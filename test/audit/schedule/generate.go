@@ -17,6 +17,8 @@ const (
 	voidInterval         = 55 * time.Second
 	logOutageInterval    = 60 * time.Second
 	totalOutageInterval  = 240 * time.Second
+	// voidLeadTime has no other fault, so that the peers are preconfirming when a void episode starts.
+	voidLeadTime         = 2 * time.Second
 	maxPlacementAttempts = 200
 )
 
@@ -35,6 +37,8 @@ type generator struct {
 	random                       *rand.Rand
 	producers, brokers, gateways []string
 	faults                       []Fault
+	// voidLeads has the interval before each void episode, up to its kill.
+	voidLeads []Fault
 }
 
 // Generate returns a schedule that passes Validate, in the order of the start times.
@@ -67,17 +71,29 @@ func (g *generator) addEpisodes(interval time.Duration, drawEpisode func() []Fau
 
 func (g *generator) tryEpisode(episode []Fault, offsetMilliseconds int64) (isAdded bool) {
 	faults := g.faults
+	// Only a void episode has two faults.
+	isVoid := len(episode) == 2
+	lead := Fault{StartMilliseconds: offsetMilliseconds - voidLeadTime.Milliseconds(), EndMilliseconds: offsetMilliseconds + episode[len(episode)-1].StartMilliseconds}
+	if isVoid && overlapsAny(lead, faults) {
+		return false
+	}
 	for _, fault := range episode {
 		fault.ID = len(faults) + 1
 		fault.StartMilliseconds += offsetMilliseconds
 		fault.EndMilliseconds += offsetMilliseconds
-		if !slices.Contains(g.Kinds, fault.Kind) || validateAddition(g.cluster, faults, fault, g.Duration) != nil {
+		if !slices.Contains(g.Kinds, fault.Kind) || overlapsAny(fault, g.voidLeads) || validateAddition(g.cluster, faults, fault, g.Duration) != nil {
 			return false
 		}
 		faults = append(faults, fault)
 	}
-	g.faults = faults
+	if g.faults = faults; isVoid {
+		g.voidLeads = append(g.voidLeads, lead)
+	}
 	return true
+}
+
+func overlapsAny(fault Fault, others []Fault) bool {
+	return slices.ContainsFunc(others, func(other Fault) bool { return fault.overlaps(other, 0) })
 }
 
 func (g *generator) drawBetween(low, high int64) int64 {

@@ -13,6 +13,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/stretchr/testify/assert"
@@ -68,7 +69,7 @@ func TestFollowersLeaveAFrozenGateway(t *testing.T) {
 	firstSeal := healthy.Seal()
 	healthy.OpenQuorumEpoch()
 	healthy.AddPayments(payment)
-	healthy.Seal()
+	blockTimes := map[client.Status]time.Time{client.StatusFinal: time.Unix(int64(healthy.Seal().Seal().Header.Time), 0).UTC()}
 	frozenURL, _ := startReaderGateway(t, abandoned)
 	healthyURL, _ := startReaderGateway(t, healthy)
 
@@ -77,7 +78,9 @@ func TestFollowersLeaveAFrozenGateway(t *testing.T) {
 		return client.Event{Batch: &client.Batch{Position: position, Transactions: [][]byte{payment.Raw}, Senders: []common.Address{payment.Sender}, Confirmation: status}}
 	}
 	newPayment := func(position client.Position, status client.Status) client.Event {
-		return client.Event{Payment: &client.Payment{Hash: payment.Hash, From: payment.Sender, To: payment.To, Value: payment.Value.ToBig(), Status: status, Position: position}}
+		return client.Event{Payment: &client.Payment{
+			Hash: payment.Hash, From: payment.Sender, To: payment.To, Value: payment.Value.ToBig(), Status: status, Position: position, Time: blockTimes[status],
+		}}
 	}
 	for name, expected := range map[string][]client.Event{
 		"sequence": {

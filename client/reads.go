@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"math/big"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -58,21 +59,34 @@ type Payment struct {
 	Value    *big.Int
 	Status   Status
 	Position
+	// Memo is the payment's calldata. It is the payer's text, so escape it wherever it is shown.
+	Memo []byte
+	// Time is the timestamp of the payment's block. It is zero unless Status is StatusFinal.
+	Time time.Time
+	// Fee is what the sender paid beside Value. Only a listing sets it.
+	Fee *big.Int
 }
 
 // UnmarshalJSON decodes a payment as the APIs send it.
 func (p *Payment) UnmarshalJSON(encoded []byte) error {
 	var fields struct {
 		positionJSON
-		Hash     common.Hash
-		From, To common.Address
-		Value    hexutil.Big
-		Status   Status
+		Hash           common.Hash
+		From, To       common.Address
+		Value          hexutil.Big
+		Status         Status
+		Memo           hexutil.Bytes
+		Fee            *hexutil.Big
+		BlockTimestamp *hexutil.Uint64
 	}
 	if err := json.Unmarshal(encoded, &fields); err != nil {
 		return err
 	}
 	*p = Payment{Hash: fields.Hash, From: fields.From, To: fields.To, Value: fields.Value.ToInt(), Status: fields.Status, Position: fields.convert()}
+	p.Memo, p.Fee = append([]byte(nil), fields.Memo...), fields.Fee.ToInt()
+	if fields.BlockTimestamp != nil {
+		p.Time = time.Unix(int64(*fields.BlockTimestamp), 0).UTC()
+	}
 	return nil
 }
 

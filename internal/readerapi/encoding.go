@@ -86,11 +86,15 @@ func (jsonEncoding) encodeHeartbeat(current snapshot, checkpoint string) []byte 
 	return append(object, '}')
 }
 
-func (jsonEncoding) encodePayment(payment *transfer, slot chain.Slot, status, cursor string) []byte {
-	return newJSONEvent("payment", 128).addBytes("hash", payment.hash[:]).
+func (jsonEncoding) encodePayment(payment *transfer, slot chain.Slot, status string, blockTime uint64, cursor string) []byte {
+	object := newJSONEvent("payment", 160+2*len(payment.memo)).addBytes("hash", payment.hash[:]).
 		addBytes("from", payment.sender[:]).addBytes("to", payment.receiver[:]).addString("value", payment.value.Hex()).
 		addString("status", status).addQuantity("blockNumber", slot.Block).addQuantity("transactionIndex", uint64(slot.Index)).
-		finish(cursor)
+		addBytes("memo", payment.memo)
+	if status == string(confirmationFinal) {
+		object = object.addQuantity("blockTimestamp", blockTime)
+	}
+	return object.finish(cursor)
 }
 
 // protobufEncoding writes readerpb.Event messages.

@@ -65,6 +65,8 @@ func waitForMetric(t *testing.T, metric prometheus.Collector, isReached func(flo
 
 // testEvent has the fields of all JSON events.
 type testEvent struct {
+	Memo                                           hexutil.Bytes
+	BlockTimestamp                                 hexutil.Uint64
 	Type, Cursor, Checkpoint, Confirmation, Status string
 
 	BlockNumber, FirstIndex, TransactionIndex, TransactionCount, SealedHeight, FinalHeight hexutil.Uint64

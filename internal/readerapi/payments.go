@@ -17,10 +17,12 @@ type transfer struct {
 	sender   common.Address
 	receiver common.Address
 	value    uint256.Int
+	// memo is a copy, so that a transfer does not keep its block in memory.
+	memo []byte
 }
 
 func newTransfer(payment *chain.Payment) *transfer {
-	return &transfer{hash: payment.Hash, sender: payment.Sender, receiver: payment.To, value: payment.Value}
+	return &transfer{hash: payment.Hash, sender: payment.Sender, receiver: payment.To, value: payment.Value, memo: append([]byte(nil), payment.GetMemo()...)}
 }
 
 // addressFilter is the set of addresses that one subscription, or any subscription of a feed, follows.
@@ -47,8 +49,9 @@ func (v *paymentVisitor) isSelected(payment *chain.Payment) bool {
 	return v.filter.contains(payment.Sender) || v.filter.contains(payment.To)
 }
 
-func (v *paymentVisitor) emitPayment(payment *transfer, slot chain.Slot, status string, after position) error {
-	payload := jsonEncoding{}.encodePayment(payment, slot, status, v.cursors.formatCursor(after))
+// emitPayment uses blockTime only for a final payment.
+func (v *paymentVisitor) emitPayment(payment *transfer, slot chain.Slot, status string, blockTime uint64, after position) error {
+	payload := jsonEncoding{}.encodePayment(payment, slot, status, blockTime, v.cursors.formatCursor(after))
 	return v.emit(event{payload: payload, after: after, payment: payment})
 }
 
@@ -110,7 +113,7 @@ func (v *paymentVisitor) visitAbandonedPayment(from, after position, payment *ch
 			return err
 		}
 	}
-	return v.emitPayment(newTransfer(payment), slot, statusVoid, after)
+	return v.emitPayment(newTransfer(payment), slot, statusVoid, 0, after)
 }
 
 func (v *paymentVisitor) visitFinalBlock(from position) (entryID, error) {
@@ -121,7 +124,7 @@ func (v *paymentVisitor) visitFinalBlock(from position) (entryID, error) {
 	seal := getSealID(entries)
 	for index, payment := range chain.IteratePayments(entries) {
 		if index >= from.FinalCount && v.isSelected(payment) {
-			if err := v.emitFinalPayment(from, seal, newTransfer(payment), index); err != nil {
+			if err := v.emitFinalPayment(from, seal, entries[len(entries)-1].Seal().Header.Time, newTransfer(payment), index); err != nil {
 				return seal, err
 			}
 		}
@@ -129,8 +132,8 @@ func (v *paymentVisitor) visitFinalBlock(from position) (entryID, error) {
 	return seal, nil
 }
 
-func (v *paymentVisitor) emitFinalPayment(from position, seal entryID, payment *transfer, index uint32) error {
-	return v.emitPayment(payment, chain.Slot{Block: from.Block, Index: index}, string(confirmationFinal), from.withFinalCount(seal, index+1))
+func (v *paymentVisitor) emitFinalPayment(from position, seal entryID, blockTime uint64, payment *transfer, index uint32) error {
+	return v.emitPayment(payment, chain.Slot{Block: from.Block, Index: index}, string(confirmationFinal), blockTime, from.withFinalCount(seal, index+1))
 }
 
 func (v *paymentVisitor) visitTail(from position, entries []*chain.Entry, grade confirmation) error {
@@ -142,7 +145,7 @@ func (v *paymentVisitor) visitTail(from position, entries []*chain.Entry, grade 
 				continue
 			}
 			from.Head = newHeadBefore(entry, index+1)
-			if err := v.emitPayment(newTransfer(payment), slot, string(grade), from); err != nil {
+			if err := v.emitPayment(newTransfer(payment), slot, string(grade), 0, from); err != nil {
 				return err
 			}
 		}

@@ -14,7 +14,10 @@ import (
 // transferIndex finds the payments of an address in one final block without a scan. It holds no pointer to the block.
 type transferIndex struct {
 	seal      entryID
+	blockTime uint64
 	transfers []transfer
+	// memoBytes is the total size of the memos of transfers.
+	memoBytes int
 	// postings has one element for each sender and each receiver, sorted by key.
 	postings []posting
 }
@@ -31,8 +34,10 @@ func getPostingKey(address common.Address) uint64 {
 func newTransferIndex(block *chain.Block) *transferIndex {
 	count := int(block.SealEntry().Count)
 	result := &transferIndex{seal: getSealID(block.Entries), transfers: make([]transfer, 0, count), postings: make([]posting, 0, 2*count)}
+	result.blockTime = block.SealEntry().Seal().Header.Time
 	for index, payment := range block.Payments() {
 		result.transfers = append(result.transfers, *newTransfer(payment))
+		result.memoBytes += cap(result.transfers[index].memo)
 		result.postings = append(result.postings,
 			posting{key: getPostingKey(payment.Sender), index: index}, posting{key: getPostingKey(payment.To), index: index})
 	}
@@ -41,7 +46,7 @@ func newTransferIndex(block *chain.Block) *transferIndex {
 }
 
 func (t *transferIndex) getByteCount() int {
-	return len(t.transfers)*int(unsafe.Sizeof(transfer{})) + len(t.postings)*int(unsafe.Sizeof(posting{}))
+	return t.memoBytes + len(t.transfers)*int(unsafe.Sizeof(transfer{})) + len(t.postings)*int(unsafe.Sizeof(posting{}))
 }
 
 // findPayments returns the ascending indexes of the payments from or to one of addresses.

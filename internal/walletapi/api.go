@@ -92,6 +92,8 @@ func Register(server *jsonrpc.Server, backend chainview.Backend, options Options
 		"eth_feeHistory":                          a.getFeeHistory,
 		"eth_getBlockByNumber":                    a.getBlock,
 		"eth_getBlockByHash":                      a.getBlock,
+		"eth_getHeaderByNumber":                   a.getHeader,
+		"eth_getHeaderByHash":                     a.getHeader,
 		"eth_getBlockReceipts":                    a.getBlockReceipts,
 		"eth_getBlockTransactionCountByNumber":    a.getBlockTransactionCount,
 		"eth_getBlockTransactionCountByHash":      a.getBlockTransactionCount,

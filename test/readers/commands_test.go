@@ -25,6 +25,7 @@ func TestCommandsAndExamples(t *testing.T) {
 	cluster := startDevnet(t, false)
 	t.Run("send and verify", func(t *testing.T) { testSendAndVerify(t, cluster) })
 	t.Run("send with a key file", func(t *testing.T) { testSendWithKeyFile(t, cluster) })
+	t.Run("statement", func(t *testing.T) { testStatement(t, cluster) })
 	t.Run("till and payroll", func(t *testing.T) { testTillAndPayroll(t, cluster) })
 	t.Run("killed payroll", func(t *testing.T) { testKilledPayroll(t, cluster) })
 	t.Run("viem wallet", func(t *testing.T) { testViemWallet(t, cluster) })

@@ -149,6 +149,9 @@ func parseHeader(cells []string, amountName string) (*csvLayout, error) {
 		}
 	}
 	layout.splitNumbers = splitNumberCheck{balanceColumn: layout.balanceColumn, amountName: amountName}
+	if next := layout.balanceColumn + 1; next < len(cells) {
+		layout.splitNumbers.isNextColumnText = textColumnPattern.MatchString(layout.columnNames[next])
+	}
 	return layout, nil
 }
 

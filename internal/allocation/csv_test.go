@@ -101,6 +101,7 @@ func TestReadCSVRefusesANumberThatACommaSplits(t *testing.T) {
 		header + "$B,7,x\n$A,250,000,rent\n":          "line 3: 250,000 may be one number",
 		header + "$A,1,250,000.50\n":                  "line 2: 1,250 may be one number",
 		header + "$A,2,50,000\n":                      "line 2: 2,50,000 may be one number",
+		"address,balance,Note\n$A,2500,50\n$B,3,17\n": "line 2: 2500,50 may be one number",
 		header + "$A,2500,00\n":                       "line 2: 2500,00 may be one number",
 		header + "$A,2500,50\n$B,7\n":                 "line 2: 2500,50 may be one number",
 		header + "$B,7,x\n$A,2500,5\n":                "line 3: 2500,5 may be one number",
@@ -110,7 +111,7 @@ func TestReadCSVRefusesANumberThatACommaSplits(t *testing.T) {
 		require.ErrorContains(t, err, expected, contents)
 	}
 	for _, contents := range []string{
-		header + `$A,"250",100`, header + `$A,250,"100"`, header + "$A,250,1\n$B,3,17\n", header + "$A,250,2024\n",
+		header + `$A,"250",100`, header + `$A,250,"100"`, "address,balance,branch\n$A,250,1\n$B,3,17\n", header + `$A,250,"50"`, header + "$A,250,2024\n",
 		"address;balance;branch\n$A;250;100\n", "address,branch,balance\n$A,1,250\n", "address,branch,balance,note\n$A,1,250,x\n",
 	} {
 		rows, err := ReadCSV(strings.NewReader(expandAddresses(contents)))

@@ -12,16 +12,20 @@ var (
 	groupedNumberPattern = regexp.MustCompile(`^[1-9][0-9]{0,2}(,[0-9]{2})*,[0-9]{3}(\.[0-9]+)?(,|$)`)
 	// decimalCommaPattern matches two cells that spell 250,5 or 250,50.
 	decimalCommaPattern = regexp.MustCompile(`^[0-9]+,[0-9]{1,2}$`)
+	// textColumnPattern matches the names of columns for free text, in which a bare small number is unusual.
+	textColumnPattern = regexp.MustCompile(`(note|memo|comment|remark|description|detail|label|name|purpose|reason|message|text)s?$`)
 )
 
 // splitNumberCheck finds the rows in which the comma of an unquoted number has moved digits of the balance into the
 // next column. The count of cells does not show that when the row omits a later cell, such as a note.
 //
 // A thousands separator is refused wherever it could be one. A decimal comma looks like any column of small
-// numbers, so it is refused only if that column does not hold a number in every row.
+// numbers, so it is refused only if that column is named as one for text, or does not hold a number in every row.
 type splitNumberCheck struct {
 	balanceColumn int
 	amountName    string
+	// isNextColumnText is set if the header names the column after the balance as one for text.
+	isNextColumnText bool
 	// decimalCommaError describes the first row that may have a decimal comma.
 	decimalCommaError error
 	hasOtherCell      bool
@@ -44,7 +48,7 @@ func (c *splitNumberCheck) addRow(cells []string, text string, line int) error {
 	}
 	number := cells[c.balanceColumn] + "," + cells[nextColumn]
 	if decimalCommaPattern.MatchString(number) && strings.Contains(text, number) {
-		if cells[nextColumn] == "00" {
+		if cells[nextColumn] == "00" || c.isNextColumnText {
 			return c.newError(line, number)
 		}
 		if c.decimalCommaError == nil {

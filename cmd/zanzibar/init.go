@@ -55,6 +55,10 @@ func newInitCommand() *cobra.Command {
 				"Use a bundle's data directory for the first start only: leave it out when you replace a machine.\n"+
 				"Keep %s off the machines. Only the subcommands of \"init\" need it.\n",
 				topology.Service.Directory, topology.Service.User, filepath.Join(directory, "ca"))
+			if path := deployment.FeeAccountKeyPath; path != "" {
+				fmt.Fprintf(output, "\nThe topology has no fee_account, so all fees go to the new account %s.\n"+
+					"Its private key is in %s. Back it up, and keep it off the machines.\n", genesis.FeeAccount, path)
+			}
 			for _, warning := range topology.ListWarnings() {
 				fmt.Fprintf(command.ErrOrStderr(), "Warning: %s.\n", warning)
 			}

@@ -53,7 +53,7 @@ func newSendCommand() *cobra.Command {
 	}
 	flags.target.addFlags(command)
 	command.Flags().Uint64Var(&flags.senderIndex, "from", 0, "`index` of the devnet wallet that pays")
-	command.Flags().StringVar(&flags.keyPath, "key-file", "", "`file` with the payer's private key in hex, readable by its owner only")
+	command.Flags().StringVar(&flags.keyPath, "key-file", "", "`file` with the payer's private key in hex, readable at most by its owner and group")
 	command.Flags().StringVar(&flags.receiver, "to", "1", "receiver: an `address`, or the index of a devnet wallet")
 	command.Flags().StringVar(&flags.value, "value", "1", "`amount` in the smallest unit, as a decimal integer")
 	command.Flags().StringVar(&flags.memo, "memo", "", "`text` to attach to the payment")

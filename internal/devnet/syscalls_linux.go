@@ -62,7 +62,7 @@ func getThreadNiceness() int {
 // lowerThreadPriority sets the priority of the calling thread, which a child inherits, for a node of that role.
 func lowerThreadPriority(role wire.Role) {
 	niceness := logNiceness
-	if runtime.NumCPU() < fewCoreCount {
+	if runtime.GOMAXPROCS(0) < fewCoreCount {
 		niceness = fewCoreLogNiceness
 	}
 	if role != wire.RoleProducer && getThreadNiceness() < niceness {

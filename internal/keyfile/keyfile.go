@@ -15,14 +15,15 @@ import (
 
 const pemType = "PRIVATE KEY"
 
-// Read returns the contents of a key file. It refuses a file that others than its owner may access.
+// Read returns the contents of a key file. Beside its owner, only the file's group may read it, as in a
+// container's secret mount. The mode of a symbolic link's target counts.
 func Read(path string) ([]byte, error) {
 	info, err := os.Stat(path)
 	if err != nil {
 		return nil, err
 	}
-	if permission := info.Mode().Perm(); permission&0o077 != 0 {
-		return nil, fmt.Errorf("key file %s has mode %04o, expected access by its owner only (chmod 600)", path, permission)
+	if permission := info.Mode().Perm(); permission&0o037 != 0 {
+		return nil, fmt.Errorf("key file %s has mode %04o, expected access by its owner only (chmod 600), or also reading by its group (chmod 640)", path, permission)
 	}
 	return os.ReadFile(path)
 }

@@ -42,6 +42,7 @@ const (
 	bundlesName       = "nodes"
 	accountsName      = "accounts.snapshot"
 	signingKeyName    = "signing.key"
+	feeAccountKeyName = "fee-account.key"
 )
 
 // Funding lists the opening balances.
@@ -109,7 +110,7 @@ func OpenCluster(directory string) (*Cluster, error) {
 	return &Cluster{Directory: directory, Genesis: genesis, authority: authority}, nil
 }
 
-var clusterEntryNames = []string{GenesisName, authorityName, bundlesName}
+var clusterEntryNames = []string{GenesisName, authorityName, bundlesName, feeAccountKeyName}
 
 // CheckAbsent returns an error if directory holds anything that CreateCluster would write.
 func CheckAbsent(directory string) error {

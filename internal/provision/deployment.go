@@ -2,6 +2,7 @@ package provision
 
 import (
 	"context"
+	"crypto/ecdsa"
 	_ "embed"
 	"errors"
 	"fmt"
@@ -15,6 +16,7 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/crypto"
 
 	"github.com/zamora-pay/zanzibar/internal/allocation"
 	"github.com/zamora-pay/zanzibar/internal/chain"
@@ -39,6 +41,8 @@ var unitTemplate = template.Must(template.New("unit").Parse(unitTemplateText))
 type Deployment struct {
 	*Cluster
 	Topology *Topology
+	// FeeAccountKeyPath is set if CreateDeployment generated the fee account.
+	FeeAccountKeyPath string
 }
 
 // ReadTopology reads and validates a topology file.
@@ -55,15 +59,30 @@ func ReadTopology(path string) (*Topology, error) {
 }
 
 // CreateDeployment creates a new chain and the bundles of all its nodes in directory, which must be empty or absent.
+// Nobody has the key of the default fee account, so it generates an account in its place.
 func CreateDeployment(ctx context.Context, directory string, topology *Topology, rows []allocation.Row) (*Deployment, error) {
 	if err := refuseUnownedAddresses(topology, rows); err != nil {
 		return nil, err
 	}
-	return CreateTestDeployment(ctx, directory, topology, Funding{Rows: rows})
+	if topology.Genesis.FeeAccount != NewDefaultTopology().Genesis.FeeAccount {
+		return createDeployment(ctx, directory, topology, Funding{Rows: rows}, nil)
+	}
+	feeAccountKey, err := crypto.GenerateKey()
+	if err != nil {
+		return nil, err
+	}
+	completed := *topology
+	completed.Genesis.FeeAccount.Address = crypto.PubkeyToAddress(feeAccountKey.PublicKey)
+	return createDeployment(ctx, directory, &completed, Funding{Rows: rows}, feeAccountKey)
 }
 
 // CreateTestDeployment is CreateDeployment for a chain of test money, which may fund the devnet wallets.
 func CreateTestDeployment(ctx context.Context, directory string, topology *Topology, funding Funding) (*Deployment, error) {
+	return createDeployment(ctx, directory, topology, funding, nil)
+}
+
+// createDeployment saves feeAccountKey, unless it is nil, before any bundle can start.
+func createDeployment(ctx context.Context, directory string, topology *Topology, funding Funding, feeAccountKey *ecdsa.PrivateKey) (*Deployment, error) {
 	if entries, _ := os.ReadDir(directory); len(entries) > 0 {
 		return nil, fmt.Errorf("output directory %s is not empty", directory)
 	}
@@ -72,7 +91,17 @@ func CreateTestDeployment(ctx context.Context, directory string, topology *Topol
 		return nil, err
 	}
 	deployment := &Deployment{Cluster: cluster, Topology: topology}
-	if err := deployment.writeBundles(topology.ListNodes()); err != nil {
+	if feeAccountKey != nil {
+		deployment.FeeAccountKeyPath = filepath.Join(directory, feeAccountKeyName)
+		err = diskio.WriteFile(deployment.FeeAccountKeyPath, func(writer io.Writer) error {
+			_, err := fmt.Fprintf(writer, "%x\n", crypto.FromECDSA(feeAccountKey))
+			return err
+		})
+	}
+	if err == nil {
+		err = deployment.writeBundles(topology.ListNodes())
+	}
+	if err != nil {
 		return nil, errors.Join(err, RemoveCluster(directory))
 	}
 	return deployment, nil

@@ -197,9 +197,8 @@ func TestAddingAndRemovingGatewaysUpdatesTheOtherBundles(t *testing.T) {
 
 func TestDevnetDefaultsInTheGenesisGiveWarnings(t *testing.T) {
 	topology := provision.NewDefaultTopology()
-	require.Len(t, topology.ListWarnings(), 2)
+	require.Len(t, topology.ListWarnings(), 1)
 	topology.Genesis.ChainID++
-	topology.Genesis.FeeAccount.Address[0]++
 	require.Empty(t, topology.ListWarnings())
 }
 

@@ -247,9 +247,6 @@ func (t *Topology) ListWarnings() []string {
 	if t.Genesis.ChainID == defaults.ChainID {
 		warnings = append(warnings, fmt.Sprintf("field genesis.chain_id is %d, as on every devnet, so payments can be replayed between them", defaults.ChainID))
 	}
-	if t.Genesis.FeeAccount == defaults.FeeAccount {
-		warnings = append(warnings, "field genesis.fee_account has its default, for which nobody has a key, so all fees are lost")
-	}
 	return warnings
 }
 

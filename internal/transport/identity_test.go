@@ -128,9 +128,9 @@ func TestLoadCredentialsRefusesUnusableFiles(t *testing.T) {
 	_, err = transport.LoadCredentials(wire.Producer(0), cluster.genesisHash, files)
 	require.ErrorContains(t, err, "valid for gateway-0, not producer-0")
 
-	require.NoError(t, os.Chmod(files.Key, 0o640))
+	require.NoError(t, os.Chmod(files.Key, 0o660))
 	_, err = transport.LoadCredentials(wire.Gateway(0), cluster.genesisHash, files)
-	require.ErrorContains(t, err, "mode 0640")
+	require.ErrorContains(t, err, "mode 0660")
 
 	files, err = cluster.authority.Issue(t.TempDir(), wire.Gateway(0), -time.Hour)
 	require.NoError(t, err)

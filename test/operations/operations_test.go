@@ -219,6 +219,9 @@ func TestRetentionDeletesBlocksAndALateProducerReturns(t *testing.T) {
 	for _, name := range []string{"producer-2", "gateway-2"} {
 		c.requirePrunedAnswers(name, pruned)
 	}
+	statement := []string{"statement", c.topology.Genesis.FeeAccount.Hex(), "--url", c.getRPCURL("gateway-2")}
+	c.requireRefusal("needs pruned history", statement...)
+	assert.Contains(t, c.runCommand(append(statement, "--from-block", strconv.FormatUint(c.getFinalHeight("gateway-2"), 10))...), "\nclosing,")
 
 	// The quorum now needs the late producer.
 	c.stopNode("producer-1")

@@ -2,9 +2,11 @@ package chain
 
 import (
 	"crypto/sha256"
+	"io"
 	"math/bits"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/rlp"
 )
 
 // Accumulator is an append-only Merkle tree over the payment hashes of one block, shaped as in
@@ -15,6 +17,25 @@ type Accumulator struct {
 	count uint32
 	// peaks[level] is the root of a full subtree of 2^level leaves if that bit of count is set.
 	peaks [32]common.Hash
+}
+
+// encodedAccumulator is the RLP form of an Accumulator.
+type encodedAccumulator struct {
+	Count uint32
+	Peaks [32]common.Hash
+}
+
+// EncodeRLP implements rlp.Encoder.
+func (a *Accumulator) EncodeRLP(writer io.Writer) error {
+	return rlp.Encode(writer, &encodedAccumulator{a.count, a.peaks})
+}
+
+// DecodeRLP implements rlp.Decoder.
+func (a *Accumulator) DecodeRLP(stream *rlp.Stream) error {
+	var decoded encodedAccumulator
+	err := stream.Decode(&decoded)
+	a.count, a.peaks = decoded.Count, decoded.Peaks
+	return err
 }
 
 // HashChildren returns the inner node above left and right.

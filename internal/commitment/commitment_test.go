@@ -182,7 +182,7 @@ func TestRestoredCheckpointGivesTheSameRoots(t *testing.T) {
 	c, pipeline := newTestChain(t, 300), NewPipeline()
 	defer pipeline.Close()
 	parent := ComputeLattice(c.accounts)
-	jobs := c.executeBlock(t, 600, 30)
+	jobs := c.executeBlock(t, 300, 60)
 	expected := computeReferenceRoots(t, jobs, c.accounts)
 	for _, builders := range [][2]rootBuilder{{NewBuilder(), pipeline}, {pipeline, NewBuilder()}} {
 		source, destination := builders[0], builders[1]

@@ -141,6 +141,10 @@ func (m *Machine) HandleMessage(now monotime.Time, from wire.Address, message wi
 		if isFromPeer {
 			m.rotation.HandleStatus(now, uint8(from.Node.Index), message)
 		}
+	case *wire.RootCheckpoint:
+		if isFromPeer {
+			m.sequencer.AddCheckpoint(message)
+		}
 	case *wire.Append:
 		m.receiveEntry(now, from, message.Entry)
 	case *wire.Heartbeat:
@@ -197,6 +201,9 @@ func (m *Machine) Step(now monotime.Time) monotime.Time {
 	if m.rotation.Role() != rotation.RoleFollower {
 		if m.isBatchDue(now) {
 			m.cutEntries(now)
+		}
+		if checkpoint := m.sequencer.CutCheckpoint(m.stepPaymentCount); checkpoint != nil {
+			m.sendToPeers(checkpoint)
 		}
 		if ownTip = m.rotation.Head(); m.rotation.GetSealTime() > now {
 			wakeAt = min(wakeAt, m.rotation.GetSealTime())

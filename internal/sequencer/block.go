@@ -5,6 +5,7 @@ import (
 
 	"github.com/zamora-pay/zanzibar/internal/chain"
 	"github.com/zamora-pay/zanzibar/internal/entrytree"
+	"github.com/zamora-pay/zanzibar/internal/wire"
 )
 
 // openBlock is what a producer accumulates toward the next seal.
@@ -16,6 +17,9 @@ type openBlock struct {
 	accumulated chain.Position
 	accumulator chain.Accumulator
 	byteCount   int
+	// checkpointCount is the payment count of the newest checkpoint. begun is that checkpoint while it lacks its roots.
+	checkpointCount uint32
+	begun           *wire.RootCheckpoint
 }
 
 // Open starts an epoch on the head of the chain, and returns its open entry. voided holds the entries
@@ -29,16 +33,32 @@ func (s *Sequencer) Open(epoch uint64, isSolo bool, voided []*chain.Entry) *chai
 	return open
 }
 
-// Follow keeps a follower's roots current while blocks have paymentCount payments or more, so that the seal after a takeover
-// does not wait for the hashing of a whole block. It adds about that many, and reports whether more remain.
+// Follow keeps a follower's roots within paymentCount payments of the head, so that the seal after a takeover does not wait for
+// the hashing of a whole block. Unless the leader's checkpoints achieve that, it adds about that many. It reports whether more must be added.
 func (s *Sequencer) Follow(paymentCount int) (isPartial bool) {
-	if int(max(s.chain.Final().Count, s.chain.Head().Count)) < paymentCount {
-		return false
-	}
-	if s.roots.GetBacklogCount() < maxRootBacklogCount {
+	s.accumulate(0)
+	if s.countUnaccumulated() > paymentCount && s.roots.GetBacklogCount() < maxRootBacklogCount {
 		s.accumulate(paymentCount)
 	}
-	return s.block.accumulated != s.chain.Head().Position()
+	return s.countUnaccumulated() > paymentCount
+}
+
+// countUnaccumulated returns the number of payments in the chain after block.accumulated, which must be in the open block.
+func (s *Sequencer) countUnaccumulated() int {
+	head := s.chain.Head()
+	if head.Kind == chain.KindSeal {
+		return 0
+	}
+	return int(head.Count - s.block.countPayments())
+}
+
+// countPayments returns the number of accumulated payments.
+func (b *openBlock) countPayments() uint32 {
+	if b.byteCount == 0 {
+		// accumulated may be the seal of the previous block.
+		return 0
+	}
+	return b.accumulated.Count
 }
 
 // IsNearlyHashed reports whether an open on parent, an entry of tree, would add at most paymentCount payments to a backlog within its bound.
@@ -65,6 +85,7 @@ func (s *Sequencer) accumulate(paymentCount int) {
 	if s.block.accumulated.Sequence < lastSeal.Sequence || !s.chain.Contains(s.block.accumulated) {
 		s.startBlock(lastSeal)
 	}
+	s.skipToCheckpoint()
 	for _, entry := range tail[len(tail)-int(head.Sequence-s.block.accumulated.Sequence):] {
 		if paymentCount <= 0 {
 			return

@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -10,6 +11,7 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/entrytree"
 	"github.com/zamora-pay/zanzibar/internal/execution"
 	"github.com/zamora-pay/zanzibar/internal/ledger"
+	"github.com/zamora-pay/zanzibar/internal/wire"
 )
 
 // countingBuilder counts the batches that are added, and reports a given backlog.
@@ -25,42 +27,57 @@ func (b *countingBuilder) Add(batch *chain.Entry, changes []ledger.Change) {
 
 func (b *countingBuilder) GetBacklogCount() int { return b.backlogCount }
 
-func TestTakeoverOfALargeBlockHashesNothingAgain(t *testing.T) {
+func TestTakeoverOfALargeBlockHashesOneStepAtMost(t *testing.T) {
+	const stepPaymentCount, batchCount, batchPaymentCount = 400, 40, 50
 	l := newLeader()
-	for nonce := range uint64(maxRootBacklogCount + 2000) {
-		l.submitTransfer(0, nonce, 0)
-	}
-	for l.cutHashes() != nil {
+	checkpoints := map[*chain.Entry]*wire.RootCheckpoint{}
+	for nonce := range uint64(batchCount * batchPaymentCount) {
+		if l.submitTransfer(0, nonce, 0); (nonce+1)%batchPaymentCount == 0 {
+			l.cutHashes()
+			checkpoints[l.chain.Head()] = l.CutCheckpoint(stepPaymentCount)
+		}
 	}
 	tree, tail := entrytree.NewRooted(l.chain.Final()), l.chain.Tail()
 	for _, entry := range tail {
 		tree.Insert(entry)
 	}
-	// takeOver seals the chain of the last of heads, and returns the number of batches that Open hashed.
-	takeOver := func(isFollowing bool, heads ...*chain.Entry) (*chain.Entry, int) {
-		roots := &countingBuilder{Builder: commitment.NewBuilder()}
-		s := New(l.network.Genesis, 1, l.network.Producers[1], execution.NewChain(l.network.CloneAccounts(), l.chain.Final()), roots)
+	// takeOver follows heads, and seals one more payment on the last. It returns the numbers of batches that Follow and Open hashed.
+	takeOver := func(receivesCheckpoints bool, heads ...*chain.Entry) (seal *chain.Entry, followedCount, openedCount int) {
+		roots, follower := &countingBuilder{Builder: commitment.NewBuilder()}, *l
+		follower.Sequencer = New(l.network.Genesis, 1, l.network.Producers[1], execution.NewChain(l.network.CloneAccounts(), l.chain.Final()), roots)
 		for _, head := range heads {
-			if s.chain.MoveTo(tree, head); isFollowing {
-				for s.Follow(maxRootBacklogCount) {
-				}
+			if checkpoint := checkpoints[head]; receivesCheckpoints && checkpoint != nil {
+				follower.AddCheckpoint(checkpoint)
 			}
+			for follower.chain.MoveTo(tree, head); follower.Follow(stepPaymentCount); {
+			}
+			require.True(t, follower.IsNearlyHashed(tree, head, stepPaymentCount))
 		}
-		roots.addedCount = 0
-		s.Open(4, false, nil)
-		return s.Seal(1), roots.addedCount
+		followedCount = roots.addedCount
+		follower.Open(4, false, nil)
+		openedCount = roots.addedCount - followedCount
+		follower.requireBatch(t, follower.submitTransfer(1, 0, 0))
+		return follower.Seal(1), followedCount, openedCount
 	}
 
-	last, previous := tail[len(tail)-1], tail[len(tail)-2]
-	expected, replayedCount := takeOver(false, last)
-	require.Equal(t, len(tail)-1, replayedCount)
-	seal, replayedCount := takeOver(true, tail...)
-	require.Equal(t, expected.Hash, seal.Hash)
-	require.Zero(t, replayedCount)
+	for name, heads := range map[string][]*chain.Entry{
+		"at a checkpoint":    tail,
+		"after a checkpoint": tail[:len(tail)-1],
+		"after a revert":     append(slices.Clone(tail), tail[len(tail)-4]),
+	} {
+		last := heads[len(heads)-1]
+		expected, followedCount, openedCount := takeOver(false, last)
+		require.Equal(t, int(last.Count), (followedCount+openedCount)*batchPaymentCount, name)
 
-	expected, _ = takeOver(false, previous)
-	seal, _ = takeOver(true, last, previous)
-	require.Equal(t, expected.Hash, seal.Hash, "the roots include a reverted batch")
+		seal, _, openedCount := takeOver(false, heads...)
+		require.Equal(t, expected.Hash, seal.Hash, name)
+		require.LessOrEqual(t, openedCount*batchPaymentCount, stepPaymentCount, name)
+
+		seal, followedCount, openedCount = takeOver(true, heads...)
+		require.Equal(t, expected.Hash, seal.Hash, name)
+		require.Zero(t, followedCount, name)
+		require.Less(t, openedCount*batchPaymentCount, stepPaymentCount/checkpointsPerStep, name)
+	}
 }
 
 func TestBatchesWaitForTheRoots(t *testing.T) {

@@ -26,7 +26,7 @@ const (
 	expiryPeriod = 20 * time.Millisecond
 	// maxBatchRequestCount bounds the work of one CutBatch, which a seal may have to wait for. Each request may have its own origin.
 	maxBatchRequestCount = wire.MaxOriginCount
-	// maxRootBacklogCount bounds the payments whose hashing, about 3 µs each, a seal may have to wait for.
+	// maxRootBacklogCount bounds the payments whose hashing, about 1.5 µs each, a seal may have to wait for.
 	maxRootBacklogCount = 16384
 	// overloadRequestCount is the number of queued small payments from which a leader is overloaded.
 	overloadRequestCount = 24576
@@ -35,7 +35,12 @@ const (
 // RootBuilder computes the roots of the open block. See package commitment.
 type RootBuilder interface {
 	Reset(parent *chain.Lattice)
+	// Restore is Reset for a result of any builder's TakeCheckpoint.
+	Restore(checkpoint []byte) error
 	Add(batch *chain.Entry, changes []ledger.Change)
+	// BeginCheckpoint starts to save the state after the added entries. TakeCheckpoint returns nil until that is done.
+	BeginCheckpoint()
+	TakeCheckpoint() []byte
 	// GetBacklogCount returns the number of added payments that Finish would have to wait for.
 	GetBacklogCount() int
 	Finish() chain.Roots
@@ -65,6 +70,8 @@ type Sequencer struct {
 	voids      []chain.Notice
 	refused    []Refused
 	block      openBlock
+	// checkpoints are in the order of arrival.
+	checkpoints []*wire.RootCheckpoint
 	// finalVoids is described at HandleFinalized. queueFinalVoids has checked the first queuedVoidCount in this epoch.
 	finalVoids      []chain.Notice
 	queuedVoidCount int

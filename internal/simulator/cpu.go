@@ -26,8 +26,8 @@ type processor struct {
 	sealer *sealer
 	// charged is the work that is included in the event loop's busyUntil.
 	charged execution.Work
-	// hashedAt is when the backlog of hashing will be empty.
-	hashedAt time.Duration
+	// hashedAt is when the backlog of hashing will be empty, and checkpointAt when the checkpoint that was begun is complete.
+	hashedAt, checkpointAt time.Duration
 }
 
 // chargeWork adds the ledger's new work to the time for which the event loop is busy, and returns the end of that time.
@@ -56,6 +56,26 @@ func (p *processor) runAfterWork(action func()) {
 func (p *processor) Reset(parent *chain.Lattice) {
 	p.Builder.Reset(parent)
 	p.hashedAt = 0
+}
+
+// Restore implements sequencer.RootBuilder.
+func (p *processor) Restore(checkpoint []byte) error {
+	p.hashedAt = 0
+	return p.Builder.Restore(checkpoint)
+}
+
+// BeginCheckpoint implements sequencer.RootBuilder.
+func (p *processor) BeginCheckpoint() {
+	p.Builder.BeginCheckpoint()
+	p.checkpointAt = p.hashedAt
+}
+
+// TakeCheckpoint implements sequencer.RootBuilder.
+func (p *processor) TakeCheckpoint() []byte {
+	if p.chargeWork() < p.checkpointAt {
+		return nil
+	}
+	return p.Builder.TakeCheckpoint()
 }
 
 // Add implements sequencer.RootBuilder.

@@ -17,6 +17,7 @@ import (
 var messageSamples = []wire.Message{
 	&wire.Append{}, &wire.Heartbeat{}, &wire.Fetch{}, &wire.FetchResult{}, &wire.PeerStatus{}, &wire.AppendAck{}, &wire.AppendRefusal{},
 	&wire.LogRead{}, &wire.LogView{}, &wire.Probe{}, &wire.ProducerReport{}, &wire.BrokerReport{}, &wire.Submit{}, &wire.Refusals{},
+	&wire.RootCheckpoint{},
 }
 
 // forger sends what a gateway without any signing key can: messages with arbitrary fields that pass

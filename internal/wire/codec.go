@@ -11,7 +11,7 @@ import (
 
 const (
 	// FormatVersion is the version of the messages. Links negotiate it in the TLS handshake.
-	FormatVersion = 4
+	FormatVersion = 5
 	// MaxMessageBytes bounds one encoded message.
 	MaxMessageBytes = 8 << 20
 	// smallMessageBytes is the size estimate of a message without entries or payments.
@@ -33,6 +33,7 @@ var messageTypes = []reflect.Type{
 	reflect.TypeFor[LogRead](), reflect.TypeFor[LogView](),
 	reflect.TypeFor[Probe](), reflect.TypeFor[ProducerReport](), reflect.TypeFor[BrokerReport](),
 	reflect.TypeFor[Submit](), reflect.TypeFor[Refusals](),
+	reflect.TypeFor[RootCheckpoint](),
 }
 
 var typeBytes = func() map[reflect.Type]byte {
@@ -88,6 +89,8 @@ func EstimateBytes(message Message) int {
 		for _, entry := range message.Entries {
 			byteCount += len(entry.Encoded)
 		}
+	case *RootCheckpoint:
+		byteCount += len(message.Roots)
 	case *Refusals:
 		for index := range message.Refusals {
 			byteCount += len(message.Refusals[index].Message) + refusalOverheadBytes

@@ -30,6 +30,7 @@ func listSamples() []Message {
 		&LogRead{Nonce: 9}, &LogView{Heartbeats: []AgedHeartbeat{{heartbeat, 5}}},
 		&Probe{Heartbeat: heartbeat}, &ProducerReport{Heartbeat: heartbeat}, &BrokerReport{Tip: position},
 		&Submit{Origin: Gateway(2), Payments: []Submission{{Raw: []byte{1, 2}}}}, &Refusals{Refusals: []Refusal{{Message: "nonce too low"}}},
+		&RootCheckpoint{At: position, Roots: []byte{1}},
 	}
 }
 

@@ -139,6 +139,7 @@ func (c *syntheticChain) storeBlocks(b *testing.B, store *Store, blockCount, pay
 			for _, block := range blocks {
 				store.Append(block)
 				require.NoError(b, store.writeBlocks(b.Context(), writer, []*chain.Block{block}))
+				require.NoError(b, store.index.Flush(b.Context()))
 			}
 		})
 		wallSeconds, cpuSeconds = wallSeconds+wall, cpuSeconds+cpu

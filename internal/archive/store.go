@@ -196,7 +196,10 @@ func (s *Store) getRetentionFloor() uint64 {
 // nil once ctx has ended and the queued blocks are written, or the first I/O error of the writer.
 func (s *Store) Run(ctx context.Context, source SnapshotSource) error {
 	group, groupCtx := errgroup.WithContext(ctx)
-	group.Go(func() error { return s.writeQueue(groupCtx) })
+	// The index is flushed while the next blocks are written. The writer waits for the previous flush, which bounds the memory.
+	flushRequests := make(chan struct{})
+	group.Go(func() error { return s.writeQueue(groupCtx, flushRequests) })
+	group.Go(func() error { return s.flushIndex(groupCtx, flushRequests) })
 	group.Go(func() error {
 		s.exchangeSignatures(groupCtx)
 		return nil
@@ -229,7 +232,7 @@ func (s *Store) Run(ctx context.Context, source SnapshotSource) error {
 	return nil
 }
 
-func (s *Store) writeQueue(ctx context.Context) error {
+func (s *Store) writeQueue(ctx context.Context, flushRequests chan<- struct{}) error {
 	writer := s.blocks.NewWriter()
 	defer writer.Close()
 	for {
@@ -247,6 +250,10 @@ func (s *Store) writeQueue(ctx context.Context) error {
 			return err
 		}
 		if len(blocks) > 0 {
+			select {
+			case flushRequests <- struct{}{}:
+			case <-ctx.Done():
+			}
 			continue
 		} else if isStopping {
 			return writer.Finish(ctx)
@@ -275,13 +282,20 @@ func (s *Store) writeBlocks(ctx context.Context, writer *history.BlockWriter, bl
 	s.mu.blocks = slices.Delete(s.mu.blocks, 0, len(blocks))
 	s.mu.Unlock()
 	s.progress.Notify()
-	if ctx.Err() != nil {
-		return nil
-	}
-	if err := s.index.Flush(ctx); ctx.Err() == nil {
-		return err
-	}
 	return nil
+}
+
+func (s *Store) flushIndex(ctx context.Context, requests <-chan struct{}) error {
+	for {
+		select {
+		case <-requests:
+			if err := s.index.Flush(ctx); err != nil {
+				return err
+			}
+		case <-ctx.Done():
+			return nil
+		}
+	}
 }
 
 // storeBlocks makes blocks durable and indexes them in memory.

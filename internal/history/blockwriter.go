@@ -15,7 +15,7 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/diskio"
 )
 
-// maxUnusedBufferBytes bounds the memory that a writer keeps after a burst of large blocks.
+// maxUnusedBufferBytes bounds the memory that a writer keeps after a burst of large blocks, unless blocks of a third of that size follow.
 const maxUnusedBufferBytes = 16 << 20
 
 // BlockWriter appends to one block file at a time. One goroutine uses it; a Blocks may have several.
@@ -58,7 +58,7 @@ func (w *BlockWriter) Append(ctx context.Context, block *chain.Block) error {
 		return fmt.Errorf("write block %d: %w", block.Number(), err)
 	}
 	w.offsets, w.end = append(w.offsets, w.end), w.end+int64(w.buffer.Len())
-	if w.buffer.Available() > maxUnusedBufferBytes {
+	if w.buffer.Available() > max(maxUnusedBufferBytes, 2*w.buffer.Len()) {
 		w.buffer = bytes.Buffer{}
 	}
 	return nil

@@ -3,6 +3,7 @@ package history
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"math/bits"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -54,8 +55,13 @@ func (i item) getSlot() chain.Slot {
 	return chain.Slot{Block: i.slot >> slotIndexBits, Index: uint32(i.slot & (1<<slotIndexBits - 1))}
 }
 
-func (i item) isBefore(other item) bool {
-	return i.key < other.key || i.key == other.key && i.slot < other.slot
+func (i item) isBefore(other item) bool { return i.computeBorrow(other) == 1 }
+
+// computeBorrow returns 1 if i is before other, and else 0. It has no branch to mispredict.
+func (i item) computeBorrow(other item) uint64 {
+	_, borrow := bits.Sub64(i.slot, other.slot, 0)
+	_, borrow = bits.Sub64(uint64(i.key), uint64(other.key), borrow)
+	return borrow
 }
 
 func compareItems(a, b item) int {
@@ -79,6 +85,5 @@ func buildItems(block *chain.Block) []item {
 		slot := packSlot(chain.Slot{Block: seal.Block, Index: index})
 		items = append(items, item{GetPaymentKey(payment.Hash), slot}, item{GetAddressKey(payment.Sender), slot}, item{GetAddressKey(payment.To), slot})
 	}
-	slices.SortFunc(items, compareItems)
-	return slices.Compact(items)
+	return slices.Compact(sortItems(items))
 }

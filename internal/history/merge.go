@@ -1,8 +1,8 @@
 package history
 
 import (
-	"container/heap"
 	"io"
+	"slices"
 
 	"github.com/zamora-pay/zanzibar/internal/diskio"
 )
@@ -65,18 +65,28 @@ func (c *cursor) refill(buffer []byte) error {
 	return nil
 }
 
-// cursorHeap orders cursors by their next item.
-type cursorHeap []*cursor
+// cursorHeap is a binary heap of cursors, each with a copy of its next item. The interface calls of
+// container/heap would be most of a merge.
+type cursorHeap []heapElement
 
-func (h cursorHeap) Len() int           { return len(h) }
-func (h cursorHeap) Less(a, b int) bool { return h[a].items[0].isBefore(h[b].items[0]) }
-func (h cursorHeap) Swap(a, b int)      { h[a], h[b] = h[b], h[a] }
-func (h *cursorHeap) Push(value any)    { *h = append(*h, value.(*cursor)) }
+type heapElement struct {
+	next   item
+	cursor *cursor
+}
 
-func (h *cursorHeap) Pop() any {
-	last := (*h)[len(*h)-1]
-	*h = (*h)[:len(*h)-1]
-	return last
+// replaceLeast replaces element 0 of a heap that is not empty.
+func (h cursorHeap) replaceLeast(added heapElement) {
+	index := 0
+	for child := 1; child < len(h); child = 2*index + 1 {
+		if child+1 < len(h) {
+			child += int(h[child+1].next.computeBorrow(h[child].next))
+		}
+		if !h[child].next.isBefore(added.next) {
+			break
+		}
+		h[index], index = h[child], child
+	}
+	h[index] = added
 }
 
 // mergeRuns writes the run file of blocks, with the items of inputs.
@@ -98,22 +108,27 @@ func mergeItems(inputs []*run, visit func(item) error) error {
 			return err
 		}
 		if len(next.items) > 0 {
-			heap.Push(&cursors, next)
+			cursors = append(cursors, heapElement{next.items[0], next})
 		}
 	}
+	slices.SortFunc(cursors, func(a, b heapElement) int { return compareItems(a.next, b.next) })
 	for len(cursors) > 0 {
-		least := cursors[0]
+		least := cursors[0].cursor
 		if err := visit(least.items[0]); err != nil {
 			return err
 		}
-		least.items = least.items[1:]
-		if err := least.refill(buffer); err != nil {
-			return err
+		if least.items = least.items[1:]; len(least.items) == 0 {
+			if err := least.refill(buffer); err != nil {
+				return err
+			}
 		}
-		if len(least.items) == 0 {
-			heap.Pop(&cursors)
+		if len(least.items) > 0 {
+			cursors.replaceLeast(heapElement{least.items[0], least})
 		} else {
-			heap.Fix(&cursors, 0)
+			last := cursors[len(cursors)-1]
+			if cursors = cursors[:len(cursors)-1]; len(cursors) > 0 {
+				cursors.replaceLeast(last)
+			}
 		}
 	}
 	return nil

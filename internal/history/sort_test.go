@@ -1,0 +1,22 @@
+package history
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+)
+
+func TestSortItemsMatchesComparisonSort(t *testing.T) {
+	// Few bits are set, so many keys are equal or share their high bits.
+	itemGenerator := rapid.Custom(func(t *rapid.T) item {
+		return item{Key(rapid.Uint64Range(0, 3).Draw(t, "bits") << rapid.IntRange(0, 62).Draw(t, "shift")), rapid.Uint64Range(0, 3).Draw(t, "slot")}
+	})
+	rapid.Check(t, func(t *rapid.T) {
+		items := rapid.SliceOfN(itemGenerator, 1, 300).Draw(t, "items")
+		require.Equal(t, slices.SortedFunc(slices.Values(items), compareItems), sortItems(items))
+	})
+	items := drawBlockItems(1, 20_000)
+	require.Equal(t, slices.SortedFunc(slices.Values(items), compareItems), sortItems(items))
+}

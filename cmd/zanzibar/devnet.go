@@ -27,7 +27,7 @@ func newDevnetCommand() *cobra.Command {
 }
 
 func newDevnetUpCommand(directory *string) *cobra.Command {
-	options := &devnet.Options{WalletCount: new(int), BrokerCount: new(int), GatewayCount: new(int), BasePort: new(int)}
+	options := &devnet.Options{WalletCount: new(int), BrokerCount: new(int), GatewayCount: new(int), VerifierCount: new(int), BasePort: new(int)}
 	command := &cobra.Command{
 		Use:   "up",
 		Short: "Start 3 producers, 5 brokers and 12 gateways, and stay in the foreground",
@@ -39,7 +39,8 @@ func newDevnetUpCommand(directory *string) *cobra.Command {
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
 			for name, value := range map[string]**int{
-				"wallets": &options.WalletCount, "brokers": &options.BrokerCount, "gateways": &options.GatewayCount, "base-port": &options.BasePort,
+				"wallets": &options.WalletCount, "brokers": &options.BrokerCount, "gateways": &options.GatewayCount,
+				"verifiers": &options.VerifierCount, "base-port": &options.BasePort,
 			} {
 				if !command.Flags().Changed(name) {
 					*value = nil
@@ -61,6 +62,7 @@ func newDevnetUpCommand(directory *string) *cobra.Command {
 	flags.StringVar(&options.BalancesFile, "alloc", "", "also fund the rows of a CSV `file` with the header address,balance")
 	flags.IntVar(options.BasePort, "base-port", devnet.DefaultBasePort, "use ports `P` to P+999; gateway-0 serves JSON-RPC on P")
 	flags.IntVar(options.GatewayCount, "gateways", devnet.DefaultGatewayCount, "run `N` gateways")
+	flags.IntVar(options.VerifierCount, "verifiers", 0, "run `N` verifiers, which check signatures for the producers under heavy load")
 	flags.IntVar(options.BrokerCount, "brokers", devnet.DefaultBrokerCount, "run `N` brokers")
 	flags.BoolVar(&options.HasLinkFaults, "faults", false, "route all links through proxies, for the faults cut, delay, loss and freeze")
 	return command
@@ -88,7 +90,7 @@ These need "devnet up --faults":
   freeze GATEWAYS              answer the producers from the gateways' old window; cut them from the brokers
   heal [FROM TO]               end the link faults and freezes between those nodes, or all
 
-NODES, FROM and TO are comma-separated node names, or producers, brokers, gateways, leader.`,
+NODES, FROM and TO are comma-separated node names, or producers, brokers, gateways, verifiers, leader.`,
 		Example: "  zanzibar devnet fault kill leader\n  zanzibar devnet fault cut --one-way producer-0,producer-1 gateways\n" +
 			"  zanzibar devnet fault freeze gateways\n  zanzibar devnet fault heal",
 		ValidArgsFunction: func(_ *cobra.Command, arguments []string, _ string) ([]string, cobra.ShellCompDirective) {

@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/zamora-pay/zanzibar/internal/provision"
+	"github.com/zamora-pay/zanzibar/internal/wire"
 )
 
 func init() { registerCommand(newInitCommand) }
@@ -20,7 +21,7 @@ func newInitCommand() *cobra.Command {
 		Long: "Write the genesis of a new chain, a certificate authority, and one bundle per node with its\n" +
 			"configuration, keys, certificate, systemd unit and first data directory.\n\n" +
 			"The topology file lists three [[producer]] tables, usually five [[broker]] tables and any number\n" +
-			"of [[gateway]] tables, each with a host:\n\n" +
+			"of [[gateway]] and [[verifier]] tables, each with a host:\n\n" +
 			"  [[producer]]\n  host = \"10.0.0.1\"\n\n" +
 			"docs/configuration.md describes the optional fields.",
 		Example: "  zanzibar init --topology topology.toml --alloc balances.csv --dir cluster",
@@ -71,53 +72,64 @@ func newInitCommand() *cobra.Command {
 	command.Flags().BoolVar(&isRoundingAccepted, "accept-rounded-balances", false, "confirm that balances with only zeros after their 15th digit are exact")
 	cobra.CheckErr(command.MarkFlagRequired("topology"))
 	cobra.CheckErr(command.MarkFlagRequired("alloc"))
-	command.AddCommand(newAddGatewayCommand(&directory), newRemoveGatewayCommand(&directory), newRenewCommand(&directory))
+	for _, role := range []wire.Role{wire.RoleGateway, wire.RoleVerifier} {
+		command.AddCommand(newAddNodeCommand(role, &directory), newRemoveNodeCommand(role, &directory))
+	}
+	command.AddCommand(newRenewCommand(&directory))
 	return command
 }
 
-func newAddGatewayCommand(directory *string) *cobra.Command {
+func newAddNodeCommand(role wire.Role, directory *string) *cobra.Command {
 	var machine provision.Machine
 	command := &cobra.Command{
-		Use:   "add-gateway --host HOST",
-		Short: "Write the bundle of one more gateway",
-		Long: "Write the bundle of one more gateway. The running nodes accept it without a restart, unless\n" +
-			"their configuration has allowed_gateways.",
+		Use:   fmt.Sprintf("add-%s --host HOST", role),
+		Short: fmt.Sprintf("Write the bundle of one more %s", role),
+		Long: fmt.Sprintf("Write the bundle of one more %[1]s. The running nodes accept it without a restart, unless\n"+
+			"their configuration has allowed_%[1]ss.", role),
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			deployment, err := provision.OpenDeployment(*directory)
 			if err != nil {
 				return err
 			}
-			node, err := deployment.AddGateway(machine)
-			if err == nil {
-				fmt.Fprintf(command.OutOrStdout(), "Wrote %s for %s.\n", provision.GetBundlePath(*directory, node), machine.Host)
+			node, err := deployment.AddNode(role, machine)
+			if err != nil {
+				return err
 			}
-			return err
+			fmt.Fprintf(command.OutOrStdout(), "Wrote %s for %s.\n", provision.GetBundlePath(*directory, node), machine.Host)
+			if role == wire.RoleVerifier {
+				fmt.Fprintf(command.OutOrStdout(), "Copy each gateway's new %s to its machine, and restart the gateways one at a time.\n", provision.ConfigurationName)
+			}
+			return nil
 		},
 	}
 	flags := command.Flags()
-	flags.StringVar(&machine.Host, "host", "", "name or IP `address` of the gateway's machine (required)")
+	flags.StringVar(&machine.Host, "host", "", "name or IP `address` of the node's machine (required)")
 	flags.StringVar(&machine.ListenHost, "listen-host", "", "`address` to bind (default all interfaces)")
-	flags.Uint16Var(&machine.Ports.RPC, "rpc-port", 0, "`port` of the public API (default from the topology)")
+	if role.ServesWallets() {
+		flags.Uint16Var(&machine.Ports.RPC, "rpc-port", 0, "`port` of the public API (default from the topology)")
+	} else {
+		flags.Uint16Var(&machine.Ports.Cluster, "cluster-port", 0, "`port` that the gateways dial (default from the topology)")
+	}
 	flags.Uint16Var(&machine.Ports.Metrics, "metrics-port", 0, "`port` of the metrics (default from the topology)")
 	flags.Uint16Var(&machine.Ports.Admin, "admin-port", 0, "`port` of the admin endpoints (default from the topology)")
 	cobra.CheckErr(command.MarkFlagRequired("host"))
 	return command
 }
 
-func newRemoveGatewayCommand(directory *string) *cobra.Command {
+func newRemoveNodeCommand(role wire.Role, directory *string) *cobra.Command {
 	return &cobra.Command{
-		Use:   "remove-gateway NAME",
-		Short: "Remove a gateway from the topology, and delete its bundle",
-		Long: "Mark a gateway as removed in the topology, and delete its bundle and its line in the other bundles'\n" +
-			"status_endpoints. Its name is never used again. Its certificate stays valid: allowed_gateways locks it out.",
+		Use:   fmt.Sprintf("remove-%s NAME", role),
+		Short: fmt.Sprintf("Remove a %s from the topology, and delete its bundle", role),
+		Long: fmt.Sprintf("Mark a %[1]s as removed in the topology, and delete its bundle and its lines in the other bundles'\n"+
+			"configurations. Its name is never used again. Its certificate stays valid: allowed_%[1]ss locks it out.", role),
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, names []string) error {
 			deployment, err := provision.OpenDeployment(*directory)
 			if err != nil {
 				return err
 			}
-			if err = deployment.RemoveGateway(names[0]); err == nil {
+			if err = deployment.RemoveNode(role, names[0]); err == nil {
 				fmt.Fprintf(command.OutOrStdout(), "Removed %s.\n", names[0])
 			}
 			return err

@@ -27,6 +27,7 @@ func init() {
 		wire.RoleProducer: "Run one producer, which orders payments and seals blocks in its turn",
 		wire.RoleBroker:   "Run one broker, which stores the sequence log",
 		wire.RoleGateway:  "Run one gateway, which serves wallets and readers and relays the log",
+		wire.RoleVerifier: "Run one verifier, which checks payment signatures for the producers",
 	} {
 		registerCommand(func() *cobra.Command { return newNodeCommand(role, summary) })
 	}

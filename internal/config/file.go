@@ -32,10 +32,11 @@ type File struct {
 	MetricsListen string `toml:"metrics_listen"`
 	AdminListen   string `toml:"admin_listen,omitempty"`
 
-	Producers       []string `toml:"producers,omitempty"`
-	Brokers         []string `toml:"brokers,omitempty"`
-	AllowedGateways []string `toml:"allowed_gateways,omitempty"`
-	TrustedProxies  []string `toml:"trusted_proxies,omitempty"`
+	Producers        []string `toml:"producers,omitempty"`
+	Brokers          []string `toml:"brokers,omitempty"`
+	AllowedGateways  []string `toml:"allowed_gateways,omitempty"`
+	AllowedVerifiers []string `toml:"allowed_verifiers,omitempty"`
+	TrustedProxies   []string `toml:"trusted_proxies,omitempty"`
 
 	RetentionBlocks uint64 `toml:"retention_blocks,omitempty"`
 	RetentionBytes  uint64 `toml:"retention_bytes,omitempty"`
@@ -46,6 +47,7 @@ type File struct {
 
 	PreferredCPUs []int `toml:"preferred_cpus,omitempty"`
 
+	Verifiers       map[string]string `toml:"verifiers,omitempty"`
 	StatusEndpoints map[string]string `toml:"status_endpoints,omitempty"`
 
 	ClusterTLS   transport.CredentialFiles `toml:"cluster_tls"`
@@ -86,29 +88,31 @@ func (f *File) validatePresence(role wire.Role) error {
 		name                       string
 		isSet, applies, isRequired bool
 	}{
-		{"data_directory", f.DataDirectory != "", true, required},
+		{"data_directory", f.DataDirectory != "", role != wire.RoleVerifier, required},
 		{"genesis_file", f.GenesisFile != "", true, required},
 		{"genesis_accounts_file", f.GenesisAccountsFile != "", isProducer, required},
-		{"signing_key_file", f.SigningKeyFile != "", !isGateway, required},
+		{"signing_key_file", f.SigningKeyFile != "", role.HasSigningKey(), required},
 		{"cluster_listen", f.ClusterListen != "", !isGateway, required},
-		{"rpc_listen", f.RPCListen != "", !isBroker, required},
+		{"rpc_listen", f.RPCListen != "", role.ServesWallets(), required},
 		{"metrics_listen", f.MetricsListen != "", true, required},
 		{"admin_listen", f.AdminListen != "", true, required},
 		{"producers", len(f.Producers) > 0, !isBroker, required},
-		{"brokers", len(f.Brokers) > 0, !isProducer, required},
+		{"brokers", len(f.Brokers) > 0, isBroker || isGateway, required},
+		{"verifiers", f.Verifiers != nil, isGateway, optional},
+		{"allowed_verifiers", f.AllowedVerifiers != nil, isProducer, optional},
 		{"allowed_gateways", f.AllowedGateways != nil, !isGateway, optional},
-		{"trusted_proxies", f.TrustedProxies != nil, !isBroker, optional},
+		{"trusted_proxies", f.TrustedProxies != nil, role.ServesWallets(), optional},
 		{"retention_blocks", f.RetentionBlocks != 0, isProducer, optional},
 		{"retention_bytes", f.RetentionBytes != 0, isBroker, optional},
 		{"record_byte_limit", f.RecordByteLimit != 0, isBroker, optional},
 		{"payment_cache_bytes", f.PaymentCacheBytes != 0, isGateway, optional},
-		{"block_cache_bytes", f.BlockCacheBytes != 0, !isBroker, optional},
-		{"rpc_limits", f.RPCLimits != jsonrpc.DefaultLimits(), !isBroker, optional},
+		{"block_cache_bytes", f.BlockCacheBytes != 0, role.ServesWallets(), optional},
+		{"rpc_limits", f.RPCLimits != jsonrpc.DefaultLimits(), role.ServesWallets(), optional},
 		{"reader_limits", f.ReaderLimits != readerapi.DefaultLimits(), isGateway, optional},
 		{"cluster_tls.ca_file", f.ClusterTLS.Authority != "", true, required},
 		{"cluster_tls.certificate_file", f.ClusterTLS.Certificate != "", true, required},
 		{"cluster_tls.key_file", f.ClusterTLS.Key != "", true, required},
-		{"rpc_tls", f.RPCTLS != nil, !isBroker, optional},
+		{"rpc_tls", f.RPCTLS != nil, role.ServesWallets(), optional},
 		{"rpc_tls.certificate_file", f.RPCTLS != nil && f.RPCTLS.CertificateFile != "", f.RPCTLS != nil, required},
 		{"rpc_tls.key_file", f.RPCTLS != nil && f.RPCTLS.KeyFile != "", f.RPCTLS != nil, required},
 	} {
@@ -138,17 +142,23 @@ func (f *File) validateAddresses(wire.Role) error {
 			}
 		}
 	}
-	for name, endpoint := range f.StatusEndpoints {
-		if _, err := wire.ParseNodeID(name); err != nil {
-			return fmt.Errorf("table status_endpoints: %w", err)
-		}
-		if err := validateHostPort("status_endpoints."+name, endpoint, true); err != nil {
-			return err
+	for table, endpoints := range map[string]map[string]string{"status_endpoints": f.StatusEndpoints, "verifiers": f.Verifiers} {
+		for name, endpoint := range endpoints {
+			if node, err := wire.ParseNodeID(name); err != nil {
+				return fmt.Errorf("table %s: %w", table, err)
+			} else if table == "verifiers" && node.Role != wire.RoleVerifier {
+				return fmt.Errorf("table verifiers has the key %q, expected verifier-N", name)
+			}
+			if err := validateHostPort(table+"."+name, endpoint, true); err != nil {
+				return err
+			}
 		}
 	}
-	for index, name := range f.AllowedGateways {
-		if node, err := wire.ParseNodeID(name); err != nil || node.Role != wire.RoleGateway {
-			return fmt.Errorf("field allowed_gateways[%d] is %q, expected gateway-N", index, name)
+	for role, names := range map[wire.Role][]string{wire.RoleGateway: f.AllowedGateways, wire.RoleVerifier: f.AllowedVerifiers} {
+		for index, name := range names {
+			if node, err := wire.ParseNodeID(name); err != nil || node.Role != role {
+				return fmt.Errorf("field allowed_%ss[%d] is %q, expected %s-N", role, index, name, role)
+			}
 		}
 	}
 	return nil

@@ -25,11 +25,11 @@ type Node struct {
 	Genesis       *chain.Genesis
 	// GenesisAccountsFile is a producer's snapshot of the opening balances.
 	GenesisAccountsFile string
-	// Signer holds the key that the genesis lists for this node. It is nil on a gateway.
+	// Signer holds the key that the genesis lists for this node. It is nil on a gateway and on a verifier.
 	Signer      chain.Signer
 	Credentials *transport.Credentials
 
-	// ClusterListen is empty on a gateway, and RPCListen on a broker.
+	// ClusterListen is empty on a gateway, and RPCListen on a broker and on a verifier.
 	ClusterListen string
 	RPCListen     string
 	// RPCTLS is nil if the public API is served without TLS.
@@ -42,8 +42,10 @@ type Node struct {
 	// has no Brokers, and a broker no Producers.
 	Producers []string
 	Brokers   []string
-	// AllowedGateways names the gateways that may connect. If it is nil, all with a certificate may.
-	AllowedGateways []string
+	// Verifiers holds the endpoints of the verifiers that a gateway dials.
+	Verifiers map[wire.NodeID]string
+	// AllowedGateways and AllowedVerifiers name the nodes of those roles that may connect. If a list is nil, all with a certificate may.
+	AllowedGateways, AllowedVerifiers []string
 	// TrustedProxies may name the clients of the public API.
 	TrustedProxies jsonrpc.TrustedProxies
 	// StatusEndpoints maps the names of the nodes that the status page shows to their metrics endpoints.
@@ -66,9 +68,16 @@ type Node struct {
 	ReaderLimits readerapi.Limits
 }
 
-// AllowGateway reports whether gateway may connect to this node. It suits transport.Options.
-func (n *Node) AllowGateway(gateway wire.NodeID) bool {
-	return n.AllowedGateways == nil || slices.Contains(n.AllowedGateways, gateway.String())
+// IsAllowed reports whether remote may connect to this node. It suits transport.Options.
+func (n *Node) IsAllowed(remote wire.NodeID) bool {
+	var names []string
+	switch remote.Role {
+	case wire.RoleGateway:
+		names = n.AllowedGateways
+	case wire.RoleVerifier:
+		names = n.AllowedVerifiers
+	}
+	return names == nil || slices.Contains(names, remote.String())
 }
 
 // Load reads the configuration file at path and the files that it names. Its errors name the field.
@@ -126,11 +135,15 @@ func loadNode(file *File, id wire.NodeID) (*Node, error) {
 		ID: id, DataDirectory: file.DataDirectory, Genesis: genesis, GenesisAccountsFile: file.GenesisAccountsFile,
 		ClusterListen: file.ClusterListen, RPCListen: file.RPCListen, MetricsListen: file.MetricsListen, AdminListen: file.AdminListen,
 		Producers: file.Producers, Brokers: file.Brokers, AllowedGateways: file.AllowedGateways, StatusEndpoints: file.StatusEndpoints,
-		PreferredCPUs: file.PreferredCPUs, RetentionBlocks: file.RetentionBlocks,
+		Verifiers: map[wire.NodeID]string{}, AllowedVerifiers: file.AllowedVerifiers, PreferredCPUs: file.PreferredCPUs, RetentionBlocks: file.RetentionBlocks,
 		RetentionBytes:    cmp.Or(file.RetentionBytes, DefaultRetentionBytes),
 		RecordByteLimit:   cmp.Or(file.RecordByteLimit, genesis.RecordByteLimit),
 		PaymentCacheBytes: cmp.Or(file.PaymentCacheBytes, DefaultPaymentCacheBytes), BlockCacheBytes: file.BlockCacheBytes,
 		RPCLimits: file.RPCLimits, ReaderLimits: file.ReaderLimits,
+	}
+	for name, endpoint := range file.Verifiers {
+		verifier, _ := wire.ParseNodeID(name) // parseFile has checked the name.
+		node.Verifiers[verifier] = endpoint
 	}
 	if err := node.validateAgainstGenesis(); err != nil {
 		return nil, err
@@ -138,7 +151,7 @@ func loadNode(file *File, id wire.NodeID) (*Node, error) {
 	if node.TrustedProxies, err = jsonrpc.ParseTrustedProxies(file.TrustedProxies); err != nil {
 		return nil, err
 	}
-	if id.Role != wire.RoleGateway {
+	if id.Role.HasSigningKey() {
 		if node.Signer, err = loadSigner(file.SigningKeyFile, id, genesis); err != nil {
 			return nil, fmt.Errorf("field signing_key_file: %w", err)
 		}

@@ -62,7 +62,7 @@ func TestLoadAppliesDefaultsAndResolvesPaths(t *testing.T) {
 	require.Equal(t, filepath.Join(provision.GetBundlePath(b.directory, broker.ID), "data"), broker.DataDirectory)
 	require.Equal(t, "127.0.0.1:0", broker.AdminListen)
 	require.Equal(t, []uint64{64 << 20, 1 << 20}, []uint64{broker.RetentionBytes, broker.RecordByteLimit})
-	require.True(t, broker.AllowGateway(wire.Gateway(7)))
+	require.True(t, broker.IsAllowed(wire.Gateway(7)))
 	verifier, err := chain.NewVerifier(broker.Genesis)
 	require.NoError(t, err)
 	require.True(t, verifier.VerifyBroker(0, chain.DomainBrokerAck, nil, broker.Signer.Sign(chain.DomainBrokerAck, nil)))
@@ -75,9 +75,11 @@ func TestLoadAppliesDefaultsAndResolvesPaths(t *testing.T) {
 func TestAllowList(t *testing.T) {
 	b := createBundles(t)
 	producer := b.mustLoadWith(wire.Producer(0), `allowed_gateways = ["gateway-1"]`)
-	require.True(t, producer.AllowGateway(wire.Gateway(1)))
-	require.False(t, producer.AllowGateway(wire.Gateway(0)))
-	require.False(t, b.mustLoadWith(wire.Producer(0), `allowed_gateways = []`).AllowGateway(wire.Gateway(0)))
+	require.True(t, producer.IsAllowed(wire.Gateway(1)))
+	require.False(t, producer.IsAllowed(wire.Gateway(0)))
+	require.True(t, producer.IsAllowed(wire.Verifier(0)))
+	require.False(t, b.mustLoadWith(wire.Producer(0), `allowed_verifiers = ["verifier-1"]`).IsAllowed(wire.Verifier(0)))
+	require.False(t, b.mustLoadWith(wire.Producer(0), `allowed_gateways = []`).IsAllowed(wire.Gateway(0)))
 }
 
 func TestPublicTLSServesTheConfiguredCertificate(t *testing.T) {

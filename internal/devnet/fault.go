@@ -38,7 +38,7 @@ func ListActions() []string { return slices.Sorted(maps.Keys(faultSyntaxes)) }
 
 // ListGroupSelectors returns the words that select nodes other than by name.
 func ListGroupSelectors() []string {
-	return []string{"producers", "brokers", "gateways", leaderSelector}
+	return []string{"producers", "brokers", "gateways", "verifiers", leaderSelector}
 }
 
 // Fault is a parsed command line of "devnet fault".
@@ -63,7 +63,7 @@ func ParseFault(arguments []string) (*Fault, error) {
 		return nil, fmt.Errorf("fault action is %q, expected one of %s", fault.Action, strings.Join(ListActions(), ", "))
 	}
 	if fault.Action == "heal" && len(arguments) == 0 {
-		arguments = []string{"producers,brokers,gateways", "producers,brokers,gateways"}
+		arguments = []string{"producers,brokers,gateways,verifiers", "producers,brokers,gateways,verifiers"}
 	}
 	expectedCount := syntax.selectorCount
 	if syntax.maxAmount > 0 {

@@ -10,7 +10,7 @@ import (
 )
 
 func TestParseFault(t *testing.T) {
-	all := []string{"producers", "brokers", "gateways"}
+	all := []string{"producers", "brokers", "gateways", "verifiers"}
 	for line, expected := range map[string]Fault{
 		"kill leader,broker-4":             {Action: "kill", Selectors: [][]string{{"leader", "broker-4"}}},
 		"cut --one-way producers gateways": {Action: "cut", Selectors: [][]string{{"producers"}, {"gateways"}}, IsOneWay: true},

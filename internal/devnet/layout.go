@@ -35,6 +35,7 @@ func newLayout(chosen settings, hasLinkFaults bool) (*layout, error) {
 	topology.Producers = make([]provision.Machine, chain.ProducerCount)
 	topology.Brokers = make([]provision.Machine, chosen.BrokerCount)
 	topology.Gateways = make([]provision.Machine, chosen.GatewayCount)
+	topology.Verifiers = make([]provision.Machine, chosen.VerifierCount)
 	l := &layout{topology: topology, proxyPorts: map[[2]wire.NodeID]int{}}
 	assignPorts := func(getField func(*provision.Ports) *uint16, roles ...[]provision.Machine) {
 		for _, machines := range roles {
@@ -47,9 +48,9 @@ func newLayout(chosen settings, hasLinkFaults bool) (*layout, error) {
 		}
 	}
 	assignPorts(func(ports *provision.Ports) *uint16 { return &ports.RPC }, topology.Gateways, topology.Producers)
-	assignPorts(func(ports *provision.Ports) *uint16 { return &ports.Metrics }, topology.Gateways, topology.Producers, topology.Brokers)
-	assignPorts(func(ports *provision.Ports) *uint16 { return &ports.Admin }, topology.Gateways, topology.Producers, topology.Brokers)
-	assignPorts(func(ports *provision.Ports) *uint16 { return &ports.Cluster }, topology.Producers, topology.Brokers)
+	assignPorts(func(ports *provision.Ports) *uint16 { return &ports.Metrics }, topology.Gateways, topology.Producers, topology.Brokers, topology.Verifiers)
+	assignPorts(func(ports *provision.Ports) *uint16 { return &ports.Admin }, topology.Gateways, topology.Producers, topology.Brokers, topology.Verifiers)
+	assignPorts(func(ports *provision.Ports) *uint16 { return &ports.Cluster }, topology.Producers, topology.Brokers, topology.Verifiers)
 	l.controlPort = chosen.BasePort + len(l.nodePorts)
 	if hasLinkFaults {
 		nodes := topology.ListNodes()
@@ -62,7 +63,8 @@ func newLayout(chosen settings, hasLinkFaults bool) (*layout, error) {
 		}
 	}
 	if portCount := len(l.nodePorts) + 1 + len(l.proxyPorts); portCount >= PortCount {
-		return nil, fmt.Errorf("%d gateways and %d brokers need %d ports, but a devnet has %d", chosen.GatewayCount, chosen.BrokerCount, portCount, PortCount-1)
+		return nil, fmt.Errorf("%d gateways, %d verifiers and %d brokers need %d ports, but a devnet has %d",
+			chosen.GatewayCount, chosen.VerifierCount, chosen.BrokerCount, portCount, PortCount-1)
 	}
 	return l, nil
 }
@@ -73,6 +75,8 @@ func isDialedBy(target, dialer wire.NodeID) bool {
 		return target.Role == wire.RoleProducer && target != dialer
 	case wire.RoleBroker:
 		return target.Role == wire.RoleBroker && target.Index > dialer.Index
+	case wire.RoleVerifier:
+		return target.Role == wire.RoleProducer
 	default:
 		return target.Role != wire.RoleGateway
 	}
@@ -88,6 +92,11 @@ func (l *layout) buildConfiguration(node wire.NodeID) *config.File {
 			if port, isProxied := l.proxyPorts[[2]wire.NodeID{node, {Role: role, Index: uint16(index)}}]; isProxied {
 				endpoints[index] = formatEndpoint(port)
 			}
+		}
+	}
+	for dialerAndTarget, port := range l.proxyPorts {
+		if target := dialerAndTarget[1]; dialerAndTarget[0] == node && target.Role == wire.RoleVerifier {
+			file.Verifiers[target.String()] = formatEndpoint(port)
 		}
 	}
 	return file

@@ -54,7 +54,7 @@ type Manifest struct {
 // Node describes one node of a running devnet.
 type Node struct {
 	Name string `json:"name"`
-	// Role is "producer", "broker" or "gateway".
+	// Role is "producer", "broker", "gateway" or "verifier".
 	Role string `json:"role"`
 	// PID is the node's newest process, which has exited if State is StateStopped.
 	PID           int          `json:"pid"`
@@ -62,7 +62,7 @@ type Node struct {
 	DataDirectory string       `json:"dataDir"`
 	ConfigFile    string       `json:"configFile"`
 	LogFile       string       `json:"logFile"`
-	// RPCURL and WebSocketURL are empty for a broker.
+	// RPCURL and WebSocketURL are empty for a broker and for a verifier.
 	RPCURL       string `json:"rpcUrl,omitempty"`
 	WebSocketURL string `json:"wsUrl,omitempty"`
 	// MetricsURL ends in /metrics. The same port serves /healthz and /readyz.

@@ -30,14 +30,16 @@ const (
 // process would collect garbage on every core at once, and delay all the others.
 func getThreadCount(role wire.Role, gatewayCount int) int {
 	coreCount := runtime.GOMAXPROCS(0)
-	share := map[wire.Role]int{wire.RoleProducer: coreCount/4 + 2, wire.RoleBroker: 3, wire.RoleGateway: 3 * coreCount / (2 * gatewayCount)}[role]
+	share := map[wire.Role]int{
+		wire.RoleProducer: coreCount/4 + 2, wire.RoleBroker: 3, wire.RoleGateway: 3 * coreCount / (2 * gatewayCount), wire.RoleVerifier: coreCount / 4,
+	}[role]
 	// With one thread, an fsync would stop the network.
 	return max(2, min(share, coreCount))
 }
 
 // limitCaches gives a node's caches their share of the machine's memory.
 func limitCaches(file *config.File, role wire.Role, gatewayCount int) {
-	if role != wire.RoleBroker {
+	if role.ServesWallets() {
 		file.BlockCacheBytes = blockCacheBytes
 	}
 	if role == wire.RoleGateway {

@@ -31,6 +31,7 @@ type settings struct {
 	BalancesDigest string `json:"allocDigest"`
 	BrokerCount    int    `json:"brokers"`
 	GatewayCount   int    `json:"gateways"`
+	VerifierCount  int    `json:"verifiers,omitempty"`
 	BasePort       int    `json:"basePort"`
 }
 
@@ -78,6 +79,7 @@ func resolveSettings(options *Options, saved *settings, rows []allocation.Row) (
 		{"--wallets", options.WalletCount, &chosen.WalletCount, 0, maxWalletCount, true},
 		{"--brokers", options.BrokerCount, &chosen.BrokerCount, 1, chain.MaxBrokerCount, true},
 		{"--gateways", options.GatewayCount, &chosen.GatewayCount, 1, PortCount, false},
+		{"--verifiers", options.VerifierCount, &chosen.VerifierCount, 0, PortCount, false},
 		{"--base-port", options.BasePort, &chosen.BasePort, 1, math.MaxUint16 - PortCount + 1, false},
 	} {
 		switch {

@@ -30,13 +30,14 @@ const waitReportInterval = 10 * time.Second
 // Options configure Run. A nil number means the value that Directory was last run with, or the default.
 type Options struct {
 	Directory string
-	// Executable is the program that has the commands producer, broker and gateway.
+	// Executable is the program that has the commands producer, broker, gateway and verifier.
 	Executable string
 	// CommandName is how the user calls that program, for the suggested commands.
 	CommandName   string
 	WalletCount   *int
 	BrokerCount   *int
 	GatewayCount  *int
+	VerifierCount *int
 	BasePort      *int
 	BalancesFile  string
 	HasLinkFaults bool
@@ -171,7 +172,7 @@ func (s *supervisor) newProcess(node wire.NodeID) *nodeProcess {
 	bundle, file := provision.GetBundlePath(s.directory, node), s.layout.buildConfiguration(node)
 	description := Node{
 		Name: node.String(), Role: node.Role.String(),
-		DataDirectory: filepath.Join(bundle, file.DataDirectory), ConfigFile: filepath.Join(bundle, provision.ConfigurationName),
+		DataDirectory: filepath.Join(bundle, provision.DataDirectoryName), ConfigFile: filepath.Join(bundle, provision.ConfigurationName),
 		LogFile:    filepath.Join(s.directory, logsName, node.String()+".log"),
 		MetricsURL: "http://" + file.MetricsListen + metricsPath, AdminURL: "http://" + file.AdminListen,
 	}
@@ -212,7 +213,7 @@ func (s *supervisor) startNodes(ctx context.Context) error {
 	for _, stage := range []struct {
 		role  wire.Role
 		check func(context.Context, *Node) error
-	}{{wire.RoleBroker, checkHealthy}, {wire.RoleProducer, checkReady}, {wire.RoleGateway, checkReady}} {
+	}{{wire.RoleBroker, checkHealthy}, {wire.RoleProducer, checkReady}, {wire.RoleVerifier, checkReady}, {wire.RoleGateway, checkReady}} {
 		processes := s.listProcesses(stage.role)
 		if err := forEachProcess(processes, (*nodeProcess).start); err != nil {
 			return err
@@ -256,7 +257,7 @@ func (s *supervisor) stopNodes() {
 	s.isShuttingDown = true
 	s.shutdownMu.Unlock()
 	s.printf("Stopping the nodes.\n")
-	for _, role := range []wire.Role{wire.RoleGateway, wire.RoleProducer, wire.RoleBroker} {
+	for _, role := range []wire.Role{wire.RoleGateway, wire.RoleVerifier, wire.RoleProducer, wire.RoleBroker} {
 		_ = forEachProcess(s.listProcesses(role), (*nodeProcess).stop) // Stopping cannot fail.
 	}
 }

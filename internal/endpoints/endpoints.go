@@ -50,7 +50,7 @@ func loadTopology(directory string) ([]Node, error) {
 		machine := topology.GetMachine(id)
 		formatURL := func(port uint16) string { return "http://" + net.JoinHostPort(machine.Host, strconv.Itoa(int(port))) }
 		node := Node{Name: id.String(), Role: id.Role.String(), MetricsURL: formatURL(machine.Ports.Metrics) + "/metrics"}
-		if id.Role != wire.RoleBroker {
+		if id.Role.ServesWallets() {
 			node.RPCURL = formatURL(machine.Ports.RPC)
 		}
 		nodes = append(nodes, node)

@@ -49,6 +49,8 @@ type Options struct {
 	Limits replica.Limits
 	// Archiver may be nil.
 	Archiver replica.Archiver
+	// Verifiers lists the verifiers to which the gateway has links.
+	Verifiers []wire.NodeID
 }
 
 // Machine is one gateway. The owner passes in all pending input, calls Step, and then runs TakeCompletions.
@@ -64,6 +66,7 @@ type Machine struct {
 	upstream   upstream
 	stream     stream
 	tracker    tracker
+	routes     routeTable
 	shedNonces shedNonces
 }
 
@@ -72,7 +75,7 @@ func New(options Options) *Machine {
 	m := &Machine{
 		genesis: options.Genesis, id: options.ID, environment: options.Environment, logger: options.Logger, limits: options.Limits,
 		replica: replica.New(options.Ledger, options.Final, options.Limits, options.Archiver),
-		tracker: tracker{byHash: map[common.Hash]*payment{}}, archiver: options.Archiver,
+		tracker: tracker{byHash: map[common.Hash]*payment{}}, archiver: options.Archiver, routes: newRouteTable(options.Verifiers),
 	}
 	m.initializeUpstream()
 	m.stream.catchUp.Source = options.Environment
@@ -111,6 +114,8 @@ func (m *Machine) HandleMessage(now monotime.Time, from wire.Address, message wi
 		for index := range message.Refusals {
 			m.handleRefusal(now, &message.Refusals[index])
 		}
+	case *wire.RouteProbe:
+		m.routes.observeAnswer(message)
 	case *wire.Fetch:
 		m.environment.Send(from, m.replica.Tree().AnswerFetch(message))
 	case *wire.FetchResult:
@@ -157,6 +162,7 @@ type Status struct {
 	BrokerProgressAges []time.Duration
 	// TrackedCount is the number of payments that are not yet final or refused.
 	TrackedCount int
+	Routes       []RouteStatus
 }
 
 // GetStatus returns the status after the last Step.
@@ -166,7 +172,7 @@ func (m *Machine) GetStatus(now monotime.Time) Status {
 	status := Status{
 		Counters: m.tracker.counters, Freshness: m.GetProofs().Evaluate(now), Leader: leader, Source: m.stream.source,
 		SealedHeight: view.Sealed().Block, FinalHeight: view.Final.Block, KnownFinalHeight: max(m.replica.KnownFinal().Block, view.Final.Block),
-		LeaderProgressAge: m.upstream.anyLeader.GetProgressAge(now), TrackedCount: len(m.tracker.byHash),
+		LeaderProgressAge: m.upstream.anyLeader.GetProgressAge(now), TrackedCount: len(m.tracker.byHash), Routes: m.routes.listStatuses(),
 	}
 	for index := range m.upstream.brokers {
 		status.BrokerProgressAges = append(status.BrokerProgressAges, m.upstream.brokers[index].breaker.GetProgressAge(now))

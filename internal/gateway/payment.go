@@ -77,9 +77,11 @@ type payment struct {
 	// unansweredCount is the number of sent copies without a refusal. Any of them may still be sequenced.
 	unansweredCount int
 	leader, nextHop uint8
-	refusal         *wire.Refusal
-	firstRefusedAt  monotime.Time
-	rejectIf        wire.RefusalCode
+	// checker is the node to which the newest copy was sent.
+	checker        wire.NodeID
+	refusal        *wire.Refusal
+	firstRefusedAt monotime.Time
+	rejectIf       wire.RefusalCode
 	// batchNumber and firstBlock are those of the abandonedBatch of an abandoned payment.
 	batchNumber, firstBlock uint64
 }
@@ -405,5 +407,6 @@ func (m *Machine) stepPayments(now monotime.Time) {
 	m.stepAbandoned(now)
 	m.stepDisplaced(now)
 	m.startLookups()
+	m.probeRoutes(now)
 	m.sendQueued(now)
 }

@@ -8,7 +8,6 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
-	"github.com/zamora-pay/zanzibar/internal/chain"
 	"github.com/zamora-pay/zanzibar/internal/chainview"
 	"github.com/zamora-pay/zanzibar/internal/monotime"
 	"github.com/zamora-pay/zanzibar/internal/wire"
@@ -19,11 +18,9 @@ const (
 	leaderWait = 500 * time.Millisecond
 	// answerTimeout is the time after the end of the parking at which a silent submission is sent again.
 	answerTimeout = time.Second
-	// maxSubmitBytes bounds one Submit, and maxSendBytesPerStep all of one step.
-	maxSubmitBytes      = 256 << 10
+	// maxSubmitBytes bounds one Submit, and maxSendBytesPerStep all of one step. A backlog is spread over the routes one Submit at a time.
+	maxSubmitBytes      = 32 << 10
 	maxSendBytesPerStep = 2 << 20
-	// spreadPaymentsPerSecond is the rate above which followers share the signature checks, at the cost of one hop.
-	spreadPaymentsPerSecond = 10_000
 	// maxLookupCount bounds the lookups in progress. Those of abandoned payments start only below
 	// maxBackgroundLookupCount, which leaves the history to the clients.
 	maxLookupCount           = 64
@@ -37,9 +34,9 @@ func (m *Machine) sendQueued(now monotime.Time) {
 		return
 	}
 	leader, nextHop := m.getLeader(now)
+	isRouted := nextHop != wire.NoProducer && m.activateRoutes(now, leader, nextHop)
 	switch {
 	case nextHop != wire.NoProducer:
-		nextHop = m.selectVerifier(now, leader, nextHop)
 	case m.isDelegating(now):
 		// With no leader recorded, the payments are sent again to whichever producer takes over.
 		leader, nextHop = wire.NoProducer, uint8(m.id.Index)
@@ -50,6 +47,13 @@ func (m *Machine) sendQueued(now monotime.Time) {
 	for sentBytes := 0; len(t.queued) > 0 && sentBytes < maxSendBytesPerStep; {
 		submit, byteCount := &wire.Submit{Origin: m.id, Payments: make([]wire.Submission, 0, min(len(t.queued), 1024))}, 0
 		var isAbandoned bool
+		checker, chosen := wire.Producer(nextHop), (*route)(nil)
+		if isRouted {
+			if chosen = m.routes.selectRoute(leader); chosen != nil {
+				checker = chosen.checker
+			}
+		}
+		submit.NextHop = getFirstProducer(checker, leader)
 		for ; len(t.queued) > 0 && byteCount < maxSubmitBytes; t.queued = t.queued[1:] {
 			p := t.queued[0]
 			// A Submit of only abandoned payments needs no signature check, so an overloaded producer does not refuse it.
@@ -65,32 +69,17 @@ func (m *Machine) sendQueued(now monotime.Time) {
 				submission.Sender = p.Sender
 			}
 			submit.Payments, byteCount = append(submit.Payments, submission), byteCount+len(p.Raw)
-			p.leader, p.nextHop = leader, nextHop
+			p.leader, p.nextHop, p.checker = leader, submit.NextHop, checker
 			p.unansweredCount++
 			m.setStage(now, p, stageSent)
 		}
 		if sentBytes += byteCount; len(submit.Payments) > 0 {
-			m.environment.Send(getClientAddress(wire.Producer(nextHop)), submit)
+			m.environment.Send(getClientAddress(checker), submit)
+		}
+		if chosen != nil {
+			chosen.chargePayments(len(submit.Payments))
 		}
 	}
-}
-
-// selectVerifier returns the producer that checks the next signatures. Under heavy load it is the one with
-// the fewest payments in flight, so a slow machine gets fewer. The leader has other work too, and counts double.
-func (m *Machine) selectVerifier(now monotime.Time, leader, nextHop uint8) uint8 {
-	view := m.replica.View()
-	rate := time.Duration(max(view.Final.Count, view.Head().Count)) * time.Second / m.genesis.Interval()
-	if rate < spreadPaymentsPerSecond || m.tracker.abandoned.outsideCount > 0 {
-		return nextHop
-	}
-	verifier, leastCount := nextHop, 2*m.tracker.sentCounts[nextHop]
-	for index := range uint8(chain.ProducerCount) {
-		link, count := &m.upstream.producers[index], m.tracker.sentCounts[index]
-		if index != nextHop && count < leastCount && now-link.heardAt < m.genesis.Scale(2*probePeriod) && link.leader == leader {
-			verifier, leastCount = index, count
-		}
-	}
-	return verifier
 }
 
 // resendSubmitted queues again the unanswered payments that match. A duplicate is harmless: its nonce is used.

@@ -1,6 +1,6 @@
 // Package linkauth decides which messages a producer or a broker may believe.
 //
-// TLS proves who sent a message. Producers and brokers do not lie, so their messages need nothing more.
+// TLS proves who sent a message. Producers, brokers and verifiers do not lie, so their messages need no signature.
 // A gateway faces the public: it may send only the kinds of message that its role needs, and whatever
 // it relays must carry the signature of its author.
 package linkauth
@@ -38,7 +38,9 @@ func New(role wire.Role, verifier *chain.Verifier) *Authenticator {
 
 // Authenticate reports whether the node's state machine may see message.
 func (a *Authenticator) Authenticate(from wire.Address, message wire.Message) bool {
-	if from.Node.Role != wire.RoleGateway {
+	if _, isSubmit := message.(*wire.Submit); from.Node.Role == wire.RoleVerifier {
+		return isSubmit && a.role == wire.RoleProducer
+	} else if from.Node.Role != wire.RoleGateway {
 		return true
 	}
 	isProducer, isLog := a.role == wire.RoleProducer, from.Lane == wire.LaneLog

@@ -121,6 +121,10 @@ func (w sampleWriter) writeGateway(report *GatewayReport) {
 	for index, age := range report.BrokerProgressAges {
 		w.writeGauge("gateway_broker_progress_age_seconds", "Age of the newest proof of progress from a broker.", age, "broker", wire.Broker(uint8(index)).String())
 	}
+	for _, route := range status.Routes {
+		w.writeCounter("route_payments_total", "Payments sent under heavy load, by the node that checks their signatures.", route.PaymentCount, "checker", route.Checker.String())
+		w.writeCounter("route_failures_total", "Times that the payments sent to a checker were sent again because it fell behind.", route.FailureCount, "checker", route.Checker.String())
+	}
 	w.writeGauge("tracked_payments", "Payments that this node has taken and that are not yet final or refused.", float64(status.TrackedCount))
 	w.writeCounter("resubmitted_payments_total", "Payments submitted again after their batch was abandoned.", status.ResubmittedCount)
 	for outcome, count := range map[string]uint64{

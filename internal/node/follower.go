@@ -3,6 +3,8 @@ package node
 import (
 	"context"
 	"io"
+	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -98,6 +100,7 @@ func (f *follower) initialize(state *ledger.Ledger, final *chain.Entry, archiver
 	f.machine = gateway.New(gateway.Options{
 		Genesis: f.Genesis, ID: f.ID, Environment: f, Logger: f.logger,
 		Ledger: state, Final: final, Limits: replica.DefaultLimits, Archiver: voidRecorder{archiver, f.voids},
+		Verifiers: slices.Collect(maps.Keys(f.Verifiers)),
 	})
 	f.view.publish(f.machine.Replica().View())
 	f.isRunning.Store(true)

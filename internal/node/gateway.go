@@ -49,6 +49,9 @@ func (p *process) startGateway() error {
 	}
 	dialAll(mesh, wire.RoleProducer, p.Producers, wire.LaneLog, wire.LaneClient)
 	dialAll(mesh, wire.RoleBroker, p.Brokers, wire.LaneLog, wire.LaneClient)
+	for verifier, endpoint := range p.Verifiers {
+		mesh.Dial(wire.Address{Node: verifier, Lane: wire.LaneClient}, endpoint)
+	}
 
 	uploader := archive.NewUploader(remote)
 	p.runTask(func() { uploader.Run(p.ctx) })

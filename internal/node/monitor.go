@@ -22,6 +22,7 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/monitoring"
 	"github.com/zamora-pay/zanzibar/internal/producer"
 	"github.com/zamora-pay/zanzibar/internal/statuspage"
+	"github.com/zamora-pay/zanzibar/internal/transport"
 )
 
 const (
@@ -41,6 +42,8 @@ type monitor struct {
 	observer   *monitoring.Monitor
 	backend    atomic.Pointer[backend]
 	isDraining atomic.Bool
+	// verifierMesh is set on a verifier.
+	verifierMesh atomic.Pointer[transport.Mesh]
 	// admin serves the private port.
 	admin *http.ServeMux
 }
@@ -51,6 +54,8 @@ func (m *monitor) checkReady() error {
 	switch {
 	case m.isDraining.Load():
 		return errors.New("the node is stopping")
+	case m.verifierMesh.Load() != nil:
+		return checkProducerLinks(m.verifierMesh.Load())
 	case backend != nil && !backend.GetFreshness().Final:
 		return backend.describeStaleView()
 	case backend == nil && (brokerStatus == nil || brokerStatus.IsRecovering):

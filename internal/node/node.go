@@ -1,5 +1,5 @@
 // Package node holds the process shells: the goroutines, sockets, files and clock around the state
-// machines of a producer, a broker and a gateway.
+// machines of a producer, a broker and a gateway, and the whole of a verifier.
 package node
 
 import (
@@ -98,6 +98,8 @@ func (p *process) start() error {
 		return p.startProducer()
 	case wire.RoleBroker:
 		return p.startBroker()
+	case wire.RoleVerifier:
+		return p.startVerifier()
 	default:
 		return p.startGateway()
 	}
@@ -155,7 +157,7 @@ func (p *process) newAuthenticator() (*linkauth.Authenticator, error) {
 // newMesh returns a mesh that is closed with the process. Only the mesh with a registerer is monitored.
 func (p *process) newMesh(registerer prometheus.Registerer, handler func(wire.Address, wire.Message), onIdle func(wire.Address)) *transport.Mesh {
 	mesh := transport.NewMesh(transport.Options{
-		Credentials: p.Credentials, Handler: handler, OnIdle: onIdle, Logger: p.logger, Registerer: registerer, AllowGateway: p.AllowGateway,
+		Credentials: p.Credentials, Handler: handler, OnIdle: onIdle, Logger: p.logger, Registerer: registerer, IsAllowed: p.IsAllowed,
 	})
 	p.tasks.Go(func() error {
 		defer mesh.Close()

@@ -47,7 +47,7 @@ type sealer struct {
 	machine       *producer.Machine
 	mesh          *transport.Mesh
 	authenticator *linkauth.Authenticator
-	verifier      *verifier
+	checks        *checkQueue
 	follower      *follower
 	archive       *archive.Store
 	remote        *archive.Client
@@ -81,7 +81,12 @@ func (p *process) startProducer() error {
 	s.remote = p.newArchiveClient(s.follower.getLeader)
 	s.mesh = p.newMesh(p.registry, s.receive, func(wire.Address) { loop.poll() })
 	s.outbox = s.mesh.NewOutbox()
-	s.verifier = newVerifier(p.Genesis, s.ID, s.sendPromptly, s.submitted)
+	s.checks = newCheckQueue(checkQueueOptions{
+		genesis: p.Genesis, self: p.ID, registerer: p.registry, send: s.sendPromptly, onWorkerDelivery: loop.notify,
+		deliver: func(from wire.Address, submit *wire.Submit) bool {
+			return s.submitted.tryPut(envelope{from, submit}, wire.EstimateBytes(submit))
+		},
+	})
 	if err := s.restore(); err != nil {
 		return err
 	}
@@ -96,7 +101,7 @@ func (p *process) startProducer() error {
 	s.unresolvedBatches.Store(s.machine.GetUnresolvedBatches())
 	p.runTask(s.releaseUnresolvedIndex)
 	p.runTask(s.follower.run)
-	p.runTask(func() { s.verifier.run(p.ctx) })
+	p.runTask(func() { s.checks.run(p.ctx) })
 	p.runTask(func() { loop.run(p.ctx, s.step) })
 	p.tasks.Go(func() error { return s.archive.Run(p.ctx, s.follower) })
 	p.serveArchiveAdmin(s.archive, s.follower)
@@ -178,7 +183,10 @@ func (s *sealer) receive(from wire.Address, message wire.Message) {
 	}
 	item, byteCount := envelope{from, message}, wire.EstimateBytes(message)
 	if submit, isSubmit := message.(*wire.Submit); isSubmit {
-		s.verifier.add(from, submit)
+		// A gateway that is locked out must not get in through a verifier.
+		if from.Node.Role != wire.RoleVerifier || s.IsAllowed(submit.Origin) {
+			s.checks.add(from, submit)
+		}
 		return
 	}
 	switch from.Lane {
@@ -287,7 +295,7 @@ func (s *sealer) GetResubmittedCount() uint64 { return s.follower.resubmittedCou
 func (s *sealer) GetArchivedHeight() uint64 { return s.archive.DurableHeight() }
 
 // IsVerifierOverloaded implements producer.Environment.
-func (s *sealer) IsVerifierOverloaded() bool { return s.verifier.isOverloaded(time.Now()) }
+func (s *sealer) IsVerifierOverloaded() bool { return s.checks.isOverloaded(time.Now()) }
 
 // GetUnixTime implements producer.Environment.
 func (s *sealer) GetUnixTime() uint64 { return uint64(max(time.Now().Unix(), 0)) }

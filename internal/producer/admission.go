@@ -28,8 +28,12 @@ const (
 
 func (m *Machine) handleSubmit(now monotime.Time, from wire.Address, submit *wire.Submit) {
 	origin := from.Node
-	if from.Lane == wire.LanePeer {
+	if from.Lane == wire.LanePeer || from.Node.Role == wire.RoleVerifier {
 		origin = submit.Origin
+	}
+	if submit.RouteProbe != nil {
+		m.handleRouteProbe(now, origin, submit)
+		return
 	}
 	overloadReason := m.getOverloadReason()
 	requests := make([]sequencer.Request, len(submit.Payments))

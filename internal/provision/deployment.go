@@ -143,32 +143,34 @@ func OpenDeployment(directory string) (*Deployment, error) {
 	return &Deployment{Cluster: cluster, Topology: topology}, nil
 }
 
-// AddGateway writes the bundle of a new gateway with the next free index, and lists it in the status_endpoints of the others.
-func (d *Deployment) AddGateway(machine Machine) (wire.NodeID, error) {
-	node := wire.Gateway(uint16(len(d.Topology.Gateways)))
-	d.Topology.Gateways = append(d.Topology.Gateways, machine)
+// AddNode writes the bundle of a new gateway or verifier with the next free index, and lists it in the configurations of the others.
+func (d *Deployment) AddNode(role wire.Role, machine Machine) (wire.NodeID, error) {
+	machines := d.Topology.getMachineList(role)
+	node := wire.NodeID{Role: role, Index: uint16(len(*machines))}
+	*machines = append(*machines, machine)
 	if err := d.Topology.Validate(); err != nil {
-		d.Topology.Gateways = d.Topology.Gateways[:node.Index]
+		*machines = (*machines)[:node.Index]
 		return node, err
 	}
-	if err := d.setStatusEndpoint(node, d.Topology.getMetricsEndpoint(node)); err != nil {
+	if err := d.setEndpoints(node, d.Topology.getMetricsEndpoint(node), d.Topology.getClusterEndpoint(node)); err != nil {
 		return node, err
 	}
 	return node, d.writeBundles([]wire.NodeID{node})
 }
 
-// RemoveGateway marks the named gateway as removed, and deletes its bundle and its line in the status_endpoints of the others.
-func (d *Deployment) RemoveGateway(name string) error {
+// RemoveNode marks the named gateway or verifier as removed, and deletes its bundle and its lines in the configurations of the others.
+func (d *Deployment) RemoveNode(role wire.Role, name string) error {
 	node, _ := wire.ParseNodeID(name)
-	if node.Role != wire.RoleGateway || !slices.Contains(d.Topology.ListNodes(), node) {
-		return fmt.Errorf("%q is not a gateway in %s", name, filepath.Join(d.Directory, TopologyName))
+	if node.Role != role || !slices.Contains(d.Topology.ListNodes(), node) {
+		return fmt.Errorf("%q is not a %s in %s", name, role, filepath.Join(d.Directory, TopologyName))
 	}
-	d.Topology.Gateways[node.Index].IsRemoved = true
+	machine := &d.Topology.getMachines(role)[node.Index]
+	machine.IsRemoved = true
 	if err := d.Topology.Validate(); err != nil {
-		d.Topology.Gateways[node.Index].IsRemoved = false
+		machine.IsRemoved = false
 		return fmt.Errorf("%s cannot be removed: %w", name, err)
 	}
-	if err := d.setStatusEndpoint(node, ""); err != nil {
+	if err := d.setEndpoints(node, "", ""); err != nil {
 		return err
 	}
 	if err := os.RemoveAll(GetBundlePath(d.Directory, node)); err != nil {
@@ -177,10 +179,11 @@ func (d *Deployment) RemoveGateway(name string) error {
 	return writeTOML(filepath.Join(d.Directory, TopologyName), d.Topology)
 }
 
-// setStatusEndpoint sets the line of node in every configuration that has a status_endpoints table, or deletes it
-// if endpoint is empty. It edits the text, which keeps the operator's fields and comments.
-func (d *Deployment) setStatusEndpoint(node wire.NodeID, endpoint string) error {
-	headerPattern := regexp.MustCompile(`(?m)^[ \t]*\[status_endpoints\].*\n`)
+// setEndpoints sets the line of node in every status_endpoints table and, for a verifier, in every gateway's verifiers
+// table. It deletes the lines if the endpoints are empty. It edits the text, which keeps the operator's fields and comments.
+func (d *Deployment) setEndpoints(node wire.NodeID, metricsEndpoint, clusterEndpoint string) error {
+	statusPattern := regexp.MustCompile(`(?m)^[ \t]*\[status_endpoints\].*\n`)
+	verifiersPattern := regexp.MustCompile(`(?m)^[ \t]*\[verifiers\].*\n`)
 	linePattern := regexp.MustCompile(`(?m)^[ \t]*` + node.String() + `[ \t]*=.*\n?`)
 	for _, other := range d.Topology.ListNodes() {
 		path := filepath.Join(GetBundlePath(d.Directory, other), ConfigurationName)
@@ -194,8 +197,14 @@ func (d *Deployment) setStatusEndpoint(node wire.NodeID, endpoint string) error 
 			return fmt.Errorf("%s: %w", path, err)
 		}
 		text := linePattern.ReplaceAllString(string(contents), "")
-		if endpoint != "" {
-			text = headerPattern.ReplaceAllString(text, fmt.Sprintf("${0}%s = '%s'\n", node, endpoint))
+		if metricsEndpoint != "" {
+			text = statusPattern.ReplaceAllString(text, fmt.Sprintf("${0}%s = '%s'\n", node, metricsEndpoint))
+		}
+		if clusterEndpoint != "" && node.Role == wire.RoleVerifier && other.Role == wire.RoleGateway {
+			if !verifiersPattern.MatchString(text) {
+				text += "\n[verifiers]\n"
+			}
+			text = verifiersPattern.ReplaceAllString(text, fmt.Sprintf("${0}%s = '%s'\n", node, clusterEndpoint))
 		}
 		if err := diskio.WriteFile(path, func(writer io.Writer) error { _, err := io.WriteString(writer, text); return err }); err != nil {
 			return err

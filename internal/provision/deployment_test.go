@@ -150,9 +150,9 @@ func TestAddGatewayTakesTheNextIndex(t *testing.T) {
 	for index := uint16(1); index <= 2; index++ {
 		deployment, err := provision.OpenDeployment(directory)
 		require.NoError(t, err)
-		_, err = deployment.AddGateway(provision.Machine{Host: "10.0.2.1"})
+		_, err = deployment.AddNode(wire.RoleGateway, provision.Machine{Host: "10.0.2.1"})
 		require.ErrorContains(t, err, "both use 10.0.2.1:8545")
-		node, err := deployment.AddGateway(provision.Machine{Host: fmt.Sprint("10.0.3.", index), Ports: provision.Ports{RPC: 443}})
+		node, err := deployment.AddNode(wire.RoleGateway, provision.Machine{Host: fmt.Sprint("10.0.3.", index), Ports: provision.Ports{RPC: 443}})
 		require.NoError(t, err)
 		require.Equal(t, wire.Gateway(index), node)
 		gateway, _ := installBundle(t, directory, node)
@@ -173,15 +173,15 @@ func TestAddingAndRemovingGatewaysUpdatesTheOtherBundles(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(path, []byte(strings.ReplaceAll("\ufeffretention_blocks = 7 # edited on Windows\n"+string(contents), "\n", "\r\n")), 0o600))
 
-	require.ErrorContains(t, openDeployment().RemoveGateway("gateway-0"), "expected at least 1")
-	_, err = openDeployment().AddGateway(provision.Machine{Host: "10.0.3.1"})
+	require.ErrorContains(t, openDeployment().RemoveNode(wire.RoleGateway, "gateway-0"), "expected at least 1")
+	_, err = openDeployment().AddNode(wire.RoleGateway, provision.Machine{Host: "10.0.3.1"})
 	require.NoError(t, err)
-	require.NoError(t, openDeployment().RemoveGateway("gateway-0"))
+	require.NoError(t, openDeployment().RemoveNode(wire.RoleGateway, "gateway-0"))
 	require.NoDirExists(t, provision.GetBundlePath(directory, wire.Gateway(0)))
 	for _, name := range []string{"gateway-0", "gateway-9", "broker-0", "x"} {
-		require.ErrorContains(t, openDeployment().RemoveGateway(name), "is not a gateway")
+		require.ErrorContains(t, openDeployment().RemoveNode(wire.RoleGateway, name), "is not a gateway")
 	}
-	node, err := openDeployment().AddGateway(provision.Machine{Host: "10.0.2.1"})
+	node, err := openDeployment().AddNode(wire.RoleGateway, provision.Machine{Host: "10.0.2.1"})
 	require.NoError(t, err, "the host of a removed gateway is free")
 	require.Equal(t, wire.Gateway(2), node, "the name of a removed gateway is not")
 
@@ -193,6 +193,25 @@ func TestAddingAndRemovingGatewaysUpdatesTheOtherBundles(t *testing.T) {
 	require.EqualValues(t, 7, producer.RetentionBlocks)
 	require.Equal(t, openDeployment().Topology.BuildConfiguration(wire.Producer(0)).StatusEndpoints, producer.StatusEndpoints)
 	require.NotContains(t, producer.StatusEndpoints, "gateway-0")
+}
+
+func TestAddingAndRemovingVerifiersUpdatesTheGateways(t *testing.T) {
+	directory := createDeployment(t)
+	deployment, err := provision.OpenDeployment(directory)
+	require.NoError(t, err)
+	for _, host := range []string{"10.0.4.1", "10.0.4.2"} {
+		_, err = deployment.AddNode(wire.RoleVerifier, provision.Machine{Host: host, Ports: provision.Ports{Cluster: 7700}})
+		require.NoError(t, err)
+	}
+	require.NoError(t, deployment.RemoveNode(wire.RoleVerifier, "verifier-0"))
+
+	gateway, _ := installBundle(t, directory, wire.Gateway(0))
+	require.Equal(t, map[wire.NodeID]string{wire.Verifier(1): "10.0.4.2:7700"}, gateway.Verifiers)
+	require.Contains(t, gateway.StatusEndpoints, "verifier-1")
+	verifier, _ := installBundle(t, directory, wire.Verifier(1))
+	require.Equal(t, ":7700", verifier.ClusterListen)
+	require.Equal(t, gateway.Producers, verifier.Producers)
+	require.Nil(t, verifier.Signer)
 }
 
 func TestDevnetDefaultsInTheGenesisGiveWarnings(t *testing.T) {

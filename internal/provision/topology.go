@@ -47,6 +47,8 @@ type Topology struct {
 	Producers []Machine `toml:"producer"`
 	Brokers   []Machine `toml:"broker"`
 	Gateways  []Machine `toml:"gateway"`
+	// Verifiers is optional.
+	Verifiers []Machine `toml:"verifier,omitempty"`
 }
 
 // GenesisParameters are the fields of chain.Genesis that an operator chooses.
@@ -85,7 +87,7 @@ type Machine struct {
 	ListenHost string `toml:"listen_host,omitempty"`
 	// Ports overrides Topology.Ports.
 	Ports Ports `toml:"ports,omitempty,inline"`
-	// IsRemoved marks a gateway that is gone. It stays in the list, so that no later gateway gets its name.
+	// IsRemoved marks a gateway or a verifier that is gone. It stays in the list, so that no later node gets its name.
 	IsRemoved bool `toml:"removed,omitempty"`
 }
 
@@ -125,8 +127,10 @@ func (t *Topology) Validate() error {
 		return fmt.Errorf("there are %d [[broker]] tables, expected 1 to %d", len(t.Brokers), chain.MaxBrokerCount)
 	case len(t.Gateways) < 1 || len(t.Gateways) > math.MaxUint16:
 		return fmt.Errorf("there are %d [[gateway]] tables, expected 1 to %d", len(t.Gateways), math.MaxUint16)
+	case len(t.Verifiers) > math.MaxUint16:
+		return fmt.Errorf("there are %d [[verifier]] tables, expected at most %d", len(t.Verifiers), math.MaxUint16)
 	case slices.ContainsFunc(slices.Concat(t.Producers, t.Brokers), func(machine Machine) bool { return machine.IsRemoved }):
-		return errors.New("field removed applies only to a gateway")
+		return errors.New("field removed applies only to a gateway or a verifier")
 	case !slices.ContainsFunc(t.Gateways, func(machine Machine) bool { return !machine.IsRemoved }):
 		return errors.New("field removed is set on every gateway, expected at least 1 without it")
 	case t.CertificateValidityDays < 1 || t.CertificateValidityDays > maxCertificateValidityDays:
@@ -163,7 +167,7 @@ func (t *Topology) validateMachines() error {
 			number uint16
 			isUsed bool
 		}{
-			{"cluster", machine.Ports.Cluster, node.Role != wire.RoleGateway}, {"rpc", machine.Ports.RPC, node.Role != wire.RoleBroker},
+			{"cluster", machine.Ports.Cluster, node.Role != wire.RoleGateway}, {"rpc", machine.Ports.RPC, node.Role.ServesWallets()},
 			{"metrics", machine.Ports.Metrics, true}, {"admin", machine.Ports.Admin, true},
 		} {
 			if !port.isUsed {
@@ -199,14 +203,18 @@ func (t *Topology) newGenesis() *chain.Genesis {
 	return genesis
 }
 
-func (t *Topology) getMachines(role wire.Role) []Machine {
-	return map[wire.Role][]Machine{wire.RoleProducer: t.Producers, wire.RoleBroker: t.Brokers, wire.RoleGateway: t.Gateways}[role]
+func (t *Topology) getMachineList(role wire.Role) *[]Machine {
+	return map[wire.Role]*[]Machine{
+		wire.RoleProducer: &t.Producers, wire.RoleBroker: &t.Brokers, wire.RoleGateway: &t.Gateways, wire.RoleVerifier: &t.Verifiers,
+	}[role]
 }
 
-// ListNodes returns the producers, then the brokers, then the gateways that are not removed.
+func (t *Topology) getMachines(role wire.Role) []Machine { return *t.getMachineList(role) }
+
+// ListNodes returns the producers, then the brokers, then the gateways and the verifiers that are not removed.
 func (t *Topology) ListNodes() []wire.NodeID {
 	var nodes []wire.NodeID
-	for role := wire.RoleProducer; role <= wire.RoleGateway; role++ {
+	for role := wire.RoleProducer; role <= wire.RoleVerifier; role++ {
 		for index, machine := range t.getMachines(role) {
 			if !machine.IsRemoved {
 				nodes = append(nodes, wire.NodeID{Role: role, Index: uint16(index)})
@@ -229,10 +237,14 @@ func (t *Topology) GetMachine(node wire.NodeID) Machine {
 func (t *Topology) listEndpoints(role wire.Role) []string {
 	endpoints := make([]string, len(t.getMachines(role)))
 	for index := range endpoints {
-		machine := t.GetMachine(wire.NodeID{Role: role, Index: uint16(index)})
-		endpoints[index] = joinHostPort(machine.Host, machine.Ports.Cluster)
+		endpoints[index] = t.getClusterEndpoint(wire.NodeID{Role: role, Index: uint16(index)})
 	}
 	return endpoints
+}
+
+func (t *Topology) getClusterEndpoint(node wire.NodeID) string {
+	machine := t.GetMachine(node)
+	return joinHostPort(machine.Host, machine.Ports.Cluster)
 }
 
 func (t *Topology) getMetricsEndpoint(node wire.NodeID) string {
@@ -254,25 +266,38 @@ func (t *Topology) ListWarnings() []string {
 func (t *Topology) BuildConfiguration(node wire.NodeID) *config.File {
 	machine := t.GetMachine(node)
 	file := &config.File{
-		Name: node.String(), DataDirectory: DataDirectoryName, GenesisFile: GenesisName, ClusterTLS: clusterca.NodeFiles,
+		Name: node.String(), GenesisFile: GenesisName, ClusterTLS: clusterca.NodeFiles,
 		MetricsListen: joinHostPort(machine.ListenHost, machine.Ports.Metrics),
 		AdminListen:   joinHostPort(loopbackHost, machine.Ports.Admin),
 	}
-	file.StatusEndpoints = map[string]string{}
+	file.StatusEndpoints, file.Verifiers = map[string]string{}, map[string]string{}
 	for _, other := range t.ListNodes() {
 		file.StatusEndpoints[other.String()] = t.getMetricsEndpoint(other)
+		if node.Role == wire.RoleGateway && other.Role == wire.RoleVerifier {
+			file.Verifiers[other.String()] = t.getClusterEndpoint(other)
+		}
+	}
+	if node.Role != wire.RoleVerifier {
+		file.DataDirectory = DataDirectoryName
+	}
+	if node.Role.HasSigningKey() {
+		file.SigningKeyFile = signingKeyName
 	}
 	if node.Role != wire.RoleGateway {
-		file.SigningKeyFile, file.ClusterListen = signingKeyName, joinHostPort(machine.ListenHost, machine.Ports.Cluster)
+		file.ClusterListen = joinHostPort(machine.ListenHost, machine.Ports.Cluster)
 	} else {
 		file.TrustedProxies = t.TrustedProxies
 	}
-	if node.Role != wire.RoleBroker {
-		file.Producers, file.RPCListen = t.listEndpoints(wire.RoleProducer), joinHostPort(machine.ListenHost, machine.Ports.RPC)
+	if node.Role.ServesWallets() {
+		file.RPCListen = joinHostPort(machine.ListenHost, machine.Ports.RPC)
 	}
-	if node.Role == wire.RoleProducer {
+	if node.Role != wire.RoleBroker {
+		file.Producers = t.listEndpoints(wire.RoleProducer)
+	}
+	switch node.Role {
+	case wire.RoleProducer:
 		file.GenesisAccountsFile = accountsName
-	} else {
+	case wire.RoleBroker, wire.RoleGateway:
 		file.Brokers = t.listEndpoints(wire.RoleBroker)
 	}
 	return file

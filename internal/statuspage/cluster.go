@@ -46,6 +46,7 @@ type Cluster struct {
 
 	Producers []*Node `json:"producers,omitempty"`
 	Brokers   []*Node `json:"brokers,omitempty"`
+	Verifiers []*Node `json:"verifiers,omitempty"`
 	Gateways  []*Node `json:"gateways,omitempty"`
 }
 
@@ -93,8 +94,10 @@ func FetchCluster(ctx context.Context, genesis *chain.Genesis, endpoints map[str
 	return buildCluster(genesis, fetchReports(ctx, endpoints, map[wire.NodeID]*Node{}), time.Now())
 }
 
-// ListNodes returns the producers, then the brokers, then the gateways.
-func (c *Cluster) ListNodes() []*Node { return slices.Concat(c.Producers, c.Brokers, c.Gateways) }
+// ListNodes returns the producers, then the brokers, then the gateways, then the verifiers.
+func (c *Cluster) ListNodes() []*Node {
+	return slices.Concat(c.Producers, c.Brokers, c.Gateways, c.Verifiers)
+}
 
 // fetchReports adds the nodes of endpoints that are not yet in nodes, and returns nodes.
 func fetchReports(ctx context.Context, endpoints map[string]string, nodes map[wire.NodeID]*Node) map[wire.NodeID]*Node {
@@ -143,7 +146,7 @@ func buildCluster(genesis *chain.Genesis, nodes map[wire.NodeID]*Node, now time.
 		ChainID: genesis.ChainID, Interval: interval, GapLimit: monitoring.MaxGapIntervals * interval,
 		TurnLength: genesis.TurnLength, BrokerQuorum: genesis.BrokerQuorum(), ProgressBound: genesis.Scale(progressBound).Seconds(),
 	}
-	lists := map[wire.Role]*[]*Node{wire.RoleProducer: &c.Producers, wire.RoleBroker: &c.Brokers, wire.RoleGateway: &c.Gateways}
+	lists := map[wire.Role]*[]*Node{wire.RoleProducer: &c.Producers, wire.RoleBroker: &c.Brokers, wire.RoleGateway: &c.Gateways, wire.RoleVerifier: &c.Verifiers}
 	for _, id := range slices.SortedFunc(maps.Keys(nodes), func(first, second wire.NodeID) int { return cmp.Compare(first.Index, second.Index) }) {
 		*lists[id.Role] = append(*lists[id.Role], nodes[id])
 	}

@@ -52,6 +52,9 @@ func (c *Cluster) diagnose() {
 	for _, node := range c.Producers {
 		node.diagnose(diagnoseProducer)
 	}
+	for _, node := range c.Verifiers {
+		node.diagnose(func(*monitoring.Report) Diagnosis { return Diagnosis{SeverityOK, "ready", ""} })
+	}
 	c.diagnoseLinks()
 	leader := c.findLeader()
 	if leader != nil {

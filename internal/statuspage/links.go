@@ -54,9 +54,10 @@ func (c *Cluster) diagnoseLinks() {
 		nodes       []*Node
 		remoteRoles [][]*Node
 	}{
-		{c.Producers, [][]*Node{c.Producers, c.Gateways}},
+		{c.Producers, [][]*Node{c.Producers, c.Gateways, c.Verifiers}},
 		{c.Brokers, [][]*Node{c.Brokers, c.Gateways}},
-		{c.Gateways, [][]*Node{c.Producers, c.Brokers}},
+		{c.Gateways, [][]*Node{c.Producers, c.Brokers, c.Verifiers}},
+		{c.Verifiers, [][]*Node{c.Producers, c.Gateways}},
 	} {
 		for _, node := range role.nodes {
 			if !node.hasLinkReport() {

@@ -94,8 +94,7 @@ func (m *Mesh) acceptConnection(rawConnection net.Conn, archiveListener *connect
 }
 
 func (m *Mesh) isPermitted(remote wire.Address) bool {
-	return mayDial(remote.Node, m.options.Credentials.node, remote.Lane) &&
-		(remote.Node.Role != wire.RoleGateway || m.options.AllowGateway == nil || m.options.AllowGateway(remote.Node))
+	return mayDial(remote.Node, m.options.Credentials.node, remote.Lane) && (m.options.IsAllowed == nil || m.options.IsAllowed(remote.Node))
 }
 
 func (m *Mesh) acceptLink(connection *tls.Conn, remote wire.Address) (err error) {

@@ -165,6 +165,12 @@ func mayDial(dialer, target wire.NodeID, lane wire.Lane) bool {
 	if dialer == target || target.Role == wire.RoleGateway {
 		return false
 	}
+	if dialer.Role == wire.RoleVerifier {
+		return lane == wire.LaneClient && target.Role == wire.RoleProducer
+	}
+	if target.Role == wire.RoleVerifier {
+		return lane == wire.LaneClient && dialer.Role == wire.RoleGateway
+	}
 	switch lane {
 	case wire.LanePeer:
 		return dialer.Role == target.Role && dialer.Index < target.Index

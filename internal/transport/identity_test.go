@@ -70,8 +70,8 @@ func TestAllowListLimitsGateways(t *testing.T) {
 	cluster := newCluster(t)
 	for gateway, expected := range map[wire.NodeID]bool{wire.Gateway(1): true, wire.Gateway(2): false} {
 		broker := cluster.startWith(transport.Options{
-			Credentials:  cluster.newCredentials(wire.Broker(0)),
-			AllowGateway: func(node wire.NodeID) bool { return node == wire.Gateway(1) },
+			Credentials: cluster.newCredentials(wire.Broker(0)),
+			IsAllowed:   func(node wire.NodeID) bool { return node.Role != wire.RoleGateway || node == wire.Gateway(1) },
 		}, nil)
 		require.Equal(t, expected, dialAndJudge(cluster.start(gateway), broker, broker.on(wire.LaneLog)))
 	}

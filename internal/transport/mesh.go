@@ -60,8 +60,8 @@ type Options struct {
 	// Logger and Registerer may be nil.
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
-	// AllowGateway decides whether a gateway may connect. If it is nil, all may.
-	AllowGateway func(gateway wire.NodeID) bool
+	// IsAllowed decides whether a node may connect. If it is nil, all may.
+	IsAllowed func(node wire.NodeID) bool
 }
 
 // Mesh holds the links of one node. It implements wire.Sender and is safe for concurrent use.

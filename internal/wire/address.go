@@ -19,11 +19,21 @@ const (
 	RoleProducer Role = 1 + iota
 	RoleBroker
 	RoleGateway
+	RoleVerifier
 )
 
-var roleNames = map[Role]string{RoleProducer: "producer", RoleBroker: "broker", RoleGateway: "gateway"}
+var roleNames = map[Role]string{RoleProducer: "producer", RoleBroker: "broker", RoleGateway: "gateway", RoleVerifier: "verifier"}
 
 func (r Role) String() string { return roleNames[r] }
+
+// HasSigningKey reports whether the genesis lists a key for each node of the role.
+func (r Role) HasSigningKey() bool { return r == RoleProducer || r == RoleBroker }
+
+// ServesWallets reports whether a node of the role has a public API.
+func (r Role) ServesWallets() bool { return r == RoleProducer || r == RoleGateway }
+
+// ChecksSignatures reports whether a producer trusts the senders that a node of the role has recovered.
+func (r Role) ChecksSignatures() bool { return r == RoleProducer || r == RoleVerifier }
 
 // NodeID identifies a node. Its text form is the node name, such as "gateway-11".
 type NodeID struct {
@@ -40,6 +50,9 @@ func Broker(index uint8) NodeID { return NodeID{Role: RoleBroker, Index: uint16(
 // Gateway returns the ID of the gateway with that index.
 func Gateway(index uint16) NodeID { return NodeID{Role: RoleGateway, Index: index} }
 
+// Verifier returns the ID of the verifier with that index.
+func Verifier(index uint16) NodeID { return NodeID{Role: RoleVerifier, Index: index} }
+
 func (n NodeID) String() string { return n.Role.String() + "-" + strconv.Itoa(int(n.Index)) }
 
 // ParseNodeID parses a node name.
@@ -52,7 +65,7 @@ func ParseNodeID(name string) (NodeID, error) {
 			}
 		}
 	}
-	return NodeID{}, fmt.Errorf("node name %q is not producer-N, broker-N or gateway-N", name)
+	return NodeID{}, fmt.Errorf("node name %q is not producer-N, broker-N, gateway-N or verifier-N", name)
 }
 
 // Lane is one of the separate connections between two nodes. Lanes share no queue.
@@ -64,8 +77,8 @@ const (
 	LanePeer Lane = 1 + iota
 	// LaneLog carries appends to the log and reads of it. A gateway dials producers and brokers.
 	LaneLog
-	// LaneClient carries payments, probes and the followed stream. A gateway dials producers and
-	// brokers, and the gateway that is embedded in a producer dials the other producers.
+	// LaneClient carries payments, probes and the followed stream. A gateway dials producers, brokers and
+	// verifiers, a verifier dials producers, and the gateway that is embedded in a producer dials the other producers.
 	LaneClient
 )
 

@@ -82,12 +82,24 @@ type Submit struct {
 	// ForwardCount is the number of producers that have forwarded the message.
 	ForwardCount uint8
 	Payments     []Submission
+	// NextHop is the producer to which a verifier passes the message.
+	NextHop uint8
+	// RouteProbe is set in a Submit without payments. It waits in the queues in which payments wait, and the leader returns it to Origin.
+	RouteProbe *RouteProbe `rlp:"nil"`
+}
+
+// RouteProbe measures the progress of one of a gateway's routes to the leader.
+type RouteProbe struct {
+	// Checker is the producer or verifier that checks the signatures on this route.
+	Checker NodeID
+	// Round is the same in the probes that the gateway sends on all routes at one time.
+	Round uint64
 }
 
 // Submission is one payment in a Submit.
 type Submission struct {
 	Raw []byte
-	// Sender is zero until a producer has recovered it. A producer ignores a gateway's value.
+	// Sender is zero until a producer or a verifier has recovered it. A producer ignores a gateway's value.
 	Sender common.Address
 	// MaxWait bounds the wait for an earlier nonce or for funds.
 	MaxWait Microseconds

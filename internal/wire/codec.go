@@ -11,7 +11,7 @@ import (
 
 const (
 	// FormatVersion is the version of the messages. Links negotiate it in the TLS handshake.
-	FormatVersion = 5
+	FormatVersion = 6
 	// MaxMessageBytes bounds one encoded message.
 	MaxMessageBytes = 8 << 20
 	// smallMessageBytes is the size estimate of a message without entries or payments.
@@ -34,6 +34,7 @@ var messageTypes = []reflect.Type{
 	reflect.TypeFor[Probe](), reflect.TypeFor[ProducerReport](), reflect.TypeFor[BrokerReport](),
 	reflect.TypeFor[Submit](), reflect.TypeFor[Refusals](),
 	reflect.TypeFor[RootCheckpoint](),
+	reflect.TypeFor[RouteProbe](),
 }
 
 var typeBytes = func() map[reflect.Type]byte {
@@ -58,6 +59,7 @@ func (*ProducerReport) isMessage() {}
 func (*BrokerReport) isMessage()   {}
 func (*Submit) isMessage()         {}
 func (*Refusals) isMessage()       {}
+func (*RouteProbe) isMessage()     {}
 
 // Encode writes the type byte and the RLP encoding of message.
 func Encode(writer io.Writer, message Message) error {

@@ -31,6 +31,7 @@ func listSamples() []Message {
 		&Probe{Heartbeat: heartbeat}, &ProducerReport{Heartbeat: heartbeat}, &BrokerReport{Tip: position},
 		&Submit{Origin: Gateway(2), Payments: []Submission{{Raw: []byte{1, 2}}}}, &Refusals{Refusals: []Refusal{{Message: "nonce too low"}}},
 		&RootCheckpoint{At: position, Roots: []byte{1}},
+		&Submit{NextHop: 1, RouteProbe: &RouteProbe{Checker: Verifier(1), Round: 5}}, &RouteProbe{Checker: Producer(1), Round: 5},
 	}
 }
 

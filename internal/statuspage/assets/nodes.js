@@ -1,4 +1,4 @@
-// The tiles of the gateways, producers and brokers.
+// The tiles of the gateways, producers, brokers and verifiers.
 
 import { createElement, formatCount, formatDuration, renderInto } from "./dom.js";
 
@@ -97,6 +97,8 @@ export function renderNodes(cluster) {
   renderInto("gateways", ...(cluster.gateways ?? []).map((node) => createTile(node, describeGateway(cluster, node))));
   renderInto("producers", ...(cluster.producers ?? []).map((node) => createTile(node, describeProducer(node))));
   renderInto("brokers", ...(cluster.brokers ?? []).map((node) => createTile(node, describeBroker(node))));
+  renderInto("verifiers", ...(cluster.verifiers ?? []).map((node) => createTile(node, [])));
+  document.getElementById("verifier-section")?.toggleAttribute("hidden", !cluster.verifiers);
   renderInto("broker-note", `a preconfirmation needs ${cluster.brokerQuorum}`);
   renderRotation(cluster);
 }

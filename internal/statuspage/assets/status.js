@@ -81,7 +81,7 @@ async function pollStatus() {
   const main = document.querySelector("main");
   try {
     const cluster = /** @type {Cluster} */ (await fetchJSON("status/cluster", statusTimeoutMilliseconds));
-    const nodes = [...(cluster.gateways ?? []), ...(cluster.brokers ?? []), ...(cluster.producers ?? [])];
+    const nodes = [...(cluster.gateways ?? []), ...(cluster.brokers ?? []), ...(cluster.producers ?? []), ...(cluster.verifiers ?? [])];
     const reachableFirst = [...nodes.filter((node) => node.report), ...nodes.filter((node) => !node.report)];
     sourceURLs = [...new Set([sourceURLs[0], ownURL, ...reachableFirst.flatMap((node) => node.url ?? [])])];
     updatedAt = performance.now();

@@ -24,6 +24,7 @@ export interface Cluster {
   voids?: { block: number; firstIndex: number; lastBlock: number; isFinal: boolean }[];
   producers?: ClusterNode[];
   brokers?: ClusterNode[];
+  verifiers?: ClusterNode[];
   gateways?: ClusterNode[];
 }
 

@@ -1,0 +1,235 @@
+package gateway
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/zamora-pay/zanzibar/internal/chain"
+	"github.com/zamora-pay/zanzibar/internal/monotime"
+	"github.com/zamora-pay/zanzibar/internal/wire"
+)
+
+const (
+	// spreadPaymentsPerSecond is the chain's rate above which other nodes share the leader's signature checks, at the cost of one hop.
+	spreadPaymentsPerSecond = 10_000
+	// routeProbePeriod is the time between two rounds of probes. It scales with the interval.
+	routeProbePeriod = 20 * time.Millisecond
+	// failedSlowRounds is the number of rounds for which a route may be slow, beyond routeTable.peakDelayRounds,
+	// before its payments are sent again on other routes. peakDelayDecay is subtracted from that peak in each round.
+	failedSlowRounds = 2
+	peakDelayDecay   = 0.25
+	// A route's weight halves when it becomes slow, and grows by weightStep in each round in which it is not.
+	minWeight  = 1.0 / 32
+	weightStep = 1.0 / 64
+	// A failed route is a last resort until it has kept up for minHoldRounds. Each failure doubles that, up to maxHoldRounds,
+	// and each round at full weight takes one round off again.
+	minHoldRounds = 50
+	maxHoldRounds = 1600
+	// leaderWeightFactor gives the leader half of a follower's share, because it has other work too.
+	leaderWeightFactor = 0.5
+	// maxVirtualLead bounds the difference between the virtual times of two routes.
+	maxVirtualLead = 2048
+)
+
+// route is a path to the leader, through the node that checks the signatures.
+type route struct {
+	checker wire.NodeID
+	// answeredRound is that of the newest probe that has come back, or 0 if none has since the probes began.
+	answeredRound uint64
+	// slowRounds is the number of consecutive rounds in which the route was slow. isFailed is set from a failure until it is 0.
+	slowRounds int
+	isFailed   bool
+	// weight is the route's share of the payments, from minWeight to 1.
+	weight float64
+	// heldRounds is the rest of the hold after a failure, and nextHoldRounds the length of the next hold.
+	heldRounds, nextHoldRounds int
+	// virtualTime is the number of payments sent, divided by share, which is the weight that selectRoute last gave the route.
+	virtualTime, share float64
+	status             RouteStatus
+}
+
+// RouteStatus counts what a gateway has sent through one checker under heavy load.
+type RouteStatus struct {
+	Checker                    wire.NodeID
+	PaymentCount, FailureCount uint64
+}
+
+// routeTable spreads a gateway's payments over the verifiers and the producers by their observed progress.
+//
+//  1. In each round the gateway sends one probe on every route. It waits where payments wait, and the leader returns it.
+//  2. A route is slow while it lacks an answer that another route gave a full round ago. The comparison is
+//     relative, so a pause of the gateway or of the leader, which delays all routes alike, penalizes none.
+//  3. Payments go to the routes that are not slow, in proportion to their weights. Producers get only the share that no verifier takes.
+//  4. A route that stays slow has failed, and its payments are sent again.
+//
+// The number of payments in flight would be the wrong measure: a sender's payments on the fast routes wait at the leader for
+// their predecessor on the slow one, and a route that refuses everything has none in flight.
+type routeTable struct {
+	// routes holds the producers by index, then the verifiers.
+	routes []route
+	// round is that of the newest probes, which were sent at probedAt. firstRound is that of the first since the probes began.
+	round, firstRound uint64
+	probedAt          monotime.Time
+	// referenceRound is the greatest answeredRound at probedAt.
+	referenceRound uint64
+	// peakDelayRounds is the recent peak of the best route's delay. The backlog of a stall takes unequal times on the routes.
+	peakDelayRounds float64
+	// activeUntil ends the probes.
+	activeUntil monotime.Time
+	// virtualTime is that of the route that was selected last. A route that was unused resumes from it.
+	virtualTime float64
+}
+
+func newRouteTable(verifiers []wire.NodeID) routeTable {
+	var checkers []wire.NodeID
+	for index := range uint8(chain.ProducerCount) {
+		checkers = append(checkers, wire.Producer(index))
+	}
+	byIndex := func(left, right wire.NodeID) int { return cmp.Compare(left.Index, right.Index) }
+	var table routeTable
+	for _, checker := range append(checkers, slices.SortedFunc(slices.Values(verifiers), byIndex)...) {
+		table.routes = append(table.routes, route{checker: checker, weight: 1, nextHoldRounds: minHoldRounds, status: RouteStatus{Checker: checker}})
+	}
+	return table
+}
+
+// getFirstProducer returns the first producer on the route through checker.
+func getFirstProducer(checker wire.NodeID, leader uint8) uint8 {
+	if checker.Role == wire.RoleProducer {
+		return uint8(checker.Index)
+	}
+	return leader
+}
+
+// activateRoutes reports whether payments are spread over the routes, and if so keeps the probes going for one interval.
+func (m *Machine) activateRoutes(now monotime.Time, leader, nextHop uint8) bool {
+	t, view := &m.routes, m.replica.View()
+	rate := time.Duration(max(view.Final.Count, view.Head().Count)) * time.Second / m.genesis.Interval()
+	// Only a producer that gets an abandoned payment directly trusts its sender.
+	if rate < spreadPaymentsPerSecond || leader != nextHop || m.tracker.abandoned.outsideCount > 0 {
+		return false
+	}
+	if now >= t.activeUntil {
+		// Rounds start at a clock reading, so that no answer to an earlier probe, or to an earlier process, is among them.
+		t.round, t.firstRound, t.referenceRound, t.peakDelayRounds = uint64(now), uint64(now)+1, uint64(now), 0
+		for index := range t.routes {
+			t.routes[index].answeredRound, t.routes[index].slowRounds = 0, 0
+		}
+	}
+	t.activeUntil = now + m.genesis.Interval()
+	return true
+}
+
+// probeRoutes begins the next round if it is due, and queues again the payments of the routes that have failed.
+func (m *Machine) probeRoutes(now monotime.Time) {
+	t := &m.routes
+	if now >= t.activeUntil || now-t.probedAt < m.genesis.Scale(routeProbePeriod) {
+		return
+	}
+	for _, checker := range t.startRound(now) {
+		m.logger.Warn("resending the payments of a slow route", "checker", checker)
+		m.resendSubmitted(func(p *payment) bool { return p.stage == stageSent && p.checker == checker })
+	}
+	leader, _ := m.getLeader(now)
+	if leader == wire.NoProducer {
+		return
+	}
+	for index := range t.routes {
+		checker := t.routes[index].checker
+		m.environment.Send(getClientAddress(checker), &wire.Submit{
+			Origin: m.id, NextHop: getFirstProducer(checker, leader), RouteProbe: &wire.RouteProbe{Checker: checker, Round: t.round},
+		})
+	}
+}
+
+// startRound judges each route by its answers, and returns the checkers of those that have now failed.
+func (t *routeTable) startRound(now monotime.Time) (failed []wire.NodeID) {
+	reference := t.referenceRound
+	for index := range t.routes {
+		t.referenceRound = max(t.referenceRound, t.routes[index].answeredRound)
+	}
+	t.peakDelayRounds = max(t.peakDelayRounds-peakDelayDecay, float64(t.round-t.referenceRound))
+	t.round, t.probedAt = t.round+1, now
+	for index := range t.routes {
+		switch r := &t.routes[index]; {
+		case r.answeredRound == 0:
+		case r.answeredRound >= reference:
+			r.rewardProgress()
+		default:
+			if r.slowRounds++; r.slowRounds == 1 {
+				r.weight = max(r.weight/2, minWeight)
+			}
+			if !r.isFailed && r.slowRounds >= failedSlowRounds+int(t.peakDelayRounds) {
+				r.isFailed, r.heldRounds, r.nextHoldRounds = true, r.nextHoldRounds, min(2*r.nextHoldRounds, maxHoldRounds)
+				r.status.FailureCount++
+				failed = append(failed, r.checker)
+			}
+		}
+	}
+	return failed
+}
+
+func (r *route) rewardProgress() {
+	switch r.slowRounds, r.isFailed = 0, false; {
+	case r.heldRounds > 0:
+		r.heldRounds--
+	case r.weight < 1:
+		r.weight = min(r.weight+weightStep, 1)
+	default:
+		r.nextHoldRounds = max(r.nextHoldRounds-1, minHoldRounds)
+	}
+}
+
+func (t *routeTable) observeAnswer(probe *wire.RouteProbe) {
+	for index := range t.routes {
+		if r := &t.routes[index]; r.checker == probe.Checker && probe.Round >= t.firstRound && probe.Round <= t.round {
+			r.answeredRound = max(r.answeredRound, probe.Round)
+		}
+	}
+}
+
+// selectRoute returns the route of the next Submit, or nil if no probe has come back yet.
+func (t *routeTable) selectRoute(leader uint8) (selected *route) {
+	for _, allowsHeld := range [...]bool{false, true} {
+		producerShare := 1.0
+		// The verifiers come first.
+		for index := len(t.routes) - 1; index >= 0; index-- {
+			r := &t.routes[index]
+			if r.answeredRound == 0 || r.slowRounds > 0 || r.heldRounds > 0 && !allowsHeld {
+				continue
+			}
+			switch r.share = r.weight; {
+			case r.checker.Role == wire.RoleVerifier:
+				producerShare = max(producerShare-r.weight, 0)
+			case r.checker == wire.Producer(leader):
+				r.share *= producerShare * leaderWeightFactor
+			default:
+				r.share *= producerShare
+			}
+			// The bound keeps a route that was charged at a tiny share from staying unused when its share has grown.
+			r.virtualTime = min(max(r.virtualTime, t.virtualTime), t.virtualTime+maxVirtualLead)
+			if r.share > 0 && (selected == nil || r.virtualTime < selected.virtualTime) {
+				selected = r
+			}
+		}
+		if selected != nil {
+			t.virtualTime = selected.virtualTime
+			break
+		}
+	}
+	return selected
+}
+
+func (r *route) chargePayments(paymentCount int) {
+	r.virtualTime += float64(paymentCount) / r.share
+	r.status.PaymentCount += uint64(paymentCount)
+}
+
+func (t *routeTable) listStatuses() []RouteStatus {
+	statuses := make([]RouteStatus, len(t.routes))
+	for index := range statuses {
+		statuses[index] = t.routes[index].status
+	}
+	return statuses
+}

@@ -1,0 +1,246 @@
+package node
+
+import (
+	"context"
+	"os"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/zamora-pay/zanzibar/internal/chain"
+	"github.com/zamora-pay/zanzibar/internal/wire"
+)
+
+const (
+	// verifyChunkCount is the number of payments that one worker takes at a time.
+	verifyChunkCount = 16
+	// maxInlineVerifyBytes is the estimated size of a Submit of about four transfers.
+	maxInlineVerifyBytes = 1200
+	// Gateways stop sending to an overloaded producer. These two bound the queue if one does not.
+	maxVerifyDelay      = 2 * time.Second
+	maxVerifyQueueBytes = 64 << 20
+	// workerNiceness makes the kernel prefer every other thread. When the cores run out, it is the
+	// signature checks that fall behind and shed load, and not the seals or the payments already admitted.
+	workerNiceness = 10
+	// workerTimeSlice bounds how long a woken thread waits for a worker's core. Linux honors it from 6.12 on.
+	workerTimeSlice = 200 * time.Microsecond
+)
+
+// verifyJob is one Submit. It is delivered whole, so its payments keep their order.
+type verifyJob struct {
+	from           wire.Address
+	submit         *wire.Submit
+	queuedAt       time.Time
+	byteCount      int
+	nextIndex      int
+	remainingCount atomic.Int64
+	// errors holds the reason for each invalid payment.
+	errors []error
+}
+
+type checkQueueOptions struct {
+	genesis *chain.Genesis
+	self    wire.NodeID
+	// registerer may be nil.
+	registerer prometheus.Registerer
+	// send returns refusals.
+	send func(wire.Address, wire.Message)
+	// deliver takes the checked payments of one Submit, and reports false if it has no room for them.
+	deliver func(from wire.Address, submit *wire.Submit) bool
+	// onWorkerDelivery follows a call of deliver on a worker. It runs at the worker's priority, so it must hand any work to another goroutine.
+	onWorkerDelivery func()
+}
+
+// checkQueue decodes submitted payments and recovers their senders on a pool of workers. A producer and a verifier each have one.
+type checkQueue struct {
+	checkQueueOptions
+	checkedCount prometheus.Counter
+	// wake holds one token for each worker that should look at the queue.
+	wake chan struct{}
+	mu   struct {
+		sync.Mutex
+		jobs      []*verifyJob
+		byteCount int
+		backlog   backlogMonitor
+	}
+}
+
+// reserveWorkerThreads returns the number of workers, and raises GOMAXPROCS by it. Busy workers would
+// otherwise keep other goroutines waiting inside the Go scheduler, which knows no priorities.
+var reserveWorkerThreads = sync.OnceValue(func() int {
+	coreCount := runtime.GOMAXPROCS(0)
+	workerCount := max(1, coreCount-1)
+	// Under a cgroup quota, more threads than the quota would get the whole process throttled, seals included.
+	if os.Getenv("GOMAXPROCS") != "" || coreCount == runtime.NumCPU() {
+		runtime.GOMAXPROCS(coreCount + workerCount)
+	}
+	return workerCount
+})
+
+func newCheckQueue(options checkQueueOptions) *checkQueue {
+	q := &checkQueue{checkQueueOptions: options, wake: make(chan struct{}, reserveWorkerThreads())}
+	metrics := promauto.With(options.registerer)
+	q.checkedCount = metrics.NewCounter(prometheus.CounterOpts{Name: "zanzibar_signature_checks_total", Help: "Payments whose signature this node has checked."})
+	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "zanzibar_signature_queue_payments", Help: "Payments that wait for their signature check."}, func() float64 {
+		q.mu.Lock()
+		defer q.mu.Unlock()
+		return float64(q.mu.backlog.queuedCount)
+	})
+	return q
+}
+
+// run runs the workers until ctx ends.
+func (q *checkQueue) run(ctx context.Context) {
+	var workers sync.WaitGroup
+	for range cap(q.wake) {
+		workers.Go(func() {
+			// The thread stays locked, so it ends with the goroutine and nothing else inherits its priority.
+			runtime.LockOSThread()
+			lowerWorkerPriority()
+			for {
+				select {
+				case <-ctx.Done():
+					return
+				case <-q.wake:
+					for q.workOnce() {
+					}
+				}
+			}
+		})
+	}
+	workers.Wait()
+}
+
+// add takes a Submit. While nothing is queued, it checks a few payments of another node on the caller's
+// goroutine, which saves two thread wake-ups. The caller then arranges a step.
+func (q *checkQueue) add(from wire.Address, submit *wire.Submit) {
+	job := &verifyJob{from: from, submit: submit, queuedAt: time.Now(), byteCount: wire.EstimateBytes(submit), errors: make([]error, len(submit.Payments))}
+	job.remainingCount.Store(int64(len(submit.Payments)))
+	// A producer or a verifier has checked the signatures of forwarded and of abandoned payments, so the rest is little work and must not be thrown away.
+	if from.Lane == wire.LanePeer || from.Node.Role == wire.RoleVerifier ||
+		from.Node.Role == wire.RoleProducer && submit.RouteProbe == nil && !slices.ContainsFunc(submit.Payments, lacksSender) {
+		q.verifyChunk(job, 0, len(submit.Payments))
+		return
+	}
+	q.mu.Lock()
+	isIdle := len(q.mu.jobs) == 0
+	// A route probe always waits for a worker, so that it shows whether the workers get CPU time.
+	if isIdle && submit.RouteProbe == nil && job.byteCount <= maxInlineVerifyBytes && from.Node != q.self && !q.mu.backlog.isRecentlyOverloaded(job.queuedAt) {
+		q.mu.Unlock()
+		q.verifyChunk(job, 0, len(submit.Payments))
+		return
+	}
+	q.mu.backlog.add(job.queuedAt, len(job.errors))
+	q.mu.jobs, q.mu.byteCount = append(q.mu.jobs, job), q.mu.byteCount+job.byteCount
+	// The workers may be starved, so the refusals are sent from here.
+	shed := q.shedLocked(job.queuedAt)
+	q.mu.Unlock()
+	for range len(job.errors)/verifyChunkCount + 1 {
+		select {
+		case q.wake <- struct{}{}:
+		default:
+		}
+	}
+	for _, stale := range shed {
+		q.refuseOverload(stale, stale.submit.Payments)
+	}
+}
+
+func lacksSender(submission wire.Submission) bool { return submission.Sender == common.Address{} }
+
+// shedLocked removes and returns the queued jobs that have waited too long. It spares a job that has been started.
+func (q *checkQueue) shedLocked(now time.Time) (shed []*verifyJob) {
+	first := min(q.mu.jobs[0].nextIndex, 1)
+	end := first
+	for ; end < len(q.mu.jobs) && (q.mu.byteCount > maxVerifyQueueBytes || now.Sub(q.mu.jobs[end].queuedAt) > maxVerifyDelay); end++ {
+		q.mu.backlog.queuedCount -= len(q.mu.jobs[end].errors)
+		shed, q.mu.byteCount = append(shed, q.mu.jobs[end]), q.mu.byteCount-q.mu.jobs[end].byteCount
+	}
+	q.mu.jobs = slices.Delete(q.mu.jobs, first, end)
+	return shed
+}
+
+func (q *checkQueue) isOverloaded(now time.Time) bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.mu.backlog.isOverloaded(now)
+}
+
+// workOnce checks one chunk, and reports whether there was one.
+func (q *checkQueue) workOnce() bool {
+	q.mu.Lock()
+	if len(q.mu.jobs) == 0 {
+		q.mu.Unlock()
+		return false
+	}
+	job := q.mu.jobs[0]
+	start := job.nextIndex
+	end := min(start+verifyChunkCount, len(job.errors))
+	q.mu.backlog.serve(end - start)
+	if job.nextIndex = end; end == len(job.errors) {
+		q.mu.jobs[0], q.mu.jobs, q.mu.byteCount = nil, q.mu.jobs[1:], q.mu.byteCount-job.byteCount
+	}
+	q.mu.Unlock()
+	if q.verifyChunk(job, start, end) {
+		q.onWorkerDelivery()
+	}
+	return true
+}
+
+// verifyChunk checks some payments of job. If they were its last, it delivers the job and reports true.
+func (q *checkQueue) verifyChunk(job *verifyJob, start, end int) bool {
+	for index := start; index < end; index++ {
+		job.errors[index] = q.verify(job.from, &job.submit.Payments[index])
+	}
+	if job.remainingCount.Add(int64(start-end)) != 0 {
+		return false
+	}
+	var refusals []wire.Refusal
+	valid := job.submit.Payments[:0]
+	for index, submission := range job.submit.Payments {
+		if err := job.errors[index]; err != nil {
+			refusals = append(refusals, wire.Refusal{Hash: chain.ComputeKeccak(submission.Raw), Code: wire.RefusalInvalid, Message: err.Error()})
+		} else {
+			valid = append(valid, submission)
+		}
+	}
+	q.sendRefusals(job, refusals)
+	if job.submit.Payments = valid; (len(valid) > 0 || job.submit.RouteProbe != nil) && !q.deliver(job.from, job.submit) {
+		q.refuseOverload(job, valid)
+	}
+	return true
+}
+
+func (q *checkQueue) verify(from wire.Address, submission *wire.Submission) error {
+	payment, err := chain.ParsePayment(q.genesis, submission.Raw)
+	if err != nil {
+		return err
+	}
+	// Only a producer or a verifier is trusted with the sender, or a gateway could spend anybody's money.
+	if payment.Sender = submission.Sender; !from.Node.Role.ChecksSignatures() || payment.Sender == (common.Address{}) {
+		q.checkedCount.Inc()
+		err = payment.RecoverSender(q.genesis.ChainID)
+	}
+	submission.Payment, submission.Sender = payment, payment.Sender
+	return err
+}
+
+func (q *checkQueue) refuseOverload(job *verifyJob, submissions []wire.Submission) {
+	refusals := make([]wire.Refusal, len(submissions))
+	for index := range submissions {
+		refusals[index] = wire.Refusal{Hash: chain.ComputeKeccak(submissions[index].Raw), Code: wire.RefusalUnavailable, Message: "the producers are overloaded"}
+	}
+	q.sendRefusals(job, refusals)
+}
+
+func (q *checkQueue) sendRefusals(job *verifyJob, refusals []wire.Refusal) {
+	if len(refusals) > 0 {
+		q.send(job.from, &wire.Refusals{Origin: job.submit.Origin, Refusals: refusals})
+	}
+}

@@ -1,0 +1,50 @@
+package node
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/stretchr/testify/require"
+
+	"github.com/zamora-pay/zanzibar/internal/chainfixture"
+	"github.com/zamora-pay/zanzibar/internal/wire"
+)
+
+func TestOnlyCheckedPaymentsBypassTheSignatureQueue(t *testing.T) {
+	network := chainfixture.NewNetwork(1)
+	payment := network.SignPayment(0, 0, common.Address{1}, 1, nil)
+	for _, test := range []struct {
+		from        wire.NodeID
+		sender      common.Address
+		isDelivered bool
+	}{
+		{wire.Producer(0), payment.Sender, true},
+		{wire.Producer(1), payment.Sender, true},
+		{wire.Producer(1), common.Address{}, false},
+		{wire.Verifier(0), payment.Sender, true},
+		{wire.Gateway(0), payment.Sender, false},
+	} {
+		isDelivered := false
+		// The queue is overloaded, and has no workers.
+		v := newCheckQueue(checkQueueOptions{
+			genesis: network.Genesis, self: wire.Producer(0), deliver: func(wire.Address, *wire.Submit) bool { isDelivered = true; return true },
+		})
+		v.mu.backlog.overloadedAt = time.Now().Add(time.Hour)
+		v.add(wire.Address{Node: test.from, Lane: wire.LaneClient}, &wire.Submit{Payments: []wire.Submission{{Raw: payment.Raw, Sender: test.sender}}})
+		require.Equal(t, test.isDelivered, isDelivered, "from %s with sender %s", test.from, test.sender)
+	}
+}
+
+func TestSenderThatAGatewayNamesIsNeverTrusted(t *testing.T) {
+	network := chainfixture.NewNetwork(2)
+	payment, victim := network.SignPayment(0, 0, common.Address{1}, 1, nil), network.SignPayment(1, 0, common.Address{1}, 1, nil).Sender
+	var delivered wire.Submission
+	queue := newCheckQueue(checkQueueOptions{
+		genesis: network.Genesis, self: wire.Verifier(0),
+		deliver: func(_ wire.Address, submit *wire.Submit) bool { delivered = submit.Payments[0]; return true },
+	})
+	queue.add(wire.Address{Node: wire.Gateway(0), Lane: wire.LaneClient}, &wire.Submit{Payments: []wire.Submission{{Raw: payment.Raw, Sender: victim}}})
+	require.Equal(t, payment.Sender, delivered.Sender)
+	require.Equal(t, payment.Sender, delivered.Payment.Sender)
+}

@@ -41,3 +41,14 @@ func retryOnInterrupt(call func() error) error {
 		}
 	}
 }
+
+// isLikelyCached reports whether the page cache holds most of a file. Kernels before 6.5 cannot tell, and count as yes.
+func isLikelyCached(file *os.File, size int64) bool {
+	var counts unix.Cachestat_t
+	return unix.Cachestat(uint(file.Fd()), &unix.CachestatRange{}, &counts, 0) != nil || int64(counts.Cache)*int64(os.Getpagesize()) > size/2
+}
+
+// DropCache frees the clean cached pages of a range of file. A writer that calls it reuses the same few pages.
+func DropCache(file *os.File, offset, length int64) {
+	_ = unix.Fadvise(int(file.Fd()), offset, length, unix.FADV_DONTNEED) // It is only advice.
+}

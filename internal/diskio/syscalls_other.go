@@ -12,3 +12,8 @@ func SyncData(file *os.File) error { return file.Sync() }
 
 // OpenDirect is os.OpenFile, because there is no O_DIRECT.
 func OpenDirect(path string, flags int) (*os.File, error) { return os.OpenFile(path, flags, FileMode) }
+
+func isLikelyCached(*os.File, int64) bool { return true }
+
+// DropCache does nothing, because there is no posix_fadvise.
+func DropCache(*os.File, int64, int64) {}

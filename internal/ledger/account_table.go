@@ -134,34 +134,11 @@ func (t *accountTable) removeNewest() {
 	}
 }
 
-// buildIndex indexes the records of a table that was filled with appendRecord alone.
-func (t *accountTable) buildIndex() error {
-	slotCount := minSlotCount
-	for isOverloaded(t.count, slotCount) {
-		slotCount *= 2
-	}
-	t.index = newAccountIndex(slotCount, forThroughput)
-	var hashes [prefetchCount]uint64
-	for index := uint32(0); index < t.count; {
-		for _, hash := range t.prefetchSlots(&t.index, index, hashes[:]) {
-			address := &t.getRecord(index).address
-			if _, exists := t.findHashedAccount(address, hash); exists {
-				return fmt.Errorf("%w: %s", ErrDuplicateAccount, *address)
-			}
-			t.index.insertAccount(hash, index)
-			index++
-		}
-	}
-	return nil
-}
-
 func (t *accountTable) clone() accountTable {
 	clone := *t
 	clone.index.array, clone.nextIndex.array = t.index.clone(), t.nextIndex.clone()
 	clone.pages = make([]array[accountRecord], len(t.pages))
-	for index := range t.pages {
-		clone.pages[index] = t.pages[index].clone()
-	}
+	runInParallel(len(t.pages), 1, func(index, _ int) { clone.pages[index] = t.pages[index].clone() })
 	return clone
 }
 

@@ -5,7 +5,8 @@
 // that journal, so the state at a version is the table with all later undo records applied. Reads of
 // old versions, Revert and snapshots all use that, and finalizing an entry copies nothing.
 //
-// A Ledger has one writer, and uses no goroutine, clock or file. Check, Clone, AccountCount and the
+// A Ledger has one writer, and uses no clock or file. Only a load, Clone and a Replayer use goroutines, which
+// end before they return and do not affect the result. Check, Clone, AccountCount and the
 // Get methods may run concurrently while no other method does.
 package ledger
 

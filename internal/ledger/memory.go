@@ -69,7 +69,13 @@ func (a *array[T]) copyWithLength(length int, mode growthMode) array[T] {
 	return result
 }
 
-func (a *array[T]) clone() array[T] { return a.copyWithLength(len(a.elements), forThroughput) }
+func (a *array[T]) clone() array[T] {
+	result := allocateArray[T](len(a.elements), forThroughput)
+	runInParallel(len(a.elements), a.getHugePageLength(), func(first, end int) { copy(result.elements[first:end], a.elements[first:end]) })
+	return result
+}
+
+func (a *array[T]) getHugePageLength() int { return hugePageBytes / int(unsafe.Sizeof(*new(T))) }
 
 func (a *array[T]) adviseHugePages() {
 	if a.mapping != nil {

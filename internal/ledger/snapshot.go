@@ -168,30 +168,6 @@ func readSnapshotHeader(frames *frameReader, genesis *chain.Genesis) (*snapshotH
 	return header, nil
 }
 
-func (l *Ledger) readAccounts(frames *frameReader, accountCount uint64) error {
-	for uint64(l.accounts.count) < accountCount {
-		payload, err := frames.readFrame()
-		if err != nil {
-			return err
-		}
-		remainingCount := accountCount - uint64(l.accounts.count)
-		if len(payload) == 0 || len(payload)%EncodedAccountBytes != 0 || uint64(len(payload)/EncodedAccountBytes) > remainingCount {
-			return fmt.Errorf("%w: frame of %d bytes, expected 1 to %d accounts", ErrCorruptSnapshot, len(payload), remainingCount)
-		}
-		for ; len(payload) > 0; payload = payload[EncodedAccountBytes:] {
-			record := l.accounts.appendRecord(forThroughput)
-			decodeAccount((*[EncodedAccountBytes]byte)(payload), record)
-			if _, overflow := l.totalSupply.AddOverflow(&l.totalSupply, &record.Balance); overflow {
-				return fmt.Errorf("%w: %w", ErrCorruptSnapshot, ErrSupplyOverflow)
-			}
-		}
-	}
-	if err := l.accounts.buildIndex(); err != nil {
-		return fmt.Errorf("%w: %w", ErrCorruptSnapshot, err)
-	}
-	return nil
-}
-
 func (l *Ledger) readNotices(frames *frameReader, noticeCount uint64) error {
 	for l.notices.records.end < noticeCount {
 		payload, err := frames.readFrame()

@@ -42,6 +42,8 @@ type Endpoint struct {
 type ClientOptions struct {
 	Genesis   *chain.Genesis
 	Producers []Endpoint
+	// Verifier is described at Options.
+	Verifier *chain.Verifier
 	// GetLeader returns the producer to spare, if one is known. It may be nil.
 	GetLeader func() (wire.NodeID, bool)
 }
@@ -75,7 +77,7 @@ func NewClient(options ClientOptions) *Client {
 	for _, endpoint := range options.Producers {
 		client.producers = append(client.producers, &producer{Endpoint: endpoint})
 	}
-	client.finality = newFinalityLookups(options.Genesis, client.producers)
+	client.finality = newFinalityLookups(options.Verifier, options.Genesis, client.producers)
 	client.rotation.Store(uint64(rand.Uint32()))
 	return client
 }

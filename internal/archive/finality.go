@@ -44,9 +44,17 @@ type finalityLookups struct {
 	complete    *lru.Cache[chain.BlockSummary, chain.FinalityCertificate]
 }
 
-func newFinalityLookups(genesis *chain.Genesis, producers []*producer) *finalityLookups {
+// selectVerifier returns verifier, or if it is nil one for the keys of genesis.
+func selectVerifier(verifier *chain.Verifier, genesis *chain.Genesis) (*chain.Verifier, error) {
+	if verifier != nil {
+		return verifier, nil
+	}
+	return chain.NewVerifier(genesis)
+}
+
+func newFinalityLookups(verifier *chain.Verifier, genesis *chain.Genesis, producers []*producer) *finalityLookups {
 	lookups := &finalityLookups{
-		getVerifier: sync.OnceValues(func() (*chain.Verifier, error) { return chain.NewVerifier(genesis) }),
+		getVerifier: sync.OnceValues(func() (*chain.Verifier, error) { return selectVerifier(verifier, genesis) }),
 		budgets:     map[*producer]*budget{}, complete: lru.NewCache[chain.BlockSummary, chain.FinalityCertificate](cachedFinalityCount),
 	}
 	for _, source := range producers {
@@ -212,8 +220,10 @@ func (s *Store) readFinalityCertificates(blocks history.Range) (held []chain.Fin
 			continue
 		}
 		if block := chain.SummarizeBlock(seal); certificate.Block != block {
-			certificate = chain.FinalityCertificate{
-				Block: block, Signatures: []chain.FinalitySignature{chain.SignFinality(block, s.options.ProducerIndex, s.options.Signer)},
+			certificate = chain.FinalityCertificate{Block: block}
+			// The signature is zero if the producer no longer has its key for the block.
+			if own := chain.SignFinality(block, s.options.ProducerIndex, s.options.Signer); own.Signature != (chain.Signature{}) {
+				certificate.Signatures = []chain.FinalitySignature{own}
 			}
 		}
 		held = append(held, certificate)

@@ -53,6 +53,8 @@ type Options struct {
 	// Signer signs final blocks as the producer with ProducerIndex. It may be nil.
 	Signer        chain.Signer
 	ProducerIndex uint8
+	// Verifier knows the key changes of all stored blocks. If it is nil, the keys of the genesis apply.
+	Verifier *chain.Verifier
 
 	// minSnapshotCost replaces defaultMinSnapshotCost in tests.
 	minSnapshotCost int64
@@ -113,7 +115,7 @@ func Open(options Options) (*Store, error) {
 	store := &Store{options: options, genesisSeal: options.Genesis.BuildSeal(), snapshotJitter: rand.Float64() / 4}
 	store.mu.certificates = map[uint64]chain.BlockCertificates{}
 	store.scrubs.completedAt.Store(new(time.Now()))
-	verifier, err := chain.NewVerifier(options.Genesis)
+	verifier, err := selectVerifier(options.Verifier, options.Genesis)
 	if err != nil {
 		return nil, err
 	}

@@ -123,6 +123,7 @@ func (a *Auditor) replay(block *chain.Block) error {
 		return fmt.Errorf("the sum of all balances changes by %s", netChange)
 	}
 	a.accounts.Release(blockEnd)
+	a.signatures.SetChanges(a.accounts.GetSchedule().Changes)
 	return a.checkSeal(block)
 }
 
@@ -197,6 +198,7 @@ func (a *Auditor) checkSenders(payments []chain.Payment) error {
 func (a *Auditor) checkSeal(block *chain.Block) error {
 	sealed := block.SealEntry().Seal()
 	parameters := &chain.SealParameters{Genesis: a.genesis, Parent: a.parentSeal.Seal(), Roots: a.roots.Finish(), UnixTime: sealed.Header.Time}
+	parameters.ConfigChanges = a.accounts.GetSchedule().Changes
 	parameters.VoidIndex = chain.FindVoidIndex(block.Entries[:len(block.Entries)-1], block.SealEntry().Solo)
 	expected := chain.NewSeal(block.SealEntry().EntryHeader, parameters, chain.NullSigner{}).Seal()
 	for _, field := range []struct {

@@ -116,7 +116,7 @@ func (m *Machine) HandleWritten(now monotime.Time) {
 
 func (m *Machine) sendAck(now monotime.Time, source *author, entry *chain.Entry) {
 	prefix := entry.Prefix()
-	ack := chain.BrokerAck{Broker: m.Index, Prefix: prefix, Signature: m.Signer.Sign(chain.DomainBrokerAck, prefix.Statement())}
+	ack := chain.BrokerAck{Broker: m.Index, Prefix: prefix, Signature: m.Signer.Sign(chain.DomainBrokerAck, entry.Block, prefix.Statement())}
 	source.lastAck, source.lastAckAt = &wire.AppendAck{Producer: entry.Producer, Ack: ack}, now
 	source.paths.send(now, m.Environment, source.lastAck)
 	m.counters.AckCount++

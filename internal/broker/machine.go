@@ -145,7 +145,7 @@ func (m *Machine) handleAppend(now monotime.Time, from wire.Address, entry *chai
 	if len(entry.Encoded) > m.RecordByteLimit {
 		m.counters.RefusalCount++
 		refusal := &wire.AppendRefusal{Producer: entry.Producer, Broker: m.Index, Position: entry.Position()}
-		refusal.Signature = m.Signer.Sign(chain.DomainAppendRefusal, refusal.Statement())
+		refusal.Signature = m.Signer.Sign(chain.DomainAppendRefusal, entry.Block, refusal.Statement())
 		m.Environment.Send(from, refusal)
 		return
 	}
@@ -224,7 +224,7 @@ func (m *Machine) buildView(now monotime.Time, read *wire.LogRead) *wire.LogView
 			view.Heartbeats = append(view.Heartbeats, wire.AgedHeartbeat{Heartbeat: source.heartbeat, Age: monotime.ToMicroseconds(now - source.heartbeatAt)})
 		}
 	}
-	view.Signature = m.Signer.Sign(chain.DomainLogView, view.Statement())
+	view.Signature = m.Signer.Sign(chain.DomainLogView, view.Tip.Block, view.Statement())
 	return view
 }
 

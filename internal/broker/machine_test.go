@@ -135,5 +135,5 @@ func TestRefusalIsSigned(t *testing.T) {
 	verifier, err := chain.NewVerifier(b.Genesis)
 	require.NoError(t, err)
 	refusal := b.sent[0].(*wire.AppendRefusal)
-	require.True(t, verifier.VerifyBroker(refusal.Broker, chain.DomainAppendRefusal, refusal.Statement(), refusal.Signature))
+	require.True(t, verifier.VerifyBroker(refusal.Broker, chain.DomainAppendRefusal, 0, refusal.Statement(), refusal.Signature))
 }

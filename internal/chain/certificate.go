@@ -35,10 +35,10 @@ type Certificate struct {
 
 // VerifyBrokerAck reports whether the broker that ack names signed it.
 func (v *Verifier) VerifyBrokerAck(ack *BrokerAck) bool {
-	return v.VerifyBroker(ack.Broker, DomainBrokerAck, ack.Prefix.Statement(), ack.Signature)
+	return v.VerifyBroker(ack.Broker, DomainBrokerAck, ack.Prefix.Position.Block, ack.Prefix.Statement(), ack.Signature)
 }
 
 // VerifyPromise reports whether the owner of the epoch of prefix signed it as a certificate.
 func (v *Verifier) VerifyPromise(prefix Prefix, signature Signature) bool {
-	return v.VerifyProducer(GetEpochOwner(prefix.Position.Epoch), DomainCertificate, prefix.Statement(), signature)
+	return v.VerifyProducer(GetEpochOwner(prefix.Position.Epoch), DomainCertificate, prefix.Position.Block, prefix.Statement(), signature)
 }

@@ -21,16 +21,17 @@ const (
 	KindOpen Kind = 1 + iota
 	// KindBatch holds executed payments with their senders.
 	KindBatch
-	// KindNotice holds rejections and voids of individual payments.
+	// KindNotice holds rejections and voids of individual payments, or one ConfigChange.
 	KindNotice
 	// KindSeal holds the block header.
 	KindSeal
 )
 
 const (
-	// EntryFormatVersion is the first byte of every encoded entry.
-	EntryFormatVersion = 1
-	entryHeaderBytes   = 112
+	// EntryFormatVersion is the first byte of every encoded entry, except one that holds a ConfigChange.
+	EntryFormatVersion             = 1
+	configChangeEntryFormatVersion = 2
+	entryHeaderBytes               = 112
 	// EntryOverheadBytes is the encoded size of an entry with an empty body.
 	EntryOverheadBytes = entryHeaderBytes + len(Signature{})
 	// entryMemoryBytes and paymentMemoryBytes estimate the decoded structures and their index records.
@@ -72,11 +73,12 @@ type Entry struct {
 	// Encoded must not be modified: decoded payments point into it.
 	Encoded []byte
 
-	decodeOnce  sync.Once
-	decodeError error
-	payments    []Payment
-	notices     []Notice
-	seal        *Seal
+	decodeOnce   sync.Once
+	decodeError  error
+	payments     []Payment
+	notices      []Notice
+	configChange *ConfigChange
+	seal         *Seal
 }
 
 // NewChildHeader returns the header of an entry that follows parent and adds no payment.
@@ -121,7 +123,7 @@ func (h *EntryHeader) encode(bodyBytes int) []byte {
 // finishEntry hashes and signs the encoded header and body in unsigned.
 func finishEntry(header EntryHeader, unsigned []byte, signer Signer) *Entry {
 	entry := &Entry{EntryHeader: header, Hash: sha256.Sum256(unsigned)}
-	signature := signer.Sign(DomainEntry, entry.Hash[:])
+	signature := signer.Sign(DomainEntry, header.Block, entry.Hash[:])
 	entry.Encoded = append(unsigned, signature[:]...)
 	return entry
 }
@@ -140,7 +142,7 @@ func (e *Entry) decode(encoded []byte) error {
 	if len(encoded) < EntryOverheadBytes {
 		return fmt.Errorf("%w: %d bytes, expected at least %d", ErrMalformedEntry, len(encoded), EntryOverheadBytes)
 	}
-	if encoded[0] != EntryFormatVersion {
+	if encoded[0] != EntryFormatVersion && (encoded[0] != configChangeEntryFormatVersion || Kind(encoded[1]) != KindNotice) {
 		return fmt.Errorf("%w: format version %d, expected %d", ErrMalformedEntry, encoded[0], EntryFormatVersion)
 	}
 	e.EntryHeader = EntryHeader{
@@ -208,7 +210,7 @@ func (e *Entry) DecodeBody() error {
 		case KindBatch:
 			e.payments, err = decodeBatch(&e.EntryHeader, body)
 		case KindNotice:
-			e.notices, err = decodeNotices(body)
+			err = e.decodeNoticeBody(body)
 		case KindSeal:
 			e.seal, err = decodeSeal(body)
 		case KindOpen:

@@ -36,12 +36,12 @@ type FinalitySignature struct {
 
 // SignFinality returns the signature of the producer with that index. The caller must know that block is final.
 func SignFinality(block BlockSummary, producer uint8, signer Signer) FinalitySignature {
-	return FinalitySignature{Producer: producer, Signature: signer.Sign(DomainFinality, block.encodeStatement())}
+	return FinalitySignature{Producer: producer, Signature: signer.Sign(DomainFinality, block.Number, block.encodeStatement())}
 }
 
 // VerifyFinality reports whether the producer that signature names signed block as final.
 func (v *Verifier) VerifyFinality(block BlockSummary, signature FinalitySignature) bool {
-	return v.VerifyProducer(signature.Producer, DomainFinality, block.encodeStatement(), signature.Signature)
+	return v.VerifyProducer(signature.Producer, DomainFinality, block.Number, block.encodeStatement(), signature.Signature)
 }
 
 // FinalityCertificate collects the signatures of one final block.

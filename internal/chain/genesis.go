@@ -25,12 +25,15 @@ const (
 	// MinBlockGasLimit leaves room for one payment of the greatest size.
 	MinBlockGasLimit = 30_000_000
 	MaxBrokerCount   = 15
+
+	maxExactJSONInteger = 1<<53 - 1
 )
 
 // PublicKey is an Ed25519 public key.
 type PublicKey = common.Hash
 
-// Genesis holds the fixed parameters of a chain. The hash of block 0 commits to all of them.
+// Genesis holds the initial parameters of a chain. The hash of block 0 commits to all of them.
+// A ConfigChange can replace BaseFee, FeeAccount and the keys, so read those through a Schedule.
 type Genesis struct {
 	FormatVersion uint64 `json:"formatVersion"`
 	ChainID       uint64 `json:"chainId"`
@@ -85,7 +88,6 @@ func ParseGenesis(contents []byte) (*Genesis, error) {
 
 // Validate returns an error that names the first field with a value out of range.
 func (g *Genesis) Validate() error {
-	const maxExactJSONInteger = 1<<53 - 1
 	for _, field := range []struct {
 		name                    string
 		value, minimum, maximum uint64
@@ -133,7 +135,7 @@ func (g *Genesis) GetTurnOwner(block uint64) uint8 {
 // BuildSeal returns the seal entry of block 0, the root of the stream.
 func (g *Genesis) BuildSeal() *Entry {
 	roots := Roots{Transactions: types.EmptyTxsHash, Receipts: types.EmptyReceiptsHash, State: Lattice(g.State)}
-	header := newBlockHeader(g, &roots)
+	header := newBlockHeader(Schedule{Genesis: g}, 0, &roots)
 	header.Time = g.Timestamp
 	parametersHash := sha256.Sum256(MustEncodeRLP(g))
 	header.Extra = parametersHash[:]

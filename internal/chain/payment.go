@@ -2,6 +2,7 @@ package chain
 
 import (
 	"bytes"
+	"math"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
@@ -23,6 +24,8 @@ type Payment struct {
 	Nonce  uint64
 	// GasUsed is the greater of the intrinsic gas and the calldata floor.
 	GasUsed uint64
+	// FeeCap is the greatest price per gas that the sender accepts, or the greatest uint64 if it is more.
+	FeeCap uint64
 	// CumulativeGasUsed is set only on the payments of a batch.
 	CumulativeGasUsed uint64
 }
@@ -44,6 +47,18 @@ func (p *Payment) setFields(raw []byte, fields *transactionFields) {
 		GasUsed: ComputeGasUsed(fields.calldata, fields.accessAddressCount, fields.accessKeyCount),
 	}
 	p.Value.SetBytes(fields.value)
+	p.FeeCap = decodeSaturated(fields.feeCap)
+}
+
+// decodeSaturated returns the value of a canonical big-endian integer, or the greatest uint64 if it is more.
+func decodeSaturated(integer []byte) (value uint64) {
+	if len(integer) > 8 {
+		return math.MaxUint64
+	}
+	for _, digit := range integer {
+		value = value<<8 | uint64(digit)
+	}
+	return value
 }
 
 // Type returns the EIP-2718 type of a decoded payment.

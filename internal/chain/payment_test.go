@@ -113,12 +113,14 @@ func requireReferenceBehavior(t *testing.T, raw []byte) {
 	}
 	reference := Payment{Raw: raw, Hash: expected.Hash(), To: *expected.To(), Nonce: expected.Nonce(), GasUsed: computeReferenceGas(expected)}
 	reference.Value.SetFromBig(expected.Value())
+	if reference.FeeCap = math.MaxUint64; expected.GasFeeCap().IsUint64() {
+		reference.FeeCap = expected.GasFeeCap().Uint64()
+	}
 	require.Equal(t, reference, payment)
 	require.Equal(t, expected.Type(), payment.Type())
 
 	isValid := len(raw) <= MaxPaymentBytes && expected.Nonce() < math.MaxUint64 &&
-		expected.Gas() >= reference.GasUsed && expected.Gas() <= genesis.BlockGasLimit &&
-		expected.GasFeeCapIntCmp(expected.GasTipCap()) >= 0 && expected.GasFeeCapIntCmp(big.NewInt(testBaseFee)) >= 0
+		expected.Gas() >= reference.GasUsed && expected.Gas() <= genesis.BlockGasLimit && expected.GasFeeCapIntCmp(expected.GasTipCap()) >= 0
 	if parseErr == nil {
 		require.True(t, isValid, "%x", raw)
 		require.Equal(t, reference, *parsed)
@@ -197,7 +199,6 @@ func TestParsePaymentErrors(t *testing.T) {
 		{"intrinsic gas too low: gas 20999, minimum needed 21000", signTransfer(t, func(tx *transfer) { tx.Gas-- })},
 		{"insufficient gas for floor data gas cost: gas 21020, minimum needed 21050", signTransfer(t, func(tx *transfer) { tx.Gas, tx.Data = 21020, []byte{0, 1} })},
 		{"max priority fee per gas higher than max fee per gas", signTransfer(t, func(tx *transfer) { tx.GasTipCap.SetInt64(testBaseFee + 1) })},
-		{"max fee per gas less than block base fee: maxFeePerGas: 7, baseFee: 1000000000", signTransfer(t, func(tx *transfer) { tx.GasFeeCap.SetInt64(7) })},
 	} {
 		_, err := ParsePayment(NewDefaultGenesis(), test.raw)
 		require.ErrorContains(t, err, test.expected)

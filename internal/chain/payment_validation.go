@@ -62,7 +62,7 @@ func (f *transactionFields) parsePayment(genesis *Genesis, raw []byte) (*Payment
 	if err := f.checkGasLimit(genesis.BlockGasLimit); err != nil {
 		return nil, err
 	}
-	if err := f.checkFeeCaps(genesis.BaseFee); err != nil {
+	if err := f.checkTipCap(); err != nil {
 		return nil, err
 	}
 	payment := new(Payment)
@@ -83,13 +83,14 @@ func (f *transactionFields) checkGasLimit(blockGasLimit uint64) error {
 	return nil
 }
 
-func (f *transactionFields) checkFeeCaps(baseFee uint64) error {
-	tipCap, feeCap := new(uint256.Int).SetBytes(f.tipCap), new(uint256.Int).SetBytes(f.feeCap)
-	switch {
-	case tipCap.Gt(feeCap):
+func (f *transactionFields) checkTipCap() error {
+	if tipCap, feeCap := new(uint256.Int).SetBytes(f.tipCap), new(uint256.Int).SetBytes(f.feeCap); tipCap.Gt(feeCap) {
 		return fmt.Errorf("%w: maxPriorityFeePerGas: %s, maxFeePerGas: %s", ErrTipAboveFeeCap, tipCap.Dec(), feeCap.Dec())
-	case feeCap.LtUint64(baseFee):
-		return fmt.Errorf("%w: maxFeePerGas: %s, baseFee: %d", ErrFeeCapTooLow, feeCap.Dec(), baseFee)
 	}
 	return nil
+}
+
+// NewFeeCapError returns the ErrFeeCapTooLow for feeCap. The base fee depends on the block, so ParsePayment does not check it.
+func NewFeeCapError(feeCap, baseFee uint64) error {
+	return fmt.Errorf("%w: maxFeePerGas: %d, baseFee: %d", ErrFeeCapTooLow, feeCap, baseFee)
 }

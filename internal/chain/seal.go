@@ -48,6 +48,8 @@ const (
 // SealParameters are the inputs of NewSeal that the entry header does not give.
 type SealParameters struct {
 	Genesis *Genesis
+	// ConfigChanges are those that the chain has recorded.
+	ConfigChanges []ConfigChange
 	// Parent is the seal of the previous block.
 	Parent *Seal
 	Roots  Roots
@@ -59,9 +61,8 @@ type SealParameters struct {
 
 // NewSeal returns a signed seal entry. header comes from NewChildHeader.
 func NewSeal(header EntryHeader, parameters *SealParameters, signer Signer) *Entry {
-	blockHeader := newBlockHeader(parameters.Genesis, &parameters.Roots)
+	blockHeader := newBlockHeader(Schedule{parameters.Genesis, parameters.ConfigChanges}, header.Block, &parameters.Roots)
 	blockHeader.ParentHash = parameters.Parent.BlockHash
-	blockHeader.Number.SetUint64(header.Block)
 	blockHeader.GasUsed = header.GasUsed
 	blockHeader.Time = max(parameters.UnixTime, parameters.Parent.Header.Time)
 	blockHeader.MixDigest = header.PaymentsRoot
@@ -72,12 +73,12 @@ func NewSeal(header EntryHeader, parameters *SealParameters, signer Signer) *Ent
 	return newSealEntry(header, &Seal{Header: blockHeader, State: parameters.Roots.State}, signer)
 }
 
-func newBlockHeader(genesis *Genesis, roots *Roots) *types.Header {
+func newBlockHeader(schedule Schedule, number uint64, roots *Roots) *types.Header {
 	return &types.Header{
-		UncleHash: types.EmptyUncleHash, Coinbase: genesis.FeeAccount,
+		UncleHash: types.EmptyUncleHash, Coinbase: schedule.GetFeeAccount(number),
 		Root: roots.State.StateRoot(), TxHash: roots.Transactions, ReceiptHash: roots.Receipts,
-		Difficulty: new(big.Int), Number: new(big.Int),
-		GasLimit: genesis.BlockGasLimit, BaseFee: new(big.Int).SetUint64(genesis.BaseFee),
+		Difficulty: new(big.Int), Number: new(big.Int).SetUint64(number),
+		GasLimit: schedule.Genesis.BlockGasLimit, BaseFee: new(big.Int).SetUint64(schedule.GetBaseFee(number)),
 	}
 }
 

@@ -1,8 +1,6 @@
 package chain
 
 import (
-	"fmt"
-
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 )
@@ -22,30 +20,32 @@ const (
 	DomainLogView
 	DomainAppendRefusal
 	DomainFinality
+	DomainConfigChange
 )
 
 // Signer signs the statements of one node.
 type Signer interface {
-	Sign(domain Domain, statement []byte) Signature
+	// Sign uses the key that the node has for block.
+	Sign(domain Domain, block uint64, statement []byte) Signature
 }
 
 // NullSigner returns zero signatures. It signs the genesis seal, which has no author.
 type NullSigner struct{}
 
 // Sign implements Signer.
-func (NullSigner) Sign(Domain, []byte) Signature { return Signature{} }
+func (NullSigner) Sign(Domain, uint64, []byte) Signature { return Signature{} }
 
 type keySigner struct {
 	genesisHash common.Hash
 	key         ed25519.PrivateKey
 }
 
-// NewSigner returns the Signer for the Ed25519 private key with the given seed.
+// NewSigner returns the Signer that uses the Ed25519 private key with the given seed for every block.
 func NewSigner(genesis *Genesis, seed [ed25519.SeedSize]byte) Signer {
 	return &keySigner{genesisHash: genesis.ComputeHash(), key: ed25519.NewKeyFromSeed(seed[:])}
 }
 
-func (s *keySigner) Sign(domain Domain, statement []byte) Signature {
+func (s *keySigner) Sign(domain Domain, _ uint64, statement []byte) Signature {
 	return Signature(ed25519.Sign(s.key, buildSignedMessage(s.genesisHash, domain, statement)))
 }
 
@@ -54,57 +54,28 @@ func buildSignedMessage(genesisHash common.Hash, domain Domain, statement []byte
 	return append(append(append(message, genesisHash[:]...), byte(domain)), statement...)
 }
 
-// Verifier checks signatures against the keys in a genesis. It is safe for concurrent use.
-type Verifier struct {
-	genesisHash  common.Hash
-	producers    []*ed25519.ExpandedPublicKey
-	brokers      []*ed25519.ExpandedPublicKey
-	brokerQuorum int
+// Keyring holds the private keys of one node.
+type Keyring interface {
+	// FindSigner returns the Signer for key, or nil.
+	FindSigner(key PublicKey) Signer
 }
 
-// NewVerifier returns the Verifier for genesis.
-func NewVerifier(genesis *Genesis) (*Verifier, error) {
-	producers, err := expandKeys("producerKeys", genesis.ProducerKeys)
-	if err != nil {
-		return nil, err
+// ScheduledSigner is the Signer of a node whose key may change.
+type ScheduledSigner struct {
+	// Setting and Index name the node.
+	Setting     Setting
+	Index       uint8
+	Keyring     Keyring
+	GetSchedule func() Schedule
+	// Fallback signs for a block whose key Keyring lacks.
+	Fallback Signer
+}
+
+// Sign implements Signer.
+func (s *ScheduledSigner) Sign(domain Domain, block uint64, statement []byte) Signature {
+	signer := s.Keyring.FindSigner(s.GetSchedule().GetKey(s.Setting, s.Index, block))
+	if signer == nil {
+		signer = s.Fallback
 	}
-	brokers, err := expandKeys("brokerKeys", genesis.BrokerKeys)
-	if err != nil {
-		return nil, err
-	}
-	return &Verifier{genesisHash: genesis.ComputeHash(), producers: producers, brokers: brokers, brokerQuorum: genesis.BrokerQuorum()}, nil
-}
-
-// BrokerQuorum returns the number of acks in a Certificate.
-func (v *Verifier) BrokerQuorum() int { return v.brokerQuorum }
-
-func expandKeys(field string, keys []PublicKey) ([]*ed25519.ExpandedPublicKey, error) {
-	expanded := make([]*ed25519.ExpandedPublicKey, len(keys))
-	for index, key := range keys {
-		var err error
-		if expanded[index], err = ed25519.NewExpandedPublicKey(key[:]); err != nil {
-			return nil, fmt.Errorf("genesis field %s[%d]: %w", field, index, err)
-		}
-	}
-	return expanded, nil
-}
-
-func (v *Verifier) verify(keys []*ed25519.ExpandedPublicKey, index uint8, domain Domain, statement []byte, signature Signature) bool {
-	return int(index) < len(keys) &&
-		ed25519.VerifyExpanded(keys[index], buildSignedMessage(v.genesisHash, domain, statement), signature[:])
-}
-
-// VerifyProducer reports whether the producer with that index signed statement.
-func (v *Verifier) VerifyProducer(index uint8, domain Domain, statement []byte, signature Signature) bool {
-	return v.verify(v.producers, index, domain, statement, signature)
-}
-
-// VerifyBroker reports whether the broker with that index signed statement.
-func (v *Verifier) VerifyBroker(index uint8, domain Domain, statement []byte, signature Signature) bool {
-	return v.verify(v.brokers, index, domain, statement, signature)
-}
-
-// VerifyEntry reports whether the producer that entry names signed it.
-func (v *Verifier) VerifyEntry(entry *Entry) bool {
-	return v.VerifyProducer(entry.Producer, DomainEntry, entry.Hash[:], entry.Signature())
+	return signer.Sign(domain, block, statement)
 }

@@ -17,18 +17,18 @@ func mustCreateVerifier(t *testing.T, genesis *Genesis) *Verifier {
 func TestSignatureBindsChainKeyDomainAndStatement(t *testing.T) {
 	genesis, otherGenesis, statement := newTestGenesis(), newTestGenesis(), []byte("statement")
 	otherGenesis.Timestamp++
-	verifier, signature := mustCreateVerifier(t, genesis), NewSigner(genesis, getProducerSeed(1)).Sign(DomainHeartbeat, statement)
-	require.True(t, verifier.VerifyProducer(1, DomainHeartbeat, statement, signature))
+	verifier, signature := mustCreateVerifier(t, genesis), NewSigner(genesis, getProducerSeed(1)).Sign(DomainHeartbeat, 0, statement)
+	require.True(t, verifier.VerifyProducer(1, DomainHeartbeat, 0, statement, signature))
 	message := slices.Concat(genesis.ComputeHash().Bytes(), []byte{byte(DomainHeartbeat)}, statement)
 	require.True(t, ed25519.Verify(genesis.ProducerKeys[1][:], message, signature[:]))
 
-	require.False(t, mustCreateVerifier(t, otherGenesis).VerifyProducer(1, DomainHeartbeat, statement, signature))
-	require.False(t, verifier.VerifyProducer(0, DomainHeartbeat, statement, signature))
-	require.False(t, verifier.VerifyProducer(ProducerCount, DomainHeartbeat, statement, signature))
-	require.False(t, verifier.VerifyBroker(1, DomainHeartbeat, statement, signature))
-	require.False(t, verifier.VerifyProducer(1, DomainEntry, statement, signature))
-	require.False(t, verifier.VerifyProducer(1, DomainHeartbeat, statement[1:], signature))
-	require.False(t, verifier.VerifyProducer(1, DomainHeartbeat, statement, Signature{}))
+	require.False(t, mustCreateVerifier(t, otherGenesis).VerifyProducer(1, DomainHeartbeat, 0, statement, signature))
+	require.False(t, verifier.VerifyProducer(0, DomainHeartbeat, 0, statement, signature))
+	require.False(t, verifier.VerifyProducer(ProducerCount, DomainHeartbeat, 0, statement, signature))
+	require.False(t, verifier.VerifyBroker(1, DomainHeartbeat, 0, statement, signature))
+	require.False(t, verifier.VerifyProducer(1, DomainEntry, 0, statement, signature))
+	require.False(t, verifier.VerifyProducer(1, DomainHeartbeat, 0, statement[1:], signature))
+	require.False(t, verifier.VerifyProducer(1, DomainHeartbeat, 0, statement, Signature{}))
 }
 
 func TestEntrySignatureCoversEveryByte(t *testing.T) {
@@ -46,11 +46,11 @@ func TestEntrySignatureCoversEveryByte(t *testing.T) {
 func TestAckAndPromiseCoverEveryPrefixField(t *testing.T) {
 	block := newTestBlock(t)
 	verifier, prefix := mustCreateVerifier(t, block.genesis), block.Entries[1].Prefix()
-	ack := BrokerAck{Broker: 4, Prefix: prefix, Signature: NewSigner(block.genesis, getBrokerSeed(4)).Sign(DomainBrokerAck, prefix.Statement())}
-	promise := NewSigner(block.genesis, getProducerSeed(1)).Sign(DomainCertificate, prefix.Statement())
+	ack := BrokerAck{Broker: 4, Prefix: prefix, Signature: NewSigner(block.genesis, getBrokerSeed(4)).Sign(DomainBrokerAck, 0, prefix.Statement())}
+	promise := NewSigner(block.genesis, getProducerSeed(1)).Sign(DomainCertificate, 0, prefix.Statement())
 	require.True(t, verifier.VerifyBrokerAck(&ack))
 	require.True(t, verifier.VerifyPromise(prefix, promise))
-	require.False(t, verifier.VerifyPromise(prefix, NewSigner(block.genesis, getProducerSeed(2)).Sign(DomainCertificate, prefix.Statement())))
+	require.False(t, verifier.VerifyPromise(prefix, NewSigner(block.genesis, getProducerSeed(2)).Sign(DomainCertificate, 0, prefix.Statement())))
 	for field, modify := range map[string]func(*Prefix){
 		"Hash":         func(p *Prefix) { p.Position.Hash[0]++ },
 		"Epoch":        func(p *Prefix) { p.Position.Epoch += ProducerCount },

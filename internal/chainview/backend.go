@@ -137,6 +137,8 @@ type Backend interface {
 
 	// Submit hands payments to the node, in order. It does not block.
 	Submit(submissions ...*Submission)
+	// ProposeConfigChange sends an approved change to the producers once. It does not block.
+	ProposeConfigChange(change *chain.ConfigChange)
 
 	// GetView returns the newest view, fresh or not, and a channel that is closed when a newer one exists.
 	GetView() (*View, <-chan struct{})

@@ -27,6 +27,19 @@ type View struct {
 	// Unapplied holds the first entries that followed the tail which a solo chain last replaced. No view of this
 	// gateway held them, but another gateway may have served them to a reader that resumes here.
 	Unapplied []*chain.Entry
+	// ConfigChanges holds the changes that the chain has recorded up to Head. The first FinalConfigChangeCount are final.
+	ConfigChanges          []chain.ConfigChange
+	FinalConfigChangeCount int
+}
+
+// GetSchedule returns the configuration of the chain of Head.
+func (v *View) GetSchedule(genesis *chain.Genesis) chain.Schedule {
+	return chain.Schedule{Genesis: genesis, Changes: v.ConfigChanges}
+}
+
+// GetFinalSchedule returns the configuration of the final chain.
+func (v *View) GetFinalSchedule(genesis *chain.Genesis) chain.Schedule {
+	return chain.Schedule{Genesis: genesis, Changes: v.ConfigChanges[:v.FinalConfigChangeCount]}
 }
 
 // Sealed returns the seal entry of the newest sealed block, provisional or final.

@@ -58,7 +58,7 @@ func (c *testChain) createPayment(t testing.TB) *chain.Payment {
 	require.NoError(t, err)
 	payment := new(chain.Payment)
 	require.NoError(t, payment.Decode(raw))
-	payment.Sender = sender
+	payment.Sender, payment.FeeCap = sender, chain.NewDefaultGenesis().BaseFee
 	return payment
 }
 

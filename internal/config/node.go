@@ -3,7 +3,6 @@ package config
 
 import (
 	"cmp"
-	"crypto/ed25519"
 	"crypto/tls"
 	"fmt"
 	"os"
@@ -12,7 +11,7 @@ import (
 
 	"github.com/zamora-pay/zanzibar/internal/chain"
 	"github.com/zamora-pay/zanzibar/internal/jsonrpc"
-	"github.com/zamora-pay/zanzibar/internal/keyfile"
+	"github.com/zamora-pay/zanzibar/internal/keyring"
 	"github.com/zamora-pay/zanzibar/internal/readerapi"
 	"github.com/zamora-pay/zanzibar/internal/transport"
 	"github.com/zamora-pay/zanzibar/internal/wire"
@@ -25,8 +24,8 @@ type Node struct {
 	Genesis       *chain.Genesis
 	// GenesisAccountsFile is a producer's snapshot of the opening balances.
 	GenesisAccountsFile string
-	// Signer holds the key that the genesis lists for this node. It is nil on a gateway and on a verifier.
-	Signer      chain.Signer
+	// Keyring holds the signing keys of this node. It is nil on a gateway and on a verifier.
+	Keyring     *keyring.File
 	Credentials *transport.Credentials
 
 	// ClusterListen is empty on a gateway, and RPCListen on a broker and on a verifier.
@@ -152,7 +151,7 @@ func loadNode(file *File, id wire.NodeID) (*Node, error) {
 		return nil, err
 	}
 	if id.Role.HasSigningKey() {
-		if node.Signer, err = loadSigner(file.SigningKeyFile, id, genesis); err != nil {
+		if node.Keyring, err = keyring.Load(file.SigningKeyFile, id, genesis); err != nil {
 			return nil, fmt.Errorf("field signing_key_file: %w", err)
 		}
 	}
@@ -180,19 +179,4 @@ func (n *Node) validateAgainstGenesis() error {
 		return fmt.Errorf("field retention_bytes is %d, below the recordByteLimit of the genesis, %d", n.RetentionBytes, genesis.RecordByteLimit)
 	}
 	return nil
-}
-
-func loadSigner(path string, id wire.NodeID, genesis *chain.Genesis) (chain.Signer, error) {
-	key, err := keyfile.ReadEd25519(path)
-	if err != nil {
-		return nil, err
-	}
-	publicKeys := genesis.ProducerKeys
-	if id.Role == wire.RoleBroker {
-		publicKeys = genesis.BrokerKeys
-	}
-	if int(id.Index) >= len(publicKeys) || !ed25519.PublicKey(publicKeys[id.Index][:]).Equal(key.Public()) {
-		return nil, fmt.Errorf("%s is not the key that the genesis lists for %s", path, id)
-	}
-	return chain.NewSigner(genesis, [ed25519.SeedSize]byte(key.Seed())), nil
 }

@@ -65,7 +65,7 @@ func TestLoadAppliesDefaultsAndResolvesPaths(t *testing.T) {
 	require.True(t, broker.IsAllowed(wire.Gateway(7)))
 	verifier, err := chain.NewVerifier(broker.Genesis)
 	require.NoError(t, err)
-	require.True(t, verifier.VerifyBroker(0, chain.DomainBrokerAck, nil, broker.Signer.Sign(chain.DomainBrokerAck, nil)))
+	require.True(t, verifier.VerifyBroker(0, chain.DomainBrokerAck, 0, nil, broker.Keyring.FindSigner(broker.Genesis.BrokerKeys[0]).Sign(chain.DomainBrokerAck, 0, nil)))
 
 	expected := jsonrpc.DefaultLimits()
 	expected.MaxConnections = 9

@@ -112,6 +112,9 @@ func (d *Directory) EntriesPath() string { return filepath.Join(d.path, entriesN
 // ArchivePath returns the directory of the archive.
 func (d *Directory) ArchivePath() string { return filepath.Join(d.path, archiveName) }
 
+// ConfigChangesPath returns the file that holds a copy of the final configuration changes.
+func (d *Directory) ConfigChangesPath() string { return filepath.Join(d.path, "config-changes.json") }
+
 // CheckEmpty returns ErrNotEmpty if the directory has an entry store or an archive.
 func (d *Directory) CheckEmpty() error {
 	for _, path := range []string{d.EntriesPath(), d.ArchivePath()} {

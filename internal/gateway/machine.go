@@ -68,6 +68,8 @@ type Machine struct {
 	tracker    tracker
 	routes     routeTable
 	shedNonces shedNonces
+	// nextAnnouncementAt is when announceKeyChanges is due.
+	nextAnnouncementAt monotime.Time
 }
 
 // New returns the machine of a starting gateway.
@@ -129,6 +131,7 @@ func (m *Machine) Step(now monotime.Time) monotime.Time {
 	m.applyProofs(now)
 	m.stepPayments(now)
 	m.selectSource(now)
+	m.announceKeyChanges(now)
 	wakeAt := min(now+m.genesis.Scale(stepPeriod), m.sendProbes(now), m.fillGap(now))
 	if isPartial {
 		wakeAt = now

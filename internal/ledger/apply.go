@@ -20,7 +20,7 @@ func (l *Ledger) Check(payment *chain.Payment) error {
 }
 
 // Apply executes a payment whose Sender is set. It charges the base fee for GasUsed, and pays it to the
-// fee account. A refusal is a *RefusalError and changes nothing.
+// fee account, both of the block of the last SelectBlock. A refusal is a *RefusalError and changes nothing.
 func (l *Ledger) Apply(payment *chain.Payment) error {
 	defer runtime.KeepAlive(l)
 	var fee uint256.Int
@@ -32,13 +32,13 @@ func (l *Ledger) Apply(payment *chain.Payment) error {
 	sender.Nonce++
 	sender.Balance.Sub(sender.Balance.Sub(&sender.Balance, &fee), &payment.Value)
 	l.creditAccount(&payment.To, &payment.Value)
-	l.creditAccount(&l.genesis.FeeAccount, &fee)
+	l.creditAccount(&l.fees.account, &fee)
 	return nil
 }
 
 // checkPayment sets fee, and returns the index of the sender if the payment can be executed.
 func (l *Ledger) checkPayment(payment *chain.Payment, fee *uint256.Int) (uint32, error) {
-	fee[1], fee[0] = bits.Mul64(l.genesis.BaseFee, payment.GasUsed)
+	fee[1], fee[0] = bits.Mul64(l.fees.baseFee, payment.GasUsed)
 	sender := &Account{}
 	index, exists := l.accounts.findAccount(&payment.Sender)
 	if exists {
@@ -54,6 +54,8 @@ func (l *Ledger) checkPayment(payment *chain.Payment, fee *uint256.Int) (uint32,
 		reason = ErrRejected
 	case payment.Nonce < sender.Nonce:
 		reason = ErrNonceTooLow
+	case payment.FeeCap < l.fees.baseFee:
+		reason = chain.NewFeeCapError(payment.FeeCap, l.fees.baseFee)
 	case payment.Nonce > sender.Nonce:
 		reason = ErrNonceTooHigh
 	case !exists || overflow || sender.Balance.Lt(&cost):
@@ -87,6 +89,10 @@ func (l *Ledger) ApplyEntry(entry *chain.Entry) (Version, error) {
 	if err := entry.DecodeBody(); err != nil {
 		return 0, err
 	}
+	if change := entry.ConfigChange(); change != nil {
+		return l.applyConfigChange(entry.Block, change)
+	}
+	l.SelectBlock(entry.Block)
 	previousCheckpoint := l.checkpoint
 	start := l.Checkpoint()
 	payments := entry.Payments()

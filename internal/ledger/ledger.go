@@ -57,11 +57,14 @@ type Ledger struct {
 	checkpoint Version
 	// totalSupply is the sum of all balances. Payments conserve it, so no balance can overflow.
 	totalSupply uint256.Int
+	fees        feeTerms
 	isClosed    bool
 }
 
 // New returns a ledger with no accounts. It keeps a reference to genesis.
-func New(genesis *chain.Genesis) *Ledger { return &Ledger{genesis: genesis} }
+func New(genesis *chain.Genesis) *Ledger {
+	return &Ledger{genesis: genesis, fees: feeTerms{genesis.BaseFee, genesis.FeeAccount}}
+}
 
 // Fund creates an account with an opening balance. It must precede all other changes.
 func (l *Ledger) Fund(address common.Address, balance *uint256.Int) error {

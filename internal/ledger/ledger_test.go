@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"math"
 	"testing"
 	"unsafe"
 
@@ -28,7 +29,7 @@ func newFundedLedger(t testing.TB, accountCount uint64) *Ledger {
 }
 
 func makePayment(sender, to, nonce, value uint64) *chain.Payment {
-	return &chain.Payment{Sender: makeAddress(sender), To: makeAddress(to), Nonce: nonce, Value: *uint256.NewInt(value), GasUsed: 21000}
+	return &chain.Payment{Sender: makeAddress(sender), To: makeAddress(to), Nonce: nonce, Value: *uint256.NewInt(value), GasUsed: 21000, FeeCap: math.MaxUint64}
 }
 
 func makeBatch(payments ...*chain.Payment) *chain.Entry {

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -114,7 +115,7 @@ func (m *modelTest) drawAddress() common.Address {
 func (m *modelTest) applyPayment() {
 	payment := &chain.Payment{
 		Hash: common.Hash{byte(m.random.IntN(4 * modelHashCount))}, Sender: m.drawAddress(), To: m.drawAddress(),
-		Value: *uint256.NewInt(m.random.Uint64N(8) * 100), GasUsed: 1 + m.random.Uint64N(3),
+		Value: *uint256.NewInt(m.random.Uint64N(8) * 100), GasUsed: 1 + m.random.Uint64N(3), FeeCap: math.MaxUint64,
 	}
 	if m.random.IntN(2) == 0 {
 		payment.Sender = makeAddress(m.random.Uint64N(4))

@@ -24,6 +24,8 @@ type noticeTable struct {
 	records chunkList[noticeRecord]
 	// newest maps a payment hash to 1 + the position of its newest notice.
 	newest map[common.Hash]uint64
+	// config shares the undo records of the notices.
+	config configLog
 }
 
 // ApplyNotice records a notice, unless the ledger holds an equal one.
@@ -75,6 +77,10 @@ func (t *noticeTable) addNotice(notice chain.Notice, since Version) {
 }
 
 func (t *noticeTable) removeNewest() {
+	if t.isConfigChangeNewest() {
+		t.config.removeNewest()
+		return
+	}
 	if record := t.records.getElement(t.records.end - 1); record.previous == 0 {
 		delete(t.newest, record.Hash)
 	} else {
@@ -84,5 +90,5 @@ func (t *noticeTable) removeNewest() {
 }
 
 func (t *noticeTable) clone() noticeTable {
-	return noticeTable{records: t.records.clone(), newest: maps.Clone(t.newest)}
+	return noticeTable{records: t.records.clone(), newest: maps.Clone(t.newest), config: t.config}
 }

@@ -6,9 +6,11 @@ import (
 	"math/big"
 
 	"github.com/holiman/uint256"
+
+	"github.com/zamora-pay/zanzibar/internal/chain"
 )
 
-// The reasons of a RefusalError. Clients match on the first three texts, which are go-ethereum's.
+// The reasons of a RefusalError, beside chain.ErrFeeCapTooLow. Clients match on the first three texts, which are go-ethereum's.
 var (
 	ErrNonceTooLow       = errors.New("nonce too low")
 	ErrNonceTooHigh      = errors.New("nonce too high")
@@ -31,6 +33,8 @@ func (e *RefusalError) Error() string {
 	switch {
 	case errors.Is(e.Reason, ErrRejected):
 		return fmt.Sprintf("%s (%v)", e.Rejection, e.Reason)
+	case errors.Is(e.Reason, chain.ErrFeeCapTooLow):
+		return e.Reason.Error()
 	case errors.Is(e.Reason, ErrInsufficientFunds):
 		cost := new(big.Int).Add(e.Value.ToBig(), e.Fee.ToBig())
 		overshoot := new(big.Int).Sub(cost, e.Balance.ToBig())

@@ -16,11 +16,13 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/chain"
 )
 
-// SnapshotFormatVersion is the version of the format in docs/formats/ledger.md.
-const SnapshotFormatVersion = 1
+// SnapshotFormatVersion is the version of the format in docs/formats/ledger.md. A snapshot without
+// configuration changes is written as unchangedSnapshotVersion, which is otherwise the same.
+const SnapshotFormatVersion = 2
 
 const (
-	snapshotMagic = "ZNZBSNAP"
+	unchangedSnapshotVersion = 1
+	snapshotMagic            = "ZNZBSNAP"
 	// EncodedAccountBytes is the size of the result of AppendAccount.
 	EncodedAccountBytes = common.AddressLength + 8 + 32
 	// framePayloadBytes is the size at which a frame is cut. It bounds how long WriteSnapshot holds the lock.
@@ -39,6 +41,7 @@ type snapshotHeader struct {
 	GenesisHash               common.Hash
 	Seal                      *chain.Entry
 	AccountCount, NoticeCount uint64
+	ConfigChanges             []chain.ConfigChange `rlp:"optional"`
 }
 
 // AppendAccount appends the encoding of an account in snapshots and in the state commitment: the
@@ -82,10 +85,15 @@ func (l *Ledger) WriteSnapshot(writer io.Writer, seal *chain.Entry, at Version, 
 			return appendPayload(buffer), nil
 		})
 	}
-	if _, err := writer.Write(binary.LittleEndian.AppendUint32([]byte(snapshotMagic), SnapshotFormatVersion)); err != nil {
+	lock.Lock()
+	header, version := snapshotHeader{Seal: seal, ConfigChanges: l.GetScheduleAt(at).Changes}, uint32(unchangedSnapshotVersion)
+	lock.Unlock()
+	if len(header.ConfigChanges) > 0 {
+		version = SnapshotFormatVersion
+	}
+	if _, err := writer.Write(binary.LittleEndian.AppendUint32([]byte(snapshotMagic), version)); err != nil {
 		return fmt.Errorf("write snapshot: %w", err)
 	}
-	header := snapshotHeader{Seal: seal}
 	err := writeFrame(func(buffer []byte) []byte {
 		header.GenesisHash = l.genesis.ComputeHash()
 		header.AccountCount, header.NoticeCount = uint64(l.countAccounts(at)), uint64(l.notices.countNotices(at))
@@ -128,6 +136,7 @@ func ReadSnapshot(reader io.Reader, genesis *chain.Genesis) (*Ledger, *chain.Ent
 	ledger := New(genesis)
 	header, err := readSnapshotHeader(frames, genesis)
 	if err == nil {
+		ledger.loadConfigChanges(header.Seal.Block, header.ConfigChanges)
 		err = ledger.readAccounts(frames, header.AccountCount)
 	}
 	if err == nil {
@@ -148,8 +157,8 @@ func readSnapshotHeader(frames *frameReader, genesis *chain.Genesis) (*snapshotH
 	if magic := string(preamble[:len(snapshotMagic)]); magic != snapshotMagic {
 		return nil, fmt.Errorf("%w: magic %q, expected %q", ErrCorruptSnapshot, magic, snapshotMagic)
 	}
-	if version := binary.LittleEndian.Uint32(preamble[len(snapshotMagic):]); version != SnapshotFormatVersion {
-		return nil, fmt.Errorf("%w: format version %d, expected %d", ErrIncompatibleSnapshot, version, SnapshotFormatVersion)
+	if version := binary.LittleEndian.Uint32(preamble[len(snapshotMagic):]); version < unchangedSnapshotVersion || version > SnapshotFormatVersion {
+		return nil, fmt.Errorf("%w: format version %d, expected 1 to %d", ErrIncompatibleSnapshot, version, SnapshotFormatVersion)
 	}
 	payload, err := frames.readFrame()
 	if err != nil {

@@ -103,9 +103,9 @@ func TestReadSnapshotRefusesOtherChainAndFormat(t *testing.T) {
 	file := encodeSnapshot(t, ledger, 0)
 	_, _, err := ReadSnapshot(bytes.NewReader(file), chain.NewDefaultGenesis())
 	require.ErrorIs(t, err, ErrIncompatibleSnapshot)
-	file[len(snapshotMagic)]++
+	file[len(snapshotMagic)] = SnapshotFormatVersion + 1
 	_, _, err = ReadSnapshot(bytes.NewReader(file), ledger.genesis)
-	require.ErrorContains(t, err, "incompatible snapshot: format version 2, expected 1")
+	require.ErrorContains(t, err, "incompatible snapshot: format version 3, expected 1 to 2")
 }
 
 // FuzzReadSnapshot frames its inputs with valid checksums, so that they reach the parsers.

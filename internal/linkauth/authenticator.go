@@ -19,9 +19,10 @@ import (
 const cacheSlotCount = 256
 
 type cacheSlot struct {
-	mutex   sync.Mutex
-	key     [sha256.Size]byte
-	isValid bool
+	mutex    sync.Mutex
+	key      [sha256.Size]byte
+	revision uint64
+	isValid  bool
 }
 
 // Authenticator checks the messages that one node receives. It is safe for concurrent use.
@@ -46,9 +47,9 @@ func (a *Authenticator) Authenticate(from wire.Address, message wire.Message) bo
 	isProducer, isLog := a.role == wire.RoleProducer, from.Lane == wire.LaneLog
 	switch message := message.(type) {
 	case *wire.Append:
-		return !isProducer && isLog && len(message.Origins) <= wire.MaxOriginCount && a.verifyEntry(message.Entry)
+		return !isProducer && isLog && len(message.Origins) <= wire.MaxOriginCount && a.verifyEntry(message.Entry) && a.verifier.IsLiveKey(message.Entry.Producer, message.Entry.Block)
 	case *wire.Heartbeat:
-		return !isProducer && isLog && a.verifyHeartbeat(message)
+		return !isProducer && isLog && a.verifyHeartbeat(message) && !a.isRetired(message)
 	case *wire.LogRead:
 		return !isProducer && isLog
 	case *wire.Fetch:
@@ -57,15 +58,18 @@ func (a *Authenticator) Authenticate(from wire.Address, message wire.Message) bo
 		return !isLog && (message.Heartbeat == nil || a.verifyHeartbeat(message.Heartbeat)) &&
 			// A broker does not read the certificates.
 			len(message.Certificates) <= wire.MaxCertificateCount && (!isProducer || !slices.ContainsFunc(message.Certificates, a.IsForged))
+	case *wire.ConfigProposal:
+		_, err := a.verifier.GetSchedule().Extend(&message.Change)
+		return isProducer && !isLog && err == nil
 	case *wire.Submit:
 		return isProducer && !isLog && wire.EstimateBytes(message) <= wire.MaxSubmitBytes
 	case *wire.AppendRefusal:
-		return isProducer && isLog && a.verify(a.verifier.VerifyBroker, message.Broker, chain.DomainAppendRefusal, message.Statement(), message.Signature)
+		return isProducer && isLog && a.verify(a.verifier.VerifyBroker, message.Broker, chain.DomainAppendRefusal, message.Position.Block, message.Statement(), message.Signature)
 	case *wire.AppendAck:
 		ack := &message.Ack
-		return isProducer && isLog && a.verify(a.verifier.VerifyBroker, ack.Broker, chain.DomainBrokerAck, ack.Prefix.Statement(), ack.Signature)
+		return isProducer && isLog && a.verify(a.verifier.VerifyBroker, ack.Broker, chain.DomainBrokerAck, ack.Prefix.Position.Block, ack.Prefix.Statement(), ack.Signature)
 	case *wire.LogView:
-		return isProducer && isLog && a.verify(a.verifier.VerifyBroker, message.Broker, chain.DomainLogView, message.Statement(), message.Signature)
+		return isProducer && isLog && a.verify(a.verifier.VerifyBroker, message.Broker, chain.DomainLogView, a.verifier.GetLiveBlock(message.Tip.Block), message.Statement(), message.Signature)
 	case *wire.FetchResult:
 		for _, entry := range message.Entries {
 			if !isProducer || !a.verifyEntry(entry) {
@@ -79,11 +83,11 @@ func (a *Authenticator) Authenticate(from wire.Address, message wire.Message) bo
 }
 
 func (a *Authenticator) verifyEntry(entry *chain.Entry) bool {
-	return a.verify(a.verifier.VerifyProducer, entry.Producer, chain.DomainEntry, entry.Hash[:], entry.Signature())
+	return a.verify(a.verifier.VerifyProducer, entry.Producer, chain.DomainEntry, entry.Block, entry.Hash[:], entry.Signature())
 }
 
 func (a *Authenticator) verifyHeartbeat(heartbeat *wire.Heartbeat) bool {
-	return a.verify(a.verifier.VerifyProducer, heartbeat.Producer, chain.DomainHeartbeat, heartbeat.Statement(), heartbeat.Signature)
+	return a.verify(a.verifier.VerifyProducer, heartbeat.Producer, chain.DomainHeartbeat, heartbeat.Tip.Block, heartbeat.Statement(), heartbeat.Signature)
 }
 
 // IsForged reports whether certificate lacks its author's signature, or the acks of exactly a majority of the brokers
@@ -96,23 +100,23 @@ func (a *Authenticator) IsForged(certificate *chain.Certificate) bool {
 	for index, ack := range certificate.Acks {
 		isRepeated := slices.ContainsFunc(certificate.Acks[:index], func(other chain.BrokerAck) bool { return other.Broker == ack.Broker })
 		if acked := ack.Prefix.Position; isRepeated || acked.Block != promised.Block || acked.Sequence < promised.Sequence ||
-			!a.verify(a.verifier.VerifyBroker, ack.Broker, chain.DomainBrokerAck, ack.Prefix.Statement(), ack.Signature) {
+			!a.verify(a.verifier.VerifyBroker, ack.Broker, chain.DomainBrokerAck, ack.Prefix.Position.Block, ack.Prefix.Statement(), ack.Signature) {
 			return true
 		}
 	}
-	return !a.verify(a.verifier.VerifyProducer, chain.GetEpochOwner(promised.Epoch), chain.DomainCertificate, certificate.Prefix.Statement(), certificate.Signature)
+	return !a.verify(a.verifier.VerifyProducer, chain.GetEpochOwner(promised.Epoch), chain.DomainCertificate, promised.Block, certificate.Prefix.Statement(), certificate.Signature)
 }
 
-type verifyFunction func(index uint8, domain chain.Domain, statement []byte, signature chain.Signature) bool
+type verifyFunction func(index uint8, domain chain.Domain, block uint64, statement []byte, signature chain.Signature) bool
 
-func (a *Authenticator) verify(check verifyFunction, index uint8, domain chain.Domain, statement []byte, signature chain.Signature) bool {
+func (a *Authenticator) verify(check verifyFunction, index uint8, domain chain.Domain, block uint64, statement []byte, signature chain.Signature) bool {
 	var buffer [256]byte
 	key := sha256.Sum256(append(append(append(buffer[:0], index, byte(domain)), signature[:]...), statement...))
 	slot := &a.cache[key[0]]
 	slot.mutex.Lock()
 	defer slot.mutex.Unlock()
-	if slot.key != key {
-		slot.key, slot.isValid = key, check(index, domain, statement, signature)
+	if revision := a.verifier.GetRevision(); slot.key != key || slot.revision != revision {
+		slot.key, slot.revision, slot.isValid = key, revision, check(index, domain, block, statement, signature)
 	}
 	return slot.isValid
 }

@@ -21,24 +21,24 @@ func TestGatewayCannotForge(t *testing.T) {
 	}
 	newHeartbeat := func(signer chain.Signer, change func(*wire.Heartbeat)) *wire.Heartbeat {
 		heartbeat := &wire.Heartbeat{Counter: 1}
-		heartbeat.Signature = signer.Sign(chain.DomainHeartbeat, heartbeat.Statement())
+		heartbeat.Signature = signer.Sign(chain.DomainHeartbeat, 0, heartbeat.Statement())
 		change(heartbeat)
 		return heartbeat
 	}
 	newAck := func(signer chain.Signer, change func(*chain.BrokerAck)) *wire.AppendAck {
 		ack := chain.BrokerAck{Prefix: newEntry(producer).Prefix()}
-		ack.Signature = signer.Sign(chain.DomainBrokerAck, ack.Prefix.Statement())
+		ack.Signature = signer.Sign(chain.DomainBrokerAck, 0, ack.Prefix.Statement())
 		change(&ack)
 		return &wire.AppendAck{Ack: ack}
 	}
 	newView := func(nonce uint64) *wire.LogView {
 		view := &wire.LogView{Nonce: 1}
-		view.Signature, view.Nonce = broker.Sign(chain.DomainLogView, view.Statement()), nonce
+		view.Signature, view.Nonce = broker.Sign(chain.DomainLogView, 0, view.Statement()), nonce
 		return view
 	}
 	newRefusal := func(change func(*wire.AppendRefusal)) *wire.AppendRefusal {
 		refusal := &wire.AppendRefusal{Position: newEntry(producer).Position()}
-		refusal.Signature = broker.Sign(chain.DomainAppendRefusal, refusal.Statement())
+		refusal.Signature = broker.Sign(chain.DomainAppendRefusal, 0, refusal.Statement())
 		change(refusal)
 		return refusal
 	}

@@ -4,6 +4,7 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/broker"
 	"github.com/zamora-pay/zanzibar/internal/chain"
 	"github.com/zamora-pay/zanzibar/internal/entrystore"
+	"github.com/zamora-pay/zanzibar/internal/linkauth"
 	"github.com/zamora-pay/zanzibar/internal/monotime"
 	"github.com/zamora-pay/zanzibar/internal/transport"
 	"github.com/zamora-pay/zanzibar/internal/wire"
@@ -18,18 +19,16 @@ type brokerEnvironment struct {
 }
 
 func (p *process) startBroker() error {
-	authenticator, err := p.newAuthenticator()
-	if err != nil {
-		return err
-	}
+	authenticator := linkauth.New(p.ID.Role, p.keys.links)
 	directory, err := p.openDataDirectory()
 	if err != nil {
 		return err
 	}
+	p.watchKeys(directory.ConfigChangesPath())
 	loop := newEventLoop(p.clock, p.logger.With("loop", "broker"))
 	messages := newMailbox[envelope](loop, messageMailboxBytes)
 	mesh := p.newMesh(p.registry, func(from wire.Address, message wire.Message) {
-		if authenticator.Authenticate(from, message) {
+		if !p.learnKeyChanges(from, message) && authenticator.Admit(from, message) {
 			messages.put(p.ctx, envelope{from, message}, wire.EstimateBytes(message))
 		}
 	}, func(wire.Address) { loop.poll() })
@@ -55,7 +54,7 @@ func (p *process) startBroker() error {
 	p.logger.Info("entry store opened", "entry_count", len(contents.Entries), "is_partial", contents.IsPartial)
 	outbox, disk := mesh.NewOutbox(), newDiskWriter(store)
 	machine = broker.New(broker.Options{
-		Genesis: p.Genesis, Index: uint8(p.ID.Index), Signer: p.Signer, Environment: brokerEnvironment{outbox, disk}, Logger: p.logger,
+		Genesis: p.Genesis, Index: uint8(p.ID.Index), Signer: p.newSigner(), Environment: brokerEnvironment{outbox, disk}, Logger: p.logger,
 		RecordByteLimit: int(p.RecordByteLimit), RetentionBytes: int(p.RetentionBytes), Entries: contents.Entries, IsPartial: contents.IsPartial,
 	})
 	handleWritten := event(machine.HandleWritten)

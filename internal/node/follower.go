@@ -97,10 +97,11 @@ func newFollower(p *process) *follower {
 func (f *follower) initialize(state *ledger.Ledger, final *chain.Entry, archiver replica.Archiver) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
+	f.keys.final.SetChanges(state.GetSchedule().Changes)
 	f.machine = gateway.New(gateway.Options{
 		Genesis: f.Genesis, ID: f.ID, Environment: f, Logger: f.logger,
-		Ledger: state, Final: final, Limits: replica.DefaultLimits, Archiver: voidRecorder{archiver, f.voids},
 		Verifiers: slices.Collect(maps.Keys(f.Verifiers)),
+		Ledger:    state, Final: final, Limits: replica.DefaultLimits, Archiver: voidRecorder{configRecorder{archiver, f.keys.final}, f.voids},
 	})
 	f.view.publish(f.machine.Replica().View())
 	f.isRunning.Store(true)

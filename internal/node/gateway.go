@@ -83,7 +83,10 @@ func (f *follower) downloadBlockOrSnapshot(ctx context.Context, remote *archive.
 	state, final, err := remote.DownloadSnapshot(f.ctx)
 	if err == nil {
 		f.logger.Info("snapshot loaded", "height", final.Block, "previous_height", number-1)
-		f.loop.schedule(func(now monotime.Time) { f.machine.InstallSnapshot(now, state, final) })
+		f.loop.schedule(func(now monotime.Time) {
+			f.machine.InstallSnapshot(now, state, final)
+			f.keys.final.SetChanges(f.machine.Replica().View().GetFinalSchedule(f.Genesis).Changes)
+		})
 	}
 	return nil, err
 }

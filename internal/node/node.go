@@ -16,12 +16,10 @@ import (
 
 	"github.com/zamora-pay/zanzibar/internal/affinity"
 	"github.com/zamora-pay/zanzibar/internal/archive"
-	"github.com/zamora-pay/zanzibar/internal/chain"
 	"github.com/zamora-pay/zanzibar/internal/config"
 	"github.com/zamora-pay/zanzibar/internal/connlimit"
 	"github.com/zamora-pay/zanzibar/internal/datadir"
 	"github.com/zamora-pay/zanzibar/internal/jsonrpc"
-	"github.com/zamora-pay/zanzibar/internal/linkauth"
 	"github.com/zamora-pay/zanzibar/internal/readerapi"
 	"github.com/zamora-pay/zanzibar/internal/socket"
 	"github.com/zamora-pay/zanzibar/internal/transport"
@@ -42,6 +40,7 @@ type process struct {
 	clock    clock
 	registry *prometheus.Registry
 	monitor  *monitor
+	keys     keyState
 	// ctx ends when the process has drained or a task has failed. stopping ends earlier, when a stop is requested.
 	ctx, stopping context.Context
 	tasks         *errgroup.Group
@@ -90,6 +89,9 @@ func runProcess(ctx context.Context, configuration *config.Node, logger *slog.Lo
 
 func (p *process) start() error {
 	p.runTask(func() { paceCollector(p.ctx) })
+	if err := p.initializeKeys(); err != nil {
+		return err
+	}
 	if err := p.startMonitor(); err != nil {
 		return err
 	}
@@ -146,14 +148,6 @@ func (p *process) openDataDirectory() (*datadir.Directory, error) {
 	return directory, err
 }
 
-func (p *process) newAuthenticator() (*linkauth.Authenticator, error) {
-	verifier, err := chain.NewVerifier(p.Genesis)
-	if err != nil {
-		return nil, err
-	}
-	return linkauth.New(p.ID.Role, verifier), nil
-}
-
 // newMesh returns a mesh that is closed with the process. Only the mesh with a registerer is monitored.
 func (p *process) newMesh(registerer prometheus.Registerer, handler func(wire.Address, wire.Message), onIdle func(wire.Address)) *transport.Mesh {
 	mesh := transport.NewMesh(transport.Options{
@@ -192,7 +186,7 @@ func dialAll(mesh *transport.Mesh, role wire.Role, endpoints []string, lanes ...
 
 // newArchiveClient returns a client of the archives of all producers but this node.
 func (p *process) newArchiveClient(getLeader func() (wire.NodeID, bool)) *archive.Client {
-	options := archive.ClientOptions{Genesis: p.Genesis, GetLeader: getLeader}
+	options := archive.ClientOptions{Genesis: p.Genesis, Verifier: p.keys.final, GetLeader: getLeader}
 	for index, endpoint := range p.Producers {
 		if producer := wire.Producer(uint8(index)); producer != p.ID {
 			client, baseURL := transport.NewArchiveClient(p.Credentials, producer, endpoint)

@@ -17,6 +17,7 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/datadir"
 	"github.com/zamora-pay/zanzibar/internal/entrystore"
 	"github.com/zamora-pay/zanzibar/internal/execution"
+	"github.com/zamora-pay/zanzibar/internal/ledger"
 	"github.com/zamora-pay/zanzibar/internal/linkauth"
 	"github.com/zamora-pay/zanzibar/internal/monotime"
 	"github.com/zamora-pay/zanzibar/internal/producer"
@@ -44,7 +45,9 @@ const (
 type sealer struct {
 	*process
 	*diskWriter
-	machine       *producer.Machine
+	machine *producer.Machine
+	// state is the ledger of machine.
+	state         *ledger.Ledger
 	mesh          *transport.Mesh
 	authenticator *linkauth.Authenticator
 	checks        *checkQueue
@@ -74,10 +77,7 @@ func (p *process) startProducer() error {
 		control: newMailbox[envelope](loop, controlMailboxBytes), submitted: newMailbox[envelope](loop, paymentMailboxBytes),
 	}
 	s.PublishSeal(nil)
-	var err error
-	if s.authenticator, err = p.newAuthenticator(); err != nil {
-		return err
-	}
+	s.authenticator = linkauth.New(p.ID.Role, p.keys.links)
 	s.remote = p.newArchiveClient(s.follower.getLeader)
 	s.mesh = p.newMesh(p.registry, s.receive, func(wire.Address) { loop.poll() })
 	s.outbox = s.mesh.NewOutbox()
@@ -111,7 +111,11 @@ func (p *process) startProducer() error {
 	}
 	dialAll(s.mesh, wire.RoleProducer, p.Producers, wire.LanePeer)
 	dialAll(clientMesh, wire.RoleProducer, p.Producers, wire.LaneClient)
-	return p.serveAPI(newBackend(s.follower))
+	if err := p.serveAPI(newBackend(s.follower)); err != nil {
+		return err
+	}
+	p.tasks.Go(s.stopBeforeMissingKey)
+	return nil
 }
 
 // restore builds both state machines from the data directory, and starts the disk writer.
@@ -120,15 +124,21 @@ func (s *sealer) restore() error {
 	if err != nil {
 		return err
 	}
+	s.watchKeys(directory.ConfigChangesPath())
 	s.archive, err = archive.Open(archive.Options{
 		Directory: directory.ArchivePath(), Genesis: s.Genesis, GenesisAccountsFile: s.GenesisAccountsFile,
-		RetentionBlocks: s.RetentionBlocks, Logger: s.logger, Remote: s.remote, Signer: s.Signer, ProducerIndex: uint8(s.ID.Index),
+		RetentionBlocks: s.RetentionBlocks, Logger: s.logger, Remote: s.remote,
+		Signer: s.newSigner(), ProducerIndex: uint8(s.ID.Index), Verifier: s.keys.final,
 	})
 	if err != nil {
 		return err
 	}
 	s.closers = append(s.closers, s.archive.Close)
 	state, final, err := s.archive.Restore(s.stopping)
+	if err != nil {
+		return err
+	}
+	signer, err := s.newLedgerSigner(state, final)
 	if err != nil {
 		return err
 	}
@@ -150,7 +160,7 @@ func (s *sealer) restore() error {
 	var seed [32]byte
 	cryptorand.Read(seed[:])
 	s.machine, err = producer.New(s.clock.now(), producer.Options{
-		Genesis: s.Genesis, Index: uint8(s.ID.Index), Signer: s.Signer, Environment: s, Roots: roots,
+		Genesis: s.Genesis, Index: uint8(s.ID.Index), Signer: signer, Environment: s, Roots: roots,
 		Random: rand.New(rand.NewChaCha8(seed)), Logger: s.logger, Ledger: state, Final: final, LoadDuration: time.Since(s.clock.start),
 		StepPaymentCount: execution.DefaultStepPaymentCount,
 		Stored:           producer.Stored{Entries: contents.Entries, State: contents.State, IsDamaged: contents.IsDamaged, IsInitialized: directory.IsInitialized()},
@@ -178,7 +188,7 @@ func (s *sealer) runDisk(directory *datadir.Directory) error {
 
 // receive sorts a message into its mailbox. It blocks only for a peer.
 func (s *sealer) receive(from wire.Address, message wire.Message) {
-	if !s.authenticator.Authenticate(from, message) || !decodeBodies(message) {
+	if s.learnKeyChanges(from, message) || !s.authenticator.Admit(from, message) || !decodeBodies(message) {
 		return
 	}
 	item, byteCount := envelope{from, message}, wire.EstimateBytes(message)
@@ -212,6 +222,7 @@ func (s *sealer) step() monotime.Time {
 		}
 	}
 	wakeAt := s.machine.Step(now)
+	s.publishSchedule()
 	s.unresolvedBatches.Store(s.machine.GetUnresolvedBatches())
 	if s.downloadingBlock != 0 || !s.machine.IsFinalizing() {
 		s.catchUp.setSealerBlock(s.downloadingBlock)

@@ -164,6 +164,8 @@ func (m *Machine) HandleMessage(now monotime.Time, from wire.Address, message wi
 		m.handleProbe(now, from, message)
 	case *wire.Submit:
 		m.handleSubmit(now, from, message)
+	case *wire.ConfigProposal:
+		m.sequencer.ProposeConfigChange(&message.Change)
 	case *wire.ProducerReport:
 		if isFromPeer {
 			m.environment.Send(wire.Address{Node: message.Origin, Lane: wire.LaneClient}, message)

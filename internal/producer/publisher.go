@@ -74,7 +74,7 @@ func (m *Machine) publishHeartbeat(now monotime.Time) {
 			if isBroadcast {
 				heartbeat.Proof = m.rotation.ExportProof(now, m.log.ListBrokerClocks)
 				// Only a broadcast passes through gateways. On a direct link, TLS proves the author.
-				heartbeat.Signature = m.signer.Sign(chain.DomainHeartbeat, heartbeat.Statement())
+				heartbeat.Signature = m.signer.Sign(chain.DomainHeartbeat, heartbeat.Tip.Block, heartbeat.Statement())
 			}
 		}
 		return heartbeat

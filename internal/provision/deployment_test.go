@@ -96,7 +96,7 @@ func TestEachBundleIsCompleteByItself(t *testing.T) {
 	require.Equal(t, ":7100", broker.ClusterListen)
 	gateway, _ := installBundle(t, directory, wire.Gateway(0))
 	require.Equal(t, []string{"10.0.0.1:7100"}, gateway.Brokers)
-	require.Nil(t, gateway.Signer)
+	require.Nil(t, gateway.Keyring)
 }
 
 func TestKeysAreOwnerOnlyAndTheAuthorityKeyIsInNoBundle(t *testing.T) {
@@ -211,7 +211,7 @@ func TestAddingAndRemovingVerifiersUpdatesTheGateways(t *testing.T) {
 	verifier, _ := installBundle(t, directory, wire.Verifier(1))
 	require.Equal(t, ":7700", verifier.ClusterListen)
 	require.Equal(t, gateway.Producers, verifier.Producers)
-	require.Nil(t, verifier.Signer)
+	require.Nil(t, verifier.Keyring)
 }
 
 func TestDevnetDefaultsInTheGenesisGiveWarnings(t *testing.T) {

@@ -84,11 +84,12 @@ type Replica struct {
 
 // New returns the replica whose state after the seal final is state. archiver may be nil.
 func New(state *ledger.Ledger, final *chain.Entry, limits Limits, archiver Archiver) *Replica {
-	applied := execution.NewChain(state, final)
+	applied, changes := execution.NewChain(state, final), state.GetSchedule().Changes
 	return &Replica{
 		tree: entrytree.NewRooted(final), chain: applied, archiver: archiver,
 		knownFinal: final.Position(), committedEntry: final, sealedEntry: final, limits: limits,
-		index: newPaymentIndex(), certificates: newCertificateSet(applied, archiver), view: &chainview.View{Final: final},
+		index: newPaymentIndex(), certificates: newCertificateSet(applied, archiver),
+		view: &chainview.View{Final: final, ConfigChanges: changes, FinalConfigChangeCount: len(changes)},
 	}
 }
 
@@ -265,7 +266,9 @@ func (r *Replica) finalize(seal *chain.Entry, update *Update) {
 
 func (r *Replica) buildView() *chainview.View {
 	final, head := r.chain.Final(), r.chain.Head()
+	finalVersion, _ := r.chain.GetVersion(final.Position())
 	return &chainview.View{
+		ConfigChanges: r.chain.Ledger().GetSchedule().Changes, FinalConfigChangeCount: len(r.chain.Ledger().GetScheduleAt(finalVersion).Changes),
 		Final: final, Blocks: r.window, Tail: r.chain.Tail(), PreconfirmedLength: r.certificates.getPreconfirmedLength(),
 		SealedLength: int(r.tree.GetLastSeal(head).Sequence - final.Sequence), Unapplied: r.unapplied,
 	}

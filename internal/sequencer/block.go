@@ -108,6 +108,7 @@ func (s *Sequencer) Seal(unixTime uint64) *chain.Entry {
 	voidIndex := chain.FindVoidIndex(tail[len(tail)-int(header.Offset):], header.Solo)
 	seal := chain.NewSeal(header, &chain.SealParameters{
 		Genesis: s.genesis, Parent: s.block.parent, Roots: s.roots.Finish(), UnixTime: unixTime, VoidIndex: voidIndex,
+		ConfigChanges: s.chain.Ledger().GetSchedule().Changes,
 	}, s.signer)
 	s.chain.Extend(seal)
 	s.startBlock(seal)

@@ -72,6 +72,8 @@ type Sequencer struct {
 	block      openBlock
 	// checkpoints are in the order of arrival.
 	checkpoints []*wire.RootCheckpoint
+	// proposedChange is described at ProposeConfigChange.
+	proposedChange *chain.ConfigChange
 	// finalVoids is described at HandleFinalized. queueFinalVoids has checked the first queuedVoidCount in this epoch.
 	finalVoids      []chain.Notice
 	queuedVoidCount int
@@ -170,6 +172,7 @@ func (s *Sequencer) CutBatch(now monotime.Time) (*chain.Entry, []*Request) {
 	}
 	s.parking.resumeExpired(now, &s.inbox)
 	header := s.newHeader(chain.KindBatch)
+	s.chain.Ledger().SelectBlock(header.Block)
 	batchBytes, gasUsed := chain.EntryOverheadBytes, header.GasUsed
 	fits := func(request *Request) bool {
 		if request.isLarge() && s.isLargeHeld {
@@ -255,13 +258,19 @@ func classifyRefusal(err error) (*ledger.RefusalError, wire.RefusalCode) {
 		return cause, wire.RefusalNonceTooHigh
 	case errors.Is(err, ledger.ErrInsufficientFunds):
 		return cause, wire.RefusalInsufficientFunds
+	case errors.Is(err, chain.ErrFeeCapTooLow):
+		return cause, wire.RefusalFeeCapTooLow
 	default:
 		return cause, wire.RefusalRejected
 	}
 }
 
-// CutNotices returns the next entry of pending voids and rejections, or nil.
+// CutNotices returns the next entry of a proposed change or of pending voids and rejections, or nil.
 func (s *Sequencer) CutNotices() *chain.Entry {
+	if entry := s.cutConfigChange(); entry != nil {
+		return entry
+	}
+	s.chain.Ledger().SelectBlock(s.newHeader(chain.KindNotice).Block)
 	s.queueFinalVoids()
 	voidCount := min(len(s.voids), chain.MaxNoticesPerEntry)
 	notices := s.voids[:voidCount:voidCount]

@@ -92,7 +92,9 @@ func (f *forger) fill(value reflect.Value) {
 		value.SetUint(drawElement(f.choices, f.choices.Uint64N(6), f.choices.Uint64N(6), f.choices.Uint64(), ^uint64(0)))
 	case value.Kind() == reflect.Struct:
 		for index := range value.NumField() {
-			f.fill(value.Field(index))
+			if value.Field(index).CanSet() {
+				f.fill(value.Field(index))
+			}
 		}
 	case value.Kind() == reflect.Slice:
 		length := f.choices.IntN(3)

@@ -22,7 +22,7 @@ const (
 // fakeSigner returns a constant signature, which the state machines can tell from an absent one.
 type fakeSigner struct{}
 
-func (fakeSigner) Sign(chain.Domain, []byte) chain.Signature { return chain.Signature{1} }
+func (fakeSigner) Sign(chain.Domain, uint64, []byte) chain.Signature { return chain.Signature{1} }
 
 // sealer is the shell and the environment of a producer.Machine.
 type sealer struct {

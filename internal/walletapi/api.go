@@ -67,15 +67,18 @@ func Register(server *jsonrpc.Server, backend chainview.Backend, options Options
 		server.HandleInline(name, func(*jsonrpc.Call) ([]byte, error) { return result, nil })
 	}
 	for name, handler := range map[string]jsonrpc.Handler{
-		"eth_estimateGas":    a.estimateGas,
-		"eth_call":           callContract,
-		"eth_getCode":        getCode,
-		"eth_getStorageAt":   getStorageAt,
-		"eth_getLogs":        getLogs,
-		"eth_syncing":        a.getSyncProgress,
-		"eth_subscribe":      a.subscribe,
-		"eth_unsubscribe":    jsonrpc.Unsubscribe,
-		"zanzibar_getStatus": a.getNodeStatus,
+		"eth_estimateGas":          a.estimateGas,
+		"eth_gasPrice":             a.getGasPrice,
+		"eth_maxPriorityFeePerGas": a.getPriorityFee,
+		"eth_coinbase":             a.getCoinbase,
+		"eth_call":                 callContract,
+		"eth_getCode":              getCode,
+		"eth_getStorageAt":         getStorageAt,
+		"eth_getLogs":              getLogs,
+		"eth_syncing":              a.getSyncProgress,
+		"eth_subscribe":            a.subscribe,
+		"eth_unsubscribe":          jsonrpc.Unsubscribe,
+		"zanzibar_getStatus":       a.getNodeStatus,
 	} {
 		server.HandleInline(name, handler)
 	}
@@ -105,6 +108,8 @@ func Register(server *jsonrpc.Server, backend chainview.Backend, options Options
 		"eth_getRawTransactionByHash":             a.getRawTransaction,
 		"zanzibar_getPreconfirmation":             a.getPreconfirmation,
 		"zanzibar_getPaymentProof":                a.getPaymentProof,
+		"zanzibar_getConfigChanges":               a.getConfigChanges,
+		"zanzibar_submitConfigChange":             a.submitConfigChange,
 		"zanzibar_getVoids":                       a.getVoids,
 		"zanzibar_listPayments":                   a.listPayments,
 		"zanzibar_getRawBlock":                    a.getRawBlock,
@@ -119,14 +124,11 @@ func (a *api) buildConstantResults(version string) map[string][]byte {
 	}
 	genesis, _ := json.Marshal(a.genesis) // Every field of a genesis encodes.
 	return map[string][]byte{
-		"eth_chainId":              appendQuantity(nil, "", a.genesis.ChainID),
-		"eth_gasPrice":             appendQuantity(nil, "", a.genesis.BaseFee),
-		"eth_maxPriorityFeePerGas": appendQuantity(nil, "", 0),
-		"eth_coinbase":             appendData(nil, "", a.genesis.FeeAccount[:]),
-		"eth_accounts":             []byte("[]"),
-		"net_version":              strconv.AppendQuote(nil, strconv.FormatUint(a.genesis.ChainID, 10)),
-		"net_listening":            []byte("true"),
-		"web3_clientVersion":       strconv.AppendQuote(nil, "zanzibar/"+version+"/"+runtime.GOOS+"-"+runtime.GOARCH+"/"+runtime.Version()),
-		"zanzibar_getGenesis":      genesis,
+		"eth_chainId":         appendQuantity(nil, "", a.genesis.ChainID),
+		"eth_accounts":        []byte("[]"),
+		"net_version":         strconv.AppendQuote(nil, strconv.FormatUint(a.genesis.ChainID, 10)),
+		"net_listening":       []byte("true"),
+		"web3_clientVersion":  strconv.AppendQuote(nil, "zanzibar/"+version+"/"+runtime.GOOS+"-"+runtime.GOARCH+"/"+runtime.Version()),
+		"zanzibar_getGenesis": genesis,
 	}
 }

@@ -123,7 +123,11 @@ func (a *api) getTransactionByIndex(call *jsonrpc.Call) ([]byte, error) {
 		return nil, nil
 	}
 	record := block.buildRecord(slot.Index, payment)
-	return appendTransaction(nil, &record, a.genesis.BaseFee)
+	baseFee, err := a.getBaseFee(record.Slot.Block)
+	if err != nil {
+		return nil, err
+	}
+	return appendTransaction(nil, &record, baseFee)
 }
 
 // loadSeal returns the seal of a block that view proves to exist.

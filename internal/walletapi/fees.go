@@ -80,9 +80,11 @@ func (a *api) getFeeHistory(call *jsonrpc.Call) ([]byte, error) {
 		GasUsedRatio  []float64          `json:"gasUsedRatio"`
 		Reward        [][]hexutil.Uint64 `json:"reward,omitempty"`
 	}{
-		OldestBlock:   hexutil.Uint64(newest + 1 - uint64(len(ratios))),
-		BaseFeePerGas: slices.Repeat([]hexutil.Uint64{hexutil.Uint64(a.genesis.BaseFee)}, len(ratios)+1),
-		GasUsedRatio:  ratios,
+		OldestBlock:  hexutil.Uint64(newest + 1 - uint64(len(ratios))),
+		GasUsedRatio: ratios,
+	}
+	for block := uint64(history.OldestBlock); block <= newest+1; block++ {
+		history.BaseFeePerGas = append(history.BaseFeePerGas, hexutil.Uint64(view.GetSchedule(a.genesis).GetBaseFee(block)))
 	}
 	if percentileCount > 0 {
 		history.Reward = slices.Repeat([][]hexutil.Uint64{make([]hexutil.Uint64, percentileCount)}, len(ratios))

@@ -55,7 +55,11 @@ func (a *api) listPayments(call *jsonrpc.Call) ([]byte, error) {
 			hasMore = true
 			break
 		}
-		buffer, last = a.appendListedPayment(appendSeparator(buffer), &records[index]), &records[index]
+		baseFee, err := a.getBaseFee(records[index].Slot.Block)
+		if err != nil {
+			return nil, err
+		}
+		buffer, last = appendListedPayment(appendSeparator(buffer), &records[index], baseFee), &records[index]
 	}
 	buffer = appendData(buffer, `],"cursor":`, query.encodeCursor(last))
 	return append(strconv.AppendBool(append(buffer, `,"hasMore":`...), hasMore), '}'), nil
@@ -125,7 +129,7 @@ func (a *api) listNewestFirst(ctx context.Context, query *listingQuery) (records
 }
 
 // appendListedPayment starts with the fields of a payment event of the reader API.
-func (a *api) appendListedPayment(buffer []byte, record *chainview.PaymentRecord) []byte {
+func appendListedPayment(buffer []byte, record *chainview.PaymentRecord, baseFee uint64) []byte {
 	payment := record.Payment
 	fee := uint256.NewInt(payment.GasUsed)
 	buffer = appendData(buffer, `{"hash":`, payment.Hash[:])
@@ -136,6 +140,6 @@ func (a *api) appendListedPayment(buffer []byte, record *chainview.PaymentRecord
 	buffer = appendQuantity(buffer, `,"transactionIndex":`, uint64(record.Slot.Index))
 	buffer = appendData(buffer, `,"blockHash":`, record.BlockHash[:])
 	buffer = appendQuantity(buffer, `,"blockTimestamp":`, record.BlockTime)
-	buffer = appendBigQuantity(buffer, `,"fee":`, fee.Mul(fee, uint256.NewInt(a.genesis.BaseFee)).ToBig())
+	buffer = appendBigQuantity(buffer, `,"fee":`, fee.Mul(fee, uint256.NewInt(baseFee)).ToBig())
 	return append(appendData(buffer, `,"memo":`, payment.GetMemo()), '}')
 }

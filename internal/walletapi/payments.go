@@ -36,7 +36,11 @@ func (a *api) getReceipt(call *jsonrpc.Call) ([]byte, error) {
 	if err != nil || !isSealed(record.Status) {
 		return nil, err
 	}
-	return appendReceipt(make([]byte, 0, receiptBytes), &record, a.genesis.BaseFee), nil
+	baseFee, err := a.getBaseFee(record.Slot.Block)
+	if err != nil {
+		return nil, err
+	}
+	return appendReceipt(make([]byte, 0, receiptBytes), &record, baseFee), nil
 }
 
 func (a *api) getTransactionByHash(call *jsonrpc.Call) ([]byte, error) {
@@ -44,7 +48,11 @@ func (a *api) getTransactionByHash(call *jsonrpc.Call) ([]byte, error) {
 	if err != nil || record.Payment == nil {
 		return nil, err
 	}
-	return appendTransaction(make([]byte, 0, transactionBytes), &record, a.genesis.BaseFee)
+	baseFee, err := a.getBaseFee(record.Slot.Block)
+	if err != nil {
+		return nil, err
+	}
+	return appendTransaction(make([]byte, 0, transactionBytes), &record, baseFee)
 }
 
 func (a *api) getRawTransaction(call *jsonrpc.Call) ([]byte, error) {

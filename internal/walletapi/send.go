@@ -65,7 +65,7 @@ func (s *sendCall) parse() (err error) {
 	if s.submission.Payment, err = chain.ParseNewPayment(s.api.genesis, raw); err != nil {
 		return &jsonrpc.Error{Code: jsonrpc.CodeInvalidInput, Message: err.Error()}
 	}
-	return nil
+	return s.api.checkFeeCap(s.submission.Payment)
 }
 
 // parseSyncTimeout replaces an invalid timeout by the default, as EIP-7966 requires.
@@ -91,7 +91,9 @@ func (s *sendCall) finish(record chainview.PaymentRecord, err error) {
 		if record.Status != chainview.StatusProvisional {
 			s.api.preconfirmationLatency.Observe(time.Since(s.call.ArrivalTime()).Seconds())
 		}
-		s.call.Finish(appendReceipt(make([]byte, 0, receiptBytes), &record, s.api.genesis.BaseFee), nil)
+		// The node has judged the payment on its own view, so that view has reached the payment's block.
+		baseFee := s.api.getHeldView().GetSchedule(s.api.genesis).GetBaseFee(record.Slot.Block)
+		s.call.Finish(appendReceipt(make([]byte, 0, receiptBytes), &record, baseFee), nil)
 	default:
 		s.call.Finish(appendData(make([]byte, 0, quotedHashBytes), "", hash[:]), nil)
 	}

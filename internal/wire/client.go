@@ -128,7 +128,20 @@ const (
 	RefusalInsufficientFunds
 	// RefusalRejected means that the chain holds a rejection of the payment.
 	RefusalRejected
+	// RefusalFeeCapTooLow means that the payment does not cover the base fee of the open block.
+	RefusalFeeCapTooLow
 )
+
+// ConfigProposal asks a producer to record an approved change when it leads.
+type ConfigProposal struct {
+	Change chain.ConfigChange
+}
+
+// KeyChanges tells a broker or a producer the final configuration changes, from the first to the last that replaces a key.
+// The receiver verifies their approvals.
+type KeyChanges struct {
+	Changes []chain.ConfigChange
+}
 
 // refusalOverheadBytes is the size estimate of a Refusal without its text.
 const refusalOverheadBytes = 128

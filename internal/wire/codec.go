@@ -11,7 +11,7 @@ import (
 
 const (
 	// FormatVersion is the version of the messages. Links negotiate it in the TLS handshake.
-	FormatVersion = 6
+	FormatVersion = 7
 	// MaxMessageBytes bounds one encoded message.
 	MaxMessageBytes = 8 << 20
 	// smallMessageBytes is the size estimate of a message without entries or payments.
@@ -35,6 +35,7 @@ var messageTypes = []reflect.Type{
 	reflect.TypeFor[Submit](), reflect.TypeFor[Refusals](),
 	reflect.TypeFor[RootCheckpoint](),
 	reflect.TypeFor[RouteProbe](),
+	reflect.TypeFor[ConfigProposal](), reflect.TypeFor[KeyChanges](),
 }
 
 var typeBytes = func() map[reflect.Type]byte {
@@ -60,6 +61,8 @@ func (*BrokerReport) isMessage()   {}
 func (*Submit) isMessage()         {}
 func (*Refusals) isMessage()       {}
 func (*RouteProbe) isMessage()     {}
+func (*ConfigProposal) isMessage() {}
+func (*KeyChanges) isMessage()     {}
 
 // Encode writes the type byte and the RLP encoding of message.
 func Encode(writer io.Writer, message Message) error {

@@ -23,6 +23,7 @@ func listSamples() []Message {
 	entry := chain.NewDefaultGenesis().BuildSeal()
 	position, ack := entry.Position(), chain.BrokerAck{Broker: 1, Prefix: entry.Prefix()}
 	heartbeat := &Heartbeat{Counter: 7, Live: true, Tip: position, Certificates: []*chain.Certificate{{Acks: []chain.BrokerAck{ack}}}}
+	change := chain.ConfigChange{Height: 20, Setting: chain.SettingBaseFee, Value: []byte{1}, Approvals: []chain.Approval{{Producer: 2, Signature: []byte{3}}}}
 	return []Message{
 		&Append{Entry: entry, Origins: []uint16{3}}, heartbeat,
 		&Fetch{ID: 1, Known: []chain.Position{position}}, &FetchResult{Entries: []*chain.Entry{entry}},
@@ -30,6 +31,8 @@ func listSamples() []Message {
 		&LogRead{Nonce: 9}, &LogView{Heartbeats: []AgedHeartbeat{{heartbeat, 5}}},
 		&Probe{Heartbeat: heartbeat}, &ProducerReport{Heartbeat: heartbeat}, &BrokerReport{Tip: position},
 		&Submit{Origin: Gateway(2), Payments: []Submission{{Raw: []byte{1, 2}}}}, &Refusals{Refusals: []Refusal{{Message: "nonce too low"}}},
+		&ConfigProposal{Change: change},
+		&KeyChanges{Changes: []chain.ConfigChange{change}},
 		&RootCheckpoint{At: position, Roots: []byte{1}},
 		&Submit{NextHop: 1, RouteProbe: &RouteProbe{Checker: Verifier(1), Round: 5}}, &RouteProbe{Checker: Producer(1), Round: 5},
 	}

@@ -1,0 +1,130 @@
+package chain
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/rlp"
+)
+
+const (
+	// ConfigChangeFormatVersion is the version of the JSON and the signed form of a ConfigChange.
+	ConfigChangeFormatVersion = 1
+	// MinNoticeBlockCount is the least distance from the block that records a change to its Height. So the final
+	// chain settles the configuration of the next blocks, and brokers and wallets learn of a change before it applies.
+	MinNoticeBlockCount = 10
+	// MaxConfigChangeCount bounds the changes of one chain.
+	MaxConfigChangeCount = 1024
+)
+
+// ErrInvalidConfigChange reports a ConfigChange that is malformed, unauthorized or out of order.
+var ErrInvalidConfigChange = errors.New("invalid configuration change")
+
+// Setting names the parameter that a ConfigChange replaces. The values are part of the signed form.
+type Setting string
+
+// The settings.
+const (
+	// SettingBaseFee has a value of 8 bytes, big-endian.
+	SettingBaseFee     Setting = "baseFee"
+	SettingFeeAccount  Setting = "feeAccount"
+	SettingProducerKey Setting = "producerKey"
+	SettingBrokerKey   Setting = "brokerKey"
+)
+
+// IsKey reports whether s is the signing key of a node.
+func (s Setting) IsKey() bool { return s == SettingProducerKey || s == SettingBrokerKey }
+
+// ConfigChange replaces one parameter of the genesis from block Height on. The changes of a chain form a
+// hash-linked list that starts at the genesis, and that anybody can verify without the blocks.
+type ConfigChange struct {
+	Version hexutil.Uint64 `json:"version"`
+	// PreviousHash is the hash of the previous change, or the genesis hash.
+	PreviousHash common.Hash    `json:"previousHash"`
+	Height       hexutil.Uint64 `json:"height"`
+	Setting      Setting        `json:"setting"`
+	// Index is that of the producer or the broker whose key changes, and otherwise 0.
+	Index hexutil.Uint64 `json:"index"`
+	Value hexutil.Bytes  `json:"value"`
+	// Approvals come from FinalityQuorum producers, in ascending order. Each uses the newest key that the
+	// earlier changes give its producer, whether or not that key applies to blocks yet.
+	Approvals []Approval `json:"approvals"`
+}
+
+// Approval is one producer's signature of the hash of a ConfigChange.
+type Approval struct {
+	Producer  hexutil.Uint64 `json:"producer"`
+	Signature hexutil.Bytes  `json:"signature"`
+}
+
+// EncodeBaseFee returns the Value of a change of SettingBaseFee.
+func EncodeBaseFee(baseFee uint64) []byte { return binary.BigEndian.AppendUint64(nil, baseFee) }
+
+// ComputeHash returns the identity of c, which covers all fields but Approvals.
+func (c *ConfigChange) ComputeHash() common.Hash {
+	return sha256.Sum256(MustEncodeRLP([]any{c.Version, c.PreviousHash, c.Height, c.Setting, c.Index, c.Value}))
+}
+
+// Approve adds the approval of the producer with that index, or replaces it.
+func (c *ConfigChange) Approve(producer uint8, signer Signer) {
+	signature := signer.Sign(DomainConfigChange, NewestBlock, c.ComputeHash().Bytes())
+	approvals := slices.DeleteFunc(slices.Clone(c.Approvals), func(other Approval) bool { return other.Producer == hexutil.Uint64(producer) })
+	c.Approvals = append(approvals, Approval{Producer: hexutil.Uint64(producer), Signature: signature[:]})
+	slices.SortFunc(c.Approvals, func(a, b Approval) int { return int(a.Producer) - int(b.Producer) })
+}
+
+// IsRecordable reports whether a block with that number leaves enough notice to record c.
+func (c *ConfigChange) IsRecordable(block uint64) bool {
+	return block+MinNoticeBlockCount <= uint64(c.Height)
+}
+
+func (c *ConfigChange) isEqual(other *ConfigChange) bool {
+	return bytes.Equal(MustEncodeRLP(c), MustEncodeRLP(other))
+}
+
+// String describes a change that has passed Schedule.ValidateProposal.
+func (c *ConfigChange) String() string {
+	subject, value := string(c.Setting), c.Value.String()
+	switch c.Setting {
+	case SettingBaseFee:
+		subject, value = "the base fee", fmt.Sprint(binary.BigEndian.Uint64(c.Value))
+	case SettingFeeAccount:
+		subject, value = "the fee account", common.BytesToAddress(c.Value).Hex()
+	case SettingProducerKey:
+		subject = fmt.Sprintf("the signing key of producer-%d", c.Index)
+	case SettingBrokerKey:
+		subject = fmt.Sprintf("the signing key of broker-%d", c.Index)
+	}
+	return fmt.Sprintf("from block %d on, %s is %s", c.Height, subject, value)
+}
+
+// NewConfigChangeEntry returns a signed entry of KindNotice that records change.
+func NewConfigChangeEntry(header EntryHeader, change *ConfigChange, signer Signer) *Entry {
+	body := MustEncodeRLP(change)
+	unsigned := append(header.encode(len(body)), body...)
+	unsigned[0] = configChangeEntryFormatVersion
+	return finishEntry(header, unsigned, signer)
+}
+
+// ConfigChange returns the change that the entry records, or nil.
+func (e *Entry) ConfigChange() *ConfigChange {
+	if e.Kind != KindNotice {
+		return nil
+	}
+	_ = e.DecodeBody()
+	return e.configChange
+}
+
+func (e *Entry) decodeNoticeBody(body []byte) (err error) {
+	if e.Encoded[0] == configChangeEntryFormatVersion {
+		return rlp.DecodeBytes(body, &e.configChange)
+	}
+	e.notices, err = decodeNotices(body)
+	return err
+}

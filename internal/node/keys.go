@@ -1,0 +1,200 @@
+package node
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/zamora-pay/zanzibar/internal/chain"
+	"github.com/zamora-pay/zanzibar/internal/diskio"
+	"github.com/zamora-pay/zanzibar/internal/keyring"
+	"github.com/zamora-pay/zanzibar/internal/ledger"
+	"github.com/zamora-pay/zanzibar/internal/monotime"
+	"github.com/zamora-pay/zanzibar/internal/replica"
+	"github.com/zamora-pay/zanzibar/internal/rotation"
+	"github.com/zamora-pay/zanzibar/internal/wire"
+)
+
+const (
+	// keyCheckPeriod is the time between two checks that the node has the keys of the coming blocks. It scales with the interval.
+	keyCheckPeriod = 500 * time.Millisecond
+	// stopMarginBlockCount is how many blocks before the first that it cannot sign a producer stops.
+	stopMarginBlockCount  = 3
+	missingKeyLogInterval = 10 * time.Second
+)
+
+// keyState is what a process knows of the configuration changes.
+//
+//   - final holds the changes of the final chain. A broker has them from the gateways, and the others from their ledger.
+//     Its copy on disk makes a broker refuse a retired key from its start, and lets a producer check its archive before it has a ledger.
+//   - links checks what gateways relay. On a broker it is final. On a producer it follows the sealer's ledger.
+//   - announced holds what the gateways have told a producer, for links while that producer is behind.
+type keyState struct {
+	final, links, announced *chain.Verifier
+}
+
+func (p *process) initializeKeys() (err error) {
+	for _, verifier := range []**chain.Verifier{&p.keys.final, &p.keys.links, &p.keys.announced} {
+		if *verifier, err = chain.NewVerifier(p.Genesis); err != nil {
+			return err
+		}
+	}
+	if p.ID.Role == wire.RoleBroker {
+		p.keys.links, p.keys.announced = p.keys.final, p.keys.final
+	}
+	return nil
+}
+
+// newSigner returns a signer for the final chain. Its signature for a block whose key it lacks is zero.
+func (p *process) newSigner() *chain.ScheduledSigner {
+	return &chain.ScheduledSigner{
+		Setting: keyring.GetSetting(p.ID), Index: uint8(p.ID.Index), Keyring: p.Keyring, GetSchedule: p.keys.final.GetSchedule, Fallback: chain.NullSigner{},
+	}
+}
+
+// learnKeyChanges takes message if it is a gateway's announcement, and reports whether it is.
+func (p *process) learnKeyChanges(from wire.Address, message wire.Message) bool {
+	announcement, isAnnouncement := message.(*wire.KeyChanges)
+	if isAnnouncement {
+		if _, err := p.keys.announced.LearnChanges(announcement.Changes); err != nil {
+			p.logger.Debug("ignored key changes", "from", from.Node.String(), "error", err)
+		}
+	}
+	return isAnnouncement
+}
+
+// watchKeys loads the stored changes from path. It then stores new ones, and loads the keys that they need.
+func (p *process) watchKeys(path string) {
+	if err := loadConfigChanges(path, p.keys.final); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		p.logger.Warn("ignored the stored configuration changes, which the node learns again", "path", path, "error", err)
+	}
+	storedHash := p.keys.final.GetSchedule().ComputeHeadHash()
+	missingKeyLog := rate.Sometimes{Interval: missingKeyLogInterval}
+	p.runTask(func() {
+		for checkedRevision := uint64(0); diskio.Sleep(p.ctx, p.Genesis.Scale(keyCheckPeriod)) == nil; {
+			revision, schedule := p.keys.final.GetRevision(), p.keys.final.GetSchedule()
+			if revision != checkedRevision && schedule.ComputeHeadHash() != storedHash {
+				if err := diskio.WriteFile(path, func(file io.Writer) error { return json.NewEncoder(file).Encode(schedule.Changes) }); err != nil {
+					p.logger.Warn("cannot store the configuration changes", "path", path, "error", err)
+					revision = checkedRevision
+				} else {
+					storedHash = schedule.ComputeHeadHash()
+					p.logger.Info("configuration changes stored", "count", len(schedule.Changes))
+				}
+			}
+			checkedRevision = revision
+			if err := p.checkKeys(schedule, p.getChainHeight()+1, chain.NewestBlock); err != nil {
+				missingKeyLog.Do(func() { p.logger.Warn("a signing key is missing", "error", err) })
+			}
+		}
+	})
+}
+
+func loadConfigChanges(path string, verifier *chain.Verifier) error {
+	contents, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	var changes []chain.ConfigChange
+	if err := json.Unmarshal(contents, &changes); err != nil {
+		return err
+	}
+	_, err = verifier.LearnChanges(changes)
+	return err
+}
+
+// getChainHeight returns the newest block that the producer or the broker has reported, or chain.NewestBlock-1 before its first report.
+func (p *process) getChainHeight() uint64 {
+	if status := p.monitor.producer.Load(); status != nil {
+		return status.SealedHeight
+	} else if status := p.monitor.broker.Load(); status != nil && !status.IsRecovering {
+		return status.Tip.Block
+	}
+	return chain.NewestBlock - 1
+}
+
+// checkKeys returns an error if the key file, read again, lacks the key of a block from firstBlock to lastBlock.
+func (p *process) checkKeys(schedule chain.Schedule, firstBlock, lastBlock uint64) error {
+	if _, isMissing := p.Keyring.FindMissingKey(schedule, firstBlock); !isMissing {
+		return nil
+	}
+	reloadError := p.Keyring.Reload()
+	block, isMissing := p.Keyring.FindMissingKey(schedule, firstBlock)
+	if !isMissing {
+		p.logger.Info("signing keys loaded", "path", p.Keyring.Path)
+	}
+	if !isMissing || block > lastBlock {
+		return nil
+	}
+	return errors.Join(fmt.Errorf("field signing_key_file: %s lacks key %s, with which %s signs block %d",
+		p.Keyring.Path, keyring.GetKey(schedule, p.ID, block), p.ID, block), reloadError)
+}
+
+// missingKeySigner stops a producer that has reached a block whose key it lacks sooner than stopBeforeMissingKey could act.
+// Its peers take its entries on the strength of TLS, so a wrong signature would stay in the chain for ever.
+type missingKeySigner struct{}
+
+func (missingKeySigner) Sign(_ chain.Domain, block uint64, _ []byte) chain.Signature {
+	panic(fmt.Errorf("field signing_key_file: the file lacks the key for block %d", block))
+}
+
+// newLedgerSigner returns the signer of the sealer whose ledger is state, after the seal final. Only its event loop may use the signer.
+func (s *sealer) newLedgerSigner(state *ledger.Ledger, final *chain.Entry) (chain.Signer, error) {
+	s.state = state
+	s.keys.links.SetChanges(state.GetSchedule().Changes)
+	signer := s.newSigner()
+	signer.GetSchedule, signer.Fallback = state.GetSchedule, missingKeySigner{}
+	return signer, s.checkKeys(state.GetSchedule(), final.Block+1, final.Block+stopMarginBlockCount)
+}
+
+// publishSchedule makes the links' verifier follow the ledger. A quorum leader has every change, and takes no gateway's word for one.
+func (s *sealer) publishSchedule() {
+	changes := s.state.GetSchedule().Changes
+	if announced := s.keys.announced.GetSchedule().Changes; len(announced) > len(changes) && s.machine.GetRole() != rotation.RoleLeader {
+		changes = announced
+	}
+	s.keys.links.SetChanges(changes)
+}
+
+// stopBeforeMissingKey hands over and returns an error shortly before a block whose key the producer lacks.
+func (s *sealer) stopBeforeMissingKey() error {
+	for diskio.Sleep(s.ctx, s.Genesis.Scale(keyCheckPeriod)) == nil {
+		if status := s.monitor.producer.Load(); status != nil {
+			s.keys.links.ObserveBlock(status.Final.Block)
+			if err := s.checkKeys(s.keys.final.GetSchedule(), status.SealedHeight+1, status.SealedHeight+stopMarginBlockCount); err != nil {
+				s.drain()
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// configRecorder is an archiver that adds the changes of each final block to a verifier, before the archive can sign a later block.
+type configRecorder struct {
+	replica.Archiver
+	final *chain.Verifier
+}
+
+func (r configRecorder) Append(block *chain.Block) {
+	for _, entry := range block.Entries {
+		if change := entry.ConfigChange(); change != nil {
+			known := r.final.GetSchedule().Changes
+			r.final.SetChanges(append(known[:len(known):len(known)], *change))
+		}
+	}
+	r.Archiver.Append(block)
+}
+
+// ProposeConfigChange implements chainview.Backend.
+func (b *backend) ProposeConfigChange(change *chain.ConfigChange) {
+	if f := b.follower; f.isRunning.Load() {
+		f.loop.schedule(func(monotime.Time) { f.machine.ProposeConfigChange(change) })
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"io"
 	"math"
 	"os"
+	"runtime/debug"
 	"strconv"
 	"strings"
 	"text/tabwriter"
@@ -22,7 +23,13 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/devnet"
 )
 
-const defaultHistoryPath = "bench.history"
+const (
+	defaultHistoryPath = "bench.history"
+	// A run of largeRunPaymentCount payments holds gigabytes without pointers. They are cheap to
+	// collect, so the heap grows by largeRunGCPercent between collections and does not double.
+	largeRunPaymentCount = 5_000_000
+	largeRunGCPercent    = 20
+)
 
 func init() { registerCommand(newBenchCommand) }
 
@@ -157,6 +164,9 @@ func (f *benchFlags) runLoad(ctx context.Context, options bench.Options) (*check
 	cluster, err := f.findCluster()
 	if err != nil {
 		return nil, nil, err
+	}
+	if f.workload.Rate*f.workload.Duration.Seconds() >= largeRunPaymentCount {
+		debug.SetGCPercent(largeRunGCPercent)
 	}
 	if f.isRamp {
 		return f.runRamp(ctx, cluster, options)

@@ -36,10 +36,12 @@ func TestBatchDerivationMatchesLibrary(t *testing.T) {
 		require.Equal(t, expected[:walletCount], deriveAddresses(walletCount, func(int) {}))
 	}
 	// These counts select a window that does not divide the scalar evenly, and the widest window.
+	wallets := make([]uint32, len(expected))
+	for index := range wallets {
+		wallets[index] = uint32(index)
+	}
 	for _, scalarCount := range []int{200_000, 2_000_000} {
-		actual := make([]common.Address, len(expected))
-		deriveBatch(newBaseTable(scalarCount), 0, actual)
-		require.Equal(t, expected, actual, "table for %d scalars", scalarCount)
+		require.Equal(t, expected, NewDevnetKeyring(scalarCount).DeriveAddresses(wallets), "table for %d scalars", scalarCount)
 	}
 }
 

@@ -47,7 +47,7 @@ func deriveAddresses(walletCount int, onProgress func(doneCount int)) []common.A
 	if walletCount == 0 {
 		return nil
 	}
-	addresses, table := make([]common.Address, walletCount), newBaseTable(walletCount)
+	addresses, keyring := make([]common.Address, walletCount), NewDevnetKeyring(walletCount)
 	batchCount := (walletCount + walletsPerBatch - 1) / walletsPerBatch
 	finishedLengths := make(chan int, batchCount)
 	var startedCount atomic.Int64
@@ -58,9 +58,11 @@ func deriveAddresses(walletCount int, onProgress func(doneCount int)) []common.A
 				if first >= walletCount {
 					return
 				}
-				batch := addresses[first:min(first+walletsPerBatch, walletCount)]
-				deriveBatch(table, uint64(first), batch)
-				finishedLengths <- len(batch)
+				wallets := make([]uint32, min(walletsPerBatch, walletCount-first))
+				for offset := range wallets {
+					wallets[offset] = uint32(first + offset)
+				}
+				finishedLengths <- copy(addresses[first:], keyring.DeriveAddresses(wallets))
 			}
 		}()
 	}
@@ -69,17 +71,4 @@ func deriveAddresses(walletCount int, onProgress func(doneCount int)) []common.A
 		onProgress(doneCount)
 	}
 	return addresses
-}
-
-func deriveBatch(table *baseTable, firstIndex uint64, addresses []common.Address) {
-	keys := make([]uint256.Int, len(addresses))
-	for offset := range keys {
-		key := DeriveDevnetKeyBytes(firstIndex + uint64(offset))
-		keys[offset].SetBytes32(key[:])
-	}
-	for offset, publicKey := range table.multiplyBatch(keys) {
-		encoded := publicKey.RawBytes()
-		keyHash := chain.ComputeKeccak(encoded[:])
-		addresses[offset] = common.BytesToAddress(keyHash[:])
-	}
 }

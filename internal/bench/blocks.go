@@ -1,16 +1,23 @@
 package bench
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
+	"encoding/hex"
+	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/rpc"
+	"github.com/valyala/fasthttp"
+	"github.com/valyala/fastjson"
 
+	"github.com/zamora-pay/zanzibar/internal/bench/pipeline"
 	"github.com/zamora-pay/zanzibar/internal/chain"
 	"github.com/zamora-pay/zanzibar/internal/checker"
 )
@@ -21,6 +28,8 @@ const (
 	// provisionalAge is how long a sealed block may stay unfinalized before it is fetched as provisional.
 	provisionalAge = time.Second
 )
+
+var blockParsers fastjson.ParserPool
 
 // inclusion says in which grade of block a payment has been seen.
 type inclusion uint8
@@ -60,27 +69,48 @@ func newBlockFetcher(r *run) *blockFetcher {
 	return f
 }
 
-func (f *blockFetcher) fetchBlock(ctx context.Context, client *rpc.Client, method string, identifier any) (checker.Block, error) {
-	var block *struct {
-		Number           hexutil.Uint64
-		Hash, ParentHash common.Hash
-		Transactions     []common.Hash
-	}
-	if err := client.CallContext(ctx, &block, method, identifier, false); err != nil {
+// fetchBlock calls method at url. It parses the response in one pass, because go-ethereum's client takes
+// several microseconds for each payment hash.
+func (f *blockFetcher) fetchBlock(ctx context.Context, url, method string, identifier any) (checker.Block, error) {
+	response := fasthttp.AcquireResponse()
+	defer fasthttp.ReleaseResponse(response)
+	if err := f.clients.postCall(ctx, url, response.BodyWriter(), method, identifier, false); err != nil {
 		return checker.Block{}, err
 	}
-	if block == nil {
-		return checker.Block{}, fmt.Errorf("%s(%v) is null", method, identifier)
+	parser := blockParsers.Get()
+	defer blockParsers.Put(parser)
+	root, err := parser.ParseBytes(response.Body())
+	if err != nil {
+		return checker.Block{}, fmt.Errorf("%s(%v): %w", method, identifier, err)
 	}
-	return checker.Block{
-		Number: uint64(block.Number), Hash: block.Hash, ParentHash: block.ParentHash, Payments: block.Transactions, FetchedAt: f.getTime(),
-	}, nil
+	result := root.Get("result")
+	number, hasNumber := pipeline.GetQuantity(result, "number")
+	if !hasNumber {
+		return checker.Block{}, fmt.Errorf("%s(%v) returned no block: %.300s", method, identifier, response.Body())
+	}
+	transactions := result.GetArray("transactions")
+	block := checker.Block{Number: number, Payments: make([]common.Hash, len(transactions)), FetchedAt: f.getTime()}
+	err = errors.Join(block.Hash.UnmarshalText(result.GetStringBytes("hash")), block.ParentHash.UnmarshalText(result.GetStringBytes("parentHash")))
+	for index := 0; index < len(transactions) && err == nil; index++ {
+		err = decodeHash(&block.Payments[index], transactions[index].GetStringBytes())
+	}
+	return block, err
+}
+
+// decodeHash is hash.UnmarshalText, which reads each digit twice and branches on it.
+func decodeHash(hash *common.Hash, text []byte) error {
+	digits, hasPrefix := bytes.CutPrefix(text, []byte("0x"))
+	if !hasPrefix || len(digits) != hex.EncodedLen(len(hash)) {
+		return fmt.Errorf("%q is not a hash", text)
+	}
+	_, err := hex.Decode(hash[:], digits)
+	return err
 }
 
 // fetchFirstBlock records the newest final block, which the run's chain extends.
 func (f *blockFetcher) fetchFirstBlock(ctx context.Context) error {
 	return f.clients.callWithFailover(ctx, f.sendNodes, 0, func(client *rpc.Client) error {
-		block, err := f.fetchBlock(ctx, client, "eth_getBlockByNumber", "latest")
+		block, err := f.fetchBlock(ctx, f.cluster.Nodes[slices.Index(f.clients.final, client)].RPCURL, "eth_getBlockByNumber", "latest")
 		if err == nil {
 			f.addBlock(block, includedFinally)
 			f.heads.recordHead(f.sendNodes[0], block.Number, block.Hash, true)
@@ -143,7 +173,7 @@ func (f *blockFetcher) followFinalBlocks(ctx context.Context) {
 	for sleep(ctx, blockPollInterval) {
 		_, finalHeight := f.heads.getHeights()
 		for number := f.getFetchedHeight() + 1; number <= finalHeight; number++ {
-			block, err := f.fetchBlock(ctx, f.clients.final[f.heads.pickCurrentNode()], "eth_getBlockByNumber", hexutil.Uint64(number))
+			block, err := f.fetchBlock(ctx, f.cluster.Nodes[f.heads.pickCurrentNode()].RPCURL, "eth_getBlockByNumber", hexutil.Uint64(number))
 			if err != nil {
 				f.recordAuditError(err)
 				break
@@ -165,7 +195,7 @@ func (f *blockFetcher) followProvisionalBlocks(ctx context.Context) {
 		if head.IsFinal {
 			continue
 		}
-		if block, err := f.fetchBlock(ctx, f.clients.provisional[announcer], "eth_getBlockByHash", head.Hash); err == nil {
+		if block, err := f.fetchBlock(ctx, f.cluster.Nodes[announcer].RPCURL+provisionalPath, "eth_getBlockByHash", head.Hash); err == nil {
 			f.addBlock(block, includedProvisionally)
 		}
 	}
@@ -176,7 +206,7 @@ func (f *blockFetcher) followReceipts(ctx context.Context) {
 	node := f.sendNodes[0]
 	for sleep(ctx, receiptPollInterval) {
 		number := hexutil.Uint64(f.getFetchedHeight() + 1)
-		block, err := f.fetchBlock(ctx, f.clients.final[node], "eth_getBlockByNumber", number)
+		block, err := f.fetchBlock(ctx, f.cluster.Nodes[node].RPCURL, "eth_getBlockByNumber", number)
 		if err != nil {
 			continue
 		}

@@ -1,9 +1,12 @@
 package bench
 
 import (
+	"bytes"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"math"
 	"net/http"
 	"net/url"
@@ -140,8 +143,8 @@ func (c *Cluster) selectEndpoints(selector string) ([]uint8, error) {
 // rpcClients makes the calls that are off the timed path, over HTTP.
 type rpcClients struct {
 	httpClient *http.Client
-	// final and provisional are indexed like Cluster.Nodes, with nil for a node without the API.
-	final, provisional []*rpc.Client
+	// final is indexed like Cluster.Nodes, with nil for a node without the API.
+	final []*rpc.Client
 	// servingNodes lists the nodes that have the API.
 	servingNodes []uint8
 }
@@ -152,22 +155,38 @@ func newRPCClients(cluster *Cluster) (*rpcClients, error) {
 	}
 	clients := &rpcClients{
 		httpClient: &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 8}, Timeout: callTimeout},
-		final:      make([]*rpc.Client, len(cluster.Nodes)), provisional: make([]*rpc.Client, len(cluster.Nodes)),
+		final:      make([]*rpc.Client, len(cluster.Nodes)),
 	}
 	for index, node := range cluster.Nodes {
 		if node.RPCURL == "" {
 			continue
 		}
-		var finalErr, provisionalErr error
-		option := rpc.WithHTTPClient(clients.httpClient)
-		clients.final[index], finalErr = rpc.DialOptions(context.Background(), node.RPCURL, option)
-		clients.provisional[index], provisionalErr = rpc.DialOptions(context.Background(), node.RPCURL+provisionalPath, option)
-		if err := errors.Join(finalErr, provisionalErr); err != nil {
+		var err error
+		if clients.final[index], err = rpc.DialOptions(context.Background(), node.RPCURL, rpc.WithHTTPClient(clients.httpClient)); err != nil {
 			return nil, fmt.Errorf("%s: %w", node.Name, err)
 		}
 		clients.servingNodes = append(clients.servingNodes, uint8(index))
 	}
 	return clients, nil
+}
+
+// postCall makes one call at url, and copies the unparsed response to output.
+func (c *rpcClients) postCall(ctx context.Context, url string, output io.Writer, method string, params ...any) error {
+	body, err := json.Marshal(map[string]any{"jsonrpc": "2.0", "id": 1, "method": method, "params": params})
+	if err != nil {
+		return err
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(body))
+	if err != nil {
+		return err
+	}
+	request.Header.Set("Content-Type", "application/json")
+	response, err := c.httpClient.Do(request)
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(output, response.Body)
+	return errors.Join(err, response.Body.Close())
 }
 
 // callWithFailover runs call on nodes in turn, starting at firstIndex, until it succeeds or 10 s have passed.

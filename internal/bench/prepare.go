@@ -48,7 +48,8 @@ func (r *run) prepare(ctx context.Context) error {
 	}
 	r.logf("seed %d, %d wallets", r.workload.Seed, r.workload.WalletCount)
 	r.plan = buildPlan(r.workload, r.sendNodes)
-	if r.addresses, err = r.plan.deriveAddresses(ctx); err != nil {
+	keyring := allocation.NewDevnetKeyring(len(r.plan.payments))
+	if r.addresses, err = r.plan.deriveAddresses(ctx, keyring); err != nil {
 		return err
 	}
 	var senders []uint32
@@ -68,7 +69,7 @@ func (r *run) prepare(ctx context.Context) error {
 	}
 	var signedCount atomic.Int64
 	progress := rate.Sometimes{Interval: 2 * time.Second}
-	return r.plan.sign(ctx, terms, r.addresses, firstNonces, func(count int) {
+	return r.plan.sign(ctx, keyring, terms, r.addresses, firstNonces, func(count int) {
 		total := signedCount.Add(int64(count))
 		progress.Do(func() {
 			r.logf("signing %d payments of %d senders: %d%%", len(r.plan.payments), len(senders), total*100/int64(len(r.plan.payments)))

@@ -11,18 +11,19 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
-	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/ethereum/go-ethereum/params"
+	"github.com/ethereum/go-ethereum/rlp"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/zamora-pay/zanzibar/internal/allocation"
+	"github.com/zamora-pay/zanzibar/internal/chain"
 	"github.com/zamora-pay/zanzibar/internal/checker"
 )
 
 const (
 	// transferOverheadBytes bounds a signed transfer without its memo and its three chain-dependent integers.
 	transferOverheadBytes = 120
-	signingChunkSize      = 4096
+	signingChunkSize      = 1024
 )
 
 // feeTerms are the fields that all transactions of a run share.
@@ -59,7 +60,7 @@ func runInChunks(ctx context.Context, count, chunkSize, workerCount int, process
 }
 
 // deriveAddresses returns the address of every wallet that the plan names, by wallet index.
-func (p *plan) deriveAddresses(ctx context.Context) ([]common.Address, error) {
+func (p *plan) deriveAddresses(ctx context.Context, keyring *allocation.DevnetKeyring) ([]common.Address, error) {
 	isUsed := make([]bool, len(p.sendCounts))
 	for index := range p.payments {
 		isUsed[p.payments[index].Sender], isUsed[p.transfers[index].receiver] = true, true
@@ -69,19 +70,48 @@ func (p *plan) deriveAddresses(ctx context.Context) ([]common.Address, error) {
 			isUsed[wallet] = true
 		}
 	}
+	var wallets []uint32
+	for wallet := range isUsed {
+		if isUsed[wallet] {
+			wallets = append(wallets, uint32(wallet))
+		}
+	}
 	addresses := make([]common.Address, len(isUsed))
-	return addresses, runInChunks(ctx, len(isUsed), signingChunkSize, runtime.GOMAXPROCS(0), func(start, end int) error {
-		for wallet := start; wallet < end; wallet++ {
-			if isUsed[wallet] {
-				addresses[wallet] = allocation.DeriveDevnetAddress(uint64(wallet))
-			}
+	return addresses, runInChunks(ctx, len(wallets), signingChunkSize, runtime.GOMAXPROCS(0), func(start, end int) error {
+		for offset, address := range keyring.DeriveAddresses(wallets[start:end]) {
+			addresses[wallets[start+offset]] = address
 		}
 		return nil
 	})
 }
 
+// appendTransfer appends the bytes of signTransfer without allocating, or the bytes to sign if signature is nil.
+func (f *feeTerms) appendTransfer(buffer []byte, nonce uint32, to common.Address, value uint32, memo []byte, signature *allocation.Signature) []byte {
+	encoder := rlp.NewEncoderBuffer(nil)
+	defer encoder.Flush() // Without a writer, Flush only recycles the buffer.
+	list := encoder.List()
+	encoder.WriteBigInt(f.chainID)
+	encoder.WriteUint64(uint64(nonce))
+	encoder.WriteBigInt(f.tipCap)
+	encoder.WriteBigInt(f.feeCap)
+	encoder.WriteUint64(getGasLimit(uint32(len(memo))))
+	encoder.WriteBytes(to[:])
+	encoder.WriteUint64(uint64(value))
+	encoder.WriteBytes(memo)
+	encoder.ListEnd(encoder.List())
+	if signature != nil {
+		encoder.WriteUint64(uint64(signature.RecoveryID))
+		encoder.WriteUint256(&signature.R)
+		encoder.WriteUint256(&signature.S)
+	}
+	encoder.ListEnd(list)
+	return encoder.AppendToBytes(append(buffer, types.DynamicFeeTxType))
+}
+
 // sign adds firstNonces to the nonces of the plan, and fills in the signed bytes and the hashes.
-func (p *plan) sign(ctx context.Context, terms *feeTerms, addresses []common.Address, firstNonces []uint32, onProgress func(signedCount int)) error {
+func (p *plan) sign(
+	ctx context.Context, keyring *allocation.DevnetKeyring, terms *feeTerms, addresses []common.Address, firstNonces []uint32, onProgress func(signedCount int),
+) error {
 	overheadBytes := uint64(transferOverheadBytes + len(terms.chainID.Bytes()) + len(terms.feeCap.Bytes()) + len(terms.tipCap.Bytes()))
 	var totalBytes uint64
 	for index := range p.transfers {
@@ -90,30 +120,30 @@ func (p *plan) sign(ctx context.Context, terms *feeTerms, addresses []common.Add
 	}
 	p.signed = make([]byte, totalBytes)
 	return runInChunks(ctx, len(p.payments), signingChunkSize, runtime.GOMAXPROCS(0), func(start, end int) error {
-		for index := start; index < end; index++ {
-			payment, transfer := &p.payments[index], &p.transfers[index]
-			payment.Nonce += firstNonces[payment.Sender]
-			signed, err := terms.signTransfer(deriveSigningKey(payment.Sender), uint64(payment.Nonce),
-				addresses[transfer.receiver], big.NewInt(int64(transfer.value)), buildMemo(payment, transfer))
-			if err != nil {
-				return err
+		payments, transfers := p.payments[start:end], p.transfers[start:end]
+		var encoded []byte
+		encode := func(offset int, signature *allocation.Signature) common.Hash {
+			payment, transfer := &payments[offset], &transfers[offset]
+			encoded = terms.appendTransfer(encoded[:0], payment.Nonce, addresses[transfer.receiver], transfer.value, buildMemo(payment, transfer), signature)
+			return chain.ComputeKeccak(encoded)
+		}
+		senders, digests := make([]uint32, len(payments)), make([]common.Hash, len(payments))
+		for offset := range payments {
+			payments[offset].Nonce += firstNonces[payments[offset].Sender]
+			senders[offset], digests[offset] = payments[offset].Sender, encode(offset, nil)
+		}
+		signatures := keyring.Sign(senders, digests)
+		for offset := range payments {
+			transfer := &transfers[offset]
+			payments[offset].Hash = encode(offset, &signatures[offset])
+			if uint64(len(encoded)) > overheadBytes+uint64(transfer.memoBytes) {
+				return fmt.Errorf("a transfer with a memo of %d bytes takes %d bytes", transfer.memoBytes, len(encoded))
 			}
-			if uint64(len(signed)) > overheadBytes+uint64(transfer.memoBytes) {
-				return fmt.Errorf("a transfer with a memo of %d bytes takes %d bytes", transfer.memoBytes, len(signed))
-			}
-			transfer.length = uint32(copy(p.signed[transfer.offset:], signed))
-			payment.Hash = crypto.Keccak256Hash(signed)
+			transfer.length = uint32(copy(p.signed[transfer.offset:], encoded))
 		}
 		onProgress(end - start)
 		return nil
 	})
-}
-
-// deriveSigningKey omits the public key, which signing does not use and which costs as much as a signature.
-func deriveSigningKey(wallet uint32) *ecdsa.PrivateKey {
-	secret := allocation.DeriveDevnetKeyBytes(uint64(wallet))
-	//nolint:staticcheck // ecdsa.ParseRawPrivateKey does not support secp256k1, and go-ethereum reads D.
-	return &ecdsa.PrivateKey{PublicKey: ecdsa.PublicKey{Curve: crypto.S256()}, D: new(big.Int).SetBytes(secret[:])}
 }
 
 // buildMemo returns incompressible bytes that are equal for duplicate submissions.

@@ -5,9 +5,12 @@ import (
 	"slices"
 )
 
+// ChainVerdictName names the verdict on the final chain.
+const ChainVerdictName = "A final block is never replaced"
+
 // checkChain checks that the fetched blocks form one chain that holds every block announced as final.
 func (e *evidence) checkChain() Verdict {
-	verdict := Verdict{Name: "A final block is never replaced", Evidence: fmt.Sprintf("%d final blocks", len(e.Blocks))}
+	verdict := Verdict{Name: ChainVerdictName, Evidence: fmt.Sprintf("%d final blocks", len(e.Blocks))}
 	for index := 1; index < len(e.Blocks); index++ {
 		parent, block := &e.Blocks[index-1], &e.Blocks[index]
 		if block.Number != parent.Number+1 || block.ParentHash != parent.Hash {

@@ -37,6 +37,16 @@ func (v *Verdict) addViolation(format string, arguments ...any) {
 	}
 }
 
+// Merge adds the verdict of the same check on another history.
+func (v *Verdict) Merge(other Verdict) {
+	v.ViolationCount += other.ViolationCount
+	v.Counterexamples = append(v.Counterexamples, other.Counterexamples...)
+	v.Counterexamples = v.Counterexamples[:min(len(v.Counterexamples), maxCounterexamples)]
+	if other.Evidence != "" && other.Evidence != v.Evidence {
+		v.Evidence += " | " + other.Evidence
+	}
+}
+
 // Result holds the verdicts, the five promises first, and the figures that the checks compute.
 type Result struct {
 	Verdicts []Verdict
@@ -84,34 +94,16 @@ type evidence struct {
 	*History
 	producerOutages windows
 	blocksByNumber
-	// finalSlots holds the first position of each payment in the final chain.
-	finalSlots map[hashKey]chain.Slot
-	// repeatedSlots holds the later positions.
-	repeatedSlots []chain.Slot
-	statuses      map[common.Hash]*Status
+	*chainIndex
+	statuses map[common.Hash]*Status
 }
 
 func newEvidence(history *History) *evidence {
 	e := &evidence{
-		History: history, producerOutages: findProducerOutages(history),
-		blocksByNumber: indexBlocks(history.Blocks),
-		finalSlots:     make(map[hashKey]chain.Slot, len(history.Payments)),
-		statuses:       make(map[common.Hash]*Status, len(history.Statuses)),
+		History: history, producerOutages: findProducerOutages(history), blocksByNumber: indexBlocks(history.Blocks),
+		statuses: make(map[common.Hash]*Status, len(history.Statuses)),
 	}
-	for blockIndex := range history.Blocks {
-		block := &history.Blocks[blockIndex]
-		if e.blocksByNumber[block.Number] != block {
-			continue
-		}
-		for index, hash := range block.Payments {
-			slot := chain.Slot{Block: block.Number, Index: uint32(index)}
-			if _, isRepeated := e.finalSlots[toHashKey(hash)]; isRepeated {
-				e.repeatedSlots = append(e.repeatedSlots, slot)
-			} else {
-				e.finalSlots[toHashKey(hash)] = slot
-			}
-		}
-	}
+	e.chainIndex = newChainIndex(e.blocksByNumber)
 	for index := range history.Statuses {
 		e.statuses[history.Statuses[index].Hash] = &history.Statuses[index]
 	}
@@ -123,8 +115,7 @@ func (e *evidence) findFinalSlot(payment *Payment) (chain.Slot, bool) {
 	if e.isFinalAt(payment.Hash, payment.Slot) {
 		return payment.Slot, true
 	}
-	slot, isFinal := e.finalSlots[toHashKey(payment.Hash)]
-	return slot, isFinal
+	return e.findFirstSlot(payment.Hash)
 }
 
 func (e *evidence) describePayment(payment *Payment) string {
@@ -134,7 +125,7 @@ func (e *evidence) describePayment(payment *Payment) string {
 }
 
 func (e *evidence) describeFinalSlot(hash common.Hash) string {
-	if slot, isFinal := e.finalSlots[toHashKey(hash)]; isFinal {
+	if slot, isFinal := e.findFirstSlot(hash); isFinal {
 		return "is final at " + formatSlot(slot)
 	}
 	return "is not in the final chain"

@@ -192,7 +192,7 @@ func (e *evidence) findSealTimes(firstSeenAt map[common.Hash]time.Duration) map[
 
 func (e *evidence) checkSealing() Verdict {
 	verdict := Verdict{Name: "Promise 4: an accepted payment is sealed or rejected in time, and sealed once"}
-	for _, slot := range e.repeatedSlots {
+	for _, slot := range e.listRepeatedSlots() {
 		hash := e.blocksByNumber[slot.Block].Payments[slot.Index]
 		verdict.addViolation("payment %s %s and again at %s", hash, e.describeFinalSlot(hash), formatSlot(slot))
 	}

@@ -3,6 +3,7 @@ package faults
 import (
 	"fmt"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"sync"
 	"testing"
@@ -29,7 +30,7 @@ func TestTwoBenchProcessesAreCheckedTogether(t *testing.T) {
 	var processes sync.WaitGroup
 	for shard, options := range [][]string{{"--transport=http", "--batch=5"}, {"--reader-protocol=binary", "--memo-bytes=300"}} {
 		processes.Go(func() {
-			output, err := cluster.Run(slices.Concat(common, options, []string{fmt.Sprintf("--shard=%d", shard), "--history=" + paths[shard]})...)
+			output, err := cluster.Run(slices.Concat(common, options, []string{fmt.Sprintf("--shard=%d", shard), "--history=" + paths[shard], "--json=" + paths[shard] + ".json"})...)
 			assert.NoError(t, err, output)
 		})
 	}
@@ -37,6 +38,9 @@ func TestTwoBenchProcessesAreCheckedTogether(t *testing.T) {
 	output, err := cluster.Run("check", paths[0], paths[1])
 	require.NoError(t, err, output)
 	assert.Contains(t, output, "4 readers")
+	reportOutput, err := cluster.Run("check", paths[0]+".json", paths[1]+".json")
+	require.NoError(t, err, reportOutput)
+	assert.Contains(t, reportOutput, regexp.MustCompile(`p50 .*`).FindString(output), "the merged latency")
 
 	history, err := checker.ReadFile(paths[1])
 	require.NoError(t, err)

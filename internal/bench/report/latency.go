@@ -46,6 +46,12 @@ func (m Milliseconds) MarshalJSON() ([]byte, error) {
 	return json.Marshal(float64(m))
 }
 
+// UnmarshalJSON implements json.Unmarshaler.
+func (m *Milliseconds) UnmarshalJSON(encoded []byte) error {
+	*m = Miss
+	return json.Unmarshal(encoded, (*float64)(m))
+}
+
 // Latency summarizes a distribution in which misses rank above every time.
 type Latency struct {
 	Count     int64        `json:"count"`
@@ -56,6 +62,8 @@ type Latency struct {
 	Max       Milliseconds `json:"maxMs"`
 	// ShareWithinTarget is the share, from 0 to 1, that took at most LatencyTarget.
 	ShareWithinTarget float64 `json:"shareWithin100Ms"`
+	// Histogram is the distribution in microseconds, in HdrHistogram's compressed V2 encoding. It lets reports be merged.
+	Histogram string `json:"histogram,omitempty"`
 }
 
 func (l Latency) String() string {
@@ -109,6 +117,35 @@ func (d *distribution) summarize() Latency {
 		Count: count, MissCount: d.missCount, ShareWithinTarget: float64(d.withinTargetCount) / float64(max(count, 1)),
 		P50: getPercentile(50), P99: getPercentile(99), P999: getPercentile(99.9), Max: getPercentile(100),
 	}
+}
+
+// summarizeWithHistogram returns a summary that mergeLatencies accepts.
+func (d *distribution) summarizeWithHistogram() Latency {
+	summary := d.summarize()
+	// Encoding to memory fails only for an unknown version.
+	encoded, _ := d.histogram.Encode(hdrhistogram.V2CompressedEncodingCookieBase)
+	summary.Histogram = string(encoded)
+	return summary
+}
+
+// mergeLatencies returns the summary of the union of two distributions.
+func mergeLatencies(left, right Latency) (Latency, error) {
+	merged := newDistribution()
+	for _, part := range []Latency{left, right} {
+		if part.Count == 0 {
+			continue
+		}
+		histogram, err := hdrhistogram.Decode([]byte(part.Histogram))
+		if err != nil {
+			return Latency{}, fmt.Errorf("decode a histogram: %w", err)
+		}
+		if droppedCount := merged.histogram.Merge(histogram); droppedCount > 0 || histogram.TotalCount() != part.Count {
+			return Latency{}, fmt.Errorf("a histogram has %d values in range, expected %d", histogram.TotalCount()-droppedCount, part.Count)
+		}
+		merged.missCount += part.MissCount
+		merged.withinTargetCount += int64(math.Round(part.ShareWithinTarget * float64(part.Count)))
+	}
+	return merged.summarizeWithHistogram(), nil
 }
 
 // MeasureLatency returns the confirmation latency of the payments that isIncluded selects.

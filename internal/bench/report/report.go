@@ -12,7 +12,7 @@ import (
 )
 
 // FormatVersion is the version of the JSON form of a Report.
-const FormatVersion = 1
+const FormatVersion = 2
 
 // Report holds everything that is printed about a run. Optional parts are nil if the run has no such traffic.
 type Report struct {
@@ -65,6 +65,8 @@ type BlockSummary struct {
 	MedianPayments int          `json:"medianPayments"`
 	MaxPayments    int          `json:"maxPayments"`
 	Gaps           []BlockGap   `json:"gaps"`
+	// FinalHashes holds the hash of each final block by its number.
+	FinalHashes map[uint64]common.Hash `json:"finalHashes"`
 }
 
 // BlockGap is the wait for one height.
@@ -154,7 +156,7 @@ func (r *Report) Judge() error {
 }
 
 func summarizeIfUsed(latencies *distribution) *Latency {
-	if summary := latencies.summarize(); summary.Count > 0 {
+	if summary := latencies.summarizeWithHistogram(); summary.Count > 0 {
 		return &summary
 	}
 	return nil
@@ -193,7 +195,7 @@ func (r *Report) addPayments(history *checker.History) {
 	if r.DurationSeconds > 0 {
 		r.OfferedRate, r.Goodput = float64(r.PaymentCount)/r.DurationSeconds, float64(confirmedCount)/r.DurationSeconds
 	}
-	r.Latency, r.SchedulingLag = small.summarize(), lag.summarize()
+	r.Latency, r.SchedulingLag = small.summarizeWithHistogram(), lag.summarizeWithHistogram()
 	r.LargeLatency, r.HotSenderLatency = summarizeIfUsed(large), summarizeIfUsed(hotSender)
 }
 
@@ -224,7 +226,7 @@ func (r *Report) addSeconds(history *checker.History) {
 		for _, index := range indexes {
 			latencies.addPayment(&history.Payments[index])
 		}
-		r.Seconds[second].Latency = latencies.summarize()
+		r.Seconds[second].Latency = latencies.summarizeWithHistogram()
 	}
 }
 
@@ -286,7 +288,7 @@ func (r *Report) addMerchants(history *checker.History) {
 }
 
 func summarizeBlocks(history *checker.History, result *checker.Result) BlockSummary {
-	summary := BlockSummary{GapLimit: ToMilliseconds(result.GapLimit)}
+	summary := BlockSummary{GapLimit: ToMilliseconds(result.GapLimit), FinalHashes: map[uint64]common.Hash{}}
 	for _, gap := range result.BlockGaps {
 		summary.Gaps = append(summary.Gaps, BlockGap{gap.Number, gap.SeenAt.Seconds(), ToMilliseconds(gap.Gap)})
 		summary.WorstGap = max(summary.WorstGap, ToMilliseconds(gap.Gap))
@@ -294,6 +296,7 @@ func summarizeBlocks(history *checker.History, result *checker.Result) BlockSumm
 	seenAt := indexSightings(history)
 	var paymentCounts []int
 	for _, block := range history.Blocks {
+		summary.FinalHashes[block.Number] = block.Hash
 		if seenAt[block.ParentHash] > 0 && seenAt[block.Hash] > 0 && seenAt[block.Hash] <= history.Duration {
 			paymentCounts = append(paymentCounts, len(block.Payments))
 		}

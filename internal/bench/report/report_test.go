@@ -3,9 +3,12 @@ package report
 import (
 	"bytes"
 	"encoding/json"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -62,4 +65,45 @@ func TestOnlyChecksAndEffectsFailARun(t *testing.T) {
 	assert.NoError(t, Build(history).Judge())
 	history.Findings[0].IsRequired = true
 	assert.ErrorContains(t, Build(history).Judge(), "not observed")
+}
+
+func writeReport(t *testing.T, history *checker.History) string {
+	t.Helper()
+	var encoded bytes.Buffer
+	require.NoError(t, Build(history).WriteJSON(&encoded))
+	path := filepath.Join(t.TempDir(), "report.json")
+	require.NoError(t, os.WriteFile(path, encoded.Bytes(), 0o600))
+	return path
+}
+
+func TestMergedReportsEqualTheReportOfMergedHistories(t *testing.T) {
+	first, second := buildHistory(0), buildHistory(30)
+	second.Payments = second.Payments[:400]
+	second.Payments[0].Hash[0] = 1
+	merged, err := MergeFiles([]string{writeReport(t, first), writeReport(t, second)})
+	require.NoError(t, err)
+	require.NoError(t, first.Merge(second))
+	expected := Build(first)
+	assert.Equal(t, Miss, merged.Latency.P99)
+	assert.Equal(t, expected.Latency, merged.Latency)
+	assert.Equal(t, expected.Seconds, merged.Seconds)
+	assert.Equal(t, expected.OutcomeCounts, merged.OutcomeCounts)
+	assert.Equal(t, expected.Goodput, merged.Goodput)
+}
+
+func TestMergeKeepsViolationsAndComparesChains(t *testing.T) {
+	first, second, late := buildHistory(0), buildHistory(1), buildHistory(2)
+	first.Blocks, second.Blocks = []checker.Block{{Number: 7, Hash: common.Hash{1}}}, []checker.Block{{Number: 7, Hash: common.Hash{2}}}
+	second.Payments[5].Outcome, late.Origin = checker.OutcomeInvalid, time.Unix(1, 0)
+	firstPath := writeReport(t, first)
+	merged, err := MergeFiles([]string{firstPath, writeReport(t, second)})
+	require.NoError(t, err)
+	require.Len(t, merged.Verdicts, 2)
+	assert.Equal(t, []int{1, 1}, []int{merged.Verdicts[0].ViolationCount, merged.Verdicts[1].ViolationCount})
+	assert.ErrorContains(t, merged.Judge(), checker.ChainVerdictName)
+
+	_, err = MergeFiles([]string{firstPath, firstPath})
+	assert.ErrorContains(t, err, "given twice")
+	_, err = MergeFiles([]string{firstPath, writeReport(t, late)})
+	assert.ErrorContains(t, err, "--start-at")
 }

@@ -15,6 +15,19 @@ type Row struct {
 	Label, Value string
 }
 
+// optionalLatency is a field of a Report that is nil if the run has no such traffic.
+type optionalLatency struct {
+	label   string
+	latency **Latency
+}
+
+func (r *Report) listOptionalLatencies() []optionalLatency {
+	return []optionalLatency{
+		{"large payments", &r.LargeLatency}, {"hot sender", &r.HotSenderLatency}, {"reads", &r.ReadLatency},
+		{"merchant after payer", &r.MerchantLag}, {"reader after seal", &r.ReaderLag},
+	}
+}
+
 // ListRows returns the figures, for the text and the HTML form.
 func (r *Report) ListRows() []Row {
 	var rows []Row
@@ -33,14 +46,8 @@ func (r *Report) ListRows() []Row {
 	if r.VoidedCount > 0 {
 		add("voids", "%d preconfirmations, visible after at most %s", r.VoidedCount, r.WorstVoidDelay)
 	}
-	for _, optional := range []struct {
-		label   string
-		latency *Latency
-	}{
-		{"large payments", r.LargeLatency}, {"hot sender", r.HotSenderLatency}, {"reads", r.ReadLatency},
-		{"merchant after payer", r.MerchantLag}, {"reader after seal", r.ReaderLag},
-	} {
-		if latency := optional.latency; latency != nil {
+	for _, optional := range r.listOptionalLatencies() {
+		if latency := *optional.latency; latency != nil {
 			add(optional.label, "%s (%d, %d misses)", latency, latency.Count, latency.MissCount)
 		}
 	}

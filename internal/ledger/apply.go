@@ -15,7 +15,7 @@ import (
 func (l *Ledger) Check(payment *chain.Payment) error {
 	defer runtime.KeepAlive(l)
 	var fee uint256.Int
-	_, err := l.checkPayment(payment, &fee)
+	_, err := l.checkPayment(payment, 0, &fee)
 	return err
 }
 
@@ -23,24 +23,29 @@ func (l *Ledger) Check(payment *chain.Payment) error {
 // fee account, both of the block of the last SelectBlock. A refusal is a *RefusalError and changes nothing.
 func (l *Ledger) Apply(payment *chain.Payment) error {
 	defer runtime.KeepAlive(l)
+	return l.applyPayment(payment, 0, 0)
+}
+
+// applyPayment is Apply with arguments for findHintedAccount.
+func (l *Ledger) applyPayment(payment *chain.Payment, senderHint, receiverHint uint32) error {
 	var fee uint256.Int
-	senderIndex, err := l.checkPayment(payment, &fee)
+	senderIndex, err := l.checkPayment(payment, senderHint, &fee)
 	if err != nil {
 		return err
 	}
 	sender := l.beginChange(senderIndex, false)
 	sender.Nonce++
 	sender.Balance.Sub(sender.Balance.Sub(&sender.Balance, &fee), &payment.Value)
-	l.creditAccount(&payment.To, &payment.Value)
-	l.creditAccount(&l.fees.account, &fee)
+	l.creditAccount(&payment.To, receiverHint, &payment.Value)
+	l.feeAccountHint = l.creditAccount(&l.fees.account, l.feeAccountHint, &fee)
 	return nil
 }
 
 // checkPayment sets fee, and returns the index of the sender if the payment can be executed.
-func (l *Ledger) checkPayment(payment *chain.Payment, fee *uint256.Int) (uint32, error) {
+func (l *Ledger) checkPayment(payment *chain.Payment, senderHint uint32, fee *uint256.Int) (uint32, error) {
 	fee[1], fee[0] = bits.Mul64(l.fees.baseFee, payment.GasUsed)
 	sender := &Account{}
-	index, exists := l.accounts.findAccount(&payment.Sender)
+	index, exists := l.accounts.findHintedAccount(&payment.Sender, senderHint)
 	if exists {
 		sender = &l.accounts.getRecord(index).Account
 	}
@@ -69,17 +74,18 @@ func (l *Ledger) checkPayment(payment *chain.Payment, fee *uint256.Int) (uint32,
 	}
 }
 
-// creditAccount creates no account for a zero amount.
-func (l *Ledger) creditAccount(address *common.Address, amount *uint256.Int) {
+// creditAccount creates no account for a zero amount. It returns a hint for the next call with address.
+func (l *Ledger) creditAccount(address *common.Address, hint uint32, amount *uint256.Int) uint32 {
 	if amount.IsZero() {
-		return
+		return hint
 	}
-	index, exists := l.accounts.findAccount(address)
+	index, exists := l.accounts.findHintedAccount(address, hint)
 	if !exists {
 		index = l.accounts.createAccount(address, forLatency)
 	}
 	account := l.beginChange(index, !exists)
 	account.Balance.Add(&account.Balance, amount)
+	return index
 }
 
 // ApplyEntry applies the payments or notices of an entry of any kind, and returns the checkpoint after
@@ -96,11 +102,17 @@ func (l *Ledger) ApplyEntry(entry *chain.Entry) (Version, error) {
 	previousCheckpoint := l.checkpoint
 	start := l.Checkpoint()
 	payments := entry.Payments()
+	var hints accountHints
 	for index := range payments {
-		if index%paymentsPerPrefetch == 0 {
-			l.accounts.prefetchAccounts(payments[index:min(index+paymentsPerPrefetch, len(payments))])
+		if index%PrefetchPaymentCount == 0 {
+			next := make([]*chain.Payment, 0, PrefetchPaymentCount)
+			for offset := range min(cap(next), len(payments)-index) {
+				next = append(next, &payments[index+offset])
+			}
+			l.prefetchAccounts(next, &hints)
 		}
-		if err := l.Apply(&payments[index]); err != nil {
+		hint := hints[index%PrefetchPaymentCount]
+		if err := l.applyPayment(&payments[index], hint[0], hint[1]); err != nil {
 			l.Revert(start)
 			l.checkpoint = previousCheckpoint
 			return 0, fmt.Errorf("payment %d of block %d: %w", int(entry.FirstIndex)+index, entry.Block, err)

@@ -41,7 +41,7 @@ func BenchmarkApplyEntry(b *testing.B) {
 		{"uniform", func() uint64 { return random.Uint64N(benchmarkAccountCount) }},
 		{"zipf", func() uint64 { return zipf.Uint64() * 1_000_003 % benchmarkAccountCount }},
 	} {
-		for _, batchLength := range []int{1, 100} {
+		for _, batchLength := range []int{1, 100, 1000} {
 			b.Run(fmt.Sprintf("%s/batch=%d", traffic.name, batchLength), func(b *testing.B) {
 				batches := makeBatches(paymentCount, batchLength, traffic.drawAccount)
 				for b.Loop() {

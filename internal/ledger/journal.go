@@ -41,15 +41,21 @@ func (u *undoRecord) findLinkTarget(level int, position, minimum uint64) (uint64
 // value that wraps around into the journal always meets a record of another subject, because appending
 // a record for this account would have replaced the value.
 func (l *Ledger) findNewestUndo(index uint32, record *accountRecord, minimum uint64) (*undoRecord, uint64) {
-	age := uint64(uint32(l.journal.end) - record.newestUndo)
-	if age == 0 || age > l.journal.end-minimum {
+	position, isRetained := l.locateNewestUndo(record, minimum)
+	if !isRetained {
 		return nil, 0
 	}
-	undo := l.journal.getElement(l.journal.end - age)
+	undo := l.journal.getElement(position)
 	if undo.getAccountIndex() != index {
 		return nil, 0
 	}
-	return undo, l.journal.end - age
+	return undo, position
+}
+
+// locateNewestUndo returns the position that record.newestUndo stands for, and whether it is in the journal at or after minimum.
+func (l *Ledger) locateNewestUndo(record *accountRecord, minimum uint64) (position uint64, isRetained bool) {
+	age := uint64(uint32(l.journal.end) - record.newestUndo)
+	return l.journal.end - age, age != 0 && age <= l.journal.end-minimum
 }
 
 // findOldestUndo returns the undo record that holds the value of an account at a readable version, or

@@ -50,7 +50,9 @@ type Change struct {
 type Ledger struct {
 	genesis  *chain.Genesis
 	accounts accountTable
-	notices  noticeTable
+	// feeAccountHint is the likely index of the fee account.
+	feeAccountHint uint32
+	notices        noticeTable
 	// journal holds the undo records from the oldest readable version on.
 	journal chunkList[undoRecord]
 	// checkpoint is the newest readable version. Later undo records belong to the open group of changes.

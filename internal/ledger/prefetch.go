@@ -1,13 +1,20 @@
 package ledger
 
-import "github.com/zamora-pay/zanzibar/internal/chain"
+import (
+	"runtime"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/zamora-pay/zanzibar/internal/chain"
+)
 
 // A lookup in a large table is two dependent cache misses. The functions here load the memory of many
 // lookups in a tight loop, so that the misses overlap. Go has no prefetch instruction: each loop returns
 // the sum of its loads and is not inlined, which keeps the compiler from removing it.
 const (
-	prefetchCount       = 64
-	paymentsPerPrefetch = prefetchCount / 2
+	prefetchCount = 64
+	// PrefetchPaymentCount bounds the payments of one Prefetch.
+	PrefetchPaymentCount = prefetchCount / 2
 )
 
 //go:noinline
@@ -37,25 +44,53 @@ func (t *accountTable) prefetchSlots(index *accountIndex, first uint32, hashes [
 	return hashes
 }
 
-// prefetchAccounts loads the senders and receivers of at most paymentsPerPrefetch payments.
-func (t *accountTable) prefetchAccounts(payments []chain.Payment) {
+//go:noinline
+func (l *Ledger) loadNewestUndos(indexes []uint32) (sum uint32) {
+	for _, index := range indexes {
+		if position, isRetained := l.locateNewestUndo(l.accounts.getRecord(index), l.journal.start); isRetained {
+			sum += l.journal.getElement(position).subject
+		}
+	}
+	return sum
+}
+
+// accountHints holds the likely indexes of the sender and the receiver of each of some payments. Any value is safe.
+type accountHints [PrefetchPaymentCount][2]uint32
+
+// Prefetch loads what Apply will read for at most PrefetchPaymentCount payments into the CPU's cache.
+func (l *Ledger) Prefetch(payments []*chain.Payment) {
+	defer runtime.KeepAlive(l)
+	l.prefetchAccounts(payments, new(accountHints))
+}
+
+func (l *Ledger) prefetchAccounts(payments []*chain.Payment, hints *accountHints) {
+	t := &l.accounts
 	if t.count < recordsPerPage {
 		return
 	}
 	hashes := make([]uint64, 0, prefetchCount)
-	for index := range payments {
-		hashes = append(hashes, hashAddress(&payments[index].Sender), hashAddress(&payments[index].To))
+	for _, payment := range payments {
+		hashes = append(hashes, hashAddress(&payment.Sender), hashAddress(&payment.To))
 	}
 	t.index.loadSlots(hashes)
 
 	mask, indexes := t.index.getMask(), make([]uint32, 0, prefetchCount)
-	for _, hash := range hashes {
+	for hashIndex, hash := range hashes {
 		for slot, tag := splitHash(hash, mask); t.index.elements[slot] != 0; slot = (slot + 1) & mask {
 			if value := t.index.elements[slot]; value&^mask == tag {
-				indexes = append(indexes, value&mask-1)
+				indexes, hints[hashIndex/2][hashIndex%2] = append(indexes, value&mask-1), value&mask-1
 				break
 			}
 		}
 	}
 	t.loadRecords(indexes)
+	l.loadNewestUndos(indexes)
+}
+
+// findHintedAccount is findAccount, and needs no hash if hint is the result.
+func (t *accountTable) findHintedAccount(address *common.Address, hint uint32) (index uint32, exists bool) {
+	if hint < t.count && t.getRecord(hint).address == *address {
+		return hint, true
+	}
+	return t.findAccount(address)
 }

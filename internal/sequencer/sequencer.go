@@ -191,7 +191,10 @@ func (s *Sequencer) CutBatch(now monotime.Time) (*chain.Entry, []*Request) {
 	clear(s.payments)
 	s.sequenced, s.payments = s.sequenced[:0], s.payments[:0]
 	firstRefusal := len(s.refused)
-	for range maxBatchRequestCount {
+	for takenCount := range maxBatchRequestCount {
+		if takenCount%ledger.PrefetchPaymentCount == 0 {
+			s.prefetchAccounts()
+		}
 		request := s.inbox.take(now, fits)
 		if request == nil {
 			break
@@ -218,6 +221,15 @@ func (s *Sequencer) CutBatch(now monotime.Time) (*chain.Entry, []*Request) {
 		}
 	}
 	return batch, s.sequenced
+}
+
+// prefetchAccounts overlaps the cache misses of the next small requests.
+func (s *Sequencer) prefetchAccounts() {
+	payments, queued := make([]*chain.Payment, 0, ledger.PrefetchPaymentCount), s.inbox.small.requests
+	for _, request := range queued[:min(len(queued), cap(payments))] {
+		payments = append(payments, request.Payment)
+	}
+	s.chain.Ledger().Prefetch(payments)
 }
 
 // execute applies, parks or refuses request, and reports whether it was applied.

@@ -10,38 +10,38 @@ import (
 // Builder computes the roots of one block at a time, on the caller's goroutine.
 type Builder struct {
 	transactions, receipts trieBuilder
-	state                  stateBuilder
+	state                  [stateShardCount]stateBuilder
+	parts                  []part
 	// begun is the checkpoint of the last BeginCheckpoint, until it is taken.
 	begun *checkpoint
 }
 
-// part computes one of the three roots. The parts of a Builder share no memory.
+// part computes a trie root, or one shard of the state. The parts of a Builder share no memory.
 type part struct {
 	addEntry func(*chain.Entry, []ledger.Change)
 	// save sets the part's field of a checkpoint.
 	save func(*checkpoint)
 }
 
-const partCount = 3
+const partCount = 2 + stateShardCount
 
 // NewBuilder returns a Builder at the start of a block whose parent has no accounts.
 func NewBuilder() *Builder {
-	return &Builder{
-		transactions: trieBuilder{appendValue: appendTransaction},
-		receipts:     trieBuilder{appendValue: appendReceipt},
-	}
-}
-
-func (b *Builder) listParts() [partCount]part {
-	return [...]part{
+	b := &Builder{transactions: trieBuilder{appendValue: appendTransaction}, receipts: trieBuilder{appendValue: appendReceipt}}
+	b.parts = []part{
 		{b.transactions.addEntry, func(saved *checkpoint) { saved.Transactions = b.transactions.clone() }},
 		{b.receipts.addEntry, func(saved *checkpoint) { saved.Receipts = b.receipts.clone() }},
-		{b.state.addEntry, func(saved *checkpoint) { saved.State = b.state.computeLattice() }},
 	}
+	for shard := range b.state {
+		state := &b.state[shard]
+		state.shard = byte(shard)
+		b.parts = append(b.parts, part{state.addEntry, func(saved *checkpoint) { saved.State[shard] = state.computeLattice() }})
+	}
+	return b
 }
 
 // Reset starts a block on the state parent, and drops any unfinished block.
-func (b *Builder) Reset(parent *chain.Lattice) { b.load(&checkpoint{State: *parent}) }
+func (b *Builder) Reset(parent *chain.Lattice) { b.load(newCheckpoint(parent)) }
 
 // Restore continues from a result of TakeCheckpoint, and drops any unfinished block. On error nothing has changed.
 func (b *Builder) Restore(encoded []byte) error {
@@ -54,20 +54,22 @@ func (b *Builder) Restore(encoded []byte) error {
 
 func (b *Builder) load(saved *checkpoint) {
 	b.transactions.trieState, b.receipts.trieState, b.begun = saved.Transactions, saved.Receipts, nil
-	b.state.reset(&saved.State)
+	for shard := range b.state {
+		b.state[shard].reset(&saved.State[shard])
+	}
 }
 
 // Add appends the next entry of the block with the account changes that it made.
 func (b *Builder) Add(batch *chain.Entry, changes []ledger.Change) {
-	b.transactions.addEntry(batch, changes)
-	b.receipts.addEntry(batch, changes)
-	b.state.addEntry(batch, changes)
+	for _, part := range b.parts {
+		part.addEntry(batch, changes)
+	}
 }
 
 // BeginCheckpoint saves the state after the added entries for TakeCheckpoint, in place of an earlier one.
 func (b *Builder) BeginCheckpoint() {
 	b.begun = new(checkpoint)
-	for _, part := range b.listParts() {
+	for _, part := range b.parts {
 		part.save(b.begun)
 	}
 }
@@ -87,5 +89,9 @@ func (*Builder) GetBacklogCount() int { return 0 }
 
 // Finish returns the roots of the added entries.
 func (b *Builder) Finish() chain.Roots {
-	return chain.Roots{Transactions: b.transactions.computeRoot(), Receipts: b.receipts.computeRoot(), State: b.state.computeLattice()}
+	var state laneSum
+	for shard := range b.state {
+		state.addDifference(new(b.state[shard].computeLattice()), &zeroLattice)
+	}
+	return chain.Roots{Transactions: b.transactions.computeRoot(), Receipts: b.receipts.computeRoot(), State: state.computeLattice()}
 }

@@ -9,12 +9,18 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/chain"
 )
 
-// checkpoint is the state of a Builder within a block. Its RLP has about 8 KB, with four values of the tries.
+// checkpoint is the state of a Builder within a block. Its RLP has about 10 KB, with four values of the tries.
 type checkpoint struct {
 	Transactions, Receipts trieState
-	State                  chain.Lattice
-	// missingCount is the number of the three fields that are not set yet.
+	// State holds lattices whose sum is that of the accounts.
+	State [stateShardCount]chain.Lattice
+	// missingCount is the number of parts that have not saved their state yet.
 	missingCount atomic.Int32
+}
+
+// newCheckpoint returns the start of a block on the state parent.
+func newCheckpoint(parent *chain.Lattice) *checkpoint {
+	return &checkpoint{State: [stateShardCount]chain.Lattice{*parent}}
 }
 
 func decodeCheckpoint(encoded []byte) (*checkpoint, error) {

@@ -277,7 +277,7 @@ func BenchmarkBlock(b *testing.B) {
 		for _, part := range []struct {
 			name     string
 			addEntry func(*chain.Entry, []ledger.Change)
-		}{{"transactions", builder.transactions.addEntry}, {"receipts", builder.receipts.addEntry}, {"state", builder.state.addEntry}} {
+		}{{"transactions", builder.transactions.addEntry}, {"receipts", builder.receipts.addEntry}, {"state shard", builder.state[0].addEntry}} {
 			b.Run(fmt.Sprintf("%s/batch=%d", part.name, maxBatchLength), func(b *testing.B) {
 				for b.Loop() {
 					builder.Reset(new(chain.Lattice))

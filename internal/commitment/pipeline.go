@@ -11,7 +11,7 @@ import (
 // would cost more than the hashing. Finish does a smaller backlog itself, without waiting for the scheduler.
 const minPaymentsPerRun = 32
 
-// Pipeline is a Builder that computes each of the three roots on a background goroutine. It holds a
+// Pipeline is a Builder that runs each of its parts on a background goroutine. It holds a
 // backlog of at most one block. Its methods must not be called concurrently.
 type Pipeline struct {
 	builder *Builder
@@ -27,7 +27,7 @@ func NewPipeline() *Pipeline {
 
 // Reset starts a block on the state parent, and drops any unfinished block. It does not wait: running
 // goroutines keep the previous Builder.
-func (p *Pipeline) Reset(parent *chain.Lattice) { p.load(&checkpoint{State: *parent}) }
+func (p *Pipeline) Reset(parent *chain.Lattice) { p.load(newCheckpoint(parent)) }
 
 // Restore is Reset for a result of TakeCheckpoint. On error nothing has changed.
 func (p *Pipeline) Restore(encoded []byte) error {
@@ -42,7 +42,7 @@ func (p *Pipeline) load(saved *checkpoint) {
 	p.dropBacklogs()
 	p.builder = NewBuilder()
 	p.builder.load(saved)
-	for index, part := range p.builder.listParts() {
+	for index, part := range p.builder.parts {
 		p.stages[index] = &stage{part: part}
 	}
 }

@@ -7,13 +7,18 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/ledger"
 )
 
-// stateBuilder updates a lattice hash with account changes.
+// stateShardCount is the number of stateBuilders of a block. With senders and receivers that never repeat,
+// one goroutine would hash only about 400,000 payments per second.
+const stateShardCount = 2
+
+// stateBuilder updates a lattice hash with the changes of the accounts whose last address byte modulo stateShardCount is shard.
 type stateBuilder struct {
-	sum accountSum
+	shard byte
+	sum   accountSum
 	// deferred is a direct-mapped cache, indexed by the last address byte, of changes that are not hashed yet.
 	// Consecutive changes of a hot account merge there. A collision costs only the merge, and the size
 	// bounds the work that is left for computeLattice.
-	deferred [256]ledger.Change
+	deferred [256 / stateShardCount]ledger.Change
 }
 
 func (b *stateBuilder) reset(parent *chain.Lattice) {
@@ -25,7 +30,11 @@ func (b *stateBuilder) reset(parent *chain.Lattice) {
 func (b *stateBuilder) addEntry(_ *chain.Entry, changes []ledger.Change) {
 	for index := range changes {
 		change := &changes[index]
-		deferred := &b.deferred[change.Address[common.AddressLength-1]]
+		lastByte := change.Address[common.AddressLength-1]
+		if lastByte%stateShardCount != b.shard {
+			continue
+		}
+		deferred := &b.deferred[lastByte/stateShardCount]
 		if deferred.Address == change.Address && deferred.After == change.Before {
 			deferred.After = change.After
 		} else {

@@ -3,6 +3,7 @@ package sequencer
 import (
 	"encoding/binary"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"runtime"
 	"testing"
@@ -30,14 +31,14 @@ func makeAddress(index uint64) (address common.Address) {
 	return address
 }
 
-// drawRequests returns a block's transfers between Zipf accounts, with the size of signed ones.
-func drawRequests(random *rand.Rand, nonces []uint32) []Request {
-	zipf, requests := rand.NewZipf(random, 1.1, 1, benchmarkAccountCount-1), make([]Request, benchmarkBlockPaymentCount)
-	drawAccount := func() uint64 { return zipf.Uint64() * 1_000_003 % benchmarkAccountCount }
+// drawRequests returns a block's transfers, with the size of signed ones.
+func drawRequests(drawAccount func() uint64, nonces []uint32) []Request {
+	requests := make([]Request, benchmarkBlockPaymentCount)
 	for index := range requests {
 		sender := drawAccount()
 		payment := &chain.Payment{
 			Raw: make([]byte, 115), Sender: makeAddress(sender), To: makeAddress(drawAccount()), Value: uint256.Int{1}, Nonce: uint64(nonces[sender]), GasUsed: 21_000,
+			FeeCap: math.MaxUint64,
 		}
 		nonces[sender]++
 		requests[index].Submission = wire.Submission{Raw: payment.Raw, Sender: payment.Sender, Payment: payment}
@@ -56,12 +57,20 @@ func BenchmarkLeader(b *testing.B) {
 	}
 	s := New(network.Genesis, 0, network.Producers[0], execution.NewChain(accounts, network.Genesis.BuildSeal()), roots)
 	s.Open(3, false, nil)
-	for _, batchLength := range []int{100, 2000} {
-		b.Run(fmt.Sprintf("batch=%d", batchLength), func(b *testing.B) {
+	zipf := rand.NewZipf(random, 1.1, 1, benchmarkAccountCount-1)
+	drawZipf := func() uint64 { return zipf.Uint64() * 1_000_003 % benchmarkAccountCount }
+	drawUniform := func() uint64 { return random.Uint64N(benchmarkAccountCount) }
+	for _, traffic := range []struct {
+		name        string
+		drawAccount func() uint64
+		batchLength int
+	}{{"zipf", drawZipf, 100}, {"zipf", drawZipf, 2000}, {"uniform", drawUniform, 2000}} {
+		b.Run(fmt.Sprintf("%s/batch=%d", traffic.name, traffic.batchLength), func(b *testing.B) {
 			var cutDuration time.Duration
+			batchLength := traffic.batchLength
 			for b.Loop() {
 				b.StopTimer()
-				requests := drawRequests(random, nonces)
+				requests := drawRequests(traffic.drawAccount, nonces)
 				b.StartTimer()
 				for ; len(requests) > 0; requests = requests[batchLength:] {
 					for roots.GetBacklogCount() >= maxRootBacklogCount {

@@ -3,6 +3,7 @@ package chain
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 )
@@ -50,19 +51,39 @@ func decodeBatch(header *EntryHeader, body []byte) ([]Payment, error) {
 		if end > len(body) {
 			return nil, fmt.Errorf("record %d needs %d bytes, %d remain", index, end, len(body))
 		}
-		if err := payments[index].Decode(body[batchRecordOverheadBytes:end:end]); err != nil {
+		var fields transactionFields
+		raw := body[batchRecordOverheadBytes:end:end]
+		if err := fields.decode(raw); err != nil {
 			return nil, fmt.Errorf("record %d: %w", index, err)
 		}
+		payments[index].setFieldsExceptHash(raw, &fields)
 		payments[index].Sender = common.Address(body[:common.AddressLength])
 		body = body[end:]
 	}
 	if len(body) != 0 {
 		return nil, fmt.Errorf("%d bytes follow the last record", len(body))
 	}
+	setHashes(payments)
 	gasUsed := header.GasUsed
 	for index := len(payments) - 1; index >= 0; index-- {
 		payments[index].CumulativeGasUsed = gasUsed
 		gasUsed -= payments[index].GasUsed
 	}
 	return payments, nil
+}
+
+// setHashes hashes the payments several at a time.
+func setHashes(payments []Payment) {
+	const chunkLength = 16 * KeccakWayCount
+	var messages [chunkLength][]byte
+	var hashes [chunkLength]common.Hash
+	for chunk := range slices.Chunk(payments, chunkLength) {
+		for index := range chunk {
+			messages[index] = chunk[index].Raw
+		}
+		ComputeKeccaks(messages[:len(chunk)], hashes[:])
+		for index := range chunk {
+			chunk[index].Hash = hashes[index]
+		}
+	}
 }

@@ -42,8 +42,13 @@ func (p *Payment) Decode(raw []byte) error {
 }
 
 func (p *Payment) setFields(raw []byte, fields *transactionFields) {
+	p.setFieldsExceptHash(raw, fields)
+	p.Hash = ComputeKeccak(raw)
+}
+
+func (p *Payment) setFieldsExceptHash(raw []byte, fields *transactionFields) {
 	*p = Payment{
-		Raw: raw, Hash: ComputeKeccak(raw), To: common.Address(fields.to), Nonce: fields.nonce,
+		Raw: raw, To: common.Address(fields.to), Nonce: fields.nonce,
 		GasUsed: ComputeGasUsed(fields.calldata, fields.accessAddressCount, fields.accessKeyCount),
 	}
 	p.Value.SetBytes(fields.value)
@@ -83,7 +88,10 @@ func ComputeGasUsed(calldata []byte, accessAddressCount, accessKeyCount int) uin
 }
 
 func computeGasBounds(calldata []byte, accessAddressCount, accessKeyCount int) (intrinsic, floor uint64) {
-	zeroCount := uint64(bytes.Count(calldata, []byte{0}))
+	var zeroCount uint64
+	if len(calldata) > 0 {
+		zeroCount = uint64(bytes.Count(calldata, []byte{0}))
+	}
 	nonZeroCount := uint64(len(calldata)) - zeroCount
 	intrinsic = params.TxGas + zeroCount*params.TxDataZeroGas + nonZeroCount*params.TxDataNonZeroGasEIP2028 +
 		uint64(accessAddressCount)*params.TxAccessListAddressGas + uint64(accessKeyCount)*params.TxAccessListStorageKeyGas

@@ -58,7 +58,7 @@ func (f *transactionFields) decode(raw []byte) error {
 		return rlp.ErrMoreThanOneValue
 	}
 
-	reader := listReader{remaining: elements}
+	reader := listReader{elements: elements}
 	if f.transactionType != types.LegacyTxType {
 		f.chainID = reader.readInteger()
 	}
@@ -73,7 +73,7 @@ func (f *transactionFields) decode(raw []byte) error {
 	if f.transactionType != types.LegacyTxType {
 		reader.recordError(f.countAccessList(reader.readList()))
 	}
-	f.unsigned = elements[:len(elements)-len(reader.remaining)]
+	f.unsigned = elements[:reader.offset]
 	f.v, f.r, f.s = reader.readInteger(), reader.readInteger(), reader.readInteger()
 	if err := reader.checkEnd(); err != nil {
 		return err
@@ -85,11 +85,11 @@ func (f *transactionFields) decode(raw []byte) error {
 }
 
 func (f *transactionFields) countAccessList(tuples listReader) error {
-	for ; len(tuples.remaining) > 0; f.accessAddressCount++ {
+	for ; tuples.hasMore(); f.accessAddressCount++ {
 		tuple := tuples.readList()
 		tuple.recordError(checkStringLength("access list address", tuple.readString(), common.AddressLength))
 		keys := tuple.readList()
-		for ; len(keys.remaining) > 0; f.accessKeyCount++ {
+		for ; keys.hasMore(); f.accessKeyCount++ {
 			keys.recordError(checkStringLength("access list key", keys.readString(), common.HashLength))
 		}
 		tuple.recordError(keys.err)
@@ -107,42 +107,62 @@ func checkStringLength(field string, value []byte, expectedLength int) error {
 
 // listReader reads the elements of an RLP list. It keeps the first error and is empty after it.
 type listReader struct {
-	remaining []byte
-	err       error
+	elements []byte
+	offset   int
+	err      error
 }
+
+// The first bytes of an RLP string and list, and the longest content whose length is part of that byte.
+const stringTag, shortListTag, maxShortBytes = 0x80, 0xc0, 55
+
+func (r *listReader) hasMore() bool { return r.offset < len(r.elements) }
 
 func (r *listReader) recordError(err error) {
 	if err != nil && r.err == nil {
-		r.remaining, r.err = nil, err
+		r.offset, r.err = len(r.elements), err
 	}
 }
 
 // advance moves to rest, or records the error of reading an element.
 func (r *listReader) advance(rest []byte, err error) {
 	if err == nil {
-		r.remaining = rest
+		r.offset = len(r.elements) - len(rest)
 		return
 	}
-	if len(r.remaining) == 0 {
+	if !r.hasMore() {
 		err = errTooFewElements
 	}
 	r.recordError(err)
 }
 
+// readString reads a short string, which nearly every field is, without the library's three calls.
 func (r *listReader) readString() []byte {
-	content, rest, err := rlp.SplitString(r.remaining)
+	remaining := r.elements[r.offset:]
+	if len(remaining) > 0 {
+		length := int(remaining[0]) - stringTag
+		if length < 0 {
+			r.offset++
+			return remaining[:1]
+		}
+		// A single byte below stringTag must not have a header.
+		if length <= maxShortBytes && length < len(remaining) && (length != 1 || remaining[1] >= stringTag) {
+			r.offset += 1 + length
+			return remaining[1 : 1+length]
+		}
+	}
+	content, rest, err := rlp.SplitString(remaining)
 	r.advance(rest, err)
 	return content
 }
 
 func (r *listReader) readList() listReader {
-	content, rest, err := rlp.SplitList(r.remaining)
+	content, rest, err := rlp.SplitList(r.elements[r.offset:])
 	r.advance(rest, err)
-	return listReader{remaining: content}
+	return listReader{elements: content}
 }
 
 func (r *listReader) readUint64() uint64 {
-	value, rest, err := rlp.SplitUint64(r.remaining)
+	value, rest, err := rlp.SplitUint64(r.elements[r.offset:])
 	r.advance(rest, err)
 	return value
 }
@@ -158,7 +178,7 @@ func (r *listReader) readInteger() []byte {
 }
 
 func (r *listReader) checkEnd() error {
-	if len(r.remaining) > 0 {
+	if r.hasMore() {
 		return errTooManyElements
 	}
 	return r.err
@@ -166,8 +186,8 @@ func (r *listReader) checkEnd() error {
 
 // AppendListHeader appends the header of an RLP list whose elements take contentBytes.
 func AppendListHeader(buffer []byte, contentBytes int) []byte {
-	const shortListTag, longListTag, maxShortListBytes = 0xc0, 0xf7, 55
-	if contentBytes <= maxShortListBytes {
+	const longListTag = shortListTag + maxShortBytes
+	if contentBytes <= maxShortBytes {
 		return append(buffer, shortListTag+byte(contentBytes))
 	}
 	lengthBytes := (bits.Len(uint(contentBytes)) + 7) / 8

@@ -261,3 +261,15 @@ func BenchmarkRecoverSender(b *testing.B) {
 		}
 	}
 }
+
+func BenchmarkDecodeBatchOf256(b *testing.B) {
+	payment := new(Payment)
+	require.NoError(b, payment.Decode(signTransfer(b, nil)))
+	batch := NewBatch(EntryHeader{Kind: KindBatch}, slices.Repeat([]*Payment{payment}, 256), new(Accumulator), NullSigner{})
+	b.ReportAllocs()
+	for b.Loop() {
+		if entry, err := DecodeEntry(batch.Encoded); err != nil || entry.DecodeBody() != nil {
+			b.Fatal(err)
+		}
+	}
+}

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"cmp"
+	"encoding/binary"
 	"fmt"
 	"slices"
 	"time"
@@ -24,7 +25,8 @@ const (
 	// maxWaiterCount bounds the calls that wait for one payment.
 	maxWaiterCount = 1024
 	// maxSettledPerStep bounds the work of a step in which a long provisional chain becomes final.
-	maxSettledPerStep = 8192
+	maxSettledPerStep  = 8192
+	outsideBucketCount = 8192
 )
 
 // stage is where a tracked payment is on its way to an outcome.
@@ -61,6 +63,8 @@ type payment struct {
 	slot    chain.Slot
 	// byteCount is the estimated memory of the payment. Reading Raw instead would double the cache misses of a revert.
 	byteCount int
+	// bucket is the payment's element of tracker.outsideBuckets.
+	bucket uint16
 	// isAccepted is set once any chain has held the payment. From then on it ends final or rejected.
 	isAccepted bool
 	// wasStored is set once the view has held it at a stored slot. Only then is a client told "accepted".
@@ -111,6 +115,9 @@ type tracker struct {
 	settling, confirming []*payment
 	// outsideCount is the number of payments before stageInChain, and outsideBytes the memory of the clients' among them.
 	outsideCount, outsideBytes int
+	// outsideBuckets splits outsideCount by hash. Most payments of the chain came through other gateways, and
+	// their empty bucket saves a cache miss in byHash.
+	outsideBuckets [outsideBucketCount]int32
 
 	scan       timerScan
 	requeuedAt monotime.Time
@@ -161,12 +168,16 @@ func (m *Machine) Submit(now monotime.Time, submission *chainview.Submission) {
 
 // track adds a new payment, at stage first unless the view holds it.
 func (m *Machine) track(now monotime.Time, p *payment, first stage) {
-	m.tracker.byHash[p.Hash], p.byteCount = p, len(p.Raw)+trackedExtraBytes
+	m.tracker.byHash[p.Hash], p.byteCount, p.bucket = p, len(p.Raw)+trackedExtraBytes, getBucket(&p.Hash)
 	if slot, isFound := m.replica.FindSlot(p.Hash); isFound {
 		m.enterChain(now, p, slot)
 	} else {
 		m.setStage(now, p, first)
 	}
+}
+
+func getBucket(hash *common.Hash) uint16 {
+	return binary.LittleEndian.Uint16(hash[:]) % outsideBucketCount
 }
 
 func (t *tracker) activate(p *payment) {
@@ -186,6 +197,7 @@ func (t *tracker) countOutside(p *payment, sign int) {
 	if p.stage >= stageInChain {
 		return
 	}
+	t.outsideBuckets[p.bucket] += int32(sign)
 	if t.outsideCount += sign; p.isAbandoned {
 		t.abandoned.outsideCount += sign
 	} else {
@@ -257,6 +269,9 @@ func (m *Machine) trackUpdate(now monotime.Time, update *replica.Update) {
 	for _, applied := range chain.IteratePayments(update.Applied) {
 		if t.outsideCount == 0 {
 			break
+		}
+		if t.outsideBuckets[getBucket(&applied.Hash)] == 0 {
+			continue
 		}
 		if p := t.byHash[applied.Hash]; p != nil && p.stage != stageInChain {
 			if slot, isFound := m.replica.FindSlot(p.Hash); isFound {

@@ -53,18 +53,16 @@ func (c *Call) Context() context.Context { return c.exchange.session.ctx }
 // request message, so clone a string that outlives the call.
 func (c *Call) ParseParams(requiredCount int, targets ...*gjson.Result) error {
 	count := 0
-	if c.request.params != "" {
-		params := gjson.Parse(c.request.params)
-		if !params.IsArray() {
+	if params := c.request.params; params != "" {
+		if params[0] != '[' {
 			return Errorf(CodeInvalidParams, "params must be an array")
 		}
-		params.ForEach(func(_, value gjson.Result) bool {
+		for value, rest := cutValue(params[1:]); value != "" && count <= len(targets); value, rest = cutValue(rest) {
 			if count < len(targets) {
-				*targets[count] = value
+				*targets[count] = parseValue(value)
 			}
 			count++
-			return count <= len(targets)
-		})
+		}
 	}
 	if count > len(targets) {
 		return Errorf(CodeInvalidParams, "too many arguments, expected at most %d", len(targets))

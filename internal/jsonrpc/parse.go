@@ -1,7 +1,6 @@
 package jsonrpc
 
 import (
-	"strings"
 	"unicode/utf8"
 
 	"github.com/tidwall/gjson"
@@ -37,14 +36,13 @@ func splitMessage(message string, limits *Limits, elements []string) (_ []string
 	if !gjson.Valid(message) {
 		return nil, false, Errorf(CodeParseError, "parse error: the request is not valid JSON")
 	}
-	root := gjson.Parse(message)
-	if !root.IsArray() {
+	message = trimSpace(message)
+	if message[0] != '[' {
 		return append(elements, message), false, nil
 	}
-	root.ForEach(func(_, element gjson.Result) bool {
-		elements = append(elements, element.Raw)
-		return len(elements) <= limits.MaxBatchCalls
-	})
+	for element, rest := cutValue(message[1:]); element != "" && len(elements) <= limits.MaxBatchCalls; element, rest = cutValue(rest) {
+		elements = append(elements, element)
+	}
 	if len(elements) == 0 {
 		return nil, false, Errorf(CodeInvalidRequest, "empty batch")
 	}
@@ -54,55 +52,24 @@ func splitMessage(message string, limits *Limits, elements []string) (_ []string
 	return elements, true, nil
 }
 
-// exceedsDepth reports whether arrays and objects in text are nested more than maxDepth deep.
-func exceedsDepth(text string, maxDepth int) bool {
-	depth := 0
-	for index := 0; index < len(text); index++ {
-		switch text[index] {
-		case '[', '{':
-			if depth++; depth > maxDepth {
-				return true
-			}
-		case ']', '}':
-			depth--
-		case '"':
-			index = findClosingQuote(text, index)
-		}
-	}
-	return false
-}
-
-// findClosingQuote returns the index of the quote that ends the string opened at index, or len(text).
-func findClosingQuote(text string, index int) int {
-	for {
-		distance := strings.IndexByte(text[index+1:], '"')
-		if distance < 0 {
-			return len(text)
-		}
-		index += 1 + distance
-		if backslashCount := index - len(strings.TrimRight(text[:index], `\`)); backslashCount%2 == 0 {
-			return index
-		}
-	}
-}
-
 // parseRequest parses one element of a valid message.
 func parseRequest(element string) request {
 	var version, id, method, params gjson.Result
-	if object := gjson.Parse(element); object.IsObject() {
-		object.ForEach(func(key, value gjson.Result) bool {
-			switch key.Str {
+	if element[0] == '{' {
+		for key, rest := cutValue(element[1:]); key != ""; key, rest = cutValue(rest) {
+			var value string
+			value, rest = cutValue(rest)
+			switch parseValue(key).Str {
 			case "jsonrpc":
-				version = value
+				version = parseValue(value)
 			case "id":
-				id = value
+				id = parseValue(value)
 			case "method":
-				method = value
+				method = parseValue(value)
 			case "params":
-				params = value
+				params = parseValue(value)
 			}
-			return true
-		})
+		}
 	}
 	parsed := request{id: id.Raw, method: method.Str}
 	switch {

@@ -2,6 +2,8 @@ package jsonrpc
 
 import (
 	"bytes"
+	"crypto/rand"
+	"encoding/hex"
 	"encoding/json"
 	"net/netip"
 	"strings"
@@ -65,4 +67,49 @@ func FuzzMessage(f *testing.F) {
 		require.Equal(t, exchange.measureResponse(), response.Len())
 		require.True(t, response.Len() == 0 || json.Valid(response.Bytes()), response.String())
 	})
+}
+
+// FuzzCutValue compares the values of an array or an object with those that gjson finds.
+func FuzzCutValue(f *testing.F) {
+	for _, seed := range []string{`[]`, " [ 1 ,\t-2e3,\"a\\\"]\" , null,[[],{}]\r\n]", `{"\u0061" : {"b":"}"} ,"":true}`, `["\\",""]`} {
+		f.Add(seed)
+	}
+	f.Fuzz(func(t *testing.T, text string) {
+		root := gjson.Parse(text)
+		if !gjson.Valid(text) || root.Type != gjson.JSON {
+			return
+		}
+		var expected, actual []gjson.Result
+		root.ForEach(func(key, value gjson.Result) bool {
+			if key.Index, value.Index = 0, 0; root.IsObject() {
+				expected = append(expected, key)
+			}
+			expected = append(expected, value)
+			return true
+		})
+		for value, rest := cutValue(trimSpace(text)[1:]); value != ""; value, rest = cutValue(rest) {
+			actual = append(actual, parseValue(value))
+		}
+		require.Equal(t, expected, actual)
+	})
+}
+
+func BenchmarkParsePaymentRequest(b *testing.B) {
+	limits := DefaultLimits()
+	// The digits are random, because a parser's branches on them are what costs.
+	messages := make([]string, 4096)
+	for index := range messages {
+		transaction := make([]byte, 115)
+		_, _ = rand.Read(transaction)
+		messages[index] = buildRequest("123456", "eth_sendRawTransactionSync", `["0x`+hex.EncodeToString(transaction)+`",5000]`)
+	}
+	for count := 0; b.Loop(); count++ {
+		var storage [1]string
+		var transaction, timeout gjson.Result
+		elements, _, _ := splitMessage(messages[count%len(messages)], &limits, storage[:0])
+		call := Call{request: parseRequest(elements[0])}
+		if err := call.ParseParams(1, &transaction, &timeout); err != nil {
+			b.Fatal(err)
+		}
+	}
 }

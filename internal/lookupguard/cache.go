@@ -2,17 +2,17 @@ package lookupguard
 
 import (
 	"bytes"
-	"encoding/binary"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/zamora-pay/zanzibar/internal/chain"
 	"github.com/zamora-pay/zanzibar/internal/chainview"
+	"github.com/zamora-pay/zanzibar/internal/hashindex"
 )
 
 const (
-	// A full segment takes 12 MiB.
+	// A full segment takes 10 MiB.
 	segmentPaymentCount = 56_000
 	segmentRawBytes     = 7 << 20
 	// maxCachedRawBytes keeps large memos from evicting everything else.
@@ -21,6 +21,8 @@ const (
 
 // cachedPayment holds what chain.Payment.Decode does not restore from the signed bytes.
 type cachedPayment struct {
+	// key spares most false candidates of the index their decoding.
+	key                  hashindex.Key
 	sender               common.Address
 	index, blockIndex    uint32
 	rawOffset, rawLength uint32
@@ -34,8 +36,7 @@ type cachedBlock struct {
 
 // segment holds consecutive payments. Its contents have no pointers, so the garbage collector skips them.
 type segment struct {
-	// indexes maps the start of a hash to an element of payments.
-	indexes  map[uint64]uint32
+	index    *hashindex.Index
 	payments []cachedPayment
 	blocks   []cachedBlock
 	raw      []byte
@@ -53,8 +54,6 @@ func newPaymentCache(maxSegmentCount int) paymentCache {
 	return paymentCache{capacity: segmentPaymentCount, maxSegmentCount: maxSegmentCount}
 }
 
-func getCacheKey(hash common.Hash) uint64 { return binary.LittleEndian.Uint64(hash[:]) }
-
 // getWritableSegment returns the newest segment, with room for one payment.
 func (c *paymentCache) getWritableSegment() *segment {
 	if count := len(c.segments); count > 0 {
@@ -64,10 +63,10 @@ func (c *paymentCache) getWritableSegment() *segment {
 	}
 	var next *segment
 	if len(c.segments) < c.maxSegmentCount {
-		next = &segment{indexes: map[uint64]uint32{}, payments: make([]cachedPayment, 0, c.capacity), raw: make([]byte, 0, segmentRawBytes)}
+		next = &segment{index: hashindex.New(c.capacity), payments: make([]cachedPayment, 0, c.capacity), raw: make([]byte, 0, segmentRawBytes)}
 	} else {
 		next, c.segments = c.segments[0], c.segments[1:]
-		clear(next.indexes)
+		next.index.Clear()
 		next.payments, next.blocks, next.raw = next.payments[:0], next.blocks[:0], next.raw[:0]
 	}
 	c.segments = append(c.segments, next)
@@ -82,9 +81,10 @@ func (c *paymentCache) add(payment *chain.Payment, slot chain.Slot, seal *chain.
 	if count := len(target.blocks); count == 0 || target.blocks[count-1].number != slot.Block {
 		target.blocks = append(target.blocks, cachedBlock{number: slot.Block, time: seal.Header.Time, hash: seal.BlockHash})
 	}
-	target.indexes[getCacheKey(payment.Hash)] = uint32(len(target.payments))
+	key := hashindex.NewKey(payment.Hash[:])
+	target.index.Add(key)
 	target.payments = append(target.payments, cachedPayment{
-		sender: payment.Sender, index: slot.Index, blockIndex: uint32(len(target.blocks) - 1),
+		key: key, sender: payment.Sender, index: slot.Index, blockIndex: uint32(len(target.blocks) - 1),
 		rawOffset: uint32(len(target.raw)), rawLength: uint32(len(payment.Raw)), cumulativeGasUsed: payment.CumulativeGasUsed,
 	})
 	target.raw = append(target.raw, payment.Raw...)
@@ -92,21 +92,28 @@ func (c *paymentCache) add(payment *chain.Payment, slot chain.Slot, seal *chain.
 
 // get returns a record that shares no memory with the cache, or nil.
 func (c *paymentCache) get(hash common.Hash) *chainview.PaymentRecord {
+	key := hashindex.NewKey(hash[:])
 	for _, source := range slices.Backward(c.segments) {
-		index, isFound := source.indexes[getCacheKey(hash)]
-		if !isFound {
-			continue
-		}
-		cached, payment := &source.payments[index], new(chain.Payment)
-		if payment.Decode(bytes.Clone(source.raw[cached.rawOffset:][:cached.rawLength])) != nil || payment.Hash != hash {
-			continue
-		}
-		payment.Sender, payment.CumulativeGasUsed = cached.sender, cached.cumulativeGasUsed
-		block := &source.blocks[cached.blockIndex]
-		return &chainview.PaymentRecord{
-			Status: chainview.StatusFinal, Payment: payment, Slot: chain.Slot{Block: block.number, Index: cached.index},
-			BlockHash: block.hash, BlockTime: block.time,
+		for position := range source.index.IterateCandidates(key) {
+			if cached := &source.payments[position]; cached.key == key {
+				if record := source.decodeRecord(cached); record != nil && record.Payment.Hash == hash {
+					return record
+				}
+			}
 		}
 	}
 	return nil
+}
+
+func (s *segment) decodeRecord(cached *cachedPayment) *chainview.PaymentRecord {
+	payment := new(chain.Payment)
+	if payment.Decode(bytes.Clone(s.raw[cached.rawOffset:][:cached.rawLength])) != nil {
+		return nil
+	}
+	payment.Sender, payment.CumulativeGasUsed = cached.sender, cached.cumulativeGasUsed
+	block := &s.blocks[cached.blockIndex]
+	return &chainview.PaymentRecord{
+		Status: chainview.StatusFinal, Payment: payment, Slot: chain.Slot{Block: block.number, Index: cached.index},
+		BlockHash: block.hash, BlockTime: block.time,
+	}
 }

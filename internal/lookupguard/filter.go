@@ -1,16 +1,19 @@
 package lookupguard
 
 import (
-	"hash/maphash"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/zamora-pay/zanzibar/internal/chain"
+	"github.com/zamora-pay/zanzibar/internal/hashindex"
 )
 
 const (
 	// A generation has 16 bits per hash, which gives about 0.1% of false positives. It takes 4 MiB.
 	generationBucketCount = 1 << 16
 	generationHashCount   = 2 << 20
+	prefetchCount         = 64
 )
 
 // bucket is one cache line. A hash sets one bit in each word.
@@ -18,27 +21,24 @@ type bucket [8]uint64
 
 // hashFilter is a blocked Bloom filter of the newest hashes.
 type hashFilter struct {
-	// seed keeps a sender from choosing hashes that share a bucket.
-	seed maphash.Seed
 	// generations are in order of age. The last one holds newestCount hashes.
 	generations        [][]bucket
 	newestCount        int
 	capacity           int
 	maxGenerationCount int
 	hasEvicted         bool
+	// prefetched keeps the compiler from removing the loads of addPayments.
+	prefetched uint64
 }
 
 func newHashFilter(maxGenerationCount int) hashFilter {
-	return hashFilter{seed: maphash.MakeSeed(), capacity: generationHashCount, maxGenerationCount: maxGenerationCount}
+	return hashFilter{capacity: generationHashCount, maxGenerationCount: maxGenerationCount}
 }
 
-func (f *hashFilter) locateBits(hash *common.Hash) (bucketIndex uint64, bits bucket) {
-	mixed := maphash.Bytes(f.seed, hash[:])
-	bucketIndex, mixed = mixed%generationBucketCount, mixed/generationBucketCount
-	for index := range bits {
-		bits[index], mixed = 1<<(mixed%64), mixed/64
-	}
-	return bucketIndex, bits
+// locateBits returns the bucket of hash, and the 6-bit numbers of its bits in the bucket's words.
+func locateBits(hash *common.Hash) (bucketIndex, bitNumbers uint64) {
+	key := uint64(hashindex.NewKey(hash[:]))
+	return key % generationBucketCount, key / generationBucketCount
 }
 
 func (f *hashFilter) add(hash *common.Hash) {
@@ -48,19 +48,37 @@ func (f *hashFilter) add(hash *common.Hash) {
 		}
 		f.generations, f.newestCount = append(f.generations, make([]bucket, generationBucketCount)), 0
 	}
-	bucketIndex, bits := f.locateBits(hash)
+	bucketIndex, bitNumbers := locateBits(hash)
 	target := &f.generations[len(f.generations)-1][bucketIndex]
-	for index := range bits {
-		target[index] |= bits[index]
+	for index := range target {
+		target[index] |= 1 << (bitNumbers % 64)
+		bitNumbers /= 64
 	}
 	f.newestCount++
 }
 
+// addPayments loads the buckets of some payments before it changes them, so that their cache misses overlap.
+func (f *hashFilter) addPayments(payments []chain.Payment) {
+	for chunk := range slices.Chunk(payments, prefetchCount) {
+		if count := len(f.generations); count > 0 {
+			var loaded uint64
+			for index := range chunk {
+				bucketIndex, _ := locateBits(&chunk[index].Hash)
+				loaded |= f.generations[count-1][bucketIndex][0]
+			}
+			f.prefetched = loaded
+		}
+		for index := range chunk {
+			f.add(&chunk[index].Hash)
+		}
+	}
+}
+
 func (f *hashFilter) mayContain(hash *common.Hash) bool {
-	bucketIndex, bits := f.locateBits(hash)
+	bucketIndex, bitNumbers := locateBits(hash)
 	return slices.ContainsFunc(f.generations, func(generation []bucket) bool {
 		for index, word := range &generation[bucketIndex] {
-			if word&bits[index] == 0 {
+			if word>>(bitNumbers>>(6*index)%64)&1 == 0 {
 				return false
 			}
 		}

@@ -95,8 +95,8 @@ func (g *Guard) addBlock(block *chain.Block) {
 	seal := block.SealEntry().Seal()
 	for _, entry := range block.Entries {
 		g.mu.Lock()
+		g.mu.filter.addPayments(entry.Payments())
 		for index, payment := range chain.IteratePayments([]*chain.Entry{entry}) {
-			g.mu.filter.add(&payment.Hash)
 			g.mu.cache.add(payment, chain.Slot{Block: entry.Block, Index: index}, seal)
 		}
 		g.mu.Unlock()

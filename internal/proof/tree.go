@@ -20,7 +20,12 @@ func (t *tree) getLeafCount() uint32 { return uint32(len(t.levels[0])) }
 
 func (t *tree) addLeaf(node common.Hash) {
 	for level := 0; ; level++ {
-		nodes := append(t.levels[level], node)
+		nodes := t.levels[level]
+		if len(nodes) == cap(nodes) {
+			// append alone grows a long slice by a quarter, and so would copy each node five times.
+			nodes = slices.Grow(nodes, len(nodes))
+		}
+		nodes = append(nodes, node)
 		t.levels[level] = nodes
 		if len(nodes)%2 == 1 {
 			return
@@ -34,6 +39,11 @@ func (t *tree) extend(entries []*chain.Entry) {
 	first, _ := slices.BinarySearchFunc(entries, t.getLeafCount(), func(entry *chain.Entry, leafCount uint32) int {
 		return int(entry.Count) - int(leafCount) - 1
 	})
+	if first < len(entries) && t.getLeafCount() == 0 {
+		for level, count := 0, int(entries[len(entries)-1].Count); count > 0; level, count = level+1, count/2 {
+			t.levels[level] = make([]common.Hash, 0, count)
+		}
+	}
 	for index, payment := range chain.IteratePayments(entries[first:]) {
 		if index == t.getLeafCount() {
 			t.addLeaf(payment.Hash)

@@ -5,14 +5,24 @@ import (
 	"slices"
 
 	"github.com/zamora-pay/zanzibar/internal/chain"
+	"github.com/zamora-pay/zanzibar/internal/hashindex"
 )
 
-// generationSlotCount is the greatest number of payments in one generation of a slotTable.
-const generationSlotCount = 50_000
+// Each generation of a slotTable that fills is followed by a larger one, up to hashindex.MaxCapacity.
+const (
+	minGenerationCapacity  = 64
+	generationGrowthFactor = 4
+)
+
+type slotRecord struct {
+	key  paymentKey
+	slot chain.Slot
+}
 
 // slotGeneration holds payments that were applied one after the other.
 type slotGeneration struct {
-	slots map[paymentKey]chain.Slot
+	index   *hashindex.Index
+	records []slotRecord
 	// end follows the last slot that is still applied. The payments from there on are reverted.
 	end chain.Slot
 	// storedEnd follows the last slot that was known to be on disk while it was applied.
@@ -33,13 +43,17 @@ type slotTable struct {
 // put records a payment at the slot after all those that are applied.
 func (t *slotTable) put(key paymentKey, slot chain.Slot) {
 	if count := len(t.generations); count == 0 || t.generations[count-1].isReverted {
-		t.generations = append(t.generations, slotGeneration{slots: map[paymentKey]chain.Slot{}})
-	} else if len(t.generations[count-1].slots) >= generationSlotCount {
-		// Only a chain that has filled a generation gets the next one at full size.
-		t.generations = append(t.generations, slotGeneration{slots: make(map[paymentKey]chain.Slot, generationSlotCount)})
+		t.addGeneration(minGenerationCapacity)
+	} else if newest := &t.generations[count-1]; newest.index.IsFull() {
+		t.addGeneration(min(generationGrowthFactor*len(newest.records), hashindex.MaxCapacity))
 	}
 	newest := &t.generations[len(t.generations)-1]
-	newest.slots[key], newest.end = slot, chain.Slot{Block: slot.Block, Index: slot.Index + 1}
+	newest.index.Add(hashindex.NewKey(key[:]))
+	newest.records, newest.end = append(newest.records, slotRecord{key, slot}), chain.Slot{Block: slot.Block, Index: slot.Index + 1}
+}
+
+func (t *slotTable) addGeneration(capacity int) {
+	t.generations = append(t.generations, slotGeneration{index: hashindex.New(capacity), records: make([]slotRecord, 0, capacity)})
 }
 
 // markStored records that the applied payments of the blocks up to storedHeight are on disk.
@@ -59,9 +73,13 @@ func (t *slotTable) markStored(storedHeight uint64) {
 // iterateSlots yields each slot at which key was put, with its generation, newest first.
 func (t *slotTable) iterateSlots(key paymentKey) iter.Seq2[*slotGeneration, chain.Slot] {
 	return func(yield func(*slotGeneration, chain.Slot) bool) {
-		for index := range slices.Backward(t.generations) {
-			if slot, isFound := t.generations[index].slots[key]; isFound && !yield(&t.generations[index], slot) {
-				return
+		indexKey := hashindex.NewKey(key[:])
+		for index := len(t.generations) - 1; index >= 0; index-- {
+			generation := &t.generations[index]
+			for position := range generation.index.IterateCandidates(indexKey) {
+				if record := &generation.records[position]; record.key == key && !yield(generation, record.slot) {
+					return
+				}
 			}
 		}
 	}

@@ -24,27 +24,59 @@ var (
 	errInvalidSignature = fmt.Errorf("%w: %w", ErrInvalidSender, types.ErrInvalidSig)
 )
 
+// SenderKey is a sender's public key: its x and y coordinates.
+type SenderKey [2 * maxIntegerBytes]byte
+
+// SenderSignature is what the recovery of a payment's sender needs. Its r and s are below the order of the curve.
+type SenderSignature struct {
+	Digest common.Hash
+	// Bytes holds r, s and the recovery ID.
+	Bytes [crypto.SignatureLength]byte
+}
+
+// RecoverKey returns the public key and the address of the signer.
+func (s *SenderSignature) RecoverKey() (SenderKey, common.Address, error) {
+	encoded, err := crypto.Ecrecover(s.Digest[:], s.Bytes[:])
+	if err != nil {
+		return SenderKey{}, common.Address{}, fmt.Errorf("%w: %w", ErrInvalidSender, err)
+	}
+	keyHash := ComputeKeccak(encoded[1:])
+	return SenderKey(encoded[1:]), common.BytesToAddress(keyHash[:]), nil
+}
+
 // RecoverSender sets p.Sender from the signature in p.Raw, which must be for chainID.
 func (p *Payment) RecoverSender(chainID uint64) error {
 	var fields transactionFields
-	if err := fields.decode(p.Raw); err != nil {
-		return err
+	var signature SenderSignature
+	err := fields.decode(p.Raw)
+	if err == nil {
+		err = fields.extractSignature(chainID, &signature)
 	}
-	recoveryID, err := fields.checkSignature(chainID)
+	if err == nil {
+		_, p.Sender, err = signature.RecoverKey()
+	}
+	return err
+}
+
+// ParseSignedPayment is ParsePayment for a caller that recovers the sender next. It also sets signature.
+func ParseSignedPayment(genesis *Genesis, raw []byte, signature *SenderSignature) (*Payment, error) {
+	var fields transactionFields
+	payment, err := fields.parsePayment(genesis, raw)
+	if err != nil {
+		return nil, err
+	}
+	return payment, fields.extractSignature(genesis.ChainID, signature)
+}
+
+func (f *transactionFields) extractSignature(chainID uint64, signature *SenderSignature) error {
+	recoveryID, err := f.checkSignature(chainID)
 	if err != nil {
 		return err
 	}
-	var signature [crypto.SignatureLength]byte
-	copy(signature[maxIntegerBytes-len(fields.r):], fields.r)
-	copy(signature[2*maxIntegerBytes-len(fields.s):], fields.s)
-	signature[crypto.RecoveryIDOffset] = recoveryID
-	signingHash := fields.computeSigningHash(chainID)
-	publicKey, err := crypto.Ecrecover(signingHash[:], signature[:])
-	if err != nil {
-		return fmt.Errorf("%w: %w", ErrInvalidSender, err)
-	}
-	keyHash := ComputeKeccak(publicKey[1:])
-	p.Sender = common.BytesToAddress(keyHash[:])
+	*signature = SenderSignature{Digest: f.computeSigningHash(chainID)}
+	copy(signature.Bytes[maxIntegerBytes-len(f.r):], f.r)
+	copy(signature.Bytes[2*maxIntegerBytes-len(f.s):], f.s)
+	signature.Bytes[crypto.RecoveryIDOffset] = recoveryID
 	return nil
 }
 

@@ -81,6 +81,8 @@ type payment struct {
 	// unansweredCount is the number of sent copies without a refusal. Any of them may still be sequenced.
 	unansweredCount int
 	leader, nextHop uint8
+	// run is set once the payment has been sent, unless its nonce is low.
+	run *nonceRun
 	// checker is the node to which the newest copy was sent.
 	checker        wire.NodeID
 	refusal        *wire.Refusal
@@ -128,6 +130,7 @@ type tracker struct {
 	// sentCounts holds the number of payments of stageSent for each next hop.
 	sentCounts  [chain.ProducerCount]int
 	abandoned   abandonedQueue
+	guesser     senderGuesser
 	completions []Completion
 	counters    Counters
 }
@@ -274,6 +277,9 @@ func (m *Machine) trackUpdate(now monotime.Time, update *replica.Update) {
 			continue
 		}
 		if p := t.byHash[applied.Hash]; p != nil && p.stage != stageInChain {
+			if p.run != nil {
+				p.run.sender = applied.Sender
+			}
 			if slot, isFound := m.replica.FindSlot(p.Hash); isFound {
 				m.enterChain(now, p, slot)
 			}

@@ -67,6 +67,8 @@ func (m *Machine) sendQueued(now monotime.Time) {
 			submission.NeedsAcceptance = len(p.waiters) > 0 && p.waiters[0].Goal == chainview.GoalAccepted
 			if isAbandoned = p.isAbandoned; isAbandoned {
 				submission.Sender = p.Sender
+			} else {
+				submission.LikelySender = t.guesser.guessSender(p)
 			}
 			submit.Payments, byteCount = append(submit.Payments, submission), byteCount+len(p.Raw)
 			p.leader, p.nextHop, p.checker = leader, submit.NextHop, checker

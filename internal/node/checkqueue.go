@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/zamora-pay/zanzibar/internal/chain"
+	"github.com/zamora-pay/zanzibar/internal/senderkey"
 	"github.com/zamora-pay/zanzibar/internal/wire"
 )
 
@@ -60,7 +61,8 @@ type checkQueueOptions struct {
 // checkQueue decodes submitted payments and recovers their senders on a pool of workers. A producer and a verifier each have one.
 type checkQueue struct {
 	checkQueueOptions
-	checkedCount prometheus.Counter
+	senderKeys                 senderkey.Cache
+	checkedCount, guessedCount prometheus.Counter
 	// wake holds one token for each worker that should look at the queue.
 	wake chan struct{}
 	mu   struct {
@@ -87,6 +89,11 @@ func newCheckQueue(options checkQueueOptions) *checkQueue {
 	q := &checkQueue{checkQueueOptions: options, wake: make(chan struct{}, reserveWorkerThreads())}
 	metrics := promauto.With(options.registerer)
 	q.checkedCount = metrics.NewCounter(prometheus.CounterOpts{Name: "zanzibar_signature_checks_total", Help: "Payments whose signature this node has checked."})
+	q.guessedCount = metrics.NewCounter(prometheus.CounterOpts{
+		Name: "zanzibar_signature_guessed_checks_total", Help: "Signature checks that confirmed a frequent sender, and needed no recovery.",
+	})
+	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "zanzibar_signature_key_tables", Help: "Frequent senders whose key has a table of 148 KiB."},
+		func() float64 { return float64(q.senderKeys.CountTables()) })
 	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "zanzibar_signature_queue_payments", Help: "Payments that wait for their signature check."}, func() float64 {
 		q.mu.Lock()
 		defer q.mu.Unlock()
@@ -195,9 +202,7 @@ func (q *checkQueue) workOnce() bool {
 
 // verifyChunk checks some payments of job. If they were its last, it delivers the job and reports true.
 func (q *checkQueue) verifyChunk(job *verifyJob, start, end int) bool {
-	for index := start; index < end; index++ {
-		job.errors[index] = q.verify(job.from, &job.submit.Payments[index])
-	}
+	q.checkPayments(job.from.Node, job.submit.Payments[start:end], job.errors[start:end])
 	if job.remainingCount.Add(int64(start-end)) != 0 {
 		return false
 	}
@@ -217,18 +222,38 @@ func (q *checkQueue) verifyChunk(job *verifyJob, start, end int) bool {
 	return true
 }
 
-func (q *checkQueue) verify(from wire.Address, submission *wire.Submission) error {
-	payment, err := chain.ParsePayment(q.genesis, submission.Raw)
-	if err != nil {
-		return err
+// checkPayments sets the Payment and the Sender of each submission, or the element of errs with its index.
+func (q *checkQueue) checkPayments(from wire.NodeID, submissions []wire.Submission, errs []error) {
+	var checks []senderkey.Check
+	for index := range submissions {
+		submission := &submissions[index]
+		// Only a producer or a verifier is trusted with the sender, or a gateway could spend anybody's money.
+		if !from.Role.ChecksSignatures() {
+			submission.Sender = common.Address{}
+		}
+		if !lacksSender(*submission) {
+			if submission.Payment, errs[index] = chain.ParsePayment(q.genesis, submission.Raw); errs[index] == nil {
+				submission.Payment.Sender = submission.Sender
+			}
+			continue
+		}
+		check := senderkey.Check{LikelySender: submission.LikelySender}
+		submission.LikelySender = common.Address{}
+		if submission.Payment, errs[index] = chain.ParseSignedPayment(q.genesis, submission.Raw, &check.Signature); errs[index] == nil {
+			checks = append(slices.Grow(checks, len(submissions)-index), check)
+		}
 	}
-	// Only a producer or a verifier is trusted with the sender, or a gateway could spend anybody's money.
-	if payment.Sender = submission.Sender; !from.Node.Role.ChecksSignatures() || payment.Sender == (common.Address{}) {
-		q.checkedCount.Inc()
-		err = payment.RecoverSender(q.genesis.ChainID)
+	if len(checks) == 0 {
+		return
 	}
-	submission.Payment, submission.Sender = payment, payment.Sender
-	return err
+	q.checkedCount.Add(float64(len(checks)))
+	q.guessedCount.Add(float64(q.senderKeys.FindSenders(checks)))
+	for index := range submissions {
+		if submission := &submissions[index]; errs[index] == nil && lacksSender(*submission) {
+			submission.Sender, submission.Payment.Sender, errs[index] = checks[0].Sender, checks[0].Sender, checks[0].Error
+			checks = checks[1:]
+		}
+	}
 }
 
 func (q *checkQueue) refuseOverload(job *verifyJob, submissions []wire.Submission) {

@@ -109,6 +109,8 @@ type Submission struct {
 	// now final, and that is not in the chain. If the reason still holds, the leader writes a rejection.
 	// A producer ignores a gateway's value.
 	RejectIf RefusalCode
+	// LikelySender is a gateway's guess, or zero. A right one makes the signature check cheaper.
+	LikelySender common.Address `rlp:"optional"`
 	// Payment is the decoded form. A producer sets it before its state machine sees the message.
 	Payment *chain.Payment `rlp:"-"`
 }

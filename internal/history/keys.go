@@ -38,6 +38,21 @@ func GetAddressKey(address common.Address) Key {
 	return addressKind | Key(binary.BigEndian.Uint64(hash[:])>>2)
 }
 
+// addressKeyCache is a direct-mapped cache of GetAddressKey, which spares the hash for the busy addresses of a block.
+type addressKeyCache [1 << 12]struct {
+	address common.Address
+	// key is 0 in an empty slot, which is no key of addressKind.
+	key Key
+}
+
+func (c *addressKeyCache) getKey(address *common.Address) Key {
+	cached := &c[int(binary.BigEndian.Uint16(address[common.AddressLength-2:]))%len(c)]
+	if cached.key == 0 || cached.address != *address {
+		cached.address, cached.key = *address, GetAddressKey(*address)
+	}
+	return cached.key
+}
+
 // slotIndexBits holds every index of a block of chain.MaxBlockByteLimit. The block has the other 40 bits.
 const slotIndexBits = 24
 
@@ -81,9 +96,10 @@ func buildItems(block *chain.Block) []item {
 	if mark, isMarked := chain.GetVoidMark(seal.Seal().Header); isMarked {
 		items = append(items, item{VoidKey, packSlot(mark)})
 	}
+	addressKeys := new(addressKeyCache)
 	for index, payment := range block.Payments() {
 		slot := packSlot(chain.Slot{Block: seal.Block, Index: index})
-		items = append(items, item{GetPaymentKey(payment.Hash), slot}, item{GetAddressKey(payment.Sender), slot}, item{GetAddressKey(payment.To), slot})
+		items = append(items, item{GetPaymentKey(payment.Hash), slot}, item{addressKeys.getKey(&payment.Sender), slot}, item{addressKeys.getKey(&payment.To), slot})
 	}
 	return slices.Compact(sortItems(items))
 }

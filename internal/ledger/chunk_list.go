@@ -1,5 +1,7 @@
 package ledger
 
+import "sync"
+
 // chunkLength is small so that a small ledger is cheap to create and to clone.
 const chunkLength = 64
 
@@ -9,6 +11,8 @@ type chunkList[T any] struct {
 	// chunks[0] holds the position start.
 	chunks     []*[chunkLength]T
 	start, end uint64
+	// dropped holds the chunks that dropBefore has freed, or is nil. A journal reuses them instead of growing the heap.
+	dropped *sync.Pool
 }
 
 func (c *chunkList[T]) getElement(position uint64) *T {
@@ -18,10 +22,20 @@ func (c *chunkList[T]) getElement(position uint64) *T {
 // appendElement adds a zero element and returns it.
 func (c *chunkList[T]) appendElement() *T {
 	if c.end/chunkLength-c.start/chunkLength == uint64(len(c.chunks)) {
-		c.chunks = append(c.chunks, new([chunkLength]T))
+		c.chunks = append(c.chunks, c.allocateChunk())
 	}
 	c.end++
 	return c.getElement(c.end - 1)
+}
+
+func (c *chunkList[T]) allocateChunk() *[chunkLength]T {
+	if c.dropped != nil {
+		if chunk, isReused := c.dropped.Get().(*[chunkLength]T); isReused {
+			clear(chunk[:])
+			return chunk
+		}
+	}
+	return new([chunkLength]T)
 }
 
 // truncateAt removes the elements from position on.
@@ -41,6 +55,12 @@ func (c *chunkList[T]) dropBefore(position uint64) {
 		return
 	}
 	droppedCount := position/chunkLength - c.start/chunkLength
+	if c.dropped == nil {
+		c.dropped = new(sync.Pool)
+	}
+	for _, chunk := range c.chunks[:droppedCount] {
+		c.dropped.Put(chunk)
+	}
 	clear(c.chunks[:droppedCount])
 	c.chunks, c.start = c.chunks[droppedCount:], position
 }

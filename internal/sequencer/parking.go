@@ -27,6 +27,8 @@ type parking struct {
 	// bySender lists each sender's requests by ascending nonce.
 	bySender                map[common.Address][]*Request
 	byteCount, unknownBytes int
+	// unfundedCount counts the requests that lack funds.
+	unfundedCount int
 	// nextDeadline is at most the earliest deadline of a parked request.
 	nextDeadline monotime.Time
 }
@@ -49,6 +51,9 @@ func (p *parking) add(request *Request) bool {
 
 func (p *parking) account(request *Request, sign int) {
 	p.byteCount += sign * request.getMemoryBytes()
+	if request.lacksFunds {
+		p.unfundedCount += sign
+	}
 	if request.isUnknownSender {
 		p.unknownBytes += sign * request.getMemoryBytes()
 	}

@@ -240,6 +240,8 @@ func (s *Sequencer) execute(now monotime.Time, request *Request) bool {
 		s.inbox.charge(now, request)
 		if len(s.parking.bySender) > 0 {
 			s.parking.resumeWhile(payment.Sender, &s.inbox, func(parked *Request) bool { return parked.Payment.Nonce <= payment.Nonce+1 })
+		}
+		if s.parking.unfundedCount > 0 {
 			s.parking.resumeWhile(payment.To, &s.inbox, func(parked *Request) bool { return parked.lacksFunds })
 		}
 		return true

@@ -75,7 +75,7 @@ func newInitCommand() *cobra.Command {
 	for _, role := range []wire.Role{wire.RoleGateway, wire.RoleVerifier} {
 		command.AddCommand(newAddNodeCommand(role, &directory), newRemoveNodeCommand(role, &directory))
 	}
-	command.AddCommand(newRenewCommand(&directory))
+	command.AddCommand(newRenewCommand(&directory), newRevokeCommand(&directory))
 	return command
 }
 
@@ -122,7 +122,7 @@ func newRemoveNodeCommand(role wire.Role, directory *string) *cobra.Command {
 		Use:   fmt.Sprintf("remove-%s NAME", role),
 		Short: fmt.Sprintf("Remove a %s from the topology, and delete its bundle", role),
 		Long: fmt.Sprintf("Mark a %[1]s as removed in the topology, and delete its bundle and its lines in the other bundles'\n"+
-			"configurations. Its name is never used again. Its certificate stays valid: allowed_%[1]ss locks it out.", role),
+			"configurations. Its name is never used again. Its key is revoked on every node that gets the new ca.crt.", role),
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, names []string) error {
 			deployment, err := provision.OpenDeployment(*directory)

@@ -35,6 +35,7 @@ var NodeFiles = transport.CredentialFiles{Authority: authorityCertificateName, C
 
 // Authority issues node certificates.
 type Authority struct {
+	directory   string
 	certificate *x509.Certificate
 	key         ed25519.PrivateKey
 }
@@ -73,7 +74,7 @@ func Load(directory string) (*Authority, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Authority{certificate: certificate, key: key}, nil
+	return &Authority{directory: directory, certificate: certificate, key: key}, nil
 }
 
 func getNodeFiles(directory string) transport.CredentialFiles {
@@ -96,7 +97,7 @@ func (a *Authority) Issue(directory string, node wire.NodeID, validity time.Dura
 	if err != nil {
 		return files, err
 	}
-	if err := writeCertificate(files.Authority, a.certificate.Raw); err != nil {
+	if err := a.WriteAuthorityFile(directory); err != nil {
 		return files, err
 	}
 	return files, a.writeNodeCertificate(files.Certificate, node, key.Public(), validity)
@@ -105,14 +106,52 @@ func (a *Authority) Issue(directory string, node wire.NodeID, validity time.Dura
 // Renew atomically replaces the certificate in directory by a new one for the same key. It does not need that key.
 func (a *Authority) Renew(directory string, node wire.NodeID, validity time.Duration) (transport.CredentialFiles, error) {
 	files := getNodeFiles(directory)
-	previous, err := readCertificate(files.Certificate)
+	previous, err := a.readIssuedCertificate(files.Certificate, node)
 	if err != nil {
 		return files, err
 	}
-	if previous.CheckSignatureFrom(a.certificate) != nil || previous.VerifyHostname(node.String()) != nil {
-		return files, fmt.Errorf("%s is not a certificate that this CA issued to %s", files.Certificate, node)
-	}
 	return files, a.writeNodeCertificate(files.Certificate, node, previous.PublicKey, validity)
+}
+
+func (a *Authority) readIssuedCertificate(path string, node wire.NodeID) (*x509.Certificate, error) {
+	certificate, err := readCertificate(path)
+	if err == nil && (certificate.CheckSignatureFrom(a.certificate) != nil || certificate.VerifyHostname(node.String()) != nil) {
+		err = fmt.Errorf("%s is not a certificate that this CA issued to %s", path, node)
+	}
+	return certificate, err
+}
+
+// Revoke adds the key of the certificate in directory to the authority's own CA file. WriteAuthorityFile passes it on.
+func (a *Authority) Revoke(directory string, node wire.NodeID) error {
+	certificate, err := a.readIssuedCertificate(getNodeFiles(directory).Certificate, node)
+	if err != nil {
+		return err
+	}
+	return a.copyAuthorityFile(a.directory, pem.EncodeToMemory(&pem.Block{
+		Type: transport.RevokedKeyPEMType, Headers: map[string]string{"Node": node.String()}, Bytes: certificate.RawSubjectPublicKeyInfo,
+	}))
+}
+
+// Rekey is Issue with a new key.
+func (a *Authority) Rekey(directory string, node wire.NodeID, validity time.Duration) error {
+	if err := os.Remove(getNodeFiles(directory).Key); err != nil && !os.IsNotExist(err) {
+		return err
+	}
+	_, err := a.Issue(directory, node, validity)
+	return err
+}
+
+// WriteAuthorityFile writes the CA file, with the revoked keys, into directory.
+func (a *Authority) WriteAuthorityFile(directory string) error {
+	return a.copyAuthorityFile(directory, nil)
+}
+
+func (a *Authority) copyAuthorityFile(directory string, suffix []byte) error {
+	contents, err := os.ReadFile(filepath.Join(a.directory, authorityCertificateName))
+	if err != nil {
+		return err
+	}
+	return writePublicFile(filepath.Join(directory, authorityCertificateName), append(contents, suffix...))
 }
 
 func (a *Authority) writeNodeCertificate(path string, node wire.NodeID, publicKey crypto.PublicKey, validity time.Duration) error {
@@ -136,8 +175,11 @@ func newTemplate(commonName string, validity time.Duration) *x509.Certificate {
 }
 
 func writeCertificate(path string, encoded []byte) error {
-	block := &pem.Block{Type: "CERTIFICATE", Bytes: encoded}
-	if err := diskio.WriteFile(path, func(file io.Writer) error { return pem.Encode(file, block) }); err != nil {
+	return writePublicFile(path, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: encoded}))
+}
+
+func writePublicFile(path string, contents []byte) error {
+	if err := diskio.WriteFile(path, func(file io.Writer) error { _, err := file.Write(contents); return err }); err != nil {
 		return err
 	}
 	return os.Chmod(path, 0o644)

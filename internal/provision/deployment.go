@@ -158,7 +158,7 @@ func (d *Deployment) AddNode(role wire.Role, machine Machine) (wire.NodeID, erro
 	return node, d.writeBundles([]wire.NodeID{node})
 }
 
-// RemoveNode marks the named gateway or verifier as removed, and deletes its bundle and its lines in the configurations of the others.
+// RemoveNode marks the named gateway or verifier as removed, revokes its key, and deletes its bundle and its lines in the configurations of the others.
 func (d *Deployment) RemoveNode(role wire.Role, name string) error {
 	node, _ := wire.ParseNodeID(name)
 	if node.Role != role || !slices.Contains(d.Topology.ListNodes(), node) {
@@ -169,6 +169,9 @@ func (d *Deployment) RemoveNode(role wire.Role, name string) error {
 	if err := d.Topology.Validate(); err != nil {
 		machine.IsRemoved = false
 		return fmt.Errorf("%s cannot be removed: %w", name, err)
+	}
+	if err := d.revokeKey(node); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
 	}
 	if err := d.setEndpoints(node, "", ""); err != nil {
 		return err
@@ -213,19 +216,25 @@ func (d *Deployment) setEndpoints(node wire.NodeID, metricsEndpoint, clusterEndp
 	return nil
 }
 
-// RenewCertificates replaces the certificates of the named nodes, or of all if names is empty, and returns their paths.
-func (d *Deployment) RenewCertificates(names []string) ([]string, error) {
+// selectNodes returns the named nodes, or all if names is empty.
+func (d *Deployment) selectNodes(names []string) ([]wire.NodeID, error) {
 	nodes := d.Topology.ListNodes()
 	for _, name := range names {
 		if node, _ := wire.ParseNodeID(name); !slices.Contains(nodes, node) {
 			return nil, fmt.Errorf("node %q is not in %s", name, filepath.Join(d.Directory, TopologyName))
 		}
 	}
+	return slices.DeleteFunc(nodes, func(node wire.NodeID) bool { return len(names) > 0 && !slices.Contains(names, node.String()) }), nil
+}
+
+// RenewCertificates replaces the certificates of the named nodes, or of all if names is empty, and returns their paths.
+func (d *Deployment) RenewCertificates(names []string) ([]string, error) {
+	nodes, err := d.selectNodes(names)
+	if err != nil {
+		return nil, err
+	}
 	var paths []string
 	for _, node := range nodes {
-		if len(names) > 0 && !slices.Contains(names, node.String()) {
-			continue
-		}
 		files, err := d.authority.Renew(GetBundlePath(d.Directory, node), node, d.getCertificateValidity())
 		if err != nil {
 			return nil, err

@@ -90,7 +90,7 @@ func (m *Mesh) acceptConnection(rawConnection net.Conn, archiveListener *connect
 	if err := connection.SetDeadline(time.Time{}); err != nil {
 		return err
 	}
-	return archiveListener.add(connection)
+	return archiveListener.add(credentials.newWatchedConnection(connection, getOwnExpiry(config)))
 }
 
 func (m *Mesh) isPermitted(remote wire.Address) bool {
@@ -98,16 +98,19 @@ func (m *Mesh) isPermitted(remote wire.Address) bool {
 }
 
 func (m *Mesh) acceptLink(connection *tls.Conn, remote wire.Address) (err error) {
+	remoteHello, err := readHello(connection)
+	if err != nil {
+		return err
+	}
+	if remoteHello.IsRenewal && m.isPermitted(remote) {
+		return m.acceptRenewal(connection, m.getLink(remote), remoteHello)
+	}
 	candidate := newLink(m, remote, connection)
 	defer func() {
 		if err != nil {
 			candidate.close(err)
 		}
 	}()
-	remoteHello, err := readHello(candidate.frames)
-	if err != nil {
-		return err
-	}
 	// install makes the link visible to senders, and no message may precede the hello.
 	candidate.writer.Lock()
 	defer candidate.writer.Unlock()

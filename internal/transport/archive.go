@@ -37,7 +37,7 @@ func NewArchiveClient(credentials *Credentials, node wire.NodeID, endpoint strin
 			if err != nil {
 				return nil, err
 			}
-			return newExpiringConnection(connection.(*tls.Conn)), nil
+			return credentials.newWatchedConnection(connection.(*tls.Conn), getOwnExpiry(dialer.Config)), nil
 		},
 		MaxIdleConnsPerHost: maxIdleArchiveConnections,
 		IdleConnTimeout:     archiveIdleTimeout,
@@ -56,8 +56,18 @@ func (m *Mesh) paceArchiveHandshake(hello *tls.ClientHelloInfo) (*tls.Config, er
 }
 
 func startArchiveServer(listener net.Listener, archive http.Handler, logger *slog.Logger) *http.Server {
+	type connectionKey struct{}
 	server := &http.Server{
-		Handler: archive, ReadHeaderTimeout: handshakeTimeout, IdleTimeout: 2 * archiveIdleTimeout,
+		ConnContext: func(ctx context.Context, connection net.Conn) context.Context {
+			return context.WithValue(ctx, connectionKey{}, connection)
+		},
+		Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			if time.Now().After(request.Context().Value(connectionKey{}).(*watchedConnection).renewAt) {
+				writer.Header().Set("Connection", "close")
+			}
+			archive.ServeHTTP(writer, request)
+		}),
+		ReadHeaderTimeout: handshakeTimeout, IdleTimeout: 2 * archiveIdleTimeout,
 		ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
 	}
 	go func() { _ = server.Serve(listener) }() // A connectionListener fails only when it is closed.
@@ -76,9 +86,8 @@ func newConnectionListener(address net.Addr) *connectionListener {
 	return &connectionListener{address: address, connections: make(chan net.Conn), closed: make(chan struct{})}
 }
 
-func (l *connectionListener) add(connection *tls.Conn) error {
-	// The wrapper also hides the *tls.Conn, which http.Server would close for its unknown ALPN identifier.
-	wrapped := newExpiringConnection(connection)
+// add takes a wrapper, which also hides the *tls.Conn that http.Server would close for its unknown ALPN identifier.
+func (l *connectionListener) add(wrapped *watchedConnection) error {
 	select {
 	case l.connections <- wrapped:
 		return nil

@@ -19,7 +19,7 @@ import (
 
 // CredentialFiles are the paths of a node's PEM files.
 type CredentialFiles struct {
-	// Authority holds the certificates of the cluster's CA.
+	// Authority holds the certificates of the cluster's CA, and the keys that it has revoked.
 	Authority string `toml:"ca_file"`
 	// Certificate has the node name as its only DNS name.
 	Certificate string `toml:"certificate_file"`
@@ -32,6 +32,8 @@ type Credentials struct {
 	node        wire.NodeID
 	genesisHash common.Hash
 	files       CredentialFiles
+	// peers maps each open *tls.Conn to the func(error) that closes it.
+	peers sync.Map
 
 	mu struct {
 		sync.Mutex
@@ -42,6 +44,7 @@ type Credentials struct {
 type keyMaterial struct {
 	fileDigest  [sha256.Size]byte
 	authorities *x509.CertPool
+	revoked     revokedKeys
 	certificate tls.Certificate
 }
 
@@ -75,7 +78,7 @@ func (c *Credentials) reload() (*keyMaterial, error) {
 	if c.mu.current != nil && c.mu.current.fileDigest == digest {
 		return c.mu.current, nil
 	}
-	material := &keyMaterial{fileDigest: digest, authorities: x509.NewCertPool()}
+	material := &keyMaterial{fileDigest: digest, authorities: x509.NewCertPool(), revoked: parseRevokedKeys(authorityPEM)}
 	if !material.authorities.AppendCertsFromPEM(authorityPEM) {
 		return c.mu.current, fmt.Errorf("CA file %s holds no PEM certificate", c.files.Authority)
 	}
@@ -83,7 +86,16 @@ func (c *Credentials) reload() (*keyMaterial, error) {
 	if material.certificate, err = tls.X509KeyPair(certificatePEM, keyPEM); err == nil {
 		_, err = material.certificate.Leaf.Verify(x509.VerifyOptions{Roots: material.authorities, DNSName: c.node.String()})
 	}
+	if err == nil {
+		err = material.revoked.checkCertificate(material.certificate.Leaf)
+	}
 	if err != nil {
+		if c.mu.current != nil {
+			// The revocations of other nodes apply even while this node's own files do not fit.
+			previous := *c.mu.current
+			previous.fileDigest, previous.revoked = [sha256.Size]byte{}, material.revoked
+			c.mu.current = &previous
+		}
 		return c.mu.current, fmt.Errorf("certificate %s with key %s: %w", c.files.Certificate, c.files.Key, err)
 	}
 	c.mu.current = material
@@ -114,11 +126,12 @@ func (c *Credentials) GetProtocol(lane wire.Lane) string {
 func (c *Credentials) newConfig() *tls.Config {
 	material, _ := c.reload()
 	return &tls.Config{
-		MinVersion:   tls.VersionTLS13,
-		Certificates: []tls.Certificate{material.certificate},
-		RootCAs:      material.authorities,
-		ClientCAs:    material.authorities,
-		ClientAuth:   tls.RequireAndVerifyClientCert,
+		MinVersion:       tls.VersionTLS13,
+		Certificates:     []tls.Certificate{material.certificate},
+		RootCAs:          material.authorities,
+		ClientCAs:        material.authorities,
+		ClientAuth:       tls.RequireAndVerifyClientCert,
+		VerifyConnection: material.revoked.checkConnection,
 		// A resumed session would skip the check of a renewed or expired certificate.
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true,

@@ -139,6 +139,8 @@ func (d *dialer) isReachable() bool {
 // establishLink installs a new link. It replaces an old one even if that is heard again meanwhile,
 // because its other direction may still be in TCP's backoff.
 func (d *dialer) establishLink() error {
+	// A renewal during the handshakes makes this too early, which costs one more replacement.
+	ownExpiry := d.mesh.options.Credentials.getExpiry()
 	connection, err := d.raceHandshakes(d.mesh.ctx)
 	if err != nil {
 		return err
@@ -149,23 +151,16 @@ func (d *dialer) establishLink() error {
 		return err
 	}
 	d.mesh.start(candidate)
+	candidate.renewal.expiry = selectEarlier(ownExpiry, getPeerExpiry(connection))
+	go d.renewUntilClosed(candidate)
 	return nil
 }
 
 func (d *dialer) exchangeHellos(candidate *link) error {
 	defer context.AfterFunc(d.mesh.ctx, func() { candidate.close(errClosed) })()
-	if err := candidate.connection.SetDeadline(time.Now().Add(helloTimeout)); err != nil {
-		return err
-	}
-	if err := writeHello(candidate.connection, d.mesh.newHello()); err != nil {
-		return err
-	}
-	answer, err := readHello(candidate.frames)
+	answer, err := sendHello(candidate.connection.Conn, d.mesh.newHello())
 	if err != nil {
 		return err
-	}
-	if answer.Verdict != verdictAccepted {
-		return answer.Verdict
 	}
 	var refusal verdict
 	if err = d.mesh.install(candidate, answer); errors.As(err, &refusal) {

@@ -20,7 +20,7 @@ func FuzzFrameReader(f *testing.F) {
 	AppendFrame(&seed, make([]byte, readBufferBytes+1))
 	f.Add(seed.Bytes())
 	f.Fuzz(func(t *testing.T, stream []byte) {
-		_, _ = readHello(NewFrameReader(bytes.NewReader(stream)))
+		_, _ = readHello(bytes.NewReader(stream))
 		reader := NewFrameReader(iotest.HalfReader(bytes.NewReader(stream)))
 		var encoded bytes.Buffer
 		for {

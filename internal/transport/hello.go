@@ -2,6 +2,7 @@ package transport
 
 import (
 	"bytes"
+	"crypto/tls"
 	"encoding/binary"
 	"fmt"
 	"io"
@@ -43,6 +44,8 @@ type hello struct {
 	Attempt uint64
 	Uptime  time.Duration
 	Verdict verdict
+	// IsRenewal asks to continue the dialer's link on this connection.
+	IsRenewal bool
 }
 
 func writeHello(writer io.Writer, message hello) error {
@@ -56,10 +59,32 @@ func writeHello(writer io.Writer, message hello) error {
 	return err
 }
 
-// readHello ignores trailing bytes, which leaves room for more fields.
-func readHello(reader *FrameReader) (hello, error) {
+// sendHello sends the dialer's hello and returns the answer. A refusal is a verdict.
+func sendHello(connection *tls.Conn, request hello) (hello, error) {
+	if err := connection.SetDeadline(time.Now().Add(helloTimeout)); err != nil {
+		return hello{}, err
+	}
+	if err := writeHello(connection, request); err != nil {
+		return hello{}, err
+	}
+	answer, err := readHello(connection)
+	if err == nil && answer.Verdict != verdictAccepted {
+		err = answer.Verdict
+	}
+	return answer, err
+}
+
+// byteReader returns one byte per Read, so that a FrameReader cannot read ahead.
+type byteReader struct{ io.Reader }
+
+func (r byteReader) Read(buffer []byte) (int, error) {
+	return r.Reader.Read(buffer[:min(len(buffer), 1)])
+}
+
+// readHello reads exactly one frame. It ignores trailing bytes in it, which leaves room for more fields.
+func readHello(reader io.Reader) (hello, error) {
 	var message hello
-	payload, err := reader.ReadFrame()
+	payload, err := NewFrameReader(byteReader{reader}).ReadFrame()
 	if err == nil {
 		_, err = binary.Decode(payload, binary.BigEndian, &message)
 	}

@@ -19,7 +19,7 @@ func FuzzReadHello(f *testing.F) {
 		f.Add(frame.Bytes())
 	}
 	f.Fuzz(func(t *testing.T, received []byte) {
-		message, err := readHello(NewFrameReader(bytes.NewReader(received)))
+		message, err := readHello(bytes.NewReader(received))
 		if err != nil {
 			return
 		}
@@ -29,6 +29,8 @@ func FuzzReadHello(f *testing.F) {
 		require.NoError(t, err)
 		payload, err := NewFrameReader(bytes.NewReader(received)).ReadFrame()
 		require.NoError(t, err)
-		require.True(t, bytes.HasPrefix(payload, expected), "payload %x was read as %+v", payload, message)
+		// The last byte is IsRenewal, which any value but 0 sets.
+		last := len(expected) - 1
+		require.True(t, bytes.HasPrefix(payload, expected[:last]) && min(payload[last], 1) == expected[last], "payload %x was read as %+v", payload, message)
 	})
 }

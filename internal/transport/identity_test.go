@@ -144,19 +144,11 @@ const shortValidity = 4 * time.Second
 func TestLinkClosesWhenItsCertificateExpires(t *testing.T) {
 	t.Parallel()
 	cluster := newCluster(t)
-	broker, directory := cluster.start(wire.Broker(0)), t.TempDir()
+	broker := cluster.start(wire.Broker(0))
 	expiring := cluster.startWith(transport.Options{Credentials: cluster.issue(t.TempDir(), wire.Gateway(0), shortValidity)}, nil)
-	renewed := cluster.startWith(transport.Options{Credentials: cluster.issue(directory, wire.Gateway(1), shortValidity)}, nil)
 	expiring.connect(broker, wire.LaneLog, broker.endpoint)
-	renewed.connect(broker, wire.LaneLog, broker.endpoint)
-	cluster.issue(directory, renewed.id, time.Hour)
-
-	waitUntil(t, func() bool {
-		return strings.Count(broker.log.String(), "the other side's certificate has expired") >= 2
-	})
-	waitUntil(t, func() bool {
-		return broker.IsConnected(renewed.on(wire.LaneLog)) && !broker.IsConnected(expiring.on(wire.LaneLog))
-	})
+	waitUntil(t, func() bool { return strings.Contains(broker.log.String(), "the other side's certificate has expired") })
+	waitUntil(t, func() bool { return !broker.IsConnected(expiring.on(wire.LaneLog)) })
 }
 
 func TestArchiveConnectionClosesWhenItsCertificateExpires(t *testing.T) {

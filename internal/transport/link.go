@@ -30,10 +30,12 @@ var (
 
 // link is one established connection, with a reader and a writer goroutine.
 type link struct {
-	mesh       *Mesh
-	remote     wire.Address
-	connection *tls.Conn
+	mesh   *Mesh
+	remote wire.Address
+	// connection and socket are those that the link writes to. They are guarded by writer.
+	connection *ownedConnection
 	socket     *socket.Conn
+	renewal    renewal
 	frames     *FrameReader
 	metrics    *laneMetrics
 	// remoteHello is what the other side sent, at establishedAt.
@@ -72,21 +74,19 @@ type link struct {
 
 func newLink(mesh *Mesh, remote wire.Address, connection *tls.Conn) *link {
 	l := &link{
-		mesh: mesh, remote: remote, connection: connection, metrics: &mesh.metrics.lanes[remote.Lane],
+		mesh: mesh, remote: remote, metrics: &mesh.metrics.lanes[remote.Lane],
 		wake: make(chan struct{}, 1), silent: make(chan struct{}, 1),
 	}
 	l.socket, l.frames = connection.NetConn().(*socket.Conn), NewFrameReader(l)
 	l.ctx, l.close = context.WithCancelCause(context.Background())
-	// Closing the TLS connection instead would try to write an alert to a peer that may not be reading.
-	context.AfterFunc(l.ctx, func() { connection.NetConn().Close() })
-	expiry := runAtExpiry(connection, func() { l.close(errExpired) })
-	context.AfterFunc(l.ctx, func() { expiry.Stop() })
+	l.connection = l.takeOwnership(connection)
+	l.renewal.reading, l.renewal.successors = l.connection, make(chan *ownedConnection, 1)
 	return l
 }
 
 // Read reads from the connection and records the progress, so that a large frame on a slow link is not silence.
 func (l *link) Read(buffer []byte) (int, error) {
-	byteCount, err := l.connection.Read(buffer)
+	byteCount, err := l.readConnections(buffer)
 	if byteCount > 0 {
 		l.hasRead.Store(true)
 		l.metrics.receivedBytes.Add(float64(byteCount))
@@ -152,10 +152,11 @@ func (l *link) runWriter() {
 		isClosing := l.mesh.isClosing.Load()
 		l.writer.Lock()
 		l.writeQueue()
+		connection := l.connection
 		l.writer.Unlock()
 		if isClosing {
 			// The reader ends the link when the other side closes in turn.
-			_ = l.connection.CloseWrite()
+			_ = connection.CloseWrite()
 			return
 		}
 	}
@@ -191,7 +192,7 @@ func (l *link) flush(buffer *bytes.Buffer) error {
 func (l *link) runReader() error {
 	isIdleDue := false
 	// One read of the socket may bring several TLS records, which then share one call.
-	l.socket.BeforeRead = func() {
+	l.renewal.reading.getSocket().BeforeRead = func() {
 		if isIdleDue {
 			isIdleDue = false
 			l.mesh.options.OnIdle(l.remote)

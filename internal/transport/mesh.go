@@ -102,6 +102,7 @@ func NewMesh(options Options) *Mesh {
 	m.links.Store(&map[wire.Address]*link{})
 	m.mu.timeoutTicks = map[wire.Address]int32{}
 	go m.runTicker()
+	go m.runRevocationChecks()
 	return m
 }
 
@@ -233,7 +234,7 @@ func (m *Mesh) uninstall(closed *link) {
 
 // start runs an installed link whose hellos have been exchanged.
 func (m *Mesh) start(installed *link) {
-	_ = installed.connection.SetDeadline(time.Time{}) // If the connection is closed, the reader reports it.
+	_ = installed.renewal.reading.SetDeadline(time.Time{}) // If the connection is closed, the reader reports it.
 	go installed.runWriter()
 	go func() { installed.close(installed.runReader()) }()
 	m.logger.Info("link up", "remote", installed.remote.String())

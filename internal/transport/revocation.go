@@ -1,0 +1,65 @@
+package transport
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
+	"errors"
+	"time"
+)
+
+const (
+	// RevokedKeyPEMType marks a block of the CA file that holds a revoked public key, in PKIX form. A revocation names
+	// the key and not a certificate, because every renewal issues another certificate for the same key.
+	RevokedKeyPEMType = "REVOKED PUBLIC KEY"
+	// revocationCheckInterval bounds the time from a new CA file to the closing of the connections that it revokes.
+	revocationCheckInterval = time.Second
+)
+
+var errRevoked = errors.New("the key of the certificate is revoked")
+
+// revokedKeys is a set of public keys in PKIX form.
+type revokedKeys map[string]bool
+
+func parseRevokedKeys(authorityPEM []byte) revokedKeys {
+	keys := revokedKeys{}
+	for block, rest := pem.Decode(authorityPEM); block != nil; block, rest = pem.Decode(rest) {
+		if block.Type == RevokedKeyPEMType {
+			keys[string(block.Bytes)] = true
+		}
+	}
+	return keys
+}
+
+func (r revokedKeys) checkCertificate(certificate *x509.Certificate) error {
+	if r[string(certificate.RawSubjectPublicKeyInfo)] {
+		return errRevoked
+	}
+	return nil
+}
+
+// checkConnection is a tls.Config.VerifyConnection.
+func (r revokedKeys) checkConnection(state tls.ConnectionState) error {
+	return r.checkCertificate(state.PeerCertificates[0])
+}
+
+// runRevocationChecks closes the connections to revoked keys until the mesh closes, those of archive clients included.
+func (m *Mesh) runRevocationChecks() {
+	credentials := m.options.Credentials
+	ticker := time.NewTicker(revocationCheckInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-m.ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		if material, _ := credentials.reload(); len(material.revoked) > 0 {
+			for connection, closeWith := range credentials.peers.Range {
+				if err := material.revoked.checkConnection(connection.(*tls.Conn).ConnectionState()); err != nil {
+					closeWith.(func(error))(err)
+				}
+			}
+		}
+	}
+}

@@ -3,6 +3,7 @@ package producer
 import (
 	"time"
 
+	"github.com/zamora-pay/zanzibar/internal/entrytree"
 	"github.com/zamora-pay/zanzibar/internal/monotime"
 	"github.com/zamora-pay/zanzibar/internal/rotation"
 	"github.com/zamora-pay/zanzibar/internal/sequencer"
@@ -13,8 +14,10 @@ const (
 	// maxUnfinalizedBytes bounds the memory of the entries after the final seal. A solo leader that
 	// reaches it refuses payments and seals empty blocks.
 	maxUnfinalizedBytes = 1 << 30
-	// maxArchiveLagBlocks is the lag of the history at which a leader refuses payments.
+	// A leader refuses payments while its history lags by more than maxArchiveLagBlocks, or by so many
+	// that the entries in memory reach maxArchiveLagBytes, as 15 blocks of 400,000 payments do.
 	maxArchiveLagBlocks = 30
+	maxArchiveLagBytes  = 2 << 30
 	// The next batch waits, for at most maxBatchSpacing, while this many entries are not committed, or
 	// not acknowledged by a healthy log. A seal waits for neither.
 	maxUncommittedCount    = 2
@@ -62,11 +65,20 @@ func (m *Machine) getOverloadReason() string {
 		return "the producer lacks a final block"
 	case m.chain.TailBytes() >= maxUnfinalizedBytes:
 		return "too many payments wait for finality"
-	case m.tree.Final().Block > m.environment.GetArchivedHeight()+maxArchiveLagBlocks:
+	case m.isArchiveBehind():
 		return "the history index is behind"
 	default:
 		return ""
 	}
+}
+
+func (m *Machine) isArchiveBehind() bool {
+	allowedBlockCount := uint64(maxArchiveLagBlocks)
+	if m.tree.ByteCount() >= maxArchiveLagBytes {
+		// The tree keeps these blocks whether or not they are archived.
+		allowedBlockCount = entrytree.RetainedFinalBlockCount
+	}
+	return m.tree.Final().Block > m.environment.GetArchivedHeight()+allowedBlockCount
 }
 
 // isBatchDue reports whether the leader may cut a batch. Each batch costs every node about as much as fifty

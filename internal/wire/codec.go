@@ -16,6 +16,8 @@ const (
 	MaxMessageBytes = 8 << 20
 	// smallMessageBytes is the size estimate of a message without entries or payments.
 	smallMessageBytes = 512
+	// transferSubmissionBytes is a little below the encoded size of the Submission of a plain transfer.
+	transferSubmissionBytes = 130
 )
 
 // ErrMalformedMessage reports bytes that are not a valid message.
@@ -78,6 +80,10 @@ func Decode(encoded []byte) (Message, error) {
 		return nil, fmt.Errorf("%w: unknown type", ErrMalformedMessage)
 	}
 	message, _ := reflect.TypeAssert[Message](reflect.New(messageTypes[encoded[0]]))
+	if submit, isSubmit := message.(*Submit); isSubmit {
+		// The decoder fills spare capacity. From none, it would grow and copy the slice many times.
+		submit.Payments = make([]Submission, 0, len(encoded)/transferSubmissionBytes)
+	}
 	if err := rlp.DecodeBytes(encoded[1:], message); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrMalformedMessage, err)
 	}

@@ -85,3 +85,16 @@ func TestEstimateCoversRefusals(t *testing.T) {
 		t.Errorf("the estimate is %d bytes, and the encoding has %d", estimate, byteCount)
 	}
 }
+
+func BenchmarkDecodeSubmitOf50Transfers(b *testing.B) {
+	var encoded bytes.Buffer
+	if err := Encode(&encoded, &Submit{Payments: slices.Repeat([]Submission{{Raw: make([]byte, 115), MaxWait: 2_000_000}}, 50)}); err != nil {
+		b.Fatal(err)
+	}
+	b.ReportAllocs()
+	for b.Loop() {
+		if _, err := Decode(encoded.Bytes()); err != nil {
+			b.Fatal(err)
+		}
+	}
+}

@@ -26,6 +26,8 @@ const (
 	submissionMailboxBytes = 64 << 20
 	blockDownloadTimeout   = 30 * time.Second
 	lookupTimeout          = 2 * time.Second
+	// maxInlineStepBytes is about 200 transfers, whose execution takes several times as long as the wake-up of a thread.
+	maxInlineStepBytes = 32 << 10
 )
 
 // published is an immutable value with a channel that is closed when a newer value replaces it.
@@ -67,6 +69,8 @@ type follower struct {
 	loop        *eventLoop
 	messages    *mailbox[envelope]
 	submissions *mailbox[[]*chainview.Submission]
+	// receivedBytes counts the messages since the last stepAfterReceive.
+	receivedBytes atomic.Int64
 	// barrierAt is the newest time for which a reader needs a barrier.
 	barrierAt atomic.Int64
 	// soloSince is the time of the last step after which the view was stale or had a quorum leader.
@@ -110,7 +114,19 @@ func (f *follower) initialize(state *ledger.Ledger, final *chain.Entry, archiver
 // receive queues a message from a link.
 func (f *follower) receive(from wire.Address, message wire.Message) {
 	if f.isRunning.Load() && decodeBodies(message) {
-		f.messages.put(f.ctx, envelope{from, message}, wire.EstimateBytes(message))
+		byteCount := wire.EstimateBytes(message)
+		f.messages.put(f.ctx, envelope{from, message}, byteCount)
+		f.receivedBytes.Add(int64(byteCount))
+	}
+}
+
+// stepAfterReceive arranges a step for the queued messages. A link's reader leaves a long step to the loop's own
+// goroutine, so that it decodes the next batch meanwhile. Doing both would limit a gateway to one core.
+func (f *follower) stepAfterReceive() {
+	if f.receivedBytes.Swap(0) > maxInlineStepBytes {
+		f.loop.notify()
+	} else {
+		f.loop.poll()
 	}
 }
 

@@ -39,7 +39,7 @@ func (p *process) startGateway() error {
 		if from.Lane == wire.LaneLog {
 			relayed.Flush()
 		} else {
-			follower.loop.poll()
+			follower.stepAfterReceive()
 		}
 	})
 	relayed, follower.outbox, follower.history = mesh.NewOutbox(), mesh.NewOutbox(), remote

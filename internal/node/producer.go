@@ -91,7 +91,7 @@ func (p *process) startProducer() error {
 		return err
 	}
 
-	clientMesh := p.newMesh(nil, s.follower.receive, func(wire.Address) { s.follower.loop.poll() })
+	clientMesh := p.newMesh(nil, s.follower.receive, func(wire.Address) { s.follower.stepAfterReceive() })
 	s.follower.outbox, s.follower.local = clientMesh.NewOutbox(), s
 	s.follower.history, s.follower.producers = s.archive, s.remote
 	s.follower.downloadBlock = func(ctx context.Context, number uint64) (*chain.Block, error) {

@@ -100,6 +100,14 @@ func (c *Cache) getTree(key treeKey) *cachedTree {
 	cached, isCached := c.trees.Get(key)
 	if !isCached {
 		cached = new(cachedTree)
+		if c.trees.Len() == maxCachedBlocks {
+			// The new tree takes the memory of the oldest. A caller that still holds that one finds it empty, and fills it again.
+			if _, oldest, _ := c.trees.RemoveOldest(); oldest.mutex.TryLock() {
+				cached.tree, oldest.tree = oldest.tree, tree{}
+				oldest.mutex.Unlock()
+				cached.tree.clear()
+			}
+		}
 		c.trees.Add(key, cached)
 	}
 	return cached

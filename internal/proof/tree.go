@@ -18,6 +18,13 @@ type tree struct {
 
 func (t *tree) getLeafCount() uint32 { return uint32(len(t.levels[0])) }
 
+// clear removes the leaves and keeps the memory.
+func (t *tree) clear() {
+	for level := range t.levels {
+		t.levels[level] = t.levels[level][:0]
+	}
+}
+
 func (t *tree) addLeaf(node common.Hash) {
 	for level := 0; ; level++ {
 		nodes := t.levels[level]
@@ -41,7 +48,7 @@ func (t *tree) extend(entries []*chain.Entry) {
 	})
 	if first < len(entries) && t.getLeafCount() == 0 {
 		for level, count := 0, int(entries[len(entries)-1].Count); count > 0; level, count = level+1, count/2 {
-			t.levels[level] = make([]common.Hash, 0, count)
+			t.levels[level] = slices.Grow(t.levels[level], count)
 		}
 	}
 	for index, payment := range chain.IteratePayments(entries[first:]) {
@@ -55,7 +62,7 @@ func (t *tree) extend(entries []*chain.Entry) {
 func (t *tree) update(entries []*chain.Entry, prefix chain.Prefix) {
 	if t.extend(entries); !t.hasPrefix(prefix) {
 		// The leaves belong to entries that were abandoned.
-		*t = tree{}
+		t.clear()
 		t.extend(entries)
 	}
 }

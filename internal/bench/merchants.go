@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync/atomic"
+	"unique"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/valyala/fastjson"
@@ -20,6 +21,8 @@ type merchant struct {
 	record  checker.Merchant
 	// hasResumed is set after the first connection with events, whose gateway knows every payment that it served.
 	hasResumed bool
+	// lastError ended the last connection that had a subscription.
+	lastError error
 }
 
 // addressFilter is one subscription of a merchant.
@@ -50,7 +53,10 @@ func (m *merchant) followPayments(ctx context.Context, urls []string) {
 			options["addresses"] = m.filters[index].addresses
 			stream.params = append(stream.params, []any{"payments", options})
 		}
-		_ = stream.follow(ctx)
+		if err := stream.follow(ctx); ctx.Err() == nil && len(stream.indexes) > 0 {
+			m.record.ReconnectCount++
+			m.lastError, stream.indexes = err, nil
+		}
 		m.hasResumed = len(m.record.Events) > 0
 	}
 }
@@ -69,10 +75,10 @@ func (m *merchant) handleEvent(index int, event *fastjson.Value) {
 	filter := &m.filters[index]
 	// A payment between two subscriptions of one merchant has an event in each. That of the receiver is recorded.
 	if slot, isPayment := parseSlot(event); isPayment && (len(m.filters) == 1 || filter.containsReceiver(event)) {
-		m.record.Events = append(m.record.Events, checker.MerchantEvent{
-			ReceivedAt: m.getTime(), Slot: slot,
-			Hash: common.HexToHash(string(event.GetStringBytes("hash"))), Status: string(event.GetStringBytes("status")),
-		})
+		received := checker.MerchantEvent{ReceivedAt: m.getTime(), Slot: slot, Status: unique.Make(string(event.GetStringBytes("status"))).Value()}
+		// The checker reports an event with a wrong hash.
+		_ = decodeHash(&received.Hash, event.GetStringBytes("hash"))
+		m.record.Events = append(m.record.Events, received)
 	}
 	if m.hasResumed && string(event.GetStringBytes("type")) == checker.StatusVoid {
 		block, _ := pipeline.GetQuantity(event, "blockNumber")

@@ -4,8 +4,11 @@ import (
 	"cmp"
 	"context"
 	"encoding/hex"
+	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -25,7 +28,57 @@ var readCalls = [checker.ReadKindCount][2]string{
 	checker.ReadReceipt:      {`"method":"eth_getTransactionReceipt","params":["0x`, `"]`},
 }
 
-// readGenerator makes open-loop lookups about recent payments, round-robin over the nodes.
+var readKindNames = [checker.ReadKindCount]string{
+	checker.ReadStatus: "status", checker.ReadBalance: "balance", checker.ReadPendingNonce: "nonce", checker.ReadReceipt: "receipt",
+}
+
+func parseReadKinds(names string) (kinds []checker.ReadKind, _ error) {
+	for name := range strings.SplitSeq(names, ",") {
+		kind := slices.Index(readKindNames[:], name)
+		if kind < 0 {
+			return nil, fmt.Errorf("--read-kinds names %q, expected some of %s", name, strings.Join(readKindNames[:], ","))
+		}
+		kinds = append(kinds, checker.ReadKind(kind))
+	}
+	return kinds, nil
+}
+
+// planReads draws the schedule of the reads.
+func (r *run) planReads() []checker.Read {
+	workload, payments := r.workload, r.plan.payments
+	random := rand.New(rand.NewPCG(^workload.Seed, uint64(workload.ShardIndex)))
+	kinds, _ := parseReadKinds(workload.ReadKinds) // Validate has parsed them.
+	totalRate := workload.ReadRate + workload.OldReadRate
+	reads := make([]checker.Read, 0, int(totalRate*workload.Duration.Seconds()))
+	countDue := func(count int, limit time.Duration) int {
+		for count < len(payments) && payments[count].ScheduledAt <= limit {
+			count++
+		}
+		return count
+	}
+	dueCount, oldCount := 1, 0
+	for index := range cap(reads) {
+		read := checker.Read{ScheduledAt: time.Duration(float64(index) / totalRate * float64(time.Second)), Node: r.readNodes[len(reads)%len(r.readNodes)]}
+		dueCount, oldCount = countDue(dueCount, read.ScheduledAt), countDue(oldCount, read.ScheduledAt-workload.MinOldReadAge)
+		switch {
+		case random.Float64()*totalRate < workload.ReadRate:
+			// Exponential ages cover payments in flight, in the open block and in final blocks.
+			age := int(random.ExpFloat64() * workload.MeanReadAge.Seconds() * workload.Rate)
+			read.Payment, read.Kind = uint32(dueCount-1-age%dueCount), kinds[random.IntN(len(kinds))]
+		case oldCount > 0:
+			read.Payment, read.Kind, read.IsOld = uint32(random.IntN(oldCount)), checker.ReadReceipt, true
+		default:
+			continue
+		}
+		if r.history.Genesis == nil && read.Kind == checker.ReadStatus {
+			read.Kind = checker.ReadReceipt
+		}
+		reads = append(reads, read)
+	}
+	return reads
+}
+
+// readGenerator makes open-loop lookups about payments, round-robin over the nodes.
 // Only the handler of its one result writes to a read, so reads need no lock.
 type readGenerator struct {
 	*clock
@@ -33,30 +86,13 @@ type readGenerator struct {
 	addresses   []common.Address
 	reads       []checker.Read
 	connections []pipeline.Connection
+	firstError  atomic.Pointer[string]
 }
 
 func newReadGenerator(r *run) *readGenerator {
 	g := &readGenerator{clock: &r.clock, payments: r.plan.payments, addresses: r.addresses}
-	if r.workload.ReadRate == 0 {
+	if g.reads = r.planReads(); len(g.reads) == 0 {
 		return g
-	}
-	random := rand.New(rand.NewPCG(^r.workload.Seed, uint64(r.workload.ShardIndex)))
-	g.reads = make([]checker.Read, int(r.workload.ReadRate*r.workload.Duration.Seconds()))
-	dueCount := 1
-	for index := range g.reads {
-		scheduledAt := time.Duration(float64(index) / r.workload.ReadRate * float64(time.Second))
-		for dueCount < len(g.payments) && g.payments[dueCount].ScheduledAt <= scheduledAt {
-			dueCount++
-		}
-		// Exponential ages cover payments in flight, in the open block and in final blocks.
-		age := int(random.ExpFloat64() * r.workload.MeanReadAge.Seconds() * r.workload.Rate)
-		g.reads[index] = checker.Read{
-			ScheduledAt: scheduledAt, Payment: uint32(dueCount - 1 - age%dueCount),
-			Node: r.readNodes[index%len(r.readNodes)], Kind: checker.ReadKind(random.IntN(int(checker.ReadKindCount))),
-		}
-		if r.history.Genesis == nil && g.reads[index].Kind == checker.ReadStatus {
-			g.reads[index].Kind = checker.ReadReceipt
-		}
 	}
 	nodes, connectionCount := r.readNodes, r.workload.ReadConnectionCount
 	if r.workload.Transport != "http" {
@@ -105,6 +141,8 @@ func (g *readGenerator) HandleResponse(index uint32, response *fastjson.Value) {
 	read.Latency = checker.ToMicroseconds(g.getTime() - read.ScheduledAt)
 	if result := response.Get("result"); result != nil {
 		recordReadResult(read, result)
+	} else if g.firstError.Load() == nil {
+		g.firstError.Store(new(response.String()))
 	}
 }
 

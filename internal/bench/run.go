@@ -206,7 +206,7 @@ func (r *run) execute(ctx context.Context) (*checker.History, error) {
 	sleep(ctx, -r.getTime()-wakeMargin)
 	load.Go(func() { r.history.Usage = r.measureUsage(loadContext) })
 	load.Go(func() {
-		sentCount := reads.sendReads(loadContext, r.workload.getCoalesceInterval(r.workload.ReadRate))
+		sentCount := reads.sendReads(loadContext, r.workload.getCoalesceInterval(r.workload.ReadRate+r.workload.OldReadRate))
 		r.history.Reads = reads.reads[:sentCount]
 	})
 	if r.options.Script != nil {
@@ -234,6 +234,9 @@ func (r *run) execute(ctx context.Context) (*checker.History, error) {
 	r.history.End = r.getTime()
 	observers.stop()
 	closeConnections(reads.connections)
+	if response := reads.firstError.Load(); response != nil {
+		r.logf("the first refused read: %s", *response)
+	}
 	if r.history.Genesis != nil {
 		if err := voids.fetchFinalVoids(auditContext, firstBlock); err != nil {
 			r.logf("fetch the void marks: %v", err)
@@ -310,6 +313,9 @@ func (r *run) collectHistory() {
 	}
 	for _, merchant := range r.merchants {
 		history.Merchants = append(history.Merchants, merchant.record)
+	}
+	if index := slices.IndexFunc(r.merchants, func(merchant *merchant) bool { return merchant.lastError != nil }); index >= 0 {
+		r.logf("merchant %d lost its connection: %v", index, r.merchants[index].lastError)
 	}
 	if answer := r.generator.mu.firstInvalidAnswer; answer != "" {
 		r.logf("the first validation error for a valid payment: %s", answer)

@@ -49,6 +49,9 @@ type Workload struct {
 
 	ReadFrom                            string
 	ReadRate                            float64
+	ReadKinds                           string
+	OldReadRate                         float64
+	MinOldReadAge                       time.Duration
 	MeanReadAge                         time.Duration
 	ReadConnectionCount                 int
 	SubscriptionsPerMerchant            int
@@ -92,7 +95,10 @@ func (w *Workload) RegisterFlags(flags *pflag.FlagSet) {
 	flags.DurationVar(&w.DrainTimeout, "drain", 15*time.Second, "how long resends go on after the load")
 	flags.Float64Var(&w.ProofRate, "proofs", 200, "preconfirmed payments per second, and as many final ones, whose proofs are fetched and verified")
 	flags.StringVar(&w.ReadFrom, "read-from", "gateways", "nodes that serve reads, readers and merchants")
-	flags.Float64Var(&w.ReadRate, "reads", 0, "status, balance, nonce and receipt reads per second")
+	flags.Float64Var(&w.ReadRate, "reads", 0, "reads per second about recent payments")
+	flags.StringVar(&w.ReadKinds, "read-kinds", strings.Join(readKindNames[:], ","), "kinds of --reads, drawn with equal probability")
+	flags.Float64Var(&w.OldReadRate, "old-reads", 0, "receipt reads per second, drawn uniformly from the payments that are at least --old-read-age old")
+	flags.DurationVar(&w.MinOldReadAge, "old-read-age", 12*time.Second, "least age of the payment of an old read; none is sent before that time")
 	flags.DurationVar(&w.MeanReadAge, "read-age", 500*time.Millisecond, "mean age of the payment that a read asks about")
 	flags.IntVar(&w.ReadConnectionCount, "read-connections", 0, "connections to each node for the reads (default: 1 WebSocket, or up to 128 over HTTP)")
 	flags.IntVar(&w.ReaderCount, "readers", 0, "subscribers of the full sequence stream")
@@ -132,7 +138,9 @@ func (w *Workload) Validate() error {
 		{"drain (seconds)", w.DrainTimeout.Seconds(), 0, 3600},
 		{"proofs", w.ProofRate, 0, million},
 		{"reads", w.ReadRate, 0, 10 * million},
-		{"reads times --duration", w.ReadRate * w.Duration.Seconds(), 0, math.MaxInt32},
+		{"old-reads", w.OldReadRate, 0, million},
+		{"old-read-age (seconds)", w.MinOldReadAge.Seconds(), 0, million},
+		{"reads times --duration", (w.ReadRate + w.OldReadRate) * w.Duration.Seconds(), 0, math.MaxInt32},
 		{"read-age (seconds)", w.MeanReadAge.Seconds(), 0, million},
 		{"read-connections", float64(w.ReadConnectionCount), 0, 10_000},
 		{"readers", float64(w.ReaderCount), 0, million},
@@ -151,7 +159,8 @@ func (w *Workload) Validate() error {
 	if w.ReaderProtocol != "json" && w.ReaderProtocol != "binary" {
 		return fmt.Errorf("--reader-protocol is %q, expected json or binary", w.ReaderProtocol)
 	}
-	return nil
+	_, err := parseReadKinds(w.ReadKinds)
+	return err
 }
 
 func (w *Workload) getStreamCount() int {

@@ -78,7 +78,8 @@ func (e *evidence) checkReads() Verdict {
 		case !isAfterWrite:
 		case read.Kind == ReadStatus && read.Result == ReadAbsent:
 			problem = "it as unknown"
-		case read.Kind == ReadReceipt && read.Result == ReadAbsent && payment.Outcome == OutcomeFinal:
+		case read.Kind == ReadReceipt && read.Result == ReadAbsent &&
+			(payment.Outcome == OutcomeFinal || read.IsOld && e.blocksByNumber[payment.Slot.Block].FetchedAt < read.ScheduledAt):
 			problem = "no receipt"
 		case read.Kind == ReadPendingNonce && read.Nonce <= payment.Nonce:
 			problem = fmt.Sprintf("the pending nonce %d for its sender", read.Nonce)

@@ -215,6 +215,8 @@ type Read struct {
 	Node   uint8
 	Kind   ReadKind
 	Result ReadResult
+	// IsOld marks a receipt read of a payment that has had ample time to become final.
+	IsOld bool
 }
 
 // Block is a block as the wallet API served it.
@@ -275,6 +277,8 @@ type Discontinuity struct {
 // Merchant is what one subscriber of the payments stream received about payments to its addresses.
 type Merchant struct {
 	Events []MerchantEvent
+	// ReconnectCount counts the lost connections that had a subscription.
+	ReconnectCount int
 }
 
 // MerchantEvent is one payment event. One without a Hash is the void of all positions from Slot on, which

@@ -25,8 +25,10 @@ const (
 	cpusPerDevnet = 8
 	// A smaller machine divides the rate and the number of readers by smallMachineDivisor.
 	smallMachineDivisor = 15
-	maxOutage           = 8 * time.Second
-	walletCount         = 100_000
+	// A scenario above maxSharedRate needs the whole machine, so it is reduced on any machine.
+	maxSharedRate = 20_000
+	maxOutage     = 8 * time.Second
+	walletCount   = 100_000
 )
 
 var (
@@ -57,7 +59,9 @@ func buildWorkload(t *testing.T, selected *scenario.Scenario, isReduced bool) be
 	flags := pflag.NewFlagSet("workload", pflag.ContinueOnError)
 	workload.RegisterFlags(flags)
 	require.NoError(t, selected.ApplyWorkload(flags))
-	if isReduced {
+	if isReduced || workload.Rate > maxSharedRate {
+		workload.OldReadRate /= smallMachineDivisor
+		workload.MerchantCount = (workload.MerchantCount + smallMachineDivisor - 1) / smallMachineDivisor
 		workload.Rate = max(workload.Rate/smallMachineDivisor, min(workload.Rate, 1))
 		workload.ReadRate /= smallMachineDivisor
 		workload.ReaderCount = (workload.ReaderCount + smallMachineDivisor - 1) / smallMachineDivisor

@@ -71,6 +71,7 @@ func (r *Report) merge(other *Report) error {
 	r.StrandedCount += other.StrandedCount
 	r.VoidedCount += other.VoidedCount
 	r.ReaderReconnectCount += other.ReaderReconnectCount
+	r.MerchantReconnectCount += other.MerchantReconnectCount
 	r.ExpiredCursorCount += other.ExpiredCursorCount
 	for outcome, count := range other.OutcomeCounts {
 		r.OutcomeCounts[outcome] += count

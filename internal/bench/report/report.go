@@ -35,10 +35,12 @@ type Report struct {
 	LargeLatency     *Latency `json:"largeLatency,omitempty"`
 	HotSenderLatency *Latency `json:"hotSenderLatency,omitempty"`
 	// SchedulingLag is the generator's own delay from the scheduled send to the write.
-	SchedulingLag Latency  `json:"schedulingLag"`
-	ReadLatency   *Latency `json:"readLatency,omitempty"`
+	SchedulingLag  Latency  `json:"schedulingLag"`
+	ReadLatency    *Latency `json:"readLatency,omitempty"`
+	OldReadLatency *Latency `json:"oldReadLatency,omitempty"`
 	// MerchantLag runs from the payer's preconfirmation to the merchant's first event. Earlier counts as 0.
-	MerchantLag *Latency `json:"merchantLag,omitempty"`
+	MerchantLag            *Latency `json:"merchantLag,omitempty"`
+	MerchantReconnectCount int      `json:"merchantReconnectCount"`
 	// ReaderLag runs from the first sighting of a block to its seal event, for readers that do not stall.
 	ReaderLag            *Latency `json:"readerLag,omitempty"`
 	ReaderReconnectCount int      `json:"readerReconnectCount"`
@@ -231,15 +233,19 @@ func (r *Report) addSeconds(history *checker.History) {
 }
 
 func (r *Report) addReads(history *checker.History) {
-	latencies := newDistribution()
+	recent, old := newDistribution(), newDistribution()
 	for _, read := range history.Reads {
+		latencies := recent
+		if read.IsOld {
+			latencies = old
+		}
 		if read.Result == checker.ReadFailed {
 			latencies.addMiss()
 		} else {
 			latencies.add(read.Latency.Duration())
 		}
 	}
-	r.ReadLatency = summarizeIfUsed(latencies)
+	r.ReadLatency, r.OldReadLatency = summarizeIfUsed(recent), summarizeIfUsed(old)
 }
 
 func indexSightings(history *checker.History) map[common.Hash]time.Duration {
@@ -267,6 +273,7 @@ func (r *Report) addReaders(history *checker.History) {
 func (r *Report) addMerchants(history *checker.History) {
 	heardAt := make([]map[common.Hash]time.Duration, len(history.Merchants))
 	for index, merchant := range history.Merchants {
+		r.MerchantReconnectCount += merchant.ReconnectCount
 		heardAt[index] = map[common.Hash]time.Duration{}
 		for _, event := range slices.Backward(merchant.Events) {
 			heardAt[index][event.Hash] = event.ReceivedAt

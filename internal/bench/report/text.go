@@ -24,7 +24,7 @@ type optionalLatency struct {
 func (r *Report) listOptionalLatencies() []optionalLatency {
 	return []optionalLatency{
 		{"large payments", &r.LargeLatency}, {"hot sender", &r.HotSenderLatency}, {"reads", &r.ReadLatency},
-		{"merchant after payer", &r.MerchantLag}, {"reader after seal", &r.ReaderLag},
+		{"old reads", &r.OldReadLatency}, {"merchant after payer", &r.MerchantLag}, {"reader after seal", &r.ReaderLag},
 	}
 }
 
@@ -50,6 +50,9 @@ func (r *Report) ListRows() []Row {
 		if latency := *optional.latency; latency != nil {
 			add(optional.label, "%s (%d, %d misses)", latency, latency.Count, latency.MissCount)
 		}
+	}
+	if r.MerchantLag != nil {
+		add("merchant reconnects", "%d", r.MerchantReconnectCount)
 	}
 	if r.ReaderLag != nil {
 		add("reader reconnects", "%d, %d expired cursors", r.ReaderReconnectCount, r.ExpiredCursorCount)

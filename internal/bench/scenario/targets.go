@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -20,6 +21,11 @@ type Targets struct {
 	ReadersCaughtUp      *Duration `toml:"readers_caught_up"`
 	VoidVisible          *Duration `toml:"void_visible"`
 	VoidCount            *int      `toml:"voids"`
+	// ReadP99 is the worse of the recent and the old reads, and FailedReadCount their sum.
+	ReadP99                *Duration `toml:"read_p99"`
+	FailedReadCount        *int      `toml:"failed_reads"`
+	MerchantP99            *Duration `toml:"merchant_p99"`
+	MerchantReconnectCount *int      `toml:"merchant_reconnects"`
 	// BlockFullness is the least number of payments in a block, as a share of the median.
 	BlockFullness *float64 `toml:"block_fullness"`
 }
@@ -49,12 +55,18 @@ func (t *Targets) evaluate(history *checker.History, summary *report.Report, mea
 	addTime("Preconfirmations back", t.PreconfirmationsBack, measureWorst(measurePreconfirmationPause))
 	addTime("All readers caught up", t.ReadersCaughtUp, measureWorst(measureCatchUp))
 	addTime("Voids visible", t.VoidVisible, func() report.Milliseconds { return summary.WorstVoidDelay })
-	if t.VoidCount != nil {
-		findings = append(findings, checker.Finding{
-			Name: "Voided preconfirmations", Measured: fmt.Sprint(summary.VoidedCount), Target: fmt.Sprint(*t.VoidCount),
-			IsMet: summary.VoidedCount <= *t.VoidCount,
-		})
+	addCount := func(name string, target *int, count int) {
+		if target != nil {
+			findings = append(findings, checker.Finding{Name: name, Measured: fmt.Sprint(count), Target: fmt.Sprint(*target), IsMet: count <= *target})
+		}
 	}
+	addCount("Voided preconfirmations", t.VoidCount, summary.VoidedCount)
+	unmeasured := &report.Latency{P99: report.Miss}
+	recentReads, oldReads := cmp.Or(summary.ReadLatency, unmeasured), cmp.Or(summary.OldReadLatency, new(report.Latency))
+	addTime("p99 of reads", t.ReadP99, func() report.Milliseconds { return max(recentReads.P99, oldReads.P99) })
+	addCount("Refused or unanswered reads", t.FailedReadCount, int(recentReads.MissCount+oldReads.MissCount))
+	addTime("p99 of a merchant's event after the payer's answer", t.MerchantP99, func() report.Milliseconds { return cmp.Or(summary.MerchantLag, unmeasured).P99 })
+	addCount("Merchant reconnects", t.MerchantReconnectCount, summary.MerchantReconnectCount)
 	if t.BlockFullness != nil {
 		fullness := float64(summary.Blocks.MinPayments) / float64(max(summary.Blocks.MedianPayments, 1))
 		findings = append(findings, checker.Finding{

@@ -44,21 +44,13 @@ func NewBatch(header EntryHeader, payments []*Payment, accumulator *Accumulator,
 func decodeBatch(header *EntryHeader, body []byte) ([]Payment, error) {
 	payments := make([]Payment, header.Count-header.FirstIndex)
 	for index := range payments {
-		if len(body) < batchRecordOverheadBytes {
-			return nil, fmt.Errorf("record %d is truncated", index)
-		}
-		end := batchRecordOverheadBytes + int(binary.BigEndian.Uint32(body[common.AddressLength:]))
-		if end > len(body) {
-			return nil, fmt.Errorf("record %d needs %d bytes, %d remain", index, end, len(body))
-		}
 		var fields transactionFields
-		raw := body[batchRecordOverheadBytes:end:end]
-		if err := fields.decode(raw); err != nil {
+		sender, raw, rest, err := decodeBatchRecord(body, &fields)
+		if err != nil {
 			return nil, fmt.Errorf("record %d: %w", index, err)
 		}
 		payments[index].setFieldsExceptHash(raw, &fields)
-		payments[index].Sender = common.Address(body[:common.AddressLength])
-		body = body[end:]
+		payments[index].Sender, body = *sender, rest
 	}
 	if len(body) != 0 {
 		return nil, fmt.Errorf("%d bytes follow the last record", len(body))
@@ -86,4 +78,17 @@ func setHashes(payments []Payment) {
 			chunk[index].Hash = hashes[index]
 		}
 	}
+}
+
+// decodeBatchRecord fills fields from the first record of body, and returns that record's parts and the other records.
+func decodeBatchRecord(body []byte, fields *transactionFields) (sender *common.Address, raw, rest []byte, _ error) {
+	if len(body) < batchRecordOverheadBytes {
+		return nil, nil, nil, fmt.Errorf("needs %d bytes, %d remain", batchRecordOverheadBytes, len(body))
+	}
+	end := batchRecordOverheadBytes + int(binary.BigEndian.Uint32(body[common.AddressLength:]))
+	if end > len(body) {
+		return nil, nil, nil, fmt.Errorf("needs %d bytes, %d remain", end, len(body))
+	}
+	raw = body[batchRecordOverheadBytes:end:end]
+	return (*common.Address)(body), raw, body[end:], fields.decode(raw)
 }

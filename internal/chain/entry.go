@@ -139,6 +139,15 @@ func DecodeEntry(encoded []byte) (*Entry, error) {
 }
 
 func (e *Entry) decode(encoded []byte) error {
+	if err := e.decodeHeader(encoded); err != nil {
+		return err
+	}
+	e.Hash = sha256.Sum256(encoded[:len(encoded)-len(Signature{})])
+	return nil
+}
+
+// decodeHeader sets all that decode does but Hash.
+func (e *Entry) decodeHeader(encoded []byte) error {
 	if len(encoded) < EntryOverheadBytes {
 		return fmt.Errorf("%w: %d bytes, expected at least %d", ErrMalformedEntry, len(encoded), EntryOverheadBytes)
 	}
@@ -165,8 +174,11 @@ func (e *Entry) decode(encoded []byte) error {
 			ErrMalformedEntry, e.Kind, e.Producer, encoded[3], e.FirstIndex, e.Count)
 	}
 	e.Encoded = encoded
-	e.Hash = sha256.Sum256(encoded[:len(encoded)-len(Signature{})])
 	return nil
+}
+
+func (e *Entry) getBody() []byte {
+	return e.Encoded[entryHeaderBytes : len(e.Encoded)-len(Signature{})]
 }
 
 // EncodeRLP writes the entry as one RLP string.
@@ -204,7 +216,7 @@ func (e *Entry) EstimateMemory() int {
 // disk before Payments, Notices or Seal, which return nil for a malformed body.
 func (e *Entry) DecodeBody() error {
 	e.decodeOnce.Do(func() {
-		body := e.Encoded[entryHeaderBytes : len(e.Encoded)-len(Signature{})]
+		body := e.getBody()
 		var err error
 		switch e.Kind {
 		case KindBatch:

@@ -192,7 +192,8 @@ func (r *blockRecord) readDirectory() (entryDirectory, error) {
 	return r.readChecked(r.offset+blockHeaderBytes, directoryItemBytes*int64(r.entryCount), r.directoryChecksum)
 }
 
-func (r *blockRecord) readEntry(directory entryDirectory, entryIndex int) (*chain.Entry, error) {
+// readEncodedEntry returns the checked bytes of one entry.
+func (r *blockRecord) readEncodedEntry(directory entryDirectory, entryIndex int) ([]byte, error) {
 	start, end := directory.getField(entryIndex, 0), r.bodyBytes
 	if entryIndex+1 < int(r.entryCount) {
 		end = directory.getField(entryIndex+1, 0)
@@ -204,12 +205,58 @@ func (r *blockRecord) readEntry(directory entryDirectory, entryIndex int) (*chai
 	if err != nil {
 		return nil, err
 	}
-	entry := new(chain.Entry)
-	if err = rlp.DecodeBytes(data, entry); err == nil {
+	encoded, _, err := rlp.SplitString(data)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", errCorrupt, err)
+	}
+	return encoded, nil
+}
+
+func (r *blockRecord) readEntry(directory entryDirectory, entryIndex int) (*chain.Entry, error) {
+	encoded, err := r.readEncodedEntry(directory, entryIndex)
+	if err != nil {
+		return nil, err
+	}
+	entry, err := chain.DecodeEntry(encoded)
+	if err == nil {
 		err = entry.DecodeBody()
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", errCorrupt, err)
 	}
 	return entry, nil
+}
+
+// readPayments returns the payments at slots of the record's block, in the order of slots.
+func (r *blockRecord) readPayments(slots []chain.Slot) ([]PaymentLocation, error) {
+	directory, err := r.readDirectory()
+	if err != nil {
+		return nil, err
+	}
+	locations := make([]PaymentLocation, 0, len(slots))
+	for len(locations) < len(slots) {
+		remaining := slots[len(locations):]
+		entryIndex, indexes := directory.findEntry(remaining[0].Index), []uint32{remaining[0].Index}
+		if entryIndex == int(r.entryCount) {
+			return nil, fmt.Errorf("index %d of block %d: %w", remaining[0].Index, r.number, ErrMissing)
+		}
+		for _, slot := range remaining[1:] {
+			if slot.Index <= indexes[len(indexes)-1] || slot.Index >= directory.getField(entryIndex, 1) {
+				break
+			}
+			indexes = append(indexes, slot.Index)
+		}
+		encoded, err := r.readEncodedEntry(directory, entryIndex)
+		if err != nil {
+			return nil, err
+		}
+		payments, err := chain.SelectPayments(encoded, indexes)
+		if err != nil {
+			return nil, fmt.Errorf("%w: %w", errCorrupt, err)
+		}
+		for offset := range payments {
+			locations = append(locations, PaymentLocation{Payment: &payments[offset], Slot: remaining[offset], BlockHash: r.hash, BlockTime: r.time})
+		}
+	}
+	return locations, nil
 }

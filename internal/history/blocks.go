@@ -303,28 +303,8 @@ func (b *Blocks) ContainsPrefixes(number uint64, prefixes []chain.Prefix) (isCon
 // block. The payments share no memory with those entries.
 func (b *Blocks) ReadPayments(slots []chain.Slot) (locations []PaymentLocation, err error) {
 	err = b.readRecord(slots[0].Block, func(record *blockRecord) error {
-		directory, err := record.readDirectory()
-		if err != nil {
-			return err
-		}
-		locations = nil
-		var entry *chain.Entry
-		for _, slot := range slots {
-			if entry == nil || slot.Index >= entry.Count {
-				entryIndex := min(directory.findEntry(slot.Index), int(record.entryCount)-1)
-				if entry, err = record.readEntry(directory, entryIndex); err != nil {
-					return err
-				}
-			}
-			shared := chain.FindPayment([]*chain.Entry{entry}, slot)
-			if shared == nil {
-				return fmt.Errorf("index %d of block %d: %w", slot.Index, slot.Block, ErrMissing)
-			}
-			payment := *shared
-			payment.Raw = slices.Clone(payment.Raw)
-			locations = append(locations, PaymentLocation{Payment: &payment, Slot: slot, BlockHash: record.hash, BlockTime: record.time})
-		}
-		return nil
+		locations, err = record.readPayments(slots)
+		return err
 	})
 	return locations, err
 }

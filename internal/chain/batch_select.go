@@ -1,0 +1,40 @@
+package chain
+
+import (
+	"fmt"
+	"slices"
+)
+
+// SelectPayments returns copies of the payments with the given indexes in their block, which must ascend and lie in the encoded
+// batch. It hashes only those payments and keeps no other, so it is several times faster than DecodeBody.
+func SelectPayments(encoded []byte, indexes []uint32) ([]Payment, error) {
+	var entry Entry
+	if err := entry.decodeHeader(encoded); err != nil {
+		return nil, err
+	}
+	selected, body := make([]Payment, 0, len(indexes)), entry.getBody()
+	// gasUsed counts from the start of the batch. The header tells only the block's gas at its end.
+	var gasUsed uint64
+	for index := entry.FirstIndex; index < entry.Count; index++ {
+		var fields transactionFields
+		sender, raw, rest, err := decodeBatchRecord(body, &fields)
+		if err != nil {
+			return nil, fmt.Errorf("%w: payment %d of block %d: %w", ErrMalformedEntry, index, entry.Block, err)
+		}
+		body, gasUsed = rest, gasUsed+ComputeGasUsed(fields.calldata, fields.accessAddressCount, fields.accessKeyCount)
+		if len(selected) < len(indexes) && indexes[len(selected)] == index {
+			var payment Payment
+			payment.setFieldsExceptHash(slices.Clone(raw), &fields)
+			payment.Sender, payment.CumulativeGasUsed = *sender, gasUsed
+			selected = append(selected, payment)
+		}
+	}
+	if len(selected) < len(indexes) {
+		return nil, fmt.Errorf("index is %d, expected ascending indexes from %d to below %d", indexes[len(selected)], entry.FirstIndex, entry.Count)
+	}
+	for index := range selected {
+		selected[index].CumulativeGasUsed += entry.GasUsed - gasUsed
+	}
+	setHashes(selected)
+	return selected, nil
+}

@@ -76,6 +76,10 @@ func (p *Payment) Type() uint8 {
 
 // GetMemo returns the calldata of a decoded payment, as a part of Raw.
 func (p *Payment) GetMemo() []byte {
+	// Each byte of calldata costs gas.
+	if p.GasUsed == params.TxGas {
+		return nil
+	}
 	var fields transactionFields
 	_ = fields.decode(p.Raw) // Raw has been decoded before.
 	return fields.calldata

@@ -159,6 +159,10 @@ type paymentCatchUp struct {
 }
 
 func (c *paymentCatchUp) visitFinalBlock(from position) (entryID, error) {
+	// An index costs as much as dozens of scans. It serves a herd, but would delay a busy receiver at every block.
+	if c.reader.isBusy && from.Block == c.current.Final.Block && c.current.GetFinalBlock(from.Block) != nil {
+		return c.paymentVisitor.visitFinalBlock(from)
+	}
 	block, err := c.history.getTransferIndex(c.ctx, c.current, from.Block)
 	if err != nil {
 		return entryID{}, err

@@ -99,6 +99,24 @@ func (p position) withFinalSeal(seal entryID) position {
 	return p
 }
 
+// appendRLP appends what rlp.Encode writes. Every payment event has a cursor, and reflection took a third of its time.
+func (p position) appendRLP(buffer []byte) []byte {
+	var storage, headStorage [80]byte
+	fields := rlp.AppendUint64(rlp.AppendUint64(storage[:0], p.Block), uint64(p.FinalCount))
+	if h := p.Head; !h.isZero() {
+		headFields := append(append(headStorage[:0], rlp.EmptyString[0]+byte(len(h.ID))), h.ID[:]...)
+		var solo uint64
+		if h.Solo {
+			solo = 1
+		}
+		for _, value := range [...]uint64{h.Block, uint64(h.Offset), uint64(h.Count), h.Epoch, solo} {
+			headFields = rlp.AppendUint64(headFields, value)
+		}
+		fields = append(chain.AppendListHeader(fields, len(headFields)), headFields...)
+	}
+	return append(chain.AppendListHeader(buffer, len(fields)), fields...)
+}
+
 // cursorCodec converts the positions of one stream of one chain to and from cursors. A cursor is
 // the unpadded base64url of: version, anchor, RLP of the position, CRC-32. The checksum also covers the
 // genesis hash and the stream name, so a cursor of another chain or stream is refused.
@@ -111,8 +129,8 @@ func newCursorCodec(genesisHash common.Hash, streamName string) cursorCodec {
 }
 
 func (c cursorCodec) appendCursor(buffer []byte, at position) []byte {
-	encoded := append(append(make([]byte, 0, 80), cursorFormatVersion), at.Anchor[:]...)
-	encoded = append(encoded, chain.MustEncodeRLP(&at)...)
+	encoded := append(append(make([]byte, 0, 96), cursorFormatVersion), at.Anchor[:]...)
+	encoded = at.appendRLP(encoded)
 	encoded = binary.BigEndian.AppendUint32(encoded, crc32.Update(c.checksumSeed, crc32.IEEETable, encoded))
 	return base64.RawURLEncoding.AppendEncode(buffer, encoded)
 }

@@ -118,6 +118,7 @@ func (f *feed) tryJoin(reader *subscriber) (isDone bool, current snapshot, publi
 		return true, snapshot{}, nil
 	}
 	if reader.at == f.mu.at {
+		reader.isBusy = false
 		f.mu.members.add(reader)
 		return true, snapshot{}, nil
 	}
@@ -242,6 +243,8 @@ func (f *feed) broadcastLocked(next event) error {
 		readerCount++
 	}
 	f.service.metrics.liveBytes.Add(float64(readerCount * len(next.payload)))
+	// The other members must not wait while the rest of a busy receiver's block is encoded for nobody.
+	f.demoteOverflowedLocked()
 	return nil
 }
 
@@ -249,7 +252,7 @@ func (f *feed) deliverLocked(member *subscriber, payload []byte, after position)
 	switch {
 	case member.isOverflowed:
 	case member.hasFullQueue():
-		member.isOverflowed = true
+		member.isOverflowed, member.isBusy = true, true
 		f.mu.overflowed = append(f.mu.overflowed, member)
 	default:
 		f.queueLocked(member, payload)

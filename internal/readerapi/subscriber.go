@@ -15,6 +15,8 @@ type subscriber struct {
 	// at is a position from which the stream continues with no gap or repeat. The feed owns it while
 	// the subscriber is a member, and the goroutine of catchUp otherwise.
 	at position
+	// isBusy is set from the time that its own events filled its queue until it joins the feed again. It has the owner of at.
+	isBusy bool
 	// anchor belongs to the goroutine of catchUp.
 	anchor anchorState
 

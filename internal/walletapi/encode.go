@@ -10,6 +10,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/rlp"
+	"github.com/holiman/uint256"
 
 	"github.com/zamora-pay/zanzibar/internal/chain"
 	"github.com/zamora-pay/zanzibar/internal/chainview"
@@ -34,12 +35,19 @@ func appendQuantity(buffer []byte, prefix string, value uint64) []byte {
 	return append(strconv.AppendUint(buffer, value, 16), '"')
 }
 
-func appendBigQuantity(buffer []byte, prefix string, value *big.Int) []byte {
+func appendWideQuantity(buffer []byte, prefix string, value *uint256.Int) []byte {
 	if value.IsUint64() {
 		return appendQuantity(buffer, prefix, value.Uint64())
 	}
+	var digits [2 * common.HashLength]byte
+	bigEndian := value.Bytes32()
+	hex.Encode(digits[:], bigEndian[:])
 	buffer = append(append(buffer, prefix...), `"0x`...)
-	return append(value.Append(buffer, 16), '"')
+	return append(append(buffer, digits[len(digits)-(value.BitLen()+3)/4:]...), '"')
+}
+
+func appendBigQuantity(buffer []byte, prefix string, value *big.Int) []byte {
+	return append(value.Append(append(append(buffer, prefix...), `"0x`...), 16), '"')
 }
 
 func appendData(buffer []byte, prefix string, data []byte) []byte {
@@ -113,8 +121,8 @@ func appendStatus(buffer []byte, record *chainview.PaymentRecord) []byte {
 // appendTransaction encodes a payment that is not sealed as a pending transaction.
 func appendTransaction(buffer []byte, record *chainview.PaymentRecord, baseFee uint64) ([]byte, error) {
 	payment := record.Payment
-	var transaction types.Transaction
-	if err := transaction.UnmarshalBinary(payment.Raw); err != nil {
+	fields, err := payment.DecodeFields()
+	if err != nil {
 		return nil, err
 	}
 	buffer = appendData(buffer, `{"hash":`, payment.Hash[:])
@@ -128,35 +136,39 @@ func appendTransaction(buffer []byte, record *chainview.PaymentRecord, baseFee u
 	}
 	buffer = appendData(buffer, `,"from":`, payment.Sender[:])
 	buffer = appendData(buffer, `,"to":`, payment.To[:])
-	buffer = appendBigQuantity(buffer, `,"value":`, transaction.Value())
+	buffer = appendWideQuantity(buffer, `,"value":`, &payment.Value)
 	buffer = appendQuantity(buffer, `,"nonce":`, payment.Nonce)
-	buffer = appendQuantity(buffer, `,"gas":`, transaction.Gas())
-	buffer = appendData(buffer, `,"input":`, transaction.Data())
-	buffer = appendQuantity(buffer, `,"type":`, uint64(transaction.Type()))
-	buffer = appendBigQuantity(buffer, `,"chainId":`, transaction.ChainId())
-	if transaction.Type() == types.DynamicFeeTxType {
+	buffer = appendQuantity(buffer, `,"gas":`, fields.GasLimit)
+	buffer = appendData(buffer, `,"input":`, fields.Calldata)
+	buffer = appendQuantity(buffer, `,"type":`, uint64(payment.Type()))
+	buffer = appendWideQuantity(buffer, `,"chainId":`, &fields.ChainID)
+	if payment.Type() == types.DynamicFeeTxType {
 		buffer = appendQuantity(buffer, `,"gasPrice":`, baseFee)
-		buffer = appendBigQuantity(buffer, `,"maxFeePerGas":`, transaction.GasFeeCap())
-		buffer = appendBigQuantity(buffer, `,"maxPriorityFeePerGas":`, transaction.GasTipCap())
+		buffer = appendWideQuantity(buffer, `,"maxFeePerGas":`, &fields.FeeCap)
+		buffer = appendWideQuantity(buffer, `,"maxPriorityFeePerGas":`, &fields.TipCap)
 	} else {
-		buffer = appendBigQuantity(buffer, `,"gasPrice":`, transaction.GasPrice())
+		buffer = appendWideQuantity(buffer, `,"gasPrice":`, &fields.FeeCap)
 	}
-	v, r, s := transaction.RawSignatureValues()
-	if transaction.Type() != types.LegacyTxType {
-		buffer = appendAccessList(append(buffer, `,"accessList":`...), transaction.AccessList())
-		buffer = appendBigQuantity(buffer, `,"yParity":`, v)
+	if payment.Type() != types.LegacyTxType {
+		if buffer = append(buffer, `,"accessList":`...); !fields.HasAccessList {
+			buffer = append(buffer, "[]"...)
+		} else if buffer, err = appendAccessList(buffer, payment.Raw); err != nil {
+			return nil, err
+		}
+		buffer = appendWideQuantity(buffer, `,"yParity":`, &fields.V)
 	}
-	buffer = appendBigQuantity(buffer, `,"v":`, v)
-	buffer = appendBigQuantity(buffer, `,"r":`, r)
-	return append(appendBigQuantity(buffer, `,"s":`, s), '}'), nil
+	buffer = appendWideQuantity(buffer, `,"v":`, &fields.V)
+	buffer = appendWideQuantity(buffer, `,"r":`, &fields.R)
+	return append(appendWideQuantity(buffer, `,"s":`, &fields.S), '}'), nil
 }
 
-func appendAccessList(buffer []byte, accessList types.AccessList) []byte {
-	if len(accessList) == 0 {
-		return append(buffer, "[]"...)
+func appendAccessList(buffer, raw []byte) ([]byte, error) {
+	var transaction types.Transaction
+	if err := transaction.UnmarshalBinary(raw); err != nil {
+		return nil, err
 	}
-	encoded, _ := json.Marshal(accessList) // Addresses and hashes always encode.
-	return append(buffer, encoded...)
+	encoded, err := json.Marshal(transaction.AccessList())
+	return append(buffer, encoded...), err
 }
 
 // appendHeaderFields appends an object without its closing brace. A pending header has no hash.

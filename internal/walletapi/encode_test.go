@@ -50,6 +50,7 @@ func TestGoEthereumRecomputesHashesAndRootsFromTheJSON(t *testing.T) {
 		transaction, err := client.TransactionInBlock(ctx, seal.BlockHash, uint(index))
 		require.NoError(t, err)
 		require.Equal(t, payment.Hash, transaction.Hash())
+		require.Equal(t, hexutil.EncodeBig(transaction.ChainId()), node.call("eth_getTransactionByHash", payment.Hash).Get("chainId").Str)
 		gas, err := client.EstimateGas(ctx, ethereum.CallMsg{To: &receiver, Data: transaction.Data(), AccessList: transaction.AccessList()})
 		require.NoError(t, err)
 		require.Equal(t, receipt.GasUsed, gas)

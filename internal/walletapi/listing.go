@@ -135,11 +135,11 @@ func appendListedPayment(buffer []byte, record *chainview.PaymentRecord, baseFee
 	buffer = appendData(buffer, `{"hash":`, payment.Hash[:])
 	buffer = appendData(buffer, `,"from":`, payment.Sender[:])
 	buffer = appendData(buffer, `,"to":`, payment.To[:])
-	buffer = appendBigQuantity(buffer, `,"value":`, payment.Value.ToBig())
+	buffer = appendWideQuantity(buffer, `,"value":`, &payment.Value)
 	buffer = appendQuantity(buffer, `,"status":"final","blockNumber":`, record.Slot.Block)
 	buffer = appendQuantity(buffer, `,"transactionIndex":`, uint64(record.Slot.Index))
 	buffer = appendData(buffer, `,"blockHash":`, record.BlockHash[:])
 	buffer = appendQuantity(buffer, `,"blockTimestamp":`, record.BlockTime)
-	buffer = appendBigQuantity(buffer, `,"fee":`, fee.Mul(fee, uint256.NewInt(baseFee)).ToBig())
+	buffer = appendWideQuantity(buffer, `,"fee":`, fee.Mul(fee, uint256.NewInt(baseFee)))
 	return append(appendData(buffer, `,"memo":`, payment.GetMemo()), '}')
 }

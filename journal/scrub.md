@@ -28,7 +28,10 @@ One machine with 32 vCPUs, shared with other work, and a devnet with 800,000 pay
 | Three places in a finished block file of 108 MiB, until the file had its original bytes | 9 s |
 | One byte each in the certificate file and the finality file | 8 s |
 
-The time depends on where in the 15 s pause the damage falls. The effect of the scrub on latency was not measured, because the machine was not quiet.
+The time depends on where in the 15 s pause the damage falls.
+
+A loop of 8 KiB writes with fsync had a p99 of 307, 296 and 317 µs alone, and of 433, 447 and 555 µs beside a reader with the pace of the scrub, in alternating runs of 1.5 s. The median rose from 167 to 175 µs.
+The effect on the latency of payments was not measured.
 
 ## Wrong guesses
 

@@ -3,6 +3,8 @@
 Hardware: a 32-vCPU AMD EPYC VM with AVX-512, shared with other builds and tests (load average 2 to 14). Figures are
 from `go test -bench` in internal/commitment. A single figure is a single run.
 
+[producer-execution.md](producer-execution.md) replaces the SSE2 loop and the StackTrie described here.
+
 ## Problem
 
 A header needs real roots, and the seal must be constant work. Leadership changes every few blocks, so whatever

@@ -1,32 +1,116 @@
 package gateway
 
 import (
+	"slices"
+	"sync"
+
+	"github.com/zamora-pay/zanzibar/internal/chain"
 	"github.com/zamora-pay/zanzibar/internal/wire"
 )
 
-// Relay passes one message of wire.LaneLog between a producer and the brokers. It keeps no state and
-// checks no signature, because both ends do. It is safe for concurrent use if sender is.
-func Relay(sender wire.Sender, brokerCount int, from wire.Address, message wire.Message) {
-	send := func(node wire.NodeID) { sender.Send(wire.Address{Node: node, Lane: wire.LaneLog}, message) }
+// Relay passes the messages of wire.LaneLog between the producers and the brokers. It checks no signature,
+// because both ends do. It is safe for concurrent use if its sender is.
+type Relay struct {
+	sender       wire.Sender
+	brokerCount  int
+	brokerQuorum int
+	mu           struct {
+		sync.Mutex
+		acks [chain.ProducerCount]ackFilter
+	}
+}
+
+// NewRelay returns the relay of one gateway.
+func NewRelay(genesis *chain.Genesis, sender wire.Sender) *Relay {
+	r := &Relay{sender: sender, brokerCount: len(genesis.BrokerKeys), brokerQuorum: genesis.BrokerQuorum()}
+	for producer := range r.mu.acks {
+		r.mu.acks[producer].newest = make([]chain.Position, r.brokerCount)
+	}
+	return r
+}
+
+// HandleMessage passes on one message.
+func (r *Relay) HandleMessage(from wire.Address, message wire.Message) {
 	if from.Node.Role == wire.RoleProducer {
 		switch message := message.(type) {
 		case *wire.Append, *wire.Heartbeat, *wire.LogRead:
-			for broker := range brokerCount {
-				send(wire.Broker(uint8(broker)))
+			for broker := range r.brokerCount {
+				r.send(wire.Broker(uint8(broker)), message)
 			}
 		case *wire.Fetch:
-			send(wire.Broker(message.Broker))
+			r.send(wire.Broker(message.Broker), message)
 		}
 		return
 	}
 	switch message := message.(type) {
 	case *wire.AppendAck:
-		send(wire.Producer(message.Producer))
+		r.relayAck(message)
 	case *wire.AppendRefusal:
-		send(wire.Producer(message.Producer))
+		r.send(wire.Producer(message.Producer), message)
 	case *wire.LogView:
-		send(wire.Producer(message.Producer))
+		r.send(wire.Producer(message.Producer), message)
 	case *wire.FetchResult:
-		send(wire.Producer(message.Producer))
+		r.send(wire.Producer(message.Producer), message)
 	}
+}
+
+func (r *Relay) send(node wire.NodeID, message wire.Message) {
+	r.sender.Send(wire.Address{Node: node, Lane: wire.LaneLog}, message)
+}
+
+func (r *Relay) relayAck(ack *wire.AppendAck) {
+	if ack.Producer >= chain.ProducerCount || int(ack.Ack.Broker) >= r.brokerCount {
+		return
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, released := range r.mu.acks[ack.Producer].add(ack, r.brokerQuorum) {
+		r.send(wire.Producer(ack.Producer), released)
+	}
+}
+
+// maxHeldAckCount bounds the acks that wait for a majority. The oldest are dropped.
+const maxHeldAckCount = 2 * chain.MaxBrokerCount
+
+// ackFilter passes on the acks for one producer only when they complete a majority, and drops those that come
+// after it. The leader then wakes once per batch and verifies only the signatures that its certificate needs.
+//
+// A broker repeats an ack when the leader repeats an append, and such an ack passes at once. So whatever the
+// filter withholds wrongly, after a loss or on a fork, costs the leader one resend.
+type ackFilter struct {
+	// newest holds each broker's acknowledged position of highest rank, and released the highest that a majority has reached.
+	newest   []chain.Position
+	released chain.Position
+	held     []*wire.AppendAck
+}
+
+// add returns the acks to pass on now.
+func (f *ackFilter) add(ack *wire.AppendAck, quorum int) []*wire.AppendAck {
+	broker, position := ack.Ack.Broker, ack.Ack.Prefix.Position
+	if !position.Outranks(f.newest[broker]) {
+		return []*wire.AppendAck{ack}
+	}
+	if f.newest[broker] = position; !position.Outranks(f.released) {
+		return nil
+	}
+	// An ack covers the earlier ones of its block.
+	f.held = slices.DeleteFunc(f.held, func(other *wire.AppendAck) bool {
+		return other.Ack.Broker == broker && other.Ack.Prefix.Position.Block == position.Block
+	})
+	f.held = append(f.held[max(0, len(f.held)+1-maxHeldAckCount):], ack)
+
+	aheadCount, lowest := 0, position
+	for _, newest := range f.newest {
+		if newest.Outranks(f.released) {
+			if aheadCount++; lowest.Outranks(newest) {
+				lowest = newest
+			}
+		}
+	}
+	if aheadCount < quorum {
+		return nil
+	}
+	acks := f.held
+	f.held, f.released = nil, lowest
+	return acks
 }

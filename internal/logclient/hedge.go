@@ -17,12 +17,18 @@ const (
 	hedgedHeartbeatSpacing = 20 * time.Millisecond
 )
 
+// minStripedBytes is the size from which entries take the healthy gateways in turn. A gateway sends each byte once
+// per broker, so under a heavy load one link would carry five times the chain's traffic.
+const minStripedBytes = 64 << 10
+
 // hedge sends the appends through one gateway while that is fast, and through both after a late ack.
 // The gateway that then delivers more acks first becomes the primary.
 type hedge struct {
 	primary     *gateway
 	until       monotime.Time
 	heartbeatAt monotime.Time
+	// stripe carried the last large entry.
+	stripe *gateway
 }
 
 func (c *Client) isHedging(now monotime.Time) bool {
@@ -38,6 +44,18 @@ func (c *Client) sendHedged(now monotime.Time, message wire.Message) {
 	}
 }
 
+// selectStripe returns the gateway for the next large entry.
+func (c *Client) selectStripe(now monotime.Time) *gateway {
+	next := c.hedge.primary
+	for _, g := range c.gateways {
+		if g.isActive && g != c.hedge.stripe && g.breaker.IsClosed(now) && g.roundTrip < c.hedge.primary.roundTrip+c.Genesis.Scale(hedgeDelay) {
+			next = g
+		}
+	}
+	c.hedge.stripe = next
+	return next
+}
+
 func (c *Client) recordFirstAck(from wire.NodeID) {
 	g, primary := c.findGateway(from), c.hedge.primary
 	if g == nil || !g.isActive {
@@ -51,7 +69,8 @@ func (c *Client) recordFirstAck(from wire.NodeID) {
 // hedgeIfLate starts or extends the hedging when the oldest timed entry lacks a majority for too long.
 func (c *Client) hedgeIfLate(now monotime.Time, tip *chain.Entry) {
 	primary := c.hedge.primary
-	if primary == nil || c.writer.awaited == 0 || now-c.writer.awaitedAt < c.Genesis.Scale(hedgeDelay)+primary.roundTrip {
+	// Under load every ack is slow, and a second copy of each entry would make it slower.
+	if primary == nil || !c.writer.hasWaited(now, c.Genesis.Scale(hedgeDelay)+primary.roundTrip+2*c.writer.latency.getQueueingDelay()) {
 		return
 	}
 	wasHedging := now < c.hedge.until

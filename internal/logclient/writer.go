@@ -32,6 +32,7 @@ type writer struct {
 	// awaited is the sequence number of the oldest entry that is timed, or 0 if all are acknowledged.
 	awaited   uint64
 	awaitedAt monotime.Time
+	latency   ackLatency
 
 	mustResend  bool
 	resentAt    monotime.Time
@@ -49,7 +50,11 @@ type writer struct {
 
 // Append sends a new entry of this producer to the log.
 func (c *Client) Append(now monotime.Time, message *wire.Append) {
-	if !c.isBlockRefused(message.Entry.Block) {
+	switch {
+	case c.isBlockRefused(message.Entry.Block):
+	case len(message.Entry.Encoded) >= minStripedBytes && !c.isHedging(now):
+		c.Sender.Send(c.selectStripe(now).address, message)
+	default:
 		c.sendHedged(now, message)
 	}
 }
@@ -117,14 +122,6 @@ func (c *Client) getQuorumSequence(tip *chain.Entry) uint64 {
 	return sequences[len(sequences)-c.Genesis.BrokerQuorum()]
 }
 
-// CountUnacknowledged returns the number of entries up to tip that wait for a majority of acks. It is 0 while the log is unhealthy.
-func (c *Client) CountUnacknowledged(now monotime.Time, tip *chain.Entry) uint64 {
-	if !c.IsPreconfirming(now) {
-		return 0
-	}
-	return min(tip.Sequence-c.getQuorumSequence(tip), uint64(tip.Offset)+1)
-}
-
 // GetPacingSequence returns the sequence number up to which the log has taken the entries of tip, or that of tip if
 // the log is down. A log that is merely late still counts, because more large entries would keep it late.
 func (c *Client) GetPacingSequence(now monotime.Time, tip *chain.Entry) uint64 {
@@ -139,6 +136,10 @@ func (c *Client) trackAcks(now monotime.Time, tip *chain.Entry) {
 	var acked uint64
 	if tip != nil {
 		acked = c.getQuorumSequence(tip)
+	}
+	// An ack after a resend measures the outage, not the queues.
+	if w.awaited != 0 && acked >= w.awaited && w.resentAt < w.awaitedAt {
+		w.latency.record(now, now-w.awaitedAt)
 	}
 	if tip == nil || acked == tip.Sequence {
 		w.awaited, w.resumeAfter, w.mustResend = 0, 0, false

@@ -29,9 +29,10 @@ func (p *process) startGateway() error {
 	follower := newFollower(p)
 	remote := p.newArchiveClient(follower.getLeader)
 	var relayed *transport.Outbox
+	var relay *gateway.Relay
 	mesh := p.newMesh(p.registry, func(from wire.Address, message wire.Message) {
 		if from.Lane == wire.LaneLog {
-			gateway.Relay(relayed, len(p.Brokers), from, message)
+			relay.HandleMessage(from, message)
 		} else {
 			follower.receive(from, message)
 		}
@@ -44,6 +45,7 @@ func (p *process) startGateway() error {
 	})
 	relayed, follower.outbox, follower.history = mesh.NewOutbox(), mesh.NewOutbox(), remote
 	follower.producers = remote
+	relay = gateway.NewRelay(p.Genesis, relayed)
 	follower.downloadBlock = func(ctx context.Context, number uint64) (*chain.Block, error) {
 		return follower.downloadBlockOrSnapshot(ctx, remote, number)
 	}

@@ -1,8 +1,6 @@
 package producer
 
 import (
-	"time"
-
 	"github.com/zamora-pay/zanzibar/internal/entrytree"
 	"github.com/zamora-pay/zanzibar/internal/monotime"
 	"github.com/zamora-pay/zanzibar/internal/rotation"
@@ -18,11 +16,6 @@ const (
 	// that the entries in memory reach maxArchiveLagBytes, as 15 blocks of 400,000 payments do.
 	maxArchiveLagBlocks = 30
 	maxArchiveLagBytes  = 2 << 30
-	// The next batch waits, for at most maxBatchSpacing, while this many entries are not committed, or
-	// not acknowledged by a healthy log. A seal waits for neither.
-	maxUncommittedCount    = 2
-	maxUnacknowledgedCount = 3
-	maxBatchSpacing        = 10 * time.Millisecond
 	// maxBatchesPerWrite bounds the work between two evaluations of the seal timer.
 	maxBatchesPerWrite = 2
 	// maxRefusalsPerMessage keeps a Refusals message small.
@@ -79,18 +72,6 @@ func (m *Machine) isArchiveBehind() bool {
 		allowedBlockCount = entrytree.RetainedFinalBlockCount
 	}
 	return m.tree.Final().Block > m.environment.GetArchivedHeight()+allowedBlockCount
-}
-
-// isBatchDue reports whether the leader may cut a batch. Each batch costs every node about as much as fifty
-// payments do, so the next one waits for the disk and for the earlier ones. Batches then
-// grow by themselves when the cluster is slow, and a payment that arrives at an idle leader waits for nothing.
-func (m *Machine) isBatchDue(now monotime.Time) bool {
-	if m.storage.queue.IsWriting() {
-		return false
-	}
-	head := m.rotation.Head()
-	return now-m.cutAt >= maxBatchSpacing ||
-		head.Sequence < m.rotation.Committed().Sequence+maxUncommittedCount && m.log.CountUnacknowledged(now, head) < maxUnacknowledgedCount
 }
 
 // cutEntries sequences the queued requests, unless a final block is sure to abandon them.

@@ -207,6 +207,9 @@ func (m *Machine) Step(now monotime.Time) monotime.Time {
 		if checkpoint := m.sequencer.CutCheckpoint(m.stepPaymentCount); checkpoint != nil {
 			m.sendToPeers(checkpoint)
 		}
+		if batchAt := m.getBatchTime(now); batchAt > now && m.sequencer.CountQueued() > 0 {
+			wakeAt = min(wakeAt, batchAt)
+		}
 		if ownTip = m.rotation.Head(); m.rotation.GetSealTime() > now {
 			wakeAt = min(wakeAt, m.rotation.GetSealTime())
 		}
@@ -227,7 +230,7 @@ func (m *Machine) Step(now monotime.Time) monotime.Time {
 		wakeAt = min(wakeAt, pacedAt)
 	}
 	if m.publisher.isBroadcastPending {
-		wakeAt = min(wakeAt, m.publisher.broadcastAt+minBroadcastSpacing)
+		wakeAt = min(wakeAt, m.getBroadcastTime(now))
 	}
 	if m.rotation.GetNewFinal() != nil {
 		wakeAt = now

@@ -39,6 +39,17 @@ func (m *Machine) buildHeartbeat(now monotime.Time) *wire.Heartbeat {
 	return heartbeat
 }
 
+// getBroadcastTime returns when a pending broadcast is due. It is a little early in a step that cuts a batch, and
+// otherwise a little late, so that under load it shares each write with an entry.
+func (m *Machine) getBroadcastTime(now monotime.Time) monotime.Time {
+	batchSpacing := m.getBatchSpacing(now)
+	dueAt := m.publisher.broadcastAt + max(minBroadcastSpacing, batchSpacing)
+	if m.cutAt == now {
+		return dueAt - batchSpacing/2
+	}
+	return dueAt + batchSpacing
+}
+
 func (m *Machine) publishHeartbeat(now monotime.Time) {
 	p := &m.publisher
 	isLeading := m.rotation.Role() != rotation.RoleFollower
@@ -61,7 +72,7 @@ func (m *Machine) publishHeartbeat(now monotime.Time) {
 		current.Live != previous.Live || current.Solo != previous.Solo || !isLeading && isCertified
 
 	p.isBroadcastPending = p.isBroadcastPending || isCertified || isCommitted && !m.log.IsPreconfirming(now)
-	isBroadcast := isUrgent || p.isBroadcastPending && now-p.broadcastAt >= minBroadcastSpacing ||
+	isBroadcast := isUrgent || p.isBroadcastPending && now >= m.getBroadcastTime(now) ||
 		isLeading && now-p.broadcastAt >= m.genesis.Scale(heartbeatPeriod)
 	if !isBroadcast && !isCommitted && !isCertified {
 		return

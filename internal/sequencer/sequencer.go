@@ -24,8 +24,8 @@ const (
 	maxQueueTime = MaxWait + 500*time.Millisecond
 	// expiryPeriod is the least time between two scans of the parking table.
 	expiryPeriod = 20 * time.Millisecond
-	// maxBatchRequestCount bounds the work of one CutBatch, which a seal may have to wait for. Each request may have its own origin.
-	maxBatchRequestCount = wire.MaxOriginCount
+	// MaxBatchRequestCount bounds the work of one CutBatch, which a seal may have to wait for. Each request may have its own origin.
+	MaxBatchRequestCount = wire.MaxOriginCount
 	// maxRootBacklogCount bounds the payments whose hashing, about 1.5 µs each, a seal may have to wait for.
 	maxRootBacklogCount = 16384
 	// overloadRequestCount is the number of queued small payments from which a leader is overloaded.
@@ -100,6 +100,11 @@ func (s *Sequencer) Add(request *Request) {
 
 // IsOverloaded reports whether the queue is longer than a short stall explains.
 func (s *Sequencer) IsOverloaded() bool { return len(s.inbox.small.requests) >= overloadRequestCount }
+
+// CountQueued returns the number of requests that wait for nothing but the next batch. Large ones have their own pace.
+func (s *Sequencer) CountQueued() int {
+	return len(s.inbox.small.requests) + len(s.inbox.resumedSmall.requests)
+}
 
 // RefuseUnavailable refuses a request that the caller holds, for a reason that is not the payment's.
 func (s *Sequencer) RefuseUnavailable(request *Request, message string) {
@@ -191,7 +196,7 @@ func (s *Sequencer) CutBatch(now monotime.Time) (*chain.Entry, []*Request) {
 	clear(s.payments)
 	s.sequenced, s.payments = s.sequenced[:0], s.payments[:0]
 	firstRefusal := len(s.refused)
-	for takenCount := range maxBatchRequestCount {
+	for takenCount := range MaxBatchRequestCount {
 		if takenCount%ledger.PrefetchPaymentCount == 0 {
 			s.prefetchAccounts()
 		}

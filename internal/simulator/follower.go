@@ -42,7 +42,7 @@ type follower struct {
 
 func (n *node) startGateway() {
 	c := n.cluster
-	n.linkProcess = n.addProcess(n.relay, nil)
+	n.logRelay, n.linkProcess = gateway.NewRelay(c.genesis, n), n.addProcess(n.relay, nil)
 	var download func(monotime.Time)
 	download = func(monotime.Time) {
 		source, duration := c.findArchive(n, 0)

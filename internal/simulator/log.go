@@ -7,7 +7,6 @@ import (
 
 	"github.com/zamora-pay/zanzibar/internal/broker"
 	"github.com/zamora-pay/zanzibar/internal/chain"
-	"github.com/zamora-pay/zanzibar/internal/gateway"
 	"github.com/zamora-pay/zanzibar/internal/monotime"
 	"github.com/zamora-pay/zanzibar/internal/wire"
 )
@@ -71,7 +70,7 @@ func (n *node) relay(_ monotime.Time, received *input) {
 		case *wire.AppendAck:
 			n.replay.acks[message.Producer][message.Ack.Broker] = message
 		}
-		gateway.Relay(n, brokerCount, received.from, received.message)
+		n.logRelay.HandleMessage(received.from, received.message)
 		return
 	}
 	var answers []wire.Message

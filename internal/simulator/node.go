@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/zamora-pay/zanzibar/internal/broker"
+	"github.com/zamora-pay/zanzibar/internal/gateway"
 	"github.com/zamora-pay/zanzibar/internal/monotime"
 	"github.com/zamora-pay/zanzibar/internal/wire"
 )
@@ -81,6 +82,7 @@ type incarnation struct {
 	sealer   *sealer
 	follower *follower
 	broker   *broker.Machine
+	logRelay *gateway.Relay
 	replay   replayWindow
 	// linkProcess gets the messages that are not for follower.
 	linkProcess *process

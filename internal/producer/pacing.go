@@ -1,0 +1,36 @@
+package producer
+
+import (
+	"time"
+
+	"github.com/zamora-pay/zanzibar/internal/monotime"
+	"github.com/zamora-pay/zanzibar/internal/sequencer"
+)
+
+// A batch costs the cluster about as much CPU time as thirty payments do, whatever its size. So the
+// leader spaces its batches, further as the rate rises and further still when the log's nodes fall behind.
+// A payment that arrives at an idle leader waits for nothing. journal/batch-pacing.md has the measurements.
+const (
+	minBatchSpacing = time.Millisecond
+	maxBatchSpacing = 25 * time.Millisecond
+	// spacingPerPaymentRate is the spacing for each payment per second, up to maxRateSpacing.
+	spacingPerPaymentRate = 100 * time.Nanosecond
+	maxRateSpacing        = 5 * time.Millisecond
+)
+
+// getBatchSpacing returns the least time between two batches.
+func (m *Machine) getBatchSpacing(now monotime.Time) time.Duration {
+	paymentRate := time.Duration(max(m.tree.Final().Count, m.rotation.Head().Count)) * time.Second / m.genesis.Interval()
+	rateSpacing := min(paymentRate*spacingPerPaymentRate, maxRateSpacing)
+	return min(max(minBatchSpacing, rateSpacing, m.log.GetQueueingDelay(now)), maxBatchSpacing)
+}
+
+// getBatchTime returns the earliest time of the next batch. A seal does not wait for it.
+func (m *Machine) getBatchTime(now monotime.Time) monotime.Time {
+	return m.cutAt + m.getBatchSpacing(now)
+}
+
+// isBatchDue reports whether the leader may cut a batch, which waits for the previous write. A full batch waits for nothing else.
+func (m *Machine) isBatchDue(now monotime.Time) bool {
+	return !m.storage.queue.IsWriting() && (now >= m.getBatchTime(now) || m.sequencer.CountQueued() >= sequencer.MaxBatchRequestCount)
+}

@@ -51,6 +51,7 @@ type Client struct {
 	// failoverCount selects the current gateway, modulo their number.
 	failoverCount atomic.Uint64
 	genesis       atomic.Pointer[chain.Genesis]
+	gasPrice      gasPriceCache
 	outcomes      *outcomeCache
 }
 

@@ -161,12 +161,12 @@ func (r *payoutRun) checkFunds(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	due := new(big.Int)
+	due, gasPrice := new(big.Int), r.client.getGasPrice(ctx, r.genesis)
 	for _, payout := range r.selectPayouts(func(payout *payoutState) bool {
 		return payout.Transaction == nil || payout.Transaction.Nonce() >= nonce
 	}) {
 		fee := new(big.Int).SetUint64(chain.ComputeGasUsed(payout.transfer.Memo, 0, 0))
-		due.Add(due, payout.transfer.Value).Add(due, fee.Mul(fee, new(big.Int).SetUint64(r.genesis.BaseFee)))
+		due.Add(due, payout.transfer.Value).Add(due, fee.Mul(fee, new(big.Int).SetUint64(gasPrice)))
 	}
 	if balance.Cmp(due) < 0 {
 		return fmt.Errorf("insufficient funds: %s has %s, and the payouts need %s with their fees", r.payer, balance, due)

@@ -6,6 +6,7 @@ import (
 	"crypto/ecdsa"
 	"errors"
 	"fmt"
+	"math/big"
 	"runtime"
 	"slices"
 	"time"
@@ -36,7 +37,8 @@ const (
 //
 // A refusal alone never replaces a payment, because its bytes stay valid: funds can arrive, and the
 // payment that took its nonce can be voided. Nor does a run cancel payments, as a Wallet does, so a
-// refusal that it cannot resolve ends the run, and the next run continues there.
+// refusal that it cannot resolve ends the run, and the next run continues there. The exception is a payment
+// from before a raise of the base fee, which no operator could make valid again.
 type payoutRun struct {
 	client  *Client
 	key     *ecdsa.PrivateKey
@@ -105,7 +107,7 @@ func (r *payoutRun) runRound(ctx context.Context) (obstacle, err error) {
 	if err := r.lookUpOutcomes(ctx, passed, finalNonce); err != nil {
 		return nil, err
 	}
-	if err := r.signPayments(finalNonce); err != nil {
+	if err := r.signPayments(finalNonce, r.client.getGasPrice(ctx, r.genesis)); err != nil {
 		return nil, err
 	}
 	if !r.isDurable {
@@ -128,8 +130,35 @@ func (r *payoutRun) runRound(ctx context.Context) (obstacle, err error) {
 	if err := r.lookUpOutcomes(ctx, []*payoutState{blocked}, finalNonce); err != nil || blocked.isDead || blocked.IsPaid {
 		return refusal, err
 	}
+	if r.client.expireGasPrice(refusal) {
+		return refusal, r.cancelUnderpriced(ctx, unsent[slices.Index(unsent, blocked):])
+	}
 	// The refusal is only quoted, because an *Error would invite the caller to pay in another way.
 	return nil, fmt.Errorf("payout %q was refused, and later ones wait for it; remove the cause and run again with the same journal: %s", blocked.ID, refusal.Error())
+}
+
+// cancelUnderpriced spends the nonces of the first of payouts that do not cover the gas price on transfers of zero.
+// Once those are final, a later round replaces the payments.
+func (r *payoutRun) cancelUnderpriced(ctx context.Context, payouts []*payoutState) error {
+	gasPrice := r.client.getGasPrice(ctx, r.genesis)
+	var cancellations []*types.Transaction
+	for _, payout := range payouts[:min(len(payouts), maxRequestPayments)] {
+		if payout.Transaction.GasFeeCap().Uint64() >= gasPrice {
+			break
+		}
+		cancellation, err := signTransfer(r.key, r.genesis, gasPrice, payout.Transaction.Nonce(), Transfer{To: r.payer, Value: new(big.Int)})
+		if err != nil {
+			return err
+		}
+		cancellations = append(cancellations, cancellation)
+	}
+	if len(cancellations) == 0 {
+		return nil
+	}
+	if refusal := r.client.attemptSend(ctx, cancellations)[0].err; refusal != nil && isDefinite(refusal) && !isNonceTooLow(refusal) {
+		return fmt.Errorf("payout %q was signed for a lower base fee, and its cancellation was refused: %s", payouts[0].ID, refusal.Error())
+	}
+	return r.waitForFinalNonce(ctx, cancellations[len(cancellations)-1].Nonce()+1)
 }
 
 func (r *payoutRun) getFinalNonce(ctx context.Context) (uint64, error) {
@@ -180,7 +209,7 @@ func (r *payoutRun) lookUpOutcomes(ctx context.Context, payouts []*payoutState, 
 
 // signPayments gives the payouts that need a payment the lowest nonces from finalNonce on that no other
 // payout holds. Nonces that are accepted but not final could still be freed, which would leave a gap.
-func (r *payoutRun) signPayments(finalNonce uint64) error {
+func (r *payoutRun) signPayments(finalNonce, gasPrice uint64) error {
 	isHeld := map[uint64]bool{}
 	for _, payout := range r.payouts {
 		if !payout.needsSignature() {
@@ -197,7 +226,7 @@ func (r *payoutRun) signPayments(finalNonce uint64) error {
 		nonce := nextNonce
 		nextNonce, r.isDurable = nonce+1, false
 		group.Go(func() error {
-			signed, err := signTransfer(r.key, r.genesis, nonce, payout.transfer)
+			signed, err := signTransfer(r.key, r.genesis, gasPrice, nonce, payout.transfer)
 			if err != nil {
 				return err
 			}

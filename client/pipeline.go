@@ -121,6 +121,7 @@ func (w *Wallet) handleResult(payment *PendingPayment, result sendResult) (needs
 
 func (w *Wallet) handleRefusal(payment *PendingPayment, refusal error) (needsRetry bool) {
 	nonce, isNonceUsed := payment.Transaction.Nonce(), isNonceTooLow(refusal)
+	w.client.expireGasPrice(refusal)
 	switch {
 	case payment.cancellation != nil && isNonceUsed:
 		// An earlier attempt may have won the nonce. Sending the payment again returns its outcome.

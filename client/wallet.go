@@ -43,11 +43,11 @@ func (t Transfer) validate() error {
 	return nil
 }
 
-func signTransfer(key *ecdsa.PrivateKey, genesis *chain.Genesis, nonce uint64, transfer Transfer) (*types.Transaction, error) {
+func signTransfer(key *ecdsa.PrivateKey, genesis *chain.Genesis, gasPrice, nonce uint64, transfer Transfer) (*types.Transaction, error) {
 	chainID := new(big.Int).SetUint64(genesis.ChainID)
 	return types.SignNewTx(key, types.LatestSignerForChainID(chainID), &types.DynamicFeeTx{
 		ChainID: chainID, Nonce: nonce, To: &transfer.To, Value: transfer.Value, Data: transfer.Memo,
-		Gas: chain.ComputeGasUsed(transfer.Memo, 0, 0), GasFeeCap: new(big.Int).SetUint64(genesis.BaseFee + rand.Uint64N(feeCapSpread)),
+		Gas: chain.ComputeGasUsed(transfer.Memo, 0, 0), GasFeeCap: new(big.Int).SetUint64(gasPrice + rand.Uint64N(feeCapSpread)),
 	})
 }
 
@@ -208,7 +208,7 @@ func (w *Wallet) reserveNonce(ctx context.Context) (uint64, error) {
 
 // sign stops the wallet if it fails, because the nonce can then never be used.
 func (w *Wallet) sign(nonce uint64, transfer Transfer) (*types.Transaction, error) {
-	transaction, err := signTransfer(w.key, w.genesis, nonce, transfer)
+	transaction, err := signTransfer(w.key, w.genesis, w.client.getGasPrice(w.ctx, w.genesis), nonce, transfer)
 	if err != nil {
 		err = fmt.Errorf("sign nonce %d: %w", nonce, err)
 		w.stop(err)

@@ -20,7 +20,7 @@ import (
 	"github.com/zamora-pay/zanzibar/client"
 	"github.com/zamora-pay/zanzibar/internal/audit"
 	"github.com/zamora-pay/zanzibar/internal/chain"
-	"github.com/zamora-pay/zanzibar/internal/config"
+	"github.com/zamora-pay/zanzibar/internal/changefile"
 	"github.com/zamora-pay/zanzibar/internal/proof"
 	"github.com/zamora-pay/zanzibar/internal/provision"
 	"github.com/zamora-pay/zanzibar/internal/wire"
@@ -34,6 +34,7 @@ const accountsFileName = "accounts.snapshot"
 type verifyFlags struct {
 	target                    clusterTarget
 	genesisPath, accountsPath string
+	changesPath               string
 	lastBlock                 uint64
 	needsOutcome              bool
 	timeout                   time.Duration
@@ -55,9 +56,9 @@ func newVerifyCommand() *cobra.Command {
 			"  zanzibar verify --url http://gateway.example:8545 --genesis genesis.json --accounts accounts.snapshot",
 		Args: cobra.MaximumNArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			genesis, err := config.ReadGenesis(cmp.Or(flags.genesisPath, filepath.Join(flags.target.directory, provision.GenesisName)))
+			genesis, err := flags.target.readGenesis(flags.genesisPath)
 			if err != nil {
-				return fmt.Errorf("%w (give --genesis or --dir)", err)
+				return err
 			}
 			if len(arguments) == 0 {
 				return flags.auditChain(command, genesis)
@@ -67,6 +68,7 @@ func newVerifyCommand() *cobra.Command {
 	}
 	flags.target.addFlags(command)
 	command.Flags().StringVar(&flags.genesisPath, "genesis", "", "genesis `file` (default: the one in --dir)")
+	command.Flags().StringVar(&flags.changesPath, "changes", "", "`file` from \"zanzibar change list --json\", to refuse the keys that it replaces")
 	command.Flags().BoolVar(&flags.needsOutcome, "outcome", false, "also ask a node whether the position in FILE was honored or voided")
 	command.Flags().StringVar(&flags.accountsPath, "accounts", "", "`file` of opening balances, for an audit (default: that of producer-0 in --dir)")
 	command.Flags().Uint64Var(&flags.lastBlock, "to-block", 0, "`number` of the last block to audit (default: the newest final block)")
@@ -98,6 +100,15 @@ func (f *verifyFlags) verifyProof(command *cobra.Command, genesis *chain.Genesis
 	verifier, err := proof.NewVerifier(genesis)
 	if err != nil {
 		return err
+	}
+	if f.changesPath != "" {
+		changes, err := changefile.Read(f.changesPath)
+		if err == nil {
+			err = verifier.LearnConfigChanges(changes)
+		}
+		if err != nil {
+			return err
+		}
 	}
 	if err := verifier.VerifyPaymentProof(paymentProof); err != nil {
 		return err

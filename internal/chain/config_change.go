@@ -79,9 +79,12 @@ func (c *ConfigChange) Approve(producer uint8, signer Signer) {
 	slices.SortFunc(c.Approvals, func(a, b Approval) int { return int(a.Producer) - int(b.Producer) })
 }
 
-// IsRecordable reports whether a block with that number leaves enough notice to record c.
-func (c *ConfigChange) IsRecordable(block uint64) bool {
-	return block+MinNoticeBlockCount <= uint64(c.Height)
+// CheckNotice returns an error unless a record of c in the block with that number leaves MinNoticeBlockCount.
+func (c *ConfigChange) CheckNotice(block uint64) error {
+	if uint64(c.Height) < block+MinNoticeBlockCount {
+		return fmt.Errorf("%w: height is %d, expected at least %d for a record in block %d", ErrInvalidConfigChange, uint64(c.Height), block+MinNoticeBlockCount, block)
+	}
+	return nil
 }
 
 func (c *ConfigChange) isEqual(other *ConfigChange) bool {

@@ -98,6 +98,14 @@ func (s Schedule) ComputeHeadHash() common.Hash {
 	return s.Changes[len(s.Changes)-1].ComputeHash()
 }
 
+// NewChange returns the next change of s, without approvals. It checks nothing.
+func (s Schedule) NewChange(height uint64, setting Setting, index uint8, value []byte) *ConfigChange {
+	return &ConfigChange{
+		Version: ConfigChangeFormatVersion, PreviousHash: s.ComputeHeadHash(), Height: hexutil.Uint64(height),
+		Setting: setting, Index: hexutil.Uint64(index), Value: value, Approvals: []Approval{},
+	}
+}
+
 // Contains reports whether Changes holds the change with that hash.
 func (s Schedule) Contains(hash common.Hash) bool {
 	return len(s.Changes) > 0 &&

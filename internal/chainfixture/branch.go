@@ -120,7 +120,7 @@ func (b *Branch) Seal() *chain.Entry { return b.SealWith(func(*chain.SealParamet
 func (b *Branch) SealWith(change func(*chain.SealParameters)) *chain.Entry {
 	header := chain.NewChildHeader(b.Head(), chain.KindSeal)
 	parameters := &chain.SealParameters{
-		Genesis: b.network.Genesis, Parent: b.Blocks[len(b.Blocks)-1].SealEntry().Seal(),
+		Genesis: b.network.Genesis, ConfigChanges: b.accounts.GetSchedule().Changes, Parent: b.Blocks[len(b.Blocks)-1].SealEntry().Seal(),
 		Roots: b.roots.Finish(), UnixTime: uint64(len(b.Blocks)), VoidIndex: chain.FindVoidIndex(b.Entries[len(b.Entries)-int(header.Offset):], header.Solo),
 	}
 	change(parameters)
@@ -154,5 +154,6 @@ func (b *Branch) BuildView(last *chain.Entry) *chainview.View {
 		// Solo entries appear only once they are sealed.
 		view.Tail = view.Tail[:max(view.PreconfirmedLength, view.SealedLength)]
 	}
+	b.fillConfigChanges(view)
 	return view
 }

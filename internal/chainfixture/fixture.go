@@ -25,6 +25,7 @@ type Network struct {
 	Producers []chain.Signer
 	Brokers   []chain.Signer
 	accounts  *ledger.Ledger
+	changes   []chain.ConfigChange
 }
 
 // must returns value, and panics on an error, which is a mistake in the calling test.
@@ -59,10 +60,11 @@ func (n *Network) CloneAccounts() *ledger.Ledger { return n.accounts.Clone() }
 
 // SignPayment returns a payment from the devnet wallet with index sender.
 func (n *Network) SignPayment(sender, nonce uint64, receiver common.Address, value int64, memo []byte) *chain.Payment {
+	_, greatestBaseFee := n.GetSchedule().GetBaseFeeRange(0)
 	chainID := new(big.Int).SetUint64(n.Genesis.ChainID)
 	transaction := types.MustSignNewTx(allocation.DeriveDevnetKey(sender), types.LatestSignerForChainID(chainID), &types.DynamicFeeTx{
 		ChainID: chainID, Nonce: nonce, To: &receiver, Value: big.NewInt(value), Data: memo,
-		Gas: chain.ComputeGasUsed(memo, 0, 0), GasFeeCap: new(big.Int).SetUint64(n.Genesis.BaseFee),
+		Gas: chain.ComputeGasUsed(memo, 0, 0), GasFeeCap: new(big.Int).SetUint64(greatestBaseFee),
 	})
 	payment := must(chain.ParsePayment(n.Genesis, must(transaction.MarshalBinary())))
 	payment.Sender = allocation.DeriveDevnetAddress(sender)

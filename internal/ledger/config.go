@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"fmt"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -54,9 +53,8 @@ func (l *Ledger) SelectBlock(number uint64) {
 
 // applyConfigChange is ApplyEntry for an entry of block that records change.
 func (l *Ledger) applyConfigChange(block uint64, change *chain.ConfigChange) (Version, error) {
-	if !change.IsRecordable(block) {
-		return 0, fmt.Errorf("%w: height is %d, expected at least %d in block %d",
-			chain.ErrInvalidConfigChange, change.Height, block+chain.MinNoticeBlockCount, block)
+	if err := change.CheckNotice(block); err != nil {
+		return 0, err
 	}
 	extended, err := l.GetSchedule().Extend(change)
 	if err != nil {

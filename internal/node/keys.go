@@ -1,17 +1,15 @@
 package node
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
-	"os"
 	"time"
 
 	"golang.org/x/time/rate"
 
 	"github.com/zamora-pay/zanzibar/internal/chain"
+	"github.com/zamora-pay/zanzibar/internal/changefile"
 	"github.com/zamora-pay/zanzibar/internal/diskio"
 	"github.com/zamora-pay/zanzibar/internal/keyring"
 	"github.com/zamora-pay/zanzibar/internal/ledger"
@@ -80,7 +78,7 @@ func (p *process) watchKeys(path string) {
 		for checkedRevision := uint64(0); diskio.Sleep(p.ctx, p.Genesis.Scale(keyCheckPeriod)) == nil; {
 			revision, schedule := p.keys.final.GetRevision(), p.keys.final.GetSchedule()
 			if revision != checkedRevision && schedule.ComputeHeadHash() != storedHash {
-				if err := diskio.WriteFile(path, func(file io.Writer) error { return json.NewEncoder(file).Encode(schedule.Changes) }); err != nil {
+				if err := changefile.Write(path, schedule.Changes); err != nil {
 					p.logger.Warn("cannot store the configuration changes", "path", path, "error", err)
 					revision = checkedRevision
 				} else {
@@ -97,12 +95,8 @@ func (p *process) watchKeys(path string) {
 }
 
 func loadConfigChanges(path string, verifier *chain.Verifier) error {
-	contents, err := os.ReadFile(path)
+	changes, err := changefile.Read(path)
 	if err != nil {
-		return err
-	}
-	var changes []chain.ConfigChange
-	if err := json.Unmarshal(contents, &changes); err != nil {
 		return err
 	}
 	_, err = verifier.LearnChanges(changes)

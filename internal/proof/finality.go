@@ -34,6 +34,8 @@ type Finality struct {
 	Path
 	// Signatures come from two producers, in ascending order of Producer.
 	Signatures []ProducerSignature `json:"signatures"`
+	// ConfigChanges lead from the keys of the genesis to those of the block. It is nil while no key has changed.
+	ConfigChanges []chain.ConfigChange `json:"configChanges,omitempty"`
 }
 
 // ProducerSignature is the statement that the block is final, by the producer with that index in the genesis.
@@ -73,8 +75,11 @@ func (c *Cache) BuildFinality(seal *chain.Entry, signatures []chain.FinalitySign
 }
 
 func (v *Verifier) verifyFinality(f *Finality) error {
-	if f.Type != FinalityType || f.Version != FinalityFormatVersion {
-		return fmt.Errorf("type is %q and version is %d, expected %q and %d", f.Type, f.Version, FinalityType, FinalityFormatVersion)
+	if f.Type != FinalityType {
+		return fmt.Errorf("type is %q, expected %q", f.Type, FinalityType)
+	}
+	if err := v.learnProofChanges(f.Version, FinalityFormatVersion, f.ConfigChanges); err != nil {
+		return err
 	}
 	if err := verifyInclusion(f); err != nil {
 		return err

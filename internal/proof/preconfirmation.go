@@ -6,6 +6,8 @@ package proof
 import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
+
+	"github.com/zamora-pay/zanzibar/internal/chain"
 )
 
 // FormatVersion is the version of the Preconfirmation format.
@@ -23,6 +25,8 @@ type Preconfirmation struct {
 	BrokerAcks []BrokerAck `json:"brokerAcks"`
 	// Paths holds one path for each distinct TransactionCount of the statements, in ascending order.
 	Paths []Path `json:"paths"`
+	// ConfigChanges lead from the keys of the genesis to those of the block. It is nil while no key has changed.
+	ConfigChanges []chain.ConfigChange `json:"configChanges,omitempty"`
 }
 
 // Statement is a signature of the first TransactionCount payments of the block, as of one entry.

@@ -32,6 +32,7 @@ type vectorFile struct {
 	GenesisHash common.Hash     `json:"genesisHash"`
 	Valid       []vector        `json:"valid"`
 	Invalid     []vector        `json:"invalid"`
+	Scenarios   []scenario      `json:"scenarios"`
 }
 
 type vector struct {
@@ -86,6 +87,7 @@ func TestPublishedVectors(t *testing.T) {
 		}
 		assert.ErrorIs(t, err, proof.ErrInvalid, invalid.Name)
 	}
+	checkScenarios(t, genesis, file.Scenarios)
 }
 
 // vectorChain has block 1 with one payment, and block 2 with batches of 3, 4 and 6.
@@ -275,6 +277,7 @@ func buildVectors(t *testing.T) vectorFile {
 			c.newValidVector("finality: an inner payment", proof.PaymentProof{Finality: c.buildFinality(2, 5, 0, 2)}),
 			c.newValidVector("finality: the last payment of an unbalanced tree", proof.PaymentProof{Finality: c.buildFinality(2, 12, 1, 2)}),
 		},
+		Scenarios: buildScenarios(t),
 		Invalid: slices.Concat(
 			[]vector{{Name: "null", Proof: json.RawMessage("null")}, {Name: "empty object", Proof: json.RawMessage("{}")}},
 			buildInvalidVectors(c, "preconfirmation", func() *proof.Preconfirmation { return c.buildPreconfirmation(5, 2, 2, 3, 3) }, c.listPreconfirmationChanges(otherChain)),

@@ -52,8 +52,8 @@ func (v *Verifier) verify(p *Preconfirmation) error {
 	if p == nil {
 		return errors.New("it is null")
 	}
-	if p.Version != FormatVersion {
-		return fmt.Errorf("version is %d, expected %d", p.Version, FormatVersion)
+	if err := v.learnProofChanges(p.Version, FormatVersion, p.ConfigChanges); err != nil {
+		return err
 	}
 	if len(p.BrokerAcks) < v.quorum || len(p.BrokerAcks) > v.brokerCount {
 		return fmt.Errorf("%d broker acks, expected %d to %d", len(p.BrokerAcks), v.quorum, v.brokerCount)

@@ -41,7 +41,7 @@ const (
 	authorityName     = "ca"
 	bundlesName       = "nodes"
 	accountsName      = "accounts.snapshot"
-	signingKeyName    = "signing.key"
+	SigningKeyName    = "signing.key"
 	feeAccountKeyName = "fee-account.key"
 )
 
@@ -195,7 +195,7 @@ func (c *Cluster) writeChain(signingKeys map[wire.NodeID]ed25519.PrivateKey, acc
 		if err := datadir.Initialize(filepath.Join(bundle, DataDirectoryName), node, c.Genesis.ComputeHash()); err != nil {
 			return err
 		}
-		if err := keyfile.Write(filepath.Join(bundle, signingKeyName), key); err != nil {
+		if err := keyfile.Write(filepath.Join(bundle, SigningKeyName), key); err != nil {
 			return err
 		}
 	}

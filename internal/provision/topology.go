@@ -281,7 +281,7 @@ func (t *Topology) BuildConfiguration(node wire.NodeID) *config.File {
 		file.DataDirectory = DataDirectoryName
 	}
 	if node.Role.HasSigningKey() {
-		file.SigningKeyFile = signingKeyName
+		file.SigningKeyFile = SigningKeyName
 	}
 	if node.Role != wire.RoleGateway {
 		file.ClusterListen = joinHostPort(machine.ListenHost, machine.Ports.Cluster)

@@ -1,9 +1,10 @@
 package walletapi
 
 import (
-	"bytes"
+	"cmp"
 	"encoding/json"
 	"fmt"
+	"strings"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -91,7 +92,7 @@ func (a *api) submitConfigChange(call *jsonrpc.Call) ([]byte, error) {
 		return nil, err
 	}
 	change := new(chain.ConfigChange)
-	decoder := json.NewDecoder(bytes.NewReader([]byte(value.Raw)))
+	decoder := json.NewDecoder(strings.NewReader(value.Raw))
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(change); err != nil {
 		return nil, newParamError("change", "a configuration change: "+err.Error())
@@ -107,11 +108,9 @@ func (a *api) submitConfigChange(call *jsonrpc.Call) ([]byte, error) {
 	}{Hash: change.ComputeHash(), FinalHeight: hexutil.Uint64(view.Final.Block)}
 	result.IsFinal = view.GetFinalSchedule(a.genesis).Contains(result.Hash)
 	if schedule := view.GetSchedule(a.genesis); !schedule.Contains(result.Hash) {
-		if _, err := schedule.Extend(change); err != nil {
+		_, err := schedule.Extend(change)
+		if err = cmp.Or(err, change.CheckNotice(view.Final.Block+1)); err != nil {
 			return nil, &jsonrpc.Error{Code: jsonrpc.CodeInvalidInput, Message: err.Error()}
-		}
-		if block := view.Final.Block + 1; !change.IsRecordable(block) {
-			return nil, jsonrpc.Errorf(jsonrpc.CodeInvalidInput, "%v: height is %d, expected at least %d", chain.ErrInvalidConfigChange, change.Height, block+chain.MinNoticeBlockCount)
 		}
 		a.backend.ProposeConfigChange(change)
 	}

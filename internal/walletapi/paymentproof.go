@@ -67,6 +67,10 @@ func (a *api) encodeFinalPaymentProof(call *jsonrpc.Call, record *chainview.Paym
 }
 
 func (a *api) buildFinalityProof(call *jsonrpc.Call, record *chainview.PaymentRecord) (*proof.Finality, error) {
+	schedule, err := a.getSchedule(record.Slot.Block)
+	if err != nil {
+		return nil, err
+	}
 	seal, err := a.backend.GetFinalSeal(newRequest(call), record.Slot.Block)
 	if err != nil {
 		return nil, err
@@ -84,6 +88,9 @@ func (a *api) buildFinalityProof(call *jsonrpc.Call, record *chainview.PaymentRe
 	})
 	if errors.Is(err, proof.ErrNotCovered) || err == nil && finality.TransactionHash != record.Payment.Hash {
 		return nil, fmt.Errorf("%w: block %d of the history does not hold the payment at index %d", chainview.ErrUnavailable, seal.Block, record.Slot.Index)
+	}
+	if err == nil {
+		finality.AttachConfigChanges(schedule)
 	}
 	return finality, err
 }

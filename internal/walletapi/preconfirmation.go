@@ -72,5 +72,6 @@ func (a *api) buildProof(ctx context.Context, record *chainview.PaymentRecord) (
 	if err != nil {
 		return nil, fmt.Errorf("%w: the proof is not complete on this node yet: %w", chainview.ErrUnavailable, err)
 	}
+	preconfirmation.AttachConfigChanges(a.getHeldView().GetSchedule(a.genesis))
 	return preconfirmation, nil
 }

@@ -21,7 +21,7 @@ export interface Genesis {
   readonly chainId: number;
   /** The hash of block 0. It commits to the whole file, and every signature covers it. */
   readonly hash: Hash;
-  /** The keys that the chain starts with. Verifiers use getSigningKeys. */
+  /** The keys that the chain starts with. */
   readonly initialKeys: SigningKeys;
 }
 
@@ -49,7 +49,7 @@ const decodeGenesis = createStrictObjectDecoder({
 });
 
 /** Returns the RLP content of an integer: big-endian, and empty for 0. */
-function encodeInteger(value: number | bigint): Hex {
+export function encodeInteger(value: number | bigint): Hex {
   return BigInt(value) === 0n ? "0x" : toHex(toBytes(value));
 }
 
@@ -89,9 +89,4 @@ function computeGenesisHash(file: ReturnType<typeof decodeGenesis>): Hash {
 export function parseGenesis(contents: string | object): Genesis {
   const file = decodeGenesis(typeof contents === "string" ? JSON.parse(contents) : contents, "genesis");
   return { chainId: file.chainId, hash: computeGenesisHash(file), initialKeys: { producers: file.producerKeys, brokers: file.brokerKeys } };
-}
-
-/** Returns the keys that sign for a block. Every signature check takes its key from here. */
-export function getSigningKeys(genesis: Genesis, _blockNumber: bigint): SigningKeys {
-  return genesis.initialKeys;
 }

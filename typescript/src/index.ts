@@ -1,3 +1,4 @@
+export { fetchConfigChanges, getConfigChanges, InvalidConfigChangeError, learnConfigChanges } from "./changes.js";
 export type { HeartbeatEvent, PaymentEvent, PaymentsEvent, VoidEvent } from "./events.js";
 export { type FollowOptions, followPayments, SubscriptionError } from "./follow.js";
 export { type Genesis, parseGenesis } from "./genesis.js";

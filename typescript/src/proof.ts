@@ -1,15 +1,13 @@
 // Verifies the two kinds of payment proof. docs/verification.md specifies them.
-import { ed25519 } from "@noble/curves/ed25519";
-import { concatHex, encodePacked, fromRlp, type Hash, type Hex, hexToBytes, keccak256, numberToHex, sha256 } from "viem";
+import { concatHex, encodePacked, fromRlp, type Hash, type Hex, keccak256, sha256 } from "viem";
 
+import { getSigningKeys, learnConfigChanges } from "./changes.js";
 import {
   createArrayDecoder, createBytesDecoder, createLiteralDecoder, createStrictObjectDecoder, decodeHash, decodeUint32, decodeUint64, isRecord,
 } from "./decode.js";
-import { type Genesis, getSigningKeys, maxBrokerCount, producerCount } from "./genesis.js";
+import { type Genesis, maxBrokerCount, producerCount } from "./genesis.js";
+import { checkAscending, decodeSignature, type Domain, isSignedBy, producerQuorum } from "./signature.js";
 
-/** The first byte of a signed statement, after the genesis hash. */
-const domains = { brokerAck: 2, promise: 3, finality: 7 } as const;
-const finalityQuorum = 2;
 const maxTreeDepth = 32;
 const mixHashFieldIndex = 13;
 
@@ -27,8 +25,11 @@ export interface ProvenPosition {
   transactionIndex: number;
 }
 
-const decodeSignature = createBytesDecoder(64);
-const claimFields = { version: createLiteralDecoder("0x1"), transactionHash: decodeHash, blockNumber: decodeUint64, transactionIndex: decodeUint32 };
+const claimFields = {
+  version: createLiteralDecoder("0x1", "0x2"), transactionHash: decodeHash, blockNumber: decodeUint64, transactionIndex: decodeUint32,
+  // learnProofChanges decodes them.
+  configChanges: (value: unknown): unknown => value,
+};
 const pathFields = { transactionCount: decodeUint32, siblings: createArrayDecoder(decodeHash, 0, maxTreeDepth) };
 const statementFields = { entryHash: decodeHash, epoch: decodeUint64, sequence: decodeUint64, transactionCount: decodeUint32, signature: decodeSignature };
 
@@ -45,7 +46,7 @@ const decodeFinality = createStrictObjectDecoder({
   blockHash: decodeHash,
   header: createBytesDecoder(),
   ...pathFields,
-  signatures: createArrayDecoder(createStrictObjectDecoder({ producer: decodeUint32, signature: decodeSignature }), finalityQuorum, finalityQuorum),
+  signatures: createArrayDecoder(createStrictObjectDecoder({ producer: decodeUint32, signature: decodeSignature }), producerQuorum, producerQuorum),
 });
 
 type Preconfirmation = ReturnType<typeof decodePreconfirmation>;
@@ -64,23 +65,17 @@ function foldPath(leaf: Hash, index: number, leafCount: number, siblings: Hash[]
     : [sibling, foldPath(leaf, index - leftCount, leafCount - leftCount, lowerSiblings)]));
 }
 
-function checkAscending(field: string, values: number[]): void {
-  if (values.some((value, index) => value <= (values[index - 1] ?? -1))) throw new Error(`${field} are ${values.join(", ")}, expected distinct ascending values`);
-}
-
 interface SignedStatement {
   role: "producer" | "broker";
   signerIndex: number;
-  domain: keyof typeof domains;
+  domain: Domain;
   statement: Hex;
   signature: Hex;
 }
 
 function checkSignature(genesis: Genesis, blockNumber: bigint, { role, signerIndex, domain, statement, signature }: SignedStatement): void {
   const key = getSigningKeys(genesis, blockNumber)[`${role}s`][signerIndex];
-  const message = concatHex([genesis.hash, numberToHex(domains[domain], { size: 1 }), statement]);
-  // Without zip215 the library refuses non-canonical points and small-order keys, as the nodes do.
-  if (!key || !ed25519.verify(hexToBytes(signature), hexToBytes(message), hexToBytes(key), { zip215: false })) {
+  if (!isSignedBy(genesis, key, domain, statement, signature)) {
     throw new Error(`${role} ${signerIndex} of this genesis did not sign the ${domain} statement`);
   }
 }
@@ -125,9 +120,18 @@ function checkFinality(genesis: Genesis, proof: Finality): void {
   if (mixHash !== root) throw new Error(`the path leads to ${root}, expected the header's mixHash ${mixHash}`);
 }
 
+/** A proof has version 2 exactly if it carries changes. */
+function learnProofChanges(genesis: Genesis, { version, configChanges }: Preconfirmation | Finality): void {
+  if (version === "0x1" ? configChanges !== undefined : !Array.isArray(configChanges) || configChanges.length === 0) {
+    throw new Error(`version is ${version}, expected 0x1 without configChanges and 0x2 with some`);
+  }
+  if (configChanges) learnConfigChanges(genesis, configChanges);
+}
+
 /**
  * Verifies a preconfirmation or a finality proof, offline. proof is the result of zanzibar_getPaymentProof or
  * zanzibar_getPreconfirmation, or its JSON text. Throws InvalidProofError unless it proves the payment with expectedHash.
+ * It passes the configuration changes in the proof to learnConfigChanges.
  */
 export function verifyProof(genesis: Genesis, proof: unknown, expectedHash: Hash): ProvenPosition {
   const hash = decodeHash(expectedHash, "expectedHash");
@@ -135,6 +139,7 @@ export function verifyProof(genesis: Genesis, proof: unknown, expectedHash: Hash
     const value: unknown = typeof proof === "string" ? JSON.parse(proof) : proof;
     const decoded = isRecord(value) && "type" in value ? decodeFinality(value, "proof") : decodePreconfirmation(value, "proof");
     if (decoded.transactionHash !== hash) throw new Error(`it is for payment ${decoded.transactionHash}, expected ${hash}`);
+    learnProofChanges(genesis, decoded);
     if ("type" in decoded) checkFinality(genesis, decoded);
     else checkPreconfirmation(genesis, decoded);
     return { hash, status: "type" in decoded ? "final" : "preconfirmed", blockNumber: decoded.blockNumber, transactionIndex: decoded.transactionIndex };

@@ -47,6 +47,15 @@ test("changing any field of a proof fails", () => {
   }
 });
 
+test("changing any field of a proof's configuration changes fails", () => {
+  const proof = file.scenarios[0]?.steps.at(-1)?.proof as { transactionHash: Hash; configChanges: unknown[] };
+  assert.ok(proof.configChanges.length > 1);
+  // The proof needs every change, because producer 1 signed it with the key of the last.
+  for (const configChanges of generateMutations(proof.configChanges)) {
+    assert.throws(() => verifyProof(parseGenesis(file.genesis), { ...proof, configChanges }, proof.transactionHash), InvalidProofError, JSON.stringify(configChanges));
+  }
+});
+
 test("changing any field of the genesis is refused, or invalidates the proofs", () => {
   let parsedCount = 0;
   for (const mutation of generateMutations(file.genesis)) {

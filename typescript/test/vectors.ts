@@ -1,7 +1,7 @@
 // Checks the published test vectors. It uses nothing of Node, so a browser runs it too.
 import { getAddress, type Hash, type Hex, zeroHash } from "viem";
 
-import { InvalidProofError, parseGenesis, verifyPayment, verifyProof } from "../src/index.js";
+import { InvalidConfigChangeError, InvalidProofError, learnConfigChanges, parseGenesis, verifyPayment, verifyProof } from "../src/index.js";
 
 export interface VectorFile {
   genesis: Record<string, unknown>;
@@ -12,6 +12,8 @@ export interface VectorFile {
     payment: Record<"hash" | "blockNumber" | "transactionIndex" | "from" | "to" | "value" | "memo" | "rawTransaction", Hex> & { status: string };
   }[];
   invalid: { name: string; proof: { transactionHash?: Hash } | null }[];
+  /** Each scenario starts with a new verifier, whose steps each offer it a list of changes or a proof. */
+  scenarios: { name: string; steps: { configChanges?: unknown; proof?: { transactionHash: Hash }; valid: boolean }[] }[];
 }
 
 /** Throws unless actual has every field of expected. */
@@ -19,6 +21,21 @@ export function checkFields(description: string, actual: object, expected: Recor
   for (const [name, value] of Object.entries(expected)) {
     const actualValue = (actual as Record<string, unknown>)[name];
     if (actualValue !== value) throw new Error(`${description}: ${name} is ${actualValue}, expected ${value}`);
+  }
+}
+
+function checkScenario(file: VectorFile, { name, steps }: VectorFile["scenarios"][number]): void {
+  const genesis = parseGenesis(file.genesis);
+  for (const [index, { configChanges, proof, valid }] of steps.entries()) {
+    let failure: unknown;
+    try {
+      if (proof) verifyProof(genesis, proof, proof.transactionHash);
+      else learnConfigChanges(genesis, configChanges);
+    } catch (error) {
+      if (!(error instanceof (proof ? InvalidProofError : InvalidConfigChangeError))) throw error;
+      failure = error;
+    }
+    if (valid !== (failure === undefined)) throw new Error(`step ${index} of the scenario "${name}" gave ${failure ?? "no error"}, expected valid: ${valid}`);
   }
 }
 
@@ -41,5 +58,6 @@ export async function checkVectors(file: VectorFile): Promise<number> {
     }
     throw new Error(`the invalid vector "${name}" passed`);
   }
-  return file.valid.length + file.invalid.length;
+  file.scenarios.forEach((scenario) => checkScenario(file, scenario));
+  return file.valid.length + file.invalid.length + file.scenarios.length;
 }

@@ -1,0 +1,321 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/spf13/cobra"
+
+	"github.com/zamora-pay/zanzibar/client"
+	"github.com/zamora-pay/zanzibar/internal/chain"
+	"github.com/zamora-pay/zanzibar/internal/changefile"
+	"github.com/zamora-pay/zanzibar/internal/config"
+	"github.com/zamora-pay/zanzibar/internal/diskio"
+	"github.com/zamora-pay/zanzibar/internal/keyring"
+	"github.com/zamora-pay/zanzibar/internal/provision"
+	"github.com/zamora-pay/zanzibar/internal/wire"
+)
+
+func init() { registerCommand(newChangeCommand) }
+
+const (
+	// defaultNoticeBlockCount leaves time for two people to approve.
+	defaultNoticeBlockCount = 600
+	// changeSubmitPeriod is the time between two submissions of a change. It scales with the interval.
+	changeSubmitPeriod = 250 * time.Millisecond
+)
+
+// changeFlags holds the flags that the subcommands of "change" share.
+type changeFlags struct {
+	target               clusterTarget
+	genesisPath, keyPath string
+	timeout              time.Duration
+}
+
+func newChangeCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "change",
+		Short: "Replace a signing key, the base fee or the fee account",
+		Long: "Replace a producer's or a broker's signing key, the base fee or the fee account, from a stated block on.\n" +
+			"A change is recorded on the chain, and needs the approval of two producers.",
+		Example: "  zanzibar change propose fee.json --base-fee 2000000000\n" +
+			"  zanzibar change approve fee.json producer-0\n" +
+			"  zanzibar change approve fee.json producer-2\n" +
+			"  zanzibar change submit fee.json",
+	}
+	flags := new(changeFlags)
+	for _, subcommand := range []*cobra.Command{flags.newKeyCommand(), flags.newProposeCommand(), flags.newApproveCommand(), flags.newSubmitCommand(), flags.newListCommand()} {
+		flags.target.addFlags(subcommand)
+		command.AddCommand(subcommand)
+	}
+	command.PersistentFlags().StringVar(&flags.genesisPath, "genesis", "", "genesis `file` (default: the one in --dir)")
+	command.PersistentFlags().DurationVar(&flags.timeout, "timeout", time.Minute, "time limit of the questions to the cluster")
+	return command
+}
+
+// readGenesis reads the file at path, or the one in the target's directory if path is empty.
+func (t *clusterTarget) readGenesis(path string) (*chain.Genesis, error) {
+	genesis, err := config.ReadGenesis(cmp.Or(path, filepath.Join(t.directory, provision.GenesisName)))
+	if err != nil {
+		return nil, fmt.Errorf("%w (give --genesis or --dir)", err)
+	}
+	return genesis, nil
+}
+
+// withGenesis returns a RunE that reads the genesis first.
+func (f *changeFlags) withGenesis(run func(*cobra.Command, *chain.Genesis, []string) error) func(*cobra.Command, []string) error {
+	return func(command *cobra.Command, arguments []string) error {
+		genesis, err := f.target.readGenesis(f.genesisPath)
+		if err != nil {
+			return err
+		}
+		return run(command, genesis, arguments)
+	}
+}
+
+// queryCluster calls query with a client and the verified changes of its chain.
+func (f *changeFlags) queryCluster(ctx context.Context, genesis *chain.Genesis, query func(context.Context, *client.Client, chain.Schedule) error) error {
+	ctx, cancel := context.WithTimeout(ctx, f.timeout)
+	defer cancel()
+	cluster, err := f.target.newClient(client.Options{})
+	if err != nil {
+		return err
+	}
+	defer cluster.Close()
+	if hash, err := cluster.GetGenesisHash(ctx); err != nil {
+		return err
+	} else if hash != genesis.ComputeHash() {
+		return fmt.Errorf("the cluster has the genesis hash %s, expected %s", hash, genesis.ComputeHash())
+	}
+	changes, err := cluster.GetConfigChanges(ctx)
+	if err != nil {
+		return err
+	}
+	schedule, err := chain.Schedule{Genesis: genesis}.Merge(changes)
+	if err != nil {
+		return err
+	}
+	return query(ctx, cluster, schedule)
+}
+
+func parseSigningNode(name string, genesis *chain.Genesis) (wire.NodeID, error) {
+	node, err := wire.ParseNodeID(name)
+	if err != nil || !node.Role.HasSigningKey() || node.Index > chain.MaxBrokerCount || keyring.GetKey(chain.Schedule{Genesis: genesis}, node, 0) == (chain.PublicKey{}) {
+		return node, fmt.Errorf("%q is not a producer or a broker of this chain", name)
+	}
+	return node, nil
+}
+
+func (f *changeFlags) getKeyPath(node wire.NodeID) string {
+	return cmp.Or(f.keyPath, filepath.Join(provision.GetBundlePath(f.target.directory, node), provision.SigningKeyName))
+}
+
+func (f *changeFlags) addKeyFlag(command *cobra.Command) *cobra.Command {
+	command.Flags().StringVar(&f.keyPath, "key-file", "", "signing key `file` of the node (default: that of its bundle in --dir)")
+	return command
+}
+
+func (f *changeFlags) newKeyCommand() *cobra.Command {
+	return f.addKeyFlag(&cobra.Command{
+		Use:   "new-key NODE",
+		Short: "Add a new signing key to a node's key file, and print its public key",
+		Long: "Add a new signing key to a node's key file, and print its public key for \"propose\". The file keeps\n" +
+			"its earlier keys, which sign for the blocks before the change. A running node reads the file again by itself.",
+		Args: cobra.ExactArgs(1),
+		RunE: f.withGenesis(func(command *cobra.Command, genesis *chain.Genesis, arguments []string) error {
+			node, err := parseSigningNode(arguments[0], genesis)
+			if err != nil {
+				return err
+			}
+			// A key for another node would make the file useless to its own.
+			if _, err := keyring.Load(f.getKeyPath(node), node, genesis); err != nil && !errors.Is(err, fs.ErrNotExist) {
+				return err
+			}
+			publicKey, err := keyring.Generate(f.getKeyPath(node), node, genesis)
+			if err == nil {
+				fmt.Fprintln(command.OutOrStdout(), publicKey)
+			}
+			return err
+		}),
+	})
+}
+
+// proposeFlags name the setting, its value and its height.
+type proposeFlags struct {
+	nodeName, publicKey, feeAccount   string
+	baseFee, height, noticeBlockCount uint64
+}
+
+func (p *proposeFlags) buildChange(schedule chain.Schedule, height uint64) (*chain.ConfigChange, error) {
+	switch {
+	case p.feeAccount != "":
+		address, err := chain.ParseAddress(p.feeAccount)
+		return schedule.NewChange(height, chain.SettingFeeAccount, 0, address[:]), err
+	case p.nodeName != "":
+		node, err := parseSigningNode(p.nodeName, schedule.Genesis)
+		var key chain.PublicKey
+		if err == nil && key.UnmarshalText([]byte(p.publicKey)) != nil {
+			err = fmt.Errorf("--public-key is %.80q, expected 0x and 64 hexadecimal digits from \"zanzibar change new-key\"", p.publicKey)
+		}
+		return schedule.NewChange(height, keyring.GetSetting(node), uint8(node.Index), key[:]), err
+	default:
+		return schedule.NewChange(height, chain.SettingBaseFee, 0, chain.EncodeBaseFee(p.baseFee)), nil
+	}
+}
+
+func (f *changeFlags) newProposeCommand() *cobra.Command {
+	var chosen proposeFlags
+	command := &cobra.Command{
+		Use:   "propose FILE (--base-fee UNITS | --fee-account ADDRESS | --node NODE --public-key KEY)",
+		Short: "Write a new FILE with a change for two producers to approve",
+		Args:  cobra.ExactArgs(1),
+		RunE: f.withGenesis(func(command *cobra.Command, genesis *chain.Genesis, arguments []string) error {
+			path := arguments[0]
+			if _, err := os.Lstat(path); err == nil {
+				return fmt.Errorf("%s already exists; choose another file", path)
+			}
+			return f.queryCluster(command.Context(), genesis, func(ctx context.Context, cluster *client.Client, schedule chain.Schedule) error {
+				var finalHeight hexutil.Uint64
+				if err := cluster.Call(ctx, &finalHeight, "eth_blockNumber"); err != nil {
+					return err
+				}
+				openBlock := uint64(finalHeight) + 1
+				change, err := chosen.buildChange(schedule, cmp.Or(chosen.height, openBlock+chosen.noticeBlockCount))
+				if err != nil {
+					return err
+				}
+				if err := errors.Join(schedule.ValidateProposal(change), change.CheckNotice(openBlock)); err != nil {
+					return err
+				}
+				if err := changefile.Write(path, append(slices.Clone(schedule.Changes), *change)); err != nil {
+					return err
+				}
+				fmt.Fprintf(command.OutOrStdout(), "Wrote %s: %s.\nThe chain is at block %d. Two producers must approve the file, and it must be submitted by block %d.\n",
+					path, change, uint64(finalHeight), uint64(change.Height)-chain.MinNoticeBlockCount)
+				return nil
+			})
+		}),
+	}
+	flags := command.Flags()
+	flags.Uint64Var(&chosen.baseFee, "base-fee", 0, "new price of one unit of gas, in the chain's smallest `units`")
+	flags.StringVar(&chosen.feeAccount, "fee-account", "", "new `address` that receives the fees")
+	flags.StringVar(&chosen.nodeName, "node", "", "`name` of the producer or broker whose signing key is replaced")
+	flags.StringVar(&chosen.publicKey, "public-key", "", "its new public `key`")
+	flags.Uint64Var(&chosen.noticeBlockCount, "notice", defaultNoticeBlockCount, "number of `blocks` from now until the change takes effect")
+	flags.Uint64Var(&chosen.height, "height", 0, "`number` of the block at which the change takes effect, in place of --notice")
+	command.MarkFlagsOneRequired("base-fee", "fee-account", "node")
+	command.MarkFlagsMutuallyExclusive("base-fee", "fee-account", "node")
+	command.MarkFlagsMutuallyExclusive("notice", "height")
+	command.MarkFlagsRequiredTogether("node", "public-key")
+	return command
+}
+
+func (f *changeFlags) newApproveCommand() *cobra.Command {
+	return f.addKeyFlag(&cobra.Command{
+		Use:   "approve FILE PRODUCER",
+		Short: "Sign the change in FILE with a producer's current key, offline",
+		Args:  cobra.ExactArgs(2),
+		RunE: f.withGenesis(func(command *cobra.Command, genesis *chain.Genesis, arguments []string) error {
+			proposal, err := changefile.ReadProposal(arguments[0], genesis)
+			if err != nil {
+				return err
+			}
+			node, err := parseSigningNode(arguments[1], genesis)
+			if err != nil || node.Role != wire.RoleProducer {
+				return fmt.Errorf("%q is not a producer of this chain", arguments[1])
+			}
+			keys, err := keyring.Load(f.getKeyPath(node), node, genesis)
+			if err != nil {
+				return err
+			}
+			publicKey := keyring.GetKey(proposal.Earlier, node, chain.NewestBlock)
+			signer := keys.FindSigner(publicKey)
+			if signer == nil {
+				return fmt.Errorf("%s lacks %s, the current key of %s", keys.Path, publicKey, node)
+			}
+			if proposal.Change.Approve(uint8(node.Index), signer); len(proposal.Change.Approvals) > chain.FinalityQuorum {
+				return fmt.Errorf("%s already has the %d approvals that it needs", arguments[0], chain.FinalityQuorum)
+			}
+			if err := changefile.Write(arguments[0], proposal.ListChanges()); err != nil {
+				return err
+			}
+			fmt.Fprintf(command.OutOrStdout(), "%s approves: %s.\n%s has %d of %d approvals.\n", node, proposal.Change, arguments[0], len(proposal.Change.Approvals), chain.FinalityQuorum)
+			return nil
+		}),
+	})
+}
+
+func (f *changeFlags) newSubmitCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "submit FILE",
+		Short: "Record the approved changes in FILE on the chain, and wait until they are final",
+		Long:  "Record the approved changes in FILE on the chain, and wait until they are final. It is safe to repeat.",
+		Args:  cobra.ExactArgs(1),
+		RunE: f.withGenesis(func(command *cobra.Command, genesis *chain.Genesis, arguments []string) error {
+			proposal, err := changefile.ReadProposal(arguments[0], genesis)
+			if err != nil {
+				return err
+			}
+			if _, err := proposal.Earlier.Extend(proposal.Change); err != nil {
+				return err
+			}
+			return f.queryCluster(command.Context(), genesis, func(ctx context.Context, cluster *client.Client, schedule chain.Schedule) error {
+				// A chain that was restored from a backup may lack earlier changes too.
+				for _, change := range proposal.ListChanges() {
+					if !schedule.Contains(change.ComputeHash()) {
+						if err := submitUntilFinal(ctx, cluster, &change, genesis.Scale(changeSubmitPeriod)); err != nil {
+							return err
+						}
+					}
+				}
+				fmt.Fprintf(command.OutOrStdout(), "Final: %s.\n", proposal.Change)
+				return nil
+			})
+		}),
+	}
+}
+
+func submitUntilFinal(ctx context.Context, cluster *client.Client, change *chain.ConfigChange, period time.Duration) error {
+	for {
+		var result struct{ Final bool }
+		if err := cluster.Call(ctx, &result, "zanzibar_submitConfigChange", change); err != nil || result.Final {
+			return err
+		}
+		if err := diskio.Sleep(ctx, period); err != nil {
+			return fmt.Errorf("the change is not final yet, but may become so; submit the same file again: %w", err)
+		}
+	}
+}
+
+func (f *changeFlags) newListCommand() *cobra.Command {
+	var isJSON bool
+	command := &cobra.Command{
+		Use:   "list",
+		Short: "Print the final changes of the chain, verified against the genesis",
+		Args:  cobra.NoArgs,
+		RunE: f.withGenesis(func(command *cobra.Command, genesis *chain.Genesis, _ []string) error {
+			return f.queryCluster(command.Context(), genesis, func(_ context.Context, _ *client.Client, schedule chain.Schedule) error {
+				if isJSON {
+					return changefile.Encode(command.OutOrStdout(), schedule.Changes)
+				}
+				for index, change := range schedule.Changes {
+					fmt.Fprintf(command.OutOrStdout(), "%d. %s (approved by producer-%d and producer-%d)\n", index+1, &change, change.Approvals[0].Producer, change.Approvals[1].Producer)
+				}
+				if len(schedule.Changes) == 0 {
+					fmt.Fprintln(command.OutOrStdout(), "The chain has the configuration of its genesis.")
+				}
+				return nil
+			})
+		}),
+	}
+	command.Flags().BoolVar(&isJSON, "json", false, "print the file that \"zanzibar verify --changes\" and merchants' verifiers take")
+	return command
+}

@@ -1,0 +1,123 @@
+// Configuration changes: the hash-linked list by which two producers replace a key or a fee. docs/verification.md specifies it.
+import { ed25519 } from "@noble/curves/ed25519";
+import { type Client, type Hash, sha256, size, stringToHex, toRlp } from "viem";
+
+import {
+  createArrayDecoder, createBytesDecoder, createLiteralDecoder, createStrictObjectDecoder, decodeHash, decodeUint32, decodeUint64,
+} from "./decode.js";
+import { encodeInteger, type Genesis, type SigningKeys } from "./genesis.js";
+import { checkAscending, decodeSignature, isSignedBy, producerQuorum } from "./signature.js";
+
+const maxChangeCount = 1024;
+const newestBlock = 2n ** 64n - 1n;
+const valueByteCounts = { baseFee: 8, feeAccount: 20, producerKey: 32, brokerKey: 32 } as const;
+const keyRoles = { baseFee: undefined, feeAccount: undefined, producerKey: "producers", brokerKey: "brokers" } as const;
+
+/** Reports a list of changes that is malformed, unauthorized, or in conflict with the known one. */
+export class InvalidConfigChangeError extends Error {
+  override readonly name = "InvalidConfigChangeError";
+}
+
+const decodeChangeFields = createStrictObjectDecoder({
+  version: createLiteralDecoder("0x1"),
+  previousHash: decodeHash,
+  height: decodeUint64,
+  setting: createLiteralDecoder("baseFee", "feeAccount", "producerKey", "brokerKey"),
+  index: decodeUint32,
+  value: createBytesDecoder(),
+  approvals: createArrayDecoder(createStrictObjectDecoder({ producer: decodeUint32, signature: decodeSignature }), producerQuorum, producerQuorum),
+});
+
+type Change = ReturnType<typeof decodeChangeFields> & { hash: Hash; json: string };
+
+function decodeChange(encoded: unknown, field: string): Change {
+  const change = decodeChangeFields(encoded, field);
+  const { version, previousHash, height, setting, index, value } = change;
+  const hash = sha256(toRlp([encodeInteger(BigInt(version)), previousHash, encodeInteger(height), stringToHex(setting), encodeInteger(index), value]));
+  return { ...change, hash, json: JSON.stringify(encoded) };
+}
+
+const decodeChanges = createArrayDecoder(decodeChange, 0, maxChangeCount);
+
+/** The verified changes that each result of parseGenesis has learned. */
+const learnedChanges = new WeakMap<Genesis, readonly Change[]>();
+
+function computeKeys(genesis: Genesis, changes: readonly Change[], blockNumber: bigint): SigningKeys {
+  const keys = { producers: [...genesis.initialKeys.producers], brokers: [...genesis.initialKeys.brokers] };
+  for (const { setting, index, value, height } of changes) {
+    const role = keyRoles[setting];
+    if (role && height <= blockNumber) keys[role][index] = value;
+  }
+  return keys;
+}
+
+/** Returns the keys that sign for a block. Every signature check takes its key from here. */
+export function getSigningKeys(genesis: Genesis, blockNumber: bigint): SigningKeys {
+  return computeKeys(genesis, learnedChanges.get(genesis) ?? [], blockNumber);
+}
+
+function isApproved(genesis: Genesis, earlier: readonly Change[], { hash, approvals }: Change): boolean {
+  const { producers } = computeKeys(genesis, earlier, newestBlock);
+  return approvals.every(({ producer, signature }) => isSignedBy(genesis, producers[producer], "configChange", hash, signature));
+}
+
+function checkValue(genesis: Genesis, earlier: readonly Change[], { setting, index, value }: Change): void {
+  const role = keyRoles[setting];
+  const { producers, brokers } = genesis.initialKeys;
+  const indexCount = role ? genesis.initialKeys[role].length : 1;
+  if (index >= indexCount || size(value) !== valueByteCounts[setting]) {
+    throw new Error(`index is ${index} and value has ${size(value)} bytes, expected less than ${indexCount} and ${valueByteCounts[setting]} bytes`);
+  }
+  if (role) {
+    if ([...producers, ...brokers, ...earlier.map((change) => change.value)].includes(value)) throw new Error(`key ${value} has been used on this chain before`);
+    ed25519.ExtendedPoint.fromHex(value.slice(2), true);
+  } else if (BigInt(value) === 0n || (setting === "baseFee" && BigInt(value) > Number.MAX_SAFE_INTEGER)) {
+    throw new Error(`${setting} is ${value}, which is out of range`);
+  }
+}
+
+function checkChange(genesis: Genesis, earlier: readonly Change[], change: Change): void {
+  const headHash = earlier.at(-1)?.hash ?? genesis.hash;
+  if (change.previousHash !== headHash) throw new Error(`previousHash of change ${earlier.length} is ${change.previousHash}, expected ${headHash}`);
+  checkValue(genesis, earlier, change);
+  checkAscending("the producers of approvals", change.approvals.map(({ producer }) => producer));
+  if (!isApproved(genesis, earlier, change)) throw new Error(`the current keys of two producers did not approve change ${earlier.length}`);
+}
+
+function mergeChanges(genesis: Genesis, known: readonly Change[], offered: readonly Change[]): readonly Change[] {
+  for (const [index, change] of offered.entries()) {
+    const isKnown = change.json === known[index]?.json && offered[index - 1]?.hash === known[index - 1]?.hash;
+    if (!isKnown) checkChange(genesis, offered.slice(0, index), change);
+  }
+  const [knownLast, offeredLast] = [known.at(-1), offered.at(-1)];
+  if (!offeredLast || known[offered.length - 1]?.hash === offeredLast.hash) return known;
+  if (!knownLast || offered[known.length - 1]?.hash === knownLast.hash) return offered;
+  // A retry replaces a change that was approved but never recorded. No list of retired keys passes.
+  const isLater = offered.length > known.length || (offered.length === known.length && offeredLast.height > knownLast.height);
+  if (!isLater || !isApproved(genesis, known, offeredLast)) throw new Error(`the list conflicts with the ${known.length} known changes`);
+  return offered;
+}
+
+/**
+ * Verifies changes, the result of zanzibar_getConfigChanges, offline. From then on, every verification with this genesis
+ * object refuses a replaced key for the blocks from its change on. Throws InvalidConfigChangeError.
+ */
+export function learnConfigChanges(genesis: Genesis, changes: unknown): void {
+  try {
+    learnedChanges.set(genesis, mergeChanges(genesis, learnedChanges.get(genesis) ?? [], decodeChanges(changes, "configChanges")));
+  } catch (cause) {
+    throw new InvalidConfigChangeError(`invalid configuration change: ${cause instanceof Error ? cause.message : String(cause)}`, { cause });
+  }
+}
+
+/** Returns the changes that genesis has learned, as JSON values to store and to give to learnConfigChanges after a restart. */
+export function getConfigChanges(genesis: Genesis): unknown[] {
+  return (learnedChanges.get(genesis) ?? []).map(({ json }): unknown => JSON.parse(json));
+}
+
+type ChangesMethod = { Method: "zanzibar_getConfigChanges"; Parameters: []; ReturnType: unknown };
+
+/** Fetches the chain's changes through a viem client, and passes them to learnConfigChanges. */
+export async function fetchConfigChanges(client: Pick<Client, "request">, genesis: Genesis): Promise<void> {
+  learnConfigChanges(genesis, await client.request<ChangesMethod>({ method: "zanzibar_getConfigChanges", params: [] }));
+}

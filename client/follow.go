@@ -3,13 +3,12 @@ package client
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"fmt"
 	"iter"
 	"maps"
 	"time"
 
-	"github.com/coder/websocket"
-	"github.com/coder/websocket/wsjson"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
@@ -96,7 +95,7 @@ func (f *follower) readConnection(ctx context.Context, current *gateway, watch *
 	if err != nil {
 		return err
 	}
-	defer func() { _ = socket.CloseNow() }()
+	defer socket.close()
 	for {
 		event, err := f.readEvent(ctx, socket, watch)
 		if err != nil {
@@ -119,24 +118,23 @@ func (f *follower) readConnection(ctx context.Context, current *gateway, watch *
 }
 
 // dial connects and subscribes. It sends the handshake through Options.HTTPClient, so that it has the same credentials as a call.
-func (f *follower) dial(ctx context.Context, current *gateway) (*websocket.Conn, error) {
+func (f *follower) dial(ctx context.Context, current *gateway) (*webSocket, error) {
 	target := current.endpoint
 	if f.options.Provisional {
 		target = target.JoinPath("provisional")
 	}
-	socket, _, err := websocket.Dial(ctx, target.String(), &websocket.DialOptions{HTTPClient: f.client.options.HTTPClient}) //nolint:bodyclose // Dial owns the body.
+	socket, err := dialWebSocket(ctx, f.client.options.HTTPClient, target.String())
 	if err != nil {
 		return nil, err
 	}
-	socket.SetReadLimit(maxEventBytes)
 	if err := f.subscribe(ctx, socket); err != nil {
-		_ = socket.CloseNow()
+		socket.close()
 		return nil, err
 	}
 	return socket, nil
 }
 
-func (f *follower) subscribe(ctx context.Context, socket *websocket.Conn) error {
+func (f *follower) subscribe(ctx context.Context, socket *webSocket) error {
 	params := maps.Clone(f.params)
 	if f.options.Cursor != "" {
 		params["cursor"] = f.options.Cursor
@@ -144,21 +142,25 @@ func (f *follower) subscribe(ctx context.Context, socket *websocket.Conn) error 
 		params["fromBlock"] = hexutil.Uint64(f.options.FromBlock)
 	}
 	request := map[string]any{"jsonrpc": "2.0", "id": 1, "method": "zanzibar_subscribe", "params": []any{f.name, params}}
-	if err := wsjson.Write(ctx, socket, request); err != nil {
+	if err := socket.writeJSON(ctx, request); err != nil {
+		return err
+	}
+	message, err := socket.readMessage(ctx)
+	if err != nil {
 		return err
 	}
 	var response struct{ Error *Error }
-	if err := wsjson.Read(ctx, socket, &response); err != nil || response.Error == nil {
+	if err := json.Unmarshal(message, &response); err != nil || response.Error == nil {
 		return err
 	}
 	return markChainReplaced(response.Error)
 }
 
-func (f *follower) readEvent(ctx context.Context, socket *websocket.Conn, watch *progressWatch) (*Event, error) {
+func (f *follower) readEvent(ctx context.Context, socket *webSocket, watch *progressWatch) (*Event, error) {
 	startTime := time.Now()
 	readContext, cancel := context.WithTimeout(ctx, watch.getRemainingTime())
 	defer cancel()
-	_, message, err := socket.Read(readContext)
+	message, err := socket.readMessage(readContext)
 	watch.addWaitingTime(time.Since(startTime))
 	if watch.getRemainingTime() <= 0 {
 		return nil, fmt.Errorf("%w: it is at height %d", ErrNoProgress, watch.height)

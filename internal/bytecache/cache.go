@@ -5,7 +5,7 @@ import (
 	"math"
 	"sync"
 
-	"github.com/hashicorp/golang-lru/v2/simplelru"
+	"github.com/ethereum/go-ethereum/common/lru"
 )
 
 // Cache is an LRU cache that is bounded by the sum of its values' sizes. It always keeps the
@@ -14,7 +14,7 @@ type Cache[Key comparable, Value any] struct {
 	maxBytes int
 
 	mutex     sync.Mutex
-	items     *simplelru.LRU[Key, sizedValue[Value]]
+	items     lru.BasicLRU[Key, sizedValue[Value]]
 	byteCount int
 }
 
@@ -25,9 +25,7 @@ type sizedValue[Value any] struct {
 
 // New returns an empty cache.
 func New[Key comparable, Value any](maxBytes int) *Cache[Key, Value] {
-	// NewLRU fails only for a size below 1.
-	items, _ := simplelru.NewLRU[Key, sizedValue[Value]](math.MaxInt, nil)
-	return &Cache[Key, Value]{maxBytes: maxBytes, items: items}
+	return &Cache[Key, Value]{maxBytes: maxBytes, items: lru.NewBasicLRU[Key, sizedValue[Value]](math.MaxInt)}
 }
 
 // Get returns the value of key, which becomes the most recently used.

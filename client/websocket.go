@@ -1,0 +1,116 @@
+package client
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"crypto/rand"
+	"encoding/base64"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+
+	"github.com/gobwas/ws"
+	"github.com/gobwas/ws/wsutil"
+)
+
+const socketBufferBytes = 64 << 10
+
+// webSocket is the client's end of a WebSocket, for one goroutine. It closes if the context of a call ends during that call.
+type webSocket struct {
+	stream io.ReadWriteCloser
+	frames wsutil.Reader
+}
+
+// dialWebSocket upgrades a request to url. ws.Dial would bypass the credentials, the proxy and the TLS settings of httpClient.
+func dialWebSocket(ctx context.Context, httpClient *http.Client, url string) (*webSocket, error) {
+	// A client with a timeout returns a read-only body, so the context bounds the handshake instead.
+	upgradeClient := *httpClient
+	if upgradeClient.Timeout = 0; httpClient.Timeout > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, httpClient.Timeout)
+		defer cancel()
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	if err != nil {
+		return nil, err
+	}
+	var key [16]byte
+	_, _ = rand.Read(key[:]) // It never fails.
+	request.Header.Set("Connection", "Upgrade")
+	request.Header.Set("Upgrade", "websocket")
+	request.Header.Set("Sec-WebSocket-Version", "13")
+	request.Header.Set("Sec-WebSocket-Key", base64.StdEncoding.EncodeToString(key[:]))
+	response, err := upgradeClient.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	stream, isWritable := response.Body.(io.ReadWriteCloser)
+	if response.StatusCode != http.StatusSwitchingProtocols || !isWritable {
+		_ = response.Body.Close()
+		return nil, fmt.Errorf("WebSocket handshake: got status %d and a %T, expected status 101 and a writable body", response.StatusCode, response.Body)
+	}
+	socket := &webSocket{stream: stream}
+	socket.frames = wsutil.Reader{
+		Source: bufio.NewReaderSize(stream, socketBufferBytes), State: ws.StateClientSide, MaxFrameSize: maxEventBytes,
+		OnIntermediate: socket.handleControlFrame,
+	}
+	return socket, nil
+}
+
+// handleControlFrame handles a close frame itself, because wsutil takes a stale gateway's status 1013 for a protocol error.
+func (s *webSocket) handleControlFrame(header ws.Header, payload io.Reader) error {
+	if header.OpCode != ws.OpClose {
+		return wsutil.ControlFrameHandler(s.stream, ws.StateClientSide)(header, payload)
+	}
+	body, err := io.ReadAll(payload)
+	if err != nil {
+		return err
+	}
+	code, reason := ws.ParseCloseFrameData(body)
+	_ = wsutil.WriteClientMessage(s.stream, ws.OpClose, body) // The server need not wait for the echo.
+	return wsutil.ClosedError{Code: code, Reason: reason}
+}
+
+func (s *webSocket) close() { _ = s.stream.Close() }
+
+// runUntilDone returns the error of operation, or interrupts it and returns that of ctx.
+func (s *webSocket) runUntilDone(ctx context.Context, operation func() error) error {
+	stop := context.AfterFunc(ctx, s.close)
+	err := operation()
+	if !stop() {
+		return ctx.Err()
+	}
+	return err
+}
+
+func (s *webSocket) writeJSON(ctx context.Context, value any) error {
+	message, err := json.Marshal(value)
+	if err != nil {
+		return err
+	}
+	return s.runUntilDone(ctx, func() error { return wsutil.WriteClientText(s.stream, message) })
+}
+
+// readMessage returns the next text or binary message, and answers the control frames before it.
+func (s *webSocket) readMessage(ctx context.Context) ([]byte, error) {
+	var message bytes.Buffer
+	err := s.runUntilDone(ctx, func() error {
+		header, err := s.frames.NextFrame()
+		for ; err == nil && header.OpCode.IsControl(); header, err = s.frames.NextFrame() {
+			if err := s.handleControlFrame(header, &s.frames); err != nil {
+				return err
+			}
+		}
+		if err != nil {
+			return err
+		}
+		message.Grow(int(header.Length) + bytes.MinRead)
+		if _, err = message.ReadFrom(io.LimitReader(&s.frames, maxEventBytes+1)); message.Len() > maxEventBytes {
+			return fmt.Errorf("WebSocket message exceeds %d bytes", maxEventBytes)
+		}
+		return err
+	})
+	return message.Bytes(), err
+}

@@ -1,9 +1,9 @@
 package bench
 
 import (
-	"bytes"
+	"strings"
 
-	"github.com/valyala/fastjson"
+	"github.com/tidwall/gjson"
 
 	"github.com/zamora-pay/zanzibar/internal/bench/pipeline"
 	"github.com/zamora-pay/zanzibar/internal/chain"
@@ -21,18 +21,18 @@ const (
 )
 
 // parseSlot reads the position in a receipt, a status or a payment event.
-func parseSlot(value *fastjson.Value) (chain.Slot, bool) {
-	block, hasBlock := pipeline.GetQuantity(value, "blockNumber")
-	index, hasIndex := pipeline.GetQuantity(value, "transactionIndex")
+func parseSlot(value gjson.Result) (chain.Slot, bool) {
+	block, hasBlock := pipeline.GetQuantity(value.Get("blockNumber"))
+	index, hasIndex := pipeline.GetQuantity(value.Get("transactionIndex"))
 	return chain.Slot{Block: block, Index: uint32(index)}, hasBlock && hasIndex
 }
 
 // classifySyncAnswer interprets a response to eth_sendRawTransactionSync.
-func classifySyncAnswer(response *fastjson.Value) (checker.Outcome, chain.Slot) {
-	if receipt := response.Get("result"); receipt != nil {
+func classifySyncAnswer(response gjson.Result) (checker.Outcome, chain.Slot) {
+	if receipt := response.Get("result"); receipt.Exists() {
 		slot, hasSlot := parseSlot(receipt)
 		if hasSlot {
-			switch string(receipt.GetStringBytes("confirmation")) {
+			switch receipt.Get("confirmation").Str {
 			case "preconfirmed":
 				return checker.OutcomePreconfirmed, slot
 			case "final":
@@ -44,7 +44,7 @@ func classifySyncAnswer(response *fastjson.Value) (checker.Outcome, chain.Slot) 
 		// A malformed receipt is a wrong answer, as a validation error for a valid payment is.
 		return checker.OutcomeInvalid, chain.Slot{}
 	}
-	switch response.GetInt("error", "code") {
+	switch response.Get("error.code").Int() {
 	case codeNotConfirmed:
 		return checker.OutcomeAccepted, chain.Slot{}
 	case codeNonceGap:
@@ -59,11 +59,11 @@ func classifySyncAnswer(response *fastjson.Value) (checker.Outcome, chain.Slot) 
 }
 
 // classifyPlainAnswer interprets the response of a plain Ethereum node to eth_sendRawTransaction.
-func classifyPlainAnswer(response *fastjson.Value, isResend bool) checker.Outcome {
-	message := response.GetStringBytes("error", "message")
-	mentions := func(text string) bool { return bytes.Contains(message, []byte(text)) }
+func classifyPlainAnswer(response gjson.Result, isResend bool) checker.Outcome {
+	message := response.Get("error.message").Str
+	mentions := func(text string) bool { return strings.Contains(message, text) }
 	switch {
-	case response.GetStringBytes("result") != nil, mentions("already known"), isResend && mentions("nonce too low"):
+	case response.Get("result").Type == gjson.String, mentions("already known"), isResend && mentions("nonce too low"):
 		return checker.OutcomeAccepted
 	case mentions("nonce too low"), mentions("insufficient funds"), mentions("oversized data"), mentions("replacement transaction"):
 		return checker.OutcomeInvalid

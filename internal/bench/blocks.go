@@ -14,8 +14,8 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/rpc"
+	"github.com/tidwall/gjson"
 	"github.com/valyala/fasthttp"
-	"github.com/valyala/fastjson"
 
 	"github.com/zamora-pay/zanzibar/internal/bench/pipeline"
 	"github.com/zamora-pay/zanzibar/internal/chain"
@@ -28,8 +28,6 @@ const (
 	// provisionalAge is how long a sealed block may stay unfinalized before it is fetched as provisional.
 	provisionalAge = time.Second
 )
-
-var blockParsers fastjson.ParserPool
 
 // inclusion says in which grade of block a payment has been seen.
 type inclusion uint8
@@ -69,7 +67,7 @@ func newBlockFetcher(r *run) *blockFetcher {
 	return f
 }
 
-// fetchBlock calls method at url. It parses the response in one pass, because go-ethereum's client takes
+// fetchBlock calls method at url. It parses the response in place, because go-ethereum's client takes
 // several microseconds for each payment hash.
 func (f *blockFetcher) fetchBlock(ctx context.Context, url, method string, identifier any) (checker.Block, error) {
 	response := fasthttp.AcquireResponse()
@@ -77,28 +75,28 @@ func (f *blockFetcher) fetchBlock(ctx context.Context, url, method string, ident
 	if err := f.clients.postCall(ctx, url, response.BodyWriter(), method, identifier, false); err != nil {
 		return checker.Block{}, err
 	}
-	parser := blockParsers.Get()
-	defer blockParsers.Put(parser)
-	root, err := parser.ParseBytes(response.Body())
-	if err != nil {
-		return checker.Block{}, fmt.Errorf("%s(%v): %w", method, identifier, err)
-	}
-	result := root.Get("result")
-	number, hasNumber := pipeline.GetQuantity(result, "number")
+	result := pipeline.ParseJSON(response.Body()).Get("result")
+	number, hasNumber := pipeline.GetQuantity(result.Get("number"))
 	if !hasNumber {
 		return checker.Block{}, fmt.Errorf("%s(%v) returned no block: %.300s", method, identifier, response.Body())
 	}
-	transactions := result.GetArray("transactions")
-	block := checker.Block{Number: number, Payments: make([]common.Hash, len(transactions)), FetchedAt: f.getTime()}
-	err = errors.Join(block.Hash.UnmarshalText(result.GetStringBytes("hash")), block.ParentHash.UnmarshalText(result.GetStringBytes("parentHash")))
-	for index := 0; index < len(transactions) && err == nil; index++ {
-		err = decodeHash(&block.Payments[index], transactions[index].GetStringBytes())
+	transactions := result.Get("transactions")
+	const encodedHashBytes = len(`"0x",`) + 2*common.HashLength
+	block := checker.Block{Number: number, Payments: make([]common.Hash, 0, len(transactions.Raw)/encodedHashBytes), FetchedAt: f.getTime()}
+	err := errors.Join(decodeHash(&block.Hash, result.Get("hash")), decodeHash(&block.ParentHash, result.Get("parentHash")))
+	if err == nil && transactions.IsArray() {
+		transactions.ForEach(func(_, hash gjson.Result) bool {
+			block.Payments = append(block.Payments, common.Hash{})
+			err = decodeHash(&block.Payments[len(block.Payments)-1], hash)
+			return err == nil
+		})
 	}
 	return block, err
 }
 
 // decodeHash is hash.UnmarshalText, which reads each digit twice and branches on it.
-func decodeHash(hash *common.Hash, text []byte) error {
+func decodeHash(hash *common.Hash, value gjson.Result) error {
+	text := pipeline.GetStringBytes(value)
 	digits, hasPrefix := bytes.CutPrefix(text, []byte("0x"))
 	if !hasPrefix || len(digits) != hex.EncodedLen(len(hash)) {
 		return fmt.Errorf("%q is not a hash", text)

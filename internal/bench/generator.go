@@ -5,11 +5,12 @@ import (
 	"encoding/hex"
 	"fmt"
 	"sort"
+	"strings"
 	"sync"
 	"time"
 
 	"github.com/HdrHistogram/hdrhistogram-go"
-	"github.com/valyala/fastjson"
+	"github.com/tidwall/gjson"
 
 	"github.com/zamora-pay/zanzibar/internal/bench/pipeline"
 	"github.com/zamora-pay/zanzibar/internal/chain"
@@ -172,7 +173,7 @@ func (g *generator) AppendCall(buffer []byte, index uint32) []byte {
 }
 
 // HandleResponse implements pipeline.Handler.
-func (g *generator) HandleResponse(index uint32, response *fastjson.Value) {
+func (g *generator) HandleResponse(index uint32, response gjson.Result) {
 	now := g.getTime()
 	outcome, slot := classifySyncAnswer(response)
 	g.mu.Lock()
@@ -182,7 +183,7 @@ func (g *generator) HandleResponse(index uint32, response *fastjson.Value) {
 		outcome, slot = classifyPlainAnswer(response, payment.AttemptCount > 1), chain.Slot{}
 	}
 	if outcome == checker.OutcomeInvalid && payment.Flags&(checker.FlagOversized|checker.FlagConflict) == 0 && g.mu.firstInvalidAnswer == "" {
-		g.mu.firstInvalidAnswer = response.String()
+		g.mu.firstInvalidAnswer = strings.Clone(response.Raw)
 	}
 	g.finishAttempt(now, index, outcome, slot)
 }

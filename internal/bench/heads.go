@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/valyala/fastjson"
+	"github.com/tidwall/gjson"
 
 	"github.com/zamora-pay/zanzibar/internal/bench/pipeline"
 	"github.com/zamora-pay/zanzibar/internal/checker"
@@ -40,9 +40,9 @@ func newHeadWatcher(r *run) *headWatcher {
 // watchNode follows newHeads on one path of one node until ctx ends.
 func (w *headWatcher) watchNode(ctx context.Context, node uint8, path string) {
 	heads := subscriptions{url: w.cluster.Nodes[node].WebSocketURL + path, method: "eth_subscribe", params: [][]any{{"newHeads"}}}
-	heads.handleEvent = func(_ int, header *fastjson.Value) {
-		if number, hasNumber := pipeline.GetQuantity(header, "number"); hasNumber {
-			w.recordHead(node, number, common.HexToHash(string(header.GetStringBytes("hash"))), path == "")
+	heads.handleEvent = func(_ int, header gjson.Result) {
+		if number, hasNumber := pipeline.GetQuantity(header.Get("number")); hasNumber {
+			w.recordHead(node, number, common.HexToHash(header.Get("hash").Str), path == "")
 		}
 	}
 	for isRunning := true; isRunning; isRunning = sleep(ctx, pipeline.ReconnectDelay) {

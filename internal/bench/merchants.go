@@ -7,7 +7,7 @@ import (
 	"unique"
 
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/valyala/fastjson"
+	"github.com/tidwall/gjson"
 
 	"github.com/zamora-pay/zanzibar/internal/bench/pipeline"
 	"github.com/zamora-pay/zanzibar/internal/chain"
@@ -71,31 +71,31 @@ func (m *merchant) hasReceived(height uint64) bool {
 	return true
 }
 
-func (m *merchant) handleEvent(index int, event *fastjson.Value) {
+func (m *merchant) handleEvent(index int, event gjson.Result) {
 	filter := &m.filters[index]
 	// A payment between two subscriptions of one merchant has an event in each. That of the receiver is recorded.
 	if slot, isPayment := parseSlot(event); isPayment && (len(m.filters) == 1 || filter.containsReceiver(event)) {
-		received := checker.MerchantEvent{ReceivedAt: m.getTime(), Slot: slot, Status: unique.Make(string(event.GetStringBytes("status"))).Value()}
+		received := checker.MerchantEvent{ReceivedAt: m.getTime(), Slot: slot, Status: unique.Make(event.Get("status").Str).Value()}
 		// The checker reports an event with a wrong hash.
-		_ = decodeHash(&received.Hash, event.GetStringBytes("hash"))
+		_ = decodeHash(&received.Hash, event.Get("hash"))
 		m.record.Events = append(m.record.Events, received)
 	}
-	if m.hasResumed && string(event.GetStringBytes("type")) == checker.StatusVoid {
-		block, _ := pipeline.GetQuantity(event, "blockNumber")
-		firstIndex, _ := pipeline.GetQuantity(event, "firstIndex")
+	if m.hasResumed && event.Get("type").Str == checker.StatusVoid {
+		block, _ := pipeline.GetQuantity(event.Get("blockNumber"))
+		firstIndex, _ := pipeline.GetQuantity(event.Get("firstIndex"))
 		m.record.Events = append(m.record.Events, checker.MerchantEvent{
 			ReceivedAt: m.getTime(), Slot: chain.Slot{Block: block, Index: uint32(firstIndex)}, Status: checker.StatusVoid,
 		})
 	}
-	filter.position.advance(event.GetStringBytes("cursor"))
+	filter.position.advance(pipeline.GetStringBytes(event.Get("cursor")))
 	// A heartbeat has a checkpoint only when the subscription has caught up.
-	if checkpoint := event.GetStringBytes("checkpoint"); len(checkpoint) > 0 {
-		height, _ := pipeline.GetQuantity(event, "finalHeight")
+	if checkpoint := pipeline.GetStringBytes(event.Get("checkpoint")); len(checkpoint) > 0 {
+		height, _ := pipeline.GetQuantity(event.Get("finalHeight"))
 		filter.finalHeight.Store(height)
 		filter.position.advance(checkpoint)
 	}
 }
 
-func (f *addressFilter) containsReceiver(event *fastjson.Value) bool {
-	return slices.Contains(f.addresses, common.HexToAddress(string(event.GetStringBytes("to"))))
+func (f *addressFilter) containsReceiver(event gjson.Result) bool {
+	return slices.Contains(f.addresses, common.HexToAddress(event.Get("to").Str))
 }

@@ -13,7 +13,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/crypto"
-	"github.com/valyala/fastjson"
+	"github.com/tidwall/gjson"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
@@ -127,24 +127,24 @@ func (r *reader) handleRawMessage(message []byte, isBinary bool) (isHandled bool
 	return false, nil
 }
 
-func (r *reader) handleJSONEvent(_ int, event *fastjson.Value) {
+func (r *reader) handleJSONEvent(_ int, event gjson.Result) {
 	r.isConnected.Store(true)
-	block, _ := pipeline.GetQuantity(event, "blockNumber")
-	index, _ := pipeline.GetQuantity(event, "firstIndex")
-	switch string(event.GetStringBytes("type")) {
+	block, _ := pipeline.GetQuantity(event.Get("blockNumber"))
+	index, _ := pipeline.GetQuantity(event.Get("firstIndex"))
+	switch event.Get("type").Str {
 	case "batch":
 		var texts [][]byte
-		for _, transaction := range event.GetArray("transactions") {
-			texts = append(texts, transaction.GetStringBytes())
+		for _, transaction := range event.Get("transactions").ForEach {
+			texts = append(texts, pipeline.GetStringBytes(transaction))
 		}
-		r.addBatch(r.decodeBatch(chain.Slot{Block: block, Index: uint32(index)}, texts, event.GetStringBytes("cursor")))
+		r.addBatch(r.decodeBatch(chain.Slot{Block: block, Index: uint32(index)}, texts, pipeline.GetStringBytes(event.Get("cursor"))))
 	case "seal":
-		count, _ := pipeline.GetQuantity(event, "transactionCount")
-		r.addSeal(chain.Slot{Block: block, Index: uint32(count)}, common.HexToHash(string(event.GetStringBytes("blockHash"))))
+		count, _ := pipeline.GetQuantity(event.Get("transactionCount"))
+		r.addSeal(chain.Slot{Block: block, Index: uint32(count)}, common.HexToHash(event.Get("blockHash").Str))
 	case "void":
 		r.discardFrom(chain.Slot{Block: block, Index: uint32(index)})
 	}
-	r.position.advance(event.GetStringBytes("cursor"))
+	r.position.advance(pipeline.GetStringBytes(event.Get("cursor")))
 }
 
 func (r *reader) handleBinaryEvent(message []byte) error {

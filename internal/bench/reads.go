@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/valyala/fastjson"
+	"github.com/tidwall/gjson"
 
 	"github.com/zamora-pay/zanzibar/internal/bench/pipeline"
 	"github.com/zamora-pay/zanzibar/internal/checker"
@@ -136,31 +136,31 @@ func (g *readGenerator) AppendCall(buffer []byte, index uint32) []byte {
 }
 
 // HandleResponse implements pipeline.Handler.
-func (g *readGenerator) HandleResponse(index uint32, response *fastjson.Value) {
+func (g *readGenerator) HandleResponse(index uint32, response gjson.Result) {
 	read := &g.reads[index]
 	read.Latency = checker.ToMicroseconds(g.getTime() - read.ScheduledAt)
-	if result := response.Get("result"); result != nil {
+	if result := response.Get("result"); result.Exists() {
 		recordReadResult(read, result)
 	} else if g.firstError.Load() == nil {
-		g.firstError.Store(new(response.String()))
+		g.firstError.Store(new(strings.Clone(response.Raw)))
 	}
 }
 
 // HandleFailure implements pipeline.Handler. The zero result of a read is ReadFailed.
 func (g *readGenerator) HandleFailure(uint32, bool) {}
 
-func recordReadResult(read *checker.Read, result *fastjson.Value) {
+func recordReadResult(read *checker.Read, result gjson.Result) {
 	read.Slot, _ = parseSlot(result)
 	quantity, isSmallQuantity := pipeline.GetQuantity(result)
-	status := result.GetStringBytes("status")
+	status := result.Get("status").Str
 	switch {
 	case read.Kind == checker.ReadPendingNonce:
 		read.Result, read.Nonce = checker.ReadPresent, uint32(quantity)
-	case result.Type() == fastjson.TypeNull, string(status) == checker.StatusUnknown, isSmallQuantity && quantity == 0:
+	case result.Type == gjson.Null, status == checker.StatusUnknown, isSmallQuantity && quantity == 0:
 		read.Result = checker.ReadAbsent
-	case read.Kind == checker.ReadReceipt, string(status) == checker.StatusFinal:
+	case read.Kind == checker.ReadReceipt, status == checker.StatusFinal:
 		read.Result = checker.ReadFinal
-	case string(status) == checker.StatusPreconfirmed:
+	case status == checker.StatusPreconfirmed:
 		read.Result = checker.ReadPreconfirmed
 	default:
 		read.Result = checker.ReadPresent

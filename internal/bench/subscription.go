@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
-	"github.com/valyala/fastjson"
+	"github.com/tidwall/gjson"
 
 	"github.com/zamora-pay/zanzibar/internal/bench/pipeline"
 )
@@ -20,10 +20,7 @@ const (
 	maxReconnectJitter = 400 * time.Millisecond
 )
 
-var (
-	errCursorExpired = errors.New("cursor expired")
-	eventParsers     fastjson.ParserPool
-)
+var errCursorExpired = errors.New("cursor expired")
 
 // subscriptions are the subscriptions of one WebSocket.
 type subscriptions struct {
@@ -33,7 +30,7 @@ type subscriptions struct {
 	// timeout ends a silent connection. Zero means none.
 	timeout time.Duration
 	// handleEvent gets the index of the subscription. An event is valid only until its handler returns.
-	handleEvent func(index int, event *fastjson.Value)
+	handleEvent func(index int, event gjson.Result)
 	// handleRaw, if set, sees each message first, and reports whether it has handled it.
 	handleRaw func(message []byte, isBinary bool) (bool, error)
 	// aroundRead is pipeline.Receiver.AroundRead.
@@ -70,21 +67,16 @@ func (s *subscriptions) handleMessage(encoded []byte, isBinary bool) error {
 			return err
 		}
 	}
-	parser := eventParsers.Get()
-	defer eventParsers.Put(parser)
-	message, err := parser.ParseBytes(encoded)
-	if err != nil {
-		return err
-	}
+	message := pipeline.ParseJSON(encoded)
 	params := message.Get("params")
-	if index, isKnown := s.indexes[string(params.GetStringBytes("subscription"))]; isKnown {
+	if index, isKnown := s.indexes[params.Get("subscription").Str]; isKnown {
 		s.handleEvent(index, params.Get("result"))
 		return nil
 	}
-	if message.GetInt("error", "code") == codeCursorExpired {
+	if message.Get("error.code").Int() == codeCursorExpired {
 		return errCursorExpired
 	}
-	id, index := message.GetStringBytes("result"), message.GetInt("id")
+	id, index := pipeline.GetStringBytes(message.Get("result")), int(message.Get("id").Int())
 	if len(id) == 0 || index < 0 || index >= len(s.params) {
 		return fmt.Errorf("%s: %s", s.method, encoded)
 	}

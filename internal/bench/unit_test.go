@@ -10,7 +10,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-	"github.com/valyala/fastjson"
+	"github.com/tidwall/gjson"
 
 	"github.com/zamora-pay/zanzibar/internal/chain"
 	"github.com/zamora-pay/zanzibar/internal/checker"
@@ -82,7 +82,7 @@ func TestClassifySyncAnswer(t *testing.T) {
 		`{"error":{"code":-32002}}`: checker.OutcomeUnanswered,
 		`{"error":{"code":-32005}}`: checker.OutcomeRefused,
 	} {
-		outcome, slot := classifySyncAnswer(fastjson.MustParse(response))
+		outcome, slot := classifySyncAnswer(gjson.Parse(response))
 		assert.Equal(t, expected, outcome, response)
 		assert.Equal(t, outcome >= checker.OutcomeProvisional, slot == chain.Slot{Block: 5, Index: 31}, response)
 	}
@@ -96,7 +96,7 @@ func readEvents(events ...string) checker.Reader {
 	reader := newReader(&clock{time.Now()}, new(batchCache), 5)
 	reader.record.HasHashDigests = true
 	for _, event := range events {
-		reader.handleJSONEvent(0, fastjson.MustParse(event))
+		reader.handleJSONEvent(0, gjson.Parse(event))
 	}
 	return reader.record
 }
@@ -150,14 +150,11 @@ func FuzzServerMessages(f *testing.F) {
 	f.Fuzz(func(t *testing.T, message string) {
 		reader := newReader(&clock{time.Now()}, new(batchCache), 5)
 		_, _ = reader.handleRawMessage([]byte(message), true)
-		value, err := fastjson.Parse(message)
-		if err != nil {
-			return
-		}
+		value := gjson.Parse(message)
 		reader.handleJSONEvent(0, value)
 		newMerchant(reader.clock, []common.Address{{1}, {2}}, 2, 5).handleEvent(0, value)
 		recordReadResult(new(checker.Read), value)
 		outcome, _ := classifySyncAnswer(value)
-		require.True(t, !outcome.IsConfirmed() || value.Exists("result", "blockNumber"))
+		require.True(t, !outcome.IsConfirmed() || value.Get("result").Get("blockNumber").Exists())
 	})
 }

@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 
 	"github.com/valyala/fasthttp"
-	"github.com/valyala/fastjson"
 )
 
 const (
@@ -15,8 +14,6 @@ const (
 	maxHTTPConnections = 1024
 	maxQueuedRequests  = 1 << 14
 )
-
-var parserPool fastjson.ParserPool
 
 type httpConnection struct {
 	Options
@@ -78,9 +75,7 @@ func (c *httpConnection) post(ids []uint32) {
 		c.failCalls(ids, !errors.Is(err, fasthttp.ErrNoFreeConns))
 		return
 	}
-	parser := parserPool.Get()
-	defer parserPool.Put(parser)
-	c.dispatchResponses(parser, response.Body(), func(id uint32) bool {
+	c.dispatchResponses(response.Body(), func(id uint32) bool {
 		index := slices.Index(ids, id)
 		if index >= 0 {
 			ids[index] = ids[0]

@@ -7,7 +7,7 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/valyala/fastjson"
+	"github.com/tidwall/gjson"
 )
 
 // Handler encodes calls and receives their results. Each call that is passed to Send ends in exactly
@@ -16,7 +16,7 @@ type Handler interface {
 	// AppendCall appends the members "method" and "params" of a call, just before it is written.
 	AppendCall(buffer []byte, id uint32) []byte
 	// HandleResponse receives the response object, which is valid only until it returns.
-	HandleResponse(id uint32, response *fastjson.Value)
+	HandleResponse(id uint32, response gjson.Result)
 	// HandleFailure reports a call with no response. If mayBeSent is false, the server never got it.
 	HandleFailure(id uint32, mayBeSent bool)
 }
@@ -60,23 +60,17 @@ func (o *Options) appendMessage(buffer []byte, ids []uint32) []byte {
 }
 
 // dispatchResponses hands each response in message to the Handler, if claim returns true for its id.
-func (o *Options) dispatchResponses(parser *fastjson.Parser, message []byte, claim func(id uint32) bool) {
-	root, err := parser.ParseBytes(message)
-	if err != nil {
-		return
-	}
-	responses := root.GetArray()
-	if responses == nil {
-		responses = []*fastjson.Value{root}
-	}
-	for _, response := range responses {
-		idValue := response.Get("id")
-		if idValue == nil {
-			continue
-		}
-		if id, err := idValue.Uint(); err == nil && id == uint(uint32(id)) && claim(uint32(id)) {
+func (o *Options) dispatchResponses(message []byte, claim func(id uint32) bool) {
+	dispatch := func(_, response gjson.Result) bool {
+		if id, err := strconv.ParseUint(response.Get("id").Raw, 10, 32); err == nil && claim(uint32(id)) {
 			o.Handler.HandleResponse(uint32(id), response)
 		}
+		return true
+	}
+	if root := ParseJSON(message); root.IsArray() {
+		root.ForEach(dispatch)
+	} else {
+		dispatch(gjson.Result{}, root)
 	}
 }
 
@@ -85,14 +79,4 @@ func (o *Options) failCalls(ids []uint32, mayBeSent bool) {
 	for _, id := range slices.Sorted(slices.Values(ids)) {
 		o.Handler.HandleFailure(id, mayBeSent)
 	}
-}
-
-// GetQuantity returns the hexadecimal quantity at keys of value, and whether there is one.
-func GetQuantity(value *fastjson.Value, keys ...string) (uint64, bool) {
-	text := value.GetStringBytes(keys...)
-	if len(text) < 3 || text[0] != '0' || text[1] != 'x' {
-		return 0, false
-	}
-	quantity, err := strconv.ParseUint(string(text[2:]), 16, 64)
-	return quantity, err == nil
 }

@@ -5,8 +5,6 @@ import (
 	"slices"
 	"sync"
 	"time"
-
-	"github.com/valyala/fastjson"
 )
 
 const timeoutScanInterval = 100 * time.Millisecond
@@ -93,9 +91,8 @@ func (c *webSocketConnection) serve(ctx context.Context, socket *Socket) {
 			}
 		}
 	})
-	var parser fastjson.Parser
 	_ = socket.ReadMessages(Receiver{HandleMessage: func(message []byte, _ bool) error {
-		c.dispatchResponses(&parser, message, c.claimCall)
+		c.dispatchResponses(message, c.claimCall)
 		return nil
 	}})
 	c.mu.Lock()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/hex"
 	"fmt"
+	"math"
 	"sort"
 	"strings"
 	"sync"
@@ -212,6 +213,10 @@ func (g *generator) finishAttempt(now time.Duration, index uint32, outcome check
 		return
 	}
 	payment.Flags |= checker.FlagFailed
+	if outcome == checker.OutcomeRefused {
+		milliseconds := (payment.Latency.Duration() - payment.LastSendDelay.Duration()).Milliseconds() + 1
+		payment.RefusalMilliseconds = max(payment.RefusalMilliseconds, uint16(min(milliseconds, math.MaxUint16)))
+	}
 	g.mu.interval.failedCount++
 	if outcome != checker.OutcomeNonceGap && g.sendNodes[g.findEndpoint(index)] == payment.AnsweringNode {
 		failoverCount := &g.mu.failoverCounts[payment.Sender]

@@ -137,6 +137,8 @@ type Payment struct {
 	FirstSendDelay, LastSendDelay, Latency Microseconds
 	// Merchant is one more than the index in History.Merchants that watches the receiver, or 0.
 	Merchant uint32
+	// RefusalMilliseconds is the longest time from a send to its refusal, rounded up, or 0 if no call was refused.
+	RefusalMilliseconds uint16
 	// PlannedNode and AnsweringNode index History.Nodes. They differ after a failover.
 	PlannedNode, AnsweringNode uint8
 	// AttemptCount saturates at 255.

@@ -34,6 +34,10 @@ type Report struct {
 	Latency          Latency  `json:"latency"`
 	LargeLatency     *Latency `json:"largeLatency,omitempty"`
 	HotSenderLatency *Latency `json:"hotSenderLatency,omitempty"`
+	// AdmittedLatency runs from the last send of each confirmed payment, and RefusalLatency from a send to its refusal.
+	// Both are nil if no call was refused.
+	AdmittedLatency *Latency `json:"admittedLatency,omitempty"`
+	RefusalLatency  *Latency `json:"refusalLatency,omitempty"`
 	// SchedulingLag is the generator's own delay from the scheduled send to the write.
 	SchedulingLag  Latency  `json:"schedulingLag"`
 	ReadLatency    *Latency `json:"readLatency,omitempty"`
@@ -120,6 +124,7 @@ func Build(history *checker.History) *Report {
 		Findings: history.Findings, Verdicts: result.Verdicts,
 	}
 	report.addPayments(history)
+	report.addRefusals(history)
 	report.addSeconds(history)
 	report.addReads(history)
 	report.addReaders(history)

@@ -33,6 +33,8 @@ type Check struct {
 	Signature chain.SenderSignature
 	// LikelySender is a guess by anybody, or zero. A wrong guess adds at most a third to the cost.
 	LikelySender common.Address
+	// Nonce is the payment's. A check without a guess gets the sender of an earlier check of the same call with the preceding nonce.
+	Nonce uint64
 	// Sender and Error are the result: exactly those of Signature.RecoverKey.
 	Sender common.Address
 	Error  error
@@ -62,14 +64,48 @@ type Cache struct {
 	}
 }
 
-// FindSenders sets the result of each check. It returns the number that needed no recovery.
+// FindSenders sets the result of each check, of which there should be about 16 at most. It returns the number that needed no recovery.
 func (c *Cache) FindSenders(checks []Check) (confirmedCount int) {
+	// A burst of one sender arrives before its gateway can guess that sender. Its first payment gives the guess for the others.
+	var firstBuffer, laterBuffer, predecessorBuffer [16]*Check
+	first, later, predecessors := firstBuffer[:0], laterBuffer[:0], predecessorBuffer[:0]
+	for index := range checks {
+		if predecessor := findPredecessor(checks[:index], &checks[index]); predecessor == nil {
+			first = append(first, &checks[index])
+		} else {
+			if laterIndex := slices.Index(later, predecessor); laterIndex >= 0 {
+				predecessor = predecessors[laterIndex]
+			}
+			later, predecessors = append(later, &checks[index]), append(predecessors, predecessor)
+		}
+	}
+	if confirmedCount = c.runChecks(first); len(later) == 0 {
+		return confirmedCount
+	}
+	for index, check := range later {
+		check.LikelySender = predecessors[index].Sender
+	}
+	return confirmedCount + c.runChecks(later)
+}
+
+// findPredecessor returns the last of earlier with the nonce before that of check, or nil if there is none or check has a guess.
+func findPredecessor(earlier []Check, check *Check) *Check {
+	if check.LikelySender == (common.Address{}) {
+		for index := len(earlier) - 1; index >= 0; index-- {
+			if earlier[index].Nonce+1 == check.Nonce {
+				return &earlier[index]
+			}
+		}
+	}
+	return nil
+}
+
+func (c *Cache) runChecks(checks []*Check) (confirmedCount int) {
 	claims := c.listClaims(checks)
 	if len(claims) > 0 {
 		confirmClaims(claims)
 	}
-	for index := range checks {
-		check := &checks[index]
+	for _, check := range checks {
 		if len(claims) > 0 && claims[0].signature == &check.Signature {
 			isConfirmed := claims[0].isConfirmed
 			if claims = claims[1:]; isConfirmed {
@@ -87,7 +123,7 @@ func (c *Cache) FindSenders(checks []Check) (confirmedCount int) {
 }
 
 // listClaims returns, in order, a claim for each check whose likely sender has a table.
-func (c *Cache) listClaims(checks []Check) (claims []claim) {
+func (c *Cache) listClaims(checks []*Check) (claims []claim) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.mu.checkCount += len(checks); c.mu.checkCount >= periodCheckCount {

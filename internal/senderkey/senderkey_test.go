@@ -205,6 +205,19 @@ func TestSpecialCasesOfTheAdditionGiveTheRecoveredSender(t *testing.T) {
 	}
 }
 
+func TestBurstWithoutGuessesNeedsOneRecoveryPerSender(t *testing.T) {
+	cache, signers := new(Cache), []signer{newSigner(0), newSigner(1)}
+	var checks []Check
+	for index := range 20 {
+		sender := signers[index%2]
+		sender.admitTo(cache)
+		checks = append(checks, Check{Signature: sender.signNumber(index).Signature, Nonce: uint64(100*(index%2) + index/2)})
+	}
+	// Another sender continues the first one's nonces.
+	checks = append(checks, Check{Signature: newSigner(2).signNumber(0).Signature, Nonce: 10})
+	require.Equal(t, 18, requireRecoveredSenders(t, cache, checks))
+}
+
 func TestOnlyFrequentSendersHaveATable(t *testing.T) {
 	cache, frequent, idle := new(Cache), newSigner(0), newSigner(1)
 	unguessed := frequent.signNumber(0)

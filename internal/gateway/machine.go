@@ -117,7 +117,7 @@ func (m *Machine) HandleMessage(now monotime.Time, from wire.Address, message wi
 			m.handleRefusal(now, &message.Refusals[index])
 		}
 	case *wire.RouteProbe:
-		m.routes.observeAnswer(message)
+		m.routes.observeAnswer(now, message)
 	case *wire.Fetch:
 		m.environment.Send(from, m.replica.Tree().AnswerFetch(message))
 	case *wire.FetchResult:

@@ -26,17 +26,18 @@ type shedNonces [shedNonceCount]struct {
 // shed reports whether a new payment must be refused for overload.
 //
 // A payment that follows a refused one costs a signature check and then waits in vain for its nonce. So
-// the gateway refuses all payments while the overload is reported, and for successorWindow afterwards those
+// the gateway refuses all payments while there is no room, and for successorWindow afterwards those
 // that continue a refused run of nonces. It does not know the senders, so it may also refuse another
 // sender's payment with such a nonce.
 func (m *Machine) shed(now monotime.Time, payment *chain.Payment) bool {
 	previous, own := &m.shedNonces[(payment.Nonce-1)%shedNonceCount], &m.shedNonces[payment.Nonce%shedNonceCount]
 	expiresAt := now + successorWindow
-	if !m.isUpstreamOverloaded(now) {
+	if m.hasRoom(now) {
 		if now >= previous.expiresAt || previous.nonce != payment.Nonce-1 {
 			if own.nonce == payment.Nonce {
 				own.expiresAt = 0
 			}
+			m.routes.window.unsentCount++
 			return false
 		}
 		expiresAt = previous.expiresAt
@@ -46,6 +47,14 @@ func (m *Machine) shed(now monotime.Time, payment *chain.Payment) bool {
 	}
 	own.nonce, own.expiresAt = payment.Nonce, expiresAt
 	return true
+}
+
+// hasRoom uses the admission window under heavy load. A cluster that is overloaded by less relies on the producers' reports.
+func (m *Machine) hasRoom(now monotime.Time) bool {
+	if m.routes.isMeasuring(now) {
+		return m.routes.window.tryAdmit(now)
+	}
+	return !m.isUpstreamOverloaded(now)
 }
 
 // isUpstreamOverloaded reports whether the leader is overloaded, or both followers, which share its signature checks.

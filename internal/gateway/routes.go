@@ -13,12 +13,16 @@ import (
 const (
 	// spreadPaymentsPerSecond is the chain's rate above which other nodes share the leader's signature checks, at the cost of one hop.
 	spreadPaymentsPerSecond = 10_000
+	// spreadInFlightCount is the number of a gateway's payments in flight that has the same effect. It precedes the chain's rate when a load sets in.
+	spreadInFlightCount = 512
 	// routeProbePeriod is the time between two rounds of probes. It scales with the interval.
 	routeProbePeriod = 20 * time.Millisecond
 	// failedSlowRounds is the number of rounds for which a route may be slow, beyond routeTable.peakDelayRounds,
 	// before its payments are sent again on other routes. peakDelayDecay is subtracted from that peak in each round.
 	failedSlowRounds = 2
 	peakDelayDecay   = 0.25
+	// overloadSlowRounds is added under overload, when every route has a queue and a needless resend costs most.
+	overloadSlowRounds = 5
 	// A route's weight halves when it becomes slow, and grows by weightStep in each round in which it is not.
 	minWeight  = 1.0 / 32
 	weightStep = 1.0 / 64
@@ -47,6 +51,7 @@ type route struct {
 	// virtualTime is the number of payments sent, divided by share, which is the weight that selectRoute last gave the route.
 	virtualTime, share float64
 	status             RouteStatus
+	flow               routeFlow
 }
 
 // RouteStatus counts what a gateway has sent through one checker under heavy load.
@@ -75,6 +80,7 @@ type routeTable struct {
 	referenceRound uint64
 	// peakDelayRounds is the recent peak of the best route's delay. The backlog of a stall takes unequal times on the routes.
 	peakDelayRounds float64
+	window          admissionWindow
 	// activeUntil ends the probes.
 	activeUntil monotime.Time
 	// virtualTime is that of the route that was selected last. A route that was unused resumes from it.
@@ -107,14 +113,17 @@ func (m *Machine) activateRoutes(now monotime.Time, leader, nextHop uint8) bool 
 	t, view := &m.routes, m.replica.View()
 	rate := time.Duration(max(view.Final.Count, view.Head().Count)) * time.Second / m.genesis.Interval()
 	// Only a producer that gets an abandoned payment directly trusts its sender.
-	if rate < spreadPaymentsPerSecond || leader != nextHop || m.tracker.abandoned.outsideCount > 0 {
+	isHeavy := rate >= spreadPaymentsPerSecond || m.tracker.sentCounts[nextHop] >= spreadInFlightCount
+	if !isHeavy || leader != nextHop || m.tracker.abandoned.outsideCount > 0 {
 		return false
 	}
 	if now >= t.activeUntil {
 		// Rounds start at a clock reading, so that no answer to an earlier probe, or to an earlier process, is among them.
 		t.round, t.firstRound, t.referenceRound, t.peakDelayRounds = uint64(now), uint64(now)+1, uint64(now), 0
+		t.window.restart(now, t.round)
 		for index := range t.routes {
-			t.routes[index].answeredRound, t.routes[index].slowRounds = 0, 0
+			r := &t.routes[index]
+			r.answeredRound, r.slowRounds, r.flow = 0, 0, routeFlow{}
 		}
 	}
 	t.activeUntil = now + m.genesis.Interval()
@@ -151,8 +160,13 @@ func (t *routeTable) startRound(now monotime.Time) (failed []wire.NodeID) {
 	}
 	t.peakDelayRounds = max(t.peakDelayRounds-peakDelayDecay, float64(t.round-t.referenceRound))
 	t.round, t.probedAt = t.round+1, now
+	failureRounds := failedSlowRounds + int(t.peakDelayRounds)
+	if t.window.isLimiting(now) {
+		failureRounds += overloadSlowRounds
+	}
 	for index := range t.routes {
-		switch r := &t.routes[index]; {
+		r := &t.routes[index]
+		switch t.window.startRound(now, t.round, &r.flow); {
 		case r.answeredRound == 0:
 		case r.answeredRound >= reference:
 			r.rewardProgress()
@@ -160,9 +174,10 @@ func (t *routeTable) startRound(now monotime.Time) (failed []wire.NodeID) {
 			if r.slowRounds++; r.slowRounds == 1 {
 				r.weight = max(r.weight/2, minWeight)
 			}
-			if !r.isFailed && r.slowRounds >= failedSlowRounds+int(t.peakDelayRounds) {
+			if !r.isFailed && r.slowRounds >= failureRounds {
 				r.isFailed, r.heldRounds, r.nextHoldRounds = true, r.nextHoldRounds, min(2*r.nextHoldRounds, maxHoldRounds)
 				r.status.FailureCount++
+				t.window.markPassed(&r.flow, r.flow.sentCount)
 				failed = append(failed, r.checker)
 			}
 		}
@@ -181,12 +196,21 @@ func (r *route) rewardProgress() {
 	}
 }
 
-func (t *routeTable) observeAnswer(probe *wire.RouteProbe) {
+func (t *routeTable) observeAnswer(now monotime.Time, probe *wire.RouteProbe) {
+	if probe.Round < t.firstRound || probe.Round > t.round || t.round-probe.Round >= roundHistoryLength {
+		return
+	}
 	for index := range t.routes {
-		if r := &t.routes[index]; r.checker == probe.Checker && probe.Round >= t.firstRound && probe.Round <= t.round {
+		if r := &t.routes[index]; r.checker == probe.Checker {
 			r.answeredRound = max(r.answeredRound, probe.Round)
+			t.window.observeAnswer(now, probe.Round, &r.flow, monotime.FromMicroseconds(probe.QueueTime))
 		}
 	}
+}
+
+// isMeasuring reports whether the probes run and one of the last roundHistoryLength rounds has been answered.
+func (t *routeTable) isMeasuring(now monotime.Time) bool {
+	return now < t.activeUntil && t.window.passedRound >= t.firstRound && t.round-t.window.passedRound < roundHistoryLength
 }
 
 // selectRoute returns the route of the next Submit, or nil if no probe has come back yet.
@@ -221,7 +245,8 @@ func (t *routeTable) selectRoute(leader uint8) (selected *route) {
 	return selected
 }
 
-func (r *route) chargePayments(paymentCount int) {
+func (t *routeTable) chargePayments(r *route, paymentCount int) {
+	t.window.addSent(&r.flow, uint64(paymentCount))
 	r.virtualTime += float64(paymentCount) / r.share
 	r.status.PaymentCount += uint64(paymentCount)
 }

@@ -30,7 +30,7 @@ func (r *routeRig) runRounds(roundCount int) {
 	for range roundCount {
 		r.failed = append(r.failed, r.startRound(0)...)
 		for _, status := range r.listStatuses() {
-			r.observeAnswer(&wire.RouteProbe{Checker: status.Checker, Round: r.round - r.delayRounds[status.Checker]})
+			r.observeAnswer(0, &wire.RouteProbe{Checker: status.Checker, Round: r.round - r.delayRounds[status.Checker]})
 		}
 	}
 }
@@ -41,7 +41,7 @@ func (r *routeRig) requireShares(t *testing.T, expected ...float64) {
 	const paymentCount = 100_000
 	before := r.listStatuses()
 	for range paymentCount {
-		r.selectRoute(0).chargePayments(1)
+		r.chargePayments(r.selectRoute(0), 1)
 	}
 	for index, status := range r.listStatuses() {
 		require.InDelta(t, expected[index], float64(status.PaymentCount-before[index].PaymentCount)/paymentCount, 0.02, "share of %s", status.Checker)
@@ -105,7 +105,7 @@ func TestStallOfTheLeaderFailsNoRoute(t *testing.T) {
 
 func TestAnswerToAnotherProcessIsIgnored(t *testing.T) {
 	rig := newRouteRig()
-	rig.observeAnswer(&wire.RouteProbe{Checker: wire.Producer(1), Round: rig.round + 1000})
+	rig.observeAnswer(0, &wire.RouteProbe{Checker: wire.Producer(1), Round: rig.round + 1000})
 	rig.runRounds(10)
 	require.Empty(t, rig.failed)
 	rig.requireShares(t, 0.2, 0.4, 0.4)

@@ -30,7 +30,7 @@ const (
 // sendQueued sends the queued payments toward the leader.
 func (m *Machine) sendQueued(now monotime.Time) {
 	t := &m.tracker
-	if len(t.queued) == 0 {
+	if m.routes.window.unsentCount = 0; len(t.queued) == 0 {
 		return
 	}
 	leader, nextHop := m.getLeader(now)
@@ -79,7 +79,7 @@ func (m *Machine) sendQueued(now monotime.Time) {
 			m.environment.Send(getClientAddress(checker), submit)
 		}
 		if chosen != nil {
-			chosen.chargePayments(len(submit.Payments))
+			m.routes.chargePayments(chosen, len(submit.Payments))
 		}
 	}
 }

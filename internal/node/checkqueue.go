@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/zamora-pay/zanzibar/internal/chain"
+	"github.com/zamora-pay/zanzibar/internal/monotime"
 	"github.com/zamora-pay/zanzibar/internal/senderkey"
 	"github.com/zamora-pay/zanzibar/internal/wire"
 )
@@ -206,6 +207,9 @@ func (q *checkQueue) verifyChunk(job *verifyJob, start, end int) bool {
 	if job.remainingCount.Add(int64(start-end)) != 0 {
 		return false
 	}
+	if probe := job.submit.RouteProbe; probe != nil {
+		probe.QueueTime += monotime.ToMicroseconds(time.Since(job.queuedAt))
+	}
 	var refusals []wire.Refusal
 	valid := job.submit.Payments[:0]
 	for index, submission := range job.submit.Payments {
@@ -240,6 +244,7 @@ func (q *checkQueue) checkPayments(from wire.NodeID, submissions []wire.Submissi
 		check := senderkey.Check{LikelySender: submission.LikelySender}
 		submission.LikelySender = common.Address{}
 		if submission.Payment, errs[index] = chain.ParseSignedPayment(q.genesis, submission.Raw, &check.Signature); errs[index] == nil {
+			check.Nonce = submission.Payment.Nonce
 			checks = append(slices.Grow(checks, len(submissions)-index), check)
 		}
 	}

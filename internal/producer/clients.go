@@ -52,9 +52,10 @@ type heldProbe struct {
 
 // clients holds one record per node with a certificate, which bounds it.
 type clients struct {
-	list   []*client
-	byNode map[wire.NodeID]*client
-	probes []heldProbe
+	list        []*client
+	byNode      map[wire.NodeID]*client
+	probes      []heldProbe
+	routeProbes []heldRouteProbe
 }
 
 func (c *clients) get(node wire.NodeID) *client {

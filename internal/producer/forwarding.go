@@ -75,12 +75,3 @@ func (m *Machine) detectForwardingLoss(now monotime.Time) {
 		f.lossCount, f.countedAt, f.isLossPending = f.lossCount+1, now, false
 	}
 }
-
-// handleRouteProbe returns the probe of a Submit to origin if this producer leads, and otherwise passes it on as it does payments.
-func (m *Machine) handleRouteProbe(now monotime.Time, origin wire.NodeID, submit *wire.Submit) {
-	if leader, nextHop := m.rotation.GetLeader(now); leader == m.index {
-		m.environment.Send(wire.Address{Node: origin, Lane: wire.LaneClient}, submit.RouteProbe)
-	} else if nextHop != wire.NoProducer && submit.ForwardCount < maxForwardCount {
-		m.environment.Send(getPeerAddress(nextHop), &wire.Submit{Origin: origin, ForwardCount: submit.ForwardCount + 1, RouteProbe: submit.RouteProbe})
-	}
-}

@@ -223,6 +223,7 @@ func (m *Machine) Step(now monotime.Time) monotime.Time {
 	m.detectForwardingLoss(now)
 	m.sendRefusals(now)
 	m.answerProbes(now)
+	m.answerRouteProbes(now)
 	m.log.Step(now, ownTip, m.rotation.NeedsLog(now))
 	m.fetchMissing(now)
 

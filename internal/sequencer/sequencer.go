@@ -106,6 +106,12 @@ func (s *Sequencer) CountQueued() int {
 	return len(s.inbox.small.requests) + len(s.inbox.resumedSmall.requests)
 }
 
+// HasRequestFrom reports whether a small payment that arrived at or before arrivedAt still waits for its first execution.
+func (s *Sequencer) HasRequestFrom(arrivedAt monotime.Time) bool {
+	oldest := s.inbox.small.peek()
+	return oldest != nil && oldest.ArrivedAt <= arrivedAt
+}
+
 // RefuseUnavailable refuses a request that the caller holds, for a reason that is not the payment's.
 func (s *Sequencer) RefuseUnavailable(request *Request, message string) {
 	s.refused = append(s.refused, Refused{request, wire.Refusal{Hash: request.Payment.Hash, Code: wire.RefusalUnavailable, Message: message}})

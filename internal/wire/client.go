@@ -94,6 +94,8 @@ type RouteProbe struct {
 	Checker NodeID
 	// Round is the same in the probes that the gateway sends on all routes at one time.
 	Round uint64
+	// QueueTime is how long the probe has waited for the signature check and for the leader's sequencer.
+	QueueTime Microseconds
 }
 
 // Submission is one payment in a Submit.

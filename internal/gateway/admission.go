@@ -1,0 +1,126 @@
+package gateway
+
+import (
+	"time"
+
+	"github.com/zamora-pay/zanzibar/internal/monotime"
+)
+
+const (
+	// targetQueueTime is the mean wait in the queues to which an overload is limited.
+	targetQueueTime = 70 * time.Millisecond
+	// A queue above targetQueueTime is an overload if it has grown by minGrowth in each of growthAnswerCount consecutive
+	// answers, or has not shrunk for standingDuration. The backlog of a burst or of a stall appears at once and then shrinks.
+	minGrowth         = 5 * time.Millisecond
+	growthAnswerCount = 3
+	standingDuration  = 400 * time.Millisecond
+	// limitDuration is how long the window stays in force after the last payment that it refused.
+	limitDuration = 500 * time.Millisecond
+	// extraWindowCount is added to every gateway's window, which makes the gateways' shares converge.
+	extraWindowCount = 16
+	// rateAnswerCount is the number of answers over which the rate is measured.
+	rateAnswerCount = 8
+	// roundHistoryLength is the number of rounds whose answers count.
+	roundHistoryLength = 128
+)
+
+// paymentMark is a count of payments at a time.
+type paymentMark struct {
+	at    monotime.Time
+	count uint64
+}
+
+// routeFlow counts the payments of one route.
+type routeFlow struct {
+	// sentCounts holds the value of sentCount at each recent round. The first passedCount payments have left the route's queues.
+	sentCount, passedCount uint64
+	sentCounts             [roundHistoryLength]uint64
+}
+
+// admissionWindow bounds a gateway's payments in the queues on the way to the leader, while those queues are overloaded.
+//
+// The answer to a route probe shows that the payments sent before it on that route have left the queues, and how long the probe waited in
+// them. The first answer of each round, which is the best route's, decides whether there is an overload. The window is what leaves in
+// targetQueueTime plus a probe's time outside the queues. Each answer makes room for as many payments as have left, so the
+// queues neither grow nor run empty, whichever node is the bottleneck.
+//
+// The latency of the payments would be the wrong signal: it includes distance, slow disks and waits for a nonce, which no refusal shortens.
+type admissionWindow struct {
+	// sentCount and passedCount are the sums over the routes. unsentCount is the number of payments admitted since the last step.
+	sentCount, passedCount, unsentCount uint64
+	// roundTimes holds the start of each recent round.
+	roundTimes [roundHistoryLength]monotime.Time
+	// passed holds passedCount at the first answer of each recent round, up to passedRound. The newest is last.
+	passed      [rateAnswerCount + 1]paymentMark
+	passedRound uint64
+	// queueTime is that of the newest answer, and growthCount the number of consecutive answers in which it has grown.
+	queueTime   time.Duration
+	growthCount int
+	// standingQueueTime is the queueTime at standingSince, and all since have been above targetQueueTime. standingSince is otherwise 0.
+	standingSince     monotime.Time
+	standingQueueTime time.Duration
+	// windowCount bounds the payments that have not passed, until limitedUntil.
+	windowCount  uint64
+	limitedUntil monotime.Time
+}
+
+// restart forgets the answers to all rounds up to round. The caller resets each routeFlow.
+func (w *admissionWindow) restart(now monotime.Time, round uint64) {
+	*w = admissionWindow{passedRound: round}
+	for index := range w.passed {
+		w.passed[index].at = now
+	}
+}
+
+func (w *admissionWindow) startRound(now monotime.Time, round uint64, flow *routeFlow) {
+	w.roundTimes[round%roundHistoryLength], flow.sentCounts[round%roundHistoryLength] = now, flow.sentCount
+}
+
+func (w *admissionWindow) addSent(flow *routeFlow, paymentCount uint64) {
+	flow.sentCount, w.sentCount = flow.sentCount+paymentCount, w.sentCount+paymentCount
+}
+
+// markPassed records that the first passedCount payments of flow are no longer in its queues.
+func (w *admissionWindow) markPassed(flow *routeFlow, passedCount uint64) {
+	if passedCount > flow.passedCount {
+		flow.passedCount, w.passedCount = passedCount, w.passedCount+passedCount-flow.passedCount
+	}
+}
+
+// observeAnswer records the answer to a probe of one of the last roundHistoryLength rounds.
+func (w *admissionWindow) observeAnswer(now monotime.Time, round uint64, flow *routeFlow, queueTime time.Duration) {
+	if w.markPassed(flow, flow.sentCounts[round%roundHistoryLength]); round <= w.passedRound {
+		return
+	}
+	copy(w.passed[:], w.passed[1:])
+	w.passedRound, w.passed[rateAnswerCount] = round, paymentMark{now, w.passedCount}
+	oldest := w.passed[0]
+	span := targetQueueTime + max(now-w.roundTimes[round%roundHistoryLength]-queueTime, 0) + routeProbePeriod
+	w.windowCount = extraWindowCount + (w.passedCount-oldest.count)*uint64(span)/uint64(max(now-oldest.at, targetQueueTime))
+
+	if w.growthCount++; queueTime < w.queueTime+minGrowth {
+		w.growthCount = 0
+	}
+	if w.queueTime = queueTime; queueTime <= targetQueueTime {
+		w.standingSince = 0
+		return
+	}
+	isStandingDue := w.standingSince != 0 && now-w.standingSince >= standingDuration
+	if w.growthCount >= growthAnswerCount || isStandingDue && queueTime >= w.standingQueueTime {
+		w.limitedUntil = now + limitDuration
+	}
+	if w.standingSince == 0 || isStandingDue {
+		w.standingSince, w.standingQueueTime = now, queueTime
+	}
+}
+
+func (w *admissionWindow) isLimiting(now monotime.Time) bool { return now < w.limitedUntil }
+
+// tryAdmit reports whether the window has room for one more payment. A refusal keeps the window in force.
+func (w *admissionWindow) tryAdmit(now monotime.Time) bool {
+	if !w.isLimiting(now) || w.sentCount+w.unsentCount-w.passedCount < w.windowCount {
+		return true
+	}
+	w.limitedUntil = now + limitDuration
+	return false
+}

@@ -1,0 +1,104 @@
+package gateway
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/zamora-pay/zanzibar/internal/monotime"
+)
+
+// queueModel is one queue that serves servedPerMillisecond payments for gateways with equal loads, for modelMilliseconds.
+type queueModel struct {
+	servedCount, refusedCount int
+	worstWait                 time.Duration
+	lastRefusalMillisecond    int
+}
+
+const (
+	servedPerMillisecond = 120
+	modelMilliseconds    = 10_000
+	modelGatewayCount    = 12
+)
+
+func runQueueModel(roundTripMilliseconds int, getArrivalCount func(millisecond int) int) (model queueModel) {
+	// An item with a round is a probe.
+	type item struct {
+		gateway  int
+		round    uint64
+		queuedAt monotime.Time
+		wait     time.Duration
+	}
+	var windows [modelGatewayCount]admissionWindow
+	var flows [modelGatewayCount]routeFlow
+	var queue []item
+	answers := map[int][]item{}
+	for index := range windows {
+		windows[index].restart(monotime.Origin, 0)
+	}
+	for millisecond := range modelMilliseconds {
+		now := monotime.Origin + time.Duration(millisecond)*time.Millisecond
+		for _, answer := range answers[millisecond] {
+			windows[answer.gateway].observeAnswer(now, answer.round, &flows[answer.gateway], answer.wait)
+		}
+		for index := range windows {
+			if period := int(routeProbePeriod.Milliseconds()); millisecond%period == index {
+				round := uint64(1 + millisecond/period)
+				windows[index].startRound(now, round, &flows[index])
+				queue = append(queue, item{gateway: index, round: round, queuedAt: now})
+			}
+		}
+		for index := range getArrivalCount(millisecond) {
+			if window := &windows[index%modelGatewayCount]; window.tryAdmit(now) {
+				window.addSent(&flows[index%modelGatewayCount], 1)
+				queue = append(queue, item{queuedAt: now})
+			} else {
+				model.refusedCount, model.lastRefusalMillisecond = model.refusedCount+1, millisecond
+			}
+		}
+		for limit := model.servedCount + servedPerMillisecond; len(queue) > 0 && model.servedCount < limit; queue = queue[1:] {
+			head := queue[0]
+			if head.wait = now - head.queuedAt; head.round != 0 {
+				answers[millisecond+roundTripMilliseconds] = append(answers[millisecond+roundTripMilliseconds], head)
+			} else {
+				model.servedCount, model.worstWait = model.servedCount+1, max(model.worstWait, head.wait)
+			}
+		}
+	}
+	return model
+}
+
+func TestOverloadKeepsTheQueueShortAndBusy(t *testing.T) {
+	for _, roundTripMilliseconds := range []int{1, 30} {
+		for _, percent := range []int{110, 130, 200} {
+			model := runQueueModel(roundTripMilliseconds, func(int) int { return servedPerMillisecond * percent / 100 })
+			t.Logf("%d%% of the capacity, round trip %d ms: %+v", percent, roundTripMilliseconds, model)
+			require.Greater(t, model.servedCount, servedPerMillisecond*modelMilliseconds*99/100)
+			require.Less(t, model.worstWait, 220*time.Millisecond)
+		}
+	}
+}
+
+func TestRefusalsEndWithTheOverload(t *testing.T) {
+	const endMillisecond = 5000
+	model := runQueueModel(1, func(millisecond int) int {
+		if millisecond < endMillisecond {
+			return 2 * servedPerMillisecond
+		}
+		return servedPerMillisecond * 8 / 10
+	})
+	require.InDelta(t, endMillisecond, model.lastRefusalMillisecond, 100)
+}
+
+func TestBacklogThatShrinksIsNotRefused(t *testing.T) {
+	for _, backlogMilliseconds := range []int{100, 300, 800} {
+		model := runQueueModel(1, func(millisecond int) int {
+			if millisecond%5000 == 1000 {
+				return backlogMilliseconds * servedPerMillisecond
+			}
+			return servedPerMillisecond * 8 / 10
+		})
+		require.Zero(t, model.refusedCount, "with a backlog of %d ms", backlogMilliseconds)
+	}
+}

@@ -232,7 +232,7 @@ func BenchmarkRejoin(b *testing.B) {
 	}
 	wallSeconds, _ = measure(func() {
 		runGateways(endpoints, func(client *Client) error {
-			_, _, err := client.DownloadSnapshot(b.Context())
+			_, _, err := client.DownloadSnapshot(b.Context(), slog.New(slog.DiscardHandler))
 			return err
 		})
 	})

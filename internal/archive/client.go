@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"math/rand/v2"
 	"net/http"
 	"slices"
@@ -169,11 +170,9 @@ func (c *Client) fetchBlock(ctx context.Context, number uint64) (*chain.Block, e
 		if err != nil {
 			return err
 		}
-		block, err := chain.DecodeBlock(encoded)
+		block, err := decodeNumberedBlock(encoded, number, chain.DecodeBlock)
 		if err != nil {
 			return err
-		} else if block.Number() != number {
-			return fmt.Errorf("answer is block %d, expected %d", block.Number(), number)
 		}
 		if height, err := strconv.ParseUint(answer.Header.Get(heightHeader), 10, 64); err == nil {
 			c.storedHeight.Store(height)
@@ -260,11 +259,11 @@ func (c *Client) getBestStatus(ctx context.Context) (status, error) {
 	return best, nil
 }
 
-// DownloadSnapshot returns a producer's newest final state, and the seal of its block.
-func (c *Client) DownloadSnapshot(ctx context.Context) (*ledger.Ledger, *chain.Entry, error) {
+// DownloadSnapshot returns a producer's newest final state, and the seal of its block. It logs its progress.
+func (c *Client) DownloadSnapshot(ctx context.Context, logger *slog.Logger) (*ledger.Ledger, *chain.Entry, error) {
 	var downloaded state
 	err := c.readSnapshot(ctx, 0, func(body io.Reader) (err error) {
-		downloaded, err = readState(body, c.genesis)
+		downloaded, err = readState(body, "a producer", c.genesis, logger)
 		return err
 	})
 	return downloaded.ledger, downloaded.seal, err

@@ -89,7 +89,7 @@ func TestClientFailsOver(t *testing.T) {
 			block, err := newClient().GetBlock(t.Context(), 3)
 			require.NoError(t, err)
 			require.Equal(t, final.blocks[3].SealEntry().Hash, block.SealEntry().Hash)
-			accounts, seal, err := newClient().DownloadSnapshot(t.Context())
+			accounts, seal, err := newClient().DownloadSnapshot(t.Context(), healthy.options.Logger)
 			require.NoError(t, err)
 			require.Equal(t, final.encodeSnapshot(t, 5), encodeLedger(t, accounts, seal))
 			best, err := newClient().getBestStatus(t.Context())

@@ -197,7 +197,7 @@ func race(ctx context.Context, candidates []*producer, method string, arguments 
 			next, pending[source], hedge = next+1, cancel, time.After(hedgeDelay)
 			// Canceling a request closes its connection. Under a flood of lookups, which makes them slow and so
 			// hedged, each would cost the producer a TLS handshake. The timeouts still end a lookup that has lost.
-			if method != snapshotMethod && method != blockMethod {
+			if method != snapshotMethod && method != blockMethod && method != rangeMethod {
 				attemptCtx = context.WithoutCancel(attemptCtx)
 			}
 			go func() {

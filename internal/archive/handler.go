@@ -73,6 +73,7 @@ func NewHandler(store *Store, source SnapshotSource) http.Handler {
 	route(finalityMethod, server.serveFinality(requestClass{budget: newBudget(finalityLimits), limiter: diskio.NewByteLimiter(lookupBytesPerSecond)}))
 	route(statusMethod, server.serveStatus)
 	route(snapshotMethod, server.serveSnapshot)
+	route(rangeMethod, server.serveRange(requestClass{budget: newBudget(rangeLimits), limiter: diskio.NewByteLimiter(rangeBytesPerSecond)}))
 	route(indexMethod, server.serveIndex)
 	route(blockMethod, server.serveAnswer(blocks, func(q *query) ([]byte, error) { return store.readEncodedBlock(q.Height) }))
 	for method, answer := range map[string]func(*query) ([]byte, error){

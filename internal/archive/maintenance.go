@@ -27,7 +27,7 @@ const (
 )
 
 // repeatTask runs task until ctx ends. No failure stops the node: the work is still due at the next run.
-func (s *Store) repeatTask(ctx context.Context, name string, task func(context.Context) error) {
+func (s *stateFiles) repeatTask(ctx context.Context, name string, task func(context.Context) error) {
 	for interval := taskInterval; ; {
 		if err := task(ctx); err == nil {
 			interval = taskInterval

@@ -5,14 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
-	"os"
-	"runtime"
+	"log/slog"
 	"time"
 
 	"github.com/zamora-pay/zanzibar/internal/chain"
 	"github.com/zamora-pay/zanzibar/internal/diskio"
-	"github.com/zamora-pay/zanzibar/internal/history"
 	"github.com/zamora-pay/zanzibar/internal/ledger"
 )
 
@@ -23,8 +20,6 @@ const (
 	minDownloadCost = 500_000
 	// blockFetchCost is the cost of the request for one block, counted in payments.
 	blockFetchCost = 1000
-	// maxReplayReaders bounds the blocks that are decoded ahead of the replay.
-	maxReplayReaders = 8
 	// restoreRetryInterval is the pause when neither the disk nor a peer has a state.
 	restoreRetryInterval = 500 * time.Millisecond
 )
@@ -35,12 +30,18 @@ type state struct {
 	seal   *chain.Entry
 }
 
-// Restore returns the newest state that the archive has, and the seal of its block. It downloads a
-// peer's snapshot instead if the peer is far ahead, or no longer has the next block. If the disk has no
-// readable state, it asks the peers until ctx ends. It may be called again while Run is running.
+// Restore returns a state near the peers' newest, and the seal of its block. It loads the archive's own state, or
+// downloads a snapshot if that is quicker or a peer no longer has the next block, and then downloads the blocks after
+// it. If the disk has no readable state, it asks the peers until ctx ends. It may be called again while Run is running.
 func (s *Store) Restore(ctx context.Context) (*ledger.Ledger, *chain.Entry, error) {
 	for attempt := 0; ; attempt++ {
 		restored, err := s.restoreOnce(ctx)
+		if err == nil {
+			if err = s.fastForward(ctx, &restored, true); err != nil && ctx.Err() == nil {
+				s.options.Logger.Error("a peer's final block does not apply to the restored state; downloading a snapshot", "error", err)
+				restored, err = s.downloadState(ctx, restored.seal.Block+1)
+			}
+		}
 		if err == nil {
 			s.mu.Lock()
 			s.height.Store(restored.seal.Block)
@@ -87,7 +88,7 @@ func (s *Store) restoreOnce(ctx context.Context) (state, error) {
 }
 
 // getPeerStatus returns the zero status if no peer answers in time.
-func (s *Store) getPeerStatus(ctx context.Context) status {
+func (s *stateFiles) getPeerStatus(ctx context.Context) status {
 	if s.options.Remote == nil {
 		return status{}
 	}
@@ -97,11 +98,11 @@ func (s *Store) getPeerStatus(ctx context.Context) status {
 	return peer
 }
 
-func (s *Store) isDownloadBetter(peer status, height uint64) bool {
+func (s *stateFiles) isDownloadBetter(peer status, height uint64) bool {
 	if peer.Height <= height {
 		return false
 	}
-	dueCost := max(minDownloadCost, uint64(s.snapshots.getNewest().byteCount/snapshotBytesPerCost/2))
+	dueCost := max(minDownloadCost, uint64(s.getStateBytes()/snapshotBytesPerCost/2))
 	return peer.Floor > height+1 || (peer.Height-height)*(peer.BlockCost+blockFetchCost) > dueCost
 }
 
@@ -109,7 +110,7 @@ func (s *Store) isDownloadBetter(peer status, height uint64) bool {
 func (s *Store) downloadState(ctx context.Context, minHeight uint64) (downloaded state, err error) {
 	start := time.Now()
 	err = s.options.Remote.readSnapshot(ctx, minHeight, func(body io.Reader) error {
-		file, fileErr := diskio.CreatePendingFile(s.snapshots.directory)
+		file, fileErr := diskio.CreateUncachedPendingFile(s.snapshots.directory, diskio.BulkChunkBytes)
 		if fileErr == nil {
 			defer file.Discard()
 		}
@@ -120,7 +121,7 @@ func (s *Store) downloadState(ctx context.Context, minHeight uint64) (downloaded
 			}
 			return len(data), nil
 		}))
-		if downloaded, err = readState(body, s.options.Genesis); err != nil {
+		if downloaded, err = readState(body, "a producer", s.options.Genesis, s.options.Logger); err != nil {
 			return err
 		}
 		if fileErr == nil && downloaded.seal.Block > 0 {
@@ -141,13 +142,17 @@ func (s *Store) downloadState(ctx context.Context, minHeight uint64) (downloaded
 	return downloaded, err
 }
 
-func readState(reader io.Reader, genesis *chain.Genesis) (state, error) {
-	accounts, seal, err := ledger.ReadSnapshot(reader, genesis)
+func readState(reader io.Reader, source string, genesis *chain.Genesis, logger *slog.Logger) (state, error) {
+	start := time.Now()
+	accounts, seal, err := ledger.ReadSnapshot(&snapshotProgress{progressLog: newProgressLog(logger), reader: reader, source: source}, genesis)
+	if err == nil {
+		logger.Info("snapshot loaded", "source", source, "height", seal.Block, "account_count", accounts.AccountCount(), "duration", time.Since(start))
+	}
 	return state{accounts, seal}, err
 }
 
 // loadState replays the stored blocks onto the newest base that works.
-func (s *Store) loadState(ctx context.Context) (state, error) {
+func (s *stateFiles) loadState(ctx context.Context) (state, error) {
 	var failures error
 	for _, base := range s.snapshots.listBases() {
 		start, path := time.Now(), s.snapshots.getPath(base.height)
@@ -156,7 +161,7 @@ func (s *Store) loadState(ctx context.Context) (state, error) {
 		}
 		loaded, err := s.loadBase(path, base.height)
 		if err == nil {
-			if err = s.replayBlocks(ctx, &loaded); err == nil {
+			if err = s.replayStoredBlocks(ctx, &loaded); err == nil {
 				s.options.Logger.Info("restored state", "snapshot", base.height, "block", loaded.seal.Block, "duration", time.Since(start))
 				return loaded, nil
 			}
@@ -174,62 +179,16 @@ func (s *Store) loadState(ctx context.Context) (state, error) {
 	return state{}, failures
 }
 
-func (s *Store) loadBase(path string, height uint64) (state, error) {
-	file, err := os.Open(path)
+func (s *stateFiles) loadBase(path string, height uint64) (state, error) {
+	file, err := diskio.OpenSequential(path)
 	if err != nil {
 		return state{}, err
 	}
 	defer file.Close()
-	loaded, err := readState(file, s.options.Genesis)
+	loaded, err := readState(file, path, s.options.Genesis, s.options.Logger)
 	if err == nil && loaded.seal.Block != height {
 		loaded.ledger.Close()
 		return state{}, fmt.Errorf("snapshot is at block %d, expected %d", loaded.seal.Block, height)
 	}
 	return loaded, err
-}
-
-// replayBlocks applies the stored blocks after current.seal, up to the first that cannot be read. It
-// decodes several blocks at a time, because that takes longer than applying them.
-func (s *Store) replayBlocks(ctx context.Context, current *state) error {
-	gap, _ := s.blocks.GetCoverage().FindGap(current.seal.Block+1, math.MaxUint64)
-	readerCount := min(maxReplayReaders, runtime.GOMAXPROCS(0))
-	var pending []chan *chain.Block
-	s.replayCost.Store(0)
-	for next := current.seal.Block + 1; next < gap.First || len(pending) > 0; pending = pending[1:] {
-		for ; next < gap.First && len(pending) < readerCount; next++ {
-			result, number := make(chan *chain.Block, 1), next
-			pending = append(pending, result)
-			go func() { result <- s.readForReplay(ctx, number) }()
-		}
-		block := <-pending[0]
-		if block == nil || ctx.Err() != nil {
-			break
-		}
-		if block.Entries[0].Parent != current.seal.Hash {
-			return fmt.Errorf("block %d does not follow %s", block.Number(), current.seal.Position())
-		}
-		for _, entry := range block.Entries {
-			version, err := current.ledger.ApplyEntry(entry)
-			if err != nil {
-				return fmt.Errorf("replay %s: %w", entry.Position(), err)
-			}
-			current.ledger.Release(version)
-		}
-		current.seal = block.SealEntry()
-		s.countReplayCost(block)
-	}
-	return ctx.Err()
-}
-
-// readForReplay returns nil if neither the disk nor a peer has the block.
-func (s *Store) readForReplay(ctx context.Context, number uint64) *chain.Block {
-	block, err := s.blocks.ReadBlock(number)
-	if errors.Is(err, history.ErrMissing) && s.options.Remote != nil {
-		block, err = s.options.Remote.fetchBlock(ctx, number)
-	}
-	if err != nil {
-		s.options.Logger.Error("replay stops before an unreadable block", "block", number, "error", err)
-		return nil
-	}
-	return block
 }

@@ -1,7 +1,6 @@
 package archive
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -10,9 +9,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
-	"github.com/zamora-pay/zanzibar/internal/chain"
 	"github.com/zamora-pay/zanzibar/internal/diskio"
 )
 
@@ -21,17 +18,6 @@ const (
 	unusableSuffix     = ".unusable"
 	// keptSnapshotCount leaves one to fall back on if the newest is corrupt.
 	keptSnapshotCount = 2
-	// snapshotBytesPerSecond paces the periodic snapshots.
-	snapshotBytesPerSecond = 128 << 20
-
-	// The cost of a replay is counted in payments. A block and an entry each cost as much as these many.
-	blockReplayCost = 200
-	entryReplayCost = 2
-	// defaultMinSnapshotCost is the replay cost at which a snapshot is due.
-	defaultMinSnapshotCost = 1_000_000
-	// snapshotBytesPerCost postpones the snapshot of a large ledger, so that snapshots write at most
-	// about as many bytes as blocks do.
-	snapshotBytesPerCost = 128
 )
 
 // snapshotInfo describes a snapshot file. The zero value stands for the genesis accounts.
@@ -43,16 +29,17 @@ type snapshotInfo struct {
 // snapshotSet is the snapshot files of a directory.
 type snapshotSet struct {
 	directory string
+	keptCount int
 	// mu orders changes. Readers use files, which is oldest first and is replaced whole.
 	mu    sync.Mutex
 	files atomic.Pointer[[]snapshotInfo]
 }
 
-func openSnapshotSet(directory string) (*snapshotSet, error) {
+func openSnapshotSet(directory string, keptCount int) (*snapshotSet, error) {
 	if _, err := diskio.PrepareDirectory(directory); err != nil {
 		return nil, err
 	}
-	set := &snapshotSet{directory: directory}
+	set := &snapshotSet{directory: directory, keptCount: keptCount}
 	return set, set.refresh()
 }
 
@@ -60,7 +47,7 @@ func (s *snapshotSet) getPath(height uint64) string {
 	return filepath.Join(s.directory, fmt.Sprintf(snapshotNameFormat, height))
 }
 
-// refresh lists the files, and deletes all but the newest keptSnapshotCount.
+// refresh lists the files, and deletes all but the newest keptCount.
 func (s *snapshotSet) refresh() error {
 	entries, err := os.ReadDir(s.directory)
 	if err != nil {
@@ -78,7 +65,7 @@ func (s *snapshotSet) refresh() error {
 		}
 		files = append(files, snapshotInfo{height, info.Size()})
 	}
-	expiredCount := max(0, len(files)-keptSnapshotCount)
+	expiredCount := max(0, len(files)-s.keptCount)
 	s.files.Store(new(files[expiredCount:]))
 	for _, expired := range files[:expiredCount] {
 		err = errors.Join(err, os.Remove(s.getPath(expired.height)))
@@ -126,50 +113,13 @@ func (s *snapshotSet) setAside(height uint64) error {
 	return s.refresh()
 }
 
-func getReplayCost(block *chain.Block) int64 {
-	return blockReplayCost + entryReplayCost*int64(len(block.Entries)) + int64(block.SealEntry().Count)
-}
-
-func (s *Store) countReplayCost(block *chain.Block) {
-	const averagedBlockCount = 8
-	cost := getReplayCost(block)
-	s.replayCost.Add(cost)
-	s.recentBlockCost.Add((cost - s.recentBlockCost.Load()) / averagedBlockCount)
-}
-
-// saveSnapshotIfDue saves one if the replay would take too long, or would stop at a missing block.
-func (s *Store) saveSnapshotIfDue(ctx context.Context, source SnapshotSource) error {
-	dueCost := max(s.options.minSnapshotCost, s.snapshots.getNewest().byteCount/snapshotBytesPerCost)
-	dueCost -= int64(s.snapshotJitter * float64(dueCost))
-	if s.replayCost.Load() < dueCost && s.height.Load() <= s.DurableHeight() {
-		return nil
+// removeAll deletes every snapshot, and those that were set aside.
+func (s *snapshotSet) removeAll() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	entries, err := os.ReadDir(s.directory)
+	for _, entry := range entries {
+		err = errors.Join(err, os.Remove(filepath.Join(s.directory, entry.Name())))
 	}
-	return s.saveSnapshot(ctx, source)
-}
-
-// saveSnapshot stores the live state.
-func (s *Store) saveSnapshot(ctx context.Context, source SnapshotSource) error {
-	start, cost := time.Now(), s.replayCost.Load()
-	file, err := diskio.CreatePendingFile(s.snapshots.directory)
-	if err != nil {
-		return err
-	}
-	defer file.Discard()
-	seal, err := source.WriteSnapshot(diskio.LimitWriter(ctx, file, diskio.NewByteLimiter(snapshotBytesPerSecond)))
-	if err != nil {
-		return fmt.Errorf("write snapshot: %w", err)
-	}
-	if seal.Block == 0 {
-		return nil
-	}
-	// A snapshot ahead of the stored blocks would let a restart skip those blocks, on every producer at once.
-	if err := s.progress.WaitUntil(ctx, func() bool { return s.height.Load() >= seal.Block }); err != nil {
-		return err
-	}
-	if err := s.snapshots.commit(file, seal.Block); err != nil {
-		return err
-	}
-	s.replayCost.Add(-min(cost, s.replayCost.Load()))
-	s.options.Logger.Info("saved snapshot", "block", seal.Block, "duration", time.Since(start))
-	return nil
+	return errors.Join(err, s.refresh())
 }

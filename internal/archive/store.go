@@ -7,9 +7,6 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
-	"math"
-	"math/rand/v2"
-	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -19,7 +16,6 @@ import (
 
 	"github.com/zamora-pay/zanzibar/internal/broadcast"
 	"github.com/zamora-pay/zanzibar/internal/chain"
-	"github.com/zamora-pay/zanzibar/internal/diskio"
 	"github.com/zamora-pay/zanzibar/internal/history"
 	"github.com/zamora-pay/zanzibar/internal/linkauth"
 	"github.com/zamora-pay/zanzibar/internal/wire"
@@ -56,43 +52,31 @@ type Options struct {
 	// Verifier knows the key changes of all stored blocks. If it is nil, the keys of the genesis apply.
 	Verifier *chain.Verifier
 
-	// minSnapshotCost replaces defaultMinSnapshotCost in tests.
-	minSnapshotCost int64
+	// minSnapshotCost and minFastForwardCost replace their defaults in tests.
+	minSnapshotCost, minFastForwardCost int64
 	// scrubPause and inventoryPeriod replace their defaults in tests.
 	scrubPause, inventoryPeriod time.Duration
 }
 
 // Store is a producer's archive. It is safe for concurrent use.
 type Store struct {
-	options      Options
+	stateFiles
 	genesisSeal  *chain.Entry
-	blocks       *history.Blocks
 	certificates *history.Certificates
 	finality     *history.FinalityFiles
 	index        *history.Index
 	prunedIndex  history.PrunedIndex
-	snapshots    *snapshotSet
 	scrubs       scrubState
 	// rewriteMutex keeps a backup from missing the blocks that a rewrite moves between files.
 	rewriteMutex sync.RWMutex
 	// uploader is nil without Options.Remote.
 	uploader      *Uploader
 	authenticator *linkauth.Authenticator
-	// snapshotJitter is the fraction by which snapshots come early, so that the producers' do not coincide.
-	snapshotJitter float64
 
-	// height is the newest block that the writer has stored and indexed, or that Restore has returned.
-	height atomic.Uint64
 	// peerFloor is the block below which a gap is permanent, because every peer has pruned it.
 	peerFloor atomic.Uint64
 	// copiedVoids holds the void marks that peers supplied for blocks that were not indexed.
 	copiedVoids atomic.Pointer[history.VoidSet]
-	// replayCost is the sum of getReplayCost over the blocks after the newest snapshot.
-	replayCost atomic.Int64
-	// recentBlockCost is a moving average of getReplayCost.
-	recentBlockCost atomic.Int64
-	// progress is notified when height or the coverage of the index grows.
-	progress broadcast.Signal
 	// queued is notified when mu changes.
 	queued broadcast.Signal
 
@@ -106,13 +90,9 @@ type Store struct {
 
 // Open opens the archive in options.Directory, which it creates if it is missing. Call Restore, then Run.
 func Open(options Options) (*Store, error) {
-	if options.Logger == nil {
-		options.Logger = slog.Default()
-	}
-	options.minSnapshotCost = cmp.Or(options.minSnapshotCost, defaultMinSnapshotCost)
 	options.scrubPause = cmp.Or(options.scrubPause, defaultScrubPause)
 	options.inventoryPeriod = cmp.Or(options.inventoryPeriod, defaultInventoryPeriod)
-	store := &Store{options: options, genesisSeal: options.Genesis.BuildSeal(), snapshotJitter: rand.Float64() / 4}
+	store := &Store{genesisSeal: options.Genesis.BuildSeal()}
 	store.mu.certificates = map[uint64]chain.BlockCertificates{}
 	store.scrubs.completedAt.Store(new(time.Now()))
 	verifier, err := selectVerifier(options.Verifier, options.Genesis)
@@ -123,19 +103,15 @@ func Open(options Options) (*Store, error) {
 	if options.Remote != nil {
 		store.uploader = NewUploader(options.Remote)
 	}
-	if err := store.openFiles(verifier); err != nil {
+	if err := store.openFiles(options, verifier); err != nil {
 		return nil, fmt.Errorf("open archive %s: %w", options.Directory, err)
 	}
 	store.loadCopiedVoids()
-	store.height.Store(max(store.blocks.GetCoverage().GetHeight(), store.snapshots.getNewest().height))
 	return store, nil
 }
 
-func (s *Store) openFiles(verifier *chain.Verifier) (err error) {
-	if _, err = diskio.PrepareDirectory(s.options.Directory); err != nil {
-		return err
-	}
-	if s.blocks, err = history.OpenBlocks(s.getPath(blocksName), verifier, s.options.Logger); err != nil {
+func (s *Store) openFiles(options Options, verifier *chain.Verifier) (err error) {
+	if err = s.open(options, verifier, keptSnapshotCount); err != nil {
 		return err
 	}
 	if s.certificates, err = history.OpenCertificates(s.getPath(certificatesName), len(s.options.Genesis.BrokerKeys)); err != nil {
@@ -144,17 +120,12 @@ func (s *Store) openFiles(verifier *chain.Verifier) (err error) {
 	if s.finality, err = history.OpenFinalityFiles(s.getPath(finalityName)); err != nil {
 		return err
 	}
-	if s.snapshots, err = openSnapshotSet(s.getPath(snapshotsName)); err != nil {
-		return err
-	}
 	if s.prunedIndex, err = history.OpenPrunedIndex(s.getPath(prunedIndexName), s.options.Logger); err != nil {
 		return err
 	}
 	s.index, err = history.OpenIndex(s.getPath(indexName), s.options.Logger)
 	return err
 }
-
-func (s *Store) getPath(name string) string { return filepath.Join(s.options.Directory, name) }
 
 // Close releases the files. Call it after Run has returned.
 func (s *Store) Close() error { return errors.Join(s.index.Close(), s.prunedIndex.Close()) }
@@ -166,13 +137,6 @@ func (s *Store) Append(block *chain.Block) {
 	s.mu.blocks = append(s.mu.blocks, block)
 	s.mu.Unlock()
 	s.queued.Notify()
-}
-
-// DurableHeight returns a height that Restore would reach from the local disk after a power loss. It does
-// not block. It falls if a block after the newest snapshot turns out to be corrupt.
-func (s *Store) DurableHeight() uint64 {
-	gap, _ := s.blocks.GetCoverage().FindGap(s.snapshots.getNewest().height+1, math.MaxUint64)
-	return gap.First - 1
 }
 
 // CountMissingBlocks returns the number of retained blocks that are not stored, and that the backfill

@@ -1,11 +1,11 @@
 package chain
 
 import (
+	"cmp"
 	"fmt"
 	"iter"
+	"slices"
 	"sort"
-
-	"github.com/ethereum/go-ethereum/rlp"
 )
 
 // Block is the run of entries from the one after the previous seal through its own seal. It is immutable.
@@ -13,10 +13,36 @@ type Block struct {
 	Entries []*Entry
 }
 
-// DecodeBlock parses the RLP encoding of a Block, with all bodies, and checks the hash links.
+// DecodeBlock is SplitBlock, and also decodes all bodies.
 func DecodeBlock(encoded []byte) (*Block, error) {
+	block, err := SplitBlock(encoded)
+	if err == nil {
+		err = DecodeBodies(block.Entries)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return block, nil
+}
+
+// SplitBlock parses the RLP encoding of a Block and checks the hash links. It decodes only the body of the seal. The
+// batches keep references to encoded. The other entries do not, because a seal outlives its block.
+func SplitBlock(encoded []byte) (*Block, error) {
+	outer := listReader{remaining: encoded}
+	fields := outer.readList()
+	entries := fields.readList()
 	block := new(Block)
-	if err := rlp.DecodeBytes(encoded, block); err != nil {
+	for len(entries.remaining) > 0 {
+		encodedEntry := slices.Clip(entries.readString())
+		entry, err := DecodeEntry(encodedEntry)
+		if entries.recordError(err); err == nil {
+			if entry.Kind != KindBatch {
+				entry.Encoded = slices.Clone(encodedEntry)
+			}
+			block.Entries = append(block.Entries, entry)
+		}
+	}
+	if err := cmp.Or(outer.checkEnd(), fields.checkEnd(), entries.checkEnd()); err != nil {
 		return nil, fmt.Errorf("decode block: %w", err)
 	}
 	if len(block.Entries) == 0 || block.Entries[0].Offset != 0 || block.SealEntry().Kind != KindSeal {
@@ -27,7 +53,7 @@ func DecodeBlock(encoded []byte) (*Block, error) {
 			return nil, fmt.Errorf("%w: %s does not follow the entry before it", ErrMalformedEntry, entry.Position())
 		}
 	}
-	if err := DecodeBodies(block.Entries); err != nil {
+	if err := block.SealEntry().DecodeBody(); err != nil {
 		return nil, err
 	}
 	return block, nil

@@ -45,6 +45,8 @@ type File struct {
 	PaymentCacheBytes uint64 `toml:"payment_cache_bytes,omitempty"`
 	BlockCacheBytes   uint64 `toml:"block_cache_bytes,omitempty"`
 
+	StoresState *bool `toml:"store_state,omitempty"`
+
 	PreferredCPUs []int `toml:"preferred_cpus,omitempty"`
 
 	Verifiers       map[string]string `toml:"verifiers,omitempty"`
@@ -106,6 +108,7 @@ func (f *File) validatePresence(role wire.Role) error {
 		{"retention_bytes", f.RetentionBytes != 0, isBroker, optional},
 		{"record_byte_limit", f.RecordByteLimit != 0, isBroker, optional},
 		{"payment_cache_bytes", f.PaymentCacheBytes != 0, isGateway, optional},
+		{"store_state", f.StoresState != nil, isGateway, optional},
 		{"block_cache_bytes", f.BlockCacheBytes != 0, role.ServesWallets(), optional},
 		{"rpc_limits", f.RPCLimits != jsonrpc.DefaultLimits(), role.ServesWallets(), optional},
 		{"reader_limits", f.ReaderLimits != readerapi.DefaultLimits(), isGateway, optional},

@@ -60,6 +60,8 @@ type Node struct {
 	PaymentCacheBytes uint64
 	// BlockCacheBytes bounds the wallet API's cache of encoded blocks. It is 0 for the default of that API.
 	BlockCacheBytes uint64
+	// StoresState says whether a gateway keeps the final state on its disk. If it is nil, the size of the ledger decides.
+	StoresState *bool
 	// PreferredCPUs are the CPUs that the node keeps to while they suffice, or nil.
 	PreferredCPUs []int
 
@@ -138,7 +140,8 @@ func loadNode(file *File, id wire.NodeID) (*Node, error) {
 		RetentionBytes:    cmp.Or(file.RetentionBytes, DefaultRetentionBytes),
 		RecordByteLimit:   cmp.Or(file.RecordByteLimit, genesis.RecordByteLimit),
 		PaymentCacheBytes: cmp.Or(file.PaymentCacheBytes, DefaultPaymentCacheBytes), BlockCacheBytes: file.BlockCacheBytes,
-		RPCLimits: file.RPCLimits, ReaderLimits: file.ReaderLimits,
+		StoresState: file.StoresState,
+		RPCLimits:   file.RPCLimits, ReaderLimits: file.ReaderLimits,
 	}
 	for name, endpoint := range file.Verifiers {
 		verifier, _ := wire.ParseNodeID(name) // parseFile has checked the name.

@@ -25,6 +25,7 @@ const (
 	lockName        = "lock"
 	initializedName = "initialized"
 	entriesName     = "entries"
+	stateName       = "state"
 	archiveName     = "archive"
 )
 
@@ -114,6 +115,9 @@ func (d *Directory) ArchivePath() string { return filepath.Join(d.path, archiveN
 
 // ConfigChangesPath returns the file that holds a copy of the final configuration changes.
 func (d *Directory) ConfigChangesPath() string { return filepath.Join(d.path, "config-changes.json") }
+
+// StatePath returns the directory of a gateway's copy of the final state.
+func (d *Directory) StatePath() string { return filepath.Join(d.path, stateName) }
 
 // CheckEmpty returns ErrNotEmpty if the directory has an entry store or an archive.
 func (d *Directory) CheckEmpty() error {

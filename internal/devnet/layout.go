@@ -87,6 +87,10 @@ func (l *layout) buildConfiguration(node wire.NodeID) *config.File {
 	file := l.topology.BuildConfiguration(node)
 	file.PreferredCPUs = assignCPUs(l.topology.ListNodes(), listCPUs())[node]
 	limitCaches(file, node.Role, len(l.topology.Gateways))
+	if node.Role == wire.RoleGateway {
+		// The gateways' copies would compete with the producers and brokers for the one disk.
+		file.StoresState = new(false)
+	}
 	for role, endpoints := range map[wire.Role][]string{wire.RoleProducer: file.Producers, wire.RoleBroker: file.Brokers} {
 		for index := range endpoints {
 			if port, isProxied := l.proxyPorts[[2]wire.NodeID{node, {Role: role, Index: uint16(index)}}]; isProxied {

@@ -14,19 +14,33 @@ import (
 // ChunkBytes bounds the data that a background writer has in the disk's queue at one time.
 const ChunkBytes = 256 << 10
 
+// BulkChunkBytes is the size of a read or write that reaches the disk's bandwidth.
+const BulkChunkBytes = 2 << 20
+
 const temporarySuffix = ".tmp"
 
 // WriteSmoothly writes data at offset in chunks, and waits for the writeback of each chunk before it
 // starts the next. A later fsync then has little to do. The data is not durable until that fsync.
 func WriteSmoothly(file *os.File, data []byte, offset int64) error {
+	return writeChunks(file, data, offset, ChunkBytes, func(*os.File, int64, int64) {})
+}
+
+// WriteInBulk is WriteSmoothly for a disk on which nothing urgent waits, and data that will not be read soon.
+// It writes larger chunks, and leaves none in the page cache.
+func WriteInBulk(file *os.File, data []byte, offset int64) error {
+	return writeChunks(file, data, offset, BulkChunkBytes, dropCache)
+}
+
+func writeChunks(file *os.File, data []byte, offset int64, chunkBytes int, finishChunk func(file *os.File, offset, length int64)) error {
 	for len(data) > 0 {
-		chunk := data[:min(len(data), ChunkBytes)]
+		chunk := data[:min(len(data), chunkBytes)]
 		if _, err := file.WriteAt(chunk, offset); err != nil {
 			return err
 		}
 		if err := writeBack(file, offset, int64(len(chunk))); err != nil {
 			return err
 		}
+		finishChunk(file, offset, int64(len(chunk)))
 		data, offset = data[len(chunk):], offset+int64(len(chunk))
 	}
 	return nil
@@ -73,64 +87,6 @@ func LimitReader(ctx context.Context, reader io.Reader, limiter *rate.Limiter) i
 		}
 		return reader.Read(chunk)
 	})
-}
-
-// PendingFile is written smoothly under a temporary name, and appears whole or not at all.
-type PendingFile struct {
-	file   *os.File
-	buffer []byte
-	offset int64
-}
-
-// CreatePendingFile starts a file in directory. The caller must call Discard.
-func CreatePendingFile(directory string) (*PendingFile, error) {
-	file, err := os.CreateTemp(directory, "*"+temporarySuffix)
-	if err != nil {
-		return nil, err
-	}
-	return &PendingFile{file: file, buffer: make([]byte, 0, ChunkBytes)}, nil
-}
-
-func (p *PendingFile) Write(data []byte) (int, error) {
-	written := 0
-	for written < len(data) {
-		count := copy(p.buffer[len(p.buffer):cap(p.buffer)], data[written:])
-		p.buffer, written = p.buffer[:len(p.buffer)+count], written+count
-		if len(p.buffer) == cap(p.buffer) {
-			if err := p.flush(); err != nil {
-				return written, err
-			}
-		}
-	}
-	return written, nil
-}
-
-func (p *PendingFile) flush() error {
-	if err := WriteSmoothly(p.file, p.buffer, p.offset); err != nil {
-		return err
-	}
-	p.offset, p.buffer = p.offset+int64(len(p.buffer)), p.buffer[:0]
-	return nil
-}
-
-// Flush makes what was written readable at the path that it returns, until Commit or Discard. It is not durable.
-func (p *PendingFile) Flush() (path string, _ error) { return p.file.Name(), p.flush() }
-
-// Commit makes the file durable under name, in the directory that it was created in.
-func (p *PendingFile) Commit(name string) error {
-	if err := p.flush(); err != nil {
-		return err
-	}
-	if err := p.file.Sync(); err != nil {
-		return err
-	}
-	return RenameDurably(p.file.Name(), filepath.Join(filepath.Dir(p.file.Name()), name))
-}
-
-// Discard closes the file, and removes it unless it was committed.
-func (p *PendingFile) Discard() {
-	_ = p.file.Close()
-	_ = os.Remove(p.file.Name())
 }
 
 // WriteFile atomically and durably replaces the file at path with what write produces.

@@ -7,7 +7,6 @@ import (
 )
 
 const (
-	sequentialChunkBytes = 2 << 20
 	// sequentialChunkCount is the number of reads in the disk's queue.
 	sequentialChunkCount = 4
 )
@@ -20,7 +19,7 @@ func OpenSequential(path string) (io.ReadCloser, error) {
 		return nil, err
 	}
 	info, err := file.Stat()
-	if err != nil || info.Size() < sequentialChunkCount*sequentialChunkBytes || isLikelyCached(file, info.Size()) {
+	if err != nil || info.Size() < sequentialChunkCount*BulkChunkBytes || isLikelyCached(file, info.Size()) {
 		return file, nil //nolint:nilerr // The first read reports a fault of the file.
 	}
 	_ = file.Close()
@@ -49,14 +48,14 @@ func openReadAhead(path string, size int64) (io.ReadCloser, error) {
 	}
 	reader := &readAheadFile{file: file, size: size}
 	for index := range reader.reads {
-		reader.reads[index].buffer = AllocateAligned(sequentialChunkBytes)
+		reader.reads[index].buffer = AllocateAligned(BulkChunkBytes)
 		reader.startRead(int64(index))
 	}
 	return reader, nil
 }
 
 func (f *readAheadFile) startRead(chunkIndex int64) {
-	read, offset := &f.reads[chunkIndex%sequentialChunkCount], chunkIndex*sequentialChunkBytes
+	read, offset := &f.reads[chunkIndex%sequentialChunkCount], chunkIndex*BulkChunkBytes
 	if offset >= f.size {
 		read.err = io.EOF
 		return

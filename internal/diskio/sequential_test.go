@@ -12,9 +12,9 @@ import (
 )
 
 func TestReadAheadReturnsFilesOfAnySize(t *testing.T) {
-	contents := make([]byte, (sequentialChunkCount+1)*sequentialChunkBytes+1)
+	contents := make([]byte, (sequentialChunkCount+1)*BulkChunkBytes+1)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(contents)
-	for _, size := range []int{0, 1, sequentialChunkBytes, len(contents) - 1, len(contents)} {
+	for _, size := range []int{0, 1, BulkChunkBytes, len(contents) - 1, len(contents)} {
 		path := filepath.Join(t.TempDir(), "file")
 		require.NoError(t, os.WriteFile(path, contents[:size], FileMode))
 		reader, err := openReadAhead(path, int64(size))

@@ -48,7 +48,7 @@ func isLikelyCached(file *os.File, size int64) bool {
 	return unix.Cachestat(uint(file.Fd()), &unix.CachestatRange{}, &counts, 0) != nil || int64(counts.Cache)*int64(os.Getpagesize()) > size/2
 }
 
-// DropCache frees the clean cached pages of a range of file. A writer that calls it reuses the same few pages.
-func DropCache(file *os.File, offset, length int64) {
+// dropCache frees the clean cached pages of a range of file. A writer that calls it reuses the same few pages.
+func dropCache(file *os.File, offset, length int64) {
 	_ = unix.Fadvise(int(file.Fd()), offset, length, unix.FADV_DONTNEED) // It is only advice.
 }

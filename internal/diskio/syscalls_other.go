@@ -15,5 +15,5 @@ func OpenDirect(path string, flags int) (*os.File, error) { return os.OpenFile(p
 
 func isLikelyCached(*os.File, int64) bool { return true }
 
-// DropCache does nothing, because there is no posix_fadvise.
-func DropCache(*os.File, int64, int64) {}
+// dropCache does nothing, because there is no posix_fadvise.
+func dropCache(*os.File, int64, int64) {}

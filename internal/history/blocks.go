@@ -242,13 +242,22 @@ func (b *Blocks) ReadEncodedBlock(number uint64) (encoded []byte, err error) {
 }
 
 // ReadBlock returns a block with all its bodies decoded.
-func (b *Blocks) ReadBlock(number uint64) (block *chain.Block, err error) {
+func (b *Blocks) ReadBlock(number uint64) (*chain.Block, error) {
+	return b.readBlock(number, chain.DecodeBlock)
+}
+
+// ReadUndecodedBlock returns a block as chain.SplitBlock does.
+func (b *Blocks) ReadUndecodedBlock(number uint64) (*chain.Block, error) {
+	return b.readBlock(number, chain.SplitBlock)
+}
+
+func (b *Blocks) readBlock(number uint64, decode func([]byte) (*chain.Block, error)) (block *chain.Block, err error) {
 	err = b.readRecord(number, func(record *blockRecord) error {
 		encoded, err := record.readBody()
 		if err != nil {
 			return err
 		}
-		if block, err = chain.DecodeBlock(encoded); err != nil {
+		if block, err = decode(encoded); err != nil {
 			return fmt.Errorf("%w: %w", errCorrupt, err)
 		}
 		return nil

@@ -23,6 +23,7 @@ const maxUnusedBufferBytes = 16 << 20
 type BlockWriter struct {
 	blocks *Blocks
 	buffer bytes.Buffer
+	write  func(file *os.File, data []byte, offset int64) error
 	// file is nil between files. source is listed in blocks from the first Commit on.
 	file    *os.File
 	source  *blockFile
@@ -31,7 +32,14 @@ type BlockWriter struct {
 }
 
 // NewWriter returns a writer that starts new files.
-func (b *Blocks) NewWriter() *BlockWriter { return &BlockWriter{blocks: b} }
+func (b *Blocks) NewWriter() *BlockWriter {
+	return &BlockWriter{blocks: b, write: diskio.WriteSmoothly}
+}
+
+// NewBulkWriter is NewWriter with diskio.WriteInBulk.
+func (b *Blocks) NewBulkWriter() *BlockWriter {
+	return &BlockWriter{blocks: b, write: diskio.WriteInBulk}
+}
 
 // Append writes block, to a new file unless it follows the previous one. Commit makes it readable.
 func (w *BlockWriter) Append(ctx context.Context, block *chain.Block) error {
@@ -52,7 +60,7 @@ func (w *BlockWriter) Append(ctx context.Context, block *chain.Block) error {
 			w.file, w.offsets, w.end = file, nil, 0
 			w.source = &blockFile{blocks: Range{First: block.Number()}, name: filepath.Base(file.Name())}
 		}
-		return diskio.WriteSmoothly(w.file, w.buffer.Bytes(), w.end)
+		return w.write(w.file, w.buffer.Bytes(), w.end)
 	})
 	if err != nil {
 		return fmt.Errorf("write block %d: %w", block.Number(), err)

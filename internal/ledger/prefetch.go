@@ -74,14 +74,10 @@ func (l *Ledger) prefetchAccounts(payments []*chain.Payment, hints *accountHints
 	}
 	t.index.loadSlots(hashes)
 
-	mask, indexes := t.index.getMask(), make([]uint32, 0, prefetchCount)
+	indexes := make([]uint32, 0, prefetchCount)
 	for hashIndex, hash := range hashes {
-		for slot, tag := splitHash(hash, mask); t.index.elements[slot] != 0; slot = (slot + 1) & mask {
-			if value := t.index.elements[slot]; value&^mask == tag {
-				indexes, hints[hashIndex/2][hashIndex%2] = append(indexes, value&mask-1), value&mask-1
-				break
-			}
-		}
+		indexes = append(indexes, t.index.findCandidate(hash))
+		hints[hashIndex/2][hashIndex%2] = indexes[hashIndex]
 	}
 	t.loadRecords(indexes)
 	l.loadNewestUndos(indexes)

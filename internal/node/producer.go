@@ -54,6 +54,7 @@ type sealer struct {
 	follower      *follower
 	archive       *archive.Store
 	remote        *archive.Client
+	downloads     *archive.CatchUp
 	catchUp       catchUpPacer
 
 	loop                           *eventLoop
@@ -79,6 +80,7 @@ func (p *process) startProducer() error {
 	s.PublishSeal(nil)
 	s.authenticator = linkauth.New(p.ID.Role, p.keys.links)
 	s.remote = p.newArchiveClient(s.follower.getLeader)
+	s.downloads = s.remote.NewCatchUp(p.ctx)
 	s.mesh = p.newMesh(p.registry, s.receive, func(wire.Address) { loop.poll() })
 	s.outbox = s.mesh.NewOutbox()
 	s.checks = newCheckQueue(checkQueueOptions{
@@ -268,12 +270,12 @@ func (s *sealer) sendPromptly(to wire.Address, message wire.Message) {
 }
 
 func (s *sealer) downloadBlock(ctx context.Context, number uint64) (*chain.Block, error) {
-	source := archive.Reader(s.remote)
+	getBlock := s.downloads.GetBlock
 	if number <= s.archive.DurableHeight() {
 		// The embedded gateway has stored it, and the peers may have stopped since.
-		source = s.archive
+		getBlock = s.archive.GetBlock
 	}
-	block, err := source.GetBlock(ctx, number)
+	block, err := getBlock(ctx, number)
 	if errors.Is(err, chainview.ErrPruned) {
 		s.tasks.Go(func() error { return errNeedsSnapshot })
 	}

@@ -1,0 +1,100 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"math"
+
+	"github.com/zamora-pay/zanzibar/internal/archive"
+	"github.com/zamora-pay/zanzibar/internal/chain"
+	"github.com/zamora-pay/zanzibar/internal/chainview"
+	"github.com/zamora-pay/zanzibar/internal/datadir"
+	"github.com/zamora-pay/zanzibar/internal/monotime"
+	"github.com/zamora-pay/zanzibar/internal/replica"
+)
+
+const (
+	// maxReplayBlockCount is the lag from which a gateway downloads a snapshot instead of blocks, however small they are.
+	maxReplayBlockCount = 600
+	// A snapshot is also quicker than blocks with one payment per accountsPerReplayedPayment accounts. It empties the
+	// window of recent blocks, so up to minSkippedPaymentCount payments are replayed anyway.
+	accountsPerReplayedPayment = 4
+	minSkippedPaymentCount     = 2_000_000
+	// minStoredAccountCount is the default size from which a gateway stores its state. A smaller snapshot, of up to
+	// 250 MB, reaches twelve gateways within two seconds.
+	minStoredAccountCount = 1 << 22
+)
+
+// gatewayState gives a gateway's follower its first state, and the blocks or snapshots with which it catches up.
+type gatewayState struct {
+	follower  *follower
+	stored    *archive.GatewayState
+	downloads *archive.CatchUp
+	// maxReplayPaymentCount is set before the follower runs.
+	maxReplayPaymentCount uint64
+}
+
+func openGatewayState(f *follower, directory *datadir.Directory) (*gatewayState, error) {
+	minAccountCount := minStoredAccountCount
+	if f.StoresState != nil && *f.StoresState {
+		minAccountCount = 0
+	} else if f.StoresState != nil {
+		minAccountCount = math.MaxInt
+	}
+	stored, err := archive.OpenGatewayState(archive.Options{
+		Directory: directory.StatePath(), Genesis: f.Genesis, Logger: f.logger, Remote: f.producers, Verifier: f.keys.final,
+	}, minAccountCount)
+	return &gatewayState{follower: f, stored: stored, downloads: f.producers.NewCatchUp(f.ctx)}, err
+}
+
+// runFollower restores the state, and runs the follower until the process ends.
+func (g *gatewayState) runFollower(archiver replica.Archiver) {
+	f := g.follower
+	state, final, err := g.stored.Restore(f.ctx)
+	if err != nil {
+		return
+	}
+	f.logger.Info("state restored", "height", final.Block, "account_count", state.AccountCount())
+	g.maxReplayPaymentCount = uint64(max(minSkippedPaymentCount, state.AccountCount()/accountsPerReplayedPayment))
+	f.initialize(state, final, stateRecorder{archiver, g.stored})
+	f.runTask(func() { g.stored.Run(f.ctx, f) })
+	f.run()
+}
+
+// stateRecorder is an archiver that also stores each final block on a gateway's disk.
+type stateRecorder struct {
+	replica.Archiver
+	stored *archive.GatewayState
+}
+
+func (r stateRecorder) Append(block *chain.Block) {
+	r.stored.Append(block)
+	r.Archiver.Append(block)
+}
+
+// downloadBlockOrSnapshot returns a block, or installs a snapshot if the block is pruned or far from the head.
+func (g *gatewayState) downloadBlockOrSnapshot(ctx context.Context, number uint64) (*chain.Block, error) {
+	f, lagBlockCount := g.follower, uint64(0)
+	if status := f.monitor.gateway.Load(); status != nil && status.KnownFinalHeight > number {
+		lagBlockCount = status.KnownFinalHeight - number
+	}
+	var block *chain.Block
+	if lagBlockCount < maxReplayBlockCount {
+		var err error
+		if block, err = g.downloads.GetBlock(ctx, number); err != nil && !errors.Is(err, chainview.ErrPruned) {
+			return nil, err
+		} else if err == nil && lagBlockCount*uint64(block.SealEntry().Count) < g.maxReplayPaymentCount {
+			return block, nil
+		}
+	}
+	state, final, err := f.producers.DownloadSnapshot(f.ctx, f.logger)
+	if err != nil && block != nil {
+		return block, nil
+	} else if err == nil {
+		f.loop.schedule(func(now monotime.Time) {
+			f.machine.InstallSnapshot(now, state, final)
+			f.keys.final.SetChanges(f.machine.Replica().View().GetFinalSchedule(f.Genesis).Changes)
+		})
+	}
+	return nil, err
+}

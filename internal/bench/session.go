@@ -3,6 +3,8 @@ package bench
 import (
 	"context"
 	"errors"
+	"net/http"
+	"strings"
 	"slices"
 	"time"
 
@@ -85,10 +87,23 @@ func (s *Session) FetchStatus(ctx context.Context, node uint8) (NodeStatus, erro
 	return status, err
 }
 
+// IsReady reports whether /readyz of a node succeeds. On a producer it does only once the producer votes.
+func (s *Session) IsReady(node uint8) bool {
+	return s.fetchStatusCode(strings.TrimSuffix(s.run.cluster.Nodes[node].MetricsURL, "/metrics")+"/readyz") == http.StatusOK
+}
+
 // IsAnswering reports whether a node of any role serves its metrics.
 func (s *Session) IsAnswering(node uint8) bool {
+	return s.fetchStatusCode(s.run.cluster.Nodes[node].MetricsURL) != 0
+}
+
+// fetchStatusCode returns 0 if the request fails.
+func (s *Session) fetchStatusCode(url string) int {
 	client := *s.run.clients.httpClient
 	client.Timeout = probeTimeout
-	response, err := client.Get(s.run.cluster.Nodes[node].MetricsURL)
-	return err == nil && response.Body.Close() == nil
+	response, err := client.Get(url)
+	if err != nil || response.Body.Close() != nil {
+		return 0
+	}
+	return response.StatusCode
 }

@@ -25,6 +25,8 @@ type observation struct {
 	// nodes holds the first node list of the action, and since is when the action was in force.
 	nodes []uint8
 	since time.Duration
+	// sealedHeight is the newest seal that had been seen at the end of the action.
+	sealedHeight uint64
 }
 
 type effect struct {
@@ -38,6 +40,13 @@ var effects = map[string]effect{
 	}},
 	"up": {"the nodes answer", func(o *observation) bool {
 		return !slices.Contains(mapConcurrently(o.nodes, o.session.IsAnswering), false)
+	}},
+	"ready": {"the nodes are ready, and the producers among them vote", func(o *observation) bool {
+		return !slices.Contains(mapConcurrently(o.nodes, o.session.IsReady), false)
+	}},
+	"finality": {"the blocks that were sealed before the action are final", func(o *observation) bool {
+		_, finalHeight := o.session.GetHeights()
+		return finalHeight >= o.sealedHeight
 	}},
 	"stale": {"the nodes answer and are not preconfirming", func(o *observation) bool {
 		return !slices.ContainsFunc(o.fetchStatuses(o.nodes), func(status *bench.NodeStatus) bool { return status == nil || status.Preconfirming })

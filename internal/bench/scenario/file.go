@@ -62,6 +62,8 @@ type Step struct {
 	Action string `toml:"action"`
 	// Expect names effects that must be observed.
 	Expect []string `toml:"expect"`
+	// Within, if set, is a target for the time from the start of the action until all of Expect has been observed.
+	Within *Duration `toml:"within"`
 	// IsMeasured makes the action a starting point for the recovery targets.
 	IsMeasured bool `toml:"measure"`
 }
@@ -128,6 +130,9 @@ func (s *Step) validate() error {
 	}
 	if s.IsBeforeHandover && s.AfterSeal == nil {
 		return errors.New("before_handover needs after_seal")
+	}
+	if s.Within != nil && (s.Action == "" || len(s.Expect) == 0) {
+		return errors.New("within needs action and expect")
 	}
 	if s.Action == "" {
 		return nil

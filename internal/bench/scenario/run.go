@@ -153,20 +153,28 @@ func (r *runner) runStep(ctx context.Context, stepIndex int) error {
 	if implied, exists := impliedEffects[fault.Action]; exists {
 		names = append([]string{implied}, names...)
 	}
+	nodes, _ := r.cluster.Select(strings.Join(fault.From, ","))
+	probe := &observation{ctx: ctx, session: r.session, cluster: r.cluster, directory: r.directory, nodes: nodes, since: fault.InForceAt}
+	probe.sealedHeight, _ = r.session.GetHeights()
+	label := fmt.Sprintf("Step %d, %s", stepIndex+1, fault.Text)
 	for _, name := range names {
-		r.observeEffect(ctx, stepIndex, &fault, effects[name])
+		r.observeEffect(ctx, label, probe, effects[name])
+	}
+	if duration := r.session.GetTime() - fault.BeganAt; step.Within != nil && ctx.Err() == nil {
+		r.session.RecordFinding(checker.Finding{
+			Name: label + ": " + strings.Join(step.Expect, ", "), Measured: report.ToMilliseconds(duration).String(),
+			Target: step.Within.String(), IsMet: duration <= step.Within.Duration,
+		})
 	}
 	return nil
 }
 
-func (r *runner) observeEffect(ctx context.Context, stepIndex int, fault *checker.Fault, expected effect) {
-	nodes, _ := r.cluster.Select(strings.Join(fault.From, ","))
-	probe := &observation{ctx: ctx, session: r.session, cluster: r.cluster, directory: r.directory, nodes: nodes, since: fault.InForceAt}
-	finding := checker.Finding{Name: fmt.Sprintf("Step %d, %s: %s", stepIndex+1, fault.Text, expected.description), IsRequired: true}
+func (r *runner) observeEffect(ctx context.Context, label string, probe *observation, expected effect) {
+	finding := checker.Finding{Name: label + ": " + expected.description, IsRequired: true}
 	finding.IsMet = r.waitUntil(ctx, effectPollInterval, func() bool { return expected.isObserved(probe) })
 	finding.Measured = fmt.Sprintf("not seen in %s", effectTimeout)
 	if finding.IsMet {
-		finding.Measured = fmt.Sprintf("seen after %s", report.ToMilliseconds(r.session.GetTime()-fault.InForceAt))
+		finding.Measured = fmt.Sprintf("seen after %s", report.ToMilliseconds(r.session.GetTime()-probe.since))
 	}
 	// A repeated step is listed once, and again whenever it fails.
 	if ctx.Err() == nil && (!finding.IsMet || !r.observedEffect[finding.Name]) {

@@ -32,7 +32,7 @@ func TestStoreAndClientAnswerAcrossARestart(t *testing.T) {
 	best, err := client.getBestStatus(t.Context())
 	require.NoError(t, err)
 	require.Equal(t, uint64(30), best.Height)
-	accounts, seal, err := client.DownloadSnapshot(t.Context())
+	accounts, seal, err := client.DownloadSnapshot(t.Context(), producer.options.Logger)
 	require.NoError(t, err)
 	require.Equal(t, final.encodeSnapshot(t, 30), encodeLedger(t, accounts, seal))
 }

@@ -28,11 +28,11 @@ func DecodeBlock(encoded []byte) (*Block, error) {
 // SplitBlock parses the RLP encoding of a Block and checks the hash links. It decodes only the body of the seal. The
 // batches keep references to encoded. The other entries do not, because a seal outlives its block.
 func SplitBlock(encoded []byte) (*Block, error) {
-	outer := listReader{remaining: encoded}
+	outer := listReader{elements: encoded}
 	fields := outer.readList()
 	entries := fields.readList()
 	block := new(Block)
-	for len(entries.remaining) > 0 {
+	for entries.hasMore() {
 		encodedEntry := slices.Clip(entries.readString())
 		entry, err := DecodeEntry(encodedEntry)
 		if entries.recordError(err); err == nil {

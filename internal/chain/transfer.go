@@ -1,7 +1,6 @@
 package chain
 
 import (
-	"encoding/binary"
 	"fmt"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -21,10 +20,7 @@ func (e *Entry) DecodeTransfers(transfers []Transfer) error {
 	body := e.Encoded[entryHeaderBytes : len(e.Encoded)-len(Signature{})]
 	for index := range transfers {
 		var fields transactionFields
-		sender, raw, rest, err := splitBatchRecord(body)
-		if err == nil {
-			err = fields.decode(raw)
-		}
+		sender, _, rest, err := decodeBatchRecord(body, &fields)
 		if err != nil {
 			return fmt.Errorf("%w: record %d of %s: %w", ErrMalformedEntry, index, e.Position(), err)
 		}
@@ -38,16 +34,4 @@ func (e *Entry) DecodeTransfers(transfers []Transfer) error {
 		return fmt.Errorf("%w: %d bytes follow the last record of %s", ErrMalformedEntry, len(body), e.Position())
 	}
 	return nil
-}
-
-// splitBatchRecord returns the parts of the first record of body, and the other records.
-func splitBatchRecord(body []byte) (sender *common.Address, raw, rest []byte, _ error) {
-	if len(body) < batchRecordOverheadBytes {
-		return nil, nil, nil, fmt.Errorf("needs %d bytes, %d remain", batchRecordOverheadBytes, len(body))
-	}
-	end := batchRecordOverheadBytes + int(binary.BigEndian.Uint32(body[common.AddressLength:]))
-	if end > len(body) {
-		return nil, nil, nil, fmt.Errorf("needs %d bytes, %d remain", end, len(body))
-	}
-	return (*common.Address)(body), body[batchRecordOverheadBytes:end:end], body[end:], nil
 }

@@ -97,6 +97,7 @@ type Machine struct {
 	clients     clients
 	publisher   publisher
 	forwarding  forwarding
+	pendingWork pendingWork
 	// isSequencing is set from an open until the sequencer has been told that the producer follows.
 	isSequencing bool
 	// publishedSeal is the argument of the last PublishSeal.
@@ -189,6 +190,7 @@ func (m *Machine) Step(now monotime.Time) monotime.Time {
 			m.rotation.ObserveHeartbeat(now, heartbeat)
 		}
 	}
+	m.rotation.ObserveDelay(now, m.measureDelay(now))
 	m.finalize(now)
 	for range maxActionsPerStep {
 		action := m.rotation.Step(now, m.storage.queue.GetLatency(now), evidence)
@@ -236,7 +238,8 @@ func (m *Machine) Step(now monotime.Time) monotime.Time {
 	if m.rotation.GetNewFinal() != nil {
 		wakeAt = now
 	}
-	return max(wakeAt, now+time.Microsecond)
+	m.pendingWork = pendingWork{wakeAt: max(wakeAt, now+time.Microsecond), isWriting: m.storage.queue.IsWriting()}
+	return m.pendingWork.wakeAt
 }
 
 func (m *Machine) performAction(now monotime.Time, action *rotation.Action) {

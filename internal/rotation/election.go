@@ -117,10 +117,16 @@ func (m *Machine) hasLongerSoloChain(p *peer) bool {
 }
 
 // getOrder returns the number of producers that have the right to replace the leader before this one.
-// The order starts at the owner of the open block's turn, and the last leader comes last.
+// The order starts at the owner of the open block's turn. A fit producer precedes an unfit one, and the last leader comes last.
 func (m *Machine) getOrder(now monotime.Time) int {
 	if m.election.lastLeader == m.index {
 		return chain.ProducerCount - 1
+	}
+	if p := m.findOtherCandidate(now); p != nil && p.status.Unfit == m.fitness.IsFit() {
+		if p.status.Unfit {
+			return 0
+		}
+		return 1
 	}
 	order := 0
 	for producer := m.genesis.GetTurnOwner(m.lastSeal.Block + 1); producer != m.index; producer = (producer + 1) % chain.ProducerCount {
@@ -267,7 +273,7 @@ func (m *Machine) handOverAtTurnEnd(now monotime.Time) {
 		return
 	}
 	for producer := m.genesis.GetTurnOwner(m.head.Block + 1); producer != m.index; producer = (producer + 1) % chain.ProducerCount {
-		if p := m.getPeer(producer); m.isFitSuccessor(now, p) && !m.hasSlowLink(now, p) {
+		if p := m.getPeer(producer); m.isPreferredSuccessor(now, p) {
 			m.handOver(now, p, "the turn ended")
 			return
 		}

@@ -20,6 +20,7 @@ import (
 
 	"github.com/zamora-pay/zanzibar/internal/chain"
 	"github.com/zamora-pay/zanzibar/internal/entrytree"
+	"github.com/zamora-pay/zanzibar/internal/fitness"
 	"github.com/zamora-pay/zanzibar/internal/gate"
 	"github.com/zamora-pay/zanzibar/internal/monotime"
 	"github.com/zamora-pay/zanzibar/internal/watchdog"
@@ -112,6 +113,9 @@ type Machine struct {
 	reachability reachability
 	barrier      barrier
 
+	fitness        fitness.Monitor
+	replicationLag replicationLag
+
 	// head is the tip that the producer writes or follows, and lastSeal the newest seal in its chain.
 	head, lastSeal *chain.Entry
 	// soloTips holds the newest entry of each solo chain in the tree.
@@ -147,6 +151,7 @@ func New(now monotime.Time, options Options) *Machine {
 		m.peers[offset] = peer{index: (m.index + 1 + uint8(offset)) % chain.ProducerCount, token: m.random.Uint64()}
 	}
 	m.election = election{leaderSeenAt: now, lastLeader: wire.NoProducer}
+	m.fitness = fitness.New(now, m.timing.Interval)
 	m.detector = failureDetector{timing: &m.timing}
 	m.reachability = reachability{reachedAt: now, relayedAt: map[wire.NodeID]monotime.Time{}}
 	m.recovery = recovery{listenUntil: now + max(m.timing.Interval-options.LoadDuration, m.timing.MinListenDuration), oneAnswerAt: now + m.timing.Interval}

@@ -155,7 +155,7 @@ func (m *Machine) SendStatuses(now monotime.Time, sender wire.Sender) {
 		Proposal: m.election.proposal, LeadingSolo: m.role == RoleSolo, Takeover: m.election.takeover,
 		Leader: wire.NoProducer, Head: m.head.Position(), Committed: m.committed, Final: m.knownFinal,
 		HeadSeal: m.lastSeal.Position(), SealAge: monotime.ToMicroseconds(m.GetSealAge(now)), IsSealTimed: m.pacer.isTimed(),
-		ProvenHeight: proof.Height,
+		ProvenHeight: proof.Height, Delay: monotime.ToMicroseconds(m.fitness.GetReportedDelay()), Unfit: !m.fitness.IsFit(),
 	}
 	if m.election.handover == m.current.Promised {
 		status.Handover = m.election.handover
@@ -199,5 +199,5 @@ func isUrgentChange(p *peer, status *wire.PeerStatus) bool {
 		status.HeadSeal != last.HeadSeal && status.IsSealTimed || status.ProvenHeight != last.ProvenHeight ||
 		status.BarrierRound != last.BarrierRound || status.EchoBarrierRound != last.EchoBarrierRound ||
 		status.Token != last.Token || status.EchoToken != last.EchoToken || status.HearsReceiver != last.HearsReceiver ||
-		status.Voter != last.Voter || status.Subscribe != last.Subscribe || status.Resigned != last.Resigned
+		status.Voter != last.Voter || status.Subscribe != last.Subscribe || status.Resigned != last.Resigned || status.Unfit != last.Unfit
 }

@@ -1,7 +1,6 @@
 package rotation
 
 import (
-	"cmp"
 	"time"
 
 	"github.com/zamora-pay/zanzibar/internal/chain"
@@ -122,12 +121,9 @@ func (m *Machine) stepWithoutLeader(now monotime.Time, evidence *LogEvidence) Ac
 }
 
 func (m *Machine) stepLeader(now monotime.Time, evidence *LogEvidence) Action {
-	if m.isResigned || m.hasSlowOwnDisk(now) {
-		isFit := func(p *peer) bool { return m.isFitSuccessor(now, p) }
-		if successor := cmp.Or(m.findPeer(func(p *peer) bool { return isFit(p) && !m.hasSlowLink(now, p) }), m.findPeer(isFit)); successor != nil {
-			m.handOver(now, successor, "shutting down or the disk is slow")
-			return Action{}
-		}
+	if successor, reason := m.findEarlySuccessor(now); successor != nil {
+		m.handOver(now, successor, reason)
+		return Action{}
 	}
 	if successor := m.findReachableSuccessor(now); successor != nil {
 		m.reachability.isUnreachable = true

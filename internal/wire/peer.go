@@ -29,6 +29,10 @@ type PeerStatus struct {
 	Resigned bool
 	// DiskLatency is the duration of the last write, or the age of the pending one if that is greater.
 	DiskLatency Microseconds
+	// Delay is the mean wait of the sender's work, with which the receiver compares its own. Unfit is set by a producer
+	// that has recently been much slower than its peers, and leads only if no other can. See package fitness.
+	Delay Microseconds
+	Unfit bool
 
 	// HighestEpoch is the greatest epoch that the sender has promised or proposed, on disk or not.
 	HighestEpoch uint64

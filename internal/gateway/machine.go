@@ -133,6 +133,9 @@ func (m *Machine) Step(now monotime.Time) monotime.Time {
 	m.selectSource(now)
 	m.announceKeyChanges(now)
 	wakeAt := min(now+m.genesis.Scale(stepPeriod), m.sendProbes(now), m.fillGap(now))
+	if m.isSubmitDeferred(now) {
+		wakeAt = min(wakeAt, m.routes.nextSubmitAt)
+	}
 	if isPartial {
 		wakeAt = now
 	}

@@ -2,12 +2,14 @@ package gateway
 
 import (
 	"fmt"
-	"slices"
 
 	"github.com/zamora-pay/zanzibar/internal/chainview"
 	"github.com/zamora-pay/zanzibar/internal/monotime"
 	"github.com/zamora-pay/zanzibar/internal/wire"
 )
+
+// maxUndecidedRefusalsPerStep keeps a gateway whose view lags from spending its steps on the refusals that wait for the view.
+const maxUndecidedRefusalsPerStep = 256
 
 // errProvisionalRefusal replaces the verdict of a leader without a quorum, whose chain may lack the
 // payment itself, its predecessors or its funds.
@@ -30,7 +32,14 @@ func (m *Machine) handleRefusal(now monotime.Time, refusal *wire.Refusal) {
 // judgeRefused acts on the refusals that the view has confirmed.
 func (m *Machine) judgeRefused(now monotime.Time) {
 	t := &m.tracker
-	t.refused = slices.DeleteFunc(t.refused, func(p *payment) bool { return p.stage != stageRefused || m.tryJudgeRefusal(now, p) })
+	var undecided []*payment
+	for len(t.refused) > 0 && len(undecided) < maxUndecidedRefusalsPerStep {
+		p := t.refused[0]
+		if t.refused[0], t.refused = nil, t.refused[1:]; p.stage == stageRefused && !m.tryJudgeRefusal(now, p) {
+			undecided = append(undecided, p)
+		}
+	}
+	t.refused = append(t.refused, undecided...)
 }
 
 // tryJudgeRefusal reports whether the refusal needs no more waiting. A payment that is in the chain by

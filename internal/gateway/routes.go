@@ -17,6 +17,12 @@ const (
 	spreadInFlightCount = 512
 	// routeProbePeriod is the time between two rounds of probes. It scales with the interval.
 	routeProbePeriod = 20 * time.Millisecond
+	// routedSubmitSpacing is the least time between two Submits under heavy load. A message costs the three nodes on
+	// its route more than ten payments do, and the leader's batches are further apart than this anyway.
+	routedSubmitSpacing = 2500 * time.Microsecond
+	// verifierLagRounds is the number of rounds by which the best verifier may trail the best route before it is slow.
+	// An unused route through a producer is always the fastest, but its CPU time is the leader's.
+	verifierLagRounds = 2
 	// failedSlowRounds is the number of rounds for which a route may be slow, beyond routeTable.peakDelayRounds,
 	// before its payments are sent again on other routes. peakDelayDecay is subtracted from that peak in each round.
 	failedSlowRounds = 2
@@ -65,7 +71,7 @@ type RouteStatus struct {
 //  1. In each round the gateway sends one probe on every route. It waits where payments wait, and the leader returns it.
 //  2. A route is slow while it lacks an answer that another route gave a full round ago. The comparison is
 //     relative, so a pause of the gateway or of the leader, which delays all routes alike, penalizes none.
-//  3. Payments go to the routes that are not slow, in proportion to their weights. Producers get only the share that no verifier takes.
+//  3. Payments go to the routes that are not slow, in proportion to their weights. Producers get some only while every verifier is slow.
 //  4. A route that stays slow has failed, and its payments are sent again.
 //
 // The number of payments in flight would be the wrong measure: a sender's payments on the fast routes wait at the leader for
@@ -76,8 +82,10 @@ type routeTable struct {
 	// round is that of the newest probes, which were sent at probedAt. firstRound is that of the first since the probes began.
 	round, firstRound uint64
 	probedAt          monotime.Time
-	// referenceRound is the greatest answeredRound at probedAt.
-	referenceRound uint64
+	// referenceRound is the greatest answeredRound at probedAt, and verifierReferenceRound the greatest of a verifier.
+	referenceRound, verifierReferenceRound uint64
+	// nextSubmitAt is the earliest time of the next routed Submit.
+	nextSubmitAt monotime.Time
 	// peakDelayRounds is the recent peak of the best route's delay. The backlog of a stall takes unequal times on the routes.
 	peakDelayRounds float64
 	window          admissionWindow
@@ -154,9 +162,12 @@ func (m *Machine) probeRoutes(now monotime.Time) {
 
 // startRound judges each route by its answers, and returns the checkers of those that have now failed.
 func (t *routeTable) startRound(now monotime.Time) (failed []wire.NodeID) {
-	reference := t.referenceRound
+	reference, verifierReference := t.referenceRound, max(t.verifierReferenceRound, t.referenceRound-verifierLagRounds)
 	for index := range t.routes {
 		t.referenceRound = max(t.referenceRound, t.routes[index].answeredRound)
+		if index >= chain.ProducerCount {
+			t.verifierReferenceRound = max(t.verifierReferenceRound, t.routes[index].answeredRound)
+		}
 	}
 	t.peakDelayRounds = max(t.peakDelayRounds-peakDelayDecay, float64(t.round-t.referenceRound))
 	t.round, t.probedAt = t.round+1, now
@@ -168,7 +179,7 @@ func (t *routeTable) startRound(now monotime.Time) (failed []wire.NodeID) {
 		r := &t.routes[index]
 		switch t.window.startRound(now, t.round, &r.flow); {
 		case r.answeredRound == 0:
-		case r.answeredRound >= reference:
+		case r.answeredRound >= reference, r.checker.Role == wire.RoleVerifier && r.answeredRound >= verifierReference:
 			r.rewardProgress()
 		default:
 			if r.slowRounds++; r.slowRounds == 1 {
@@ -220,16 +231,19 @@ func (t *routeTable) selectRoute(leader uint8) (selected *route) {
 		// The verifiers come first.
 		for index := len(t.routes) - 1; index >= 0; index-- {
 			r := &t.routes[index]
-			if r.answeredRound == 0 || r.slowRounds > 0 || r.heldRounds > 0 && !allowsHeld {
+			if r.answeredRound == 0 || r.slowRounds > 0 {
 				continue
 			}
 			switch r.share = r.weight; {
 			case r.checker.Role == wire.RoleVerifier:
-				producerShare = max(producerShare-r.weight, 0)
+				producerShare = 0
 			case r.checker == wire.Producer(leader):
 				r.share *= producerShare * leaderWeightFactor
 			default:
 				r.share *= producerShare
+			}
+			if r.heldRounds > 0 && !allowsHeld {
+				continue
 			}
 			// The bound keeps a route that was charged at a tiny share from staying unused when its share has grown.
 			r.virtualTime = min(max(r.virtualTime, t.virtualTime), t.virtualTime+maxVirtualLead)

@@ -64,6 +64,17 @@ func TestProducersCheckOnlyWhatNoVerifierTakes(t *testing.T) {
 	rig.requireShares(t, 0.2, 0.4, 0.4, 0, 0)
 }
 
+func TestVerifiersThatTrailAnUnusedRouteKeepThePayments(t *testing.T) {
+	rig := newRouteRig(wire.Verifier(0), wire.Verifier(1))
+	rig.delayRounds = map[wire.NodeID]uint64{wire.Verifier(0): verifierLagRounds, wire.Verifier(1): verifierLagRounds}
+	rig.runRounds(100)
+	rig.requireShares(t, 0, 0, 0, 0.5, 0.5)
+
+	rig.delayRounds = map[wire.NodeID]uint64{wire.Verifier(0): verifierLagRounds + 2, wire.Verifier(1): verifierLagRounds + 2}
+	rig.runRounds(4)
+	rig.requireShares(t, 0.2, 0.4, 0.4, 0, 0)
+}
+
 func TestFailedRouteEarnsItsShareBackGradually(t *testing.T) {
 	rig := newRouteRig()
 	for _, holdRounds := range []int{minHoldRounds, 2 * minHoldRounds} {

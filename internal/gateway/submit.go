@@ -27,15 +27,25 @@ const (
 	maxBackgroundLookupCount = 8
 )
 
+// isSubmitDeferred reports whether queued payments wait for routeTable.nextSubmitAt.
+func (m *Machine) isSubmitDeferred(now monotime.Time) bool {
+	return len(m.tracker.queued) > 0 && now < m.routes.nextSubmitAt
+}
+
 // sendQueued sends the queued payments toward the leader.
 func (m *Machine) sendQueued(now monotime.Time) {
 	t := &m.tracker
+	if m.isSubmitDeferred(now) {
+		return
+	}
 	if m.routes.window.unsentCount = 0; len(t.queued) == 0 {
 		return
 	}
 	leader, nextHop := m.getLeader(now)
 	isRouted := nextHop != wire.NoProducer && m.activateRoutes(now, leader, nextHop)
 	switch {
+	case isRouted:
+		m.routes.nextSubmitAt = now + routedSubmitSpacing
 	case nextHop != wire.NoProducer:
 	case m.isDelegating(now):
 		// With no leader recorded, the payments are sent again to whichever producer takes over.

@@ -75,7 +75,7 @@ func buildPlan(workload *Workload, endpoints []uint8) *plan {
 		senders:   newWalletSampler(random, workload.ZipfExponent, uint64(workload.ShardIndex)*shardSize, shardSize),
 		receivers: newWalletSampler(random, workload.ZipfExponent, 0, uint64(workload.WalletCount)),
 	}
-	capacity := int(workload.Rate*workload.Duration.Seconds()*1.01) + maxBatchSize
+	capacity := int(workload.estimatePaymentCount()*1.01) + maxBatchSize
 	p.payments, p.transfers = make([]checker.Payment, 0, capacity), make([]transfer, 0, capacity)
 	p.sendCounts = make([]uint32, workload.WalletCount)
 	p.merchantWallets = make([][]uint32, workload.MerchantCount)
@@ -84,7 +84,6 @@ func buildPlan(workload *Workload, endpoints []uint8) *plan {
 		p.merchantWallets[merchant] = append(p.merchantWallets[merchant], p.receivers.getWallet(uint64(rank)))
 	}
 
-	meanInterval := float64(time.Second) * float64(workload.BatchSize) / workload.Rate
 	nextBurstAt := workload.BurstInterval
 	for batchIndex, now := 0, time.Duration(0); now < workload.Duration; batchIndex++ {
 		for ; workload.BurstCount > 0 && nextBurstAt <= now; nextBurstAt += workload.BurstInterval {
@@ -93,6 +92,7 @@ func buildPlan(workload *Workload, endpoints []uint8) *plan {
 		for range workload.BatchSize {
 			p.addPayment(now, batchIndex)
 		}
+		meanInterval := float64(time.Second) * float64(workload.BatchSize) / workload.getRate(now)
 		now += time.Duration(random.ExpFloat64() * meanInterval)
 	}
 	return &p.plan

@@ -20,6 +20,10 @@ const (
 
 // Workload describes the traffic of one run. RegisterFlags documents each field and sets its default.
 type Workload struct {
+	// SurgeFactor multiplies Rate for SurgeDuration from SurgeStart on.
+	SurgeFactor               float64
+	SurgeStart, SurgeDuration time.Duration
+
 	Rate     float64
 	Duration time.Duration
 	Seed     uint64
@@ -70,6 +74,9 @@ func NewWorkload() *Workload {
 // RegisterFlags binds the fields to flags. The keys of a scenario's workload table are these flags.
 func (w *Workload) RegisterFlags(flags *pflag.FlagSet) {
 	flags.Float64Var(&w.Rate, "rate", 3000, "payments per second from this process, with Poisson arrivals")
+	flags.DurationVar(&w.SurgeDuration, "surge", 0, "length of a surge, in which the rate is --surge-factor times --rate")
+	flags.DurationVar(&w.SurgeStart, "surge-start", 3*time.Second, "time from the start of the load to the surge")
+	flags.Float64Var(&w.SurgeFactor, "surge-factor", 4, "rate of the surge, as a multiple of --rate")
 	flags.DurationVar(&w.Duration, "duration", time.Minute, "length of the load")
 	flags.Uint64Var(&w.Seed, "seed", 0, "seed of the traffic (default: a fresh one)")
 	flags.IntVar(&w.WalletCount, "wallets", 0, "number of devnet wallets to use (default: all that are funded)")
@@ -118,7 +125,10 @@ func (w *Workload) Validate() error {
 	}{
 		{"rate", w.Rate, 0.001, 10 * million},
 		{"duration (seconds)", w.Duration.Seconds(), 0.001, million},
-		{"rate times --duration", w.Rate * w.Duration.Seconds(), 0, math.MaxInt32 / 4},
+		{"surge (seconds)", w.SurgeDuration.Seconds(), 0, million},
+		{"surge-start (seconds)", w.SurgeStart.Seconds(), 0, million},
+		{"surge-factor", w.SurgeFactor, 1, 1000},
+		{"rate times --duration", w.estimatePaymentCount(), 0, math.MaxInt32 / 4},
 		{"wallets", float64(w.WalletCount), 0, math.MaxInt32},
 		{"shards", float64(w.ShardCount), 1, 1000},
 		{"shard", float64(w.ShardIndex), 0, float64(w.ShardCount - 1)},
@@ -187,4 +197,17 @@ func (w *Workload) describe() string {
 		}
 	})
 	return strings.Join(settings, " ")
+}
+
+// getRate returns the scheduled payments per second at the time elapsed after the start of the load.
+func (w *Workload) getRate(elapsed time.Duration) float64 {
+	if elapsed >= w.SurgeStart && elapsed < w.SurgeStart+w.SurgeDuration {
+		return w.Rate * w.SurgeFactor
+	}
+	return w.Rate
+}
+
+func (w *Workload) estimatePaymentCount() float64 {
+	surgeDuration := max(min(w.SurgeDuration, w.Duration-w.SurgeStart), 0)
+	return w.Rate * (w.Duration.Seconds() + (w.SurgeFactor-1)*surgeDuration.Seconds())
 }

@@ -26,6 +26,12 @@ type Targets struct {
 	FailedReadCount        *int      `toml:"failed_reads"`
 	MerchantP99            *Duration `toml:"merchant_p99"`
 	MerchantReconnectCount *int      `toml:"merchant_reconnects"`
+	// AdmittedP99 and RefusalP99 time single calls. NormalAfterOverload counts from the send that empties the clients' backlog.
+	AdmittedP99         *Duration `toml:"admitted_p99"`
+	RefusalP99          *Duration `toml:"refusal_p99"`
+	NormalAfterOverload *Duration `toml:"normal_after_overload"`
+	// OverloadGoodput is the rate of confirmations during an overload, as a multiple of the rate of the run's first second.
+	OverloadGoodput *float64 `toml:"overload_goodput"`
 	// BlockFullness is the least number of payments in a block, as a share of the median.
 	BlockFullness *float64 `toml:"block_fullness"`
 }
@@ -67,13 +73,19 @@ func (t *Targets) evaluate(history *checker.History, summary *report.Report, mea
 	addCount("Refused or unanswered reads", t.FailedReadCount, int(recentReads.MissCount+oldReads.MissCount))
 	addTime("p99 of a merchant's event after the payer's answer", t.MerchantP99, func() report.Milliseconds { return cmp.Or(summary.MerchantLag, unmeasured).P99 })
 	addCount("Merchant reconnects", t.MerchantReconnectCount, summary.MerchantReconnectCount)
-	if t.BlockFullness != nil {
-		fullness := float64(summary.Blocks.MinPayments) / float64(max(summary.Blocks.MedianPayments, 1))
-		findings = append(findings, checker.Finding{
-			Name: "Emptiest block over the median block", Measured: fmt.Sprintf("%.2f", fullness),
-			Target: fmt.Sprintf("%.2f", *t.BlockFullness), IsMet: fullness >= *t.BlockFullness,
-		})
+	addTime("p99 of admitted calls", t.AdmittedP99, func() report.Milliseconds { return cmp.Or(summary.AdmittedLatency, &summary.Latency).P99 })
+	addTime("p99 of refused calls", t.RefusalP99, func() report.Milliseconds { return cmp.Or(summary.RefusalLatency, unmeasured).P99 })
+	addTime("Normal latency after the overload", t.NormalAfterOverload, func() report.Milliseconds { return measureOverloadRecovery(history.Payments) })
+	addRatio := func(name string, target *float64, measure func() float64) {
+		if target != nil {
+			ratio := measure()
+			findings = append(findings, checker.Finding{Name: name, Measured: fmt.Sprintf("%.2f", ratio), Target: fmt.Sprintf("%.2f", *target), IsMet: ratio >= *target})
+		}
 	}
+	addRatio("Confirmed rate in the overload over the initial rate", t.OverloadGoodput, func() float64 { return measureOverloadGoodput(history.Payments) })
+	addRatio("Emptiest block over the median block", t.BlockFullness, func() float64 {
+		return float64(summary.Blocks.MinPayments) / float64(max(summary.Blocks.MedianPayments, 1))
+	})
 	return findings
 }
 

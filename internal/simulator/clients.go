@@ -236,7 +236,10 @@ func (c *cluster) finishCall(f *follower, made *call, record chainview.PaymentRe
 	}
 	switch {
 	case made.isAccepted() && p.acceptedAt == 0:
-		p.acceptedAt = c.now
+		// Every barrier covers a preconfirmed payment, so lookups of it would only slow the run.
+		if p.acceptedAt = c.now; record.Status != chainview.StatusPreconfirmed {
+			c.lookUpAcceptedPayment(p)
+		}
 	case made.isAccepted() || c.clients.isStopped:
 	case !made.isRefused() || errors.Is(err, chainview.ErrUnavailable) && c.drawPercent(50):
 		c.runAfter(c.drawDuration(0, 100*time.Millisecond), func() { c.submitAnywhere(p) })
@@ -270,7 +273,8 @@ func (c *cluster) startRead(f *follower) {
 	read := barrierRead{startedAt: f.node.readClock(), committed: h.shownCommitted, height: h.shownHeight, payment: drawElement(c.random, recent...)}
 	f.process.post(1, func(now monotime.Time) {
 		f.reads = append(f.reads, read)
-		f.startStatusLookups(now, read.payment)
+		f.startStatusLookups(now, read.payment, c.clients.payments[c.clients.readCount%len(c.clients.payments)])
+		f.startStatusLookups(now, f.listMissingPayments()...)
 		f.machine.RequestBarrier(read.startedAt)
 	})
 }

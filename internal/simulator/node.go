@@ -157,6 +157,7 @@ func (n *node) pause() (resume func()) {
 			for _, p := range paused.processes {
 				p.run()
 			}
+			n.lookUpAfterPause()
 		}
 	}
 }

@@ -29,23 +29,50 @@ type statusLookup struct {
 	shownHeight uint64
 }
 
-// startStatusLookups asks f for recent, for one payment of any age, and for some whose status is the hardest to know.
-func (f *follower) startStatusLookups(now monotime.Time, recent *payment) {
+// startStatusLookups asks f for the status of each of payments.
+func (f *follower) startStatusLookups(now monotime.Time, payments ...*payment) {
 	c := f.node.cluster
-	payments, offset := c.clients.payments, c.clients.readCount
-	selected := []*payment{recent, payments[offset%len(payments)]}
-	candidates, missingCount := payments[max(0, len(payments)-scannedPaymentCount):], 0
-	for index := 0; index < len(candidates) && missingCount < maxMissingLookupCount; index++ {
-		if p := candidates[(index+offset)%len(candidates)]; p.acceptedAt != 0 && !p.isFinal() && !p.isRejected {
-			if _, isInView := f.machine.Replica().FindSlot(p.Hash); !isInView {
-				selected, missingCount = append(selected, p), missingCount+1
-			}
-		}
-	}
-	for _, p := range selected {
+	for _, p := range payments {
 		lookup := &statusLookup{follower: f, payment: p, startedAt: c.now, shownHeight: c.history.shownHeight}
 		lookup.BarrierAt, lookup.HasLocalHistory, lookup.Local = now, f.node.sealer != nil, f.machine.GetLocalStatus(now, p.Hash)
 		lookup.performStep()
+	}
+}
+
+// listMissingPayments returns some accepted payments without an outcome that the view of f lacks.
+func (f *follower) listMissingPayments() (missing []*payment) {
+	clients := &f.node.cluster.clients
+	candidates := clients.payments[max(0, len(clients.payments)-scannedPaymentCount):]
+	for index := 0; index < len(candidates) && len(missing) < maxMissingLookupCount; index++ {
+		if p := candidates[(index+clients.readCount)%len(candidates)]; f.isMissing(p) {
+			missing = append(missing, p)
+		}
+	}
+	return missing
+}
+
+func (f *follower) isMissing(p *payment) bool {
+	if p.acceptedAt == 0 || p.isFinal() || p.isRejected {
+		return false
+	}
+	_, isInView := f.machine.Replica().FindSlot(p.Hash)
+	return !isInView
+}
+
+// lookUpAcceptedPayment asks every node whose view lacks p, which a client has just seen accepted.
+func (c *cluster) lookUpAcceptedPayment(p *payment) {
+	for n := range c.iterate(c.producers | c.gateways) {
+		if n.isRunning() && n.follower != nil && n.follower.isMissing(p) {
+			f := n.follower
+			f.process.post(1, func(now monotime.Time) { f.startStatusLookups(now, p) })
+		}
+	}
+}
+
+// lookUpAfterPause asks a node that resumes, before it can notice that its knowledge of the producers is outdated.
+func (n *node) lookUpAfterPause() {
+	if f := n.follower; f != nil {
+		f.process.post(1, func(now monotime.Time) { f.startStatusLookups(now, f.listMissingPayments()...) })
 	}
 }
 

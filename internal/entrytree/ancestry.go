@@ -75,16 +75,6 @@ func (t *Tree) GetPath(afterSequence uint64, tip *chain.Entry) []*chain.Entry {
 	return slices.Concat(parts...)
 }
 
-// HasForks reports whether a rooted tree holds an entry after Final that the chain of tip lacks.
-// It takes one step per block after Final.
-func (t *Tree) HasForks(tip *chain.Entry) bool {
-	entryCount := uint64(0)
-	for block := t.final.Block + 1; len(t.blocks[block]) > 0; block++ {
-		entryCount += uint64(len(t.blocks[block]))
-	}
-	return t.final.Sequence+entryCount > tip.Sequence
-}
-
 // FindCommonAncestor returns the newest entry in the chains of both first and second, two entries
 // of a rooted tree at or after Final.
 func (t *Tree) FindCommonAncestor(first, second *chain.Entry) *chain.Entry {

@@ -1,14 +1,12 @@
 package gateway
 
 import (
-	"math"
 	"slices"
 	"time"
 
 	"github.com/zamora-pay/zanzibar/internal/chain"
 	"github.com/zamora-pay/zanzibar/internal/chainview"
 	"github.com/zamora-pay/zanzibar/internal/monotime"
-	"github.com/zamora-pay/zanzibar/internal/wire"
 )
 
 const (
@@ -26,29 +24,7 @@ type Proofs struct {
 	FinalBarrier, ProvisionalBarrier monotime.Time
 	// NextSealAt is the earliest time at which a seal may exist that the view lacks.
 	NextSealAt monotime.Time
-	// ForkedUntil holds, for each producer, the latest time at which it may have held accepted payments that a barrier
-	// view lacks. It is math.MaxInt64 while it still may, and outOfReach for a producer that does not answer.
-	ForkedUntil [chain.ProducerCount]monotime.Time
-	// ReportedAt holds the send time of the newest probe that each producer answered with a final block, and as a live
-	// leader with a tip, that the view has applied. ForkedUntil says nothing about a later time.
-	ReportedAt [chain.ProducerCount]monotime.Time
-}
-
-const outOfReach monotime.Time = math.MinInt64
-
-// HasReportsSince reports whether every producer in reach has answered a probe that was sent at or after since.
-func (p Proofs) HasReportsSince(since monotime.Time) bool {
-	for index, reportedAt := range p.ReportedAt {
-		if reportedAt < since && p.ForkedUntil[index] != outOfReach {
-			return false
-		}
-	}
-	return true
-}
-
-// IsInReach reports whether producer answers probes.
-func (p Proofs) IsInReach(producer wire.NodeID) bool {
-	return p.ForkedUntil[producer.Index] != outOfReach
+	Holders    [chain.ProducerCount]HolderEvidence
 }
 
 // Evaluate returns the freshness at now.
@@ -86,13 +62,7 @@ func (m *Machine) GetProofs() Proofs {
 		FinalBarrier: u.finalBarrier, ProvisionalBarrier: u.provisionalBarrier, NextSealAt: u.nextSealAt,
 	}
 	proofs.DelegatingUntil = m.getDelegationExpiry()
-	for index := range u.producers {
-		link, isOwn := &u.producers[index], m.id == wire.Producer(uint8(index))
-		if proofs.ForkedUntil[index] = link.forkedUntil; link.unansweredProbeCount > maxUnansweredProbeCount && !isOwn {
-			proofs.ForkedUntil[index] = outOfReach
-		}
-		proofs.ReportedAt[index] = link.appliedReportAt
-	}
+	proofs.Holders = m.getHolderEvidence()
 	if u.authority.isPreconfirming {
 		proofs.PreconfirmingUntil = min(proofs.FinalUntil, m.getBrokerQuorumExpiry(proofs.FinalUntil))
 	}
@@ -126,20 +96,6 @@ func (m *Machine) addProof(answer proof) {
 
 func (m *Machine) hasApplied(answer *proof) bool {
 	return m.replica.HasApplied(answer.position) && m.replica.View().Final.Block >= answer.finalHeight
-}
-
-// applyReports advances Proofs.ReportedAt.
-func (m *Machine) applyReports() {
-	for index := range m.upstream.producers {
-		link := &m.upstream.producers[index]
-		for reportIndex := range slices.Backward(link.waitingReports) {
-			if report := &link.waitingReports[reportIndex]; m.hasApplied(report) {
-				link.appliedReportAt = report.sentAt
-				link.waitingReports = slices.Delete(link.waitingReports, 0, reportIndex+1)
-				break
-			}
-		}
-	}
 }
 
 func (m *Machine) applyProofs(now monotime.Time) {

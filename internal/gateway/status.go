@@ -30,23 +30,10 @@ func (m *Machine) GetLocalStatus(now monotime.Time, hash common.Hash) LocalStatu
 	freshness := local.Proofs.Evaluate(now)
 	local.Record, local.IsComplete = m.replica.GetPayment(hash, freshness.Preconfirming)
 	local.Record.FinalHeight, local.Record.HasQuorum = m.replica.View().Final.Block, freshness.Final
-	if local.Record.Status == chainview.StatusUnknown {
-		m.extendForkedUntil(&local.Proofs.ForkedUntil)
-		if p := m.tracker.byHash[hash]; p != nil && p.wasStored {
-			local.Record.Status = chainview.StatusAccepted
-		}
+	if p := m.tracker.byHash[hash]; local.Record.Status == chainview.StatusUnknown && p != nil && p.wasStored {
+		local.Record.Status = chainview.StatusAccepted
 	}
 	return local
-}
-
-// extendForkedUntil applies the leader's value to all producers in reach, because the batches of its late seal may be only on their disks.
-func (m *Machine) extendForkedUntil(forkedUntil *[chain.ProducerCount]monotime.Time) {
-	leader := m.upstream.authority.producer
-	for index, until := range forkedUntil {
-		if leader != wire.NoProducer && until != outOfReach {
-			forkedUntil[index] = max(until, forkedUntil[leader])
-		}
-	}
 }
 
 // StatusStep is the input that ResolveStatus needs next.
@@ -84,11 +71,17 @@ type StatusQuery struct {
 	producerError, barrierError, historyError                      error
 }
 
-// ListHolders returns the producers in reach that may hold accepted payments which the view lacks.
+// NeedsReports reports whether the answer depends on the producers' disks. The owner then calls Machine.RequestReports
+// with BarrierAt before it performs a step.
+func (q *StatusQuery) NeedsReports() bool {
+	return q.Local.Record.Status == chainview.StatusUnknown && q.final == nil && q.barrierError == nil && !q.hasAskedProducers
+}
+
+// ListHolders returns the producers that may have the payment on disk: all but those for which a probe, sent after
+// the request arrived, proves that Local covers their batches or that they are out of reach.
 func (q *StatusQuery) ListHolders() (holders []wire.NodeID) {
-	for index, until := range q.Local.Proofs.ForkedUntil {
-		// A solo chain may lack any batch, forked or not.
-		if until >= q.BarrierAt || until != outOfReach && (!q.hasQuorum() || q.Local.Proofs.ReportedAt[index] < q.BarrierAt) {
+	for index, evidence := range q.Local.Proofs.Holders {
+		if max(evidence.CoveredAt, evidence.UnreachableAt) < q.BarrierAt {
 			holders = append(holders, wire.Producer(uint8(index)))
 		}
 	}
@@ -132,7 +125,7 @@ func ResolveStatus(query *StatusQuery) (StatusStep, chainview.PaymentRecord, err
 	// The payment that used the nonce of a rejected payment may be that payment itself.
 	mayBeInHistory := !local.IsComplete || isRejected && local.UnindexedHeight > 0 && strings.HasPrefix(record.Reason, ledger.ErrNonceTooLow.Error())
 	canSearchHistory := isRejected || query.barrierError == nil || query.HasLocalHistory
-	needsProducers := record.Status == chainview.StatusUnknown && query.barrierError == nil && !query.hasAskedProducers
+	needsProducers := query.NeedsReports()
 	switch {
 	case record.Status == chainview.StatusFinal:
 		return StepDone, record, nil

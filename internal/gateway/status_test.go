@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"errors"
 	"math"
 	"testing"
@@ -15,22 +16,27 @@ import (
 func TestResolveStatus(t *testing.T) {
 	const barrier, reports, ask, search = StepWaitForBarrier, StepWaitForReports, StepAskProducers, StepSearchHistory
 	const unknown, accepted, final, rejected = chainview.StatusUnknown, chainview.StatusAccepted, chainview.StatusFinal, chainview.StatusRejected
+	const arrivedAt = monotime.Origin
+	forked := HolderEvidence{ForkedAt: arrivedAt}
 	failure := errors.New("failure")
 	for name, test := range map[string]struct {
-		local, expected                                     chainview.Status
-		isForked, isSolo, isHeld, isInHistory, isUnreported bool
-		barrierError, producerError, historyError           error
-		expectedSteps                                       []StatusStep
-		expectedError                                       error
+		local, expected                           chainview.Status
+		evidence                                  HolderEvidence
+		isSolo, isHeld, isInHistory               bool
+		barrierError, producerError, historyError error
+		expectedSteps                             []StatusStep
+		expectedError                             error
 	}{
 		"final needs no step":               {local: final, expected: final},
 		"a healthy cluster is not asked":    {local: unknown, expected: unknown, expectedSteps: []StatusStep{barrier, search}},
-		"a producer has not reported":       {local: unknown, isUnreported: true, isHeld: true, expected: accepted, expectedSteps: []StatusStep{barrier, reports, ask, search}},
-		"held on a fork":                    {local: unknown, isForked: true, isHeld: true, expected: accepted, expectedSteps: []StatusStep{barrier, ask, search}},
-		"held outside a solo chain":         {local: unknown, isSolo: true, isHeld: true, expected: accepted, expectedSteps: []StatusStep{barrier, ask, search}},
-		"held, but final in the history":    {local: unknown, isForked: true, isHeld: true, isInHistory: true, expected: final, expectedSteps: []StatusStep{barrier, ask, search}},
-		"not held needs a second barrier":   {local: unknown, isForked: true, expected: unknown, expectedSteps: []StatusStep{barrier, ask, barrier, search}},
-		"a producer in reach fails":         {local: unknown, isForked: true, producerError: failure, expectedError: failure, expectedSteps: []StatusStep{barrier, ask, search}},
+		"a producer has not reported":       {local: unknown, evidence: HolderEvidence{CoveredAt: arrivedAt - 1}, isHeld: true, expected: accepted, expectedSteps: []StatusStep{barrier, reports, ask, search}},
+		"unreachable before the request":    {local: unknown, evidence: HolderEvidence{UnreachableAt: arrivedAt - 1}, isHeld: true, expected: accepted, expectedSteps: []StatusStep{barrier, reports, ask, search}},
+		"unreachable after the request":     {local: unknown, evidence: HolderEvidence{UnreachableAt: arrivedAt}, expected: unknown, expectedSteps: []StatusStep{barrier, search}},
+		"held on a fork":                    {local: unknown, evidence: forked, isHeld: true, expected: accepted, expectedSteps: []StatusStep{barrier, ask, search}},
+		"held outside a solo chain":         {local: unknown, isSolo: true, evidence: forked, isHeld: true, expected: accepted, expectedSteps: []StatusStep{barrier, ask, search}},
+		"held, but final in the history":    {local: unknown, evidence: forked, isHeld: true, isInHistory: true, expected: final, expectedSteps: []StatusStep{barrier, ask, search}},
+		"not held needs a second barrier":   {local: unknown, evidence: forked, expected: unknown, expectedSteps: []StatusStep{barrier, ask, barrier, search}},
+		"a producer in reach fails":         {local: unknown, evidence: forked, producerError: failure, expectedError: failure, expectedSteps: []StatusStep{barrier, ask, search}},
 		"a stale view":                      {local: accepted, barrierError: failure, expectedError: failure, expectedSteps: []StatusStep{barrier}},
 		"the history fails":                 {local: accepted, historyError: failure, expectedError: failure, expectedSteps: []StatusStep{barrier, search}},
 		"rejected for its own nonce":        {local: rejected, isInHistory: true, expected: final, expectedSteps: []StatusStep{search}},
@@ -39,16 +45,12 @@ func TestResolveStatus(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			local := LocalStatus{Record: chainview.PaymentRecord{Status: test.local, Reason: "nonce too low"}, IsComplete: test.local == rejected, UnindexedHeight: 5}
-			if !test.isUnreported {
-				local.Proofs.ReportedAt = [chain.ProducerCount]monotime.Time{monotime.Origin, monotime.Origin, monotime.Origin}
-			}
-			if test.isForked {
-				local.Proofs.ForkedUntil[1] = math.MaxInt64
-			}
+			covered := HolderEvidence{CoveredAt: arrivedAt}
+			local.Proofs.Holders = [chain.ProducerCount]HolderEvidence{covered, cmp.Or(test.evidence, covered), covered}
 			if !test.isSolo {
 				local.Proofs.FinalBarrier = math.MaxInt64
 			}
-			query := StatusQuery{BarrierAt: monotime.Origin, Local: local}
+			query := StatusQuery{BarrierAt: arrivedAt, Local: local}
 			var steps []StatusStep
 			step, record, err := ResolveStatus(&query)
 			for ; step != StepDone && len(steps) <= len(test.expectedSteps); step, record, err = ResolveStatus(&query) {
@@ -58,7 +60,7 @@ func TestResolveStatus(t *testing.T) {
 				case step == reports:
 					query.RecordReports(local)
 				case step == ask:
-					query.RecordProducers(monotime.Origin+1, test.isHeld, test.producerError)
+					query.RecordProducers(arrivedAt+1, test.isHeld, test.producerError)
 				case test.isInHistory:
 					query.RecordHistory(&chainview.PaymentRecord{Status: final, Slot: chain.Slot{Block: 3}}, nil)
 				default:

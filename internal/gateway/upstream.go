@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"math"
 	"time"
 
 	"github.com/zamora-pay/zanzibar/internal/breaker"
@@ -21,9 +20,6 @@ const (
 	barrierRetryDelay = 2 * time.Millisecond
 	// certificateOfferDuration is how long after the loss of the leader the probes carry its last certificates.
 	certificateOfferDuration = 5 * time.Second
-	// maxUnansweredProbeCount is the number of periodic probes without an answer after which a producer is out of reach.
-	// Unlike a timeout, it does not elapse while this node is paused.
-	maxUnansweredProbeCount = 6
 	// brokerClosingRunLength is the number of consecutive answers that close a broker's breaker.
 	brokerClosingRunLength = 2
 )
@@ -36,14 +32,7 @@ type producerLink struct {
 	// leader is the leader that the producer last named, or wire.NoProducer.
 	leader                     uint8
 	isOverloaded, isDelegating bool
-	unansweredProbeCount       int
-	// forkedUntil is this producer's element of Proofs.ForkedUntil while it is in reach.
-	forkedUntil monotime.Time
-	// reportedAt is when the newest probe that the producer answered was sent.
-	reportedAt monotime.Time
-	// appliedReportAt is its element of Proofs.ReportedAt. waitingReports holds the later reports, oldest first.
-	appliedReportAt monotime.Time
-	waitingReports  []proof
+	holder                     holderTracker
 }
 
 type brokerLink struct {
@@ -88,6 +77,7 @@ type upstream struct {
 	barrierAnsweredAt monotime.Time
 	// barrierProbedAt is the nonce of the newest barrier probe, and nextBarrierAt the earliest time of the next.
 	barrierProbedAt, nextBarrierAt monotime.Time
+	reportsRequestedAt             monotime.Time
 }
 
 func (m *Machine) initializeUpstream() {
@@ -95,7 +85,7 @@ func (m *Machine) initializeUpstream() {
 	u.liveLeader, u.anyLeader = breaker.New(bound, 1), breaker.New(bound, 1)
 	u.authority.producer = wire.NoProducer
 	for index := range u.producers {
-		u.producers[index].leader, u.producers[index].forkedUntil = wire.NoProducer, math.MaxInt64
+		u.producers[index].leader = wire.NoProducer
 	}
 	if m.id.Role == wire.RoleGateway {
 		for range m.genesis.BrokerKeys {
@@ -106,24 +96,6 @@ func (m *Machine) initializeUpstream() {
 
 func getClientAddress(node wire.NodeID) wire.Address {
 	return wire.Address{Node: node, Lane: wire.LaneClient}
-}
-
-// observeForks records ProducerReport.Forked, from the answer at now to the probe of sentAt.
-func (l *producerLink) observeForks(now, sentAt monotime.Time, report *wire.ProducerReport) {
-	if l.unansweredProbeCount = 0; sentAt < l.reportedAt {
-		return
-	}
-	waiting := proof{sentAt: sentAt, finalHeight: report.Final.Block}
-	if report.Heartbeat != nil && report.Heartbeat.Live {
-		// A solo producer that is out of reach may have accepted the batches that the leader is still committing.
-		waiting.position = report.Heartbeat.Tip
-	}
-	l.waitingReports = append(l.waitingReports[max(0, len(l.waitingReports)+1-maxWaitingProofCount):], waiting)
-	if l.reportedAt = sentAt; report.Forked {
-		l.forkedUntil = math.MaxInt64
-	} else {
-		l.forkedUntil = min(l.forkedUntil, now)
-	}
 }
 
 func (m *Machine) isHeard(now monotime.Time, producer uint8) bool {
@@ -184,16 +156,17 @@ func (m *Machine) sendProbes(now monotime.Time) monotime.Time {
 	for index := range uint8(chain.ProducerCount) {
 		link, period := &u.producers[index], probePeriod
 		isBarrier := index == nextHop && isBarrierDue
-		if index == nextHop || !u.liveLeader.IsClosed(now) {
+		isExpiryAwaited := link.holder.isOutOfReach() && link.holder.unreachableAt < u.reportsRequestedAt
+		if index == nextHop || !u.liveLeader.IsClosed(now) || isExpiryAwaited {
 			period = leaderProbePeriod
 		}
-		// Every producer in reach is probed with a barrier, so that its report of forks is as new as the barrier.
 		isPeriodDue := now-link.probedAt >= m.genesis.Scale(period)
-		if !isBarrier && !isPeriodDue && (!isBarrierDue || !m.isHeard(now, index)) {
+		isReportDue := link.holder.probedAt < u.reportsRequestedAt && !link.holder.isOutOfReach()
+		if !isBarrier && !isPeriodDue && !isReportDue {
 			continue
 		}
-		if isPeriodDue && !isBarrier {
-			link.unansweredProbeCount++
+		if link.holder.probedAt = now; isPeriodDue {
+			link.holder.observePeriodicProbe(now)
 		}
 		if isPeriodDue || isBarrier {
 			link.probedAt = now
@@ -273,7 +246,7 @@ func (m *Machine) handleProducerReport(now monotime.Time, from wire.Address, rep
 		link.forwardingLossCount = report.ForwardingLossCount
 		link.heardAt, link.incarnation, link.leader, link.isOverloaded = now, report.Incarnation, report.Leader, report.Overloaded
 		m.observeDelegation(link, report.Delegating)
-		link.observeForks(now, sentAt, report)
+		link.holder.observeReport(storageReport{report.Stored, sentAt})
 	}
 	m.replica.SetProvisional(report.Producer, report.Provisional)
 	if sentAt == u.barrierProbedAt {

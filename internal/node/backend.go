@@ -32,15 +32,15 @@ var errLoading = fmt.Errorf("%w: the node is loading its state", chainview.ErrUn
 
 // backend implements chainview.Backend on a follower.
 type backend struct {
-	follower     *follower
-	screen       *senderScreen
-	barriers     *barrierPacer
-	lookups      *lookupguard.Guard
-	certificates *certificateCache
+	follower          *follower
+	screen            *senderScreen
+	barriers, reports *probePacer
+	lookups           *lookupguard.Guard
+	certificates      *certificateCache
 }
 
 func newBackend(f *follower) *backend {
-	b := &backend{follower: f, barriers: newBarrierPacer(f), lookups: lookupguard.New(int(f.PaymentCacheBytes))}
+	b := &backend{follower: f, barriers: newProbePacer(f, &f.barrierAt), reports: newProbePacer(f, &f.reportsAt), lookups: lookupguard.New(int(f.PaymentCacheBytes))}
 	b.certificates = newCertificateCache()
 	if f.ID.Role == wire.RoleGateway {
 		f.runTask(func() { b.lookups.Follow(f.ctx, b) })
@@ -142,7 +142,7 @@ func (b *backend) waitForProofs(request chainview.Request, consistency chainview
 		return chainview.ErrWouldWait
 	}
 	if needsBarrier {
-		b.barriers.requestBarrier(arrivedAt)
+		b.barriers.requestProbe(arrivedAt)
 	}
 	age := f.clock.now() - arrivedAt
 	timeout := max(f.Genesis.Scale(freshViewTimeout)-age, f.Genesis.Scale(minViewTimeout))

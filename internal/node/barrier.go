@@ -2,6 +2,7 @@ package node
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -16,27 +17,29 @@ const (
 	barrierBurst      = 300
 )
 
-// barrierPacer passes the barriers of reads to a follower at a bounded rate.
-type barrierPacer struct {
+// probePacer passes the readers' requests for one kind of probe to a follower at a bounded rate.
+type probePacer struct {
 	follower *follower
-	mu       struct {
+	// requestedAt is follower.barrierAt or follower.reportsAt.
+	requestedAt *atomic.Int64
+	mu          struct {
 		sync.Mutex
 		limiter *rate.Limiter
-		// isScheduled is set while a timer runs that will request a barrier.
+		// isScheduled is set while a timer runs that will request a probe.
 		isScheduled bool
 	}
 }
 
-func newBarrierPacer(f *follower) *barrierPacer {
-	pacer := &barrierPacer{follower: f}
+func newProbePacer(f *follower, requestedAt *atomic.Int64) *probePacer {
+	pacer := &probePacer{follower: f, requestedAt: requestedAt}
 	pacer.mu.limiter = rate.NewLimiter(barriersPerSecond, barrierBurst)
 	return pacer
 }
 
-// requestBarrier arranges a probe at or after since, which is in the past.
-func (p *barrierPacer) requestBarrier(since monotime.Time) {
+// requestProbe arranges a probe at or after since, which is in the past.
+func (p *probePacer) requestProbe(since monotime.Time) {
 	p.mu.Lock()
-	if p.mu.isScheduled || p.follower.barrierAt.Load() >= int64(since) {
+	if p.mu.isScheduled || p.requestedAt.Load() >= int64(since) {
 		p.mu.Unlock()
 		return
 	}
@@ -50,11 +53,11 @@ func (p *barrierPacer) requestBarrier(since monotime.Time) {
 	}
 }
 
-func (p *barrierPacer) sendProbe() {
+func (p *probePacer) sendProbe() {
 	f := p.follower
 	p.mu.Lock()
 	p.mu.isScheduled = false
-	f.barrierAt.Store(int64(f.clock.now()))
+	p.requestedAt.Store(int64(f.clock.now()))
 	p.mu.Unlock()
 	f.loop.poll()
 }

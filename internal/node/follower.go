@@ -71,8 +71,8 @@ type follower struct {
 	submissions *mailbox[[]*chainview.Submission]
 	// receivedBytes counts the messages since the last stepAfterReceive.
 	receivedBytes atomic.Int64
-	// barrierAt is the newest time for which a reader needs a barrier.
-	barrierAt atomic.Int64
+	// barrierAt and reportsAt are the newest times for which a reader needs a barrier, and the reports of all producers.
+	barrierAt, reportsAt atomic.Int64
 	// soloSince is the time of the last step after which the view was stale or had a quorum leader.
 	soloSince atomic.Int64
 
@@ -136,6 +136,7 @@ func (f *follower) step() monotime.Time {
 	finished, received, submitted := f.loop.events.take(), f.messages.take(), f.submissions.take()
 	f.mutex.Lock()
 	f.machine.RequestBarrier(monotime.Time(f.barrierAt.Load()))
+	f.machine.RequestReports(monotime.Time(f.reportsAt.Load()))
 	now := f.clock.now()
 	for _, handle := range finished {
 		handle(now)

@@ -37,11 +37,14 @@ func (b *backend) GetPayment(ctx context.Context, hash common.Hash) (chainview.P
 		}
 	}
 	for {
+		if query.NeedsReports() {
+			b.reports.requestProbe(query.BarrierAt)
+		}
 		step, record, err := gateway.ResolveStatus(&query)
 		switch step {
 		case gateway.StepAskProducers:
 			var isHeld bool
-			isHeld, err = b.askHolders(request, query.ListHolders(), hash)
+			isHeld, err = b.askHolders(request, query.ListHolders(), hash, query.BarrierAt)
 			query.RecordProducers(f.clock.now(), isHeld, err)
 		case gateway.StepWaitForBarrier:
 			request.ArrivalTime = f.clock.start.Add(query.BarrierAt - f.clock.origin)
@@ -79,7 +82,7 @@ func (b *backend) getLocalStatus(hash common.Hash) (local gateway.LocalStatus, e
 	return local, err
 }
 
-// waitForReports waits until every producer in reach has reported since that time, or until probeTimeout after it.
+// waitForReports waits for gateway.Proofs.HasReportsSince, or until probeTimeout after since.
 func (b *backend) waitForReports(request chainview.Request, since monotime.Time) error {
 	if request.WaitLimit == chainview.WaitNever {
 		return chainview.ErrWouldWait
@@ -97,11 +100,11 @@ func (b *backend) waitForReports(request chainview.Request, since monotime.Time)
 }
 
 // askHolders reports whether the unresolved batches of one of holders contain the payment.
-func (b *backend) askHolders(request chainview.Request, holders []wire.NodeID, hash common.Hash) (bool, error) {
+func (b *backend) askHolders(request chainview.Request, holders []wire.NodeID, hash common.Hash, arrivedAt monotime.Time) (bool, error) {
 	return lookUpHistory(b, request, lookupguard.Unlikely, func(ctx context.Context) (bool, error) {
 		var failure error
 		for _, holder := range holders {
-			isHeld, err := b.askHolder(ctx, holder, hash)
+			isHeld, err := b.askHolder(ctx, holder, hash, arrivedAt)
 			if isHeld {
 				return true, nil
 			}
@@ -113,8 +116,8 @@ func (b *backend) askHolders(request chainview.Request, holders []wire.NodeID, h
 	})
 }
 
-// askHolder waits for the answer of holder, or until the probes show that it is out of reach.
-func (b *backend) askHolder(ctx context.Context, holder wire.NodeID, hash common.Hash) (bool, error) {
+// askHolder waits for the answer of holder, or until a probe sent after arrivedAt shows that it is out of reach.
+func (b *backend) askHolder(ctx context.Context, holder wire.NodeID, hash common.Hash, arrivedAt monotime.Time) (bool, error) {
 	f := b.follower
 	if holder == f.ID {
 		return f.local.hasUnresolvedPayment(hash), nil
@@ -134,7 +137,7 @@ func (b *backend) askHolder(ctx context.Context, holder wire.NodeID, hash common
 	var failureTimeout <-chan time.Time
 	for {
 		proofs, replaced := f.proofs.get()
-		if !proofs.IsInReach(holder) {
+		if proofs.IsUnreachableSince(holder, arrivedAt) {
 			return false, nil
 		}
 		select {

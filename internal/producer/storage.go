@@ -82,6 +82,9 @@ type storage struct {
 	unresolved, forks unresolvedBlocks
 	// unresolvedBatches is the result of GetUnresolvedBatches.
 	unresolvedBatches *batchindex.List
+	// unresolvedTip is the last of unresolvedBatches, or nil. Its chain holds all of them unless hasForkedBatches is set.
+	unresolvedTip    *chain.Entry
+	hasForkedBatches bool
 }
 
 // unresolvedBlock says that block is needed until batchCount batches are resolved.

@@ -2,16 +2,11 @@ package producer
 
 import (
 	"slices"
-	"time"
 
 	"github.com/zamora-pay/zanzibar/internal/batchindex"
 	"github.com/zamora-pay/zanzibar/internal/chain"
-	"github.com/zamora-pay/zanzibar/internal/monotime"
+	"github.com/zamora-pay/zanzibar/internal/wire"
 )
-
-// lateSealAge is below the time after a seal at which a producer that has lost the leader can accept its payments.
-// It scales with the interval.
-const lateSealAge = 100 * time.Millisecond
 
 // GetUnresolvedBatches returns every batch on this producer's disk that may hold a payment which is neither
 // final nor rejected: the batches of its own chain, of stored forks and of the abandoned queue. The result may be nil.
@@ -29,6 +24,7 @@ func (m *Machine) addUnresolvedBatches(entries []*chain.Entry) {
 		if entry.Kind == chain.KindBatch {
 			// Readers of an earlier list do not see the elements past its length.
 			batches = append(batches, entry)
+			m.advanceUnresolvedTip(entry)
 		}
 	}
 	if len(batches) > previousCount {
@@ -46,21 +42,31 @@ func (m *Machine) dropResolvedBatches() {
 	batches := slices.DeleteFunc(slices.Clone(s.unresolvedBatches.Batches), func(batch *chain.Entry) bool {
 		return batch.Block < fromBlock || batch.Block <= finalHeight && m.tree.Get(batch.Hash) != nil
 	})
+	s.unresolvedTip, s.hasForkedBatches = nil, false
+	for _, batch := range batches {
+		m.advanceUnresolvedTip(batch)
+	}
 	if s.unresolvedBatches = nil; len(batches) > 0 {
 		s.unresolvedBatches = &batchindex.List{Batches: batches}
 	}
 }
 
-// mayHoldForkedPayments is false only if a barrier of the live quorum leader covers all accepted payments that this producer knows of.
-func (m *Machine) mayHoldForkedPayments(now monotime.Time) bool {
-	head := m.rotation.Head()
-	return head.Solo || m.hasLateSeal(now) ||
-		m.storage.unresolvedBatches != nil && (len(m.storage.unresolved) > 0 || m.rotation.NeedsLog(now) || m.tree.HasForks(head))
+// advanceUnresolvedTip takes the next batch of the list. The list has the batches of one chain in their order.
+func (m *Machine) advanceUnresolvedTip(batch *chain.Entry) {
+	s := &m.storage
+	isAbandoned := m.tree.Get(batch.Hash) == nil
+	if isAbandoned || s.unresolvedTip != nil && !m.tree.Contains(batch, s.unresolvedTip.Position()) {
+		s.hasForkedBatches = true
+	}
+	s.unresolvedTip = batch
 }
 
-// hasLateSeal reports whether the newest seal is slow to become final. A producer that has lost the leader may
-// then show it, and accept its payments, before the leader does.
-func (m *Machine) hasLateSeal(now monotime.Time) bool {
-	isFinal := m.tree.GetLastSeal(m.rotation.Head()).Block <= m.rotation.KnownFinal().Block
-	return !isFinal && (m.rotation.GetSealAge(now) >= m.genesis.Scale(lateSealAge) || !m.rotation.GetProvisionalSeal(now).IsZero())
+// describeStoredBatches summarizes GetUnresolvedBatches. It depends on no timer and on no belief about the leader.
+func (m *Machine) describeStoredBatches() wire.StoredBatches {
+	// The embedded gateway resolves the abandoned batches, and its view may be ahead of the sealer.
+	stored := wire.StoredBatches{ResolvedHeight: max(m.rotation.KnownFinal().Block, m.environment.GetShownFinalHeight())}
+	if tip := m.storage.unresolvedTip; tip != nil {
+		stored.Tip, stored.IsForked = tip.Position(), m.storage.hasForkedBatches || tip.Solo
+	}
+	return stored
 }

@@ -78,6 +78,9 @@ func (n *node) lookUpAfterPause() {
 
 func (l *statusLookup) performStep() {
 	f, c := l.follower, l.follower.node.cluster
+	if l.NeedsReports() {
+		f.machine.RequestReports(l.BarrierAt)
+	}
 	switch step, record, err := gateway.ResolveStatus(&l.StatusQuery); step {
 	case gateway.StepAskProducers:
 		l.askHolders(l.ListHolders(), nil)
@@ -131,7 +134,7 @@ func (l *statusLookup) askHolders(holders []wire.NodeID, failure error) {
 			l.performStep()
 			return
 		}
-		if !isReachable && f.machine.GetProofs().IsInReach(holder.id) {
+		if !isReachable && !f.machine.GetProofs().IsUnreachableSince(holder.id, l.BarrierAt) {
 			failure = chainview.ErrUnavailable
 		}
 		l.askHolders(holders[1:], failure)

@@ -41,24 +41,65 @@ func TestStoredPaymentIsNeverUnknown(t *testing.T) {
 	}
 }
 
-// A producer that has lost the leader may accept the payments of a seal that the leader has neither committed nor shown.
-func TestLateSealMakesEveryNodeQueryTheFollowers(t *testing.T) {
+// A producer that has lost the leader may accept the payments of a batch that the leader has neither committed nor shown.
+func TestUncommittedBatchMakesEveryNodeQueryItsHolders(t *testing.T) {
 	t.Parallel()
 	s := newScenario(t, 0, allowVoids)
-	s.advanceToSeal(-10 * millisecond)
+	s.advanceToSeal(300 * millisecond)
 	leader := s.findLeader()
-	heal := leader.hangDisk()
-	// The seal is late after 100 ms, a follower is probed every 50 ms, and the seal is shown after 200 ms.
-	s.advance(180 * millisecond)
-	for n := range s.iterate(s.producers | s.gateways) {
-		now := n.readClock()
-		forkedUntil := n.follower.machine.GetLocalStatus(now, common.Hash{}).Proofs.ForkedUntil
-		for follower := range s.iterate(s.producers &^ leader.toSet()) {
-			if forkedUntil[follower.index] < now {
-				t.Errorf("%s would not query %s, which has the late seal on disk", n, follower)
-			}
+	var heals []func()
+	for follower := range s.iterate(s.producers &^ leader.toSet()) {
+		heals = append(heals, follower.hangDisk())
+	}
+	s.submit(leader, chainview.GoalAccepted, 3*time.Second, s.newTransfer(s.clients.wallets[0], 0))
+	s.advance(30 * millisecond)
+	for n, holders := range s.listHoldersAfter(reportTimeout) {
+		if !slices.Contains(holders, leader.id) {
+			t.Errorf("%s would query %v, expected %s, which has an uncommitted batch on disk", n, holders, leader)
 		}
 	}
+	for _, heal := range heals {
+		heal()
+	}
+	s.end()
+}
+
+// listHoldersAfter returns the producers that each node would query after waiting for delay for their reports.
+func (s *scenario) listHoldersAfter(delay time.Duration) map[*node][]wire.NodeID {
+	queries, holders := map[*node]*gatewaymachine.StatusQuery{}, map[*node][]wire.NodeID{}
+	for n := range s.iterate(s.producers | s.gateways) {
+		queries[n] = &gatewaymachine.StatusQuery{BarrierAt: n.readClock()}
+		n.follower.machine.RequestReports(n.readClock())
+	}
+	s.advance(delay)
+	for n, query := range queries {
+		query.Local = n.follower.machine.GetLocalStatus(n.readClock(), common.Hash{})
+		holders[n] = query.ListHolders()
+	}
+	return holders
+}
+
+// The producer was out of reach when the gateway was suspended, and has accepted a payment since.
+func TestSuspendedGatewayQueriesAProducerThatWasOutOfReach(t *testing.T) {
+	t.Parallel()
+	s := newScenario(t, 0, allowVoids)
+	gateway := s.nodes[slices.IndexFunc(s.nodes, s.gateways.contains)]
+	s.clients.avoided = gateway.toSet()
+	_, _, heal := s.isolateLeader(func(solo *node, senders []*wallet) {
+		healProbes := s.cut(gateway.toSet(), solo.toSet(), false)
+		accepted := s.newTransfer(senders[0], 0)
+		s.submit(solo, chainview.GoalAccepted, 3*time.Second, accepted)
+		s.advance(500 * millisecond)
+		resume := gateway.suspend()
+		healProbes()
+		s.waitUntil("the solo producer accepts the payment", 3*time.Second, func() bool { return accepted.acceptedAt != 0 })
+		s.advance(2 * reachabilityDelay)
+		resume()
+		query := gatewaymachine.StatusQuery{BarrierAt: gateway.readClock(), Local: gateway.follower.machine.GetLocalStatus(gateway.readClock(), accepted.Hash)}
+		if !slices.Contains(query.ListHolders(), solo.id) {
+			t.Errorf("%s would not query %s, which was out of reach only before the suspension", gateway, solo)
+		}
+	})
 	heal()
 	s.end()
 }
@@ -77,8 +118,7 @@ func TestSuspendedGatewayQueriesAProducerThatHasForkedSince(t *testing.T) {
 	resumedAt := gateway.readClock()
 	s.advance(40 * millisecond)
 	query := gatewaymachine.StatusQuery{BarrierAt: resumedAt, Local: gateway.follower.machine.GetLocalStatus(gateway.readClock(), common.Hash{})}
-	// With a quorum's barrier, only the age of the report can cause the query.
-	if query.Local.Proofs.FinalBarrier = resumedAt; !slices.Contains(query.ListHolders(), solo.id) {
+	if !slices.Contains(query.ListHolders(), solo.id) {
 		t.Errorf("%s would not query %s, whose last report is from before the suspension", gateway, solo)
 	}
 	heal()
@@ -95,12 +135,10 @@ func isSubmit(message wire.Message) bool {
 func TestHealthyClusterNeedsNoQueryOfAProducer(t *testing.T) {
 	t.Parallel()
 	s := newScenario(t, 0, func(parameters *settings) { parameters.turnLength = 1 })
-	for range 4000 {
-		s.advance(millisecond)
-		for n := range s.iterate(s.producers | s.gateways) {
-			now := n.readClock()
-			if forkedUntil := n.follower.machine.GetLocalStatus(now, common.Hash{}).Proofs.ForkedUntil; slices.Max(forkedUntil[:]) >= now {
-				t.Fatalf("at %s: %s has ForkedUntil %v, expected times before %s", s.now, n, forkedUntil, now)
+	for range 4 * time.Second / (reportTimeout / 2) {
+		for n, holders := range s.listHoldersAfter(reportTimeout / 2) {
+			if len(holders) > 0 {
+				t.Fatalf("at %s: %s would query %v, expected no producer", s.now, n, holders)
 			}
 		}
 	}

@@ -54,9 +54,18 @@ type ProducerReport struct {
 	Provisional chain.Position `rlp:"optional"`
 	// ForwardingLossCount rises when the sender loses its connection to a peer to which it has just passed payments.
 	// The gateways then submit theirs again.
-	ForwardingLossCount uint64 `rlp:"optional"`
-	// Forked is set while the sender may have accepted payments on disk that the chain of the live quorum leader lacks.
-	Forked bool `rlp:"optional"`
+	ForwardingLossCount uint64        `rlp:"optional"`
+	Stored              StoredBatches `rlp:"optional"`
+}
+
+// StoredBatches describes every payment that a producer has stored. Unless IsForked is set, each of them
+// is in the chain of Tip, or is final or rejected in a block up to ResolvedHeight.
+type StoredBatches struct {
+	// Tip is the last unresolved batch, or zero if there is none.
+	Tip            chain.Position
+	ResolvedHeight uint64
+	// IsForked is set if no quorum batch has all unresolved batches in its chain.
+	IsForked bool
 }
 
 // BrokerReport answers a Probe.

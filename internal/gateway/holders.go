@@ -1,0 +1,118 @@
+package gateway
+
+import (
+	"slices"
+
+	"github.com/zamora-pay/zanzibar/internal/chain"
+	"github.com/zamora-pay/zanzibar/internal/monotime"
+	"github.com/zamora-pay/zanzibar/internal/wire"
+)
+
+const (
+	// maxUnansweredProbeCount is the number of periodic probes without an answer after which a producer is out of reach.
+	// Unlike a timeout, it does not elapse while this node is paused.
+	maxUnansweredProbeCount = 6
+	// probeExpiryPeriodCount is the number of probe periods after which a probe of such a producer counts as lost.
+	// A pause of this node can end one of them before it has read the answer.
+	probeExpiryPeriodCount = 2
+)
+
+// HolderEvidence is what the probes prove about the unresolved batches of one producer. Each field is the send time
+// of the newest probe with that result. It applies only to requests that arrived at or before that time.
+type HolderEvidence struct {
+	// CoveredAt: the current view holds, or has the outcome of, every payment that the producer had stored when it answered.
+	CoveredAt monotime.Time
+	// ForkedAt: the producer answered with wire.StoredBatches.IsForked.
+	ForkedAt monotime.Time
+	// UnreachableAt: the probe was lost, and the producer was out of reach.
+	UnreachableAt monotime.Time
+}
+
+// HasReportsSince reports whether a probe of each producer, sent at or after since, has a result.
+func (p Proofs) HasReportsSince(since monotime.Time) bool {
+	return !slices.ContainsFunc(p.Holders[:], func(e HolderEvidence) bool { return max(e.CoveredAt, e.ForkedAt, e.UnreachableAt) < since })
+}
+
+// IsUnreachableSince reports whether a probe that was sent at or after since has shown producer to be out of reach.
+func (p Proofs) IsUnreachableSince(producer wire.NodeID, since monotime.Time) bool {
+	return p.Holders[producer.Index].UnreachableAt >= since
+}
+
+// storageReport is a producer's answer to the probe of sentAt.
+type storageReport struct {
+	wire.StoredBatches
+	sentAt monotime.Time
+}
+
+// holderTracker derives the HolderEvidence of one producer from its probes and their answers.
+type holderTracker struct {
+	// covered is the newest report that the view has covered, and waiting holds the later ones, oldest first.
+	covered storageReport
+	waiting []storageReport
+	// probedAt is the send time of the newest probe, and answeredAt that of the newest one with an answer.
+	probedAt, answeredAt    monotime.Time
+	forkedAt, unreachableAt monotime.Time
+	unansweredProbeCount    int
+	// periodicProbeTimes holds the send times of the newest periodic probes, indexed by unansweredProbeCount modulo its length.
+	periodicProbeTimes [probeExpiryPeriodCount]monotime.Time
+}
+
+func (h *holderTracker) isOutOfReach() bool { return h.unansweredProbeCount > maxUnansweredProbeCount }
+
+func (h *holderTracker) observePeriodicProbe(now monotime.Time) {
+	h.unansweredProbeCount++
+	oldest := &h.periodicProbeTimes[h.unansweredProbeCount%probeExpiryPeriodCount]
+	if h.isOutOfReach() {
+		h.unreachableAt = *oldest
+	}
+	*oldest = now
+}
+
+func (h *holderTracker) observeReport(report storageReport) {
+	if h.unansweredProbeCount = 0; report.sentAt < h.answeredAt {
+		return
+	}
+	if h.answeredAt = report.sentAt; report.IsForked {
+		h.forkedAt = report.sentAt
+	} else {
+		h.waiting = append(h.waiting[max(0, len(h.waiting)+1-maxWaitingProofCount):], report)
+	}
+}
+
+// RequestReports asks for a probe of every producer, sent at or after since.
+func (m *Machine) RequestReports(since monotime.Time) {
+	m.upstream.reportsRequestedAt = max(m.upstream.reportsRequestedAt, since)
+}
+
+// isCovered needs Tip itself in the view. A final block of its height may have abandoned it.
+func (m *Machine) isCovered(report *storageReport) bool {
+	return m.replica.View().Final.Block >= report.ResolvedHeight && (report.Tip.IsZero() || m.replica.Contains(report.Tip))
+}
+
+func (m *Machine) applyReports() {
+	for producer := range m.upstream.producers {
+		h := &m.upstream.producers[producer].holder
+		for index := range slices.Backward(h.waiting) {
+			if m.isCovered(&h.waiting[index]) {
+				h.covered = h.waiting[index]
+				h.waiting = slices.Delete(h.waiting, 0, index+1)
+				break
+			}
+		}
+	}
+}
+
+func (m *Machine) getHolderEvidence() (evidence [chain.ProducerCount]HolderEvidence) {
+	for producer := range evidence {
+		h := &m.upstream.producers[producer].holder
+		evidence[producer].ForkedAt = h.forkedAt
+		if m.id != wire.Producer(uint8(producer)) {
+			evidence[producer].UnreachableAt = h.unreachableAt
+		}
+		// The view may have been reverted since applyReports.
+		if m.isCovered(&h.covered) {
+			evidence[producer].CoveredAt = h.covered.sentAt
+		}
+	}
+	return evidence
+}

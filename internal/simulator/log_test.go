@@ -159,9 +159,16 @@ func TestElevenOfTwelveGatewaysFrozen(t *testing.T) {
 }
 
 // TestFrozenTail leaves a producer alone with a log that shows the dead leader's claim on the next block for ever.
+// What the frozen window holds depends on the seed.
 func TestFrozenTail(t *testing.T) {
 	t.Parallel()
-	s := newScenario(t, 1, nil)
+	for seed := range uint64(4) {
+		runFrozenTail(t, seed)
+	}
+}
+
+func runFrozenTail(t *testing.T, seed uint64) {
+	s := newScenario(t, seed, nil)
 	survivor := s.findFollower()
 	healLog := s.freeze(s.gateways)
 	healProducers := s.applyToEach(s.producers&^survivor.toSet(), (*node).stop)

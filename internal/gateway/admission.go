@@ -14,6 +14,12 @@ const (
 	minGrowth         = 5 * time.Millisecond
 	growthAnswerCount = 3
 	standingDuration  = 400 * time.Millisecond
+	// A steep overload delays the answers that would show it. So a probe that is late by targetQueueTime shows one too, if
+	// each of the last surgeRoundCount rounds sent over surgeFactor times the peak rate of the queues. A stall raises no rate.
+	surgeRoundCount = 3
+	surgeFactor     = 1.25
+	// peakRateDecay multiplies the peak rate at each measurement, which halves it in about 7 s.
+	peakRateDecay = 0.998
 	// limitDuration is how long the window stays in force after the last payment that it refused.
 	limitDuration = 500 * time.Millisecond
 	// extraWindowCount is added to every gateway's window, which makes the gateways' shares converge.
@@ -50,7 +56,15 @@ type admissionWindow struct {
 	sentCount, passedCount, unsentCount uint64
 	// roundTimes holds the start of each recent round.
 	roundTimes [roundHistoryLength]monotime.Time
-	// passed holds passedCount at the first answer of each recent round, up to passedRound. The newest is last.
+	// round is the newest round, and roundStart holds sentCount at its start. surgeCount is the number of consecutive rounds above the peak rate.
+	round      uint64
+	roundStart paymentMark
+	surgeCount int
+	// peakRate is the recent maximum of the payments per second that left the queues.
+	peakRate float64
+	// transitTime is the time of the newest answer outside the queues.
+	transitTime time.Duration
+	// passed holds passedCount at the first answer of recent rounds, up to passedRound. The newest is last.
 	passed      [rateAnswerCount + 1]paymentMark
 	passedRound uint64
 	// queueTime is that of the newest answer, and growthCount the number of consecutive answers in which it has grown.
@@ -66,7 +80,7 @@ type admissionWindow struct {
 
 // restart forgets the answers to all rounds up to round. The caller resets each routeFlow.
 func (w *admissionWindow) restart(now monotime.Time, round uint64) {
-	*w = admissionWindow{passedRound: round}
+	*w = admissionWindow{passedRound: round, round: round, roundStart: paymentMark{at: now}}
 	for index := range w.passed {
 		w.passed[index].at = now
 	}
@@ -74,6 +88,34 @@ func (w *admissionWindow) restart(now monotime.Time, round uint64) {
 
 func (w *admissionWindow) startRound(now monotime.Time, round uint64, flow *routeFlow) {
 	w.roundTimes[round%roundHistoryLength], flow.sentCounts[round%roundHistoryLength] = now, flow.sentCount
+	if round > w.round {
+		w.detectSurge(now)
+		w.round, w.roundStart = round, paymentMark{now, w.sentCount}
+	}
+}
+
+// detectSurge judges the round that ends now. It needs a measured rate, so a load that sets in during a stall is not refused.
+func (w *admissionWindow) detectSurge(now monotime.Time) {
+	servableCount := extraWindowCount + uint64(surgeFactor*w.peakRate*(now-w.roundStart.at).Seconds())
+	if w.surgeCount++; w.peakRate == 0 || w.sentCount-w.roundStart.count <= servableCount {
+		w.surgeCount = 0
+	}
+	isAnswerLate := w.round > w.passedRound && now-w.roundTimes[(w.passedRound+1)%roundHistoryLength] > w.transitTime+targetQueueTime
+	if isAnswerLate && w.surgeCount >= surgeRoundCount {
+		w.limitedUntil = now + limitDuration
+	}
+}
+
+// resizeWindow measures the rate. Answers that arrive together count as one, or they would displace the whole history.
+func (w *admissionWindow) resizeWindow(now monotime.Time) {
+	if now-w.passed[rateAnswerCount].at >= routeProbePeriod/2 {
+		copy(w.passed[:], w.passed[1:])
+		w.passed[rateAnswerCount].at = now
+	}
+	w.passed[rateAnswerCount].count = w.passedCount
+	rate := float64(w.passedCount-w.passed[0].count) / max(now-w.passed[0].at, targetQueueTime).Seconds()
+	w.peakRate = max(w.peakRate*peakRateDecay, rate)
+	w.windowCount = extraWindowCount + uint64(rate*(targetQueueTime+w.transitTime+routeProbePeriod).Seconds())
 }
 
 func (w *admissionWindow) addSent(flow *routeFlow, paymentCount uint64) {
@@ -92,11 +134,8 @@ func (w *admissionWindow) observeAnswer(now monotime.Time, round uint64, flow *r
 	if w.markPassed(flow, flow.sentCounts[round%roundHistoryLength]); round <= w.passedRound {
 		return
 	}
-	copy(w.passed[:], w.passed[1:])
-	w.passedRound, w.passed[rateAnswerCount] = round, paymentMark{now, w.passedCount}
-	oldest := w.passed[0]
-	span := targetQueueTime + max(now-w.roundTimes[round%roundHistoryLength]-queueTime, 0) + routeProbePeriod
-	w.windowCount = extraWindowCount + (w.passedCount-oldest.count)*uint64(span)/uint64(max(now-oldest.at, targetQueueTime))
+	w.passedRound, w.transitTime = round, max(now-w.roundTimes[round%roundHistoryLength]-queueTime, 0)
+	w.resizeWindow(now)
 
 	if w.growthCount++; queueTime < w.queueTime+minGrowth {
 		w.growthCount = 0

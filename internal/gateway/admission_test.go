@@ -22,7 +22,12 @@ const (
 	modelGatewayCount    = 12
 )
 
-func runQueueModel(roundTripMilliseconds int, getArrivalCount func(millisecond int) int) (model queueModel) {
+func runQueueModel(roundTripMilliseconds int, getArrivalCount func(millisecond int) int) queueModel {
+	return runStalledQueueModel(roundTripMilliseconds, 0, getArrivalCount)
+}
+
+// runStalledQueueModel serves nothing for stallMilliseconds from the middle of the run on.
+func runStalledQueueModel(roundTripMilliseconds, stallMilliseconds int, getArrivalCount func(millisecond int) int) (model queueModel) {
 	// An item with a round is a probe.
 	type item struct {
 		gateway  int
@@ -56,6 +61,9 @@ func runQueueModel(roundTripMilliseconds int, getArrivalCount func(millisecond i
 			} else {
 				model.refusedCount, model.lastRefusalMillisecond = model.refusedCount+1, millisecond
 			}
+		}
+		if elapsed := millisecond - modelMilliseconds/2; elapsed >= 0 && elapsed < stallMilliseconds {
+			continue
 		}
 		for limit := model.servedCount + servedPerMillisecond; len(queue) > 0 && model.servedCount < limit; queue = queue[1:] {
 			head := queue[0]
@@ -100,5 +108,23 @@ func TestBacklogThatShrinksIsNotRefused(t *testing.T) {
 			return servedPerMillisecond * 8 / 10
 		})
 		require.Zero(t, model.refusedCount, "with a backlog of %d ms", backlogMilliseconds)
+	}
+}
+
+func TestSteepOverloadIsLimitedBeforeTheAnswersShowIt(t *testing.T) {
+	model := runQueueModel(1, func(millisecond int) int {
+		if millisecond < 1000 {
+			return servedPerMillisecond / 2
+		}
+		return 3 * servedPerMillisecond
+	})
+	t.Logf("%+v", model)
+	require.Less(t, model.worstWait, 250*time.Millisecond)
+}
+
+func TestStallIsNotRefused(t *testing.T) {
+	for _, stallMilliseconds := range []int{100, 250, 1000} {
+		model := runStalledQueueModel(1, stallMilliseconds, func(int) int { return servedPerMillisecond * 8 / 10 })
+		require.Zero(t, model.refusedCount, "with a stall of %d ms", stallMilliseconds)
 	}
 }

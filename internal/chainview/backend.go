@@ -83,8 +83,6 @@ const (
 
 // Submission is a client's request to sequence a payment.
 type Submission struct {
-	// KeyHint becomes wire.Submission.KeyHint.
-	KeyHint []byte
 	// Payment has passed chain.ParsePayment. Its sender need not be set.
 	Payment *chain.Payment
 	Goal    Goal

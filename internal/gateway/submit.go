@@ -75,9 +75,6 @@ func (m *Machine) sendQueued(now monotime.Time) {
 			}
 			submission := wire.Submission{Raw: p.Raw, MaxWait: monotime.ToMicroseconds(p.parkUntil - now), RejectIf: p.rejectIf}
 			submission.NeedsAcceptance = len(p.waiters) > 0 && p.waiters[0].Goal == chainview.GoalAccepted
-			if len(p.waiters) > 0 {
-				submission.KeyHint = p.waiters[0].KeyHint
-			}
 			if isAbandoned = p.isAbandoned; isAbandoned {
 				submission.Sender = p.Sender
 			} else {

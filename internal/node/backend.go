@@ -84,7 +84,6 @@ func (b *backend) Submit(submissions ...*chainview.Submission) {
 		} else if err := b.screen.check(submission.Payment); err != nil {
 			submission.Done(chainview.PaymentRecord{}, err)
 		} else {
-			submission.KeyHint = computeKeyHint(f.Genesis, submission.Payment)
 			f.monitor.observer.TimeSubmission(submission)
 			admitted, byteCount = append(admitted, submission), byteCount+len(submission.Payment.Raw)
 		}

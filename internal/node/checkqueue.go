@@ -64,8 +64,6 @@ type checkQueue struct {
 	checkQueueOptions
 	senderKeys                 senderkey.Cache
 	checkedCount, guessedCount prometheus.Counter
-	// batchMutex is held by the worker that waits for a batch to fill.
-	batchMutex sync.Mutex
 	// wake holds one token for each worker that should look at the queue.
 	wake chan struct{}
 	mu   struct {
@@ -118,7 +116,7 @@ func (q *checkQueue) run(ctx context.Context) {
 				case <-ctx.Done():
 					return
 				case <-q.wake:
-					for q.workOnBatch() {
+					for q.workOnce() {
 					}
 				}
 			}
@@ -182,6 +180,27 @@ func (q *checkQueue) isOverloaded(now time.Time) bool {
 	return q.mu.backlog.isOverloaded(now)
 }
 
+// workOnce checks one chunk, and reports whether there was one.
+func (q *checkQueue) workOnce() bool {
+	q.mu.Lock()
+	if len(q.mu.jobs) == 0 {
+		q.mu.Unlock()
+		return false
+	}
+	job := q.mu.jobs[0]
+	start := job.nextIndex
+	end := min(start+verifyChunkCount, len(job.errors))
+	q.mu.backlog.serve(end - start)
+	if job.nextIndex = end; end == len(job.errors) {
+		q.mu.jobs[0], q.mu.jobs, q.mu.byteCount = nil, q.mu.jobs[1:], q.mu.byteCount-job.byteCount
+	}
+	q.mu.Unlock()
+	if q.verifyChunk(job, start, end) {
+		q.onWorkerDelivery()
+	}
+	return true
+}
+
 // verifyChunk checks some payments of job. If they were its last, it delivers the job and reports true.
 func (q *checkQueue) verifyChunk(job *verifyJob, start, end int) bool {
 	q.checkPayments(job.from.Node, job.submit.Payments[start:end], job.errors[start:end])
@@ -212,10 +231,6 @@ func (q *checkQueue) checkPayments(from wire.NodeID, submissions []wire.Submissi
 	var checks []senderkey.Check
 	for index := range submissions {
 		submission := &submissions[index]
-		if submission.Payment != nil {
-			// Its batch has proved the sender.
-			continue
-		}
 		// Only a producer or a verifier is trusted with the sender, or a gateway could spend anybody's money.
 		if !from.Role.ChecksSignatures() {
 			submission.Sender = common.Address{}

@@ -122,8 +122,6 @@ type Submission struct {
 	RejectIf RefusalCode
 	// LikelySender is a gateway's guess, or zero. A right one makes the signature check cheaper.
 	LikelySender common.Address `rlp:"optional"`
-	// KeyHint is the public key and the y of R, as the gateway has recovered them.
-	KeyHint []byte `rlp:"optional"`
 	// Payment is the decoded form. A producer sets it before its state machine sees the message.
 	Payment *chain.Payment `rlp:"-"`
 }

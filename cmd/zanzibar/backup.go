@@ -10,7 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/zamora-pay/zanzibar/internal/archive"
+	"github.com/zamora-pay/zanzibar/internal/backup"
 	"github.com/zamora-pay/zanzibar/internal/config"
 	"github.com/zamora-pay/zanzibar/internal/diskio"
 	"github.com/zamora-pay/zanzibar/internal/node"
@@ -101,7 +101,7 @@ func newRestoreCommand() *cobra.Command {
 			return err
 		}
 		defer file.Close()
-		height, err := archive.RestoreBackup(file, configuration.DataDirectory, configuration.ID, configuration.Genesis.ComputeHash())
+		height, err := backup.Restore(file, configuration.DataDirectory, configuration.ID, configuration.Genesis.ComputeHash())
 		if err == nil {
 			fmt.Fprintf(command.OutOrStdout(), "Restored %s at block %d.\n", configuration.ID, height)
 		}

@@ -25,9 +25,14 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/zamora-pay/zanzibar/internal/archiveapi"
+	"github.com/zamora-pay/zanzibar/internal/archiveclient"
+	"github.com/zamora-pay/zanzibar/internal/archiveserver"
 	"github.com/zamora-pay/zanzibar/internal/chain"
+	"github.com/zamora-pay/zanzibar/internal/datadir"
 	"github.com/zamora-pay/zanzibar/internal/diskio"
 	"github.com/zamora-pay/zanzibar/internal/ledger"
+	"github.com/zamora-pay/zanzibar/internal/statefiles"
 )
 
 // The benchmarks run with -benchtime 1x. journal/history-index.md has the results.
@@ -186,7 +191,7 @@ func BenchmarkPeakRate(b *testing.B) {
 	}
 	_, cpuSeconds = measure(func() { require.NoError(b, store.compact(b.Context())) })
 	b.ReportMetric(cpuSeconds*1e6/blockCount/paymentsPerBlock, "merge-cpu-µs/payment")
-	for _, name := range []string{blocksName, indexName} {
+	for _, name := range []string{datadir.BlocksName, datadir.IndexName} {
 		b.ReportMetric(getDirectoryBytes(b, store.getPath(name))/blockCount/paymentsPerBlock, name+"-B/payment")
 	}
 	b.ReportMetric(0, "ns/op")
@@ -195,13 +200,13 @@ func BenchmarkPeakRate(b *testing.B) {
 // BenchmarkRejoin restores 2 million accounts and the longest replay at 3,000 payments per second.
 func BenchmarkRejoin(b *testing.B) {
 	const paymentsPerBlock, gatewayCount = 3000, 12
-	const blockCount = defaultMinSnapshotCost / (paymentsPerBlock + entryReplayCost*entriesPerBlock + blockReplayCost)
+	const blockCount = statefiles.DefaultMinSnapshotCost / (paymentsPerBlock + statefiles.EntryReplayCost*entriesPerBlock + statefiles.BlockReplayCost)
 	synthetic := newSyntheticChain(b)
 	store, err := Open(synthetic.options)
 	require.NoError(b, err)
 	samples, _, cpuSeconds := synthetic.storeBlocks(b, store, blockCount, paymentsPerBlock)
 	b.ReportMetric(cpuSeconds/blockCount, "write-cores")
-	b.ReportMetric(getDirectoryBytes(b, store.getPath(blocksName))/blockCount/paymentsPerBlock, "blocks-B/payment")
+	b.ReportMetric(getDirectoryBytes(b, store.getPath(datadir.BlocksName))/blockCount/paymentsPerBlock, "blocks-B/payment")
 	require.NoError(b, store.Close())
 
 	wallSeconds, cpuSeconds := measure(func() {
@@ -216,24 +221,28 @@ func BenchmarkRejoin(b *testing.B) {
 	b.ReportMetric(cpuSeconds, "restart-cpu-s")
 	require.NoError(b, store.reindex(b.Context()))
 
-	var endpoints []Endpoint
+	var endpoints []archiveapi.Endpoint
 	for range chain.ProducerCount {
-		server := httptest.NewTLSServer(NewHandler(store, synthetic))
+		server := httptest.NewTLSServer(archiveserver.NewHandler(store, synthetic))
 		defer server.Close()
-		server.Client().Transport.(*http.Transport).MaxIdleConnsPerHost = clientLookupLimits.maxConcurrent * gatewayCount
-		endpoints = append(endpoints, Endpoint{Client: server.Client(), BaseURL: server.URL})
+		server.Client().Transport.(*http.Transport).MaxIdleConnsPerHost = archiveclient.ClientLookupLimits.MaxConcurrent * gatewayCount
+		endpoints = append(endpoints, archiveapi.Endpoint{Client: server.Client(), BaseURL: server.URL})
 	}
-	runGateways := func(producers []Endpoint, run func(*Client) error) {
+	runGateways := func(producers []archiveapi.Endpoint, run func(*archiveclient.Client) error) {
 		var group errgroup.Group
 		for range gatewayCount {
-			group.Go(func() error { return run(NewClient(ClientOptions{Genesis: synthetic.genesis, Producers: producers})) })
+			group.Go(func() error {
+				return run(archiveclient.New(archiveclient.Options{Genesis: synthetic.genesis, Producers: producers}))
+			})
 		}
 		require.NoError(b, group.Wait())
 	}
 	wallSeconds, _ = measure(func() {
-		runGateways(endpoints, func(client *Client) error {
-			_, _, err := client.DownloadSnapshot(b.Context(), slog.New(slog.DiscardHandler))
-			return err
+		runGateways(endpoints, func(client *archiveclient.Client) error {
+			return client.ReadSnapshot(b.Context(), 0, func(body io.Reader) error {
+				_, _, err := ledger.ReadSnapshot(body, synthetic.genesis)
+				return err
+			})
 		})
 	})
 	b.ReportMetric(wallSeconds, "12-snapshots-s")
@@ -242,7 +251,7 @@ func BenchmarkRejoin(b *testing.B) {
 	wallSeconds, _ = measure(func() {
 		ctx, cancel := context.WithTimeout(b.Context(), 2*time.Second)
 		defer cancel()
-		runGateways(endpoints[:1], func(client *Client) error {
+		runGateways(endpoints[:1], func(client *archiveclient.Client) error {
 			var group sync.WaitGroup
 			for _, sample := range samples[:16] {
 				group.Go(func() {

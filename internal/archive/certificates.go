@@ -8,6 +8,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/zamora-pay/zanzibar/internal/archiveapi"
 	"github.com/zamora-pay/zanzibar/internal/chain"
 	"github.com/zamora-pay/zanzibar/internal/chainview"
 	"github.com/zamora-pay/zanzibar/internal/diskio"
@@ -17,8 +18,6 @@ import (
 const (
 	// certificateDelay bounds how long a certificate stays in memory when no block follows it.
 	certificateDelay = 2 * time.Second
-	// certificateLookupTimeout bounds the wait for a silent producer, which may have a better certificate.
-	certificateLookupTimeout = time.Second
 )
 
 // PutCertificates queues certificates of this producer's final chain for the disk and for the peers. It does
@@ -70,8 +69,8 @@ func (s *Store) readCertificates(number uint64) (_ chain.BlockCertificates, isDu
 	return held, queued.IsEmpty(), err
 }
 
-// findLocalCertificates answers certificatesMethod. A zero hash asks for all certificates of the block.
-func (s *Store) findLocalCertificates(slot chain.Slot, hash common.Hash) (*chain.BlockCertificates, error) {
+// FindLocalCertificates answers CertificatesMethod. A zero hash asks for all certificates of the block.
+func (s *Store) FindLocalCertificates(slot chain.Slot, hash common.Hash) (*chain.BlockCertificates, error) {
 	held, _, err := s.readCertificates(slot.Block)
 	if hash != (common.Hash{}) {
 		held = held.Select(slot.Index, hash)
@@ -82,50 +81,19 @@ func (s *Store) findLocalCertificates(slot chain.Slot, hash common.Hash) (*chain
 // FindCertificate implements Reader. A producer misses the certificates that are issued while it is down,
 // so it also asks the peers.
 func (s *Store) FindCertificate(ctx context.Context, slot chain.Slot, hash common.Hash) (chain.BlockCertificates, error) {
-	s.waitForHeight(ctx, slot.Block)
-	local, err := s.findLocalCertificates(slot, hash)
+	s.WaitForStoredHeight(ctx, slot.Block)
+	local, err := s.FindLocalCertificates(slot, hash)
 	if !local.IsEmpty() {
 		return *local, nil
 	} else if errors.Is(err, chainview.ErrPruned) || s.options.Remote == nil {
-		return *local, markUnavailable(err)
+		return *local, archiveapi.MarkUnavailable(err)
 	}
 	return s.options.Remote.FindCertificate(ctx, slot, hash)
 }
 
-// FindCertificate implements Reader. It asks all producers, and reports an absence only if all of them do.
-func (c *Client) FindCertificate(ctx context.Context, slot chain.Slot, hash common.Hash) (chain.BlockCertificates, error) {
-	merged, err := c.fetchCertificates(ctx, slot, hash)
-	if merged = merged.Select(slot.Index, hash); !merged.IsEmpty() {
-		return merged, nil
-	}
-	return merged, err
-}
-
-// fetchCertificates merges the answers to certificatesMethod. The error is nil if no producer can have more.
-func (c *Client) fetchCertificates(ctx context.Context, slot chain.Slot, hash common.Hash) (merged chain.BlockCertificates, _ error) {
-	release, err := c.certificates.acquire(ctx)
-	if err != nil {
-		return merged, err
-	}
-	defer release(0)
-	ctx, cancel := context.WithTimeout(ctx, certificateLookupTimeout)
-	defer cancel()
-	answers, err := askAll(ctx, c, certificatesMethod, &query{Height: slot.Block, From: slot, Hash: hash},
-		func(answer *chain.BlockCertificates) bool { return !answer.Select(slot.Index, hash).IsEmpty() })
-	for _, answer := range answers {
-		if answer != nil {
-			merged = merged.Merge(*answer)
-		}
-	}
-	if len(answers) > 0 && errors.Is(err, chainview.ErrPruned) {
-		return merged, nil
-	}
-	return merged, err
-}
-
-// acceptCertificates queues those of another node's certificates that are new and valid. It reports whether that
+// AcceptCertificates queues those of another node's certificates that are new and valid. It reports whether that
 // node may forget them: it need not send again what is on disk, invalid or pruned. It checks none after ctx ends.
-func (s *Store) acceptCertificates(ctx context.Context, uploaded chain.BlockCertificates) bool {
+func (s *Store) AcceptCertificates(ctx context.Context, uploaded chain.BlockCertificates) bool {
 	held, isDurable, err := s.readCertificates(uploaded.Block)
 	if err != nil {
 		return errors.Is(err, chainview.ErrPruned)
@@ -164,7 +132,7 @@ func (s *Store) acceptCertificates(ctx context.Context, uploaded chain.BlockCert
 // One that is missed here is still read from the peers on demand.
 func (s *Store) copyCertificates(ctx context.Context, block *chain.Block) (certificates chain.BlockCertificates) {
 	if count := block.SealEntry().Count; count > 0 {
-		certificates, _ = s.options.Remote.fetchCertificates(ctx, chain.Slot{Block: block.Number(), Index: count - 1}, common.Hash{})
+		certificates, _ = s.options.Remote.FetchCertificates(ctx, chain.Slot{Block: block.Number(), Index: count - 1}, common.Hash{})
 	}
 	return certificates
 }

@@ -6,6 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/zamora-pay/zanzibar/internal/archiveapi"
+	"github.com/zamora-pay/zanzibar/internal/archiveclient"
 	"github.com/zamora-pay/zanzibar/internal/chain"
 	"github.com/zamora-pay/zanzibar/internal/diskio"
 	"github.com/zamora-pay/zanzibar/internal/history"
@@ -45,7 +47,7 @@ func (s *Store) exchangeSignatures(ctx context.Context) {
 	exchange := &finalityExchange{store: s}
 	var group sync.WaitGroup
 	group.Go(func() { exchange.followHead(ctx) })
-	s.repeatTask(ctx, "finality", func(ctx context.Context) error {
+	s.state.RepeatTask(ctx, "finality", func(ctx context.Context) error {
 		startTime := time.Now()
 		if err := exchange.sweep(ctx); err != nil {
 			return err
@@ -55,9 +57,9 @@ func (s *Store) exchangeSignatures(ctx context.Context) {
 	group.Wait()
 }
 
-// getNewestRange returns at most maxFinalityBlocks blocks, from first or later to last.
+// getNewestRange returns at most MaxFinalityBlocks blocks, from first or later to last.
 func getNewestRange(first, last uint64) history.Range {
-	return history.Range{First: max(first, last+1-min(last, maxFinalityBlocks)), Last: last}
+	return history.Range{First: max(first, last+1-min(last, archiveapi.MaxFinalityBlocks)), Last: last}
 }
 
 func (e *finalityExchange) followHead(ctx context.Context) {
@@ -81,7 +83,7 @@ func (e *finalityExchange) sweep(ctx context.Context) error {
 	if err := s.finality.Prune(floor); err != nil {
 		return err
 	}
-	for last := s.height.Load(); last >= floor; {
+	for last := s.state.Height.Load(); last >= floor; {
 		blocks, startTime := getNewestRange(floor, last), time.Now()
 		if _, err := e.fillRange(ctx, blocks); err != nil {
 			return err
@@ -100,20 +102,20 @@ func (e *finalityExchange) fillRange(ctx context.Context, blocks history.Range) 
 	if err := e.write(nil); err != nil {
 		return false, err
 	}
-	if !slices.ContainsFunc(s.finality.Read(blocks), isIncomplete) {
+	if !slices.ContainsFunc(s.finality.Read(blocks), archiveclient.IsIncomplete) {
 		return true, nil
 	}
 	// A block that the producer lacks is left to a sweep after the backfill.
-	held, _ := s.readFinalityCertificates(blocks)
+	held, _ := s.ReadFinalityCertificates(blocks)
 	missing := slices.DeleteFunc(held, chain.FinalityCertificate.IsComplete)
 	if len(missing) == 0 {
 		return true, nil
 	}
-	answerCount, lookupError := s.options.Remote.collectSignatures(ctx, missing)
+	answerCount, lookupError := s.options.Remote.CollectSignatures(ctx, missing)
 	if answerCount == 0 {
 		return false, lookupError
 	}
-	err := e.write(slices.DeleteFunc(missing, isIncomplete))
+	err := e.write(slices.DeleteFunc(missing, archiveclient.IsIncomplete))
 	return err == nil && lookupError == nil, err
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/zamora-pay/zanzibar/internal/archivetest"
 	"github.com/zamora-pay/zanzibar/internal/chain"
 	"github.com/zamora-pay/zanzibar/internal/diskio"
 	"github.com/zamora-pay/zanzibar/internal/entrystore"
@@ -21,8 +22,8 @@ func TestStoresSurviveARealFullDisk(t *testing.T) {
 	if root == "" {
 		t.Skip(smallDiskVariable + " is not set")
 	}
-	final := newTestChain(t, 200)
-	producer := final.startProducer(t, Options{Directory: filepath.Join(root, "archive")}).advance(5)
+	final := archivetest.NewChain(t, 200)
+	producer := startProducer(t, final, Options{Directory: filepath.Join(root, "archive")}).advance(5)
 	entryOptions := entrystore.Options{SegmentBytes: 64 << 10}
 	entries, _, err := entrystore.Open(filepath.Join(root, "entries"), entryOptions)
 	require.NoError(t, err)
@@ -30,8 +31,8 @@ func TestStoresSurviveARealFullDisk(t *testing.T) {
 	require.True(t, diskio.IsDiskFull(os.WriteFile(fillerPath, make([]byte, 64<<20), diskio.FileMode)))
 
 	var expected []*chain.Entry
-	for _, block := range final.blocks[6:] {
-		if certificate := final.certificates[block.Number()]; certificate != nil {
+	for _, block := range final.Blocks[6:] {
+		if certificate := final.Certificates[block.Number()]; certificate != nil {
 			producer.PutCertificates(chain.BlockCertificates{Block: block.Number(), Attached: certificate})
 		}
 		producer.Append(block)
@@ -47,7 +48,7 @@ func TestStoresSurviveARealFullDisk(t *testing.T) {
 		written <- err
 	}()
 	require.Never(t, func() bool { return len(written) > 0 || producer.DurableHeight() == 200 }, 500*time.Millisecond, 10*time.Millisecond)
-	final.checkReader(t, producer, 0, 5)
+	final.CheckReader(t, producer, 0, 5)
 
 	require.NoError(t, os.Remove(fillerPath))
 	require.NoError(t, <-written)
@@ -60,7 +61,7 @@ func TestStoresSurviveARealFullDisk(t *testing.T) {
 	require.NoError(t, entries.Close())
 	require.False(t, contents.IsDamaged)
 	require.Equal(t, chain.MustEncodeRLP(expected), chain.MustEncodeRLP(contents.Entries))
-	producer = final.startProducer(t, Options{Directory: producer.options.Directory})
+	producer = startProducer(t, final, Options{Directory: producer.options.Directory})
 	producer.waitUntilComplete()
-	final.checkReader(t, producer, 0, 200)
+	final.CheckReader(t, producer, 0, 200)
 }

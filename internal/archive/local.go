@@ -2,36 +2,37 @@ package archive
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/zamora-pay/zanzibar/internal/archiveapi"
 	"github.com/zamora-pay/zanzibar/internal/chain"
 	"github.com/zamora-pay/zanzibar/internal/chainview"
+	"github.com/zamora-pay/zanzibar/internal/diskio"
 	"github.com/zamora-pay/zanzibar/internal/history"
 )
 
 const (
 	// writerWaitTimeout bounds the wait of a read for a block that the writer has not reached.
 	writerWaitTimeout = 250 * time.Millisecond
-	// A page of payments ends at maxPagePayments, or with the block in which it passes maxPageBytes.
-	maxPagePayments = 128
-	maxPageBytes    = 1 << 20
 )
 
 // The methods below answer from the local disk alone. The handler serves their answers, so that two
 // producers with the same gap do not ask each other in a loop.
 
-// waitForHeight gives the writer a moment to reach height. The query itself notices if it has not.
-func (s *Store) waitForHeight(ctx context.Context, height uint64) {
-	if s.height.Load() >= height {
+// WaitForStoredHeight gives the writer a moment to reach height. The query itself notices if it has not.
+func (s *Store) WaitForStoredHeight(ctx context.Context, height uint64) {
+	if s.state.Height.Load() >= height {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, writerWaitTimeout)
 	defer cancel()
-	_ = s.progress.WaitUntil(ctx, func() bool { return s.height.Load() >= height })
+	_ = s.state.Progress.WaitUntil(ctx, func() bool { return s.state.Height.Load() >= height })
 }
 
 // checkRetained returns ErrPruned if a block from first to last is below the retention, or lost for good.
@@ -57,7 +58,8 @@ func (s *Store) checkIndexed(coverage history.Coverage, first, last uint64) erro
 	return nil
 }
 
-func (s *Store) readEncodedBlock(number uint64) ([]byte, error) {
+// ReadEncodedBlock implements archiveserver.Store.
+func (s *Store) ReadEncodedBlock(number uint64) ([]byte, error) {
 	if number == 0 {
 		return chain.MustEncodeRLP(&chain.Block{Entries: []*chain.Entry{s.genesisSeal}}), nil
 	}
@@ -67,7 +69,8 @@ func (s *Store) readEncodedBlock(number uint64) ([]byte, error) {
 	return s.blocks.ReadEncodedBlock(number)
 }
 
-func (s *Store) readSeal(number uint64) (*chain.Entry, error) {
+// ReadSeal implements archiveserver.Store.
+func (s *Store) ReadSeal(number uint64) (*chain.Entry, error) {
 	if number == 0 {
 		return s.genesisSeal, nil
 	}
@@ -77,9 +80,10 @@ func (s *Store) readSeal(number uint64) (*chain.Entry, error) {
 	return s.blocks.ReadSeal(number)
 }
 
-func (s *Store) findLocalBlock(hash common.Hash, through uint64) (*blockNumber, error) {
+// FindLocalBlock implements archiveserver.Store.
+func (s *Store) FindLocalBlock(hash common.Hash, through uint64) (*archiveapi.BlockNumber, error) {
 	if hash == s.genesisSeal.Seal().BlockHash {
-		return &blockNumber{}, nil
+		return &archiveapi.BlockNumber{}, nil
 	}
 	slots, coverage, _, err := s.lookUpIndexes(history.GetBlockKey(hash))
 	if err != nil {
@@ -92,14 +96,14 @@ func (s *Store) findLocalBlock(hash common.Hash, through uint64) (*blockNumber, 
 		if stored, err := s.blocks.ReadBlockHash(slot.Block); err != nil {
 			return nil, err
 		} else if stored == hash {
-			return &blockNumber{slot.Block}, nil
+			return &archiveapi.BlockNumber{Number: slot.Block}, nil
 		}
 	}
 	return nil, s.checkIndexed(coverage, 1, through)
 }
 
-// findLocalPayment returns nil only if no block up to through, retained or pruned, holds the payment.
-func (s *Store) findLocalPayment(hash common.Hash, through uint64) (*PaymentLocation, error) {
+// FindLocalPayment returns nil only if no block up to through, retained or pruned, holds the payment.
+func (s *Store) FindLocalPayment(hash common.Hash, through uint64) (*archiveapi.PaymentLocation, error) {
 	slots, coverage, totalCoverage, err := s.lookUpIndexes(history.GetPaymentKey(hash))
 	if err != nil {
 		return nil, err
@@ -126,8 +130,9 @@ func (s *Store) findLocalPayment(hash common.Hash, through uint64) (*PaymentLoca
 	return nil, err
 }
 
-func (s *Store) readPaymentPage(address common.Address, from chain.Slot, through uint64, limit int) (*paymentPage, error) {
-	start, limit := from, max(1, min(limit, maxPagePayments))
+// ReadPaymentPage implements archiveserver.Store.
+func (s *Store) ReadPaymentPage(address common.Address, from chain.Slot, through uint64, limit int) (*archiveapi.PaymentPage, error) {
+	start, limit := from, max(1, min(limit, archiveapi.MaxPagePayments))
 	if floor := s.getRetentionFloor(); from.Block < floor {
 		start = chain.Slot{Block: floor}
 	}
@@ -135,7 +140,7 @@ func (s *Store) readPaymentPage(address common.Address, from chain.Slot, through
 	if err != nil {
 		return nil, err
 	}
-	page := &paymentPage{IsLast: len(slots) < limit}
+	page := &archiveapi.PaymentPage{IsLast: len(slots) < limit}
 	if !page.IsLast {
 		through = slots[limit-1].Block
 	}
@@ -149,7 +154,7 @@ func (s *Store) readPaymentPage(address common.Address, from chain.Slot, through
 	if err := s.checkNoPrunedPayment(address, from, through); err != nil {
 		return nil, err
 	}
-	for byteCount := 0; len(slots) > 0 && byteCount < maxPageBytes; {
+	for byteCount := 0; len(slots) > 0 && byteCount < archiveapi.MaxPageBytes; {
 		count := 1
 		for count < len(slots) && slots[count].Block == slots[0].Block {
 			count++
@@ -168,4 +173,47 @@ func (s *Store) readPaymentPage(address common.Address, from chain.Slot, through
 	}
 	page.IsLast = page.IsLast && len(slots) == 0
 	return page, nil
+}
+
+// GetGenesis implements archiveserver.Store.
+func (s *Store) GetGenesis() *chain.Genesis { return s.options.Genesis }
+
+// GetStatus implements archiveserver.Store.
+func (s *Store) GetStatus() archiveapi.Status {
+	return archiveapi.Status{
+		Floor: s.GetCompleteFloor(), Height: s.state.Height.Load(), BlockCost: s.state.GetRecentBlockCost(),
+	}
+}
+
+// CopyBlocks implements archiveserver.Store.
+func (s *Store) CopyBlocks(body io.Writer, first, last uint64) error {
+	for number, buffer := first, make([]byte, diskio.ChunkBytes); ; {
+		if err := s.checkRetained(number, number); err != nil {
+			return err
+		}
+		if err := s.blocks.CopyBlock(body, number, buffer); err != nil {
+			return err
+		}
+		if number++; number > last || !s.blocks.GetCoverage().Covers(number, number) {
+			return nil
+		}
+	}
+}
+
+// ExportIndex implements archiveserver.Store.
+func (s *Store) ExportIndex(body io.Writer, blocks history.Range) error {
+	err := s.prunedIndex.Export(body, blocks)
+	if errors.Is(err, history.ErrMissing) {
+		err = s.index.Export(body, blocks)
+	}
+	if errors.Is(err, history.ErrMissing) {
+		// Unlike other errors, this one does not make the client suspect the producer.
+		return fmt.Errorf("%w: %w", chainview.ErrPruned, err)
+	}
+	return err
+}
+
+// WaitForFinalHeight implements archiveserver.Store.
+func (s *Store) WaitForFinalHeight(ctx context.Context, height uint64) {
+	_ = s.queued.WaitUntil(ctx, func() bool { return s.getFinalHeight() >= height })
 }

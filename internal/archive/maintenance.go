@@ -16,9 +16,6 @@ import (
 )
 
 const (
-	// taskInterval is the pause between two runs of a task. After a failure it doubles, up to maxTaskInterval.
-	taskInterval    = 100 * time.Millisecond
-	maxTaskInterval = 5 * time.Second
 	// backfillBytesPerSecond paces the download of missing blocks.
 	backfillBytesPerSecond = 32 << 20
 	// maxBackfillBlocks are fetched at once while their size stays under maxBackfillBytes.
@@ -26,30 +23,13 @@ const (
 	maxBackfillBytes  = 4 << 20
 )
 
-// repeatTask runs task until ctx ends. No failure stops the node: the work is still due at the next run.
-func (s *stateFiles) repeatTask(ctx context.Context, name string, task func(context.Context) error) {
-	for interval := taskInterval; ; {
-		if err := task(ctx); err == nil {
-			interval = taskInterval
-		} else if ctx.Err() == nil {
-			if interval == taskInterval {
-				s.options.Logger.Warn("archive task failed; retrying", "task", name, "error", err)
-			}
-			interval = min(2*interval, maxTaskInterval)
-		}
-		if diskio.Sleep(ctx, interval) != nil {
-			return
-		}
-	}
-}
-
 // reindex adds the stored blocks that the index lacks after a restart or a corruption. One below the
 // retention needs only the pruned index.
 func (s *Store) reindex(ctx context.Context) error {
 	for _, stored := range s.blocks.GetCoverage() {
 		for next := stored.First; ctx.Err() == nil; {
 			indexed := s.index.GetCoverage().Merge(s.prunedIndex.GetCoverage().Intersect(history.Coverage{{Last: s.getRetentionFloor() - 1}}))
-			gap, hasGap := indexed.FindGap(next, min(stored.Last, s.height.Load()))
+			gap, hasGap := indexed.FindGap(next, min(stored.Last, s.state.Height.Load()))
 			if !hasGap {
 				break
 			}
@@ -61,7 +41,7 @@ func (s *Store) reindex(ctx context.Context) error {
 				return err
 			}
 			s.index.Add(block)
-			s.progress.Notify()
+			s.state.Progress.Notify()
 			if err := s.index.Flush(ctx); err != nil {
 				return err
 			}
@@ -78,7 +58,7 @@ func (s *Store) backfill(ctx context.Context) error {
 	}
 	var failures error
 	for next := s.GetCompleteFloor(); ctx.Err() == nil; {
-		gap, hasGap := s.blocks.GetCoverage().FindGap(next, s.height.Load())
+		gap, hasGap := s.blocks.GetCoverage().FindGap(next, s.state.Height.Load())
 		if !hasGap {
 			break
 		}
@@ -98,7 +78,7 @@ func (s *Store) backfill(ctx context.Context) error {
 // may retain the end of a gap whose start it has pruned, while the other is down or has an empty disk too.
 func (s *Store) findNextPeerFloor(ctx context.Context, gap history.Range) uint64 {
 	// A peer that does not answer has no floor to offer.
-	statuses, _ := askAll(ctx, s.options.Remote, statusMethod, &query{}, func(*status) bool { return false })
+	statuses, _ := s.options.Remote.ListStatuses(ctx)
 	floor := gap.Last + 1
 	for _, peer := range statuses {
 		if peer != nil && peer.Floor > gap.First {
@@ -110,7 +90,7 @@ func (s *Store) findNextPeerFloor(ctx context.Context, gap history.Range) uint64
 
 // adoptPeerFloor gives up the part of gap that every peer has pruned.
 func (s *Store) adoptPeerFloor(ctx context.Context, gap history.Range) error {
-	statuses, err := askAll(ctx, s.options.Remote, statusMethod, &query{}, func(*status) bool { return false })
+	statuses, err := s.options.Remote.ListStatuses(ctx)
 	if err != nil {
 		return err
 	}
@@ -140,7 +120,7 @@ func (s *Store) fillGap(ctx context.Context, writer *history.BlockWriter, gap hi
 		if err := s.storeBlocks(ctx, writer, blocks); err != nil {
 			return err
 		}
-		s.progress.Notify()
+		s.state.Progress.Notify()
 		if err := s.index.Flush(ctx); err != nil {
 			return err
 		}
@@ -165,7 +145,7 @@ func (s *Store) fetchBlocks(ctx context.Context, first, count uint64) ([]*chain.
 	var group errgroup.Group
 	for offset := range count {
 		group.Go(func() (err error) {
-			blocks[offset], err = s.options.Remote.fetchBlock(ctx, first+offset)
+			blocks[offset], err = s.options.Remote.FetchBlock(ctx, first+offset)
 			if err == nil {
 				certificates[offset] = s.copyCertificates(ctx, blocks[offset])
 			}

@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"io"
 	"math"
-	"net/http"
-	"strings"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -19,9 +17,6 @@ import (
 // No answer about a pruned payment may read as "it never happened". So a block is deleted only once its index
 // is on disk, and that index moves to the pruned index instead of being deleted. A producer that lacks a part of
 // it copies that from a peer. Where none has it, an absence is never reported. See journal/pruned-history.md.
-
-// indexMethod is answered with the output of history.Index.Export for the blocks From.Block to Height.
-const indexMethod = "index"
 
 // compact applies the retention and merges index files. Blocks that a kept snapshot needs for its replay
 // stay on disk, even when they are no longer served.
@@ -41,7 +36,7 @@ func (s *Store) pruneFiles(ctx context.Context) error {
 	if floor == 1 {
 		return nil
 	}
-	deletionFloor := min(floor, s.snapshots.getFallbackHeight()+1)
+	deletionFloor := min(floor, s.state.GetFallbackHeight()+1)
 	// Blocks are deleted even if this fails, which frees a full disk.
 	err := s.prunedIndex.TakeRuns(ctx, s.index, deletionFloor)
 	indexed := s.index.GetDurableCoverage().Merge(s.prunedIndex.GetCoverage())
@@ -99,7 +94,7 @@ func (s *Store) copyPrunedIndex(ctx context.Context) (failures error) {
 		if !hasGap {
 			break
 		}
-		err := s.options.Remote.call(ctx, indexMethod, &query{From: chain.Slot{Block: gap.First}, Height: gap.Last}, func(answer *response) error {
+		err := s.options.Remote.ReadIndex(ctx, gap, func(answer io.Reader) error {
 			return s.prunedIndex.Import(ctx, answer, gap)
 		})
 		if err != nil {
@@ -107,37 +102,4 @@ func (s *Store) copyPrunedIndex(ctx context.Context) (failures error) {
 		}
 	}
 	return failures
-}
-
-func (h *handler) serveIndex(ctx context.Context, writer http.ResponseWriter, arguments *query) error {
-	release, err := h.snapshots.budget.acquire(ctx)
-	if err != nil {
-		return err
-	}
-	defer release(0)
-	blocks := history.Range{First: arguments.From.Block, Last: arguments.Height}
-	return sendBody(ctx, writer, h.snapshots.limiter, func(body io.Writer) error {
-		err := h.store.prunedIndex.Export(body, blocks)
-		if errors.Is(err, history.ErrMissing) {
-			err = h.store.index.Export(body, blocks)
-		}
-		if errors.Is(err, history.ErrMissing) {
-			// Unlike other errors, this one does not make the client suspect the producer.
-			return fmt.Errorf("%w: %w", chainview.ErrPruned, err)
-		}
-		return err
-	})
-}
-
-// prunedErrors are the errors of status 410, the most specific first.
-var prunedErrors = []error{chainview.ErrPaymentPruned, chainview.ErrPaymentMaybePruned, chainview.ErrPruned}
-
-// parsePrunedError returns the error that a producer sent as message.
-func parsePrunedError(message string) error {
-	for _, sentinel := range prunedErrors {
-		if details, isMatch := strings.CutPrefix(message, sentinel.Error()); isMatch {
-			return fmt.Errorf("%w%s", sentinel, details)
-		}
-	}
-	return fmt.Errorf("%w: %s", chainview.ErrPruned, message)
 }

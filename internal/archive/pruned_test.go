@@ -11,16 +11,21 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/stretchr/testify/require"
 
+	"github.com/zamora-pay/zanzibar/internal/archiveapi"
+	"github.com/zamora-pay/zanzibar/internal/archiveclient"
+	"github.com/zamora-pay/zanzibar/internal/archivetest"
+	"github.com/zamora-pay/zanzibar/internal/backup"
 	"github.com/zamora-pay/zanzibar/internal/chain"
 	"github.com/zamora-pay/zanzibar/internal/chainview"
+	"github.com/zamora-pay/zanzibar/internal/datadir"
 	"github.com/zamora-pay/zanzibar/internal/wire"
 )
 
 // checkPrunedAnswers checks that reader reports every payment below floor as pruned, and nothing else.
-func (c *testChain) checkPrunedAnswers(t *testing.T, reader Reader, floor, height uint64) {
+func checkPrunedAnswers(t *testing.T, c *archivetest.Chain, reader archiveapi.Reader, floor, height uint64) {
 	t.Helper()
 	ctx, lastSlots := t.Context(), map[common.Address]chain.Slot{}
-	for _, block := range c.blocks[1:floor] {
+	for _, block := range c.Blocks[1:floor] {
 		_, _, err := reader.FindBlock(ctx, block.SealEntry().Seal().BlockHash, height)
 		require.ErrorIs(t, err, chainview.ErrPruned)
 		for index, payment := range block.Payments() {
@@ -53,47 +58,47 @@ func (c *testChain) checkPrunedAnswers(t *testing.T, reader Reader, floor, heigh
 }
 
 // startPrunedProducer returns a producer at height 30 that serves the blocks from 26 and has deleted those up to 20.
-func (c *testChain) startPrunedProducer(t *testing.T) *testProducer {
-	producer := c.startProducer(t, Options{RetentionBlocks: 5}).advance(20).takeSnapshot().restart(nil).advance(30).takeSnapshot()
-	waitUntil(t, func() bool { return producer.blocks.GetCoverage()[0].First == 21 })
+func startPrunedProducer(t *testing.T, c *archivetest.Chain) *testProducer {
+	producer := startProducer(t, c, Options{RetentionBlocks: 5}).advance(20).takeSnapshot().restart(nil).advance(30).takeSnapshot()
+	archivetest.WaitUntil(t, func() bool { return producer.blocks.GetCoverage()[0].First == 21 })
 	return producer
 }
 
 // restart stops the producer, and starts it with the same directory and with peers.
-func (p *testProducer) restart(peers *Client) *testProducer {
+func (p *testProducer) restart(peers *archiveclient.Client) *testProducer {
 	p.stop()
 	options := p.options
 	options.Remote = peers
-	return p.chain.startProducer(p.t, options)
+	return startProducer(p.t, p.chain, options)
 }
 
 func TestPrunedIndexOutlastsARestartAndARestore(t *testing.T) {
 	t.Parallel()
-	final := newTestChain(t, 30)
-	producer := final.startPrunedProducer(t).restart(nil)
+	final := archivetest.NewChain(t, 30)
+	producer := startPrunedProducer(t, final).restart(nil)
 	producer.waitUntilComplete()
-	final.checkPrunedAnswers(t, producer, 26, 30)
+	checkPrunedAnswers(t, final, producer, 26, 30)
 
-	var backup bytes.Buffer
-	require.NoError(t, producer.WriteBackup(t.Context(), &backup, producer))
+	var stream bytes.Buffer
+	require.NoError(t, producer.WriteBackup(t.Context(), &stream, producer))
 	path := t.TempDir()
-	_, err := RestoreBackup(&backup, path, wire.Producer(0), final.network.Genesis.ComputeHash())
+	_, err := backup.Restore(&stream, path, wire.Producer(0), final.Network.Genesis.ComputeHash())
 	require.NoError(t, err)
-	restored := final.startProducer(t, Options{Directory: filepath.Join(path, "archive"), RetentionBlocks: 5})
+	restored := startProducer(t, final, Options{Directory: filepath.Join(path, "archive"), RetentionBlocks: 5})
 	restored.waitUntilComplete()
-	final.checkPrunedAnswers(t, restored, 26, 30)
+	checkPrunedAnswers(t, final, restored, 26, 30)
 }
 
 func TestLostPrunedIndexGivesNoAbsenceUntilItIsCopied(t *testing.T) {
 	t.Parallel()
-	final := newTestChain(t, 30)
-	producer := final.startPrunedProducer(t)
+	final := archivetest.NewChain(t, 30)
+	producer := startPrunedProducer(t, final)
 	producer.stop()
-	require.NoError(t, os.RemoveAll(producer.getPath(prunedIndexName)))
+	require.NoError(t, os.RemoveAll(producer.getPath(datadir.PrunedIndexName)))
 	producer = producer.restart(nil)
-	waitUntil(t, func() bool { return producer.index.GetCoverage().Covers(21, 30) })
+	archivetest.WaitUntil(t, func() bool { return producer.index.GetCoverage().Covers(21, 30) })
 	pruned := getFirstPayment(final, 1)
-	for _, reader := range []Reader{producer, final.newClient(producer.endpoint)} {
+	for _, reader := range []archiveapi.Reader{producer, newClient(final, producer.endpoint)} {
 		_, err := reader.FindPayment(t.Context(), pruned.Hash, 30)
 		require.ErrorIs(t, err, chainview.ErrPaymentMaybePruned)
 		_, err = reader.ListPayments(t.Context(), common.Address{1}, chain.Slot{}, 30, 1)
@@ -103,18 +108,18 @@ func TestLostPrunedIndexGivesNoAbsenceUntilItIsCopied(t *testing.T) {
 		require.NotNil(t, location)
 	}
 
-	peer := final.startPrunedProducer(t)
+	peer := startPrunedProducer(t, final)
 	peer.waitUntilComplete()
-	_, err := final.newClient(producer.endpoint, peer.endpoint).FindPayment(t.Context(), pruned.Hash, 30)
+	_, err := newClient(final, producer.endpoint, peer.endpoint).FindPayment(t.Context(), pruned.Hash, 30)
 	require.ErrorIs(t, err, chainview.ErrPaymentPruned)
 
 	// The scrub finds a corrupt copy, and a peer that prunes nothing can supply the index too.
 	producer.stop()
 	producer.options.scrubPause = time.Millisecond
-	producer = producer.restart(final.newClient(final.startProducer(t, Options{}).advance(30).endpoint))
+	producer = producer.restart(newClient(final, startProducer(t, final, Options{}).advance(30).endpoint))
 	producer.waitUntilComplete()
-	corruptFile(t, producer.getPath(prunedIndexName), "*.index")
-	waitUntil(t, func() bool { return producer.GetScrubStatus().CorruptFileCount == 1 })
+	archivetest.CorruptFile(t, producer.getPath(datadir.PrunedIndexName), "*.index")
+	archivetest.WaitUntil(t, func() bool { return producer.GetScrubStatus().CorruptFileCount == 1 })
 	producer.waitUntilComplete()
-	final.checkPrunedAnswers(t, final.newClient(producer.endpoint), 26, 30)
+	checkPrunedAnswers(t, final, newClient(final, producer.endpoint), 26, 30)
 }

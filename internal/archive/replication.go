@@ -8,73 +8,45 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/zamora-pay/zanzibar/internal/archiveapi"
 	"github.com/zamora-pay/zanzibar/internal/chain"
 	"github.com/zamora-pay/zanzibar/internal/diskio"
-	"github.com/zamora-pay/zanzibar/internal/history"
-)
-
-// The methods with which producers compare their archives, with the type of their answer.
-const (
-	inventoryMethod         = "inventory"          // inventory
-	certificateCountsMethod = "certificate-counts" // []certificateCount, for the blocks From.Block to Height
 )
 
 const (
-	// minCopyCount is the number of producers that should hold each block.
-	minCopyCount = 2
 	// defaultInventoryPeriod is also the time that the peers get to store a new block.
 	defaultInventoryPeriod = 5 * time.Second
-	// maxComparedBlocks bounds the blocks of one certificateCountsMethod request.
+	// maxComparedBlocks bounds the blocks of one CertificateCountsMethod request.
 	maxComparedBlocks = 256
 )
 
-// inventory lists the blocks that a producer holds and does not know to be corrupt.
-type inventory struct {
-	RetentionFloor uint64
-	Blocks         history.Coverage
-}
-
-func (s *Store) getInventory() *inventory {
-	return &inventory{s.getRetentionFloor(), s.blocks.GetCoverage()}
+// GetInventory implements archiveserver.Store.
+func (s *Store) GetInventory() *archiveapi.Inventory {
+	return &archiveapi.Inventory{RetentionFloor: s.getRetentionFloor(), Blocks: s.blocks.GetCoverage()}
 }
 
 // measureReplication counts the blocks with too few copies, once a period. A silent peer has no copy.
 func (s *Store) measureReplication(ctx context.Context) error {
-	height := s.height.Load()
+	height := s.state.Height.Load()
 	if err := diskio.Sleep(ctx, s.options.inventoryPeriod); err != nil || s.options.Remote == nil {
 		return err
 	}
-	answers, _ := askAll(ctx, s.options.Remote, inventoryMethod, &query{}, func(*inventory) bool { return false })
-	answers = slices.DeleteFunc(answers, func(answer *inventory) bool { return answer == nil })
-	s.scrubs.underReplicatedCount.Store(countUnderReplicated(append(answers, s.getInventory()), s.GetCompleteFloor(), height))
+	answers, _ := s.options.Remote.ListInventories(ctx)
+	answers = slices.DeleteFunc(answers, func(answer *archiveapi.Inventory) bool { return answer == nil })
+	s.scrubber.RecordInventories(append(answers, s.GetInventory()), s.GetCompleteFloor(), height)
 	return nil
 }
 
-// countUnderReplicated returns the number of blocks from first to last that fewer than minCopyCount of
-// inventories hold. It leaves out the blocks that only one of them is configured to retain.
-func countUnderReplicated(inventories []*inventory, first, last uint64) uint64 {
-	var floors []uint64
-	var once, twice history.Coverage
-	for _, held := range inventories {
-		floors = append(floors, held.RetentionFloor)
-		once, twice = once.Merge(held.Blocks), twice.Merge(once.Intersect(held.Blocks))
-	}
-	slices.Sort(floors)
-	return twice.CountMissing(max(first, floors[min(minCopyCount, len(floors))-1]), last)
-}
-
-// certificateCount summarizes the certificates of one block.
-type certificateCount struct{ AttachedPaymentCount, DetachedCount uint32 }
-
-func (s *Store) countCertificates(first, last uint64) (*[]certificateCount, error) {
+// CountCertificates implements archiveserver.Store.
+func (s *Store) CountCertificates(first, last uint64) (*[]archiveapi.CertificateCount, error) {
 	if first > last || last-first >= maxComparedBlocks {
 		return nil, fmt.Errorf("blocks %d to %d: expected 1 to %d blocks", first, last, maxComparedBlocks)
 	}
-	counts := make([]certificateCount, last-first+1)
+	counts := make([]archiveapi.CertificateCount, last-first+1)
 	for offset := range counts {
 		// A block that is pruned or unreadable has no certificate to offer.
 		held, _, _ := s.readCertificates(first + uint64(offset))
-		counts[offset] = certificateCount{held.GetAttachedCount(), uint32(len(held.Detached))}
+		counts[offset] = archiveapi.CertificateCount{AttachedPaymentCount: held.GetAttachedCount(), DetachedCount: uint32(len(held.Detached))}
 	}
 	return &counts, nil
 }
@@ -85,20 +57,19 @@ func (s *Store) copyBetterCertificates(ctx context.Context, pace diskio.Pacer) e
 	if s.options.Remote == nil {
 		return nil
 	}
-	for first, height := s.GetCompleteFloor(), s.height.Load(); first <= height; first += maxComparedBlocks {
+	for first, height := s.GetCompleteFloor(), s.state.Height.Load(); first <= height; first += maxComparedBlocks {
 		start, last := time.Now(), min(height, first+maxComparedBlocks-1)
-		own, err := s.countCertificates(first, last)
+		own, err := s.CountCertificates(first, last)
 		if err != nil {
 			return err
 		}
-		answers, _ := askAll(ctx, s.options.Remote, certificateCountsMethod, &query{From: chain.Slot{Block: first}, Height: last},
-			func(*[]certificateCount) bool { return true })
+		answers, _ := s.options.Remote.ListCertificateCounts(ctx, first, last)
 		if len(answers) == 0 {
 			break
 		}
 		var copied []chain.BlockCertificates
 		for offset, held := range *own {
-			var best certificateCount
+			var best archiveapi.CertificateCount
 			for _, answer := range answers {
 				if answer != nil && offset < len(*answer) {
 					best.AttachedPaymentCount = max(best.AttachedPaymentCount, (*answer)[offset].AttachedPaymentCount)
@@ -108,7 +79,7 @@ func (s *Store) copyBetterCertificates(ctx context.Context, pace diskio.Pacer) e
 			if best.AttachedPaymentCount > held.AttachedPaymentCount || best.DetachedCount > held.DetachedCount {
 				slot := chain.Slot{Block: first + uint64(offset), Index: max(1, best.AttachedPaymentCount) - 1}
 				// The next scrub asks again for what a peer fails to send.
-				certificates, _ := s.options.Remote.fetchCertificates(ctx, slot, common.Hash{})
+				certificates, _ := s.options.Remote.FetchCertificates(ctx, slot, common.Hash{})
 				copied = append(copied, certificates)
 			}
 		}

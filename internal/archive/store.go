@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -14,21 +15,18 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/zamora-pay/zanzibar/internal/archiveapi"
+	"github.com/zamora-pay/zanzibar/internal/archiveclient"
 	"github.com/zamora-pay/zanzibar/internal/broadcast"
+	"github.com/zamora-pay/zanzibar/internal/certupload"
 	"github.com/zamora-pay/zanzibar/internal/chain"
+	"github.com/zamora-pay/zanzibar/internal/datadir"
 	"github.com/zamora-pay/zanzibar/internal/history"
+	"github.com/zamora-pay/zanzibar/internal/ledger"
 	"github.com/zamora-pay/zanzibar/internal/linkauth"
+	"github.com/zamora-pay/zanzibar/internal/scrub"
+	"github.com/zamora-pay/zanzibar/internal/statefiles"
 	"github.com/zamora-pay/zanzibar/internal/wire"
-)
-
-// The subdirectories of an archive.
-const (
-	blocksName       = "blocks"
-	certificatesName = "certificates"
-	finalityName     = "finality"
-	indexName        = "index"
-	prunedIndexName  = "pruned-index"
-	snapshotsName    = "snapshots"
 )
 
 // maxCommitBlocks bounds the blocks of one sync, so that a backlog frees its memory as it drains.
@@ -45,7 +43,7 @@ type Options struct {
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
 	// Remote reads from the other producers. It may be nil.
-	Remote *Client
+	Remote *archiveclient.Client
 	// Signer signs final blocks as the producer with ProducerIndex. It may be nil.
 	Signer        chain.Signer
 	ProducerIndex uint8
@@ -60,17 +58,20 @@ type Options struct {
 
 // Store is a producer's archive. It is safe for concurrent use.
 type Store struct {
-	stateFiles
+	options Options
+	// state holds the snapshots and the height. It shares blocks.
+	state        *statefiles.Files
+	blocks       *history.Blocks
 	genesisSeal  *chain.Entry
 	certificates *history.Certificates
 	finality     *history.FinalityFiles
 	index        *history.Index
 	prunedIndex  history.PrunedIndex
-	scrubs       scrubState
+	scrubber     *scrub.Scrubber
 	// rewriteMutex keeps a backup from missing the blocks that a rewrite moves between files.
 	rewriteMutex sync.RWMutex
 	// uploader is nil without Options.Remote.
-	uploader      *Uploader
+	uploader      *certupload.Uploader
 	authenticator *linkauth.Authenticator
 
 	// peerFloor is the block below which a gap is permanent, because every peer has pruned it.
@@ -92,16 +93,17 @@ type Store struct {
 func Open(options Options) (*Store, error) {
 	options.scrubPause = cmp.Or(options.scrubPause, defaultScrubPause)
 	options.inventoryPeriod = cmp.Or(options.inventoryPeriod, defaultInventoryPeriod)
-	store := &Store{genesisSeal: options.Genesis.BuildSeal()}
+	options.Logger = cmp.Or(options.Logger, slog.Default())
+	store := &Store{options: options, genesisSeal: options.Genesis.BuildSeal()}
 	store.mu.certificates = map[uint64]chain.BlockCertificates{}
-	store.scrubs.completedAt.Store(new(time.Now()))
-	verifier, err := selectVerifier(options.Verifier, options.Genesis)
+	store.scrubber = scrub.New()
+	verifier, err := archiveclient.SelectVerifier(options.Verifier, options.Genesis)
 	if err != nil {
 		return nil, err
 	}
 	store.authenticator = linkauth.New(wire.RoleProducer, verifier)
 	if options.Remote != nil {
-		store.uploader = NewUploader(options.Remote)
+		store.uploader = certupload.NewUploader(options.Remote)
 	}
 	if err := store.openFiles(options, verifier); err != nil {
 		return nil, fmt.Errorf("open archive %s: %w", options.Directory, err)
@@ -111,21 +113,44 @@ func Open(options Options) (*Store, error) {
 }
 
 func (s *Store) openFiles(options Options, verifier *chain.Verifier) (err error) {
-	if err = s.open(options, verifier, keptSnapshotCount); err != nil {
+	s.state, err = statefiles.Open(statefiles.Options{
+		Directory: options.Directory, Genesis: options.Genesis, GenesisAccountsFile: options.GenesisAccountsFile, Logger: options.Logger,
+		Remote: options.Remote, Verifier: verifier, HandleDownload: s.copyVoidsBeforeSnapshot,
+		MinSnapshotCost: options.minSnapshotCost, MinFastForwardCost: options.minFastForwardCost,
+	})
+	if err != nil {
 		return err
 	}
-	if s.certificates, err = history.OpenCertificates(s.getPath(certificatesName), len(s.options.Genesis.BrokerKeys)); err != nil {
+	s.blocks = s.state.Blocks
+	if s.certificates, err = history.OpenCertificates(s.getPath(datadir.CertificatesName), len(s.options.Genesis.BrokerKeys)); err != nil {
 		return err
 	}
-	if s.finality, err = history.OpenFinalityFiles(s.getPath(finalityName)); err != nil {
+	if s.finality, err = history.OpenFinalityFiles(s.getPath(datadir.FinalityName)); err != nil {
 		return err
 	}
-	if s.prunedIndex, err = history.OpenPrunedIndex(s.getPath(prunedIndexName), s.options.Logger); err != nil {
+	if s.prunedIndex, err = history.OpenPrunedIndex(s.getPath(datadir.PrunedIndexName), s.options.Logger); err != nil {
 		return err
 	}
-	s.index, err = history.OpenIndex(s.getPath(indexName), s.options.Logger)
+	s.index, err = history.OpenIndex(s.getPath(datadir.IndexName), s.options.Logger)
 	return err
 }
+
+// Restore is statefiles.Files.Restore. It may be called again while Run is running.
+func (s *Store) Restore(ctx context.Context) (*ledger.Ledger, *chain.Entry, error) {
+	accounts, seal, err := s.state.Restore(ctx)
+	if err == nil {
+		s.mu.Lock()
+		s.state.Height.Store(seal.Block)
+		s.mu.Unlock()
+		s.state.Progress.Notify()
+	}
+	return accounts, seal, err
+}
+
+// DurableHeight is statefiles.Files.DurableHeight.
+func (s *Store) DurableHeight() uint64 { return s.state.DurableHeight() }
+
+func (s *Store) getPath(name string) string { return filepath.Join(s.options.Directory, name) }
 
 // Close releases the files. Call it after Run has returned.
 func (s *Store) Close() error { return errors.Join(s.index.Close(), s.prunedIndex.Close()) }
@@ -143,7 +168,7 @@ func (s *Store) Append(block *chain.Block) {
 // has yet to download. It does not block.
 func (s *Store) CountMissingBlocks() uint64 {
 	// A block enters the coverage before height reaches it, so height is read first.
-	height := s.height.Load()
+	height := s.state.Height.Load()
 	return s.blocks.GetCoverage().CountMissing(s.GetCompleteFloor(), height)
 }
 
@@ -152,7 +177,7 @@ func (s *Store) GetCompleteFloor() uint64 { return max(s.getRetentionFloor(), s.
 
 // getRetentionFloor returns the oldest block after the genesis that may be served.
 func (s *Store) getRetentionFloor() uint64 {
-	if height, retention := s.height.Load(), s.options.RetentionBlocks; retention != 0 && height > retention {
+	if height, retention := s.state.Height.Load(), s.options.RetentionBlocks; retention != 0 && height > retention {
 		return height - retention + 1
 	}
 	return 1
@@ -160,7 +185,7 @@ func (s *Store) getRetentionFloor() uint64 {
 
 // Run writes blocks, certificates and snapshots, applies the retention, scrubs and fills gaps. It returns
 // nil once ctx has ended and the queued blocks are written, or the first I/O error of the writer.
-func (s *Store) Run(ctx context.Context, source SnapshotSource) error {
+func (s *Store) Run(ctx context.Context, source archiveapi.SnapshotSource) error {
 	group, groupCtx := errgroup.WithContext(ctx)
 	// The index is flushed while the next blocks are written. The writer waits for the previous flush, which bounds the memory.
 	flushRequests := make(chan struct{})
@@ -177,7 +202,7 @@ func (s *Store) Run(ctx context.Context, source SnapshotSource) error {
 		})
 	}
 	for name, task := range map[string]func(context.Context) error{
-		"snapshot":     func(ctx context.Context) error { return s.saveSnapshotIfDue(ctx, source) },
+		"snapshot":     func(ctx context.Context) error { return s.state.SaveSnapshotIfDue(ctx, source) },
 		"compact":      s.compact,
 		"reindex":      s.reindex,
 		"backfill":     s.backfill,
@@ -185,10 +210,10 @@ func (s *Store) Run(ctx context.Context, source SnapshotSource) error {
 		"scrub":        func(ctx context.Context) error { return s.scrubAfterPause(ctx, source) },
 		"rewrite":      s.rewriteBlockFiles,
 		"replication":  s.measureReplication,
-		"voids":        func(ctx context.Context) error { return s.copyVoids(ctx, s.height.Load()) },
+		"voids":        func(ctx context.Context) error { return s.copyVoids(ctx, s.state.Height.Load()) },
 	} {
 		group.Go(func() error {
-			s.repeatTask(groupCtx, name, task)
+			s.state.RepeatTask(groupCtx, name, task)
 			return nil
 		})
 	}
@@ -241,13 +266,13 @@ func (s *Store) writeBlocks(ctx context.Context, writer *history.BlockWriter, bl
 		return err
 	}
 	for _, block := range blocks {
-		s.countReplayCost(block)
+		s.state.CountReplayCost(block)
 	}
 	s.mu.Lock()
-	s.height.Store(max(s.height.Load(), blocks[len(blocks)-1].Number()))
+	s.state.Height.Store(max(s.state.Height.Load(), blocks[len(blocks)-1].Number()))
 	s.mu.blocks = slices.Delete(s.mu.blocks, 0, len(blocks))
 	s.mu.Unlock()
-	s.progress.Notify()
+	s.state.Progress.Notify()
 	return nil
 }
 

@@ -40,7 +40,8 @@ func (s *Store) collectVoids(blocks history.Range) (history.VoidSet, error) {
 	return indexed.Merge(queued).Merge(s.copiedVoids.Load().Select(blocks)).Select(blocks), err
 }
 
-func (s *Store) readVoids(from, to uint64) ([]chain.VoidMark, error) {
+// ReadVoids implements archiveserver.Store.
+func (s *Store) ReadVoids(from, to uint64) ([]chain.VoidMark, error) {
 	if from = max(from, 1); from > to {
 		return nil, nil
 	}
@@ -58,8 +59,8 @@ func (s *Store) readVoids(from, to uint64) ([]chain.VoidMark, error) {
 	return known.Marks, nil
 }
 
-// readVoidSet answers a peer that copies marks. Unlike readVoids, it may cover only a part of the range.
-func (s *Store) readVoidSet(from, to uint64) (*history.VoidSet, error) {
+// ReadVoidSet answers a peer that copies marks. Unlike ReadVoids, it may cover only a part of the range.
+func (s *Store) ReadVoidSet(from, to uint64) (*history.VoidSet, error) {
 	known, err := s.collectVoids(history.Range{First: max(from, s.getRetentionFloor()), Last: to})
 	return &known, err
 }
@@ -79,7 +80,7 @@ func (s *Store) copyVoids(ctx context.Context, height uint64) (err error) {
 	copied := previous
 	for _, gap := range slices.Backward(gaps) {
 		var received history.VoidSet
-		if received, err = s.options.Remote.fetchVoidSet(ctx, gap); err != nil {
+		if received, err = s.options.Remote.FetchVoidSet(ctx, gap); err != nil {
 			break
 		}
 		if len(received.Coverage) > 0 {
@@ -96,14 +97,8 @@ func (s *Store) copyVoids(ctx context.Context, height uint64) (err error) {
 	return errors.Join(err, copied.WriteFile(s.getPath(copiedVoidsName)))
 }
 
-// fetchVoidSet returns all that the producers in reach know of blocks. It fails only if none answers.
-func (c *Client) fetchVoidSet(ctx context.Context, blocks history.Range) (merged history.VoidSet, _ error) {
-	answers, err := askAll(ctx, c, voidSetMethod, &query{From: chain.Slot{Block: blocks.First}, Height: blocks.Last},
-		func(answer *history.VoidSet) bool { return answer.Coverage.Covers(blocks.Last, blocks.Last) })
-	for _, answer := range answers {
-		if answer != nil {
-			merged, err = merged.Merge(*answer), nil
-		}
+func (s *Store) copyVoidsBeforeSnapshot(ctx context.Context, height uint64) {
+	if err := s.copyVoids(ctx, height); err != nil {
+		s.options.Logger.Warn("void marks before the snapshot are not copied yet", "error", err)
 	}
-	return merged, err
 }

@@ -10,19 +10,21 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/zamora-pay/zanzibar/internal/archiveapi"
+	"github.com/zamora-pay/zanzibar/internal/archivetest"
 	"github.com/zamora-pay/zanzibar/internal/chain"
 	"github.com/zamora-pay/zanzibar/internal/chainview"
 )
 
-// testVoidMarkBlocks are the blocks of newTestChain with a void mark.
+// testVoidMarkBlocks are the blocks of NewChain with a void mark.
 var testVoidMarkBlocks = []uint64{7, 14, 21, 28}
 
 // startFilter returns an endpoint that passes on to producer the methods that isPassed accepts, and refuses the others.
-func startFilter(t *testing.T, producer *testProducer, isPassed func(method string) bool) Endpoint {
+func startFilter(t *testing.T, producer *testProducer, isPassed func(method string) bool) archiveapi.Endpoint {
 	target, err := url.Parse(producer.endpoint.BaseURL)
 	require.NoError(t, err)
 	proxy := httputil.NewSingleHostReverseProxy(target)
-	return startServer(t, func(writer http.ResponseWriter, request *http.Request) {
+	return archivetest.StartServer(t, func(writer http.ResponseWriter, request *http.Request) {
 		if isPassed(path.Base(request.URL.Path)) {
 			proxy.ServeHTTP(writer, request)
 		} else {
@@ -31,7 +33,7 @@ func startFilter(t *testing.T, producer *testProducer, isPassed func(method stri
 	})
 }
 
-func requireAllVoids(t *testing.T, reader Reader, last uint64) {
+func requireAllVoids(t *testing.T, reader archiveapi.Reader, last uint64) {
 	t.Helper()
 	marks, err := reader.GetVoids(t.Context(), 0, last)
 	require.NoError(t, err)
@@ -44,39 +46,39 @@ func requireAllVoids(t *testing.T, reader Reader, last uint64) {
 
 func TestReplacedProducerReportsVoidsAloneBeforeItsBackfill(t *testing.T) {
 	t.Parallel()
-	final := newTestChain(t, 600)
+	final := archivetest.NewChain(t, 600)
 	var isPeerDown atomic.Bool
-	peer := startFilter(t, final.startProducer(t, Options{}).advance(590), func(method string) bool { return method != blockMethod && !isPeerDown.Load() })
-	producer := final.startProducer(t, Options{Remote: final.newClient(peer)})
+	peer := startFilter(t, startProducer(t, final, Options{}).advance(590), func(method string) bool { return method != archiveapi.BlockMethod && !isPeerDown.Load() })
+	producer := startProducer(t, final, Options{Remote: newClient(final, peer)})
 	isPeerDown.Store(true)
 	producer.advance(600)
 	require.Equal(t, uint64(590), producer.CountMissingBlocks())
 	requireAllVoids(t, producer, 600)
-	requireAllVoids(t, final.newClient(peer, producer.endpoint), 600)
+	requireAllVoids(t, newClient(final, peer, producer.endpoint), 600)
 
 	producer.stop()
-	producer = final.startProducer(t, Options{Directory: producer.options.Directory, Remote: final.newClient(peer)})
+	producer = startProducer(t, final, Options{Directory: producer.options.Directory, Remote: newClient(final, peer)})
 	requireAllVoids(t, producer, 590)
 
 	producer.stop()
-	corruptFile(t, producer.getPath(copiedVoidsName))
-	producer = final.startProducer(t, Options{Directory: producer.options.Directory, Remote: final.newClient(peer)})
+	archivetest.CorruptFile(t, producer.getPath(copiedVoidsName))
+	producer = startProducer(t, final, Options{Directory: producer.options.Directory, Remote: newClient(final, peer)})
 	_, err := producer.GetVoids(t.Context(), 1, 590)
 	require.ErrorIs(t, err, chainview.ErrUnavailable, "a corrupt file must not give an empty answer")
 	isPeerDown.Store(false)
-	waitUntil(t, func() bool { return producer.copiedVoids.Load().Coverage.Covers(1, 590) })
+	archivetest.WaitUntil(t, func() bool { return producer.copiedVoids.Load().Coverage.Covers(1, 590) })
 	isPeerDown.Store(true)
 	requireAllVoids(t, producer, 590)
 }
 
 func TestVoidsOfBlocksThatWaitForTheDiskAreReported(t *testing.T) {
 	t.Parallel()
-	final := newTestChain(t, 30)
+	final := archivetest.NewChain(t, 30)
 	// Without Run, nothing leaves the queue.
-	store, err := Open(Options{Directory: t.TempDir(), Genesis: final.network.Genesis})
+	store, err := Open(Options{Directory: t.TempDir(), Genesis: final.Network.Genesis})
 	require.NoError(t, err)
 	defer store.Close()
-	for _, block := range final.blocks[1:] {
+	for _, block := range final.Blocks[1:] {
 		store.Append(block)
 	}
 	requireAllVoids(t, store, 30)

@@ -9,7 +9,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
-	"github.com/zamora-pay/zanzibar/internal/archive"
+	"github.com/zamora-pay/zanzibar/internal/archiveapi"
 	"github.com/zamora-pay/zanzibar/internal/chain"
 	"github.com/zamora-pay/zanzibar/internal/chainview"
 	"github.com/zamora-pay/zanzibar/internal/lookupguard"
@@ -257,7 +257,7 @@ func (b *backend) FindFinalBlock(ctx context.Context, hash common.Hash) (uint64,
 
 func (b *backend) ListPayments(ctx context.Context, address common.Address, from chain.Slot, limit int) ([]chainview.PaymentRecord, error) {
 	view, _ := b.GetView()
-	locations, err := lookUpHistory(b, chainview.GetRequest(ctx), lookupguard.Likely, func(ctx context.Context) ([]archive.PaymentLocation, error) {
+	locations, err := lookUpHistory(b, chainview.GetRequest(ctx), lookupguard.Likely, func(ctx context.Context) ([]archiveapi.PaymentLocation, error) {
 		return b.follower.history.ListPayments(ctx, address, from, view.Final.Block, limit)
 	})
 	records := make([]chainview.PaymentRecord, len(locations))

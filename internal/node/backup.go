@@ -4,13 +4,14 @@ import (
 	"net/http"
 
 	"github.com/zamora-pay/zanzibar/internal/archive"
+	"github.com/zamora-pay/zanzibar/internal/archiveapi"
 )
 
 // BackupPath is the path on a producer's admin port that answers a POST with a backup.
 const BackupPath = "/backup"
 
 // serveArchiveAdmin offers backups of store, and adds its health to the metrics.
-func (p *process) serveArchiveAdmin(store *archive.Store, source archive.SnapshotSource) {
+func (p *process) serveArchiveAdmin(store *archive.Store, source archiveapi.SnapshotSource) {
 	p.monitor.observer.SetArchive(store)
 	registerScrubMetrics(p.registry, store)
 	p.monitor.admin.HandleFunc("POST "+BackupPath, func(writer http.ResponseWriter, request *http.Request) {

@@ -8,7 +8,7 @@ import (
 	"github.com/ethereum/go-ethereum/common/lru"
 	"golang.org/x/sync/singleflight"
 
-	"github.com/zamora-pay/zanzibar/internal/archive"
+	"github.com/zamora-pay/zanzibar/internal/archiveapi"
 	"github.com/zamora-pay/zanzibar/internal/chain"
 	"github.com/zamora-pay/zanzibar/internal/replica"
 )
@@ -28,7 +28,7 @@ func newCertificateCache() *certificateCache {
 
 // findCertificate is source.FindCertificate. One answer usually covers a whole block, so a call first waits for
 // a lookup of its block that is in flight.
-func (c *certificateCache) findCertificate(ctx context.Context, source archive.Reader, slot chain.Slot, hash common.Hash) (found chain.BlockCertificates, err error) {
+func (c *certificateCache) findCertificate(ctx context.Context, source archiveapi.Reader, slot chain.Slot, hash common.Hash) (found chain.BlockCertificates, err error) {
 	isCached := func() bool {
 		cached, _ := c.blocks.Get(slot.Block)
 		found = cached.Select(slot.Index, hash)

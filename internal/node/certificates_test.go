@@ -11,14 +11,14 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/stretchr/testify/assert"
 
-	"github.com/zamora-pay/zanzibar/internal/archive"
+	"github.com/zamora-pay/zanzibar/internal/archiveapi"
 	"github.com/zamora-pay/zanzibar/internal/chain"
 	"github.com/zamora-pay/zanzibar/internal/chainview"
 )
 
 // certificateHistory has one certificate, and cannot prove an absence. Its other methods panic.
 type certificateHistory struct {
-	archive.Reader
+	archiveapi.Reader
 	held        chain.BlockCertificates
 	lookupCount atomic.Int64
 }

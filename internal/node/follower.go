@@ -11,7 +11,8 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
-	"github.com/zamora-pay/zanzibar/internal/archive"
+	"github.com/zamora-pay/zanzibar/internal/archiveapi"
+	"github.com/zamora-pay/zanzibar/internal/archiveclient"
 	"github.com/zamora-pay/zanzibar/internal/chain"
 	"github.com/zamora-pay/zanzibar/internal/chainview"
 	"github.com/zamora-pay/zanzibar/internal/gateway"
@@ -61,8 +62,8 @@ type follower struct {
 	outbox *transport.Outbox
 	// local is the producer that embeds the follower, or nil.
 	local         *sealer
-	history       archive.Reader
-	producers     *archive.Client
+	history       archiveapi.Reader
+	producers     *archiveclient.Client
 	voids         *voidCache
 	downloadBlock func(ctx context.Context, number uint64) (*chain.Block, error)
 
@@ -241,13 +242,13 @@ func (f *follower) findFinalPayment(ctx context.Context, hash common.Hash, throu
 	return new(newFinalRecord(location)), nil
 }
 
-func newFinalRecord(location *archive.PaymentLocation) chainview.PaymentRecord {
+func newFinalRecord(location *archiveapi.PaymentLocation) chainview.PaymentRecord {
 	return chainview.PaymentRecord{
 		Status: chainview.StatusFinal, Payment: location.Payment, Slot: location.Slot, BlockHash: location.BlockHash, BlockTime: location.BlockTime,
 	}
 }
 
-// WriteSnapshot implements archive.SnapshotSource.
+// WriteSnapshot implements archiveapi.SnapshotSource.
 func (f *follower) WriteSnapshot(writer io.Writer) (*chain.Entry, error) {
 	f.mutex.Lock()
 	source := f.machine.Replica()

@@ -1,7 +1,7 @@
 package node
 
 import (
-	"github.com/zamora-pay/zanzibar/internal/archive"
+	"github.com/zamora-pay/zanzibar/internal/certupload"
 	"github.com/zamora-pay/zanzibar/internal/gateway"
 	"github.com/zamora-pay/zanzibar/internal/transport"
 	"github.com/zamora-pay/zanzibar/internal/wire"
@@ -43,8 +43,8 @@ func (p *process) startGateway() error {
 		mesh.Dial(wire.Address{Node: verifier, Lane: wire.LaneClient}, endpoint)
 	}
 
-	uploader := archive.NewUploader(remote)
+	uploader := certupload.NewUploader(remote)
 	p.runTask(func() { uploader.Run(p.ctx) })
-	p.runTask(func() { state.runFollower(archive.NewUploadFilter(p.Genesis, uploader.PutCertificates)) })
+	p.runTask(func() { state.runFollower(certupload.NewFilter(p.Genesis, uploader.PutCertificates)) })
 	return p.serveAPI(newBackend(follower))
 }

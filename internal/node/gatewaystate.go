@@ -5,12 +5,13 @@ import (
 	"errors"
 	"math"
 
-	"github.com/zamora-pay/zanzibar/internal/archive"
+	"github.com/zamora-pay/zanzibar/internal/archiveclient"
 	"github.com/zamora-pay/zanzibar/internal/chain"
 	"github.com/zamora-pay/zanzibar/internal/chainview"
 	"github.com/zamora-pay/zanzibar/internal/datadir"
 	"github.com/zamora-pay/zanzibar/internal/monotime"
 	"github.com/zamora-pay/zanzibar/internal/replica"
+	"github.com/zamora-pay/zanzibar/internal/statefiles"
 )
 
 const (
@@ -28,8 +29,8 @@ const (
 // gatewayState gives a gateway's follower its first state, and the blocks or snapshots with which it catches up.
 type gatewayState struct {
 	follower  *follower
-	stored    *archive.GatewayState
-	downloads *archive.CatchUp
+	stored    *statefiles.GatewayState
+	downloads *archiveclient.CatchUp
 	// maxReplayPaymentCount is set before the follower runs.
 	maxReplayPaymentCount uint64
 }
@@ -41,7 +42,7 @@ func openGatewayState(f *follower, directory *datadir.Directory) (*gatewayState,
 	} else if f.StoresState != nil {
 		minAccountCount = math.MaxInt
 	}
-	stored, err := archive.OpenGatewayState(archive.Options{
+	stored, err := statefiles.OpenGatewayState(statefiles.Options{
 		Directory: directory.StatePath(), Genesis: f.Genesis, Logger: f.logger, Remote: f.producers, Verifier: f.keys.final,
 	}, minAccountCount)
 	return &gatewayState{follower: f, stored: stored, downloads: f.producers.NewCatchUp(f.ctx)}, err
@@ -64,7 +65,7 @@ func (g *gatewayState) runFollower(archiver replica.Archiver) {
 // stateRecorder is an archiver that also stores each final block on a gateway's disk.
 type stateRecorder struct {
 	replica.Archiver
-	stored *archive.GatewayState
+	stored *statefiles.GatewayState
 }
 
 func (r stateRecorder) Append(block *chain.Block) {
@@ -87,7 +88,7 @@ func (g *gatewayState) downloadBlockOrSnapshot(ctx context.Context, number uint6
 			return block, nil
 		}
 	}
-	state, final, err := f.producers.DownloadSnapshot(f.ctx, f.logger)
+	state, final, err := g.stored.DownloadSnapshot(f.ctx)
 	if err != nil && block != nil {
 		return block, nil
 	} else if err == nil {

@@ -15,7 +15,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/zamora-pay/zanzibar/internal/affinity"
-	"github.com/zamora-pay/zanzibar/internal/archive"
+	"github.com/zamora-pay/zanzibar/internal/archiveapi"
+	"github.com/zamora-pay/zanzibar/internal/archiveclient"
 	"github.com/zamora-pay/zanzibar/internal/config"
 	"github.com/zamora-pay/zanzibar/internal/connlimit"
 	"github.com/zamora-pay/zanzibar/internal/datadir"
@@ -185,15 +186,15 @@ func dialAll(mesh *transport.Mesh, role wire.Role, endpoints []string, lanes ...
 }
 
 // newArchiveClient returns a client of the archives of all producers but this node.
-func (p *process) newArchiveClient(getLeader func() (wire.NodeID, bool)) *archive.Client {
-	options := archive.ClientOptions{Genesis: p.Genesis, Verifier: p.keys.final, GetLeader: getLeader}
+func (p *process) newArchiveClient(getLeader func() (wire.NodeID, bool)) *archiveclient.Client {
+	options := archiveclient.Options{Genesis: p.Genesis, Verifier: p.keys.final, GetLeader: getLeader}
 	for index, endpoint := range p.Producers {
 		if producer := wire.Producer(uint8(index)); producer != p.ID {
 			client, baseURL := transport.NewArchiveClient(p.Credentials, producer, endpoint)
-			options.Producers = append(options.Producers, archive.Endpoint{Node: producer, Client: client, BaseURL: baseURL})
+			options.Producers = append(options.Producers, archiveapi.Endpoint{Node: producer, Client: client, BaseURL: baseURL})
 		}
 	}
-	return archive.NewClient(options)
+	return archiveclient.New(options)
 }
 
 // serveAPI starts the public API. Only gateways serve readers.

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/zamora-pay/zanzibar/internal/archive"
+	"github.com/zamora-pay/zanzibar/internal/archiveclient"
+	"github.com/zamora-pay/zanzibar/internal/archiveserver"
 	"github.com/zamora-pay/zanzibar/internal/batchindex"
 	"github.com/zamora-pay/zanzibar/internal/chain"
 	"github.com/zamora-pay/zanzibar/internal/chainview"
@@ -53,8 +55,8 @@ type sealer struct {
 	checks        *checkQueue
 	follower      *follower
 	archive       *archive.Store
-	remote        *archive.Client
-	downloads     *archive.CatchUp
+	remote        *archiveclient.Client
+	downloads     *archiveclient.CatchUp
 	catchUp       catchUpPacer
 
 	loop                           *eventLoop
@@ -108,7 +110,7 @@ func (p *process) startProducer() error {
 	p.tasks.Go(func() error { return s.archive.Run(p.ctx, s.follower) })
 	p.serveArchiveAdmin(s.archive, s.follower)
 	p.drains = append(p.drains, s.resign)
-	if err := p.serveMesh(s.mesh, archive.AddUnresolvedHandler(archive.NewHandler(s.archive, s.follower), s.hasUnresolvedPayment)); err != nil {
+	if err := p.serveMesh(s.mesh, archiveserver.AddUnresolvedHandler(archiveserver.NewHandler(s.archive, s.follower), s.hasUnresolvedPayment)); err != nil {
 		return err
 	}
 	dialAll(s.mesh, wire.RoleProducer, p.Producers, wire.LanePeer)

@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/zamora-pay/zanzibar/internal/archive"
+	"github.com/zamora-pay/zanzibar/internal/archiveapi"
 	"github.com/zamora-pay/zanzibar/internal/chain"
 	"github.com/zamora-pay/zanzibar/internal/chainview"
 	"github.com/zamora-pay/zanzibar/internal/diskio"
@@ -51,7 +51,7 @@ func (c *voidCache) add(added history.VoidSet) {
 }
 
 // getVoids returns the marks of the final blocks from to to. It reads from source only what the cache lacks.
-func (c *voidCache) getVoids(ctx context.Context, source archive.Reader, from, to uint64) ([]chain.VoidMark, error) {
+func (c *voidCache) getVoids(ctx context.Context, source archiveapi.Reader, from, to uint64) ([]chain.VoidMark, error) {
 	cached := c.marks.Load().Select(history.Range{First: from, Last: to})
 	missing, isMissing := findMissingRange(cached.Coverage, max(from, 1), to)
 	if !isMissing {
@@ -74,7 +74,7 @@ func findMissingRange(coverage history.Coverage, first, last uint64) (missing hi
 }
 
 // fill reads the marks up to height that the node has not seen in a block, newest first, until a read fails.
-func (c *voidCache) fill(ctx context.Context, source archive.Reader, height uint64) {
+func (c *voidCache) fill(ctx context.Context, source archiveapi.Reader, height uint64) {
 	for blockCount := uint64(firstVoidFillBlockCount); ; {
 		cached := c.marks.Load().Coverage
 		missing, isMissing := findMissingRange(cached, max(c.floor, getCachedVoidRange(max(height, cached.GetHeight())).First), height)

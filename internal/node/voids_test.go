@@ -6,7 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/zamora-pay/zanzibar/internal/archive"
+	"github.com/zamora-pay/zanzibar/internal/archiveapi"
+	"github.com/zamora-pay/zanzibar/internal/certupload"
 	"github.com/zamora-pay/zanzibar/internal/chain"
 	"github.com/zamora-pay/zanzibar/internal/chainfixture"
 	"github.com/zamora-pay/zanzibar/internal/chainview"
@@ -15,7 +16,7 @@ import (
 
 // voidHistory is a history that has pruned the blocks below floor. Its other methods panic.
 type voidHistory struct {
-	archive.Reader
+	archiveapi.Reader
 	marks  history.VoidSet
 	floor  uint64
 	isDown bool
@@ -44,7 +45,7 @@ func TestRecentVoidsNeedNoHistory(t *testing.T) {
 	source := &voidHistory{marks: history.NewVoidSet(branch.Blocks[1:]), floor: floor}
 	f := &follower{history: source, voids: newVoidCache()}
 	for _, block := range branch.Blocks[snapshotHeight+1:] {
-		voidRecorder{archive.NewUploadFilter(chain.NewDefaultGenesis(), nil), f.voids}.Append(block)
+		voidRecorder{certupload.NewFilter(chain.NewDefaultGenesis(), nil), f.voids}.Append(block)
 	}
 	requireVoids := func(from uint64, expectedError error) {
 		t.Helper()

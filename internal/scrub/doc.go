@@ -1,0 +1,6 @@
+// Package scrub runs the checks of stored history, and reports its health.
+//
+// A pass runs one Check for each kind of file. A check reads from the disk, bypassing the page cache, and holds no
+// lock of a writer while it reads or waits. It only takes corrupt data out of use; the owner of the files then
+// replaces it like data that it never had. The age is reset only by a pass without an error. See journal/scrub.md.
+package scrub

@@ -22,6 +22,8 @@ import (
 const (
 	// verifyChunkCount is the number of payments that one worker takes at a time.
 	verifyChunkCount = 16
+	// queuedCountPerWorker is the backlog, about 1 ms of work, that justifies one more worker. Waking a locked thread costs as much as a check.
+	queuedCountPerWorker = 32
 	// maxInlineVerifyBytes is the estimated size of a Submit of about four transfers.
 	maxInlineVerifyBytes = 1200
 	// Gateways stop sending to an overloaded producer. These two bound the queue if one does not.
@@ -71,6 +73,8 @@ type checkQueue struct {
 		jobs      []*verifyJob
 		byteCount int
 		backlog   backlogMonitor
+		// activeCount is the number of workers that were woken and have not yet found the queue empty.
+		activeCount int
 	}
 }
 
@@ -148,8 +152,10 @@ func (q *checkQueue) add(from wire.Address, submit *wire.Submit) {
 	q.mu.jobs, q.mu.byteCount = append(q.mu.jobs, job), q.mu.byteCount+job.byteCount
 	// The workers may be starved, so the refusals are sent from here.
 	shed := q.shedLocked(job.queuedAt)
+	wakeCount := max(min(q.mu.backlog.queuedCount/queuedCountPerWorker+1, cap(q.wake))-q.mu.activeCount, 0)
+	q.mu.activeCount += wakeCount
 	q.mu.Unlock()
-	for range len(job.errors)/verifyChunkCount + 1 {
+	for range wakeCount {
 		select {
 		case q.wake <- struct{}{}:
 		default:
@@ -184,6 +190,7 @@ func (q *checkQueue) isOverloaded(now time.Time) bool {
 func (q *checkQueue) workOnce() bool {
 	q.mu.Lock()
 	if len(q.mu.jobs) == 0 {
+		q.mu.activeCount--
 		q.mu.Unlock()
 		return false
 	}

@@ -18,8 +18,8 @@ const (
 	// routeProbePeriod is the time between two rounds of probes. It scales with the interval.
 	routeProbePeriod = 20 * time.Millisecond
 	// routedSubmitSpacing is the least time between two Submits under heavy load. A message costs the three nodes on
-	// its route more than ten payments do, and the leader's batches are further apart than this anyway.
-	routedSubmitSpacing = 2500 * time.Microsecond
+	// its route more than ten payments do.
+	routedSubmitSpacing = 6 * time.Millisecond
 	// verifierLagRounds is the number of rounds by which the best verifier may trail the best route before it is slow.
 	// An unused route through a producer is always the fastest, but its CPU time is the leader's.
 	verifierLagRounds = 2

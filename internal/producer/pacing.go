@@ -14,8 +14,8 @@ const (
 	minBatchSpacing = time.Millisecond
 	maxBatchSpacing = 25 * time.Millisecond
 	// spacingPerPaymentRate is the spacing for each payment per second, up to maxRateSpacing.
-	spacingPerPaymentRate = 100 * time.Nanosecond
-	maxRateSpacing        = 5 * time.Millisecond
+	spacingPerPaymentRate = 200 * time.Nanosecond
+	maxRateSpacing        = 12 * time.Millisecond
 )
 
 // getBatchSpacing returns the least time between two batches.

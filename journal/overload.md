@@ -36,6 +36,35 @@ The single-machine figures were partly the load generator's. One process inserte
 every sender every 5 ms, under the lock that its writers and readers need. It read refusals seconds late and went on sending behind them. Fixing the two
 loops gave 82,000 to 98,000/s. Its single lock still limits one process to about 200,000 answers a second, so overload is measured with several shards.
 
+## The admission window
+
+Refusing only after a queue had stood for 1 s let admitted payments wait for seconds. The window that was rejected above became possible with route probes: an answer shows
+that the earlier payments have left the queues, parked or not.
+
+All runs had four gateways and 200,000 wallets, on a shared 32-core AMD EPYC machine with the generator on other cores. Each was run once. "Noisy" means that other jobs ran on the same cores.
+
+| Bottleneck | Build | Offered/s | Served/s | Admitted p50, p99 | Refusal p99 |
+| --- | --- | --- | --- | --- | --- |
+| All nodes on 8 cores | Window | 110,000 | 49,000 | 66 ms, 225 ms | 88 ms |
+| The same, with resends of up to 150,000/s more | Window | 150,000 | 21,000 | 1.0 s, 2.9 s | 3.9 s |
+| Producers on 3 cores | Window | 50,000 | 19,700 | 59 ms, 477 ms | 6 ms |
+| The same | Window | 80,000 | 16,600 | 515 ms, 1.5 s | 13 ms |
+| The same, with two verifiers | Window | 110,000 | 43,000 | 57 ms, 714 ms | 27 ms |
+| The same | Window | 150,000 | 35,900 | 806 ms, 1.9 s | 48 ms |
+| Two gateways on one core | Window | 70,000 | 40,000 | p50 1.9 s | None refused |
+| Scenario `overload`, producers on 3 cores, noisy | Window | 44,000 | 21,800 | 42 ms, 1.4 s | 36 ms |
+| The same | Early detection | 44,000 | 23,500 | 30 ms, 299 ms | 28 ms |
+| The same, with two verifiers, noisy | Window | 88,000 | 34,000 | 59 ms, 583 ms | 336 ms |
+| The same | Early detection | 88,000 | 32,000 | 57 ms, 812 ms | 678 ms |
+
+The first guess for the high p99 was a queue that the probes do not time. A trace refuted it: their round trip exceeded their reported wait by about 10 ms at most. The cause was the onset.
+The answers that show a long queue wait in it, so up to 450 ms of work was admitted first. Those answers then arrived together, displaced the history of the rate, and shrank the window to 16.
+Early detection treats a late probe as an overload if the gateway also sends well above its peak rate, and merges answers that arrive together. It has a price: one
+of four cold starts at 150,000 payments/s, near the machine's capacity, had 527 refusals in its first second.
+
+A gateway that lacks CPU is not solved. Its backlog is in its clients' sockets, where no probe waits. The log's delay is left out of the signal on purpose, because a slow log must not
+cause refusals. A log that is the bottleneck was not measured.
+
 ## History writes
 
 Encoding a block for the history in one RLP call grew a pooled buffer by small steps: 32% of all that a producer allocated at 100,000/s. It now

@@ -13,6 +13,8 @@ import (
 const (
 	// catchUpQueueBytes is the backlog above which catch-up waits. The socket buffer keeps the link busy.
 	catchUpQueueBytes = 128 << 10
+	// catchUpWriteBytes is the size of the events that share one socket write.
+	catchUpWriteBytes = 64 << 10
 	loadRetryDelay    = 100 * time.Millisecond
 )
 
@@ -73,6 +75,7 @@ func (s *subscriber) runCatchUpStep(ctx context.Context) (isDone bool, err error
 	}
 	before := s.at
 	next, hasMore, err := s.feed.newWalk(current, step.getEntries).step(before, visitor)
+	s.subscription.Conn().Flush()
 	if err != nil {
 		return false, err
 	}
@@ -95,6 +98,7 @@ func (s *subscriber) waitForDrain(ctx context.Context) error {
 	if conn.QueuedBytes() <= maxBytes {
 		return nil
 	}
+	conn.Flush()
 	ctx, cancel := context.WithTimeout(ctx, time.Duration(limits.StallTimeoutSeconds)*time.Second)
 	defer cancel()
 	err := conn.WaitForDrain(ctx, maxBytes)
@@ -132,7 +136,11 @@ func (c *catchUpStep) emit(next event) error {
 	}
 	c.history.metrics.catchUpBytes.Add(float64(len(next.payload)))
 	c.reader.at = next.after
-	return c.reader.subscription.Notify(next.payload)
+	err := c.reader.subscription.Queue(next.payload)
+	if conn := c.reader.subscription.Conn(); conn.QueuedBytes() >= catchUpWriteBytes {
+		conn.Flush()
+	}
+	return err
 }
 
 // sequenceCatchUp sends whole final blocks from the shared cache.

@@ -70,13 +70,13 @@ func dialGateway(b *testing.B, node bench.Node) *readClient {
 	return &readClient{socket: socket}
 }
 
-// BenchmarkReads times one read at a time on an idle devnet, after 8 s of 50,000 payments a second. Successive reads go to
+// BenchmarkReads times one read at a time on an idle devnet, after 8 s of 105,000 payments a second. Successive reads go to
 // different gateways and ask for different things, so with "-benchtime 12x" no cache holds a block or a page.
 func BenchmarkReads(b *testing.B) {
 	cluster, err := bench.LoadDevnet(devnettest.Start(b, devnettest.Options{WalletCount: 100_000, GatewayCount: 12}).Directory)
 	require.NoError(b, err)
 	workload := bench.NewWorkload()
-	workload.Rate, workload.Duration, workload.HotSenderShare = 50_000, 8*time.Second, 0.05
+	workload.Rate, workload.Duration, workload.HotSenderShare = 105_000, 8*time.Second, 0.05
 	history, err := bench.Run(b.Context(), cluster, *workload, bench.Options{})
 	require.NoError(b, err)
 	var gateways []bench.Node

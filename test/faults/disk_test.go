@@ -76,7 +76,11 @@ func TestProducerReturnsWithADamagedDisk(t *testing.T) {
 		for _, damage := range damages {
 			// The victim's turn is the next one. By then it has archived some blocks.
 			waitForLeader("producer-0")
-			session.Sleep(t.Context(), 2*time.Second)
+			_, startHeight := session.GetHeights()
+			require.Eventually(t, func() bool {
+				_, finalHeight := session.GetHeights()
+				return finalHeight >= startHeight+2
+			}, 20*time.Second, 20*time.Millisecond, "two blocks after %d must become final", startHeight)
 			applyFault("kill")
 			damage()
 			applyFault("start")

@@ -24,6 +24,9 @@ import (
 // lossPhaseDuration is one turn, so each phase includes a handover.
 const lossPhaseDuration = 4 * time.Second
 
+// confirmationTimeout bounds the wait for the payments of a phase, during which its loss continues.
+const confirmationTimeout = 5 * time.Second
+
 // TestKernelPacketLoss gives each of 20 nodes a network stack of its own, and drops packets on every link
 // of a broker or a gateway, in both directions. Only the clients' links and those between producers lose nothing.
 func TestKernelPacketLoss(t *testing.T) {
@@ -41,13 +44,13 @@ func TestKernelPacketLoss(t *testing.T) {
 		workload.Rate, workload.ProofRate = workload.Rate/smallMachineDivisor, workload.ProofRate/smallMachineDivisor
 	}
 	runScript(t, cluster, workload, func(session *bench.Session) {
-		for _, percent := range []int{1, 5, 30, 0} {
-			runLossPhase(t, session, hosts, percent)
+		for _, phase := range []struct{ lossPercent, minPreconfirmedPercent int }{{0, 90}, {1, 80}, {5, 50}, {30, 0}, {0, 90}} {
+			runLossPhase(t, session, hosts, phase.lossPercent, phase.minPreconfirmedPercent)
 		}
 	})
 }
 
-func runLossPhase(t *testing.T, session *bench.Session, hosts []host, percent int) {
+func runLossPhase(t *testing.T, session *bench.Session, hosts []host, percent, minPreconfirmedPercent int) {
 	fault := checker.Fault{Action: "loss", Text: fmt.Sprintf("the kernel drops %d%% of the log's packets", percent), BeganAt: session.GetTime()}
 	for _, h := range hosts {
 		exempt := []string{clientAddress, h.address}
@@ -64,13 +67,20 @@ func runLossPhase(t *testing.T, session *bench.Session, hosts []host, percent in
 	for _, h := range hosts {
 		h.addPacketCounts(t, counts)
 	}
+	if percent <= 5 {
+		paymentCount := len(payments)
+		require.Eventually(t, func() bool {
+			payments = session.GetPaymentsSince(fault.InForceAt)[:paymentCount]
+			return !slices.ContainsFunc(payments, func(payment checker.Payment) bool { return !payment.Outcome.IsConfirmed() })
+		}, confirmationTimeout, 20*time.Millisecond, "all %d payments at %d%% loss must be confirmed", paymentCount, percent)
+	}
 	preconfirmedCount := len(slices.DeleteFunc(slices.Clone(payments), func(payment checker.Payment) bool { return payment.Outcome != checker.OutcomePreconfirmed }))
 	t.Logf("%d%% loss: %d of %d packets dropped, %d of %d payments preconfirmed", percent, counts["dropped"], counts["received"], preconfirmedCount, len(payments))
 	if percent > 0 {
 		assert.InEpsilon(t, percent, 100*float64(counts["dropped"])/float64(counts["received"]), 0.3, "percentage of dropped packets")
 	}
-	if percent <= 5 {
-		assert.Greater(t, preconfirmedCount, len(payments)/2, "preconfirmed payments at %d%% loss", percent)
+	if minPreconfirmedPercent > 0 {
+		assert.Greater(t, preconfirmedCount, len(payments)*minPreconfirmedPercent/100, "preconfirmed payments at %d%% loss", percent)
 	}
 }
 

@@ -128,8 +128,9 @@ func TestLinkReturnsAfterACutThatOutlastsIt(t *testing.T) {
 	forEachLane(t, func(t *testing.T, n *testNetwork, lane wire.Lane) {
 		n.Cut(n.gateway.asSet(), n.producer.asSet())
 		n.Cut(n.producer.asSet(), n.gateway.asSet())
-		time.Sleep(4 * time.Second)
-		require.False(t, n.gateway.IsConnected(n.producer.on(lane)))
+		waitUntil(t, func() bool {
+			return !n.gateway.IsConnected(n.producer.on(lane)) && !n.producer.IsConnected(n.gateway.on(lane))
+		})
 		n.Heal(n.producer.asSet(), n.gateway.asSet())
 		n.waitForLink(n.producer, lane)
 		n.gateway.deliver(n.producer, lane, &wire.LogRead{Nonce: 1})
@@ -141,7 +142,9 @@ func TestLinkConnectsAndWorksWithTwoSecondsOfDelayEachWay(t *testing.T) {
 		const delay = 2 * time.Second
 		n.Cut(n.gateway.asSet(), n.producer.asSet())
 		n.Cut(n.producer.asSet(), n.gateway.asSet())
-		time.Sleep(3 * time.Second)
+		waitUntil(t, func() bool {
+			return !n.gateway.IsConnected(n.producer.on(lane)) && !n.producer.IsConnected(n.gateway.on(lane))
+		})
 		n.SetDelay(n.gateway.asSet(), n.producer.asSet(), delay)
 		n.EndCut(n.gateway.id, n.producer.id)
 		n.waitForLink(n.producer, lane)

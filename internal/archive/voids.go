@@ -18,6 +18,8 @@ const (
 	copiedVoidsName = "voids"
 	// maxCopiedVoidBlocks is the range of one request. If every block has a mark, the answer has about 8 MiB.
 	maxCopiedVoidBlocks = 1 << 20
+	// maxUnindexedVoidBlocks bounds the seals that one query reads. It is the range of one zanzibar_getVoids.
+	maxUnindexedVoidBlocks = 10_000
 )
 
 // loadCopiedVoids starts from the empty set if the file is unreadable, so that its marks are copied again.
@@ -40,6 +42,20 @@ func (s *Store) collectVoids(blocks history.Range) (history.VoidSet, error) {
 	return indexed.Merge(queued).Merge(s.copiedVoids.Load().Select(blocks)).Select(blocks), err
 }
 
+// readUnindexedVoids reads the marks of the blocks from to to that known lacks from their stored seals, until one is
+// unreadable. After a restart the index lacks its unflushed blocks until reindex has read them whole.
+func (s *Store) readUnindexedVoids(known history.Coverage, from, to uint64) history.VoidSet {
+	var blocks []*chain.Block
+	for gap, hasGap := known.FindGap(from, to); hasGap && len(blocks) < maxUnindexedVoidBlocks; gap, hasGap = known.FindGap(gap.First+1, to) {
+		seal, err := s.blocks.ReadSeal(gap.First)
+		if err != nil {
+			break
+		}
+		blocks = append(blocks, &chain.Block{Entries: []*chain.Entry{seal}})
+	}
+	return history.NewVoidSet(blocks)
+}
+
 // ReadVoids implements archiveserver.Store.
 func (s *Store) ReadVoids(from, to uint64) ([]chain.VoidMark, error) {
 	if from = max(from, 1); from > to {
@@ -47,6 +63,7 @@ func (s *Store) ReadVoids(from, to uint64) ([]chain.VoidMark, error) {
 	}
 	known, err := s.collectVoids(history.Range{First: from, Last: to})
 	if err == nil {
+		known = known.Merge(s.readUnindexedVoids(known.Coverage, from, to))
 		err = s.checkIndexed(known.Coverage, from, to)
 	}
 	// The floor only rises, so it is checked last.

@@ -71,6 +71,19 @@ func TestReplacedProducerReportsVoidsAloneBeforeItsBackfill(t *testing.T) {
 	requireAllVoids(t, producer, 590)
 }
 
+func TestVoidsAreReportedBeforeTheReindexAfterARestart(t *testing.T) {
+	t.Parallel()
+	final := archivetest.NewChain(t, 30)
+	producer := startProducer(t, final, Options{}).advance(30)
+	producer.stop()
+	// Without Run, nothing is indexed again.
+	store, err := Open(Options{Directory: producer.options.Directory, Genesis: final.Network.Genesis})
+	require.NoError(t, err)
+	defer store.Close()
+	require.False(t, store.index.GetCoverage().Covers(1, 30))
+	requireAllVoids(t, store, 30)
+}
+
 func TestVoidsOfBlocksThatWaitForTheDiskAreReported(t *testing.T) {
 	t.Parallel()
 	final := archivetest.NewChain(t, 30)

@@ -45,11 +45,39 @@ unless it has answered a probe that was sent after the request arrived. That add
 The lookups shifted the simulator's random numbers, and `TestYieldingProducerAcceptsPayments` failed. It had drawn a wallet whose previous payment was refused,
 and expected a payment behind that nonce gap to be accepted within 1.5 s. Its senders are now apart from the background load.
 
+## Evidence instead of a flag
+
+A sweep of a million seeds still had 17 answers of `unknown` for a stored payment. The traces of eight of them show two causes.
+
+| Cause | Seeds |
+| --- | --- |
+| The payment was in an uncommitted batch of the live leader, after a solo producer had accepted it. No fork existed, so no flag was set. | 20139708, 20082754, 20543815, 20710402, 20485469, 20027292 |
+| The asking node had just resumed, or a cut had just healed, and it did not ask the holder. "Out of reach" dated from before the request. | 20551126, 20342319 |
+
+Waiting for the leader's tip, above, was a patch for the first. Each patch had added one more guess to the flag, which said "the leader's barrier covers my disk"
+from timers and a belief about the leader. Now the producer states a fact: its last stored batch, whether the chain of that batch holds all its other unresolved
+batches, and the height up to which it has dropped resolved ones. The asking node compares that with the very view in which it looked the hash up. The late-seal timer,
+the leader's flag for all producers and the special case for solo views are gone. "Out of reach" needs a lost probe from after the request.
+
+| Option | Verdict |
+| --- | --- |
+| Trust an old "out of reach" unless the clock shows a pause | A suspended machine's clock shows none. |
+| Trust it if the leader does not hear that producer either | A producer that is cut from its peers is the one most likely to hold such a payment. |
+| Wait for a probe from after the request to be lost | Chosen. While a producer is down, `unknown` waits two probe periods of 25 ms after the next probe. Other statuses do not wait. |
+
+Only a lookup of an unknown hash now probes all three producers. Other barriers probe the leader alone.
+
+The simulator now also looks a payment up on every node that lacks it right after its acceptance, and on a node as it resumes. With only the second cause left,
+the code before the change then failed 2 of seeds 1 to 3,000, against 17 in a million for both causes. After the change none of those seeds fails.
+
 ## Stock clients with one producer left
 
 The sources of ethers 6.18 and viem 2.58 show what a wait calls: `eth_blockNumber`, the receipt, the transaction, the newest final block, and in ethers'
 `TransactionResponse.wait` the sender's nonce at `latest`. An error in any of them can end the wait. That nonce is a read at the head, which a node without a quorum
 refuses. It is now served for one kind of address: a sender whose payment the node holds as not final.
+
+A void takes the payment out of the view, so its sender stopped being such an address, and a `wait()` that began then threw -32005 on a devnet, although the payment was still to execute. The view now keeps its
+reverted entries until a block of their height is final.
 
 ## Error 5 of EIP-7966
 

@@ -4,6 +4,8 @@ package chainview
 import (
 	"sort"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"github.com/zamora-pay/zanzibar/internal/chain"
 )
 
@@ -27,6 +29,8 @@ type View struct {
 	// Unapplied holds the first entries that followed the tail which a solo chain last replaced. No view of this
 	// gateway held them, but another gateway may have served them to a reader that resumes here.
 	Unapplied []*chain.Entry
+	// Reverted holds the newest entries after Final that an earlier view had in its Tail, and then lost.
+	Reverted []*chain.Entry
 	// ConfigChanges holds the changes that the chain has recorded up to Head. The first FinalConfigChangeCount are final.
 	ConfigChanges          []chain.ConfigChange
 	FinalConfigChangeCount int
@@ -90,3 +94,13 @@ type Freshness struct {
 
 // IsAccepting reports whether the node can accept payments.
 func (f Freshness) IsAccepting() bool { return f.Provisional || f.Delegating }
+
+// HasRevertedPaymentFrom reports whether Reverted holds a payment from sender.
+func (v *View) HasRevertedPaymentFrom(sender common.Address) bool {
+	for _, payment := range chain.IteratePayments(v.Reverted) {
+		if payment.Sender == sender {
+			return true
+		}
+	}
+	return false
+}

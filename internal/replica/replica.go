@@ -21,6 +21,8 @@ const (
 	maxWindowBlockCount = 1024
 	// maxUnappliedCount bounds View.Unapplied. Gateways that keep up differ by a few entries.
 	maxUnappliedCount = 64
+	// maxRevertedCount bounds View.Reverted. It exceeds the entries of one block.
+	maxRevertedCount = 4096
 )
 
 // Archiver receives what the producers store permanently. Neither method blocks.
@@ -77,9 +79,9 @@ type Replica struct {
 	certificates certificateSet
 	// pins holds the sequence numbers of the seals whose state a snapshot is reading.
 	pins []uint64
-	// unapplied is described at chainview.View.
-	unapplied []*chain.Entry
-	view      *chainview.View
+	// unapplied and reverted are described at chainview.View.
+	unapplied, reverted []*chain.Entry
+	view                *chainview.View
 }
 
 // New returns the replica whose state after the seal final is state. archiver may be nil.
@@ -226,6 +228,8 @@ func (r *Replica) moveToward(target *chain.Entry, update *Update) *chain.Entry {
 	if len(reverted) > 0 {
 		r.index.slots.revert(chain.Slot{Block: reverted[0].Block, Index: reverted[0].FirstIndex}, r.chain.Final().Block)
 		r.certificates.revert(reverted)
+		r.reverted = slices.Concat(r.reverted, reverted)
+		r.reverted = r.reverted[max(0, len(r.reverted)-maxRevertedCount):]
 	}
 	r.index.add(r.tree, applied)
 	update.Reverted, update.Applied = append(update.Reverted, reverted...), append(update.Applied, applied...)
@@ -244,6 +248,7 @@ func (r *Replica) keepUnapplied(stop *chain.Entry) {
 func (r *Replica) finalize(seal *chain.Entry, update *Update) {
 	blocks := r.chain.Finalize(seal)
 	r.tree.Finalize(seal)
+	r.reverted = slices.DeleteFunc(slices.Clone(r.reverted), func(entry *chain.Entry) bool { return entry.Block <= seal.Block })
 	r.tree.Prune(seal.Block + 1 - min(entrytree.RetainedFinalBlockCount, seal.Block+1))
 	update.Finalized = append(update.Finalized, blocks...)
 	for _, block := range blocks {
@@ -270,7 +275,7 @@ func (r *Replica) buildView() *chainview.View {
 	return &chainview.View{
 		ConfigChanges: r.chain.Ledger().GetSchedule().Changes, FinalConfigChangeCount: len(r.chain.Ledger().GetScheduleAt(finalVersion).Changes),
 		Final: final, Blocks: r.window, Tail: r.chain.Tail(), PreconfirmedLength: r.certificates.getPreconfirmedLength(),
-		SealedLength: int(r.tree.GetLastSeal(head).Sequence - final.Sequence), Unapplied: r.unapplied,
+		SealedLength: int(r.tree.GetLastSeal(head).Sequence - final.Sequence), Unapplied: r.unapplied, Reverted: r.reverted,
 	}
 }
 

@@ -59,6 +59,10 @@ func TestVoidMarkInsideABatchVoidsItsLaterPayments(t *testing.T) {
 		record, _ := r.GetPayment(batch.Payments()[index].Hash, false)
 		require.Equal(t, expected, record.Voided, "payment %d under a mark at index 1", index)
 	}
+	sender := batch.Payments()[1].Sender
+	require.True(t, r.View().HasRevertedPaymentFrom(sender))
+	r.Advance(seal)
+	require.False(t, r.View().HasRevertedPaymentFrom(sender), "a final block must release the reverted entries")
 }
 
 // Another gateway may have heard that the second batch was committed, and served it.

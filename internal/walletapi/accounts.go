@@ -43,7 +43,7 @@ func (a *api) getNonce(call *jsonrpc.Call) ([]byte, error) {
 	return appendQuantity(nil, "", account.Nonce), nil
 }
 
-// getNonceOfWaitingSender returns the final nonce of address if this node accepts payments and holds a payment from it that is not final.
+// getNonceOfWaitingSender returns the final nonce of address if this node accepts payments and holds a payment from it that is not final, or void.
 // ethers reads that nonce while it waits for the payment, and reports an error as the payment's failure. A payment that
 // is signed with an outdated nonce can only be refused.
 func (a *api) getNonceOfWaitingSender(address common.Address) (nonce uint64, isWaiting bool) {
@@ -51,7 +51,7 @@ func (a *api) getNonceOfWaitingSender(address common.Address) (nonce uint64, isW
 	view := a.getHeldView()
 	final, finalError := a.backend.GetAccount(address, view.Final.Position())
 	head, headError := a.backend.GetAccount(address, view.Head().Position())
-	return final.Nonce, isAccepting && finalError == nil && headError == nil && head.Nonce > final.Nonce
+	return final.Nonce, isAccepting && finalError == nil && headError == nil && (head.Nonce > final.Nonce || view.HasRevertedPaymentFrom(address))
 }
 
 func parseAccountParams(call *jsonrpc.Call) (address common.Address, selector blockSelector, err error) {

@@ -158,7 +158,7 @@ func (m *Machine) Submit(now monotime.Time, submission *chainview.Submission) {
 		p = &payment{Payment: submission.Payment, stage: stageDone}
 		m.track(now, p, stageQueued)
 	}
-	p.parkUntil = max(p.parkUntil, now+min(submission.Timeout, sequencer.MaxWait))
+	p.parkUntil = max(p.parkUntil, now+min(submission.Timeout, sequencer.MaxActiveWait))
 	p.waiters = append(p.waiters, waiter{submission, now + submission.Timeout})
 	t.activate(p)
 	if p.stage == stageInChain {

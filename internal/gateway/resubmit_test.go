@@ -274,6 +274,20 @@ func TestAbandonedPaymentMayWaitForItsPredecessor(t *testing.T) {
 	require.Equal(t, reorderWait, monotime.FromMicroseconds(r.listSubmissions()[0].MaxWait))
 }
 
+func TestPaymentIsSentAgainWhenItsLinkIsReplaced(t *testing.T) {
+	r := newResubmission(t, 1, 1)
+	unanswered, _ := r.newBatch(2, 1)
+	r.Resubmit([]*chain.Entry{unanswered}, 1)
+	r.advance(100 * time.Millisecond)
+	checker := r.tracker.active[0].checker
+	r.HandleLinkUp(wire.Producer(uint8(checker.Index+1) % chain.ProducerCount))
+	r.advance(20 * time.Millisecond)
+	require.Len(t, r.listSubmissions(), 1, "another link was replaced")
+	r.HandleLinkUp(checker)
+	r.advance(20 * time.Millisecond)
+	require.Len(t, r.listSubmissions(), 2)
+}
+
 func TestSlowStepsDoNotLowerTheRateOfResubmission(t *testing.T) {
 	r := newResubmission(t, 1, 1)
 	r.advance(100 * time.Millisecond)

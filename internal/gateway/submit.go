@@ -10,6 +10,7 @@ import (
 
 	"github.com/zamora-pay/zanzibar/internal/chainview"
 	"github.com/zamora-pay/zanzibar/internal/monotime"
+	"github.com/zamora-pay/zanzibar/internal/sequencer"
 	"github.com/zamora-pay/zanzibar/internal/wire"
 )
 
@@ -103,6 +104,11 @@ func (m *Machine) resendSubmitted(matches func(*payment) bool) {
 	}
 }
 
+// HandleLinkUp takes a new link to node. The previous one may have lost the payments that were sent on it, or their refusals.
+func (m *Machine) HandleLinkUp(node wire.NodeID) {
+	m.resendSubmitted(func(p *payment) bool { return p.stage == stageSent && p.checker == node })
+}
+
 func (m *Machine) runTimers(now monotime.Time, p *payment) {
 	// A rejection comes first, or a call that waits only for acceptance would succeed.
 	if p.isAccepted && p.stage < stageInChain {
@@ -130,7 +136,7 @@ func (m *Machine) runTimers(now monotime.Time, p *payment) {
 		}
 	case stageSent, stageRefused:
 		// A solo leader shows a payment only at its next seal.
-		isOverdue := now > max(p.parkUntil, p.changedAt)+answerTimeout+m.genesis.Interval()
+		isOverdue := now > min(max(p.parkUntil, p.changedAt), p.changedAt+sequencer.MaxWait)+answerTimeout+m.genesis.Interval()
 		if isOverdue || p.stage == stageSent && p.nextHop != p.leader && !m.isHeard(now, p.nextHop) {
 			m.setStage(now, p, stageQueued)
 		}

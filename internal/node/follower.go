@@ -131,6 +131,12 @@ func (f *follower) stepAfterReceive() {
 	}
 }
 
+func (f *follower) handleLinkUp(remote wire.Address) {
+	if remote.Lane == wire.LaneClient && remote.Node.Role != wire.RoleBroker {
+		f.loop.schedule(func(monotime.Time) { f.machine.HandleLinkUp(remote.Node) })
+	}
+}
+
 func (f *follower) run() { f.loop.run(f.ctx, f.step) }
 
 func (f *follower) step() monotime.Time {

@@ -31,6 +31,7 @@ func (p *process) startGateway() error {
 	})
 	relayed, follower.outbox, follower.history = mesh.NewOutbox(), mesh.NewOutbox(), remote
 	follower.producers = remote
+	mesh.SetLinkUpHandler(follower.handleLinkUp)
 	relay = gateway.NewRelay(p.Genesis, relayed)
 	state, err := openGatewayState(follower, directory)
 	if err != nil {

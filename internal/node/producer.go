@@ -84,6 +84,9 @@ func (p *process) startProducer() error {
 	s.remote = p.newArchiveClient(s.follower.getLeader)
 	s.downloads = s.remote.NewCatchUp(p.ctx)
 	s.mesh = p.newMesh(p.registry, s.receive, func(wire.Address) { loop.poll() })
+	s.mesh.SetLinkUpHandler(func(remote wire.Address) {
+		loop.schedule(func(now monotime.Time) { s.machine.HandleLinkUp(now, remote) })
+	})
 	s.outbox = s.mesh.NewOutbox()
 	s.checks = newCheckQueue(checkQueueOptions{
 		genesis: p.Genesis, self: p.ID, registerer: p.registry, send: s.sendPromptly, onWorkerDelivery: loop.notify,
@@ -96,6 +99,7 @@ func (p *process) startProducer() error {
 	}
 
 	clientMesh := p.newMesh(nil, s.follower.receive, func(wire.Address) { s.follower.stepAfterReceive() })
+	clientMesh.SetLinkUpHandler(s.follower.handleLinkUp)
 	s.follower.outbox, s.follower.local = clientMesh.NewOutbox(), s
 	s.follower.history, s.follower.producers = s.archive, s.remote
 	s.follower.downloadBlock = func(ctx context.Context, number uint64) (*chain.Block, error) {

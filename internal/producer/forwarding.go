@@ -63,6 +63,13 @@ func (m *Machine) forwardRequests(now monotime.Time) {
 	}
 }
 
+// HandleLinkUp takes a new link to remote. The previous one may have lost the requests that were passed on it.
+func (m *Machine) HandleLinkUp(now monotime.Time, remote wire.Address) {
+	if f := &m.forwarding; remote.Lane == wire.LanePeer && now-f.sentAt[remote.Node.Index] < m.genesis.Interval() {
+		f.sentAt[remote.Node.Index], f.isLossPending = 0, true
+	}
+}
+
 // detectForwardingLoss counts the loss of a peer soon after requests were passed to it.
 func (m *Machine) detectForwardingLoss(now monotime.Time) {
 	f := &m.forwarding

@@ -24,8 +24,7 @@ const (
 
 // parking holds the requests that are ahead of their nonce or of the money that funds them.
 type parking struct {
-	// bySender lists each sender's requests by ascending nonce.
-	bySender                map[common.Address][]*Request
+	bySender                map[common.Address]parkedSender
 	byteCount, unknownBytes int
 	// unfundedCount counts the requests that lack funds.
 	unfundedCount int
@@ -33,18 +32,30 @@ type parking struct {
 	nextDeadline monotime.Time
 }
 
+type parkedSender struct {
+	// requests ascend by nonce.
+	requests []*Request
+	// activeAt is when a payment of the sender last executed, or arrived with a nonce that requests lacked.
+	activeAt monotime.Time
+}
+
 // add reports false if a bound is reached.
 func (p *parking) add(request *Request) bool {
-	requests := p.bySender[request.Sender]
+	parked := p.bySender[request.Sender]
+	requests := parked.requests
 	if p.byteCount >= maxParkedBytes || len(requests) >= maxParkedPerSender ||
 		request.isUnknownSender && p.unknownBytes >= maxParkedUnknownBytes {
 		return false
 	}
-	if len(p.bySender) == 0 || request.GetDeadline() < p.nextDeadline {
-		p.nextDeadline = request.GetDeadline()
-	}
 	index := sort.Search(len(requests), func(index int) bool { return requests[index].Payment.Nonce > request.Payment.Nonce })
-	p.bySender[request.Sender] = slices.Insert(requests, index, request)
+	if index == 0 || requests[index-1].Payment.Nonce != request.Payment.Nonce {
+		parked.activeAt = max(parked.activeAt, request.ArrivedAt)
+	}
+	if deadline := request.getParkingDeadline(parked.activeAt); len(p.bySender) == 0 || deadline < p.nextDeadline {
+		p.nextDeadline = deadline
+	}
+	parked.requests = slices.Insert(requests, index, request)
+	p.bySender[request.Sender] = parked
 	p.account(request, 1)
 	return true
 }
@@ -60,50 +71,87 @@ func (p *parking) account(request *Request, sign int) {
 }
 
 // resumeWhile moves the leading requests of sender that match into the inbox.
-func (p *parking) resumeWhile(sender common.Address, destination *inbox, matches func(*Request) bool) {
-	requests, isParked := p.bySender[sender]
+func (p *parking) resumeWhile(now monotime.Time, sender common.Address, destination *inbox, matches func(*Request) bool) {
+	parked, isParked := p.bySender[sender]
 	if !isParked {
 		return
 	}
-	for ; len(requests) > 0 && matches(requests[0]); requests = requests[1:] {
-		p.account(requests[0], -1)
-		destination.resume(requests[0])
+	for ; len(parked.requests) > 0 && matches(parked.requests[0]); parked.requests = parked.requests[1:] {
+		p.resume(now, parked.requests[0], destination)
 	}
-	p.store(sender, requests)
+	p.store(sender, parked)
 }
 
-func (p *parking) store(sender common.Address, requests []*Request) {
-	if len(requests) == 0 {
+// resumeSuccessors records that the payment of sender with nonce has executed.
+func (p *parking) resumeSuccessors(now monotime.Time, sender common.Address, nonce uint64, destination *inbox) {
+	if parked, isParked := p.bySender[sender]; isParked {
+		parked.activeAt = now
+		p.bySender[sender] = parked
+		p.resumeWhile(now, sender, destination, func(request *Request) bool { return request.Payment.Nonce <= nonce+1 })
+	}
+}
+
+func (p *parking) resume(now monotime.Time, request *Request, destination *inbox) {
+	p.account(request, -1)
+	request.resumedAt = now
+	destination.resume(request)
+}
+
+func (p *parking) store(sender common.Address, parked parkedSender) {
+	if len(parked.requests) == 0 {
 		delete(p.bySender, sender)
 	} else {
-		p.bySender[sender] = requests
+		p.bySender[sender] = parked
 	}
 }
 
-// resumeExpired moves the requests whose deadline is at or before cutoff into the inbox, in a deterministic order.
-func (p *parking) resumeExpired(cutoff monotime.Time, destination *inbox) {
-	if len(p.bySender) == 0 || cutoff < p.nextDeadline {
+// resumeAll empties the table for the next leader.
+func (p *parking) resumeAll(now monotime.Time, destination *inbox) {
+	p.resumeMatching(now, destination, func(request *Request, parked parkedSender) bool {
+		// A leader has judged the request, so its earlier hops were no forwarding loop.
+		request.ForwardCount = min(request.ForwardCount, 1)
+		if len(parked.requests) == 1 {
+			// The next leader takes the arrival for activity of the sender, and would start the wait again.
+			request.MaxWait = monotime.ToMicroseconds(request.getParkingDeadline(parked.activeAt) - request.ArrivedAt)
+		}
+		return true
+	})
+}
+
+// resumeExpired moves the requests whose wait has ended into the inbox.
+func (p *parking) resumeExpired(now monotime.Time, destination *inbox) {
+	if len(p.bySender) == 0 || now < p.nextDeadline {
 		return
 	}
-	var expired []*Request
 	period := expiryPeriod * time.Duration(1+p.byteCount/parkedBytesPerExpiryPeriod)
-	p.nextDeadline = cutoff + MaxWait
-	for sender, requests := range p.bySender {
-		p.store(sender, slices.DeleteFunc(requests, func(request *Request) bool {
-			if request.GetDeadline() > cutoff {
-				p.nextDeadline = min(p.nextDeadline, max(request.GetDeadline(), cutoff+period))
-				return false
+	p.nextDeadline = now + MaxWait
+	p.resumeMatching(now, destination, func(request *Request, parked parkedSender) bool {
+		deadline := request.getParkingDeadline(parked.activeAt)
+		if deadline > now {
+			p.nextDeadline = min(p.nextDeadline, max(deadline, now+period))
+		}
+		return deadline <= now
+	})
+}
+
+// resumeMatching moves all requests that match into the inbox, in a deterministic order.
+func (p *parking) resumeMatching(now monotime.Time, destination *inbox, matches func(*Request, parkedSender) bool) {
+	var matched []*Request
+	for sender, parked := range p.bySender {
+		parked.requests = slices.DeleteFunc(parked.requests, func(request *Request) bool {
+			isMatch := matches(request, parked)
+			if isMatch {
+				matched = append(matched, request)
 			}
-			expired = append(expired, request)
-			return true
-		}))
+			return isMatch
+		})
+		p.store(sender, parked)
 	}
 	// The requests of one sender are already in order, and the sort is stable.
-	slices.SortStableFunc(expired, func(first, second *Request) int {
+	slices.SortStableFunc(matched, func(first, second *Request) int {
 		return cmp.Or(bytes.Compare(first.Sender[:], second.Sender[:]), cmp.Compare(first.Payment.Nonce, second.Payment.Nonce))
 	})
-	for _, request := range expired {
-		p.account(request, -1)
-		destination.resume(request)
+	for _, request := range matched {
+		p.resume(now, request, destination)
 	}
 }

@@ -28,13 +28,23 @@ type Request struct {
 	ForwardCount uint8
 	ArrivedAt    monotime.Time
 
+	// resumedAt is when the request last left the parking table, or 0.
+	resumedAt monotime.Time
 	// lacksFunds and isUnknownSender describe the request while it is in the parking table.
 	lacksFunds, isUnknownSender bool
 }
 
-// GetDeadline returns when the request stops waiting for an earlier nonce or for funds.
+// GetDeadline returns the latest time at which the request stops waiting for an earlier nonce or for funds.
 func (r *Request) GetDeadline() monotime.Time {
-	return r.ArrivedAt + min(monotime.FromMicroseconds(r.MaxWait), MaxWait)
+	return r.ArrivedAt + min(monotime.FromMicroseconds(r.MaxWait), MaxActiveWait)
+}
+
+// getParkingDeadline returns when the wait ends if the sender stays inactive after senderActiveAt.
+func (r *Request) getParkingDeadline(senderActiveAt monotime.Time) monotime.Time {
+	if r.lacksFunds {
+		return min(r.GetDeadline(), r.ArrivedAt+maxFundsWait)
+	}
+	return min(r.GetDeadline(), max(r.ArrivedAt, senderActiveAt)+MaxWait)
 }
 
 func (r *Request) isLarge() bool { return len(r.Raw) >= largePaymentBytes }
@@ -117,10 +127,10 @@ func (i *inbox) charge(now monotime.Time, request *Request) {
 	}
 }
 
-// takeOlderThan removes and returns a request at the front of a queue that arrived before cutoff, or nil.
+// takeOlderThan removes and returns a request at the front of a queue that entered it before cutoff, or nil.
 func (i *inbox) takeOlderThan(cutoff monotime.Time) *Request {
 	for _, queue := range i.listQueues() {
-		if request := queue.peek(); request != nil && request.ArrivedAt < cutoff {
+		if request := queue.peek(); request != nil && max(request.ArrivedAt, request.resumedAt) < cutoff {
 			return queue.pop()
 		}
 	}

@@ -1,5 +1,5 @@
 // Package sequencer admits payments in arrival order, executes them, and builds the leader's entries.
-// There is no mempool: a payment is sequenced on arrival, or waits at most MaxWait for an earlier nonce
+// There is no mempool: a payment is sequenced on arrival, or waits for a bounded time for an earlier nonce
 // or for funds. The package is deterministic and has no goroutine, clock, socket or file.
 package sequencer
 
@@ -18,10 +18,15 @@ import (
 )
 
 const (
-	// MaxWait bounds the wait of a payment for an earlier nonce or for funds.
+	// MaxWait bounds the wait of a payment for an earlier nonce while its sender is inactive. Each payment of the
+	// sender that executes or fills a missing nonce starts it again, because the gap may then still close.
 	MaxWait = 2 * time.Second
+	// MaxActiveWait bounds that wait whatever the sender does.
+	MaxActiveWait = 30 * time.Second
+	// maxFundsWait lets a payment overtake the one that funds it, and leaves time to refuse it within 100 ms.
+	maxFundsWait = 25 * time.Millisecond
 	// maxQueueTime bounds the wait for a leader or for room in a block.
-	maxQueueTime = MaxWait + 500*time.Millisecond
+	maxQueueTime = 2500 * time.Millisecond
 	// expiryPeriod is the least time between two scans of the parking table.
 	expiryPeriod = 20 * time.Millisecond
 	// MaxBatchRequestCount bounds the work of one CutBatch, which a seal may have to wait for. Each request may have its own origin.
@@ -87,7 +92,7 @@ type Sequencer struct {
 func New(genesis *chain.Genesis, index uint8, signer chain.Signer, executed *execution.Chain, roots RootBuilder) *Sequencer {
 	return &Sequencer{
 		genesis: genesis, index: index, signer: signer, chain: executed, roots: roots,
-		parking: parking{bySender: map[common.Address][]*Request{}},
+		parking: parking{bySender: map[common.Address]parkedSender{}},
 	}
 }
 
@@ -129,8 +134,7 @@ func (s *Sequencer) TakeRefused(now monotime.Time) []Refused {
 
 // StepDown drops the open block of a producer that no longer leads, and queues its parked requests for TakeForForwarding.
 func (s *Sequencer) StepDown(now monotime.Time) {
-	s.parking.nextDeadline = 0
-	s.parking.resumeExpired(now+MaxWait, &s.inbox)
+	s.parking.resumeAll(now, &s.inbox)
 	for _, request := range s.rejections {
 		s.inbox.resume(request)
 	}
@@ -250,10 +254,10 @@ func (s *Sequencer) execute(now monotime.Time, request *Request) bool {
 	if err == nil {
 		s.inbox.charge(now, request)
 		if len(s.parking.bySender) > 0 {
-			s.parking.resumeWhile(payment.Sender, &s.inbox, func(parked *Request) bool { return parked.Payment.Nonce <= payment.Nonce+1 })
+			s.parking.resumeSuccessors(now, payment.Sender, payment.Nonce, &s.inbox)
 		}
 		if s.parking.unfundedCount > 0 {
-			s.parking.resumeWhile(payment.To, &s.inbox, func(parked *Request) bool { return parked.lacksFunds })
+			s.parking.resumeWhile(now, payment.To, &s.inbox, func(parked *Request) bool { return parked.lacksFunds })
 		}
 		return true
 	}
@@ -262,8 +266,8 @@ func (s *Sequencer) execute(now monotime.Time, request *Request) bool {
 		s.rejections = append(s.rejections, request)
 		return false
 	}
-	if (code == wire.RefusalNonceTooHigh || code == wire.RefusalInsufficientFunds) && now < request.GetDeadline() {
-		request.lacksFunds = code == wire.RefusalInsufficientFunds
+	request.lacksFunds = code == wire.RefusalInsufficientFunds
+	if (code == wire.RefusalNonceTooHigh || request.lacksFunds) && now < request.getParkingDeadline(s.parking.bySender[request.Sender].activeAt) {
 		request.isUnknownSender = cause.ExpectedNonce == 0 && cause.Balance.IsZero()
 		if !s.parking.add(request) {
 			s.RefuseUnavailable(request, "too many payments wait for an earlier nonce or for funds")

@@ -34,7 +34,7 @@ func newLeader() *leader {
 }
 
 func (l *leader) submit(payment *chain.Payment, rejectIf wire.RefusalCode) common.Hash {
-	submission := wire.Submission{Raw: payment.Raw, Sender: payment.Sender, Payment: payment, MaxWait: monotime.ToMicroseconds(MaxWait), RejectIf: rejectIf}
+	submission := wire.Submission{Raw: payment.Raw, Sender: payment.Sender, Payment: payment, MaxWait: monotime.ToMicroseconds(MaxActiveWait), RejectIf: rejectIf}
 	l.Add(&Request{Submission: submission, ArrivedAt: l.now})
 	return payment.Hash
 }
@@ -79,11 +79,14 @@ func TestArrivalOrderAndDuplicates(t *testing.T) {
 func TestPaymentWaitsForItsNonceAndItsFunds(t *testing.T) {
 	const unfunded = chainfixture.WalletCount
 	l := newLeader()
-	third, second, spend := l.submitTransfer(0, 2, 0), l.submitTransfer(0, 1, 0), l.submitTransfer(unfunded, 0, 0)
+	third, second := l.submitTransfer(0, 2, 0), l.submitTransfer(0, 1, 0)
 	l.requireBatch(t)
 	l.now += MaxWait - time.Millisecond
 	first := l.submitTransfer(0, 0, 0)
 	l.requireBatch(t, first, second, third)
+	spend := l.submitTransfer(unfunded, 0, 0)
+	l.requireBatch(t)
+	l.now += maxFundsWait - time.Millisecond
 	funding := l.submit(l.network.SignPayment(1, 0, allocation.DeriveDevnetAddress(unfunded), 1e18, nil), 0)
 	l.requireBatch(t, funding, spend)
 }
@@ -93,6 +96,40 @@ func TestWaitEndsWithTheValidationError(t *testing.T) {
 	gap := l.submitTransfer(0, 1, 0)
 	l.requireBatch(t)
 	l.now += MaxWait
+	l.requireBatch(t)
+	l.requireRefusal(t, gap, wire.RefusalNonceTooHigh)
+}
+
+func TestUnfundedPaymentIsRefusedAfterMaxFundsWait(t *testing.T) {
+	l := newLeader()
+	spend := l.submitTransfer(chainfixture.WalletCount, 0, 0)
+	l.requireBatch(t)
+	l.now += maxFundsWait
+	l.requireBatch(t)
+	l.requireRefusal(t, spend, wire.RefusalInsufficientFunds)
+}
+
+func TestWaitLastsWhileTheSenderFillsTheGap(t *testing.T) {
+	l := newLeader()
+	for nonce := uint64(4); nonce > 0; nonce-- {
+		l.submitTransfer(0, nonce, 0)
+		l.requireBatch(t)
+		l.now += MaxWait - time.Millisecond
+	}
+	l.StepDown(l.now)
+	if refused := l.TakeRefused(l.now); len(refused) > 0 {
+		t.Fatalf("got the refusal %q, expected none", refused[0].Refusal.Message)
+	}
+}
+
+func TestDuplicateDoesNotExtendTheWait(t *testing.T) {
+	l := newLeader()
+	gap := l.submitTransfer(0, 1, 0)
+	l.requireBatch(t)
+	l.now += MaxWait / 2
+	l.submitTransfer(0, 1, 0)
+	l.requireBatch(t)
+	l.now += MaxWait / 2
 	l.requireBatch(t)
 	l.requireRefusal(t, gap, wire.RefusalNonceTooHigh)
 }

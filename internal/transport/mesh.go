@@ -66,6 +66,7 @@ type Options struct {
 
 // Mesh holds the links of one node. It implements wire.Sender and is safe for concurrent use.
 type Mesh struct {
+	onLinkUp          func(remote wire.Address)
 	options           Options
 	logger            *slog.Logger
 	metrics           *metrics
@@ -238,7 +239,14 @@ func (m *Mesh) start(installed *link) {
 	go installed.runWriter()
 	go func() { installed.close(installed.runReader()) }()
 	m.logger.Info("link up", "remote", installed.remote.String())
+	if m.onLinkUp != nil {
+		m.onLinkUp(installed.remote)
+	}
 }
+
+// SetLinkUpHandler sets the function that is called when a link is established, but not when it is renewed.
+// Earlier messages to remote may have been lost. It must precede Dial and Serve.
+func (m *Mesh) SetLinkUpHandler(handler func(remote wire.Address)) { m.onLinkUp = handler }
 
 func (m *Mesh) newHello() hello {
 	return hello{Incarnation: m.incarnation, Attempt: m.attempts.Add(1), Uptime: time.Since(m.startedAt)}

@@ -81,6 +81,7 @@ func newDevnetFaultCommand(directory *string) *cobra.Command {
   resume NODES                 SIGCONT
   start NODES                  start again; the devnet restarts nothing by itself
   wipe NODES                   kill, and erase the data
+  renew NODES SECONDS          issue certificates that expire after that time
 
 These need "devnet up --faults":
 

@@ -2,6 +2,7 @@ package bench
 
 import (
 	"slices"
+	"sort"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -35,6 +36,13 @@ type backlog struct {
 	// turns holds the values of bySender in round-robin order.
 	turns  []*senderBacklog
 	budget *rate.Limiter
+	// independent holds the resends that no other payment waits for, by ascending time. The budget does not apply to them.
+	independent []timedResend
+}
+
+type timedResend struct {
+	payment  uint32
+	resendAt time.Duration
 }
 
 // newBacklog allows resendBudget times paymentRate resends per second on top of the scheduled
@@ -61,6 +69,11 @@ func (b *backlog) addFailed(now time.Duration, sender, payment uint32, attemptCo
 	}
 }
 
+func (b *backlog) addIndependent(payment uint32, resendAt time.Duration) {
+	index := sort.Search(len(b.independent), func(index int) bool { return b.independent[index].resendAt > resendAt })
+	b.independent = slices.Insert(b.independent, index, timedResend{payment, resendAt})
+}
+
 // hold queues a new payment and returns true if its sender has a backlog.
 func (b *backlog) hold(sender, payment uint32) bool {
 	queue := b.bySender[sender]
@@ -73,6 +86,9 @@ func (b *backlog) hold(sender, payment uint32) bool {
 // release calls send for each payment that is due, in each sender's nonce order. sentCount is the
 // number of payments that were sent on schedule since the last call.
 func (b *backlog) release(now time.Duration, sentCount int, send func(payment uint32)) {
+	for ; len(b.independent) > 0 && b.independent[0].resendAt <= now; b.independent = b.independent[1:] {
+		send(b.independent[0].payment)
+	}
 	budgetTime := time.Unix(0, 0).Add(now)
 	available := max(0, int(b.budget.TokensAt(budgetTime))-sentCount)
 	for visitsLeft := min(len(b.turns), maxVisitCount); visitsLeft > 0 && available > 0; visitsLeft-- {

@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"sort"
 	"strings"
 	"sync"
@@ -183,7 +184,7 @@ func (g *generator) HandleResponse(index uint32, response gjson.Result) {
 	if g.isPlain {
 		outcome, slot = classifyPlainAnswer(response, payment.AttemptCount > 1), chain.Slot{}
 	}
-	if outcome == checker.OutcomeInvalid && payment.Flags&(checker.FlagOversized|checker.FlagConflict) == 0 && g.mu.firstInvalidAnswer == "" {
+	if outcome == checker.OutcomeInvalid && payment.Flags&(checker.FlagOversized|checker.FlagUnfunded|checker.FlagConflict) == 0 && g.mu.firstInvalidAnswer == "" {
 		g.mu.firstInvalidAnswer = strings.Clone(response.Raw)
 	}
 	g.finishAttempt(now, index, outcome, slot)
@@ -222,7 +223,11 @@ func (g *generator) finishAttempt(now time.Duration, index uint32, outcome check
 		failoverCount := &g.mu.failoverCounts[payment.Sender]
 		*failoverCount = uint8((int(*failoverCount) + 1) % len(g.sendNodes))
 	}
-	g.mu.backlog.addFailed(now, payment.Sender, index, payment.AttemptCount)
+	if backoff := g.workload.ResendBackoff; backoff > 0 {
+		g.mu.backlog.addIndependent(index, now+rand.N(backoff))
+	} else {
+		g.mu.backlog.addFailed(now, payment.Sender, index, payment.AttemptCount)
+	}
 }
 
 func (g *generator) recordOutcome(now time.Duration, index uint32, outcome checker.Outcome, slot chain.Slot) {

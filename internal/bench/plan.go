@@ -99,6 +99,13 @@ func buildPlan(workload *Workload, endpoints []uint8) *plan {
 }
 
 func (p *planner) addPayment(now time.Duration, batchIndex int) {
+	if share := p.workload.UnfundedShare; share > 0 && p.random.Float64() < share {
+		sender := p.senders.getWallet(p.random.Uint64N(p.senders.count))
+		payment := checker.Payment{ScheduledAt: now, Sender: sender, Nonce: p.sendCounts[sender], Flags: checker.FlagUnfunded}
+		unfunded := p.drawTransfer(&payment, p.workload.MemoBytes)
+		p.add(payment, unfunded, int(sender))
+		return
+	}
 	payment := checker.Payment{ScheduledAt: now, Sender: p.senders.getWallet(p.senders.zipf.Uint64())}
 	// A wallet keeps to one endpoint, so that its nonces arrive in order.
 	endpoint := int(payment.Sender)

@@ -13,6 +13,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/params"
 	"github.com/ethereum/go-ethereum/rlp"
+	"github.com/holiman/uint256"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/zamora-pay/zanzibar/internal/allocation"
@@ -24,6 +25,8 @@ const (
 	// transferOverheadBytes bounds a signed transfer without its memo and its three chain-dependent integers.
 	transferOverheadBytes = 120
 	signingChunkSize      = 1024
+	// unfundedValueExtraBytes lengthens the value of a checker.FlagUnfunded payment beyond the balance of a devnet wallet.
+	unfundedValueExtraBytes = 16
 )
 
 // feeTerms are the fields that all transactions of a run share.
@@ -86,7 +89,7 @@ func (p *plan) deriveAddresses(ctx context.Context, keyring *allocation.DevnetKe
 }
 
 // appendTransfer appends the bytes of signTransfer without allocating, or the bytes to sign if signature is nil.
-func (f *feeTerms) appendTransfer(buffer []byte, nonce uint32, to common.Address, value uint32, memo []byte, signature *allocation.Signature) []byte {
+func (f *feeTerms) appendTransfer(buffer []byte, nonce uint32, to common.Address, value *uint256.Int, memo []byte, signature *allocation.Signature) []byte {
 	encoder := rlp.NewEncoderBuffer(nil)
 	defer encoder.Flush() // Without a writer, Flush only recycles the buffer.
 	list := encoder.List()
@@ -96,7 +99,7 @@ func (f *feeTerms) appendTransfer(buffer []byte, nonce uint32, to common.Address
 	encoder.WriteBigInt(f.feeCap)
 	encoder.WriteUint64(getGasLimit(uint32(len(memo))))
 	encoder.WriteBytes(to[:])
-	encoder.WriteUint64(uint64(value))
+	encoder.WriteUint256(value)
 	encoder.WriteBytes(memo)
 	encoder.ListEnd(encoder.List())
 	if signature != nil {
@@ -113,10 +116,17 @@ func (p *plan) sign(
 	ctx context.Context, keyring *allocation.DevnetKeyring, terms *feeTerms, addresses []common.Address, firstNonces []uint32, onProgress func(signedCount int),
 ) error {
 	overheadBytes := uint64(transferOverheadBytes + len(terms.chainID.Bytes()) + len(terms.feeCap.Bytes()) + len(terms.tipCap.Bytes()))
+	getMaxBytes := func(index int) uint64 {
+		byteCount := overheadBytes + uint64(p.transfers[index].memoBytes)
+		if p.payments[index].Flags&checker.FlagUnfunded != 0 {
+			byteCount += unfundedValueExtraBytes
+		}
+		return byteCount
+	}
 	var totalBytes uint64
 	for index := range p.transfers {
 		p.transfers[index].offset = totalBytes
-		totalBytes += overheadBytes + uint64(p.transfers[index].memoBytes)
+		totalBytes += getMaxBytes(index)
 	}
 	p.signed = make([]byte, totalBytes)
 	return runInChunks(ctx, len(p.payments), signingChunkSize, runtime.GOMAXPROCS(0), func(start, end int) error {
@@ -124,7 +134,11 @@ func (p *plan) sign(
 		var encoded []byte
 		encode := func(offset int, signature *allocation.Signature) common.Hash {
 			payment, transfer := &payments[offset], &transfers[offset]
-			encoded = terms.appendTransfer(encoded[:0], payment.Nonce, addresses[transfer.receiver], transfer.value, buildMemo(payment, transfer), signature)
+			value := uint256.NewInt(uint64(transfer.value))
+			if payment.Flags&checker.FlagUnfunded != 0 {
+				value.Lsh(value, 8*unfundedValueExtraBytes)
+			}
+			encoded = terms.appendTransfer(encoded[:0], payment.Nonce, addresses[transfer.receiver], value, buildMemo(payment, transfer), signature)
 			return chain.ComputeKeccak(encoded)
 		}
 		senders, digests := make([]uint32, len(payments)), make([]common.Hash, len(payments))
@@ -136,7 +150,7 @@ func (p *plan) sign(
 		for offset := range payments {
 			transfer := &transfers[offset]
 			payments[offset].Hash = encode(offset, &signatures[offset])
-			if uint64(len(encoded)) > overheadBytes+uint64(transfer.memoBytes) {
+			if uint64(len(encoded)) > getMaxBytes(start+offset) {
 				return fmt.Errorf("a transfer with a memo of %d bytes takes %d bytes", transfer.memoBytes, len(encoded))
 			}
 			transfer.length = uint32(copy(p.signed[transfer.offset:], encoded))

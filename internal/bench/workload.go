@@ -33,6 +33,7 @@ type Workload struct {
 	ZipfExponent                     float64
 	HotSenderShare, HotReceiverShare float64
 	DuplicateShare, ConflictShare    float64
+	UnfundedShare                    float64
 	MemoBytes                        int
 
 	BurstCount, BurstMemoBytes int
@@ -48,6 +49,7 @@ type Workload struct {
 	IsSpinning       bool
 	ConfirmationWait time.Duration
 	ResendBudget     float64
+	ResendBackoff    time.Duration
 	DrainTimeout     time.Duration
 	ProofRate        float64
 
@@ -87,6 +89,7 @@ func (w *Workload) RegisterFlags(flags *pflag.FlagSet) {
 	flags.Float64Var(&w.HotReceiverShare, "hot-receiver", 0, "share of the payments to one receiver")
 	flags.Float64Var(&w.DuplicateShare, "duplicates", 0, "share of the payments that are also sent to a second endpoint")
 	flags.Float64Var(&w.ConflictShare, "conflicts", 0, "share of the payments that race another with the same nonce")
+	flags.Float64Var(&w.UnfundedShare, "unfunded", 0, "share of the payments that lack funds, and must be refused")
 	flags.IntVar(&w.MemoBytes, "memo-bytes", 0, "size of the memo of every payment")
 	flags.IntVar(&w.BurstCount, "burst", 0, "large payments in each burst; one more is over the size limit")
 	flags.IntVar(&w.BurstMemoBytes, "burst-memo-bytes", 120<<10, "size of the memo of a large payment")
@@ -99,6 +102,7 @@ func (w *Workload) RegisterFlags(flags *pflag.FlagSet) {
 	flags.BoolVar(&w.IsSpinning, "spin", false, "busy-wait between sends: less scheduling lag, at the cost of one core")
 	flags.DurationVar(&w.ConfirmationWait, "wait", 5*time.Second, "how long a node may hold a call for its confirmation")
 	flags.Float64Var(&w.ResendBudget, "resend-budget", 1, "bound on resends per second, as a multiple of --rate")
+	flags.DurationVar(&w.ResendBackoff, "resend-backoff", 0, "resend each failed payment alone, after a random delay of up to this (default: in nonce order)")
 	flags.DurationVar(&w.DrainTimeout, "drain", 15*time.Second, "how long resends go on after the load")
 	flags.Float64Var(&w.ProofRate, "proofs", 200, "preconfirmed payments per second, and as many final ones, whose proofs are fetched and verified")
 	flags.StringVar(&w.ReadFrom, "read-from", "gateways", "nodes that serve reads, readers and merchants")
@@ -137,6 +141,7 @@ func (w *Workload) Validate() error {
 		{"hot-receiver", w.HotReceiverShare, 0, 1},
 		{"duplicates", w.DuplicateShare, 0, 1},
 		{"conflicts", w.ConflictShare, 0, 1 - w.DuplicateShare},
+		{"unfunded", w.UnfundedShare, 0, 1},
 		{"memo-bytes", float64(w.MemoBytes), 0, maxMemoBytes},
 		{"burst", float64(w.BurstCount), 0, 10_000},
 		{"burst-memo-bytes", float64(w.BurstMemoBytes), 0, maxMemoBytes},
@@ -145,6 +150,7 @@ func (w *Workload) Validate() error {
 		{"coalesce (seconds)", w.CoalesceInterval.Seconds(), 0, 1},
 		{"wait (seconds)", w.ConfirmationWait.Seconds(), 0.001, 30},
 		{"resend-budget", w.ResendBudget, 0, 100},
+		{"resend-backoff (seconds)", w.ResendBackoff.Seconds(), 0, 3600},
 		{"drain (seconds)", w.DrainTimeout.Seconds(), 0, 3600},
 		{"proofs", w.ProofRate, 0, million},
 		{"reads", w.ReadRate, 0, 10 * million},

@@ -31,11 +31,11 @@ func (e *evidence) checkAnswers() Verdict {
 	verdict := Verdict{Name: "Receipts, errors and statuses are right", Evidence: fmt.Sprintf("%d payments", len(e.Payments))}
 	for index := range e.Payments {
 		payment := &e.Payments[index]
-		isOversized := payment.Flags&FlagOversized != 0
+		mustBeRefused := payment.Flags&(FlagOversized|FlagUnfunded) != 0
 		switch {
-		case isOversized && payment.Outcome.IsAccepted():
-			verdict.addViolation("%s is over the size limit", e.describePayment(payment))
-		case payment.Outcome == OutcomeInvalid && !isOversized && payment.Flags&FlagConflict == 0:
+		case mustBeRefused && payment.Outcome.IsAccepted():
+			verdict.addViolation("%s is over the size limit or lacks funds", e.describePayment(payment))
+		case payment.Outcome == OutcomeInvalid && !mustBeRefused && payment.Flags&FlagConflict == 0:
 			verdict.addViolation("%s is valid and %s", e.describePayment(payment), e.describeFinalSlot(payment.Hash))
 		case payment.Outcome == OutcomeFinal && !e.isFinalAt(payment.Hash, payment.Slot):
 			verdict.addViolation("%s has a final receipt for %s but %s",

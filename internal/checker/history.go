@@ -112,6 +112,8 @@ const (
 	FlagHeld
 	// FlagFailed marks a payment with a failed attempt. It is a miss whatever its outcome.
 	FlagFailed
+	// FlagUnfunded marks a payment whose fee cap exceeds the balance, which must be refused as invalid.
+	FlagUnfunded
 )
 
 // Microseconds is a compact duration of up to 71 minutes.

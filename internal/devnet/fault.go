@@ -13,9 +13,13 @@ import (
 // OneWayFlag is the argument that limits a cut to the direction from FROM to TO.
 const OneWayFlag = "--one-way"
 
+// RenewAction replaces certificates. It changes neither a process nor a link.
+const RenewAction = "renew"
+
 const (
 	leaderSelector       = "leader"
 	maxDelayMilliseconds = 600_000
+	maxValiditySeconds   = 365 * 24 * 3600
 )
 
 // faultSyntax describes the arguments of one action.
@@ -31,6 +35,7 @@ var faultSyntaxes = map[string]faultSyntax{
 	"start": {"NODES", 1, 0}, "wipe": {"NODES", 1, 0}, "freeze": {"GATEWAYS", 1, 0},
 	"cut": {"[--one-way] FROM TO", 2, 0}, "heal": {"[FROM TO]", 2, 0},
 	"delay": {"FROM TO MILLISECONDS", 2, maxDelayMilliseconds}, "loss": {"FROM TO PERCENT", 2, 100},
+	RenewAction: {"NODES SECONDS", 1, maxValiditySeconds},
 }
 
 // ListActions returns the names of the fault actions.
@@ -47,7 +52,7 @@ type Fault struct {
 	// Selectors holds NODES, or FROM and TO. Each is a list of node names, plural roles and "leader".
 	Selectors [][]string
 	IsOneWay  bool
-	// Amount is the milliseconds of a delay, or the percent of a loss.
+	// Amount is the milliseconds of a delay, the percent of a loss, or the seconds for which a certificate is valid.
 	Amount float64
 }
 

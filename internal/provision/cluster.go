@@ -247,6 +247,12 @@ func (c *Cluster) WriteBundle(node wire.NodeID, file *config.File, certificateVa
 	return writeTOML(filepath.Join(bundle, ConfigurationName), file)
 }
 
+// RenewCertificate writes a new certificate for the node's key into its bundle.
+func (c *Cluster) RenewCertificate(node wire.NodeID, validity time.Duration) error {
+	_, err := c.authority.Renew(GetBundlePath(c.Directory, node), node, validity)
+	return err
+}
+
 func writeTOML(path string, value any) error {
 	return diskio.WriteFile(path, func(writer io.Writer) error { return toml.NewEncoder(writer).Encode(value) })
 }

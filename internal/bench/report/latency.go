@@ -97,7 +97,7 @@ func (d *distribution) addMiss() {
 // addPayment leaves out payments that are meant to be refused.
 func (d *distribution) addPayment(payment *checker.Payment) {
 	switch {
-	case payment.Flags&(checker.FlagOversized|checker.FlagConflict) != 0:
+	case payment.Flags&(checker.FlagOversized|checker.FlagUnfunded|checker.FlagConflict) != 0:
 	case payment.Outcome.IsConfirmed() && payment.Flags&checker.FlagFailed == 0:
 		d.add(payment.Latency.Duration())
 	default:

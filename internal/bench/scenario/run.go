@@ -60,7 +60,7 @@ func (s *Scenario) Run(ctx context.Context, directory string, workload bench.Wor
 func (s *Scenario) NeedsLinkFaults() bool {
 	return slices.ContainsFunc(s.Steps, func(step Step) bool {
 		words := strings.Fields(step.Action)
-		return len(words) > 0 && impliedEffects[words[0]] == ""
+		return len(words) > 0 && impliedEffects[words[0]] == "" && words[0] != devnet.RenewAction
 	})
 }
 
@@ -240,6 +240,9 @@ func (r *runner) applyAction(ctx context.Context, text string) (checker.Fault, e
 }
 
 func (r *runner) trackFault(fault *checker.Fault) {
+	if fault.Action == devnet.RenewAction {
+		return
+	}
 	if impliedEffects[fault.Action] == "" {
 		r.hasLinkFaults = len(fault.From) > 0
 		return

@@ -21,6 +21,11 @@ type Targets struct {
 	ReadersCaughtUp      *Duration `toml:"readers_caught_up"`
 	VoidVisible          *Duration `toml:"void_visible"`
 	VoidCount            *int      `toml:"voids"`
+	// WorstSecondP99 is the worst p99 of a second from each measured action to the end of the load.
+	WorstSecondP99 *Duration `toml:"worst_second_p99"`
+	// HotSenderRecovery counts from the first preconfirmation after each measured action.
+	HotSenderRecovery *Duration `toml:"hot_sender_recovery"`
+	UnfundedRefusal   *Duration `toml:"unfunded_refusal"`
 	// ReadP99 is the worse of the recent and the old reads, and FailedReadCount their sum.
 	ReadP99                *Duration `toml:"read_p99"`
 	FailedReadCount        *int      `toml:"failed_reads"`
@@ -60,6 +65,9 @@ func (t *Targets) evaluate(history *checker.History, summary *report.Report, mea
 	addTime("p99 on the other gateways", t.P99OtherGateways, func() report.Milliseconds { return measureUnaffectedP99(history) })
 	addTime("Preconfirmations back", t.PreconfirmationsBack, measureWorst(measurePreconfirmationPause))
 	addTime("All readers caught up", t.ReadersCaughtUp, measureWorst(measureCatchUp))
+	addTime("p99 of the worst second", t.WorstSecondP99, measureWorst(measureWorstSecond))
+	addTime("All failed payments of the hot sender confirmed", t.HotSenderRecovery, measureWorst(measureHotSenderRecovery))
+	addTime("Slowest refusal of a payment that lacks funds", t.UnfundedRefusal, func() report.Milliseconds { return measureUnfundedRefusal(history) })
 	addTime("Voids visible", t.VoidVisible, func() report.Milliseconds { return summary.WorstVoidDelay })
 	addCount := func(name string, target *int, count int) {
 		if target != nil {
@@ -108,6 +116,44 @@ func measurePreconfirmationPause(history *checker.History, fault checker.Fault) 
 		}
 	}
 	return pause
+}
+
+func measureWorstSecond(history *checker.History, fault checker.Fault) (worst report.Milliseconds) {
+	for start := fault.BeganAt; start < history.Duration; start += time.Second {
+		worst = max(worst, report.MeasureLatency(history.Payments, func(payment *checker.Payment) bool {
+			return payment.ScheduledAt >= start && payment.ScheduledAt < start+time.Second
+		}).P99)
+	}
+	return worst
+}
+
+// measureHotSenderRecovery returns the time from the first preconfirmation after fault until the last confirmation
+// of a payment of the hot sender that had a failed attempt.
+func measureHotSenderRecovery(history *checker.History, fault checker.Fault) (worst report.Milliseconds) {
+	const flags = checker.FlagHotSender | checker.FlagFailed
+	pause := measurePreconfirmationPause(history, fault)
+	for index := range history.Payments {
+		if payment := &history.Payments[index]; payment.Flags&flags == flags {
+			if !payment.Outcome.IsConfirmed() || pause == report.Miss {
+				return report.Miss
+			}
+			worst = max(worst, report.ToMilliseconds(payment.AnsweredAt()-fault.BeganAt)-pause)
+		}
+	}
+	return worst
+}
+
+// measureUnfundedRefusal returns report.Miss if no payment lacked funds, or if one of them got no validation error.
+func measureUnfundedRefusal(history *checker.History) (worst report.Milliseconds) {
+	for index := range history.Payments {
+		if payment := &history.Payments[index]; payment.Flags&checker.FlagUnfunded != 0 {
+			if payment.Outcome != checker.OutcomeInvalid {
+				return report.Miss
+			}
+			worst = max(worst, report.ToMilliseconds(payment.Latency.Duration()))
+		}
+	}
+	return cmp.Or(worst, report.Miss)
 }
 
 // measureCatchUp returns the time until every reader that does not stall has received the seal of

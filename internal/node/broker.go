@@ -19,7 +19,7 @@ type brokerEnvironment struct {
 }
 
 func (p *process) startBroker() error {
-	authenticator := linkauth.New(p.ID.Role, p.keys.links)
+	authenticator := linkauth.New(p.ID.Role, p.keys.Links)
 	directory, err := p.openDataDirectory()
 	if err != nil {
 		return err

@@ -102,11 +102,11 @@ func newFollower(p *process) *follower {
 func (f *follower) initialize(state *ledger.Ledger, final *chain.Entry, archiver replica.Archiver) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	f.keys.final.SetChanges(state.GetSchedule().Changes)
+	f.keys.Final.SetChanges(state.GetSchedule().Changes)
 	f.machine = gateway.New(gateway.Options{
 		Genesis: f.Genesis, ID: f.ID, Environment: f, Logger: f.logger,
 		Verifiers: slices.Collect(maps.Keys(f.Verifiers)),
-		Ledger:    state, Final: final, Limits: replica.DefaultLimits, Archiver: voidRecorder{configRecorder{archiver, f.keys.final}, f.voids},
+		Ledger:    state, Final: final, Limits: replica.DefaultLimits, Archiver: voidRecorder{configRecorder{archiver, f.keys.Final}, f.voids},
 	})
 	f.view.publish(f.machine.Replica().View())
 	f.isRunning.Store(true)

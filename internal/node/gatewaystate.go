@@ -43,7 +43,7 @@ func openGatewayState(f *follower, directory *datadir.Directory) (*gatewayState,
 		minAccountCount = math.MaxInt
 	}
 	stored, err := statefiles.OpenGatewayState(statefiles.Options{
-		Directory: directory.StatePath(), Genesis: f.Genesis, Logger: f.logger, Remote: f.producers, Verifier: f.keys.final,
+		Directory: directory.StatePath(), Genesis: f.Genesis, Logger: f.logger, Remote: f.producers, Verifier: f.keys.Final,
 	}, minAccountCount)
 	return &gatewayState{follower: f, stored: stored, downloads: f.producers.NewCatchUp(f.ctx)}, err
 }
@@ -94,7 +94,7 @@ func (g *gatewayState) downloadBlockOrSnapshot(ctx context.Context, number uint6
 	} else if err == nil {
 		f.loop.schedule(func(now monotime.Time) {
 			f.machine.InstallSnapshot(now, state, final)
-			f.keys.final.SetChanges(f.machine.Replica().View().GetFinalSchedule(f.Genesis).Changes)
+			f.keys.Final.SetChanges(f.machine.Replica().View().GetFinalSchedule(f.Genesis).Changes)
 		})
 	}
 	return nil, err

@@ -13,6 +13,7 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/diskio"
 	"github.com/zamora-pay/zanzibar/internal/keyring"
 	"github.com/zamora-pay/zanzibar/internal/ledger"
+	"github.com/zamora-pay/zanzibar/internal/linkauth"
 	"github.com/zamora-pay/zanzibar/internal/monotime"
 	"github.com/zamora-pay/zanzibar/internal/replica"
 	"github.com/zamora-pay/zanzibar/internal/rotation"
@@ -27,32 +28,15 @@ const (
 	missingKeyLogInterval = 10 * time.Second
 )
 
-// keyState is what a process knows of the configuration changes.
-//
-//   - final holds the changes of the final chain. A broker has them from the gateways, and the others from their ledger.
-//     Its copy on disk makes a broker refuse a retired key from its start, and lets a producer check its archive before it has a ledger.
-//   - links checks what gateways relay. On a broker it is final. On a producer it follows the sealer's ledger.
-//   - announced holds what the gateways have told a producer, for links while that producer is behind.
-type keyState struct {
-	final, links, announced *chain.Verifier
-}
-
 func (p *process) initializeKeys() (err error) {
-	for _, verifier := range []**chain.Verifier{&p.keys.final, &p.keys.links, &p.keys.announced} {
-		if *verifier, err = chain.NewVerifier(p.Genesis); err != nil {
-			return err
-		}
-	}
-	if p.ID.Role == wire.RoleBroker {
-		p.keys.links, p.keys.announced = p.keys.final, p.keys.final
-	}
-	return nil
+	p.keys, err = linkauth.NewKeyState(p.Genesis, p.ID.Role)
+	return err
 }
 
 // newSigner returns a signer for the final chain. Its signature for a block whose key it lacks is zero.
 func (p *process) newSigner() *chain.ScheduledSigner {
 	return &chain.ScheduledSigner{
-		Setting: keyring.GetSetting(p.ID), Index: uint8(p.ID.Index), Keyring: p.Keyring, GetSchedule: p.keys.final.GetSchedule, Fallback: chain.NullSigner{},
+		Setting: keyring.GetSetting(p.ID), Index: uint8(p.ID.Index), Keyring: p.Keyring, GetSchedule: p.keys.Final.GetSchedule, Fallback: chain.NullSigner{},
 	}
 }
 
@@ -60,7 +44,7 @@ func (p *process) newSigner() *chain.ScheduledSigner {
 func (p *process) learnKeyChanges(from wire.Address, message wire.Message) bool {
 	announcement, isAnnouncement := message.(*wire.KeyChanges)
 	if isAnnouncement {
-		if _, err := p.keys.announced.LearnChanges(announcement.Changes); err != nil {
+		if err := p.keys.LearnAnnouncement(announcement); err != nil {
 			p.logger.Debug("ignored key changes", "from", from.Node.String(), "error", err)
 		}
 	}
@@ -68,15 +52,16 @@ func (p *process) learnKeyChanges(from wire.Address, message wire.Message) bool 
 }
 
 // watchKeys loads the stored changes from path. It then stores new ones, and loads the keys that they need.
+// The file makes a broker refuse a retired key from its start, and lets a producer check its archive before it has a ledger.
 func (p *process) watchKeys(path string) {
-	if err := loadConfigChanges(path, p.keys.final); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err := loadConfigChanges(path, p.keys.Final); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		p.logger.Warn("ignored the stored configuration changes, which the node learns again", "path", path, "error", err)
 	}
-	storedHash := p.keys.final.GetSchedule().ComputeHeadHash()
+	storedHash := p.keys.Final.GetSchedule().ComputeHeadHash()
 	missingKeyLog := rate.Sometimes{Interval: missingKeyLogInterval}
 	p.runTask(func() {
 		for checkedRevision := uint64(0); diskio.Sleep(p.ctx, p.Genesis.Scale(keyCheckPeriod)) == nil; {
-			revision, schedule := p.keys.final.GetRevision(), p.keys.final.GetSchedule()
+			revision, schedule := p.keys.Final.GetRevision(), p.keys.Final.GetSchedule()
 			if revision != checkedRevision && schedule.ComputeHeadHash() != storedHash {
 				if err := changefile.Write(path, schedule.Changes); err != nil {
 					p.logger.Warn("cannot store the configuration changes", "path", path, "error", err)
@@ -141,27 +126,23 @@ func (missingKeySigner) Sign(_ chain.Domain, block uint64, _ []byte) chain.Signa
 // newLedgerSigner returns the signer of the sealer whose ledger is state, after the seal final. Only its event loop may use the signer.
 func (s *sealer) newLedgerSigner(state *ledger.Ledger, final *chain.Entry) (chain.Signer, error) {
 	s.state = state
-	s.keys.links.SetChanges(state.GetSchedule().Changes)
+	s.keys.Links.SetChanges(state.GetSchedule().Changes)
 	signer := s.newSigner()
 	signer.GetSchedule, signer.Fallback = state.GetSchedule, missingKeySigner{}
 	return signer, s.checkKeys(state.GetSchedule(), final.Block+1, final.Block+stopMarginBlockCount)
 }
 
-// publishSchedule makes the links' verifier follow the ledger. A quorum leader has every change, and takes no gateway's word for one.
+// publishSchedule makes the links' verifier follow the ledger.
 func (s *sealer) publishSchedule() {
-	changes := s.state.GetSchedule().Changes
-	if announced := s.keys.announced.GetSchedule().Changes; len(announced) > len(changes) && s.machine.GetRole() != rotation.RoleLeader {
-		changes = announced
-	}
-	s.keys.links.SetChanges(changes)
+	s.keys.FollowLedger(s.state.GetSchedule().Changes, s.machine.GetRole() == rotation.RoleLeader)
 }
 
 // stopBeforeMissingKey hands over and returns an error shortly before a block whose key the producer lacks.
 func (s *sealer) stopBeforeMissingKey() error {
 	for diskio.Sleep(s.ctx, s.Genesis.Scale(keyCheckPeriod)) == nil {
 		if status := s.monitor.producer.Load(); status != nil {
-			s.keys.links.ObserveBlock(status.Final.Block)
-			if err := s.checkKeys(s.keys.final.GetSchedule(), status.SealedHeight+1, status.SealedHeight+stopMarginBlockCount); err != nil {
+			s.keys.Links.ObserveBlock(status.Final.Block)
+			if err := s.checkKeys(s.keys.Final.GetSchedule(), status.SealedHeight+1, status.SealedHeight+stopMarginBlockCount); err != nil {
 				s.drain()
 				return err
 			}

@@ -21,6 +21,7 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/connlimit"
 	"github.com/zamora-pay/zanzibar/internal/datadir"
 	"github.com/zamora-pay/zanzibar/internal/jsonrpc"
+	"github.com/zamora-pay/zanzibar/internal/linkauth"
 	"github.com/zamora-pay/zanzibar/internal/readerapi"
 	"github.com/zamora-pay/zanzibar/internal/socket"
 	"github.com/zamora-pay/zanzibar/internal/transport"
@@ -41,7 +42,7 @@ type process struct {
 	clock    clock
 	registry *prometheus.Registry
 	monitor  *monitor
-	keys     keyState
+	keys     linkauth.KeyState
 	// ctx ends when the process has drained or a task has failed. stopping ends earlier, when a stop is requested.
 	ctx, stopping context.Context
 	tasks         *errgroup.Group
@@ -187,7 +188,7 @@ func dialAll(mesh *transport.Mesh, role wire.Role, endpoints []string, lanes ...
 
 // newArchiveClient returns a client of the archives of all producers but this node.
 func (p *process) newArchiveClient(getLeader func() (wire.NodeID, bool)) *archiveclient.Client {
-	options := archiveclient.Options{Genesis: p.Genesis, Verifier: p.keys.final, GetLeader: getLeader}
+	options := archiveclient.Options{Genesis: p.Genesis, Verifier: p.keys.Final, GetLeader: getLeader}
 	for index, endpoint := range p.Producers {
 		if producer := wire.Producer(uint8(index)); producer != p.ID {
 			client, baseURL := transport.NewArchiveClient(p.Credentials, producer, endpoint)

@@ -80,7 +80,7 @@ func (p *process) startProducer() error {
 		control: newMailbox[envelope](loop, controlMailboxBytes), submitted: newMailbox[envelope](loop, paymentMailboxBytes),
 	}
 	s.PublishSeal(nil)
-	s.authenticator = linkauth.New(p.ID.Role, p.keys.links)
+	s.authenticator = linkauth.New(p.ID.Role, p.keys.Links)
 	s.remote = p.newArchiveClient(s.follower.getLeader)
 	s.downloads = s.remote.NewCatchUp(p.ctx)
 	s.mesh = p.newMesh(p.registry, s.receive, func(wire.Address) { loop.poll() })
@@ -136,7 +136,7 @@ func (s *sealer) restore() error {
 	s.archive, err = archive.Open(archive.Options{
 		Directory: directory.ArchivePath(), Genesis: s.Genesis, GenesisAccountsFile: s.GenesisAccountsFile,
 		RetentionBlocks: s.RetentionBlocks, Logger: s.logger, Remote: s.remote,
-		Signer: s.newSigner(), ProducerIndex: uint8(s.ID.Index), Verifier: s.keys.final,
+		Signer: s.newSigner(), ProducerIndex: uint8(s.ID.Index), Verifier: s.keys.Final,
 	})
 	if err != nil {
 		return err

@@ -34,6 +34,7 @@ func (c *cluster) checkCertificate(issuer *node, certificate *chain.Certificate)
 		return
 	}
 	h.lastCertificate = certificate
+	c.checkCertificateKeys(issuer, certificate)
 	var signers nodeSet
 	for _, ack := range certificate.Acks {
 		if acked := ack.Prefix.Position; acked.Block == position.Block && h.isAncestor(position, acked) {

@@ -100,7 +100,7 @@ func (c *cluster) newPayment(sender *wallet, nonce uint64, to common.Address, va
 	const protectedVOffset = 35
 	memo := make([]byte, memoBytes)
 	content, err := chain.ParsePayment(c.genesis, chain.MustEncodeRLP([]any{
-		nonce, c.genesis.BaseFee, chain.ComputeGasUsed(memo, 0, 0), to, value, memo,
+		nonce, c.drawGasPrice(), chain.ComputeGasUsed(memo, 0, 0), to, value, memo,
 		protectedVOffset + 2*c.genesis.ChainID, uint64(len(c.clients.payments) + 1), uint64(1),
 	}))
 	if err != nil {

@@ -40,6 +40,8 @@ type settings struct {
 	walletCount      int
 	// paymentWeight is the number of real payments whose CPU time a sealer spends on each simulated one. With 0, computation is free.
 	paymentWeight int
+	// changeCount is the number of configuration changes. With 0, signatures are constants.
+	changeCount int
 	// maxSealGap, maxServedSealGap and allowsVoids state what the faults of the run may cost.
 	maxSealGap, maxServedSealGap time.Duration
 	allowsVoids                  bool
@@ -58,6 +60,9 @@ type cluster struct {
 	network network
 	history history
 	clients clients
+	// signingKeys and configuration are nil if changeCount is 0.
+	signingKeys   signingKeys
+	configuration *configurationRecord
 	// onElection holds faults that wait for the next proposal or handover.
 	onElection []func()
 
@@ -72,7 +77,12 @@ func newCluster(random *rand.Rand, parameters settings, tracer Tracer) *cluster 
 	c := &cluster{scheduler: scheduler{random: random}, settings: parameters, tracer: tracer, genesis: chain.NewDefaultGenesis()}
 	c.genesis.TurnLength, c.genesis.RecordByteLimit = c.turnLength, chain.MinRecordByteLimit
 	c.genesis.ProducerKeys, c.genesis.BrokerKeys = make([]chain.PublicKey, chain.ProducerCount), make([]chain.PublicKey, brokerCount)
-	c.initializeHistory(c.createWallets())
+	state := c.createWallets()
+	if c.changeCount > 0 {
+		c.createGenesisKeys()
+		c.startChanges()
+	}
+	c.initializeHistory(state)
 	c.producers = c.addNodes(wire.RoleProducer, chain.ProducerCount)
 	c.brokers = c.addNodes(wire.RoleBroker, brokerCount)
 	c.gateways = c.addNodes(wire.RoleGateway, c.gatewayCount)

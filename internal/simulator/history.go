@@ -226,6 +226,7 @@ func (c *cluster) recordFinal(claimant *node, seal chain.Position) {
 			block := &chain.Block{Entries: path[index-int(entry.Offset) : index+1]}
 			h.blocks, h.finalAt = append(h.blocks, block), append(h.finalAt, c.now)
 			c.checkFinalBlock(block)
+			c.checkBlockConfiguration(block)
 		}
 	}
 }

@@ -22,11 +22,15 @@ func (n *node) startBroker() {
 	// The broker starts with the fewest entries that it permits, and gets the others later.
 	olderCount := sort.Search(len(stored), func(index int) bool { return !broker.CanStartWith(stored[index+1:], n.disk.state) })
 	machine := broker.New(broker.Options{
-		Genesis: c.genesis, Index: uint8(n.id.Index), Signer: fakeSigner{}, Environment: n, Logger: n.logger,
+		Genesis: c.genesis, Index: uint8(n.id.Index), Signer: n.newSigner(n.keys.Final.GetSchedule), Environment: n, Logger: n.logger,
 		RecordByteLimit: int(c.genesis.RecordByteLimit), RetentionBytes: brokerRetentionBytes, Entries: stored[olderCount:], IsPartial: olderCount > 0,
 	})
 	n.broker = machine
-	n.linkProcess = n.addProcess(func(now monotime.Time, received *input) { machine.HandleMessage(now, received.from, received.message) }, machine.Step)
+	n.linkProcess = n.addProcess(func(now monotime.Time, received *input) {
+		if n.admitMessage(received) {
+			machine.HandleMessage(now, received.from, received.message)
+		}
+	}, machine.Step)
 	if olderCount > 0 {
 		c.runAfter(c.drawDuration(time.Millisecond, maxBrokerLoadDuration), func() {
 			if n.incarnation != nil && n.broker == machine {

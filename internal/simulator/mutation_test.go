@@ -23,6 +23,16 @@ type mutation struct {
 
 var mutations = []mutation{
 	{
+		name:    "one producer's approval suffices for a change",
+		patches: []patch{{"chain/schedule.go", "len(change.Approvals) != FinalityQuorum", "len(change.Approvals) == 0"}},
+		test:    "TestConfigurationChangesUnderRandomFaults", check: CheckConfiguration,
+	},
+	{
+		name:    "a node signs with its old key for one more block",
+		patches: []patch{{"chain/signature.go", "GetKey(s.Setting, s.Index, block)", "GetKey(s.Setting, s.Index, max(block, 1)-1)"}},
+		test:    "TestConfigurationChangesUnderRandomFaults", check: CheckConfiguration,
+	},
+	{
 		name:    "a status ignores the forks and the abandoned batches of the producers",
 		patches: []patch{{"gateway/status.go", " && query.isHeld {", " && false {"}},
 		test:    "TestStoredPaymentIsNeverUnknown", check: CheckStatus,

@@ -10,6 +10,7 @@ import (
 
 	"github.com/zamora-pay/zanzibar/internal/broker"
 	"github.com/zamora-pay/zanzibar/internal/gateway"
+	"github.com/zamora-pay/zanzibar/internal/linkauth"
 	"github.com/zamora-pay/zanzibar/internal/monotime"
 	"github.com/zamora-pay/zanzibar/internal/wire"
 )
@@ -66,6 +67,7 @@ type node struct {
 	// freezeCount is the number of freezes in force on a gateway.
 	freezeCount int
 	votes       voteRecord
+	keys        linkauth.KeyState
 	// hiddenPauses lists the pauses that the clock did not see. The last may still be in force.
 	hiddenPauses []*timeRange
 }
@@ -86,6 +88,8 @@ type incarnation struct {
 	replay   replayWindow
 	// linkProcess gets the messages that are not for follower.
 	linkProcess *process
+	// authenticator is nil on a gateway, and in a run without configuration changes.
+	authenticator *linkauth.Authenticator
 }
 
 func (n *node) String() string { return n.id.String() }
@@ -110,6 +114,7 @@ func (n *node) start() {
 		startedAt: c.now, clockOrigin: c.drawDuration(monotime.Origin, 100*monotime.Origin),
 		skewPPM: c.random.Int64N(2*c.maxClockSkewPPM+1) - c.maxClockSkewPPM,
 	}
+	n.initializeKeys()
 	switch n.id.Role {
 	case wire.RoleProducer:
 		n.startProducer()

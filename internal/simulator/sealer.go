@@ -7,6 +7,7 @@ import (
 
 	"github.com/zamora-pay/zanzibar/internal/chain"
 	"github.com/zamora-pay/zanzibar/internal/commitment"
+	"github.com/zamora-pay/zanzibar/internal/ledger"
 	"github.com/zamora-pay/zanzibar/internal/monotime"
 	"github.com/zamora-pay/zanzibar/internal/producer"
 	"github.com/zamora-pay/zanzibar/internal/wire"
@@ -19,16 +20,12 @@ const (
 	snapshotPercent = 25
 )
 
-// fakeSigner returns a constant signature, which the state machines can tell from an absent one.
-type fakeSigner struct{}
-
-func (fakeSigner) Sign(chain.Domain, uint64, []byte) chain.Signature { return chain.Signature{1} }
-
 // sealer is the shell and the environment of a producer.Machine.
 type sealer struct {
 	*node
 	machine   *producer.Machine
 	processor *processor
+	state     *ledger.Ledger
 	// dutySince is the time from which promise 1 holds this producer to seal, or 0 if it does not.
 	dutySince time.Duration
 	// isNewChain is set on a first start, which waits for both peers.
@@ -42,13 +39,13 @@ func (n *node) startProducer() {
 		c.trace("%s downloads the snapshot of block %d", n, d.archivedHeight)
 	}
 	state, final := c.buildLedger(d.archivedHeight)
-	s := &sealer{node: n, isNewChain: d.isInitialized || d.state != nil && d.decodeState().Promised == 0}
+	s := &sealer{node: n, state: state, isNewChain: d.isInitialized || d.state != nil && d.decodeState().Promised == 0}
 	n.sealer, s.processor = s, &processor{Builder: commitment.NewBuilder(), sealer: s}
 	n.startFollower(state.Clone(), final)
 	n.beginVoteRecord()
 	var err error
 	s.machine, err = producer.New(n.readClock(), producer.Options{
-		Genesis: c.genesis, Index: uint8(n.id.Index), Signer: fakeSigner{}, Environment: s, Roots: s.processor,
+		Genesis: c.genesis, Index: uint8(n.id.Index), Signer: n.newSigner(state.GetSchedule), Environment: s, Roots: s.processor,
 		Random: rand.New(rand.NewPCG(c.random.Uint64(), 0)), Logger: n.logger, Ledger: state, Final: final, LoadDuration: c.loadDuration,
 		StepPaymentCount: c.limits.StepPaymentCount,
 		Stored:           producer.Stored{Entries: slices.Clone(d.entries), State: d.state, IsDamaged: d.isMarked, IsInitialized: d.isInitialized},
@@ -60,6 +57,9 @@ func (n *node) startProducer() {
 }
 
 func (s *sealer) handleMessage(now monotime.Time, received *input) {
+	if !s.admitMessage(received) {
+		return
+	}
 	message := received.message
 	switch content := message.(type) {
 	case *wire.Submit:
@@ -79,6 +79,7 @@ func (s *sealer) step(now monotime.Time) monotime.Time {
 		return now
 	}
 	wakeAt := s.machine.Step(now)
+	s.publishSchedule()
 	s.processor.chargeWork()
 	return wakeAt
 }

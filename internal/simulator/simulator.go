@@ -3,7 +3,7 @@
 //
 // A run uses one goroutine and one random generator, so its seed reproduces it exactly. It ends with all
 // faults healed, and the cluster must then finalize, preconfirm, and resolve every accepted payment.
-// Signatures, sockets, files and the archive are models.
+// Sockets, files and the archive are models. So are signatures, below FirstChangeSeed.
 package simulator
 
 import (
@@ -35,6 +35,7 @@ const (
 	CheckProof           Check = "lost proof"
 	CheckLinearizability Check = "linearizability"
 	CheckLedger          Check = "ledger"
+	CheckConfiguration   Check = "configuration change"
 	CheckProgress        Check = "progress"
 	CheckPanic           Check = "panic"
 )
@@ -93,39 +94,36 @@ func Run(seed uint64, tracer Tracer) Result {
 	if seed/8%2 == 1 {
 		parameters.setPaymentRate(loadedPaymentRate)
 	}
-	logFaultCount, lossCount, producerFaultCount := random.IntN(4), random.IntN(5), 1+random.IntN(4)
+	mix := faultMix{logFaultCount: random.IntN(4), lossCount: random.IntN(5), producerFaultCount: 1 + random.IntN(4), strandsProducer: seed%8 == 2}
 	switch seed % 8 {
 	case 0:
-		logFaultCount, lossCount, producerFaultCount = 2+random.IntN(6), 0, 0
+		mix = faultMix{logFaultCount: 2 + random.IntN(6)}
 		parameters.maxSealGap, parameters.maxServedSealGap, parameters.allowsVoids = logFaultSealGap, promisedSealGap, false
 	case 1:
-		lossCount, producerFaultCount = 1, 0
+		mix.lossCount, mix.producerFaultCount = 1, 0
 		parameters.maxSealGap, parameters.allowsVoids = singleLossSealGap, false
+	}
+	if seed >= FirstChangeSeed {
+		parameters.changeCount = 2 + random.IntN(5)
 	}
 	c := newCluster(random, parameters, tracer)
 	c.trace("settings %+v", parameters)
 	c.runFor(c.drawDuration(300*time.Millisecond, 1300*time.Millisecond))
 
-	plan, window := faultPlan{cluster: c}, drawElement(random, time.Second, 3*time.Second, 5*time.Second)
-	if seed%8 == 2 {
-		c.runAfter(c.drawDuration(0, window), func() { plan.inject((*cluster).strandProducer, c.drawDuration(2*time.Second, 4*time.Second)) })
-		window, lossCount, producerFaultCount = window+2*time.Second, lossCount/2, producerFaultCount/2
+	c.runFaults(mix)
+	var lastChangeHeight uint64
+	if c.changeCount > 0 && c.violation == nil {
+		// The first faults met the recording of the changes. The second meet the blocks at which they take effect.
+		c.requireRecovery()
+		lastChangeHeight = c.waitForChanges()
+		c.waitForFinalHeight(lastChangeHeight - 2 - random.Uint64N(4))
+		c.runFaults(mix)
 	}
-	for range logFaultCount {
-		plan.schedule(window, logFaults)
-	}
-	for range lossCount {
-		plan.schedule(window, producerLosses)
-	}
-	for range producerFaultCount {
-		plan.schedule(window, producerFaults)
-	}
-	c.runFor(window + c.drawDuration(500*time.Millisecond, 3500*time.Millisecond))
 	if c.violation == nil {
-		plan.end()
 		if seed%8 >= 5 {
 			c.requireQuorumOfTwo()
 		}
+		c.waitForFinalHeight(lastChangeHeight)
 		c.finish()
 	}
 	h := &c.history
@@ -134,6 +132,34 @@ func Run(seed uint64, tracer Tracer) Result {
 		Statuses:     c.clients.statusCount,
 		QuorumEpochs: h.openCount, SoloEpochs: h.soloOpenCount, Voids: len(h.voids), Rejections: h.rejectionCount, OldAnswers: h.replayCount,
 	}}
+}
+
+// faultMix says how many faults of each class runFaults draws.
+type faultMix struct {
+	logFaultCount, lossCount, producerFaultCount int
+	strandsProducer                              bool
+}
+
+// runFaults injects random faults for a few seconds, and heals them.
+func (c *cluster) runFaults(mix faultMix) {
+	plan, window := faultPlan{cluster: c}, drawElement(c.random, time.Second, 3*time.Second, 5*time.Second)
+	if mix.strandsProducer {
+		c.runAfter(c.drawDuration(0, window), func() { plan.inject((*cluster).strandProducer, c.drawDuration(2*time.Second, 4*time.Second)) })
+		window, mix.lossCount, mix.producerFaultCount = window+2*time.Second, mix.lossCount/2, mix.producerFaultCount/2
+	}
+	for range mix.logFaultCount {
+		plan.schedule(window, logFaults)
+	}
+	for range mix.lossCount {
+		plan.schedule(window, producerLosses)
+	}
+	for range mix.producerFaultCount {
+		plan.schedule(window, producerFaults)
+	}
+	c.runFor(window + c.drawDuration(500*time.Millisecond, 3500*time.Millisecond))
+	if c.violation == nil {
+		plan.end()
+	}
 }
 
 // requireQuorumOfTwo stops one producer as the faults end, and demands that the other two finalize a block
@@ -157,12 +183,17 @@ func (c *cluster) requireQuorumOfTwo() {
 	start()
 }
 
-// finish demands progress of a healed cluster, stops the load, and makes the checks that need the end of the run.
-func (c *cluster) finish() {
+// requireRecovery demands finality and preconfirmations at every node of a healed cluster.
+func (c *cluster) requireRecovery() {
 	healedAt := c.now
 	c.trace("all faults are healed")
 	timeout := max(recoveryTimeout, c.network.latestArrival-healedAt+deliveredRecoveryTimeout)
 	c.require(CheckProgress, timeout, func() string { return c.findUnrecovered(healedAt) })
+}
+
+// finish demands progress of a healed cluster, stops the load, and makes the checks that need the end of the run.
+func (c *cluster) finish() {
+	c.requireRecovery()
 	c.clients.isStopped = true
 	c.require(CheckOutcome, outcomeTimeout, c.findUnresolved)
 	if c.violation == nil {

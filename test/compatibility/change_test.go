@@ -1,0 +1,79 @@
+package compatibility
+
+import (
+	"encoding/csv"
+	"fmt"
+	"math/big"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/params"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+// TestChainOfEachReleaseTakesChanges replaces so many keys that no proof can do without a new one, and raises the fee.
+func TestChainOfEachReleaseTakesChanges(t *testing.T) {
+	paths, err := filepath.Glob("testdata/*.tar.gz")
+	require.NoError(t, err)
+	require.NotEmpty(t, paths)
+	for _, path := range paths {
+		t.Run(filepath.Base(path), func(t *testing.T) { checkChanges(t, path) })
+	}
+}
+
+func checkChanges(t *testing.T, fixturePath string) {
+	const noticeBlockCount = 15
+	cluster, recorded := startFixture(t, fixturePath)
+	ctx, gateway, genesisPath := newContext(t), newClient(t, cluster.ListRPCURLs("gateway")...), cluster.ReadManifest().GenesisFile
+	runInCluster := func(arguments ...string) string {
+		return runCommand(t, cluster, append(arguments, "--dir", cluster.Directory)...)
+	}
+	recordChange := func(flags ...string) {
+		path := filepath.Join(t.TempDir(), "change.json")
+		runInCluster(append([]string{"change", "propose", path, "--notice", fmt.Sprint(noticeBlockCount)}, flags...)...)
+		runInCluster("change", "approve", path, "producer-0")
+		runInCluster("change", "approve", path, "producer-2")
+		runInCluster("change", "submit", path)
+	}
+	for _, name := range []string{"producer-0", "producer-1", "broker-0", "broker-1", "broker-2"} {
+		recordChange("--node", name, "--public-key", strings.TrimSpace(runInCluster("change", "new-key", name)))
+	}
+	oldFee, feeAccount := cluster.ReadGenesis().BaseFee, common.Address{0xfe}
+	recordChange("--fee-account", feeAccount.Hex())
+	recordChange("--base-fee", fmt.Sprint(3*oldFee))
+	changes, err := gateway.GetConfigChanges(ctx)
+	require.NoError(t, err)
+	height := changes[len(changes)-1].Height
+	waitForHeights(t, gateway, func(current heights) bool { return current.FinalHeight >= height })
+
+	newProofPath := filepath.Join(t.TempDir(), "proof.json")
+	runInCluster("send", "--to", merchant.Hex(), "--proof", newProofPath)
+	for _, path := range []string{newProofPath, filepath.Join(cluster.Directory, proofsName, recorded.AtEnd.Preconfirmed[0].Hex()+".json")} {
+		runCommand(t, cluster, "verify", path, "--genesis", genesisPath)
+	}
+	runInCluster("verify")
+
+	page, err := gateway.ListPayments(ctx, merchant, "")
+	require.NoError(t, err)
+	for index, expectedFee := range map[int]uint64{0: oldFee, len(page.Payments) - 1: 3 * oldFee} {
+		var receipt types.Receipt
+		payment := page.Payments[index]
+		require.NoError(t, gateway.Call(ctx, &receipt, "eth_getTransactionReceipt", payment.Hash))
+		assert.Equal(t, expectedFee, receipt.EffectiveGasPrice.Uint64())
+		assert.Equal(t, new(big.Int).SetUint64(expectedFee*receipt.GasUsed), payment.Fee)
+		runInCluster("verify", payment.Hash.Hex())
+	}
+	var history struct{ BaseFeePerGas []hexutil.Uint64 }
+	require.NoError(t, gateway.Call(ctx, &history, "eth_feeHistory", "0x1", height-1))
+	assert.Equal(t, []hexutil.Uint64{hexutil.Uint64(oldFee), hexutil.Uint64(3 * oldFee)}, history.BaseFeePerGas)
+
+	rows, err := csv.NewReader(strings.NewReader(runInCluster("statement", feeAccount.Hex()))).ReadAll()
+	require.NoError(t, err)
+	require.Len(t, rows, 4, "the header, the opening balance, one block's fees and the closing balance")
+	assert.Subset(t, rows[2], []string{"fee_income", fmt.Sprint(3 * oldFee * params.TxGas)})
+}

@@ -3,7 +3,7 @@ package client
 import (
 	"github.com/ethereum/go-ethereum/common"
 
-	"github.com/zamora-pay/zanzibar/internal/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 )
 
 // ParseAddress parses an address that a person typed or pasted. It refuses the zero address, and an

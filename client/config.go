@@ -10,7 +10,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
-	"github.com/zamora-pay/zanzibar/internal/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 )
 
 // gasPriceLifetime is how long a Client reuses a gas price. It scales with the block interval, and is

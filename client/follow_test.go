@@ -20,10 +20,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zamora-pay/zanzibar/client"
-	"github.com/zamora-pay/zanzibar/internal/allocation"
-	"github.com/zamora-pay/zanzibar/internal/chainfixture"
-	"github.com/zamora-pay/zanzibar/internal/jsonrpc"
-	"github.com/zamora-pay/zanzibar/internal/readerapi"
+	"github.com/zamora-pay/zanzibar/internal/api/jsonrpc"
+	"github.com/zamora-pay/zanzibar/internal/api/readerapi"
+	"github.com/zamora-pay/zanzibar/internal/state/allocation"
+	"github.com/zamora-pay/zanzibar/internal/testing/chainfixture"
 )
 
 // startReaderGateway serves branch as it is now, and claims to be fresh for ever.

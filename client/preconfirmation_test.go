@@ -12,9 +12,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zamora-pay/zanzibar/client"
-	"github.com/zamora-pay/zanzibar/internal/chain"
-	"github.com/zamora-pay/zanzibar/internal/chainfixture"
-	"github.com/zamora-pay/zanzibar/internal/proof"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/proof"
+	"github.com/zamora-pay/zanzibar/internal/testing/chainfixture"
 )
 
 // newScriptedClient returns a client whose gateway answers each method with fixed JSON.

@@ -3,8 +3,8 @@ package client
 import (
 	"time"
 
-	"github.com/zamora-pay/zanzibar/internal/breaker"
-	"github.com/zamora-pay/zanzibar/internal/monotime"
+	"github.com/zamora-pay/zanzibar/internal/base/breaker"
+	"github.com/zamora-pay/zanzibar/internal/base/monotime"
 )
 
 const (

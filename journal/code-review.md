@@ -62,7 +62,7 @@ Only the benchmark's fsync floor imports Pebble, for its `vfs`.
 
 `deadcode -test` finds nothing. The largest pairs of `duplicates` are generated code, test tables, imports and constant blocks. Reading found more: waking
 all waiters by closing a channel is written five times, and `archive/cache.go` and `readerapi/bytecache.go` are the same byte-bounded LRU.
-They are now `internal/broadcast` and `internal/bytecache`. `node.publication` stays, because it pairs a value with its channel without a lock. `diskio.WriteFile` is the
+They are now `internal/base/broadcast` and `internal/base/bytecache`. `node.publication` stays, because it pairs a value with its channel without a lock. `diskio.WriteFile` is the
 only atomic writer under `internal/`; the till example uses renameio, as an outside program would. Without `-test`, `deadcode` lists two functions of the product's internal packages, which
 tests use: `bench.NewWorkload` and `proof.Build`. A search for non-standard vocabulary and diary comments found none. Fuzz tests were added for certificate slots, the hello and a
 gateway's messages.

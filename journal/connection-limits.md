@@ -12,7 +12,7 @@ handshakes and the metrics port any number, so each could also take the descript
 | Evict the least recently active connection | It would close quiet subscribers, and needs a lock or a clock read for each message. |
 | Evict a connection that waits for a request, oldest first (chosen) | Two atomic stores for each HTTP request, none for a WebSocket message. |
 
-The shares are fixed fractions of the limit (`internal/connlimit`). One shared pool would use descriptors better, but a flood of the
+The shares are fixed fractions of the limit (`internal/network/connlimit`). One shared pool would use descriptors better, but a flood of the
 public port could then take the metrics port's, when an operator needs it most.
 
 **Result.** Under `ulimit -n 4096`, with 4,200 idle connections to each of the API and metrics ports, a gateway held 2,778 descriptors and a

@@ -1,7 +1,7 @@
 # Funding 2 million devnet wallets
 
 Hardware: a 32-vCPU AMD EPYC VM, shared with other builds and tests. Figures are from `go test -bench` in
-internal/allocation. A single figure is a single run.
+internal/state/allocation. A single figure is a single run.
 
 ## Problem
 

@@ -11,7 +11,7 @@ A 32-vCPU AMD EPYC VM. ext4 mounted with `discard`, on a virtio disk with one qu
 write is two requests. **The machine and its disk were shared** with other builds and tests, at a load average of 4 to 185.
 Trust the order of the medians, and not the tails. One writer alone took 0.66 ms per direct 4 KiB durable overwrite (`dd`, mean, under that load).
 
-`go test ./internal/entrystore -run xxx -bench . -benchtime 1x`: eight writers, one item every 500 µs each, open loop, with group
+`go test ./internal/storage/entrystore -run xxx -bench . -benchtime 1x`: eight writers, one item every 500 µs each, open loop, with group
 commit. Latency runs from the scheduled arrival, so it includes the wait for the write in progress.
 
 ## Options

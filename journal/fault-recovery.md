@@ -146,7 +146,7 @@ All five promises held, with a worst gap of 1.016 s. The test takes 24 s, and 35
 
 Three had a part without a test: bursts in the last 20 ms of a block (12), a torn, corrupted or old disk under a real producer (17),
 and recovery within 2 s of an overload (24). Each has one now. A leader that sends heartbeats but cannot seal (16) exists only as a hung disk
-in the simulator. The bound on memory under a herd (11) is tested in `internal/readerapi`, and not asserted on processes.
+in the simulator. The bound on memory under a herd (11) is tested in `internal/api/readerapi`, and not asserted on processes.
 
 ## The fault tests on 2 cores
 

@@ -27,7 +27,7 @@ lookup searches several runs per factor. Both grow with the history; only 4 mill
 
 ## The whole archive
 
-`go test ./internal/archive -run xxx -bench . -benchtime 1x`, twice, at load averages of 4 and 166. 2 million accounts, 1,000 entries per block.
+`go test ./internal/storage/archive -run xxx -bench . -benchtime 1x`, twice, at load averages of 4 and 166. 2 million accounts, 1,000 entries per block.
 
 | | Run 1 | Run 2 |
 | --- | --- | --- |

@@ -9,7 +9,7 @@ concurrently, which reorders a sender's nonces.
 
 ## Options and numbers
 
-`go test ./internal/jsonrpc -run xxx -bench Call -benchtime 300ms -cpu 2`, three runs, on a 32-vCPU AMD
+`go test ./internal/api/jsonrpc -run xxx -bench Call -benchtime 300ms -cpu 2`, three runs, on a 32-vCPU AMD
 EPYC VM over loopback. The VM was shared with other builds and tests (load average 12 to 13), so compare
 the columns, not the absolute values. The figure is the CPU time of the server and of a minimal client in
 one process, per call, from the best to the worst run. The request has the size of a transfer, the result
@@ -52,7 +52,7 @@ flood had a p99 of 10 ms.
 | | Payment p99 | Within 100 ms | Reads served per second |
 | --- | --- | --- | --- |
 | budgets only | 1.7 s, 2.1 s, a miss | 25 to 28% | 60,000 to 131,000 |
-| turns (`internal/jsonrpc/turn.go`) | 23, 26, 28 ms | 100% | 226,000 to 267,000 |
+| turns (`internal/api/jsonrpc/turn.go`) | 23, 26, 28 ms | 100% | 226,000 to 267,000 |
 
 After 16 reads in one burst a connection needs one of `GOMAXPROCS/2` turns for each 64 more, and keeps it
 until those goroutines have started. The flood then waits in its sockets, and the short run queues also
@@ -69,7 +69,7 @@ That was wrong: a write that never waits is safe there. See [reader-scale.md](re
 
 ## Blocks
 
-`go test ./internal/walletapi -run xxx -bench EncodeBlock -benchtime 200ms -cpu 2`, one run, per payment:
+`go test ./internal/api/walletapi -run xxx -bench EncodeBlock -benchtime 200ms -cpu 2`, one run, per payment:
 hashes 81 ns, raw entries 338 ns, receipts 680 ns, full transactions 3.6 µs. A full block of 100,000
 payments therefore takes 0.36 s of one core. Each encoding is built once, shared by concurrent callers and
 cached, and at most a quarter of the cores build large ones. viem and ethers read the latest block's hashes

@@ -1,7 +1,7 @@
 # Ledger: one table, changed in place, with an undo journal
 
 Hardware: a 32-vCPU AMD EPYC VM, shared with other builds and tests (load average 2 to 14), no disk or network
-involved. Figures are from `go test -bench` in internal/ledger and internal/chain. A single figure is a single run.
+involved. Figures are from `go test -bench` in internal/state/ledger and internal/protocol/chain. A single figure is a single run.
 
 ## Problem
 

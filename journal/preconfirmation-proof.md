@@ -30,7 +30,7 @@ Only the last was built. The sizes of the first two are estimates.
 
 ## Cost
 
-`go test ./internal/proof -bench .`, one run on a 32-vCPU AMD EPYC VM that other jobs shared.
+`go test ./internal/protocol/proof -bench .`, one run on a 32-vCPU AMD EPYC VM that other jobs shared.
 
 | Payments in the block | Build without a cache | Build with the cache | Verify |
 | --- | --- | --- | --- |

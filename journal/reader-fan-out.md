@@ -18,7 +18,7 @@ the reader got.
 
 ## Measurements
 
-`go test ./internal/readerapi -run xxx -bench . -benchtime 1x`: one gateway's reader API over an in-memory
+`go test ./internal/api/readerapi -run xxx -bench . -benchtime 1x`: one gateway's reader API over an in-memory
 chain, with its clients in the same process, on loopback. There is no fsync or consensus in these figures. The
 machine is a 32-vCPU AMD EPYC VM that other jobs shared (load average 4 to 10). Cores include the clients and
 the generator, which take 0.7 to 0.9 cores with a single reader. Each variant ran three times, alternating with

@@ -60,7 +60,7 @@ and removes all of the leader's extra load, which would otherwise grow with the 
 | The descriptor table is grown at the start. | A loop of `dup` in a process with two threads stalled for 20 to 36 ms at 256, 512, 1,024, 2,048 and 4,096. | Not measured on a node. |
 
 CPU per call of the wallet API and a minimal client in one process, in µs, with a backend that answers at once. Shared, 2 threads, three
-alternating runs. The harness was `BenchmarkCall` of `internal/jsonrpc` with the real handlers.
+alternating runs. The harness was `BenchmarkCall` of `internal/api/jsonrpc` with the real handlers.
 
 | | WebSocket, one call | WebSocket, 100 in flight | HTTP, one call | HTTP, batch of 100 |
 | --- | --- | --- | --- | --- |
@@ -100,7 +100,7 @@ queue, and reads of payments older than the window could not exceed it however m
 | Batched lookups | Not built. A miss takes 40 µs in the producer's index, so 40,000/s need 1.6 cores there, and a larger flood starves the rest again. |
 | A cache of absent hashes | Not built. It helps only with repeated hashes. |
 | A larger window | Not built. Its entries are full of pointers, which every collection scans. |
-| A cache without pointers, a Bloom filter, and turns by connection (`internal/lookupguard`) | Chosen. The filter answers misses only while it covers the whole chain. After that, and after a restart, the turns protect other clients. |
+| A cache without pointers, a Bloom filter, and turns by connection (`internal/api/lookupguard`) | Chosen. The filter answers misses only while it covers the whole chain. After that, and after a restart, the turns protect other clients. |
 
 Shared. Four WebSockets polled 40,000 random hashes a second on one gateway, while 1,000 receipts from beyond its window were read over HTTP at 200/s.
 

@@ -1,7 +1,7 @@
 # Block roots: two Patricia tries and a lattice hash, built as the block grows
 
 Hardware: a 32-vCPU AMD EPYC VM with AVX-512, shared with other builds and tests (load average 2 to 14). Figures are
-from `go test -bench` in internal/commitment. A single figure is a single run.
+from `go test -bench` in internal/state/commitment. A single figure is a single run.
 
 [producer-execution.md](producer-execution.md) replaces the SSE2 loop and the StackTrie described here.
 

@@ -15,7 +15,7 @@ would still need our own bounded queue and redial policy. They were not built, s
 
 A link has one queue of message pointers and one writer, which encodes all that is queued into one TLS write. The reader decodes frames of up to 16 KiB in its read buffer.
 
-`go test ./internal/transport -run '^$' -bench .`, a message with one 120-byte payment, echoed on loopback within one process:
+`go test ./internal/network/transport -run '^$' -bench .`, a message with one 120-byte payment, echoed on loopback within one process:
 
 | Case | Runs |
 | --- | --- |

@@ -14,7 +14,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/zamora-pay/zanzibar/internal/simulator"
+	"github.com/zamora-pay/zanzibar/internal/testing/simulator"
 )
 
 // heapBytesPerWorker replaces the collector's default target, which is tiny because a run keeps little memory.

@@ -10,11 +10,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/zamora-pay/zanzibar/internal/backup"
-	"github.com/zamora-pay/zanzibar/internal/config"
-	"github.com/zamora-pay/zanzibar/internal/diskio"
+	"github.com/zamora-pay/zanzibar/internal/base/diskio"
 	"github.com/zamora-pay/zanzibar/internal/node"
-	"github.com/zamora-pay/zanzibar/internal/wire"
+	"github.com/zamora-pay/zanzibar/internal/node/config"
+	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
+	"github.com/zamora-pay/zanzibar/internal/storage/archive/backup"
 )
 
 func init() {

@@ -16,11 +16,11 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/spf13/cobra"
 
-	"github.com/zamora-pay/zanzibar/internal/bench"
-	"github.com/zamora-pay/zanzibar/internal/bench/report"
-	"github.com/zamora-pay/zanzibar/internal/bench/scenario"
-	"github.com/zamora-pay/zanzibar/internal/checker"
-	"github.com/zamora-pay/zanzibar/internal/devnet"
+	"github.com/zamora-pay/zanzibar/internal/tools/bench"
+	"github.com/zamora-pay/zanzibar/internal/tools/bench/report"
+	"github.com/zamora-pay/zanzibar/internal/tools/bench/scenario"
+	"github.com/zamora-pay/zanzibar/internal/tools/checker"
+	"github.com/zamora-pay/zanzibar/internal/tools/devnet"
 )
 
 const (

@@ -15,13 +15,13 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/zamora-pay/zanzibar/client"
-	"github.com/zamora-pay/zanzibar/internal/chain"
-	"github.com/zamora-pay/zanzibar/internal/changefile"
-	"github.com/zamora-pay/zanzibar/internal/config"
-	"github.com/zamora-pay/zanzibar/internal/diskio"
-	"github.com/zamora-pay/zanzibar/internal/keyring"
-	"github.com/zamora-pay/zanzibar/internal/provision"
-	"github.com/zamora-pay/zanzibar/internal/wire"
+	"github.com/zamora-pay/zanzibar/internal/base/diskio"
+	"github.com/zamora-pay/zanzibar/internal/node/config"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
+	"github.com/zamora-pay/zanzibar/internal/storage/changefile"
+	"github.com/zamora-pay/zanzibar/internal/storage/keyring"
+	"github.com/zamora-pay/zanzibar/internal/tools/provision"
 )
 
 func init() { registerCommand(newChangeCommand) }

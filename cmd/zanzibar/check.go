@@ -11,8 +11,8 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/zamora-pay/zanzibar/internal/bench/report"
-	"github.com/zamora-pay/zanzibar/internal/checker"
+	"github.com/zamora-pay/zanzibar/internal/tools/bench/report"
+	"github.com/zamora-pay/zanzibar/internal/tools/checker"
 )
 
 func init() { registerCommand(newCheckCommand) }

@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/zamora-pay/zanzibar/internal/devnet"
+	"github.com/zamora-pay/zanzibar/internal/tools/devnet"
 )
 
 func init() { registerCommand(newDevnetCommand) }

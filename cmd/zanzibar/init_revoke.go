@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/zamora-pay/zanzibar/internal/provision"
+	"github.com/zamora-pay/zanzibar/internal/tools/provision"
 )
 
 func newRevokeCommand(directory *string) *cobra.Command {

@@ -9,11 +9,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/zamora-pay/zanzibar/internal/asynclog"
-	"github.com/zamora-pay/zanzibar/internal/config"
-	"github.com/zamora-pay/zanzibar/internal/monotime"
+	"github.com/zamora-pay/zanzibar/internal/base/asynclog"
+	"github.com/zamora-pay/zanzibar/internal/base/monotime"
 	"github.com/zamora-pay/zanzibar/internal/node"
-	"github.com/zamora-pay/zanzibar/internal/wire"
+	"github.com/zamora-pay/zanzibar/internal/node/config"
+	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 )
 
 const (

@@ -9,9 +9,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/zamora-pay/zanzibar/client"
-	"github.com/zamora-pay/zanzibar/internal/chain"
-	"github.com/zamora-pay/zanzibar/internal/diskio"
-	"github.com/zamora-pay/zanzibar/internal/statement"
+	"github.com/zamora-pay/zanzibar/internal/base/diskio"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/tools/statement"
 )
 
 func init() { registerCommand(newStatementCommand) }

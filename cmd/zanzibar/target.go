@@ -4,8 +4,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/zamora-pay/zanzibar/client"
-	"github.com/zamora-pay/zanzibar/internal/devnet"
-	"github.com/zamora-pay/zanzibar/internal/endpoints"
+	"github.com/zamora-pay/zanzibar/internal/tools/devnet"
+	"github.com/zamora-pay/zanzibar/internal/tools/endpoints"
 )
 
 // clusterTarget holds the flags with which send, status and verify find a cluster.

@@ -18,12 +18,12 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/zamora-pay/zanzibar/client"
-	"github.com/zamora-pay/zanzibar/internal/audit"
-	"github.com/zamora-pay/zanzibar/internal/chain"
-	"github.com/zamora-pay/zanzibar/internal/changefile"
-	"github.com/zamora-pay/zanzibar/internal/proof"
-	"github.com/zamora-pay/zanzibar/internal/provision"
-	"github.com/zamora-pay/zanzibar/internal/wire"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/proof"
+	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
+	"github.com/zamora-pay/zanzibar/internal/storage/changefile"
+	"github.com/zamora-pay/zanzibar/internal/tools/audit"
+	"github.com/zamora-pay/zanzibar/internal/tools/provision"
 )
 
 func init() { registerCommand(newVerifyCommand) }

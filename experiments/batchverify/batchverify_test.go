@@ -11,7 +11,7 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/stretchr/testify/require"
 
-	"github.com/zamora-pay/zanzibar/internal/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 )
 
 func signDigest(t testing.TB, sender uint64, digest common.Hash) (chain.SenderSignature, *Hint) {

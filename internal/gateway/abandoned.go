@@ -3,8 +3,8 @@ package gateway
 import (
 	"time"
 
-	"github.com/zamora-pay/zanzibar/internal/chain"
-	"github.com/zamora-pay/zanzibar/internal/monotime"
+	"github.com/zamora-pay/zanzibar/internal/base/monotime"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 )
 
 const (

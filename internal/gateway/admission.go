@@ -3,7 +3,7 @@ package gateway
 import (
 	"time"
 
-	"github.com/zamora-pay/zanzibar/internal/monotime"
+	"github.com/zamora-pay/zanzibar/internal/base/monotime"
 )
 
 const (

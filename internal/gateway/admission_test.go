@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/zamora-pay/zanzibar/internal/monotime"
+	"github.com/zamora-pay/zanzibar/internal/base/monotime"
 )
 
 // queueModel is one queue that serves servedPerMillisecond payments for gateways with equal loads, for modelMilliseconds.

@@ -3,9 +3,9 @@ package gateway
 import (
 	"fmt"
 
-	"github.com/zamora-pay/zanzibar/internal/chainview"
-	"github.com/zamora-pay/zanzibar/internal/monotime"
-	"github.com/zamora-pay/zanzibar/internal/wire"
+	"github.com/zamora-pay/zanzibar/internal/base/monotime"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
+	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 )
 
 // maxUndecidedRefusalsPerStep keeps a gateway whose view lags from spending its steps on the refusals that wait for the view.

@@ -8,11 +8,11 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/stretchr/testify/require"
 
-	"github.com/zamora-pay/zanzibar/internal/chainfixture"
-	"github.com/zamora-pay/zanzibar/internal/chainview"
-	"github.com/zamora-pay/zanzibar/internal/monotime"
-	"github.com/zamora-pay/zanzibar/internal/replica"
-	"github.com/zamora-pay/zanzibar/internal/wire"
+	"github.com/zamora-pay/zanzibar/internal/base/monotime"
+	"github.com/zamora-pay/zanzibar/internal/gateway/replica"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
+	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
+	"github.com/zamora-pay/zanzibar/internal/testing/chainfixture"
 )
 
 // A heartbeat can arrive before its entries, so the view may still hold a fork that the committed position has abandoned.

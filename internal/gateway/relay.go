@@ -4,8 +4,8 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/zamora-pay/zanzibar/internal/chain"
-	"github.com/zamora-pay/zanzibar/internal/wire"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 )
 
 // Relay passes the messages of wire.LaneLog between the producers and the brokers. It checks no signature,

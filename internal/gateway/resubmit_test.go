@@ -11,13 +11,13 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/stretchr/testify/require"
 
-	"github.com/zamora-pay/zanzibar/internal/chain"
-	"github.com/zamora-pay/zanzibar/internal/chainfixture"
-	"github.com/zamora-pay/zanzibar/internal/chainview"
-	"github.com/zamora-pay/zanzibar/internal/ledger"
-	"github.com/zamora-pay/zanzibar/internal/monotime"
-	"github.com/zamora-pay/zanzibar/internal/replica"
-	"github.com/zamora-pay/zanzibar/internal/wire"
+	"github.com/zamora-pay/zanzibar/internal/base/monotime"
+	"github.com/zamora-pay/zanzibar/internal/gateway/replica"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
+	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
+	"github.com/zamora-pay/zanzibar/internal/state/ledger"
+	"github.com/zamora-pay/zanzibar/internal/testing/chainfixture"
 )
 
 // leaderInbox is an Environment that keeps the messages to producer 0, and the requests to the history.

@@ -3,8 +3,8 @@ package node
 import (
 	"net/http"
 
-	"github.com/zamora-pay/zanzibar/internal/archive"
-	"github.com/zamora-pay/zanzibar/internal/archiveapi"
+	"github.com/zamora-pay/zanzibar/internal/storage/archive"
+	"github.com/zamora-pay/zanzibar/internal/storage/archive/archiveapi"
 )
 
 // BackupPath is the path on a producer's admin port that answers a POST with a backup.

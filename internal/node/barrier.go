@@ -7,7 +7,7 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/zamora-pay/zanzibar/internal/monotime"
+	"github.com/zamora-pay/zanzibar/internal/base/monotime"
 )
 
 // A barrier probe costs the leader a step, and busy gateways would probe it without pause. Past the

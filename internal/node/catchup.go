@@ -5,7 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/zamora-pay/zanzibar/internal/broadcast"
+	"github.com/zamora-pay/zanzibar/internal/base/broadcast"
 )
 
 // maxSealerWait bounds the wait of an embedded gateway for its sealer, per block. A sealer with a full disk makes no progress.

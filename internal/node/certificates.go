@@ -8,9 +8,9 @@ import (
 	"github.com/ethereum/go-ethereum/common/lru"
 	"golang.org/x/sync/singleflight"
 
-	"github.com/zamora-pay/zanzibar/internal/archiveapi"
-	"github.com/zamora-pay/zanzibar/internal/chain"
-	"github.com/zamora-pay/zanzibar/internal/replica"
+	"github.com/zamora-pay/zanzibar/internal/gateway/replica"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/storage/archive/archiveapi"
 )
 
 // cachedCertificateBlockCount bounds the certificates that were read from the history. A detached one takes 32 bytes per payment.

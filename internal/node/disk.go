@@ -4,8 +4,8 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/zamora-pay/zanzibar/internal/chain"
-	"github.com/zamora-pay/zanzibar/internal/entrystore"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/storage/entrystore"
 )
 
 type writeRequest struct {

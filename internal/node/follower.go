@@ -11,16 +11,16 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
-	"github.com/zamora-pay/zanzibar/internal/archiveapi"
-	"github.com/zamora-pay/zanzibar/internal/archiveclient"
-	"github.com/zamora-pay/zanzibar/internal/chain"
-	"github.com/zamora-pay/zanzibar/internal/chainview"
+	"github.com/zamora-pay/zanzibar/internal/base/monotime"
 	"github.com/zamora-pay/zanzibar/internal/gateway"
-	"github.com/zamora-pay/zanzibar/internal/ledger"
-	"github.com/zamora-pay/zanzibar/internal/monotime"
-	"github.com/zamora-pay/zanzibar/internal/replica"
-	"github.com/zamora-pay/zanzibar/internal/transport"
-	"github.com/zamora-pay/zanzibar/internal/wire"
+	"github.com/zamora-pay/zanzibar/internal/gateway/replica"
+	"github.com/zamora-pay/zanzibar/internal/network/transport"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
+	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
+	"github.com/zamora-pay/zanzibar/internal/state/ledger"
+	"github.com/zamora-pay/zanzibar/internal/storage/archive/archiveapi"
+	"github.com/zamora-pay/zanzibar/internal/storage/archive/archiveclient"
 )
 
 const (

@@ -1,10 +1,10 @@
 package node
 
 import (
-	"github.com/zamora-pay/zanzibar/internal/certupload"
 	"github.com/zamora-pay/zanzibar/internal/gateway"
-	"github.com/zamora-pay/zanzibar/internal/transport"
-	"github.com/zamora-pay/zanzibar/internal/wire"
+	"github.com/zamora-pay/zanzibar/internal/network/transport"
+	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
+	"github.com/zamora-pay/zanzibar/internal/storage/archive/certupload"
 )
 
 func (p *process) startGateway() error {

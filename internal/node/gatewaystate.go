@@ -5,13 +5,13 @@ import (
 	"errors"
 	"math"
 
-	"github.com/zamora-pay/zanzibar/internal/archiveclient"
-	"github.com/zamora-pay/zanzibar/internal/chain"
-	"github.com/zamora-pay/zanzibar/internal/chainview"
-	"github.com/zamora-pay/zanzibar/internal/datadir"
-	"github.com/zamora-pay/zanzibar/internal/monotime"
-	"github.com/zamora-pay/zanzibar/internal/replica"
-	"github.com/zamora-pay/zanzibar/internal/statefiles"
+	"github.com/zamora-pay/zanzibar/internal/base/monotime"
+	"github.com/zamora-pay/zanzibar/internal/gateway/replica"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
+	"github.com/zamora-pay/zanzibar/internal/storage/archive/archiveclient"
+	"github.com/zamora-pay/zanzibar/internal/storage/archive/statefiles"
+	"github.com/zamora-pay/zanzibar/internal/storage/datadir"
 )
 
 const (

@@ -10,7 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/zamora-pay/zanzibar/internal/monotime"
+	"github.com/zamora-pay/zanzibar/internal/base/monotime"
 )
 
 // slowStepDuration is the length of a step that is logged, because it comes near the timeouts of the rotation.

@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/zamora-pay/zanzibar/internal/monotime"
+	"github.com/zamora-pay/zanzibar/internal/base/monotime"
 )
 
 func TestPanicInAStepEndsTheProcessDespiteRecover(t *testing.T) {

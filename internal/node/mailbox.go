@@ -6,7 +6,7 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/zamora-pay/zanzibar/internal/broadcast"
+	"github.com/zamora-pay/zanzibar/internal/base/broadcast"
 )
 
 // mailbox is a byte-bounded queue from many goroutines to one event loop. Adding an item starts no step.

@@ -16,13 +16,13 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/zamora-pay/zanzibar/internal/broker"
-	"github.com/zamora-pay/zanzibar/internal/chainview"
-	"github.com/zamora-pay/zanzibar/internal/connlimit"
 	"github.com/zamora-pay/zanzibar/internal/gateway"
-	"github.com/zamora-pay/zanzibar/internal/monitoring"
+	"github.com/zamora-pay/zanzibar/internal/network/connlimit"
+	"github.com/zamora-pay/zanzibar/internal/network/transport"
+	"github.com/zamora-pay/zanzibar/internal/node/monitoring"
+	"github.com/zamora-pay/zanzibar/internal/node/statuspage"
 	"github.com/zamora-pay/zanzibar/internal/producer"
-	"github.com/zamora-pay/zanzibar/internal/statuspage"
-	"github.com/zamora-pay/zanzibar/internal/transport"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
 )
 
 const (

@@ -1,8 +1,8 @@
 package node
 
 import (
-	"github.com/zamora-pay/zanzibar/internal/chain"
-	"github.com/zamora-pay/zanzibar/internal/chainview"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
 )
 
 var _ chainview.SealPublisher = (*backend)(nil)

@@ -3,9 +3,9 @@ package node
 import (
 	"errors"
 
-	"github.com/zamora-pay/zanzibar/internal/chain"
-	"github.com/zamora-pay/zanzibar/internal/transport"
-	"github.com/zamora-pay/zanzibar/internal/wire"
+	"github.com/zamora-pay/zanzibar/internal/network/transport"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 )
 
 // startVerifier starts a node that checks the gateways' payments and passes the valid ones to the producer that

@@ -6,12 +6,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/zamora-pay/zanzibar/internal/archiveapi"
-	"github.com/zamora-pay/zanzibar/internal/certupload"
-	"github.com/zamora-pay/zanzibar/internal/chain"
-	"github.com/zamora-pay/zanzibar/internal/chainfixture"
-	"github.com/zamora-pay/zanzibar/internal/chainview"
-	"github.com/zamora-pay/zanzibar/internal/history"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
+	"github.com/zamora-pay/zanzibar/internal/storage/archive/archiveapi"
+	"github.com/zamora-pay/zanzibar/internal/storage/archive/certupload"
+	"github.com/zamora-pay/zanzibar/internal/storage/history"
+	"github.com/zamora-pay/zanzibar/internal/testing/chainfixture"
 )
 
 // voidHistory is a history that has pruned the blocks below floor. Its other methods panic.

@@ -1,11 +1,11 @@
 package producer
 
 import (
-	"github.com/zamora-pay/zanzibar/internal/entrytree"
-	"github.com/zamora-pay/zanzibar/internal/monotime"
-	"github.com/zamora-pay/zanzibar/internal/rotation"
-	"github.com/zamora-pay/zanzibar/internal/sequencer"
-	"github.com/zamora-pay/zanzibar/internal/wire"
+	"github.com/zamora-pay/zanzibar/internal/base/monotime"
+	"github.com/zamora-pay/zanzibar/internal/producer/rotation"
+	"github.com/zamora-pay/zanzibar/internal/producer/sequencer"
+	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
+	"github.com/zamora-pay/zanzibar/internal/state/entrytree"
 )
 
 const (

@@ -3,8 +3,8 @@ package producer
 import (
 	"time"
 
-	"github.com/zamora-pay/zanzibar/internal/fitness"
-	"github.com/zamora-pay/zanzibar/internal/monotime"
+	"github.com/zamora-pay/zanzibar/internal/base/monotime"
+	"github.com/zamora-pay/zanzibar/internal/producer/fitness"
 )
 
 // slowArchiveLagBlocks is the lag of the history from which a producer counts as stalled. It is well under the lag at which a leader refuses payments.

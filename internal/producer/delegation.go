@@ -3,8 +3,8 @@ package producer
 import (
 	"time"
 
-	"github.com/zamora-pay/zanzibar/internal/monotime"
-	"github.com/zamora-pay/zanzibar/internal/wire"
+	"github.com/zamora-pay/zanzibar/internal/base/monotime"
+	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 )
 
 // delegateTimeout is how long after a gateway last reported a live leader it still gets payments. It scales with the interval.

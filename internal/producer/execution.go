@@ -1,9 +1,9 @@
 package producer
 
 import (
-	"github.com/zamora-pay/zanzibar/internal/chain"
-	"github.com/zamora-pay/zanzibar/internal/entrytree"
-	"github.com/zamora-pay/zanzibar/internal/monotime"
+	"github.com/zamora-pay/zanzibar/internal/base/monotime"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/state/entrytree"
 )
 
 // maxUnarchivedBlockCount bounds the final blocks that the tree keeps for a lagging archive.

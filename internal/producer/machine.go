@@ -10,16 +10,16 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/zamora-pay/zanzibar/internal/chain"
-	"github.com/zamora-pay/zanzibar/internal/entrytree"
-	"github.com/zamora-pay/zanzibar/internal/execution"
-	"github.com/zamora-pay/zanzibar/internal/groupcommit"
-	"github.com/zamora-pay/zanzibar/internal/ledger"
-	"github.com/zamora-pay/zanzibar/internal/logclient"
-	"github.com/zamora-pay/zanzibar/internal/monotime"
-	"github.com/zamora-pay/zanzibar/internal/rotation"
-	"github.com/zamora-pay/zanzibar/internal/sequencer"
-	"github.com/zamora-pay/zanzibar/internal/wire"
+	"github.com/zamora-pay/zanzibar/internal/base/monotime"
+	"github.com/zamora-pay/zanzibar/internal/producer/logclient"
+	"github.com/zamora-pay/zanzibar/internal/producer/rotation"
+	"github.com/zamora-pay/zanzibar/internal/producer/sequencer"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
+	"github.com/zamora-pay/zanzibar/internal/state/entrytree"
+	"github.com/zamora-pay/zanzibar/internal/state/execution"
+	"github.com/zamora-pay/zanzibar/internal/state/groupcommit"
+	"github.com/zamora-pay/zanzibar/internal/state/ledger"
 )
 
 const (

@@ -3,7 +3,7 @@ package producer
 import (
 	"errors"
 
-	"github.com/zamora-pay/zanzibar/internal/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 )
 
 // Reasons why ClearMark refuses a disk.

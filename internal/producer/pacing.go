@@ -3,8 +3,8 @@ package producer
 import (
 	"time"
 
-	"github.com/zamora-pay/zanzibar/internal/monotime"
-	"github.com/zamora-pay/zanzibar/internal/sequencer"
+	"github.com/zamora-pay/zanzibar/internal/base/monotime"
+	"github.com/zamora-pay/zanzibar/internal/producer/sequencer"
 )
 
 // A batch costs the cluster about as much CPU time as thirty payments do, whatever its size. So the

@@ -1,8 +1,8 @@
 package producer
 
 import (
-	"github.com/zamora-pay/zanzibar/internal/monotime"
-	"github.com/zamora-pay/zanzibar/internal/wire"
+	"github.com/zamora-pay/zanzibar/internal/base/monotime"
+	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 )
 
 // maxHeldRouteProbeCount bounds the route probes that wait at a leader. Those beyond it are dropped.

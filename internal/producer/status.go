@@ -3,12 +3,12 @@ package producer
 import (
 	"time"
 
-	"github.com/zamora-pay/zanzibar/internal/chain"
-	"github.com/zamora-pay/zanzibar/internal/execution"
-	"github.com/zamora-pay/zanzibar/internal/gate"
-	"github.com/zamora-pay/zanzibar/internal/logclient"
-	"github.com/zamora-pay/zanzibar/internal/monotime"
-	"github.com/zamora-pay/zanzibar/internal/rotation"
+	"github.com/zamora-pay/zanzibar/internal/base/monotime"
+	"github.com/zamora-pay/zanzibar/internal/producer/gate"
+	"github.com/zamora-pay/zanzibar/internal/producer/logclient"
+	"github.com/zamora-pay/zanzibar/internal/producer/rotation"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/state/execution"
 )
 
 // Counters count what this producer has written or refused since its start.

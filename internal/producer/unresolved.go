@@ -3,9 +3,9 @@ package producer
 import (
 	"slices"
 
-	"github.com/zamora-pay/zanzibar/internal/batchindex"
-	"github.com/zamora-pay/zanzibar/internal/chain"
-	"github.com/zamora-pay/zanzibar/internal/wire"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
+	"github.com/zamora-pay/zanzibar/internal/state/batchindex"
 )
 
 // GetUnresolvedBatches returns every batch on this producer's disk that may hold a payment which is neither

@@ -16,8 +16,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zamora-pay/zanzibar/client"
-	"github.com/zamora-pay/zanzibar/internal/allocation"
-	"github.com/zamora-pay/zanzibar/internal/devnet/devnettest"
+	"github.com/zamora-pay/zanzibar/internal/state/allocation"
+	"github.com/zamora-pay/zanzibar/internal/tools/devnet/devnettest"
 )
 
 var recordedRelease = flag.String("record", "", "write testdata/`VERSION`.tar.gz with the program that ZANZIBAR_TEST_EXECUTABLE names")

@@ -13,11 +13,11 @@ import (
 	"github.com/ethereum/go-ethereum/rpc"
 	"github.com/stretchr/testify/require"
 
-	"github.com/zamora-pay/zanzibar/internal/allocation"
-	"github.com/zamora-pay/zanzibar/internal/config"
-	"github.com/zamora-pay/zanzibar/internal/devnet"
-	"github.com/zamora-pay/zanzibar/internal/devnet/devnettest"
-	"github.com/zamora-pay/zanzibar/internal/jsonrpc"
+	"github.com/zamora-pay/zanzibar/internal/api/jsonrpc"
+	"github.com/zamora-pay/zanzibar/internal/node/config"
+	"github.com/zamora-pay/zanzibar/internal/state/allocation"
+	"github.com/zamora-pay/zanzibar/internal/tools/devnet"
+	"github.com/zamora-pay/zanzibar/internal/tools/devnet/devnettest"
 )
 
 const fileLimit = 256

@@ -12,8 +12,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/zamora-pay/zanzibar/internal/checker"
-	"github.com/zamora-pay/zanzibar/internal/devnet/devnettest"
+	"github.com/zamora-pay/zanzibar/internal/tools/checker"
+	"github.com/zamora-pay/zanzibar/internal/tools/devnet/devnettest"
 )
 
 func TestTwoBenchProcessesAreCheckedTogether(t *testing.T) {

@@ -14,10 +14,10 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/zamora-pay/zanzibar/internal/bench"
-	"github.com/zamora-pay/zanzibar/internal/bench/report"
-	"github.com/zamora-pay/zanzibar/internal/bench/scenario"
-	"github.com/zamora-pay/zanzibar/internal/devnet/devnettest"
+	"github.com/zamora-pay/zanzibar/internal/tools/bench"
+	"github.com/zamora-pay/zanzibar/internal/tools/bench/report"
+	"github.com/zamora-pay/zanzibar/internal/tools/bench/scenario"
+	"github.com/zamora-pay/zanzibar/internal/tools/devnet/devnettest"
 )
 
 const (

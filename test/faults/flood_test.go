@@ -12,13 +12,13 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/stretchr/testify/require"
 
-	"github.com/zamora-pay/zanzibar/internal/allocation"
-	"github.com/zamora-pay/zanzibar/internal/bench"
-	"github.com/zamora-pay/zanzibar/internal/chain"
-	"github.com/zamora-pay/zanzibar/internal/config"
-	"github.com/zamora-pay/zanzibar/internal/devnet/devnettest"
-	"github.com/zamora-pay/zanzibar/internal/transport"
-	"github.com/zamora-pay/zanzibar/internal/wire"
+	"github.com/zamora-pay/zanzibar/internal/network/transport"
+	"github.com/zamora-pay/zanzibar/internal/node/config"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
+	"github.com/zamora-pay/zanzibar/internal/state/allocation"
+	"github.com/zamora-pay/zanzibar/internal/tools/bench"
+	"github.com/zamora-pay/zanzibar/internal/tools/devnet/devnettest"
 )
 
 const floodDuration = 3 * time.Second

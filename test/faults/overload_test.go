@@ -11,10 +11,10 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/zamora-pay/zanzibar/internal/bench"
-	"github.com/zamora-pay/zanzibar/internal/bench/report"
-	"github.com/zamora-pay/zanzibar/internal/checker"
-	"github.com/zamora-pay/zanzibar/internal/devnet/devnettest"
+	"github.com/zamora-pay/zanzibar/internal/tools/bench"
+	"github.com/zamora-pay/zanzibar/internal/tools/bench/report"
+	"github.com/zamora-pay/zanzibar/internal/tools/checker"
+	"github.com/zamora-pay/zanzibar/internal/tools/devnet/devnettest"
 )
 
 // overloadRatePerCPU is more than a CPU can verify and serve while it also runs the load generator.

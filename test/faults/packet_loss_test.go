@@ -15,10 +15,10 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/zamora-pay/zanzibar/internal/bench"
-	"github.com/zamora-pay/zanzibar/internal/checker"
-	"github.com/zamora-pay/zanzibar/internal/devnet"
-	"github.com/zamora-pay/zanzibar/internal/devnet/devnettest"
+	"github.com/zamora-pay/zanzibar/internal/tools/bench"
+	"github.com/zamora-pay/zanzibar/internal/tools/checker"
+	"github.com/zamora-pay/zanzibar/internal/tools/devnet"
+	"github.com/zamora-pay/zanzibar/internal/tools/devnet/devnettest"
 )
 
 // lossPhaseDuration is one turn, so each phase includes a handover.

@@ -8,9 +8,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/zamora-pay/zanzibar/internal/bench"
-	"github.com/zamora-pay/zanzibar/internal/bench/report"
-	"github.com/zamora-pay/zanzibar/internal/checker"
+	"github.com/zamora-pay/zanzibar/internal/tools/bench"
+	"github.com/zamora-pay/zanzibar/internal/tools/bench/report"
+	"github.com/zamora-pay/zanzibar/internal/tools/checker"
 )
 
 // runScript generates workload while script runs on the test's goroutine. It then requires all promises, and no void.

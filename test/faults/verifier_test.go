@@ -9,8 +9,8 @@ import (
 	"github.com/prometheus/common/model"
 	"github.com/stretchr/testify/require"
 
-	"github.com/zamora-pay/zanzibar/internal/bench"
-	"github.com/zamora-pay/zanzibar/internal/devnet/devnettest"
+	"github.com/zamora-pay/zanzibar/internal/tools/bench"
+	"github.com/zamora-pay/zanzibar/internal/tools/devnet/devnettest"
 )
 
 // countSignatureChecks returns the number of signatures that the named nodes have checked.

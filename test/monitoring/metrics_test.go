@@ -15,7 +15,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/zamora-pay/zanzibar/internal/devnet/devnettest"
+	"github.com/zamora-pay/zanzibar/internal/tools/devnet/devnettest"
 )
 
 const (

@@ -13,8 +13,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/zamora-pay/zanzibar/internal/devnet/browsertest"
-	"github.com/zamora-pay/zanzibar/internal/devnet/devnettest"
+	"github.com/zamora-pay/zanzibar/internal/tools/devnet/browsertest"
+	"github.com/zamora-pay/zanzibar/internal/tools/devnet/devnettest"
 )
 
 var screenshotDirectory = flag.String("screenshots", "", "`directory` for a picture of each state of the page")

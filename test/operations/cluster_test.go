@@ -21,10 +21,10 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/zamora-pay/zanzibar/internal/devnet/devnettest"
-	"github.com/zamora-pay/zanzibar/internal/monitoring"
-	"github.com/zamora-pay/zanzibar/internal/provision"
-	"github.com/zamora-pay/zanzibar/internal/wire"
+	"github.com/zamora-pay/zanzibar/internal/node/monitoring"
+	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
+	"github.com/zamora-pay/zanzibar/internal/tools/devnet/devnettest"
+	"github.com/zamora-pay/zanzibar/internal/tools/provision"
 )
 
 const (

@@ -20,8 +20,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zamora-pay/zanzibar/client"
-	"github.com/zamora-pay/zanzibar/internal/chain"
-	"github.com/zamora-pay/zanzibar/internal/monitoring"
+	"github.com/zamora-pay/zanzibar/internal/node/monitoring"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 )
 
 // recordChange runs the steps of a change that producer-0 and producer-2 approve.

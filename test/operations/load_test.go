@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/zamora-pay/zanzibar/internal/monitoring"
+	"github.com/zamora-pay/zanzibar/internal/node/monitoring"
 )
 
 // load is a running "zanzibar bench".

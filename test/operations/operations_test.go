@@ -14,7 +14,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/zamora-pay/zanzibar/internal/monitoring"
+	"github.com/zamora-pay/zanzibar/internal/node/monitoring"
 )
 
 func TestGracefulStopOfTheLeaderAndOfAGateway(t *testing.T) {

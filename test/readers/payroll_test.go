@@ -20,8 +20,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zamora-pay/zanzibar/client"
-	"github.com/zamora-pay/zanzibar/internal/allocation"
-	"github.com/zamora-pay/zanzibar/internal/devnet/devnettest"
+	"github.com/zamora-pay/zanzibar/internal/state/allocation"
+	"github.com/zamora-pay/zanzibar/internal/tools/devnet/devnettest"
 )
 
 // testKilledPayroll kills two concurrent runs at growing delays, until one finishes. The file grows and

@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zamora-pay/zanzibar/client"
-	"github.com/zamora-pay/zanzibar/internal/devnet/devnettest"
+	"github.com/zamora-pay/zanzibar/internal/tools/devnet/devnettest"
 )
 
 // TestProofThatOnlyAGatewayHoldsReachesEveryNode kills all producers while a certificate is in memory only.

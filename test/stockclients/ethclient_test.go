@@ -12,7 +12,7 @@ import (
 	"github.com/ethereum/go-ethereum/ethclient"
 	"github.com/ethereum/go-ethereum/trie"
 
-	"github.com/zamora-pay/zanzibar/internal/allocation"
+	"github.com/zamora-pay/zanzibar/internal/state/allocation"
 )
 
 // prepareTransaction fills in every field from the node, as a wallet does.

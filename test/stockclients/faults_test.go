@@ -8,8 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"github.com/tidwall/gjson"
 
-	"github.com/zamora-pay/zanzibar/internal/allocation"
-	"github.com/zamora-pay/zanzibar/internal/jsonrpc"
+	"github.com/zamora-pay/zanzibar/internal/api/jsonrpc"
+	"github.com/zamora-pay/zanzibar/internal/state/allocation"
 )
 
 // Each test in this file checks one column of the table under "Consistency" in docs/wallet-api.md.

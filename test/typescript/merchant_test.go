@@ -18,10 +18,10 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/zamora-pay/zanzibar/internal/allocation"
-	"github.com/zamora-pay/zanzibar/internal/devnet"
-	"github.com/zamora-pay/zanzibar/internal/devnet/browsertest"
-	"github.com/zamora-pay/zanzibar/internal/devnet/devnettest"
+	"github.com/zamora-pay/zanzibar/internal/state/allocation"
+	"github.com/zamora-pay/zanzibar/internal/tools/devnet"
+	"github.com/zamora-pay/zanzibar/internal/tools/devnet/browsertest"
+	"github.com/zamora-pay/zanzibar/internal/tools/devnet/devnettest"
 )
 
 const (

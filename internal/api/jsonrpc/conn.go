@@ -1,0 +1,152 @@
+package jsonrpc
+
+import (
+	"context"
+	"errors"
+	"net"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/gobwas/ws"
+
+	"github.com/zamora-pay/zanzibar/internal/base/broadcast"
+	"github.com/zamora-pay/zanzibar/internal/network/socket"
+)
+
+const (
+	// frameMemoryBytes is what a queued frame counts for beyond its payload.
+	frameMemoryBytes    = 128
+	maxCloseReasonBytes = 123
+)
+
+// ErrClosed reports that a connection or a subscription has ended.
+var ErrClosed = errors.New("the connection or subscription is closed")
+
+// Conn is the sending side of one WebSocket. It is safe for concurrent use.
+type Conn struct {
+	server *Server
+	id     uint64
+	socket net.Conn
+	// tcp is the connection beneath socket, or nil if it cannot write without waiting.
+	tcp    *socket.Conn
+	ctx    context.Context
+	cancel context.CancelFunc
+	// wakeWriter passes the right to write to the writer goroutine.
+	wakeWriter  chan struct{}
+	queuedBytes atomic.Int64
+	// The goroutine that has the right to write owns these: the frames that it writes, and whether
+	// tcp has kept bytes that the socket did not accept.
+	writing    []frame
+	hasBacklog bool
+
+	mu struct {
+		sync.Mutex
+		queue []frame
+		// isWriting is set while a goroutine has the right to write. It is cleared only on an empty queue.
+		isWriting bool
+		// isClosed is set once the close frame is queued. No frame follows it.
+		isClosed bool
+		// progress is notified after a write.
+		progress      broadcast.Signal
+		subscriptions map[string]*Subscription
+	}
+}
+
+func newConn(server *Server, id uint64, hijacked net.Conn, tcp *socket.Conn) *Conn {
+	conn := &Conn{server: server, id: id, socket: hijacked, tcp: tcp, wakeWriter: make(chan struct{}, 1)}
+	conn.ctx, conn.cancel = context.WithCancel(context.Background())
+	conn.mu.subscriptions = map[string]*Subscription{}
+	return conn
+}
+
+// ID returns a number that no other connection of the server has. Numbers are consecutive.
+func (c *Conn) ID() uint64 { return c.id }
+
+// Context ends when the connection closes.
+func (c *Conn) Context() context.Context { return c.ctx }
+
+// QueuedBytes returns the number of bytes that are queued and not yet written to the socket.
+func (c *Conn) QueuedBytes() int { return int(c.queuedBytes.Load()) }
+
+// WaitForDrain waits until QueuedBytes is at most maxBytes. It fails if ctx ends or the connection closes.
+func (c *Conn) WaitForDrain(ctx context.Context, maxBytes int) error {
+	for {
+		c.mu.Lock()
+		if c.QueuedBytes() <= maxBytes && !c.mu.isClosed {
+			c.mu.Unlock()
+			return nil
+		}
+		progress := c.mu.progress.GetChannel()
+		c.mu.Unlock()
+		select {
+		case <-progress:
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-c.ctx.Done():
+			return ErrClosed
+		}
+	}
+}
+
+// Close ends all subscriptions and sends, after the queued frames, a close frame with status 1013
+// (try again later) and the first 123 bytes of reason. It does not block. A client that does not read
+// these frames within a second loses them.
+func (c *Conn) Close(reason string) {
+	const statusTryAgainLater = 1013
+	c.closeWithStatus(statusTryAgainLater, reason)
+}
+
+func (c *Conn) closeWithStatus(status ws.StatusCode, reason string) {
+	reason = strings.ToValidUTF8(reason[:min(len(reason), maxCloseReasonBytes)], "")
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !c.enqueueLocked(newFrame(ws.OpClose, ws.NewCloseFrameBody(status, reason)), flushByWriter) {
+		return
+	}
+	c.mu.isClosed = true
+	c.cancel()
+	c.server.subscriptions.release(len(c.mu.subscriptions))
+	c.mu.subscriptions = nil
+	_ = c.socket.SetDeadline(time.Now().Add(closeTimeout))
+}
+
+// setReadDeadline and setWriteDeadline keep the deadline of a closing connection.
+func (c *Conn) setReadDeadline(deadline time.Time) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !c.mu.isClosed {
+		_ = c.socket.SetReadDeadline(deadline)
+	}
+}
+
+func (c *Conn) setWriteDeadline(deadline time.Time) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !c.mu.isClosed {
+		_ = c.socket.SetWriteDeadline(deadline)
+	}
+}
+
+// enqueue queues a ping, or the answer to a message or a ping.
+func (c *Conn) enqueue(frame frame, mode flushMode) {
+	c.server.responseBytes.charge(frame.chargedBytes)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	isEmptyResponse := frame.response != nil && frame.length == 0
+	if isEmptyResponse || !c.enqueueLocked(frame, mode) {
+		frame.release(c.server)
+	}
+}
+
+func (c *Conn) enqueueLocked(frame frame, mode flushMode) bool {
+	if c.mu.isClosed {
+		return false
+	}
+	c.mu.queue = append(c.mu.queue, frame)
+	if c.queuedBytes.Add(int64(frame.getMemoryBytes())) > maxInlineWriteBytes || mode == flushByWriter {
+		c.startWriterLocked()
+	}
+	return true
+}

@@ -1,0 +1,134 @@
+package jsonrpc
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"io"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/valyala/fasthttp"
+
+	"github.com/zamora-pay/zanzibar/internal/network/connlimit"
+)
+
+const writeBufferBytes = 64 << 10
+
+var writerPool = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, writeBufferBytes) }}
+
+// writeBuffered runs write on a pooled buffer in front of destination, and flushes it.
+func writeBuffered(destination io.Writer, write func(*bufio.Writer)) error {
+	writer := writerPool.Get().(*bufio.Writer)
+	writer.Reset(destination)
+	write(writer)
+	err := writer.Flush()
+	writer.Reset(nil)
+	writerPool.Put(writer)
+	return err
+}
+
+func (s *Server) serveHTTP(request *fasthttp.RequestCtx) {
+	connlimit.SetIdle(request.Conn(), false)
+	client := s.options.TrustedProxies.findClient(request)
+	session := &session{
+		server: s, ctx: s.drained, connectionID: request.ConnID(), pacer: readPacer{turns: s.readTurns},
+		rates: s.clients.getRates(client),
+	}
+	switch string(request.Path()) {
+	case "/":
+	case "/provisional", "/provisional/":
+		session.isProvisional = true
+	default:
+		refuseHTTP(request, fasthttp.StatusNotFound, "the JSON-RPC API is at / and /provisional")
+		return
+	}
+	// The API has no credentials and no private data, so every origin may call it.
+	request.Response.Header.Set(fasthttp.HeaderAccessControlAllowOrigin, "*")
+	switch {
+	case request.IsPost():
+		session.servePost(request)
+	case request.IsOptions():
+		answerPreflight(request)
+	case request.IsGet() && bytes.EqualFold(request.Request.Header.Peek(fasthttp.HeaderUpgrade), []byte("websocket")):
+		session.upgradeConnection(request, client)
+	case request.IsGet() || request.IsHead():
+		request.SetBodyString("Zanzibar JSON-RPC: send a POST request or open a WebSocket.\n")
+		closeIfBodyUnread(request)
+	default:
+		refuseHTTP(request, fasthttp.StatusMethodNotAllowed, "send a POST request or open a WebSocket")
+	}
+}
+
+func refuseHTTP(request *fasthttp.RequestCtx, status int, message string) {
+	request.SetStatusCode(status)
+	request.SetBodyString(message + "\n")
+	request.SetConnectionClose()
+}
+
+// closeIfBodyUnread keeps the body of a request from being parsed as the next request.
+func closeIfBodyUnread(request *fasthttp.RequestCtx) {
+	if length := request.Request.Header.ContentLength(); length > 0 || length == -1 {
+		request.SetConnectionClose()
+	}
+}
+
+func answerPreflight(request *fasthttp.RequestCtx) {
+	header := &request.Response.Header
+	header.Set(fasthttp.HeaderAccessControlAllowMethods, "POST, GET, OPTIONS")
+	allowedHeaders := request.Request.Header.Peek(fasthttp.HeaderAccessControlRequestHeaders)
+	if len(allowedHeaders) == 0 {
+		allowedHeaders = []byte("content-type")
+	}
+	header.SetBytesV(fasthttp.HeaderAccessControlAllowHeaders, allowedHeaders)
+	header.Set(fasthttp.HeaderAccessControlMaxAge, "86400")
+	request.SetStatusCode(fasthttp.StatusNoContent)
+	closeIfBodyUnread(request)
+}
+
+func (s *session) servePost(request *fasthttp.RequestCtx) {
+	body := request.RequestBodyStream()
+	if body == nil {
+		body = bytes.NewReader(request.PostBody())
+	}
+	s.httpDone.Add(1)
+	exchange, err := s.receiveMessage(body, int64(request.Request.Header.ContentLength()))
+	if err != nil {
+		refuseHTTP(request, fasthttp.StatusBadRequest, "read request body: "+err.Error())
+		return
+	}
+	s.prepareToBlock()
+	s.httpDone.Wait()
+	request.SetContentType("application/json")
+	if length := exchange.measureResponse(); length > writeBufferBytes {
+		request.SetBodyStream(responseStream{exchange, length, request.Conn()}, length)
+		return
+	}
+	_ = writeBuffered(request, exchange.writeResponse) // It appends to memory.
+	exchange.release()
+}
+
+// responseStream writes a large response without a copy of it. The HTTP server closes it in every case.
+type responseStream struct {
+	exchange *exchange
+	length   int
+	socket   net.Conn
+}
+
+var _ fasthttp.BodyWriterTo = responseStream{}
+
+// SupportsBodyWriteTo makes the HTTP server call WriteTo. It would otherwise copy and write 4 KiB at a time.
+func (responseStream) SupportsBodyWriteTo() bool { return true }
+
+func (s responseStream) WriteTo(destination io.Writer) (int64, error) {
+	setDeadline := func(deadline time.Time) { _ = s.socket.SetWriteDeadline(deadline) }
+	return int64(s.length), writeBuffered(progressWriter{destination, s.exchange.session.server.getTimeout(), setDeadline}, s.exchange.writeResponse)
+}
+
+func (responseStream) Read([]byte) (int, error) { return 0, errors.ErrUnsupported }
+
+func (s responseStream) Close() error {
+	s.exchange.release()
+	return nil
+}

@@ -1,0 +1,209 @@
+// Package jsonrpc is a JSON-RPC 2.0 server over HTTP and WebSocket on one port.
+//
+// The goroutine that reads a message parses it in place and starts its calls in order. A call is
+// answered from any goroutine with encoded JSON, which the server references until it is written.
+// All queued frames of a WebSocket go out in one system call, from the goroutine that queued them or,
+// if that one must not spend the time or the socket is full, from the connection's writer.
+package jsonrpc
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"net"
+	"runtime"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/valyala/fasthttp"
+
+	"github.com/zamora-pay/zanzibar/internal/network/connlimit"
+	"github.com/zamora-pay/zanzibar/internal/network/fdtable"
+)
+
+const (
+	httpIdleTimeout   = 5 * time.Minute
+	maxHeaderBytes    = 8 << 10
+	drainPollInterval = 5 * time.Millisecond
+)
+
+// Handler answers a call with encoded JSON, which must not be modified afterwards. A nil result is null.
+type Handler func(call *Call) (result []byte, err error)
+
+// PaymentHandler receives the calls that arrived together, in arrival order. It must not block or keep
+// the slice, and must see to it that Call.Finish is called once for each.
+type PaymentHandler func(calls []*Call)
+
+type method struct {
+	class   class
+	handler Handler
+	// firstStage is where the handler first runs.
+	firstStage Stage
+	// isUnlimited is set if the calls count against no limit.
+	isUnlimited bool
+	counter     prometheus.Counter
+}
+
+// Options configures a Server. The zero value of each field selects its default.
+type Options struct {
+	Limits     Limits
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+	// TLS makes the server speak HTTPS and WSS.
+	TLS *tls.Config
+	// TrustedProxies may name the client whose rates a request counts against.
+	TrustedProxies TrustedProxies
+}
+
+// Server serves the registered methods at the paths / and /provisional. Register them before Serve.
+type Server struct {
+	options        Options
+	methods        map[string]*method
+	paymentHandler PaymentHandler
+	http           *fasthttp.Server
+	metrics        metrics
+	clients        *clientTable
+	readTurns      chan struct{}
+	workers        *workerPool
+
+	waitingCalls  [classCount]*budget
+	requestBytes  *budget
+	responseBytes *budget
+	webSockets    *budget
+	subscriptions *budget
+
+	// draining ends when Shutdown starts, drained when no call is left or Shutdown's context has ended.
+	draining      context.Context
+	startDraining context.CancelFunc
+	drained       context.Context
+	endDraining   context.CancelFunc
+}
+
+// NewServer returns a server with no methods.
+func NewServer(options Options) *Server {
+	if options.Limits == (Limits{}) {
+		options.Limits = DefaultLimits()
+	}
+	if options.Logger == nil {
+		options.Logger = slog.New(slog.DiscardHandler)
+	}
+	limits := options.Limits
+	server := &Server{
+		options: options, methods: map[string]*method{}, clients: newClientTable(limits),
+		readTurns: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/coresPerTurn)),
+		waitingCalls: [classCount]*budget{
+			classRead:    newBudget("max_waiting_reads", limits.MaxWaitingReads),
+			classPayment: newBudget("max_waiting_payments", limits.MaxWaitingPayments),
+		},
+		requestBytes:  newBudget("max_buffered_request_bytes", limits.MaxBufferedRequestBytes),
+		responseBytes: newBudget("max_buffered_response_bytes", limits.MaxBufferedResponseBytes),
+		webSockets:    newBudget("max_connections", limits.MaxConnections),
+		subscriptions: newBudget("max_subscriptions", limits.MaxSubscriptions),
+	}
+	server.draining, server.startDraining = context.WithCancel(context.Background())
+	server.drained, server.endDraining = context.WithCancel(context.Background())
+	server.workers = newWorkerPool(server.drained.Done())
+	server.metrics = newMetrics(server)
+	server.http = &fasthttp.Server{
+		Handler: server.serveHTTP, Logger: slog.NewLogLogger(options.Logger.Handler(), slog.LevelDebug),
+		Concurrency: limits.MaxConnections, ReadBufferSize: maxHeaderBytes,
+		// A streamed body is read by serveHTTP, which applies the limits.
+		StreamRequestBody: true, MaxRequestBodySize: largeMessageBytes, DisablePreParseMultipartForm: true,
+		ReadTimeout: server.getTimeout(), WriteTimeout: server.getTimeout(), IdleTimeout: httpIdleTimeout,
+		NoDefaultServerHeader: true, CloseOnShutdown: true,
+		// serveHTTP marks a connection as busy, so one that never completes its header stays idle.
+		ConnState: func(connection net.Conn, state fasthttp.ConnState) {
+			if state == fasthttp.StateIdle {
+				connlimit.SetIdle(connection, true)
+			}
+		},
+	}
+	return server
+}
+
+func (s *Server) getTimeout() time.Duration {
+	return time.Duration(s.options.Limits.TimeoutSeconds) * time.Second
+}
+
+// Registerer returns the registry of the server's metrics, which may be nil.
+func (s *Server) Registerer() prometheus.Registerer { return s.options.Registerer }
+
+// Handle registers a method whose handler may block. Its calls run concurrently.
+func (s *Server) Handle(name string, handler Handler) {
+	s.register(name, &method{handler: handler, firstStage: StageAlone})
+}
+
+// HandleStaged registers a method that takes microseconds unless it has to wait. Its handler obeys
+// Call.Stage, and returns ErrNextStage where it would block.
+func (s *Server) HandleStaged(name string, handler Handler) {
+	s.register(name, &method{handler: handler})
+}
+
+// HandleInline registers a method whose handler never blocks. It runs on the goroutine that reads the
+// connection and is never refused: it costs no more than a refusal.
+func (s *Server) HandleInline(name string, handler Handler) {
+	s.register(name, &method{handler: handler, isUnlimited: true})
+}
+
+// HandlePayments registers the one handler of all methods that count against the payment limits.
+func (s *Server) HandlePayments(handler PaymentHandler, names ...string) {
+	s.paymentHandler = handler
+	for _, name := range names {
+		s.register(name, &method{class: classPayment})
+	}
+}
+
+func (s *Server) register(name string, method *method) {
+	method.counter = s.metrics.calls.WithLabelValues(name)
+	s.methods[name] = method
+}
+
+// Serve accepts connections until Shutdown, and then returns nil. It closes listener.
+// Any error of Accept ends it, so a node passes a connlimit.Listener.
+func (s *Server) Serve(listener net.Listener) error {
+	if s.options.TLS != nil {
+		listener = tls.NewListener(listener, s.options.TLS)
+	}
+	listener = &onceClosedListener{Listener: listener, close: sync.OnceValue(listener.Close)}
+	defer func() { _ = listener.Close() }()
+	if err := s.options.Limits.Validate(); err != nil {
+		return err
+	}
+	defer context.AfterFunc(s.draining, func() { _ = listener.Close() })()
+	fdtable.Reserve()
+	return s.http.Serve(listener)
+}
+
+// onceClosedListener lets both Serve and the HTTP server close a listener.
+type onceClosedListener struct {
+	net.Listener
+	close func() error
+}
+
+func (l *onceClosedListener) Close() error { return l.close() }
+
+// Shutdown stops accepting connections, refuses new calls, answers the calls in flight and closes all
+// connections. If ctx ends first, it cancels the remaining calls and returns the error of ctx.
+func (s *Server) Shutdown(ctx context.Context) error {
+	s.startDraining()
+	httpResult := make(chan error, 1)
+	go func() { httpResult <- s.http.ShutdownWithContext(ctx) }()
+	callError := waitUntilUnused(ctx, s.waitingCalls[:]...)
+	s.endDraining()
+	return errors.Join(callError, waitUntilUnused(ctx, s.webSockets), <-httpResult)
+}
+
+func waitUntilUnused(ctx context.Context, budgets ...*budget) error {
+	for _, budget := range budgets {
+		for budget.used.Load() > 0 {
+			select {
+			case <-ctx.Done():
+				return ctx.Err()
+			case <-time.After(drainPollInterval):
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,171 @@
+package jsonrpc
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"net"
+	"net/netip"
+	"time"
+
+	"github.com/gobwas/ws"
+	"github.com/gobwas/ws/wsutil"
+	"github.com/valyala/fasthttp"
+
+	"github.com/zamora-pay/zanzibar/internal/network/socket"
+)
+
+const (
+	readBufferBytes = 16 << 10
+	// closeTimeout bounds the sending of the last frames and the wait for the client's close frame.
+	closeTimeout = time.Second
+)
+
+var errClosedByClient = errors.New("the client closed the connection")
+
+func (s *session) upgradeConnection(request *fasthttp.RequestCtx, client netip.Addr) {
+	handshake := bytes.Clone(request.Request.Header.Header())
+	tcp := getTCPConn(request.Conn())
+	request.HijackSetNoResponse(true)
+	request.Hijack(func(socket net.Conn) {
+		var upgrader ws.Upgrader
+		refusal := s.server.clients.addWebSocket(client)
+		defer s.server.clients.removeWebSocket(client)
+		if refusal == nil {
+			refusal = s.server.webSockets.acquire(1)
+		}
+		if refusal == nil {
+			defer s.server.webSockets.release(1)
+		} else {
+			upgrader.OnBeforeUpgrade = func() (ws.HandshakeHeader, error) {
+				return nil, ws.RejectConnectionError(ws.RejectionStatus(fasthttp.StatusServiceUnavailable), ws.RejectionReason(refusal.Message))
+			}
+		}
+		_, err := upgrader.Upgrade(struct {
+			io.Reader
+			io.Writer
+		}{bytes.NewReader(handshake), socket})
+		if err == nil {
+			s.conn = newConn(s.server, s.connectionID, socket, tcp)
+			s.serveWebSocket(socket)
+		}
+	})
+}
+
+// getTCPConn returns the socket.Conn that carries connection, or nil.
+func getTCPConn(connection net.Conn) *socket.Conn {
+	if secured, isTLS := connection.(*tls.Conn); isTLS {
+		connection = secured.NetConn()
+	}
+	tcp, _ := connection.(*socket.Conn)
+	return tcp
+}
+
+// serveWebSocket returns when nothing uses socket any more.
+func (s *session) serveWebSocket(socket net.Conn) {
+	s.ctx = s.conn.ctx
+	defer context.AfterFunc(s.server.drained, func() { s.conn.closeWithStatus(ws.StatusGoingAway, errShuttingDown.Message) })()
+	writerDone := make(chan struct{})
+	go func() {
+		defer close(writerDone)
+		s.conn.runWriter()
+	}()
+	err := s.readFrames(socket)
+	s.prepareToBlock()
+	if errors.Is(err, errClosedByClient) {
+		s.conn.closeWithStatus(ws.StatusNormalClosure, "")
+	} else {
+		s.conn.closeWithStatus(ws.StatusProtocolError, err.Error())
+	}
+	<-writerDone
+}
+
+// frameSource reads the socket. Before it may block, it submits the payments that are already parsed.
+type frameSource struct {
+	session *session
+	socket  net.Conn
+	// messageDeadline is set while a message is being read.
+	messageDeadline time.Time
+	socketDeadline  time.Time
+}
+
+func (f *frameSource) Read(buffer []byte) (int, error) {
+	f.session.prepareToBlock()
+	if !f.socketDeadline.Equal(f.messageDeadline) {
+		f.socketDeadline = f.messageDeadline
+		f.session.conn.setReadDeadline(f.socketDeadline)
+	}
+	byteCount, err := f.socket.Read(buffer)
+	f.session.readAt = time.Now()
+	return byteCount, err
+}
+
+func (s *session) readFrames(socket net.Conn) error {
+	source := &frameSource{session: s, socket: socket}
+	reader := &wsutil.Reader{
+		Source: bufio.NewReaderSize(source, readBufferBytes), State: ws.StateServerSide,
+		OnIntermediate: s.handleControlFrame,
+	}
+	for {
+		maxQueueBytes := s.server.options.Limits.MaxConnectionQueueBytes
+		if s.server.responseBytes.isExceeded() {
+			maxQueueBytes = min(maxQueueBytes, crowdedQueueBytes)
+		}
+		if s.conn.QueuedBytes() > maxQueueBytes {
+			s.prepareToBlock()
+			_ = s.conn.WaitForDrain(s.ctx, maxQueueBytes) // A closed connection is handled below.
+		}
+		source.messageDeadline = time.Time{}
+		header, err := reader.NextFrame()
+		if err != nil {
+			return err
+		}
+		source.messageDeadline = time.Now().Add(s.server.getTimeout())
+		switch {
+		case header.OpCode.IsControl():
+			err = s.handleControlFrame(header, reader)
+		case s.ctx.Err() != nil:
+			// Unread bytes would reset the connection before the client has read the close frame.
+			err = reader.Discard()
+		case header.Fin:
+			_, err = s.receiveMessage(&messageReader{reader: reader}, header.Length)
+		default:
+			_, err = s.receiveMessage(&messageReader{reader: reader}, -1)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// messageReader repeats io.EOF at the end of a message, where wsutil.Reader reports a usage error.
+type messageReader struct {
+	reader *wsutil.Reader
+	err    error
+}
+
+func (m *messageReader) Read(buffer []byte) (byteCount int, err error) {
+	if m.err == nil {
+		byteCount, m.err = m.reader.Read(buffer)
+	}
+	return byteCount, m.err
+}
+
+func (s *session) handleControlFrame(header ws.Header, reader io.Reader) error {
+	payload, err := io.ReadAll(reader)
+	if err != nil {
+		return err
+	}
+	if header.OpCode == ws.OpClose {
+		return errClosedByClient
+	}
+	if header.OpCode == ws.OpPing {
+		pong := newFrame(ws.OpPong, bytes.Clone(payload))
+		pong.chargedBytes = pong.getMemoryBytes()
+		s.conn.enqueue(pong, flushByCaller)
+	}
+	return nil
+}

@@ -1,0 +1,87 @@
+package lookupguard
+
+import (
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/zamora-pay/zanzibar/internal/base/hashindex"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+)
+
+const (
+	// A generation has 16 bits per hash, which gives about 0.1% of false positives. It takes 4 MiB.
+	generationBucketCount = 1 << 16
+	generationHashCount   = 2 << 20
+	prefetchCount         = 64
+)
+
+// bucket is one cache line. A hash sets one bit in each word.
+type bucket [8]uint64
+
+// hashFilter is a blocked Bloom filter of the newest hashes.
+type hashFilter struct {
+	// generations are in order of age. The last one holds newestCount hashes.
+	generations        [][]bucket
+	newestCount        int
+	capacity           int
+	maxGenerationCount int
+	hasEvicted         bool
+	// prefetched keeps the compiler from removing the loads of addPayments.
+	prefetched uint64
+}
+
+func newHashFilter(maxGenerationCount int) hashFilter {
+	return hashFilter{capacity: generationHashCount, maxGenerationCount: maxGenerationCount}
+}
+
+// locateBits returns the bucket of hash, and the 6-bit numbers of its bits in the bucket's words.
+func locateBits(hash *common.Hash) (bucketIndex, bitNumbers uint64) {
+	key := uint64(hashindex.NewKey(hash[:]))
+	return key % generationBucketCount, key / generationBucketCount
+}
+
+func (f *hashFilter) add(hash *common.Hash) {
+	if len(f.generations) == 0 || f.newestCount == f.capacity {
+		if len(f.generations) == f.maxGenerationCount {
+			f.generations, f.hasEvicted = slices.Delete(f.generations, 0, 1), true
+		}
+		f.generations, f.newestCount = append(f.generations, make([]bucket, generationBucketCount)), 0
+	}
+	bucketIndex, bitNumbers := locateBits(hash)
+	target := &f.generations[len(f.generations)-1][bucketIndex]
+	for index := range target {
+		target[index] |= 1 << (bitNumbers % 64)
+		bitNumbers /= 64
+	}
+	f.newestCount++
+}
+
+// addPayments loads the buckets of some payments before it changes them, so that their cache misses overlap.
+func (f *hashFilter) addPayments(payments []chain.Payment) {
+	for chunk := range slices.Chunk(payments, prefetchCount) {
+		if count := len(f.generations); count > 0 {
+			var loaded uint64
+			for index := range chunk {
+				bucketIndex, _ := locateBits(&chunk[index].Hash)
+				loaded |= f.generations[count-1][bucketIndex][0]
+			}
+			f.prefetched = loaded
+		}
+		for index := range chunk {
+			f.add(&chunk[index].Hash)
+		}
+	}
+}
+
+func (f *hashFilter) mayContain(hash *common.Hash) bool {
+	bucketIndex, bitNumbers := locateBits(hash)
+	return slices.ContainsFunc(f.generations, func(generation []bucket) bool {
+		for index, word := range &generation[bucketIndex] {
+			if word>>(bitNumbers>>(6*index)%64)&1 == 0 {
+				return false
+			}
+		}
+		return true
+	})
+}

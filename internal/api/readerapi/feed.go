@@ -1,0 +1,309 @@
+package readerapi
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/zamora-pay/zanzibar/internal/api/jsonrpc"
+	"github.com/zamora-pay/zanzibar/internal/base/broadcast"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+)
+
+const (
+	// Each subscriber gets a heartbeat every heartbeatShardCount*heartbeatStep. Shards spread the
+	// writes over that period. The subscriptions of a connection share a shard, and so a write.
+	heartbeatStep       = 25 * time.Millisecond
+	heartbeatShardCount = 12
+	// staleTimeout outlasts a takeover, which therefore closes no connection.
+	staleTimeout = 750 * time.Millisecond
+
+	// A flush costs one socket write per reader, so a sequence feed pauses after each for a time
+	// that grows with the number of readers, and merges the batches that arrive meanwhile.
+	// See journal/reader-scale.md.
+	flushPausePerReader = 120 * time.Microsecond
+	minFlushPause       = 500 * time.Microsecond
+	maxFlushPause       = 50 * time.Millisecond
+
+	// maxLiveBlocks is the number of final blocks that a feed delivers at once. More go through catch-up.
+	maxLiveBlocks = 2
+)
+
+// feed delivers one stream to all readers that are up to date, and sends every subscriber's heartbeats.
+type feed struct {
+	service  *Service
+	stream   stream
+	encoding encoding
+	cursors  cursorCodec
+	// activated holds a token after the first subscriber was added.
+	activated chan struct{}
+
+	mu struct {
+		sync.Mutex
+		// current is the snapshot that at has been moved through. Both are valid only with subscribers.
+		current snapshot
+		at      position
+		// published fires on each flush, and sealed on those that change the final or the sealed block.
+		published, sealed broadcast.Signal
+		members           members
+		// shards holds all subscribers, members or not.
+		shards          [heartbeatShardCount]map[*subscriber]struct{}
+		subscriberCount int
+		// overflowed lists the members that missed an event. They leave before mu is released.
+		overflowed []*subscriber
+	}
+
+	// The goroutine of run owns these.
+	round uint64
+	// unwritten lists the connections that got frames in this round. The first eventConnectionCount got
+	// more than a heartbeat.
+	unwritten            []*jsonrpc.Conn
+	eventConnectionCount int
+	nextShard            int
+	nextHeartbeatTime    time.Time
+	lastFreshTime        time.Time
+}
+
+func newFeed(service *Service, key stream) *feed {
+	f := &feed{service: service, stream: key, encoding: jsonEncoding{}, activated: make(chan struct{}, 1)}
+	cursorKind := key.format
+	if key.format == formatSequenceProtobuf {
+		f.encoding, cursorKind = protobufEncoding{}, formatSequenceJSON
+	}
+	f.cursors = newCursorCodec(service.backend.Genesis().ComputeHash(), string(cursorKind))
+	for index := range f.mu.shards {
+		f.mu.shards[index] = map[*subscriber]struct{}{}
+	}
+	return f
+}
+
+func (f *feed) newWalk(current snapshot, getEntries entrySource) *walk {
+	return &walk{snapshot: current, isProvisional: f.stream.isProvisional, getEntries: getEntries, displaced: f.service.observer.displaced}
+}
+
+func (f *feed) add(reader *subscriber) {
+	f.service.metrics.subscriptions.WithLabelValues(string(f.stream.format)).Inc()
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	reader.shard = int(reader.subscription.Conn().ID() % heartbeatShardCount)
+	f.mu.shards[reader.shard][reader] = struct{}{}
+	if f.mu.subscriberCount++; f.mu.subscriberCount == 1 {
+		f.mu.current, _ = f.service.observer.takeSnapshot()
+		f.mu.at = f.newWalk(f.mu.current, nil).getTailPosition()
+		select {
+		case f.activated <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// remove is called once, after the subscription has ended.
+func (f *feed) remove(reader *subscriber) {
+	f.service.metrics.subscriptions.WithLabelValues(string(f.stream.format)).Dec()
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	delete(f.mu.shards[reader.shard], reader)
+	f.mu.members.remove(reader)
+	if f.mu.subscriberCount--; f.mu.subscriberCount == 0 {
+		f.mu.current = snapshot{}
+	}
+}
+
+// tryJoin makes reader a member if it is at the feed's position. Otherwise it returns the feed's
+// snapshot and a channel that is closed when there is a newer one. isDone is also set if the subscription has ended.
+func (f *feed) tryJoin(reader *subscriber) (isDone bool, current snapshot, published <-chan struct{}) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if reader.subscription.Context().Err() != nil {
+		return true, snapshot{}, nil
+	}
+	if reader.at == f.mu.at {
+		reader.isBusy = false
+		f.mu.members.add(reader)
+		return true, snapshot{}, nil
+	}
+	if max(reader.at.Block, reader.at.Head.Block) > f.mu.current.Head().Block+1 {
+		// A reader that is far ahead must not cost a wake-up for each batch.
+		return false, f.mu.current, f.mu.sealed.GetChannel()
+	}
+	return false, f.mu.current, f.mu.published.GetChannel()
+}
+
+func (f *feed) run(ctx context.Context) {
+	for {
+		select {
+		case <-f.activated:
+			f.serve(ctx)
+		case <-ctx.Done():
+			f.mu.Lock()
+			defer f.mu.Unlock()
+			f.disconnectAllLocked(reasonShutdown, "the gateway is shutting down; resume from your last cursor on another gateway")
+			return
+		}
+	}
+}
+
+// serve returns when ctx ends or the last subscriber has left.
+func (f *feed) serve(ctx context.Context) {
+	ticker := time.NewTicker(heartbeatStep)
+	defer ticker.Stop()
+	f.nextHeartbeatTime, f.lastFreshTime = time.Now(), time.Now()
+	for {
+		changed, pause := f.flush()
+		f.writeQueued()
+		if changed == nil {
+			return
+		}
+		if pause >= minFlushPause {
+			time.Sleep(pause)
+		}
+		select {
+		case <-changed:
+		case <-ticker.C:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// flush delivers what the newest snapshot adds. changed is nil if the feed has no subscriber.
+func (f *feed) flush() (changed <-chan struct{}, pause time.Duration) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.mu.subscriberCount == 0 {
+		return nil, 0
+	}
+	f.round++
+	before, previous := f.mu.at, f.mu.current
+	f.mu.current, changed = f.service.observer.takeSnapshot()
+	if err := f.advanceLocked(); err != nil {
+		f.mu.overflowed = append(f.mu.overflowed, f.mu.members.all...)
+		f.mu.at = f.newWalk(f.mu.current, nil).getTailPosition()
+	}
+	f.demoteOverflowedLocked()
+	f.eventConnectionCount = len(f.unwritten)
+	f.sendHeartbeatsLocked(time.Now())
+	f.demoteOverflowedLocked()
+	f.mu.published.Notify()
+	if f.mu.current.Final != previous.Final || f.mu.current.Sealed() != previous.Sealed() {
+		f.mu.sealed.Notify()
+	}
+	if f.stream.format != formatPayments && f.mu.at != before {
+		pause = min(time.Duration(f.mu.subscriberCount)*flushPausePerReader, maxFlushPause)
+	}
+	return changed, pause
+}
+
+// writeQueued writes the frames of the round. Heartbeats go last and apart, so that they delay no event.
+func (f *feed) writeQueued() {
+	f.service.flusher.flushConnections(f.unwritten[:f.eventConnectionCount])
+	f.service.flusher.flushConnections(f.unwritten[f.eventConnectionCount:])
+	clear(f.unwritten)
+	f.unwritten, f.eventConnectionCount = f.unwritten[:0], 0
+}
+
+// queueLocked queues a frame for writeQueued.
+func (f *feed) queueLocked(reader *subscriber, payload []byte) {
+	// Queue fails only after the subscription has ended, and remove follows.
+	if reader.subscription.Queue(payload) == nil && reader.listedRound != f.round {
+		reader.listedRound, f.unwritten = f.round, append(f.unwritten, reader.subscription.Conn())
+	}
+}
+
+// advanceLocked fails with errNotInMemory if the members must continue through catch-up.
+func (f *feed) advanceLocked() error {
+	current := f.mu.current
+	if len(f.mu.members.all) == 0 || f.mu.at.Block+maxLiveBlocks <= current.Final.Block {
+		return errNotInMemory
+	}
+	getEntries := func(block uint64) ([]*chain.Entry, error) {
+		if block <= current.Final.Block && current.GetFinalBlock(block) == nil {
+			return nil, errNotInMemory
+		}
+		return current.GetEntries(block), nil
+	}
+	var visitor visitor = &sequenceVisitor{encoding: f.encoding, cursors: f.cursors, getEntries: getEntries, emit: f.broadcastLocked}
+	if f.stream.format == formatPayments {
+		visitor = &paymentVisitor{cursors: f.cursors, filter: &f.mu.members, getEntries: getEntries, emit: f.broadcastLocked}
+	}
+	walk := f.newWalk(current, getEntries)
+	for hasMore := true; hasMore; {
+		var err error
+		if f.mu.at, hasMore, err = walk.step(f.mu.at, visitor); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (f *feed) broadcastLocked(next event) error {
+	readerCount := 0
+	for reader := range f.mu.members.selectRecipients(next.payment) {
+		f.deliverLocked(reader, next.payload, next.after)
+		readerCount++
+	}
+	f.service.metrics.liveBytes.Add(float64(readerCount * len(next.payload)))
+	// The other members must not wait while the rest of a busy receiver's block is encoded for nobody.
+	f.demoteOverflowedLocked()
+	return nil
+}
+
+func (f *feed) deliverLocked(member *subscriber, payload []byte, after position) {
+	switch {
+	case member.isOverflowed:
+	case member.hasFullQueue():
+		member.isOverflowed, member.isBusy = true, true
+		f.mu.overflowed = append(f.mu.overflowed, member)
+	default:
+		f.queueLocked(member, payload)
+		member.at = after
+	}
+}
+
+func (f *feed) demoteOverflowedLocked() {
+	for _, reader := range f.mu.overflowed {
+		if f.mu.members.remove(reader) {
+			reader.isOverflowed = false
+			f.service.metrics.demotions.Inc()
+			go reader.catchUp()
+		}
+	}
+	f.mu.overflowed = nil
+}
+
+// sendHeartbeatsLocked serves the shards that are due, or disconnects all subscribers of a stale gateway.
+func (f *feed) sendHeartbeatsLocked(now time.Time) {
+	if !f.mu.current.freshness.Provisional {
+		if now.Sub(f.lastFreshTime) > max(staleTimeout, f.service.backend.Genesis().Scale(staleTimeout)) {
+			f.lastFreshTime = now
+			f.disconnectAllLocked(reasonStale, "stale: this gateway has no fresh source; resume from your last cursor on another gateway")
+		}
+		return
+	}
+	f.lastFreshTime = now
+	if now.Before(f.nextHeartbeatTime) {
+		return
+	}
+	dueCount := int(now.Sub(f.nextHeartbeatTime)/heartbeatStep) + 1
+	f.nextHeartbeatTime = f.nextHeartbeatTime.Add(time.Duration(dueCount) * heartbeatStep)
+	plain := f.encoding.encodeHeartbeat(f.mu.current, "")
+	withCheckpoint := f.encoding.encodeHeartbeat(f.mu.current, f.cursors.formatCursor(f.mu.at))
+	for range min(dueCount, heartbeatShardCount) {
+		for reader := range f.mu.shards[f.nextShard] {
+			if reader.isMember() {
+				f.deliverLocked(reader, withCheckpoint, f.mu.at)
+			} else if !reader.hasFullQueue() {
+				f.queueLocked(reader, plain)
+			}
+		}
+		f.nextShard = (f.nextShard + 1) % heartbeatShardCount
+	}
+}
+
+func (f *feed) disconnectAllLocked(reason, message string) {
+	for _, shard := range f.mu.shards {
+		for reader := range shard {
+			reader.disconnect(reason, message)
+		}
+	}
+}

@@ -1,0 +1,100 @@
+package readerapi
+
+import (
+	"encoding/json"
+
+	"github.com/ethereum/go-ethereum/common/math"
+	"github.com/tidwall/gjson"
+
+	"github.com/zamora-pay/zanzibar/internal/api/jsonrpc"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+)
+
+// format is a kind of subscription in one encoding.
+type format string
+
+const (
+	formatSequenceJSON     format = "sequence"
+	formatSequenceProtobuf format = "sequence_protobuf"
+	formatPayments         format = "payments"
+)
+
+// stream names a feed.
+type stream struct {
+	format        format
+	isProvisional bool
+}
+
+// request holds the validated parameters of zanzibar_subscribe.
+type request struct {
+	stream    stream
+	cursor    *string
+	fromBlock *uint64
+	addresses addressSet
+}
+
+func (r *request) isFromTail() bool { return r.cursor == nil && r.fromBlock == nil }
+
+func newParamsError(format string, arguments ...any) error {
+	return jsonrpc.Errorf(jsonrpc.CodeInvalidParams, format, arguments...)
+}
+
+func parseRequest(call *jsonrpc.Call, limits Limits) (*request, error) {
+	var name, options gjson.Result
+	if err := call.ParseParams(1, &name, &options); err != nil {
+		return nil, err
+	}
+	parsed, err := parseOptions(name.Str, options.Raw, limits)
+	if err != nil {
+		return nil, err
+	}
+	parsed.stream.isProvisional = call.IsProvisional()
+	return parsed, nil
+}
+
+// parseOptions refuses unknown fields: a misspelled start option would silently skip payments.
+func parseOptions(name, optionsJSON string, limits Limits) (*request, error) {
+	const maxOptionBytesPerAddress, maxFixedOptionBytes = 64, 4 << 10
+	if len(optionsJSON) > maxFixedOptionBytes+limits.MaxSubscriptionAddresses*maxOptionBytesPerAddress {
+		return nil, newParamsError("the options have %d bytes: max_subscription_addresses is %d", len(optionsJSON), limits.MaxSubscriptionAddresses)
+	}
+	var options struct {
+		FromBlock *math.HexOrDecimal64   `json:"fromBlock"`
+		Cursor    *string                `json:"cursor"`
+		Encoding  string                 `json:"encoding"`
+		Addresses []chain.CheckedAddress `json:"addresses"`
+	}
+	if optionsJSON != "" {
+		if err := jsonrpc.ValidateOptions("options", gjson.Parse(optionsJSON), "fromBlock", "cursor", "encoding", "addresses"); err != nil {
+			return nil, err
+		}
+		if err := json.Unmarshal([]byte(optionsJSON), &options); err != nil {
+			return nil, newParamsError("invalid subscription options: %.200v", err)
+		}
+	}
+	parsed := &request{cursor: options.Cursor, fromBlock: (*uint64)(options.FromBlock)}
+	if parsed.cursor != nil && parsed.fromBlock != nil {
+		return nil, newParamsError("give either cursor or fromBlock, not both")
+	}
+	isJSON := options.Encoding == "" || options.Encoding == "json"
+	switch {
+	case name != "sequence" && name != "payments":
+		return nil, newParamsError(`unknown subscription %.40q, expected "sequence" or "payments"`, name)
+	case name == "sequence" && options.Addresses != nil:
+		return nil, newParamsError(`addresses is an option of "payments", not of "sequence"`)
+	case name == "sequence" && isJSON:
+		parsed.stream.format = formatSequenceJSON
+	case name == "sequence" && options.Encoding == "protobuf":
+		parsed.stream.format = formatSequenceProtobuf
+	case !isJSON:
+		return nil, newParamsError(`encoding is %.40q, expected "json", or "protobuf" for "sequence"`, options.Encoding)
+	case len(options.Addresses) == 0 || len(options.Addresses) > limits.MaxSubscriptionAddresses:
+		return nil, newParamsError("addresses has %d elements, expected 1 to %d", len(options.Addresses), limits.MaxSubscriptionAddresses)
+	default:
+		parsed.stream.format, parsed.addresses = formatPayments, make(addressSet, len(options.Addresses))
+		for _, address := range options.Addresses {
+			parsed.addresses[address.Address] = struct{}{}
+		}
+	}
+	return parsed, nil
+}

@@ -1,0 +1,51 @@
+package readerapi
+
+import (
+	"github.com/zamora-pay/zanzibar/internal/api/jsonrpc"
+	"github.com/zamora-pay/zanzibar/proto/readerpb"
+)
+
+// subscriber is one subscription.
+type subscriber struct {
+	feed         *feed
+	subscription *jsonrpc.Subscription
+	// addresses is nil in a sequence subscription.
+	addresses addressSet
+
+	// at is a position from which the stream continues with no gap or repeat. The feed owns it while
+	// the subscriber is a member, and the goroutine of catchUp otherwise.
+	at position
+	// isBusy is set from the time that its own events filled its queue until it joins the feed again. It has the owner of at.
+	isBusy bool
+	// anchor belongs to the goroutine of catchUp.
+	anchor anchorState
+
+	// The feed's mutex guards these.
+	shard        int
+	memberIndex  int
+	isOverflowed bool
+	// listedRound is the feed's round in which the connection was last listed for a write.
+	listedRound uint64
+}
+
+func newSubscriber(feed *feed, subscription *jsonrpc.Subscription, addresses addressSet, start position, anchor anchorState) *subscriber {
+	reader := &subscriber{feed: feed, subscription: subscription, addresses: addresses, at: start, anchor: anchor, memberIndex: notMember}
+	if feed.stream.format == formatSequenceProtobuf {
+		// Concatenated protobuf messages merge, so the subscription field completes a shared payload.
+		subscription.UseBinaryMessages(mustMarshal(&readerpb.Event{Subscription: subscription.ID()}))
+	}
+	return reader
+}
+
+func (s *subscriber) isMember() bool { return s.memberIndex != notMember }
+
+func (s *subscriber) hasFullQueue() bool {
+	return s.subscription.Conn().QueuedBytes() > s.feed.service.limits.LiveQueueBytes
+}
+
+func (s *subscriber) disconnect(reason, message string) {
+	if conn := s.subscription.Conn(); conn.Context().Err() == nil {
+		s.feed.service.metrics.disconnects.WithLabelValues(reason).Inc()
+		conn.Close(message)
+	}
+}

@@ -1,0 +1,108 @@
+package walletapi
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/tidwall/gjson"
+
+	"github.com/zamora-pay/zanzibar/internal/api/jsonrpc"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
+)
+
+// maxAccountAttempts bounds the reads of a state that the node drops between the view and the read.
+const maxAccountAttempts = 3
+
+func (a *api) getBalance(call *jsonrpc.Call) ([]byte, error) {
+	address, selector, err := parseAccountParams(call)
+	if err != nil {
+		return nil, err
+	}
+	account, err := a.getAccount(call, address, selector)
+	if err != nil {
+		return nil, err
+	}
+	return []byte(`"` + account.Balance.Hex() + `"`), nil
+}
+
+func (a *api) getNonce(call *jsonrpc.Call) ([]byte, error) {
+	address, selector, err := parseAccountParams(call)
+	if err != nil {
+		return nil, err
+	}
+	account, err := a.getAccount(call, address, selector)
+	if errors.Is(err, chainview.ErrUnavailable) && selector.kind == selectLatest && !call.IsProvisional() {
+		if nonce, isWaiting := a.getNonceOfWaitingSender(address); isWaiting {
+			account.Nonce, err = nonce, nil
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	return appendQuantity(nil, "", account.Nonce), nil
+}
+
+// getNonceOfWaitingSender returns the final nonce of address if this node accepts payments and holds a payment from it that is not final, or void.
+// ethers reads that nonce while it waits for the payment, and reports an error as the payment's failure. A payment that
+// is signed with an outdated nonce can only be refused.
+func (a *api) getNonceOfWaitingSender(address common.Address) (nonce uint64, isWaiting bool) {
+	isAccepting := a.backend.GetFreshness().IsAccepting()
+	view := a.getHeldView()
+	final, finalError := a.backend.GetAccount(address, view.Final.Position())
+	head, headError := a.backend.GetAccount(address, view.Head().Position())
+	return final.Nonce, isAccepting && finalError == nil && headError == nil && (head.Nonce > final.Nonce || view.HasRevertedPaymentFrom(address))
+}
+
+func parseAccountParams(call *jsonrpc.Call) (address common.Address, selector blockSelector, err error) {
+	var addressValue, blockValue gjson.Result
+	if err := call.ParseParams(1, &addressValue, &blockValue); err != nil {
+		return address, selector, err
+	}
+	if address, err = parseAddress(addressValue); err == nil {
+		selector, err = parseBlockSelector(blockValue)
+	}
+	return address, selector, err
+}
+
+func (a *api) getAccount(call *jsonrpc.Call, address common.Address, selector blockSelector) (chainview.Account, error) {
+	for range maxAccountAttempts {
+		reference, err := a.resolveBlock(call, selector)
+		if err != nil {
+			return chainview.Account{}, err
+		}
+		if reference == nil {
+			return chainview.Account{}, jsonrpc.Errorf(jsonrpc.CodeInvalidInput, "header not found")
+		}
+		if reference.number+uint64(len(reference.view.Blocks)) < reference.view.Final.Block {
+			return chainview.Account{}, newOldStateError(reference)
+		}
+		entry := reference.view.Head()
+		if reference.status != chainview.StatusAccepted {
+			if entry, err = a.loadSeal(newRequest(call), reference.view, reference.number); err != nil {
+				return chainview.Account{}, err
+			}
+		}
+		account, err := a.backend.GetAccount(address, entry.Position())
+		if !errors.Is(err, chainview.ErrPruned) {
+			return account, err
+		}
+		if !selector.isTag() {
+			return chainview.Account{}, newOldStateError(reference)
+		}
+	}
+	return chainview.Account{}, fmt.Errorf("%w: the head changed during each of %d reads", chainview.ErrUnavailable, maxAccountAttempts)
+}
+
+// newOldStateError is permanent only for a block that no node serves. A node that has just started, or whose
+// blocks are large, holds fewer states than another may.
+func newOldStateError(reference *blockReference) error {
+	age := reference.view.Final.Block - min(reference.number, reference.view.Final.Block)
+	if age <= chainview.MaxStateBlockCount {
+		return fmt.Errorf("%w: historical state is not available on this node: block %d is %d blocks before the final height; try another node",
+			chainview.ErrUnavailable, reference.number, age)
+	}
+	return jsonrpc.Errorf(jsonrpc.CodeNotFound,
+		"historical state is not available: block %d is %d blocks before the final height, and balances and nonces are kept for at most %d",
+		reference.number, age, chainview.MaxStateBlockCount)
+}

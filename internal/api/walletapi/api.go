@@ -1,0 +1,134 @@
+// Package walletapi serves the Ethereum JSON-RPC methods and the zanzibar_ methods for wallets, on
+// top of a chainview.Backend.
+//
+// Three rules decide what a read waits for. Final data that the node holds is served at once. A read
+// at the head needs a fresh view. A pending read and every answer of null need a barrier view.
+package walletapi
+
+import (
+	"encoding/json"
+	"runtime"
+	"strconv"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/zamora-pay/zanzibar/internal/api/jsonrpc"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
+	"github.com/zamora-pay/zanzibar/internal/protocol/proof"
+)
+
+const (
+	defaultBlockCacheBytes = 128 << 20
+	coresPerHeavyRead      = 4
+)
+
+// Options configures the API. The zero value of each field selects its default.
+type Options struct {
+	// Version is the program's version, for web3_clientVersion.
+	Version string
+	// BlockCacheBytes bounds the cache of encoded blocks and block receipts. The default is 128 MiB.
+	BlockCacheBytes uint64
+	// MaxHeavyReads bounds the large blocks that are encoded at once. The default is a quarter of the cores.
+	MaxHeavyReads int
+}
+
+type api struct {
+	backend                chainview.Backend
+	genesis                *chain.Genesis
+	blocks                 *blockCache
+	gasUsed                *gasUsedReader
+	heads                  *headFeed
+	proofs                 proof.Cache
+	preconfirmationLatency prometheus.Histogram
+}
+
+// Register adds the wallet API to server.
+func Register(server *jsonrpc.Server, backend chainview.Backend, options Options) {
+	if options.BlockCacheBytes == 0 {
+		options.BlockCacheBytes = defaultBlockCacheBytes
+	}
+	if options.MaxHeavyReads == 0 {
+		options.MaxHeavyReads = max(1, runtime.GOMAXPROCS(0)/coresPerHeavyRead)
+	}
+	a := &api{
+		backend: backend, genesis: backend.Genesis(), blocks: newBlockCache(options), heads: newHeadFeed(backend), gasUsed: newGasUsedReader(backend),
+		preconfirmationLatency: promauto.With(server.Registerer()).NewHistogram(prometheus.HistogramOpts{
+			Name: "zanzibar_preconfirmation_latency_seconds",
+			Help: "Time from the arrival of eth_sendRawTransactionSync to its preconfirmed or final receipt.",
+			Buckets: []float64{
+				0.0005, 0.001, 0.002, 0.003, 0.005, 0.0075, 0.01, 0.02, 0.05, 0.1, 0.25, 0.5, 1, 1.5, 2.5, 5, 30,
+			},
+		}),
+	}
+	server.HandlePayments(a.submitPayments, methodSend, methodSendSync)
+	for name, result := range a.buildConstantResults(options.Version) {
+		server.HandleInline(name, func(*jsonrpc.Call) ([]byte, error) { return result, nil })
+	}
+	for name, handler := range map[string]jsonrpc.Handler{
+		"eth_estimateGas":          a.estimateGas,
+		"eth_gasPrice":             a.getGasPrice,
+		"eth_maxPriorityFeePerGas": a.getPriorityFee,
+		"eth_coinbase":             a.getCoinbase,
+		"eth_call":                 callContract,
+		"eth_getCode":              getCode,
+		"eth_getStorageAt":         getStorageAt,
+		"eth_getLogs":              getLogs,
+		"eth_syncing":              a.getSyncProgress,
+		"eth_subscribe":            a.subscribe,
+		"eth_unsubscribe":          jsonrpc.Unsubscribe,
+		"zanzibar_getStatus":       a.getNodeStatus,
+	} {
+		server.HandleInline(name, handler)
+	}
+	for name, handler := range map[string]jsonrpc.Handler{
+		"eth_blockNumber":               a.getBlockNumber,
+		"eth_getBalance":                a.getBalance,
+		"eth_getTransactionCount":       a.getNonce,
+		"eth_getTransactionReceipt":     a.getReceipt,
+		"zanzibar_getTransactionStatus": a.getTransactionStatus,
+	} {
+		server.HandleStaged(name, withReadErrors(handler))
+	}
+	for name, handler := range map[string]jsonrpc.Handler{
+		"eth_feeHistory":                          a.getFeeHistory,
+		"eth_getBlockByNumber":                    a.getBlock,
+		"eth_getBlockByHash":                      a.getBlock,
+		"eth_getHeaderByNumber":                   a.getHeader,
+		"eth_getHeaderByHash":                     a.getHeader,
+		"eth_getBlockReceipts":                    a.getBlockReceipts,
+		"eth_getBlockTransactionCountByNumber":    a.getBlockTransactionCount,
+		"eth_getBlockTransactionCountByHash":      a.getBlockTransactionCount,
+		"eth_getUncleCountByBlockNumber":          a.getUncleCount,
+		"eth_getUncleCountByBlockHash":            a.getUncleCount,
+		"eth_getTransactionByBlockNumberAndIndex": a.getTransactionByIndex,
+		"eth_getTransactionByBlockHashAndIndex":   a.getTransactionByIndex,
+		"eth_getTransactionByHash":                a.getTransactionByHash,
+		"eth_getRawTransactionByHash":             a.getRawTransaction,
+		"zanzibar_getPreconfirmation":             a.getPreconfirmation,
+		"zanzibar_getPaymentProof":                a.getPaymentProof,
+		"zanzibar_getConfigChanges":               a.getConfigChanges,
+		"zanzibar_submitConfigChange":             a.submitConfigChange,
+		"zanzibar_getVoids":                       a.getVoids,
+		"zanzibar_listPayments":                   a.listPayments,
+		"zanzibar_getRawBlock":                    a.getRawBlock,
+	} {
+		server.Handle(name, withReadErrors(handler))
+	}
+}
+
+func (a *api) buildConstantResults(version string) map[string][]byte {
+	if version == "" {
+		version = "devel"
+	}
+	genesis, _ := json.Marshal(a.genesis) // Every field of a genesis encodes.
+	return map[string][]byte{
+		"eth_chainId":         appendQuantity(nil, "", a.genesis.ChainID),
+		"eth_accounts":        []byte("[]"),
+		"net_version":         strconv.AppendQuote(nil, strconv.FormatUint(a.genesis.ChainID, 10)),
+		"net_listening":       []byte("true"),
+		"web3_clientVersion":  strconv.AppendQuote(nil, "zanzibar/"+version+"/"+runtime.GOOS+"-"+runtime.GOARCH+"/"+runtime.Version()),
+		"zanzibar_getGenesis": genesis,
+	}
+}

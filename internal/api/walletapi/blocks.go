@@ -1,0 +1,178 @@
+package walletapi
+
+import (
+	"context"
+	"math"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/tidwall/gjson"
+
+	"github.com/zamora-pay/zanzibar/internal/api/jsonrpc"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
+)
+
+// sharedLoadTimeout bounds the loading of a block on behalf of several calls.
+const sharedLoadTimeout = 10 * time.Second
+
+// getBlockNumber is served by every node that accepts payments, because stock clients call it beside each send and each wait.
+func (a *api) getBlockNumber(call *jsonrpc.Call) ([]byte, error) {
+	view, err := a.backend.WaitForView(newRequest(call), chainview.Consistency{Provisional: call.IsProvisional(), AllowsNoQuorum: true})
+	if err != nil {
+		return nil, err
+	}
+	return appendQuantity(nil, "", getLatestSeal(view, call.IsProvisional()).Block), nil
+}
+
+func (a *api) getBlock(call *jsonrpc.Call) ([]byte, error) {
+	var isFull gjson.Result
+	selector, err := parseBlockParams(call, &isFull)
+	switch {
+	case err != nil:
+		return nil, err
+	case isFull.Type == gjson.True:
+		return a.getEncodedBlock(call, selector, encodingTransactions)
+	case isFull.Type == gjson.False || isFull.Type == gjson.Null:
+		return a.getEncodedBlock(call, selector, encodingHashes)
+	}
+	return nil, newParamError("fullTransactions", "true or false")
+}
+
+func (a *api) getBlockReceipts(call *jsonrpc.Call) ([]byte, error) {
+	return a.getSealedBlock(call, encodingReceipts)
+}
+
+func (a *api) getRawBlock(call *jsonrpc.Call) ([]byte, error) {
+	return a.getSealedBlock(call, encodingRaw)
+}
+
+// getSealedBlock serves an encoding that the pending block does not have.
+func (a *api) getSealedBlock(call *jsonrpc.Call, encoding *blockEncoding) ([]byte, error) {
+	selector, err := parseBlockParams(call)
+	if err != nil || selector.kind == selectPending {
+		return nil, err
+	}
+	return a.getEncodedBlock(call, selector, encoding)
+}
+
+func (a *api) getEncodedBlock(call *jsonrpc.Call, selector blockSelector, encoding *blockEncoding) ([]byte, error) {
+	reference, err := a.resolveBlock(call, selector)
+	if reference == nil {
+		return nil, err
+	}
+	return a.blocks.getEncoded(reference, encoding, func() (*blockContents, error) {
+		ctx, cancel := context.WithTimeout(context.Background(), sharedLoadTimeout)
+		defer cancel()
+		return a.loadBlock(ctx, reference)
+	})
+}
+
+func (a *api) getBlockTransactionCount(call *jsonrpc.Call) ([]byte, error) {
+	reference, err := a.resolveBlockParams(call)
+	if reference == nil {
+		return nil, err
+	}
+	if reference.status == chainview.StatusAccepted {
+		return appendQuantity(nil, "", uint64(buildPendingBlock(reference).getPaymentCount())), nil
+	}
+	seal, err := a.loadSeal(call.Context(), reference.view, reference.number)
+	if err != nil {
+		return nil, err
+	}
+	return appendQuantity(nil, "", uint64(seal.Count)), nil
+}
+
+func (a *api) getUncleCount(call *jsonrpc.Call) ([]byte, error) {
+	if reference, err := a.resolveBlockParams(call); reference == nil {
+		return nil, err
+	}
+	return appendQuantity(nil, "", 0), nil
+}
+
+func (a *api) resolveBlockParams(call *jsonrpc.Call) (*blockReference, error) {
+	selector, err := parseBlockParams(call)
+	if err != nil {
+		return nil, err
+	}
+	return a.resolveBlock(call, selector)
+}
+
+func (a *api) getTransactionByIndex(call *jsonrpc.Call) ([]byte, error) {
+	var indexValue gjson.Result
+	selector, err := parseBlockParams(call, &indexValue)
+	if err != nil {
+		return nil, err
+	}
+	index, err := parseQuantity("index", indexValue)
+	if err != nil {
+		return nil, err
+	}
+	reference, err := a.resolveBlock(call, selector)
+	if reference == nil {
+		return nil, err
+	}
+	block, err := a.loadBlock(call.Context(), reference)
+	if err != nil {
+		return nil, err
+	}
+	slot := chain.Slot{Block: reference.number, Index: uint32(min(index, math.MaxUint32))}
+	payment := chain.FindPayment(block.entries, slot)
+	if payment == nil {
+		return nil, nil
+	}
+	record := block.buildRecord(slot.Index, payment)
+	baseFee, err := a.getBaseFee(record.Slot.Block)
+	if err != nil {
+		return nil, err
+	}
+	return appendTransaction(nil, &record, baseFee)
+}
+
+// loadSeal returns the seal of a block that view proves to exist.
+func (a *api) loadSeal(ctx context.Context, view *chainview.View, number uint64) (*chain.Entry, error) {
+	if seal := getHeldSeal(view, number); seal != nil {
+		return seal, nil
+	}
+	return a.backend.GetFinalSeal(ctx, number)
+}
+
+// loadEntries returns the entries of a block of view, sealed or open.
+func (a *api) loadEntries(ctx context.Context, view *chainview.View, number uint64) ([]*chain.Entry, error) {
+	if entries := view.GetEntries(number); len(entries) > 0 || number > view.Final.Block {
+		return entries, nil
+	}
+	block, err := a.backend.GetFinalBlock(ctx, number)
+	if err != nil {
+		return nil, err
+	}
+	return block.Entries, nil
+}
+
+func (a *api) loadBlock(ctx context.Context, reference *blockReference) (*blockContents, error) {
+	if reference.status == chainview.StatusAccepted {
+		return buildPendingBlock(reference), nil
+	}
+	entries, err := a.loadEntries(ctx, reference.view, reference.number)
+	if err != nil {
+		return nil, err
+	}
+	seal := entries[len(entries)-1].Seal()
+	return &blockContents{header: seal.Header, status: reference.status, hash: seal.BlockHash, entries: entries}, nil
+}
+
+// buildPendingBlock returns the open block. The roots that its seal will hold are not known yet, and are zero.
+func buildPendingBlock(reference *blockReference) *blockContents {
+	parent := reference.view.Sealed().Seal()
+	header := types.CopyHeader(parent.Header)
+	header.ParentHash, header.Extra, header.MixDigest, header.GasUsed = parent.BlockHash, nil, common.Hash{}, 0
+	header.Number.SetUint64(reference.number)
+	header.Time = max(header.Time, uint64(time.Now().Unix()))
+	header.Root, header.TxHash, header.ReceiptHash = common.Hash{}, types.EmptyTxsHash, types.EmptyReceiptsHash
+	block := &blockContents{header: header, status: chainview.StatusAccepted, entries: reference.view.GetEntries(reference.number)}
+	if block.getPaymentCount() > 0 {
+		header.TxHash, header.ReceiptHash, header.GasUsed = common.Hash{}, common.Hash{}, reference.view.Head().GasUsed
+	}
+	return block
+}

@@ -1,0 +1,118 @@
+package walletapi
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"strings"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/tidwall/gjson"
+
+	"github.com/zamora-pay/zanzibar/internal/api/jsonrpc"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
+)
+
+// getSchedule returns the configuration of the held view, which is right for all blocks up to block.
+// A block that the history supplied may lie so far ahead of the view that a change in between applies to it.
+func (a *api) getSchedule(block uint64) (chain.Schedule, error) {
+	view := a.getHeldView()
+	if head := view.Head().Block; block >= head+chain.MinNoticeBlockCount {
+		return chain.Schedule{}, fmt.Errorf("%w: the answer depends on block %d, and this node is at block %d", chainview.ErrUnavailable, block, head)
+	}
+	return view.GetSchedule(a.genesis), nil
+}
+
+func (a *api) getBaseFee(block uint64) (uint64, error) {
+	schedule, err := a.getSchedule(block)
+	if err != nil {
+		return 0, err
+	}
+	return schedule.GetBaseFee(block), nil
+}
+
+// checkFeeCap refuses a payment that no block could ever hold. Any other is left to the leader, because it may be
+// the duplicate of one from before a raise.
+func (a *api) checkFeeCap(payment *chain.Payment) error {
+	if payment.FeeCap >= a.genesis.BaseFee {
+		return nil
+	}
+	view := a.getHeldView()
+	schedule := view.GetSchedule(a.genesis)
+	if least, _ := schedule.GetBaseFeeRange(0); payment.FeeCap >= least || !a.backend.GetFreshness().Final {
+		return nil
+	}
+	return &jsonrpc.Error{Code: jsonrpc.CodeInvalidInput, Message: chain.NewFeeCapError(payment.FeeCap, schedule.GetBaseFee(view.Head().Block)).Error()}
+}
+
+// getFeeQuote returns the base fee of the newest sealed block, and the greatest one from there on. Only the base fee
+// is charged, so a wallet that offers the greatest pays no more, and its payment survives a raise.
+func (a *api) getFeeQuote() (current, greatest uint64) {
+	view := a.getHeldView()
+	schedule, block := view.GetSchedule(a.genesis), view.Final.Block
+	_, greatest = schedule.GetBaseFeeRange(block)
+	return schedule.GetBaseFee(block), greatest
+}
+
+func (a *api) getGasPrice(*jsonrpc.Call) ([]byte, error) {
+	_, greatest := a.getFeeQuote()
+	return appendQuantity(nil, "", greatest), nil
+}
+
+// getPriorityFee is 0 unless a raise is pending. Stock wallets add it to the base fee of the latest block.
+func (a *api) getPriorityFee(*jsonrpc.Call) ([]byte, error) {
+	current, greatest := a.getFeeQuote()
+	return appendQuantity(nil, "", greatest-current), nil
+}
+
+func (a *api) getCoinbase(*jsonrpc.Call) ([]byte, error) {
+	view := a.getHeldView()
+	account := view.GetSchedule(a.genesis).GetFeeAccount(view.Final.Block)
+	return appendData(nil, "", account[:]), nil
+}
+
+// getConfigChanges returns the final changes, from a view that holds every change that any node has reported as final.
+func (a *api) getConfigChanges(call *jsonrpc.Call) ([]byte, error) {
+	if err := call.ParseParams(0); err != nil {
+		return nil, err
+	}
+	view, err := a.waitForBarrier(call)
+	if err != nil {
+		return nil, err
+	}
+	return json.Marshal(append([]chain.ConfigChange{}, view.GetFinalSchedule(a.genesis).Changes...))
+}
+
+// submitConfigChange passes an approved change to the producers once, and says how far it has come. The caller repeats it until it is final.
+func (a *api) submitConfigChange(call *jsonrpc.Call) ([]byte, error) {
+	var value gjson.Result
+	if err := call.ParseParams(1, &value); err != nil {
+		return nil, err
+	}
+	change := new(chain.ConfigChange)
+	decoder := json.NewDecoder(strings.NewReader(value.Raw))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(change); err != nil {
+		return nil, newParamError("change", "a configuration change: "+err.Error())
+	}
+	view, err := a.backend.WaitForView(newRequest(call), chainview.Consistency{Barrier: true})
+	if err != nil {
+		return nil, err
+	}
+	result := struct {
+		Hash        common.Hash    `json:"hash"`
+		IsFinal     bool           `json:"final"`
+		FinalHeight hexutil.Uint64 `json:"finalHeight"`
+	}{Hash: change.ComputeHash(), FinalHeight: hexutil.Uint64(view.Final.Block)}
+	result.IsFinal = view.GetFinalSchedule(a.genesis).Contains(result.Hash)
+	if schedule := view.GetSchedule(a.genesis); !schedule.Contains(result.Hash) {
+		_, err := schedule.Extend(change)
+		if err = cmp.Or(err, change.CheckNotice(view.Final.Block+1)); err != nil {
+			return nil, &jsonrpc.Error{Code: jsonrpc.CodeInvalidInput, Message: err.Error()}
+		}
+		a.backend.ProposeConfigChange(change)
+	}
+	return json.Marshal(result)
+}

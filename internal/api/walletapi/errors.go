@@ -1,0 +1,60 @@
+package walletapi
+
+import (
+	"context"
+	"errors"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+
+	"github.com/zamora-pay/zanzibar/internal/api/jsonrpc"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
+)
+
+// The error codes of EIP-7966.
+const (
+	codeNotConfirmed = 4
+	codeNonceGap     = 6
+)
+
+// withReadErrors returns handler with the backend's errors converted to those of the API.
+func withReadErrors(handler jsonrpc.Handler) jsonrpc.Handler {
+	return func(call *jsonrpc.Call) ([]byte, error) {
+		result, err := handler(call)
+		if err != nil {
+			return nil, convertReadError(err)
+		}
+		return result, nil
+	}
+}
+
+func convertReadError(err error) error {
+	switch {
+	case errors.Is(err, chainview.ErrWouldWait):
+		return jsonrpc.ErrNextStage
+	case errors.Is(err, chainview.ErrPruned):
+		return &jsonrpc.Error{Code: jsonrpc.CodeNotFound, Message: err.Error()}
+	case errors.Is(err, chainview.ErrUnavailable), errors.Is(err, context.Canceled), errors.Is(err, context.DeadlineExceeded):
+		return &jsonrpc.Error{Code: jsonrpc.CodeUnavailable, Message: err.Error()}
+	}
+	return err
+}
+
+// convertSubmitError never reports "not taken" unless the backend said so.
+func convertSubmitError(err error, hash common.Hash, isSync bool) error {
+	if invalid, ok := errors.AsType[*chainview.InvalidPaymentError](err); ok {
+		if isSync && invalid.IsNonceGap {
+			return &jsonrpc.Error{Code: codeNonceGap, Message: invalid.Message, Data: hexutil.EncodeUint64(invalid.ExpectedNonce)}
+		}
+		return &jsonrpc.Error{Code: jsonrpc.CodeInvalidInput, Message: invalid.Message}
+	}
+	switch {
+	case errors.Is(err, chainview.ErrPruned):
+		return convertReadError(err)
+	case errors.Is(err, chainview.ErrNotConfirmed):
+		return &jsonrpc.Error{Code: codeNotConfirmed, Message: err.Error(), Data: hash.Hex()}
+	case errors.Is(err, chainview.ErrUnavailable) && !errors.Is(err, chainview.ErrOutcomeUnknown):
+		return &jsonrpc.Error{Code: jsonrpc.CodeUnavailable, Message: err.Error()}
+	}
+	return &jsonrpc.Error{Code: jsonrpc.CodeOutcomeUnknown, Message: err.Error(), Data: hash.Hex()}
+}

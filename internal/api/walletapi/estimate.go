@@ -1,0 +1,128 @@
+package walletapi
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/holiman/uint256"
+	"github.com/tidwall/gjson"
+
+	"github.com/zamora-pay/zanzibar/internal/api/jsonrpc"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
+	"github.com/zamora-pay/zanzibar/internal/state/ledger"
+)
+
+// callArguments holds what an answer of eth_estimateGas or eth_call depends on.
+type callArguments struct {
+	From, To                               *common.Address
+	Value                                  *hexutil.U256
+	Input, Data                            hexutil.Bytes
+	AccessList                             types.AccessList
+	AuthorizationList, BlobVersionedHashes []json.RawMessage
+	// balanceOverride replaces the balance of From, unless it is nil.
+	balanceOverride *uint256.Int
+}
+
+// parseCallParams parses the parameters of eth_estimateGas and eth_call. It moves Data to Input.
+func parseCallParams(call *jsonrpc.Call) (*callArguments, error) {
+	var transaction, block, stateOverrides, blockOverrides gjson.Result
+	if err := call.ParseParams(1, &transaction, &block, &stateOverrides, &blockOverrides); err != nil {
+		return nil, err
+	}
+	// The JSON of an access list takes less than three times its RLP, and both input and data may be given.
+	if maxBytes := 8 * chain.MaxPaymentBytes; len(transaction.Raw)+len(stateOverrides.Raw) > maxBytes {
+		return nil, jsonrpc.Errorf(jsonrpc.CodeInvalidInput, "%v: parameters of %d bytes, limit %d", chain.ErrOversizedData, len(transaction.Raw)+len(stateOverrides.Raw), maxBytes)
+	}
+	_, blockError := parseBlockSelector(block)
+	if err := errors.Join(
+		jsonrpc.ValidateKeyCase("transaction", transaction, "from", "to", "value", "input", "data", "accessList", "authorizationList", "blobVersionedHashes"),
+		blockError, jsonrpc.ValidateOptions("blockOverrides", blockOverrides),
+	); err != nil {
+		return nil, err
+	}
+	arguments := new(callArguments)
+	if err := json.Unmarshal([]byte(transaction.Raw), arguments); err != nil {
+		return nil, jsonrpc.Errorf(jsonrpc.CodeInvalidParams, "invalid argument transaction: %v", err)
+	}
+	if len(arguments.Input) == 0 {
+		arguments.Input = arguments.Data
+	} else if len(arguments.Data) > 0 && !bytes.Equal(arguments.Input, arguments.Data) {
+		return nil, newParamError("transaction", "input and data to be equal, or only one of them")
+	}
+	return arguments, arguments.parseStateOverrides(stateOverrides)
+}
+
+// parseStateOverrides refuses overrides of code and storage, which the chain does not have. A nonce changes no answer.
+func (c *callArguments) parseStateOverrides(overrides gjson.Result) error {
+	if err := jsonrpc.ValidateKeyCase("stateOverrides", overrides); err != nil {
+		return err
+	}
+	for addressText, override := range overrides.Map() {
+		address, err := parseAddress(gjson.Result{Type: gjson.String, Str: addressText})
+		if err := errors.Join(err, jsonrpc.ValidateOptions("stateOverrides", override, "balance", "nonce")); err != nil {
+			return err
+		}
+		if balance := override.Get("balance"); balance.Type != gjson.Null && c.From != nil && address == *c.From {
+			if c.balanceOverride, err = uint256.FromHex(balance.Str); err != nil {
+				return newParamError("stateOverrides", "a hex quantity as balance")
+			}
+		}
+	}
+	return nil
+}
+
+// estimateGas returns the exact gas of a transfer.
+func (a *api) estimateGas(call *jsonrpc.Call) ([]byte, error) {
+	arguments, err := parseCallParams(call)
+	switch {
+	case err != nil:
+		return nil, err
+	case arguments.To == nil && len(arguments.Input) > 0:
+		return nil, jsonrpc.Errorf(jsonrpc.CodeInvalidInput, "%v: the transaction has no recipient", chain.ErrContractCreation)
+	case len(arguments.AuthorizationList)+len(arguments.BlobVersionedHashes) > 0:
+		return nil, jsonrpc.Errorf(jsonrpc.CodeInvalidInput, "%v: the transaction has authorizationList or blobVersionedHashes", types.ErrTxTypeNotSupported)
+	case len(arguments.Input) > chain.MaxPaymentBytes:
+		return nil, jsonrpc.Errorf(jsonrpc.CodeInvalidInput, "%v: input of %d bytes, limit %d", chain.ErrOversizedData, len(arguments.Input), chain.MaxPaymentBytes)
+	}
+	if arguments.From != nil && arguments.Value != nil {
+		value, balance := (*uint256.Int)(arguments.Value), arguments.balanceOverride
+		if balance == nil {
+			if balance, err = a.findInsufficientBalance(call, *arguments.From, value); err != nil {
+				return nil, err
+			}
+		}
+		if balance != nil && balance.Lt(value) {
+			return nil, jsonrpc.Errorf(jsonrpc.CodeInvalidInput, "%v: address %s have %s want %s", ledger.ErrInsufficientFunds, arguments.From, balance.Dec(), value.Dec())
+		}
+	}
+	return appendQuantity(nil, "", chain.ComputeGasUsed(arguments.Input, len(arguments.AccessList), arguments.AccessList.StorageKeys())), nil
+}
+
+// findInsufficientBalance returns the pending balance of sender if a barrier proves that it is below value. An estimate
+// is never refused for a stale view, so without a prompt proof it returns nil. Its only error is jsonrpc.ErrNextStage.
+func (a *api) findInsufficientBalance(call *jsonrpc.Call, sender common.Address, value *uint256.Int) (*uint256.Int, error) {
+	readInsufficientBalance := func(view *chainview.View) *uint256.Int {
+		if account, err := a.backend.GetAccount(sender, view.Head().Position()); err == nil && account.Balance.Lt(value) {
+			return &account.Balance
+		}
+		return nil
+	}
+	if !a.backend.GetFreshness().Final || readInsufficientBalance(a.getHeldView()) == nil {
+		return nil, nil
+	}
+	request := newRequest(call)
+	request.WaitLimit = max(request.WaitLimit, chainview.WaitForProbe)
+	view, err := a.backend.WaitForView(request, chainview.Consistency{Barrier: true})
+	switch {
+	case err == nil:
+		return readInsufficientBalance(view), nil
+	case call.Stage() == jsonrpc.StageInline:
+		return nil, jsonrpc.ErrNextStage
+	}
+	return nil, nil
+}

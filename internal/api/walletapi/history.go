@@ -1,0 +1,62 @@
+package walletapi
+
+import (
+	"encoding/json"
+
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/tidwall/gjson"
+
+	"github.com/zamora-pay/zanzibar/internal/api/jsonrpc"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
+)
+
+const maxVoidRangeBlocks = 10_000
+
+func parseVoidRange(call *jsonrpc.Call, view *chainview.View) (fromBlock, toBlock uint64, isFinal bool, err error) {
+	var from, to gjson.Result
+	if err = call.ParseParams(2, &from, &to); err != nil {
+		return 0, 0, false, err
+	}
+	if fromBlock, err = parseHeight("fromBlock", from, view.Sealed().Block, view.Final.Block); err != nil {
+		return 0, 0, false, err
+	}
+	if toBlock, err = parseHeight("toBlock", to, max(fromBlock, view.Sealed().Block), max(fromBlock, view.Final.Block)); err != nil {
+		return 0, 0, false, err
+	}
+	if toBlock < fromBlock || toBlock-fromBlock >= maxVoidRangeBlocks {
+		return 0, 0, false, jsonrpc.Errorf(jsonrpc.CodeInvalidParams,
+			"invalid block range %d to %d: expected 1 to %d blocks", fromBlock, toBlock, maxVoidRangeBlocks)
+	}
+	_, notNumber := parseQuantity("toBlock", to)
+	return fromBlock, toBlock, notNumber == nil && toBlock <= view.Final.Block, nil
+}
+
+// getVoids shows provisional marks on both paths: a void must be visible with one producer left.
+func (a *api) getVoids(call *jsonrpc.Call) ([]byte, error) {
+	view := a.getHeldView()
+	fromBlock, toBlock, isFinal, err := parseVoidRange(call, view)
+	if err == nil && !isFinal {
+		if view, err = a.backend.WaitForView(call.Context(), chainview.Consistency{Provisional: true, Barrier: true}); err == nil {
+			fromBlock, toBlock, _, err = parseVoidRange(call, view)
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	type voidJSON struct {
+		BlockNumber hexutil.Uint64 `json:"blockNumber"`
+		FirstIndex  hexutil.Uint64 `json:"firstIndex"`
+		Final       bool           `json:"final"`
+	}
+	result := []voidJSON{}
+	if toBlock = min(toBlock, view.Sealed().Block); fromBlock <= toBlock {
+		voids, err := a.backend.GetVoids(call.Context(), view, fromBlock, toBlock)
+		if err != nil {
+			return nil, err
+		}
+		for _, void := range voids {
+			result = append(result, voidJSON{hexutil.Uint64(void.Mark.Block), hexutil.Uint64(void.Mark.Index), void.Final})
+		}
+	}
+	return json.Marshal(result)
+}

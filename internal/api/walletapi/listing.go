@@ -1,0 +1,145 @@
+package walletapi
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+
+	"github.com/holiman/uint256"
+
+	"github.com/zamora-pay/zanzibar/internal/api/jsonrpc"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
+)
+
+// maxPageBytes is the size of a result from which a page takes no further payment. Only large memos reach it.
+const maxPageBytes = 4 << 20
+
+func (a *api) listPayments(call *jsonrpc.Call) ([]byte, error) {
+	finalHeight := a.getHeldView().Final.Block
+	query, err := parseListingQuery(call, finalHeight)
+	if err != nil {
+		return nil, err
+	}
+	if err := a.checkPageAnchor(call, query); err != nil {
+		return nil, err
+	}
+	// A page that reaches the head says that no later payment is final, which needs a barrier.
+	var barrierError error
+	if query.end.Compare(chain.Slot{Block: finalHeight + 1}) > 0 {
+		_, barrierError = a.waitForBarrier(call)
+	}
+	var records []chainview.PaymentRecord
+	var hasMore bool
+	switch {
+	case !query.isDescending:
+		if records, err = a.listRange(newRequest(call), query, query.start, query.end, query.pageSize+1); err == nil && len(records) <= query.pageSize {
+			err = barrierError
+		}
+	case barrierError != nil:
+		err = barrierError
+	default:
+		query.end = getEarlierSlot(query.end, chain.Slot{Block: a.getHeldView().Final.Block + 1})
+		records, hasMore, err = a.listNewestFirst(newRequest(call), query)
+	}
+	if err != nil {
+		return nil, err
+	}
+	buffer := []byte(`{"payments":[`)
+	var last *chainview.PaymentRecord
+	for index := range records {
+		if index == query.pageSize || len(buffer) >= maxPageBytes {
+			hasMore = true
+			break
+		}
+		baseFee, err := a.getBaseFee(records[index].Slot.Block)
+		if err != nil {
+			return nil, err
+		}
+		buffer, last = appendListedPayment(appendSeparator(buffer), &records[index], baseFee), &records[index]
+	}
+	buffer = appendData(buffer, `],"cursor":`, query.encodeCursor(last))
+	return append(strconv.AppendBool(append(buffer, `,"hasMore":`...), hasMore), '}'), nil
+}
+
+// checkPageAnchor refuses a cursor whose last payment was in a block that a restore has replaced.
+func (a *api) checkPageAnchor(call *jsonrpc.Call, query *listingQuery) (err error) {
+	if len(query.anchor) == 0 {
+		return nil
+	}
+	view, number := a.getHeldView(), query.anchorSlot.Block
+	if number > view.Final.Block {
+		if view, err = a.backend.WaitForView(newRequest(call), chainview.Consistency{Barrier: true}); err != nil {
+			return err
+		}
+	}
+	if number > view.Final.Block {
+		if err := view.CheckReportedBlock(number); err != nil {
+			return jsonrpc.Errorf(jsonrpc.CodeNotFound, "%v", err)
+		}
+		return fmt.Errorf("%w: the cursor's block %d is not final on this node yet", chainview.ErrUnavailable, number)
+	}
+	switch seal, err := a.loadSeal(newRequest(call), view, number); {
+	case errors.Is(err, chainview.ErrPruned):
+		// An address may have had no payment for longer than the retention.
+		return nil
+	case err != nil:
+		return err
+	case !bytes.HasPrefix(seal.Seal().BlockHash[:], query.anchor):
+		return jsonrpc.Errorf(jsonrpc.CodeNotFound, "%v", chainview.NewReplacedBlockError(number))
+	}
+	return nil
+}
+
+// listRange returns the first payments of the query's address from start up to, and excluding, end.
+func (a *api) listRange(ctx context.Context, query *listingQuery, start, end chain.Slot, limit int) ([]chainview.PaymentRecord, error) {
+	if start.Compare(end) >= 0 {
+		return nil, nil
+	}
+	records, err := a.backend.ListPayments(ctx, query.address, start, limit)
+	return slices.DeleteFunc(records, func(record chainview.PaymentRecord) bool { return record.Slot.Compare(end) >= 0 }), err
+}
+
+// listNewestFirst finds where the page starts and reads it forward, so both orders share the checks
+// that no payment is missing. Pruned payments count as more, and are an error on the page that would hold them.
+func (a *api) listNewestFirst(ctx context.Context, query *listingQuery) (records []chainview.PaymentRecord, hasMore bool, _ error) {
+	found, err := a.backend.FindPageStart(ctx, query.address, query.end, query.pageSize)
+	if err != nil {
+		return nil, false, err
+	}
+	start := getLaterSlot(query.start, *found)
+	if *found == query.end {
+		start = query.start
+	}
+	if records, err = a.listRange(ctx, query, start, query.end, query.pageSize+1); err != nil {
+		return nil, false, err
+	}
+	if len(records) > query.pageSize {
+		return nil, false, fmt.Errorf("%w: the index changed during the read", chainview.ErrUnavailable)
+	}
+	slices.Reverse(records)
+	older, err := a.listRange(ctx, query, query.start, start, 1)
+	if errors.Is(err, chainview.ErrPruned) && len(records) > 0 {
+		return records, true, nil
+	}
+	return records, len(older) > 0, err
+}
+
+// appendListedPayment starts with the fields of a payment event of the reader API.
+func appendListedPayment(buffer []byte, record *chainview.PaymentRecord, baseFee uint64) []byte {
+	payment := record.Payment
+	fee := uint256.NewInt(payment.GasUsed)
+	buffer = appendData(buffer, `{"hash":`, payment.Hash[:])
+	buffer = appendData(buffer, `,"from":`, payment.Sender[:])
+	buffer = appendData(buffer, `,"to":`, payment.To[:])
+	buffer = appendWideQuantity(buffer, `,"value":`, &payment.Value)
+	buffer = appendQuantity(buffer, `,"status":"final","blockNumber":`, record.Slot.Block)
+	buffer = appendQuantity(buffer, `,"transactionIndex":`, uint64(record.Slot.Index))
+	buffer = appendData(buffer, `,"blockHash":`, record.BlockHash[:])
+	buffer = appendQuantity(buffer, `,"blockTimestamp":`, record.BlockTime)
+	buffer = appendWideQuantity(buffer, `,"fee":`, fee.Mul(fee, uint256.NewInt(baseFee)))
+	return append(appendData(buffer, `,"memo":`, payment.GetMemo()), '}')
+}

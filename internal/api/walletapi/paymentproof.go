@@ -1,0 +1,96 @@
+package walletapi
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/zamora-pay/zanzibar/internal/api/jsonrpc"
+	"github.com/zamora-pay/zanzibar/internal/base/diskio"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
+	"github.com/zamora-pay/zanzibar/internal/protocol/proof"
+)
+
+const (
+	// maxPaymentProofWait bounds the wait for an accepted payment to be confirmed. It scales with the
+	// interval, and exceeds the greatest gap between two seals.
+	maxPaymentProofWait = 2 * time.Second
+	// The pause between two attempts is the time waited so far, divided by proofPollDivisor.
+	proofPollDivisor = 16
+)
+
+var errNotConfirmed = fmt.Errorf("%w: the payment is accepted, and has a proof once it is preconfirmed or final", chainview.ErrUnavailable)
+
+// getPaymentProof answers null only for a payment that is unknown, void or rejected. An accepted payment may have been
+// preconfirmed under a certificate that this node lacks, so the call waits for that certificate or for the final block.
+func (a *api) getPaymentProof(call *jsonrpc.Call) ([]byte, error) {
+	hash, err := parseHashParams(call)
+	if err != nil {
+		return nil, err
+	}
+	for {
+		record, err := a.getProvenPayment(call, hash, chainview.StatusUnknown, chainview.StatusAccepted, chainview.StatusVoid, chainview.StatusProvisional)
+		if err != nil || record.Payment == nil && record.Status != chainview.StatusAccepted {
+			return nil, err
+		}
+		if record.Status == chainview.StatusFinal {
+			return a.encodeFinalPaymentProof(call, &record)
+		}
+		if record.Status == chainview.StatusPreconfirmed {
+			var preconfirmation *proof.Preconfirmation
+			if preconfirmation, err = a.buildProof(call.Context(), &record); preconfirmation != nil {
+				return json.Marshal(preconfirmation)
+			}
+		}
+		elapsed := time.Since(call.ArrivalTime())
+		if elapsed > a.genesis.Scale(maxPaymentProofWait) || diskio.Sleep(call.Context(), max(certificatePollInterval, elapsed/proofPollDivisor)) != nil {
+			return nil, cmp.Or(err, errNotConfirmed)
+		}
+	}
+}
+
+// encodeFinalPaymentProof returns the finality proof, or the preconfirmation if two producers' signatures are out of reach.
+func (a *api) encodeFinalPaymentProof(call *jsonrpc.Call, record *chainview.PaymentRecord) ([]byte, error) {
+	finality, err := a.buildFinalityProof(call, record)
+	if err == nil {
+		return json.Marshal(finality)
+	}
+	if errors.Is(err, chainview.ErrUnavailable) {
+		if preconfirmation, _ := a.buildProof(call.Context(), record); preconfirmation != nil {
+			return json.Marshal(preconfirmation)
+		}
+	}
+	return nil, err
+}
+
+func (a *api) buildFinalityProof(call *jsonrpc.Call, record *chainview.PaymentRecord) (*proof.Finality, error) {
+	schedule, err := a.getSchedule(record.Slot.Block)
+	if err != nil {
+		return nil, err
+	}
+	seal, err := a.backend.GetFinalSeal(newRequest(call), record.Slot.Block)
+	if err != nil {
+		return nil, err
+	}
+	certificate, err := a.backend.GetFinalityCertificate(call.Context(), chain.SummarizeBlock(seal))
+	if err != nil {
+		return nil, err
+	}
+	finality, err := a.proofs.BuildFinality(seal, certificate.Signatures, record.Slot.Index, func() ([]*chain.Entry, error) {
+		block, err := a.backend.GetFinalBlock(call.Context(), seal.Block)
+		if err != nil {
+			return nil, err
+		}
+		return block.Entries, nil
+	})
+	if errors.Is(err, proof.ErrNotCovered) || err == nil && finality.TransactionHash != record.Payment.Hash {
+		return nil, fmt.Errorf("%w: block %d of the history does not hold the payment at index %d", chainview.ErrUnavailable, seal.Block, record.Slot.Index)
+	}
+	if err == nil {
+		finality.AttachConfigChanges(schedule)
+	}
+	return finality, err
+}

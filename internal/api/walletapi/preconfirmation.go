@@ -1,0 +1,77 @@
+package walletapi
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"time"
+
+	"github.com/zamora-pay/zanzibar/internal/api/jsonrpc"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
+	"github.com/zamora-pay/zanzibar/internal/protocol/proof"
+)
+
+const (
+	// maxCertificateWait bounds the wait for a certificate that is on its way.
+	maxCertificateWait      = 250 * time.Millisecond
+	certificatePollInterval = 5 * time.Millisecond
+)
+
+// errProofWithheld keeps promise 5: a certificate that the node still holds is not served as current.
+var errProofWithheld = fmt.Errorf("%w: the payment's proof is served once the log is fresh or the block is final", chainview.ErrUnavailable)
+
+func (a *api) getPreconfirmation(call *jsonrpc.Call) ([]byte, error) {
+	hash, err := parseHashParams(call)
+	if err != nil {
+		return nil, err
+	}
+	for {
+		record, err := a.getProvenPayment(call, hash, chainview.StatusUnknown, chainview.StatusAccepted, chainview.StatusVoid, chainview.StatusProvisional)
+		if err != nil || record.Payment == nil {
+			return nil, err
+		}
+		preconfirmation, err := a.buildProof(call.Context(), &record)
+		if preconfirmation != nil {
+			return json.Marshal(preconfirmation)
+		}
+		isCertificateExpected := a.backend.GetFreshness().Preconfirming && record.Slot.Block >= a.getHeldView().Final.Block
+		if !isCertificateExpected || time.Since(call.ArrivalTime()) > maxCertificateWait {
+			return nil, err
+		}
+		time.Sleep(certificatePollInterval)
+	}
+}
+
+// buildProof returns neither a proof nor an error only if no certificate is known to cover the payment.
+func (a *api) buildProof(ctx context.Context, record *chainview.PaymentRecord) (*proof.Preconfirmation, error) {
+	if finalHeight := a.getHeldView().Final.Block; record.Status == chainview.StatusFinal && record.Slot.Block > finalHeight {
+		// A peer's history supplied the record.
+		return nil, fmt.Errorf("%w: the payment is in block %d, and this node is at block %d", chainview.ErrUnavailable, record.Slot.Block, finalHeight)
+	}
+	found, err := a.backend.FindCertificate(ctx, record.Slot, record.Payment.Hash)
+	var preconfirmation *proof.Preconfirmation
+	switch {
+	case err != nil || found.IsEmpty() && record.Status != chainview.StatusPreconfirmed:
+		return nil, err
+	case record.Status == chainview.StatusAccepted || record.Status == chainview.StatusProvisional:
+		return nil, errProofWithheld
+	case len(found.Detached) > 0:
+		preconfirmation, err = a.proofs.BuildDetached(found.Detached[0], record.Slot.Index)
+	default:
+		var entries []*chain.Entry
+		if entries, err = a.loadEntries(ctx, a.getHeldView(), record.Slot.Block); err != nil {
+			return nil, err
+		}
+		preconfirmation, err = a.proofs.Build(entries, found.Attached, record.Slot.Index)
+	}
+	if err == nil && preconfirmation.TransactionHash != record.Payment.Hash {
+		// The payment's entry was abandoned after its record was read.
+		err = proof.ErrNotCovered
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%w: the proof is not complete on this node yet: %w", chainview.ErrUnavailable, err)
+	}
+	preconfirmation.AttachConfigChanges(a.getHeldView().GetSchedule(a.genesis))
+	return preconfirmation, nil
+}

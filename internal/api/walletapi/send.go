@@ -1,0 +1,100 @@
+package walletapi
+
+import (
+	"time"
+
+	"github.com/tidwall/gjson"
+
+	"github.com/zamora-pay/zanzibar/internal/api/jsonrpc"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
+)
+
+const (
+	methodSend     = "eth_sendRawTransaction"
+	methodSendSync = "eth_sendRawTransactionSync"
+
+	// acceptTimeout covers a nonce wait, a takeover and a solo seal, and is below viem's 10 s request timeout.
+	acceptTimeout      = 8 * time.Second
+	defaultSyncTimeout = 5 * time.Second
+	maxSyncTimeout     = 30 * time.Second
+)
+
+// sendCall joins a call and its submission in one allocation.
+type sendCall struct {
+	api        *api
+	call       *jsonrpc.Call
+	submission chainview.Submission
+}
+
+func (a *api) submitPayments(calls []*jsonrpc.Call) {
+	submissions := make([]*chainview.Submission, 0, len(calls))
+	for _, call := range calls {
+		send := &sendCall{api: a, call: call}
+		if err := send.parse(); err != nil {
+			call.Finish(nil, err)
+			continue
+		}
+		send.submission.Done = send.finish
+		submissions = append(submissions, &send.submission)
+	}
+	if len(submissions) > 0 {
+		a.backend.Submit(submissions...)
+	}
+}
+
+func (s *sendCall) parse() (err error) {
+	var transaction, timeout gjson.Result
+	if s.call.Method() == methodSend {
+		err = s.call.ParseParams(1, &transaction)
+		s.submission.Goal, s.submission.Timeout = chainview.GoalAccepted, acceptTimeout
+	} else {
+		err = s.call.ParseParams(1, &transaction, &timeout)
+		s.submission.Goal, s.submission.Timeout = chainview.GoalConfirmed, parseSyncTimeout(timeout)
+		if s.call.IsProvisional() {
+			s.submission.Goal = chainview.GoalSealed
+		}
+	}
+	if err != nil {
+		return err
+	}
+	raw, err := parseData("transaction", transaction)
+	if err != nil {
+		return err
+	}
+	if s.submission.Payment, err = chain.ParseNewPayment(s.api.genesis, raw); err != nil {
+		return &jsonrpc.Error{Code: jsonrpc.CodeInvalidInput, Message: err.Error()}
+	}
+	return s.api.checkFeeCap(s.submission.Payment)
+}
+
+// parseSyncTimeout replaces an invalid timeout by the default, as EIP-7966 requires.
+func parseSyncTimeout(value gjson.Result) time.Duration {
+	if value.Type == gjson.Null {
+		return defaultSyncTimeout
+	}
+	milliseconds, err := parseQuantity("timeout", value)
+	if err != nil || milliseconds == 0 {
+		return defaultSyncTimeout
+	}
+	return time.Duration(min(milliseconds, uint64(maxSyncTimeout.Milliseconds()))) * time.Millisecond
+}
+
+func (s *sendCall) finish(record chainview.PaymentRecord, err error) {
+	hash, isSync := s.submission.Payment.Hash, s.submission.Goal != chainview.GoalAccepted
+	switch {
+	case err != nil:
+		s.call.Finish(nil, convertSubmitError(err, hash, isSync))
+	case record.Status == chainview.StatusRejected:
+		s.call.Finish(nil, &jsonrpc.Error{Code: jsonrpc.CodeInvalidInput, Message: record.Reason})
+	case isSync:
+		if record.Status != chainview.StatusProvisional {
+			s.api.preconfirmationLatency.Observe(time.Since(s.call.ArrivalTime()).Seconds())
+		}
+		// The node has judged the payment on its own view, so that view has reached the payment's block.
+		baseFee := s.api.getHeldView().GetSchedule(s.api.genesis).GetBaseFee(record.Slot.Block)
+		s.call.Finish(appendReceipt(make([]byte, 0, receiptBytes), &record, baseFee), nil)
+	default:
+		s.call.Finish(appendData(make([]byte, 0, quotedHashBytes), "", hash[:]), nil)
+	}
+}

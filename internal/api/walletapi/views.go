@@ -1,0 +1,135 @@
+package walletapi
+
+import (
+	"cmp"
+
+	"github.com/zamora-pay/zanzibar/internal/api/jsonrpc"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
+)
+
+var waitLimits = [...]chainview.WaitLimit{
+	jsonrpc.StageInline: chainview.WaitNever, jsonrpc.StageGroup: chainview.WaitForProbe, jsonrpc.StageAlone: chainview.WaitUnlimited,
+}
+
+// newRequest returns the context in which the backend serves call.
+func newRequest(call *jsonrpc.Call) *chainview.Request {
+	return &chainview.Request{
+		Context: call.Context(), ArrivalTime: call.ArrivalTime(), ConnectionID: call.ConnectionID(), WaitLimit: waitLimits[call.Stage()],
+	}
+}
+
+// getHeldView returns the newest view, fresh or not.
+func (a *api) getHeldView() *chainview.View {
+	view, _ := a.backend.GetView()
+	return view
+}
+
+func (a *api) waitForBarrier(call *jsonrpc.Call) (*chainview.View, error) {
+	return a.backend.WaitForView(newRequest(call), chainview.Consistency{Provisional: call.IsProvisional(), Barrier: true})
+}
+
+func (a *api) isFresh(call *jsonrpc.Call) bool {
+	freshness := a.backend.GetFreshness()
+	return freshness.Final || freshness.Provisional && call.IsProvisional()
+}
+
+// getLatestSeal returns the seal of the block that the tag latest names.
+func getLatestSeal(view *chainview.View, isProvisional bool) *chain.Entry {
+	if isProvisional {
+		return view.Sealed()
+	}
+	return view.Final
+}
+
+func (a *api) waitForLatest(call *jsonrpc.Call) (*chainview.View, error) {
+	return a.backend.WaitForView(newRequest(call), chainview.Consistency{Provisional: call.IsProvisional()})
+}
+
+// blockReference is a block that exists.
+type blockReference struct {
+	view   *chainview.View
+	number uint64
+	// status is StatusFinal, StatusProvisional, or StatusAccepted for the pending block.
+	status chainview.Status
+}
+
+func referToSealedBlock(view *chainview.View, number uint64) *blockReference {
+	if number > view.Final.Block {
+		return &blockReference{view: view, number: number, status: chainview.StatusProvisional}
+	}
+	return &blockReference{view: view, number: number, status: chainview.StatusFinal}
+}
+
+// resolveBlock returns the block that selector names, or nil if a barrier view proves that there is none.
+func (a *api) resolveBlock(call *jsonrpc.Call, selector blockSelector) (*blockReference, error) {
+	if selector.kind == selectPending {
+		view, err := a.waitForBarrier(call)
+		if err != nil {
+			return nil, err
+		}
+		return &blockReference{view: view, number: view.Sealed().Block + 1, status: chainview.StatusAccepted}, nil
+	}
+	if selector.isTag() {
+		view, err := a.waitForLatest(call)
+		if err != nil {
+			return nil, err
+		}
+		return referToSealedBlock(view, getLatestSeal(view, call.IsProvisional() && selector.kind == selectLatest).Block), nil
+	}
+	// A provisional block may have been abandoned, so only a fresh view may show it.
+	showsProvisional := call.IsProvisional() && a.isFresh(call)
+	if reference := findHeldBlock(a.getHeldView(), selector, showsProvisional); reference != nil {
+		return reference, nil
+	}
+	view, barrierError := a.waitForBarrier(call)
+	if barrierError == nil {
+		if reference := findHeldBlock(view, selector, call.IsProvisional()); reference != nil {
+			return reference, nil
+		}
+	}
+	if selector.kind == selectNumber {
+		return nil, barrierError
+	}
+	number, found, err := a.backend.FindFinalBlock(newRequest(call), selector.hash)
+	// A producer may know a block that became final after the barrier. It counts as absent until it is here.
+	if view = a.getHeldView(); found && number <= view.Final.Block {
+		return referToSealedBlock(view, number), nil
+	}
+	return nil, cmp.Or(barrierError, err)
+}
+
+// findHeldBlock returns a block that view proves to exist, or nil.
+func findHeldBlock(view *chainview.View, selector blockSelector, showsProvisional bool) *blockReference {
+	latest := getLatestSeal(view, showsProvisional).Block
+	if selector.kind == selectNumber {
+		if selector.number > latest {
+			return nil
+		}
+		return referToSealedBlock(view, selector.number)
+	}
+	for number := latest; ; number-- {
+		seal := getHeldSeal(view, number)
+		if seal == nil {
+			return nil
+		}
+		if seal.Seal().BlockHash == selector.hash {
+			return referToSealedBlock(view, number)
+		}
+	}
+}
+
+// getHeldSeal returns the seal of a final or provisional block, or nil if view does not hold it.
+func getHeldSeal(view *chainview.View, number uint64) *chain.Entry {
+	if number == view.Final.Block {
+		return view.Final
+	}
+	if number > view.Sealed().Block {
+		return nil
+	}
+	entries := view.GetEntries(number)
+	if len(entries) == 0 {
+		return nil
+	}
+	return entries[len(entries)-1]
+}

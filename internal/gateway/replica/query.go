@@ -1,0 +1,111 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
+)
+
+// GetAccount returns the state of address after the entry at position.
+func (r *Replica) GetAccount(address common.Address, after chain.Position) (chainview.Account, error) {
+	if version, isHeld := r.chain.GetVersion(after); isHeld {
+		if account, isReadable := r.chain.Ledger().GetAccount(address, version); isReadable {
+			return chainview.Account(account), nil
+		}
+	}
+	if after.Block > r.chain.Final().Block {
+		return chainview.Account{}, fmt.Errorf("%w: block %d was reorganized during the read", chainview.ErrUnavailable, after.Block)
+	}
+	return chainview.Account{}, fmt.Errorf("%w: the state of block %d is no longer held", chainview.ErrPruned, after.Block)
+}
+
+// GetUnindexedHeight returns the newest final block that the window does not cover.
+func (r *Replica) GetUnindexedHeight() uint64 { return r.chain.Final().Block - uint64(len(r.window)) }
+
+// FindSlot returns the slot of a payment of the window or the tail.
+func (r *Replica) FindSlot(hash common.Hash) (chain.Slot, bool) {
+	return r.index.slots.get(getKey(&hash))
+}
+
+// GetStatusAt returns the status of the payment at a slot of the view. A preconfirmed payment shows as
+// accepted unless isPreconfirming is set.
+func (r *Replica) GetStatusAt(slot chain.Slot, isPreconfirming bool) chainview.Status {
+	view := r.view
+	switch {
+	case slot.Block <= view.Final.Block:
+		return chainview.StatusFinal
+	case slot.Block <= view.Sealed().Block:
+		return chainview.StatusProvisional
+	case isPreconfirming && view.PreconfirmedLength > 0 && slot.Index < view.Tail[view.PreconfirmedLength-1].Count:
+		return chainview.StatusPreconfirmed
+	default:
+		return chainview.StatusAccepted
+	}
+}
+
+// GetRejection returns the reason in a final rejection notice of a payment, or "".
+func (r *Replica) GetRejection(hash common.Hash) string {
+	version, _ := r.chain.GetVersion(r.chain.Final().Position())
+	for _, notice := range r.chain.Ledger().GetNotices(hash, version) {
+		if notice.Rejection != "" {
+			return notice.Rejection
+		}
+	}
+	return ""
+}
+
+// GetPayment returns the record of a payment. If isComplete is false, the payment may also be final in
+// a block up to GetUnindexedHeight.
+func (r *Replica) GetPayment(hash common.Hash, isPreconfirming bool) (record chainview.PaymentRecord, isComplete bool) {
+	record.Status = chainview.StatusUnknown
+	if slot, isFound := r.FindSlot(hash); isFound {
+		entries := r.view.GetEntries(slot.Block)
+		if payment := chain.FindPayment(entries, slot); payment.Hash == hash {
+			record.Payment, record.Slot, record.Status = payment, slot, r.GetStatusAt(slot, isPreconfirming)
+			if seal := entries[len(entries)-1].Seal(); seal != nil {
+				record.BlockHash, record.BlockTime = seal.BlockHash, seal.Header.Time
+			}
+		}
+	}
+	record.Voided = r.listVoidedSlots(hash, record.Slot)
+	if record.Payment != nil {
+		return record, true
+	}
+	if record.Reason = r.GetRejection(hash); record.Reason != "" {
+		record.Status = chainview.StatusRejected
+		return record, true
+	}
+	revertedHeight, isDisplaced := r.index.slots.getRevertedHeight(getKey(&hash))
+	if len(record.Voided) > 0 {
+		record.Status = chainview.StatusVoid
+	} else if isDisplaced {
+		record.Status = chainview.StatusAccepted
+	}
+	isRecentlyVoided := len(record.Voided) > 0 && record.Voided[0].Block > r.GetUnindexedHeight()
+	// A payment that was reverted before the window may be final in a block that has left it.
+	return record, isDisplaced && revertedHeight >= r.GetUnindexedHeight() || isRecentlyVoided || r.GetUnindexedHeight() == 0
+}
+
+// listVoidedSlots returns the cancelled slots of a payment. Its current slot was honored, so it is not one.
+func (r *Replica) listVoidedSlots(hash common.Hash, current chain.Slot) []chain.Slot {
+	var slots []chain.Slot
+	add := func(slot chain.Slot) {
+		if slot != current && slot != (chain.Slot{}) && !slices.Contains(slots, slot) {
+			slots = append(slots, slot)
+		}
+	}
+	version, _ := r.chain.GetVersion(r.chain.Head().Position())
+	for _, notice := range r.chain.Ledger().GetNotices(hash, version) {
+		add(notice.Voided)
+	}
+	for _, void := range r.index.voids[getKey(&hash)] {
+		if entries := r.view.GetEntries(void.seal.Block); len(entries) > 0 && entries[len(entries)-1].Hash == void.seal.Hash {
+			add(void.slot)
+		}
+	}
+	return slots
+}

@@ -1,0 +1,141 @@
+package replica
+
+import (
+	"math"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
+	"github.com/zamora-pay/zanzibar/internal/testing/chainfixture"
+)
+
+// addBlocks seals blockCount blocks with two payments of sender each.
+func addBlocks(branch *chainfixture.Branch, blockCount int, sender uint64) (lastBatch, lastSeal *chain.Entry) {
+	for range blockCount {
+		lastBatch = branch.AddTransfers(chainfixture.Transfer{Sender: sender}, chainfixture.Transfer{Sender: sender})
+		lastSeal = branch.Seal()
+	}
+	return lastBatch, lastSeal
+}
+
+func insertAll(r *Replica, branch *chainfixture.Branch) {
+	for _, entry := range branch.Entries {
+		r.Tree().Insert(entry)
+	}
+}
+
+func TestReplacingAChainTakesBoundedSteps(t *testing.T) {
+	network := chainfixture.NewNetwork(1)
+	quorum := network.NewBranch()
+	solo := quorum.Fork(quorum.Head())
+	solo.OpenSoloEpoch()
+	_, soloSeal := addBlocks(solo, 5, 1)
+	_, finalSeal := addBlocks(quorum, 5, 2)
+	r := New(network.CloneAccounts(), quorum.Entries[0], Limits{WindowBytes: 1, StepPaymentCount: 3}, nil)
+	listHeights := func() (heights [][2]uint64) {
+		for isPartial := true; isPartial; {
+			isPartial = r.Advance(nil).IsPartial
+			heights = append(heights, [2]uint64{r.View().Final.Block, r.View().Sealed().Block})
+		}
+		return heights
+	}
+
+	insertAll(r, solo)
+	r.SetSealed(soloSeal.Position(), soloSeal.Block)
+	require.Equal(t, [][2]uint64{{0, 2}, {0, 4}, {0, 5}}, listHeights())
+	insertAll(r, quorum)
+	r.ObservePositions(finalSeal.Position(), finalSeal.Position())
+	require.Equal(t, [][2]uint64{{2, 2}, {4, 4}, {5, 5}}, listHeights())
+}
+
+// The index may forget the new slot of a payment before it forgets the revert.
+func TestRevertedPaymentNeedsTheHistoryOnceTheWindowHasMoved(t *testing.T) {
+	network := chainfixture.NewNetwork(1)
+	quorum := network.NewBranch()
+	solo := quorum.Fork(quorum.Head())
+	solo.OpenSoloEpoch()
+	batch, soloSeal := addBlocks(solo, 1, 1)
+	hash := batch.Payments()[0].Hash
+	r := New(network.CloneAccounts(), quorum.Entries[0], Limits{WindowBytes: 1, StepPaymentCount: 100}, nil)
+	insertAll(r, solo)
+	r.SetSealed(soloSeal.Position(), soloSeal.Block)
+	r.Advance(nil)
+	requireAfterBlocks := func(blockCount int, expected chainview.Status, expectsComplete bool) {
+		t.Helper()
+		_, seal := addBlocks(quorum, blockCount, 2)
+		insertAll(r, quorum)
+		for r.Advance(seal).IsPartial {
+			require.Less(t, r.View().Final.Block, seal.Block)
+		}
+		record, isComplete := r.GetPayment(hash, false)
+		require.Equal(t, expected, record.Status)
+		require.Equal(t, expectsComplete, isComplete)
+	}
+
+	requireAfterBlocks(1, chainview.StatusAccepted, true)
+	requireAfterBlocks(8, chainview.StatusAccepted, false)
+	requireAfterBlocks(displacedBlockCount, chainview.StatusUnknown, false)
+}
+
+func TestSlotTableMatchesAList(t *testing.T) {
+	const keyCount, slotsPerBlock = 200, 5
+	getSlot := func(position int) chain.Slot {
+		return chain.Slot{Block: uint64(position / slotsPerBlock), Index: uint32(position % slotsPerBlock)}
+	}
+	for seed := range uint64(50) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		var table slotTable
+		var applied []byte
+		positions, wasApplied := map[byte]int{}, map[byte]bool{}
+		for range 300 {
+			if key := byte(random.IntN(keyCount)); random.IntN(10) == 0 {
+				keptCount := max(0, len(applied)-random.IntN(20))
+				table.revert(getSlot(keptCount), 0)
+				for _, reverted := range applied[keptCount:] {
+					delete(positions, reverted)
+				}
+				applied = applied[:keptCount]
+			} else if _, isApplied := positions[key]; !isApplied {
+				table.put(paymentKey{key}, getSlot(len(applied)))
+				table.markStored(math.MaxUint64)
+				positions[key], wasApplied[key], applied = len(applied), true, append(applied, key)
+			}
+			key := byte(random.IntN(keyCount))
+			position, isApplied := positions[key]
+			slot, isFound := table.get(paymentKey{key})
+			_, isReverted := table.getRevertedHeight(paymentKey{key})
+			require.Equal(t, isApplied, isFound, "seed %d", seed)
+			require.Equal(t, wasApplied[key] && !isApplied, isReverted, "seed %d", seed)
+			if isApplied {
+				require.Equal(t, getSlot(position), slot, "seed %d", seed)
+			}
+		}
+	}
+}
+
+// No producer submits a payment again that was on no disk, so its revert must not promise an outcome.
+func TestRevertedPaymentIsAcceptedOnlyIfItWasStored(t *testing.T) {
+	network := chainfixture.NewNetwork(1)
+	quorum := network.NewBranch()
+	solo := quorum.Fork(quorum.Head())
+	solo.OpenSoloEpoch()
+	stored, _ := addBlocks(solo, 1, 1)
+	unstored, soloSeal := addBlocks(solo, 1, 1)
+	r := New(network.CloneAccounts(), quorum.Entries[0], DefaultLimits, nil)
+	insertAll(r, solo)
+	r.SetSealed(soloSeal.Position(), stored.Block)
+	r.Advance(nil)
+	open := quorum.OpenQuorumEpoch()
+	insertAll(r, quorum)
+	r.ObservePositions(open.Position(), chain.Position{})
+	r.SetSealed(quorum.Entries[0].Position(), 0)
+	r.Advance(nil)
+
+	for batch, expected := range map[*chain.Entry]chainview.Status{stored: chainview.StatusAccepted, unstored: chainview.StatusUnknown} {
+		record, _ := r.GetPayment(batch.Payments()[0].Hash, false)
+		require.Equal(t, expected, record.Status, "block %d", batch.Block)
+	}
+}

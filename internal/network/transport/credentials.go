@@ -1,0 +1,198 @@
+package transport
+
+import (
+	"crypto/sha256"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/zamora-pay/zanzibar/internal/base/keyfile"
+	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
+)
+
+// CredentialFiles are the paths of a node's PEM files.
+type CredentialFiles struct {
+	// Authority holds the certificates of the cluster's CA, and the keys that it has revoked.
+	Authority string `toml:"ca_file"`
+	// Certificate has the node name as its only DNS name.
+	Certificate string `toml:"certificate_file"`
+	Key         string `toml:"key_file"`
+}
+
+// Credentials are a node's identity in one cluster. Each handshake reads the files again, so a
+// renewed certificate needs no restart. Credentials are safe for concurrent use.
+type Credentials struct {
+	node        wire.NodeID
+	genesisHash common.Hash
+	files       CredentialFiles
+	// peers maps each open *tls.Conn to the func(error) that closes it.
+	peers sync.Map
+
+	mu struct {
+		sync.Mutex
+		current *keyMaterial
+	}
+}
+
+type keyMaterial struct {
+	fileDigest  [sha256.Size]byte
+	authorities *x509.CertPool
+	revoked     revokedKeys
+	certificate tls.Certificate
+}
+
+// LoadCredentials reads files and checks that they hold a valid certificate for node.
+func LoadCredentials(node wire.NodeID, genesisHash common.Hash, files CredentialFiles) (*Credentials, error) {
+	credentials := &Credentials{node: node, genesisHash: genesisHash, files: files}
+	if _, err := credentials.reload(); err != nil {
+		return nil, err
+	}
+	return credentials, nil
+}
+
+// Node returns the node that the credentials identify.
+func (c *Credentials) Node() wire.NodeID { return c.node }
+
+// reload returns the newest valid key material. If the files are invalid, as they are in the middle
+// of a renewal, it returns the previous material together with the error.
+func (c *Credentials) reload() (*keyMaterial, error) {
+	authorityPEM, authorityError := os.ReadFile(c.files.Authority)
+	certificatePEM, certificateError := os.ReadFile(c.files.Certificate)
+	keyPEM, keyError := keyfile.Read(c.files.Key)
+	digest := sha256.Sum256(slices.Concat(authorityPEM, certificatePEM, keyPEM))
+
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, err := range []error{authorityError, certificateError, keyError} {
+		if err != nil {
+			return c.mu.current, err
+		}
+	}
+	if c.mu.current != nil && c.mu.current.fileDigest == digest {
+		return c.mu.current, nil
+	}
+	material := &keyMaterial{fileDigest: digest, authorities: x509.NewCertPool(), revoked: parseRevokedKeys(authorityPEM)}
+	if !material.authorities.AppendCertsFromPEM(authorityPEM) {
+		return c.mu.current, fmt.Errorf("CA file %s holds no PEM certificate", c.files.Authority)
+	}
+	var err error
+	if material.certificate, err = tls.X509KeyPair(certificatePEM, keyPEM); err == nil {
+		_, err = material.certificate.Leaf.Verify(x509.VerifyOptions{Roots: material.authorities, DNSName: c.node.String()})
+	}
+	if err == nil {
+		err = material.revoked.checkCertificate(material.certificate.Leaf)
+	}
+	if err != nil {
+		if c.mu.current != nil {
+			// The revocations of other nodes apply even while this node's own files do not fit.
+			previous := *c.mu.current
+			previous.fileDigest, previous.revoked = [sha256.Size]byte{}, material.revoked
+			c.mu.current = &previous
+		}
+		return c.mu.current, fmt.Errorf("certificate %s with key %s: %w", c.files.Certificate, c.files.Key, err)
+	}
+	c.mu.current = material
+	return material, nil
+}
+
+// getExpiry returns the expiry of the certificate that the next handshake will use.
+func (c *Credentials) getExpiry() time.Time {
+	material, _ := c.reload()
+	return material.certificate.Leaf.NotAfter
+}
+
+// laneArchive stands for the archive's HTTP service where a lane selects the protocol.
+const laneArchive wire.Lane = 0
+
+var lanes = []wire.Lane{laneArchive, wire.LanePeer, wire.LaneLog, wire.LaneClient}
+
+// GetProtocol returns the ALPN identifier of a lane. It includes the message format and the chain,
+// so nodes that disagree on either fail the TLS handshake.
+func (c *Credentials) GetProtocol(lane wire.Lane) string {
+	name := lane.String()
+	if lane == laneArchive {
+		name = "archive"
+	}
+	return fmt.Sprintf("zanzibar/%d/%x/%s", wire.FormatVersion, c.genesisHash[:16], name)
+}
+
+func (c *Credentials) newConfig() *tls.Config {
+	material, _ := c.reload()
+	return &tls.Config{
+		MinVersion:       tls.VersionTLS13,
+		Certificates:     []tls.Certificate{material.certificate},
+		RootCAs:          material.authorities,
+		ClientCAs:        material.authorities,
+		ClientAuth:       tls.RequireAndVerifyClientCert,
+		VerifyConnection: material.revoked.checkConnection,
+		// A resumed session would skip the check of a renewed or expired certificate.
+		SessionTicketsDisabled:      true,
+		DynamicRecordSizingDisabled: true,
+	}
+}
+
+// NewClientConfig returns the TLS configuration for one connection to the given node and lane.
+func (c *Credentials) NewClientConfig(to wire.Address) *tls.Config {
+	config := c.newConfig()
+	config.ServerName = to.Node.String()
+	config.NextProtos = []string{c.GetProtocol(to.Lane)}
+	return config
+}
+
+// NewServerConfig returns the TLS configuration for one accepted connection.
+func (c *Credentials) NewServerConfig() *tls.Config {
+	config := c.newConfig()
+	for _, lane := range lanes {
+		config.NextProtos = append(config.NextProtos, c.GetProtocol(lane))
+	}
+	return config
+}
+
+// identifyDialer returns the authenticated node and the lane of an accepted connection.
+func (c *Credentials) identifyDialer(state tls.ConnectionState) (wire.Address, error) {
+	names := state.PeerCertificates[0].DNSNames
+	if len(names) != 1 {
+		return wire.Address{}, fmt.Errorf("certificate has the DNS names %q, expected one node name", names)
+	}
+	node, err := wire.ParseNodeID(names[0])
+	if err != nil {
+		return wire.Address{}, err
+	}
+	for _, lane := range lanes {
+		if c.GetProtocol(lane) == state.NegotiatedProtocol {
+			return wire.Address{Node: node, Lane: lane}, nil
+		}
+	}
+	return wire.Address{}, errors.New("no application protocol was negotiated")
+}
+
+// mayDial reports whether the roles of two nodes permit dialer to open a connection on lane.
+func mayDial(dialer, target wire.NodeID, lane wire.Lane) bool {
+	if dialer == target || target.Role == wire.RoleGateway {
+		return false
+	}
+	if dialer.Role == wire.RoleVerifier {
+		return lane == wire.LaneClient && target.Role == wire.RoleProducer
+	}
+	if target.Role == wire.RoleVerifier {
+		return lane == wire.LaneClient && dialer.Role == wire.RoleGateway
+	}
+	switch lane {
+	case wire.LanePeer:
+		return dialer.Role == target.Role && dialer.Index < target.Index
+	case wire.LaneLog:
+		return dialer.Role == wire.RoleGateway
+	case wire.LaneClient:
+		return dialer.Role == wire.RoleGateway || dialer.Role == wire.RoleProducer && target.Role == wire.RoleProducer
+	case laneArchive:
+		return dialer.Role != wire.RoleBroker && target.Role == wire.RoleProducer
+	}
+	return false
+}

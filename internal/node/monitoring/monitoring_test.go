@@ -1,0 +1,143 @@
+package monitoring
+
+import (
+	"bytes"
+	"context"
+	"log/slog"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/zamora-pay/zanzibar/internal/broker"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
+	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
+	"github.com/zamora-pay/zanzibar/internal/testing/chainfixture"
+)
+
+func newTestMonitor(log *bytes.Buffer) *Monitor {
+	return New(Options{
+		Node: wire.Broker(0), Genesis: chain.NewDefaultGenesis(), Logger: slog.New(slog.NewTextHandler(log, nil)), CheckReady: func() error { return nil },
+	})
+}
+
+func TestStalledEventLoopAgesItsSnapshotAndIsLoggedOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var log bytes.Buffer
+		monitor := newTestMonitor(&log)
+		ctx, cancel := context.WithCancel(t.Context())
+		go monitor.Run(ctx)
+		time.Sleep(1500 * time.Millisecond)
+		monitor.Broker.Store(&broker.Status{ProgressAge: 20 * time.Millisecond})
+		time.Sleep(5 * time.Second)
+		report := monitor.BuildReport()
+		assert.Equal(t, map[string]float64{"broker": 5}, report.LoopAges)
+		assert.InDelta(t, 5.02, report.Broker.ProgressAge, 1e-9)
+		monitor.Broker.Store(&broker.Status{})
+		time.Sleep(time.Second)
+		cancel()
+		synctest.Wait()
+		assert.Equal(t, 1, strings.Count(log.String(), "event loop stalled"))
+		assert.Equal(t, 1, strings.Count(log.String(), "event loop resumed"))
+	})
+}
+
+func TestWorstGapSkipsTheStartAndExpires(t *testing.T) {
+	var log bytes.Buffer
+	observer, now := newTestMonitor(&log).blocks, time.Now()
+	observeAfter := func(delay time.Duration, height uint64) {
+		now = now.Add(delay)
+		observer.observe(now, &chainview.View{Final: &chain.Entry{EntryHeader: chain.EntryHeader{Block: height}}})
+	}
+	observeAfter(0, 100)
+	observeAfter(9*time.Second, 101)
+	observeAfter(time.Second, 102)
+	assert.Equal(t, 1.0, observer.buildReport(now).WorstGap)
+	observeAfter(time.Second, 102)
+	observeAfter(time.Second, 103)
+	assert.Equal(t, 2.0, observer.buildReport(now).WorstGap)
+	assert.Contains(t, log.String(), "gap=2s previous_height=102 height=103")
+	for offset := range uint64(HistorySeconds + 1) {
+		observeAfter(time.Second, 104+offset)
+	}
+	assert.Equal(t, 1.0, observer.buildReport(now).WorstGap)
+}
+
+func TestLatencyCountsOnlyConfirmations(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		monitor, doneCount := newTestMonitor(new(bytes.Buffer)), 0
+		call := func(goal chainview.Goal, latency time.Duration, err error) {
+			submission := &chainview.Submission{Goal: goal, Done: func(chainview.PaymentRecord, error) { doneCount++ }}
+			monitor.TimeSubmission(submission)
+			time.Sleep(latency)
+			submission.Done(chainview.PaymentRecord{}, err)
+		}
+		call(chainview.GoalConfirmed, 4*time.Millisecond, nil)
+		call(chainview.GoalConfirmed, time.Second, chainview.ErrUnavailable)
+		call(chainview.GoalAccepted, time.Second, nil)
+		monitor.latencies.finishSecond()
+		monitor.latencies.finishSecond()
+		seconds := monitor.latencies.getRecentSeconds()
+		require.Equal(t, 3, doneCount)
+		assert.Zero(t, seconds[0].Sum())
+		assert.EqualValues(t, 1, seconds[1].Sum())
+		assert.InDelta(t, 0.004, seconds[1].EstimateQuantile(0.5), 1e-9)
+	})
+}
+
+// branchVoids reads the void marks of a branch.
+type branchVoids struct{ *chainfixture.Branch }
+
+func (b branchVoids) GetVoids(_ context.Context, view *chainview.View, fromBlock, toBlock uint64) (voids []chainview.Void, _ error) {
+	for number := fromBlock; number <= toBlock; number++ {
+		if mark, isMarked := chain.GetVoidMark(b.Blocks[number].SealEntry().Seal().Header); isMarked {
+			voids = append(voids, chainview.Void{Mark: mark, Final: number <= view.Final.Block})
+		}
+	}
+	return voids, nil
+}
+
+func TestLongSoloRunIsOneRangeThatKeepsItsFirstMark(t *testing.T) {
+	const soloBlockCount = maxVoidRangeCount + 10
+	observer, branch := &newTestMonitor(new(bytes.Buffer)).voids, chainfixture.NewNetwork(1).NewBranch()
+	observeHead := func() (report BlockReport) {
+		observer.observe(t.Context(), branchVoids{branch}, branch.BuildView(branch.Head()))
+		report.Voids, report.VoidCount = observer.getVoids()
+		return report
+	}
+	branch.Seal()
+	observeHead()
+	branch.AddTransfers(chainfixture.Transfer{Sender: 0, Receiver: 1, Value: 1}, chainfixture.Transfer{Sender: 1, Receiver: 2, Value: 1})
+	branch.OpenSoloEpoch()
+	for range soloBlockCount {
+		branch.Seal()
+		observeHead()
+	}
+	report, expected := observeHead(), Void{Block: 2, FirstIndex: 2, LastBlock: 1 + soloBlockCount}
+	assert.Equal(t, []Void{expected}, report.Voids)
+
+	branch.OpenQuorumEpoch()
+	branch.Seal()
+	report, expected.IsFinal = observeHead(), true
+	assert.Equal(t, []Void{expected}, report.Voids)
+	assert.EqualValues(t, soloBlockCount, report.VoidCount)
+}
+
+func TestMergeVoids(t *testing.T) {
+	assert.Equal(t, []Void{
+		{Block: 41, LastBlock: 45},
+		{Block: 31, FirstIndex: 7, LastBlock: 31, IsFinal: true},
+		{Block: 10, FirstIndex: 4, LastBlock: 30, IsFinal: true},
+	}, MergeVoids([]Void{
+		// One node stopped during the run, one started during it, and one is cut off with replaced blocks.
+		{Block: 10, FirstIndex: 4, LastBlock: 20, IsFinal: true},
+		{Block: 15, LastBlock: 30, IsFinal: true},
+		{Block: 31, FirstIndex: 7, LastBlock: 31, IsFinal: true},
+		{Block: 33, FirstIndex: 1, LastBlock: 34},
+		{Block: 38, FirstIndex: 2, LastBlock: 45},
+	}, 40))
+}

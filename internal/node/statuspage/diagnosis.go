@@ -1,0 +1,155 @@
+package statuspage
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/zamora-pay/zanzibar/internal/node/monitoring"
+	"github.com/zamora-pay/zanzibar/internal/producer/rotation"
+)
+
+// progressBound is the bound of the gateways' and producers' breakers. It scales with the interval.
+const progressBound = 250 * time.Millisecond
+
+// Severity selects the color of a state.
+type Severity string
+
+// The severities.
+const (
+	SeverityOK       Severity = "ok"
+	SeverityWarning  Severity = "warning"
+	SeverityCritical Severity = "critical"
+)
+
+// The states in which a node's report does not describe a running state machine.
+const (
+	stateStarting = "starting"
+	stateStalled  = "stalled"
+)
+
+// Diagnosis is a node's state in a word or two, and the evidence for it.
+type Diagnosis struct {
+	Severity Severity `json:"severity"`
+	State    string   `json:"state"`
+	Evidence string   `json:"evidence,omitempty"`
+}
+
+func (c *Cluster) diagnose() {
+	servingBrokerCount := 0
+	for _, node := range c.Brokers {
+		node.diagnose(c.diagnoseBroker)
+		if node.Severity != SeverityCritical && node.Report.Broker != nil && !node.Report.Broker.IsRecovering {
+			servingBrokerCount++
+		}
+	}
+	for _, node := range c.Gateways {
+		node.diagnose(func(report *monitoring.Report) Diagnosis {
+			return c.diagnoseGateway(report.Gateway, servingBrokerCount >= c.BrokerQuorum)
+		})
+	}
+	for _, node := range c.Producers {
+		node.diagnose(diagnoseProducer)
+	}
+	for _, node := range c.Verifiers {
+		node.diagnose(func(*monitoring.Report) Diagnosis { return Diagnosis{SeverityOK, "ready", ""} })
+	}
+	c.diagnoseLinks()
+	leader := c.findLeader()
+	if leader != nil {
+		c.Leader = leader.Name
+	}
+	c.Findings = c.listFindings()
+	c.Severity, c.Summary = c.summarize(leader != nil && leader.Report.Producer.Role == rotation.RoleSolo.String())
+}
+
+// findLeader returns the producer that seals, or nil. One with a quorum outranks a solo producer of any epoch.
+func (c *Cluster) findLeader() *Node {
+	sealers := slices.DeleteFunc(slices.Clone(c.Producers), func(node *Node) bool {
+		return node.Report == nil || node.Report.Producer == nil || node.Report.Producer.Role == rotation.RoleFollower.String()
+	})
+	if len(sealers) == 0 {
+		return nil
+	}
+	return slices.MaxFunc(sealers, func(first, second *Node) int {
+		return cmp.Or(cmp.Compare(min(first.getService(), serviceFinal), min(second.getService(), serviceFinal)),
+			cmp.Compare(first.Report.Producer.Epoch, second.Report.Producer.Epoch))
+	})
+}
+
+// diagnose handles the states that all roles share, and leaves the rest to diagnoseRole.
+func (n *Node) diagnose(diagnoseRole func(*monitoring.Report) Diagnosis) {
+	if n.Report == nil {
+		n.Diagnosis = Diagnosis{SeverityCritical, "unreachable", n.fetchError.Error()}
+		return
+	}
+	for loop, age := range n.Report.LoopAges {
+		if age > monitoring.StallThreshold.Seconds() {
+			n.Diagnosis = Diagnosis{SeverityCritical, stateStalled, fmt.Sprintf("The %s event loop has not run for %.1f s.", loop, age)}
+			return
+		}
+	}
+	n.Diagnosis = diagnoseRole(n.Report)
+}
+
+var starting = Diagnosis{SeverityWarning, stateStarting, "Loading its state."}
+
+func (c *Cluster) diagnoseBroker(report *monitoring.Report) Diagnosis {
+	switch broker := report.Broker; {
+	case broker == nil:
+		return starting
+	case broker.IsRecovering:
+		return Diagnosis{SeverityWarning, "recovering", "Sends no acks until it has caught up."}
+	case broker.ProgressAge > c.Interval:
+		return Diagnosis{SeverityWarning, "stale", fmt.Sprintf("No new heartbeat for %.1f s.", broker.ProgressAge)}
+	default:
+		return Diagnosis{SeverityOK, "current", ""}
+	}
+}
+
+func (c *Cluster) diagnoseGateway(view *monitoring.GatewayReport, areBrokersServing bool) Diagnosis {
+	if view == nil {
+		return starting
+	}
+	// quorumAge is the age of the newest progress that a majority of the brokers have proven.
+	quorumAge := 0.0
+	if ages := slices.Sorted(slices.Values(view.BrokerProgressAges)); len(ages) >= c.BrokerQuorum {
+		quorumAge = ages[c.BrokerQuorum-1]
+	}
+	switch {
+	case view.IsPreconfirming:
+		return Diagnosis{SeverityOK, "fresh", ""}
+	case !view.IsProvisionalFresh:
+		return diagnoseStaleView(view)
+	case quorumAge > c.ProgressBound && areBrokersServing:
+		return Diagnosis{SeverityCritical, "frozen", fmt.Sprintf("No progress from a broker majority for %.1f s.", quorumAge)}
+	case !view.IsFinalFresh:
+		return Diagnosis{SeverityWarning, "provisional", "Serves /provisional only."}
+	default:
+		return Diagnosis{SeverityWarning, "final only", "Confirms at each seal."}
+	}
+}
+
+func diagnoseStaleView(view *monitoring.GatewayReport) Diagnosis {
+	return Diagnosis{SeverityCritical, "stale", fmt.Sprintf("No proof from a leader for %.1f s.", view.LeaderProgressAge)}
+}
+
+func diagnoseProducer(report *monitoring.Report) Diagnosis {
+	switch producer := report.Producer; {
+	case producer == nil:
+		return starting
+	case producer.Role == rotation.RoleSolo.String():
+		return Diagnosis{SeverityCritical, "solo", "Seals provisional blocks without a quorum."}
+	case producer.NeedsRecovery:
+		return Diagnosis{SeverityWarning, "needs recovery", "Does not vote until two unmarked producers have answered."}
+	case !producer.IsVoter:
+		return Diagnosis{SeverityWarning, "recovering", "Does not vote until it has caught up."}
+	case report.Gateway != nil && !report.Gateway.IsProvisionalFresh:
+		return diagnoseStaleView(report.Gateway)
+	case producer.MissingBlockCount > 0:
+		return Diagnosis{SeverityWarning, "backfilling", fmt.Sprintf("Lacks %d older blocks, so keep its peers' disks.", producer.MissingBlockCount)}
+	default:
+		return Diagnosis{SeverityOK, producer.Role, ""}
+	}
+}

@@ -1,0 +1,117 @@
+// Package fitness decides whether a producer is fit to lead, from how long its work waits compared with its peers'.
+//
+// A wrong verdict costs a handover or a slow turn. It affects neither safety nor the seal deadline, and an unfit
+// producer still votes, and leads if no other can.
+//
+// The package has no goroutine, clock, socket or file.
+package fitness
+
+import (
+	"time"
+
+	"github.com/zamora-pay/zanzibar/internal/base/monotime"
+)
+
+// The durations are for a block interval of 1 s, and scale with it.
+const (
+	// MaxDelay caps one observation, so that a long stall leaves the mean as soon as a short one does.
+	MaxDelay = 250 * time.Millisecond
+	// meanWindow is the time constant of the mean delay, and leadWindow that of the decay of the mean at the end of a turn.
+	meanWindow = 250 * time.Millisecond
+	leadWindow = 8 * time.Second
+	// A producer is slow while its mean delay exceeds both minSlowDelay and slowFactor times the reference.
+	minSlowDelay = 10 * time.Millisecond
+	slowFactor   = 3
+	// minSlowDuration is how long a producer must be slow to become unfit. One stall of 80 ms does not suffice.
+	minSlowDuration = 125 * time.Millisecond
+	// The first probation lasts minProbation. Each one doubles the next, up to maxProbation.
+	minProbation = 3 * time.Second
+	maxProbation = 96 * time.Second
+	// probationDecayDivisor divides the time for which a producer is fit to give what comes off its next probation.
+	probationDecayDivisor = 8
+)
+
+// Monitor holds one producer's verdict on itself.
+//
+//  1. The owner reports the age of its oldest unfinished work. The monitor keeps a time-weighted mean of that delay.
+//  2. A producer that is slow becomes unfit. The reference is the delay of the slowest peer, so a load or a disk that
+//     slows two or three producers alike makes none unfit.
+//  3. A leader has more work than a follower. So a producer goes on reporting the delay of its last turn, and a
+//     successor that is just as slow under the same load keeps the lead.
+//  4. An unfit producer is fit again after a probation, which elapses only while its delay is under half of the limit.
+type Monitor struct {
+	interval   time.Duration
+	observedAt monotime.Time
+	// meanDelay is the current mean, and leadDelay the decayed mean of the last moment as the leader.
+	meanDelay, leadDelay time.Duration
+	// slowDuration is for how long meanDelay has exceeded its limit.
+	slowDuration time.Duration
+	// probation is the remainder of the current probation, or 0 for a fit producer.
+	probation, nextProbation time.Duration
+}
+
+// Observation is the state of a producer at one step.
+type Observation struct {
+	// Delay is the age of the oldest work that was unfinished just before the step.
+	Delay time.Duration
+	// Reference is the greatest GetReportedDelay of the peers in reach. It counts only if HasReference is set.
+	Reference    time.Duration
+	HasReference bool
+	IsLeading    bool
+}
+
+// New returns the monitor of a fit producer of a chain with that block interval.
+func New(now monotime.Time, interval time.Duration) Monitor {
+	m := Monitor{interval: interval, observedAt: now}
+	m.nextProbation = m.scale(minProbation)
+	return m
+}
+
+func (m *Monitor) scale(duration time.Duration) time.Duration {
+	return multiplyByRatio(duration, m.interval, time.Second)
+}
+
+func multiplyByRatio(duration, numerator, denominator time.Duration) time.Duration {
+	return time.Duration(float64(duration) * float64(numerator) / float64(denominator))
+}
+
+// Observe advances the monitor to now.
+func (m *Monitor) Observe(now monotime.Time, observation Observation) {
+	elapsed := max(now-m.observedAt, 0)
+	m.observedAt = now
+	// The age grew from 0 or from Delay-elapsed, so this is its mean since the last observation.
+	growth := min(observation.Delay, elapsed)
+	delay := min(multiplyByRatio(observation.Delay-growth/2, growth, max(elapsed, 1)), m.scale(MaxDelay))
+	m.meanDelay += multiplyByRatio(delay-m.meanDelay, elapsed, elapsed+m.scale(meanWindow))
+	if observation.IsLeading {
+		m.leadDelay = m.meanDelay
+	} else {
+		m.leadDelay -= multiplyByRatio(m.leadDelay, elapsed, elapsed+m.scale(leadWindow))
+	}
+
+	limit := max(m.scale(minSlowDelay), slowFactor*observation.Reference)
+	if m.slowDuration += elapsed; !observation.HasReference || m.meanDelay <= limit {
+		m.slowDuration = 0
+	}
+	isSlow := m.slowDuration >= m.scale(minSlowDuration)
+	switch {
+	case m.IsFit() && isSlow:
+		m.probation, m.nextProbation = m.nextProbation, min(2*m.nextProbation, m.scale(maxProbation))
+	case m.IsFit():
+		m.nextProbation = max(m.nextProbation-elapsed/probationDecayDivisor, m.scale(minProbation))
+	case m.meanDelay <= limit/2:
+		m.probation = max(m.probation-elapsed, 0)
+	case isSlow:
+		// A producer that flaps must not collect its probation in the gaps.
+		m.probation = max(m.probation, m.nextProbation/2)
+	}
+}
+
+// IsFit reports whether the producer should take its turns.
+func (m *Monitor) IsFit() bool { return m.probation == 0 }
+
+// GetMeanDelay returns the current mean of the observed delays.
+func (m *Monitor) GetMeanDelay() time.Duration { return m.meanDelay }
+
+// GetReportedDelay returns the delay with which the peers compare theirs.
+func (m *Monitor) GetReportedDelay() time.Duration { return max(m.meanDelay, m.leadDelay) }

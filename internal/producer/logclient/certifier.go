@@ -1,0 +1,120 @@
+package logclient
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+)
+
+// maxWaitingAckCount bounds the acks of one broker that wait for their entry to be committed.
+const maxWaitingAckCount = 1024
+
+// certifier turns acks into certificates. A certificate uses only acks of committed entries, so that
+// every node that holds the committed chain can prove a payment against each of them.
+type certifier struct {
+	// waiting holds each broker's acks of entries that are not yet committed, oldest first.
+	waiting [][]chain.BrokerAck
+	// blocks holds the two newest blocks with a committed ack, indexed by block number mod 2.
+	blocks       [2]blockAcks
+	certificates []*chain.Certificate
+}
+
+type blockAcks struct {
+	number uint64
+	// acks holds the newest committed ack of each broker that has one.
+	acks        []chain.BrokerAck
+	hasNewAck   bool
+	certificate *chain.Certificate
+}
+
+func (a *certifier) add(ack *chain.BrokerAck) {
+	if len(a.waiting[ack.Broker]) == maxWaitingAckCount {
+		a.waiting[ack.Broker] = a.waiting[ack.Broker][1:]
+	}
+	a.waiting[ack.Broker] = append(a.waiting[ack.Broker], *ack)
+}
+
+func (b *blockAcks) record(ack *chain.BrokerAck) {
+	position := ack.Prefix.Position
+	if position.Block < b.number {
+		return
+	}
+	if position.Block > b.number {
+		*b = blockAcks{number: position.Block}
+	}
+	index := slices.IndexFunc(b.acks, func(other chain.BrokerAck) bool { return other.Broker == ack.Broker })
+	if index < 0 {
+		b.acks = append(b.acks, *ack)
+	} else if position.Outranks(b.acks[index].Prefix.Position) {
+		b.acks[index] = *ack
+	}
+	b.hasNewAck = true
+}
+
+// Certify issues a certificate for each block in which a majority of the brokers has acknowledged more
+// payments of the chain of committed, and reports whether it issued any.
+func (c *Client) Certify(committed *chain.Entry) bool {
+	a := &c.acks
+	for broker := range a.waiting {
+		a.waiting[broker] = slices.DeleteFunc(a.waiting[broker], func(ack chain.BrokerAck) bool {
+			position := ack.Prefix.Position
+			if position.Outranks(committed.Position()) {
+				return false
+			}
+			if c.Tree.Contains(committed, position) {
+				a.blocks[position.Block%2].record(&ack)
+			}
+			return true
+		})
+	}
+	isIssued := false
+	for index := range a.blocks {
+		isIssued = c.certifyBlock(&a.blocks[index], committed) || isIssued
+	}
+	if isIssued {
+		a.certificates = nil
+		for _, block := range a.blocks {
+			if block.certificate != nil && block.number+1 >= committed.Block {
+				a.certificates = append(a.certificates, block.certificate)
+			}
+		}
+	}
+	return isIssued
+}
+
+func (c *Client) certifyBlock(block *blockAcks, committed *chain.Entry) bool {
+	if !block.hasNewAck {
+		return false
+	}
+	block.hasNewAck = false
+	// A void can remove committed entries, and their acks must not count for the chain that replaced them.
+	block.acks = slices.DeleteFunc(block.acks, func(ack chain.BrokerAck) bool { return !c.Tree.Contains(committed, ack.Prefix.Position) })
+	if block.certificate != nil && !c.Tree.Contains(committed, block.certificate.Prefix.Position) {
+		block.certificate = nil
+	}
+	quorum := c.Genesis.BrokerQuorum()
+	if len(block.acks) < quorum {
+		return false
+	}
+	slices.SortStableFunc(block.acks, func(first, second chain.BrokerAck) int {
+		return cmp.Compare(second.Prefix.Position.Sequence, first.Prefix.Position.Sequence)
+	})
+	prefix := block.acks[quorum-1].Prefix
+	if prefix.Position.Count == 0 || block.certificate != nil && prefix.Position.Count <= block.certificate.Prefix.Position.Count {
+		return false
+	}
+	block.certificate = &chain.Certificate{
+		Prefix: prefix, Acks: slices.Clone(block.acks[:quorum]), Signature: c.Signer.Sign(chain.DomainCertificate, prefix.Position.Block, prefix.Statement()),
+	}
+	return true
+}
+
+// GetCertificates returns this producer's newest certificate of block and of the block before it. The result is immutable.
+func (c *Client) GetCertificates(block uint64) []*chain.Certificate {
+	isOld := func(certificate *chain.Certificate) bool { return certificate.Prefix.Position.Block+1 < block }
+	if slices.ContainsFunc(c.acks.certificates, isOld) {
+		c.acks.certificates = slices.DeleteFunc(slices.Clone(c.acks.certificates), isOld)
+	}
+	return c.acks.certificates
+}

@@ -1,0 +1,264 @@
+// Package logclient is a producer's side of the sequence log: it chooses gateways by their proven
+// progress, appends through them, turns the brokers' acks into certificates, and reads the log's tips.
+//
+// No method waits. The client only sends messages and is told of answers, so whatever the log does,
+// the caller's next seal is not delayed. The package has no goroutine, clock, socket or file.
+package logclient
+
+import (
+	"cmp"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/zamora-pay/zanzibar/internal/base/breaker"
+	"github.com/zamora-pay/zanzibar/internal/base/monotime"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
+	"github.com/zamora-pay/zanzibar/internal/state/entrytree"
+)
+
+// The durations are for a 1 s block interval and scale with it.
+const (
+	// activeGatewayCount is the number of gateways that carry the appends: a primary, and one for hedging.
+	activeGatewayCount = 2
+	// progressBound is the age of proven progress at which a breaker opens.
+	progressBound = 250 * time.Millisecond
+	// closingRunLength is the number of consecutive proofs that close a gateway's breaker.
+	closingRunLength = 2
+	// readPeriod is the time between reads of an active gateway, and followPeriod that while the producer
+	// needs the log. While a replacement is sought, searchPeriod is that of any other gateway that answers,
+	// and the last two are those of one that has not.
+	readPeriod               = 80 * time.Millisecond
+	searchPeriod             = 60 * time.Millisecond
+	followPeriod             = 25 * time.Millisecond
+	unansweredPeriod         = 150 * time.Millisecond
+	followerUnansweredPeriod = 600 * time.Millisecond
+	// surveyPeriod is the time between searches for a nearer gateway, each of which lasts surveyDuration.
+	surveyPeriod   = 10 * time.Second
+	surveyDuration = 200 * time.Millisecond
+	// A healthy gateway is replaced for a gain of minRoundTripGain and a quarter. Across sites, a local
+	// gateway gains just under half: one round trip to a majority instead of two.
+	minRoundTripGain = 3 * time.Millisecond
+	// gatewayExpiry is the silence after which a gateway is forgotten.
+	gatewayExpiry = time.Minute
+)
+
+// gateway is one path to the brokers.
+type gateway struct {
+	address wire.Address
+	heardAt monotime.Time
+	// breaker sees progress when a majority of the brokers have signed a nonce sent through the gateway.
+	breaker breaker.Breaker
+	// roundTrip is the least recent time to that proof.
+	roundTrip time.Duration
+	isActive  bool
+	// firstAckCount is the number of acks that came through this gateway first, since hedging last began.
+	firstAckCount int
+	wasClosed     bool
+	reads         [maxPendingReadCount]pendingRead
+	readCount     int
+	readAt        monotime.Time
+}
+
+// Options are the inputs of New.
+type Options struct {
+	Genesis *chain.Genesis
+	Index   uint8
+	// Tree holds the producer's entries. The client only reads it.
+	Tree   *entrytree.Tree
+	Signer chain.Signer
+	Sender wire.Sender
+	Random *rand.Rand
+	Logger *slog.Logger
+}
+
+// Client is one producer's writer and reader of the log.
+type Client struct {
+	Options
+	gateways []*gateway
+	surveyAt monotime.Time
+	writer   writer
+	hedge    hedge
+	reader   reader
+	proofs   proofRelay
+	acks     certifier
+}
+
+// New returns a client that knows no gateway yet.
+func New(options Options) *Client {
+	brokerCount := len(options.Genesis.BrokerKeys)
+	return &Client{
+		Options: options,
+		writer:  writer{breaker: breaker.New(options.Genesis.Scale(progressBound), 1), acked: make([]chain.Position, brokerCount)},
+		reader:  reader{views: make([]brokerView, brokerCount)},
+		proofs:  newProofRelay(&options),
+		acks:    certifier{waiting: make([][]chain.BrokerAck, brokerCount)},
+	}
+}
+
+// ObserveGateway records that a gateway exists. That says nothing about its health.
+func (c *Client) ObserveGateway(now monotime.Time, node wire.NodeID) {
+	known := c.findGateway(node)
+	if known == nil {
+		known = &gateway{address: wire.Address{Node: node, Lane: wire.LaneLog}, breaker: breaker.New(c.Genesis.Scale(progressBound), closingRunLength)}
+		c.gateways = append(c.gateways, known)
+	}
+	known.heardAt = now
+}
+
+func (c *Client) findGateway(node wire.NodeID) *gateway {
+	for _, known := range c.gateways {
+		if known.address.Node == node {
+			return known
+		}
+	}
+	return nil
+}
+
+// Step advances the client. tip is the producer's own tip if it leads, and otherwise nil. needsLog
+// makes the client read the log often and fetch what the tree lacks.
+func (c *Client) Step(now monotime.Time, tip *chain.Entry, needsLog bool) {
+	c.gateways = slices.DeleteFunc(c.gateways, func(g *gateway) bool { return now-max(g.heardAt, g.breaker.GetProgressTime()) > gatewayExpiry })
+	c.trackAcks(now, tip)
+	isSearching := c.selectGateways(now)
+	if now-c.surveyAt > surveyPeriod {
+		c.surveyAt = now
+	}
+	for _, g := range c.gateways {
+		period := readPeriod
+		switch {
+		case g.isActive && needsLog:
+			period = followPeriod
+		case g.isActive:
+		case !isSearching && now-c.surveyAt >= c.Genesis.Scale(surveyDuration):
+			continue
+		case g.readAt > g.breaker.GetProgressTime():
+			// Each read costs every broker a signature. Slow brokers must not get more of them for being slow.
+			period = unansweredPeriod
+			if tip == nil && !needsLog {
+				period = followerUnansweredPeriod
+			}
+		default:
+			period = searchPeriod
+		}
+		if now-g.readAt >= c.Genesis.Scale(period) {
+			c.sendRead(now, g)
+		}
+	}
+	if tip != nil {
+		c.hedgeIfLate(now, tip)
+		c.resendIfStalled(now, tip)
+	}
+	if needsLog {
+		c.fetchMissing(now)
+	}
+}
+
+// selectGateways replaces unhealthy active gateways, and reports whether a replacement is still sought.
+// An unhealthy gateway stays in use until a better one has proven itself.
+func (c *Client) selectGateways(now monotime.Time) (isSearching bool) {
+	var worst, best *gateway
+	activeCount := 0
+	for _, g := range c.gateways {
+		isClosed := g.breaker.IsClosed(now)
+		if g.isActive && isClosed != g.wasClosed {
+			c.Logger.Info("log gateway breaker changed", "gateway", g.address.Node, "closed", isClosed, "progress_age", g.breaker.GetProgressAge(now))
+			c.writer.mustResend = c.writer.mustResend || isClosed
+		}
+		g.wasClosed = isClosed
+		if g.isActive {
+			activeCount++
+			if worst == nil || c.compareGateways(now, g, worst) > 0 {
+				worst = g
+			}
+		} else if c.isHealthy(now, g) && (best == nil || c.compareGateways(now, g, best) < 0) {
+			best = g
+		}
+	}
+	isSearching = activeCount < min(activeGatewayCount, len(c.gateways)) || worst != nil && !c.isHealthy(now, worst)
+	if best == nil || !isSearching && !c.isMuchNearer(now, best, worst) {
+		return isSearching
+	}
+	if activeCount == activeGatewayCount {
+		worst.isActive = false
+		c.Logger.Info("log gateway dropped", "gateway", worst.address.Node, "progress_age", worst.breaker.GetProgressAge(now), "round_trip", worst.roundTrip)
+	}
+	best.isActive, c.writer.activatedAt = true, now
+	c.writer.mustResend = c.writer.mustResend || c.isStalled(now)
+	c.Logger.Info("log gateway selected", "gateway", best.address.Node, "round_trip", best.roundTrip)
+	return isSearching
+}
+
+// isMuchNearer reports whether candidate should replace the healthy gateway active. That waits while an ack is late: the
+// shorter round trip would shorten the stall timeout, and the stall would then undo the replacement, in every step.
+func (c *Client) isMuchNearer(now monotime.Time, candidate, active *gateway) bool {
+	return candidate.roundTrip <= active.roundTrip*3/4 && active.roundTrip-candidate.roundTrip >= minRoundTripGain &&
+		!c.writer.hasWaited(now, c.Genesis.Scale(stallTimeout))
+}
+
+// isHealthy reports whether the gateway's breaker is closed. While appends are stalled it demands a
+// proof from after the stall began, and distrusts the gateways that have been carrying them.
+func (c *Client) isHealthy(now monotime.Time, g *gateway) bool {
+	if !g.breaker.IsClosed(now) {
+		return false
+	}
+	if !c.isStalled(now) {
+		return true
+	}
+	return g.breaker.GetProgressTime() > c.writer.awaitedAt && (!g.isActive || now-c.writer.activatedAt < c.Genesis.Scale(progressBound))
+}
+
+// compareGateways returns a negative value if first is the better gateway.
+func (c *Client) compareGateways(now monotime.Time, first, second *gateway) int {
+	isFirstHealthy, isSecondHealthy := c.isHealthy(now, first), c.isHealthy(now, second)
+	switch {
+	case isFirstHealthy && isSecondHealthy && !c.isStalled(now):
+		return cmp.Compare(first.roundTrip, second.roundTrip)
+	case isFirstHealthy && !isSecondHealthy:
+		return -1
+	case isSecondHealthy && !isFirstHealthy:
+		return 1
+	case first.isActive && second.isActive && first.breaker.IsClosed(now) != second.breaker.IsClosed(now):
+		return cmp.Compare(second.breaker.GetProgressTime(), first.breaker.GetProgressTime())
+	default:
+		// Nothing tells a gateway that drops only appends from a good one, so the choice is random.
+		return c.Random.IntN(2)*2 - 1
+	}
+}
+
+func (c *Client) sendToActive(message wire.Message) {
+	for _, g := range c.gateways {
+		if g.isActive {
+			c.Sender.Send(g.address, message)
+		}
+	}
+}
+
+// IsPreconfirming reports whether a majority of the brokers are reachable and keep up with the appends.
+func (c *Client) IsPreconfirming(now monotime.Time) bool {
+	return c.writer.breaker.IsClosed(now) && c.hasClosedGateway(now)
+}
+
+func (c *Client) hasClosedGateway(now monotime.Time) bool {
+	return slices.ContainsFunc(c.gateways, func(g *gateway) bool { return g.isActive && g.breaker.IsClosed(now) })
+}
+
+// GatewayStatus describes one active gateway.
+type GatewayStatus struct {
+	Node        wire.NodeID
+	IsClosed    bool
+	ProgressAge time.Duration
+}
+
+// ListActiveGateways returns the gateways that carry the appends.
+func (c *Client) ListActiveGateways(now monotime.Time) []GatewayStatus {
+	var statuses []GatewayStatus
+	for _, g := range c.gateways {
+		if g.isActive {
+			statuses = append(statuses, GatewayStatus{g.address.Node, g.breaker.IsClosed(now), g.breaker.GetProgressAge(now)})
+		}
+	}
+	return statuses
+}

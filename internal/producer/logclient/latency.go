@@ -1,0 +1,46 @@
+package logclient
+
+import (
+	"time"
+
+	"github.com/zamora-pay/zanzibar/internal/base/monotime"
+)
+
+const (
+	// leastLatencyWindow outlasts a rotation of the producers, so that each remembers its previous turn.
+	leastLatencyWindow = 15 * time.Second
+	// smoothingDivisor is the inverse of the weight of one sample in the mean.
+	smoothingDivisor = 8
+)
+
+// ackLatency separates the time from an append to a majority of acks into the least time, which distance
+// and disks explain, and the rest, which is spent in queues.
+type ackLatency struct {
+	mean time.Duration
+	// least is the least sample since windowStart, and previousLeast that of the window before.
+	least, previousLeast time.Duration
+	windowStart          monotime.Time
+}
+
+func (l *ackLatency) record(now monotime.Time, sample time.Duration) {
+	if l.windowStart == 0 {
+		*l = ackLatency{mean: sample, least: sample}
+	}
+	if now-l.windowStart > leastLatencyWindow {
+		l.least, l.previousLeast, l.windowStart = sample, l.least, now
+	}
+	l.least = min(l.least, sample)
+	l.mean += (sample - l.mean) / smoothingDivisor
+}
+
+func (l *ackLatency) getQueueingDelay() time.Duration {
+	return max(0, l.mean-min(l.least, l.previousLeast))
+}
+
+// GetQueueingDelay returns how long the recent appends have waited in queues. It is 0 while the log is unhealthy.
+func (c *Client) GetQueueingDelay(now monotime.Time) time.Duration {
+	if !c.IsPreconfirming(now) {
+		return 0
+	}
+	return c.writer.latency.getQueueingDelay()
+}

@@ -1,0 +1,139 @@
+package logclient
+
+import (
+	"math/bits"
+	"time"
+
+	"github.com/zamora-pay/zanzibar/internal/base/monotime"
+	"github.com/zamora-pay/zanzibar/internal/producer/rotation"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
+	"github.com/zamora-pay/zanzibar/internal/state/entrytree"
+)
+
+const (
+	// maxPendingReadCount is the number of nonces per gateway that can still be answered.
+	maxPendingReadCount = 16
+	// fetchTimeout is the wait for entries from one broker. It scales with the interval.
+	fetchTimeout = 40 * time.Millisecond
+)
+
+type pendingRead struct {
+	nonce  uint64
+	sentAt monotime.Time
+	// brokers is the bit set of the brokers that have signed nonce.
+	brokers uint32
+}
+
+// brokerView is one broker's newest answer.
+type brokerView struct {
+	// tips holds the broker's tip and those of the heartbeats in its answer.
+	tips    []chain.Position
+	sentAt  monotime.Time
+	gateway wire.Address
+}
+
+// reader is the producer's view of the log. Only answers to its own recent nonces change it.
+type reader struct {
+	views    []brokerView
+	evidence rotation.LogEvidence
+	// provenAt is when the newest nonce that a majority signed was sent.
+	provenAt monotime.Time
+	fetcher  entrytree.Fetcher
+	// nextBroker spreads the fetches, so that one bad broker or tip cannot block the others.
+	nextBroker int
+}
+
+func (c *Client) sendRead(now monotime.Time, g *gateway) {
+	read := pendingRead{nonce: c.Random.Uint64(), sentAt: now}
+	g.reads[g.readCount%maxPendingReadCount], g.readAt = read, now
+	g.readCount++
+	c.Sender.Send(g.address, &wire.LogRead{Producer: c.Index, Nonce: read.nonce})
+}
+
+// HandleView records a broker's view whose signature is valid. A view that repeats no pending nonce of
+// that gateway is a replay, however quickly it came, and is ignored.
+func (c *Client) HandleView(now monotime.Time, from wire.NodeID, view *wire.LogView) {
+	g := c.findGateway(from)
+	if g == nil || int(view.Broker) >= len(c.reader.views) {
+		return
+	}
+	for index := range g.reads {
+		read := &g.reads[index]
+		if read.sentAt == 0 || read.nonce != view.Nonce || read.brokers&(1<<view.Broker) != 0 {
+			continue
+		}
+		read.brokers |= 1 << view.Broker
+		c.reader.record(view, read.sentAt, g.address)
+		c.recordProofs(now, read.sentAt, view)
+		if bits.OnesCount32(read.brokers) == c.Genesis.BrokerQuorum() {
+			if roundTrip := now - read.sentAt; g.breaker.IsClosed(now) {
+				// The estimate falls at once and rises slowly, so that jitter does not cause a replacement.
+				g.roundTrip = min(roundTrip, g.roundTrip+(roundTrip-g.roundTrip)/16)
+			} else {
+				g.roundTrip = roundTrip
+			}
+			g.breaker.Observe(now, read.sentAt)
+			c.reader.provenAt = max(c.reader.provenAt, read.sentAt)
+		}
+	}
+}
+
+func (r *reader) record(view *wire.LogView, sentAt monotime.Time, gateway wire.Address) {
+	current := &r.views[view.Broker]
+	if sentAt < current.sentAt {
+		return
+	}
+	*current = brokerView{tips: append(current.tips[:0], view.Tip), sentAt: sentAt, gateway: gateway}
+	for _, aged := range view.Heartbeats {
+		heartbeat, heartbeatSentAt := aged.Heartbeat, sentAt-monotime.FromMicroseconds(aged.Age)
+		if heartbeat.Producer >= chain.ProducerCount {
+			continue
+		}
+		current.tips = append(current.tips, heartbeat.Tip)
+		previous := r.evidence.Heartbeats[heartbeat.Producer]
+		if heartbeat.Supersedes(previous) && (previous == nil || previous.Incarnation == heartbeat.Incarnation || heartbeatSentAt > r.evidence.SentAt[heartbeat.Producer]) {
+			r.evidence.Heartbeats[heartbeat.Producer], r.evidence.SentAt[heartbeat.Producer] = heartbeat, heartbeatSentAt
+		}
+	}
+}
+
+// GetEvidence returns the view of the log for the gate. The result is valid until the next call of any method.
+func (c *Client) GetEvidence(now monotime.Time) *rotation.LogEvidence {
+	c.reader.evidence.IsFresh = now-c.reader.provenAt <= c.Genesis.Scale(progressBound)
+	return &c.reader.evidence
+}
+
+// fetchMissing asks one broker for a tip that it has reported recently and that the tree lacks.
+func (c *Client) fetchMissing(now monotime.Time) {
+	r := &c.reader
+	if !r.fetcher.IsReady(now) {
+		return
+	}
+	for range r.views {
+		r.nextBroker++
+		broker := r.nextBroker % len(r.views)
+		view := &r.views[broker]
+		if now-view.sentAt > c.Genesis.Scale(progressBound) {
+			continue
+		}
+		for index, tip := range view.tips {
+			if c.Tree.Lacks(tip) {
+				// Each tip is requested once per view, as the broker may be unable to connect it.
+				view.tips = view.tips[index+1:]
+				request := r.fetcher.NewRequest(now, c.Genesis.Scale(fetchTimeout), c.Tree, tip, nil)
+				request.Broker, request.Producer = uint8(broker), c.Index
+				c.Sender.Send(view.gateway, request)
+				return
+			}
+		}
+	}
+}
+
+// HandleFetchResult records an answer from the log. The caller inserts its entries.
+func (c *Client) HandleFetchResult(now monotime.Time, result *wire.FetchResult) {
+	c.reader.fetcher.HandleResult(now, result)
+	if len(result.Entries) == 0 {
+		c.reader.fetcher.Skip(now)
+	}
+}

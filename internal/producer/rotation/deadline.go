@@ -1,0 +1,72 @@
+package rotation
+
+import (
+	"github.com/zamora-pay/zanzibar/internal/base/monotime"
+	"github.com/zamora-pay/zanzibar/internal/producer/gate"
+	"github.com/zamora-pay/zanzibar/internal/producer/watchdog"
+	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
+)
+
+// GetDeadline returns when the watchdog expires.
+func (m *Machine) GetDeadline() monotime.Time { return m.watchdog.GetDeadline() }
+
+// ExportProof returns the watchdog's newest proof on the clocks of the other nodes, for a heartbeat. That may reach a peer
+// which cannot get the seal, so it carries no proof until the gateways can serve the block.
+func (m *Machine) ExportProof(now monotime.Time, listBrokerClocks func(provenAt monotime.Time) []uint64) wire.SealProof {
+	if m.HasUnshownSeal(now) {
+		return wire.SealProof{}
+	}
+	proof := m.watchdog.GetProof()
+	exported := wire.SealProof{Height: proof.Height, BrokerClocks: listBrokerClocks(proof.At)}
+	for index := range m.peers {
+		exported.ProducerClocks[m.peers[index].index] = m.peers[index].translateProof(proof)
+	}
+	return exported
+}
+
+// translateProof returns the time of proof on the peer's clock, or 0. It keeps the result, which outlasts the samples.
+func (p *peer) translateProof(proof watchdog.Proof) uint64 {
+	if p.provenAt != proof.At {
+		p.provenAt, p.provenClock = proof.At, p.clocks.FindEarlierReading(proof.At)
+	}
+	return uint64(p.provenClock)
+}
+
+// HandlePublished records that the owner has published its seal of that height to its clients.
+func (m *Machine) HandlePublished(now monotime.Time, height uint64) {
+	m.watchdog.RecordPublication(now, height)
+}
+
+// recordProof passes a proof to the watchdog, unless its seal is behind the head and so no progress to a client.
+func (m *Machine) recordProof(now monotime.Time, proof watchdog.Proof) {
+	if proof.Height >= m.lastSeal.Block {
+		m.watchdog.RecordProof(now, proof)
+	}
+}
+
+// isUp reports whether promise 1 binds the producer: it has a chain, that chain has begun, and it is not stopping.
+func (m *Machine) isUp() bool { return m.hasChain() && !m.recovery.isNewChain && !m.isResigned }
+
+// sealAtDeadline returns the action of a producer whose watchdog has expired. Each path ends in a seal within this step.
+func (m *Machine) sealAtDeadline(now monotime.Time) Action {
+	const reason = "the seal deadline passed"
+	switch {
+	case m.role == RoleLeader && m.hasUncommittedSeal():
+		return m.openSolo(now, reason)
+	case m.role != RoleFollower:
+		m.verdictCounts[gate.ProceedDeadline]++
+		return Action{Kind: ActionSeal}
+	}
+	m.followHead(now, false)
+	parent := m.head
+	switch {
+	case !m.ledger.IsPrepared(parent):
+		// One seal on a prefix of the chain wins by no parent rule, so it voids nothing that this producer holds.
+		parent = m.ledger.GetAppliedSeal()
+	case !m.isCopying(now) && m.findLiveLeader(now) == nil && m.findRelay(now) == nil:
+		return m.openSolo(now, reason)
+	}
+	m.verdictCounts[gate.ProceedDeadline]++
+	m.logger.Warn("sealing as a follower", "reason", reason, "parent", parent.Position(), "head", m.head.Position())
+	return Action{Kind: ActionFollowerSeal, Parent: parent, Epoch: parent.Epoch, IsSolo: true}
+}

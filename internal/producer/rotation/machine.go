@@ -1,0 +1,297 @@
+// Package rotation decides which producer leads, when it seals, and what is committed.
+//
+// It is a Paxos variant over hash-linked entries. Quorum epoch e belongs to producer e mod 3. A
+// producer accepts an entry of an epoch at or above its promise. An entry is committed once its leader
+// and one peer have it on disk. A producer that reaches no peer leads a solo epoch, which changes neither
+// its promise nor its accepted tip, and whose blocks become final when a later quorum epoch builds on them.
+//
+// Safety depends on no clock and not on the log. Three parts that do read the clock surround that protocol: the
+// failureDetector says who is reachable, the pacer says when a seal is due, and package watchdog forces a seal when
+// either is wrong.
+//
+// The package has no goroutine, clock, socket or file.
+package rotation
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/zamora-pay/zanzibar/internal/base/monotime"
+	"github.com/zamora-pay/zanzibar/internal/producer/fitness"
+	"github.com/zamora-pay/zanzibar/internal/producer/gate"
+	"github.com/zamora-pay/zanzibar/internal/producer/watchdog"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
+	"github.com/zamora-pay/zanzibar/internal/state/entrytree"
+)
+
+// Role is what a producer is doing.
+type Role uint8
+
+// The roles. A candidate is a follower or a solo leader with a proposal.
+const (
+	RoleFollower Role = iota
+	RoleLeader
+	RoleSolo
+)
+
+func (r Role) String() string { return [...]string{"follower", "leader", "solo"}[r] }
+
+// State is what a producer keeps on disk besides its entries.
+type State struct {
+	// Promised is the epoch below which the producer accepts nothing. It never decreases.
+	Promised uint64
+	// Accepted is the quorum entry of highest rank that the producer has accepted. It never decreases.
+	Accepted chain.Position
+	// Marked is set on a disk that is empty, restored, damaged or shown to be behind, until two unmarked peers have answered.
+	Marked bool
+	// Cleared is set from an operator's removal of the mark until the recovery ends.
+	Cleared bool `rlp:"optional"`
+}
+
+// Checkpoint is the part of a producer's memory that others may see only after it is on disk.
+type Checkpoint struct {
+	State
+	// promise and ack are the newest votes of this incarnation. Recovery raises State without them.
+	promise uint64
+	ack     chain.Position
+	// ownTip is the newest entry of the quorum epoch that this incarnation opened last.
+	ownTip chain.Position
+	head   chain.Position
+	solo   chain.Position
+}
+
+// Ledger is what the machine asks about the owner's execution of the tree, so that no action is a long step.
+type Ledger interface {
+	// IsPrepared reports whether an open on parent and a seal after it are little work. If not, the owner is moving toward Head.
+	IsPrepared(parent *chain.Entry) bool
+	// GetAppliedSeal returns the newest seal that the owner has executed.
+	GetAppliedSeal() *chain.Entry
+}
+
+// Options are the inputs of New.
+type Options struct {
+	Genesis *chain.Genesis
+	Index   uint8
+	// Tree holds the producer's entries. The owner inserts and finalizes; the machine only reads.
+	Tree *entrytree.Tree
+	// Entries are those of Tree after its final seal, parents first.
+	Entries []*chain.Entry
+	Ledger  Ledger
+	State   State
+	// LoadDuration is the time from the start of the process until New. It counts toward the wait for the peers.
+	LoadDuration time.Duration
+	Random       *rand.Rand
+	Logger       *slog.Logger
+}
+
+// Machine is one producer's part in the rotation.
+type Machine struct {
+	genesis *chain.Genesis
+	timing  Timing
+	index   uint8
+	tree    *entrytree.Tree
+	ledger  Ledger
+	random  *rand.Rand
+	logger  *slog.Logger
+
+	incarnation uint64
+	peers       [chain.ProducerCount - 1]peer
+	// current is the state in memory, and durable the newest checkpoint on disk.
+	current, durable Checkpoint
+	diskLatency      time.Duration
+
+	role         Role
+	isResigned   bool
+	recovery     recovery
+	election     election
+	detector     failureDetector
+	pacer        pacer
+	watchdog     *watchdog.Watchdog
+	reachability reachability
+	barrier      barrier
+
+	fitness        fitness.Monitor
+	replicationLag replicationLag
+
+	// head is the tip that the producer writes or follows, and lastSeal the newest seal in its chain.
+	head, lastSeal *chain.Entry
+	// soloTips holds the newest entry of each solo chain in the tree.
+	soloTips []*chain.Entry
+	// committed and knownFinal are the newest such positions heard of. The tree may lack them.
+	committed  chain.Position
+	knownFinal chain.Position
+	// downloadedFinal is the seal of the newest block that came from an archive, or nil.
+	downloadedFinal *chain.Entry
+	// receivedAt is when an entry of another producer was last connected.
+	receivedAt monotime.Time
+	steppedAt  monotime.Time
+
+	verdictCounts [gate.VerdictCount]uint64
+}
+
+// New returns the machine of a starting producer.
+func New(now monotime.Time, options Options) *Machine {
+	final := options.Tree.Final()
+	m := &Machine{
+		genesis: options.Genesis, timing: NewTiming(options.Genesis), index: options.Index,
+		tree: options.Tree, ledger: options.Ledger, watchdog: watchdog.New(now, options.Genesis, options.Index), random: options.Random, logger: options.Logger,
+		incarnation: options.Random.Uint64(), knownFinal: final.Position(), steppedAt: now,
+	}
+	for _, entry := range options.Entries {
+		m.recordSoloTip(entry)
+	}
+	m.head = SelectParent(m.tree, m.tree.Best(), m.soloTips)
+	m.lastSeal = m.tree.GetLastSeal(m.head)
+	m.current.State = options.State
+	m.durable = m.current
+	for offset := range m.peers {
+		m.peers[offset] = peer{index: (m.index + 1 + uint8(offset)) % chain.ProducerCount, token: m.random.Uint64()}
+	}
+	m.election = election{leaderSeenAt: now, lastLeader: wire.NoProducer}
+	m.fitness = fitness.New(now, m.timing.Interval)
+	m.detector = failureDetector{timing: &m.timing}
+	m.reachability = reachability{reachedAt: now, relayedAt: map[wire.NodeID]monotime.Time{}}
+	m.recovery = recovery{listenUntil: now + max(m.timing.Interval-options.LoadDuration, m.timing.MinListenDuration), oneAnswerAt: now + m.timing.Interval}
+	// Unless a peer knows better, the first seal is due when the wait for the peers ends.
+	m.pacer = pacer{timing: &m.timing, height: m.lastSeal.Block, assumedAt: m.recovery.listenUntil - m.timing.Interval}
+	if final.Block == 0 && options.State == (State{}) {
+		m.recovery.isNewChain, m.recovery.listenUntil = true, now+firstStartIntervalCount*m.timing.Interval
+	}
+	return m
+}
+
+// recordSoloTip must get every entry that the tree connects.
+func (m *Machine) recordSoloTip(entry *chain.Entry) {
+	if !entry.Solo {
+		return
+	}
+	m.soloTips = slices.DeleteFunc(m.soloTips, func(tip *chain.Entry) bool { return tip.Hash == entry.Parent })
+	m.soloTips = append(m.soloTips, entry)
+}
+
+// HandleReceivedEntry records an entry from the network that was connected in the tree and queued for the disk.
+func (m *Machine) HandleReceivedEntry(now monotime.Time, entry *chain.Entry) {
+	m.receivedAt = now
+	m.recordSoloTip(entry)
+	m.accept(entry)
+}
+
+// HandleOwnEntry records an entry that this leader wrote, connected and queued for the disk.
+func (m *Machine) HandleOwnEntry(now monotime.Time, entry *chain.Entry) {
+	if m.head = entry; entry.Kind == chain.KindOpen {
+		m.setHead(now, entry)
+	}
+	m.recordSoloTip(entry)
+	if !entry.Solo {
+		m.current.ownTip = entry.Position()
+		m.accept(entry)
+	}
+	if entry.Kind == chain.KindSeal {
+		m.lastSeal = entry
+		m.pacer.recordOwnSeal(now, entry.Block)
+		m.handOverAtTurnEnd(now)
+	}
+}
+
+// accept is the Accept rule. The tree holds all ancestors of entry.
+func (m *Machine) accept(entry *chain.Entry) {
+	if !m.recovery.isVoter || entry.Solo || entry.Epoch < m.current.Promised {
+		return
+	}
+	m.raisePromised(entry.Epoch)
+	m.current.Accepted = chain.MaxPosition(m.current.Accepted, entry.Position())
+	m.current.ack = chain.MaxPosition(m.current.ack, entry.Position())
+}
+
+func (m *Machine) raisePromised(epoch uint64) {
+	if epoch <= m.current.Promised {
+		return
+	}
+	m.current.Promised = epoch
+	if m.role == RoleLeader {
+		m.setRole(RoleFollower, "a higher epoch began")
+		m.election.leaderSeenAt, m.election.lastLeader = m.steppedAt, chain.GetEpochOwner(epoch)
+	}
+	if m.election.proposal < epoch {
+		m.election.proposal = 0
+	}
+}
+
+func (m *Machine) setRole(role Role, reason string) {
+	if role != m.role {
+		m.role = role
+		m.logger.Info("role changed", "role", role, "reason", reason, "promised", m.current.Promised, "head", m.head.Position())
+	}
+}
+
+// ObservePositions records a committed and a final position that a producer has vouched for.
+func (m *Machine) ObservePositions(committed, final chain.Position) {
+	m.committed = chain.MaxPosition(m.committed, committed)
+	// An entry commits only once it is on the disk of its epoch's owner.
+	if !m.recovery.isVoter && chain.GetEpochOwner(committed.Epoch) == m.index && committed.Outranks(m.current.Accepted) {
+		m.recordLostVote()
+	}
+	if final.Block > m.knownFinal.Block {
+		m.knownFinal = final
+	}
+}
+
+// GetNewFinal returns the newest final seal that the tree holds and has not finalized, or nil.
+func (m *Machine) GetNewFinal() *chain.Entry {
+	if committed := m.tree.Get(m.committed.Hash); committed != nil {
+		if seal := m.tree.GetLastSeal(committed); seal != nil {
+			m.ObservePositions(m.committed, seal.Position())
+		}
+	}
+	for _, seal := range [...]*chain.Entry{m.tree.Get(m.knownFinal.Hash), m.downloadedFinal} {
+		if seal != nil && seal.Block > m.tree.Final().Block {
+			return seal
+		}
+	}
+	return nil
+}
+
+// ObserveFinalSeal records a seal of the tree that came from an archive, which holds only final blocks.
+func (m *Machine) ObserveFinalSeal(seal *chain.Entry) {
+	m.downloadedFinal = seal
+	m.ObservePositions(chain.Position{}, seal.Position())
+}
+
+// updateCommitted applies the commit rule to the epoch that this producer opened last.
+func (m *Machine) updateCommitted() {
+	own := m.durable.ownTip
+	for index := range m.peers {
+		if ack := m.peers[index].ownEpochAck; !own.IsZero() && ack.Epoch == own.Epoch {
+			if ack.Sequence > own.Sequence {
+				ack = own
+			}
+			m.committed = chain.MaxPosition(m.committed, ack)
+		}
+	}
+}
+
+// TakeCheckpoint returns the state for a write that includes every entry handled so far.
+func (m *Machine) TakeCheckpoint() Checkpoint {
+	m.current.head, m.current.solo = m.head.Position(), chain.Position{}
+	if m.head.Solo && m.head != m.tree.Final() {
+		m.current.solo = m.current.head
+	}
+	return m.current
+}
+
+// NeedsWrite reports whether a vote or a change of State waits for the disk.
+func (m *Machine) NeedsWrite() bool {
+	return m.current.State != m.durable.State || m.current.promise != m.durable.promise || m.current.ack != m.durable.ack
+}
+
+// HandleDurable records that checkpoint is on disk.
+func (m *Machine) HandleDurable(checkpoint Checkpoint) {
+	m.durable = checkpoint
+	m.updateCommitted()
+}
+
+// Resign makes the producer hand over, and never lead again unless it is alone.
+func (m *Machine) Resign() { m.isResigned = true }

@@ -1,0 +1,127 @@
+package sequencer
+
+import (
+	"math"
+
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
+	"github.com/zamora-pay/zanzibar/internal/state/entrytree"
+)
+
+// openBlock is what a producer accumulates toward the next seal.
+type openBlock struct {
+	epoch  uint64
+	isSolo bool
+	parent *chain.Seal
+	// accumulated is the newest entry that the roots and the fields below include.
+	accumulated chain.Position
+	accumulator chain.Accumulator
+	byteCount   int
+	// checkpointCount is the payment count of the newest checkpoint. begun is that checkpoint while it lacks its roots.
+	checkpointCount uint32
+	begun           *wire.RootCheckpoint
+}
+
+// Open starts an epoch on the head of the chain, and returns its open entry. voided holds the entries
+// that a void mark in that chain cancels.
+func (s *Sequencer) Open(epoch uint64, isSolo bool, voided []*chain.Entry) *chain.Entry {
+	s.block.epoch, s.block.isSolo = epoch, isSolo
+	open := chain.NewOpen(s.newHeader(chain.KindOpen), s.signer)
+	s.chain.Extend(open)
+	s.accumulate(math.MaxInt)
+	s.voids, s.queuedVoidCount = appendVoids(s.voids, voided, s.chain.Tail()), 0
+	return open
+}
+
+// Follow keeps a follower's roots within paymentCount payments of the head, so that the seal after a takeover does not wait for
+// the hashing of a whole block. Unless the leader's checkpoints achieve that, it adds about that many. It reports whether more must be added.
+func (s *Sequencer) Follow(paymentCount int) (isPartial bool) {
+	s.accumulate(0)
+	if s.countUnaccumulated() > paymentCount && s.roots.GetBacklogCount() < maxRootBacklogCount {
+		s.accumulate(paymentCount)
+	}
+	return s.countUnaccumulated() > paymentCount
+}
+
+// countUnaccumulated returns the number of payments in the chain after block.accumulated, which must be in the open block.
+func (s *Sequencer) countUnaccumulated() int {
+	head := s.chain.Head()
+	if head.Kind == chain.KindSeal {
+		return 0
+	}
+	return int(head.Count - s.block.countPayments())
+}
+
+// countPayments returns the number of accumulated payments.
+func (b *openBlock) countPayments() uint32 {
+	if b.byteCount == 0 {
+		// accumulated may be the seal of the previous block.
+		return 0
+	}
+	return b.accumulated.Count
+}
+
+// IsNearlyHashed reports whether an open on parent, an entry of tree, would add at most paymentCount payments to a backlog within its bound.
+func (s *Sequencer) IsNearlyHashed(tree *entrytree.Tree, parent *chain.Entry, paymentCount int) bool {
+	if parent.Kind == chain.KindSeal {
+		return true
+	}
+	accumulated := tree.Get(s.block.accumulated.Hash)
+	if accumulated == nil || accumulated.Block != parent.Block || !tree.Contains(parent, s.block.accumulated) {
+		return int(parent.Count) <= paymentCount
+	}
+	return int(parent.Count-accumulated.Count) <= paymentCount && s.roots.GetBacklogCount() < maxRootBacklogCount
+}
+
+// accumulate moves the open block toward the head of the chain, until it has added paymentCount payments.
+// It starts again if the chain has left that block.
+func (s *Sequencer) accumulate(paymentCount int) {
+	head, tail, lastSeal := s.chain.Head(), s.chain.Tail(), s.chain.Final()
+	if head.Kind == chain.KindSeal {
+		lastSeal = head
+	} else if index := len(tail) - 2 - int(head.Offset); index >= 0 {
+		lastSeal = tail[index]
+	}
+	if s.block.accumulated.Sequence < lastSeal.Sequence || !s.chain.Contains(s.block.accumulated) {
+		s.startBlock(lastSeal)
+	}
+	s.skipToCheckpoint()
+	for _, entry := range tail[len(tail)-int(head.Sequence-s.block.accumulated.Sequence):] {
+		if paymentCount <= 0 {
+			return
+		}
+		if s.block.accumulated = entry.Position(); entry.Kind != chain.KindBatch {
+			continue
+		}
+		paymentCount -= int(entry.Count - entry.FirstIndex)
+		for _, payment := range chain.IteratePayments([]*chain.Entry{entry}) {
+			s.block.accumulator.Add(payment.Hash)
+			s.block.byteCount += chain.GetBatchRecordBytes(payment)
+		}
+		s.roots.Add(entry, s.chain.GetChanges(entry))
+	}
+}
+
+// Seal returns the seal of the open block, and starts the next block.
+func (s *Sequencer) Seal(unixTime uint64) *chain.Entry {
+	header, tail := s.newHeader(chain.KindSeal), s.chain.Tail()
+	voidIndex := chain.FindVoidIndex(tail[len(tail)-int(header.Offset):], header.Solo)
+	seal := chain.NewSeal(header, &chain.SealParameters{
+		Genesis: s.genesis, Parent: s.block.parent, Roots: s.roots.Finish(), UnixTime: unixTime, VoidIndex: voidIndex,
+		ConfigChanges: s.chain.Ledger().GetSchedule().Changes,
+	}, s.signer)
+	s.chain.Extend(seal)
+	s.startBlock(seal)
+	return seal
+}
+
+func (s *Sequencer) startBlock(lastSeal *chain.Entry) {
+	s.block = openBlock{epoch: s.block.epoch, isSolo: s.block.isSolo, parent: lastSeal.Seal(), accumulated: lastSeal.Position()}
+	s.roots.Reset(&s.block.parent.State)
+}
+
+func (s *Sequencer) newHeader(kind chain.Kind) chain.EntryHeader {
+	header := chain.NewChildHeader(s.chain.Head(), kind)
+	header.Producer, header.Epoch, header.Solo = s.index, s.block.epoch, s.block.isSolo
+	return header
+}

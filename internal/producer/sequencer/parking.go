@@ -1,0 +1,157 @@
+package sequencer
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/zamora-pay/zanzibar/internal/base/monotime"
+)
+
+const (
+	maxParkedBytes = 64 << 20
+	// maxParkedUnknownBytes is the share of senders with no balance and no history. A bad signature
+	// recovers to such a sender, so a flood of them cannot displace funded senders.
+	maxParkedUnknownBytes = 4 << 20
+	maxParkedPerSender    = 16384
+	// The time between scans grows with the table, which bounds their share of a core.
+	parkedBytesPerExpiryPeriod = 8 << 20
+)
+
+// parking holds the requests that are ahead of their nonce or of the money that funds them.
+type parking struct {
+	bySender                map[common.Address]parkedSender
+	byteCount, unknownBytes int
+	// unfundedCount counts the requests that lack funds.
+	unfundedCount int
+	// nextDeadline is at most the earliest deadline of a parked request.
+	nextDeadline monotime.Time
+}
+
+type parkedSender struct {
+	// requests ascend by nonce.
+	requests []*Request
+	// activeAt is when a payment of the sender last executed, or arrived with a nonce that requests lacked.
+	activeAt monotime.Time
+}
+
+// add reports false if a bound is reached.
+func (p *parking) add(request *Request) bool {
+	parked := p.bySender[request.Sender]
+	requests := parked.requests
+	if p.byteCount >= maxParkedBytes || len(requests) >= maxParkedPerSender ||
+		request.isUnknownSender && p.unknownBytes >= maxParkedUnknownBytes {
+		return false
+	}
+	index := sort.Search(len(requests), func(index int) bool { return requests[index].Payment.Nonce > request.Payment.Nonce })
+	if index == 0 || requests[index-1].Payment.Nonce != request.Payment.Nonce {
+		parked.activeAt = max(parked.activeAt, request.ArrivedAt)
+	}
+	if deadline := request.getParkingDeadline(parked.activeAt); len(p.bySender) == 0 || deadline < p.nextDeadline {
+		p.nextDeadline = deadline
+	}
+	parked.requests = slices.Insert(requests, index, request)
+	p.bySender[request.Sender] = parked
+	p.account(request, 1)
+	return true
+}
+
+func (p *parking) account(request *Request, sign int) {
+	p.byteCount += sign * request.getMemoryBytes()
+	if request.lacksFunds {
+		p.unfundedCount += sign
+	}
+	if request.isUnknownSender {
+		p.unknownBytes += sign * request.getMemoryBytes()
+	}
+}
+
+// resumeWhile moves the leading requests of sender that match into the inbox.
+func (p *parking) resumeWhile(now monotime.Time, sender common.Address, destination *inbox, matches func(*Request) bool) {
+	parked, isParked := p.bySender[sender]
+	if !isParked {
+		return
+	}
+	for ; len(parked.requests) > 0 && matches(parked.requests[0]); parked.requests = parked.requests[1:] {
+		p.resume(now, parked.requests[0], destination)
+	}
+	p.store(sender, parked)
+}
+
+// resumeSuccessors records that the payment of sender with nonce has executed.
+func (p *parking) resumeSuccessors(now monotime.Time, sender common.Address, nonce uint64, destination *inbox) {
+	if parked, isParked := p.bySender[sender]; isParked {
+		parked.activeAt = now
+		p.bySender[sender] = parked
+		p.resumeWhile(now, sender, destination, func(request *Request) bool { return request.Payment.Nonce <= nonce+1 })
+	}
+}
+
+func (p *parking) resume(now monotime.Time, request *Request, destination *inbox) {
+	p.account(request, -1)
+	request.resumedAt = now
+	destination.resume(request)
+}
+
+func (p *parking) store(sender common.Address, parked parkedSender) {
+	if len(parked.requests) == 0 {
+		delete(p.bySender, sender)
+	} else {
+		p.bySender[sender] = parked
+	}
+}
+
+// resumeAll empties the table for the next leader.
+func (p *parking) resumeAll(now monotime.Time, destination *inbox) {
+	p.resumeMatching(now, destination, func(request *Request, parked parkedSender) bool {
+		// A leader has judged the request, so its earlier hops were no forwarding loop.
+		request.ForwardCount = min(request.ForwardCount, 1)
+		if len(parked.requests) == 1 {
+			// The next leader takes the arrival for activity of the sender, and would start the wait again.
+			request.MaxWait = monotime.ToMicroseconds(request.getParkingDeadline(parked.activeAt) - request.ArrivedAt)
+		}
+		return true
+	})
+}
+
+// resumeExpired moves the requests whose wait has ended into the inbox.
+func (p *parking) resumeExpired(now monotime.Time, destination *inbox) {
+	if len(p.bySender) == 0 || now < p.nextDeadline {
+		return
+	}
+	period := expiryPeriod * time.Duration(1+p.byteCount/parkedBytesPerExpiryPeriod)
+	p.nextDeadline = now + MaxWait
+	p.resumeMatching(now, destination, func(request *Request, parked parkedSender) bool {
+		deadline := request.getParkingDeadline(parked.activeAt)
+		if deadline > now {
+			p.nextDeadline = min(p.nextDeadline, max(deadline, now+period))
+		}
+		return deadline <= now
+	})
+}
+
+// resumeMatching moves all requests that match into the inbox, in a deterministic order.
+func (p *parking) resumeMatching(now monotime.Time, destination *inbox, matches func(*Request, parkedSender) bool) {
+	var matched []*Request
+	for sender, parked := range p.bySender {
+		parked.requests = slices.DeleteFunc(parked.requests, func(request *Request) bool {
+			isMatch := matches(request, parked)
+			if isMatch {
+				matched = append(matched, request)
+			}
+			return isMatch
+		})
+		p.store(sender, parked)
+	}
+	// The requests of one sender are already in order, and the sort is stable.
+	slices.SortStableFunc(matched, func(first, second *Request) int {
+		return cmp.Or(bytes.Compare(first.Sender[:], second.Sender[:]), cmp.Compare(first.Payment.Nonce, second.Payment.Nonce))
+	})
+	for _, request := range matched {
+		p.resume(now, request, destination)
+	}
+}

@@ -1,0 +1,325 @@
+// Package sequencer admits payments in arrival order, executes them, and builds the leader's entries.
+// There is no mempool: a payment is sequenced on arrival, or waits for a bounded time for an earlier nonce
+// or for funds. The package is deterministic and has no goroutine, clock, socket or file.
+package sequencer
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/zamora-pay/zanzibar/internal/base/monotime"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
+	"github.com/zamora-pay/zanzibar/internal/state/execution"
+	"github.com/zamora-pay/zanzibar/internal/state/ledger"
+)
+
+const (
+	// MaxWait bounds the wait of a payment for an earlier nonce while its sender is inactive. Each payment of the
+	// sender that executes or fills a missing nonce starts it again, because the gap may then still close.
+	MaxWait = 2 * time.Second
+	// MaxActiveWait bounds that wait whatever the sender does.
+	MaxActiveWait = 30 * time.Second
+	// maxFundsWait lets a payment overtake the one that funds it, and leaves time to refuse it within 100 ms.
+	maxFundsWait = 25 * time.Millisecond
+	// maxQueueTime bounds the wait for a leader or for room in a block.
+	maxQueueTime = 2500 * time.Millisecond
+	// expiryPeriod is the least time between two scans of the parking table.
+	expiryPeriod = 20 * time.Millisecond
+	// MaxBatchRequestCount bounds the work of one CutBatch, which a seal may have to wait for. Each request may have its own origin.
+	MaxBatchRequestCount = wire.MaxOriginCount
+	// maxRootBacklogCount bounds the payments whose hashing, about 1.5 µs each, a seal may have to wait for.
+	maxRootBacklogCount = 16384
+	// overloadRequestCount is the number of queued small payments from which a leader is overloaded.
+	overloadRequestCount = 24576
+)
+
+// RootBuilder computes the roots of the open block. See package commitment.
+type RootBuilder interface {
+	Reset(parent *chain.Lattice)
+	// Restore is Reset for a result of any builder's TakeCheckpoint.
+	Restore(checkpoint []byte) error
+	Add(batch *chain.Entry, changes []ledger.Change)
+	// BeginCheckpoint starts to save the state after the added entries. TakeCheckpoint returns nil until that is done.
+	BeginCheckpoint()
+	TakeCheckpoint() []byte
+	// GetBacklogCount returns the number of added payments that Finish would have to wait for.
+	GetBacklogCount() int
+	Finish() chain.Roots
+}
+
+// Refused is a request with the reason why it was not sequenced.
+type Refused struct {
+	Request *Request
+	Refusal wire.Refusal
+}
+
+// Sequencer holds a producer's pending requests and, while the producer leads, its open block.
+type Sequencer struct {
+	genesis *chain.Genesis
+	index   uint8
+	signer  chain.Signer
+	chain   *execution.Chain
+	roots   RootBuilder
+
+	inbox inbox
+	// largeSequence is the newest batch with a large payment, or 0. isLargeHeld is set until it is replicated.
+	largeSequence uint64
+	isLargeHeld   bool
+	parking       parking
+	// rejections holds requests whose RejectIf matched, and voids the void notices, until CutNotices.
+	rejections []*Request
+	voids      []chain.Notice
+	refused    []Refused
+	block      openBlock
+	// checkpoints are in the order of arrival.
+	checkpoints []*wire.RootCheckpoint
+	// proposedChange is described at ProposeConfigChange.
+	proposedChange *chain.ConfigChange
+	// finalVoids is described at HandleFinalized. queueFinalVoids has checked the first queuedVoidCount in this epoch.
+	finalVoids      []chain.Notice
+	queuedVoidCount int
+
+	// sequenced and payments are scratch space of CutBatch.
+	sequenced []*Request
+	payments  []*chain.Payment
+}
+
+// New returns the sequencer of the producer with that index.
+func New(genesis *chain.Genesis, index uint8, signer chain.Signer, executed *execution.Chain, roots RootBuilder) *Sequencer {
+	return &Sequencer{
+		genesis: genesis, index: index, signer: signer, chain: executed, roots: roots,
+		parking: parking{bySender: map[common.Address]parkedSender{}},
+	}
+}
+
+// Add queues a request, or refuses it if the queue is full.
+func (s *Sequencer) Add(request *Request) {
+	if !s.inbox.add(request) {
+		s.RefuseUnavailable(request, "the producer's queue is full")
+	}
+}
+
+// IsOverloaded reports whether the queue is longer than a short stall explains.
+func (s *Sequencer) IsOverloaded() bool { return len(s.inbox.small.requests) >= overloadRequestCount }
+
+// CountQueued returns the number of requests that wait for nothing but the next batch. Large ones have their own pace.
+func (s *Sequencer) CountQueued() int {
+	return len(s.inbox.small.requests) + len(s.inbox.resumedSmall.requests)
+}
+
+// HasRequestFrom reports whether a small payment that arrived at or before arrivedAt still waits for its first execution.
+func (s *Sequencer) HasRequestFrom(arrivedAt monotime.Time) bool {
+	oldest := s.inbox.small.peek()
+	return oldest != nil && oldest.ArrivedAt <= arrivedAt
+}
+
+// RefuseUnavailable refuses a request that the caller holds, for a reason that is not the payment's.
+func (s *Sequencer) RefuseUnavailable(request *Request, message string) {
+	s.refused = append(s.refused, Refused{request, wire.Refusal{Hash: request.Payment.Hash, Code: wire.RefusalUnavailable, Message: message}})
+}
+
+// TakeRefused returns the refusals since the last call, after it has refused the requests that waited too long.
+func (s *Sequencer) TakeRefused(now monotime.Time) []Refused {
+	for request := s.inbox.takeOlderThan(now - maxQueueTime); request != nil; request = s.inbox.takeOlderThan(now - maxQueueTime) {
+		s.RefuseUnavailable(request, "no leader sequenced the payment in time")
+	}
+	refused := s.refused
+	s.refused = nil
+	return refused
+}
+
+// StepDown drops the open block of a producer that no longer leads, and queues its parked requests for TakeForForwarding.
+func (s *Sequencer) StepDown(now monotime.Time) {
+	s.parking.resumeAll(now, &s.inbox)
+	for _, request := range s.rejections {
+		s.inbox.resume(request)
+	}
+	s.rejections, s.voids = nil, nil
+}
+
+// TakeForForwarding removes and returns the next request that a follower may pass on, or nil.
+func (s *Sequencer) TakeForForwarding(now monotime.Time) *Request {
+	request := s.inbox.take(now, func(*Request) bool { return true })
+	if request != nil {
+		s.inbox.charge(now, request)
+	}
+	return request
+}
+
+// TakeByOrigin removes and returns the queued requests that origin took from its clients, until they exceed maxBytes.
+func (s *Sequencer) TakeByOrigin(origin wire.NodeID, maxBytes int) (taken []*Request) {
+	for _, queue := range s.inbox.listQueues() {
+		queue.requests = slices.DeleteFunc(queue.requests, func(request *Request) bool {
+			if request.Origin != origin || maxBytes <= 0 {
+				return false
+			}
+			taken, maxBytes = append(taken, request), maxBytes-len(request.Raw)
+			queue.byteCount -= request.getMemoryBytes()
+			return true
+		})
+	}
+	return taken
+}
+
+// GetWakeTime returns when queued requests can make progress without further input, or false.
+func (s *Sequencer) GetWakeTime(now monotime.Time) (monotime.Time, bool) {
+	hasLarge := s.inbox.large.peek() != nil || s.inbox.resumedLarge.peek() != nil
+	return s.inbox.largeReadyAt, hasLarge && s.inbox.largeReadyAt > now
+}
+
+// ObserveReplication tells the leader's sequencer up to which sequence number its entries have been
+// replicated. Large payments then wait while an earlier batch of them is in flight, so that a slow
+// cluster gets them no faster than it can take them.
+func (s *Sequencer) ObserveReplication(sequence uint64) {
+	s.isLargeHeld = sequence < s.largeSequence && s.largeSequence <= s.chain.Head().Sequence
+}
+
+// CutBatch executes queued requests and returns the batch of those that were valid, or nil, with their
+// requests. The slice is valid until the next call. The batch is cut by encoded bytes, so it is never
+// larger than the brokers' record limit.
+func (s *Sequencer) CutBatch(now monotime.Time) (*chain.Entry, []*Request) {
+	if s.roots.GetBacklogCount() >= maxRootBacklogCount {
+		return nil, nil
+	}
+	s.parking.resumeExpired(now, &s.inbox)
+	header := s.newHeader(chain.KindBatch)
+	s.chain.Ledger().SelectBlock(header.Block)
+	batchBytes, gasUsed := chain.EntryOverheadBytes, header.GasUsed
+	fits := func(request *Request) bool {
+		if request.isLarge() && s.isLargeHeld {
+			return false
+		}
+		recordBytes := chain.GetBatchRecordBytes(request.Payment)
+		byteLimit, gasLimit := s.genesis.BlockByteLimit, s.genesis.BlockGasLimit
+		if request.isLarge() && s.block.byteCount > 0 {
+			// Half of each block stays free for small payments.
+			byteLimit, gasLimit = byteLimit/2, gasLimit/2
+		}
+		return uint64(batchBytes+recordBytes) <= s.genesis.RecordByteLimit &&
+			uint64(s.block.byteCount+recordBytes) <= byteLimit && gasUsed+request.Payment.GasUsed <= gasLimit
+	}
+	clear(s.sequenced)
+	clear(s.payments)
+	s.sequenced, s.payments = s.sequenced[:0], s.payments[:0]
+	firstRefusal := len(s.refused)
+	for takenCount := range MaxBatchRequestCount {
+		if takenCount%ledger.PrefetchPaymentCount == 0 {
+			s.prefetchAccounts()
+		}
+		request := s.inbox.take(now, fits)
+		if request == nil {
+			break
+		}
+		if s.execute(now, request) {
+			recordBytes := chain.GetBatchRecordBytes(request.Payment)
+			batchBytes, s.block.byteCount, gasUsed = batchBytes+recordBytes, s.block.byteCount+recordBytes, gasUsed+request.Payment.GasUsed
+			s.sequenced, s.payments = append(s.sequenced, request), append(s.payments, request.Payment)
+		}
+	}
+	var batch *chain.Entry
+	if len(s.payments) > 0 {
+		batch = chain.NewBatch(header, s.payments, &s.block.accumulator, s.signer)
+		s.chain.Extend(batch)
+		if slices.ContainsFunc(s.sequenced, (*Request).isLarge) {
+			s.largeSequence = batch.Sequence
+		}
+		s.roots.Add(batch, s.chain.GetChanges(batch))
+		s.block.accumulated = batch.Position()
+	}
+	for index := firstRefusal; index < len(s.refused); index++ {
+		if refusal := &s.refused[index].Refusal; refusal.Code != wire.RefusalUnavailable {
+			refusal.At = s.chain.Head().Position()
+		}
+	}
+	return batch, s.sequenced
+}
+
+// prefetchAccounts overlaps the cache misses of the next small requests.
+func (s *Sequencer) prefetchAccounts() {
+	payments, queued := make([]*chain.Payment, 0, ledger.PrefetchPaymentCount), s.inbox.small.requests
+	for _, request := range queued[:min(len(queued), cap(payments))] {
+		payments = append(payments, request.Payment)
+	}
+	s.chain.Ledger().Prefetch(payments)
+}
+
+// execute applies, parks or refuses request, and reports whether it was applied.
+func (s *Sequencer) execute(now monotime.Time, request *Request) bool {
+	payment := request.Payment
+	err := s.chain.Ledger().Apply(payment)
+	if err == nil {
+		s.inbox.charge(now, request)
+		if len(s.parking.bySender) > 0 {
+			s.parking.resumeSuccessors(now, payment.Sender, payment.Nonce, &s.inbox)
+		}
+		if s.parking.unfundedCount > 0 {
+			s.parking.resumeWhile(now, payment.To, &s.inbox, func(parked *Request) bool { return parked.lacksFunds })
+		}
+		return true
+	}
+	cause, code := classifyRefusal(err)
+	if code == request.RejectIf {
+		s.rejections = append(s.rejections, request)
+		return false
+	}
+	request.lacksFunds = code == wire.RefusalInsufficientFunds
+	if (code == wire.RefusalNonceTooHigh || request.lacksFunds) && now < request.getParkingDeadline(s.parking.bySender[request.Sender].activeAt) {
+		request.isUnknownSender = cause.ExpectedNonce == 0 && cause.Balance.IsZero()
+		if !s.parking.add(request) {
+			s.RefuseUnavailable(request, "too many payments wait for an earlier nonce or for funds")
+		}
+		return false
+	}
+	s.refused = append(s.refused, Refused{request, wire.Refusal{Hash: payment.Hash, Code: code, Message: err.Error(), ExpectedNonce: cause.ExpectedNonce}})
+	return false
+}
+
+func classifyRefusal(err error) (*ledger.RefusalError, wire.RefusalCode) {
+	cause, _ := errors.AsType[*ledger.RefusalError](err)
+	switch {
+	case errors.Is(err, ledger.ErrNonceTooLow):
+		return cause, wire.RefusalNonceTooLow
+	case errors.Is(err, ledger.ErrNonceTooHigh):
+		return cause, wire.RefusalNonceTooHigh
+	case errors.Is(err, ledger.ErrInsufficientFunds):
+		return cause, wire.RefusalInsufficientFunds
+	case errors.Is(err, chain.ErrFeeCapTooLow):
+		return cause, wire.RefusalFeeCapTooLow
+	default:
+		return cause, wire.RefusalRejected
+	}
+}
+
+// CutNotices returns the next entry of a proposed change or of pending voids and rejections, or nil.
+func (s *Sequencer) CutNotices() *chain.Entry {
+	if entry := s.cutConfigChange(); entry != nil {
+		return entry
+	}
+	s.chain.Ledger().SelectBlock(s.newHeader(chain.KindNotice).Block)
+	s.queueFinalVoids()
+	voidCount := min(len(s.voids), chain.MaxNoticesPerEntry)
+	notices := s.voids[:voidCount:voidCount]
+	s.voids = s.voids[voidCount:]
+	for ; len(s.rejections) > 0 && len(notices) < chain.MaxNoticesPerEntry; s.rejections = s.rejections[1:] {
+		// Later payments of the batch may have changed the verdict, or may include this very payment.
+		request := s.rejections[0]
+		if cause, code := classifyRefusal(s.chain.Ledger().Check(request.Payment)); cause != nil && code == request.RejectIf {
+			notices = append(notices, chain.Notice{Hash: request.Payment.Hash, Rejection: cause.Reason.Error()})
+		} else {
+			s.inbox.resume(request)
+		}
+	}
+	if len(notices) == 0 {
+		return nil
+	}
+	for _, notice := range notices {
+		s.chain.Ledger().ApplyNotice(notice)
+	}
+	entry := chain.NewNoticeEntry(s.newHeader(chain.KindNotice), notices, s.signer)
+	s.chain.Extend(entry)
+	return entry
+}

@@ -1,0 +1,80 @@
+package sequencer
+
+import (
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+)
+
+// maxCheckedVoidCount bounds the notices that one call looks up in the ledger, at nearly 1 µs each.
+const maxCheckedVoidCount = 8192
+
+// appendVoids adds a notice for each payment of voided that kept, a run of consecutive entries, lacks at its slot.
+func appendVoids(notices []chain.Notice, voided, kept []*chain.Entry) []chain.Notice {
+	paymentCount := 0
+	for _, entry := range voided {
+		paymentCount += len(entry.Payments())
+	}
+	notices = slices.Grow(notices, paymentCount)
+	for _, entry := range voided {
+		for index, payment := range chain.IteratePayments([]*chain.Entry{entry}) {
+			slot := chain.Slot{Block: entry.Block, Index: index}
+			if current := chain.FindPayment(kept, slot); current == nil || current.Hash != payment.Hash {
+				notices = append(notices, chain.Notice{Hash: payment.Hash, Voided: slot})
+			}
+		}
+	}
+	return notices
+}
+
+// HandleFinalized records blocks that became final, and the entries that they abandoned, parents first.
+// The leader that adopts a void mark writes its notices, but may stop before they commit. So every
+// producer that held a voided batch keeps its notices until they are final, and writes them if it leads.
+func (s *Sequencer) HandleFinalized(blocks []*chain.Block, abandoned []*chain.Entry) {
+	abandonedByBlock := map[uint64][]*chain.Entry{}
+	for _, entry := range abandoned {
+		abandonedByBlock[entry.Block] = append(abandonedByBlock[entry.Block], entry)
+	}
+	for _, block := range blocks {
+		if mark, isMarked := chain.GetVoidMark(block.SealEntry().Seal().Header); isMarked {
+			s.finalVoids = appendVoids(s.finalVoids, listVoided(abandonedByBlock[mark.Block], mark), block.Entries)
+		}
+	}
+	finalCount := 0
+	for finalCount < min(len(s.finalVoids), maxCheckedVoidCount) && s.hasNotice(s.finalVoids[finalCount], s.chain.Final()) {
+		finalCount++
+	}
+	s.finalVoids, s.queuedVoidCount = s.finalVoids[finalCount:], max(s.queuedVoidCount-finalCount, 0)
+	if len(s.finalVoids) == 0 {
+		s.finalVoids = nil
+	}
+}
+
+// listVoided returns the abandoned entries of the block of mark that it covers and that can have been
+// preconfirmed: those of a quorum epoch, and their ancestors.
+func listVoided(abandoned []*chain.Entry, mark chain.VoidMark) (voided []*chain.Entry) {
+	hasQuorumChild := map[common.Hash]bool{}
+	for _, entry := range slices.Backward(abandoned) {
+		if entry.FirstIndex >= mark.Index && (!entry.Solo || hasQuorumChild[entry.Hash]) {
+			voided, hasQuorumChild[entry.Parent] = append(voided, entry), true
+		}
+	}
+	slices.Reverse(voided)
+	return voided
+}
+
+func (s *Sequencer) hasNotice(notice chain.Notice, after *chain.Entry) bool {
+	version, _ := s.chain.GetVersion(after.Position())
+	return slices.Contains(s.chain.Ledger().GetNotices(notice.Hash, version), notice)
+}
+
+// queueFinalVoids queues the next notices of final voids that the leader's chain lacks.
+func (s *Sequencer) queueFinalVoids() {
+	for end := min(len(s.finalVoids), s.queuedVoidCount+maxCheckedVoidCount); s.queuedVoidCount < end; s.queuedVoidCount++ {
+		if notice := s.finalVoids[s.queuedVoidCount]; !s.hasNotice(notice, s.chain.Head()) {
+			s.voids = append(s.voids, notice)
+		}
+	}
+}

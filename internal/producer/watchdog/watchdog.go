@@ -1,0 +1,90 @@
+// Package watchdog keeps promise 1: while a producer runs, a new seal is published at least every 1.5 intervals.
+//
+// The argument, for an interval of 1 s:
+//
+//  1. A producer publishes each of its seals in the step that writes it.
+//  2. A Proof is a reading of this producer's clock that happened before a publication: it was taken in that
+//     step, or it travelled in messages to the sealer before that step. A proof therefore rests on causality
+//     alone. Delay, loss, replay and the clocks of other nodes can make it older, but never too recent.
+//  3. The deadline is at most 1.45 s after a proof, or after the moment at which this producer began to run.
+//  4. The producer tests the deadline first in every step, and no step is long. From the deadline on it seals
+//     on the head that it has applied, whatever its role, its disk, its peers and the log say.
+//
+// So within 1.45 s and one step of any publication, this producer has a proof of a later one, or publishes one.
+// Pacing, failure detection and the gate make blocks even and solo epochs rare. They may be wrong.
+//
+// The package has no goroutine, clock, socket or file.
+package watchdog
+
+import (
+	"time"
+
+	"github.com/zamora-pay/zanzibar/internal/base/monotime"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+)
+
+// The durations are for an interval of 1 s and scale with it.
+const (
+	// minTimeout is the time from a proof to the deadline. Each producer adds timeoutStagger per index, so
+	// that the seal of one can be proven to the next before that one seals too.
+	minTimeout     = 1350 * time.Millisecond
+	timeoutStagger = 15 * time.Millisecond
+	// A proof that was long in transit makes the next one likely to be. The timeout then allows for a block
+	// of maxBlockDuration and the same transit, up to maxTimeout.
+	maxBlockDuration = 1050 * time.Millisecond
+	maxTimeout       = 1450 * time.Millisecond
+)
+
+// Proof says that a seal of block Height was published after the local time At.
+type Proof struct {
+	Height uint64
+	At     monotime.Time
+}
+
+// Watchdog holds one producer's deadline.
+type Watchdog struct {
+	minTimeout, maxTimeout, maxBlockDuration time.Duration
+	// proof is the newest proof. Its time and the deadline never decrease.
+	proof    Proof
+	deadline monotime.Time
+	// ownHeight is the height of the newest proof if this producer published that seal, or else 0. A peer's seal of
+	// the same height is no progress to a client, so its proof is ignored. That only makes the deadline earlier.
+	ownHeight uint64
+}
+
+// New returns the watchdog of the producer with that index, which begins to run at now.
+func New(now monotime.Time, genesis *chain.Genesis, index uint8) *Watchdog {
+	w := &Watchdog{
+		minTimeout: genesis.Scale(minTimeout + time.Duration(index)*timeoutStagger),
+		maxTimeout: genesis.Scale(maxTimeout), maxBlockDuration: genesis.Scale(maxBlockDuration),
+	}
+	w.Restart(now)
+	return w
+}
+
+// Restart records that the producer could not seal until now, so that the promise counts from now.
+func (w *Watchdog) Restart(now monotime.Time) { w.deadline = max(w.deadline, now+w.minTimeout) }
+
+// RecordPublication records that this producer has published a seal of that height in the step that began at now.
+func (w *Watchdog) RecordPublication(now monotime.Time, height uint64) {
+	w.proof, w.ownHeight = Proof{height, now}, height
+	w.deadline = max(w.deadline, now+w.minTimeout)
+}
+
+// RecordProof records a proof that arrived at now. It ignores one that is not newer than the last, or lies in the future.
+// Each start of a producer draws a random origin for its clock, so a proof for an earlier start has no effect.
+func (w *Watchdog) RecordProof(now monotime.Time, proof Proof) {
+	if proof.At > w.proof.At && proof.At <= now && proof.Height != w.ownHeight {
+		timeout := min(max(w.minTimeout, w.maxBlockDuration+now-proof.At), w.maxTimeout)
+		w.proof, w.ownHeight, w.deadline = proof, 0, max(w.deadline, proof.At+timeout)
+	}
+}
+
+// GetProof returns the newest proof, which the producer passes on to its peers. It is zero if there is none.
+func (w *Watchdog) GetProof() Proof { return w.proof }
+
+// GetDeadline returns the time from which IsExpired holds, unless a proof arrives.
+func (w *Watchdog) GetDeadline() monotime.Time { return w.deadline }
+
+// IsExpired reports whether the producer must seal now.
+func (w *Watchdog) IsExpired(now monotime.Time) bool { return now >= w.deadline }

@@ -1,0 +1,175 @@
+package chainview
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/holiman/uint256"
+
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+)
+
+// Errors of Backend. They are wrapped with a message for the client.
+var (
+	// ErrUnavailable means "not taken, try again or elsewhere": overload, a stale view, no producer in reach.
+	ErrUnavailable = errors.New("unavailable")
+	// ErrOutcomeUnknown means that a payment was forwarded and got no answer in time.
+	ErrOutcomeUnknown = errors.New("outcome unknown, send the same bytes again")
+	// ErrNotConfirmed means that a payment is accepted, but neither preconfirmed nor final in time.
+	ErrNotConfirmed = errors.New("accepted, but not confirmed in time")
+	// ErrPruned means that the block or state is older than what the cluster retains.
+	ErrPruned = errors.New("pruned")
+)
+
+// InvalidPaymentError is the leader's verdict on a payment. Message starts with go-ethereum's text.
+type InvalidPaymentError struct {
+	Message string
+	// IsNonceGap is set if the payment is ahead of ExpectedNonce, the sender's next nonce.
+	IsNonceGap    bool
+	ExpectedNonce uint64
+}
+
+func (e *InvalidPaymentError) Error() string { return e.Message }
+
+// Status is the state of a payment, with the text of the wallet API.
+type Status string
+
+// The statuses.
+const (
+	StatusUnknown      Status = "unknown"
+	StatusAccepted     Status = "accepted"
+	StatusPreconfirmed Status = "preconfirmed"
+	StatusVoid         Status = "void"
+	StatusProvisional  Status = "provisional"
+	StatusFinal        Status = "final"
+	StatusRejected     Status = "rejected"
+)
+
+// PaymentRecord is what a node knows about one payment.
+type PaymentRecord struct {
+	Status Status
+	// Payment is nil unless the chain holds the payment, at Slot.
+	Payment *chain.Payment
+	Slot    chain.Slot
+	// BlockHash and BlockTime are set for StatusProvisional and StatusFinal.
+	BlockHash common.Hash
+	BlockTime uint64
+	// Reason is set for StatusRejected.
+	Reason string
+	// Voided lists the slots that the payment had and that a void mark cancelled.
+	Voided []chain.Slot
+	// FinalHeight is the final height of the view that the record was read from. GetPayment sets it.
+	FinalHeight uint64
+	// HasQuorum is set by GetPayment if a live quorum leader vouches for that view. Otherwise a majority elsewhere may know more.
+	HasQuorum bool
+	// IsNewSoloView is set by GetPayment if the view lost its quorum only just now, so a quorum leader may be about to answer.
+	IsNewSoloView bool
+}
+
+// Goal is what a Submission waits for.
+type Goal uint8
+
+// The goals.
+const (
+	// GoalAccepted waits until the payment is committed, or in a provisional block.
+	GoalAccepted Goal = iota
+	// GoalConfirmed waits until the payment is preconfirmed or final.
+	GoalConfirmed
+	// GoalSealed is GoalConfirmed, but a provisional block also ends the wait.
+	GoalSealed
+)
+
+// Submission is a client's request to sequence a payment.
+type Submission struct {
+	// Payment has passed chain.ParsePayment. Its sender need not be set.
+	Payment *chain.Payment
+	Goal    Goal
+	Timeout time.Duration
+	// Done is called exactly once, possibly before Submit returns and possibly on the node's event
+	// loop. It must neither block nor call the Backend. The error is an *InvalidPaymentError, or wraps
+	// ErrUnavailable, ErrOutcomeUnknown or ErrNotConfirmed.
+	Done func(PaymentRecord, error)
+}
+
+// Consistency says how current a view must be.
+type Consistency struct {
+	// Provisional accepts a solo leader's proof of freshness.
+	Provisional bool
+	// AllowsNoQuorum falls back to the view of a node that accepts payments although no quorum leader vouches for it. A majority
+	// elsewhere may have newer final blocks.
+	AllowsNoQuorum bool
+	// Barrier demands a proof from a probe sent after the Request arrived, so that the view holds all that
+	// any gateway had reported by then. Pending reads and null answers need it.
+	Barrier bool
+}
+
+// Account is the state of one address. An address that was never used has the zero value.
+type Account struct {
+	Balance uint256.Int
+	Nonce   uint64
+}
+
+// Void is a void mark with the grade of its block.
+type Void struct {
+	Mark  chain.VoidMark
+	Final bool
+}
+
+// NodeStatus is the answer to zanzibar_getStatus.
+type NodeStatus struct {
+	Role string
+	// Leader is a node name, or empty if the node knows no leader.
+	Leader        string
+	SealedHeight  uint64
+	FinalHeight   uint64
+	Preconfirming bool
+	// LogGateways names the gateways that a producer appends through. It is empty on a gateway.
+	LogGateways []string
+}
+
+// Backend is the node behind the wallet and reader APIs. It is safe for concurrent use. Methods with
+// a context may ask a producer; they fail with ErrUnavailable or ErrPruned rather than report a false absence.
+type Backend interface {
+	Genesis() *chain.Genesis
+	GetStatus() NodeStatus
+
+	// Submit hands payments to the node, in order. It does not block.
+	Submit(submissions ...*Submission)
+	// ProposeConfigChange sends an approved change to the producers once. It does not block.
+	ProposeConfigChange(change *chain.ConfigChange)
+
+	// GetView returns the newest view, fresh or not, and a channel that is closed when a newer one exists.
+	GetView() (*View, <-chan struct{})
+	// GetFreshness evaluates the proofs of freshness now. A view that is read after it is at least as fresh.
+	GetFreshness() Freshness
+	// WaitForView returns a view that meets consistency. After 500 ms it fails with ErrUnavailable.
+	WaitForView(ctx context.Context, consistency Consistency) (*View, error)
+
+	// GetAccount returns the state of address after an entry of a recent view: its Head, or a seal.
+	// It fails with ErrPruned if the node no longer holds that state.
+	GetAccount(address common.Address, after chain.Position) (Account, error)
+	// GetPayment returns the current record of a payment. It waits for a barrier of any leader unless the payment is final or rejected.
+	// If the barrier fails, the record that the stale view holds comes with the error.
+	GetPayment(ctx context.Context, hash common.Hash) (PaymentRecord, error)
+
+	// GetFinalBlock returns a block whose number is at most the final height of a view.
+	GetFinalBlock(ctx context.Context, number uint64) (*chain.Block, error)
+	// GetFinalSeal is GetFinalBlock for callers that need only the seal entry.
+	GetFinalSeal(ctx context.Context, number uint64) (*chain.Entry, error)
+	// FindFinalBlock returns the number of the final block with that hash. It does not wait for a barrier.
+	FindFinalBlock(ctx context.Context, hash common.Hash) (number uint64, found bool, err error)
+	// FindCertificate returns one certificate that proves the payment with hash at slot, or none. For a block
+	// that is not final, it searches only the certificates of this node.
+	FindCertificate(ctx context.Context, slot chain.Slot, hash common.Hash) (chain.BlockCertificates, error)
+	// GetFinalityCertificate returns a complete certificate of a final block.
+	GetFinalityCertificate(ctx context.Context, block chain.BlockSummary) (chain.FinalityCertificate, error)
+	// GetVoids returns the void marks of the blocks fromBlock to toBlock of view, in order.
+	GetVoids(ctx context.Context, view *View, fromBlock, toBlock uint64) ([]Void, error)
+	// ListPayments returns up to limit final payments from or to address, at or after from, in chain order.
+	ListPayments(ctx context.Context, address common.Address, from chain.Slot, limit int) ([]PaymentRecord, error)
+	// FindPageStart returns the slot from which ListPayments gives the last limit retained payments of address before
+	// end, which is at most the first slot after a final block. It returns end if there is none.
+	FindPageStart(ctx context.Context, address common.Address, end chain.Slot, limit int) (*chain.Slot, error)
+}

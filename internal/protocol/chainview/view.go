@@ -1,0 +1,106 @@
+// Package chainview is the interface between a node's copy of the chain and its public APIs.
+package chainview
+
+import (
+	"sort"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+)
+
+// MaxStateBlockCount is the number of final blocks, if the window has them, whose account state stays readable.
+const MaxStateBlockCount = 32
+
+// View is an immutable snapshot of the chain as one gateway holds it.
+type View struct {
+	// Final is the seal entry of the newest final block.
+	Final *chain.Entry
+	// Blocks is the window of recent final blocks, consecutive and ending at Final. It may be empty.
+	Blocks []*chain.Block
+	// Tail holds the entries after Final that are committed or in a provisional block, in order.
+	// A later view either extends it, moves a prefix of it into Blocks, or replaces a suffix.
+	Tail []*chain.Entry
+	// Tail[:PreconfirmedLength] is covered by a certificate. It holds no seal. Serve it as
+	// preconfirmed only while Freshness.Preconfirming is set.
+	PreconfirmedLength int
+	// Tail[:SealedLength] is empty or ends with the newest provisional seal.
+	SealedLength int
+	// Unapplied holds the first entries that followed the tail which a solo chain last replaced. No view of this
+	// gateway held them, but another gateway may have served them to a reader that resumes here.
+	Unapplied []*chain.Entry
+	// Reverted holds the newest entries after Final that an earlier view had in its Tail, and then lost.
+	Reverted []*chain.Entry
+	// ConfigChanges holds the changes that the chain has recorded up to Head. The first FinalConfigChangeCount are final.
+	ConfigChanges          []chain.ConfigChange
+	FinalConfigChangeCount int
+}
+
+// GetSchedule returns the configuration of the chain of Head.
+func (v *View) GetSchedule(genesis *chain.Genesis) chain.Schedule {
+	return chain.Schedule{Genesis: genesis, Changes: v.ConfigChanges}
+}
+
+// GetFinalSchedule returns the configuration of the final chain.
+func (v *View) GetFinalSchedule(genesis *chain.Genesis) chain.Schedule {
+	return chain.Schedule{Genesis: genesis, Changes: v.ConfigChanges[:v.FinalConfigChangeCount]}
+}
+
+// Sealed returns the seal entry of the newest sealed block, provisional or final.
+func (v *View) Sealed() *chain.Entry {
+	if v.SealedLength == 0 {
+		return v.Final
+	}
+	return v.Tail[v.SealedLength-1]
+}
+
+// Head returns the newest entry of the view.
+func (v *View) Head() *chain.Entry {
+	if len(v.Tail) == 0 {
+		return v.Final
+	}
+	return v.Tail[len(v.Tail)-1]
+}
+
+// GetFinalBlock returns a block of the window, or nil.
+func (v *View) GetFinalBlock(number uint64) *chain.Block {
+	if number > v.Final.Block || v.Final.Block-number >= uint64(len(v.Blocks)) {
+		return nil
+	}
+	return v.Blocks[uint64(len(v.Blocks))-1-(v.Final.Block-number)]
+}
+
+// GetEntries returns the entries that the view holds of a final, provisional or open block.
+func (v *View) GetEntries(number uint64) []*chain.Entry {
+	if block := v.GetFinalBlock(number); block != nil {
+		return block.Entries
+	}
+	start := sort.Search(len(v.Tail), func(index int) bool { return v.Tail[index].Block >= number })
+	end := sort.Search(len(v.Tail), func(index int) bool { return v.Tail[index].Block > number })
+	return v.Tail[start:end]
+}
+
+// Freshness says what a gateway has proven recently. It is valid only at the moment it was read.
+type Freshness struct {
+	// Final is set if a live quorum leader vouches for the view.
+	Final bool
+	// Provisional is set if Final is, or if a solo leader vouches for the view.
+	Provisional bool
+	// Preconfirming is set if Final is and a majority of the brokers show recent progress.
+	Preconfirming bool
+	// Delegating is set on a producer that reaches the leader only through a gateway. It follows the final blocks, without a proof.
+	Delegating bool
+}
+
+// IsAccepting reports whether the node can accept payments.
+func (f Freshness) IsAccepting() bool { return f.Provisional || f.Delegating }
+
+// HasRevertedPaymentFrom reports whether Reverted holds a payment from sender.
+func (v *View) HasRevertedPaymentFrom(sender common.Address) bool {
+	for _, payment := range chain.IteratePayments(v.Reverted) {
+		if payment.Sender == sender {
+			return true
+		}
+	}
+	return false
+}

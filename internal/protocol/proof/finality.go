@@ -1,0 +1,123 @@
+package proof
+
+import (
+	"errors"
+	"fmt"
+	"math"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/ethereum/go-ethereum/rlp"
+
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+)
+
+const (
+	// FinalityType is the value of Finality.Type. A Preconfirmation has no such field.
+	FinalityType = "finality"
+	// FinalityFormatVersion is the version of the Finality format.
+	FinalityFormatVersion = 1
+)
+
+// Finality proves the position of one payment in a final block to anyone who has the genesis.
+type Finality struct {
+	Type             string         `json:"type"`
+	Version          hexutil.Uint64 `json:"version"`
+	TransactionHash  common.Hash    `json:"transactionHash"`
+	BlockNumber      hexutil.Uint64 `json:"blockNumber"`
+	TransactionIndex hexutil.Uint64 `json:"transactionIndex"`
+	BlockHash        common.Hash    `json:"blockHash"`
+	// Header is the RLP of the block header. Path leads to its mixHash.
+	Header hexutil.Bytes `json:"header"`
+	Path
+	// Signatures come from two producers, in ascending order of Producer.
+	Signatures []ProducerSignature `json:"signatures"`
+	// ConfigChanges lead from the keys of the genesis to those of the block. It is nil while no key has changed.
+	ConfigChanges []chain.ConfigChange `json:"configChanges,omitempty"`
+}
+
+// ProducerSignature is the statement that the block is final, by the producer with that index in the genesis.
+type ProducerSignature struct {
+	Producer  hexutil.Uint64 `json:"producer"`
+	Signature hexutil.Bytes  `json:"signature"`
+}
+
+// BuildFinality returns the proof for the payment at index of the block that seal ends. It calls loadEntries, which
+// returns the entries of that block, only if the block's tree is not cached. Concurrent calls share that load.
+func (c *Cache) BuildFinality(seal *chain.Entry, signatures []chain.FinalitySignature, index uint32, loadEntries func() ([]*chain.Entry, error)) (*Finality, error) {
+	if index >= seal.Count {
+		return nil, fmt.Errorf("%w: index %d of %d payments", ErrNotCovered, index, seal.Count)
+	}
+	cached := c.getTree(treeKey{block: seal.Block})
+	cached.mutex.Lock()
+	defer cached.mutex.Unlock()
+	if !cached.tree.hasPrefix(seal.Prefix()) {
+		entries, err := loadEntries()
+		if err != nil {
+			return nil, err
+		}
+		if cached.tree.update(entries, seal.Prefix()); !cached.tree.hasPrefix(seal.Prefix()) {
+			return nil, fmt.Errorf("%w: the entries are not those of block %d", ErrNotCovered, seal.Block)
+		}
+	}
+	finality := &Finality{
+		Type: FinalityType, Version: FinalityFormatVersion,
+		TransactionHash: cached.tree.levels[0][index], BlockNumber: hexutil.Uint64(seal.Block), TransactionIndex: hexutil.Uint64(index),
+		BlockHash: seal.Seal().BlockHash, Header: chain.MustEncodeRLP(seal.Seal().Header),
+		Path: Path{TransactionCount: hexutil.Uint64(seal.Count), Siblings: cached.tree.buildPath(index, seal.Count)},
+	}
+	for _, signature := range signatures {
+		finality.Signatures = append(finality.Signatures, ProducerSignature{Producer: hexutil.Uint64(signature.Producer), Signature: signature.Signature[:]})
+	}
+	return finality, nil
+}
+
+func (v *Verifier) verifyFinality(f *Finality) error {
+	if f.Type != FinalityType {
+		return fmt.Errorf("type is %q, expected %q", f.Type, FinalityType)
+	}
+	if err := v.learnProofChanges(f.Version, FinalityFormatVersion, f.ConfigChanges); err != nil {
+		return err
+	}
+	if err := verifyInclusion(f); err != nil {
+		return err
+	}
+	if len(f.Signatures) != chain.FinalityQuorum {
+		return fmt.Errorf("%d signatures, expected %d", len(f.Signatures), chain.FinalityQuorum)
+	}
+	block := chain.BlockSummary{Number: uint64(f.BlockNumber), Hash: f.BlockHash, PaymentCount: uint32(f.TransactionCount)}
+	for index, signed := range f.Signatures {
+		if signed.Producer >= chain.ProducerCount || index > 0 && signed.Producer <= f.Signatures[index-1].Producer {
+			return fmt.Errorf("signatures[%d] names producer %d, expected ascending indexes below %d", index, signed.Producer, chain.ProducerCount)
+		}
+		if len(signed.Signature) != len(chain.Signature{}) ||
+			!v.signatures.VerifyFinality(block, chain.FinalitySignature{Producer: uint8(signed.Producer), Signature: chain.Signature(signed.Signature)}) {
+			return fmt.Errorf("producer %d of this genesis did not sign signatures[%d]", signed.Producer, index)
+		}
+	}
+	return nil
+}
+
+// verifyInclusion checks the links from TransactionHash through the path and the header to BlockHash.
+func verifyInclusion(f *Finality) error {
+	if f.TransactionCount <= f.TransactionIndex || f.TransactionCount > math.MaxUint32 {
+		return fmt.Errorf("transactionCount is %d, expected a 32-bit count above transactionIndex %d", f.TransactionCount, f.TransactionIndex)
+	}
+	root, isValid := foldPath(f.TransactionHash, uint32(f.TransactionIndex), 0, uint32(f.TransactionCount), f.Siblings)
+	if !isValid {
+		return fmt.Errorf("%d siblings are not the depth of index %d among %d transactions", len(f.Siblings), f.TransactionIndex, f.TransactionCount)
+	}
+	if crypto.Keccak256Hash(f.Header) != f.BlockHash {
+		return errors.New("blockHash is not the hash of header")
+	}
+	var header types.Header
+	if err := rlp.DecodeBytes(f.Header, &header); err != nil {
+		return fmt.Errorf("header: %w", err)
+	}
+	if header.MixDigest != root {
+		return fmt.Errorf("the path leads to %s, expected the header's mixHash %s", root, header.MixDigest)
+	}
+	return nil
+}

@@ -1,0 +1,58 @@
+// Package proof builds and verifies the self-contained proofs of a payment. A preconfirmation shows that a producer
+// promised the payment its block and index, and that a majority of the brokers stored that promise. A finality
+// proof shows that the payment is in a block that two producers hold as final.
+package proof
+
+import (
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+)
+
+// FormatVersion is the version of the Preconfirmation format.
+const FormatVersion = 1
+
+// Preconfirmation proves the promised position of one payment to anyone who has the genesis.
+type Preconfirmation struct {
+	Version          hexutil.Uint64 `json:"version"`
+	TransactionHash  common.Hash    `json:"transactionHash"`
+	BlockNumber      hexutil.Uint64 `json:"blockNumber"`
+	TransactionIndex hexutil.Uint64 `json:"transactionIndex"`
+	// Promise is signed by the producer that owns Promise.Epoch.
+	Promise Statement `json:"promise"`
+	// BrokerAcks come from a majority of the brokers, in ascending order of Broker.
+	BrokerAcks []BrokerAck `json:"brokerAcks"`
+	// Paths holds one path for each distinct TransactionCount of the statements, in ascending order.
+	Paths []Path `json:"paths"`
+	// ConfigChanges lead from the keys of the genesis to those of the block. It is nil while no key has changed.
+	ConfigChanges []chain.ConfigChange `json:"configChanges,omitempty"`
+}
+
+// Statement is a signature of the first TransactionCount payments of the block, as of one entry.
+// The signed Merkle root is not stored: the verifier computes it from the Path of that count.
+type Statement struct {
+	EntryHash        common.Hash    `json:"entryHash"`
+	Epoch            hexutil.Uint64 `json:"epoch"`
+	Sequence         hexutil.Uint64 `json:"sequence"`
+	TransactionCount hexutil.Uint64 `json:"transactionCount"`
+	Signature        hexutil.Bytes  `json:"signature"`
+}
+
+// BrokerAck is the statement of the broker with that index in the genesis.
+type BrokerAck struct {
+	Broker hexutil.Uint64 `json:"broker"`
+	Statement
+}
+
+// Path leads from the payment to the Merkle root of the first TransactionCount payments of the block.
+type Path struct {
+	TransactionCount hexutil.Uint64 `json:"transactionCount"`
+	// Siblings are ordered from the leaf to the root.
+	Siblings []common.Hash `json:"siblings"`
+}
+
+// Parse decodes the JSON form of a Preconfirmation. It refuses unknown fields and verifies nothing.
+func Parse(contents []byte) (*Preconfirmation, error) {
+	return decodeStrictly[Preconfirmation](contents, ErrInvalid)
+}

@@ -1,0 +1,179 @@
+package wire
+
+import (
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+)
+
+// Probe asks a producer for a ProducerReport, or a broker for a BrokerReport.
+type Probe struct {
+	Nonce uint64
+	// Subscribe asks the receiver to push new entries and heartbeats until a probe without it
+	// arrives or probes stop.
+	Subscribe bool
+	// Barrier asks a leader to answer only when it knows that no newer leader existed when the probe arrived.
+	Barrier bool
+	// Relay asks a follower to pass the probe to its leader, which Origin cannot reach.
+	Relay  bool
+	Origin NodeID
+	// Tip and Heartbeat tell a producer without a leader what the gateway holds. The producer trusts
+	// neither without a signature. Tip is zero exactly while the gateway hears both a live leader and the receiver.
+	Tip       chain.Position
+	Heartbeat *Heartbeat `rlp:"nil"`
+	// Certificates holds the gateway's newest ones after it has lost the leader, at most MaxCertificateCount. The last
+	// of them may have reached only the gateways whose clients were waiting, in a heartbeat without a signature.
+	Certificates []*chain.Certificate `rlp:"optional"`
+	// Final is the final seal of an embedded gateway, in a probe of its own producer. Any other receiver ignores it.
+	Final chain.Position `rlp:"optional"`
+}
+
+// NoProducer is the producer index that means "none".
+const NoProducer = 0xff
+
+// ProducerReport answers a Probe.
+type ProducerReport struct {
+	Nonce  uint64
+	Origin NodeID
+	// Producer is the author of the report, which a follower may have relayed.
+	Producer    uint8
+	Incarnation uint64
+	// Confirmed is set if the report meets Probe.Barrier.
+	Confirmed bool
+	// Leader is the live quorum leader or solo leader that the sender knows, or NoProducer.
+	Leader uint8
+	// Heartbeat holds the sender's positions at the time of the answer. It is set by a leader, and by a
+	// follower that has no leader and holds a provisional seal.
+	Heartbeat *Heartbeat `rlp:"nil"`
+	Final     chain.Position
+	// Overloaded is set while the producer has a standing queue of payments.
+	Overloaded bool
+	// Delegating tells the producer's embedded gateway that its payments reach the leader through a gateway process.
+	Delegating bool `rlp:"optional"`
+	// Provisional is the newest provisional seal of the sender's chain, or zero. It is set by followers too.
+	Provisional chain.Position `rlp:"optional"`
+	// ForwardingLossCount rises when the sender loses its connection to a peer to which it has just passed payments.
+	// The gateways then submit theirs again.
+	ForwardingLossCount uint64        `rlp:"optional"`
+	Stored              StoredBatches `rlp:"optional"`
+}
+
+// StoredBatches describes every payment that a producer has stored. Unless IsForked is set, each of them
+// is in the chain of Tip, or is final or rejected in a block up to ResolvedHeight.
+type StoredBatches struct {
+	// Tip is the last unresolved batch, or zero if there is none.
+	Tip            chain.Position
+	ResolvedHeight uint64
+	// IsForked is set if no quorum batch has all unresolved batches in its chain.
+	IsForked bool
+}
+
+// BrokerReport answers a Probe.
+type BrokerReport struct {
+	Nonce uint64
+	// Recovering is set while the broker catches up after a start. Such a report proves no freshness.
+	Recovering bool
+	// Tip is the quorum entry of highest rank that the broker holds.
+	Tip chain.Position
+}
+
+// submissionOverheadBytes is the size estimate of a Submission without its transaction.
+const submissionOverheadBytes = 48
+
+// MaxSubmitBytes bounds EstimateBytes of a gateway's Submit, which a producer handles in one step and drops if it is larger.
+// It has room for 256 KiB of the shortest transactions and one of the longest.
+const MaxSubmitBytes = 1 << 20
+
+// Submit carries payments toward the leader. A producer that cannot reach it sends them to a gateway.
+type Submit struct {
+	// Origin is the node whose gateway took the payments.
+	Origin NodeID
+	// ForwardCount is the number of producers that have forwarded the message.
+	ForwardCount uint8
+	Payments     []Submission
+	// NextHop is the producer to which a verifier passes the message.
+	NextHop uint8
+	// RouteProbe is set in a Submit without payments. It waits in the queues in which payments wait, and the leader returns it to Origin.
+	RouteProbe *RouteProbe `rlp:"nil"`
+}
+
+// RouteProbe measures the progress of one of a gateway's routes to the leader.
+type RouteProbe struct {
+	// Checker is the producer or verifier that checks the signatures on this route.
+	Checker NodeID
+	// Round is the same in the probes that the gateway sends on all routes at one time.
+	Round uint64
+	// QueueTime is how long the probe has waited for the signature check and for the leader's sequencer.
+	QueueTime Microseconds
+}
+
+// Submission is one payment in a Submit.
+type Submission struct {
+	Raw []byte
+	// Sender is zero until a producer or a verifier has recovered it. A producer ignores a gateway's value.
+	Sender common.Address
+	// MaxWait bounds the wait for an earlier nonce or for funds.
+	MaxWait Microseconds
+	// NeedsAcceptance is set if the client waits for the commit rather than for the preconfirmation.
+	NeedsAcceptance bool
+	// RejectIf is set for an abandoned payment that was refused for this reason at a position that is
+	// now final, and that is not in the chain. If the reason still holds, the leader writes a rejection.
+	// A producer ignores a gateway's value.
+	RejectIf RefusalCode
+	// LikelySender is a gateway's guess, or zero. A right one makes the signature check cheaper.
+	LikelySender common.Address `rlp:"optional"`
+	// Payment is the decoded form. A producer sets it before its state machine sees the message.
+	Payment *chain.Payment `rlp:"-"`
+}
+
+// RefusalCode classifies a Refusal.
+type RefusalCode uint8
+
+// The refusal codes. The values are part of the wire format.
+const (
+	// RefusalUnavailable means overload or no leader. It says nothing about the payment.
+	RefusalUnavailable RefusalCode = 1 + iota
+	// RefusalInvalid means that the payment is invalid in every state.
+	RefusalInvalid
+	// RefusalNonceTooLow is also the answer to a payment that is already in the chain.
+	RefusalNonceTooLow
+	RefusalNonceTooHigh
+	RefusalInsufficientFunds
+	// RefusalRejected means that the chain holds a rejection of the payment.
+	RefusalRejected
+	// RefusalFeeCapTooLow means that the payment does not cover the base fee of the open block.
+	RefusalFeeCapTooLow
+)
+
+// ConfigProposal asks a producer to record an approved change when it leads.
+type ConfigProposal struct {
+	Change chain.ConfigChange
+}
+
+// KeyChanges tells a broker or a producer the final configuration changes, from the first to the last that replaces a key.
+// The receiver verifies their approvals.
+type KeyChanges struct {
+	Changes []chain.ConfigChange
+}
+
+// refusalOverheadBytes is the size estimate of a Refusal without its text.
+const refusalOverheadBytes = 128
+
+// Refusal says that one submission was not sequenced. A sequenced payment gets no message: its
+// origin finds it in the stream.
+type Refusal struct {
+	Hash    common.Hash
+	Code    RefusalCode
+	Message string
+	// ExpectedNonce is the sender's next nonce, for RefusalNonceTooHigh.
+	ExpectedNonce uint64
+	// At is the entry after which the leader judged the payment. The verdict holds once that entry is
+	// accepted. It is zero if the verdict does not depend on state.
+	At chain.Position
+}
+
+// Refusals carries refusals back to the origin of the payments.
+type Refusals struct {
+	Origin   NodeID
+	Refusals []Refusal
+}

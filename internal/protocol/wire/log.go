@@ -1,0 +1,59 @@
+package wire
+
+import "github.com/zamora-pay/zanzibar/internal/protocol/chain"
+
+// AppendAck carries a broker's signed ack back to the author of the entry.
+type AppendAck struct {
+	Producer uint8
+	Ack      chain.BrokerAck
+}
+
+// AppendRefusal tells the author of an entry that a broker will never store it.
+type AppendRefusal struct {
+	Producer uint8
+	Broker   uint8
+	Position chain.Position
+	// Signature keeps a gateway from forging refusals, after which the leader would stop appending its block.
+	Signature chain.Signature
+}
+
+// Statement returns the bytes that Signature covers.
+func (r *AppendRefusal) Statement() []byte {
+	unsigned := *r
+	unsigned.Signature = chain.Signature{}
+	return chain.MustEncodeRLP(&unsigned)
+}
+
+// LogRead asks every broker, through a gateway, for a LogView that repeats Nonce.
+type LogRead struct {
+	Producer uint8
+	Nonce    uint64
+}
+
+// LogView is a broker's signed answer to a LogRead. The signature covers the nonce, so a gateway
+// that is cut off from the brokers cannot produce one.
+type LogView struct {
+	Producer uint8
+	Broker   uint8
+	Nonce    uint64
+	// Clock is the broker's monotonic time in nanoseconds.
+	Clock uint64
+	// Tip is the quorum entry of highest rank that the broker holds.
+	Tip chain.Position
+	// Heartbeats holds the newest heartbeat of each producer that has sent one.
+	Heartbeats []AgedHeartbeat
+	Signature  chain.Signature
+}
+
+// AgedHeartbeat is a heartbeat with the time since the broker received it.
+type AgedHeartbeat struct {
+	Heartbeat *Heartbeat
+	Age       Microseconds
+}
+
+// Statement returns the bytes that Signature covers.
+func (v *LogView) Statement() []byte {
+	unsigned := *v
+	unsigned.Signature = chain.Signature{}
+	return chain.MustEncodeRLP(&unsigned)
+}

@@ -1,0 +1,78 @@
+package wire
+
+import "github.com/zamora-pay/zanzibar/internal/protocol/chain"
+
+// PeerStatus is the whole state that one producer shows to another. It is the promise request, the
+// promise, the ack, the recovery request and the recovery answer: each is a field that stays set for
+// as long as it holds, so a lost status needs no retransmission logic.
+type PeerStatus struct {
+	// Incarnation is drawn at random at each start.
+	Incarnation uint64
+	// Clock is the sender's monotonic time in nanoseconds. It rises with every status.
+	Clock uint64
+	// Token is the sender's token for the receiver. It changes with either side's incarnation.
+	Token uint64
+	// EchoToken and EchoClock repeat the newest status from the receiver. A status counts as a
+	// promise, an ack or a recovery answer only if EchoToken is the receiver's current token.
+	EchoToken uint64
+	EchoClock uint64
+	// BarrierRound rises when a leader needs an echo for a read barrier. EchoBarrierRound repeats the receiver's.
+	BarrierRound     uint64
+	EchoBarrierRound uint64
+	// HearsReceiver is set if that status arrived recently.
+	HearsReceiver bool
+
+	// Voter is clear during recovery. Marked is the disk's needs-recovery flag.
+	Voter  bool
+	Marked bool
+	// Resigned is set by a producer that must get no handover: it is shutting down, or no gateway reaches it.
+	Resigned bool
+	// DiskLatency is the duration of the last write, or the age of the pending one if that is greater.
+	DiskLatency Microseconds
+	// Delay is the mean wait of the sender's work, with which the receiver compares its own. Unfit is set by a producer
+	// that has recently been much slower than its peers, and leads only if no other can. See package fitness.
+	Delay Microseconds
+	Unfit bool
+
+	// HighestEpoch is the greatest epoch that the sender has promised or proposed, on disk or not.
+	HighestEpoch uint64
+	// Promised is the greatest epoch that the sender has promised, on disk or not.
+	Promised uint64
+	// Accepted and Solo are the tips on the sender's disk.
+	Accepted chain.Position
+	Solo     chain.Position
+	// Promise is an epoch that the sender promised in this incarnation, once that is on disk.
+	Promise uint64
+	// Ack is the newest entry that the sender accepted in this incarnation, once that is on disk.
+	Ack chain.Position
+	// SeenPromise and SeenAck are the greatest Promise and Ack that the receiver has ever sent.
+	SeenPromise uint64
+	SeenAck     chain.Position
+
+	// Proposal is the epoch for which the sender asks for promises, or 0.
+	Proposal uint64
+	// Handover is the epoch that the sender's successor is to open, or 0.
+	Handover uint64
+	// LeadingEpoch is the quorum epoch that the sender leads, or 0.
+	LeadingEpoch uint64
+	LeadingSolo  bool
+	// Takeover is described at Heartbeat.
+	Takeover uint64
+	// Leader is the live quorum leader that the sender hears directly, itself included, or NoProducer.
+	Leader uint8
+	// Subscribe asks the receiver to relay the entries and heartbeats of its leader.
+	Subscribe bool
+
+	// Head is the tip of the chain that the sender writes or follows.
+	Head      chain.Position
+	Committed chain.Position
+	Final     chain.Position
+	// HeadSeal is the newest seal in the chain of Head, and SealAge the time since its height was first sealed.
+	// Unless IsSealTimed is set, SealAge is an estimate, or counts from the sender's start.
+	HeadSeal    chain.Position
+	SealAge     Microseconds
+	IsSealTimed bool
+	// ProvenClock is a Clock of the receiver that happened before a seal of block ProvenHeight was published, or 0.
+	ProvenHeight uint64
+	ProvenClock  uint64
+}

@@ -1,0 +1,103 @@
+package wire
+
+import (
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+)
+
+// Microseconds is a duration on the wire.
+type Microseconds = uint64
+
+// The greatest lengths of the lists that no signature covers. A receiver drops a gateway's message that exceeds one.
+const (
+	MaxOriginCount      = 4096
+	MaxKnownCount       = 8
+	MaxCertificateCount = 2
+)
+
+// Append carries one new entry: from the leader to its peers and to the log, and on to followers.
+type Append struct {
+	Entry *chain.Entry
+	// Origins lists the gateways whose clients wait for this entry or an earlier one. It is only a hint, which no signature covers.
+	Origins []uint16
+}
+
+// Heartbeat is a leader's signed report of its positions. The leader sends one whenever a position
+// advances and on a timer when idle, so that an idle stream differs from a frozen one.
+type Heartbeat struct {
+	Producer uint8
+	// Incarnation is drawn at random at each start. Counter orders the heartbeats of one incarnation.
+	Incarnation uint64
+	Counter     uint64
+	// Epoch is the sender's latest quorum epoch.
+	Epoch uint64
+	// Live is set by a quorum leader with a committed open and a recent peer ack, and Solo by any
+	// other leader. A heartbeat with neither only reports positions, as a leader does after its handover.
+	Live bool
+	Solo bool
+	// Takeover changes whenever an epoch starts without a handover, which may have lost submissions.
+	Takeover uint64
+	// Preconfirming is set while a majority of the brokers show recent progress to the leader.
+	Preconfirming bool
+	// Tip is the newest entry that the sender has written.
+	Tip       chain.Position
+	TipIsSeal bool
+	// Committed is the newest entry known to be committed, and Final the newest seal known to be final.
+	Committed chain.Position
+	Final     chain.Position
+	// Sealed is the newest seal to show: Final, or a later provisional seal.
+	Sealed chain.Position
+	// SealAge is the time since the newest seal in the chain of Tip.
+	SealAge Microseconds
+	// Proof is set only in a signed heartbeat.
+	Proof SealProof
+	// Certificates holds the newest certificate of each of the last blocks, at most two.
+	Certificates []*chain.Certificate
+	Signature    chain.Signature
+	// UnstoredCount is the number of blocks up to Sealed that are not on the sender's disk yet. Their payments are not accepted.
+	UnstoredCount uint64 `rlp:"optional"`
+}
+
+// SealProof holds clock readings of other nodes that happened before a seal of block Height was published. An unknown one is 0.
+type SealProof struct {
+	Height uint64
+	// ProducerClocks holds a PeerStatus.Clock of each producer, and BrokerClocks a LogView.Clock of each broker.
+	ProducerClocks [chain.ProducerCount]uint64
+	BrokerClocks   []uint64
+}
+
+// GetStoredHeight returns the newest block up to Sealed that is on the sender's disk.
+func (h *Heartbeat) GetStoredHeight() uint64 { return h.Sealed.Block - h.UnstoredCount }
+
+// Statement returns the bytes that Signature covers.
+func (h *Heartbeat) Statement() []byte {
+	unsigned := *h
+	unsigned.Signature = chain.Signature{}
+	return chain.MustEncodeRLP(&unsigned)
+}
+
+// Supersedes reports whether h replaces previous, an earlier heartbeat of the same producer or nil.
+func (h *Heartbeat) Supersedes(previous *Heartbeat) bool {
+	return previous == nil || h.Incarnation != previous.Incarnation || h.Counter > previous.Counter
+}
+
+// Fetch asks for the ancestors of Target, and Target itself, that the requester lacks.
+type Fetch struct {
+	ID     uint64
+	Target chain.Position
+	// Known lists entries that the requester holds. The result starts after the newest of them that
+	// is an ancestor of Target.
+	Known []chain.Position
+	// WithinBlock limits the result to the block of Target, so that no entry of Known need be an ancestor.
+	WithinBlock bool
+	// Broker and Producer route the request and the result through a gateway on LaneLog.
+	Broker   uint8
+	Producer uint8
+}
+
+// FetchResult answers a Fetch with consecutive entries, oldest first. It may stop before the target,
+// and it is empty if the sender cannot connect the target to a known entry.
+type FetchResult struct {
+	ID       uint64
+	Entries  []*chain.Entry
+	Producer uint8
+}

@@ -1,0 +1,53 @@
+package commitment
+
+import (
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/state/ledger"
+)
+
+// stateShardCount is the number of stateBuilders of a block. With senders and receivers that never repeat,
+// one goroutine would hash only about 400,000 payments per second.
+const stateShardCount = 2
+
+// stateBuilder updates a lattice hash with the changes of the accounts whose last address byte modulo stateShardCount is shard.
+type stateBuilder struct {
+	shard byte
+	sum   accountSum
+	// deferred is a direct-mapped cache, indexed by the last address byte, of changes that are not hashed yet.
+	// Consecutive changes of a hot account merge there. A collision costs only the merge, and the size
+	// bounds the work that is left for computeLattice.
+	deferred [256 / stateShardCount]ledger.Change
+}
+
+func (b *stateBuilder) reset(parent *chain.Lattice) {
+	b.sum.laneSum = laneSum{}
+	b.sum.addDifference(parent, &zeroLattice)
+	clear(b.deferred[:])
+}
+
+func (b *stateBuilder) addEntry(_ *chain.Entry, changes []ledger.Change) {
+	for index := range changes {
+		change := &changes[index]
+		lastByte := change.Address[common.AddressLength-1]
+		if lastByte%stateShardCount != b.shard {
+			continue
+		}
+		deferred := &b.deferred[lastByte/stateShardCount]
+		if deferred.Address == change.Address && deferred.After == change.Before {
+			deferred.After = change.After
+		} else {
+			b.sum.addChange(deferred)
+			*deferred = *change
+		}
+	}
+}
+
+func (b *stateBuilder) computeLattice() chain.Lattice {
+	for index := range b.deferred {
+		b.sum.addChange(&b.deferred[index])
+	}
+	clear(b.deferred[:])
+	return b.sum.computeLattice()
+}

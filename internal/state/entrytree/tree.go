@@ -1,0 +1,226 @@
+// Package entrytree holds the recent entries of the stream in memory, with their forks, and fills
+// gaps from other nodes. It is deterministic and not safe for concurrent use.
+package entrytree
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+)
+
+const (
+	// maxOrphanBytes bounds the entries that wait for their parent. All are dropped at the bound.
+	maxOrphanBytes = 32 << 20
+	// skipBlockCount is the stride, in blocks, of ancestor searches in a long provisional chain.
+	skipBlockCount = 64
+)
+
+// run is one linear sequence of entries within a block, from offset 0. A fork copies the shared prefix.
+type run struct {
+	entries []*chain.Entry
+	// skip is the newest ancestor seal whose block number is a multiple of skipBlockCount.
+	skip common.Hash
+}
+
+// Tree is a set of connected entries.
+//
+// A rooted tree, on a producer or a gateway, holds a few final blocks and only descendants of the
+// final seal. An unrooted tree, on a broker, holds any entry whose ancestors it has back to the start
+// of the entry's block, so there may be holes between blocks.
+type Tree struct {
+	runs    map[common.Hash]*run
+	entries map[common.Hash]*chain.Entry
+	// blocks lists the entries of each block number, parents first.
+	blocks    map[uint64][]*chain.Entry
+	byteCount int
+	// final is nil in an unrooted tree.
+	final *chain.Entry
+	// best is the quorum entry of highest rank, or final if no quorum entry follows final.
+	best *chain.Entry
+
+	orphans     map[common.Hash][]*chain.Entry
+	orphanBytes int
+}
+
+// NewUnrooted returns an empty unrooted tree.
+func NewUnrooted() *Tree {
+	return &Tree{
+		runs: map[common.Hash]*run{}, entries: map[common.Hash]*chain.Entry{},
+		blocks: map[uint64][]*chain.Entry{}, orphans: map[common.Hash][]*chain.Entry{},
+	}
+}
+
+// NewRooted returns a tree that holds only the final seal.
+func NewRooted(final *chain.Entry) *Tree {
+	tree := NewUnrooted()
+	tree.final, tree.best = final, final
+	tree.entries[final.Hash] = final
+	tree.blocks[final.Block] = []*chain.Entry{final}
+	tree.byteCount = final.EstimateMemory()
+	return tree
+}
+
+// Final returns the newest final seal of a rooted tree.
+func (t *Tree) Final() *chain.Entry { return t.final }
+
+// Best returns the quorum entry of highest rank after Final, or else Final. It is nil in an unrooted tree without one.
+func (t *Tree) Best() *chain.Entry { return t.best }
+
+// ByteCount returns the estimated memory of the entries.
+func (t *Tree) ByteCount() int { return t.byteCount }
+
+// Get returns the entry with that hash, or nil.
+func (t *Tree) Get(hash common.Hash) *chain.Entry { return t.entries[hash] }
+
+// Lacks reports whether position names an entry that the tree does not hold and could still use.
+func (t *Tree) Lacks(position chain.Position) bool {
+	return !position.IsZero() && t.entries[position.Hash] == nil && (t.final == nil || position.Block > t.final.Block)
+}
+
+// Insert adds entry, or keeps it until its parent arrives. It returns the entries that became
+// connected, parents first: entry itself and any descendants that waited for it.
+func (t *Tree) Insert(entry *chain.Entry) []*chain.Entry {
+	if !t.Lacks(entry.Position()) {
+		return nil
+	}
+	if t.entries[entry.Parent] == nil && (t.final != nil || entry.Offset != 0) {
+		t.addOrphan(entry)
+		return nil
+	}
+	connected := []*chain.Entry{entry}
+	for index := 0; index < len(connected); index++ {
+		t.connect(connected[index])
+		if len(t.orphans) > 0 {
+			connected = append(connected, t.takeOrphans(connected[index].Hash)...)
+		}
+	}
+	return connected
+}
+
+func (t *Tree) connect(entry *chain.Entry) {
+	entryRun := t.runs[entry.Parent]
+	switch {
+	case entry.Offset == 0:
+		skip := entry.Parent
+		if entryRun != nil && (entry.Block-1)%skipBlockCount != 0 {
+			skip = entryRun.skip
+		}
+		entryRun = &run{skip: skip}
+	case len(entryRun.entries) != int(entry.Offset):
+		entryRun = &run{entries: slices.Clone(entryRun.entries[:entry.Offset]), skip: entryRun.skip}
+	}
+	entryRun.entries = append(entryRun.entries, entry)
+	t.runs[entry.Hash], t.entries[entry.Hash] = entryRun, entry
+	t.blocks[entry.Block] = append(t.blocks[entry.Block], entry)
+	t.byteCount += entry.EstimateMemory()
+	t.updateBest(entry)
+}
+
+func (t *Tree) updateBest(entry *chain.Entry) {
+	if !entry.Solo && (t.best == nil || t.best == t.final || entry.Position().Outranks(t.best.Position())) {
+		t.best = entry
+	}
+}
+
+func (t *Tree) addOrphan(entry *chain.Entry) {
+	if slices.ContainsFunc(t.orphans[entry.Parent], func(other *chain.Entry) bool { return other.Hash == entry.Hash }) {
+		return
+	}
+	if t.orphanBytes >= maxOrphanBytes {
+		clear(t.orphans)
+		t.orphanBytes = 0
+	}
+	t.orphans[entry.Parent] = append(t.orphans[entry.Parent], entry)
+	t.orphanBytes += entry.EstimateMemory()
+}
+
+func (t *Tree) takeOrphans(parent common.Hash) []*chain.Entry {
+	children := t.orphans[parent]
+	delete(t.orphans, parent)
+	for _, child := range children {
+		t.orphanBytes -= child.EstimateMemory()
+	}
+	return children
+}
+
+func (t *Tree) dropOrphans(belowBlock uint64) {
+	for parent, children := range t.orphans {
+		if children[0].Block < belowBlock {
+			t.takeOrphans(parent)
+		}
+	}
+}
+
+// Finalize makes seal, a descendant of Final, the final seal. It removes and returns the entries
+// that conflict with it, parents first.
+func (t *Tree) Finalize(seal *chain.Entry) []*chain.Entry {
+	var abandoned []*chain.Entry
+	firstBlock := t.final.Block + 1
+	path := t.GetPath(t.final.Sequence, seal)
+	for block := firstBlock; block <= seal.Block || len(abandoned) > 0 && len(t.blocks[block]) > 0; block++ {
+		t.blocks[block] = slices.DeleteFunc(t.blocks[block], func(entry *chain.Entry) bool {
+			isKept := t.entries[entry.Parent] != nil
+			if block <= seal.Block {
+				isKept = entry.Sequence <= seal.Sequence && path[entry.Sequence-t.final.Sequence-1] == entry
+			}
+			if !isKept {
+				t.remove(entry)
+				abandoned = append(abandoned, entry)
+			}
+			return !isKept
+		})
+	}
+	t.final = seal
+	if t.entries[t.best.Hash] == nil || t.best.Sequence <= seal.Sequence {
+		t.best = seal
+		for block := seal.Block + 1; len(t.blocks[block]) > 0; block++ {
+			for _, entry := range t.blocks[block] {
+				t.updateBest(entry)
+			}
+		}
+	}
+	t.dropOrphans(seal.Block + 1)
+	return abandoned
+}
+
+func (t *Tree) remove(entry *chain.Entry) {
+	delete(t.entries, entry.Hash)
+	delete(t.runs, entry.Hash)
+	t.byteCount -= entry.EstimateMemory()
+}
+
+// Prune removes the blocks below belowBlock. In a rooted tree, belowBlock is at most Final().Block.
+func (t *Tree) Prune(belowBlock uint64) {
+	for block, entries := range t.blocks {
+		if block < belowBlock {
+			for _, entry := range entries {
+				t.remove(entry)
+			}
+			delete(t.blocks, block)
+		}
+	}
+	if t.best != nil && t.best.Block < belowBlock {
+		// Solo blocks have displaced it. A broker must not report a tip that nobody can fetch from it.
+		t.best = nil
+		for _, block := range t.ListBlocks() {
+			for _, entry := range t.blocks[block] {
+				t.updateBest(entry)
+			}
+		}
+	}
+	t.dropOrphans(belowBlock)
+}
+
+// ListBlocks returns the block numbers that have entries, in ascending order.
+func (t *Tree) ListBlocks() []uint64 { return slices.Sorted(maps.Keys(t.blocks)) }
+
+// GetNewestInBlock returns the entry of block that was connected last, or nil.
+func (t *Tree) GetNewestInBlock(block uint64) *chain.Entry {
+	if entries := t.blocks[block]; len(entries) > 0 {
+		return entries[len(entries)-1]
+	}
+	return nil
+}

@@ -1,0 +1,197 @@
+// Package execution keeps a ledger in step with one chain of an entry tree.
+package execution
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/state/entrytree"
+	"github.com/zamora-pay/zanzibar/internal/state/ledger"
+)
+
+// DefaultStepPaymentCount is the default argument of FindStop. Applying that many payments takes about 10 ms.
+const DefaultStepPaymentCount = 16384
+
+// checkpoint is the ledger version after one applied entry.
+type checkpoint struct {
+	hash    common.Hash
+	version ledger.Version
+}
+
+// Chain is the sequence of entries that has been applied to a ledger. The part after the final seal,
+// the tail, can be reverted. It is deterministic, and safe for concurrent readers while no writer runs.
+type Chain struct {
+	ledger *ledger.Ledger
+	final  *chain.Entry
+	// tail is append-only within its capacity, so a slice of it stays valid after later changes.
+	tail []*chain.Entry
+	// tailBytes is the estimated memory of tail.
+	tailBytes int
+	// checkpoints[index] belongs to the entry with sequence number firstSequence+index.
+	checkpoints   []checkpoint
+	firstSequence uint64
+	work          Work
+}
+
+// Work counts the payments that a Chain has handled.
+type Work struct {
+	// SequencedCount counts those of Extend. AppliedCount and RevertedCount count those of MoveTo.
+	SequencedCount, AppliedCount, RevertedCount int
+}
+
+// GetWork returns the counts since NewChain.
+func (c *Chain) GetWork() Work { return c.work }
+
+func countPayments(entry *chain.Entry) int { return int(entry.Count - entry.FirstIndex) }
+
+// NewChain returns the chain whose state after the seal final is state.
+func NewChain(state *ledger.Ledger, final *chain.Entry) *Chain {
+	return &Chain{
+		ledger: state, final: final, firstSequence: final.Sequence,
+		checkpoints: []checkpoint{{final.Hash, state.Checkpoint()}},
+	}
+}
+
+// Ledger returns the ledger, whose newest version is the state after Head.
+func (c *Chain) Ledger() *ledger.Ledger { return c.ledger }
+
+// Final returns the newest final seal.
+func (c *Chain) Final() *chain.Entry { return c.final }
+
+// Tail returns the applied entries after Final. The result never changes.
+func (c *Chain) Tail() []*chain.Entry { return slices.Clip(c.tail) }
+
+// TailBytes returns the estimated memory of Tail.
+func (c *Chain) TailBytes() int { return c.tailBytes }
+
+// Head returns the newest applied entry.
+func (c *Chain) Head() *chain.Entry {
+	if len(c.tail) == 0 {
+		return c.final
+	}
+	return c.tail[len(c.tail)-1]
+}
+
+// GetVersion returns the ledger version after the entry at position, if that entry is applied and not released.
+func (c *Chain) GetVersion(position chain.Position) (ledger.Version, bool) {
+	index := position.Sequence - c.firstSequence
+	if position.Sequence < c.firstSequence || index >= uint64(len(c.checkpoints)) || c.checkpoints[index].hash != position.Hash {
+		return 0, false
+	}
+	return c.checkpoints[index].version, true
+}
+
+// Contains reports whether the entry at position is applied and not released.
+func (c *Chain) Contains(position chain.Position) bool {
+	_, isApplied := c.GetVersion(position)
+	return isApplied
+}
+
+// GetChanges returns the account changes of an entry of Tail.
+func (c *Chain) GetChanges(entry *chain.Entry) []ledger.Change {
+	index := entry.Sequence - c.firstSequence
+	return c.ledger.GetChanges(c.checkpoints[index-1].version, c.checkpoints[index].version)
+}
+
+// Extend appends a child of Head whose effects the caller has already applied to the ledger.
+func (c *Chain) Extend(entry *chain.Entry) {
+	c.work.SequencedCount += countPayments(entry)
+	c.appendEntry(entry)
+}
+
+func (c *Chain) appendEntry(entry *chain.Entry) {
+	c.tail = append(c.tail, entry)
+	c.tailBytes += entry.EstimateMemory()
+	c.checkpoints = append(c.checkpoints, checkpoint{entry.Hash, c.ledger.Checkpoint()})
+}
+
+// FindStop returns how far one step of an event loop moves toward target, an entry of tree at or after Final:
+// to the first seal at which MoveTo has applied paymentCount payments, or else to target.
+func (c *Chain) FindStop(tree *entrytree.Tree, target *chain.Entry, paymentCount int) *chain.Entry {
+	if target.Block <= c.final.Block+1 || target == c.Head() {
+		return target
+	}
+	for _, entry := range tree.GetPath(tree.FindCommonAncestor(c.Head(), target).Sequence, target) {
+		if paymentCount -= countPayments(entry); paymentCount <= 0 && entry.Kind == chain.KindSeal {
+			return entry
+		}
+	}
+	return target
+}
+
+// FindEntryStop is FindStop for an owner that can stop at any entry, and it also bounds what MoveTo reverts.
+// The result may therefore be an applied entry that target does not contain.
+func (c *Chain) FindEntryStop(tree *entrytree.Tree, target *chain.Entry, paymentCount int) *chain.Entry {
+	if target == c.Head() {
+		return target
+	}
+	ancestor := tree.FindCommonAncestor(c.Head(), target)
+	for _, entry := range slices.Backward(c.tail[ancestor.Sequence-c.final.Sequence:]) {
+		if paymentCount <= 0 {
+			return entry
+		}
+		paymentCount -= countPayments(entry)
+	}
+	stop := ancestor
+	for _, entry := range tree.GetPath(ancestor.Sequence, target) {
+		if paymentCount <= 0 && entry.Kind == chain.KindBatch {
+			break
+		}
+		stop, paymentCount = entry, paymentCount-countPayments(entry)
+	}
+	return stop
+}
+
+// MoveTo makes target, an entry of tree at or after Final, the head. It returns the entries that it
+// reverted and those that it applied, both oldest first. The tree must still hold Head.
+func (c *Chain) MoveTo(tree *entrytree.Tree, target *chain.Entry) (reverted, applied []*chain.Entry) {
+	if target == c.Head() {
+		return nil, nil
+	}
+	ancestor := tree.FindCommonAncestor(c.Head(), target)
+	if keptCount := int(ancestor.Sequence - c.final.Sequence); keptCount < len(c.tail) {
+		reverted, c.tail = c.tail[keptCount:], slices.Clip(c.tail[:keptCount])
+		for _, entry := range reverted {
+			c.tailBytes -= entry.EstimateMemory()
+			c.work.RevertedCount += countPayments(entry)
+		}
+		c.checkpoints = c.checkpoints[:len(c.checkpoints)-len(reverted)]
+		c.ledger.Revert(c.checkpoints[len(c.checkpoints)-1].version)
+	}
+	applied = tree.GetPath(ancestor.Sequence, target)
+	for _, entry := range applied {
+		if _, err := c.ledger.ApplyEntry(entry); err != nil {
+			// Producers do not lie, so this node's state is wrong. It must stop rather than serve it.
+			panic(fmt.Errorf("ledger diverged from the chain at %s: %w", entry.Position(), err))
+		}
+		c.work.AppliedCount += countPayments(entry)
+		c.appendEntry(entry)
+	}
+	return reverted, applied
+}
+
+// Finalize makes seal, an entry of Tail, the final seal, and returns the blocks that became final.
+func (c *Chain) Finalize(seal *chain.Entry) []*chain.Block {
+	var blocks []*chain.Block
+	finalCount := int(seal.Sequence - c.final.Sequence)
+	for index, entry := range c.tail[:finalCount] {
+		c.tailBytes -= entry.EstimateMemory()
+		if entry.Kind == chain.KindSeal {
+			blocks = append(blocks, &chain.Block{Entries: slices.Clone(c.tail[index-int(entry.Offset) : index+1])})
+		}
+	}
+	c.final, c.tail = seal, slices.Clone(c.tail[finalCount:])
+	return blocks
+}
+
+// Release frees the ledger versions before the entry with that sequence number, which is at most that of Final.
+func (c *Chain) Release(sequence uint64) {
+	if sequence <= c.firstSequence {
+		return
+	}
+	c.checkpoints, c.firstSequence = c.checkpoints[sequence-c.firstSequence:], sequence
+	c.ledger.Release(c.checkpoints[0].version)
+}

@@ -1,0 +1,132 @@
+// Package ledger holds the accounts and notices of a chain, and executes payments on them.
+//
+// The newest state is a dense table that payments change in place. Before the first change of an
+// account after a checkpoint, its value is appended to an undo journal. A Version is a position in
+// that journal, so the state at a version is the table with all later undo records applied. Reads of
+// old versions, Revert and snapshots all use that, and finalizing an entry copies nothing.
+//
+// A Ledger has one writer, and uses no clock or file. Only a load, Clone and a Replayer use goroutines, which
+// end before they return and do not affect the result. Check, Clone, AccountCount and the
+// Get methods may run concurrently while no other method does.
+package ledger
+
+import (
+	"errors"
+	"fmt"
+	"runtime"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/holiman/uint256"
+
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+)
+
+// Errors of Fund.
+var (
+	ErrDuplicateAccount = errors.New("duplicate account")
+	ErrSupplyOverflow   = errors.New("total supply exceeds 2^256-1")
+)
+
+// Version names the state at a checkpoint. A new or loaded ledger is at version 0. Checkpoints with no
+// change between them have the same version. Revert invalidates all later versions, whose values are reused.
+type Version uint64
+
+// Account is the state of one address. An address that was never used has the zero value.
+type Account struct {
+	Balance uint256.Int
+	Nonce   uint64
+}
+
+// Change is the value of one account at two versions.
+type Change struct {
+	Address       common.Address
+	Before, After Account
+}
+
+// Ledger is the state of a chain at every version from the last Release to the last Checkpoint.
+//
+// The tables are unmapped when the Ledger becomes unreachable, so each exported method that touches
+// them keeps it alive until it returns.
+type Ledger struct {
+	genesis  *chain.Genesis
+	accounts accountTable
+	// feeAccountHint is the likely index of the fee account.
+	feeAccountHint uint32
+	notices        noticeTable
+	// journal holds the undo records from the oldest readable version on.
+	journal chunkList[undoRecord]
+	// checkpoint is the newest readable version. Later undo records belong to the open group of changes.
+	checkpoint Version
+	// totalSupply is the sum of all balances. Payments conserve it, so no balance can overflow.
+	totalSupply uint256.Int
+	fees        feeTerms
+	isClosed    bool
+}
+
+// New returns a ledger with no accounts. It keeps a reference to genesis.
+func New(genesis *chain.Genesis) *Ledger {
+	return &Ledger{genesis: genesis, fees: feeTerms{genesis.BaseFee, genesis.FeeAccount}}
+}
+
+// Fund creates an account with an opening balance. It must precede all other changes.
+func (l *Ledger) Fund(address common.Address, balance *uint256.Int) error {
+	defer runtime.KeepAlive(l)
+	if l.journal.end != 0 {
+		return fmt.Errorf("fund %s: the ledger is past its genesis state", address)
+	}
+	if _, exists := l.accounts.findAccount(&address); exists {
+		return fmt.Errorf("%w: %s", ErrDuplicateAccount, address)
+	}
+	var totalSupply uint256.Int
+	if _, overflow := totalSupply.AddOverflow(&l.totalSupply, balance); overflow {
+		return fmt.Errorf("%w: balance %s of %s", ErrSupplyOverflow, balance.Dec(), address)
+	}
+	l.totalSupply = totalSupply
+	l.accounts.getRecord(l.accounts.createAccount(&address, forThroughput)).Balance = *balance
+	return nil
+}
+
+// Clone returns an independent copy with the same readable versions.
+func (l *Ledger) Clone() *Ledger {
+	defer runtime.KeepAlive(l)
+	clone := *l
+	clone.accounts, clone.notices, clone.journal = l.accounts.clone(), l.notices.clone(), l.journal.clone()
+	return &clone
+}
+
+// Close frees the tables at once. No version is readable afterwards, and the ledger must not be changed.
+func (l *Ledger) Close() {
+	l.accounts.free()
+	*l = Ledger{genesis: l.genesis, isClosed: true}
+}
+
+// AccountCount returns the number of accounts in the newest state.
+func (l *Ledger) AccountCount() int { return int(l.accounts.count) }
+
+// GetTotalSupply returns the sum of all balances.
+func (l *Ledger) GetTotalSupply() *uint256.Int { return l.totalSupply.Clone() }
+
+// GetAccountByIndex returns the newest state of an account. Accounts are numbered in creation order,
+// and index must be less than AccountCount.
+func (l *Ledger) GetAccountByIndex(index int) (common.Address, Account) {
+	defer runtime.KeepAlive(l)
+	record := l.accounts.getRecord(uint32(index))
+	return record.address, record.Account
+}
+
+// GetAccount returns the state of address at a version, or false if that version is released or in the future.
+func (l *Ledger) GetAccount(address common.Address, at Version) (Account, bool) {
+	defer runtime.KeepAlive(l)
+	if !l.isReadable(at) {
+		return Account{}, false
+	}
+	index, exists := l.accounts.findAccount(&address)
+	if !exists {
+		return Account{}, true
+	}
+	return *l.readAccount(index, at), true
+}
+
+func (l *Ledger) isReadable(version Version) bool {
+	return !l.isClosed && uint64(version) >= l.journal.start && version <= l.checkpoint
+}

@@ -1,0 +1,201 @@
+package ledger
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"runtime"
+	"sort"
+	"sync"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/rlp"
+
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+)
+
+// SnapshotFormatVersion is the version of the format in docs/formats/ledger.md. A snapshot without
+// configuration changes is written as unchangedSnapshotVersion, which is otherwise the same.
+const SnapshotFormatVersion = 2
+
+const (
+	unchangedSnapshotVersion = 1
+	snapshotMagic            = "ZNZBSNAP"
+	// EncodedAccountBytes is the size of the result of AppendAccount.
+	EncodedAccountBytes = common.AddressLength + 8 + 32
+	// framePayloadBytes is the size at which a frame is cut. It bounds how long WriteSnapshot holds the lock.
+	framePayloadBytes = 128 << 10
+)
+
+// Errors of WriteSnapshot and ReadSnapshot.
+var (
+	ErrVersionUnavailable = errors.New("ledger version is not readable")
+	ErrCorruptSnapshot    = errors.New("corrupt snapshot")
+	// ErrIncompatibleSnapshot reports a snapshot of another chain or format version.
+	ErrIncompatibleSnapshot = errors.New("incompatible snapshot")
+)
+
+type snapshotHeader struct {
+	GenesisHash               common.Hash
+	Seal                      *chain.Entry
+	AccountCount, NoticeCount uint64
+	ConfigChanges             []chain.ConfigChange `rlp:"optional"`
+}
+
+// AppendAccount appends the encoding of an account in snapshots and in the state commitment: the
+// address, then the nonce and the balance, both little-endian.
+func AppendAccount(buffer []byte, address *common.Address, account *Account) []byte {
+	buffer = append(buffer, make([]byte, EncodedAccountBytes)...)
+	encoded := (*[EncodedAccountBytes]byte)(buffer[len(buffer)-EncodedAccountBytes:])
+	*(*common.Address)(encoded[:]) = *address
+	binary.LittleEndian.PutUint64(encoded[common.AddressLength:], account.Nonce)
+	for index := range account.Balance {
+		binary.LittleEndian.PutUint64(encoded[common.AddressLength+8+8*index:], account.Balance[index])
+	}
+	return buffer
+}
+
+func decodeAccount(encoded *[EncodedAccountBytes]byte, record *accountRecord) {
+	record.address = common.Address(encoded[:])
+	record.Nonce = binary.LittleEndian.Uint64(encoded[common.AddressLength:])
+	for index := range record.Balance {
+		record.Balance[index] = binary.LittleEndian.Uint64(encoded[common.AddressLength+8+8*index:])
+	}
+}
+
+// WriteSnapshot writes the state at a version, which is the state after seal. It holds lock while it reads
+// one frame from the ledger and never while it writes, so the ledger's writer can go on. lock may be a read
+// lock, or nil if there is no concurrent writer. Until it returns, the writer must not revert below the
+// version. If the writer releases the version or closes the ledger, the result is ErrVersionUnavailable.
+func (l *Ledger) WriteSnapshot(writer io.Writer, seal *chain.Entry, at Version, lock sync.Locker) error {
+	defer runtime.KeepAlive(l)
+	if lock == nil {
+		lock = new(sync.Mutex)
+	}
+	frames := frameWriter{writer: writer}
+	writeFrame := func(appendPayload func([]byte) []byte) error {
+		return frames.writeFrame(func(buffer []byte) ([]byte, error) {
+			lock.Lock()
+			defer lock.Unlock()
+			if err := l.checkReadable(at); err != nil {
+				return nil, err
+			}
+			return appendPayload(buffer), nil
+		})
+	}
+	lock.Lock()
+	header, version := snapshotHeader{Seal: seal, ConfigChanges: l.GetScheduleAt(at).Changes}, uint32(unchangedSnapshotVersion)
+	lock.Unlock()
+	if len(header.ConfigChanges) > 0 {
+		version = SnapshotFormatVersion
+	}
+	if _, err := writer.Write(binary.LittleEndian.AppendUint32([]byte(snapshotMagic), version)); err != nil {
+		return fmt.Errorf("write snapshot: %w", err)
+	}
+	err := writeFrame(func(buffer []byte) []byte {
+		header.GenesisHash = l.genesis.ComputeHash()
+		header.AccountCount, header.NoticeCount = uint64(l.countAccounts(at)), uint64(l.notices.countNotices(at))
+		return append(buffer, chain.MustEncodeRLP(&header)...)
+	})
+	for index := uint32(0); err == nil && uint64(index) < header.AccountCount; {
+		err = writeFrame(func(buffer []byte) []byte {
+			for ; uint64(index) < header.AccountCount && len(buffer) < framePayloadBytes; index++ {
+				buffer = AppendAccount(buffer, &l.accounts.getRecord(index).address, l.readAccount(index, at))
+			}
+			return buffer
+		})
+	}
+	for position := uint64(0); err == nil && position < header.NoticeCount; {
+		err = writeFrame(func(buffer []byte) []byte {
+			for ; position < header.NoticeCount && len(buffer) < framePayloadBytes; position++ {
+				buffer = append(buffer, chain.MustEncodeRLP(&l.notices.records.getElement(position).Notice)...)
+			}
+			return buffer
+		})
+	}
+	if err != nil {
+		return fmt.Errorf("write snapshot: %w", err)
+	}
+	return nil
+}
+
+// countAccounts returns the number of accounts at a readable version. They are a prefix of the table.
+func (l *Ledger) countAccounts(at Version) int {
+	return sort.Search(l.AccountCount(), func(index int) bool {
+		undo := l.findOldestUndo(uint32(index), at)
+		return undo != nil && undo.subject&createdFlag != 0
+	})
+}
+
+// ReadSnapshot returns the ledger, at version 0, and the seal that WriteSnapshot wrote. It reads nothing past
+// the end of the snapshot. It verifies the checksums and the chain, but neither the seal's signature nor its state root.
+func ReadSnapshot(reader io.Reader, genesis *chain.Genesis) (*Ledger, *chain.Entry, error) {
+	frames := &frameReader{reader: reader}
+	ledger := New(genesis)
+	header, err := readSnapshotHeader(frames, genesis)
+	if err == nil {
+		ledger.loadConfigChanges(header.Seal.Block, header.ConfigChanges)
+		err = ledger.readAccounts(frames, header.AccountCount)
+	}
+	if err == nil {
+		err = ledger.readNotices(frames, header.NoticeCount)
+	}
+	if err != nil {
+		ledger.Close()
+		return nil, nil, fmt.Errorf("read snapshot: %w", err)
+	}
+	return ledger, header.Seal, nil
+}
+
+func readSnapshotHeader(frames *frameReader, genesis *chain.Genesis) (*snapshotHeader, error) {
+	preamble, err := frames.readBytes(len(snapshotMagic) + 4)
+	if err != nil {
+		return nil, err
+	}
+	if magic := string(preamble[:len(snapshotMagic)]); magic != snapshotMagic {
+		return nil, fmt.Errorf("%w: magic %q, expected %q", ErrCorruptSnapshot, magic, snapshotMagic)
+	}
+	if version := binary.LittleEndian.Uint32(preamble[len(snapshotMagic):]); version < unchangedSnapshotVersion || version > SnapshotFormatVersion {
+		return nil, fmt.Errorf("%w: format version %d, expected 1 to %d", ErrIncompatibleSnapshot, version, SnapshotFormatVersion)
+	}
+	payload, err := frames.readFrame()
+	if err != nil {
+		return nil, err
+	}
+	header := new(snapshotHeader)
+	if err := rlp.DecodeBytes(payload, header); err != nil {
+		return nil, fmt.Errorf("%w: header: %w", ErrCorruptSnapshot, err)
+	}
+	if expected := genesis.ComputeHash(); header.GenesisHash != expected {
+		return nil, fmt.Errorf("%w: genesis hash %s, expected %s", ErrIncompatibleSnapshot, header.GenesisHash, expected)
+	}
+	if header.Seal.Seal() == nil || header.AccountCount > maxAccountCount {
+		return nil, fmt.Errorf("%w: header has no valid seal, or more than %d accounts", ErrCorruptSnapshot, maxAccountCount)
+	}
+	return header, nil
+}
+
+func (l *Ledger) readNotices(frames *frameReader, noticeCount uint64) error {
+	for l.notices.records.end < noticeCount {
+		payload, err := frames.readFrame()
+		if err != nil {
+			return err
+		}
+		for remaining := bytes.NewReader(payload); ; {
+			var notice chain.Notice
+			if err := rlp.Decode(remaining, &notice); err != nil {
+				return fmt.Errorf("%w: notice %d: %w", ErrCorruptSnapshot, l.notices.records.end, err)
+			}
+			l.notices.addNotice(notice, 0)
+			if remaining.Len() == 0 {
+				break
+			}
+		}
+	}
+	if l.notices.records.end != noticeCount {
+		return fmt.Errorf("%w: %d notices, expected %d", ErrCorruptSnapshot, l.notices.records.end, noticeCount)
+	}
+	return nil
+}

@@ -1,0 +1,66 @@
+package archiveclient
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
+	"github.com/zamora-pay/zanzibar/internal/storage/archive/archiveapi"
+	"github.com/zamora-pay/zanzibar/internal/storage/archive/blockpipeline"
+)
+
+// StreamBlocks downloads the blocks from first on, and parses them with decode. It ends after last, or where a
+// producer's stored blocks do. A response that breaks is resumed at the block that it was in.
+func (c *Client) StreamBlocks(ctx context.Context, first, last uint64, decode func([]byte) (*chain.Block, error)) *blockpipeline.Pipeline {
+	return blockpipeline.Start(ctx, func(ctx context.Context, emit blockpipeline.EmitFunc) error {
+		for next, isFinished := first, false; !isFinished && next <= last; {
+			start := next
+			err := c.call(ctx, archiveapi.RangeMethod, &archiveapi.Query{From: chain.Slot{Block: start}, Height: last}, func(answer *response) error {
+				var err error
+				for err == nil {
+					if err = readRangeBlock(answer, next, decode, emit); err == nil {
+						next++
+					}
+				}
+				if isFinished = errors.Is(err, io.EOF); next > start {
+					return nil
+				}
+				isFinished = false
+				return fmt.Errorf("%w: block %d: %w", chainview.ErrUnavailable, next, err)
+			})
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// readRangeBlock returns io.EOF only between blocks.
+func readRangeBlock(body io.Reader, number uint64, decode func([]byte) (*chain.Block, error), emit blockpipeline.EmitFunc) error {
+	var length uint32
+	if err := binary.Read(body, binary.BigEndian, &length); err != nil {
+		return err
+	} else if length > archiveapi.MaxAnswerBytes {
+		return fmt.Errorf("block has length %d, expected at most %d", length, archiveapi.MaxAnswerBytes)
+	}
+	encoded := make([]byte, length)
+	if _, err := io.ReadFull(body, encoded); errors.Is(err, io.EOF) {
+		return io.ErrUnexpectedEOF
+	} else if err != nil {
+		return err
+	}
+	return emit(len(encoded), func() (*chain.Block, error) { return decodeNumberedBlock(encoded, number, decode) })
+}
+
+func decodeNumberedBlock(encoded []byte, number uint64, decode func([]byte) (*chain.Block, error)) (*chain.Block, error) {
+	block, err := decode(encoded)
+	if err == nil && block.Number() != number {
+		return nil, fmt.Errorf("answer is block %d, expected %d", block.Number(), number)
+	}
+	return block, err
+}

@@ -1,0 +1,81 @@
+package archiveclient
+
+import (
+	"context"
+	"fmt"
+	"io"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
+	"github.com/zamora-pay/zanzibar/internal/storage/archive/archiveapi"
+	"github.com/zamora-pay/zanzibar/internal/storage/history"
+)
+
+// CountProducers returns the number of endpoints.
+func (c *Client) CountProducers() int { return len(c.producers) }
+
+// ListStatuses waits for every producer. The error is nil only if all answered. An element may be nil.
+func (c *Client) ListStatuses(ctx context.Context) ([]*archiveapi.Status, error) {
+	return askAll(ctx, c, archiveapi.StatusMethod, &archiveapi.Query{}, func(*archiveapi.Status) bool { return false })
+}
+
+// ListInventories is ListStatuses for inventories.
+func (c *Client) ListInventories(ctx context.Context) ([]*archiveapi.Inventory, error) {
+	return askAll(ctx, c, archiveapi.InventoryMethod, &archiveapi.Query{}, func(*archiveapi.Inventory) bool { return false })
+}
+
+// ListCertificateCounts returns the counts for the blocks first to last, of each producer that answers promptly. An element may be nil.
+func (c *Client) ListCertificateCounts(ctx context.Context, first, last uint64) ([]*[]archiveapi.CertificateCount, error) {
+	return askAll(ctx, c, archiveapi.CertificateCountsMethod, &archiveapi.Query{From: chain.Slot{Block: first}, Height: last}, func(*[]archiveapi.CertificateCount) bool { return true })
+}
+
+// ReadIndex passes to consume a producer's index of blocks, and another one if consume fails.
+func (c *Client) ReadIndex(ctx context.Context, blocks history.Range, consume func(io.Reader) error) error {
+	return c.call(ctx, archiveapi.IndexMethod, &archiveapi.Query{From: chain.Slot{Block: blocks.First}, Height: blocks.Last}, func(answer *response) error { return consume(answer) })
+}
+
+// UploadCertificates sends uploaded, which is newest first and not empty, to one endpoint. It returns the blocks that need not be sent again.
+func (c *Client) UploadCertificates(ctx context.Context, producerIndex int, uploaded []chain.BlockCertificates) ([]uint64, error) {
+	body := append(chain.MustEncodeRLP(uploaded[0].Block), chain.MustEncodeRLP(uploaded)...)
+	answer, err := c.producers[producerIndex].post(ctx, archiveapi.UploadMethod, body)
+	if err != nil {
+		return nil, err
+	}
+	defer answer.close()
+	confirmed, err := decodeAnswer[[]uint64](answer)
+	if confirmed == nil {
+		return nil, err
+	}
+	return *confirmed, nil
+}
+
+// HasUnresolvedPayment asks node whether it has the payment with hash on disk in a batch that is not final.
+func (c *Client) HasUnresolvedPayment(ctx context.Context, node wire.NodeID, hash common.Hash) (bool, error) {
+	for _, source := range c.producers {
+		if source.Node != node {
+			continue
+		}
+		answer, err := source.send(ctx, archiveapi.UnresolvedMethod, &archiveapi.Query{Hash: hash})
+		if err != nil {
+			return false, archiveapi.MarkUnavailable(err)
+		}
+		defer answer.close()
+		isHeld, err := decodeAnswer[bool](answer)
+		return isHeld != nil && *isHeld, archiveapi.MarkUnavailable(err)
+	}
+	return false, archiveapi.MarkUnavailable(fmt.Errorf("%s has no endpoint", node))
+}
+
+// FetchVoidSet returns all that the producers in reach know of blocks. It fails only if none answers.
+func (c *Client) FetchVoidSet(ctx context.Context, blocks history.Range) (merged history.VoidSet, _ error) {
+	answers, err := askAll(ctx, c, archiveapi.VoidSetMethod, &archiveapi.Query{From: chain.Slot{Block: blocks.First}, Height: blocks.Last},
+		func(answer *history.VoidSet) bool { return answer.Coverage.Covers(blocks.Last, blocks.Last) })
+	for _, answer := range answers {
+		if answer != nil {
+			merged, err = merged.Merge(*answer), nil
+		}
+	}
+	return merged, err
+}

@@ -1,0 +1,34 @@
+package archiveserver
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+
+	"github.com/zamora-pay/zanzibar/internal/storage/archive/admission"
+	"github.com/zamora-pay/zanzibar/internal/storage/archive/archiveapi"
+)
+
+// rangeLimits has a slot for every node of a cluster that starts at once. A slot holds one diskio.ChunkBytes.
+var rangeLimits = admission.Limits{MaxConcurrent: 16, MaxQueued: 64, QueueTimeout: blockLimits.QueueTimeout}
+
+const rangeBytesPerSecond = 512 << 20
+
+func (h *handler) serveRange(class requestClass) func(context.Context, http.ResponseWriter, *archiveapi.Query) error {
+	return func(ctx context.Context, writer http.ResponseWriter, arguments *archiveapi.Query) error {
+		number := arguments.From.Block
+		if number == 0 || number > arguments.Height {
+			return fmt.Errorf("range is blocks %d to %d, expected at least one block after the genesis", number, arguments.Height)
+		}
+		h.waitForHeight(ctx, number)
+		release, err := class.budget.Acquire(ctx)
+		if err != nil {
+			return err
+		}
+		defer release(0)
+		return sendBody(ctx, writer, class.limiter, func(body io.Writer) error {
+			return h.store.CopyBlocks(body, number, arguments.Height)
+		})
+	}
+}

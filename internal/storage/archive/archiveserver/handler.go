@@ -1,0 +1,217 @@
+package archiveserver
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/ethereum/go-ethereum/rlp"
+	"golang.org/x/time/rate"
+
+	"github.com/zamora-pay/zanzibar/internal/base/diskio"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
+	"github.com/zamora-pay/zanzibar/internal/storage/archive/admission"
+	"github.com/zamora-pay/zanzibar/internal/storage/archive/archiveapi"
+)
+
+// Lookups, blocks and snapshots have separate budgets, so that none starves the others.
+var (
+	// lookupLimits allows half a core.
+	lookupLimits   = admission.Limits{MaxConcurrent: 2, MaxQueued: 512, QueueTimeout: 200 * time.Millisecond, DutyCycle: 0.25}
+	blockLimits    = admission.Limits{MaxConcurrent: 8, MaxQueued: 256, QueueTimeout: time.Second, DutyCycle: 0.125}
+	snapshotLimits = admission.Limits{MaxConcurrent: 4, MaxQueued: 64, QueueTimeout: 3 * time.Second}
+)
+
+const (
+	lookupBytesPerSecond         = 32 << 20
+	blockBytesPerSecond          = 256 << 20
+	servedSnapshotBytesPerSecond = 512 << 20
+	// requestOverhead is charged for the HTTP and TLS work of each request.
+	requestOverhead = 50 * time.Microsecond
+	// chunkWriteTimeout frees the slot of a client that has stopped reading.
+	chunkWriteTimeout = 2 * time.Second
+	// maxWaitingRequests bounds the requests that wait for the writer.
+	maxWaitingRequests = 1024
+)
+
+// requestClass is the budget of one kind of request.
+type requestClass struct {
+	budget  *admission.Budget
+	limiter *rate.Limiter
+	// holdsSlotWhileSending bounds the memory of large answers.
+	holdsSlotWhileSending bool
+}
+
+type handler struct {
+	store     Store
+	source    archiveapi.SnapshotSource
+	snapshots requestClass
+	uploads   *admission.Budget
+	waiting   chan struct{}
+}
+
+// NewHandler returns the server of Client, for the paths under PathPrefix. It answers from the local disk
+// alone. The caller authenticates the clients.
+func NewHandler(store Store, source archiveapi.SnapshotSource) http.Handler {
+	server := &handler{
+		store: store, source: source, uploads: admission.NewBudget(uploadLimits), waiting: make(chan struct{}, maxWaitingRequests),
+		snapshots: requestClass{budget: admission.NewBudget(snapshotLimits), limiter: diskio.NewByteLimiter(servedSnapshotBytesPerSecond)},
+	}
+	lookups := requestClass{budget: admission.NewBudget(lookupLimits), limiter: diskio.NewByteLimiter(lookupBytesPerSecond)}
+	blocks := requestClass{budget: admission.NewBudget(blockLimits), limiter: diskio.NewByteLimiter(blockBytesPerSecond), holdsSlotWhileSending: true}
+
+	mux := http.NewServeMux()
+	route := func(method string, serve func(context.Context, http.ResponseWriter, *archiveapi.Query) error) {
+		mux.HandleFunc(http.MethodPost+" "+archiveapi.PathPrefix+method, func(writer http.ResponseWriter, request *http.Request) {
+			serveRequest(writer, request, serve)
+		})
+	}
+	mux.HandleFunc(http.MethodPost+" "+archiveapi.PathPrefix+archiveapi.UploadMethod, server.serveUpload)
+	route(archiveapi.FinalityMethod, server.serveFinality(requestClass{budget: admission.NewBudget(finalityLimits), limiter: diskio.NewByteLimiter(lookupBytesPerSecond)}))
+	route(archiveapi.StatusMethod, server.serveStatus)
+	route(archiveapi.SnapshotMethod, server.serveSnapshot)
+	route(archiveapi.RangeMethod, server.serveRange(requestClass{budget: admission.NewBudget(rangeLimits), limiter: diskio.NewByteLimiter(rangeBytesPerSecond)}))
+	route(archiveapi.IndexMethod, server.serveIndex)
+	route(archiveapi.BlockMethod, server.serveAnswer(blocks, func(q *archiveapi.Query) ([]byte, error) { return store.ReadEncodedBlock(q.Height) }))
+	for method, answer := range map[string]func(*archiveapi.Query) ([]byte, error){
+		archiveapi.SealMethod:        func(q *archiveapi.Query) ([]byte, error) { return encodeAnswer(store.ReadSeal(q.Height)) },
+		archiveapi.BlockNumberMethod: func(q *archiveapi.Query) ([]byte, error) { return encodeAnswer(store.FindLocalBlock(q.Hash, q.Height)) },
+		archiveapi.PaymentMethod: func(q *archiveapi.Query) ([]byte, error) {
+			return encodeAnswer(store.FindLocalPayment(q.Hash, q.Height))
+		},
+		archiveapi.CertificatesMethod: func(q *archiveapi.Query) ([]byte, error) {
+			return encodeAnswer(store.FindLocalCertificates(q.From, q.Hash))
+		},
+		archiveapi.VoidsMethod: func(q *archiveapi.Query) ([]byte, error) {
+			marks, err := store.ReadVoids(q.From.Block, q.Height)
+			return encodeAnswer(&marks, err)
+		},
+		archiveapi.InventoryMethod: func(*archiveapi.Query) ([]byte, error) { return encodeAnswer(store.GetInventory(), nil) },
+		archiveapi.CertificateCountsMethod: func(q *archiveapi.Query) ([]byte, error) {
+			return encodeAnswer(store.CountCertificates(q.From.Block, q.Height))
+		},
+		archiveapi.VoidSetMethod: func(q *archiveapi.Query) ([]byte, error) {
+			return encodeAnswer(store.ReadVoidSet(q.From.Block, q.Height))
+		},
+		archiveapi.PaymentsMethod: func(q *archiveapi.Query) ([]byte, error) {
+			return encodeAnswer(store.ReadPaymentPage(q.Address, q.From, q.Height, int(q.Limit)))
+		},
+		archiveapi.PageStartMethod: func(q *archiveapi.Query) ([]byte, error) {
+			return encodeAnswer(store.FindLocalPageStart(q.Address, q.From, int(q.Limit)))
+		},
+	} {
+		route(method, server.serveAnswer(lookups, answer))
+	}
+	return mux
+}
+
+// encodeAnswer returns no bytes for a nil answer.
+func encodeAnswer[Answer any](answer *Answer, err error) ([]byte, error) {
+	if answer == nil || err != nil {
+		return nil, err
+	}
+	return rlp.EncodeToBytes(answer)
+}
+
+// serveRequest decodes the query. serve returns an error only if it has not started the response.
+func serveRequest(writer http.ResponseWriter, request *http.Request, serve func(context.Context, http.ResponseWriter, *archiveapi.Query) error) {
+	var arguments archiveapi.Query
+	body, err := io.ReadAll(http.MaxBytesReader(writer, request.Body, archiveapi.MaxQueryBytes))
+	if err == nil {
+		err = rlp.DecodeBytes(body, &arguments)
+	}
+	if err != nil {
+		http.Error(writer, "malformed query: "+err.Error(), http.StatusBadRequest)
+	} else if err := serve(request.Context(), writer, &arguments); errors.Is(err, chainview.ErrPruned) {
+		http.Error(writer, err.Error(), http.StatusGone)
+	} else if err != nil {
+		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
+	}
+}
+
+func (h *handler) serveStatus(_ context.Context, writer http.ResponseWriter, _ *archiveapi.Query) error {
+	_, _ = writer.Write(chain.MustEncodeRLP(new(h.store.GetStatus())))
+	return nil
+}
+
+// waitForHeight waits for the writer without holding a slot.
+func (h *handler) waitForHeight(ctx context.Context, height uint64) {
+	h.runBoundedWait(func() { h.store.WaitForStoredHeight(ctx, height) })
+}
+
+// runBoundedWait calls wait, unless maxWaitingRequests are waiting already.
+func (h *handler) runBoundedWait(wait func()) {
+	select {
+	case h.waiting <- struct{}{}:
+		wait()
+		<-h.waiting
+	default:
+	}
+}
+
+func (h *handler) serveAnswer(class requestClass, answer func(*archiveapi.Query) ([]byte, error)) func(context.Context, http.ResponseWriter, *archiveapi.Query) error {
+	return func(ctx context.Context, writer http.ResponseWriter, arguments *archiveapi.Query) error {
+		h.waitForHeight(ctx, arguments.Height)
+		release, err := class.budget.Acquire(ctx)
+		if err != nil {
+			return err
+		}
+		start := time.Now()
+		encoded, err := answer(arguments)
+		if workDuration := time.Since(start) + requestOverhead; class.holdsSlotWhileSending {
+			defer release(workDuration)
+		} else {
+			release(workDuration)
+		}
+		if err != nil {
+			return err
+		}
+		if len(encoded) == 0 {
+			writer.WriteHeader(http.StatusNoContent)
+			return nil
+		}
+		writer.Header().Set("Content-Length", strconv.Itoa(len(encoded)))
+		writer.Header().Set(archiveapi.HeightHeader, strconv.FormatUint(h.store.GetStatus().Height, 10))
+		return sendBody(ctx, writer, class.limiter, func(body io.Writer) error {
+			_, err := body.Write(encoded)
+			return err
+		})
+	}
+}
+
+// serveSnapshot sends the live state, once it is at arguments.Height or above.
+func (h *handler) serveSnapshot(ctx context.Context, writer http.ResponseWriter, arguments *archiveapi.Query) error {
+	if height := h.store.GetStatus().Height; height < arguments.Height {
+		return fmt.Errorf("%w: height is %d, expected at least %d", chainview.ErrUnavailable, height, arguments.Height)
+	}
+	release, err := h.snapshots.budget.Acquire(ctx)
+	if err != nil {
+		return err
+	}
+	defer release(0)
+	return sendBody(ctx, writer, h.snapshots.limiter, func(body io.Writer) error {
+		_, err := h.source.WriteSnapshot(body)
+		return err
+	})
+}
+
+// sendBody paces what write produces. If write fails after its first byte, the response is aborted, so
+// that the client cannot take it as whole.
+func sendBody(ctx context.Context, writer http.ResponseWriter, limiter *rate.Limiter, write func(io.Writer) error) error {
+	controller, hasStarted := http.NewResponseController(writer), false
+	writer.Header().Set("Content-Type", "application/octet-stream")
+	err := write(diskio.LimitWriter(ctx, diskio.WriterFunc(func(chunk []byte) (int, error) {
+		hasStarted = true
+		_ = controller.SetWriteDeadline(time.Now().Add(chunkWriteTimeout)) // A recorder has no deadline.
+		return writer.Write(chunk)
+	}), limiter))
+	if err != nil && hasStarted {
+		panic(http.ErrAbortHandler)
+	}
+	return err
+}

@@ -1,0 +1,132 @@
+package archive
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/zamora-pay/zanzibar/internal/base/diskio"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/storage/archive/archiveapi"
+	"github.com/zamora-pay/zanzibar/internal/storage/archive/archiveclient"
+	"github.com/zamora-pay/zanzibar/internal/storage/history"
+)
+
+const (
+	// exchangeRetryDelay is the wait after an exchange that left a block without its certificate.
+	exchangeRetryDelay = 250 * time.Millisecond
+	// sweepDutyCycle is the fraction of the time in which a sweep works.
+	sweepDutyCycle = 0.25
+	// The pause between two sweeps is sweepPauseFactor times the duration of the first, and at least minSweepPause.
+	sweepPauseFactor = 20
+	minSweepPause    = 5 * time.Second
+)
+
+// finalityExchange stores a complete finality certificate for every retained block, so that the producer can prove
+// those blocks when it is the only one left.
+//
+//  1. followHead asks the peers for their signatures as soon as a block is final.
+//  2. sweep reads the certificates of all retained blocks, newest first, and fills the empty slots: blocks from before
+//     a restart, a restore or an upgrade, blocks that were downloaded later, and slots that are corrupt.
+//
+// Neither holds up the writer of blocks, and no failure stops the node.
+type finalityExchange struct {
+	store *Store
+	mutex sync.Mutex
+	// unsynced holds the certificates whose write failed. Their slots may exist only in the page cache.
+	// fillRange fetches no more until they are written, which bounds them.
+	unsynced []chain.FinalityCertificate
+}
+
+// exchangeSignatures returns when ctx ends.
+func (s *Store) exchangeSignatures(ctx context.Context) {
+	if s.options.Signer == nil || s.options.Remote == nil {
+		return
+	}
+	exchange := &finalityExchange{store: s}
+	var group sync.WaitGroup
+	group.Go(func() { exchange.followHead(ctx) })
+	s.state.RepeatTask(ctx, "finality", func(ctx context.Context) error {
+		startTime := time.Now()
+		if err := exchange.sweep(ctx); err != nil {
+			return err
+		}
+		return diskio.Sleep(ctx, max(minSweepPause, sweepPauseFactor*time.Since(startTime)))
+	})
+	group.Wait()
+}
+
+// getNewestRange returns at most MaxFinalityBlocks blocks, from first or later to last.
+func getNewestRange(first, last uint64) history.Range {
+	return history.Range{First: max(first, last+1-min(last, archiveapi.MaxFinalityBlocks)), Last: last}
+}
+
+func (e *finalityExchange) followHead(ctx context.Context) {
+	s := e.store
+	for next := uint64(1); s.queued.WaitUntil(ctx, func() bool { return s.getFinalHeight() >= next }) == nil && ctx.Err() == nil; {
+		blocks := getNewestRange(next, s.getFinalHeight())
+		if isFilled, _ := e.fillRange(ctx, blocks); isFilled {
+			next = blocks.Last + 1
+			continue
+		}
+		// A new block ends the delay, so a block that no peer can sign delays no later one.
+		delayCtx, cancel := context.WithTimeout(ctx, exchangeRetryDelay)
+		_ = s.queued.WaitUntil(delayCtx, func() bool { return s.getFinalHeight() > blocks.Last })
+		cancel()
+	}
+}
+
+func (e *finalityExchange) sweep(ctx context.Context) error {
+	s := e.store
+	floor := s.getRetentionFloor()
+	if err := s.finality.Prune(floor); err != nil {
+		return err
+	}
+	for last := s.state.Height.Load(); last >= floor; {
+		blocks, startTime := getNewestRange(floor, last), time.Now()
+		if _, err := e.fillRange(ctx, blocks); err != nil {
+			return err
+		}
+		if err := diskio.Sleep(ctx, time.Duration(float64(time.Since(startTime))*(1/sweepDutyCycle-1))); err != nil {
+			return err
+		}
+		last = blocks.First - 1
+	}
+	return nil
+}
+
+// fillRange stores the missing certificates of those of blocks that the producer holds, and reports whether none is missing now.
+func (e *finalityExchange) fillRange(ctx context.Context, blocks history.Range) (isFilled bool, _ error) {
+	s := e.store
+	if err := e.write(nil); err != nil {
+		return false, err
+	}
+	if !slices.ContainsFunc(s.finality.Read(blocks), archiveclient.IsIncomplete) {
+		return true, nil
+	}
+	// A block that the producer lacks is left to a sweep after the backfill.
+	held, _ := s.ReadFinalityCertificates(blocks)
+	missing := slices.DeleteFunc(held, chain.FinalityCertificate.IsComplete)
+	if len(missing) == 0 {
+		return true, nil
+	}
+	answerCount, lookupError := s.options.Remote.CollectSignatures(ctx, missing)
+	if answerCount == 0 {
+		return false, lookupError
+	}
+	err := e.write(slices.DeleteFunc(missing, archiveclient.IsIncomplete))
+	return err == nil && lookupError == nil, err
+}
+
+// write stores certificates, after it has written those of a failed call again.
+func (e *finalityExchange) write(certificates []chain.FinalityCertificate) error {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.unsynced = append(e.unsynced, certificates...)
+	if err := e.store.finality.Write(e.unsynced); err != nil {
+		return err
+	}
+	e.unsynced = nil
+	return nil
+}

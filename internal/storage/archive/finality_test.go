@@ -1,0 +1,105 @@
+package archive
+
+import (
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
+	"github.com/zamora-pay/zanzibar/internal/storage/archive/archiveapi"
+	"github.com/zamora-pay/zanzibar/internal/storage/archive/archiveclient"
+	"github.com/zamora-pay/zanzibar/internal/storage/datadir"
+	"github.com/zamora-pay/zanzibar/internal/storage/history"
+	"github.com/zamora-pay/zanzibar/internal/testing/archivetest"
+)
+
+func startSigner(t *testing.T, c *archivetest.Chain, index uint8, options Options) *testProducer {
+	options.Signer, options.ProducerIndex = c.Network.Producers[index], index
+	return startProducer(t, c, options)
+}
+
+func summarizeBlock(c *archivetest.Chain, number uint64) chain.BlockSummary {
+	return chain.SummarizeBlock(c.Blocks[number].SealEntry())
+}
+
+func requireFinality(t *testing.T, c *archivetest.Chain, reader archiveapi.Reader, number uint64, producers ...uint8) {
+	t.Helper()
+	actual, err := reader.GetFinalityCertificate(t.Context(), summarizeBlock(c, number))
+	require.NoError(t, err)
+	require.Equal(t, c.Network.SignFinality(summarizeBlock(c, number), producers...), actual)
+}
+
+func (p *testProducer) waitForFinalityCertificates(last uint64) {
+	archivetest.WaitUntil(p.t, func() bool {
+		return !slices.ContainsFunc(p.finality.Read(history.Range{First: 1, Last: last}), archiveclient.IsIncomplete)
+	})
+}
+
+func TestTwoProducersSignOnRequestWhileTheThirdIsSilent(t *testing.T) {
+	t.Parallel()
+	built := archivetest.NewChain(t, 3)
+	first, second := startSigner(t, built, 0, Options{}).advance(3), startSigner(t, built, 2, Options{}).advance(2)
+	var silentRequestCount atomic.Int64
+	silent := archivetest.StartServer(t, func(_ http.ResponseWriter, request *http.Request) {
+		silentRequestCount.Add(1)
+		_, _ = io.Copy(io.Discard, request.Body)
+		<-t.Context().Done()
+	})
+	client := newClient(built, first.endpoint, silent, second.endpoint)
+	for range 10 {
+		requireFinality(t, built, client, 2, 0, 2)
+	}
+	require.LessOrEqual(t, silentRequestCount.Load(), int64(1), "the certificate is cached")
+
+	forged := summarizeBlock(built, 1)
+	forged.Hash[0]++
+	for name, block := range map[string]chain.BlockSummary{"final at one producer": summarizeBlock(built, 3), "another block": forged} {
+		_, err := newClient(built, first.endpoint, second.endpoint).GetFinalityCertificate(t.Context(), block)
+		require.ErrorIs(t, err, chainview.ErrUnavailable, name)
+	}
+}
+
+func TestLastProducerProvesOldAndNewBlocks(t *testing.T) {
+	t.Parallel()
+	const oldHeight, height = 2*archiveapi.MaxFinalityBlocks + 5, 2*archiveapi.MaxFinalityBlocks + 10
+	built, directory := archivetest.NewChain(t, height), t.TempDir()
+	// These blocks are stored without a signature, as by a release that had none.
+	startProducer(t, built, Options{Directory: directory}).advance(oldHeight).stop()
+	require.NoError(t, os.RemoveAll(filepath.Join(directory, datadir.FinalityName)))
+	peer := startSigner(t, built, 1, Options{}).advance(height)
+	start := func() *testProducer {
+		return startSigner(t, built, 0, Options{Directory: directory, Remote: newClient(built, peer.endpoint)})
+	}
+	survivor := start().advance(height)
+	survivor.waitForFinalityCertificates(height)
+	survivor.stop()
+
+	archivetest.CorruptFile(t, directory, datadir.FinalityName, "*")
+	survivor = start()
+	survivor.waitForFinalityCertificates(height)
+	survivor.stop()
+
+	peer.stop()
+	survivor = start()
+	client := newClient(built, survivor.endpoint, peer.endpoint)
+	for number := uint64(1); number <= height; number++ {
+		requireFinality(t, built, survivor, number, 0, 1)
+		requireFinality(t, built, client, number, 0, 1)
+	}
+}
+
+func TestFinalityRequestForABadRangeIsRefused(t *testing.T) {
+	t.Parallel()
+	producer := startSigner(t, archivetest.NewChain(t, 1), 0, Options{}).advance(1)
+	for _, blocks := range []history.Range{{First: 2, Last: 1}, {First: 0, Last: 1<<64 - 1}, {First: 1<<64 - 1, Last: 1<<64 - 1}} {
+		_, err := producer.ReadFinalityCertificates(blocks)
+		require.Error(t, err, blocks)
+	}
+}

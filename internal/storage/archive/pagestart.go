@@ -1,0 +1,41 @@
+package archive
+
+import (
+	"context"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/storage/archive/archiveapi"
+	"github.com/zamora-pay/zanzibar/internal/storage/archive/archiveclient"
+	"github.com/zamora-pay/zanzibar/internal/storage/history"
+)
+
+// FindPageStart implements Reader.
+func (s *Store) FindPageStart(ctx context.Context, address common.Address, end chain.Slot, limit int) (*chain.Slot, error) {
+	return answerQuery(ctx, s, archiveapi.GetLastBlock(end),
+		func() (*chain.Slot, error) { return s.FindLocalPageStart(address, end, limit) },
+		func(remote *archiveclient.Client) (*chain.Slot, error) {
+			return remote.FindPageStart(ctx, address, end, limit)
+		})
+}
+
+// FindLocalPageStart implements archiveserver.Store.
+func (s *Store) FindLocalPageStart(address common.Address, end chain.Slot, limit int) (*chain.Slot, error) {
+	limit = max(1, min(limit, archiveapi.MaxPageStartSlots))
+	slots, coverage, err := s.index.LookupBackward(history.GetAddressKey(address), s.getRetentionFloor(), end, limit)
+	if err != nil {
+		return nil, err
+	}
+	start, firstSearched := end, uint64(1)
+	if len(slots) > 0 {
+		start = slots[len(slots)-1]
+	}
+	if len(slots) == limit {
+		firstSearched = start.Block
+	}
+	if err := s.checkIndexed(coverage, firstSearched, archiveapi.GetLastBlock(end)); err != nil {
+		return nil, err
+	}
+	return &start, nil
+}

@@ -1,0 +1,105 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
+	"github.com/zamora-pay/zanzibar/internal/storage/history"
+)
+
+// No answer about a pruned payment may read as "it never happened". So a block is deleted only once its index
+// is on disk, and that index moves to the pruned index instead of being deleted. A producer that lacks a part of
+// it copies that from a peer. Where none has it, an absence is never reported. See journal/pruned-history.md.
+
+// compact applies the retention and merges index files. Blocks that a kept snapshot needs for its replay
+// stay on disk, even when they are no longer served.
+func (s *Store) compact(ctx context.Context) error {
+	for {
+		pruneErr := s.pruneFiles(ctx)
+		isMoreDue, err := s.index.Compact(ctx)
+		isMorePrunedDue, prunedErr := s.prunedIndex.Compact(ctx)
+		if err = errors.Join(pruneErr, err, prunedErr); err != nil || !isMoreDue && !isMorePrunedDue {
+			return err
+		}
+	}
+}
+
+func (s *Store) pruneFiles(ctx context.Context) error {
+	floor := s.getRetentionFloor()
+	if floor == 1 {
+		return nil
+	}
+	deletionFloor := min(floor, s.state.GetFallbackHeight()+1)
+	// Blocks are deleted even if this fails, which frees a full disk.
+	err := s.prunedIndex.TakeRuns(ctx, s.index, deletionFloor)
+	indexed := s.index.GetDurableCoverage().Merge(s.prunedIndex.GetCoverage())
+	for _, stored := range s.blocks.GetCoverage() {
+		if gap, hasGap := indexed.FindGap(stored.First, stored.Last); hasGap {
+			deletionFloor = min(deletionFloor, gap.First)
+		}
+	}
+	return errors.Join(err, s.blocks.Prune(deletionFloor), s.certificates.Prune(floor))
+}
+
+// lookUpIndexes returns the slots of key in both indexes, and the coverage of the main index and of both.
+func (s *Store) lookUpIndexes(key history.Key) (slots []chain.Slot, main, both history.Coverage, _ error) {
+	slots, main, err := s.index.Lookup(key, chain.Slot{}, math.MaxUint64, math.MaxInt)
+	if err != nil {
+		return nil, nil, nil, err
+	}
+	prunedSlots, pruned, err := s.prunedIndex.Lookup(key, chain.Slot{}, math.MaxUint64, math.MaxInt)
+	return append(slots, prunedSlots...), main, main.Merge(pruned), err
+}
+
+// checkNoPrunedPayment returns an error unless the indexes show that address has no payment in a pruned
+// block, from the slot from through the block last.
+func (s *Store) checkNoPrunedPayment(address common.Address, from chain.Slot, last uint64) error {
+	if from.Block > last || s.checkRetained(from.Block, last) == nil {
+		return nil
+	}
+	key, floor := history.GetAddressKey(address), s.GetCompleteFloor()
+	slots, main, err := s.index.Lookup(key, from, min(last, s.getRetentionFloor()-1), 1)
+	if err != nil {
+		return err
+	}
+	// The last slot of an address stands for its earlier ones, so this lookup has no upper bound.
+	prunedSlots, pruned, err := s.prunedIndex.Lookup(key, from, math.MaxUint64, 1)
+	if err != nil {
+		return err
+	}
+	reason := fmt.Sprintf("%s has payments in blocks that are no longer retained", address)
+	if len(slots)+len(prunedSlots) == 0 {
+		gap, hasGap := main.Merge(pruned).FindGap(from.Block, min(last, floor-1))
+		if !hasGap {
+			return nil
+		}
+		reason = fmt.Sprintf("%s may have payments in blocks %d to %d, which are no longer retained", address, gap.First, gap.Last)
+	}
+	return fmt.Errorf("%w: %s; pass a fromBlock of at least %d for the later ones", chainview.ErrPruned, reason, floor)
+}
+
+// copyPrunedIndex downloads the index of the blocks that can be neither read nor fetched.
+// A gap that no peer can fill does not hold up the later ones.
+func (s *Store) copyPrunedIndex(ctx context.Context) (failures error) {
+	for next := uint64(1); s.options.Remote != nil && ctx.Err() == nil; {
+		known := s.blocks.GetCoverage().Merge(s.index.GetCoverage()).Merge(s.prunedIndex.GetCoverage())
+		gap, hasGap := known.FindGap(next, s.GetCompleteFloor()-1)
+		if !hasGap {
+			break
+		}
+		err := s.options.Remote.ReadIndex(ctx, gap, func(answer io.Reader) error {
+			return s.prunedIndex.Import(ctx, answer, gap)
+		})
+		if err != nil {
+			next, failures = gap.Last+1, errors.Join(failures, fmt.Errorf("copy the index of blocks %d to %d: %w", gap.First, gap.Last, err))
+		}
+	}
+	return failures
+}

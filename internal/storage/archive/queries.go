@@ -1,0 +1,92 @@
+package archive
+
+import (
+	"context"
+	"errors"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
+	"github.com/zamora-pay/zanzibar/internal/storage/archive/archiveapi"
+	"github.com/zamora-pay/zanzibar/internal/storage/archive/archiveclient"
+)
+
+var _ archiveapi.Reader = (*Store)(nil)
+
+// answerQuery returns the local answer, after a short wait for height, or else that of the peers.
+func answerQuery[Result any](ctx context.Context, s *Store, height uint64, local func() (Result, error), remote func(*archiveclient.Client) (Result, error)) (Result, error) {
+	result, err := local()
+	if err != nil && !errors.Is(err, chainview.ErrPruned) {
+		s.WaitForStoredHeight(ctx, height)
+		result, err = local()
+	}
+	// A peer may have the part of the pruned index that this producer lacks.
+	isUncertain := errors.Is(err, chainview.ErrPaymentMaybePruned)
+	if err == nil || errors.Is(err, chainview.ErrPruned) && !isUncertain || s.options.Remote == nil {
+		return result, archiveapi.MarkUnavailable(err)
+	}
+	result, remoteErr := remote(s.options.Remote)
+	if isUncertain && errors.Is(remoteErr, chainview.ErrUnavailable) {
+		return result, err
+	}
+	return result, remoteErr
+}
+
+// GetBlock implements Reader.
+func (s *Store) GetBlock(ctx context.Context, number uint64) (*chain.Block, error) {
+	return answerQuery(ctx, s, number, func() (*chain.Block, error) {
+		encoded, err := s.ReadEncodedBlock(number)
+		if err != nil {
+			return nil, err
+		}
+		return chain.DecodeBlock(encoded)
+	}, func(remote *archiveclient.Client) (*chain.Block, error) { return remote.GetBlock(ctx, number) })
+}
+
+// GetSeal implements Reader.
+func (s *Store) GetSeal(ctx context.Context, number uint64) (*chain.Entry, error) {
+	return answerQuery(ctx, s, number,
+		func() (*chain.Entry, error) { return s.ReadSeal(number) },
+		func(remote *archiveclient.Client) (*chain.Entry, error) { return remote.GetSeal(ctx, number) })
+}
+
+// FindBlock implements Reader.
+func (s *Store) FindBlock(ctx context.Context, hash common.Hash, through uint64) (uint64, bool, error) {
+	found, err := answerQuery(ctx, s, through,
+		func() (*archiveapi.BlockNumber, error) { return s.FindLocalBlock(hash, through) },
+		func(remote *archiveclient.Client) (*archiveapi.BlockNumber, error) {
+			return remote.FindBlockNumber(ctx, hash, through)
+		})
+	if found == nil {
+		return 0, false, err
+	}
+	return found.Number, true, nil
+}
+
+// FindPayment implements Reader.
+func (s *Store) FindPayment(ctx context.Context, hash common.Hash, through uint64) (*archiveapi.PaymentLocation, error) {
+	return answerQuery(ctx, s, through,
+		func() (*archiveapi.PaymentLocation, error) { return s.FindLocalPayment(hash, through) },
+		func(remote *archiveclient.Client) (*archiveapi.PaymentLocation, error) {
+			return remote.FindPayment(ctx, hash, through)
+		})
+}
+
+// GetVoids implements Reader.
+func (s *Store) GetVoids(ctx context.Context, from, to uint64) ([]chain.VoidMark, error) {
+	return answerQuery(ctx, s, to,
+		func() ([]chain.VoidMark, error) { return s.ReadVoids(from, to) },
+		func(remote *archiveclient.Client) ([]chain.VoidMark, error) { return remote.GetVoids(ctx, from, to) })
+}
+
+// ListPayments implements Reader.
+func (s *Store) ListPayments(ctx context.Context, address common.Address, from chain.Slot, through uint64, limit int) ([]archiveapi.PaymentLocation, error) {
+	return archiveapi.CollectPages(from, limit, func(from chain.Slot, limit int) (*archiveapi.PaymentPage, error) {
+		return answerQuery(ctx, s, through,
+			func() (*archiveapi.PaymentPage, error) { return s.ReadPaymentPage(address, from, through, limit) },
+			func(remote *archiveclient.Client) (*archiveapi.PaymentPage, error) {
+				return remote.FetchPaymentPage(ctx, address, from, through, limit)
+			})
+	})
+}

@@ -1,0 +1,46 @@
+package archive
+
+import (
+	"math"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
+	"github.com/zamora-pay/zanzibar/internal/storage/archive/archiveclient"
+	"github.com/zamora-pay/zanzibar/internal/storage/archive/archiveserver"
+	"github.com/zamora-pay/zanzibar/internal/storage/datadir"
+	"github.com/zamora-pay/zanzibar/internal/testing/archivetest"
+)
+
+func TestRestoreDownloadsAndStoresTheMissedBlocks(t *testing.T) {
+	t.Parallel()
+	final := archivetest.NewChain(t, 40)
+	peer := startProducer(t, final, Options{}).advance(40)
+	for _, maxRangeBytes := range []int{math.MaxInt, 20_000} {
+		producer := startProducer(t, final, Options{}).advance(5)
+		producer.stop()
+		server := archivetest.StartCountingServer(t, archiveserver.NewHandler(peer.Store, peer), maxRangeBytes)
+		producer = startProducer(t, final, Options{Directory: producer.options.Directory, Remote: newClient(final, server.Endpoint), minFastForwardCost: 1})
+		require.Equal(t, uint64(40), producer.finalHeight.Load())
+		require.Equal(t, uint64(40), producer.DurableHeight())
+		require.Zero(t, server.SnapshotCount.Load())
+		require.Equal(t, maxRangeBytes == math.MaxInt, server.RangeCount.Load() == 1, "%d requests", server.RangeCount.Load())
+		final.CheckReader(t, producer, 0, 40)
+		producer.waitUntilComplete()
+	}
+}
+
+func TestRestoreResumesTheDownloadAfterACorruptCopy(t *testing.T) {
+	t.Parallel()
+	final := archivetest.NewChain(t, 30)
+	corrupt, intact := startProducer(t, final, Options{}).advance(30), startProducer(t, final, Options{}).advance(30)
+	archivetest.CorruptFile(t, corrupt.getPath(datadir.BlocksName), "*")
+	fallback := archivetest.StartCountingServer(t, archiveserver.NewHandler(intact.Store, intact), math.MaxInt)
+	remote := archiveclient.New(archiveclient.Options{
+		Genesis: final.Network.Genesis, Producers: archivetest.NumberEndpoints(corrupt.endpoint, fallback.Endpoint),
+		GetLeader: func() (wire.NodeID, bool) { return wire.Producer(1), true },
+	})
+	require.Equal(t, uint64(30), startProducer(t, final, Options{Remote: remote, minFastForwardCost: 1}).finalHeight.Load())
+	require.EqualValues(t, 1, fallback.RangeCount.Load())
+}

@@ -1,0 +1,120 @@
+package archive
+
+import (
+	"bytes"
+	"io"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/zamora-pay/zanzibar/internal/state/ledger"
+	"github.com/zamora-pay/zanzibar/internal/storage/datadir"
+	"github.com/zamora-pay/zanzibar/internal/testing/archivetest"
+)
+
+func (p *testProducer) findFile(subdirectory, pattern string) string {
+	paths, err := filepath.Glob(filepath.Join(p.getPath(subdirectory), pattern))
+	require.NoError(p.t, err)
+	require.NotEmpty(p.t, paths)
+	return paths[len(paths)-1]
+}
+
+func getFileSize(t *testing.T, path string) int64 {
+	info, err := os.Stat(path)
+	require.NoError(t, err)
+	return info.Size()
+}
+
+func waitForContents(t *testing.T, path string, expected []byte) {
+	t.Helper()
+	archivetest.WaitUntil(t, func() bool {
+		actual, _ := os.ReadFile(path)
+		return bytes.Equal(expected, actual)
+	})
+}
+
+func TestScrubRestoresEveryByteWithoutARead(t *testing.T) {
+	t.Parallel()
+	final := archivetest.NewChain(t, 140)
+	peer := startProducer(t, final, Options{}).advance(140)
+	for damageName, damage := range map[string]func(*testing.T, string){
+		"flipped":   func(t *testing.T, path string) { archivetest.CorruptFile(t, path) },
+		"truncated": func(t *testing.T, path string) { require.NoError(t, os.Truncate(path, getFileSize(t, path)/2)) },
+		"deleted":   func(t *testing.T, path string) { require.NoError(t, os.Remove(path)) },
+	} {
+		for subdirectory, pattern := range map[string]string{datadir.BlocksName: "*.blocks", datadir.IndexName: "*.index", datadir.CertificatesName: "*.certificates", datadir.SnapshotsName: "*.snapshot"} {
+			t.Run(damageName+" "+subdirectory, func(t *testing.T) {
+				t.Parallel()
+				producer := startProducer(t, final, Options{scrubPause: time.Millisecond}).advance(140).takeSnapshot()
+				archivetest.WaitUntil(t, func() bool { return len(producer.index.GetDurableCoverage()) > 0 })
+				producer = producer.restart(newClient(final, peer.endpoint))
+				producer.waitUntilComplete()
+				path := producer.findFile(subdirectory, pattern)
+				expected, err := os.ReadFile(path)
+				require.NoError(t, err)
+				damage(t, path)
+				waitForContents(t, path, expected)
+				producer.waitUntilComplete()
+				if damageName == "flipped" {
+					archivetest.WaitUntil(t, func() bool { return producer.GetScrubStatus().CorruptFileCount == 1 })
+				}
+			})
+		}
+	}
+}
+
+func TestScrubRepairsTheActiveBlockFile(t *testing.T) {
+	t.Parallel()
+	final := archivetest.NewChain(t, 30)
+	peer := startProducer(t, final, Options{}).advance(20).restart(nil).advance(30)
+	peerPath := peer.findFile(datadir.BlocksName, "*.blocks")
+	expected, err := os.ReadFile(peerPath)
+	require.NoError(t, err)
+	for name, damage := range map[string]func(*testing.T, string){
+		"flipped": func(t *testing.T, path string) { archivetest.CorruptFile(t, path) },
+		"deleted": func(t *testing.T, path string) { require.NoError(t, os.Remove(path)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			producer := startProducer(t, final, Options{Remote: newClient(final, peer.endpoint), scrubPause: time.Millisecond}).advance(20)
+			damage(t, producer.findFile(datadir.BlocksName, "*.active"))
+			archivetest.WaitUntil(t, func() bool { return producer.GetScrubStatus().CorruptFileCount == 1 })
+			producer.advance(30).waitUntilComplete()
+			waitForContents(t, filepath.Join(producer.getPath(datadir.BlocksName), filepath.Base(peerPath)), expected)
+
+			producer = producer.restart(nil)
+			damagedCount, err := producer.blocks.Scrub(t.Context(), nil)
+			require.NoError(t, err)
+			require.Zero(t, damagedCount)
+			producer.waitUntilComplete()
+			final.CheckReader(t, producer, 0, 30)
+		})
+	}
+}
+
+func TestBlocksWithOneGoodCopyAreCounted(t *testing.T) {
+	t.Parallel()
+	final := archivetest.NewChain(t, 30)
+	peer := startProducer(t, final, Options{scrubPause: time.Millisecond}).advance(30)
+	producer := startProducer(t, final, Options{Remote: newClient(final, peer.endpoint), inventoryPeriod: time.Millisecond}).advance(30)
+	waitForCount := func(expected uint64) {
+		t.Helper()
+		archivetest.WaitUntil(t, func() bool { return producer.GetScrubStatus().UnderReplicatedBlockCount == expected })
+	}
+	archivetest.CorruptFile(t, peer.getPath(datadir.BlocksName), "*")
+	waitForCount(1)
+	peer.stop()
+	waitForCount(30)
+}
+
+func TestBackupRefusesACorruptSnapshot(t *testing.T) {
+	t.Parallel()
+	final := archivetest.NewChain(t, 5)
+	producer := startProducer(t, final, Options{}).advance(5)
+	snapshot := final.EncodeSnapshot(t, 5)
+	snapshot[len(snapshot)-10]++
+	require.ErrorIs(t, producer.WriteBackup(t.Context(), io.Discard, fixedSource{final.Blocks[5].SealEntry(), snapshot, func() {}}), ledger.ErrCorruptSnapshot)
+	require.NoError(t, producer.WriteBackup(t.Context(), io.Discard, producer))
+}

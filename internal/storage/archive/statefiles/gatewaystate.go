@@ -1,0 +1,210 @@
+package statefiles
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/zamora-pay/zanzibar/internal/base/diskio"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
+	"github.com/zamora-pay/zanzibar/internal/state/ledger"
+	"github.com/zamora-pay/zanzibar/internal/storage/archive/archiveapi"
+)
+
+const (
+	// gatewayRetryInterval is the pause between a starting gateway's requests to producers that are not up.
+	gatewayRetryInterval = 100 * time.Millisecond
+	// confirmationTimeout is how long producers that answer may lack the block of a gateway's stored state. After a
+	// power loss, their archives regain the last few blocks only once two of them are up.
+	confirmationTimeout = 5 * time.Second
+	// maxQueuedGatewayBlocks bounds the blocks that wait for a gateway's disk. A block that is dropped makes a snapshot due.
+	maxQueuedGatewayBlocks = 4
+)
+
+// GatewayState is a gateway's copy of the final state on its own disk, which spares it the download of a snapshot at a
+// start. Nothing depends on the files: they are deleted if they are damaged, outdated, of another chain, or cannot be written.
+//
+// Restore loads the newest snapshot, replays the stored blocks, and returns the result only once a producer has shown
+// the same seal at that height. A seal's hash covers the whole chain before it. Run then stores each final block, and a
+// new snapshot whenever the blocks after the last one take as many bytes, or have a gap.
+type GatewayState struct {
+	Files
+	minAccountCount int
+	// isStored is set by Restore if the ledger has at least minAccountCount accounts.
+	isStored atomic.Bool
+	queue    chan *chain.Block
+}
+
+// OpenGatewayState opens the files in options.Directory. options.Remote is required. A ledger with fewer than
+// minAccountCount accounts at the start is not stored. Call Restore, then Run.
+func OpenGatewayState(options Options, minAccountCount int) (*GatewayState, error) {
+	opened := &GatewayState{minAccountCount: minAccountCount, queue: make(chan *chain.Block, maxQueuedGatewayBlocks)}
+	err := opened.open(options, 1)
+	if err != nil {
+		opened.options.Logger.Warn("stored state cannot be opened; deleting it", "error", err)
+		if err = os.RemoveAll(options.Directory); err == nil {
+			err = opened.open(options, 1)
+		}
+	}
+	if err != nil {
+		return nil, fmt.Errorf("open state %s: %w", options.Directory, err)
+	}
+	return opened, nil
+}
+
+// Restore returns a final state near the producers' newest, and the seal of its block. It fails only when ctx ends.
+func (g *GatewayState) Restore(ctx context.Context) (*ledger.Ledger, *chain.Entry, error) {
+	restored, err := g.loadConfirmedState(ctx)
+	if err == nil {
+		err = g.fastForward(ctx, &restored, true)
+	}
+	if err != nil && ctx.Err() == nil && g.Height.Load() > 0 {
+		g.options.Logger.Warn("stored state is not used; deleting it", "reason", err)
+		g.removeFiles()
+	}
+	for progress := newProgressLog(g.options.Logger); err != nil; {
+		if restored.ledger, restored.seal, err = g.DownloadSnapshot(ctx); err == nil {
+			err = g.fastForward(ctx, &restored, false)
+		}
+		if err != nil {
+			progress.logIfDue("waiting for a producer's snapshot", "error", err)
+			if err := diskio.Sleep(ctx, gatewayRetryInterval); err != nil {
+				return nil, nil, err
+			}
+		}
+	}
+	if g.isStored.Store(restored.ledger.AccountCount() >= g.minAccountCount); !g.isStored.Load() {
+		g.removeFiles()
+	}
+	g.Height.Store(restored.seal.Block)
+	return restored.ledger, restored.seal, nil
+}
+
+// DownloadSnapshot returns a producer's newest final state, and the seal of its block. It logs its progress.
+func (g *GatewayState) DownloadSnapshot(ctx context.Context) (*ledger.Ledger, *chain.Entry, error) {
+	var downloaded state
+	err := g.options.Remote.ReadSnapshot(ctx, 0, func(body io.Reader) (err error) {
+		downloaded, err = readState(body, "a producer", g.options.Genesis, g.options.Logger)
+		return err
+	})
+	return downloaded.ledger, downloaded.seal, err
+}
+
+func (g *GatewayState) loadConfirmedState(ctx context.Context) (state, error) {
+	if g.snapshots.getNewest().height == 0 {
+		return state{}, errors.New("there is no snapshot")
+	}
+	if err := g.checkLag(g.getPeerStatus(ctx), g.DurableHeight()); err != nil {
+		return state{}, err
+	}
+	loaded, err := g.loadState(ctx)
+	if err != nil {
+		return state{}, err
+	}
+	if err := g.confirmSeal(ctx, loaded.seal); err != nil {
+		loaded.ledger.Close()
+		return state{}, err
+	}
+	return loaded, nil
+}
+
+func (g *GatewayState) checkLag(peer archiveapi.Status, height uint64) error {
+	if g.isDownloadBetter(peer, height) {
+		return fmt.Errorf("it is at block %d, and a snapshot of block %d is quicker", height, peer.Height)
+	}
+	return nil
+}
+
+// confirmSeal waits for a producer, and returns nil if seal is on its final chain and not far behind.
+func (g *GatewayState) confirmSeal(ctx context.Context, seal *chain.Entry) error {
+	progress := newProgressLog(g.options.Logger)
+	for unansweredAt := time.Now(); time.Since(unansweredAt) < confirmationTimeout; {
+		peer, err := g.options.Remote.GetBestStatus(ctx)
+		if err != nil {
+			unansweredAt = time.Now()
+		} else if err := g.checkLag(peer, seal.Block); err != nil {
+			return err
+		} else if peer.Height >= seal.Block {
+			final, err := g.options.Remote.GetSeal(ctx, seal.Block)
+			if err == nil && final.Hash != seal.Hash {
+				return fmt.Errorf("its block %d has the seal %s, and the producers' has %s", seal.Block, seal.Hash, final.Hash)
+			} else if err == nil || errors.Is(err, chainview.ErrPruned) {
+				return err
+			}
+		}
+		progress.logIfDue("waiting for a producer to confirm the stored state", "block", seal.Block, "producer_height", peer.Height, "error", err)
+		if err := diskio.Sleep(ctx, gatewayRetryInterval); err != nil {
+			return err
+		}
+	}
+	return fmt.Errorf("no producer has shown block %d within %s", seal.Block, confirmationTimeout)
+}
+
+func (g *GatewayState) removeFiles() {
+	if err := errors.Join(g.snapshots.removeAll(), g.Blocks.Prune(math.MaxUint64)); err != nil {
+		g.options.Logger.Warn("stored state is not deleted", "error", err)
+	}
+}
+
+// Append queues a final block. It does not block.
+func (g *GatewayState) Append(block *chain.Block) {
+	if g.isStored.Load() {
+		select {
+		case g.queue <- block:
+		default:
+		}
+	}
+}
+
+// Run stores blocks and snapshots until ctx ends.
+func (g *GatewayState) Run(ctx context.Context, source archiveapi.SnapshotSource) {
+	if !g.isStored.Load() {
+		return
+	}
+	var writing sync.WaitGroup
+	defer writing.Wait()
+	writing.Go(func() { g.writeQueue(ctx) })
+	g.RepeatTask(ctx, "snapshot", func(ctx context.Context) error {
+		save := g.SaveSnapshotIfDue
+		if g.snapshots.getNewest().height == 0 && g.Height.Load() > 0 {
+			// A gateway has no genesis accounts to replay from.
+			save = g.SaveSnapshot
+		}
+		err := save(ctx, source)
+		if diskio.IsDiskFull(err) {
+			// Only a new snapshot frees the blocks, so they must not keep it from being written.
+			g.removeFiles()
+		}
+		return errors.Join(err, g.Blocks.Prune(g.snapshots.getNewest().height+1))
+	})
+}
+
+func (g *GatewayState) writeQueue(ctx context.Context) {
+	writer := g.Blocks.NewBulkWriter()
+	defer writer.Close()
+	for hasFailed := false; ; {
+		select {
+		case <-ctx.Done():
+			return
+		case block := <-g.queue:
+			err := writer.Append(ctx, block)
+			if err == nil {
+				err = writer.Commit()
+			}
+			if err != nil && !hasFailed && ctx.Err() == nil {
+				g.options.Logger.Warn("final blocks are not stored", "block", block.Number(), "error", err)
+			}
+			hasFailed = err != nil
+			g.CountReplayCost(block)
+			g.Height.Store(block.Number())
+			g.Progress.Notify()
+		}
+	}
+}

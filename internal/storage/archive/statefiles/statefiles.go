@@ -1,0 +1,199 @@
+package statefiles
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"math"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"time"
+
+	"github.com/zamora-pay/zanzibar/internal/base/broadcast"
+	"github.com/zamora-pay/zanzibar/internal/base/diskio"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/storage/archive/archiveapi"
+	"github.com/zamora-pay/zanzibar/internal/storage/archive/archiveclient"
+	"github.com/zamora-pay/zanzibar/internal/storage/datadir"
+	"github.com/zamora-pay/zanzibar/internal/storage/history"
+)
+
+const (
+	// taskInterval is the pause between two runs of a task. After a failure it doubles, up to maxTaskInterval.
+	taskInterval    = 100 * time.Millisecond
+	maxTaskInterval = 5 * time.Second
+)
+
+// RepeatTask runs task until ctx ends. No failure stops the node: the work is still due at the next run.
+func (s *Files) RepeatTask(ctx context.Context, name string, task func(context.Context) error) {
+	for interval := taskInterval; ; {
+		if err := task(ctx); err == nil {
+			interval = taskInterval
+		} else if ctx.Err() == nil {
+			if interval == taskInterval {
+				s.options.Logger.Warn("archive task failed; retrying", "task", name, "error", err)
+			}
+			interval = min(2*interval, maxTaskInterval)
+		}
+		if diskio.Sleep(ctx, interval) != nil {
+			return
+		}
+	}
+}
+
+const (
+	// snapshotBytesPerSecond paces the periodic snapshots.
+	snapshotBytesPerSecond = 128 << 20
+	// The cost of a replay is counted in payments. A block and an entry each cost as much as these many.
+	BlockReplayCost = 200
+	EntryReplayCost = 2
+	// DefaultMinSnapshotCost is the replay cost at which a snapshot is due.
+	DefaultMinSnapshotCost = 1_000_000
+	// snapshotBytesPerCost postpones the snapshot of a large ledger, so that snapshots write at most
+	// about as many bytes as blocks do.
+	snapshotBytesPerCost = 128
+)
+
+// Options configures the files of one node.
+type Options struct {
+	Directory string
+	Genesis   *chain.Genesis
+	// GenesisAccountsFile is the path of the ledger snapshot at block 0. A gateway has none.
+	GenesisAccountsFile string
+	Logger              *slog.Logger
+	// Remote reads from the producers. On a producer it may be nil.
+	Remote *archiveclient.Client
+	// Verifier knows the key changes of all stored blocks. If it is nil, the keys of the genesis apply.
+	Verifier *chain.Verifier
+	// HandleDownload is called when a producer has downloaded the snapshot at height.
+	HandleDownload func(ctx context.Context, height uint64)
+	// MinSnapshotCost and MinFastForwardCost replace their defaults unless they are 0.
+	MinSnapshotCost, MinFastForwardCost int64
+}
+
+// Files is the files from which a node rebuilds its ledger: snapshots, and the final blocks after them.
+// Its owner appends to Blocks, and then calls CountReplayCost, raises Height and notifies Progress.
+type Files struct {
+	options   Options
+	Blocks    *history.Blocks
+	snapshots *snapshotSet
+	// genesisBytes is the size of the genesis accounts file, or 0.
+	genesisBytes int64
+	// snapshotJitter is the fraction by which snapshots come early, so that those of several nodes do not coincide.
+	snapshotJitter float64
+
+	// Height is the newest block that the writer has finished, or that Restore has returned.
+	Height atomic.Uint64
+	// replayCost is the sum of getReplayCost over the blocks after the newest snapshot.
+	replayCost atomic.Int64
+	// recentBlockCost is a moving average of getReplayCost.
+	recentBlockCost atomic.Int64
+	// Progress is notified when height or the coverage of a Store's index grows.
+	Progress broadcast.Signal
+}
+
+// Open opens a producer's files, and creates options.Directory if it is missing.
+func Open(options Options) (*Files, error) {
+	files := new(Files)
+	return files, files.open(options, KeptSnapshotCount)
+}
+
+func (s *Files) open(options Options, snapshotCount int) error {
+	verifier, err := archiveclient.SelectVerifier(options.Verifier, options.Genesis)
+	if err != nil {
+		return err
+	}
+	options.MinSnapshotCost = cmp.Or(options.MinSnapshotCost, DefaultMinSnapshotCost)
+	options.MinFastForwardCost = cmp.Or(options.MinFastForwardCost, defaultMinFastForwardCost)
+	s.options, s.snapshotJitter = options, rand.Float64()/4
+	if info, err := os.Stat(options.GenesisAccountsFile); err == nil {
+		s.genesisBytes = info.Size()
+	}
+	if _, err = diskio.PrepareDirectory(options.Directory); err != nil {
+		return err
+	}
+	if s.Blocks, err = history.OpenBlocks(filepath.Join(options.Directory, datadir.BlocksName), verifier, options.Logger); err != nil {
+		return err
+	}
+	if s.snapshots, err = openSnapshotSet(filepath.Join(options.Directory, datadir.SnapshotsName), snapshotCount); err != nil {
+		return err
+	}
+	s.Height.Store(max(s.Blocks.GetCoverage().GetHeight(), s.snapshots.getNewest().height))
+	return nil
+}
+
+// GetSnapshotHeight returns the block of the newest snapshot, or 0.
+func (s *Files) GetSnapshotHeight() uint64 { return s.snapshots.getNewest().height }
+
+// GetFallbackHeight returns the block from which Restore replays if the newest snapshot is corrupt.
+func (s *Files) GetFallbackHeight() uint64 { return s.snapshots.getFallbackHeight() }
+
+// GetSnapshotPath returns the file of the snapshot at height.
+func (s *Files) GetSnapshotPath(height uint64) string { return s.snapshots.getPath(height) }
+
+// GetRecentBlockCost returns the average replay cost of the newest blocks, counted in payments.
+func (s *Files) GetRecentBlockCost() uint64 { return uint64(s.recentBlockCost.Load()) }
+
+// getStateBytes returns the size of the newest snapshot, or of the genesis accounts.
+func (s *Files) getStateBytes() int64 {
+	return max(s.snapshots.getNewest().byteCount, s.genesisBytes)
+}
+
+// DurableHeight returns a height that Restore would reach from the local disk after a power loss. It does
+// not block. It falls if a block after the newest snapshot turns out to be corrupt.
+func (s *Files) DurableHeight() uint64 {
+	gap, _ := s.Blocks.GetCoverage().FindGap(s.snapshots.getNewest().height+1, math.MaxUint64)
+	return gap.First - 1
+}
+
+func getReplayCost(block *chain.Block) int64 {
+	return BlockReplayCost + EntryReplayCost*int64(len(block.Entries)) + int64(block.SealEntry().Count)
+}
+
+// CountReplayCost brings the next snapshot nearer by the cost of a stored block.
+func (s *Files) CountReplayCost(block *chain.Block) {
+	const averagedBlockCount = 8
+	cost := getReplayCost(block)
+	s.replayCost.Add(cost)
+	s.recentBlockCost.Add((cost - s.recentBlockCost.Load()) / averagedBlockCount)
+}
+
+// SaveSnapshotIfDue saves one if the replay would take too long, or would stop at a missing block.
+func (s *Files) SaveSnapshotIfDue(ctx context.Context, source archiveapi.SnapshotSource) error {
+	dueCost := max(s.options.MinSnapshotCost, s.getStateBytes()/snapshotBytesPerCost)
+	dueCost -= int64(s.snapshotJitter * float64(dueCost))
+	if s.replayCost.Load() < dueCost && s.Height.Load() <= s.DurableHeight() {
+		return nil
+	}
+	return s.SaveSnapshot(ctx, source)
+}
+
+// SaveSnapshot stores the live state.
+func (s *Files) SaveSnapshot(ctx context.Context, source archiveapi.SnapshotSource) error {
+	start, cost := time.Now(), s.replayCost.Load()
+	file, err := diskio.CreateUncachedPendingFile(s.snapshots.directory, diskio.ChunkBytes)
+	if err != nil {
+		return err
+	}
+	defer file.Discard()
+	seal, err := source.WriteSnapshot(diskio.LimitWriter(ctx, file, diskio.NewByteLimiter(snapshotBytesPerSecond)))
+	if err != nil {
+		return fmt.Errorf("write snapshot: %w", err)
+	}
+	if seal.Block == 0 {
+		return nil
+	}
+	// A snapshot ahead of the stored blocks would let a restart skip those blocks, on every producer at once.
+	if err := s.Progress.WaitUntil(ctx, func() bool { return s.Height.Load() >= seal.Block }); err != nil {
+		return err
+	}
+	if err := s.snapshots.commit(file, seal.Block); err != nil {
+		return err
+	}
+	s.replayCost.Add(-min(cost, s.replayCost.Load()))
+	s.options.Logger.Info("saved snapshot", "block", seal.Block, "duration", time.Since(start))
+	return nil
+}

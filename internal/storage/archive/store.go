@@ -1,0 +1,309 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/zamora-pay/zanzibar/internal/base/broadcast"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/linkauth"
+	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
+	"github.com/zamora-pay/zanzibar/internal/state/ledger"
+	"github.com/zamora-pay/zanzibar/internal/storage/archive/archiveapi"
+	"github.com/zamora-pay/zanzibar/internal/storage/archive/archiveclient"
+	"github.com/zamora-pay/zanzibar/internal/storage/archive/certupload"
+	"github.com/zamora-pay/zanzibar/internal/storage/archive/scrub"
+	"github.com/zamora-pay/zanzibar/internal/storage/archive/statefiles"
+	"github.com/zamora-pay/zanzibar/internal/storage/datadir"
+	"github.com/zamora-pay/zanzibar/internal/storage/history"
+)
+
+// maxCommitBlocks bounds the blocks of one sync, so that a backlog frees its memory as it drains.
+const maxCommitBlocks = 16
+
+// Options configures a Store.
+type Options struct {
+	Directory string
+	Genesis   *chain.Genesis
+	// GenesisAccountsFile is the path of the ledger snapshot at block 0.
+	GenesisAccountsFile string
+	// RetentionBlocks is the number of newest blocks that stay readable. 0 keeps all.
+	RetentionBlocks uint64
+	// Logger defaults to slog.Default.
+	Logger *slog.Logger
+	// Remote reads from the other producers. It may be nil.
+	Remote *archiveclient.Client
+	// Signer signs final blocks as the producer with ProducerIndex. It may be nil.
+	Signer        chain.Signer
+	ProducerIndex uint8
+	// Verifier knows the key changes of all stored blocks. If it is nil, the keys of the genesis apply.
+	Verifier *chain.Verifier
+
+	// minSnapshotCost and minFastForwardCost replace their defaults in tests.
+	minSnapshotCost, minFastForwardCost int64
+	// scrubPause and inventoryPeriod replace their defaults in tests.
+	scrubPause, inventoryPeriod time.Duration
+}
+
+// Store is a producer's archive. It is safe for concurrent use.
+type Store struct {
+	options Options
+	// state holds the snapshots and the height. It shares blocks.
+	state        *statefiles.Files
+	blocks       *history.Blocks
+	genesisSeal  *chain.Entry
+	certificates *history.Certificates
+	finality     *history.FinalityFiles
+	index        *history.Index
+	prunedIndex  history.PrunedIndex
+	scrubber     *scrub.Scrubber
+	// rewriteMutex keeps a backup from missing the blocks that a rewrite moves between files.
+	rewriteMutex sync.RWMutex
+	// uploader is nil without Options.Remote.
+	uploader      *certupload.Uploader
+	authenticator *linkauth.Authenticator
+
+	// peerFloor is the block below which a gap is permanent, because every peer has pruned it.
+	peerFloor atomic.Uint64
+	// copiedVoids holds the void marks that peers supplied for blocks that were not indexed.
+	copiedVoids atomic.Pointer[history.VoidSet]
+	// queued is notified when mu changes.
+	queued broadcast.Signal
+
+	// mu is never held during I/O. An element leaves it only once it is on disk.
+	mu struct {
+		sync.Mutex
+		blocks       []*chain.Block
+		certificates map[uint64]chain.BlockCertificates
+	}
+}
+
+// Open opens the archive in options.Directory, which it creates if it is missing. Call Restore, then Run.
+func Open(options Options) (*Store, error) {
+	options.scrubPause = cmp.Or(options.scrubPause, defaultScrubPause)
+	options.inventoryPeriod = cmp.Or(options.inventoryPeriod, defaultInventoryPeriod)
+	options.Logger = cmp.Or(options.Logger, slog.Default())
+	store := &Store{options: options, genesisSeal: options.Genesis.BuildSeal()}
+	store.mu.certificates = map[uint64]chain.BlockCertificates{}
+	store.scrubber = scrub.New()
+	verifier, err := archiveclient.SelectVerifier(options.Verifier, options.Genesis)
+	if err != nil {
+		return nil, err
+	}
+	store.authenticator = linkauth.New(wire.RoleProducer, verifier)
+	if options.Remote != nil {
+		store.uploader = certupload.NewUploader(options.Remote)
+	}
+	if err := store.openFiles(options, verifier); err != nil {
+		return nil, fmt.Errorf("open archive %s: %w", options.Directory, err)
+	}
+	store.loadCopiedVoids()
+	return store, nil
+}
+
+func (s *Store) openFiles(options Options, verifier *chain.Verifier) (err error) {
+	s.state, err = statefiles.Open(statefiles.Options{
+		Directory: options.Directory, Genesis: options.Genesis, GenesisAccountsFile: options.GenesisAccountsFile, Logger: options.Logger,
+		Remote: options.Remote, Verifier: verifier, HandleDownload: s.copyVoidsBeforeSnapshot,
+		MinSnapshotCost: options.minSnapshotCost, MinFastForwardCost: options.minFastForwardCost,
+	})
+	if err != nil {
+		return err
+	}
+	s.blocks = s.state.Blocks
+	if s.certificates, err = history.OpenCertificates(s.getPath(datadir.CertificatesName), len(s.options.Genesis.BrokerKeys)); err != nil {
+		return err
+	}
+	if s.finality, err = history.OpenFinalityFiles(s.getPath(datadir.FinalityName)); err != nil {
+		return err
+	}
+	if s.prunedIndex, err = history.OpenPrunedIndex(s.getPath(datadir.PrunedIndexName), s.options.Logger); err != nil {
+		return err
+	}
+	s.index, err = history.OpenIndex(s.getPath(datadir.IndexName), s.options.Logger)
+	return err
+}
+
+// Restore is statefiles.Files.Restore. It may be called again while Run is running.
+func (s *Store) Restore(ctx context.Context) (*ledger.Ledger, *chain.Entry, error) {
+	accounts, seal, err := s.state.Restore(ctx)
+	if err == nil {
+		s.mu.Lock()
+		s.state.Height.Store(seal.Block)
+		s.mu.Unlock()
+		s.state.Progress.Notify()
+	}
+	return accounts, seal, err
+}
+
+// DurableHeight is statefiles.Files.DurableHeight.
+func (s *Store) DurableHeight() uint64 { return s.state.DurableHeight() }
+
+func (s *Store) getPath(name string) string { return filepath.Join(s.options.Directory, name) }
+
+// Close releases the files. Call it after Run has returned.
+func (s *Store) Close() error { return errors.Join(s.index.Close(), s.prunedIndex.Close()) }
+
+// Append queues the final block that follows the previous one, or the result of the last Restore. It
+// does not block. The caller bounds the queue by watching DurableHeight.
+func (s *Store) Append(block *chain.Block) {
+	s.mu.Lock()
+	s.mu.blocks = append(s.mu.blocks, block)
+	s.mu.Unlock()
+	s.queued.Notify()
+}
+
+// CountMissingBlocks returns the number of retained blocks that are not stored, and that the backfill
+// has yet to download. It does not block.
+func (s *Store) CountMissingBlocks() uint64 {
+	// A block enters the coverage before height reaches it, so height is read first.
+	height := s.state.Height.Load()
+	return s.blocks.GetCoverage().CountMissing(s.GetCompleteFloor(), height)
+}
+
+// GetCompleteFloor returns the block from which on every block is stored, or can be fetched.
+func (s *Store) GetCompleteFloor() uint64 { return max(s.getRetentionFloor(), s.peerFloor.Load()) }
+
+// getRetentionFloor returns the oldest block after the genesis that may be served.
+func (s *Store) getRetentionFloor() uint64 {
+	if height, retention := s.state.Height.Load(), s.options.RetentionBlocks; retention != 0 && height > retention {
+		return height - retention + 1
+	}
+	return 1
+}
+
+// Run writes blocks, certificates and snapshots, applies the retention, scrubs and fills gaps. It returns
+// nil once ctx has ended and the queued blocks are written, or the first I/O error of the writer.
+func (s *Store) Run(ctx context.Context, source archiveapi.SnapshotSource) error {
+	group, groupCtx := errgroup.WithContext(ctx)
+	// The index is flushed while the next blocks are written. The writer waits for the previous flush, which bounds the memory.
+	flushRequests := make(chan struct{})
+	group.Go(func() error { return s.writeQueue(groupCtx, flushRequests) })
+	group.Go(func() error { return s.flushIndex(groupCtx, flushRequests) })
+	group.Go(func() error {
+		s.exchangeSignatures(groupCtx)
+		return nil
+	})
+	if s.uploader != nil {
+		group.Go(func() error {
+			s.uploader.Run(groupCtx)
+			return nil
+		})
+	}
+	for name, task := range map[string]func(context.Context) error{
+		"snapshot":     func(ctx context.Context) error { return s.state.SaveSnapshotIfDue(ctx, source) },
+		"compact":      s.compact,
+		"reindex":      s.reindex,
+		"backfill":     s.backfill,
+		"pruned index": s.copyPrunedIndex,
+		"scrub":        func(ctx context.Context) error { return s.scrubAfterPause(ctx, source) },
+		"rewrite":      s.rewriteBlockFiles,
+		"replication":  s.measureReplication,
+		"voids":        func(ctx context.Context) error { return s.copyVoids(ctx, s.state.Height.Load()) },
+	} {
+		group.Go(func() error {
+			s.state.RepeatTask(groupCtx, name, task)
+			return nil
+		})
+	}
+	if err := group.Wait(); err != nil && ctx.Err() == nil {
+		return fmt.Errorf("archive %s: %w", s.options.Directory, err)
+	}
+	return nil
+}
+
+func (s *Store) writeQueue(ctx context.Context, flushRequests chan<- struct{}) error {
+	writer := s.blocks.NewWriter()
+	defer writer.Close()
+	for {
+		queued := s.queued.GetChannel()
+		isStopping := ctx.Err() != nil
+		s.mu.Lock()
+		blocks := s.mu.blocks[:min(len(s.mu.blocks), maxCommitBlocks)]
+		certificates := slices.Collect(maps.Values(s.mu.certificates))
+		s.mu.Unlock()
+
+		if err := s.writeCertificates(ctx, certificates); err != nil {
+			return err
+		}
+		if err := s.writeBlocks(ctx, writer, blocks); err != nil {
+			return err
+		}
+		if len(blocks) > 0 {
+			select {
+			case flushRequests <- struct{}{}:
+			case <-ctx.Done():
+			}
+			continue
+		} else if isStopping {
+			return writer.Finish(ctx)
+		}
+		select {
+		case <-queued:
+		case <-time.After(certificateDelay):
+		case <-ctx.Done():
+		}
+	}
+}
+
+// writeBlocks stores blocks, which are the front of the queue, and removes them from it.
+func (s *Store) writeBlocks(ctx context.Context, writer *history.BlockWriter, blocks []*chain.Block) error {
+	if len(blocks) == 0 {
+		return nil
+	}
+	if err := s.storeBlocks(ctx, writer, blocks); err != nil {
+		return err
+	}
+	for _, block := range blocks {
+		s.state.CountReplayCost(block)
+	}
+	s.mu.Lock()
+	s.state.Height.Store(max(s.state.Height.Load(), blocks[len(blocks)-1].Number()))
+	s.mu.blocks = slices.Delete(s.mu.blocks, 0, len(blocks))
+	s.mu.Unlock()
+	s.state.Progress.Notify()
+	return nil
+}
+
+func (s *Store) flushIndex(ctx context.Context, requests <-chan struct{}) error {
+	for {
+		select {
+		case <-requests:
+			if err := s.index.Flush(ctx); err != nil {
+				return err
+			}
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+// storeBlocks makes blocks durable and indexes them in memory.
+func (s *Store) storeBlocks(ctx context.Context, writer *history.BlockWriter, blocks []*chain.Block) error {
+	for _, block := range blocks {
+		if s.blocks.GetCoverage().Covers(block.Number(), block.Number()) {
+			continue
+		}
+		if err := writer.Append(ctx, block); err != nil {
+			return err
+		}
+	}
+	if err := writer.Commit(); err != nil {
+		return err
+	}
+	for _, block := range blocks {
+		s.index.Add(block)
+	}
+	return nil
+}

@@ -1,0 +1,276 @@
+package history
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"path/filepath"
+	"slices"
+	"sort"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/time/rate"
+
+	"github.com/zamora-pay/zanzibar/internal/base/diskio"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+)
+
+const (
+	// maxMemoryItems and maxMemoryRuns bound the adjacent runs in memory, which a restart has to rebuild.
+	maxMemoryItems = 1 << 20
+	maxMemoryRuns  = 128
+	// Write rates. Flushes keep up with 1,300,000 payments per second, and merges with 400,000.
+	flushBytesPerSecond = 64 << 20
+	mergeBytesPerSecond = 64 << 20
+)
+
+// Index maps keys to slots. It is safe for concurrent use.
+//
+// It is a list of immutable sorted runs, each for its own range of blocks. A new block is a run in memory.
+// Adjacent runs are flushed to one file, and adjacent files are merged. Nothing is ever updated, so it
+// needs no log: whatever a crash or a corrupt file loses is a gap in the coverage, and the caller adds
+// those blocks again.
+type Index struct {
+	directory     string
+	logger        *slog.Logger
+	flushLimiter  *rate.Limiter
+	mergeLimiter  *rate.Limiter
+	maxMemoryRuns int
+	// isCondensed is set for a PrunedIndex.
+	isCondensed bool
+	coverage    atomic.Pointer[Coverage]
+	// flushMutex lets one caller at a time flush.
+	flushMutex sync.Mutex
+	// mu is held for reading during a lookup, so that no file is closed under it.
+	mu struct {
+		sync.RWMutex
+		// runs are in block order and do not overlap.
+		runs []*run
+	}
+}
+
+// OpenIndex opens the index files in directory. It deletes those that are corrupt or superseded.
+func OpenIndex(directory string, logger *slog.Logger) (*Index, error) {
+	names, err := diskio.PrepareDirectory(directory)
+	if err != nil {
+		return nil, err
+	}
+	var ranges []Range
+	for _, name := range names {
+		if blocks, isValid := parseRangeName(name, runSuffix); isValid {
+			ranges = append(ranges, blocks)
+		}
+	}
+	slices.SortFunc(ranges, func(a, b Range) int { return cmp.Or(cmp.Compare(a.First, b.First), cmp.Compare(b.Last, a.Last)) })
+	index := &Index{
+		directory: directory, logger: logger, maxMemoryRuns: maxMemoryRuns,
+		flushLimiter: diskio.NewByteLimiter(flushBytesPerSecond), mergeLimiter: diskio.NewByteLimiter(mergeBytesPerSecond),
+	}
+	var obsoleteNames []string
+	for _, blocks := range ranges {
+		name := blocks.formatName(runSuffix)
+		if count := len(index.mu.runs); count > 0 && blocks.First <= index.mu.runs[count-1].blocks.Last {
+			obsoleteNames = append(obsoleteNames, name)
+		} else if opened, err := openRun(filepath.Join(directory, name), blocks); errors.Is(err, errCorrupt) {
+			logger.Error("index file is corrupt; its blocks will be indexed again", "error", err)
+			obsoleteNames = append(obsoleteNames, name)
+		} else if err != nil {
+			return nil, errors.Join(err, index.Close())
+		} else {
+			index.mu.runs = append(index.mu.runs, opened)
+		}
+	}
+	index.rebuildCoverage()
+	return index, removeFiles(directory, obsoleteNames)
+}
+
+func (x *Index) rebuildCoverage() {
+	ranges := make([]Range, len(x.mu.runs))
+	for position, current := range x.mu.runs {
+		ranges[position] = current.blocks
+	}
+	x.coverage.Store(new(buildCoverage(ranges)))
+}
+
+// GetCoverage returns the blocks that are indexed.
+func (x *Index) GetCoverage() Coverage { return *x.coverage.Load() }
+
+// Add indexes block in memory, unless it is indexed already. Call Flush after it.
+func (x *Index) Add(block *chain.Block) {
+	number := block.Number()
+	if !x.GetCoverage().Covers(number, number) {
+		x.addRun(number, buildItems(block))
+	}
+}
+
+func (x *Index) addRun(number uint64, items []item) {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	if !x.GetCoverage().Covers(number, number) {
+		x.insertRun(&run{blocks: Range{number, number}, items: items, itemCount: int64(len(items))})
+	}
+}
+
+func (x *Index) insertRun(added *run) {
+	position := sort.Search(len(x.mu.runs), func(position int) bool { return x.mu.runs[position].blocks.First > added.blocks.First })
+	x.mu.runs = slices.Insert(x.mu.runs, position, added)
+	x.rebuildCoverage()
+}
+
+// Flush writes the runs in memory to files once they reach their bound. It blocks while the disk is full.
+func (x *Index) Flush(ctx context.Context) error {
+	x.flushMutex.Lock()
+	defer x.flushMutex.Unlock()
+	for inputs := x.chooseFlush(); inputs != nil; inputs = x.chooseFlush() {
+		err := diskio.RetryWhileFull(ctx, x.logger, func() error { return x.replaceRuns(ctx, inputs, x.flushLimiter) })
+		if err != nil {
+			return fmt.Errorf("flush the index: %w", err)
+		}
+	}
+	return nil
+}
+
+// chooseFlush returns adjacent runs in memory that have reached a bound, or that a file follows.
+func (x *Index) chooseFlush() []*run {
+	x.mu.RLock()
+	defer x.mu.RUnlock()
+	var group []*run
+	var itemCount int64
+	for _, next := range x.mu.runs {
+		if len(group) > 0 && next.blocks.First != group[len(group)-1].blocks.Last+1 {
+			group, itemCount = nil, 0
+		}
+		if next.file == nil {
+			group, itemCount = append(group, next), itemCount+next.itemCount
+		}
+		if len(group) > 0 && (next.file != nil || itemCount >= maxMemoryItems || len(group) >= x.maxMemoryRuns) {
+			return group
+		}
+	}
+	return nil
+}
+
+// Compact does at most one merge. It reports whether more may be due. A merge that meets a full disk is
+// given up, which frees its space. One caller at a time.
+func (x *Index) Compact(ctx context.Context) (bool, error) {
+	inputs := chooseMerge(x.listRuns())
+	if len(inputs) == 0 {
+		return false, nil
+	}
+	err := x.replaceRuns(ctx, inputs, x.mergeLimiter)
+	if corrupt, isCorrupt := errors.AsType[*runError](err); isCorrupt {
+		return true, x.dropCorruptRun(corrupt)
+	}
+	return err == nil, err
+}
+
+// replaceRuns replaces adjacent runs with one file.
+func (x *Index) replaceRuns(ctx context.Context, inputs []*run, limiter *rate.Limiter) error {
+	blocks := Range{inputs[0].blocks.First, inputs[len(inputs)-1].blocks.Last}
+	return x.writeRun(ctx, blocks, limiter, func(output io.Writer) error {
+		if x.isCondensed {
+			return condenseRuns(output, inputs, blocks, true)
+		}
+		return mergeRuns(output, inputs, blocks)
+	})
+}
+
+// writeRun stores what write produces as the file of blocks, in place of the runs in that range.
+func (x *Index) writeRun(ctx context.Context, blocks Range, limiter *rate.Limiter, write func(io.Writer) error) error {
+	path := x.getPath(blocks)
+	err := diskio.WriteFile(path, func(output io.Writer) error { return write(diskio.LimitWriter(ctx, output, limiter)) })
+	if err != nil {
+		return err
+	}
+	merged, err := openRun(path, blocks)
+	if err != nil {
+		return err
+	}
+	// A run that replaced a corrupt input during the merge is superseded too.
+	return x.removeRuns(func(current *run) bool {
+		return current.blocks.Last >= blocks.First && current.blocks.First <= blocks.Last
+	}, merged)
+}
+
+// removeRuns removes the runs that match and inserts replacement, unless it is nil, in one step.
+func (x *Index) removeRuns(matches func(*run) bool, replacement *run) error {
+	var removed []*run
+	x.mu.Lock()
+	x.mu.runs = slices.DeleteFunc(x.mu.runs, func(current *run) bool {
+		isMatch := matches(current)
+		if isMatch && current.file != nil {
+			removed = append(removed, current)
+		}
+		return isMatch
+	})
+	if replacement != nil {
+		x.insertRun(replacement)
+	} else {
+		x.rebuildCoverage()
+	}
+	x.mu.Unlock()
+	var names []string
+	for _, current := range removed {
+		_ = current.file.Close()
+		if replacement == nil || current.blocks != replacement.blocks {
+			names = append(names, current.blocks.formatName(runSuffix))
+		}
+	}
+	return removeFiles(x.directory, names)
+}
+
+func (x *Index) dropCorruptRun(corrupt *runError) error {
+	x.logger.Error("index file is corrupt; its blocks will be indexed again", "error", corrupt)
+	return x.removeRuns(func(current *run) bool { return current == corrupt.run }, nil)
+}
+
+// Lookup returns the first slots of key, up to limit, from the slot from through the block last, in
+// order. It also returns the coverage that it searched: the result says nothing about other blocks.
+func (x *Index) Lookup(key Key, from chain.Slot, last uint64, limit int) ([]chain.Slot, Coverage, error) {
+	slots, coverage, err := x.searchRuns(item{key, packSlot(from)}, last, limit)
+	if corrupt, isCorrupt := errors.AsType[*runError](err); isCorrupt {
+		return nil, nil, errors.Join(fmt.Errorf("%w: %w", ErrMissing, err), x.dropCorruptRun(corrupt))
+	}
+	return slots, coverage, err
+}
+
+func (x *Index) searchRuns(start item, last uint64, limit int) ([]chain.Slot, Coverage, error) {
+	var slots []chain.Slot
+	visit := func(next item) bool {
+		isMatch := next.key == start.key && next.getSlot().Block <= last && len(slots) < limit
+		if isMatch {
+			slots = append(slots, next.getSlot())
+		}
+		return isMatch
+	}
+	buffer := make(page, diskio.PageBytes)
+	x.mu.RLock()
+	defer x.mu.RUnlock()
+	for _, current := range x.mu.runs {
+		if current.blocks.Last >= start.getSlot().Block && current.blocks.First <= last && len(slots) < limit {
+			if err := current.scan(start, buffer, visit); err != nil {
+				return nil, nil, err
+			}
+		}
+	}
+	return slots, x.GetCoverage(), nil
+}
+
+// Close closes the files. Afterwards the index covers nothing.
+func (x *Index) Close() error {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	var err error
+	for _, current := range x.mu.runs {
+		if current.file != nil {
+			err = errors.Join(err, current.file.Close())
+		}
+	}
+	x.mu.runs = nil
+	x.rebuildCoverage()
+	return err
+}

@@ -1,0 +1,105 @@
+package history
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"math/bits"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+)
+
+// Key is a short index key: a kind in the top two bits, and 62 bits of a hash. Different values can
+// share a key, so the caller checks a match against the block.
+type Key uint64
+
+const (
+	paymentKind Key = iota << 62
+	addressKind
+	blockKind
+	// VoidKey has the void marks as its slots. No other value shares it.
+	VoidKey
+)
+
+// GetPaymentKey returns the key whose slot holds the payment with hash.
+func GetPaymentKey(hash common.Hash) Key {
+	return paymentKind | Key(binary.BigEndian.Uint64(hash[:])>>2)
+}
+
+// GetBlockKey returns the key whose slot is in the block with hash.
+func GetBlockKey(hash common.Hash) Key { return blockKind | Key(binary.BigEndian.Uint64(hash[:])>>2) }
+
+// GetAddressKey returns the key whose slots hold the payments from or to address. It hashes the address
+// because a payer can choose any receiver, such as many with one prefix.
+func GetAddressKey(address common.Address) Key {
+	hash := sha256.Sum256(address[:])
+	return addressKind | Key(binary.BigEndian.Uint64(hash[:])>>2)
+}
+
+// addressKeyCache is a direct-mapped cache of GetAddressKey, which spares the hash for the busy addresses of a block.
+type addressKeyCache [1 << 12]struct {
+	address common.Address
+	// key is 0 in an empty slot, which is no key of addressKind.
+	key Key
+}
+
+func (c *addressKeyCache) getKey(address *common.Address) Key {
+	cached := &c[int(binary.BigEndian.Uint16(address[common.AddressLength-2:]))%len(c)]
+	if cached.key == 0 || cached.address != *address {
+		cached.address, cached.key = *address, GetAddressKey(*address)
+	}
+	return cached.key
+}
+
+// slotIndexBits holds every index of a block of chain.MaxBlockByteLimit. The block has the other 40 bits.
+const slotIndexBits = 24
+
+// item is one element of the index. Items are ordered by key and then by slot.
+type item struct {
+	key  Key
+	slot uint64
+}
+
+func packSlot(slot chain.Slot) uint64 {
+	return min(slot.Block, 1<<(64-slotIndexBits)-2)<<slotIndexBits + min(uint64(slot.Index), 1<<slotIndexBits)
+}
+
+func (i item) getSlot() chain.Slot {
+	return chain.Slot{Block: i.slot >> slotIndexBits, Index: uint32(i.slot & (1<<slotIndexBits - 1))}
+}
+
+func (i item) isBefore(other item) bool { return i.computeBorrow(other) == 1 }
+
+// computeBorrow returns 1 if i is before other, and else 0. It has no branch to mispredict.
+func (i item) computeBorrow(other item) uint64 {
+	_, borrow := bits.Sub64(i.slot, other.slot, 0)
+	_, borrow = bits.Sub64(uint64(i.key), uint64(other.key), borrow)
+	return borrow
+}
+
+func compareItems(a, b item) int {
+	if a.isBefore(b) {
+		return -1
+	} else if a == b {
+		return 0
+	}
+	return 1
+}
+
+// buildItems returns the items of block, in order.
+func buildItems(block *chain.Block) []item {
+	seal := block.SealEntry()
+	items := make([]item, 0, 3*int(seal.Count)+2)
+	items = append(items, item{GetBlockKey(seal.Seal().BlockHash), packSlot(chain.Slot{Block: seal.Block})})
+	if mark, isMarked := chain.GetVoidMark(seal.Seal().Header); isMarked {
+		items = append(items, item{VoidKey, packSlot(mark)})
+	}
+	addressKeys := new(addressKeyCache)
+	for index, payment := range block.Payments() {
+		slot := packSlot(chain.Slot{Block: seal.Block, Index: index})
+		items = append(items, item{GetPaymentKey(payment.Hash), slot}, item{addressKeys.getKey(&payment.Sender), slot}, item{addressKeys.getKey(&payment.To), slot})
+	}
+	return slices.Compact(sortItems(items))
+}

@@ -1,0 +1,104 @@
+package history
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+
+	"github.com/ethereum/go-ethereum/rlp"
+
+	"github.com/zamora-pay/zanzibar/internal/base/diskio"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+)
+
+// recoverFile finishes a file that was being written, without its torn records at the end. It reads the disk:
+// if the last sync of the previous process failed, the page cache holds records that no later sync writes.
+func (b *Blocks) recoverFile(name string, first uint64, verifier *chain.Verifier) error {
+	path := filepath.Join(b.directory, name)
+	stored, err := diskio.OpenUncached(context.Background(), path, nil)
+	if err != nil {
+		return err
+	}
+	defer stored.Close()
+	if err := checkBlockFormat(stored); err != nil {
+		return err
+	}
+	records := scanBlockRecords(stored, stored.Size, first)
+	for len(records) > 0 && records[len(records)-1].verify() != nil {
+		records = records[:len(records)-1]
+	}
+	source, end := &blockFile{blocks: Range{first, first + uint64(len(records)) - 1}, name: name}, int64(0)
+	for _, record := range records {
+		source.offsets, end = append(source.offsets, record.offset), record.getEnd()
+	}
+	if err := b.salvageBlocks(readLeniently(stored, end, stored.Size), source.blocks.Last, verifier); err != nil {
+		return fmt.Errorf("store the intact blocks after offset %d again: %w", end, err)
+	}
+	if len(records) == 0 {
+		return os.Remove(path)
+	}
+	file, err := os.OpenFile(path, os.O_RDWR, 0)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	b.insertFile(source)
+	if err := file.Sync(); err != nil {
+		return err
+	}
+	// On a full disk the file stays readable through its offsets in memory.
+	if err := b.finishFile(source, file, end); !diskio.IsDiskFull(err) {
+		return err
+	}
+	return nil
+}
+
+// readLeniently returns the bytes from start to end, with zeros in place of unreadable ones.
+func readLeniently(file io.ReaderAt, start, end int64) []byte {
+	data := make([]byte, end-start)
+	for offset := start; offset < end; offset = offset&^(diskio.PageBytes-1) + diskio.PageBytes {
+		count, _ := file.ReadAt(data[offset-start:], offset)
+		offset += int64(count)
+	}
+	return data
+}
+
+// salvageBlocks writes to new files each block after previousNumber whose body is intact in data, the part of
+// a file that the chain of headers does not reach. A corrupt header then loses no block, not even its own.
+func (b *Blocks) salvageBlocks(data []byte, previousNumber uint64, verifier *chain.Verifier) error {
+	// A start does not wait for space.
+	ctx, cancel := context.WithCancelCause(context.Background())
+	cancel(errors.New("the disk is full"))
+	writer := b.NewWriter()
+	defer writer.Close()
+	for len(data) > 0 {
+		// The data of a payment can imitate a body, but not the signature of its seal.
+		block, rest := decodeLeadingBlock(data)
+		if block == nil || block.Number() <= previousNumber || !verifier.VerifyEntry(block.SealEntry()) {
+			data = data[1:]
+			continue
+		}
+		b.logger.Warn("salvaged a block after a corrupt record", "block", block.Number(), "directory", b.directory)
+		if err := writer.Append(ctx, block); err != nil {
+			return err
+		}
+		data, previousNumber = rest, block.Number()
+	}
+	return writer.Finish(ctx)
+}
+
+// decodeLeadingBlock returns the block whose encoding starts data, or nil, and the bytes after it.
+func decodeLeadingBlock(data []byte) (*chain.Block, []byte) {
+	content, rest, err := rlp.SplitList(data)
+	if err != nil {
+		return nil, nil
+	}
+	if _, extra, err := rlp.SplitList(content); err != nil || len(extra) > 0 {
+		return nil, nil
+	}
+	block, _ := chain.DecodeBlock(data[:len(data)-len(rest)])
+	return block, rest
+}

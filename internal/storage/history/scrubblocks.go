@@ -1,0 +1,188 @@
+package history
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/zamora-pay/zanzibar/internal/base/diskio"
+)
+
+func (b *Blocks) listFiles() []*blockFile {
+	b.mu.RLock()
+	defer b.mu.RUnlock()
+	return slices.Clone(b.mu.files)
+}
+
+// Scrub checks every record and table on the disk. A corrupt block leaves the coverage. It returns the number
+// of files with new damage. The order is random, so that frequent restarts leave no file unchecked.
+func (b *Blocks) Scrub(ctx context.Context, pace diskio.Pacer) (damagedCount int, _ error) {
+	sources := b.listFiles()
+	rand.Shuffle(len(sources), func(left, right int) { sources[left], sources[right] = sources[right], sources[left] })
+	for _, source := range sources {
+		// The name changes only under the lock, so a file that is listed and absent is lost.
+		b.mu.RLock()
+		state, isListed := source.clone(), slices.Contains(b.mu.files, source)
+		file, err := diskio.OpenUncached(ctx, filepath.Join(b.directory, state.name), pace)
+		b.mu.RUnlock()
+		var corrupt []uint64
+		var isTableCorrupt bool
+		if err == nil {
+			corrupt, isTableCorrupt = state.findDamage(file, file.Size)
+			_ = file.Close()
+		} else if errors.Is(err, fs.ErrNotExist) {
+			corrupt, _ = state.findDamage(bytes.NewReader(nil), 0)
+		} else {
+			return damagedCount, err
+		}
+		if ctx.Err() != nil {
+			return damagedCount, ctx.Err()
+		}
+		if isListed && b.recordDamage(source, corrupt, isTableCorrupt) {
+			damagedCount++
+		}
+	}
+	return damagedCount, nil
+}
+
+func (f *blockFile) clone() blockFile {
+	cloned := *f
+	cloned.corrupt = slices.Clone(f.corrupt)
+	return cloned
+}
+
+// findDamage returns the blocks of f that are corrupt in file and not marked so, and reports whether the table is corrupt.
+func (f *blockFile) findDamage(file io.ReaderAt, fileBytes int64) (corrupt []uint64, isTableCorrupt bool) {
+	// end is the end of the previous record, or -1 if its header is corrupt.
+	var end int64
+	var offsets []int64
+	for number := f.blocks.First; number <= f.blocks.Last; number++ {
+		record, err := readBlockRecord(file, fileBytes, end, number)
+		if err != nil {
+			record, err = locateRecord(file, fileBytes, f.blocks.First, recordOffsets{f.offsets, f.blocks.Last}, number)
+		}
+		if end = -1; err == nil {
+			offsets, end, err = append(offsets, record.offset), record.getEnd(), record.verify()
+		}
+		if _, isMarked := slices.BinarySearch(f.corrupt, number); err != nil && !isMarked {
+			corrupt = append(corrupt, number)
+		}
+	}
+	if f.offsets != nil || len(corrupt)+len(f.corrupt) > 0 {
+		return corrupt, false
+	}
+	expected := encodeTable(offsets)
+	actual := make([]byte, len(expected))
+	return nil, end+int64(len(actual)) != fileBytes || readAt(file, actual, end) != nil || !bytes.Equal(actual, expected)
+}
+
+// recordDamage marks the result of findDamage, and reports whether any of it is new.
+func (b *Blocks) recordDamage(source *blockFile, corrupt []uint64, isTableCorrupt bool) bool {
+	b.mu.Lock()
+	name, isNew := source.name, len(corrupt) > 0 || isTableCorrupt && !source.isTableCorrupt
+	source.isTableCorrupt = source.isTableCorrupt || isTableCorrupt
+	b.mu.Unlock()
+	if isNew {
+		b.markCorrupt(source, corrupt...)
+		b.logger.Error("block file is corrupt", "path", filepath.Join(b.directory, name), "corrupt_block_count", len(corrupt))
+	}
+	return isNew
+}
+
+// RewriteDamagedFiles replaces each finished file with damage, once all its blocks are readable from it or from
+// another file. The marks of corruption are in memory only, so a restart would count such a file as intact.
+// It must not run concurrently with itself or VisitFiles.
+func (b *Blocks) RewriteDamagedFiles(ctx context.Context, limitWriter func(io.Writer) io.Writer) (err error) {
+	var damaged []*blockFile
+	b.mu.RLock()
+	for _, source := range b.mu.files {
+		if source.offsets == nil && (source.isTableCorrupt || len(source.corrupt) > 0) && b.GetCoverage().Covers(source.blocks.First, source.blocks.Last) {
+			damaged = append(damaged, source)
+		}
+	}
+	b.mu.RUnlock()
+	for _, source := range damaged {
+		if ctx.Err() == nil {
+			err = errors.Join(err, b.rewriteFile(source, limitWriter))
+		}
+	}
+	return err
+}
+
+func (b *Blocks) rewriteFile(source *blockFile, limitWriter func(io.Writer) io.Writer) error {
+	path := filepath.Join(b.directory, source.name)
+	err := diskio.WriteFile(path, func(output io.Writer) error {
+		output = limitWriter(output)
+		var offsets []int64
+		for number, end := source.blocks.First, int64(0); number <= source.blocks.Last; number++ {
+			var encoded []byte
+			err := b.readRecord(number, func(record *blockRecord) (err error) {
+				encoded, err = record.readWhole()
+				return err
+			})
+			if err == nil {
+				_, err = output.Write(encoded)
+			}
+			if err != nil {
+				return err
+			}
+			offsets, end = append(offsets, end), end+int64(len(encoded))
+		}
+		_, err := output.Write(encodeTable(offsets))
+		return err
+	})
+	if err != nil {
+		return fmt.Errorf("rewrite %s: %w", path, err)
+	}
+	b.logger.Info("repaired a block file", "path", path)
+
+	// The finished files inside the range held the replacements of the corrupt blocks.
+	var supersededNames []string
+	b.mu.Lock()
+	b.mu.files = slices.DeleteFunc(b.mu.files, func(file *blockFile) bool {
+		isSuperseded := file.offsets == nil && source.blocks.Contains(file.blocks.First) && source.blocks.Contains(file.blocks.Last)
+		if isSuperseded && file.name != source.name {
+			supersededNames = append(supersededNames, file.name)
+		}
+		return isSuperseded
+	})
+	b.insertFile(&blockFile{blocks: source.blocks, name: source.name})
+	b.rebuildCoverage()
+	b.mu.Unlock()
+	return removeFiles(b.directory, supersededNames)
+}
+
+// VisitFiles calls visit with each block file, open, and its name at that moment. Files may be appended to,
+// finished and pruned meanwhile. It checks each file just before, and fails on damage that was not known.
+func (b *Blocks) VisitFiles(visit func(name string, file *os.File) error) error {
+	for _, source := range b.listFiles() {
+		b.mu.RLock()
+		state, isListed := source.clone(), slices.Contains(b.mu.files, source)
+		file, err := os.Open(filepath.Join(b.directory, state.name))
+		b.mu.RUnlock()
+		if errors.Is(err, fs.ErrNotExist) && (!isListed || len(state.corrupt) > 0) {
+			continue
+		} else if err != nil {
+			return err
+		}
+		info, err := file.Stat()
+		if err == nil {
+			if corrupt, isTableCorrupt := state.findDamage(file, info.Size()); b.recordDamage(source, corrupt, isTableCorrupt) {
+				err = fmt.Errorf("block file %s is %w; try again after its repair", state.name, errCorrupt)
+			} else {
+				err = visit(state.name, file)
+			}
+		}
+		if err = errors.Join(err, file.Close()); err != nil {
+			return err
+		}
+	}
+	return nil
+}

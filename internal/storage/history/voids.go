@@ -1,0 +1,54 @@
+package history
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+)
+
+// VoidSet holds all void marks of the final blocks of Coverage, in order. It is immutable.
+type VoidSet struct {
+	Coverage Coverage
+	Marks    []chain.VoidMark
+}
+
+// NewVoidSet returns the marks of blocks, which are consecutive.
+func NewVoidSet(blocks []*chain.Block) (set VoidSet) {
+	for _, block := range blocks {
+		if mark, isMarked := chain.GetVoidMark(block.SealEntry().Seal().Header); isMarked {
+			set.Marks = append(set.Marks, mark)
+		}
+	}
+	if len(blocks) > 0 {
+		set.Coverage = Coverage{{blocks[0].Number(), blocks[len(blocks)-1].Number()}}
+	}
+	return set
+}
+
+func compareMarkToBlock(mark chain.VoidMark, number uint64) int {
+	return cmp.Compare(mark.Block, number)
+}
+
+// Merge returns the union of s and other.
+func (s VoidSet) Merge(other VoidSet) VoidSet {
+	marks := slices.Concat(s.Marks, other.Marks)
+	slices.SortFunc(marks, func(a, b chain.VoidMark) int { return compareMarkToBlock(a, b.Block) })
+	return VoidSet{buildCoverage(slices.Concat(s.Coverage, other.Coverage)), slices.Compact(marks)}
+}
+
+// Select returns the part of s that lies in blocks.
+func (s VoidSet) Select(blocks Range) (selected VoidSet) {
+	selected.Coverage = s.Coverage.Intersect(Coverage{blocks})
+	start, _ := slices.BinarySearchFunc(s.Marks, blocks.First, compareMarkToBlock)
+	for ; start < len(s.Marks) && s.Marks[start].Block <= blocks.Last; start++ {
+		selected.Marks = append(selected.Marks, s.Marks[start])
+	}
+	return selected
+}
+
+// ReadVoidSet returns the set in the file at path, or the empty set if there is no such file.
+func ReadVoidSet(path string) (VoidSet, error) { return readCheckedFile[VoidSet](path) }
+
+// WriteFile replaces the file at path atomically.
+func (s VoidSet) WriteFile(path string) error { return writeCheckedFile(path, &s) }

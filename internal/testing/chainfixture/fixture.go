@@ -1,0 +1,94 @@
+// Package chainfixture builds valid chains, forks and an in-memory backend for the tests of
+// proofs, readers, the auditor and the SDK.
+package chainfixture
+
+import (
+	"crypto/ed25519"
+	"math/big"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/state/allocation"
+	"github.com/zamora-pay/zanzibar/internal/state/ledger"
+)
+
+// WalletCount is the number of funded devnet wallets.
+const WalletCount = 16
+
+const brokerCount = 5
+
+// Network is a genesis with the private keys of its nodes.
+type Network struct {
+	Genesis   *chain.Genesis
+	Producers []chain.Signer
+	Brokers   []chain.Signer
+	accounts  *ledger.Ledger
+	changes   []chain.ConfigChange
+}
+
+// must returns value, and panics on an error, which is a mistake in the calling test.
+func must[Value any](value Value, err error) Value {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+// NewNetwork returns a network whose keys derive from seed.
+func NewNetwork(seed byte) *Network {
+	genesis := chain.NewDefaultGenesis()
+	network := &Network{Genesis: genesis, accounts: must(allocation.Build(genesis, WalletCount, nil, func(int, int) {}))}
+	var seeds [][ed25519.SeedSize]byte
+	var keys []chain.PublicKey
+	for index := range byte(chain.ProducerCount + brokerCount) {
+		seeds = append(seeds, [ed25519.SeedSize]byte{seed, index})
+		keys = append(keys, chain.PublicKey(ed25519.NewKeyFromSeed(seeds[index][:]).Public().(ed25519.PublicKey)))
+	}
+	genesis.ProducerKeys, genesis.BrokerKeys = keys[:chain.ProducerCount], keys[chain.ProducerCount:]
+	var signers []chain.Signer
+	for _, keySeed := range seeds {
+		signers = append(signers, chain.NewSigner(genesis, keySeed))
+	}
+	network.Producers, network.Brokers = signers[:chain.ProducerCount], signers[chain.ProducerCount:]
+	return network
+}
+
+// CloneAccounts returns the opening balances.
+func (n *Network) CloneAccounts() *ledger.Ledger { return n.accounts.Clone() }
+
+// SignPayment returns a payment from the devnet wallet with index sender.
+func (n *Network) SignPayment(sender, nonce uint64, receiver common.Address, value int64, memo []byte) *chain.Payment {
+	_, greatestBaseFee := n.GetSchedule().GetBaseFeeRange(0)
+	chainID := new(big.Int).SetUint64(n.Genesis.ChainID)
+	transaction := types.MustSignNewTx(allocation.DeriveDevnetKey(sender), types.LatestSignerForChainID(chainID), &types.DynamicFeeTx{
+		ChainID: chainID, Nonce: nonce, To: &receiver, Value: big.NewInt(value), Data: memo,
+		Gas: chain.ComputeGasUsed(memo, 0, 0), GasFeeCap: new(big.Int).SetUint64(greatestBaseFee),
+	})
+	payment := must(chain.ParsePayment(n.Genesis, must(transaction.MarshalBinary())))
+	payment.Sender = allocation.DeriveDevnetAddress(sender)
+	return payment
+}
+
+// Certify returns a certificate for promised. Broker i acknowledges acknowledged[i].
+func (n *Network) Certify(promised *chain.Entry, acknowledged ...*chain.Entry) *chain.Certificate {
+	certificate := &chain.Certificate{Prefix: promised.Prefix()}
+	certificate.Signature = n.Producers[chain.GetEpochOwner(promised.Epoch)].Sign(chain.DomainCertificate, promised.Block, promised.Prefix().Statement())
+	for broker, entry := range acknowledged {
+		certificate.Acks = append(certificate.Acks, chain.BrokerAck{
+			Broker: uint8(broker), Prefix: entry.Prefix(),
+			Signature: n.Brokers[broker].Sign(chain.DomainBrokerAck, entry.Block, entry.Prefix().Statement()),
+		})
+	}
+	return certificate
+}
+
+// SignFinality returns the certificate of block with the signatures of the producers with those indexes.
+func (n *Network) SignFinality(block chain.BlockSummary, producers ...uint8) chain.FinalityCertificate {
+	certificate := chain.FinalityCertificate{Block: block}
+	for _, producer := range producers {
+		certificate.Signatures = append(certificate.Signatures, chain.SignFinality(block, producer, n.Producers[producer]))
+	}
+	return certificate
+}

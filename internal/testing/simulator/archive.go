@@ -1,0 +1,88 @@
+package simulator
+
+import (
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
+	"github.com/zamora-pay/zanzibar/internal/state/ledger"
+)
+
+// The model of the archive keeps only a height per producer. Its blocks are those of the one final
+// chain, which Append checks.
+
+const (
+	// archiveFailureDuration is the time that a request takes when no producer can answer it.
+	archiveFailureDuration = 100 * time.Millisecond
+	maxArchiveLag          = 300 * time.Millisecond
+)
+
+// archiveBlock stores a final block of a producer.
+func (f *follower) archiveBlock(block *chain.Block) {
+	n, c := f.node, f.node.cluster
+	if f.appendedHeight++; block.Number() != f.appendedHeight {
+		c.fail(CheckFinality, "%s archived block %d, expected %d", n, block.Number(), f.appendedHeight)
+	}
+	c.recordFinal(n, block.SealEntry().Position())
+	var finish func()
+	finish = func() {
+		if n.disk.hangCount > 0 && !f.process.isStopped {
+			c.runAfter(maxArchiveLag, finish)
+		} else if !f.process.isStopped {
+			n.disk.archivedHeight = max(n.disk.archivedHeight, block.Number())
+		}
+	}
+	c.runAfter(c.drawDuration(c.fsyncDuration, maxArchiveLag)+n.disk.extraDuration, finish)
+}
+
+// findArchive returns another producer in reach of client that has the block, or nil, and the duration of the request.
+func (c *cluster) findArchive(client *node, number uint64) (*node, time.Duration) {
+	first := c.random.IntN(chain.ProducerCount)
+	for offset := range chain.ProducerCount {
+		server := c.nodes[(first+offset)%chain.ProducerCount]
+		if duration, isReachable := c.getRoundTrip(client, server); isReachable && server != client && server.follower.getFinalHeight() >= number {
+			return server, duration
+		}
+	}
+	return nil, archiveFailureDuration
+}
+
+func (c *cluster) downloadBlock(client *node, number uint64) (*chain.Block, time.Duration) {
+	server, duration := c.findArchive(client, number)
+	if server == nil {
+		return nil, duration
+	}
+	return c.history.blocks[number], duration
+}
+
+func (c *cluster) findFinalPayment(client *node, hash common.Hash, through uint64) (*chainview.PaymentRecord, time.Duration, error) {
+	server, duration := client, c.fsyncDuration
+	if client.sealer == nil {
+		server, duration = c.findArchive(client, through)
+	}
+	if server == nil {
+		return nil, duration, chainview.ErrUnavailable
+	}
+	p := c.clients.byHash[hash]
+	if !p.isFinal() || p.finalSlot.Block > through {
+		return nil, duration, nil
+	}
+	seal := c.history.blocks[p.finalSlot.Block].SealEntry().Seal()
+	return &chainview.PaymentRecord{Status: chainview.StatusFinal, Payment: p.Payment, Slot: p.finalSlot, BlockHash: seal.BlockHash}, duration, nil
+}
+
+// buildLedger returns the state after the final block height, and the seal of that block.
+func (c *cluster) buildLedger(height uint64) (*ledger.Ledger, *chain.Entry) {
+	state := c.history.genesisLedger.Clone()
+	for _, block := range c.history.blocks[1 : height+1] {
+		for _, entry := range block.Entries {
+			if _, err := state.ApplyEntry(entry); err != nil {
+				panic(err)
+			}
+		}
+	}
+	state.Release(state.Checkpoint())
+	return state, c.history.blocks[height].SealEntry()
+}

@@ -1,0 +1,181 @@
+package simulator
+
+import (
+	"fmt"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"runtime/debug"
+	"time"
+
+	"github.com/zamora-pay/zanzibar/internal/gateway/replica"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
+)
+
+const (
+	brokerCount = 5
+	// monitorPeriod is the time between the checks that no message triggers.
+	monitorPeriod = 50 * time.Millisecond
+	// maxEventsPerMonitorPeriod is far above what any workload causes. More means a message loop.
+	maxEventsPerMonitorPeriod = 100_000
+	// maxOpensPerMonitorPeriod allows each producer a few changes of role. More means an election loop.
+	maxOpensPerMonitorPeriod = 12
+)
+
+// settings are the parameters of a cluster that hold for a whole run.
+type settings struct {
+	gatewayCount int
+	turnLength   uint64
+	// limits are those of every replica, and its step also that of every sealer. A small window makes the gateways search the archive.
+	limits replica.Limits
+	// linkDelay and fsyncDuration are the least values. Each message and write takes up to twice as long.
+	linkDelay, fsyncDuration time.Duration
+	maxClockSkewPPM          int64
+	// loadDuration is how long before each start of a producer its process began.
+	loadDuration time.Duration
+	// paymentPeriod is the mean time between payments. irregularPercent of them are not plain transfers.
+	paymentPeriod    time.Duration
+	irregularPercent int
+	walletCount      int
+	// paymentWeight is the number of real payments whose CPU time a sealer spends on each simulated one. With 0, computation is free.
+	paymentWeight int
+	// changeCount is the number of configuration changes. With 0, signatures are constants.
+	changeCount int
+	// maxSealGap, maxServedSealGap and allowsVoids state what the faults of the run may cost.
+	maxSealGap, maxServedSealGap time.Duration
+	allowsVoids                  bool
+}
+
+// cluster is one simulation.
+type cluster struct {
+	scheduler
+	settings
+	tracer  Tracer
+	genesis *chain.Genesis
+	// nodes holds the producers, then the brokers, then the gateways.
+	nodes                        []*node
+	producers, brokers, gateways nodeSet
+
+	network network
+	history history
+	clients clients
+	// signingKeys and configuration are nil if changeCount is 0.
+	signingKeys   signingKeys
+	configuration *configurationRecord
+	// onElection holds faults that wait for the next proposal or handover.
+	onElection []func()
+
+	violation *Violation
+	// digest depends on the time and the order of all events.
+	digest, eventCount, monitoredEventCount uint64
+	monitoredOpenCount                      int
+}
+
+// newCluster returns a cluster whose nodes and clients have started.
+func newCluster(random *rand.Rand, parameters settings, tracer Tracer) *cluster {
+	c := &cluster{scheduler: scheduler{random: random}, settings: parameters, tracer: tracer, genesis: chain.NewDefaultGenesis()}
+	c.genesis.TurnLength, c.genesis.RecordByteLimit = c.turnLength, chain.MinRecordByteLimit
+	c.genesis.ProducerKeys, c.genesis.BrokerKeys = make([]chain.PublicKey, chain.ProducerCount), make([]chain.PublicKey, brokerCount)
+	state := c.createWallets()
+	if c.changeCount > 0 {
+		c.createGenesisKeys()
+		c.startChanges()
+	}
+	c.initializeHistory(state)
+	c.producers = c.addNodes(wire.RoleProducer, chain.ProducerCount)
+	c.brokers = c.addNodes(wire.RoleBroker, brokerCount)
+	c.gateways = c.addNodes(wire.RoleGateway, c.gatewayCount)
+	for _, n := range c.nodes {
+		c.runAfter(c.drawDuration(0, 20*time.Millisecond), n.start)
+	}
+	c.runAfter(monitorPeriod, c.monitor)
+	c.runAfter(200*time.Millisecond, c.generateLoad)
+	return c
+}
+
+func (c *cluster) addNodes(role wire.Role, count int) (added nodeSet) {
+	for index := range count {
+		n := &node{cluster: c, id: wire.NodeID{Role: role, Index: uint16(index)}, index: len(c.nodes)}
+		n.logger = slog.New(slog.DiscardHandler)
+		if c.tracer.Output != nil {
+			n.logger = slog.New(slog.NewTextHandler(traceWriter{n}, &slog.HandlerOptions{ReplaceAttr: dropTimeAndLevel}))
+		}
+		n.disk.isInitialized = true
+		c.nodes, added = append(c.nodes, n), added|n.toSet()
+	}
+	return added
+}
+
+func (c *cluster) getNode(id wire.NodeID) *node {
+	return c.nodes[[...]int{wire.RoleBroker: chain.ProducerCount, wire.RoleGateway: chain.ProducerCount + brokerCount}[id.Role]+int(id.Index)]
+}
+
+// runFor runs the events of the next duration, unless there is a violation.
+func (c *cluster) runFor(duration time.Duration) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			c.fail(CheckPanic, "%v\n%s", cause, debug.Stack())
+		}
+	}()
+	deadline := c.now + duration
+	for c.violation == nil && c.heap[0].at <= deadline {
+		next := c.takeNext()
+		c.digest = (c.digest ^ uint64(c.now)) * 0x100000001b3
+		if c.eventCount++; c.eventCount-c.monitoredEventCount > maxEventsPerMonitorPeriod {
+			c.fail(CheckBounds, "more than %d events in %s", maxEventsPerMonitorPeriod, monitorPeriod)
+		}
+		if next.action != nil {
+			next.action()
+		} else {
+			next.receiver.receive(next.input)
+		}
+	}
+	c.now = deadline
+}
+
+func (c *cluster) monitor() {
+	c.monitoredEventCount, c.monitoredOpenCount = c.eventCount, c.history.openCount+c.history.soloOpenCount
+	c.checkSealGap()
+	for n := range c.iterate(c.producers) {
+		n.updateSealDuty()
+	}
+	c.runAfter(monitorPeriod, c.monitor)
+}
+
+// fail records the first violation, which ends the run.
+func (c *cluster) fail(check Check, format string, arguments ...any) {
+	if c.violation == nil {
+		c.violation = &Violation{Check: check, At: c.now, Detail: fmt.Sprintf(format, arguments...)}
+		c.trace("VIOLATION %v", c.violation)
+	}
+}
+
+// Tracer selects what a run prints. The zero value prints nothing. Tracing does not change a run.
+type Tracer struct {
+	// Output gets the faults, the nodes' logs, the entries and the clients' calls.
+	Output io.Writer
+	// The messages that are sent from MessagesFrom until MessagesUntil are printed too.
+	MessagesFrom, MessagesUntil time.Duration
+}
+
+func (c *cluster) trace(format string, arguments ...any) {
+	if c.tracer.Output != nil {
+		fmt.Fprintf(c.tracer.Output, "%10.6f %s\n", c.now.Seconds(), fmt.Sprintf(format, arguments...))
+	}
+}
+
+// traceWriter prefixes each log line of a node with the virtual time.
+type traceWriter struct{ node *node }
+
+func (w traceWriter) Write(line []byte) (int, error) {
+	w.node.cluster.trace("%s %s", w.node, line[:len(line)-1])
+	return len(line), nil
+}
+
+func dropTimeAndLevel(_ []string, attribute slog.Attr) slog.Attr {
+	if attribute.Key == slog.TimeKey || attribute.Key == slog.LevelKey {
+		return slog.Attr{}
+	}
+	return attribute
+}

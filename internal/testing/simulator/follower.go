@@ -1,0 +1,129 @@
+package simulator
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/zamora-pay/zanzibar/internal/base/monotime"
+	"github.com/zamora-pay/zanzibar/internal/gateway"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
+	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
+	"github.com/zamora-pay/zanzibar/internal/state/ledger"
+)
+
+// gatewaySnapshotPercent is the share of a gateway's block downloads that install a snapshot instead.
+const gatewaySnapshotPercent = 10
+
+// follower is the shell and the environment of a gateway.Machine, in a gateway or in a producer.
+type follower struct {
+	node    *node
+	machine *gateway.Machine
+	process *process
+	// view is the newest view that has been checked.
+	view  *chainview.View
+	calls []*call
+	reads []barrierRead
+	// statusLookups holds those that wait for a barrier.
+	statusLookups []*statusLookup
+	reachability  [chain.ProducerCount]reachability
+	// brokerSentAt holds the send time of each broker's newest report that has arrived.
+	brokerSentAt [brokerCount]time.Duration
+	// appendedHeight is the newest block that a producer has passed to its archive.
+	appendedHeight uint64
+	// preconfirmedAt is the start of the newest call that ended with a preconfirmation.
+	preconfirmedAt time.Duration
+	// promises holds the preconfirmations that this process gave and has not yet shown as honored or void.
+	promises []*promise
+	proofs   proofArchiver
+}
+
+func (n *node) startGateway() {
+	c := n.cluster
+	n.logRelay, n.linkProcess = gateway.NewRelay(c.genesis, n), n.addProcess(n.relay, nil)
+	var download func(monotime.Time)
+	download = func(monotime.Time) {
+		source, duration := c.findArchive(n, 0)
+		if source == nil {
+			n.linkProcess.post(duration, download)
+			return
+		}
+		state, final := c.buildLedger(source.follower.getFinalHeight())
+		n.linkProcess.post(duration, func(monotime.Time) { n.startFollower(state, final) })
+	}
+	download(0)
+}
+
+func (n *node) startFollower(state *ledger.Ledger, final *chain.Entry) {
+	c, f := n.cluster, &follower{node: n, appendedHeight: final.Block}
+	options := gateway.Options{Genesis: c.genesis, ID: n.id, Environment: f, Logger: n.logger, Ledger: state, Final: final, Limits: c.limits}
+	f.proofs = proofArchiver{follower: f, archived: map[uint64]chain.BlockCertificates{}}
+	options.Archiver = &f.proofs
+	f.machine = gateway.New(options)
+	f.view, f.process, n.follower = f.machine.Replica().View(), n.addProcess(f.handleMessage, f.step), f
+}
+
+func (f *follower) getFinalHeight() uint64 { return f.view.Final.Block }
+
+func (f *follower) handleMessage(now monotime.Time, received *input) {
+	if sender := received.from.Node; sender.Role == wire.RoleBroker {
+		f.brokerSentAt[sender.Index] = max(f.brokerSentAt[sender.Index], received.sentAt)
+	}
+	f.machine.HandleMessage(now, received.from, received.message)
+}
+
+func (f *follower) step(now monotime.Time) monotime.Time {
+	c, wakeAt := f.node.cluster, f.machine.Step(now)
+	if view := f.machine.Replica().View(); view != f.view {
+		c.checkView(f, view)
+		f.view = view
+		c.checkPromises(f)
+		c.checkProofs(f)
+	}
+	for _, completion := range f.machine.TakeCompletions() {
+		completion.Submission.Done(completion.Record, completion.Error)
+	}
+	if len(f.reads) > 0 {
+		f.reads = slices.DeleteFunc(f.reads, func(read barrierRead) bool { return c.tryFinishRead(f, now, &read) })
+	}
+	f.stepStatusLookups(now)
+	return wakeAt
+}
+
+// Send implements gateway.Environment.
+func (f *follower) Send(to wire.Address, message wire.Message) {
+	f.node.cluster.send(f.node, true, to, message)
+}
+
+// RequestBlock implements gateway.Environment.
+func (f *follower) RequestBlock(number uint64) {
+	n, c := f.node, f.node.cluster
+	if source, duration := c.findArchive(n, number); source != nil && n.id.Role == wire.RoleGateway && c.drawPercent(gatewaySnapshotPercent) {
+		state, final := c.buildLedger(source.follower.getFinalHeight())
+		f.process.post(duration, func(now monotime.Time) {
+			c.trace("%s installs the snapshot of block %d", n, final.Block)
+			f.machine.InstallSnapshot(now, state, final)
+			f.machine.HandleBlock(now, nil)
+		})
+		return
+	}
+	block, duration := c.downloadBlock(n, number)
+	f.process.post(duration, func(now monotime.Time) { f.machine.HandleBlock(now, block) })
+}
+
+// RequestLookup implements gateway.Environment.
+func (f *follower) RequestLookup(hash common.Hash, through uint64) {
+	record, duration, err := f.node.cluster.findFinalPayment(f.node, hash, through)
+	f.process.post(duration, func(now monotime.Time) { f.machine.HandleLookup(now, hash, record, err) })
+}
+
+// RequestFinalBlock implements gateway.Environment. Only a producer calls it, for a block of its own archive.
+func (f *follower) RequestFinalBlock(number uint64) {
+	c := f.node.cluster
+	f.process.post(c.fsyncDuration, func(now monotime.Time) { f.machine.HandleFinalBlock(now, c.history.blocks[number]) })
+}
+
+// GetOldestHeight implements gateway.Environment. The model of the archive prunes nothing.
+func (*follower) GetOldestHeight() uint64 { return 0 }

@@ -1,0 +1,190 @@
+package simulator
+
+import (
+	"encoding/json"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"testing"
+)
+
+// patch replaces the one occurrence of original in a file under internal/.
+type patch struct{ path, original, replacement string }
+
+// mutation is a defect, the test that must find it, and the check that must report it.
+type mutation struct {
+	name    string
+	patches []patch
+	test    string
+	check   Check
+}
+
+var mutations = []mutation{
+	{
+		name:    "one producer's approval suffices for a change",
+		patches: []patch{{"protocol/chain/schedule.go", "len(change.Approvals) != FinalityQuorum", "len(change.Approvals) == 0"}},
+		test:    "TestConfigurationChangesUnderRandomFaults", check: CheckConfiguration,
+	},
+	{
+		name:    "a node signs with its old key for one more block",
+		patches: []patch{{"protocol/chain/signature.go", "GetKey(s.Setting, s.Index, block)", "GetKey(s.Setting, s.Index, max(block, 1)-1)"}},
+		test:    "TestConfigurationChangesUnderRandomFaults", check: CheckConfiguration,
+	},
+	{
+		name:    "a status ignores the forks and the abandoned batches of the producers",
+		patches: []patch{{"gateway/status.go", " && query.isHeld {", " && false {"}},
+		test:    "TestStoredPaymentIsNeverUnknown", check: CheckStatus,
+	},
+	{
+		name: "the gate trusts a successful read",
+		patches: []patch{
+			// Any answer makes the view fresh and its heartbeats and their proofs recent.
+			{"producer/logclient/reader.go", "	for index := range g.reads {\n", `	c.reader.provenAt = now
+	c.reader.record(view, now, g.address)
+	for _, aged := range view.Heartbeats {
+		c.reader.evidence.SentAt[aged.Heartbeat.Producer] = now
+		c.reader.evidence.Proofs[aged.Heartbeat.Producer].Height, c.reader.evidence.Proofs[aged.Heartbeat.Producer].At = aged.Heartbeat.Tip.Block, now
+	}
+	for index := range g.reads {
+`},
+		},
+		test: "TestFrozenTail", check: CheckCadence,
+	},
+	{
+		name:    "the watchdog never expires",
+		patches: []patch{{"producer/watchdog/watchdog.go", "return now >= w.deadline", "return false"}, {"producer/rotation/deadline.go", "return m.watchdog.GetDeadline()", "return 1 << 62"}},
+		test:    "TestWatchdogSealsWhileAnElectionHangs", check: CheckCadence,
+	},
+	{
+		name:    "an open executes its whole parent in one step",
+		patches: []patch{{"state/execution/chain.go", "paymentCount <= 0 && entry.Kind == chain.KindBatch", "false"}},
+		test:    "TestSurvivorSealsWhileItExecutesALongChain", check: CheckCadence,
+	},
+	{
+		name:    "batches are capped by count only",
+		patches: []patch{{"producer/sequencer/sequencer.go", "uint64(batchBytes+recordBytes) <= s.genesis.RecordByteLimit", "len(s.payments) < 64"}},
+		test:    "TestPoisonBurst", check: CheckBounds,
+	},
+	{
+		name: "a broker acknowledges before its fsync",
+		patches: []patch{{"broker/ack.go", "		isNeeded = isNeeded || len(source.writing) > 0\n",
+			"		isNeeded = isNeeded || len(source.writing) > 0\n		for _, entry := range source.writing {\n			m.sendAck(now, source, entry)\n		}\n"}},
+		test: "TestRandomSeeds", check: CheckDurability,
+	},
+	{
+		name:    "two brokers suffice for a preconfirmation",
+		patches: []patch{{"producer/logclient/certifier.go", "quorum := c.Genesis.BrokerQuorum()", "quorum := 2"}},
+		test:    "TestRandomSeeds", check: CheckDurability,
+	},
+	{
+		name:    "a recent peer ack passes for a barrier",
+		patches: []patch{{"producer/rotation/barrier.go", " && round <= m.barrier.confirmedRound", ""}},
+		test:    "TestSuspendedLeaderServesNoStaleBarrierRead", check: CheckLinearizability,
+	},
+	{
+		name:    "a producer ignores its promise",
+		patches: []patch{{"producer/rotation/machine.go", " || entry.Epoch < m.current.Promised {", " {"}},
+		test:    "TestPromiseFencesTheOldLeader", check: CheckFinality,
+	},
+	{
+		name:    "a producer votes from an empty disk",
+		patches: []patch{{"producer/storage.go", "state.Rotation.Marked = !s.IsInitialized || s.IsDamaged", "state.Rotation.Marked = s.IsDamaged"}},
+		test:    "TestLostDiskDoesNotVoteOnOneAnswer/wiped", check: CheckRecovery,
+	},
+	{
+		name:    "a solo seal has no void mark",
+		patches: []patch{{"producer/sequencer/block.go", "FindVoidIndex(tail[len(tail)-int(header.Offset):], header.Solo)", "FindVoidIndex(tail[:0], false)"}},
+		test:    "TestVoidNoticesOutliveTheirLeader", check: CheckPosition,
+	},
+	{
+		name:    "a gateway does not report a provisional void",
+		patches: []patch{{"gateway/replica/index.go", "p.addVoids(tree, entry, mark)", "_ = mark"}},
+		test:    "TestSurvivorVoidsWithTheLogDown", check: CheckVoidReport,
+	},
+	{
+		name:    "a solo chain without a void mark wins",
+		patches: []patch{{"producer/rotation/parent.go", "divergence.Kind == chain.KindOpen && divergence.Solo", "divergence != nil"}},
+		test:    "TestUnmarkedDivergenceDoesNotWin", check: CheckLinearizability,
+	},
+	{
+		name:    "a commit does not wait for the leader's disk",
+		patches: []patch{{"producer/rotation/machine.go", "own := m.durable.ownTip", "own := m.current.ownTip"}},
+		test:    "TestRandomSeeds", check: CheckFinality,
+	},
+	{
+		name:    "a gateway serves preconfirmations from a frozen view",
+		patches: []patch{{"gateway/freshness.go", "min(proofs.FinalUntil, m.getBrokerQuorumExpiry(proofs.FinalUntil))", "proofs.FinalUntil"}},
+		test:    "TestElevenOfTwelveGatewaysFrozen", check: CheckFreshness,
+	},
+	{
+		name:    "a payment is accepted from a seal that is not on disk",
+		patches: []patch{{"gateway/replica/replica.go", "return slot.Block <= r.viewStoredHeight", "return slot.Block > 0"}},
+		test:    "TestSoloProducerWithAHungDisk", check: CheckOutcome,
+	},
+	{
+		name:    "a seal is shown only once it is on disk",
+		patches: []patch{{"producer/rotation/visibility.go", "return seal, seal.Block - min(stored.Block, seal.Block)", "return stored, 0"}},
+		test:    "TestSoloProducerWithAHungDisk", check: CheckCadence,
+	},
+	{
+		name:    "a void drops the certificate of its block",
+		patches: []patch{{"gateway/replica/certificates.go", "[]*chain.DetachedCertificate{detached}", "[]*chain.DetachedCertificate{detached}[:0]"}},
+		test:    "TestSurvivorVoidsWithTheLogDown", check: CheckProof,
+	},
+}
+
+// TestMutations shows that the checks can fail. It builds this package's tests against patched sources.
+func TestMutations(t *testing.T) {
+	if testing.Short() {
+		t.Skip("each mutation needs a build of its own")
+	}
+	t.Parallel()
+	for _, current := range mutations {
+		t.Run(current.name, func(t *testing.T) {
+			t.Parallel()
+			pattern := "^" + strings.ReplaceAll(current.test, "/", "$/^") + "$"
+			command := exec.CommandContext(t.Context(), "go", "test", "-overlay", writeOverlay(t, current.patches), "-vet=off", "-count=1", "-failfast", "-run", pattern, ".")
+			output, err := command.CombinedOutput()
+			_, report, isReported := strings.Cut(string(output), "["+string(current.check)+"]")
+			if err == nil || !isReported {
+				t.Fatalf("%s did not fail with [%s]: %v\n%s", current.test, current.check, err, output)
+			}
+			report, _, _ = strings.Cut(report, "\n")
+			t.Logf("[%s]%s", current.check, report)
+		})
+	}
+}
+
+// writeOverlay writes the patched files, and returns the path of the overlay that names them.
+func writeOverlay(t *testing.T, patches []patch) string {
+	t.Helper()
+	directory, replacements := t.TempDir(), map[string]string{}
+	for index, current := range patches {
+		path, err := filepath.Abs(filepath.Join("../..", current.path))
+		if err != nil {
+			t.Fatal(err)
+		}
+		source, err := os.ReadFile(path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if count := strings.Count(string(source), current.original); count != 1 || replacements[path] != "" {
+			t.Fatalf("%s has %d occurrences of %q, expected 1 and one patch per file", current.path, count, current.original)
+		}
+		replacements[path] = filepath.Join(directory, strconv.Itoa(index)+".go")
+		if err := os.WriteFile(replacements[path], []byte(strings.Replace(string(source), current.original, current.replacement, 1)), 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	overlay, err := json.Marshal(map[string]any{"Replace": replacements})
+	if err != nil {
+		t.Fatal(err)
+	}
+	path := filepath.Join(directory, "overlay.json")
+	if err := os.WriteFile(path, overlay, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	return path
+}

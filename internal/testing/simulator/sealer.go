@@ -1,0 +1,165 @@
+package simulator
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/zamora-pay/zanzibar/internal/base/monotime"
+	"github.com/zamora-pay/zanzibar/internal/producer"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
+	"github.com/zamora-pay/zanzibar/internal/state/commitment"
+	"github.com/zamora-pay/zanzibar/internal/state/ledger"
+)
+
+const (
+	// simulatedEpoch is the wall clock at the start of a run.
+	simulatedEpoch = 1_800_000_000 * time.Second
+	// snapshotPercent is the share of the starts behind a peer that download its snapshot.
+	snapshotPercent = 25
+)
+
+// sealer is the shell and the environment of a producer.Machine.
+type sealer struct {
+	*node
+	machine   *producer.Machine
+	processor *processor
+	state     *ledger.Ledger
+	// dutySince is the time from which promise 1 holds this producer to seal, or 0 if it does not.
+	dutySince time.Duration
+	// isNewChain is set on a first start, which waits for both peers.
+	isNewChain, isResigned bool
+}
+
+func (n *node) startProducer() {
+	c, d := n.cluster, &n.disk
+	if source, _ := c.findArchive(n, d.archivedHeight+1); source != nil && c.drawPercent(snapshotPercent) {
+		d.archivedHeight = source.follower.getFinalHeight()
+		c.trace("%s downloads the snapshot of block %d", n, d.archivedHeight)
+	}
+	state, final := c.buildLedger(d.archivedHeight)
+	s := &sealer{node: n, state: state, isNewChain: d.isInitialized || d.state != nil && d.decodeState().Promised == 0}
+	n.sealer, s.processor = s, &processor{Builder: commitment.NewBuilder(), sealer: s}
+	n.startFollower(state.Clone(), final)
+	n.beginVoteRecord()
+	var err error
+	s.machine, err = producer.New(n.readClock(), producer.Options{
+		Genesis: c.genesis, Index: uint8(n.id.Index), Signer: n.newSigner(state.GetSchedule), Environment: s, Roots: s.processor,
+		Random: rand.New(rand.NewPCG(c.random.Uint64(), 0)), Logger: n.logger, Ledger: state, Final: final, LoadDuration: c.loadDuration,
+		StepPaymentCount: c.limits.StepPaymentCount,
+		Stored:           producer.Stored{Entries: slices.Clone(d.entries), State: d.state, IsDamaged: d.isMarked, IsInitialized: d.isInitialized},
+	})
+	if err != nil {
+		panic(err)
+	}
+	n.linkProcess = n.addProcess(s.handleMessage, s.step)
+}
+
+func (s *sealer) handleMessage(now monotime.Time, received *input) {
+	if !s.admitMessage(received) {
+		return
+	}
+	message := received.message
+	switch content := message.(type) {
+	case *wire.Submit:
+		message = s.cluster.verifySubmit(content)
+	case *wire.PeerStatus:
+		s.observeAnswer(received.from.Node, content)
+	}
+	s.machine.HandleMessage(now, received.from, message)
+}
+
+func (s *sealer) step(now monotime.Time) monotime.Time {
+	if s.isRollbackUndetectable(now) {
+		s.cluster.trace("%s has no witness of its rollback in reach, so the operator marks its disk", s)
+		s.crash()
+		s.disk.isMarked = true
+		s.start()
+		return now
+	}
+	wakeAt := s.machine.Step(now)
+	s.publishSchedule()
+	s.processor.chargeWork()
+	return wakeAt
+}
+
+// verifySubmit returns a copy of submit with the decoded payments and their senders.
+func (c *cluster) verifySubmit(submit *wire.Submit) *wire.Submit {
+	verified := *submit
+	verified.Payments = slices.Clone(submit.Payments)
+	for index := range verified.Payments {
+		submission := &verified.Payments[index]
+		submission.Payment = c.clients.byHash[chain.ComputeKeccak(submission.Raw)].Payment
+		submission.Sender = submission.Payment.Sender
+	}
+	return &verified
+}
+
+// resign starts a graceful stop.
+func (n *node) resign() {
+	if n.incarnation != nil {
+		s := n.sealer
+		n.cluster.trace("%s resigns", n)
+		s.isResigned = true
+		n.updateSealDuty()
+		n.linkProcess.post(0, func(monotime.Time) { s.machine.Resign() })
+	}
+}
+
+// Send implements producer.Environment.
+func (s *sealer) Send(to wire.Address, message wire.Message) {
+	s.cluster.observeProducerMessage(s.node, to, message)
+	s.processor.runAfterWork(func() { s.cluster.send(s.node, false, to, message) })
+}
+
+// RequestBlock implements producer.Environment.
+func (s *sealer) RequestBlock(number uint64) {
+	block, duration := s.cluster.downloadBlock(s.node, number)
+	s.linkProcess.post(duration, func(now monotime.Time) { s.machine.HandleBlock(now, block) })
+}
+
+// Resubmit implements producer.Environment.
+func (s *sealer) Resubmit(batches []*chain.Entry, firstBlock uint64) {
+	f := s.follower
+	f.process.post(localDelay, func(monotime.Time) { f.machine.Resubmit(batches, firstBlock) })
+}
+
+// GetResubmittedCount implements producer.Environment.
+func (s *sealer) GetResubmittedCount() uint64 { return s.follower.machine.GetResubmittedCount() }
+
+// PublishSeal implements producer.Environment.
+func (s *sealer) PublishSeal(seal *chain.Entry) {
+	if seal != nil {
+		s.processor.runAfterWork(func() { s.cluster.recordShownSeal(s.follower, seal) })
+	}
+}
+
+// GetShownFinalHeight implements producer.Environment.
+func (s *sealer) GetShownFinalHeight() uint64 { return s.follower.getFinalHeight() }
+
+// GetArchivedHeight implements producer.Environment.
+func (s *sealer) GetArchivedHeight() uint64 { return s.disk.archivedHeight }
+
+// IsVerifierOverloaded implements producer.Environment. Signature checks cost no time.
+func (*sealer) IsVerifierOverloaded() bool { return false }
+
+// GetUnixTime implements producer.Environment.
+func (s *sealer) GetUnixTime() uint64 {
+	return uint64((simulatedEpoch + s.cluster.now + s.wallClockOffset) / time.Second)
+}
+
+// findLeader returns the running producer that leads with the highest promise, or nil.
+func (c *cluster) findLeader() (leader *node) {
+	var promised uint64
+	for n := range c.iterate(c.producers) {
+		if n.isRunning() {
+			if status := n.getProducerStatus(); status.Leader == uint8(n.id.Index) && status.State.Promised >= promised {
+				leader, promised = n, status.State.Promised
+			}
+		}
+	}
+	return leader
+}
+
+func (n *node) getProducerStatus() producer.Status { return n.sealer.machine.GetStatus(n.readClock()) }

@@ -1,0 +1,262 @@
+// Package simulator runs the real producer, broker and gateway state machines on a virtual clock,
+// network and disk, injects faults, and checks the invariants against the ground truth.
+//
+// A run uses one goroutine and one random generator, so its seed reproduces it exactly. It ends with all
+// faults healed, and the cluster must then finalize, preconfirm, and resolve every accepted payment.
+// Sockets, files and the archive are models. So are signatures, below FirstChangeSeed.
+package simulator
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/zamora-pay/zanzibar/internal/gateway/replica"
+)
+
+// Check names an invariant of the design, and the promise that it keeps.
+type Check string
+
+// The checks.
+const (
+	CheckSealIsolation   Check = "I1 seal isolation"
+	CheckFinality        Check = "I2 finality"
+	CheckDurability      Check = "I3 durability (promise 2)"
+	CheckPosition        Check = "I4 position (promise 3)"
+	CheckVoidReport      Check = "I4 void report (promise 3)"
+	CheckCadence         Check = "I5 cadence (promise 1)"
+	CheckOutcome         Check = "I6 outcome (promise 4)"
+	CheckFreshness       Check = "I7 freshness (promise 5)"
+	CheckRecovery        Check = "I8 recovery"
+	CheckBounds          Check = "I9 bounds"
+	CheckAnswer          Check = "wrong answer"
+	CheckStatus          Check = "wrong status"
+	CheckProof           Check = "lost proof"
+	CheckLinearizability Check = "linearizability"
+	CheckLedger          Check = "ledger"
+	CheckConfiguration   Check = "configuration change"
+	CheckProgress        Check = "progress"
+	CheckPanic           Check = "panic"
+)
+
+// Violation is the first failed check of a run.
+type Violation struct {
+	Check  Check
+	At     time.Duration
+	Detail string
+}
+
+func (v *Violation) Error() string { return fmt.Sprintf("[%s] at %s: %s", v.Check, v.At, v.Detail) }
+
+const (
+	// logFaultSealGap bounds the seal gap when only the log fails, and singleLossSealGap when one producer does too.
+	logFaultSealGap   = 1050 * time.Millisecond
+	singleLossSealGap = 1300 * time.Millisecond
+	// recoveryTimeout bounds the time from the last fault to finality and preconfirmations at every node.
+	// It includes the delivery of messages that a fault has delayed.
+	recoveryTimeout = 15 * time.Second
+	// deliveredRecoveryTimeout bounds the time from that delivery, if overlapping faults have delayed it for longer.
+	deliveredRecoveryTimeout = time.Second
+)
+
+// Counts are the sums that show what runs have exercised.
+type Counts struct {
+	VirtualTime                                             time.Duration
+	Events, FinalBlocks, Payments, Reads, Statuses          int
+	QuorumEpochs, SoloEpochs, Voids, Rejections, OldAnswers int
+}
+
+// Result describes one run.
+type Result struct {
+	Counts
+	Seed uint64
+	// Violation is nil if all checks passed.
+	Violation *Violation
+	// Digest depends on the time and the order of all events.
+	Digest       uint64
+	WorstSealGap time.Duration
+}
+
+// Run runs the random faults and workload of seed.
+func Run(seed uint64, tracer Tracer) Result {
+	random := rand.New(rand.NewPCG(seed, 0x5eed))
+	parameters := settings{
+		gatewayCount: drawElement(random, 2, 3, 3), turnLength: drawElement[uint64](random, 1, 1, 2, 4),
+		limits:          replica.Limits{WindowBytes: drawElement(random, 1, replica.DefaultLimits.WindowBytes), StepPaymentCount: drawElement(random, 1, 1, 100)},
+		linkDelay:       drawElement(random, 50*time.Microsecond, 250*time.Microsecond, 2*time.Millisecond),
+		fsyncDuration:   drawElement(random, 100*time.Microsecond, time.Millisecond, 4*time.Millisecond),
+		maxClockSkewPPM: drawElement[int64](random, 100, 10_000),
+		paymentPeriod:   drawElement(random, 30*time.Millisecond, 60*time.Millisecond), irregularPercent: 30, walletCount: 24,
+		maxSealGap: promisedSealGap, maxServedSealGap: maxRandomServedSealGap, allowsVoids: true,
+		loadDuration: drawElement(random, 0, 200*time.Millisecond, time.Second),
+	}
+	if seed/8%2 == 1 {
+		parameters.setPaymentRate(loadedPaymentRate)
+	}
+	mix := faultMix{logFaultCount: random.IntN(4), lossCount: random.IntN(5), producerFaultCount: 1 + random.IntN(4), strandsProducer: seed%8 == 2}
+	switch seed % 8 {
+	case 0:
+		mix = faultMix{logFaultCount: 2 + random.IntN(6)}
+		parameters.maxSealGap, parameters.maxServedSealGap, parameters.allowsVoids = logFaultSealGap, promisedSealGap, false
+	case 1:
+		mix.lossCount, mix.producerFaultCount = 1, 0
+		parameters.maxSealGap, parameters.allowsVoids = singleLossSealGap, false
+	}
+	if seed >= FirstChangeSeed {
+		parameters.changeCount = 2 + random.IntN(5)
+	}
+	c := newCluster(random, parameters, tracer)
+	c.trace("settings %+v", parameters)
+	c.runFor(c.drawDuration(300*time.Millisecond, 1300*time.Millisecond))
+
+	c.runFaults(mix)
+	var lastChangeHeight uint64
+	if c.changeCount > 0 && c.violation == nil {
+		// The first faults met the recording of the changes. The second meet the blocks at which they take effect.
+		c.requireRecovery()
+		lastChangeHeight = c.waitForChanges()
+		c.waitForFinalHeight(lastChangeHeight - 2 - random.Uint64N(4))
+		c.runFaults(mix)
+	}
+	if c.violation == nil {
+		if seed%8 >= 5 {
+			c.requireQuorumOfTwo()
+		}
+		c.waitForFinalHeight(lastChangeHeight)
+		c.finish()
+	}
+	h := &c.history
+	return Result{Seed: seed, Violation: c.violation, Digest: c.digest, WorstSealGap: h.worstSealGap, Counts: Counts{
+		VirtualTime: c.now, Events: int(c.eventCount), FinalBlocks: int(h.getFinalHeight()), Payments: len(c.clients.payments), Reads: c.clients.readCount,
+		Statuses:     c.clients.statusCount,
+		QuorumEpochs: h.openCount, SoloEpochs: h.soloOpenCount, Voids: len(h.voids), Rejections: h.rejectionCount, OldAnswers: h.replayCount,
+	}}
+}
+
+// faultMix says how many faults of each class runFaults draws.
+type faultMix struct {
+	logFaultCount, lossCount, producerFaultCount int
+	strandsProducer                              bool
+}
+
+// runFaults injects random faults for a few seconds, and heals them.
+func (c *cluster) runFaults(mix faultMix) {
+	plan, window := faultPlan{cluster: c}, drawElement(c.random, time.Second, 3*time.Second, 5*time.Second)
+	if mix.strandsProducer {
+		c.runAfter(c.drawDuration(0, window), func() { plan.inject((*cluster).strandProducer, c.drawDuration(2*time.Second, 4*time.Second)) })
+		window, mix.lossCount, mix.producerFaultCount = window+2*time.Second, mix.lossCount/2, mix.producerFaultCount/2
+	}
+	for range mix.logFaultCount {
+		plan.schedule(window, logFaults)
+	}
+	for range mix.lossCount {
+		plan.schedule(window, producerLosses)
+	}
+	for range mix.producerFaultCount {
+		plan.schedule(window, producerFaults)
+	}
+	c.runFor(window + c.drawDuration(500*time.Millisecond, 3500*time.Millisecond))
+	if c.violation == nil {
+		plan.end()
+	}
+}
+
+// requireQuorumOfTwo stops one producer as the faults end, and demands that the other two finalize a block
+// which every node then shows. A lost disk needs both peers for its recovery, so its producer is the one to stop.
+func (c *cluster) requireQuorumOfTwo() {
+	stopped, healedAt := c.drawNode(c.producers), c.now
+	for n := range c.iterate(c.producers) {
+		if n.disk.isLost || n.disk.decodeState().Marked {
+			stopped = n
+		}
+	}
+	start := stopped.stop()
+	c.require(CheckProgress, recoveryTimeout, func() string {
+		for n := range c.iterate((c.producers | c.gateways) &^ stopped.toSet()) {
+			if n.incarnation == nil || n.follower == nil || c.history.finalAt[n.follower.getFinalHeight()] < healedAt {
+				return fmt.Sprintf("%s has no new final block while only %s is down", n, stopped)
+			}
+		}
+		return ""
+	})
+	start()
+}
+
+// requireRecovery demands finality and preconfirmations at every node of a healed cluster.
+func (c *cluster) requireRecovery() {
+	healedAt := c.now
+	c.trace("all faults are healed")
+	timeout := max(recoveryTimeout, c.network.latestArrival-healedAt+deliveredRecoveryTimeout)
+	c.require(CheckProgress, timeout, func() string { return c.findUnrecovered(healedAt) })
+}
+
+// finish demands progress of a healed cluster, stops the load, and makes the checks that need the end of the run.
+func (c *cluster) finish() {
+	c.requireRecovery()
+	c.clients.isStopped = true
+	c.require(CheckOutcome, outcomeTimeout, c.findUnresolved)
+	if c.violation == nil {
+		c.checkCertifiedBatches()
+		for _, p := range c.clients.payments {
+			c.checkOutcome(p)
+		}
+		// The public mark is there already. A notice whose leader stopped waits for the turn of a producer that held the batch.
+		c.require(CheckVoidReport, min(time.Duration(2*c.turnLength)*c.genesis.Interval(), voidTimeout), c.findUnreportedVoid)
+	}
+}
+
+// require runs until findObstacle returns "", and fails if that takes longer than timeout.
+func (c *cluster) require(check Check, timeout time.Duration, findObstacle func() string) {
+	for deadline := c.now + timeout; c.violation == nil && findObstacle() != ""; c.runFor(monitorPeriod) {
+		if c.now >= deadline {
+			c.fail(check, "after %s without faults, %s", timeout, findObstacle())
+		}
+	}
+}
+
+// findUnrecovered describes a node that has not shown since healedAt that it works, or returns "".
+func (c *cluster) findUnrecovered(healedAt time.Duration) string {
+	isPreconfirmed := false
+	for _, n := range c.nodes {
+		switch {
+		case !n.isRunning() || n.broker == nil && n.follower == nil:
+			return n.String() + " has not started"
+		case n.broker != nil && n.broker.GetStatus(n.readClock()).IsRecovering, n.sealer != nil && !n.votes.isVoter:
+			return n.String() + " is recovering"
+		case n.broker != nil:
+		case c.history.finalAt[n.follower.getFinalHeight()] < healedAt:
+			return n.String() + " has no new final block"
+		case !n.follower.machine.GetProofs().Evaluate(n.readClock()).Preconfirming:
+			return n.String() + " is not preconfirming"
+		default:
+			isPreconfirmed = isPreconfirmed || n.follower.preconfirmedAt > healedAt
+		}
+	}
+	if !isPreconfirmed {
+		return "no payment was preconfirmed"
+	}
+	return ""
+}
+
+// findUnresolved describes a payment that still lacks its outcome, or returns "".
+func (c *cluster) findUnresolved() string {
+	h := &c.history
+	if index := slices.IndexFunc(c.clients.payments, c.isOutcomeDue); index >= 0 {
+		return fmt.Sprintf("the accepted payment %s is neither final nor rejected", c.clients.payments[index])
+	}
+	for n := range c.iterate(c.producers | c.gateways) {
+		if n.incarnation == nil || n.follower == nil {
+			return n.String() + " has not started"
+		}
+		switch status := n.follower.machine.GetStatus(n.readClock()); {
+		case status.TrackedCount > 0:
+			return fmt.Sprintf("%s tracks %d payments", n, status.TrackedCount)
+		case n.sealer != nil && n.getProducerStatus().UnresolvedBatchCount > 0:
+			return n.String() + " holds abandoned batches"
+		case slices.ContainsFunc(h.certified, func(batch *entryRecord) bool { return batch.Block > status.FinalHeight }):
+			return n.String() + " lacks the final block of a preconfirmed payment"
+		}
+	}
+	return ""
+}

@@ -1,0 +1,122 @@
+package simulator
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/zamora-pay/zanzibar/internal/producer/rotation"
+	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
+)
+
+// No disk completes a write, so the producers hear each other and never open an epoch. Only the watchdog seals.
+func TestWatchdogSealsWhileAnElectionHangs(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(4) {
+		s := newScenario(t, seed, func(parameters *settings) { parameters.paymentPeriod = 50 * millisecond })
+		heal, start := s.applyToEach(s.producers, (*node).hangDisk), s.findLeader().stop()
+		s.advance(4 * time.Second)
+		heal()
+		start()
+		s.end()
+	}
+}
+
+// Each case leaves a follower one route for the proofs of the leader's seals.
+func TestProofsReachAFollowerByEveryRoute(t *testing.T) {
+	t.Parallel()
+	for name, begin := range map[string]func(s scenario, leader, follower *node){
+		"through the other peer": func(s scenario, leader, follower *node) {
+			s.applyToEach(s.gateways, (*node).stop)
+			s.cut(leader.toSet(), follower.toSet(), false)
+		},
+		"through the log": func(s scenario, _, follower *node) { s.cut(follower.toSet(), s.producers, false) },
+		"over links of 200 ms": func(s scenario, _, _ *node) {
+			s.applyToEach(s.gateways, (*node).stop)
+			s.addLinkFault("delay", linkFault{from: s.producers, to: s.producers, delay: 200 * millisecond})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newScenario(t, 1, func(parameters *settings) { parameters.turnLength, parameters.paymentPeriod = 1000, 50*millisecond })
+			leader, follower, _ := s.listByRole()
+			begin(s, leader, follower)
+			s.advance(4 * time.Second)
+			soloOpenCount := s.history.soloOpenCount
+			if s.advance(12 * time.Second); s.history.soloOpenCount > soloOpenCount {
+				t.Errorf("%d solo epochs began", s.history.soloOpenCount-soloOpenCount)
+			}
+		})
+	}
+}
+
+// The leader's clock misses its pause, so it takes its last seal for more recent than it is.
+func TestSuspendedLeaderCannotPostponeTheDeadline(t *testing.T) {
+	t.Parallel()
+	for seed, duration := range listMilliseconds(140, 400, 700) {
+		s := newScenario(t, uint64(seed), func(parameters *settings) { parameters.turnLength, parameters.paymentPeriod = 1000, 50*millisecond })
+		leader, _, third := s.listByRole()
+		start := third.stop()
+		s.advanceToSeal(50 * millisecond)
+		resume := leader.suspend()
+		s.advance(duration)
+		resume()
+		s.advance(3 * time.Second)
+		start()
+		s.end()
+	}
+}
+
+// The survivor gets 40 blocks of 60,000 payments at once, and its peers stop. Executing them takes 1.4 s.
+func TestSurvivorSealsWhileItExecutesALongChain(t *testing.T) {
+	t.Parallel()
+	s := newScenario(t, 1, func(parameters *settings) {
+		parameters.allowsVoids, parameters.turnLength, parameters.paymentPeriod = true, 1000, 50*millisecond
+		parameters.setPaymentRate(loadedPaymentRate)
+		parameters.maxServedSealGap = maxRandomServedSealGap
+	})
+	sealer, survivor, third := s.listByRole()
+	s.applyToEach(s.gateways|third.toSet(), (*node).stop)
+	s.clients.avoided = (s.producers | s.gateways) &^ sealer.toSet()
+	resume := survivor.pause()
+	s.advance(40 * time.Second)
+	resume()
+	s.advance(5 * millisecond)
+	sealer.stop()
+	height := s.history.sealedHeight
+	s.waitUntil("the survivor extends the whole chain", 4*time.Second, func() bool { return s.history.sealedHeight > height })
+}
+
+// Each result is a large message, and the survivor's statuses wait behind it.
+func TestProducersThatCopyASoloChainDoNotGoSolo(t *testing.T) {
+	t.Parallel()
+	for seed, delay := range listMilliseconds(300, 600) {
+		t.Run(fmt.Sprint(delay), func(t *testing.T) {
+			t.Parallel()
+			s := newScenario(t, uint64(seed), func(parameters *settings) {
+				parameters.allowsVoids, parameters.paymentPeriod = true, 50*millisecond
+				parameters.setPaymentRate(loadedPaymentRate)
+			})
+			survivor := s.findFollower()
+			peers := s.producers &^ survivor.toSet()
+			s.applyToEach(s.gateways, (*node).stop)
+			start := s.applyToEach(peers, (*node).stop)
+			s.advance(20 * time.Second)
+			seal := survivor.getSealedHead()
+			s.addLinkFault("slow results", linkFault{from: survivor.toSet(), to: peers, delay: delay, matches: func(message wire.Message) bool {
+				_, isResult := message.(*wire.FetchResult)
+				return isResult
+			}})
+			start()
+			s.waitUntil("the solo chain is final", 15*time.Second, func() bool {
+				for n := range s.iterate(peers) {
+					if n.getProducerStatus().Role == rotation.RoleSolo {
+						t.Fatalf("%s went solo at %s", n, s.now)
+					}
+				}
+				return s.history.getFinalHeight() >= seal.Block
+			})
+			s.requireFinal(seal)
+		})
+	}
+}

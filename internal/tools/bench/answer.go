@@ -1,0 +1,73 @@
+package bench
+
+import (
+	"strings"
+
+	"github.com/tidwall/gjson"
+
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/tools/bench/pipeline"
+	"github.com/zamora-pay/zanzibar/internal/tools/checker"
+)
+
+// The error codes of the wallet and reader APIs.
+const (
+	codeNotConfirmed  = 4
+	codeNonceGap      = 6
+	codeInvalid       = -32000
+	codeCursorExpired = -32001
+	codeNotTaken      = -32005
+	codeInvalidParams = -32602
+)
+
+// parseSlot reads the position in a receipt, a status or a payment event.
+func parseSlot(value gjson.Result) (chain.Slot, bool) {
+	block, hasBlock := pipeline.GetQuantity(value.Get("blockNumber"))
+	index, hasIndex := pipeline.GetQuantity(value.Get("transactionIndex"))
+	return chain.Slot{Block: block, Index: uint32(index)}, hasBlock && hasIndex
+}
+
+// classifySyncAnswer interprets a response to eth_sendRawTransactionSync.
+func classifySyncAnswer(response gjson.Result) (checker.Outcome, chain.Slot) {
+	if receipt := response.Get("result"); receipt.Exists() {
+		slot, hasSlot := parseSlot(receipt)
+		if hasSlot {
+			switch receipt.Get("confirmation").Str {
+			case "preconfirmed":
+				return checker.OutcomePreconfirmed, slot
+			case "final":
+				return checker.OutcomeFinal, slot
+			case "provisional":
+				return checker.OutcomeProvisional, slot
+			}
+		}
+		// A malformed receipt is a wrong answer, as a validation error for a valid payment is.
+		return checker.OutcomeInvalid, chain.Slot{}
+	}
+	switch response.Get("error.code").Int() {
+	case codeNotConfirmed:
+		return checker.OutcomeAccepted, chain.Slot{}
+	case codeNonceGap:
+		return checker.OutcomeNonceGap, chain.Slot{}
+	case codeNotTaken:
+		return checker.OutcomeRefused, chain.Slot{}
+	case codeInvalid, codeInvalidParams:
+		return checker.OutcomeInvalid, chain.Slot{}
+	default:
+		return checker.OutcomeUnanswered, chain.Slot{}
+	}
+}
+
+// classifyPlainAnswer interprets the response of a plain Ethereum node to eth_sendRawTransaction.
+func classifyPlainAnswer(response gjson.Result, isResend bool) checker.Outcome {
+	message := response.Get("error.message").Str
+	mentions := func(text string) bool { return strings.Contains(message, text) }
+	switch {
+	case response.Get("result").Type == gjson.String, mentions("already known"), isResend && mentions("nonce too low"):
+		return checker.OutcomeAccepted
+	case mentions("nonce too low"), mentions("insufficient funds"), mentions("oversized data"), mentions("replacement transaction"):
+		return checker.OutcomeInvalid
+	default:
+		return checker.OutcomeRefused
+	}
+}

@@ -1,0 +1,160 @@
+package bench
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"github.com/tidwall/gjson"
+
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/tools/checker"
+)
+
+func TestPlanIsSkewedRepeatableAndSharded(t *testing.T) {
+	workload := NewWorkload()
+	workload.Seed, workload.WalletCount, workload.Duration = 1, 100_000, 10*time.Second
+	workload.ShardIndex, workload.ShardCount = 1, 4
+	endpoints := []uint8{3, 4, 5}
+	schedule := buildPlan(workload, endpoints)
+	require.InEpsilon(t, 30_000, len(schedule.payments), 0.03)
+
+	nextNonces, nodes := map[uint32]uint32{}, map[uint32]uint8{}
+	for index, payment := range schedule.payments {
+		require.True(t, 25_000 <= payment.Sender && payment.Sender < 50_000, "sender %d", payment.Sender)
+		require.Equal(t, nextNonces[payment.Sender], payment.Nonce)
+		require.True(t, payment.Nonce == 0 || nodes[payment.Sender] == payment.PlannedNode)
+		require.True(t, index == 0 || schedule.payments[index-1].ScheduledAt <= payment.ScheduledAt)
+		nextNonces[payment.Sender], nodes[payment.Sender] = payment.Nonce+1, payment.PlannedNode
+	}
+	assert.Greater(t, len(nextNonces), 3000)
+	assert.Greater(t, slices.Max(schedule.sendCounts), uint32(3000))
+	assert.True(t, slices.ContainsFunc(schedule.transfers, func(transfer transfer) bool { return transfer.receiver >= 75_000 }))
+
+	assert.True(t, slices.Equal(schedule.payments, buildPlan(workload, endpoints).payments))
+	workload.Seed++
+	assert.False(t, slices.Equal(schedule.payments, buildPlan(workload, endpoints).payments))
+}
+
+func TestBacklogReleasesInNonceOrderAfterTheDelay(t *testing.T) {
+	queue := newBacklog(1000, 1)
+	var sent []uint32
+	send := func(payment uint32) { sent = append(sent, payment) }
+	require.False(t, queue.hold(7, 1))
+	queue.addFailed(0, 7, 2, 1)
+	require.True(t, queue.hold(7, 3))
+	require.False(t, queue.hold(8, 4))
+	queue.addFailed(0, 7, 1, 2)
+	queue.release(minResendDelay, 0, send)
+	require.Empty(t, sent, "a second failure doubles the delay")
+	queue.release(2*minResendDelay, 0, send)
+	require.Equal(t, []uint32{1, 2, 3}, sent)
+	require.False(t, queue.hold(7, 5))
+}
+
+func TestBacklogKeepsToItsBudget(t *testing.T) {
+	queue := newBacklog(10_000, 0.5)
+	for payment := range uint32(100_000) {
+		queue.addFailed(0, payment%5000, payment, 1)
+	}
+	resendCount := 0
+	for now := time.Duration(0); now < 10*time.Second; now += backlogInterval {
+		queue.release(now, 50, func(uint32) { resendCount++ })
+	}
+	assert.InEpsilon(t, 50_000, resendCount, 0.05)
+}
+
+func TestClassifySyncAnswer(t *testing.T) {
+	for response, expected := range map[string]checker.Outcome{
+		`{"result":{"blockNumber":"0x5","transactionIndex":"0x1f","confirmation":"preconfirmed"}}`: checker.OutcomePreconfirmed,
+		`{"result":{"blockNumber":"0x5","transactionIndex":"0x1f","confirmation":"final"}}`:        checker.OutcomeFinal,
+		`{"result":{"blockNumber":"0x5","transactionIndex":"0x1f","confirmation":"provisional"}}`:  checker.OutcomeProvisional,
+		`{"result":{"confirmation":"preconfirmed"}}`:                                               checker.OutcomeInvalid,
+		`{"result":null}`:           checker.OutcomeInvalid,
+		`{"error":{"code":4}}`:      checker.OutcomeAccepted,
+		`{"error":{"code":6}}`:      checker.OutcomeNonceGap,
+		`{"error":{"code":-32000}}`: checker.OutcomeInvalid,
+		`{"error":{"code":-32002}}`: checker.OutcomeUnanswered,
+		`{"error":{"code":-32005}}`: checker.OutcomeRefused,
+	} {
+		outcome, slot := classifySyncAnswer(gjson.Parse(response))
+		assert.Equal(t, expected, outcome, response)
+		assert.Equal(t, outcome >= checker.OutcomeProvisional, slot == chain.Slot{Block: 5, Index: 31}, response)
+	}
+}
+
+func formatBatch(block, firstIndex int, transaction string) string {
+	return fmt.Sprintf(`{"type":"batch","blockNumber":"%#x","firstIndex":"%#x","transactions":[%q],"cursor":"c"}`, block, firstIndex, transaction)
+}
+
+func readEvents(events ...string) checker.Reader {
+	reader := newReader(&clock{time.Now()}, new(batchCache), 5)
+	reader.record.HasHashDigests = true
+	for _, event := range events {
+		reader.handleJSONEvent(0, gjson.Parse(event))
+	}
+	return reader.record
+}
+
+func TestReaderFindsGapsAndRepeats(t *testing.T) {
+	const seal, void = `{"type":"seal","blockNumber":"0x5","transactionCount":"0x2"}`, `{"type":"void","blockNumber":"0x5","firstIndex":"0x1"}`
+	first, second := formatBatch(5, 0, "0xaa"), formatBatch(5, 1, "0xbb")
+	straight, voided := readEvents(first, second, seal), readEvents(first, formatBatch(5, 1, "0xcc"), void, second, seal)
+	assert.Empty(t, straight.Discontinuities)
+	assert.Empty(t, voided.Discontinuities)
+	assert.Equal(t, straight.Seals[0].HashDigest, voided.Seals[0].HashDigest)
+	assert.NotEqual(t, straight.Seals[0].ContentDigest, readEvents(formatBatch(5, 0, "0xbb"), formatBatch(5, 1, "0xaa"), seal).Seals[0].ContentDigest)
+
+	for name, events := range map[string][]string{
+		"gap": {second, seal}, "repeat": {first, first, second, seal}, "short block": {first, seal},
+		"missing seal": {first, second, formatBatch(6, 0, "0xcc")}, "void of a final block": {first, second, seal, void},
+	} {
+		assert.Len(t, readEvents(events...).Discontinuities, 1, name)
+	}
+}
+
+func TestSelect(t *testing.T) {
+	cluster := new(Cluster)
+	for _, role := range []string{"producer", "gateway", "gateway", "gateway"} {
+		require.NoError(t, cluster.AddNode(role, "http://127.0.0.1:1"))
+	}
+	nodes, err := cluster.Select("gateway-1..2,producers,gateway-0")
+	require.NoError(t, err)
+	assert.Equal(t, []uint8{2, 3, 0, 1}, nodes)
+	for _, selector := range []string{"", "brokers", "gateway-3", "gateway-2..1", "gateway-0..9"} {
+		_, err := cluster.Select(selector)
+		assert.Error(t, err, selector)
+	}
+}
+
+func TestFindHighestRate(t *testing.T) {
+	for _, capacity := range []float64{0, 700, 3000, 45_000} {
+		rate, err := FindHighestRate(3000, func(rate float64) (bool, error) { return rate <= capacity, nil })
+		require.NoError(t, err)
+		assert.True(t, capacity/rampResolution <= rate && rate <= capacity, "capacity %g, found %g", capacity, rate)
+	}
+	failure := errors.New("failure")
+	_, err := FindHighestRate(3000, func(float64) (bool, error) { return false, failure })
+	assert.ErrorIs(t, err, failure)
+}
+
+func FuzzServerMessages(f *testing.F) {
+	f.Add(formatBatch(5, 0, "0xaa"))
+	f.Add(`{"type":"seal","blockNumber":"0x5","transactionCount":"0x2","blockHash":"0x01"}`)
+	f.Add(`{"result":{"blockNumber":"0x5","transactionIndex":"0x1f","confirmation":"final","status":"final"}}`)
+	f.Fuzz(func(t *testing.T, message string) {
+		reader := newReader(&clock{time.Now()}, new(batchCache), 5)
+		_, _ = reader.handleRawMessage([]byte(message), true)
+		value := gjson.Parse(message)
+		reader.handleJSONEvent(0, value)
+		newMerchant(reader.clock, []common.Address{{1}, {2}}, 2, 5).handleEvent(0, value)
+		recordReadResult(new(checker.Read), value)
+		outcome, _ := classifySyncAnswer(value)
+		require.True(t, !outcome.IsConfirmed() || value.Get("result").Get("blockNumber").Exists())
+	})
+}

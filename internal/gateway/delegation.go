@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"github.com/zamora-pay/zanzibar/internal/base/monotime"
-	"github.com/zamora-pay/zanzibar/internal/producer/sequencer"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
@@ -48,7 +47,7 @@ func (m *Machine) isFollowingLeader(now monotime.Time) bool {
 func (m *Machine) handleDelegated(now monotime.Time, submit *wire.Submit) {
 	for _, submission := range submit.Payments {
 		if content, err := chain.ParsePayment(m.genesis, submission.Raw); err == nil {
-			m.Submit(now, &chainview.Submission{Payment: content, Goal: chainview.GoalAccepted, Timeout: sequencer.MaxWait, Done: ignoreOutcome})
+			m.Submit(now, &chainview.Submission{Payment: content, Goal: chainview.GoalAccepted, Timeout: wire.MaxWait, Done: ignoreOutcome})
 		}
 	}
 }

@@ -11,7 +11,6 @@ import (
 
 	"github.com/zamora-pay/zanzibar/internal/base/monotime"
 	"github.com/zamora-pay/zanzibar/internal/gateway/replica"
-	"github.com/zamora-pay/zanzibar/internal/producer/sequencer"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
@@ -158,7 +157,7 @@ func (m *Machine) Submit(now monotime.Time, submission *chainview.Submission) {
 		p = &payment{Payment: submission.Payment, stage: stageDone}
 		m.track(now, p, stageQueued)
 	}
-	p.parkUntil = max(p.parkUntil, now+min(submission.Timeout, sequencer.MaxActiveWait))
+	p.parkUntil = max(p.parkUntil, now+min(submission.Timeout, wire.MaxActiveWait))
 	p.waiters = append(p.waiters, waiter{submission, now + submission.Timeout})
 	t.activate(p)
 	if p.stage == stageInChain {

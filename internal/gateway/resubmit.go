@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/zamora-pay/zanzibar/internal/base/monotime"
-	"github.com/zamora-pay/zanzibar/internal/producer/sequencer"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
@@ -65,7 +64,7 @@ func (m *Machine) stepDisplaced(now monotime.Time) {
 	for skippedCount := 0; len(t.displaced) > 0 && len(t.queued) < queuedLimit && skippedCount < maxSkippedPerPeriod; {
 		if p := takeFirst(&t.displaced); p.stage == stageDisplaced {
 			t.counters.ResubmittedCount++
-			m.requeueAccepted(now, p, now+sequencer.MaxWait)
+			m.requeueAccepted(now, p, now+wire.MaxWait)
 		} else {
 			skippedCount++
 		}

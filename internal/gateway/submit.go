@@ -9,7 +9,6 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/zamora-pay/zanzibar/internal/base/monotime"
-	"github.com/zamora-pay/zanzibar/internal/producer/sequencer"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 )
@@ -136,7 +135,7 @@ func (m *Machine) runTimers(now monotime.Time, p *payment) {
 		}
 	case stageSent, stageRefused:
 		// A solo leader shows a payment only at its next seal.
-		isOverdue := now > min(max(p.parkUntil, p.changedAt), p.changedAt+sequencer.MaxWait)+answerTimeout+m.genesis.Interval()
+		isOverdue := now > min(max(p.parkUntil, p.changedAt), p.changedAt+wire.MaxWait)+answerTimeout+m.genesis.Interval()
 		if isOverdue || p.stage == stageSent && p.nextHop != p.leader && !m.isHeard(now, p.nextHop) {
 			m.setStage(now, p, stageQueued)
 		}

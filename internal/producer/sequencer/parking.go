@@ -10,6 +10,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/zamora-pay/zanzibar/internal/base/monotime"
+	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 )
 
 const (
@@ -124,7 +125,7 @@ func (p *parking) resumeExpired(now monotime.Time, destination *inbox) {
 		return
 	}
 	period := expiryPeriod * time.Duration(1+p.byteCount/parkedBytesPerExpiryPeriod)
-	p.nextDeadline = now + MaxWait
+	p.nextDeadline = now + wire.MaxWait
 	p.resumeMatching(now, destination, func(request *Request, parked parkedSender) bool {
 		deadline := request.getParkingDeadline(parked.activeAt)
 		if deadline > now {

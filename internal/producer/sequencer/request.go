@@ -36,7 +36,7 @@ type Request struct {
 
 // GetDeadline returns the latest time at which the request stops waiting for an earlier nonce or for funds.
 func (r *Request) GetDeadline() monotime.Time {
-	return r.ArrivedAt + min(monotime.FromMicroseconds(r.MaxWait), MaxActiveWait)
+	return r.ArrivedAt + min(monotime.FromMicroseconds(r.MaxWait), wire.MaxActiveWait)
 }
 
 // getParkingDeadline returns when the wait ends if the sender stays inactive after senderActiveAt.
@@ -44,7 +44,7 @@ func (r *Request) getParkingDeadline(senderActiveAt monotime.Time) monotime.Time
 	if r.lacksFunds {
 		return min(r.GetDeadline(), r.ArrivedAt+maxFundsWait)
 	}
-	return min(r.GetDeadline(), max(r.ArrivedAt, senderActiveAt)+MaxWait)
+	return min(r.GetDeadline(), max(r.ArrivedAt, senderActiveAt)+wire.MaxWait)
 }
 
 func (r *Request) isLarge() bool { return len(r.Raw) >= largePaymentBytes }

@@ -18,11 +18,6 @@ import (
 )
 
 const (
-	// MaxWait bounds the wait of a payment for an earlier nonce while its sender is inactive. Each payment of the
-	// sender that executes or fills a missing nonce starts it again, because the gap may then still close.
-	MaxWait = 2 * time.Second
-	// MaxActiveWait bounds that wait whatever the sender does.
-	MaxActiveWait = 30 * time.Second
 	// maxFundsWait lets a payment overtake the one that funds it, and leaves time to refuse it within 100 ms.
 	maxFundsWait = 25 * time.Millisecond
 	// maxQueueTime bounds the wait for a leader or for room in a block.

@@ -34,7 +34,7 @@ func newLeader() *leader {
 }
 
 func (l *leader) submit(payment *chain.Payment, rejectIf wire.RefusalCode) common.Hash {
-	submission := wire.Submission{Raw: payment.Raw, Sender: payment.Sender, Payment: payment, MaxWait: monotime.ToMicroseconds(MaxActiveWait), RejectIf: rejectIf}
+	submission := wire.Submission{Raw: payment.Raw, Sender: payment.Sender, Payment: payment, MaxWait: monotime.ToMicroseconds(wire.MaxActiveWait), RejectIf: rejectIf}
 	l.Add(&Request{Submission: submission, ArrivedAt: l.now})
 	return payment.Hash
 }
@@ -81,7 +81,7 @@ func TestPaymentWaitsForItsNonceAndItsFunds(t *testing.T) {
 	l := newLeader()
 	third, second := l.submitTransfer(0, 2, 0), l.submitTransfer(0, 1, 0)
 	l.requireBatch(t)
-	l.now += MaxWait - time.Millisecond
+	l.now += wire.MaxWait - time.Millisecond
 	first := l.submitTransfer(0, 0, 0)
 	l.requireBatch(t, first, second, third)
 	spend := l.submitTransfer(unfunded, 0, 0)
@@ -95,7 +95,7 @@ func TestWaitEndsWithTheValidationError(t *testing.T) {
 	l := newLeader()
 	gap := l.submitTransfer(0, 1, 0)
 	l.requireBatch(t)
-	l.now += MaxWait
+	l.now += wire.MaxWait
 	l.requireBatch(t)
 	l.requireRefusal(t, gap, wire.RefusalNonceTooHigh)
 }
@@ -114,7 +114,7 @@ func TestWaitLastsWhileTheSenderFillsTheGap(t *testing.T) {
 	for nonce := uint64(4); nonce > 0; nonce-- {
 		l.submitTransfer(0, nonce, 0)
 		l.requireBatch(t)
-		l.now += MaxWait - time.Millisecond
+		l.now += wire.MaxWait - time.Millisecond
 	}
 	l.StepDown(l.now)
 	if refused := l.TakeRefused(l.now); len(refused) > 0 {
@@ -126,10 +126,10 @@ func TestDuplicateDoesNotExtendTheWait(t *testing.T) {
 	l := newLeader()
 	gap := l.submitTransfer(0, 1, 0)
 	l.requireBatch(t)
-	l.now += MaxWait / 2
+	l.now += wire.MaxWait / 2
 	l.submitTransfer(0, 1, 0)
 	l.requireBatch(t)
-	l.now += MaxWait / 2
+	l.now += wire.MaxWait / 2
 	l.requireBatch(t)
 	l.requireRefusal(t, gap, wire.RefusalNonceTooHigh)
 }

@@ -1,9 +1,19 @@
 package wire
 
 import (
+	"time"
+
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+)
+
+const (
+	// MaxWait bounds the wait of a payment for an earlier nonce while its sender is inactive. Each payment of the
+	// sender that executes or fills a missing nonce starts it again, because the gap may then still close.
+	MaxWait = 2 * time.Second
+	// MaxActiveWait bounds that wait whatever the sender does.
+	MaxActiveWait = 30 * time.Second
 )
 
 // Probe asks a producer for a ProducerReport, or a broker for a BrokerReport.

@@ -36,7 +36,7 @@ func ComputeHint(signature *chain.SenderSignature) (*Hint, error) {
 		return nil, err
 	}
 	hint := &Hint{Key: key}
-	noncePoint.Y.FillBytes(hint.NonceY[:])
+	copy(hint.NonceY[:], crypto.FromECDSAPub(noncePoint)[1+len(hint.NonceY):])
 	return hint, nil
 }
 

@@ -20,8 +20,8 @@ const (
 
 // getBatchSpacing returns the least time between two batches.
 func (m *Machine) getBatchSpacing(now monotime.Time) time.Duration {
-	paymentRate := time.Duration(max(m.tree.Final().Count, m.rotation.Head().Count)) * time.Second / m.genesis.Interval()
-	rateSpacing := min(paymentRate*spacingPerPaymentRate, maxRateSpacing)
+	paymentRate := float64(max(m.tree.Final().Count, m.rotation.Head().Count)) / m.genesis.Interval().Seconds()
+	rateSpacing := min(time.Duration(paymentRate)*spacingPerPaymentRate, maxRateSpacing)
 	return min(max(minBatchSpacing, rateSpacing, m.log.GetQueueingDelay(now)), maxBatchSpacing)
 }
 

@@ -1,0 +1,67 @@
+package fitness
+
+import (
+	"testing"
+	"time"
+)
+
+var (
+	healthy = Observation{HasReference: true}
+	slow    = Observation{Delay: 50 * time.Millisecond, Reference: time.Millisecond, HasReference: true}
+)
+
+// observeUntilChange repeats observation until the verdict changes or timeout has passed, and returns the elapsed time.
+func observeUntilChange(m *Monitor, observation Observation, timeout time.Duration) (elapsed time.Duration) {
+	for wasFit := m.IsFit(); m.IsFit() == wasFit && elapsed < timeout; elapsed += time.Millisecond {
+		m.Observe(m.observedAt+time.Millisecond, observation)
+	}
+	return elapsed
+}
+
+func TestProbationDoublesAtEachRelapse(t *testing.T) {
+	m := New(0, time.Second)
+	for _, seconds := range []time.Duration{3, 6, 12, 24, 48, 96, 96} {
+		if observeUntilChange(&m, slow, 250*time.Millisecond); m.IsFit() {
+			t.Fatal("a slow producer is fit after 250ms")
+		}
+		if elapsed := observeUntilChange(&m, healthy, time.Hour); elapsed.Round(time.Second)/time.Second != seconds {
+			t.Fatalf("the probation took %s, expected %d s", elapsed, seconds)
+		}
+	}
+}
+
+func TestFlappingProducerStaysUnfit(t *testing.T) {
+	m := New(0, time.Second)
+	for cycle := range 20 {
+		observeUntilChange(&m, slow, time.Second)
+		if observeUntilChange(&m, healthy, 2*time.Second); m.IsFit() {
+			t.Fatalf("the producer is fit in cycle %d", cycle)
+		}
+	}
+}
+
+func TestOnlyAnOutlierBecomesUnfit(t *testing.T) {
+	for name, observation := range map[string]Observation{
+		"a peer is half as slow": {Delay: 100 * time.Millisecond, Reference: 50 * time.Millisecond, HasReference: true},
+		"no peer is in reach":    {Delay: time.Second},
+		"the delay is small":     {Delay: 9 * time.Millisecond, HasReference: true},
+	} {
+		m := New(0, time.Second)
+		if elapsed := observeUntilChange(&m, observation, time.Minute); !m.IsFit() {
+			t.Errorf("%s: unfit after %s", name, elapsed)
+		}
+	}
+}
+
+func TestEquallySlowSuccessorKeepsItsTurn(t *testing.T) {
+	first, second, leading := New(0, time.Second), New(0, time.Second), slow
+	leading.IsLeading = true
+	observeUntilChange(&first, leading, time.Second)
+	for range 3000 {
+		observeUntilChange(&first, healthy, time.Millisecond)
+		leading.Reference = first.GetReportedDelay()
+		if observeUntilChange(&second, leading, time.Millisecond); !second.IsFit() {
+			t.Fatalf("the successor is unfit after %s, expected to stay fit for 3s", second.observedAt)
+		}
+	}
+}

@@ -1,0 +1,37 @@
+# Batch pacing
+
+## Problem
+
+At 3,000 payments/s the leader cut 1,344 batches a second, of about two payments each. A batch costs one entry
+signature, five ack signatures, their verification, eight fsyncs and several dozen socket writes, whatever its size. The profile of all
+nodes: socket writes 20%, Go scheduler 12%, Ed25519 verification 11%, disk writes 9%, `wire.Decode` 6%.
+
+The old rule waited up to 10 ms while two batches were uncommitted or three lacked their acks. A fast cluster never reaches those counts, so it paid the most.
+
+## Options
+
+Single runs of 6 s at 3,000/s, 200,000 wallets, 32 vCPUs. The rows with a spacing include the ack filter below.
+
+| Least spacing | Cores | p50 / p99, ms |
+| --- | --- | --- |
+| None (the old rule) | 9.27 | 2.62 / 6.53 |
+| 1 ms | 7.29 | 2.92 / 5.39 |
+| 1.5 ms | 6.20 | 3.27 / 6.67 |
+| 2 ms | 5.65 | 3.55 / 6.08 |
+
+Spacing alone cannot give both 4.3 cores and a p99 of 5 ms: each further millisecond is added to the slowest payments.
+
+## Decision
+
+The spacing is the greatest of a constant, a term that grows with the chain's rate, and the time that recent appends have spent in queues. The queueing time is the
+mean ack latency less the least recent one, so distance and slow disks do not count. A payment that reaches an idle leader waits for nothing, and a seal never waits.
+
+Three changes came with it, and none was measured alone:
+
+- The relay passes on acks only when they complete a majority, so the leader wakes once per batch and verifies three signatures.
+- Entries of 64 KiB or more alternate between the active gateways, because a relay sends each byte five times.
+- A heartbeat that is nearly due shares its write with the next batch.
+
+## A wrong guess
+
+The queueing term was expected to make 3,000/s fit on two cores. Batches fell to 90 a second, but only 2,428/s were confirmed, with a p50 of 822 ms.

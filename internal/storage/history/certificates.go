@@ -33,6 +33,8 @@ type Certificates struct {
 	mu sync.RWMutex
 	// writeMutex is held for a whole Write, because a failed sync also drops the pages of a concurrent one.
 	writeMutex sync.Mutex
+	// overwrittenCorruptPaths holds the files in which Write has replaced a corrupt slot since the last Scrub. writeMutex guards it.
+	overwrittenCorruptPaths map[string]bool
 	// syncPath is diskio.SyncPath, except in tests.
 	syncPath func(path string) error
 }
@@ -40,7 +42,10 @@ type Certificates struct {
 // OpenCertificates opens the certificate files in directory, for a chain with brokerCount brokers.
 func OpenCertificates(directory string, brokerCount int) (*Certificates, error) {
 	_, err := diskio.PrepareDirectory(directory)
-	return &Certificates{directory: directory, slotBytes: certificateHeaderBytes + maxSignedPrefixBytes*(brokerCount+1), syncPath: diskio.SyncPath}, err
+	return &Certificates{
+		directory: directory, slotBytes: certificateHeaderBytes + maxSignedPrefixBytes*(brokerCount+1),
+		overwrittenCorruptPaths: map[string]bool{}, syncPath: diskio.SyncPath,
+	}, err
 }
 
 func (c *Certificates) locateSlot(number uint64, suffix string) (path string, offset int64) {
@@ -156,6 +161,9 @@ func (c *Certificates) writeSlot(certificate *chain.Certificate, changedPaths ma
 	}
 	defer file.Close()
 	changedPaths[path] = true
+	if previous := make([]byte, c.slotBytes); readAt(file, previous, offset) == nil && isSlotCorrupt(previous) {
+		c.overwrittenCorruptPaths[path] = true
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	_, err = file.WriteAt(encodeSlot(encoded, c.slotBytes), offset)

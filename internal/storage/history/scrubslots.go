@@ -41,6 +41,10 @@ func ignoreNotExist(err error) error {
 	return err
 }
 
+func isSlotCorrupt(slot []byte) bool {
+	return !hasValidChecksum(slot) && bytes.Count(slot, []byte{0}) < len(slot)
+}
+
 // hasCorruptSlot reports whether the disk holds a slot of the file at path that is neither empty nor intact.
 func hasCorruptSlot(ctx context.Context, path string, slotBytes int, pace diskio.Pacer) (bool, error) {
 	file, err := diskio.OpenUncached(ctx, path, pace)
@@ -48,9 +52,9 @@ func hasCorruptSlot(ctx context.Context, path string, slotBytes int, pace diskio
 		return false, ignoreNotExist(err)
 	}
 	defer file.Close()
-	slot, empty := make([]byte, slotBytes), make([]byte, slotBytes)
+	slot := make([]byte, slotBytes)
 	for offset := int64(0); offset < file.Size; offset += int64(slotBytes) {
-		if readAt(file, slot, offset) != nil || !hasValidChecksum(slot) && !bytes.Equal(slot, empty) {
+		if readAt(file, slot, offset) != nil || isSlotCorrupt(slot) {
 			return ctx.Err() == nil, ctx.Err()
 		}
 	}
@@ -123,6 +127,13 @@ func (f *FinalityFiles) Scrub(ctx context.Context, pace diskio.Pacer, logger *sl
 
 // Scrub checks every file on the disk, removes the corrupt certificates, and returns the number of damaged files.
 func (c *Certificates) Scrub(ctx context.Context, pace diskio.Pacer, logger *slog.Logger) (damagedCount int, _ error) {
+	c.writeMutex.Lock()
+	for path := range c.overwrittenCorruptPaths {
+		damagedCount++
+		logger.Error("a slot was corrupt, and has been filled again", "path", path)
+	}
+	clear(c.overwrittenCorruptPaths)
+	c.writeMutex.Unlock()
 	for _, suffix := range slotSuffixes {
 		count, err := scrubSlotFiles(ctx, pace, logger, c.directory, suffix, c.slotBytes, &c.writeMutex)
 		if damagedCount += count; err != nil {

@@ -32,11 +32,11 @@ func locateSlot(directory string, number uint64, suffix string, slotBytes int) (
 // openSlotFile opens the file at path for writing, and creates it durably if it is missing. If the sync of the
 // directory fails, it removes the file, so that the next call creates it again. Calls for one path must not overlap.
 func openSlotFile(path string, syncPath func(string) error) (*os.File, error) {
-	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	file, err := os.OpenFile(path, os.O_RDWR, 0)
 	if !errors.Is(err, fs.ErrNotExist) {
 		return file, err
 	}
-	if file, err = os.OpenFile(path, os.O_WRONLY|os.O_CREATE, diskio.FileMode); err != nil {
+	if file, err = os.OpenFile(path, os.O_RDWR|os.O_CREATE, diskio.FileMode); err != nil {
 		return nil, err
 	}
 	if err := syncPath(filepath.Dir(path)); err != nil {

@@ -252,15 +252,25 @@ func (m *Machine) performAction(now monotime.Time, action *rotation.Action) {
 	m.isSequencing = true
 	m.emitEntry(now, m.sequencer.Open(action.Epoch, action.IsSolo, action.Voided))
 	if action.Kind == rotation.ActionFollowerSeal {
-		for range maxFollowerSealCount {
-			if m.sealBlock(now) {
-				break
-			}
-		}
+		m.sealAsFollower(now)
 		return
 	}
 	for entry := m.sequencer.CutNotices(); entry != nil; entry = m.sequencer.CutNotices() {
 		m.emitEntry(now, entry)
+	}
+}
+
+// sealAsFollower seals empty blocks until one is progress to the clients. A height that this producer has published is none.
+// It passes such a height only if that is final on another chain, where the second seal cannot win by parent rule 2.
+func (m *Machine) sealAsFollower(now monotime.Time) {
+	var repeatedHeight uint64
+	if m.publishedSeal != nil {
+		repeatedHeight = min(m.publishedSeal.Block, m.rotation.KnownFinal().Block)
+	}
+	for range maxFollowerSealCount {
+		if m.sealBlock(now) && m.publishedSeal.Block > repeatedHeight {
+			return
+		}
 	}
 }
 

@@ -64,7 +64,7 @@ func (m *Machine) updateListening(now monotime.Time) {
 func (m *Machine) detectPause(now monotime.Time) {
 	duration := now - m.steppedAt
 	if m.steppedAt = now; duration > m.timing.MinPauseDuration {
-		m.watchdog.Restart(now)
+		m.watchdog.RecordPause(now)
 	}
 	if duration > m.timing.Interval {
 		m.logger.Warn("process was paused", "duration", duration)

@@ -7,6 +7,7 @@
 //     step, or it travelled in messages to the sealer before that step. A proof therefore rests on causality
 //     alone. Delay, loss, replay and the clocks of other nodes can make it older, but never too recent.
 //  3. The deadline is at most 1.45 s after a proof, or after the moment at which this producer began to run.
+//     Only the first pause after a proof counts as such a moment.
 //  4. The producer tests the deadline first in every step, and no step is long. From the deadline on it seals
 //     on the head that it has applied, whatever its role, its disk, its peers and the log say.
 //
@@ -64,6 +65,14 @@ func New(now monotime.Time, genesis *chain.Genesis, index uint8) *Watchdog {
 
 // Restart records that the producer could not seal until now, so that the promise counts from now.
 func (w *Watchdog) Restart(now monotime.Time) { w.deadline = max(w.deadline, now+w.minTimeout) }
+
+// RecordPause records a pause that ended at now. It restarts only a deadline that a proof has set, because a process that
+// is starved of CPU pauses before every step, and must still seal.
+func (w *Watchdog) RecordPause(now monotime.Time) {
+	if w.deadline <= w.proof.At+w.maxTimeout {
+		w.Restart(now)
+	}
+}
 
 // RecordPublication records that this producer has published a seal of that height in the step that began at now.
 func (w *Watchdog) RecordPublication(now monotime.Time, height uint64) {

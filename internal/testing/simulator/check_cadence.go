@@ -7,13 +7,8 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 )
 
-const (
-	// promisedSealGap is the bound of promise 1.
-	promisedSealGap = 1500 * time.Millisecond
-	// maxRandomServedSealGap bounds the time between new blocks that a node serves whole, under random faults. Promise 1 is about
-	// headers: a producer may stop just after it has published one, and then no node has that block.
-	maxRandomServedSealGap = 2 * promisedSealGap
-)
+// promisedSealGap is the bound of promise 1.
+const promisedSealGap = 1500 * time.Millisecond
 
 // updateSealDuty notes whether the node is a running producer with a chain.
 func (n *node) updateSealDuty() {
@@ -49,7 +44,7 @@ func (c *cluster) checkSealGap() {
 		if gap := getGap(h.shownAt); gap > promisedSealGap {
 			c.fail(CheckCadence, "no node has shown a new seal for %s while %s runs", gap, n)
 		}
-		if gap := getGap(h.servedAt); gap > c.maxServedSealGap {
+		if gap := getGap(h.servedAt); gap > promisedSealGap {
 			c.fail(CheckCadence, "no node has served a new block for %s while %s runs", gap, n)
 		}
 		// Without a lasting quorum, a shorter chain may replace a longer one, whose heights are then sealed again.

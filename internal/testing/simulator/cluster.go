@@ -42,9 +42,9 @@ type settings struct {
 	paymentWeight int
 	// changeCount is the number of configuration changes. With 0, signatures are constants.
 	changeCount int
-	// maxSealGap, maxServedSealGap and allowsVoids state what the faults of the run may cost.
-	maxSealGap, maxServedSealGap time.Duration
-	allowsVoids                  bool
+	// maxSealGap and allowsVoids state what the faults of the run may cost.
+	maxSealGap  time.Duration
+	allowsVoids bool
 }
 
 // cluster is one simulation.

@@ -88,7 +88,7 @@ func Run(seed uint64, tracer Tracer) Result {
 		fsyncDuration:   drawElement(random, 100*time.Microsecond, time.Millisecond, 4*time.Millisecond),
 		maxClockSkewPPM: drawElement[int64](random, 100, 10_000),
 		paymentPeriod:   drawElement(random, 30*time.Millisecond, 60*time.Millisecond), irregularPercent: 30, walletCount: 24,
-		maxSealGap: promisedSealGap, maxServedSealGap: maxRandomServedSealGap, allowsVoids: true,
+		maxSealGap: promisedSealGap, allowsVoids: true,
 		loadDuration: drawElement(random, 0, 200*time.Millisecond, time.Second),
 	}
 	if seed/8%2 == 1 {
@@ -98,7 +98,7 @@ func Run(seed uint64, tracer Tracer) Result {
 	switch seed % 8 {
 	case 0:
 		mix = faultMix{logFaultCount: 2 + random.IntN(6)}
-		parameters.maxSealGap, parameters.maxServedSealGap, parameters.allowsVoids = logFaultSealGap, promisedSealGap, false
+		parameters.maxSealGap, parameters.allowsVoids = logFaultSealGap, false
 	case 1:
 		mix.lossCount, mix.producerFaultCount = 1, 0
 		parameters.maxSealGap, parameters.allowsVoids = singleLossSealGap, false

@@ -73,7 +73,6 @@ func TestSurvivorSealsWhileItExecutesALongChain(t *testing.T) {
 	s := newScenario(t, 1, func(parameters *settings) {
 		parameters.allowsVoids, parameters.turnLength, parameters.paymentPeriod = true, 1000, 50*millisecond
 		parameters.setPaymentRate(loadedPaymentRate)
-		parameters.maxServedSealGap = maxRandomServedSealGap
 	})
 	sealer, survivor, third := s.listByRole()
 	s.applyToEach(s.gateways|third.toSet(), (*node).stop)
@@ -119,4 +118,41 @@ func TestProducersThatCopyASoloChainDoNotGoSolo(t *testing.T) {
 			s.requireFinal(seal)
 		})
 	}
+}
+
+// Every step of the sole producer follows a pause.
+func TestStarvedProducerSeals(t *testing.T) {
+	t.Parallel()
+	for seed, pauseDuration := range listMilliseconds(300, 1100) {
+		s := newScenario(t, uint64(seed), func(parameters *settings) { parameters.allowsVoids, parameters.paymentPeriod = true, 50*millisecond })
+		survivor := s.findFollower()
+		s.applyToEach(s.producers&^survivor.toSet(), (*node).stop)
+		for range 12 {
+			resume := survivor.pause()
+			s.advance(pauseDuration)
+			resume()
+			if gap, limit := s.now-s.history.sealedAt, promisedSealGap+2*pauseDuration; gap > limit {
+				t.Fatalf("no seal for %s with pauses of %s, expected at most %s", gap, pauseDuration, limit)
+			}
+		}
+	}
+}
+
+// No peer hears the follower, so it gets no proof and seals a height early. It then misses the leader's seal of that height.
+func TestFollowerSealPassesItsPublishedHeight(t *testing.T) {
+	t.Parallel()
+	s := newScenario(t, 1, func(parameters *settings) {
+		parameters.maxSealGap, parameters.turnLength, parameters.paymentPeriod = singleLossSealGap, 1000, 50*millisecond
+	})
+	leader, follower, _ := s.listByRole()
+	s.applyToEach(s.gateways, (*node).stop)
+	s.addLinkFault("one-way cut", linkFault{from: follower.toSet(), to: s.producers &^ follower.toSet(), lossPercent: 100})
+	s.waitUntil("the follower seals", 2*time.Second, func() bool { return s.history.soloOpenCount > 0 })
+	s.waitUntil("the follower seals early in a block", 10*time.Second, func() bool {
+		h := &s.history
+		return h.sealedHeight > h.getFinalHeight() && s.now-h.finalAt[h.getFinalHeight()] < 450*millisecond
+	})
+	s.advance(400 * millisecond)
+	s.addLinkFault("link closed", linkFault{from: leader.toSet(), to: follower.toSet(), lossPercent: 100})
+	s.advance(3 * time.Second)
 }

@@ -90,3 +90,43 @@ Two producers that return after 20 s at 60,000 payments/s, with 100,000 wallets 
 | --- | --- | --- | --- |
 | Before | 1 and 2 | 10.9 s | 1.173 s |
 | After | 0 and 0 | 4.0 s | 1.041 s |
+
+## The million seeds, and a review
+
+A million seeds at fa08a5c had 4 cadence failures and 2 freshness failures. Each test below fails without its change.
+
+| Failure | Cause | Change | Test |
+| --- | --- | --- | --- |
+| No new height for 1.50 to 1.53 s (20255561, 20808001, 20852881, 20902177) | A follower that got no proof published a height early, missed the leader's seal of it, and sealed it again | A follower's seal passes its published height if that is final elsewhere | `TestFollowerSealPassesItsPublishedHeight` |
+| A view that was 4.6 s old was fresh (20062138; the other seed was not examined) | A resumed leader was live by its own clock, which the suspension had stopped | After 500 ms without a proof, a gateway needs a confirmed barrier. Confirming every probe would add a peer round trip to each; that was not built | `TestSuspendedLeaderMakesNoViewFresh` |
+| A sole producer with 1.1 s between steps stopped sealing (found by reading) | Every pause restarted the deadline | Only the first pause after a proof does | `TestStarvedProducerSeals` |
+
+The review of test changes since 3f0ec94 was made by a model that did not write them.
+
+| Change | As strict? |
+| --- | --- |
+| Served blocks got 3 s under random faults and in one scenario | **No.** It is 1.5 s again everywhere. No mechanism was added for it: a sealer that stops between its header and the fetch can still exceed it |
+| The check of new heights counts published headers, not views | Weaker in that respect, since issue 14 makes the header the publication. The check of served blocks covers views, but not their heights |
+| The gate's deadline input and its test case are gone | Yes. The watchdog bypasses the gate, and a mutation disables the watchdog |
+| Five tests of `schedule.go` are gone | Their subject is gone. The pacer and the watchdog have their own |
+| The mutation of the gate forges proofs; that of the void mark runs a scenario | Yes. Both must still fail the same check |
+| A producer that cannot follow the log must refuse payments, after 500 ms more | The behavior changed on purpose. The first 500 ms are no longer tested |
+| `TestYieldingProducerAcceptsPayments` reserves its senders | Yes. The calls and limits are the same |
+| `TestReadersThatSwitchGateways` fails every barrier | The assertions are the same. It no longer exercises a barrier that succeeds |
+
+The report in `TestViewIsFreshOnlyOnceItHasFinalizedTheLeadersFinalBlock` is now a confirmed one, as a first proof must be. Nobody else has reviewed that.
+
+New heights every 1.5 s do not hold under all faults: 19 of 1,200 seeds failed with the check always on. Every profile now has the check until its faults exceed the loss of one producer.
+
+Real processes, 20 nodes at 3,000 payments/s with 100,000 wallets, on loopback on one machine of 32 cores (AMD EPYC) at a load average of 20 to 59. The cost of an fsync was not measured.
+There was one run of each, before the gateway's change. All checks passed.
+
+| Scenario | Worst gap (target), s | Other figure (target) |
+| --- | --- | --- |
+| `frozen-tail` | 1.005 (1.05) | emptiest block 0.97 of the median; preconfirmations back in 165 ms (500) |
+| `log-outage --outage 15s` | 1.002 (1.05) | 0.97; 213 ms (500) |
+| `leader-kill`, `leader-pause`, `leader-cut` | 1.126, 1.143, 1.006 (1.3) | back in 175, 170, 164 ms (400); no void |
+| `two-producers-lost`, `survivor-voids` | 1.006, 1.012 (1.5) | voids visible in 831 ms (2,000) |
+| `minority-lost` | 1.001 (1.05) | p99 24.6 ms (100) |
+| `poison-record` | 1.005 (1.05) | p99 30.7 ms (100) |
+| `catch-up-herd` | 1.012 (1.05) | p99 69.4 ms (100); caught up in 8.0 s (15) |

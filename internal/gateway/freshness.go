@@ -108,7 +108,7 @@ func (m *Machine) applyProofs(now monotime.Time) {
 		u.anyLeader.Observe(now, answer.sentAt)
 		u.nextSealAt = answer.nextSealAt
 		if answer.isLive {
-			u.liveLeader.Observe(now, answer.sentAt)
+			m.observeLiveLeader(now, &answer)
 		}
 		if answer.isBarrier {
 			u.provisionalBarrier = max(u.provisionalBarrier, answer.sentAt)
@@ -122,5 +122,15 @@ func (m *Machine) applyProofs(now monotime.Time) {
 		u.freshness = freshness
 		m.logger.Info("freshness changed", "final", freshness.Final, "provisional", freshness.Provisional, "preconfirming", freshness.Preconfirming,
 			"delegating", freshness.Delegating, "leader_progress_age", u.anyLeader.GetProgressAge(now), "leader_preconfirming", u.authority.isPreconfirming)
+	}
+}
+
+// observeLiveLeader records a leader's claim to be live. The claim rests on the leader's clock, which a suspension stops,
+// so it only extends an unbroken series of proofs. After a gap, a peer of the leader must confirm it in a barrier.
+func (m *Machine) observeLiveLeader(now monotime.Time, answer *proof) {
+	if u := &m.upstream; answer.isBarrier || answer.sentAt <= u.liveLeader.GetExpiry()+m.genesis.Scale(freshnessBound) {
+		u.liveLeader.Observe(now, answer.sentAt)
+	} else {
+		m.RequestBarrier(answer.sentAt)
 	}
 }

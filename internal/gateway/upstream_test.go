@@ -62,7 +62,7 @@ func TestViewIsFreshOnlyOnceItHasFinalizedTheLeadersFinalBlock(t *testing.T) {
 	branch.OpenEpoch(5)
 	newest := branch.Seal()
 	heartbeat := &wire.Heartbeat{Producer: 1, Epoch: 4, Live: true, Committed: committed.Position(), Final: final.Position(), Sealed: final.Position()}
-	machine.HandleMessage(now, leader, &wire.ProducerReport{Nonce: uint64(now), Producer: 1, Leader: 1, Heartbeat: heartbeat, Provisional: provisional.Position()})
+	machine.HandleMessage(now, leader, &wire.ProducerReport{Nonce: uint64(now), Producer: 1, Leader: 1, Confirmed: true, Heartbeat: heartbeat, Provisional: provisional.Position()})
 	machine.HandleMessage(now, getClientAddress(wire.Producer(2)), &wire.Heartbeat{Producer: 2, Committed: newest.Position(), Final: newest.Position()})
 	isFreshWith := func(entries []*chain.Entry) bool {
 		for _, entry := range entries {

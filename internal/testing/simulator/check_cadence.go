@@ -48,8 +48,8 @@ func (c *cluster) checkSealGap() {
 			c.fail(CheckCadence, "no node has served a new block for %s while %s runs", gap, n)
 		}
 		// Without a lasting quorum, a shorter chain may replace a longer one, whose heights are then sealed again.
-		// Only the runs with a tighter maxSealGap exclude that.
-		if gap := getGap(h.sealedHeightAt); c.maxSealGap < promisedSealGap && gap > promisedSealGap {
+		// The loss of one producer cannot cause that.
+		if gap := getGap(h.sealedHeightAt); (c.requiresNewHeights || c.maxSealGap < promisedSealGap) && gap > promisedSealGap {
 			c.fail(CheckCadence, "no node has shown a new height for %s while %s runs", gap, n)
 		}
 	}

@@ -250,6 +250,20 @@ type faultPlan struct {
 	cluster *cluster
 	heals   []func()
 	isEnded bool
+	// lossCount is the number of producers that the faults so far may have removed from the quorum.
+	lossCount int
+}
+
+// countLosses returns faults that also add lossCount to the plan's count when they begin.
+func (p *faultPlan) countLosses(lossCount int, faults ...fault) (counted []fault) {
+	for _, begin := range faults {
+		counted = append(counted, func(c *cluster) func() {
+			p.lossCount += lossCount
+			c.requiresNewHeights = c.requiresNewHeights && p.lossCount <= 1
+			return begin(c)
+		})
+	}
+	return counted
 }
 
 func (p *faultPlan) inject(begin fault, duration time.Duration) {

@@ -88,7 +88,7 @@ func Run(seed uint64, tracer Tracer) Result {
 		fsyncDuration:   drawElement(random, 100*time.Microsecond, time.Millisecond, 4*time.Millisecond),
 		maxClockSkewPPM: drawElement[int64](random, 100, 10_000),
 		paymentPeriod:   drawElement(random, 30*time.Millisecond, 60*time.Millisecond), irregularPercent: 30, walletCount: 24,
-		maxSealGap: promisedSealGap, allowsVoids: true,
+		maxSealGap: promisedSealGap, allowsVoids: true, requiresNewHeights: true,
 		loadDuration: drawElement(random, 0, 200*time.Millisecond, time.Second),
 	}
 	if seed/8%2 == 1 {
@@ -144,17 +144,19 @@ type faultMix struct {
 func (c *cluster) runFaults(mix faultMix) {
 	plan, window := faultPlan{cluster: c}, drawElement(c.random, time.Second, 3*time.Second, 5*time.Second)
 	if mix.strandsProducer {
-		c.runAfter(c.drawDuration(0, window), func() { plan.inject((*cluster).strandProducer, c.drawDuration(2*time.Second, 4*time.Second)) })
+		c.runAfter(c.drawDuration(0, window), func() {
+			plan.inject(plan.countLosses(2, (*cluster).strandProducer)[0], c.drawDuration(2*time.Second, 4*time.Second))
+		})
 		window, mix.lossCount, mix.producerFaultCount = window+2*time.Second, mix.lossCount/2, mix.producerFaultCount/2
 	}
 	for range mix.logFaultCount {
 		plan.schedule(window, logFaults)
 	}
 	for range mix.lossCount {
-		plan.schedule(window, producerLosses)
+		plan.schedule(window, plan.countLosses(1, producerLosses...))
 	}
 	for range mix.producerFaultCount {
-		plan.schedule(window, producerFaults)
+		plan.schedule(window, plan.countLosses(2, producerFaults...))
 	}
 	c.runFor(window + c.drawDuration(500*time.Millisecond, 3500*time.Millisecond))
 	if c.violation == nil {

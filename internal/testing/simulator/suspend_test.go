@@ -23,3 +23,21 @@ func TestSuspendedLeaderServesNoStaleBarrierRead(t *testing.T) {
 	}
 	s.end()
 }
+
+// The gateway reaches only the resumed leader, which still takes itself for live.
+func TestSuspendedLeaderMakesNoViewFresh(t *testing.T) {
+	t.Parallel()
+	s := newScenario(t, 1, nil)
+	leader, stranded := s.findLeader(), s.drawNode(s.gateways)
+	side := leader.toSet() | stranded.toSet()
+	resume, heal := leader.suspend(), s.cut(side, (s.producers|s.brokers|s.gateways)&^side, false)
+	s.advance(3 * time.Second)
+	resume()
+	for range 200 {
+		if s.advance(millisecond); stranded.follower.machine.GetProofs().Evaluate(stranded.readClock()).Final {
+			t.Fatalf("%s is fresh at final height %d, expected height %d", stranded, stranded.follower.getFinalHeight(), s.history.getFinalHeight())
+		}
+	}
+	heal()
+	s.end()
+}

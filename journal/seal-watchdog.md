@@ -130,3 +130,10 @@ There was one run of each, before the gateway's change. All checks passed.
 | `minority-lost` | 1.001 (1.05) | p99 24.6 ms (100) |
 | `poison-record` | 1.005 (1.05) | p99 30.7 ms (100) |
 | `catch-up-herd` | 1.012 (1.05) | p99 69.4 ms (100); caught up in 8.0 s (15) |
+
+After these changes the mutation "an open executes its whole parent in one step" survived, with a step of 1.4 s. Its scenario now also bounds each step at 50 ms.
+
+Open: with 50 blocks instead of 40, `TestSurvivorSealsWhileItExecutesALongChain` fails the check of served blocks. The survivor publishes headers on time while it executes, but no view gets a whole block.
+
+Open: seed 31000268 once got `unknown` for a preconfirmed payment, without a quorum, after all nodes had restarted and both peers of the new leader had paused. It failed with the gateway's change and
+not without it, and passes after later changes of timing. Its cause is not known.

@@ -83,7 +83,15 @@ func TestSurvivorSealsWhileItExecutesALongChain(t *testing.T) {
 	s.advance(5 * millisecond)
 	sealer.stop()
 	height := s.history.sealedHeight
-	s.waitUntil("the survivor extends the whole chain", 4*time.Second, func() bool { return s.history.sealedHeight > height })
+	s.waitUntil("the survivor extends the whole chain", 4*time.Second, func() bool {
+		// The watchdog's greatest timeout leaves this much of promisedSealGap for one step.
+		const maxStepDuration = 50 * millisecond
+		if duration := survivor.linkProcess.busyUntil - s.now; duration > maxStepDuration {
+			s.fail(CheckCadence, "a step of %s takes %s, expected at most %s", survivor, duration, maxStepDuration)
+		}
+		return s.history.sealedHeight > height
+	})
+	s.requireNoViolation()
 }
 
 // Each result is a large message, and the survivor's statuses wait behind it.

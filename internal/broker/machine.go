@@ -19,7 +19,9 @@ import (
 
 // The durations scale with the interval.
 const (
-	stepPeriod = 20 * time.Millisecond
+	// stepPeriod is the greatest time between steps during a recovery or a repair. At other times only the status needs a timer.
+	stepPeriod     = 20 * time.Millisecond
+	idleStepPeriod = 250 * time.Millisecond
 	// minRetainedBlockCount is the number of blocks that are kept whatever their size.
 	minRetainedBlockCount = 3
 	// maxSparedBlockCount bounds the blocks beyond the retention that are kept for a leader whose chain is behind
@@ -246,7 +248,10 @@ func (m *Machine) Step(now monotime.Time) monotime.Time {
 		return m.stream.flushAt
 	}
 	m.flushStream(now, nil)
-	return now + m.Genesis.Scale(stepPeriod)
+	if m.isRecovering || len(m.repair.gaps) > 0 {
+		return now + m.Genesis.Scale(stepPeriod)
+	}
+	return now + m.Genesis.Scale(idleStepPeriod)
 }
 
 // prune drops the oldest blocks beyond the retention. It spares the blocks that any leader is appending to,

@@ -20,7 +20,7 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/state/ledger"
 )
 
-// stepPeriod is the greatest time between steps. It scales with the interval.
+// stepPeriod is the greatest time between steps of a gateway that is not idle. It scales with the interval.
 const stepPeriod = 10 * time.Millisecond
 
 // Environment is the rest of the process. No method blocks.
@@ -132,7 +132,10 @@ func (m *Machine) Step(now monotime.Time) monotime.Time {
 	m.stepPayments(now)
 	m.selectSource(now)
 	m.announceKeyChanges(now)
-	wakeAt := min(now+m.genesis.Scale(stepPeriod), m.sendProbes(now), m.fillGap(now))
+	wakeAt := min(m.sendProbes(now), m.fillGap(now))
+	if !m.isIdle() || !m.upstream.liveLeader.IsClosed(now) {
+		wakeAt = min(wakeAt, now+m.genesis.Scale(stepPeriod))
+	}
 	if m.isSubmitDeferred(now) {
 		wakeAt = min(wakeAt, m.routes.nextSubmitAt)
 	}

@@ -12,8 +12,6 @@ import (
 
 // The durations scale with the interval.
 const (
-	leaderProbePeriod = 25 * time.Millisecond
-	probePeriod       = 50 * time.Millisecond
 	// silenceTimeout is the time without an answer after which a producer gets no payments.
 	silenceTimeout = 150 * time.Millisecond
 	// barrierRetryDelay is the pause after a barrier probe that proved nothing.
@@ -25,8 +23,11 @@ const (
 )
 
 type producerLink struct {
-	probedAt, heardAt monotime.Time
-	incarnation       uint64
+	probeTimer
+	// periodExtension is the time by which a relaxed period has postponed a probe since heardAt. It is not silence.
+	periodExtension time.Duration
+	heardAt         monotime.Time
+	incarnation     uint64
 	// forwardingLossCount is that of the newest report.
 	forwardingLossCount uint64
 	// leader is the leader that the producer last named, or wire.NoProducer.
@@ -36,8 +37,8 @@ type producerLink struct {
 }
 
 type brokerLink struct {
-	probedAt monotime.Time
-	breaker  breaker.Breaker
+	probeTimer
+	breaker breaker.Breaker
 }
 
 // authority is the leader whose seals the replica shows.
@@ -99,7 +100,11 @@ func getClientAddress(node wire.NodeID) wire.Address {
 }
 
 func (m *Machine) isHeard(now monotime.Time, producer uint8) bool {
-	return producer < chain.ProducerCount && now-m.upstream.producers[producer].heardAt < m.genesis.Scale(silenceTimeout)
+	if producer >= chain.ProducerCount {
+		return false
+	}
+	link := &m.upstream.producers[producer]
+	return now-link.heardAt-link.periodExtension < m.genesis.Scale(silenceTimeout)
 }
 
 // getLeader returns the producer that leads or is about to, and the producer to reach it through.
@@ -122,7 +127,7 @@ func (m *Machine) getLeader(now monotime.Time) (leader, nextHop uint8) {
 // whose blocks the replica shows, else wire.NoProducer.
 func (m *Machine) getExpectedLeader(now monotime.Time) uint8 {
 	u := &m.upstream
-	if now-u.liveAt < m.genesis.Scale(silenceTimeout) {
+	if u.getLeaderSilence(now) < m.genesis.Scale(silenceTimeout) {
 		if link := &u.producers[u.liveProducer]; link.heardAt > u.liveAt && link.leader != wire.NoProducer {
 			return link.leader
 		}
@@ -147,22 +152,22 @@ func (m *Machine) findRoute(now monotime.Time, leader uint8) uint8 {
 	return wire.NoProducer
 }
 
-// sendProbes sends the probes that are due, and returns when a barrier probe is next due.
+// sendProbes sends the probes that are due, and returns when the next one is.
 func (m *Machine) sendProbes(now monotime.Time) monotime.Time {
 	u := &m.upstream
 	leader, nextHop := m.getLeader(now)
 	isBarrierPending := u.barrierRequestedAt > u.barrierAnsweredAt && now-u.barrierRequestedAt < m.genesis.Interval() && nextHop != wire.NoProducer
 	isBarrierDue := isBarrierPending && now >= u.nextBarrierAt
+	wakeAt, hasPromptLeader := now+m.genesis.Interval(), m.hasPromptLeader(now, leader)
 	for index := range uint8(chain.ProducerCount) {
-		link, period := &u.producers[index], probePeriod
+		link := &u.producers[index]
+		period, extension := m.getProducerProbePeriod(now, index, nextHop, hasPromptLeader)
+		link.periodExtension = max(link.periodExtension, extension)
 		isBarrier := index == nextHop && isBarrierDue
-		isExpiryAwaited := link.holder.isOutOfReach() && link.holder.unreachableAt < u.reportsRequestedAt
-		if index == nextHop || !u.liveLeader.IsClosed(now) || isExpiryAwaited {
-			period = leaderProbePeriod
-		}
-		isPeriodDue := now-link.probedAt >= m.genesis.Scale(period)
+		isPeriodDue := now >= link.getDueTime(period)
 		isReportDue := link.holder.probedAt < u.reportsRequestedAt && !link.holder.isOutOfReach()
 		if !isBarrier && !isPeriodDue && !isReportDue {
+			wakeAt = min(wakeAt, link.getDueTime(period))
 			continue
 		}
 		if link.holder.probedAt = now; isPeriodDue {
@@ -171,8 +176,9 @@ func (m *Machine) sendProbes(now monotime.Time) monotime.Time {
 		if isPeriodDue || isBarrier {
 			link.probedAt = now
 		}
+		wakeAt = min(wakeAt, getNextMultiple(now, m.genesis.Scale(leaderProbePeriod)))
 		probe := &wire.Probe{Nonce: uint64(now), Subscribe: m.stream.source == wire.Producer(index), Barrier: isBarrier, Relay: index == nextHop && leader != nextHop}
-		if now-u.liveAt > m.genesis.Scale(probePeriod) {
+		if !hasPromptLeader && u.getLeaderSilence(now) > m.genesis.Scale(probePeriod) {
 			probe.Heartbeat, probe.Tip = u.signedHeartbeat, m.getBestTip()
 			if now-u.liveAt < m.genesis.Scale(certificateOfferDuration) {
 				probe.Certificates = u.listCertificates()
@@ -190,15 +196,17 @@ func (m *Machine) sendProbes(now monotime.Time) monotime.Time {
 		m.environment.Send(getClientAddress(wire.Producer(index)), probe)
 	}
 	for index := range u.brokers {
-		if link, node := &u.brokers[index], wire.Broker(uint8(index)); now-link.probedAt >= m.genesis.Scale(probePeriod) {
+		link, node := &u.brokers[index], wire.Broker(uint8(index))
+		if now >= link.getDueTime(m.getBrokerProbePeriod(now, link)) {
 			link.probedAt = now
 			m.environment.Send(getClientAddress(node), &wire.Probe{Nonce: uint64(now), Subscribe: m.stream.source == node})
 		}
+		wakeAt = min(wakeAt, link.getDueTime(m.getBrokerProbePeriod(now, link)))
 	}
 	if isBarrierPending {
-		return u.nextBarrierAt
+		return min(wakeAt, u.nextBarrierAt)
 	}
-	return now + m.genesis.Interval()
+	return wakeAt
 }
 
 func (u *upstream) listCertificates() (certificates []*chain.Certificate) {
@@ -227,7 +235,9 @@ func (m *Machine) getProbeTime(now monotime.Time, nonce uint64) (monotime.Time, 
 func (m *Machine) handleBrokerReport(now monotime.Time, from wire.Address, report *wire.BrokerReport) {
 	sentAt, isRecent := m.getProbeTime(now, report.Nonce)
 	if isRecent && !report.Recovering && from.Node.Role == wire.RoleBroker && int(from.Node.Index) < len(m.upstream.brokers) {
-		m.upstream.brokers[from.Node.Index].breaker.Observe(now, sentAt)
+		link := &m.upstream.brokers[from.Node.Index]
+		link.breaker.Observe(now, sentAt)
+		m.recordProbeAnswer(now, sentAt, &link.probeTimer)
 	}
 }
 
@@ -245,6 +255,8 @@ func (m *Machine) handleProducerReport(now monotime.Time, from wire.Address, rep
 		}
 		link.forwardingLossCount = report.ForwardingLossCount
 		link.heardAt, link.incarnation, link.leader, link.isOverloaded = now, report.Incarnation, report.Leader, report.Overloaded
+		link.periodExtension = 0
+		m.recordProbeAnswer(now, sentAt, &link.probeTimer)
 		m.observeDelegation(link, report.Delegating)
 		link.holder.observeReport(storageReport{report.Stored, sentAt})
 	}

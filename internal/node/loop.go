@@ -16,6 +16,9 @@ import (
 // slowStepDuration is the length of a step that is logged, because it comes near the timeouts of the rotation.
 const slowStepDuration = 50 * time.Millisecond
 
+// maxTimerLead is how much earlier than needed the timer of an event loop may fire.
+const maxTimerLead = 2 * time.Millisecond
+
 // clock is the process's monotonic clock. Its origin is random, so that a nonce or an echo of an earlier
 // process never passes for a recent reading of this one.
 type clock struct {
@@ -80,8 +83,8 @@ func (l *eventLoop) run(ctx context.Context, step func() monotime.Time) {
 func (l *eventLoop) stepAndUnlock() {
 	l.isDirty.Store(false)
 	startedAt := l.clock.now()
-	// An early timer costs one needless step, which is cheaper than a reset per step.
-	if wakeAt := l.step(); l.timerAt == 0 || wakeAt < l.timerAt {
+	// An early timer costs one needless step, which is cheaper than a reset per step only while steps are frequent.
+	if wakeAt := l.step(); l.timerAt == 0 || wakeAt < l.timerAt || wakeAt-l.timerAt > maxTimerLead {
 		l.timerAt = wakeAt
 		l.timer.Reset(wakeAt - l.clock.now())
 	}

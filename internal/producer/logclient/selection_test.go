@@ -1,0 +1,40 @@
+package logclient
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
+)
+
+func (l *testLog) listActiveIndexes() (indexes []uint16) {
+	for _, status := range l.ListActiveGateways(l.now) {
+		indexes = append(indexes, status.Node.Index)
+	}
+	return indexes
+}
+
+func TestFailedGatewayIsReplacedOnlyByOneWithProvenProgress(t *testing.T) {
+	l := newTestLog()
+	delete(l.roundTrips, wire.Gateway(0))
+	delete(l.roundTrips, wire.Gateway(2))
+	l.advance(time.Second)
+	require.Equal(t, []uint16{0, 1}, l.listActiveIndexes())
+	l.roundTrips[wire.Gateway(2)] = time.Millisecond
+	l.advance(time.Second)
+	require.Equal(t, []uint16{1, 2}, l.listActiveIndexes())
+	l.advance(gatewayExpiry)
+	require.Nil(t, l.findGateway(wire.Gateway(0)))
+}
+
+func TestSurveyReplacesAHealthyGatewayOnlyForALargeGain(t *testing.T) {
+	l := newTestLog()
+	l.roundTrips[wire.Gateway(1)] = minRoundTripGain
+	l.advance(2 * surveyPeriod)
+	require.Equal(t, []uint16{0, 1}, l.listActiveIndexes())
+	l.roundTrips[wire.Gateway(1)] = 10 * minRoundTripGain
+	l.advance(2 * surveyPeriod)
+	require.Equal(t, []uint16{0, 2}, l.listActiveIndexes())
+}

@@ -27,7 +27,17 @@ const (
 //
 // A payment whose nonce is free goes to the leader, in its original order. One whose nonce is used goes
 // to a nonceSearch instead, so neither kind waits for the other.
+//
+//  1. classifyPayments compares each nonce with the final state.
+//  2. stepSearch finds the final payments that used the nonces.
+//  3. admitPayments hands the rest to the tracker at a bounded rate. The tracker calls resolve at each outcome.
+//
+// Invariants: resolve is called exactly once per payment of a batch, and resolvedCount passes no batch with an unresolved payment.
 type abandonedQueue struct {
+	*localNode
+	upstream *upstream
+	tracker  *tracker
+
 	unclassified []abandonedEntry
 	// unspent holds the payments whose nonce was free, until they are tracked.
 	unspent []abandonedBatch
@@ -83,108 +93,105 @@ func takeFirst[Element any](queue *[]Element) Element {
 	return first
 }
 
-func (m *Machine) stepAbandoned(now monotime.Time) {
-	queue := &m.tracker.abandoned
-	m.stepSearch()
-	if m.replica.KnownFinal().Block <= m.replica.View().Final.Block+maxClassificationLag {
-		m.classifyAbandoned()
+func (q *abandonedQueue) step(now monotime.Time) {
+	q.stepSearch()
+	if q.replica.KnownFinal().Block <= q.replica.View().Final.Block+maxClassificationLag {
+		q.classifyPayments()
 	}
 	// The nonces of a view that is behind would send final payments to the leader.
-	if m.isFollowingLeader(now) {
-		m.admitAbandoned(now)
+	if q.upstream.isFollowingLeader(now) {
+		q.admitPayments(now)
 	}
-	for ; len(queue.openCounts) > 0 && queue.openCounts[0] == 0; queue.openCounts = queue.openCounts[1:] {
-		queue.resolvedCount++
+	for ; len(q.openCounts) > 0 && q.openCounts[0] == 0; q.openCounts = q.openCounts[1:] {
+		q.resolvedCount++
 	}
 }
 
-func (m *Machine) classifyAbandoned() {
-	queue := &m.tracker.abandoned
-	for classifiedCount := 0; len(queue.unclassified) > 0 && classifiedCount < maxClassifiedPerStep; {
-		entry := takeFirst(&queue.unclassified)
-		batch := abandonedBatch{number: queue.resolvedCount + uint64(len(queue.openCounts)), firstBlock: entry.firstBlock}
+func (q *abandonedQueue) classifyPayments() {
+	for classifiedCount := 0; len(q.unclassified) > 0 && classifiedCount < maxClassifiedPerStep; {
+		entry := takeFirst(&q.unclassified)
+		batch := abandonedBatch{number: q.resolvedCount + uint64(len(q.openCounts)), firstBlock: entry.firstBlock}
 		for _, content := range chain.IteratePayments([]*chain.Entry{entry.Entry}) {
 			batch.payments = append(batch.payments, content)
 		}
-		queue.openCounts, classifiedCount = append(queue.openCounts, len(batch.payments)), classifiedCount+len(batch.payments)
-		m.tracker.counters.ResubmittedCount += uint64(len(batch.payments))
-		if batch = m.selectUnspent(batch); len(batch.payments) > 0 {
-			queue.unspent = append(queue.unspent, batch)
+		q.openCounts, classifiedCount = append(q.openCounts, len(batch.payments)), classifiedCount+len(batch.payments)
+		q.tracker.counters.ResubmittedCount += uint64(len(batch.payments))
+		if batch = q.selectUnspent(batch); len(batch.payments) > 0 {
+			q.unspent = append(q.unspent, batch)
 		}
 	}
 }
 
 // selectUnspent returns the payments of batch whose nonce is free in the final state. It resolves those
 // that are rejected, and adds the others to the next search.
-func (m *Machine) selectUnspent(batch abandonedBatch) abandonedBatch {
-	queue, final := &m.tracker.abandoned, m.replica.View().Final.Position()
+func (q *abandonedQueue) selectUnspent(batch abandonedBatch) abandonedBatch {
+	final := q.replica.View().Final.Position()
 	unspent := abandonedBatch{payments: batch.payments[:0], number: batch.number, firstBlock: max(batch.firstBlock, final.Block+1)}
 	spent := abandonedBatch{number: batch.number, firstBlock: batch.firstBlock}
 	for _, content := range batch.payments {
-		if m.replica.GetRejection(content.Hash) != "" {
-			queue.resolve(batch.number)
-		} else if account, _ := m.replica.GetAccount(content.Sender, final); content.Nonce >= account.Nonce {
+		if q.replica.GetRejection(content.Hash) != "" {
+			q.resolve(batch.number)
+		} else if account, _ := q.replica.GetAccount(content.Sender, final); content.Nonce >= account.Nonce {
 			unspent.payments = append(unspent.payments, content)
 		} else {
 			spent.payments = append(spent.payments, content)
 		}
 	}
-	queue.nextSearch.add(spent, final.Block)
+	q.nextSearch.add(spent, final.Block)
 	return unspent
 }
 
-// admitAbandoned tracks the next payments that a search has left without an outcome, and then those whose nonce is free.
-func (m *Machine) admitAbandoned(now monotime.Time) {
-	t, queue := &m.tracker, &m.tracker.abandoned
-	if now-queue.admittedAt < admissionPeriod {
+// admitPayments tracks the next payments that a search has left without an outcome, and then those whose nonce is free.
+func (q *abandonedQueue) admitPayments(now monotime.Time) {
+	t := q.tracker
+	if now-q.admittedAt < admissionPeriod {
 		return
 	}
-	periodCount := int(min((now-queue.admittedAt)/admissionPeriod, maxAdmittedPeriodCount))
+	periodCount := int(min((now-q.admittedAt)/admissionPeriod, maxAdmittedPeriodCount))
 	queuedLimit, examinedCount := len(t.queued)+periodCount*maxAdmittedPerPeriod, 0
-	queue.admittedAt = now
+	q.admittedAt = now
 	hasRoom := func() bool {
 		return len(t.queued) < queuedLimit && examinedCount < maxClassifiedPerStep &&
-			queue.outsideCount-len(queue.lookups) < maxOutsideAbandonedCount && len(queue.lookups) < maxAbandonedLookupCount
+			q.outsideCount-len(q.lookups) < maxOutsideAbandonedCount && len(q.lookups) < maxAbandonedLookupCount
 	}
-	for queue.search.isComplete() && len(queue.search.batches) > 0 && hasRoom() {
-		batch := takeFirst(&queue.search.batches)
+	for q.search.isComplete() && len(q.search.batches) > 0 && hasRoom() {
+		batch := takeFirst(&q.search.batches)
 		examinedCount += len(batch.payments)
-		m.admitSpent(now, batch)
+		q.admitSpent(now, batch)
 	}
-	for len(queue.unspent) > 0 && hasRoom() {
-		batch := takeFirst(&queue.unspent)
+	for len(q.unspent) > 0 && hasRoom() {
+		batch := takeFirst(&q.unspent)
 		examinedCount += len(batch.payments)
-		batch = m.selectUnspent(batch)
+		batch = q.selectUnspent(batch)
 		for _, content := range batch.payments {
-			if p := m.trackAbandoned(now, content, batch); p != nil && p.stage != stageLookup {
-				m.requeueAccepted(now, p, now+m.genesis.Scale(reorderWait))
+			if p := q.trackAbandoned(now, content, batch); p != nil && p.stage != stageLookup {
+				q.tracker.requeueAccepted(now, p, now+q.genesis.Scale(reorderWait))
 			}
 		}
 	}
 }
 
-func (m *Machine) admitSpent(now monotime.Time, batch abandonedBatch) {
-	queue := &m.tracker.abandoned
+func (q *abandonedQueue) admitSpent(now monotime.Time, batch abandonedBatch) {
 	for _, content := range batch.payments {
-		winner, isFound := queue.search.getWinner(content)
+		winner, isFound := q.search.getWinner(content)
 		if winner == content.Hash {
-			queue.resolve(batch.number)
-		} else if p := m.trackAbandoned(now, content, batch); p != nil && isFound {
-			m.requestNonceRejection(now, p)
+			q.resolve(batch.number)
+		} else if p := q.trackAbandoned(now, content, batch); p != nil && isFound {
+			q.tracker.requestNonceRejection(now, p)
 		} else if p != nil {
 			p.refusal = nil
-			m.setStage(now, p, stageLookup)
+			q.tracker.setStage(now, p, stageLookup)
 		}
 	}
 }
 
 // trackAbandoned makes the tracker resolve a payment of batch. It returns the payment if the caller must choose its stage.
-func (m *Machine) trackAbandoned(now monotime.Time, content *chain.Payment, batch abandonedBatch) *payment {
-	t := &m.tracker
+func (q *abandonedQueue) trackAbandoned(now monotime.Time, content *chain.Payment, batch abandonedBatch) *payment {
+	t := q.tracker
 	p := t.byHash[content.Hash]
 	if p == nil {
 		p = &payment{Payment: content, stage: stageDone, isAccepted: true}
-		m.track(now, p, stageDisplaced)
+		q.tracker.trackPayment(now, p, stageDisplaced)
 	} else if p.isAbandoned {
 		// Another batch holds the payment too. The cursor must wait for the earlier of the two.
 		t.abandoned.resolve(max(p.batchNumber, batch.number))

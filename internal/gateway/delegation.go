@@ -13,34 +13,34 @@ import (
 // their outcome as unknown.
 
 // isDelegating reports whether this is an embedded gateway whose producer passes payments on to a gateway process.
-func (m *Machine) isDelegating(now monotime.Time) bool {
-	index := uint8(m.id.Index)
-	return m.id.Role == wire.RoleProducer && m.isHeard(now, index) && m.upstream.producers[index].isDelegating
+func (u *upstream) isDelegating(now monotime.Time) bool {
+	index := uint8(u.id.Index)
+	return u.id.Role == wire.RoleProducer && u.isReachable(now, index) && u.producers[index].isDelegating
 }
 
 // getDelegationExpiry returns the time at which isDelegating ends without another report, or 0. It is also 0 while the
 // view lacks more than the newest final block.
-func (m *Machine) getDelegationExpiry() monotime.Time {
-	if m.id.Role != wire.RoleProducer || m.replica.KnownFinal().Block > m.replica.View().Final.Block+1 {
+func (u *upstream) getDelegationExpiry() monotime.Time {
+	if u.id.Role != wire.RoleProducer || u.replica.KnownFinal().Block > u.replica.View().Final.Block+1 {
 		return 0
 	}
-	if link := &m.upstream.producers[m.id.Index]; link.isDelegating {
-		return link.heardAt + m.genesis.Scale(silenceTimeout)
+	if link := &u.producers[u.id.Index]; link.isDelegating {
+		return link.reportedAt + u.genesis.Scale(silenceTimeout)
 	}
 	return 0
 }
 
 // observeDelegation records ProducerReport.Delegating. The payments that went to the last leader are then sent again.
-func (m *Machine) observeDelegation(link *producerLink, isDelegating bool) {
+func (u *upstream) observeDelegation(link *producerLink, isDelegating bool) {
 	if isDelegating && !link.isDelegating {
-		m.resendSubmitted(func(p *payment) bool { return p.leader != wire.NoProducer })
+		u.owner.handleDelegationStart()
 	}
 	link.isDelegating = isDelegating
 }
 
 // isFollowingLeader reports whether the view is near the head of a leader that payments can reach.
-func (m *Machine) isFollowingLeader(now monotime.Time) bool {
-	return m.upstream.anyLeader.IsClosed(now) || m.isDelegating(now) && m.replica.KnownFinal().Block <= m.replica.View().Final.Block
+func (u *upstream) isFollowingLeader(now monotime.Time) bool {
+	return u.anyLeader.IsClosed(now) || u.isDelegating(now) && u.replica.KnownFinal().Block <= u.replica.View().Final.Block
 }
 
 // handleDelegated takes the payments of a producer's Submit like those of a client.

@@ -56,59 +56,64 @@ type proof struct {
 
 // GetProofs returns the proofs after the last Step.
 func (m *Machine) GetProofs() Proofs {
-	u := &m.upstream
+	return m.upstream.getProofs()
+}
+
+func (u *upstream) getProofs() Proofs {
 	proofs := Proofs{
 		FinalUntil: u.liveLeader.GetExpiry(), ProvisionalUntil: u.anyLeader.GetExpiry(),
 		FinalBarrier: u.finalBarrier, ProvisionalBarrier: u.provisionalBarrier, NextSealAt: u.nextSealAt,
 	}
-	proofs.DelegatingUntil = m.getDelegationExpiry()
-	proofs.Holders = m.getHolderEvidence()
-	if u.authority.isPreconfirming {
-		proofs.PreconfirmingUntil = min(proofs.FinalUntil, m.getBrokerQuorumExpiry(proofs.FinalUntil))
+	proofs.DelegatingUntil = u.getDelegationExpiry()
+	proofs.Holders = u.getHolderEvidence()
+	if u.selectedLeader.isPreconfirming {
+		proofs.PreconfirmingUntil = min(proofs.FinalUntil, u.getBrokerQuorumExpiry(proofs.FinalUntil))
 	}
 	return proofs
 }
 
 // getBrokerQuorumExpiry returns the time until which a majority of the brokers are proven to be reachable.
 // An embedded gateway has no brokers, and relies on the leader's statement until fallback.
-func (m *Machine) getBrokerQuorumExpiry(fallback monotime.Time) monotime.Time {
-	if len(m.upstream.brokers) == 0 {
+func (u *upstream) getBrokerQuorumExpiry(fallback monotime.Time) monotime.Time {
+	if len(u.brokers) == 0 {
 		return fallback
 	}
 	var buffer [chain.MaxBrokerCount]monotime.Time
-	expiries := buffer[:len(m.upstream.brokers)]
+	expiries := buffer[:len(u.brokers)]
 	for index := range expiries {
-		expiries[index] = m.upstream.brokers[index].breaker.GetExpiry()
+		expiries[index] = u.brokers[index].breaker.GetExpiry()
 	}
 	slices.Sort(expiries)
-	return expiries[len(expiries)-m.genesis.BrokerQuorum()]
+	return expiries[len(expiries)-u.genesis.BrokerQuorum()]
 }
 
 // RequestBarrier asks for a proof from a probe that is sent at or after since.
 func (m *Machine) RequestBarrier(since monotime.Time) {
-	m.upstream.barrierRequestedAt = max(m.upstream.barrierRequestedAt, since)
+	m.upstream.requestBarrier(since)
 }
 
-func (m *Machine) addProof(answer proof) {
-	u := &m.upstream
+func (u *upstream) requestBarrier(since monotime.Time) {
+	u.barrierRequestedAt = max(u.barrierRequestedAt, since)
+}
+
+func (u *upstream) addProof(answer proof) {
 	u.waitingProofs = append(u.waitingProofs[max(0, len(u.waitingProofs)+1-maxWaitingProofCount):], answer)
 }
 
-func (m *Machine) hasApplied(answer *proof) bool {
-	return m.replica.HasApplied(answer.position) && m.replica.View().Final.Block >= answer.finalHeight
+func (u *upstream) hasApplied(answer *proof) bool {
+	return u.replica.HasApplied(answer.position) && u.replica.View().Final.Block >= answer.finalHeight
 }
 
-func (m *Machine) applyProofs(now monotime.Time) {
-	u := &m.upstream
-	m.applyReports()
+func (u *upstream) applyProofs(now monotime.Time) {
+	u.applyReports()
 	u.waitingProofs = slices.DeleteFunc(u.waitingProofs, func(answer proof) bool {
-		if !m.hasApplied(&answer) {
-			return now-answer.sentAt > m.genesis.Interval()
+		if !u.hasApplied(&answer) {
+			return now-answer.sentAt > u.genesis.Interval()
 		}
 		u.anyLeader.Observe(now, answer.sentAt)
 		u.nextSealAt = answer.nextSealAt
 		if answer.isLive {
-			m.observeLiveLeader(now, &answer)
+			u.observeLiveLeader(now, &answer)
 		}
 		if answer.isBarrier {
 			u.provisionalBarrier = max(u.provisionalBarrier, answer.sentAt)
@@ -118,19 +123,19 @@ func (m *Machine) applyProofs(now monotime.Time) {
 		}
 		return true
 	})
-	if freshness := m.GetProofs().Evaluate(now); freshness != u.freshness {
+	if freshness := u.getProofs().Evaluate(now); freshness != u.freshness {
 		u.freshness = freshness
-		m.logger.Info("freshness changed", "final", freshness.Final, "provisional", freshness.Provisional, "preconfirming", freshness.Preconfirming,
-			"delegating", freshness.Delegating, "leader_progress_age", u.anyLeader.GetProgressAge(now), "leader_preconfirming", u.authority.isPreconfirming)
+		u.logger.Info("freshness changed", "final", freshness.Final, "provisional", freshness.Provisional, "preconfirming", freshness.Preconfirming,
+			"delegating", freshness.Delegating, "leader_progress_age", u.anyLeader.GetProgressAge(now), "leader_preconfirming", u.selectedLeader.isPreconfirming)
 	}
 }
 
 // observeLiveLeader records a leader's claim to be live. The claim rests on the leader's clock, which a suspension stops,
 // so it only extends an unbroken series of proofs. After a gap, a peer of the leader must confirm it in a barrier.
-func (m *Machine) observeLiveLeader(now monotime.Time, answer *proof) {
-	if u := &m.upstream; answer.isBarrier || answer.sentAt <= u.liveLeader.GetExpiry()+m.genesis.Scale(freshnessBound) {
+func (u *upstream) observeLiveLeader(now monotime.Time, answer *proof) {
+	if u := u; answer.isBarrier || answer.sentAt <= u.liveLeader.GetExpiry()+u.genesis.Scale(freshnessBound) {
 		u.liveLeader.Observe(now, answer.sentAt)
 	} else {
-		m.RequestBarrier(answer.sentAt)
+		u.requestBarrier(answer.sentAt)
 	}
 }

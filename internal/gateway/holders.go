@@ -85,15 +85,15 @@ func (m *Machine) RequestReports(since monotime.Time) {
 }
 
 // isCovered needs Tip itself in the view. A final block of its height may have abandoned it.
-func (m *Machine) isCovered(report *storageReport) bool {
-	return m.replica.View().Final.Block >= report.ResolvedHeight && (report.Tip.IsZero() || m.replica.Contains(report.Tip))
+func (u *upstream) isCovered(report *storageReport) bool {
+	return u.replica.View().Final.Block >= report.ResolvedHeight && (report.Tip.IsZero() || u.replica.Contains(report.Tip))
 }
 
-func (m *Machine) applyReports() {
-	for producer := range m.upstream.producers {
-		h := &m.upstream.producers[producer].holder
+func (u *upstream) applyReports() {
+	for producer := range u.producers {
+		h := &u.producers[producer].holder
 		for index := range slices.Backward(h.waiting) {
-			if m.isCovered(&h.waiting[index]) {
+			if u.isCovered(&h.waiting[index]) {
 				h.covered = h.waiting[index]
 				h.waiting = slices.Delete(h.waiting, 0, index+1)
 				break
@@ -102,15 +102,15 @@ func (m *Machine) applyReports() {
 	}
 }
 
-func (m *Machine) getHolderEvidence() (evidence [chain.ProducerCount]HolderEvidence) {
+func (u *upstream) getHolderEvidence() (evidence [chain.ProducerCount]HolderEvidence) {
 	for producer := range evidence {
-		h := &m.upstream.producers[producer].holder
+		h := &u.producers[producer].holder
 		evidence[producer].ForkedAt = h.forkedAt
-		if m.id != wire.Producer(uint8(producer)) {
+		if u.id != wire.Producer(uint8(producer)) {
 			evidence[producer].UnreachableAt = h.unreachableAt
 		}
 		// The view may have been reverted since applyReports.
-		if m.isCovered(&h.covered) {
+		if u.isCovered(&h.covered) {
 			evidence[producer].CoveredAt = h.covered.sentAt
 		}
 	}

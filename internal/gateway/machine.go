@@ -53,34 +53,45 @@ type Options struct {
 	Verifiers []wire.NodeID
 }
 
-// Machine is one gateway. The owner passes in all pending input, calls Step, and then runs TakeCompletions.
-type Machine struct {
+// localNode is what all parts of a Machine share. Only InstallSnapshot changes a field: it replaces replica.
+type localNode struct {
 	genesis     *chain.Genesis
 	id          wire.NodeID
 	environment Environment
 	logger      *slog.Logger
-	archiver    replica.Archiver
-	limits      replica.Limits
+	replica     *replica.Replica
+}
 
-	replica    *replica.Replica
-	upstream   upstream
-	stream     stream
-	tracker    tracker
-	routes     routeTable
-	shedNonces shedNonces
+// Machine is one gateway. The owner passes in all pending input, calls Step, and then runs TakeCompletions.
+//
+// It dispatches the input to its parts and orders their steps. Each part refers only to parts that are listed before it.
+// The events of the upstream reach the later parts through upstreamOwner.
+type Machine struct {
+	localNode
+	archiver replica.Archiver
+	limits   replica.Limits
+
+	upstream  *upstream
+	stream    *stream
+	tracker   *tracker
+	router    *router
+	admission *admissionControl
 	// nextAnnouncementAt is when announceKeyChanges is due.
 	nextAnnouncementAt monotime.Time
 }
 
 // New returns the machine of a starting gateway.
 func New(options Options) *Machine {
-	m := &Machine{
-		genesis: options.Genesis, id: options.ID, environment: options.Environment, logger: options.Logger, limits: options.Limits,
+	m := &Machine{archiver: options.Archiver, limits: options.Limits, localNode: localNode{
+		genesis: options.Genesis, id: options.ID, environment: options.Environment, logger: options.Logger,
 		replica: replica.New(options.Ledger, options.Final, options.Limits, options.Archiver),
-		tracker: tracker{byHash: map[common.Hash]*payment{}}, archiver: options.Archiver, routes: newRouteTable(options.Verifiers),
-	}
-	m.initializeUpstream()
-	m.stream.catchUp.Source = options.Environment
+	}}
+	node := &m.localNode
+	m.upstream = newUpstream(node, m)
+	m.stream = &stream{localNode: node, upstream: m.upstream, catchUp: entrytree.CatchUp{Source: options.Environment}}
+	m.tracker = newTracker(node, m.upstream)
+	m.router = &router{localNode: node, upstream: m.upstream, tracker: m.tracker, routes: newRouteTable(options.Verifiers)}
+	m.admission = &admissionControl{localNode: node, upstream: m.upstream, routes: &m.router.routes}
 	return m
 }
 
@@ -96,48 +107,50 @@ func (m *Machine) InstallSnapshot(now monotime.Time, state *ledger.Ledger, final
 	previous.ArchiveTailCertificates()
 	m.replica = replica.New(state, final, m.limits, m.archiver)
 	m.replica.ObservePositions(previous.Committed(), previous.KnownFinal())
-	m.requeueDisplaced(now)
+	m.tracker.requeueDisplaced(now)
 }
 
 // HandleMessage records a message from a producer or a broker on wire.LaneClient. The bodies of its entries are valid.
 func (m *Machine) HandleMessage(now monotime.Time, from wire.Address, message wire.Message) {
 	switch message := message.(type) {
 	case *wire.Append:
-		m.insertEntry(message.Entry)
+		m.stream.insertEntry(message.Entry)
 	case *wire.Heartbeat:
-		m.handleHeartbeat(now, from, message)
+		m.upstream.handleHeartbeat(now, from, message)
 	case *wire.ProducerReport:
-		m.handleProducerReport(now, from, message)
+		m.upstream.handleProducerReport(now, from, message)
 	case *wire.BrokerReport:
-		m.handleBrokerReport(now, from, message)
+		m.upstream.handleBrokerReport(now, from, message)
 	case *wire.Submit:
 		m.handleDelegated(now, message)
 	case *wire.Refusals:
 		for index := range message.Refusals {
-			m.handleRefusal(now, &message.Refusals[index])
+			m.tracker.handleRefusal(now, &message.Refusals[index])
 		}
 	case *wire.RouteProbe:
-		m.routes.observeAnswer(now, message)
+		m.router.routes.observeAnswer(now, message)
 	case *wire.Fetch:
 		m.environment.Send(from, m.replica.Tree().AnswerFetch(message))
 	case *wire.FetchResult:
-		m.handleFetchResult(now, from, message)
+		m.stream.handleFetchResult(now, from, message)
 	}
 }
 
 // Step does all that is due at now, and returns the latest time for the next call.
 func (m *Machine) Step(now monotime.Time) monotime.Time {
 	isPartial := m.advance(now, nil)
-	m.applyProofs(now)
-	m.stepPayments(now)
-	m.selectSource(now)
+	m.upstream.applyProofs(now)
+	m.tracker.step(now)
+	m.router.probeRoutes(now)
+	m.router.sendQueued(now)
+	m.stream.selectSource(now)
 	m.announceKeyChanges(now)
-	wakeAt := min(m.sendProbes(now), m.fillGap(now))
+	wakeAt := min(m.upstream.sendProbes(now, m.stream.source), m.stream.fillGap(now))
 	if !m.isIdle() || !m.upstream.liveLeader.IsClosed(now) {
 		wakeAt = min(wakeAt, now+m.genesis.Scale(stepPeriod))
 	}
-	if m.isSubmitDeferred(now) {
-		wakeAt = min(wakeAt, m.routes.nextSubmitAt)
+	if m.router.isSubmitDeferred(now) {
+		wakeAt = min(wakeAt, m.router.routes.nextSubmitAt)
 	}
 	if isPartial {
 		wakeAt = now
@@ -150,7 +163,7 @@ func (m *Machine) advance(now monotime.Time, finalSeal *chain.Entry) bool {
 	update := m.replica.Advance(finalSeal)
 	m.tracker.isConfirmDue = m.tracker.isConfirmDue || update.IsStoredChanged
 	if update.IsChanged {
-		m.trackUpdate(now, &update)
+		m.tracker.trackUpdate(now, &update)
 	}
 	return update.IsPartial
 }
@@ -177,11 +190,11 @@ type Status struct {
 // GetStatus returns the status after the last Step.
 func (m *Machine) GetStatus(now monotime.Time) Status {
 	view := m.replica.View()
-	leader, _ := m.getLeader(now)
+	leader, _ := m.upstream.getLeader(now)
 	status := Status{
 		Counters: m.tracker.counters, Freshness: m.GetProofs().Evaluate(now), Leader: leader, Source: m.stream.source,
 		SealedHeight: view.Sealed().Block, FinalHeight: view.Final.Block, KnownFinalHeight: max(m.replica.KnownFinal().Block, view.Final.Block),
-		LeaderProgressAge: m.upstream.anyLeader.GetProgressAge(now), TrackedCount: len(m.tracker.byHash), Routes: m.routes.listStatuses(),
+		LeaderProgressAge: m.upstream.anyLeader.GetProgressAge(now), TrackedCount: len(m.tracker.byHash), Routes: m.router.routes.listStatuses(),
 	}
 	for index := range m.upstream.brokers {
 		status.BrokerProgressAges = append(status.BrokerProgressAges, m.upstream.brokers[index].breaker.GetProgressAge(now))

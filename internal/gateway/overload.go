@@ -11,57 +11,69 @@ import (
 
 const (
 	// successorWindow is how long a client may go on sending before it has read a refusal.
-	successorWindow = 100 * time.Millisecond
-	shedNonceCount  = 4096
+	successorWindow   = 100 * time.Millisecond
+	refusedNonceCount = 4096
 )
 
 var errOverloaded = fmt.Errorf("%w: the producers are overloaded", chainview.ErrUnavailable)
 
-// shedNonces holds the nonces that were refused last, indexed by their low bits.
-type shedNonces [shedNonceCount]struct {
+// refusedNonces holds the nonces that were refused last, indexed by their low bits.
+type refusedNonces [refusedNonceCount]struct {
 	nonce     uint64
 	expiresAt monotime.Time
 }
 
-// shed reports whether a new payment must be refused for overload.
+// admissionControl refuses new payments while the producers are overloaded.
+//
+// Under heavy load the admissionWindow of the routes decides whether there is room, and otherwise the producers' reports do.
+//
+// Invariants: a payment that the view holds is never refused. A run of refusals ends within successorWindow of the last lack of room.
+type admissionControl struct {
+	*localNode
+	upstream      *upstream
+	routes        *routeTable
+	refusedNonces refusedNonces
+}
+
+// admitPayment counts a new payment against the window and returns true, or records its refusal and returns false.
 //
 // A payment that follows a refused one costs a signature check and then waits in vain for its nonce. So
 // the gateway refuses all payments while there is no room, and for successorWindow afterwards those
 // that continue a refused run of nonces. It does not know the senders, so it may also refuse another
 // sender's payment with such a nonce.
-func (m *Machine) shed(now monotime.Time, payment *chain.Payment) bool {
-	previous, own := &m.shedNonces[(payment.Nonce-1)%shedNonceCount], &m.shedNonces[payment.Nonce%shedNonceCount]
+func (a *admissionControl) admitPayment(now monotime.Time, payment *chain.Payment) bool {
+	previous, own := &a.refusedNonces[(payment.Nonce-1)%refusedNonceCount], &a.refusedNonces[payment.Nonce%refusedNonceCount]
 	expiresAt := now + successorWindow
-	if m.hasRoom(now) {
+	if a.requestRoom(now) {
 		if now >= previous.expiresAt || previous.nonce != payment.Nonce-1 {
 			if own.nonce == payment.Nonce {
 				own.expiresAt = 0
 			}
-			m.routes.window.unsentCount++
-			return false
+			a.routes.window.unsentCount++
+			return true
 		}
 		expiresAt = previous.expiresAt
 	}
-	if _, isSequenced := m.replica.FindSlot(payment.Hash); isSequenced {
-		return false
+	if _, isSequenced := a.replica.FindSlot(payment.Hash); isSequenced {
+		return true
 	}
 	own.nonce, own.expiresAt = payment.Nonce, expiresAt
-	return true
+	return false
 }
 
-// hasRoom uses the admission window under heavy load. A cluster that is overloaded by less relies on the producers' reports.
-func (m *Machine) hasRoom(now monotime.Time) bool {
-	if m.routes.isMeasuring(now) {
-		return m.routes.window.tryAdmit(now)
+// requestRoom uses the admission window under heavy load. A cluster that is overloaded by less relies on the producers' reports.
+func (a *admissionControl) requestRoom(now monotime.Time) bool {
+	if a.routes.isMeasuring(now) {
+		return a.routes.window.tryAdmit(now)
 	}
-	return !m.isUpstreamOverloaded(now)
+	return !a.upstream.isOverloaded(now)
 }
 
-// isUpstreamOverloaded reports whether the leader is overloaded, or both followers, which share its signature checks.
-func (m *Machine) isUpstreamOverloaded(now monotime.Time) bool {
+// isOverloaded reports whether the leader is overloaded, or both followers, which share its signature checks.
+func (u *upstream) isOverloaded(now monotime.Time) bool {
 	overloadedCount := 0
 	for index := range uint8(chain.ProducerCount) {
-		if link := &m.upstream.producers[index]; link.isOverloaded && m.isHeard(now, index) {
+		if link := &u.producers[index]; link.isOverloaded && u.isReachable(now, index) {
 			if overloadedCount++; overloadedCount > 1 || link.leader == index {
 				return true
 			}

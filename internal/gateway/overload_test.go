@@ -53,22 +53,22 @@ func TestOverloadIsRefusedAtTheGateway(t *testing.T) {
 
 func TestSuccessorsOfARefusedPaymentAreRefusedUntilItReturns(t *testing.T) {
 	machine, now := newProbedMachine([3]bool{0: true}), monotime.Origin
-	require.True(t, machine.shed(now, &chain.Payment{Nonce: 70}))
+	require.False(t, machine.admission.admitPayment(now, &chain.Payment{Nonce: 70}))
 	machine.upstream.producers[0].isOverloaded = false
-	require.True(t, machine.shed(now, &chain.Payment{Nonce: 71}))
-	require.False(t, machine.shed(now, &chain.Payment{Nonce: 5}))
-	require.False(t, machine.shed(now+successorWindow, &chain.Payment{Nonce: 72}))
+	require.False(t, machine.admission.admitPayment(now, &chain.Payment{Nonce: 71}))
+	require.True(t, machine.admission.admitPayment(now, &chain.Payment{Nonce: 5}))
+	require.True(t, machine.admission.admitPayment(now+successorWindow, &chain.Payment{Nonce: 72}))
 	for nonce := uint64(70); nonce <= 72; nonce++ {
-		require.False(t, machine.shed(now, &chain.Payment{Nonce: nonce}))
+		require.True(t, machine.admission.admitPayment(now, &chain.Payment{Nonce: nonce}))
 	}
 }
 
 func TestRunOfRefusalsEndsOneWindowAfterTheOverload(t *testing.T) {
 	machine, start := newProbedMachine([3]bool{0: true}), monotime.Origin
-	require.True(t, machine.shed(start, &chain.Payment{Nonce: 0}))
+	require.False(t, machine.admission.admitPayment(start, &chain.Payment{Nonce: 0}))
 	machine.upstream.producers[0].isOverloaded = false
 	for nonce := range uint64(10) {
 		elapsed := time.Duration(nonce) * successorWindow / 4
-		require.Equal(t, elapsed < successorWindow, machine.shed(start+elapsed, &chain.Payment{Nonce: nonce + 1}), "after %s", elapsed)
+		require.Equal(t, elapsed >= successorWindow, machine.admission.admitPayment(start+elapsed, &chain.Payment{Nonce: nonce + 1}), "after %s", elapsed)
 	}
 }

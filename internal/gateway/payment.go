@@ -23,10 +23,13 @@ const (
 	trackedExtraBytes = 1024
 	// maxWaiterCount bounds the calls that wait for one payment.
 	maxWaiterCount = 1024
-	// maxSettledPerStep bounds the work of a step in which a long provisional chain becomes final.
-	maxSettledPerStep  = 8192
-	outsideBucketCount = 8192
+	// maxForgottenPerStep bounds the work of a step in which a long provisional chain becomes final.
+	maxForgottenPerStep = 8192
+	outsideBucketCount  = 8192
 )
+
+var errTooManyInFlight = fmt.Errorf("%w: too many payments are in flight at this node (limits: %d MiB unsequenced, %d calls per payment)",
+	chainview.ErrUnavailable, maxUnsequencedBytes>>20, maxWaiterCount)
 
 // stage is where a tracked payment is on its way to an outcome.
 type stage uint8
@@ -70,8 +73,8 @@ type payment struct {
 	wasStored bool
 	// isAbandoned is set if it came from the producer's disk rather than from a client.
 	isAbandoned bool
-	// isActive, isSettling and isConfirming say which lists of the tracker hold the payment.
-	isActive, isSettling, isConfirming bool
+	// isActive, isAwaitingFinality and isConfirming say which lists of the tracker hold the payment.
+	isActive, isAwaitingFinality, isConfirming bool
 
 	// changedAt is when the payment entered its stage.
 	changedAt monotime.Time
@@ -105,15 +108,26 @@ type Counters struct {
 	ResubmittedCount                                               uint64
 }
 
-// tracker holds the payments in flight. A list may hold payments that have left its stage.
+// tracker follows each payment from its call to its outcome.
+//
+//  1. addCall starts a payment at stageQueued, and the router moves it to stageSent.
+//  2. trackUpdate moves it to stageInChain when the replica applies it, and to stageDisplaced when the replica reverts it.
+//  3. confirmCalls completes each call whose goal is reached, and forgetFinalPayments ends the tracking.
+//  4. A refusal becomes an outcome only once the view confirms it (refusal.go). An accepted payment is sent again (resubmit.go).
+//
+// Invariants: every call completes exactly once. Only setStage changes the stage of a tracked payment, which keeps the counts exact.
+// A list may hold payments that have left its stage, so its reader checks the stage.
 type tracker struct {
+	*localNode
+	upstream *upstream
+
 	byHash map[common.Hash]*payment
 	// active holds the payments that have a timer running. A scan that spans steps leaves nil elements in it.
 	active []*payment
 	// queued, refused, lookups and displaced hold the payments of those stages.
 	queued, refused, lookups, displaced []*payment
-	// settling holds the payments of stageInChain, and confirming those that have waiters.
-	settling, confirming []*payment
+	// awaitingFinality holds the payments of stageInChain, and confirming those that have waiters.
+	awaitingFinality, confirming []*payment
 	// outsideCount is the number of payments before stageInChain, and outsideBytes the memory of the clients' among them.
 	outsideCount, outsideBytes int
 	// outsideBuckets splits outsideCount by hash. Most payments of the chain came through other gateways, and
@@ -122,16 +136,21 @@ type tracker struct {
 
 	scan       timerScan
 	requeuedAt monotime.Time
-	// isConfirmDue is set when a waiter's goal may have been reached, and isSettleDue when a payment may be final.
-	isConfirmDue, isSettleDue bool
+	// isConfirmDue is set when a waiter's goal may have been reached, and isForgetDue when a payment may be final.
+	isConfirmDue, isForgetDue bool
 	wasPreconfirming          bool
 	lookupCount               int
 	// sentCounts holds the number of payments of stageSent for each next hop.
 	sentCounts  [chain.ProducerCount]int
 	abandoned   abandonedQueue
-	guesser     senderGuesser
 	completions []Completion
 	counters    Counters
+}
+
+func newTracker(node *localNode, upstream *upstream) *tracker {
+	t := &tracker{localNode: node, upstream: upstream, byHash: map[common.Hash]*payment{}}
+	t.abandoned = abandonedQueue{localNode: node, upstream: upstream, tracker: t}
+	return t
 }
 
 // TakeCompletions returns the calls that have finished. The result is valid until the next call of another method.
@@ -143,23 +162,34 @@ func (m *Machine) TakeCompletions() []Completion {
 
 // Submit takes a client's payment.
 func (m *Machine) Submit(now monotime.Time, submission *chainview.Submission) {
-	t := &m.tracker
-	p := t.byHash[submission.Payment.Hash]
-	if p == nil && t.outsideBytes >= maxUnsequencedBytes || p != nil && len(p.waiters) >= maxWaiterCount {
-		m.complete(submission, chainview.PaymentRecord{}, fmt.Errorf("%w: too many payments are in flight at this node", chainview.ErrUnavailable))
-		return
+	p := m.tracker.byHash[submission.Payment.Hash]
+	switch {
+	case !m.tracker.hasRoomForCall(p):
+		m.tracker.completeCall(submission, chainview.PaymentRecord{}, errTooManyInFlight)
+	case p == nil && !m.admission.admitPayment(now, submission.Payment):
+		m.tracker.completeCall(submission, chainview.PaymentRecord{}, errOverloaded)
+	default:
+		m.tracker.addCall(now, p, submission)
 	}
-	if p == nil && m.shed(now, submission.Payment) {
-		m.complete(submission, chainview.PaymentRecord{}, errOverloaded)
-		return
+}
+
+// hasRoomForCall reports whether the bounds allow another call for p, which is nil for a payment that is not tracked.
+func (t *tracker) hasRoomForCall(p *payment) bool {
+	if p == nil {
+		return t.outsideBytes < maxUnsequencedBytes
 	}
+	return len(p.waiters) < maxWaiterCount
+}
+
+// addCall makes submission wait for p. If p is nil, it starts to track the payment.
+func (t *tracker) addCall(now monotime.Time, p *payment, submission *chainview.Submission) {
 	if p == nil {
 		p = &payment{Payment: submission.Payment, stage: stageDone}
-		m.track(now, p, stageQueued)
+		t.trackPayment(now, p, stageQueued)
 	}
 	p.parkUntil = max(p.parkUntil, now+min(submission.Timeout, wire.MaxActiveWait))
 	p.waiters = append(p.waiters, waiter{submission, now + submission.Timeout})
-	t.activate(p)
+	t.activateTimers(p)
 	if p.stage == stageInChain {
 		t.awaitConfirmation(p)
 	} else if p.stage == stageLookup && p.isAbandoned && len(p.waiters) == 1 {
@@ -168,13 +198,13 @@ func (m *Machine) Submit(now monotime.Time, submission *chainview.Submission) {
 	}
 }
 
-// track adds a new payment, at stage first unless the view holds it.
-func (m *Machine) track(now monotime.Time, p *payment, first stage) {
-	m.tracker.byHash[p.Hash], p.byteCount, p.bucket = p, len(p.Raw)+trackedExtraBytes, getBucket(&p.Hash)
-	if slot, isFound := m.replica.FindSlot(p.Hash); isFound {
-		m.enterChain(now, p, slot)
+// trackPayment adds a new payment, at stage first unless the view holds it.
+func (t *tracker) trackPayment(now monotime.Time, p *payment, first stage) {
+	t.byHash[p.Hash], p.byteCount, p.bucket = p, len(p.Raw)+trackedExtraBytes, getBucket(&p.Hash)
+	if slot, isFound := t.replica.FindSlot(p.Hash); isFound {
+		t.enterChain(now, p, slot)
 	} else {
-		m.setStage(now, p, first)
+		t.setStage(now, p, first)
 	}
 }
 
@@ -182,7 +212,7 @@ func getBucket(hash *common.Hash) uint16 {
 	return binary.LittleEndian.Uint16(hash[:]) % outsideBucketCount
 }
 
-func (t *tracker) activate(p *payment) {
+func (t *tracker) activateTimers(p *payment) {
 	if !p.isActive {
 		p.isActive, t.active = true, append(t.active, p)
 	}
@@ -207,8 +237,7 @@ func (t *tracker) countOutside(p *payment, sign int) {
 	}
 }
 
-func (m *Machine) setStage(now monotime.Time, p *payment, next stage) {
-	t := &m.tracker
+func (t *tracker) setStage(now monotime.Time, p *payment, next stage) {
 	if p.stage == next {
 		return
 	}
@@ -221,7 +250,7 @@ func (m *Machine) setStage(now monotime.Time, p *payment, next stage) {
 	switch next {
 	case stageQueued:
 		t.queued = append(t.queued, p)
-		t.activate(p)
+		t.activateTimers(p)
 	case stageRefused:
 		t.refused = append(t.refused, p)
 	case stageLookup:
@@ -231,8 +260,8 @@ func (m *Machine) setStage(now monotime.Time, p *payment, next stage) {
 			t.lookups = append(t.lookups, p)
 		}
 	case stageInChain:
-		if !p.isSettling {
-			p.isSettling, t.settling = true, append(t.settling, p)
+		if !p.isAwaitingFinality {
+			p.isAwaitingFinality, t.awaitingFinality = true, append(t.awaitingFinality, p)
 		}
 	case stageDone:
 		delete(t.byHash, p.Hash)
@@ -242,31 +271,30 @@ func (m *Machine) setStage(now monotime.Time, p *payment, next stage) {
 	case stageSent:
 		t.sentCounts[p.nextHop]++
 	case stageRetry:
-		t.activate(p)
+		t.activateTimers(p)
 	case stageDisplaced:
 	}
 }
 
-func (m *Machine) enterChain(now monotime.Time, p *payment, slot chain.Slot) {
+func (t *tracker) enterChain(now monotime.Time, p *payment, slot chain.Slot) {
 	if p.isAccepted {
-		m.tracker.abandoned.undecidedAt = now
+		t.abandoned.undecidedAt = now
 	}
-	p.slot, p.isAccepted, p.wasStored = slot, true, p.wasStored || m.replica.IsStored(slot)
-	m.setStage(now, p, stageInChain)
+	p.slot, p.isAccepted, p.wasStored = slot, true, p.wasStored || t.replica.IsStored(slot)
+	t.setStage(now, p, stageInChain)
 	if len(p.waiters) > 0 {
-		m.tracker.awaitConfirmation(p)
+		t.awaitConfirmation(p)
 	}
 }
 
 // trackUpdate moves the payments that an update of the replica reverted, applied or finalized.
-func (m *Machine) trackUpdate(now monotime.Time, update *replica.Update) {
-	t := &m.tracker
+func (t *tracker) trackUpdate(now monotime.Time, update *replica.Update) {
 	if len(update.Reverted) > 0 {
 		// The update may hold several reverts. Each removes a suffix of the chain.
 		first := slices.MinFunc(update.Reverted, func(left, right *chain.Entry) int {
 			return cmp.Or(cmp.Compare(left.Block, right.Block), cmp.Compare(left.FirstIndex, right.FirstIndex))
 		})
-		m.displaceFrom(now, chain.Slot{Block: first.Block, Index: first.FirstIndex})
+		t.displaceFrom(now, chain.Slot{Block: first.Block, Index: first.FirstIndex})
 	}
 	for _, applied := range chain.IteratePayments(update.Applied) {
 		if t.outsideCount == 0 {
@@ -279,61 +307,60 @@ func (m *Machine) trackUpdate(now monotime.Time, update *replica.Update) {
 			if p.run != nil {
 				p.run.sender = applied.Sender
 			}
-			if slot, isFound := m.replica.FindSlot(p.Hash); isFound {
-				m.enterChain(now, p, slot)
+			if slot, isFound := t.replica.FindSlot(p.Hash); isFound {
+				t.enterChain(now, p, slot)
 			}
 		}
 	}
 	// With the log down, thousands of calls may wait for the next seal, and a commit alone ends none of them.
-	hasNewSeal := len(update.Finalized) > 0 || m.replica.View().SealedLength > 0
+	hasNewSeal := len(update.Finalized) > 0 || t.replica.View().SealedLength > 0
 	t.isConfirmDue = t.isConfirmDue || t.wasPreconfirming || hasNewSeal
 	if len(update.Finalized) > 0 {
-		m.confirm(now)
-		t.isSettleDue = true
+		t.confirmCalls(now)
+		t.isForgetDue = true
 	}
 }
 
-// settle forgets the payments that are final.
-func (m *Machine) settle(now monotime.Time) {
-	t, finalHeight, settledCount := &m.tracker, m.replica.View().Final.Block, 0
-	if !t.isSettleDue {
+// forgetFinalPayments forgets the payments that are final.
+func (t *tracker) forgetFinalPayments(now monotime.Time) {
+	finalHeight, forgottenCount := t.replica.View().Final.Block, 0
+	if !t.isForgetDue {
 		return
 	}
-	t.settling = slices.DeleteFunc(t.settling, func(p *payment) bool {
-		if settledCount == maxSettledPerStep {
+	t.awaitingFinality = slices.DeleteFunc(t.awaitingFinality, func(p *payment) bool {
+		if forgottenCount == maxForgottenPerStep {
 			return false
 		}
 		if p.stage == stageInChain && p.slot.Block <= finalHeight && len(p.waiters) == 0 {
-			m.setStage(now, p, stageDone)
-			settledCount++
+			t.setStage(now, p, stageDone)
+			forgottenCount++
 		}
-		p.isSettling = p.stage == stageInChain
-		return !p.isSettling
+		p.isAwaitingFinality = p.stage == stageInChain
+		return !p.isAwaitingFinality
 	})
-	t.isSettleDue = settledCount == maxSettledPerStep
+	t.isForgetDue = forgottenCount == maxForgottenPerStep
 }
 
-// confirm completes the calls whose payment is in the chain and has reached their goal.
-func (m *Machine) confirm(now monotime.Time) {
-	t := &m.tracker
-	isPreconfirming := m.GetProofs().Evaluate(now).Preconfirming
+// confirmCalls completes the calls whose payment is in the chain and has reached their goal.
+func (t *tracker) confirmCalls(now monotime.Time) {
+	isPreconfirming := t.upstream.getProofs().Evaluate(now).Preconfirming
 	if !t.isConfirmDue && isPreconfirming == t.wasPreconfirming {
 		return
 	}
 	t.isConfirmDue, t.wasPreconfirming = false, isPreconfirming
 	t.confirming = slices.DeleteFunc(t.confirming, func(p *payment) bool {
-		if p.stage == stageInChain && m.replica.IsStored(p.slot) {
+		if p.stage == stageInChain && t.replica.IsStored(p.slot) {
 			p.wasStored = true
-			status := m.replica.GetStatusAt(p.slot, isPreconfirming)
+			status := t.replica.GetStatusAt(p.slot, isPreconfirming)
 			p.waiters = slices.DeleteFunc(p.waiters, func(w waiter) bool {
 				if !isGoalReached(w.Goal, status) {
 					return false
 				}
-				if record, _ := m.replica.GetPayment(p.Hash, isPreconfirming); record.Payment != nil {
-					m.complete(w.Submission, record, nil)
+				if record, _ := t.replica.GetPayment(p.Hash, isPreconfirming); record.Payment != nil {
+					t.completeCall(w.Submission, record, nil)
 				} else {
 					// The block has left the window already.
-					m.complete(w.Submission, record, chainview.ErrOutcomeUnknown)
+					t.completeCall(w.Submission, record, chainview.ErrOutcomeUnknown)
 				}
 				return true
 			})
@@ -348,35 +375,35 @@ func isGoalReached(goal chainview.Goal, status chainview.Status) bool {
 		goal == chainview.GoalSealed && status == chainview.StatusProvisional
 }
 
-// finish gives all waiters one outcome, and forgets the payment.
-func (m *Machine) finish(now monotime.Time, p *payment, record chainview.PaymentRecord, err error) {
+// finishPayment gives all waiters one outcome, and forgets the payment.
+func (t *tracker) finishPayment(now monotime.Time, p *payment, record chainview.PaymentRecord, err error) {
 	for _, w := range p.waiters {
-		m.complete(w.Submission, record, err)
+		t.completeCall(w.Submission, record, err)
 	}
 	p.waiters = nil
-	m.setStage(now, p, stageDone)
+	t.setStage(now, p, stageDone)
 }
 
-func (m *Machine) complete(submission *chainview.Submission, record chainview.PaymentRecord, err error) {
-	m.tracker.counters.count(record.Status, err)
-	m.tracker.completions = append(m.tracker.completions, Completion{submission, record, err})
+func (t *tracker) completeCall(submission *chainview.Submission, record chainview.PaymentRecord, err error) {
+	t.counters.count(record.Status, err)
+	t.completions = append(t.completions, Completion{submission, record, err})
 }
 
 // expireWaiters ends the calls that are out of time. A call for a payment that is not accepted yet gets
 // a grace period, so that it can still end with a verdict instead of "outcome unknown".
-func (m *Machine) expireWaiters(now monotime.Time, p *payment) {
-	grace := m.genesis.Interval() * 3 / 2
+func (t *tracker) expireWaiters(now monotime.Time, p *payment) {
+	grace := t.genesis.Interval() * 3 / 2
 	p.waiters = slices.DeleteFunc(p.waiters, func(w waiter) bool {
 		switch {
 		case p.wasStored && (now >= w.deadline || w.Goal == chainview.GoalAccepted && p.stage != stageInChain):
-			record, _ := m.replica.GetPayment(p.Hash, false)
+			record, _ := t.replica.GetPayment(p.Hash, false)
 			if w.Goal == chainview.GoalAccepted {
-				m.complete(w.Submission, record, nil)
+				t.completeCall(w.Submission, record, nil)
 			} else {
-				m.complete(w.Submission, record, chainview.ErrNotConfirmed)
+				t.completeCall(w.Submission, record, chainview.ErrNotConfirmed)
 			}
 		case now >= w.deadline+grace:
-			m.complete(w.Submission, chainview.PaymentRecord{}, chainview.ErrOutcomeUnknown)
+			t.completeCall(w.Submission, chainview.PaymentRecord{}, chainview.ErrOutcomeUnknown)
 		default:
 			return false
 		}
@@ -397,8 +424,8 @@ type timerScan struct {
 	keptCount, nextIndex, endIndex int
 }
 
-func (m *Machine) scanTimers(now monotime.Time) {
-	t, scan := &m.tracker, &m.tracker.scan
+func (t *tracker) scanTimers(now monotime.Time) {
+	scan := &t.scan
 	if scan.nextIndex == scan.endIndex {
 		if now-scan.startedAt < scanPeriod+time.Duration(len(t.active))*scanCostPerPayment {
 			return
@@ -408,7 +435,7 @@ func (m *Machine) scanTimers(now monotime.Time) {
 	for limit := min(scan.endIndex, scan.nextIndex+maxScannedPerStep); scan.nextIndex < limit; scan.nextIndex++ {
 		p := t.active[scan.nextIndex]
 		t.active[scan.nextIndex] = nil
-		m.runTimers(now, p)
+		t.runTimers(now, p)
 		if p.isActive = p.stage < stageInChain || len(p.waiters) > 0; p.isActive {
 			t.active[scan.keptCount] = p
 			scan.keptCount++
@@ -419,14 +446,13 @@ func (m *Machine) scanTimers(now monotime.Time) {
 	}
 }
 
-func (m *Machine) stepPayments(now monotime.Time) {
-	m.confirm(now)
-	m.settle(now)
-	m.judgeRefused(now)
-	m.scanTimers(now)
-	m.stepAbandoned(now)
-	m.stepDisplaced(now)
-	m.startLookups()
-	m.probeRoutes(now)
-	m.sendQueued(now)
+// step does all that is due for the tracked payments, and leaves those to send in t.queued.
+func (t *tracker) step(now monotime.Time) {
+	t.confirmCalls(now)
+	t.forgetFinalPayments(now)
+	t.resolveRefusals(now)
+	t.scanTimers(now)
+	t.abandoned.step(now)
+	t.stepDisplaced(now)
+	t.startLookups()
 }

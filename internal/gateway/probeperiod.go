@@ -38,15 +38,14 @@ func getNextMultiple(after monotime.Time, period time.Duration) monotime.Time {
 	return after.Truncate(period) + period
 }
 
-func (m *Machine) recordProbeAnswer(now, sentAt monotime.Time, timer *probeTimer) {
-	if now-sentAt <= m.genesis.Scale(maxPromptRoundTrip) {
+func (u *upstream) recordProbeAnswer(now, sentAt monotime.Time, timer *probeTimer) {
+	if now-sentAt <= u.genesis.Scale(maxPromptRoundTrip) {
 		timer.promptProbeAt = max(timer.promptProbeAt, sentAt)
 	}
 }
 
 // hasPromptLeader reports whether leader promptly answered its newest probe as the live leader, and the view is fresh.
-func (m *Machine) hasPromptLeader(now monotime.Time, leader uint8) bool {
-	u := &m.upstream
+func (u *upstream) hasPromptLeader(now monotime.Time, leader uint8) bool {
 	if leader == wire.NoProducer || leader != u.liveProducer {
 		return false
 	}
@@ -54,31 +53,25 @@ func (m *Machine) hasPromptLeader(now monotime.Time, leader uint8) bool {
 	return link.isPrompt() && u.liveProbedAt >= link.probedAt && u.liveLeader.IsClosed(now)
 }
 
-// isIdle reports whether no payment and no missing entry needs a timer.
-func (m *Machine) isIdle() bool {
-	return !m.tracker.hasPendingWork() && len(m.upstream.waitingProofs) == 0 && m.stream.gapTarget.IsZero() &&
-		m.replica.KnownFinal().Block <= m.replica.View().Final.Block
-}
-
 // getProducerProbePeriod returns the period of the producer with that index, and by how much it is relaxed.
-func (m *Machine) getProducerProbePeriod(now monotime.Time, index, nextHop uint8, hasPromptLeader bool) (period, extension time.Duration) {
-	link := &m.upstream.producers[index]
-	isExpiryAwaited := link.holder.isOutOfReach() && link.holder.unreachableAt < m.upstream.reportsRequestedAt
-	if period = probePeriod; index == nextHop || !m.upstream.liveLeader.IsClosed(now) || isExpiryAwaited {
+func (u *upstream) getProducerProbePeriod(now monotime.Time, index, nextHop uint8, hasPromptLeader bool) (period, extension time.Duration) {
+	link := &u.producers[index]
+	isExpiryAwaited := link.holder.isOutOfReach() && link.holder.unreachableAt < u.reportsRequestedAt
+	if period = probePeriod; index == nextHop || !u.liveLeader.IsClosed(now) || isExpiryAwaited {
 		period = leaderProbePeriod
 	}
-	isInUse := m.tracker.sentCounts[index] > 0 || link.isOverloaded || index == nextHop && !m.isIdle()
+	isInUse := u.owner.hasUnansweredPayments(index) || link.isOverloaded || index == nextHop && !u.owner.isIdle()
 	if hasPromptLeader && link.isPrompt() && link.leader == nextHop && !isInUse {
 		extension = relaxedProbePeriod - period
 	}
-	return m.genesis.Scale(period + extension), m.genesis.Scale(extension)
+	return u.genesis.Scale(period + extension), u.genesis.Scale(extension)
 }
 
-func (m *Machine) getBrokerProbePeriod(now monotime.Time, link *brokerLink) time.Duration {
+func (u *upstream) getBrokerProbePeriod(now monotime.Time, link *brokerLink) time.Duration {
 	if link.isPrompt() && link.breaker.IsClosed(now) {
-		return m.genesis.Scale(relaxedProbePeriod)
+		return u.genesis.Scale(relaxedProbePeriod)
 	}
-	return m.genesis.Scale(probePeriod)
+	return u.genesis.Scale(probePeriod)
 }
 
 // getLeaderSilence returns the time since a live leader answered, less the time by which its probe was postponed.

@@ -15,8 +15,8 @@ const maxUndecidedRefusalsPerStep = 256
 // payment itself, its predecessors or its funds.
 var errProvisionalRefusal = fmt.Errorf("%w: the payment does not fit the chain of a producer that seals without a quorum", chainview.ErrUnavailable)
 
-func (m *Machine) handleRefusal(now monotime.Time, refusal *wire.Refusal) {
-	p := m.tracker.byHash[refusal.Hash]
+func (t *tracker) handleRefusal(now monotime.Time, refusal *wire.Refusal) {
+	p := t.byHash[refusal.Hash]
 	if p == nil || p.stage >= stageInChain {
 		return
 	}
@@ -25,65 +25,64 @@ func (m *Machine) handleRefusal(now monotime.Time, refusal *wire.Refusal) {
 	// While another copy may still be sequenced, a temporary refusal is no verdict.
 	if p.stage <= stageRefused && (isPermanent || p.unansweredCount == 0 || p.isAccepted) {
 		p.refusal = refusal
-		m.setStage(now, p, stageRefused)
+		t.setStage(now, p, stageRefused)
 	}
 }
 
-// judgeRefused acts on the refusals that the view has confirmed.
-func (m *Machine) judgeRefused(now monotime.Time) {
-	t := &m.tracker
+// resolveRefusals acts on the refusals that the view has confirmed.
+func (t *tracker) resolveRefusals(now monotime.Time) {
 	var undecided []*payment
 	for len(t.refused) > 0 && len(undecided) < maxUndecidedRefusalsPerStep {
 		p := t.refused[0]
-		if t.refused[0], t.refused = nil, t.refused[1:]; p.stage == stageRefused && !m.tryJudgeRefusal(now, p) {
+		if t.refused[0], t.refused = nil, t.refused[1:]; p.stage == stageRefused && !t.tryResolveRefusal(now, p) {
 			undecided = append(undecided, p)
 		}
 	}
 	t.refused = append(t.refused, undecided...)
 }
 
-// tryJudgeRefusal reports whether the refusal needs no more waiting. A payment that is in the chain by
+// tryResolveRefusal reports whether the refusal needs no more waiting. A payment that is in the chain by
 // then has left stageRefused, so what remains is a payment that the window does not hold.
-func (m *Machine) tryJudgeRefusal(now monotime.Time, p *payment) bool {
-	u, at := &m.upstream, p.refusal.At
-	if !at.IsZero() && !m.replica.Contains(at) {
+func (t *tracker) tryResolveRefusal(now monotime.Time, p *payment) bool {
+	u, at := t.upstream, p.refusal.At
+	if !at.IsZero() && !t.replica.Contains(at) {
 		return false
 	}
 	if !at.IsZero() && !p.isAccepted {
 		// A client gets a verdict only on a view that a live leader has vouched for since the refusal. While a
 		// copy is unanswered, the verdict must also be final, as a void could make room for that copy.
-		if m.RequestBarrier(p.changedAt); p.unansweredCount > 0 && at.Sequence > m.replica.View().Final.Sequence {
+		if t.upstream.requestBarrier(p.changedAt); p.unansweredCount > 0 && at.Sequence > t.replica.View().Final.Sequence {
 			return false
 		}
 		if u.finalBarrier < p.changedAt {
 			if u.provisionalBarrier < p.changedAt || u.liveLeader.IsClosed(now) || p.unansweredCount > 0 {
 				return false
 			}
-			m.finish(now, p, chainview.PaymentRecord{}, errProvisionalRefusal)
+			t.finishPayment(now, p, chainview.PaymentRecord{}, errProvisionalRefusal)
 			return true
 		}
-		if !m.replica.IsCommitted(at) {
+		if !t.replica.IsCommitted(at) {
 			// The view holds the entry only as part of an uncommitted seal.
 			return false
 		}
 	}
-	if p.refusal.Code == wire.RefusalNonceTooLow && m.replica.GetUnindexedHeight() > 0 {
-		m.setStage(now, p, stageLookup)
+	if p.refusal.Code == wire.RefusalNonceTooLow && t.replica.GetUnindexedHeight() > 0 {
+		t.setStage(now, p, stageLookup)
 	} else {
-		m.applyRefusal(now, p)
+		t.applyRefusal(now, p)
 	}
 	return true
 }
 
-func (m *Machine) applyRefusal(now monotime.Time, p *payment) {
+func (t *tracker) applyRefusal(now monotime.Time, p *payment) {
 	refusal := p.refusal
 	switch {
 	case p.isAccepted && refusal.Code != wire.RefusalInvalid:
-		m.scheduleRetry(now, p)
+		t.scheduleRetry(now, p)
 	case refusal.Code == wire.RefusalUnavailable:
-		m.finish(now, p, chainview.PaymentRecord{}, fmt.Errorf("%w: %s", chainview.ErrUnavailable, refusal.Message))
+		t.finishPayment(now, p, chainview.PaymentRecord{}, fmt.Errorf("%w: %s", chainview.ErrUnavailable, refusal.Message))
 	default:
-		m.finish(now, p, chainview.PaymentRecord{}, &chainview.InvalidPaymentError{
+		t.finishPayment(now, p, chainview.PaymentRecord{}, &chainview.InvalidPaymentError{
 			Message: refusal.Message, IsNonceGap: refusal.Code == wire.RefusalNonceTooHigh, ExpectedNonce: refusal.ExpectedNonce,
 		})
 	}

@@ -31,40 +31,38 @@ const (
 )
 
 // requeueDisplaced sends again every payment that was in the chain of a replaced replica.
-func (m *Machine) requeueDisplaced(now monotime.Time) { m.displaceFrom(now, chain.Slot{}) }
+func (t *tracker) requeueDisplaced(now monotime.Time) { t.displaceFrom(now, chain.Slot{}) }
 
 // displaceFrom takes the payments at or after first out of the chain. It makes no table lookup, as there
 // may be hundreds of thousands of them.
-func (m *Machine) displaceFrom(now monotime.Time, first chain.Slot) {
-	t := &m.tracker
-	displaced := make([]*payment, 0, len(t.settling)+len(t.displaced))
-	t.settling = slices.DeleteFunc(t.settling, func(p *payment) bool {
+func (t *tracker) displaceFrom(now monotime.Time, first chain.Slot) {
+	displaced := make([]*payment, 0, len(t.awaitingFinality)+len(t.displaced))
+	t.awaitingFinality = slices.DeleteFunc(t.awaitingFinality, func(p *payment) bool {
 		if p.stage == stageInChain && p.slot.Compare(first) >= 0 {
-			p.unansweredCount, p.firstRefusedAt, p.rejectIf, p.isSettling = 0, 0, 0, false
-			m.setStage(now, p, stageDisplaced)
+			p.unansweredCount, p.firstRefusedAt, p.rejectIf, p.isAwaitingFinality = 0, 0, 0, false
+			t.setStage(now, p, stageDisplaced)
 			displaced = append(displaced, p)
 		}
-		return !p.isSettling
+		return !p.isAwaitingFinality
 	})
 	// Those that still wait came later in the chain.
 	t.displaced = append(displaced, t.displaced...)
 }
 
 // stepDisplaced queues the next displaced payments, in the order of their former slots.
-func (m *Machine) stepDisplaced(now monotime.Time) {
-	t := &m.tracker
+func (t *tracker) stepDisplaced(now monotime.Time) {
 	if len(t.displaced) == 0 || now-t.requeuedAt < admissionPeriod {
 		return
 	}
 	t.requeuedAt, t.abandoned.undecidedAt = now, now
-	if !m.isFollowingLeader(now) {
+	if !t.upstream.isFollowingLeader(now) {
 		return
 	}
 	queuedLimit := len(t.queued) + maxRequeuedPerPeriod
 	for skippedCount := 0; len(t.displaced) > 0 && len(t.queued) < queuedLimit && skippedCount < maxSkippedPerPeriod; {
 		if p := takeFirst(&t.displaced); p.stage == stageDisplaced {
 			t.counters.ResubmittedCount++
-			m.requeueAccepted(now, p, now+wire.MaxWait)
+			t.requeueAccepted(now, p, now+wire.MaxWait)
 		} else {
 			skippedCount++
 		}
@@ -72,69 +70,69 @@ func (m *Machine) stepDisplaced(now monotime.Time) {
 }
 
 // requeueAccepted sends p again. The leader may hold it until parkUntil for an earlier nonce or for funds.
-func (m *Machine) requeueAccepted(now monotime.Time, p *payment, parkUntil monotime.Time) {
+func (t *tracker) requeueAccepted(now monotime.Time, p *payment, parkUntil monotime.Time) {
 	p.parkUntil = max(p.parkUntil, parkUntil)
-	m.setStage(now, p, stageQueued)
+	t.setStage(now, p, stageQueued)
 }
 
 // requestNonceRejection asks the leader to reject p, whose nonce another final payment has used.
-func (m *Machine) requestNonceRejection(now monotime.Time, p *payment) {
+func (t *tracker) requestNonceRejection(now monotime.Time, p *payment) {
 	p.rejectIf = wire.RefusalNonceTooLow
-	m.setStage(now, p, stageQueued)
+	t.setStage(now, p, stageQueued)
 }
 
 // handleUsedNonce takes an accepted payment whose nonce is used in the final state, and that no retained block holds.
 // Only a producer may ask for a rejection, so a gateway process stops tracking the payment instead.
-func (m *Machine) handleUsedNonce(now monotime.Time, p *payment) {
+func (t *tracker) handleUsedNonce(now monotime.Time, p *payment) {
 	switch {
-	case m.id.Role != wire.RoleProducer:
-		m.finish(now, p, chainview.PaymentRecord{}, &chainview.InvalidPaymentError{Message: ledger.ErrNonceTooLow.Error()})
-	case p.isAbandoned && p.firstBlock < m.environment.GetOldestHeight():
+	case t.id.Role != wire.RoleProducer:
+		t.finishPayment(now, p, chainview.PaymentRecord{}, &chainview.InvalidPaymentError{Message: ledger.ErrNonceTooLow.Error()})
+	case p.isAbandoned && p.firstBlock < t.environment.GetOldestHeight():
 		// The payment itself may have used the nonce, in a block that the history has pruned.
-		m.finish(now, p, chainview.PaymentRecord{}, chainview.ErrPaymentMaybePruned)
+		t.finishPayment(now, p, chainview.PaymentRecord{}, chainview.ErrPaymentMaybePruned)
 	default:
-		m.requestNonceRejection(now, p)
+		t.requestNonceRejection(now, p)
 	}
 }
 
-func (m *Machine) scheduleRetry(now monotime.Time, p *payment) {
+func (t *tracker) scheduleRetry(now monotime.Time, p *payment) {
 	if p.firstRefusedAt == 0 && p.refusal.Code != wire.RefusalUnavailable {
 		p.firstRefusedAt = now
 	}
-	m.setStage(now, p, stageRetry)
+	t.setStage(now, p, stageRetry)
 }
 
 // retryIfDue sends a refused accepted payment again. Once the refusal's position is final, the payment is
 // certainly absent up to there, and the leader may reject it if the same reason still holds.
-func (m *Machine) retryIfDue(now monotime.Time, p *payment) {
-	if now-p.changedAt < m.genesis.Scale(retryDelay) {
+func (t *tracker) retryIfDue(now monotime.Time, p *payment) {
+	if now-p.changedAt < t.genesis.Scale(retryDelay) {
 		return
 	}
 	if p.rejectIf == wire.RefusalNonceTooLow {
 		// No later state can undo that verdict.
-		m.requestNonceRejection(now, p)
+		t.requestNonceRejection(now, p)
 		return
 	}
 	refusal, rejectDelay := p.refusal, takenRejectDelay
 	if p.isAbandoned {
 		rejectDelay = abandonedRejectDelay
 	}
-	rejectAt := min(max(p.firstRefusedAt, m.tracker.abandoned.undecidedAt)+m.genesis.Scale(rejectDelay), p.firstRefusedAt+m.genesis.Scale(maxRejectDelay))
-	isVerdict := refusal.Code != wire.RefusalUnavailable && refusal.Code != wire.RefusalRejected && m.replica.Contains(refusal.At)
+	rejectAt := min(max(p.firstRefusedAt, t.abandoned.undecidedAt)+t.genesis.Scale(rejectDelay), p.firstRefusedAt+t.genesis.Scale(maxRejectDelay))
+	isVerdict := refusal.Code != wire.RefusalUnavailable && refusal.Code != wire.RefusalRejected && t.replica.Contains(refusal.At)
 	p.rejectIf = 0
 	switch {
 	case !isVerdict:
-		m.requeueAccepted(now, p, now+m.genesis.Scale(reorderWait))
+		t.requeueAccepted(now, p, now+t.genesis.Scale(reorderWait))
 	case refusal.Code != wire.RefusalNonceTooLow && now < rejectAt:
-		m.requeueAccepted(now, p, min(now+m.genesis.Scale(reorderWait), rejectAt))
-	case refusal.At.Sequence > m.replica.View().Final.Sequence:
+		t.requeueAccepted(now, p, min(now+t.genesis.Scale(reorderWait), rejectAt))
+	case refusal.At.Sequence > t.replica.View().Final.Sequence:
 	case refusal.Code == wire.RefusalNonceTooLow:
-		m.handleUsedNonce(now, p)
-	case m.id.Role == wire.RoleProducer:
+		t.handleUsedNonce(now, p)
+	case t.id.Role == wire.RoleProducer:
 		p.rejectIf = refusal.Code
-		m.setStage(now, p, stageQueued)
+		t.setStage(now, p, stageQueued)
 	default:
 		// A producer that is down may hold the payment and its predecessors, and submits them when it returns.
-		m.finish(now, p, chainview.PaymentRecord{}, chainview.ErrOutcomeUnknown)
+		t.finishPayment(now, p, chainview.PaymentRecord{}, chainview.ErrOutcomeUnknown)
 	}
 }

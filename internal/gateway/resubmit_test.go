@@ -303,9 +303,9 @@ func TestSlowStepsDoNotLowerTheRateOfResubmission(t *testing.T) {
 	require.Len(t, r.listSubmissions(), maxAdmittedPeriodCount*maxAdmittedPerPeriod)
 }
 
-// A step's work is bounded by the number of payments that it sends and settles.
+// A step's work is bounded by the number of payments that it sends and forgets.
 func TestLargeRevertIsSpreadOverSteps(t *testing.T) {
-	const paymentCount = 2 * maxSettledPerStep
+	const paymentCount = 2 * maxForgottenPerStep
 	r := newResubmission(t, 1, 1)
 	r.advance(100 * time.Millisecond)
 	trackInChain := func(block uint64) {
@@ -313,16 +313,16 @@ func TestLargeRevertIsSpreadOverSteps(t *testing.T) {
 			hash := common.BigToHash(big.NewInt(int64(block)<<32 | int64(index)))
 			p := &payment{Payment: &chain.Payment{Raw: hash[:], Hash: hash}, stage: stageDone}
 			r.tracker.byHash[hash] = p
-			r.enterChain(r.now, p, chain.Slot{Block: block, Index: index})
+			r.tracker.enterChain(r.now, p, chain.Slot{Block: block, Index: index})
 		}
 	}
 	trackInChain(1)
 	trackInChain(2)
 	reverted := chain.NewOpen(chain.NewChildHeader(r.block.SealEntry(), chain.KindOpen), chain.NullSigner{})
-	r.trackUpdate(r.now, &replica.Update{Reverted: []*chain.Entry{reverted}, Finalized: []*chain.Block{r.block}})
+	r.tracker.trackUpdate(r.now, &replica.Update{Reverted: []*chain.Entry{reverted}, Finalized: []*chain.Block{r.block}})
 	r.advance(10 * time.Millisecond)
 	require.Len(t, r.listSubmissions(), maxRequeuedPerPeriod)
-	require.Equal(t, 2*paymentCount-maxSettledPerStep, r.GetStatus(r.now).TrackedCount)
+	require.Equal(t, 2*paymentCount-maxForgottenPerStep, r.GetStatus(r.now).TrackedCount)
 
 	r.advance((paymentCount/maxRequeuedPerPeriod - 1) * admissionPeriod)
 	require.Equal(t, paymentCount, r.GetStatus(r.now).TrackedCount)

@@ -116,15 +116,8 @@ func getFirstProducer(checker wire.NodeID, leader uint8) uint8 {
 	return leader
 }
 
-// activateRoutes reports whether payments are spread over the routes, and if so keeps the probes going for one interval.
-func (m *Machine) activateRoutes(now monotime.Time, leader, nextHop uint8) bool {
-	t, view := &m.routes, m.replica.View()
-	rate := time.Duration(max(view.Final.Count, view.Head().Count)) * time.Second / m.genesis.Interval()
-	// Only a producer that gets an abandoned payment directly trusts its sender.
-	isHeavy := rate >= spreadPaymentsPerSecond || m.tracker.sentCounts[nextHop] >= spreadInFlightCount
-	if !isHeavy || leader != nextHop || m.tracker.abandoned.outsideCount > 0 {
-		return false
-	}
+// extendProbing keeps the probes going for duration, and restarts the measurements if the probes had ended.
+func (t *routeTable) extendProbing(now monotime.Time, duration time.Duration) {
 	if now >= t.activeUntil {
 		// Rounds start at a clock reading, so that no answer to an earlier probe, or to an earlier process, is among them.
 		t.round, t.firstRound, t.referenceRound, t.peakDelayRounds = uint64(now), uint64(now)+1, uint64(now), 0
@@ -134,30 +127,7 @@ func (m *Machine) activateRoutes(now monotime.Time, leader, nextHop uint8) bool 
 			r.answeredRound, r.slowRounds, r.flow = 0, 0, routeFlow{}
 		}
 	}
-	t.activeUntil = now + m.genesis.Interval()
-	return true
-}
-
-// probeRoutes begins the next round if it is due, and queues again the payments of the routes that have failed.
-func (m *Machine) probeRoutes(now monotime.Time) {
-	t := &m.routes
-	if now >= t.activeUntil || now-t.probedAt < m.genesis.Scale(routeProbePeriod) {
-		return
-	}
-	for _, checker := range t.startRound(now) {
-		m.logger.Warn("resending the payments of a slow route", "checker", checker)
-		m.resendSubmitted(func(p *payment) bool { return p.stage == stageSent && p.checker == checker })
-	}
-	leader, _ := m.getLeader(now)
-	if leader == wire.NoProducer {
-		return
-	}
-	for index := range t.routes {
-		checker := t.routes[index].checker
-		m.environment.Send(getClientAddress(checker), &wire.Submit{
-			Origin: m.id, NextHop: getFirstProducer(checker, leader), RouteProbe: &wire.RouteProbe{Checker: checker, Round: t.round},
-		})
-	}
+	t.activeUntil = now + duration
 }
 
 // startRound judges each route by its answers, and returns the checkers of those that have now failed.

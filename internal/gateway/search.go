@@ -77,23 +77,23 @@ func (s *nonceSearch) matchEntries() {
 	}
 }
 
-func (m *Machine) stepSearch() {
-	queue, s := &m.tracker.abandoned, &m.tracker.abandoned.search
+func (q *abandonedQueue) stepSearch() {
+	s := &q.search
 	// A search waits for the classification, so that all batches share one pass.
-	if len(s.batches) == 0 && len(queue.unclassified) == 0 {
-		queue.search, queue.nextSearch = queue.nextSearch, nonceSearch{}
+	if len(s.batches) == 0 && len(q.unclassified) == 0 {
+		q.search, q.nextSearch = q.nextSearch, nonceSearch{}
 	}
 	s.matchEntries()
 	for s.missingCount > 0 && s.nextBlock < s.endBlock && s.readCount+len(s.unmatched) < maxSearchBlockCount {
-		archivedEnd := min(m.replica.GetUnindexedHeight()+1, s.endBlock)
+		archivedEnd := min(q.replica.GetUnindexedHeight()+1, s.endBlock)
 		switch {
 		case s.nextBlock >= archivedEnd:
-			s.unmatched = append(s.unmatched, m.replica.View().GetFinalBlock(s.nextBlock).Entries)
+			s.unmatched = append(s.unmatched, q.replica.View().GetFinalBlock(s.nextBlock).Entries)
 			s.nextBlock++
 		case uint64(s.missingCount) < minNoncesPerBlockRead*(archivedEnd-s.nextBlock):
 			s.nextBlock = archivedEnd
 		default:
-			m.environment.RequestFinalBlock(s.nextBlock)
+			q.environment.RequestFinalBlock(s.nextBlock)
 			s.nextBlock, s.readCount = s.nextBlock+1, s.readCount+1
 		}
 	}

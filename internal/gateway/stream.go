@@ -24,7 +24,17 @@ const (
 )
 
 // stream chooses the node whose entries the gateway follows, and fills the gaps that it leaves.
+//
+//  1. selectSource prefers a broker, then a follower, then the leader. An embedded gateway follows its own producer.
+//  2. insertEntry adds each received entry to the replica's tree.
+//  3. fillGap fetches an entry that stays missing, from one source after another.
+//  4. If another node had entries that the source broker did not deliver, the stream leaves that broker.
+//
+// Invariant: the stream only adds entries. Heartbeats and final blocks decide which of them the view shows.
 type stream struct {
+	*localNode
+	upstream *upstream
+
 	source wire.NodeID
 	// brokerOffset rotates the choice of broker.
 	brokerOffset  int
@@ -45,12 +55,12 @@ type stream struct {
 }
 
 // findBroker returns the healthy broker that comes skipCount healthy brokers after the preferred one.
-func (m *Machine) findBroker(now monotime.Time, skipCount int) (wire.NodeID, bool) {
-	u := &m.upstream
-	if now > m.getBrokerQuorumExpiry(0) || now < m.stream.avoidLogUntil || !u.authority.isPreconfirming {
+func (s *stream) findBroker(now monotime.Time, skipCount int) (wire.NodeID, bool) {
+	u := s.upstream
+	if now > s.upstream.getBrokerQuorumExpiry(0) || now < s.avoidLogUntil || !u.selectedLeader.isPreconfirming {
 		return wire.NodeID{}, false
 	}
-	for offset := int(m.id.Index) + m.stream.brokerOffset; ; offset++ {
+	for offset := int(s.id.Index) + s.brokerOffset; ; offset++ {
 		if index := offset % len(u.brokers); u.brokers[index].breaker.IsClosed(now) {
 			if skipCount == 0 {
 				return wire.Broker(uint8(index)), true
@@ -60,57 +70,40 @@ func (m *Machine) findBroker(now monotime.Time, skipCount int) (wire.NodeID, boo
 	}
 }
 
-// listProducers returns the producers in reach, the followers of the leader first.
-func (m *Machine) listProducers(now monotime.Time) []wire.NodeID {
-	leader, _ := m.getLeader(now)
-	var followers, others []wire.NodeID
-	for offset := range chain.ProducerCount {
-		index := uint8((int(m.id.Index) + offset) % chain.ProducerCount)
-		switch {
-		case !m.isHeard(now, index):
-		case index != leader && m.upstream.producers[index].leader == leader && m.upstream.liveLeader.IsClosed(now):
-			followers = append(followers, wire.Producer(index))
-		case index == leader:
-			others = append([]wire.NodeID{wire.Producer(index)}, others...)
-		default:
-			others = append(others, wire.Producer(index))
-		}
-	}
-	return append(followers, others...)
-}
-
-func (m *Machine) selectSource(now monotime.Time) {
-	source := m.stream.source
-	if m.id.Role == wire.RoleProducer {
-		source = m.id
-	} else if broker, isFound := m.findBroker(now, 0); isFound {
+func (s *stream) selectSource(now monotime.Time) {
+	source := s.source
+	if s.id.Role == wire.RoleProducer {
+		source = s.id
+	} else if broker, isFound := s.findBroker(now, 0); isFound {
 		source = broker
-	} else if producers := m.listProducers(now); len(producers) > 0 {
+	} else if producers := s.upstream.listProducers(now); len(producers) > 0 {
 		source = producers[0]
 	}
-	if source == m.stream.source {
+	if source == s.source {
 		return
 	}
-	if source.Role != m.stream.source.Role {
-		m.logger.Info("stream source changed", "source", source, "leader_preconfirming", m.upstream.authority.isPreconfirming)
+	if source.Role != s.source.Role {
+		s.logger.Info("stream source changed", "source", source, "leader_preconfirming", s.upstream.selectedLeader.isPreconfirming)
 	}
-	m.stream.source = source
-	if source.Role == wire.RoleBroker {
-		m.upstream.brokers[source.Index].probedAt = 0
-	} else {
-		m.upstream.producers[source.Index].probedAt = 0
-	}
+	s.source = source
+	s.upstream.requestProbe(source)
+}
+
+// restartFetch permits the next fetch at once, and from the first source.
+func (s *stream) restartFetch(now monotime.Time) {
+	s.attemptCount = 0
+	s.fetcher.Skip(now)
 }
 
 // fillGap fetches an entry that has been missing for too long, from the brokers first and from the
 // leader last. It returns when it next has something to do.
-func (m *Machine) fillGap(now monotime.Time) monotime.Time {
-	s, tree := &m.stream, m.replica.Tree()
-	s.catchUp.Step(now, tree, m.replica.KnownFinal().Block)
-	target, isMissing := m.replica.GetMissing(s.failedRoundCount)
+func (s *stream) fillGap(now monotime.Time) monotime.Time {
+	tree := s.replica.Tree()
+	s.catchUp.Step(now, tree, s.replica.KnownFinal().Block)
+	target, isMissing := s.replica.GetMissing(s.failedRoundCount)
 	if !isMissing {
 		s.gapTarget, s.failedRoundCount = chain.Position{}, 0
-		return now + m.genesis.Interval()
+		return now + s.genesis.Interval()
 	}
 	if !tree.Lacks(s.gapTarget) {
 		if s.attemptCount == 0 {
@@ -118,51 +111,51 @@ func (m *Machine) fillGap(now monotime.Time) monotime.Time {
 		}
 		s.gapTarget, s.attemptCount = target, 0
 	}
-	if dueAt := s.gapSince + m.genesis.Scale(minGapDelay) + s.extraDelay; now < dueAt {
+	if dueAt := s.gapSince + s.genesis.Scale(minGapDelay) + s.extraDelay; now < dueAt {
 		return dueAt
 	}
 	if s.fetcher.IsReady(now) {
 		var sources []wire.NodeID
-		if broker, isFound := m.findBroker(now, 1+s.attemptCount); isFound {
+		if broker, isFound := s.findBroker(now, 1+s.attemptCount); isFound {
 			sources = append(sources, broker)
 		}
-		if sources = append(sources, m.listProducers(now)...); len(sources) > 0 {
+		if sources = append(sources, s.upstream.listProducers(now)...); len(sources) > 0 {
 			if s.attemptCount > 0 && s.attemptCount%len(sources) == 0 {
 				s.failedRoundCount++
-				target, _ = m.replica.GetMissing(s.failedRoundCount)
+				target, _ = s.replica.GetMissing(s.failedRoundCount)
 			}
-			timeout := m.genesis.Scale(fetchTimeout) << min(s.attemptCount/len(sources), 3)
-			m.environment.Send(getClientAddress(sources[s.attemptCount%len(sources)]), m.buildFetch(now, timeout+s.extraDelay, target))
+			timeout := s.genesis.Scale(fetchTimeout) << min(s.attemptCount/len(sources), 3)
+			s.environment.Send(getClientAddress(sources[s.attemptCount%len(sources)]), s.buildFetch(now, timeout+s.extraDelay, target))
 			s.attemptCount++
 		}
 	}
-	return now + m.genesis.Interval()
+	return now + s.genesis.Interval()
 }
 
 // buildFetch returns the request for target. The view of a solo chain ends at a seal, so without
 // lastConnected the answers would repeat the block from its start, which is several MiB under load.
-func (m *Machine) buildFetch(now monotime.Time, timeout time.Duration, target chain.Position) *wire.Fetch {
-	tree := m.replica.Tree()
-	request := m.stream.fetcher.NewRequest(now, timeout, tree, target, m.replica.View().Head())
-	if entry := tree.Get(m.stream.lastConnected); entry != nil {
+func (s *stream) buildFetch(now monotime.Time, timeout time.Duration, target chain.Position) *wire.Fetch {
+	tree := s.replica.Tree()
+	request := s.fetcher.NewRequest(now, timeout, tree, target, s.replica.View().Head())
+	if entry := tree.Get(s.lastConnected); entry != nil {
 		request.Known = append(request.Known, entry.Position())
 	}
 	return request
 }
 
 // insertEntry adds a received entry to the tree, and returns the number of entries that became connected.
-func (m *Machine) insertEntry(entry *chain.Entry) int {
-	connected := m.replica.Tree().Insert(entry)
+func (s *stream) insertEntry(entry *chain.Entry) int {
+	connected := s.replica.Tree().Insert(entry)
 	if len(connected) > 0 {
-		m.stream.lastConnected = connected[len(connected)-1].Hash
+		s.lastConnected = connected[len(connected)-1].Hash
 	}
 	return len(connected)
 }
 
-func (m *Machine) handleFetchResult(now monotime.Time, from wire.Address, result *wire.FetchResult) {
-	s, connectedCount := &m.stream, 0
+func (s *stream) handleFetchResult(now monotime.Time, from wire.Address, result *wire.FetchResult) {
+	connectedCount := 0
 	for _, entry := range result.Entries {
-		connectedCount += m.insertEntry(entry)
+		connectedCount += s.insertEntry(entry)
 	}
 	isCurrent := s.fetcher.HandleResult(now, result)
 	switch {
@@ -171,7 +164,7 @@ func (m *Machine) handleFetchResult(now monotime.Time, from wire.Address, result
 			s.fetcher.Skip(now)
 		}
 	case connectedCount == 0:
-		s.extraDelay = min(2*s.extraDelay+m.genesis.Scale(minGapDelay), m.genesis.Scale(maxGapDelay))
+		s.extraDelay = min(2*s.extraDelay+s.genesis.Scale(minGapDelay), s.genesis.Scale(maxGapDelay))
 	default:
 		s.attemptCount = 0
 		if s.source.Role != wire.RoleBroker || from.Node == s.source {
@@ -179,9 +172,9 @@ func (m *Machine) handleFetchResult(now monotime.Time, from wire.Address, result
 		}
 		// Another node had entries that the source did not deliver, so the source is behind.
 		if from.Node.Role == wire.RoleBroker {
-			s.brokerOffset = int(from.Node.Index) + len(m.upstream.brokers) - int(m.id.Index)%len(m.upstream.brokers)
+			s.brokerOffset = int(from.Node.Index) + len(s.upstream.brokers) - int(s.id.Index)%len(s.upstream.brokers)
 		} else {
-			s.brokerOffset, s.avoidLogUntil = s.brokerOffset+1, now+m.genesis.Scale(logPenalty)
+			s.brokerOffset, s.avoidLogUntil = s.brokerOffset+1, now+s.genesis.Scale(logPenalty)
 		}
 	}
 }
@@ -193,7 +186,7 @@ func (m *Machine) HandleBlock(now monotime.Time, block *chain.Block) {
 		return
 	}
 	for _, entry := range block.Entries {
-		m.insertEntry(entry)
+		m.stream.insertEntry(entry)
 	}
 	m.advance(now, m.replica.Tree().Get(block.SealEntry().Hash))
 }

@@ -24,9 +24,9 @@ const (
 
 type producerLink struct {
 	probeTimer
-	// periodExtension is the time by which a relaxed period has postponed a probe since heardAt. It is not silence.
+	// periodExtension is the time by which a relaxed period has postponed a probe since reportedAt. It is not silence.
 	periodExtension time.Duration
-	heardAt         monotime.Time
+	reportedAt      monotime.Time
 	incarnation     uint64
 	// forwardingLossCount is that of the newest report.
 	forwardingLossCount uint64
@@ -41,8 +41,8 @@ type brokerLink struct {
 	breaker breaker.Breaker
 }
 
-// authority is the leader whose seals the replica shows.
-type authority struct {
+// selectedLeader is the leader whose seals the replica shows.
+type selectedLeader struct {
 	producer                   uint8
 	incarnation, counter       uint64
 	takeover                   uint64
@@ -52,11 +52,38 @@ type authority struct {
 	seenAt monotime.Time
 }
 
-// upstream is what the gateway has learned from its probes. A probe's nonce is the time at which it was sent.
+// upstreamOwner receives the events of an upstream that affect the payments in flight or the stream.
+type upstreamOwner interface {
+	// handleForwardingLoss: producer has restarted, or has lost payments on their way to the leader.
+	handleForwardingLoss(producer uint8)
+	// handleDelegationStart: a producer has begun to pass its payments on to a gateway process.
+	handleDelegationStart()
+	// handleLiveAnswer: a live leader has answered the probe that was sent at probedAt.
+	handleLiveAnswer(probedAt monotime.Time)
+	// handleTakeover: leader has taken over. isRestart is set if the previous leader was an earlier process of the same producer.
+	handleTakeover(leader uint8, isRestart bool)
+	// handleSoloSeal: the selected leader has no quorum, and shows another seal.
+	handleSoloSeal(now monotime.Time)
+	// isIdle and hasUnansweredPayments decide whether a probe period may be relaxed.
+	isIdle() bool
+	hasUnansweredPayments(nextHop uint8) bool
+}
+
+// upstream probes the producers and the brokers, selects the leader, and proves that the replica is fresh.
+//
+//  1. sendProbes probes every node periodically. A probe's nonce is the time at which it was sent.
+//  2. A report makes its sender reachable. One with a heartbeat may replace selectedLeader, and adds a waiting proof.
+//  3. applyProofs counts a proof once the replica has applied its position.
+//
+// Invariants: a proof expires relative to the send time of its probe, so a delayed answer never extends freshness. A pushed
+// heartbeat proves no freshness. The barriers never decrease. The upstream reads no payment.
 type upstream struct {
-	producers [chain.ProducerCount]producerLink
-	brokers   []brokerLink
-	authority authority
+	*localNode
+	owner upstreamOwner
+
+	producers      [chain.ProducerCount]producerLink
+	brokers        []brokerLink
+	selectedLeader selectedLeader
 	// liveProducer was a live quorum leader when its heartbeat arrived, at liveAt.
 	liveProducer uint8
 	liveAt       monotime.Time
@@ -81,43 +108,44 @@ type upstream struct {
 	reportsRequestedAt             monotime.Time
 }
 
-func (m *Machine) initializeUpstream() {
-	u, bound := &m.upstream, m.genesis.Scale(freshnessBound)
+func newUpstream(node *localNode, owner upstreamOwner) *upstream {
+	u, bound := &upstream{localNode: node, owner: owner}, node.genesis.Scale(freshnessBound)
 	u.liveLeader, u.anyLeader = breaker.New(bound, 1), breaker.New(bound, 1)
-	u.authority.producer = wire.NoProducer
+	u.selectedLeader.producer = wire.NoProducer
 	for index := range u.producers {
 		u.producers[index].leader = wire.NoProducer
 	}
-	if m.id.Role == wire.RoleGateway {
-		for range m.genesis.BrokerKeys {
+	if node.id.Role == wire.RoleGateway {
+		for range node.genesis.BrokerKeys {
 			u.brokers = append(u.brokers, brokerLink{breaker: breaker.New(bound, brokerClosingRunLength)})
 		}
 	}
+	return u
 }
 
 func getClientAddress(node wire.NodeID) wire.Address {
 	return wire.Address{Node: node, Lane: wire.LaneClient}
 }
 
-func (m *Machine) isHeard(now monotime.Time, producer uint8) bool {
+func (u *upstream) isReachable(now monotime.Time, producer uint8) bool {
 	if producer >= chain.ProducerCount {
 		return false
 	}
-	link := &m.upstream.producers[producer]
-	return now-link.heardAt-link.periodExtension < m.genesis.Scale(silenceTimeout)
+	link := &u.producers[producer]
+	return now-link.reportedAt-link.periodExtension < u.genesis.Scale(silenceTimeout)
 }
 
 // getLeader returns the producer that leads or is about to, and the producer to reach it through.
 // Both are wire.NoProducer if there is none. A solo leader counts only if no live leader answers.
-func (m *Machine) getLeader(now monotime.Time) (leader, nextHop uint8) {
-	if leader = m.getExpectedLeader(now); leader != wire.NoProducer {
-		if nextHop = m.findRoute(now, leader); nextHop != wire.NoProducer {
+func (u *upstream) getLeader(now monotime.Time) (leader, nextHop uint8) {
+	if leader = u.getExpectedLeader(now); leader != wire.NoProducer {
+		if nextHop = u.findNextHop(now, leader); nextHop != wire.NoProducer {
 			return leader, nextHop
 		}
 	}
 	for index := range uint8(chain.ProducerCount) {
-		if leader = m.upstream.producers[index].leader; leader != wire.NoProducer && m.isHeard(now, index) {
-			return leader, m.findRoute(now, leader)
+		if leader = u.producers[index].leader; leader != wire.NoProducer && u.isReachable(now, index) {
+			return leader, u.findNextHop(now, leader)
 		}
 	}
 	return wire.NoProducer, wire.NoProducer
@@ -125,43 +153,41 @@ func (m *Machine) getLeader(now monotime.Time) (leader, nextHop uint8) {
 
 // getExpectedLeader returns the last live leader or the successor that it has named, else the solo leader
 // whose blocks the replica shows, else wire.NoProducer.
-func (m *Machine) getExpectedLeader(now monotime.Time) uint8 {
-	u := &m.upstream
-	if u.getLeaderSilence(now) < m.genesis.Scale(silenceTimeout) {
-		if link := &u.producers[u.liveProducer]; link.heardAt > u.liveAt && link.leader != wire.NoProducer {
+func (u *upstream) getExpectedLeader(now monotime.Time) uint8 {
+	if u.getLeaderSilence(now) < u.genesis.Scale(silenceTimeout) {
+		if link := &u.producers[u.liveProducer]; link.reportedAt > u.liveAt && link.leader != wire.NoProducer {
 			return link.leader
 		}
 		return u.liveProducer
 	}
-	if solo := u.authority.producer; m.isHeard(now, solo) && u.producers[solo].leader == solo && now-u.liveAt > m.genesis.Scale(freshnessBound) {
+	if solo := u.selectedLeader.producer; u.isReachable(now, solo) && u.producers[solo].leader == solo && now-u.liveAt > u.genesis.Scale(freshnessBound) {
 		return solo
 	}
 	return wire.NoProducer
 }
 
-// findRoute returns leader if it answers, else a producer that answers and follows it, else wire.NoProducer.
-func (m *Machine) findRoute(now monotime.Time, leader uint8) uint8 {
-	if m.isHeard(now, leader) {
+// findNextHop returns leader if it answers, else a producer that answers and follows it, else wire.NoProducer.
+func (u *upstream) findNextHop(now monotime.Time, leader uint8) uint8 {
+	if u.isReachable(now, leader) {
 		return leader
 	}
 	for index := range uint8(chain.ProducerCount) {
-		if m.isHeard(now, index) && m.upstream.producers[index].leader == leader {
+		if u.isReachable(now, index) && u.producers[index].leader == leader {
 			return index
 		}
 	}
 	return wire.NoProducer
 }
 
-// sendProbes sends the probes that are due, and returns when the next one is.
-func (m *Machine) sendProbes(now monotime.Time) monotime.Time {
-	u := &m.upstream
-	leader, nextHop := m.getLeader(now)
-	isBarrierPending := u.barrierRequestedAt > u.barrierAnsweredAt && now-u.barrierRequestedAt < m.genesis.Interval() && nextHop != wire.NoProducer
+// sendProbes sends the probes that are due, and returns when the next one is. The probe of source subscribes to its stream.
+func (u *upstream) sendProbes(now monotime.Time, source wire.NodeID) monotime.Time {
+	leader, nextHop := u.getLeader(now)
+	isBarrierPending := u.barrierRequestedAt > u.barrierAnsweredAt && now-u.barrierRequestedAt < u.genesis.Interval() && nextHop != wire.NoProducer
 	isBarrierDue := isBarrierPending && now >= u.nextBarrierAt
-	wakeAt, hasPromptLeader := now+m.genesis.Interval(), m.hasPromptLeader(now, leader)
+	wakeAt, hasPromptLeader := now+u.genesis.Interval(), u.hasPromptLeader(now, leader)
 	for index := range uint8(chain.ProducerCount) {
 		link := &u.producers[index]
-		period, extension := m.getProducerProbePeriod(now, index, nextHop, hasPromptLeader)
+		period, extension := u.getProducerProbePeriod(now, index, nextHop, hasPromptLeader)
 		link.periodExtension = max(link.periodExtension, extension)
 		isBarrier := index == nextHop && isBarrierDue
 		isPeriodDue := now >= link.getDueTime(period)
@@ -176,37 +202,46 @@ func (m *Machine) sendProbes(now monotime.Time) monotime.Time {
 		if isPeriodDue || isBarrier {
 			link.probedAt = now
 		}
-		wakeAt = min(wakeAt, getNextMultiple(now, m.genesis.Scale(leaderProbePeriod)))
-		probe := &wire.Probe{Nonce: uint64(now), Subscribe: m.stream.source == wire.Producer(index), Barrier: isBarrier, Relay: index == nextHop && leader != nextHop}
-		if !hasPromptLeader && u.getLeaderSilence(now) > m.genesis.Scale(probePeriod) {
-			probe.Heartbeat, probe.Tip = u.signedHeartbeat, m.getBestTip()
-			if now-u.liveAt < m.genesis.Scale(certificateOfferDuration) {
+		wakeAt = min(wakeAt, getNextMultiple(now, u.genesis.Scale(leaderProbePeriod)))
+		probe := &wire.Probe{Nonce: uint64(now), Subscribe: source == wire.Producer(index), Barrier: isBarrier, Relay: index == nextHop && leader != nextHop}
+		if !hasPromptLeader && u.getLeaderSilence(now) > u.genesis.Scale(probePeriod) {
+			probe.Heartbeat, probe.Tip = u.signedHeartbeat, u.getBestTip()
+			if now-u.liveAt < u.genesis.Scale(certificateOfferDuration) {
 				probe.Certificates = u.listCertificates()
 			}
-		} else if !m.isHeard(now, index) {
+		} else if !u.isReachable(now, index) {
 			// The producer must not delegate its payments over a link that delivers nothing.
-			probe.Tip = m.getBestTip()
+			probe.Tip = u.getBestTip()
 		}
-		if m.id == wire.Producer(index) {
-			probe.Final = m.replica.View().Final.Position()
+		if u.id == wire.Producer(index) {
+			probe.Final = u.replica.View().Final.Position()
 		}
 		if isBarrier {
-			u.barrierProbedAt, u.nextBarrierAt = now, now+m.genesis.Scale(leaderProbePeriod)
+			u.barrierProbedAt, u.nextBarrierAt = now, now+u.genesis.Scale(leaderProbePeriod)
 		}
-		m.environment.Send(getClientAddress(wire.Producer(index)), probe)
+		u.environment.Send(getClientAddress(wire.Producer(index)), probe)
 	}
 	for index := range u.brokers {
 		link, node := &u.brokers[index], wire.Broker(uint8(index))
-		if now >= link.getDueTime(m.getBrokerProbePeriod(now, link)) {
+		if now >= link.getDueTime(u.getBrokerProbePeriod(now, link)) {
 			link.probedAt = now
-			m.environment.Send(getClientAddress(node), &wire.Probe{Nonce: uint64(now), Subscribe: m.stream.source == node})
+			u.environment.Send(getClientAddress(node), &wire.Probe{Nonce: uint64(now), Subscribe: source == node})
 		}
-		wakeAt = min(wakeAt, link.getDueTime(m.getBrokerProbePeriod(now, link)))
+		wakeAt = min(wakeAt, link.getDueTime(u.getBrokerProbePeriod(now, link)))
 	}
 	if isBarrierPending {
 		return min(wakeAt, u.nextBarrierAt)
 	}
 	return wakeAt
+}
+
+// requestProbe makes the next probe of node due at once.
+func (u *upstream) requestProbe(node wire.NodeID) {
+	if node.Role == wire.RoleBroker {
+		u.brokers[node.Index].probedAt = 0
+	} else {
+		u.producers[node.Index].probedAt = 0
+	}
 }
 
 func (u *upstream) listCertificates() (certificates []*chain.Certificate) {
@@ -219,48 +254,47 @@ func (u *upstream) listCertificates() (certificates []*chain.Certificate) {
 }
 
 // getBestTip returns the tip that a producer without a leader should build on.
-func (m *Machine) getBestTip() chain.Position {
-	if view := m.replica.View(); view.SealedLength > 0 && view.Head().Solo {
+func (u *upstream) getBestTip() chain.Position {
+	if view := u.replica.View(); view.SealedLength > 0 && view.Head().Solo {
 		return view.Head().Position()
 	}
-	return m.replica.Tree().Best().Position()
+	return u.replica.Tree().Best().Position()
 }
 
 // getProbeTime returns when the probe with that nonce was sent, if it is recent and from this process.
-func (m *Machine) getProbeTime(now monotime.Time, nonce uint64) (monotime.Time, bool) {
+func (u *upstream) getProbeTime(now monotime.Time, nonce uint64) (monotime.Time, bool) {
 	sentAt := monotime.Time(nonce)
-	return sentAt, sentAt <= now && sentAt > now-m.genesis.Interval()
+	return sentAt, sentAt <= now && sentAt > now-u.genesis.Interval()
 }
 
-func (m *Machine) handleBrokerReport(now monotime.Time, from wire.Address, report *wire.BrokerReport) {
-	sentAt, isRecent := m.getProbeTime(now, report.Nonce)
-	if isRecent && !report.Recovering && from.Node.Role == wire.RoleBroker && int(from.Node.Index) < len(m.upstream.brokers) {
-		link := &m.upstream.brokers[from.Node.Index]
+func (u *upstream) handleBrokerReport(now monotime.Time, from wire.Address, report *wire.BrokerReport) {
+	sentAt, isRecent := u.getProbeTime(now, report.Nonce)
+	if isRecent && !report.Recovering && from.Node.Role == wire.RoleBroker && int(from.Node.Index) < len(u.brokers) {
+		link := &u.brokers[from.Node.Index]
 		link.breaker.Observe(now, sentAt)
-		m.recordProbeAnswer(now, sentAt, &link.probeTimer)
+		u.recordProbeAnswer(now, sentAt, &link.probeTimer)
 	}
 }
 
-func (m *Machine) handleProducerReport(now monotime.Time, from wire.Address, report *wire.ProducerReport) {
-	u := &m.upstream
-	m.replica.ObservePositions(chain.Position{}, report.Final)
-	sentAt, isRecent := m.getProbeTime(now, report.Nonce)
+func (u *upstream) handleProducerReport(now monotime.Time, from wire.Address, report *wire.ProducerReport) {
+	u.replica.ObservePositions(chain.Position{}, report.Final)
+	sentAt, isRecent := u.getProbeTime(now, report.Nonce)
 	if !isRecent || report.Producer >= chain.ProducerCount {
 		return
 	}
 	if from.Node == wire.Producer(report.Producer) {
 		link := &u.producers[report.Producer]
-		if (link.incarnation != report.Incarnation || link.forwardingLossCount != report.ForwardingLossCount) && link.heardAt != 0 {
-			m.resendSubmitted(func(p *payment) bool { return p.nextHop == report.Producer })
+		if (link.incarnation != report.Incarnation || link.forwardingLossCount != report.ForwardingLossCount) && link.reportedAt != 0 {
+			u.owner.handleForwardingLoss(report.Producer)
 		}
 		link.forwardingLossCount = report.ForwardingLossCount
-		link.heardAt, link.incarnation, link.leader, link.isOverloaded = now, report.Incarnation, report.Leader, report.Overloaded
+		link.reportedAt, link.incarnation, link.leader, link.isOverloaded = now, report.Incarnation, report.Leader, report.Overloaded
 		link.periodExtension = 0
-		m.recordProbeAnswer(now, sentAt, &link.probeTimer)
-		m.observeDelegation(link, report.Delegating)
+		u.recordProbeAnswer(now, sentAt, &link.probeTimer)
+		u.observeDelegation(link, report.Delegating)
 		link.holder.observeReport(storageReport{report.Stored, sentAt})
 	}
-	m.replica.SetProvisional(report.Producer, report.Provisional)
+	u.replica.SetProvisional(report.Producer, report.Provisional)
 	if sentAt == u.barrierProbedAt {
 		u.nextBarrierAt = now + barrierRetryDelay
 	}
@@ -268,20 +302,20 @@ func (m *Machine) handleProducerReport(now monotime.Time, from wire.Address, rep
 	if heartbeat == nil {
 		return
 	}
-	m.observePositions(heartbeat)
+	u.observePositions(heartbeat)
 	answer := proof{
 		sentAt: sentAt, position: heartbeat.Sealed, isLive: heartbeat.Live, isBarrier: report.Confirmed || !heartbeat.Live,
-		nextSealAt: sentAt - monotime.FromMicroseconds(heartbeat.SealAge) + m.genesis.Interval(),
+		nextSealAt: sentAt - monotime.FromMicroseconds(heartbeat.SealAge) + u.genesis.Interval(),
 	}
 	if heartbeat.Tip.Block > heartbeat.Sealed.Block+1 || heartbeat.TipIsSeal && heartbeat.Tip != heartbeat.Sealed {
 		// The leader has written a seal that it does not show yet.
 		answer.nextSealAt = 0
 	}
 	switch {
-	case m.isCurrentLiveLeader(heartbeat):
+	case u.isCurrentLiveLeader(heartbeat):
 		u.liveProducer, u.liveAt, u.liveProbedAt = heartbeat.Producer, now, max(u.liveProbedAt, sentAt)
-		m.resendFromSilentLinks(sentAt)
-		if bound := m.genesis.Scale(freshnessBound); now-u.liveProbedAt >= bound && !u.authority.isLive && now-u.authority.seenAt < bound {
+		u.owner.handleLiveAnswer(sentAt)
+		if bound := u.genesis.Scale(freshnessBound); now-u.liveProbedAt >= bound && !u.selectedLeader.isLive && now-u.selectedLeader.seenAt < bound {
 			// The leader may have stopped since, and the solo leader answers promptly.
 			return
 		}
@@ -289,11 +323,11 @@ func (m *Machine) handleProducerReport(now monotime.Time, from wire.Address, rep
 		if heartbeat.Committed.Sequence > answer.position.Sequence {
 			answer.position = heartbeat.Committed
 		}
-	case heartbeat.Live || !m.isPreferredSolo(now, heartbeat):
+	case heartbeat.Live || !u.isPreferredSolo(now, heartbeat):
 		return
 	}
-	m.setAuthority(now, heartbeat)
-	m.addProof(answer)
+	u.selectLeader(now, heartbeat)
+	u.addProof(answer)
 	if answer.isBarrier {
 		u.barrierAnsweredAt = max(u.barrierAnsweredAt, sentAt)
 		if sentAt == u.barrierProbedAt {
@@ -302,64 +336,50 @@ func (m *Machine) handleProducerReport(now monotime.Time, from wire.Address, rep
 	}
 }
 
-// resendFromSilentLinks queues again the payments that went to a producer which had been silent for long at
-// probedAt, when a live leader answered over another link. Without a takeover, only answerTimeout would resend them.
-func (m *Machine) resendFromSilentLinks(probedAt monotime.Time) {
-	for index := range uint8(chain.ProducerCount) {
-		if m.tracker.sentCounts[index] > 0 && !m.isHeard(probedAt, index) {
-			m.resendSubmitted(func(p *payment) bool { return p.stage == stageSent && p.nextHop == index })
-		}
-	}
-}
-
-func (m *Machine) isCurrentLiveLeader(heartbeat *wire.Heartbeat) bool {
-	return heartbeat.Live && heartbeat.Epoch >= m.replica.Committed().Epoch
+func (u *upstream) isCurrentLiveLeader(heartbeat *wire.Heartbeat) bool {
+	return heartbeat.Live && heartbeat.Epoch >= u.replica.Committed().Epoch
 }
 
 // isPreferredSolo reports whether a leader without a quorum is the one to show. The choice is sticky,
 // so that two solo producers do not alternate.
-func (m *Machine) isPreferredSolo(now monotime.Time, heartbeat *wire.Heartbeat) bool {
-	u, bound := &m.upstream, m.genesis.Scale(freshnessBound)
-	current := &u.authority
-	if now-u.liveProbedAt < bound && heartbeat.Producer != current.producer || heartbeat.Final.Block < m.replica.View().Final.Block {
+func (u *upstream) isPreferredSolo(now monotime.Time, heartbeat *wire.Heartbeat) bool {
+	bound := u.genesis.Scale(freshnessBound)
+	current := &u.selectedLeader
+	if now-u.liveProbedAt < bound && heartbeat.Producer != current.producer || heartbeat.Final.Block < u.replica.View().Final.Block {
 		return false
 	}
 	// The last live leader only extends the committed chain, unless another leader has committed since.
 	if now-u.liveProbedAt < bound {
-		return heartbeat.Committed == m.replica.Committed() && heartbeat.Sealed == heartbeat.Final
+		return heartbeat.Committed == u.replica.Committed() && heartbeat.Sealed == heartbeat.Final
 	}
-	hasSteppedBack := heartbeat.Solo && m.isHeard(now, current.producer) && u.producers[current.producer].leader != current.producer
+	hasSteppedBack := heartbeat.Solo && u.isReachable(now, current.producer) && u.producers[current.producer].leader != current.producer
 	return heartbeat.Producer == current.producer || current.isLive || hasSteppedBack || now-current.seenAt > bound || heartbeat.GetStoredHeight() > current.storedHeight+1
 }
 
-func (m *Machine) setAuthority(now monotime.Time, heartbeat *wire.Heartbeat) {
-	current := &m.upstream.authority
+func (u *upstream) selectLeader(now monotime.Time, heartbeat *wire.Heartbeat) {
+	current := &u.selectedLeader
 	if heartbeat.Producer == current.producer && heartbeat.Incarnation == current.incarnation && heartbeat.Counter <= current.counter {
 		return
 	}
 	if heartbeat.Takeover != current.takeover {
-		m.resendSubmitted(func(p *payment) bool {
-			return p.leader != heartbeat.Producer || current.producer == heartbeat.Producer && heartbeat.Incarnation != current.incarnation
-		})
+		u.owner.handleTakeover(heartbeat.Producer, current.producer == heartbeat.Producer && heartbeat.Incarnation != current.incarnation)
 	}
 	if !heartbeat.Live && heartbeat.Sealed.Block != current.sealedHeight {
-		// A fetch may be waiting out its timeout for an entry that no running node has.
-		m.stream.attemptCount = 0
-		m.stream.fetcher.Skip(now)
+		u.owner.handleSoloSeal(now)
 	}
-	*current = authority{
+	*current = selectedLeader{
 		producer: heartbeat.Producer, incarnation: heartbeat.Incarnation, counter: heartbeat.Counter, takeover: heartbeat.Takeover,
 		sealedHeight: heartbeat.Sealed.Block, storedHeight: heartbeat.GetStoredHeight(), isLive: heartbeat.Live, isPreconfirming: heartbeat.Preconfirming, seenAt: now,
 	}
-	m.replica.SetSealed(heartbeat.Sealed, heartbeat.GetStoredHeight())
+	u.replica.SetSealed(heartbeat.Sealed, heartbeat.GetStoredHeight())
 }
 
-func (m *Machine) observePositions(heartbeat *wire.Heartbeat) {
-	m.replica.ObservePositions(heartbeat.Committed, heartbeat.Final)
+func (u *upstream) observePositions(heartbeat *wire.Heartbeat) {
+	u.replica.ObservePositions(heartbeat.Committed, heartbeat.Final)
 	for _, certificate := range heartbeat.Certificates {
-		m.replica.AddCertificate(certificate)
+		u.replica.AddCertificate(certificate)
 		position := certificate.Prefix.Position
-		if newest := &m.upstream.certificates[position.Block%wire.MaxCertificateCount]; *newest == nil || position.Outranks((*newest).Prefix.Position) {
+		if newest := &u.certificates[position.Block%wire.MaxCertificateCount]; *newest == nil || position.Outranks((*newest).Prefix.Position) {
 			*newest = certificate
 		}
 	}
@@ -367,21 +387,39 @@ func (m *Machine) observePositions(heartbeat *wire.Heartbeat) {
 
 // handleHeartbeat records a pushed heartbeat. It may be of any age, so it moves positions and prompts
 // probes, but proves no freshness.
-func (m *Machine) handleHeartbeat(now monotime.Time, from wire.Address, heartbeat *wire.Heartbeat) {
-	u := &m.upstream
-	m.observePositions(heartbeat)
+func (u *upstream) handleHeartbeat(now monotime.Time, from wire.Address, heartbeat *wire.Heartbeat) {
+	u.observePositions(heartbeat)
 	if heartbeat.Signature != (chain.Signature{}) && (u.signedHeartbeat == nil || !u.signedHeartbeat.Committed.Outranks(heartbeat.Committed)) {
 		u.signedHeartbeat = heartbeat
 	}
 	if from.Node != wire.Producer(heartbeat.Producer) {
 		return
 	}
-	current := &u.authority
-	isAuthority := heartbeat.Producer == current.producer && heartbeat.Incarnation == current.incarnation
+	current := &u.selectedLeader
+	isSelectedLeader := heartbeat.Producer == current.producer && heartbeat.Incarnation == current.incarnation
 	switch {
-	case isAuthority && (m.isCurrentLiveLeader(heartbeat) || heartbeat.Solo && m.isPreferredSolo(now, heartbeat)):
-		m.setAuthority(now, heartbeat)
-	case m.isCurrentLiveLeader(heartbeat) || isAuthority && !heartbeat.Solo && u.producers[heartbeat.Producer].leader == heartbeat.Producer:
+	case isSelectedLeader && (u.isCurrentLiveLeader(heartbeat) || heartbeat.Solo && u.isPreferredSolo(now, heartbeat)):
+		u.selectLeader(now, heartbeat)
+	case u.isCurrentLiveLeader(heartbeat) || isSelectedLeader && !heartbeat.Solo && u.producers[heartbeat.Producer].leader == heartbeat.Producer:
 		u.producers[heartbeat.Producer].probedAt = 0
 	}
+}
+
+// listProducers returns the producers in reach, the followers of the leader first.
+func (u *upstream) listProducers(now monotime.Time) []wire.NodeID {
+	leader, _ := u.getLeader(now)
+	var followers, others []wire.NodeID
+	for offset := range chain.ProducerCount {
+		index := uint8((int(u.id.Index) + offset) % chain.ProducerCount)
+		switch {
+		case !u.isReachable(now, index):
+		case index != leader && u.producers[index].leader == leader && u.liveLeader.IsClosed(now):
+			followers = append(followers, wire.Producer(index))
+		case index == leader:
+			others = append([]wire.NodeID{wire.Producer(index)}, others...)
+		default:
+			others = append(others, wire.Producer(index))
+		}
+	}
+	return append(followers, others...)
 }

@@ -1,0 +1,42 @@
+package gateway
+
+import (
+	"github.com/zamora-pay/zanzibar/internal/base/monotime"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
+)
+
+// The methods of this file implement upstreamOwner.
+
+func (m *Machine) handleForwardingLoss(producer uint8) {
+	m.tracker.resendSubmitted(func(p *payment) bool { return p.nextHop == producer })
+}
+
+func (m *Machine) handleDelegationStart() {
+	m.tracker.resendSubmitted(func(p *payment) bool { return p.leader != wire.NoProducer })
+}
+
+// handleLiveAnswer queues again the payments that went to a producer which was unreachable at probedAt, when a
+// live leader answered over another link. Without a takeover, only answerTimeout would resend them.
+func (m *Machine) handleLiveAnswer(probedAt monotime.Time) {
+	for index := range uint8(chain.ProducerCount) {
+		if m.tracker.sentCounts[index] > 0 && !m.upstream.isReachable(probedAt, index) {
+			m.tracker.resendSubmitted(func(p *payment) bool { return p.stage == stageSent && p.nextHop == index })
+		}
+	}
+}
+
+func (m *Machine) handleTakeover(leader uint8, isRestart bool) {
+	m.tracker.resendSubmitted(func(p *payment) bool { return p.leader != leader || isRestart })
+}
+
+// handleSoloSeal restarts the fetch, which may be waiting out its timeout for an entry that no running node has.
+func (m *Machine) handleSoloSeal(now monotime.Time) { m.stream.restartFetch(now) }
+
+// isIdle reports whether no payment and no missing entry needs a timer.
+func (m *Machine) isIdle() bool {
+	return !m.tracker.hasPendingWork() && len(m.upstream.waitingProofs) == 0 && m.stream.gapTarget.IsZero() &&
+		m.replica.KnownFinal().Block <= m.replica.View().Final.Block
+}
+
+func (m *Machine) hasUnansweredPayments(nextHop uint8) bool { return m.tracker.sentCounts[nextHop] > 0 }

@@ -1,0 +1,127 @@
+package gateway
+
+import (
+	"slices"
+	"time"
+
+	"github.com/zamora-pay/zanzibar/internal/base/monotime"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
+	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
+)
+
+// router sends the tracker's queued payments toward the leader.
+//
+//  1. Under light load, payments go at once to the next hop that the upstream names.
+//  2. Under heavy load, activateRoutes starts the route probes, and each Submit takes the route that the routeTable selects.
+//  3. probeRoutes returns the payments of a failed route to the tracker's queue.
+//
+// Invariants: payments leave in the order of the queue, and no Submit mixes abandoned payments with those of clients.
+type router struct {
+	*localNode
+	upstream *upstream
+	tracker  *tracker
+	routes   routeTable
+	guesser  senderGuesser
+}
+
+// isSubmitDeferred reports whether queued payments wait for routeTable.nextSubmitAt.
+func (r *router) isSubmitDeferred(now monotime.Time) bool {
+	return len(r.tracker.queued) > 0 && now < r.routes.nextSubmitAt
+}
+
+// sendQueued sends the queued payments toward the leader.
+func (r *router) sendQueued(now monotime.Time) {
+	t := r.tracker
+	if r.isSubmitDeferred(now) {
+		return
+	}
+	if r.routes.window.unsentCount = 0; len(t.queued) == 0 {
+		return
+	}
+	leader, nextHop := r.upstream.getLeader(now)
+	isRouted := nextHop != wire.NoProducer && r.activateRoutes(now, leader, nextHop)
+	switch {
+	case isRouted:
+		r.routes.nextSubmitAt = now + routedSubmitSpacing
+	case nextHop != wire.NoProducer:
+	case r.upstream.isDelegating(now):
+		// With no leader recorded, the payments are sent again to whichever producer takes over.
+		leader, nextHop = wire.NoProducer, uint8(r.id.Index)
+	default:
+		t.queued = slices.DeleteFunc(t.queued, func(p *payment) bool { return p.stage != stageQueued })
+		return
+	}
+	for sentBytes := 0; len(t.queued) > 0 && sentBytes < maxSendBytesPerStep; {
+		submit, byteCount := &wire.Submit{Origin: r.id, Payments: make([]wire.Submission, 0, min(len(t.queued), 1024))}, 0
+		var isAbandoned bool
+		checker, chosen := wire.Producer(nextHop), (*route)(nil)
+		if isRouted {
+			if chosen = r.routes.selectRoute(leader); chosen != nil {
+				checker = chosen.checker
+			}
+		}
+		submit.NextHop = getFirstProducer(checker, leader)
+		for ; len(t.queued) > 0 && byteCount < maxSubmitBytes; t.queued = t.queued[1:] {
+			p := t.queued[0]
+			// A Submit of only abandoned payments needs no signature check, so an overloaded producer does not refuse it.
+			if len(submit.Payments) > 0 && p.stage == stageQueued && p.isAbandoned != isAbandoned {
+				break
+			}
+			if t.queued[0] = nil; p.stage != stageQueued {
+				continue
+			}
+			submission := wire.Submission{Raw: p.Raw, MaxWait: monotime.ToMicroseconds(p.parkUntil - now), RejectIf: p.rejectIf}
+			submission.NeedsAcceptance = len(p.waiters) > 0 && p.waiters[0].Goal == chainview.GoalAccepted
+			if isAbandoned = p.isAbandoned; isAbandoned {
+				submission.Sender = p.Sender
+			} else {
+				submission.LikelySender = r.guesser.guessSender(p)
+			}
+			submit.Payments, byteCount = append(submit.Payments, submission), byteCount+len(p.Raw)
+			p.leader, p.nextHop, p.checker = leader, submit.NextHop, checker
+			p.unansweredCount++
+			r.tracker.setStage(now, p, stageSent)
+		}
+		if sentBytes += byteCount; len(submit.Payments) > 0 {
+			r.environment.Send(getClientAddress(checker), submit)
+		}
+		if chosen != nil {
+			r.routes.chargePayments(chosen, len(submit.Payments))
+		}
+	}
+}
+
+// activateRoutes reports whether payments are spread over the routes, and if so keeps the probes going for one interval.
+func (r *router) activateRoutes(now monotime.Time, leader, nextHop uint8) bool {
+	view := r.replica.View()
+	rate := time.Duration(max(view.Final.Count, view.Head().Count)) * time.Second / r.genesis.Interval()
+	// Only a producer that gets an abandoned payment directly trusts its sender.
+	isHeavy := rate >= spreadPaymentsPerSecond || r.tracker.sentCounts[nextHop] >= spreadInFlightCount
+	if !isHeavy || leader != nextHop || r.tracker.abandoned.outsideCount > 0 {
+		return false
+	}
+	r.routes.extendProbing(now, r.genesis.Interval())
+	return true
+}
+
+// probeRoutes begins the next round if it is due, and queues again the payments of the routes that have failed.
+func (r *router) probeRoutes(now monotime.Time) {
+	t := &r.routes
+	if now >= t.activeUntil || now-t.probedAt < r.genesis.Scale(routeProbePeriod) {
+		return
+	}
+	for _, checker := range t.startRound(now) {
+		r.logger.Warn("resending the payments of a slow route", "checker", checker)
+		r.tracker.resendSubmitted(func(p *payment) bool { return p.stage == stageSent && p.checker == checker })
+	}
+	leader, _ := r.upstream.getLeader(now)
+	if leader == wire.NoProducer {
+		return
+	}
+	for index := range t.routes {
+		checker := t.routes[index].checker
+		r.environment.Send(getClientAddress(checker), &wire.Submit{
+			Origin: r.id, NextHop: getFirstProducer(checker, leader), RouteProbe: &wire.RouteProbe{Checker: checker, Round: t.round},
+		})
+	}
+}

@@ -1,0 +1,34 @@
+# The parts of the gateway machine
+
+## Problem
+
+`gateway.Machine` grouped its fields in structs, but nearly every method had `Machine` as its receiver and could change any of
+them. The probe handling queued payments again and reset the stream's fetcher, so no part could be read or tested alone.
+
+## Decision
+
+| Type | Job | Refers to |
+| --- | --- | --- |
+| `upstream` | Probes, leader selection, freshness proofs | `upstreamOwner`, an interface |
+| `stream` | Source selection, gap filling | `upstream` |
+| `tracker` | Each payment from its call to its outcome | `upstream`, `abandonedQueue` |
+| `abandonedQueue` | The batches that a final block abandoned | `upstream`, `tracker` |
+| `router` | Sending, routes, sender guesses | `upstream`, `tracker` |
+| `admissionControl` | Refusals under overload | `upstream`, `routeTable` |
+
+`go run ./cmd/simulate -seed 1 -count 300` printed the same 13,250,456 events, and the same other counts, before and after.
+The effect on speed was not measured.
+
+## Options that were not built
+
+- **One package per part.** The router reads and writes fields of each `payment`, and the abandoned queue shares the tracker's
+  counts. Most of `payment` would have become public. So the parts still read each other's fields, along the references above.
+- **One fetch driver.** The four users of `entrytree.Fetcher` share the request identifiers, the timeout and the pause after an
+  empty result through it. Their source selection differs, so one driver would change behavior or hold four policies:
+
+| User | Source | After a failure |
+| --- | --- | --- |
+| Gateway stream | A broker, then the followers, then the leader | Next source; each round doubles the timeout, three times at most, and changes the target |
+| Broker repair | The broker that helped last | Next broker for that gap; the gap is dropped after two rounds |
+| Log reader | The next broker that recently reported a missing tip | That tip waits for the broker's next view |
+| Producer | Each peer that has the target, in parallel | The same peer again |

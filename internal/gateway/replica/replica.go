@@ -62,8 +62,9 @@ type Replica struct {
 	archiver Archiver
 	limits   Limits
 
-	// committed, knownFinal and sealed are the newest positions heard of. The tree may lack them.
-	committed, knownFinal, sealed chain.Position
+	// known and sealed are the newest positions heard of. The tree may lack them.
+	known  chain.KnownPositions
+	sealed chain.Position
 	// committedEntry and sealedEntry are the newest entries in the tree that are known to be such.
 	committedEntry, sealedEntry *chain.Entry
 	// provisional holds the newest provisional seal that each producer has reported.
@@ -89,7 +90,7 @@ func New(state *ledger.Ledger, final *chain.Entry, limits Limits, archiver Archi
 	applied, changes := execution.NewChain(state, final), state.GetSchedule().Changes
 	return &Replica{
 		tree: entrytree.NewRooted(final), chain: applied, archiver: archiver,
-		knownFinal: final.Position(), committedEntry: final, sealedEntry: final, limits: limits,
+		known: chain.KnownPositions{Final: final.Position()}, committedEntry: final, sealedEntry: final, limits: limits,
 		index: newPaymentIndex(), certificates: newCertificateSet(applied, archiver),
 		view: &chainview.View{Final: final, ConfigChanges: changes, FinalConfigChangeCount: len(changes)},
 	}
@@ -102,10 +103,10 @@ func (r *Replica) Tree() *entrytree.Tree { return r.tree }
 func (r *Replica) View() *chainview.View { return r.view }
 
 // Committed returns the newest position heard to be committed.
-func (r *Replica) Committed() chain.Position { return r.committed }
+func (r *Replica) Committed() chain.Position { return r.known.Committed }
 
 // KnownFinal returns the newest position heard to be final.
-func (r *Replica) KnownFinal() chain.Position { return r.knownFinal }
+func (r *Replica) KnownFinal() chain.Position { return r.known.Final }
 
 // HasApplied reports whether the view contains the entry at position, or is final past its block.
 func (r *Replica) HasApplied(position chain.Position) bool {
@@ -123,10 +124,7 @@ func (r *Replica) IsCommitted(position chain.Position) bool {
 
 // ObservePositions records a committed and a final position that a producer has vouched for.
 func (r *Replica) ObservePositions(committed, final chain.Position) {
-	r.committed = chain.MaxPosition(r.committed, committed)
-	if final.Block > r.knownFinal.Block {
-		r.knownFinal = final
-	}
+	r.known.Observe(committed, final)
 }
 
 // SetSealed records the newest seal that the current leader shows, and the newest of its blocks that it has on disk.
@@ -145,7 +143,7 @@ func (r *Replica) IsStored(slot chain.Slot) bool { return slot.Block <= r.viewSt
 // Consecutive values of selector cycle through all of them.
 func (r *Replica) GetMissing(selector int) (chain.Position, bool) {
 	missing := make([]chain.Position, 0, 3)
-	for _, position := range [...]chain.Position{r.knownFinal, r.committed, r.sealed} {
+	for _, position := range [...]chain.Position{r.known.Final, r.known.Committed, r.sealed} {
 		if r.tree.Lacks(position) {
 			missing = append(missing, position)
 		}
@@ -160,16 +158,16 @@ func (r *Replica) GetMissing(selector int) (chain.Position, bool) {
 // not nil, is a seal of the tree that the caller knows to be final.
 func (r *Replica) Advance(finalSeal *chain.Entry) Update {
 	var update Update
-	if entry := r.tree.Get(r.committed.Hash); entry != nil {
+	if entry := r.tree.Get(r.known.Committed.Hash); entry != nil {
 		r.committedEntry = entry
-	} else if best := r.tree.Best(); !best.Solo && best.Epoch == r.committed.Epoch && best.Sequence < r.committed.Sequence {
+	} else if best := r.tree.Best(); !best.Solo && best.Epoch == r.known.Committed.Epoch && best.Sequence < r.known.Committed.Sequence {
 		// An epoch is linear, so its earlier entries are ancestors of the committed one.
 		r.committedEntry = best
 	}
 	if entry := r.tree.Get(r.sealed.Hash); entry != nil {
 		r.sealedEntry, r.entryStoredHeight = entry, r.storedHeight
 	}
-	for _, seal := range [...]*chain.Entry{finalSeal, r.tree.Get(r.knownFinal.Hash), r.tree.GetLastSeal(r.getCommitted())} {
+	for _, seal := range [...]*chain.Entry{finalSeal, r.tree.Get(r.known.Final.Hash), r.tree.GetLastSeal(r.getCommitted())} {
 		if seal != nil && r.isAfterFinal(seal) && !update.IsPartial {
 			if !r.chain.Contains(seal.Position()) {
 				seal = r.moveToward(seal, &update)

@@ -26,7 +26,7 @@ func newLeader() *Machine {
 		Genesis: genesis, Tree: entrytree.NewRooted(genesis.BuildSeal()), State: State{Promised: 3},
 		Random: rand.New(rand.NewPCG(1, 1)), Logger: slog.New(slog.DiscardHandler),
 	})
-	m.role, m.recovery.isVoter, m.committed.Epoch, m.election.peerAckAt = RoleLeader, true, 3, startTime
+	m.role, m.recovery.isVoter, m.known.Committed.Epoch, m.election.peerAckAt = RoleLeader, true, 3, startTime
 	for index := range m.peers {
 		m.HandleStatus(startTime, m.peers[index].index, &wire.PeerStatus{Clock: uint64(startTime)})
 	}

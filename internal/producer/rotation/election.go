@@ -140,7 +140,7 @@ func (m *Machine) getOrder(now monotime.Time) int {
 
 // getNextEpoch returns the least epoch of producer above every epoch heard of.
 func (m *Machine) getNextEpoch(producer uint8) uint64 {
-	epoch := max(m.current.Promised, m.committed.Epoch, m.tree.Best().Epoch)
+	epoch := max(m.current.Promised, m.known.Committed.Epoch, m.tree.Best().Epoch)
 	for index := range m.peers {
 		if status := m.peers[index].status; status != nil {
 			epoch = max(epoch, status.Promised)
@@ -230,7 +230,7 @@ func (m *Machine) tryOpen(now monotime.Time) (Action, bool) {
 		}
 		m.raisePromised(e.proposal)
 		bestPosition := chain.MaxPosition(m.current.Accepted, p.status.Accepted)
-		if m.durable.Promised < e.proposal || m.knownFinal.Block > m.tree.Final().Block ||
+		if m.durable.Promised < e.proposal || m.known.Final.Block > m.tree.Final().Block ||
 			bestPosition != m.current.Accepted && m.tree.Lacks(bestPosition) {
 			continue
 		}

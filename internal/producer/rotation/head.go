@@ -28,7 +28,7 @@ func (m *Machine) followHead(now monotime.Time, hasLiveLeader bool) {
 	if isOwnExtension := m.head == m.lastSeal && m.head.Solo && m.head.Producer == m.index && m.tree.Contains(m.head, best.Position()); !isOwnExtension {
 		m.setHead(now, best)
 	}
-	if committed := m.tree.Get(m.committed.Hash); committed != nil && committed.Epoch == best.Epoch && committed.Count > 0 {
+	if committed := m.tree.Get(m.known.Committed.Hash); committed != nil && committed.Epoch == best.Epoch && committed.Count > 0 {
 		// A working quorum has issued preconfirmations, which an older solo chain must not void.
 		m.soloTips = slices.DeleteFunc(m.soloTips, func(tip *chain.Entry) bool { return !m.tree.Contains(tip, committed.Position()) })
 	}
@@ -53,4 +53,4 @@ func (m *Machine) HandleFinalized(now monotime.Time) {
 }
 
 // IsBehind reports whether the producer knows of a final block that it lacks. Nothing that it sequences can then become final.
-func (m *Machine) IsBehind() bool { return m.tree.Lacks(m.knownFinal) }
+func (m *Machine) IsBehind() bool { return m.tree.Lacks(m.known.Final) }

@@ -120,9 +120,7 @@ type Machine struct {
 	head, lastSeal *chain.Entry
 	// soloTips holds the newest entry of each solo chain in the tree.
 	soloTips []*chain.Entry
-	// committed and knownFinal are the newest such positions heard of. The tree may lack them.
-	committed  chain.Position
-	knownFinal chain.Position
+	known    chain.KnownPositions
 	// downloadedFinal is the seal of the newest block that came from an archive, or nil.
 	downloadedFinal *chain.Entry
 	// receivedAt is when an entry of another producer was last connected.
@@ -138,7 +136,7 @@ func New(now monotime.Time, options Options) *Machine {
 	m := &Machine{
 		genesis: options.Genesis, timing: NewTiming(options.Genesis), index: options.Index,
 		tree: options.Tree, ledger: options.Ledger, watchdog: watchdog.New(now, options.Genesis, options.Index), random: options.Random, logger: options.Logger,
-		incarnation: options.Random.Uint64(), knownFinal: final.Position(), steppedAt: now,
+		incarnation: options.Random.Uint64(), known: chain.KnownPositions{Final: final.Position()}, steppedAt: now,
 	}
 	for _, entry := range options.Entries {
 		m.recordSoloTip(entry)
@@ -229,24 +227,21 @@ func (m *Machine) setRole(role Role, reason string) {
 
 // ObservePositions records a committed and a final position that a producer has vouched for.
 func (m *Machine) ObservePositions(committed, final chain.Position) {
-	m.committed = chain.MaxPosition(m.committed, committed)
+	m.known.Observe(committed, final)
 	// An entry commits only once it is on the disk of its epoch's owner.
 	if !m.recovery.isVoter && chain.GetEpochOwner(committed.Epoch) == m.index && committed.Outranks(m.current.Accepted) {
 		m.recordLostVote()
-	}
-	if final.Block > m.knownFinal.Block {
-		m.knownFinal = final
 	}
 }
 
 // GetNewFinal returns the newest final seal that the tree holds and has not finalized, or nil.
 func (m *Machine) GetNewFinal() *chain.Entry {
-	if committed := m.tree.Get(m.committed.Hash); committed != nil {
+	if committed := m.tree.Get(m.known.Committed.Hash); committed != nil {
 		if seal := m.tree.GetLastSeal(committed); seal != nil {
-			m.ObservePositions(m.committed, seal.Position())
+			m.ObservePositions(m.known.Committed, seal.Position())
 		}
 	}
-	for _, seal := range [...]*chain.Entry{m.tree.Get(m.knownFinal.Hash), m.downloadedFinal} {
+	for _, seal := range [...]*chain.Entry{m.tree.Get(m.known.Final.Hash), m.downloadedFinal} {
 		if seal != nil && seal.Block > m.tree.Final().Block {
 			return seal
 		}
@@ -268,7 +263,7 @@ func (m *Machine) updateCommitted() {
 			if ack.Sequence > own.Sequence {
 				ack = own
 			}
-			m.committed = chain.MaxPosition(m.committed, ack)
+			m.known.Observe(ack, chain.Position{})
 		}
 	}
 }

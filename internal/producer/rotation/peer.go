@@ -153,7 +153,7 @@ func (m *Machine) SendStatuses(now monotime.Time, sender wire.Sender) {
 		HighestEpoch: max(m.current.Promised, m.election.proposal), Promised: m.current.Promised,
 		Accepted: m.durable.Accepted, Solo: m.durable.solo, Promise: m.durable.promise, Ack: m.durable.ack,
 		Proposal: m.election.proposal, LeadingSolo: m.role == RoleSolo, Takeover: m.election.takeover,
-		Leader: wire.NoProducer, Head: m.head.Position(), Committed: m.committed, Final: m.knownFinal,
+		Leader: wire.NoProducer, Head: m.head.Position(), Committed: m.known.Committed, Final: m.known.Final,
 		HeadSeal: m.lastSeal.Position(), SealAge: monotime.ToMicroseconds(m.GetSealAge(now)), IsSealTimed: m.pacer.isTimed(),
 		ProvenHeight: proof.Height, Delay: monotime.ToMicroseconds(m.fitness.GetReportedDelay()), Unfit: !m.fitness.IsFit(),
 	}

@@ -16,10 +16,10 @@ func (m *Machine) Role() Role { return m.role }
 func (m *Machine) Head() *chain.Entry { return m.head }
 
 // Committed returns the newest position known to be committed.
-func (m *Machine) Committed() chain.Position { return m.committed }
+func (m *Machine) Committed() chain.Position { return m.known.Committed }
 
 // KnownFinal returns the newest seal known to be final, which the tree may lack.
-func (m *Machine) KnownFinal() chain.Position { return m.knownFinal }
+func (m *Machine) KnownFinal() chain.Position { return m.known.Final }
 
 // Incarnation returns the random number of this start.
 func (m *Machine) Incarnation() uint64 { return m.incarnation }
@@ -41,7 +41,7 @@ func (m *Machine) VerdictCounts() [gate.VerdictCount]uint64 { return m.verdictCo
 
 // IsLive reports whether this producer is a quorum leader with a committed open and a recent peer ack.
 func (m *Machine) IsLive(now monotime.Time) bool {
-	return m.hasRecentPeerAck(now) && m.committed.Epoch == m.current.Promised
+	return m.hasRecentPeerAck(now) && m.known.Committed.Epoch == m.current.Promised
 }
 
 // FillHeartbeat sets the fields of heartbeat that the rotation decides.
@@ -50,7 +50,7 @@ func (m *Machine) FillHeartbeat(now monotime.Time, heartbeat *wire.Heartbeat) {
 	heartbeat.Live = m.IsLive(now)
 	heartbeat.Solo = m.role != RoleFollower && !heartbeat.Live
 	heartbeat.Takeover, heartbeat.TipIsSeal = m.election.takeover, m.head.Kind == chain.KindSeal
-	heartbeat.Tip, heartbeat.Committed, heartbeat.Final = m.head.Position(), m.committed, m.knownFinal
+	heartbeat.Tip, heartbeat.Committed, heartbeat.Final = m.head.Position(), m.known.Committed, m.known.Final
 	sealed, unstoredCount := m.getShownSeal(now)
 	heartbeat.Sealed, heartbeat.UnstoredCount = sealed.Position(), unstoredCount
 	heartbeat.SealAge = monotime.ToMicroseconds(m.GetSealAge(now))

@@ -52,7 +52,7 @@ func (m *Machine) updateListening(now monotime.Time) {
 	}
 	// The first block is timed from the end of the wait. An entry shows that the chain has begun without this producer.
 	m.pacer.assumedAt = now
-	if m.tree.Best().Sequence > 0 || m.head.Sequence > 0 || m.knownFinal.Block > 0 {
+	if m.tree.Best().Sequence > 0 || m.head.Sequence > 0 || m.known.Final.Block > 0 {
 		r.listenUntil = min(r.listenUntil, now+m.timing.MinListenDuration)
 		r.isNewChain = false
 	}

@@ -36,7 +36,7 @@ type election struct {
 
 // hasRecentPeerAck reports whether this producer is a quorum leader that a voter follows.
 func (m *Machine) hasRecentPeerAck(now monotime.Time) bool {
-	return m.role == RoleLeader && now-m.election.peerAckAt < m.timing.PeerAckTimeout+m.detector.backoff
+	return m.role == RoleLeader && now-m.election.peerAckAt < m.timing.PeerAckTimeout+m.detector.GetBackoff()
 }
 
 // findLiveLeader returns the peer that is a live quorum leader, or nil.
@@ -55,7 +55,7 @@ func (m *Machine) findLiveLeader(now monotime.Time) *peer {
 // isSuperseded reports whether the epoch that a peer claims to lead has been followed by one that this
 // producer leads, or that the other peer was handed.
 func (m *Machine) isSuperseded(now monotime.Time, p *peer) bool {
-	return p.status.LeadingEpoch < m.current.Promised && (m.role == RoleLeader || m.findCandidate(now) != nil)
+	return p.status.LeadingEpoch < m.acceptor.current.Promised && (m.role == RoleLeader || m.findCandidate(now) != nil)
 }
 
 // isOnSchedule reports whether a leader whose newest seal has that age is not yet late.
@@ -75,19 +75,19 @@ func (m *Machine) findRelay(now monotime.Time) *peer {
 		}
 		leader := m.getPeer(p.status.Leader)
 		// The peer's claim must be newer than the silence of the leader, or a dead leader would cost two timeouts.
-		return leader != nil && !m.isReachable(now, leader) && p.heardAt-leader.heardAt > m.detector.getTimeout()+m.timing.StatusPeriod
+		return leader != nil && !m.isReachable(now, leader) && p.link.GetLastArrival()-leader.link.GetLastArrival() > m.detector.GetTimeout()+m.timing.StatusPeriod
 	})
 }
 
 // findCandidate returns the peer that holds this producer's promise and is opening its epoch, or nil.
 func (m *Machine) findCandidate(now monotime.Time) *peer {
-	p := m.getPeer(chain.GetEpochOwner(m.current.Promised))
-	if p == nil || m.current.promise != m.current.Promised || !m.isReachable(now, p) || m.hasSlowDisk(p) ||
+	p := m.getPeer(chain.GetEpochOwner(m.acceptor.current.Promised))
+	if p == nil || m.acceptor.current.promise != m.acceptor.current.Promised || !m.isReachable(now, p) || m.hasSlowDisk(p) ||
 		now-m.election.promisedAt > maxCandidacyIntervalCount*m.timing.Interval {
 		return nil
 	}
-	isHandoverInTransit := now-m.election.promisedAt < p.roundTrip+m.timing.TakeoverTimeout && p.status.Promised < m.current.Promised
-	if p.status.Proposal == m.current.Promised && p.status.HearsReceiver || isHandoverInTransit {
+	isHandoverInTransit := now-m.election.promisedAt < p.link.GetRoundTrip()+m.timing.TakeoverTimeout && p.status.Promised < m.acceptor.current.Promised
+	if p.status.Proposal == m.acceptor.current.Promised && p.status.HearsReceiver || isHandoverInTransit {
 		return p
 	}
 	return nil
@@ -104,9 +104,9 @@ func (m *Machine) isCopying(now monotime.Time) bool {
 	return m.findPeer(func(p *peer) bool {
 		if m.hasLongerSoloChain(p) {
 			// Whole blocks are in transit, and the peer's statuses wait behind them, so the timeout is one interval.
-			return now-min(p.heardAt, max(m.receivedAt, p.heardSince)) < m.timing.Interval
+			return now-min(p.link.GetLastArrival(), max(m.receivedAt, p.link.GetReachableSince())) < m.timing.Interval
 		}
-		return m.isReachable(now, p) && now-max(m.receivedAt, p.heardSince) < m.timing.CopyTimeout &&
+		return m.isReachable(now, p) && now-max(m.receivedAt, p.link.GetReachableSince()) < m.timing.CopyTimeout &&
 			(m.tree.Lacks(p.status.Solo) || m.tree.Lacks(p.status.Final) && p.status.Final.Block > m.tree.Final().Block+1)
 	}) != nil
 }
@@ -140,7 +140,7 @@ func (m *Machine) getOrder(now monotime.Time) int {
 
 // getNextEpoch returns the least epoch of producer above every epoch heard of.
 func (m *Machine) getNextEpoch(producer uint8) uint64 {
-	epoch := max(m.current.Promised, m.known.Committed.Epoch, m.tree.Best().Epoch)
+	epoch := max(m.acceptor.current.Promised, m.known.Committed.Epoch, m.tree.Best().Epoch)
 	for index := range m.peers {
 		if status := m.peers[index].status; status != nil {
 			epoch = max(epoch, status.Promised)
@@ -152,8 +152,9 @@ func (m *Machine) getNextEpoch(producer uint8) uint64 {
 }
 
 func (m *Machine) givePromise(now monotime.Time, epoch uint64) {
-	m.raisePromised(epoch)
-	m.current.promise, m.election.promisedAt = epoch, now
+	m.leaveEpochsBelow(epoch)
+	m.acceptor.promiseEpoch(epoch)
+	m.election.promisedAt = now
 }
 
 // propose asks for promises, for a new epoch if the current proposal can no longer get one.
@@ -178,7 +179,7 @@ func (m *Machine) isProposalObsolete(now monotime.Time) bool {
 func (m *Machine) withdrawProposal(now monotime.Time, leader uint8) {
 	e := &m.election
 	if e.proposal != 0 && leader == e.lastLeader && now-e.proposedAt < m.timing.Interval {
-		m.detector.setBackoff(now, m.detector.backoff)
+		m.detector.RaiseBackoff(now)
 	}
 	e.proposal = 0
 }
@@ -186,13 +187,13 @@ func (m *Machine) withdrawProposal(now monotime.Time, leader uint8) {
 // answerProposals joins a handover, or promises the highest proposal if no leader or candidate stands in its way.
 func (m *Machine) answerProposals(now monotime.Time) {
 	e := &m.election
-	if p := m.findPeer(func(p *peer) bool { return m.isReachable(now, p) && p.status.Handover > m.current.Promised }); p != nil {
+	if p := m.findPeer(func(p *peer) bool { return m.isReachable(now, p) && p.status.Handover > m.acceptor.current.Promised }); p != nil {
 		e.lastLeader, e.leaderSeenAt, e.takeover = p.index, now, p.status.Takeover
 		if epoch := p.status.Handover; chain.GetEpochOwner(epoch) != m.index {
 			m.givePromise(now, epoch)
 		} else {
 			// The old leader has stopped, so promising its own epoch early blocks nothing and saves one fsync.
-			m.raisePromised(epoch)
+			m.leaveEpochsBelow(epoch)
 			e.proposal, e.proposedAt, e.isHandover = epoch, now, true
 		}
 		return
@@ -208,7 +209,7 @@ func (m *Machine) answerProposals(now monotime.Time) {
 			epoch = max(epoch, p.status.Proposal)
 		}
 	}
-	if !hasSupport && epoch > max(m.current.Promised, e.proposal) {
+	if !hasSupport && epoch > max(m.acceptor.current.Promised, e.proposal) {
 		m.givePromise(now, epoch)
 	}
 }
@@ -228,10 +229,10 @@ func (m *Machine) tryOpen(now monotime.Time) (Action, bool) {
 		if e.proposal == 0 || !p.hasAnswered() || !p.status.Voter || p.status.Promise != e.proposal || p.status.Promised != e.proposal {
 			continue
 		}
-		m.raisePromised(e.proposal)
-		bestPosition := chain.MaxPosition(m.current.Accepted, p.status.Accepted)
-		if m.durable.Promised < e.proposal || m.known.Final.Block > m.tree.Final().Block ||
-			bestPosition != m.current.Accepted && m.tree.Lacks(bestPosition) {
+		m.leaveEpochsBelow(e.proposal)
+		bestPosition := chain.MaxPosition(m.acceptor.current.Accepted, p.status.Accepted)
+		if m.acceptor.durable.Promised < e.proposal || m.known.Final.Block > m.tree.Final().Block ||
+			bestPosition != m.acceptor.current.Accepted && m.tree.Lacks(bestPosition) {
 			continue
 		}
 		// A tip that the tree no longer holds is an ancestor of the final seal, or conflicts with it.
@@ -282,8 +283,8 @@ func (m *Machine) handOverAtTurnEnd(now monotime.Time) {
 
 // isFitSuccessor reports whether the peer is live, caught up, and has a disk that lets it open in time.
 func (m *Machine) isFitSuccessor(now monotime.Time, p *peer) bool {
-	return m.isResponsiveVoter(now, p) && now-p.heardAt < m.timing.PeerAckTimeout && !p.status.Resigned &&
-		p.status.Ack.Epoch == m.current.Promised && p.status.Ack.Block+1 >= m.head.Block &&
+	return m.isResponsiveVoter(now, p) && now-p.link.GetLastArrival() < m.timing.PeerAckTimeout && !p.status.Resigned &&
+		p.status.Ack.Epoch == m.acceptor.current.Promised && p.status.Ack.Block+1 >= m.head.Block &&
 		p.status.Leader != wire.NoProducer && monotime.FromMicroseconds(p.status.DiskLatency) < m.timing.SlowDisk/2
 }
 

@@ -25,10 +25,10 @@ func (l *replicationLag) measure(now monotime.Time, committed, stored chain.Posi
 // ObserveDelay updates the producer's fitness to lead. delay is the age of the owner's oldest unfinished work. The owner calls it before Step.
 func (m *Machine) ObserveDelay(now monotime.Time, delay time.Duration) {
 	observation := fitness.Observation{Delay: delay, IsLeading: m.role != RoleFollower}
-	lag := m.replicationLag.measure(now, m.known.Committed, m.durable.Accepted)
+	lag := m.replicationLag.measure(now, m.known.Committed, m.acceptor.durable.Accepted)
 	if leader := m.getPeer(chain.GetEpochOwner(m.known.Committed.Epoch)); leader != nil && m.recovery.isVoter {
 		// The other follower may report a commit before the entry has crossed a slow link, which hasSlowLink judges.
-		observation.Delay = max(delay, lag-m.detector.estimateTransit(&leader.link))
+		observation.Delay = max(delay, lag-m.detector.EstimateTransit(&leader.link))
 	}
 	for index := range m.peers {
 		if p := &m.peers[index]; m.isResponsiveVoter(now, p) {

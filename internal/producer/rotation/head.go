@@ -12,7 +12,7 @@ func (m *Machine) setHead(now monotime.Time, head *chain.Entry) {
 	m.head = head
 	if seal := m.tree.GetLastSeal(head); seal != m.lastSeal {
 		m.lastSeal = seal
-		m.pacer.adoptSeal(now, seal.Block)
+		m.pacer.AdoptSeal(now, seal.Block)
 	}
 }
 

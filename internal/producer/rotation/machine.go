@@ -5,9 +5,9 @@
 // and one peer have it on disk. A producer that reaches no peer leads a solo epoch, which changes neither
 // its promise nor its accepted tip, and whose blocks become final when a later quorum epoch builds on them.
 //
-// Safety depends on no clock and not on the log. Three parts that do read the clock surround that protocol: the
-// failureDetector says who is reachable, the pacer says when a seal is due, and package watchdog forces a seal when
-// either is wrong.
+// Safety depends on no clock and not on the log: the acceptor holds the votes and the commit rule. Three packages that do
+// depend on time surround that protocol: detector says who is reachable, pacer says when a seal is due, and watchdog
+// forces a seal when either is wrong. Machine connects them, and runs the election and the recovery.
 //
 // The package has no goroutine, clock, socket or file.
 package rotation
@@ -19,8 +19,10 @@ import (
 	"time"
 
 	"github.com/zamora-pay/zanzibar/internal/base/monotime"
+	"github.com/zamora-pay/zanzibar/internal/producer/detector"
 	"github.com/zamora-pay/zanzibar/internal/producer/fitness"
 	"github.com/zamora-pay/zanzibar/internal/producer/gate"
+	"github.com/zamora-pay/zanzibar/internal/producer/pacer"
 	"github.com/zamora-pay/zanzibar/internal/producer/watchdog"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
@@ -38,30 +40,6 @@ const (
 )
 
 func (r Role) String() string { return [...]string{"follower", "leader", "solo"}[r] }
-
-// State is what a producer keeps on disk besides its entries.
-type State struct {
-	// Promised is the epoch below which the producer accepts nothing. It never decreases.
-	Promised uint64
-	// Accepted is the quorum entry of highest rank that the producer has accepted. It never decreases.
-	Accepted chain.Position
-	// Marked is set on a disk that is empty, restored, damaged or shown to be behind, until two unmarked peers have answered.
-	Marked bool
-	// Cleared is set from an operator's removal of the mark until the recovery ends.
-	Cleared bool `rlp:"optional"`
-}
-
-// Checkpoint is the part of a producer's memory that others may see only after it is on disk.
-type Checkpoint struct {
-	State
-	// promise and ack are the newest votes of this incarnation. Recovery raises State without them.
-	promise uint64
-	ack     chain.Position
-	// ownTip is the newest entry of the quorum epoch that this incarnation opened last.
-	ownTip chain.Position
-	head   chain.Position
-	solo   chain.Position
-}
 
 // Ledger is what the machine asks about the owner's execution of the tree, so that no action is a long step.
 type Ledger interface {
@@ -99,16 +77,15 @@ type Machine struct {
 
 	incarnation uint64
 	peers       [chain.ProducerCount - 1]peer
-	// current is the state in memory, and durable the newest checkpoint on disk.
-	current, durable Checkpoint
-	diskLatency      time.Duration
+	acceptor    acceptor
+	diskLatency time.Duration
 
 	role         Role
 	isResigned   bool
 	recovery     recovery
 	election     election
-	detector     failureDetector
-	pacer        pacer
+	detector     detector.Detector
+	pacer        pacer.Pacer
 	watchdog     *watchdog.Watchdog
 	reachability reachability
 	barrier      barrier
@@ -143,18 +120,18 @@ func New(now monotime.Time, options Options) *Machine {
 	}
 	m.head = SelectParent(m.tree, m.tree.Best(), m.soloTips)
 	m.lastSeal = m.tree.GetLastSeal(m.head)
-	m.current.State = options.State
-	m.durable = m.current
+	m.acceptor.current.State = options.State
+	m.acceptor.durable = m.acceptor.current
 	for offset := range m.peers {
 		m.peers[offset] = peer{index: (m.index + 1 + uint8(offset)) % chain.ProducerCount, token: m.random.Uint64()}
 	}
 	m.election = election{leaderSeenAt: now, lastLeader: wire.NoProducer}
 	m.fitness = fitness.New(now, m.timing.Interval)
-	m.detector = failureDetector{timing: &m.timing}
+	m.detector = detector.New(m.timing.getDetectorConfig())
 	m.reachability = reachability{reachedAt: now, relayedAt: map[wire.NodeID]monotime.Time{}}
 	m.recovery = recovery{listenUntil: now + max(m.timing.Interval-options.LoadDuration, m.timing.MinListenDuration), oneAnswerAt: now + m.timing.Interval}
 	// Unless a peer knows better, the first seal is due when the wait for the peers ends.
-	m.pacer = pacer{timing: &m.timing, height: m.lastSeal.Block, assumedAt: m.recovery.listenUntil - m.timing.Interval}
+	m.pacer = pacer.New(m.timing.getPacerConfig(), m.lastSeal.Block, m.recovery.listenUntil-m.timing.Interval)
 	if final.Block == 0 && options.State == (State{}) {
 		m.recovery.isNewChain, m.recovery.listenUntil = true, now+firstStartIntervalCount*m.timing.Interval
 	}
@@ -184,31 +161,31 @@ func (m *Machine) HandleOwnEntry(now monotime.Time, entry *chain.Entry) {
 	}
 	m.recordSoloTip(entry)
 	if !entry.Solo {
-		m.current.ownTip = entry.Position()
+		m.acceptor.current.ownTip = entry.Position()
 		m.accept(entry)
 	}
 	if entry.Kind == chain.KindSeal {
 		m.lastSeal = entry
-		m.pacer.recordOwnSeal(now, entry.Block)
+		m.pacer.RecordOwnSeal(now, entry.Block)
 		m.handOverAtTurnEnd(now)
 	}
 }
 
 // accept is the Accept rule. The tree holds all ancestors of entry.
 func (m *Machine) accept(entry *chain.Entry) {
-	if !m.recovery.isVoter || entry.Solo || entry.Epoch < m.current.Promised {
+	if !m.recovery.isVoter || !m.acceptor.canAccept(entry) {
 		return
 	}
-	m.raisePromised(entry.Epoch)
-	m.current.Accepted = chain.MaxPosition(m.current.Accepted, entry.Position())
-	m.current.ack = chain.MaxPosition(m.current.ack, entry.Position())
+	m.leaveEpochsBelow(entry.Epoch)
+	m.acceptor.acceptEntry(entry)
 }
 
-func (m *Machine) raisePromised(epoch uint64) {
-	if epoch <= m.current.Promised {
+// leaveEpochsBelow raises the promise to epoch, and ends the leadership or the proposal of a lower one.
+func (m *Machine) leaveEpochsBelow(epoch uint64) {
+	if epoch <= m.acceptor.current.Promised {
 		return
 	}
-	m.current.Promised = epoch
+	m.acceptor.raisePromised(epoch)
 	if m.role == RoleLeader {
 		m.setRole(RoleFollower, "a higher epoch began")
 		m.election.leaderSeenAt, m.election.lastLeader = m.steppedAt, chain.GetEpochOwner(epoch)
@@ -221,7 +198,7 @@ func (m *Machine) raisePromised(epoch uint64) {
 func (m *Machine) setRole(role Role, reason string) {
 	if role != m.role {
 		m.role = role
-		m.logger.Info("role changed", "role", role, "reason", reason, "promised", m.current.Promised, "head", m.head.Position())
+		m.logger.Info("role changed", "role", role, "reason", reason, "promised", m.acceptor.current.Promised, "head", m.head.Position())
 	}
 }
 
@@ -229,7 +206,7 @@ func (m *Machine) setRole(role Role, reason string) {
 func (m *Machine) ObservePositions(committed, final chain.Position) {
 	m.known.Observe(committed, final)
 	// An entry commits only once it is on the disk of its epoch's owner.
-	if !m.recovery.isVoter && chain.GetEpochOwner(committed.Epoch) == m.index && committed.Outranks(m.current.Accepted) {
+	if !m.recovery.isVoter && chain.GetEpochOwner(committed.Epoch) == m.index && committed.Outranks(m.acceptor.current.Accepted) {
 		m.recordLostVote()
 	}
 }
@@ -257,34 +234,26 @@ func (m *Machine) ObserveFinalSeal(seal *chain.Entry) {
 
 // updateCommitted applies the commit rule to the epoch that this producer opened last.
 func (m *Machine) updateCommitted() {
-	own := m.durable.ownTip
 	for index := range m.peers {
-		if ack := m.peers[index].ownEpochAck; !own.IsZero() && ack.Epoch == own.Epoch {
-			if ack.Sequence > own.Sequence {
-				ack = own
-			}
-			m.known.Observe(ack, chain.Position{})
-		}
+		m.known.Observe(m.acceptor.findCommitted(m.peers[index].ownEpochAck), chain.Position{})
 	}
 }
 
 // TakeCheckpoint returns the state for a write that includes every entry handled so far.
 func (m *Machine) TakeCheckpoint() Checkpoint {
-	m.current.head, m.current.solo = m.head.Position(), chain.Position{}
+	m.acceptor.current.head, m.acceptor.current.solo = m.head.Position(), chain.Position{}
 	if m.head.Solo && m.head != m.tree.Final() {
-		m.current.solo = m.current.head
+		m.acceptor.current.solo = m.acceptor.current.head
 	}
-	return m.current
+	return m.acceptor.current
 }
 
 // NeedsWrite reports whether a vote or a change of State waits for the disk.
-func (m *Machine) NeedsWrite() bool {
-	return m.current.State != m.durable.State || m.current.promise != m.durable.promise || m.current.ack != m.durable.ack
-}
+func (m *Machine) NeedsWrite() bool { return m.acceptor.needsWrite() }
 
 // HandleDurable records that checkpoint is on disk.
 func (m *Machine) HandleDurable(checkpoint Checkpoint) {
-	m.durable = checkpoint
+	m.acceptor.durable = checkpoint
 	m.updateCommitted()
 }
 

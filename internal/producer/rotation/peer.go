@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/zamora-pay/zanzibar/internal/base/monotime"
+	"github.com/zamora-pay/zanzibar/internal/producer/detector"
 	"github.com/zamora-pay/zanzibar/internal/producer/watchdog"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
@@ -17,7 +18,7 @@ type peer struct {
 	token uint64
 	// status is the newest admitted status, or nil.
 	status *wire.PeerStatus
-	link
+	link   detector.Link
 	// clocks maps the peer's clock to the local one. provenClock is the reading of the peer's clock before the local provenAt.
 	clocks                watchdog.ClockMap
 	provenAt, provenClock monotime.Time
@@ -41,11 +42,11 @@ func (p *peer) hasAnswered() bool { return p.status != nil && p.status.EchoToken
 
 // getStatusTime returns when the status would have arrived without queueing.
 func (p *peer) getStatusTime() monotime.Time {
-	return min(p.heardAt, monotime.Time(p.status.Clock)+p.leastClockOffset)
+	return p.link.GetUnqueuedArrival(monotime.Time(p.status.Clock))
 }
 
 func (m *Machine) isReachable(now monotime.Time, p *peer) bool {
-	return p.status != nil && m.detector.isReachable(now, &p.link)
+	return p.status != nil && m.detector.IsReachable(now, &p.link)
 }
 
 // isResponsiveVoter reports whether a quorum with the peer is possible now.
@@ -60,9 +61,9 @@ func (m *Machine) hasSlowDisk(p *peer) bool {
 
 // hasSlowLink reports whether the peer has a round trip at which its seals would look overdue, while the other peer has a short one.
 func (m *Machine) hasSlowLink(now monotime.Time, p *peer) bool {
-	return p.roundTrip > m.timing.SlowRoundTrip &&
+	return p.link.GetRoundTrip() > m.timing.SlowRoundTrip &&
 		m.findPeer(func(other *peer) bool {
-			return m.isResponsiveVoter(now, other) && other.roundTrip < m.timing.SlowRoundTrip/2
+			return m.isResponsiveVoter(now, other) && other.link.GetRoundTrip() < m.timing.SlowRoundTrip/2
 		}) != nil
 }
 
@@ -93,7 +94,7 @@ func (m *Machine) HandleStatus(now monotime.Time, sender uint8, status *wire.Pee
 	m.ObservePositions(status.Committed, status.Final)
 	p.seenPromise, p.seenAck = max(p.seenPromise, status.Promise), chain.MaxPosition(p.seenAck, status.Ack)
 	// A vote was on disk before anybody saw it, so this evidence needs neither a token nor a recent status.
-	if !m.recovery.isVoter && (status.SeenPromise > m.current.Promised || status.SeenAck.Outranks(m.current.Accepted)) {
+	if !m.recovery.isVoter && (status.SeenPromise > m.acceptor.current.Promised || status.SeenAck.Outranks(m.acceptor.current.Accepted)) {
 		m.recordLostVote()
 	}
 	// A proof holds however long it was in transit.
@@ -102,7 +103,7 @@ func (m *Machine) HandleStatus(now monotime.Time, sender uint8, status *wire.Pee
 		return
 	}
 	wasVoter := p.hasAnswered() && p.status.Voter
-	m.detector.admitStatus(now, &p.link, wasVoter)
+	m.detector.AdmitStatus(now, &p.link, wasVoter)
 	p.status = status
 	p.clocks.Record(monotime.Time(status.Clock), now)
 	if entry := m.tree.Get(status.Head.Hash); entry != nil && entry.Block > m.tree.Final().Block && status.LeadingEpoch != 0 {
@@ -115,11 +116,11 @@ func (m *Machine) HandleStatus(now monotime.Time, sender uint8, status *wire.Pee
 	if !wasVoter && status.Promise != status.Promised {
 		p.recoveredEpoch = status.Promised
 	}
-	if status.Ack.Epoch == m.current.ownTip.Epoch && !m.current.ownTip.IsZero() {
+	if status.Ack.Epoch == m.acceptor.current.ownTip.Epoch && !m.acceptor.current.ownTip.IsZero() {
 		p.ownEpochAck = status.Ack
 		m.updateCommitted()
 	}
-	if m.role == RoleLeader && status.HearsReceiver && status.Promised <= m.current.Promised {
+	if m.role == RoleLeader && status.HearsReceiver && status.Promised <= m.acceptor.current.Promised {
 		m.election.peerAckAt = now
 		m.barrier.confirm(status.EchoBarrierRound)
 	}
@@ -129,7 +130,8 @@ func (m *Machine) HandleStatus(now monotime.Time, sender uint8, status *wire.Pee
 func (m *Machine) admitStatus(now monotime.Time, p *peer, status *wire.PeerStatus) bool {
 	peerClock := monotime.Time(status.Clock)
 	if p.status == nil || p.status.Incarnation != status.Incarnation {
-		p.token, p.ownEpochAck, p.leastClockOffset = m.random.Uint64(), chain.Position{}, now-peerClock
+		p.token, p.ownEpochAck = m.random.Uint64(), chain.Position{}
+		p.link.ResetClockOffset(now, peerClock)
 		p.clocks, p.provenClock = watchdog.NewClockMap(m.timing.Interval), 0
 		return true
 	}
@@ -140,28 +142,28 @@ func (m *Machine) admitStatus(now monotime.Time, p *peer, status *wire.PeerStatu
 	if status.EchoToken == p.token {
 		echoedAt = monotime.Time(status.EchoClock)
 	}
-	m.detector.measureStatus(now, &p.link, peerClock, echoedAt, status.EchoClock != p.status.EchoClock)
-	return m.detector.isRecent(now, &p.link, peerClock)
+	m.detector.MeasureStatus(now, &p.link, peerClock, echoedAt, status.EchoClock != p.status.EchoClock)
+	return m.detector.IsRecent(now, &p.link, peerClock)
 }
 
 // SendStatuses sends each peer a status if its contents changed or StatusPeriod has passed.
 func (m *Machine) SendStatuses(now monotime.Time, sender wire.Sender) {
 	proof := m.watchdog.GetProof()
 	status := wire.PeerStatus{
-		Incarnation: m.incarnation, BarrierRound: m.barrier.advance(now, m.timing.StatusPeriod), Voter: m.recovery.isVoter, Marked: m.current.Marked || m.durable.Marked,
+		Incarnation: m.incarnation, BarrierRound: m.barrier.advance(now, m.timing.StatusPeriod), Voter: m.recovery.isVoter, Marked: m.acceptor.current.Marked || m.acceptor.durable.Marked,
 		Resigned: m.isResigned || m.reachability.isUnreachable, DiskLatency: monotime.ToMicroseconds(m.diskLatency),
-		HighestEpoch: max(m.current.Promised, m.election.proposal), Promised: m.current.Promised,
-		Accepted: m.durable.Accepted, Solo: m.durable.solo, Promise: m.durable.promise, Ack: m.durable.ack,
+		HighestEpoch: max(m.acceptor.current.Promised, m.election.proposal), Promised: m.acceptor.current.Promised,
+		Accepted: m.acceptor.durable.Accepted, Solo: m.acceptor.durable.solo, Promise: m.acceptor.durable.promise, Ack: m.acceptor.durable.ack,
 		Proposal: m.election.proposal, LeadingSolo: m.role == RoleSolo, Takeover: m.election.takeover,
 		Leader: wire.NoProducer, Head: m.head.Position(), Committed: m.known.Committed, Final: m.known.Final,
-		HeadSeal: m.lastSeal.Position(), SealAge: monotime.ToMicroseconds(m.GetSealAge(now)), IsSealTimed: m.pacer.isTimed(),
+		HeadSeal: m.lastSeal.Position(), SealAge: monotime.ToMicroseconds(m.GetSealAge(now)), IsSealTimed: m.pacer.IsTimed(),
 		ProvenHeight: proof.Height, Delay: monotime.ToMicroseconds(m.fitness.GetReportedDelay()), Unfit: !m.fitness.IsFit(),
 	}
-	if m.election.handover == m.current.Promised {
+	if m.election.handover == m.acceptor.current.Promised {
 		status.Handover = m.election.handover
 	}
 	if m.role == RoleLeader {
-		status.LeadingEpoch = m.current.Promised
+		status.LeadingEpoch = m.acceptor.current.Promised
 	}
 	if m.hasRecentPeerAck(now) {
 		status.Leader = m.index

@@ -28,25 +28,25 @@ func (m *Machine) Incarnation() uint64 { return m.incarnation }
 func (m *Machine) IsVoter() bool { return m.recovery.isVoter }
 
 // State returns the state in memory.
-func (m *Machine) State() State { return m.current.State }
+func (m *Machine) State() State { return m.acceptor.current.State }
 
 // GetSealAge returns the estimated time since the height of the newest seal in the chain of Head was first sealed.
-func (m *Machine) GetSealAge(now monotime.Time) time.Duration { return now - m.pacer.getSealedTime() }
+func (m *Machine) GetSealAge(now monotime.Time) time.Duration { return now - m.pacer.GetSealedTime() }
 
 // GetSealTime returns when the next seal is due.
-func (m *Machine) GetSealTime() monotime.Time { return m.pacer.getDueTime() }
+func (m *Machine) GetSealTime() monotime.Time { return m.pacer.GetDueTime() }
 
 // VerdictCounts returns how often the gate gave each verdict.
 func (m *Machine) VerdictCounts() [gate.VerdictCount]uint64 { return m.verdictCounts }
 
 // IsLive reports whether this producer is a quorum leader with a committed open and a recent peer ack.
 func (m *Machine) IsLive(now monotime.Time) bool {
-	return m.hasRecentPeerAck(now) && m.known.Committed.Epoch == m.current.Promised
+	return m.hasRecentPeerAck(now) && m.known.Committed.Epoch == m.acceptor.current.Promised
 }
 
 // FillHeartbeat sets the fields of heartbeat that the rotation decides.
 func (m *Machine) FillHeartbeat(now monotime.Time, heartbeat *wire.Heartbeat) {
-	heartbeat.Producer, heartbeat.Incarnation, heartbeat.Epoch = m.index, m.incarnation, m.current.ownTip.Epoch
+	heartbeat.Producer, heartbeat.Incarnation, heartbeat.Epoch = m.index, m.incarnation, m.acceptor.current.ownTip.Epoch
 	heartbeat.Live = m.IsLive(now)
 	heartbeat.Solo = m.role != RoleFollower && !heartbeat.Live
 	heartbeat.Takeover, heartbeat.TipIsSeal = m.election.takeover, m.head.Kind == chain.KindSeal
@@ -117,14 +117,14 @@ func (m *Machine) GetMissing(now monotime.Time, index uint8) (chain.Position, bo
 	if leader := m.findLiveLeader(now); leader == nil {
 		candidates = append(candidates, p.status.Accepted)
 		// A peer whose head conflicts with the final seal has nothing to offer until it has moved.
-		if p.status.Final.Block < m.tree.Final().Block && p.status.LeadingSolo && now-max(m.receivedAt, p.heardSince) > m.timing.CopyTimeout {
+		if p.status.Final.Block < m.tree.Final().Block && p.status.LeadingSolo && now-max(m.receivedAt, p.link.GetReachableSince()) > m.timing.CopyTimeout {
 			candidates = candidates[1:]
 		}
 	} else if leader != p {
 		return chain.Position{}, false
 	}
 	for _, position := range candidates {
-		if m.tree.Lacks(position) && position != m.current.Accepted {
+		if m.tree.Lacks(position) && position != m.acceptor.current.Accepted {
 			return position, true
 		}
 	}

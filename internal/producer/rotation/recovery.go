@@ -51,7 +51,7 @@ func (m *Machine) updateListening(now monotime.Time) {
 		return
 	}
 	// The first block is timed from the end of the wait. An entry shows that the chain has begun without this producer.
-	m.pacer.assumedAt = now
+	m.pacer.SetAssumedTime(now)
 	if m.tree.Best().Sequence > 0 || m.head.Sequence > 0 || m.known.Final.Block > 0 {
 		r.listenUntil = min(r.listenUntil, now+m.timing.MinListenDuration)
 		r.isNewChain = false
@@ -80,7 +80,7 @@ func (m *Machine) ObserveHeartbeat(now monotime.Time, heartbeat *wire.Heartbeat)
 	m.recordProof(now, watchdog.Proof{Height: heartbeat.Proof.Height, At: monotime.Time(heartbeat.Proof.ProducerClocks[m.index])})
 	m.ObservePositions(heartbeat.Committed, heartbeat.Final)
 	if !m.recovery.isVoter && heartbeat.Producer == m.index && heartbeat.Live &&
-		(heartbeat.Epoch > m.current.Promised || heartbeat.Committed.Outranks(m.current.Accepted)) {
+		(heartbeat.Epoch > m.acceptor.current.Promised || heartbeat.Committed.Outranks(m.acceptor.current.Accepted)) {
 		m.recordLostVote()
 	}
 }
@@ -88,7 +88,7 @@ func (m *Machine) ObserveHeartbeat(now monotime.Time, heartbeat *wire.Heartbeat)
 // recordLostVote makes the recovery need both answers. It marks the disk, unless an operator has accepted the loss.
 func (m *Machine) recordLostVote() {
 	m.recovery.hasLostVote = true
-	m.current.Marked = m.current.Marked || !m.current.Cleared
+	m.acceptor.current.Marked = m.acceptor.current.Marked || !m.acceptor.current.Cleared
 }
 
 func (m *Machine) stepRecovery(now monotime.Time) {
@@ -101,7 +101,7 @@ func (m *Machine) stepRecovery(now monotime.Time) {
 			continue
 		}
 		latest.promised = max(latest.promised, p.status.HighestEpoch, p.status.SeenPromise)
-		if now-p.heardAt > m.timing.Interval && m.tree.Lacks(p.status.Accepted) {
+		if now-p.link.GetLastArrival() > m.timing.Interval && m.tree.Lacks(p.status.Accepted) {
 			// The peer fell silent before its tip was copied, so its answer counts as lost.
 			continue
 		}
@@ -111,14 +111,14 @@ func (m *Machine) stepRecovery(now monotime.Time) {
 		}
 		latest.accepted = chain.MaxPosition(latest.accepted, p.status.Accepted)
 	}
-	isOneAnswerEnough := answerCount > 0 && !m.current.Marked && !r.hasLostVote && !m.isListening(now) && now >= r.oneAnswerAt
+	isOneAnswerEnough := answerCount > 0 && !m.acceptor.current.Marked && !r.hasLostVote && !m.isListening(now) && now >= r.oneAnswerAt
 	if unmarkedCount < len(m.peers) && !isOneAnswerEnough {
 		r.target = recoveryTarget{}
 		return
 	}
-	if !m.tree.Lacks(m.current.Accepted) {
+	if !m.tree.Lacks(m.acceptor.current.Accepted) {
 		// A lesser tip would not change Accepted, and nobody can supply it if a final block has abandoned it.
-		latest.accepted = chain.MaxPosition(latest.accepted, m.current.Accepted)
+		latest.accepted = chain.MaxPosition(latest.accepted, m.acceptor.current.Accepted)
 	}
 	if !r.target.isSet || !m.tree.Lacks(latest.accepted) || m.tree.Lacks(r.target.accepted) && now-r.target.setAt > m.timing.Interval {
 		r.target = latest
@@ -126,11 +126,11 @@ func (m *Machine) stepRecovery(now monotime.Time) {
 	if m.tree.Lacks(r.target.accepted) {
 		return
 	}
-	m.raisePromised(r.target.promised)
-	m.current.Accepted = chain.MaxPosition(m.current.Accepted, r.target.accepted)
-	m.current.Marked, m.current.Cleared, r.isVoter = false, false, true
-	m.logger.Info("recovery finished", "answer_count", answerCount, "promised", m.current.Promised, "accepted", m.current.Accepted)
+	m.leaveEpochsBelow(r.target.promised)
+	m.acceptor.raiseAccepted(r.target.accepted)
+	m.acceptor.current.Marked, m.acceptor.current.Cleared, r.isVoter = false, false, true
+	m.logger.Info("recovery finished", "answer_count", answerCount, "promised", m.acceptor.current.Promised, "accepted", m.acceptor.current.Accepted)
 }
 
 // hasChain reports whether the producer may seal alone. An empty disk first needs a chain from somebody.
-func (m *Machine) hasChain() bool { return !m.current.Marked || m.head.Sequence > 0 }
+func (m *Machine) hasChain() bool { return !m.acceptor.current.Marked || m.head.Sequence > 0 }

@@ -59,7 +59,7 @@ func (m *Machine) Step(now monotime.Time, diskLatency time.Duration, evidence *L
 		return m.sealAtDeadline(now)
 	}
 
-	m.detector.expireBackoff(now)
+	m.detector.ExpireBackoff(now)
 	if !m.recovery.isVoter {
 		m.stepRecovery(now)
 	}
@@ -96,9 +96,9 @@ func (m *Machine) observeSealTimes(now monotime.Time) {
 			continue
 		}
 		if sealedAt := p.getStatusTime() - monotime.FromMicroseconds(p.status.SealAge); p.status.IsSealTimed {
-			m.pacer.recordReport(p.status.HeadSeal.Block, sealedAt, m.detector.estimateTransit(&p.link))
+			m.pacer.RecordReport(p.status.HeadSeal.Block, sealedAt, m.detector.EstimateTransit(&p.link))
 		} else {
-			m.pacer.recordAssumption(p.status.HeadSeal.Block, sealedAt)
+			m.pacer.RecordAssumption(p.status.HeadSeal.Block, sealedAt)
 		}
 	}
 }
@@ -130,7 +130,7 @@ func (m *Machine) stepLeader(now monotime.Time, evidence *LogEvidence) Action {
 		m.handOver(now, successor, "the gateways reach only a peer")
 		return Action{}
 	}
-	if timeout := m.detector.getTimeout(); now-m.election.peerAckAt > timeout+m.timing.SoloTimeout {
+	if timeout := m.detector.GetTimeout(); now-m.election.peerAckAt > timeout+m.timing.SoloTimeout {
 		// The peers have had their timeouts already, so this producer waits no further.
 		m.setRole(RoleFollower, "no peer ack")
 		m.election.leaderSeenAt = 0
@@ -139,7 +139,7 @@ func (m *Machine) stepLeader(now monotime.Time, evidence *LogEvidence) Action {
 	if !m.hasUncommittedSeal() {
 		return m.sealIfDue(now, evidence)
 	}
-	if now-m.pacer.adoptedAt >= m.timing.Interval {
+	if now-m.pacer.GetAdoptionTime() >= m.timing.Interval {
 		return m.openSolo(now, "the previous seal is uncommitted")
 	}
 	return Action{}
@@ -147,7 +147,7 @@ func (m *Machine) stepLeader(now monotime.Time, evidence *LogEvidence) Action {
 
 // hasUncommittedSeal reports whether the last seal is of this leader's epoch and not final. The next one must wait, or be solo.
 func (m *Machine) hasUncommittedSeal() bool {
-	return m.lastSeal != m.tree.Final() && !m.lastSeal.Solo && m.lastSeal.Epoch == m.current.Promised
+	return m.lastSeal != m.tree.Final() && !m.lastSeal.Solo && m.lastSeal.Epoch == m.acceptor.current.Promised
 }
 
 // hasSlowOwnDisk reports whether a responsive peer has a much faster disk.
@@ -175,9 +175,9 @@ func (m *Machine) observeLeaders(now monotime.Time) bool {
 	e := &m.election
 	leader, seenAt := uint8(wire.NoProducer), now
 	if p := m.findLiveLeader(now); p != nil {
-		leader, seenAt = p.index, p.heardAt
+		leader, seenAt = p.index, p.link.GetLastArrival()
 	} else if p := m.findRelay(now); p != nil {
-		leader, seenAt = p.status.Leader, p.heardAt
+		leader, seenAt = p.status.Leader, p.link.GetLastArrival()
 	}
 	if leader != wire.NoProducer && (!e.isHandover || e.proposal == 0 || leader != e.lastLeader) {
 		m.withdrawProposal(now, leader)
@@ -186,15 +186,15 @@ func (m *Machine) observeLeaders(now monotime.Time) bool {
 		return true
 	}
 	if p := m.findCandidate(now); p != nil {
-		e.leaderSeenAt = max(e.leaderSeenAt, p.heardAt)
+		e.leaderSeenAt = max(e.leaderSeenAt, p.link.GetLastArrival())
 	}
 	if p := m.findSoloLeader(now); p != nil {
 		if isCopyWorthwhile := m.hasLongerSoloChain(p) && p.status.Final.Block >= m.tree.Final().Block && m.isCopying(now); m.role == RoleSolo && (isCopyWorthwhile || m.isSoloChainPreferred(p.index)) {
 			m.setRole(RoleFollower, "another solo chain is preferred")
 		}
 		// A solo leader that can vote is the candidate, because its open loses none of its blocks.
-		if m.role == RoleFollower && (m.isResponsiveVoter(now, p) && e.proposal != m.current.Promised || !m.hasResponsiveVoter(now)) {
-			e.proposal, e.leaderSeenAt, e.lastLeader = 0, max(e.leaderSeenAt, p.heardAt), p.index
+		if m.role == RoleFollower && (m.isResponsiveVoter(now, p) && e.proposal != m.acceptor.current.Promised || !m.hasResponsiveVoter(now)) {
+			e.proposal, e.leaderSeenAt, e.lastLeader = 0, max(e.leaderSeenAt, p.link.GetLastArrival()), p.index
 		}
 	}
 	if m.hasSlowOwnDisk(now) {
@@ -215,7 +215,7 @@ func (m *Machine) isSoloChainPreferred(producer uint8) bool {
 
 // getTakeoverTime returns when this producer stops waiting for another to lead.
 func (m *Machine) getTakeoverTime(now monotime.Time) monotime.Time {
-	return m.election.leaderSeenAt + m.detector.getTimeout() + time.Duration(m.getOrder(now))*m.timing.TakeoverStagger
+	return m.election.leaderSeenAt + m.detector.GetTimeout() + time.Duration(m.getOrder(now))*m.timing.TakeoverStagger
 }
 
 func (m *Machine) isProposalDue(now monotime.Time) bool {
@@ -247,7 +247,7 @@ func (m *Machine) evaluateGate(now monotime.Time, evidence *LogEvidence) gate.Ve
 		age := now - evidence.SentAt[producer]
 		if heartbeat.Preconfirming && age < m.timing.TakeoverTimeout && m.isOnSchedule(monotime.FromMicroseconds(heartbeat.SealAge)+age) {
 			view.IsAdvancing = true
-			view.IsPreferred = heartbeat.Live && heartbeat.Epoch >= m.current.Accepted.Epoch || m.isSoloChainPreferred(uint8(producer))
+			view.IsPreferred = heartbeat.Live && heartbeat.Epoch >= m.acceptor.current.Accepted.Epoch || m.isSoloChainPreferred(uint8(producer))
 		}
 	}
 	verdict := gate.Evaluate(gate.Input{HasRecentPeerAck: m.hasRecentPeerAck(now), View: view})

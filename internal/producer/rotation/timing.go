@@ -3,6 +3,8 @@ package rotation
 import (
 	"time"
 
+	"github.com/zamora-pay/zanzibar/internal/producer/detector"
+	"github.com/zamora-pay/zanzibar/internal/producer/pacer"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 )
 
@@ -53,4 +55,15 @@ func NewTiming(genesis *chain.Genesis) Timing {
 		SlowRoundTrip: scale(350), MinPauseDuration: scale(250), MaxScheduleSlip: scale(50),
 		MinListenDuration: scale(500), CopyTimeout: scale(300), MaxStatusDelay: scale(500), SlowDisk: scale(250),
 	}
+}
+
+func (t *Timing) getDetectorConfig() detector.Config {
+	return detector.Config{
+		StatusPeriod: t.StatusPeriod, Timeout: t.TakeoverTimeout, MaxBackoff: t.MaxBackoff,
+		BackoffReset: t.BackoffReset, MaxStatusDelay: t.MaxStatusDelay,
+	}
+}
+
+func (t *Timing) getPacerConfig() pacer.Config {
+	return pacer.Config{Interval: t.Interval, MaxScheduleSlip: t.MaxScheduleSlip}
 }

@@ -14,10 +14,10 @@ func (m *Machine) getShownSeal(now monotime.Time) (seal *chain.Entry, unstoredCo
 	if seal == final {
 		return final, 0
 	}
-	if durableHead := m.tree.Get(m.durable.head.Hash); durableHead != nil && durableHead.Sequence >= final.Sequence {
+	if durableHead := m.tree.Get(m.acceptor.durable.head.Hash); durableHead != nil && durableHead.Sequence >= final.Sequence {
 		stored = m.tree.GetLastSeal(m.tree.FindCommonAncestor(m.head, durableHead))
 	}
-	if !seal.Solo && now-m.pacer.expectedAt < m.timing.ProvisionalDelay {
+	if !seal.Solo && now-m.pacer.GetExpectedTime() < m.timing.ProvisionalDelay {
 		seal = m.tree.Get(m.tree.GetBlockEntries(seal)[0].Parent)
 	}
 	return seal, seal.Block - min(stored.Block, seal.Block)

@@ -1,0 +1,54 @@
+package pacer
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/zamora-pay/zanzibar/internal/base/monotime"
+)
+
+func toTime(milliseconds int) monotime.Time {
+	return monotime.Origin + time.Duration(milliseconds)*time.Millisecond
+}
+
+// newPacer returns a pacer whose own seal of block 1 was at time 0.
+func newPacer() *Pacer {
+	p := new(New(Config{Interval: time.Second, MaxScheduleSlip: 50 * time.Millisecond}, 0, 0))
+	p.RecordOwnSeal(toTime(0), 1)
+	return p
+}
+
+func TestOnlyALateSealMovesTheSchedule(t *testing.T) {
+	p := newPacer()
+	p.RecordOwnSeal(toTime(1040), 2)
+	require.Equal(t, toTime(2000), p.GetDueTime())
+	p.RecordOwnSeal(toTime(2200), 3)
+	require.Equal(t, toTime(3200), p.GetDueTime())
+}
+
+func TestAdoptedSealIsAssumedPunctualUntilAReportTimesIt(t *testing.T) {
+	p := newPacer()
+	p.AdoptSeal(toTime(2400), 3)
+	require.Equal(t, toTime(3000), p.GetDueTime())
+	require.False(t, p.IsTimed())
+
+	p.RecordReport(3, toTime(2300), 100*time.Millisecond)
+	require.Equal(t, toTime(3200), p.GetDueTime())
+	require.Equal(t, toTime(2300), p.GetSealedTime(), "the estimate of the transit is not passed on")
+	p.RecordReport(3, toTime(2700), 100*time.Millisecond)
+	require.Equal(t, toTime(3200), p.GetDueTime(), "the earliest report counts")
+}
+
+func TestFirstSealOfAHeightTimesTheNext(t *testing.T) {
+	p := newPacer()
+	p.RecordReport(2, toTime(600), 0)
+	require.Equal(t, toTime(1000), p.GetDueTime())
+	p.RecordOwnSeal(toTime(1000), 2)
+	require.Equal(t, toTime(1600), p.GetDueTime())
+
+	p.AdoptSeal(toTime(1100), 1)
+	p.RecordOwnSeal(toTime(5000), 2)
+	require.Equal(t, toTime(5000), p.GetDueTime(), "a seal is not late before its parent exists")
+}

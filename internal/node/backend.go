@@ -33,7 +33,7 @@ var errLoading = fmt.Errorf("%w: the node is loading its state", chainview.ErrUn
 // backend implements chainview.Backend on a follower.
 type backend struct {
 	follower          *follower
-	screen            *senderScreen
+	filter            *senderFilter
 	barriers, reports *probePacer
 	lookups           *lookupguard.Guard
 	certificates      *certificateCache
@@ -46,7 +46,7 @@ func newBackend(f *follower) *backend {
 		f.runTask(func() { b.lookups.Follow(f.ctx, b) })
 	}
 	f.runTask(f.fillVoidCache)
-	b.screen = newSenderScreen(f.Genesis.ChainID, b.isUnfunded)
+	b.filter = newSenderFilter(f.Genesis.ChainID, b.isUnfunded)
 	f.monitorBackend(b)
 	return b
 }
@@ -81,7 +81,7 @@ func (b *backend) Submit(submissions ...*chainview.Submission) {
 	for _, submission := range submissions {
 		if !f.isRunning.Load() {
 			submission.Done(chainview.PaymentRecord{}, errLoading)
-		} else if err := b.screen.check(submission.Payment); err != nil {
+		} else if err := b.filter.check(submission.Payment); err != nil {
 			submission.Done(chainview.PaymentRecord{}, err)
 		} else {
 			f.monitor.observer.TimeSubmission(submission)

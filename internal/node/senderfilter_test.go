@@ -11,14 +11,14 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/testing/chainfixture"
 )
 
-func TestScreenGivesNoVerdictOnAnUnfundedSender(t *testing.T) {
+func TestFilterGivesNoVerdictOnAnUnfundedSender(t *testing.T) {
 	const burst = 3
 	network := chainfixture.NewNetwork(1)
-	screen := newSenderScreen(network.Genesis.ChainID, func(common.Address) bool { return true })
-	screen.limiter = rate.NewLimiter(0, burst)
+	filter := newSenderFilter(network.Genesis.ChainID, func(common.Address) bool { return true })
+	filter.limiter = rate.NewLimiter(0, burst)
 	payment := network.SignPayment(0, 0, common.Address{1}, 1, nil)
-	for range screenSamplePeriod - 1 + burst {
-		require.NoError(t, screen.check(payment))
+	for range filterSamplePeriod - 1 + burst {
+		require.NoError(t, filter.check(payment))
 	}
-	require.ErrorIs(t, screen.check(payment), chainview.ErrUnavailable)
+	require.ErrorIs(t, filter.check(payment), chainview.ErrUnavailable)
 }

@@ -2,7 +2,6 @@ package producer
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -54,7 +53,7 @@ func (s *Stored) decodeState() (storedState, error) {
 		return state, nil
 	}
 	if len(s.State) == 0 {
-		return state, errors.New("producer state is empty")
+		return state, fmt.Errorf("producer state is empty, expected a record of format version %d", StateFormatVersion)
 	}
 	if s.State[0] != StateFormatVersion {
 		return state, fmt.Errorf("producer state has format version %d, expected %d", s.State[0], StateFormatVersion)

@@ -35,3 +35,17 @@ Three changes came with it, and none was measured alone:
 ## A wrong guess
 
 The queueing term was expected to make 3,000/s fit on two cores. Batches fell to 90 a second, but only 2,428/s were confirmed, with a p50 of 822 ms.
+
+Later single runs of 10 s on two cores at 3,000/s, none of which was kept. Every variant still used 1.8 cores, and the profile was flat.
+
+| Variant | p50 / p99, ms |
+| --- | --- |
+| Unchanged | 1,348 / miss |
+| Four times the queueing term | 465 / miss |
+| Signature workers at normal priority, which would let a flood delay seals | 110 / 1,660 |
+| The same, with Submits 15 ms apart | 119 / 1,242 |
+| Normal priority and four times the queueing term | 111 / 1,192 |
+| Normal priority and a fixed spacing of 25 ms | 89 / 579 |
+| The same with `GOMAXPROCS=1` | 83 / 915 |
+
+So on two cores the cost that remains is not that of the batches. The idle cluster takes 0.63 of those cores.

@@ -96,3 +96,8 @@ One run on the idle 20-process devnet, with a load average between 50 and 150:
 | 100 ms of delay each way, 4 s | 0 | 192 ms |
 | 5% loss to the brokers, 5 s | 0 | 72 ms |
 | 30% loss to the brokers, 8 s | 5 | 147 ms |
+
+## The `socket` package alone
+
+Three alternating runs of 10 s at 3,000 payments/s on 32 vCPUs, with `RawSyscall6` and with `Syscall6`, which tells the scheduler as `net` does.
+The nodes used 8.28, 7.32 and 8.18 cores against 10.41, 9.21 and 10.44, with p99s of 6.8, 5.8 and 6.5 ms against 7.7, 5.7 and 6.4. The package saves a fifth of the CPU time, so it stays.

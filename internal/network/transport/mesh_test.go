@@ -5,7 +5,6 @@ import (
 	"reflect"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -114,7 +113,8 @@ func TestLinkIsReplacedAfterASilentPartition(t *testing.T) {
 				relay.listener.Close()
 			}
 			waitUntil(t, func() bool { return !gateway.IsConnected(broker.on(wire.LaneLog)) })
-			time.Sleep(300 * time.Millisecond)
+			// The partition lasts until a handshake has timed out, or several TCP connections have failed.
+			waitUntil(t, func() bool { return strings.Contains(gateway.log.String(), "cannot connect") })
 			relay.update(false, broker.endpoint)
 			if !isReachable {
 				relay.listen(t, relay.endpoint)

@@ -3,7 +3,7 @@
 The four audits here are by models that did not write the code. The first two each wrote a client, recorder and checker on go-ethereum and
 gorilla/websocket. The third and [the fourth](#the-fourth-audit), whose result stands, read and extended those of the second. None used the product's `bench`,
 `checker` or `client` packages. That code is not in the repository.
-The verdict for each promise is in [docs/guarantees.md](../docs/guarantees.md#audit).
+The verdict for each promise is in [the last section](#verdict-of-the-fourth-audit).
 
 ## Method on separate machines
 
@@ -233,3 +233,34 @@ On b1a712b, no run at 3,000 payments/s has a verdict, and no void was timed.
 Brokers' disks were not read: promise 2 rests on signatures, outages and power losses. Also not checked: a gateway that lies or keeps answering producers
 from a frozen window, whether a gateway had a fresh source during a late heartbeat, 400 readers at 50,000 payments/s, recovery times, twice the capacity,
 a duplicate producer key, two lost producer disks, the loss of a solo producer's disk, retention, torn 4 KiB writes, state roots, stock clients and the SDK.
+
+## Verdict of the fourth audit
+
+A model that did not write the code checked commit `b1a712b` with its own client, recorder and checker, on 20 separate machines. Faults overlapped at random:
+kills, pauses, power loss (also of every node), replaced machines, empty, old, corrupt, slow and full disks, one-way and partial partitions, slow links, packet loss and clock steps.
+[The section above](#the-fourth-audit) has the method, every run, the findings and what was not checked.
+
+**The audit of this commit is incomplete.** Twice its faults went beyond the [limits on lost disks](../docs/guarantees.md#lost-and-old-disks).
+
+- At 50,000 payments/s it ran for 15 minutes. In one of the two runs, a final block was lost from every producer's history, so the last 4 minutes could not be compared with the chain.
+- At 3,000 payments/s it ran for 15 minutes and has **no verdict**: two disks were lost at once, and the record was not saved. The last checked run at that rate was on `4a4f163`, and passed.
+
+| Promise | 50,000 payments/s |
+| --- | --- |
+| 1. Schedule | **The checker reports one gap of 1.53 s.** The trace shows a seal inside it that took the height back from 183 to 182, which the checker does not count; with it, the gap is 1.17 s. The next worst was 1.47 s. |
+| 2. Durable | Held. All 50,819 sampled proofs verified. None of 1.4 million calls was preconfirmed with under three brokers. |
+| 3. Honored or void | Held in the complete run: all 11.2 million preconfirmations were honored, so no void was timed. On `9a6b6ac`, a void of 30,599 was visible after 0.95 s. |
+| 4. One outcome | Held in the complete run, by provisional seals. None of 17.7 million accepted payments was lost or sealed twice. **67,632 were final only after 30 to 39 s**, for lack of a quorum; each was sealed provisionally within 5.4 s. On earlier commits, final outcomes took up to 149 s. |
+| 5. No frozen view | Held, in 2.6 million calls to gateways that heard no majority of the brokers. |
+| Other answers | In the complete run: no wrong final receipt, balance, nonce or block, no false null receipt, no refused payment sealed, and no gap or repeat for a reader. |
+
+These were seen too. Only the limits in the guarantees, and that of the [heartbeats](../docs/reader-api.md#cursors-and-heartbeats), excuse them:
+
+| Seen in both runs together | Count |
+| --- | --- |
+| Seals below the greatest height | 131 |
+| A null proof for a final, preconfirmed payment. Where traced, all gateways and at least two producers had stopped. | 27 |
+| `provisional` or `void` from a solo side, after another node had said `final` | 275 |
+| `unknown` for an accepted payment | 644 |
+| A heartbeat after 0.5 to 1.3 s | 129 of 37,012 |
+| `zanzibar_getVoids` refused by a producer that named itself the leader | 33 of 90,452 polls of all nodes |

@@ -85,7 +85,7 @@ var mutations = []mutation{
 	},
 	{
 		name:    "a producer ignores its promise",
-		patches: []patch{{"producer/rotation/machine.go", " || entry.Epoch < m.current.Promised {", " {"}},
+		patches: []patch{{"producer/rotation/acceptor.go", " && entry.Epoch >= a.current.Promised", ""}},
 		test:    "TestPromiseFencesTheOldLeader", check: CheckFinality,
 	},
 	{
@@ -110,12 +110,12 @@ var mutations = []mutation{
 	},
 	{
 		name:    "a commit does not wait for the leader's disk",
-		patches: []patch{{"producer/rotation/machine.go", "own := m.durable.ownTip", "own := m.current.ownTip"}},
+		patches: []patch{{"producer/rotation/acceptor.go", "ownTip := a.durable.ownTip", "ownTip := a.current.ownTip"}},
 		test:    "TestRandomSeeds", check: CheckFinality,
 	},
 	{
 		name:    "a gateway serves preconfirmations from a frozen view",
-		patches: []patch{{"gateway/freshness.go", "min(proofs.FinalUntil, m.getBrokerQuorumExpiry(proofs.FinalUntil))", "proofs.FinalUntil"}},
+		patches: []patch{{"gateway/freshness.go", "min(proofs.FinalUntil, u.getBrokerQuorumExpiry(proofs.FinalUntil))", "proofs.FinalUntil"}},
 		test:    "TestElevenOfTwelveGatewaysFrozen", check: CheckFreshness,
 	},
 	{

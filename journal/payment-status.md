@@ -83,3 +83,9 @@ reverted entries until a block of their height is final.
 
 The EIP says that a node should return 5 if it is not ready for a transaction, or if the transaction is erroneous. The wallet API has -32005 for the first, and
 -32000 or 6 for the second, and clients match on those. A third code for the same cases would hide whether a retry can help, so 5 is not returned.
+
+## Lost probes from before the request
+
+A later sweep found two more wrong answers of `unknown` (seeds 1200070044 and 1200091885). In both, the holder had just become reachable and was slow to answer. One probe from after
+the request counted as lost after two periods, because the probes from before the request had already filled the count. Now all six probes must follow the request, so nothing older
+counts. The cost is about 350 ms, by the probe periods, for each `unknown` while a producer is down.

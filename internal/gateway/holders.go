@@ -8,14 +8,10 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 )
 
-const (
-	// maxUnansweredProbeCount is the number of periodic probes without an answer after which a producer is out of reach.
-	// Unlike a timeout, it does not elapse while this node is paused.
-	maxUnansweredProbeCount = 6
-	// probeExpiryPeriodCount is the number of probe periods after which a probe of such a producer counts as lost.
-	// A pause of this node can end one of them before it has read the answer.
-	probeExpiryPeriodCount = 2
-)
+// maxUnansweredProbeCount is the number of periodic probes without an answer after which a producer is out of reach.
+// Unlike a timeout, it does not elapse while this node is paused. For a request, only the probes sent after it count,
+// because the producer may have returned since the earlier ones.
+const maxUnansweredProbeCount = 6
 
 // HolderEvidence is what the probes prove about the unresolved batches of one producer. Each field is the send time
 // of the newest probe with that result. It applies only to requests that arrived at or before that time.
@@ -24,7 +20,7 @@ type HolderEvidence struct {
 	CoveredAt monotime.Time
 	// ForkedAt: the producer answered with wire.StoredBatches.IsForked.
 	ForkedAt monotime.Time
-	// UnreachableAt: the probe was lost, and the producer was out of reach.
+	// UnreachableAt: it was the first of maxUnansweredProbeCount probes without an answer.
 	UnreachableAt monotime.Time
 }
 
@@ -54,14 +50,14 @@ type holderTracker struct {
 	forkedAt, unreachableAt monotime.Time
 	unansweredProbeCount    int
 	// periodicProbeTimes holds the send times of the newest periodic probes, indexed by unansweredProbeCount modulo its length.
-	periodicProbeTimes [probeExpiryPeriodCount]monotime.Time
+	periodicProbeTimes [maxUnansweredProbeCount]monotime.Time
 }
 
 func (h *holderTracker) isOutOfReach() bool { return h.unansweredProbeCount > maxUnansweredProbeCount }
 
 func (h *holderTracker) observePeriodicProbe(now monotime.Time) {
 	h.unansweredProbeCount++
-	oldest := &h.periodicProbeTimes[h.unansweredProbeCount%probeExpiryPeriodCount]
+	oldest := &h.periodicProbeTimes[h.unansweredProbeCount%maxUnansweredProbeCount]
 	if h.isOutOfReach() {
 		h.unreachableAt = *oldest
 	}

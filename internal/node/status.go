@@ -146,7 +146,7 @@ func (b *backend) askHolder(ctx context.Context, holder wire.NodeID, hash common
 				return received.isHeld, nil
 			}
 			// A producer that has stopped refuses the connection before the probes show its absence.
-			failure, failureTimeout = received.err, time.After(f.Genesis.Scale(freshViewTimeout))
+			failure, failureTimeout = received.err, time.After(f.Genesis.Interval())
 		case <-failureTimeout:
 			return false, failure
 		case <-replaced:

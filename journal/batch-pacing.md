@@ -49,3 +49,13 @@ Later single runs of 10 s on two cores at 3,000/s, none of which was kept. Every
 | The same with `GOMAXPROCS=1` | 83 / 915 |
 
 So on two cores the cost that remains is not that of the batches. The idle cluster takes 0.63 of those cores.
+
+## All speed changes together
+
+Three alternating runs of 12 s on 32 vCPUs, with 0 to 43 core-seconds of steal time. By 1812148 the rate term was 200 ns per payment per second, up to 12 ms, and Submits were 6 ms apart.
+
+| Payments/s | Cores, 3f0ec94 | Cores, 1812148 | p50 / p99 in ms, 3f0ec94 | p50 / p99 in ms, 1812148 |
+| --- | --- | --- | --- | --- |
+| 3,000 | 9.2, 9.1, 8.5 | 7.3, 6.7, 6.3 | 2.9 / 6.1, 2.9 / 5.5, 2.5 / 4.6 | 3.1 / 5.5, 2.8 / 5.3, 2.7 / 4.5 |
+| 60,000 | 20.8, 21.0, 20.9 | 10.9, 9.8, 9.6 | 16 / 104, 9 / 47, 7 / 20 | 22 / 69, 20 / 37, 19 / 39 |
+| 120,000 | 26.2, 25.9, 25.7 | 19.1, 17.1, 16.6 | 251 / miss, 65 / 240, 37 / 144 | 28 / 112, 25 / 82, 25 / 91 |

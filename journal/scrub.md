@@ -37,3 +37,8 @@ The effect on the latency of payments was not measured.
 
 - A test expected one report per damaged file. A truncation in the middle of a scrub is reported twice, once for the blocks that it had yet to read and once for the rest.
 - A test took "one finished file" for the end of the repair of the active file. That also holds just before the rewrite. It now waits for the original bytes.
+
+## Damage that was repaired but not counted
+
+`TestScrubRestoresEveryByteWithoutARead` failed once: the certificate file was restored, but the count of corrupt files never became 1. By the code, damage that follows a pass's check of the slots
+is overwritten by the same pass's copy from a peer. A write now reads the slot that it replaces, and the next scrub counts it. A unit test has that order of events.

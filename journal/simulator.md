@@ -159,3 +159,12 @@ Two seeds of the next million, on `b1a712b`, fail the cadence check and are **op
 | 16857399 | A producer whose disk was rolled back to `init` takes the chain for new. It keeps that long wait, although it has copied two blocks, until its second peer answers. | 1.9 s after its resume, 1.0 s after the wait |
 
 Ending the wait of a new chain at the first copied seal would probably fix the second. Both causes went away with the [watchdog](seal-watchdog.md).
+
+## Open failures at 9c5822d
+
+Seeds 1,300,000,001 to 1,300,200,000 gave 51 failures. Any change of timing moves them, so reproduce them at that commit.
+
+- In 50, no node served a whole new block within 1.5 s: 1300001787, 1300022762 and 1300022829 are examples. In two of those three, a producer was writing several empty solo seals at once.
+- In 1300083551, a gateway with a quorum answered `void` for a payment that was final at the height of its answer.
+
+Neither cause is known. Nor is that of seed 31000268, which answered `unknown` for a preconfirmed payment on an uncommitted build and passes since.

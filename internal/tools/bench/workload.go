@@ -13,6 +13,8 @@ const (
 	maxBatchSize = 1000
 	// maxMemoBytes leaves room for the other fields in a transaction of 128 KiB.
 	maxMemoBytes = 127 << 10
+	// rampUpStartFactor keeps the first interval between arrivals finite.
+	rampUpStartFactor = 0.1
 	// Above coalesceRate, sends are grouped by defaultCoalesceInterval unless --coalesce is set.
 	coalesceRate            = 10_000
 	defaultCoalesceInterval = time.Millisecond
@@ -20,6 +22,8 @@ const (
 
 // Workload describes the traffic of one run. RegisterFlags documents each field and sets its default.
 type Workload struct {
+	// RampUpDuration is the time in which the rate rises linearly from rampUpStartFactor times Rate to Rate.
+	RampUpDuration time.Duration
 	// SurgeFactor multiplies Rate for SurgeDuration from SurgeStart on.
 	SurgeFactor               float64
 	SurgeStart, SurgeDuration time.Duration
@@ -76,6 +80,7 @@ func NewWorkload() *Workload {
 // RegisterFlags binds the fields to flags. The keys of a scenario's workload table are these flags.
 func (w *Workload) RegisterFlags(flags *pflag.FlagSet) {
 	flags.Float64Var(&w.Rate, "rate", 3000, "payments per second from this process, with Poisson arrivals")
+	flags.DurationVar(&w.RampUpDuration, "ramp-up", 0, "time in which the rate rises from a tenth of --rate to --rate; its payments count like all others")
 	flags.DurationVar(&w.SurgeDuration, "surge", 0, "length of a surge, in which the rate is --surge-factor times --rate")
 	flags.DurationVar(&w.SurgeStart, "surge-start", 3*time.Second, "time from the start of the load to the surge")
 	flags.Float64Var(&w.SurgeFactor, "surge-factor", 4, "rate of the surge, as a multiple of --rate")
@@ -129,6 +134,7 @@ func (w *Workload) Validate() error {
 	}{
 		{"rate", w.Rate, 0.001, 10 * million},
 		{"duration (seconds)", w.Duration.Seconds(), 0.001, million},
+		{"ramp-up (seconds)", w.RampUpDuration.Seconds(), 0, w.Duration.Seconds()},
 		{"surge (seconds)", w.SurgeDuration.Seconds(), 0, million},
 		{"surge-start (seconds)", w.SurgeStart.Seconds(), 0, million},
 		{"surge-factor", w.SurgeFactor, 1, 1000},
@@ -209,6 +215,9 @@ func (w *Workload) describe() string {
 func (w *Workload) getRate(elapsed time.Duration) float64 {
 	if elapsed >= w.SurgeStart && elapsed < w.SurgeStart+w.SurgeDuration {
 		return w.Rate * w.SurgeFactor
+	}
+	if elapsed < w.RampUpDuration {
+		return w.Rate * (rampUpStartFactor + (1-rampUpStartFactor)*elapsed.Seconds()/w.RampUpDuration.Seconds())
 	}
 	return w.Rate
 }

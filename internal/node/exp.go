@@ -1,0 +1,15 @@
+package node
+
+import (
+	"os"
+	"runtime/debug"
+
+	"golang.org/x/sys/unix"
+)
+
+func init() {
+	if os.Getenv("ZHUGE") != "" {
+		_ = unix.Madvise(make([]byte, 3<<30), unix.MADV_HUGEPAGE)
+		debug.FreeOSMemory()
+	}
+}

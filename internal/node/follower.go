@@ -59,8 +59,7 @@ func (p *publication[T]) get() (T, <-chan struct{}) {
 // follower is the event loop of a gateway.Machine, and that machine's environment.
 type follower struct {
 	*process
-	outbox  *transport.Outbox
-	flusher outboxFlusher
+	outbox *transport.Outbox
 	// local is the producer that embeds the follower, or nil.
 	local         *sealer
 	history       archiveapi.Reader
@@ -166,7 +165,7 @@ func (f *follower) step() monotime.Time {
 	}
 	f.proofs.publish(proofs)
 	f.mutex.Unlock()
-	f.flusher.flushOutbox(f.outbox, now, f.clock.now())
+	f.outbox.Flush()
 
 	completions := f.machine.TakeCompletions()
 	for index := range completions {

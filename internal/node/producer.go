@@ -62,7 +62,6 @@ type sealer struct {
 	loop                           *eventLoop
 	outbox                         *transport.Outbox
 	peers, log, control, submitted *mailbox[envelope]
-	flusher                        outboxFlusher
 	statusAt                       monotime.Time
 	// publishedSeal is the argument of the last PublishSeal.
 	publishedSeal publication[*chain.Entry]
@@ -236,7 +235,7 @@ func (s *sealer) step() monotime.Time {
 	if s.downloadingBlock != 0 || !s.machine.IsFinalizing() {
 		s.catchUp.setSealerBlock(s.downloadingBlock)
 	}
-	s.flusher.flushOutbox(s.outbox, now, s.clock.now())
+	s.outbox.Flush()
 	if now-s.statusAt >= statusPeriod {
 		s.statusAt = now
 		s.monitor.producer.Store(new(s.machine.GetStatus(now)))

@@ -85,9 +85,8 @@ func (r *Replica) GetPayment(hash common.Hash, isPreconfirming bool) (record cha
 	} else if isDisplaced {
 		record.Status = chainview.StatusAccepted
 	}
-	isRecentlyVoided := len(record.Voided) > 0 && record.Voided[0].Block > r.GetUnindexedHeight()
-	// A payment that was reverted before the window may be final in a block that has left it.
-	return record, isDisplaced && revertedHeight >= r.GetUnindexedHeight() || isRecentlyVoided || r.GetUnindexedHeight() == 0
+	// Only a revert proves that the payment is in no earlier block. A voided slot does not: it belongs to another chain.
+	return record, isDisplaced && revertedHeight >= r.GetUnindexedHeight() || r.GetUnindexedHeight() == 0
 }
 
 // listVoidedSlots returns the cancelled slots of a payment. Its current slot was honored, so it is not one.

@@ -80,6 +80,24 @@ func TestRevertedPaymentNeedsTheHistoryOnceTheWindowHasMoved(t *testing.T) {
 	requireAfterBlocks(displacedBlockCount, chainview.StatusUnknown, false)
 }
 
+// A solo chain can hold a payment in an earlier block than the quorum chain whose slot it voids.
+func TestVoidedPaymentMayBeFinalBeforeTheWindow(t *testing.T) {
+	network := chainfixture.NewNetwork(1)
+	branch := network.NewBranch()
+	batch, _ := addBlocks(branch, 1, 1)
+	hash := batch.Payments()[0].Hash
+	_, seal := addBlocks(branch, 8, 2)
+	branch.AddNotices(chain.Notice{Hash: hash, Voided: chain.Slot{Block: seal.Block, Index: 1}})
+	seal = branch.Seal()
+	r := New(network.CloneAccounts(), branch.Entries[0], Limits{WindowBytes: 1, StepPaymentCount: 100}, nil)
+	insertAll(r, branch)
+	r.Advance(seal)
+
+	record, isComplete := r.GetPayment(hash, false)
+	require.Equal(t, chainview.StatusVoid, record.Status)
+	require.False(t, isComplete)
+}
+
 func TestSlotTableMatchesAList(t *testing.T) {
 	const keyCount, slotsPerBlock = 200, 5
 	getSlot := func(position int) chain.Slot {

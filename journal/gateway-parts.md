@@ -32,3 +32,20 @@ The effect on speed was not measured.
 | Broker repair | The broker that helped last | Next broker for that gap; the gap is dropped after two rounds |
 | Log reader | The next broker that recently reported a missing tip | That tip waits for the broker's next view |
 | Producer | Each peer that has the target, in parallel | The same peer again |
+
+## Two leader selections stay
+
+They were compared clause by clause, and answer different questions. `gateway/leader.go` now holds both, under names that differ.
+
+| Selection | Question | Input | State |
+| --- | --- | --- | --- |
+| `viewLeader`, formerly `selectedLeader` | Whose seals does the view show? | Only heartbeats of that leader | Stored and sticky, so that two solo producers do not alternate |
+| `findRoutingLeader`, formerly `getLeader` | Where do payments and barrier probes go? | Any reachable producer's report | Recomputed on each use |
+
+At a handover the old leader names its successor before the successor has sent a heartbeat. One selection would either send payments to
+the old leader until that heartbeat, or select a view leader whose sealed position is unknown. This follows from reading; no merged version was run.
+
+The producer's `rotation.GetLeader` returns the same pair as `findRoutingLeader`, but from promises and epochs, which a gateway never receives.
+The two share only "the leader, or else a peer that hears it", and even that differs: a producer requires the peer's claim to be newer than the leader's silence.
+
+The two `ObservePositions` share their logic in `chain.KnownPositions.Observe`. The producer's adds the detection of a lost vote.

@@ -66,7 +66,7 @@ func (u *upstream) getProofs() Proofs {
 	}
 	proofs.DelegatingUntil = u.getDelegationExpiry()
 	proofs.Holders = u.getHolderEvidence()
-	if u.selectedLeader.isPreconfirming {
+	if u.viewLeader.isPreconfirming {
 		proofs.PreconfirmingUntil = min(proofs.FinalUntil, u.getBrokerQuorumExpiry(proofs.FinalUntil))
 	}
 	return proofs
@@ -126,14 +126,14 @@ func (u *upstream) applyProofs(now monotime.Time) {
 	if freshness := u.getProofs().Evaluate(now); freshness != u.freshness {
 		u.freshness = freshness
 		u.logger.Info("freshness changed", "final", freshness.Final, "provisional", freshness.Provisional, "preconfirming", freshness.Preconfirming,
-			"delegating", freshness.Delegating, "leader_progress_age", u.anyLeader.GetProgressAge(now), "leader_preconfirming", u.selectedLeader.isPreconfirming)
+			"delegating", freshness.Delegating, "leader_progress_age", u.anyLeader.GetProgressAge(now), "leader_preconfirming", u.viewLeader.isPreconfirming)
 	}
 }
 
 // observeLiveLeader records a leader's claim to be live. The claim rests on the leader's clock, which a suspension stops,
 // so it only extends an unbroken series of proofs. After a gap, a peer of the leader must confirm it in a barrier.
 func (u *upstream) observeLiveLeader(now monotime.Time, answer *proof) {
-	if u := u; answer.isBarrier || answer.sentAt <= u.liveLeader.GetExpiry()+u.genesis.Scale(freshnessBound) {
+	if answer.isBarrier || answer.sentAt <= u.liveLeader.GetExpiry()+u.genesis.Scale(freshnessBound) {
 		u.liveLeader.Observe(now, answer.sentAt)
 	} else {
 		u.requestBarrier(answer.sentAt)

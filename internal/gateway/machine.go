@@ -190,7 +190,7 @@ type Status struct {
 // GetStatus returns the status after the last Step.
 func (m *Machine) GetStatus(now monotime.Time) Status {
 	view := m.replica.View()
-	leader, _ := m.upstream.getLeader(now)
+	leader, _ := m.upstream.findRoutingLeader(now)
 	status := Status{
 		Counters: m.tracker.counters, Freshness: m.GetProofs().Evaluate(now), Leader: leader, Source: m.stream.source,
 		SealedHeight: view.Sealed().Block, FinalHeight: view.Final.Block, KnownFinalHeight: max(m.replica.KnownFinal().Block, view.Final.Block),

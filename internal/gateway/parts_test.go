@@ -59,7 +59,7 @@ func buildLeaderReport(u *upstream, leader uint8, incarnation, takeover uint64) 
 func TestUpstreamReachesAnUnreachableLeaderThroughItsFollower(t *testing.T) {
 	u, _, _ := newTestUpstream()
 	getPath := func(now monotime.Time) [2]uint8 {
-		leader, nextHop := u.getLeader(now)
+		leader, nextHop := u.findRoutingLeader(now)
 		return [2]uint8{leader, nextHop}
 	}
 	now := monotime.Origin

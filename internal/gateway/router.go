@@ -38,7 +38,7 @@ func (r *router) sendQueued(now monotime.Time) {
 	if r.routes.window.unsentCount = 0; len(t.queued) == 0 {
 		return
 	}
-	leader, nextHop := r.upstream.getLeader(now)
+	leader, nextHop := r.upstream.findRoutingLeader(now)
 	isRouted := nextHop != wire.NoProducer && r.activateRoutes(now, leader, nextHop)
 	switch {
 	case isRouted:
@@ -114,7 +114,7 @@ func (r *router) probeRoutes(now monotime.Time) {
 		r.logger.Warn("resending the payments of a slow route", "checker", checker)
 		r.tracker.resendSubmitted(func(p *payment) bool { return p.stage == stageSent && p.checker == checker })
 	}
-	leader, _ := r.upstream.getLeader(now)
+	leader, _ := r.upstream.findRoutingLeader(now)
 	if leader == wire.NoProducer {
 		return
 	}

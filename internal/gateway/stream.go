@@ -57,7 +57,7 @@ type stream struct {
 // findBroker returns the healthy broker that comes skipCount healthy brokers after the preferred one.
 func (s *stream) findBroker(now monotime.Time, skipCount int) (wire.NodeID, bool) {
 	u := s.upstream
-	if now > s.upstream.getBrokerQuorumExpiry(0) || now < s.avoidLogUntil || !u.selectedLeader.isPreconfirming {
+	if now > s.upstream.getBrokerQuorumExpiry(0) || now < s.avoidLogUntil || !u.viewLeader.isPreconfirming {
 		return wire.NodeID{}, false
 	}
 	for offset := int(s.id.Index) + s.brokerOffset; ; offset++ {
@@ -83,7 +83,7 @@ func (s *stream) selectSource(now monotime.Time) {
 		return
 	}
 	if source.Role != s.source.Role {
-		s.logger.Info("stream source changed", "source", source, "leader_preconfirming", s.upstream.selectedLeader.isPreconfirming)
+		s.logger.Info("stream source changed", "source", source, "leader_preconfirming", s.upstream.viewLeader.isPreconfirming)
 	}
 	s.source = source
 	s.upstream.requestProbe(source)

@@ -41,17 +41,6 @@ type brokerLink struct {
 	breaker breaker.Breaker
 }
 
-// selectedLeader is the leader whose seals the replica shows.
-type selectedLeader struct {
-	producer                   uint8
-	incarnation, counter       uint64
-	takeover                   uint64
-	sealedHeight, storedHeight uint64
-	isLive, isPreconfirming    bool
-	// seenAt is when it last answered as a leader.
-	seenAt monotime.Time
-}
-
 // upstreamOwner receives the events of an upstream that affect the payments in flight or the stream.
 type upstreamOwner interface {
 	// handleForwardingLoss: producer has restarted, or has lost payments on their way to the leader.
@@ -62,17 +51,17 @@ type upstreamOwner interface {
 	handleLiveAnswer(probedAt monotime.Time)
 	// handleTakeover: leader has taken over. isRestart is set if the previous leader was an earlier process of the same producer.
 	handleTakeover(leader uint8, isRestart bool)
-	// handleSoloSeal: the selected leader has no quorum, and shows another seal.
+	// handleSoloSeal: the view leader has no quorum, and shows another seal.
 	handleSoloSeal(now monotime.Time)
 	// isIdle and hasUnansweredPayments decide whether a probe period may be relaxed.
 	isIdle() bool
 	hasUnansweredPayments(nextHop uint8) bool
 }
 
-// upstream probes the producers and the brokers, selects the leader, and proves that the replica is fresh.
+// upstream probes the producers and the brokers, tracks the leader (see leader.go), and proves that the replica is fresh.
 //
 //  1. sendProbes probes every node periodically. A probe's nonce is the time at which it was sent.
-//  2. A report makes its sender reachable. One with a heartbeat may replace selectedLeader, and adds a waiting proof.
+//  2. A report makes its sender reachable. One with a heartbeat may replace viewLeader, and adds a waiting proof.
 //  3. applyProofs counts a proof once the replica has applied its position.
 //
 // Invariants: a proof expires relative to the send time of its probe, so a delayed answer never extends freshness. A pushed
@@ -81,9 +70,9 @@ type upstream struct {
 	*localNode
 	owner upstreamOwner
 
-	producers      [chain.ProducerCount]producerLink
-	brokers        []brokerLink
-	selectedLeader selectedLeader
+	producers  [chain.ProducerCount]producerLink
+	brokers    []brokerLink
+	viewLeader viewLeader
 	// liveProducer was a live quorum leader when its heartbeat arrived, at liveAt.
 	liveProducer uint8
 	liveAt       monotime.Time
@@ -111,7 +100,7 @@ type upstream struct {
 func newUpstream(node *localNode, owner upstreamOwner) *upstream {
 	u, bound := &upstream{localNode: node, owner: owner}, node.genesis.Scale(freshnessBound)
 	u.liveLeader, u.anyLeader = breaker.New(bound, 1), breaker.New(bound, 1)
-	u.selectedLeader.producer = wire.NoProducer
+	u.viewLeader.producer = wire.NoProducer
 	for index := range u.producers {
 		u.producers[index].leader = wire.NoProducer
 	}
@@ -135,53 +124,9 @@ func (u *upstream) isReachable(now monotime.Time, producer uint8) bool {
 	return now-link.reportedAt-link.periodExtension < u.genesis.Scale(silenceTimeout)
 }
 
-// getLeader returns the producer that leads or is about to, and the producer to reach it through.
-// Both are wire.NoProducer if there is none. A solo leader counts only if no live leader answers.
-func (u *upstream) getLeader(now monotime.Time) (leader, nextHop uint8) {
-	if leader = u.getExpectedLeader(now); leader != wire.NoProducer {
-		if nextHop = u.findNextHop(now, leader); nextHop != wire.NoProducer {
-			return leader, nextHop
-		}
-	}
-	for index := range uint8(chain.ProducerCount) {
-		if leader = u.producers[index].leader; leader != wire.NoProducer && u.isReachable(now, index) {
-			return leader, u.findNextHop(now, leader)
-		}
-	}
-	return wire.NoProducer, wire.NoProducer
-}
-
-// getExpectedLeader returns the last live leader or the successor that it has named, else the solo leader
-// whose blocks the replica shows, else wire.NoProducer.
-func (u *upstream) getExpectedLeader(now monotime.Time) uint8 {
-	if u.getLeaderSilence(now) < u.genesis.Scale(silenceTimeout) {
-		if link := &u.producers[u.liveProducer]; link.reportedAt > u.liveAt && link.leader != wire.NoProducer {
-			return link.leader
-		}
-		return u.liveProducer
-	}
-	if solo := u.selectedLeader.producer; u.isReachable(now, solo) && u.producers[solo].leader == solo && now-u.liveAt > u.genesis.Scale(freshnessBound) {
-		return solo
-	}
-	return wire.NoProducer
-}
-
-// findNextHop returns leader if it answers, else a producer that answers and follows it, else wire.NoProducer.
-func (u *upstream) findNextHop(now monotime.Time, leader uint8) uint8 {
-	if u.isReachable(now, leader) {
-		return leader
-	}
-	for index := range uint8(chain.ProducerCount) {
-		if u.isReachable(now, index) && u.producers[index].leader == leader {
-			return index
-		}
-	}
-	return wire.NoProducer
-}
-
 // sendProbes sends the probes that are due, and returns when the next one is. The probe of source subscribes to its stream.
 func (u *upstream) sendProbes(now monotime.Time, source wire.NodeID) monotime.Time {
-	leader, nextHop := u.getLeader(now)
+	leader, nextHop := u.findRoutingLeader(now)
 	isBarrierPending := u.barrierRequestedAt > u.barrierAnsweredAt && now-u.barrierRequestedAt < u.genesis.Interval() && nextHop != wire.NoProducer
 	isBarrierDue := isBarrierPending && now >= u.nextBarrierAt
 	wakeAt, hasPromptLeader := now+u.genesis.Interval(), u.hasPromptLeader(now, leader)
@@ -315,7 +260,7 @@ func (u *upstream) handleProducerReport(now monotime.Time, from wire.Address, re
 	case u.isCurrentLiveLeader(heartbeat):
 		u.liveProducer, u.liveAt, u.liveProbedAt = heartbeat.Producer, now, max(u.liveProbedAt, sentAt)
 		u.owner.handleLiveAnswer(sentAt)
-		if bound := u.genesis.Scale(freshnessBound); now-u.liveProbedAt >= bound && !u.selectedLeader.isLive && now-u.selectedLeader.seenAt < bound {
+		if bound := u.genesis.Scale(freshnessBound); now-u.liveProbedAt >= bound && !u.viewLeader.isLive && now-u.viewLeader.seenAt < bound {
 			// The leader may have stopped since, and the solo leader answers promptly.
 			return
 		}
@@ -326,7 +271,7 @@ func (u *upstream) handleProducerReport(now monotime.Time, from wire.Address, re
 	case heartbeat.Live || !u.isPreferredSolo(now, heartbeat):
 		return
 	}
-	u.selectLeader(now, heartbeat)
+	u.setViewLeader(now, heartbeat)
 	u.addProof(answer)
 	if answer.isBarrier {
 		u.barrierAnsweredAt = max(u.barrierAnsweredAt, sentAt)
@@ -334,44 +279,6 @@ func (u *upstream) handleProducerReport(now monotime.Time, from wire.Address, re
 			u.nextBarrierAt = now
 		}
 	}
-}
-
-func (u *upstream) isCurrentLiveLeader(heartbeat *wire.Heartbeat) bool {
-	return heartbeat.Live && heartbeat.Epoch >= u.replica.Committed().Epoch
-}
-
-// isPreferredSolo reports whether a leader without a quorum is the one to show. The choice is sticky,
-// so that two solo producers do not alternate.
-func (u *upstream) isPreferredSolo(now monotime.Time, heartbeat *wire.Heartbeat) bool {
-	bound := u.genesis.Scale(freshnessBound)
-	current := &u.selectedLeader
-	if now-u.liveProbedAt < bound && heartbeat.Producer != current.producer || heartbeat.Final.Block < u.replica.View().Final.Block {
-		return false
-	}
-	// The last live leader only extends the committed chain, unless another leader has committed since.
-	if now-u.liveProbedAt < bound {
-		return heartbeat.Committed == u.replica.Committed() && heartbeat.Sealed == heartbeat.Final
-	}
-	hasSteppedBack := heartbeat.Solo && u.isReachable(now, current.producer) && u.producers[current.producer].leader != current.producer
-	return heartbeat.Producer == current.producer || current.isLive || hasSteppedBack || now-current.seenAt > bound || heartbeat.GetStoredHeight() > current.storedHeight+1
-}
-
-func (u *upstream) selectLeader(now monotime.Time, heartbeat *wire.Heartbeat) {
-	current := &u.selectedLeader
-	if heartbeat.Producer == current.producer && heartbeat.Incarnation == current.incarnation && heartbeat.Counter <= current.counter {
-		return
-	}
-	if heartbeat.Takeover != current.takeover {
-		u.owner.handleTakeover(heartbeat.Producer, current.producer == heartbeat.Producer && heartbeat.Incarnation != current.incarnation)
-	}
-	if !heartbeat.Live && heartbeat.Sealed.Block != current.sealedHeight {
-		u.owner.handleSoloSeal(now)
-	}
-	*current = selectedLeader{
-		producer: heartbeat.Producer, incarnation: heartbeat.Incarnation, counter: heartbeat.Counter, takeover: heartbeat.Takeover,
-		sealedHeight: heartbeat.Sealed.Block, storedHeight: heartbeat.GetStoredHeight(), isLive: heartbeat.Live, isPreconfirming: heartbeat.Preconfirming, seenAt: now,
-	}
-	u.replica.SetSealed(heartbeat.Sealed, heartbeat.GetStoredHeight())
 }
 
 func (u *upstream) observePositions(heartbeat *wire.Heartbeat) {
@@ -395,19 +302,19 @@ func (u *upstream) handleHeartbeat(now monotime.Time, from wire.Address, heartbe
 	if from.Node != wire.Producer(heartbeat.Producer) {
 		return
 	}
-	current := &u.selectedLeader
-	isSelectedLeader := heartbeat.Producer == current.producer && heartbeat.Incarnation == current.incarnation
+	current := &u.viewLeader
+	isViewLeader := heartbeat.Producer == current.producer && heartbeat.Incarnation == current.incarnation
 	switch {
-	case isSelectedLeader && (u.isCurrentLiveLeader(heartbeat) || heartbeat.Solo && u.isPreferredSolo(now, heartbeat)):
-		u.selectLeader(now, heartbeat)
-	case u.isCurrentLiveLeader(heartbeat) || isSelectedLeader && !heartbeat.Solo && u.producers[heartbeat.Producer].leader == heartbeat.Producer:
+	case isViewLeader && (u.isCurrentLiveLeader(heartbeat) || heartbeat.Solo && u.isPreferredSolo(now, heartbeat)):
+		u.setViewLeader(now, heartbeat)
+	case u.isCurrentLiveLeader(heartbeat) || isViewLeader && !heartbeat.Solo && u.producers[heartbeat.Producer].leader == heartbeat.Producer:
 		u.producers[heartbeat.Producer].probedAt = 0
 	}
 }
 
 // listProducers returns the producers in reach, the followers of the leader first.
 func (u *upstream) listProducers(now monotime.Time) []wire.NodeID {
-	leader, _ := u.getLeader(now)
+	leader, _ := u.findRoutingLeader(now)
 	var followers, others []wire.NodeID
 	for offset := range chain.ProducerCount {
 		index := uint8((int(u.id.Index) + offset) % chain.ProducerCount)

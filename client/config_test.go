@@ -10,6 +10,7 @@ import (
 
 	"github.com/zamora-pay/zanzibar/client"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/state/allocation"
 	"github.com/zamora-pay/zanzibar/internal/testing/chainfixture"
 )
 
@@ -19,11 +20,11 @@ func (c *fakeCluster) GasPrice() hexutil.Uint64 {
 	return hexutil.Uint64(c.accounts.GetSchedule().GetBaseFee(chain.NewestBlock))
 }
 
-// tripleBaseFee records a change in the ledger, and skips to the block at which it takes effect.
-func (c *fakeCluster) tripleBaseFee(t *testing.T) {
+// changeBaseFee records a change in the ledger, and skips to the block at which it takes effect.
+func (c *fakeCluster) changeBaseFee(t *testing.T, baseFee uint64) {
 	const height = 2 * chain.MinNoticeBlockCount
 	changed := chainfixture.NewNetwork(1)
-	entry := changed.NewBranch().AddConfigChange(changed.ChangeSetting(height, chain.SettingBaseFee, 0, chain.EncodeBaseFee(3*network.Genesis.BaseFee)))
+	entry := changed.NewBranch().AddConfigChange(changed.ChangeSetting(height, chain.SettingBaseFee, 0, chain.EncodeBaseFee(baseFee)))
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	_, err := c.accounts.ApplyEntry(entry)
@@ -36,7 +37,7 @@ func TestWalletThatMissedAFeeRaiseIsRefusedAtMostOnce(t *testing.T) {
 	_, wallet := newWallet(t, 0, cluster.startGateway(t, nil))
 	_, err := wallet.Pay(newContext(t), transfer)
 	require.NoError(t, err)
-	cluster.tripleBaseFee(t)
+	cluster.changeBaseFee(t, 3*network.Genesis.BaseFee)
 	if _, err = wallet.Pay(newContext(t), transfer); err != nil {
 		require.ErrorContains(t, err, chain.ErrFeeCapTooLow.Error())
 		_, err = wallet.Pay(newContext(t), transfer)
@@ -48,6 +49,27 @@ func TestWalletThatMissedAFeeRaiseIsRefusedAtMostOnce(t *testing.T) {
 func TestPayoutsSignedBeforeAFeeRaiseArePaidOnce(t *testing.T) {
 	p := newPayroll(t, 5)
 	p.runUntilNonce(2)
-	p.cluster.tripleBaseFee(t)
+	p.cluster.changeBaseFee(t, 3*network.Genesis.BaseFee)
 	p.finishAndRequirePaidOnce()
+}
+
+func TestPayoutsNeedFundsOnlyForTheFeeAfterACut(t *testing.T) {
+	p, reducedFee := newPayroll(t, 1), network.Genesis.BaseFee/4
+	// The payment makes the client cache the price from before the cut.
+	connection, wallet := newWallet(t, 0, p.url)
+	_, err := wallet.Pay(newContext(t), client.Transfer{To: merchant, Value: big.NewInt(1)})
+	require.NoError(t, err)
+	p.cluster.changeBaseFee(t, reducedFee)
+	runPayouts := func(value *big.Int) error {
+		p.payouts[0].Value = value
+		_, err := connection.RunPayouts(newContext(t), allocation.DeriveDevnetKey(0), p.journalPath, p.payouts, client.PayoutOptions{})
+		return err
+	}
+
+	fee := new(big.Int).SetUint64(reducedFee * chain.ComputeGasUsed(nil, 0, 0))
+	affordable := new(big.Int).Sub(p.cluster.GetBalance(wallet.Address(), "").ToInt(), fee)
+	require.ErrorContains(t, runPayouts(new(big.Int).Add(affordable, big.NewInt(1))), "insufficient funds")
+	require.NoFileExists(t, p.journalPath)
+	require.NoError(t, runPayouts(affordable))
+	assert.Equal(t, affordable, p.cluster.GetBalance(p.payouts[0].To, "").ToInt())
 }

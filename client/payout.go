@@ -10,6 +10,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/crypto"
 
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
@@ -161,12 +162,17 @@ func (r *payoutRun) checkFunds(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	due, gasPrice := new(big.Int), r.client.getGasPrice(ctx, r.genesis)
+	// The price of getGasPrice is a fee cap. After a cut of the base fee it stays above what is charged.
+	var gasPrice hexutil.Big
+	if err := r.client.Call(ctx, &gasPrice, "eth_gasPrice"); err != nil {
+		return err
+	}
+	due := new(big.Int)
 	for _, payout := range r.selectPayouts(func(payout *payoutState) bool {
 		return payout.Transaction == nil || payout.Transaction.Nonce() >= nonce
 	}) {
 		fee := new(big.Int).SetUint64(chain.ComputeGasUsed(payout.transfer.Memo, 0, 0))
-		due.Add(due, payout.transfer.Value).Add(due, fee.Mul(fee, new(big.Int).SetUint64(gasPrice)))
+		due.Add(due, payout.transfer.Value).Add(due, fee.Mul(fee, gasPrice.ToInt()))
 	}
 	if balance.Cmp(due) < 0 {
 		return fmt.Errorf("insufficient funds: %s has %s, and the payouts need %s with their fees", r.payer, balance, due)

@@ -32,3 +32,12 @@ Two mutations show that the new check can fail: one approval suffices, and a nod
 
 On a devnet that v0.1.0 had created, eight changes replaced all producer keys, three broker keys, the fee and the fee account in blocks 18 to 26, under 500 payments/s.
 All 10,094 payments were confirmed with no resend, and the worst block gap was 1.003 s (one shared 32-core machine, loopback). A proof with six changes had 6.1 KB.
+
+## Keys that cannot sign, and funds after a fee cut
+
+`propose` accepted any point of the curve, such as 32 zero bytes. No signature of a small-order key verifies, so the node would have lost its vote at the height.
+The commands now require a canonical point of prime order, which also refuses about 15 of 16 mistyped keys (half are no point, and 7 of 8 points have a torsion part).
+The rule for recorded changes is unchanged. A stricter one would make a chain with such a record invalid, and would need a new version in Go and TypeScript.
+
+`RunPayouts` checked the balance at the SDK's cached gas price, which never falls because it serves as the fee cap. After a cut, a client that had seen the old
+price refused a payer who could afford the list. The check now asks for `eth_gasPrice` itself. Both tests failed before the fixes.

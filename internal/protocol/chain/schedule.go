@@ -8,6 +8,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/oasisprotocol/curve25519-voi/curve"
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 )
 
@@ -114,8 +115,8 @@ func (s Schedule) Contains(hash common.Hash) bool {
 
 // Extend returns s with change, if two producers have approved it as the next one. Its errors wrap ErrInvalidConfigChange.
 func (s Schedule) Extend(change *ConfigChange) (Schedule, error) {
-	if err := s.ValidateProposal(change); err != nil {
-		return s, err
+	if err := s.validateFields(change); err != nil {
+		return s, fmt.Errorf("%w: %w", ErrInvalidConfigChange, err)
 	}
 	if len(change.Approvals) != FinalityQuorum {
 		return s, fmt.Errorf("%w: it has %d approvals, expected those of %d producers", ErrInvalidConfigChange, len(change.Approvals), FinalityQuorum)
@@ -126,12 +127,23 @@ func (s Schedule) Extend(change *ConfigChange) (Schedule, error) {
 	return Schedule{s.Genesis, append(slices.Clip(s.Changes), *change)}, nil
 }
 
-// ValidateProposal makes the checks of Extend that do not concern Approvals.
+// ValidateProposal makes the checks of Extend that do not concern Approvals. It also refuses a key that could never sign.
+// Extend accepts such a key, because a chain that has recorded one must stay valid. The Verifier accepts no signature of a small-order key.
 func (s Schedule) ValidateProposal(change *ConfigChange) error {
 	if err := s.validateFields(change); err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidConfigChange, err)
 	}
+	if change.Setting.IsKey() && !isPrimeOrderKey(PublicKey(change.Value)) {
+		return fmt.Errorf("%w: no Ed25519 private key has the public key %s, expected a canonical point of prime order", ErrInvalidConfigChange, change.Value)
+	}
 	return nil
+}
+
+// isPrimeOrderKey reports whether key is the canonical encoding of a point of prime order, as every generated key is.
+func isPrimeOrderKey(key PublicKey) bool {
+	encoded := curve.CompressedEdwardsY(key)
+	point, err := curve.NewEdwardsPoint().SetCompressedY(&encoded)
+	return err == nil && encoded.IsCanonicalVartime() && !point.IsSmallOrder() && point.IsTorsionFree()
 }
 
 func (s Schedule) validateFields(change *ConfigChange) error {

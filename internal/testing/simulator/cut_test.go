@@ -2,6 +2,7 @@ package simulator
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -115,4 +116,81 @@ func TestLostForwardingCausesOneResend(t *testing.T) {
 	healGateway()
 	s.clients.isStopped = false
 	s.end()
+}
+
+func TestCutLeaderYieldsToTheLog(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(8) {
+		s := newScenario(t, seed, limitToSingleLoss)
+		s.advance(time.Duration(seed) * 125 * millisecond)
+		leader := s.findLeader()
+		heal := s.cut(leader.toSet(), s.producers, true)
+		s.advance(2500 * millisecond)
+		before := leader.getProducerStatus()
+		s.advance(15 * time.Second)
+		after := leader.getProducerStatus()
+		if after.EntryCount != before.EntryCount || after.Final.Block+1 < s.history.getFinalHeight() {
+			t.Errorf("seed %d: the cut leader wrote %d entries and reached block %d of %d",
+				seed, after.EntryCount-before.EntryCount, after.Final.Block, s.history.getFinalHeight())
+		}
+		heal()
+		s.end()
+	}
+}
+
+func TestLongPartitionWithConflictingSpends(t *testing.T) {
+	t.Parallel()
+	s := newScenario(t, 1, func(parameters *settings) { parameters.paymentPeriod, parameters.irregularPercent = 20*millisecond, 30 })
+	side := s.findLeader().toSet() | s.drawSubset(s.gateways, 2)
+	heal := s.cut(side, (s.producers|s.brokers|s.gateways)&^side, true)
+	s.advance(90 * time.Second)
+	heal()
+	s.end()
+	if s.history.rejectionCount == 0 {
+		t.Error("no accepted payment of the minority side was rejected")
+	}
+}
+
+func TestLeaderCutFromGatewaysHandsOver(t *testing.T) {
+	t.Parallel()
+	figures := newWorst(t)
+	for seed, offset := range listInstants() {
+		s := newScenario(t, uint64(seed), limitToLogFaults)
+		s.advanceToSeal(offset)
+		leader := s.findLeader()
+		heal, since := s.cut(leader.toSet(), s.gateways, seed%2 == 0), s.now
+		s.advance(20 * millisecond)
+		figures.record("preconfirmations back", 20*millisecond+s.waitForPreconfirmation(380*millisecond))
+		// This includes the next turn of the cut producer, if the instant is one of the first.
+		s.advance(time.Duration(max(2, 13-seed)) * time.Second)
+		heal()
+		until := s.now
+		s.end()
+		latencies := s.listLatencies(s.gateways, since-50*millisecond, until, chainview.StatusPreconfirmed, chainview.StatusFinal)
+		figures.record("slowest call", slices.Max(latencies))
+		figures.record("later p99", s.requireP99(s.gateways, since+400*millisecond, until, 100*millisecond))
+		if seed == 0 {
+			s.waitUntil("the producer leads again", 13*time.Second, func() bool { return s.cluster.findLeader() == leader })
+		}
+	}
+	if figures["slowest call"] > 400*millisecond {
+		t.Errorf("the slowest call took %s, expected at most 400 ms", figures["slowest call"])
+	}
+}
+
+// A gateway must not wait for an answer over a link that has fallen silent, although the leader stays the same.
+func TestGatewayCutFromLeaderResendsThroughAPeer(t *testing.T) {
+	t.Parallel()
+	s := newScenario(t, 1, func(parameters *settings) { parameters.maxSealGap, parameters.turnLength = logFaultSealGap, 1000 })
+	leader, gateway := s.findLeader(), s.drawSubset(s.gateways, 1)
+	heal, since := s.cut(leader.toSet(), gateway, true), s.now
+	s.advance(5 * time.Second)
+	if s.findLeader() != leader {
+		t.Errorf("%s handed over although other gateways reach it", leader)
+	}
+	heal()
+	s.end()
+	if slowest := slices.Max(s.listLatencies(gateway, since, since+time.Second, chainview.StatusPreconfirmed, chainview.StatusFinal)); slowest > 400*millisecond {
+		t.Errorf("the slowest call took %s, expected at most 400 ms", slowest)
+	}
 }

@@ -263,3 +263,22 @@ func TestSurvivorSealsBeforeItsDeadline(t *testing.T) {
 		s.end()
 	}
 }
+
+func TestWallClockStep(t *testing.T) {
+	t.Parallel()
+	for _, step := range []time.Duration{-time.Hour, time.Hour} {
+		s := newScenario(t, 1, limitToLogFaults)
+		leader := s.findLeader()
+		leader.wallClockOffset = step
+		s.advance(time.Second)
+		s.maxSealGap = singleLossSealGap
+		start := leader.stop()
+		s.advance(3 * time.Second)
+		start()
+		s.end()
+		seal := s.history.blocks[2].SealEntry().Seal()
+		if isAhead := time.Duration(seal.Header.Time)*time.Second > simulatedEpoch+s.now; isAhead != (step > 0) {
+			t.Errorf("block 2 has timestamp %d after a step of %s", seal.Header.Time, step)
+		}
+	}
+}

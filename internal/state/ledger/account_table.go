@@ -137,8 +137,10 @@ func (t *accountTable) removeNewest() {
 func (t *accountTable) clone() accountTable {
 	clone := *t
 	clone.index.array, clone.nextIndex.array = t.index.clone(), t.nextIndex.clone()
-	clone.pages = make([]array[accountRecord], len(t.pages))
-	runInParallel(len(t.pages), 1, func(index, _ int) { clone.pages[index] = t.pages[index].clone() })
+	if len(t.pages) > 0 {
+		clone.pages = allocateArrays[accountRecord](len(t.pages), len(t.pages[0].elements))
+		runInParallel(len(t.pages), 1, func(index, _ int) { copy(clone.pages[index].elements, t.pages[index].elements) })
+	}
 	return clone
 }
 

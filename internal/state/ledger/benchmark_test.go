@@ -108,6 +108,25 @@ func BenchmarkSnapshot(b *testing.B) {
 	})
 }
 
+// BenchmarkStart loads and clones a ledger, as a producer's start does. Both stay mapped, so that each page is touched for the first time.
+func BenchmarkStart(b *testing.B) {
+	funded := newFundedLedger(b, benchmarkAccountCount)
+	file := encodeSnapshot(b, funded, 0)
+	var kept []*Ledger
+	b.Run("load", func(b *testing.B) {
+		for b.Loop() {
+			loaded, _, err := ReadSnapshot(bytes.NewReader(file), funded.genesis)
+			require.NoError(b, err)
+			kept = append(kept, loaded)
+		}
+	})
+	b.Run("clone", func(b *testing.B) {
+		for b.Loop() {
+			kept = append(kept, funded.Clone())
+		}
+	})
+}
+
 func BenchmarkCloneSmallLedger(b *testing.B) {
 	ledger := newFundedLedger(b, 8)
 	mustApply(b, ledger, makePayment(0, 1, 0, 1))

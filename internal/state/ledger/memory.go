@@ -31,7 +31,7 @@ type array[T any] struct {
 
 // mapping owns anonymous memory, which is unmapped when the mapping becomes unreachable.
 type mapping struct {
-	// aligned is the part of memory that is in use.
+	// aligned is the part of memory that is in use. memory is nil once it is unmapped.
 	memory, aligned []byte
 	cleanup         runtime.Cleanup
 }
@@ -54,6 +54,16 @@ func allocateArray[T any](length int, mode growthMode) array[T] {
 	owner := &mapping{memory: memory, aligned: aligned}
 	owner.cleanup = runtime.AddCleanup(owner, unmapMemory, memory)
 	return array[T]{elements: unsafe.Slice((*T)(unsafe.Pointer(&aligned[0])), length), mapping: owner}
+}
+
+// allocateArrays returns arrayCount arrays that share one mapping, so that freeing one frees all. Use it for arrays that
+// several goroutines fill: a call of mmap waits for the page faults in progress, and stalls those that follow.
+func allocateArrays[T any](arrayCount, length int) []array[T] {
+	whole, arrays := allocateArray[T](arrayCount*length, forThroughput), make([]array[T], arrayCount)
+	for index := range arrays {
+		arrays[index] = array[T]{elements: whole.elements[index*length:][:length:length], mapping: whole.mapping}
+	}
+	return arrays
 }
 
 func unmapMemory(memory []byte) {
@@ -84,9 +94,10 @@ func (a *array[T]) adviseHugePages() {
 }
 
 func (a *array[T]) free() {
-	if a.mapping != nil {
+	if a.mapping != nil && a.mapping.memory != nil {
 		a.mapping.cleanup.Stop()
 		unmapMemory(a.mapping.memory)
+		a.mapping.memory = nil
 	}
 	*a = array[T]{}
 }

@@ -13,6 +13,9 @@ import (
 // page of encoded accounts to a worker. Then the workers fill the index. The first touch of a page can take 10 ms in a
 // virtual machine, far longer than decoding it, so no two workers fault on the same page. See journal/restart.md.
 
+// maxPagesPerMapping bounds the address space that a load maps for accounts that the header announces and the file may lack.
+const maxPagesPerMapping = 128
+
 func (l *Ledger) readAccounts(frames *frameReader, accountCount uint64) error {
 	if err := l.readPages(&accountReader{frames: frames, remainingCount: accountCount}, accountCount); err != nil {
 		return err
@@ -57,6 +60,10 @@ func (l *Ledger) readPages(reader *accountReader, accountCount uint64) (err erro
 	for range cap(buffers) {
 		buffers <- nil
 	}
+	pageCount, pageLength := int((accountCount+uint64(recordsPerPage)-1)/uint64(recordsPerPage)), minRecordCount
+	for uint64(pageLength) < min(accountCount, uint64(recordsPerPage)) {
+		pageLength *= 2
+	}
 	for table := &l.accounts; uint64(table.count) < accountCount; {
 		count, buffer := int(min(accountCount-uint64(table.count), uint64(recordsPerPage))), <-buffers
 		if buffer == nil {
@@ -66,12 +73,12 @@ func (l *Ledger) readPages(reader *accountReader, accountCount uint64) (err erro
 		if err = reader.fill(encoded); err != nil {
 			break
 		}
-		pageLength := minRecordCount
-		for uint64(pageLength) < min(accountCount, uint64(recordsPerPage)) {
-			pageLength *= 2
+		pageIndex := int(table.count / recordsPerPage)
+		if pageIndex == len(table.pages) {
+			table.pages = append(table.pages, allocateArrays[accountRecord](min(pageCount-pageIndex, maxPagesPerMapping), pageLength)...)
 		}
-		page := allocateArray[accountRecord](pageLength, forThroughput)
-		table.pages, table.count = append(table.pages, page), table.count+uint32(count)
+		page := table.pages[pageIndex]
+		table.count += uint32(count)
 		workers.Go(func() error {
 			supply, isOverflow := decodeAccounts(encoded, page.elements[:count])
 			buffers <- buffer

@@ -5,9 +5,7 @@ package node
 import (
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
-	"net"
 	"net/http"
 	"time"
 
@@ -26,7 +24,6 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 	"github.com/zamora-pay/zanzibar/internal/storage/archive/archiveapi"
 	"github.com/zamora-pay/zanzibar/internal/storage/archive/archiveclient"
-	"github.com/zamora-pay/zanzibar/internal/storage/datadir"
 )
 
 // drainTimeout bounds the wait for the calls in flight at a graceful stop.
@@ -133,22 +130,6 @@ func (p *process) drain() {
 
 // runTask runs a task that cannot fail until the process ends.
 func (p *process) runTask(task func()) { p.tasks.Go(func() error { task(); return nil }) }
-
-func (p *process) listen(field, address string) (net.Listener, error) {
-	listener, err := new(net.ListenConfig).Listen(p.ctx, "tcp", address)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", field, err)
-	}
-	return listener, nil
-}
-
-func (p *process) openDataDirectory() (*datadir.Directory, error) {
-	directory, err := datadir.Open(p.DataDirectory, p.ID, p.Genesis.ComputeHash())
-	if err == nil {
-		p.closers = append(p.closers, directory.Close)
-	}
-	return directory, err
-}
 
 // newMesh returns a mesh that is closed with the process. Only the mesh with a registerer is monitored.
 func (p *process) newMesh(registerer prometheus.Registerer, handler func(wire.Address, wire.Message), onIdle func(wire.Address)) *transport.Mesh {

@@ -46,6 +46,10 @@ type verifyJob struct {
 	remainingCount atomic.Int64
 	// errors holds the reason for each invalid payment.
 	errors []error
+	// isProbe is set for a route probe. submit must not be read after its delivery.
+	isProbe bool
+	// isFinished is set, under the queue's lock, once a job of the workers holds back no route probe.
+	isFinished bool
 }
 
 type checkQueueOptions struct {
@@ -70,7 +74,9 @@ type checkQueue struct {
 	wake chan struct{}
 	mu   struct {
 		sync.Mutex
-		jobs      []*verifyJob
+		jobs []*verifyJob
+		// started holds the jobs that have left jobs for the workers, in order, from the oldest unfinished one on.
+		started   []*verifyJob
 		byteCount int
 		backlog   backlogMonitor
 		// activeCount is the number of workers that were woken and have not yet found the queue empty.
@@ -133,11 +139,12 @@ func (q *checkQueue) run(ctx context.Context) {
 // goroutine, which saves two thread wake-ups. The caller then arranges a step.
 func (q *checkQueue) add(from wire.Address, submit *wire.Submit) {
 	job := &verifyJob{from: from, submit: submit, queuedAt: time.Now(), byteCount: wire.EstimateBytes(submit), errors: make([]error, len(submit.Payments))}
+	job.isProbe = submit.RouteProbe != nil
 	job.remainingCount.Store(int64(len(submit.Payments)))
 	// A producer or a verifier has checked the signatures of forwarded and of abandoned payments, so the rest is little work and must not be thrown away.
 	if from.Lane == wire.LanePeer || from.Node.Role == wire.RoleVerifier ||
 		from.Node.Role == wire.RoleProducer && submit.RouteProbe == nil && !slices.ContainsFunc(submit.Payments, lacksSender) {
-		q.verifyChunk(job, 0, len(submit.Payments))
+		q.verifyInline(job)
 		return
 	}
 	q.mu.Lock()
@@ -145,7 +152,7 @@ func (q *checkQueue) add(from wire.Address, submit *wire.Submit) {
 	// A route probe always waits for a worker, so that it shows whether the workers get CPU time.
 	if isIdle && submit.RouteProbe == nil && job.byteCount <= maxInlineVerifyBytes && from.Node != q.self && !q.mu.backlog.isRecentlyOverloaded(job.queuedAt) {
 		q.mu.Unlock()
-		q.verifyChunk(job, 0, len(submit.Payments))
+		q.verifyInline(job)
 		return
 	}
 	q.mu.backlog.add(job.queuedAt, len(job.errors))
@@ -188,32 +195,74 @@ func (q *checkQueue) isOverloaded(now time.Time) bool {
 
 // workOnce checks one chunk, and reports whether there was one.
 func (q *checkQueue) workOnce() bool {
+	job, start, end := q.takeChunk()
+	if job != nil {
+		q.finishChunk(job, start, end)
+	}
+	return job != nil
+}
+
+// takeChunk returns the next range of payments for a worker, or a nil job if the worker must go idle.
+func (q *checkQueue) takeChunk() (job *verifyJob, start, end int) {
 	q.mu.Lock()
+	defer q.mu.Unlock()
 	if len(q.mu.jobs) == 0 {
 		q.mu.activeCount--
-		q.mu.Unlock()
-		return false
+		return nil, 0, 0
 	}
-	job := q.mu.jobs[0]
-	start := job.nextIndex
-	end := min(start+verifyChunkCount, len(job.errors))
+	job = q.mu.jobs[0]
+	start, end = job.nextIndex, min(job.nextIndex+verifyChunkCount, len(job.errors))
 	q.mu.backlog.serve(end - start)
 	if job.nextIndex = end; end == len(job.errors) {
 		q.mu.jobs[0], q.mu.jobs, q.mu.byteCount = nil, q.mu.jobs[1:], q.mu.byteCount-job.byteCount
+		q.mu.started = append(q.mu.started, job)
 	}
-	q.mu.Unlock()
-	if q.verifyChunk(job, start, end) {
-		q.onWorkerDelivery()
-	}
-	return true
+	return job, start, end
 }
 
-// verifyChunk checks some payments of job. If they were its last, it delivers the job and reports true.
+// finishChunk checks a result of takeChunk. It delivers a route probe only after all earlier jobs: a probe that
+// overtook the chunk of a preempted worker would report progress on a route whose payments wait.
+func (q *checkQueue) finishChunk(job *verifyJob, start, end int) {
+	if !q.verifyChunk(job, start, end) {
+		return
+	}
+	if !job.isProbe {
+		q.deliverJob(job)
+	}
+	for _, probe := range q.markFinished(job) {
+		q.deliverJob(probe)
+	}
+	q.onWorkerDelivery()
+}
+
+// markFinished returns the route probes that no earlier job holds back any more.
+func (q *checkQueue) markFinished(job *verifyJob) (probes []*verifyJob) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	count := 0
+	for job.isFinished = true; count < len(q.mu.started) && q.mu.started[count].isFinished; count++ {
+		if finished := q.mu.started[count]; finished.isProbe {
+			probes = append(probes, finished)
+		}
+	}
+	q.mu.started = slices.Delete(q.mu.started, 0, count)
+	return probes
+}
+
+// verifyInline checks and delivers a whole job on the caller's goroutine.
+func (q *checkQueue) verifyInline(job *verifyJob) {
+	q.verifyChunk(job, 0, len(job.errors))
+	q.deliverJob(job)
+}
+
+// verifyChunk checks some payments of job, and reports whether they were its last.
 func (q *checkQueue) verifyChunk(job *verifyJob, start, end int) bool {
 	q.checkPayments(job.from.Node, job.submit.Payments[start:end], job.errors[start:end])
-	if job.remainingCount.Add(int64(start-end)) != 0 {
-		return false
-	}
+	return job.remainingCount.Add(int64(start-end)) == 0
+}
+
+// deliverJob passes on the valid payments of a checked job, and refuses the others.
+func (q *checkQueue) deliverJob(job *verifyJob) {
 	if probe := job.submit.RouteProbe; probe != nil {
 		probe.QueueTime += monotime.ToMicroseconds(time.Since(job.queuedAt))
 	}
@@ -230,7 +279,6 @@ func (q *checkQueue) verifyChunk(job *verifyJob, start, end int) bool {
 	if job.submit.Payments = valid; (len(valid) > 0 || job.submit.RouteProbe != nil) && !q.deliver(job.from, job.submit) {
 		q.refuseOverload(job, valid)
 	}
-	return true
 }
 
 // checkPayments sets the Payment and the Sender of each submission, or the element of errs with its index.

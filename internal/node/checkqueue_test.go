@@ -48,3 +48,28 @@ func TestSenderThatAGatewayNamesIsNeverTrusted(t *testing.T) {
 	require.Equal(t, payment.Sender, delivered.Sender)
 	require.Equal(t, payment.Sender, delivered.Payment.Sender)
 }
+
+func TestRouteProbeWaitsForAPreemptedWorker(t *testing.T) {
+	network := chainfixture.NewNetwork(1)
+	var delivered []*wire.Submit
+	queue := newCheckQueue(checkQueueOptions{
+		genesis: network.Genesis, self: wire.Producer(0), onWorkerDelivery: func() {},
+		deliver: func(_ wire.Address, submit *wire.Submit) bool { delivered = append(delivered, submit); return true },
+	})
+	earlier, probe, later := new(wire.Submit), &wire.Submit{RouteProbe: new(wire.RouteProbe)}, new(wire.Submit)
+	for nonce := range uint64(2 * verifyChunkCount) {
+		earlier.Payments = append(earlier.Payments, wire.Submission{Raw: network.SignPayment(0, nonce, common.Address{1}, 1, nil).Raw})
+	}
+	later.Payments = append(later.Payments, earlier.Payments[0])
+	for _, submit := range []*wire.Submit{earlier, probe, later} {
+		queue.add(wire.Address{Node: wire.Gateway(0), Lane: wire.LaneClient}, submit)
+	}
+
+	heldJob, start, end := queue.takeChunk()
+	for queue.workOnce() {
+	}
+	require.Equal(t, []*wire.Submit{later}, delivered, "payments do not wait for the held chunk")
+	queue.finishChunk(heldJob, start, end)
+	require.Equal(t, []*wire.Submit{later, earlier, probe}, delivered)
+	require.Empty(t, queue.mu.started)
+}

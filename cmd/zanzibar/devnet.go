@@ -78,7 +78,8 @@ func newDevnetFaultCommand(directory *string) *cobra.Command {
   stop NODES                   SIGTERM
   kill NODES                   SIGKILL
   pause NODES                  SIGSTOP
-  resume NODES                 SIGCONT
+  throttle NODES PERCENT       let them run for only that share of every 100 ms
+  resume NODES                 SIGCONT; also ends a throttle
   start NODES                  start again; the devnet restarts nothing by itself
   wipe NODES                   kill, and erase the data
   renew NODES SECONDS          issue certificates that expire after that time

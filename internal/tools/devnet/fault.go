@@ -16,6 +16,9 @@ const OneWayFlag = "--one-way"
 // RenewAction replaces certificates. It changes neither a process nor a link.
 const RenewAction = "renew"
 
+// ThrottleAction starves a process of CPU time.
+const ThrottleAction = "throttle"
+
 const (
 	leaderSelector       = "leader"
 	maxDelayMilliseconds = 600_000
@@ -35,7 +38,7 @@ var faultSyntaxes = map[string]faultSyntax{
 	"start": {"NODES", 1, 0}, "wipe": {"NODES", 1, 0}, "freeze": {"GATEWAYS", 1, 0},
 	"cut": {"[--one-way] FROM TO", 2, 0}, "heal": {"[FROM TO]", 2, 0},
 	"delay": {"FROM TO MILLISECONDS", 2, maxDelayMilliseconds}, "loss": {"FROM TO PERCENT", 2, 100},
-	RenewAction: {"NODES SECONDS", 1, maxValiditySeconds},
+	RenewAction: {"NODES SECONDS", 1, maxValiditySeconds}, ThrottleAction: {"NODES PERCENT", 1, 100},
 }
 
 // ListActions returns the names of the fault actions.
@@ -52,7 +55,7 @@ type Fault struct {
 	// Selectors holds NODES, or FROM and TO. Each is a list of node names, plural roles and "leader".
 	Selectors [][]string
 	IsOneWay  bool
-	// Amount is the milliseconds of a delay, the percent of a loss, or the seconds for which a certificate is valid.
+	// Amount is the milliseconds of a delay, the percent of a loss or a throttle, or the seconds for which a certificate is valid.
 	Amount float64
 }
 

@@ -29,7 +29,10 @@ type FaultResult struct {
 // applyFault returns when fault is in force.
 func (s *supervisor) applyFault(ctx context.Context, fault *Fault) (*FaultResult, error) {
 	action, isProcessAction := processActions[fault.Action]
-	if fault.Action == RenewAction {
+	switch fault.Action {
+	case ThrottleAction:
+		action, isProcessAction = func(process *nodeProcess) error { return process.throttle(fault.Amount) }, true
+	case RenewAction:
 		validity := time.Duration(fault.Amount * float64(time.Second))
 		action, isProcessAction = func(process *nodeProcess) error { return s.cluster.RenewCertificate(process.id, validity) }, true
 	}

@@ -34,6 +34,8 @@ type child struct {
 	isPaused   atomic.Bool
 	// isExitExpected is set once the supervisor has sent a signal that ends the process.
 	isExitExpected atomic.Bool
+	// cancelThrottle is nil unless the process has been throttled. The node's actionMu guards it.
+	cancelThrottle func()
 }
 
 func (c *child) hasExited() bool {
@@ -59,7 +61,7 @@ type nodeProcess struct {
 	// onUnexpectedExit is called when the process ends without the supervisor's doing.
 	onUnexpectedExit func(process *nodeProcess, exitStatus string)
 
-	// actionMu serializes start, pause, resume and wipe. Signals that end the process do not wait for it.
+	// actionMu serializes start, pause, resume, throttle and wipe. Signals that end the process do not wait for it.
 	actionMu sync.Mutex
 	current  atomic.Pointer[child]
 }
@@ -151,6 +153,7 @@ func (p *nodeProcess) setPaused(isPaused bool) error {
 	if current == nil || current.hasExited() {
 		return nil
 	}
+	current.endThrottle()
 	if isPaused {
 		current.signal(syscall.SIGSTOP)
 		waitUntilPaused(current.process.Pid)

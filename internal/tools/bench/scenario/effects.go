@@ -109,7 +109,9 @@ var effects = map[string]effect{
 }
 
 // impliedEffects are checked after the actions that act on processes.
-var impliedEffects = map[string]string{"stop": "down", "kill": "down", "pause": "down", "wipe": "down", "start": "up", "resume": "up"}
+var impliedEffects = map[string]string{
+	"stop": "down", "kill": "down", "pause": "down", "wipe": "down", "start": "up", "resume": "up", devnet.ThrottleAction: "up",
+}
 
 func listEffectNames() []string { return slices.Sorted(maps.Keys(effects)) }
 

@@ -138,7 +138,7 @@ func (r *runner) runStep(ctx context.Context, stepIndex int) error {
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
-	fault := checker.Fault{InForceAt: r.session.GetTime(), Text: "no action"}
+	fault := checker.Fault{BeganAt: r.session.GetTime(), InForceAt: r.session.GetTime(), Text: "no action"}
 	if step.Action != "" {
 		var err error
 		if fault, err = r.applyAction(ctx, step.Action); err != nil {
@@ -251,7 +251,7 @@ func (r *runner) trackFault(fault *checker.Fault) {
 		switch fault.Action {
 		case "start", "resume":
 			delete(r.undoVerbs, name)
-		case "pause":
+		case "pause", devnet.ThrottleAction:
 			r.undoVerbs[name] = "resume"
 		default:
 			r.undoVerbs[name] = "start"

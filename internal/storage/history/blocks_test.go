@@ -199,7 +199,7 @@ func FuzzCertificateSlot(f *testing.F) {
 		binary.BigEndian.PutUint16(slot[6:], uint16(len(encoded))+extraLength)
 		copy(slot[certificateHeaderBytes:], encoded)
 		binary.BigEndian.PutUint32(slot, diskio.ComputeChecksum(slot[4:]))
-		if certificate := store.readSlot(bytes.NewReader(slot), 0, batch.Block); certificate != nil {
+		if certificate := store.readSlot(bytes.NewReader(slot), 0, batch.Block).certificate; certificate != nil {
 			require.Equal(t, batch.Block, certificate.Prefix.Position.Block)
 			require.True(t, bytes.HasPrefix(slot[certificateHeaderBytes:], chain.MustEncodeRLP(certificate)))
 		}

@@ -59,8 +59,9 @@ func (c *Certificates) getDetachedPath(number uint64) string {
 // Read returns the certificates of a block that are stored and not corrupt.
 func (c *Certificates) Read(number uint64) (chain.BlockCertificates, error) {
 	c.mu.RLock()
-	stored, _, err := c.readAttached(number)
+	slots, err := c.readSlots(number)
 	c.mu.RUnlock()
+	stored := chain.BlockCertificates{Block: number, Attached: slots[slots.getGreaterIndex()].certificate}
 	if err != nil {
 		return stored, err
 	}
@@ -68,24 +69,40 @@ func (c *Certificates) Read(number uint64) (chain.BlockCertificates, error) {
 	return stored.Merge(detached), err
 }
 
-// readAttached returns the greater certificate of the two slots, and the index of its file in slotSuffixes.
-// If both are empty, that index is 1.
-func (c *Certificates) readAttached(number uint64) (_ chain.BlockCertificates, fileIndex int, _ error) {
-	best, fileIndex := chain.BlockCertificates{Block: number}, 1
+// certificateSlot is the content of one slot. certificate is nil if the slot is empty, corrupt or unreadable.
+type certificateSlot struct {
+	certificate *chain.Certificate
+	isCorrupt   bool
+}
+
+func (s certificateSlot) getCount() uint32 {
+	return chain.BlockCertificates{Attached: s.certificate}.GetAttachedCount()
+}
+
+// slotPair holds the slots of one block, in the order of slotSuffixes.
+type slotPair [len(slotSuffixes)]certificateSlot
+
+// getGreaterIndex returns the index of the slot with the greater certificate. If both are empty it is 1, so the first write goes to slot 0.
+func (p slotPair) getGreaterIndex() int {
+	if p[0].certificate != nil && p[0].getCount() >= p[1].getCount() {
+		return 0
+	}
+	return 1
+}
+
+func (c *Certificates) readSlots(number uint64) (slots slotPair, _ error) {
 	for index, suffix := range slotSuffixes {
 		path, offset := c.locateSlot(number, suffix)
 		file, err := os.Open(path)
 		if errors.Is(err, fs.ErrNotExist) {
 			continue
 		} else if err != nil {
-			return best, 0, err
+			return slots, err
 		}
-		if stored := c.readSlot(file, offset, number); stored != nil && stored.Prefix.Position.Count > best.GetAttachedCount() {
-			best.Attached, fileIndex = stored, index
-		}
+		slots[index] = c.readSlot(file, offset, number)
 		_ = file.Close()
 	}
-	return best, fileIndex, nil
+	return slots, nil
 }
 
 func (c *Certificates) readDetached(number uint64) (chain.BlockCertificates, error) {
@@ -96,12 +113,15 @@ func (c *Certificates) readDetached(number uint64) (chain.BlockCertificates, err
 	return chain.BlockCertificates{Block: number, Detached: detached}, err
 }
 
-func (c *Certificates) readSlot(file io.ReaderAt, offset int64, number uint64) *chain.Certificate {
+func (c *Certificates) readSlot(file io.ReaderAt, offset int64, number uint64) certificateSlot {
 	slot, certificate := make([]byte, c.slotBytes), new(chain.Certificate)
-	if readAt(file, slot, offset) != nil || !decodeSlot(slot, certificate) || certificate.Prefix.Position.Block != number {
-		return nil
+	if readAt(file, slot, offset) != nil {
+		return certificateSlot{}
 	}
-	return certificate
+	if !decodeSlot(slot, certificate) || certificate.Prefix.Position.Block != number || certificate.Prefix.Position.Count == 0 {
+		return certificateSlot{isCorrupt: isSlotCorrupt(slot)}
+	}
+	return certificateSlot{certificate: certificate}
 }
 
 // Write durably stores each certificate that promises more than the stored ones of its block. After a failed sync,
@@ -140,13 +160,14 @@ func (c *Certificates) writeDetached(certificates chain.BlockCertificates) error
 
 func (c *Certificates) writeSlot(certificate *chain.Certificate, changedPaths map[string]bool) error {
 	number := certificate.Prefix.Position.Block
-	stored, fileIndex, err := c.readAttached(number)
+	slots, err := c.readSlots(number)
 	if err != nil {
 		return err
 	}
-	if stored.Attached != nil && stored.GetAttachedCount() >= certificate.Prefix.Position.Count {
+	fileIndex := slots.getGreaterIndex()
+	if stored := slots[fileIndex]; stored.certificate != nil && stored.getCount() >= certificate.Prefix.Position.Count {
 		// A torn write of the same bytes changes nothing.
-		certificate = stored.Attached
+		certificate = stored.certificate
 	} else {
 		fileIndex = 1 - fileIndex
 	}
@@ -161,7 +182,7 @@ func (c *Certificates) writeSlot(certificate *chain.Certificate, changedPaths ma
 	}
 	defer file.Close()
 	changedPaths[path] = true
-	if previous := make([]byte, c.slotBytes); readAt(file, previous, offset) == nil && isSlotCorrupt(previous) {
+	if slots[fileIndex].isCorrupt {
 		c.overwrittenCorruptPaths[path] = true
 	}
 	c.mu.Lock()

@@ -73,29 +73,39 @@ func (r stateRecorder) Append(block *chain.Block) {
 	r.Archiver.Append(block)
 }
 
-// downloadBlockOrSnapshot returns a block, or installs a snapshot if the block is pruned or far from the head.
+// downloadBlockOrSnapshot returns the block with that number. If that block is pruned, or the replay from it to the head
+// would be too long, it installs a snapshot instead and returns nil, after which the state machine requests a later block.
 func (g *gatewayState) downloadBlockOrSnapshot(ctx context.Context, number uint64) (*chain.Block, error) {
-	f, lagBlockCount := g.follower, uint64(0)
-	if status := f.monitor.gateway.Load(); status != nil && status.KnownFinalHeight > number {
+	lagBlockCount := uint64(0)
+	if status := g.follower.monitor.gateway.Load(); status != nil && status.KnownFinalHeight > number {
 		lagBlockCount = status.KnownFinalHeight - number
 	}
-	var block *chain.Block
-	if lagBlockCount < maxReplayBlockCount {
-		var err error
-		if block, err = g.downloads.GetBlock(ctx, number); err != nil && !errors.Is(err, chainview.ErrPruned) {
-			return nil, err
-		} else if err == nil && lagBlockCount*uint64(block.SealEntry().Count) < g.maxReplayPaymentCount {
-			return block, nil
-		}
+	if lagBlockCount >= maxReplayBlockCount {
+		return nil, g.installSnapshot()
 	}
+	block, err := g.downloads.GetBlock(ctx, number)
+	if errors.Is(err, chainview.ErrPruned) {
+		return nil, g.installSnapshot()
+	} else if err != nil {
+		return nil, err
+	}
+	// Without a snapshot, a long replay still makes progress.
+	if isReplayLong := lagBlockCount*uint64(block.SealEntry().Count) >= g.maxReplayPaymentCount; isReplayLong && g.installSnapshot() == nil {
+		return nil, nil
+	}
+	return block, nil
+}
+
+// installSnapshot downloads a producer's snapshot, and schedules it as the state of the follower.
+func (g *gatewayState) installSnapshot() error {
+	f := g.follower
 	state, final, err := g.stored.DownloadSnapshot(f.ctx)
-	if err != nil && block != nil {
-		return block, nil
-	} else if err == nil {
-		f.loop.schedule(func(now monotime.Time) {
-			f.machine.InstallSnapshot(now, state, final)
-			f.keys.Final.SetChanges(f.machine.Replica().View().GetFinalSchedule(f.Genesis).Changes)
-		})
+	if err != nil {
+		return err
 	}
-	return nil, err
+	f.loop.schedule(func(now monotime.Time) {
+		f.machine.InstallSnapshot(now, state, final)
+		f.keys.Final.SetChanges(f.machine.Replica().View().GetFinalSchedule(f.Genesis).Changes)
+	})
+	return nil
 }

@@ -57,7 +57,7 @@ and removes all of the leader's extra load, which would otherwise grow with the 
 | A connection's subscriptions share a heartbeat shard. | 100 subscriptions got 12 writes per period. | S above: 5.1 to 3.9 cores, with the inline writes. |
 | A payment's response is written inside the step while at most 8 payments wait. | It saves a wake-up. | 50 to 27 µs per call below. On the shared devnet, three alternating runs gave a p50 of 3.6, 3.1 and 7.2 against 10.1, 2.9 and 5.5 without: not resolved. |
 | A large HTTP response is written directly. | It went through a pipe, and a system call per 4 KiB. | 13 to 8 µs per payment in batches of 100. |
-| The descriptor table is grown at the start. | A loop of `dup` in a process with two threads stalled for 20 to 36 ms at 256, 512, 1,024, 2,048 and 4,096. | Not measured on a node. |
+| The descriptor table is grown at the start. | A loop of `dup` in a process with two threads stalled for 20 to 36 ms at 256, 512, 1,024, 2,048 and 4,096. | See [below](#the-descriptor-table-alone). |
 
 CPU per call of the wallet API and a minimal client in one process, in µs, with a backend that answers at once. Shared, 2 threads, three
 alternating runs. The harness was `BenchmarkCall` of `internal/api/jsonrpc` with the real handlers.
@@ -149,3 +149,16 @@ Ten minutes earlier, another sandbox made its vCPUs wait for 14 to 22% of the ti
 had these p99s: `de3c3e5` 90, 205 and 62; main 86, 102 and 42; main without preferred CPUs 30, 65 and 31; and with them for all but the gateways 65, 32
 and 58. Preferred CPUs seem to hurt on such a host, perhaps because a confined node cannot leave a vCPU that is not running. The host's load varied too
 much to be sure.
+
+## The descriptor table alone
+
+A fresh devnet with one gateway got 9,000 connections at 3,000/s, open loop. Each called `eth_chainId` once and stayed open. Latency runs from the scheduled connect to
+the response. The builds with and without `fdtable.Reserve` ran alternately, on loopback, on a 32-vCPU AMD EPYC VM shared with other work (load average 24 to 31). No disk write is involved.
+
+| Runs 1 to 4 | p50, ms | p99, ms | Worst, ms | Connections over 10 ms |
+| --- | --- | --- | --- | --- |
+| With | 0.66, 0.60, 0.56, 0.54 | 10.6, 3.8, 4.6, 31.1 | 17, 15, 12, 61 | 100, 20, 1, 179 |
+| Without | 0.69, 0.67, 0.61, 0.73 | 29.6, 26.7, 22.2, 25.1 | 39, 41, 40, 36 | 392, 423, 366, 576 |
+
+It stays: 25 lines and 1 MiB of kernel memory. It had fewer slow connections in all four pairs, and a lower p99 in three. The fourth run's stall was not traced.
+The gain comes only once per process, while its connection count first grows, as when clients reconnect after a gateway's restart.

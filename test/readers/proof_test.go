@@ -4,14 +4,15 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/zamora-pay/zanzibar/client"
 	"github.com/zamora-pay/zanzibar/internal/tools/devnet/devnettest"
+	auditrecord "github.com/zamora-pay/zanzibar/test/audit/record"
 )
 
 // TestProofThatOnlyAGatewayHoldsReachesEveryNode kills all producers while a certificate is in memory only.
@@ -31,9 +32,14 @@ func TestProofThatOnlyAGatewayHoldsReachesEveryNode(t *testing.T) {
 		receipt = pay(t, wallet, merchant)
 	}
 	cluster.Fault("kill", "producers,brokers,gateway-1,gateway-2")
-	cluster.Fault("pause", "gateway-0")
 	// Probes carry a gateway's certificates for 5 s after it has lost the leader. With the log down, none is issued again.
-	time.Sleep(6 * time.Second)
+	const certificateOfferSeconds = 5
+	holder := cluster.GetNode("gateway-0")
+	require.Eventually(t, func() bool {
+		metrics, err := auditrecord.FetchMetrics(t.Context(), holder.MetricsURL)
+		return err == nil && slices.Max(metrics["zanzibar_leader_progress_age_seconds"]) > certificateOfferSeconds+1
+	}, testTimeout, pollInterval)
+	cluster.Fault("pause", holder.Name)
 	cluster.Fault("start", "producers,gateway-1,gateway-2")
 	restarted := newClient(t, cluster.GetNode("gateway-1").RPCURL)
 	require.Eventually(t, func() bool { return uint64(getHeights(t, restarted).FinalHeight) > receipt.BlockNumber }, testTimeout, pollInterval)

@@ -184,6 +184,7 @@ func TestReadersThatSwitchGateways(t *testing.T) {
 				go func() {
 					random := rand.New(rand.NewPCG(seed, 1+gatewayIndex))
 					for index, next := range revisions {
+						// The random arrival times are the workload: they vary the interleaving with the reader. No assertion depends on them.
 						time.Sleep(time.Duration(random.IntN(4000)) * time.Microsecond)
 						if random.Uint64N(3) >= gatewayIndex || index == len(revisions)-1 {
 							gateway.Publish(next.branch, next.last)

@@ -166,12 +166,15 @@ func TestLossStallsButNeitherDropsNorReorders(t *testing.T) {
 		n.waitForLink(n.producer, lane)
 
 		n.SetLoss(n.gateway.asSet(), n.producer.asSet(), 5)
-		for nonce := range uint64(100) {
-			n.producer.Send(n.gateway.on(lane), &wire.LogRead{Nonce: nonce})
-			time.Sleep(time.Millisecond)
-		}
-		for nonce := range uint64(100) {
-			require.Equal(t, &wire.LogRead{Nonce: nonce}, n.gateway.receive())
+		// A segment holds at most windowSize messages, so at least 100 segments can be lost while later ones are in flight.
+		const windowSize, messageCount = 4, 400
+		for nonce := range uint64(messageCount + windowSize) {
+			if nonce >= windowSize {
+				require.Equal(t, &wire.LogRead{Nonce: nonce - windowSize}, n.gateway.receive())
+			}
+			if nonce < messageCount {
+				n.producer.Send(n.gateway.on(lane), &wire.LogRead{Nonce: nonce})
+			}
 		}
 	})
 }

@@ -71,4 +71,3 @@ Both are in the commit "Try background flushes for busy loops, and huge pages fo
 - Moving Merkle accumulation (0.8 s of `CutBatch`'s 6.2 s) and `GetChanges` (1.1 s) off the leader's loop.
 - Moving the encoding of answers (17% of a gateway's loop) off that loop, and prefetching for `FindSlot` (13%).
 
-The experimental build of the later runs, with `--ramp-up`, background flushing and huge pages, is on the branch `experiment-background-flush`, not on main.

@@ -63,8 +63,8 @@ type sealer struct {
 	outbox                         *transport.Outbox
 	peers, log, control, submitted *mailbox[envelope]
 	statusAt                       monotime.Time
-	// publishedSeal is the argument of the last PublishSeal.
-	publishedSeal publication[*chain.Entry]
+	// publishedBlock is the argument of the last PublishBlock.
+	publishedBlock publication[*chain.Block]
 	// downloadingBlock is the argument of the pending RequestBlock, or 0.
 	downloadingBlock uint64
 	// unresolvedBatches is the machine's list after the last step. Only readers use unresolvedIndex.
@@ -79,7 +79,7 @@ func (p *process) startProducer() error {
 		peers: newMailbox[envelope](loop, messageMailboxBytes), log: newMailbox[envelope](loop, controlMailboxBytes),
 		control: newMailbox[envelope](loop, controlMailboxBytes), submitted: newMailbox[envelope](loop, paymentMailboxBytes),
 	}
-	s.PublishSeal(nil)
+	s.PublishBlock(nil)
 	s.authenticator = linkauth.New(p.ID.Role, p.keys.Links)
 	s.remote = p.newArchiveClient(s.follower.getLeader)
 	s.downloads = s.remote.NewCatchUp(p.ctx)

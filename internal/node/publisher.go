@@ -5,10 +5,10 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
 )
 
-var _ chainview.SealPublisher = (*backend)(nil)
+var _ chainview.BlockPublisher = (*backend)(nil)
 
-// PublishSeal implements producer.Environment.
-func (s *sealer) PublishSeal(seal *chain.Entry) { s.publishedSeal.publish(seal) }
+// PublishBlock implements producer.Environment.
+func (s *sealer) PublishBlock(block *chain.Block) { s.publishedBlock.publish(block) }
 
 // GetShownFinalHeight implements producer.Environment.
 func (s *sealer) GetShownFinalHeight() uint64 {
@@ -16,10 +16,10 @@ func (s *sealer) GetShownFinalHeight() uint64 {
 	return view.Final.Block
 }
 
-// GetPublishedSeal implements chainview.SealPublisher.
-func (b *backend) GetPublishedSeal() (*chain.Entry, <-chan struct{}) {
+// GetPublishedBlock implements chainview.BlockPublisher.
+func (b *backend) GetPublishedBlock() (*chain.Block, <-chan struct{}) {
 	if b.follower.local == nil {
 		return nil, nil
 	}
-	return b.follower.local.publishedSeal.get()
+	return b.follower.local.publishedBlock.get()
 }

@@ -69,7 +69,7 @@ func (m *Machine) finalize(now monotime.Time) {
 	m.rotation.HandleFinalized(now)
 	if m.publishedSeal != nil && m.tree.Get(m.publishedSeal.Hash) == nil {
 		m.publishedSeal = nil
-		m.environment.PublishSeal(nil)
+		m.environment.PublishBlock(nil)
 	}
 
 	// The embedded gateway fetches from this tree what it has not yet passed to the archive.

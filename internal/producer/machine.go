@@ -44,8 +44,8 @@ type Environment interface {
 	Resubmit(batches []*chain.Entry, firstBlock uint64)
 	// GetResubmittedCount returns the greatest n for which all payments of the first n of those batches are final or rejected.
 	GetResubmittedCount() uint64
-	// PublishSeal shows the header of this producer's newest seal to its clients, without the embedded gateway. nil withdraws it.
-	PublishSeal(seal *chain.Entry)
+	// PublishBlock serves this producer's newest block to its clients, without the embedded gateway. nil withdraws it.
+	PublishBlock(block *chain.Block)
 	// GetShownFinalHeight returns the final height in the view of the embedded gateway. Clients are shown no other seal up to it.
 	GetShownFinalHeight() uint64
 	// GetArchivedHeight returns the height up to which final blocks survive without the entry store.
@@ -100,7 +100,7 @@ type Machine struct {
 	pendingWork pendingWork
 	// isSequencing is set from an open until the sequencer has been told that the producer follows.
 	isSequencing bool
-	// publishedSeal is the argument of the last PublishSeal.
+	// publishedSeal ends the argument of the last PublishBlock.
 	publishedSeal *chain.Entry
 	// cutAt is when the last batch was cut.
 	cutAt    monotime.Time
@@ -283,7 +283,7 @@ func (m *Machine) sealBlock(now monotime.Time) (isPublished bool) {
 		return false
 	}
 	m.publishedSeal = seal
-	m.environment.PublishSeal(seal)
+	m.environment.PublishBlock(&chain.Block{Entries: m.tree.GetBlockEntries(seal)})
 	m.rotation.HandlePublished(now, seal.Block)
 	return true
 }

@@ -79,7 +79,7 @@ func (a *api) getAccount(call *jsonrpc.Call, address common.Address, selector bl
 		}
 		entry := reference.view.Head()
 		if reference.status != chainview.StatusAccepted {
-			if entry, err = a.loadSeal(newRequest(call), reference.view, reference.number); err != nil {
+			if entry, err = a.loadReferencedSeal(newRequest(call), reference); err != nil {
 				return chainview.Account{}, err
 			}
 		}

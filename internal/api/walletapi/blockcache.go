@@ -57,10 +57,12 @@ func newBlockCache(options Options) *blockCache {
 // getEncoded returns the encoding of the block that load returns. Concurrent callers share one call of load.
 func (c *blockCache) getEncoded(reference *blockReference, encoding *blockEncoding, load func() (*blockContents, error)) ([]byte, error) {
 	key := blockKey{encoding: encoding, number: reference.number}
-	switch reference.status {
-	case chainview.StatusProvisional:
+	switch {
+	case reference.published != nil:
+		key.lastEntry = reference.published.SealEntry().Hash
+	case reference.status == chainview.StatusProvisional:
 		key.lastEntry = getHeldSeal(reference.view, reference.number).Hash
-	case chainview.StatusAccepted:
+	case reference.status == chainview.StatusAccepted:
 		key.lastEntry = reference.view.Head().Hash
 	}
 	if encoded, isCached := c.encoded.Get(key); isCached {

@@ -77,7 +77,7 @@ func (a *api) getBlockTransactionCount(call *jsonrpc.Call) ([]byte, error) {
 	if reference.status == chainview.StatusAccepted {
 		return appendQuantity(nil, "", uint64(buildPendingBlock(reference).getPaymentCount())), nil
 	}
-	seal, err := a.loadSeal(call.Context(), reference.view, reference.number)
+	seal, err := a.loadReferencedSeal(call.Context(), reference)
 	if err != nil {
 		return nil, err
 	}
@@ -138,6 +138,13 @@ func (a *api) loadSeal(ctx context.Context, view *chainview.View, number uint64)
 	return a.backend.GetFinalSeal(ctx, number)
 }
 
+func (a *api) loadReferencedSeal(ctx context.Context, reference *blockReference) (*chain.Entry, error) {
+	if reference.published != nil {
+		return reference.published.SealEntry(), nil
+	}
+	return a.loadSeal(ctx, reference.view, reference.number)
+}
+
 // loadEntries returns the entries of a block of view, sealed or open.
 func (a *api) loadEntries(ctx context.Context, view *chainview.View, number uint64) ([]*chain.Entry, error) {
 	if entries := view.GetEntries(number); len(entries) > 0 || number > view.Final.Block {
@@ -154,12 +161,19 @@ func (a *api) loadBlock(ctx context.Context, reference *blockReference) (*blockC
 	if reference.status == chainview.StatusAccepted {
 		return buildPendingBlock(reference), nil
 	}
+	if reference.published != nil {
+		return buildSealedBlock(reference.published.Entries, reference.status), nil
+	}
 	entries, err := a.loadEntries(ctx, reference.view, reference.number)
 	if err != nil {
 		return nil, err
 	}
+	return buildSealedBlock(entries, reference.status), nil
+}
+
+func buildSealedBlock(entries []*chain.Entry, status chainview.Status) *blockContents {
 	seal := entries[len(entries)-1].Seal()
-	return &blockContents{header: seal.Header, status: reference.status, hash: seal.BlockHash, entries: entries}, nil
+	return &blockContents{header: seal.Header, status: status, hash: seal.BlockHash, entries: entries}
 }
 
 // buildPendingBlock returns the open block. The roots that its seal will hold are not known yet, and are zero.

@@ -14,7 +14,7 @@ func (a *api) getHeader(call *jsonrpc.Call) ([]byte, error) {
 	if reference == nil {
 		return nil, err
 	}
-	entry, err := a.loadSeal(call.Context(), reference.view, reference.number)
+	entry, err := a.loadReferencedSeal(call.Context(), reference)
 	if err != nil {
 		return nil, err
 	}

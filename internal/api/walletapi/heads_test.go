@@ -9,7 +9,39 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
+	"github.com/zamora-pay/zanzibar/internal/testing/chainfixture"
 )
+
+// publishOwnBlock publishes the block that ends the branch, which no view holds yet.
+func (n *testNode) publishOwnBlock() {
+	head, entries := n.branch.Head(), n.branch.Entries
+	n.PublishBlock(&chain.Block{Entries: entries[len(entries)-1-int(head.Offset):]})
+}
+
+func TestOwnBlockIsServedWithoutAFreshView(t *testing.T) {
+	node := startTestNode(t)
+	node.branch.OpenSoloEpoch()
+	payment := node.branch.AddTransfers(chainfixture.Transfer{Sender: 1}).Payments()[0]
+	seal := node.branch.Seal().Seal()
+	node.publishOwnBlock()
+	node.SetFreshness(chainview.Freshness{})
+
+	client := ethclient.NewClient(node.dial("/provisional"))
+	byHash, err := client.BlockByHash(t.Context(), seal.BlockHash)
+	require.NoError(t, err)
+	byNumber, err := client.BlockByNumber(t.Context(), seal.Header.Number)
+	require.NoError(t, err)
+	for _, block := range []*types.Block{byHash, byNumber} {
+		require.Equal(t, seal.BlockHash, block.Hash())
+		require.NotNil(t, block.Transaction(payment.Hash))
+	}
+	count, err := client.TransactionCount(t.Context(), seal.BlockHash)
+	require.NoError(t, err)
+	require.EqualValues(t, 1, count)
+	_, err = ethclient.NewClient(node.dial("/")).BlockByHash(t.Context(), seal.BlockHash)
+	require.Error(t, err, "the default path must serve only final blocks")
+}
 
 func TestOwnSealDoesNotWaitForTheView(t *testing.T) {
 	node := startTestNode(t)
@@ -24,7 +56,7 @@ func TestOwnSealDoesNotWaitForTheView(t *testing.T) {
 	}
 	requireFinal, requireProvisional := subscribe("/"), subscribe("/provisional")
 	first := node.branch.Seal()
-	node.PublishSeal(first)
+	node.publishOwnBlock()
 	requireProvisional(first)
 	var status struct{ SealedHeight, FinalHeight hexutil.Uint64 }
 	require.NoError(t, node.dial("/").Call(&status, "zanzibar_getStatus"))
@@ -35,7 +67,7 @@ func TestOwnSealDoesNotWaitForTheView(t *testing.T) {
 	// The first seal is not announced again, and the default path never gets the abandoned one.
 	node.branch.OpenSoloEpoch()
 	abandoned := node.branch.Seal()
-	node.PublishSeal(abandoned)
+	node.publishOwnBlock()
 	requireProvisional(abandoned)
 	node.branch = node.branch.Fork(first)
 	replacement := node.branch.Seal()

@@ -52,6 +52,8 @@ type blockReference struct {
 	number uint64
 	// status is StatusFinal, StatusProvisional, or StatusAccepted for the pending block.
 	status chainview.Status
+	// published is the block, if this producer has sealed it and view lacks it.
+	published *chain.Block
 }
 
 func referToSealedBlock(view *chainview.View, number uint64) *blockReference {
@@ -82,6 +84,9 @@ func (a *api) resolveBlock(call *jsonrpc.Call, selector blockSelector) (*blockRe
 	if reference := findHeldBlock(a.getHeldView(), selector, showsProvisional); reference != nil {
 		return reference, nil
 	}
+	if reference := a.findPublishedBlock(selector); reference != nil && call.IsProvisional() {
+		return reference, nil
+	}
 	view, barrierError := a.waitForBarrier(call)
 	if barrierError == nil {
 		if reference := findHeldBlock(view, selector, call.IsProvisional()); reference != nil {
@@ -97,6 +102,24 @@ func (a *api) resolveBlock(call *jsonrpc.Call, selector blockSelector) (*blockRe
 		return referToSealedBlock(view, number), nil
 	}
 	return nil, cmp.Or(barrierError, err)
+}
+
+// findPublishedBlock returns this producer's newest block if selector names it, or nil. It needs no fresh view, so every
+// header that the producer announces comes with its block. For a number, a block of the view takes precedence.
+func (a *api) findPublishedBlock(selector blockSelector) *blockReference {
+	block, _ := chainview.GetPublishedBlock(a.backend)
+	view := a.getHeldView()
+	if block == nil || block.Number() <= view.Final.Block {
+		return nil
+	}
+	isSelected := selector.hash == block.SealEntry().Seal().BlockHash
+	if selector.kind == selectNumber {
+		isSelected = selector.number == block.Number() && (selector.number > view.Sealed().Block || holdsSeal(view, block.SealEntry()))
+	}
+	if !isSelected {
+		return nil
+	}
+	return &blockReference{view: view, number: block.Number(), status: chainview.StatusProvisional, published: block}
 }
 
 // findHeldBlock returns a block that view proves to exist, or nil.

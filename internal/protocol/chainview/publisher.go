@@ -2,17 +2,26 @@ package chainview
 
 import "github.com/zamora-pay/zanzibar/internal/protocol/chain"
 
-// SealPublisher is a Backend in a process that may seal. Its own seals reach clients without waiting for a View.
-type SealPublisher interface {
-	// GetPublishedSeal returns the newest seal that this process wrote, or nil if there is none or a final block
+// BlockPublisher is a Backend in a process that may seal. Its own blocks reach clients without waiting for a View.
+type BlockPublisher interface {
+	// GetPublishedBlock returns the newest block that this process sealed, or nil if there is none or a final block
 	// has replaced it, and a channel that is closed when the answer changes.
-	GetPublishedSeal() (*chain.Entry, <-chan struct{})
+	GetPublishedBlock() (*chain.Block, <-chan struct{})
 }
 
-// GetPublishedSeal is that method of a backend that is a SealPublisher. For any other it returns nil twice.
-func GetPublishedSeal(backend Backend) (*chain.Entry, <-chan struct{}) {
-	if publisher, isPublisher := backend.(SealPublisher); isPublisher {
-		return publisher.GetPublishedSeal()
+// GetPublishedBlock is that method of a backend that is a BlockPublisher. For any other it returns nil twice.
+func GetPublishedBlock(backend Backend) (*chain.Block, <-chan struct{}) {
+	if publisher, isPublisher := backend.(BlockPublisher); isPublisher {
+		return publisher.GetPublishedBlock()
 	}
 	return nil, nil
+}
+
+// GetPublishedSeal returns the seal of the result of GetPublishedBlock, or nil.
+func GetPublishedSeal(backend Backend) (*chain.Entry, <-chan struct{}) {
+	block, changed := GetPublishedBlock(backend)
+	if block == nil {
+		return nil, changed
+	}
+	return block.SealEntry(), changed
 }

@@ -16,7 +16,7 @@ var Fresh = chainview.Freshness{Final: true, Provisional: true, Preconfirming: t
 
 // Backend holds the part of chainview.Backend that the reader API uses. Its other methods panic.
 type Backend struct {
-	sealPublisher
+	blockPublisher
 	chainview.Backend
 	genesis *chain.Genesis
 

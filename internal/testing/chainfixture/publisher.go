@@ -7,20 +7,20 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 )
 
-// sealPublisher implements chainview.SealPublisher.
-type sealPublisher struct {
-	publishedSeal atomic.Pointer[chain.Entry]
-	sealChanged   broadcast.Signal
+// blockPublisher implements chainview.BlockPublisher.
+type blockPublisher struct {
+	publishedBlock atomic.Pointer[chain.Block]
+	blockChanged   broadcast.Signal
 }
 
-// PublishSeal shows seal as the backend's own, whatever its view holds.
-func (p *sealPublisher) PublishSeal(seal *chain.Entry) {
-	p.publishedSeal.Store(seal)
-	p.sealChanged.Notify()
+// PublishBlock shows block as the backend's own, whatever its view holds.
+func (p *blockPublisher) PublishBlock(block *chain.Block) {
+	p.publishedBlock.Store(block)
+	p.blockChanged.Notify()
 }
 
-// GetPublishedSeal implements chainview.SealPublisher.
-func (p *sealPublisher) GetPublishedSeal() (*chain.Entry, <-chan struct{}) {
-	changed := p.sealChanged.GetChannel()
-	return p.publishedSeal.Load(), changed
+// GetPublishedBlock implements chainview.BlockPublisher.
+func (p *blockPublisher) GetPublishedBlock() (*chain.Block, <-chan struct{}) {
+	changed := p.blockChanged.GetChannel()
+	return p.publishedBlock.Load(), changed
 }

@@ -1,14 +1,20 @@
 package simulator
 
 import (
+	"slices"
 	"time"
 
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 )
 
-// promisedSealGap is the bound of promise 1.
-const promisedSealGap = 1500 * time.Millisecond
+const (
+	// promisedSealGap is the bound of promise 1.
+	promisedSealGap = 1500 * time.Millisecond
+	// degradedViewGap bounds the time between new blocks in views when more than one producer has failed. A block that is
+	// replaced at once, or whose producer stops right after the seal, is served only by that producer and enters no view.
+	degradedViewGap = 2 * promisedSealGap
+)
 
 // updateSealDuty notes whether the node is a running producer with a chain.
 func (n *node) updateSealDuty() {
@@ -42,10 +48,10 @@ func (c *cluster) checkSealGap() {
 			c.fail(check, "no seal for %s while %s runs, and the limit is %s", gap, n, c.maxSealGap)
 		}
 		if gap := getGap(h.shownAt); gap > promisedSealGap {
-			c.fail(CheckCadence, "no node has shown a new seal for %s while %s runs", gap, n)
-		}
-		if gap := getGap(h.servedAt); gap > promisedSealGap {
 			c.fail(CheckCadence, "no node has served a new block for %s while %s runs", gap, n)
+		}
+		if gap := getGap(h.appliedAt); gap > c.maxViewGap {
+			c.fail(CheckCadence, "no view has had a new block for %s while %s runs, and the limit is %s", gap, n, c.maxViewGap)
 		}
 		// Without a lasting quorum, a shorter chain may replace a longer one, whose heights are then sealed again.
 		// The loss of one producer cannot cause that.
@@ -55,7 +61,22 @@ func (c *cluster) checkSealGap() {
 	}
 }
 
-// recordShownSeal records a header that the clients of f can see, in its view or from its sealer.
+// recordPublishedBlock records a block that the sealer beside f serves. It must be whole.
+func (c *cluster) recordPublishedBlock(f *follower, block *chain.Block) {
+	record := c.history.entries[block.SealEntry().Hash]
+	for _, entry := range slices.Backward(block.Entries) {
+		if entry.Hash != record.Hash {
+			c.fail(CheckCadence, "%s publishes block %d with entry %s, expected %s", f.node, block.Number(), entry.Position(), record.Position())
+		}
+		record = record.parent
+	}
+	if record.Kind != chain.KindSeal {
+		c.fail(CheckCadence, "%s publishes block %d without entry %s", f.node, block.Number(), record.Position())
+	}
+	c.recordShownSeal(f, block.SealEntry())
+}
+
+// recordShownSeal records a block that the clients of f can read, in its view or from its sealer.
 func (c *cluster) recordShownSeal(f *follower, seal *chain.Entry) {
 	h := &c.history
 	if h.entries[seal.Hash].markSeen(f, func(record *entryRecord) *sighting { return &record.shown }) {
@@ -68,11 +89,11 @@ func (c *cluster) recordShownSeal(f *follower, seal *chain.Entry) {
 	}
 }
 
-// recordServedSeal records the newest seal in the view of f.
-func (c *cluster) recordServedSeal(f *follower, seal *chain.Entry) {
-	if h := &c.history; h.entries[seal.Hash].markSeen(f, func(record *entryRecord) *sighting { return &record.served }) {
+// recordAppliedSeal records the newest seal in the view of f.
+func (c *cluster) recordAppliedSeal(f *follower, seal *chain.Entry) {
+	if h := &c.history; h.entries[seal.Hash].markSeen(f, func(record *entryRecord) *sighting { return &record.applied }) {
 		c.checkSealGap()
-		h.servedAt = c.now
+		h.appliedAt = c.now
 	}
 }
 

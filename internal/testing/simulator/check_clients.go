@@ -32,7 +32,7 @@ func (c *cluster) checkView(f *follower, view *chainview.View) {
 		c.fail(CheckFinality, "the final height of %s fell from %d to %d", f.node, f.view.Final.Block, view.Final.Block)
 	}
 	c.recordShownSeal(f, view.Sealed())
-	c.recordServedSeal(f, view.Sealed())
+	c.recordAppliedSeal(f, view.Sealed())
 	h.shownHeight = max(h.shownHeight, view.Final.Block)
 	if head := view.Head(); view.SealedLength == 0 && !head.Solo {
 		h.shownCommitted = chain.MaxPosition(h.shownCommitted, head.Position())

@@ -44,9 +44,9 @@ type settings struct {
 	changeCount int
 	// requiresNewHeights is set in a random run until its faults exceed those of the log and the loss of one producer.
 	requiresNewHeights bool
-	// maxSealGap and allowsVoids state what the faults of the run may cost.
-	maxSealGap  time.Duration
-	allowsVoids bool
+	// maxSealGap, maxViewGap and allowsVoids state what the faults of the run may cost.
+	maxSealGap, maxViewGap time.Duration
+	allowsVoids            bool
 }
 
 // cluster is one simulation.

@@ -259,7 +259,9 @@ func (p *faultPlan) countLosses(lossCount int, faults ...fault) (counted []fault
 	for _, begin := range faults {
 		counted = append(counted, func(c *cluster) func() {
 			p.lossCount += lossCount
-			c.requiresNewHeights = c.requiresNewHeights && p.lossCount <= 1
+			if p.lossCount > 1 {
+				c.requiresNewHeights, c.maxViewGap = false, degradedViewGap
+			}
 			return begin(c)
 		})
 	}

@@ -21,8 +21,8 @@ type entryRecord struct {
 	durableAt [chain.ProducerCount]time.Duration
 	// isCertified is set once a certificate covers the entry.
 	isCertified bool
-	// shown is about the header of a seal, and served about its block in a view.
-	shown, served sighting
+	// shown is about a block that a sealer or a view serves, and applied about views alone.
+	shown, applied sighting
 }
 
 // history is the ground truth of a run, as the disks and the links show it.
@@ -51,8 +51,8 @@ type history struct {
 	brokerAnsweredAt [brokerCount]time.Duration
 
 	sealedAt, worstSealGap time.Duration
-	// shownAt is when a node last showed a seal that no node had shown, and servedAt the same for the blocks in views.
-	shownAt, servedAt time.Duration
+	// shownAt is when a node last showed a seal that no node had shown, and appliedAt the same for the blocks in views.
+	shownAt, appliedAt time.Duration
 	// sealedHeight is the greatest height that any node has shown, provisional or final, first at sealedHeightAt.
 	sealedHeight   uint64
 	sealedHeightAt time.Duration
@@ -152,7 +152,7 @@ func (c *cluster) recordEntry(entry *chain.Entry) {
 			c.trace("%s writes %s again", wire.Producer(entry.Producer), formatEntry(entry))
 			c.checkSealGap()
 			h.sealedAt, h.rewrittenSeals = c.now, append(h.rewrittenSeals, entry)
-			known.shown.isRewriteUnseen, known.served.isRewriteUnseen = true, true
+			known.shown.isRewriteUnseen, known.applied.isRewriteUnseen = true, true
 		}
 		return
 	}

@@ -128,10 +128,10 @@ func (s *sealer) Resubmit(batches []*chain.Entry, firstBlock uint64) {
 // GetResubmittedCount implements producer.Environment.
 func (s *sealer) GetResubmittedCount() uint64 { return s.follower.machine.GetResubmittedCount() }
 
-// PublishSeal implements producer.Environment.
-func (s *sealer) PublishSeal(seal *chain.Entry) {
-	if seal != nil {
-		s.processor.runAfterWork(func() { s.cluster.recordShownSeal(s.follower, seal) })
+// PublishBlock implements producer.Environment.
+func (s *sealer) PublishBlock(block *chain.Block) {
+	if block != nil {
+		s.processor.runAfterWork(func() { s.cluster.recordPublishedBlock(s.follower, block) })
 	}
 }
 

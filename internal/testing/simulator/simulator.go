@@ -88,7 +88,7 @@ func Run(seed uint64, tracer Tracer) Result {
 		fsyncDuration:   drawElement(random, 100*time.Microsecond, time.Millisecond, 4*time.Millisecond),
 		maxClockSkewPPM: drawElement[int64](random, 100, 10_000),
 		paymentPeriod:   drawElement(random, 30*time.Millisecond, 60*time.Millisecond), irregularPercent: 30, walletCount: 24,
-		maxSealGap: promisedSealGap, allowsVoids: true, requiresNewHeights: true,
+		maxSealGap: promisedSealGap, maxViewGap: promisedSealGap, allowsVoids: true, requiresNewHeights: true,
 		loadDuration: drawElement(random, 0, 200*time.Millisecond, time.Second),
 	}
 	if seed/8%2 == 1 {

@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -141,5 +142,36 @@ func TestHealthyClusterNeedsNoQueryOfAProducer(t *testing.T) {
 				t.Fatalf("at %s: %s would query %v, expected no producer", s.now, n, holders)
 			}
 		}
+	}
+}
+
+// All nodes restart, and the peers of the new leader pause at a random moment of its takeover.
+func TestAcceptedPaymentIsKnownAfterAFullRestart(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(12) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			s := newScenario(t, seed, func(parameters *settings) {
+				parameters.allowsVoids, parameters.maxViewGap, parameters.paymentPeriod = true, degradedViewGap, 30*millisecond
+				parameters.gatewayCount, parameters.turnLength, parameters.fsyncDuration = 2, 1+seed%2, []time.Duration{100 * time.Microsecond, 4 * millisecond}[seed/2%2]
+			})
+			s.advance(s.drawDuration(0, 2*time.Second))
+			start := s.applyToEach(s.producers|s.gateways|s.brokers, (*node).stop)
+			s.advance(s.drawDuration(0, 500*millisecond))
+			start()
+			s.waitUntil("a producer leads", 3*time.Second, func() bool { return s.cluster.findLeader() != nil })
+			leader := s.cluster.findLeader()
+			s.advance(s.drawDuration(0, 20*millisecond))
+			resume := s.applyToEach(s.producers&^leader.toSet(), (*node).pause)
+			for until := s.now + 1500*millisecond; s.now < until; s.advance(s.drawDuration(0, 100*millisecond)) {
+				for n := range s.iterate(s.producers | s.gateways) {
+					if n.isRunning() {
+						n.lookUpAfterPause()
+					}
+				}
+			}
+			resume()
+			s.end()
+		})
 	}
 }

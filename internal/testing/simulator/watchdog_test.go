@@ -70,7 +70,18 @@ func TestSuspendedLeaderCannotPostponeTheDeadline(t *testing.T) {
 // The survivor gets 40 blocks of 60,000 payments at once, and its peers stop. Executing them takes 1.4 s.
 func TestSurvivorSealsWhileItExecutesALongChain(t *testing.T) {
 	t.Parallel()
+	runLongChainTakeover(t, 40*time.Second, promisedSealGap)
+}
+
+// The survivor's own blocks are the only new ones until it has executed the chain.
+func TestSurvivorServesItsBlocksWhileItExecutesALongerChain(t *testing.T) {
+	t.Parallel()
+	runLongChainTakeover(t, 70*time.Second, degradedViewGap)
+}
+
+func runLongChainTakeover(t *testing.T, pauseDuration, maxViewGap time.Duration) {
 	s := newScenario(t, 1, func(parameters *settings) {
+		parameters.maxViewGap = maxViewGap
 		parameters.allowsVoids, parameters.turnLength, parameters.paymentPeriod = true, 1000, 50*millisecond
 		parameters.setPaymentRate(loadedPaymentRate)
 	})
@@ -78,7 +89,7 @@ func TestSurvivorSealsWhileItExecutesALongChain(t *testing.T) {
 	s.applyToEach(s.gateways|third.toSet(), (*node).stop)
 	s.clients.avoided = (s.producers | s.gateways) &^ sealer.toSet()
 	resume := survivor.pause()
-	s.advance(40 * time.Second)
+	s.advance(pauseDuration)
 	resume()
 	s.advance(5 * millisecond)
 	sealer.stop()

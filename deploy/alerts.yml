@@ -112,7 +112,7 @@ groups:
         for: 2m
         labels: { severity: critical }
         annotations:
-          summary: "{{ $labels.instance }} cannot clear its needs-recovery mark."
+          summary: "{{ $labels.instance }} cannot clear its recovery flag."
       - alert: ZanzibarBrokerQuorumAtRisk
         expr: (sum(1 - zanzibar_broker_recovering) or vector(0)) <= max(zanzibar_broker_quorum)
         for: 1m

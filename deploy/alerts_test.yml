@@ -208,7 +208,7 @@ tests:
         eval_time: 6m
         exp_alerts:
           - exp_labels: { severity: critical, instance: a }
-            exp_annotations: { summary: "a cannot clear its needs-recovery mark." }
+            exp_annotations: { summary: "a cannot clear its recovery flag." }
   # A recovering broker does not count.
   - interval: 5s
     input_series:

@@ -18,7 +18,7 @@ func newClearMarkCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "clear-recovery-mark --config FILE --accept-data-loss",
 		Short: "Let finality resume after two producers have lost their disks for good",
-		Long: "Clear the needs-recovery mark of a stopped producer. Use it only when two producers have lost their\n" +
+		Long: "Clear the recovery flag of a stopped producer. Use it only when two producers have lost their\n" +
 			"disks for good, after both replacements have copied the surviving producer's chain.\n\n" +
 			"Clear ONE of the two replacements. The other then recovers by itself. Clearing both would let them\n" +
 			"form a quorum without the survivor. docs/operations.md has the procedure.",
@@ -29,16 +29,16 @@ func newClearMarkCommand() *cobra.Command {
 		if !*isLossAccepted {
 			return errors.New("whatever only the lost disks held will be given up; confirm with --accept-data-loss")
 		}
-		height, err := clearRecoveryMark(configuration)
+		height, err := clearRecoveryFlag(configuration)
 		if err != nil {
 			return fmt.Errorf("%s: %w", configuration.ID, err)
 		}
-		fmt.Fprintf(command.OutOrStdout(), "Cleared the mark of %s at final block %d. Start it now.\n", configuration.ID, height)
+		fmt.Fprintf(command.OutOrStdout(), "Cleared the recovery flag of %s at final block %d. Start it now.\n", configuration.ID, height)
 		return nil
 	})
 }
 
-func clearRecoveryMark(configuration *config.Node) (finalHeight uint64, err error) {
+func clearRecoveryFlag(configuration *config.Node) (finalHeight uint64, err error) {
 	directory, err := datadir.Open(configuration.DataDirectory, configuration.ID, configuration.Genesis.ComputeHash())
 	if err != nil {
 		return 0, err
@@ -54,7 +54,7 @@ func clearRecoveryMark(configuration *config.Node) (finalHeight uint64, err erro
 	}
 	defer func() { err = errors.Join(err, store.Close()) }()
 	stored := producer.Stored{State: contents.State, IsDamaged: contents.IsDamaged, IsInitialized: directory.IsInitialized()}
-	state, final, err := stored.ClearMark()
+	state, final, err := stored.ClearRecoveryFlag()
 	if err != nil {
 		return 0, err
 	}

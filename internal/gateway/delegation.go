@@ -9,7 +9,7 @@ import (
 
 // A producer that is cut from its peers can still follow their chain through the log. It then delegates the
 // payments of its embedded gateway to a gateway process that reaches the leader. Nothing is answered, as
-// nobody takes a gateway's word: the embedded gateway finds the payments in the final blocks, or reports
+// a gateway's answer would be unsigned: the embedded gateway finds the payments in the final blocks, or reports
 // their outcome as unknown.
 
 // isDelegating reports whether this is an embedded gateway whose producer passes payments on to a gateway process.

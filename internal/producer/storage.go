@@ -49,7 +49,7 @@ func (s *storedState) encode() []byte {
 func (s *Stored) decodeState() (storedState, error) {
 	var state storedState
 	if s.State == nil {
-		state.Rotation.Marked = !s.IsInitialized || s.IsDamaged
+		state.Rotation.NeedsRecovery = !s.IsInitialized || s.IsDamaged
 		return state, nil
 	}
 	if len(s.State) == 0 {
@@ -61,7 +61,7 @@ func (s *Stored) decodeState() (storedState, error) {
 	if err := rlp.DecodeBytes(s.State[1:], &state); err != nil {
 		return state, fmt.Errorf("decode producer state: %w", err)
 	}
-	state.Rotation.Marked = state.Rotation.Marked || s.IsDamaged
+	state.Rotation.NeedsRecovery = state.Rotation.NeedsRecovery || s.IsDamaged
 	return state, nil
 }
 
@@ -143,7 +143,7 @@ func (m *Machine) restoreEntries(stored *Stored, state *storedState) []*chain.En
 	// Entries that do not connect mean that the archive lost blocks, or that a newer snapshot replaced them.
 	accepted := state.Rotation.Accepted
 	if m.tree.Lacks(accepted) && (stored.IsDamaged || state.Final.Block > m.tree.Final().Block && m.tree.Lacks(state.Final)) {
-		state.Rotation.Accepted, state.Rotation.Marked = chain.Position{}, true
+		state.Rotation.Accepted, state.Rotation.NeedsRecovery = chain.Position{}, true
 	}
 	return connected
 }

@@ -118,7 +118,7 @@ func TestStateWithoutAForkBlockOpens(t *testing.T) {
 
 // FuzzDecodeState requires that a state record is either refused, or survives another write unchanged.
 func FuzzDecodeState(f *testing.F) {
-	encoded := (&storedState{Rotation: rotation.State{Promised: 7, Marked: true}, ResubmitFromBlock: 3}).encode()
+	encoded := (&storedState{Rotation: rotation.State{Promised: 7, NeedsRecovery: true}, ResubmitFromBlock: 3}).encode()
 	for _, seed := range [][]byte{encoded, encoded[:len(encoded)/2], {}, {StateFormatVersion + 1}} {
 		f.Add(seed)
 	}

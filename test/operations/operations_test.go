@@ -251,14 +251,14 @@ func TestTwoProducersLostForGood(t *testing.T) {
 			return report.Gateway.SealedHeight >= solo.SealedHeight+2
 		})
 		assert.True(t, report.Producer.NeedsRecovery, name)
-		assert.Less(t, report.Gateway.FinalHeight, solo.SealedHeight, "nothing becomes final with two marked disks")
+		assert.Less(t, report.Gateway.FinalHeight, solo.SealedHeight, "nothing becomes final with two flagged disks")
 	}
 
 	c.requireRefusal("in use by another process", clearMark(cleared)...)
 	c.stopNode(cleared)
 	c.requireRefusal("--accept-data-loss", clearMark(cleared)[:3]...)
 	c.runCommand(clearMark(cleared)...)
-	c.requireRefusal("no needs-recovery mark", clearMark(cleared)...)
+	c.requireRefusal("no recovery flag", clearMark(cleared)...)
 	c.startNode(cleared)
 	for _, name := range producers {
 		c.waitUntilReady(name)

@@ -6,7 +6,7 @@ import {
   decodeUint64, isRecord,
 } from "./decode.js";
 
-/** A payment has a new status. This is the gateway's word: call provePayment before you deliver. */
+/** A payment has a new status. The event is unsigned: call provePayment before you deliver. */
 export interface PaymentEvent {
   type: "payment";
   cursor: string;

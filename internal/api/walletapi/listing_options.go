@@ -18,11 +18,11 @@ const (
 	defaultPageSize = 100
 	maxPageSize     = 1000
 	// A page cursor is a slot: block (8 bytes), index (4 bytes). In ascending order the next page starts at it.
-	// In descending order descendingCursorMark follows, and the next page ends before it.
+	// In descending order descendingCursorSuffix follows, and the next page ends before it.
 	// In ascending order an anchor follows once a payment was listed: a prefix of the hash of the slot's block.
-	pageCursorBytes      = 12
-	pageAnchorBytes      = 12
-	descendingCursorMark = 1
+	pageCursorBytes        = 12
+	pageAnchorBytes        = 12
+	descendingCursorSuffix = 1
 
 	orderAscending  = "asc"
 	orderDescending = "desc"
@@ -91,7 +91,7 @@ func (q *listingQuery) parseCursor(cursor, order gjson.Result) error {
 		return nil
 	}
 	encoded, err := parseData("cursor", cursor)
-	q.isDescending = len(encoded) == pageCursorBytes+1 && encoded[pageCursorBytes] == descendingCursorMark
+	q.isDescending = len(encoded) == pageCursorBytes+1 && encoded[pageCursorBytes] == descendingCursorSuffix
 	if err != nil || len(encoded) != pageCursorBytes && len(encoded) != pageCursorBytes+pageAnchorBytes && !q.isDescending {
 		return newParamError("cursor", "the cursor of an earlier page")
 	}
@@ -112,9 +112,9 @@ func (q *listingQuery) encodeCursor(last *chainview.PaymentRecord) []byte {
 	slot, suffix := q.start, []byte(nil)
 	switch {
 	case q.isDescending && last != nil:
-		slot, suffix = last.Slot, []byte{descendingCursorMark}
+		slot, suffix = last.Slot, []byte{descendingCursorSuffix}
 	case q.isDescending:
-		slot, suffix = q.end, []byte{descendingCursorMark}
+		slot, suffix = q.end, []byte{descendingCursorSuffix}
 	case last != nil:
 		slot, suffix = chain.Slot{Block: last.Slot.Block, Index: last.Slot.Index + 1}, last.BlockHash[:pageAnchorBytes]
 	case slot == q.anchorSlot:

@@ -132,7 +132,7 @@ func (m *Monitor) convertAge(age time.Duration) float64 {
 
 func (m *Monitor) buildProducerReport(status *producer.Status, snapshotAge time.Duration) *ProducerReport {
 	report := &ProducerReport{
-		Role: status.Role.String(), IsVoter: status.IsVoter, NeedsRecovery: status.State.Marked, IsLogHealthy: status.IsLogHealthy,
+		Role: status.Role.String(), IsVoter: status.IsVoter, NeedsRecovery: status.State.NeedsRecovery, IsLogHealthy: status.IsLogHealthy,
 		Epoch: status.State.Promised, SealAge: m.convertAge(status.SealAge + snapshotAge), DiskLatency: status.DiskLatency.Seconds(),
 		VerdictCounts: map[string]uint64{}, UnresolvedCount: status.UnresolvedBatchCount, status: status,
 	}

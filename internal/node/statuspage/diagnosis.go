@@ -142,7 +142,7 @@ func diagnoseProducer(report *monitoring.Report) Diagnosis {
 	case producer.Role == rotation.RoleSolo.String():
 		return Diagnosis{SeverityCritical, "solo", "Seals provisional blocks without a quorum."}
 	case producer.NeedsRecovery:
-		return Diagnosis{SeverityWarning, "needs recovery", "Does not vote until two unmarked producers have answered."}
+		return Diagnosis{SeverityWarning, "needs recovery", "Does not vote until two producers without a recovery flag have answered."}
 	case !producer.IsVoter:
 		return Diagnosis{SeverityWarning, "recovering", "Does not vote until it has caught up."}
 	case report.Gateway != nil && !report.Gateway.IsProvisionalFresh:

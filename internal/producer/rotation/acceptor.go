@@ -21,9 +21,10 @@ type State struct {
 	Promised uint64
 	// Accepted is the quorum entry of highest rank that the producer has accepted. It never decreases.
 	Accepted chain.Position
-	// Marked is set on a disk that is empty, restored, damaged or shown to be behind, until two unmarked peers have answered.
-	Marked bool
-	// Cleared is set from an operator's removal of the mark until the recovery ends.
+	// NeedsRecovery is the recovery flag. It is set on a disk that is empty, restored, damaged or shown to be behind,
+	// until two unflagged peers have answered.
+	NeedsRecovery bool
+	// Cleared is set from an operator's removal of the flag until the recovery ends.
 	Cleared bool `rlp:"optional"`
 }
 

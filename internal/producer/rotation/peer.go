@@ -150,7 +150,7 @@ func (m *Machine) admitStatus(now monotime.Time, p *peer, status *wire.PeerStatu
 func (m *Machine) SendStatuses(now monotime.Time, sender wire.Sender) {
 	proof := m.watchdog.GetProof()
 	status := wire.PeerStatus{
-		Incarnation: m.incarnation, BarrierRound: m.barrier.advance(now, m.timing.StatusPeriod), Voter: m.recovery.isVoter, Marked: m.acceptor.current.Marked || m.acceptor.durable.Marked,
+		Incarnation: m.incarnation, BarrierRound: m.barrier.advance(now, m.timing.StatusPeriod), Voter: m.recovery.isVoter, NeedsRecovery: m.acceptor.current.NeedsRecovery || m.acceptor.durable.NeedsRecovery,
 		Resigned: m.isResigned || m.reachability.isUnreachable, DiskLatency: monotime.ToMicroseconds(m.diskLatency),
 		HighestEpoch: max(m.acceptor.current.Promised, m.election.proposal), Promised: m.acceptor.current.Promised,
 		Accepted: m.acceptor.durable.Accepted, Solo: m.acceptor.durable.solo, Promise: m.acceptor.durable.promise, Ack: m.acceptor.durable.ack,

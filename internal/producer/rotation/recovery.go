@@ -85,16 +85,16 @@ func (m *Machine) ObserveHeartbeat(now monotime.Time, heartbeat *wire.Heartbeat)
 	}
 }
 
-// recordLostVote makes the recovery need both answers. It marks the disk, unless an operator has accepted the loss.
+// recordLostVote makes the recovery need both answers. It sets the recovery flag, unless an operator has accepted the loss.
 func (m *Machine) recordLostVote() {
 	m.recovery.hasLostVote = true
-	m.acceptor.current.Marked = m.acceptor.current.Marked || !m.acceptor.current.Cleared
+	m.acceptor.current.NeedsRecovery = m.acceptor.current.NeedsRecovery || !m.acceptor.current.Cleared
 }
 
 func (m *Machine) stepRecovery(now monotime.Time) {
 	r := &m.recovery
 	latest := recoveryTarget{isSet: true, setAt: now}
-	answerCount, unmarkedCount := 0, 0
+	answerCount, unflaggedCount := 0, 0
 	for index := range m.peers {
 		p := &m.peers[index]
 		if !p.hasAnswered() {
@@ -106,13 +106,13 @@ func (m *Machine) stepRecovery(now monotime.Time) {
 			continue
 		}
 		answerCount++
-		if !p.status.Marked {
-			unmarkedCount++
+		if !p.status.NeedsRecovery {
+			unflaggedCount++
 		}
 		latest.accepted = chain.MaxPosition(latest.accepted, p.status.Accepted)
 	}
-	isOneAnswerEnough := answerCount > 0 && !m.acceptor.current.Marked && !r.hasLostVote && !m.isListening(now) && now >= r.oneAnswerAt
-	if unmarkedCount < len(m.peers) && !isOneAnswerEnough {
+	isOneAnswerEnough := answerCount > 0 && !m.acceptor.current.NeedsRecovery && !r.hasLostVote && !m.isListening(now) && now >= r.oneAnswerAt
+	if unflaggedCount < len(m.peers) && !isOneAnswerEnough {
 		r.target = recoveryTarget{}
 		return
 	}
@@ -128,9 +128,9 @@ func (m *Machine) stepRecovery(now monotime.Time) {
 	}
 	m.leaveEpochsBelow(r.target.promised)
 	m.acceptor.raiseAccepted(r.target.accepted)
-	m.acceptor.current.Marked, m.acceptor.current.Cleared, r.isVoter = false, false, true
+	m.acceptor.current.NeedsRecovery, m.acceptor.current.Cleared, r.isVoter = false, false, true
 	m.logger.Info("recovery finished", "answer_count", answerCount, "promised", m.acceptor.current.Promised, "accepted", m.acceptor.current.Accepted)
 }
 
 // hasChain reports whether the producer may seal alone. An empty disk first needs a chain from somebody.
-func (m *Machine) hasChain() bool { return !m.acceptor.current.Marked || m.head.Sequence > 0 }
+func (m *Machine) hasChain() bool { return !m.acceptor.current.NeedsRecovery || m.head.Sequence > 0 }

@@ -22,9 +22,9 @@ type PeerStatus struct {
 	// HearsReceiver is set if that status arrived recently.
 	HearsReceiver bool
 
-	// Voter is clear during recovery. Marked is the disk's needs-recovery flag.
-	Voter  bool
-	Marked bool
+	// Voter is clear during recovery. NeedsRecovery is the disk's recovery flag.
+	Voter         bool
+	NeedsRecovery bool
 	// Resigned is set by a producer that must get no handover: it is shutting down, or no gateway reaches it.
 	Resigned bool
 	// DiskLatency is the duration of the last write, or the age of the pending one if that is greater.

@@ -15,7 +15,7 @@ import (
 // GetFinalityCertificate implements Reader.
 func (s *Store) GetFinalityCertificate(ctx context.Context, block chain.BlockSummary) (chain.FinalityCertificate, error) {
 	local := chain.FinalityCertificate{Block: block}
-	// The caller's word is no reason to sign, so the summary must match this producer's own final block.
+	// The caller is not trusted, so the summary must match this producer's own final block.
 	if held, err := s.ReadFinalityCertificates(history.Range{First: block.Number, Last: block.Number}); err == nil && held[0].Block == block {
 		local = held[0]
 	}

@@ -71,7 +71,7 @@ func (f *blockFile) findDamage(file io.ReaderAt, fileBytes int64) (corrupt []uin
 		if end = -1; err == nil {
 			offsets, end, err = append(offsets, record.offset), record.getEnd(), record.verify()
 		}
-		if _, isMarked := slices.BinarySearch(f.corrupt, number); err != nil && !isMarked {
+		if _, isKnown := slices.BinarySearch(f.corrupt, number); err != nil && !isKnown {
 			corrupt = append(corrupt, number)
 		}
 	}
@@ -97,7 +97,7 @@ func (b *Blocks) recordDamage(source *blockFile, corrupt []uint64, isTableCorrup
 }
 
 // RewriteDamagedFiles replaces each finished file with damage, once all its blocks are readable from it or from
-// another file. The marks of corruption are in memory only, so a restart would count such a file as intact.
+// another file. The lists of corrupt blocks are in memory only, so a restart would count such a file as intact.
 // It must not run concurrently with itself or VisitFiles.
 func (b *Blocks) RewriteDamagedFiles(ctx context.Context, limitWriter func(io.Writer) io.Writer) (err error) {
 	var damaged []*blockFile

@@ -25,7 +25,7 @@ func (n *node) updateSealDuty() {
 	if n.pauseCount > 0 || s.isResigned {
 		s.dutySince = 0
 	} else if s.dutySince == 0 {
-		if status := n.getProducerStatus(); (status.IsVoter || !s.isNewChain) && (!status.State.Marked || status.Head.Sequence > 0) {
+		if status := n.getProducerStatus(); (status.IsVoter || !s.isNewChain) && (!status.State.NeedsRecovery || status.Head.Sequence > 0) {
 			s.dutySince = n.cluster.now
 		}
 	}

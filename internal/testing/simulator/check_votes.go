@@ -18,8 +18,8 @@ type voteRecord struct {
 	// required is the least tip that a voter must hold: its acks, as far as they can have committed anything.
 	required chain.Position
 	tokens   [chain.ProducerCount]uint64
-	// isUnmarkedRollback is set until a peer has shown the producer a vote that its disk lacks.
-	isUnmarkedRollback bool
+	// isUnflaggedRollback is set until a peer has shown the producer a vote that its disk lacks.
+	isUnflaggedRollback bool
 }
 
 func (n *node) beginVoteRecord() {
@@ -28,7 +28,7 @@ func (n *node) beginVoteRecord() {
 	if committed := n.cluster.history.committed; v.ack.Outranks(committed) {
 		v.required = committed
 	}
-	v.isUnmarkedRollback = d.isLost && d.state != nil && !d.isMarked && !d.decodeState().Marked
+	v.isUnflaggedRollback = d.isLost && d.state != nil && !d.needsRecovery && !d.decodeState().NeedsRecovery
 }
 
 // checkVotes is I8: a vote is durable, comes from a voter that has caught up, and keeps every earlier promise.
@@ -61,9 +61,9 @@ func (c *cluster) checkVotes(n *node, to wire.NodeID, status *wire.PeerStatus) {
 
 // observeAnswer notes a recovery answer that witnesses a rollback.
 func (n *node) observeAnswer(from wire.NodeID, status *wire.PeerStatus) {
-	if v := &n.votes; v.isUnmarkedRollback && status.EchoToken == v.tokens[from.Index] {
+	if v := &n.votes; v.isUnflaggedRollback && status.EchoToken == v.tokens[from.Index] {
 		if state := n.getProducerStatus().State; status.SeenPromise > state.Promised || status.SeenAck.Outranks(state.Accepted) {
-			v.isUnmarkedRollback = false
+			v.isUnflaggedRollback = false
 		}
 	}
 }
@@ -71,5 +71,5 @@ func (n *node) observeAnswer(from wire.NodeID, status *wire.PeerStatus) {
 // isRollbackUndetectable reports whether the producer is about to trust a single answer that does not
 // witness its rollback. That is the documented limit of the protocol, which a run must not exceed.
 func (n *node) isRollbackUndetectable(now monotime.Time) bool {
-	return n.votes.isUnmarkedRollback && !n.votes.isVoter && now-n.clockOrigin >= n.cluster.genesis.Interval()
+	return n.votes.isUnflaggedRollback && !n.votes.isVoter && now-n.clockOrigin >= n.cluster.genesis.Interval()
 }

@@ -17,8 +17,8 @@ type diskImage struct {
 	state   []byte
 	// archivedHeight is the durable height of a producer's archive.
 	archivedHeight uint64
-	// isInitialized and isMarked are the flags of producer.Stored. The first write clears both.
-	isInitialized, isMarked bool
+	// isInitialized and needsRecovery are the flags of producer.Stored. The first write clears both.
+	isInitialized, needsRecovery bool
 }
 
 type pendingWrite struct {
@@ -79,7 +79,7 @@ func (n *node) handleWritten(now monotime.Time) {
 
 func (n *node) completeWrite() {
 	d := &n.disk
-	d.entries, d.isInitialized, d.isMarked = append(d.entries, d.pending.entries...), false, false
+	d.entries, d.isInitialized, d.needsRecovery = append(d.entries, d.pending.entries...), false, false
 	if d.pending.state != nil {
 		d.state = d.pending.state
 	}
@@ -124,15 +124,15 @@ func (n *node) replaceDisk(description string, image diskImage) {
 
 func (n *node) wipe() { n.replaceDisk("wiped", diskImage{}) }
 
-// rollBack replaces the disk with a random backup, which a restore marks and a rollback does not.
-func (n *node) rollBack(isMarked bool) {
+// rollBack replaces the disk with a random backup, which gets the recovery flag in a restore and not in a rollback.
+func (n *node) rollBack(needsRecovery bool) {
 	image := n.disk.diskImage
 	if count := len(n.disk.backups); count > 0 {
 		depth := drawElement(n.cluster.random, 3, 20, count)
 		image = n.disk.backups[count-1-n.cluster.random.IntN(min(depth, count))]
 	}
-	image.isMarked = image.isMarked || isMarked
-	n.replaceDisk(map[bool]string{true: "restored", false: "rolled back"}[isMarked], image)
+	image.needsRecovery = image.needsRecovery || needsRecovery
+	n.replaceDisk(map[bool]string{true: "restored", false: "rolled back"}[needsRecovery], image)
 }
 
 // slowDisk adds extraDuration to each write until the result is called.

@@ -90,7 +90,7 @@ var mutations = []mutation{
 	},
 	{
 		name:    "a producer votes from an empty disk",
-		patches: []patch{{"producer/storage.go", "state.Rotation.Marked = !s.IsInitialized || s.IsDamaged", "state.Rotation.Marked = s.IsDamaged"}},
+		patches: []patch{{"producer/storage.go", "state.Rotation.NeedsRecovery = !s.IsInitialized || s.IsDamaged", "state.Rotation.NeedsRecovery = s.IsDamaged"}},
 		test:    "TestLostDiskDoesNotVoteOnOneAnswer/wiped", check: CheckRecovery,
 	},
 	{

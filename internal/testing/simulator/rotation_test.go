@@ -85,7 +85,7 @@ func TestLostDiskDoesNotVoteOnOneAnswer(t *testing.T) {
 	losses := map[string]func(n *node, old diskImage){
 		"wiped": func(n *node, _ diskImage) { n.wipe() },
 		"restored": func(n *node, old diskImage) {
-			old.isMarked = true
+			old.needsRecovery = true
 			n.replaceDisk("restored", old)
 		},
 	}
@@ -143,7 +143,7 @@ func TestRecoveryDoesNotWaitForALesserAbandonedTip(t *testing.T) {
 	s.end()
 }
 
-// A peer that has seen a vote which the disk lacks exposes an unmarked rollback.
+// A peer that has seen a vote which the disk lacks exposes a rollback without a recovery flag.
 func TestRollbackIsDetectedByOneWitness(t *testing.T) {
 	t.Parallel()
 	s := newScenario(t, 1, nil)
@@ -155,15 +155,15 @@ func TestRollbackIsDetectedByOneWitness(t *testing.T) {
 	second.start()
 	started := second.incarnation
 	s.requireNoFinality(4 * time.Second)
-	if second.incarnation != started || !second.disk.decodeState().Marked {
-		t.Errorf("%s did not mark its own disk", second)
+	if second.incarnation != started || !second.disk.decodeState().NeedsRecovery {
+		t.Errorf("%s did not set its recovery flag", second)
 	}
 	startLeader()
 	s.end()
 }
 
-// loseTwoDisksAndClearOneMark wipes two producers, requires that nothing becomes final, and leaves second stopped with its mark cleared.
-func loseTwoDisksAndClearOneMark(t *testing.T, s scenario) (leader, second *node) {
+// loseTwoDisksAndClearOneFlag wipes two producers, requires that nothing becomes final, and leaves second stopped with its recovery flag cleared.
+func loseTwoDisksAndClearOneFlag(t *testing.T, s scenario) (leader, second *node) {
 	t.Helper()
 	leader, second, _ = s.listByRole()
 	s.applyToEach(leader.toSet()|second.toSet(), func(n *node) func() {
@@ -173,7 +173,7 @@ func loseTwoDisksAndClearOneMark(t *testing.T, s scenario) (leader, second *node
 	s.advance(100 * millisecond)
 	s.requireNoFinality(4 * time.Second)
 	second.crash()
-	state, _, err := (&producer.Stored{State: second.disk.state}).ClearMark()
+	state, _, err := (&producer.Stored{State: second.disk.state}).ClearRecoveryFlag()
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -181,20 +181,20 @@ func loseTwoDisksAndClearOneMark(t *testing.T, s scenario) (leader, second *node
 	return leader, second
 }
 
-// A marked peer's answer does not count toward two answers, so two lost disks need an operator.
+// A flagged peer's answer does not count toward two answers, so two lost disks need an operator.
 func TestTwoLostDisksNeedAnOperator(t *testing.T) {
 	t.Parallel()
 	s := newScenario(t, 1, nil)
-	_, second := loseTwoDisksAndClearOneMark(t, s)
+	_, second := loseTwoDisksAndClearOneFlag(t, s)
 	second.start()
 	s.end()
 }
 
 // The survivor remembers the lost disk's votes, and may be heard long before the other replacement.
-func TestClearedMarkSurvivesEvidenceOfLostVotes(t *testing.T) {
+func TestClearedRecoveryFlagSurvivesEvidenceOfLostVotes(t *testing.T) {
 	t.Parallel()
 	s := newScenario(t, 1, nil)
-	leader, second := loseTwoDisksAndClearOneMark(t, s)
+	leader, second := loseTwoDisksAndClearOneFlag(t, s)
 	startOther := leader.stop()
 	second.start()
 	s.requireNoFinality(3 * time.Second)
@@ -311,8 +311,8 @@ func TestRollbackIsDetectedByOneStatus(t *testing.T) {
 	startThird := third.stop()
 	heal := s.addLinkFault("cut", linkFault{from: second.toSet(), to: s.producers, lossPercent: 100})
 	second.start()
-	if s.advance(100 * millisecond); !second.disk.decodeState().Marked {
-		t.Errorf("%s heard %s and did not mark its disk", second, leader)
+	if s.advance(100 * millisecond); !second.disk.decodeState().NeedsRecovery {
+		t.Errorf("%s heard %s and did not set its recovery flag", second, leader)
 	}
 	heal()
 	startThird()

@@ -48,7 +48,7 @@ func (n *node) startProducer() {
 		Genesis: c.genesis, Index: uint8(n.id.Index), Signer: n.newSigner(state.GetSchedule), Environment: s, Roots: s.processor,
 		Random: rand.New(rand.NewPCG(c.random.Uint64(), 0)), Logger: n.logger, Ledger: state, Final: final, LoadDuration: c.loadDuration,
 		StepPaymentCount: c.limits.StepPaymentCount,
-		Stored:           producer.Stored{Entries: slices.Clone(d.entries), State: d.state, IsDamaged: d.isMarked, IsInitialized: d.isInitialized},
+		Stored:           producer.Stored{Entries: slices.Clone(d.entries), State: d.state, IsDamaged: d.needsRecovery, IsInitialized: d.isInitialized},
 	})
 	if err != nil {
 		panic(err)
@@ -72,9 +72,9 @@ func (s *sealer) handleMessage(now monotime.Time, received *input) {
 
 func (s *sealer) step(now monotime.Time) monotime.Time {
 	if s.isRollbackUndetectable(now) {
-		s.cluster.trace("%s has no witness of its rollback in reach, so the operator marks its disk", s)
+		s.cluster.trace("%s has no witness of its rollback in reach, so the operator sets its recovery flag", s)
 		s.crash()
-		s.disk.isMarked = true
+		s.disk.needsRecovery = true
 		s.start()
 		return now
 	}

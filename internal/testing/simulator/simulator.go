@@ -169,7 +169,7 @@ func (c *cluster) runFaults(mix faultMix) {
 func (c *cluster) requireQuorumOfTwo() {
 	stopped, healedAt := c.drawNode(c.producers), c.now
 	for n := range c.iterate(c.producers) {
-		if n.disk.isLost || n.disk.decodeState().Marked {
+		if n.disk.isLost || n.disk.decodeState().NeedsRecovery {
 			stopped = n
 		}
 	}

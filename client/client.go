@@ -18,6 +18,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/rpc"
 
+	"github.com/zamora-pay/zanzibar/internal/base/ctxtime"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 )
 
@@ -163,7 +164,7 @@ func (c *Client) retry(ctx context.Context, method string, attempt func(context.
 			lastError = err
 			failOver(err)
 		}
-		if !sleep(ctx, computeRetryDelay(failureCount)) {
+		if ctxtime.Sleep(ctx, computeRetryDelay(failureCount)) != nil {
 			return fmt.Errorf("%s: %w", method, describeCancellation(ctx, lastError))
 		}
 	}
@@ -173,16 +174,6 @@ func (c *Client) retry(ctx context.Context, method string, attempt func(context.
 func computeRetryDelay(failureCount int) time.Duration {
 	limit := min(minRetryDelay<<min(failureCount, 16), maxRetryDelay)
 	return limit/2 + rand.N(limit/2)
-}
-
-// sleep reports false if ctx ends first.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return ctx.Err() == nil
-	case <-ctx.Done():
-		return false
-	}
 }
 
 // GetGenesisHash returns the hash of block 0, which identifies the chain.

@@ -12,6 +12,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
+	"github.com/zamora-pay/zanzibar/internal/base/ctxtime"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 )
 
@@ -82,7 +83,7 @@ func (f *follower) run(ctx context.Context, yield func(Event) bool) error {
 		if ctx.Err() != nil {
 			return context.Cause(ctx)
 		}
-		if failOver(err); !sleep(ctx, computeRetryDelay(f.failureCount)) {
+		if failOver(err); ctxtime.Sleep(ctx, computeRetryDelay(f.failureCount)) != nil {
 			return describeCancellation(ctx, err)
 		}
 	}

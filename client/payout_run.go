@@ -16,6 +16,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/zamora-pay/zanzibar/internal/base/ctxtime"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 )
 
@@ -79,7 +80,7 @@ func (r *payoutRun) payAll(ctx context.Context) error {
 			lastError = obstacle
 			failureCount++
 		}
-		if err == nil && !sleep(ctx, computeRetryDelay(failureCount)) {
+		if err == nil && ctxtime.Sleep(ctx, computeRetryDelay(failureCount)) != nil {
 			err = describeCancellation(ctx, lastError)
 		}
 	}
@@ -169,7 +170,7 @@ func (r *payoutRun) getFinalNonce(ctx context.Context) (uint64, error) {
 
 // waitForFinalNonce also returns nil after maxFinalityWaitIntervals.
 func (r *payoutRun) waitForFinalNonce(ctx context.Context, expectedNonce uint64) error {
-	for deadline := time.Now().Add(maxFinalityWaitIntervals * r.genesis.Interval()); time.Now().Before(deadline); sleep(ctx, finalityPollInterval) {
+	for deadline := time.Now().Add(maxFinalityWaitIntervals * r.genesis.Interval()); time.Now().Before(deadline); _ = ctxtime.Sleep(ctx, finalityPollInterval) {
 		if nonce, err := r.getFinalNonce(ctx); err != nil || nonce >= expectedNonce {
 			return err
 		}

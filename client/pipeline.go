@@ -10,6 +10,8 @@ import (
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/types"
+
+	"github.com/zamora-pay/zanzibar/internal/base/ctxtime"
 )
 
 const (
@@ -66,7 +68,7 @@ func (w *Wallet) runSender() {
 		w.mu.Lock()
 		pause := time.Until(w.mu.resumeTime)
 		w.mu.Unlock()
-		if pause > 0 && !sleep(w.ctx, pause) {
+		if pause > 0 && ctxtime.Sleep(w.ctx, pause) != nil {
 			return
 		}
 		payments, transactions := w.dequeue()

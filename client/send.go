@@ -9,6 +9,8 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/rpc"
+
+	"github.com/zamora-pay/zanzibar/internal/base/ctxtime"
 )
 
 // Receipt is a gateway's report that a payment is preconfirmed or final. A Preconfirmation proves it.
@@ -38,7 +40,7 @@ func (c *Client) SendAndWait(ctx context.Context, transaction *types.Transaction
 		if ctx.Err() == nil {
 			lastError = result.err
 		}
-		if !sleep(ctx, computeRetryDelay(failureCount)) {
+		if ctxtime.Sleep(ctx, computeRetryDelay(failureCount)) != nil {
 			return nil, fmt.Errorf("%w: %s: %w", ErrOutcomeUnknown, transaction.Hash(), describeCancellation(ctx, lastError))
 		}
 	}

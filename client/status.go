@@ -11,6 +11,8 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/common/lru"
+
+	"github.com/zamora-pay/zanzibar/internal/base/ctxtime"
 )
 
 const (
@@ -167,7 +169,7 @@ func (c *Client) WaitForFinal(ctx context.Context, hash common.Hash) (*PaymentSt
 			return status, err
 		case status.Status == StatusRejected:
 			return status, fmt.Errorf("%w: %s", ErrRejected, status.Reason)
-		case !sleep(ctx, finalityPollInterval):
+		case ctxtime.Sleep(ctx, finalityPollInterval) != nil:
 			return status, fmt.Errorf("payment %s is %s, not final: %w", hash, status.Status, context.Cause(ctx))
 		}
 	}

@@ -15,7 +15,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/zamora-pay/zanzibar/client"
-	"github.com/zamora-pay/zanzibar/internal/base/diskio"
+	"github.com/zamora-pay/zanzibar/internal/base/ctxtime"
 	"github.com/zamora-pay/zanzibar/internal/node/config"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
@@ -289,7 +289,7 @@ func submitUntilFinal(ctx context.Context, cluster *client.Client, change *chain
 		if err := cluster.Call(ctx, &result, "zanzibar_submitConfigChange", change); err != nil || result.Final {
 			return err
 		}
-		if err := diskio.Sleep(ctx, period); err != nil {
+		if err := ctxtime.Sleep(ctx, period); err != nil {
 			return fmt.Errorf("the change is not final yet, but may become so; submit the same file again: %w", err)
 		}
 	}

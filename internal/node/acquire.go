@@ -7,7 +7,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/zamora-pay/zanzibar/internal/base/diskio"
+	"github.com/zamora-pay/zanzibar/internal/base/ctxtime"
 	"github.com/zamora-pay/zanzibar/internal/storage/datadir"
 )
 
@@ -29,7 +29,7 @@ func acquireResource[Resource any](p *process, inUseError error, tryAcquire func
 		if attempt == 0 {
 			p.logger.Warn("waiting for another process to exit", "error", err, "timeout", acquireTimeout)
 		}
-		if diskio.Sleep(p.stopping, acquirePollInterval) != nil {
+		if ctxtime.Sleep(p.stopping, acquirePollInterval) != nil {
 			return resource, err
 		}
 	}

@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/zamora-pay/zanzibar/internal/base/diskio"
+	"github.com/zamora-pay/zanzibar/internal/base/ctxtime"
 	"github.com/zamora-pay/zanzibar/internal/gateway/replica"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
@@ -100,7 +100,7 @@ func (f *follower) fillVoidCache() {
 	for {
 		view, _ := f.view.get()
 		f.voids.fill(f.ctx, f.history, view.Final.Block)
-		if diskio.Sleep(f.ctx, voidFillPeriod) != nil {
+		if ctxtime.Sleep(f.ctx, voidFillPeriod) != nil {
 			return
 		}
 	}

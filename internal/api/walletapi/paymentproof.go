@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/zamora-pay/zanzibar/internal/api/jsonrpc"
-	"github.com/zamora-pay/zanzibar/internal/base/diskio"
+	"github.com/zamora-pay/zanzibar/internal/base/ctxtime"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
 	"github.com/zamora-pay/zanzibar/internal/protocol/proof"
@@ -46,7 +46,7 @@ func (a *api) getPaymentProof(call *jsonrpc.Call) ([]byte, error) {
 			}
 		}
 		elapsed := time.Since(call.ArrivalTime())
-		if elapsed > a.genesis.Scale(maxPaymentProofWait) || diskio.Sleep(call.Context(), max(certificatePollInterval, elapsed/proofPollDivisor)) != nil {
+		if elapsed > a.genesis.Scale(maxPaymentProofWait) || ctxtime.Sleep(call.Context(), max(certificatePollInterval, elapsed/proofPollDivisor)) != nil {
 			return nil, cmp.Or(err, errNotConfirmed)
 		}
 	}

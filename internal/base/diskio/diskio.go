@@ -13,6 +13,8 @@ import (
 	"path/filepath"
 	"syscall"
 	"time"
+
+	"github.com/zamora-pay/zanzibar/internal/base/ctxtime"
 )
 
 // Modes of everything that a node creates.
@@ -78,7 +80,7 @@ func RetryWhileFull(ctx context.Context, logger *slog.Logger, operation func() e
 	}
 	logger.Error("disk is full; retrying until space is available", "error", err)
 	for IsDiskFull(err) {
-		if err := Sleep(ctx, fullDiskRetryInterval); err != nil {
+		if err := ctxtime.Sleep(ctx, fullDiskRetryInterval); err != nil {
 			return err
 		}
 		err = operation()
@@ -87,14 +89,4 @@ func RetryWhileFull(ctx context.Context, logger *slog.Logger, operation func() e
 		logger.Info("disk has space again")
 	}
 	return err
-}
-
-// Sleep waits for duration, or returns the cause of ctx if it ends first.
-func Sleep(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-time.After(duration):
-		return nil
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	}
 }

@@ -6,6 +6,8 @@ import (
 	"io"
 	"os"
 	"time"
+
+	"github.com/zamora-pay/zanzibar/internal/base/ctxtime"
 )
 
 // A Pacer waits after a read of byteCount bytes that took duration.
@@ -16,7 +18,7 @@ type Pacer func(ctx context.Context, byteCount int, duration time.Duration) erro
 func NewPacer(bytesPerSecond int, dutyCycle float64) Pacer {
 	return func(ctx context.Context, byteCount int, duration time.Duration) error {
 		period := max(time.Duration(byteCount)*time.Second/time.Duration(bytesPerSecond), time.Duration(float64(duration)/dutyCycle))
-		return Sleep(ctx, period-duration)
+		return ctxtime.Sleep(ctx, period-duration)
 	}
 }
 

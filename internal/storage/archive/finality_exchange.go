@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/zamora-pay/zanzibar/internal/base/diskio"
+	"github.com/zamora-pay/zanzibar/internal/base/ctxtime"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/storage/archive/archiveapi"
 	"github.com/zamora-pay/zanzibar/internal/storage/archive/archiveclient"
@@ -52,7 +52,7 @@ func (s *Store) exchangeSignatures(ctx context.Context) {
 		if err := exchange.sweep(ctx); err != nil {
 			return err
 		}
-		return diskio.Sleep(ctx, max(minSweepPause, sweepPauseFactor*time.Since(startTime)))
+		return ctxtime.Sleep(ctx, max(minSweepPause, sweepPauseFactor*time.Since(startTime)))
 	})
 	group.Wait()
 }
@@ -88,7 +88,7 @@ func (e *finalityExchange) sweep(ctx context.Context) error {
 		if _, err := e.fillRange(ctx, blocks); err != nil {
 			return err
 		}
-		if err := diskio.Sleep(ctx, time.Duration(float64(time.Since(startTime))*(1/sweepDutyCycle-1))); err != nil {
+		if err := ctxtime.Sleep(ctx, time.Duration(float64(time.Since(startTime))*(1/sweepDutyCycle-1))); err != nil {
 			return err
 		}
 		last = blocks.First - 1

@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/zamora-pay/zanzibar/internal/base/diskio"
+	"github.com/zamora-pay/zanzibar/internal/base/ctxtime"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
 	"github.com/zamora-pay/zanzibar/internal/storage/history"
@@ -132,7 +132,7 @@ func (s *Store) fillGap(ctx context.Context, writer *history.BlockWriter, gap hi
 		}
 		gap.First += uint64(len(blocks))
 		count = uint64(max(1, min(maxBackfillBlocks, maxBackfillBytes*len(blocks)/byteCount)))
-		if err := diskio.Sleep(ctx, time.Duration(byteCount)*time.Second/backfillBytesPerSecond); err != nil {
+		if err := ctxtime.Sleep(ctx, time.Duration(byteCount)*time.Second/backfillBytesPerSecond); err != nil {
 			return err
 		}
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/zamora-pay/zanzibar/internal/base/ctxtime"
 	"github.com/zamora-pay/zanzibar/internal/base/diskio"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/storage/archive/archiveapi"
@@ -28,7 +29,7 @@ func (s *Store) GetInventory() *archiveapi.Inventory {
 // measureReplication counts the blocks with too few copies, once a period. A silent peer has no copy.
 func (s *Store) measureReplication(ctx context.Context) error {
 	height := s.state.Height.Load()
-	if err := diskio.Sleep(ctx, s.options.inventoryPeriod); err != nil || s.options.Remote == nil {
+	if err := ctxtime.Sleep(ctx, s.options.inventoryPeriod); err != nil || s.options.Remote == nil {
 		return err
 	}
 	answers, _ := s.options.Remote.ListInventories(ctx)

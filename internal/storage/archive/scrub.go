@@ -6,6 +6,7 @@ import (
 	"io"
 	"time"
 
+	"github.com/zamora-pay/zanzibar/internal/base/ctxtime"
 	"github.com/zamora-pay/zanzibar/internal/base/diskio"
 	"github.com/zamora-pay/zanzibar/internal/storage/archive/archiveapi"
 	"github.com/zamora-pay/zanzibar/internal/storage/archive/scrub"
@@ -29,7 +30,7 @@ func (s *Store) GetScrubStatus() scrub.Status {
 
 // scrubAfterPause is one run of the background scrub.
 func (s *Store) scrubAfterPause(ctx context.Context, source archiveapi.SnapshotSource) error {
-	if err := diskio.Sleep(ctx, s.options.scrubPause); err != nil {
+	if err := ctxtime.Sleep(ctx, s.options.scrubPause); err != nil {
 		return err
 	}
 	return s.scrubArchive(ctx, source, diskio.NewPacer(scrubBytesPerSecond, scrubDutyCycle))

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/zamora-pay/zanzibar/internal/base/ctxtime"
 	"github.com/zamora-pay/zanzibar/internal/base/diskio"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 )
@@ -167,7 +168,7 @@ func (s *Store) formatSegment(file *os.File, spare *segment, chunkPause time.Dur
 		if _, err := file.WriteAt(s.zeros[:min(zeroChunkBytes, spare.size-offset)], offset); err != nil {
 			return err
 		}
-		if err := diskio.Sleep(s.ctx, chunkPause); err != nil {
+		if err := ctxtime.Sleep(s.ctx, chunkPause); err != nil {
 			return err
 		}
 	}

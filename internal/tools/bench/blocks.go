@@ -17,6 +17,7 @@ import (
 	"github.com/tidwall/gjson"
 	"github.com/valyala/fasthttp"
 
+	"github.com/zamora-pay/zanzibar/internal/base/ctxtime"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/tools/bench/pipeline"
 	"github.com/zamora-pay/zanzibar/internal/tools/checker"
@@ -168,7 +169,7 @@ func (f *blockFetcher) isFinalAt(hash common.Hash, slot chain.Slot) bool {
 
 // followFinalBlocks fetches each block that a node has announced as final, until ctx ends.
 func (f *blockFetcher) followFinalBlocks(ctx context.Context) {
-	for sleep(ctx, blockPollInterval) {
+	for ctxtime.Sleep(ctx, blockPollInterval) == nil {
 		_, finalHeight := f.heads.getHeights()
 		for number := f.getFetchedHeight() + 1; number <= finalHeight; number++ {
 			block, err := f.fetchBlock(ctx, f.cluster.Nodes[f.heads.pickCurrentNode()].RPCURL, "eth_getBlockByNumber", hexutil.Uint64(number))
@@ -186,7 +187,7 @@ func (f *blockFetcher) followProvisionalBlocks(ctx context.Context) {
 	for index := 0; ctx.Err() == nil; {
 		head, announcer, exists := f.heads.getHead(index, provisionalAge)
 		if !exists {
-			sleep(ctx, blockPollInterval)
+			_ = ctxtime.Sleep(ctx, blockPollInterval)
 			continue
 		}
 		index++
@@ -202,7 +203,7 @@ func (f *blockFetcher) followProvisionalBlocks(ctx context.Context) {
 // followReceipts polls a plain Ethereum node for the receipts of the next block, until ctx ends.
 func (f *blockFetcher) followReceipts(ctx context.Context) {
 	node := f.sendNodes[0]
-	for sleep(ctx, receiptPollInterval) {
+	for ctxtime.Sleep(ctx, receiptPollInterval) == nil {
 		number := hexutil.Uint64(f.getFetchedHeight() + 1)
 		block, err := f.fetchBlock(ctx, f.cluster.Nodes[node].RPCURL, "eth_getBlockByNumber", number)
 		if err != nil {

@@ -17,6 +17,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/rpc"
 
+	"github.com/zamora-pay/zanzibar/internal/base/ctxtime"
 	"github.com/zamora-pay/zanzibar/internal/tools/checker"
 	"github.com/zamora-pay/zanzibar/internal/tools/devnet"
 )
@@ -195,7 +196,7 @@ func (c *rpcClients) callWithFailover(ctx context.Context, nodes []uint8, firstI
 	deadline := time.Now().Add(timeout)
 	for attempt := firstIndex; ; attempt++ {
 		err := call(c.final[nodes[attempt%len(nodes)]])
-		if err == nil || time.Now().After(deadline) || !sleep(ctx, retryDelay) {
+		if err == nil || time.Now().After(deadline) || ctxtime.Sleep(ctx, retryDelay) != nil {
 			return err
 		}
 	}
@@ -212,14 +213,4 @@ func callBatch(ctx context.Context, client *rpc.Client, batch []rpc.BatchElem) e
 		}
 	}
 	return nil
-}
-
-// sleep reports whether duration passed before ctx ended.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(duration):
-		return ctx.Err() == nil
-	}
 }

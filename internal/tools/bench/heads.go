@@ -9,6 +9,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/tidwall/gjson"
 
+	"github.com/zamora-pay/zanzibar/internal/base/ctxtime"
 	"github.com/zamora-pay/zanzibar/internal/tools/bench/pipeline"
 	"github.com/zamora-pay/zanzibar/internal/tools/checker"
 )
@@ -45,7 +46,7 @@ func (w *headWatcher) watchNode(ctx context.Context, node uint8, path string) {
 			w.recordHead(node, number, common.HexToHash(header.Get("hash").Str), path == "")
 		}
 	}
-	for isRunning := true; isRunning; isRunning = sleep(ctx, pipeline.ReconnectDelay) {
+	for isRunning := true; isRunning; isRunning = ctxtime.Sleep(ctx, pipeline.ReconnectDelay) == nil {
 		_ = heads.follow(ctx)
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/rpc"
 
+	"github.com/zamora-pay/zanzibar/internal/base/ctxtime"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/tools/checker"
 )
@@ -37,7 +38,7 @@ type outcomeAuditor struct {
 
 // watch polls overdue payments until ctx ends, to time their rejection.
 func (a *outcomeAuditor) watch(ctx context.Context) {
-	for sleep(ctx, outcomePollInterval) {
+	for ctxtime.Sleep(ctx, outcomePollInterval) == nil {
 		overdue := a.findUnresolved(a.getTime() - overdueAge)
 		a.fetchStatuses(ctx, slices.DeleteFunc(overdue, func(index uint32) bool { return a.blocks.getInclusion(index) != notIncluded }))
 	}
@@ -64,7 +65,7 @@ func (a *outcomeAuditor) waitForOutcomes(ctx context.Context, minimumHeight uint
 	const timeout = checker.SealDeadline + 2*time.Second
 	deadline := a.getTime() + timeout
 	hasUnanswered := a.generator.countOpenPayments() > 0
-	for lookedUpHeight := uint64(0); sleep(ctx, blockPollInterval/2); {
+	for lookedUpHeight := uint64(0); ctxtime.Sleep(ctx, blockPollInterval/2) == nil; {
 		height := a.blocks.getFetchedHeight()
 		unresolved := a.findUnresolved(math.MaxInt64)
 		if height >= minimumHeight && len(unresolved) == 0 && (!hasUnanswered || a.blocks.countUnusedBlocks() >= settledBlockCount) {

@@ -18,6 +18,7 @@ import (
 	"github.com/ethereum/go-ethereum/rpc"
 	"golang.org/x/time/rate"
 
+	"github.com/zamora-pay/zanzibar/internal/base/ctxtime"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/state/allocation"
 )
@@ -184,7 +185,7 @@ func (r *run) fundSenders(ctx context.Context, terms *feeTerms, senders []uint32
 			if err == nil && sealedNonce >= nonce {
 				break
 			}
-			if time.Now().After(deadline) || !sleep(ctx, pollInterval) {
+			if time.Now().After(deadline) || ctxtime.Sleep(ctx, pollInterval) != nil {
 				return errors.Join(fmt.Errorf("the nonce of %s is %d, expected %d within %s", funder, sealedNonce, nonce, sealTimeout), err)
 			}
 		}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/rpc"
 
+	"github.com/zamora-pay/zanzibar/internal/base/ctxtime"
 	"github.com/zamora-pay/zanzibar/internal/tools/checker"
 )
 
@@ -30,7 +31,7 @@ type proofCollector struct {
 func (c *proofCollector) collect(ctx context.Context) {
 	var requests sync.WaitGroup
 	defer requests.Wait()
-	for c.history.Genesis != nil && sleep(ctx, proofPollInterval) {
+	for c.history.Genesis != nil && ctxtime.Sleep(ctx, proofPollInterval) == nil {
 		proofsByNode := map[uint8][]checker.Proof{}
 		for _, index := range c.generator.takeProofSample() {
 			node := c.generator.getPayment(index).AnsweringNode

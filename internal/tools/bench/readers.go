@@ -17,6 +17,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/zamora-pay/zanzibar/internal/base/ctxtime"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/tools/bench/pipeline"
 	"github.com/zamora-pay/zanzibar/internal/tools/checker"
@@ -79,7 +80,7 @@ func (r *reader) followSequence(ctx, loadContext context.Context, urls []string)
 			handleMessages()
 		}
 		if r.record.IsStalling && r.getTime() > nextStallAt {
-			sleep(loadContext, stallDuration)
+			_ = ctxtime.Sleep(loadContext, stallDuration)
 			nextStallAt = r.getTime() + stallInterval
 		}
 	}

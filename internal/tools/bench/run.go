@@ -17,6 +17,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/zamora-pay/zanzibar/internal/base/ctxtime"
 	"github.com/zamora-pay/zanzibar/internal/network/fdtable"
 	"github.com/zamora-pay/zanzibar/internal/tools/bench/floor"
 	"github.com/zamora-pay/zanzibar/internal/tools/bench/pipeline"
@@ -166,7 +167,7 @@ func (r *run) setOrigin(ctx context.Context) error {
 		}
 		r.origin, r.history.Origin = time.Now().Add(time.Until(startAt)), startAt
 		r.logf("the load starts in %s", time.Until(startAt).Round(time.Second))
-		sleep(ctx, time.Until(r.origin)-leadTime)
+		_ = ctxtime.Sleep(ctx, time.Until(r.origin)-leadTime)
 	}
 	return ctx.Err()
 }
@@ -203,7 +204,7 @@ func (r *run) execute(ctx context.Context) (*checker.History, error) {
 
 	var scriptErr error
 	var load sync.WaitGroup
-	sleep(ctx, -r.getTime()-wakeMargin)
+	_ = ctxtime.Sleep(ctx, -r.getTime()-wakeMargin)
 	load.Go(func() { r.history.Usage = r.measureUsage(loadContext) })
 	load.Go(func() {
 		sentCount := reads.sendReads(loadContext, r.workload.getCoalesceInterval(r.workload.ReadRate+r.workload.OldReadRate))
@@ -298,7 +299,7 @@ func (r *run) waitForStreams(ctx context.Context, height uint64) {
 			r.logf("after %s, some readers or merchants have not received block %d", catchUpTimeout, height)
 			return
 		}
-		sleep(ctx, pipeline.ReconnectDelay)
+		_ = ctxtime.Sleep(ctx, pipeline.ReconnectDelay)
 	}
 }
 
@@ -328,7 +329,7 @@ func (r *run) collectHistory() {
 }
 
 func (r *run) logProgress(ctx context.Context) {
-	for second := 1; sleep(ctx, time.Duration(second)*time.Second-r.getTime()); second++ {
+	for second := 1; ctxtime.Sleep(ctx, time.Duration(second)*time.Second-r.getTime()) == nil; second++ {
 		interval, openCount := r.generator.takeInterval(), r.generator.countOpenPayments()
 		sealedHeight, finalHeight := r.heads.getHeights()
 		r.logf("%4d s  preconfirmed %6d  final %6d  failed %6d  waiting %6d  p50 %7.1f ms  p99 %7.1f ms  block %d (final %d)",

@@ -10,6 +10,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
+	"github.com/zamora-pay/zanzibar/internal/base/ctxtime"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/tools/checker"
 )
@@ -37,7 +38,7 @@ func (s *Session) GetGenesis() *chain.Genesis { return s.run.history.Genesis }
 
 // Sleep reports whether duration passed before ctx ended.
 func (s *Session) Sleep(ctx context.Context, duration time.Duration) bool {
-	return sleep(ctx, duration)
+	return ctxtime.Sleep(ctx, duration) == nil
 }
 
 // RecordFault adds an action that has been applied to the history.

@@ -11,6 +11,7 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/tidwall/gjson"
 
+	"github.com/zamora-pay/zanzibar/internal/base/ctxtime"
 	"github.com/zamora-pay/zanzibar/internal/tools/bench/pipeline"
 )
 
@@ -106,5 +107,5 @@ func (c *streamCursor) buildOptions() map[string]any {
 
 // sleepBeforeReconnect waits for a random time, so that readers do not reconnect in step.
 func sleepBeforeReconnect(ctx context.Context) bool {
-	return sleep(ctx, pipeline.ReconnectDelay+rand.N(maxReconnectJitter))
+	return ctxtime.Sleep(ctx, pipeline.ReconnectDelay+rand.N(maxReconnectJitter)) == nil
 }

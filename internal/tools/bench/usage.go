@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/procfs"
 
+	"github.com/zamora-pay/zanzibar/internal/base/ctxtime"
 	"github.com/zamora-pay/zanzibar/internal/tools/checker"
 )
 
@@ -71,7 +72,7 @@ func (r *run) measureUsage(ctx context.Context) []checker.Usage {
 	}
 	startedAt := time.Now()
 	for sampleAll(); ctx.Err() == nil; sampleAll() {
-		sleep(ctx, usageSampleInterval)
+		_ = ctxtime.Sleep(ctx, usageSampleInterval)
 	}
 	var usage []checker.Usage
 	for _, meter := range meters {

@@ -9,6 +9,7 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/rpc"
 
+	"github.com/zamora-pay/zanzibar/internal/base/ctxtime"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/tools/checker"
 )
@@ -31,7 +32,7 @@ type voidWatcher struct {
 
 // watchNode polls one node until ctx ends.
 func (w *voidWatcher) watchNode(ctx context.Context, node uint8) {
-	for sleep(ctx, voidPollInterval) {
+	for ctxtime.Sleep(ctx, voidPollInterval) == nil {
 		_, finalHeight := w.heads.getHeights()
 		_ = w.fetchVoids(ctx, w.clients.final[node], finalHeight-min(finalHeight, voidLookbackBlocks))
 	}

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/zamora-pay/zanzibar/internal/base/ctxtime"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 )
 
@@ -79,15 +80,6 @@ func CheckPreconfirming(ctx context.Context, node *Node) error {
 	return err
 }
 
-func sleep(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-ctx.Done():
-		return ctx.Err()
-	case <-time.After(duration):
-		return nil
-	}
-}
-
 // findLeader asks the running producers until one of them says that it leads.
 func findLeader(ctx context.Context, producers []*nodeProcess) (wire.NodeID, error) {
 	ctx, cancel := context.WithTimeout(ctx, leaderTimeout)
@@ -96,7 +88,7 @@ func findLeader(ctx context.Context, producers []*nodeProcess) (wire.NodeID, err
 		if leader := pollLeader(ctx, producers); leader != nil {
 			return leader.id, nil
 		}
-		if sleep(ctx, pollInterval) != nil {
+		if ctxtime.Sleep(ctx, pollInterval) != nil {
 			return wire.NodeID{}, fmt.Errorf("no running producer has named itself the leader for %s", leaderTimeout)
 		}
 	}

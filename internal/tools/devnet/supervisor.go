@@ -16,6 +16,7 @@ import (
 
 	"github.com/gofrs/flock"
 
+	"github.com/zamora-pay/zanzibar/internal/base/ctxtime"
 	"github.com/zamora-pay/zanzibar/internal/network/clusterca"
 	"github.com/zamora-pay/zanzibar/internal/node/config"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
@@ -240,7 +241,7 @@ func (s *supervisor) waitForNodes(ctx context.Context, awaited, required []*node
 			if checkError == nil {
 				break
 			}
-			if err := sleep(ctx, pollInterval); err != nil {
+			if err := ctxtime.Sleep(ctx, pollInterval); err != nil {
 				return fmt.Errorf("wait for %s: %w", process.id, err)
 			}
 			if time.Since(reportedAt) >= waitReportInterval {

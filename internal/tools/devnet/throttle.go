@@ -5,7 +5,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/zamora-pay/zanzibar/internal/base/diskio"
+	"github.com/zamora-pay/zanzibar/internal/base/ctxtime"
 )
 
 // throttlePeriod is the default period of a cgroup's CPU quota. It is below the producers' takeover timeout, so a throttled node is slow and not down.
@@ -28,9 +28,9 @@ func (p *nodeProcess) throttle(runPercent float64) error {
 		runDuration := time.Duration(runPercent / 100 * float64(throttlePeriod))
 		for ctx.Err() == nil && !current.hasExited() && !current.isExitExpected.Load() {
 			current.signal(syscall.SIGSTOP)
-			_ = diskio.Sleep(ctx, throttlePeriod-runDuration)
+			_ = ctxtime.Sleep(ctx, throttlePeriod-runDuration)
 			current.signal(syscall.SIGCONT)
-			_ = diskio.Sleep(ctx, runDuration)
+			_ = ctxtime.Sleep(ctx, runDuration)
 		}
 	}()
 	return nil

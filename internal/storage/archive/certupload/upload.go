@@ -10,7 +10,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/zamora-pay/zanzibar/internal/base/broadcast"
-	"github.com/zamora-pay/zanzibar/internal/base/diskio"
+	"github.com/zamora-pay/zanzibar/internal/base/ctxtime"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/storage/archive/archiveapi"
 	"github.com/zamora-pay/zanzibar/internal/storage/archive/archiveclient"
@@ -71,7 +71,7 @@ func (u *Uploader) Run(ctx context.Context) {
 	var group sync.WaitGroup
 	for producerIndex := range u.client.CountProducers() {
 		group.Go(func() {
-			for diskio.Sleep(ctx, minUploadSpacing) == nil {
+			for ctxtime.Sleep(ctx, minUploadSpacing) == nil {
 				changed := u.changed.GetChannel()
 				if due := u.takeDue(producerIndex); len(due) > 0 {
 					u.upload(ctx, producerIndex, due)

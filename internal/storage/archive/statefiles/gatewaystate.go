@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/zamora-pay/zanzibar/internal/base/ctxtime"
 	"github.com/zamora-pay/zanzibar/internal/base/diskio"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
@@ -75,7 +76,7 @@ func (g *GatewayState) Restore(ctx context.Context) (*ledger.Ledger, *chain.Entr
 		}
 		if err != nil {
 			progress.logIfDue("waiting for a producer's snapshot", "error", err)
-			if err := diskio.Sleep(ctx, gatewayRetryInterval); err != nil {
+			if err := ctxtime.Sleep(ctx, gatewayRetryInterval); err != nil {
 				return nil, nil, err
 			}
 		}
@@ -140,7 +141,7 @@ func (g *GatewayState) confirmSeal(ctx context.Context, seal *chain.Entry) error
 			}
 		}
 		progress.logIfDue("waiting for a producer to confirm the stored state", "block", seal.Block, "producer_height", peer.Height, "error", err)
-		if err := diskio.Sleep(ctx, gatewayRetryInterval); err != nil {
+		if err := ctxtime.Sleep(ctx, gatewayRetryInterval); err != nil {
 			return err
 		}
 	}

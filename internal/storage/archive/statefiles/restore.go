@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/zamora-pay/zanzibar/internal/base/ctxtime"
 	"github.com/zamora-pay/zanzibar/internal/base/diskio"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/state/ledger"
@@ -52,7 +53,7 @@ func (s *Files) Restore(ctx context.Context) (*ledger.Ledger, *chain.Entry, erro
 		if attempt == 0 {
 			s.options.Logger.Error("no state is readable; waiting for a peer's snapshot", "error", err)
 		}
-		if err := diskio.Sleep(ctx, restoreRetryInterval); err != nil {
+		if err := ctxtime.Sleep(ctx, restoreRetryInterval); err != nil {
 			return nil, nil, err
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/zamora-pay/zanzibar/internal/base/broadcast"
+	"github.com/zamora-pay/zanzibar/internal/base/ctxtime"
 	"github.com/zamora-pay/zanzibar/internal/base/diskio"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/storage/archive/archiveapi"
@@ -38,7 +39,7 @@ func (s *Files) RepeatTask(ctx context.Context, name string, task func(context.C
 			}
 			interval = min(2*interval, maxTaskInterval)
 		}
-		if diskio.Sleep(ctx, interval) != nil {
+		if ctxtime.Sleep(ctx, interval) != nil {
 			return
 		}
 	}

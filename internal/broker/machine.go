@@ -220,13 +220,13 @@ func (m *Machine) getTip() chain.Position {
 }
 
 func (m *Machine) buildView(now monotime.Time, read *wire.LogRead) *wire.LogView {
-	view := &wire.LogView{Producer: read.Producer, Broker: m.Index, Nonce: read.Nonce, Clock: uint64(now), Tip: m.getTip()}
+	view := &wire.LogView{Producer: read.Producer, Broker: m.Index, Nonce: read.Nonce, ReadBlock: read.Block, Clock: uint64(now), Tip: m.getTip()}
 	for index := range m.authors {
 		if source := &m.authors[index]; source.heartbeat != nil {
 			view.Heartbeats = append(view.Heartbeats, wire.AgedHeartbeat{Heartbeat: source.heartbeat, Age: monotime.ToMicroseconds(now - source.heartbeatAt)})
 		}
 	}
-	view.Signature = m.Signer.Sign(chain.DomainLogView, view.Tip.Block, view.Statement())
+	view.Signature = m.Signer.Sign(chain.DomainLogView, view.GetKeyBlock(), view.Statement())
 	return view
 }
 

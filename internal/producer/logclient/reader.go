@@ -48,7 +48,7 @@ func (c *Client) sendRead(now monotime.Time, g *gateway) {
 	read := pendingRead{nonce: c.Random.Uint64(), sentAt: now}
 	g.reads[g.readCount%maxPendingReadCount], g.readAt = read, now
 	g.readCount++
-	c.Sender.Send(g.address, &wire.LogRead{Producer: c.Index, Nonce: read.nonce})
+	c.Sender.Send(g.address, &wire.LogRead{Producer: c.Index, Nonce: read.nonce, Block: c.Tree.Final().Block + 1})
 }
 
 // HandleView records a broker's view whose signature is valid. A view that repeats no pending nonce of

@@ -69,7 +69,7 @@ func (a *Authenticator) Authenticate(from wire.Address, message wire.Message) bo
 		ack := &message.Ack
 		return isProducer && isLog && a.verify(a.verifier.VerifyBroker, ack.Broker, chain.DomainBrokerAck, ack.Prefix.Position.Block, ack.Prefix.Statement(), ack.Signature)
 	case *wire.LogView:
-		return isProducer && isLog && a.verify(a.verifier.VerifyBroker, message.Broker, chain.DomainLogView, a.verifier.GetLiveBlock(message.Tip.Block), message.Statement(), message.Signature)
+		return isProducer && isLog && a.verify(a.verifier.VerifyBroker, message.Broker, chain.DomainLogView, a.verifier.GetLiveBlock(message.GetKeyBlock()), message.Statement(), message.Signature)
 	case *wire.FetchResult:
 		for _, entry := range message.Entries {
 			if !isProducer || !a.verifyEntry(entry) {

@@ -28,6 +28,8 @@ func (r *AppendRefusal) Statement() []byte {
 type LogRead struct {
 	Producer uint8
 	Nonce    uint64
+	// Block is the first that is not final at the reader. A broker whose tip is older must not sign with a key that has retired since.
+	Block uint64
 }
 
 // LogView is a broker's signed answer to a LogRead. The signature covers the nonce, so a gateway
@@ -36,6 +38,8 @@ type LogView struct {
 	Producer uint8
 	Broker   uint8
 	Nonce    uint64
+	// ReadBlock repeats LogRead.Block.
+	ReadBlock uint64
 	// Clock is the broker's monotonic time in nanoseconds.
 	Clock uint64
 	// Tip is the quorum entry of highest rank that the broker holds.
@@ -50,6 +54,9 @@ type AgedHeartbeat struct {
 	Heartbeat *Heartbeat
 	Age       Microseconds
 }
+
+// GetKeyBlock returns the block whose key signs the view.
+func (v *LogView) GetKeyBlock() uint64 { return max(v.Tip.Block, v.ReadBlock) }
 
 // Statement returns the bytes that Signature covers.
 func (v *LogView) Statement() []byte {

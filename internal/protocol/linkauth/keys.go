@@ -1,22 +1,35 @@
 package linkauth
 
-import "github.com/zamora-pay/zanzibar/internal/protocol/wire"
+import (
+	"slices"
+
+	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
+)
 
 // Admit is Authenticate for a node that follows key changes, and has two effects. A valid heartbeat tells the verifier how
-// far the chain has come. A probe loses a heartbeat of a retired key, which an honest gateway holds after a long absence.
+// far the chain has come. A gateway's probe loses the attachments that this node cannot use.
 func (a *Authenticator) Admit(from wire.Address, message wire.Message) bool {
+	if probe, isProbe := message.(*wire.Probe); isProbe && from.Node.Role == wire.RoleGateway {
+		a.removeInvalidAttachments(probe)
+	}
 	if !a.Authenticate(from, message) {
 		return false
 	}
-	switch message := message.(type) {
-	case *wire.Heartbeat:
-		a.verifier.ObserveBlock(min(message.Final.Block, message.Tip.Block))
-	case *wire.Probe:
-		if from.Node.Role == wire.RoleGateway && message.Heartbeat != nil && a.isRetired(message.Heartbeat) {
-			message.Heartbeat = nil
-		}
+	if heartbeat, isHeartbeat := message.(*wire.Heartbeat); isHeartbeat {
+		a.verifier.ObserveBlock(min(heartbeat.Final.Block, heartbeat.Tip.Block))
 	}
 	return true
+}
+
+// removeInvalidAttachments lets probe be answered. An honest gateway can hold signatures of a retired key, or of a fork with
+// other key changes, and it replaces them only after an answer.
+func (a *Authenticator) removeInvalidAttachments(probe *wire.Probe) {
+	if probe.Heartbeat != nil && (a.isRetired(probe.Heartbeat) || !a.verifyHeartbeat(probe.Heartbeat)) {
+		probe.Heartbeat = nil
+	}
+	if a.role == wire.RoleProducer && len(probe.Certificates) <= wire.MaxCertificateCount {
+		probe.Certificates = slices.DeleteFunc(slices.Clone(probe.Certificates), a.IsForged)
+	}
 }
 
 func (a *Authenticator) isRetired(heartbeat *wire.Heartbeat) bool {

@@ -101,7 +101,9 @@ func (m *Machine) findSoloLeader(now monotime.Time) *peer {
 // isCopying reports whether the producer is still receiving a chain that it needs before it leads:
 // a final block, or the solo chain of a peer.
 func (m *Machine) isCopying(now monotime.Time) bool {
-	return m.findPeer(func(p *peer) bool {
+	// Final blocks come from any source, also while no peer's status is recent.
+	isDownloading := m.known.Final.Block > m.tree.Final().Block+1 && m.IsBehind() && now-m.receivedAt < m.timing.CopyTimeout
+	return isDownloading || m.findPeer(func(p *peer) bool {
 		if m.hasLongerSoloChain(p) {
 			// Whole blocks are in transit, and the peer's statuses wait behind them, so the timeout is one interval.
 			return now-min(p.link.GetLastArrival(), max(m.receivedAt, p.link.GetReachableSince())) < m.timing.Interval

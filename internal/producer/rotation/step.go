@@ -218,9 +218,10 @@ func (m *Machine) getTakeoverTime(now monotime.Time) monotime.Time {
 	return m.election.leaderSeenAt + m.detector.GetTimeout() + time.Duration(m.getOrder(now))*m.timing.TakeoverStagger
 }
 
+// isProposalDue reports whether to ask for promises. A follower that could not open at once would only hold up the other candidates.
 func (m *Machine) isProposalDue(now monotime.Time) bool {
 	return m.recovery.isVoter && !m.isResigned && m.findCandidate(now) == nil && !m.isCopying(now) &&
-		(m.role == RoleSolo || now >= m.getTakeoverTime(now) || m.election.proposal != 0)
+		(m.role == RoleSolo || m.election.proposal != 0 || now >= m.getTakeoverTime(now) && m.ledger.IsPrepared(m.head))
 }
 
 // isSoloDue reports whether a follower without a leader should stop waiting for a quorum.

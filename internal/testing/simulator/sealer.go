@@ -115,7 +115,12 @@ func (s *sealer) Send(to wire.Address, message wire.Message) {
 
 // RequestBlock implements producer.Environment.
 func (s *sealer) RequestBlock(number uint64) {
-	block, duration := s.cluster.downloadBlock(s.node, number)
+	c := s.cluster
+	block, duration := c.downloadBlock(s.node, number)
+	if number <= s.disk.archivedHeight {
+		// The embedded gateway has stored it.
+		block, duration = c.history.blocks[number], c.fsyncDuration
+	}
 	s.linkProcess.post(duration, func(now monotime.Time) { s.machine.HandleBlock(now, block) })
 }
 

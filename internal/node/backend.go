@@ -237,6 +237,16 @@ func (b *backend) GetFinalSeal(ctx context.Context, number uint64) (*chain.Entry
 	})
 }
 
+func (b *backend) GetFinalPayment(ctx context.Context, slot chain.Slot) (chainview.PaymentRecord, error) {
+	location, err := lookUpHistory(b, chainview.GetRequest(ctx), lookupguard.Likely, func(ctx context.Context) (*archiveapi.PaymentLocation, error) {
+		return b.follower.history.GetPaymentAt(ctx, slot)
+	})
+	if err != nil {
+		return chainview.PaymentRecord{}, err
+	}
+	return newFinalRecord(location), nil
+}
+
 func (b *backend) FindFinalBlock(ctx context.Context, hash common.Hash) (uint64, bool, error) {
 	view, _ := b.GetView()
 	if view.Final.Seal().BlockHash == hash {

@@ -113,21 +113,31 @@ func (a *api) getTransactionByIndex(call *jsonrpc.Call) ([]byte, error) {
 	if reference == nil {
 		return nil, err
 	}
-	block, err := a.loadBlock(call.Context(), reference)
-	if err != nil {
+	record, err := a.loadPaymentAt(call, reference, uint32(min(index, math.MaxUint32)))
+	if record.Payment == nil {
 		return nil, err
 	}
-	slot := chain.Slot{Block: reference.number, Index: uint32(min(index, math.MaxUint32))}
-	payment := chain.FindPayment(block.entries, slot)
-	if payment == nil {
-		return nil, nil
-	}
-	record := block.buildRecord(slot.Index, payment)
 	baseFee, err := a.getBaseFee(record.Slot.Block)
 	if err != nil {
 		return nil, err
 	}
 	return appendTransaction(nil, &record, baseFee)
+}
+
+// loadPaymentAt returns a record without a payment if index is beyond the block. Of a block outside the view, it reads only that payment.
+func (a *api) loadPaymentAt(call *jsonrpc.Call, reference *blockReference, index uint32) (chainview.PaymentRecord, error) {
+	slot, view := chain.Slot{Block: reference.number, Index: index}, reference.view
+	if slot.Block <= view.Final.Block && view.GetFinalBlock(slot.Block) == nil {
+		if seal, err := a.loadSeal(call.Context(), view, slot.Block); err != nil || index >= seal.Count {
+			return chainview.PaymentRecord{}, err
+		}
+		return a.backend.GetFinalPayment(newRequest(call), slot)
+	}
+	block, err := a.loadBlock(call.Context(), reference)
+	if err != nil {
+		return chainview.PaymentRecord{}, err
+	}
+	return block.buildRecord(index, chain.FindPayment(block.entries, slot)), nil
 }
 
 // loadSeal returns the seal of a block that view proves to exist.

@@ -67,6 +67,21 @@ func TestGoEthereumRecomputesHashesAndRootsFromTheJSON(t *testing.T) {
 	require.Equal(t, genesis.ComputeHash().Hex(), node.call("eth_getBlockByNumber", "earliest", true).Get("hash").Str)
 }
 
+func TestTransactionByIndexOfAnOldBlockReadsNoBlock(t *testing.T) {
+	node := startTestNode(t)
+	node.branch.AddTransfers(make([]chainfixture.Transfer, 3)...)
+	node.branch.Seal()
+	expected := node.call("eth_getTransactionByBlockNumberAndIndex", "0x1", "0x2")
+	require.Equal(t, "0x2", expected.Get("transactionIndex").Str)
+	for range 8 {
+		node.branch.Seal()
+	}
+	node.Publish(node.branch, node.branch.Head())
+	require.Equal(t, expected.Raw, node.call("eth_getTransactionByBlockNumberAndIndex", "0x1", "0x2").Raw)
+	require.Equal(t, "null", node.call("eth_getTransactionByBlockNumberAndIndex", "0x1", "0x3").Raw)
+	require.Zero(t, node.blockReads.Load())
+}
+
 func BenchmarkEncodeBlock(b *testing.B) {
 	const paymentCount = 1000
 	branch := chainfixture.NewNetwork(1).NewBranch()

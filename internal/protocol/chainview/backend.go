@@ -158,6 +158,8 @@ type Backend interface {
 	GetFinalBlock(ctx context.Context, number uint64) (*chain.Block, error)
 	// GetFinalSeal is GetFinalBlock for callers that need only the seal entry.
 	GetFinalSeal(ctx context.Context, number uint64) (*chain.Entry, error)
+	// GetFinalPayment returns the payment at an existing slot of a final block. It reads the history, so try the view first.
+	GetFinalPayment(ctx context.Context, slot chain.Slot) (PaymentRecord, error)
 	// FindFinalBlock returns the number of the final block with that hash. It does not wait for a barrier.
 	FindFinalBlock(ctx context.Context, hash common.Hash) (number uint64, found bool, err error)
 	// FindCertificate returns one certificate that proves the payment with hash at slot, or none. For a block

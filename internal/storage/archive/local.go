@@ -80,6 +80,18 @@ func (s *Store) ReadSeal(number uint64) (*chain.Entry, error) {
 	return s.blocks.ReadSeal(number)
 }
 
+// ReadPaymentAt implements archiveserver.Store.
+func (s *Store) ReadPaymentAt(slot chain.Slot) (*archiveapi.PaymentLocation, error) {
+	if err := s.checkRetained(slot.Block, slot.Block); err != nil {
+		return nil, err
+	}
+	locations, err := s.blocks.ReadPayments([]chain.Slot{slot})
+	if err != nil {
+		return nil, err
+	}
+	return &locations[0], nil
+}
+
 // FindLocalBlock implements archiveserver.Store.
 func (s *Store) FindLocalBlock(hash common.Hash, through uint64) (*archiveapi.BlockNumber, error) {
 	if hash == s.genesisSeal.Seal().BlockHash {

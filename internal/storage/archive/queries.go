@@ -51,6 +51,15 @@ func (s *Store) GetSeal(ctx context.Context, number uint64) (*chain.Entry, error
 		func(remote *archiveclient.Client) (*chain.Entry, error) { return remote.GetSeal(ctx, number) })
 }
 
+// GetPaymentAt implements Reader.
+func (s *Store) GetPaymentAt(ctx context.Context, slot chain.Slot) (*archiveapi.PaymentLocation, error) {
+	return answerQuery(ctx, s, slot.Block,
+		func() (*archiveapi.PaymentLocation, error) { return s.ReadPaymentAt(slot) },
+		func(remote *archiveclient.Client) (*archiveapi.PaymentLocation, error) {
+			return remote.GetPaymentAt(ctx, slot)
+		})
+}
+
 // FindBlock implements Reader.
 func (s *Store) FindBlock(ctx context.Context, hash common.Hash, through uint64) (uint64, bool, error) {
 	found, err := answerQuery(ctx, s, through,

@@ -45,6 +45,7 @@ func checkUnavailable(t *testing.T, reader archiveapi.Reader, number uint64) {
 	for name, read := range map[string]func() (any, error){
 		"block":       func() (any, error) { return reader.GetBlock(ctx, number) },
 		"seal":        func() (any, error) { return reader.GetSeal(ctx, number) },
+		"payment at":  func() (any, error) { return reader.GetPaymentAt(ctx, chain.Slot{Block: number}) },
 		"certificate": func() (any, error) { return reader.FindCertificate(ctx, chain.Slot{Block: number}, common.Hash{1}) },
 		"payment":     func() (any, error) { return reader.FindPayment(ctx, common.Hash{1}, number) },
 		"voids":       func() (any, error) { return reader.GetVoids(ctx, 1, number) },

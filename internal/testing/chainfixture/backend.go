@@ -102,6 +102,18 @@ func (b *Backend) GetFinalBlock(_ context.Context, number uint64) (*chain.Block,
 	return b.blocks[number], nil
 }
 
+// GetFinalPayment implements chainview.Backend.
+func (b *Backend) GetFinalPayment(ctx context.Context, slot chain.Slot) (chainview.PaymentRecord, error) {
+	block, err := b.GetFinalBlock(ctx, slot.Block)
+	if err != nil {
+		return chainview.PaymentRecord{}, err
+	}
+	seal := block.SealEntry().Seal()
+	return chainview.PaymentRecord{
+		Status: chainview.StatusFinal, Payment: chain.FindPayment(block.Entries, slot), Slot: slot, BlockHash: seal.BlockHash, BlockTime: seal.Header.Time,
+	}, nil
+}
+
 // GetFinalSeal implements chainview.Backend.
 func (b *Backend) GetFinalSeal(ctx context.Context, number uint64) (*chain.Entry, error) {
 	block, err := b.GetFinalBlock(ctx, number)

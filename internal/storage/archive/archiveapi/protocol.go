@@ -52,6 +52,8 @@ const (
 	// RangeMethod answers with the blocks from From.Block to Height, or to the first one that the producer lacks. Each is
 	// its length in 4 big-endian bytes and its RLP. The answer has at least one block.
 	RangeMethod = "blocks"
+	// PaymentAtMethod answers with the PaymentLocation of the slot From, which must exist.
+	PaymentAtMethod = "payment-at"
 	// PageStartMethod answers with a chain.Slot. The From of its query is the end of the page.
 	PageStartMethod = "page-start"
 	// IndexMethod is answered with the output of history.Index.Export for the blocks From.Block to Height.

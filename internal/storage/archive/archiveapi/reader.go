@@ -24,6 +24,8 @@ type PaymentLocation = history.PaymentLocation
 type Reader interface {
 	GetBlock(ctx context.Context, number uint64) (*chain.Block, error)
 	GetSeal(ctx context.Context, number uint64) (*chain.Entry, error)
+	// GetPaymentAt returns the payment at slot, which must exist, without reading its whole block.
+	GetPaymentAt(ctx context.Context, slot chain.Slot) (*PaymentLocation, error)
 	// FindBlock returns the number of the block with hash, which may be above through.
 	FindBlock(ctx context.Context, hash common.Hash, through uint64) (number uint64, found bool, err error)
 	// FindPayment returns the payment with hash, which may be above through, or nil. It fails with

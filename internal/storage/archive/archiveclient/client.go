@@ -197,6 +197,13 @@ func (c *Client) GetSeal(ctx context.Context, number uint64) (*chain.Entry, erro
 	return block.SealEntry(), nil
 }
 
+// GetPaymentAt implements Reader.
+func (c *Client) GetPaymentAt(ctx context.Context, slot chain.Slot) (*archiveapi.PaymentLocation, error) {
+	return lookUp(ctx, c, archiveapi.PaymentAtMethod, &archiveapi.Query{From: slot, Height: slot.Block}, func(location *archiveapi.PaymentLocation) bool {
+		return location != nil && location.Slot == slot
+	})
+}
+
 // FindBlock implements Reader.
 func (c *Client) FindBlock(ctx context.Context, hash common.Hash, through uint64) (uint64, bool, error) {
 	found, err := c.FindBlockNumber(ctx, hash, through)

@@ -80,6 +80,7 @@ func NewHandler(store Store, source archiveapi.SnapshotSource) http.Handler {
 	route(archiveapi.BlockMethod, server.serveAnswer(blocks, func(q *archiveapi.Query) ([]byte, error) { return store.ReadEncodedBlock(q.Height) }))
 	for method, answer := range map[string]func(*archiveapi.Query) ([]byte, error){
 		archiveapi.SealMethod:        func(q *archiveapi.Query) ([]byte, error) { return encodeAnswer(store.ReadSeal(q.Height)) },
+		archiveapi.PaymentAtMethod:   func(q *archiveapi.Query) ([]byte, error) { return encodeAnswer(store.ReadPaymentAt(q.From)) },
 		archiveapi.BlockNumberMethod: func(q *archiveapi.Query) ([]byte, error) { return encodeAnswer(store.FindLocalBlock(q.Hash, q.Height)) },
 		archiveapi.PaymentMethod: func(q *archiveapi.Query) ([]byte, error) {
 			return encodeAnswer(store.FindLocalPayment(q.Hash, q.Height))

@@ -26,6 +26,7 @@ type Store interface {
 	// ExportIndex writes the answer to IndexMethod.
 	ExportIndex(body io.Writer, blocks history.Range) error
 	ReadSeal(number uint64) (*chain.Entry, error)
+	ReadPaymentAt(slot chain.Slot) (*archiveapi.PaymentLocation, error)
 	FindLocalBlock(hash common.Hash, through uint64) (*archiveapi.BlockNumber, error)
 	FindLocalPayment(hash common.Hash, through uint64) (*archiveapi.PaymentLocation, error)
 	FindLocalCertificates(slot chain.Slot, hash common.Hash) (*chain.BlockCertificates, error)

@@ -70,11 +70,15 @@ func (s *subscriber) runCatchUpStep(ctx context.Context) (isDone bool, err error
 	var visitor visitor = &sequenceCatchUp{step, sequenceVisitor{
 		encoding: s.feed.encoding, cursors: s.feed.cursors, getEntries: step.getEntries, emit: step.emit,
 	}}
-	if s.feed.stream.format == formatPayments {
-		visitor = &paymentCatchUp{step, paymentVisitor{cursors: s.feed.cursors, filter: s.addresses, getEntries: step.getEntries, emit: step.emit}}
+	walk := s.feed.newWalk(current, step.getEntries)
+	if walk.isPayments {
+		payments := &paymentCatchUp{step, paymentVisitor{cursors: s.feed.cursors, filter: s.addresses, getEntries: step.getEntries, emit: step.emit}}
+		if visitor = payments; s.isBusy && current.GetFinalBlock(s.at.Block) != nil {
+			walk.visitFinalSlice = payments.visitFinalSlice
+		}
 	}
 	before := s.at
-	next, hasMore, err := s.feed.newWalk(current, step.getEntries).step(before, visitor)
+	next, hasMore, err := walk.step(before, visitor)
 	s.subscription.Conn().Flush()
 	if err != nil {
 		return false, err

@@ -78,7 +78,10 @@ func newFeed(service *Service, key stream) *feed {
 }
 
 func (f *feed) newWalk(current snapshot, getEntries entrySource) *walk {
-	return &walk{snapshot: current, isProvisional: f.stream.isProvisional, getEntries: getEntries, displaced: f.service.observer.displaced}
+	return &walk{
+		snapshot: current, isProvisional: f.stream.isProvisional, isPayments: f.stream.format == formatPayments,
+		getEntries: getEntries, displaced: f.service.observer.displaced,
+	}
 }
 
 func (f *feed) add(reader *subscriber) {

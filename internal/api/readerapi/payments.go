@@ -2,6 +2,7 @@ package readerapi
 
 import (
 	"slices"
+	"sort"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/holiman/uint256"
@@ -121,15 +122,32 @@ func (v *paymentVisitor) visitFinalBlock(from position) (entryID, error) {
 	if err != nil {
 		return entryID{}, err
 	}
-	seal := getSealID(entries)
-	for index, payment := range chain.IteratePayments(entries) {
+	return getSealID(entries), v.emitFinalPayments(from, entries, entries[len(entries)-1].Count)
+}
+
+func (v *paymentVisitor) visitFinalSlice(from position, end uint32) error {
+	entries, err := v.getEntries(from.Block)
+	if err != nil {
+		return err
+	}
+	return v.emitFinalPayments(from, entries, end)
+}
+
+// emitFinalPayments reports the payments of a final block's entries from from.FinalCount up to end.
+func (v *paymentVisitor) emitFinalPayments(from position, entries []*chain.Entry, end uint32) error {
+	seal, blockTime := getSealID(entries), entries[len(entries)-1].Seal().Header.Time
+	first := sort.Search(len(entries), func(index int) bool { return entries[index].Count > from.FinalCount })
+	for index, payment := range chain.IteratePayments(entries[first:]) {
+		if index >= end {
+			break
+		}
 		if index >= from.FinalCount && v.isSelected(payment) {
-			if err := v.emitFinalPayment(from, seal, entries[len(entries)-1].Seal().Header.Time, newTransfer(payment), index); err != nil {
-				return seal, err
+			if err := v.emitFinalPayment(from, seal, blockTime, newTransfer(payment), index); err != nil {
+				return err
 			}
 		}
 	}
-	return seal, nil
+	return nil
 }
 
 func (v *paymentVisitor) emitFinalPayment(from position, seal entryID, blockTime uint64, payment *transfer, index uint32) error {

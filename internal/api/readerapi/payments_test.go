@@ -1,6 +1,7 @@
 package readerapi
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/zamora-pay/zanzibar/internal/api/jsonrpc"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
 	"github.com/zamora-pay/zanzibar/internal/testing/chainfixture"
 )
 
@@ -149,4 +151,59 @@ func TestAddressLimitIsReleasedByUnsubscribe(t *testing.T) {
 	require.NoError(t, reader.socket.WriteJSON(options{"jsonrpc": "2.0", "id": 2, "method": "zanzibar_unsubscribe", "params": []string{reader.id}}))
 	require.Eventually(t, func() bool { return gateway.service.addressCount.Load() == 0 }, testTimeout, heartbeatStep)
 	gateway.subscribe(t, "/", "payments", options{"addresses": getAddresses(3, 4)})
+}
+
+func TestCertificateThatArrivesWithTheSealPrecedesTheFinalEvents(t *testing.T) {
+	t.Parallel()
+	for isPreconfirming, expected := range map[bool][]string{true: {"payment 1/1 preconfirmed"}, false: nil} {
+		branch := network.NewBranch()
+		addBatch(branch, 1, 1)
+		gateway := startGateway(t, branch, Limits{})
+		reader := gateway.subscribe(t, "/", "payments", options{"addresses": getAddresses(1), "fromBlock": 1})
+		reader.expect("payment 1/0 preconfirmed")
+		addBatch(branch, 1, 1)
+		addBatch(branch, 1, 1)
+		branch.Seal()
+		gateway.SetFreshness(chainview.Freshness{Final: true, Provisional: true, Preconfirming: isPreconfirming})
+		gateway.PublishCertified(branch, 2)
+		reader.expect(append(expected, "payment 1/0 final", "payment 1/1 final", "payment 1/2 final")...)
+	}
+}
+
+func TestPreconfirmationsOfABusyReceiverPassItsFinalEvents(t *testing.T) {
+	t.Parallel()
+	const paymentCount = 4 * finalSliceCount
+	limits := DefaultLimits()
+	limits.LiveQueueBytes = 16 << 10
+	branch := network.NewBranch()
+	gateway := startGateway(t, branch, limits)
+	reader := gateway.subscribe(t, "/", "payments", options{"addresses": getAddresses(1)})
+	reader.expectHeartbeats(2)
+	for range 8 {
+		addBatch(branch, paymentCount/8, 1)
+	}
+	branch.Seal()
+	addBatch(branch, 1, 1)
+	gateway.publishAll(branch)
+
+	finalCount := 0
+	for next := reader.readEvent().String(); next != "payment 2/0 preconfirmed"; next = reader.readEvent().String() {
+		require.Equal(t, fmt.Sprintf("payment 1/%d final", finalCount), next)
+		finalCount++
+	}
+	require.Less(t, finalCount, paymentCount)
+
+	// The cursor names both the part of block 1 and the preconfirmation.
+	other := startGateway(t, branch, Limits{})
+	resumed := other.subscribe(t, "/", "payments", options{"addresses": getAddresses(1), "cursor": reader.cursor})
+	addBatch(branch, 1, 1)
+	for _, reader := range []*testReader{reader, resumed} {
+		for index := finalCount; index < paymentCount; index++ {
+			reader.expect(fmt.Sprintf("payment 1/%d final", index))
+		}
+	}
+	gateway.publishAll(branch)
+	other.publishAll(branch)
+	reader.expect("payment 2/1 preconfirmed")
+	resumed.expect("payment 2/1 preconfirmed")
 }

@@ -17,6 +17,9 @@ const (
 	confirmationFinal        confirmation = "final"
 )
 
+// finalSliceCount is the number of payments of one call of walk.visitFinalSlice, about 2 ms of work.
+const finalSliceCount = 2048
+
 // errNotInMemory means that a walk needs a call to the backend, which a live feed never makes.
 var errNotInMemory = errors.New("the data is not in memory")
 
@@ -53,9 +56,14 @@ type walk struct {
 	isProvisional bool
 	getEntries    entrySource
 	displaced     *bytecache.Cache[entryID, *chain.Entry]
+	// isPayments is set for the payments stream, in which a payment has an event for each confirmation.
+	isPayments bool
+	// visitFinalSlice, if it is not nil, reports that the payments of block from.Block from from.FinalCount up to end are final.
+	// The walk then alternates slices of the newest final block with the tail, which would otherwise wait for the whole block.
+	visitFinalSlice func(from position, end uint32) error
 }
 
-// step visits what follows from: a fork, or one final block, or the tail. It returns the position
+// step visits what follows from: a fork, or one final block or a slice of it, or the tail. It returns the position
 // after that, and whether the snapshot may hold more.
 func (w *walk) step(from position, visitor visitor) (next position, hasMore bool, err error) {
 	isBlockFinal := from.Block <= w.snapshot.Final.Block
@@ -75,19 +83,53 @@ func (w *walk) step(from position, visitor visitor) (next position, hasMore bool
 		}
 	}
 	if isBlockFinal {
-		seal, err := visitor.visitFinalBlock(from)
-		return from.withFinalSeal(seal), true, err
+		next, err = w.stepThroughFinalBlock(from, visitor)
+	} else {
+		next, err = w.stepThroughTail(from, visitor)
 	}
+	return next, isBlockFinal, err
+}
 
+func (w *walk) stepThroughFinalBlock(from position, visitor visitor) (_ position, err error) {
+	if final := w.snapshot.Final; w.isPayments && from.Block == final.Block {
+		if from, err = w.visitLastPreconfirmations(from, visitor); err != nil {
+			return from, err
+		}
+		if end := from.FinalCount + finalSliceCount; w.visitFinalSlice != nil && end < final.Count {
+			if err := w.visitFinalSlice(from, end); err != nil {
+				return from, err
+			}
+			return w.stepThroughTail(from.withFinalCount(getEntryID(final.Hash), end), visitor)
+		}
+	}
+	seal, err := visitor.visitFinalBlock(from)
+	return from.withFinalSeal(seal), err
+}
+
+// visitLastPreconfirmations serves a reader that has followed the newest final block while it was open. The certificate of the
+// block's last payments may arrive with its seal, and their first event would then wait behind all its final events.
+func (w *walk) visitLastPreconfirmations(from position, visitor visitor) (position, error) {
+	block := w.snapshot.GetFinalBlock(from.Block)
+	if block == nil || from.Head.Block != from.Block || !w.snapshot.freshness.Preconfirming {
+		return from, nil
+	}
+	start, _ := slices.BinarySearchFunc(block.Entries, from, compareWithPosition)
+	end := start
+	for end < len(block.Entries)-1 && block.Entries[end].Count <= w.snapshot.FinalPreconfirmedCount {
+		end++
+	}
+	return visitRun(from, block.Entries[start:end], confirmationPreconfirmed, visitor)
+}
+
+func (w *walk) stepThroughTail(from position, visitor visitor) (next position, err error) {
 	tail := w.snapshot.Tail
 	start, _ := slices.BinarySearchFunc(tail, from, compareWithPosition)
 	preconfirmedEnd := max(start, w.snapshot.getPreconfirmedLength())
 	if next, err = visitRun(from, tail[start:preconfirmedEnd], confirmationPreconfirmed, visitor); err != nil || !w.isProvisional {
-		return next, false, err
+		return next, err
 	}
 	provisionalEnd := max(preconfirmedEnd, w.snapshot.getProvisionalLength())
-	next, err = visitRun(next, tail[preconfirmedEnd:provisionalEnd], confirmationProvisional, visitor)
-	return next, false, err
+	return visitRun(next, tail[preconfirmedEnd:provisionalEnd], confirmationProvisional, visitor)
 }
 
 // compareWithPosition is negative for the entries that a reader at that position has received in full.

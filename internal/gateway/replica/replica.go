@@ -273,7 +273,8 @@ func (r *Replica) buildView() *chainview.View {
 	return &chainview.View{
 		ConfigChanges: r.chain.Ledger().GetSchedule().Changes, FinalConfigChangeCount: len(r.chain.Ledger().GetScheduleAt(finalVersion).Changes),
 		Final: final, Blocks: r.window, Tail: r.chain.Tail(), PreconfirmedLength: r.certificates.getPreconfirmedLength(),
-		SealedLength: int(r.tree.GetLastSeal(head).Sequence - final.Sequence), Unapplied: r.unapplied, Reverted: r.reverted,
+		FinalPreconfirmedCount: r.GetCertificates(final.Block).GetAttachedCount(),
+		SealedLength:           int(r.tree.GetLastSeal(head).Sequence - final.Sequence), Unapplied: r.unapplied, Reverted: r.reverted,
 	}
 }
 

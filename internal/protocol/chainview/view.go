@@ -24,6 +24,8 @@ type View struct {
 	// Tail[:PreconfirmedLength] is covered by a certificate. It holds no seal. Serve it as
 	// preconfirmed only while Freshness.Preconfirming is set.
 	PreconfirmedLength int
+	// FinalPreconfirmedCount is the number of payments of the block of Final that a certificate covers.
+	FinalPreconfirmedCount uint32
 	// Tail[:SealedLength] is empty or ends with the newest provisional seal.
 	SealedLength int
 	// Unapplied holds the first entries that followed the tail which a solo chain last replaced. No view of this

@@ -40,10 +40,21 @@ func NewBackend(branch *Branch) *Backend {
 func (b *Backend) Publish(branch *Branch, last *chain.Entry, unapplied ...*chain.Entry) {
 	view := branch.BuildView(last)
 	view.Unapplied = unapplied
+	b.publishView(branch, view)
+}
+
+func (b *Backend) publishView(branch *Branch, view *chainview.View) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.view, b.blocks = view, branch.Blocks
 	b.changed.Notify()
+}
+
+// PublishCertified shows all of branch, with a certificate for the first paymentCount payments of its newest final block.
+func (b *Backend) PublishCertified(branch *Branch, paymentCount uint32) {
+	view := branch.BuildView(branch.Head())
+	view.FinalPreconfirmedCount = paymentCount
+	b.publishView(branch, view)
 }
 
 // SetFreshness sets the result of GetFreshness.

@@ -79,11 +79,13 @@ type Client struct {
 	Options
 	gateways []*gateway
 	surveyAt monotime.Time
-	writer   writer
-	hedge    hedge
-	reader   reader
-	proofs   proofRelay
-	acks     certifier
+	// surveyedRoundTrip is the least round trip of an active gateway at surveyAt.
+	surveyedRoundTrip time.Duration
+	writer            writer
+	hedge             hedge
+	reader            reader
+	proofs            proofRelay
+	acks              certifier
 }
 
 // New returns a client that knows no gateway yet.
@@ -123,8 +125,9 @@ func (c *Client) Step(now monotime.Time, tip *chain.Entry, needsLog bool) {
 	c.gateways = slices.DeleteFunc(c.gateways, func(g *gateway) bool { return now-max(g.heardAt, g.breaker.GetProgressTime()) > gatewayExpiry })
 	c.trackAcks(now, tip)
 	isSearching := c.selectGateways(now)
-	if now-c.surveyAt > surveyPeriod {
-		c.surveyAt = now
+	// A route that has become much longer must not stay in use until the next periodic survey.
+	if roundTrip := c.getLeastRoundTrip(); now-c.surveyAt > surveyPeriod || isMuchShorter(c.surveyedRoundTrip, roundTrip) {
+		c.surveyAt, c.surveyedRoundTrip = now, roundTrip
 	}
 	for _, g := range c.gateways {
 		period := readPeriod
@@ -194,8 +197,21 @@ func (c *Client) selectGateways(now monotime.Time) (isSearching bool) {
 // isMuchNearer reports whether candidate should replace the healthy gateway active. That waits while an ack is late: the
 // shorter round trip would shorten the stall timeout, and the stall would then undo the replacement, in every step.
 func (c *Client) isMuchNearer(now monotime.Time, candidate, active *gateway) bool {
-	return candidate.roundTrip <= active.roundTrip*3/4 && active.roundTrip-candidate.roundTrip >= minRoundTripGain &&
-		!c.writer.hasWaited(now, c.Genesis.Scale(stallTimeout))
+	return isMuchShorter(candidate.roundTrip, active.roundTrip) && !c.writer.hasWaited(now, c.Genesis.Scale(stallTimeout))
+}
+
+func isMuchShorter(roundTrip, other time.Duration) bool {
+	return roundTrip <= other*3/4 && other-roundTrip >= minRoundTripGain
+}
+
+// getLeastRoundTrip returns the round trip of the nearest active gateway, or 0 if none is active.
+func (c *Client) getLeastRoundTrip() (least time.Duration) {
+	for _, g := range c.gateways {
+		if g.isActive && (least == 0 || g.roundTrip < least) {
+			least = g.roundTrip
+		}
+	}
+	return least
 }
 
 // isHealthy reports whether the gateway's breaker is closed. While appends are stalled it demands a

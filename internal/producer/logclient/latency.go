@@ -42,5 +42,7 @@ func (c *Client) GetQueueingDelay(now monotime.Time) time.Duration {
 	if !c.IsPreconfirming(now) {
 		return 0
 	}
-	return c.writer.latency.getQueueingDelay()
+	// The least latency remembers a shorter route for up to two windows, and the round trip of the reads only for a second.
+	latency := &c.writer.latency
+	return min(latency.getQueueingDelay(), max(0, latency.mean-c.getLeastRoundTrip()))
 }

@@ -27,3 +27,14 @@ func TestQueueingDelayExcludesALastingRoundTrip(t *testing.T) {
 	recordFor(2*leastLatencyWindow, 40*time.Millisecond)
 	require.Less(t, latency.getQueueingDelay(), time.Microsecond, "a longer route becomes the new least latency")
 }
+
+func TestQueueingDelayExcludesARouteThatHasJustBecomeLonger(t *testing.T) {
+	const roundTrip, queueingDelay = 30 * time.Millisecond, 5 * time.Millisecond
+	l := newTestLog()
+	for gateway := range l.roundTrips {
+		l.roundTrips[gateway] = roundTrip
+	}
+	l.advance(leastLatencyWindow / 2)
+	l.writer.latency = ackLatency{mean: roundTrip + queueingDelay, least: time.Millisecond, previousLeast: time.Millisecond, windowStart: l.now}
+	require.InDelta(t, queueingDelay, l.GetQueueingDelay(l.now), float64(time.Millisecond))
+}

@@ -38,3 +38,15 @@ func TestSurveyReplacesAHealthyGatewayOnlyForALargeGain(t *testing.T) {
 	l.advance(2 * surveyPeriod)
 	require.Equal(t, []uint16{0, 2}, l.listActiveIndexes())
 }
+
+func TestLongerRouteStartsASurvey(t *testing.T) {
+	l := newTestLog()
+	l.roundTrips = map[wire.NodeID]time.Duration{wire.Gateway(0): 60 * time.Millisecond, wire.Gateway(1): 60 * time.Millisecond, wire.Gateway(2): 30 * time.Millisecond}
+	l.advance(surveyPeriod / 4)
+	require.Contains(t, l.listActiveIndexes(), uint16(2))
+
+	l.advance(surveyPeriod / 4)
+	surveyAt := l.surveyAt
+	l.advance(surveyPeriod / 4)
+	require.Equal(t, surveyAt, l.surveyAt, "a route that stays long starts no further survey")
+}

@@ -23,6 +23,8 @@ type Targets struct {
 	VoidCount            *int      `toml:"voids"`
 	// WorstSecondP99 is the worst p99 of a second from each measured action to the end of the load.
 	WorstSecondP99 *Duration `toml:"worst_second_p99"`
+	// MeasuredP99 is that of the payments between the first and the last measured step.
+	MeasuredP99 *Duration `toml:"measured_p99"`
 	// HotSenderRecovery counts from the first preconfirmation after each measured action.
 	HotSenderRecovery *Duration `toml:"hot_sender_recovery"`
 	UnfundedRefusal   *Duration `toml:"unfunded_refusal"`
@@ -66,6 +68,7 @@ func (t *Targets) evaluate(history *checker.History, summary *report.Report, mea
 	addTime("Preconfirmations back", t.PreconfirmationsBack, measureWorst(measurePreconfirmationPause))
 	addTime("All readers caught up", t.ReadersCaughtUp, measureWorst(measureCatchUp))
 	addTime("p99 of the worst second", t.WorstSecondP99, measureWorst(measureWorstSecond))
+	addTime("p99 between the measured steps", t.MeasuredP99, func() report.Milliseconds { return measureP99Between(history, measured) })
 	addTime("All failed payments of the hot sender confirmed", t.HotSenderRecovery, measureWorst(measureHotSenderRecovery))
 	addTime("Slowest refusal of a payment that lacks funds", t.UnfundedRefusal, func() report.Milliseconds { return measureUnfundedRefusal(history) })
 	addTime("Voids visible", t.VoidVisible, func() report.Milliseconds { return summary.WorstVoidDelay })
@@ -125,6 +128,15 @@ func measureWorstSecond(history *checker.History, fault checker.Fault) (worst re
 		}).P99)
 	}
 	return worst
+}
+
+func measureP99Between(history *checker.History, measured []checker.Fault) report.Milliseconds {
+	if len(measured) < 2 {
+		return report.Miss
+	}
+	return report.MeasureLatency(history.Payments, func(payment *checker.Payment) bool {
+		return payment.ScheduledAt >= measured[0].InForceAt && payment.ScheduledAt < measured[len(measured)-1].InForceAt
+	}).P99
 }
 
 // measureHotSenderRecovery returns the time from the first preconfirmation after fault until the last confirmation

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/zamora-pay/zanzibar/internal/base/monotime"
@@ -14,10 +15,12 @@ const (
 	minGrowth         = 5 * time.Millisecond
 	growthAnswerCount = 3
 	standingDuration  = 400 * time.Millisecond
-	// A steep overload delays the answers that would show it. So a probe that is late by targetQueueTime shows one too, if
-	// each of the last surgeRoundCount rounds sent over surgeFactor times the peak rate of the queues. A stall raises no rate.
+	// A steep overload delays the answers that would show it. So payments that are late by targetQueueTime show one too, if
+	// each of the last surgeRoundCount rounds sent over surgeFactor times the earlier peak rate of the queues. A stall raises no rate.
 	surgeRoundCount = 3
 	surgeFactor     = 1.25
+	// The earlier peak rate is one or two peakSamplePeriod old. The present one follows a surge up to the capacity, and would hide it.
+	peakSamplePeriod = 500 * time.Millisecond
 	// peakRateDecay multiplies the peak rate at each measurement, which halves it in about 7 s.
 	peakRateDecay = 0.998
 	// limitDuration is how long the window stays in force after the last payment that it refused.
@@ -54,14 +57,15 @@ type routeFlow struct {
 type admissionWindow struct {
 	// sentCount and passedCount are the sums over the routes. unsentCount is the number of payments admitted since the last step.
 	sentCount, passedCount, unsentCount uint64
-	// roundTimes holds the start of each recent round.
-	roundTimes [roundHistoryLength]monotime.Time
-	// round is the newest round, and roundStart holds sentCount at its start. surgeCount is the number of consecutive rounds above the peak rate.
+	// roundStarts holds sentCount at the start of each recent round.
+	roundStarts [roundHistoryLength]paymentMark
+	// round is the newest round. surgeCount is the number of consecutive rounds above the earlier peak rate.
 	round      uint64
-	roundStart paymentMark
 	surgeCount int
-	// peakRate is the recent maximum of the payments per second that left the queues.
-	peakRate float64
+	// peakRate is the recent maximum of the payments per second that left the queues. sampledPeakRate is
+	// its value at peakSampledAt, and earlierPeakRate the sample before that, or 0.
+	peakRate, sampledPeakRate, earlierPeakRate float64
+	peakSampledAt                              monotime.Time
 	// transitTime is the time of the newest answer outside the queues.
 	transitTime time.Duration
 	// passed holds passedCount at the first answer of recent rounds, up to passedRound. The newest is last.
@@ -80,30 +84,45 @@ type admissionWindow struct {
 
 // restart forgets the answers to all rounds up to round. The caller resets each routeFlow.
 func (w *admissionWindow) restart(now monotime.Time, round uint64) {
-	*w = admissionWindow{passedRound: round, round: round, roundStart: paymentMark{at: now}}
+	*w = admissionWindow{passedRound: round, round: round, peakSampledAt: now}
+	w.roundStarts[round%roundHistoryLength].at = now
 	for index := range w.passed {
 		w.passed[index].at = now
 	}
 }
 
 func (w *admissionWindow) startRound(now monotime.Time, round uint64, flow *routeFlow) {
-	w.roundTimes[round%roundHistoryLength], flow.sentCounts[round%roundHistoryLength] = now, flow.sentCount
+	flow.sentCounts[round%roundHistoryLength] = flow.sentCount
 	if round > w.round {
 		w.detectSurge(now)
-		w.round, w.roundStart = round, paymentMark{now, w.sentCount}
+		w.round, w.roundStarts[round%roundHistoryLength] = round, paymentMark{now, w.sentCount}
 	}
 }
 
 // detectSurge judges the round that ends now. It needs a measured rate, so a load that sets in during a stall is not refused.
 func (w *admissionWindow) detectSurge(now monotime.Time) {
-	servableCount := extraWindowCount + uint64(surgeFactor*w.peakRate*(now-w.roundStart.at).Seconds())
-	if w.surgeCount++; w.peakRate == 0 || w.sentCount-w.roundStart.count <= servableCount {
+	if now-w.peakSampledAt >= peakSamplePeriod {
+		w.earlierPeakRate, w.sampledPeakRate, w.peakSampledAt = w.sampledPeakRate, w.peakRate, now
+	}
+	start, peakRate := w.roundStarts[w.round%roundHistoryLength], cmp.Or(w.earlierPeakRate, w.peakRate)
+	servableCount := extraWindowCount + uint64(surgeFactor*peakRate*(now-start.at).Seconds())
+	if w.surgeCount++; peakRate == 0 || w.sentCount-start.count <= servableCount {
 		w.surgeCount = 0
 	}
-	isAnswerLate := w.round > w.passedRound && now-w.roundTimes[(w.passedRound+1)%roundHistoryLength] > w.transitTime+targetQueueTime
-	if isAnswerLate && w.surgeCount >= surgeRoundCount {
+	if w.surgeCount >= surgeRoundCount && w.passedCount < w.countSentBefore(now-w.transitTime-targetQueueTime) {
 		w.limitedUntil = now + limitDuration
 	}
+}
+
+// countSentBefore returns sentCount at the start of the newest round before limit, or 0. It sums all
+// routes, because the best route's answers may be prompt while most payments wait on the others.
+func (w *admissionWindow) countSentBefore(limit monotime.Time) uint64 {
+	for age := range uint64(roundHistoryLength) {
+		if start := w.roundStarts[(w.round-age)%roundHistoryLength]; start.at < limit {
+			return start.count
+		}
+	}
+	return 0
 }
 
 // resizeWindow measures the rate. Answers that arrive together count as one, or they would displace the whole history.
@@ -134,7 +153,7 @@ func (w *admissionWindow) observeAnswer(now monotime.Time, round uint64, flow *r
 	if w.markPassed(flow, flow.sentCounts[round%roundHistoryLength]); round <= w.passedRound {
 		return
 	}
-	w.passedRound, w.transitTime = round, max(now-w.roundTimes[round%roundHistoryLength]-queueTime, 0)
+	w.passedRound, w.transitTime = round, max(now-w.roundStarts[round%roundHistoryLength].at-queueTime, 0)
 	w.resizeWindow(now)
 
 	if w.growthCount++; queueTime < w.queueTime+minGrowth {

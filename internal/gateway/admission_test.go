@@ -128,3 +128,45 @@ func TestStallIsNotRefused(t *testing.T) {
 		require.Zero(t, model.refusedCount, "with a stall of %d ms", stallMilliseconds)
 	}
 }
+
+// The surge raises the measured rate to the capacity, and the offered rate is less than surgeFactor times that.
+func TestSurgeJustAboveTheCapacityIsLimitedEarly(t *testing.T) {
+	model := runQueueModel(1, func(millisecond int) int {
+		if millisecond < 2000 {
+			return servedPerMillisecond / 2
+		}
+		return servedPerMillisecond * 12 / 10
+	})
+	t.Logf("%+v", model)
+	require.Less(t, model.worstWait, 2*targetQueueTime)
+}
+
+func TestSurgeIsLimitedWhileAnUnusedRouteAnswersPromptly(t *testing.T) {
+	var window admissionWindow
+	var used, unused routeFlow
+	const surgeRound = 100
+	window.restart(monotime.Origin, 0)
+	for round := uint64(1); round < surgeRound+8; round++ {
+		now := monotime.Origin + time.Duration(round)*routeProbePeriod
+		require.False(t, round <= surgeRound && window.isLimiting(now))
+		window.startRound(now, round, &used)
+		window.startRound(now, round, &unused)
+		if window.addSent(&used, 100); round < surgeRound {
+			window.observeAnswer(now, round, &used, 0)
+		} else {
+			window.addSent(&used, 300)
+		}
+		window.observeAnswer(now, round, &unused, 0)
+	}
+	require.True(t, window.isLimiting(monotime.Origin+(surgeRound+8)*routeProbePeriod))
+}
+
+func TestSurgeBelowTheCapacityIsNotRefused(t *testing.T) {
+	model := runQueueModel(30, func(millisecond int) int {
+		if millisecond < 2000 {
+			return servedPerMillisecond / 10
+		}
+		return servedPerMillisecond * 9 / 10
+	})
+	require.Zero(t, model.refusedCount)
+}

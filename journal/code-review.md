@@ -137,3 +137,27 @@ expected to give -32005 instead of null. These remain:
 - A gateway's claim to reach the leader has no signature. One that lies can attract and drop all delegated payments, which then get -32002. From reading only.
 - A `pending` read includes an uncommitted seal that a live leader shows, although its payments are not accepted yet. From reading only.
 - The simulator's check of shown seals counts any change of a node's provisional head, also a step back or a catch-up. It can miss a gap, but not invent one.
+
+## Clean-up
+
+| Item | Decision |
+| --- | --- |
+| `writeSlot` read its slot twice | `readSlots` also reports corruption, so each slot is read once. Not measured. |
+| `downloadBlockOrSnapshot` chose and installed in one body | `installSnapshot` is separate, and each reason for a snapshot has its own branch. |
+| `verifierReferenceRound` is not reset with the other rounds | It stays. Rounds restart at a clock reading, so an old value loses to `referenceRound - verifierLagRounds`. From reading only. |
+| `duplicates`, the 200 largest of 261 pairs | Imports, constant blocks, generated code, unrolled field arithmetic, test setup, and two idioms of 7 or 8 lines (opening a client, a ticker loop). |
+| A cancellable sleep was written four times | Found by reading; the copies differed in their result and the order of their cases. It is now `base/ctxtime`. The audit rig keeps its own, because it imports nothing of the product. |
+| "Mark" named a void mark and a disk's state | The second is now the recovery flag. The command `clear-recovery-mark` keeps its name, and older journal entries the old term. |
+| The sleep in the reader API's random test | It stays. It draws the arrival times of the workload, and no assertion waits for it. A wait for the reader would remove the publications during a reconnect. |
+
+The docs were compared with the code. Two pages said that a removed node's certificate stays valid, although its key is revoked. One said that a gateway
+stores no blocks, and the guarantees lacked the refusal behind a lagging history.
+
+The sizing table was 289 commits old. One 60 s devnet run at 3,000 payments/s among 10,000 wallets, at 388dc1b on a shared 32-vCPU AMD EPYC VM, gave these
+greatest values for one node. The table now has the greater of the two sources.
+
+| Role | Trial on separate machines | Devnet |
+| --- | --- | --- |
+| Producer | 0.7 cores, 160 MiB | 0.66 cores, 181 MiB |
+| Broker | 0.3 cores, 110 MiB, 145 MiB of disk | 0.37 cores, 111 MiB, 177 MiB of disk |
+| Gateway | 0.1 cores, 240 MiB | 0.33 cores, 174 MiB, with the devnet's smaller caches |

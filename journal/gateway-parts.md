@@ -23,8 +23,12 @@ The effect on speed was not measured.
 
 - **One package per part.** The router reads and writes fields of each `payment`, and the abandoned queue shares the tracker's
   counts. Most of `payment` would have become public. So the parts still read each other's fields, along the references above.
-- **One fetch driver.** The four users of `entrytree.Fetcher` share the request identifiers, the timeout and the pause after an
-  empty result through it. Their source selection differs, so one driver would change behavior or hold four policies:
+
+## One fetch driver
+
+The first verdict was that one driver would change behavior or hold four policies. That mixed up the loop with the policy. `entrytree.Fetcher` now runs the
+loop (wait, build, send, insert, count, pace), and `CatchUp.HandleBlock` the end of a download. Each user passes in one function that selects the next attempt,
+and reacts to the outcome. Those differ for good reasons, and stay:
 
 | User | Source | After a failure |
 | --- | --- | --- |
@@ -32,6 +36,8 @@ The effect on speed was not measured.
 | Broker repair | The broker that helped last | Next broker for that gap; the gap is dropped after two rounds |
 | Log reader | The next broker that recently reported a missing tip | That tip waits for the broker's next view |
 | Producer | Each peer that has the target, in parallel | The same peer again |
+
+`go run ./cmd/simulate -seed 1 -count 300` printed the same counts before and after. The users lost few lines, since most of their code was policy.
 
 ## Two leader selections stay
 

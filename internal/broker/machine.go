@@ -163,10 +163,13 @@ func (m *Machine) handleAppend(now monotime.Time, from wire.Address, entry *chai
 	}
 }
 
-func (m *Machine) insert(now monotime.Time, entry *chain.Entry) {
-	if !m.queue.IsFull() && len(entry.Encoded) <= m.RecordByteLimit {
-		m.storeConnected(now, m.tree.Insert(entry))
+func (m *Machine) insert(now monotime.Time, entry *chain.Entry) (connectedCount int) {
+	if m.queue.IsFull() || len(entry.Encoded) > m.RecordByteLimit {
+		return 0
 	}
+	connected := m.tree.Insert(entry)
+	m.storeConnected(now, connected)
+	return len(connected)
 }
 
 // storeConnected queues entries that joined the tree for the disk, and streams those of the newest blocks.

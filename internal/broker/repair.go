@@ -74,20 +74,27 @@ func (m *Machine) stepRepair(now monotime.Time) {
 			known.target.Block < m.retainedFrom && m.tree.ByteCount() > m.RetentionBytes/2
 	})
 	m.stepRecovery(now)
-	if !r.fetcher.IsReady(now) || m.queue.IsFull() {
-		return
+	if !m.queue.IsFull() {
+		r.fetcher.Step(now, m.tree, m.Environment, func() (entrytree.Attempt, bool) { return m.selectFetch(now) })
 	}
+}
+
+// selectFetch counts a request that has timed out as a failure, and returns the request for the next gap.
+func (m *Machine) selectFetch(now monotime.Time) (entrytree.Attempt, bool) {
+	r, brokerCount := &m.repair, len(m.Genesis.BrokerKeys)
 	if r.requestedBlock != 0 {
 		r.recordFailure()
 	}
 	next := r.findNext(now)
 	if next == nil || brokerCount == 1 {
-		return
+		return entrytree.Attempt{}, false
 	}
 	r.requestedBlock, r.requestedOffset = next.target.Block, (r.peerOffset+next.failureCount)%(brokerCount-1)
 	peer := wire.Broker(uint8((int(m.Index) + 1 + r.requestedOffset) % brokerCount))
-	request := r.fetcher.NewRequest(now, m.Genesis.Scale(repairTimeout), m.tree, next.target, m.tree.GetNewestInBlock(next.target.Block))
-	m.Environment.Send(wire.Address{Node: peer, Lane: wire.LanePeer}, request)
+	return entrytree.Attempt{
+		Source: wire.Address{Node: peer, Lane: wire.LanePeer}, Target: next.target,
+		Timeout: m.Genesis.Scale(repairTimeout), Head: m.tree.GetNewestInBlock(next.target.Block),
+	}, true
 }
 
 // findNext returns the newest due gap among those with the fewest failures, or nil. So a gap that no
@@ -102,15 +109,13 @@ func (r *repair) findNext(now monotime.Time) (next *gap) {
 }
 
 func (m *Machine) handleFetchResult(now monotime.Time, result *wire.FetchResult) {
-	r, entryCount := &m.repair, m.counters.EntryCount
-	for _, entry := range result.Entries {
-		m.insert(now, entry)
-	}
-	m.counters.RepairedEntryCount += m.counters.EntryCount - entryCount
-	if !r.fetcher.HandleResult(now, result) {
+	r := &m.repair
+	outcome := r.fetcher.HandleResult(now, result, func(entry *chain.Entry) int { return m.insert(now, entry) })
+	m.counters.RepairedEntryCount += uint64(outcome.ConnectedCount)
+	if !outcome.IsCurrent {
 		return
 	}
-	if m.counters.EntryCount == entryCount {
+	if outcome.ConnectedCount == 0 {
 		r.recordFailure()
 		return
 	}

@@ -92,7 +92,7 @@ func (s *stream) selectSource(now monotime.Time) {
 // restartFetch permits the next fetch at once, and from the first source.
 func (s *stream) restartFetch(now monotime.Time) {
 	s.attemptCount = 0
-	s.fetcher.Skip(now)
+	s.fetcher.SkipWait(now)
 }
 
 // fillGap fetches an entry that has been missing for too long, from the brokers first and from the
@@ -114,33 +114,29 @@ func (s *stream) fillGap(now monotime.Time) monotime.Time {
 	if dueAt := s.gapSince + s.genesis.Scale(minGapDelay) + s.extraDelay; now < dueAt {
 		return dueAt
 	}
-	if s.fetcher.IsReady(now) {
-		var sources []wire.NodeID
-		if broker, isFound := s.findBroker(now, 1+s.attemptCount); isFound {
-			sources = append(sources, broker)
-		}
-		if sources = append(sources, s.upstream.listProducers(now)...); len(sources) > 0 {
-			if s.attemptCount > 0 && s.attemptCount%len(sources) == 0 {
-				s.failedRoundCount++
-				target, _ = s.replica.GetMissing(s.failedRoundCount)
-			}
-			timeout := s.genesis.Scale(fetchTimeout) << min(s.attemptCount/len(sources), 3)
-			s.environment.Send(getClientAddress(sources[s.attemptCount%len(sources)]), s.buildFetch(now, timeout+s.extraDelay, target))
-			s.attemptCount++
-		}
-	}
+	s.fetcher.Step(now, tree, s.environment, func() (entrytree.Attempt, bool) { return s.selectFetch(now, target) })
 	return now + s.genesis.Interval()
 }
 
-// buildFetch returns the request for target. The view of a solo chain ends at a seal, so without
-// lastConnected the answers would repeat the block from its start, which is several MiB under load.
-func (s *stream) buildFetch(now monotime.Time, timeout time.Duration, target chain.Position) *wire.Fetch {
-	tree := s.replica.Tree()
-	request := s.fetcher.NewRequest(now, timeout, tree, target, s.replica.View().Head())
-	if entry := tree.Get(s.lastConnected); entry != nil {
-		request.Known = append(request.Known, entry.Position())
+// selectFetch returns the request to the next source. After a round over all sources, it moves on from target.
+func (s *stream) selectFetch(now monotime.Time, target chain.Position) (entrytree.Attempt, bool) {
+	var sources []wire.NodeID
+	if broker, isFound := s.findBroker(now, 1+s.attemptCount); isFound {
+		sources = append(sources, broker)
 	}
-	return request
+	if sources = append(sources, s.upstream.listProducers(now)...); len(sources) == 0 {
+		return entrytree.Attempt{}, false
+	}
+	roundCount, sourceIndex := s.attemptCount/len(sources), s.attemptCount%len(sources)
+	if s.attemptCount++; roundCount > 0 && sourceIndex == 0 {
+		s.failedRoundCount++
+		target, _ = s.replica.GetMissing(s.failedRoundCount)
+	}
+	return entrytree.Attempt{
+		Source: getClientAddress(sources[sourceIndex]), Target: target, Timeout: s.genesis.Scale(fetchTimeout)<<min(roundCount, 3) + s.extraDelay,
+		// The view of a solo chain ends at a seal, so with Head alone each answer would repeat the block from its start.
+		Head: s.replica.View().Head(), LastConnected: s.replica.Tree().Get(s.lastConnected),
+	}, true
 }
 
 // insertEntry adds a received entry to the tree, and returns the number of entries that became connected.
@@ -153,17 +149,12 @@ func (s *stream) insertEntry(entry *chain.Entry) int {
 }
 
 func (s *stream) handleFetchResult(now monotime.Time, from wire.Address, result *wire.FetchResult) {
-	connectedCount := 0
-	for _, entry := range result.Entries {
-		connectedCount += s.insertEntry(entry)
-	}
-	isCurrent := s.fetcher.HandleResult(now, result)
-	switch {
-	case len(result.Entries) == 0:
-		if isCurrent && s.attemptCount <= chain.ProducerCount {
-			s.fetcher.Skip(now)
+	switch outcome := s.fetcher.HandleResult(now, result, s.insertEntry); {
+	case outcome.IsEmpty:
+		if outcome.IsCurrent && s.attemptCount <= chain.ProducerCount {
+			s.fetcher.SkipWait(now)
 		}
-	case connectedCount == 0:
+	case outcome.ConnectedCount == 0:
 		s.extraDelay = min(2*s.extraDelay+s.genesis.Scale(minGapDelay), s.genesis.Scale(maxGapDelay))
 	default:
 		s.attemptCount = 0
@@ -181,12 +172,7 @@ func (s *stream) handleFetchResult(now monotime.Time, from wire.Address, result 
 
 // HandleBlock records the answer to Environment.RequestBlock, which is nil on failure.
 func (m *Machine) HandleBlock(now monotime.Time, block *chain.Block) {
-	m.stream.catchUp.Finish(now, block != nil)
-	if block == nil {
-		return
+	if seal := m.stream.catchUp.HandleBlock(now, m.replica.Tree(), block, m.stream.insertEntry); block != nil {
+		m.advance(now, seal)
 	}
-	for _, entry := range block.Entries {
-		m.stream.insertEntry(entry)
-	}
-	m.advance(now, m.replica.Tree().Get(block.SealEntry().Hash))
 }

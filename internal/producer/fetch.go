@@ -26,12 +26,14 @@ type fetchers struct {
 	catchUp entrytree.CatchUp
 }
 
-// receiveEntry inserts, stores and relays an entry from another node.
-func (m *Machine) receiveEntry(now monotime.Time, from wire.Address, entry *chain.Entry) {
+// receiveEntry inserts, stores and relays an entry from another node. It returns the number of entries that became connected.
+func (m *Machine) receiveEntry(now monotime.Time, from wire.Address, entry *chain.Entry) int {
 	if m.storage.queue.IsFull() {
-		return
+		return 0
 	}
-	m.storeReceived(now, from, m.tree.Insert(entry))
+	connected := m.tree.Insert(entry)
+	m.storeReceived(now, from, connected)
+	return len(connected)
 }
 
 // storeReceived must get every entry of another node that the tree connects, or a later ack would cover one that is not on disk.
@@ -61,10 +63,11 @@ func (m *Machine) fetchMissing(now monotime.Time) {
 		m.fetchers.catchUp.Step(now, m.tree, m.rotation.KnownFinal().Block)
 	}
 	for index := range uint8(chain.ProducerCount) {
-		if fetcher := &m.fetchers.peers[index]; index != m.index && fetcher.IsReady(now) {
-			if target, isMissing := m.rotation.GetMissing(now, index); isMissing {
-				m.environment.Send(getPeerAddress(index), fetcher.NewRequest(now, m.getPeerFetchTimeout(target), m.tree, target, m.rotation.Head()))
-			}
+		if index != m.index {
+			m.fetchers.peers[index].Step(now, m.tree, m.environment, func() (entrytree.Attempt, bool) {
+				target, isMissing := m.rotation.GetMissing(now, index)
+				return entrytree.Attempt{Source: getPeerAddress(index), Target: target, Timeout: m.getPeerFetchTimeout(target), Head: m.rotation.Head()}, isMissing
+			})
 		}
 	}
 }
@@ -82,9 +85,10 @@ func (m *Machine) getPeerFetchTimeout(target chain.Position) time.Duration {
 
 // fetchFromGateway asks for a tip that a gateway holds, when no peer can supply it.
 func (m *Machine) fetchFromGateway(now monotime.Time, from wire.Address, tip chain.Position) {
-	if fetcher := &m.fetchers.gateway; m.tree.Lacks(tip) && fetcher.IsReady(now) && m.rotation.NeedsLog(now) {
-		m.environment.Send(from, fetcher.NewRequest(now, m.genesis.Scale(gatewayFetchTimeout), m.tree, tip, m.rotation.Head()))
-	}
+	m.fetchers.gateway.Step(now, m.tree, m.environment, func() (entrytree.Attempt, bool) {
+		attempt := entrytree.Attempt{Source: from, Target: tip, Timeout: m.genesis.Scale(gatewayFetchTimeout), Head: m.rotation.Head()}
+		return attempt, m.tree.Lacks(tip) && m.rotation.NeedsLog(now)
+	})
 }
 
 func (m *Machine) answerFetch(from wire.Address, request *wire.Fetch) {
@@ -98,29 +102,21 @@ func (m *Machine) answerFetch(from wire.Address, request *wire.Fetch) {
 }
 
 func (m *Machine) handleFetchResult(now monotime.Time, from wire.Address, result *wire.FetchResult) {
+	insertEntry := func(entry *chain.Entry) int { return m.receiveEntry(now, from, entry) }
 	switch from.Lane {
 	case wire.LanePeer:
-		m.fetchers.peers[from.Node.Index].HandleResult(now, result)
+		m.fetchers.peers[from.Node.Index].HandleResult(now, result, insertEntry)
 	case wire.LaneLog:
-		m.log.HandleFetchResult(now, result)
+		m.log.HandleFetchResult(now, result, insertEntry)
 	case wire.LaneClient:
-		m.fetchers.gateway.HandleResult(now, result)
-	}
-	for _, entry := range result.Entries {
-		m.receiveEntry(now, from, entry)
+		m.fetchers.gateway.HandleResult(now, result, insertEntry)
 	}
 }
 
 // HandleBlock records the answer to Environment.RequestBlock, which is nil on failure.
 func (m *Machine) HandleBlock(now monotime.Time, block *chain.Block) {
-	m.fetchers.catchUp.Finish(now, block != nil)
-	if block == nil {
-		return
-	}
-	for _, entry := range block.Entries {
-		m.receiveEntry(now, wire.Address{}, entry)
-	}
-	if seal := m.tree.Get(block.SealEntry().Hash); seal != nil && seal.Block > m.tree.Final().Block {
+	seal := m.fetchers.catchUp.HandleBlock(now, m.tree, block, func(entry *chain.Entry) int { return m.receiveEntry(now, wire.Address{}, entry) })
+	if seal != nil && seal.Block > m.tree.Final().Block {
 		m.rotation.ObserveFinalSeal(seal)
 	}
 }

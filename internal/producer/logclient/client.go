@@ -155,7 +155,7 @@ func (c *Client) Step(now monotime.Time, tip *chain.Entry, needsLog bool) {
 		c.resendIfStalled(now, tip)
 	}
 	if needsLog {
-		c.fetchMissing(now)
+		c.reader.fetcher.Step(now, c.Tree, c.Sender, func() (entrytree.Attempt, bool) { return c.selectFetch(now) })
 	}
 }
 

@@ -104,12 +104,9 @@ func (c *Client) GetEvidence(now monotime.Time) *rotation.LogEvidence {
 	return &c.reader.evidence
 }
 
-// fetchMissing asks one broker for a tip that it has reported recently and that the tree lacks.
-func (c *Client) fetchMissing(now monotime.Time) {
+// selectFetch returns a request to one broker for a tip that it has reported recently and that the tree lacks.
+func (c *Client) selectFetch(now monotime.Time) (entrytree.Attempt, bool) {
 	r := &c.reader
-	if !r.fetcher.IsReady(now) {
-		return
-	}
 	for range r.views {
 		r.nextBroker++
 		broker := r.nextBroker % len(r.views)
@@ -121,19 +118,16 @@ func (c *Client) fetchMissing(now monotime.Time) {
 			if c.Tree.Lacks(tip) {
 				// Each tip is requested once per view, as the broker may be unable to connect it.
 				view.tips = view.tips[index+1:]
-				request := r.fetcher.NewRequest(now, c.Genesis.Scale(fetchTimeout), c.Tree, tip, nil)
-				request.Broker, request.Producer = uint8(broker), c.Index
-				c.Sender.Send(view.gateway, request)
-				return
+				return entrytree.Attempt{Source: view.gateway, Target: tip, Timeout: c.Genesis.Scale(fetchTimeout), Broker: uint8(broker), Producer: c.Index}, true
 			}
 		}
 	}
+	return entrytree.Attempt{}, false
 }
 
-// HandleFetchResult records an answer from the log. The caller inserts its entries.
-func (c *Client) HandleFetchResult(now monotime.Time, result *wire.FetchResult) {
-	c.reader.fetcher.HandleResult(now, result)
-	if len(result.Entries) == 0 {
-		c.reader.fetcher.Skip(now)
+// HandleFetchResult takes an answer from the log. insertEntry is described at entrytree.Fetcher.HandleResult.
+func (c *Client) HandleFetchResult(now monotime.Time, result *wire.FetchResult, insertEntry func(*chain.Entry) int) {
+	if c.reader.fetcher.HandleResult(now, result, insertEntry).IsEmpty {
+		c.reader.fetcher.SkipWait(now)
 	}
 }

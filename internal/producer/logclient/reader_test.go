@@ -53,7 +53,7 @@ func TestFetchMovesToTheNextBrokerAfterATimeoutOrAnEmptyResult(t *testing.T) {
 	require.Equal(t, missing.Position(), first.Target)
 	l.advance(time.Millisecond)
 	second := l.takeFetch(t)
-	l.HandleFetchResult(l.now, &wire.FetchResult{ID: second.ID})
+	l.HandleFetchResult(l.now, &wire.FetchResult{ID: second.ID}, nil)
 	l.advance(time.Millisecond)
 	require.Equal(t, []uint8{1, 2, 3}, []uint8{first.Broker, second.Broker, l.takeFetch(t).Broker})
 

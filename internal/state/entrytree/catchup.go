@@ -45,10 +45,15 @@ func (c *CatchUp) Step(now monotime.Time, tree *Tree, knownHeight uint64) {
 	}
 }
 
-// Finish records the end of the pending download.
-func (c *CatchUp) Finish(now monotime.Time, isSuccess bool) {
-	c.isPending = false
-	if !isSuccess {
+// HandleBlock ends the pending download, whose block is nil on failure, and passes each entry to insertEntry.
+// It returns the block's seal if tree now holds it, or else nil.
+func (c *CatchUp) HandleBlock(now monotime.Time, tree *Tree, block *chain.Block, insertEntry func(*chain.Entry) int) *chain.Entry {
+	if c.isPending = false; block == nil {
 		c.nextAt = now + blockRetryDelay
+		return nil
 	}
+	for _, entry := range block.Entries {
+		insertEntry(entry)
+	}
+	return tree.Get(block.SealEntry().Hash)
 }

@@ -1,9 +1,6 @@
 package entrytree
 
 import (
-	"time"
-
-	"github.com/zamora-pay/zanzibar/internal/base/monotime"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 )
@@ -18,8 +15,6 @@ const (
 	maxFetchEntryCount = 4096
 	// maxFetchesPerStep is the budget of one link. A gateway's log link relays one request of each producer.
 	maxFetchesPerStep = 2 * chain.ProducerCount
-	// emptyResultDelay is the pause before a source that had nothing is asked again.
-	emptyResultDelay = 20 * time.Millisecond
 )
 
 // AnswerFetch returns the result for request.
@@ -74,52 +69,3 @@ func (b FetchBudget) TryTake(from wire.Address) bool {
 	b[from]++
 	return b[from] <= maxFetchesPerStep
 }
-
-// Fetcher paces the Fetch requests to one source: one at a time, and again after a timeout.
-type Fetcher struct {
-	lastID uint64
-	nextAt monotime.Time
-	// lastFetched lets a long fetch continue on a fork that the requester does not follow yet.
-	lastFetched chain.Position
-	// lastByteCount is the size of the last result, until the next request. If that follows at once, its result may be as large.
-	lastByteCount int
-}
-
-// IsReady reports whether the next request may be sent.
-func (f *Fetcher) IsReady(now monotime.Time) bool { return now >= f.nextAt }
-
-// NewRequest returns the request for target. head is the requester's likeliest ancestor of target, or nil.
-func (f *Fetcher) NewRequest(now monotime.Time, timeout time.Duration, tree *Tree, target chain.Position, head *chain.Entry) *wire.Fetch {
-	f.lastID++
-	if now-f.nextAt < timeout {
-		timeout *= time.Duration(max(1, f.lastByteCount/maxFetchBytes))
-	}
-	f.nextAt, f.lastByteCount = now+timeout, 0
-	request := &wire.Fetch{ID: f.lastID, Target: target, WithinBlock: tree.final == nil}
-	for _, known := range []*chain.Entry{tree.entries[f.lastFetched.Hash], head, tree.best, tree.final} {
-		if known != nil {
-			request.Known = append(request.Known, known.Position())
-		}
-	}
-	return request
-}
-
-// HandleResult records an answer, and reports whether it answers the newest request. The caller
-// inserts the entries in either case.
-func (f *Fetcher) HandleResult(now monotime.Time, result *wire.FetchResult) bool {
-	f.lastByteCount = 0
-	for _, entry := range result.Entries {
-		f.lastFetched, f.lastByteCount = entry.Position(), f.lastByteCount+len(entry.Encoded)
-	}
-	if result.ID != f.lastID {
-		return false
-	}
-	f.nextAt = now
-	if len(result.Entries) == 0 {
-		f.nextAt += emptyResultDelay
-	}
-	return true
-}
-
-// Skip permits the next request at once, for a caller that will send it to another source.
-func (f *Fetcher) Skip(now monotime.Time) { f.nextAt = now }

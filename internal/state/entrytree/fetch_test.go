@@ -33,9 +33,9 @@ func TestPeerFetchRunsToTheEndOfTheBlock(t *testing.T) {
 		byteCount int
 		timeout   time.Duration
 	}{{12 * entryBytes, time.Second}, {maxPeerFetchBytes, 3 * time.Second}, {12 * entryBytes, 7 * time.Second}} {
-		result := source.AnswerPeerFetch(fetcher.NewRequest(monotime.Origin, time.Second, requester, branch.Head().Position(), nil))
+		result := source.AnswerPeerFetch(fetcher.newRequest(monotime.Origin, time.Second, requester, branch.Head().Position(), nil))
 		require.Equal(t, monotime.Origin+expected.timeout, fetcher.nextAt)
-		fetcher.HandleResult(monotime.Origin, result)
+		fetcher.recordResult(monotime.Origin, result)
 		require.InDelta(t, expected.byteCount, fetcher.lastByteCount, entryBytes/2)
 		for _, entry := range result.Entries {
 			requester.Insert(entry)
@@ -43,6 +43,6 @@ func TestPeerFetchRunsToTheEndOfTheBlock(t *testing.T) {
 	}
 	require.False(t, requester.Lacks(branch.Head().Position()))
 	later := monotime.Origin + time.Minute
-	fetcher.NewRequest(later, time.Second, requester, branch.Head().Position(), nil)
+	fetcher.newRequest(later, time.Second, requester, branch.Head().Position(), nil)
 	require.Equal(t, later+time.Second, fetcher.nextAt, "the first request of a later fetch")
 }

@@ -132,11 +132,11 @@ func TestFetchCopiesAChain(t *testing.T) {
 		}
 		var fetcher Fetcher
 		for requestCount := 0; requester.Lacks(target.Position()); requestCount++ {
-			result := source.AnswerFetch(fetcher.NewRequest(monotime.Origin, 0, requester, target.Position(), head))
+			result := source.AnswerFetch(fetcher.newRequest(monotime.Origin, 0, requester, target.Position(), head))
 			if count := len(result.Entries); count == 0 || count*len(sharedBody) > maxFetchBytes || requestCount > len(model.entries) {
 				t.Fatalf("seed %d: request %d got %d entries", seed, requestCount, count)
 			}
-			fetcher.HandleResult(monotime.Origin, result)
+			fetcher.recordResult(monotime.Origin, result)
 			for _, entry := range result.Entries {
 				requester.Insert(entry)
 			}

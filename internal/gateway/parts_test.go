@@ -152,3 +152,26 @@ func TestRouterHoldsPaymentsUntilALeaderIsReachableAndKeepsTheirOrder(t *testing
 		{Raw: first.Raw, MaxWait: maxWait, NeedsAcceptance: true}, {Raw: second.Raw, MaxWait: maxWait, NeedsAcceptance: true},
 	}}}, inbox.messages)
 }
+
+func TestRouterAvoidsTheRouteOfALeaderThatWasLost(t *testing.T) {
+	for name, test := range map[string]struct {
+		silence  time.Duration
+		isFailed bool
+	}{"handover": {0, false}, "takeover": {silenceTimeout, true}} {
+		u, _, _ := newTestUpstream()
+		r, now := &router{localNode: u.localNode, upstream: u, tracker: newTracker(u.localNode, u), routes: newRouteTable(nil)}, monotime.Origin
+		r.tracker.sentCounts[0], r.tracker.sentCounts[1] = spreadInFlightCount, spreadInFlightCount
+		deliverReport(u, now, buildLeaderReport(u, 0, 1, 1))
+		require.True(t, r.activateRoutes(now, 0, 0))
+		r.routes.startRound(now)
+		for checker := range uint8(chain.ProducerCount) {
+			r.routes.observeAnswer(now, &wire.RouteProbe{Checker: wire.Producer(checker), Round: r.routes.round})
+		}
+
+		require.True(t, r.activateRoutes(now+test.silence, 1, 1))
+		for range 10 {
+			r.routes.chargePayments(r.routes.selectRoute(1), 1)
+		}
+		require.Equal(t, test.isFailed, r.routes.listStatuses()[0].PaymentCount == 0, name)
+	}
+}

@@ -22,6 +22,9 @@ type router struct {
 	tracker  *tracker
 	routes   routeTable
 	guesser  senderGuesser
+	// leader is the newest leader of the routes. previousLeader preceded it, and is checked for silence until previousLeaderUntil.
+	leader, previousLeader uint8
+	previousLeaderUntil    monotime.Time
 }
 
 // isSubmitDeferred reports whether queued payments wait for routeTable.nextSubmitAt.
@@ -100,8 +103,28 @@ func (r *router) activateRoutes(now monotime.Time, leader, nextHop uint8) bool {
 	if !isHeavy || leader != nextHop || r.tracker.abandoned.outsideCount > 0 {
 		return false
 	}
+	if leader != r.leader && now < r.routes.activeUntil {
+		r.previousLeader, r.previousLeaderUntil = r.leader, now+r.genesis.Scale(silenceTimeout)
+	}
+	r.leader = leader
 	r.routes.extendProbing(now, r.genesis.Interval())
+	r.failRouteOfLostLeader(now)
 	return true
+}
+
+// failRouteOfLostLeader fails the route through a leader that was replaced and is silent. The probes cannot: no route
+// answers during a takeover, and that delay also raises routeTable.peakDelayRounds.
+func (r *router) failRouteOfLostLeader(now monotime.Time) {
+	if now < r.previousLeaderUntil && !r.upstream.isReachable(now, r.previousLeader) {
+		r.previousLeaderUntil = 0
+		r.routes.failRoute(&r.routes.routes[r.previousLeader])
+		r.resendPayments(wire.Producer(r.previousLeader))
+	}
+}
+
+func (r *router) resendPayments(checker wire.NodeID) {
+	r.logger.Warn("resending the payments of a slow route", "checker", checker)
+	r.tracker.resendSubmitted(func(p *payment) bool { return p.stage == stageSent && p.checker == checker })
 }
 
 // probeRoutes begins the next round if it is due, and queues again the payments of the routes that have failed.
@@ -111,8 +134,7 @@ func (r *router) probeRoutes(now monotime.Time) {
 		return
 	}
 	for _, checker := range t.startRound(now) {
-		r.logger.Warn("resending the payments of a slow route", "checker", checker)
-		r.tracker.resendSubmitted(func(p *payment) bool { return p.stage == stageSent && p.checker == checker })
+		r.resendPayments(checker)
 	}
 	leader, _ := r.upstream.findRoutingLeader(now)
 	if leader == wire.NoProducer {

@@ -156,14 +156,19 @@ func (t *routeTable) startRound(now monotime.Time) (failed []wire.NodeID) {
 				r.weight = max(r.weight/2, minWeight)
 			}
 			if !r.isFailed && r.slowRounds >= failureRounds {
-				r.isFailed, r.heldRounds, r.nextHoldRounds = true, r.nextHoldRounds, min(2*r.nextHoldRounds, maxHoldRounds)
-				r.status.FailureCount++
-				t.window.markPassed(&r.flow, r.flow.sentCount)
+				t.failRoute(r)
 				failed = append(failed, r.checker)
 			}
 		}
 	}
 	return failed
+}
+
+// failRoute starts the hold of r. The caller sends its payments again.
+func (t *routeTable) failRoute(r *route) {
+	r.isFailed, r.heldRounds, r.nextHoldRounds = true, r.nextHoldRounds, min(2*r.nextHoldRounds, maxHoldRounds)
+	r.status.FailureCount++
+	t.window.markPassed(&r.flow, r.flow.sentCount)
 }
 
 func (r *route) rewardProgress() {

@@ -7,24 +7,45 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/producer/fitness"
 )
 
-// slowArchiveLagBlocks is the lag of the history from which a producer counts as stalled. It is well under the lag at which a leader refuses payments.
-const slowArchiveLagBlocks = 8
+const (
+	// slowArchiveLagBlocks is the lag of the history from which a producer counts as stalled. It is well under the lag at which a leader refuses payments.
+	slowArchiveLagBlocks = 8
+	// sequencingAllowance is the time that a healthy leader's loop needs for one payment. See journal/fitness-to-lead.md.
+	sequencingAllowance = 4 * time.Microsecond
+)
 
 // pendingWork is what the last step left to be done.
 type pendingWork struct {
 	// wakeAt is when the next step was due, or 0 before the first.
-	wakeAt    monotime.Time
-	isWriting bool
+	wakeAt monotime.Time
+	// writeStartedAt is the start of the write in progress, or 0.
+	writeStartedAt monotime.Time
+	// allowance is the time that the step may have spent on sequencing. Only a leader has that work, so it is no delay.
+	allowance time.Duration
+	// sequencedCount is the number of payments that this process had sequenced by the end of the step.
+	sequencedCount uint64
+}
+
+// recordStep replaces the previous step with the one that is ending.
+func (p *pendingWork) recordStep(wakeAt, writeStartedAt monotime.Time, sequencedCount uint64) {
+	allowance := time.Duration(sequencedCount-p.sequencedCount) * sequencingAllowance
+	*p = pendingWork{wakeAt: wakeAt, writeStartedAt: writeStartedAt, allowance: allowance, sequencedCount: sequencedCount}
+}
+
+// getDelay returns for how long the step at now, or a write, has been overdue.
+func (p *pendingWork) getDelay(now monotime.Time) (delay time.Duration) {
+	if p.wakeAt != 0 {
+		delay = now - p.wakeAt
+	}
+	if p.writeStartedAt != 0 {
+		delay = max(delay, now-p.writeStartedAt)
+	}
+	return max(delay-p.allowance, 0)
 }
 
 // measureDelay returns the age of the oldest work that was unfinished just before the step at now: that step itself, a write, or the history.
-func (m *Machine) measureDelay(now monotime.Time) (delay time.Duration) {
-	if m.pendingWork.wakeAt != 0 {
-		delay = max(now-m.pendingWork.wakeAt, 0)
-	}
-	if m.pendingWork.isWriting {
-		delay = max(delay, m.storage.queue.GetLatency(now))
-	}
+func (m *Machine) measureDelay(now monotime.Time) time.Duration {
+	delay := m.pendingWork.getDelay(now)
 	if m.tree.Final().Block > m.environment.GetArchivedHeight()+slowArchiveLagBlocks {
 		delay = max(delay, m.genesis.Scale(fitness.MaxDelay))
 	}

@@ -238,7 +238,7 @@ func (m *Machine) Step(now monotime.Time) monotime.Time {
 	if m.rotation.GetNewFinal() != nil {
 		wakeAt = now
 	}
-	m.pendingWork = pendingWork{wakeAt: max(wakeAt, now+time.Microsecond), isWriting: m.storage.queue.IsWriting()}
+	m.pendingWork.recordStep(max(wakeAt, now+time.Microsecond), m.storage.queue.GetWriteStartTime(), m.counters.PaymentCount)
 	return m.pendingWork.wakeAt
 }
 

@@ -49,6 +49,14 @@ func (q *Queue) IsFull() bool { return q.pendingBytes >= maxPendingBytes }
 // IsWriting reports whether a write is in progress.
 func (q *Queue) IsWriting() bool { return q.isWriting }
 
+// GetWriteStartTime returns when the write in progress began, or 0 if there is none.
+func (q *Queue) GetWriteStartTime() monotime.Time {
+	if !q.isWriting {
+		return 0
+	}
+	return q.startedAt
+}
+
 // StartWrite writes the queued entries and state. No write may be in progress.
 func (q *Queue) StartWrite(now monotime.Time, state []byte) {
 	q.writing, q.pending, q.pendingBytes, q.isWriting, q.startedAt = q.pending, nil, 0, true, now

@@ -2,84 +2,34 @@
 package audit_test
 
 import (
-	"context"
-	"fmt"
-	"net"
-	"os"
+	"errors"
 	"os/exec"
 	"path/filepath"
 	"runtime"
 	"strconv"
 	"strings"
-	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"github.com/tidwall/gjson"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/zamora-pay/zanzibar/test/audit/check"
+	"github.com/zamora-pay/zanzibar/test/audit/record"
 )
 
-const (
-	walletCount = "20000"
-	// Devnets of other tests lock a range by listening on its last port. The kernel's ephemeral ports start above these.
-	firstBasePort, lastBasePort = 28_000, 31_000
-	portCount                   = 1000
-)
-
-func runCommand(ctx context.Context, arguments ...string) error {
-	if output, err := exec.CommandContext(ctx, arguments[0], arguments[1:]...).CombinedOutput(); err != nil {
-		return fmt.Errorf("%v: %w\n%s", arguments, err, output)
-	}
-	return nil
-}
-
-func reserveBasePort(t *testing.T) (basePort int) {
-	require.Eventually(t, func() bool {
-		for basePort = firstBasePort; basePort <= lastBasePort; basePort += portCount {
-			if lock, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", basePort+portCount-1)); err == nil {
-				t.Cleanup(func() { lock.Close() })
-				return true
-			}
-		}
-		return false
-	}, 5*time.Minute, time.Second, "no port range is free")
-	return basePort
-}
-
-func startDevnet(t *testing.T, executable, directory string) {
-	command := exec.Command(executable, "devnet", "up", "--dir", directory, "--wallets", walletCount, "--gateways", "3", "--faults", "--base-port", strconv.Itoa(reserveBasePort(t)))
-	command.Stderr = t.Output()
-	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM}
-	require.NoError(t, command.Start())
-	t.Cleanup(func() {
-		assert.NoError(t, command.Process.Signal(syscall.SIGTERM))
-		assert.NoError(t, command.Wait())
-	})
-	require.Eventually(t, func() bool {
-		_, err := os.Stat(filepath.Join(directory, "devnet.json"))
-		return err == nil
-	}, 2*time.Minute, 100*time.Millisecond, "the devnet did not become ready")
-}
+// keyChangeDelay leaves proofs from before the first key change in the record.
+const keyChangeDelay = 15 * time.Second
 
 func TestAuditOfTheDevnet(t *testing.T) {
-	directory, err := os.MkdirTemp("", "zanzibar-audit-")
-	require.NoError(t, err)
-	t.Cleanup(func() {
-		if t.Failed() {
-			t.Logf("the record and the nodes' logs are in %s", directory)
-		} else {
-			assert.NoError(t, os.RemoveAll(directory))
-		}
-	})
-	devnet, recordDirectory, zanzibar := filepath.Join(directory, "devnet"), filepath.Join(directory, "record"), filepath.Join(directory, "zanzibar")
+	cluster := startDevnet(t)
+	directory, devnet, zanzibar := cluster.parentDirectory, cluster.directory, cluster.executable
+	recordDirectory := filepath.Join(directory, "record")
 	runAudit := func(arguments ...string) error {
 		return runCommand(t.Context(), append([]string{filepath.Join(directory, "audit"), "--record", recordDirectory}, arguments...)...)
 	}
-	require.NoError(t, runCommand(t.Context(), "go", "build", "-o", directory, "./cmd/audit", "../../cmd/zanzibar"))
-	startDevnet(t, zanzibar, devnet)
 
 	require.NoError(t, runAudit("plan", "--nodes", filepath.Join(devnet, "devnet.json"), "--genesis", filepath.Join(devnet, "genesis.json"),
 		"--wallets", walletCount, "--duration", "2m", "--start-in", "2s", "--shards", "2", "--rate", strconv.Itoa(min(75*runtime.NumCPU(), 600))))
@@ -87,6 +37,10 @@ func TestAuditOfTheDevnet(t *testing.T) {
 	group.Go(func() error { return runAudit("run", "--shard", "0") })
 	group.Go(func() error { return runAudit("run", "--shard", "1", "--readers", "0", "--herd", "4") })
 	group.Go(func() error { return runAudit("apply", "--devnet", devnet, "--zanzibar", zanzibar) })
+	group.Go(func() error {
+		time.Sleep(keyChangeDelay)
+		return errors.Join(cluster.changeKey("broker-3"), cluster.changeKey("producer-1"))
+	})
 	require.NoError(t, group.Wait())
 	require.NoError(t, runAudit("collect"))
 
@@ -100,13 +54,30 @@ func TestAuditOfTheDevnet(t *testing.T) {
 	assert.Subset(t, []check.Name{check.VoidDelay, check.Scrub}, report.ListUntested())
 
 	group.SetLimit(min(runtime.NumCPU(), 4))
-	for _, corruption := range check.Corruptions {
+	for _, corruption := range check.ListCorruptions(report) {
 		group.Go(func() error {
 			assert.NoError(t, corruption.RequireReport(input, report, 0))
 			return nil
 		})
 	}
 	require.NoError(t, group.Wait())
+}
+
+// These promises need no load, or contradict the audit's complete history. The subtests continue one chain.
+func TestPromisesOnAnIdleDevnet(t *testing.T) {
+	cluster := startDevnet(t)
+	require.NoError(t, cluster.changeKey("producer-1"))
+	payments := cluster.sendPayments(t, 0, 1, 2, 3, 4, 5)
+	t.Run("lying gateway", func(t *testing.T) { cluster.checkLyingGateway(t, payments) })
+
+	changeHeight := record.ParseQuantity(gjson.Parse(cluster.requireZanzibar(t, "change", "list", "--json")), "0.height")
+	require.Eventually(t, func() bool {
+		return record.ParseQuantity(callMethod(t, cluster.urls["gateway-0"], "eth_blockNumber"), "result") >= changeHeight
+	}, answerTimeout, 100*time.Millisecond, "the chain did not reach block %d", changeHeight)
+	laterPayments := cluster.sendPayments(t, 6, 7, 8, 9, 10, 11)
+	t.Run("lying gateway after a key change", func(t *testing.T) { cluster.checkLyingGateway(t, laterPayments) })
+	t.Run("replaced key", func(t *testing.T) { cluster.checkReplacedKey(t, laterPayments[0]) })
+	t.Run("pruned history", func(t *testing.T) { cluster.checkPrunedHistory(t, payments[0]) })
 }
 
 func TestRigImportsNoProductCode(t *testing.T) {

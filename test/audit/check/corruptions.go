@@ -32,8 +32,26 @@ func (c Corruption) RequireReport(input Input, baseline *Report, clockError time
 	return err
 }
 
-// Corruptions has at least one corruption for each check. Most change a single answer.
-var Corruptions = []Corruption{
+// ListCorruptions returns at least one corruption for each check, for the record whose report is baseline.
+func ListCorruptions(baseline *Report) []Corruption {
+	if baseline.Results[KeyChanges].CaseCount == 0 {
+		return corruptions
+	}
+	return slices.Concat(corruptions, keyCorruptions)
+}
+
+// keyCorruptions need a record with proofs from after a key change.
+var keyCorruptions = []Corruption{
+	{"a proof relies on a replaced key", KeyChanges, editChangedProof(setField("configChanges", []any{}))},
+	{"a proof relies on a key that the chain never recorded", KeyChanges, func(in *Input) { in.Chain.Changes = nil }},
+	{"a proof has a change with a wrong approval", Finality, editChangedProof(editList("configChanges", func(changes []any) []any {
+		editList("approvals", repeatFirstSignature)(changes[0].(map[string]any))
+		return changes
+	}))},
+}
+
+// Most corruptions change a single answer.
+var corruptions = []Corruption{
 	{"a shard did not end", RecordComplete, func(in *Input) { in.Summaries = nil }},
 	{"no seal is shown for 1.7 s", SealGap, hideSeals},
 	{"a majority of the brokers is down for the whole run", Durability, func(in *Input) {
@@ -72,12 +90,12 @@ var Corruptions = []Corruption{
 	{"a preconfirmation repeats an ack", Preconfirmation, editProbe(record.MethodPreconfirmation, "", editList("brokerAcks", func(acks []any) []any { return append(acks[:2], acks[1]) }))},
 	{"a preconfirmation has another block", Preconfirmation, editProbe(record.MethodPreconfirmation, "", setField("blockNumber", "0xffffff"))},
 	{"a finality proof repeats a signer", Finality, editProbe(record.MethodPaymentProof, "finality", editList("signatures", func(list []any) []any { return []any{list[0], list[0]} }))},
-	{"a finality proof has a wrong signature", Finality, editProbe(record.MethodPaymentProof, "finality", editList("signatures", func(list []any) []any {
-		list[1].(map[string]any)["signature"] = list[0].(map[string]any)["signature"]
-		return list
-	}))},
+	{"a finality proof has a wrong signature", Finality, editProbe(record.MethodPaymentProof, "finality", editList("signatures", repeatFirstSignature))},
 	{"a finality proof has a longer path", Finality, editProbe(record.MethodPaymentProof, "finality", editList("siblings", func(list []any) []any { return append(list, hexutil.Encode(make([]byte, 32))) }))},
 	{"a final payment has no proof", ProofAvailable, editProbe(record.MethodPaymentProof, "finality", func(map[string]any) any { return nil })},
+	{"a change has no approval", KeyChanges, func(in *Input) {
+		in.Chain.Changes = append(slices.Clone(in.Chain.Changes), record.Change{Version: 1, Setting: "baseFee"})
+	}},
 	{"a node reports a final mark that the chain lacks", VoidMarks, func(in *Input) {
 		in.VoidPolls = editLast(in.VoidPolls, func(poll record.VoidPoll) bool { return poll.Error == "" },
 			func(poll *record.VoidPoll) {
@@ -132,14 +150,31 @@ func editEvent(eventType, confirmation string, edit func(*record.ReaderEvent)) f
 
 // editProbe edits the last object that method returned with that status or type.
 func editProbe(method, statusOrType string, edit func(map[string]any) any) func(*Input) {
+	return editResult(method, edit, func(result gjson.Result) bool {
+		return result.IsObject() && (statusOrType == "" || result.Get("status").Str == statusOrType || result.Get("type").Str == statusOrType)
+	})
+}
+
+// editChangedProof edits the last finality proof that has configChanges.
+func editChangedProof(edit func(map[string]any) any) func(*Input) {
+	return editResult(record.MethodPaymentProof, edit, func(result gjson.Result) bool {
+		return result.Get("type").Str == "finality" && result.Get("configChanges").Exists()
+	})
+}
+
+func editResult(method string, edit func(map[string]any) any, isSelected func(gjson.Result) bool) func(*Input) {
 	return func(in *Input) {
 		in.Probes = editLast(in.Probes, func(probe record.Probe) bool {
-			result := gjson.ParseBytes(probe.Result)
-			return probe.Method == method && result.IsObject() && (statusOrType == "" || result.Get("status").Str == statusOrType || result.Get("type").Str == statusOrType)
+			return probe.Method == method && isSelected(gjson.ParseBytes(probe.Result))
 		}, func(probe *record.Probe) {
 			probe.Result, _ = json.Marshal(edit(gjson.ParseBytes(probe.Result).Value().(map[string]any))) // Decoded JSON always encodes.
 		})
 	}
+}
+
+func repeatFirstSignature(list []any) []any {
+	list[1].(map[string]any)["signature"] = list[0].(map[string]any)["signature"]
+	return list
 }
 
 func setField(name string, value any) func(map[string]any) any {

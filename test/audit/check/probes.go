@@ -32,6 +32,7 @@ func (c *checker) checkProbes() {
 		}
 	}
 	verifier := proof.Verifier{Genesis: c.Plan.Genesis, GenesisHash: c.getBlockHash(0)}
+	c.checkChangeList(verifier)
 	for _, probe := range c.Probes {
 		p := probeCase{Probe: probe, state: c.payments.Get(probe.ID), result: gjson.ParseBytes(probe.Result)}
 		p.describe = func() string {
@@ -154,6 +155,7 @@ func (c *checker) checkProof(verifier proof.Verifier, p probeCase) {
 	if isNull {
 		return
 	}
+	c.checkProofKeys(p)
 	name, verify := Preconfirmation, verifier.VerifyPreconfirmation
 	isRightPayment := record.ParseHash(p.result, "transactionHash") == p.Hash
 	if p.Method == record.MethodPaymentProof && p.result.Get("type").Str == "finality" {

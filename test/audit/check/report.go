@@ -27,6 +27,7 @@ const (
 	Preconfirmation Name = "preconfirmation-proofs"
 	Finality        Name = "finality-proofs"
 	ProofAvailable  Name = "proof-availability"
+	KeyChanges      Name = "key-changes"
 	VoidMarks       Name = "void-marks"
 	ChainIntegrity  Name = "chain"
 	Scrub           Name = "scrub"
@@ -39,7 +40,7 @@ const (
 // Names lists the checks in the order of the report.
 var Names = []Name{
 	RecordComplete, SealGap, Durability, HonoredOrVoid, VoidDelay, OneOutcome, OutcomeDelay, FrozenView, SendAnswers, Statuses, Reads,
-	Preconfirmation, Finality, ProofAvailable, VoidMarks, ChainIntegrity, Scrub, Accounts, SequenceReaders, PaymentReaders, Heartbeats,
+	Preconfirmation, Finality, ProofAvailable, KeyChanges, VoidMarks, ChainIntegrity, Scrub, Accounts, SequenceReaders, PaymentReaders, Heartbeats,
 }
 
 const maxExampleCount = 8

@@ -38,7 +38,7 @@ type collector struct {
 	connections, producers []*connection
 }
 
-// CollectChain reads the final chain, its void marks and a sample of accounts into directory/chain. It then asks for
+// CollectChain reads the final chain, its void marks, its configuration changes and a sample of accounts into directory/chain. It then asks for
 // the outcome of each accepted payment that the chain lacks, and for the proofs and receipts of a sample of the others.
 // It needs the records of all shards, and a cluster without faults or load. It replaces an earlier collection.
 func CollectChain(ctx context.Context, directory string) error {
@@ -64,7 +64,7 @@ func CollectChain(ctx context.Context, directory string) error {
 		return err
 	}
 	chain := record.Chain{Height: uint32(record.ParseQuantity(head.result, "number"))}
-	err = errors.Join(c.collectBlocks(ctx, chain.Height), c.collectMarks(ctx, &chain), c.collectAccounts(ctx, &chain))
+	err = errors.Join(c.collectBlocks(ctx, chain.Height), c.collectMarks(ctx, &chain), c.collectChanges(ctx, &chain), c.collectAccounts(ctx, &chain))
 	if err := errors.Join(err, c.writer.Close(), record.WriteJSON(filepath.Join(temporaryDirectory, record.ChainFile), chain)); err != nil {
 		return err
 	}
@@ -140,6 +140,14 @@ func (c *collector) collectMarks(ctx context.Context, chain *record.Chain) error
 		chain.Marks = append(chain.Marks, parseMarks(answer.result)...)
 	}
 	return nil
+}
+
+func (c *collector) collectChanges(ctx context.Context, chain *record.Chain) error {
+	answer := c.connections[0].callWithRetries(ctx, collectTimeout, "zanzibar_getConfigChanges", "")
+	if answer.err != nil {
+		return fmt.Errorf("zanzibar_getConfigChanges: %w", answer.err)
+	}
+	return json.Unmarshal([]byte(answer.result.Raw), &chain.Changes)
 }
 
 // collectAccounts leaves the balance nil if a node gives no answer.

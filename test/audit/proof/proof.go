@@ -26,9 +26,10 @@ const (
 	ackTag      = 2
 	promiseTag  = 3
 	finalityTag = 7
+	approvalTag = 8
 )
 
-const finalitySignerCount = 2
+const producerSignerCount = 2
 
 func hashChildren(left, right common.Hash) common.Hash {
 	var children [2 * common.HashLength]byte
@@ -75,7 +76,7 @@ type Verifier struct {
 
 func (v Verifier) verifySignature(keys []hexutil.Bytes, signer uint64, signature []byte, tag byte, fields ...any) error {
 	if signer >= uint64(len(keys)) || len(keys[signer]) != ed25519.PublicKeySize {
-		return fmt.Errorf("the genesis has no key for signer %d", signer)
+		return fmt.Errorf("there is no key for signer %d", signer)
 	}
 	message := append(v.GenesisHash.Bytes(), tag)
 	for _, field := range fields {
@@ -90,9 +91,20 @@ func (v Verifier) verifySignature(keys []hexutil.Bytes, signer uint64, signature
 	return nil
 }
 
+func (v Verifier) verifyProducerSignatures(keys Keys, signatures []record.Signature, tag byte, fields ...any) (err error) {
+	if len(signatures) != producerSignerCount || signatures[0].Producer >= signatures[1].Producer {
+		return fmt.Errorf("expected the signatures of %d distinct producers in ascending order", producerSignerCount)
+	}
+	for _, s := range signatures {
+		err = errors.Join(err, v.verifySignature(keys.Producers, uint64(s.Producer), s.Signature, tag, fields...))
+	}
+	return err
+}
+
 type claim struct {
 	Version, BlockNumber, TransactionIndex hexutil.Uint64
 	TransactionHash                        common.Hash
+	ConfigChanges                          []record.Change
 }
 
 type path struct {
@@ -116,8 +128,12 @@ func (v Verifier) VerifyPreconfirmation(document []byte) error {
 	}
 	if err := json.Unmarshal(document, &p); err != nil {
 		return err
-	} else if p.Version != 1 || 2*len(p.BrokerAcks) <= len(v.Genesis.BrokerKeys) {
-		return fmt.Errorf("version %d with %d acks, expected version 1 with a majority of %d", p.Version, len(p.BrokerAcks), len(v.Genesis.BrokerKeys))
+	} else if 2*len(p.BrokerAcks) <= len(v.Genesis.BrokerKeys) {
+		return fmt.Errorf("%d acks, expected a majority of %d", len(p.BrokerAcks), len(v.Genesis.BrokerKeys))
+	}
+	blockKeys, err := v.verifyClaim(p.claim)
+	if err != nil {
+		return err
 	}
 	isPathUsed := make([]bool, len(p.Paths))
 	verifyStatement := func(s statement, keys []hexutil.Bytes, signer hexutil.Uint64, tag byte) error {
@@ -129,12 +145,12 @@ func (v Verifier) VerifyPreconfirmation(document []byte) error {
 		root, err := foldPath(p.TransactionHash, uint64(p.TransactionIndex), uint64(s.TransactionCount), p.Paths[index].Siblings)
 		return errors.Join(err, v.verifySignature(keys, uint64(signer), s.Signature, tag, s.EntryHash, s.Epoch, s.Sequence, p.BlockNumber, uint32(s.TransactionCount), root))
 	}
-	err := verifyStatement(p.Promise, v.Genesis.ProducerKeys, p.Promise.Epoch%3, promiseTag)
+	err = verifyStatement(p.Promise, blockKeys.Producers, p.Promise.Epoch%3, promiseTag)
 	for index, ack := range p.BrokerAcks {
 		if index > 0 && ack.Broker <= p.BrokerAcks[index-1].Broker {
 			return errors.New("the brokers are not distinct and ascending")
 		}
-		err = errors.Join(err, verifyStatement(ack, v.Genesis.BrokerKeys, ack.Broker, ackTag))
+		err = errors.Join(err, verifyStatement(ack, blockKeys.Brokers, ack.Broker, ackTag))
 	}
 	if err == nil && slices.Contains(isPathUsed, false) {
 		return errors.New("a path is not used by any statement")
@@ -149,10 +165,7 @@ func (v Verifier) VerifyFinality(document []byte) error {
 		path
 		BlockHash  common.Hash
 		Header     hexutil.Bytes
-		Signatures []struct {
-			Producer  hexutil.Uint64
-			Signature hexutil.Bytes
-		}
+		Signatures []record.Signature
 	}
 	var header types.Header
 	if err := json.Unmarshal(document, &p); err != nil {
@@ -161,18 +174,11 @@ func (v Verifier) VerifyFinality(document []byte) error {
 		return err
 	}
 	root, err := foldPath(p.TransactionHash, uint64(p.TransactionIndex), uint64(p.TransactionCount), p.Siblings)
-	switch {
-	case err != nil:
+	blockKeys, claimError := v.verifyClaim(p.claim)
+	if err := errors.Join(err, claimError); err != nil {
 		return err
-	case p.Version != 1:
-		return fmt.Errorf("version %d, expected 1", p.Version)
-	case root != header.MixDigest || crypto.Keccak256Hash(p.Header) != p.BlockHash || header.Number.Uint64() != uint64(p.BlockNumber):
+	} else if root != header.MixDigest || crypto.Keccak256Hash(p.Header) != p.BlockHash || header.Number.Uint64() != uint64(p.BlockNumber) {
 		return errors.New("the path, header, blockHash and blockNumber do not agree")
-	case len(p.Signatures) != finalitySignerCount || p.Signatures[0].Producer >= p.Signatures[1].Producer:
-		return fmt.Errorf("expected the signatures of %d distinct producers in ascending order", finalitySignerCount)
 	}
-	for _, s := range p.Signatures {
-		err = errors.Join(err, v.verifySignature(v.Genesis.ProducerKeys, uint64(s.Producer), s.Signature, finalityTag, p.BlockNumber, p.BlockHash, uint32(p.TransactionCount)))
-	}
-	return err
+	return v.verifyProducerSignatures(blockKeys, p.Signatures, finalityTag, p.BlockNumber, p.BlockHash, uint32(p.TransactionCount))
 }

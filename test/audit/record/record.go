@@ -20,6 +20,7 @@ const (
 	Producer = "producer"
 	Broker   = "broker"
 	Gateway  = "gateway"
+	Verifier = "verifier"
 )
 
 // Node is an element of "nodes" in devnet.json.
@@ -159,10 +160,26 @@ type Account struct {
 	Balance *hexutil.Big
 }
 
+// Signature is a producer's signature in a finality proof or a configuration change.
+type Signature struct {
+	Producer  hexutil.Uint64
+	Signature hexutil.Bytes
+}
+
+// Change is a configuration change, as in docs/changes.md.
+type Change struct {
+	Version, Height, Index hexutil.Uint64
+	PreviousHash           common.Hash
+	Setting                string
+	Value                  hexutil.Bytes
+	Approvals              []Signature
+}
+
 // Chain is written when the collection of the final chain ends.
 type Chain struct {
 	Height   uint32
 	Marks    []Mark
+	Changes  []Change
 	Accounts []Account
 }
 

@@ -36,6 +36,7 @@ type generator struct {
 	cluster                      record.Cluster
 	random                       *rand.Rand
 	producers, brokers, gateways []string
+	verifiers                    []string
 	faults                       []Fault
 	// voidLeads has the interval before each void episode, up to its kill.
 	voidLeads []Fault
@@ -47,6 +48,7 @@ func Generate(cluster record.Cluster, options Options) []Fault {
 	g := &generator{
 		Options: options, cluster: cluster, random: rand.New(rand.NewPCG(options.Seed, 0)),
 		producers: cluster.ListNames(record.Producer), brokers: cluster.ListNames(record.Broker), gateways: cluster.ListNames(record.Gateway),
+		verifiers: cluster.ListNames(record.Verifier),
 	}
 	g.addEpisodes(producerLossInterval, g.drawProducerLoss)
 	g.addEpisodes(corruptionInterval, g.drawCorruption)
@@ -140,7 +142,7 @@ func (g *generator) drawLogOutage() []Fault {
 }
 
 func (g *generator) drawTotalOutage() []Fault {
-	return []Fault{{Kind: drawOne(g, Kill, PowerLoss, PowerLoss), Nodes: slices.Concat(g.producers, g.brokers, g.gateways), EndMilliseconds: g.drawBetween(1000, 4000)}}
+	return []Fault{{Kind: drawOne(g, Kill, PowerLoss, PowerLoss), Nodes: slices.Concat(g.producers, g.brokers, g.gateways, g.verifiers), EndMilliseconds: g.drawBetween(1000, 4000)}}
 }
 
 func (g *generator) drawRandomFault() []Fault {
@@ -160,7 +162,11 @@ func (g *generator) drawRandomFault() []Fault {
 	case fault.Kind.IsDiskLoss():
 		fault.Nodes = []string{drawOne(g, drawOne(g, g.brokers, g.gateways)...)}
 	default:
-		fault.Nodes = g.drawNodes(drawOne(g, g.producers, g.producers, g.brokers, g.gateways))
+		roles := [][]string{g.producers, g.producers, g.brokers, g.gateways}
+		if len(g.verifiers) > 0 {
+			roles = append(roles, g.verifiers)
+		}
+		fault.Nodes = g.drawNodes(drawOne(g, roles...))
 	}
 	switch fault.Kind {
 	case Delay:

@@ -177,8 +177,10 @@ func newCheckCommand(directory *string) *cobra.Command {
 		if failed := report.ListFailed(); len(failed) > 0 {
 			errs = append(errs, fmt.Errorf("violated: %v", failed))
 		}
-		for index := 0; *shouldCorrupt && index < len(check.Corruptions); index++ {
-			corruption := check.Corruptions[index]
+		if !*shouldCorrupt {
+			return errors.Join(errs...)
+		}
+		for _, corruption := range check.ListCorruptions(report) {
 			err := corruption.RequireReport(input, report, *clockError)
 			fmt.Fprintf(command.OutOrStdout(), "corruption %q reported by %s: %t\n", corruption.Description, corruption.Check, err == nil)
 			errs = append(errs, err)

@@ -31,7 +31,28 @@ All were made on one shared machine of 32 vCPUs, at load averages of 30 to 100, 
 | The devnet at 1,500 payments/s for 230 s, with 60 faults | Voids were marked within 1.05 s, and a corrupt block was found in 1.8 s. All 31 corruptions were reported. |
 | The test on two cores | Passes in 136 s. |
 
-The rig has not run on separate machines, and the fault kinds that only such machines have were generated and validated, but never applied.
+The rig has not run on separate machines. [audit-promises.md](audit-promises.md) lists every promise with its evidence.
+
+## Key changes, a lying gateway and pruning
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| Which keys verify a proof | Those of the final chain's changes would not show that the genesis alone suffices. Those of the proof's own list would accept a proof that omits a change. | Both: the signatures are checked with the proof's list, and `key-changes` compares the keys of the two lists. |
+| Who must refuse a lie | The rig's own verifier says nothing about the product's. | `zanzibar verify`, as a process behind a proxy. The alterations are generated from the JSON, so a new field is covered. |
+| Where these checks run | A second devnet took 25 s, of which 14 were the notice of a key change. | The audit's devnet, after the collection. The test takes about 143 s, against 141 s without them. |
+| Pruning under load | The checker needs every block, and would have to collect the chain during the run. | Not built. A retention is set after the run. |
+
+## Rehearsal for separate machines
+
+Twenty-two nodes and five shards ran in network namespaces of the same shared machine, for 85 s. A power loss was only a kill, and clock steps, slow disks, delay and loss were not applied.
+
+| Run | Result |
+| --- | --- |
+| 75,000 payments/s, 25 faults, two key changes | No violation; `durability` and `scrub` had no case. Of 6.36 million payments sent, 4.99 million became final. A void of 22,783 positions was shown after 0.77 s. `collect` took 17 s. |
+| `check` on 13 copies of that record with other IDs | 83 million payments, 15 GB on disk, 11.5 GiB of memory, 173 s |
+| 3,000 payments/s, 22 faults | A void of 731 positions was shown after 0.85 s. One heartbeat was late, while 64 busy loops starved the whole machine. The rig did not yet know proofs of version 2, and refused them. |
+
+Both runs had one void episode, and both timed a void. Their episodes waited for a seal at which all producers preconfirmed and the survivor did not lead. `audit apply` does not do that.
 
 ## Mistakes
 
@@ -40,3 +61,5 @@ The rig has not run on separate machines, and the fault kinds that only such mac
 - Three checks were too lenient at first. A producer counted as up one interval after its first answer, an `unknown` was excused long after a solo producer was back in reach, and a herd reader did not have to finish.
 - At 3,000 payments/s for 220 s, all checks held, but none of four void episodes voided anything. Random faults may no longer overlap the 2 s before an episode.
   That was not shown to help: the next run of the test timed no void either. Four of nine runs with faults timed one. An episode also voids nothing if the survivor was the leader or a seal came in between. The test therefore does not require a void, and a run of 15 minutes has 16 episodes.
+- The first lying gateway counted a proof without its newest change as a lie. If that key did not sign, the proof is still valid and true. The case in which it did sign has its own check.
+- The first check of pruning took -32002 for a denial. A producer that had just restarted gave it once, for a pruned payment that was sent again. The check now sends the same bytes again, as that error asks.

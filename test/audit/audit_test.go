@@ -13,11 +13,9 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-	"github.com/tidwall/gjson"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/zamora-pay/zanzibar/test/audit/check"
-	"github.com/zamora-pay/zanzibar/test/audit/record"
 )
 
 // keyChangeDelay leaves proofs from before the first key change in the record.
@@ -43,6 +41,8 @@ func TestAuditOfTheDevnet(t *testing.T) {
 	})
 	require.NoError(t, group.Wait())
 	require.NoError(t, runAudit("collect"))
+	// The record is complete, so the chain may now get other payments.
+	latePayments := cluster.sendPayments(t, 0, 1, 2, 3, 4, 5)
 
 	input, err := check.ReadInput(recordDirectory)
 	require.NoError(t, err)
@@ -61,23 +61,13 @@ func TestAuditOfTheDevnet(t *testing.T) {
 		})
 	}
 	require.NoError(t, group.Wait())
-}
 
-// These promises need no load, or contradict the audit's complete history. The subtests continue one chain.
-func TestPromisesOnAnIdleDevnet(t *testing.T) {
-	cluster := startDevnet(t)
-	require.NoError(t, cluster.changeKey("producer-1"))
-	payments := cluster.sendPayments(t, 0, 1, 2, 3, 4, 5)
-	t.Run("lying gateway", func(t *testing.T) { cluster.checkLyingGateway(t, payments) })
-
-	changeHeight := record.ParseQuantity(gjson.Parse(cluster.requireZanzibar(t, "change", "list", "--json")), "0.height")
-	require.Eventually(t, func() bool {
-		return record.ParseQuantity(callMethod(t, cluster.urls["gateway-0"], "eth_blockNumber"), "result") >= changeHeight
-	}, answerTimeout, 100*time.Millisecond, "the chain did not reach block %d", changeHeight)
-	laterPayments := cluster.sendPayments(t, 6, 7, 8, 9, 10, 11)
-	t.Run("lying gateway after a key change", func(t *testing.T) { cluster.checkLyingGateway(t, laterPayments) })
-	t.Run("replaced key", func(t *testing.T) { cluster.checkReplacedKey(t, laterPayments[0]) })
-	t.Run("pruned history", func(t *testing.T) { cluster.checkPrunedHistory(t, payments[0]) })
+	earlyPayments := cluster.listFirstPayments(t)
+	t.Run("altered proofs", func(t *testing.T) { cluster.checkAlteredProofs(t, earlyPayments) })
+	t.Run("altered proofs after a key change", func(t *testing.T) { cluster.checkAlteredProofs(t, latePayments) })
+	t.Run("altered blocks", func(t *testing.T) { cluster.checkAlteredBlock(t, earlyPayments[0].block) })
+	t.Run("replaced key", func(t *testing.T) { cluster.checkReplacedKey(t, latePayments[0]) })
+	t.Run("pruned history", func(t *testing.T) { cluster.checkPrunedHistory(t, latePayments[0]) })
 }
 
 func TestRigImportsNoProductCode(t *testing.T) {

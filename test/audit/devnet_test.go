@@ -13,12 +13,14 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"github.com/tidwall/gjson"
@@ -149,17 +151,19 @@ func postJSON(url string, body []byte) ([]byte, error) {
 	return io.ReadAll(response.Body)
 }
 
-// callMethod returns the first response that is not error -32005.
+// callMethod returns the first response that does not ask for a retry.
 func callMethod(t *testing.T, url, method string, parameters ...any) (response gjson.Result) {
 	request, err := json.Marshal(map[string]any{"jsonrpc": "2.0", "id": 1, "method": method, "params": append([]any{}, parameters...)})
 	require.NoError(t, err)
 	require.Eventually(t, func() bool {
 		body, err := postJSON(url, request)
 		response = gjson.ParseBytes(body)
-		return err == nil && response.Get("error.code").Int() != -32005
+		return err == nil && !slices.Contains([]int64{-32005, -32002}, response.Get("error.code").Int())
 	}, answerTimeout, 50*time.Millisecond, "%s did not answer %s", url, request)
 	return response
 }
+
+var hashPattern = regexp.MustCompile("0x[0-9a-f]{64}")
 
 type payment struct {
 	hash, block, raw, sender string
@@ -186,4 +190,16 @@ func (c *devnetCluster) sendPayments(t *testing.T, wallets ...int) []payment {
 	return payments
 }
 
-var hashPattern = regexp.MustCompile("0x[0-9a-f]{64}")
+// listFirstPayments returns the hashes and the block of the first payments of the first block that has enough.
+func (c *devnetCluster) listFirstPayments(t *testing.T) (payments []payment) {
+	const paymentCount = 10
+	for number := hexutil.Uint64(1); len(payments) < paymentCount; number++ {
+		block := callMethod(t, c.urls["gateway-0"], "eth_getBlockByNumber", number, false).Get("result")
+		require.True(t, block.IsObject(), "no block before %d has %d payments", number, paymentCount)
+		payments = nil
+		for _, hash := range block.Get("transactions").Array() {
+			payments = append(payments, payment{hash: hash.Str, block: number.String()})
+		}
+	}
+	return payments[:paymentCount]
+}

@@ -16,6 +16,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"github.com/tidwall/gjson"
@@ -116,8 +117,8 @@ func (c *devnetCluster) checkAlterations(t *testing.T, original substitution, al
 	t.Logf("%d alterations of %s", len(alterations), original.method)
 }
 
-// checkLyingGateway needs at least two final payments.
-func (c *devnetCluster) checkLyingGateway(t *testing.T, payments []payment) {
+// checkAlteredProofs needs at least two final payments.
+func (c *devnetCluster) checkAlteredProofs(t *testing.T, payments []payment) {
 	url := c.urls["gateway-0"]
 	for _, method := range []string{record.MethodPreconfirmation, record.MethodPaymentProof} {
 		// A payment can become final without a preconfirmation.
@@ -130,14 +131,19 @@ func (c *devnetCluster) checkLyingGateway(t *testing.T, payments []payment) {
 		hashes := slices.Sorted(maps.Keys(proofs))
 		require.GreaterOrEqual(t, len(hashes), 2, "payments for which %s gave a proof", method)
 		alterations := listAlterations(proofs[hashes[0]])
+		// Without the newest of its two changes, a proof stays valid unless that key signed it. checkReplacedKey covers that omission.
+		delete(alterations, ".configChanges[1] is missing")
 		alterations["the proof of another payment"] = proofs[hashes[1]]
 		c.checkAlterations(t, substitution{record.MethodPaymentProof, hashes[0], proofs[hashes[0]]}, alterations, hashes[0])
 	}
+}
 
+// checkAlteredBlock audits the chain up to the block number, once for each alteration of that block.
+func (c *devnetCluster) checkAlteredBlock(t *testing.T, number string) {
 	const method = "zanzibar_getRawBlock"
-	number := payments[0].block
+	url := c.urls["gateway-0"]
 	block := callMethod(t, url, method, number).Get("result").Str
-	alterations := map[string]any{"block 1": callMethod(t, url, method, "0x1").Get("result").Str, "no entry": "0xc0"}
+	alterations := map[string]any{"the next block": callMethod(t, url, method, hexutil.Uint64(hexutil.MustDecodeUint64(number)+1)).Get("result").Str, "no entry": "0xc0"}
 	for step := range alteredBlockOffsets {
 		index := len(block) - 1 - step*(len(block)-2)/alteredBlockOffsets
 		alterations[fmt.Sprint("digit ", index)] = alterDigit(block, index)

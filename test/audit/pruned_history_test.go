@@ -1,6 +1,7 @@
 package audit_test
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -18,7 +19,10 @@ import (
 	"github.com/zamora-pay/zanzibar/test/audit/record"
 )
 
-const prunedErrorCode = -32001
+const (
+	prunedErrorCode = -32001
+	retentionBlocks = 3
+)
 
 // askAboutPayment returns the response of the node at url to each call that concerns p.
 func askAboutPayment(t *testing.T, url string, p payment) map[string]gjson.Result {
@@ -61,8 +65,11 @@ func (c *devnetCluster) checkPrunedHistory(t *testing.T, p payment) {
 		path := filepath.Join(c.directory, "nodes", name, "node.toml")
 		configuration, err := os.ReadFile(path)
 		require.NoError(t, err)
-		require.NoError(t, os.WriteFile(path, slices.Concat([]byte("retention_blocks = 3\n"), configuration), 0o600))
+		require.NoError(t, os.WriteFile(path, slices.Concat(fmt.Appendln(nil, "retention_blocks =", retentionBlocks), configuration), 0o600))
 	}
+	require.Eventually(t, func() bool {
+		return record.ParseQuantity(callMethod(t, c.urls["gateway-0"], "eth_blockNumber"), "result") > hexutil.MustDecodeUint64(p.block)+retentionBlocks
+	}, answerTimeout, 100*time.Millisecond, "block %s did not leave the retention", p.block)
 	twin := signTwin(t, p)
 	for _, fault := range [][]string{{"kill", "producers,gateways"}, {"wipe", "producer-2,gateways"}} {
 		c.requireZanzibar(t, append([]string{"devnet", "fault"}, fault...)...)

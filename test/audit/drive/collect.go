@@ -22,7 +22,7 @@ import (
 const (
 	collectTimeout     = 20 * time.Second
 	chunkTimeout       = 3 * time.Minute
-	chunkBlockCount    = 32
+	chunkBlockCount    = 8
 	maxVoidRangeBlocks = 10_000
 	// Accounts are compared for the busiest wallets, and as many random ones.
 	busyAccountCount   = 100

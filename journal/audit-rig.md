@@ -39,7 +39,7 @@ The rig has not run on separate machines. [audit-promises.md](audit-promises.md)
 | --- | --- | --- |
 | Which keys verify a proof | Those of the final chain's changes would not show that the genesis alone suffices. Those of the proof's own list would accept a proof that omits a change. | Both: the signatures are checked with the proof's list, and `key-changes` compares the keys of the two lists. |
 | Who must refuse a lie | The rig's own verifier says nothing about the product's. | `zanzibar verify`, as a process behind a proxy. The alterations are generated from the JSON, so a new field is covered. |
-| Where these checks run | A second devnet took 25 s, of which 14 were the notice of a key change. | The audit's devnet, after the collection. The test takes about 143 s, against 141 s without them. |
+| Where these checks run | A second devnet took 25 s, of which 14 were the notice of a key change. | The audit's devnet, after the collection. They take 4 s, and the whole test 149 s on the shared machine. |
 | Pruning under load | The checker needs every block, and would have to collect the chain during the run. | Not built. A retention is set after the run. |
 
 ## Rehearsal for separate machines

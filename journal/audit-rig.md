@@ -44,15 +44,16 @@ The rig has not run on separate machines. [audit-promises.md](audit-promises.md)
 
 ## Rehearsal for separate machines
 
-Twenty-two nodes and five shards ran in network namespaces of the same shared machine, for 85 s. A power loss was only a kill, and clock steps, slow disks, delay and loss were not applied.
+Twenty-two nodes and five shards ran in network namespaces of the same shared machine, for 85 to 88 s. A power loss was only a kill, and clock steps, slow disks, delay and loss were not applied.
 
 | Run | Result |
 | --- | --- |
 | 75,000 payments/s, 25 faults, two key changes | No violation; `durability` and `scrub` had no case. Of 6.36 million payments sent, 4.99 million became final. A void of 22,783 positions was shown after 0.77 s. `collect` took 17 s. |
 | `check` on 13 copies of that record with other IDs | 83 million payments, 15 GB on disk, 11.5 GiB of memory, 173 s |
 | 3,000 payments/s, 22 faults | A void of 731 positions was shown after 0.85 s. One heartbeat was late, while 64 busy loops starved the whole machine. The rig did not yet know proofs of version 2, and refused them. |
+| 3,000 payments/s, 11 chosen faults | Old, empty, corrupt and full disks of producers, frozen gateways, and a kill of every node. No violation; `durability` and `void-delay` had no case. The corrupt block was found in 9.4 s. |
 
-Both runs had one void episode, and both timed a void. Their episodes waited for a seal at which all producers preconfirmed and the survivor did not lead. `audit apply` does not do that.
+The two random schedules had one void episode each, and both timed a void. Their episodes waited for a seal at which all producers preconfirmed and the survivor did not lead. `audit apply` does not do that.
 
 ## Mistakes
 

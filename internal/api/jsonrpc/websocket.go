@@ -28,7 +28,6 @@ var errClosedByClient = errors.New("the client closed the connection")
 
 func (s *session) upgradeConnection(request *fasthttp.RequestCtx, client netip.Addr) {
 	handshake := bytes.Clone(request.Request.Header.Header())
-	tcp := getTCPConn(request.Conn())
 	request.HijackSetNoResponse(true)
 	request.Hijack(func(socket net.Conn) {
 		var upgrader ws.Upgrader
@@ -49,7 +48,7 @@ func (s *session) upgradeConnection(request *fasthttp.RequestCtx, client netip.A
 			io.Writer
 		}{bytes.NewReader(handshake), socket})
 		if err == nil {
-			s.conn = newConn(s.server, s.connectionID, socket, tcp)
+			s.conn = newConn(s.server, s.connectionID, socket, s.tcp)
 			s.serveWebSocket(socket)
 		}
 	})

@@ -15,7 +15,7 @@ const (
 	refusedNonceCount = 4096
 )
 
-var errOverloaded = fmt.Errorf("%w: the producers or this gateway are overloaded", chainview.ErrUnavailable)
+var errOverloaded = fmt.Errorf("%w: the producers are overloaded", chainview.ErrUnavailable)
 
 // refusedNonces holds the nonces that were refused last, indexed by their low bits.
 type refusedNonces [refusedNonceCount]struct {
@@ -23,25 +23,16 @@ type refusedNonces [refusedNonceCount]struct {
 	expiresAt monotime.Time
 }
 
-// admissionControl refuses new payments while the producers are overloaded, or the gateway is.
+// admissionControl refuses new payments while the producers are overloaded.
 //
-// Under heavy load the intakeMonitor and the admissionWindow of the routes decide whether there is room, and otherwise the producers' reports do.
+// Under heavy load the admissionWindow of the routes decides whether there is room, and otherwise the producers' reports do.
 //
 // Invariants: a payment that the view holds is never refused. A run of refusals ends within successorWindow of the last lack of room.
 type admissionControl struct {
 	*localNode
 	upstream      *upstream
 	routes        *routeTable
-	intake        intakeMonitor
 	refusedNonces refusedNonces
-}
-
-// admitSubmission is admitPayment for a payment that has waited in this node. Under a light load, payments are not the cause of that wait.
-func (a *admissionControl) admitSubmission(now monotime.Time, submission *chainview.Submission) bool {
-	if now < a.routes.activeUntil && !a.intake.tryAdmit(now, submission.QueueTime) {
-		return !a.tryRefuse(submission.Payment, now+successorWindow)
-	}
-	return a.admitPayment(now, submission.Payment)
 }
 
 // admitPayment counts a new payment against the window and returns true, or records its refusal and returns false.
@@ -63,17 +54,11 @@ func (a *admissionControl) admitPayment(now monotime.Time, payment *chain.Paymen
 		}
 		expiresAt = previous.expiresAt
 	}
-	return !a.tryRefuse(payment, expiresAt)
-}
-
-// tryRefuse records the refusal of payment until expiresAt, or reports false if the view holds the payment.
-func (a *admissionControl) tryRefuse(payment *chain.Payment, expiresAt monotime.Time) bool {
 	if _, isSequenced := a.replica.FindSlot(payment.Hash); isSequenced {
-		return false
+		return true
 	}
-	own := &a.refusedNonces[payment.Nonce%refusedNonceCount]
 	own.nonce, own.expiresAt = payment.Nonce, expiresAt
-	return true
+	return false
 }
 
 // requestRoom uses the admission window under heavy load. A cluster that is overloaded by less relies on the producers' reports.

@@ -166,7 +166,7 @@ func (m *Machine) Submit(now monotime.Time, submission *chainview.Submission) {
 	switch {
 	case !m.tracker.hasRoomForCall(p):
 		m.tracker.completeCall(submission, chainview.PaymentRecord{}, errTooManyInFlight)
-	case p == nil && !m.admission.admitSubmission(now, submission):
+	case p == nil && !m.admission.admitPayment(now, submission.Payment):
 		m.tracker.completeCall(submission, chainview.PaymentRecord{}, errOverloaded)
 	default:
 		m.tracker.addCall(now, p, submission)

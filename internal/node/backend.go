@@ -88,7 +88,7 @@ func (b *backend) Submit(submissions ...*chainview.Submission) {
 			admitted, byteCount = append(admitted, submission), byteCount+len(submission.Payment.Raw)
 		}
 	}
-	if len(admitted) > 0 && !f.submissions.tryPut(queuedSubmissions{admitted, f.clock.now()}, byteCount) {
+	if len(admitted) > 0 && !f.submissions.tryPut(admitted, byteCount) {
 		for _, submission := range admitted {
 			submission.Done(chainview.PaymentRecord{}, fmt.Errorf("%w: the node's submission queue is full", chainview.ErrUnavailable))
 		}

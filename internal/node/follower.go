@@ -56,12 +56,6 @@ func (p *publication[T]) get() (T, <-chan struct{}) {
 	return current.value, current.replaced
 }
 
-// queuedSubmissions are those of one call of Backend.Submit.
-type queuedSubmissions struct {
-	submissions []*chainview.Submission
-	queuedAt    monotime.Time
-}
-
 // follower is the event loop of a gateway.Machine, and that machine's environment.
 type follower struct {
 	*process
@@ -75,7 +69,7 @@ type follower struct {
 
 	loop        *eventLoop
 	messages    *mailbox[envelope]
-	submissions *mailbox[queuedSubmissions]
+	submissions *mailbox[[]*chainview.Submission]
 	// receivedBytes counts the messages since the last stepAfterReceive.
 	receivedBytes atomic.Int64
 	// barrierAt and reportsAt are the newest times for which a reader needs a barrier, and the reports of all producers.
@@ -98,7 +92,7 @@ func newFollower(p *process) *follower {
 	loop := newEventLoop(p.clock, p.logger.With("loop", "gateway"))
 	f := &follower{
 		process: p, voids: newVoidCache(), loop: loop, messages: newMailbox[envelope](loop, messageMailboxBytes),
-		submissions: newMailbox[queuedSubmissions](loop, submissionMailboxBytes),
+		submissions: newMailbox[[]*chainview.Submission](loop, submissionMailboxBytes),
 	}
 	f.view.publish(&chainview.View{Final: p.Genesis.BuildSeal()})
 	f.proofs.publish(gateway.Proofs{})
@@ -157,9 +151,8 @@ func (f *follower) step() monotime.Time {
 	for _, item := range received {
 		f.machine.HandleMessage(now, item.from, item.message)
 	}
-	for _, queued := range submitted {
-		for _, submission := range queued.submissions {
-			submission.QueueTime += now - queued.queuedAt
+	for _, submissions := range submitted {
+		for _, submission := range submissions {
 			f.machine.Submit(now, submission)
 		}
 	}

@@ -39,17 +39,6 @@ func (c *Call) IsProvisional() bool { return c.exchange.session.isProvisional }
 // ArrivalTime returns when the server had read the call's message.
 func (c *Call) ArrivalTime() time.Time { return c.exchange.arrivalTime }
 
-// GetQueueTime returns the time since the kernel received the last bytes that were read from the call's connection,
-// or since ArrivalTime if that is unknown. Only a PaymentHandler may call it, and only before it returns.
-func (c *Call) GetQueueTime() time.Duration {
-	if tcp := c.exchange.session.tcp; tcp != nil {
-		if receivedAt, isKnown := tcp.GetReceiveTime(); isKnown {
-			return max(time.Since(receivedAt), 0)
-		}
-	}
-	return time.Since(c.ArrivalTime())
-}
-
 // ConnectionID identifies the call's connection within the server.
 func (c *Call) ConnectionID() uint64 { return c.exchange.session.connectionID }
 

@@ -34,7 +34,7 @@ func (s *Server) serveHTTP(request *fasthttp.RequestCtx) {
 	client := s.options.TrustedProxies.findClient(request)
 	session := &session{
 		server: s, ctx: s.drained, connectionID: request.ConnID(), pacer: readPacer{turns: s.readTurns},
-		rates: s.clients.getRates(client), tcp: getTCPConn(request.Conn()),
+		rates: s.clients.getRates(client),
 	}
 	switch string(request.Path()) {
 	case "/":

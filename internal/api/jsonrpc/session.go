@@ -8,8 +8,6 @@ import (
 	"sync"
 	"time"
 	"unsafe"
-
-	"github.com/zamora-pay/zanzibar/internal/network/socket"
 )
 
 const initialReadBytes = 1024
@@ -21,8 +19,6 @@ type session struct {
 	rates         *clientRates
 	connectionID  uint64
 	isProvisional bool
-	// tcp is the connection beneath the session, or nil.
-	tcp *socket.Conn
 	// conn is nil over HTTP, where httpDone counts the incomplete response.
 	conn     *Conn
 	httpDone sync.WaitGroup

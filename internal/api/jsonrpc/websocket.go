@@ -28,6 +28,7 @@ var errClosedByClient = errors.New("the client closed the connection")
 
 func (s *session) upgradeConnection(request *fasthttp.RequestCtx, client netip.Addr) {
 	handshake := bytes.Clone(request.Request.Header.Header())
+	tcp := getTCPConn(request.Conn())
 	request.HijackSetNoResponse(true)
 	request.Hijack(func(socket net.Conn) {
 		var upgrader ws.Upgrader
@@ -48,7 +49,7 @@ func (s *session) upgradeConnection(request *fasthttp.RequestCtx, client netip.A
 			io.Writer
 		}{bytes.NewReader(handshake), socket})
 		if err == nil {
-			s.conn = newConn(s.server, s.connectionID, socket, s.tcp)
+			s.conn = newConn(s.server, s.connectionID, socket, tcp)
 			s.serveWebSocket(socket)
 		}
 	})

@@ -29,7 +29,6 @@ type sendCall struct {
 
 func (a *api) submitPayments(calls []*jsonrpc.Call) {
 	submissions := make([]*chainview.Submission, 0, len(calls))
-	queueTime := calls[0].GetQueueTime()
 	for _, call := range calls {
 		send := &sendCall{api: a, call: call}
 		if err := send.parse(); err != nil {
@@ -37,7 +36,6 @@ func (a *api) submitPayments(calls []*jsonrpc.Call) {
 			continue
 		}
 		send.submission.Done = send.finish
-		send.submission.QueueTime = queueTime
 		submissions = append(submissions, &send.submission)
 	}
 	if len(submissions) > 0 {

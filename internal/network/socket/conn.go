@@ -37,8 +37,6 @@ type Conn struct {
 
 	raw         syscall.RawConn
 	read, write transfer
-	// timestamps is nil until the first GetReceiveTime. It is guarded by read.
-	timestamps *timestampReader
 	// isBuffering and backlog are guarded by write.
 	isBuffering bool
 	backlog     []byte
@@ -69,11 +67,7 @@ func (t *transfer) call(trap, descriptor, flags uintptr) {
 }
 
 func (c *Conn) receive(descriptor uintptr) (isDone bool) {
-	if c.timestamps != nil {
-		c.timestamps.receive(descriptor, &c.read)
-	} else {
-		c.read.call(syscall.SYS_RECVFROM, descriptor, 0)
-	}
+	c.read.call(syscall.SYS_RECVFROM, descriptor, 0)
 	return c.read.errno != syscall.EAGAIN
 }
 

@@ -6,11 +6,9 @@ import (
 	"math/rand/v2"
 	"net"
 	"os"
-	"runtime"
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -60,31 +58,4 @@ func TestDeadlineAndCloseEndARead(t *testing.T) {
 	connection.Close()
 	_, err = connection.Read(make([]byte, 1))
 	require.ErrorIs(t, err, net.ErrClosed)
-}
-
-func TestReceiveTimePrecedesALateRead(t *testing.T) {
-	if runtime.GOOS != "linux" {
-		t.Skip("only Linux has timestamps for TCP")
-	}
-	const readDelay = 50 * time.Millisecond
-	receiver, sender := newPair(t)
-	_, isKnown := receiver.GetReceiveTime()
-	require.False(t, isKnown)
-
-	// The kernel turns its timestamps on in the background.
-	require.EventuallyWithT(t, func(t *assert.CollectT) {
-		sentAt, buffer := time.Now().Truncate(time.Microsecond), make([]byte, 16)
-		_, err := sender.Write([]byte("payment"))
-		require.NoError(t, err)
-		time.Sleep(readDelay)
-		count, err := receiver.Read(buffer)
-		require.NoError(t, err)
-		require.Equal(t, "payment", string(buffer[:count]))
-		receivedAt, _ := receiver.GetReceiveTime()
-		require.WithinRange(t, receivedAt, sentAt, time.Now().Add(-readDelay/2))
-	}, time.Minute, time.Millisecond)
-
-	sender.Close()
-	_, err := receiver.Read(make([]byte, 1))
-	require.ErrorIs(t, err, io.EOF)
 }

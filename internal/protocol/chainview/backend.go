@@ -87,8 +87,6 @@ type Submission struct {
 	Payment *chain.Payment
 	Goal    Goal
 	Timeout time.Duration
-	// QueueTime is how long the payment has waited in this node, from its arrival at the socket.
-	QueueTime time.Duration
 	// Done is called exactly once, possibly before Submit returns and possibly on the node's event
 	// loop. It must neither block nor call the Backend. The error is an *InvalidPaymentError, or wraps
 	// ErrUnavailable, ErrOutcomeUnknown or ErrNotConfirmed.

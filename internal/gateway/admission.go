@@ -109,7 +109,7 @@ func (w *admissionWindow) detectSurge(now monotime.Time) {
 	if w.surgeCount++; peakRate == 0 || w.sentCount-start.count <= servableCount {
 		w.surgeCount = 0
 	}
-	if w.surgeCount >= surgeRoundCount && w.passedCount < w.countSentBefore(now-w.transitTime-targetQueueTime) {
+	if w.isSurging() && w.passedCount < w.countSentBefore(now-w.transitTime-targetQueueTime) {
 		w.limitedUntil = now + limitDuration
 	}
 }
@@ -171,6 +171,8 @@ func (w *admissionWindow) observeAnswer(now monotime.Time, round uint64, flow *r
 		w.standingSince, w.standingQueueTime = now, queueTime
 	}
 }
+
+func (w *admissionWindow) isSurging() bool { return w.surgeCount >= surgeRoundCount }
 
 func (w *admissionWindow) isLimiting(now monotime.Time) bool { return now < w.limitedUntil }
 

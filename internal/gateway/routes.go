@@ -28,7 +28,9 @@ const (
 	failedSlowRounds = 2
 	peakDelayDecay   = 0.25
 	// overloadSlowRounds is added under overload, when every route has a queue and a needless resend costs most.
+	// drainingSlowRounds is added too if the route has answered within overloadSlowRounds: it will check those payments anyway.
 	overloadSlowRounds = 5
+	drainingSlowRounds = 15
 	// A route's weight halves when it becomes slow, and grows by weightStep in each round in which it is not.
 	minWeight  = 1.0 / 32
 	weightStep = 1.0 / 64
@@ -47,6 +49,8 @@ type route struct {
 	checker wire.NodeID
 	// answeredRound is that of the newest probe that has come back, or 0 if none has since the probes began.
 	answeredRound uint64
+	// progressRound is the newest round at the time of the last answer.
+	progressRound uint64
 	// slowRounds is the number of consecutive rounds in which the route was slow. isFailed is set from a failure until it is 0.
 	slowRounds int
 	isFailed   bool
@@ -141,10 +145,6 @@ func (t *routeTable) startRound(now monotime.Time) (failed []wire.NodeID) {
 	}
 	t.peakDelayRounds = max(t.peakDelayRounds-peakDelayDecay, float64(t.round-t.referenceRound))
 	t.round, t.probedAt = t.round+1, now
-	failureRounds := failedSlowRounds + int(t.peakDelayRounds)
-	if t.window.isLimiting(now) {
-		failureRounds += overloadSlowRounds
-	}
 	for index := range t.routes {
 		r := &t.routes[index]
 		switch t.window.startRound(now, t.round, &r.flow); {
@@ -155,7 +155,7 @@ func (t *routeTable) startRound(now monotime.Time) (failed []wire.NodeID) {
 			if r.slowRounds++; r.slowRounds == 1 {
 				r.weight = max(r.weight/2, minWeight)
 			}
-			if !r.isFailed && r.slowRounds >= failureRounds {
+			if !r.isFailed && r.slowRounds >= t.getFailureRounds(now, r) {
 				t.failRoute(r)
 				failed = append(failed, r.checker)
 			}
@@ -169,6 +169,17 @@ func (t *routeTable) failRoute(r *route) {
 	r.isFailed, r.heldRounds, r.nextHoldRounds = true, r.nextHoldRounds, min(2*r.nextHoldRounds, maxHoldRounds)
 	r.status.FailureCount++
 	t.window.markPassed(&r.flow, r.flow.sentCount)
+}
+
+// getFailureRounds returns the number of slow rounds at which r has failed.
+func (t *routeTable) getFailureRounds(now monotime.Time, r *route) int {
+	rounds := failedSlowRounds + int(t.peakDelayRounds)
+	if t.window.isLimiting(now) || t.window.isSurging() {
+		if rounds += overloadSlowRounds; t.round-r.progressRound <= overloadSlowRounds {
+			rounds += drainingSlowRounds
+		}
+	}
+	return rounds
 }
 
 func (r *route) rewardProgress() {
@@ -188,7 +199,7 @@ func (t *routeTable) observeAnswer(now monotime.Time, probe *wire.RouteProbe) {
 	}
 	for index := range t.routes {
 		if r := &t.routes[index]; r.checker == probe.Checker {
-			r.answeredRound = max(r.answeredRound, probe.Round)
+			r.answeredRound, r.progressRound = max(r.answeredRound, probe.Round), t.round
 			t.window.observeAnswer(now, probe.Round, &r.flow, monotime.FromMicroseconds(probe.QueueTime))
 		}
 	}

@@ -121,3 +121,15 @@ func TestAnswerToAnotherProcessIsIgnored(t *testing.T) {
 	require.Empty(t, rig.failed)
 	rig.requireShares(t, 0.2, 0.4, 0.4)
 }
+
+func TestOverloadFailsASilentRouteBeforeOneThatDrains(t *testing.T) {
+	const lagRounds = 4
+	rig := newRouteRig()
+	rig.runRounds(lagRounds)
+	rig.window.limitedUntil = limitDuration
+	rig.delayRounds = map[wire.NodeID]uint64{wire.Producer(1): lagRounds, wire.Producer(2): deadDelayRounds}
+	rig.runRounds(2 + failedSlowRounds + overloadSlowRounds)
+	require.Equal(t, []wire.NodeID{wire.Producer(2)}, rig.failed)
+	rig.runRounds(drainingSlowRounds)
+	require.Equal(t, []wire.NodeID{wire.Producer(2), wire.Producer(1)}, rig.failed)
+}

@@ -16,6 +16,10 @@ const (
 	// catchUpWriteBytes is the size of the events that share one socket write.
 	catchUpWriteBytes = 64 << 10
 	loadRetryDelay    = 100 * time.Millisecond
+	// A busy receiver gets a final event per finalEventSpacing, or faster if its block would take longer than maxFinalDuration, which
+	// scales with the interval. Sent at once, they would fill the sockets' buffers ahead of the next preconfirmations.
+	finalEventSpacing = 15 * time.Microsecond
+	maxFinalDuration  = 650 * time.Millisecond
 )
 
 var errStalled = errors.New("the reader does not read")
@@ -85,6 +89,10 @@ func (s *subscriber) runCatchUpStep(ctx context.Context) (isDone bool, err error
 	}
 	if s.at = next; !hasMore && next == before {
 		waitForSignal(ctx, published)
+	} else if pause := time.Until(s.nextSliceAt); pause > 0 && next.FinalCount > 0 {
+		ctx, cancel := context.WithTimeout(ctx, pause)
+		defer cancel()
+		waitForSignal(ctx, published)
 	}
 	return false, nil
 }
@@ -120,6 +128,8 @@ type catchUpStep struct {
 	current snapshot
 	// isBudgeted is false for the newest final block and the tail, which cost what a live reader costs.
 	isBudgeted bool
+	// eventCount counts the calls of emit.
+	eventCount int
 }
 
 func (c *catchUpStep) getEntries(number uint64) ([]*chain.Entry, error) {
@@ -139,7 +149,7 @@ func (c *catchUpStep) emit(next event) error {
 		}
 	}
 	c.history.metrics.catchUpBytes.Add(float64(len(next.payload)))
-	c.reader.at = next.after
+	c.reader.at, c.eventCount = next.after, c.eventCount+1
 	err := c.reader.subscription.Queue(next.payload)
 	if conn := c.reader.subscription.Conn(); conn.QueuedBytes() >= catchUpWriteBytes {
 		conn.Flush()
@@ -187,6 +197,19 @@ func (c *paymentCatchUp) visitFinalBlock(from position) (entryID, error) {
 		}
 	}
 	return block.seal, nil
+}
+
+// visitFinalSlice implements walk.visitFinalSlice. The slice is empty until the next one is due.
+func (c *paymentCatchUp) visitFinalSlice(from position) (end uint32, err error) {
+	now, earlierEventCount := time.Now(), c.eventCount
+	if from.FinalCount > 0 && now.Before(c.reader.nextSliceAt) {
+		return from.FinalCount, nil
+	}
+	end = from.FinalCount + finalSliceCount
+	err = c.emitFinalPayments(from, c.current.GetEntries(from.Block), end)
+	maxSpacing := c.reader.feed.service.backend.Genesis().Scale(maxFinalDuration) * finalSliceCount / time.Duration(c.current.Final.Count)
+	c.reader.nextSliceAt = now.Add(min(time.Duration(c.eventCount-earlierEventCount)*finalEventSpacing, maxSpacing))
+	return end, err
 }
 
 func (c *paymentCatchUp) visitFork(from position, found *fork) (position, error) {

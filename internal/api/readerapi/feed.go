@@ -209,8 +209,9 @@ func (f *feed) writeQueued() {
 func (f *feed) queueLocked(reader *subscriber, payload []byte) {
 	// Queue fails only after the subscription has ended, and remove follows.
 	if reader.subscription.Queue(payload) == nil && reader.listedRound != f.round {
-		reader.listedRound, f.unwritten = f.round, append(f.unwritten, reader.subscription.Conn())
+		reader.listedRound, reader.roundBytes, f.unwritten = f.round, 0, append(f.unwritten, reader.subscription.Conn())
 	}
+	reader.roundBytes += len(payload)
 }
 
 // advanceLocked fails with errNotInMemory if the members must continue through catch-up.
@@ -254,13 +255,19 @@ func (f *feed) broadcastLocked(next event) error {
 func (f *feed) deliverLocked(member *subscriber, payload []byte, after position) {
 	switch {
 	case member.isOverflowed:
-	case member.hasFullQueue():
+	case member.hasFullQueue() || f.isBurstLocked(member):
 		member.isOverflowed, member.isBusy = true, true
 		f.mu.overflowed = append(f.mu.overflowed, member)
 	default:
 		f.queueLocked(member, payload)
 		member.at = after
 	}
+}
+
+// isBurstLocked reports whether a payments subscriber got more in this round than its queue may hold. The sockets'
+// buffers would take tens of megabytes more before that queue is full, and delay its next preconfirmation.
+func (f *feed) isBurstLocked(member *subscriber) bool {
+	return f.stream.format == formatPayments && member.listedRound == f.round && member.roundBytes > f.service.limits.LiveQueueBytes
 }
 
 func (f *feed) demoteOverflowedLocked() {

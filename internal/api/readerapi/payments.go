@@ -125,14 +125,6 @@ func (v *paymentVisitor) visitFinalBlock(from position) (entryID, error) {
 	return getSealID(entries), v.emitFinalPayments(from, entries, entries[len(entries)-1].Count)
 }
 
-func (v *paymentVisitor) visitFinalSlice(from position, end uint32) error {
-	entries, err := v.getEntries(from.Block)
-	if err != nil {
-		return err
-	}
-	return v.emitFinalPayments(from, entries, end)
-}
-
 // emitFinalPayments reports the payments of a final block's entries from from.FinalCount up to end.
 func (v *paymentVisitor) emitFinalPayments(from position, entries []*chain.Entry, end uint32) error {
 	seal, blockTime := getSealID(entries), entries[len(entries)-1].Seal().Header.Time

@@ -174,7 +174,7 @@ func TestPreconfirmationsOfABusyReceiverPassItsFinalEvents(t *testing.T) {
 	t.Parallel()
 	const paymentCount = 4 * finalSliceCount
 	limits := DefaultLimits()
-	limits.LiveQueueBytes = 16 << 10
+	limits.LiveQueueBytes = 512 << 10
 	branch := network.NewBranch()
 	gateway := startGateway(t, branch, limits)
 	reader := gateway.subscribe(t, "/", "payments", options{"addresses": getAddresses(1)})

@@ -1,6 +1,8 @@
 package readerapi
 
 import (
+	"time"
+
 	"github.com/zamora-pay/zanzibar/internal/api/jsonrpc"
 	"github.com/zamora-pay/zanzibar/proto/readerpb"
 )
@@ -17,15 +19,17 @@ type subscriber struct {
 	at position
 	// isBusy is set from the time that its own events filled its queue until it joins the feed again. It has the owner of at.
 	isBusy bool
-	// anchor belongs to the goroutine of catchUp.
-	anchor anchorState
+	// anchor and nextSliceAt, the earliest time of the next slice of final events, belong to the goroutine of catchUp.
+	anchor      anchorState
+	nextSliceAt time.Time
 
 	// The feed's mutex guards these.
 	shard        int
 	memberIndex  int
 	isOverflowed bool
-	// listedRound is the feed's round in which the connection was last listed for a write.
+	// listedRound is the feed's round in which the connection was last listed for a write, and roundBytes counts that round's payloads.
 	listedRound uint64
+	roundBytes  int
 }
 
 func newSubscriber(feed *feed, subscription *jsonrpc.Subscription, addresses addressSet, start position, anchor anchorState) *subscriber {

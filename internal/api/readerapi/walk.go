@@ -17,8 +17,8 @@ const (
 	confirmationFinal        confirmation = "final"
 )
 
-// finalSliceCount is the number of payments of one call of walk.visitFinalSlice, about 2 ms of work.
-const finalSliceCount = 2048
+// finalSliceCount bounds the payments of one call of walk.visitFinalSlice.
+const finalSliceCount = 1024
 
 // errNotInMemory means that a walk needs a call to the backend, which a live feed never makes.
 var errNotInMemory = errors.New("the data is not in memory")
@@ -58,9 +58,9 @@ type walk struct {
 	displaced     *bytecache.Cache[entryID, *chain.Entry]
 	// isPayments is set for the payments stream, in which a payment has an event for each confirmation.
 	isPayments bool
-	// visitFinalSlice, if it is not nil, reports that the payments of block from.Block from from.FinalCount up to end are final.
+	// visitFinalSlice, if it is not nil, reports that the payments of block from.Block from from.FinalCount up to end, which is not 0, are final.
 	// The walk then alternates slices of the newest final block with the tail, which would otherwise wait for the whole block.
-	visitFinalSlice func(from position, end uint32) error
+	visitFinalSlice func(from position) (end uint32, err error)
 }
 
 // step visits what follows from: a fork, or one final block or a slice of it, or the tail. It returns the position
@@ -95,8 +95,9 @@ func (w *walk) stepThroughFinalBlock(from position, visitor visitor) (_ position
 		if from, err = w.visitLastPreconfirmations(from, visitor); err != nil {
 			return from, err
 		}
-		if end := from.FinalCount + finalSliceCount; w.visitFinalSlice != nil && end < final.Count {
-			if err := w.visitFinalSlice(from, end); err != nil {
+		if w.visitFinalSlice != nil && from.FinalCount+finalSliceCount < final.Count {
+			end, err := w.visitFinalSlice(from)
+			if err != nil {
 				return from, err
 			}
 			return w.stepThroughTail(from.withFinalCount(getEntryID(final.Hash), end), visitor)

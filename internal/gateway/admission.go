@@ -49,7 +49,7 @@ type routeFlow struct {
 // admissionWindow bounds a gateway's payments in the queues on the way to the leader, while those queues are overloaded.
 //
 // The answer to a route probe shows that the payments sent before it on that route have left the queues, and how long the probe waited in
-// them. The first answer of each round, which is the best route's, decides whether there is an overload. The window is what leaves in
+// them. The first answer of each round, which is the best route's, and the backlog of all routes decide whether there is an overload. The window is what leaves in
 // targetQueueTime plus a probe's time outside the queues. Each answer makes room for as many payments as have left, so the
 // queues neither grow nor run empty, whichever node is the bottleneck.
 //
@@ -74,7 +74,7 @@ type admissionWindow struct {
 	// queueTime is that of the newest answer, and growthCount the number of consecutive answers in which it has grown.
 	queueTime   time.Duration
 	growthCount int
-	// standingQueueTime is the queueTime at standingSince, and all since have been above targetQueueTime. standingSince is otherwise 0.
+	// standingQueueTime is the greater of queueTime and the backlog time at standingSince, and all since have been above targetQueueTime. standingSince is otherwise 0.
 	standingSince     monotime.Time
 	standingQueueTime time.Duration
 	// windowCount bounds the payments that have not passed, until limitedUntil.
@@ -109,20 +109,22 @@ func (w *admissionWindow) detectSurge(now monotime.Time) {
 	if w.surgeCount++; peakRate == 0 || w.sentCount-start.count <= servableCount {
 		w.surgeCount = 0
 	}
-	if w.isSurging() && w.passedCount < w.countSentBefore(now-w.transitTime-targetQueueTime) {
+	if w.isSurging() && w.getBacklogTime(now) > targetQueueTime {
 		w.limitedUntil = now + limitDuration
 	}
 }
 
-// countSentBefore returns sentCount at the start of the newest round before limit, or 0. It sums all
-// routes, because the best route's answers may be prompt while most payments wait on the others.
-func (w *admissionWindow) countSentBefore(limit monotime.Time) uint64 {
+// getBacklogTime returns how long the oldest payment would have waited if all routes were one queue, rounded down to
+// a round. The best route's answers may be prompt while most payments wait on the others.
+func (w *admissionWindow) getBacklogTime(now monotime.Time) (backlogTime time.Duration) {
 	for age := range uint64(roundHistoryLength) {
-		if start := w.roundStarts[(w.round-age)%roundHistoryLength]; start.at < limit {
-			return start.count
+		start := w.roundStarts[(w.round-age)%roundHistoryLength]
+		if start.count <= w.passedCount {
+			break
 		}
+		backlogTime = now - start.at - w.transitTime
 	}
-	return 0
+	return backlogTime
 }
 
 // resizeWindow measures the rate. Answers that arrive together count as one, or they would displace the whole history.
@@ -159,12 +161,14 @@ func (w *admissionWindow) observeAnswer(now monotime.Time, round uint64, flow *r
 	if w.growthCount++; queueTime < w.queueTime+minGrowth {
 		w.growthCount = 0
 	}
-	if w.queueTime = queueTime; queueTime <= targetQueueTime {
+	isGrowing := queueTime > targetQueueTime && w.growthCount >= growthAnswerCount
+	w.queueTime = queueTime
+	if queueTime = max(queueTime, w.getBacklogTime(now)); queueTime <= targetQueueTime {
 		w.standingSince = 0
 		return
 	}
 	isStandingDue := w.standingSince != 0 && now-w.standingSince >= standingDuration
-	if w.growthCount >= growthAnswerCount || isStandingDue && queueTime >= w.standingQueueTime {
+	if isGrowing || isStandingDue && queueTime >= w.standingQueueTime {
 		w.limitedUntil = now + limitDuration
 	}
 	if w.standingSince == 0 || isStandingDue {

@@ -170,3 +170,24 @@ func TestSurgeBelowTheCapacityIsNotRefused(t *testing.T) {
 	})
 	require.Zero(t, model.refusedCount)
 }
+
+func TestStandingBacklogIsLimitedWhileAnUnusedRouteAnswersPromptly(t *testing.T) {
+	var window admissionWindow
+	var used, unused routeFlow
+	const lagRounds, roundCount = 8, 40
+	window.restart(monotime.Origin, 0)
+	// The peak rate is high enough for this load to be no surge.
+	window.peakRate = 1e6
+	for round := uint64(1); round <= roundCount; round++ {
+		now := monotime.Origin + time.Duration(round)*routeProbePeriod
+		window.startRound(now, round, &used)
+		window.startRound(now, round, &unused)
+		window.addSent(&used, 100)
+		window.observeAnswer(now, round, &unused, 0)
+		if round > lagRounds {
+			window.observeAnswer(now, round-lagRounds, &used, lagRounds*routeProbePeriod)
+		}
+		require.False(t, now-monotime.Origin < standingDuration && window.isLimiting(now))
+	}
+	require.True(t, window.isLimiting(monotime.Origin+roundCount*routeProbePeriod))
+}

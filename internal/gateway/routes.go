@@ -28,7 +28,7 @@ const (
 	failedSlowRounds = 2
 	peakDelayDecay   = 0.25
 	// overloadSlowRounds is added under overload, when every route has a queue and a needless resend costs most.
-	// drainingSlowRounds is added too if the route has answered within overloadSlowRounds: it will check those payments anyway.
+	// drainingSlowRounds is added then, or while another route is held, for a route that has answered within overloadSlowRounds.
 	overloadSlowRounds = 5
 	drainingSlowRounds = 15
 	// A route's weight halves when it becomes slow, and grows by weightStep in each round in which it is not.
@@ -174,10 +174,14 @@ func (t *routeTable) failRoute(r *route) {
 // getFailureRounds returns the number of slow rounds at which r has failed.
 func (t *routeTable) getFailureRounds(now monotime.Time, r *route) int {
 	rounds := failedSlowRounds + int(t.peakDelayRounds)
-	if t.window.isLimiting(now) || t.window.isSurging() {
-		if rounds += overloadSlowRounds; t.round-r.progressRound <= overloadSlowRounds {
-			rounds += drainingSlowRounds
-		}
+	isOverload := t.window.isLimiting(now) || t.window.isSurging()
+	if isOverload {
+		rounds += overloadSlowRounds
+	}
+	// The share and the resends of one failed route make the others slow.
+	isOtherHeld := slices.ContainsFunc(t.routes, func(other route) bool { return other.heldRounds > 0 && other.checker != r.checker })
+	if (isOverload || isOtherHeld) && t.round-r.progressRound <= overloadSlowRounds {
+		rounds += drainingSlowRounds
 	}
 	return rounds
 }

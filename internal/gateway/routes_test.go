@@ -133,3 +133,12 @@ func TestOverloadFailsASilentRouteBeforeOneThatDrains(t *testing.T) {
 	rig.runRounds(drainingSlowRounds)
 	require.Equal(t, []wire.NodeID{wire.Producer(2), wire.Producer(1)}, rig.failed)
 }
+
+func TestFailureOfOneRouteDoesNotSpreadToOneThatDrains(t *testing.T) {
+	rig := newRouteRig()
+	rig.delayRounds[wire.Producer(2)] = deadDelayRounds
+	rig.runRounds(2 + failedSlowRounds)
+	rig.delayRounds[wire.Producer(1)] = 3
+	rig.runRounds(drainingSlowRounds)
+	require.Equal(t, []wire.NodeID{wire.Producer(2)}, rig.failed)
+}

@@ -22,9 +22,22 @@ At 3f0ec94, 40% of the old lookups failed and subscribers reconnected 11,498 tim
 
 The second build also has other changes, among them the batch pacing, so the gain of change 3 alone is not known.
 
-The likely cause of the miss, from the code and not from a profile: at each seal the hot receiver gets 42,000 `final` events, and its ordered stream sends the
-next preconfirmation only after them. Two options were not tried: encoding a final block on several cores, and interleaving preconfirmations with a block's
-`final` events, which changes the order that readers see.
+### The merchant's events
+
+At each seal the hot receiver gets 42,000 `final` events, 23 MB, and its stream sent the next preconfirmation only after them. The benchmark's merchant needs about 380 ms
+for them, so encoding on several cores could not have helped. Each row adds to the one before, with one run of 19 s per value.
+
+| Change | Merchant's p99 |
+| --- | --- |
+| None | 267 ms |
+| Catch-up alternates slices of the final block with the tail. Payments whose certificate came with the seal get their `preconfirmed` event first. | 138 ms |
+| The slices are spread over up to 650 ms. | 137 ms |
+| A subscriber leaves the live feed once one round has given it `live_queue_bytes`. | 48, 48, 71 ms |
+
+The pacing alone gained nothing. The connection's queue filled only after the kernel's buffers, which take up to 36 MB, so the live feed had sent much of the block before catch-up began.
+The last row's runs had no refused read and no reconnect, and a p99 of 90, 52 and 53 ms for payments and of 60, 35 and 34 ms for reads.
+
+A cursor already had separate fields for the final and the newest position, so its format is unchanged. The price is that a busy receiver's last `final` event comes about 620 ms after its first, not 380 ms.
 
 ## Reads
 
@@ -48,3 +61,7 @@ next preconfirmation only after them. Two options were not tried: encoding a fin
 
 Blocks with transactions were the slowest read per byte until 85f31af took go-ethereum's decoder out of their encoding. The largest remaining gaps are two small answers:
 a transaction by index, and a gateway's first proof (the HTTP calls ran first). Their times suggest that each loads the whole block.
+
+
+A transaction by index now reads one entry at a producer: 3.6 ms over HTTP and 2.9 ms over WebSocket. The first proof is unchanged. It needs the block's Merkle tree, so it downloads the block, which a
+producer sends at 256 MiB/s at most. Another run took 19 ms, so the figure varies with the run. Sending only the hashes would move the hashing to the producers, and storing subtree roots would change the block file. Neither was built.

@@ -62,8 +62,48 @@ The answers that show a long queue wait in it, so up to 450 ms of work was admit
 Early detection treats a late probe as an overload if the gateway also sends well above its peak rate, and merges answers that arrive together. It has a price: one
 of four cold starts at 150,000 payments/s, near the machine's capacity, had 527 refusals in its first second.
 
-A gateway that lacks CPU is not solved. Its backlog is in its clients' sockets, where no probe waits. The log's delay is left out of the signal on purpose, because a slow log must not
+A gateway that lacks CPU is [not solved](#a-gateway-that-lacks-cpu). Its backlog is in its clients' sockets, where no probe waits. The log's delay is left out of the signal on purpose, because a slow log must not
 cause refusals. A log that is the bottleneck was not measured.
+
+## The onset, and routes that fail in turn
+
+Setting: the scenario `overload` with four gateways and 200,000 wallets on a shared 32-vCPU AMD EPYC, over loopback, with the three producers on 3 vCPUs and all processes at niceness -20.
+Other jobs kept the load average at 9 to 35, and the rate served under overload varied from 17,000 to 58,000/s between runs. The fsync cost was not measured.
+
+The first guess for the p99 was payments that wait at the leader behind a refused nonce. Timing each call from the last send of its sender's predecessors refuted it: 318 ms
+against 324 ms. Those waits make only the p99.9, of up to several seconds. The slow calls were at the onset, for three reasons:
+
+1. The peak rate followed a surge up to the capacity, so 1.3 times the capacity was no surge. The queue reached 555 ms. The peak of 0.5 to 1 s before is now the reference.
+2. The best route decided, and a route that has just been unused answers promptly. The surge test and the standing test now use the backlog of all routes.
+3. A route that fell behind failed, its payments were checked twice, and the next route failed. All three did within 130 ms. A route that still answers now gets 300 ms more during an overload, or while another is held.
+
+Each value is one run at 12,000/s with a surge to 48,000/s. The first row alternated with the second. The third ran later, on a quieter machine.
+
+| Build | Admitted p99, ms | Refusal p99, ms | Confirmed over the initial rate | Route failures |
+| --- | --- | --- | --- | --- |
+| Before | 237, 359, 422 | 7, 8, 15 | 1.69, 1.40, 1.72 | 30, 44, 109 |
+| 1, the surge test of 2, and 3 during an overload | 187, 172, **554, 577** | 6, 32, 32, 13 | 2.00, 1.83, 1.82, 1.73 | 13, 8, 22, 25 |
+| All | **450**, 144, 150 | 6, 5, 5 | 2.26, 2.45, 2.67 | 16, 6, 4 |
+
+The three bold runs missed before the surge, in the first two seconds of the load: the cold producers served under 10,000/s, for a reason that was not found. No earlier rate exists then, so only
+the slower tests apply. At 26,000/s, which by itself was about the capacity, the p99 was 463 ms before, 362 ms with 1 and the surge test, and 323, 661 and 386 ms with 3 too.
+
+The price is a surge that meets a stall. From 30,000 to 120,000/s on a saturated machine, one of two runs refused 1,613 payments. Two runs without the changes refused none, at a p99 of 0.85 s.
+With the leader killed at 40,000/s, one of two runs had refusals with the changes (513) and one of two without (338). A further run with them had 4,212, while the host stalled most nodes for over 100 ms at a time.
+
+## A gateway that lacks CPU
+
+Commit 8a4622c timed each payment from the kernel's receive timestamp (`SO_TIMESTAMP`) to the gateway's loop. Once that wait had stood above 20 ms for 150 ms, and was growing and over 70 ms, it refused
+the payments that had waited over 20 ms. Two gateways shared one vCPU.
+
+| Build | Offered/s | Served/s | Admitted p99 | Refusal p99 |
+| --- | --- | --- | --- | --- |
+| Without | 80,000 | 65,000 | 0.9 s | None refused |
+| With, two runs | 120,000, resends included | 45,000 at first, then under 10,000 in most seconds | 3.2 s, 4.5 s | 2.7 s, 3.8 s |
+
+The guess that a refusal is cheap was wrong. The vCPU refused 100,000 to 125,000 payments a second, so a refusal costs half as much as a payment, and twice the capacity leaves nothing to serve. The profile was
+flat: 19% JSON, 20% hex, RLP and the hash, 7% sampled signatures, 6% encoding the error, 7% the collector. Refusing before the payment is decoded would save about a third. Serving 90% at
+twice the capacity needs a refusal at a tenth of the cost. Not reading the socket serves the whole capacity, so the change was removed. A gateway with many cores, whose loop alone is the bottleneck, was not measured.
 
 ## History writes
 

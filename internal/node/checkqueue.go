@@ -70,6 +70,9 @@ type checkQueue struct {
 	checkQueueOptions
 	senderKeys                 senderkey.Cache
 	checkedCount, guessedCount prometheus.Counter
+	// advancedAt is when the oldest unfinished job last made progress or became the oldest, or nil if there is none.
+	// It is read without the lock, which a preempted worker may hold.
+	advancedAt atomic.Pointer[time.Time]
 	// wake holds one token for each worker that should look at the queue.
 	wake chan struct{}
 	mu   struct {
@@ -159,6 +162,11 @@ func (q *checkQueue) add(from wire.Address, submit *wire.Submit) {
 	q.mu.jobs, q.mu.byteCount = append(q.mu.jobs, job), q.mu.byteCount+job.byteCount
 	// The workers may be starved, so the refusals are sent from here.
 	shed := q.shedLocked(job.queuedAt)
+	if len(q.mu.jobs) == 0 && len(q.mu.started) == 0 {
+		q.advancedAt.Store(nil)
+	} else {
+		q.advancedAt.CompareAndSwap(nil, &job.queuedAt)
+	}
 	wakeCount := max(min(q.mu.backlog.queuedCount/queuedCountPerWorker+1, cap(q.wake))-q.mu.activeCount, 0)
 	q.mu.activeCount += wakeCount
 	q.mu.Unlock()
@@ -223,30 +231,47 @@ func (q *checkQueue) takeChunk() (job *verifyJob, start, end int) {
 // finishChunk checks a result of takeChunk. It delivers a route probe only after all earlier jobs: a probe that
 // overtook the chunk of a preempted worker would report progress on a route whose payments wait.
 func (q *checkQueue) finishChunk(job *verifyJob, start, end int) {
-	if !q.verifyChunk(job, start, end) {
-		return
-	}
-	if !job.isProbe {
+	isLast := q.verifyChunk(job, start, end)
+	if isLast && !job.isProbe {
 		q.deliverJob(job)
 	}
-	for _, probe := range q.markFinished(job) {
+	for _, probe := range q.recordProgress(job, isLast) {
 		q.deliverJob(probe)
 	}
-	q.onWorkerDelivery()
+	if isLast {
+		q.onWorkerDelivery()
+	}
 }
 
-// markFinished returns the route probes that no earlier job holds back any more.
-func (q *checkQueue) markFinished(job *verifyJob) (probes []*verifyJob) {
+// recordProgress follows each chunk of job. It returns the route probes that no earlier job holds back any more.
+func (q *checkQueue) recordProgress(job *verifyJob, isLast bool) (probes []*verifyJob) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
+	// A job that is not in started is the first of jobs, unless another worker has finished it since.
+	if !job.isFinished && (len(q.mu.started) == 0 || q.mu.started[0] == job) {
+		q.advancedAt.Store(new(time.Now()))
+	}
+	if !isLast {
+		return nil
+	}
 	count := 0
 	for job.isFinished = true; count < len(q.mu.started) && q.mu.started[count].isFinished; count++ {
 		if finished := q.mu.started[count]; finished.isProbe {
 			probes = append(probes, finished)
 		}
 	}
-	q.mu.started = slices.Delete(q.mu.started, 0, count)
+	if q.mu.started = slices.Delete(q.mu.started, 0, count); len(q.mu.started) == 0 && len(q.mu.jobs) == 0 {
+		q.advancedAt.Store(nil)
+	}
 	return probes
+}
+
+// getStallDuration returns for how long the oldest unfinished job has made no progress. A long queue does not raise it; workers without CPU time do.
+func (q *checkQueue) getStallDuration(now time.Time) time.Duration {
+	if advancedAt := q.advancedAt.Load(); advancedAt != nil {
+		return now.Sub(*advancedAt)
+	}
+	return 0
 }
 
 // verifyInline checks and delivers a whole job on the caller's goroutine.

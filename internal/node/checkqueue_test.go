@@ -66,10 +66,14 @@ func TestRouteProbeWaitsForAPreemptedWorker(t *testing.T) {
 	}
 
 	heldJob, start, end := queue.takeChunk()
+	require.True(t, queue.workOnce(), "the other chunk of the held job")
+	stalledAt := time.Now()
 	for queue.workOnce() {
 	}
 	require.Equal(t, []*wire.Submit{later}, delivered, "payments do not wait for the held chunk")
+	require.GreaterOrEqual(t, queue.getStallDuration(stalledAt.Add(time.Second)), time.Second)
 	queue.finishChunk(heldJob, start, end)
+	require.Zero(t, queue.getStallDuration(time.Now()))
 	require.Equal(t, []*wire.Submit{later, earlier, probe}, delivered)
 	require.Empty(t, queue.mu.started)
 }

@@ -316,5 +316,10 @@ func (s *sealer) GetArchivedHeight() uint64 { return s.archive.DurableHeight() }
 // IsVerifierOverloaded implements producer.Environment.
 func (s *sealer) IsVerifierOverloaded() bool { return s.checks.isOverloaded(time.Now()) }
 
+// GetVerifierStallDuration implements producer.Environment.
+func (s *sealer) GetVerifierStallDuration() time.Duration {
+	return s.checks.getStallDuration(time.Now())
+}
+
 // GetUnixTime implements producer.Environment.
 func (s *sealer) GetUnixTime() uint64 { return uint64(max(time.Now().Unix(), 0)) }

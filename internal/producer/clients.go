@@ -56,6 +56,8 @@ type clients struct {
 	byNode      map[wire.NodeID]*client
 	probes      []heldProbe
 	routeProbes []heldRouteProbe
+	// deferredRouteProbes wait at an unfit producer, for unfitRouteDelay.
+	deferredRouteProbes []heldRouteProbe
 }
 
 func (c *clients) get(node wire.NodeID) *client {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/zamora-pay/zanzibar/internal/base/monotime"
 	"github.com/zamora-pay/zanzibar/internal/producer/fitness"
+	"github.com/zamora-pay/zanzibar/internal/producer/rotation"
 )
 
 const (
@@ -43,9 +44,14 @@ func (p *pendingWork) getDelay(now monotime.Time) (delay time.Duration) {
 	return max(delay-p.allowance, 0)
 }
 
-// measureDelay returns the age of the oldest work that was unfinished just before the step at now: that step itself, a write, or the history.
+// measureDelay returns the age of the oldest work that was unfinished just before the step at now: that step itself, a write,
+// a follower's signature checks, or the history.
 func (m *Machine) measureDelay(now monotime.Time) time.Duration {
 	delay := m.pendingWork.getDelay(now)
+	// A follower's loop has little to do, so only its checks show a lack of CPU time before its turn. A leader's own threads preempt its checks.
+	if m.rotation.Role() == rotation.RoleFollower {
+		delay = max(delay, m.environment.GetVerifierStallDuration())
+	}
 	if m.tree.Final().Block > m.environment.GetArchivedHeight()+slowArchiveLagBlocks {
 		delay = max(delay, m.genesis.Scale(fitness.MaxDelay))
 	}

@@ -52,6 +52,8 @@ type Environment interface {
 	GetArchivedHeight() uint64
 	// IsVerifierOverloaded reports whether payments arrive faster than their signatures are checked.
 	IsVerifierOverloaded() bool
+	// GetVerifierStallDuration returns for how long the oldest unfinished signature check has made no progress.
+	GetVerifierStallDuration() time.Duration
 	// GetUnixTime returns the wall clock in seconds. It affects only block timestamps.
 	GetUnixTime() uint64
 }

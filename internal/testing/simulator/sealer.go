@@ -149,6 +149,9 @@ func (s *sealer) GetArchivedHeight() uint64 { return s.disk.archivedHeight }
 // IsVerifierOverloaded implements producer.Environment. Signature checks cost no time.
 func (*sealer) IsVerifierOverloaded() bool { return false }
 
+// GetVerifierStallDuration implements producer.Environment.
+func (*sealer) GetVerifierStallDuration() time.Duration { return 0 }
+
 // GetUnixTime implements producer.Environment.
 func (s *sealer) GetUnixTime() uint64 {
 	return uint64((simulatedEpoch + s.cluster.now + s.wallClockOffset) / time.Second)

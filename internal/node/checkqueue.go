@@ -48,6 +48,8 @@ type verifyJob struct {
 	errors []error
 	// isProbe is set for a route probe. submit must not be read after its delivery.
 	isProbe bool
+	// isTrial is set if the probe carries the work of a checkTrial, with one element of errors for each check.
+	isTrial bool
 	// isFinished is set, under the queue's lock, once a job of the workers holds back no route probe.
 	isFinished bool
 }
@@ -70,6 +72,7 @@ type checkQueue struct {
 	checkQueueOptions
 	senderKeys                 senderkey.Cache
 	checkedCount, guessedCount prometheus.Counter
+	trial                      checkTrial
 	// advancedAt is when the oldest unfinished job last made progress or became the oldest, or nil if there is none.
 	// It is read without the lock, which a preempted worker may hold.
 	advancedAt atomic.Pointer[time.Time]
@@ -157,6 +160,10 @@ func (q *checkQueue) add(from wire.Address, submit *wire.Submit) {
 		q.mu.Unlock()
 		q.verifyInline(job)
 		return
+	}
+	if job.isProbe && len(job.errors) == 0 && isIdle && q.trial.tryStart(job.queuedAt) {
+		job.isTrial, job.errors = true, make([]error, trialCheckCount)
+		job.remainingCount.Store(trialCheckCount)
 	}
 	q.mu.backlog.add(job.queuedAt, len(job.errors))
 	q.mu.jobs, q.mu.byteCount = append(q.mu.jobs, job), q.mu.byteCount+job.byteCount
@@ -282,7 +289,11 @@ func (q *checkQueue) verifyInline(job *verifyJob) {
 
 // verifyChunk checks some payments of job, and reports whether they were its last.
 func (q *checkQueue) verifyChunk(job *verifyJob, start, end int) bool {
-	q.checkPayments(job.from.Node, job.submit.Payments[start:end], job.errors[start:end])
+	if job.isTrial {
+		runTrialChecks(end - start)
+	} else {
+		q.checkPayments(job.from.Node, job.submit.Payments[start:end], job.errors[start:end])
+	}
 	return job.remainingCount.Add(int64(start-end)) == 0
 }
 

@@ -77,3 +77,26 @@ func TestRouteProbeWaitsForAPreemptedWorker(t *testing.T) {
 	require.Equal(t, []*wire.Submit{later, earlier, probe}, delivered)
 	require.Empty(t, queue.mu.started)
 }
+
+func TestRouteProbeCarriesWorkOnlyDuringATrial(t *testing.T) {
+	var delivered []*wire.Submit
+	queue := newCheckQueue(checkQueueOptions{
+		genesis: chainfixture.NewNetwork(1).Genesis, self: wire.Producer(0), onWorkerDelivery: func() {},
+		deliver: func(_ wire.Address, submit *wire.Submit) bool { delivered = append(delivered, submit); return true },
+	})
+	countChunksOfProbe := func() (chunkCount int) {
+		delivered = nil
+		probe := &wire.Submit{RouteProbe: new(wire.RouteProbe)}
+		for queue.add(wire.Address{Node: wire.Gateway(0), Lane: wire.LaneClient}, probe); queue.workOnce(); {
+			chunkCount++
+		}
+		require.Equal(t, []*wire.Submit{probe}, delivered)
+		require.Empty(t, probe.Payments)
+		return chunkCount
+	}
+	require.Equal(t, 1, countChunksOfProbe())
+	queue.trial.isActive.Store(true)
+	require.Equal(t, trialCheckCount/verifyChunkCount, countChunksOfProbe())
+	queue.trial.startedAt = time.Now().Add(time.Hour)
+	require.Equal(t, 1, countChunksOfProbe(), "before the next trial job is due")
+}

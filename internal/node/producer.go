@@ -231,6 +231,7 @@ func (s *sealer) step() monotime.Time {
 	}
 	wakeAt := s.machine.Step(now)
 	s.publishSchedule()
+	s.checks.trial.isActive.Store(s.machine.IsOnProbation())
 	s.unresolvedBatches.Store(s.machine.GetUnresolvedBatches())
 	if s.downloadingBlock != 0 || !s.machine.IsFinalizing() {
 		s.catchUp.setSealerBlock(s.downloadingBlock)

@@ -57,3 +57,9 @@ func (m *Machine) measureDelay(now monotime.Time) time.Duration {
 	}
 	return delay
 }
+
+// IsOnProbation reports whether the producer follows and is unfit to lead. Its route is then the gateways' last choice.
+func (m *Machine) IsOnProbation() bool {
+	monitor := m.rotation.GetFitness()
+	return !monitor.IsFit() && m.rotation.Role() == rotation.RoleFollower
+}

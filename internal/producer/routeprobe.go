@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/zamora-pay/zanzibar/internal/base/monotime"
-	"github.com/zamora-pay/zanzibar/internal/producer/rotation"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 )
 
@@ -26,8 +25,8 @@ type heldRouteProbe struct {
 
 // handleRouteProbe takes the probe of a Submit.
 func (m *Machine) handleRouteProbe(now monotime.Time, origin wire.NodeID, submit *wire.Submit) {
-	probe, monitor := heldRouteProbe{*submit.RouteProbe, origin, submit.ForwardCount, now}, m.rotation.GetFitness()
-	if monitor.IsFit() || m.rotation.Role() != rotation.RoleFollower {
+	probe := heldRouteProbe{*submit.RouteProbe, origin, submit.ForwardCount, now}
+	if !m.IsOnProbation() {
 		m.routeProbe(now, probe)
 	} else if len(m.clients.deferredRouteProbes) < maxHeldRouteProbeCount {
 		m.clients.deferredRouteProbes = append(m.clients.deferredRouteProbes, probe)

@@ -30,7 +30,48 @@ One run each, without a baseline: one 32-vCPU machine, loopback, fsync not timed
 The takeover's timing is unchanged, so the first row is no gain of this design. In the second, the producer was never judged unfit, and led with a p99 of 21 ms.
 The slow seconds came while it followed. Gateways logged steps of 50 to 160 ms then, so other work on the machine may have caused them.
 
+## A healthy leader at the start of a load
+
+Leaders stepped down with a mean delay of 12 to 15 ms, beside followers with 1 to 2 ms. A log of each long step at 170,000 payments/s showed two errors of the measure.
+
+| Error | Fix |
+| --- | --- |
+| A write's age was at least the latency of the previous write. One step of 68 ms therefore counted again in the next steps, and raised the mean from 10 to 26 ms. | The age of the write in progress. |
+| The time for sequencing counted, also as part of a write's age. Only a leader has it, and the peers' last turns had no load. | 4 µs are subtracted per payment of the step, the cost in [separate-machines.md](separate-machines.md). |
+
+A higher limit during a rise of the rate was rejected, because it would hide a leader that is starved at that time. In a step from idle to 150,000/s, the old build's leader stepped down
+within a second, and the new one's did not, in one run and two. All three runs were overloaded at some point by other work on the machine. A single stall of 150 ms still makes a leader unfit.
+
+## A starved follower
+
+Setting: the machine above, 4 gateways, 2 million wallets, 60,000 payments/s. From second 3 to 19, one producer shared 6 CPUs with 24 busy loops. Each row adds one change, and each figure is one run.
+
+| Change | Worst p99 of a second, from 2 s after the fault | Why |
+| --- | --- | --- |
+| A route probe waits for all earlier checks | 354 ms (starved as a follower), 305 ms (as the leader) | As a follower it looked fit, and took its next turn. Each retry of its route cost 80 to 125 ms. |
+| A stall of a follower's checks is delay, and an unfit follower delays its probes by 50 ms | 389 ms, 113 ms | It was unfit within 0.2 s. Without payments it had no delay, so it passed its probation in 3 to 4 s and led. |
+| Trial work for an unfit producer's workers | 53 ms as a follower | It stayed unfit for the whole fault, in all three runs in which the other producers were not as slow. |
+
+No run in the table had a miss. Runs during which other work saturated the machine collapsed with every build, and are left out. That includes both runs of the last row with a starved leader.
+The gain of the first change alone was not measured.
+
+| Option | Verdict |
+| --- | --- |
+| The age of the oldest check, instead of its stall | No: a long queue of a healthy producer would count. |
+| A leader's stalled checks count too | No: its own threads preempt its workers. |
+| An unfit producer drops its probes | No: a wrong verdict would remove 40% of the signature capacity. |
+| A route that has failed recently fails again one round earlier | 106 ms in one run on top of the second row, in which the producer happened not to relapse. Dropped: it adds resends near the capacity. |
+| A lower delay to pass the probation | No: the starved follower had 0.4 to 1.5 ms, and healthy ones 0.1 to 0.3 ms. |
+
+The scenario `producer-starved` stops the process for 80 ms of every 100, as a CPU quota does. That was handled before these changes: 397 ms in the first second, then at most 40 ms, with no miss.
+Busy loops are harder, because they starve only the workers, whose niceness is 10.
+
+## The route of a lost leader
+
+During a takeover no route answers, so all look alike, and the stall raises the rounds that a failure needs. The backlog was spread over the dead leader too, and sent again 170 to 310 ms after the takeover.
+A gateway now fails that route when the leader changes and the old one is silent. Failing the route of any silent producer was rejected: after a pause of the gateway, all are silent.
+With the leader paused twice in one run each, the old build refused 9,889 payments at the first pause and did not recover. The new one had no miss, and a p99 of 234 and 257 ms in those seconds and under 44 ms in the next.
+
 ## Open
 
-- A route probe can overtake a chunk of payments that a preempted worker holds, so a starved checker's route may look healthy. This is read from the code.
-- After the takeover, the stopped leader's route failed only 200 ms later, so part of the backlog can be sent to it again.
+After a burst of refusals, several runs confirmed under 15% of the load for 2 to 3 s, with almost no further refusal, and then stayed overloaded. The cause was not traced.

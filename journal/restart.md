@@ -28,13 +28,36 @@ killed, so the page cache was warm.
 | `two-producers-return` | finality in 8 s | 12.3 s; 7.6 s in a run whose solo producer refused many payments, so that there was less to copy |
 | `restart-all` | ready in 10 s | 3.9 s from the gateways' disks; 7.2 and 8.4 s with downloads |
 
+## The clone ran on one core
+
+The 12.3 s consisted of 1.6 s for the snapshot, 1.4 s of replay, 3.4 s until the state machines existed, and 5.9 s to copy and
+finalize 31 solo blocks through the live path. A later run, beside other work, took 17.7 s, of which 7.4 s were `Ledger.Clone`.
+
+My first guess was that the hypervisor serializes first touches, and that only a copy-on-write ledger would help. It does not: touching 512 MiB of huge pages took
+2.07 s on one thread (8 ms per page), and 0.15 to 0.20 s on 16. But the clone called `mmap` and `madvise` for each 2 MiB page, between the other workers' faults.
+Those calls take the address space's lock for writing, which is the probable reason why the faults ran one at a time. The pages of a clone now share one mapping, and those of a load one per 256 MiB.
+
+`BenchmarkStart`, with 2 million accounts and 16 threads, alternately:
+
+| Step | One mapping per page | Shared mappings |
+| --- | --- | --- |
+| Load | 93, 74, 41 ms | 48, 37, 38 ms |
+| Clone | 284, 311, 245 ms | 11, 53, 50 ms |
+
+With 20 million wallets, 4 gateways and 60,000 payments/s, `two-producers-return` then reached finality in 5.6 s: 1.1 s for the snapshot and the replay, 0.9 s for the clone
+and the entry store, 2.5 s to copy 24 solo blocks, and 1.0 s until the clients saw them final.
+
+| Option | Verdict |
+| --- | --- |
+| A private mapping of one memory file for both ledgers | Not built. It loses the huge pages, and moves the faults into the sealer's steps. |
+| Several fetches of the solo chain in flight | Not built, as the target is met. The copy takes 100 to 140 ms per block, one block per round trip, and more bytes would delay the statuses behind them. |
+
+## A start right after SIGKILL
+
+The kernel frees a process's memory before it closes its files, so the ports and the directory's lock outlive a `kill -9` by as long as that takes. Two gateways exited for this reason on
+[separate machines](separate-machines.md). A start now retries both for 5 s. `SO_REUSEPORT` was rejected: it would let a second live process share the port.
+
 ## What remains
 
-The 12.3 s consist of 1.6 s for the snapshot, 1.4 s of replay, 3.4 s until the state machines exist, and 5.9 s to copy and
-finalize 31 solo blocks through the live path.
-
-- The 3.4 s step took between 0.5 and 3.4 s over all starts. The entry store was a suspect, but stack samples of one start put 1.7 of
-  2 s in `Ledger.Clone`, which copies the ledger into new memory for the embedded gateway. Faulting that memory in during the
-  replay has not been tried.
 - Solo blocks are not final, so the range download does not cover them.
 - After an outage with 500,000 or more payments waiting, resends kept this machine overloaded until the end of the run.

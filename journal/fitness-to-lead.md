@@ -40,7 +40,7 @@ Leaders stepped down with a mean delay of 12 to 15 ms, beside followers with 1 t
 | The time for sequencing counted, also as part of a write's age. Only a leader has it, and the peers' last turns had no load. | 4 µs are subtracted per payment of the step, the cost in [separate-machines.md](separate-machines.md). |
 
 A higher limit during a rise of the rate was rejected, because it would hide a leader that is starved at that time. In a step from idle to 150,000/s, the old build's leader stepped down
-within a second, and the new one's did not, in one run and two. All three runs were overloaded at some point by other work on the machine. A single stall of 150 ms still makes a leader unfit.
+within a second in its one run, and the new one's did not in two. All three runs were overloaded at some point by other work on the machine. A single stall of 150 ms still makes a leader unfit.
 
 ## A starved follower
 
@@ -74,4 +74,4 @@ With the leader paused twice in one run each, the old build refused 9,889 paymen
 
 ## Open
 
-After a burst of refusals, several runs confirmed under 15% of the load for 2 to 3 s, with almost no further refusal, and then stayed overloaded. The cause was not traced.
+After a burst of refusals, several runs confirmed at most 15% of the load for 2 to 3 s, with almost no further refusal, and then stayed overloaded. The cause was not traced.

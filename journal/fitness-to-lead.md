@@ -44,15 +44,15 @@ within a second in its one run, and the new one's did not in two. All three runs
 
 ## A starved follower
 
-Setting: the machine above, 4 gateways, 2 million wallets, 60,000 payments/s. From second 3 to 19, one producer shared 6 CPUs with 24 busy loops. Each row adds one change, and each figure is one run.
+Setting: the machine above, 4 gateways, 2 million wallets, 60,000 payments/s. From second 3 to 19, one producer shared 6 CPUs with 24 busy loops. Each row adds one change, and each figure is one run: first with a starved follower, then with a starved leader.
 
 | Change | Worst p99 of a second, from 2 s after the fault | Why |
 | --- | --- | --- |
-| A route probe waits for all earlier checks | 354 ms (starved as a follower), 305 ms (as the leader) | As a follower it looked fit, and took its next turn. Each retry of its route cost 80 to 125 ms. |
-| A stall of a follower's checks is delay, and an unfit follower delays its probes by 50 ms | 389 ms, 113 ms | It was unfit within 0.2 s. Without payments it had no delay, so it passed its probation in 3 to 4 s and led. |
-| Trial work for an unfit producer's workers | 53 ms as a follower | It stayed unfit for the whole fault, in all three runs in which the other producers were not as slow. |
+| A route probe waits for all earlier checks | 354 ms; 305 ms | As a follower it looked fit, and took its next turn. Each retry of its route cost 80 to 125 ms. |
+| A stall of a follower's checks is delay, and an unfit follower delays its probes by 50 ms | 389 ms; 113 ms | It was unfit within 0.2 s. Without payments it had no delay, so it passed its probation in 3 to 4 s and led. |
+| Trial work for an unfit producer's workers | 53 ms; 113 and 72 ms | It stayed unfit for the whole fault, in all five runs in which the other producers were not as slow. |
 
-No run in the table had a miss. Runs during which other work saturated the machine collapsed with every build, and are left out. That includes both runs of the last row with a starved leader.
+No run in the table had a miss. Runs during which other work saturated the machine mostly collapsed, with old and new builds, and are left out. That includes two more runs of the last row with a starved leader; a third, with a starved follower, had no miss and reached 313 ms.
 The gain of the first change alone was not measured.
 
 | Option | Verdict |

@@ -44,7 +44,7 @@ Those calls take the address space's lock for writing, which is the probable rea
 | Load | 93, 74, 41 ms | 48, 37, 38 ms |
 | Clone | 284, 311, 245 ms | 11, 53, 50 ms |
 
-With 20 million wallets, 4 gateways and 60,000 payments/s, `two-producers-return` then reached finality in 5.6 s: 1.1 s for the snapshot and the replay, 0.9 s for the clone
+With 20 million wallets, 4 gateways and 60,000 payments/s, `two-producers-return` then reached finality in 5.6, 5.7 and 5.4 s. The first of these was 1.1 s for the snapshot and the replay, 0.9 s for the clone
 and the entry store, 2.5 s to copy 24 solo blocks, and 1.0 s until the clients saw them final.
 
 | Option | Verdict |

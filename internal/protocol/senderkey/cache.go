@@ -56,7 +56,9 @@ type candidate struct {
 type Cache struct {
 	// builds holds the goroutines that build tables, which no payment waits for.
 	builds sync.WaitGroup
-	mu     struct {
+	// buildMutex limits the builds to one core. When a load sets in, hundreds of them would delay every other goroutine.
+	buildMutex sync.Mutex
+	mu         struct {
 		sync.Mutex
 		keys       map[common.Address]*cachedKey
 		candidates [candidateCount]candidate
@@ -156,8 +158,10 @@ func (c *Cache) observeRightGuess(sender common.Address, publicKey *chain.Sender
 	if admitted := c.admitSender(sender); admitted != nil {
 		key := *publicKey
 		c.builds.Go(func() {
+			c.buildMutex.Lock()
 			getGeneratorTable()
 			table := newKeyTable(&key)
+			c.buildMutex.Unlock()
 			c.mu.Lock()
 			defer c.mu.Unlock()
 			admitted.table = table

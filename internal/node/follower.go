@@ -59,7 +59,8 @@ func (p *publication[T]) get() (T, <-chan struct{}) {
 // follower is the event loop of a gateway.Machine, and that machine's environment.
 type follower struct {
 	*process
-	outbox *transport.Outbox
+	outbox  *transport.Outbox
+	flusher outboxFlusher
 	// local is the producer that embeds the follower, or nil.
 	local         *sealer
 	history       archiveapi.Reader
@@ -165,7 +166,7 @@ func (f *follower) step() monotime.Time {
 	}
 	f.proofs.publish(proofs)
 	f.mutex.Unlock()
-	f.outbox.Flush()
+	f.flusher.flushOutbox(f.outbox, now, f.clock.now())
 
 	completions := f.machine.TakeCompletions()
 	for index := range completions {

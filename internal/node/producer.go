@@ -62,6 +62,7 @@ type sealer struct {
 	loop                           *eventLoop
 	outbox                         *transport.Outbox
 	peers, log, control, submitted *mailbox[envelope]
+	flusher                        outboxFlusher
 	statusAt                       monotime.Time
 	// publishedBlock is the argument of the last PublishBlock.
 	publishedBlock publication[*chain.Block]
@@ -236,7 +237,7 @@ func (s *sealer) step() monotime.Time {
 	if s.downloadingBlock != 0 || !s.machine.IsFinalizing() {
 		s.catchUp.setSealerBlock(s.downloadingBlock)
 	}
-	s.outbox.Flush()
+	s.flusher.flushOutbox(s.outbox, now, s.clock.now())
 	if now-s.statusAt >= statusPeriod {
 		s.statusAt = now
 		s.monitor.producer.Store(new(s.machine.GetStatus(now)))

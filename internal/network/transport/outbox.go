@@ -31,7 +31,12 @@ func (o *Outbox) Send(to wire.Address, message wire.Message) {
 
 // Flush writes what the sockets take at once, in the order of the first send to each, and leaves the rest
 // to the links' writer goroutines. It never waits for the network.
-func (o *Outbox) Flush() {
+func (o *Outbox) Flush() { o.drainLinks((*link).writeInline) }
+
+// FlushInBackground leaves all writing to the links' writer goroutines, for a caller whose own time is scarce.
+func (o *Outbox) FlushInBackground() { o.drainLinks(func(l *link) { notify(l.wake) }) }
+
+func (o *Outbox) drainLinks(write func(*link)) {
 	var buffer [16]*link
 	o.mu.Lock()
 	links := append(buffer[:0], o.mu.links...)
@@ -39,6 +44,6 @@ func (o *Outbox) Flush() {
 	o.mu.links = o.mu.links[:0]
 	o.mu.Unlock()
 	for _, link := range links {
-		link.writeInline()
+		write(link)
 	}
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/network/transport"
 	"github.com/zamora-pay/zanzibar/internal/node/affinity"
 	"github.com/zamora-pay/zanzibar/internal/node/config"
+	"github.com/zamora-pay/zanzibar/internal/node/heap"
 	"github.com/zamora-pay/zanzibar/internal/protocol/linkauth"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 	"github.com/zamora-pay/zanzibar/internal/storage/archive/archiveapi"
@@ -87,7 +88,12 @@ func runProcess(ctx context.Context, configuration *config.Node, logger *slog.Lo
 }
 
 func (p *process) start() error {
-	p.runTask(func() { paceCollector(p.ctx) })
+	// Only the roles that hold the chain have a large heap.
+	if p.ID.Role.ServesWallets() {
+		region := heap.Reserve()
+		p.runTask(func() { region.Populate(p.ctx) })
+	}
+	p.runTask(func() { heap.PaceCollector(p.ctx) })
 	if err := p.initializeKeys(); err != nil {
 		return err
 	}

@@ -1,4 +1,5 @@
-package node
+// Package heap keeps garbage collections and page faults away from a node's latency. See journal/heap.md.
+package heap
 
 import (
 	"context"
@@ -19,11 +20,11 @@ const (
 	minHeadroomPercent        = 10
 )
 
-// paceCollector sizes the heap's headroom by the allocation rate until ctx ends, unless GOGC is set.
+// PaceCollector sizes the heap's headroom by the allocation rate until ctx ends, unless GOGC is set.
 //
 // The accounts live outside the Go heap, so the live heap is small, and the default headroom of 100% of
 // it would start several collections a second under load. Each shows in the tail latency.
-func paceCollector(ctx context.Context) {
+func PaceCollector(ctx context.Context) {
 	if os.Getenv("GOGC") != "" {
 		return
 	}

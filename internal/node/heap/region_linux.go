@@ -1,0 +1,83 @@
+//go:build !race
+
+package heap
+
+import (
+	"context"
+	"runtime/debug"
+	"runtime/metrics"
+	"time"
+	"unsafe"
+
+	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
+)
+
+const (
+	regionBytes   = 2 << 30
+	hugePageBytes = 2 << 20
+	// populatePeriod is the time between two comparisons of the mapped pages with the heap's goal.
+	populatePeriod = 250 * time.Millisecond
+	// strictOvercommit is the value of vm.overcommit_memory at which unused address space counts as memory.
+	strictOvercommit = "2"
+)
+
+// Region is the range of addresses into which the Go heap will grow. The zero value is empty.
+//
+// The first access to a page is the most expensive part of a growing heap, above all in a virtual machine, and it
+// would happen on the event loops. So the region has huge pages, and Populate maps them before they are needed.
+type Region struct {
+	// start is no pointer, because the collector must not keep the allocation that it came from.
+	start, byteCount uintptr
+}
+
+// Reserve must be called once, while the heap is small. The runtime has no option for huge pages, but it reuses the addresses of
+// a freed allocation, lowest first. The result is empty if the address space might be refused.
+func Reserve() Region {
+	if !hasSpareAddressSpace() {
+		return Region{}
+	}
+	defer debug.FreeOSMemory()
+	memory := make([]byte, regionBytes)
+	// Without huge pages the region still works.
+	_ = unix.Madvise(memory, unix.MADV_HUGEPAGE)
+	return Region{uintptr(unsafe.Pointer(unsafe.SliceData(memory))), regionBytes}
+}
+
+func hasSpareAddressSpace() bool {
+	var system unix.Sysinfo_t
+	var addressLimit unix.Rlimit
+	files, err := procfs.NewDefaultFS()
+	if err != nil || unix.Sysinfo(&system) != nil || unix.Getrlimit(unix.RLIMIT_AS, &addressLimit) != nil {
+		return false
+	}
+	mode, err := files.SysctlStrings("vm.overcommit_memory")
+	return err == nil && mode[0] != strictOvercommit && addressLimit.Cur == unix.RLIM_INFINITY && uint64(system.Totalram)*uint64(system.Unit) > 2*regionBytes
+}
+
+// Populate keeps the pages mapped that the heap will reach before its next collection, until ctx ends.
+func (r Region) Populate(ctx context.Context) {
+	samples := []metrics.Sample{{Name: "/gc/heap/goal:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
+	ticker := time.NewTicker(populatePeriod)
+	defer ticker.Stop()
+	metrics.Read(samples)
+	for populatedBytes := uintptr(0); r.byteCount > 0; {
+		allocatedBytes := samples[1].Value.Uint64()
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		metrics.Read(samples)
+		// The margin covers the growth until the next comparison.
+		neededBytes := min(uintptr(samples[0].Value.Uint64()+2*(samples[1].Value.Uint64()-allocatedBytes)), r.byteCount)
+		// The runtime may unmap what lies above a goal that has fallen.
+		for populatedBytes = min(populatedBytes, neededBytes&^(hugePageBytes-1)); populatedBytes+hugePageBytes <= neededBytes; populatedBytes += hugePageBytes {
+			// The call changes no contents. Each is short, because it blocks other changes of the address space.
+			if _, _, errno := unix.Syscall(unix.SYS_MADVISE, r.start+populatedBytes, hugePageBytes, unix.MADV_POPULATE_WRITE); errno != 0 && errno != unix.EINTR {
+				// Linux has the call from 5.14 on.
+				return
+			}
+		}
+	}
+}

@@ -19,7 +19,7 @@ const (
 	routeProbePeriod = 20 * time.Millisecond
 	// routedSubmitSpacing is the least time between two Submits under heavy load. A message costs the three nodes on
 	// its route more than ten payments do.
-	routedSubmitSpacing = 6 * time.Millisecond
+	routedSubmitSpacing = 4 * time.Millisecond
 	// verifierLagRounds is the number of rounds by which the best verifier may trail the best route before it is slow.
 	// An unused route through a producer is always the fastest, but its CPU time is the leader's.
 	verifierLagRounds = 2

@@ -15,7 +15,7 @@ const (
 	maxBatchSpacing = 25 * time.Millisecond
 	// spacingPerPaymentRate is the spacing for each payment per second, up to maxRateSpacing.
 	spacingPerPaymentRate = 200 * time.Nanosecond
-	maxRateSpacing        = 12 * time.Millisecond
+	maxRateSpacing        = 5 * time.Millisecond
 )
 
 // getBatchSpacing returns the least time between two batches.

@@ -32,7 +32,7 @@ func GetLastBlock(end chain.Slot) uint64 {
 // PathPrefix starts the path of every request of version 1. A request is a POST to PathPrefix and a
 // method, with the RLP of a query as its body. The answer is RLP, except for a snapshot. Status 204
 // means that the object does not exist, 410 that it is pruned, and 503 that this producer cannot answer now.
-const PathPrefix = "/archive/v1/"
+const PathPrefix = "/archive/v2/"
 
 // The methods, with the type of their answer.
 const (

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/zamora-pay/zanzibar/internal/api/jsonrpc"
+	"github.com/zamora-pay/zanzibar/internal/base/ctxtime"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
 )
 
@@ -69,16 +70,9 @@ func (s *Service) Run(ctx context.Context) {
 	for _, feed := range s.feeds {
 		feeds.Go(func() { feed.run(ctx) })
 	}
-	ticker := time.NewTicker(s.backend.Genesis().Scale(observeInterval))
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case now := <-ticker.C:
-			s.observer.takeSnapshot()
-			s.history.releaseIfIdle(now)
-		}
+	for ctxtime.SleepUntilTick(ctx, s.backend.Genesis().Scale(observeInterval)) == nil {
+		s.observer.takeSnapshot()
+		s.history.releaseIfIdle(time.Now())
 	}
 }
 

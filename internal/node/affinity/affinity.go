@@ -17,6 +17,8 @@ import (
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
+
+	"github.com/zamora-pay/zanzibar/internal/base/ctxtime"
 )
 
 // confinedTimeSlice bounds how long a woken thread waits behind a busy one, such as a garbage collector's.
@@ -75,15 +77,11 @@ func Run(ctx context.Context, preferredCPUs []int) (err error) {
 	}
 	defer func() { err = errors.Join(err, released.apply()) }()
 
-	ticker := time.NewTicker(ownPeriod)
-	defer ticker.Stop()
 	var decider policy
 	gauge := usageGauge{cpus: preferredCPUs}
 	for startedAt, wasConfined := time.Now(), false; err == nil; {
-		select {
-		case <-ctx.Done():
+		if ctxtime.SleepUntilTick(ctx, ownPeriod) != nil {
 			return nil
-		case <-ticker.C:
 		}
 		now := time.Since(startedAt)
 		var shares usage

@@ -60,7 +60,7 @@ func (p *process) watchKeys(path string) {
 	storedHash := p.keys.Final.GetSchedule().ComputeHeadHash()
 	missingKeyLog := rate.Sometimes{Interval: missingKeyLogInterval}
 	p.runTask(func() {
-		for checkedRevision := uint64(0); ctxtime.SleepUntilTick(p.ctx, p.Genesis.Scale(keyCheckPeriod)) == nil; {
+		for checkedRevision := uint64(0); ctxtime.Sleep(p.ctx, p.Genesis.Scale(keyCheckPeriod)) == nil; {
 			revision, schedule := p.keys.Final.GetRevision(), p.keys.Final.GetSchedule()
 			if revision != checkedRevision && schedule.ComputeHeadHash() != storedHash {
 				if err := changefile.Write(path, schedule.Changes); err != nil {
@@ -139,7 +139,7 @@ func (s *sealer) publishSchedule() {
 
 // stopBeforeMissingKey hands over and returns an error shortly before a block whose key the producer lacks.
 func (s *sealer) stopBeforeMissingKey() error {
-	for ctxtime.SleepUntilTick(s.ctx, s.Genesis.Scale(keyCheckPeriod)) == nil {
+	for ctxtime.Sleep(s.ctx, s.Genesis.Scale(keyCheckPeriod)) == nil {
 		if status := s.monitor.producer.Load(); status != nil {
 			s.keys.Links.ObserveBlock(status.Final.Block)
 			if err := s.checkKeys(s.keys.Final.GetSchedule(), status.SealedHeight+1, status.SealedHeight+stopMarginBlockCount); err != nil {

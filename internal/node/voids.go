@@ -100,7 +100,7 @@ func (f *follower) fillVoidCache() {
 	for {
 		view, _ := f.view.get()
 		f.voids.fill(f.ctx, f.history, view.Final.Block)
-		if ctxtime.SleepUntilTick(f.ctx, voidFillPeriod) != nil {
+		if ctxtime.Sleep(f.ctx, voidFillPeriod) != nil {
 			return
 		}
 	}

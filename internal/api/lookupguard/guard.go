@@ -13,7 +13,6 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
-	"github.com/zamora-pay/zanzibar/internal/base/ctxtime"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
 )
@@ -61,8 +60,15 @@ func New(maxBytes int) *Guard {
 
 // Follow adds the final blocks of source until ctx ends.
 func (g *Guard) Follow(ctx context.Context, source Source) {
-	for ctxtime.SleepUntilTick(ctx, source.Genesis().Scale(followPeriod)) == nil {
-		g.addNewBlocks(ctx, source)
+	ticker := time.NewTicker(source.Genesis().Scale(followPeriod))
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+			g.addNewBlocks(ctx, source)
+		case <-ctx.Done():
+			return
+		}
 	}
 }
 

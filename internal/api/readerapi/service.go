@@ -15,7 +15,6 @@ import (
 	"time"
 
 	"github.com/zamora-pay/zanzibar/internal/api/jsonrpc"
-	"github.com/zamora-pay/zanzibar/internal/base/ctxtime"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
 )
 
@@ -70,9 +69,16 @@ func (s *Service) Run(ctx context.Context) {
 	for _, feed := range s.feeds {
 		feeds.Go(func() { feed.run(ctx) })
 	}
-	for ctxtime.SleepUntilTick(ctx, s.backend.Genesis().Scale(observeInterval)) == nil {
-		s.observer.takeSnapshot()
-		s.history.releaseIfIdle(time.Now())
+	ticker := time.NewTicker(s.backend.Genesis().Scale(observeInterval))
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case now := <-ticker.C:
+			s.observer.takeSnapshot()
+			s.history.releaseIfIdle(now)
+		}
 	}
 }
 

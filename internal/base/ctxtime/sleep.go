@@ -14,9 +14,3 @@ func Sleep(ctx context.Context, duration time.Duration) error {
 	}
 	return context.Cause(ctx)
 }
-
-// SleepUntilTick is Sleep until the next multiple of period since the Unix epoch. Periodic tasks whose periods divide each
-// other then share one wake-up of the process, which costs more than most of them do.
-func SleepUntilTick(ctx context.Context, period time.Duration) error {
-	return Sleep(ctx, period-time.Duration(time.Now().UnixNano())%period)
-}

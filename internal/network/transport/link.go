@@ -227,7 +227,7 @@ func (l *link) isAlive() bool {
 // in time, so a process that was paused or starved reads its pending input before it blames the link.
 func (l *link) tick() {
 	if !l.hasWritten.Swap(false) {
-		l.writeInline()
+		notify(l.wake)
 	}
 	if l.hasRead.Load() || l.isHandling.Load() {
 		l.silentTicks.Store(0)

@@ -17,8 +17,6 @@ import (
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
-
-	"github.com/zamora-pay/zanzibar/internal/base/ctxtime"
 )
 
 // confinedTimeSlice bounds how long a woken thread waits behind a busy one, such as a garbage collector's.
@@ -77,11 +75,15 @@ func Run(ctx context.Context, preferredCPUs []int) (err error) {
 	}
 	defer func() { err = errors.Join(err, released.apply()) }()
 
+	ticker := time.NewTicker(ownPeriod)
+	defer ticker.Stop()
 	var decider policy
 	gauge := usageGauge{cpus: preferredCPUs}
 	for startedAt, wasConfined := time.Now(), false; err == nil; {
-		if ctxtime.SleepUntilTick(ctx, ownPeriod) != nil {
+		select {
+		case <-ctx.Done():
 			return nil
+		case <-ticker.C:
 		}
 		now := time.Since(startedAt)
 		var shares usage

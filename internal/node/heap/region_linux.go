@@ -11,8 +11,6 @@ import (
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
-
-	"github.com/zamora-pay/zanzibar/internal/base/ctxtime"
 )
 
 const (
@@ -60,11 +58,15 @@ func hasSpareAddressSpace() bool {
 // Populate keeps the pages mapped that the heap will reach before its next collection, until ctx ends.
 func (r Region) Populate(ctx context.Context) {
 	samples := []metrics.Sample{{Name: "/gc/heap/goal:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
+	ticker := time.NewTicker(populatePeriod)
+	defer ticker.Stop()
 	metrics.Read(samples)
 	for populatedBytes := uintptr(0); r.byteCount > 0; {
 		allocatedBytes := samples[1].Value.Uint64()
-		if ctxtime.SleepUntilTick(ctx, populatePeriod) != nil {
+		select {
+		case <-ctx.Done():
 			return
+		case <-ticker.C:
 		}
 		metrics.Read(samples)
 		// The margin covers the growth until the next comparison.

@@ -25,8 +25,10 @@ import (
 
 const (
 	submissionMailboxBytes = 64 << 20
-	blockDownloadTimeout   = 30 * time.Second
-	lookupTimeout          = 2 * time.Second
+	// maxInlineCompletionCount is the number of answers whose encoding costs the loop about as much as waking another thread.
+	maxInlineCompletionCount = 32
+	blockDownloadTimeout     = 30 * time.Second
+	lookupTimeout            = 2 * time.Second
 	// maxInlineStepBytes is about 200 transfers, whose execution takes several times as long as the wake-up of a thread.
 	maxInlineStepBytes = 32 << 10
 )
@@ -169,8 +171,10 @@ func (f *follower) step() monotime.Time {
 	f.flusher.flushOutbox(f.outbox, now, f.clock.now())
 
 	completions := f.machine.TakeCompletions()
-	for index := range completions {
-		completions[index].Submission.Done(completions[index].Record, completions[index].Error)
+	if len(completions) > maxInlineCompletionCount {
+		go runCompletions(slices.Clone(completions))
+	} else {
+		runCompletions(completions)
 	}
 	clear(completions)
 	f.resubmittedCount.Store(f.machine.GetResubmittedCount())
@@ -179,6 +183,12 @@ func (f *follower) step() monotime.Time {
 		f.monitor.gateway.Store(new(f.machine.GetStatus(now)))
 	}
 	return wakeAt
+}
+
+func runCompletions(completions []gateway.Completion) {
+	for index := range completions {
+		completions[index].Submission.Done(completions[index].Record, completions[index].Error)
+	}
 }
 
 func (f *follower) getLeader() (wire.NodeID, bool) {

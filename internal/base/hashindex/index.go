@@ -80,6 +80,15 @@ func (x *Index) Add(key Key) {
 	x.count++
 }
 
+// LoadTags reads the word at which a search for key begins. A loop of such calls has no branch on
+// the data, so its cache misses overlap. The caller must use the result, or the compiler removes the read.
+func (x *Index) LoadTags(key Key) uint64 { return x.tags[uint64(key)&uint64(len(x.tags)-1)] }
+
+// LoadGroup is LoadTags for all that Add accesses.
+func (x *Index) LoadGroup(key Key) uint64 {
+	return x.LoadTags(key) + uint64(x.positions[uint64(key)&uint64(len(x.tags)-1)*groupSize])
+}
+
 // IterateCandidates yields the position of each element with key, and of about one other in 50
 // searches. The caller must compare the hash at that position.
 func (x *Index) IterateCandidates(key Key) iter.Seq[int] {

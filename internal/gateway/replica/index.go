@@ -39,6 +39,7 @@ func newPaymentIndex() paymentIndex {
 func (p *paymentIndex) add(tree *entrytree.Tree, applied []*chain.Entry) {
 	for _, entry := range applied {
 		payments := entry.Payments()
+		p.slots.prefetchGroups(payments)
 		for offset := range payments {
 			p.slots.put(getKey(&payments[offset].Hash), chain.Slot{Block: entry.Block, Index: entry.FirstIndex + uint32(offset)})
 		}

@@ -14,6 +14,9 @@ const (
 	generationGrowthFactor = 4
 )
 
+// recentGenerationCount is the number of generations that hold nearly all payments which a search finds. The other searches visit them all.
+const recentGenerationCount = 2
+
 type slotRecord struct {
 	key  paymentKey
 	slot chain.Slot
@@ -76,6 +79,9 @@ func (t *slotTable) iterateSlots(key paymentKey) iter.Seq2[*slotGeneration, chai
 		indexKey := hashindex.NewKey(key[:])
 		for index := len(t.generations) - 1; index >= 0; index-- {
 			generation := &t.generations[index]
+			if index == len(t.generations)-1-recentGenerationCount {
+				prefetchTags(t.generations[:index+1], indexKey)
+			}
 			for position := range generation.index.IterateCandidates(indexKey) {
 				if record := &generation.records[position]; record.key == key && !yield(generation, record.slot) {
 					return
@@ -83,6 +89,28 @@ func (t *slotTable) iterateSlots(key paymentKey) iter.Seq2[*slotGeneration, chai
 			}
 		}
 	}
+}
+
+//go:noinline
+func prefetchTags(generations []slotGeneration, key hashindex.Key) (sum uint64) {
+	for index := range generations {
+		sum += generations[index].index.LoadTags(key)
+	}
+	return sum
+}
+
+// prefetchGroups overlaps the cache misses of the next calls of put, for payments.
+//
+//go:noinline
+func (t *slotTable) prefetchGroups(payments []chain.Payment) (sum uint64) {
+	if len(t.generations) == 0 {
+		return 0
+	}
+	newest := t.generations[len(t.generations)-1].index
+	for index := range payments {
+		sum += newest.LoadGroup(hashindex.NewKey(payments[index].Hash[:]))
+	}
+	return sum
 }
 
 // get returns the slot of a payment that is applied and has not expired.

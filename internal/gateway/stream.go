@@ -28,7 +28,7 @@ const (
 //  1. selectSource prefers a broker, then a follower, then the leader. An embedded gateway follows its own producer.
 //  2. insertEntry adds each received entry to the replica's tree.
 //  3. fillGap fetches an entry that stays missing, from one source after another.
-//  4. If another node had entries that the source broker did not deliver, the stream leaves that broker.
+//  4. If another node had entries beyond those that the source broker has delivered, the stream leaves that broker.
 //
 // Invariant: the stream only adds entries. Heartbeats and final blocks decide which of them the view shows.
 type stream struct {
@@ -36,6 +36,8 @@ type stream struct {
 	upstream *upstream
 
 	source wire.NodeID
+	// newestPushed is the entry of highest rank that source has pushed, connected or not.
+	newestPushed chain.Position
 	// brokerOffset rotates the choice of broker.
 	brokerOffset  int
 	avoidLogUntil monotime.Time
@@ -85,7 +87,7 @@ func (s *stream) selectSource(now monotime.Time) {
 	if source.Role != s.source.Role {
 		s.logger.Info("stream source changed", "source", source, "leader_preconfirming", s.upstream.viewLeader.isPreconfirming)
 	}
-	s.source = source
+	s.source, s.newestPushed = source, chain.Position{}
 	s.upstream.requestProbe(source)
 }
 
@@ -139,6 +141,13 @@ func (s *stream) selectFetch(now monotime.Time, target chain.Position) (entrytre
 	}, true
 }
 
+func (s *stream) handleAppend(from wire.Address, entry *chain.Entry) {
+	if from.Node == s.source {
+		s.newestPushed = chain.MaxPosition(s.newestPushed, entry.Position())
+	}
+	s.insertEntry(entry)
+}
+
 // insertEntry adds a received entry to the tree, and returns the number of entries that became connected.
 func (s *stream) insertEntry(entry *chain.Entry) int {
 	connected := s.replica.Tree().Insert(entry)
@@ -158,7 +167,9 @@ func (s *stream) handleFetchResult(now monotime.Time, from wire.Address, result 
 		s.extraDelay = min(2*s.extraDelay+s.genesis.Scale(minGapDelay), s.genesis.Scale(maxGapDelay))
 	default:
 		s.attemptCount = 0
-		if s.source.Role != wire.RoleBroker || from.Node == s.source {
+		// A gap before the source's newest entry is no fault of the source, and a change of source would open another.
+		isSourceAhead := s.newestPushed.Outranks(result.Entries[len(result.Entries)-1].Position())
+		if s.source.Role != wire.RoleBroker || from.Node == s.source || isSourceAhead {
 			return
 		}
 		// Another node had entries that the source did not deliver, so the source is behind.

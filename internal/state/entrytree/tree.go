@@ -14,6 +14,9 @@ import (
 const (
 	// maxOrphanBytes bounds the entries that wait for their parent. All are dropped at the bound.
 	maxOrphanBytes = 32 << 20
+	// maxRootedOrphanBytes replaces it in a rooted tree, which cannot resume at the next block. It holds 3 s of a stream of 250,000
+	// payments a second. A fetch is slower than such a stream, so a gap closes only if the entries after it are kept.
+	maxRootedOrphanBytes = 256 << 20
 	// skipBlockCount is the stride, in blocks, of ancestor searches in a long provisional chain.
 	skipBlockCount = 64
 )
@@ -129,7 +132,7 @@ func (t *Tree) addOrphan(entry *chain.Entry) {
 	if slices.ContainsFunc(t.orphans[entry.Parent], func(other *chain.Entry) bool { return other.Hash == entry.Hash }) {
 		return
 	}
-	if t.orphanBytes >= maxOrphanBytes {
+	if t.orphanBytes >= maxRootedOrphanBytes || t.final == nil && t.orphanBytes >= maxOrphanBytes {
 		clear(t.orphans)
 		t.orphanBytes = 0
 	}

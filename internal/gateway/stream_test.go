@@ -56,3 +56,19 @@ func TestFetchStartsAtEachGapOfASoloBlock(t *testing.T) {
 	require.Len(t, fetched, len(lost), "the gateway fetched entries that it held")
 	require.Same(t, seal, machine.Replica().View().Sealed())
 }
+
+// A change of source opens a new gap, so a gateway that changed it for each fetched entry would never catch up.
+func TestStreamLeavesABrokerOnlyForEntriesBeyondItsNewest(t *testing.T) {
+	for pushedIndex, expectsChange := range []bool{true, true, false} {
+		u, _, _ := newTestUpstream()
+		s := &stream{localNode: u.localNode, upstream: u, source: wire.Broker(0)}
+		branch := chainfixture.NewNetwork(1).NewBranch()
+		opened := branch.Entries[1:]
+		batches := []*chain.Entry{
+			branch.AddTransfers(chainfixture.Transfer{Sender: 1}), branch.AddTransfers(chainfixture.Transfer{Sender: 2}), branch.AddTransfers(chainfixture.Transfer{Sender: 3}),
+		}
+		s.handleAppend(getClientAddress(s.source), batches[pushedIndex])
+		s.handleFetchResult(monotime.Origin, getClientAddress(wire.Producer(0)), &wire.FetchResult{Entries: slices.Concat(opened, batches[:2])})
+		require.Equal(t, expectsChange, s.avoidLogUntil != 0, "the broker pushed batch %d", pushedIndex)
+	}
+}

@@ -8,7 +8,6 @@ import (
 	"math/rand/v2"
 	"sort"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/HdrHistogram/hdrhistogram-go"
@@ -41,7 +40,7 @@ type generator struct {
 
 	// mu also guards the mutable fields of plan.payments.
 	mu struct {
-		sync.Mutex
+		spinMutex
 		// dueCount is the number of payments whose time has come. openCount of them await an answer or a resend.
 		dueCount, openCount int
 		backlog             *backlog

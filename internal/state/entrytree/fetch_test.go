@@ -46,3 +46,18 @@ func TestPeerFetchRunsToTheEndOfTheBlock(t *testing.T) {
 	fetcher.newRequest(later, time.Second, requester, branch.Head().Position(), nil)
 	require.Equal(t, later+time.Second, fetcher.nextAt, "the first request of a later fetch")
 }
+
+func TestRootedTreeKeepsSecondsOfAFastStreamAfterAGap(t *testing.T) {
+	const entryCount, entryBytes = 100, 1 << 20
+	branch := chainfixture.NewNetwork(1).NewBranch()
+	padding := make([]byte, entryBytes)
+	for range entryCount {
+		branch.AddTransfers(chainfixture.Transfer{Sender: 1})
+	}
+	tree := NewRooted(branch.Entries[0])
+	for _, entry := range branch.Entries[2:] {
+		entry.Encoded = padding
+		require.Empty(t, tree.Insert(entry))
+	}
+	require.Len(t, tree.Insert(branch.Entries[1]), len(branch.Entries)-1)
+}

@@ -146,18 +146,3 @@ func TestFetchCopiesAChain(t *testing.T) {
 
 // sharedBody makes a long fetch take several results.
 var sharedBody = make([]byte, maxFetchBytes/20)
-
-func TestRootedTreeKeepsSecondsOfAFastStreamAfterAGap(t *testing.T) {
-	const entryCount, entryBytes = 100, 1 << 20
-	branch := chainfixture.NewNetwork(1).NewBranch()
-	padding := make([]byte, entryBytes)
-	for range entryCount {
-		branch.AddTransfers(chainfixture.Transfer{Sender: 1})
-	}
-	tree := NewRooted(branch.Entries[0])
-	for _, entry := range branch.Entries[2:] {
-		entry.Encoded = padding
-		require.Empty(t, tree.Insert(entry))
-	}
-	require.Len(t, tree.Insert(branch.Entries[1]), len(branch.Entries)-1)
-}

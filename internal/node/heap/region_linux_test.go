@@ -1,0 +1,39 @@
+//go:build !race
+
+package heap
+
+import (
+	"context"
+	"testing"
+	"time"
+	"unsafe"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+)
+
+// retained makes an allocation escape to the heap.
+var retained []byte
+
+func TestHeapGrowsIntoThePopulatedRegion(t *testing.T) {
+	region := Reserve()
+	if region.byteCount == 0 {
+		t.Skip("the machine has no spare address space")
+	}
+	retained = make([]byte, 64<<20)
+	retained[0] = 1
+	address := uintptr(unsafe.Pointer(unsafe.SliceData(retained)))
+	require.Less(t, address+uintptr(len(retained))-region.start, region.byteCount, "the runtime must reuse the reserved addresses")
+
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	go region.Populate(ctx)
+	// Nothing has accessed this page, and the heap's goal lies beyond it.
+	page := address + uintptr(len(retained))/2
+	require.Eventually(t, func() bool {
+		var residency byte
+		_, _, errno := unix.Syscall(unix.SYS_MINCORE, page, 1, uintptr(unsafe.Pointer(&residency)))
+		return errno == 0 && residency&1 == 1
+	}, time.Minute, 10*time.Millisecond)
+	require.EqualValues(t, 1, retained[0])
+}

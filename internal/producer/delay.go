@@ -6,6 +6,7 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/base/monotime"
 	"github.com/zamora-pay/zanzibar/internal/producer/fitness"
 	"github.com/zamora-pay/zanzibar/internal/producer/rotation"
+	"github.com/zamora-pay/zanzibar/internal/producer/sequencer"
 )
 
 const (
@@ -45,17 +46,27 @@ func (p *pendingWork) getDelay(now monotime.Time) (delay time.Duration) {
 }
 
 // measureDelay returns the age of the oldest work that was unfinished just before the step at now: that step itself, a write,
-// a follower's signature checks, or the history.
+// a follower's signature checks, a leader's queue, or the history.
 func (m *Machine) measureDelay(now monotime.Time) time.Duration {
 	delay := m.pendingWork.getDelay(now)
 	// A follower's loop has little to do, so only its checks show a lack of CPU time before its turn. A leader's own threads preempt its checks.
 	if m.rotation.Role() == rotation.RoleFollower {
 		delay = max(delay, m.environment.GetVerifierStallDuration())
+	} else {
+		delay = max(delay, m.measureQueueDelay(now))
 	}
 	if m.tree.Final().Block > m.environment.GetArchivedHeight()+slowArchiveLagBlocks {
 		delay = max(delay, m.genesis.Scale(fitness.MaxDelay))
 	}
 	return delay
+}
+
+// measureQueueDelay returns the age of a leader's queue if more than a full batch waits, which shows that the leader is slower than its load.
+func (m *Machine) measureQueueDelay(now monotime.Time) time.Duration {
+	if m.sequencer.CountQueued() < sequencer.MaxBatchRequestCount {
+		return 0
+	}
+	return m.sequencer.GetQueueAge(now)
 }
 
 // IsOnProbation reports whether the producer follows and is unfit to lead. Its route is then the gateways' last choice.

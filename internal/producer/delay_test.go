@@ -8,6 +8,7 @@ import (
 
 	"github.com/zamora-pay/zanzibar/internal/base/monotime"
 	"github.com/zamora-pay/zanzibar/internal/producer/fitness"
+	"github.com/zamora-pay/zanzibar/internal/producer/sequencer"
 )
 
 func TestLeaderIsJudgedByItsProgress(t *testing.T) {
@@ -36,4 +37,15 @@ func TestLeaderIsJudgedByItsProgress(t *testing.T) {
 		}
 		require.Equal(t, test.isFit, monitor.IsFit(), name)
 	}
+}
+
+func TestLeaderWithAStandingQueueReportsItsAge(t *testing.T) {
+	const age = 40 * time.Millisecond
+	store := newForkedStore()
+	machine, _ := store.restore(t, store.final.Blocks[4].SealEntry())
+	for index := range sequencer.MaxBatchRequestCount {
+		require.Zero(t, machine.measureQueueDelay(monotime.Origin+age), "%d queued payments", index)
+		machine.sequencer.Add(&sequencer.Request{ArrivedAt: monotime.Origin})
+	}
+	require.Equal(t, age, machine.measureQueueDelay(monotime.Origin+age))
 }

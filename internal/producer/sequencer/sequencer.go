@@ -112,6 +112,14 @@ func (s *Sequencer) HasRequestFrom(arrivedAt monotime.Time) bool {
 	return oldest != nil && oldest.ArrivedAt <= arrivedAt
 }
 
+// GetQueueAge returns for how long the oldest small payment has waited for its first execution, or 0.
+func (s *Sequencer) GetQueueAge(now monotime.Time) time.Duration {
+	if oldest := s.inbox.small.peek(); oldest != nil {
+		return now - oldest.ArrivedAt
+	}
+	return 0
+}
+
 // RefuseUnavailable refuses a request that the caller holds, for a reason that is not the payment's.
 func (s *Sequencer) RefuseUnavailable(request *Request, message string) {
 	s.refused = append(s.refused, Refused{request, wire.Refusal{Hash: request.Payment.Hash, Code: wire.RefusalUnavailable, Message: message}})

@@ -52,7 +52,7 @@ func hasSpareAddressSpace() bool {
 		return false
 	}
 	mode, err := files.SysctlStrings("vm.overcommit_memory")
-	return err == nil && mode[0] != strictOvercommit && addressLimit.Cur == unix.RLIM_INFINITY && uint64(system.Totalram)*uint64(system.Unit) > 2*regionBytes
+	return err == nil && mode[0] != strictOvercommit && addressLimit.Cur == unix.RLIM_INFINITY && system.Totalram*uint64(system.Unit) > 2*regionBytes
 }
 
 // Populate keeps the pages mapped that the heap will reach before its next collection, until ctx ends.

@@ -160,11 +160,22 @@ Two seeds of the next million, on `b1a712b`, fail the cadence check and are **op
 
 Ending the wait of a new chain at the first copied seal would probably fix the second. Both causes went away with the [watchdog](seal-watchdog.md).
 
-## Open failures at 9c5822d
+## Seeds with configuration changes
 
-Seeds 1,300,000,001 to 1,300,200,000 gave 51 failures. Any change of timing moves them, so reproduce them at that commit.
+Seeds 1,300,000,001 to 1,300,200,000 gave 51 failures at 9c5822d. Fifty were [late blocks in the views](seal-watchdog.md#whole-blocks). After that change, 115,660 seeds from
+1,400,000,001 gave 7. Any change of timing moves a seed, so reproduce the first row at 9c5822d. The others came from the change of 2cb373e applied to b496f68.
 
-- In 50, no node served a whole new block within 1.5 s: 1300001787, 1300022762 and 1300022829 are examples. In two of those three, a producer was writing several empty solo seals at once.
-- In 1300083551, a gateway with a quorum answered `void` for a payment that was final at the height of its answer.
+| Seed | Symptom | Cause | Change |
+| --- | --- | --- | --- |
+| 1300083551 | **Wrong answer:** `void` for a final payment | The replica skipped the history if the voided slot was inside its window, on the guess that a payment is sequenced again after its void. A solo chain had it one block *earlier*. | Only a revert spares the search. `TestVoidedPaymentMayBeFinalBeforeTheWindow` |
+| 1400048807 | No preconfirmation ever again | Three brokers had new keys and no quorum entry, so they signed their views with the keys of block 0. Producers that had restarted accepted no view, and so appended nothing. | A read names the reader's block. `TestEmptyBrokersPreconfirmAfterTheirKeysChanged` passed without the fix until it restarted the producers too. |
+| 1400055183 | A gateway never heard a producer again | Its probes carried the heartbeat of a fork that lacked a key change, and were dropped whole. The cause was inferred from the trace: probes went unanswered while the log's link worked. | An attachment that does not verify is removed. `TestProbeIsAdmittedWithoutItsInvalidAttachments` |
+| 1400016116 | Over 12 solo epochs in 50 ms | A producer that downloaded final blocks, with no recent status of a peer, went solo after each. | Downloading counts as copying. |
+| 1400016649 | 1.31 s between seals after the loss of one producer | The wiped leader returned, collected both promises, and then executed 12 blocks. | A follower proposes only if it could open at once. |
+| 1400077931, 1400081114, 1400119455 | No new block in a view for 3 s | The simulated sealer could not read its own archive, as a real one does, so it stayed behind its own gateway. | The model reads it. |
 
-Neither cause is known. Nor is that of seed 31000268, which answered `unknown` for a preconfirmed payment on an uncommitted build and passes since.
+The last three rows have no scripted test, and their seeds may pass only because the timing moved. The next sweep is their evidence.
+
+Seed 31000268 once answered `unknown` for a preconfirmed payment, on an uncommitted build, after all nodes had restarted and both peers of the new leader had paused. Its cause is not known.
+`TestAcceptedPaymentIsKnownAfterAFullRestart` scripts that sequence with random delays, and passed 3,000 variations. One guess is a gap of the check: it permits `unknown` without a quorum for a
+final payment, but counts a block as final only once a view has shown it.

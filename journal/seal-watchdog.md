@@ -148,3 +148,7 @@ So a client of `newHeads` could get a header whose block no node served.
 The simulator's check that some node serves a new whole block within 1.5 s now counts that publication, after verifying that it is whole. It has no exception.
 The check of the views alone is a second one. It keeps 1.5 s in every scripted scenario but one new one, and under random faults up to the loss of one producer. **Beyond that it allows 3 s,
 which is weaker than it was.** What that gives up is `latest` at `/provisional`, which the guarantees list as a limit.
+
+**A review by a model that did not write these changes.** `2cb373e` is weaker than `ae9ce68` and `3f0ec94` in the check of views only: 3 s for 1.5 s, and more widely than stated above. The count of losses never falls,
+and any one of `producerFaults` counts as two, so 3 s also hold after one producer's impaired disk or two losses that do not overlap, until the run ends. Two new scripted tests use 3 s, not one. The check of published blocks is stricter.
+`771f6a9` changes no check, and its model matches `sealer.downloadBlock`. `e70a7c5` keeps every assertion; its loss test sends 400 messages for 100, but queues at most 4 behind a stall, where up to 100 could be.

@@ -63,3 +63,34 @@ Two runs of 10 minutes gave a p99 of 115 ms and, with up to half of one producer
 for its predecessor at whichever one stalls. A producer collected garbage every 2 to 3 s, marking for 15 to 57 ms, so collections were the first guess. `GOGC=500` gave
 104 ms over 100 s for 1.6 GiB more, which is within the spread of the default, and was not adopted. Sending a sender's payments to one verifier was not built,
 because a gateway does not know the sender. In the profile, sender recovery is 54% of a producer's CPU, and no other part exceeds 6%, the sealer's steps apart (9%).
+
+## Three builds on one machine
+
+`bfc4cf5` alternated with the release `3f0ec94` on one idle 32-vCPU EPYC machine, and with the baseline `cac8b52` on a second. Each figure is one run of
+`scripts/benchmark --duration 12s` with 2 million wallets. The fsync took 0.40 to 0.45 ms on the first, and the loopback round trip 0.02 ms; the second was not timed.
+The generator was that of `bfc4cf5` for all builds, because the old one's lock formed a convoy. The old nodes have no `zanzibar_getPaymentProof`, so they got `--proofs 0`.
+`bfc4cf5` also served the default proof reads, except at 3,000/s against the baseline. Every run passed its checks.
+
+| Payments/s | Build | p50, ms | p99, ms | Cores, all nodes | Worst gap, s | Steal, core-seconds |
+| --- | --- | --- | --- | --- | --- | --- |
+| Idle | `3f0ec94` | | | 1.00, 1.03, 1.07 | | |
+| | `bfc4cf5` | | | 0.75, 0.86, 0.76 | | |
+| 3,000 | `3f0ec94` | 2.7, 2.7, 2.7 | 6.2, 5.6, 5.0 | 8.8, 8.6, 8.6 | 1.004 | 0, 0, 0 |
+| | `bfc4cf5` | 2.9, 3.0, 2.9 | 5.1, 5.4, 4.8 | 6.7, 7.0, 6.6 | 1.001 | 0, 0, 0 |
+| 60,000 | `3f0ec94` | 10.5, 8.0, 8.4 | 62, 46, 42 | 21.7, 20.9, 21.0 | 1.010 | 11, 3, 10 |
+| | `bfc4cf5` | 12.3, 12.4, 12.3 | 26, 34, 25 | 10.5, 10.6, 10.5 | 1.003 | 0, 0, 0 |
+| 150,000 | `3f0ec94` | miss, 1,339, 708 | miss | 25.5, 26.5, 26.7 | 1.150 | 20, 1, 3 |
+| | `bfc4cf5` | 25, 18, 17 | 170, 156, 80 | 23.0, 21.0, 20.5 | 1.008 | 5, 0, 2 |
+| 3,000 | `cac8b52` | 3.7, 3.6, 3.4 | 6.9, 6.2, 5.7 | 16.6, 16.3, 16.6 | 1.003 | 9, 7, 2 |
+| | `bfc4cf5` | 3.1, 2.8, 2.8 | 5.7, 4.9, 4.7 | 7.2, 6.7, 6.7 | 1.002 | 1, 0, 0 |
+| 100,000 | `cac8b52` | 116, 28, 19 | 677, 119, 80 | 24.4, 23.5, 24.2 | 1.106 | 14, 17, 1 |
+| | `bfc4cf5` | 17, 15, 14 | 36, 72, 64 | 17.7, 15.3, 14.8 | 1.005 | 46, 0, 0 |
+
+- At 60,000/s the nodes use 50% of the release's CPU, against a goal of 60%. By role, in the median: producers 10.9 to 5.1 cores, brokers 2.5 to 1.2, gateways 7.7 to 4.2.
+- At 150,000/s the release confirmed 73,000, 115,000 and 120,000 payments/s, and `bfc4cf5` over 149,600 in every run.
+- The costs: the median latency rose by 0.2 ms at 3,000/s and by 4 ms at 60,000/s. At 60,000/s the largest producer grew from 610 to 770 MiB, and the largest gateway from 510 to 630 MiB.
+- The p99 ranges at 3,000/s overlap with the release's, so no gain is shown there.
+- At 200,000/s the nodes left about a quarter of the machine idle, and the generator's scheduling lag had a p99 of 1.3 to 3.4 s. The limit was not traced.
+
+The fault scenarios in the performance page ran on a shared machine. The first runs of `two-producers-lost` and `catch-up-herd` had their default outages of 120 and 90 s,
+and an external timeout of 88 s terminated the devnet under the generator, so their checks failed. They were repeated with outages of 20 and 45 s.

@@ -262,26 +262,31 @@ func (m *Machine) performAction(now monotime.Time, action *rotation.Action) {
 	}
 }
 
-// sealAsFollower seals empty blocks until one is progress to the clients. A height that this producer has published is none.
-// It passes such a height only if that is final on another chain, where the second seal cannot win by parent rule 2.
+// sealAsFollower seals empty blocks until one is published.
 func (m *Machine) sealAsFollower(now monotime.Time) {
-	var repeatedHeight uint64
-	if m.publishedSeal != nil {
-		repeatedHeight = min(m.publishedSeal.Block, m.rotation.KnownFinal().Block)
-	}
 	for range maxFollowerSealCount {
-		if m.sealBlock(now) && m.publishedSeal.Block > repeatedHeight {
+		if m.sealBlock(now) {
 			return
 		}
 	}
 }
 
-// sealBlock writes a seal, and publishes it unless the clients have seen a final block of that height.
+// getObsoleteHeight returns the greatest height that this producer's clients have seen and that is final. Another seal of it is no
+// progress to them, and its chain cannot win by any parent rule.
+func (m *Machine) getObsoleteHeight() uint64 {
+	height := m.environment.GetShownFinalHeight()
+	if m.publishedSeal != nil {
+		height = max(height, min(m.publishedSeal.Block, m.rotation.KnownFinal().Block))
+	}
+	return height
+}
+
+// sealBlock writes a seal, and publishes it unless its height is obsolete. Only a publication satisfies the watchdog.
 func (m *Machine) sealBlock(now monotime.Time) (isPublished bool) {
 	seal := m.sequencer.Seal(m.environment.GetUnixTime())
 	m.emitEntry(now, seal)
 	m.counters.SealCount++
-	if seal.Block <= m.environment.GetShownFinalHeight() {
+	if seal.Block <= m.getObsoleteHeight() {
 		return false
 	}
 	m.publishedSeal = seal

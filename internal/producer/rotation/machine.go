@@ -130,6 +130,7 @@ func New(now monotime.Time, options Options) *Machine {
 	m.detector = detector.New(m.timing.getDetectorConfig())
 	m.reachability = reachability{reachedAt: now, relayedAt: map[wire.NodeID]monotime.Time{}}
 	m.recovery = recovery{listenUntil: now + max(m.timing.Interval-options.LoadDuration, m.timing.MinListenDuration), oneAnswerAt: now + m.timing.Interval}
+	m.recovery.neededRecoveryAtStart = options.State.NeedsRecovery
 	// Unless a peer knows better, the first seal is due when the wait for the peers ends.
 	m.pacer = pacer.New(m.timing.getPacerConfig(), m.lastSeal.Block, m.recovery.listenUntil-m.timing.Interval)
 	if final.Block == 0 && options.State == (State{}) {

@@ -14,6 +14,8 @@ const firstStartIntervalCount = 10
 // start compares it with what the peers hold and with what they have seen from this producer.
 type recovery struct {
 	isVoter bool
+	// neededRecoveryAtStart is the recovery flag as it was loaded.
+	neededRecoveryAtStart bool
 	// listenUntil ends the wait for both peers after a start or a long pause.
 	listenUntil monotime.Time
 	// oneAnswerAt ends the wait for the second answer, which may expose a rollback. A slow load does not shorten it.
@@ -132,5 +134,8 @@ func (m *Machine) stepRecovery(now monotime.Time) {
 	m.logger.Info("recovery finished", "answer_count", answerCount, "promised", m.acceptor.current.Promised, "accepted", m.acceptor.current.Accepted)
 }
 
-// hasChain reports whether the producer may seal alone. An empty disk first needs a chain from somebody.
-func (m *Machine) hasChain() bool { return !m.acceptor.current.NeedsRecovery || m.head.Sequence > 0 }
+// hasChain reports whether the producer may seal alone. A disk that was known to be lost at the start first needs a chain from somebody.
+// Learning of a loss later changes nothing, or it would restart the watchdog of a producer that is up.
+func (m *Machine) hasChain() bool {
+	return !m.recovery.neededRecoveryAtStart || !m.acceptor.current.NeedsRecovery || m.head.Sequence > 0
+}

@@ -20,6 +20,8 @@ const (
 	peerStatusTimeout = 300 * time.Millisecond
 	// minDownloadCost is the replay cost of the missing blocks above which a download is quicker.
 	minDownloadCost = 500_000
+	// downloadBytesPerCost is the part of a snapshot that a busy producer serves in the time of replaying one payment.
+	downloadBytesPerCost = 64
 	// blockFetchCost is the cost of the request for one block, counted in payments.
 	blockFetchCost = 1000
 	// restoreRetryInterval is the pause when neither the disk nor a peer has a state.
@@ -100,7 +102,7 @@ func (s *Files) isDownloadBetter(peer archiveapi.Status, height uint64) bool {
 	if peer.Height <= height {
 		return false
 	}
-	dueCost := max(minDownloadCost, uint64(s.getStateBytes()/snapshotBytesPerCost/2))
+	dueCost := max(minDownloadCost, uint64(s.getStateBytes()/downloadBytesPerCost))
 	return peer.Floor > height+1 || (peer.Height-height)*(peer.BlockCost+blockFetchCost) > dueCost
 }
 

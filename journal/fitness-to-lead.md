@@ -75,3 +75,10 @@ With the leader paused twice in one run each, the old build refused 9,889 paymen
 ## Open
 
 After a burst of refusals, several runs confirmed at most 15% of the load for 2 to 3 s, with almost no further refusal, and then stayed overloaded. The cause was not traced.
+
+The load generator's lock and a gateway's gap explain [two such states](separate-machines.md#three-states-that-did-not-end).
+
+## A leader that is slower than its load
+
+On separate machines at 250,000 payments/s, one producer lost a core to steal time. It stayed within its allowance per payment, but its queue grew, and gateways refused payments in most of its turns.
+The age of a leader's queue now counts as delay once more than a full batch waits. In the next run that producer stepped down twice and nothing was refused. That is one run each.

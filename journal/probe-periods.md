@@ -37,3 +37,9 @@ The counts come from reading the code.
 | Fewer idle heartbeats | 40 a second, each about 26 messages and 5 verifications | The gate needs one younger than 150 ms, so the leader must restore 25 ms as soon as a peer is silent. |
 | Fewer log reads by followers | All three producers cause 1,200 messages, 375 signatures and 375 verifications a second. | They carry the watchdog's proofs across a partition. |
 | Spacing a gateway's submissions | Up to one write and one step of the leader per payment | It adds latency unless it applies only when the cores are saturated. |
+
+## Timers are not the cost
+
+An idle devnet sends 4,700 messages and has 16,000 wake-ups a second. In its profile, system calls take 41%, the scheduler 27%, and signatures and decoding 7% each.
+dc5ed0d aligned the periodic tasks of a process and wrote keepalives inline. In two alternating pairs beside other work it used 1.17 and 1.16 cores against 1.07 and 1.33, with about as many wake-ups, so it was removed.
+Reaching 0.3 cores needs about a third of the messages, and so longer timeouts or a separate idle mode.

@@ -152,3 +152,17 @@ which is weaker than it was.** What that gives up is `latest` at `/provisional`,
 **A review by a model that did not write these changes.** `2cb373e` is weaker than `ae9ce68` and `3f0ec94` in the check of views only: 3 s for 1.5 s, and more widely than stated above. The count of losses never falls,
 and any one of `producerFaults` counts as two, so 3 s also hold after one producer's impaired disk or two losses that do not overlap, until the run ends. Two new scripted tests use 3 s, not one. The check of published blocks is stricter.
 `771f6a9` changes no check, and its model matches `sealer.downloadBlock`. `e70a7c5` keeps every assertion; its loss test sends 400 messages for 100, but queues at most 4 behind a stall, where up to 100 could be.
+
+## Two more millions
+
+| Source | Seeds | Failures |
+| --- | --- | --- |
+| bfc4cf5 | 1,024,000 from 600,000,001, and 177,270 with configuration changes from 1,600,000,001 | 3, all of cadence, and none in the second group |
+| 7cc8fc2 | 1,004,800 from 700,000,001, without configuration changes | 0; worst seal gap 1.444 s |
+
+| Seeds | Cause | Change |
+| --- | --- | --- |
+| 600266857, 600926273 | The rule that passes a height which is published and final held only for a follower's seal. These producers went solo at their deadline. | The rule moved into the one function that publishes, which removes a special case. |
+| 600895508 | A producer with an empty, old disk was up. It then learned of its lost votes, and stopped being up for 100 ms, which restarted its watchdog. | Only the recovery flag at the start counts. That stores one more boolean, in place of a condition that could change at any time. |
+
+Each seed passes with only its change. A seed with configuration changes costs 14 times as much, because its signatures are real.

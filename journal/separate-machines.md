@@ -1,7 +1,7 @@
 # Throughput on separate machines
 
 The target is 250,000 payments/s with p99 within 100 ms, with 20 million wallets on machines of at most 8 cores. **It is not met.**
-No run below has a p99 within 100 ms. Each is a single run of under a minute, so none shows a sustained rate.
+No run below has a p99 within 100 ms. Each is a single run, and the hosts' steal time differed between them, so no row isolates the gain of its change.
 
 ## Setting
 
@@ -57,17 +57,62 @@ The guess that enough verifiers and a lighter leader's loop would reach 250,000/
 
 ## Tried and removed
 
-Both are in the commit "Try background flushes for busy loops, and huge pages for the heap". Neither was compared alone in alternating runs, so neither stays.
+Both are in de14ae9. They were removed for lack of a comparison, and returned in the second series.
 
 | Change | Observation |
 | --- | --- |
 | A loop that is over 25% busy leaves its writes to the links' goroutines. | `Outbox.Flush`, 15% of the leader's loop in run 3, is no longer among its main costs in run 4. It adds a wake-up per link and step. |
 | `madvise(MADV_HUGEPAGE)` on 3 GiB of the Go heap's address range | From run 4 to run 5, the same ten gateways used 174 s of CPU instead of 202 s, and `decodeBatch` 21 s instead of 39 s. The sealers' loops did not gain (12.2 s against 11.7 s). Run 5 also reused memory that the machines had touched before, which may explain all of it. |
 
+## Second series
+
+Five verifiers, brokers of 3 cores and four generators; the rest as above. The hosts were quieter at first. Figures are p50 / p99 in ms of the first shard, ramp included. Each row adds to the one before.
+Runs c to e sent nothing to one gateway with much steal time. Before run f, that machine, another gateway's and one producer's were replaced; the new producer was no better.
+
+| Run | Change | Rate | Result |
+| --- | --- | --- | --- |
+| a | [Huge pages](heap.md) | 150,000/s | 48 / 231, with refusals at the end of a 4 s ramp |
+| b | The same | 250,000/s | Collapse after a stall of 125 ms; median block 184,294 |
+| c | Background flushes; a ramp of 12 s | 200,000/s | 48 / 141, no miss. The p99 of a second fell to 60 to 100 once the heaps had grown. |
+| d | Pages mapped ahead | 250,000/s | 69 / miss: two episodes of refusals, of 4 and 6 s |
+| e | Batches at most 5 ms apart, not 12; Submits 4, not 6 | 200,000/s | 35 / 134, no miss. The slow seconds were one producer's turns. |
+| f | The same | 250,000/s | 48 / 572. One gateway's loop was 60% busy and lagged. |
+| g | Answers encoded beside the gateway's loop; its slot index prefetched | 250,000/s | 65 / miss. That gateway's loop was 37% busy, but two others stayed 3 s behind. |
+| h | A gateway closes a gap | 250,000/s | 46 / miss. The generators fell 3 s behind after a burst of refusals. |
+| i | The generator's lock spins | 250,000/s | 46 / miss. It recovered from each burst, and most began in the slow producer's turns. |
+| j | A leader's standing queue counts against its fitness | 250,000/s, 54 s | 58 / 178, no miss; the worst shard had 60 / 226 |
+| k | The same | 150,000/s, 45 s | 39 / 155, no miss |
+| q | 7cc8fc2, on a new set of machines | 250,000/s, 150 s | About 95 / 250 per second for 90 s, then a collapse to the end. One generator had not finished its checks at the run's timeout. |
+
+At 250,000/s the leader's loop spent 1.8 µs per payment in `CutBatch`: execution and parking 0.6, `NewBatch` 0.5, prefetching 0.3, `GetChanges` 0.3. A typical gateway's loop was a third busy, mostly in cache misses.
+No role used more than half of its machine. What is left is the tail: a hot sender's payments pass through every gateway and verifier, so each waits for the slowest machine of the moment.
+
+### Three states that did not end
+
+| State | Cause | Change |
+| --- | --- | --- |
+| A gateway 3 s behind with an idle loop | A fetch moves 1 MiB per round trip, which is slower than the stream. The entries after the gap were dropped at 32 MiB, or every 0.4 s. Each fetched result also changed the source, which opened another gap. | A rooted tree keeps 256 MiB, and a source that is ahead of the result stays. |
+| All latencies rising together, with no refusal and idle cores | Taken for a queue in the cluster. The generator's scheduling lag showed otherwise, at 1.2 cores. Its `sync.Mutex` in starvation mode is the explanation that fits; no profile confirmed it. | The lock spins. The state did not recur. |
+| Over half of the payments refused or held, for a minute (run q) | **Not traced.** It began when two producers were unfit at once and several gateways were saving snapshots. Resends double the offered load, so the cluster recovers only if it serves more than the base rate under overload. | None |
+
+### Faults
+
+One run holds each fault in turn. The leader gets SIGSTOP and later SIGKILL, which is as silent as a power loss but keeps its page cache. Seconds are those of the first shard.
+
+| | 60,000/s, 556bf79 | 60,000/s | 60,000/s | 150,000/s, bfc4cf5 | 150,000/s |
+| --- | --- | --- | --- | --- | --- |
+| Leader stopped: p99 of that second, the next | 356, 55 | 317, 43 | 402, 66 | 507, 57 | 1,627 misses, 139 |
+| It votes after 60 s away | 6.0 s | 12.5 s | 5.9 s | 28.6 s | 15.9 s |
+| Starved producer: worst p99 from 2 s on | 65 | 135 | 67 | 1,084 misses, then 232 | Misses for 30 s |
+| Flapping disk: the same | Not run | 142 | 155 | Not run | Hidden by the row above |
+| Two return: finality | 7.7 s | 9.2 s | 12.7 s | 12.0 s | 16.1 s |
+
+Columns without a commit are 7cc8fc2. The 28.6 s were a snapshot that a busy producer served at 58 MB/s, for a reason that was not found; a start now prefers the replay.
+After two returned at 150,000/s, the generators' backlog was still causing misses when the runs ended, 13 and 4 s after finality resumed.
+After a power loss of all nodes, the gateways were ready in 1.9 s, and in 3.4 s after a SIGKILL that followed a run at 150,000/s. The guests' page caches were dropped both times, but the hosts' were not.
+
 ## Not tried
 
-- Raising the collector's headroom at once.
 - Parking without allocating an error, and formatting refusals lazily.
-- Moving Merkle accumulation (0.8 s of `CutBatch`'s 6.2 s) and `GetChanges` (1.1 s) off the leader's loop.
-- Moving the encoding of answers (17% of a gateway's loop) off that loop, and prefetching for `FindSlot` (13%).
-
+- Moving Merkle accumulation and `GetChanges` off the leader's loop.
+- A fetch with a window instead of one result per round trip.

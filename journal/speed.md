@@ -1,6 +1,6 @@
 # Speed after the baseline
 
-The baseline is `cac8b52`, tagged `baseline`: the first commit that did the main job. Unless a line says otherwise, runs are on an
+The baseline is `cac8b52`: the first commit that did the main job. Unless a line says otherwise, runs are on an
 idle 32-vCPU EPYC virtual machine, 3,000 payments/s, and are single runs of 10 to 15 s. Two runs of one build differed by up to 3 ms at
 p99, so **most differences below are within the noise**. Only the last comparison was alternated and repeated.
 

@@ -40,6 +40,7 @@ func TestAuditOfTheDevnet(t *testing.T) {
 		return errors.Join(cluster.changeKey("broker-3"), cluster.changeKey("producer-1"))
 	})
 	require.NoError(t, group.Wait())
+	require.NoError(t, runAudit("collect", "--shard", "1"))
 	require.NoError(t, runAudit("collect"))
 	// The record is complete, so the chain may now get other payments.
 	latePayments := cluster.sendPayments(t, 0, 1, 2, 3, 4, 5)

@@ -3,6 +3,7 @@ package check
 import (
 	"fmt"
 	"maps"
+	"math/bits"
 	"slices"
 	"strings"
 	"time"
@@ -43,7 +44,8 @@ var Names = []Name{
 	Preconfirmation, Finality, ProofAvailable, KeyChanges, VoidMarks, ChainIntegrity, Scrub, Accounts, SequenceReaders, PaymentReaders, Heartbeats,
 }
 
-const maxExampleCount = 8
+// After firstExampleCount violations, a check keeps examplesPerDoubling examples each time that their number doubles.
+const firstExampleCount, examplesPerDoubling = 32, 4
 
 // Result is the outcome of one check. With no cases, the run says nothing about that promise.
 type Result struct {
@@ -66,14 +68,16 @@ func newReport() *Report {
 	return report
 }
 
-// expect counts a case, and a violation unless isMet. describe runs only for the first violations.
+// expect counts a case, and a violation unless isMet. describe runs only for the examples.
 func (r *Report) expect(name Name, isMet bool, describe func() string) {
 	result := r.Results[name]
 	result.CaseCount++
 	if isMet {
 		return
 	}
-	if result.ViolationCount++; len(result.Examples) < maxExampleCount {
+	result.ViolationCount++
+	powerOfTwo := int64(1) << (bits.Len64(uint64(result.ViolationCount)) - 1)
+	if result.ViolationCount <= firstExampleCount || result.ViolationCount%(powerOfTwo/examplesPerDoubling) == 0 {
 		result.Examples = append(result.Examples, describe())
 	}
 }

@@ -29,6 +29,8 @@ const (
 	settledSampleCount = 500
 	maxMissingPayments = 200_000
 	probeConcurrency   = 64
+	// heightFile has the height up to which CollectShardBlocks has read its chunks.
+	heightFile = "height.json"
 )
 
 type collector struct {
@@ -38,22 +40,63 @@ type collector struct {
 	connections, producers []*connection
 }
 
-// CollectChain reads the final chain, its void marks, its configuration changes and a sample of accounts into directory/chain. It then asks for
-// the outcome of each accepted payment that the chain lacks, and for the proofs and receipts of a sample of the others.
-// It needs the records of all shards, and a cluster without faults or load. It replaces an earlier collection.
-func CollectChain(ctx context.Context, directory string) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
+// openCollector also returns the final height.
+func openCollector(ctx context.Context, directory string) (*collector, uint32, error) {
 	plan, err := record.ReadJSON[record.Plan](filepath.Join(directory, record.PlanFile))
 	if err != nil {
-		return err
+		return nil, 0, err
 	}
 	c := &collector{plan: plan, directory: directory}
 	c.producers = openConnections(ctx, plan.Cluster, plan.Cluster.ListIndexes(record.Producer), "")
 	c.connections = append(openConnections(ctx, plan.Cluster, plan.Cluster.ListIndexes(record.Gateway), ""), c.producers...)
 	head := c.connections[0].callWithRetries(ctx, collectTimeout, "eth_getBlockByNumber", `"latest",false`)
 	if head.err != nil {
-		return fmt.Errorf("read the newest final block: %w", head.err)
+		return nil, 0, fmt.Errorf("read the newest final block: %w", head.err)
+	}
+	return c, uint32(record.ParseQuantity(head.result, "number")), nil
+}
+
+// CollectShardBlocks reads one shard's part of the final blocks into directory/blocks-N, so that the load machines
+// share the longest step of CollectChain. Like that, it needs a cluster without faults.
+func CollectShardBlocks(ctx context.Context, directory string, shard int) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	c, height, err := openCollector(ctx, directory)
+	if err != nil {
+		return err
+	}
+	if shard < 0 || shard >= c.plan.ShardCount {
+		return fmt.Errorf("shard is %d, expected 0 to %d", shard, c.plan.ShardCount-1)
+	}
+	blocksDirectory := c.getBlocksDirectory(shard)
+	if c.writer, err = record.CreateWriter(blocksDirectory); err != nil {
+		return err
+	}
+	height -= height % chunkBlockCount
+	err = c.collectChunks(ctx, height, func(fromBlock uint32) bool { return c.getChunkShard(fromBlock) == shard })
+	if err := errors.Join(err, c.writer.Close()); err != nil {
+		return errors.Join(err, os.RemoveAll(blocksDirectory))
+	}
+	return record.WriteJSON(filepath.Join(blocksDirectory, heightFile), height)
+}
+
+func (c *collector) getBlocksDirectory(shard int) string {
+	return filepath.Join(c.directory, fmt.Sprintf("blocks-%d", shard))
+}
+
+func (c *collector) getChunkShard(fromBlock uint32) int {
+	return int(fromBlock/chunkBlockCount) % c.plan.ShardCount
+}
+
+// CollectChain reads the final chain, its void marks, its configuration changes and a sample of accounts into directory/chain. It then asks for
+// the outcome of each accepted payment that the chain lacks, and for the proofs and receipts of a sample of the others.
+// It needs the records of all shards, and a cluster without faults or load. It replaces an earlier collection.
+func CollectChain(ctx context.Context, directory string) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	c, height, err := openCollector(ctx, directory)
+	if err != nil {
+		return err
 	}
 	// The earlier collection is replaced only by a complete one, because its cluster may be gone.
 	temporaryDirectory, chainDirectory := filepath.Join(directory, "partial", "chain"), filepath.Join(directory, "chain")
@@ -63,7 +106,7 @@ func CollectChain(ctx context.Context, directory string) error {
 	if c.writer, err = record.CreateWriter(temporaryDirectory); err != nil {
 		return err
 	}
-	chain := record.Chain{Height: uint32(record.ParseQuantity(head.result, "number"))}
+	chain := record.Chain{Height: height}
 	err = errors.Join(c.collectBlocks(ctx, chain.Height), c.collectMarks(ctx, &chain), c.collectChanges(ctx, &chain), c.collectAccounts(ctx, &chain))
 	if err := errors.Join(err, c.writer.Close(), record.WriteJSON(filepath.Join(temporaryDirectory, record.ChainFile), chain)); err != nil {
 		return err
@@ -80,10 +123,24 @@ func CollectChain(ctx context.Context, directory string) error {
 
 func (c *collector) collectBlocks(ctx context.Context, height uint32) error {
 	c.recordBlock(ctx, record.Block{})
+	shardHeights := make([]uint32, c.plan.ShardCount)
+	for shard := range shardHeights {
+		if _, err := os.Stat(c.getBlocksDirectory(shard)); err == nil {
+			if shardHeights[shard], err = record.ReadJSON[uint32](filepath.Join(c.getBlocksDirectory(shard), heightFile)); err != nil {
+				return err
+			}
+		}
+	}
+	return c.collectChunks(ctx, height, func(fromBlock uint32) bool { return fromBlock > shardHeights[c.getChunkShard(fromBlock)] })
+}
+
+func (c *collector) collectChunks(ctx context.Context, height uint32, isSelected func(fromBlock uint32) bool) error {
 	var group errgroup.Group
 	group.SetLimit(min(runtime.GOMAXPROCS(0), len(c.connections)))
 	for fromBlock := uint32(1); fromBlock <= height; fromBlock += chunkBlockCount {
-		group.Go(func() error { return c.collectChunk(ctx, fromBlock, min(height, fromBlock+chunkBlockCount-1)) })
+		if isSelected(fromBlock) {
+			group.Go(func() error { return c.collectChunk(ctx, fromBlock, min(height, fromBlock+chunkBlockCount-1)) })
+		}
 	}
 	return group.Wait()
 }

@@ -29,6 +29,8 @@ type Options struct {
 	// MeanGap is the mean time between the starts of the random faults that are added to the episodes.
 	MeanGap time.Duration
 	Kinds   []Kind
+	// FixedFaults are part of the schedule, whatever their kinds. Their IDs must count from 1.
+	FixedFaults []Fault
 }
 
 type generator struct {
@@ -48,7 +50,7 @@ func Generate(cluster record.Cluster, options Options) []Fault {
 	g := &generator{
 		Options: options, cluster: cluster, random: rand.New(rand.NewPCG(options.Seed, 0)),
 		producers: cluster.ListNames(record.Producer), brokers: cluster.ListNames(record.Broker), gateways: cluster.ListNames(record.Gateway),
-		verifiers: cluster.ListNames(record.Verifier),
+		verifiers: cluster.ListNames(record.Verifier), faults: slices.Clone(options.FixedFaults),
 	}
 	g.addEpisodes(producerLossInterval, g.drawProducerLoss)
 	g.addEpisodes(corruptionInterval, g.drawCorruption)

@@ -160,3 +160,12 @@ func TestApplySkipsWhatTheGuardRefuses(t *testing.T) {
 		"apply kill skipped=false failed=false", "undo kill skipped=false failed=true", "apply wipe skipped=true failed=false", "apply pause skipped=true failed=false",
 	}, summaries)
 }
+
+func TestGenerateDrawsAroundFixedFaults(t *testing.T) {
+	fixedFaults := numberFaults(newFault(Replace, "p0", 40, 110), newFault(PowerLoss, "b0,b1,b2", 200, 210))
+	options := Options{Seed: 1, Duration: 5 * time.Minute, MeanGap: 5 * time.Second, Kinds: DevnetKinds, FixedFaults: fixedFaults}
+	faults := Generate(newCluster(), options)
+	assert.Subset(t, faults, fixedFaults)
+	assert.Greater(t, len(faults), len(fixedFaults))
+	assert.NoError(t, Validate(newCluster(), faults, options.Duration))
+}

@@ -26,12 +26,7 @@ func main() {
 	root := &cobra.Command{Use: "audit", Short: "Audit a Zanzibar cluster under load and faults", SilenceUsage: true}
 	directory := root.PersistentFlags().String("record", "audit-record", "the directory of the record")
 	root.AddCommand(newPlanCommand(directory), newRunCommand(directory), newApplyCommand(directory), newGuardCommand(directory), newCheckCommand(directory),
-		&cobra.Command{
-			Use: "collect", Short: "Read the final chain and the outcomes, after all shards have ended", Args: cobra.NoArgs,
-			RunE: func(command *cobra.Command, _ []string) error {
-				return drive.CollectChain(command.Context(), *directory)
-			},
-		},
+		newCollectCommand(directory),
 		&cobra.Command{
 			Use: "corrupt DATA_DIRECTORY", Short: "Damage the oldest stored data of a test node, for the fault corrupt_disk", Args: cobra.ExactArgs(1),
 			RunE: func(_ *cobra.Command, arguments []string) error { return schedule.CorruptData(arguments[0]) },
@@ -57,6 +52,7 @@ func newPlanCommand(directory *string) *cobra.Command {
 	startDelay := flags.Duration("start-in", 30*time.Second, "the time until the load starts")
 	meanGap := flags.Duration("fault-gap", 5*time.Second, "the mean time between random faults")
 	kindNames := flags.StringSlice("faults", []string{"devnet"}, "the kinds of faults, or devnet, all or none")
+	fixedPath := flags.String("fixed-faults", "", "a file in the shape of schedule.json, with faults around which the others are drawn")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		kinds, kindsError := parseKinds(*kindNames)
 		var nodesError, genesisError error
@@ -72,18 +68,32 @@ func newPlanCommand(directory *string) *cobra.Command {
 			len(plan.Cluster.ListNames(record.Gateway)) == 0 || len(plan.Genesis.ProducerKeys) == 0 {
 			return fmt.Errorf("%s must list a gateway, and every producer and broker of %s", *nodesPath, *genesisPath)
 		}
+		faults, err := readFixedFaults(*fixedPath, plan)
+		if err != nil {
+			return err
+		}
 		if err := os.Mkdir(*directory, 0o755); err != nil {
 			return err
 		}
-		faults := []schedule.Fault{}
 		if len(kinds) > 0 {
-			faults = schedule.Generate(plan.Cluster, schedule.Options{Seed: plan.Seed, Duration: plan.Duration, MeanGap: *meanGap, Kinds: kinds})
+			faults = schedule.Generate(plan.Cluster, schedule.Options{Seed: plan.Seed, Duration: plan.Duration, MeanGap: *meanGap, Kinds: kinds, FixedFaults: faults})
 		}
 		plan.StartAt = record.Now() + int64(*startDelay)
 		command.Printf("%d faults; the load starts at %s\n", len(faults), time.Unix(0, plan.StartAt).Format(time.RFC3339Nano))
 		return errors.Join(record.WriteJSON(filepath.Join(*directory, record.PlanFile), plan), record.WriteJSON(filepath.Join(*directory, scheduleFile), faults))
 	}
 	return command
+}
+
+func readFixedFaults(path string, plan record.Plan) ([]schedule.Fault, error) {
+	if path == "" {
+		return []schedule.Fault{}, nil
+	}
+	faults, err := record.ReadJSON[[]schedule.Fault](path)
+	for index := range faults {
+		faults[index].ID = index + 1
+	}
+	return faults, errors.Join(err, schedule.Validate(plan.Cluster, faults, plan.Duration))
 }
 
 func parseKinds(names []string) ([]schedule.Kind, error) {
@@ -157,6 +167,18 @@ func newGuardCommand(directory *string) *cobra.Command {
 			return errors.Join(err, schedule.Validate(plan.Cluster, faults, plan.Duration))
 		},
 	}
+}
+
+func newCollectCommand(directory *string) *cobra.Command {
+	command := &cobra.Command{Use: "collect", Short: "Read the final chain and the outcomes, after all shards have ended", Args: cobra.NoArgs}
+	shard := command.Flags().Int("shard", 0, "read only this shard's part of the blocks, which a later collect then skips")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		if command.Flags().Changed("shard") {
+			return drive.CollectShardBlocks(command.Context(), *directory, *shard)
+		}
+		return drive.CollectChain(command.Context(), *directory)
+	}
+	return command
 }
 
 func newCheckCommand(directory *string) *cobra.Command {

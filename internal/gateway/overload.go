@@ -23,6 +23,20 @@ type refusedNonces [refusedNonceCount]struct {
 	expiresAt monotime.Time
 }
 
+// getExpiry returns until when the successor of nonce is refused, or 0.
+func (r *refusedNonces) getExpiry(nonce uint64) monotime.Time {
+	if refused := r[nonce%refusedNonceCount]; refused.nonce == nonce {
+		return refused.expiresAt
+	}
+	return 0
+}
+
+func (r *refusedNonces) forgetNonce(nonce uint64) {
+	if refused := &r[nonce%refusedNonceCount]; refused.nonce == nonce {
+		refused.expiresAt = 0
+	}
+}
+
 // admissionControl refuses new payments while the producers are overloaded.
 //
 // Under heavy load the admissionWindow of the routes decides whether there is room, and otherwise the producers' reports do.
@@ -35,29 +49,64 @@ type admissionControl struct {
 	refusedNonces refusedNonces
 }
 
-// admitPayment counts a new payment against the window and returns true, or records its refusal and returns false.
+// Submit takes clients' payments.
+func (m *Machine) Submit(now monotime.Time, submissions ...*chainview.Submission) {
+	for first, end := 0, 1; first < len(submissions); end++ {
+		if end == len(submissions) || submissions[end].ResponseIndex != submissions[first].ResponseIndex {
+			m.submitGroup(now, submissions[first:end])
+			first = end
+		}
+	}
+}
+
+// submitGroup admits all new payments of one response, or none. A refusal that shared its response with an admitted
+// payment would stay hidden while that payment waits for an earlier nonce, which may be the refused one.
+func (m *Machine) submitGroup(now monotime.Time, group []*chainview.Submission) {
+	var refusal error
+	if !m.tracker.hasRoomForCall(nil) {
+		refusal = errTooManyInFlight
+	} else if !m.admission.admitGroup(now, group) {
+		refusal = errOverloaded
+	}
+	for _, submission := range group {
+		p, err := m.tracker.byHash[submission.Payment.Hash], error(nil)
+		if p != nil && !m.tracker.hasRoomForCall(p) {
+			err = errTooManyInFlight
+		} else if p == nil && refusal != nil {
+			if _, isSequenced := m.replica.FindSlot(submission.Payment.Hash); !isSequenced {
+				err = refusal
+			}
+		}
+		if err != nil {
+			m.tracker.completeCall(submission, chainview.PaymentRecord{}, err)
+		} else {
+			m.tracker.addCall(now, p, submission)
+		}
+	}
+}
+
+// admitGroup counts the payments against the window and returns true, or records their refusal and returns false.
 //
 // A payment that follows a refused one costs a signature check and then waits in vain for its nonce. So
 // the gateway refuses all payments while there is no room, and for successorWindow afterwards those
 // that continue a refused run of nonces. It does not know the senders, so it may also refuse another
 // sender's payment with such a nonce.
-func (a *admissionControl) admitPayment(now monotime.Time, payment *chain.Payment) bool {
-	previous, own := &a.refusedNonces[(payment.Nonce-1)%refusedNonceCount], &a.refusedNonces[payment.Nonce%refusedNonceCount]
+func (a *admissionControl) admitGroup(now monotime.Time, group []*chainview.Submission) bool {
 	expiresAt := now + successorWindow
 	if a.requestRoom(now) {
-		if now >= previous.expiresAt || previous.nonce != payment.Nonce-1 {
-			if own.nonce == payment.Nonce {
-				own.expiresAt = 0
-			}
-			a.routes.window.unsentCount++
-			return true
-		}
-		expiresAt = previous.expiresAt
+		expiresAt = a.refusedNonces.getExpiry(group[0].Payment.Nonce - 1)
 	}
-	if _, isSequenced := a.replica.FindSlot(payment.Hash); isSequenced {
+	if now >= expiresAt {
+		a.routes.window.unsentCount += uint64(len(group))
+		for _, submission := range group {
+			a.refusedNonces.forgetNonce(submission.Payment.Nonce)
+		}
 		return true
 	}
-	own.nonce, own.expiresAt = payment.Nonce, expiresAt
+	for _, submission := range group {
+		own := &a.refusedNonces[submission.Payment.Nonce%refusedNonceCount]
+		own.nonce, own.expiresAt = submission.Payment.Nonce, expiresAt
+	}
 	return false
 }
 

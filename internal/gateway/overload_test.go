@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"log/slog"
+	"slices"
 	"testing"
 	"time"
 
@@ -51,24 +52,50 @@ func TestOverloadIsRefusedAtTheGateway(t *testing.T) {
 	}
 }
 
+// newGroup returns submissions that share one response.
+func newGroup(responseIndex int, nonces ...uint64) (group []*chainview.Submission) {
+	for _, nonce := range nonces {
+		payment := &chain.Payment{Hash: common.Hash{byte(responseIndex), byte(nonce)}, Nonce: nonce}
+		group = append(group, &chainview.Submission{Payment: payment, Timeout: time.Second, ResponseIndex: responseIndex})
+	}
+	return group
+}
+
+func TestPaymentsOfOneResponseAreAdmittedOrRefusedTogether(t *testing.T) {
+	machine, now := newProbedMachine([3]bool{}), monotime.Origin
+	routes := machine.admission.routes
+	routes.extendProbing(now, time.Second)
+	routes.startRound(now)
+	routes.observeAnswer(now, &wire.RouteProbe{Checker: wire.Producer(0), Round: routes.round})
+	routes.window.windowCount, routes.window.limitedUntil = 2, now+limitDuration
+
+	admitted, refused := newGroup(0, 10, 11, 12), newGroup(1, 20, 30)
+	machine.Submit(now, slices.Concat(admitted, refused)...)
+	require.Equal(t, []Completion{{Submission: refused[0], Error: errOverloaded}, {Submission: refused[1], Error: errOverloaded}}, machine.TakeCompletions())
+
+	routes.window.windowCount = 100
+	machine.Submit(now, newGroup(2, 5, 21)...)
+	require.Empty(t, machine.TakeCompletions(), "nonce 21 continues a refused one, but shares its response")
+}
+
 func TestSuccessorsOfARefusedPaymentAreRefusedUntilItReturns(t *testing.T) {
 	machine, now := newProbedMachine([3]bool{0: true}), monotime.Origin
-	require.False(t, machine.admission.admitPayment(now, &chain.Payment{Nonce: 70}))
+	require.False(t, machine.admission.admitGroup(now, newGroup(0, 70)))
 	machine.upstream.producers[0].isOverloaded = false
-	require.False(t, machine.admission.admitPayment(now, &chain.Payment{Nonce: 71}))
-	require.True(t, machine.admission.admitPayment(now, &chain.Payment{Nonce: 5}))
-	require.True(t, machine.admission.admitPayment(now+successorWindow, &chain.Payment{Nonce: 72}))
+	require.False(t, machine.admission.admitGroup(now, newGroup(0, 71)))
+	require.True(t, machine.admission.admitGroup(now, newGroup(0, 5)))
+	require.True(t, machine.admission.admitGroup(now+successorWindow, newGroup(0, 72)))
 	for nonce := uint64(70); nonce <= 72; nonce++ {
-		require.True(t, machine.admission.admitPayment(now, &chain.Payment{Nonce: nonce}))
+		require.True(t, machine.admission.admitGroup(now, newGroup(0, nonce)))
 	}
 }
 
 func TestRunOfRefusalsEndsOneWindowAfterTheOverload(t *testing.T) {
 	machine, start := newProbedMachine([3]bool{0: true}), monotime.Origin
-	require.False(t, machine.admission.admitPayment(start, &chain.Payment{Nonce: 0}))
+	require.False(t, machine.admission.admitGroup(start, newGroup(0, 0)))
 	machine.upstream.producers[0].isOverloaded = false
 	for nonce := range uint64(10) {
 		elapsed := time.Duration(nonce) * successorWindow / 4
-		require.Equal(t, elapsed >= successorWindow, machine.admission.admitPayment(start+elapsed, &chain.Payment{Nonce: nonce + 1}), "after %s", elapsed)
+		require.Equal(t, elapsed >= successorWindow, machine.admission.admitGroup(start+elapsed, newGroup(0, nonce+1)), "after %s", elapsed)
 	}
 }

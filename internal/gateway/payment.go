@@ -160,19 +160,6 @@ func (m *Machine) TakeCompletions() []Completion {
 	return completions
 }
 
-// Submit takes a client's payment.
-func (m *Machine) Submit(now monotime.Time, submission *chainview.Submission) {
-	p := m.tracker.byHash[submission.Payment.Hash]
-	switch {
-	case !m.tracker.hasRoomForCall(p):
-		m.tracker.completeCall(submission, chainview.PaymentRecord{}, errTooManyInFlight)
-	case p == nil && !m.admission.admitPayment(now, submission.Payment):
-		m.tracker.completeCall(submission, chainview.PaymentRecord{}, errOverloaded)
-	default:
-		m.tracker.addCall(now, p, submission)
-	}
-}
-
 // hasRoomForCall reports whether the bounds allow another call for p, which is nil for a payment that is not tracked.
 func (t *tracker) hasRoomForCall(p *payment) bool {
 	if p == nil {

@@ -155,9 +155,7 @@ func (f *follower) step() monotime.Time {
 		f.machine.HandleMessage(now, item.from, item.message)
 	}
 	for _, submissions := range submitted {
-		for _, submission := range submissions {
-			f.machine.Submit(now, submission)
-		}
+		f.machine.Submit(now, submissions...)
 	}
 	wakeAt := f.machine.Step(now)
 	// The view goes first, so that a reader who has seen a proof also sees the view that it proves.

@@ -42,6 +42,9 @@ func (c *Call) ArrivalTime() time.Time { return c.exchange.arrivalTime }
 // ConnectionID identifies the call's connection within the server.
 func (c *Call) ConnectionID() uint64 { return c.exchange.session.connectionID }
 
+// SharesResponse reports whether other is in the same batch, so that neither is answered before both have finished.
+func (c *Call) SharesResponse(other *Call) bool { return c.exchange == other.exchange }
+
 // Stage returns how long the handler may block.
 func (c *Call) Stage() Stage { return c.stage }
 

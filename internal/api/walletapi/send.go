@@ -29,8 +29,12 @@ type sendCall struct {
 
 func (a *api) submitPayments(calls []*jsonrpc.Call) {
 	submissions := make([]*chainview.Submission, 0, len(calls))
-	for _, call := range calls {
-		send := &sendCall{api: a, call: call}
+	responseIndex := 0
+	for index, call := range calls {
+		if index > 0 && !call.SharesResponse(calls[index-1]) {
+			responseIndex++
+		}
+		send := &sendCall{api: a, call: call, submission: chainview.Submission{ResponseIndex: responseIndex}}
 		if err := send.parse(); err != nil {
 			call.Finish(nil, err)
 			continue

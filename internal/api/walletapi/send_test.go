@@ -1,6 +1,7 @@
 package walletapi
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -10,6 +11,8 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/rpc"
+	"github.com/gobwas/ws"
+	"github.com/gobwas/ws/wsutil"
 	"github.com/stretchr/testify/require"
 	"github.com/tidwall/gjson"
 
@@ -48,6 +51,28 @@ func TestSendResults(t *testing.T) {
 	submission, _, err = node.send(node.dial("/provisional"), record, nil, methodSendSync, raw)
 	require.NoError(t, err)
 	require.Equal(t, chainview.GoalSealed, submission.Goal)
+}
+
+func TestResponseIndexSeparatesMessagesThatArriveTogether(t *testing.T) {
+	node := startTestNode(t)
+	call := fmt.Sprintf(`{"jsonrpc":"2.0","id":1,"method":%q,"params":["%#x"]}`, methodSend, node.addPayment().Raw)
+	var frames bytes.Buffer
+	for _, message := range []string{"[" + call + "," + call + "]", call, call} {
+		require.NoError(t, wsutil.WriteClientText(&frames, []byte(message)))
+	}
+	connection, _, _, err := ws.Dial(t.Context(), "ws://"+node.address)
+	require.NoError(t, err)
+	defer connection.Close()
+	_, err = frames.WriteTo(connection)
+	require.NoError(t, err)
+
+	var indexes []int
+	for range 4 {
+		submission := <-node.submissions
+		submission.Done(chainview.PaymentRecord{}, nil)
+		indexes = append(indexes, submission.ResponseIndex)
+	}
+	require.Equal(t, []int{0, 0, 1, 2}, indexes)
 }
 
 func TestSendErrors(t *testing.T) {

@@ -87,6 +87,8 @@ type Submission struct {
 	Payment *chain.Payment
 	Goal    Goal
 	Timeout time.Duration
+	// ResponseIndex is equal in consecutive arguments of one Submit whose outcomes reach the client together.
+	ResponseIndex int
 	// Done is called exactly once, possibly before Submit returns and possibly on the node's event
 	// loop. It must neither block nor call the Backend. The error is an *InvalidPaymentError, or wraps
 	// ErrUnavailable, ErrOutcomeUnknown or ErrNotConfirmed.

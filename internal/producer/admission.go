@@ -109,18 +109,23 @@ func (m *Machine) cutEntries(now monotime.Time) {
 func (m *Machine) sendRefusals(now monotime.Time) {
 	refused := m.sequencer.TakeRefused(now)
 	m.counters.RefusalCount += uint64(len(refused))
-	for len(refused) > 0 {
-		first := refused[0].Request
-		message := &wire.Refusals{Origin: first.Origin}
-		origin := m.clients.get(first.Origin)
-		for ; len(refused) > 0 && refused[0].Request.Origin == first.Origin && len(message.Refusals) < maxRefusalsPerMessage; refused = refused[1:] {
-			message.Refusals = append(message.Refusals, refused[0].Refusal)
-			origin.await(refused[0].Refusal.At.Sequence, true)
+	var messages []*wire.Refusals
+	var addresses []wire.Address
+	byOrigin := map[wire.NodeID]*wire.Refusals{}
+	for _, item := range refused {
+		origin, message := m.clients.get(item.Request.Origin), byOrigin[item.Request.Origin]
+		if message == nil || len(message.Refusals) == maxRefusalsPerMessage {
+			address := item.Request.ReplyTo
+			if origin.isReachable(now, m.genesis) {
+				address = origin.address
+			}
+			message = &wire.Refusals{Origin: item.Request.Origin}
+			byOrigin[message.Origin], messages, addresses = message, append(messages, message), append(addresses, address)
 		}
-		if origin.isReachable(now, m.genesis) {
-			m.environment.Send(origin.address, message)
-		} else {
-			m.environment.Send(first.ReplyTo, message)
-		}
+		message.Refusals = append(message.Refusals, item.Refusal)
+		origin.await(item.Refusal.At.Sequence, true)
+	}
+	for index, message := range messages {
+		m.environment.Send(addresses[index], message)
 	}
 }

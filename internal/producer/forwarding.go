@@ -1,6 +1,7 @@
 package producer
 
 import (
+	"slices"
 	"time"
 
 	"github.com/zamora-pay/zanzibar/internal/base/monotime"
@@ -28,6 +29,11 @@ type forwarding struct {
 	isLossPending bool
 }
 
+type pendingSubmit struct {
+	submit    *wire.Submit
+	byteCount int
+}
+
 // forwardRequests passes a follower's requests toward the leader. They stay queued while there is none.
 func (m *Machine) forwardRequests(now monotime.Time) {
 	_, nextHop := m.rotation.GetLeader(now)
@@ -35,9 +41,9 @@ func (m *Machine) forwardRequests(now monotime.Time) {
 		m.delegateRequests(now)
 		return
 	}
-	var submit *wire.Submit
-	byteCount, sentBytes := 0, 0
-	for sentBytes < maxForwardBytesPerStep {
+	// Consecutive nonces of a sender may all have different origins, so each origin has a Submit of its own.
+	var pending []pendingSubmit
+	for sentBytes := 0; sentBytes < maxForwardBytesPerStep; {
 		request := m.sequencer.TakeForForwarding(now)
 		if request == nil {
 			break
@@ -46,19 +52,18 @@ func (m *Machine) forwardRequests(now monotime.Time) {
 			m.sequencer.RefuseUnavailable(request, "the producers disagree about the leader")
 			continue
 		}
-		if submit != nil && (submit.Origin != request.Origin || submit.ForwardCount != request.ForwardCount+1 || byteCount >= maxForwardBytes) {
-			m.environment.Send(getPeerAddress(nextHop), submit)
-			submit, byteCount, sentBytes = nil, 0, sentBytes+byteCount
+		index := slices.IndexFunc(pending, func(p pendingSubmit) bool {
+			return p.submit.Origin == request.Origin && p.submit.ForwardCount == request.ForwardCount+1 && p.byteCount < maxForwardBytes
+		})
+		if index < 0 {
+			index, pending = len(pending), append(pending, pendingSubmit{submit: &wire.Submit{Origin: request.Origin, ForwardCount: request.ForwardCount + 1}})
 		}
-		if submit == nil {
-			submit = &wire.Submit{Origin: request.Origin, ForwardCount: request.ForwardCount + 1}
-		}
-		submission := request.Submission
+		p, submission := &pending[index], request.Submission
 		submission.MaxWait = monotime.ToMicroseconds(request.GetDeadline() - now)
-		submit.Payments, byteCount = append(submit.Payments, submission), byteCount+len(submission.Raw)
+		p.submit.Payments, p.byteCount, sentBytes = append(p.submit.Payments, submission), p.byteCount+len(submission.Raw), sentBytes+len(submission.Raw)
 	}
-	if submit != nil {
-		m.environment.Send(getPeerAddress(nextHop), submit)
+	for _, p := range pending {
+		m.environment.Send(getPeerAddress(nextHop), p.submit)
 		m.forwarding.sentAt[nextHop] = now
 	}
 }

@@ -1,8 +1,6 @@
 package sequencer
 
 import (
-	"bytes"
-	"cmp"
 	"slices"
 	"sort"
 	"time"
@@ -40,13 +38,18 @@ type parkedSender struct {
 	activeAt monotime.Time
 }
 
-// add reports false if a bound is reached.
-func (p *parking) add(request *Request) bool {
+// add parks request. At a bound it removes and returns the sender's request with the highest nonce, which may be request:
+// a full table that refused lower nonces could never execute what it holds.
+func (p *parking) add(request *Request) (evicted *Request) {
 	parked := p.bySender[request.Sender]
 	requests := parked.requests
 	if p.byteCount >= maxParkedBytes || len(requests) >= maxParkedPerSender ||
 		request.isUnknownSender && p.unknownBytes >= maxParkedUnknownBytes {
-		return false
+		if len(requests) == 0 || requests[len(requests)-1].Payment.Nonce <= request.Payment.Nonce || request.isLarge() {
+			return request
+		}
+		evicted, requests = requests[len(requests)-1], requests[:len(requests)-1]
+		p.account(evicted, -1)
 	}
 	index := sort.Search(len(requests), func(index int) bool { return requests[index].Payment.Nonce > request.Payment.Nonce })
 	if index == 0 || requests[index-1].Payment.Nonce != request.Payment.Nonce {
@@ -58,7 +61,7 @@ func (p *parking) add(request *Request) bool {
 	parked.requests = slices.Insert(requests, index, request)
 	p.bySender[request.Sender] = parked
 	p.account(request, 1)
-	return true
+	return evicted
 }
 
 func (p *parking) account(request *Request, sign int) {
@@ -137,8 +140,9 @@ func (p *parking) resumeExpired(now monotime.Time, destination *inbox) {
 
 // resumeMatching moves all requests that match into the inbox, in a deterministic order.
 func (p *parking) resumeMatching(now monotime.Time, destination *inbox, matches func(*Request, parkedSender) bool) {
-	var matched []*Request
+	var groups [][]*Request
 	for sender, parked := range p.bySender {
+		var matched []*Request
 		parked.requests = slices.DeleteFunc(parked.requests, func(request *Request) bool {
 			isMatch := matches(request, parked)
 			if isMatch {
@@ -146,13 +150,12 @@ func (p *parking) resumeMatching(now monotime.Time, destination *inbox, matches 
 			}
 			return isMatch
 		})
-		p.store(sender, parked)
+		if p.store(sender, parked); len(matched) > 0 {
+			groups = append(groups, matched)
+		}
 	}
-	// The requests of one sender are already in order, and the sort is stable.
-	slices.SortStableFunc(matched, func(first, second *Request) int {
-		return cmp.Or(bytes.Compare(first.Sender[:], second.Sender[:]), cmp.Compare(first.Payment.Nonce, second.Payment.Nonce))
-	})
-	for _, request := range matched {
+	slices.SortFunc(groups, func(first, second []*Request) int { return first[0].Sender.Cmp(second[0].Sender) })
+	for _, request := range slices.Concat(groups...) {
 		p.resume(now, request, destination)
 	}
 }

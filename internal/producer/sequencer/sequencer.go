@@ -30,6 +30,10 @@ const (
 	maxRootBacklogCount = 16384
 	// overloadRequestCount is the number of queued small payments from which a leader is overloaded.
 	overloadRequestCount = 24576
+	// A former leader passes on one parked request per resumedForwardSpacing, and saves up resumedForwardBurst, which is the longest
+	// time between its steps. A full parking table at once would delay the votes on that link, and overflow the successor's queue.
+	resumedForwardSpacing = 4 * time.Microsecond
+	resumedForwardBurst   = 25 * time.Millisecond
 )
 
 // RootBuilder computes the roots of the open block. See package commitment.
@@ -65,6 +69,8 @@ type Sequencer struct {
 	largeSequence uint64
 	isLargeHeld   bool
 	parking       parking
+	// resumedForwardAt is the virtual time of the token bucket for forwarding requests that were parked.
+	resumedForwardAt monotime.Time
 	// rejections holds requests whose RejectIf matched, and voids the void notices, until CutNotices.
 	rejections []*Request
 	voids      []chain.Notice
@@ -146,9 +152,12 @@ func (s *Sequencer) StepDown(now monotime.Time) {
 
 // TakeForForwarding removes and returns the next request that a follower may pass on, or nil.
 func (s *Sequencer) TakeForForwarding(now monotime.Time) *Request {
-	request := s.inbox.take(now, func(*Request) bool { return true })
-	if request != nil {
-		s.inbox.charge(now, request)
+	request := s.inbox.take(now, func(request *Request) bool { return request.resumedAt == 0 || now >= s.resumedForwardAt })
+	if request == nil {
+		return nil
+	}
+	if s.inbox.charge(now, request); request.resumedAt != 0 {
+		s.resumedForwardAt = max(s.resumedForwardAt, now-resumedForwardBurst) + resumedForwardSpacing
 	}
 	return request
 }
@@ -272,8 +281,8 @@ func (s *Sequencer) execute(now monotime.Time, request *Request) bool {
 	request.lacksFunds = code == wire.RefusalInsufficientFunds
 	if (code == wire.RefusalNonceTooHigh || request.lacksFunds) && now < request.getParkingDeadline(s.parking.bySender[request.Sender].activeAt) {
 		request.isUnknownSender = cause.ExpectedNonce == 0 && cause.Balance.IsZero()
-		if !s.parking.add(request) {
-			s.RefuseUnavailable(request, "too many payments wait for an earlier nonce or for funds")
+		if evicted := s.parking.add(request); evicted != nil {
+			s.RefuseUnavailable(evicted, "too many payments wait for an earlier nonce or for funds")
 		}
 		return false
 	}

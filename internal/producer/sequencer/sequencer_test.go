@@ -151,6 +151,51 @@ func TestFullParkingGivesNoValidationError(t *testing.T) {
 	}
 }
 
+// parkTransfers parks the nonces from 1 to count of one sender, and returns the hash of the last.
+func (l *leader) parkTransfers(t *testing.T, count int) (last common.Hash) {
+	template := *l.network.SignPayment(0, 1, common.Address{1}, 1, nil)
+	for index := range count {
+		payment := template
+		payment.Nonce, payment.Hash = uint64(index)+1, common.Hash{byte(index), byte(index >> 8)}
+		last = l.submit(&payment, 0)
+		l.requireBatch(t)
+	}
+	return last
+}
+
+func TestFullParkingEvictsTheHighestNonce(t *testing.T) {
+	l := newLeader()
+	highest := l.parkTransfers(t, maxParkedPerSender)
+	l.submitTransfer(0, 2, 0)
+	l.requireBatch(t)
+	if refused := l.TakeRefused(l.now); len(refused) != 1 || refused[0].Refusal.Hash != highest || refused[0].Refusal.Code != wire.RefusalUnavailable {
+		t.Fatalf("the refusals are %+v, expected only %x as unavailable", refused, highest)
+	}
+}
+
+func TestParkedRequestsAreForwardedGraduallyAndDelayNoNewOne(t *testing.T) {
+	l := newLeader()
+	l.parkTransfers(t, maxParkedPerSender)
+	l.StepDown(l.now)
+	arrival, forwardedCount := l.submitTransfer(1, 0, 0), 0
+	var last common.Hash
+	takeAll := func() {
+		for request := l.TakeForForwarding(l.now); request != nil; request = l.TakeForForwarding(l.now) {
+			last, forwardedCount = request.Payment.Hash, forwardedCount+1
+		}
+	}
+	if takeAll(); last != arrival || forwardedCount > maxParkedPerSender/2 {
+		t.Fatalf("the first step forwarded %d requests up to %x, expected under half of the table and then %x", forwardedCount, last, arrival)
+	}
+	for range 2 {
+		l.now += resumedForwardBurst
+		takeAll()
+	}
+	if forwardedCount != maxParkedPerSender+1 {
+		t.Fatalf("three steps forwarded %d requests, expected %d", forwardedCount, maxParkedPerSender+1)
+	}
+}
+
 func TestLargePaymentsFitTheRecordLimitAndDoNotDelaySmallOnes(t *testing.T) {
 	const largeCount = 64
 	l := newLeader()

@@ -180,14 +180,9 @@ func (w *admissionWindow) isSurging() bool { return w.surgeCount >= surgeRoundCo
 
 func (w *admissionWindow) isLimiting(now monotime.Time) bool { return now < w.limitedUntil }
 
-func (w *admissionWindow) countWaiting() uint64 { return w.sentCount + w.unsentCount - w.passedCount }
-
-// hasPriorityRoom reports whether a payment that others wait for may exceed the window.
-func (w *admissionWindow) hasPriorityRoom() bool { return w.countWaiting() < 2*w.windowCount }
-
 // tryAdmit reports whether the window has room for one more payment. A refusal keeps the window in force.
 func (w *admissionWindow) tryAdmit(now monotime.Time) bool {
-	if !w.isLimiting(now) || w.countWaiting() < w.windowCount {
+	if !w.isLimiting(now) || w.sentCount+w.unsentCount-w.passedCount < w.windowCount {
 		return true
 	}
 	w.limitedUntil = now + limitDuration

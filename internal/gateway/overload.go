@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/zamora-pay/zanzibar/internal/base/monotime"
@@ -92,15 +91,12 @@ func (m *Machine) submitGroup(now monotime.Time, group []*chainview.Submission) 
 // the gateway refuses all payments while there is no room, and for successorWindow afterwards those
 // that continue a refused run of nonces. It does not know the senders, so it may also refuse another
 // sender's payment with such a nonce.
-//
-// That cannot stop the successors that a sender gives to other gateways. So the leader reports the nonces that
-// they wait for, and a payment with such a nonce may use a second window.
 func (a *admissionControl) admitGroup(now monotime.Time, group []*chainview.Submission) bool {
 	expiresAt := now + successorWindow
 	if a.requestRoom(now) {
 		expiresAt = a.refusedNonces.getExpiry(group[0].Payment.Nonce - 1)
 	}
-	if now >= expiresAt || a.routes.isMeasuring(now) && a.routes.window.hasPriorityRoom() && a.upstream.isFillingGap(now, group) {
+	if now >= expiresAt {
 		a.routes.window.unsentCount += uint64(len(group))
 		for _, submission := range group {
 			a.refusedNonces.forgetNonce(submission.Payment.Nonce)
@@ -120,19 +116,6 @@ func (a *admissionControl) requestRoom(now monotime.Time) bool {
 		return a.routes.window.tryAdmit(now)
 	}
 	return !a.upstream.isOverloaded(now)
-}
-
-// isFillingGap reports whether a nonce of group lies in a gap that a producer in reach has reported.
-func (u *upstream) isFillingGap(now monotime.Time, group []*chainview.Submission) bool {
-	for index := range uint8(chain.ProducerCount) {
-		for _, gap := range u.producers[index].nonceGaps {
-			isInGap := func(s *chainview.Submission) bool { return gap.First <= s.Payment.Nonce && s.Payment.Nonce < gap.End }
-			if slices.ContainsFunc(group, isInGap) && u.isReachable(now, index) {
-				return true
-			}
-		}
-	}
-	return false
 }
 
 // isOverloaded reports whether the leader is overloaded, or both followers, which share its signature checks.

@@ -34,7 +34,6 @@ type producerLink struct {
 	leader                     uint8
 	isOverloaded, isDelegating bool
 	holder                     holderTracker
-	nonceGaps                  []wire.NonceGap
 }
 
 type brokerLink struct {
@@ -235,7 +234,7 @@ func (u *upstream) handleProducerReport(now monotime.Time, from wire.Address, re
 		}
 		link.forwardingLossCount = report.ForwardingLossCount
 		link.reportedAt, link.incarnation, link.leader, link.isOverloaded = now, report.Incarnation, report.Leader, report.Overloaded
-		link.periodExtension, link.nonceGaps = 0, report.NonceGaps
+		link.periodExtension = 0
 		u.recordProbeAnswer(now, sentAt, &link.probeTimer)
 		u.observeDelegation(link, report.Delegating)
 		link.holder.observeReport(storageReport{report.Stored, sentAt})

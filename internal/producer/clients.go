@@ -158,7 +158,7 @@ func (m *Machine) answerProbes(now monotime.Time) {
 			Nonce: probe.Nonce, Origin: probe.Origin, Producer: m.index, Incarnation: m.rotation.Incarnation(),
 			Confirmed: isConfirmed, Leader: leader, Heartbeat: heartbeat, Final: m.rotation.KnownFinal(), Overloaded: isOverloaded,
 			Provisional: m.rotation.GetProvisionalSeal(now), Delegating: probe.from.Node == wire.Producer(m.index) && m.findDelegate(now) != nil,
-			ForwardingLossCount: m.forwarding.lossCount, Stored: m.describeStoredBatches(), NonceGaps: m.sequencer.ListNonceGaps(now),
+			ForwardingLossCount: m.forwarding.lossCount, Stored: m.describeStoredBatches(),
 		})
 		return true
 	})

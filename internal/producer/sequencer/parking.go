@@ -34,15 +34,13 @@ type parking struct {
 type parkedSender struct {
 	// requests ascend by nonce.
 	requests []*Request
-	// nextNonce is the sender's nonce in the ledger.
-	nextNonce uint64
 	// activeAt is when a payment of the sender last executed, or arrived with a nonce that requests lacked.
 	activeAt monotime.Time
 }
 
 // add parks request. At a bound it removes and returns the sender's request with the highest nonce, which may be request:
 // a full table that refused lower nonces could never execute what it holds.
-func (p *parking) add(request *Request, nextNonce uint64) (evicted *Request) {
+func (p *parking) add(request *Request) (evicted *Request) {
 	parked := p.bySender[request.Sender]
 	requests := parked.requests
 	if p.byteCount >= maxParkedBytes || len(requests) >= maxParkedPerSender ||
@@ -60,7 +58,7 @@ func (p *parking) add(request *Request, nextNonce uint64) (evicted *Request) {
 	if deadline := request.getParkingDeadline(parked.activeAt); len(p.bySender) == 0 || deadline < p.nextDeadline {
 		p.nextDeadline = deadline
 	}
-	parked.requests, parked.nextNonce = slices.Insert(requests, index, request), nextNonce
+	parked.requests = slices.Insert(requests, index, request)
 	p.bySender[request.Sender] = parked
 	p.account(request, 1)
 	return evicted
@@ -91,7 +89,7 @@ func (p *parking) resumeWhile(now monotime.Time, sender common.Address, destinat
 // resumeSuccessors records that the payment of sender with nonce has executed.
 func (p *parking) resumeSuccessors(now monotime.Time, sender common.Address, nonce uint64, destination *inbox) {
 	if parked, isParked := p.bySender[sender]; isParked {
-		parked.activeAt, parked.nextNonce = now, nonce+1
+		parked.activeAt = now
 		p.bySender[sender] = parked
 		p.resumeWhile(now, sender, destination, func(request *Request) bool { return request.Payment.Nonce <= nonce+1 })
 	}

@@ -71,9 +71,6 @@ type Sequencer struct {
 	parking       parking
 	// resumedForwardAt is the virtual time of the token bucket for forwarding requests that were parked.
 	resumedForwardAt monotime.Time
-	// gaps is the result of ListNonceGaps at gapsListedAt.
-	gaps         []wire.NonceGap
-	gapsListedAt monotime.Time
 	// rejections holds requests whose RejectIf matched, and voids the void notices, until CutNotices.
 	rejections []*Request
 	voids      []chain.Notice
@@ -284,7 +281,7 @@ func (s *Sequencer) execute(now monotime.Time, request *Request) bool {
 	request.lacksFunds = code == wire.RefusalInsufficientFunds
 	if (code == wire.RefusalNonceTooHigh || request.lacksFunds) && now < request.getParkingDeadline(s.parking.bySender[request.Sender].activeAt) {
 		request.isUnknownSender = cause.ExpectedNonce == 0 && cause.Balance.IsZero()
-		if evicted := s.parking.add(request, cause.ExpectedNonce); evicted != nil {
+		if evicted := s.parking.add(request); evicted != nil {
 			s.RefuseUnavailable(evicted, "too many payments wait for an earlier nonce or for funds")
 		}
 		return false

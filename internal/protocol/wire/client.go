@@ -66,13 +66,6 @@ type ProducerReport struct {
 	// The gateways then submit theirs again.
 	ForwardingLossCount uint64        `rlp:"optional"`
 	Stored              StoredBatches `rlp:"optional"`
-	// NonceGaps holds a range for each of the senders with the most payments that wait at this leader for an earlier nonce.
-	NonceGaps []NonceGap `rlp:"optional"`
-}
-
-// NonceGap runs from a sender's next nonce to its highest waiting one. A payment in it may let waiting ones execute.
-type NonceGap struct {
-	First, End uint64
 }
 
 // StoredBatches describes every payment that a producer has stored. Unless IsForked is set, each of them

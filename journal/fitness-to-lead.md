@@ -76,7 +76,7 @@ With the leader paused twice in one run each, the old build refused 9,889 paymen
 
 After a burst of refusals, several runs confirmed at most 15% of the load for 2 to 3 s, with almost no further refusal, and then stayed overloaded. The cause was not traced.
 
-The load generator's lock and a gateway's gap explain [two such states](separate-machines.md#three-states-that-did-not-end).
+The load generator's lock and a gateway's gap explain [two such states](separate-machines.md#three-states-that-did-not-end). Refusals that [a batch hid](overload.md#senders-that-use-every-gateway) give exactly this pattern.
 
 ## A leader that is slower than its load
 

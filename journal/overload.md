@@ -105,6 +105,40 @@ The guess that a refusal is cheap was wrong. The vCPU refused 100,000 to 125,000
 flat: 19% JSON, 20% hex, RLP and the hash, 7% sampled signatures, 6% encoding the error, 7% the collector. Refusing before the payment is decoded would save about a third. Serving 90% at
 twice the capacity needs a refusal at a tenth of the cost. Not reading the socket serves the whole capacity, so the change was removed. A gateway with many cores, whose loop alone is the bottleneck, was not measured.
 
+## Senders that use every gateway
+
+`bench --batch 20` sends each JSON-RPC batch to the next gateway, so a busy sender's nonces pass through all twelve. With it, one second of overload collapsed the cluster for as long as the load
+lasted. Without it, the cluster recovered in 4 s. The runs below had 20 nodes and 2 million wallets on one 32-vCPU AMD EPYC over loopback, beside a simulator sweep at idle priority, which left a capacity near 110,000/s.
+
+**The cause was a deadlock with the client.** A batch has one response. The gateway refused some of its payments and admitted others, which then waited at the leader for a refused nonce. So the client learned of
+the refusal only when that wait ended, after 2 to 6 s, and had sent more successors meanwhile. The parking table filled, and then refused the very payments that would have closed its gaps. Each handover passed on
+160,000 requests, mostly one per message, in steps of 100 ms and more, which caused takeovers and resends. The first guess, a limit on a connection's calls in flight, was wrong: there is none.
+
+Now a gateway decides once per response. Three alternating runs at 70,000/s, with 1 s at 238,000/s from second 5, and 0 to 9 core-seconds of steal time:
+
+| Build | Confirmed in second 18 | Still waiting at the end | Refusal p99, one shard |
+| --- | --- | --- | --- |
+| Before | 5,000, 6,000, 15,000 | 898,000, 803,000, 832,000 | 2.4, 5.8, 5.7 s |
+| The first two rows below | 94,000, 91,000, 74,000 | 16,000, 2,000, 1,000 | 63, 75, 103 ms |
+
+A harder case keeps 250,000 calls a second coming until the clients' backlog is gone: 50,000/s, 3 s at five times that, and `--resend-budget 4`. **It is not solved.** Each row is one run and adds to the one before.
+
+| Change | Mean confirmed/s, seconds 6 to 20 | Verdict |
+| --- | --- | --- |
+| One decision per response | 20,000 | Kept. Alone, it ended the collapse after a surge of 1 s, in one run. |
+| A full table evicts the sender's highest nonce. Forwarding is paced, and it and refusals are grouped by origin. | 23,000 | Kept for the handover: the first two took 6 and 32 ms. The gain in throughput is within the noise. |
+| The leader reports the nonce ranges that parked payments wait for, and those may use a second window (8870d50) | 42,000 | Removed. That is still below the base rate, and on a new chain the ranges of 32 senders cover most nonces in use. |
+| All gateways open their windows at the same instants, every 80 ms, and refuse no successors | 16,000 | Dropped. It was a few lines on the wall clock, and is not committed. |
+| For comparison, the first row without batches, so that each sender keeps to one gateway | 105,000 until the backlog was gone | Admitted p99 280 to 318 ms |
+
+Each gateway admits about 40% of a sender's burst, independently. The sender advances only when every hole has been admitted, while the generator returns to it about once a second, so most
+checked payments expire first. That is inferred from the counters: 100,000 signature checks a second, and few refusals for a full table. Two options were not built:
+
+- Gateways could agree on which senders to refuse, but would have to recover the sender of every offered payment: 49 µs, against about 6 µs for all else.
+- Refusing the highest nonces first leaves no hole and needs no sender. It would starve the oldest busy accounts, such as a payout account, for the whole overload.
+
+A scan of a full parking table still takes a third of the leader's loop, and its steps then reach 140 ms.
+
 ## History writes
 
 Encoding a block for the history in one RLP call grew a pooled buffer by small steps: 32% of all that a producer allocated at 100,000/s. It now

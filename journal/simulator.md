@@ -179,3 +179,5 @@ The last three rows have no scripted test, and their seeds may pass only because
 Seed 31000268 once answered `unknown` for a preconfirmed payment, on an uncommitted build, after all nodes had restarted and both peers of the new leader had paused. Its cause is not known.
 `TestAcceptedPaymentIsKnownAfterAFullRestart` scripts that sequence with random delays, and passed 3,000 variations. One guess is a gap of the check: it permits `unknown` without a quorum for a
 final payment, but counts a block as final only once a view has shown it.
+
+`TestSeedReproducesRun` failed once, with seed 15, during the work on the watchdog. Its cause is not known. It passed 30 repetitions on a later build, which is 1,440 runs.

@@ -231,6 +231,26 @@ func (c *collector) collectAccounts(ctx context.Context, chain *record.Chain) er
 	return group.Wait()
 }
 
+// scanAcceptedCalls visits the calls whose payment was accepted, by their own answer or by an event of a reader.
+// A reader can see the preconfirmation of a payment whose sender got no answer.
+func scanAcceptedCalls(directory string, visit func(*record.Call)) error {
+	events, err := record.ReadLines[record.ReaderEvent](directory, record.ReadersFile)
+	if err != nil {
+		return err
+	}
+	var isStreamed record.Table[bool]
+	for _, event := range events {
+		for _, id := range event.IDs {
+			*isStreamed.Get(id) = true
+		}
+	}
+	return record.ScanRows(directory, record.CallsFile, func(call *record.Call) {
+		if call.Outcome.IsAccepted() || *isStreamed.Get(call.ID) {
+			visit(call)
+		}
+	})
+}
+
 func (c *collector) collectOutcomes(ctx context.Context) error {
 	var isFinal record.Table[bool]
 	finalCount := 0
@@ -254,9 +274,8 @@ func (c *collector) collectOutcomes(ctx context.Context) error {
 		}
 	}
 	missingCount := 0
-	err := record.ScanRows(c.directory, record.CallsFile, func(call *record.Call) {
+	err := scanAcceptedCalls(c.directory, func(call *record.Call) {
 		switch {
-		case !call.Outcome.IsAccepted():
 		case !*isFinal.Get(call.ID) && missingCount < maxMissingPayments:
 			missingCount++
 			startProbes(*call, record.MethodStatus)

@@ -19,6 +19,7 @@ type recovery struct {
 	// listenUntil ends the wait for both peers after a start or a long pause.
 	listenUntil monotime.Time
 	// oneAnswerAt ends the wait for the second answer, which may expose a rollback. A slow load does not shorten it.
+	// A second answer that is lost again, as when its peer restarts, is awaited for as long.
 	oneAnswerAt monotime.Time
 	// isNewChain is set during the first such wait of a chain, after which the first block is timed.
 	isNewChain bool
@@ -44,10 +45,10 @@ func (m *Machine) isListening(now monotime.Time) bool { return now < m.recovery.
 // updateListening ends the wait for the peers once both have answered.
 func (m *Machine) updateListening(now monotime.Time) {
 	r := &m.recovery
-	if now < max(r.listenUntil, r.oneAnswerAt) && m.findPeer(func(p *peer) bool {
+	if m.isListening(now) && m.findPeer(func(p *peer) bool {
 		return !p.hasAnswered() || monotime.Time(p.status.EchoClock) < r.resumedAt
 	}) == nil {
-		r.listenUntil, r.oneAnswerAt = now, now
+		r.listenUntil = now
 	}
 	if !r.isNewChain {
 		return
@@ -113,7 +114,11 @@ func (m *Machine) stepRecovery(now monotime.Time) {
 		}
 		latest.accepted = chain.MaxPosition(latest.accepted, p.status.Accepted)
 	}
-	isOneAnswerEnough := answerCount > 0 && !m.acceptor.current.NeedsRecovery && !r.hasLostVote && !m.isListening(now) && now >= r.oneAnswerAt
+	hasBothAnswers := answerCount == len(m.peers)
+	if hasBothAnswers {
+		r.oneAnswerAt = min(m.peers[0].link.GetLastArrival(), m.peers[1].link.GetLastArrival()) + m.timing.Interval
+	}
+	isOneAnswerEnough := answerCount > 0 && !m.acceptor.current.NeedsRecovery && !r.hasLostVote && !m.isListening(now) && (hasBothAnswers || now >= r.oneAnswerAt)
 	if unflaggedCount < len(m.peers) && !isOneAnswerEnough {
 		r.target = recoveryTarget{}
 		return

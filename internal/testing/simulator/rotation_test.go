@@ -162,6 +162,29 @@ func TestRollbackIsDetectedByOneWitness(t *testing.T) {
 	s.end()
 }
 
+// The only holder of the lost votes restarts after it has answered, and before its tip is copied.
+func TestRecoveryAwaitsAnAnswerThatARestartRevoked(t *testing.T) {
+	t.Parallel()
+	s := newScenario(t, 1, func(parameters *settings) { parameters.turnLength = 1000 })
+	leader, second, third := s.listByRole()
+	startThird := third.stop()
+	old := second.disk.diskImage
+	s.advance(3 * time.Second)
+	second.replaceDisk("rolled back", old)
+	leader.stop()()
+	startThird()
+	second.start()
+	s.advance(2 * millisecond)
+	// The restarted leader is heard, but cannot answer yet.
+	heal := s.addLinkFault("one-way cut", linkFault{from: s.producers, to: leader.toSet(), lossPercent: 100})
+	leader.stop()()
+	if s.advance(500 * millisecond); second.getProducerStatus().IsVoter {
+		t.Errorf("%s votes without the answer of %s", second, leader)
+	}
+	heal()
+	s.end()
+}
+
 // loseTwoDisksAndClearOneFlag wipes two producers, requires that nothing becomes final, and leaves second stopped with its recovery flag cleared.
 func loseTwoDisksAndClearOneFlag(t *testing.T, s scenario) (leader, second *node) {
 	t.Helper()

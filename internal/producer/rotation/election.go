@@ -45,11 +45,21 @@ func (m *Machine) findLiveLeader(now monotime.Time) *peer {
 	for index := range m.peers {
 		p := &m.peers[index]
 		if m.isReachable(now, p) && p.status.Leader == p.index && m.isFitToLead(p) &&
-			(leader == nil || p.status.LeadingEpoch > leader.status.LeadingEpoch) && !m.isSuperseded(now, p) {
+			(leader == nil || p.status.LeadingEpoch > leader.status.LeadingEpoch) && !m.isSuperseded(now, p) && !m.isClaimOutdated(now, p) {
 			leader = p
 		}
 	}
 	return leader
+}
+
+// isClaimOutdated reports whether the peer's statuses may be a whole block old, while a near peer knows no leader.
+// A dead leader would otherwise look live for as long as its link delays them.
+func (m *Machine) isClaimOutdated(now monotime.Time, p *peer) bool {
+	if p.hasAnswered() && p.link.GetRoundTrip() < m.timing.Interval {
+		return false
+	}
+	near := m.findNearVoter(now)
+	return near != nil && near.status.Leader == wire.NoProducer
 }
 
 // isSuperseded reports whether the epoch that a peer claims to lead has been followed by one that this

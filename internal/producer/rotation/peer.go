@@ -61,10 +61,14 @@ func (m *Machine) hasSlowDisk(p *peer) bool {
 
 // hasSlowLink reports whether the peer has a round trip at which its seals would look overdue, while the other peer has a short one.
 func (m *Machine) hasSlowLink(now monotime.Time, p *peer) bool {
-	return p.link.GetRoundTrip() > m.timing.SlowRoundTrip &&
-		m.findPeer(func(other *peer) bool {
-			return m.isResponsiveVoter(now, other) && other.link.GetRoundTrip() < m.timing.SlowRoundTrip/2
-		}) != nil
+	return p.link.GetRoundTrip() > m.timing.SlowRoundTrip && m.findNearVoter(now) != nil
+}
+
+// findNearVoter returns a responsive voter with a short round trip, or nil.
+func (m *Machine) findNearVoter(now monotime.Time) *peer {
+	return m.findPeer(func(p *peer) bool {
+		return m.isResponsiveVoter(now, p) && p.link.GetRoundTrip() < m.timing.SlowRoundTrip/2
+	})
 }
 
 func (m *Machine) isMuchSlower(latency, otherLatency time.Duration) bool {

@@ -196,6 +196,26 @@ func TestProducerWithSlowLinksGetsNoTurn(t *testing.T) {
 	}
 }
 
+// A follower that starts behind a slow link never sees the leader's statuses arrive sooner, so they pass for recent.
+func TestDelayedStatusesOfADeadLeaderDelayNoTakeover(t *testing.T) {
+	t.Parallel()
+	s := newScenario(t, 1, func(parameters *settings) { parameters.turnLength = 1000 })
+	leader, second, _ := s.listByRole()
+	startSecond := second.stop()
+	heal := s.addLinkFault("delay", linkFault{from: leader.toSet(), to: second.toSet(), delay: 2 * time.Second})
+	s.advance(100 * millisecond)
+	startSecond()
+	s.advance(5 * time.Second)
+	s.advanceToSeal(500 * millisecond)
+	height, startLeader := s.history.getFinalHeight(), leader.stop()
+	if s.advance(time.Second); s.history.getFinalHeight() == height {
+		t.Errorf("no block after %d became final within 1 s of the leader's loss", height)
+	}
+	heal()
+	startLeader()
+	s.end()
+}
+
 // Only the gateways reach the solo producer again, so no peer dates the final block that replaces its chain.
 func TestShownSoloSealTimesTheNextAfterItsReplacement(t *testing.T) {
 	t.Parallel()

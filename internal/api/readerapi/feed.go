@@ -282,15 +282,15 @@ func (f *feed) demoteOverflowedLocked() {
 }
 
 // sendHeartbeatsLocked serves the shards that are due, or disconnects all subscribers of a stale gateway.
+// Heartbeats go on until then, so an open connection is never silent.
 func (f *feed) sendHeartbeatsLocked(now time.Time) {
-	if !f.mu.current.freshness.Provisional {
-		if now.Sub(f.lastFreshTime) > max(staleTimeout, f.service.backend.Genesis().Scale(staleTimeout)) {
-			f.lastFreshTime = now
-			f.disconnectAllLocked(reasonStale, "stale: this gateway has no fresh source; resume from your last cursor on another gateway")
-		}
+	if f.mu.current.freshness.Provisional {
+		f.lastFreshTime = now
+	} else if now.Sub(f.lastFreshTime) > max(staleTimeout, f.service.backend.Genesis().Scale(staleTimeout)) {
+		f.lastFreshTime = now
+		f.disconnectAllLocked(reasonStale, "stale: this gateway has no fresh source; resume from your last cursor on another gateway")
 		return
 	}
-	f.lastFreshTime = now
 	if now.Before(f.nextHeartbeatTime) {
 		return
 	}

@@ -59,6 +59,17 @@ func TestGatewayWithoutFreshSourceDisconnectsAndRefuses(t *testing.T) {
 	assert.Equal(t, jsonrpc.CodeUnavailable, refusal.Code)
 }
 
+func TestHeartbeatsGoOnUntilAStaleGatewayDisconnects(t *testing.T) {
+	t.Parallel()
+	gateway := startGateway(t, network.NewBranch(), Limits{})
+	reader := gateway.subscribe(t, "/", "sequence", nil)
+	gateway.SetFreshness(chainview.Freshness{})
+	for isPreconfirming := true; isPreconfirming; {
+		isPreconfirming = reader.expectHeartbeats(1).Preconfirming
+	}
+	assert.Contains(t, reader.readCloseReason(), "no fresh source")
+}
+
 func TestShutdownGivesAReason(t *testing.T) {
 	t.Parallel()
 	gateway := startGateway(t, network.NewBranch(), Limits{})

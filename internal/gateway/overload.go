@@ -79,9 +79,12 @@ func (m *Machine) submitGroup(now monotime.Time, group []*chainview.Submission) 
 		}
 		if err != nil {
 			m.tracker.completeCall(submission, chainview.PaymentRecord{}, err)
-		} else {
-			m.tracker.addCall(now, p, submission)
+			continue
 		}
+		if refusal != nil {
+			m.admission.refusedNonces.forgetNonce(submission.Payment.Nonce)
+		}
+		m.tracker.addCall(now, p, submission)
 	}
 }
 

@@ -90,6 +90,15 @@ func TestSuccessorsOfARefusedPaymentAreRefusedUntilItReturns(t *testing.T) {
 	}
 }
 
+func TestRepeatedPaymentUnderOverloadStartsNoRunOfRefusals(t *testing.T) {
+	machine, now := newProbedMachine([3]bool{}), monotime.Origin
+	for index, nonce := range []uint64{70, 70, 71} {
+		machine.upstream.producers[0].isOverloaded = index == 1
+		machine.Submit(now, newGroup(0, nonce)...)
+	}
+	require.Empty(t, machine.TakeCompletions())
+}
+
 func TestRunOfRefusalsEndsOneWindowAfterTheOverload(t *testing.T) {
 	machine, start := newProbedMachine([3]bool{0: true}), monotime.Origin
 	require.False(t, machine.admission.admitGroup(start, newGroup(0, 0)))

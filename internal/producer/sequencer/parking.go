@@ -17,6 +17,8 @@ const (
 	// recovers to such a sender, so a flood of them cannot displace funded senders.
 	maxParkedUnknownBytes = 4 << 20
 	maxParkedPerSender    = 16384
+	// evictionSlackBytes bounds the growth of a full table by requests that are larger than those they evict.
+	evictionSlackBytes = 1 << 20
 	// The time between scans grows with the table, which bounds their share of a core.
 	parkedBytesPerExpiryPeriod = 8 << 20
 )
@@ -43,9 +45,8 @@ type parkedSender struct {
 func (p *parking) add(request *Request) (evicted *Request) {
 	parked := p.bySender[request.Sender]
 	requests := parked.requests
-	if p.byteCount >= maxParkedBytes || len(requests) >= maxParkedPerSender ||
-		request.isUnknownSender && p.unknownBytes >= maxParkedUnknownBytes {
-		if len(requests) == 0 || requests[len(requests)-1].Payment.Nonce <= request.Payment.Nonce || request.isLarge() {
+	if len(requests) >= maxParkedPerSender || p.isFull(request, 0) {
+		if len(requests) == 0 || requests[len(requests)-1].Payment.Nonce <= request.Payment.Nonce || p.isFull(request, evictionSlackBytes) {
 			return request
 		}
 		evicted, requests = requests[len(requests)-1], requests[:len(requests)-1]
@@ -62,6 +63,10 @@ func (p *parking) add(request *Request) (evicted *Request) {
 	p.bySender[request.Sender] = parked
 	p.account(request, 1)
 	return evicted
+}
+
+func (p *parking) isFull(request *Request, slackBytes int) bool {
+	return p.byteCount >= maxParkedBytes+slackBytes || request.isUnknownSender && p.unknownBytes >= maxParkedUnknownBytes+slackBytes
 }
 
 func (p *parking) account(request *Request, sign int) {

@@ -173,6 +173,18 @@ func TestFullParkingEvictsTheHighestNonce(t *testing.T) {
 	}
 }
 
+func TestEvictionByLargerRequestsKeepsTheByteBound(t *testing.T) {
+	table := parking{bySender: map[common.Address]parkedSender{}}
+	for nonce, raw := range slices.Backward([][]byte{make([]byte, 4000), make([]byte, 100)}) {
+		for range maxParkedPerSender {
+			table.add(&Request{Submission: wire.Submission{Raw: raw, Payment: &chain.Payment{Nonce: uint64(nonce)}}, isUnknownSender: true})
+		}
+	}
+	if limit := maxParkedUnknownBytes + 2*evictionSlackBytes; table.unknownBytes > limit {
+		t.Fatalf("unknown senders hold %d bytes, expected at most %d", table.unknownBytes, limit)
+	}
+}
+
 func TestParkedRequestsAreForwardedGraduallyAndDelayNoNewOne(t *testing.T) {
 	l := newLeader()
 	l.parkTransfers(t, maxParkedPerSender)

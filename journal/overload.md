@@ -137,6 +137,7 @@ checked payments expire first. That is inferred from the counters: 100,000 signa
 - Gateways could agree on which senders to refuse, but would have to recover the sender of every offered payment: 49 µs, against about 6 µs for all else.
 - Refusing the highest nonces first leaves no hole and needs no sender. It would starve the oldest busy accounts, such as a payout account, for the whole overload.
 
+A review found that the first eviction let larger payments replace smaller ones, and grew the table from 64 to 686 MiB. It may now exceed its bound by 1 MiB.
 A scan of a full parking table still takes a third of the leader's loop, and its steps then reach 140 ms.
 
 ## History writes

@@ -181,3 +181,15 @@ Seed 31000268 once answered `unknown` for a preconfirmed payment, on an uncommit
 final payment, but counts a block as final only once a view has shown it.
 
 `TestSeedReproducesRun` failed once, with seed 15, during the work on the watchdog. Its cause is not known. It passed 30 repetitions on a later build, which is 1,440 runs.
+
+## Seeds of the audits
+
+Seeds 51,000,001 to 52,000,000 gave two failures at 68188ce. Each fix was first applied to that commit, where the seed keeps its course up to the failure. Each test fails without its fix.
+
+| Seed | Symptom | Cause | Change |
+| --- | --- | --- | --- |
+| 51609285 | **Safety:** a rolled-back producer voted from its old tip | Both peers had answered, which ended the wait for a second answer for good. The only holder of the newer tip then restarted before it was copied, and the other answer sufficed at once. | The wait runs from the last time that both answers stood. `TestRecoveryAwaitsAnAnswerThatARestartRevoked` |
+| 51576103 | No new block in a view for 3.03 s. Seals were on time. | A follower had started behind a delay of 2 s, so the dead leader's statuses passed for recent, and its near peer believed it. | The near peer's verdict counts. `TestDelayedStatusesOfADeadLeaderDelayNoTakeover` |
+
+The first fix of the second seed tested for a round trip above one interval, but the measure is capped at exactly that. The second attempt passed the seed, yet took over only after 1.8 s, because the link had no measured
+round trip so far. An unknown one now counts too, and the takeover takes 151 ms.

@@ -221,6 +221,11 @@ func TestCorruptFilesAreRepairedFromPeers(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			producer := startProducer(t, final, Options{}).advance(140).takeSnapshot()
+			// The index is flushed in the background, and a stop does not wait for that.
+			archivetest.WaitUntil(t, func() bool {
+				paths, _ := filepath.Glob(filepath.Join(producer.getPath(datadir.IndexName), "*.index"))
+				return len(paths) > 0
+			})
 			producer.stop()
 			damage(t, producer)
 			producer = startProducer(t, final, Options{Directory: producer.options.Directory, Remote: newClient(final, peer.endpoint)})

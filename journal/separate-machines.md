@@ -93,7 +93,7 @@ No role used more than half of its machine. What is left is the tail: a hot send
 | --- | --- | --- |
 | A gateway 3 s behind with an idle loop | A fetch moves 1 MiB per round trip, which is slower than the stream. The entries after the gap were dropped at 32 MiB, or every 0.4 s. Each fetched result also changed the source, which opened another gap. | A rooted tree keeps 256 MiB, and a source that is ahead of the result stays. |
 | All latencies rising together, with no refusal and idle cores | Taken for a queue in the cluster. The generator's scheduling lag showed otherwise, at 1.2 cores. Its `sync.Mutex` in starvation mode is the explanation that fits; no profile confirmed it. | The lock spins. The state did not recur. |
-| Over half of the payments refused or held, for a minute (run q) | **Not traced.** It began when two producers were unfit at once and several gateways were saving snapshots. Resends double the offered load, so the cluster recovers only if it serves more than the base rate under overload. | None |
+| Over half of the payments refused or held, for a minute (run q) | It began when two producers were unfit at once and several gateways were saving snapshots. On one machine, the same pattern came from [refusals that a batch hid](overload.md#senders-that-use-every-gateway). | One decision per batch. It did not recur in the third series. |
 
 ### Faults
 
@@ -111,8 +111,34 @@ Columns without a commit are 7cc8fc2. The 28.6 s were a snapshot that a busy pro
 After two returned at 150,000/s, the generators' backlog was still causing misses when the runs ended, 13 and 4 s after finality resumed.
 After a power loss of all nodes, the gateways were ready in 1.9 s, and in 3.4 s after a SIGKILL that followed a run at 150,000/s. The guests' page caches were dropped both times, but the hosts' were not.
 
+## Third series
+
+The code of 4ed0625, with brokers of 2 cores and generators of 5, on one chain. Idle round trips were 0.9 to 6.2 ms by node, and fsyncs 0.09 to 0.79 ms (once 6.1). Figures are in ms, merged over the shards, with a ramp of 8 s.
+Steal time is in cores, summed over all 29 machines. From the second overload run on, one verifier lost 3 to 4 of its 8 cores.
+
+| Flash sale, 35 s | Payments, p99 | Polls | Old lookups | The receiver's events | Failed polls, lookups | Steal |
+| --- | --- | --- | --- | --- | --- | --- |
+| 60,000/s | 57, 58, 48 | 47, 49, 37 | 60, 66, 48 | 529, 564, 611 | None | 10, 11, 7 |
+| 150,000/s | 76, 1,184, 654 | 61, 911, 876 | 91, 1,139, 945 | 3,248, 4,071, 5,878 | 2,207 and 16 in the third | 8, 8, 13 |
+| 150,000/s without subscribers, later | 140, 100 | 200, 81 | Miss, 220 | | 2,349 and 6,723 in the first | 25, 20 |
+
+- In the second run at 150,000/s, **three shards failed promise 1**, with gaps of 1.56 to 2.30 s. Their own scheduling lag reached 1.6 s. The fourth shard saw 1.008 s, and producer-0 recorded no gap above 1.2 s.
+- Each shard subscribed to the busy receiver. Megabytes waited in the generators' sockets, so its lag is at least partly theirs.
+- A lookup costs a producer about 0.4 ms, and lookups may use half a core of wall time. The producers lost up to 2.5 cores in the run whose lookups failed, which is the likely cause.
+
+| 500,000/s for 3 s | Confirmed/s | Admitted, p99 | Refusals, p99 | The generators' lag, p99 | Steal |
+| --- | --- | --- | --- | --- | --- |
+| Four generators | 313,000 | 1,838 | 520 | 1,056 | 7 |
+| Eight | 298,000, 317,000, 220,000 | 1,710, 2,107, 2,347 | 311, 480, 1,443 | 595, 6, 897 | 12, 10, 20 |
+
+Single seconds confirmed up to 396,000 payments, and in the last two runs five to seven gateways fell up to 3 s behind the chain. The admission window does not see that delay, because it measures only the way to the leader.
+
+At 250,000/s with `--batch 20` for 100 s, the p50 was 67 and the p99 275, with 74,144 misses in two episodes. With 32 busy loops on one producer at 150,000/s, three runs had no miss during the fault, and a worst second of 199, 242 and 243,
+against 132, 200 and 205 before it. The second had 23,457 misses at the end of its ramp, when two leaders in a row stepped down as unfit.
+
 ## Not tried
 
+- Refusing payments at a gateway whose view lags the leader. It would have to tell its own lag from that of a slow log.
 - Parking without allocating an error, and formatting refusals lazily.
 - Moving Merkle accumulation and `GetChanges` off the leader's loop.
 - A fetch with a window instead of one result per round trip.

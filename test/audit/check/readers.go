@@ -166,6 +166,8 @@ func (c *checker) checkSilence(event record.ReaderEvent) {
 	if faults.measureOverlap(from, event.At)+c.producerFaults.measureOverlap(from, event.At) > 0 {
 		return
 	}
-	silence := event.At - event.Since - c.stalls.measureOverlap(event.Since, event.At)
-	c.expectf(Heartbeats, silence <= maxHeartbeatInterval, "%s sent no heartbeat from %s to %s", gateway, c.formatTime(event.Since), c.formatTime(event.At))
+	stallDuration := c.stalls.measureOverlap(event.Since, event.At)
+	silence := event.At - event.Since - stallDuration
+	c.expectf(Heartbeats, silence <= maxHeartbeatInterval, "%s sent no heartbeat to %s from %s to %s, of which the observer stalled for %s",
+		gateway, event.Reader, c.formatTime(event.Since), c.formatTime(event.At), time.Duration(stallDuration))
 }

@@ -31,7 +31,7 @@ All were made on one shared machine of 32 vCPUs, at load averages of 30 to 100, 
 | The devnet at 1,500 payments/s for 230 s, with 60 faults | Voids were marked within 1.05 s, and a corrupt block was found in 1.8 s. All 31 corruptions were reported. |
 | The test on two cores | Passes in 136 s. |
 
-The rig has not run on separate machines. [audit-promises.md](audit-promises.md) lists every promise with its evidence.
+[audit-runs.md](audit-runs.md) has the runs on separate machines. [audit-promises.md](audit-promises.md) lists every promise with its evidence.
 
 ## Key changes, a lying gateway and pruning
 

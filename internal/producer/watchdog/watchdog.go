@@ -75,7 +75,11 @@ func (w *Watchdog) RecordPause(now monotime.Time) {
 }
 
 // RecordPublication records that this producer has published a seal of that height in the step that began at now.
+// A second seal of one height is no progress to a client, so it counts only if the deadline has forced it.
 func (w *Watchdog) RecordPublication(now monotime.Time, height uint64) {
+	if height == w.ownHeight && !w.IsExpired(now) {
+		return
+	}
 	w.proof, w.ownHeight = Proof{height, now}, height
 	w.deadline = max(w.deadline, now+w.minTimeout)
 }

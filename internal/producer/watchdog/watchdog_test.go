@@ -35,6 +35,15 @@ func TestDeadlineFollowsProofs(t *testing.T) {
 	require.Equal(t, Proof{Height: 3, At: at(2500)}, w.GetProof())
 }
 
+func TestSecondSealOfAHeightCountsOnlyAtTheDeadline(t *testing.T) {
+	w := New(start, chain.NewDefaultGenesis(), 0)
+	w.RecordPublication(at(400), 4)
+	w.RecordPublication(at(1000), 4)
+	require.Equal(t, at(1750), w.GetDeadline())
+	w.RecordPublication(at(1750), 4)
+	require.Equal(t, at(3100), w.GetDeadline())
+}
+
 func TestDeadlineNeverFallsAndStaysWithinThePromise(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	for index := range uint8(chain.ProducerCount) {

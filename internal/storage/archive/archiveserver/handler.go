@@ -78,6 +78,9 @@ func NewHandler(store Store, source archiveapi.SnapshotSource) http.Handler {
 	route(archiveapi.RangeMethod, server.serveRange(requestClass{budget: admission.NewBudget(rangeLimits), limiter: diskio.NewByteLimiter(rangeBytesPerSecond)}))
 	route(archiveapi.IndexMethod, server.serveIndex)
 	route(archiveapi.BlockMethod, server.serveAnswer(blocks, func(q *archiveapi.Query) ([]byte, error) { return store.ReadEncodedBlock(q.Height) }))
+	// A peer takes a refused inventory for the loss of every block, so clients' lookups must not use up its budget.
+	inventories := requestClass{budget: admission.NewBudget(lookupLimits), limiter: diskio.NewByteLimiter(lookupBytesPerSecond)}
+	route(archiveapi.InventoryMethod, server.serveAnswer(inventories, func(*archiveapi.Query) ([]byte, error) { return encodeAnswer(store.GetInventory(), nil) }))
 	for method, answer := range map[string]func(*archiveapi.Query) ([]byte, error){
 		archiveapi.SealMethod:        func(q *archiveapi.Query) ([]byte, error) { return encodeAnswer(store.ReadSeal(q.Height)) },
 		archiveapi.PaymentAtMethod:   func(q *archiveapi.Query) ([]byte, error) { return encodeAnswer(store.ReadPaymentAt(q.From)) },
@@ -92,7 +95,6 @@ func NewHandler(store Store, source archiveapi.SnapshotSource) http.Handler {
 			marks, err := store.ReadVoids(q.From.Block, q.Height)
 			return encodeAnswer(&marks, err)
 		},
-		archiveapi.InventoryMethod: func(*archiveapi.Query) ([]byte, error) { return encodeAnswer(store.GetInventory(), nil) },
 		archiveapi.CertificateCountsMethod: func(q *archiveapi.Query) ([]byte, error) {
 			return encodeAnswer(store.CountCertificates(q.From.Block, q.Height))
 		},

@@ -42,3 +42,8 @@ The effect on the latency of payments was not measured.
 
 `TestScrubRestoresEveryByteWithoutARead` failed once: the certificate file was restored, but the count of corrupt files never became 1. By the code, damage that follows a pass's check of the slots
 is overwritten by the same pass's copy from a peer. A write now reads the slot that it replaces, and the next scrub counts it. A unit test has that order of events.
+
+## A false count of under-replicated blocks
+
+In the [second audit](audit-runs.md) at 100,000 payments/s, the metric counted nearly the whole history six times. A peer that does not answer counts as holding nothing, and inventories shared the budget of clients'
+lookups, which refuses after 200 ms. That cause is from the code, as no log records the refusal. Inventories now have a budget of their own.

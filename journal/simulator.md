@@ -150,7 +150,7 @@ Adding a fault shifts every seed's draws, so each million is a new sample. One m
 | 15403094 | The rule for [the first time after a start](early-solo-seal.md#after-a-start) also ignored a quorum seal, so the next leader sealed at once. A producer that was cut off later took that seal for punctual: 1.54 s. | The rule applies only to solo seals. |
 | 15262800 | The simulator's own error: three overlapping drips held a link for 16.7 s after the faults ended, and recovery had 15 s. | Such a run gets 1 s from the last delivery on any link. |
 
-Two seeds of the next million, on `b1a712b`, fail the cadence check and are **open**. In both, every producer had been down. The check counts from a producer's start or resume, which is stricter than
+Two seeds of the next million, on `b1a712b`, failed the cadence check until [the watchdog](seal-watchdog.md). In both, every producer had been down. The check counts from a producer's start or resume, which is stricter than
 [the promise](../docs/guarantees.md#1-blocks-stay-on-schedule): that counts from the end of its wait for the peers.
 
 | Seed | What happens | New seal shown |
@@ -193,3 +193,9 @@ Seeds 51,000,001 to 52,000,000 gave two failures at 68188ce. Each fix was first 
 
 The first fix of the second seed tested for a round trip above one interval, but the measure is capped at exactly that. The second attempt passed the seed, yet took over only after 1.8 s, because the link had no measured
 round trip so far. An unknown one now counts too, and the takeover takes 151 ms.
+
+Seeds 52,000,001 to 53,000,000 gave one failure at ec6e37e, and 17,304 seeds with configuration changes gave none.
+
+| Seed | Symptom | Cause | Change |
+| --- | --- | --- | --- |
+| 52455745 | No new height for over 1.5 s. The quorum's blocks were 1 s apart. | A producer that was cut off sealed height 4 early as a follower, and again after it went solo. That second seal renewed its deadline, and it then yielded to the log. | It renews the deadline only if the deadline forced it. `TestSecondSealOfAHeightCountsOnlyAtTheDeadline` |

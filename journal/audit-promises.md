@@ -1,7 +1,7 @@
 # The promises, and the evidence for each
 
-A model that wrote none of the product listed these from the requirements (R), the contract (C), the README and docs/ (D). This is the list that the final audit
-fills in; it has no verdicts. A name such as `seal-gap` is a check of [the rig](../test/audit/README.md#promises-and-their-checks), and "idle" is one of its checks without load.
+A model that wrote none of the product listed these from the requirements (R), the contract (C), the README and docs/ (D). The verdicts are in
+[audit 3](audit-runs.md#audit-3-build-378ef53-schedule-seed-4). A name such as `seal-gap` is a check of [the rig](../test/audit/README.md#promises-and-their-checks), and "idle" is one of its checks without load.
 The last column is the authors' own tests and bench scenarios. They were matched by their names and by the docs, and not read, so they are not independent evidence.
 
 ## The five promises and the three failures

@@ -199,3 +199,11 @@ Seeds 52,000,001 to 53,000,000 gave one failure at ec6e37e, and 17,304 seeds wit
 | Seed | Symptom | Cause | Change |
 | --- | --- | --- | --- |
 | 52455745 | No new height for over 1.5 s. The quorum's blocks were 1 s apart. | A producer that was cut off sealed height 4 early as a follower, and again after it went solo. That second seal renewed its deadline, and it then yielded to the log. | It renews the deadline only if the deadline forced it. `TestSecondSealOfAHeightCountsOnlyAtTheDeadline` |
+
+The third audit's seeds, from 53,000,001 at 378ef53, found this:
+
+| Seed | Symptom | Cause | Change |
+| --- | --- | --- | --- |
+| 53724791 | **Wrong answer:** `unknown` for a payment that a solo producer had accepted and still held | Each heartbeat of a new leader requests a probe, and those counted as periodic. Seven went out within one round trip, so the gateway took that producer for out of reach and did not ask it. | At most one probe counts per 25 ms. `TestBurstOfRequestedProbesPutsNoProducerOutOfReach` |
+
+Seed 31000268 also answered `unknown` beside a new leader, so it may have had this cause.

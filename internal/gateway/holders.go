@@ -48,7 +48,9 @@ type holderTracker struct {
 	// probedAt is the send time of the newest probe, and answeredAt that of the newest one with an answer.
 	probedAt, answeredAt    monotime.Time
 	forkedAt, unreachableAt monotime.Time
-	unansweredProbeCount    int
+	// unansweredProbeCount last rose at countedAt.
+	unansweredProbeCount int
+	countedAt            monotime.Time
 	// periodicProbeTimes holds the send times of the newest periodic probes, indexed by unansweredProbeCount modulo its length.
 	periodicProbeTimes [maxUnansweredProbeCount]monotime.Time
 }
@@ -56,7 +58,7 @@ type holderTracker struct {
 func (h *holderTracker) isOutOfReach() bool { return h.unansweredProbeCount > maxUnansweredProbeCount }
 
 func (h *holderTracker) observePeriodicProbe(now monotime.Time) {
-	h.unansweredProbeCount++
+	h.unansweredProbeCount, h.countedAt = h.unansweredProbeCount+1, now
 	oldest := &h.periodicProbeTimes[h.unansweredProbeCount%maxUnansweredProbeCount]
 	if h.isOutOfReach() {
 		h.unreachableAt = *oldest

@@ -141,7 +141,8 @@ func (u *upstream) sendProbes(now monotime.Time, source wire.NodeID) monotime.Ti
 			wakeAt = min(wakeAt, link.getDueTime(period))
 			continue
 		}
-		if link.holder.probedAt = now; isPeriodDue {
+		// A requested probe is due at once. Several within one round trip are all unanswered, so only one per period counts as lost.
+		if link.holder.probedAt = now; isPeriodDue && now >= getNextMultiple(link.holder.countedAt, u.genesis.Scale(leaderProbePeriod)) {
 			link.holder.observePeriodicProbe(now)
 		}
 		if isPeriodDue || isBarrier {

@@ -20,7 +20,7 @@ type HolderEvidence struct {
 	CoveredAt monotime.Time
 	// ForkedAt: the producer answered with wire.StoredBatches.IsForked.
 	ForkedAt monotime.Time
-	// UnreachableAt: it was the first of maxUnansweredProbeCount probes without an answer.
+	// UnreachableAt: it was the first of maxUnansweredProbeCount probes without an answer, and none has been answered since.
 	UnreachableAt monotime.Time
 }
 
@@ -67,7 +67,8 @@ func (h *holderTracker) observePeriodicProbe(now monotime.Time) {
 }
 
 func (h *holderTracker) observeReport(report storageReport) {
-	if h.unansweredProbeCount = 0; report.sentAt < h.answeredAt {
+	// A producer that answers was only slow, so the queries in progress must still ask it.
+	if h.unansweredProbeCount, h.unreachableAt = 0, 0; report.sentAt < h.answeredAt {
 		return
 	}
 	if h.answeredAt = report.sentAt; report.IsForked {

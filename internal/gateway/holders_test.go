@@ -37,3 +37,13 @@ func TestBurstOfRequestedProbesPutsNoProducerOutOfReach(t *testing.T) {
 	}
 	require.False(t, machine.GetProofs().IsUnreachableSince(wire.Producer(0), start))
 }
+
+func TestLateAnswerPutsAProducerBackInReach(t *testing.T) {
+	var holder holderTracker
+	for index := range 2 * maxUnansweredProbeCount {
+		holder.observePeriodicProbe(monotime.Origin + time.Duration(index)*probePeriod)
+	}
+	require.NotZero(t, holder.unreachableAt)
+	holder.observeReport(storageReport{sentAt: monotime.Origin})
+	require.Zero(t, holder.unreachableAt)
+}

@@ -127,6 +127,14 @@ Simulator seeds 53000001 to 54000000 gave 1 violation, and a worst seal gap of 1
 - Ending a producer's slow disk took from 780 to 796.7. The log says 783, which excuses nothing more.
 - The auditor read e0a8bf7 and 833ed98, which it did not write, and found their assertions as strict. With the second, three cases no longer restart by chance without an index file.
 
+## Changes after audit 3
+
+The product's author added this section. **No audit has run on these changes.**
+
+- a4ff009 fixes [the seed](simulator.md#seeds-of-the-audits): a burst of probes at a handover put the new leader out of reach.
+- The `unknown` at 100,000 payments/s may have the same cause, because the holder took over at 220.462 s, during the query. A stall of the holder would do too, and its later answers did not undo the verdict; since 0114a0a they do.
+  Neither cause is confirmed. The payment's producer was also resubmitting 827 abandoned batches, and whether it still listed them as unresolved was not examined.
+
 ## Faults applied
 
 Skipped faults are in parentheses.

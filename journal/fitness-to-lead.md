@@ -72,6 +72,9 @@ During a takeover no route answers, so all look alike, and the stall raises the 
 A gateway now fails that route when the leader changes and the old one is silent. Failing the route of any silent producer was rejected: after a pause of the gateway, all are silent.
 With the leader paused twice in one run each, the old build refused 9,889 payments at the first pause and did not recover. The new one had no miss, and a p99 of 234 and 257 ms in those seconds and under 44 ms in the next.
 
+With three verifiers and 12 gateways at 60,000/s, beside a simulator sweep, three pauses of the leader in one run gave a p99 of 360, 518 and 369 ms. The takeovers came 128, 222 and 134 ms after the
+pause command returned, and gateways resent the payments of slow routes for up to 220 ms more. Nothing was changed.
+
 ## Open
 
 After a burst of refusals, several runs confirmed at most 15% of the load for 2 to 3 s, with almost no further refusal, and then stayed overloaded. The cause was not traced.

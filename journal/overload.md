@@ -112,7 +112,7 @@ lasted. Without it, the cluster recovered in 4 s. The runs below had 20 nodes an
 
 **The cause was a deadlock with the client.** A batch has one response. The gateway refused some of its payments and admitted others, which then waited at the leader for a refused nonce. So the client learned of
 the refusal only when that wait ended, after 2 to 6 s, and had sent more successors meanwhile. The parking table filled, and then refused the very payments that would have closed its gaps. Each handover passed on
-160,000 requests, mostly one per message, in steps of 100 ms and more, which caused takeovers and resends. The first guess, a limit on a connection's calls in flight, was wrong: there is none.
+the table, which has room for 160,000 requests, mostly one per message, in steps of 100 ms and more, which caused takeovers and resends. The first guess, a limit on a connection's calls in flight, was wrong: there is none.
 
 Now a gateway decides once per response. Three alternating runs at 70,000/s, with 1 s at 238,000/s from second 5, and 0 to 9 core-seconds of steal time:
 
@@ -125,11 +125,11 @@ A harder case keeps 250,000 calls a second coming until the clients' backlog is 
 
 | Change | Mean confirmed/s, seconds 6 to 20 | Verdict |
 | --- | --- | --- |
-| One decision per response | 20,000 | Kept. Alone, it ended the collapse after a surge of 1 s, in one run. |
+| One decision per response | 22,000 | Kept. Alone, it ended the collapse after a surge of 1 s, in one run. |
 | A full table evicts the sender's highest nonce. Forwarding is paced, and it and refusals are grouped by origin. | 23,000 | Kept for the handover: the first two took 6 and 32 ms. The gain in throughput is within the noise. |
-| The leader reports the nonce ranges that parked payments wait for, and those may use a second window (8870d50) | 42,000 | Removed. That is still below the base rate, and on a new chain the ranges of 32 senders cover most nonces in use. |
+| The leader reports the nonce ranges that parked payments wait for, and those may use a second window (8870d50) | 41,000 | Removed. That is still below the base rate, and on a new chain the ranges of 32 senders cover most nonces in use. |
 | All gateways open their windows at the same instants, every 80 ms, and refuse no successors | 16,000 | Dropped. It was a few lines on the wall clock, and is not committed. |
-| For comparison, the first row without batches, so that each sender keeps to one gateway | 105,000 until the backlog was gone | Admitted p99 280 to 318 ms |
+| For comparison, the first row without batches, so that each sender keeps to one gateway | 104,000 until the backlog was gone | Admitted p99 280 to 318 ms |
 
 Each gateway admits about 40% of a sender's burst, independently. The sender advances only when every hole has been admitted, while the generator returns to it about once a second, so most
 checked payments expire first. That is inferred from the counters: 100,000 signature checks a second, and few refusals for a full table. Two options were not built:

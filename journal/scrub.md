@@ -47,3 +47,5 @@ is overwritten by the same pass's copy from a peer. A write now reads the slot t
 
 In the [second audit](audit-runs.md) at 100,000 payments/s, the metric counted nearly the whole history six times. A peer that does not answer counts as holding nothing, and inventories shared the budget of clients'
 lookups, which refuses after 200 ms. That cause is from the code, as no log records the refusal. Inventories now have a budget of their own.
+
+`TestCorruptFilesAreRepairedFromPeers` once found no index file to corrupt. The index is flushed in the background, and a stop does not wait for that, so the test now does.

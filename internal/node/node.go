@@ -191,15 +191,16 @@ func (p *process) serveAPI(backend *backend) error {
 	if err != nil {
 		return err
 	}
+	portCapacity := connlimit.GetBudget().RPCCount
 	server := jsonrpc.NewServer(jsonrpc.Options{
-		Limits: p.RPCLimits, Logger: p.logger, Registerer: p.registry, TLS: p.RPCTLS, TrustedProxies: p.TrustedProxies,
+		Limits: p.RPCLimits, Logger: p.logger, Registerer: p.registry, TLS: p.RPCTLS, TrustedProxies: p.TrustedProxies, PortCapacity: portCapacity,
 	})
 	walletapi.Register(server, backend, walletapi.Options{Version: GetVersion(), BlockCacheBytes: p.BlockCacheBytes})
 	if p.ID.Role == wire.RoleGateway {
 		readers := readerapi.Register(server, backend, readerapi.Options{Limits: p.ReaderLimits})
 		p.runTask(func() { readers.Run(p.ctx) })
 	}
-	listener = connlimit.NewListener(listener, connlimit.GetBudget().RPCCount, p.logger)
+	listener = connlimit.NewListener(listener, portCapacity, p.logger)
 	p.tasks.Go(func() error { return server.Serve(socket.Listener{Listener: listener}) })
 	// A shutdown that runs out of time cancels the remaining calls, which is all that its error reports.
 	p.drains = append(p.drains, func(ctx context.Context) { _ = server.Shutdown(ctx) })

@@ -3,7 +3,6 @@ package jsonrpc
 import (
 	"context"
 	"errors"
-	"runtime/debug"
 	"strconv"
 	"time"
 
@@ -132,8 +131,7 @@ func (c *Call) runStage(stage Stage) (isFinished bool) {
 func (c *Call) invoke() (result []byte, err error) {
 	defer func() {
 		if value := recover(); value != nil {
-			c.exchange.session.server.options.Logger.Error("JSON-RPC handler panicked",
-				"method", c.request.method, "panic", value, "stack", string(debug.Stack()))
+			c.exchange.session.server.logPanic(c.request.method, value)
 			err = Errorf(CodeInternalError, "the handler of %s crashed", c.request.method)
 		}
 	}()

@@ -19,6 +19,7 @@ const (
 	// frameMemoryBytes is what a queued frame counts for beyond its payload.
 	frameMemoryBytes    = 128
 	maxCloseReasonBytes = 123
+	maxQueuedPongCount  = 16
 )
 
 // ErrClosed reports that a connection or a subscription has ended.
@@ -44,6 +45,8 @@ type Conn struct {
 	mu struct {
 		sync.Mutex
 		queue []frame
+		// pongCount is the number of pongs in queue. If there is one, the newest is at lastPongIndex.
+		pongCount, lastPongIndex int
 		// isWriting is set while a goroutine has the right to write. It is cleared only on an empty queue.
 		isWriting bool
 		// isClosed is set once the close frame is queued. No frame follows it.
@@ -98,6 +101,8 @@ func (c *Conn) Close(reason string) {
 	c.closeWithStatus(statusTryAgainLater, reason)
 }
 
+func (c *Conn) closeAfterPanic() { c.closeWithStatus(ws.StatusInternalServerError, panicMessage) }
+
 func (c *Conn) closeWithStatus(status ws.StatusCode, reason string) {
 	reason = strings.ToValidUTF8(reason[:min(len(reason), maxCloseReasonBytes)], "")
 	c.mu.Lock()
@@ -129,7 +134,21 @@ func (c *Conn) setWriteDeadline(deadline time.Time) {
 	}
 }
 
-// enqueue queues a ping, or the answer to a message or a ping.
+// enqueuePong answers a ping. Past maxQueuedPongCount it replaces the newest queued pong, as section 5.5.3 of RFC 6455 permits.
+func (c *Conn) enqueuePong(payload []byte) {
+	pong := newFrame(ws.OpPong, payload)
+	// All pongs count for the same memory, so a replacement leaves queuedBytes right.
+	pong.retainedBytes = ws.MaxControlFramePayloadSize - len(payload)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.mu.pongCount == maxQueuedPongCount {
+		c.mu.queue[c.mu.lastPongIndex] = pong
+	} else if c.enqueueLocked(pong, flushByCaller) {
+		c.mu.pongCount, c.mu.lastPongIndex = c.mu.pongCount+1, len(c.mu.queue)-1
+	}
+}
+
+// enqueue queues a ping, or the answer to a message.
 func (c *Conn) enqueue(frame frame, mode flushMode) {
 	c.server.responseBytes.charge(frame.chargedBytes)
 	c.mu.Lock()

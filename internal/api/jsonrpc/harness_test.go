@@ -36,8 +36,12 @@ func startTestServer(t testing.TB, changeLimits func(*Limits)) *testServer {
 }
 
 func startTestServerWithTLS(t testing.TB, limits Limits, tlsConfig *tls.Config) *testServer {
+	return startTestServerWithOptions(t, Options{Limits: limits, TLS: tlsConfig})
+}
+
+func startTestServerWithOptions(t testing.TB, options Options) *testServer {
 	server := &testServer{
-		Server:   NewServer(Options{Limits: limits, TLS: tlsConfig}),
+		Server:   NewServer(options),
 		payments: make(chan *Call, 4096), waiting: make(chan chan struct{}, 16), subscriptions: make(chan *Subscription, 16),
 	}
 	server.Handle("echo", func(call *Call) ([]byte, error) {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"net/netip"
 	"sync"
 	"time"
 
@@ -36,6 +37,7 @@ func (s *Server) serveHTTP(request *fasthttp.RequestCtx) {
 		server: s, ctx: s.drained, connectionID: request.ConnID(), pacer: readPacer{turns: s.readTurns},
 		rates: s.clients.getRates(client),
 	}
+	defer session.containPanic(func() { refuseHTTP(request, fasthttp.StatusInternalServerError, panicMessage) })
 	switch string(request.Path()) {
 	case "/":
 	case "/provisional", "/provisional/":
@@ -48,7 +50,7 @@ func (s *Server) serveHTTP(request *fasthttp.RequestCtx) {
 	request.Response.Header.Set(fasthttp.HeaderAccessControlAllowOrigin, "*")
 	switch {
 	case request.IsPost():
-		session.servePost(request)
+		session.servePost(request, client)
 	case request.IsOptions():
 		answerPreflight(request)
 	case request.IsGet() && bytes.EqualFold(request.Request.Header.Peek(fasthttp.HeaderUpgrade), []byte("websocket")):
@@ -87,7 +89,12 @@ func answerPreflight(request *fasthttp.RequestCtx) {
 	closeIfBodyUnread(request)
 }
 
-func (s *session) servePost(request *fasthttp.RequestCtx) {
+func (s *session) servePost(request *fasthttp.RequestCtx, client netip.Addr) {
+	defer s.server.clients.removeRequest(client)
+	if refusal := s.server.clients.addRequest(client); refusal != nil {
+		refuseHTTP(request, fasthttp.StatusServiceUnavailable, refusal.Message)
+		return
+	}
 	body := request.RequestBodyStream()
 	if body == nil {
 		body = bytes.NewReader(request.PostBody())
@@ -102,7 +109,8 @@ func (s *session) servePost(request *fasthttp.RequestCtx) {
 	s.httpDone.Wait()
 	request.SetContentType("application/json")
 	if length := exchange.measureResponse(); length > writeBufferBytes {
-		request.SetBodyStream(responseStream{exchange, length, request.Conn()}, length)
+		_ = s.server.clients.addRequest(client) // The stream counts until it is closed.
+		request.SetBodyStream(responseStream{exchange, length, request.Conn(), client}, length)
 		return
 	}
 	_ = writeBuffered(request, exchange.writeResponse) // It appends to memory.
@@ -114,6 +122,7 @@ type responseStream struct {
 	exchange *exchange
 	length   int
 	socket   net.Conn
+	client   netip.Addr
 }
 
 var _ fasthttp.BodyWriterTo = responseStream{}
@@ -123,12 +132,15 @@ func (responseStream) SupportsBodyWriteTo() bool { return true }
 
 func (s responseStream) WriteTo(destination io.Writer) (int64, error) {
 	setDeadline := func(deadline time.Time) { _ = s.socket.SetWriteDeadline(deadline) }
-	return int64(s.length), writeBuffered(progressWriter{destination, s.exchange.session.server.getTimeout(), setDeadline}, s.exchange.writeResponse)
+	writer := progressWriter{destination, getTCPConn(s.socket), s.exchange.session.server.getTimeout(), setDeadline}
+	defer writer.watchSendQueue()()
+	return int64(s.length), writeBuffered(writer, s.exchange.writeResponse)
 }
 
 func (responseStream) Read([]byte) (int, error) { return 0, errors.ErrUnsupported }
 
 func (s responseStream) Close() error {
 	s.exchange.release()
+	s.exchange.session.server.clients.removeRequest(s.client)
 	return nil
 }

@@ -2,14 +2,9 @@ package jsonrpc
 
 import (
 	"fmt"
-	"net/netip"
 	"reflect"
-	"sync"
 	"sync/atomic"
 	"unsafe"
-
-	"github.com/ethereum/go-ethereum/common/lru"
-	"golang.org/x/time/rate"
 )
 
 // Limits bounds what clients can make one server hold. Every value must be positive.
@@ -49,7 +44,7 @@ func DefaultLimits() Limits {
 		MaxWaitingPayments: 200_000, MaxWaitingReads: 50_000,
 		MaxBufferedResponseBytes: 512 << 20, MaxConnectionQueueBytes: 64 << 20,
 		MaxSubscriptions: 250_000, MaxConnectionSubscriptions: 10_000,
-		MaxClientPaymentsPerSecond: 500_000, MaxClientReadsPerSecond: 250_000, MaxClientWebSockets: 50_000,
+		MaxClientPaymentsPerSecond: 500_000, MaxClientReadsPerSecond: 250_000, MaxClientWebSockets: 25_000,
 		TimeoutSeconds: 30,
 	}
 }
@@ -119,72 +114,3 @@ const (
 	classPayment
 	classCount
 )
-
-// clientRates holds the token buckets of one client.
-type clientRates [classCount]*rate.Limiter
-
-type clientTable struct {
-	perSecond [classCount]int
-	refusals  [classCount]*Error
-	clients   *lru.Cache[netip.Addr, *clientRates]
-
-	maxWebSocketCount int
-	mu                struct {
-		sync.Mutex
-		// webSocketCounts has the clients with an open WebSocket. Unlike clients, it forgets none.
-		webSocketCounts map[netip.Addr]int
-	}
-}
-
-func newClientTable(limits Limits) *clientTable {
-	table := &clientTable{
-		perSecond: [classCount]int{classRead: limits.MaxClientReadsPerSecond, classPayment: limits.MaxClientPaymentsPerSecond},
-		refusals: [classCount]*Error{
-			classRead:    newLimitError("max_client_reads_per_second", limits.MaxClientReadsPerSecond),
-			classPayment: newLimitError("max_client_payments_per_second", limits.MaxClientPaymentsPerSecond),
-		},
-		clients: lru.NewCache[netip.Addr, *clientRates](maxTrackedClients), maxWebSocketCount: limits.MaxClientWebSockets,
-	}
-	table.mu.webSocketCounts = map[netip.Addr]int{}
-	return table
-}
-
-func getClientKey(address netip.Addr) netip.Addr {
-	if address.Is6() {
-		return netip.PrefixFrom(address, ipv6ClientBits).Masked().Addr()
-	}
-	return address
-}
-
-// addWebSocket counts a WebSocket until removeWebSocket, even if it returns a refusal.
-func (t *clientTable) addWebSocket(address netip.Addr) *Error {
-	key := getClientKey(address)
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if t.mu.webSocketCounts[key]++; t.mu.webSocketCounts[key] > t.maxWebSocketCount {
-		return newLimitError("max_client_websockets", t.maxWebSocketCount)
-	}
-	return nil
-}
-
-func (t *clientTable) removeWebSocket(address netip.Addr) {
-	key := getClientKey(address)
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if t.mu.webSocketCounts[key]--; t.mu.webSocketCounts[key] == 0 {
-		delete(t.mu.webSocketCounts, key)
-	}
-}
-
-func (t *clientTable) getRates(address netip.Addr) *clientRates {
-	address = getClientKey(address)
-	rates, found := t.clients.Get(address)
-	if !found {
-		rates = new(clientRates)
-		for index, perSecond := range t.perSecond {
-			rates[index] = rate.NewLimiter(rate.Limit(perSecond), perSecond)
-		}
-		t.clients.Add(address, rates)
-	}
-	return rates
-}

@@ -70,7 +70,7 @@ func TestOnlyBulkReadsWaitForATurn(t *testing.T) {
 }
 
 func TestClientsAreAddressesOrIPv6Networks(t *testing.T) {
-	clients := newClientTable(DefaultLimits())
+	clients := newClientTable(DefaultLimits(), 100)
 	getRates := func(address string) *clientRates { return clients.getRates(netip.MustParseAddr(address)) }
 	require.Same(t, getRates("2001:db8::1"), getRates("2001:db8::2"))
 	require.NotSame(t, getRates("2001:db8::1"), getRates("2001:db8:0:1::1"))

@@ -7,12 +7,15 @@
 package jsonrpc
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
 	"log/slog"
+	"math"
 	"net"
 	"runtime"
+	"runtime/debug"
 	"sync"
 	"time"
 
@@ -55,6 +58,9 @@ type Options struct {
 	TLS *tls.Config
 	// TrustedProxies may name the client whose rates a request counts against.
 	TrustedProxies TrustedProxies
+	// PortCapacity is the number of connections that the listener holds, by default without a bound. One client may occupy half of
+	// them with WebSockets, and a quarter with HTTP requests.
+	PortCapacity int
 }
 
 // Server serves the registered methods at the paths / and /provisional. Register them before Serve.
@@ -91,7 +97,7 @@ func NewServer(options Options) *Server {
 	}
 	limits := options.Limits
 	server := &Server{
-		options: options, methods: map[string]*method{}, clients: newClientTable(limits),
+		options: options, methods: map[string]*method{}, clients: newClientTable(limits, cmp.Or(options.PortCapacity, math.MaxInt)),
 		readTurns: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/coresPerTurn)),
 		waitingCalls: [classCount]*budget{
 			classRead:    newBudget("max_waiting_reads", limits.MaxWaitingReads),
@@ -125,6 +131,10 @@ func NewServer(options Options) *Server {
 
 func (s *Server) getTimeout() time.Duration {
 	return time.Duration(s.options.Limits.TimeoutSeconds) * time.Second
+}
+
+func (s *Server) logPanic(method string, value any) {
+	s.options.Logger.Error("JSON-RPC handler panicked", "method", method, "panic", value, "stack", string(debug.Stack()))
 }
 
 // Registerer returns the registry of the server's metrics, which may be nil.

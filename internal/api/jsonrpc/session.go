@@ -10,7 +10,10 @@ import (
 	"unsafe"
 )
 
-const initialReadBytes = 1024
+const (
+	initialReadBytes = 1024
+	panicMessage     = "internal error: the outcome of the unanswered calls is unknown"
+)
 
 // session dispatches the messages of one WebSocket, or the message of one HTTP request.
 type session struct {
@@ -29,6 +32,15 @@ type session struct {
 	// payments holds the calls for the next flushPayments, and group those for the next runGroup.
 	payments, group []*Call
 	pacer           readPacer
+}
+
+// containPanic ends only the connection if the reading goroutine panics. It must be deferred.
+func (s *session) containPanic(closeConnection func()) {
+	if value := recover(); value != nil {
+		s.server.logPanic("connection", value)
+		s.pacer.endTurn()
+		closeConnection()
+	}
 }
 
 // receiveMessage reads one message from reader and starts its calls. lengthHint is the length that the
@@ -64,6 +76,10 @@ func (s *session) receiveMessage(reader io.Reader, lengthHint int64) (*exchange,
 func (e *exchange) readMessage(reader io.Reader, lengthHint int64) ([]byte, error) {
 	server := e.session.server
 	maxBytes := server.options.Limits.MaxRequestBytes
+	if lengthHint > int64(maxBytes) {
+		return nil, newRequestSizeError(maxBytes)
+	}
+	minBytes := lengthHint
 	if lengthHint < 0 {
 		lengthHint = initialReadBytes
 	}
@@ -73,7 +89,9 @@ func (e *exchange) readMessage(reader io.Reader, lengthHint int64) ([]byte, erro
 		message = message[:len(message)+byteCount]
 		switch {
 		case len(message) > maxBytes:
-			return nil, Errorf(CodeInvalidRequest, "request too large: max_request_bytes is %d", maxBytes)
+			return nil, newRequestSizeError(maxBytes)
+		case err == io.EOF && int64(len(message)) < minBytes:
+			return nil, io.ErrUnexpectedEOF
 		case err == io.EOF:
 			return message, nil
 		case err != nil:
@@ -95,6 +113,10 @@ func (e *exchange) readMessage(reader io.Reader, lengthHint int64) ([]byte, erro
 		}
 		message = slices.Grow(message, capacity-len(message))
 	}
+}
+
+func newRequestSizeError(maxBytes int) *Error {
+	return Errorf(CodeInvalidRequest, "request too large: max_request_bytes is %d", maxBytes)
 }
 
 // refuse answers the whole message with one error.
@@ -158,7 +180,7 @@ func (s *session) admitCall(call *Call) (*method, *Error) {
 	if call.method = method; method.isUnlimited {
 		return method, nil
 	}
-	if !s.rates[method.class].AllowN(call.exchange.arrivalTime, 1) {
+	if !s.rates.allowCall(method.class, call.exchange.arrivalTime) {
 		return nil, s.server.clients.refusals[method.class]
 	}
 	waitingCalls := s.server.waitingCalls[method.class]

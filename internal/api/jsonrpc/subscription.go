@@ -64,7 +64,15 @@ func (s *Subscription) start(isUnannounced bool) {
 	if isUnannounced {
 		s.Cancel()
 	}
-	go s.run(s)
+	go func() {
+		defer func() {
+			if value := recover(); value != nil {
+				s.conn.server.logPanic("subscription", value)
+				s.conn.closeAfterPanic()
+			}
+		}()
+		s.run(s)
+	}()
 }
 
 // Unsubscribe is the Handler of a method that cancels the subscription with the given id on the

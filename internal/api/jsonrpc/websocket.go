@@ -73,6 +73,8 @@ func (s *session) serveWebSocket(socket net.Conn) {
 		defer close(writerDone)
 		s.conn.runWriter()
 	}()
+	defer func() { <-writerDone }()
+	defer s.containPanic(s.conn.closeAfterPanic)
 	err := s.readFrames(socket)
 	s.prepareToBlock()
 	if errors.Is(err, errClosedByClient) {
@@ -80,7 +82,6 @@ func (s *session) serveWebSocket(socket net.Conn) {
 	} else {
 		s.conn.closeWithStatus(ws.StatusProtocolError, err.Error())
 	}
-	<-writerDone
 }
 
 // frameSource reads the socket. Before it may block, it submits the payments that are already parsed.
@@ -163,9 +164,7 @@ func (s *session) handleControlFrame(header ws.Header, reader io.Reader) error {
 		return errClosedByClient
 	}
 	if header.OpCode == ws.OpPing {
-		pong := newFrame(ws.OpPong, bytes.Clone(payload))
-		pong.chargedBytes = pong.getMemoryBytes()
-		s.conn.enqueue(pong, flushByCaller)
+		s.conn.enqueuePong(bytes.Clone(payload))
 	}
 	return nil
 }

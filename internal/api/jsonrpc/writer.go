@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"cmp"
 	"io"
-	"slices"
 	"time"
 
 	"github.com/gobwas/ws"
@@ -13,8 +12,6 @@ import (
 const (
 	// maxInlineWriteBytes bounds the queue that is written without waiting, and so the copy that a full socket keeps.
 	maxInlineWriteBytes = 256 << 10
-	// writeChunkBytes is the progress that a client must make within the timeout.
-	writeChunkBytes = 256 << 10
 	// maxPingInterval is half of the shortest idle timeout that is common among load balancers.
 	maxPingInterval = 15 * time.Second
 )
@@ -55,6 +52,7 @@ func (c *Conn) Flush() {
 }
 
 func (c *Conn) takeQueueLocked() {
+	c.mu.pongCount = 0
 	if len(c.writing) == 0 {
 		c.writing, c.mu.queue = c.mu.queue, c.writing
 	} else {
@@ -124,7 +122,13 @@ func (c *Conn) writeWithTimeout() error {
 		}
 	}
 	defer c.setWriteDeadline(time.Time{})
-	return c.writeFrames(progressWriter{c.socket, c.server.getTimeout(), c.setWriteDeadline})
+	writer := c.newProgressWriter()
+	defer writer.watchSendQueue()()
+	return c.writeFrames(writer)
+}
+
+func (c *Conn) newProgressWriter() progressWriter {
+	return progressWriter{c.socket, c.tcp, c.server.getTimeout(), c.setWriteDeadline}
 }
 
 func (c *Conn) writeBacklog() error {
@@ -132,8 +136,10 @@ func (c *Conn) writeBacklog() error {
 		return nil
 	}
 	c.hasBacklog = false
-	c.setWriteDeadline(time.Now().Add(c.server.getTimeout()))
+	writer := c.newProgressWriter()
+	writer.extendDeadline()
 	defer c.setWriteDeadline(time.Time{})
+	defer writer.watchSendQueue()()
 	_, err := c.tcp.Write(nil)
 	return err
 }
@@ -153,23 +159,4 @@ func (c *Conn) finishWrite() (hasMore bool) {
 	c.mu.progress.Notify()
 	c.mu.isWriting = c.hasBacklog || len(c.mu.queue) > 0
 	return c.mu.isWriting
-}
-
-// progressWriter fails when a client stops reading, however long the whole write takes.
-type progressWriter struct {
-	destination io.Writer
-	timeout     time.Duration
-	setDeadline func(time.Time)
-}
-
-func (w progressWriter) Write(data []byte) (int, error) {
-	total := 0
-	for chunk := range slices.Chunk(data, writeChunkBytes) {
-		w.setDeadline(time.Now().Add(w.timeout))
-		byteCount, err := w.destination.Write(chunk)
-		if total += byteCount; err != nil {
-			return total, err
-		}
-	}
-	return total, nil
 }

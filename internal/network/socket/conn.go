@@ -54,6 +54,12 @@ func Wrap(connection net.Conn) *Conn {
 // NetConn returns the connection that Wrap took over.
 func (c *Conn) NetConn() net.Conn { return c.Conn }
 
+// GetSendQueueBytes returns the number of written bytes that the peer has not acknowledged, or 0 once the connection is closed.
+func (c *Conn) GetSendQueueBytes() (byteCount int) {
+	_ = c.raw.Control(func(descriptor uintptr) { byteCount, _ = getSendQueueBytes(int(descriptor)) })
+	return byteCount
+}
+
 func (t *transfer) call(trap, descriptor, flags uintptr) {
 	remaining := t.buffer[t.count:]
 	for t.errno = syscall.EINTR; t.errno == syscall.EINTR; {

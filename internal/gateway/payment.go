@@ -73,6 +73,8 @@ type payment struct {
 	wasStored bool
 	// isAbandoned is set if it came from the producer's disk rather than from a client.
 	isAbandoned bool
+	// uncertainLookupCount is the number of consecutive lookups that could not rule out that a pruned block holds it.
+	uncertainLookupCount uint8
 	// isActive, isAwaitingFinality and isConfirming say which lists of the tracker hold the payment.
 	isActive, isAwaitingFinality, isConfirming bool
 

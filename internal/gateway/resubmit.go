@@ -87,8 +87,8 @@ func (t *tracker) handleUsedNonce(now monotime.Time, p *payment) {
 	switch {
 	case t.id.Role != wire.RoleProducer:
 		t.finishPayment(now, p, chainview.PaymentRecord{}, &chainview.InvalidPaymentError{Message: ledger.ErrNonceTooLow.Error()})
-	case p.isAbandoned && p.firstBlock < t.environment.GetOldestHeight():
-		// The payment itself may have used the nonce, in a block that the history has pruned.
+	case p.isAbandoned && p.uncertainLookupCount > 0 && p.firstBlock < t.environment.GetOldestHeight():
+		// The payment itself may have used the nonce, in a pruned block that no index covers.
 		t.finishPayment(now, p, chainview.PaymentRecord{}, chainview.ErrPaymentMaybePruned)
 	default:
 		t.requestNonceRejection(now, p)

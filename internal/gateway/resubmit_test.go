@@ -107,6 +107,8 @@ type resubmission struct {
 	// refusalCode is the leader's answer to a used nonce.
 	refusalCode       wire.RefusalCode
 	isBlockUnreadable bool
+	// lookupError is the error of every lookup.
+	lookupError error
 
 	lookupCount, blockReadCount int
 	submits                     []*wire.Submit
@@ -161,7 +163,7 @@ func (r *resubmission) advance(duration time.Duration) {
 				}
 			}
 			r.lookupCount++
-			r.HandleLookup(r.now, hash, record, nil)
+			r.HandleLookup(r.now, hash, record, r.lookupError)
 		}
 		for range requests.blockReads {
 			r.blockReadCount++
@@ -334,13 +336,26 @@ func TestLargeRevertIsSpreadOverSteps(t *testing.T) {
 func TestAbandonedPaymentThatMayBeInAPrunedBlockIsNotRejected(t *testing.T) {
 	r := newResubmission(t, 1, 1)
 	pruned, _ := r.newBatch(0, 0)
-	r.oldestHeight = pruned.Block + 1
+	r.oldestHeight, r.lookupError = pruned.Block+1, chainview.ErrPaymentMaybePruned
 	r.Resubmit([]*chain.Entry{pruned}, 1)
-	r.advance(time.Second)
+	r.advance(maxRejectDelay)
 	for _, submit := range r.submits {
 		require.Zero(t, submit.Payments[0].RejectIf)
 	}
 	require.EqualValues(t, 1, r.GetResubmittedCount())
+}
+
+func TestAbandonedPaymentThatThePrunedIndexLacksIsRejected(t *testing.T) {
+	r := newResubmission(t, 1, 1)
+	twin, _ := r.newBatch(0, 0)
+	// The index is out of reach at first.
+	r.oldestHeight, r.lookupError = twin.Block+1, chainview.ErrPaymentMaybePruned
+	r.Resubmit([]*chain.Entry{twin}, 1)
+	r.advance(time.Second)
+	r.lookupError = nil
+	r.advance(time.Second)
+	require.Zero(t, r.GetResubmittedCount(), "the payment was dropped")
+	require.Equal(t, wire.RefusalNonceTooLow, r.submits[len(r.submits)-1].Payments[0].RejectIf)
 }
 
 func TestAbandonedPaymentsShareNoSubmitWithUncheckedOnes(t *testing.T) {

@@ -24,6 +24,9 @@ const (
 	// maxBackgroundLookupCount, which leaves the history to the clients.
 	maxLookupCount           = 64
 	maxBackgroundLookupCount = 8
+	// maxUncertainLookupCount bounds the lookups of an abandoned payment that find a gap in the pruned index. The gap may be
+	// only this producer's, while its peers do not answer. The lookups are retryDelay apart.
+	maxUncertainLookupCount = 32
 )
 
 // resendSubmitted queues again the unanswered payments that match. A duplicate is harmless: its nonce is used.
@@ -101,9 +104,18 @@ func (m *Machine) HandleLookup(now monotime.Time, hash common.Hash, record *chai
 func (t *tracker) handleLookup(now monotime.Time, hash common.Hash, record *chainview.PaymentRecord, err error) {
 	t.lookupCount--
 	p, isFailure := t.byHash[hash], err != nil && !errors.Is(err, chainview.ErrPruned)
+	if p == nil || p.stage != stageLookup {
+		return
+	}
+	isUncertain := errors.Is(err, chainview.ErrPaymentMaybePruned)
+	if isUncertain {
+		p.uncertainLookupCount = min(p.uncertainLookupCount+1, maxUncertainLookupCount)
+		isFailure = p.isAbandoned && p.uncertainLookupCount < maxUncertainLookupCount
+	} else if err == nil {
+		p.uncertainLookupCount = 0
+	}
 	switch {
-	case p == nil || p.stage != stageLookup:
-	case errors.Is(err, chainview.ErrPruned) && (!p.isAccepted || !errors.Is(err, chainview.ErrPaymentMaybePruned)):
+	case errors.Is(err, chainview.ErrPruned) && (!p.isAccepted || !isUncertain):
 		t.finishPayment(now, p, chainview.PaymentRecord{}, err)
 	case isFailure && p.isAccepted:
 		p.refusal = &wire.Refusal{Code: wire.RefusalUnavailable}

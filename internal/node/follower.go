@@ -200,7 +200,10 @@ func (f *follower) getLeader() (wire.NodeID, bool) {
 // Send implements gateway.Environment.
 func (f *follower) Send(to wire.Address, message wire.Message) {
 	if to.Node != f.ID {
-		f.outbox.Send(to, message)
+		// While the archive is full, an embedded gateway gets entries only from its own sealer, which takes none.
+		if _, isFetch := message.(*wire.Fetch); !isFetch || f.local == nil || !f.local.archive.IsFull() {
+			f.outbox.Send(to, message)
+		}
 		return
 	}
 	f.local.receive(to, message)

@@ -40,6 +40,8 @@ const (
 	resignLinger  = 100 * time.Millisecond
 )
 
+var errArchiveFull = errors.New("too many final blocks wait for the archive's disk")
+
 // sealer is the event loop of a producer.Machine, and that machine's environment.
 //
 // It shares no lock with the embedded gateway, and each source of input has its own mailbox. Only the
@@ -104,6 +106,9 @@ func (p *process) startProducer() error {
 	s.follower.outbox, s.follower.local = clientMesh.NewOutbox(), s
 	s.follower.history, s.follower.producers = s.archive, s.remote
 	s.follower.downloadBlock = func(ctx context.Context, number uint64) (*chain.Block, error) {
+		if s.archive.IsFull() {
+			return nil, errArchiveFull
+		}
 		s.catchUp.waitForSealer(ctx, number)
 		return s.downloadBlock(ctx, number)
 	}
@@ -143,7 +148,14 @@ func (s *sealer) restore() error {
 		return err
 	}
 	s.closers = append(s.closers, s.archive.Close)
-	state, final, err := s.archive.Restore(s.stopping)
+	store, contents, err := entrystore.Open(directory.EntriesPath(), entrystore.Options{Logger: s.logger})
+	if err != nil {
+		return err
+	}
+	s.diskWriter = newDiskWriter(store)
+	s.tasks.Go(func() error { return s.runDisk(directory) })
+	stored := producer.Stored{Entries: contents.Entries, State: contents.State, IsDamaged: contents.IsDamaged, IsInitialized: directory.IsInitialized()}
+	state, final, err := s.restoreArchive(&stored)
 	if err != nil {
 		return err
 	}
@@ -151,12 +163,6 @@ func (s *sealer) restore() error {
 	if err != nil {
 		return err
 	}
-	store, contents, err := entrystore.Open(directory.EntriesPath(), entrystore.Options{Logger: s.logger})
-	if err != nil {
-		return err
-	}
-	s.diskWriter = newDiskWriter(store)
-	s.tasks.Go(func() error { return s.runDisk(directory) })
 	tail := slices.DeleteFunc(slices.Clone(contents.Entries), func(entry *chain.Entry) bool { return entry.Block <= final.Block })
 	if err := chain.DecodeBodies(tail); err != nil {
 		return err
@@ -172,10 +178,19 @@ func (s *sealer) restore() error {
 		Genesis: s.Genesis, Index: uint8(s.ID.Index), Signer: signer, Environment: s, Roots: roots,
 		Random: rand.New(rand.NewChaCha8(seed)), Logger: s.logger, Ledger: state, Final: final, LoadDuration: time.Since(s.clock.start),
 		StepPaymentCount: execution.DefaultStepPaymentCount,
-		Stored:           producer.Stored{Entries: contents.Entries, State: contents.State, IsDamaged: contents.IsDamaged, IsInitialized: directory.IsInitialized()},
+		Stored:           stored,
 	})
 	s.logger.Info("state restored", "height", final.Block, "stored_entry_count", len(contents.Entries), "is_damaged", contents.IsDamaged)
 	return err
+}
+
+// restoreArchive returns the state with which the producer starts, and its seal.
+func (s *sealer) restoreArchive(stored *producer.Stored) (*ledger.Ledger, *chain.Entry, error) {
+	final, err := stored.GetFinal()
+	if err != nil {
+		return nil, nil, err
+	}
+	return s.archive.Restore(s.stopping, archive.StoredEntries{Entries: stored.Entries, Final: final})
 }
 
 func (s *sealer) runDisk(directory *datadir.Directory) error {
@@ -314,6 +329,9 @@ func (s *sealer) GetResubmittedCount() uint64 { return s.follower.resubmittedCou
 
 // GetArchivedHeight implements producer.Environment.
 func (s *sealer) GetArchivedHeight() uint64 { return s.archive.DurableHeight() }
+
+// IsArchiveFull implements producer.Environment.
+func (s *sealer) IsArchiveFull() bool { return s.archive.IsFull() }
 
 // IsVerifierOverloaded implements producer.Environment.
 func (s *sealer) IsVerifierOverloaded() bool { return s.checks.isOverloaded(time.Now()) }

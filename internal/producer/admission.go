@@ -66,12 +66,14 @@ func (m *Machine) getOverloadReason() string {
 }
 
 func (m *Machine) isArchiveBehind() bool {
-	allowedBlockCount := uint64(maxArchiveLagBlocks)
-	if m.tree.ByteCount() >= maxArchiveLagBytes {
-		// The tree keeps these blocks whether or not they are archived.
-		allowedBlockCount = entrytree.RetainedFinalBlockCount
-	}
-	return m.tree.Final().Block > m.environment.GetArchivedHeight()+allowedBlockCount
+	return m.tree.Final().Block > m.environment.GetArchivedHeight()+maxArchiveLagBlocks || m.isArchiveFull()
+}
+
+// isArchiveFull reports whether the unarchived blocks have used up their memory budget, in the archive's queue or in the tree.
+func (m *Machine) isArchiveFull() bool {
+	// The tree keeps RetainedFinalBlockCount blocks whether or not they are archived.
+	return m.environment.IsArchiveFull() ||
+		m.tree.ByteCount() >= maxArchiveLagBytes && m.tree.Final().Block > m.environment.GetArchivedHeight()+entrytree.RetainedFinalBlockCount
 }
 
 // cutEntries sequences the queued requests, unless a final block is sure to abandon them.

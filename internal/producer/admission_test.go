@@ -15,6 +15,7 @@ type fixedArchive struct {
 }
 
 func (a fixedArchive) GetArchivedHeight() uint64 { return a.height }
+func (fixedArchive) IsArchiveFull() bool         { return false }
 
 func TestArchiveLagIsBoundedInBlocksAndBytes(t *testing.T) {
 	const finalBlock = 100

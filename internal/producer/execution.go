@@ -6,9 +6,6 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/state/entrytree"
 )
 
-// maxUnarchivedBlockCount bounds the final blocks that the tree keeps for a lagging archive.
-const maxUnarchivedBlockCount = 64
-
 // preparation implements rotation.Ledger.
 type preparation Machine
 
@@ -71,11 +68,17 @@ func (m *Machine) finalize(now monotime.Time) {
 		m.publishedSeal = nil
 		m.environment.PublishBlock(nil)
 	}
+}
 
-	// The embedded gateway fetches from this tree what it has not yet passed to the archive.
-	unarchivedCount := seal.Block - min(seal.Block, m.environment.GetArchivedHeight())
-	keptCount := min(max(unarchivedCount, entrytree.RetainedFinalBlockCount), maxUnarchivedBlockCount)
-	m.tree.Prune(seal.Block + 1 - min(keptCount, seal.Block+1))
+// pruneArchived drops the final blocks that the archive has on disk. The embedded gateway fetches the others from the
+// tree, which may be their only source, so none is dropped earlier. isArchiveFull bounds their memory.
+func (m *Machine) pruneArchived() {
+	nextBlock := m.tree.Final().Block + 1
+	below := min(nextBlock-min(nextBlock, entrytree.RetainedFinalBlockCount), m.environment.GetArchivedHeight()+1)
+	if below > m.storage.prunedBelow {
+		m.storage.prunedBelow = below
+		m.tree.Prune(below)
+	}
 }
 
 // IsFinalizing reports whether the producer holds a final block that it has not finished applying.

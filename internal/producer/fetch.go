@@ -28,7 +28,7 @@ type fetchers struct {
 
 // receiveEntry inserts, stores and relays an entry from another node. It returns the number of entries that became connected.
 func (m *Machine) receiveEntry(now monotime.Time, from wire.Address, entry *chain.Entry) int {
-	if m.storage.queue.IsFull() {
+	if m.isStorageFull() {
 		return 0
 	}
 	connected := m.tree.Insert(entry)
@@ -56,7 +56,7 @@ func (m *Machine) relay(now monotime.Time, from wire.Address, message wire.Messa
 }
 
 func (m *Machine) fetchMissing(now monotime.Time) {
-	if m.storage.queue.IsFull() {
+	if m.isStorageFull() {
 		return
 	}
 	if m.rotation.GetNewFinal() == nil {

@@ -50,6 +50,8 @@ type Environment interface {
 	GetShownFinalHeight() uint64
 	// GetArchivedHeight returns the height up to which final blocks survive without the entry store.
 	GetArchivedHeight() uint64
+	// IsArchiveFull reports whether the final blocks that wait for the archive's disk have used up their memory budget.
+	IsArchiveFull() bool
 	// IsVerifierOverloaded reports whether payments arrive faster than their signatures are checked.
 	IsVerifierOverloaded() bool
 	// GetVerifierStallDuration returns for how long the oldest unfinished signature check has made no progress.
@@ -194,8 +196,9 @@ func (m *Machine) Step(now monotime.Time) monotime.Time {
 	}
 	m.rotation.ObserveDelay(now, m.measureDelay(now))
 	m.finalize(now)
+	m.pruneArchived()
 	for range maxActionsPerStep {
-		action := m.rotation.Step(now, m.storage.queue.GetLatency(now), evidence)
+		action := m.rotation.Step(now, m.getDiskLatency(now), evidence)
 		if action.Kind == rotation.ActionNone {
 			break
 		}

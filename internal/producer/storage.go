@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/rlp"
@@ -65,6 +66,12 @@ func (s *Stored) decodeState() (storedState, error) {
 	return state, nil
 }
 
+// GetFinal returns the newest seal that the producer knew to be final, or the zero position.
+func (s *Stored) GetFinal() (chain.Position, error) {
+	state, err := s.decodeState()
+	return state.Final, err
+}
+
 // storage is the producer's use of its entry store.
 type storage struct {
 	queue *groupcommit.Queue
@@ -73,7 +80,8 @@ type storage struct {
 	// writtenFromBlock is the resubmission cursor in the newest write, and durableFromBlock that on disk.
 	writtenFromBlock, durableFromBlock uint64
 	hasWritten                         bool
-	trimmedBelow                       uint64
+	// trimmedBelow and prunedBelow are the last arguments of Environment.Trim and Tree.Prune.
+	trimmedBelow, prunedBelow uint64
 
 	// abandonedCount is the number of batches passed to Resubmit.
 	abandonedCount uint64
@@ -162,6 +170,19 @@ func (m *Machine) resubmit(abandoned []*chain.Entry, forkBlock uint64) {
 	s.forks.add(forkBlock, s.abandonedCount)
 	m.logger.Info("resubmitting abandoned batches", "batch_count", len(batches), "first", batches[0].Position())
 	m.environment.Resubmit(batches, forkBlock)
+}
+
+// isStorageFull reports whether the producer takes no entries from other nodes. It fetches them later.
+func (m *Machine) isStorageFull() bool { return m.storage.queue.IsFull() || m.isArchiveFull() }
+
+// getDiskLatency returns the latency that the rotation and the peers judge this producer by. One that takes no
+// entries cannot lead or commit, whichever part of its disk is the cause.
+func (m *Machine) getDiskLatency(now monotime.Time) time.Duration {
+	latency := m.storage.queue.GetLatency(now)
+	if m.isArchiveFull() {
+		return max(latency, m.genesis.Interval())
+	}
+	return latency
 }
 
 // startWrite begins the next write if there is anything to store and the disk is idle.

@@ -25,6 +25,7 @@ type storageEnvironment struct {
 
 func (e *storageEnvironment) Write(_ []*chain.Entry, state []byte) { e.state = state }
 func (e *storageEnvironment) GetResubmittedCount() uint64          { return e.resubmittedCount }
+func (*storageEnvironment) IsArchiveFull() bool                    { return false }
 func (e *storageEnvironment) Resubmit(batches []*chain.Entry, firstBlock uint64) {
 	e.resubmitted, e.firstBlock = append(e.resubmitted, batches...), firstBlock
 }

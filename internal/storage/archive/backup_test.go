@@ -69,7 +69,7 @@ func TestBackupIsRefusedWhileAPeerHasBlocksThatItWouldLack(t *testing.T) {
 	})
 	require.NoError(t, err)
 	defer store.Close()
-	_, _, err = store.Restore(t.Context())
+	_, _, err = store.Restore(t.Context(), StoredEntries{})
 	require.NoError(t, err)
 	require.ErrorContains(t, store.WriteBackup(t.Context(), io.Discard, peer), "blocks 1 to 30")
 

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
@@ -45,8 +44,8 @@ func (s *Store) getFinalHeight() uint64 {
 func (s *Store) readFinalSeal(number uint64) (*chain.Entry, error) {
 	var seal *chain.Entry
 	s.mu.Lock()
-	if index := slices.IndexFunc(s.mu.blocks, func(block *chain.Block) bool { return block.Number() == number }); index >= 0 {
-		seal = s.mu.blocks[index].SealEntry()
+	if queued := selectBlocks(s.mu.blocks, number, number); len(queued) > 0 {
+		seal = queued[0].SealEntry()
 	}
 	s.mu.Unlock()
 	if seal != nil {

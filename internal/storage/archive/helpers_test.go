@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/storage/archive/archiveapi"
@@ -26,17 +27,29 @@ type testProducer struct {
 	chain       *archivetest.Chain
 	finalHeight atomic.Uint64
 	endpoint    archiveapi.Endpoint
+	run         func() *testProducer
 	stop        func()
 }
 
 // startProducer restores the archive in options.Directory, checks the state, and runs the archive.
 func startProducer(t *testing.T, c *archivetest.Chain, options Options) *testProducer {
+	return restoreProducer(t, c, options, StoredEntries{}).run()
+}
+
+// openStore opens the archive in options.Directory, or in a new directory.
+func openStore(t *testing.T, c *archivetest.Chain, options Options) *Store {
 	options.Genesis, options.Logger = c.Network.Genesis, slog.New(slog.DiscardHandler)
 	options.Directory = cmp.Or(options.Directory, t.TempDir())
 	options.GenesisAccountsFile = cmp.Or(options.GenesisAccountsFile, c.AccountsFile)
 	store, err := Open(options)
 	require.NoError(t, err)
-	accounts, seal, err := store.Restore(t.Context())
+	return store
+}
+
+// restoreProducer is startProducer without Run, so the archive writes nothing, as on a full disk.
+func restoreProducer(t *testing.T, c *archivetest.Chain, options Options, stored StoredEntries) *testProducer {
+	store := openStore(t, c, options)
+	accounts, seal, err := store.Restore(t.Context(), stored)
 	require.NoError(t, err)
 	require.Equal(t, c.EncodeSnapshot(t, seal.Block), archivetest.EncodeLedger(t, accounts, seal))
 
@@ -45,12 +58,15 @@ func startProducer(t *testing.T, c *archivetest.Chain, options Options) *testPro
 	server := httptest.NewServer(archiveserver.NewHandler(store, started))
 	started.endpoint = archiveapi.Endpoint{Client: server.Client(), BaseURL: server.URL}
 	ctx, cancel := context.WithCancel(context.Background())
-	result := make(chan error)
-	go func() { result <- store.Run(ctx, started) }()
+	var running errgroup.Group
+	started.run = func() *testProducer {
+		running.Go(func() error { return store.Run(ctx, started) })
+		return started
+	}
 	started.stop = sync.OnceFunc(func() {
 		server.Close()
 		cancel()
-		require.NoError(t, <-result)
+		require.NoError(t, running.Wait())
 		require.NoError(t, store.Close())
 	})
 	t.Cleanup(started.stop)

@@ -80,10 +80,13 @@ type Store struct {
 	copiedVoids atomic.Pointer[history.VoidSet]
 	// queued is notified when mu changes.
 	queued broadcast.Signal
+	// queueSummary describes mu.blocks.
+	queueSummary atomic.Pointer[queueSummary]
 
 	// mu is never held during I/O. An element leaves it only once it is on disk.
 	mu struct {
 		sync.Mutex
+		// blocks ascend. Those that Restore has queued may have gaps.
 		blocks       []*chain.Block
 		certificates map[uint64]chain.BlockCertificates
 	}
@@ -96,6 +99,7 @@ func Open(options Options) (*Store, error) {
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	store := &Store{options: options, genesisSeal: options.Genesis.BuildSeal()}
 	store.mu.certificates = map[uint64]chain.BlockCertificates{}
+	store.queueSummary.Store(new(queueSummary))
 	store.scrubber = scrub.New()
 	verifier, err := archiveclient.SelectVerifier(options.Verifier, options.Genesis)
 	if err != nil {
@@ -135,34 +139,20 @@ func (s *Store) openFiles(options Options, verifier *chain.Verifier) (err error)
 	return err
 }
 
-// Restore is statefiles.Files.Restore. It may be called again while Run is running.
-func (s *Store) Restore(ctx context.Context) (*ledger.Ledger, *chain.Entry, error) {
+// Restore is statefiles.Files.Restore. It also queues the final blocks up to its result that only stored holds.
+func (s *Store) Restore(ctx context.Context, stored StoredEntries) (*ledger.Ledger, *chain.Entry, error) {
 	accounts, seal, err := s.state.Restore(ctx)
 	if err == nil {
-		s.mu.Lock()
+		s.queueStoredBlocks(stored, seal)
 		s.state.Height.Store(seal.Block)
-		s.mu.Unlock()
-		s.state.Progress.Notify()
 	}
 	return accounts, seal, err
 }
-
-// DurableHeight is statefiles.Files.DurableHeight.
-func (s *Store) DurableHeight() uint64 { return s.state.DurableHeight() }
 
 func (s *Store) getPath(name string) string { return filepath.Join(s.options.Directory, name) }
 
 // Close releases the files. Call it after Run has returned.
 func (s *Store) Close() error { return errors.Join(s.index.Close(), s.prunedIndex.Close()) }
-
-// Append queues the final block that follows the previous one, or the result of the last Restore. It
-// does not block. The caller bounds the queue by watching DurableHeight.
-func (s *Store) Append(block *chain.Block) {
-	s.mu.Lock()
-	s.mu.blocks = append(s.mu.blocks, block)
-	s.mu.Unlock()
-	s.queued.Notify()
-}
 
 // CountMissingBlocks returns the number of retained blocks that are not stored, and that the backfill
 // has yet to download. It does not block.
@@ -265,12 +255,17 @@ func (s *Store) writeBlocks(ctx context.Context, writer *history.BlockWriter, bl
 	if err := s.storeBlocks(ctx, writer, blocks); err != nil {
 		return err
 	}
+	byteCount := 0
 	for _, block := range blocks {
 		s.state.CountReplayCost(block)
+		byteCount += block.EstimateMemory()
 	}
 	s.mu.Lock()
 	s.state.Height.Store(max(s.state.Height.Load(), blocks[len(blocks)-1].Number()))
-	s.mu.blocks = slices.Delete(s.mu.blocks, 0, len(blocks))
+	// blocks may refer to an array that the queue has outgrown.
+	clear(s.mu.blocks[:len(blocks)])
+	s.mu.blocks = s.mu.blocks[len(blocks):]
+	s.summarizeQueue(-byteCount)
 	s.mu.Unlock()
 	s.state.Progress.Notify()
 	return nil

@@ -35,7 +35,7 @@ func (s *Store) loadCopiedVoids() {
 func (s *Store) collectVoids(blocks history.Range) (history.VoidSet, error) {
 	// A block is indexed before it leaves the queue, so the queue is read first.
 	s.mu.Lock()
-	queued := history.NewVoidSet(s.mu.blocks)
+	queued := history.NewVoidSet(selectBlocks(s.mu.blocks, blocks.First, blocks.Last))
 	s.mu.Unlock()
 	marks, coverage, err := s.index.Lookup(history.VoidKey, chain.Slot{Block: blocks.First}, blocks.Last, math.MaxInt)
 	indexed := history.VoidSet{Coverage: coverage, Marks: marks}

@@ -13,16 +13,15 @@ type VoidSet struct {
 	Marks    []chain.VoidMark
 }
 
-// NewVoidSet returns the marks of blocks, which are consecutive.
+// NewVoidSet returns the marks of blocks, which ascend.
 func NewVoidSet(blocks []*chain.Block) (set VoidSet) {
 	for _, block := range blocks {
 		if mark, isMarked := chain.GetVoidMark(block.SealEntry().Seal().Header); isMarked {
 			set.Marks = append(set.Marks, mark)
 		}
+		set.Coverage = append(set.Coverage, Range{block.Number(), block.Number()})
 	}
-	if len(blocks) > 0 {
-		set.Coverage = Coverage{{blocks[0].Number(), blocks[len(blocks)-1].Number()}}
-	}
+	set.Coverage = buildCoverage(set.Coverage)
 	return set
 }
 

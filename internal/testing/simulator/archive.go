@@ -28,13 +28,24 @@ func (f *follower) archiveBlock(block *chain.Block) {
 	c.recordFinal(n, block.SealEntry().Position())
 	var finish func()
 	finish = func() {
-		if n.disk.hangCount > 0 && !f.process.isStopped {
+		if (n.disk.hangCount > 0 || n.disk.maxQueuedBlockCount > 0) && !f.process.isStopped {
 			c.runAfter(maxArchiveLag, finish)
 		} else if !f.process.isStopped {
 			n.disk.archivedHeight = max(n.disk.archivedHeight, block.Number())
 		}
 	}
 	c.runAfter(c.drawDuration(c.fsyncDuration, maxArchiveLag)+n.disk.extraDuration, finish)
+}
+
+// stallArchive blocks the writes of a producer's archive, but not those of its entry store, until the result is called.
+// The archive is full once maxQueuedBlockCount blocks wait.
+func (n *node) stallArchive(maxQueuedBlockCount uint64) (heal func()) {
+	n.cluster.trace("%s archive stalls", n)
+	n.disk.maxQueuedBlockCount = maxQueuedBlockCount
+	return func() {
+		n.cluster.trace("%s archive works again", n)
+		n.disk.maxQueuedBlockCount = 0
+	}
 }
 
 // findArchive returns another producer in reach of client that has the block, or nil, and the duration of the request.

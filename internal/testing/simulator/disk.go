@@ -37,6 +37,8 @@ type disk struct {
 	// extraDuration is added to each write. No write completes while hangCount is positive.
 	extraDuration time.Duration
 	hangCount     int
+	// maxQueuedBlockCount is 0 unless the archive alone is stalled. The archive is then full at that many unwritten blocks.
+	maxQueuedBlockCount uint64
 	// isLost is set from a wipe or a rollback of a producer until its recovery is durable and the disk is not
 	// behind an ack that it has sent. Before that, another start needs the answers of both peers again.
 	isLost bool

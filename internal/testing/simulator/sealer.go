@@ -146,6 +146,11 @@ func (s *sealer) GetShownFinalHeight() uint64 { return s.follower.getFinalHeight
 // GetArchivedHeight implements producer.Environment.
 func (s *sealer) GetArchivedHeight() uint64 { return s.disk.archivedHeight }
 
+// IsArchiveFull implements producer.Environment.
+func (s *sealer) IsArchiveFull() bool {
+	return s.disk.maxQueuedBlockCount > 0 && s.follower.appendedHeight >= s.disk.archivedHeight+s.disk.maxQueuedBlockCount
+}
+
 // IsVerifierOverloaded implements producer.Environment. Signature checks cost no time.
 func (*sealer) IsVerifierOverloaded() bool { return false }
 

@@ -41,6 +41,8 @@ type process struct {
 	registry *prometheus.Registry
 	monitor  *monitor
 	keys     linkauth.KeyState
+	// needsSnapshot is set if the previous run ended with errNeedsSnapshot.
+	needsSnapshot bool
 	// ctx ends when the process has drained or a task has failed. stopping ends earlier, when a stop is requested.
 	ctx, stopping context.Context
 	tasks         *errgroup.Group
@@ -52,8 +54,8 @@ type process struct {
 
 // Run runs the node until ctx ends, and then stops it gracefully.
 func Run(ctx context.Context, configuration *config.Node, logger *slog.Logger) error {
-	for {
-		err := runProcess(ctx, configuration, logger)
+	for needsSnapshot := false; ; needsSnapshot = true {
+		err := runProcess(ctx, configuration, logger, needsSnapshot)
 		if !errors.Is(err, errNeedsSnapshot) {
 			return err
 		}
@@ -61,10 +63,10 @@ func Run(ctx context.Context, configuration *config.Node, logger *slog.Logger) e
 	}
 }
 
-func runProcess(ctx context.Context, configuration *config.Node, logger *slog.Logger) error {
+func runProcess(ctx context.Context, configuration *config.Node, logger *slog.Logger, needsSnapshot bool) error {
 	running, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancel()
-	p := &process{Node: configuration, logger: logger, clock: newClock(), registry: prometheus.NewRegistry(), stopping: ctx}
+	p := &process{Node: configuration, logger: logger, clock: newClock(), registry: prometheus.NewRegistry(), stopping: ctx, needsSnapshot: needsSnapshot}
 	p.tasks, p.ctx = errgroup.WithContext(running)
 
 	err := p.start()

@@ -141,7 +141,7 @@ func (s *sealer) restore() error {
 	s.watchKeys(directory.ConfigChangesPath())
 	s.archive, err = archive.Open(archive.Options{
 		Directory: directory.ArchivePath(), Genesis: s.Genesis, GenesisAccountsFile: s.GenesisAccountsFile,
-		RetentionBlocks: s.RetentionBlocks, Logger: s.logger, Remote: s.remote,
+		RetentionBlocks: s.RetentionBlocks, Logger: s.logger, Remote: s.remote, NeedsSnapshot: s.needsSnapshot,
 		Signer: s.newSigner(), ProducerIndex: uint8(s.ID.Index), Verifier: s.keys.Final,
 	})
 	if err != nil {
@@ -182,15 +182,6 @@ func (s *sealer) restore() error {
 	})
 	s.logger.Info("state restored", "height", final.Block, "stored_entry_count", len(contents.Entries), "is_damaged", contents.IsDamaged)
 	return err
-}
-
-// restoreArchive returns the state with which the producer starts, and its seal.
-func (s *sealer) restoreArchive(stored *producer.Stored) (*ledger.Ledger, *chain.Entry, error) {
-	final, err := stored.GetFinal()
-	if err != nil {
-		return nil, nil, err
-	}
-	return s.archive.Restore(s.stopping, archive.StoredEntries{Entries: stored.Entries, Final: final})
 }
 
 func (s *sealer) runDisk(directory *datadir.Directory) error {
@@ -293,12 +284,13 @@ func (s *sealer) sendPromptly(to wire.Address, message wire.Message) {
 }
 
 func (s *sealer) downloadBlock(ctx context.Context, number uint64) (*chain.Block, error) {
-	getBlock := s.downloads.GetBlock
 	if number <= s.archive.DurableHeight() {
 		// The embedded gateway has stored it, and the peers may have stopped since.
-		getBlock = s.archive.GetBlock
+		if encoded, err := s.archive.ReadEncodedBlock(number); err == nil {
+			return chain.DecodeBlock(encoded)
+		}
 	}
-	block, err := getBlock(ctx, number)
+	block, err := s.downloads.GetBlock(ctx, number)
 	if errors.Is(err, chainview.ErrPruned) {
 		s.tasks.Go(func() error { return errNeedsSnapshot })
 	}

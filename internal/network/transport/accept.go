@@ -79,6 +79,9 @@ func (m *Mesh) acceptConnection(rawConnection net.Conn, archiveListener *connect
 	}
 	connlimit.Exempt(rawConnection)
 	if remote.Lane != laneArchive {
+		if m.options.RefusesLinks {
+			return net.ErrClosed
+		}
 		if err := m.acceptLink(connection, remote); err != nil {
 			return fmt.Errorf("%s: %w", remote, err)
 		}

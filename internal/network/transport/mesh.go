@@ -62,6 +62,8 @@ type Options struct {
 	Registerer prometheus.Registerer
 	// IsAllowed decides whether a node may connect. If it is nil, all may.
 	IsAllowed func(node wire.NodeID) bool
+	// RefusesLinks makes Serve accept only the clients of the archive.
+	RefusesLinks bool
 }
 
 // Mesh holds the links of one node. It implements wire.Sender and is safe for concurrent use.

@@ -149,6 +149,15 @@ func ReadSnapshot(reader io.Reader, genesis *chain.Genesis) (*Ledger, *chain.Ent
 	return ledger, header.Seal, nil
 }
 
+// ReadSnapshotSeal returns the seal of a snapshot from its header.
+func ReadSnapshotSeal(reader io.Reader, genesis *chain.Genesis) (*chain.Entry, error) {
+	header, err := readSnapshotHeader(&frameReader{reader: reader}, genesis)
+	if err != nil {
+		return nil, fmt.Errorf("read snapshot: %w", err)
+	}
+	return header.Seal, nil
+}
+
 func readSnapshotHeader(frames *frameReader, genesis *chain.Genesis) (*snapshotHeader, error) {
 	preamble, err := frames.readBytes(len(snapshotMagic) + 4)
 	if err != nil {

@@ -40,6 +40,7 @@ func (s *Store) Append(block *chain.Block) {
 	s.mu.blocks = append(s.mu.blocks, block)
 	s.summarizeQueue(byteCount)
 	s.mu.Unlock()
+	s.recordFinal(block.SealEntry())
 	s.queued.Notify()
 }
 
@@ -88,6 +89,14 @@ type StoredEntries struct {
 	Entries []*chain.Entry
 	// Final is the newest seal that the producer knew to be final, or zero.
 	Final chain.Position
+}
+
+// findFinalSeal returns the entry at Final, or nil.
+func (e StoredEntries) findFinalSeal() *chain.Entry {
+	if index := slices.IndexFunc(e.Entries, func(entry *chain.Entry) bool { return entry.Hash == e.Final.Hash }); index >= 0 {
+		return e.Entries[index]
+	}
+	return nil
 }
 
 // listFinalBlocks returns, in ascending order, the whole blocks of the entries in the chains of Final and of seal.

@@ -28,7 +28,7 @@ func TestBlocksBeforeASnapshotAreArchivedFromTheEntryStore(t *testing.T) {
 			producer := startProducer(t, final, Options{}).advance(10)
 			producer.stop()
 			peer := startProducer(t, final, Options{RetentionBlocks: 1}).advance(30)
-			options := Options{Directory: producer.options.Directory, Remote: newClient(final, peer.endpoint)}
+			options := Options{Directory: producer.options.Directory, Remote: newClient(final, peer.endpoint), NeedsSnapshot: true}
 			producer = restoreProducer(t, final, options, buildStoredEntries(final, 8, lastStored))
 			require.EqualValues(t, 30, producer.finalHeight.Load())
 			require.EqualValues(t, 10, producer.DurableHeight(), "the entry store must keep blocks 11 to 30")
@@ -60,7 +60,7 @@ func TestStoredEntriesYieldOnlyWholeFinalBlocks(t *testing.T) {
 
 func TestQueueIsFullOnlyWhileItsWriterStalls(t *testing.T) {
 	t.Parallel()
-	final := archivetest.NewChain(t, 1)
+	final := archivetest.NewChain(t, 3)
 	store := openStore(t, final, Options{})
 	isFullAfter := func(delay time.Duration) bool { return store.queueSummary.Load().isFull(time.Now().Add(delay)) }
 	appendBytes := func(number uint64, byteCount int) {
@@ -68,7 +68,7 @@ func TestQueueIsFullOnlyWhileItsWriterStalls(t *testing.T) {
 		for entry.EstimateMemory() < byteCount {
 			entry.Count += 1 + entry.Count/16
 		}
-		store.Append(&chain.Block{Entries: []*chain.Entry{entry}})
+		store.Append(&chain.Block{Entries: []*chain.Entry{entry, final.Blocks[number].SealEntry()}})
 	}
 	appendBytes(1, maxStalledQueueBytes/2)
 	require.False(t, isFullAfter(time.Hour))

@@ -2,13 +2,16 @@ package archive
 
 import (
 	"math"
+	"net/http"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 	"github.com/zamora-pay/zanzibar/internal/storage/archive/archiveclient"
 	"github.com/zamora-pay/zanzibar/internal/storage/archive/archiveserver"
+	"github.com/zamora-pay/zanzibar/internal/storage/archive/statefiles"
 	"github.com/zamora-pay/zanzibar/internal/storage/datadir"
 	"github.com/zamora-pay/zanzibar/internal/testing/archivetest"
 )
@@ -28,6 +31,23 @@ func TestRestoreDownloadsAndStoresTheMissedBlocks(t *testing.T) {
 		require.Equal(t, maxRangeBytes == math.MaxInt, server.RangeCount.Load() == 1, "%d requests", server.RangeCount.Load())
 		final.CheckReader(t, producer, 0, 40)
 		producer.waitUntilComplete()
+	}
+}
+
+func TestDistantProducerGetsItsSnapshot(t *testing.T) {
+	t.Parallel()
+	final := archivetest.NewChain(t, 30)
+	peer := startProducer(t, final, Options{RetentionBlocks: 5}).advance(30)
+	handler := archiveserver.NewHandler(peer.Store, peer)
+	distant := archivetest.StartServer(t, func(writer http.ResponseWriter, request *http.Request) {
+		time.Sleep(2 * statefiles.PeerStatusTimeout)
+		handler.ServeHTTP(writer, request)
+	})
+	behind := startProducer(t, final, Options{}).advance(5)
+	behind.stop()
+	for name, options := range map[string]Options{"empty": {}, "behind the retention": {Directory: behind.options.Directory, NeedsSnapshot: true}} {
+		options.Remote = newClient(final, distant)
+		require.EqualValues(t, 30, startProducer(t, final, options).finalHeight.Load(), name)
 	}
 }
 

@@ -44,6 +44,8 @@ type Options struct {
 	Logger *slog.Logger
 	// Remote reads from the other producers. It may be nil.
 	Remote *archiveclient.Client
+	// NeedsSnapshot is described at statefiles.Options.
+	NeedsSnapshot bool
 	// Signer signs final blocks as the producer with ProducerIndex. It may be nil.
 	Signer        chain.Signer
 	ProducerIndex uint8
@@ -80,6 +82,10 @@ type Store struct {
 	copiedVoids atomic.Pointer[history.VoidSet]
 	// queued is notified when mu changes.
 	queued broadcast.Signal
+	// newestFinal is the newest block that the producer knows to be final, whether or not it is stored.
+	newestFinal atomic.Pointer[archiveapi.BlockID]
+	// isRestored is set once Restore has succeeded.
+	isRestored atomic.Bool
 	// queueSummary describes mu.blocks.
 	queueSummary atomic.Pointer[queueSummary]
 
@@ -113,13 +119,14 @@ func Open(options Options) (*Store, error) {
 		return nil, fmt.Errorf("open archive %s: %w", options.Directory, err)
 	}
 	store.loadCopiedVoids()
+	store.newestFinal.Store(new(store.findNewestStored()))
 	return store, nil
 }
 
 func (s *Store) openFiles(options Options, verifier *chain.Verifier) (err error) {
 	s.state, err = statefiles.Open(statefiles.Options{
 		Directory: options.Directory, Genesis: options.Genesis, GenesisAccountsFile: options.GenesisAccountsFile, Logger: options.Logger,
-		Remote: options.Remote, Verifier: verifier, HandleDownload: s.copyVoidsBeforeSnapshot,
+		Remote: options.Remote, Verifier: verifier, CheckSnapshot: s.checkSnapshot, NeedsSnapshot: options.NeedsSnapshot, HandleDownload: s.copyVoidsBeforeSnapshot,
 		MinSnapshotCost: options.minSnapshotCost, MinFastForwardCost: options.minFastForwardCost,
 	})
 	if err != nil {
@@ -140,13 +147,31 @@ func (s *Store) openFiles(options Options, verifier *chain.Verifier) (err error)
 }
 
 // Restore is statefiles.Files.Restore. It also queues the final blocks up to its result that only stored holds.
+// It fails with ErrOtherChain if both peers promptly contradict the newest local final block.
 func (s *Store) Restore(ctx context.Context, stored StoredEntries) (*ledger.Ledger, *chain.Entry, error) {
-	accounts, seal, err := s.state.Restore(ctx)
-	if err == nil {
-		s.queueStoredBlocks(stored, seal)
-		s.state.Height.Store(seal.Block)
+	if seal := stored.findFinalSeal(); seal != nil {
+		s.recordFinal(seal)
 	}
-	return accounts, seal, err
+	var comparing errgroup.Group
+	if own := *s.newestFinal.Load(); s.options.Remote != nil && own.Number > 0 {
+		comparing.Go(func() error {
+			ctx, cancel := context.WithTimeout(ctx, statefiles.PeerStatusTimeout)
+			defer cancel()
+			return s.checkNotReplaced(ctx, own)
+		})
+	}
+	accounts, seal, err := s.state.Restore(ctx)
+	if err != nil {
+		return nil, nil, errors.Join(err, comparing.Wait())
+	} else if err := comparing.Wait(); err != nil {
+		accounts.Close()
+		return nil, nil, err
+	}
+	s.queueStoredBlocks(stored, seal)
+	s.state.Height.Store(seal.Block)
+	s.recordFinal(seal)
+	s.isRestored.Store(true)
+	return accounts, seal, nil
 }
 
 func (s *Store) getPath(name string) string { return filepath.Join(s.options.Directory, name) }

@@ -33,11 +33,17 @@ type Chain struct {
 }
 
 // NewChain returns a chain whose first 30 blocks have payments. Every seventh of them has a void mark.
-func NewChain(t testing.TB, height int) *Chain {
+func NewChain(t testing.TB, height int) *Chain { return NewForkedChain(t, height, 0) }
+
+// NewForkedChain returns a chain that differs from that of NewChain from forkBlock on, or nowhere if that is 0.
+func NewForkedChain(t testing.TB, height, forkBlock int) *Chain {
 	built := &Chain{Network: chainfixture.NewNetwork(1), Certificates: map[uint64]*chain.Certificate{}, AccountsFile: filepath.Join(t.TempDir(), "accounts")}
 	random, branch := rand.New(rand.NewPCG(1, 0)), built.Network.NewBranch()
 	branch.OpenQuorumEpoch()
 	for number := 1; number <= height; number++ {
+		if number == forkBlock {
+			branch.AddTransfers(chainfixture.Transfer{Receiver: 1, Value: 2})
+		}
 		for range random.IntN(4) * (1 - min(1, number/31)) {
 			transfers := make([]chainfixture.Transfer, 1+random.IntN(12))
 			for index := range transfers {

@@ -29,10 +29,10 @@ func GetLastBlock(end chain.Slot) uint64 {
 	return end.Block
 }
 
-// PathPrefix starts the path of every request of version 1. A request is a POST to PathPrefix and a
+// PathPrefix starts the path of every request of version 3. A request is a POST to PathPrefix and a
 // method, with the RLP of a query as its body. The answer is RLP, except for a snapshot. Status 204
 // means that the object does not exist, 410 that it is pruned, and 503 that this producer cannot answer now.
-const PathPrefix = "/archive/v2/"
+const PathPrefix = "/archive/v3/"
 
 // The methods, with the type of their answer.
 const (
@@ -60,6 +60,8 @@ const (
 	IndexMethod = "index"
 	// UnresolvedMethod asks whether the producer has a payment on disk in a batch that is not final. The answer is a bool.
 	UnresolvedMethod = "unresolved"
+	// CompareMethod answers with the Comparison for the block at Height with Hash.
+	CompareMethod = "compare"
 	// UploadMethod has no query. Its body is the RLP of the greatest block, and then that of a list of
 	// chain.BlockCertificates. The answer lists the blocks whose certificates need not be sent again.
 	UploadMethod = "upload-certificates"
@@ -101,6 +103,32 @@ type Status struct {
 }
 
 type BlockNumber struct{ Number uint64 }
+
+// BlockID identifies a block, and thereby the chain before it.
+type BlockID struct {
+	Number uint64
+	Hash   common.Hash
+}
+
+// Verdict says whether a block is on a producer's final chain.
+type Verdict uint8
+
+// The verdicts. VerdictUnknown means that the producer has neither its own block of that number nor its index.
+const (
+	VerdictUnknown Verdict = iota
+	VerdictSame
+	VerdictDifferent
+)
+
+// Comparison lets a starting producer tell whether a peer is on its chain.
+type Comparison struct {
+	Verdict Verdict
+	// NewestFinal may still wait for the disk. No block up to ArchivedHeight does.
+	NewestFinal    BlockID
+	ArchivedHeight uint64
+	// IsRunning is false while the producer waits for its own restored chain to be confirmed.
+	IsRunning bool
+}
 
 // HeightHeader is the response header with the height of the producer's archive, in decimal.
 const HeightHeader = "Archive-Height"

@@ -2,8 +2,10 @@ package archiveclient
 
 import (
 	"context"
+	"errors"
 	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
@@ -18,6 +20,8 @@ const (
 	maxSkippedBlockCount = 4
 	// sharedBlockCount is the number of returned blocks that are kept for a second caller.
 	sharedBlockCount = 2
+	// partlyPrunedTimeout is how long a block that one producer has pruned is requested from another that does not supply it.
+	partlyPrunedTimeout = 2 * time.Second
 )
 
 // CatchUp downloads final blocks for the state machines of one node, which ask for them in ascending order.
@@ -25,7 +29,9 @@ const (
 type CatchUp struct {
 	ctx    context.Context
 	client *Client
-	mu     struct {
+	// partlyPrunedAt is when the current run of partlyPrunedErrors began, or nil.
+	partlyPrunedAt atomic.Pointer[time.Time]
+	mu             struct {
 		sync.Mutex
 		// pipeline is nil without a download, and otherwise yields the block nextNumber.
 		pipeline   *blockpipeline.Pipeline
@@ -47,12 +53,21 @@ func (c *Client) NewCatchUp(ctx context.Context) *CatchUp {
 	return catchUp
 }
 
-// GetBlock is Reader.GetBlock.
+// GetBlock is Reader.GetBlock, but does not wait for ever for a producer that is down: it also returns ErrPruned
+// once the producers that answer have given only that for partlyPrunedTimeout. The caller then needs a snapshot.
 func (c *CatchUp) GetBlock(ctx context.Context, number uint64) (*chain.Block, error) {
-	if block, isHandled, err := c.takeBlock(ctx, number); isHandled {
-		return block, archiveapi.MarkUnavailable(err)
+	block, isHandled, err := c.takeBlock(ctx, number)
+	if !isHandled {
+		block, err = c.client.GetBlock(ctx, number)
 	}
-	return c.client.GetBlock(ctx, number)
+	if failure, isPartlyPruned := errors.AsType[partlyPrunedError](err); !isPartlyPruned {
+		c.partlyPrunedAt.Store(nil)
+	} else if since := c.partlyPrunedAt.Load(); since == nil {
+		c.partlyPrunedAt.Store(new(time.Now()))
+	} else if time.Since(*since) >= partlyPrunedTimeout {
+		return nil, failure.pruned
+	}
+	return block, archiveapi.MarkUnavailable(err)
 }
 
 // TakeBlock does not handle a caller that lags behind the download of another.

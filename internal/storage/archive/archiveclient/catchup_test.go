@@ -1,8 +1,11 @@
 package archiveclient
 
 import (
+	"errors"
 	"math"
+	"net/http"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -39,4 +42,22 @@ func TestCatchUpSharesOneDownloadAndResumesElsewhere(t *testing.T) {
 	pruned := final.Serve(t, 30, 26)
 	_, err = newTestClient(final, pruned.Endpoint).NewCatchUp(t.Context()).GetBlock(t.Context(), 3)
 	require.ErrorIs(t, err, chainview.ErrPruned)
+}
+
+func TestCatchUpDoesNotWaitForAProducerThatIsDown(t *testing.T) {
+	t.Parallel()
+	final := archivetest.NewChain(t, 30)
+	down := archivetest.StartServer(t, func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) })
+	client := newTestClient(final, final.Serve(t, 30, 26).Endpoint, down)
+	catchUp := client.NewCatchUp(t.Context())
+	_, err := catchUp.GetBlock(t.Context(), 3)
+	require.ErrorIs(t, err, chainview.ErrUnavailable, "one failure of the other producer must not cause a snapshot")
+	require.Eventually(t, func() bool {
+		_, err := catchUp.GetBlock(t.Context(), 3)
+		return errors.Is(err, chainview.ErrPruned)
+	}, 10*partlyPrunedTimeout, 100*time.Millisecond)
+
+	_, err = client.GetBlock(t.Context(), 3)
+	require.ErrorIs(t, err, chainview.ErrUnavailable, "a client's read must not call pruned what the other producer may retain")
+	require.NotErrorIs(t, err, chainview.ErrPruned)
 }

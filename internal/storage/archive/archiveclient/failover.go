@@ -34,6 +34,14 @@ const (
 
 var errNoProgress = errors.New("no progress within the timeout")
 
+// partlyPrunedError is an ErrUnavailable for which at least one producer answered ErrPruned.
+type partlyPrunedError struct {
+	error
+	pruned error
+}
+
+func (e partlyPrunedError) Unwrap() error { return e.error }
+
 type producer struct {
 	archiveapi.Endpoint
 	// suspectedAt is the time of the last failure, or nil.
@@ -144,7 +152,11 @@ func (f *failures) summarize() error {
 	if f.pruned != nil && f.prunedCount == len(f.messages) {
 		return f.pruned
 	}
-	return fmt.Errorf("%w: no producer gave the history: %s", chainview.ErrUnavailable, strings.Join(f.messages, "; "))
+	err := fmt.Errorf("%w: no producer gave the history: %s", chainview.ErrUnavailable, strings.Join(f.messages, "; "))
+	if f.pruned != nil {
+		return partlyPrunedError{err, f.pruned}
+	}
+	return err
 }
 
 // call passes to consume the response of the first producer that answers. If the body or consume fails,

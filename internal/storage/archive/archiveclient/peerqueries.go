@@ -2,6 +2,7 @@ package archiveclient
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 
@@ -29,6 +30,20 @@ func (c *Client) ListInventories(ctx context.Context) ([]*archiveapi.Inventory, 
 // ListCertificateCounts returns the counts for the blocks first to last, of each producer that answers promptly. An element may be nil.
 func (c *Client) ListCertificateCounts(ctx context.Context, first, last uint64) ([]*[]archiveapi.CertificateCount, error) {
 	return askAll(ctx, c, archiveapi.CertificateCountsMethod, &archiveapi.Query{From: chain.Slot{Block: first}, Height: last}, func(*[]archiveapi.CertificateCount) bool { return true })
+}
+
+// CompareBlock asks one endpoint whether block is on its final chain.
+func (c *Client) CompareBlock(ctx context.Context, producerIndex int, block archiveapi.BlockID) (*archiveapi.Comparison, error) {
+	answer, err := c.producers[producerIndex].send(ctx, archiveapi.CompareMethod, &archiveapi.Query{Height: block.Number, Hash: block.Hash})
+	if err != nil {
+		return nil, err
+	}
+	defer answer.close()
+	comparison, err := decodeAnswer[archiveapi.Comparison](answer)
+	if comparison == nil && err == nil {
+		return nil, errors.New("the answer has no comparison")
+	}
+	return comparison, err
 }
 
 // ReadIndex passes to consume a producer's index of blocks, and another one if consume fails.

@@ -73,6 +73,7 @@ func NewHandler(store Store, source archiveapi.SnapshotSource) http.Handler {
 	}
 	mux.HandleFunc(http.MethodPost+" "+archiveapi.PathPrefix+archiveapi.UploadMethod, server.serveUpload)
 	route(archiveapi.FinalityMethod, server.serveFinality(requestClass{budget: admission.NewBudget(finalityLimits), limiter: diskio.NewByteLimiter(lookupBytesPerSecond)}))
+	mux.Handle(http.MethodPost+" "+archiveapi.PathPrefix+archiveapi.CompareMethod, NewComparisonHandler(store))
 	route(archiveapi.StatusMethod, server.serveStatus)
 	route(archiveapi.SnapshotMethod, server.serveSnapshot)
 	route(archiveapi.RangeMethod, server.serveRange(requestClass{budget: admission.NewBudget(rangeLimits), limiter: diskio.NewByteLimiter(rangeBytesPerSecond)}))

@@ -16,6 +16,7 @@ type Store interface {
 	GetGenesis() *chain.Genesis
 	GetStatus() archiveapi.Status
 	GetInventory() *archiveapi.Inventory
+	CompareBlock(block archiveapi.BlockID) *archiveapi.Comparison
 	// WaitForStoredHeight waits briefly for the block at height to reach the disk.
 	WaitForStoredHeight(ctx context.Context, height uint64)
 	// WaitForFinalHeight waits until the block at height is final, or ctx ends.

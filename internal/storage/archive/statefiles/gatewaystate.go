@@ -102,7 +102,7 @@ func (g *GatewayState) loadConfirmedState(ctx context.Context) (state, error) {
 	if g.snapshots.getNewest().height == 0 {
 		return state{}, errors.New("there is no snapshot")
 	}
-	if err := g.checkLag(g.getPeerStatus(ctx), g.DurableHeight()); err != nil {
+	if err := g.checkLag(g.getPeerStatus(ctx, PeerStatusTimeout), g.DurableHeight()); err != nil {
 		return state{}, err
 	}
 	loaded, err := g.loadState(ctx)

@@ -86,7 +86,7 @@ func (s *Files) replayStoredBlocks(ctx context.Context, current *state) error {
 // times faster than the state machines' catch-up. It stores them if isStored is set. After an error the ledger is closed.
 func (s *Files) fastForward(ctx context.Context, current *state, isStored bool) error {
 	for range maxFastForwardRounds {
-		peer, start, first := s.getPeerStatus(ctx), time.Now(), current.seal.Block+1
+		peer, start, first := s.getPeerStatus(ctx, PeerStatusTimeout), time.Now(), current.seal.Block+1
 		if peer.Height < first || (peer.Height-current.seal.Block)*peer.BlockCost < uint64(s.options.MinFastForwardCost) {
 			break
 		}

@@ -16,8 +16,10 @@ import (
 )
 
 const (
-	// peerStatusTimeout bounds the wait for a peer's height at the start of Restore.
-	peerStatusTimeout = 300 * time.Millisecond
+	// PeerStatusTimeout bounds the wait of a start for a silent peer, if the node can do without its answer.
+	PeerStatusTimeout = 300 * time.Millisecond
+	// requiredStatusTimeout replaces it if the disk is empty or behind the peers' retention. A first request takes three round trips.
+	requiredStatusTimeout = 5 * time.Second
 	// minDownloadCost is the replay cost of the missing blocks above which a download is quicker.
 	minDownloadCost = 500_000
 	// downloadBytesPerCost is the part of a snapshot that a busy producer serves in the time of replaying one payment.
@@ -62,7 +64,11 @@ func (s *Files) Restore(ctx context.Context) (*ledger.Ledger, *chain.Entry, erro
 }
 
 func (s *Files) restoreOnce(ctx context.Context) (state, error) {
-	peer, expectedHeight := s.getPeerStatus(ctx), s.DurableHeight()
+	expectedHeight, timeout := s.DurableHeight(), PeerStatusTimeout
+	if expectedHeight == 0 || s.options.NeedsSnapshot {
+		timeout = requiredStatusTimeout
+	}
+	peer := s.getPeerStatus(ctx, timeout)
 	if s.isDownloadBetter(peer, expectedHeight) {
 		downloaded, err := s.downloadState(ctx, expectedHeight)
 		if err == nil {
@@ -88,11 +94,11 @@ func (s *Files) restoreOnce(ctx context.Context) (state, error) {
 }
 
 // getPeerStatus returns the zero status if no peer answers in time.
-func (s *Files) getPeerStatus(ctx context.Context) archiveapi.Status {
+func (s *Files) getPeerStatus(ctx context.Context, timeout time.Duration) archiveapi.Status {
 	if s.options.Remote == nil {
 		return archiveapi.Status{}
 	}
-	ctx, cancel := context.WithTimeout(ctx, peerStatusTimeout)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	peer, _ := s.options.Remote.GetBestStatus(ctx)
 	return peer
@@ -122,6 +128,10 @@ func (s *Files) downloadState(ctx context.Context, minHeight uint64) (downloaded
 			return len(data), nil
 		}))
 		if downloaded, err = readState(body, "a producer", s.options.Genesis, s.options.Logger); err != nil {
+			return err
+		}
+		if err := s.options.CheckSnapshot(ctx, downloaded.seal); err != nil {
+			downloaded.ledger.Close()
 			return err
 		}
 		if fileErr == nil && downloaded.seal.Block > 0 {

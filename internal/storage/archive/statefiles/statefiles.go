@@ -16,6 +16,7 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/base/ctxtime"
 	"github.com/zamora-pay/zanzibar/internal/base/diskio"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/state/ledger"
 	"github.com/zamora-pay/zanzibar/internal/storage/archive/archiveapi"
 	"github.com/zamora-pay/zanzibar/internal/storage/archive/archiveclient"
 	"github.com/zamora-pay/zanzibar/internal/storage/datadir"
@@ -69,6 +70,10 @@ type Options struct {
 	Remote *archiveclient.Client
 	// Verifier knows the key changes of all stored blocks. If it is nil, the keys of the genesis apply.
 	Verifier *chain.Verifier
+	// CheckSnapshot returns an error unless a producer may start from the snapshot at seal that it has downloaded.
+	CheckSnapshot func(ctx context.Context, seal *chain.Entry) error
+	// NeedsSnapshot is set if the peers have refused the producer's next block as pruned.
+	NeedsSnapshot bool
 	// HandleDownload is called when a producer has downloaded the snapshot at height.
 	HandleDownload func(ctx context.Context, height uint64)
 	// MinSnapshotCost and MinFastForwardCost replace their defaults unless they are 0.
@@ -128,6 +133,16 @@ func (s *Files) open(options Options, snapshotCount int) error {
 
 // GetSnapshotHeight returns the block of the newest snapshot, or 0.
 func (s *Files) GetSnapshotHeight() uint64 { return s.snapshots.getNewest().height }
+
+// ReadSnapshotSeal returns the seal of the newest snapshot.
+func (s *Files) ReadSnapshotSeal() (*chain.Entry, error) {
+	file, err := os.Open(s.GetSnapshotPath(s.GetSnapshotHeight()))
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return ledger.ReadSnapshotSeal(file, s.options.Genesis)
+}
 
 // GetFallbackHeight returns the block from which Restore replays if the newest snapshot is corrupt.
 func (s *Files) GetFallbackHeight() uint64 { return s.snapshots.getFallbackHeight() }

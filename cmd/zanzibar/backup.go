@@ -3,15 +3,11 @@ package main
 import (
 	"context"
 	"fmt"
-	"io"
 	"net"
-	"net/http"
 	"os"
 
 	"github.com/spf13/cobra"
 
-	"github.com/zamora-pay/zanzibar/internal/base/diskio"
-	"github.com/zamora-pay/zanzibar/internal/node"
 	"github.com/zamora-pay/zanzibar/internal/node/config"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 	"github.com/zamora-pay/zanzibar/internal/storage/archive/backup"
@@ -45,10 +41,12 @@ func newBackupCommand() *cobra.Command {
 		Short: "Save the accounts and blocks of a running producer",
 		Long: "Save the accounts and the retained blocks of a running producer to the new file BACKUP. Run it on\n" +
 			"the producer's machine: it uses the admin port. The file appears only when it is complete.\n" +
-			"It holds no keys and no configuration, and restores any producer of the chain.",
+			"It holds no keys and no configuration, and restores any producer of the chain.\n\n" +
+			"A producer refuses while it is not in touch with a quorum, or lacks history that a peer may have.",
 		Example: "  zanzibar backup --config /var/lib/zanzibar/producer-0/node.toml chain.backup",
 		Args:    cobra.ExactArgs(1),
 	}
+	isForced := command.Flags().Bool("force", false, "save what the producer has, even if it is stale or incomplete")
 	return withProducerConfiguration(command, func(configuration *config.Node, arguments []string) error {
 		if _, port, _ := net.SplitHostPort(configuration.AdminListen); port == "0" {
 			return fmt.Errorf("field admin_listen is %q, expected a fixed port", configuration.AdminListen)
@@ -56,34 +54,19 @@ func newBackupCommand() *cobra.Command {
 		if _, err := os.Lstat(arguments[0]); err == nil {
 			return fmt.Errorf("%s already exists", arguments[0])
 		}
-		byteCount, err := downloadBackup(command.Context(), configuration.AdminListen, arguments[0])
+		download := backupDownload{
+			adminEndpoint: configuration.AdminListen, genesisHash: configuration.Genesis.ComputeHash(), isForced: *isForced, idleTimeout: backupIdleTimeout,
+		}
+		saved, err := download.saveToFile(command.Context(), arguments[0])
 		if err != nil {
 			return fmt.Errorf("back up %s: %w", configuration.ID, err)
 		}
-		fmt.Fprintf(command.OutOrStdout(), "Wrote %s: %d bytes from %s.\n", arguments[0], byteCount, configuration.ID)
+		for _, warning := range saved.warnings {
+			fmt.Fprintln(command.ErrOrStderr(), "Warning:", warning)
+		}
+		fmt.Fprintf(command.OutOrStdout(), "Wrote %s: %d bytes from %s, at block %d.\n", arguments[0], saved.byteCount, configuration.ID, saved.height)
 		return nil
 	})
-}
-
-func downloadBackup(ctx context.Context, adminEndpoint, path string) (byteCount int64, err error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+adminEndpoint+node.BackupPath, nil)
-	if err != nil {
-		return 0, err
-	}
-	// A zero Transport ignores the proxy variables of the environment.
-	response, err := new(http.Transport).RoundTrip(request)
-	if err != nil {
-		return 0, fmt.Errorf("the producer is not running, or its log has the reason: %w", err)
-	}
-	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		return 0, fmt.Errorf("%s answers %s; the producer may still be starting", adminEndpoint, response.Status)
-	}
-	err = diskio.WriteFile(path, func(file io.Writer) (err error) {
-		byteCount, err = io.Copy(file, response.Body)
-		return err
-	})
-	return byteCount, err
 }
 
 func newRestoreCommand() *cobra.Command {
@@ -101,10 +84,16 @@ func newRestoreCommand() *cobra.Command {
 			return err
 		}
 		defer file.Close()
-		height, err := backup.Restore(file, configuration.DataDirectory, configuration.ID, configuration.Genesis.ComputeHash())
-		if err == nil {
-			fmt.Fprintf(command.OutOrStdout(), "Restored %s at block %d.\n", configuration.ID, height)
+		// Closing also ends a read that waits for a pipe.
+		defer context.AfterFunc(command.Context(), func() { _ = file.Close() })()
+		summary, err := backup.Restore(command.Context(), file, configuration.DataDirectory, configuration.ID, configuration.Genesis)
+		if err != nil {
+			return err
 		}
-		return err
+		if summary.MissingBlockCount > 0 {
+			fmt.Fprintf(command.ErrOrStderr(), "Warning: the backup has neither the contents nor the index of %d blocks.\n", summary.MissingBlockCount)
+		}
+		fmt.Fprintf(command.OutOrStdout(), "Restored %s at block %d.\n", configuration.ID, summary.Height)
+		return nil
 	})
 }

@@ -1,26 +1,82 @@
 package node
 
 import (
+	"context"
+	"errors"
 	"net/http"
+	"time"
 
+	"golang.org/x/time/rate"
+
+	"github.com/zamora-pay/zanzibar/internal/base/ctxtime"
+	"github.com/zamora-pay/zanzibar/internal/base/diskio"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
 	"github.com/zamora-pay/zanzibar/internal/storage/archive"
 	"github.com/zamora-pay/zanzibar/internal/storage/archive/archiveapi"
 )
 
-// BackupPath is the path on a producer's admin port that answers a POST with a backup.
-const BackupPath = "/backup"
+// A producer's admin port answers a POST to BackupPath with a backup. Until the stream starts, it reports its progress
+// with status 102. Status 409 is a refusal that the query parameter BackupForceParameter overrides.
+const (
+	BackupPath           = "/backup"
+	BackupForceParameter = "force"
+	// BackupWarningHeader has one value for each thing that the backup lacks.
+	BackupWarningHeader = "Backup-Warning"
+)
+
+const (
+	backupProgressInterval = time.Second
+	// backupBarrierTimeout outlasts a takeover. It scales with the interval.
+	backupBarrierTimeout       = 5 * time.Second
+	backupBarrierRetryInterval = 50 * time.Millisecond
+)
 
 // serveArchiveAdmin offers backups of store, and adds its health to the metrics.
 func (p *process) serveArchiveAdmin(store *archive.Store, source archiveapi.SnapshotSource) {
 	p.monitor.observer.SetArchive(store)
 	registerScrubMetrics(p.registry, store)
 	p.monitor.admin.HandleFunc("POST "+BackupPath, func(writer http.ResponseWriter, request *http.Request) {
+		progress, hasStarted := rate.Sometimes{Interval: backupProgressInterval}, false
+		body := diskio.WriterFunc(func(data []byte) (int, error) {
+			hasStarted = true
+			return writer.Write(data)
+		})
 		writer.Header().Set("Content-Type", "application/x-tar")
-		if err := store.WriteBackup(request.Context(), writer, source); err != nil {
-			p.logger.Error("backup failed", "error", err)
-			// The status may already be sent. A broken connection tells the client that the stream is incomplete.
-			panic(http.ErrAbortHandler)
+		err := store.WriteBackup(request.Context(), body, source, archive.BackupOptions{
+			CheckCurrent:   p.waitForQuorumBarrier,
+			IsForced:       request.URL.Query().Has(BackupForceParameter),
+			HandleProgress: func() { progress.Do(func() { writer.WriteHeader(http.StatusProcessing) }) },
+			HandleWarning: func(warning error) {
+				p.logger.Warn("the backup is incomplete", "reason", warning)
+				writer.Header().Add(BackupWarningHeader, warning.Error())
+			},
+		})
+		if err == nil {
+			p.logger.Info("backup sent")
+			return
 		}
-		p.logger.Info("backup sent")
+		p.logger.Error("backup failed", "error", err)
+		switch {
+		case hasStarted:
+			// A broken connection tells the client that the stream is incomplete.
+			panic(http.ErrAbortHandler)
+		case errors.Is(err, archive.ErrBackupRefused):
+			http.Error(writer, err.Error(), http.StatusConflict)
+		default:
+			http.Error(writer, err.Error(), http.StatusInternalServerError)
+		}
 	})
+}
+
+// waitForQuorumBarrier returns nil once the node has applied every block that was final at the time of the call.
+func (p *process) waitForQuorumBarrier(ctx context.Context) error {
+	for deadline := time.Now().Add(p.Genesis.Scale(backupBarrierTimeout)); ; {
+		err := errLoading
+		if backend := p.monitor.backend.Load(); backend != nil {
+			_, err = backend.WaitForView(ctx, chainview.Consistency{Barrier: true})
+		}
+		if err == nil || time.Now().After(deadline) || ctxtime.Sleep(ctx, backupBarrierRetryInterval) != nil {
+			return err
+		}
+	}
 }

@@ -1,20 +1,25 @@
 package archive
 
 import (
-	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"math"
 	"os"
 	"path"
 	"path/filepath"
+	"slices"
+	"time"
 
 	"github.com/zamora-pay/zanzibar/internal/base/diskio"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
 	"github.com/zamora-pay/zanzibar/internal/state/ledger"
 	"github.com/zamora-pay/zanzibar/internal/storage/archive/archiveapi"
 	"github.com/zamora-pay/zanzibar/internal/storage/archive/backup"
 	"github.com/zamora-pay/zanzibar/internal/storage/datadir"
+	"github.com/zamora-pay/zanzibar/internal/storage/history"
 )
 
 const (
@@ -24,43 +29,131 @@ const (
 	backupDutyCycle = 0.5
 )
 
-// WriteBackup saves a snapshot of source, and writes it with all stored blocks and certificates as a tar
-// stream. Run must be running. The index of retained blocks is left out: a restored producer rebuilds it.
-// It scrubs the archive first, and checks the snapshot and each block and index file again as it copies them.
-func (s *Store) WriteBackup(ctx context.Context, writer io.Writer, source archiveapi.SnapshotSource) error {
-	if err := s.scrubArchive(ctx, source, diskio.NewPacer(backupBytesPerSecond, backupDutyCycle)); err != nil {
-		return fmt.Errorf("backup: %w", err)
+// ErrBackupRefused reports that a backup would be stale, or would lack history that another producer may hold.
+var ErrBackupRefused = errors.New("backup refused")
+
+// BackupOptions configures one backup. Each function may be nil, and is called only before the first write.
+type BackupOptions struct {
+	// CheckCurrent returns nil once the source holds every block that was final at the time of the call.
+	CheckCurrent func(context.Context) error
+	// IsForced makes a warning of each reason for ErrBackupRefused.
+	IsForced bool
+	// HandleWarning receives what the backup lacks.
+	HandleWarning func(error)
+	// HandleProgress is called after each piece of work.
+	HandleProgress func()
+}
+
+// WriteBackup saves a snapshot of source, and writes a tar stream of the archive as it was at that block. Run must be
+// running. The index of retained blocks is left out: a restored producer rebuilds it. It scrubs the archive first, and
+// checks the snapshot and each block and index file again as it copies them.
+func (s *Store) WriteBackup(ctx context.Context, writer io.Writer, source archiveapi.SnapshotSource, options BackupOptions) error {
+	if !options.IsForced {
+		// This spares a stale producer the scrub.
+		if err := options.checkCurrent(ctx); err != nil {
+			return err
+		}
 	}
-	if err := s.copyPrunedIndex(ctx); err != nil {
-		s.options.Logger.Warn("the backup lacks a part of the pruned index that no peer supplies", "error", err)
+	source, pace := progressSource{source, options.reportProgress}, diskio.NewPacer(backupBytesPerSecond, backupDutyCycle)
+	err := s.scrubArchive(ctx, source, func(ctx context.Context, byteCount int, duration time.Duration) error {
+		options.reportProgress()
+		return pace(ctx, byteCount, duration)
+	})
+	if err != nil {
+		return fmt.Errorf("scrub the archive: %w", err)
 	}
-	if err := s.checkBackfilled(ctx); err != nil {
-		return fmt.Errorf("backup: %w", err)
+	if err := options.checkCurrent(ctx); err != nil {
+		return err
 	}
 	if err := s.state.SaveSnapshot(ctx, source); err != nil {
-		return fmt.Errorf("backup: %w", err)
+		return fmt.Errorf("save a snapshot: %w", err)
 	}
-	output := diskio.LimitWriter(ctx, writer, diskio.NewByteLimiter(backupBytesPerSecond))
-	if err := s.addBackupFiles(output); err != nil {
-		return fmt.Errorf("backup: %w", err)
+	height, stored := s.state.GetSnapshotHeight(), s.blocks.GetCoverage()
+	if err := errors.Join(s.checkBackfilled(ctx, stored, height, options), s.checkPrunedIndexCopied(ctx, height, options)); err != nil {
+		return err
+	}
+	return s.addBackupFiles(diskio.LimitWriter(ctx, writer, diskio.NewByteLimiter(backupBytesPerSecond)), stored, height)
+}
+
+func (o BackupOptions) reportProgress() {
+	if o.HandleProgress != nil {
+		o.HandleProgress()
+	}
+}
+
+// refuseOrWarn returns reason as ErrBackupRefused, or passes it on as a warning if isTolerated or o.IsForced is set.
+func (o BackupOptions) refuseOrWarn(reason error, isTolerated bool) error {
+	if !isTolerated && !o.IsForced {
+		return fmt.Errorf("%w: %w", ErrBackupRefused, reason)
+	}
+	if o.HandleWarning != nil {
+		o.HandleWarning(reason)
 	}
 	return nil
 }
 
-// checkBackfilled fails while the disk lacks retained blocks that a peer can supply. A gap that no peer
-// can fill is only logged, because the accounts must still be saved.
-func (s *Store) checkBackfilled(ctx context.Context) error {
-	gap, hasGap := s.blocks.GetCoverage().FindGap(s.GetCompleteFloor(), s.state.Height.Load())
+func (o BackupOptions) checkCurrent(ctx context.Context) error {
+	if o.CheckCurrent == nil {
+		return nil
+	}
+	if err := o.CheckCurrent(ctx); err != nil {
+		return o.refuseOrWarn(fmt.Errorf("the producer may lack the newest final blocks: %w", err), false)
+	}
+	return nil
+}
+
+// progressSource calls reportProgress at each write of a snapshot.
+type progressSource struct {
+	source         archiveapi.SnapshotSource
+	reportProgress func()
+}
+
+func (p progressSource) WriteSnapshot(writer io.Writer) (*chain.Entry, error) {
+	return p.source.WriteSnapshot(diskio.WriterFunc(func(data []byte) (int, error) {
+		p.reportProgress()
+		return writer.Write(data)
+	}))
+}
+
+// checkBackfilled refuses a backup while stored lacks a retained block up to height. If every peer shows that it lacks
+// all of those too, no backup can be better, and the accounts must still be saved.
+func (s *Store) checkBackfilled(ctx context.Context, stored history.Coverage, height uint64, options BackupOptions) error {
+	floor := s.GetCompleteFloor()
+	gap, hasGap := stored.FindGap(floor, height)
 	if !hasGap {
 		return nil
 	}
+	missingCount, isLost := stored.CountMissing(floor, height), true
 	if s.options.Remote != nil {
-		if _, err := s.options.Remote.FetchBlock(ctx, gap.First); err == nil {
-			return fmt.Errorf("blocks %d to %d are corrupt or missing, and not copied from the peers yet; try again later, or back up another producer", gap.First, gap.Last)
-		}
+		inventories, err := s.options.Remote.ListInventories(ctx)
+		isLost = err == nil && !slices.ContainsFunc(inventories, func(peer *archiveapi.Inventory) bool {
+			return peer == nil || stored.Merge(peer.Blocks.Intersect(history.Coverage{{First: peer.RetentionFloor, Last: height}})).CountMissing(floor, height) < missingCount
+		})
 	}
-	s.options.Logger.Warn("the backup lacks blocks that no peer supplies", "first", gap.First, "last", gap.Last)
-	return nil
+	return options.refuseOrWarn(fmt.Errorf("%d retained blocks are corrupt or missing, first the blocks %d to %d, %s", missingCount, gap.First, gap.Last, describeLoss(isLost)), isLost)
+}
+
+// checkPrunedIndexCopied is checkBackfilled for the index of the pruned blocks.
+func (s *Store) checkPrunedIndexCopied(ctx context.Context, height uint64, options BackupOptions) error {
+	last := min(height, s.GetCompleteFloor()-1)
+	known := s.blocks.GetCoverage().Merge(s.index.GetCoverage()).Merge(s.prunedIndex.GetCoverage())
+	first, hasGap := known.FindGap(1, last)
+	if !hasGap {
+		return nil
+	}
+	isLost := true
+	for gap := first; hasGap && isLost && s.options.Remote != nil; gap, hasGap = known.FindGap(gap.Last+1, last) {
+		options.reportProgress()
+		isLost = errors.Is(s.options.Remote.ReadIndex(ctx, gap, func(io.Reader) error { return nil }), chainview.ErrPruned)
+	}
+	return options.refuseOrWarn(fmt.Errorf("the index of %d pruned blocks is missing, first of the blocks %d to %d, %s", known.CountMissing(1, last), first.First, first.Last, describeLoss(isLost)), isLost)
+}
+
+func describeLoss(isLost bool) string {
+	if isLost {
+		return "and no producer has a copy"
+	}
+	return "and not copied from the peers yet"
 }
 
 func (s *Store) addSnapshotFile(stream *backup.Writer, height uint64) error {
@@ -69,42 +162,50 @@ func (s *Store) addSnapshotFile(stream *backup.Writer, height uint64) error {
 		return err
 	}
 	defer file.Close()
-	if err := ledger.VerifySnapshot(io.NewSectionReader(file, 0, math.MaxInt64), s.options.Genesis); err != nil {
-		return fmt.Errorf("%s: %w", file.Name(), err)
+	info, err := file.Stat()
+	if err != nil {
+		return err
 	}
-	return stream.AddFile(path.Join(datadir.SnapshotsName, filepath.Base(file.Name())), file)
+	return stream.AddFile(path.Join(datadir.SnapshotsName, filepath.Base(file.Name())), info.Size(), func(output io.Writer) error {
+		if err := ledger.VerifySnapshot(io.TeeReader(file, output), s.options.Genesis); err != nil {
+			return fmt.Errorf("copy %s: %w", file.Name(), err)
+		}
+		return nil
+	})
 }
 
-func (s *Store) addBackupFiles(output io.Writer) error {
+// addBackupFiles writes the archive as it was at height. It fails if a retained block of expected is gone.
+func (s *Store) addBackupFiles(output io.Writer, expected history.Coverage, height uint64) error {
 	s.rewriteMutex.RLock()
 	defer s.rewriteMutex.RUnlock()
-	height := s.state.GetSnapshotHeight()
 	stream, err := backup.NewWriter(output, s.genesisSeal.Seal().BlockHash, height)
+	if err == nil && height > 0 {
+		err = s.addSnapshotFile(stream, height)
+	}
 	if err != nil {
 		return err
 	}
-	if height > 0 {
-		if err := s.addSnapshotFile(stream, height); err != nil {
-			return err
+	addTo := func(subdirectory string) history.FileVisitor {
+		return func(name string, byteCount int64, write func(io.Writer) error) error {
+			return stream.AddFile(path.Join(subdirectory, name), byteCount, write)
 		}
 	}
-	addTo := func(subdirectory string) func(string, *os.File) error {
-		return func(name string, file *os.File) error { return stream.AddFile(path.Join(subdirectory, name), file) }
-	}
 	// The retention moves a block from the block files to the index and on to the pruned index, so this order misses none.
-	err = s.blocks.VisitFiles(addTo(datadir.BlocksName))
-	if err == nil && s.GetCompleteFloor() > 1 {
-		err = s.index.VisitFiles(s.GetCompleteFloor(), addTo(datadir.IndexName))
-	}
-	if err == nil {
-		err = s.prunedIndex.VisitFiles(math.MaxUint64, addTo(datadir.PrunedIndexName))
-	}
+	copied, err := s.blocks.VisitFiles(height, addTo(datadir.BlocksName))
 	if err != nil {
 		return err
 	}
-	err = s.certificates.VisitFiles(func(name string, contents []byte) error {
-		return stream.AddContents(path.Join(datadir.CertificatesName, name), int64(len(contents)), bytes.NewReader(contents))
-	})
+	floor := s.GetCompleteFloor()
+	if lostCount := copied.CountMissing(floor, height) - copied.Merge(expected).CountMissing(floor, height); lostCount > 0 {
+		return fmt.Errorf("%d blocks turned out to be corrupt during the backup; try again after their repair", lostCount)
+	}
+	err = s.index.VisitFiles(floor, height, addTo(datadir.IndexName))
+	if err == nil {
+		err = s.prunedIndex.VisitFiles(math.MaxUint64, height, addTo(datadir.PrunedIndexName))
+	}
+	if err == nil {
+		err = s.certificates.VisitFiles(height, addTo(datadir.CertificatesName))
+	}
 	if err != nil {
 		return err
 	}

@@ -80,9 +80,9 @@ func TestPrunedIndexOutlastsARestartAndARestore(t *testing.T) {
 	checkPrunedAnswers(t, final, producer, 26, 30)
 
 	var stream bytes.Buffer
-	require.NoError(t, producer.WriteBackup(t.Context(), &stream, producer))
+	require.NoError(t, producer.WriteBackup(t.Context(), &stream, producer, BackupOptions{}))
 	path := t.TempDir()
-	_, err := backup.Restore(&stream, path, wire.Producer(0), final.Network.Genesis.ComputeHash())
+	_, err := backup.Restore(t.Context(), &stream, path, wire.Producer(0), final.Network.Genesis)
 	require.NoError(t, err)
 	restored := startProducer(t, final, Options{Directory: filepath.Join(path, "archive"), RetentionBlocks: 5})
 	restored.waitUntilComplete()

@@ -115,6 +115,6 @@ func TestBackupRefusesACorruptSnapshot(t *testing.T) {
 	producer := startProducer(t, final, Options{}).advance(5)
 	snapshot := final.EncodeSnapshot(t, 5)
 	snapshot[len(snapshot)-10]++
-	require.ErrorIs(t, producer.WriteBackup(t.Context(), io.Discard, fixedSource{final.Blocks[5].SealEntry(), snapshot, func() {}}), ledger.ErrCorruptSnapshot)
-	require.NoError(t, producer.WriteBackup(t.Context(), io.Discard, producer))
+	require.ErrorIs(t, producer.WriteBackup(t.Context(), io.Discard, fixedSource{final.Blocks[5].SealEntry(), snapshot, func() {}}, BackupOptions{}), ledger.ErrCorruptSnapshot)
+	require.NoError(t, producer.WriteBackup(t.Context(), io.Discard, producer, BackupOptions{}))
 }

@@ -27,6 +27,7 @@ const (
 	entriesName     = "entries"
 	stateName       = "state"
 	archiveName     = "archive"
+	restoringName   = "archive.restoring"
 )
 
 // Reasons why a directory is refused.
@@ -82,6 +83,10 @@ func (d *Directory) open(expected identity) error {
 	} else if !isLocked {
 		return ErrInUse
 	}
+	// A restore holds the lock, so this is what a killed one has left.
+	if err := os.RemoveAll(d.RestoringPath()); err != nil {
+		return err
+	}
 	identityPath := filepath.Join(d.path, identityName)
 	contents, err := os.ReadFile(identityPath)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -112,6 +117,9 @@ func (d *Directory) EntriesPath() string { return filepath.Join(d.path, entriesN
 
 // ArchivePath returns the directory of the archive.
 func (d *Directory) ArchivePath() string { return filepath.Join(d.path, archiveName) }
+
+// RestoringPath returns the directory in which a restore builds the archive. Open deletes it.
+func (d *Directory) RestoringPath() string { return filepath.Join(d.path, restoringName) }
 
 // ConfigChangesPath returns the file that holds a copy of the final configuration changes.
 func (d *Directory) ConfigChangesPath() string { return filepath.Join(d.path, "config-changes.json") }

@@ -210,25 +210,3 @@ func (c *Certificates) Prune(floor uint64) error {
 	names, err := c.listFiles(func(blocks Range) bool { return blocks.Last < floor })
 	return errors.Join(err, removeFiles(c.directory, names))
 }
-
-// VisitFiles calls visit with the name and the contents of each file.
-func (c *Certificates) VisitFiles(visit func(name string, contents []byte) error) error {
-	names, err := c.listFiles(func(Range) bool { return true })
-	if err != nil {
-		return err
-	}
-	for _, name := range names {
-		c.mu.RLock()
-		contents, err := os.ReadFile(filepath.Join(c.directory, name))
-		c.mu.RUnlock()
-		if err == nil {
-			err = visit(name, contents)
-		} else if errors.Is(err, fs.ErrNotExist) {
-			continue
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}

@@ -72,7 +72,7 @@ func TestScrubFindsCorruptionAtEveryOffset(t *testing.T) {
 	contents, err := os.ReadFile(listFiles(t, directory)[0])
 	require.NoError(t, err)
 	isDamaged := func() bool {
-		corrupt, isTableCorrupt := store.mu.files[0].findDamage(bytes.NewReader(contents), int64(len(contents)))
+		_, corrupt, isTableCorrupt := store.mu.files[0].findDamage(bytes.NewReader(contents), int64(len(contents)))
 		require.LessOrEqual(t, len(corrupt), 1)
 		return len(corrupt) > 0 || isTableCorrupt
 	}
@@ -85,7 +85,8 @@ func TestScrubFindsCorruptionAtEveryOffset(t *testing.T) {
 
 	path := listFiles(t, directory)[0]
 	flipByte(t, path, len(contents)-1)
-	require.ErrorIs(t, store.VisitFiles(func(string, *os.File) error { return nil }), errCorrupt)
+	_, err = store.VisitFiles(2, func(string, int64, func(io.Writer) error) error { return nil })
+	require.ErrorIs(t, err, errCorrupt)
 	require.NoError(t, store.RewriteDamagedFiles(t.Context(), func(file io.Writer) io.Writer { return file }))
 	repaired, err := os.ReadFile(path)
 	require.NoError(t, err)

@@ -8,7 +8,6 @@ import (
 	"io"
 	"io/fs"
 	"math/rand/v2"
-	"os"
 	"path/filepath"
 	"slices"
 
@@ -27,29 +26,38 @@ func (b *Blocks) Scrub(ctx context.Context, pace diskio.Pacer) (damagedCount int
 	sources := b.listFiles()
 	rand.Shuffle(len(sources), func(left, right int) { sources[left], sources[right] = sources[right], sources[left] })
 	for _, source := range sources {
-		// The name changes only under the lock, so a file that is listed and absent is lost.
-		b.mu.RLock()
-		state, isListed := source.clone(), slices.Contains(b.mu.files, source)
-		file, err := diskio.OpenUncached(ctx, filepath.Join(b.directory, state.name), pace)
-		b.mu.RUnlock()
-		var corrupt []uint64
-		var isTableCorrupt bool
-		if err == nil {
-			corrupt, isTableCorrupt = state.findDamage(file, file.Size)
-			_ = file.Close()
-		} else if errors.Is(err, fs.ErrNotExist) {
-			corrupt, _ = state.findDamage(bytes.NewReader(nil), 0)
-		} else {
+		isDamaged, err := b.scrubFile(ctx, source, pace)
+		if err != nil {
 			return damagedCount, err
 		}
-		if ctx.Err() != nil {
-			return damagedCount, ctx.Err()
-		}
-		if isListed && b.recordDamage(source, corrupt, isTableCorrupt) {
+		if isDamaged {
 			damagedCount++
 		}
 	}
 	return damagedCount, nil
+}
+
+// scrubFile reports whether source has new damage.
+func (b *Blocks) scrubFile(ctx context.Context, source *blockFile, pace diskio.Pacer) (bool, error) {
+	// The name changes only under the lock, so a file that is listed and absent is lost.
+	b.mu.RLock()
+	state, isListed := source.clone(), slices.Contains(b.mu.files, source)
+	file, err := diskio.OpenUncached(ctx, filepath.Join(b.directory, state.name), pace)
+	b.mu.RUnlock()
+	var corrupt []uint64
+	var isTableCorrupt bool
+	if err == nil {
+		_, corrupt, isTableCorrupt = state.findDamage(file, file.Size)
+		_ = file.Close()
+	} else if errors.Is(err, fs.ErrNotExist) {
+		_, corrupt, _ = state.findDamage(bytes.NewReader(nil), 0)
+	} else {
+		return false, err
+	}
+	if ctx.Err() != nil {
+		return false, ctx.Err()
+	}
+	return isListed && b.recordDamage(source, corrupt, isTableCorrupt), nil
 }
 
 func (f *blockFile) clone() blockFile {
@@ -58,8 +66,8 @@ func (f *blockFile) clone() blockFile {
 	return cloned
 }
 
-// findDamage returns the blocks of f that are corrupt in file and not marked so, and reports whether the table is corrupt.
-func (f *blockFile) findDamage(file io.ReaderAt, fileBytes int64) (corrupt []uint64, isTableCorrupt bool) {
+// findDamage returns the intact records of f in file, and the blocks that are corrupt and not marked so. It reports whether the table is corrupt.
+func (f *blockFile) findDamage(file io.ReaderAt, fileBytes int64) (intact []*blockRecord, corrupt []uint64, isTableCorrupt bool) {
 	// end is the end of the previous record, or -1 if its header is corrupt.
 	var end int64
 	var offsets []int64
@@ -73,14 +81,16 @@ func (f *blockFile) findDamage(file io.ReaderAt, fileBytes int64) (corrupt []uin
 		}
 		if _, isKnown := slices.BinarySearch(f.corrupt, number); err != nil && !isKnown {
 			corrupt = append(corrupt, number)
+		} else if !isKnown {
+			intact = append(intact, record)
 		}
 	}
 	if f.offsets != nil || len(corrupt)+len(f.corrupt) > 0 {
-		return corrupt, false
+		return intact, corrupt, false
 	}
 	expected := encodeTable(offsets)
 	actual := make([]byte, len(expected))
-	return nil, end+int64(len(actual)) != fileBytes || readAt(file, actual, end) != nil || !bytes.Equal(actual, expected)
+	return intact, nil, end+int64(len(actual)) != fileBytes || readAt(file, actual, end) != nil || !bytes.Equal(actual, expected)
 }
 
 // recordDamage marks the result of findDamage, and reports whether any of it is new.
@@ -157,32 +167,4 @@ func (b *Blocks) rewriteFile(source *blockFile, limitWriter func(io.Writer) io.W
 	b.rebuildCoverage()
 	b.mu.Unlock()
 	return removeFiles(b.directory, supersededNames)
-}
-
-// VisitFiles calls visit with each block file, open, and its name at that moment. Files may be appended to,
-// finished and pruned meanwhile. It checks each file just before, and fails on damage that was not known.
-func (b *Blocks) VisitFiles(visit func(name string, file *os.File) error) error {
-	for _, source := range b.listFiles() {
-		b.mu.RLock()
-		state, isListed := source.clone(), slices.Contains(b.mu.files, source)
-		file, err := os.Open(filepath.Join(b.directory, state.name))
-		b.mu.RUnlock()
-		if errors.Is(err, fs.ErrNotExist) && (!isListed || len(state.corrupt) > 0) {
-			continue
-		} else if err != nil {
-			return err
-		}
-		info, err := file.Stat()
-		if err == nil {
-			if corrupt, isTableCorrupt := state.findDamage(file, info.Size()); b.recordDamage(source, corrupt, isTableCorrupt) {
-				err = fmt.Errorf("block file %s is %w; try again after its repair", state.name, errCorrupt)
-			} else {
-				err = visit(state.name, file)
-			}
-		}
-		if err = errors.Join(err, file.Close()); err != nil {
-			return err
-		}
-	}
-	return nil
 }

@@ -6,18 +6,21 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"slices"
 
 	"github.com/zamora-pay/zanzibar/internal/base/diskio"
 )
 
-// verify checks every page and the footer of the copy of r in file.
-func (r *run) verify(file io.ReaderAt) error {
+// copyVerified checks every page and the footer of the copy of r in file, and writes them to output.
+func (r *run) copyVerified(output io.Writer, file io.ReaderAt) error {
 	buffer := make([]byte, mergeReadPages*diskio.PageBytes)
 	for index := int64(0); index < r.getPageCount(); index += mergeReadPages {
-		if err := r.readPagesFrom(file, buffer[:min(mergeReadPages, r.getPageCount()-index)*diskio.PageBytes], index); err != nil {
+		pages := buffer[:min(mergeReadPages, r.getPageCount()-index)*diskio.PageBytes]
+		if err := r.readPagesFrom(file, pages, index); err != nil {
+			return err
+		}
+		if _, err := output.Write(pages); err != nil {
 			return err
 		}
 	}
@@ -25,7 +28,8 @@ func (r *run) verify(file io.ReaderAt) error {
 	if actual := buffer[:len(expected)]; readAt(file, actual, r.getPageCount()*diskio.PageBytes) != nil || !slices.Equal(actual, expected) {
 		return &runError{r, fmt.Errorf("%w: footer", errCorrupt)}
 	}
-	return nil
+	_, err := output.Write(expected)
+	return err
 }
 
 func (x *Index) listRuns() []*run {
@@ -46,7 +50,7 @@ func (x *Index) Scrub(ctx context.Context, pace diskio.Pacer) (damagedCount int,
 		}
 		file, damage := diskio.OpenUncached(ctx, x.getPath(current.blocks), pace)
 		if damage == nil {
-			damage = current.verify(file)
+			damage = current.copyVerified(io.Discard, file)
 			_ = file.Close()
 		} else if !errors.Is(damage, fs.ErrNotExist) {
 			return damagedCount, damage
@@ -63,27 +67,4 @@ func (x *Index) Scrub(ctx context.Context, pace diskio.Pacer) (damagedCount int,
 		}
 	}
 	return damagedCount, nil
-}
-
-// VisitFiles checks each file that starts below floor at the time of the call, and calls visit with it.
-func (x *Index) VisitFiles(floor uint64, visit func(name string, file *os.File) error) (err error) {
-	// A merge may delete the files, so all are opened first.
-	files := map[*run]*os.File{}
-	x.mu.RLock()
-	for _, current := range x.mu.runs {
-		if current.file != nil && current.blocks.First < floor && err == nil {
-			files[current], err = os.Open(x.getPath(current.blocks))
-		}
-	}
-	x.mu.RUnlock()
-	for current, file := range files {
-		if err == nil {
-			err = current.verify(file)
-		}
-		if err == nil {
-			err = visit(filepath.Base(file.Name()), file)
-		}
-		_ = file.Close()
-	}
-	return err
 }

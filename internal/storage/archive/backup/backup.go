@@ -2,25 +2,16 @@ package backup
 
 import (
 	"archive/tar"
-	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"hash"
 	"hash/crc32"
 	"io"
-	"io/fs"
-	"os"
-	"path"
-	"path/filepath"
-	"slices"
-	"strings"
 
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/zamora-pay/zanzibar/internal/base/diskio"
-	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
-	"github.com/zamora-pay/zanzibar/internal/storage/datadir"
 )
 
 // FormatVersion is the version of the backup stream: a tar of the manifest, the files, and a checksum.
@@ -31,8 +22,6 @@ const (
 	manifestName     = "manifest.json"
 	checksumName     = "checksum.json"
 	maxManifestBytes = 4096
-	// restoringSuffix names the archive directory until it is complete.
-	restoringSuffix = ".restoring"
 )
 
 // ErrInvalid reports a stream that is not a whole backup of the expected chain.
@@ -65,14 +54,13 @@ func (w *Writer) Finish() error {
 	return w.tar.Close()
 }
 
-// AddContents adds byteCount bytes of contents as the file name.
-func (w *Writer) AddContents(name string, byteCount int64, contents io.Reader) error {
+// AddFile adds the byteCount bytes that write produces as the file name.
+func (w *Writer) AddFile(name string, byteCount int64, write func(io.Writer) error) error {
 	if err := w.tar.WriteHeader(&tar.Header{Name: name, Size: byteCount, Mode: diskio.FileMode}); err != nil {
 		return err
 	}
 	_, _ = io.WriteString(w.checksum, name)
-	_, err := io.CopyN(io.MultiWriter(w.tar, w.checksum), contents, byteCount)
-	return err
+	return write(io.MultiWriter(w.tar, w.checksum))
 }
 
 func (w *Writer) addJSON(name string, value any) error {
@@ -80,46 +68,24 @@ func (w *Writer) addJSON(name string, value any) error {
 	if err != nil {
 		return err
 	}
-	return w.AddContents(name, int64(len(encoded)), bytes.NewReader(encoded))
-}
-
-// AddFile adds all of file as name.
-func (w *Writer) AddFile(name string, file *os.File) error {
-	info, err := file.Stat()
-	if err != nil {
+	return w.AddFile(name, int64(len(encoded)), func(output io.Writer) error {
+		_, err := output.Write(encoded)
 		return err
-	}
-	return w.AddContents(name, info.Size(), file)
+	})
 }
 
-// Restore writes a backup of any producer of the chain into dataDirectory, which must be missing or
-// hold no data, and returns the height of its snapshot. The directory is not initialized afterwards, so
-// node recovers from its peers before it votes. On error no archive is left.
-func Restore(reader io.Reader, dataDirectory string, node wire.NodeID, genesisHash common.Hash) (height uint64, err error) {
-	if node.Role != wire.RoleProducer {
-		return 0, fmt.Errorf("restore backup: node is %s, expected a producer", node)
-	}
-	directory, err := datadir.Open(dataDirectory, node, genesisHash)
-	if err != nil {
-		return 0, err
-	}
-	restoringPath := directory.ArchivePath() + restoringSuffix
-	defer func() { err = errors.Join(err, os.RemoveAll(restoringPath), directory.Close()) }()
-	if err := errors.Join(directory.CheckEmpty(), os.RemoveAll(restoringPath)); err != nil {
-		return 0, err
-	}
-	if height, err = extractBackup(tar.NewReader(reader), restoringPath, genesisHash); err != nil {
-		return 0, fmt.Errorf("restore backup: %w", err)
-	}
-	if err := directory.Invalidate(); err != nil {
-		return 0, err
-	}
-	return height, diskio.RenameDurably(restoringPath, directory.ArchivePath())
+// Verify reads a whole backup, checks its chain and its checksum, and returns the height of its snapshot.
+func Verify(reader io.Reader, genesisHash common.Hash) (height uint64, err error) {
+	return readFiles(reader, genesisHash, func(_ string, contents io.Reader) error {
+		_, err := io.Copy(io.Discard, contents)
+		return err
+	})
 }
 
-func extractBackup(stream *tar.Reader, target string, genesisHash common.Hash) (uint64, error) {
+// readFiles calls consume with each file of the archive, and returns the height of the snapshot if the checksum matches.
+func readFiles(reader io.Reader, genesisHash common.Hash, consume func(name string, contents io.Reader) error) (uint64, error) {
 	var described *manifest
-	for checksum := crc32.NewIEEE(); ; {
+	for stream, checksum := tar.NewReader(reader), crc32.NewIEEE(); ; {
 		header, err := stream.Next()
 		if err != nil {
 			return 0, fmt.Errorf("%w: the stream ends before %s: %w", ErrInvalid, checksumName, err)
@@ -137,9 +103,11 @@ func extractBackup(stream *tar.Reader, target string, genesisHash common.Hash) (
 			if err := readJSON(contents, &actual); err != nil || actual != expectedChecksum {
 				return 0, fmt.Errorf("%w: the checksum does not match the contents", ErrInvalid)
 			}
-			return described.Height, diskio.CreateDirectory(target)
+			return described.Height, nil
 		default:
-			if err := extractFile(header.Name, contents, target); err != nil {
+			if err := consume(header.Name, contents); errors.Is(err, io.ErrUnexpectedEOF) {
+				return 0, fmt.Errorf("%w: the stream ends in %s", ErrInvalid, header.Name)
+			} else if err != nil {
 				return 0, err
 			}
 		}
@@ -165,22 +133,4 @@ func readManifest(name string, contents io.Reader, genesisHash common.Hash) (*ma
 		return nil, fmt.Errorf("%w: genesis hash %s, expected %s", ErrInvalid, described.GenesisHash, genesisHash)
 	}
 	return described, nil
-}
-
-func extractFile(name string, contents io.Reader, target string) error {
-	subdirectory, fileName, _ := strings.Cut(name, "/")
-	if !fs.ValidPath(name) || fileName != path.Base(name) || !slices.Contains([]string{datadir.SnapshotsName, datadir.BlocksName, datadir.CertificatesName, datadir.IndexName, datadir.PrunedIndexName}, subdirectory) {
-		return fmt.Errorf("%w: unexpected file %q", ErrInvalid, name)
-	}
-	if err := diskio.CreateDirectory(filepath.Join(target, subdirectory)); err != nil {
-		return err
-	}
-	err := diskio.WriteFile(filepath.Join(target, subdirectory, fileName), func(file io.Writer) error {
-		_, err := io.Copy(file, contents)
-		return err
-	})
-	if errors.Is(err, io.ErrUnexpectedEOF) {
-		return fmt.Errorf("%w: the stream ends in %s", ErrInvalid, name)
-	}
-	return err
 }

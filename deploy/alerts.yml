@@ -113,6 +113,12 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.instance }} cannot clear its recovery flag."
+      - alert: ZanzibarProducerDiskUnconfirmed
+        expr: zanzibar_producer_needs_disk_confirmation == 1
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} does not vote until both other producers answer or an operator runs zanzibar confirm-disk."
       - alert: ZanzibarBrokerQuorumAtRisk
         expr: (sum(1 - zanzibar_broker_recovering) or vector(0)) <= max(zanzibar_broker_quorum)
         for: 1m

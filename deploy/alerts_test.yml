@@ -209,6 +209,16 @@ tests:
         exp_alerts:
           - exp_labels: { severity: critical, instance: a }
             exp_annotations: { summary: "a cannot clear its recovery flag." }
+  - interval: 5s
+    input_series:
+      - { series: 'zanzibar_producer_needs_disk_confirmation{instance="a"}', values: 0x23 1x71 }
+    alert_rule_test:
+      - { alertname: ZanzibarProducerDiskUnconfirmed, eval_time: 115s }
+      - alertname: ZanzibarProducerDiskUnconfirmed
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: { severity: critical, instance: a }
+            exp_annotations: { summary: "a does not vote until both other producers answer or an operator runs zanzibar confirm-disk." }
   # A recovering broker does not count.
   - interval: 5s
     input_series:

@@ -20,8 +20,8 @@ func newClearMarkCommand() *cobra.Command {
 		Short: "Let finality resume after two producers have lost their disks for good",
 		Long: "Clear the recovery flag of a stopped producer. Use it only when two producers have lost their\n" +
 			"disks for good, after both replacements have copied the surviving producer's chain.\n\n" +
-			"Clear ONE of the two replacements. The other then recovers by itself. Clearing both would let them\n" +
-			"form a quorum without the survivor. docs/operations.md has the procedure.",
+			"Clear one of the two replacements. The other then recovers by itself. Neither votes before the survivor\n" +
+			"has answered. docs/operations.md has the procedure.",
 		Args: cobra.NoArgs,
 	}
 	isLossAccepted := command.Flags().Bool("accept-data-loss", false, "confirm that whatever only the lost disks held is given up (required)")

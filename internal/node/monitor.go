@@ -56,6 +56,8 @@ func (m *monitor) checkReady() error {
 		return errors.New("the node is stopping")
 	case m.verifierMesh.Load() != nil:
 		return checkProducerLinks(m.verifierMesh.Load())
+	case producerStatus != nil && producerStatus.NeedsDiskConfirmation:
+		return errors.New("the producer cannot prove that its disk is current, and votes once both other producers have answered: start them, or see zanzibar confirm-disk --help")
 	case backend != nil && !backend.GetFreshness().Final:
 		return backend.describeStaleView()
 	case backend == nil && (brokerStatus == nil || brokerStatus.IsRecovering):

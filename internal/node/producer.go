@@ -26,6 +26,7 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/storage/archive/archiveserver"
 	"github.com/zamora-pay/zanzibar/internal/storage/datadir"
 	"github.com/zamora-pay/zanzibar/internal/storage/entrystore"
+	"github.com/zamora-pay/zanzibar/internal/storage/notefile"
 )
 
 const (
@@ -60,6 +61,8 @@ type sealer struct {
 	remote        *archiveclient.Client
 	downloads     *archiveclient.CatchUp
 	catchUp       catchUpPacer
+	// voteNote is nil if the note cannot be kept.
+	voteNote *notefile.File
 
 	loop                           *eventLoop
 	outbox                         *transport.Outbox
@@ -119,6 +122,7 @@ func (p *process) startProducer() error {
 	p.runTask(func() { loop.run(p.ctx, s.step) })
 	p.tasks.Go(func() error { return s.archive.Run(p.ctx, s.follower) })
 	p.serveArchiveAdmin(s.archive, s.follower)
+	p.monitor.admin.HandleFunc("POST "+ConfirmDiskPath, s.serveConfirmDisk)
 	p.drains = append(p.drains, s.resign)
 	if err := p.serveMesh(s.mesh, archiveserver.AddUnresolvedHandler(archiveserver.NewHandler(s.archive, s.follower), s.hasUnresolvedPayment)); err != nil {
 		return err
@@ -154,7 +158,7 @@ func (s *sealer) restore() error {
 	}
 	s.diskWriter = newDiskWriter(store)
 	s.tasks.Go(func() error { return s.runDisk(directory) })
-	stored := producer.Stored{Entries: contents.Entries, State: contents.State, IsDamaged: contents.IsDamaged, IsInitialized: directory.IsInitialized()}
+	stored := producer.Stored{Entries: contents.Entries, State: contents.State, IsDamaged: contents.IsDamaged, IsInitialized: directory.IsInitialized(), VoteNote: s.openVoteNote()}
 	state, final, err := s.restoreArchive(&stored)
 	if err != nil {
 		return err

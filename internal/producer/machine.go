@@ -56,6 +56,8 @@ type Environment interface {
 	IsVerifierOverloaded() bool
 	// GetVerifierStallDuration returns for how long the oldest unfinished signature check has made no progress.
 	GetVerifierStallDuration() time.Duration
+	// StoreVoteNote keeps note for the next process, outside the disk. It may lose the note, but must not keep an older one.
+	StoreVoteNote(note rotation.VoteNote)
 	// GetUnixTime returns the wall clock in seconds. It affects only block timestamps.
 	GetUnixTime() uint64
 }
@@ -131,7 +133,7 @@ func New(now monotime.Time, options Options) (*Machine, error) {
 	connected := m.restoreEntries(&options.Stored, &state)
 	m.rotation = rotation.New(now, rotation.Options{
 		Genesis: m.genesis, Index: m.index, Tree: m.tree, Entries: connected, Ledger: (*preparation)(m), State: state.Rotation,
-		LoadDuration: options.LoadDuration, Random: options.Random, Logger: m.logger,
+		VoteNote: options.Stored.VoteNote, LoadDuration: options.LoadDuration, Random: options.Random, Logger: m.logger,
 	})
 	m.rotation.ObservePositions(chain.Position{}, state.Final)
 	return m, nil

@@ -15,9 +15,8 @@ var (
 
 // ClearRecoveryFlag returns the state record without its recovery flag, and the final position in it.
 //
-// With two flagged disks, neither can get answers from two unflagged peers. Clearing exactly one is safe
-// for the third producer's chain: the disk that stays flagged recovers only with that producer's answer,
-// so every quorum includes that producer or has caught up to it. Clearing both would allow a quorum without it.
+// With two flagged disks, neither can get answers from two unflagged peers. Clearing is safe for the third producer's
+// chain: a cleared disk also recovers only with both answers, so every quorum includes that producer or has caught up to it.
 // A disk without a chain is refused, because without the flag it could seal solo from the genesis.
 func (s *Stored) ClearRecoveryFlag() ([]byte, chain.Position, error) {
 	state, err := s.decodeState()

@@ -23,6 +23,7 @@ type Status struct {
 	// Leader is the index of the producer that leads or is about to, or wire.NoProducer.
 	Leader                 uint8
 	IsVoter, IsLive        bool
+	NeedsDiskConfirmation  bool
 	State                  rotation.State
 	Head, Committed, Final chain.Position
 	// SealedHeight is the newest sealed block in the chain of Head, and SealAge the time since its seal.
@@ -43,7 +44,8 @@ func (m *Machine) GetStatus(now monotime.Time) Status {
 	head := m.rotation.Head()
 	return Status{
 		Counters: m.counters, Role: m.rotation.Role(), Leader: leader, IsVoter: m.rotation.IsVoter(), IsLive: m.rotation.IsLive(now),
-		State: m.rotation.State(), Head: head.Position(), Committed: m.rotation.Committed(), Final: m.tree.Final().Position(),
+		NeedsDiskConfirmation: m.rotation.NeedsDiskConfirmation(),
+		State:                 m.rotation.State(), Head: head.Position(), Committed: m.rotation.Committed(), Final: m.tree.Final().Position(),
 		SealedHeight: m.tree.GetLastSeal(head).Block, SealAge: m.rotation.GetSealAge(now),
 		DiskLatency: m.storage.queue.GetLatency(now), UnfinalizedBytes: m.chain.TailBytes(),
 		UnresolvedBatchCount: m.storage.abandonedCount - m.environment.GetResubmittedCount(),

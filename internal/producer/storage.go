@@ -31,6 +31,8 @@ type Stored struct {
 	IsDamaged bool
 	// IsInitialized is set on the first disk of a new chain, which has no state record and lacks nothing.
 	IsInitialized bool
+	// VoteNote is the last argument of Environment.StoreVoteNote in an earlier process, or nil. It does not come from the entry store.
+	VoteNote *rotation.VoteNote
 }
 
 // storedState is the state record.
@@ -198,14 +200,25 @@ func (m *Machine) startWrite(now monotime.Time) {
 	if forkBlock := s.forks.advance(resolvedCount, s.writtenFromBlock); forkBlock < s.writtenFromBlock {
 		state.ForkBlock = forkBlock
 	}
+	m.storeVoteNote()
 	s.queue.StartWrite(now, state.encode())
 }
+
+func (m *Machine) storeVoteNote() {
+	if note, isValid := m.rotation.GetVoteNote(&m.storage.writing); isValid {
+		m.environment.StoreVoteNote(note)
+	}
+}
+
+// ConfirmDisk takes an operator's word that the disk holds every vote that the producer has sent.
+func (m *Machine) ConfirmDisk() error { return m.rotation.ConfirmDisk() }
 
 // HandleWritten records that the write in progress is durable.
 func (m *Machine) HandleWritten(now monotime.Time) {
 	s := &m.storage
 	m.addUnresolvedBatches(s.queue.FinishWrite(now))
 	m.rotation.HandleDurable(s.writing)
+	m.storeVoteNote()
 	s.durableFromBlock = s.writtenFromBlock
 	if below := min(s.durableFromBlock, m.environment.GetArchivedHeight()+1); below > s.trimmedBelow {
 		s.trimmedBelow = below

@@ -27,18 +27,19 @@ type Report struct {
 
 // ProducerReport describes the state machine that seals.
 type ProducerReport struct {
-	Role              string            `json:"role"`
-	IsVoter           bool              `json:"isVoter"`
-	NeedsRecovery     bool              `json:"needsRecovery"`
-	IsLogHealthy      bool              `json:"isLogHealthy"`
-	Epoch             uint64            `json:"epoch"`
-	SealAge           float64           `json:"sealAge"`
-	DiskLatency       float64           `json:"diskLatency"`
-	ArchiveLag        uint64            `json:"archiveLag"`
-	MissingBlockCount uint64            `json:"missingBlockCount"`
-	LogGateways       []LogGateway      `json:"logGateways,omitempty"`
-	VerdictCounts     map[string]uint64 `json:"verdictCounts"`
-	UnresolvedCount   uint64            `json:"unresolvedBatchCount"`
+	Role                  string            `json:"role"`
+	IsVoter               bool              `json:"isVoter"`
+	NeedsRecovery         bool              `json:"needsRecovery"`
+	NeedsDiskConfirmation bool              `json:"needsDiskConfirmation"`
+	IsLogHealthy          bool              `json:"isLogHealthy"`
+	Epoch                 uint64            `json:"epoch"`
+	SealAge               float64           `json:"sealAge"`
+	DiskLatency           float64           `json:"diskLatency"`
+	ArchiveLag            uint64            `json:"archiveLag"`
+	MissingBlockCount     uint64            `json:"missingBlockCount"`
+	LogGateways           []LogGateway      `json:"logGateways,omitempty"`
+	VerdictCounts         map[string]uint64 `json:"verdictCounts"`
+	UnresolvedCount       uint64            `json:"unresolvedBatchCount"`
 
 	status *producer.Status
 }
@@ -132,7 +133,8 @@ func (m *Monitor) convertAge(age time.Duration) float64 {
 
 func (m *Monitor) buildProducerReport(status *producer.Status, snapshotAge time.Duration) *ProducerReport {
 	report := &ProducerReport{
-		Role: status.Role.String(), IsVoter: status.IsVoter, NeedsRecovery: status.State.NeedsRecovery, IsLogHealthy: status.IsLogHealthy,
+		NeedsDiskConfirmation: status.NeedsDiskConfirmation,
+		Role:                  status.Role.String(), IsVoter: status.IsVoter, NeedsRecovery: status.State.NeedsRecovery, IsLogHealthy: status.IsLogHealthy,
 		Epoch: status.State.Promised, SealAge: m.convertAge(status.SealAge + snapshotAge), DiskLatency: status.DiskLatency.Seconds(),
 		VerdictCounts: map[string]uint64{}, UnresolvedCount: status.UnresolvedBatchCount, status: status,
 	}

@@ -139,6 +139,8 @@ func diagnoseProducer(report *monitoring.Report) Diagnosis {
 	switch producer := report.Producer; {
 	case producer == nil:
 		return starting
+	case producer.NeedsDiskConfirmation:
+		return Diagnosis{SeverityCritical, "unconfirmed disk", "Does not vote until both other producers have answered, or an operator runs zanzibar confirm-disk."}
 	case producer.Role == rotation.RoleSolo.String():
 		return Diagnosis{SeverityCritical, "solo", "Seals provisional blocks without a quorum."}
 	case producer.NeedsRecovery:

@@ -38,6 +38,8 @@ type Checkpoint struct {
 	ownTip chain.Position
 	head   chain.Position
 	solo   chain.Position
+	// isVoter is set if the checkpoint was taken after the recovery.
+	isVoter bool
 }
 
 // promiseEpoch votes for the owner of epoch, which must be at least Promised.

@@ -59,6 +59,8 @@ type Options struct {
 	Entries []*chain.Entry
 	Ledger  Ledger
 	State   State
+	// VoteNote is the last result of GetVoteNote in an earlier process, or nil.
+	VoteNote *VoteNote
 	// LoadDuration is the time from the start of the process until New. It counts toward the wait for the peers.
 	LoadDuration time.Duration
 	Random       *rand.Rand
@@ -130,7 +132,10 @@ func New(now monotime.Time, options Options) *Machine {
 	m.detector = detector.New(m.timing.getDetectorConfig())
 	m.reachability = reachability{reachedAt: now, relayedAt: map[wire.NodeID]monotime.Time{}}
 	m.recovery = recovery{listenUntil: now + max(m.timing.Interval-options.LoadDuration, m.timing.MinListenDuration), oneAnswerAt: now + m.timing.Interval}
-	m.recovery.neededRecoveryAtStart = options.State.NeedsRecovery
+	m.recovery.neededRecoveryAtStart, m.recovery.disk = options.State.NeedsRecovery, compareWithNote(&options.State, options.VoteNote)
+	if m.recovery.disk.isOld {
+		m.logger.Error("the disk lacks a vote that this machine has sent", "accepted", options.State.Accepted, "noted", options.VoteNote.Durable.Accepted)
+	}
 	// Unless a peer knows better, the first seal is due when the wait for the peers ends.
 	m.pacer = pacer.New(m.timing.getPacerConfig(), m.lastSeal.Block, m.recovery.listenUntil-m.timing.Interval)
 	if final.Block == 0 && options.State == (State{}) {
@@ -242,6 +247,7 @@ func (m *Machine) updateCommitted() {
 
 // TakeCheckpoint returns the state for a write that includes every entry handled so far.
 func (m *Machine) TakeCheckpoint() Checkpoint {
+	m.acceptor.current.isVoter = m.recovery.isVoter
 	m.acceptor.current.head, m.acceptor.current.solo = m.head.Position(), chain.Position{}
 	if m.head.Solo && m.head != m.tree.Final() {
 		m.acceptor.current.solo = m.acceptor.current.head
@@ -255,6 +261,7 @@ func (m *Machine) NeedsWrite() bool { return m.acceptor.needsWrite() }
 // HandleDurable records that checkpoint is on disk.
 func (m *Machine) HandleDurable(checkpoint Checkpoint) {
 	m.acceptor.durable = checkpoint
+	m.recovery.disk.isCurrent = m.recovery.disk.isCurrent || checkpoint.isVoter
 	m.updateCommitted()
 }
 

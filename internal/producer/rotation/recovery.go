@@ -14,6 +14,10 @@ const firstStartIntervalCount = 10
 // start compares it with what the peers hold and with what they have seen from this producer.
 type recovery struct {
 	isVoter bool
+	// disk decides whether one answer can end the recovery. One peer, or the log, can expose a rollback, but never rule one out.
+	disk diskProof
+	// lacksAnswer is set while a peer has not answered by oneAnswerAt.
+	lacksAnswer bool
 	// neededRecoveryAtStart is the recovery flag as it was loaded.
 	neededRecoveryAtStart bool
 	// listenUntil ends the wait for both peers after a start or a long pause.
@@ -118,7 +122,8 @@ func (m *Machine) stepRecovery(now monotime.Time) {
 	if hasBothAnswers {
 		r.oneAnswerAt = min(m.peers[0].link.GetLastArrival(), m.peers[1].link.GetLastArrival()) + m.timing.Interval
 	}
-	isOneAnswerEnough := answerCount > 0 && !m.acceptor.current.NeedsRecovery && !r.hasLostVote && !m.isListening(now) && (hasBothAnswers || now >= r.oneAnswerAt)
+	r.lacksAnswer = !hasBothAnswers && now >= r.oneAnswerAt
+	isOneAnswerEnough := answerCount > 0 && !m.acceptor.current.NeedsRecovery && !r.hasLostVote && !m.isListening(now) && (hasBothAnswers || r.lacksAnswer && r.disk.isCurrent)
 	if unflaggedCount < len(m.peers) && !isOneAnswerEnough {
 		r.target = recoveryTarget{}
 		return

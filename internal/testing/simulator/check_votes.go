@@ -1,7 +1,6 @@
 package simulator
 
 import (
-	"github.com/zamora-pay/zanzibar/internal/base/monotime"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 )
@@ -17,24 +16,19 @@ type voteRecord struct {
 	lastAck     chain.Position
 	// required is the least tip that a voter must hold: its acks, as far as they can have committed anything.
 	required chain.Position
-	tokens   [chain.ProducerCount]uint64
-	// isUnflaggedRollback is set until a peer has shown the producer a vote that its disk lacks.
-	isUnflaggedRollback bool
 }
 
 func (n *node) beginVoteRecord() {
-	v, d := &n.votes, &n.disk
+	v := &n.votes
 	*v = voteRecord{promise: v.promise, ack: v.ack, required: v.ack}
 	if committed := n.cluster.history.committed; v.ack.Outranks(committed) {
 		v.required = committed
 	}
-	v.isUnflaggedRollback = d.isLost && d.state != nil && !d.needsRecovery && !d.decodeState().NeedsRecovery
 }
 
 // checkVotes is I8: a vote is durable, comes from a voter that has caught up, and keeps every earlier promise.
-func (c *cluster) checkVotes(n *node, to wire.NodeID, status *wire.PeerStatus) {
+func (c *cluster) checkVotes(n *node, status *wire.PeerStatus) {
 	v := &n.votes
-	v.tokens[to.Index] = status.Token
 	if status.Voter && !v.isVoter {
 		v.isVoter = true
 		if accepted := n.getProducerStatus().State.Accepted; v.required.Outranks(accepted) {
@@ -57,19 +51,4 @@ func (c *cluster) checkVotes(n *node, to wire.NodeID, status *wire.PeerStatus) {
 	}
 	v.lastPromise, v.lastAck = status.Promise, status.Ack
 	v.promise, v.ack = max(v.promise, status.Promise), chain.MaxPosition(v.ack, status.Ack)
-}
-
-// observeAnswer notes a recovery answer that witnesses a rollback.
-func (n *node) observeAnswer(from wire.NodeID, status *wire.PeerStatus) {
-	if v := &n.votes; v.isUnflaggedRollback && status.EchoToken == v.tokens[from.Index] {
-		if state := n.getProducerStatus().State; status.SeenPromise > state.Promised || status.SeenAck.Outranks(state.Accepted) {
-			v.isUnflaggedRollback = false
-		}
-	}
-}
-
-// isRollbackUndetectable reports whether the producer is about to trust a single answer that does not
-// witness its rollback. That is the documented limit of the protocol, which a run must not exceed.
-func (n *node) isRollbackUndetectable(now monotime.Time) bool {
-	return n.votes.isUnflaggedRollback && !n.votes.isVoter && now-n.clockOrigin >= n.cluster.genesis.Interval()
 }

@@ -40,7 +40,7 @@ var logFaults = []fault{
 
 // Faults that remove one producer completely.
 var producerLosses = []fault{
-	func(c *cluster) func() { return c.drawProducer().stop() },
+	func(c *cluster) func() { return c.drawProducer().stopOrReboot() },
 	func(c *cluster) func() { return c.drawProducer().pauseOrSuspend() },
 	func(c *cluster) func() { return c.drawProducer().loseDisk() },
 	func(c *cluster) func() { return c.drawProducer().stopGracefully() },
@@ -53,10 +53,10 @@ var producerLosses = []fault{
 
 // The other faults of the producers.
 var producerFaults = []fault{
-	func(c *cluster) func() { return c.applyToEach(c.drawSubset(c.producers, 2), (*node).stop) },
+	func(c *cluster) func() { return c.applyToEach(c.drawSubset(c.producers, 2), (*node).stopOrReboot) },
 	func(c *cluster) func() { return c.applyToEach(c.drawSubset(c.producers, 2), (*node).pauseOrSuspend) },
 	func(c *cluster) func() {
-		return c.applyToEach(drawElement(c.random, c.producers, c.producers|c.brokers|c.gateways), (*node).stop)
+		return c.applyToEach(drawElement(c.random, c.producers, c.producers|c.brokers|c.gateways), (*node).stopOrReboot)
 	},
 	func(c *cluster) func() { return c.drawProducer().impairDisk() },
 	func(c *cluster) func() { return c.applyToEach(c.drawSome(c.producers), (*node).impairDisk) },
@@ -187,7 +187,23 @@ func (n *node) loseDisk() (start func()) {
 	} else {
 		n.rollBack(c.drawPercent(40))
 	}
+	n.rebootSometimes()
 	return n.start
+}
+
+// rebootSometimes drops the vote note of a stopped node in half of the cases. It draws no random number, so a seed keeps its faults.
+func (n *node) rebootSometimes() {
+	if n.cluster.eventCount%2 == 0 {
+		n.cluster.trace("%s reboots", n)
+		n.voteNote = nil
+	}
+}
+
+// stopOrReboot is stop for the random faults.
+func (n *node) stopOrReboot() (start func()) {
+	start = n.stop()
+	n.rebootSometimes()
+	return start
 }
 
 func (n *node) impairDisk() (heal func()) {

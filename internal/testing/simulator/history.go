@@ -109,7 +109,7 @@ func (c *cluster) observeProducerMessage(sender *node, to wire.Address, message 
 		c.recordEntry(message.Entry)
 	case *wire.PeerStatus:
 		c.recordPositions(sender, message.Committed, message.Final)
-		c.checkVotes(sender, to.Node, message)
+		c.checkVotes(sender, message)
 		if len(c.onElection) > 0 && (message.Proposal != 0 || message.Handover != 0 && message.Leader == wire.NoProducer) {
 			for _, inject := range c.onElection {
 				c.runAfter(c.drawDuration(0, 4*(c.linkDelay+c.fsyncDuration)), inject)

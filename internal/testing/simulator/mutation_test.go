@@ -21,6 +21,8 @@ type mutation struct {
 	check   Check
 }
 
+var trustUnprovenDisk = patch{"producer/rotation/recovery.go", "r.lacksAnswer && r.disk.isCurrent", "r.lacksAnswer"}
+
 var mutations = []mutation{
 	{
 		name:    "one producer's approval suffices for a change",
@@ -90,8 +92,13 @@ var mutations = []mutation{
 	},
 	{
 		name:    "a producer votes from an empty disk",
-		patches: []patch{{"producer/storage.go", "state.Rotation.NeedsRecovery = !s.IsInitialized || s.IsDamaged", "state.Rotation.NeedsRecovery = s.IsDamaged"}},
+		patches: []patch{{"producer/storage.go", "state.Rotation.NeedsRecovery = !s.IsInitialized || s.IsDamaged", "state.Rotation.NeedsRecovery = s.IsDamaged"}, trustUnprovenDisk},
 		test:    "TestLostDiskDoesNotVoteOnOneAnswer/wiped", check: CheckRecovery,
+	},
+	{
+		name:    "one answer suffices for a disk that is not proven current",
+		patches: []patch{trustUnprovenDisk},
+		test:    "TestUnwitnessedRollbackDoesNotVote/rolled_back_and_rebooted", check: CheckRecovery,
 	},
 	{
 		name:    "a solo seal has no void mark",

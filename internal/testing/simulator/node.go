@@ -11,6 +11,7 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/base/monotime"
 	"github.com/zamora-pay/zanzibar/internal/broker"
 	"github.com/zamora-pay/zanzibar/internal/gateway"
+	"github.com/zamora-pay/zanzibar/internal/producer/rotation"
 	"github.com/zamora-pay/zanzibar/internal/protocol/linkauth"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 )
@@ -61,6 +62,8 @@ type node struct {
 	index   int
 	logger  *slog.Logger
 	disk    disk
+	// voteNote outlives a producer's process, but not a reboot.
+	voteNote *rotation.VoteNote
 	// incarnation is nil while the node is down.
 	*incarnation
 	wallClockOffset time.Duration

@@ -7,6 +7,7 @@ import (
 
 	"github.com/zamora-pay/zanzibar/internal/base/monotime"
 	"github.com/zamora-pay/zanzibar/internal/producer"
+	"github.com/zamora-pay/zanzibar/internal/producer/rotation"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 	"github.com/zamora-pay/zanzibar/internal/state/commitment"
@@ -48,7 +49,7 @@ func (n *node) startProducer() {
 		Genesis: c.genesis, Index: uint8(n.id.Index), Signer: n.newSigner(state.GetSchedule), Environment: s, Roots: s.processor,
 		Random: rand.New(rand.NewPCG(c.random.Uint64(), 0)), Logger: n.logger, Ledger: state, Final: final, LoadDuration: c.loadDuration,
 		StepPaymentCount: c.limits.StepPaymentCount,
-		Stored:           producer.Stored{Entries: slices.Clone(d.entries), State: d.state, IsDamaged: d.needsRecovery, IsInitialized: d.isInitialized},
+		Stored:           producer.Stored{Entries: slices.Clone(d.entries), State: d.state, IsDamaged: d.needsRecovery, IsInitialized: d.isInitialized, VoteNote: n.voteNote},
 	})
 	if err != nil {
 		panic(err)
@@ -61,23 +62,13 @@ func (s *sealer) handleMessage(now monotime.Time, received *input) {
 		return
 	}
 	message := received.message
-	switch content := message.(type) {
-	case *wire.Submit:
-		message = s.cluster.verifySubmit(content)
-	case *wire.PeerStatus:
-		s.observeAnswer(received.from.Node, content)
+	if submit, isSubmit := message.(*wire.Submit); isSubmit {
+		message = s.cluster.verifySubmit(submit)
 	}
 	s.machine.HandleMessage(now, received.from, message)
 }
 
 func (s *sealer) step(now monotime.Time) monotime.Time {
-	if s.isRollbackUndetectable(now) {
-		s.cluster.trace("%s has no witness of its rollback in reach, so the operator sets its recovery flag", s)
-		s.crash()
-		s.disk.needsRecovery = true
-		s.start()
-		return now
-	}
 	wakeAt := s.machine.Step(now)
 	s.publishSchedule()
 	s.processor.chargeWork()
@@ -104,6 +95,14 @@ func (n *node) resign() {
 		s.isResigned = true
 		n.updateSealDuty()
 		n.linkProcess.post(0, func(monotime.Time) { s.machine.Resign() })
+	}
+}
+
+// confirmDisk acts as an operator if the machine has rebooted and the producer has not voted since.
+func (n *node) confirmDisk() {
+	if n.incarnation != nil && n.voteNote == nil {
+		s := n.sealer
+		n.linkProcess.post(0, func(monotime.Time) { n.cluster.trace("%s confirms its disk: error %v", n, s.machine.ConfirmDisk()) })
 	}
 }
 
@@ -156,6 +155,9 @@ func (*sealer) IsVerifierOverloaded() bool { return false }
 
 // GetVerifierStallDuration implements producer.Environment.
 func (*sealer) GetVerifierStallDuration() time.Duration { return 0 }
+
+// StoreVoteNote implements producer.Environment.
+func (s *sealer) StoreVoteNote(note rotation.VoteNote) { s.voteNote = &note }
 
 // GetUnixTime implements producer.Environment.
 func (s *sealer) GetUnixTime() uint64 {

@@ -166,6 +166,7 @@ func (c *cluster) runFaults(mix faultMix) {
 
 // requireQuorumOfTwo stops one producer as the faults end, and demands that the other two finalize a block
 // which every node then shows. A lost disk needs both peers for its recovery, so its producer is the one to stop.
+// An operator confirms the disks of the other two, which may have rebooted.
 func (c *cluster) requireQuorumOfTwo() {
 	stopped, healedAt := c.drawNode(c.producers), c.now
 	for n := range c.iterate(c.producers) {
@@ -174,6 +175,9 @@ func (c *cluster) requireQuorumOfTwo() {
 		}
 	}
 	start := stopped.stop()
+	for n := range c.iterate(c.producers &^ stopped.toSet()) {
+		n.confirmDisk()
+	}
 	c.require(CheckProgress, recoveryTimeout, func() string {
 		for n := range c.iterate((c.producers | c.gateways) &^ stopped.toSet()) {
 			if n.incarnation == nil || n.follower == nil || c.history.finalAt[n.follower.getFinalHeight()] < healedAt {

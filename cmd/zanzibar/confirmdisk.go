@@ -1,0 +1,56 @@
+package main
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/zamora-pay/zanzibar/internal/node"
+	"github.com/zamora-pay/zanzibar/internal/node/config"
+)
+
+const confirmDiskTimeout = 10 * time.Second
+
+func init() { registerCommand(newConfirmDiskCommand) }
+
+func newConfirmDiskCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "confirm-disk --config FILE",
+		Short: "Let a rebooted producer vote while another producer is down",
+		Long: "After a reboot a producer cannot tell its disk from an older copy, so it votes only once both other\n" +
+			"producers have answered. If one of them will stay down, this command lets the other's answer suffice,\n" +
+			"for this start. Run it on the running producer's machine: it uses the admin port.\n\n" +
+			"Use it only if the disk is the one that the producer last ran on, and was not copied, rolled back or\n" +
+			"repaired since. With an older disk, final blocks can be replaced.",
+		Args: cobra.NoArgs,
+	}
+	return withProducerConfiguration(command, func(configuration *config.Node, _ []string) error {
+		if err := confirmDisk(configuration); err != nil {
+			return fmt.Errorf("%s: %w", configuration.ID, err)
+		}
+		fmt.Fprintf(command.OutOrStdout(), "Confirmed the disk of %s. It votes once one other producer has answered.\n", configuration.ID)
+		return nil
+	})
+}
+
+func confirmDisk(configuration *config.Node) error {
+	// A zero Transport ignores the proxy variables of the environment.
+	client := http.Client{Transport: new(http.Transport), Timeout: confirmDiskTimeout}
+	response, err := client.Post("http://"+configuration.AdminListen+node.ConfirmDiskPath+"?producer="+node.GetProducerIdentity(configuration), "", nil)
+	if err != nil {
+		return fmt.Errorf("the producer must be running, with a fixed port in admin_listen: %w", err)
+	}
+	defer response.Body.Close()
+	reason, err := io.ReadAll(response.Body)
+	switch {
+	case err != nil || response.StatusCode == http.StatusOK:
+		return err
+	case response.StatusCode == http.StatusConflict:
+		return fmt.Errorf("refused: %s", bytes.TrimSpace(reason))
+	}
+	return fmt.Errorf("%s answers %s; the producer may still be starting", configuration.AdminListen, response.Status)
+}

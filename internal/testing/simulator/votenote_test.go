@@ -1,0 +1,163 @@
+package simulator
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/zamora-pay/zanzibar/internal/producer"
+	"github.com/zamora-pay/zanzibar/internal/producer/rotation"
+)
+
+func requireConfirmResult(t *testing.T, n *node, expected error) {
+	t.Helper()
+	if err := n.sealer.machine.ConfirmDisk(); !errors.Is(err, expected) {
+		t.Fatalf("ConfirmDisk of %s returned %v, expected %v", n, err, expected)
+	}
+}
+
+// The only witness of the lost votes is down. The log was down during those votes, and has returned.
+func TestUnwitnessedRollbackDoesNotVote(t *testing.T) {
+	t.Parallel()
+	for _, loss := range []string{"rolled back", "rolled back and rebooted", "first data directory"} {
+		t.Run(loss, func(t *testing.T) {
+			s := newScenario(t, 1, nil)
+			leader, second, third := s.listByRole()
+			old := second.disk.diskImage
+			startLog := s.finalizeWithout(third)
+			startLeader := leader.stop()
+			if loss == "first data directory" {
+				old = diskImage{isInitialized: true}
+			}
+			second.replaceDisk(loss, old)
+			if loss != "rolled back" {
+				second.voteNote = nil
+			}
+			startLog()
+			third.start()
+			second.start()
+			s.requireNoFinality(12 * time.Second)
+			second.stop()()
+			s.requireNoFinality(4 * time.Second)
+			switch loss {
+			case "rolled back":
+				requireConfirmResult(t, second, rotation.ErrOldDisk)
+			case "first data directory":
+				requireConfirmResult(t, second, rotation.ErrNeverVoted)
+			}
+			startLeader()
+			s.end()
+		})
+	}
+}
+
+// A corrupt last record reads as a write that never completed, although its ack was sent.
+func TestLostLastRecordDoesNotVote(t *testing.T) {
+	t.Parallel()
+	s := newScenario(t, 1, func(parameters *settings) { parameters.turnLength, parameters.allowsVoids = 1000, true })
+	leader, second, third := s.listByRole()
+	startThird := third.stop()
+	s.advance(2 * time.Second)
+	s.waitUntil("the last write is acknowledged", time.Second, func() bool {
+		return second.disk.pending == nil && s.history.committed == second.disk.decodeState().Accepted
+	})
+	startLog := s.applyToEach(s.brokers|s.gateways, (*node).stop)
+	startLeader := leader.stop()
+	second.replaceDisk("corrupt", second.disk.backups[len(second.disk.backups)-2])
+	startThird()
+	second.start()
+	s.advance(100 * millisecond)
+	s.requireNoFinality(4 * time.Second)
+	startLeader()
+	startLog()
+	s.end()
+}
+
+// The process may end before, during or after a write.
+func TestKilledProducerRejoinsUnattendedWhileAPeerIsDown(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(12) {
+		s := newScenario(t, seed, func(parameters *settings) { parameters.paymentPeriod = 10 * millisecond })
+		_, second, third := s.listByRole()
+		startThird := third.stop()
+		for range 2 {
+			s.advance(time.Second)
+			s.waitUntil("the disk has the chosen state", time.Second, func() bool { return (second.disk.pending != nil) == (seed%3 != 0) })
+			second.stop()()
+			s.advance(100 * millisecond)
+			height := s.history.getFinalHeight()
+			s.waitUntil("finality resumes", 3*time.Second, func() bool { return s.history.getFinalHeight() > height })
+		}
+		startThird()
+		s.end()
+	}
+}
+
+func TestRebootedProducerNeedsBothPeersOrAnOperator(t *testing.T) {
+	t.Parallel()
+	s := newScenario(t, 1, nil)
+	_, second, third := s.listByRole()
+	startThird := third.stop()
+	second.crash()
+	second.voteNote = nil
+	second.start()
+	s.advance(100 * millisecond)
+	s.requireNoFinality(4 * time.Second)
+	if !second.getProducerStatus().NeedsDiskConfirmation {
+		t.Errorf("%s does not ask for a confirmation", second)
+	}
+	height := s.history.getFinalHeight()
+	requireConfirmResult(t, second, nil)
+	s.waitUntil("finality resumes", 2*time.Second, func() bool { return s.history.getFinalHeight() > height })
+	requireConfirmResult(t, second, rotation.ErrAlreadyVoter)
+
+	startThird()
+	start := s.applyToEach(s.producers, func(n *node) func() {
+		n.crash()
+		n.voteNote = nil
+		return n.start
+	})
+	start()
+	s.end()
+}
+
+// The result of the recovery is not on the disk yet, so the note must not prove the old one.
+func TestRollbackStaysUnprovenUntilItsRecoveryIsDurable(t *testing.T) {
+	t.Parallel()
+	s := newScenario(t, 1, nil)
+	leader, second, third := s.listByRole()
+	old := second.disk.diskImage
+	startLog := s.finalizeWithout(third)
+	second.replaceDisk("rolled back", old)
+	second.voteNote = nil
+	leader.stop()()
+	third.start()
+	second.start()
+	s.waitUntil("the write after the recovery begins", 3*time.Second, func() bool { return second.voteNote != nil })
+	if note, state := second.voteNote, old.decodeState(); note.Durable.Accepted == state.Accepted {
+		t.Errorf("the note %+v proves the old disk", note)
+	}
+	startLog()
+	s.end()
+}
+
+func TestTwoClearedDisksFormNoQuorumWithoutTheSurvivor(t *testing.T) {
+	t.Parallel()
+	s := newScenario(t, 1, nil)
+	leader, second := loseTwoDisksAndClearOneFlag(t, s)
+	startSurvivor := s.applyToEach(s.producers&^leader.toSet()&^second.toSet(), (*node).stop)
+	startLog := s.applyToEach(s.brokers|s.gateways, (*node).stop)
+	leader.crash()
+	state, _, err := (&producer.Stored{State: leader.disk.state}).ClearRecoveryFlag()
+	if err != nil {
+		t.Fatal(err)
+	}
+	leader.disk.state, leader.disk.isLost = state, false
+	leader.start()
+	second.start()
+	s.requireNoFinality(4 * time.Second)
+	requireConfirmResult(t, second, rotation.ErrFlaggedDisk)
+	startSurvivor()
+	startLog()
+	s.end()
+}

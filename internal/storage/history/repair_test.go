@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"io"
 	"os"
+	"path/filepath"
 	"syscall"
 	"testing"
 
@@ -11,6 +12,8 @@ import (
 
 	"github.com/zamora-pay/zanzibar/internal/base/diskio"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/storage/datadir"
+	"github.com/zamora-pay/zanzibar/internal/testing/chainfixture"
 )
 
 func TestBlocksOfAFailedSyncCountOnlyOnceTheyAreWrittenAgain(t *testing.T) {
@@ -53,6 +56,17 @@ func TestCorruptHeaderInTheActiveFileLosesNoBlock(t *testing.T) {
 	}
 }
 
+// openBlocksWithCertificates opens the directory "blocks" in root, beside the finality certificates of certified.
+func openBlocksWithCertificates(t testing.TB, root string, certified ...*chain.Block) *Blocks {
+	finality, err := OpenFinalityFiles(filepath.Join(root, datadir.FinalityName))
+	require.NoError(t, err)
+	network := chainfixture.NewNetwork(1)
+	for _, block := range certified {
+		require.NoError(t, finality.Write([]chain.FinalityCertificate{network.SignFinality(chain.SummarizeBlock(block.SealEntry()), 0, 1)}))
+	}
+	return openBlocks(t, filepath.Join(root, datadir.BlocksName))
+}
+
 func TestSalvageSkipsABlockWithoutAValidSignature(t *testing.T) {
 	blocks := buildBlocks(3)
 	forged := chain.MustEncodeRLP(blocks[2])
@@ -60,9 +74,39 @@ func TestSalvageSkipsABlockWithoutAValidSignature(t *testing.T) {
 	forged[bytes.Index(forged, signature[:])]++
 	decoded, _ := decodeLeadingBlock(forged)
 	require.NotNil(t, decoded)
-	store := openBlocks(t, t.TempDir())
+	store := openBlocksWithCertificates(t, t.TempDir(), blocks[2:]...)
 	require.NoError(t, store.salvageBlocks(append(forged, chain.MustEncodeRLP(blocks[3])...), 1, newVerifier(t)))
 	require.Equal(t, Coverage{{3, 3}}, store.GetCoverage())
+}
+
+func TestSalvageSkipsAnAbandonedBlockInAMemo(t *testing.T) {
+	final := chainfixture.NewNetwork(1).NewBranch()
+	abandoned := final.Fork(final.Seal())
+	abandoned.OpenSoloEpoch()
+	abandoned.Seal()
+	var memo bytes.Buffer
+	require.NoError(t, encodeBlockRecord(&memo, abandoned.Blocks[2]))
+	final.AddTransfers(chainfixture.Transfer{Sender: 1, Receiver: 2, Value: 1, Memo: memo.Bytes()})
+	final.Seal()
+	final.Seal()
+
+	for name, scenario := range map[string]struct {
+		damage   func(contents []byte, recordOffset, memoOffset int) []byte
+		expected Coverage
+	}{
+		"torn after the memo": {func(contents []byte, _, memoOffset int) []byte { return contents[:memoOffset+memo.Len()] }, Coverage{{1, 1}}},
+		"zeroed before the memo": {func(contents []byte, recordOffset, memoOffset int) []byte {
+			clear(contents[recordOffset:memoOffset])
+			return contents
+		}, Coverage{{1, 1}, {3, 3}}},
+	} {
+		root := t.TempDir()
+		writer := appendBlocks(t, openBlocksWithCertificates(t, root, final.Blocks[1:]...), final.Blocks[1:])
+		contents, err := os.ReadFile(writer.file.Name())
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(writer.file.Name(), scenario.damage(contents, int(writer.offsets[1]), bytes.Index(contents, memo.Bytes())), diskio.FileMode))
+		require.Equal(t, scenario.expected, openBlocksWithCertificates(t, root).GetCoverage(), name)
+	}
 }
 
 func TestScrubFindsCorruptionAtEveryOffset(t *testing.T) {
@@ -145,7 +189,9 @@ func FuzzImport(f *testing.F) {
 
 func FuzzSalvageBlocks(f *testing.F) {
 	blocks, verifier := buildBlocks(1), newVerifier(f)
-	f.Add(chain.MustEncodeRLP(blocks[1]))
+	var record bytes.Buffer
+	require.NoError(f, encodeBlockRecord(&record, blocks[1]))
+	f.Add(record.Bytes())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		store := openBlocks(t, t.TempDir())
 		require.NoError(t, store.salvageBlocks(data, 0, verifier))

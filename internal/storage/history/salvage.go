@@ -1,6 +1,7 @@
 package history
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/zamora-pay/zanzibar/internal/base/diskio"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/storage/datadir"
 )
 
 // recoverFile finishes a file that was being written, without its torn records at the end. It reads the disk:
@@ -66,28 +68,48 @@ func readLeniently(file io.ReaderAt, start, end int64) []byte {
 	return data
 }
 
-// salvageBlocks writes to new files each block after previousNumber whose body is intact in data, the part of
+// salvageBlocks writes to new files each final block after previousNumber whose body is intact in data, the part of
 // a file that the chain of headers does not reach. A corrupt header then loses no block, not even its own.
+//
+// A payment's data can hold a whole record of an abandoned block, validly signed. So a body counts only if it belongs to
+// the record that starts data or follows such a record, or if the archive has a finality certificate of its block.
 func (b *Blocks) salvageBlocks(data []byte, previousNumber uint64, verifier *chain.Verifier) error {
 	// A start does not wait for space.
 	ctx, cancel := context.WithCancelCause(context.Background())
 	cancel(errors.New("the disk is full"))
 	writer := b.NewWriter()
 	defer writer.Close()
-	for len(data) > 0 {
-		// The data of a payment can imitate a body, but not the signature of its seal.
-		block, rest := decodeLeadingBlock(data)
+	for offset, recordOffset := 0, 0; offset < len(data); {
+		block, rest := decodeLeadingBlock(data[offset:])
 		if block == nil || block.Number() <= previousNumber || !verifier.VerifyEntry(block.SealEntry()) {
-			data = data[1:]
+			offset++
+			continue
+		}
+		if end := len(data) - len(rest); isRecordOfBlock(data[recordOffset:end], block) {
+			recordOffset = end
+		} else if !b.hasFinalityCertificate(block) {
+			offset++
 			continue
 		}
 		b.logger.Warn("salvaged a block after a corrupt record", "block", block.Number(), "directory", b.directory)
 		if err := writer.Append(ctx, block); err != nil {
 			return err
 		}
-		data, previousNumber = rest, block.Number()
+		offset, previousNumber = len(data)-len(rest), block.Number()
 	}
 	return writer.Finish(ctx)
+}
+
+// isRecordOfBlock reports whether record is that of block, apart from its header.
+func isRecordOfBlock(record []byte, block *chain.Block) bool {
+	var expected bytes.Buffer
+	return encodeBlockRecord(&expected, block) == nil && len(record) == expected.Len() && bytes.Equal(record[blockHeaderBytes:], expected.Bytes()[blockHeaderBytes:])
+}
+
+// hasFinalityCertificate reads the finality files beside the directory of b. A gateway has none.
+func (b *Blocks) hasFinalityCertificate(block *chain.Block) bool {
+	files := FinalityFiles{directory: filepath.Join(filepath.Dir(b.directory), datadir.FinalityName)}
+	return files.Read(Range{block.Number(), block.Number()})[0].Block == chain.SummarizeBlock(block.SealEntry())
 }
 
 // decodeLeadingBlock returns the block whose encoding starts data, or nil, and the bytes after it.

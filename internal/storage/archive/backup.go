@@ -55,10 +55,10 @@ func (s *Store) WriteBackup(ctx context.Context, writer io.Writer, source archiv
 		}
 	}
 	source, pace := progressSource{source, options.reportProgress}, diskio.NewPacer(backupBytesPerSecond, backupDutyCycle)
-	err := s.scrubArchive(ctx, source, func(ctx context.Context, byteCount int, duration time.Duration) error {
+	err := s.scrubber.RunPass(ctx, func(ctx context.Context, byteCount int, duration time.Duration) error {
 		options.reportProgress()
 		return pace(ctx, byteCount, duration)
-	})
+	}, s.listScrubChecks(source)...)
 	if err != nil {
 		return fmt.Errorf("scrub the archive: %w", err)
 	}

@@ -6,7 +6,6 @@ import (
 	"io"
 	"time"
 
-	"github.com/zamora-pay/zanzibar/internal/base/ctxtime"
 	"github.com/zamora-pay/zanzibar/internal/base/diskio"
 	"github.com/zamora-pay/zanzibar/internal/storage/archive/archiveapi"
 	"github.com/zamora-pay/zanzibar/internal/storage/archive/scrub"
@@ -17,8 +16,9 @@ const (
 	// A scrub reads at most scrubBytesPerSecond, and keeps the disk busy for at most scrubDutyCycle of the time.
 	scrubBytesPerSecond = 32 << 20
 	scrubDutyCycle      = 0.25
-	// defaultScrubPause is the pause before each scrub.
+	// defaultScrubPause is the pause between two scrubs.
 	defaultScrubPause = 15 * time.Second
+	scrubProgressName = "scrub.json"
 	// rewriteBytesPerSecond paces the rewrite of a damaged block file.
 	rewriteBytesPerSecond = 32 << 20
 )
@@ -30,26 +30,25 @@ func (s *Store) GetScrubStatus() scrub.Status {
 
 // scrubAfterPause is one run of the background scrub.
 func (s *Store) scrubAfterPause(ctx context.Context, source archiveapi.SnapshotSource) error {
-	if err := ctxtime.Sleep(ctx, s.options.scrubPause); err != nil {
-		return err
-	}
-	return s.scrubArchive(ctx, source, diskio.NewPacer(scrubBytesPerSecond, scrubDutyCycle))
+	return s.scrubber.RunBackgroundPass(ctx, s.options.scrubPause, diskio.NewPacer(scrubBytesPerSecond, scrubDutyCycle), s.listScrubChecks(source)...)
 }
 
-// scrubArchive runs one pass over every kind of file. The repair is that of data which was never there:
+// listScrubChecks returns a check for every kind of file. The repair is that of data which was never there:
 //
 //   - backfill downloads a block, and then rewriteBlockFiles replaces the damaged file;
 //   - reindex rebuilds the index from the blocks, and copyPrunedIndex downloads that of pruned blocks;
 //   - copyBetterCertificates downloads certificates, and finalityExchange collects finality signatures;
 //   - a new snapshot is saved from source.
-func (s *Store) scrubArchive(ctx context.Context, source archiveapi.SnapshotSource, pace diskio.Pacer) error {
-	return s.scrubber.RunPass(ctx, pace, s.blocks.Scrub, s.index.Scrub, s.prunedIndex.Scrub, s.scrubCertificates, s.scrubVoids,
-		func(ctx context.Context, pace diskio.Pacer) (int, error) {
+func (s *Store) listScrubChecks(source archiveapi.SnapshotSource) []scrub.Check {
+	return []scrub.Check{
+		s.blocks.Scrub, s.index.Scrub, s.prunedIndex.Scrub, scrub.NewIndivisibleCheck(s.scrubCertificates), scrub.NewIndivisibleCheck(s.scrubVoids),
+		scrub.NewIndivisibleCheck(func(ctx context.Context, pace diskio.Pacer) (int, error) {
 			return s.state.ScrubSnapshots(ctx, source, pace)
-		},
-		func(ctx context.Context, pace diskio.Pacer) (int, error) {
+		}),
+		scrub.NewIndivisibleCheck(func(ctx context.Context, pace diskio.Pacer) (int, error) {
 			return 0, s.copyBetterCertificates(ctx, pace)
-		})
+		}),
+	}
 }
 
 func (s *Store) scrubCertificates(ctx context.Context, pace diskio.Pacer) (damagedCount int, _ error) {

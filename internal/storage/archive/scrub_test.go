@@ -12,6 +12,7 @@ import (
 
 	"github.com/zamora-pay/zanzibar/internal/state/ledger"
 	"github.com/zamora-pay/zanzibar/internal/storage/datadir"
+	"github.com/zamora-pay/zanzibar/internal/storage/history"
 	"github.com/zamora-pay/zanzibar/internal/testing/archivetest"
 )
 
@@ -85,7 +86,7 @@ func TestScrubRepairsTheActiveBlockFile(t *testing.T) {
 			waitForContents(t, filepath.Join(producer.getPath(datadir.BlocksName), filepath.Base(peerPath)), expected)
 
 			producer = producer.restart(nil)
-			damagedCount, err := producer.blocks.Scrub(t.Context(), nil)
+			damagedCount, err := producer.blocks.Scrub(t.Context(), nil, history.AcceptEveryFile)
 			require.NoError(t, err)
 			require.Zero(t, damagedCount)
 			producer.waitUntilComplete()
@@ -117,4 +118,20 @@ func TestBackupRefusesACorruptSnapshot(t *testing.T) {
 	snapshot[len(snapshot)-10]++
 	require.ErrorIs(t, producer.WriteBackup(t.Context(), io.Discard, fixedSource{final.Blocks[5].SealEntry(), snapshot, func() {}}, BackupOptions{}), ledger.ErrCorruptSnapshot)
 	require.NoError(t, producer.WriteBackup(t.Context(), io.Discard, producer, BackupOptions{}))
+}
+
+func TestScrubRunsAlthoughEveryProcessEndsBeforeItsPause(t *testing.T) {
+	t.Parallel()
+	const scrubPause = time.Second
+	final := archivetest.NewChain(t, 30)
+	producer := startProducer(t, final, Options{scrubPause: scrubPause}).advance(30)
+	// A start reads no certificate.
+	archivetest.CorruptFile(t, producer.getPath(datadir.CertificatesName), "*.certificates")
+	for deadline := time.Now().Add(time.Minute); ; producer = producer.restart(nil) {
+		time.Sleep(scrubPause / 4)
+		if producer.stop(); producer.GetScrubStatus().CorruptFileCount > 0 {
+			return
+		}
+		require.True(t, time.Now().Before(deadline), "no scrub has found the corrupt file")
+	}
 }

@@ -106,7 +106,6 @@ func Open(options Options) (*Store, error) {
 	store := &Store{options: options, genesisSeal: options.Genesis.BuildSeal()}
 	store.mu.certificates = map[uint64]chain.BlockCertificates{}
 	store.queueSummary.Store(new(queueSummary))
-	store.scrubber = scrub.New()
 	verifier, err := archiveclient.SelectVerifier(options.Verifier, options.Genesis)
 	if err != nil {
 		return nil, err
@@ -118,6 +117,7 @@ func Open(options Options) (*Store, error) {
 	if err := store.openFiles(options, verifier); err != nil {
 		return nil, fmt.Errorf("open archive %s: %w", options.Directory, err)
 	}
+	store.scrubber = scrub.Open(store.getPath(scrubProgressName))
 	store.loadCopiedVoids()
 	store.newestFinal.Store(new(store.findNewestStored()))
 	return store, nil

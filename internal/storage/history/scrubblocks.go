@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"math/rand/v2"
 	"path/filepath"
 	"slices"
 
@@ -20,12 +19,18 @@ func (b *Blocks) listFiles() []*blockFile {
 	return slices.Clone(b.mu.files)
 }
 
-// Scrub checks every record and table on the disk. A corrupt block leaves the coverage. It returns the number
-// of files with new damage. The order is random, so that frequent restarts leave no file unchecked.
-func (b *Blocks) Scrub(ctx context.Context, pace diskio.Pacer) (damagedCount int, _ error) {
-	sources := b.listFiles()
-	rand.Shuffle(len(sources), func(left, right int) { sources[left], sources[right] = sources[right], sources[left] })
-	for _, source := range sources {
+// ScrubFilter reports whether to check a file. A scrub calls it just before each, with the file's first block, in ascending order.
+type ScrubFilter func(key uint64) bool
+
+// AcceptEveryFile is the ScrubFilter of a whole scrub.
+func AcceptEveryFile(uint64) bool { return true }
+
+// Scrub checks the records and tables on the disk. A corrupt block leaves the coverage. It returns the number of files with new damage.
+func (b *Blocks) Scrub(ctx context.Context, pace diskio.Pacer, isDue ScrubFilter) (damagedCount int, _ error) {
+	for _, source := range b.listFiles() {
+		if !isDue(source.blocks.First) {
+			continue
+		}
 		isDamaged, err := b.scrubFile(ctx, source, pace)
 		if err != nil {
 			return damagedCount, err

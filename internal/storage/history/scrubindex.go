@@ -42,10 +42,10 @@ func (x *Index) getPath(blocks Range) string {
 	return filepath.Join(x.directory, blocks.formatName(runSuffix))
 }
 
-// Scrub checks every file on the disk. It deletes those that are corrupt, and returns their number.
-func (x *Index) Scrub(ctx context.Context, pace diskio.Pacer) (damagedCount int, _ error) {
+// Scrub checks the files on the disk. It deletes those that are corrupt, and returns their number.
+func (x *Index) Scrub(ctx context.Context, pace diskio.Pacer, isDue ScrubFilter) (damagedCount int, _ error) {
 	for _, current := range x.listRuns() {
-		if current.file == nil {
+		if current.file == nil || !isDue(current.blocks.First) {
 			continue
 		}
 		file, damage := diskio.OpenUncached(ctx, x.getPath(current.blocks), pace)

@@ -97,7 +97,7 @@ func newFollower(p *process) *follower {
 		process: p, voids: newVoidCache(), loop: loop, messages: newMailbox[envelope](loop, messageMailboxBytes),
 		submissions: newMailbox[[]*chainview.Submission](loop, submissionMailboxBytes),
 	}
-	f.view.publish(&chainview.View{Final: p.Genesis.BuildSeal()})
+	f.view.publish(&chainview.View{Final: p.Genesis.BuildSeal(), IsPlaceholder: true})
 	f.proofs.publish(gateway.Proofs{})
 	return f
 }

@@ -68,9 +68,9 @@ func Register(server *jsonrpc.Server, backend chainview.Backend, options Options
 	}
 	for name, handler := range map[string]jsonrpc.Handler{
 		"eth_estimateGas":          a.estimateGas,
-		"eth_gasPrice":             a.getGasPrice,
-		"eth_maxPriorityFeePerGas": a.getPriorityFee,
-		"eth_coinbase":             a.getCoinbase,
+		"eth_gasPrice":             a.requireLoadedState(a.getGasPrice),
+		"eth_maxPriorityFeePerGas": a.requireLoadedState(a.getPriorityFee),
+		"eth_coinbase":             a.requireLoadedState(a.getCoinbase),
 		"eth_call":                 callContract,
 		"eth_getCode":              getCode,
 		"eth_getStorageAt":         getStorageAt,

@@ -3,6 +3,7 @@ package walletapi
 import (
 	"context"
 	"math"
+	"math/big"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -75,7 +76,7 @@ func (a *api) getBlockTransactionCount(call *jsonrpc.Call) ([]byte, error) {
 		return nil, err
 	}
 	if reference.status == chainview.StatusAccepted {
-		return appendQuantity(nil, "", uint64(buildPendingBlock(reference).getPaymentCount())), nil
+		return appendQuantity(nil, "", uint64(a.buildPendingBlock(reference).getPaymentCount())), nil
 	}
 	seal, err := a.loadReferencedSeal(call.Context(), reference)
 	if err != nil {
@@ -117,7 +118,7 @@ func (a *api) getTransactionByIndex(call *jsonrpc.Call) ([]byte, error) {
 	if record.Payment == nil {
 		return nil, err
 	}
-	baseFee, err := a.getBaseFee(record.Slot.Block)
+	baseFee, err := a.getBaseFee(&record)
 	if err != nil {
 		return nil, err
 	}
@@ -169,7 +170,7 @@ func (a *api) loadEntries(ctx context.Context, view *chainview.View, number uint
 
 func (a *api) loadBlock(ctx context.Context, reference *blockReference) (*blockContents, error) {
 	if reference.status == chainview.StatusAccepted {
-		return buildPendingBlock(reference), nil
+		return a.buildPendingBlock(reference), nil
 	}
 	if reference.published != nil {
 		return buildSealedBlock(reference.published.Entries, reference.status), nil
@@ -187,11 +188,13 @@ func buildSealedBlock(entries []*chain.Entry, status chainview.Status) *blockCon
 }
 
 // buildPendingBlock returns the open block. The roots that its seal will hold are not known yet, and are zero.
-func buildPendingBlock(reference *blockReference) *blockContents {
+func (a *api) buildPendingBlock(reference *blockReference) *blockContents {
 	parent := reference.view.Sealed().Seal()
 	header := types.CopyHeader(parent.Header)
 	header.ParentHash, header.Extra, header.MixDigest, header.GasUsed = parent.BlockHash, nil, common.Hash{}, 0
 	header.Number.SetUint64(reference.number)
+	schedule := reference.view.GetSchedule(a.genesis)
+	header.BaseFee, header.Coinbase = new(big.Int).SetUint64(schedule.GetBaseFee(reference.number)), schedule.GetFeeAccount(reference.number)
 	header.Time = max(header.Time, uint64(time.Now().Unix()))
 	header.Root, header.TxHash, header.ReceiptHash = common.Hash{}, types.EmptyTxsHash, types.EmptyReceiptsHash
 	block := &blockContents{header: header, status: chainview.StatusAccepted, entries: reference.view.GetEntries(reference.number)}

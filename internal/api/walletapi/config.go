@@ -15,22 +15,36 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
 )
 
-// getSchedule returns the configuration of the held view, which is right for all blocks up to block.
-// A block that the history supplied may lie so far ahead of the view that a change in between applies to it.
-func (a *api) getSchedule(block uint64) (chain.Schedule, error) {
+// getSchedule returns the configuration of the chain of record, which is right for all blocks up to its own.
+// A final record may come from a peer's history, so the view's tail need not be its chain, and it may lie so far ahead that a change in between applies to it.
+func (a *api) getSchedule(record *chainview.PaymentRecord) (chain.Schedule, error) {
 	view := a.getHeldView()
-	if head := view.Head().Block; block >= head+chain.MinNoticeBlockCount {
-		return chain.Schedule{}, fmt.Errorf("%w: the answer depends on block %d, and this node is at block %d", chainview.ErrUnavailable, block, head)
+	schedule, knownBlock := view.GetSchedule(a.genesis), view.Head().Block
+	if record.Status == chainview.StatusFinal {
+		schedule, knownBlock = view.GetFinalSchedule(a.genesis), view.Final.Block
 	}
-	return view.GetSchedule(a.genesis), nil
+	if record.Slot.Block >= knownBlock+chain.MinNoticeBlockCount {
+		return chain.Schedule{}, fmt.Errorf("%w: the answer depends on block %d, and this node is at block %d", chainview.ErrUnavailable, record.Slot.Block, knownBlock)
+	}
+	return schedule, nil
 }
 
-func (a *api) getBaseFee(block uint64) (uint64, error) {
-	schedule, err := a.getSchedule(block)
+func (a *api) getBaseFee(record *chainview.PaymentRecord) (uint64, error) {
+	schedule, err := a.getSchedule(record)
 	if err != nil {
 		return 0, err
 	}
-	return schedule.GetBaseFee(block), nil
+	return schedule.GetBaseFee(record.Slot.Block), nil
+}
+
+// requireLoadedState refuses a call that would answer from the genesis while the node loads its state.
+func (a *api) requireLoadedState(handler jsonrpc.Handler) jsonrpc.Handler {
+	return func(call *jsonrpc.Call) ([]byte, error) {
+		if a.getHeldView().IsPlaceholder {
+			return nil, jsonrpc.Errorf(jsonrpc.CodeUnavailable, "%v: this node is loading its state", chainview.ErrUnavailable)
+		}
+		return handler(call)
+	}
 }
 
 // checkFeeCap refuses a payment that no block could ever hold. Any other is left to the leader, because it may be

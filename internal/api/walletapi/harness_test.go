@@ -47,6 +47,7 @@ type testNode struct {
 	isSignerMissing   atomic.Bool
 	blockReads        atomic.Int64
 	oldestListedBlock atomic.Uint64
+	isLoading         atomic.Bool
 	isHistoryDown     atomic.Bool
 	publishMutex      sync.Mutex
 	defaultClient     *rpc.Client

@@ -18,7 +18,7 @@ import (
 
 const (
 	ethNotificationMethod = "eth_subscription"
-	// maxHeadBacklog bounds the headers that a subscription gets after its node has fallen behind.
+	// maxHeadBacklog bounds the headers that a subscription gets after its node has fallen behind. With more, it is closed.
 	maxHeadBacklog = 256
 	// staleHeadsTimeout is how long a node is without a fresh source before it closes its newHeads connections. It
 	// outlasts any takeover, because stock clients do not all reconnect. It scales with the interval.
@@ -37,11 +37,7 @@ func (a *api) subscribe(call *jsonrpc.Call) ([]byte, error) {
 		if err := jsonrpc.ValidateOptions("options of newHeads", filter); err != nil {
 			return nil, err
 		}
-		view, isProvisional := a.getHeldView(), call.IsProvisional()
-		published, _ := chainview.GetPublishedSeal(a.backend)
-		return call.Subscribe(ethNotificationMethod, func(subscription *jsonrpc.Subscription) {
-			a.sendHeads(subscription, view, &earlyHeads{published: published}, isProvisional)
-		})
+		return call.Subscribe(ethNotificationMethod, a.newHeadStream(call.IsProvisional()).run)
 	case "logs":
 		if err := validateLogFilter(filter); err != nil {
 			return nil, err
@@ -50,80 +46,6 @@ func (a *api) subscribe(call *jsonrpc.Call) ([]byte, error) {
 		return call.Subscribe(ethNotificationMethod, func(*jsonrpc.Subscription) {})
 	}
 	return nil, jsonrpc.Errorf(jsonrpc.CodeMethodNotFound, "no %.40q subscription in eth namespace: expected newHeads or logs", kind.Str)
-}
-
-// sendHeads sends each header after those of sentView, in order. After a provisional block is
-// abandoned, it starts again after the last block that was final. At /provisional, a producer's own seal does not wait for a view.
-func (a *api) sendHeads(subscription *jsonrpc.Subscription, sentView *chainview.View, early *earlyHeads, isProvisional bool) {
-	isStale := a.heads.addSubscriber()
-	defer a.heads.removeSubscriber()
-	ctx := subscription.Context()
-	for {
-		changed := a.heads.changed.GetChannel()
-		view := a.getHeldView()
-		sent, latest := getLatestSeal(sentView, isProvisional), getLatestSeal(view, isProvisional)
-		next := sent.Block + 1
-		if sent.Block > sentView.Final.Block && !holdsSeal(view, sent) {
-			next = sentView.Final.Block + 1
-		}
-		for next = max(next, latest.Block-min(latest.Block, maxHeadBacklog)); next <= latest.Block; next++ {
-			entry, err := a.loadSeal(ctx, view, next)
-			if err != nil {
-				subscription.Conn().Close("newHeads: " + err.Error())
-				return
-			}
-			if !early.takeSent(entry) && subscription.Notify(a.heads.encodeHeader(entry.Seal())) != nil {
-				return
-			}
-		}
-		if published, _ := chainview.GetPublishedSeal(a.backend); isProvisional && early.add(view, published) &&
-			subscription.Notify(a.heads.encodeHeader(published.Seal())) != nil {
-			return
-		}
-		// A producer whose seals are ahead of its view is itself a fresh source.
-		if isStale.Load() && len(early.sent) == 0 {
-			subscription.Conn().Close(staleHeadsReason)
-			return
-		}
-		sentView = view
-		select {
-		case <-changed:
-		case <-ctx.Done():
-			return
-		}
-	}
-}
-
-// earlyHeads records the seals of this producer that one subscription got before a view held them.
-type earlyHeads struct {
-	// published is the last argument of add.
-	published *chain.Entry
-	// sent holds at most maxHeadBacklog of those seals, oldest first.
-	sent []*chain.Entry
-}
-
-// add reports whether the subscription must get published now, because it is new and view lacks it.
-func (e *earlyHeads) add(view *chainview.View, published *chain.Entry) bool {
-	isNew := published != e.published
-	e.published = published
-	if published == nil {
-		e.sent = nil
-	}
-	if published == nil || !isNew || published.Block <= view.Final.Block || holdsSeal(view, published) {
-		return false
-	}
-	e.sent = append(e.sent[max(0, len(e.sent)+1-maxHeadBacklog):], published)
-	return true
-}
-
-// takeSent reports whether the subscription already has seal, the next of the view. Any other seal replaces those that it got early.
-func (e *earlyHeads) takeSent(seal *chain.Entry) bool {
-	if len(e.sent) == 0 || e.sent[0].Hash != seal.Hash {
-		e.sent = nil
-		return false
-	}
-	e.sent = e.sent[1:]
-	return true
 }
 
 func holdsSeal(view *chainview.View, seal *chain.Entry) bool {

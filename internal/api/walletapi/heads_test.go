@@ -2,6 +2,7 @@ package walletapi
 
 import (
 	"testing"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/types"
@@ -74,4 +75,88 @@ func TestOwnSealDoesNotWaitForTheView(t *testing.T) {
 	node.publish()
 	requireProvisional(replacement)
 	requireFinal(replacement)
+}
+
+// subscribeToHeads returns a function that gives the number of the next header, or the error that ended the subscription.
+func (n *testNode) subscribeToHeads(path string) func() (uint64, error) {
+	headers := make(chan *types.Header, 2*maxHeadBacklog)
+	subscription, err := ethclient.NewClient(n.dial(path)).SubscribeNewHead(n.t.Context(), headers)
+	require.NoError(n.t, err)
+	return func() (uint64, error) {
+		select {
+		case header := <-headers:
+			return header.Number.Uint64(), nil
+		case err := <-subscription.Err():
+			return 0, err
+		}
+	}
+}
+
+func requireHeads(t *testing.T, receiveHead func() (uint64, error), expected ...uint64) {
+	t.Helper()
+	for _, number := range expected {
+		actual, err := receiveHead()
+		require.NoError(t, err)
+		require.Equal(t, number, actual)
+	}
+}
+
+func TestNewHeadsOfALoadingNodeStartsAtTheHead(t *testing.T) {
+	node := startTestNode(t)
+	node.isLoading.Store(true)
+	node.SetFreshness(chainview.Freshness{})
+	receiveHead := node.subscribeToHeads("/")
+	node.isLoading.Store(false)
+	node.branch.SealUntil(10)
+	node.publish()
+	node.branch.SealUntil(20)
+	node.publish()
+	node.SetFreshness(chainfixture.Fresh)
+	node.branch.Seal()
+	node.publish()
+	first, err := receiveHead()
+	require.NoError(t, err)
+	require.GreaterOrEqual(t, first, uint64(19))
+}
+
+func TestOwnSealFollowsItsParent(t *testing.T) {
+	node := startTestNode(t)
+	receiveHead := node.subscribeToHeads("/provisional")
+	first := node.branch.Seal()
+	node.publish()
+	requireHeads(t, receiveHead, first.Block)
+	node.branch.Seal()
+	node.branch.Seal()
+	node.publishOwnBlock()
+	// The subscription gets time to send the third header too early.
+	time.Sleep(100 * time.Millisecond)
+	node.branch.Seal()
+	node.publish()
+	requireHeads(t, receiveHead, first.Block+1, first.Block+2, first.Block+3)
+}
+
+func TestOwnSealsReachANewSubscriberWhileTheViewStandsStill(t *testing.T) {
+	node := startTestNode(t)
+	node.branch.Seal()
+	second := node.branch.Seal()
+	node.publishOwnBlock()
+	receiveHead := node.subscribeToHeads("/provisional")
+	node.branch.Seal()
+	node.publishOwnBlock()
+	requireHeads(t, receiveHead, second.Block+1)
+	node.branch.Seal()
+	node.publish()
+	requireHeads(t, receiveHead, second.Block+2)
+}
+
+func TestNewHeadsClosesInsteadOfSkippingHeaders(t *testing.T) {
+	node := startTestNode(t)
+	receiveHead := node.subscribeToHeads("/")
+	first := node.branch.Seal()
+	node.publish()
+	requireHeads(t, receiveHead, first.Block)
+	node.branch.SealUntil(first.Block + maxHeadBacklog + 10)
+	node.publish()
+	_, err := receiveHead()
+	require.ErrorContains(t, err, "missed")
 }

@@ -55,7 +55,7 @@ func (a *api) listPayments(call *jsonrpc.Call) ([]byte, error) {
 			hasMore = true
 			break
 		}
-		baseFee, err := a.getBaseFee(records[index].Slot.Block)
+		baseFee, err := a.getBaseFee(&records[index])
 		if err != nil {
 			return nil, err
 		}

@@ -67,7 +67,7 @@ func (a *api) encodeFinalPaymentProof(call *jsonrpc.Call, record *chainview.Paym
 }
 
 func (a *api) buildFinalityProof(call *jsonrpc.Call, record *chainview.PaymentRecord) (*proof.Finality, error) {
-	schedule, err := a.getSchedule(record.Slot.Block)
+	schedule, err := a.getSchedule(record)
 	if err != nil {
 		return nil, err
 	}

@@ -36,7 +36,7 @@ func (a *api) getReceipt(call *jsonrpc.Call) ([]byte, error) {
 	if err != nil || !isSealed(record.Status) {
 		return nil, err
 	}
-	baseFee, err := a.getBaseFee(record.Slot.Block)
+	baseFee, err := a.getBaseFee(&record)
 	if err != nil {
 		return nil, err
 	}
@@ -48,7 +48,7 @@ func (a *api) getTransactionByHash(call *jsonrpc.Call) ([]byte, error) {
 	if err != nil || record.Payment == nil {
 		return nil, err
 	}
-	baseFee, err := a.getBaseFee(record.Slot.Block)
+	baseFee, err := a.getBaseFee(&record)
 	if err != nil {
 		return nil, err
 	}

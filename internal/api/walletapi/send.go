@@ -1,6 +1,7 @@
 package walletapi
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/tidwall/gjson"
@@ -95,8 +96,11 @@ func (s *sendCall) finish(record chainview.PaymentRecord, err error) {
 		if record.Status != chainview.StatusProvisional {
 			s.api.preconfirmationLatency.Observe(time.Since(s.call.ArrivalTime()).Seconds())
 		}
-		// The node has judged the payment on its own view, so that view has reached the payment's block.
-		baseFee := s.api.getHeldView().GetSchedule(s.api.genesis).GetBaseFee(record.Slot.Block)
+		baseFee, err := s.api.getBaseFee(&record)
+		if err != nil {
+			s.call.Finish(nil, convertSubmitError(fmt.Errorf("%w: %w", chainview.ErrOutcomeUnknown, err), hash, isSync))
+			return
+		}
 		s.call.Finish(appendReceipt(make([]byte, 0, receiptBytes), &record, baseFee), nil)
 	default:
 		s.call.Finish(appendData(make([]byte, 0, quotedHashBytes), "", hash[:]), nil)

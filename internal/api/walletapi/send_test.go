@@ -36,6 +36,8 @@ func TestSendResults(t *testing.T) {
 	node := startTestNode(t)
 	payment := node.addPayment()
 	raw := hexutil.Bytes(payment.Raw)
+	node.branch.SealUntil(17)
+	node.publish()
 	record := chainview.PaymentRecord{Status: chainview.StatusPreconfirmed, Payment: payment, Slot: chain.Slot{Block: 17, Index: 3}}
 
 	submission, hash, err := node.send(node.defaultClient, record, nil, methodSend, raw)

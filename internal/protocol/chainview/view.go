@@ -36,6 +36,8 @@ type View struct {
 	// ConfigChanges holds the changes that the chain has recorded up to Head. The first FinalConfigChangeCount are final.
 	ConfigChanges          []chain.ConfigChange
 	FinalConfigChangeCount int
+	// IsPlaceholder is set on the view of a node that has not loaded its state. It shows the genesis.
+	IsPlaceholder bool
 }
 
 // GetSchedule returns the configuration of the chain of Head.

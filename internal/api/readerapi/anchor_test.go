@@ -1,6 +1,10 @@
 package readerapi
 
 import (
+	"encoding/base64"
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
 	"maps"
 	"testing"
 
@@ -10,6 +14,7 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/api/jsonrpc"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
 	"github.com/zamora-pay/zanzibar/internal/testing/chainfixture"
+	"github.com/zamora-pay/zanzibar/internal/testing/knownbug"
 )
 
 func addBlocks(branch *chainfixture.Branch, blockCount int, value int64) {
@@ -107,4 +112,21 @@ func TestCursorResumesAtTheOldestRetainedBlock(t *testing.T) {
 	reader.expect("batch 1/0+2 final", "seal 1 of 2 final")
 	gateway.Prune(2)
 	gateway.subscribe(t, "/", "sequence", options{"cursor": reader.cursor}).expect("batch 2/0+2 final")
+}
+
+func TestCursorOfVersion1IsRefusedOnARestoredChainOfItsHeight(t *testing.T) {
+	t.Parallel()
+	_, restored := buildLostChain()
+	addBlocks(restored, 8, 2)
+	// This is the cursor that v0.1.0 gave with the seal of the lost block 5.
+	encoded := position{Block: 6}.appendRLP([]byte{anchorlessCursorVersion})
+	encoded = binary.BigEndian.AppendUint32(encoded, crc32.Update(newCursorCodec(network.Genesis.ComputeHash(), "sequence").checksumSeed, crc32.IEEETable, encoded))
+	_, refusal := startGateway(t, restored, Limits{}).trySubscribe(t, "/", "sequence", options{"cursor": base64.RawURLEncoding.EncodeToString(encoded)})
+	knownbug.ExpectFailure(t, "api-13", func() error {
+		if refusal == nil {
+			return errors.New("the subscription resumes")
+		}
+		require.Regexp(t, "^chain replaced: ", refusal.Message)
+		return nil
+	})
 }

@@ -206,7 +206,10 @@ func (n *testNode) ListPayments(_ context.Context, address common.Address, from 
 func (n *testNode) FindFinalBlock(_ context.Context, hash common.Hash) (uint64, bool, error) {
 	view, _ := n.GetView()
 	for _, block := range n.branch.Blocks[:view.Final.Block+1] {
-		if block.SealEntry().Seal().BlockHash == hash {
+		// The pruned index keeps only a prefix of each hash.
+		if stored := block.SealEntry().Seal().BlockHash; block.Number() < n.oldestListedBlock.Load() && [8]byte(stored[:]) == [8]byte(hash[:]) {
+			return 0, false, chainview.ErrPruned
+		} else if stored == hash {
 			return block.Number(), true, nil
 		}
 	}

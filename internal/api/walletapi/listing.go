@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/holiman/uint256"
 
 	"github.com/zamora-pay/zanzibar/internal/api/jsonrpc"
@@ -67,7 +68,8 @@ func (a *api) listPayments(call *jsonrpc.Call) ([]byte, error) {
 
 // checkPageAnchor refuses a cursor whose last payment was in a block that a restore has replaced.
 func (a *api) checkPageAnchor(call *jsonrpc.Call, query *listingQuery) (err error) {
-	if len(query.anchor) == 0 {
+	// Only a cursor that follows a payment has an index.
+	if query.anchorSlot.Index == 0 {
 		return nil
 	}
 	view, number := a.getHeldView(), query.anchorSlot.Block
@@ -82,16 +84,33 @@ func (a *api) checkPageAnchor(call *jsonrpc.Call, query *listingQuery) (err erro
 		}
 		return fmt.Errorf("%w: the cursor's block %d is not final on this node yet", chainview.ErrUnavailable, number)
 	}
-	switch seal, err := a.loadSeal(newRequest(call), view, number); {
+	isOnChain, err := a.isPageAnchorOnChain(newRequest(call), view, query)
+	switch {
 	case errors.Is(err, chainview.ErrPruned):
 		// An address may have had no payment for longer than the retention.
 		return nil
-	case err != nil:
-		return err
-	case !bytes.HasPrefix(seal.Seal().BlockHash[:], query.anchor):
+	case err == nil && !isOnChain:
 		return jsonrpc.Errorf(jsonrpc.CodeNotFound, "%v", chainview.NewReplacedBlockError(number))
+	default:
+		return err
 	}
-	return nil
+}
+
+// isPageAnchorOnChain fails with chainview.ErrPruned if the pruned index has the anchor, or lacks its height.
+func (a *api) isPageAnchorOnChain(ctx context.Context, view *chainview.View, query *listingQuery) (bool, error) {
+	if len(query.anchor) == 0 {
+		// A cursor of version 1 says only that the address has a payment in the slot before it.
+		last := chain.Slot{Block: query.anchorSlot.Block, Index: query.anchorSlot.Index - 1}
+		records, err := a.listRange(ctx, query, last, query.anchorSlot, 1)
+		return len(records) > 0, err
+	}
+	seal, err := a.loadSeal(ctx, view, query.anchorSlot.Block)
+	if errors.Is(err, chainview.ErrPruned) {
+		// The pruned index keeps a shorter prefix of each block's hash than the anchor does.
+		_, isFound, err := a.backend.FindFinalBlock(ctx, common.Hash(common.RightPadBytes(query.anchor, common.HashLength)))
+		return isFound, err
+	}
+	return err == nil && bytes.HasPrefix(seal.Seal().BlockHash[:], query.anchor), err
 }
 
 // listRange returns the first payments of the query's address from start up to, and excluding, end.

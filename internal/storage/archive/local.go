@@ -97,7 +97,7 @@ func (s *Store) FindLocalBlock(hash common.Hash, through uint64) (*archiveapi.Bl
 	if hash == s.genesisSeal.Seal().BlockHash {
 		return &archiveapi.BlockNumber{}, nil
 	}
-	slots, coverage, _, err := s.lookUpIndexes(history.GetBlockKey(hash))
+	slots, coverage, totalCoverage, err := s.lookUpIndexes(history.GetBlockKey(hash))
 	if err != nil {
 		return nil, err
 	}
@@ -111,7 +111,11 @@ func (s *Store) FindLocalBlock(hash common.Hash, through uint64) (*archiveapi.Bl
 			return &archiveapi.BlockNumber{Number: slot.Block}, nil
 		}
 	}
-	return nil, s.checkIndexed(coverage, 1, through)
+	err = s.checkIndexed(coverage, 1, through)
+	if gap, hasGap := totalCoverage.FindGap(1, through); err == nil && hasGap {
+		err = fmt.Errorf("%w: no retained block has that hash, and blocks %d to %d were pruned with their index", chainview.ErrPruned, gap.First, gap.Last)
+	}
+	return nil, err
 }
 
 // FindLocalPayment returns nil only if no block up to through, retained or pruned, holds the payment.

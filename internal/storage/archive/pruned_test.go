@@ -101,6 +101,8 @@ func TestLostPrunedIndexGivesNoAbsenceUntilItIsCopied(t *testing.T) {
 	for _, reader := range []archiveapi.Reader{producer, newClient(final, producer.endpoint)} {
 		_, err := reader.FindPayment(t.Context(), pruned.Hash, 30)
 		require.ErrorIs(t, err, chainview.ErrPaymentMaybePruned)
+		_, _, err = reader.FindBlock(t.Context(), final.Blocks[1].SealEntry().Seal().BlockHash, 30)
+		require.ErrorIs(t, err, chainview.ErrPruned)
 		_, err = reader.ListPayments(t.Context(), common.Address{1}, chain.Slot{}, 30, 1)
 		require.ErrorIs(t, err, chainview.ErrPruned)
 		location, err := reader.FindPayment(t.Context(), getFirstPayment(final, 26).Hash, 30)

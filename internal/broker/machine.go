@@ -37,9 +37,12 @@ type Environment interface {
 
 // Options are the inputs of New.
 type Options struct {
-	Genesis     *chain.Genesis
-	Index       uint8
-	Signer      chain.Signer
+	Genesis *chain.Genesis
+	Index   uint8
+	// Signer returns a zero signature for a block whose key it lacks.
+	Signer chain.Signer
+	// Keys holds the final configuration changes.
+	Keys        *chain.Verifier
 	Environment Environment
 	Logger      *slog.Logger
 	// RecordByteLimit is the size above which an entry is refused for good.
@@ -108,6 +111,7 @@ func New(options Options) *Machine {
 		}
 	}
 	m.Entries = nil
+	m.Keys.ObserveBlock(m.getTip().Block)
 	return m
 }
 
@@ -134,7 +138,7 @@ func (m *Machine) HandleMessage(now monotime.Time, from wire.Address, message wi
 			m.handleFetchResult(now, message)
 		}
 	case *wire.BrokerReport:
-		if from.Lane == wire.LanePeer {
+		if from.Lane == wire.LanePeer && m.isRecovering {
 			m.handlePeerReport(now, from.Node, message)
 		}
 	}
@@ -212,7 +216,11 @@ func (m *Machine) handleHeartbeat(now monotime.Time, heartbeat *wire.Heartbeat) 
 
 func (m *Machine) handleProbe(now monotime.Time, from wire.Address, probe *wire.Probe) {
 	m.updateSubscription(now, from, probe.Subscribe)
-	m.Environment.Send(from, &wire.BrokerReport{Nonce: probe.Nonce, Recovering: m.isRecovering, Tip: m.getTip()})
+	report := &wire.BrokerReport{Nonce: probe.Nonce, Recovering: m.isRecovering, Tip: m.getTip()}
+	if from.Lane == wire.LanePeer {
+		report.Changes = m.Keys.GetSchedule().Changes
+	}
+	m.Environment.Send(from, report)
 }
 
 func (m *Machine) getTip() chain.Position {
@@ -223,7 +231,7 @@ func (m *Machine) getTip() chain.Position {
 }
 
 func (m *Machine) buildView(now monotime.Time, read *wire.LogRead) *wire.LogView {
-	view := &wire.LogView{Producer: read.Producer, Broker: m.Index, Nonce: read.Nonce, ReadBlock: read.Block, Clock: uint64(now), Tip: m.getTip()}
+	view := &wire.LogView{Producer: read.Producer, Broker: m.Index, Nonce: read.Nonce, ReadBlock: read.Block, Clock: uint64(now), Tip: m.getTip(), KeyDigest: m.Keys.GetKeyDigest()}
 	for index := range m.authors {
 		if source := &m.authors[index]; source.heartbeat != nil {
 			view.Heartbeats = append(view.Heartbeats, wire.AgedHeartbeat{Heartbeat: source.heartbeat, Age: monotime.ToMicroseconds(now - source.heartbeatAt)})

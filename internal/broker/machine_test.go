@@ -38,7 +38,7 @@ func newTestBroker(blockCount int) (*testBroker, [][]*chain.Entry) {
 	network := chainfixture.NewNetwork(1)
 	b := &testBroker{now: monotime.Origin}
 	b.Machine = New(Options{
-		Genesis: network.Genesis, Signer: network.Brokers[0], Environment: b, Logger: slog.New(slog.DiscardHandler),
+		Genesis: network.Genesis, Signer: network.Brokers[0], Keys: network.NewVerifier(), Environment: b, Logger: slog.New(slog.DiscardHandler),
 		RecordByteLimit: int(network.Genesis.RecordByteLimit), RetentionBytes: 1,
 	})
 	b.Step(b.now)

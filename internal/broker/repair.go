@@ -130,6 +130,12 @@ func (m *Machine) handleFetchResult(now monotime.Time, result *wire.FetchResult)
 func (m *Machine) stepRecovery(now monotime.Time) {
 	r, brokerCount := &m.repair, len(m.Genesis.BrokerKeys)
 	if !m.isRecovering {
+		// The answers confirm the broker's keys: see linkauth.KeyState.
+		if now-r.probedAt >= m.Genesis.Interval() {
+			for broker := range r.reportedTips {
+				m.probePeer(now, broker)
+			}
+		}
 		return
 	}
 	isProbeDue := now-r.probedAt >= m.Genesis.Scale(recoveryProbePeriod)
@@ -138,13 +144,19 @@ func (m *Machine) stepRecovery(now monotime.Time) {
 		// A tip below the retention is never fetched.
 		if tip != nil && (!m.tree.Lacks(*tip) || tip.Block < m.retainedFrom) {
 			heldCount++
-		} else if isProbeDue && broker != int(m.Index) {
-			r.firstProbedAt, r.probedAt = cmp.Or(r.firstProbedAt, now), now
-			m.Environment.Send(wire.Address{Node: wire.Broker(uint8(broker)), Lane: wire.LanePeer}, &wire.Probe{})
+		} else if isProbeDue {
+			m.probePeer(now, broker)
 		}
 	}
 	if heldCount >= min(brokerCount-m.Genesis.BrokerQuorum()+1, brokerCount-1) {
 		m.finishRecovery("caught up from the other brokers")
+	}
+}
+
+func (m *Machine) probePeer(now monotime.Time, broker int) {
+	if r := &m.repair; broker != int(m.Index) {
+		r.firstProbedAt, r.probedAt = cmp.Or(r.firstProbedAt, now), now
+		m.Environment.Send(wire.Address{Node: wire.Broker(uint8(broker)), Lane: wire.LanePeer}, &wire.Probe{Nonce: uint64(now)})
 	}
 }
 

@@ -76,8 +76,7 @@ type Machine struct {
 	tracker   *tracker
 	router    *router
 	admission *admissionControl
-	// nextAnnouncementAt is when announceKeyChanges is due.
-	nextAnnouncementAt monotime.Time
+	announcer announcer
 }
 
 // New returns the machine of a starting gateway.
@@ -127,6 +126,8 @@ func (m *Machine) HandleMessage(now monotime.Time, from wire.Address, message wi
 		for index := range message.Refusals {
 			m.tracker.handleRefusal(now, &message.Refusals[index])
 		}
+	case *wire.KeyAttestation:
+		m.announcer.handleAttestation(&message.KeyAttestation)
 	case *wire.RouteProbe:
 		m.router.routes.observeAnswer(now, message)
 	case *wire.Fetch:

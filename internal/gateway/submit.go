@@ -40,6 +40,7 @@ func (t *tracker) resendSubmitted(matches func(*payment) bool) {
 
 // HandleLinkUp takes a new link to node. The previous one may have lost the payments that were sent on it, or their refusals.
 func (m *Machine) HandleLinkUp(node wire.NodeID) {
+	m.announcer.dueAt = 0
 	m.tracker.resendSubmitted(func(p *payment) bool { return p.stage == stageSent && p.checker == node })
 }
 

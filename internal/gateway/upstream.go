@@ -3,6 +3,8 @@ package gateway
 import (
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"github.com/zamora-pay/zanzibar/internal/base/breaker"
 	"github.com/zamora-pay/zanzibar/internal/base/monotime"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
@@ -68,7 +70,9 @@ type upstreamOwner interface {
 // heartbeat proves no freshness. The barriers never decrease. The upstream reads no payment.
 type upstream struct {
 	*localNode
-	owner upstreamOwner
+	// keyDigest is the wire.Probe.KeyDigest of the final view.
+	keyDigest common.Hash
+	owner     upstreamOwner
 
 	producers  [chain.ProducerCount]producerLink
 	brokers    []brokerLink
@@ -149,7 +153,7 @@ func (u *upstream) sendProbes(now monotime.Time, source wire.NodeID) monotime.Ti
 			link.probedAt = now
 		}
 		wakeAt = min(wakeAt, getNextMultiple(now, u.genesis.Scale(leaderProbePeriod)))
-		probe := &wire.Probe{Nonce: uint64(now), Subscribe: source == wire.Producer(index), Barrier: isBarrier, Relay: index == nextHop && leader != nextHop}
+		probe := &wire.Probe{Nonce: uint64(now), Subscribe: source == wire.Producer(index), Barrier: isBarrier, Relay: index == nextHop && leader != nextHop, KeyDigest: u.keyDigest}
 		if !hasPromptLeader && u.getLeaderSilence(now) > u.genesis.Scale(probePeriod) {
 			probe.Heartbeat, probe.Tip = u.signedHeartbeat, u.getBestTip()
 			if now-u.liveAt < u.genesis.Scale(certificateOfferDuration) {
@@ -171,7 +175,7 @@ func (u *upstream) sendProbes(now monotime.Time, source wire.NodeID) monotime.Ti
 		link, node := &u.brokers[index], wire.Broker(uint8(index))
 		if now >= link.getDueTime(u.getBrokerProbePeriod(now, link)) {
 			link.probedAt = now
-			u.environment.Send(getClientAddress(node), &wire.Probe{Nonce: uint64(now), Subscribe: source == node})
+			u.environment.Send(getClientAddress(node), &wire.Probe{Nonce: uint64(now), Subscribe: source == node, KeyDigest: u.keyDigest})
 		}
 		wakeAt = min(wakeAt, link.getDueTime(u.getBrokerProbePeriod(now, link)))
 	}

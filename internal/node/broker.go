@@ -28,7 +28,10 @@ func (p *process) startBroker() error {
 	loop := newEventLoop(p.clock, p.logger.With("loop", "broker"))
 	messages := newMailbox[envelope](loop, messageMailboxBytes)
 	mesh := p.newMesh(p.registry, func(from wire.Address, message wire.Message) {
-		if !p.learnKeyChanges(from, message) && authenticator.Admit(from, message) {
+		if p.learnKeyChanges(from, message) {
+			return
+		}
+		if message = p.keys.Admit(p.clock.now(), from, message, authenticator.Admit); message != nil {
 			messages.put(p.ctx, envelope{from, message}, wire.EstimateBytes(message))
 		}
 	}, func(wire.Address) { loop.poll() })
@@ -54,7 +57,7 @@ func (p *process) startBroker() error {
 	p.logger.Info("entry store opened", "entry_count", len(contents.Entries), "is_partial", contents.IsPartial)
 	outbox, disk := mesh.NewOutbox(), newDiskWriter(store)
 	machine = broker.New(broker.Options{
-		Genesis: p.Genesis, Index: uint8(p.ID.Index), Signer: p.newSigner(), Environment: brokerEnvironment{outbox, disk}, Logger: p.logger,
+		Genesis: p.Genesis, Index: uint8(p.ID.Index), Signer: p.newSigner(), Keys: p.keys.Final, Environment: brokerEnvironment{outbox, disk}, Logger: p.logger,
 		RecordByteLimit: int(p.RecordByteLimit), RetentionBytes: int(p.RetentionBytes), Entries: contents.Entries, IsPartial: contents.IsPartial,
 	})
 	handleWritten := event(machine.HandleWritten)

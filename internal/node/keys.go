@@ -11,7 +11,6 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/base/ctxtime"
 	"github.com/zamora-pay/zanzibar/internal/base/monotime"
 	"github.com/zamora-pay/zanzibar/internal/gateway/replica"
-	"github.com/zamora-pay/zanzibar/internal/producer/rotation"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/linkauth"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
@@ -29,7 +28,7 @@ const (
 )
 
 func (p *process) initializeKeys() (err error) {
-	p.keys, err = linkauth.NewKeyState(p.Genesis, p.ID.Role)
+	p.keys, err = linkauth.NewKeyState(p.Genesis, p.ID, p.Keyring)
 	return err
 }
 
@@ -44,7 +43,7 @@ func (p *process) newSigner() *chain.ScheduledSigner {
 func (p *process) learnKeyChanges(from wire.Address, message wire.Message) bool {
 	announcement, isAnnouncement := message.(*wire.KeyChanges)
 	if isAnnouncement {
-		if err := p.keys.LearnAnnouncement(announcement); err != nil {
+		if err := p.keys.LearnAnnouncement(p.clock.now(), announcement); err != nil {
 			p.logger.Debug("ignored key changes", "from", from.Node.String(), "error", err)
 		}
 	}
@@ -125,23 +124,33 @@ func (missingKeySigner) Sign(_ chain.Domain, block uint64, _ []byte) chain.Signa
 
 // newLedgerSigner returns the signer of the sealer whose ledger is state, after the seal final. Only its event loop may use the signer.
 func (s *sealer) newLedgerSigner(state *ledger.Ledger, final *chain.Entry) (chain.Signer, error) {
-	s.state = state
-	s.keys.Links.SetChanges(state.GetSchedule().Changes)
+	changes := state.GetSchedule().Changes
+	s.keys.FollowLedger(linkauth.LedgerState{Changes: changes, FinalCount: len(changes), FinalBlock: final.Block})
 	signer := s.newSigner()
 	signer.GetSchedule, signer.Fallback = state.GetSchedule, missingKeySigner{}
 	return signer, s.checkKeys(state.GetSchedule(), final.Block+1, final.Block+stopMarginBlockCount)
 }
 
-// publishSchedule makes the links' verifier follow the ledger.
-func (s *sealer) publishSchedule() {
-	s.keys.FollowLedger(s.state.GetSchedule().Changes, s.machine.GetRole() == rotation.RoleLeader)
+// admitMessage returns what the sealer may see of message, or nil. It answers a gateway's announcement itself.
+func (s *sealer) admitMessage(from wire.Address, message wire.Message) wire.Message {
+	if result, isResult := message.(*wire.FetchResult); isResult && from.Node.Role == wire.RoleGateway {
+		for _, entry := range result.Entries {
+			entry.IsRelayed = true
+		}
+	}
+	if !s.learnKeyChanges(from, message) {
+		return s.keys.Admit(s.clock.now(), from, message, s.authenticator.Admit)
+	}
+	if attestation := s.keys.AttestChanges(); attestation != nil {
+		s.mesh.Send(from, attestation)
+	}
+	return nil
 }
 
 // stopBeforeMissingKey hands over and returns an error shortly before a block whose key the producer lacks.
 func (s *sealer) stopBeforeMissingKey() error {
 	for ctxtime.Sleep(s.ctx, s.Genesis.Scale(keyCheckPeriod)) == nil {
 		if status := s.monitor.producer.Load(); status != nil {
-			s.keys.Links.ObserveBlock(status.Final.Block)
 			if err := s.checkKeys(s.keys.Final.GetSchedule(), status.SealedHeight+1, status.SealedHeight+stopMarginBlockCount); err != nil {
 				s.drain()
 				return err

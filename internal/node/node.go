@@ -40,7 +40,7 @@ type process struct {
 	clock    clock
 	registry *prometheus.Registry
 	monitor  *monitor
-	keys     linkauth.KeyState
+	keys     *linkauth.KeyState
 	// needsSnapshot is set if the previous run ended with errNeedsSnapshot.
 	needsSnapshot bool
 	// ctx ends when the process has drained or a task has failed. stopping ends earlier, when a stop is requested.

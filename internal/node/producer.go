@@ -20,7 +20,6 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/state/batchindex"
 	"github.com/zamora-pay/zanzibar/internal/state/commitment"
 	"github.com/zamora-pay/zanzibar/internal/state/execution"
-	"github.com/zamora-pay/zanzibar/internal/state/ledger"
 	"github.com/zamora-pay/zanzibar/internal/storage/archive"
 	"github.com/zamora-pay/zanzibar/internal/storage/archive/archiveclient"
 	"github.com/zamora-pay/zanzibar/internal/storage/archive/archiveserver"
@@ -50,9 +49,7 @@ var errArchiveFull = errors.New("too many final blocks wait for the archive's di
 type sealer struct {
 	*process
 	*diskWriter
-	machine *producer.Machine
-	// state is the ledger of machine.
-	state         *ledger.Ledger
+	machine       *producer.Machine
 	mesh          *transport.Mesh
 	authenticator *linkauth.Authenticator
 	checks        *checkQueue
@@ -71,6 +68,8 @@ type sealer struct {
 	statusAt                       monotime.Time
 	// publishedBlock is the argument of the last PublishBlock.
 	publishedBlock publication[*chain.Block]
+	// resubmitted is closed once the embedded gateway has the batches of the last Resubmit. It is nil before the first.
+	resubmitted chan struct{}
 	// downloadingBlock is the argument of the pending RequestBlock, or 0.
 	downloadingBlock uint64
 	// unresolvedBatches is the machine's list after the last step. Only readers use unresolvedIndex.
@@ -207,7 +206,7 @@ func (s *sealer) runDisk(directory *datadir.Directory) error {
 
 // receive sorts a message into its mailbox. It blocks only for a peer.
 func (s *sealer) receive(from wire.Address, message wire.Message) {
-	if s.learnKeyChanges(from, message) || !s.authenticator.Admit(from, message) || !decodeBodies(message) {
+	if message = s.admitMessage(from, message); message == nil || !decodeBodies(message) {
 		return
 	}
 	item, byteCount := envelope{from, message}, wire.EstimateBytes(message)
@@ -241,7 +240,7 @@ func (s *sealer) step() monotime.Time {
 		}
 	}
 	wakeAt := s.machine.Step(now)
-	s.publishSchedule()
+	s.keys.FollowLedger(s.machine.GetLedgerState(now))
 	s.checks.trial.isActive.Store(s.machine.IsOnProbation())
 	s.unresolvedBatches.Store(s.machine.GetUnresolvedBatches())
 	if s.downloadingBlock != 0 || !s.machine.IsFinalizing() {
@@ -311,13 +310,6 @@ func (s *sealer) RequestBlock(number uint64) {
 			s.downloadingBlock = 0
 		})
 	}()
-}
-
-// Resubmit implements producer.Environment.
-func (s *sealer) Resubmit(batches []*chain.Entry, firstBlock uint64) {
-	// Batches from the disk are not decoded yet, which would take most of the event loop's time for them.
-	go func() { _ = chain.DecodeBodies(batches) }()
-	s.follower.loop.schedule(func(monotime.Time) { s.follower.machine.Resubmit(batches, firstBlock) })
 }
 
 // GetResubmittedCount implements producer.Environment.

@@ -102,6 +102,10 @@ func (m *Machine) answerFetch(from wire.Address, request *wire.Fetch) {
 }
 
 func (m *Machine) handleFetchResult(now monotime.Time, from wire.Address, result *wire.FetchResult) {
+	if from.Node.Role == wire.RoleGateway && !m.rotation.NeedsLog(now) {
+		// A producer that is in touch with the quorum asks no gateway for entries.
+		return
+	}
 	insertEntry := func(entry *chain.Entry) int { return m.receiveEntry(now, from, entry) }
 	switch from.Lane {
 	case wire.LanePeer:

@@ -55,6 +55,3 @@ func (m *Machine) GetStatus(now monotime.Time) Status {
 
 // GetWork returns what the producer's ledger has done since the start.
 func (m *Machine) GetWork() execution.Work { return m.chain.GetWork() }
-
-// GetRole returns the role after the last Step.
-func (m *Machine) GetRole() rotation.Role { return m.rotation.Role() }

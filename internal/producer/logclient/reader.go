@@ -21,8 +21,9 @@ const (
 type pendingRead struct {
 	nonce  uint64
 	sentAt monotime.Time
-	// brokers is the bit set of the brokers that have signed nonce.
-	brokers uint32
+	// brokers is the bit set of the brokers that have signed nonce, and confirmingCount the number of them with this producer's keys.
+	brokers         uint32
+	confirmingCount int
 }
 
 // brokerView is one broker's newest answer.
@@ -39,7 +40,9 @@ type reader struct {
 	evidence rotation.LogEvidence
 	// provenAt is when the newest nonce that a majority signed was sent.
 	provenAt monotime.Time
-	fetcher  entrytree.Fetcher
+	// keysConfirmedAt is the same for the views without wire.LogView.HasOtherKeys.
+	keysConfirmedAt monotime.Time
+	fetcher         entrytree.Fetcher
 	// nextBroker spreads the fetches, so that one bad broker or tip cannot block the others.
 	nextBroker int
 }
@@ -64,6 +67,11 @@ func (c *Client) HandleView(now monotime.Time, from wire.NodeID, view *wire.LogV
 			continue
 		}
 		read.brokers |= 1 << view.Broker
+		if !view.HasOtherKeys {
+			if read.confirmingCount++; read.confirmingCount == c.Genesis.BrokerQuorum() {
+				c.reader.keysConfirmedAt = max(c.reader.keysConfirmedAt, read.sentAt)
+			}
+		}
 		c.reader.record(view, read.sentAt, g.address)
 		c.recordProofs(now, read.sentAt, view)
 		if bits.OnesCount32(read.brokers) == c.Genesis.BrokerQuorum() {
@@ -103,6 +111,9 @@ func (c *Client) GetEvidence(now monotime.Time) *rotation.LogEvidence {
 	c.reader.evidence.IsFresh = now-c.reader.provenAt <= c.Genesis.Scale(progressBound)
 	return &c.reader.evidence
 }
+
+// GetKeyConfirmationTime returns the newest time at which a majority of the brokers knew no other keys than this producer, or 0.
+func (c *Client) GetKeyConfirmationTime() monotime.Time { return c.reader.keysConfirmedAt }
 
 // selectFetch returns a request to one broker for a tip that it has reported recently and that the tree lacks.
 func (c *Client) selectFetch(now monotime.Time) (entrytree.Attempt, bool) {

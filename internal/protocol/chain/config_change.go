@@ -87,6 +87,12 @@ func (c *ConfigChange) CheckNotice(block uint64) error {
 	return nil
 }
 
+// hasSameHash reports whether ComputeHash gives the same for c and other, without computing it.
+func (c *ConfigChange) hasSameHash(other *ConfigChange) bool {
+	return c.Version == other.Version && c.PreviousHash == other.PreviousHash && c.Height == other.Height &&
+		c.Setting == other.Setting && c.Index == other.Index && bytes.Equal(c.Value, other.Value)
+}
+
 func (c *ConfigChange) isEqual(other *ConfigChange) bool {
 	return bytes.Equal(MustEncodeRLP(c), MustEncodeRLP(other))
 }

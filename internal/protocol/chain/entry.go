@@ -72,6 +72,8 @@ type Entry struct {
 	Hash common.Hash
 	// Encoded must not be modified: decoded payments point into it.
 	Encoded []byte
+	// IsRelayed is set, before the entry is shared, by a producer that got it from a gateway.
+	IsRelayed bool
 
 	decodeOnce   sync.Once
 	decodeError  error

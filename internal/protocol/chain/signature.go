@@ -21,6 +21,7 @@ const (
 	DomainAppendRefusal
 	DomainFinality
 	DomainConfigChange
+	DomainKeyAttestation
 )
 
 // Signer signs the statements of one node.

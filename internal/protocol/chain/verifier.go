@@ -31,6 +31,7 @@ type verifierState struct {
 	// nextPassedBlock is the block at which it rises next.
 	passedHeight, nextPassedBlock uint64
 	revision                      uint64
+	keyDigest                     common.Hash
 }
 
 // NewVerifier returns the Verifier for genesis, with no changes.
@@ -60,9 +61,25 @@ func (v *Verifier) SetChanges(changes []ConfigChange) {
 	if !isSameSlice(v.GetSchedule().Changes, changes) {
 		v.mutex.Lock()
 		defer v.mutex.Unlock()
-		v.storeChanges(changes)
+		v.storeChanges(changes, v.getObservedBlock())
 	}
 }
+
+// SetChain is SetChanges for a chain that has reached block, whatever ObserveBlock has recorded.
+func (v *Verifier) SetChain(changes []ConfigChange, block uint64) {
+	state := v.state.Load()
+	if !isSameSlice(state.Changes, changes) || block >= state.nextPassedBlock || state.passedHeight != 0 && block < v.getObservedBlock() {
+		v.mutex.Lock()
+		defer v.mutex.Unlock()
+		v.storeChanges(changes, block)
+	}
+}
+
+// getObservedBlock returns the least block at which a chain has passed the same key changes.
+func (v *Verifier) getObservedBlock() uint64 { return v.state.Load().passedHeight + keyGraceBlockCount }
+
+// GetKeyDigest returns Schedule.ComputeKeyDigest for the newest block that the chain is known to have reached.
+func (v *Verifier) GetKeyDigest() common.Hash { return v.state.Load().keyDigest }
 
 func isSameSlice(a, b []ConfigChange) bool {
 	return len(a) == len(b) && (len(a) == 0 || &a[0] == &b[0])
@@ -78,12 +95,12 @@ func (v *Verifier) LearnChanges(changes []ConfigChange) (isNew bool, _ error) {
 	known := v.GetSchedule()
 	merged, err := known.Merge(changes)
 	if isNew = !isSameSlice(known.Changes, merged.Changes); isNew {
-		v.storeChanges(merged.Changes)
+		v.storeChanges(merged.Changes, v.getObservedBlock())
 	}
 	return isNew, err
 }
 
-func (v *Verifier) storeChanges(changes []ConfigChange) {
+func (v *Verifier) storeChanges(changes []ConfigChange, block uint64) {
 	state := *v.state.Load()
 	state.Changes, state.keys = changes, maps.Clone(state.keys)
 	for _, change := range changes {
@@ -92,21 +109,13 @@ func (v *Verifier) storeChanges(changes []ConfigChange) {
 			state.keys[PublicKey(change.Value)], _ = ed25519.NewExpandedPublicKey([]byte(change.Value))
 		}
 	}
-	v.storeState(state, state.passedHeight+keyGraceBlockCount)
+	v.storeState(state, block)
 }
 
 // storeState stores state for a chain that has reached block.
 func (v *Verifier) storeState(state verifierState, block uint64) {
-	state.passedHeight, state.nextPassedBlock = 0, NewestBlock
-	for _, change := range state.Changes {
-		switch height := uint64(change.Height); {
-		case !change.Setting.IsKey() || height > NewestBlock-keyGraceBlockCount:
-		case height+keyGraceBlockCount <= block:
-			state.passedHeight = max(state.passedHeight, height)
-		default:
-			state.nextPassedBlock = min(state.nextPassedBlock, height+keyGraceBlockCount)
-		}
-	}
+	state.passedHeight, state.nextPassedBlock = state.findPassedHeight(block)
+	state.keyDigest = state.ComputeKeyDigest(block)
 	state.revision++
 	v.state.Store(&state)
 }

@@ -71,15 +71,21 @@ func (a *Authenticator) Authenticate(from wire.Address, message wire.Message) bo
 	case *wire.LogView:
 		return isProducer && isLog && a.verify(a.verifier.VerifyBroker, message.Broker, chain.DomainLogView, a.verifier.GetLiveBlock(message.GetKeyBlock()), message.Statement(), message.Signature)
 	case *wire.FetchResult:
-		for _, entry := range message.Entries {
-			if !isProducer || !a.verifyEntry(entry) {
-				return false
-			}
-		}
-		return isProducer
+		return isProducer && a.verifyFetched(message.Entries)
 	default:
 		return false
 	}
+}
+
+// verifyFetched reports whether entries are consecutive and signed, the last with a key that has not retired. Its hash
+// vouches for the earlier ones.
+func (a *Authenticator) verifyFetched(entries []*chain.Entry) bool {
+	for index, entry := range entries {
+		if index > 0 && entry.Parent != entries[index-1].Hash || !a.verifyEntry(entry) {
+			return false
+		}
+	}
+	return len(entries) == 0 || a.verifier.IsLiveKey(entries[len(entries)-1].Producer, entries[len(entries)-1].Block)
 }
 
 func (a *Authenticator) verifyEntry(entry *chain.Entry) bool {

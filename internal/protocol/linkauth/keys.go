@@ -6,7 +6,7 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 )
 
-// Admit is Authenticate for a node that follows key changes, and has two effects. A valid heartbeat tells the verifier how
+// Admit is Authenticate for a node that follows key changes, and has two effects. A valid heartbeat tells a broker how
 // far the chain has come. A gateway's probe loses the attachments that this node cannot use.
 func (a *Authenticator) Admit(from wire.Address, message wire.Message) bool {
 	if probe, isProbe := message.(*wire.Probe); isProbe && from.Node.Role == wire.RoleGateway {
@@ -15,7 +15,7 @@ func (a *Authenticator) Admit(from wire.Address, message wire.Message) bool {
 	if !a.Authenticate(from, message) {
 		return false
 	}
-	if heartbeat, isHeartbeat := message.(*wire.Heartbeat); isHeartbeat {
+	if heartbeat, isHeartbeat := message.(*wire.Heartbeat); isHeartbeat && a.role == wire.RoleBroker {
 		a.verifier.ObserveBlock(min(heartbeat.Final.Block, heartbeat.Tip.Block))
 	}
 	return true

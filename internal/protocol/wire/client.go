@@ -36,6 +36,8 @@ type Probe struct {
 	Certificates []*chain.Certificate `rlp:"optional"`
 	// Final is the final seal of an embedded gateway, in a probe of its own producer. Any other receiver ignores it.
 	Final chain.Position `rlp:"optional"`
+	// KeyDigest is chain.Schedule.ComputeKeyDigest of a gateway's final view.
+	KeyDigest common.Hash `rlp:"optional"`
 }
 
 // NoProducer is the producer index that means "none".
@@ -85,6 +87,8 @@ type BrokerReport struct {
 	Recovering bool
 	// Tip is the quorum entry of highest rank that the broker holds.
 	Tip chain.Position
+	// Changes holds the final changes that the broker knows, in an answer to another broker.
+	Changes []chain.ConfigChange `rlp:"optional"`
 }
 
 // submissionOverheadBytes is the size estimate of a Submission without its transaction.
@@ -161,10 +165,15 @@ type ConfigProposal struct {
 }
 
 // KeyChanges tells a broker or a producer the final configuration changes, from the first to the last that replaces a key.
-// The receiver verifies their approvals.
+// The receiver verifies their approvals and Attestations.
 type KeyChanges struct {
 	Changes []chain.ConfigChange
+	// Attestations prove that Changes are final, if two producers have made them.
+	Attestations []chain.KeyAttestation
 }
+
+// KeyAttestation is a producer's answer to KeyChanges.
+type KeyAttestation struct{ chain.KeyAttestation }
 
 // refusalOverheadBytes is the size estimate of a Refusal without its text.
 const refusalOverheadBytes = 128

@@ -37,7 +37,7 @@ var messageTypes = []reflect.Type{
 	reflect.TypeFor[Submit](), reflect.TypeFor[Refusals](),
 	reflect.TypeFor[RootCheckpoint](),
 	reflect.TypeFor[RouteProbe](),
-	reflect.TypeFor[ConfigProposal](), reflect.TypeFor[KeyChanges](),
+	reflect.TypeFor[ConfigProposal](), reflect.TypeFor[KeyChanges](), reflect.TypeFor[KeyAttestation](),
 }
 
 var typeBytes = func() map[reflect.Type]byte {
@@ -65,6 +65,7 @@ func (*Refusals) isMessage()       {}
 func (*RouteProbe) isMessage()     {}
 func (*ConfigProposal) isMessage() {}
 func (*KeyChanges) isMessage()     {}
+func (*KeyAttestation) isMessage() {}
 
 // Encode writes the type byte and the RLP encoding of message.
 func Encode(writer io.Writer, message Message) error {

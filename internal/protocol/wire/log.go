@@ -1,6 +1,10 @@
 package wire
 
-import "github.com/zamora-pay/zanzibar/internal/protocol/chain"
+import (
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+)
 
 // AppendAck carries a broker's signed ack back to the author of the entry.
 type AppendAck struct {
@@ -46,7 +50,11 @@ type LogView struct {
 	Tip chain.Position
 	// Heartbeats holds the newest heartbeat of each producer that has sent one.
 	Heartbeats []AgedHeartbeat
-	Signature  chain.Signature
+	// KeyDigest is chain.Schedule.ComputeKeyDigest of the changes that the broker knows.
+	KeyDigest common.Hash
+	Signature chain.Signature
+	// HasOtherKeys is set by the receiving producer if the view does not confirm the keys that it knows.
+	HasOtherKeys bool `rlp:"-"`
 }
 
 // AgedHeartbeat is a heartbeat with the time since the broker received it.

@@ -28,6 +28,9 @@ func (n *Network) GetSchedule() chain.Schedule {
 	return chain.Schedule{Genesis: n.Genesis, Changes: n.changes}
 }
 
+// NewVerifier returns a verifier that knows no change.
+func (n *Network) NewVerifier() *chain.Verifier { return must(chain.NewVerifier(n.Genesis)) }
+
 // DraftChange returns the next change, approved by the producers with those indexes. It does not alter the network.
 func (n *Network) DraftChange(height uint64, setting chain.Setting, index uint8, value []byte, approvers ...uint8) *chain.ConfigChange {
 	change := n.GetSchedule().NewChange(height, setting, index, value)

@@ -21,7 +21,7 @@ type configurationRecord struct {
 }
 
 func (c *cluster) startChanges() {
-	verifier := c.newKeyState(wire.RoleBroker).Final
+	verifier := c.newKeyState(wire.Broker(0)).Final
 	c.configuration = &configurationRecord{map[common.Hash]bool{}, verifier, linkauth.New(wire.RoleProducer, verifier), map[common.Address]uint64{}}
 	c.runAfter(c.drawMilliseconds(300, 1500, 3000), (&operator{cluster: c}).submitChanges)
 }

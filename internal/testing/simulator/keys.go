@@ -3,8 +3,9 @@ package simulator
 import (
 	"crypto/ed25519"
 	"encoding/binary"
+	"errors"
 
-	"github.com/zamora-pay/zanzibar/internal/producer/rotation"
+	"github.com/zamora-pay/zanzibar/internal/base/monotime"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/linkauth"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
@@ -42,19 +43,23 @@ func (c *cluster) createGenesisKeys() {
 	}
 }
 
-func (c *cluster) newKeyState(role wire.Role) linkauth.KeyState {
-	state, err := linkauth.NewKeyState(c.genesis, role)
+func (c *cluster) newKeyState(id wire.NodeID) *linkauth.KeyState {
+	state, err := linkauth.NewKeyState(c.genesis, id, c.signingKeys)
 	if err != nil {
 		panic(err)
 	}
 	return state
 }
 
-// initializeKeys gives a started node its authenticator. Half of a broker's starts find the changes that it knew.
+// initializeKeys gives a started node its keys and its authenticator. Half of a broker's starts find the changes that it knew.
 func (n *node) initializeKeys() {
-	if c := n.cluster; c.changeCount > 0 && n.id.Role.HasSigningKey() {
-		if n.keys.Final == nil || n.id.Role == wire.RoleProducer || c.drawPercent(50) {
-			n.keys = c.newKeyState(n.id.Role)
+	c, previous := n.cluster, n.keys
+	if !n.id.Role.HasSigningKey() {
+		return
+	}
+	if n.keys = c.newKeyState(n.id); c.changeCount > 0 {
+		if previous != nil && n.id.Role == wire.RoleBroker && !c.drawPercent(50) {
+			n.keys.Final.SetChanges(previous.Final.GetSchedule().Changes)
 		}
 		n.authenticator = linkauth.New(n.id.Role, n.keys.Links)
 	}
@@ -68,27 +73,18 @@ func (n *node) newSigner(getSchedule func() chain.Schedule) chain.Signer {
 }
 
 // admitMessage reports whether the state machine of a producer or a broker may see received.message.
-func (n *node) admitMessage(received *input) bool {
-	if n.authenticator == nil {
-		return true
-	}
-	switch message := received.message.(type) {
-	case *wire.KeyChanges:
-		if err := n.keys.LearnAnnouncement(message); err != nil {
+func (n *node) admitMessage(now monotime.Time, received *input) bool {
+	if announcement, isAnnouncement := received.message.(*wire.KeyChanges); isAnnouncement {
+		if err := n.keys.LearnAnnouncement(now, announcement); errors.Is(err, chain.ErrInvalidConfigChange) {
 			n.cluster.fail(CheckConfiguration, "%s refuses the changes that %s announces: %v", n, received.from.Node, err)
 		}
+		if attestation := n.keys.AttestChanges(); attestation != nil {
+			n.cluster.send(n, false, received.from, attestation)
+		}
 		return false
-	case *wire.Probe:
-		// Admit may modify a probe, which other receivers share.
-		received.message = new(*message)
 	}
-	return n.authenticator.Admit(received.from, received.message)
-}
-
-// publishSchedule makes the authenticator follow the sealer's ledger.
-func (s *sealer) publishSchedule() {
-	if s.authenticator != nil {
-		s.keys.FollowLedger(s.state.GetSchedule().Changes, s.machine.GetRole() == rotation.RoleLeader)
-		s.keys.Links.ObserveBlock(s.follower.getFinalHeight())
-	}
+	received.message = n.keys.Admit(now, received.from, received.message, func(from wire.Address, message wire.Message) bool {
+		return n.authenticator == nil || n.authenticator.Admit(from, message)
+	})
+	return received.message != nil
 }

@@ -22,12 +22,12 @@ func (n *node) startBroker() {
 	// The broker starts with the fewest entries that it permits, and gets the others later.
 	olderCount := sort.Search(len(stored), func(index int) bool { return !broker.CanStartWith(stored[index+1:], n.disk.state) })
 	machine := broker.New(broker.Options{
-		Genesis: c.genesis, Index: uint8(n.id.Index), Signer: n.newSigner(n.keys.Final.GetSchedule), Environment: n, Logger: n.logger,
+		Genesis: c.genesis, Index: uint8(n.id.Index), Signer: n.newSigner(n.keys.Final.GetSchedule), Keys: n.keys.Final, Environment: n, Logger: n.logger,
 		RecordByteLimit: int(c.genesis.RecordByteLimit), RetentionBytes: brokerRetentionBytes, Entries: stored[olderCount:], IsPartial: olderCount > 0,
 	})
 	n.broker = machine
 	n.linkProcess = n.addProcess(func(now monotime.Time, received *input) {
-		if n.admitMessage(received) {
+		if n.admitMessage(now, received) {
 			machine.HandleMessage(now, received.from, received.message)
 		}
 	}, machine.Step)

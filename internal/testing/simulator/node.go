@@ -70,7 +70,7 @@ type node struct {
 	// freezeCount is the number of freezes in force on a gateway.
 	freezeCount int
 	votes       voteRecord
-	keys        linkauth.KeyState
+	keys        *linkauth.KeyState
 	// hiddenPauses lists the pauses that the clock did not see. The last may still be in force.
 	hiddenPauses []*timeRange
 }

@@ -58,7 +58,7 @@ func (n *node) startProducer() {
 }
 
 func (s *sealer) handleMessage(now monotime.Time, received *input) {
-	if !s.admitMessage(received) {
+	if !s.admitMessage(now, received) {
 		return
 	}
 	message := received.message
@@ -70,7 +70,7 @@ func (s *sealer) handleMessage(now monotime.Time, received *input) {
 
 func (s *sealer) step(now monotime.Time) monotime.Time {
 	wakeAt := s.machine.Step(now)
-	s.publishSchedule()
+	s.keys.FollowLedger(s.machine.GetLedgerState(now))
 	s.processor.chargeWork()
 	return wakeAt
 }

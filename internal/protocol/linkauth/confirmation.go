@@ -1,0 +1,152 @@
+package linkauth
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/zamora-pay/zanzibar/internal/base/monotime"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
+)
+
+// The durations scale with the interval.
+const (
+	// confirmationLease is how long a confirmation lasts. A key that was not due to retire then signs for chain.MinNoticeBlockCount more blocks.
+	confirmationLease = chain.MinNoticeBlockCount / 2 * time.Second
+	// A gateway is a witness once its probes have agreed for minAgreementDuration, with no gap of maxProbeGap. The
+	// first that a node reads after a pause or a partition are old.
+	minAgreementDuration = 40 * time.Millisecond
+	maxProbeGap          = 500 * time.Millisecond
+)
+
+var errUnconfirmedKeys = errors.New("no other nodes have confirmed the known keys recently")
+
+// witnesses tracks the evidence that a node has missed no key change. Any of these suffices:
+//
+//   - On a producer, LedgerState.ConfirmedAt.
+//   - On a broker, the changes of other brokers that form a majority with it, in answers to its own probes.
+//   - Two gateways whose probes have the node's key digest, as one faulty gateway cannot be both.
+type witnesses struct {
+	genesis     *chain.Genesis
+	confirmedAt monotime.Time
+	// brokerProbedAt holds the time of the newest probe that each broker has answered.
+	brokerProbedAt []monotime.Time
+	// gateways holds the run of agreeing probes of each gateway with a certificate, which bounds it.
+	gateways map[wire.NodeID]agreement
+	// lastGateway is the witness that probed last, if gateways holds it.
+	lastGateway wire.NodeID
+}
+
+type agreement struct{ firstAt, lastAt monotime.Time }
+
+func newWitnesses(genesis *chain.Genesis) witnesses {
+	return witnesses{genesis: genesis, brokerProbedAt: make([]monotime.Time, len(genesis.BrokerKeys)), gateways: map[wire.NodeID]agreement{}}
+}
+
+func (w *witnesses) confirm(at monotime.Time) { w.confirmedAt = max(w.confirmedAt, at) }
+
+func (w *witnesses) observeGateway(now monotime.Time, gateway wire.NodeID, isAgreeing bool) {
+	if !isAgreeing {
+		delete(w.gateways, gateway)
+		return
+	}
+	current, maxGap := w.gateways[gateway], w.genesis.Scale(maxProbeGap)
+	if now-current.lastAt >= maxGap {
+		current.firstAt = now
+	}
+	current.lastAt = now
+	if w.gateways[gateway] = current; !w.isWitness(now, current) {
+		return
+	}
+	if gateway != w.lastGateway && w.isWitness(now, w.gateways[w.lastGateway]) {
+		w.confirm(now)
+	}
+	w.lastGateway = gateway
+}
+
+func (w *witnesses) isWitness(now monotime.Time, run agreement) bool {
+	return now-run.lastAt < w.genesis.Scale(maxProbeGap) && run.lastAt-run.firstAt >= w.genesis.Scale(minAgreementDuration)
+}
+
+func (w *witnesses) observeBroker(broker uint16, probedAt monotime.Time) {
+	w.brokerProbedAt[broker] = max(w.brokerProbedAt[broker], probedAt)
+	times := slices.Sorted(slices.Values(w.brokerProbedAt))
+	w.confirm(times[len(times)-(w.genesis.BrokerQuorum()-1)])
+}
+
+func (s *KeyState) isConfirmed(now monotime.Time) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	confirmedAt, isOnlyBroker := s.mu.witnesses.confirmedAt, s.node.Role == wire.RoleBroker && s.genesis.BrokerQuorum() == 1
+	return isOnlyBroker || confirmedAt != 0 && now-confirmedAt < s.genesis.Scale(confirmationLease)
+}
+
+// Admit returns what the state machine may see of message, or nil. authenticate is Authenticator.Admit for Links.
+// While the node's keys are not confirmed, it removes all that a gateway relays in the name of a producer.
+func (s *KeyState) Admit(now monotime.Time, from wire.Address, message wire.Message, authenticate func(wire.Address, wire.Message) bool) wire.Message {
+	if from.Node.Role != wire.RoleGateway {
+		if report, isReport := message.(*wire.BrokerReport); isReport && from.Node.Role == wire.RoleBroker {
+			s.learnFromBroker(now, from.Node, report)
+		}
+		return selectIf(message, authenticate(from, message))
+	}
+	// The confirmation is read before any signature is checked, so it is one of the keys that check it, or of older ones.
+	switch message := message.(type) {
+	case *wire.Append, *wire.Heartbeat, *wire.FetchResult:
+		return selectIf(message, s.isConfirmed(now) && authenticate(from, message))
+	case *wire.Probe:
+		probe := *message
+		s.mu.Lock()
+		s.mu.witnesses.observeGateway(now, from.Node, probe.KeyDigest == s.known.GetKeyDigest())
+		s.mu.Unlock()
+		if !s.isConfirmed(now) {
+			probe.Heartbeat, probe.Certificates = nil, nil
+		}
+		return selectIf(&probe, authenticate(from, &probe))
+	case *wire.LogView:
+		if isConfirmed := s.isConfirmed(now); authenticate(from, message) {
+			return s.filterView(*message, isConfirmed)
+		}
+		return nil
+	default:
+		return selectIf(message, authenticate(from, message))
+	}
+}
+
+func selectIf(message wire.Message, isAdmitted bool) wire.Message {
+	if isAdmitted {
+		return message
+	}
+	return nil
+}
+
+// learnFromBroker takes the changes in another broker's answer. Brokers do not lie, so they need no attestation.
+func (s *KeyState) learnFromBroker(now monotime.Time, broker wire.NodeID, report *wire.BrokerReport) {
+	merged, err := mergeChanges(s.known.GetSchedule(), report.Changes)
+	if probedAt := monotime.Time(report.Nonce); err == nil && probedAt <= now && int(broker.Index) < len(s.genesis.BrokerKeys) && s.genesis.BrokerQuorum() > 1 {
+		s.storeChanges(merged, report.Tip.Block)
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.mu.witnesses.observeBroker(broker.Index, probedAt)
+	}
+}
+
+// filterView sets HasOtherKeys of a validly signed view, and removes the heartbeats that the producer cannot believe.
+func (s *KeyState) filterView(view wire.LogView, isConfirmed bool) *wire.LogView {
+	s.mu.Lock()
+	final := s.getFinalScheduleLocked()
+	s.mu.Unlock()
+	// An announcement must not supply the keys of the brokers that confirm it.
+	block := s.Links.GetLiveBlock(view.GetKeyBlock())
+	isKeyFinal := final.GetKey(chain.SettingBrokerKey, view.Broker, block) == s.Links.GetSchedule().GetKey(chain.SettingBrokerKey, view.Broker, block)
+	if view.HasOtherKeys = !isKeyFinal || view.KeyDigest != s.known.GetKeyDigest(); !isConfirmed {
+		view.Heartbeats = nil
+	} else if view.HasOtherKeys {
+		view.Heartbeats = slices.DeleteFunc(slices.Clone(view.Heartbeats), func(aged wire.AgedHeartbeat) bool {
+			heartbeat := aged.Heartbeat
+			return !s.Links.VerifyProducer(heartbeat.Producer, chain.DomainHeartbeat, s.Links.GetLiveBlock(heartbeat.Tip.Block), heartbeat.Statement(), heartbeat.Signature)
+		})
+	}
+	return &view
+}

@@ -40,9 +40,9 @@ func (n *Network) DraftChange(height uint64, setting chain.Setting, index uint8,
 	return change
 }
 
-// ChangeSetting adds a change, approved by producers 0 and 2, to the schedule of the network. Branch.AddConfigChange records it.
+// ChangeSetting adds a change, approved by Approvers, to the schedule of the network. Branch.AddConfigChange records it.
 func (n *Network) ChangeSetting(height uint64, setting chain.Setting, index uint8, value []byte) *chain.ConfigChange {
-	change := n.DraftChange(height, setting, index, value, 0, 2)
+	change := n.DraftChange(height, setting, index, value, n.Approvers...)
 	n.changes = must(n.GetSchedule().Extend(change)).Changes
 	return change
 }

@@ -24,6 +24,8 @@ type Network struct {
 	Genesis   *chain.Genesis
 	Producers []chain.Signer
 	Brokers   []chain.Signer
+	// Approvers are the producers that approve the changes of ChangeSetting.
+	Approvers []uint8
 	accounts  *ledger.Ledger
 	changes   []chain.ConfigChange
 }
@@ -39,7 +41,7 @@ func must[Value any](value Value, err error) Value {
 // NewNetwork returns a network whose keys derive from seed.
 func NewNetwork(seed byte) *Network {
 	genesis := chain.NewDefaultGenesis()
-	network := &Network{Genesis: genesis, accounts: must(allocation.Build(genesis, WalletCount, nil, func(int, int) {}))}
+	network := &Network{Genesis: genesis, Approvers: []uint8{0, 2}, accounts: must(allocation.Build(genesis, WalletCount, nil, func(int, int) {}))}
 	var seeds [][ed25519.SeedSize]byte
 	var keys []chain.PublicKey
 	for index := range byte(chain.ProducerCount + brokerCount) {

@@ -6,8 +6,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/stretchr/testify/require"
+
 	"github.com/zamora-pay/zanzibar/internal/base/monotime"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 )
 
 func TestConfigurationChangesUnderRandomFaults(t *testing.T) {
@@ -40,6 +44,42 @@ func TestEmptyBrokersPreconfirmAfterTheirKeysChanged(t *testing.T) {
 	s.advance(time.Second)
 	start()
 	s.waitForPreconfirmation(5 * time.Second)
+}
+
+// The producer starts with the keys of the genesis, and hears the faulty gateway before any other node.
+func TestRetiredKeyMisleadsNoProducerThatMissedItsChange(t *testing.T) {
+	t.Parallel()
+	s := newScenario(t, 1, func(parameters *settings) { parameters.changeCount, parameters.paymentPeriod = 1, 100*millisecond })
+	victim, faulty, retired := s.nodes[2], s.drawNode(s.gateways), s.signingKeys[s.genesis.ProducerKeys[0]]
+	start := victim.stop()
+	s.waitForChanges()
+	s.replaceKey(chain.SettingProducerKey, 0)
+	s.waitForFinalHeight(s.waitForChanges() + 3)
+
+	// No ledger can execute the batch, and the heartbeat calls it committed.
+	header := chain.NewChildHeader(s.history.blocks[victim.disk.archivedHeight].SealEntry(), chain.KindOpen)
+	header.Producer, header.Solo, header.Epoch = 0, false, 3<<32
+	open, payment := chain.NewOpen(header, retired), *s.clients.payments[0].Payment
+	payment.Sender = common.Address{0xba, 0xd}
+	batch := chain.NewBatch(chain.NewChildHeader(open, chain.KindBatch), []*chain.Payment{&payment}, new(chain.Accumulator), retired)
+	heartbeat := &wire.Heartbeat{Tip: batch.Position(), Committed: batch.Position()}
+	heartbeat.Signature = retired.Sign(chain.DomainHeartbeat, batch.Block, heartbeat.Statement())
+
+	heal := s.addLinkFault("cut", linkFault{from: victim.toSet(), to: s.producers | s.gateways&^faulty.toSet(), isTwoWay: true, lossPercent: 100})
+	healAnnouncements := s.addLinkFault("no announcements", linkFault{from: faulty.toSet(), to: victim.toSet(), lossPercent: 100, matches: func(message wire.Message) bool {
+		_, isAnnouncement := message.(*wire.KeyChanges)
+		return isAnnouncement
+	}})
+	start()
+	for range 400 {
+		s.send(faulty, true, wire.Address{Node: victim.id, Lane: wire.LaneClient}, &wire.FetchResult{Entries: []*chain.Entry{open, batch}})
+		s.send(faulty, true, wire.Address{Node: victim.id, Lane: wire.LaneClient}, &wire.Probe{Tip: batch.Position(), Heartbeat: heartbeat})
+		s.advance(5 * millisecond)
+	}
+	require.NotEqual(t, batch.Position(), victim.getProducerStatus().Committed)
+	heal()
+	healAnnouncements()
+	s.end()
 }
 
 // replaceKey records a new key for a node, and waits until the record is final.

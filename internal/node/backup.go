@@ -69,11 +69,15 @@ func (p *process) serveArchiveAdmin(store *archive.Store, source archiveapi.Snap
 }
 
 // waitForQuorumBarrier returns nil once the node has applied every block that was final at the time of the call.
+// It also waits for block 1, because no chain can restart from a backup without a block.
 func (p *process) waitForQuorumBarrier(ctx context.Context) error {
 	for deadline := time.Now().Add(p.Genesis.Scale(backupBarrierTimeout)); ; {
 		err := errLoading
 		if backend := p.monitor.backend.Load(); backend != nil {
-			_, err = backend.WaitForView(ctx, chainview.Consistency{Barrier: true})
+			var view *chainview.View
+			if view, err = backend.WaitForView(ctx, chainview.Consistency{Barrier: true}); err == nil && view.Final.Block == 0 {
+				err = errors.New("no block is final yet")
+			}
 		}
 		if err == nil || time.Now().After(deadline) || ctxtime.Sleep(ctx, backupBarrierRetryInterval) != nil {
 			return err

@@ -47,5 +47,7 @@ func (p *process) startGateway() error {
 	uploader := certupload.NewUploader(remote)
 	p.runTask(func() { uploader.Run(p.ctx) })
 	p.runTask(func() { state.runFollower(certupload.NewFilter(p.Genesis, uploader.PutCertificates)) })
-	return p.serveAPI(newBackend(follower))
+	backend := newBackend(follower)
+	backend.watchLostChanges(directory.ConfigChangesPath())
+	return p.serveAPI(backend)
 }

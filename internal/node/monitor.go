@@ -44,6 +44,8 @@ type monitor struct {
 	isDraining atomic.Bool
 	// verifierMesh is set on a verifier.
 	verifierMesh atomic.Pointer[transport.Mesh]
+	// retiredKeyError is set on a gateway by watchLostChanges.
+	retiredKeyError atomic.Pointer[error]
 	// admin serves the private port.
 	admin *http.ServeMux
 }
@@ -64,9 +66,11 @@ func (m *monitor) checkReady() error {
 		return errors.New("the node is catching up")
 	case producerStatus != nil && !producerStatus.IsVoter:
 		return errors.New("the producer does not vote until it has caught up")
-	default:
-		return nil
 	}
+	if err := m.retiredKeyError.Load(); err != nil {
+		return *err
+	}
+	return nil
 }
 
 // checkPreconfirming is checkReady for a load balancer that prefers the nodes that serve preconfirmations.

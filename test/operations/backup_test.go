@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -11,7 +13,76 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zamora-pay/zanzibar/internal/node/monitoring"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/storage/changefile"
 )
+
+// restartChain follows "All producers lost" from step 2 on. All nodes must be stopped.
+func (c *cluster) restartChain(backupPath string) {
+	for _, name := range producers {
+		c.runCommand("restore", "--config", getConfigurationPath(name), backupPath)
+		c.startNode(name)
+	}
+	for _, name := range producers[:2] {
+		c.waitForReport(name, "sealing provisional blocks", func(report *monitoring.Report) bool {
+			return report.Gateway.SealedHeight > report.Gateway.FinalHeight
+		})
+		c.stopNode(name)
+		c.runCommand("clear-recovery-mark", "--config", getConfigurationPath(name), "--accept-data-loss")
+		c.startNode(name)
+	}
+	for _, names := range [][]string{producers, brokers, gateways} {
+		for _, name := range names {
+			if c.processes[name] == nil {
+				c.startNode(name)
+			}
+		}
+	}
+}
+
+// The key of broker-0 changes so late that the restored chain can record the same change again. That of broker-1 does not.
+func TestRestoredChainRegainsItsKeyChangesOrSaysSo(t *testing.T) {
+	c := createCluster(t)
+	c.startAllNodes()
+	c.runCommand("backup", "--config", getConfigurationPath("producer-0"), "chain.backup")
+	c.replaceKey("broker-0", 10_000)
+	c.recordChange("fee.json", 10_000, "--base-fee", "7")
+	listChanges := func() string { return c.runCommand("change", "list", "--json", "--dir", "cluster") }
+	publishedChanges := listChanges()
+	loseProducers := func(changeCount int) {
+		require.Eventually(t, func() bool {
+			changes, _ := changefile.Read(filepath.Join(c.getDataPath("gateway-0"), "config-changes.json"))
+			return len(changes) == changeCount
+		}, waitTimeout, pollPeriod)
+		for _, name := range slices.Concat(producers, brokers, gateways[1:]) {
+			c.destroyMachine(name)
+		}
+		c.stopNode("gateway-0")
+	}
+	loseProducers(2)
+	c.restartChain("chain.backup")
+	c.waitUntilReady("gateway-0")
+	assert.Contains(t, listChanges(), string(chain.SettingBrokerKey), "the gateway is ready only with the key change")
+	require.Eventually(t, func() bool { return listChanges() == publishedChanges }, waitTimeout, pollPeriod)
+
+	c.runCommand("backup", "--config", getConfigurationPath("producer-0"), "second.backup")
+	height := c.getFinalHeight("gateway-0") + chain.MinNoticeBlockCount + 12
+	c.replaceKey("broker-1", height)
+	loseProducers(3)
+	// Without gateway-0, the chain passes the last block that could record that change.
+	require.NoError(t, os.Rename(c.getDataPath("gateway-0"), filepath.Join(c.directory, "gateway-data")))
+	c.restartChain("second.backup")
+	c.waitUntilFinal(height - chain.MinNoticeBlockCount)
+	c.destroyMachine("gateway-0")
+	require.NoError(t, os.Rename(filepath.Join(c.directory, "gateway-data"), c.getDataPath("gateway-0")))
+	c.startNode("gateway-0")
+	c.waitForReport("gateway-0", "reporting the retired key", func(report *monitoring.Report) bool {
+		return strings.Contains(report.NotReadyReason, "the chain uses the retired key")
+	})
+	require.NoError(t, os.Remove(filepath.Join(c.directory, "broker-1.json")))
+	c.replaceKey("broker-1", 10_000)
+	c.waitUntilReady("gateway-0")
+}
 
 func TestBackupOfAProducerWithoutAQuorumNeedsForce(t *testing.T) {
 	c := createCluster(t)

@@ -284,25 +284,7 @@ func TestAllProducersLostAndRestoredFromABackup(t *testing.T) {
 		c.destroyMachine(name)
 	}
 
-	for _, name := range producers {
-		c.runCommand("restore", "--config", getConfigurationPath(name), "chain.backup")
-		c.startNode(name)
-	}
-	for _, name := range producers[:2] {
-		c.waitForReport(name, "sealing provisional blocks", func(report *monitoring.Report) bool {
-			return report.Gateway.SealedHeight > report.Gateway.FinalHeight
-		})
-		c.stopNode(name)
-		c.runCommand("clear-recovery-mark", "--config", getConfigurationPath(name), "--accept-data-loss")
-		c.startNode(name)
-	}
-	for _, names := range [][]string{producers, brokers, gateways} {
-		for _, name := range names {
-			if c.processes[name] == nil {
-				c.startNode(name)
-			}
-		}
-	}
+	c.restartChain("chain.backup")
 	for _, name := range slices.Concat(producers, brokers, gateways) {
 		c.waitUntilReady(name)
 	}

@@ -23,6 +23,9 @@ const (
 	maxConcurrentHeaders = 16
 	// callTimeout bounds one call with its retries. A statement as a whole has no time limit.
 	callTimeout = 30 * time.Second
+	// probeTimeout bounds a read that the statement can do without. While a producer is down, the gateways cannot
+	// tell that a block is pruned, and refuse its reads as unavailable.
+	probeTimeout = time.Second
 	// A node with large blocks keeps few states. After anchorTimeout, the next attempt takes a newer block.
 	anchorTimeout     = time.Second
 	maxAnchorAttempts = 15
@@ -55,11 +58,11 @@ func (a *account) call(ctx context.Context, timeout time.Duration, result any, m
 }
 
 func (a *account) readHeader(ctx context.Context, number uint64) (*header, error) {
-	return a.readSelectedHeader(ctx, hexutil.EncodeUint64(number))
+	return a.readSelectedHeader(ctx, callTimeout, hexutil.EncodeUint64(number))
 }
 
-func (a *account) readSelectedHeader(ctx context.Context, selector string) (found *header, _ error) {
-	if err := a.call(ctx, callTimeout, &found, "eth_getHeaderByNumber", selector); err != nil {
+func (a *account) readSelectedHeader(ctx context.Context, timeout time.Duration, selector string) (found *header, _ error) {
+	if err := a.call(ctx, timeout, &found, "eth_getHeaderByNumber", selector); err != nil {
 		return nil, err
 	} else if found == nil {
 		return nil, fmt.Errorf("the node has no final block %s", selector)
@@ -70,7 +73,7 @@ func (a *account) readSelectedHeader(ctx context.Context, selector string) (foun
 // readAnchor returns a recent final block, and the balance after it.
 func (a *account) readAnchor(ctx context.Context) (*header, *big.Int, error) {
 	for attempt := 1; ; attempt++ {
-		anchor, err := a.readSelectedHeader(ctx, "finalized")
+		anchor, err := a.readSelectedHeader(ctx, callTimeout, "finalized")
 		if err != nil {
 			return nil, nil, err
 		}
@@ -84,12 +87,12 @@ func (a *account) readAnchor(ctx context.Context) (*header, *big.Int, error) {
 	}
 }
 
-func (a *account) iteratePayments(ctx context.Context, first, last uint64) iter.Seq2[*client.Payment, error] {
+func (a *account) iteratePayments(ctx context.Context, timeout time.Duration, first, last uint64) iter.Seq2[*client.Payment, error] {
 	return func(yield func(*client.Payment, error) bool) {
 		options := map[string]any{"fromBlock": hexutil.Uint64(first), "toBlock": hexutil.Uint64(last), "limit": pageSize}
 		for hasMore := first <= last; hasMore; {
 			var page client.PaymentPage
-			if err := a.call(ctx, callTimeout, &page, "zanzibar_listPayments", a.address, options); err != nil {
+			if err := a.call(ctx, timeout, &page, "zanzibar_listPayments", a.address, options); err != nil {
 				yield(nil, err)
 				return
 			}
@@ -145,7 +148,7 @@ func (a *account) visitMovements(ctx context.Context, first, last uint64, visit 
 		}
 		return err
 	}
-	for payment, err := range a.iteratePayments(ctx, first, last) {
+	for payment, err := range a.iteratePayments(ctx, callTimeout, first, last) {
 		if err != nil {
 			return err
 		}

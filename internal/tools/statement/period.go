@@ -5,6 +5,8 @@ import (
 	"context"
 	"fmt"
 	"time"
+
+	"github.com/ethereum/go-ethereum/common/hexutil"
 )
 
 // Period selects the blocks of a statement. The zero value selects all final blocks.
@@ -57,19 +59,29 @@ func (a *account) resolvePeriod(ctx context.Context, period Period, anchor *head
 
 // findFirstBlockFrom returns the first block whose time is not before instant, or height+1. Timestamps never decrease.
 func (a *account) findFirstBlockFrom(ctx context.Context, instant time.Time, height uint64) (uint64, error) {
-	// prunedError is set while the block before low is pruned, and so may itself be the answer.
-	var prunedError error
+	first, err := a.searchBlockTimes(ctx, instant, height, probeTimeout, func(error) bool { return ctx.Err() == nil })
+	if err != nil && !isPruned(err) {
+		return a.searchBlockTimes(ctx, instant, height, callTimeout, isPruned)
+	}
+	return first, err
+}
+
+// searchBlockTimes takes a block whose error isSkipped accepts for one before instant. That decides nothing: a result
+// stands only if the block before it was read.
+func (a *account) searchBlockTimes(ctx context.Context, instant time.Time, height uint64, timeout time.Duration, isSkipped func(error) bool) (uint64, error) {
+	// skippedError is set while the block before low is unread, and so may itself be the answer.
+	var skippedError error
 	low, high := uint64(0), height+1
 	for low < high {
 		middle := low + (high-low)/2
-		switch block, err := a.readHeader(ctx, middle); {
-		case err != nil && !isPruned(err):
+		switch block, err := a.readSelectedHeader(ctx, timeout, hexutil.EncodeUint64(middle)); {
+		case err != nil && !isSkipped(err):
 			return 0, err
 		case err != nil || block.getTime().Before(instant):
-			low, prunedError = middle+1, err
+			low, skippedError = middle+1, err
 		default:
 			high = middle
 		}
 	}
-	return low, prunedError
+	return low, skippedError
 }

@@ -112,13 +112,12 @@ func (a *account) sumMovements(ctx context.Context, first, last uint64) (movemen
 
 // checkForFeeIncome reports false if the payments of the account alone add up to balance, which proves that it never
 // collected a fee, and saves reading headerCount headers. It reads at most as many pages as those headers take rounds.
+// Those payments may be pruned or out of reach, which costs only that saving.
 func (a *account) checkForFeeIncome(ctx context.Context, anchorBlock uint64, balance *big.Int, headerCount uint64) (bool, error) {
 	net, remainingCount := new(big.Int), (headerCount/maxConcurrentHeaders+1)*pageSize
-	for payment, err := range a.iteratePayments(ctx, 1, anchorBlock) {
-		if isPruned(err) || remainingCount == 0 {
-			return true, nil
-		} else if err != nil {
-			return true, err
+	for payment, err := range a.iteratePayments(ctx, probeTimeout, 1, anchorBlock) {
+		if err != nil || remainingCount == 0 {
+			return true, ctx.Err()
 		}
 		remainingCount--
 		newPaymentMovement(a.address, payment).applyTo(net)

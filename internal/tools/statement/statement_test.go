@@ -36,6 +36,8 @@ type modelChain struct {
 	balances       [][4]int64
 	oldestBlock    uint64
 	staleReadCount int
+	// isProducerDown makes the reads of pruned blocks time out, as a client's retries of -32005 do.
+	isProducerDown bool
 }
 
 func newModelChain() *modelChain {
@@ -68,7 +70,10 @@ func newModelChain() *modelChain {
 }
 
 func (c *modelChain) Call(_ context.Context, result any, method string, params ...any) error {
-	pruned := &client.Error{Code: client.CodeExpired, Message: "pruned"}
+	var pruned error = &client.Error{Code: client.CodeExpired, Message: "pruned"}
+	if c.isProducerDown {
+		pruned = context.DeadlineExceeded
+	}
 	switch method {
 	case "eth_getHeaderByNumber":
 		number, err := hexutil.DecodeUint64(params[0].(string))
@@ -135,6 +140,22 @@ func TestBalancesMatchTheLedgerAcrossAChangeOfTheFee(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestRetainedRangeNeedsNoAnswerAboutPrunedBlocks(t *testing.T) {
+	chain := newModelChain()
+	chain.oldestBlock = 899
+	for _, period := range []Period{{FirstBlock: 900}, {Start: getModelTime(9000), End: getModelTime(12000)}} {
+		var outputs [2]strings.Builder
+		for index := range outputs {
+			chain.isProducerDown = index == 1
+			_, err := Write(t.Context(), chain, modelAddresses[2], period, &outputs[index])
+			require.NoError(t, err)
+		}
+		require.Equal(t, outputs[0].String(), outputs[1].String())
+	}
+	_, err := Write(t.Context(), chain, modelAddresses[2], Period{Start: getModelTime(500)}, io.Discard)
+	require.ErrorIs(t, err, context.DeadlineExceeded, "an unread block must not shorten the range")
 }
 
 func TestImpossibleRangesAreRefused(t *testing.T) {

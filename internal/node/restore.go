@@ -23,7 +23,8 @@ func (s *sealer) restoreArchive(stored *producer.Stored) (*ledger.Ledger, *chain
 	if err != nil {
 		return nil, nil, err
 	}
-	return s.archive.Restore(s.stopping, archive.StoredEntries{Entries: stored.Entries, Final: final})
+	isReplaced := !stored.IsInitialized && (stored.State == nil || s.archive.IsEmpty())
+	return s.archive.Restore(s.stopping, archive.StoredEntries{Entries: stored.Entries, Final: final, IsReplaced: isReplaced})
 }
 
 // confirmChain is archive.Store.ConfirmChain. Meanwhile the cluster port answers only the same question of the

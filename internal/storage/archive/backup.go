@@ -136,7 +136,7 @@ func (s *Store) checkBackfilled(ctx context.Context, stored history.Coverage, he
 // checkPrunedIndexCopied is checkBackfilled for the index of the pruned blocks.
 func (s *Store) checkPrunedIndexCopied(ctx context.Context, height uint64, options BackupOptions) error {
 	last := min(height, s.GetCompleteFloor()-1)
-	known := s.blocks.GetCoverage().Merge(s.index.GetCoverage()).Merge(s.prunedIndex.GetCoverage())
+	known := s.getIndexableCoverage()
 	first, hasGap := known.FindGap(1, last)
 	if !hasGap {
 		return nil

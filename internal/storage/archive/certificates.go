@@ -85,10 +85,11 @@ func (s *Store) FindCertificate(ctx context.Context, slot chain.Slot, hash commo
 	local, err := s.FindLocalCertificates(slot, hash)
 	if !local.IsEmpty() {
 		return *local, nil
-	} else if errors.Is(err, chainview.ErrPruned) || s.options.Remote == nil {
+	} else if s.options.Remote == nil {
 		return *local, archiveapi.MarkUnavailable(err)
 	}
-	return s.options.Remote.FindCertificate(ctx, slot, hash)
+	certificates, remoteErr := s.options.Remote.FindCertificate(ctx, slot, hash)
+	return certificates, s.selectError(err, remoteErr)
 }
 
 // AcceptCertificates queues those of another node's certificates that are new and valid. It reports whether that

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -44,7 +45,7 @@ func (s *Store) exchangeSignatures(ctx context.Context) {
 	if s.options.Signer == nil || s.options.Remote == nil {
 		return
 	}
-	exchange := &finalityExchange{store: s}
+	exchange := &s.exchange
 	var group sync.WaitGroup
 	group.Go(func() { exchange.followHead(ctx) })
 	s.state.RepeatTask(ctx, "finality", func(ctx context.Context) error {
@@ -66,7 +67,7 @@ func (e *finalityExchange) followHead(ctx context.Context) {
 	s := e.store
 	for next := uint64(1); s.queued.WaitUntil(ctx, func() bool { return s.getFinalHeight() >= next }) == nil && ctx.Err() == nil; {
 		blocks := getNewestRange(next, s.getFinalHeight())
-		if isFilled, _ := e.fillRange(ctx, blocks); isFilled {
+		if outcome, _ := e.fillRange(ctx, blocks); outcome == fillComplete {
 			next = blocks.Last + 1
 			continue
 		}
@@ -96,27 +97,56 @@ func (e *finalityExchange) sweep(ctx context.Context) error {
 	return nil
 }
 
-// fillRange stores the missing certificates of those of blocks that the producer holds, and reports whether none is missing now.
-func (e *finalityExchange) fillRange(ctx context.Context, blocks history.Range) (isFilled bool, _ error) {
+// fillOutcome says what a fillRange has left missing.
+type fillOutcome uint8
+
+const (
+	// fillPartial means that a peer which has not answered may have more.
+	fillPartial fillOutcome = iota
+	// fillExhausted means that certificates are missing although every peer has answered.
+	fillExhausted
+	fillComplete
+)
+
+// fillFromAllPeers fails unless the producer then has every certificate of blocks that its peers can complete.
+func (e *finalityExchange) fillFromAllPeers(ctx context.Context, blocks history.Range) error {
+	if e.store.options.Signer == nil {
+		return nil
+	}
+	outcome, err := e.fillRange(ctx, blocks)
+	if outcome == fillPartial && err == nil {
+		return fmt.Errorf("a peer has not sent its finality signatures of blocks %d to %d", blocks.First, blocks.Last)
+	}
+	return err
+}
+
+// fillRange stores the missing certificates of those of blocks that the producer holds.
+func (e *finalityExchange) fillRange(ctx context.Context, blocks history.Range) (fillOutcome, error) {
 	s := e.store
 	if err := e.write(nil); err != nil {
-		return false, err
+		return fillPartial, err
 	}
 	if !slices.ContainsFunc(s.finality.Read(blocks), archiveclient.IsIncomplete) {
-		return true, nil
+		return fillComplete, nil
 	}
 	// A block that the producer lacks is left to a sweep after the backfill.
 	held, _ := s.ReadFinalityCertificates(blocks)
 	missing := slices.DeleteFunc(held, chain.FinalityCertificate.IsComplete)
 	if len(missing) == 0 {
-		return true, nil
+		return fillComplete, nil
 	}
 	answerCount, lookupError := s.options.Remote.CollectSignatures(ctx, missing)
 	if answerCount == 0 {
-		return false, lookupError
+		return fillPartial, lookupError
 	}
-	err := e.write(slices.DeleteFunc(missing, archiveclient.IsIncomplete))
-	return err == nil && lookupError == nil, err
+	switch err := e.write(slices.DeleteFunc(missing, archiveclient.IsIncomplete)); {
+	case err == nil && lookupError == nil:
+		return fillComplete, nil
+	case err == nil && answerCount == s.options.Remote.CountProducers():
+		return fillExhausted, nil
+	default:
+		return fillPartial, err
+	}
 }
 
 // write stores certificates, after it has written those of a failed call again.

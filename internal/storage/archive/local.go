@@ -40,8 +40,8 @@ func (s *Store) checkRetained(first, last uint64) error {
 	if floor := s.getRetentionFloor(); first < floor {
 		return fmt.Errorf("%w: block %d is below %d, the oldest retained block", chainview.ErrPruned, first, floor)
 	}
-	if gap, hasGap := s.blocks.GetCoverage().FindGap(first, last); hasGap && gap.First < s.peerFloor.Load() {
-		return fmt.Errorf("%w: no producer retains block %d", chainview.ErrPruned, gap.First)
+	if gap, hasGap := s.blocks.GetCoverage().FindGap(first, last); hasGap && gap.First < s.getGapFloor() {
+		return fmt.Errorf("%w: block %d is no longer retained", chainview.ErrPruned, gap.First)
 	}
 	return nil
 }
@@ -49,7 +49,7 @@ func (s *Store) checkRetained(first, last uint64) error {
 // checkIndexed returns an error unless coverage has the retained blocks from first to last.
 func (s *Store) checkIndexed(coverage history.Coverage, first, last uint64) error {
 	first = max(first, s.getRetentionFloor())
-	retained := append(slices.Clone(s.blocks.GetCoverage()), history.Range{First: s.peerFloor.Load(), Last: last})
+	retained := append(slices.Clone(s.blocks.GetCoverage()), history.Range{First: s.getGapFloor(), Last: last})
 	for _, blocks := range retained {
 		if gap, hasGap := coverage.FindGap(max(first, blocks.First), min(last, blocks.Last)); hasGap {
 			return fmt.Errorf("%w: blocks %d to %d are not indexed", chainview.ErrUnavailable, gap.First, gap.Last)
@@ -111,11 +111,19 @@ func (s *Store) FindLocalBlock(hash common.Hash, through uint64) (*archiveapi.Bl
 			return &archiveapi.BlockNumber{Number: slot.Block}, nil
 		}
 	}
-	err = s.checkIndexed(coverage, 1, through)
-	if gap, hasGap := totalCoverage.FindGap(1, through); err == nil && hasGap {
-		err = fmt.Errorf("%w: no retained block has that hash, and blocks %d to %d were pruned with their index", chainview.ErrPruned, gap.First, gap.Last)
+	return nil, s.checkAbsence(coverage, totalCoverage, through, chainview.ErrPruned, "")
+}
+
+// checkAbsence returns nil if a hash that the indexes lack is in no block up to through. coverage is that of the main index, and
+// totalCoverage that of both. If pruned blocks have no index, the error wraps prunedError and ends with advice.
+func (s *Store) checkAbsence(coverage, totalCoverage history.Coverage, through uint64, prunedError error, advice string) error {
+	gap, hasGap := totalCoverage.FindGap(1, through)
+	if err := s.checkIndexed(coverage, 1, through); err != nil || !hasGap {
+		return err
+	} else if s.blocks.GetCoverage().Covers(gap.First, gap.Last) {
+		return fmt.Errorf("%w: blocks %d to %d are not indexed yet", chainview.ErrUnavailable, gap.First, gap.Last)
 	}
-	return nil, err
+	return fmt.Errorf("%w: no retained block holds it, and blocks %d to %d were pruned with their index%s", prunedError, gap.First, gap.Last, advice)
 }
 
 // FindLocalPayment returns nil only if no block up to through, retained or pruned, holds the payment.
@@ -134,14 +142,7 @@ func (s *Store) FindLocalPayment(hash common.Hash, through uint64) (*archiveapi.
 		}
 	}
 	if err == nil {
-		err = s.checkIndexed(coverage, 1, through)
-	}
-	if gap, hasGap := totalCoverage.FindGap(1, through); err == nil && hasGap {
-		if s.blocks.GetCoverage().Covers(gap.First, gap.Last) {
-			return nil, fmt.Errorf("%w: blocks %d to %d are not indexed yet", chainview.ErrUnavailable, gap.First, gap.Last)
-		}
-		return nil, fmt.Errorf("%w: no retained block holds it, and blocks %d to %d were pruned with their index; do not pay again without other evidence",
-			chainview.ErrPaymentMaybePruned, gap.First, gap.Last)
+		err = s.checkAbsence(coverage, totalCoverage, through, chainview.ErrPaymentMaybePruned, "; do not pay again without other evidence")
 	}
 	return nil, err
 }
@@ -222,7 +223,8 @@ func (s *Store) ExportIndex(body io.Writer, blocks history.Range) error {
 	if errors.Is(err, history.ErrMissing) {
 		err = s.index.Export(body, blocks)
 	}
-	if errors.Is(err, history.ErrMissing) {
+	// The index of a stored block will be rebuilt, so it is not lost.
+	if errors.Is(err, history.ErrMissing) && len(s.blocks.GetCoverage().Intersect(history.Coverage{blocks})) == 0 {
 		// Unlike other errors, this one does not make the client suspect the producer.
 		return fmt.Errorf("%w: %w", chainview.ErrPruned, err)
 	}

@@ -57,7 +57,7 @@ func (s *Store) backfill(ctx context.Context) error {
 		return nil
 	}
 	var failures error
-	for next := s.GetCompleteFloor(); ctx.Err() == nil; {
+	for next := s.getBackfillFloor(); ctx.Err() == nil; {
 		gap, hasGap := s.blocks.GetCoverage().FindGap(next, s.state.Height.Load())
 		if !hasGap {
 			break

@@ -13,11 +13,18 @@ import (
 
 // FindPageStart implements Reader.
 func (s *Store) FindPageStart(ctx context.Context, address common.Address, end chain.Slot, limit int) (*chain.Slot, error) {
-	return answerQuery(ctx, s, archiveapi.GetLastBlock(end),
+	start, err := answerQuery(ctx, s, archiveapi.GetLastBlock(end),
 		func() (*chain.Slot, error) { return s.FindLocalPageStart(address, end, limit) },
 		func(remote *archiveclient.Client) (*chain.Slot, error) {
 			return remote.FindPageStart(ctx, address, end, limit)
 		})
+	if err == nil && *start == end && s.isPeerRetentionLonger.Load() {
+		// The peer may have earlier payments. Without its answer, the read of the page fails.
+		if earlier, err := s.options.Remote.FindPageStart(ctx, address, end, limit); err == nil {
+			return earlier, nil
+		}
+	}
+	return start, err
 }
 
 // FindLocalPageStart implements archiveserver.Store.

@@ -85,18 +85,28 @@ func (s *Store) checkNoPrunedPayment(address common.Address, from chain.Slot, la
 	return fmt.Errorf("%w: %s; pass a fromBlock of at least %d for the later ones", chainview.ErrPruned, reason, floor)
 }
 
+// getIndexableCoverage returns the blocks that are indexed, or can be from the local disk.
+func (s *Store) getIndexableCoverage() history.Coverage {
+	// The retention moves a block through these three in this order, so none is missed.
+	return s.blocks.GetCoverage().Merge(s.index.GetCoverage()).Merge(s.prunedIndex.GetCoverage())
+}
+
 // copyPrunedIndex downloads the index of the blocks that can be neither read nor fetched.
 // A gap that no peer can fill does not hold up the later ones.
 func (s *Store) copyPrunedIndex(ctx context.Context) (failures error) {
+	var lost history.Coverage
+	defer func() { s.lostIndex.Store(&lost) }()
 	for next := uint64(1); s.options.Remote != nil && ctx.Err() == nil; {
-		known := s.blocks.GetCoverage().Merge(s.index.GetCoverage()).Merge(s.prunedIndex.GetCoverage())
-		gap, hasGap := known.FindGap(next, s.GetCompleteFloor()-1)
+		gap, hasGap := s.getIndexableCoverage().FindGap(next, s.GetCompleteFloor()-1)
 		if !hasGap {
 			break
 		}
 		err := s.options.Remote.ReadIndex(ctx, gap, func(answer io.Reader) error {
 			return s.prunedIndex.Import(ctx, answer, gap)
 		})
+		if errors.Is(err, chainview.ErrPruned) {
+			lost = append(lost, gap)
+		}
 		if err != nil {
 			next, failures = gap.Last+1, errors.Join(failures, fmt.Errorf("copy the index of blocks %d to %d: %w", gap.First, gap.Last, err))
 		}

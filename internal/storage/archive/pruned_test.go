@@ -105,6 +105,8 @@ func TestLostPrunedIndexGivesNoAbsenceUntilItIsCopied(t *testing.T) {
 		require.ErrorIs(t, err, chainview.ErrPruned)
 		_, err = reader.ListPayments(t.Context(), common.Address{1}, chain.Slot{}, 30, 1)
 		require.ErrorIs(t, err, chainview.ErrPruned)
+		_, _, err = reader.FindBlock(t.Context(), final.Blocks[1].SealEntry().Seal().BlockHash, 30)
+		require.ErrorIs(t, err, chainview.ErrPruned)
 		location, err := reader.FindPayment(t.Context(), getFirstPayment(final, 26).Hash, 30)
 		require.NoError(t, err)
 		require.NotNil(t, location)

@@ -14,23 +14,29 @@ import (
 
 var _ archiveapi.Reader = (*Store)(nil)
 
-// answerQuery returns the local answer, after a short wait for height, or else that of the peers.
+// answerQuery returns the local answer, after a short wait for height, or else that of the peers. They may
+// retain what this producer has pruned, or have a part of the pruned index that it lacks.
 func answerQuery[Result any](ctx context.Context, s *Store, height uint64, local func() (Result, error), remote func(*archiveclient.Client) (Result, error)) (Result, error) {
 	result, err := local()
 	if err != nil && !errors.Is(err, chainview.ErrPruned) {
 		s.WaitForStoredHeight(ctx, height)
 		result, err = local()
 	}
-	// A peer may have the part of the pruned index that this producer lacks.
-	isUncertain := errors.Is(err, chainview.ErrPaymentMaybePruned)
-	if err == nil || errors.Is(err, chainview.ErrPruned) && !isUncertain || s.options.Remote == nil {
+	if err == nil || s.options.Remote == nil {
 		return result, archiveapi.MarkUnavailable(err)
 	}
 	result, remoteErr := remote(s.options.Remote)
-	if isUncertain && errors.Is(remoteErr, chainview.ErrUnavailable) {
-		return result, err
+	return result, s.selectError(err, remoteErr)
+}
+
+// selectError returns the outcome of a query that failed locally with localErr, and that the peers ended with remoteErr.
+// What is pruned here counts as pruned although a peer does not answer, unless a peer is known to retain more.
+func (s *Store) selectError(localErr, remoteErr error) error {
+	isLocalMoreExact := errors.Is(localErr, chainview.ErrPaymentPruned) && errors.Is(remoteErr, chainview.ErrPruned)
+	if isLocalMoreExact || errors.Is(localErr, chainview.ErrPruned) && errors.Is(remoteErr, chainview.ErrUnavailable) && !s.isPeerRetentionLonger.Load() {
+		return localErr
 	}
-	return result, remoteErr
+	return remoteErr
 }
 
 // GetBlock implements Reader.

@@ -89,6 +89,8 @@ type StoredEntries struct {
 	Entries []*chain.Entry
 	// Final is the newest seal that the producer knew to be final, or zero.
 	Final chain.Position
+	// IsReplaced is set on a disk that is empty or restored, unless it is the first of a new chain.
+	IsReplaced bool
 }
 
 // findFinalSeal returns the entry at Final, or nil.

@@ -1,8 +1,11 @@
 package archive
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -12,6 +15,7 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/base/diskio"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/storage/archive/archiveapi"
+	"github.com/zamora-pay/zanzibar/internal/storage/history"
 )
 
 const (
@@ -21,9 +25,11 @@ const (
 	maxComparedBlocks = 256
 )
 
+var errNoComparison = errors.New("the certificates are not compared with the peers")
+
 // GetInventory implements archiveserver.Store.
 func (s *Store) GetInventory() *archiveapi.Inventory {
-	return &archiveapi.Inventory{RetentionFloor: s.getRetentionFloor(), Blocks: s.blocks.GetCoverage()}
+	return &archiveapi.Inventory{RetentionFloor: s.getRetentionFloor(), Blocks: s.blocks.GetCoverage(), RetentionBlocks: s.options.RetentionBlocks}
 }
 
 // measureReplication counts the blocks with too few copies, once a period. A silent peer has no copy.
@@ -32,10 +38,18 @@ func (s *Store) measureReplication(ctx context.Context) error {
 	if err := ctxtime.Sleep(ctx, s.options.inventoryPeriod); err != nil || s.options.Remote == nil {
 		return err
 	}
-	answers, _ := s.options.Remote.ListInventories(ctx)
+	answers, err := s.options.Remote.ListInventories(ctx)
 	answers = slices.DeleteFunc(answers, func(answer *archiveapi.Inventory) bool { return answer == nil })
-	s.scrubber.RecordInventories(append(answers, s.GetInventory()), s.GetCompleteFloor(), height)
+	s.scrubber.RecordInventories(append(answers, s.GetInventory()), s.getBackfillFloor(), height)
+	if isLonger := slices.ContainsFunc(answers, s.hasLongerRetention); isLonger || err == nil {
+		s.isPeerRetentionLonger.Store(isLonger)
+	}
 	return nil
+}
+
+func (s *Store) hasLongerRetention(peer *archiveapi.Inventory) bool {
+	own := s.options.RetentionBlocks
+	return own != 0 && (peer.RetentionBlocks == 0 || peer.RetentionBlocks > own)
 }
 
 // CountCertificates implements archiveserver.Store.
@@ -59,37 +73,53 @@ func (s *Store) copyBetterCertificates(ctx context.Context, pace diskio.Pacer) e
 		return nil
 	}
 	for first, height := s.GetCompleteFloor(), s.state.Height.Load(); first <= height; first += maxComparedBlocks {
-		start, last := time.Now(), min(height, first+maxComparedBlocks-1)
-		own, err := s.CountCertificates(first, last)
-		if err != nil {
-			return err
-		}
-		answers, _ := s.options.Remote.ListCertificateCounts(ctx, first, last)
-		if len(answers) == 0 {
+		if err := s.copyCertificateRange(ctx, history.Range{First: first, Last: min(height, first+maxComparedBlocks-1)}, pace, false); errors.Is(err, errNoComparison) {
 			break
-		}
-		var copied []chain.BlockCertificates
-		for offset, held := range *own {
-			var best archiveapi.CertificateCount
-			for _, answer := range answers {
-				if answer != nil && offset < len(*answer) {
-					best.AttachedPaymentCount = max(best.AttachedPaymentCount, (*answer)[offset].AttachedPaymentCount)
-					best.DetachedCount = max(best.DetachedCount, (*answer)[offset].DetachedCount)
-				}
-			}
-			if best.AttachedPaymentCount > held.AttachedPaymentCount || best.DetachedCount > held.DetachedCount {
-				slot := chain.Slot{Block: first + uint64(offset), Index: max(1, best.AttachedPaymentCount) - 1}
-				// The next scrub asks again for what a peer fails to send.
-				certificates, _ := s.options.Remote.FetchCertificates(ctx, slot, common.Hash{})
-				copied = append(copied, certificates)
-			}
-		}
-		if err := s.writeCertificates(ctx, slices.DeleteFunc(copied, chain.BlockCertificates.IsEmpty)); err != nil {
-			return err
-		}
-		if err := pace(ctx, 0, time.Since(start)); err != nil {
+		} else if err != nil {
 			return err
 		}
 	}
 	return ctx.Err()
+}
+
+// copyCertificateRange is copyBetterCertificates for at most maxComparedBlocks blocks. If needsAllPeers is set,
+// it fails unless the producer then has all that any peer has. Otherwise the next scrub asks again.
+func (s *Store) copyCertificateRange(ctx context.Context, blocks history.Range, pace diskio.Pacer, needsAllPeers bool) error {
+	start := time.Now()
+	own, err := s.CountCertificates(blocks.First, blocks.Last)
+	if err != nil {
+		return err
+	}
+	answers, err := s.options.Remote.ListCertificateCounts(ctx, blocks, needsAllPeers)
+	if len(answers) == 0 || err != nil && needsAllPeers {
+		return fmt.Errorf("%w: %w", errNoComparison, err)
+	}
+	var copied []chain.BlockCertificates
+	var failure error
+	for offset, held := range *own {
+		var best archiveapi.CertificateCount
+		for _, answer := range answers {
+			if answer != nil && offset < len(*answer) {
+				best.AttachedPaymentCount = max(best.AttachedPaymentCount, (*answer)[offset].AttachedPaymentCount)
+				best.DetachedCount = max(best.DetachedCount, (*answer)[offset].DetachedCount)
+			}
+		}
+		if best.AttachedPaymentCount <= held.AttachedPaymentCount && best.DetachedCount <= held.DetachedCount {
+			continue
+		}
+		// The request ends with the first answer that certifies the slot. None does for an index past the block.
+		slot := chain.Slot{Block: blocks.First + uint64(offset), Index: max(1, best.AttachedPaymentCount) - 1}
+		if best.DetachedCount > 0 {
+			slot.Index = math.MaxUint32
+		}
+		certificates, err := s.options.Remote.FetchCertificates(ctx, slot, common.Hash{})
+		if needsAllPeers && err != nil && certificates.Select(slot.Index, common.Hash{}).IsEmpty() {
+			failure = fmt.Errorf("copy the certificates of block %d: %w", slot.Block, err)
+		}
+		copied = append(copied, certificates)
+	}
+	if err := s.writeCertificates(ctx, slices.DeleteFunc(copied, chain.BlockCertificates.IsEmpty)); err != nil {
+		return err
+	}
+	return cmp.Or(failure, pace(ctx, 0, time.Since(start)))
 }

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/zamora-pay/zanzibar/internal/base/broadcast"
+	"github.com/zamora-pay/zanzibar/internal/base/diskio"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/linkauth"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
@@ -78,6 +79,14 @@ type Store struct {
 
 	// peerFloor is the block below which a gap is permanent, because every peer has pruned it.
 	peerFloor atomic.Uint64
+	// deletedFloor is the result of findDeletedFloor at the start.
+	deletedFloor uint64
+	// lostIndex holds the pruned blocks whose index every peer lacked at the last attempt to copy it.
+	lostIndex atomic.Pointer[history.Coverage]
+	// isPeerRetentionLonger is set if a peer retained more blocks than this producer when it last answered.
+	isPeerRetentionLonger atomic.Bool
+	proofCopy             proofCopy
+	exchange              finalityExchange
 	// copiedVoids holds the void marks that peers supplied for blocks that were not indexed.
 	copiedVoids atomic.Pointer[history.VoidSet]
 	// queued is notified when mu changes.
@@ -106,6 +115,8 @@ func Open(options Options) (*Store, error) {
 	store := &Store{options: options, genesisSeal: options.Genesis.BuildSeal()}
 	store.mu.certificates = map[uint64]chain.BlockCertificates{}
 	store.queueSummary.Store(new(queueSummary))
+	store.lostIndex.Store(new(history.Coverage))
+	store.exchange.store = store
 	verifier, err := archiveclient.SelectVerifier(options.Verifier, options.Genesis)
 	if err != nil {
 		return nil, err
@@ -118,6 +129,7 @@ func Open(options Options) (*Store, error) {
 		return nil, fmt.Errorf("open archive %s: %w", options.Directory, err)
 	}
 	store.scrubber = scrub.Open(store.getPath(scrubProgressName))
+	store.deletedFloor = store.findDeletedFloor()
 	store.loadCopiedVoids()
 	store.newestFinal.Store(new(store.findNewestStored()))
 	return store, nil
@@ -149,6 +161,7 @@ func (s *Store) openFiles(options Options, verifier *chain.Verifier) (err error)
 // Restore is statefiles.Files.Restore. It also queues the final blocks up to its result that only stored holds.
 // It fails with ErrOtherChain if both peers promptly contradict the newest local final block.
 func (s *Store) Restore(ctx context.Context, stored StoredEntries) (*ledger.Ledger, *chain.Entry, error) {
+	s.beginProofCopy(stored.IsReplaced)
 	if seal := stored.findFinalSeal(); seal != nil {
 		s.recordFinal(seal)
 	}
@@ -179,25 +192,6 @@ func (s *Store) getPath(name string) string { return filepath.Join(s.options.Dir
 // Close releases the files. Call it after Run has returned.
 func (s *Store) Close() error { return errors.Join(s.index.Close(), s.prunedIndex.Close()) }
 
-// CountMissingBlocks returns the number of retained blocks that are not stored, and that the backfill
-// has yet to download. It does not block.
-func (s *Store) CountMissingBlocks() uint64 {
-	// A block enters the coverage before height reaches it, so height is read first.
-	height := s.state.Height.Load()
-	return s.blocks.GetCoverage().CountMissing(s.GetCompleteFloor(), height)
-}
-
-// GetCompleteFloor returns the block from which on every block is stored, or can be fetched.
-func (s *Store) GetCompleteFloor() uint64 { return max(s.getRetentionFloor(), s.peerFloor.Load()) }
-
-// getRetentionFloor returns the oldest block after the genesis that may be served.
-func (s *Store) getRetentionFloor() uint64 {
-	if height, retention := s.state.Height.Load(), s.options.RetentionBlocks; retention != 0 && height > retention {
-		return height - retention + 1
-	}
-	return 1
-}
-
 // Run writes blocks, certificates and snapshots, applies the retention, scrubs and fills gaps. It returns
 // nil once ctx has ended and the queued blocks are written, or the first I/O error of the writer.
 func (s *Store) Run(ctx context.Context, source archiveapi.SnapshotSource) error {
@@ -222,6 +216,7 @@ func (s *Store) Run(ctx context.Context, source archiveapi.SnapshotSource) error
 		"reindex":      s.reindex,
 		"backfill":     s.backfill,
 		"pruned index": s.copyPrunedIndex,
+		"proofs":       s.copyProofs,
 		"scrub":        func(ctx context.Context) error { return s.scrubAfterPause(ctx, source) },
 		"rewrite":      s.rewriteBlockFiles,
 		"replication":  s.measureReplication,
@@ -249,6 +244,9 @@ func (s *Store) writeQueue(ctx context.Context, flushRequests chan<- struct{}) e
 		certificates := slices.Collect(maps.Values(s.mu.certificates))
 		s.mu.Unlock()
 
+		if err := diskio.RetryWhileFull(ctx, s.options.Logger, s.createDirectories); err != nil {
+			return err
+		}
 		if err := s.writeCertificates(ctx, certificates); err != nil {
 			return err
 		}
@@ -270,6 +268,14 @@ func (s *Store) writeQueue(ctx context.Context, flushRequests chan<- struct{}) e
 		case <-ctx.Done():
 		}
 	}
+}
+
+// createDirectories creates again those that were deleted while the producer runs. The scrub repairs their contents.
+func (s *Store) createDirectories() (err error) {
+	for _, name := range []string{datadir.BlocksName, datadir.CertificatesName, datadir.FinalityName, datadir.IndexName, datadir.PrunedIndexName, datadir.SnapshotsName} {
+		err = cmp.Or(err, diskio.CreateDirectory(s.getPath(name)))
+	}
+	return err
 }
 
 // writeBlocks stores blocks, which are the front of the queue, and removes them from it.

@@ -150,6 +150,8 @@ func ParsePrunedError(message string) error {
 type Inventory struct {
 	RetentionFloor uint64
 	Blocks         history.Coverage
+	// RetentionBlocks is the producer's setting, or 0 if it keeps all blocks.
+	RetentionBlocks uint64
 }
 
 // CertificateCount summarizes the certificates of one block.

@@ -2,6 +2,7 @@ package archiveclient
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -84,7 +85,7 @@ func (c *Client) CompleteCertificate(ctx context.Context, partial chain.Finality
 }
 
 // CollectSignatures asks every producer at once, and merges the answers into certificates until all are complete.
-// certificates is not empty, is in ascending order, and spans at most MaxFinalityBlocks.
+// certificates is not empty, is in ascending order, and spans at most MaxFinalityBlocks. answerCount includes the producers that have pruned them.
 func (c *Client) CollectSignatures(ctx context.Context, certificates []chain.FinalityCertificate) (answerCount int, _ error) {
 	verifier, err := c.finality.getVerifier()
 	if err != nil {
@@ -115,7 +116,9 @@ func (c *Client) CollectSignatures(ctx context.Context, certificates []chain.Fin
 				chainview.ErrUnavailable, chain.FinalityQuorum, blocks.Last, finalityLookupTimeout)
 		}
 		if result.err != nil {
-			failed.add(result.source, result.err)
+			if failed.add(result.source, result.err); errors.Is(result.err, chainview.ErrPruned) {
+				answerCount++
+			}
 			continue
 		}
 		answerCount++

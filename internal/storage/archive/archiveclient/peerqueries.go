@@ -27,9 +27,10 @@ func (c *Client) ListInventories(ctx context.Context) ([]*archiveapi.Inventory, 
 	return askAll(ctx, c, archiveapi.InventoryMethod, &archiveapi.Query{}, func(*archiveapi.Inventory) bool { return false })
 }
 
-// ListCertificateCounts returns the counts for the blocks first to last, of each producer that answers promptly. An element may be nil.
-func (c *Client) ListCertificateCounts(ctx context.Context, first, last uint64) ([]*[]archiveapi.CertificateCount, error) {
-	return askAll(ctx, c, archiveapi.CertificateCountsMethod, &archiveapi.Query{From: chain.Slot{Block: first}, Height: last}, func(*[]archiveapi.CertificateCount) bool { return true })
+// ListCertificateCounts returns the counts for blocks, of each producer that answers promptly, or at all if waitsForAll is set. An element may be nil.
+func (c *Client) ListCertificateCounts(ctx context.Context, blocks history.Range, waitsForAll bool) ([]*[]archiveapi.CertificateCount, error) {
+	return askAll(ctx, c, archiveapi.CertificateCountsMethod, &archiveapi.Query{From: chain.Slot{Block: blocks.First}, Height: blocks.Last},
+		func(*[]archiveapi.CertificateCount) bool { return !waitsForAll })
 }
 
 // CompareBlock asks one endpoint whether block is on its final chain.

@@ -1,0 +1,98 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"sync/atomic"
+
+	"github.com/zamora-pay/zanzibar/internal/base/diskio"
+	"github.com/zamora-pay/zanzibar/internal/storage/archive/archiveapi"
+	"github.com/zamora-pay/zanzibar/internal/storage/history"
+)
+
+const (
+	// incompleteName is an empty file that exists until a replaced disk has the proofs of the blocks before its replacement.
+	incompleteName = "incomplete"
+	// maxCaughtUpLagBlocks is the lag behind a peer's archive at which a producer receives new certificates by itself.
+	maxCaughtUpLagBlocks = 2
+	maxProofCopyBlocks   = min(maxComparedBlocks, archiveapi.MaxFinalityBlocks)
+)
+
+// proofCopy is the progress of a replaced disk in copying the certificates and finality signatures of its peers. A missing
+// certificate looks like a block without one, so only a comparison with every peer shows that the copy is complete.
+type proofCopy struct {
+	isPending atomic.Bool
+	// copiedHeight is the block up to which that comparison has succeeded since the start.
+	copiedHeight atomic.Uint64
+}
+
+// beginProofCopy marks a replaced disk, or resumes the copy of one that was marked by an earlier start.
+func (s *Store) beginProofCopy(isReplaced bool) {
+	if isReplaced {
+		if err := diskio.WriteFile(s.getPath(incompleteName), func(io.Writer) error { return nil }); err != nil {
+			s.options.Logger.Error("the history is not marked as incomplete; a restart will forget that it is", "error", err)
+		}
+	}
+	_, err := os.Stat(s.getPath(incompleteName))
+	s.proofCopy.isPending.Store(s.options.Remote != nil && (isReplaced || err == nil))
+}
+
+// CountMissingBlocks returns the number of blocks of which the producer has yet to copy something from its peers: a retained
+// block, its certificates or finality signatures, or the index of a pruned one. At 0, another disk may be replaced. It does not block.
+func (s *Store) CountMissingBlocks() uint64 {
+	// A block enters the coverage before height reaches it, so height is read first.
+	height, floor := s.state.Height.Load(), s.getBackfillFloor()
+	retainedCount := s.blocks.GetCoverage().CountMissing(floor, height)
+	if s.proofCopy.isPending.Load() {
+		retainedCount = max(retainedCount, 1, height-min(height, max(floor-1, s.proofCopy.copiedHeight.Load())))
+	}
+	return retainedCount + s.getIndexableCoverage().Merge(*s.lostIndex.Load()).CountMissing(1, floor-1)
+}
+
+// copyProofs is the task that ends a pending proofCopy. It begins once the backfill has ended.
+func (s *Store) copyProofs(ctx context.Context) error {
+	progress, height := &s.proofCopy, s.state.Height.Load()
+	if !progress.isPending.Load() || !s.blocks.GetCoverage().Covers(s.getBackfillFloor(), height) {
+		return nil
+	}
+	statuses, err := s.options.Remote.ListStatuses(ctx)
+	if err != nil {
+		return err
+	}
+	target := height
+	for _, peer := range statuses {
+		if peer != nil {
+			target = max(target, peer.Height)
+		}
+	}
+	if err := s.state.Progress.WaitUntil(ctx, func() bool { return s.state.Height.Load() >= target }); err != nil {
+		return err
+	}
+	if err := s.copyProofsThrough(ctx, target); err != nil || target > height+maxCaughtUpLagBlocks {
+		return err
+	}
+	if err := os.Remove(s.getPath(incompleteName)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	progress.isPending.Store(false)
+	s.options.Logger.Info("copied the certificates and finality signatures of the peers", "block", target)
+	return nil
+}
+
+func (s *Store) copyProofsThrough(ctx context.Context, target uint64) error {
+	progress, pace := &s.proofCopy, diskio.NewPacer(backfillBytesPerSecond, sweepDutyCycle)
+	for {
+		first := max(progress.copiedHeight.Load()+1, s.getBackfillFloor())
+		if first > target {
+			return nil
+		}
+		blocks := history.Range{First: first, Last: min(target, first+maxProofCopyBlocks-1)}
+		if err := errors.Join(s.copyCertificateRange(ctx, blocks, pace, true), s.exchange.fillFromAllPeers(ctx, blocks)); err != nil {
+			return err
+		}
+		progress.copiedHeight.Store(blocks.Last)
+	}
+}

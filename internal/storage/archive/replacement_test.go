@@ -1,0 +1,82 @@
+package archive
+
+import (
+	"os"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/zamora-pay/zanzibar/internal/storage/archive/archiveapi"
+	"github.com/zamora-pay/zanzibar/internal/storage/archive/archiveclient"
+	"github.com/zamora-pay/zanzibar/internal/storage/datadir"
+	"github.com/zamora-pay/zanzibar/internal/storage/history"
+	"github.com/zamora-pay/zanzibar/internal/testing/archivetest"
+)
+
+func (p *testProducer) waitForHistory() {
+	archivetest.WaitUntil(p.t, func() bool { return p.CountMissingBlocks() == 0 })
+}
+
+func TestHistoryIsIncompleteUntilEveryPartIsCopied(t *testing.T) {
+	t.Parallel()
+	final := archivetest.NewChain(t, 30)
+	peer := startSigner(t, final, 1, Options{RetentionBlocks: 10}).advance(30)
+	// The other peer retains none of the certificates, and answers all but the requests for the index.
+	other := startFilter(t, startProducer(t, final, Options{RetentionBlocks: 1}).advance(30), func(method string) bool { return method != archiveapi.IndexMethod })
+	for _, withheld := range []string{archiveapi.IndexMethod, archiveapi.CertificatesMethod, archiveapi.CertificateCountsMethod, archiveapi.FinalityMethod} {
+		t.Run(withheld, func(t *testing.T) {
+			t.Parallel()
+			var isReleased atomic.Bool
+			filtered := startFilter(t, peer, func(method string) bool { return method != withheld || isReleased.Load() })
+			options := Options{Directory: t.TempDir(), RetentionBlocks: 10, Remote: newClient(final, filtered, other), Signer: final.Network.Producers[0]}
+			var producer *testProducer
+			// The second start must remember that the disk was replaced.
+			for _, isReplaced := range []bool{true, false} {
+				producer = restoreProducer(t, final, options, StoredEntries{IsReplaced: isReplaced}).run()
+				archivetest.WaitUntil(t, func() bool { return producer.blocks.GetCoverage().Covers(21, 30) })
+				require.Never(t, func() bool { return producer.CountMissingBlocks() == 0 }, 500*time.Millisecond, 5*time.Millisecond)
+				if isReplaced {
+					producer.stop()
+				}
+			}
+			isReleased.Store(true)
+			producer.waitForHistory()
+			producer = producer.restart(nil)
+			producer.waitUntilComplete()
+			require.NoFileExists(t, producer.getPath(incompleteName))
+			require.False(t, slices.ContainsFunc(producer.finality.Read(history.Range{First: 21, Last: 30}), archiveclient.IsIncomplete))
+			final.CheckReader(t, producer, 21, 30)
+			checkPrunedAnswers(t, final, producer, 21, 30)
+		})
+	}
+}
+
+func TestIndexThatNoProducerHasIsNotAwaited(t *testing.T) {
+	t.Parallel()
+	final := archivetest.NewChain(t, 30)
+	peer := startPrunedProducer(t, final)
+	peer.stop()
+	require.NoError(t, os.RemoveAll(peer.getPath(datadir.PrunedIndexName)))
+	options := Options{RetentionBlocks: 5, Remote: newClient(final, peer.restart(nil).endpoint)}
+	restoreProducer(t, final, options, StoredEntries{IsReplaced: true}).run().waitForHistory()
+}
+
+func TestDeletedDirectoriesAreCreatedAgain(t *testing.T) {
+	t.Parallel()
+	final := archivetest.NewChain(t, 30)
+	peer := startSigner(t, final, 1, Options{}).advance(30)
+	for _, name := range []string{datadir.BlocksName, datadir.CertificatesName, datadir.FinalityName, datadir.IndexName, datadir.PrunedIndexName, datadir.SnapshotsName} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			producer := startSigner(t, final, 0, Options{Remote: newClient(final, peer.endpoint), scrubPause: time.Millisecond}).advance(20).takeSnapshot()
+			producer.waitForFinalityCertificates(20)
+			require.NoError(t, os.Rename(producer.getPath(name), t.TempDir()+"/deleted"))
+			archivetest.WaitUntil(t, func() bool { _, err := os.Stat(producer.getPath(name)); return err == nil })
+			producer.advance(30).takeSnapshot().waitForFinalityCertificates(30)
+			final.CheckReader(t, producer, 0, 30)
+		})
+	}
+}

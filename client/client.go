@@ -58,9 +58,12 @@ type Client struct {
 
 type gateway struct {
 	// url is endpoint without its password.
-	url      string
-	endpoint *url.URL
-	rpc      *rpc.Client
+	url        string
+	endpoint   *url.URL
+	rpc        *rpc.Client
+	httpClient *http.Client
+	// maxBatchCalls is halved each time that the gateway refuses a request as too large.
+	maxBatchCalls atomic.Int64
 	// timeoutTime is when a request to the gateway last timed out, or nil.
 	timeoutTime atomic.Pointer[time.Time]
 }
@@ -82,6 +85,8 @@ func New(gatewayURLs []string, options Options) (*Client, error) {
 	if options.HTTPClient == nil {
 		options.HTTPClient = &http.Client{Transport: &http.Transport{
 			Proxy: http.ProxyFromEnvironment, MaxIdleConnsPerHost: maxIdleConnections, IdleConnTimeout: 20 * time.Second,
+			// A timeout ends only one stream of HTTP/2, so without pings every retry would use the same dead connection.
+			HTTP2: &http.HTTP2Config{SendPingTimeout: options.AttemptTimeout / 2, PingTimeout: options.AttemptTimeout},
 		}}
 	}
 	client := &Client{options: options, outcomes: newOutcomeCache(maxCachedOutcomes)}
@@ -107,7 +112,8 @@ func newGateway(gatewayURL string, httpClient *http.Client) (*gateway, error) {
 	}
 	parsed.Path = strings.TrimSuffix(parsed.Path, "/")
 	parsed.Scheme = "http" + suffix
-	result := &gateway{url: parsed.Redacted(), endpoint: parsed}
+	result := &gateway{url: parsed.Redacted(), endpoint: parsed, httpClient: httpClient}
+	result.maxBatchCalls.Store(maxRequestPayments)
 	result.rpc, err = rpc.DialOptions(context.Background(), parsed.String(), rpc.WithHTTPClient(httpClient))
 	return result, err
 }
@@ -123,11 +129,25 @@ func (c *Client) selectGateway() (current *gateway, failOver func(reason error))
 	return current, func(reason error) {
 		if netError, isNetError := errors.AsType[net.Error](reason); isNetError && netError.Timeout() {
 			current.timeoutTime.Store(new(time.Now()))
+			// What has silenced one connection, such as a NAT that lost its table, has usually silenced the idle ones too.
+			c.options.HTTPClient.CloseIdleConnections()
 		}
 		if c.failoverCount.CompareAndSwap(count, c.findNextGateway(count)) && c.options.OnFailover != nil {
 			c.options.OnFailover(current.url, reason)
 		}
 	}
+}
+
+// leaveGateway abandons the current gateway, whose answer was of no use.
+func (c *Client) leaveGateway(reason error) {
+	_, failOver := c.selectGateway()
+	failOver(reason)
+}
+
+// getMaxBatchCalls returns the number of calls that the current gateway is expected to take in one request.
+func (c *Client) getMaxBatchCalls() int {
+	current, _ := c.selectGateway()
+	return int(current.maxBatchCalls.Load())
 }
 
 // findNextGateway returns the failover count of the first other gateway without a penalty, or else of the next one.
@@ -157,7 +177,7 @@ func (c *Client) retry(ctx context.Context, method string, attempt func(context.
 		attemptContext, cancel := context.WithTimeout(ctx, c.options.AttemptTimeout)
 		err := attempt(attemptContext, current)
 		cancel()
-		if err == nil || isDefinite(err) {
+		if err == nil || isDefinite(err) || errors.Is(err, ErrChainReplaced) {
 			return err
 		}
 		if ctx.Err() == nil {
@@ -168,6 +188,14 @@ func (c *Client) retry(ctx context.Context, method string, attempt func(context.
 			return fmt.Errorf("%s: %w", method, describeCancellation(ctx, lastError))
 		}
 	}
+}
+
+// waitAfterMissingAnswer leaves a gateway that answered without what it should have had, and sleeps before the next attempt.
+func (c *Client) waitAfterMissingAnswer(ctx context.Context, failureCount int, reason error) error {
+	if c.leaveGateway(reason); ctxtime.Sleep(ctx, computeRetryDelay(failureCount)) != nil {
+		return describeCancellation(ctx, reason)
+	}
+	return nil
 }
 
 // computeRetryDelay returns a random time that grows exponentially with failureCount.

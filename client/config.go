@@ -3,8 +3,8 @@ package client
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -17,7 +17,7 @@ import (
 // well below the notice of a change, so a payment is signed for a raise before that takes effect.
 const gasPriceLifetime = 2 * time.Second
 
-// gasPriceTimeout bounds the wait for a new gas price.
+// gasPriceTimeout bounds the wait for a new gas price while the last one is recent enough to sign for.
 const gasPriceTimeout = 500 * time.Millisecond
 
 // ConfigChange replaces a signing key, the base fee or the fee account from a block on. Store it with encoding/json.
@@ -47,36 +47,65 @@ func (v *Verifier) GetConfigChanges() []ConfigChange {
 // gasPriceCache holds the greatest gas price that a gateway has quoted. Only the base fee is charged, so an
 // outdated high price costs nothing, while a gateway that is behind may quote too low a one.
 type gasPriceCache struct {
-	mutex     sync.Mutex
-	price     uint64
-	expiresAt time.Time
+	mutex sync.Mutex
+	price uint64
+	// refreshTime is when the last request for a price ended, with or without an answer.
+	refreshTime time.Time
+	// refreshWait is set during a request. It ends with the request, or earlier when signatures stop waiting for it.
+	refreshWait context.Context
 }
 
-// getGasPrice returns the price to sign for. It asks for a new one when the last has expired, and keeps
-// that one if no gateway answers promptly, so an outage delays no signature.
+// getGasPrice returns the price to sign for. It asks for a new one when the last has expired. While the last one is
+// younger than the notice of a change, it waits only gasPriceTimeout, and the answer serves later signatures.
 func (c *Client) getGasPrice(ctx context.Context, genesis *chain.Genesis) uint64 {
 	cache := &c.gasPrice
 	cache.mutex.Lock()
-	defer cache.mutex.Unlock()
-	if time.Now().After(cache.expiresAt) {
-		ctx, cancel := context.WithTimeout(ctx, gasPriceTimeout)
-		defer cancel()
-		var price hexutil.Uint64
-		if err := c.Call(ctx, &price, "eth_gasPrice"); err == nil {
-			cache.price = max(cache.price, uint64(price))
+	if age := time.Since(cache.refreshTime); cache.refreshWait == nil && age > genesis.Scale(gasPriceLifetime) {
+		// The time suffices to leave one gateway that does not answer.
+		requestTimeout := 2 * c.options.AttemptTimeout
+		waitTimeout := requestTimeout
+		if age < chain.MinNoticeBlockCount*genesis.Interval() {
+			waitTimeout = gasPriceTimeout
 		}
-		cache.expiresAt = time.Now().Add(genesis.Scale(gasPriceLifetime))
+		var endWait context.CancelFunc
+		cache.refreshWait, endWait = context.WithTimeout(context.Background(), waitTimeout)
+		go func() {
+			defer endWait()
+			c.refreshGasPrice(requestTimeout)
+		}()
 	}
+	refreshWait := cache.refreshWait
+	cache.mutex.Unlock()
+	if refreshWait != nil {
+		select {
+		case <-refreshWait.Done():
+		case <-ctx.Done():
+		}
+	}
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
 	return cmp.Or(cache.price, genesis.BaseFee)
 }
 
-// expireGasPrice makes the next getGasPrice ask a gateway if refusal is about the fee cap, and reports whether it is.
-func (c *Client) expireGasPrice(refusal error) bool {
-	if !strings.HasPrefix(refusal.Error(), chain.ErrFeeCapTooLow.Error()) {
+func (c *Client) refreshGasPrice(timeout time.Duration) {
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+	defer cancel()
+	var price hexutil.Uint64
+	_ = c.Call(ctx, &price, "eth_gasPrice") // After a failure, the last price stays.
+	c.gasPrice.mutex.Lock()
+	defer c.gasPrice.mutex.Unlock()
+	c.gasPrice.price, c.gasPrice.refreshTime, c.gasPrice.refreshWait = max(c.gasPrice.price, uint64(price)), time.Now(), nil
+}
+
+// learnBaseFee reports whether refusal is about the fee cap, and then takes the base fee that it names.
+// The next quote could come from a gateway that is behind.
+func (c *Client) learnBaseFee(refusal error) bool {
+	var feeCap, baseFee uint64
+	if _, err := fmt.Sscanf(refusal.Error(), chain.ErrFeeCapTooLow.Error()+": maxFeePerGas: %d, baseFee: %d", &feeCap, &baseFee); err != nil {
 		return false
 	}
 	c.gasPrice.mutex.Lock()
 	defer c.gasPrice.mutex.Unlock()
-	c.gasPrice.expiresAt = time.Time{}
+	c.gasPrice.price = max(c.gasPrice.price, baseFee)
 	return true
 }

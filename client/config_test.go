@@ -2,11 +2,15 @@ package client_test
 
 import (
 	"math/big"
+	"os"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"github.com/tidwall/gjson"
 
 	"github.com/zamora-pay/zanzibar/client"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
@@ -72,4 +76,44 @@ func TestPayoutsNeedFundsOnlyForTheFeeAfterACut(t *testing.T) {
 	require.NoFileExists(t, p.journalPath)
 	require.NoError(t, runPayouts(affordable))
 	assert.Equal(t, affordable, p.cluster.GetBalance(p.payouts[0].To, "").ToInt())
+}
+
+func TestWalletPaysARaisedFeeOverASlowLink(t *testing.T) {
+	t.Parallel()
+	cluster := newFakeCluster()
+	cluster.changeBaseFee(t, 3*network.Genesis.BaseFee)
+	_, wallet := newWallet(t, 0, cluster.startGateway(t, func() bool {
+		time.Sleep(600 * time.Millisecond)
+		return false
+	}))
+	_, err := wallet.Pay(newContext(t), client.Transfer{To: merchant, Value: big.NewInt(1)})
+	require.NoError(t, err)
+}
+
+func TestPayoutsArePaidAfterARaiseThatAFrozenGatewayMissed(t *testing.T) {
+	runBehindBalancers(t, func(t *testing.T, current *fakeCluster, url string) {
+		p := newPayroll(t, 3)
+		p.cluster, p.url = current, url
+		current.changeBaseFee(t, 3*network.Genesis.BaseFee)
+		p.finishAndRequirePaidOnce()
+	})
+}
+
+func TestSmallRaiseIsHandledInFewRounds(t *testing.T) {
+	const payoutCount = 100
+	p := newPayroll(t, payoutCount)
+	p.runUntilNonce(0)
+	journal, err := os.ReadFile(p.journalPath)
+	require.NoError(t, err)
+	// The median of the fee caps makes every second payment invalid.
+	var feeCaps []uint64
+	for _, feeCap := range gjson.GetBytes(journal, "contents.payouts.#.transaction.maxFeePerGas").Array() {
+		feeCaps = append(feeCaps, hexutil.MustDecodeUint64(feeCap.Str))
+	}
+	slices.Sort(feeCaps)
+	p.cluster.changeBaseFee(t, feeCaps[payoutCount/2])
+	attemptCount := 0
+	p.setInterceptors(func(*chain.Payment) error { attemptCount++; return nil }, nil)
+	p.finishAndRequirePaidOnce()
+	assert.Less(t, attemptCount, 4*payoutCount)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"strings"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -25,6 +26,7 @@ const (
 	// CodeUnavailable means "not taken, try again or elsewhere".
 	CodeUnavailable = -32005
 
+	codeInvalidRequest = -32600
 	codeMethodNotFound = -32601
 	codeInvalidParams  = -32602
 )
@@ -88,6 +90,21 @@ func isDefinite(err error) bool {
 		return true
 	}
 	return false
+}
+
+// mayHaveForwarded reports whether a send that failed with err, which is not definite, can still lead to execution.
+func mayHaveForwarded(err error) bool {
+	networkError, isNetworkError := errors.AsType[*net.OpError](err)
+	isUnconnected := isNetworkError && networkError.Op == "dial"
+	return !isUnconnected && getCode(err) != CodeUnavailable && !errors.Is(err, errRequestTooLarge)
+}
+
+// quoteError replaces an *Error of a read with its text, so that it does not pass for the refusal of a payment.
+func quoteError(err error) error {
+	if getCode(err) != 0 {
+		return errors.New(err.Error())
+	}
+	return err
 }
 
 // markChainReplaced adds ErrChainReplaced to a node's refusal of a cursor from before a restore.

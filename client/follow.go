@@ -73,11 +73,17 @@ func (f *follower) run(ctx context.Context, yield func(Event) bool) error {
 	if err != nil {
 		return err
 	}
+	// A producer serves the wallet API only, so the stream gives up only once every URL has said that it lacks the method.
+	gatewaysWithoutMethod := map[*gateway]bool{}
 	for ; ; f.failureCount++ {
 		current, failOver := f.client.selectGateway()
 		err := f.readConnection(ctx, current, newProgressWatch(genesis.Interval()), yield)
-		// A producer serves the wallet API only, so the next URL may still have the method.
-		if err == nil || isDefinite(err) && (getCode(err) != codeMethodNotFound || f.failureCount >= len(f.client.gateways)) {
+		if getCode(err) == codeMethodNotFound {
+			gatewaysWithoutMethod[current] = true
+		} else if err == nil || isDefinite(err) {
+			return err
+		}
+		if len(gatewaysWithoutMethod) == len(f.client.gateways) {
 			return err
 		}
 		if ctx.Err() != nil {

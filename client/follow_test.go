@@ -12,6 +12,7 @@ import (
 	"net/url"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -159,5 +160,32 @@ func TestFollowerSendsTheCredentialsOfItsCalls(t *testing.T) {
 		events := collectEvents(t, connection.FollowSequence(newContext(t), client.FollowOptions{FromBlock: 1, Provisional: true}), 1)
 		assert.EqualValues(t, 1, events[0].Seal.BlockNumber)
 		connection.Close()
+	}
+}
+
+func TestFollowerOutlastsAnOutageOfItsGatewayBesideAProducer(t *testing.T) {
+	branch := network.NewBranch()
+	branch.Seal()
+	gatewayURL, _ := startReaderGateway(t, branch)
+	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: strings.TrimPrefix(gatewayURL, "ws://")})
+	var handshakeCount atomic.Int64
+	restartingURL := startServer(t, func(writer http.ResponseWriter, request *http.Request) {
+		if request.Method == http.MethodGet && handshakeCount.Add(1) <= 3 {
+			writer.WriteHeader(http.StatusBadGateway)
+			return
+		}
+		proxy.ServeHTTP(writer, request)
+	})
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	producer, producerURL := jsonrpc.NewServer(jsonrpc.Options{}), "http://"+listener.Addr().String()
+	producer.Handle("zanzibar_getGenesis", func(*jsonrpc.Call) ([]byte, error) { return json.Marshal(network.Genesis) })
+	go func() { _ = producer.Serve(listener) }()
+	t.Cleanup(func() { _ = producer.Shutdown(t.Context()) })
+
+	events := collectEvents(t, newClient(t, restartingURL, producerURL).FollowSequence(newContext(t), client.FollowOptions{FromBlock: 1}), 1)
+	assert.EqualValues(t, 1, events[0].Seal.BlockNumber)
+	for _, err = range newClient(t, producerURL).FollowSequence(newContext(t), client.FollowOptions{}) {
+		require.ErrorAs(t, err, new(*client.Error))
 	}
 }

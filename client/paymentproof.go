@@ -13,6 +13,9 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/protocol/proof"
 )
 
+// maxTransactionAttempts is the number of requests for a transaction, after which its proof is requested again.
+const maxTransactionAttempts = 4
+
 type (
 	// PaymentProof is a Preconfirmation or a FinalityProof: exactly one of its fields is set. Store it with encoding/json.
 	PaymentProof = proof.PaymentProof
@@ -42,58 +45,95 @@ func (v *Verifier) VerifyPaymentProof(paymentProof *PaymentProof, hash common.Ha
 	return nil
 }
 
-// GetPaymentProof returns the unverified proof for a preconfirmed or final payment, or ErrNoProof.
+// GetPaymentProof returns the unverified proof for a preconfirmed or final payment, or ErrNoProof. That error takes
+// about one block interval, because it needs a gateway whose chain is advancing.
 func (c *Client) GetPaymentProof(ctx context.Context, hash common.Hash) (*PaymentProof, error) {
-	var paymentProof *PaymentProof
-	if err := c.Call(ctx, &paymentProof, "zanzibar_getPaymentProof", hash); err != nil {
-		return nil, err
+	var view *FinalView
+	for failureCount, call := 0, c.Call; ; failureCount++ {
+		var paymentProof *PaymentProof
+		err := call(ctx, &paymentProof, "zanzibar_getPaymentProof", hash)
+		if err != nil || paymentProof != nil {
+			return paymentProof, err
+		}
+		if view == nil {
+			if view, err = c.WaitForFinalView(ctx); err != nil {
+				return nil, err
+			}
+			call = view.Call
+		}
+		status, err := view.getPaymentStatus(ctx, hash)
+		if err != nil {
+			return nil, err
+		}
+		if status.Status == StatusRejected || status.HasQuorum && (status.Status == StatusUnknown || status.Status == StatusVoid) {
+			return nil, fmt.Errorf("%w: %s", ErrNoProof, hash)
+		}
+		if err := c.waitAfterMissingAnswer(ctx, failureCount, fmt.Errorf("payment %s is %s, and the gateway sent no proof", hash, status.Status)); err != nil {
+			return nil, err
+		}
 	}
-	if paymentProof == nil {
-		return nil, fmt.Errorf("%w: %s", ErrNoProof, hash)
-	}
-	return paymentProof, nil
 }
 
 // ProvePayment fetches a preconfirmed or final payment and its proof, and checks both. Unlike an event or a receipt,
 // the result needs no trust in the gateway: its fields come from the signed transaction whose hash the proof
 // names. Its Status is StatusFinal for a FinalityProof, and otherwise StatusPreconfirmed.
 func (c *Client) ProvePayment(ctx context.Context, verifier *Verifier, hash common.Hash) (*Payment, *PaymentProof, error) {
-	paymentProof, err := c.GetPaymentProof(ctx, hash)
-	if err != nil {
-		return nil, nil, err
-	}
-	payment, err := c.fetchProvenPayment(ctx, verifier, paymentProof, hash)
-	if err != nil {
-		return nil, nil, err
-	}
-	return payment, paymentProof, nil
+	return c.fetchProvenPayment(ctx, verifier, hash, c.GetPaymentProof)
 }
 
-// fetchProvenPayment verifies paymentProof, and then fetches and checks the transaction that it names.
-func (c *Client) fetchProvenPayment(ctx context.Context, verifier *Verifier, paymentProof *PaymentProof, hash common.Hash) (*Payment, error) {
-	if err := verifier.VerifyPaymentProof(paymentProof, hash); err != nil {
-		return nil, err
+// fetchProvenPayment verifies the proof from getProof, and then fetches and checks the transaction that it names.
+// It leaves a gateway whose answer fails a check, so that the caller's next try reaches another.
+func (c *Client) fetchProvenPayment(
+	ctx context.Context, verifier *Verifier, hash common.Hash, getProof func(context.Context, common.Hash) (*PaymentProof, error),
+) (*Payment, *PaymentProof, error) {
+	// The gateway that is asked for the transaction may be behind the one that sent the proof, or the payment may
+	// have been voided since. Only a new request for the proof tells which.
+	for failureCount := 0; ; {
+		paymentProof, err := getProof(ctx, hash)
+		if err != nil {
+			return nil, nil, err
+		}
+		if err := verifier.VerifyPaymentProof(paymentProof, hash); err != nil {
+			c.leaveGateway(err)
+			return nil, nil, err
+		}
+		missing := fmt.Errorf("the gateway did not send the transaction with hash %s", hash)
+		for range maxTransactionAttempts {
+			var raw *hexutil.Bytes
+			if err := c.Call(ctx, &raw, "eth_getRawTransactionByHash", hash); err != nil {
+				return nil, nil, err
+			}
+			if raw != nil && crypto.Keccak256Hash(*raw) != hash {
+				c.leaveGateway(missing)
+				return nil, nil, missing
+			}
+			if raw != nil {
+				payment, err := decodeProvenPayment(verifier, paymentProof, *raw)
+				return payment, paymentProof, err
+			}
+			if err := c.waitAfterMissingAnswer(ctx, failureCount, missing); err != nil {
+				return nil, nil, err
+			}
+			failureCount++
+		}
 	}
-	var raw *hexutil.Bytes
-	if err := c.Call(ctx, &raw, "eth_getRawTransactionByHash", hash); err != nil {
-		return nil, err
-	}
-	if raw == nil || crypto.Keccak256Hash(*raw) != hash {
-		return nil, fmt.Errorf("the gateway did not send the transaction with hash %s", hash)
-	}
-	signed, err := chain.ParsePayment(verifier.genesis, *raw)
+}
+
+// decodeProvenPayment takes a verified proof and the transaction that it names.
+func decodeProvenPayment(verifier *Verifier, paymentProof *PaymentProof, raw []byte) (*Payment, error) {
+	claim, status := paymentProof.GetClaim(), StatusPreconfirmed
+	signed, err := chain.ParsePayment(verifier.genesis, raw)
 	if err == nil {
 		err = signed.RecoverSender(verifier.genesis.ChainID)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("transaction %s: %w", hash, err)
+		return nil, fmt.Errorf("transaction %s: %w", claim.TransactionHash, err)
 	}
-	claim, status := paymentProof.GetClaim(), StatusPreconfirmed
 	if paymentProof.Finality != nil {
 		status = StatusFinal
 	}
 	return &Payment{
-		Hash: hash, From: signed.Sender, To: signed.To, Value: signed.Value.ToBig(), Status: status,
-		Position: positionJSON{claim.BlockNumber, claim.TransactionIndex}.convert(),
+		Hash: claim.TransactionHash, From: signed.Sender, To: signed.To, Value: signed.Value.ToBig(), Status: status,
+		Position: positionJSON{claim.BlockNumber, claim.TransactionIndex}.convert(), Memo: append([]byte(nil), signed.GetMemo()...),
 	}, nil
 }

@@ -1,12 +1,12 @@
 package client
 
 import (
-	"bytes"
 	"context"
 	"crypto/ecdsa"
 	"errors"
 	"fmt"
 	"math/big"
+	"strings"
 	"unicode/utf8"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -24,11 +24,15 @@ var (
 	ErrJournalDamaged = errors.New("the payout journal is damaged")
 	// ErrJournalMismatch means that the journal was written for other payouts, another key or another chain.
 	ErrJournalMismatch = errors.New("the payout journal belongs to another run")
+	// ErrJournalOutdated means that the chain holds payments that a newer copy of the journal has made, or may have made.
+	ErrJournalOutdated = errors.New("the payout journal may be an older copy")
 )
 
 // Payout is a transfer that must be executed exactly once.
 type Payout struct {
 	// ID identifies the debt within its journal, such as an invoice number. It is not sent to the chain.
+	// An ID that is the receiver's checksummed address, alone or followed by "#" and a counter, identifies nothing
+	// more, so the payouts of one receiver may exchange such IDs.
 	ID string
 	Transfer
 }
@@ -78,11 +82,8 @@ func (c *Client) RunPayouts(ctx context.Context, key *ecdsa.PrivateKey, journalP
 	if err := run.loadPayouts(payouts, stored); err != nil {
 		return nil, err
 	}
-	if err := run.checkPaidPayouts(ctx); err != nil {
-		return nil, err
-	}
-	if err := run.checkFunds(ctx); err != nil {
-		return nil, err
+	if err := run.prepare(ctx); err != nil {
+		return nil, markInterruption(ctx, err)
 	}
 	err = run.payAll(ctx)
 	results := make([]PayoutResult, len(payouts))
@@ -97,18 +98,19 @@ func (c *Client) RunPayouts(ctx context.Context, key *ecdsa.PrivateKey, journalP
 
 // loadPayouts joins payouts with the records of stored, which is nil for a new journal.
 func (r *payoutRun) loadPayouts(payouts []Payout, stored *journalContents) error {
-	states := make(map[string]*payoutState, len(payouts))
+	isUsedID, unmatched := make(map[string]bool, len(payouts)), make(map[debtKey][]*payoutState, len(payouts))
 	for _, payout := range payouts {
 		// JSON would store an ID that is not UTF-8 as another string.
-		if payout.ID == "" || !utf8.ValidString(payout.ID) || states[payout.ID] != nil {
+		if payout.ID == "" || !utf8.ValidString(payout.ID) || isUsedID[payout.ID] {
 			return fmt.Errorf("payout ID %q is empty, repeated or not UTF-8", payout.ID)
 		}
 		if err := payout.validate(); err != nil {
 			return fmt.Errorf("payout %q: %w", payout.ID, err)
 		}
-		states[payout.ID] = &payoutState{journalRecord: journalRecord{ID: payout.ID}, transfer: payout.Transfer}
-		r.payouts = append(r.payouts, states[payout.ID])
+		state, key := &payoutState{journalRecord: journalRecord{ID: payout.ID}, transfer: payout.Transfer}, newDebtKey(payout.ID, payout.Transfer)
+		isUsedID[payout.ID], unmatched[key], r.payouts = true, append(unmatched[key], state), append(r.payouts, state)
 	}
+	r.tag = selectJournalTag(stored)
 	if stored == nil {
 		return nil
 	}
@@ -117,35 +119,75 @@ func (r *payoutRun) loadPayouts(payouts []Payout, stored *journalContents) error
 			ErrJournalMismatch, r.file.path, stored.Payer, stored.GenesisHash, r.payer, genesisHash)
 	}
 	for _, record := range stored.Records {
-		state, signed := states[record.ID], record.Transaction
-		if state == nil || *signed.To() != state.transfer.To || signed.Value().Cmp(state.transfer.Value) != 0 || !bytes.Equal(signed.Data(), state.transfer.Memo) {
+		signed := record.Transaction
+		key := newDebtKey(record.ID, Transfer{To: *signed.To(), Value: signed.Value(), Memo: signed.Data()})
+		if len(unmatched[key]) == 0 {
 			return fmt.Errorf("%w: %s has signed payout %q, of %s to %s, which is now changed or missing",
 				ErrJournalMismatch, r.file.path, record.ID, signed.Value(), signed.To())
 		}
+		state := unmatched[key][0]
+		record.ID, unmatched[key] = state.ID, unmatched[key][1:]
 		state.journalRecord, state.wasPaidEarlier = *record, record.IsPaid
 	}
+	r.accountedNonce, r.hasStoredPayments = findAccountedNonce(stored.Records), len(stored.Records) > 0
 	return nil
 }
 
-// checkPaidPayouts fails if a restore has removed paid payouts. It removes the newest first.
+// transferKey is equal for equal transfers.
+type transferKey struct {
+	to    common.Address
+	value common.Hash
+	memo  string
+}
+
+func newTransferKey(transfer Transfer) transferKey {
+	return transferKey{to: transfer.To, value: common.BigToHash(transfer.Value), memo: string(transfer.Memo)}
+}
+
+// debtKey is equal for payouts that are interchangeable.
+type debtKey struct {
+	id string
+	transferKey
+}
+
+func newDebtKey(id string, transfer Transfer) debtKey {
+	if prefix, counter, _ := strings.Cut(id, "#"); prefix == transfer.To.Hex() && strings.Trim(counter, "0123456789") == "" {
+		id = prefix
+	}
+	return debtKey{id, newTransferKey(transfer)}
+}
+
+// prepare compares the journal with the chain, and sends nothing.
+func (r *payoutRun) prepare(ctx context.Context) (err error) {
+	if r.view, err = r.client.waitForAccountView(ctx, r.payer); err != nil {
+		return err
+	}
+	if err := r.checkPaidPayouts(ctx); err != nil {
+		return err
+	}
+	if err := r.resolveUsedNonces(ctx); err != nil {
+		return err
+	}
+	return quoteError(r.checkFunds(ctx))
+}
+
+// checkPaidPayouts fails if a restore has removed a paid payout. It checks each, because some may have been sent again since.
 func (r *payoutRun) checkPaidPayouts(ctx context.Context) error {
-	var newest *payoutState
-	for _, payout := range r.payouts {
-		if payout.IsPaid && (newest == nil || payout.Transaction.Nonce() > newest.Transaction.Nonce()) {
-			newest = payout
+	return runLookups(ctx, r.payouts, func(ctx context.Context, payout *payoutState) error {
+		if !payout.IsPaid {
+			return nil
 		}
-	}
-	if newest == nil {
+		switch outcome, err := r.view.getOutcome(ctx, payout.Transaction); {
+		case err != nil:
+			return err
+		case !outcome.isFinal && outcome.undecidable == nil:
+			return fmt.Errorf("%w: payout %q was final, and the chain up to block %d lacks its payment %s",
+				ErrChainReplaced, payout.ID, r.view.BlockNumber(), payout.Transaction.Hash())
+		case outcome.position != (Position{}):
+			payout.Position = outcome.position
+		}
 		return nil
-	}
-	status, err := r.client.GetPaymentStatus(ctx, newest.Transaction.Hash())
-	switch {
-	case errors.Is(err, ErrPaymentPruned) || errors.Is(err, ErrOutcomeUnknown):
-		return nil
-	case err == nil && status.Status == StatusUnknown && status.HasQuorum:
-		return fmt.Errorf("%w: payout %q was final, and its payment %s is now unknown", ErrChainReplaced, newest.ID, newest.Transaction.Hash())
-	}
-	return err
+	})
 }
 
 // checkFunds refuses to sign payouts that the balance cannot cover, because a signed one can no longer be changed.
@@ -154,28 +196,25 @@ func (r *payoutRun) checkFunds(ctx context.Context) error {
 		return nil
 	}
 	// The balance is read first, so that no payment counts both as spent and as due.
-	balance, err := r.client.GetBalance(ctx, r.payer)
-	if err != nil {
+	var balance, gasPrice hexutil.Big
+	if err := r.view.Call(ctx, &balance, "eth_getBalance", r.payer, "pending"); err != nil {
 		return err
 	}
-	nonce, err := r.client.GetNonce(ctx, r.payer)
+	nonce, err := r.getPendingNonce(ctx)
 	if err != nil {
 		return err
 	}
 	// The price of getGasPrice is a fee cap. After a cut of the base fee it stays above what is charged.
-	var gasPrice hexutil.Big
-	if err := r.client.Call(ctx, &gasPrice, "eth_gasPrice"); err != nil {
+	if err := r.view.Call(ctx, &gasPrice, "eth_gasPrice"); err != nil {
 		return err
 	}
 	due := new(big.Int)
-	for _, payout := range r.selectPayouts(func(payout *payoutState) bool {
-		return payout.Transaction == nil || payout.Transaction.Nonce() >= nonce
-	}) {
+	for _, payout := range r.selectPayouts(func(payout *payoutState) bool { return payout.needsSignature() || payout.Transaction.Nonce() >= nonce }) {
 		fee := new(big.Int).SetUint64(chain.ComputeGasUsed(payout.transfer.Memo, 0, 0))
 		due.Add(due, payout.transfer.Value).Add(due, fee.Mul(fee, gasPrice.ToInt()))
 	}
-	if balance.Cmp(due) < 0 {
-		return fmt.Errorf("insufficient funds: %s has %s, and the payouts need %s with their fees", r.payer, balance, due)
+	if balance.ToInt().Cmp(due) < 0 {
+		return fmt.Errorf("insufficient funds: %s has %s, and the payouts need %s with their fees", r.payer, balance.ToInt(), due)
 	}
 	return nil
 }

@@ -9,7 +9,6 @@ import (
 	"math/big"
 	"runtime"
 	"slices"
-	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -22,14 +21,18 @@ import (
 
 const (
 	maxConcurrentLookups = 32
-	// maxFinalityWaitIntervals bounds the wait of one round for its confirmed payments. The next
+	// maxSendAttempts bounds the failed requests in a row of one round. With only one, a round-robin balancer
+	// could pass the request of every round to the same unavailable gateway.
+	maxSendAttempts = 6
+	// maxFinalityWaitBlocks bounds the wait of one round for its confirmed payments. The next
 	// round sends them again, which reveals a void that ended in a rejection.
-	maxFinalityWaitIntervals = 3
+	maxFinalityWaitBlocks = 3
 )
 
 // payoutRun is one call of RunPayouts. It repeats a round until every payout is resolved:
 //
-//  1. Read the payer's final nonce. Each payment below it is final, or can never be executed. Ask which.
+//  1. Read the payer's nonce after a new final block. Each payment below it is final, or can never be executed. Ask
+//     which, and take only answers that cover that block.
 //  2. Sign a payment for each payout that has none that can still be executed, and write the journal.
 //  3. Send the payments from the final nonce on, in order, and wait until they are final.
 //
@@ -47,6 +50,14 @@ type payoutRun struct {
 	genesis *chain.Genesis
 	file    *journalFile
 	payouts []*payoutState
+	// view is the final block that all conclusions refer to. It only advances, along one chain.
+	view *accountView
+	// tag marks the payments of this journal and of its copies. It is 0 for a journal whose payments have none.
+	tag uint64
+	// hasStoredPayments is set if an earlier run wrote the journal, so that a newer copy of it may exist.
+	hasStoredPayments bool
+	// accountedNonce is the lowest nonce that a payment of a newer copy may have.
+	accountedNonce uint64
 	// isDurable is false at first even for a stored journal: its writer may have been killed before the sync.
 	isDurable bool
 }
@@ -65,49 +76,56 @@ func (p *payoutState) isUnresolved() bool { return !p.IsPaid && p.err == nil }
 
 func (p *payoutState) needsSignature() bool { return p.Transaction == nil || p.isDead }
 
+func (p *payoutState) replaceTransaction(replacement *types.Transaction) {
+	if p.Transaction != nil {
+		p.Replaced = append(p.Replaced, p.Transaction.Hash())
+	}
+	p.Transaction, p.isDead = replacement, false
+}
+
 // selectPayouts returns the unresolved payouts that match.
 func (r *payoutRun) selectPayouts(isMatch func(*payoutState) bool) []*payoutState {
 	return slices.DeleteFunc(slices.Clone(r.payouts), func(payout *payoutState) bool { return !payout.isUnresolved() || !isMatch(payout) })
 }
 
 func (r *payoutRun) payAll(ctx context.Context) error {
-	var err, lastError error
-	for failureCount := 0; err == nil && slices.ContainsFunc(r.payouts, (*payoutState).isUnresolved); {
+	var err, lastObstacle error
+	for err == nil && slices.ContainsFunc(r.payouts, (*payoutState).isUnresolved) {
 		var obstacle error
-		if obstacle, err = r.runRound(ctx); obstacle == nil {
-			failureCount = 0
-		} else if ctx.Err() == nil {
-			lastError = obstacle
-			failureCount++
+		if obstacle, err = r.runRound(ctx); ctx.Err() == nil {
+			lastObstacle = obstacle
 		}
-		if err == nil && ctxtime.Sleep(ctx, computeRetryDelay(failureCount)) != nil {
-			err = describeCancellation(ctx, lastError)
+		if err == nil && obstacle != nil {
+			err = r.advanceView(ctx)
+		}
+		if err == nil {
+			err = r.resolveUsedNonces(ctx)
 		}
 	}
-	if err != nil && ctx.Err() != nil {
-		err = fmt.Errorf("%w: run again with the same journal: %w", ErrOutcomeUnknown, err)
+	if err != nil && ctx.Err() != nil && lastObstacle != nil {
+		err = fmt.Errorf("%w; the last send failed with: %s", err, lastObstacle.Error())
 	}
+	err = markInterruption(ctx, err)
 	if index := slices.IndexFunc(r.payouts, func(payout *payoutState) bool { return payout.err != nil }); err == nil && index >= 0 {
 		err = fmt.Errorf("payout %q: %w", r.payouts[index].ID, r.payouts[index].err)
 	}
-	if r.isDurable {
+	if r.isDurable || err == nil && len(r.payouts) > 0 {
 		err = errors.Join(err, r.writeJournal())
 	}
 	return err
 }
 
-// runRound returns in obstacle why it stopped sending, if a later round may get further.
+// markInterruption adds ErrOutcomeUnknown to the error of a run whose context has ended.
+func markInterruption(ctx context.Context, err error) error {
+	if err != nil && ctx.Err() != nil {
+		return fmt.Errorf("%w: run again with the same journal: %w", ErrOutcomeUnknown, err)
+	}
+	return err
+}
+
+// runRound does steps 2 and 3. It returns in obstacle why it stopped sending, if a later round may get further.
 func (r *payoutRun) runRound(ctx context.Context) (obstacle, err error) {
-	finalNonce, err := r.getFinalNonce(ctx)
-	if err != nil {
-		return nil, err
-	}
-	passed := r.selectPayouts(func(payout *payoutState) bool {
-		return !payout.needsSignature() && payout.Transaction.Nonce() < finalNonce
-	})
-	if err := r.lookUpOutcomes(ctx, passed, finalNonce); err != nil {
-		return nil, err
-	}
+	finalNonce := r.view.nonce
 	if err := r.signPayments(finalNonce, r.client.getGasPrice(ctx, r.genesis)); err != nil {
 		return nil, err
 	}
@@ -121,88 +139,110 @@ func (r *payoutRun) runRound(ctx context.Context) (obstacle, err error) {
 	if len(unsent) == 0 {
 		return errors.New("the outcomes of some payments are not final yet"), nil
 	}
-	blocked, refusal := r.sendPayments(ctx, unsent)
+	transactions := make([]*types.Transaction, len(unsent))
+	for index, payout := range unsent {
+		transactions[index] = payout.Transaction
+	}
+	sentCount, refusal := r.sendPayments(ctx, transactions)
 	switch {
-	case blocked == nil:
-		return nil, r.waitForFinalNonce(ctx, unsent[len(unsent)-1].Transaction.Nonce()+1)
+	case refusal == nil:
+		return nil, r.waitForFinalNonce(ctx, transactions[sentCount-1].Nonce()+1)
 	case !isDefinite(refusal) || getCode(refusal) == CodeNonceGap:
 		return refusal, nil
 	}
-	if err := r.lookUpOutcomes(ctx, []*payoutState{blocked}, finalNonce); err != nil || blocked.isDead || blocked.IsPaid {
-		return refusal, err
+	blocked := unsent[sentCount]
+	// The view must be later than a rejection that caused the refusal.
+	if err := r.advanceView(ctx); err != nil {
+		return nil, err
 	}
-	if r.client.expireGasPrice(refusal) {
-		return refusal, r.cancelUnderpriced(ctx, unsent[slices.Index(unsent, blocked):])
+	if err := r.lookUpOutcomes(ctx, []*payoutState{blocked}); err != nil || blocked.isDead || !blocked.isUnresolved() {
+		return nil, err
+	}
+	if r.client.learnBaseFee(refusal) {
+		return r.cancelUnderpriced(ctx, transactions[sentCount:])
 	}
 	// The refusal is only quoted, because an *Error would invite the caller to pay in another way.
 	return nil, fmt.Errorf("payout %q was refused, and later ones wait for it; remove the cause and run again with the same journal: %s", blocked.ID, refusal.Error())
 }
 
-// cancelUnderpriced spends the nonces of the first of payouts that do not cover the gas price on transfers of zero.
-// Once those are final, a later round replaces the payments.
-func (r *payoutRun) cancelUnderpriced(ctx context.Context, payouts []*payoutState) error {
+// cancelUnderpriced sends transactions, with a transfer of zero in place of each that does not cover the gas price.
+// Once those are final, a later round replaces the payments. Its results are those of runRound.
+func (r *payoutRun) cancelUnderpriced(ctx context.Context, transactions []*types.Transaction) (obstacle, err error) {
 	gasPrice := r.client.getGasPrice(ctx, r.genesis)
-	var cancellations []*types.Transaction
-	for _, payout := range payouts[:min(len(payouts), maxRequestPayments)] {
-		if payout.Transaction.GasFeeCap().Uint64() >= gasPrice {
-			break
+	for index, transaction := range transactions {
+		if transaction.GasFeeCap().Uint64() < gasPrice {
+			if transactions[index], err = signTransfer(r.key, r.genesis, gasPrice, 0, transaction.Nonce(), Transfer{To: r.payer, Value: new(big.Int)}); err != nil {
+				return nil, err
+			}
 		}
-		cancellation, err := signTransfer(r.key, r.genesis, gasPrice, payout.Transaction.Nonce(), Transfer{To: r.payer, Value: new(big.Int)})
-		if err != nil {
-			return err
-		}
-		cancellations = append(cancellations, cancellation)
 	}
-	if len(cancellations) == 0 {
-		return nil
+	switch sentCount, refusal := r.sendPayments(ctx, transactions); {
+	case sentCount > 0:
+		return nil, r.waitForFinalNonce(ctx, transactions[sentCount-1].Nonce()+1)
+	case !isDefinite(refusal) || getCode(refusal) == CodeNonceGap || r.client.learnBaseFee(refusal):
+		return refusal, nil
+	default:
+		return nil, fmt.Errorf("the payout with nonce %d was signed for a lower base fee, and its cancellation was refused: %s", transactions[0].Nonce(), refusal.Error())
 	}
-	if refusal := r.client.attemptSend(ctx, cancellations)[0].err; refusal != nil && isDefinite(refusal) && !isNonceTooLow(refusal) {
-		return fmt.Errorf("payout %q was signed for a lower base fee, and its cancellation was refused: %s", payouts[0].ID, refusal.Error())
-	}
-	return r.waitForFinalNonce(ctx, cancellations[len(cancellations)-1].Nonce()+1)
 }
 
-func (r *payoutRun) getFinalNonce(ctx context.Context) (uint64, error) {
+func (r *payoutRun) advanceView(ctx context.Context) error {
+	next, err := r.view.waitForNextAccountView(ctx)
+	if err == nil {
+		r.view = next
+	}
+	return err
+}
+
+func (r *payoutRun) getPendingNonce(ctx context.Context) (uint64, error) {
 	var nonce hexutil.Uint64
-	err := r.client.Call(ctx, &nonce, "eth_getTransactionCount", r.payer, "finalized")
-	return uint64(nonce), err
+	err := r.view.Call(ctx, &nonce, "eth_getTransactionCount", r.payer, "pending")
+	return uint64(nonce), quoteError(err)
 }
 
-// waitForFinalNonce also returns nil after maxFinalityWaitIntervals.
+// waitForFinalNonce advances the view by at least one block. It also returns nil after maxFinalityWaitBlocks.
 func (r *payoutRun) waitForFinalNonce(ctx context.Context, expectedNonce uint64) error {
-	for deadline := time.Now().Add(maxFinalityWaitIntervals * r.genesis.Interval()); time.Now().Before(deadline); _ = ctxtime.Sleep(ctx, finalityPollInterval) {
-		if nonce, err := r.getFinalNonce(ctx); err != nil || nonce >= expectedNonce {
+	for range maxFinalityWaitBlocks {
+		if err := r.advanceView(ctx); err != nil || r.view.nonce >= expectedNonce {
 			return err
 		}
 	}
 	return nil
 }
 
-// lookUpOutcomes marks each payout whose payment has a permanent outcome. finalNonce was read before
-// the call, and an answer of unknown reflects all that any node had shown before it was requested.
-func (r *payoutRun) lookUpOutcomes(ctx context.Context, payouts []*payoutState, finalNonce uint64) error {
+// resolveUsedNonces is step 1. If it succeeds, a payout that needs a signature has no payment on the chain.
+func (r *payoutRun) resolveUsedNonces(ctx context.Context) error {
+	if err := r.lookUpUsedNonces(ctx); err != nil || !r.hasStoredPayments || len(r.selectPayouts((*payoutState).needsSignature)) == 0 {
+		return err
+	}
+	return r.accountForUnknownPayments(ctx)
+}
+
+func (r *payoutRun) lookUpUsedNonces(ctx context.Context) error {
+	return r.lookUpOutcomes(ctx, r.selectPayouts(func(payout *payoutState) bool {
+		return !payout.needsSignature() && payout.Transaction.Nonce() < r.view.nonce
+	}))
+}
+
+// lookUpOutcomes marks each payout whose payment has a permanent outcome.
+func (r *payoutRun) lookUpOutcomes(ctx context.Context, payouts []*payoutState) error {
+	return runLookups(ctx, payouts, func(ctx context.Context, payout *payoutState) error {
+		outcome, err := r.view.getOutcome(ctx, payout.Transaction)
+		payout.IsPaid, payout.Position, payout.isDead, payout.err = outcome.isFinal, outcome.position, outcome.isDead, outcome.undecidable
+		return err
+	})
+}
+
+// runLookups calls lookUp for each element concurrently, and returns the first error.
+func runLookups[Element any](ctx context.Context, elements []Element, lookUp func(context.Context, Element) error) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentLookups)
-	for _, payout := range payouts {
+	for _, element := range elements {
 		group.Go(func() error {
-			isNoncePassed := payout.Transaction.Nonce() < finalNonce
-			switch status, err := r.client.GetPaymentStatus(ctx, payout.Transaction.Hash()); {
-			case errors.Is(err, ErrPaymentPruned):
-				payout.IsPaid = true
-			case errors.Is(err, ErrOutcomeUnknown):
-				if isNoncePassed {
-					payout.err = err
-				}
-			case err != nil:
-				return err
-			case status.Status == StatusFinal:
-				payout.IsPaid, payout.Position = true, status.Position
-			case status.Status == StatusRejected:
-				payout.isDead = true
-			case status.Status == StatusUnknown:
-				payout.isDead = status.HasQuorum && isNoncePassed
+			if ctx.Err() != nil {
+				return context.Cause(ctx)
 			}
-			return nil
+			return lookUp(ctx, element)
 		})
 	}
 	return group.Wait()
@@ -227,14 +267,11 @@ func (r *payoutRun) signPayments(finalNonce, gasPrice uint64) error {
 		nonce := nextNonce
 		nextNonce, r.isDurable = nonce+1, false
 		group.Go(func() error {
-			signed, err := signTransfer(r.key, r.genesis, gasPrice, nonce, payout.transfer)
+			signed, err := signTransfer(r.key, r.genesis, gasPrice, r.tag, nonce, payout.transfer)
 			if err != nil {
 				return err
 			}
-			if payout.Transaction != nil {
-				payout.Replaced = append(payout.Replaced, payout.Transaction.Hash())
-			}
-			payout.Transaction, payout.isDead = signed, false
+			payout.replaceTransaction(signed)
 			return nil
 		})
 	}
@@ -253,20 +290,22 @@ func (r *payoutRun) writeJournal() error {
 	return nil
 }
 
-// sendPayments sends payouts in order, up to the first whose nonce the chain does not pass.
-func (r *payoutRun) sendPayments(ctx context.Context, payouts []*payoutState) (blocked *payoutState, refusal error) {
-	for len(payouts) > 0 {
-		var transactions []*types.Transaction
-		for byteCount := uint64(0); len(transactions) < min(len(payouts), maxRequestPayments) && byteCount < maxRequestBytes; {
-			next := payouts[len(transactions)].Transaction
-			transactions, byteCount = append(transactions, next), byteCount+next.Size()
+// sendPayments sends transactions in order, up to the first whose nonce the chain does not pass.
+func (r *payoutRun) sendPayments(ctx context.Context, transactions []*types.Transaction) (sentCount int, refusal error) {
+	for failureCount := 0; sentCount < len(transactions); {
+		rest := transactions[sentCount:]
+		results := r.client.attemptSend(ctx, rest[:r.client.countRequestPayments(len(rest), func(index int) *types.Transaction { return rest[index] })])
+		index := slices.IndexFunc(results, func(result sendResult) bool {
+			return result.err != nil && !isNonceTooLow(result.err) && !errors.Is(result.err, ErrOutcomeUnknown)
+		})
+		if index < 0 {
+			sentCount, failureCount = sentCount+len(results), 0
+			continue
 		}
-		for index, result := range r.client.attemptSend(ctx, transactions) {
-			if result.err != nil && !isNonceTooLow(result.err) && !errors.Is(result.err, ErrOutcomeUnknown) {
-				return payouts[index], result.err
-			}
+		sentCount, refusal = sentCount+index, results[index].err
+		if failureCount++; isDefinite(refusal) || failureCount == maxSendAttempts || ctxtime.Sleep(ctx, computeRetryDelay(failureCount)) != nil {
+			return sentCount, refusal
 		}
-		payouts = payouts[len(transactions):]
 	}
-	return nil, nil
+	return sentCount, nil
 }

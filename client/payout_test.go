@@ -12,7 +12,6 @@ import (
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -26,27 +25,6 @@ var (
 	errPrunedUnknown = nodeError{client.CodeExpired, "pruned: cannot tell whether the payment is final", nil}
 	errUnavailable   = nodeError{client.CodeUnavailable, "unavailable", nil}
 )
-
-func (c *fakeCluster) GetBalance(address common.Address, _ string) *hexutil.Big {
-	account := c.getAccount(address)
-	return (*hexutil.Big)(account.Balance.ToBig())
-}
-
-func (c *fakeCluster) GetTransactionStatus(hash common.Hash) (any, error) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	index, isExecuted := c.indexes[hash]
-	answer := map[string]any{"status": client.StatusUnknown, "hasQuorum": true, "finalHeight": "0x1"}
-	if isExecuted {
-		answer["status"], answer["blockNumber"], answer["transactionIndex"] = client.StatusFinal, "0x1", hexutil.Uint64(index)
-	}
-	if c.interceptStatus != nil {
-		if status, err := c.interceptStatus(hash, isExecuted); err != nil || status != "" {
-			return map[string]any{"status": status, "hasQuorum": status != client.StatusUnknown}, err
-		}
-	}
-	return answer, nil
-}
 
 // payroll is a list of payouts with its journal and its chain. Payout i pays i+1 units to its own address.
 type payroll struct {

@@ -19,8 +19,8 @@ const (
 	senderCount        = 16
 	maxRequestPayments = 512
 	maxRequestBytes    = 1 << 20
-	// foreignGapTimeout exceeds the 30 s within which a voided payment is sequenced again or rejected.
-	foreignGapTimeout = 35 * time.Second
+	// outcomeTimeout exceeds the 30 s within which an accepted or voided payment is sealed or rejected.
+	outcomeTimeout = 35 * time.Second
 )
 
 func (w *Wallet) enqueue(payments ...*PendingPayment) {
@@ -48,10 +48,9 @@ func (w *Wallet) wakeSenderLocked() {
 func (w *Wallet) dequeue() (payments []*PendingPayment, transactions []*types.Transaction) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	for byteCount := uint64(0); len(payments) < min(len(w.mu.ready), maxRequestPayments) && byteCount < maxRequestBytes; {
-		payment := w.mu.ready[len(payments)]
+	count := w.client.countRequestPayments(len(w.mu.ready), func(index int) *types.Transaction { return w.mu.ready[index].Transaction })
+	for _, payment := range w.mu.ready[:count] {
 		payments, transactions = append(payments, payment), append(transactions, cmp.Or(payment.cancellation, payment.Transaction))
-		byteCount += payment.Transaction.Size()
 	}
 	w.mu.ready = slices.Delete(w.mu.ready, 0, len(payments))
 	w.wakeSenderLocked()
@@ -75,14 +74,20 @@ func (w *Wallet) runSender() {
 		if len(payments) == 0 {
 			continue
 		}
-		var retries []*PendingPayment
+		var retries, unconfirmed []*PendingPayment
 		for index, result := range w.client.attemptSend(w.ctx, transactions) {
-			if w.handleResult(payments[index], result) {
-				retries = append(retries, payments[index])
+			switch payment := payments[index]; w.handleResult(payment, result) {
+			case actionRetry:
+				retries = append(retries, payment)
+			case actionConfirm:
+				unconfirmed = append(unconfirmed, payment)
 			}
 		}
 		w.updateBackoff(len(retries) < len(payments), len(retries) > 0)
 		w.enqueue(retries...)
+		if len(unconfirmed) > 0 {
+			w.senders.Go(func() { w.confirmRefusals(unconfirmed) })
+		}
 	}
 }
 
@@ -100,48 +105,84 @@ func (w *Wallet) updateBackoff(hasProgress, hasFailure bool) {
 	}
 }
 
-// handleResult reports whether payment needs another attempt.
-func (w *Wallet) handleResult(payment *PendingPayment, result sendResult) (needsRetry bool) {
-	switch code := getCode(result.err); {
+// senderAction is what a payment needs after an attempt.
+type senderAction int
+
+const (
+	actionNone senderAction = iota
+	actionRetry
+	// actionConfirm passes the payment to confirmRefusals.
+	actionConfirm
+)
+
+func (w *Wallet) handleResult(payment *PendingPayment, result sendResult) senderAction {
+	switch {
+	case result.err == nil && payment.cancellation != nil && payment.mayBeForwarded:
+		return actionConfirm
 	case result.err == nil && payment.cancellation != nil:
 		w.finish(payment, nil, payment.err)
 	case result.err == nil:
 		w.finish(payment, result.receipt, nil)
 	case errors.Is(result.err, ErrOutcomeUnknown):
-		w.finishWithStaleNonce(payment, result.err)
-	case code == CodeNonceGap:
+		w.markNonceStale()
+		w.finish(payment, nil, result.err)
+	case getCode(result.err) == CodeNonceGap:
 		w.checkGap(payment, result.err)
-		return true
+		return actionRetry
 	case isDefinite(result.err):
 		return w.handleRefusal(payment, result.err)
 	default:
-		payment.mayBeForwarded = payment.mayBeForwarded || code != CodeUnavailable
-		return true
+		payment.mayBeForwarded = payment.mayBeForwarded || mayHaveForwarded(result.err)
+		return actionRetry
 	}
-	return false
+	return actionNone
 }
 
-func (w *Wallet) handleRefusal(payment *PendingPayment, refusal error) (needsRetry bool) {
+func (w *Wallet) handleRefusal(payment *PendingPayment, refusal error) senderAction {
 	nonce, isNonceUsed := payment.Transaction.Nonce(), isNonceTooLow(refusal)
-	w.client.expireGasPrice(refusal)
+	w.client.learnBaseFee(refusal)
 	switch {
 	case payment.cancellation != nil && isNonceUsed:
 		// An earlier attempt may have won the nonce. Sending the payment again returns its outcome.
 		payment.cancellation, payment.isNonceSpent = nil, true
-		return true
+		return actionRetry
 	case payment.cancellation != nil:
 		w.stop(fmt.Errorf("the wallet has stopped: nonce %d was refused (%s), and so was its cancellation (%s)",
 			nonce, payment.err.Error(), refusal.Error()))
 	case isNonceUsed || payment.isNonceSpent:
-		w.finishWithStaleNonce(payment, refusal)
+		if w.markNonceStale(); payment.mayBeForwarded {
+			payment.err = refusal
+			return actionConfirm
+		}
+		w.finish(payment, nil, refusal)
 	case !payment.mayBeForwarded && w.releaseNonce(nonce):
 		w.complete(payment, nil, refusal)
 	default:
-		cancellation, err := w.sign(nonce, Transfer{To: w.address, Value: new(big.Int)})
-		payment.cancellation, payment.err = cancellation, refusal
-		return err == nil
+		cancellation, err := w.sign(w.client.getGasPrice(w.ctx, w.genesis), nonce, Transfer{To: w.address, Value: new(big.Int)})
+		if payment.cancellation, payment.err = cancellation, refusal; err == nil {
+			return actionRetry
+		}
 	}
-	return false
+	return actionNone
+}
+
+// confirmRefusals takes payments that were refused after an attempt with an open outcome, and whose nonce
+// another payment holds. That one can be voided until it is final, and the earlier attempt can then win.
+// A payment whose outcome is still open after one block is sent again.
+func (w *Wallet) confirmRefusals(payments []*PendingPayment) {
+	view, err := w.client.waitForAccountView(w.ctx, w.address)
+	for _, payment := range payments {
+		var result *sendResult
+		if err == nil {
+			result = view.confirmRefusal(w.ctx, payment.Transaction, payment.err)
+		}
+		if result != nil {
+			w.finish(payment, result.receipt, result.err)
+		} else {
+			payment.isNonceSpent = false
+			w.enqueue(payment)
+		}
+	}
 }
 
 // releaseNonce lets the next payment use nonce, unless a later one is assigned.
@@ -169,17 +210,16 @@ func (w *Wallet) checkGap(payment *PendingPayment, gap error) {
 		payment.foreignGapTime = time.Time{}
 	case payment.foreignGapTime.IsZero():
 		payment.foreignGapTime = time.Now()
-	case time.Since(payment.foreignGapTime) > foreignGapTimeout:
+	case time.Since(payment.foreignGapTime) > outcomeTimeout:
 		w.stop(fmt.Errorf("the wallet has stopped: the chain expects nonce %d, whose payment is no longer in flight", expectedNonce))
 	}
 }
 
-// finishWithStaleNonce ends a payment whose nonce the chain has already passed.
-func (w *Wallet) finishWithStaleNonce(payment *PendingPayment, err error) {
+// markNonceStale records that the chain has passed a nonce of the wallet.
+func (w *Wallet) markNonceStale() {
 	w.mu.Lock()
+	defer w.mu.Unlock()
 	w.mu.isNonceStale = true
-	w.mu.Unlock()
-	w.finish(payment, nil, err)
 }
 
 func (w *Wallet) finish(payment *PendingPayment, receipt *Receipt, err error) {

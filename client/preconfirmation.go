@@ -3,10 +3,12 @@ package client
 import (
 	"context"
 	"fmt"
+	"math/big"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/core/types"
 
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/proof"
@@ -67,15 +69,14 @@ func (c *Client) GetPreconfirmation(ctx context.Context, hash common.Hash) (*Pre
 // VerifyPayment is ProvePayment for callers that need the preconfirmation. A payment can become final without
 // one, and then the error is ErrNoPreconfirmation. The Status is StatusPreconfirmed, whatever has happened since.
 func (c *Client) VerifyPayment(ctx context.Context, verifier *Verifier, hash common.Hash) (*Payment, *Preconfirmation, error) {
-	preconfirmation, err := c.GetPreconfirmation(ctx, hash)
+	payment, paymentProof, err := c.fetchProvenPayment(ctx, verifier, hash, func(ctx context.Context, hash common.Hash) (*PaymentProof, error) {
+		preconfirmation, err := c.GetPreconfirmation(ctx, hash)
+		return &PaymentProof{Preconfirmation: preconfirmation}, err
+	})
 	if err != nil {
 		return nil, nil, err
 	}
-	payment, err := c.fetchProvenPayment(ctx, verifier, &PaymentProof{Preconfirmation: preconfirmation}, hash)
-	if err != nil {
-		return nil, nil, err
-	}
-	return payment, preconfirmation, nil
+	return payment, paymentProof.Preconfirmation, nil
 }
 
 // Outcome says what became of a preconfirmation.
@@ -101,11 +102,6 @@ const (
 func (c *Client) GetOutcome(ctx context.Context, preconfirmation *Preconfirmation) (Outcome, error) {
 	block, index := preconfirmation.BlockNumber, preconfirmation.TransactionIndex
 	promised := positionJSON{block, index}.convert()
-	// The height is read first, so that the later answers are about a block that was already final.
-	var node struct{ FinalHeight hexutil.Uint64 }
-	if err := c.Call(ctx, &node, "zanzibar_getStatus"); err != nil {
-		return "", err
-	}
 	status, err := c.GetPaymentStatus(ctx, preconfirmation.TransactionHash)
 	if err != nil {
 		return "", err
@@ -116,19 +112,48 @@ func (c *Client) GetOutcome(ctx context.Context, preconfirmation *Preconfirmatio
 	if status.Position == promised && status.Status != StatusVoid {
 		return OutcomePending, nil
 	}
-	var marks []struct{ FirstIndex hexutil.Uint64 }
+	var marks []struct {
+		FirstIndex hexutil.Uint64
+		Final      bool
+	}
 	if err := c.Call(ctx, &marks, "zanzibar_getVoids", block, block); err != nil {
 		return "", err
 	}
-	isVoided := len(marks) > 0 && marks[0].FirstIndex <= index || slices.Contains(status.Voided, promised)
-	switch isFinal := node.FinalHeight >= block || status.Status == StatusFinal && status.BlockNumber >= uint64(block); {
-	case isFinal && isVoided:
-		return OutcomeVoided, nil
-	case isFinal:
-		return OutcomeBroken, nil
-	case isVoided:
+	isMarked, isListed := len(marks) > 0 && marks[0].FirstIndex <= index, slices.Contains(status.Voided, promised)
+	// Only the status itself can say that the final block lacks the payment. Another call may reach a node that is further.
+	isFinal := status.FinalHeight >= uint64(block) || status.Status == StatusFinal && status.BlockNumber >= uint64(block)
+	switch {
+	case !isFinal && (isMarked || isListed):
 		return OutcomeProvisionallyVoided, nil
-	default:
+	case !isFinal:
 		return OutcomePending, nil
+	case isListed || isMarked && marks[0].Final:
+		return OutcomeVoided, nil
+	case len(marks) > 0 && marks[0].Final:
+		return OutcomeBroken, nil
+	}
+	// The node that listed the marks may lack the final block.
+	header, err := c.fetchFinalHeader(ctx, block)
+	if err != nil {
+		return "", err
+	}
+	if mark, hasMark := chain.GetVoidMark(header); hasMark && uint64(mark.Index) <= uint64(index) {
+		return OutcomeVoided, nil
+	}
+	return OutcomeBroken, nil
+}
+
+// fetchFinalHeader returns the number and the extra data of a block that is known to be final.
+func (c *Client) fetchFinalHeader(ctx context.Context, number hexutil.Uint64) (*types.Header, error) {
+	for failureCount := 0; ; failureCount++ {
+		var header *struct{ ExtraData hexutil.Bytes }
+		if err := c.Call(ctx, &header, headerMethod, number); err != nil {
+			return nil, err
+		} else if header != nil {
+			return &types.Header{Number: new(big.Int).SetUint64(uint64(number)), Extra: header.ExtraData}, nil
+		}
+		if err := c.waitAfterMissingAnswer(ctx, failureCount, fmt.Errorf("the gateway lacks the final block %d", number)); err != nil {
+			return nil, err
+		}
 	}
 }

@@ -1,10 +1,12 @@
 package client_test
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
+	"io"
 	"net/http"
-	"net/http/httptest"
+	"sync"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -17,20 +19,40 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/testing/chainfixture"
 )
 
-// newScriptedClient returns a client whose gateway answers each method with fixed JSON.
-func newScriptedClient(t *testing.T, results map[string]string) *client.Client {
-	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+// startScriptedGateway answers each call with the next of its method's JSON results, in a cycle. A fake cluster answers the other methods.
+func startScriptedGateway(t *testing.T, results map[string][]string) string {
+	cluster := newFakeCluster().newHandler(t)
+	var mutex sync.Mutex
+	callCounts := map[string]int{}
+	b := startBalancer(t)
+	b.splitsBatches.Store(true)
+	b.backends.Store(&[]http.Handler{http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		body, _ := io.ReadAll(request.Body)
 		var call struct {
 			ID     int
 			Method string
 		}
-		assert.NoError(t, json.NewDecoder(request.Body).Decode(&call))
-		fmt.Fprintf(writer, `{"jsonrpc":"2.0","id":%d,"result":%s}`, call.ID, results[call.Method])
-	}))
-	t.Cleanup(server.Close)
-	connection, err := client.New([]string{server.URL}, client.Options{})
-	require.NoError(t, err)
-	return connection
+		assert.NoError(t, json.Unmarshal(body, &call))
+		if cycle := results[call.Method]; cycle != nil {
+			mutex.Lock()
+			defer mutex.Unlock()
+			fmt.Fprintf(writer, `{"jsonrpc":"2.0","id":%d,"result":%s}`, call.ID, cycle[callCounts[call.Method]%len(cycle)])
+			callCounts[call.Method]++
+			return
+		}
+		request.Body = io.NopCloser(bytes.NewReader(body))
+		cluster.ServeHTTP(writer, request)
+	})})
+	return b.url
+}
+
+// newScriptedClient returns a client whose gateway answers each method with fixed JSON.
+func newScriptedClient(t *testing.T, results map[string]string) *client.Client {
+	cycles := map[string][]string{}
+	for method, result := range results {
+		cycles[method] = []string{result}
+	}
+	return newClient(t, startScriptedGateway(t, cycles))
 }
 
 func newVerifier(t *testing.T) *client.Verifier {
@@ -113,18 +135,82 @@ func TestGetOutcome(t *testing.T) {
 		{4, `"status":"provisional",` + atPromise, `{"firstIndex":"0x0"}`, client.OutcomePending},
 		{4, `"status":"void"`, `{"firstIndex":"0x3"}`, client.OutcomeProvisionallyVoided},
 		{4, `"status":"final",` + atPromise, `{"firstIndex":"0x0"}`, client.OutcomeHonored},
-		{4, `"status":"final",` + elsewhere, `{"firstIndex":"0x3"}`, client.OutcomeVoided},
+		{4, `"status":"final",` + elsewhere, `{"firstIndex":"0x3","final":true}`, client.OutcomeVoided},
 		{5, `"status":"rejected","voided":[{` + atPromise + `}]`, ``, client.OutcomeVoided},
-		{6, `"status":"final",` + elsewhere, `{"firstIndex":"0x4"}`, client.OutcomeBroken},
+		{6, `"status":"final",` + elsewhere, `{"firstIndex":"0x4","final":true}`, client.OutcomeBroken},
 		{5, `"status":"unknown"`, ``, client.OutcomeBroken},
 	} {
 		results := map[string]string{
-			"zanzibar_getStatus":            fmt.Sprintf(`{"finalHeight":"%#x"}`, test.finalHeight),
-			"zanzibar_getTransactionStatus": "{" + test.status + "}",
+			"eth_getHeaderByNumber":         `{"extraData":"0x"}`,
+			"zanzibar_getTransactionStatus": fmt.Sprintf(`{"finalHeight":"%#x",%s}`, test.finalHeight, test.status),
 			"zanzibar_getVoids":             "[" + test.marks + "]",
 		}
 		outcome, err := newScriptedClient(t, results).GetOutcome(newContext(t), &client.Preconfirmation{BlockNumber: 5, TransactionIndex: 3})
 		require.NoError(t, err)
 		assert.Equal(t, test.expected, outcome, "%+v", test)
 	}
+}
+
+func TestOutcomeDoesNotJoinTheAnswersOfTwoNodes(t *testing.T) {
+	branch := network.NewBranch()
+	branch.OpenSoloEpoch()
+	markedHeader := fmt.Sprintf(`{"extraData":"%#x"}`, branch.Seal().Seal().Header.Extra)
+	const moved = `{"status":"final","blockNumber":"0x2","transactionIndex":"0x0","finalHeight":"0x9","hasQuorum":true}`
+	for name, test := range map[string]struct {
+		status, marks string
+		headers       []string
+		expected      client.Outcome
+	}{
+		"the status is from a solo producer":  {`{"status":"void","finalHeight":"0x0"}`, `[{"firstIndex":"0x0"}]`, nil, client.OutcomeProvisionallyVoided},
+		"the status is from a frozen gateway": {`{"status":"unknown","finalHeight":"0x0","hasQuorum":true}`, `[]`, nil, client.OutcomePending},
+		"the marks are from a frozen gateway": {moved, `[]`, []string{"null", markedHeader}, client.OutcomeVoided},
+		"the marks are from a solo producer":  {moved, `[{"firstIndex":"0x0"}]`, []string{"null", `{"extraData":"0x"}`}, client.OutcomeBroken},
+	} {
+		outcome, err := newClient(t, startScriptedGateway(t, map[string][]string{
+			"zanzibar_getStatus": {`{"finalHeight":"0x9"}`}, "zanzibar_getTransactionStatus": {test.status}, "zanzibar_getVoids": {test.marks}, "eth_getHeaderByNumber": test.headers,
+		})).GetOutcome(newContext(t), &client.Preconfirmation{BlockNumber: 1})
+		require.NoError(t, err, name)
+		assert.Equal(t, test.expected, outcome, name)
+	}
+}
+
+// newProvenPayment returns a preconfirmed payment with memo, and the JSON of its proof.
+func newProvenPayment(t *testing.T, memo []byte) (*chain.Payment, string) {
+	branch, paid := network.NewBranch(), network.SignPayment(0, 0, merchant, 5, memo)
+	batch := branch.AddPayments(paid)
+	preconfirmation, err := proof.Build(branch.Entries[1:], network.Certify(batch, batch, batch, batch), 0)
+	require.NoError(t, err)
+	proofJSON, err := json.Marshal(preconfirmation)
+	require.NoError(t, err)
+	return paid, string(proofJSON)
+}
+
+func TestProvePaymentOutlastsAGatewayThatLacksThePayment(t *testing.T) {
+	paid, proofJSON := newProvenPayment(t, nil)
+	raw, statuses := fmt.Sprintf(`"%#x"`, paid.Raw), []string{`{"status":"unknown","finalHeight":"0x0","hasQuorum":true}`, `{"status":"final"}`}
+	for name, results := range map[string]map[string][]string{
+		"no transaction": {"zanzibar_getPaymentProof": {proofJSON}, "eth_getRawTransactionByHash": {"null", raw}},
+		"no proof":       {"zanzibar_getPaymentProof": {"null", "null", proofJSON}, "eth_getRawTransactionByHash": {raw}, "zanzibar_getTransactionStatus": statuses},
+	} {
+		payment, _, err := newClient(t, startScriptedGateway(t, results)).ProvePayment(newContext(t), newVerifier(t), paid.Hash)
+		if assert.NoError(t, err, name) {
+			assert.Equal(t, "5", payment.Value.String(), name)
+		}
+	}
+}
+
+func TestProvePaymentEndsIfThePaymentIsVoidedBetweenItsCalls(t *testing.T) {
+	paid, proofJSON := newProvenPayment(t, nil)
+	url := startScriptedGateway(t, map[string][]string{"zanzibar_getPaymentProof": {proofJSON, "null"}, "eth_getRawTransactionByHash": {"null"}})
+	_, _, err := newClient(t, url).ProvePayment(newContext(t), newVerifier(t), paid.Hash)
+	assert.ErrorIs(t, err, client.ErrNoProof)
+}
+
+func TestProvenPaymentHasItsMemo(t *testing.T) {
+	paid, proofJSON := newProvenPayment(t, []byte("invoice 42"))
+	payment, _, err := newScriptedClient(t, map[string]string{
+		"zanzibar_getPaymentProof": proofJSON, "eth_getRawTransactionByHash": fmt.Sprintf(`"%#x"`, paid.Raw),
+	}).ProvePayment(newContext(t), newVerifier(t), paid.Hash)
+	require.NoError(t, err)
+	assert.Equal(t, "invoice 42", string(payment.Memo))
 }

@@ -53,3 +53,13 @@ func FuzzDecodeEvent(f *testing.F) {
 		}
 	})
 }
+
+func TestProgressWatchAllowsForHeartbeatsThatAreRarerThanBlocks(t *testing.T) {
+	const interval, heartbeatPeriod = 100 * time.Millisecond, 500 * time.Millisecond
+	watch := newProgressWatch(interval)
+	for elapsed := heartbeatPeriod; elapsed < time.Minute; elapsed += heartbeatPeriod {
+		watch.addWaitingTime(heartbeatPeriod)
+		require.Positive(t, watch.getRemainingTime(), elapsed)
+		watch.observeHeight(uint64(elapsed / interval))
+	}
+}

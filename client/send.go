@@ -4,13 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/types"
-	"github.com/ethereum/go-ethereum/rpc"
 
 	"github.com/zamora-pay/zanzibar/internal/base/ctxtime"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 )
 
 // Receipt is a gateway's report that a payment is preconfirmed or final. A Preconfirmation proves it.
@@ -28,22 +29,81 @@ type sendResult struct {
 }
 
 // SendAndWait sends a signed transaction and waits until it is preconfirmed or final. It repeats the
-// same bytes, which can never pay twice, until a gateway answers. A refusal is an *Error. If ctx
-// ends first, or the history that would tell is pruned, the error wraps ErrOutcomeUnknown.
+// same bytes, which can never pay twice, until a gateway answers. A refusal is an *Error. After an attempt
+// that may still lead to execution, a refusal is reported only once the payment is rejected, or a final block has
+// given its nonce to another. If ctx ends first, if that takes 35 s, or if the history that would tell
+// is pruned, the error wraps ErrOutcomeUnknown.
 func (c *Client) SendAndWait(ctx context.Context, transaction *types.Transaction) (*Receipt, error) {
 	var lastError error
+	var firstRefusalTime time.Time
+	mayBeForwarded := false
 	for failureCount := 0; ; failureCount++ {
 		result := c.attemptSend(ctx, []*types.Transaction{transaction})[0]
-		if result.err == nil || isDefinite(result.err) || errors.Is(result.err, ErrOutcomeUnknown) {
+		switch {
+		case result.err == nil || errors.Is(result.err, ErrOutcomeUnknown):
 			return result.receipt, result.err
+		case !isDefinite(result.err):
+			mayBeForwarded = mayBeForwarded || mayHaveForwarded(result.err)
+		case !mayBeForwarded:
+			return nil, result.err
+		default:
+			if confirmed := c.confirmOwnRefusal(ctx, transaction, result.err); confirmed != nil {
+				return confirmed.receipt, confirmed.err
+			}
+			if firstRefusalTime.IsZero() {
+				firstRefusalTime = time.Now()
+			} else if time.Since(firstRefusalTime) > outcomeTimeout {
+				return nil, fmt.Errorf("%w: %s: one attempt had no outcome, and later ones were refused: %s", ErrOutcomeUnknown, transaction.Hash(), result.err.Error())
+			}
 		}
-		if ctx.Err() == nil {
+		if ctx.Err() == nil || isDefinite(result.err) {
 			lastError = result.err
 		}
 		if ctxtime.Sleep(ctx, computeRetryDelay(failureCount)) != nil {
 			return nil, fmt.Errorf("%w: %s: %w", ErrOutcomeUnknown, transaction.Hash(), describeCancellation(ctx, lastError))
 		}
 	}
+}
+
+// confirmOwnRefusal is confirmRefusal on a new view. It returns refusal at once for bytes that no node can ever take.
+func (c *Client) confirmOwnRefusal(ctx context.Context, transaction *types.Transaction, refusal error) *sendResult {
+	genesis, err := c.getGenesis(ctx)
+	if err != nil {
+		return nil
+	}
+	raw, _ := transaction.MarshalBinary() // Empty bytes fail to parse.
+	payment, err := chain.ParsePayment(genesis, raw)
+	if err != nil || payment.RecoverSender(genesis.ChainID) != nil {
+		return &sendResult{err: refusal}
+	}
+	view, err := c.waitForAccountView(ctx, payment.Sender)
+	if err != nil {
+		return nil
+	}
+	return view.confirmRefusal(ctx, transaction, refusal)
+}
+
+// confirmRefusal returns the result of a payment that was refused after an attempt with an open outcome, or nil
+// while the payment may still be executed.
+func (v *accountView) confirmRefusal(ctx context.Context, transaction *types.Transaction, refusal error) *sendResult {
+	switch outcome, _ := v.getOutcome(ctx, transaction); { // An error leaves the outcome open.
+	case outcome.isFinal:
+		return &sendResult{receipt: &Receipt{Hash: transaction.Hash(), Confirmation: StatusFinal, Position: outcome.position}}
+	case outcome.isDead:
+		return &sendResult{err: refusal}
+	case outcome.undecidable != nil:
+		return &sendResult{err: outcome.undecidable}
+	}
+	return nil
+}
+
+// countRequestPayments returns how many of the first of totalCount payments fit into one request.
+func (c *Client) countRequestPayments(totalCount int, getTransaction func(index int) *types.Transaction) (count int) {
+	maxCount := min(totalCount, c.getMaxBatchCalls())
+	for byteCount := uint64(0); count < maxCount && byteCount < maxRequestBytes; count++ {
+		byteCount += getTransaction(count).Size()
+	}
+	return count
 }
 
 // attemptSend sends transactions to the current gateway in one request, and leaves that gateway
@@ -55,27 +115,25 @@ func (c *Client) attemptSend(ctx context.Context, transactions []*types.Transact
 		Confirmation    Status
 	}
 	answers := make([]receiptJSON, len(transactions))
-	calls := make([]rpc.BatchElem, len(transactions))
+	calls := make([]*batchCall, len(transactions))
 	results := make([]sendResult, len(transactions))
 	// The gateway gives up first, so that its answer says whether the payment was accepted.
 	waitMilliseconds := c.options.AttemptTimeout.Milliseconds() * 3 / 4
 	for index, transaction := range transactions {
 		// A transaction that fails to encode is sent as empty, and refused.
 		raw, _ := transaction.MarshalBinary()
-		calls[index] = rpc.BatchElem{Method: "eth_sendRawTransactionSync", Args: []any{hexutil.Bytes(raw), waitMilliseconds}, Result: &answers[index]}
+		calls[index] = &batchCall{method: "eth_sendRawTransactionSync", params: []any{hexutil.Bytes(raw), waitMilliseconds}, result: &answers[index]}
 	}
 
 	current, failOver := c.selectGateway()
 	attemptContext, cancel := context.WithTimeout(ctx, c.options.AttemptTimeout)
 	defer cancel()
-	requestError := current.rpc.BatchCallContext(attemptContext, calls)
+	current.callBatch(attemptContext, calls)
 	for index, answer := range answers {
 		result := &results[index]
 		switch {
-		case requestError != nil:
-			result.err = requestError
-		case calls[index].Error != nil:
-			result.err = convertError(calls[index].Error)
+		case calls[index].err != nil:
+			result.err = calls[index].err
 		case answer.TransactionHash != transactions[index].Hash():
 			result.err = errors.New("the receipt names another transaction")
 		default:

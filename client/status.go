@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -11,13 +12,10 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/common/lru"
-
-	"github.com/zamora-pay/zanzibar/internal/base/ctxtime"
 )
 
 const (
-	statusMethod         = "zanzibar_getTransactionStatus"
-	finalityPollInterval = 100 * time.Millisecond
+	statusMethod = "zanzibar_getTransactionStatus"
 	// quorumSearchTimeout outlasts the 500 ms for which a node waits for a fresh view.
 	quorumSearchTimeout = 750 * time.Millisecond
 	maxCachedOutcomes   = 1 << 14
@@ -102,32 +100,60 @@ func getStatusRank(status Status) int {
 // with ErrOutcomeUnknown if the nodes cannot tell whether it was executed.
 func (c *Client) GetPaymentStatus(ctx context.Context, hash common.Hash) (*PaymentStatus, error) {
 	var status *PaymentStatus
-	err := c.retry(ctx, statusMethod, func(ctx context.Context, current *gateway) (err error) {
-		if status, err = current.fetchStatus(ctx, hash); err != nil {
+	isCurrent := false
+	err := c.retry(ctx, statusMethod, func(attemptContext context.Context, current *gateway) (err error) {
+		if status, err = current.fetchStatus(attemptContext, hash); err != nil {
 			return err
 		}
 		if !status.isPermanent() && !status.HasQuorum {
-			status = MergeStatus(status, c.fetchOtherStatuses(ctx, current, hash))
+			status = MergeStatus(status, c.fetchOtherStatuses(attemptContext, current, hash))
+		}
+		// With a quorum, such an answer comes from a frozen gateway or from a restored chain.
+		if status.HasQuorum && c.outcomes.mayContradict(hash, status) {
+			if currentStatus, err := c.fetchCurrentStatus(ctx, hash); err == nil {
+				status, isCurrent = currentStatus, true
+				return nil
+			} else if ctx.Err() != nil || errors.Is(err, ErrChainReplaced) {
+				return err
+			}
 		}
 		return c.outcomes.checkHeight(status)
 	})
 	if getCode(err) == CodeExpired {
-		return c.resolvePrunedStatus(hash, err)
+		if known, isCached := c.outcomes.get(hash); isCached {
+			return &known, nil
+		}
+		return nil, convertPrunedStatus(hash, err)
 	}
 	if err != nil {
 		return nil, err
 	}
-	return c.outcomes.merge(hash, status)
+	return c.outcomes.merge(hash, status, isCurrent)
 }
 
-func (c *Client) resolvePrunedStatus(hash common.Hash, pruned error) (*PaymentStatus, error) {
-	if known, isCached := c.outcomes.get(hash); isCached {
-		return &known, nil
-	}
-	if _, err := resolvePruned(hash, pruned); err != nil {
+// fetchCurrentStatus returns the status on the chain that is advancing. It fails if no gateway shows one in time.
+func (c *Client) fetchCurrentStatus(ctx context.Context, hash common.Hash) (*PaymentStatus, error) {
+	genesis, err := c.getGenesis(ctx)
+	if err != nil {
 		return nil, err
 	}
-	return nil, fmt.Errorf("%w: %s: %s", ErrPaymentPruned, hash, pruned.Error())
+	// The time suffices to leave one frozen gateway.
+	ctx, cancel := context.WithTimeout(ctx, 2*getLagTimeout(genesis.Interval())+c.options.AttemptTimeout)
+	defer cancel()
+	view, err := c.WaitForFinalView(ctx)
+	if err != nil {
+		return nil, err
+	}
+	c.outcomes.limitEvictedHeight(view.BlockNumber())
+	return view.getPaymentStatus(ctx, hash)
+}
+
+// convertPrunedStatus turns a node's CodeExpired into ErrPaymentPruned or ErrOutcomeUnknown.
+func convertPrunedStatus(hash common.Hash, pruned error) error {
+	if _, err := resolvePruned(hash, pruned); err != nil {
+		return err
+	}
+	return fmt.Errorf("%w: %s: %s", ErrPaymentPruned, hash, pruned.Error())
 }
 
 func (g *gateway) fetchStatus(ctx context.Context, hash common.Hash) (*PaymentStatus, error) {
@@ -162,14 +188,18 @@ func (c *Client) fetchOtherStatuses(ctx context.Context, current *gateway, hash 
 
 // WaitForFinal waits until an accepted payment is final. It fails with ErrRejected if it never will be.
 func (c *Client) WaitForFinal(ctx context.Context, hash common.Hash) (*PaymentStatus, error) {
-	for {
+	genesis, err := c.getGenesis(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for poller := c.newProgressPoller(genesis.Interval()); ; {
 		status, err := c.GetPaymentStatus(ctx, hash)
 		switch {
 		case err != nil || status.Status == StatusFinal:
 			return status, err
 		case status.Status == StatusRejected:
 			return status, fmt.Errorf("%w: %s", ErrRejected, status.Reason)
-		case ctxtime.Sleep(ctx, finalityPollInterval) != nil:
+		case poller.wait(ctx, status.FinalHeight) != nil:
 			return status, fmt.Errorf("payment %s is %s, not final: %w", hash, status.Status, context.Cause(ctx))
 		}
 	}
@@ -194,6 +224,19 @@ func (c *outcomeCache) get(hash common.Hash) (status PaymentStatus, isCached boo
 	return c.statuses.Get(hash)
 }
 
+// mayContradict reports whether answer denies a payment that was final, or may have been before an eviction.
+func (c *outcomeCache) mayContradict(hash common.Hash, answer *PaymentStatus) bool {
+	known, _ := c.get(hash)
+	return known.Status == StatusFinal && answer.Status != StatusFinal || c.checkHeight(answer) != nil
+}
+
+// limitEvictedHeight takes the current final height. It is below evictedHeight only after a restore.
+func (c *outcomeCache) limitEvictedHeight(finalHeight uint64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.evictedHeight = min(c.evictedHeight, finalHeight)
+}
+
 // checkHeight refuses an answer that could contradict an evicted status.
 func (c *outcomeCache) checkHeight(answer *PaymentStatus) error {
 	c.mutex.Lock()
@@ -205,11 +248,12 @@ func (c *outcomeCache) checkHeight(answer *PaymentStatus) error {
 	return nil
 }
 
-func (c *outcomeCache) merge(hash common.Hash, answer *PaymentStatus) (*PaymentStatus, error) {
+// merge returns the status to report. isCurrent means that answer covers a block that became final after all that is cached.
+func (c *outcomeCache) merge(hash common.Hash, answer *PaymentStatus, isCurrent bool) (*PaymentStatus, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if known, isCached := c.statuses.Get(hash); isCached {
-		if known.Status == StatusFinal && answer.Status != StatusFinal && answer.FinalHeight >= known.BlockNumber {
+		if known.Status == StatusFinal && answer.Status != StatusFinal && (isCurrent || answer.FinalHeight >= known.BlockNumber) {
 			return nil, fmt.Errorf("%w: payment %s was final in block %d, and is %s at final height %d",
 				ErrChainReplaced, hash, known.BlockNumber, answer.Status, answer.FinalHeight)
 		}

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/ecdsa"
 	"fmt"
@@ -43,11 +44,13 @@ func (t Transfer) validate() error {
 	return nil
 }
 
-func signTransfer(key *ecdsa.PrivateKey, genesis *chain.Genesis, gasPrice, nonce uint64, transfer Transfer) (*types.Transaction, error) {
+// signTransfer puts tag into the tip, which is not charged either. It is 0, or the tag of a payout journal.
+func signTransfer(key *ecdsa.PrivateKey, genesis *chain.Genesis, gasPrice, tag, nonce uint64, transfer Transfer) (*types.Transaction, error) {
 	chainID := new(big.Int).SetUint64(genesis.ChainID)
 	return types.SignNewTx(key, types.LatestSignerForChainID(chainID), &types.DynamicFeeTx{
 		ChainID: chainID, Nonce: nonce, To: &transfer.To, Value: transfer.Value, Data: transfer.Memo,
-		Gas: chain.ComputeGasUsed(transfer.Memo, 0, 0), GasFeeCap: new(big.Int).SetUint64(gasPrice + rand.Uint64N(feeCapSpread)),
+		Gas: chain.ComputeGasUsed(transfer.Memo, 0, 0), GasTipCap: new(big.Int).SetUint64(tag),
+		GasFeeCap: new(big.Int).SetUint64(gasPrice + tag + rand.Uint64N(feeCapSpread)),
 	})
 }
 
@@ -64,7 +67,8 @@ type WalletOptions struct {
 // payments in flight, and signs each payment once. It is safe for concurrent use.
 //
 // A refused payment would block all later nonces. The wallet then spends its nonce on a transfer of
-// zero to itself, for one base fee, and reports the refusal only when that is confirmed.
+// zero to itself, for one base fee, and reports the refusal only when that is confirmed, or final if an
+// earlier attempt had no outcome.
 type Wallet struct {
 	client  *Client
 	key     *ecdsa.PrivateKey
@@ -172,13 +176,14 @@ func (w *Wallet) Submit(ctx context.Context, transfer Transfer) (*PendingPayment
 	case <-ctx.Done():
 		return nil, context.Cause(ctx)
 	}
+	gasPrice := w.client.getGasPrice(ctx, w.genesis)
 	nonce, err := w.reserveNonce(ctx)
 	if err != nil {
 		<-w.slots
 		return nil, err
 	}
 	payment := &PendingPayment{wallet: w, done: make(chan struct{})}
-	if payment.Transaction, err = w.sign(nonce, transfer); err != nil {
+	if payment.Transaction, err = w.sign(gasPrice, nonce, transfer); err != nil {
 		return nil, err
 	}
 	w.enqueue(payment)
@@ -186,7 +191,7 @@ func (w *Wallet) Submit(ctx context.Context, transfer Transfer) (*PendingPayment
 }
 
 func (w *Wallet) reserveNonce(ctx context.Context) (uint64, error) {
-	if err := context.Cause(w.ctx); err != nil {
+	if err := cmp.Or(context.Cause(w.ctx), context.Cause(ctx)); err != nil {
 		return 0, err
 	}
 	w.mu.Lock()
@@ -207,8 +212,8 @@ func (w *Wallet) reserveNonce(ctx context.Context) (uint64, error) {
 }
 
 // sign stops the wallet if it fails, because the nonce can then never be used.
-func (w *Wallet) sign(nonce uint64, transfer Transfer) (*types.Transaction, error) {
-	transaction, err := signTransfer(w.key, w.genesis, w.client.getGasPrice(w.ctx, w.genesis), nonce, transfer)
+func (w *Wallet) sign(gasPrice, nonce uint64, transfer Transfer) (*types.Transaction, error) {
+	transaction, err := signTransfer(w.key, w.genesis, gasPrice, 0, nonce, transfer)
 	if err != nil {
 		err = fmt.Errorf("sign nonce %d: %w", nonce, err)
 		w.stop(err)

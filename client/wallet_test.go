@@ -5,17 +5,13 @@ import (
 	"errors"
 	"math/big"
 	"net"
-	"net/http"
 	"net/http/httptest"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/types"
-	"github.com/ethereum/go-ethereum/rpc"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -33,115 +29,21 @@ var (
 	unaffordable = new(big.Int).Lsh(big.NewInt(1), 100)
 )
 
-type nodeError struct {
-	code    int
-	message string
-	data    any
-}
-
-func (e nodeError) Error() string  { return e.message }
-func (e nodeError) ErrorCode() int { return e.code }
-func (e nodeError) ErrorData() any { return e.data }
-
-// fakeCluster executes payments on a real ledger. Its exported methods are JSON-RPC methods.
-type fakeCluster struct {
-	mutex    sync.Mutex
-	accounts *ledger.Ledger
-	indexes  map[common.Hash]int
-	// intercept, if set, replaces the answer to a payment. It may call execute.
-	intercept func(payment *chain.Payment) error
-	// interceptStatus, if set, replaces a status with another or with an error, unless it returns neither.
-	// A StatusUnknown from it is the answer of a node without a quorum.
-	interceptStatus func(hash common.Hash, isExecuted bool) (client.Status, error)
-	// isFinalityStopped keeps every nonce that is not pending at 0.
-	isFinalityStopped atomic.Bool
-}
-
-func newFakeCluster() *fakeCluster {
-	return &fakeCluster{accounts: network.CloneAccounts(), indexes: map[common.Hash]int{}}
-}
-
-func (c *fakeCluster) GetGenesis() *chain.Genesis { return network.Genesis }
-
-func (c *fakeCluster) GetTransactionCount(address common.Address, tag string) hexutil.Uint64 {
-	if tag != "pending" && c.isFinalityStopped.Load() {
-		return 0
-	}
-	return hexutil.Uint64(c.getAccount(address).Nonce)
-}
-
-func (c *fakeCluster) SendRawTransactionSync(raw hexutil.Bytes, _ int) (any, error) {
-	payment, err := chain.ParsePayment(network.Genesis, raw)
-	if err == nil {
-		err = payment.RecoverSender(network.Genesis.ChainID)
-	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if err == nil && c.intercept != nil {
-		err = c.intercept(payment)
-	}
-	if err == nil {
-		err = c.execute(payment)
-	}
-	if err != nil {
-		return nil, err
-	}
-	return map[string]any{
-		"transactionHash": payment.Hash, "confirmation": "preconfirmed", "blockNumber": "0x1", "transactionIndex": hexutil.Uint64(c.indexes[payment.Hash]),
-	}, nil
-}
-
-func (c *fakeCluster) execute(payment *chain.Payment) error {
-	if _, isExecuted := c.indexes[payment.Hash]; isExecuted {
-		return nil
-	}
-	err := c.accounts.Apply(payment)
-	if refusal, _ := errors.AsType[*ledger.RefusalError](err); errors.Is(err, ledger.ErrNonceTooHigh) {
-		return nodeError{client.CodeNonceGap, err.Error(), hexutil.Uint64(refusal.ExpectedNonce)}
-	} else if err != nil {
-		return nodeError{client.CodeInvalidPayment, err.Error(), nil}
-	}
-	c.indexes[payment.Hash] = len(c.indexes)
-	return nil
-}
-
-func (c *fakeCluster) getAccount(address common.Address) ledger.Account {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	account, _ := c.accounts.GetAccount(address, c.accounts.Checkpoint())
-	return account
-}
-
-func (c *fakeCluster) getMerchantBalance() uint64 {
-	account := c.getAccount(merchant)
-	return account.Balance.Uint64()
-}
-
-// startGateway serves the cluster. If dropResponse returns true, the request runs but its answer is lost.
-func (c *fakeCluster) startGateway(t *testing.T, dropResponse func() bool) string {
-	handler := rpc.NewServer()
-	require.NoError(t, errors.Join(handler.RegisterName("eth", c), handler.RegisterName("zanzibar", c)))
-	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if dropResponse != nil && dropResponse() {
-			handler.ServeHTTP(httptest.NewRecorder(), request)
-			panic(http.ErrAbortHandler)
-		}
-		handler.ServeHTTP(writer, request)
-	}))
-	t.Cleanup(server.Close)
-	return server.URL
-}
-
 func newContext(t *testing.T) context.Context {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	t.Cleanup(cancel)
 	return ctx
 }
 
-func newWallet(t *testing.T, walletIndex uint64, urls ...string) (*client.Client, *client.Wallet) {
+func newClient(t *testing.T, urls ...string) *client.Client {
 	connection, err := client.New(urls, client.Options{})
 	require.NoError(t, err)
 	t.Cleanup(connection.Close)
+	return connection
+}
+
+func newWallet(t *testing.T, walletIndex uint64, urls ...string) (*client.Client, *client.Wallet) {
+	connection := newClient(t, urls...)
 	wallet, err := connection.NewWallet(newContext(t), allocation.DeriveDevnetKey(walletIndex), client.WalletOptions{MaxInFlight: 300})
 	require.NoError(t, err)
 	t.Cleanup(wallet.Close)

@@ -1,0 +1,349 @@
+package client_test
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"io"
+	"math/big"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/rpc"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/zamora-pay/zanzibar/client"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/state/ledger"
+)
+
+type nodeError struct {
+	code    int
+	message string
+	data    any
+}
+
+func (e nodeError) Error() string  { return e.message }
+func (e nodeError) ErrorCode() int { return e.code }
+func (e nodeError) ErrorData() any { return e.data }
+
+// fakeCluster executes payments on a real ledger. Its exported methods are JSON-RPC methods.
+type fakeCluster struct {
+	mutex    sync.Mutex
+	accounts *ledger.Ledger
+	indexes  map[common.Hash]int
+	// executed holds the payments in order. Each is final at once. The first prunedCount cannot be listed.
+	executed    []executedPayment
+	prunedCount int
+	blockTimes  []uint64
+	// leader is set on a gateway whose chain stands still. If isSolo is set too, it refuses what needs a quorum.
+	leader *fakeCluster
+	isSolo bool
+	// intercept, if set, replaces the answer to a payment. It may call execute.
+	intercept func(payment *chain.Payment) error
+	// interceptStatus, if set, replaces a status with another or with an error, unless it returns neither.
+	// A StatusUnknown from it is the answer of a node without a quorum.
+	interceptStatus func(hash common.Hash, isExecuted bool) (client.Status, error)
+	// isFinalityStopped keeps every nonce that is not pending at 0.
+	isFinalityStopped atomic.Bool
+}
+
+type executedPayment struct {
+	payment *chain.Payment
+	block   hexutil.Uint64
+}
+
+func newFakeCluster() *fakeCluster {
+	return &fakeCluster{accounts: network.CloneAccounts(), indexes: map[common.Hash]int{}, blockTimes: []uint64{0, lastBlockTime.Add(1)}}
+}
+
+// GetGenesis reports the shortest block interval, which shortens the client's waits.
+func (c *fakeCluster) GetGenesis() *chain.Genesis {
+	genesis := *network.Genesis
+	genesis.BlockIntervalMilliseconds = 100
+	return &genesis
+}
+
+func (c *fakeCluster) GetTransactionCount(address common.Address, block string) (hexutil.Uint64, error) {
+	if c.isSolo {
+		return 0, errUnavailable
+	}
+	if block != "pending" && c.isFinalityStopped.Load() {
+		return 0, nil
+	}
+	return hexutil.Uint64(c.getAccount(address).Nonce), nil
+}
+
+func (c *fakeCluster) SendRawTransactionSync(raw hexutil.Bytes, timeout int) (any, error) {
+	if c.isSolo {
+		return nil, errUnavailable
+	} else if c.leader != nil {
+		return c.leader.SendRawTransactionSync(raw, timeout)
+	}
+	payment, err := chain.ParsePayment(network.Genesis, raw)
+	if err == nil {
+		err = payment.RecoverSender(network.Genesis.ChainID)
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if err == nil && c.intercept != nil {
+		err = c.intercept(payment)
+	}
+	if err == nil {
+		err = c.execute(payment)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return map[string]any{
+		"transactionHash": payment.Hash, "confirmation": "preconfirmed", "blockNumber": "0x1", "transactionIndex": hexutil.Uint64(c.indexes[payment.Hash]),
+	}, nil
+}
+
+func (c *fakeCluster) execute(payment *chain.Payment) error {
+	if _, isExecuted := c.indexes[payment.Hash]; isExecuted {
+		return nil
+	}
+	err := c.accounts.Apply(payment)
+	if refusal, _ := errors.AsType[*ledger.RefusalError](err); errors.Is(err, ledger.ErrNonceTooHigh) {
+		return nodeError{client.CodeNonceGap, err.Error(), hexutil.Uint64(refusal.ExpectedNonce)}
+	} else if err != nil {
+		return nodeError{client.CodeInvalidPayment, err.Error(), nil}
+	}
+	c.indexes[payment.Hash] = len(c.indexes)
+	c.sealLocked()
+	c.executed = append(c.executed, executedPayment{payment, c.getHeightLocked()})
+	return nil
+}
+
+func (c *fakeCluster) getAccount(address common.Address) ledger.Account {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	account, _ := c.accounts.GetAccount(address, c.accounts.Checkpoint())
+	return account
+}
+
+func (c *fakeCluster) getMerchantBalance() uint64 {
+	account := c.getAccount(merchant)
+	return account.Balance.Uint64()
+}
+
+// startGateway serves the cluster. If dropResponse returns true, the request runs but its answer is lost.
+func (c *fakeCluster) startGateway(t *testing.T, dropResponse func() bool) string {
+	handler := c.newHandler(t)
+	return startServer(t, func(writer http.ResponseWriter, request *http.Request) {
+		if dropResponse != nil && dropResponse() {
+			handler.ServeHTTP(httptest.NewRecorder(), request)
+			panic(http.ErrAbortHandler)
+		}
+		handler.ServeHTTP(writer, request)
+	})
+}
+
+func (c *fakeCluster) GetBalance(address common.Address, _ string) *hexutil.Big {
+	account := c.getAccount(address)
+	return (*hexutil.Big)(account.Balance.ToBig())
+}
+
+func (c *fakeCluster) GetTransactionStatus(hash common.Hash) (any, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	index, isExecuted := c.indexes[hash]
+	if c.isSolo && !isExecuted {
+		return nil, errUnavailable
+	}
+	answer := map[string]any{"status": client.StatusUnknown, "hasQuorum": true, "finalHeight": c.getHeightLocked()}
+	if isExecuted {
+		answer["status"], answer["blockNumber"], answer["transactionIndex"] = client.StatusFinal, c.executed[index].block, hexutil.Uint64(index)
+	}
+	if c.interceptStatus != nil {
+		if status, err := c.interceptStatus(hash, isExecuted); err != nil || status != "" {
+			return map[string]any{"status": status, "hasQuorum": status != client.StatusUnknown, "finalHeight": c.getHeightLocked()}, err
+		}
+	}
+	return answer, nil
+}
+
+// lastBlockTime advances with every block of every fake cluster. It is also the block's hash.
+var lastBlockTime atomic.Uint64
+
+func (c *fakeCluster) sealLocked() { c.blockTimes = append(c.blockTimes, lastBlockTime.Add(1)) }
+
+func (c *fakeCluster) getHeightLocked() hexutil.Uint64 { return hexutil.Uint64(len(c.blockTimes) - 1) }
+
+// skipBlocks seals count empty blocks.
+func (c *fakeCluster) skipBlocks(count int) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for range count {
+		c.sealLocked()
+	}
+}
+
+// clone returns the chain as it is now, as a backup or a frozen gateway has it.
+func (c *fakeCluster) clone(t *testing.T) *fakeCluster {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	cloned := newFakeCluster()
+	for _, executed := range c.executed {
+		require.NoError(t, cloned.execute(executed.payment))
+	}
+	cloned.executed, cloned.blockTimes = slices.Clone(c.executed), slices.Clone(c.blockTimes)
+	return cloned
+}
+
+// freeze returns a gateway that answers reads from the chain as it is now, with a quorum, and passes payments to leader.
+func (c *fakeCluster) freeze(t *testing.T, leader *fakeCluster) *fakeCluster {
+	frozen := c.clone(t)
+	frozen.leader = leader
+	return frozen
+}
+
+// GetHeaderByNumber seals a block for each request of the newest, unless the cluster is frozen.
+func (c *fakeCluster) GetHeaderByNumber(number rpc.BlockNumber) (any, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.isSolo && (number < 0 || int(number) >= len(c.blockTimes)) {
+		return nil, errUnavailable
+	}
+	if number < 0 && c.leader == nil {
+		c.sealLocked()
+	}
+	if number < 0 {
+		number = rpc.BlockNumber(c.getHeightLocked())
+	} else if int(number) >= len(c.blockTimes) {
+		return nil, nil
+	}
+	blockTime := c.blockTimes[number]
+	return map[string]any{"number": hexutil.Uint64(number), "timestamp": hexutil.Uint64(blockTime), "hash": common.BigToHash(new(big.Int).SetUint64(blockTime))}, nil
+}
+
+func (c *fakeCluster) GetRawTransactionByHash(hash common.Hash) *hexutil.Bytes {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if index, isExecuted := c.indexes[hash]; isExecuted {
+		return (*hexutil.Bytes)(&c.executed[index].payment.Raw)
+	}
+	return nil
+}
+
+// ListPayments lists the payments from address, newest first. Its cursor is an index of executed.
+func (c *fakeCluster) ListPayments(address common.Address, options struct {
+	ToBlock hexutil.Uint64
+	Limit   int
+	Cursor  *hexutil.Uint64
+}) (any, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	end, payments := len(c.executed), []any{}
+	if options.Cursor != nil {
+		end = min(end, int(*options.Cursor))
+	}
+	for ; end > 0 && len(payments) < options.Limit; end-- {
+		if executed := c.executed[end-1]; executed.payment.Sender == address && executed.block <= options.ToBlock {
+			if end <= c.prunedCount {
+				return nil, errPrunedUnknown
+			}
+			payments = append(payments, map[string]any{
+				"hash": executed.payment.Hash, "from": address, "to": executed.payment.To, "value": executed.payment.Value.Hex(), "blockNumber": executed.block,
+			})
+		}
+	}
+	return map[string]any{"payments": payments, "cursor": hexutil.Uint64(end), "hasMore": end > 0}, nil
+}
+
+func (c *fakeCluster) newHandler(t *testing.T) http.Handler {
+	handler := rpc.NewServer()
+	require.NoError(t, errors.Join(handler.RegisterName("eth", c), handler.RegisterName("zanzibar", c)))
+	return handler
+}
+
+func startServer(t *testing.T, handler http.HandlerFunc) string {
+	server := httptest.NewServer(handler)
+	t.Cleanup(server.Close)
+	return server.URL
+}
+
+// balancer passes each request to the next of its backends.
+type balancer struct {
+	url string
+	// splitsBatches makes each call of a batch a request of its own.
+	splitsBatches atomic.Bool
+	backends      atomic.Pointer[[]http.Handler]
+	requestCount  atomic.Int64
+}
+
+func startBalancer(t *testing.T, clusters ...*fakeCluster) *balancer {
+	b := new(balancer)
+	b.setBackends(t, clusters...)
+	forward := func(body []byte) json.RawMessage {
+		backends, recorder, request := *b.backends.Load(), httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, "/", bytes.NewReader(body))
+		request.Header.Set("Content-Type", "application/json")
+		backends[int(b.requestCount.Add(1))%len(backends)].ServeHTTP(recorder, request)
+		return recorder.Body.Bytes()
+	}
+	b.url = startServer(t, func(writer http.ResponseWriter, request *http.Request) {
+		body, _ := io.ReadAll(request.Body)
+		var calls []json.RawMessage
+		if !b.splitsBatches.Load() || json.Unmarshal(body, &calls) != nil {
+			_, _ = writer.Write(forward(body))
+			return
+		}
+		for index := range calls {
+			calls[index] = forward(calls[index])
+		}
+		answers, err := json.Marshal(calls)
+		assert.NoError(t, err)
+		_, _ = writer.Write(answers)
+	})
+	return b
+}
+
+func (b *balancer) setBackends(t *testing.T, clusters ...*fakeCluster) {
+	var backends []http.Handler
+	for _, cluster := range clusters {
+		backends = append(backends, cluster.newHandler(t))
+	}
+	b.backends.Store(&backends)
+}
+
+// runBehindBalancers runs test once for each kind of gateway that is behind. The balancer has that gateway and the current one.
+func runBehindBalancers(t *testing.T, test func(t *testing.T, current *fakeCluster, url string)) {
+	for name, configure := range map[string]func(t *testing.T, b *balancer, current *fakeCluster){
+		"frozen gateway": func(t *testing.T, b *balancer, current *fakeCluster) {
+			b.setBackends(t, current, current.freeze(t, current))
+		},
+		"frozen gateway and split batches": func(t *testing.T, b *balancer, current *fakeCluster) {
+			b.setBackends(t, current, current.freeze(t, current), current, current, current.freeze(t, current))
+			b.splitsBatches.Store(true)
+		},
+		"gateway with a solo producer": func(t *testing.T, b *balancer, current *fakeCluster) {
+			solo := current.freeze(t, current)
+			solo.isSolo = true
+			b.setBackends(t, current, solo)
+		},
+		"gateway from before a restore": func(t *testing.T, b *balancer, current *fakeCluster) {
+			lost := current.clone(t)
+			lost.skipBlocks(10_000)
+			b.setBackends(t, current, lost.freeze(t, current))
+		},
+	} {
+		// An odd offset swaps the backends that a fixed sequence of calls reaches.
+		for offset := range int64(2) {
+			t.Run(name, func(t *testing.T) {
+				t.Parallel()
+				current, b := newFakeCluster(), startBalancer(t)
+				configure(t, b, current)
+				b.requestCount.Store(offset)
+				test(t, current, b.url)
+			})
+		}
+	}
+}

@@ -1,0 +1,4 @@
+package client
+
+// LimitCachedOutcomes makes the Client evict statuses early.
+func (c *Client) LimitCachedOutcomes(capacity int) { c.outcomes = newOutcomeCache(capacity) }

@@ -1,0 +1,198 @@
+package client
+
+// An older copy of a journal lacks the payments that a newer copy has signed: replacements, and added payouts.
+// So all payments of one journal carry one random tag as their tip, and a run reads the payer's payments that its
+// journal does not know before it signs anything.
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/core/types"
+)
+
+const (
+	maxJournalTag   = 1 << 24
+	listingPageSize = 1000
+)
+
+var errListingIncomplete = errors.New("the gateway's listing lacks final payments of the payer")
+
+// selectJournalTag returns the tag of the stored payments, 0 unless all have the same, or a new tag if there are none.
+func selectJournalTag(stored *journalContents) uint64 {
+	if stored == nil || len(stored.Records) == 0 {
+		return 1 + rand.Uint64N(maxJournalTag)
+	}
+	tag := stored.Records[0].Transaction.GasTipCap()
+	if slices.ContainsFunc(stored.Records, func(record *journalRecord) bool { return record.Transaction.GasTipCapIntCmp(tag) != 0 }) {
+		return 0
+	}
+	return tag.Uint64()
+}
+
+// findAccountedNonce returns the lowest nonce that was not final when records were written. Later runs signed no lower one.
+func findAccountedNonce(records []*journalRecord) uint64 {
+	lowestUnpaid, afterPaid := uint64(math.MaxUint64), uint64(0)
+	for _, record := range records {
+		if nonce := record.Transaction.Nonce(); record.IsPaid {
+			afterPaid = max(afterPaid, nonce+1)
+		} else {
+			lowestUnpaid = min(lowestUnpaid, nonce)
+		}
+	}
+	if lowestUnpaid == math.MaxUint64 {
+		return afterPaid
+	}
+	return lowestUnpaid
+}
+
+// unknownPayment is a final payment of the payer that is not in the journal.
+type unknownPayment struct {
+	Payment
+	transaction *types.Transaction
+}
+
+// accountForUnknownPayments marks the payouts that a newer copy of the journal has paid. It fails with
+// ErrJournalOutdated, and changes no payout, unless it can attribute every payment that may be from such a copy.
+func (r *payoutRun) accountForUnknownPayments(ctx context.Context) error {
+	if err := r.waitForAcceptedPayments(ctx); err != nil {
+		return err
+	}
+	unknown, err := r.listUnknownPayments(ctx)
+	for failureCount := 0; errors.Is(err, errListingIncomplete); failureCount++ {
+		if err = r.client.waitAfterMissingAnswer(ctx, failureCount, err); err == nil {
+			unknown, err = r.listUnknownPayments(ctx)
+		}
+	}
+	if getCode(err) == CodeExpired {
+		return fmt.Errorf("%w: %s lacks some payments of %s from nonce %d on, and their blocks are pruned; check who was paid, and pay the rest with a new journal: %s",
+			ErrJournalOutdated, r.file.path, r.payer, r.accountedNonce, err.Error())
+	} else if err != nil {
+		return quoteError(err)
+	}
+	if r.tag == 0 {
+		return r.refuseEqualTransfers(unknown)
+	}
+	unknown = slices.DeleteFunc(unknown, func(payment *unknownPayment) bool { return payment.transaction.GasTipCap().Uint64() != r.tag })
+	if len(unknown) > 0 {
+		// The newer copy may have replaced a rejected payment whose nonce is still unused.
+		if err := r.lookUpOutcomes(ctx, r.selectPayouts(func(payout *payoutState) bool { return !payout.needsSignature() })); err != nil {
+			return err
+		}
+	}
+	unsigned, paidBy := r.groupUnsignedPayouts(), map[*payoutState]*unknownPayment{}
+	for _, payment := range unknown {
+		key := payment.getTransferKey()
+		if len(unsigned[key]) == 0 {
+			return fmt.Errorf("%w: another copy of %s has paid %s to %s in payment %s; use that copy, or add that payout to the list",
+				ErrJournalOutdated, r.file.path, payment.Value, payment.To, payment.Hash)
+		}
+		paidBy[unsigned[key][0]], unsigned[key] = payment, unsigned[key][1:]
+	}
+	for payout, payment := range paidBy {
+		payout.replaceTransaction(payment.transaction)
+		payout.IsPaid, payout.Position, payout.wasPaidEarlier, r.isDurable = true, payment.Position, true, false
+	}
+	r.accountedNonce = r.view.nonce
+	return nil
+}
+
+func (p *unknownPayment) getTransferKey() transferKey {
+	return newTransferKey(Transfer{To: *p.transaction.To(), Value: p.transaction.Value(), Memo: p.transaction.Data()})
+}
+
+func (r *payoutRun) groupUnsignedPayouts() map[transferKey][]*payoutState {
+	groups := map[transferKey][]*payoutState{}
+	for _, payout := range r.selectPayouts((*payoutState).needsSignature) {
+		key := newTransferKey(payout.transfer)
+		groups[key] = append(groups[key], payout)
+	}
+	return groups
+}
+
+// refuseEqualTransfers serves a journal without a tag, for which an equal transfer may or may not be the same debt.
+// It leaves accountedNonce, because a payment may equal a payout that needs its signature in a later round.
+func (r *payoutRun) refuseEqualTransfers(unknown []*unknownPayment) error {
+	unsigned := r.groupUnsignedPayouts()
+	for _, payment := range unknown {
+		if payouts := unsigned[payment.getTransferKey()]; len(payouts) > 0 {
+			return fmt.Errorf("%w: %s lacks payment %s, which equals payout %q; use the newest copy, or check who was paid, and pay the rest with a new journal",
+				ErrJournalOutdated, r.file.path, payment.Hash, payouts[0].ID)
+		}
+	}
+	return nil
+}
+
+// waitForAcceptedPayments advances the view past the payer's payments that are accepted now. A listing shows only final ones.
+func (r *payoutRun) waitForAcceptedPayments(ctx context.Context) error {
+	for expectedNonce := uint64(math.MaxUint64); ; {
+		pendingNonce, err := r.getPendingNonce(ctx)
+		if err != nil {
+			return err
+		}
+		// The pending nonce falls if a payment is rejected.
+		if expectedNonce = min(expectedNonce, pendingNonce); r.view.nonce >= expectedNonce {
+			return r.lookUpUsedNonces(ctx)
+		}
+		if err := r.advanceView(ctx); err != nil {
+			return err
+		}
+	}
+}
+
+// listUnknownPayments returns the payer's final payments from accountedNonce on that no payout holds, in nonce order.
+func (r *payoutRun) listUnknownPayments(ctx context.Context) (unknown []*unknownPayment, _ error) {
+	isKnownHash, remainingCount := map[common.Hash]bool{}, r.view.nonce-min(r.accountedNonce, r.view.nonce)
+	for _, payout := range r.payouts {
+		if signed := payout.Transaction; signed != nil {
+			isKnownHash[signed.Hash()] = true
+			if !payout.isUnresolved() && signed.Nonce() >= r.accountedNonce && signed.Nonce() < r.view.nonce {
+				remainingCount--
+			}
+		}
+	}
+	options, pageSize := map[string]any{"order": "desc", "toBlock": r.view.block.Number}, uint64(listingPageSize)
+	for hasMore := true; hasMore && remainingCount > 0; {
+		var page PaymentPage
+		options["limit"] = pageSize
+		if err := r.view.Call(ctx, &page, "zanzibar_listPayments", r.payer, options); getCode(err) == CodeExpired && pageSize > 1 {
+			// A node refuses a page that reaches a pruned payment, which may be older than those that are needed.
+			pageSize /= 2
+			continue
+		} else if err != nil {
+			return nil, err
+		}
+		for _, payment := range page.Payments {
+			if payment.From == r.payer && !isKnownHash[payment.Hash] && remainingCount > 0 {
+				unknown, remainingCount = append(unknown, &unknownPayment{Payment: payment}), remainingCount-1
+			}
+		}
+		options["cursor"], hasMore = page.Cursor, page.HasMore
+	}
+	slices.Reverse(unknown)
+	if err := runLookups(ctx, unknown, r.fetchTransaction); err != nil {
+		return nil, err
+	}
+	// A listing that omits a payment ends early, or goes on below accountedNonce.
+	if remainingCount > 0 || len(unknown) > 0 && unknown[0].transaction.Nonce() < r.accountedNonce {
+		return nil, errListingIncomplete
+	}
+	return unknown, nil
+}
+
+func (r *payoutRun) fetchTransaction(ctx context.Context, payment *unknownPayment) error {
+	return r.view.callAndDecode(ctx, func(answer []byte) error {
+		var raw hexutil.Bytes
+		payment.transaction = new(types.Transaction)
+		if raw.UnmarshalJSON(answer) != nil || payment.transaction.UnmarshalBinary(raw) != nil || payment.transaction.Hash() != payment.Hash || payment.transaction.To() == nil {
+			return errors.New("the gateway did not send the transaction with hash " + payment.Hash.Hex())
+		}
+		return nil
+	}, "eth_getRawTransactionByHash", payment.Hash)
+}

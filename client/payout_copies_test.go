@@ -1,0 +1,136 @@
+package client_test
+
+import (
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/zamora-pay/zanzibar/client"
+	"github.com/zamora-pay/zanzibar/client/payoutcsv"
+)
+
+// copyJournal returns a function that puts the journal back as it is now.
+func (p *payroll) copyJournal() (restore func()) {
+	contents, err := os.ReadFile(p.journalPath)
+	require.NoError(p.t, err)
+	return func() { require.NoError(p.t, os.WriteFile(p.journalPath, contents, 0o600)) }
+}
+
+func TestOlderCopyOfTheJournalPaysNobodyTwice(t *testing.T) {
+	runBehindBalancers(t, func(t *testing.T, current *fakeCluster, url string) {
+		p := newPayroll(t, 4)
+		p.cluster, p.url = current, current.startGateway(t, nil)
+		p.runUntilNonce(1)
+		restore := p.copyJournal()
+		// The newer copy replaces two payments, and gets another payout.
+		p.payFromAnotherProgram(2)
+		p.addPayout()
+		paid := p.finishAndRequirePaidOnce()
+
+		restore()
+		p.url = url
+		p.addPayout()
+		for index, result := range p.finishAndRequirePaidOnce()[:len(paid)] {
+			assert.Equal(t, paid[index].Hash, result.Hash)
+		}
+	})
+}
+
+func TestOlderCopyIsRefusedIfTheListLacksWhatTheNewerPaid(t *testing.T) {
+	p := newPayroll(t, 1)
+	p.finishAndRequirePaidOnce()
+	restore := p.copyJournal()
+	p.addPayout()
+	p.finishAndRequirePaidOnce()
+	restore()
+	p.addPayout()
+	complete := p.payouts
+	p.payouts = slices.Delete(slices.Clone(complete), 1, 2)
+	_, err := p.run(newContext(t))
+	require.ErrorIs(t, err, client.ErrJournalOutdated)
+	p.payouts = complete
+	p.finishAndRequirePaidOnce()
+}
+
+func TestEqualTransferOfAnotherJournalPaysNoPayout(t *testing.T) {
+	march := newPayroll(t, 1)
+	march.finishAndRequirePaidOnce()
+	march.addPayout()
+	april := *march
+	april.journalPath += ".april"
+	_, err := april.run(newContext(t))
+	require.NoError(t, err)
+	_, err = march.run(newContext(t))
+	require.NoError(t, err)
+	assert.EqualValues(t, 2*2, march.getReceivedAmount(march.payouts[1]))
+}
+
+func TestOnlyPrunedPaymentsThatTheJournalLacksStopARun(t *testing.T) {
+	p := newPayroll(t, 3)
+	p.finishAndRequirePaidOnce()
+	p.payFromAnotherProgram(3)
+	p.addPayout()
+	p.cluster.prunedCount = 4
+	_, err := p.run(newContext(t))
+	require.ErrorIs(t, err, client.ErrJournalOutdated)
+	p.cluster.prunedCount = 3
+	p.finishAndRequirePaidOnce()
+}
+
+const firstEmployee, secondEmployee = "0x1000000000000000000000000000000000000001", "0x1000000000000000000000000000000000000002"
+
+// setRows takes rows in which A and B stand for the two employees.
+func (p *payroll) setRows(rows ...string) {
+	var err error
+	text := strings.NewReplacer("A", firstEmployee, "B", secondEmployee).Replace(fmt.Sprintln("address,amount") + strings.Join(rows, "\n"))
+	p.payouts, err = payoutcsv.Read(strings.NewReader(text))
+	require.NoError(p.t, err)
+}
+
+// newPayrollWithoutTag has an unsent journal of the rows A,3000 B,2000 A,500 from the SDK that gave payments no tag.
+func newPayrollWithoutTag(t *testing.T) *payroll {
+	p := newPayroll(t, 0)
+	contents, err := os.ReadFile("testdata/untagged.journal")
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(p.journalPath, contents, 0o600))
+	return p
+}
+
+func (p *payroll) requireBalances(first, second uint64) {
+	p.t.Helper()
+	for address, expected := range map[string]uint64{firstEmployee: first, secondEmployee: second} {
+		require.Equal(p.t, expected, p.getReceivedAmount(client.Payout{Transfer: client.Transfer{To: common.HexToAddress(address)}}), address)
+	}
+}
+
+func TestSortedRowsOfOneAddressResume(t *testing.T) {
+	p := newPayrollWithoutTag(t)
+	p.setRows("A,500", "A,3001", "B,2000")
+	_, err := p.run(newContext(t))
+	require.ErrorIs(t, err, client.ErrJournalMismatch)
+	for _, rows := range [][]string{{"A,500", "A,500", "A,3000", "B,2000"}, {"B,2000", "A,3000", "A,500", "A,500"}} {
+		p.setRows(rows...)
+		_, err = p.run(newContext(t))
+		require.NoError(t, err)
+		p.requireBalances(4000, 2000)
+	}
+}
+
+func TestOlderCopyWithoutATagIsRefused(t *testing.T) {
+	p := newPayrollWithoutTag(t)
+	restore := p.copyJournal()
+	p.payFromAnotherProgram(1)
+	p.setRows("A,3000", "B,2000", "A,500")
+	_, err := p.run(newContext(t))
+	require.NoError(t, err)
+	restore()
+	_, err = p.run(newContext(t))
+	require.ErrorIs(t, err, client.ErrJournalOutdated)
+	p.requireBalances(3500, 2000)
+}

@@ -98,6 +98,9 @@ const (
 	OutcomeBroken Outcome = "broken"
 )
 
+// minOutcomeSampleCount is about the number of answers that GetOutcome compares before it reports a block as not final.
+const minOutcomeSampleCount = 6
+
 // GetOutcome asks a gateway whether the chain kept a preconfirmation.
 func (c *Client) GetOutcome(ctx context.Context, preconfirmation *Preconfirmation) (Outcome, error) {
 	block, index := preconfirmation.BlockNumber, preconfirmation.TransactionIndex
@@ -105,6 +108,10 @@ func (c *Client) GetOutcome(ctx context.Context, preconfirmation *Preconfirmatio
 	status, err := c.GetPaymentStatus(ctx, preconfirmation.TransactionHash)
 	if err != nil {
 		return "", err
+	}
+	// Another gateway may already hold the block as final.
+	if coversBlock := func(status *PaymentStatus) bool { return status.FinalHeight >= uint64(block) }; !status.isPermanent() && !coversBlock(status) {
+		status = MergeStatus(status, c.sampleStatuses(ctx, preconfirmation.TransactionHash, max(1, minOutcomeSampleCount/len(c.gateways)), coversBlock))
 	}
 	if status.Position == promised && status.Status == StatusFinal {
 		return OutcomeHonored, nil

@@ -174,6 +174,17 @@ func TestOutcomeDoesNotJoinTheAnswersOfTwoNodes(t *testing.T) {
 	}
 }
 
+func TestOutcomeIsHonoredIfAnyBackendHoldsTheFinalBlock(t *testing.T) {
+	const honored = `{"status":"final","blockNumber":"0x1","transactionIndex":"0x0","finalHeight":"0x9","hasQuorum":true}`
+	for _, behind := range []string{`{"status":"void","finalHeight":"0x0"}`, `{"status":"unknown","finalHeight":"0x0","hasQuorum":true}`} {
+		outcome, err := newClient(t, startScriptedGateway(t, map[string][]string{
+			"zanzibar_getTransactionStatus": {behind, behind, honored}, "zanzibar_getStatus": {`{"finalHeight":"0x9"}`}, "zanzibar_getVoids": {`[{"firstIndex":"0x0"}]`},
+		})).GetOutcome(newContext(t), &client.Preconfirmation{BlockNumber: 1})
+		require.NoError(t, err)
+		assert.Equal(t, client.OutcomeHonored, outcome, behind)
+	}
+}
+
 // newProvenPayment returns a preconfirmed payment with memo, and the JSON of its proof.
 func newProvenPayment(t *testing.T, memo []byte) (*chain.Payment, string) {
 	branch, paid := network.NewBranch(), network.SignPayment(0, 0, merchant, 5, memo)

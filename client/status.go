@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -106,7 +107,7 @@ func (c *Client) GetPaymentStatus(ctx context.Context, hash common.Hash) (*Payme
 			return err
 		}
 		if !status.isPermanent() && !status.HasQuorum {
-			status = MergeStatus(status, c.fetchOtherStatuses(attemptContext, current, hash))
+			status = MergeStatus(status, c.sampleStatuses(attemptContext, hash, 1, func(merged *PaymentStatus) bool { return merged.HasQuorum }))
 		}
 		// With a quorum, such an answer comes from a frozen gateway or from a restored chain.
 		if status.HasQuorum && c.outcomes.mayContradict(hash, status) {
@@ -164,22 +165,21 @@ func (g *gateway) fetchStatus(ctx context.Context, hash common.Hash) (*PaymentSt
 	return ParsePaymentStatus(result)
 }
 
-// fetchOtherStatuses returns the merged answers of all gateways but current, or nil if none answers in time.
-func (c *Client) fetchOtherStatuses(ctx context.Context, current *gateway, hash common.Hash) (merged *PaymentStatus) {
+// sampleStatuses asks each URL requestCount times, since it may be a load balancer. It returns the merged answers
+// once they are permanent or isSufficient, or else all that arrive in time, or nil.
+func (c *Client) sampleStatuses(ctx context.Context, hash common.Hash, requestCount int, isSufficient func(merged *PaymentStatus) bool) (merged *PaymentStatus) {
 	ctx, cancel := context.WithTimeout(ctx, quorumSearchTimeout)
 	defer cancel()
-	answers := make(chan *PaymentStatus, len(c.gateways))
-	for _, other := range c.gateways {
+	targets := slices.Repeat(slices.DeleteFunc(slices.Clone(c.gateways), (*gateway).isPenalized), requestCount)
+	answers := make(chan *PaymentStatus, len(targets))
+	for _, target := range targets {
 		go func() {
-			var status *PaymentStatus
-			if other != current && !other.isPenalized() {
-				status, _ = other.fetchStatus(ctx, hash) // A gateway that fails adds nothing.
-			}
+			status, _ := target.fetchStatus(ctx, hash) // A gateway that fails adds nothing.
 			answers <- status
 		}()
 	}
-	for range c.gateways {
-		if merged = MergeStatus(merged, <-answers); merged != nil && (merged.isPermanent() || merged.HasQuorum) {
+	for range targets {
+		if merged = MergeStatus(merged, <-answers); merged != nil && (merged.isPermanent() || isSufficient(merged)) {
 			break
 		}
 	}

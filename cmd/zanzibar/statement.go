@@ -16,6 +16,9 @@ import (
 
 func init() { registerCommand(newStatementCommand) }
 
+// finalViewTimeout covers two of the longest block intervals, after one frozen gateway.
+const finalViewTimeout = time.Minute
+
 type statementFlags struct {
 	target                         clusterTarget
 	from, to, timeZone, outputPath string
@@ -92,9 +95,13 @@ func (f *statementFlags) writeStatement(command *cobra.Command, addressText stri
 		return err
 	}
 	defer cluster.Close()
+	view, err := waitForFinalView(command.Context(), cluster, finalViewTimeout)
+	if err != nil {
+		return err
+	}
 	var summary statement.Summary
 	write := func(output io.Writer) (err error) {
-		summary, err = statement.Write(command.Context(), cluster, address, period, output)
+		summary, err = statement.Write(command.Context(), view, address, period, output)
 		return err
 	}
 	if f.outputPath == "" {

@@ -1,6 +1,10 @@
 package main
 
 import (
+	"context"
+	"fmt"
+	"time"
+
 	"github.com/spf13/cobra"
 
 	"github.com/zamora-pay/zanzibar/client"
@@ -36,4 +40,15 @@ func (t *clusterTarget) newClient(options client.Options) (*client.Client, error
 		return nil, err
 	}
 	return client.New(endpoints.ListRPCURLs(nodes), options)
+}
+
+// waitForFinalView finds the newest final block. A node that is cut off would report an old one as the newest.
+func waitForFinalView(ctx context.Context, cluster *client.Client, timeout time.Duration) (*client.FinalView, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	view, err := cluster.WaitForFinalView(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("find the newest final block: %w", err)
+	}
+	return view, nil
 }

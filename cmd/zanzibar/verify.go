@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -18,6 +19,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/zamora-pay/zanzibar/client"
+	"github.com/zamora-pay/zanzibar/internal/base/strictjson"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/proof"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
@@ -159,9 +161,17 @@ func readProof(path string, standardInput io.Reader) (*proof.PaymentProof, error
 	if err != nil {
 		return nil, err
 	}
-	// A document with fields of its own beside the result could show another claim than the one that is checked.
-	if document := gjson.ParseBytes(contents); document.Get("result").IsObject() && !document.Get("transactionHash").Exists() {
-		contents = []byte(document.Get("result").Raw)
+	if gjson.GetBytes(contents, "result").Exists() {
+		// Any other member could show another claim than the one that is checked.
+		var response struct {
+			Version string          `json:"jsonrpc"`
+			ID      any             `json:"id"`
+			Result  json.RawMessage `json:"result"`
+		}
+		if err := strictjson.Unmarshal(contents, &response); err != nil {
+			return nil, fmt.Errorf("%w: %w", proof.ErrInvalid, err)
+		}
+		contents = response.Result
 	}
 	return proof.ParsePaymentProof(contents)
 }
@@ -172,11 +182,6 @@ func (f *verifyFlags) auditChain(command *cobra.Command, genesis *chain.Genesis)
 		return err
 	}
 	defer cluster.Close()
-	call := func(ctx context.Context, result any, method string, params ...any) error {
-		ctx, cancel := context.WithTimeout(ctx, f.timeout)
-		defer cancel()
-		return cluster.Call(ctx, result, method, params...)
-	}
 	accounts, err := audit.ReadAccounts(cmp.Or(f.accountsPath,
 		filepath.Join(provision.GetBundlePath(f.target.directory, wire.Producer(0)), accountsFileName)), genesis)
 	if err != nil {
@@ -187,14 +192,17 @@ func (f *verifyFlags) auditChain(command *cobra.Command, genesis *chain.Genesis)
 	if err != nil {
 		return err
 	}
+	call := cluster.Call
+	var view *client.FinalView
 	if !command.Flags().Changed("to-block") {
-		var node struct{ FinalHeight hexutil.Uint64 }
-		if err := call(command.Context(), &node, "zanzibar_getStatus"); err != nil {
-			return err
+		if view, err = waitForFinalView(command.Context(), cluster, f.timeout); err != nil {
+			return fmt.Errorf("%w (give --to-block to audit a chain that is not advancing)", err)
 		}
-		f.lastBlock = uint64(node.FinalHeight)
+		call, f.lastBlock = view.Call, view.BlockNumber()
 	}
 	fetch := func(ctx context.Context, number uint64) ([]byte, error) {
+		ctx, cancel := context.WithTimeout(ctx, f.timeout)
+		defer cancel()
 		var encoded *hexutil.Bytes
 		if err := call(ctx, &encoded, "zanzibar_getRawBlock", hexutil.Uint64(number)); err != nil {
 			return nil, err
@@ -210,6 +218,9 @@ func (f *verifyFlags) auditChain(command *cobra.Command, genesis *chain.Genesis)
 		return err
 	}
 	report := auditor.GetReport()
+	if view != nil && report.BlockHash != view.BlockHash().Hex() {
+		return fmt.Errorf("the audited block %d has hash %s, but the final block has %s", report.Height, report.BlockHash, view.BlockHash())
+	}
 	fmt.Fprintf(command.OutOrStdout(), "valid: blocks 0 to %d, with %d payments and %d void marks\nlast block: %s\n"+
 		"money: %d accounts hold the total supply of %s\n",
 		report.Height, report.PaymentCount, report.VoidMarkCount, report.BlockHash, report.AccountCount, genesis.TotalSupply.Dec())

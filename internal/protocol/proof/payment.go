@@ -1,14 +1,14 @@
 package proof
 
 import (
-	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
+
+	"github.com/zamora-pay/zanzibar/internal/base/strictjson"
 )
 
 // ErrInvalidFinality reports a Finality that proves nothing. It also matches ErrInvalid.
@@ -74,16 +74,11 @@ func ParsePaymentProof(contents []byte) (parsed *PaymentProof, err error) {
 	return parsed, nil
 }
 
-// decodeStrictly decodes one JSON object that has no unknown field. Its errors wrap sentinel.
+// decodeStrictly decodes one JSON object that has no unknown, repeated or differently cased field. Its errors wrap sentinel.
 func decodeStrictly[Proof any](contents []byte, sentinel error) (*Proof, error) {
-	decoder := json.NewDecoder(bytes.NewReader(contents))
-	decoder.DisallowUnknownFields()
 	decoded := new(Proof)
-	if err := decoder.Decode(decoded); err != nil {
+	if err := strictjson.Unmarshal(contents, decoded); err != nil {
 		return nil, fmt.Errorf("%w: %w", sentinel, err)
-	}
-	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
-		return nil, fmt.Errorf("%w: data follows the JSON object", sentinel)
 	}
 	return decoded, nil
 }

@@ -4,13 +4,13 @@
 package changefile
 
 import (
-	"bytes"
 	"encoding/json"
 	"fmt"
 	"io"
 	"os"
 
 	"github.com/zamora-pay/zanzibar/internal/base/diskio"
+	"github.com/zamora-pay/zanzibar/internal/base/strictjson"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 )
 
@@ -21,9 +21,7 @@ func Read(path string) ([]chain.ConfigChange, error) {
 		return nil, err
 	}
 	var changes []chain.ConfigChange
-	decoder := json.NewDecoder(bytes.NewReader(contents))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(&changes); err != nil {
+	if err := strictjson.Unmarshal(contents, &changes); err != nil {
 		return nil, fmt.Errorf("%s is not a JSON array of configuration changes: %w", path, err)
 	}
 	return changes, nil

@@ -27,8 +27,10 @@ const (
 	// tell that a block is pruned, and refuse its reads as unavailable.
 	probeTimeout = time.Second
 	// A node with large blocks keeps few states. After anchorTimeout, the next attempt takes a newer block.
-	anchorTimeout     = time.Second
-	maxAnchorAttempts = 15
+	// Later attempts get more time, because a gateway that is cut off takes 500 ms to refuse.
+	anchorTimeout          = time.Second
+	maxAnchorTimeoutFactor = 4
+	maxAnchorAttempts      = 15
 )
 
 // header holds what a statement needs of a block. The fee and the fee account may differ between blocks.
@@ -78,7 +80,7 @@ func (a *account) readAnchor(ctx context.Context) (*header, *big.Int, error) {
 			return nil, nil, err
 		}
 		var balance hexutil.Big
-		if err = a.call(ctx, anchorTimeout, &balance, "eth_getBalance", a.address, anchor.Number); err == nil {
+		if err = a.call(ctx, time.Duration(min(attempt, maxAnchorTimeoutFactor))*anchorTimeout, &balance, "eth_getBalance", a.address, anchor.Number); err == nil {
 			return anchor, balance.ToInt(), nil
 		}
 		if attempt == maxAnchorAttempts {

@@ -11,6 +11,7 @@ import (
 	"os/signal"
 	"runtime"
 	"runtime/debug"
+	"strconv"
 	"syscall"
 	"time"
 
@@ -20,11 +21,20 @@ import (
 // heapBytesPerWorker replaces the collector's default target, which is tiny because a run keeps little memory.
 const heapBytesPerWorker = 64 << 20
 
+// defineDecimalFlag replaces flag.Uint64, which reads a leading zero as the prefix of an octal number.
+func defineDecimalFlag(name string, value uint64, usage string) *uint64 {
+	flag.Func(name, fmt.Sprintf("%s (default %d)", usage, value), func(text string) (err error) {
+		value, err = strconv.ParseUint(text, 10, 64)
+		return err
+	})
+	return &value
+}
+
 func main() {
 	var tracer simulator.Tracer
-	firstSeed := flag.Uint64("seed", 1, "the first seed")
-	seedCount := flag.Uint64("count", 1000, "the number of seeds")
-	workerCount := flag.Int("workers", runtime.GOMAXPROCS(0), "the number of parallel runs")
+	firstSeed := defineDecimalFlag("seed", 1, "the first seed")
+	seedCount := defineDecimalFlag("count", 1000, "the number of seeds")
+	workerCount := defineDecimalFlag("workers", uint64(runtime.GOMAXPROCS(0)), "the number of parallel runs")
 	isTraced := flag.Bool("trace", false, "run only the first seed, and print its trace")
 	flag.DurationVar(&tracer.MessagesFrom, "messages-from", 0, "with -trace, the virtual time from which to print every message")
 	flag.DurationVar(&tracer.MessagesUntil, "messages-until", 0, "with -trace, the virtual time until which to print every message")
@@ -34,7 +44,7 @@ func main() {
 	if *isTraced {
 		isClean = traceSeed(*firstSeed, tracer)
 	} else {
-		isClean = runSeeds(*firstSeed, *seedCount, max(*workerCount, 1))
+		isClean = runSeeds(*firstSeed, *seedCount, max(int(*workerCount), 1))
 	}
 	if !isClean {
 		os.Exit(1)

@@ -39,6 +39,7 @@ func newRootCommand() *cobra.Command {
 	for _, newCommand := range commandConstructors {
 		root.AddCommand(newCommand())
 	}
+	applyDecimalFlags(root)
 	return root
 }
 

@@ -34,15 +34,16 @@ const (
 var (
 	// headerDelimiterPattern captures the delimiter beside the name of the address column.
 	headerDelimiterPattern = regexp.MustCompile(`(?im)(?:^[" ]*address[" ]*([,;\t])|([,;\t])[" ]*address[" ]*(?:[,;\t]|$))`)
-	scientificPattern      = regexp.MustCompile(`^[0-9]+([.,][0-9]+)?[eE][+-]?[0-9]+$`)
+	// addressPattern also matches an address with a few digits too few.
+	addressPattern    = regexp.MustCompile(`[0-9a-fA-F]{32}`)
+	scientificPattern = regexp.MustCompile(`^[0-9]+([.,][0-9]+)?[eE][+-]?[0-9]+$`)
 )
 
 // csvLayout is what the header says about the rows.
 type csvLayout struct {
 	addressColumn, balanceColumn int
 	// columnNames has the header's cells in lower case.
-	columnNames  []string
-	splitNumbers splitNumberCheck
+	columnNames []string
 }
 
 // ReadCSV reads opening balances from a file whose header names the columns address and balance.
@@ -90,7 +91,7 @@ func ReadAmounts(input io.Reader, amountName string) ([]Row, error) {
 		if err := layout.parseRow(cells, &row); err != nil {
 			return nil, fmt.Errorf("line %d: %w", line, err)
 		}
-		if err := layout.splitNumbers.addRow(cells, string(contents[rowOffset:reader.InputOffset()]), line); err != nil {
+		if err := layout.checkForSplitNumber(cells, string(contents[rowOffset:reader.InputOffset()]), line); err != nil {
 			return nil, err
 		}
 		rows = append(rows, row)
@@ -119,6 +120,10 @@ func readCells(reader *csv.Reader) (cells []string, line int, err error) {
 		}
 		usedCount := 0
 		for index := range cells {
+			if hasEnclosedCells(cells[index], string(reader.Comma)) {
+				line, _ = reader.FieldPos(index)
+				return nil, 0, fmt.Errorf("line %d: the quote (\") in cell %d encloses the cells or rows up to the next quote; remove both, or write a ditto mark as a word", line, index+1)
+			}
 			if cells[index] = strings.TrimSpace(cells[index]); cells[index] != "" {
 				usedCount = index + 1
 			}
@@ -127,6 +132,15 @@ func readCells(reader *csv.Reader) (cells []string, line int, err error) {
 	}
 	line, _ = reader.FieldPos(0)
 	return cells, line, nil
+}
+
+// hasEnclosedCells reports whether cell is what lies between two stray quotes, such as ditto marks, which is valid CSV.
+func hasEnclosedCells(cell, delimiter string) bool {
+	if strings.Contains(cell, "\n") {
+		return strings.Contains(cell, delimiter) && addressPattern.MatchString(cell)
+	}
+	cell = strings.Trim(cell, " ")
+	return strings.HasPrefix(cell, delimiter) && strings.HasSuffix(cell, delimiter)
 }
 
 // parseHeader returns nil for a title row. A row that holds an address is never skipped as a title.
@@ -147,10 +161,6 @@ func parseHeader(cells []string, amountName string) (*csvLayout, error) {
 		if slices.Contains(layout.columnNames[column+1:], layout.columnNames[column]) {
 			return nil, fmt.Errorf("the header has two %s columns", layout.columnNames[column])
 		}
-	}
-	layout.splitNumbers = splitNumberCheck{balanceColumn: layout.balanceColumn, amountName: amountName}
-	if next := layout.balanceColumn + 1; next < len(cells) {
-		layout.splitNumbers.isNextColumnText = textColumnPattern.MatchString(layout.columnNames[next])
 	}
 	return layout, nil
 }

@@ -97,25 +97,41 @@ func FuzzReadCSV(f *testing.F) {
 func TestReadCSVRefusesANumberThatACommaSplits(t *testing.T) {
 	const header = "address,balance,note,owner\n"
 	for contents, expected := range map[string]string{
-		header + "$A,250,000\n":                       "line 2: 250,000 may be one number",
-		header + "$B,7,x\n$A,250,000,rent\n":          "line 3: 250,000 may be one number",
-		header + "$A,1,250,000.50\n":                  "line 2: 1,250 may be one number",
-		header + "$A,2,50,000\n":                      "line 2: 2,50,000 may be one number",
-		"address,balance,Note\n$A,2500,50\n$B,3,17\n": "line 2: 2500,50 may be one number",
-		header + "$A,2500,00\n":                       "line 2: 2500,00 may be one number",
-		header + "$A,2500,50\n$B,7\n":                 "line 2: 2500,50 may be one number",
-		header + "$B,7,x\n$A,2500,5\n":                "line 3: 2500,5 may be one number",
-		"address,limit,balance,note\n$A,1,000,2500\n": "line 2: 1,000 may be one number",
+		header + "$A,250,000\n":                         "line 2: 250,000 may be one number",
+		header + "$B,7,x\n$A,250,000,rent\n":            "line 3: 250,000 may be one number",
+		header + "$A,1,250,000.50\n":                    "line 2: 1,250 may be one number",
+		header + "$A,2,50,000\n":                        "line 2: 2,50,000 may be one number",
+		"address,balance,Note\n$A,2500,50\n$B,3,17\n":   "line 2: 2500,50 may be one number",
+		"address,balance,branch\n$A,2500,50\n$B,3,17\n": "line 2: 2500,50 may be one number",
+		header + "$A,0,125\n":                           "line 2: 0,125 may be one number",
+		header + "$A,2500,125\n":                        "line 2: 2500,125 may be one number",
+		header + "$A,2500,00\n":                         "line 2: 2500,00 may be one number",
+		header + "$A,2500,50\n$B,7\n":                   "line 2: 2500,50 may be one number",
+		header + "$B,7,x\n$A,2500,5\n":                  "line 3: 2500,5 may be one number",
+		"address,limit,balance,note\n$A,1,000,2500\n":   "line 2: 1,000 may be one number",
 	} {
 		_, err := ReadCSV(strings.NewReader(expandAddresses(contents)))
 		require.ErrorContains(t, err, expected, contents)
 	}
 	for _, contents := range []string{
-		header + `$A,"250",100`, header + `$A,250,"100"`, "address,balance,branch\n$A,250,1\n$B,3,17\n", header + `$A,250,"50"`, header + "$A,250,2024\n",
+		header + `$A,"250",100`, header + `$A,250,"100"`, "address,balance,branch\n$A,250,\"1\"\n$B,3,\"17\"\n", header + `$A,250,"50"`, header + "$A,250,2024\n",
 		"address;balance;branch\n$A;250;100\n", "address,branch,balance\n$A,1,250\n", "address,branch,balance,note\n$A,1,250,x\n",
 	} {
 		rows, err := ReadCSV(strings.NewReader(expandAddresses(contents)))
 		require.NoError(t, err, contents)
 		require.Equal(t, "250", rows[0].Balance.Dec(), contents)
+	}
+}
+
+func TestReadCSVRefusesStrayQuotesThatEncloseCells(t *testing.T) {
+	for _, contents := range []string{
+		"address,balance,note\n$A,1,\"\n$B,2,\"\n",
+		"address;balance;note\r\n$A;1;\"big\r\n$B;2;screen 24\"\r\n",
+		"note\taddress\tbalance\n\"\t$A\t1\n\"\t$B\t2\n",
+		"address,team,site,balance,hours\n$A,\",\",2500,\"8\"\n",
+		"Title\naddress,balance,\"note\n$A,1,x\"\n$B,2\n",
+	} {
+		_, err := ReadCSV(strings.NewReader(expandAddresses(contents)))
+		require.ErrorContains(t, err, "line 2: the quote", contents)
 	}
 }

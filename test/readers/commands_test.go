@@ -12,6 +12,7 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -27,6 +28,7 @@ func TestCommandsAndExamples(t *testing.T) {
 	t.Run("send with a key file", func(t *testing.T) { testSendWithKeyFile(t, cluster) })
 	t.Run("statement", func(t *testing.T) { testStatement(t, cluster) })
 	t.Run("till and payroll", func(t *testing.T) { testTillAndPayroll(t, cluster) })
+	t.Run("till without a proof", func(t *testing.T) { testTillWithoutAProof(t, cluster) })
 	t.Run("killed payroll", func(t *testing.T) { testKilledPayroll(t, cluster) })
 	t.Run("viem wallet", func(t *testing.T) { testViemWallet(t, cluster) })
 
@@ -139,13 +141,7 @@ func testTillAndPayroll(t *testing.T, cluster *devnettest.Devnet) {
 	directory, urls := t.TempDir(), strings.Join(cluster.ListRPCURLs("gateway"), ",")
 	runProgram(t, "../..", "go", "build", "-o", directory, "./examples/till", "./examples/payroll")
 	const employee = "0x1000000000000000000000000000000000000002"
-	cursorPath, tillOutput := filepath.Join(directory, "till.cursor"), new(lockedOutput)
-	till := exec.CommandContext(t.Context(), filepath.Join(directory, "till"),
-		"-url", urls, "-genesis", cluster.ReadManifest().GenesisFile, "-address", employee, "-cursor", cursorPath)
-	till.Stdout, till.Stderr = tillOutput, tillOutput
-	require.NoError(t, till.Start())
-	t.Cleanup(func() { _ = till.Wait() })
-	require.EventuallyWithT(t, func(t *assert.CollectT) { assert.FileExists(t, cursorPath, tillOutput) }, testTimeout, pollInterval)
+	tillOutput, _ := startTill(t, cluster, directory, urls, common.HexToAddress(employee))
 
 	runCount := 0
 	for ; !strings.Contains(tillOutput.String(), "of 275000 is verified"); runCount++ {

@@ -1,0 +1,155 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/google/renameio/v2"
+
+	"github.com/zamora-pay/zanzibar/client"
+)
+
+const (
+	// proofTimeout bounds one try, so that one sale without a proof does not hold up the others.
+	proofTimeout    = 5 * time.Second
+	proofRetryDelay = time.Second
+)
+
+// till acts only on what a proof shows. An event is unsigned, so it merely says which payment to prove.
+type till struct {
+	chain    *client.Client
+	verifier *client.Verifier
+	merchant common.Address
+	output   io.Writer
+	// salesDirectory has a file for each released sale, and another for each booked one. One payment has several events,
+	// also across a restart, and a gateway can repeat a valid proof. A real till keeps its sales in a database.
+	salesDirectory string
+	// changesPath keeps the chain's key changes, because a gateway could omit them after a restart.
+	changesPath string
+	// unproven holds the sales that await a proof. They are tried again from retryTime on.
+	unproven  []sale
+	retryTime time.Time
+}
+
+type sale struct {
+	hash common.Hash
+	// isReportedFinal means that no further event will come, so the sale waits until it is booked.
+	isReportedFinal bool
+}
+
+func (t *till) loadConfigChanges() error {
+	contents, err := os.ReadFile(t.changesPath)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	var changes []client.ConfigChange
+	if err := json.Unmarshal(contents, &changes); err != nil {
+		return fmt.Errorf("%s: %w", t.changesPath, err)
+	}
+	return t.verifier.LearnConfigChanges(changes)
+}
+
+func (t *till) storeConfigChanges() error {
+	contents, err := json.Marshal(t.verifier.GetConfigChanges())
+	if err != nil {
+		return err
+	}
+	return renameio.WriteFile(t.changesPath, contents, 0o600)
+}
+
+// handleEvent reports whether every sale up to event is dealt with, so that its cursor may be stored.
+func (t *till) handleEvent(ctx context.Context, event client.Event) (isComplete bool, _ error) {
+	var due []sale
+	if len(t.unproven) > 0 && time.Now().After(t.retryTime) {
+		due, t.unproven = []sale{t.unproven[0]}, t.unproven[1:]
+	}
+	switch payment := event.Payment; {
+	case event.Void != nil:
+		fmt.Fprintf(t.output, "void: recheck the sales from block %d, index %d on\n", event.Void.BlockNumber, event.Void.TransactionIndex)
+	case payment == nil || payment.To != t.merchant:
+	case payment.Status == client.StatusVoid:
+		fmt.Fprintf(t.output, "void: %s will be sequenced again or rejected; do not ask for a second payment\n", payment.Hash)
+	default:
+		// A payment can become final without a preconfirmation, so either event may be the one that releases the goods.
+		due = append(due, sale{hash: payment.Hash, isReportedFinal: payment.Status == client.StatusFinal})
+	}
+	for _, next := range due {
+		if isDone, err := t.handleSale(ctx, next); err != nil {
+			return false, err
+		} else if !isDone {
+			if t.retryTime = time.Now().Add(proofRetryDelay); !slices.Contains(t.unproven, next) {
+				t.unproven = append(t.unproven, next)
+			}
+		}
+	}
+	return len(t.unproven) == 0, nil
+}
+
+func (t *till) handleSale(ctx context.Context, reported sale) (isDone bool, err error) {
+	releasedPath := filepath.Join(t.salesDirectory, reported.hash.Hex())
+	bookedPath := releasedPath + ".booked"
+	if isRecorded(bookedPath) || isRecorded(releasedPath) && !reported.isReportedFinal {
+		return true, nil
+	}
+	changeCount := len(t.verifier.GetConfigChanges())
+	proven, proofError := t.provePayment(ctx, reported.hash)
+	if len(t.verifier.GetConfigChanges()) != changeCount {
+		if err := t.storeConfigChanges(); err != nil {
+			return false, err
+		}
+	}
+	if proofError != nil {
+		fmt.Fprintf(t.output, "unproven: %s; wait for its proof (%v)\n", reported.hash, proofError)
+		// A payment that was voided gets another event if it is sequenced again.
+		return errors.Is(proofError, client.ErrNoProof) && !reported.isReportedFinal, ctx.Err()
+	}
+	if proven.To != t.merchant {
+		fmt.Fprintf(t.output, "unproven: %s; keep the goods (it pays %s)\n", reported.hash, proven.To)
+		return true, nil
+	}
+	if !isRecorded(releasedPath) {
+		if err := renameio.WriteFile(releasedPath, nil, 0o600); err != nil {
+			return false, err
+		}
+		fmt.Fprintf(t.output, "%s: %s of %s is verified; release the goods\n", proven.Status, proven.Hash, proven.Value)
+	}
+	if proven.Status != client.StatusFinal {
+		return !reported.isReportedFinal, nil
+	}
+	if err := renameio.WriteFile(bookedPath, nil, 0o600); err != nil {
+		return false, err
+	}
+	fmt.Fprintf(t.output, "final: %s of %s is booked in block %d\n", proven.Hash, proven.Value, proven.BlockNumber)
+	return true, nil
+}
+
+// provePayment first learns the key changes, because a proof that was forged with a replaced key would omit them.
+func (t *till) provePayment(ctx context.Context, hash common.Hash) (*client.Payment, error) {
+	ctx, cancel := context.WithTimeout(ctx, proofTimeout)
+	defer cancel()
+	changes, err := t.chain.GetConfigChanges(ctx)
+	if err == nil {
+		err = t.verifier.LearnConfigChanges(changes)
+	}
+	if err != nil {
+		return nil, err
+	}
+	proven, _, err := t.chain.ProvePayment(ctx, t.verifier, hash)
+	return proven, err
+}
+
+func isRecorded(path string) bool {
+	_, err := os.Stat(path)
+	return err == nil
+}

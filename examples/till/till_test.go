@@ -1,0 +1,66 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"math/big"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"github.com/tidwall/gjson"
+
+	"github.com/zamora-pay/zanzibar/client"
+)
+
+func TestTillBooksOnlyWhatAFinalityProofShows(t *testing.T) {
+	contents, err := os.ReadFile("../../docs/formats/proof-vectors.json")
+	require.NoError(t, err)
+	vectors := gjson.ParseBytes(contents)
+	var finalCount, preconfirmedCount int
+	for _, vector := range vectors.Get("valid").Array() {
+		results := map[string]string{
+			"zanzibar_getConfigChanges": "[]", "zanzibar_getPaymentProof": vector.Get("proof").Raw, "eth_getRawTransactionByHash": vector.Get("payment.rawTransaction").Raw,
+		}
+		gateway := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			var call struct{ Method string }
+			assert.NoError(t, json.NewDecoder(request.Body).Decode(&call))
+			fmt.Fprintf(writer, `{"jsonrpc":"2.0","id":1,"result":%s}`, results[call.Method])
+		}))
+		t.Cleanup(gateway.Close)
+		output, directory := new(strings.Builder), t.TempDir()
+		shop := &till{merchant: common.HexToAddress(vector.Get("payment.to").Str), output: output, salesDirectory: directory, changesPath: filepath.Join(directory, "changes")}
+		shop.chain, err = client.New([]string{gateway.URL}, client.Options{})
+		require.NoError(t, err)
+		shop.verifier, err = client.NewVerifier([]byte(vectors.Get("genesis").Raw))
+		require.NoError(t, err)
+
+		// The event lies about the value and the block, and is repeated.
+		event := client.Event{Payment: &client.Payment{
+			Hash: common.HexToHash(vector.Get("payment.hash").Str), To: shop.merchant, Status: client.StatusFinal,
+			Value: big.NewInt(987654321), Position: client.Position{BlockNumber: 987654321},
+		}}
+		isFinal := vector.Get("proof.type").Exists()
+		for range 2 {
+			isComplete, err := shop.handleEvent(t.Context(), event)
+			require.NoError(t, err)
+			assert.Equal(t, isFinal, isComplete)
+		}
+		assert.NotContains(t, output.String(), "987654321")
+		assert.Equal(t, 1, strings.Count(output.String(), "release the goods"), output)
+		if isFinal {
+			finalCount++
+			assert.Equal(t, 1, strings.Count(output.String(), "is booked"), output)
+		} else {
+			preconfirmedCount++
+			assert.NotContains(t, output.String(), "is booked")
+		}
+	}
+	require.Positive(t, min(finalCount, preconfirmedCount))
+}

@@ -1,5 +1,6 @@
 // A WebSocket that is read one JSON message at a time.
-import { WebSocket } from "isows";
+// In Node it is always that of the ws package. The built-in one cannot drop a silent peer, which would keep the process alive.
+import { WebSocket } from "#websocket";
 
 /** A browser's WebSocket has no backpressure, so a connection closes when this many messages wait for a slow reader. */
 export const maxQueuedMessageCount = 10_000;
@@ -30,7 +31,9 @@ export class Connection {
   }
 
   #fail(reason: Error): void {
-    this.#failure ??= reason;
+    // Closing the socket can report another error at once.
+    if (this.#failure) return;
+    this.#failure = reason;
     // The ws package of Node would otherwise wait 30 s for a silent peer to answer the close frame.
     if ("terminate" in this.#socket && typeof this.#socket.terminate === "function") this.#socket.terminate();
     else this.#socket.close();

@@ -1,8 +1,8 @@
 // The events of the payments subscription. docs/reader-api.md specifies them.
-import { type Address, getAddress, type Hash } from "viem";
+import { type Address, getAddress, type Hash, type Hex } from "viem";
 
 import {
-  createLiteralDecoder, createObjectDecoder, createQuantityDecoder, decodeAddress, decodeBoolean, decodeHash, type Decoder, decodeString, decodeUint32,
+  createBytesDecoder, createLiteralDecoder, createObjectDecoder, createQuantityDecoder, decodeAddress, decodeBoolean, decodeHash, type Decoder, decodeString, decodeUint32,
   decodeUint64, isRecord,
 } from "./decode.js";
 
@@ -18,6 +18,10 @@ export interface PaymentEvent {
   status: "preconfirmed" | "provisional" | "void" | "final";
   blockNumber: bigint;
   transactionIndex: number;
+  /** The payment's calldata. It is the payer's text, so escape it wherever it is shown. */
+  memo: Hex;
+  /** The time of the payment's block, in seconds since 1970. Only a final event has it. */
+  blockTimestamp?: bigint;
 }
 
 /** Every payment from this position on is unconfirmed until its next event. */
@@ -45,6 +49,7 @@ const decodeChecksumAddress: Decoder<Address> = (value, field) => getAddress(dec
 const decodePayment = createObjectDecoder({
   cursor: decodeString, hash: decodeHash, from: decodeChecksumAddress, to: decodeChecksumAddress, value: createQuantityDecoder(256),
   status: createLiteralDecoder("preconfirmed", "provisional", "void", "final"), blockNumber: decodeUint64, transactionIndex: decodeUint32,
+  memo: (value, field) => createBytesDecoder()(value ?? "0x", field),
 });
 const decodeVoid = createObjectDecoder({ cursor: decodeString, blockNumber: decodeUint64, firstIndex: decodeUint32 });
 const decodeHeartbeat = createObjectDecoder({ preconfirming: decodeBoolean, sealedHeight: decodeUint64, finalHeight: decodeUint64 });
@@ -55,7 +60,10 @@ export function decodeEvent(notification: unknown, previousCursor: string | unde
   if (!isRecord(event)) return undefined;
   switch (event.type) {
     case "payment":
-      return { type: event.type, ...decodePayment(event, "event") };
+      return {
+        type: event.type, ...decodePayment(event, "event"),
+        ...(event.blockTimestamp == null ? {} : { blockTimestamp: decodeUint64(event.blockTimestamp, "event.blockTimestamp") }),
+      };
     case "void":
       return { type: event.type, ...decodeVoid(event, "event") };
     case "heartbeat":

@@ -11,6 +11,8 @@ const minRetryDelayMilliseconds = 25;
 const maxRetryDelayMilliseconds = 2000;
 /** Twice the longest gap between two blocks. */
 const maxLagIntervals = 3;
+/** Three of the longest gaps between heartbeats, which do not scale with the block interval. */
+const minLagMilliseconds = 1500;
 /** The waiting time that one block accounts for. The excess lets a gateway make up for a late block. */
 const blockCreditIntervals = 1.1;
 const codeMethodNotFound = -32601;
@@ -62,7 +64,7 @@ async function* readConnection(url: string, options: FollowOptions, startCursor:
   try {
     const intervalMilliseconds = decodeInterval(await callMethod(connection, "zanzibar_getGenesis", []), "genesis").blockIntervalMilliseconds;
     await callMethod(connection, "zanzibar_subscribe", ["payments", { addresses: options.addresses, ...start }]);
-    const maxAllowanceMilliseconds = maxLagIntervals * intervalMilliseconds;
+    const maxAllowanceMilliseconds = Math.max(maxLagIntervals * intervalMilliseconds, minLagMilliseconds);
     let allowanceMilliseconds = maxAllowanceMilliseconds;
     let height = 0n;
     let cursor = startCursor;

@@ -3,10 +3,17 @@ import {
   type Address, type Client, getAddress, type Hash, type Hex, isHex, keccak256, parseTransaction, recoverTransactionAddress, type TransactionSerialized,
 } from "viem";
 
+import { createObjectDecoder, decodeBoolean, decodeString, decodeUint64 } from "./decode.js";
 import type { Genesis } from "./genesis.js";
 import { InvalidProofError, type ProvenPosition, verifyProof } from "./proof.js";
 
-/** Reports that the node has no proof: the payment is unknown, void or rejected. */
+const retryDelayMilliseconds = 100;
+/** The first statuses only set the height to exceed: they may come from gateways that froze at different heights. */
+const baselineMilliseconds = 500;
+/** Three of the longest block intervals. */
+const proofTimeoutMilliseconds = 30_000;
+
+/** Reports that there is no proof: the payment is unknown, void or rejected. */
 export class NoProofError extends Error {
   override readonly name = "NoProofError";
 }
@@ -34,19 +41,45 @@ export async function verifyPayment(genesis: Genesis, proof: unknown, rawTransac
   return { ...position, from, to: getAddress(to), value, memo: data, proof, rawTransaction };
 }
 
-type ProofMethod = { Method: "zanzibar_getPaymentProof" | "eth_getRawTransactionByHash"; Parameters: [Hash]; ReturnType: unknown };
+type ProofMethod = {
+  Method: "zanzibar_getPaymentProof" | "eth_getRawTransactionByHash" | "zanzibar_getTransactionStatus";
+  Parameters: [Hash];
+  ReturnType: unknown;
+};
+
+const decodeStatus = createObjectDecoder({ status: decodeString, finalHeight: decodeUint64, hasQuorum: decodeBoolean });
 
 /**
  * Fetches a preconfirmed or final payment and its proof through a viem client, and verifies both, so the result needs no
- * trust in the gateway. Throws NoProofError, InvalidProofError, or the client's error if the node cannot answer.
+ * trust in the gateway. Throws NoProofError, InvalidProofError, or another error if no node can answer: then try again.
+ *
+ * Behind a load balancer each call may reach another gateway, which may be behind or frozen. So a missing answer is
+ * requested again, and NoProofError needs a node whose final height advances during the call.
  */
 export async function provePayment(client: Pick<Client, "request">, genesis: Genesis, hash: Hash): Promise<ProvenPayment> {
-  // The proof comes first, because a node may wait for the payment to be confirmed before it answers.
-  const proof = await client.request<ProofMethod>({ method: "zanzibar_getPaymentProof", params: [hash] });
-  if (proof === null) throw new NoProofError(`payment ${hash} has no proof: it is unknown, void or rejected`);
-  const rawTransaction = await client.request<ProofMethod>({ method: "eth_getRawTransactionByHash", params: [hash] });
-  if (!isHex(rawTransaction) || keccak256(rawTransaction) !== hash.toLowerCase()) {
-    throw new InvalidProofError(`the node did not send the transaction with hash ${hash}`);
+  const request = (method: ProofMethod["Method"]): Promise<unknown> => client.request<ProofMethod>({ method, params: [hash] });
+  const startTime = performance.now();
+  let proof: unknown = null;
+  let baseline: { finalHeight: bigint; time: number } | undefined;
+  for (; performance.now() - startTime < proofTimeoutMilliseconds; await new Promise((resolve) => setTimeout(resolve, retryDelayMilliseconds))) {
+    // The proof comes first, because a node may wait for the payment to be confirmed before it answers.
+    proof ??= await request("zanzibar_getPaymentProof");
+    const rawTransaction = proof === null ? null : await request("eth_getRawTransactionByHash");
+    if (rawTransaction !== null) {
+      if (!isHex(rawTransaction) || keccak256(rawTransaction) !== hash.toLowerCase()) {
+        throw new InvalidProofError(`the node did not send the transaction with hash ${hash}`);
+      }
+      return verifyPayment(genesis, proof, rawTransaction);
+    }
+    // A random choice keeps a round-robin balancer from passing each kind of call to the same gateway every time.
+    if (Math.random() < 0.5) continue;
+    const { status, finalHeight, hasQuorum } = decodeStatus(await request("zanzibar_getTransactionStatus"), "status");
+    baseline ??= { finalHeight, time: performance.now() };
+    const isCurrent = hasQuorum && finalHeight > baseline.finalHeight && performance.now() - baseline.time >= baselineMilliseconds;
+    if (status === "rejected" || (isCurrent && (status === "unknown" || status === "void"))) {
+      throw new NoProofError(`payment ${hash} has no proof: it is ${status}`);
+    }
+    if (finalHeight > baseline.finalHeight) baseline.finalHeight = finalHeight;
   }
-  return verifyPayment(genesis, proof, rawTransaction);
+  throw new Error(`no node sent the proof and the transaction of payment ${hash} within ${proofTimeoutMilliseconds} ms`);
 }

@@ -1,7 +1,9 @@
 import assert from "node:assert/strict";
+import { execFile } from "node:child_process";
 import { once } from "node:events";
 import type { AddressInfo } from "node:net";
 import { test, type TestContext } from "node:test";
+import { promisify } from "node:util";
 
 import { numberToHex, zeroAddress, zeroHash } from "viem";
 import { type WebSocket, WebSocketServer } from "ws";
@@ -124,4 +126,51 @@ test("bad options are refused by name", async (context) => {
   await assert.rejects(followPayments({ urls: ["gateway"], addresses }).next(), /urls\[0\] is "gateway"/);
   await assert.rejects(followPayments({ urls, addresses, fromBlock: -1n }).next(), /fromBlock is -1/);
   await assert.rejects(followPayments({ urls, addresses: ["0xFee0000000000000000000000000000000000fEE"] }).next(), /addresses\[0\].*checksum/);
+});
+
+test("a payment event has its memo, and a final one the time of its block", async (context) => {
+  const payment = { type: "payment", cursor: "1", hash: zeroHash, from: zeroAddress, to: zeroAddress, value: "0x1", blockNumber: "0x1", transactionIndex: "0x0", memo: "0x2a" };
+  const url = await startGateway(context, ({ sendEvent }) => {
+    sendEvent({ ...payment, status: "preconfirmed" });
+    sendEvent({ ...payment, status: "final", blockTimestamp: "0x64" });
+  });
+  const received: unknown[] = [];
+  for await (const event of followPayments({ urls: [url], addresses })) {
+    if (event.type === "payment" && received.push([event.memo, event.blockTimestamp]) === 2) break;
+  }
+  assert.deepEqual(received, [["0x2a", undefined], ["0x2a", 100n]]);
+});
+
+test("heartbeats that are rarer than blocks cause no failover", async (context) => {
+  const url = await startGateway(context, ({ socket, sendEvent }) => {
+    let height = 0;
+    const timer = setInterval(() => sendEvent({ ...heartbeat, finalHeight: numberToHex((height += 4)) }), 400);
+    socket.on("close", () => clearInterval(timer));
+  }, 100);
+  for await (const event of followPayments({ urls: [url], addresses, onFailover: (_, reason) => assert.fail(String(reason)) })) {
+    if (event.type === "heartbeat" && event.finalHeight > 4n) break;
+  }
+});
+
+/** Runs a process that leaves the loop at the first payment, and fails unless that process then exits with status 0. */
+async function followInChildProcess(urls: string[]): Promise<void> {
+  const script = `import { followPayments } from "${new URL("../src/index.js", import.meta.url)}";
+    for await (const event of followPayments(${JSON.stringify({ urls, addresses })})) if (event.type === "payment") break;`;
+  await promisify(execFile)(process.execPath, ["--input-type=module", "--eval", script], { timeout: 20_000 });
+}
+
+test("a refused connection does not end the process", async (context) => {
+  const closed = new WebSocketServer({ host: "127.0.0.1", port: 0 });
+  await once(closed, "listening");
+  const urls = [`http://127.0.0.1:${(closed.address() as AddressInfo).port}`, await startGateway(context, (subscription) => sendPayments(subscription, 0))];
+  closed.close();
+  await followInChildProcess(urls);
+});
+
+test("the connection to a paused gateway does not keep the process alive", async (context) => {
+  await followInChildProcess([await startGateway(context, (subscription) => {
+    sendPayments(subscription, 0);
+    subscription.socket.pause();
+    context.after(() => subscription.socket.terminate());
+  })]);
 });

@@ -28,7 +28,7 @@ export async function runMerchant(controlURL: string): Promise<string> {
   for await (const event of followPayments({ urls: settings.gatewayURLs, addresses: [wallet.account.address], onFailover: () => failoverCount++ })) {
     if (event.type === "payment") {
       const expected = { ...transfer, hash: pendingHash, from: wallet.account.address, blockNumber: event.blockNumber, transactionIndex: event.transactionIndex };
-      checkFields("event", event, expected);
+      checkFields("event", event, { ...expected, memo });
       const payment = await provePayment(wallet, genesis, event.hash);
       checkFields("proven payment", payment, { ...expected, memo });
       provenStatuses.add(payment.status);

@@ -2,9 +2,9 @@ import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
 
-import { createClient, custom, type Hash } from "viem";
+import { createClient, custom, type Hash, numberToHex } from "viem";
 
-import { InvalidProofError, NoProofError, parseGenesis, provePayment, verifyPayment, verifyProof } from "../src/index.js";
+import { InvalidProofError, NoProofError, parseGenesis, type ProvenPayment, provePayment, verifyPayment, verifyProof } from "../src/index.js";
 import { checkVectors, type VectorFile } from "./vectors.js";
 
 const file: VectorFile = JSON.parse(readFileSync(new URL("../../../docs/formats/proof-vectors.json", import.meta.url), "utf8"));
@@ -79,14 +79,36 @@ test("a proof is bound to the expected payment", async () => {
   await assert.rejects(verifyPayment(genesis, firstVector.proof, secondVector.payment.rawTransaction), /it is for payment/);
 });
 
-test("provePayment trusts neither answer of the node", async () => {
-  const prove = (proof: unknown, rawTransaction: unknown) => {
-    const request = async ({ method }: { method: string }) => (method === "zanzibar_getPaymentProof" ? proof : rawTransaction);
-    return provePayment(createClient({ transport: custom({ request }) }), genesis, secondVector.payment.hash);
+/** Proves the second vector's payment through a node that takes the answers of each method from a cycle. Its chain advances with each status. */
+function proveThroughNode(proofs: unknown[], rawTransactions: unknown[], statuses: object[] = [{ status: "unknown" }]): Promise<ProvenPayment> {
+  const cycles: Record<string, unknown[]> = { zanzibar_getPaymentProof: proofs, eth_getRawTransactionByHash: rawTransactions, zanzibar_getTransactionStatus: statuses };
+  let finalHeight = 1;
+  const request = async ({ method }: { method: string }): Promise<unknown> => {
+    const answer = cycles[method]?.shift();
+    cycles[method]?.push(answer);
+    return method === "zanzibar_getTransactionStatus" ? { finalHeight: numberToHex(++finalHeight), hasQuorum: true, ...(answer as object) } : answer;
   };
+  assert.ok(secondVector);
+  return provePayment(createClient({ transport: custom({ request }) }), genesis, secondVector.payment.hash);
+}
+
+test("provePayment trusts neither answer of the node", async () => {
+  const prove = (proof: unknown, rawTransaction: unknown): Promise<ProvenPayment> => proveThroughNode([proof], [rawTransaction]);
   assert.equal((await prove(secondVector.proof, secondVector.payment.rawTransaction)).value, BigInt(secondVector.payment.value));
   await assert.rejects(prove(null, null), NoProofError);
-  await assert.rejects(prove(secondVector.proof, null), InvalidProofError);
+  await assert.rejects(prove(secondVector.proof, null), NoProofError);
   await assert.rejects(prove(firstVector.proof, secondVector.payment.rawTransaction), InvalidProofError);
   await assert.rejects(prove(firstVector.proof, firstVector.payment.rawTransaction), InvalidProofError);
+});
+
+test("provePayment outlasts a gateway that lacks the payment", async () => {
+  const { proof, payment } = secondVector;
+  const frozen = { status: "unknown", finalHeight: "0x1" };
+  const solo = { status: "void", hasQuorum: false };
+  const missing: null[] = Array(12).fill(null);
+  const results = await Promise.all([
+    proveThroughNode([proof], [...missing, payment.rawTransaction], [solo, { status: "final" }]),
+    proveThroughNode([...missing, proof], [payment.rawTransaction], [frozen, { status: "final" }]),
+  ]);
+  assert.deepEqual(results.map(({ hash }) => hash), [payment.hash, payment.hash]);
 });

@@ -190,6 +190,7 @@ func (m *Machine) Resign() { m.rotation.Resign() }
 // Step does all that is due at now, and returns the latest time for the next call.
 func (m *Machine) Step(now monotime.Time) monotime.Time {
 	clear(m.fetchBudget)
+	m.rotation.ObserveWallClock(m.environment.GetUnixTime())
 	evidence := m.log.GetEvidence(now)
 	for _, heartbeat := range evidence.Heartbeats {
 		if heartbeat != nil {
@@ -288,7 +289,7 @@ func (m *Machine) getObsoleteHeight() uint64 {
 
 // sealBlock writes a seal, and publishes it unless its height is obsolete. Only a publication satisfies the watchdog.
 func (m *Machine) sealBlock(now monotime.Time) (isPublished bool) {
-	seal := m.sequencer.Seal(m.environment.GetUnixTime())
+	seal := m.sequencer.Seal(m.rotation.SelectBlockTime(now), m.rotation.Committed())
 	m.emitEntry(now, seal)
 	m.counters.SealCount++
 	if seal.Block <= m.getObsoleteHeight() {

@@ -2,11 +2,13 @@ package walletapi
 
 import (
 	"encoding/json"
+	"slices"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/tidwall/gjson"
 
 	"github.com/zamora-pay/zanzibar/internal/api/jsonrpc"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
 )
 
@@ -48,15 +50,44 @@ func (a *api) getVoids(call *jsonrpc.Call) ([]byte, error) {
 		FirstIndex  hexutil.Uint64 `json:"firstIndex"`
 		Final       bool           `json:"final"`
 	}
-	result := []voidJSON{}
+	voids := listImpliedVoids(view, fromBlock, toBlock)
 	if toBlock = min(toBlock, view.Sealed().Block); fromBlock <= toBlock {
-		voids, err := a.backend.GetVoids(call.Context(), view, fromBlock, toBlock)
+		marked, err := a.backend.GetVoids(call.Context(), view, fromBlock, toBlock)
 		if err != nil {
 			return nil, err
 		}
-		for _, void := range voids {
-			result = append(result, voidJSON{hexutil.Uint64(void.Mark.Block), hexutil.Uint64(void.Mark.Index), void.Final})
-		}
+		voids = append(voids, marked...)
+	}
+	slices.SortFunc(voids, func(first, second chainview.Void) int { return first.Mark.Compare(second.Mark) })
+	result := []voidJSON{}
+	for _, void := range voids {
+		result = append(result, voidJSON{hexutil.Uint64(void.Mark.Block), hexutil.Uint64(void.Mark.Index), void.Final})
 	}
 	return json.Marshal(result)
+}
+
+// listImpliedVoids returns the provisional marks that no header holds, but that follow from a solo chain at the head of view.
+func listImpliedVoids(view *chainview.View, fromBlock, toBlock uint64) (voids []chainview.Void) {
+	sealed := view.Sealed()
+	if sealed == view.Final || !view.Head().Solo {
+		return nil
+	}
+	// The producer may be many blocks behind a preconfirmation, and will mark each later block from its start.
+	if fromBlock > sealed.Block {
+		return []chainview.Void{{Mark: chain.VoidMark{Block: fromBlock}}}
+	}
+	// A leader that was cut off sealed this block without a mark, and the other two may have replaced its uncommitted payments.
+	for _, entry := range view.Tail[:view.SealedLength] {
+		if entry.Kind != chain.KindSeal || entry.Block < fromBlock || entry.Block > toBlock {
+			continue
+		}
+		if _, isMarked := chain.GetVoidMark(entry.Seal().Header); !isMarked {
+			mark := chain.VoidMark{Block: entry.Block}
+			if view.PreconfirmedLength > 0 && entry.Block == view.Final.Block+1 {
+				mark.Index = view.Tail[view.PreconfirmedLength-1].Count
+			}
+			voids = append(voids, chainview.Void{Mark: mark})
+		}
+	}
+	return voids
 }

@@ -78,7 +78,7 @@ func TestOneProducerLeft(t *testing.T) {
 	require.Equal(t, "final", node.call("eth_getTransactionReceipt", finalPayment.Hash).Get("confirmation").Str)
 	require.Equal(t, "provisional", node.call("zanzibar_getTransactionStatus", payment.Hash).Get("status").Str)
 	require.JSONEq(t, `[{"blockNumber":"0x2","firstIndex":"0x0","final":false}]`, node.call("zanzibar_getVoids", "0x0", "0x270f").Raw)
-	require.Equal(t, "[]", node.call("zanzibar_getVoids", "0x9", "latest").Raw)
+	require.Equal(t, `[{"blockNumber":"0x9","firstIndex":"0x0","final":false}]`, node.call("zanzibar_getVoids", "0x9", "latest").Raw)
 
 	provisional := node.dial("/provisional")
 	require.Equal(t, "0x2", callMethod(t, provisional, "eth_blockNumber").Str)

@@ -29,7 +29,9 @@ type pendingRead struct {
 // brokerView is one broker's newest answer.
 type brokerView struct {
 	// tips holds the broker's tip and those of the heartbeats in its answer.
-	tips    []chain.Position
+	tips []chain.Position
+	// tip is the broker's own. Unlike tips, it stays after a fetch.
+	tip     chain.Position
 	sentAt  monotime.Time
 	gateway wire.Address
 }
@@ -92,7 +94,7 @@ func (r *reader) record(view *wire.LogView, sentAt monotime.Time, gateway wire.A
 	if sentAt < current.sentAt {
 		return
 	}
-	*current = brokerView{tips: append(current.tips[:0], view.Tip), sentAt: sentAt, gateway: gateway}
+	*current = brokerView{tips: append(current.tips[:0], view.Tip), tip: view.Tip, sentAt: sentAt, gateway: gateway}
 	for _, aged := range view.Heartbeats {
 		heartbeat, heartbeatSentAt := aged.Heartbeat, sentAt-monotime.FromMicroseconds(aged.Age)
 		if heartbeat.Producer >= chain.ProducerCount {
@@ -109,6 +111,12 @@ func (r *reader) record(view *wire.LogView, sentAt monotime.Time, gateway wire.A
 // GetEvidence returns the view of the log for the gate. The result is valid until the next call of any method.
 func (c *Client) GetEvidence(now monotime.Time) *rotation.LogEvidence {
 	c.reader.evidence.IsFresh = now-c.reader.provenAt <= c.Genesis.Scale(progressBound)
+	c.reader.evidence.Tip = chain.Position{}
+	for index := range c.reader.views {
+		if view := &c.reader.views[index]; now-view.sentAt <= c.Genesis.Scale(progressBound) {
+			c.reader.evidence.Tip = chain.MaxPosition(c.reader.evidence.Tip, view.tip)
+		}
+	}
 	return &c.reader.evidence
 }
 

@@ -63,7 +63,7 @@ func (m *Machine) sealAtDeadline(now monotime.Time) Action {
 	case !m.ledger.IsPrepared(parent):
 		// One seal on a prefix of the chain wins by no parent rule, so it voids nothing that this producer holds.
 		parent = m.ledger.GetAppliedSeal()
-	case !m.isCopying(now) && m.findLiveLeader(now) == nil && m.findRelay(now) == nil:
+	case !m.isCopying(now) && !m.isCopyingLog(now) && m.findLiveLeader(now) == nil && m.findRelay(now) == nil:
 		return m.openSolo(now, reason)
 	}
 	m.verdictCounts[gate.ProceedDeadline]++

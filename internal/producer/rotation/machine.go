@@ -105,6 +105,10 @@ type Machine struct {
 	// receivedAt is when an entry of another producer was last connected.
 	receivedAt monotime.Time
 	steppedAt  monotime.Time
+	// unixTime is the last argument of ObserveWallClock.
+	unixTime uint64
+	// logGapAt is since when the log has had a tip that the tree lacks, or 0.
+	logGapAt monotime.Time
 
 	verdictCounts [gate.VerdictCount]uint64
 }

@@ -161,7 +161,7 @@ func (m *Machine) SendStatuses(now monotime.Time, sender wire.Sender) {
 		Proposal: m.election.proposal, LeadingSolo: m.role == RoleSolo, Takeover: m.election.takeover,
 		Leader: wire.NoProducer, Head: m.head.Position(), Committed: m.known.Committed, Final: m.known.Final,
 		HeadSeal: m.lastSeal.Position(), SealAge: monotime.ToMicroseconds(m.GetSealAge(now)), IsSealTimed: m.pacer.IsTimed(),
-		ProvenHeight: proof.Height, Delay: monotime.ToMicroseconds(m.fitness.GetReportedDelay()), Unfit: !m.fitness.IsFit(),
+		UnixTime: m.unixTime, ProvenHeight: proof.Height, Delay: monotime.ToMicroseconds(m.fitness.GetReportedDelay()), Unfit: !m.fitness.IsFit(),
 	}
 	if m.election.handover == m.acceptor.current.Promised {
 		status.Handover = m.election.handover

@@ -40,6 +40,8 @@ type LogEvidence struct {
 	// Heartbeats holds each producer's newest heartbeat in the log, or nil, and SentAt its local date.
 	Heartbeats [chain.ProducerCount]*wire.Heartbeat
 	SentAt     [chain.ProducerCount]monotime.Time
+	// Tip is the greatest quorum entry that a broker has reported recently, or the zero position.
+	Tip chain.Position
 	// Proofs holds the newest proof of a published seal in each producer's heartbeats.
 	Proofs [chain.ProducerCount]watchdog.Proof
 }
@@ -52,6 +54,7 @@ func (m *Machine) Step(now monotime.Time, diskLatency time.Duration, evidence *L
 	for _, proof := range evidence.Proofs {
 		m.recordProof(now, proof)
 	}
+	m.observeLogTip(now, evidence.Tip)
 	if !m.isUp() {
 		m.watchdog.Restart(now)
 	}
@@ -229,7 +232,7 @@ func (m *Machine) isSoloDue(now monotime.Time) bool {
 	isTimedOut := now >= m.getTakeoverTime(now)+m.timing.SoloTimeout
 	// The backoff and the stagger would otherwise leave a late seal to the watchdog.
 	isSealLate := now-m.GetSealTime() >= m.timing.MaxSealLateness && now-m.election.leaderSeenAt >= m.timing.TakeoverTimeout
-	return (isTimedOut || isSealLate) && m.isUp() && !m.hasResponsiveVoter(now) && !m.isCopying(now) && m.ledger.IsPrepared(m.head)
+	return (isTimedOut || isSealLate) && m.isUp() && !m.hasResponsiveVoter(now) && !m.isCopying(now) && !m.isCopyingLog(now) && m.ledger.IsPrepared(m.head)
 }
 
 func (m *Machine) openSolo(now monotime.Time, reason string) Action {

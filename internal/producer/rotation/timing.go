@@ -37,6 +37,8 @@ type Timing struct {
 	MinListenDuration time.Duration
 	// CopyTimeout is the wait for a copy of a peer's chain that has stopped advancing.
 	CopyTimeout time.Duration
+	// LogCopyTimeout is the same for the log, whose first entries take a round trip to find and another to fetch.
+	LogCopyTimeout time.Duration
 	// MaxStatusDelay is the time in transit beyond which a status is ignored.
 	MaxStatusDelay time.Duration
 	// SlowDisk is the write latency at which a producer leaves the lead to a peer that needs less than half of it.
@@ -53,7 +55,7 @@ func NewTiming(genesis *chain.Genesis) Timing {
 		TakeoverTimeout: scale(150), TakeoverStagger: scale(75), MaxBackoff: scale(150), BackoffReset: scale(5000),
 		SoloTimeout: scale(100), ProvisionalDelay: scale(200), MaxSealLateness: scale(250),
 		SlowRoundTrip: scale(350), MinPauseDuration: scale(250), MaxScheduleSlip: scale(50),
-		MinListenDuration: scale(500), CopyTimeout: scale(300), MaxStatusDelay: scale(500), SlowDisk: scale(250),
+		MinListenDuration: scale(500), CopyTimeout: scale(300), LogCopyTimeout: scale(600), MaxStatusDelay: scale(500), SlowDisk: scale(250),
 	}
 }
 

@@ -85,7 +85,7 @@ func BenchmarkLeader(b *testing.B) {
 					cutDuration += time.Since(startedAt)
 					require.Equal(b, batchLength, len(sequenced))
 				}
-				seal := s.Seal(1)
+				seal := s.Seal(1, s.chain.Head().Position())
 				s.chain.Finalize(seal)
 				s.chain.Release(seal.Sequence)
 			}

@@ -2,6 +2,7 @@ package sequencer
 
 import (
 	"math"
+	"slices"
 
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
@@ -102,13 +103,25 @@ func (s *Sequencer) accumulate(paymentCount int) {
 	}
 }
 
-// Seal returns the seal of the open block, and starts the next block.
-func (s *Sequencer) Seal(unixTime uint64) *chain.Entry {
+// countCommitted returns the number of payments in entries, which are of one block, that are in the chain of committed.
+func countCommitted(entries []*chain.Entry, committed chain.Position) uint32 {
+	for _, entry := range slices.Backward(entries) {
+		// The entries of one quorum epoch form one chain.
+		if !entry.Solo && entry.Epoch == committed.Epoch && entry.Sequence <= committed.Sequence {
+			return entry.Count
+		}
+	}
+	return 0
+}
+
+// Seal returns the seal of the open block, and starts the next block. committed is the newest position known to be committed.
+func (s *Sequencer) Seal(unixTime uint64, committed chain.Position) *chain.Entry {
 	header, tail := s.newHeader(chain.KindSeal), s.chain.Tail()
-	voidIndex := chain.FindVoidIndex(tail[len(tail)-int(header.Offset):], header.Solo)
+	entries := tail[len(tail)-int(header.Offset):]
+	voidIndex := chain.FindVoidIndex(entries, header.Solo)
 	seal := chain.NewSeal(header, &chain.SealParameters{
 		Genesis: s.genesis, Parent: s.block.parent, Roots: s.roots.Finish(), UnixTime: unixTime, VoidIndex: voidIndex,
-		ConfigChanges: s.chain.Ledger().GetSchedule().Changes,
+		ConfigChanges: s.chain.Ledger().GetSchedule().Changes, UncommittedIndex: new(countCommitted(entries, committed)),
 	}, s.signer)
 	s.chain.Extend(seal)
 	s.startBlock(seal)

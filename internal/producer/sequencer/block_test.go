@@ -57,7 +57,7 @@ func TestTakeoverOfALargeBlockHashesOneStepAtMost(t *testing.T) {
 		follower.Open(4, false, nil)
 		openedCount = roots.addedCount - followedCount
 		follower.requireBatch(t, follower.submitTransfer(1, 0, 0))
-		return follower.Seal(1), followedCount, openedCount
+		return follower.Seal(1, follower.chain.Head().Position()), followedCount, openedCount
 	}
 
 	for name, heads := range map[string][]*chain.Entry{

@@ -40,9 +40,11 @@ type Seal struct {
 type VoidMark = Slot
 
 // The extraData of a block after the genesis is: version, producer, and optionally the index of the void mark.
+// The version is 2 if the mark starts before the result of FindVoidIndex.
 const (
-	extraDataVersion    = 1
-	markedExtraDataSize = 6
+	extraDataVersion          = 1
+	earlyMarkExtraDataVersion = 2
+	markedExtraDataSize       = 6
 )
 
 // SealParameters are the inputs of NewSeal that the entry header does not give.
@@ -57,6 +59,9 @@ type SealParameters struct {
 	UnixTime uint64
 	// VoidIndex is the result of FindVoidIndex.
 	VoidIndex *uint32
+	// UncommittedIndex, unless it is nil, is the first index of a solo seal's block that is not known to be committed. The other two
+	// producers may have preconfirmed other payments from there on, so the mark starts no later.
+	UncommittedIndex *uint32
 }
 
 // NewSeal returns a signed seal entry. header comes from NewChildHeader.
@@ -67,8 +72,11 @@ func NewSeal(header EntryHeader, parameters *SealParameters, signer Signer) *Ent
 	blockHeader.Time = max(parameters.UnixTime, parameters.Parent.Header.Time)
 	blockHeader.MixDigest = header.PaymentsRoot
 	blockHeader.Extra = []byte{extraDataVersion, header.Producer}
-	if parameters.VoidIndex != nil {
-		blockHeader.Extra = binary.BigEndian.AppendUint32(blockHeader.Extra, *parameters.VoidIndex)
+	if index := parameters.VoidIndex; index != nil {
+		if early := parameters.UncommittedIndex; header.Solo && early != nil && *early < *index {
+			blockHeader.Extra[0], index = earlyMarkExtraDataVersion, early
+		}
+		blockHeader.Extra = binary.BigEndian.AppendUint32(blockHeader.Extra, *index)
 	}
 	return newSealEntry(header, &Seal{Header: blockHeader, State: parameters.Roots.State}, signer)
 }

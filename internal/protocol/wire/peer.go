@@ -75,4 +75,6 @@ type PeerStatus struct {
 	// ProvenClock is a Clock of the receiver that happened before a seal of block ProvenHeight was published, or 0.
 	ProvenHeight uint64
 	ProvenClock  uint64
+	// UnixTime is the sender's wall clock in seconds. It affects only block timestamps.
+	UnixTime uint64
 }

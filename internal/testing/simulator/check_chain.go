@@ -61,10 +61,27 @@ func (c *cluster) checkCertifiedBatches() {
 		block := h.blocks[batch.Block]
 		for index, content := range chain.IteratePayments([]*chain.Entry{batch.Entry}) {
 			slot := chain.Slot{Block: batch.Block, Index: index}
+			c.checkSoloSeals(batch, content, slot)
 			if c.clients.byHash[content.Hash].finalSlot != slot {
 				c.checkVoid(batch, block, slot)
 				h.voids = append(h.voids, chain.Notice{Hash: content.Hash, Voided: slot})
 			}
+		}
+	}
+}
+
+// checkSoloSeals is I4 for provisional blocks: each solo seal of the slot's block holds the payment there, or has a mark that covers it.
+func (c *cluster) checkSoloSeals(batch *entryRecord, content *chain.Payment, slot chain.Slot) {
+	for _, seal := range c.history.seals[slot.Block] {
+		if mark, _ := chain.GetVoidMark(seal.Seal().Header); !seal.Solo || mark.Index <= slot.Index {
+			continue
+		}
+		holder := seal
+		for holder.FirstIndex > slot.Index {
+			holder = holder.parent
+		}
+		if held := chain.FindPayment([]*chain.Entry{holder.Entry}, slot); held == nil || held.Hash != content.Hash {
+			c.fail(CheckPosition, "%s neither honors nor voids the preconfirmed %s", formatEntry(seal.Entry), formatEntry(batch.Entry))
 		}
 	}
 }

@@ -135,3 +135,18 @@ func TestFetchErrorIsNoFinding(t *testing.T) {
 	assert.ErrorIs(t, err, refused)
 	assert.NotErrorIs(t, err, audit.ErrInvalidChain)
 }
+
+func TestVoidMarkMayStartEarlyButNotLate(t *testing.T) {
+	for index, isValid := range []bool{true, true, false} {
+		branch := newBranch()
+		branch.OpenSoloEpoch()
+		branch.AddTransfers(chainfixture.Transfer{Sender: 3})
+		seal := branch.SealWith(func(p *chain.SealParameters) {
+			p.VoidIndex, p.UncommittedIndex = new(uint32(max(index, 1))), new(uint32(index))
+		})
+		mark, _ := chain.GetVoidMark(seal.Seal().Header)
+		require.EqualValues(t, index, mark.Index)
+		_, err := runAudit(t, branch.Blocks...)
+		assert.Equal(t, isValid, err == nil, "mark at %d: %v", index, err)
+	}
+}

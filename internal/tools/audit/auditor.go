@@ -200,6 +200,10 @@ func (a *Auditor) checkSeal(block *chain.Block) error {
 	parameters := &chain.SealParameters{Genesis: a.genesis, Parent: a.parentSeal.Seal(), Roots: a.roots.Finish(), UnixTime: sealed.Header.Time}
 	parameters.ConfigChanges = a.accounts.GetSchedule().Changes
 	parameters.VoidIndex = chain.FindVoidIndex(block.Entries[:len(block.Entries)-1], block.SealEntry().Solo)
+	if mark, isMarked := chain.GetVoidMark(sealed.Header); isMarked {
+		// Only the producer knew what was committed. An earlier mark voids no payment that the block honors.
+		parameters.UncommittedIndex = &mark.Index
+	}
 	expected := chain.NewSeal(block.SealEntry().EntryHeader, parameters, chain.NullSigner{}).Seal()
 	for _, field := range []struct {
 		name             string

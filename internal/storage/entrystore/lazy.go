@@ -71,15 +71,15 @@ func (s *Store) readNewest(numbers []uint64) (*recovery, *lazyLoader, error) {
 	return recovered, loader, nil
 }
 
-// findTail returns the index of the last segment that starts with the header of a record, or -1.
+// findTail returns the index of the last segment that starts with the header of a record, or -1 if it cannot tell.
 func (s *Store) findTail(numbers []uint64) (int, error) {
 	for index, number := range slices.Backward(numbers) {
-		data, err := readSegmentFile(s.ctx, s.getSegmentPath(number), nil, 2*diskio.PageBytes, nil)
-		var start recovery
-		if err == nil {
-			err = start.parseSegment(data, number)
+		data, err := s.readSegmentFile(number, nil, 2*diskio.PageBytes, nil)
+		if err != nil || data.hasUnreadablePages {
+			return -1, err
 		}
-		if err != nil || start.greatestNumber != 0 {
+		var start recovery
+		if err := start.parseSegment(data.bytes, number); err != nil || start.greatestNumber != 0 {
 			return index, err
 		}
 	}
@@ -101,11 +101,11 @@ func (l *lazyLoader) run() {
 
 // readSegment adds a segment to recovered, except for its entries, which it returns.
 func (l *lazyLoader) readSegment(recovered *recovery, number uint64) (entries []*chain.Entry, err error) {
-	s := l.store
-	if l.buffer, err = readSegmentFile(s.ctx, s.getSegmentPath(number), l.buffer, wholeFile, l.limiter); err != nil {
+	data, err := l.store.readSegmentFile(number, l.buffer, wholeFile, l.limiter)
+	if err != nil {
 		return nil, err
 	}
-	err = recovered.parseSegment(l.buffer, number)
+	l.buffer, err = data.bytes, recovered.addSegment(data, number)
 	entries, recovered.contents.Entries = recovered.contents.Entries, nil
 	return entries, err
 }
@@ -122,7 +122,7 @@ func (l *lazyLoader) checkSpares() error {
 			err = s.openSpare(spare)
 		} else {
 			// The writer has reused the numbers of any records here, so they must not be read at the next start.
-			s.logDamage(fmt.Sprintf("segment %d is truncated, has a corrupt header, or follows lost records", number))
+			s.logDamage(fmt.Sprintf("segment %d is truncated, is unreadable, has a corrupt header, or follows lost records", number))
 			s.options.Lazy.HandleSalvaged(entries)
 			err = errors.Join(os.Remove(s.getSegmentPath(number)), diskio.SyncPath(s.directory))
 		}

@@ -2,15 +2,10 @@ package entrystore
 
 import (
 	"cmp"
-	"context"
 	"fmt"
-	"io"
 	"math"
-	"os"
 	"slices"
 	"sync"
-
-	"golang.org/x/time/rate"
 
 	"github.com/zamora-pay/zanzibar/internal/base/diskio"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
@@ -52,13 +47,13 @@ const (
 func (s *Store) readSegments(recovered *recovery, numbers []uint64) error {
 	var reads [readAheadCount]struct {
 		sync.WaitGroup
-		data []byte
+		data segmentData
 		err  error
 	}
 	startRead := func(index int) {
 		if read := &reads[index%readAheadCount]; index < len(numbers) {
 			read.Go(func() {
-				read.data, read.err = readSegmentFile(s.ctx, s.getSegmentPath(numbers[index]), read.data, wholeFile, nil)
+				read.data, read.err = s.readSegmentFile(numbers[index], read.data.bytes, wholeFile, nil)
 			})
 		}
 	}
@@ -71,7 +66,7 @@ func (s *Store) readSegments(recovered *recovery, numbers []uint64) error {
 		if read.Wait(); read.err != nil {
 			return read.err
 		}
-		if err := recovered.parseSegment(read.data, number); err != nil {
+		if err := recovered.addSegment(read.data, number); err != nil {
 			return err
 		}
 		startRead(index + readAheadCount)
@@ -79,30 +74,14 @@ func (s *Store) readSegments(recovered *recovery, numbers []uint64) error {
 	return nil
 }
 
-// readSegmentFile returns up to maxBytes of a file. It reuses buffer, which is an earlier result or nil, if it has
-// room. It reads in chunks at the rate of limiter, unless that is nil.
-func readSegmentFile(ctx context.Context, path string, buffer []byte, maxBytes int, limiter *rate.Limiter) ([]byte, error) {
-	file, err := diskio.OpenDirect(path, os.O_RDONLY)
-	if err != nil {
-		return nil, err
+// addSegment is parseSegment for a file that may have unreadable pages. Such a segment is never written again, and
+// from the newest record on it is damage, because those pages may hold an acknowledged record.
+func (r *recovery) addSegment(data segmentData, number uint64) error {
+	err := r.parseSegment(data.bytes, number)
+	if err == nil && data.hasUnreadablePages {
+		r.segments[len(r.segments)-1].isIntact = false
 	}
-	defer func() { _ = file.Close() }()
-	info, err := file.Stat()
-	if err != nil {
-		return nil, err
-	}
-	size := min(int(info.Size()), maxBytes)
-	if cap(buffer) < diskio.RoundUpToPage(size) {
-		buffer = diskio.AllocateAligned(diskio.RoundUpToPage(size))
-	}
-	var reader io.Reader = file
-	if limiter != nil {
-		reader = diskio.LimitReader(ctx, file, limiter)
-	}
-	if _, err := io.ReadAtLeast(reader, buffer[:diskio.RoundUpToPage(size)], size); err != nil {
-		return nil, fmt.Errorf("read %s: %w", path, err)
-	}
-	return buffer[:size], nil
+	return err
 }
 
 // parseSegment tries every page that no whole record covers, so it finds the records after a corrupt one.
@@ -196,7 +175,7 @@ func (r *recovery) describeTailDamage() string {
 	}
 	for _, current := range r.segments[r.tailIndex:] {
 		if current.number != expectedNumber || !current.isIntact {
-			return fmt.Sprintf("segment %d is missing, truncated or has a corrupt header", expectedNumber)
+			return fmt.Sprintf("segment %d is missing, truncated, unreadable or has a corrupt header", expectedNumber)
 		}
 		expectedNumber++
 	}

@@ -49,6 +49,8 @@ type Options struct {
 	Lazy *LazyLoading
 
 	openFile func(path string) (segmentFile, error)
+	// wrapReader lets tests fail the reads of a segment.
+	wrapReader func(number uint64, file segmentReader) segmentReader
 }
 
 // Store is an open entry store.

@@ -1,0 +1,97 @@
+package entrystore
+
+import (
+	"fmt"
+	"slices"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/zamora-pay/zanzibar/internal/base/diskio"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+)
+
+// badSectorReader fails every read that includes the page at badOffset.
+type badSectorReader struct {
+	segmentReader
+	badOffset, offset int64
+}
+
+func (r *badSectorReader) ReadAt(data []byte, offset int64) (int, error) {
+	if offset <= r.badOffset && r.badOffset < offset+int64(len(data)) {
+		return 0, syscall.EIO
+	}
+	return r.segmentReader.ReadAt(data, offset)
+}
+
+func (r *badSectorReader) Read(data []byte) (int, error) {
+	count, err := r.ReadAt(data, r.offset)
+	r.offset += int64(count)
+	return count, err
+}
+
+func TestUnreadablePageLosesOnlyItsRecord(t *testing.T) {
+	original, sequences := writeTenRecords(t)
+	for _, test := range []struct {
+		name          string
+		segment, page uint64
+		// lostRecord is 0 if the page holds none.
+		lostRecord int
+	}{
+		{"old record", 1, 2, 2}, {"newest record", 3, 2, 10}, {"after the newest record", 3, 4, 0}, {"next spare", 4, 0, 0}, {"last spare", 6, 3, 0},
+	} {
+		for _, isLazy := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s/lazy=%t", test.name, isLazy), func(t *testing.T) {
+				directory, options := copyDirectory(t, original), getTestOptions()
+				options.wrapReader = func(number uint64, file segmentReader) segmentReader {
+					if number != test.segment {
+						return file
+					}
+					return &badSectorReader{segmentReader: file, badOffset: int64(test.page) * diskio.PageBytes}
+				}
+				var older []*chain.Entry
+				isLoaded := make(chan struct{})
+				if isLazy {
+					options.Lazy = &LazyLoading{
+						IsSufficient:   func([]*chain.Entry, []byte) bool { return true },
+						HandleSalvaged: func([]*chain.Entry) {},
+						HandleEntries: func(entries []*chain.Entry, isLast bool) {
+							if older = append(older, entries...); isLast {
+								close(isLoaded)
+							}
+						},
+					}
+				}
+				store, contents := openStore(t, directory, options)
+				if contents.IsPartial {
+					select {
+					case <-isLoaded:
+					case <-store.ctx.Done():
+						t.Fatal("the background read has ended the store")
+					}
+				}
+				expected := slices.Clone(sequences)
+				if test.lostRecord != 0 {
+					expected = slices.Delete(expected, test.lostRecord-1, test.lostRecord)
+				}
+				require.Equal(t, expected, getSequences(append(older, contents.Entries...)))
+				require.Equal(t, !contents.IsPartial, contents.IsDamaged)
+
+				// No later record goes to the bad sector, so the damage ends.
+				store.Trim(2)
+				for range 3 * minSpareCount {
+					waitForSpares(t, store)
+					require.NoError(t, store.Write([]*chain.Entry{newEntry(2, 20)}, nil))
+				}
+				waitForSpares(t, store)
+				require.NoError(t, store.Close())
+				if options.Lazy = nil; !contents.IsPartial {
+					require.NoFileExists(t, store.getSegmentPath(test.segment))
+					_, contents = openStore(t, directory, options)
+					require.False(t, contents.IsDamaged)
+				}
+			})
+		}
+	}
+}

@@ -35,7 +35,7 @@ wait_until_ready() {
 	echo "$1 is ready"
 }
 
-# wait_for_history NAME waits until a producer is ready and holds all the blocks that it retains.
+# wait_for_history NAME waits until a producer is ready and holds all the blocks that it retains, their proofs, and the pruned index.
 wait_for_history() {
 	local host block_count
 	host=$(get_host "$1") && wait_until_ready "$1" || return

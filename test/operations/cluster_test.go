@@ -56,8 +56,8 @@ type cluster struct {
 	processes map[string]*exec.Cmd
 }
 
-// createCluster runs "zanzibar init". It starts no node.
-func createCluster(t *testing.T) *cluster {
+// createCluster runs "zanzibar init". It starts no node. genesisLines are added to the topology's [genesis] table.
+func createCluster(t *testing.T, genesisLines ...string) *cluster {
 	t.Parallel()
 	clusterSlots <- struct{}{}
 	t.Cleanup(func() { <-clusterSlots })
@@ -66,7 +66,7 @@ func createCluster(t *testing.T) *cluster {
 		nextPort: devnettest.ReservePortRange(t), processes: map[string]*exec.Cmd{},
 	}
 	t.Cleanup(c.tearDown)
-	topology := "[genesis]\nchain_id = 7701\n"
+	topology := "[genesis]\nchain_id = 7701\n" + strings.Join(genesisLines, "\n") + "\n"
 	for _, names := range [][]string{producers, brokers, gateways} {
 		for _, name := range names {
 			port := c.allocatePorts()

@@ -86,7 +86,7 @@ func (w sampleWriter) writeProducer(report *ProducerReport) {
 	w.writeGauge("producer_unfinalized_bytes", "Size of the entries after the final block.", float64(status.UnfinalizedBytes))
 	w.writeGauge("producer_unresolved_batches", "Abandoned batches with a payment that is neither final nor rejected.", float64(report.UnresolvedCount))
 	w.writeGauge("producer_archive_lag_blocks", "Final blocks that are not yet durable in the archive.", float64(report.ArchiveLag))
-	w.writeGauge("producer_missing_blocks", "Retained blocks that the producer has yet to download from its peers.", float64(report.MissingBlockCount))
+	w.writeGauge("producer_missing_blocks", "Blocks whose data, proofs or pruned index the producer has yet to copy from its peers.", float64(report.MissingBlockCount))
 	w.writeFlag("producer_log_healthy", "1 while the producer's breakers for the log are closed.", report.IsLogHealthy)
 	for _, active := range report.LogGateways {
 		w.writeFlag("producer_log_gateway_closed", "1 while the breaker of a gateway in use is closed.", active.IsClosed, "gateway", active.Name)

@@ -1,0 +1,90 @@
+package operations
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/zamora-pay/zanzibar/internal/node/monitoring"
+)
+
+const shortInterval = "block_interval_milliseconds = 100"
+
+// The archives are put back to an earlier copy, so that only the entry stores hold the newer final blocks, as after full disks.
+func TestFinalBlocksSurviveInTheEntryStores(t *testing.T) {
+	for name, keepsSnapshots := range map[string]bool{"after the archive": false, "before a snapshot": true} {
+		t.Run(name, func(t *testing.T) {
+			c := createCluster(t, shortInterval)
+			c.startAllNodes()
+			copies := t.TempDir()
+			for _, name := range producers {
+				c.stopNode(name)
+			}
+			for _, name := range producers {
+				require.NoError(t, os.CopyFS(filepath.Join(copies, name), os.DirFS(filepath.Join(c.getDataPath(name), "archive"))))
+				c.startNode(name)
+			}
+			c.waitForFinalBlocks("gateway-0", 100)
+			height := c.getFinalHeight("gateway-0")
+			hashes := map[uint64]string{}
+			for number := uint64(1); number <= height; number++ {
+				hashes[number] = c.getBlockHash("gateway-0", "", number)
+			}
+			for _, name := range producers {
+				// A backup saves a snapshot.
+				c.runCommand("backup", "--force", "--config", getConfigurationPath(name), name+".backup")
+			}
+			for _, node := range c.topology.ListNodes() {
+				c.killNode(node.String())
+			}
+			for _, name := range producers {
+				archive, earlier := filepath.Join(c.getDataPath(name), "archive"), filepath.Join(copies, name)
+				if keepsSnapshots {
+					require.NoError(t, os.RemoveAll(filepath.Join(earlier, "snapshots")))
+					require.NoError(t, os.Rename(filepath.Join(archive, "snapshots"), filepath.Join(earlier, "snapshots")))
+				}
+				require.NoError(t, os.RemoveAll(archive))
+				require.NoError(t, os.Rename(earlier, archive))
+			}
+
+			c.startAllNodes()
+			for _, name := range producers {
+				c.waitForReport(name, "holding every block", func(report *monitoring.Report) bool {
+					return report.Gateway.FinalHeight > height && report.Producer.MissingBlockCount == 0 && report.Producer.ArchiveLag < 10
+				})
+				for number, expected := range hashes {
+					require.Equal(t, expected, c.getBlockHash(name, "", number), "block %d on %s", number, name)
+				}
+			}
+		})
+	}
+}
+
+func TestBackupOfAReplacedChainIsNotServed(t *testing.T) {
+	c := createCluster(t, shortInterval)
+	c.startAllNodes()
+	for _, path := range []string{"earlier.backup", "later.backup"} {
+		c.waitForFinalBlocks("producer-0", 20)
+		c.runCommand("backup", "--force", "--config", getConfigurationPath("producer-0"), path)
+	}
+	for _, node := range c.topology.ListNodes() {
+		c.destroyMachine(node.String())
+	}
+	c.restartChain("earlier.backup")
+	c.waitForFinalBlocks("producer-0", 2)
+
+	configuration := getConfigurationPath("producer-2")
+	c.destroyMachine("producer-2")
+	c.runCommand("restore", "--config", configuration, "later.backup")
+	c.startNode("producer-2")
+	require.Eventually(t, func() bool { return strings.Contains(c.readFile("producer-2.log"), "holds another chain") }, waitTimeout, pollPeriod)
+	c.waitForFinalBlocks("producer-0", 2)
+
+	c.destroyMachine("producer-2")
+	c.runCommand("restore", "--config", configuration, "earlier.backup")
+	c.startNode("producer-2")
+	c.waitUntilReady("producer-2")
+}

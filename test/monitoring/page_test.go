@@ -145,7 +145,8 @@ func TestStatusPageThroughFaults(t *testing.T) {
 
 	cluster.Fault("kill", "gateway-1,gateway-2,gateway-3,producer-2")
 	tab.waitForText("#summary", "No status for")
+	tab.waitForText("#findings", `^127\.0\.0\.1:\d+ does not answer$`)
 	tab.waitForText("main.outdated", "Gateways")
 	tab.lookUpPayment(hash)
-	tab.waitForText("#payment", `^final at block \d+, index 0`)
+	tab.waitForText("#payment", `^final at block \d+, index 0 \(answered by \S+ on .*\d:\d\d:\d\d`)
 }

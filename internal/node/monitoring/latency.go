@@ -48,12 +48,15 @@ func (c *LatencyCounts) EstimateQuantile(quantile float64) float64 {
 type latencyRecorder struct {
 	counts [len(latencyBounds)]atomic.Uint64
 	sum    atomic.Int64
+	// maximum is the greatest latency of the current second.
+	maximum atomic.Int64
 	// mu is never taken by observe.
 	mu struct {
 		sync.Mutex
 		previousTotals LatencyCounts
-		// seconds is newest first.
+		// seconds and maxima are newest first.
 		seconds []LatencyCounts
+		maxima  []float64
 	}
 }
 
@@ -73,6 +76,8 @@ func (m *Monitor) TimeSubmission(submission *chainview.Submission) {
 
 func (r *latencyRecorder) observe(latency time.Duration) {
 	index, _ := slices.BinarySearch(latencyBounds[:len(latencyBounds)-1], latency.Seconds())
+	for known := r.maximum.Load(); int64(latency) > known && !r.maximum.CompareAndSwap(known, int64(latency)); known = r.maximum.Load() {
+	}
 	r.counts[index].Add(1)
 	r.sum.Add(int64(latency))
 }
@@ -86,12 +91,13 @@ func (r *latencyRecorder) finishSecond() {
 	}
 	r.mu.previousTotals.Add(second)
 	r.mu.seconds = append([]LatencyCounts{second}, r.mu.seconds[:min(len(r.mu.seconds), HistorySeconds-1)]...)
+	r.mu.maxima = append([]float64{time.Duration(r.maximum.Swap(0)).Seconds()}, r.mu.maxima[:len(r.mu.seconds)-1]...)
 }
 
-func (r *latencyRecorder) getRecentSeconds() []LatencyCounts {
+func (r *latencyRecorder) getRecentSeconds() (counts []LatencyCounts, maxima []float64) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.mu.seconds
+	return r.mu.seconds, r.mu.maxima
 }
 
 var latencyDescription = prometheus.NewDesc("zanzibar_confirmation_latency_seconds",

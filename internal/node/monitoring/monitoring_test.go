@@ -81,7 +81,7 @@ func TestLatencyCountsOnlyConfirmations(t *testing.T) {
 		call(chainview.GoalAccepted, time.Second, nil)
 		monitor.latencies.finishSecond()
 		monitor.latencies.finishSecond()
-		seconds := monitor.latencies.getRecentSeconds()
+		seconds, _ := monitor.latencies.getRecentSeconds()
 		require.Equal(t, 3, doneCount)
 		assert.Zero(t, seconds[0].Sum())
 		assert.EqualValues(t, 1, seconds[1].Sum())

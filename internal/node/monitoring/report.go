@@ -71,6 +71,8 @@ type GatewayReport struct {
 	BrokerProgressAges []float64 `json:"brokerProgressAges,omitempty"`
 	// Latencies holds one element for each recent second, newest first.
 	Latencies []LatencyCounts `json:"latencies,omitempty"`
+	// LatencyMaxima holds the greatest latency of each of those seconds.
+	LatencyMaxima []float64 `json:"latencyMaxima,omitempty"`
 
 	status *gateway.Status
 }
@@ -152,11 +154,12 @@ func (m *Monitor) buildProducerReport(status *producer.Status, snapshotAge time.
 }
 
 func (m *Monitor) buildGatewayReport(status *gateway.Status, snapshotAge time.Duration, source Chain) *GatewayReport {
+	latencies, latencyMaxima := m.latencies.getRecentSeconds()
 	freshness := source.GetFreshness()
 	report := &GatewayReport{
 		BlockReport:  m.blocks.buildReport(time.Now()),
 		IsFinalFresh: freshness.Final, IsProvisionalFresh: freshness.Provisional, IsPreconfirming: freshness.Preconfirming,
-		LeaderProgressAge: m.convertAge(status.LeaderProgressAge + snapshotAge), Latencies: m.latencies.getRecentSeconds(), status: status,
+		LeaderProgressAge: m.convertAge(status.LeaderProgressAge + snapshotAge), Latencies: latencies, LatencyMaxima: latencyMaxima, status: status,
 	}
 	report.Voids, report.VoidCount = m.voids.getVoids()
 	if status.Source != (wire.NodeID{}) {

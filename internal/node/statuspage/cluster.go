@@ -156,7 +156,7 @@ func buildCluster(genesis *chain.Genesis, nodes map[wire.NodeID]*Node, now time.
 	c.diagnose()
 	for _, node := range viewers {
 		view := node.Report.Gateway
-		view.Sightings, view.Latencies, view.Voids = nil, nil, nil
+		view.Sightings, view.Latencies, view.LatencyMaxima, view.Voids = nil, nil, nil, nil
 	}
 	return c
 }
@@ -207,21 +207,26 @@ func (c *Cluster) computePaymentRate(paymentCounts map[uint64]uint32) float64 {
 }
 
 func (c *Cluster) mergeLatencies(viewers []*Node) {
-	summarize := func(counts monitoring.LatencyCounts, secondCount float64) Latency {
-		return Latency{Rate: float64(counts.Sum()) / secondCount, P50: counts.EstimateQuantile(0.5), P99: counts.EstimateQuantile(0.99)}
+	// An estimate within a wide bucket can exceed every latency that occurred.
+	summarize := func(counts monitoring.LatencyCounts, maximum, secondCount float64) Latency {
+		return Latency{Rate: float64(counts.Sum()) / secondCount, P50: min(counts.EstimateQuantile(0.5), maximum), P99: min(counts.EstimateQuantile(0.99), maximum)}
 	}
 	var recent monitoring.LatencyCounts
+	var recentMaximum float64
 	for age := range monitoring.HistorySeconds {
 		var second monitoring.LatencyCounts
+		var maximum float64
 		for _, node := range viewers {
-			if seconds := node.Report.Gateway.Latencies; age < len(seconds) {
-				second.Add(seconds[age])
+			if view := node.Report.Gateway; age < min(len(view.Latencies), len(view.LatencyMaxima)) {
+				second.Add(view.Latencies[age])
+				maximum = max(maximum, view.LatencyMaxima[age])
 			}
 		}
-		c.Latencies = append(c.Latencies, summarize(second, 1))
+		c.Latencies = append(c.Latencies, summarize(second, maximum, 1))
 		if age < recentSecondCount {
 			recent.Add(second)
+			recentMaximum = max(recentMaximum, maximum)
 		}
 	}
-	c.RecentLatency = summarize(recent, recentSecondCount)
+	c.RecentLatency = summarize(recent, recentMaximum, recentSecondCount)
 }

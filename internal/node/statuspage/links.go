@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+
+	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 )
 
 // linkGroup is the state of one node's links to the running nodes of one role.
@@ -24,9 +26,9 @@ func (n *Node) getRole() string {
 	return role
 }
 
-// hasLinkReport reports whether the node runs and says which links it has.
+// hasLinkReport reports whether the node runs and says which links it has. Only a gateway dials before it loads its state, which it downloads.
 func (n *Node) hasLinkReport() bool {
-	return n.Report != nil && n.Report.ConnectedNodes != nil && n.State != stateStarting && n.State != stateStalled
+	return n.Report != nil && n.Report.ConnectedNodes != nil && (n.State != stateStarting || n.getRole() == wire.RoleGateway.String()) && n.State != stateStalled
 }
 
 // findLinkGroup compares the reports of node and of each of remotes, which have one role. Links to a node

@@ -36,9 +36,9 @@ type Payment struct {
 	HasQuorum   bool   `json:"hasQuorum"`
 }
 
-// isConclusive reports whether no other node can know more.
+// isConclusive reports whether no other node can know more. A quorum does not know what only a solo producer holds.
 func (p *Payment) isConclusive() bool {
-	return p.HasQuorum || p.Status == chainview.StatusFinal || p.Status == chainview.StatusRejected
+	return p.HasQuorum && p.Status != chainview.StatusUnknown || p.Status == chainview.StatusFinal || p.Status == chainview.StatusRejected
 }
 
 // toStatus returns the fields that client.MergeStatus compares.
@@ -143,7 +143,7 @@ func (s *server) findPayment(ctx context.Context, hash common.Hash) (*Payment, e
 	switch {
 	case merged == nil:
 		return nil, fmt.Errorf("%d nodes were asked and none could answer; %w", len(nodes), firstError)
-	case merged.Status == chainview.StatusUnknown || merged.Status == chainview.StatusAccepted:
+	case !merged.HasQuorum && (merged.Status == chainview.StatusUnknown || merged.Status == chainview.StatusAccepted):
 		return nil, fmt.Errorf("the payment is not final up to block %d, but %s has no quorum, and producers out of reach may have made it final later",
 			merged.FinalHeight, merged.Node)
 	default:

@@ -29,6 +29,7 @@ func lookUpAmong(t *testing.T, producerAnswer lookupAnswer, gatewayAnswers ...lo
 		if index == len(gatewayAnswers) {
 			id, view.IsProvisionalFresh = wire.Producer(0), true
 		}
+		view.IsFinalFresh = answer.record.HasQuorum
 		mux := http.NewServeMux()
 		Register(mux, Options{
 			Node: id, Genesis: chain.NewDefaultGenesis(), Endpoints: endpoints,

@@ -4,9 +4,14 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/zamora-pay/zanzibar/internal/node/monitoring"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 )
+
+// latencyTarget is the time within which a wallet should get its preconfirmation.
+const latencyTarget = 100 * time.Millisecond
 
 // getView returns the report of the node's public API, or nil if it has none or did not answer.
 func (n *Node) getView() *monitoring.GatewayReport {
@@ -23,7 +28,7 @@ const (
 	serviceNone service = iota
 	// serviceStale refuses payments, and reads at the head.
 	serviceStale
-	// serviceProvisional accepts payments, but confirms none.
+	// serviceProvisional takes payments only at /provisional.
 	serviceProvisional
 	serviceFinal
 	servicePreconfirming
@@ -51,6 +56,10 @@ func findBestService(nodes []*Node) (best service) {
 		best = max(best, node.getService())
 	}
 	return best
+}
+
+func countUnreachable(nodes []*Node) int {
+	return len(slices.DeleteFunc(slices.Clone(nodes), func(node *Node) bool { return node.Report != nil }))
 }
 
 // listFindings returns one line for each state that is not healthy, with its nodes. Critical states come first.
@@ -103,6 +112,12 @@ func (c *Cluster) summarize(isLeaderSolo bool) (Severity, string) {
 		return SeverityWarning, summary + "; blocks are on schedule"
 	case bestOfGateways < servicePreconfirming:
 		return SeverityWarning, "Preconfirmations are paused; blocks are on schedule"
+	case countUnreachable(c.Producers) > chain.ProducerCount-chain.FinalityQuorum:
+		return SeverityCritical, "No quorum of producers reports, although the gateways last saw one"
+	case len(c.Brokers) >= c.BrokerQuorum && len(c.Brokers)-countUnreachable(c.Brokers) < c.BrokerQuorum:
+		return SeverityWarning, "No quorum of brokers reports, although the gateways last saw one"
+	case c.RecentLatency.P99 > latencyTarget.Seconds():
+		return SeverityWarning, fmt.Sprintf("Confirmations are slow, with a p99 of %.0f ms; blocks are on schedule", 1000*c.RecentLatency.P99)
 	case len(c.Findings) > 0:
 		return SeverityWarning, "Blocks are on schedule and preconfirmations continue, but some nodes need attention"
 	default:

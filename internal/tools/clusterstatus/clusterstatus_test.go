@@ -78,7 +78,7 @@ func TestTableShowsWhatTheStatusPageShows(t *testing.T) {
 		Voids: []monitoring.Void{{Block: 9, FirstIndex: 4, LastBlock: 12, IsFinal: true}},
 	}
 	frozen := monitoring.GatewayReport{BlockReport: blocks, Leader: "producer-0", IsFinalFresh: true, IsProvisionalFresh: true, BrokerProgressAges: []float64{7}}
-	fresh := monitoring.GatewayReport{BlockReport: blocks, Leader: "producer-0", IsPreconfirming: true, IsFinalFresh: true, IsProvisionalFresh: true, Latencies: []monitoring.LatencyCounts{{2: 500}}}
+	fresh := monitoring.GatewayReport{BlockReport: blocks, Leader: "producer-0", IsPreconfirming: true, IsFinalFresh: true, IsProvisionalFresh: true, LatencyMaxima: []float64{0.002}, Latencies: []monitoring.LatencyCounts{{2: 500}}}
 	leader := monitoring.ProducerReport{Role: "leader", IsVoter: true, LogGateways: []monitoring.LogGateway{{Name: "gateway-0"}, {Name: "gateway-2", IsClosed: true}}}
 	assert.Equal(t, `NODE|STATE|HEALTH|LEADER|SEALED|FINAL|PRECONFIRMING|DETAIL
 producer-0|ready|leader|producer-0|16|16|yes|appends through gateway-2

@@ -10,7 +10,7 @@ const maxRememberedCount = 1000;
 /**
  * The final payments that this page has shown, by hash, for when no node with a quorum is in reach any more.
  *
- * @type {Map<string, Payment>}
+ * @type {Map<string, DatedPayment>}
  */
 const finalPayments = new Map();
 /** Counts the changes of the output, so that a late answer to an earlier lookup is dropped. */
@@ -26,7 +26,9 @@ function renderOutput(severity, ...children) {
   renderInto("payment", ...children);
 }
 
-/** @param {Payment} payment */
+/** @typedef {Payment & { answeredAt: Date }} DatedPayment */
+
+/** @param {DatedPayment} payment */
 function renderPayment(payment) {
   const formatSlot = (/** @type {Slot} */ slot) => `block ${formatCount(slot.block)}, index ${formatCount(slot.index)}`;
   const isCertain = payment.hasQuorum || payment.status === "final" || payment.status === "rejected";
@@ -36,12 +38,12 @@ function renderPayment(payment) {
     payment.slot ? ` at ${formatSlot(payment.slot)}` : "",
     payment.reason ? `: ${payment.reason}` : "",
     ...(payment.voided ?? []).map((slot) => `; voided at ${formatSlot(slot)}`),
-    createElement("span", "muted", ` (answered by ${payment.node} at final height ${formatCount(payment.finalHeight)}${caveat})`));
+    createElement("span", "muted", ` (answered by ${payment.node} on ${payment.answeredAt.toLocaleString()}, at final height ${formatCount(payment.finalHeight)}${caveat})`));
 }
 
 /**
  * @param {string} hash
- * @param {Payment | Error} answer
+ * @param {DatedPayment | Error} answer
  */
 function mergeWithRemembered(hash, answer) {
   if (answer instanceof Error || !(answer.hasQuorum || answer.status === "final")) return finalPayments.get(hash) ?? answer;
@@ -66,7 +68,7 @@ export function registerLookup(fetchJSON) {
     renderOutput("", "Looking up…");
     const startVersion = outputVersion;
     const answer = mergeWithRemembered(hash, await fetchJSON(`status/cluster/payments/${hash}`, lookupTimeoutMilliseconds).then(
-      (payment) => /** @type {Payment} */ (payment),
+      (payment) => ({ .../** @type {Payment} */ (payment), answeredAt: new Date() }),
       (error) => (error instanceof Error ? error : new Error(String(error)))));
     if (outputVersion !== startVersion) return;
     if (answer instanceof Error) renderOutput("critical", createElement("b", "", "Cannot tell"), `: ${answer.message}`);

@@ -23,7 +23,9 @@ let shownCluster;
  * @returns {Promise<unknown>}
  */
 async function fetchJSON(path, timeoutMilliseconds) {
-  const response = await fetch(`${sourceURLs[0]}/${path}`, { signal: AbortSignal.timeout(timeoutMilliseconds) });
+  const response = await fetch(`${sourceURLs[0]}/${path}`, { signal: AbortSignal.timeout(timeoutMilliseconds) }).catch(() => {
+    throw new Error(`${new URL(sourceURLs[0], location.href).host} does not answer`);
+  });
   const body = await response.json().catch(() => undefined);
   if (!response.ok || !body) throw new Error(body?.error ?? `HTTP status ${response.status}`);
   return body;
@@ -92,7 +94,7 @@ async function pollStatus() {
     sourceURLs = [...sourceURLs.slice(1), sourceURLs[0]];
     main?.classList.add("outdated");
     const age = formatDuration((performance.now() - updatedAt) / 1000);
-    renderBanner("critical", `No status for ${age}; trying the other nodes`, [String(error)]);
+    renderBanner("critical", `No status for ${age}; trying the other nodes`, [error instanceof Error ? error.message : String(error)]);
     setTimeout(pollStatus, pollMilliseconds / 4);
   }
 }

@@ -1,0 +1,51 @@
+package statuspage
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/zamora-pay/zanzibar/internal/node/monitoring"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
+	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
+)
+
+func TestLoadingGatewayNamesItsFailedLinks(t *testing.T) {
+	nodes := newHealthyNodes()
+	nodes[wire.Gateway(1)].Report.Gateway = nil
+	nodes.cutOneWay("producer", "gateway-1")
+	nodes.cutOneWay("gateway-1", "producer")
+	cluster := nodes.buildCluster()
+	assert.Equal(t, []string{"Cut off: gateway-1"}, cluster.Findings)
+	assert.Equal(t, "Loading its state. No link with any producer.", cluster.Gateways[1].Evidence)
+}
+
+func TestLookupFindsAPaymentThatOnlyASoloProducerHolds(t *testing.T) {
+	unknown := lookupAnswer{record: chainview.PaymentRecord{Status: chainview.StatusUnknown, FinalHeight: 9, HasQuorum: true}}
+	payment, err := lookUpAmong(t, lookupAnswer{record: chainview.PaymentRecord{Status: chainview.StatusProvisional, FinalHeight: 8}}, unknown)
+	assert.NoError(t, err)
+	assert.Equal(t, &Payment{Node: "producer-0", Status: chainview.StatusProvisional, FinalHeight: 8}, payment)
+}
+
+func TestSlowConfirmationsAreInTheHeadline(t *testing.T) {
+	nodes := newHealthyNodes()
+	view := nodes[wire.Gateway(0)].Report.Gateway
+	// All calls are in the bucket that ends at 500 ms.
+	view.Latencies, view.LatencyMaxima = []monitoring.LatencyCounts{{13: 100}}, []float64{0.272}
+	cluster := nodes.buildCluster()
+	assert.Equal(t, 0.272, cluster.RecentLatency.P99)
+	assert.Equal(t, SeverityWarning, cluster.Severity)
+	assert.Contains(t, cluster.Summary, "Confirmations are slow")
+}
+
+// The gateways' reports stay fresh for 250 ms after the kill.
+func TestHeadlineClaimsNoServiceThatTheTilesContradict(t *testing.T) {
+	for _, killed := range [][]wire.NodeID{{wire.Producer(0), wire.Producer(1)}, {wire.Broker(0), wire.Broker(1), wire.Broker(2)}} {
+		nodes := newHealthyNodes()
+		for _, id := range killed {
+			nodes[id] = &Node{Name: id.String(), fetchError: errors.New("connection refused")}
+		}
+		assert.Regexp(t, "^No quorum of (producers|brokers) reports", nodes.buildCluster().Summary)
+	}
+}

@@ -19,9 +19,11 @@ func TestPrunedBlocksStayPrunedWithoutTheRetention(t *testing.T) {
 		producer := startPrunedProducer(t, final)
 		producer.stop()
 		options.Directory = producer.options.Directory
-		return startProducer(t, final, options)
+		// The entry store is trimmed in whole segments, so it may still hold the deleted blocks.
+		return restoreProducer(t, final, options, buildStoredEntries(final, 1, 30)).run()
 	}
 	peer := startWithoutRetention(Options{})
+	require.Zero(t, peer.queueSummary.Load().firstBlock)
 	archivetest.WaitUntil(t, func() bool { return peer.index.GetCoverage().Covers(21, 30) })
 	checkPrunedAnswers(t, final, peer, 21, 30)
 	startWithoutRetention(Options{Remote: newClient(final, peer.endpoint)}).waitForHistory()

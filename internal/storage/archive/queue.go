@@ -8,6 +8,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/storage/history"
 )
 
 const (
@@ -124,11 +125,13 @@ func (e StoredEntries) listFinalBlocks(seal *chain.Entry) (blocks []*chain.Block
 	return blocks
 }
 
-// queueStoredBlocks queues the final blocks of stored up to seal that the block files lack. The state machines start
-// after seal, so nothing else would archive them.
+// queueStoredBlocks queues the final blocks of stored up to seal that the block files lack, unless the retention
+// has deleted them. The state machines start after seal, so nothing else would archive them.
 func (s *Store) queueStoredBlocks(stored StoredEntries, seal *chain.Entry) {
+	deleted := s.getIndexableCoverage().Intersect(history.Coverage{{Last: s.getGapFloor() - 1}})
+	archived := s.blocks.GetCoverage().Merge(deleted)
 	for _, block := range selectBlocks(stored.listFinalBlocks(seal), 1, seal.Block) {
-		if !s.blocks.GetCoverage().Covers(block.Number(), block.Number()) {
+		if !archived.Covers(block.Number(), block.Number()) {
 			s.Append(block)
 		}
 	}

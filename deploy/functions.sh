@@ -87,3 +87,33 @@ restart_nodes() {
 			run_on_node "$name" "sudo systemctl restart zanzibar-$name" </dev/null && wait_until_ready "$name" || return
 	done
 }
+
+# run_systemctl ACTION ROLE applies ACTION to all nodes of a role at once. It fails if any did.
+run_systemctl() {
+	local name pid pids=() status=0
+	for name in $(list_nodes "$2"); do
+		{ run_on_node "$name" "sudo systemctl $1 zanzibar-$name" </dev/null || { echo "$name: systemctl $1 failed" >&2; false; }; } &
+		pids+=($!)
+	done
+	for pid in "${pids[@]}"; do wait "$pid" || status=1; done
+	return $status
+}
+
+# upgrade_nodes gives every node the workstation's program and node.toml, stops them all and starts them again. Unlike
+# restart_nodes, it works when the message format changes. It changes nothing unless the program runs on every machine,
+# and from then on it continues after a failure, so that the chain is not left stopped. It is safe to repeat.
+upgrade_nodes() {
+	local name role status=0
+	for name in $(list_nodes); do
+		run_on_node "$name" "cat > zanzibar-$name.new && chmod +x zanzibar-$name.new && ./zanzibar-$name.new --version | grep -q zanzibar" <zanzibar ||
+			{ echo "$name cannot run the new program; no node was changed" >&2; return 1; }
+	done
+	for name in $(list_nodes); do
+		{ run_on_node "$name" "sudo install zanzibar-$name.new /usr/local/bin/zanzibar && rm zanzibar-$name.new" </dev/null && install_file "$name" node.toml; } ||
+			{ echo "$name: the installation failed" >&2; status=1; }
+	done
+	for role in gateway verifier producer broker; do run_systemctl stop "$role" || status=1; done
+	for role in broker producer verifier gateway; do run_systemctl start "$role" || status=1; done
+	for name in $(list_nodes); do wait_until_ready "$name" || return; done
+	return $status
+}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/big"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -14,6 +15,9 @@ import (
 	"github.com/ethereum/go-ethereum/params"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/zamora-pay/zanzibar/client"
+	"github.com/zamora-pay/zanzibar/internal/tools/devnet/devnettest"
 )
 
 // TestChainOfEachReleaseTakesChanges replaces so many keys that no proof can do without a new one, and raises the fee.
@@ -26,30 +30,43 @@ func TestChainOfEachReleaseTakesChanges(t *testing.T) {
 	}
 }
 
-func checkChanges(t *testing.T, fixturePath string) {
+func recordChange(t *testing.T, cluster *devnettest.Devnet, flags ...string) {
 	const noticeBlockCount = 15
+	path := filepath.Join(t.TempDir(), "change.json")
+	for _, arguments := range [][]string{
+		append([]string{"propose", path, "--notice", fmt.Sprint(noticeBlockCount)}, flags...),
+		{"approve", path, "producer-0"}, {"approve", path, "producer-2"}, {"submit", path},
+	} {
+		runCommand(t, cluster, slices.Concat([]string{"change"}, arguments, []string{"--dir", cluster.Directory})...)
+	}
+}
+
+func replaceKeys(t *testing.T, cluster *devnettest.Devnet, names ...string) {
+	for _, name := range names {
+		recordChange(t, cluster, "--node", name, "--public-key", strings.TrimSpace(runCommand(t, cluster, "change", "new-key", name, "--dir", cluster.Directory)))
+	}
+}
+
+// waitForChanges returns the height of the last change, once that block is final.
+func waitForChanges(t *testing.T, connection *client.Client) hexutil.Uint64 {
+	changes, err := connection.GetConfigChanges(newContext(t))
+	require.NoError(t, err)
+	height := changes[len(changes)-1].Height
+	waitForHeights(t, connection, func(current heights) bool { return current.FinalHeight >= height })
+	return height
+}
+
+func checkChanges(t *testing.T, fixturePath string) {
 	cluster, recorded := startFixture(t, fixturePath)
 	ctx, gateway, genesisPath := newContext(t), newClient(t, cluster.ListRPCURLs("gateway")...), cluster.ReadManifest().GenesisFile
 	runInCluster := func(arguments ...string) string {
 		return runCommand(t, cluster, append(arguments, "--dir", cluster.Directory)...)
 	}
-	recordChange := func(flags ...string) {
-		path := filepath.Join(t.TempDir(), "change.json")
-		runInCluster(append([]string{"change", "propose", path, "--notice", fmt.Sprint(noticeBlockCount)}, flags...)...)
-		runInCluster("change", "approve", path, "producer-0")
-		runInCluster("change", "approve", path, "producer-2")
-		runInCluster("change", "submit", path)
-	}
-	for _, name := range []string{"producer-0", "producer-1", "broker-0", "broker-1", "broker-2"} {
-		recordChange("--node", name, "--public-key", strings.TrimSpace(runInCluster("change", "new-key", name)))
-	}
+	replaceKeys(t, cluster, "producer-0", "producer-1", "broker-0", "broker-1", "broker-2")
 	oldFee, feeAccount := cluster.ReadGenesis().BaseFee, common.Address{0xfe}
-	recordChange("--fee-account", feeAccount.Hex())
-	recordChange("--base-fee", fmt.Sprint(3*oldFee))
-	changes, err := gateway.GetConfigChanges(ctx)
-	require.NoError(t, err)
-	height := changes[len(changes)-1].Height
-	waitForHeights(t, gateway, func(current heights) bool { return current.FinalHeight >= height })
+	recordChange(t, cluster, "--fee-account", feeAccount.Hex())
+	recordChange(t, cluster, "--base-fee", fmt.Sprint(3*oldFee))
+	height := waitForChanges(t, gateway)
 
 	newProofPath := filepath.Join(t.TempDir(), "proof.json")
 	runInCluster("send", "--to", merchant.Hex(), "--proof", newProofPath)

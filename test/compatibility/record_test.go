@@ -22,7 +22,7 @@ import (
 
 var recordedRelease = flag.String("record", "", "write testdata/`VERSION`.tar.gz with the program that ZANZIBAR_TEST_EXECUTABLE names")
 
-// TestRecordFixture stores a chain with payments, void marks, a restored producer, a clean stop and a crash.
+// TestRecordFixture stores a chain with payments, void marks, key changes, a restored producer, a clean stop and a crash.
 func TestRecordFixture(t *testing.T) {
 	if *recordedRelease == "" {
 		t.Skip("-record is not set")
@@ -36,6 +36,8 @@ func TestRecordFixture(t *testing.T) {
 	waitForHeights(t, connection, func(current heights) bool { return current.SealedHeight > current.FinalHeight+1 })
 	cluster.Fault("start", "producer-1,producer-2")
 	cluster.WaitUntilPreconfirming()
+	replaceKeys(t, cluster, "producer-2", "broker-3")
+	waitForChanges(t, connection)
 	hashes = append(hashes, payMerchant(t, connection, 4)...)
 	recorded := manifest{AtBackup: recordCheckpoint(t, cluster, connection, hashes)}
 	backupPath := filepath.Join(cluster.Directory, backupName)
@@ -96,8 +98,12 @@ func recordCheckpoint(t *testing.T, cluster *devnettest.Devnet, connection *clie
 	before := waitForHeights(t, connection, func(heights) bool { return true })
 	height := waitForHeights(t, connection, func(current heights) bool { return current.FinalHeight > before.FinalHeight+1 }).FinalHeight - 1
 	recorded := checkpoint{FinalHeight: uint64(height)}
-	recordCall := func(method string, params ...any) (result json.RawMessage) {
+	callMethod := func(method string, params ...any) (result json.RawMessage) {
 		require.NoError(t, connection.Call(ctx, &result, method, params...))
+		return result
+	}
+	recordCall := func(method string, params ...any) json.RawMessage {
+		result := callMethod(method, params...)
 		recorded.Calls = append(recorded.Calls, call{Method: method, Params: params, Result: result})
 		return result
 	}
@@ -110,18 +116,18 @@ func recordCheckpoint(t *testing.T, cluster *devnettest.Devnet, connection *clie
 		recordCall("eth_getBalance", allocation.DeriveDevnetAddress(index), "latest")
 		recordCall("eth_getTransactionCount", allocation.DeriveDevnetAddress(index), "latest")
 	}
+	recordCall("zanzibar_getConfigChanges")
 	var page client.PaymentPage
 	require.NoError(t, json.Unmarshal(recordCall("zanzibar_listPayments", merchant, map[string]any{"limit": 3}), &page))
 	recordCall("zanzibar_listPayments", merchant, map[string]any{"cursor": page.Cursor})
 	for _, hash := range hashes {
 		recordCall("eth_getTransactionReceipt", hash)
 		recordCall("zanzibar_getTransactionStatus", hash)
-		var proof json.RawMessage
-		require.NoError(t, connection.Call(ctx, &proof, "zanzibar_getPreconfirmation", hash))
-		if string(proof) != "null" {
+		if proof := callMethod("zanzibar_getPreconfirmation", hash); string(proof) != "null" {
 			recorded.Preconfirmed = append(recorded.Preconfirmed, hash)
 			writeJSON(t, filepath.Join(cluster.Directory, proofsName, hash.Hex()+".json"), proof)
 		}
+		writeJSON(t, filepath.Join(cluster.Directory, proofsName, hash.Hex()+"-final.json"), callMethod("zanzibar_getPaymentProof", hash))
 	}
 	require.NotEmpty(t, recorded.Preconfirmed)
 	return recorded

@@ -30,8 +30,11 @@ func TestChainOfEachReleaseOpensWhole(t *testing.T) {
 			cluster, recorded := startFixture(t, path)
 			gateway := newClient(t, cluster.ListRPCURLs("gateway")...)
 			checkAnswers(t, cluster, recorded.AtEnd)
-			for _, hash := range recorded.AtEnd.Preconfirmed {
-				runCommand(t, cluster, "verify", filepath.Join(cluster.Directory, proofsName, hash.Hex()+".json"), "--genesis", cluster.ReadManifest().GenesisFile)
+			proofPaths, err := filepath.Glob(filepath.Join(cluster.Directory, proofsName, "*.json"))
+			require.NoError(t, err)
+			require.GreaterOrEqual(t, len(proofPaths), len(recorded.AtEnd.Preconfirmed))
+			for _, proofPath := range proofPaths {
+				runCommand(t, cluster, "verify", proofPath, "--genesis", cluster.ReadManifest().GenesisFile)
 			}
 			for name, events := range recorded.Streams {
 				checkCursors(t, gateway, name, events)

@@ -58,11 +58,16 @@ type cluster struct {
 
 // createCluster runs "zanzibar init". It starts no node. genesisLines are added to the topology's [genesis] table.
 func createCluster(t *testing.T, genesisLines ...string) *cluster {
+	return createClusterWith(t, devnettest.BuildExecutable(t), genesisLines...)
+}
+
+// createClusterWith is createCluster with the program at the path executable.
+func createClusterWith(t *testing.T, executable string, genesisLines ...string) *cluster {
 	t.Parallel()
 	clusterSlots <- struct{}{}
 	t.Cleanup(func() { <-clusterSlots })
 	c := &cluster{
-		t: t, executable: devnettest.BuildExecutable(t), directory: t.TempDir(),
+		t: t, executable: executable, directory: t.TempDir(),
 		nextPort: devnettest.ReservePortRange(t), processes: map[string]*exec.Cmd{},
 	}
 	t.Cleanup(c.tearDown)

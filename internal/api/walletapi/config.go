@@ -92,7 +92,7 @@ func (a *api) getConfigChanges(call *jsonrpc.Call) ([]byte, error) {
 	if err := call.ParseParams(0); err != nil {
 		return nil, err
 	}
-	view, err := a.waitForBarrier(call)
+	view, err := a.backend.WaitForView(newRequest(call), chainview.Consistency{Barrier: true})
 	if err != nil {
 		return nil, err
 	}

@@ -28,10 +28,10 @@ func (a *api) listPayments(call *jsonrpc.Call) ([]byte, error) {
 	if err := a.checkPageAnchor(call, query); err != nil {
 		return nil, err
 	}
-	// A page that reaches the head says that no later payment is final, which needs a barrier.
+	// A page that reaches the head says that no later payment is final, which needs a quorum's barrier on both paths.
 	var barrierError error
 	if query.end.Compare(chain.Slot{Block: finalHeight + 1}) > 0 {
-		_, barrierError = a.waitForBarrier(call)
+		_, barrierError = a.backend.WaitForView(newRequest(call), chainview.Consistency{Barrier: true})
 	}
 	var records []chainview.PaymentRecord
 	var hasMore bool
@@ -44,6 +44,10 @@ func (a *api) listPayments(call *jsonrpc.Call) ([]byte, error) {
 		err = barrierError
 	default:
 		query.end = getEarlierSlot(query.end, chain.Slot{Block: a.getHeldView().Final.Block + 1})
+		if query.startsAtTag {
+			// The range is one block, so that a cursor in it also says where the range starts.
+			query.start.Block = max(query.start.Block, query.end.Block-1)
+		}
 		records, hasMore, err = a.listNewestFirst(newRequest(call), query)
 	}
 	if err != nil {

@@ -34,6 +34,8 @@ type listingQuery struct {
 	start, end   chain.Slot
 	pageSize     int
 	isDescending bool
+	// startsAtTag is set if start is the newest final block, which differs from call to call. A cursor clears it.
+	startsAtTag bool
 	// anchor is that of the cursor, or empty. It is about anchorSlot.Block.
 	anchor     []byte
 	anchorSlot chain.Slot
@@ -72,10 +74,12 @@ func (q *listingQuery) parseRange(from, to gjson.Result, finalHeight uint64) (er
 		if q.start.Block, err = parseHeight("fromBlock", from, finalHeight, finalHeight); err != nil {
 			return err
 		}
+		other, _ := parseHeight("fromBlock", from, finalHeight+1, finalHeight+1)
+		q.startsAtTag = other != q.start.Block
 	}
 	// A tag sets no end, because a listing has final payments only.
 	toBlock, err := parseHeight("toBlock", to, math.MaxUint64, math.MaxUint64)
-	if err == nil && toBlock < q.start.Block {
+	if err == nil && toBlock < q.start.Block && !q.startsAtTag {
 		err = jsonrpc.Errorf(jsonrpc.CodeInvalidParams, "invalid block range: fromBlock %d is after toBlock %d", q.start.Block, toBlock)
 	}
 	q.end.Block = min(toBlock, math.MaxUint64-1) + 1
@@ -99,6 +103,9 @@ func (q *listingQuery) parseCursor(cursor, order gjson.Result) error {
 		return newParamError("cursor", "the cursor of a page in the same order")
 	}
 	slot := chain.Slot{Block: binary.BigEndian.Uint64(encoded), Index: binary.BigEndian.Uint32(encoded[8:])}
+	if q.startsAtTag {
+		q.start, q.startsAtTag = chain.Slot{Block: slot.Block}, false
+	}
 	if q.isDescending {
 		q.end = getEarlierSlot(q.end, slot)
 	} else {

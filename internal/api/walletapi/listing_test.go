@@ -122,3 +122,36 @@ func TestNewestFirstListsTheRetainedPaymentsAndThenReportsThePrunedOnes(t *testi
 	hashes, _ := node.listAllPages(map[string]any{"order": "desc", "fromBlock": 2})
 	require.Len(t, hashes, 2)
 }
+
+func TestCursorOutranksATagThatHasMoved(t *testing.T) {
+	for _, order := range []string{orderAscending, orderDescending} {
+		node := startTestNode(t)
+		expected := []string{node.addPayment().Hash.Hex(), node.addPayment().Hash.Hex()}
+		node.branch.Seal()
+		node.publish()
+		if order == orderDescending {
+			slices.Reverse(expected)
+		}
+		options := map[string]any{"fromBlock": "finalized", "limit": 1, "order": order}
+		for _, hash := range expected {
+			page := node.call("zanzibar_listPayments", receiver, options)
+			require.Equal(t, hash, page.Get("payments.0.hash").Str, order)
+			options["cursor"] = page.Get("cursor").Str
+			node.branch.Seal()
+			node.publish()
+		}
+	}
+}
+
+func TestListingAtProvisionalNeedsAQuorumToReachTheHead(t *testing.T) {
+	node := startTestNode(t)
+	node.addPayment()
+	node.branch.Seal()
+	node.publish()
+	node.SetFreshness(soloFreshness)
+	for _, order := range []string{orderAscending, orderDescending} {
+		err := node.dial("/provisional").Call(new(any), "zanzibar_listPayments", receiver, map[string]any{"toBlock": 5, "order": order})
+		require.ErrorContains(t, err, "stale", order)
+	}
+	require.ErrorContains(t, node.dial("/provisional").Call(new(any), "zanzibar_getConfigChanges"), "stale")
+}

@@ -12,6 +12,8 @@ import (
 const (
 	// freshnessBound is how long after a probe was sent its answer proves freshness. It scales with the interval.
 	freshnessBound = 250 * time.Millisecond
+	// maxForwardingLag is the number of final blocks that the view may lack while the node forwards payments that need a quorum.
+	maxForwardingLag = 4
 	// maxWaitingProofCount bounds the answers whose positions have not been applied.
 	maxWaitingProofCount = 64
 )
@@ -19,7 +21,9 @@ const (
 // Proofs are the times up to which a gateway's view is proven. Readers evaluate them when they answer.
 type Proofs struct {
 	// These are the expiries of the fields of chainview.Freshness.
-	FinalUntil, ProvisionalUntil, PreconfirmingUntil, DelegatingUntil monotime.Time
+	FinalUntil, ProvisionalUntil, PreconfirmingUntil, DelegatingUntil, RecentUntil monotime.Time
+	// ForwardingUntil is the time up to which the node may forward a payment that needs a quorum, as far as it knows now.
+	ForwardingUntil monotime.Time
 	// The view holds all that was accepted before FinalBarrier, and all that a leader showed before ProvisionalBarrier.
 	FinalBarrier, ProvisionalBarrier monotime.Time
 	// NextSealAt is the earliest time at which a seal may exist that the view lacks.
@@ -31,6 +35,7 @@ type Proofs struct {
 func (p Proofs) Evaluate(now monotime.Time) chainview.Freshness {
 	return chainview.Freshness{
 		Final: now <= p.FinalUntil, Provisional: now <= p.ProvisionalUntil, Preconfirming: now <= p.PreconfirmingUntil, Delegating: now <= p.DelegatingUntil,
+		Recent: now <= p.RecentUntil,
 	}
 }
 
@@ -64,12 +69,32 @@ func (u *upstream) getProofs() Proofs {
 		FinalUntil: u.liveLeader.GetExpiry(), ProvisionalUntil: u.anyLeader.GetExpiry(),
 		FinalBarrier: u.finalBarrier, ProvisionalBarrier: u.provisionalBarrier, NextSealAt: u.nextSealAt,
 	}
-	proofs.DelegatingUntil = u.getDelegationExpiry()
+	proofs.DelegatingUntil, proofs.ForwardingUntil = u.getDelegationExpiry(), u.getForwardingExpiry()
+	proofs.RecentUntil = proofs.ProvisionalUntil + u.genesis.Scale(chainview.BriefOutageDuration)
 	proofs.Holders = u.getHolderEvidence()
 	if u.viewLeader.isPreconfirming {
 		proofs.PreconfirmingUntil = min(proofs.FinalUntil, u.getBrokerQuorumExpiry(proofs.FinalUntil))
 	}
 	return proofs
+}
+
+// hasQuorumLeader reports whether a live leader has answered recently. Unlike a proof, the answer may have taken long.
+func (u *upstream) hasQuorumLeader(now monotime.Time) bool { return now <= u.getQuorumLeaderExpiry() }
+
+func (u *upstream) getQuorumLeaderExpiry() monotime.Time {
+	return u.liveAt + u.producers[u.liveProducer].periodExtension + u.genesis.Scale(freshnessBound)
+}
+
+func (u *upstream) isViewBehind() bool {
+	return u.replica.KnownFinal().Block > u.replica.View().Final.Block+maxForwardingLag
+}
+
+// getForwardingExpiry returns Proofs.ForwardingUntil.
+func (u *upstream) getForwardingExpiry() monotime.Time {
+	if u.isViewBehind() {
+		return u.liveLeader.GetExpiry()
+	}
+	return max(u.getQuorumLeaderExpiry(), u.getDelegationExpiry())
 }
 
 // getBrokerQuorumExpiry returns the time until which a majority of the brokers are proven to be reachable.

@@ -2,36 +2,49 @@ package gateway
 
 import (
 	"slices"
+	"time"
 
 	"github.com/zamora-pay/zanzibar/internal/base/monotime"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 )
 
-// maxUnansweredProbeCount is the number of periodic probes without an answer after which a producer is out of reach.
-// Unlike a timeout, it does not elapse while this node is paused. For a request, only the probes sent after it count,
-// because the producer may have returned since the earlier ones.
-const maxUnansweredProbeCount = 6
+const (
+	// holderQuorum is the number of producers that store an accepted payment. Any that many producers therefore include one of them.
+	holderQuorum = 2
+	// recentForkAge is the age up to which a report of forked batches makes a query ask that producer, although the others suffice.
+	recentForkAge = 250 * time.Millisecond
+)
 
-// HolderEvidence is what the probes prove about the unresolved batches of one producer. Each field is the send time
+// HolderEvidence is what the probes prove about the unresolved batches of one producer. Each time is the send time
 // of the newest probe with that result. It applies only to requests that arrived at or before that time.
 type HolderEvidence struct {
 	// CoveredAt: the current view holds, or has the outcome of, every payment that the producer had stored when it answered.
 	CoveredAt monotime.Time
+	// MayLackBatches is that field of the answer of CoveredAt.
+	MayLackBatches bool
 	// ForkedAt: the producer answered with wire.StoredBatches.IsForked.
 	ForkedAt monotime.Time
-	// UnreachableAt: it was the first of maxUnansweredProbeCount probes without an answer, and none has been answered since.
-	UnreachableAt monotime.Time
 }
 
-// HasReportsSince reports whether a probe of each producer, sent at or after since, has a result.
+// isDenialSince reports whether the producer cannot have stored, before since, a payment that the view lacks.
+func (e HolderEvidence) isDenialSince(since monotime.Time) bool {
+	return e.CoveredAt >= since && !e.MayLackBatches
+}
+
+func (p Proofs) countDenialsSince(since monotime.Time) (denialCount int) {
+	for _, evidence := range p.Holders {
+		if evidence.isDenialSince(since) {
+			denialCount++
+		}
+	}
+	return denialCount
+}
+
+// HasReportsSince reports whether more answers to the probes sent at or after since could spare no query of a producer.
 func (p Proofs) HasReportsSince(since monotime.Time) bool {
-	return !slices.ContainsFunc(p.Holders[:], func(e HolderEvidence) bool { return max(e.CoveredAt, e.ForkedAt, e.UnreachableAt) < since })
-}
-
-// IsUnreachableSince reports whether a probe that was sent at or after since has shown producer to be out of reach.
-func (p Proofs) IsUnreachableSince(producer wire.NodeID, since monotime.Time) bool {
-	return p.Holders[producer.Index].UnreachableAt >= since
+	return p.countDenialsSince(since) >= holderQuorum ||
+		!slices.ContainsFunc(p.Holders[:], func(e HolderEvidence) bool { return max(e.CoveredAt, e.ForkedAt) < since })
 }
 
 // storageReport is a producer's answer to the probe of sentAt.
@@ -46,29 +59,12 @@ type holderTracker struct {
 	covered storageReport
 	waiting []storageReport
 	// probedAt is the send time of the newest probe, and answeredAt that of the newest one with an answer.
-	probedAt, answeredAt    monotime.Time
-	forkedAt, unreachableAt monotime.Time
-	// unansweredProbeCount last rose at countedAt.
-	unansweredProbeCount int
-	countedAt            monotime.Time
-	// periodicProbeTimes holds the send times of the newest periodic probes, indexed by unansweredProbeCount modulo its length.
-	periodicProbeTimes [maxUnansweredProbeCount]monotime.Time
-}
-
-func (h *holderTracker) isOutOfReach() bool { return h.unansweredProbeCount > maxUnansweredProbeCount }
-
-func (h *holderTracker) observePeriodicProbe(now monotime.Time) {
-	h.unansweredProbeCount, h.countedAt = h.unansweredProbeCount+1, now
-	oldest := &h.periodicProbeTimes[h.unansweredProbeCount%maxUnansweredProbeCount]
-	if h.isOutOfReach() {
-		h.unreachableAt = *oldest
-	}
-	*oldest = now
+	probedAt, answeredAt monotime.Time
+	forkedAt             monotime.Time
 }
 
 func (h *holderTracker) observeReport(report storageReport) {
-	// A producer that answers was only slow, so the queries in progress must still ask it.
-	if h.unansweredProbeCount, h.unreachableAt = 0, 0; report.sentAt < h.answeredAt {
+	if report.sentAt < h.answeredAt {
 		return
 	}
 	if h.answeredAt = report.sentAt; report.IsForked {
@@ -105,13 +101,16 @@ func (u *upstream) getHolderEvidence() (evidence [chain.ProducerCount]HolderEvid
 	for producer := range evidence {
 		h := &u.producers[producer].holder
 		evidence[producer].ForkedAt = h.forkedAt
-		if u.id != wire.Producer(uint8(producer)) {
-			evidence[producer].UnreachableAt = h.unreachableAt
-		}
 		// The view may have been reverted since applyReports.
 		if u.isCovered(&h.covered) {
-			evidence[producer].CoveredAt = h.covered.sentAt
+			evidence[producer].CoveredAt, evidence[producer].MayLackBatches = h.covered.sentAt, h.covered.MayLackBatches
 		}
 	}
 	return evidence
+}
+
+// getPeersCoveredTime returns wire.Probe.PeersCoveredAt of an embedded gateway.
+func (u *upstream) getPeersCoveredTime() monotime.Time {
+	evidence, index := u.getHolderEvidence(), u.id.Index
+	return min(evidence[(index+1)%chain.ProducerCount].CoveredAt, evidence[(index+2)%chain.ProducerCount].CoveredAt)
 }

@@ -97,14 +97,16 @@ func (u *upstream) getExpectedLeader(now monotime.Time) uint8 {
 }
 
 // findNextHop returns leader if it answers, else a producer that answers and follows it, else wire.NoProducer.
+// It prefers one with a link to the leader, because only that one relays probes.
 func (u *upstream) findNextHop(now monotime.Time, leader uint8) uint8 {
 	if u.isReachable(now, leader) {
 		return leader
 	}
+	nextHop := uint8(wire.NoProducer)
 	for index := range uint8(chain.ProducerCount) {
-		if u.isReachable(now, index) && u.producers[index].leader == leader {
-			return index
+		if link := &u.producers[index]; u.isReachable(now, index) && link.leader == leader && (nextHop == wire.NoProducer || u.producers[nextHop].isLeaderIndirect) {
+			nextHop = index
 		}
 	}
-	return wire.NoProducer
+	return nextHop
 }

@@ -26,6 +26,10 @@ const (
 	// maxForgottenPerStep bounds the work of a step in which a long provisional chain becomes final.
 	maxForgottenPerStep = 8192
 	outsideBucketCount  = 8192
+	// verdictDelay is the time that a call reserves for the leader's refusal and its confirmation.
+	verdictDelay = 200 * time.Millisecond
+	// minVerdictTimeout lets a call with a shorter timeout still end with a verdict instead of "outcome unknown".
+	minVerdictTimeout = 2 * verdictDelay
 )
 
 var errTooManyInFlight = fmt.Errorf("%w: too many payments are in flight at this node (limits: %d MiB unsequenced, %d calls per payment)",
@@ -54,7 +58,19 @@ const (
 
 type waiter struct {
 	*chainview.Submission
-	deadline monotime.Time
+	startedAt monotime.Time
+}
+
+func (w waiter) getDeadline() monotime.Time { return w.startedAt + w.Timeout }
+
+// getVerdictDeadline returns when the call ends if its payment is still neither accepted nor refused.
+func (w waiter) getVerdictDeadline() monotime.Time {
+	return w.startedAt + max(w.Timeout, minVerdictTimeout)
+}
+
+// getParkingDeadline returns until when the leader may hold the payment of this call for an earlier nonce or for funds.
+func (w waiter) getParkingDeadline() monotime.Time {
+	return min(w.getDeadline(), w.getVerdictDeadline()-verdictDelay, w.startedAt+wire.MaxActiveWait)
 }
 
 // payment is a payment that this gateway has taken. It stays tracked until it is final or refused.
@@ -67,9 +83,9 @@ type payment struct {
 	byteCount int
 	// bucket is the payment's element of tracker.outsideBuckets.
 	bucket uint16
-	// isAccepted is set once any chain has held the payment. From then on it ends final or rejected.
+	// isAccepted is set once any chain has held the payment, also a solo one. From then on this node sends it until it is final or rejected.
 	isAccepted bool
-	// wasStored is set once the view has held it at a stored slot. Only then is a client told "accepted".
+	// wasStored is set once the view has held it at a committed slot, which is on two disks. Only then is a client told "accepted".
 	wasStored bool
 	// isAbandoned is set if it came from the producer's disk rather than from a client.
 	isAbandoned bool
@@ -80,6 +96,8 @@ type payment struct {
 
 	// changedAt is when the payment entered its stage.
 	changedAt monotime.Time
+	// forwardedAt is when the first copy since the last verdict was sent. refusedAt is when a refusal last arrived that was no verdict.
+	forwardedAt, refusedAt monotime.Time
 	// parkUntil ends the wait for an earlier nonce or for funds.
 	parkUntil monotime.Time
 	// unansweredCount is the number of sent copies without a refusal. Any of them may still be sequenced.
@@ -94,6 +112,16 @@ type payment struct {
 	rejectIf       wire.RefusalCode
 	// batchNumber and firstBlock are those of the abandonedBatch of an abandoned payment.
 	batchNumber, firstBlock uint64
+}
+
+// isForwarded reports whether a producer may have the payment.
+func (p *payment) isForwarded() bool {
+	return p.isAccepted || p.unansweredCount > 0 || p.refusal != nil
+}
+
+// needsQuorum reports whether the payment must stay at this node while no leader has a quorum.
+func (p *payment) needsQuorum() bool {
+	return !p.isForwarded() && !slices.ContainsFunc(p.waiters, func(w waiter) bool { return w.AllowsSolo })
 }
 
 // Completion is a finished call. The owner runs it after it has published the view.
@@ -176,8 +204,8 @@ func (t *tracker) addCall(now monotime.Time, p *payment, submission *chainview.S
 		p = &payment{Payment: submission.Payment, stage: stageDone}
 		t.trackPayment(now, p, stageQueued)
 	}
-	p.parkUntil = max(p.parkUntil, now+min(submission.Timeout, wire.MaxActiveWait))
-	p.waiters = append(p.waiters, waiter{submission, now + submission.Timeout})
+	call := waiter{submission, now}
+	p.parkUntil, p.waiters = max(p.parkUntil, call.getParkingDeadline()), append(p.waiters, call)
 	t.activateTimers(p)
 	if p.stage == stageInChain {
 		t.awaitConfirmation(p)
@@ -269,7 +297,7 @@ func (t *tracker) enterChain(now monotime.Time, p *payment, slot chain.Slot) {
 	if p.isAccepted {
 		t.abandoned.undecidedAt = now
 	}
-	p.slot, p.isAccepted, p.wasStored = slot, true, p.wasStored || t.replica.IsStored(slot)
+	p.slot, p.isAccepted, p.wasStored = slot, true, p.wasStored || t.replica.IsAccepted(slot)
 	t.setStage(now, p, stageInChain)
 	if len(p.waiters) > 0 {
 		t.awaitConfirmation(p)
@@ -338,11 +366,11 @@ func (t *tracker) confirmCalls(now monotime.Time) {
 	}
 	t.isConfirmDue, t.wasPreconfirming = false, isPreconfirming
 	t.confirming = slices.DeleteFunc(t.confirming, func(p *payment) bool {
-		if p.stage == stageInChain && t.replica.IsStored(p.slot) {
-			p.wasStored = true
+		if p.stage == stageInChain {
+			p.wasStored = p.wasStored || t.replica.IsAccepted(p.slot)
 			status := t.replica.GetStatusAt(p.slot, isPreconfirming)
 			p.waiters = slices.DeleteFunc(p.waiters, func(w waiter) bool {
-				if !isGoalReached(w.Goal, status) {
+				if !t.isGoalReached(p, w.Goal, status) {
 					return false
 				}
 				if record, _ := t.replica.GetPayment(p.Hash, isPreconfirming); record.Payment != nil {
@@ -359,9 +387,10 @@ func (t *tracker) confirmCalls(now monotime.Time) {
 	})
 }
 
-func isGoalReached(goal chainview.Goal, status chainview.Status) bool {
-	return goal == chainview.GoalAccepted || status == chainview.StatusPreconfirmed || status == chainview.StatusFinal ||
-		goal == chainview.GoalSealed && status == chainview.StatusProvisional
+// isGoalReached judges a payment of stageInChain with that status.
+func (t *tracker) isGoalReached(p *payment, goal chainview.Goal, status chainview.Status) bool {
+	return goal == chainview.GoalAccepted && p.wasStored || status == chainview.StatusPreconfirmed || status == chainview.StatusFinal ||
+		goal == chainview.GoalSealed && status == chainview.StatusProvisional && t.replica.IsStored(p.slot)
 }
 
 // finishPayment gives all waiters one outcome, and forgets the payment.
@@ -376,28 +405,6 @@ func (t *tracker) finishPayment(now monotime.Time, p *payment, record chainview.
 func (t *tracker) completeCall(submission *chainview.Submission, record chainview.PaymentRecord, err error) {
 	t.counters.count(record.Status, err)
 	t.completions = append(t.completions, Completion{submission, record, err})
-}
-
-// expireWaiters ends the calls that are out of time. A call for a payment that is not accepted yet gets
-// a grace period, so that it can still end with a verdict instead of "outcome unknown".
-func (t *tracker) expireWaiters(now monotime.Time, p *payment) {
-	grace := t.genesis.Interval() * 3 / 2
-	p.waiters = slices.DeleteFunc(p.waiters, func(w waiter) bool {
-		switch {
-		case p.wasStored && (now >= w.deadline || w.Goal == chainview.GoalAccepted && p.stage != stageInChain):
-			record, _ := t.replica.GetPayment(p.Hash, false)
-			if w.Goal == chainview.GoalAccepted {
-				t.completeCall(w.Submission, record, nil)
-			} else {
-				t.completeCall(w.Submission, record, chainview.ErrNotConfirmed)
-			}
-		case now >= w.deadline+grace:
-			t.completeCall(w.Submission, chainview.PaymentRecord{}, chainview.ErrOutcomeUnknown)
-		default:
-			return false
-		}
-		return true
-	})
 }
 
 // The time between checks of the timers grows with the number of payments, which bounds their share of a core.

@@ -56,8 +56,7 @@ func (u *upstream) hasPromptLeader(now monotime.Time, leader uint8) bool {
 // getProducerProbePeriod returns the period of the producer with that index, and by how much it is relaxed.
 func (u *upstream) getProducerProbePeriod(now monotime.Time, index, nextHop uint8, hasPromptLeader bool) (period, extension time.Duration) {
 	link := &u.producers[index]
-	isExpiryAwaited := link.holder.isOutOfReach() && link.holder.unreachableAt < u.reportsRequestedAt
-	if period = probePeriod; index == nextHop || !u.liveLeader.IsClosed(now) || isExpiryAwaited {
+	if period = probePeriod; index == nextHop || !u.liveLeader.IsClosed(now) {
 		period = leaderProbePeriod
 	}
 	isInUse := u.owner.hasUnansweredPayments(index) || link.isOverloaded || index == nextHop && !u.owner.isIdle()

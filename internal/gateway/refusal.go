@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/zamora-pay/zanzibar/internal/base/monotime"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
@@ -21,12 +22,18 @@ func (t *tracker) handleRefusal(now monotime.Time, refusal *wire.Refusal) {
 		return
 	}
 	p.unansweredCount = max(p.unansweredCount-1, 0)
-	isPermanent := refusal.Code == wire.RefusalInvalid || refusal.Code == wire.RefusalNonceTooLow || refusal.Code == wire.RefusalRejected
 	// While another copy may still be sequenced, a temporary refusal is no verdict.
-	if p.stage <= stageRefused && (isPermanent || p.unansweredCount == 0 || p.isAccepted) {
+	if p.stage <= stageRefused && (isPermanent(refusal.Code) || p.unansweredCount == 0 || p.isAccepted) {
 		p.refusal = refusal
 		t.setStage(now, p, stageRefused)
+	} else {
+		p.refusedAt = now
 	}
+}
+
+// isPermanent reports whether a refusal with that code holds in every later state of the chain.
+func isPermanent(code wire.RefusalCode) bool {
+	return code == wire.RefusalInvalid || code == wire.RefusalNonceTooLow || code == wire.RefusalRejected
 }
 
 // resolveRefusals acts on the refusals that the view has confirmed.
@@ -65,6 +72,12 @@ func (t *tracker) tryResolveRefusal(now monotime.Time, p *payment) bool {
 			// The view holds the entry only as part of an uncommitted seal.
 			return false
 		}
+		if !isPermanent(p.refusal.Code) && at.Epoch < t.replica.Committed().Epoch {
+			// A leader that resumes from a pause judges on a state that its successor has left behind. The wait for the nonce is over.
+			p.parkUntil = now
+			t.setStage(now, p, stageQueued)
+			return true
+		}
 	}
 	if p.refusal.Code == wire.RefusalNonceTooLow && t.replica.GetUnindexedHeight() > 0 {
 		t.setStage(now, p, stageLookup)
@@ -76,14 +89,31 @@ func (t *tracker) tryResolveRefusal(now monotime.Time, p *payment) bool {
 
 func (t *tracker) applyRefusal(now monotime.Time, p *payment) {
 	refusal := p.refusal
-	switch {
-	case p.isAccepted && refusal.Code != wire.RefusalInvalid:
+	if !isPermanent(refusal.Code) {
+		t.recallAcceptance(p)
+	}
+	if p.isAccepted && refusal.Code != wire.RefusalInvalid {
 		t.scheduleRetry(now, p)
-	case refusal.Code == wire.RefusalUnavailable:
-		t.finishPayment(now, p, chainview.PaymentRecord{}, fmt.Errorf("%w: %s", chainview.ErrUnavailable, refusal.Message))
-	default:
-		t.finishPayment(now, p, chainview.PaymentRecord{}, &chainview.InvalidPaymentError{
-			Message: refusal.Message, IsNonceGap: refusal.Code == wire.RefusalNonceTooHigh, ExpectedNonce: refusal.ExpectedNonce,
-		})
+		return
+	}
+	var verdict error = &chainview.InvalidPaymentError{
+		Message: refusal.Message, IsNonceGap: refusal.Code == wire.RefusalNonceTooHigh, ExpectedNonce: refusal.ExpectedNonce,
+	}
+	if refusal.Code == wire.RefusalUnavailable {
+		verdict = fmt.Errorf("%w: %s", chainview.ErrUnavailable, refusal.Message)
+	}
+	// A temporary refusal is no verdict on a call that began after the copy was sent. That call gets a copy with its own wait.
+	p.waiters = slices.DeleteFunc(p.waiters, func(w waiter) bool {
+		if !isPermanent(refusal.Code) && w.startedAt > p.forwardedAt {
+			p.parkUntil = max(p.parkUntil, w.getParkingDeadline())
+			return false
+		}
+		t.completeCall(w.Submission, chainview.PaymentRecord{}, verdict)
+		return true
+	})
+	if p.refusal, p.forwardedAt = nil, 0; len(p.waiters) > 0 {
+		t.setStage(now, p, stageQueued)
+	} else {
+		t.setStage(now, p, stageDone)
 	}
 }

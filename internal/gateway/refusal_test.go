@@ -10,6 +10,7 @@ import (
 
 	"github.com/zamora-pay/zanzibar/internal/base/monotime"
 	"github.com/zamora-pay/zanzibar/internal/gateway/replica"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 	"github.com/zamora-pay/zanzibar/internal/testing/chainfixture"
@@ -47,4 +48,31 @@ func TestCommitOfAnotherForkDoesNotConfirmARefusal(t *testing.T) {
 	require.Empty(t, machine.TakeCompletions(), "the twin is uncommitted")
 	deliver(&wire.Heartbeat{Producer: 1, Epoch: 4, Committed: replacement.Position()})
 	require.Empty(t, machine.TakeCompletions(), "the twin is abandoned, so the nonce is free")
+}
+
+// A leader that resumes from a pause judges a payment on its old state. Its successor has sequenced the missing nonce since.
+func TestRefusalOfAnEarlierEpochIsNoVerdict(t *testing.T) {
+	network, leader, now := chainfixture.NewNetwork(1), getClientAddress(wire.Producer(0)), monotime.Origin
+	machine, branch := newGateway(network), network.NewBranch()
+	outdated := branch.OpenEpoch(3)
+	branch.OpenEpoch(6)
+	current := branch.AddTransfers(chainfixture.Transfer{Sender: 1})
+	for _, entry := range branch.Entries[1:] {
+		machine.HandleMessage(now, leader, &wire.Append{Entry: entry})
+	}
+	content := network.SignPayment(1, 2, common.Address{1}, 2, nil)
+	machine.Submit(now, &chainview.Submission{Payment: content, Timeout: time.Second})
+	refuseAt := func(judged *chain.Entry) []Completion {
+		for _, refusals := range [][]wire.Refusal{nil, {{Hash: content.Hash, Code: wire.RefusalNonceTooHigh, At: judged.Position()}}} {
+			now += time.Millisecond
+			machine.HandleMessage(now, leader, &wire.Refusals{Refusals: refusals})
+			machine.HandleMessage(now, leader, &wire.ProducerReport{
+				Nonce: uint64(now), Confirmed: true, Heartbeat: &wire.Heartbeat{Counter: uint64(now), Epoch: 6, Live: true, Committed: current.Position()},
+			})
+			machine.Step(now)
+		}
+		return machine.TakeCompletions()
+	}
+	require.Empty(t, refuseAt(outdated))
+	require.Len(t, refuseAt(current), 1)
 }

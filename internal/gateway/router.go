@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -15,7 +16,7 @@ import (
 //  2. Under heavy load, activateRoutes starts the route probes, and each Submit takes the route that the routeTable selects.
 //  3. probeRoutes returns the payments of a failed route to the tracker's queue.
 //
-// Invariants: payments leave in the order of the queue, and no Submit mixes abandoned payments with those of clients.
+// Invariants: payments leave in the order of the queue, but for those that wait for a quorum. No Submit mixes abandoned payments with those of clients.
 type router struct {
 	*localNode
 	upstream *upstream
@@ -40,6 +41,10 @@ func (r *router) sendQueued(now monotime.Time) {
 	}
 	if r.routes.window.unsentCount = 0; len(t.queued) == 0 {
 		return
+	}
+	if now > r.upstream.getForwardingExpiry() {
+		held := r.takeHeldPayments()
+		defer func() { t.queued = append(held, t.queued...) }()
 	}
 	leader, nextHop := r.upstream.findRoutingLeader(now)
 	isRouted := nextHop != wire.NoProducer && r.activateRoutes(now, leader, nextHop)
@@ -82,7 +87,7 @@ func (r *router) sendQueued(now monotime.Time) {
 			}
 			submit.Payments, byteCount = append(submit.Payments, submission), byteCount+len(p.Raw)
 			p.leader, p.nextHop, p.checker = leader, submit.NextHop, checker
-			p.unansweredCount++
+			p.unansweredCount, p.forwardedAt = p.unansweredCount+1, cmp.Or(p.forwardedAt, now)
 			r.tracker.setStage(now, p, stageSent)
 		}
 		if sentBytes += byteCount; len(submit.Payments) > 0 {
@@ -92,6 +97,18 @@ func (r *router) sendQueued(now monotime.Time) {
 			r.routes.chargePayments(chosen, len(submit.Payments))
 		}
 	}
+}
+
+// takeHeldPayments removes the payments that wait for a quorum from the queue, and returns them.
+func (r *router) takeHeldPayments() (held []*payment) {
+	r.tracker.queued = slices.DeleteFunc(r.tracker.queued, func(p *payment) bool {
+		isHeld := p.stage == stageQueued && p.needsQuorum()
+		if isHeld {
+			held = append(held, p)
+		}
+		return isHeld
+	})
+	return held
 }
 
 // activateRoutes reports whether payments are spread over the routes, and if so keeps the probes going for one interval.

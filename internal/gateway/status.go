@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -22,11 +23,18 @@ type LocalStatus struct {
 	IsComplete      bool
 	UnindexedHeight uint64
 	Proofs          Proofs
+	view            *chainview.View
 }
+
+var (
+	errContentUnavailable = fmt.Errorf("%w: the payment is accepted, but no producer that stores it has answered", chainview.ErrUnavailable)
+	errUndecided          = fmt.Errorf("%w: the payment is in no block of this node, and fewer than %d producers have confirmed either that they store it or that they lack it",
+		chainview.ErrUnavailable, holderQuorum)
+)
 
 // GetLocalStatus reads the replica and the tracked payments. It is safe for concurrent readers between steps.
 func (m *Machine) GetLocalStatus(now monotime.Time, hash common.Hash) LocalStatus {
-	local := LocalStatus{UnindexedHeight: m.replica.GetUnindexedHeight(), Proofs: m.GetProofs()}
+	local := LocalStatus{UnindexedHeight: m.replica.GetUnindexedHeight(), Proofs: m.GetProofs(), view: m.replica.View()}
 	freshness := local.Proofs.Evaluate(now)
 	local.Record, local.IsComplete = m.replica.GetPayment(hash, freshness.Preconfirming)
 	local.Record.FinalHeight, local.Record.HasQuorum = m.replica.View().Final.Block, freshness.Final
@@ -39,13 +47,15 @@ func (m *Machine) GetLocalStatus(now monotime.Time, hash common.Hash) LocalStatu
 // StatusStep is the input that ResolveStatus needs next.
 type StatusStep uint8
 
-// The steps, in the order in which they occur. StepWaitForBarrier occurs again after a negative StepAskProducers.
+// The steps, in the order in which they occur. The first two occur again after a StepAskProducers that leaves the status open.
 const (
 	// StepWaitForBarrier waits for a barrier of any leader at StatusQuery.BarrierAt.
 	StepWaitForBarrier StatusStep = iota
+	// StepWaitForQuorum waits for a barrier of a quorum leader at StatusQuery.BarrierAt.
+	StepWaitForQuorum
 	// StepWaitForReports waits briefly for Proofs.HasReportsSince(StatusQuery.BarrierAt), which spares the next step.
 	StepWaitForReports
-	// StepAskProducers asks each of StatusQuery.ListHolders whether its unresolved batches hold the payment.
+	// StepAskProducers asks all of StatusQuery.ListHolders whether their unresolved batches hold the payment, until the list is empty or time is up.
 	StepAskProducers
 	// StepSearchHistory searches the final blocks up to LocalStatus.UnindexedHeight.
 	StepSearchHistory
@@ -59,29 +69,61 @@ const (
 // A payment moves from a producer's unresolved batches to the view, and from there to the history. The
 // last reads of those three occur in the same order, so a payment that moves during a query is not missed.
 type StatusQuery struct {
+	Hash   common.Hash
+	Detail chainview.Detail
 	// BarrierAt is the arrival of the request, or the end of StepAskProducers.
 	BarrierAt monotime.Time
 	// HasLocalHistory is set on a producer, which can search the history without a fresh view.
 	HasLocalHistory bool
 	Local           LocalStatus
 
-	hasWaited, hasWaitedForReports, hasAskedProducers, hasSearched bool
-	isHeld                                                         bool
-	final                                                          *chainview.PaymentRecord
-	producerError, barrierError, historyError                      error
+	hasWaited, hasWaitedForQuorum, hasWaitedForReports, hasAskedProducers, hasSearched bool
+	hasAnswered                                                                        [chain.ProducerCount]bool
+	// holderCount producers have answered that they store the payment. denialCount have proven that they do not, by an answer
+	// or, once hasAskedProducers is set, by a report.
+	holderCount, denialCount                int
+	unplaced                                *chain.Payment
+	final                                   *chainview.PaymentRecord
+	barrierError, quorumError, historyError error
 }
 
 // NeedsReports reports whether the answer depends on the producers' disks. The owner then calls Machine.RequestReports
 // with BarrierAt before it performs a step.
 func (q *StatusQuery) NeedsReports() bool {
-	return q.Local.Record.Status == chainview.StatusUnknown && q.final == nil && q.barrierError == nil && !q.hasAskedProducers
+	return q.isOpen() && q.final == nil && q.barrierError == nil && !q.hasAskedProducers
 }
 
-// ListHolders returns the producers that may have the payment on disk: all but those for which a probe, sent after
-// the request arrived, proves that Local covers their batches or that they are out of reach.
-func (q *StatusQuery) ListHolders() (holders []wire.NodeID) {
+// isOpen reports whether the evidence so far lacks what Detail asks for.
+func (q *StatusQuery) isOpen() bool {
+	record := &q.Local.Record
+	switch q.Detail {
+	case chainview.DetailPosition:
+		return false
+	case chainview.DetailContent:
+		return record.Payment == nil && record.Status != chainview.StatusRejected && q.unplaced == nil
+	default:
+		return record.Status == chainview.StatusUnknown && q.holderCount < holderQuorum
+	}
+}
+
+// countDenials returns the number of producers that have proven, after the request arrived, that they lack the payment.
+func (q *StatusQuery) countDenials() int {
+	denialCount := q.denialCount
 	for index, evidence := range q.Local.Proofs.Holders {
-		if max(evidence.CoveredAt, evidence.UnreachableAt) < q.BarrierAt {
+		if !q.hasAskedProducers && !q.hasAnswered[index] && evidence.isDenialSince(q.BarrierAt) {
+			denialCount++
+		}
+	}
+	return denialCount
+}
+
+// ListHolders returns the producers whose answers the query still needs. Two denials prove that the payment is not accepted.
+// A third producer with a fork is still asked, because it will submit the payment again if it has it.
+func (q *StatusQuery) ListHolders() (holders []wire.NodeID) {
+	isDenied := q.countDenials() >= holderQuorum
+	for index, evidence := range q.Local.Proofs.Holders {
+		hasFork := evidence.ForkedAt > max(evidence.CoveredAt, q.BarrierAt-recentForkAge)
+		if q.isOpen() && !q.hasAnswered[index] && evidence.CoveredAt < q.BarrierAt && (!isDenied || hasFork) {
 			holders = append(holders, wire.Producer(uint8(index)))
 		}
 	}
@@ -92,21 +134,38 @@ func (q *StatusQuery) hasQuorum() bool {
 	return q.barrierError == nil && q.Local.Proofs.FinalBarrier >= q.BarrierAt
 }
 
-// RecordReports ends StepWaitForReports, whether or not all have arrived. local was read after the wait.
-func (q *StatusQuery) RecordReports(local LocalStatus) { q.hasWaitedForReports, q.Local = true, local }
-
-// RecordProducers ends StepAskProducers at now. err is the failure of a producer that is still in reach.
-func (q *StatusQuery) RecordProducers(now monotime.Time, isHeld bool, err error) {
-	q.hasAskedProducers, q.isHeld, q.producerError = true, isHeld, err
-	if !isHeld && err == nil {
-		// A producer may have dropped the payment because of an outcome that an earlier barrier does not cover.
-		q.BarrierAt, q.hasWaited = now, false
-	}
-}
-
 // RecordBarrier ends StepWaitForBarrier. local was read after the wait, and err is set if the view is stale.
 func (q *StatusQuery) RecordBarrier(local LocalStatus, err error) {
 	q.hasWaited, q.Local, q.barrierError = true, local, err
+	if record := &local.Record; q.Detail == chainview.DetailContent && q.isOpen() && record.Status != chainview.StatusUnknown {
+		q.unplaced = local.view.FindRevertedPayment(func(payment *chain.Payment) bool { return payment.Hash == q.Hash })
+	}
+}
+
+// RecordQuorum ends StepWaitForQuorum. local was read after the wait, and err is set if no quorum leader has answered.
+func (q *StatusQuery) RecordQuorum(local LocalStatus, err error) {
+	q.hasWaitedForQuorum, q.Local, q.quorumError = true, local, err
+}
+
+// RecordReports ends StepWaitForReports, whether or not all have arrived. local was read after the wait.
+func (q *StatusQuery) RecordReports(local LocalStatus) { q.hasWaitedForReports, q.Local = true, local }
+
+// RecordHolder records the answer of one producer during StepAskProducers. A failure or a silence is no answer.
+func (q *StatusQuery) RecordHolder(producer wire.NodeID, answer chainview.HolderAnswer) {
+	if q.hasAnswered[producer.Index] = true; answer.Payment != nil {
+		q.holderCount, q.unplaced = q.holderCount+1, answer.Payment
+	} else if !answer.MayLackBatches {
+		q.denialCount++
+	}
+}
+
+// RecordProducers ends StepAskProducers at now.
+func (q *StatusQuery) RecordProducers(now monotime.Time) {
+	q.denialCount = q.countDenials()
+	if q.hasAskedProducers = true; q.isOpen() && q.quorumError == nil {
+		// A producer may have dropped the payment because of an outcome that an earlier barrier does not cover.
+		q.BarrierAt, q.hasWaited, q.hasWaitedForQuorum = now, false, false
+	}
 }
 
 // RecordHistory ends StepSearchHistory. final is nil if the history lacks the payment. The owner may
@@ -117,15 +176,15 @@ func (q *StatusQuery) RecordHistory(final *chainview.PaymentRecord, err error) {
 
 // ResolveStatus returns the next step of query, and with StepDone the answer. It has no side effects.
 //
-// The outcomes final and rejected are permanent, so they need no fresh view. Every other status needs a
-// barrier. StatusUnknown also needs a negative answer from the history and from each of ListHolders.
+// The outcomes final and rejected are permanent, so they need no fresh view. Every other status needs a barrier.
+// StatusUnknown needs the barrier of a quorum leader, and negative answers from the history and from holderQuorum producers.
 func ResolveStatus(query *StatusQuery) (StatusStep, chainview.PaymentRecord, error) {
 	local := &query.Local
 	record, isRejected := local.Record, local.Record.Status == chainview.StatusRejected
 	// The payment that used the nonce of a rejected payment may be that payment itself.
 	mayBeInHistory := !local.IsComplete || isRejected && local.UnindexedHeight > 0 && strings.HasPrefix(record.Reason, ledger.ErrNonceTooLow.Error())
 	canSearchHistory := isRejected || query.barrierError == nil || query.HasLocalHistory
-	needsProducers := query.NeedsReports()
+	needsProducers, needsQuorum := query.NeedsReports(), query.isOpen() && record.Status == chainview.StatusUnknown
 	switch {
 	case record.Status == chainview.StatusFinal:
 		return StepDone, record, nil
@@ -133,6 +192,8 @@ func ResolveStatus(query *StatusQuery) (StatusStep, chainview.PaymentRecord, err
 		return StepDone, buildFinalRecord(*query.final, &record), nil
 	case !isRejected && !query.hasWaited:
 		return StepWaitForBarrier, chainview.PaymentRecord{}, nil
+	case needsQuorum && query.barrierError == nil && !query.hasQuorum() && !query.hasWaitedForQuorum:
+		return StepWaitForQuorum, chainview.PaymentRecord{}, nil
 	case needsProducers && !query.hasWaitedForReports && !local.Proofs.HasReportsSince(query.BarrierAt):
 		return StepWaitForReports, chainview.PaymentRecord{}, nil
 	case needsProducers && len(query.ListHolders()) > 0:
@@ -144,14 +205,31 @@ func ResolveStatus(query *StatusQuery) (StatusStep, chainview.PaymentRecord, err
 	case isRejected:
 		return StepDone, record, nil
 	}
-	record.HasQuorum = query.hasQuorum()
-	if record.Status == chainview.StatusUnknown && query.isHeld {
+	if record.HasQuorum = query.hasQuorum(); record.Payment == nil {
+		record.Unplaced = query.unplaced
+	}
+	if record.Status == chainview.StatusUnknown && query.holderCount >= holderQuorum {
 		record.Status = chainview.StatusAccepted
 	}
-	if record.Status == chainview.StatusUnknown {
-		return StepDone, record, cmp.Or(query.barrierError, query.producerError, query.historyError)
+	return StepDone, record, cmp.Or(query.barrierError, query.checkAbsence(&record))
+}
+
+// checkAbsence returns an error if a client would take record as proof of an absence that the evidence does not show.
+func (q *StatusQuery) checkAbsence(record *chainview.PaymentRecord) error {
+	switch {
+	case q.Detail == chainview.DetailPosition && record.Status == chainview.StatusUnknown:
+		return q.historyError
+	case !q.isOpen() || record.Status == chainview.StatusVoid:
+		return nil
+	case record.Status != chainview.StatusUnknown:
+		return errContentUnavailable
+	case !record.HasQuorum:
+		return cmp.Or(q.quorumError, errUndecided)
+	case q.holderCount > 0 || q.countDenials() < holderQuorum:
+		return errUndecided
+	default:
+		return q.historyError
 	}
-	return StepDone, record, query.barrierError
 }
 
 // buildFinalRecord returns final, a record of the history, with what the view's record adds to it.

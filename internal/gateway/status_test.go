@@ -14,53 +14,78 @@ import (
 )
 
 func TestResolveStatus(t *testing.T) {
-	const barrier, reports, ask, search = StepWaitForBarrier, StepWaitForReports, StepAskProducers, StepSearchHistory
+	const barrier, quorum, reports, ask, search = StepWaitForBarrier, StepWaitForQuorum, StepWaitForReports, StepAskProducers, StepSearchHistory
 	const unknown, accepted, final, rejected = chainview.StatusUnknown, chainview.StatusAccepted, chainview.StatusFinal, chainview.StatusRejected
 	const arrivedAt = monotime.Origin
-	forked := HolderEvidence{ForkedAt: arrivedAt}
+	type evidence = [chain.ProducerCount]HolderEvidence
+	type answers = map[uint16]chainview.HolderAnswer
+	covered, forked, silent := HolderEvidence{CoveredAt: arrivedAt}, HolderEvidence{ForkedAt: arrivedAt}, HolderEvidence{CoveredAt: arrivedAt - 1}
+	wiped := HolderEvidence{CoveredAt: arrivedAt, MayLackBatches: true}
+	yes, no := chainview.HolderAnswer{Payment: new(chain.Payment)}, chainview.HolderAnswer{}
 	failure := errors.New("failure")
+	// A query of the producers that leaves the status open needs a second barrier.
+	inconclusive := []StatusStep{barrier, reports, ask, barrier, search}
 	for name, test := range map[string]struct {
-		local, expected                           chainview.Status
-		evidence                                  HolderEvidence
-		isSolo, isHeld, isInHistory               bool
-		barrierError, producerError, historyError error
-		expectedSteps                             []StatusStep
-		expectedError                             error
+		local, expected                     chainview.Status
+		detail                              chainview.Detail
+		evidence                            evidence
+		answers                             answers
+		isSolo, isInHistory, expectsContent bool
+		barrierError, historyError          error
+		expectedSteps                       []StatusStep
+		expectedError                       error
 	}{
 		"final needs no step":               {local: final, expected: final},
 		"a healthy cluster is not asked":    {local: unknown, expected: unknown, expectedSteps: []StatusStep{barrier, search}},
-		"a producer has not reported":       {local: unknown, evidence: HolderEvidence{CoveredAt: arrivedAt - 1}, isHeld: true, expected: accepted, expectedSteps: []StatusStep{barrier, reports, ask, search}},
-		"unreachable before the request":    {local: unknown, evidence: HolderEvidence{UnreachableAt: arrivedAt - 1}, isHeld: true, expected: accepted, expectedSteps: []StatusStep{barrier, reports, ask, search}},
-		"unreachable after the request":     {local: unknown, evidence: HolderEvidence{UnreachableAt: arrivedAt}, expected: unknown, expectedSteps: []StatusStep{barrier, search}},
-		"held on a fork":                    {local: unknown, evidence: forked, isHeld: true, expected: accepted, expectedSteps: []StatusStep{barrier, ask, search}},
-		"held outside a solo chain":         {local: unknown, isSolo: true, evidence: forked, isHeld: true, expected: accepted, expectedSteps: []StatusStep{barrier, ask, search}},
-		"held, but final in the history":    {local: unknown, evidence: forked, isHeld: true, isInHistory: true, expected: final, expectedSteps: []StatusStep{barrier, ask, search}},
-		"not held needs a second barrier":   {local: unknown, evidence: forked, expected: unknown, expectedSteps: []StatusStep{barrier, ask, barrier, search}},
-		"a producer in reach fails":         {local: unknown, evidence: forked, producerError: failure, expectedError: failure, expectedSteps: []StatusStep{barrier, ask, search}},
+		"one producer is silent":            {local: unknown, evidence: evidence{covered, silent, covered}, expected: unknown, expectedSteps: []StatusStep{barrier, search}},
+		"two producers are silent":          {local: unknown, evidence: evidence{covered, silent, silent}, expectedError: errUndecided, expectedSteps: inconclusive},
+		"one of them answers":               {local: unknown, evidence: evidence{covered, silent, silent}, answers: answers{2: no}, expected: unknown, expectedSteps: inconclusive},
+		"a wiped disk denies nothing":       {local: unknown, evidence: evidence{covered, silent, wiped}, expectedError: errUndecided, expectedSteps: inconclusive},
+		"nor does its answer":               {local: unknown, evidence: evidence{covered, silent, forked}, answers: answers{2: {MayLackBatches: true}}, expectedError: errUndecided, expectedSteps: inconclusive},
+		"one holder and a silent producer":  {local: unknown, evidence: evidence{covered, silent, forked}, answers: answers{2: yes}, expectedError: errUndecided, expectedSteps: inconclusive},
+		"held on one fork":                  {local: unknown, evidence: evidence{covered, forked, covered}, answers: answers{1: yes}, expectedError: errUndecided, expectedSteps: []StatusStep{barrier, ask, barrier, search}},
+		"a fork that does not answer":       {local: unknown, evidence: evidence{covered, forked, covered}, expected: unknown, expectedSteps: []StatusStep{barrier, ask, barrier, search}},
+		"held on two disks":                 {local: unknown, evidence: evidence{covered, forked, forked}, answers: answers{1: yes, 2: yes}, expected: accepted, expectsContent: true, expectedSteps: []StatusStep{barrier, ask, search}},
+		"held, but final in the history":    {local: unknown, evidence: evidence{covered, forked, forked}, answers: answers{1: yes, 2: yes}, isInHistory: true, expected: final, expectedSteps: []StatusStep{barrier, ask, search}},
+		"held outside a solo chain":         {local: unknown, isSolo: true, evidence: evidence{covered, forked, forked}, answers: answers{1: yes, 2: yes}, expected: accepted, expectsContent: true, expectedSteps: []StatusStep{barrier, quorum, ask, search}},
+		"not unknown without a quorum":      {local: unknown, isSolo: true, expectedError: failure, expectedSteps: []StatusStep{barrier, quorum, search}},
+		"a position needs no producer":      {local: unknown, detail: chainview.DetailPosition, evidence: evidence{silent, silent, forked}, expected: unknown, expectedSteps: []StatusStep{barrier, search}},
+		"one holder has the content":        {local: unknown, detail: chainview.DetailContent, evidence: evidence{covered, silent, forked}, answers: answers{2: yes}, expected: unknown, expectsContent: true, expectedSteps: []StatusStep{barrier, reports, ask, search}},
+		"the content of an accepted one":    {local: accepted, detail: chainview.DetailContent, evidence: evidence{covered, forked, forked}, answers: answers{2: yes}, expected: accepted, expectsContent: true, expectedSteps: []StatusStep{barrier, ask, search}},
+		"accepted is never without content": {local: accepted, detail: chainview.DetailContent, evidence: evidence{covered, silent, silent}, expectedError: errContentUnavailable, expectedSteps: inconclusive},
 		"a stale view":                      {local: accepted, barrierError: failure, expectedError: failure, expectedSteps: []StatusStep{barrier}},
 		"the history fails":                 {local: accepted, historyError: failure, expectedError: failure, expectedSteps: []StatusStep{barrier, search}},
 		"rejected for its own nonce":        {local: rejected, isInHistory: true, expected: final, expectedSteps: []StatusStep{search}},
 		"known despite a pruned history":    {local: accepted, historyError: chainview.ErrPaymentMaybePruned, expected: accepted, expectedSteps: []StatusStep{barrier, search}},
 		"not unknown with a pruned history": {local: unknown, historyError: chainview.ErrPaymentMaybePruned, expectedError: chainview.ErrPaymentMaybePruned, expectedSteps: []StatusStep{barrier, search}},
+		"no null with a pruned history":     {local: unknown, detail: chainview.DetailPosition, historyError: chainview.ErrPaymentMaybePruned, expectedError: chainview.ErrPaymentMaybePruned, expectedSteps: []StatusStep{barrier, search}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			local := LocalStatus{Record: chainview.PaymentRecord{Status: test.local, Reason: "nonce too low"}, IsComplete: test.local == rejected, UnindexedHeight: 5}
-			covered := HolderEvidence{CoveredAt: arrivedAt}
-			local.Proofs.Holders = [chain.ProducerCount]HolderEvidence{covered, cmp.Or(test.evidence, covered), covered}
+			local := LocalStatus{
+				Record: chainview.PaymentRecord{Status: test.local, Reason: "nonce too low"}, IsComplete: test.local == rejected, UnindexedHeight: 5, view: new(chainview.View),
+			}
+			local.Proofs.Holders = cmp.Or(test.evidence, evidence{covered, covered, covered})
 			if !test.isSolo {
 				local.Proofs.FinalBarrier = math.MaxInt64
 			}
-			query := StatusQuery{BarrierAt: arrivedAt, Local: local}
+			query := StatusQuery{BarrierAt: arrivedAt, Local: local, Detail: test.detail}
 			var steps []StatusStep
 			step, record, err := ResolveStatus(&query)
 			for ; step != StepDone && len(steps) <= len(test.expectedSteps); step, record, err = ResolveStatus(&query) {
 				switch steps = append(steps, step); {
 				case step == barrier:
 					query.RecordBarrier(local, test.barrierError)
+				case step == quorum:
+					query.RecordQuorum(local, failure)
 				case step == reports:
 					query.RecordReports(local)
 				case step == ask:
-					query.RecordProducers(arrivedAt+1, test.isHeld, test.producerError)
+					for _, holder := range query.ListHolders() {
+						if answer, hasAnswer := test.answers[holder.Index]; hasAnswer {
+							query.RecordHolder(holder, answer)
+						}
+					}
+					query.RecordProducers(arrivedAt + 1)
 				case test.isInHistory:
 					query.RecordHistory(&chainview.PaymentRecord{Status: final, Slot: chain.Slot{Block: 3}}, nil)
 				default:
@@ -70,6 +95,7 @@ func TestResolveStatus(t *testing.T) {
 			require.Equal(t, test.expectedSteps, steps)
 			if require.ErrorIs(t, err, test.expectedError); err == nil {
 				require.Equal(t, test.expected, record.Status)
+				require.Equal(t, test.expectsContent, record.Unplaced != nil)
 			}
 		})
 	}

@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"errors"
-	"fmt"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -56,28 +55,21 @@ func (t *tracker) runTimers(now monotime.Time, p *payment) {
 	if p.stage >= stageInChain {
 		return
 	}
-	if p.isAccepted {
-		if p.rejectIf != wire.RefusalNonceTooLow && (p.refusal == nil || p.refusal.Code == wire.RefusalUnavailable) {
-			t.abandoned.undecidedAt = now
-		}
-	} else if len(p.waiters) == 0 {
-		t.setStage(now, p, stageDone)
-		return
+	if p.isAccepted && p.rejectIf != wire.RefusalNonceTooLow && (p.refusal == nil || p.refusal.Code == wire.RefusalUnavailable) {
+		t.abandoned.undecidedAt = now
 	}
 	switch p.stage {
-	case stageQueued:
-		if !p.isAccepted && p.unansweredCount == 0 && p.refusal == nil && now-p.changedAt > t.genesis.Scale(leaderWait) {
-			t.finishPayment(now, p, chainview.PaymentRecord{}, fmt.Errorf("%w: no leading producer is in reach", chainview.ErrUnavailable))
-		}
 	case stageSent, stageRefused:
 		// A solo leader shows a payment only at its next seal.
 		isOverdue := now > min(max(p.parkUntil, p.changedAt), p.changedAt+wire.MaxWait)+answerTimeout+t.genesis.Interval()
+		// A refusal that was no verdict may have been that of the only copy that arrived.
+		isOverdue = isOverdue || p.stage == stageSent && p.refusedAt > p.changedAt && now-p.refusedAt > t.genesis.Scale(retryDelay)
 		if isOverdue || p.stage == stageSent && p.nextHop != p.leader && !t.upstream.isReachable(now, p.nextHop) {
 			t.setStage(now, p, stageQueued)
 		}
 	case stageRetry:
 		t.retryIfDue(now, p)
-	case stageLookup, stageDisplaced, stageInChain, stageDone:
+	case stageQueued, stageLookup, stageDisplaced, stageInChain, stageDone:
 	}
 }
 

@@ -33,9 +33,9 @@ type producerLink struct {
 	// forwardingLossCount is that of the newest report.
 	forwardingLossCount uint64
 	// leader is the leader that the producer last named, or wire.NoProducer.
-	leader                     uint8
-	isOverloaded, isDelegating bool
-	holder                     holderTracker
+	leader                                       uint8
+	isOverloaded, isDelegating, isLeaderIndirect bool
+	holder                                       holderTracker
 }
 
 type brokerLink struct {
@@ -140,16 +140,12 @@ func (u *upstream) sendProbes(now monotime.Time, source wire.NodeID) monotime.Ti
 		link.periodExtension = max(link.periodExtension, extension)
 		isBarrier := index == nextHop && isBarrierDue
 		isPeriodDue := now >= link.getDueTime(period)
-		isReportDue := link.holder.probedAt < u.reportsRequestedAt && !link.holder.isOutOfReach()
+		isReportDue := link.holder.probedAt < u.reportsRequestedAt && u.isReachable(now, index)
 		if !isBarrier && !isPeriodDue && !isReportDue {
 			wakeAt = min(wakeAt, link.getDueTime(period))
 			continue
 		}
-		// A requested probe is due at once. Several within one round trip are all unanswered, so only one per period counts as lost.
-		if link.holder.probedAt = now; isPeriodDue && now >= getNextMultiple(link.holder.countedAt, u.genesis.Scale(leaderProbePeriod)) {
-			link.holder.observePeriodicProbe(now)
-		}
-		if isPeriodDue || isBarrier {
+		if link.holder.probedAt = now; isPeriodDue || isBarrier {
 			link.probedAt = now
 		}
 		wakeAt = min(wakeAt, getNextMultiple(now, u.genesis.Scale(leaderProbePeriod)))
@@ -164,7 +160,7 @@ func (u *upstream) sendProbes(now monotime.Time, source wire.NodeID) monotime.Ti
 			probe.Tip = u.getBestTip()
 		}
 		if u.id == wire.Producer(index) {
-			probe.Final = u.replica.View().Final.Position()
+			probe.Final, probe.PeersCoveredAt = u.replica.View().Final.Position(), uint64(u.getPeersCoveredTime())
 		}
 		if isBarrier {
 			u.barrierProbedAt, u.nextBarrierAt = now, now+u.genesis.Scale(leaderProbePeriod)
@@ -239,7 +235,7 @@ func (u *upstream) handleProducerReport(now monotime.Time, from wire.Address, re
 		}
 		link.forwardingLossCount = report.ForwardingLossCount
 		link.reportedAt, link.incarnation, link.leader, link.isOverloaded = now, report.Incarnation, report.Leader, report.Overloaded
-		link.periodExtension = 0
+		link.periodExtension, link.isLeaderIndirect = 0, report.IsLeaderIndirect
 		u.recordProbeAnswer(now, sentAt, &link.probeTimer)
 		u.observeDelegation(link, report.Delegating)
 		link.holder.observeReport(storageReport{report.Stored, sentAt})

@@ -2,30 +2,18 @@ package node
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
-	"time"
+	"sync/atomic"
 
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/zamora-pay/zanzibar/internal/api/lookupguard"
-	"github.com/zamora-pay/zanzibar/internal/base/monotime"
 	"github.com/zamora-pay/zanzibar/internal/gateway/replica"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 	"github.com/zamora-pay/zanzibar/internal/storage/archive/archiveapi"
-)
-
-// These scale with the interval.
-const (
-	// freshViewTimeout is how long after its arrival a read waits for a fresh view. One that was
-	// delayed by something else still gets minViewTimeout.
-	freshViewTimeout = 500 * time.Millisecond
-	minViewTimeout   = 250 * time.Millisecond
-	// probeTimeout is the bound of chainview.WaitForProbe.
-	probeTimeout = 100 * time.Millisecond
 )
 
 var errLoading = fmt.Errorf("%w: the node is loading its state", chainview.ErrUnavailable)
@@ -37,6 +25,8 @@ type backend struct {
 	barriers, reports *probePacer
 	lookups           *lookupguard.Guard
 	certificates      *certificateCache
+	// submittedAt is the time of the last Submit.
+	submittedAt atomic.Int64
 }
 
 func newBackend(f *follower) *backend {
@@ -77,6 +67,7 @@ func (b *backend) GetStatus() chainview.NodeStatus {
 
 func (b *backend) Submit(submissions ...*chainview.Submission) {
 	f := b.follower
+	b.submittedAt.Store(int64(f.clock.now()))
 	admitted, byteCount := make([]*chainview.Submission, 0, len(submissions)), 0
 	for _, submission := range submissions {
 		if !f.isRunning.Load() {
@@ -109,77 +100,6 @@ func (b *backend) GetView() (*chainview.View, <-chan struct{}) { return b.follow
 func (b *backend) GetFreshness() chainview.Freshness {
 	proofs, _ := b.follower.proofs.get()
 	return proofs.Evaluate(b.follower.clock.now())
-}
-
-func (b *backend) WaitForView(ctx context.Context, consistency chainview.Consistency) (*chainview.View, error) {
-	if freshness := b.GetFreshness(); consistency.AllowsNoQuorum && freshness.Provisional && !freshness.Final && !b.isSoloViewNew() {
-		consistency.Provisional = true
-	}
-	err := b.waitForProofs(chainview.GetRequest(ctx), consistency)
-	if isTolerated := consistency.AllowsNoQuorum && errors.Is(err, chainview.ErrUnavailable) && b.GetFreshness().IsAccepting(); err != nil && !isTolerated {
-		return nil, err
-	}
-	view, _ := b.GetView()
-	return view, nil
-}
-
-func (b *backend) getArrivalTime(request chainview.Request) monotime.Time {
-	return b.follower.clock.origin + request.ArrivalTime.Sub(b.follower.clock.start)
-}
-
-func (b *backend) waitForProofs(request chainview.Request, consistency chainview.Consistency) error {
-	f, arrivedAt := b.follower, b.getArrivalTime(request)
-	proofs, replaced := f.proofs.get()
-	// Around a seal, another gateway may have announced a block that this one has not applied yet.
-	needsBarrier := consistency.Barrier || arrivedAt >= proofs.NextSealAt
-	isMet := func() bool {
-		return proofs.IsProven(f.clock.now(), chainview.Consistency{Provisional: consistency.Provisional, Barrier: needsBarrier}, arrivedAt)
-	}
-	if isMet() {
-		return nil
-	}
-	if request.WaitLimit == chainview.WaitNever {
-		return chainview.ErrWouldWait
-	}
-	if needsBarrier {
-		b.barriers.requestProbe(arrivedAt)
-	}
-	age := f.clock.now() - arrivedAt
-	timeout := max(f.Genesis.Scale(freshViewTimeout)-age, f.Genesis.Scale(minViewTimeout))
-	if request.WaitLimit == chainview.WaitForProbe {
-		timeout = f.Genesis.Scale(probeTimeout) - age
-	}
-	timer := time.NewTimer(timeout)
-	defer timer.Stop()
-	for !isMet() {
-		select {
-		case <-replaced:
-			proofs, replaced = f.proofs.get()
-		case <-request.Done():
-			return fmt.Errorf("%w: %w", chainview.ErrUnavailable, request.Err())
-		case <-timer.C:
-			if request.WaitLimit == chainview.WaitForProbe {
-				return chainview.ErrWouldWait
-			}
-			if needsBarrier = consistency.Barrier; !isMet() {
-				return b.describeStaleView()
-			}
-			return nil
-		}
-	}
-	return nil
-}
-
-// describeStaleView recommends /provisional only while that path is served.
-func (b *backend) describeStaleView() error {
-	view, _ := b.GetView()
-	reason, advice := "no leading producer has answered recently", "try another node"
-	if freshness := b.GetFreshness(); freshness.Provisional {
-		reason, advice = "a producer is sealing without a quorum", "/provisional serves blocks that are sealed but not final"
-	} else if freshness.Delegating {
-		reason, advice = "this producer reaches the leader only through a gateway", "/provisional is stale too, so try another node"
-	}
-	return fmt.Errorf("%w: stale view, %s: final height %d, sealed height %d; %s", chainview.ErrUnavailable, reason, view.Final.Block, view.Sealed().Block, advice)
 }
 
 // readReplica calls read while the event loop is between steps.

@@ -140,6 +140,13 @@ func (f *follower) handleLinkUp(remote wire.Address) {
 	}
 }
 
+// endCalls answers the sends that still wait.
+func (f *follower) endCalls() {
+	if f.isRunning.Load() {
+		f.loop.schedule(func(now monotime.Time) { f.machine.EndCalls(now) })
+	}
+}
+
 func (f *follower) run() { f.loop.run(f.ctx, f.step) }
 
 func (f *follower) step() monotime.Time {

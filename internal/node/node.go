@@ -30,6 +30,9 @@ import (
 // drainTimeout bounds the wait for the calls in flight at a graceful stop.
 const drainTimeout = 3 * time.Second
 
+// paymentDrainTimeout is the part of drainTimeout after which the sends that still wait are answered with what is known.
+const paymentDrainTimeout = 2500 * time.Millisecond
+
 // errNeedsSnapshot restarts a producer whose next block the others no longer retain. A start downloads a snapshot.
 var errNeedsSnapshot = errors.New("the other producers no longer retain the next block")
 
@@ -205,7 +208,10 @@ func (p *process) serveAPI(backend *backend) error {
 	listener = connlimit.NewListener(listener, portCapacity, p.logger)
 	p.tasks.Go(func() error { return server.Serve(socket.Listener{Listener: listener}) })
 	// A shutdown that runs out of time cancels the remaining calls, which is all that its error reports.
-	p.drains = append(p.drains, func(ctx context.Context) { _ = server.Shutdown(ctx) })
+	p.drains = append(p.drains, func(ctx context.Context) {
+		defer time.AfterFunc(paymentDrainTimeout, backend.follower.endCalls).Stop()
+		_ = server.Shutdown(ctx)
+	})
 	context.AfterFunc(p.ctx, func() { _ = server.Shutdown(p.ctx) })
 	return nil
 }

@@ -75,6 +75,7 @@ type sealer struct {
 	// unresolvedBatches is the machine's list after the last step. Only readers use unresolvedIndex.
 	unresolvedBatches atomic.Pointer[batchindex.List]
 	unresolvedIndex   batchindex.Index
+	mayLackBatches    atomic.Bool
 }
 
 func (p *process) startProducer() error {
@@ -114,7 +115,7 @@ func (p *process) startProducer() error {
 		s.catchUp.waitForSealer(ctx, number)
 		return s.downloadBlock(ctx, number)
 	}
-	s.unresolvedBatches.Store(s.machine.GetUnresolvedBatches())
+	s.publishUnresolvedBatches()
 	p.runTask(s.releaseUnresolvedIndex)
 	p.runTask(s.follower.run)
 	p.runTask(func() { s.checks.run(p.ctx) })
@@ -123,7 +124,7 @@ func (p *process) startProducer() error {
 	p.serveArchiveAdmin(s.archive, s.follower)
 	p.monitor.admin.HandleFunc("POST "+ConfirmDiskPath, s.serveConfirmDisk)
 	p.drains = append(p.drains, s.resign)
-	if err := p.serveMesh(s.mesh, archiveserver.AddUnresolvedHandler(archiveserver.NewHandler(s.archive, s.follower), s.hasUnresolvedPayment)); err != nil {
+	if err := p.serveMesh(s.mesh, archiveserver.AddUnresolvedHandler(archiveserver.NewHandler(s.archive, s.follower), s.findUnresolvedPayment)); err != nil {
 		return err
 	}
 	dialAll(s.mesh, wire.RoleProducer, p.Producers, wire.LanePeer)
@@ -234,6 +235,8 @@ func (s *sealer) step() monotime.Time {
 	for _, handle := range finished {
 		handle(now)
 	}
+	// The step may acknowledge a finished write, and a client may ask for its payments at once.
+	s.publishUnresolvedBatches()
 	for _, items := range received {
 		for _, item := range items {
 			s.machine.HandleMessage(now, item.from, item.message)
@@ -242,7 +245,7 @@ func (s *sealer) step() monotime.Time {
 	wakeAt := s.machine.Step(now)
 	s.keys.FollowLedger(s.machine.GetLedgerState(now))
 	s.checks.trial.isActive.Store(s.machine.IsOnProbation())
-	s.unresolvedBatches.Store(s.machine.GetUnresolvedBatches())
+	s.publishUnresolvedBatches()
 	if s.downloadingBlock != 0 || !s.machine.IsFinalizing() {
 		s.catchUp.setSealerBlock(s.downloadingBlock)
 	}

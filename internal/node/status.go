@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"errors"
-	"fmt"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -12,6 +11,7 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/base/monotime"
 	"github.com/zamora-pay/zanzibar/internal/gateway"
 	"github.com/zamora-pay/zanzibar/internal/gateway/replica"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 )
@@ -26,7 +26,7 @@ const (
 // GetPayment performs the steps of gateway.ResolveStatus.
 func (b *backend) GetPayment(ctx context.Context, hash common.Hash) (chainview.PaymentRecord, error) {
 	f, request := b.follower, chainview.GetRequest(ctx)
-	query := gateway.StatusQuery{BarrierAt: b.getArrivalTime(request), HasLocalHistory: f.ID.Role == wire.RoleProducer}
+	query := gateway.StatusQuery{Hash: hash, Detail: request.Detail, BarrierAt: b.getArrivalTime(request), HasLocalHistory: f.ID.Role == wire.RoleProducer}
 	var err error
 	if query.Local, err = b.getLocalStatus(hash); err != nil {
 		return chainview.PaymentRecord{}, err
@@ -43,15 +43,18 @@ func (b *backend) GetPayment(ctx context.Context, hash common.Hash) (chainview.P
 		step, record, err := gateway.ResolveStatus(&query)
 		switch step {
 		case gateway.StepAskProducers:
-			var isHeld bool
-			isHeld, err = b.askHolders(request, query.ListHolders(), hash, query.BarrierAt)
-			query.RecordProducers(f.clock.now(), isHeld, err)
+			err = b.askHolders(request, &query)
+			query.RecordProducers(f.clock.now())
 		case gateway.StepWaitForBarrier:
 			request.ArrivalTime = f.clock.start.Add(query.BarrierAt - f.clock.origin)
 			err = b.waitForProofs(request, chainview.Consistency{Provisional: true, Barrier: true})
 			// The node is running, so the read cannot fail.
 			local, _ := b.getLocalStatus(hash)
 			query.RecordBarrier(local, err)
+		case gateway.StepWaitForQuorum:
+			err = b.waitForProofs(request, chainview.Consistency{Barrier: true})
+			local, _ := b.getLocalStatus(hash)
+			query.RecordQuorum(local, err)
 		case gateway.StepWaitForReports:
 			err = b.waitForReports(request, query.BarrierAt)
 			local, _ := b.getLocalStatus(hash)
@@ -99,59 +102,39 @@ func (b *backend) waitForReports(request chainview.Request, since monotime.Time)
 	return nil
 }
 
-// askHolders reports whether the unresolved batches of one of holders contain the payment.
-func (b *backend) askHolders(request chainview.Request, holders []wire.NodeID, hash common.Hash, arrivedAt monotime.Time) (bool, error) {
-	return lookUpHistory(b, request, lookupguard.Unlikely, func(ctx context.Context) (bool, error) {
-		var failure error
-		for _, holder := range holders {
-			isHeld, err := b.askHolder(ctx, holder, hash, arrivedAt)
-			if isHeld {
-				return true, nil
-			}
-			if err != nil {
-				failure = fmt.Errorf("%s may hold the payment: %w", holder, err)
-			}
-		}
-		return false, failure
-	})
-}
-
-// askHolder waits for the answer of holder, or until a probe sent after arrivedAt shows that it is out of reach.
-func (b *backend) askHolder(ctx context.Context, holder wire.NodeID, hash common.Hash, arrivedAt monotime.Time) (bool, error) {
-	f := b.follower
-	if holder == f.ID {
-		return f.local.hasUnresolvedPayment(hash), nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
-	defer cancel()
-	type answer struct {
-		isHeld bool
+// askHolders records answers until query needs no more, all producers have answered or failed, or the time of a read is up.
+func (b *backend) askHolders(request chainview.Request, query *gateway.StatusQuery) error {
+	type result struct {
+		holder wire.NodeID
+		answer chainview.HolderAnswer
 		err    error
 	}
-	answers := make(chan answer, 1)
-	go func() {
-		isHeld, err := f.producers.HasUnresolvedPayment(ctx, holder, hash)
-		answers <- answer{isHeld, err}
-	}()
-	var failure error
-	var failureTimeout <-chan time.Time
-	for {
-		proofs, replaced := f.proofs.get()
-		if proofs.IsUnreachableSince(holder, arrivedAt) {
-			return false, nil
+	_, err := lookUpHistory(b, request, lookupguard.Unlikely, func(ctx context.Context) (struct{}, error) {
+		ctx, cancel := context.WithTimeout(ctx, b.getRemainingWait(query.BarrierAt))
+		defer cancel()
+		holders, hash, results := query.ListHolders(), query.Hash, make(chan result, chain.ProducerCount)
+		for _, holder := range holders {
+			go func() {
+				answer, err := b.askHolder(ctx, holder, hash)
+				results <- result{holder, answer, err}
+			}()
 		}
-		select {
-		case received := <-answers:
-			if received.err == nil {
-				return received.isHeld, nil
+		for pendingCount := len(holders); pendingCount > 0 && len(query.ListHolders()) > 0; pendingCount-- {
+			if received := <-results; received.err == nil {
+				query.RecordHolder(received.holder, received.answer)
 			}
-			// A producer that has stopped refuses the connection before the probes show its absence.
-			failure, failureTimeout = received.err, time.After(f.Genesis.Interval())
-		case <-failureTimeout:
-			return false, failure
-		case <-replaced:
 		}
+		return struct{}{}, nil
+	})
+	return err
+}
+
+func (b *backend) askHolder(ctx context.Context, holder wire.NodeID, hash common.Hash) (chainview.HolderAnswer, error) {
+	f := b.follower
+	if holder == f.ID {
+		return f.local.findUnresolvedPayment(hash), nil
 	}
+	return f.producers.FindUnresolvedPayment(ctx, holder, hash)
 }
 
 // findUnindexedPayment returns a payment of the final blocks up to height through, or nil.
@@ -165,9 +148,16 @@ func (b *backend) findUnindexedPayment(request chainview.Request, hash common.Ha
 	})
 }
 
-// hasUnresolvedPayment takes no lock that the event loop takes.
-func (s *sealer) hasUnresolvedPayment(hash common.Hash) bool {
-	return s.unresolvedIndex.Contains(s.unresolvedBatches.Load(), hash)
+// publishUnresolvedBatches stores the list first, so that a reader who sees it declared complete also sees the complete list.
+func (s *sealer) publishUnresolvedBatches() {
+	s.unresolvedBatches.Store(s.machine.GetUnresolvedBatches())
+	s.mayLackBatches.Store(s.machine.MayLackBatches())
+}
+
+// findUnresolvedPayment takes no lock that the event loop takes.
+func (s *sealer) findUnresolvedPayment(hash common.Hash) chainview.HolderAnswer {
+	mayLackBatches := s.mayLackBatches.Load()
+	return chainview.HolderAnswer{Payment: s.unresolvedIndex.FindPayment(s.unresolvedBatches.Load(), hash), MayLackBatches: mayLackBatches}
 }
 
 // releaseUnresolvedIndex runs until the process stops. Without it the last search would retain its batches.

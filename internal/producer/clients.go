@@ -117,6 +117,9 @@ func (m *Machine) handleProbe(now monotime.Time, from wire.Address, probe *wire.
 				Producer: wire.NoProducer, Committed: m.rotation.Committed(), Final: m.rotation.KnownFinal(), Certificates: probe.Certificates,
 			})
 		}
+		if from.Node == wire.Producer(m.index) {
+			m.observePeersCovered(monotime.Time(probe.PeersCoveredAt))
+		}
 		if from.Node == wire.Producer(m.index) && m.rotation.NeedsLog(now) {
 			// The embedded gateway has links of its own, and would show no seal on a chain that lacks its final block.
 			m.rotation.ObservePositions(chain.Position{}, probe.Final)
@@ -142,7 +145,7 @@ func (m *Machine) answerProbes(now monotime.Time) {
 	if len(m.clients.probes) == 0 {
 		return
 	}
-	leader, _ := m.rotation.GetLeader(now)
+	leader, nextHop := m.rotation.GetLeader(now)
 	isOverloaded := m.environment.IsVerifierOverloaded() || leader == m.index && m.sequencer.IsOverloaded()
 	var heartbeat *wire.Heartbeat
 	m.clients.probes = slices.DeleteFunc(m.clients.probes, func(probe heldProbe) bool {
@@ -158,7 +161,7 @@ func (m *Machine) answerProbes(now monotime.Time) {
 			Nonce: probe.Nonce, Origin: probe.Origin, Producer: m.index, Incarnation: m.rotation.Incarnation(),
 			Confirmed: isConfirmed, Leader: leader, Heartbeat: heartbeat, Final: m.rotation.KnownFinal(), Overloaded: isOverloaded,
 			Provisional: m.rotation.GetProvisionalSeal(now), Delegating: probe.from.Node == wire.Producer(m.index) && m.findDelegate(now) != nil,
-			ForwardingLossCount: m.forwarding.lossCount, Stored: m.describeStoredBatches(),
+			ForwardingLossCount: m.forwarding.lossCount, Stored: m.describeStoredBatches(), IsLeaderIndirect: nextHop != leader,
 		})
 		return true
 	})

@@ -224,6 +224,7 @@ func (m *Machine) Step(now monotime.Time) monotime.Time {
 			wakeAt = min(wakeAt, m.rotation.GetSealTime())
 		}
 	}
+	m.observeRecovery(now)
 	m.startWrite(now)
 	m.publishHeartbeat(now)
 	m.rotation.SendStatuses(now, m.environment)

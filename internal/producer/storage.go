@@ -19,7 +19,9 @@ import (
 
 const (
 	// StateFormatVersion is the first byte of the state record in the entry store.
-	StateFormatVersion = 1
+	StateFormatVersion = 2
+	// oldestStateFormatVersion lacks only optional fields.
+	oldestStateFormatVersion = 1
 )
 
 // Stored is what the entry store held at the start.
@@ -43,6 +45,8 @@ type storedState struct {
 	ResubmitFromBlock uint64
 	// ForkBlock, unless it is 0, is the block below the cursor in which the chain of an unresolved batch left the final one.
 	ForkBlock uint64 `rlp:"optional"`
+	// MayLackBatches is storage.mayLackBatches.
+	MayLackBatches bool `rlp:"optional"`
 }
 
 func (s *storedState) encode() []byte {
@@ -58,8 +62,8 @@ func (s *Stored) decodeState() (storedState, error) {
 	if len(s.State) == 0 {
 		return state, fmt.Errorf("producer state is empty, expected a record of format version %d", StateFormatVersion)
 	}
-	if s.State[0] != StateFormatVersion {
-		return state, fmt.Errorf("producer state has format version %d, expected %d", s.State[0], StateFormatVersion)
+	if s.State[0] < oldestStateFormatVersion || s.State[0] > StateFormatVersion {
+		return state, fmt.Errorf("producer state has format version %d, expected %d to %d", s.State[0], oldestStateFormatVersion, StateFormatVersion)
 	}
 	if err := rlp.DecodeBytes(s.State[1:], &state); err != nil {
 		return state, fmt.Errorf("decode producer state: %w", err)
@@ -94,6 +98,10 @@ type storage struct {
 	// unresolvedTip is the last of unresolvedBatches, or nil. Its chain holds all of them unless hasForkedBatches is set.
 	unresolvedTip    *chain.Entry
 	hasForkedBatches bool
+	// mayLackBatches is set from the recovery of a disk that may be empty or old, until the batches that it may have lost are resolved or stored again.
+	mayLackBatches bool
+	// recoveringAt is the last time at which the producer was no voter.
+	recoveringAt monotime.Time
 }
 
 // unresolvedBlock says that block is needed until batchCount batches are resolved.
@@ -149,7 +157,7 @@ func (m *Machine) restoreEntries(stored *Stored, state *storedState) []*chain.En
 	abandoned := listAbandoned(stored.Entries, m.tree, state)
 	m.addUnresolvedBatches(slices.Concat(abandoned, connected))
 	m.resubmit(abandoned, cmp.Or(state.ForkBlock, state.ResubmitFromBlock, 1))
-	m.storage.durableFromBlock = state.ResubmitFromBlock
+	m.storage.durableFromBlock, m.storage.mayLackBatches = state.ResubmitFromBlock, state.MayLackBatches
 	// Entries that do not connect mean that the archive lost blocks, or that a newer snapshot replaced them.
 	accepted := state.Rotation.Accepted
 	if m.tree.Lacks(accepted) && (stored.IsDamaged || state.Final.Block > m.tree.Final().Block && m.tree.Lacks(state.Final)) {
@@ -196,7 +204,7 @@ func (m *Machine) startWrite(now monotime.Time) {
 	s.writing, s.hasWritten = m.rotation.TakeCheckpoint(), true
 	resolvedCount := m.environment.GetResubmittedCount()
 	s.writtenFromBlock = s.unresolved.advance(resolvedCount, m.tree.Final().Block+1)
-	state := storedState{Rotation: s.writing.State, Final: m.tree.Final().Position(), ResubmitFromBlock: s.writtenFromBlock}
+	state := storedState{Rotation: s.writing.State, Final: m.tree.Final().Position(), ResubmitFromBlock: s.writtenFromBlock, MayLackBatches: s.mayLackBatches}
 	if forkBlock := s.forks.advance(resolvedCount, s.writtenFromBlock); forkBlock < s.writtenFromBlock {
 		state.ForkBlock = forkBlock
 	}

@@ -3,6 +3,7 @@ package producer
 import (
 	"slices"
 
+	"github.com/zamora-pay/zanzibar/internal/base/monotime"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 	"github.com/zamora-pay/zanzibar/internal/state/batchindex"
@@ -12,6 +13,28 @@ import (
 // final nor rejected: the batches of its own chain, of stored forks and of the abandoned queue. The result may be nil.
 // A batch leaves the list only after the outcomes of its payments are final.
 func (m *Machine) GetUnresolvedBatches() *batchindex.List { return m.storage.unresolvedBatches }
+
+// MayLackBatches reports whether GetUnresolvedBatches may lack a batch that this producer once had on disk.
+func (m *Machine) MayLackBatches() bool {
+	return m.storage.mayLackBatches || !m.rotation.IsDiskCurrent() || !m.rotation.IsVoter()
+}
+
+// observeRecovery must run before each write, because the first one after a recovery makes the disk count as current.
+func (m *Machine) observeRecovery(now monotime.Time) {
+	if s := &m.storage; !m.rotation.IsVoter() {
+		s.recoveringAt, s.mayLackBatches = now, s.mayLackBatches || m.rotation.State().NeedsRecovery
+	} else if !m.rotation.IsDiskCurrent() {
+		s.mayLackBatches = true
+	}
+}
+
+// observePeersCovered takes wire.Probe.PeersCoveredAt. A recovery copies the best chain of the peers, but not their forks or abandoned
+// batches, each of which may be the last copy of an accepted payment. So the loss is over only once both peers have had none since.
+func (m *Machine) observePeersCovered(coveredAt monotime.Time) {
+	if s := &m.storage; m.rotation.IsVoter() && coveredAt > s.recoveringAt {
+		s.mayLackBatches = false
+	}
+}
 
 // addUnresolvedBatches takes entries that are on disk.
 func (m *Machine) addUnresolvedBatches(entries []*chain.Entry) {
@@ -64,7 +87,7 @@ func (m *Machine) advanceUnresolvedTip(batch *chain.Entry) {
 // describeStoredBatches summarizes GetUnresolvedBatches. It depends on no timer and on no belief about the leader.
 func (m *Machine) describeStoredBatches() wire.StoredBatches {
 	// The embedded gateway resolves the abandoned batches, and its view may be ahead of the sealer.
-	stored := wire.StoredBatches{ResolvedHeight: max(m.rotation.KnownFinal().Block, m.environment.GetShownFinalHeight())}
+	stored := wire.StoredBatches{ResolvedHeight: max(m.rotation.KnownFinal().Block, m.environment.GetShownFinalHeight()), MayLackBatches: m.MayLackBatches()}
 	if tip := m.storage.unresolvedTip; tip != nil {
 		stored.Tip, stored.IsForked = tip.Position(), m.storage.hasForkedBatches || tip.Solo
 	}

@@ -81,19 +81,23 @@ func (c *cluster) requireSoloService(t *testing.T, address string, heldReceipt g
 	node, provisional := dialEndpoint(t, address), dialEndpoint(t, address+"/provisional")
 	requireHeadRefused(t, node, "/provisional", heldReceipt)
 	payment := c.signPayment(c.takeWallet(), 0, nil)
-	require.Equal(t, payment.hash.Hex(), node.call(send, payment.raw).Str)
+	node.requireRefusal(jsonrpc.CodeUnavailable, "/provisional", send, payment.raw)
+	node.requireRefusal(jsonrpc.CodeUnavailable, "/provisional", sendSync, payment.raw)
+	provisional.requireRefusal(jsonrpc.CodeUnavailable, "", getStatus, payment.hash)
+	require.Equal(t, "null", provisional.call("eth_getTransactionReceipt", payment.hash).Raw)
+
+	receipt := provisional.call(sendSync, payment.raw, 30_000)
+	require.Equal(t, "provisional", receipt.Get("confirmation").Str)
+	require.Equal(t, receipt.Raw, provisional.call("eth_getTransactionReceipt", payment.hash).Raw)
+	require.Equal(t, "0x1", provisional.call("eth_getTransactionCount", receipt.Get("from").Str, "latest").Str)
+
 	status := node.call(getStatus, payment.hash)
 	require.Equal(t, `["provisional",false]`, status.Get("[status,hasQuorum]").Raw)
 	require.Equal(t, status.Get("finalHeight").Str, node.call("eth_blockNumber").Str)
 	require.Equal(t, status.Get("finalHeight").Str, node.call("zanzibar_getStatus").Get("finalHeight").Str)
-	require.Equal(t, payment.hash.Hex(), node.requireRefusal(codeNotConfirmed, "", sendSync, payment.raw, 300))
+	require.Equal(t, payment.hash.Hex(), node.requireRefusal(jsonrpc.CodeOutcomeUnknown, "", sendSync, payment.raw, 300), "one disk is no acceptance")
 	require.Equal(t, "null", node.call("eth_getTransactionReceipt", payment.hash).Raw)
 	require.Equal(t, "false", node.call("zanzibar_getVoids", "0x0", "0x270f").Get("@reverse.0.final").Raw)
-
-	receipt := provisional.call(sendSync, payment.raw)
-	require.Equal(t, "provisional", receipt.Get("confirmation").Str)
-	require.Equal(t, receipt.Raw, provisional.call("eth_getTransactionReceipt", payment.hash).Raw)
-	require.Equal(t, "0x1", provisional.call("eth_getTransactionCount", receipt.Get("from").Str, "latest").Str)
 	return payment.hash
 }
 
@@ -105,8 +109,7 @@ func (c *cluster) testProducerCutOff(t *testing.T) {
 	// The gateways follow the other two producers, whose chain lacks the payment.
 	c.Fault("heal", "producer-2", "gateways")
 	gateway := dialEndpoint(t, c.rpcURL)
-	status := gateway.waitUntil(func(status gjson.Result, err error) bool { return err == nil && status.Get("status").Str != "unknown" }, getStatus, hash)
-	require.Contains(t, []string{"accepted", "preconfirmed", "final"}, status.Get("status").Str)
+	require.Equal(t, hash.Hex(), gateway.waitUntil(func(transaction gjson.Result, _ error) bool { return transaction.IsObject() }, "eth_getTransactionByHash", hash).Get("hash").Str)
 	c.Fault("heal")
 	gateway.waitForReceipt(hash)
 	c.WaitUntilPreconfirming()
@@ -117,6 +120,17 @@ func (c *cluster) testOneProducerLeft(t *testing.T) {
 	heldReceipt := c.payUntilFinal(dialEndpoint(t, address))
 	c.Fault("kill", "producer-0,producer-1")
 	hash := c.requireSoloService(t, address, heldReceipt)
-	c.startNodes("producer-0,producer-1")
+	// A send that waits for a second disk is answered when its node stops.
+	waiting, answer := c.signPayment(c.takeWallet(), 0, nil), make(chan error)
+	provisional := dialEndpoint(t, address+"/provisional")
+	go func() {
+		_, err := provisional.tryCall(send, waiting.raw)
+		answer <- err
+	}()
+	provisional.waitForReceipt(waiting.hash)
+	c.Fault("stop", "gateway-1")
+	err := <-answer
+	require.Equal(t, jsonrpc.CodeOutcomeUnknown, getErrorCode(err), err)
+	c.startNodes("producer-0,producer-1,gateway-1")
 	dialEndpoint(t, c.rpcURL).waitForReceipt(hash)
 }

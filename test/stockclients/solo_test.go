@@ -23,16 +23,43 @@ import (
 // soloWaitBlockCount is the number of provisional blocks for which every client waits before the quorum returns.
 const soloWaitBlockCount = 2
 
-// testClientsWithOneProducerLeft sends payments right after two producers are paused. No client may report a failure.
+// acceptAndPauseProducers returns payments that were accepted in the block that was open when two producers were paused.
+func (c *cluster) acceptAndPauseProducers(t *testing.T, paymentCount int) []signedPayment {
+	survivor := dialEndpoint(t, c.GetNode("producer-2").RPCURL)
+	for deadline := time.Now().Add(stepTimeout); time.Now().Before(deadline); c.WaitUntilPreconfirming() {
+		c.payUntilFinal(survivor)
+		payments := make([]signedPayment, paymentCount)
+		for index := range payments {
+			payments[index] = c.signPayment(c.takeWallet(), 0, nil)
+			survivor.call(send, payments[index].raw)
+		}
+		// A pending read has passed a barrier, so that gateway knows that they are accepted.
+		for _, address := range c.ListRPCURLs("gateway") {
+			dialEndpoint(t, address).call("eth_getBalance", c.genesis.FeeAccount, "pending")
+		}
+		c.Fault("pause", "producer-0,producer-1")
+		isSealed := func(status gjson.Result, _ error) bool {
+			return status.Get("status").Str == "provisional" || status.Get("status").Str == "final"
+		}
+		isProvisional := true
+		for _, address := range append(c.ListRPCURLs("gateway"), c.GetNode("producer-2").RPCURL) {
+			isProvisional = isProvisional && dialEndpoint(t, address).waitUntil(isSealed, getStatus, payments[0].hash).Get("status").Str == "provisional"
+		}
+		if isProvisional {
+			return payments
+		}
+		// The block became final before the pause.
+		c.Fault("resume", "producer-0,producer-1")
+	}
+	require.FailNow(t, "no attempt paused the producers within one block")
+	return nil
+}
+
+// testClientsWithOneProducerLeft sends accepted payments again while two producers are paused, and waits for them. No client may report a failure.
 func (c *cluster) testClientsWithOneProducerLeft(t *testing.T) {
+	payments, node := c.acceptAndPauseProducers(t, 5), dialEndpoint(t, c.rpcURL)
 	ctx, cancel := context.WithTimeout(t.Context(), stepTimeout)
 	defer cancel()
-	payments := make([]signedPayment, 5)
-	for index := range payments {
-		payments[index] = c.signPayment(c.takeWallet(), 0, nil)
-	}
-	node := dialEndpoint(t, c.rpcURL)
-	c.Fault("pause", "producer-0,producer-1")
 
 	var group errgroup.Group
 	script := exec.CommandContext(ctx, "node", "build/solo.js", c.rpcURL, payments[0].raw.String(), payments[1].raw.String(), payments[2].raw.String())

@@ -8,11 +8,15 @@ import (
 	"github.com/tidwall/gjson"
 
 	"github.com/zamora-pay/zanzibar/internal/api/jsonrpc"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
 )
 
 // maxAccountAttempts bounds the reads of a state that the node drops between the view and the read.
 const maxAccountAttempts = 3
+
+// newlyFinalBlockCount is the number of blocks that may become final between two consecutive calls of a client.
+const newlyFinalBlockCount = 4
 
 func (a *api) getBalance(call *jsonrpc.Call) ([]byte, error) {
 	address, selector, err := parseAccountParams(call)
@@ -32,9 +36,15 @@ func (a *api) getNonce(call *jsonrpc.Call) ([]byte, error) {
 		return nil, err
 	}
 	account, err := a.getAccount(call, address, selector)
-	if errors.Is(err, chainview.ErrUnavailable) && selector.kind == selectLatest && !call.IsProvisional() {
-		if nonce, isWaiting := a.getNonceOfWaitingSender(address); isWaiting {
+	for errors.Is(err, chainview.ErrUnavailable) && selector.kind == selectLatest && !call.IsProvisional() {
+		isAccepting := a.backend.GetFreshness().IsAccepting()
+		nonce, isWaiting := a.getNonceOfWaitingSender(address)
+		if isWaiting && isAccepting {
 			account.Nonce, err = nonce, nil
+		} else if isWaiting && a.waitDuringBriefOutage(call) {
+			account, err = a.getAccount(call, address, selector)
+		} else {
+			break
 		}
 	}
 	if err != nil {
@@ -43,15 +53,22 @@ func (a *api) getNonce(call *jsonrpc.Call) ([]byte, error) {
 	return appendQuantity(nil, "", account.Nonce), nil
 }
 
-// getNonceOfWaitingSender returns the final nonce of address if this node accepts payments and holds a payment from it that is not final, or void.
-// ethers reads that nonce while it waits for the payment, and reports an error as the payment's failure. A payment that
+// getNonceOfWaitingSender returns the final nonce of address if this node holds a payment from it that is not final, is void, or has just become final.
+// ethers reads that nonce after a null receipt, and reports an error as the payment's failure. A payment that
 // is signed with an outdated nonce can only be refused.
 func (a *api) getNonceOfWaitingSender(address common.Address) (nonce uint64, isWaiting bool) {
-	isAccepting := a.backend.GetFreshness().IsAccepting()
 	view := a.getHeldView()
 	final, finalError := a.backend.GetAccount(address, view.Final.Position())
 	head, headError := a.backend.GetAccount(address, view.Head().Position())
-	return final.Nonce, isAccepting && finalError == nil && headError == nil && (head.Nonce > final.Nonce || view.HasRevertedPaymentFrom(address))
+	earlier := final
+	if len(view.Blocks) > 0 {
+		// The first entry of a block follows the seal of the block before it.
+		first := view.Blocks[max(0, len(view.Blocks)-newlyFinalBlockCount)].Entries[0]
+		if account, err := a.backend.GetAccount(address, chain.Position{Block: first.Block - 1, Sequence: first.Sequence - 1, Hash: first.Parent}); err == nil {
+			earlier = account
+		}
+	}
+	return final.Nonce, finalError == nil && headError == nil && (head.Nonce > earlier.Nonce || view.HasRevertedPaymentFrom(address))
 }
 
 func parseAccountParams(call *jsonrpc.Call) (address common.Address, selector blockSelector, err error) {

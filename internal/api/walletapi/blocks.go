@@ -18,7 +18,7 @@ import (
 // sharedLoadTimeout bounds the loading of a block on behalf of several calls.
 const sharedLoadTimeout = 10 * time.Second
 
-// getBlockNumber is served by every node that accepts payments, because stock clients call it beside each send and each wait.
+// getBlockNumber is served by every node that takes payments, because stock clients call it beside each send and each wait.
 func (a *api) getBlockNumber(call *jsonrpc.Call) ([]byte, error) {
 	view, err := a.backend.WaitForView(newRequest(call), chainview.Consistency{Provisional: call.IsProvisional(), AllowsNoQuorum: true})
 	if err != nil {

@@ -2,6 +2,7 @@ package walletapi
 
 import (
 	"encoding/json"
+	"errors"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -33,12 +34,22 @@ func parseVoidRange(call *jsonrpc.Call, view *chainview.View) (fromBlock, toBloc
 	return fromBlock, toBlock, notNumber == nil && toBlock <= view.Final.Block, nil
 }
 
+// waitForVoids outlasts a brief outage, because the faults that cause a void also leave a node without a leader for a moment.
+func (a *api) waitForVoids(call *jsonrpc.Call) (*chainview.View, error) {
+	for {
+		view, err := a.backend.WaitForView(newRequest(call), chainview.Consistency{Provisional: true, Barrier: true})
+		if !errors.Is(err, chainview.ErrUnavailable) || !a.waitDuringBriefOutage(call) {
+			return view, err
+		}
+	}
+}
+
 // getVoids shows provisional marks on both paths: a void must be visible with one producer left.
 func (a *api) getVoids(call *jsonrpc.Call) ([]byte, error) {
 	view := a.getHeldView()
 	fromBlock, toBlock, isFinal, err := parseVoidRange(call, view)
 	if err == nil && !isFinal {
-		if view, err = a.backend.WaitForView(call.Context(), chainview.Consistency{Provisional: true, Barrier: true}); err == nil {
+		if view, err = a.waitForVoids(call); err == nil {
 			fromBlock, toBlock, _, err = parseVoidRange(call, view)
 		}
 	}

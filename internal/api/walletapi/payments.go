@@ -8,6 +8,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/zamora-pay/zanzibar/internal/api/jsonrpc"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
 )
 
@@ -15,15 +16,27 @@ import (
 const maxStatusAttempts = 3
 
 // findPayment returns the record of the payment that the call names, as the call's path shows it.
-func (a *api) findPayment(call *jsonrpc.Call) (chainview.PaymentRecord, error) {
+//
+// A stock client takes an error for a failure of the payment. So a payment that is held as not final gets its answer
+// without a quorum, and after a brief outage.
+func (a *api) findPayment(call *jsonrpc.Call, detail chainview.Detail) (chainview.PaymentRecord, error) {
 	hash, err := parseHashParams(call)
 	if err != nil {
 		return chainview.PaymentRecord{}, err
 	}
-	// A stock client takes an error for a failure of the payment, so a payment that is held as not final gets its null without a quorum.
-	record, err := a.getProvenPayment(call, hash, chainview.StatusUnknown)
-	if errors.Is(err, chainview.ErrUnavailable) && record.Payment != nil && !call.IsProvisional() && a.backend.GetFreshness().Delegating {
-		err = nil
+	record, err := a.getDetailedPayment(call, hash, detail, chainview.StatusUnknown)
+	if errors.Is(err, chainview.ErrUnavailable) && detail == chainview.DetailPosition && !isHeld(&record) && a.backend.GetFreshness().Provisional {
+		// A solo producer may hold the payment in a batch that it has not sealed yet.
+		record, err = a.getDetailedPayment(call, hash, chainview.DetailContent, chainview.StatusUnknown)
+	}
+	for errors.Is(err, chainview.ErrUnavailable) && isHeld(&record) {
+		if record.Payment != nil && !call.IsProvisional() && a.backend.GetFreshness().Delegating {
+			err = nil
+		} else if a.waitDuringBriefOutage(call) {
+			record, err = a.getDetailedPayment(call, hash, detail, chainview.StatusUnknown)
+		} else {
+			break
+		}
 	}
 	if record.Status == chainview.StatusProvisional && !call.IsProvisional() {
 		record.Status = chainview.StatusAccepted
@@ -31,8 +44,23 @@ func (a *api) findPayment(call *jsonrpc.Call) (chainview.PaymentRecord, error) {
 	return record, err
 }
 
+// isHeld reports whether the node or a producer is known to have the payment of record.
+func isHeld(record *chainview.PaymentRecord) bool {
+	return record.Unplaced != nil || record.Status != "" && record.Status != chainview.StatusUnknown
+}
+
+// findContent is findPayment with the payment in the record whether or not the chain holds it.
+func (a *api) findContent(call *jsonrpc.Call) (chainview.PaymentRecord, error) {
+	record, err := a.findPayment(call, chainview.DetailContent)
+	if record.Unplaced != nil {
+		record.Payment, record.Slot = record.Unplaced, chain.Slot{Block: a.getHeldView().Final.Block + 1}
+	}
+	return record, err
+}
+
+// getReceipt answers null for every payment that is not sealed, so it needs no producer to tell unknown from accepted.
 func (a *api) getReceipt(call *jsonrpc.Call) ([]byte, error) {
-	record, err := a.findPayment(call)
+	record, err := a.findPayment(call, chainview.DetailPosition)
 	if err != nil || !isSealed(record.Status) {
 		return nil, err
 	}
@@ -44,7 +72,7 @@ func (a *api) getReceipt(call *jsonrpc.Call) ([]byte, error) {
 }
 
 func (a *api) getTransactionByHash(call *jsonrpc.Call) ([]byte, error) {
-	record, err := a.findPayment(call)
+	record, err := a.findContent(call)
 	if err != nil || record.Payment == nil {
 		return nil, err
 	}
@@ -56,7 +84,7 @@ func (a *api) getTransactionByHash(call *jsonrpc.Call) ([]byte, error) {
 }
 
 func (a *api) getRawTransaction(call *jsonrpc.Call) ([]byte, error) {
-	record, err := a.findPayment(call)
+	record, err := a.findContent(call)
 	if err != nil || record.Payment == nil {
 		return nil, err
 	}
@@ -67,10 +95,16 @@ func (a *api) getRawTransaction(call *jsonrpc.Call) ([]byte, error) {
 // a quorum, because a solo leader may be cut off from a majority that has confirmed the payment.
 // From a new solo view any other status waits for a quorum too, but is served without one.
 func (a *api) getProvenPayment(call *jsonrpc.Call, hash common.Hash, negativeStatuses ...chainview.Status) (chainview.PaymentRecord, error) {
+	return a.getDetailedPayment(call, hash, chainview.DetailStatus, negativeStatuses...)
+}
+
+func (a *api) getDetailedPayment(call *jsonrpc.Call, hash common.Hash, detail chainview.Detail, negativeStatuses ...chainview.Status) (chainview.PaymentRecord, error) {
+	request := newRequest(call)
+	request.Detail = detail
 	for range maxStatusAttempts {
-		record, err := a.backend.GetPayment(newRequest(call), hash)
+		record, err := a.backend.GetPayment(request, hash)
 		isPermanent := record.Status == chainview.StatusFinal || record.Status == chainview.StatusRejected
-		needsQuorum := slices.Contains(negativeStatuses, record.Status)
+		needsQuorum := slices.Contains(negativeStatuses, record.Status) && (detail != chainview.DetailContent || record.Unplaced == nil)
 		if err != nil || record.HasQuorum || isPermanent || call.IsProvisional() || !needsQuorum && !record.IsNewSoloView {
 			return record, err
 		}

@@ -15,7 +15,7 @@ const (
 	methodSend     = "eth_sendRawTransaction"
 	methodSendSync = "eth_sendRawTransactionSync"
 
-	// acceptTimeout covers a nonce wait, a takeover and a solo seal, and is below viem's 10 s request timeout.
+	// acceptTimeout covers a nonce wait, a takeover and a brief loss of the quorum, and is below viem's 10 s request timeout.
 	acceptTimeout      = 8 * time.Second
 	defaultSyncTimeout = 5 * time.Second
 	maxSyncTimeout     = 30 * time.Second
@@ -50,6 +50,7 @@ func (a *api) submitPayments(calls []*jsonrpc.Call) {
 
 func (s *sendCall) parse() (err error) {
 	var transaction, timeout gjson.Result
+	s.submission.AllowsSolo = s.call.IsProvisional()
 	if s.call.Method() == methodSend {
 		err = s.call.ParseParams(1, &transaction)
 		s.submission.Goal, s.submission.Timeout = chainview.GoalAccepted, acceptTimeout

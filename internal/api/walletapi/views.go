@@ -2,11 +2,15 @@ package walletapi
 
 import (
 	"cmp"
+	"time"
 
 	"github.com/zamora-pay/zanzibar/internal/api/jsonrpc"
+	"github.com/zamora-pay/zanzibar/internal/base/ctxtime"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
 )
+
+const outageRetryDelay = 25 * time.Millisecond
 
 var waitLimits = [...]chainview.WaitLimit{
 	jsonrpc.StageInline: chainview.WaitNever, jsonrpc.StageGroup: chainview.WaitForProbe, jsonrpc.StageAlone: chainview.WaitUnlimited,
@@ -27,6 +31,12 @@ func (a *api) getHeldView() *chainview.View {
 
 func (a *api) waitForBarrier(call *jsonrpc.Call) (*chainview.View, error) {
 	return a.backend.WaitForView(newRequest(call), chainview.Consistency{Provisional: call.IsProvisional(), Barrier: true})
+}
+
+// waitDuringBriefOutage pauses before another attempt at a read that was refused. It returns false once the outage, or the call, has lasted too long.
+func (a *api) waitDuringBriefOutage(call *jsonrpc.Call) bool {
+	return a.backend.GetFreshness().Recent && time.Since(call.ArrivalTime()) < a.genesis.Scale(chainview.BriefOutageDuration) &&
+		ctxtime.Sleep(call.Context(), outageRetryDelay) == nil
 }
 
 func (a *api) isFresh(call *jsonrpc.Call) bool {
@@ -69,6 +79,9 @@ func (a *api) resolveBlock(call *jsonrpc.Call, selector blockSelector) (*blockRe
 		view, err := a.waitForBarrier(call)
 		if err != nil {
 			return nil, err
+		}
+		if !call.IsProvisional() {
+			view = view.SelectAccepted()
 		}
 		return &blockReference{view: view, number: view.Sealed().Block + 1, status: chainview.StatusAccepted}, nil
 	}

@@ -31,6 +31,12 @@ func (r *Replica) FindSlot(hash common.Hash) (chain.Slot, bool) {
 	return r.index.slots.get(getKey(&hash))
 }
 
+// WasAccepted reports whether the view held a payment as accepted, and has lost it since.
+func (r *Replica) WasAccepted(hash common.Hash) bool {
+	_, isDisplaced := r.index.slots.getRevertedHeight(getKey(&hash))
+	return isDisplaced
+}
+
 // GetStatusAt returns the status of the payment at a slot of the view. A preconfirmed payment shows as
 // accepted unless isPreconfirming is set.
 func (r *Replica) GetStatusAt(slot chain.Slot, isPreconfirming bool) chainview.Status {

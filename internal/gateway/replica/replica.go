@@ -38,7 +38,7 @@ type Update struct {
 	Finalized         []*chain.Block
 	// IsChanged is set if the view is a new one.
 	IsChanged bool
-	// IsStoredChanged is set if IsStored has new answers.
+	// IsStoredChanged is set if IsStored or IsAccepted has new answers.
 	IsStoredChanged bool
 	// IsPartial is set if the next Advance will apply more.
 	IsPartial bool
@@ -67,6 +67,8 @@ type Replica struct {
 	sealed chain.Position
 	// committedEntry and sealedEntry are the newest entries in the tree that are known to be such.
 	committedEntry, sealedEntry *chain.Entry
+	// acceptedEntry is the newest entry of the view that is known to be committed.
+	acceptedEntry *chain.Entry
 	// provisional holds the newest provisional seal that each producer has reported.
 	provisional [chain.ProducerCount]chain.Position
 	// storedHeight and entryStoredHeight are the newest blocks of the chains of sealed and sealedEntry that are on their
@@ -90,7 +92,7 @@ func New(state *ledger.Ledger, final *chain.Entry, limits Limits, archiver Archi
 	applied, changes := execution.NewChain(state, final), state.GetSchedule().Changes
 	return &Replica{
 		tree: entrytree.NewRooted(final), chain: applied, archiver: archiver,
-		known: chain.KnownPositions{Final: final.Position()}, committedEntry: final, sealedEntry: final, limits: limits,
+		known: chain.KnownPositions{Final: final.Position()}, committedEntry: final, sealedEntry: final, acceptedEntry: final, limits: limits,
 		index: newPaymentIndex(), certificates: newCertificateSet(applied, archiver),
 		view: &chainview.View{Final: final, ConfigChanges: changes, FinalConfigChangeCount: len(changes)},
 	}
@@ -136,8 +138,19 @@ func (r *Replica) SetSealed(sealed chain.Position, storedHeight uint64) {
 // what the leader has shown, so that a leader which stops right after a seal does not hide it.
 func (r *Replica) SetProvisional(producer uint8, seal chain.Position) { r.provisional[producer] = seal }
 
-// IsStored reports whether the payment at a slot of the view is known to be on disk, which makes it accepted.
+// IsStored reports whether the payment at a slot of the view is known to be on the disk of at least one producer.
 func (r *Replica) IsStored(slot chain.Slot) bool { return slot.Block <= r.viewStoredHeight }
+
+// IsAccepted reports whether the payment at a slot of the view is known to be committed, and so on the disks of two producers.
+func (r *Replica) IsAccepted(slot chain.Slot) bool { return slot.Compare(r.getAcceptedEnd()) < 0 }
+
+// getAcceptedEnd returns the slot after the last accepted payment of the view.
+func (r *Replica) getAcceptedEnd() chain.Slot {
+	if r.acceptedEntry.Kind == chain.KindSeal {
+		return chain.Slot{Block: r.acceptedEntry.Block + 1}
+	}
+	return chain.Slot{Block: r.acceptedEntry.Block, Index: r.acceptedEntry.Count}
+}
 
 // GetMissing returns a position that the view should contain and that the tree lacks, if there is one.
 // Consecutive values of selector cycle through all of them.
@@ -180,8 +193,13 @@ func (r *Replica) Advance(finalSeal *chain.Entry) Update {
 	if !update.IsPartial {
 		r.moveToward(target, &update)
 	}
-	r.index.slots.markStored(storedHeight)
-	if isCertified := r.certificates.promote(); isCertified || len(update.Reverted)+len(update.Applied)+len(update.Finalized) > 0 {
+	accepted := r.tree.FindCommonAncestor(r.getCommitted(), r.chain.Head())
+	isAcceptedChanged := accepted != r.acceptedEntry
+	// A commit that only extends the view says nothing new about the payments that the view held.
+	update.IsStoredChanged = update.IsStoredChanged || isAcceptedChanged && r.acceptedEntry != r.view.Head()
+	r.acceptedEntry = accepted
+	r.index.slots.markStored(r.getAcceptedEnd())
+	if isCertified := r.certificates.promote(); isCertified || isAcceptedChanged || len(update.Reverted)+len(update.Applied)+len(update.Finalized) > 0 {
 		update.IsChanged = true
 		r.view = r.buildView()
 	}
@@ -275,6 +293,7 @@ func (r *Replica) buildView() *chainview.View {
 		Final: final, Blocks: r.window, Tail: r.chain.Tail(), PreconfirmedLength: r.certificates.getPreconfirmedLength(),
 		FinalPreconfirmedCount: r.GetCertificates(final.Block).GetAttachedCount(),
 		SealedLength:           int(r.tree.GetLastSeal(head).Sequence - final.Sequence), Unapplied: r.unapplied, Reverted: r.reverted,
+		AcceptedLength: int(r.acceptedEntry.Sequence - final.Sequence),
 	}
 }
 

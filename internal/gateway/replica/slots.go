@@ -28,7 +28,7 @@ type slotGeneration struct {
 	records []slotRecord
 	// end follows the last slot that is still applied. The payments from there on are reverted.
 	end chain.Slot
-	// storedEnd follows the last slot that was known to be on disk while it was applied.
+	// storedEnd follows the last slot that was known to be on two disks while it was applied.
 	storedEnd chain.Slot
 	// revertedHeight is the final height at the first revert, if isReverted is set.
 	revertedHeight uint64
@@ -59,13 +59,13 @@ func (t *slotTable) addGeneration(capacity int) {
 	t.generations = append(t.generations, slotGeneration{index: hashindex.New(capacity), records: make([]slotRecord, 0, capacity)})
 }
 
-// markStored records that the applied payments of the blocks up to storedHeight are on disk.
-func (t *slotTable) markStored(storedHeight uint64) {
+// markStored records that the applied payments before acceptedEnd are on the disks of two producers.
+func (t *slotTable) markStored(acceptedEnd chain.Slot) {
 	for index := range t.generations {
 		generation := &t.generations[index]
 		storedEnd := generation.end
-		if storedEnd.Block > storedHeight {
-			storedEnd = chain.Slot{Block: storedHeight + 1}
+		if storedEnd.Compare(acceptedEnd) > 0 {
+			storedEnd = acceptedEnd
 		}
 		if storedEnd.Compare(generation.storedEnd) > 0 {
 			generation.storedEnd = storedEnd
@@ -122,7 +122,7 @@ func (t *slotTable) get(key paymentKey) (chain.Slot, bool) {
 }
 
 // getRevertedHeight returns a final height at or before the revert of a payment that is not applied again in an unexpired block.
-// It ignores slots that were not on disk, because no producer submits their payments again.
+// It ignores slots that were not accepted, because their payments may be lost with one disk.
 func (t *slotTable) getRevertedHeight(key paymentKey) (uint64, bool) {
 	for generation, slot := range t.iterateSlots(key) {
 		if slot.Compare(generation.end) < 0 {

@@ -55,13 +55,13 @@ func TestReplacingAChainTakesBoundedSteps(t *testing.T) {
 func TestRevertedPaymentNeedsTheHistoryOnceTheWindowHasMoved(t *testing.T) {
 	network := chainfixture.NewNetwork(1)
 	quorum := network.NewBranch()
-	solo := quorum.Fork(quorum.Head())
-	solo.OpenSoloEpoch()
-	batch, soloSeal := addBlocks(solo, 1, 1)
+	abandoned := quorum.Fork(quorum.Head())
+	batch := abandoned.AddTransfers(chainfixture.Transfer{Sender: 1})
+	quorum.OpenEpoch(9)
 	hash := batch.Payments()[0].Hash
 	r := New(network.CloneAccounts(), quorum.Entries[0], Limits{WindowBytes: 1, StepPaymentCount: 100}, nil)
-	insertAll(r, solo)
-	r.SetSealed(soloSeal.Position(), soloSeal.Block)
+	insertAll(r, abandoned)
+	r.ObservePositions(batch.Position(), chain.Position{})
 	r.Advance(nil)
 	requireAfterBlocks := func(blockCount int, expected chainview.Status, expectsComplete bool) {
 		t.Helper()
@@ -118,7 +118,7 @@ func TestSlotTableMatchesAList(t *testing.T) {
 				applied = applied[:keptCount]
 			} else if _, isApplied := positions[key]; !isApplied {
 				table.put(paymentKey{key}, getSlot(len(applied)))
-				table.markStored(math.MaxUint64)
+				table.markStored(chain.Slot{Block: math.MaxUint64})
 				positions[key], wasApplied[key], applied = len(applied), true, append(applied, key)
 			}
 			key := byte(random.IntN(keyCount))
@@ -134,26 +134,34 @@ func TestSlotTableMatchesAList(t *testing.T) {
 	}
 }
 
-// No producer submits a payment again that was on no disk, so its revert must not promise an outcome.
-func TestRevertedPaymentIsAcceptedOnlyIfItWasStored(t *testing.T) {
+// A payment of a solo block may be lost with one disk, so neither its seal nor its revert may promise an outcome.
+func TestPaymentIsAcceptedOnlyIfItWasCommitted(t *testing.T) {
 	network := chainfixture.NewNetwork(1)
-	quorum := network.NewBranch()
-	solo := quorum.Fork(quorum.Head())
-	solo.OpenSoloEpoch()
-	stored, _ := addBlocks(solo, 1, 1)
-	unstored, soloSeal := addBlocks(solo, 1, 1)
-	r := New(network.CloneAccounts(), quorum.Entries[0], DefaultLimits, nil)
-	insertAll(r, solo)
-	r.SetSealed(soloSeal.Position(), stored.Block)
+	winner := network.NewBranch()
+	loser := winner.Fork(winner.Head())
+	committed := loser.AddTransfers(chainfixture.Transfer{Sender: 2})
+	loser.OpenSoloEpoch()
+	stored, _ := addBlocks(loser, 1, 1)
+	unstored, loserSeal := addBlocks(loser, 1, 1)
+	r := New(network.CloneAccounts(), winner.Entries[0], DefaultLimits, nil)
+	insertAll(r, loser)
+	r.ObservePositions(committed.Position(), chain.Position{})
+	r.SetSealed(loserSeal.Position(), stored.Block)
 	r.Advance(nil)
-	open := quorum.OpenQuorumEpoch()
-	insertAll(r, quorum)
-	r.ObservePositions(open.Position(), chain.Position{})
-	r.SetSealed(quorum.Entries[0].Position(), 0)
-	r.Advance(nil)
+	batches := []*chain.Entry{committed, stored, unstored}
+	for _, batch := range batches {
+		require.Equal(t, batch == committed, r.IsAccepted(chain.Slot{Block: batch.Block, Index: batch.FirstIndex}), "%s", batch.Position())
+	}
+	require.Same(t, committed, r.View().SelectAccepted().Head())
+	require.Same(t, r.View().Final, r.View().SelectAccepted().Sealed())
 
-	for batch, expected := range map[*chain.Entry]chainview.Status{stored: chainview.StatusAccepted, unstored: chainview.StatusUnknown} {
-		record, _ := r.GetPayment(batch.Payments()[0].Hash, false)
-		require.Equal(t, expected, record.Status, "block %d", batch.Block)
+	open := winner.OpenEpoch(9)
+	insertAll(r, winner)
+	r.ObservePositions(open.Position(), chain.Position{})
+	r.SetSealed(winner.Entries[0].Position(), 0)
+	r.Advance(nil)
+	for index, expected := range []chainview.Status{chainview.StatusAccepted, chainview.StatusUnknown, chainview.StatusUnknown} {
+		record, _ := r.GetPayment(batches[index].Payments()[0].Hash, false)
+		require.Equal(t, expected, record.Status, "%s", batches[index].Position())
 	}
 }

@@ -60,6 +60,9 @@ func (m *Machine) GetVoteNote(writing *Checkpoint) (VoteNote, bool) {
 	return note, writing.isVoter
 }
 
+// IsDiskCurrent reports whether the disk is known to hold every vote that the producer has sent.
+func (m *Machine) IsDiskCurrent() bool { return m.recovery.disk.isCurrent }
+
 func (m *Machine) checkConfirmable() error {
 	switch state := &m.acceptor.current; {
 	case m.recovery.isVoter:

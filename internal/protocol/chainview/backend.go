@@ -53,6 +53,8 @@ type PaymentRecord struct {
 	// Payment is nil unless the chain holds the payment, at Slot.
 	Payment *chain.Payment
 	Slot    chain.Slot
+	// Unplaced may be set if Payment is nil. It is the payment as a fork or an abandoned batch holds it.
+	Unplaced *chain.Payment
 	// BlockHash and BlockTime are set for StatusProvisional and StatusFinal.
 	BlockHash common.Hash
 	BlockTime uint64
@@ -73,7 +75,7 @@ type Goal uint8
 
 // The goals.
 const (
-	// GoalAccepted waits until the payment is committed, or in a provisional block.
+	// GoalAccepted waits until the payment is committed, which puts it on the disks of two producers.
 	GoalAccepted Goal = iota
 	// GoalConfirmed waits until the payment is preconfirmed or final.
 	GoalConfirmed
@@ -87,6 +89,8 @@ type Submission struct {
 	Payment *chain.Payment
 	Goal    Goal
 	Timeout time.Duration
+	// AllowsSolo lets the node forward the payment while it hears no leader with a quorum. It does not change the Goal.
+	AllowsSolo bool
 	// ResponseIndex is equal in consecutive arguments of one Submit whose outcomes reach the client together.
 	ResponseIndex int
 	// Done is called exactly once, possibly before Submit returns and possibly on the node's event
@@ -99,8 +103,8 @@ type Submission struct {
 type Consistency struct {
 	// Provisional accepts a solo leader's proof of freshness.
 	Provisional bool
-	// AllowsNoQuorum falls back to the view of a node that accepts payments although no quorum leader vouches for it. A majority
-	// elsewhere may have newer final blocks.
+	// AllowsNoQuorum is for a read that stock clients pair with a send. It falls back to the view of a node that takes payments, or that
+	// may have forwarded that send, although no quorum leader vouches for the view. A majority elsewhere may have newer final blocks.
 	AllowsNoQuorum bool
 	// Barrier demands a proof from a probe sent after the Request arrived, so that the view holds all that
 	// any gateway had reported by then. Pending reads and null answers need it.
@@ -153,6 +157,7 @@ type Backend interface {
 	// It fails with ErrPruned if the node no longer holds that state.
 	GetAccount(address common.Address, after chain.Position) (Account, error)
 	// GetPayment returns the current record of a payment. It waits for a barrier of any leader unless the payment is final or rejected.
+	// StatusUnknown needs the barrier of a quorum leader, and two producers that lack the payment. Request.Detail can relax that.
 	// If the barrier fails, the record that the stale view holds comes with the error.
 	GetPayment(ctx context.Context, hash common.Hash) (PaymentRecord, error)
 
@@ -176,4 +181,12 @@ type Backend interface {
 	// FindPageStart returns the slot from which ListPayments gives the last limit retained payments of address before
 	// end, which is at most the first slot after a final block. It returns end if there is none.
 	FindPageStart(ctx context.Context, address common.Address, end chain.Slot, limit int) (*chain.Slot, error)
+}
+
+// HolderAnswer is what one producer says about a payment that may be in its unresolved batches.
+type HolderAnswer struct {
+	// Payment is nil if those batches lack it.
+	Payment *chain.Payment
+	// MayLackBatches is set if the producer may have lost such a batch with a disk.
+	MayLackBatches bool
 }

@@ -22,6 +22,19 @@ const (
 	WaitNever
 )
 
+// Detail says what Backend.GetPayment must establish about a payment that the view lacks.
+type Detail uint8
+
+// The details.
+const (
+	// DetailStatus needs the evidence for its status.
+	DetailStatus Detail = iota
+	// DetailPosition asks no producer and waits for no quorum. StatusUnknown then means only that no block of the view holds the payment.
+	DetailPosition
+	// DetailContent is DetailStatus, but ends once PaymentRecord.Unplaced is found.
+	DetailContent
+)
+
 // Request is the context of a client's call. A Backend treats any other context as a request that has just
 // arrived, with WaitUnlimited.
 type Request struct {
@@ -31,6 +44,7 @@ type Request struct {
 	// ConnectionID identifies the client, which gets a fair share of the lookups at the producers. It is 0 for the node itself.
 	ConnectionID uint64
 	WaitLimit    WaitLimit
+	Detail       Detail
 }
 
 // GetRequest returns the request that ctx is, or the default one.

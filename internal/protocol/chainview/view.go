@@ -3,6 +3,7 @@ package chainview
 
 import (
 	"sort"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -11,6 +12,9 @@ import (
 
 // MaxStateBlockCount is the number of final blocks, if the window has them, whose account state stays readable.
 const MaxStateBlockCount = 32
+
+// BriefOutageDuration is how long a node without a fresh view still delays the reads whose refusal would mislead a client. It scales with the interval.
+const BriefOutageDuration = 3 * time.Second
 
 // View is an immutable snapshot of the chain as one gateway holds it.
 type View struct {
@@ -28,6 +32,8 @@ type View struct {
 	FinalPreconfirmedCount uint32
 	// Tail[:SealedLength] is empty or ends with the newest provisional seal.
 	SealedLength int
+	// Tail[:AcceptedLength] is committed. The rest belongs to provisional blocks, and may be on only one disk.
+	AcceptedLength int
 	// Unapplied holds the first entries that followed the tail which a solo chain last replaced. No view of this
 	// gateway held them, but another gateway may have served them to a reader that resumes here.
 	Unapplied []*chain.Entry
@@ -66,6 +72,20 @@ func (v *View) Head() *chain.Entry {
 	return v.Tail[len(v.Tail)-1]
 }
 
+// SelectAccepted returns the view without the entries that are not committed.
+func (v *View) SelectAccepted() *View {
+	if v.AcceptedLength == len(v.Tail) {
+		return v
+	}
+	accepted := *v
+	accepted.Tail, accepted.PreconfirmedLength = v.Tail[:v.AcceptedLength], min(v.PreconfirmedLength, v.AcceptedLength)
+	accepted.SealedLength = min(v.SealedLength, v.AcceptedLength)
+	for accepted.SealedLength > 0 && v.Tail[accepted.SealedLength-1].Kind != chain.KindSeal {
+		accepted.SealedLength--
+	}
+	return &accepted
+}
+
 // GetFinalBlock returns a block of the window, or nil.
 func (v *View) GetFinalBlock(number uint64) *chain.Block {
 	if number > v.Final.Block || v.Final.Block-number >= uint64(len(v.Blocks)) {
@@ -94,17 +114,24 @@ type Freshness struct {
 	Preconfirming bool
 	// Delegating is set on a producer that reaches the leader only through a gateway. It follows the final blocks, without a proof.
 	Delegating bool
+	// Recent is set while Provisional is, and for BriefOutageDuration afterwards.
+	Recent bool
 }
 
-// IsAccepting reports whether the node can accept payments.
+// IsAccepting reports whether the node takes payments on at least one path.
 func (f Freshness) IsAccepting() bool { return f.Provisional || f.Delegating }
 
 // HasRevertedPaymentFrom reports whether Reverted holds a payment from sender.
 func (v *View) HasRevertedPaymentFrom(sender common.Address) bool {
+	return v.FindRevertedPayment(func(payment *chain.Payment) bool { return payment.Sender == sender }) != nil
+}
+
+// FindRevertedPayment returns the first payment of Reverted that matches, or nil.
+func (v *View) FindRevertedPayment(matches func(*chain.Payment) bool) *chain.Payment {
 	for _, payment := range chain.IteratePayments(v.Reverted) {
-		if payment.Sender == sender {
-			return true
+		if matches(payment) {
+			return payment
 		}
 	}
-	return false
+	return nil
 }

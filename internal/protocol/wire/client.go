@@ -36,6 +36,9 @@ type Probe struct {
 	Certificates []*chain.Certificate `rlp:"optional"`
 	// Final is the final seal of an embedded gateway, in a probe of its own producer. Any other receiver ignores it.
 	Final chain.Position `rlp:"optional"`
+	// PeersCoveredAt is set like Final. It is a reading of the clock that the two share: the gateway's view holds, or has
+	// the outcome of, every payment that the other two producers had stored by then.
+	PeersCoveredAt uint64 `rlp:"optional"`
 	// KeyDigest is chain.Schedule.ComputeKeyDigest of a gateway's final view.
 	KeyDigest common.Hash `rlp:"optional"`
 }
@@ -68,6 +71,8 @@ type ProducerReport struct {
 	// The gateways then submit theirs again.
 	ForwardingLossCount uint64        `rlp:"optional"`
 	Stored              StoredBatches `rlp:"optional"`
+	// IsLeaderIndirect is set if the sender reaches Leader only through its other peer. It then passes on payments, but no probes.
+	IsLeaderIndirect bool `rlp:"optional"`
 }
 
 // StoredBatches describes every payment that a producer has stored. Unless IsForked is set, each of them
@@ -78,6 +83,8 @@ type StoredBatches struct {
 	ResolvedHeight uint64
 	// IsForked is set if no quorum batch has all unresolved batches in its chain.
 	IsForked bool
+	// MayLackBatches is set if the producer may have lost an unresolved batch with a disk. Its lack of a payment then proves nothing.
+	MayLackBatches bool
 }
 
 // BrokerReport answers a Probe.

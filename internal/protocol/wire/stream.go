@@ -53,7 +53,7 @@ type Heartbeat struct {
 	// Certificates holds the newest certificate of each of the last blocks, at most two.
 	Certificates []*chain.Certificate
 	Signature    chain.Signature
-	// UnstoredCount is the number of blocks up to Sealed that are not on the sender's disk yet. Their payments are not accepted.
+	// UnstoredCount is the number of blocks up to Sealed that are not on the sender's disk yet. Their payments get no provisional receipt.
 	UnstoredCount uint64 `rlp:"optional"`
 }
 

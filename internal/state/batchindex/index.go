@@ -13,23 +13,29 @@ import (
 // List is immutable. Its owner replaces the pointer to it at each change.
 type List struct{ Batches []*chain.Entry }
 
+// indexedPayment is a payment that batchCount batches contain.
+type indexedPayment struct {
+	*chain.Payment
+	batchCount int
+}
+
 // Index is safe for concurrent use. The zero value is an index of no list.
 type Index struct {
 	mu struct {
 		sync.Mutex
 		list *List
-		// batches holds the batches of list, and batchCounts the number of them that contain each payment.
-		batches     map[*chain.Entry]bool
-		batchCounts map[common.Hash]uint32
+		// batches holds the batches of list, and payments their payments.
+		batches  map[*chain.Entry]bool
+		payments map[common.Hash]indexedPayment
 	}
 }
 
-// Contains reports whether a batch of list, which may be nil, holds the payment with hash.
-func (i *Index) Contains(list *List, hash common.Hash) bool {
+// FindPayment returns the payment with hash from a batch of list, which may be nil, or else nil.
+func (i *Index) FindPayment(list *List, hash common.Hash) *chain.Payment {
 	i.mu.Lock()
 	defer i.mu.Unlock()
 	i.update(list)
-	return i.mu.batchCounts[hash] > 0
+	return i.mu.payments[hash].Payment
 }
 
 // ReleaseIfOutdated frees the index and its batches unless it was built for list.
@@ -48,17 +54,17 @@ func (i *Index) update(list *List) {
 	}
 	previous := i.mu.batches
 	if i.mu.list = list; list == nil {
-		i.mu.batches, i.mu.batchCounts = nil, nil
+		i.mu.batches, i.mu.payments = nil, nil
 		return
 	}
-	if i.mu.batchCounts == nil {
-		i.mu.batchCounts = map[common.Hash]uint32{}
+	if i.mu.payments == nil {
+		i.mu.payments = map[common.Hash]indexedPayment{}
 	}
 	i.mu.batches = make(map[*chain.Entry]bool, len(list.Batches))
 	for _, batch := range list.Batches {
 		if !previous[batch] && !i.mu.batches[batch] {
 			for _, payment := range chain.IteratePayments([]*chain.Entry{batch}) {
-				i.mu.batchCounts[payment.Hash]++
+				i.mu.payments[payment.Hash] = indexedPayment{payment, i.mu.payments[payment.Hash].batchCount + 1}
 			}
 		}
 		i.mu.batches[batch] = true
@@ -66,8 +72,10 @@ func (i *Index) update(list *List) {
 	}
 	for batch := range previous {
 		for _, payment := range chain.IteratePayments([]*chain.Entry{batch}) {
-			if i.mu.batchCounts[payment.Hash]--; i.mu.batchCounts[payment.Hash] == 0 {
-				delete(i.mu.batchCounts, payment.Hash)
+			if batchCount := i.mu.payments[payment.Hash].batchCount - 1; batchCount > 0 {
+				i.mu.payments[payment.Hash] = indexedPayment{payment, batchCount}
+			} else {
+				delete(i.mu.payments, payment.Hash)
 			}
 		}
 	}

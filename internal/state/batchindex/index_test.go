@@ -32,14 +32,14 @@ func TestIndexAgreesWithALinearSearch(t *testing.T) {
 		}
 		if random.IntN(10) == 0 {
 			index.ReleaseIfOutdated(list)
-			require.Empty(t, index.mu.batchCounts)
+			require.Empty(t, index.mu.payments)
 		}
 		for _, payment := range payments {
 			isExpected := slices.ContainsFunc(list.Batches, func(batch *chain.Entry) bool {
 				return slices.ContainsFunc(batch.Payments(), func(other chain.Payment) bool { return other.Hash == payment.Hash })
 			})
-			require.Equal(t, isExpected, index.Contains(list, payment.Hash))
+			require.Equal(t, isExpected, index.FindPayment(list, payment.Hash) != nil)
 		}
 	}
-	require.False(t, index.Contains(nil, payments[0].Hash))
+	require.Nil(t, index.FindPayment(nil, payments[0].Hash))
 }

@@ -144,6 +144,9 @@ func (b *Branch) BuildView(last *chain.Entry) *chainview.View {
 	blockCount := int(view.Final.Block) + 1
 	view.Blocks = b.Blocks[max(blockCount-windowBlocks, 0):blockCount:blockCount]
 	for index, entry := range view.Tail {
+		if !entry.Solo {
+			view.AcceptedLength = index + 1
+		}
 		if entry.Kind == chain.KindSeal {
 			view.SealedLength = index + 1
 		} else if !entry.Solo && view.PreconfirmedLength == index {

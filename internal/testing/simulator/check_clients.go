@@ -51,16 +51,27 @@ func (c *cluster) checkAnswer(f *follower, finished *call) {
 	if finished.err == nil && record.Status == chainview.StatusRejected {
 		c.fail(CheckAnswer, "%s accepted payment %s, which it knows to be rejected", f.node, p)
 	}
-	if finished.isAccepted() && !slices.ContainsFunc(p.batches, c.isSafelyStored) {
-		c.fail(CheckOutcome, "%s accepted payment %s, which is neither on two disks nor in a durable seal", f.node, p)
+	if finished.isAccepted() && !c.isOnTwoDisks(p) {
+		c.fail(CheckOutcome, "%s accepted payment %s, which is not on two disks", f.node, p)
+	}
+	if finished.hasProvisionalReceipt() && !slices.ContainsFunc(p.batches, c.hasDurableSeal) {
+		c.fail(CheckOutcome, "%s gave a provisional receipt for payment %s, which is in no durable seal", f.node, p)
 	}
 	c.checkRecord(f, p, record)
 }
 
-// isSafelyStored reports whether two producers have stored batch, or one has stored a seal after it.
-func (c *cluster) isSafelyStored(batch *entryRecord) bool {
-	return (batch.durableOn&c.producers).count() >= 2 ||
-		c.history.hasSeal(batch, func(seal *entryRecord) bool { return seal.durableOn&c.producers != 0 })
+// isOnTwoDisks reports whether two producers have stored p.
+func (c *cluster) isOnTwoDisks(p *payment) bool {
+	var holders nodeSet
+	for _, batch := range p.batches {
+		holders |= batch.durableOn & c.producers
+	}
+	return holders.count() >= 2
+}
+
+// hasDurableSeal reports whether a producer has stored a seal after batch.
+func (c *cluster) hasDurableSeal(batch *entryRecord) bool {
+	return c.history.hasSeal(batch, func(seal *entryRecord) bool { return seal.durableOn&c.producers != 0 })
 }
 
 // checkRecord compares what a gateway says about a payment with the ground truth.
@@ -196,11 +207,14 @@ func (c *cluster) findUnreportedVoid() string {
 	return ""
 }
 
-// isOutcomeDue reports whether the payment was accepted and is neither final nor rejected. A payment
-// whose every copy was on a disk that has since been lost is beyond any protocol.
+// isOutcomeDue reports whether the payment must still become final or rejected. An accepted one must, whatever disk is lost.
+// One with only a provisional receipt must as long as a disk has it.
 func (c *cluster) isOutcomeDue(p *payment) bool {
-	if p.acceptedAt == 0 || p.isFinal() || p.isRejected {
+	if p.acceptedAt == 0 && !p.hasProvisionalReceipt || p.isFinal() || p.isRejected {
 		return false
+	}
+	if p.acceptedAt != 0 {
+		return true
 	}
 	for _, batch := range p.batches {
 		for n := range c.iterate(batch.durableOn & c.producers) {
@@ -222,7 +236,7 @@ func (c *cluster) checkOutcome(p *payment) {
 	}
 	switch {
 	case c.isOutcomeDue(p):
-		c.fail(CheckOutcome, "payment %s was accepted at %s, and is neither final nor rejected", p, p.acceptedAt)
+		c.fail(CheckOutcome, "payment %s is neither final nor rejected (accepted at %s, provisional receipt %t)", p, p.acceptedAt, p.hasProvisionalReceipt)
 	case p.acceptedAt != 0 && p.resolvedAt > p.acceptedAt+outcomeTimeout && !slices.ContainsFunc(p.batches, isSealedInTime):
 		c.fail(CheckOutcome, "payment %s was accepted at %s, and got its outcome at %s", p, p.acceptedAt, p.resolvedAt)
 	case p.isFinal() && p.isRejected:

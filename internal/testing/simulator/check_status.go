@@ -2,42 +2,10 @@ package simulator
 
 import (
 	"slices"
-	"time"
 
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
-	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 )
-
-const (
-	// reachabilityDelay is how long a producer must have been reachable to count as in reach: two probe periods.
-	reachabilityDelay = 100 * time.Millisecond
-	// maxHealthyLinkDelay tells a link that still delivers the messages of a healed fault.
-	maxHealthyLinkDelay = 10 * time.Millisecond
-)
-
-// reachability is the ground truth about the links between a follower and one producer.
-type reachability struct {
-	// incarnation is nil unless that process has been running and reachable from since on.
-	incarnation *incarnation
-	since       time.Duration
-}
-
-func (f *follower) updateReachability() {
-	c, arrivals := f.node.cluster, &f.node.cluster.network.lastArrival
-	for index, producer := range c.nodes[:chain.ProducerCount] {
-		isReachable := producer.isRunning() &&
-			max(arrivals[index][f.node.index][wire.LaneClient], arrivals[f.node.index][index][wire.LaneClient]) < c.now+maxHealthyLinkDelay &&
-			!slices.ContainsFunc(c.network.faults, func(fault *linkFault) bool {
-				return (fault.matches == nil || fault.matches(&wire.Probe{}) || fault.matches(&wire.ProducerReport{})) && (fault.covers(f.node, producer) || fault.covers(producer, f.node))
-			})
-		if known := &f.reachability[index]; !isReachable {
-			*known = reachability{}
-		} else if known.incarnation != producer.incarnation {
-			*known = reachability{producer.incarnation, c.now}
-		}
-	}
-}
 
 // checkStatus compares an answer of gateway.ResolveStatus with the ground truth.
 func (c *cluster) checkStatus(l *statusLookup, record *chainview.PaymentRecord) {
@@ -48,6 +16,9 @@ func (c *cluster) checkStatus(l *statusLookup, record *chainview.PaymentRecord) 
 			f.node, record.Status, record.Slot, p, l.startedAt, record.FinalHeight, record.HasQuorum, record.Voided, violation)
 	}
 	c.checkRecord(f, p, record)
+	if record.Status == chainview.StatusAccepted && p.acceptedAt == 0 {
+		p.acceptedAt = c.now
+	}
 }
 
 // findStatusViolation describes the ground truth that contradicts record, or returns "". checkRecord
@@ -67,12 +38,15 @@ func (c *cluster) findStatusViolation(l *statusLookup, record *chainview.Payment
 		return "it lists no voided slot"
 	case status == chainview.StatusProvisional && !c.isSealedAt(p, record):
 		return "no seal with that hash holds it there"
-	case status == chainview.StatusAccepted && !slices.ContainsFunc(p.batches, func(batch *entryRecord) bool { return batch.durableOn&c.producers != 0 }):
-		return "no producer has ever stored it"
-	case status == chainview.StatusUnknown:
-		if holder := c.findHolder(l, record.HasQuorum); holder != nil {
-			return "it was accepted, and " + holder.String() + " has it on disk"
-		}
+	case status == chainview.StatusAccepted && !c.isOnTwoDisks(p):
+		return "two producers have never stored it"
+	case status == chainview.StatusAccepted && l.Detail == chainview.DetailContent && record.Payment == nil && record.Unplaced == nil:
+		return "it has no content"
+	case status != chainview.StatusUnknown || l.Detail == chainview.DetailPosition || record.Unplaced != nil && l.Detail == chainview.DetailContent:
+	case !record.HasQuorum:
+		return "no quorum vouches for that"
+	case p.acceptedAt != 0 && p.acceptedAt <= l.startedAt:
+		return "it was accepted before"
 	}
 	return ""
 }
@@ -95,24 +69,4 @@ func (c *cluster) isVoided(p *payment, slot chain.Slot) bool {
 			mark, isMarked := chain.GetVoidMark(seal.Seal().Header)
 			return isMarked && mark.Index <= slot.Index
 		})
-}
-
-// findHolder returns a producer in reach that had the accepted payment of l on disk throughout the lookup, or nil.
-// A view without a quorum may lack the final block that resolved the payment.
-func (c *cluster) findHolder(l *statusLookup, hasQuorum bool) *node {
-	f, p := l.follower, l.payment
-	if p.acceptedAt == 0 || p.acceptedAt > l.startedAt || !hasQuorum && (p.isFinal() || p.isRejected) {
-		return nil
-	}
-	f.updateReachability()
-	for _, batch := range p.batches {
-		for n := range c.iterate(batch.durableOn & c.producers) {
-			link := f.reachability[n.index]
-			isInReach := n == f.node || link.incarnation != nil && link.since+reachabilityDelay < l.startedAt
-			if storedAt := batch.durableAt[n.index]; isInReach && n.disk.lostAt < storedAt && storedAt <= p.acceptedAt {
-				return n
-			}
-		}
-	}
-	return nil
 }

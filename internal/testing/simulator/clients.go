@@ -20,13 +20,25 @@ import (
 const (
 	openingBalance = 1_000_000_000_000_000_000
 	largeMemoBytes = 120 << 10
-	// maxCallOverrun is how long after its timeout a call may still wait for a verdict.
-	maxCallOverrun = 1600 * time.Millisecond
+	// minCallTimeout is how long a call with a shorter timeout may wait for a verdict. maxCallOverrun covers the period of the timers.
+	minCallTimeout = 400 * time.Millisecond
+	maxCallOverrun = 100 * time.Millisecond
 )
 
 type wallet struct {
 	address   common.Address
 	nextNonce uint64
+}
+
+// usesProvisionalPath is true for half of the wallets. Only their payments get into solo blocks while no quorum is in reach.
+func (w *wallet) usesProvisionalPath() bool { return w.address[common.AddressLength-1]%2 == 0 }
+
+// getGoal returns the goal of eth_sendRawTransactionSync on the wallet's path.
+func (w *wallet) getGoal() chainview.Goal {
+	if w.usesProvisionalPath() {
+		return chainview.GoalSealed
+	}
+	return chainview.GoalConfirmed
 }
 
 // payment is one signed payment, with what happened to it.
@@ -38,8 +50,10 @@ type payment struct {
 	batches    []*entryRecord
 	finalSlot  chain.Slot
 	isRejected bool
-	// acceptedAt is the time of the first call that reported acceptance, and resolvedAt that of the outcome.
+	// acceptedAt is the time of the first call or status that reported acceptance, and resolvedAt that of the outcome.
 	acceptedAt, resolvedAt time.Duration
+	// hasProvisionalReceipt is set once a call has ended with one. That is no acceptance.
+	hasProvisionalReceipt bool
 }
 
 func (p *payment) String() string { return fmt.Sprintf("%x", p.Hash[:4]) }
@@ -50,18 +64,23 @@ func (p *payment) isFinal() bool { return p.finalSlot.Block != 0 }
 type call struct {
 	payment            *payment
 	node               *node
+	goal               chainview.Goal
 	startedAt, endedAt time.Duration
 	record             chainview.PaymentRecord
 	err                error
 }
 
 func (c *call) isAccepted() bool {
-	return c.endedAt != 0 && (c.err == nil || errors.Is(c.err, chainview.ErrNotConfirmed))
+	return c.endedAt != 0 && (c.err == nil && !c.hasProvisionalReceipt() || errors.Is(c.err, chainview.ErrNotConfirmed))
+}
+
+func (c *call) hasProvisionalReceipt() bool {
+	return c.err == nil && c.goal == chainview.GoalSealed && c.record.Status == chainview.StatusProvisional
 }
 
 // isRefused reports whether the client was told that the call did not take the payment.
 func (c *call) isRefused() bool {
-	return c.endedAt != 0 && !c.isAccepted() && !errors.Is(c.err, chainview.ErrOutcomeUnknown)
+	return c.err != nil && !c.isAccepted() && !errors.Is(c.err, chainview.ErrOutcomeUnknown)
 }
 
 // clients are the wallets, and the record of what they sent and were told.
@@ -180,7 +199,7 @@ func (c *cluster) submitLargeBurst(n *node, count int) (burst []*payment) {
 }
 
 func (c *cluster) submitAnywhere(p *payment) {
-	goal, timeout := chainview.GoalConfirmed, 5*time.Second
+	goal, timeout := p.sender.getGoal(), 5*time.Second
 	if c.drawPercent(c.irregularPercent) {
 		goal = drawElement(c.random, chainview.GoalAccepted, chainview.GoalSealed, chainview.GoalConfirmed)
 		timeout = drawElement(c.random, 100*time.Millisecond, time.Second, 3*time.Second)
@@ -198,20 +217,21 @@ func (c *cluster) submit(n *node, goal chainview.Goal, timeout time.Duration, pa
 	var calls []*call
 	var submissions []*chainview.Submission
 	for _, p := range payments {
-		made := &call{payment: p, node: n, startedAt: c.now}
+		made := &call{payment: p, node: n, goal: goal, startedAt: c.now}
 		calls, p.calls, f.calls = append(calls, made), append(p.calls, made), append(f.calls, made)
 		if c.tracer.Output != nil {
 			c.trace("client sends %s (wallet %x, nonce %d, goal %d, timeout %s) to %s", p, p.Sender[16:], p.Nonce, goal, timeout, n)
 		}
-		submissions = append(submissions, &chainview.Submission{Payment: p.Payment, Goal: goal, Timeout: timeout, Done: func(record chainview.PaymentRecord, err error) {
-			c.finishCall(f, made, record, err)
-		}})
+		submissions = append(submissions, &chainview.Submission{
+			Payment: p.Payment, Goal: goal, Timeout: timeout, AllowsSolo: goal == chainview.GoalSealed || goal == chainview.GoalAccepted && p.sender.usesProvisionalPath(),
+			Done: func(record chainview.PaymentRecord, err error) { c.finishCall(f, made, record, err) },
+		})
 	}
 	f.process.post(0, func(now monotime.Time) {
 		for _, submission := range submissions {
 			f.machine.Submit(now, submission)
 		}
-		f.runAfterVisible(timeout+timeout/50+maxCallOverrun, func() {
+		f.runAfterVisible(max(timeout, minCallTimeout)+timeout/50+maxCallOverrun, func() {
 			// The process may have been paused until now, so it gets one more step.
 			f.process.post(monitorPeriod, func(monotime.Time) { c.checkCallsEnded(calls) })
 		})
@@ -240,6 +260,9 @@ func (c *cluster) finishCall(f *follower, made *call, record chainview.PaymentRe
 		if p.acceptedAt = c.now; record.Status != chainview.StatusPreconfirmed {
 			c.lookUpAcceptedPayment(p)
 		}
+	case made.hasProvisionalReceipt():
+		p.hasProvisionalReceipt = true
+		c.lookUpAcceptedPayment(p)
 	case made.isAccepted() || c.clients.isStopped:
 	case !made.isRefused() || errors.Is(err, chainview.ErrUnavailable) && c.drawPercent(50):
 		c.runAfter(c.drawDuration(0, 100*time.Millisecond), func() { c.submitAnywhere(p) })
@@ -261,7 +284,7 @@ func (f *follower) dropCalls() {
 	for _, dropped := range f.calls {
 		c.runAfter(0, func() {
 			if others := (c.producers | c.gateways) &^ c.clients.avoided &^ f.node.toSet(); others != 0 && !c.clients.isStopped {
-				c.submit(c.drawNode(others), chainview.GoalConfirmed, 5*time.Second, dropped.payment)
+				c.submit(c.drawNode(others), dropped.payment.sender.getGoal(), 5*time.Second, dropped.payment)
 			}
 		})
 	}

@@ -67,8 +67,8 @@ func TestYieldingProducerResubmitsItsAbandonedPayments(t *testing.T) {
 	var p *payment
 	_, _, heal := s.isolateLeader(func(solo *node, senders []*wallet) {
 		p = s.newTransfer(senders[0], 0)
-		s.submit(solo, chainview.GoalAccepted, 3*time.Second, p)
-		s.waitUntil("the solo producer accepts the payment", 2*time.Second, p.calls[0].isAccepted)
+		s.submit(solo, chainview.GoalSealed, 3*time.Second, p)
+		s.waitUntil("the solo producer seals the payment", 2*time.Second, p.calls[0].hasProvisionalReceipt)
 	})
 	s.waitUntil("the payment is final", 3*time.Second, p.isFinal)
 	heal()
@@ -84,7 +84,7 @@ func TestProducerThatCannotFollowTheLogRefusesPayments(t *testing.T) {
 	var payments []*payment
 	for _, sender := range senders {
 		p := s.newTransfer(sender, 0)
-		s.submit(solo, chainview.GoalAccepted, 3*time.Second, p)
+		s.submit(solo, chainview.GoalSealed, 3*time.Second, p)
 		payments = append(payments, p)
 		s.advance(100 * millisecond)
 	}

@@ -28,7 +28,6 @@ type follower struct {
 	reads []barrierRead
 	// statusLookups holds those that wait for a barrier.
 	statusLookups []*statusLookup
-	reachability  [chain.ProducerCount]reachability
 	// brokerSentAt holds the send time of each broker's newest report that has arrived.
 	brokerSentAt [brokerCount]time.Duration
 	// appendedHeight is the newest block that a producer has passed to its archive.

@@ -35,8 +35,8 @@ var mutations = []mutation{
 		test:    "TestConfigurationChangesUnderRandomFaults", check: CheckConfiguration,
 	},
 	{
-		name:    "a status ignores the forks and the abandoned batches of the producers",
-		patches: []patch{{"gateway/status.go", " && query.isHeld {", " && false {"}},
+		name:    "a read of a transaction ignores the forks and the abandoned batches of the producers",
+		patches: []patch{{"gateway/status.go", "answer.Payment != nil {", "answer.Payment != nil && q.Detail == chainview.DetailStatus {"}},
 		test:    "TestStoredPaymentIsNeverUnknown", check: CheckStatus,
 	},
 	{
@@ -126,7 +126,22 @@ var mutations = []mutation{
 		test:    "TestElevenOfTwelveGatewaysFrozen", check: CheckFreshness,
 	},
 	{
-		name:    "a payment is accepted from a seal that is not on disk",
+		name:    "a solo seal accepts a payment",
+		patches: []patch{{"gateway/replica/replica.go", "return slot.Compare(r.getAcceptedEnd()) < 0", "return r.IsStored(slot)"}},
+		test:    "TestSoloProducerAcceptsNoPayment", check: CheckOutcome,
+	},
+	{
+		name:    "a silent producer counts as one that lacks the payment",
+		patches: []patch{{"gateway/status.go", " || q.countDenials() < holderQuorum:", ":"}},
+		test:    "TestStoredPaymentIsNeverUnknown", check: CheckStatus,
+	},
+	{
+		name:    "a producer forgets at a restart that it has lost a disk",
+		patches: []patch{{"producer/storage.go", "MayLackBatches: s.mayLackBatches", "MayLackBatches: false"}},
+		test:    "TestWipedProducerDeniesNoPayment", check: CheckStatus,
+	},
+	{
+		name:    "a provisional receipt is given for a seal that is not on disk",
 		patches: []patch{{"gateway/replica/replica.go", "return slot.Block <= r.viewStoredHeight", "return slot.Block > 0"}},
 		test:    "TestSoloProducerWithAHungDisk", check: CheckOutcome,
 	},

@@ -70,7 +70,7 @@ func TestSoloBlocksBecomeFinalAfterMinutes(t *testing.T) {
 	s.requireFinal(seal)
 }
 
-// The checks of every run require that clients see the seals on time, and that no payment is accepted before it is on disk.
+// The checks of every run require that clients see the seals on time, and that no payment gets a receipt before it is on disk.
 func TestSoloProducerWithAHungDisk(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(8) {
@@ -111,7 +111,7 @@ func TestSoloProducerGivesNoVerdict(t *testing.T) {
 	start := s.applyToEach(s.producers&^survivor.toSet(), (*node).stop)
 	s.advance(2 * time.Second)
 	unfunded := s.newPayment(s.newWallet(), 0, s.genesis.FeeAccount, 1, 0)
-	s.submit(survivor, chainview.GoalAccepted, 5*time.Second, unfunded)
+	s.submit(survivor, chainview.GoalSealed, 5*time.Second, unfunded)
 	s.waitUntil("the call ends", 5*time.Second, func() bool { return unfunded.calls[0].endedAt != 0 })
 	if err := unfunded.calls[0].err; !errors.Is(err, chainview.ErrUnavailable) {
 		t.Errorf("the call ended with %v, expected %v", err, chainview.ErrUnavailable)

@@ -1,13 +1,11 @@
 package simulator
 
 import (
-	"slices"
 	"time"
 
 	"github.com/zamora-pay/zanzibar/internal/base/monotime"
 	"github.com/zamora-pay/zanzibar/internal/gateway"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
-	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 	"github.com/zamora-pay/zanzibar/internal/state/batchindex"
 )
 
@@ -27,16 +25,29 @@ type statusLookup struct {
 	startedAt time.Duration
 	// shownHeight is the newest final block that any view had shown at startedAt.
 	shownHeight uint64
+	// isWaitingForQuorum tells the two steps apart that wait in follower.statusLookups.
+	isWaitingForQuorum bool
+	// record and err are the answer, once isDone is set.
+	record chainview.PaymentRecord
+	err    error
+	isDone bool
 }
 
 // startStatusLookups asks f for the status of each of payments.
 func (f *follower) startStatusLookups(now monotime.Time, payments ...*payment) {
-	c := f.node.cluster
+	details := [...]chainview.Detail{chainview.DetailStatus, chainview.DetailContent, chainview.DetailStatus, chainview.DetailPosition}
 	for _, p := range payments {
-		lookup := &statusLookup{follower: f, payment: p, startedAt: c.now, shownHeight: c.history.shownHeight}
-		lookup.BarrierAt, lookup.HasLocalHistory, lookup.Local = now, f.node.sealer != nil, f.machine.GetLocalStatus(now, p.Hash)
-		lookup.performStep()
+		f.startStatusLookup(now, p, details[f.node.cluster.clients.statusCount%len(details)])
 	}
+}
+
+func (f *follower) startStatusLookup(now monotime.Time, p *payment, detail chainview.Detail) *statusLookup {
+	c := f.node.cluster
+	lookup := &statusLookup{follower: f, payment: p, startedAt: c.now, shownHeight: c.history.shownHeight, StatusQuery: gateway.StatusQuery{
+		Hash: p.Hash, Detail: detail, BarrierAt: now, HasLocalHistory: f.node.sealer != nil, Local: f.machine.GetLocalStatus(now, p.Hash),
+	}}
+	lookup.performStep()
+	return lookup
 }
 
 // listMissingPayments returns some accepted payments without an outcome that the view of f lacks.
@@ -52,7 +63,7 @@ func (f *follower) listMissingPayments() (missing []*payment) {
 }
 
 func (f *follower) isMissing(p *payment) bool {
-	if p.acceptedAt == 0 || p.isFinal() || p.isRejected {
+	if p.acceptedAt == 0 && !p.hasProvisionalReceipt || p.isFinal() || p.isRejected {
 		return false
 	}
 	_, isInView := f.machine.Replica().FindSlot(p.Hash)
@@ -83,8 +94,9 @@ func (l *statusLookup) performStep() {
 	}
 	switch step, record, err := gateway.ResolveStatus(&l.StatusQuery); step {
 	case gateway.StepAskProducers:
-		l.askHolders(l.ListHolders(), nil)
-	case gateway.StepWaitForBarrier:
+		l.askHolders()
+	case gateway.StepWaitForBarrier, gateway.StepWaitForQuorum:
+		l.isWaitingForQuorum = step == gateway.StepWaitForQuorum
 		f.machine.RequestBarrier(l.BarrierAt)
 		f.statusLookups = append(f.statusLookups, l)
 	case gateway.StepWaitForReports:
@@ -96,7 +108,7 @@ func (l *statusLookup) performStep() {
 			l.performStep()
 		})
 	case gateway.StepDone:
-		if err == nil {
+		if l.record, l.err, l.isDone = record, err, true; err == nil {
 			c.checkStatus(l, &record)
 		}
 	}
@@ -114,50 +126,58 @@ func (l *statusLookup) waitForReports() {
 	})
 }
 
-// askHolders asks one producer after the other. failure is the error of an earlier one.
-func (l *statusLookup) askHolders(holders []wire.NodeID, failure error) {
+// askHolders asks all holders at once. One that is out of reach, or slower than readTimeout, gives no answer.
+func (l *statusLookup) askHolders() {
 	f, c := l.follower, l.follower.node.cluster
-	if len(holders) == 0 {
-		l.RecordProducers(f.node.readClock(), false, failure)
-		l.performStep()
-		return
-	}
-	holder := c.getNode(holders[0])
-	duration, isReachable := c.getRoundTrip(f.node, holder)
-	if !isReachable {
-		duration = readTimeout
-	}
-	isHeld := isReachable && new(batchindex.Index).Contains(holder.sealer.machine.GetUnresolvedBatches(), l.payment.Hash)
-	f.process.post(duration, func(now monotime.Time) {
-		if isHeld {
-			l.RecordProducers(now, true, nil)
-			l.performStep()
-			return
+	holders := l.ListHolders()
+	pendingCount := len(holders)
+	for _, id := range holders {
+		holder := c.getNode(id)
+		duration, isReachable := c.getRoundTrip(f.node, holder)
+		var answer chainview.HolderAnswer
+		if isReachable = isReachable && duration < readTimeout; isReachable {
+			machine := holder.sealer.machine
+			answer.Payment, answer.MayLackBatches = new(batchindex.Index).FindPayment(machine.GetUnresolvedBatches(), l.Hash), machine.MayLackBatches()
+		} else {
+			duration = readTimeout
 		}
-		if !isReachable && !f.machine.GetProofs().IsUnreachableSince(holder.id, l.BarrierAt) {
-			failure = chainview.ErrUnavailable
-		}
-		l.askHolders(holders[1:], failure)
-	})
+		f.process.post(duration, func(now monotime.Time) {
+			if pendingCount == 0 {
+				return
+			}
+			if isReachable {
+				l.RecordHolder(id, answer)
+			}
+			if pendingCount--; pendingCount == 0 || len(l.ListHolders()) == 0 {
+				pendingCount = 0
+				l.RecordProducers(now)
+				l.performStep()
+			}
+		})
+	}
 }
 
 // stepStatusLookups ends the waits for a barrier that is met or has timed out.
 func (f *follower) stepStatusLookups(now monotime.Time) {
-	f.updateReachability()
 	if len(f.statusLookups) == 0 {
 		return
 	}
-	proofs := f.machine.GetProofs()
-	f.statusLookups = slices.DeleteFunc(f.statusLookups, func(l *statusLookup) bool {
+	proofs, waiting := f.machine.GetProofs(), f.statusLookups
+	f.statusLookups = nil
+	for _, l := range waiting {
 		var err error
-		if !proofs.IsProven(now, chainview.Consistency{Provisional: true, Barrier: true}, l.BarrierAt) {
+		if !proofs.IsProven(now, chainview.Consistency{Provisional: !l.isWaitingForQuorum, Barrier: true}, l.BarrierAt) {
 			if now-l.BarrierAt <= readTimeout {
-				return false
+				f.statusLookups = append(f.statusLookups, l)
+				continue
 			}
 			err = chainview.ErrUnavailable
 		}
-		l.RecordBarrier(f.machine.GetLocalStatus(now, l.payment.Hash), err)
+		if local := f.machine.GetLocalStatus(now, l.payment.Hash); l.isWaitingForQuorum {
+			l.RecordQuorum(local, err)
+		} else {
+			l.RecordBarrier(local, err)
+		}
 		l.performStep()
-		return true
-	})
+	}
 }

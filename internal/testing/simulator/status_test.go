@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -8,24 +9,115 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/zamora-pay/zanzibar/internal/base/monotime"
 	gatewaymachine "github.com/zamora-pay/zanzibar/internal/gateway"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 )
 
-// A payment that only an isolated producer has accepted is on a stored fork, and then in the abandoned queue.
-// checkStatus requires every node that reaches that producer to know it, also after the producer has restarted.
+// lookUp returns the answer of n about p. checkStatus has judged it.
+func (s scenario) lookUp(n *node, p *payment, detail chainview.Detail) (chainview.PaymentRecord, error) {
+	s.t.Helper()
+	var lookup *statusLookup
+	n.follower.process.post(1, func(now monotime.Time) { lookup = n.follower.startStatusLookup(now, p, detail) })
+	s.waitUntil(n.String()+" answers", 2*time.Second, func() bool { return lookup != nil && lookup.isDone })
+	return lookup.record, lookup.err
+}
+
+// abandonAcceptedPayment returns a payment that producers 1 and 2 have each stored in a solo chain, and that no view holds, because the
+// chain of producer 0 has won. A void notice would tell every view. It stays unresolved until heal, because neither a submission nor a chain of its holders arrives.
+func abandonAcceptedPayment(t *testing.T) (s scenario, p *payment, heal func()) {
+	s = newQuietScenario(t)
+	holders, startOthers := s.producers&^s.nodes[0].toSet(), s.applyToEach(s.gateways|s.brokers, (*node).stop)
+	healCut := s.cut(s.producers, s.producers, false)
+	s.advance(time.Second)
+	p = s.newTransfer(s.clients.wallets[0], 0)
+	for holder := range s.iterate(holders) {
+		s.requireError(s.callOnce(holder, chainview.GoalSealed, 3*time.Second, p), nil)
+	}
+	startHolders := s.applyToEach(holders, (*node).stop)
+	s.advance(4 * time.Second)
+	heal = s.addLinkFault("submissions are lost", linkFault{from: holders, to: s.producers | s.gateways, lossPercent: 100, matches: func(message wire.Message) bool {
+		result, isResult := message.(*wire.FetchResult)
+		return isSubmit(message) || isResult && slices.ContainsFunc(result.Entries, func(entry *chain.Entry) bool { return entry.Solo && entry.Producer != 0 })
+	}})
+	healCut()
+	startHolders()
+	startOthers()
+	s.advance(3 * time.Second)
+	if record, err := s.lookUp(s.drawNode(s.gateways), p, chainview.DetailStatus); err != nil || record.Status != chainview.StatusAccepted || record.Payment != nil {
+		t.Fatalf("status %q at %v and error %v, expected %q without a position", record.Status, record.Slot, err, chainview.StatusAccepted)
+	}
+	return s, p, heal
+}
+
 func TestStoredPaymentIsNeverUnknown(t *testing.T) {
+	t.Parallel()
+	s, p, heal := abandonAcceptedPayment(t)
+	gateway := s.drawNode(s.gateways)
+	resume := s.nodes[2].pause()
+	if _, err := s.lookUp(gateway, p, chainview.DetailStatus); !errors.Is(err, chainview.ErrUnavailable) {
+		t.Errorf("with one holder paused: error %v, expected %v", err, chainview.ErrUnavailable)
+	}
+	if record, err := s.lookUp(gateway, p, chainview.DetailContent); err != nil || record.Unplaced == nil {
+		t.Errorf("with one holder paused: content %v and error %v, expected the payment", record.Unplaced, err)
+	}
+	healProbes := s.cut(gateway.toSet(), s.nodes[1].toSet(), true)
+	s.advance(time.Second)
+	if _, err := s.lookUp(gateway, p, chainview.DetailStatus); !errors.Is(err, chainview.ErrUnavailable) {
+		t.Errorf("with both holders silent: error %v, expected %v", err, chainview.ErrUnavailable)
+	}
+	if record, err := s.lookUp(gateway, p, chainview.DetailPosition); err != nil || record.Payment != nil {
+		t.Errorf("with both holders silent: position %v and error %v, expected none", record.Slot, err)
+	}
+	healProbes()
+	resume()
+	heal()
+	s.endWithLoad()
+}
+
+// A wiped holder copies the chain, but not the abandoned batches. Its lack of a payment counts again once the other holder has resolved those.
+func TestWipedProducerDeniesNoPayment(t *testing.T) {
+	t.Parallel()
+	s, p, heal := abandonAcceptedPayment(t)
+	gateway, wiped, holder := s.drawNode(s.gateways), s.nodes[1], s.nodes[2]
+	wiped.crash()
+	wiped.wipe()
+	wiped.start()
+	s.advance(3 * time.Second)
+	wiped.stop()()
+	s.advance(2 * time.Second)
+	resume := holder.pause()
+	s.advance(time.Second)
+	if _, err := s.lookUp(gateway, p, chainview.DetailStatus); !errors.Is(err, chainview.ErrUnavailable) || !wiped.getProducerStatus().IsVoter {
+		t.Errorf("error %v, expected %v from a cluster with a quorum", err, chainview.ErrUnavailable)
+	}
+	resume()
+	heal()
+	s.waitUntil("the payment is final", 10*time.Second, p.isFinal)
+	s.advance(2 * time.Second)
+	start := holder.stop()
+	s.advance(time.Second)
+	unsent := s.newTransfer(s.clients.wallets[1], 0)
+	if record, err := s.lookUp(gateway, unsent, chainview.DetailStatus); err != nil || record.Status != chainview.StatusUnknown {
+		t.Errorf("with one producer down: status %q and error %v, expected %q", record.Status, err, chainview.StatusUnknown)
+	}
+	start()
+	s.endWithLoad()
+}
+
+// A payment with a provisional receipt is on one disk. A node that reaches that producer calls it neither accepted nor unknown.
+func TestPaymentOfOneDiskIsUndecided(t *testing.T) {
 	t.Parallel()
 	for seed, isRestarted := range []bool{false, true} {
 		s := newScenario(t, uint64(seed), allowVoids)
-		var accepted *payment
+		var p *payment
 		var healSubmissions func()
 		solo, _, heal := s.isolateLeader(func(solo *node, senders []*wallet) {
-			accepted = s.newTransfer(senders[0], 0)
-			s.submit(solo, chainview.GoalAccepted, 3*time.Second, accepted)
-			s.waitUntil("the solo producer accepts the payment", 3*time.Second, func() bool { return accepted.acceptedAt != 0 })
+			p = s.newTransfer(senders[0], 0)
+			s.submit(solo, chainview.GoalSealed, 3*time.Second, p)
+			s.waitUntil("the solo producer seals the payment", 3*time.Second, func() bool { return p.hasProvisionalReceipt })
 			// The payment stays unresolved while the producer cannot submit it again through a gateway.
 			healSubmissions = s.addLinkFault("submissions are lost", linkFault{from: solo.toSet(), to: s.gateways, lossPercent: 100, matches: isSubmit})
 		})
@@ -33,8 +125,8 @@ func TestStoredPaymentIsNeverUnknown(t *testing.T) {
 			solo.stop()()
 		}
 		s.advance(2 * time.Second)
-		if accepted.isFinal() {
-			t.Fatalf("payment %s is final, expected it to be only on the disk of %s", accepted, solo)
+		if record, err := s.lookUp(s.drawNode(s.gateways), p, chainview.DetailStatus); !errors.Is(err, chainview.ErrUnavailable) {
+			t.Errorf("seed %d: status %q and error %v, expected %v", seed, record.Status, err, chainview.ErrUnavailable)
 		}
 		heal()
 		healSubmissions()
@@ -42,26 +134,24 @@ func TestStoredPaymentIsNeverUnknown(t *testing.T) {
 	}
 }
 
-// A producer that has lost the leader may accept the payments of a batch that the leader has neither committed nor shown.
+// The followers of a leader may have committed a batch that the leader has not shown.
 func TestUncommittedBatchMakesEveryNodeQueryItsHolders(t *testing.T) {
 	t.Parallel()
 	s := newScenario(t, 0, allowVoids)
 	s.advanceToSeal(300 * millisecond)
 	leader := s.findLeader()
-	var heals []func()
-	for follower := range s.iterate(s.producers &^ leader.toSet()) {
-		heals = append(heals, follower.hangDisk())
-	}
+	heal := s.addLinkFault("acks are lost", linkFault{from: s.producers, to: leader.toSet(), lossPercent: 100, matches: func(message wire.Message) bool {
+		_, isStatus := message.(*wire.PeerStatus)
+		return isStatus
+	}})
 	s.submit(leader, chainview.GoalAccepted, 3*time.Second, s.newTransfer(s.clients.wallets[0], 0))
 	s.advance(30 * millisecond)
-	for n, holders := range s.listHoldersAfter(reportTimeout) {
+	for n, holders := range s.listHoldersAfter(reportTimeout / 2) {
 		if !slices.Contains(holders, leader.id) {
 			t.Errorf("%s would query %v, expected %s, which has an uncommitted batch on disk", n, holders, leader)
 		}
 	}
-	for _, heal := range heals {
-		heal()
-	}
+	heal()
 	s.end()
 }
 
@@ -80,49 +170,22 @@ func (s *scenario) listHoldersAfter(delay time.Duration) map[*node][]wire.NodeID
 	return holders
 }
 
-// The producer was out of reach when the gateway was suspended, and has accepted a payment since.
-func TestSuspendedGatewayQueriesAProducerThatWasOutOfReach(t *testing.T) {
+// The gateway's last reports are from before the suspension, and recent by the gateway's clock.
+func TestSuspendedGatewayCountsNoEarlierReport(t *testing.T) {
 	t.Parallel()
 	s := newScenario(t, 0, allowVoids)
-	gateway := s.nodes[slices.IndexFunc(s.nodes, s.gateways.contains)]
-	s.clients.avoided = gateway.toSet()
-	_, _, heal := s.isolateLeader(func(solo *node, senders []*wallet) {
-		healProbes := s.cut(gateway.toSet(), solo.toSet(), false)
-		accepted := s.newTransfer(senders[0], 0)
-		s.submit(solo, chainview.GoalAccepted, 3*time.Second, accepted)
-		s.advance(500 * millisecond)
-		resume := gateway.suspend()
-		healProbes()
-		s.waitUntil("the solo producer accepts the payment", 3*time.Second, func() bool { return accepted.acceptedAt != 0 })
-		s.advance(2 * reachabilityDelay)
-		resume()
-		query := gatewaymachine.StatusQuery{BarrierAt: gateway.readClock(), Local: gateway.follower.machine.GetLocalStatus(gateway.readClock(), accepted.Hash)}
-		if !slices.Contains(query.ListHolders(), solo.id) {
-			t.Errorf("%s would not query %s, which was out of reach only before the suspension", gateway, solo)
-		}
-	})
-	heal()
-	s.end()
-}
-
-// The gateway's last report of the producer is from before the fork, and recent by the gateway's clock.
-func TestSuspendedGatewayQueriesAProducerThatHasForkedSince(t *testing.T) {
-	t.Parallel()
-	s := newScenario(t, 0, allowVoids)
-	solo, gateway := s.nodes[(s.findLeader().index+2)%chain.ProducerCount], s.nodes[slices.IndexFunc(s.nodes, s.gateways.contains)]
+	gateway := s.drawNode(s.gateways)
 	s.clients.avoided = gateway.toSet()
 	resume := gateway.suspend()
-	heal := s.cut(solo.toSet(), s.producers, false)
-	healReports := s.addLinkFault("late reports", linkFault{from: solo.toSet(), to: gateway.toSet(), delay: 100 * millisecond})
+	healReports := s.addLinkFault("late reports", linkFault{from: s.producers, to: gateway.toSet(), delay: 100 * millisecond})
 	s.advance(3 * time.Second)
 	resume()
 	resumedAt := gateway.readClock()
 	s.advance(40 * millisecond)
 	query := gatewaymachine.StatusQuery{BarrierAt: resumedAt, Local: gateway.follower.machine.GetLocalStatus(gateway.readClock(), common.Hash{})}
-	if !slices.Contains(query.ListHolders(), solo.id) {
-		t.Errorf("%s would not query %s, whose last report is from before the suspension", gateway, solo)
+	if holders := query.ListHolders(); len(holders) != chain.ProducerCount {
+		t.Errorf("%s would query %v, expected every producer", gateway, holders)
 	}
-	heal()
 	healReports()
 	s.end()
 }

@@ -66,6 +66,7 @@ func (e *evidence) checkReads() Verdict {
 	for _, read := range e.Reads {
 		payment := &e.Payments[read.Payment]
 		isAfterWrite := payment.Outcome.IsConfirmed() && payment.AnsweredAt() < read.ScheduledAt && e.isFinalAt(payment.Hash, payment.Slot)
+		wasAccepted := payment.Outcome.IsAccepted() && payment.Outcome != OutcomeProvisional && payment.AnsweredAt() < read.ScheduledAt
 		problem := ""
 		switch {
 		case read.Result == ReadFailed:
@@ -75,9 +76,9 @@ func (e *evidence) checkReads() Verdict {
 			problem = "it as preconfirmed at " + formatSlot(read.Slot)
 		case read.Kind == ReadBalance && read.Result == ReadAbsent:
 			problem = "a zero balance for its sender"
-		case !isAfterWrite:
-		case read.Kind == ReadStatus && read.Result == ReadAbsent:
+		case read.Kind == ReadStatus && read.Result == ReadAbsent && wasAccepted:
 			problem = "it as unknown"
+		case !isAfterWrite:
 		case read.Kind == ReadReceipt && read.Result == ReadAbsent &&
 			(payment.Outcome == OutcomeFinal || read.IsOld && e.blocksByNumber[payment.Slot.Block].FetchedAt < read.ScheduledAt):
 			problem = "no receipt"

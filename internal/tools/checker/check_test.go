@@ -217,6 +217,8 @@ var doctoredHistories = []struct {
 	{"read of a wrong final position", reads, func(h *History) { h.Reads[0].Slot.Block++ }},
 	{"read of a wrong preconfirmed position", reads, func(h *History) { h.Reads[0].Result, h.Reads[0].Slot.Index = ReadPreconfirmed, 1 }},
 	{"unknown after the answer", reads, func(h *History) { h.Reads[0].Result = ReadAbsent }},
+	{"unknown after error 4", reads, func(h *History) { h.Payments[1].Outcome, h.Reads[0].Result = OutcomeAccepted, ReadAbsent }},
+	{"unknown after a provisional receipt", "", func(h *History) { h.Payments[1].Outcome, h.Reads[0].Result = OutcomeProvisional, ReadAbsent }},
 	{"unknown before the answer", "", func(h *History) { h.Reads[0].Result, h.Reads[0].ScheduledAt = ReadAbsent, second }},
 	{"old pending nonce", reads, func(h *History) {
 		h.Reads[0].Kind, h.Reads[0].Result, h.Reads[0].Nonce = ReadPendingNonce, ReadPresent, 1

@@ -19,7 +19,7 @@ type paymentState struct {
 	isVoided                bool
 	firstSentAt             int64
 	// These are the times of the first answers that said at least so much.
-	acceptedAt, preconfirmedAt, finalAt int64
+	sequencedAt, acceptedAt, preconfirmedAt, finalAt int64
 }
 
 type checker struct {

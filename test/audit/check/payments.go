@@ -17,7 +17,7 @@ const (
 	latencyTarget      = int64(100 * time.Millisecond)
 )
 
-var outcomeLabels = [...]string{"outcome unknown", "refused", "nonce too low", "nonce too high", "unfunded", "undocumented", "accepted", "preconfirmed", "final"}
+var outcomeLabels = [...]string{"outcome unknown", "refused", "nonce too low", "nonce too high", "unfunded", "undocumented", "accepted", "preconfirmed", "final", "provisional"}
 
 // indexCall is the first pass over the calls.
 func (c *checker) indexCall(call *record.Call) {
@@ -27,7 +27,10 @@ func (c *checker) indexCall(call *record.Call) {
 		state.hashPrefix, state.sender, state.receiver, state.nonce = record.GetHashPrefix(call.Hash), call.Sender, call.Receiver, call.Nonce
 	}
 	keepEarliest(&state.firstSentAt, call.SentAt)
-	state.isPossiblyTaken = state.isPossiblyTaken || call.Outcome == record.OutcomeUnknown || call.Outcome.IsAccepted()
+	state.isPossiblyTaken = state.isPossiblyTaken || call.Outcome == record.OutcomeUnknown || call.Outcome.IsSequenced()
+	if call.Outcome.IsSequenced() {
+		keepEarliest(&state.sequencedAt, call.AnsweredAt)
+	}
 	if call.Outcome.IsAccepted() {
 		keepEarliest(&state.acceptedAt, call.AnsweredAt)
 	}
@@ -66,6 +69,8 @@ func (c *checker) checkCall(call *record.Call) {
 		isTrue = isInChain && call.Position == state.position && call.BlockHashPrefix == record.GetHashPrefix(c.getBlockHash(call.Position.Block))
 	case record.OutcomeAccepted:
 		isTrue = isFunded
+	case record.OutcomeProvisional:
+		isTrue = isFunded && record.UsesProvisionalPath(call.Sender)
 	case record.OutcomeRefused:
 		isTrue = !isInChain || state.isPossiblyTaken
 	case record.OutcomeNonceTooLow:
@@ -97,6 +102,7 @@ func (c *checker) checkOutcomes() {
 	var slowestFinal, slowestSeal int64
 	for id, state := range c.payments.All() {
 		if state.acceptedAt == 0 {
+			c.checkProvisionalOutcome(id, state)
 			continue
 		}
 		isInChain := state.position.Block != 0
@@ -136,6 +142,23 @@ func (c *checker) checkOutcomes() {
 	}
 	c.updateMaximum("slowest final outcome", slowestFinal)
 	c.updateMaximum("slowest seal or rejection", slowestSeal)
+}
+
+// checkProvisionalOutcome requires an outcome for a payment that has only a provisional receipt, unless its one disk may have been lost.
+func (c *checker) checkProvisionalOutcome(id record.PaymentID, state *paymentState) {
+	isInChain := state.position.Block != 0
+	if state.sequencedAt == 0 {
+		return
+	}
+	if !isInChain && !state.isRejected && c.producerLosses.measureOverlap(state.firstSentAt, state.sequencedAt+maxOutcomeDelay) > 0 {
+		c.Counts["payments with only a provisional receipt that were lost with a disk"]++
+		return
+	}
+	c.expectf(OneOutcome, isInChain != state.isRejected, "%s had a provisional receipt at %s; in the chain: %t, rejected: %t",
+		c.describePayment(id), c.formatTime(state.sequencedAt), isInChain, state.isRejected)
+	if state.isRejected {
+		c.checkRejection(id, state)
+	}
 }
 
 // checkRejection requires a true reason. It returns the times of the last status before the rejection, and of the rejection.

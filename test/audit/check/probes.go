@@ -97,7 +97,7 @@ func (c *checker) noteProvisionalSeal(hashPrefix uint64, at int64) {
 	c.provisionalAt[hashPrefix] = earliest
 }
 
-// isPossiblySolo reports whether a solo producer may have accepted the payment, or voided it. The other nodes then need not know it.
+// isPossiblySolo reports whether a solo producer may have taken the payment out of the chain for a while.
 func (c *checker) isPossiblySolo(state *paymentState) bool {
 	_, isProvisional := c.provisionalAt[state.hashPrefix]
 	return isProvisional || state.isVoided || c.isNearProducerFault(state.firstSentAt, state.acceptedAt)
@@ -120,12 +120,7 @@ func (c *checker) checkStatus(p probeCase) {
 	case "provisional":
 		c.noteProvisionalSeal(p.state.hashPrefix, p.AnsweredAt)
 	case "unknown":
-		// A solo producer's payment may be unknown only while that producer may be out of reach.
-		isOutOfReach := c.isPossiblySolo(p.state) && c.producerFaults.measureOverlap(p.SentAt-sourceRecoveryTime, p.AnsweredAt) > 0
-		isHeldInReach := c.isBefore(p.state.preconfirmedAt, p.SentAt) || p.wasAccepted && !isOutOfReach
-		if isTrue = isTrue && !isHeldInReach && !p.wasFinal; isTrue && p.wasAccepted {
-			c.Counts["unknown for a payment that a solo producer may have accepted"]++
-		}
+		isTrue = isTrue && hasQuorum.Bool() && !p.wasAccepted && !c.isBefore(p.state.preconfirmedAt, p.SentAt) && !p.wasFinal
 	case "accepted", "void":
 	default:
 		isTrue = false

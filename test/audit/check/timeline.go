@@ -91,6 +91,8 @@ type timeline struct {
 	staleViews map[int]intervals
 	// producerFaults has the possible times of the faults on producers or on the links between them.
 	producerFaults intervals
+	// producerLosses has the possible times of the faults that erase a producer's disk.
+	producerLosses intervals
 	stalls         intervals
 }
 
@@ -129,6 +131,9 @@ func (c *checker) buildTimeline() {
 	c.producerFaults = c.selectPossibleTimes(func(fault appliedFault) bool {
 		isProducer := func(name string) bool { return slices.Contains(producers, name) }
 		return slices.ContainsFunc(fault.Nodes, isProducer) && (!fault.Kind.IsLinkFault() || slices.ContainsFunc(fault.Peers, isProducer))
+	})
+	c.producerLosses = c.selectPossibleTimes(func(fault appliedFault) bool {
+		return fault.Kind.IsDiskLoss() && slices.Contains(producers, fault.Nodes[0])
 	})
 	c.producersUp = map[int]intervals{}
 	for _, node := range cluster.ListIndexes(record.Producer) {

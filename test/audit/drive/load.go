@@ -191,6 +191,9 @@ func (w *worker) sendPayment(p *payment, connectionIndex int) {
 	p.attemptCount++
 	w.shard.activeCallCount.Add(1)
 	connections := w.shard.sendConnections
+	if record.UsesProvisionalPath(p.call.Sender) {
+		connections = w.shard.provisionalConnections
+	}
 	for offset := range connections {
 		c := connections[(connectionIndex+offset)%len(connections)]
 		if c.startCall(method, p.parameters, func(answer reply) { w.handleReply(p, c.node, answer) }) {
@@ -216,6 +219,8 @@ func classifyReply(call *record.Call, answer reply) record.Outcome {
 			return record.OutcomePreconfirmed
 		case "final":
 			return record.OutcomeFinal
+		case "provisional":
+			return record.OutcomeProvisional
 		}
 	case answer.err == nil:
 	case answer.code == 0 || answer.code == -32002:
@@ -269,7 +274,7 @@ func (w *worker) finishPayment(p *payment, outcome record.Outcome, answeredAt in
 	isOnlyRefusal := outcome == record.OutcomeRefused && p.attemptCount == 1 && !p.isContested
 	if isOnlyRefusal && sender.nextNonce == p.call.Nonce+1 {
 		sender.nextNonce--
-	} else if !outcome.IsAccepted() {
+	} else if !outcome.IsSequenced() {
 		sender.isNonceUnknown = true
 	}
 	if sender.isNonceUnknown && sender.callCount == 0 {

@@ -88,7 +88,7 @@ func (w *worker) updateOpenPayment(p *payment, outcome record.Outcome, answeredA
 		return
 	}
 	open.callCount--
-	if outcome.IsAccepted() && open.acceptedAt == 0 {
+	if outcome.IsSequenced() && open.acceptedAt == 0 {
 		open.acceptedAt = answeredAt
 	}
 	if open.acceptedAt == 0 && open.callCount == 0 {

@@ -46,8 +46,10 @@ type shard struct {
 	workers []*worker
 	// Sends and reads use separate connections, as the wallet API recommends.
 	sendConnections, readConnections []*connection
-	nonceReads                       chan nonceRead
-	skippedCount, activeCallCount    atomic.Int64
+	// provisionalConnections has the nodes of sendConnections, at /provisional.
+	provisionalConnections        []*connection
+	nonceReads                    chan nonceRead
+	skippedCount, activeCallCount atomic.Int64
 }
 
 // RunShard sends and records one shard of the plan in directory. If ctx ends early, the record so far is kept.
@@ -88,6 +90,7 @@ func (s *shard) driveCluster(ctx context.Context, shardRate float64) {
 	defer cancel()
 	nodes := s.plan.Cluster.ListIndexes(record.Gateway, record.Producer)
 	s.sendConnections = openConnections(ctx, s.plan.Cluster, nodes, "")
+	s.provisionalConnections = openConnections(ctx, s.plan.Cluster, nodes, "/provisional")
 	s.readConnections = openConnections(ctx, s.plan.Cluster, nodes, "")
 	for range nonceReaderCount {
 		go s.readNonces(ctx)

@@ -109,10 +109,17 @@ const (
 	OutcomeAccepted     // The hash, or error 4.
 	OutcomePreconfirmed
 	OutcomeFinal
+	OutcomeProvisional // A receipt of a solo block, which may be on one disk.
 )
 
 // IsAccepted reports whether promise 4 applies after this outcome.
-func (o Outcome) IsAccepted() bool { return o >= OutcomeAccepted }
+func (o Outcome) IsAccepted() bool { return o >= OutcomeAccepted && o != OutcomeProvisional }
+
+// IsSequenced reports whether a chain holds the payment after this outcome.
+func (o Outcome) IsSequenced() bool { return o >= OutcomeAccepted }
+
+// UsesProvisionalPath reports whether a wallet sends to /provisional. Half of them do, so that solo blocks hold payments.
+func UsesProvisionalPath(sender uint32) bool { return sender%2 == 1 }
 
 // Call is one send and its answer.
 type Call struct {

@@ -13,6 +13,7 @@ const (
 	startMargin = 3 * time.Second
 	// A schedule has one of each episode in each of these intervals, if it fits.
 	producerLossInterval = 110 * time.Second
+	soloLossInterval     = 150 * time.Second
 	corruptionInterval   = 200 * time.Second
 	voidInterval         = 55 * time.Second
 	logOutageInterval    = 60 * time.Second
@@ -52,6 +53,7 @@ func Generate(cluster record.Cluster, options Options) []Fault {
 		producers: cluster.ListNames(record.Producer), brokers: cluster.ListNames(record.Broker), gateways: cluster.ListNames(record.Gateway),
 		verifiers: cluster.ListNames(record.Verifier), faults: slices.Clone(options.FixedFaults),
 	}
+	g.addEpisodes(soloLossInterval, g.drawSoloLoss)
 	g.addEpisodes(producerLossInterval, g.drawProducerLoss)
 	g.addEpisodes(corruptionInterval, g.drawCorruption)
 	g.addEpisodes(voidInterval, g.drawVoid)
@@ -75,8 +77,7 @@ func (g *generator) addEpisodes(interval time.Duration, drawEpisode func() []Fau
 
 func (g *generator) tryEpisode(episode []Fault, offsetMilliseconds int64) (isAdded bool) {
 	faults := g.faults
-	// Only a void episode has two faults.
-	isVoid := len(episode) == 2
+	isVoid := len(episode) == 2 && episode[1].Kind == Kill
 	lead := Fault{StartMilliseconds: offsetMilliseconds - voidLeadTime.Milliseconds(), EndMilliseconds: offsetMilliseconds + episode[len(episode)-1].StartMilliseconds}
 	if isVoid && overlapsAny(lead, faults) {
 		return false
@@ -121,6 +122,15 @@ func (g *generator) drawNodes(names []string) []string {
 
 func (g *generator) drawProducerLoss() []Fault {
 	return []Fault{{Kind: drawOne(g, Wipe, Replace, OldDisk), Nodes: []string{drawOne(g, g.producers...)}, EndMilliseconds: g.drawBetween(500, 3000)}}
+}
+
+// drawSoloLoss erases the disk of a producer that has sealed alone, before any other node has heard of those blocks.
+func (g *generator) drawSoloLoss() []Fault {
+	solo, peers := g.drawSubset(g.producers, 1)
+	return []Fault{
+		{Kind: Cut, Nodes: solo, Peers: slices.Concat(peers, g.gateways), EndMilliseconds: 5000},
+		{Kind: Wipe, Nodes: solo, StartMilliseconds: 4000, EndMilliseconds: 6000},
+	}
 }
 
 func (g *generator) drawCorruption() []Fault {

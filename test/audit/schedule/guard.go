@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// producerQuietMargin separates the loss of a producer's disk from all other faults on producers.
+	// producerQuietMargin separates the loss of a producer's disk from the faults on the other producers.
 	producerQuietMargin = 10 * time.Second
 	// brokerLossMargin separates two losses of brokers' disks.
 	brokerLossMargin = 10 * time.Second
@@ -71,11 +71,12 @@ func findConflict(producers, brokers []string, fault, other Fault) string {
 		return slices.ContainsFunc(fault.Peers, func(peer string) bool { return other.HasLink(node, peer) })
 	})
 	sharesNode := !fault.Kind.IsLinkFault() && !other.Kind.IsLinkFault() && intersects(fault.Nodes, other.Nodes)
+	isolatesOnlyTheLoss := other.Kind.IsLinkFault() && (slices.Equal(other.Nodes, fault.Nodes) || slices.Equal(other.Peers, fault.Nodes))
 	switch {
 	case fault.ID == other.ID:
 		return "the IDs are equal. "
-	case isLossOf(fault, producers) && disturbsProducers && fault.overlaps(other, producerQuietMargin):
-		// Before the loss, a solo producer's payments must reach a peer. After it, both peers are its witnesses.
+	case isLossOf(fault, producers) && disturbsProducers && !isolatesOnlyTheLoss && fault.overlaps(other, producerQuietMargin):
+		// The recovery needs both peers, and no block is final without them.
 		return fmt.Sprintf("a producer loses its disk within %v of another fault on producers. ", producerQuietMargin)
 	case isLossOf(fault, producers) && isLossOf(other, producers) && fault.Kind == CorruptDisk && other.Kind == CorruptDisk && fault.Nodes[0] != other.Nodes[0]:
 		// Corruption is latent. With two corrupt histories, the loss of the third disk can remove the last copy of a block.
@@ -88,7 +89,7 @@ func findConflict(producers, brokers []string, fault, other Fault) string {
 	return ""
 }
 
-// Metric values that every node of a role must show before one of them may lose its disk.
+// Metric values that the other nodes of a role must show before one of them may lose its disk.
 var requiredMetrics = map[string]map[string]float64{
 	record.Producer: {
 		"zanzibar_producer_voter":                   1,
@@ -105,7 +106,7 @@ var requiredMetrics = map[string]map[string]float64{
 const maxProducerHeightSpread = 1
 
 // CheckLiveState returns an error unless fault is safe now. A schedule cannot know how long a recovery takes, so before
-// a disk is lost, all nodes of that role must report that they have recovered. No answer or no metric is a refusal.
+// a disk is lost, all other nodes of that role must report that they have recovered. No answer or no metric is a refusal.
 func CheckLiveState(ctx context.Context, cluster record.Cluster, fault Fault) error {
 	for role, expectedValues := range requiredMetrics {
 		if !isLossOf(fault, cluster.ListNames(role)) {
@@ -114,6 +115,9 @@ func CheckLiveState(ctx context.Context, cluster record.Cluster, fault Fault) er
 		var heights []float64
 		for _, index := range cluster.ListIndexes(role) {
 			node := cluster.Nodes[index]
+			if role == record.Producer && slices.Contains(fault.Nodes, node.Name) {
+				continue
+			}
 			values, err := record.FetchMetrics(ctx, node.MetricsURL)
 			if err != nil {
 				return fmt.Errorf("read the metrics of %s: %w", node.Name, err)

@@ -53,7 +53,8 @@ func TestGuardValidatesSchedules(t *testing.T) {
 		"two wipes far apart":             {[]Fault{wipe, newFault(Replace, "p1", 63, 64)}, ""},
 		"two disks in one fault":          {[]Fault{newFault(Wipe, "p0,p1", 1, 2)}, "one disk at a time"},
 		"two disks 0.18 s apart":          {[]Fault{wipe, newFault(OldDisk, "p1", 50.18, 53)}, "loses its disk within"},
-		"a wipe after a solo period":      {[]Fault{newFault(Cut, "p0>p1,p2", 30, 43), wipe}, "loses its disk within"},
+		"a wipe after a solo period":      {[]Fault{newFault(Cut, "p0>p1,p2", 30, 51), wipe}, ""},
+		"a wipe while a peer is cut off":  {[]Fault{newFault(Cut, "p1>p0,p2", 30, 43), wipe}, "loses its disk within"},
 		"an old disk without witnesses":   {[]Fault{newFault(OldDisk, "p0", 50, 52), newFault(Pause, "p1,p2", 53, 58)}, "loses its disk within"},
 		"two corrupt histories":           {[]Fault{newFault(CorruptDisk, "p0", 1, 2), newFault(CorruptDisk, "p1", 80, 81)}, "two different producers"},
 		"two brokers' disks":              {[]Fault{newFault(Wipe, "b0", 1, 2), newFault(OldDisk, "b1", 5, 6)}, "two brokers"},
@@ -134,6 +135,7 @@ func TestGuardRefusesDiskLossUntilAllHaveRecovered(t *testing.T) {
 	} {
 		cluster := serveMetrics(t, "p2", strings.Replace(recoveredMetrics, edit[0], edit[1], 1))
 		assert.Error(t, CheckLiveState(t.Context(), cluster, wipe), edit)
+		assert.NoError(t, CheckLiveState(t.Context(), cluster, newFault(Wipe, "p2", 1, 2)), edit)
 		assert.NoError(t, CheckLiveState(t.Context(), cluster, newFault(Kill, "p0", 1, 2)), edit)
 	}
 	cluster := serveMetrics(t, "b4", "zanzibar_broker_recovering 1\n")

@@ -58,7 +58,7 @@ const (
 	PageStartMethod = "page-start"
 	// IndexMethod is answered with the output of history.Index.Export for the blocks From.Block to Height.
 	IndexMethod = "index"
-	// UnresolvedMethod asks whether the producer has a payment on disk in a batch that is not final. The answer is a bool.
+	// UnresolvedMethod asks whether the producer has a payment on disk in a batch that is not final. The answer is an UnresolvedAnswer.
 	UnresolvedMethod = "unresolved"
 	// CompareMethod answers with the Comparison for the block at Height with Hash.
 	CompareMethod = "compare"

@@ -3,13 +3,9 @@ package archiveclient
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
 
-	"github.com/ethereum/go-ethereum/common"
-
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
-	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 	"github.com/zamora-pay/zanzibar/internal/storage/archive/archiveapi"
 	"github.com/zamora-pay/zanzibar/internal/storage/history"
 )
@@ -65,23 +61,6 @@ func (c *Client) UploadCertificates(ctx context.Context, producerIndex int, uplo
 		return nil, err
 	}
 	return *confirmed, nil
-}
-
-// HasUnresolvedPayment asks node whether it has the payment with hash on disk in a batch that is not final.
-func (c *Client) HasUnresolvedPayment(ctx context.Context, node wire.NodeID, hash common.Hash) (bool, error) {
-	for _, source := range c.producers {
-		if source.Node != node {
-			continue
-		}
-		answer, err := source.send(ctx, archiveapi.UnresolvedMethod, &archiveapi.Query{Hash: hash})
-		if err != nil {
-			return false, archiveapi.MarkUnavailable(err)
-		}
-		defer answer.close()
-		isHeld, err := decodeAnswer[bool](answer)
-		return isHeld != nil && *isHeld, archiveapi.MarkUnavailable(err)
-	}
-	return false, archiveapi.MarkUnavailable(fmt.Errorf("%s has no endpoint", node))
 }
 
 // FetchVoidSet returns all that the producers in reach know of blocks. It fails only if none answers.

@@ -13,20 +13,23 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/storage/archive/archiveapi"
 	"github.com/zamora-pay/zanzibar/internal/storage/archive/archiveserver"
 	"github.com/zamora-pay/zanzibar/internal/testing/archivetest"
+	"github.com/zamora-pay/zanzibar/internal/testing/chainfixture"
 )
 
 func TestUnresolvedPaymentIsNeverFalselyAbsent(t *testing.T) {
 	t.Parallel()
-	held, node := common.Hash{1}, wire.Producer(0)
-	server := httptest.NewServer(archiveserver.AddUnresolvedHandler(http.NotFoundHandler(), func(hash common.Hash) bool { return hash == held }))
+	network, node := chainfixture.NewNetwork(1), wire.Producer(0)
+	held := network.SignPayment(0, 0, common.Address{1}, 1, nil)
+	answers := map[common.Hash]chainview.HolderAnswer{held.Hash: {Payment: held}, {2}: {}, {3}: {MayLackBatches: true}}
+	server := httptest.NewServer(archiveserver.AddUnresolvedHandler(http.NotFoundHandler(), func(hash common.Hash) chainview.HolderAnswer { return answers[hash] }))
 	defer server.Close()
 	client := newTestClient(archivetest.NewChain(t, 1), archiveapi.Endpoint{Node: node, Client: server.Client(), BaseURL: server.URL})
-	for _, hash := range []common.Hash{held, {2}} {
-		isHeld, err := client.HasUnresolvedPayment(t.Context(), node, hash)
+	for hash, expected := range answers {
+		answer, err := client.FindUnresolvedPayment(t.Context(), node, hash)
 		require.NoError(t, err)
-		require.Equal(t, hash == held, isHeld)
+		require.Equal(t, expected, answer)
 	}
 	server.Close()
-	_, err := client.HasUnresolvedPayment(t.Context(), node, held)
+	_, err := client.FindUnresolvedPayment(t.Context(), node, held.Hash)
 	require.ErrorIs(t, err, chainview.ErrUnavailable)
 }

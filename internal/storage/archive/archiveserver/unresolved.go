@@ -8,12 +8,13 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
 	"github.com/zamora-pay/zanzibar/internal/storage/archive/admission"
 	"github.com/zamora-pay/zanzibar/internal/storage/archive/archiveapi"
 )
 
-// AddUnresolvedHandler returns handler with the server of Client.HasUnresolvedPayment, whose answers hasPayment gives.
-func AddUnresolvedHandler(handler http.Handler, hasPayment func(common.Hash) bool) http.Handler {
+// AddUnresolvedHandler returns handler with the server of Client.FindUnresolvedPayment, whose answers findPayment gives.
+func AddUnresolvedHandler(handler http.Handler, findPayment func(common.Hash) chainview.HolderAnswer) http.Handler {
 	lookups, mux := admission.NewBudget(lookupLimits), http.NewServeMux()
 	serve := func(ctx context.Context, writer http.ResponseWriter, arguments *archiveapi.Query) error {
 		release, err := lookups.Acquire(ctx)
@@ -21,9 +22,13 @@ func AddUnresolvedHandler(handler http.Handler, hasPayment func(common.Hash) boo
 			return err
 		}
 		start := time.Now()
-		isHeld := hasPayment(arguments.Hash)
+		found := findPayment(arguments.Hash)
 		release(time.Since(start) + requestOverhead)
-		_, _ = writer.Write(chain.MustEncodeRLP(isHeld))
+		answer := archiveapi.UnresolvedAnswer{MayLackBatches: found.MayLackBatches}
+		if found.Payment != nil {
+			answer.Raw, answer.Sender = found.Payment.Raw, found.Payment.Sender
+		}
+		_, _ = writer.Write(chain.MustEncodeRLP(&answer))
 		return nil
 	}
 	mux.Handle("/", handler)

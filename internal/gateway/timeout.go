@@ -1,0 +1,84 @@
+package gateway
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/zamora-pay/zanzibar/internal/base/monotime"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
+	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
+)
+
+var (
+	errNoLeader = fmt.Errorf("%w: no leading producer is in reach", chainview.ErrUnavailable)
+	errNoQuorum = fmt.Errorf("%w: no leading producer has a quorum, so no payment can be accepted; /provisional puts payments into blocks that are sealed but not final",
+		chainview.ErrUnavailable)
+	errStaleView = fmt.Errorf("%w: stale view, this node is catching up; try another node", chainview.ErrUnavailable)
+)
+
+// EndCalls ends every call as if it were out of time, for a node that is about to stop.
+func (m *Machine) EndCalls(now monotime.Time) {
+	t := m.tracker
+	for _, p := range t.active {
+		if p != nil {
+			t.endCalls(now, p, func(waiter) bool { return true })
+		}
+	}
+}
+
+// expireWaiters ends the calls that are out of time, or that have waited leaderWait to be forwarded.
+func (t *tracker) expireWaiters(now monotime.Time, p *payment) {
+	t.endCalls(now, p, func(w waiter) bool {
+		if p.wasStored {
+			return now >= w.getDeadline() || w.Goal == chainview.GoalAccepted
+		}
+		return now >= w.getVerdictDeadline() || !p.isForwarded() && now-max(w.startedAt, p.changedAt) > t.genesis.Scale(leaderWait)
+	})
+}
+
+// endCalls gives each call that matches what is known about p. It forgets a payment that is left without a call, unless a chain has held it.
+func (t *tracker) endCalls(now monotime.Time, p *payment, matches func(waiter) bool) {
+	p.waiters = slices.DeleteFunc(p.waiters, func(w waiter) bool {
+		if !matches(w) {
+			return false
+		}
+		var record chainview.PaymentRecord
+		var err error
+		switch {
+		case p.wasStored || t.recallAcceptance(p):
+			if record, _ = t.replica.GetPayment(p.Hash, false); w.Goal != chainview.GoalAccepted {
+				err = chainview.ErrNotConfirmed
+			}
+		case p.isForwarded():
+			err = chainview.ErrOutcomeUnknown
+		default:
+			err = t.describeUnforwarded(now)
+		}
+		t.completeCall(w.Submission, record, err)
+		return true
+	})
+	if !p.isAccepted && len(p.waiters) == 0 {
+		t.setStage(now, p, stageDone)
+	}
+}
+
+// recallAcceptance marks p as accepted if the view held it as such before this node tracked it, and reports whether it did.
+func (t *tracker) recallAcceptance(p *payment) bool {
+	if !t.replica.WasAccepted(p.Hash) || t.replica.GetRejection(p.Hash) != "" {
+		return false
+	}
+	p.isAccepted, p.wasStored = true, true
+	return true
+}
+
+func (t *tracker) describeUnforwarded(now monotime.Time) error {
+	leader, _ := t.upstream.findRoutingLeader(now)
+	switch {
+	case t.upstream.hasQuorumLeader(now) && t.upstream.isViewBehind():
+		return errStaleView
+	case leader != wire.NoProducer:
+		return errNoQuorum
+	default:
+		return errNoLeader
+	}
+}

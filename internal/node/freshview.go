@@ -1,0 +1,128 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/zamora-pay/zanzibar/internal/base/monotime"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
+)
+
+// These scale with the interval.
+const (
+	// freshViewTimeout is how long after its arrival a read waits for a fresh view. One that was
+	// delayed by something else still gets minViewTimeout.
+	freshViewTimeout = 500 * time.Millisecond
+	minViewTimeout   = 250 * time.Millisecond
+	// probeTimeout is the bound of chainview.WaitForProbe.
+	probeTimeout = 100 * time.Millisecond
+)
+
+// maxPairingGap is the greatest time between a send and a read that a stock client pairs with it. ethers reuses a read for that long.
+const maxPairingGap = 250 * time.Millisecond
+
+func (b *backend) WaitForView(ctx context.Context, consistency chainview.Consistency) (*chainview.View, error) {
+	if freshness := b.GetFreshness(); consistency.AllowsNoQuorum && freshness.Provisional && !freshness.Final && !b.isSoloViewNew() {
+		consistency.Provisional = true
+	}
+	request := chainview.GetRequest(ctx)
+	err := b.waitForProofs(request, consistency)
+	if consistency.AllowsNoQuorum {
+		err = b.waitBesideSends(request, consistency, err)
+	}
+	if err != nil {
+		return nil, err
+	}
+	view, _ := b.GetView()
+	return view, nil
+}
+
+// waitBesideSends continues a read whose first wait ended with err. A stock client reports the refusal of that read as the failure of its
+// send, so the read is refused only if every send that may belong to it was refused too. Otherwise it waits for a brief
+// outage to end, and then gets the view that the node holds.
+func (b *backend) waitBesideSends(request chainview.Request, consistency chainview.Consistency, err error) error {
+	f, arrivedAt := b.follower, b.getArrivalTime(request)
+	for ; errors.Is(err, chainview.ErrUnavailable) && request.Err() == nil; err = b.waitForProofs(request, consistency) {
+		proofs, _ := f.proofs.get()
+		now, isForwarded := f.clock.now(), proofs.ForwardingUntil >= arrivedAt-maxPairingGap
+		switch {
+		case proofs.Evaluate(now).IsAccepting():
+			return nil
+		case monotime.Time(b.submittedAt.Load()) < arrivedAt-f.Genesis.Interval():
+			return err
+		case isForwarded && now > proofs.RecentUntil:
+			return nil
+		case !isForwarded && now >= arrivedAt+maxPairingGap+f.Genesis.Scale(freshViewTimeout):
+			// A send waits as long as a read to be forwarded.
+			return err
+		}
+	}
+	return err
+}
+
+// getRemainingWait returns what is left of freshViewTimeout for a read that arrived at arrivedAt.
+func (b *backend) getRemainingWait(arrivedAt monotime.Time) time.Duration {
+	f := b.follower
+	return max(arrivedAt+f.Genesis.Scale(freshViewTimeout)-f.clock.now(), f.Genesis.Scale(minViewTimeout))
+}
+
+func (b *backend) getArrivalTime(request chainview.Request) monotime.Time {
+	return b.follower.clock.origin + request.ArrivalTime.Sub(b.follower.clock.start)
+}
+
+func (b *backend) waitForProofs(request chainview.Request, consistency chainview.Consistency) error {
+	f, arrivedAt := b.follower, b.getArrivalTime(request)
+	proofs, replaced := f.proofs.get()
+	view, _ := b.GetView()
+	// Around a seal, another gateway may have announced a block that this one has not applied yet, or that it holds as provisional.
+	needsBarrier := consistency.Barrier || arrivedAt >= proofs.NextSealAt || !consistency.Provisional && view.SealedLength > 0
+	isMet := func() bool {
+		return proofs.IsProven(f.clock.now(), chainview.Consistency{Provisional: consistency.Provisional, Barrier: needsBarrier}, arrivedAt)
+	}
+	if isMet() {
+		return nil
+	}
+	if request.WaitLimit == chainview.WaitNever {
+		return chainview.ErrWouldWait
+	}
+	if needsBarrier {
+		b.barriers.requestProbe(arrivedAt)
+	}
+	timeout := b.getRemainingWait(arrivedAt)
+	if request.WaitLimit == chainview.WaitForProbe {
+		timeout = arrivedAt + f.Genesis.Scale(probeTimeout) - f.clock.now()
+	}
+	timer := time.NewTimer(timeout)
+	defer timer.Stop()
+	for !isMet() {
+		select {
+		case <-replaced:
+			proofs, replaced = f.proofs.get()
+		case <-request.Done():
+			return fmt.Errorf("%w: %w", chainview.ErrUnavailable, request.Err())
+		case <-timer.C:
+			if request.WaitLimit == chainview.WaitForProbe {
+				return chainview.ErrWouldWait
+			}
+			if needsBarrier = consistency.Barrier; !isMet() {
+				return b.describeStaleView()
+			}
+			return nil
+		}
+	}
+	return nil
+}
+
+// describeStaleView recommends /provisional only while that path is served.
+func (b *backend) describeStaleView() error {
+	view, _ := b.GetView()
+	reason, advice := "no leading producer has answered recently", "try another node"
+	if freshness := b.GetFreshness(); freshness.Provisional {
+		reason, advice = "a producer is sealing without a quorum", "/provisional serves blocks that are sealed but not final"
+	} else if freshness.Delegating {
+		reason, advice = "this producer reaches the leader only through a gateway", "/provisional is stale too, so try another node"
+	}
+	return fmt.Errorf("%w: stale view, %s: final height %d, sealed height %d; %s", chainview.ErrUnavailable, reason, view.Final.Block, view.Sealed().Block, advice)
+}

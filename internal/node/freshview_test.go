@@ -1,0 +1,81 @@
+package node
+
+import (
+	"log/slog"
+	"math"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/zamora-pay/zanzibar/internal/gateway"
+	"github.com/zamora-pay/zanzibar/internal/node/config"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
+	"github.com/zamora-pay/zanzibar/internal/testing/chainfixture"
+)
+
+// newUnstartedBackend returns the backend of a follower without a machine, whose view and proofs the test publishes.
+func newUnstartedBackend(network *chainfixture.Network) *backend {
+	p := &process{clock: newClock(), logger: slog.New(slog.DiscardHandler)}
+	p.Node = &config.Node{Genesis: network.Genesis}
+	f := newFollower(p)
+	return &backend{follower: f, barriers: newProbePacer(f, &f.barrierAt)}
+}
+
+// A gateway's links stall just before a seal is due. ethers reads the height beside each send, and reports a refusal of either.
+func TestHeightIsRefusedOnlyIfTheSendBesideItIs(t *testing.T) {
+	for name, test := range map[string]struct {
+		// stallAge is the time since the last answer of the leader, and healDelay the time until the next one.
+		stallAge, healDelay time.Duration
+		hasSend             bool
+		expectedError       error
+		maxDuration         time.Duration
+	}{
+		"no send":                            {healDelay: time.Hour, expectedError: chainview.ErrUnavailable, maxDuration: freshViewTimeout},
+		"forwarded before a brief stall":     {hasSend: true, healDelay: 1200 * time.Millisecond, maxDuration: 1200 * time.Millisecond},
+		"forwarded before a lasting cut":     {hasSend: true, healDelay: time.Hour, maxDuration: 4 * time.Second},
+		"refused during a lasting cut":       {hasSend: true, stallAge: time.Minute, healDelay: time.Hour, expectedError: chainview.ErrUnavailable, maxDuration: 750 * time.Millisecond},
+		"forwarded as the cut heals at last": {hasSend: true, stallAge: time.Minute, healDelay: 600 * time.Millisecond, maxDuration: 600 * time.Millisecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			network := chainfixture.NewNetwork(1)
+			synctest.Test(t, func(t *testing.T) {
+				b := newUnstartedBackend(network)
+				f := b.follower
+				publishAnswer := func(age time.Duration) {
+					answeredAt := f.clock.now() - age
+					until := answeredAt + 250*time.Millisecond
+					f.proofs.publish(gateway.Proofs{
+						FinalUntil: until, ProvisionalUntil: until, ForwardingUntil: until, RecentUntil: until + chainview.BriefOutageDuration, FinalBarrier: answeredAt - 1,
+					})
+				}
+				publishAnswer(test.stallAge)
+				defer time.AfterFunc(test.healDelay, func() { publishAnswer(0) }).Stop()
+				if test.hasSend {
+					b.Submit()
+				}
+				startedAt := time.Now()
+				_, err := b.WaitForView(t.Context(), chainview.Consistency{AllowsNoQuorum: true})
+				require.ErrorIs(t, err, test.expectedError)
+				require.LessOrEqual(t, time.Since(startedAt), test.maxDuration)
+			})
+		})
+	}
+}
+
+// Another gateway may already have heard that the seal is final.
+func TestFinalHeadNeedsABarrierWhileASealIsProvisional(t *testing.T) {
+	network := chainfixture.NewNetwork(1)
+	b, branch := newUnstartedBackend(network), network.NewBranch()
+	b.follower.proofs.publish(gateway.Proofs{FinalUntil: math.MaxInt64, ProvisionalUntil: math.MaxInt64, NextSealAt: math.MaxInt64})
+	readAtOnce := func(consistency chainview.Consistency) error {
+		_, err := b.WaitForView(&chainview.Request{Context: t.Context(), ArrivalTime: time.Now(), WaitLimit: chainview.WaitNever}, consistency)
+		return err
+	}
+	require.NoError(t, readAtOnce(chainview.Consistency{}))
+	branch.OpenSoloEpoch()
+	b.follower.view.publish(branch.BuildView(branch.Seal()))
+	require.ErrorIs(t, readAtOnce(chainview.Consistency{}), chainview.ErrWouldWait)
+	require.NoError(t, readAtOnce(chainview.Consistency{Provisional: true}))
+}

@@ -1,0 +1,18 @@
+# promise-9: the solo side's answers after another node said `final`
+
+**Found by** a model testing answers.
+
+**Symptom.** In a partition, the majority said `unknown` for a payment whose hash the solo side had returned. The solo side said `provisional` for one that was final.
+
+**Fix.** The first is gone with [loss-9](loss-9-accepted-on-two-disks.md). For the second, a node sees the same messages whether its peers are dead or sealing without it, so each method must either answer or refuse in both cases:
+
+| Without a quorum | Decision | Why |
+| --- | --- | --- |
+| `unknown`, a null transaction | Refused, now on both paths | A client would act on them. |
+| `accepted`, a null proof or receipt for a payment that the node lacks, reads at the head | Refused on `/` | The majority may know more. |
+| `provisional`, `void` | Served with `hasQuorum: false` and `finalHeight` | A void must be public within 5 s with one producer left. Both say "wait". |
+| A null receipt for a held payment, `eth_blockNumber` | Served | Stock clients report a refusal as the failure of a payment that will execute. Null makes them wait. |
+
+The contract requires the last two rows. So the audit still excuses a null receipt of a final payment from a node that has no quorum and lacks the block.
+
+**Tests.** `TestResolveStatus`, and the solo columns of `test/stockclients`.

@@ -6,7 +6,7 @@
 
 **Fix.** A refusal for funds or a nonce gap counts only while its epoch is the newest committed one. Otherwise the current leader judges the payment, with no second wait.
 
-The null transaction that was seen with it has the cause and the fix of [promise-3](promise-3-null-transaction.md), as far as reading shows.
+The null transaction that was seen with it is [promise-19](promise-19-null-transaction-without-a-quorum.md).
 
 **Test.** `TestRefusalOfAnEarlierEpochIsNoVerdict` in `internal/gateway`.
 

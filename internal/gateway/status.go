@@ -138,7 +138,7 @@ func (q *StatusQuery) hasQuorum() bool {
 func (q *StatusQuery) RecordBarrier(local LocalStatus, err error) {
 	q.hasWaited, q.Local, q.barrierError = true, local, err
 	if record := &local.Record; q.Detail == chainview.DetailContent && q.isOpen() && record.Status != chainview.StatusUnknown {
-		q.unplaced = local.view.FindRevertedPayment(func(payment *chain.Payment) bool { return payment.Hash == q.Hash })
+		q.unplaced = local.view.FindAbandonedPayment(q.Hash)
 	}
 }
 
@@ -219,9 +219,9 @@ func (q *StatusQuery) checkAbsence(record *chainview.PaymentRecord) error {
 	switch {
 	case q.Detail == chainview.DetailPosition && record.Status == chainview.StatusUnknown:
 		return q.historyError
-	case !q.isOpen() || record.Status == chainview.StatusVoid:
+	case !q.isOpen():
 		return nil
-	case record.Status != chainview.StatusUnknown:
+	case record.Status == chainview.StatusAccepted:
 		return errContentUnavailable
 	case !record.HasQuorum:
 		return cmp.Or(q.quorumError, errUndecided)

@@ -2,6 +2,7 @@
 package chainview
 
 import (
+	"slices"
 	"sort"
 	"time"
 
@@ -123,13 +124,18 @@ func (f Freshness) IsAccepting() bool { return f.Provisional || f.Delegating }
 
 // HasRevertedPaymentFrom reports whether Reverted holds a payment from sender.
 func (v *View) HasRevertedPaymentFrom(sender common.Address) bool {
-	return v.FindRevertedPayment(func(payment *chain.Payment) bool { return payment.Sender == sender }) != nil
+	for _, payment := range chain.IteratePayments(v.Reverted) {
+		if payment.Sender == sender {
+			return true
+		}
+	}
+	return false
 }
 
-// FindRevertedPayment returns the first payment of Reverted that matches, or nil.
-func (v *View) FindRevertedPayment(matches func(*chain.Payment) bool) *chain.Payment {
-	for _, payment := range chain.IteratePayments(v.Reverted) {
-		if matches(payment) {
+// FindAbandonedPayment returns the payment with hash from Reverted or Unapplied, or nil.
+func (v *View) FindAbandonedPayment(hash common.Hash) *chain.Payment {
+	for _, payment := range chain.IteratePayments(slices.Concat(v.Reverted, v.Unapplied)) {
+		if payment.Hash == hash {
 			return payment
 		}
 	}

@@ -25,6 +25,9 @@ func (c *cluster) checkStatus(l *statusLookup, record *chainview.PaymentRecord) 
 // covers the statuses final, rejected and preconfirmed.
 func (c *cluster) findStatusViolation(l *statusLookup, record *chainview.PaymentRecord) string {
 	p, status := l.payment, record.Status
+	// isAbsent is set if the client gets "unknown" or a null transaction.
+	isAbsent := l.Detail == chainview.DetailStatus && status == chainview.StatusUnknown ||
+		l.Detail == chainview.DetailContent && status != chainview.StatusRejected && record.Payment == nil && record.Unplaced == nil
 	switch isFinal := status == chainview.StatusFinal; {
 	case record.FinalHeight > c.history.getFinalHeight():
 		return "that height is not final"
@@ -40,9 +43,7 @@ func (c *cluster) findStatusViolation(l *statusLookup, record *chainview.Payment
 		return "no seal with that hash holds it there"
 	case status == chainview.StatusAccepted && !c.isOnTwoDisks(p):
 		return "two producers have never stored it"
-	case status == chainview.StatusAccepted && l.Detail == chainview.DetailContent && record.Payment == nil && record.Unplaced == nil:
-		return "it has no content"
-	case status != chainview.StatusUnknown || l.Detail == chainview.DetailPosition || record.Unplaced != nil && l.Detail == chainview.DetailContent:
+	case !isAbsent:
 	case !record.HasQuorum:
 		return "no quorum vouches for that"
 	case p.acceptedAt != 0 && p.acceptedAt <= l.startedAt:

@@ -1,6 +1,6 @@
-# Sends got no answer when their node stopped
+# api-16: sends got no answer when their node stopped
 
-**Found by** a model testing the API under stress.
+**Found by** a model testing the API under stress, and reproduced by one testing clients.
 
 **Cause.** A stopping node waits 3 s for its calls, and a send may wait 30 s.
 

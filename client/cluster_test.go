@@ -40,9 +40,10 @@ type fakeCluster struct {
 	accounts *ledger.Ledger
 	indexes  map[common.Hash]int
 	// executed holds the payments in order. Each is final at once. The first prunedCount cannot be listed.
-	executed    []executedPayment
-	prunedCount int
-	blockTimes  []uint64
+	executed         []executedPayment
+	prunedCount      int
+	hasPrunedHeaders bool
+	blockTimes       []uint64
 	// leader is set on a gateway whose chain stands still. If isSolo is set too, it refuses what needs a quorum.
 	leader *fakeCluster
 	isSolo bool
@@ -220,6 +221,8 @@ func (c *fakeCluster) GetHeaderByNumber(number rpc.BlockNumber) (any, error) {
 		number = rpc.BlockNumber(c.getHeightLocked())
 	} else if int(number) >= len(c.blockTimes) {
 		return nil, nil
+	} else if c.hasPrunedHeaders {
+		return nil, nodeError{client.CodeExpired, "pruned: the block is no longer retained", nil}
 	}
 	blockTime := c.blockTimes[number]
 	return map[string]any{"number": hexutil.Uint64(number), "timestamp": hexutil.Uint64(blockTime), "hash": common.BigToHash(new(big.Int).SetUint64(blockTime))}, nil

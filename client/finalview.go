@@ -106,11 +106,14 @@ func (v *FinalView) callAndDecode(ctx context.Context, decode func(answer []byte
 		switch current.callBatch(ctx, calls); {
 		case held.replaces(&v.block) || newest.replaces(&v.block):
 			return fmt.Errorf("%w: the chain no longer holds block %d with hash %s", ErrChainReplaced, v.block.Number, v.block.Hash)
+		case getCode(headerCall.err) == CodeExpired:
+			// A node that has pruned the block is well past it. That error must not pass for one about the call.
 		case headerCall.err != nil:
 			return headerCall.err
 		case held == nil || held.Hash != v.block.Hash:
 			return fmt.Errorf("the gateway lacks the final block %d with hash %s", v.block.Number, v.block.Hash)
-		case call.err != nil:
+		}
+		if call.err != nil {
 			return call.err
 		}
 		return decode(answer)

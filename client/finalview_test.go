@@ -117,3 +117,9 @@ func TestEvictedStatusesDoNotBlockCallsAfterARestore(t *testing.T) {
 	require.NoError(t, err)
 	assert.Equal(t, client.StatusUnknown, status.Status)
 }
+
+func TestPayoutsOutlastTheRetentionOfTheirView(t *testing.T) {
+	p := newPayroll(t, 2)
+	p.cluster.hasPrunedHeaders = true
+	p.finishAndRequirePaidOnce()
+}

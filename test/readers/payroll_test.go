@@ -25,17 +25,34 @@ import (
 )
 
 // testKilledPayroll kills two concurrent runs at growing delays, until one finishes. The file grows and
-// is reordered meanwhile, and another program takes nonces of the same key.
+// is reordered meanwhile, and another program takes nonces of the same key. A run first waits for a block and
+// changes nothing, so each delay starts when a run begins to write the journal, which precedes its sends.
 func testKilledPayroll(t *testing.T, cluster *devnettest.Devnet) {
 	const payerIndex, firstRowCount, growthCount, addedRowCount, maxRoundCount = 50, 1000, 10, 100, 200
 	directory, urls := t.TempDir(), cluster.ListRPCURLs("gateway")
 	runProgram(t, "../..", "go", "build", "-o", directory, "./examples/payroll")
 	connection, random, filePath := newClient(t, urls...), rand.New(rand.NewPCG(1, 1)), filepath.Join(directory, "salaries.csv")
 	getEmployee := func(index int) common.Address { return common.BigToAddress(big.NewInt(int64(0xe000000 + index))) }
+	journalPath := filepath.Join(directory, "journal")
+	getWriteTime := func() (writeTime time.Time) {
+		for _, path := range []string{journalPath, journalPath + ".tmp"} {
+			if info, err := os.Stat(path); err == nil && info.ModTime().After(writeTime) {
+				writeTime = info.ModTime()
+			}
+		}
+		return writeTime
+	}
 	runPayroll := func(killDelay time.Duration) (isFinished bool) {
-		ctx, cancel := context.WithTimeout(t.Context(), killDelay)
+		ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 		defer cancel()
-		command := exec.CommandContext(ctx, filepath.Join(directory, "payroll"), "-url", strings.Join(urls, ","), "-file", filePath)
+		lastWriteTime := getWriteTime()
+		go func() {
+			for ctx.Err() == nil && !getWriteTime().After(lastWriteTime) {
+				time.Sleep(time.Millisecond)
+			}
+			time.AfterFunc(killDelay, cancel)
+		}()
+		command := exec.CommandContext(ctx, filepath.Join(directory, "payroll"), "-url", strings.Join(urls, ","), "-file", filePath, "-journal", journalPath)
 		command.Env = append(os.Environ(), "PAYROLL_KEY="+hexutil.Encode(crypto.FromECDSA(allocation.DeriveDevnetKey(payerIndex))))
 		output, err := command.CombinedOutput()
 		if err != nil && ctx.Err() == nil {
@@ -64,10 +81,11 @@ func testKilledPayroll(t *testing.T, cluster *devnettest.Devnet) {
 		for index := range isFinished {
 			runs.Go(func() { isFinished[index] = runPayroll(killDelay) })
 		}
-		if runs.Wait(); isFinished[0] || isFinished[1] {
+		if runs.Wait(); !isFinished[0] && !isFinished[1] {
+			killCount++
+		} else if rowCount == firstRowCount+growthCount*addedRowCount {
 			break
 		}
-		killCount++
 	}
 	t.Logf("killed %d times with %d rows", killCount, rowCount)
 	require.True(t, runPayroll(testTimeout))

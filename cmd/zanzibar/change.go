@@ -302,7 +302,20 @@ func (f *changeFlags) newListCommand() *cobra.Command {
 		Short: "Print the final changes of the chain, verified against the genesis",
 		Args:  cobra.NoArgs,
 		RunE: f.withGenesis(func(command *cobra.Command, genesis *chain.Genesis, _ []string) error {
-			return f.queryCluster(command.Context(), genesis, func(_ context.Context, _ *client.Client, schedule chain.Schedule) error {
+			return f.queryCluster(command.Context(), genesis, func(ctx context.Context, cluster *client.Client, _ chain.Schedule) error {
+				// Merchants load this list, so it must not be a frozen gateway's, which lacks the newest replaced keys.
+				view, err := waitForFinalView(ctx, cluster, f.timeout)
+				if err != nil {
+					return err
+				}
+				var changes []chain.ConfigChange
+				if err := view.Call(ctx, &changes, "zanzibar_getConfigChanges"); err != nil {
+					return err
+				}
+				schedule, err := chain.Schedule{Genesis: genesis}.Merge(changes)
+				if err != nil {
+					return err
+				}
 				if isJSON {
 					return changefile.Encode(command.OutOrStdout(), schedule.Changes)
 				}

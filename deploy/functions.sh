@@ -7,11 +7,22 @@ get_host() {
 	awk -v name="$1" '$1 == name { print $2; found = 1 } END { exit !found }' nodes.txt || { echo "$1 is not in nodes.txt" >&2; return 1; }
 }
 
+# get_url NAME PORT
+get_url() {
+	local host
+	host=$(get_host "$1") || return
+	[[ $host != *:* ]] || host=[$host]
+	echo "http://$host:$2"
+}
+
 # list_nodes [ROLE]
 list_nodes() { awk -v role="${1-}" 'role == "" || index($1, role) == 1 { print $1 }' nodes.txt; }
 
 # list_urls ROLE prints the URLs of the public API, separated by commas.
-list_urls() { awk -v role="$1" 'index($1, role) == 1 { print "http://" $2 ":8545" }' nodes.txt | paste -sd,; }
+list_urls() {
+	local name
+	for name in $(list_nodes "$1"); do get_url "$name" 8545; done | paste -sd,
+}
 
 # run_on_node NAME COMMAND
 # shellcheck disable=SC2029 # COMMAND is meant for the remote shell.
@@ -22,10 +33,10 @@ run_on_node() {
 
 # wait_until_ready NAME [TIMEOUT_SECONDS] prints the reason, and fails, if the node is not ready in time.
 wait_until_ready() {
-	local host answer timeout_seconds=${2-600}
+	local url answer timeout_seconds=${2-600}
 	local deadline=$((SECONDS + timeout_seconds))
-	host=$(get_host "$1") || return
-	until answer=$(curl -sS --max-time 2 "http://$host:7601/readyz" 2>&1) && [[ $answer == ok ]]; do
+	url=$(get_url "$1" 7601) || return
+	until answer=$(curl -sS --max-time 2 "$url/readyz" 2>&1) && [[ $answer == ok ]]; do
 		if ((SECONDS >= deadline)); then
 			echo "$1 is not ready after $timeout_seconds s: $answer" >&2
 			return 1
@@ -37,23 +48,40 @@ wait_until_ready() {
 
 # wait_for_history NAME waits until a producer is ready and holds all the blocks that it retains, their proofs, and the pruned index.
 wait_for_history() {
-	local host block_count
-	host=$(get_host "$1") && wait_until_ready "$1" || return
-	while block_count=$(curl -fsS --max-time 2 "http://$host:7601/metrics" | awk '$1 == "zanzibar_producer_missing_blocks" { printf "%d", $2 }'); [[ $block_count != 0 ]]; do
+	local url block_count
+	url=$(get_url "$1" 7601) && wait_until_ready "$1" || return
+	while block_count=$(curl -fsS --max-time 2 "$url/metrics" | awk '$1 == "zanzibar_producer_missing_blocks" { printf "%d", $2 }'); [[ $block_count != 0 ]]; do
 		[[ $block_count ]] || { echo "$1 does not report zanzibar_producer_missing_blocks" >&2; return 1; }
 		echo "$1 lacks $block_count blocks"
 		sleep 5
 	done
 }
 
-# install_program NAME
-install_program() {
-	run_on_node "$1" 'cat > zanzibar.new && sudo install zanzibar.new /usr/local/bin/zanzibar && rm zanzibar.new' <zanzibar
+# format_receive_command SOURCE TARGET prints a remote command that stores its input, the local file SOURCE, as TARGET.
+# The input of a broken connection just ends, so the command compares the length and the checksum.
+format_receive_command() {
+	local checksum
+	checksum=$(cksum <"$1") && echo "cat > $2 && cksum < $2 | grep -qx \"$checksum\""
 }
+
+# stage_program NAME copies the program beside the installed one, and fails unless it runs there.
+stage_program() {
+	local receive staged=/usr/local/bin/zanzibar-$1.new
+	receive=$(format_receive_command zanzibar zanzibar.new) &&
+		run_on_node "$1" "$receive && sudo install zanzibar.new $staged && rm zanzibar.new && $staged --version | grep -q zanzibar" <zanzibar
+}
+
+# install_staged_program NAME
+install_staged_program() { run_on_node "$1" "sudo mv /usr/local/bin/zanzibar-$1.new /usr/local/bin/zanzibar" </dev/null; }
+
+# install_program NAME
+install_program() { stage_program "$1" && install_staged_program "$1"; }
 
 # install_file NAME FILE replaces one file of an installed bundle with the workstation's copy.
 install_file() {
-	run_on_node "$1" "sudo -u zanzibar sh -c 'umask 077 && cd /var/lib/zanzibar/$1 && cat > $2.new && mv $2.new $2'" <"cluster/nodes/$1/$2"
+	local receive
+	receive=$(format_receive_command "cluster/nodes/$1/$2" "$2.new") &&
+		run_on_node "$1" "sudo -u zanzibar sh -c 'umask 077 && cd /var/lib/zanzibar/$1 && $receive && mv $2.new $2'" <"cluster/nodes/$1/$2"
 }
 
 # install_node NAME copies the program, the bundle and the unit. It then deletes the workstation's copy of
@@ -105,12 +133,10 @@ run_systemctl() {
 upgrade_nodes() {
 	local name role status=0
 	for name in $(list_nodes); do
-		run_on_node "$name" "cat > zanzibar-$name.new && chmod +x zanzibar-$name.new && ./zanzibar-$name.new --version | grep -q zanzibar" <zanzibar ||
-			{ echo "$name cannot run the new program; no node was changed" >&2; return 1; }
+		stage_program "$name" || { echo "$name cannot run the new program; no node was changed" >&2; return 1; }
 	done
 	for name in $(list_nodes); do
-		{ run_on_node "$name" "sudo install zanzibar-$name.new /usr/local/bin/zanzibar && rm zanzibar-$name.new" </dev/null && install_file "$name" node.toml; } ||
-			{ echo "$name: the installation failed" >&2; status=1; }
+		{ install_staged_program "$name" && install_file "$name" node.toml; } || { echo "$name: the installation failed" >&2; status=1; }
 	done
 	for role in gateway verifier producer broker; do run_systemctl stop "$role" || status=1; done
 	for role in broker producer verifier gateway; do run_systemctl start "$role" || status=1; done

@@ -32,6 +32,7 @@ const previousExecutableVariable = "ZANZIBAR_TEST_PREVIOUS_EXECUTABLE"
 // machineStubs replaces the commands with which deploy/functions.sh reaches a machine. Each host is named after its
 // node, and is the directory machines/NAME. The test's server at SERVICE_URL stands in for systemd and for port 7601.
 const machineStubs = `
+export no_proxy=127.0.0.1
 ssh() { (cd "machines/$1" && command=${2//\/usr\/local\/bin/.} && eval "${command//\/var\/lib\/zanzibar/../../cluster/nodes}"); }
 sudo() { if [[ $1 == -u ]]; then shift 2; fi; "$@"; }
 systemctl() { command curl -fsS -X POST "$SERVICE_URL/$1/${2#zanzibar-}"; }
@@ -100,18 +101,13 @@ func TestUpgradeAcrossMessageVersionsKeepsEveryConfirmedPayment(t *testing.T) {
 		fmt.Fprintln(&nodeList, name, name)
 	}
 	c.writeFile("nodes.txt", nodeList.String())
-	functions, err := os.ReadFile("../../deploy/functions.sh")
-	require.NoError(t, err)
 	var mutex sync.Mutex
 	mutex.Lock()
 	serviceURL := c.serveMachines(&mutex)
 	runUpgrade := func() (string, error) {
 		mutex.Unlock()
 		defer mutex.Lock()
-		command := exec.CommandContext(t.Context(), "bash", "-c", string(functions)+machineStubs+"upgrade_nodes")
-		command.Dir, command.Env = c.directory, append(os.Environ(), "SERVICE_URL="+serviceURL, "no_proxy=127.0.0.1")
-		output, err := command.CombinedOutput()
-		return string(output), err
+		return runDeployScript(t, c.directory, "SERVICE_URL="+serviceURL+machineStubs+"upgrade_nodes")
 	}
 
 	c.writeFile("zanzibar", "a program for another platform")

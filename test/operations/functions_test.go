@@ -1,0 +1,66 @@
+package operations
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// runDeployScript runs script in directory, after deploy/functions.sh.
+func runDeployScript(t *testing.T, directory, script string) (string, error) {
+	functions, err := os.ReadFile("../../deploy/functions.sh")
+	require.NoError(t, err)
+	command := exec.CommandContext(t.Context(), "bash", "-c", string(functions)+script)
+	command.Dir = directory
+	output, err := command.CombinedOutput()
+	return string(output), err
+}
+
+func writeFiles(t *testing.T, directory string, files map[string]string) {
+	for name, contents := range files {
+		path := filepath.Join(directory, name)
+		require.NoError(t, os.MkdirAll(filepath.Dir(path), 0o700))
+		require.NoError(t, os.WriteFile(path, []byte(contents), 0o600))
+	}
+}
+
+func TestInterruptedCopyInstallsNothing(t *testing.T) {
+	// The first 100 bytes of the program run too.
+	program, key := "#!/bin/sh\necho zanzibar\n"+strings.Repeat("#\n", 100), strings.Repeat("k", 200)
+	const stubs = `
+ssh() { head -c "$BYTE_COUNT" | (cd machine && command=${2//\/usr\/local\/bin/bin} && eval "${command//\/var\/lib\/zanzibar/.}"); }
+sudo() { if [[ $1 == -u ]]; then shift 2; fi; "$@"; }
+`
+	for call, installed := range map[string]struct{ path, contents string }{
+		"install_program broker-0": {"machine/bin/zanzibar", program}, "install_file broker-0 signing.key": {"machine/broker-0/signing.key", key},
+	} {
+		directory := t.TempDir()
+		writeFiles(t, directory, map[string]string{"nodes.txt": "broker-0 host\n", "zanzibar": program, "cluster/nodes/broker-0/signing.key": key, installed.path: "old"})
+		for _, attempt := range []struct{ byteCount, expected string }{{"100", "old"}, {"1000", installed.contents}} {
+			output, err := runDeployScript(t, directory, "BYTE_COUNT="+attempt.byteCount+stubs+call)
+			require.Equal(t, attempt.expected == "old", err != nil, "%s: %s", call, output)
+			actual, err := os.ReadFile(filepath.Join(directory, installed.path))
+			require.NoError(t, err)
+			require.Equal(t, attempt.expected, string(actual), call)
+		}
+	}
+}
+
+func TestURLsOfIPv6HostsHaveBrackets(t *testing.T) {
+	directory := t.TempDir()
+	writeFiles(t, directory, map[string]string{"nodes.txt": "producer-0 fd00::2\nproducer-1 10.0.0.3\n"})
+	output, err := runDeployScript(t, directory, `
+curl() {
+	case ${*: -1} in
+	'http://[fd00::2]:7601/readyz') echo ok ;;
+	'http://[fd00::2]:7601/metrics') echo zanzibar_producer_missing_blocks 0 ;;
+	esac
+}
+wait_until_ready producer-0 0 && wait_for_history producer-0 > /dev/null && list_urls producer`)
+	require.NoError(t, err, output)
+	require.Equal(t, "producer-0 is ready\nhttp://[fd00::2]:8545,http://10.0.0.3:8545\n", output)
+}

@@ -96,7 +96,7 @@ func (p *payroll) setRows(rows ...string) {
 // newPayrollWithoutTag has an unsent journal of the rows A,3000 B,2000 A,500 from the SDK that gave payments no tag.
 func newPayrollWithoutTag(t *testing.T) *payroll {
 	p := newPayroll(t, 0)
-	contents, err := os.ReadFile("testdata/untagged.journal")
+	contents, err := os.ReadFile("testdata/untagged_journal.json")
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(p.journalPath, contents, 0o600))
 	return p

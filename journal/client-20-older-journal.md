@@ -9,7 +9,7 @@ which is not charged. An unknown payment with that tip is adopted by the payout 
 
 **What failed.** Matching by receiver, amount and memo alone was rejected: April's salary equals March's, and adopting it would report an unpaid debt as paid.
 
-**Test.** That test, and the others in `client/payout_copies_test.go`. `testdata/untagged.journal` was written by the SDK of d2651fa.
+**Test.** That test, and the others in `client/payout_copies_test.go`. `testdata/untagged_journal.json` was written by the SDK of d2651fa.
 
 **Cost.** A run stops with `ErrJournalOutdated` if it must sign and the unknown payments are pruned, or if its journal has no tag and one of them equals a payout. Two copies that run at the same time are not covered:
 neither can see what the other has signed but no node has accepted yet.

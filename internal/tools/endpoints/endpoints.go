@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"io/fs"
 	"net"
+	"os"
 	"path/filepath"
 	"strconv"
 
+	"github.com/zamora-pay/zanzibar/internal/node/config"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 	"github.com/zamora-pay/zanzibar/internal/tools/devnet"
 	"github.com/zamora-pay/zanzibar/internal/tools/provision"
@@ -48,14 +50,39 @@ func loadTopology(directory string) ([]Node, error) {
 	var nodes []Node
 	for _, id := range topology.ListNodes() {
 		machine := topology.GetMachine(id)
-		formatURL := func(port uint16) string { return "http://" + net.JoinHostPort(machine.Host, strconv.Itoa(int(port))) }
-		node := Node{Name: id.String(), Role: id.Role.String(), MetricsURL: formatURL(machine.Ports.Metrics) + "/metrics"}
+		formatURL := func(scheme string, port uint16) string {
+			return scheme + "://" + net.JoinHostPort(machine.Host, strconv.Itoa(int(port)))
+		}
+		node := Node{Name: id.String(), Role: id.Role.String(), MetricsURL: formatURL("http", machine.Ports.Metrics) + "/metrics"}
 		if id.Role.ServesWallets() {
-			node.RPCURL = formatURL(machine.Ports.RPC)
+			scheme, err := readRPCScheme(filepath.Join(provision.GetBundlePath(directory, id), provision.ConfigurationName))
+			if err != nil {
+				return nil, err
+			}
+			node.RPCURL = formatURL(scheme, machine.Ports.RPC)
 		}
 		nodes = append(nodes, node)
 	}
 	return nodes, nil
+}
+
+// readRPCScheme returns "https" if the node's configuration has rpc_tls. The topology alone suffices for a cluster without it.
+func readRPCScheme(path string) (string, error) {
+	contents, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return "http", nil
+	}
+	var file config.File
+	if err == nil {
+		err = config.DecodeTOML(contents, &file)
+	}
+	switch {
+	case err != nil:
+		return "", fmt.Errorf("%s: %w", path, err)
+	case file.RPCTLS != nil:
+		return "https", nil
+	}
+	return "http", nil
 }
 
 // ListRPCURLs returns the URLs of the wallet API: those of the gateways, then those of the producers.

@@ -2,6 +2,7 @@
 package clusterca
 
 import (
+	"bytes"
 	"crypto"
 	"crypto/ed25519"
 	"crypto/rand"
@@ -130,6 +131,21 @@ func (a *Authority) Revoke(directory string, node wire.NodeID) error {
 	return a.copyAuthorityFile(a.directory, pem.EncodeToMemory(&pem.Block{
 		Type: transport.RevokedKeyPEMType, Headers: map[string]string{"Node": node.String()}, Bytes: certificate.RawSubjectPublicKeyInfo,
 	}))
+}
+
+// RevokeName is Revoke for every certificate of node, whose name is never used again. It needs none of them.
+func (a *Authority) RevokeName(node wire.NodeID) error {
+	return a.copyAuthorityFile(a.directory, encodeRevokedName(node))
+}
+
+// IsNameRevoked reports whether the authority's own CA file is readable and has the result of RevokeName.
+func (a *Authority) IsNameRevoked(node wire.NodeID) bool {
+	contents, _ := os.ReadFile(filepath.Join(a.directory, authorityCertificateName))
+	return bytes.Contains(contents, encodeRevokedName(node))
+}
+
+func encodeRevokedName(node wire.NodeID) []byte {
+	return pem.EncodeToMemory(&pem.Block{Type: transport.RevokedNodePEMType, Headers: map[string]string{"Node": node.String()}, Bytes: []byte(node.String())})
 }
 
 // Rekey is Issue with a new key.

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
@@ -70,20 +71,21 @@ func (c *Credentials) reload() (*keyMaterial, error) {
 
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for _, err := range []error{authorityError, certificateError, keyError} {
-		if err != nil {
-			return c.mu.current, err
-		}
+	if authorityError != nil {
+		return c.mu.current, authorityError
 	}
-	if c.mu.current != nil && c.mu.current.fileDigest == digest {
+	err := cmp.Or(certificateError, keyError)
+	if err == nil && c.mu.current != nil && c.mu.current.fileDigest == digest {
 		return c.mu.current, nil
 	}
 	material := &keyMaterial{fileDigest: digest, authorities: x509.NewCertPool(), revoked: parseRevokedKeys(authorityPEM)}
 	if !material.authorities.AppendCertsFromPEM(authorityPEM) {
 		return c.mu.current, fmt.Errorf("CA file %s holds no PEM certificate", c.files.Authority)
 	}
-	var err error
-	if material.certificate, err = tls.X509KeyPair(certificatePEM, keyPEM); err == nil {
+	if err == nil {
+		material.certificate, err = tls.X509KeyPair(certificatePEM, keyPEM)
+	}
+	if err == nil {
 		_, err = material.certificate.Leaf.Verify(x509.VerifyOptions{Roots: material.authorities, DNSName: c.node.String()})
 	}
 	if err == nil {

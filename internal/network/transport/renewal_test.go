@@ -3,12 +3,15 @@ package transport_test
 import (
 	"io"
 	"net/http"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/zamora-pay/zanzibar/internal/network/clusterca"
 	"github.com/zamora-pay/zanzibar/internal/network/transport"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 )
@@ -90,4 +93,16 @@ func TestRevocationClosesConnectionsAndAdmitsOnlyTheNewKey(t *testing.T) {
 			require.NoError(t, sendArchiveRequest(client, baseURL))
 		})
 	}
+}
+
+func TestRevocationOfANameAppliesWhileTheOwnKeyIsUnreadable(t *testing.T) {
+	t.Parallel()
+	cluster, directory := newCluster(t), t.TempDir()
+	gateway, producer := cluster.start(wire.Gateway(0)), cluster.startWith(transport.Options{Credentials: cluster.issue(directory, wire.Producer(0), time.Hour)}, nil)
+	gateway.connect(producer, wire.LaneLog, producer.endpoint)
+	require.NoError(t, os.Remove(filepath.Join(directory, clusterca.NodeFiles.Key)))
+	require.NoError(t, cluster.authority.RevokeName(gateway.id))
+	require.NoError(t, cluster.authority.WriteAuthorityFile(directory))
+	waitUntil(t, func() bool { return strings.Count(producer.log.String(), "the key of the certificate is revoked") >= 2 })
+	require.False(t, producer.IsConnected(gateway.on(wire.LaneLog)))
 }

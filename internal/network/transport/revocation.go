@@ -5,6 +5,7 @@ import (
 	"crypto/x509"
 	"encoding/pem"
 	"errors"
+	"slices"
 	"time"
 )
 
@@ -12,19 +13,21 @@ const (
 	// RevokedKeyPEMType marks a block of the CA file that holds a revoked public key, in PKIX form. A revocation names
 	// the key and not a certificate, because every renewal issues another certificate for the same key.
 	RevokedKeyPEMType = "REVOKED PUBLIC KEY"
+	// RevokedNodePEMType marks a block that holds the name of a removed node, and revokes every certificate with that name.
+	RevokedNodePEMType = "REVOKED NODE"
 	// revocationCheckInterval bounds the time from a new CA file to the closing of the connections that it revokes.
 	revocationCheckInterval = time.Second
 )
 
 var errRevoked = errors.New("the key of the certificate is revoked")
 
-// revokedKeys is a set of public keys in PKIX form.
+// revokedKeys is a set of public keys in PKIX form, and of node names.
 type revokedKeys map[string]bool
 
 func parseRevokedKeys(authorityPEM []byte) revokedKeys {
 	keys := revokedKeys{}
 	for block, rest := pem.Decode(authorityPEM); block != nil; block, rest = pem.Decode(rest) {
-		if block.Type == RevokedKeyPEMType {
+		if block.Type == RevokedKeyPEMType || block.Type == RevokedNodePEMType {
 			keys[string(block.Bytes)] = true
 		}
 	}
@@ -32,7 +35,7 @@ func parseRevokedKeys(authorityPEM []byte) revokedKeys {
 }
 
 func (r revokedKeys) checkCertificate(certificate *x509.Certificate) error {
-	if r[string(certificate.RawSubjectPublicKeyInfo)] {
+	if r[string(certificate.RawSubjectPublicKeyInfo)] || slices.ContainsFunc(certificate.DNSNames, func(name string) bool { return r[name] }) {
 		return errRevoked
 	}
 	return nil

@@ -158,10 +158,11 @@ func (d *Deployment) AddNode(role wire.Role, machine Machine) (wire.NodeID, erro
 	return node, d.writeBundles([]wire.NodeID{node})
 }
 
-// RemoveNode marks the named gateway or verifier as removed, revokes its key, and deletes its bundle and its lines in the configurations of the others.
+// RemoveNode marks the named gateway or verifier as removed, revokes its name, and deletes its bundle and its lines in the configurations of the others.
+// It also takes a removed node whose name is not revoked.
 func (d *Deployment) RemoveNode(role wire.Role, name string) error {
 	node, _ := wire.ParseNodeID(name)
-	if node.Role != role || !slices.Contains(d.Topology.ListNodes(), node) {
+	if node.Role != role || int(node.Index) >= len(d.Topology.getMachines(role)) || !slices.Contains(d.Topology.ListNodes(), node) && d.authority.IsNameRevoked(node) {
 		return fmt.Errorf("%q is not a %s in %s", name, role, filepath.Join(d.Directory, TopologyName))
 	}
 	machine := &d.Topology.getMachines(role)[node.Index]
@@ -170,7 +171,10 @@ func (d *Deployment) RemoveNode(role wire.Role, name string) error {
 		machine.IsRemoved = false
 		return fmt.Errorf("%s cannot be removed: %w", name, err)
 	}
-	if err := d.revokeKey(node); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err := d.authority.RevokeName(node); err != nil {
+		return err
+	}
+	if err := d.writeAuthorityFiles(); err != nil {
 		return err
 	}
 	if err := d.setEndpoints(node, "", ""); err != nil {

@@ -195,6 +195,21 @@ func TestAddingAndRemovingGatewaysUpdatesTheOtherBundles(t *testing.T) {
 	require.NotContains(t, producer.StatusEndpoints, "gateway-0")
 }
 
+func TestRemovalRevokesAGatewayWhoseBundleWasMoved(t *testing.T) {
+	directory := createDeployment(t)
+	deployment, err := provision.OpenDeployment(directory)
+	require.NoError(t, err)
+	_, err = deployment.AddNode(wire.RoleGateway, provision.Machine{Host: "10.0.3.1"})
+	require.NoError(t, err)
+	_, removed := installBundle(t, directory, wire.Gateway(0))
+	require.NoError(t, deployment.RemoveNode(wire.RoleGateway, "gateway-0"))
+
+	_, other := installBundle(t, directory, wire.Producer(0))
+	require.NoError(t, os.Rename(filepath.Join(other, "ca.crt"), filepath.Join(removed, "ca.crt")))
+	_, err = config.Load(filepath.Join(removed, provision.ConfigurationName))
+	require.ErrorContains(t, err, "revoked")
+}
+
 func TestAddingAndRemovingVerifiersUpdatesTheGateways(t *testing.T) {
 	directory := createDeployment(t)
 	deployment, err := provision.OpenDeployment(directory)

@@ -29,6 +29,10 @@ func (d *Deployment) revokeKey(node wire.NodeID) error {
 	if err := d.authority.Revoke(GetBundlePath(d.Directory, node), node); err != nil {
 		return err
 	}
+	return d.writeAuthorityFiles()
+}
+
+func (d *Deployment) writeAuthorityFiles() error {
 	for _, other := range d.Topology.ListNodes() {
 		if err := d.authority.WriteAuthorityFile(GetBundlePath(d.Directory, other)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err

@@ -90,11 +90,12 @@ func (r *router) sendQueued(now monotime.Time) {
 			p.unansweredCount, p.forwardedAt = p.unansweredCount+1, cmp.Or(p.forwardedAt, now)
 			r.tracker.setStage(now, p, stageSent)
 		}
-		if sentBytes += byteCount; len(submit.Payments) > 0 {
-			r.environment.Send(getClientAddress(checker), submit)
-		}
 		if chosen != nil {
 			r.routes.chargePayments(chosen, len(submit.Payments))
+		}
+		// The receiver in the same process modifies submit.
+		if sentBytes += byteCount; len(submit.Payments) > 0 {
+			r.environment.Send(getClientAddress(checker), submit)
 		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	dto "github.com/prometheus/client_model/go"
 	"github.com/prometheus/common/expfmt"
 	"github.com/prometheus/common/model"
 	"github.com/stretchr/testify/require"
@@ -13,16 +14,20 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/tools/devnet/devnettest"
 )
 
+func fetchMetrics(t require.TestingT, url string) map[string]*dto.MetricFamily {
+	response, err := http.Get(url)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	parser := expfmt.NewTextParser(model.UTF8Validation)
+	families, err := parser.TextToMetricFamilies(response.Body)
+	require.NoError(t, err)
+	return families
+}
+
 // countSignatureChecks returns the number of signatures that the named nodes have checked.
 func countSignatureChecks(t require.TestingT, metricsURLs ...string) (checkCount float64) {
 	for _, url := range metricsURLs {
-		response, err := http.Get(url)
-		require.NoError(t, err)
-		parser := expfmt.NewTextParser(model.UTF8Validation)
-		families, err := parser.TextToMetricFamilies(response.Body)
-		response.Body.Close()
-		require.NoError(t, err)
-		checkCount += families["zanzibar_signature_checks_total"].GetMetric()[0].GetCounter().GetValue()
+		checkCount += fetchMetrics(t, url)["zanzibar_signature_checks_total"].GetMetric()[0].GetCounter().GetValue()
 	}
 	return checkCount
 }

@@ -27,7 +27,8 @@ type author struct {
 	appendedBlock uint64
 	appendedAt    monotime.Time
 	heartbeat     *wire.Heartbeat
-	heartbeatAt   monotime.Time
+	// heartbeatAt is the arrival of heartbeat, and heartbeatSentAt the result of dateHeartbeat.
+	heartbeatAt, heartbeatSentAt monotime.Time
 	// lastCounters holds, for each incarnation that another has replaced, the counter of its newest heartbeat.
 	lastCounters map[uint64]uint64
 
@@ -79,7 +80,7 @@ func (a *author) requestAck(tree *entrytree.Tree, entry *chain.Entry) {
 }
 
 func (m *Machine) repeatAck(now monotime.Time, source *author) {
-	if source.lastAck != nil && source.lastAck.Ack.Prefix.Position.Hash == source.newest.Hash && now-source.lastAckAt > m.Genesis.Scale(ackRepeatDelay) {
+	if source.lastAck != nil && source.newest != nil && source.lastAck.Ack.Prefix.Position.Hash == source.newest.Hash && now-source.lastAckAt > m.Genesis.Scale(ackRepeatDelay) {
 		source.lastAckAt = now
 		source.paths.send(now, m.Environment, source.lastAck)
 	}
@@ -98,6 +99,7 @@ func (m *Machine) startWrite(now monotime.Time) {
 		isNeeded = isNeeded || len(source.writing) > 0
 	}
 	if isNeeded {
+		m.diskUsage.addRecord()
 		m.queue.StartWrite(now, m.encodeState())
 	}
 }
@@ -116,7 +118,12 @@ func (m *Machine) HandleWritten(now monotime.Time) {
 
 func (m *Machine) sendAck(now monotime.Time, source *author, entry *chain.Entry) {
 	prefix := entry.Prefix()
-	ack := chain.BrokerAck{Broker: m.Index, Prefix: prefix, Signature: m.Signer.Sign(chain.DomainBrokerAck, entry.Block, prefix.Statement())}
+	ack := chain.BrokerAck{Broker: m.Index, Prefix: prefix}
+	if !m.trySign(&ack.Signature, chain.DomainBrokerAck, entry.Block, prefix.Statement()) {
+		// The leader's next append asks again.
+		source.newest, source.lastAck = nil, nil
+		return
+	}
 	source.lastAck, source.lastAckAt = &wire.AppendAck{Producer: entry.Producer, Ack: ack}, now
 	source.paths.send(now, m.Environment, source.lastAck)
 	m.counters.AckCount++

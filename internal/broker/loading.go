@@ -59,6 +59,7 @@ func (m *Machine) HandleStored(now monotime.Time, entries []*chain.Entry, isLast
 		}
 		// An entry from the network may have waited for this one, and is not on the disk yet.
 		if connected := m.tree.Insert(entry); len(connected) > 0 {
+			m.diskUsage.addStored(entry)
 			m.storeConnected(now, connected[1:])
 		}
 	}

@@ -22,11 +22,8 @@ const (
 	// stepPeriod is the greatest time between steps during a recovery or a repair. At other times only the status needs a timer.
 	stepPeriod     = 20 * time.Millisecond
 	idleStepPeriod = 250 * time.Millisecond
-	// minRetainedBlockCount is the number of blocks that are kept whatever their size.
-	minRetainedBlockCount = 3
-	// maxSparedBlockCount bounds the blocks beyond the retention that are kept for a leader whose chain is behind
-	// another's. A gateway can imitate such a leader for ever, by replaying old appends.
-	maxSparedBlockCount = 8
+	// maxClockReadingAge is the age that a reading of the broker's clock may have when a prompt heartbeat returns it.
+	maxClockReadingAge = 250 * time.Millisecond
 )
 
 // Environment is the rest of the broker's process. No method blocks.
@@ -47,8 +44,10 @@ type Options struct {
 	Logger      *slog.Logger
 	// RecordByteLimit is the size above which an entry is refused for good.
 	RecordByteLimit int
-	// RetentionBytes bounds the estimated memory of the entries that the broker keeps. The disk holds the same entries.
+	// RetentionBytes bounds the estimated memory of the entries that the broker keeps. Their records take at most diskPercent of it.
 	RetentionBytes int
+	// PageBytes is the unit of the size of a record on the disk, or 0 if the disk does not count.
+	PageBytes int
 	// Entries is what the entry store held at the start.
 	Entries []*chain.Entry
 	// IsPartial is set if Entries are only the newest, which satisfy CanStartWith. HandleStored then supplies the rest.
@@ -89,8 +88,13 @@ type Machine struct {
 	repair      repair
 	loading     loading
 	fetchBudget entrytree.FetchBudget
-	// isRecovering is set until the broker has caught up from the others or holds a leader's whole open block.
+	diskUsage   diskUsage
+	// isRecovering is set until the broker has caught up from the others. It signs no ack and no view meanwhile.
 	isRecovering bool
+	// lacksKey is set if the last signature failed.
+	lacksKey bool
+	// heardAt is the time of the last message.
+	heardAt monotime.Time
 	// retainedFrom is the least block number that retention permits.
 	retainedFrom uint64
 	// isPruneDue is set when a block has begun since the last check of the retention.
@@ -103,9 +107,11 @@ func New(options Options) *Machine {
 	m := &Machine{
 		Options: options, tree: entrytree.NewUnrooted(), queue: groupcommit.NewQueue(options.Environment),
 		fetchBudget: entrytree.FetchBudget{}, isRecovering: true, isPruneDue: true,
+		diskUsage: diskUsage{pageBytes: options.PageBytes, byBlock: map[uint64]int{}},
 	}
 	m.repair.reportedTips = make([]*chain.Position, len(options.Genesis.BrokerKeys))
 	for _, entry := range options.Entries {
+		m.diskUsage.addStored(entry)
 		if m.tree.Insert(entry); options.IsPartial {
 			m.loading = loading{newest: options.Entries, greatestBlock: max(m.loading.greatestBlock, entry.Block)}
 		}
@@ -117,6 +123,7 @@ func New(options Options) *Machine {
 
 // HandleMessage records a message that has passed linkauth.Authenticate.
 func (m *Machine) HandleMessage(now monotime.Time, from wire.Address, message wire.Message) {
+	m.heardAt = now
 	switch message := message.(type) {
 	case *wire.Append:
 		m.handleAppend(now, from, message.Entry)
@@ -125,7 +132,7 @@ func (m *Machine) HandleMessage(now monotime.Time, from wire.Address, message wi
 		m.handleHeartbeat(now, message)
 	case *wire.LogRead:
 		if !m.isRecovering {
-			m.Environment.Send(from, m.buildView(now, message))
+			m.answerRead(now, from, message)
 		}
 	case *wire.Probe:
 		m.handleProbe(now, from, message)
@@ -138,7 +145,7 @@ func (m *Machine) HandleMessage(now monotime.Time, from wire.Address, message wi
 			m.handleFetchResult(now, message)
 		}
 	case *wire.BrokerReport:
-		if from.Lane == wire.LanePeer && m.isRecovering {
+		if from.Lane == wire.LanePeer {
 			m.handlePeerReport(now, from.Node, message)
 		}
 	}
@@ -151,17 +158,20 @@ func (m *Machine) handleAppend(now monotime.Time, from wire.Address, entry *chai
 	if len(entry.Encoded) > m.RecordByteLimit {
 		m.counters.RefusalCount++
 		refusal := &wire.AppendRefusal{Producer: entry.Producer, Broker: m.Index, Position: entry.Position()}
-		refusal.Signature = m.Signer.Sign(chain.DomainAppendRefusal, entry.Block, refusal.Statement())
-		m.Environment.Send(from, refusal)
+		if m.trySign(&refusal.Signature, chain.DomainAppendRefusal, entry.Block, refusal.Statement()) {
+			m.Environment.Send(from, refusal)
+		}
 		return
 	}
 	m.insert(now, entry)
 	if held := m.tree.Get(entry.Hash); held != nil {
-		if m.isRecovering && m.isPlausibleOpenBlock(now, held.Block) {
+		if m.isRecovering && m.isPlausibleOpenBlock(held.Block) {
 			m.finishRecovery("holds the leader's open block")
 		}
-		source.requestAck(m.tree, held)
-		m.repeatAck(now, source)
+		if !m.isRecovering {
+			source.requestAck(m.tree, held)
+			m.repeatAck(now, source)
+		}
 	} else if !m.queue.IsFull() {
 		m.repair.add(now+m.Genesis.Scale(gapDelay), getParentPosition(entry))
 	}
@@ -180,13 +190,16 @@ func (m *Machine) insert(now monotime.Time, entry *chain.Entry) (connectedCount 
 func (m *Machine) storeConnected(now monotime.Time, entries []*chain.Entry) {
 	for _, connected := range entries {
 		m.queue.Add(connected)
+		m.diskUsage.addEntry(connected)
 		m.counters.EntryCount++
 		if connected.Offset == 0 {
 			m.isPruneDue = true
 			m.repair.add(now+m.Genesis.Scale(gapDelay), getParentPosition(connected))
 		}
 		if source := &m.authors[connected.Producer]; connected.Block+1 >= source.appendedBlock && m.isAppending(now, source) {
-			source.requestAck(m.tree, connected)
+			if !m.isRecovering {
+				source.requestAck(m.tree, connected)
+			}
 			m.holdEntry(now, connected)
 		}
 	}
@@ -207,11 +220,21 @@ func getParentPosition(entry *chain.Entry) chain.Position {
 func (m *Machine) handleHeartbeat(now monotime.Time, heartbeat *wire.Heartbeat) {
 	source := &m.authors[heartbeat.Producer]
 	if source.recordHeartbeat(now, heartbeat) {
+		source.heartbeatSentAt = m.dateHeartbeat(now, heartbeat)
 		m.flushStream(now, heartbeat)
 		if m.tree.Get(heartbeat.Tip.Hash) == nil {
 			m.repair.add(now+m.Genesis.Scale(gapDelay), heartbeat.Tip)
 		}
 	}
+}
+
+// dateHeartbeat returns when heartbeat was sent at the latest, or 0 if it has no reading of this broker's clock. Its
+// arrival says nothing, because a gateway may have withheld or replayed it.
+func (m *Machine) dateHeartbeat(now monotime.Time, heartbeat *wire.Heartbeat) monotime.Time {
+	if int(m.Index) >= len(heartbeat.BrokerClocks) || heartbeat.BrokerClocks[m.Index] > uint64(now) {
+		return 0
+	}
+	return min(now, monotime.Time(heartbeat.BrokerClocks[m.Index])+m.Genesis.Scale(maxClockReadingAge))
 }
 
 func (m *Machine) handleProbe(now monotime.Time, from wire.Address, probe *wire.Probe) {
@@ -230,15 +253,27 @@ func (m *Machine) getTip() chain.Position {
 	return chain.Position{}
 }
 
-func (m *Machine) buildView(now monotime.Time, read *wire.LogRead) *wire.LogView {
+func (m *Machine) answerRead(now monotime.Time, from wire.Address, read *wire.LogRead) {
 	view := &wire.LogView{Producer: read.Producer, Broker: m.Index, Nonce: read.Nonce, ReadBlock: read.Block, Clock: uint64(now), Tip: m.getTip(), KeyDigest: m.Keys.GetKeyDigest()}
 	for index := range m.authors {
 		if source := &m.authors[index]; source.heartbeat != nil {
-			view.Heartbeats = append(view.Heartbeats, wire.AgedHeartbeat{Heartbeat: source.heartbeat, Age: monotime.ToMicroseconds(now - source.heartbeatAt)})
+			view.Heartbeats = append(view.Heartbeats, wire.AgedHeartbeat{Heartbeat: source.heartbeat, Age: monotime.ToMicroseconds(now - source.heartbeatSentAt)})
 		}
 	}
-	view.Signature = m.Signer.Sign(chain.DomainLogView, view.GetKeyBlock(), view.Statement())
-	return view
+	if m.trySign(&view.Signature, chain.DomainLogView, view.GetKeyBlock(), view.Statement()) {
+		m.Environment.Send(from, view)
+	}
+}
+
+// trySign sets signature, and reports whether the broker has the key. A gateway checks no signature, and would count an
+// unsigned ack toward the majority that it waits for.
+func (m *Machine) trySign(signature *chain.Signature, domain chain.Domain, block uint64, statement []byte) bool {
+	*signature = m.Signer.Sign(domain, block, statement)
+	isSigned := *signature != chain.Signature{}
+	if block == m.getTip().Block {
+		m.lacksKey = !isSigned
+	}
+	return isSigned
 }
 
 func (m *Machine) finishRecovery(reason string) {
@@ -263,49 +298,4 @@ func (m *Machine) Step(now monotime.Time) monotime.Time {
 		return now + m.Genesis.Scale(stepPeriod)
 	}
 	return now + m.Genesis.Scale(idleStepPeriod)
-}
-
-// prune drops the oldest blocks beyond the retention. It spares the blocks that any leader is appending to,
-// up to twice the retention or maxSparedBlockCount blocks, whichever is more.
-func (m *Machine) prune(now monotime.Time) {
-	blocks := m.tree.ListBlocks()
-	for ; m.tree.ByteCount() > m.RetentionBytes && len(blocks) > minRetainedBlockCount; blocks = blocks[1:] {
-		maySpare := m.tree.ByteCount() <= 2*m.RetentionBytes || len(blocks) <= maxSparedBlockCount
-		for index := range m.authors {
-			if source := &m.authors[index]; maySpare && m.isAppending(now, source) && blocks[0]+1 >= source.appendedBlock {
-				return
-			}
-		}
-		m.retainedFrom, m.loading.trimmedBelow = blocks[1], max(m.loading.trimmedBelow, blocks[1])
-		m.tree.Prune(m.retainedFrom)
-		m.Environment.Trim(m.retainedFrom)
-	}
-}
-
-// Counters count what this broker has done since its start.
-type Counters struct {
-	EntryCount, AckCount, RefusalCount, RepairedEntryCount uint64
-}
-
-// Status is a snapshot of a broker, for metrics and checks.
-type Status struct {
-	Counters
-	IsRecovering bool
-	Tip          chain.Position
-	// ProgressAge is the time since a new heartbeat arrived.
-	ProgressAge   time.Duration
-	DiskLatency   time.Duration
-	RetainedBytes int
-}
-
-// GetStatus returns the status after the last Step.
-func (m *Machine) GetStatus(now monotime.Time) Status {
-	status := Status{
-		Counters: m.counters, IsRecovering: m.isRecovering, Tip: m.getTip(), ProgressAge: now,
-		DiskLatency: m.queue.GetLatency(now), RetainedBytes: m.tree.ByteCount(),
-	}
-	for index := range m.authors {
-		status.ProgressAge = min(status.ProgressAge, now-m.authors[index].heartbeatAt)
-	}
-	return status
 }

@@ -2,6 +2,7 @@ package broker
 
 import (
 	"log/slog"
+	"slices"
 	"testing"
 	"time"
 
@@ -52,6 +53,29 @@ func newTestBroker(blockCount int) (*testBroker, [][]*chain.Entry) {
 	return b, blocks
 }
 
+// newRecoveredBroker is newTestBroker after three empty brokers have answered.
+func newRecoveredBroker(blockCount int) (*testBroker, [][]*chain.Entry) {
+	b, blocks := newTestBroker(blockCount)
+	b.receiveReports(chain.Position{}, 3)
+	b.Step(b.now)
+	return b, blocks
+}
+
+func (b *testBroker) receiveReports(tip chain.Position, peerCount uint8) {
+	for peer := range peerCount {
+		b.HandleMessage(b.now, wire.Address{Node: wire.Broker(1 + peer), Lane: wire.LanePeer}, &wire.BrokerReport{Tip: tip})
+	}
+}
+
+func (b *testBroker) listAcked() (acked []chain.Position) {
+	for _, message := range b.sent {
+		if ack, isAck := message.(*wire.AppendAck); isAck {
+			acked = append(acked, ack.Ack.Prefix.Position)
+		}
+	}
+	return acked
+}
+
 func (b *testBroker) receiveEntries(from wire.Address, entries ...*chain.Entry) {
 	for _, entry := range entries {
 		b.HandleMessage(b.now, from, &wire.Append{Entry: entry})
@@ -77,19 +101,13 @@ func TestReplayedAppendDoesNotStopPruning(t *testing.T) {
 }
 
 func TestReplayedAppendsDoNotDisplaceAnAck(t *testing.T) {
-	b, blocks := newTestBroker(3)
+	b, blocks := newRecoveredBroker(3)
 	// The gaps in the earlier blocks hide that the replayed entries are ancestors of the open one.
 	open := blocks[2]
 	b.receiveEntries(honestGateway, open[:2]...)
 	b.receiveEntries(replayingGateway, blocks[0][0], blocks[1][0], open[0])
 	b.stepAndWrite()
-	var acked []chain.Position
-	for _, message := range b.sent {
-		if ack, isAck := message.(*wire.AppendAck); isAck {
-			acked = append(acked, ack.Ack.Prefix.Position)
-		}
-	}
-	require.Contains(t, acked, open[1].Position())
+	require.Contains(t, b.listAcked(), open[1].Position())
 }
 
 func TestReplayedAppendDoesNotEndRecovery(t *testing.T) {
@@ -97,9 +115,7 @@ func TestReplayedAppendDoesNotEndRecovery(t *testing.T) {
 	b.receiveEntries(replayingGateway, blocks[0][0])
 	require.True(t, b.isRecovering, "before any other broker has reported")
 
-	for peer := range uint8(2) {
-		b.HandleMessage(b.now, wire.Address{Node: wire.Broker(1 + peer), Lane: wire.LanePeer}, &wire.BrokerReport{Tip: blocks[1][1].Position()})
-	}
+	b.receiveReports(blocks[1][1].Position(), 2)
 	b.now += peerReportTimeout
 	b.receiveEntries(replayingGateway, blocks[0][0], blocks[1][0])
 	require.True(t, b.isRecovering, "behind the reported tips")
@@ -108,11 +124,48 @@ func TestReplayedAppendDoesNotEndRecovery(t *testing.T) {
 	require.False(t, b.isRecovering)
 }
 
-func TestBrokerWithoutPeersRecoversFromTheOpenBlock(t *testing.T) {
+func TestBrokerWithoutPeersAcksNothing(t *testing.T) {
 	b, blocks := newTestBroker(1)
+	b.receiveReports(chain.Position{}, 1)
+	b.now += 10 * peerReportTimeout
+	b.receiveEntries(replayingGateway, blocks[0]...)
+	b.stepAndWrite()
+	require.True(t, b.isRecovering)
+	require.Empty(t, b.listAcked())
+}
+
+func TestMajorityOfBrokersRecoversWithoutAnAppend(t *testing.T) {
+	b, _ := newTestBroker(0)
+	b.receiveReports(chain.Position{}, 2)
+	b.Step(b.now)
+	require.True(t, b.isRecovering, "a third broker may still answer")
 	b.now += peerReportTimeout
-	b.receiveEntries(honestGateway, blocks[0][0])
+	b.Step(b.now)
 	require.False(t, b.isRecovering)
+}
+
+func TestHeartbeatIsDatedByTheClockReadingInIt(t *testing.T) {
+	b, _ := newRecoveredBroker(0)
+	getAge := func(counter uint64, reading monotime.Time) time.Duration {
+		b.HandleMessage(b.now, replayingGateway, &wire.Heartbeat{Counter: counter, BrokerClocks: []uint64{uint64(reading)}})
+		b.HandleMessage(b.now, honestGateway, &wire.LogRead{})
+		return monotime.FromMicroseconds(b.sent[len(b.sent)-1].(*wire.LogView).Heartbeats[0].Age)
+	}
+	require.Zero(t, getAge(1, b.now-100*time.Millisecond), "a prompt heartbeat")
+	require.Equal(t, time.Second-maxClockReadingAge, getAge(2, b.now-time.Second), "a withheld one")
+	require.Greater(t, getAge(3, b.now+time.Hour), time.Minute, "one from before the broker's start")
+}
+
+func TestRecordsOfSmallWritesCountTowardTheRetention(t *testing.T) {
+	const pageBytes, retainedPageCount = 4096, 60
+	b, blocks := newRecoveredBroker(100)
+	b.RetentionBytes, b.diskUsage.pageBytes = retainedPageCount*pageBytes*100/diskPercent, pageBytes
+	for _, entry := range slices.Concat(blocks...) {
+		b.now += time.Second / 3
+		b.receiveEntries(honestGateway, entry)
+		b.stepAndWrite()
+	}
+	require.Len(t, b.tree.ListBlocks(), retainedPageCount/len(blocks[0]))
 }
 
 func TestReplayedHeartbeatsAreNoProgress(t *testing.T) {

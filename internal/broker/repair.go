@@ -17,7 +17,7 @@ const (
 	gapDelay            = 10 * time.Millisecond
 	repairTimeout       = 150 * time.Millisecond
 	recoveryProbePeriod = 50 * time.Millisecond
-	// peerReportTimeout is how long a starting broker waits for the other brokers' tips before it relies on an append alone.
+	// peerReportTimeout is how long a starting broker waits for more tips than those that form a majority with its own.
 	peerReportTimeout = 500 * time.Millisecond
 	// maxGapCount bounds the blocks with a known gap.
 	maxGapCount = 256
@@ -45,6 +45,8 @@ type repair struct {
 
 	// reportedTips holds the tip that each other broker first reported after this broker's start, or nil.
 	reportedTips []*chain.Position
+	// greatestPeerTip is the tip of highest rank that another broker has reported since the last round of probes but one.
+	greatestPeerTip, roundPeerTip chain.Position
 	// firstProbedAt and probedAt are the times of the first and the last request for them.
 	firstProbedAt, probedAt monotime.Time
 }
@@ -71,7 +73,7 @@ func (m *Machine) stepRepair(now monotime.Time) {
 	r, brokerCount := &m.repair, len(m.Genesis.BrokerKeys)
 	r.gaps = slices.DeleteFunc(r.gaps, func(known gap) bool {
 		return m.tree.Get(known.target.Hash) != nil || known.failureCount >= 2*(brokerCount-1) ||
-			known.target.Block < m.retainedFrom && m.tree.ByteCount() > m.RetentionBytes/2
+			known.target.Block < m.retainedFrom && m.getRetainedBytes() > m.RetentionBytes/2
 	})
 	m.stepRecovery(now)
 	if !m.queue.IsFull() {
@@ -126,12 +128,14 @@ func (m *Machine) handleFetchResult(now monotime.Time, result *wire.FetchResult)
 }
 
 // stepRecovery ends the recovery once the broker holds the tips of enough other brokers to include one
-// of every majority that it was part of.
+// of every majority that it was part of. If so many do not answer, those that form a majority with it suffice, or the
+// log would stay down although a majority runs.
 func (m *Machine) stepRecovery(now monotime.Time) {
 	r, brokerCount := &m.repair, len(m.Genesis.BrokerKeys)
 	if !m.isRecovering {
 		// The answers confirm the broker's keys: see linkauth.KeyState.
 		if now-r.probedAt >= m.Genesis.Interval() {
+			r.greatestPeerTip, r.roundPeerTip = r.roundPeerTip, chain.Position{}
 			for broker := range r.reportedTips {
 				m.probePeer(now, broker)
 			}
@@ -150,6 +154,8 @@ func (m *Machine) stepRecovery(now monotime.Time) {
 	}
 	if heldCount >= min(brokerCount-m.Genesis.BrokerQuorum()+1, brokerCount-1) {
 		m.finishRecovery("caught up from the other brokers")
+	} else if heldCount >= m.Genesis.BrokerQuorum()-1 && now-r.firstProbedAt >= m.Genesis.Scale(peerReportTimeout) {
+		m.finishRecovery("caught up from the brokers that answer")
 	}
 }
 
@@ -162,7 +168,7 @@ func (m *Machine) probePeer(now monotime.Time, broker int) {
 
 // isPlausibleOpenBlock reports whether the other brokers' tips permit block to be the open one. An append has no
 // date, so it may be a gateway's replay of an old one.
-func (m *Machine) isPlausibleOpenBlock(now monotime.Time, block uint64) bool {
+func (m *Machine) isPlausibleOpenBlock(block uint64) bool {
 	r, reportCount := &m.repair, 0
 	for _, tip := range r.reportedTips {
 		if tip == nil {
@@ -172,12 +178,13 @@ func (m *Machine) isPlausibleOpenBlock(now monotime.Time, block uint64) bool {
 			return false
 		}
 	}
-	return reportCount >= m.Genesis.BrokerQuorum()-1 || r.firstProbedAt != 0 && now-r.firstProbedAt >= m.Genesis.Scale(peerReportTimeout)
+	return reportCount >= m.Genesis.BrokerQuorum()-1
 }
 
 func (m *Machine) handlePeerReport(now monotime.Time, from wire.NodeID, report *wire.BrokerReport) {
 	r := &m.repair
-	if _, isKnown := r.find(report.Tip.Block); int(from.Index) < len(r.reportedTips) && (r.reportedTips[from.Index] == nil || !isKnown) {
+	r.greatestPeerTip, r.roundPeerTip = chain.MaxPosition(r.greatestPeerTip, report.Tip), chain.MaxPosition(r.roundPeerTip, report.Tip)
+	if _, isKnown := r.find(report.Tip.Block); m.isRecovering && int(from.Index) < len(r.reportedTips) && (r.reportedTips[from.Index] == nil || !isKnown) {
 		r.reportedTips[from.Index] = &report.Tip
 		r.add(now, report.Tip)
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/zamora-pay/zanzibar/internal/base/ctxtime"
+	"github.com/zamora-pay/zanzibar/internal/base/diskio"
 	"github.com/zamora-pay/zanzibar/internal/storage/datadir"
 )
 
@@ -35,6 +36,15 @@ func acquireResource[Resource any](p *process, inUseError error, tryAcquire func
 	}
 }
 
+// openWhenDiskHasSpace calls open until it fails for another reason than a full disk, or the node stops.
+func openWhenDiskHasSpace[Resource any](p *process, open func() (Resource, error)) (resource Resource, err error) {
+	err = diskio.RetryWhileFull(p.stopping, p.logger, func() (openError error) {
+		resource, openError = open()
+		return openError
+	})
+	return resource, err
+}
+
 func (p *process) listen(field, address string) (net.Listener, error) {
 	return acquireResource(p, syscall.EADDRINUSE, func() (net.Listener, error) {
 		listener, err := new(net.ListenConfig).Listen(p.ctx, "tcp", address)
@@ -47,7 +57,9 @@ func (p *process) listen(field, address string) (net.Listener, error) {
 
 func (p *process) openDataDirectory() (*datadir.Directory, error) {
 	directory, err := acquireResource(p, datadir.ErrInUse, func() (*datadir.Directory, error) {
-		return datadir.Open(p.DataDirectory, p.ID, p.Genesis.ComputeHash())
+		return openWhenDiskHasSpace(p, func() (*datadir.Directory, error) {
+			return datadir.Open(p.DataDirectory, p.ID, p.Genesis.ComputeHash())
+		})
 	})
 	if err == nil {
 		p.closers = append(p.closers, directory.Close)

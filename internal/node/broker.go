@@ -1,6 +1,7 @@
 package node
 
 import (
+	"github.com/zamora-pay/zanzibar/internal/base/diskio"
 	"github.com/zamora-pay/zanzibar/internal/base/monotime"
 	"github.com/zamora-pay/zanzibar/internal/broker"
 	"github.com/zamora-pay/zanzibar/internal/network/transport"
@@ -42,7 +43,7 @@ func (p *process) startBroker() error {
 	}
 
 	var machine *broker.Machine
-	store, contents, err := entrystore.Open(directory.EntriesPath(), entrystore.Options{Logger: p.logger, Lazy: &entrystore.LazyLoading{
+	options := entrystore.Options{Logger: p.logger, Lazy: &entrystore.LazyLoading{
 		IsSufficient: broker.CanStartWith,
 		HandleEntries: func(entries []*chain.Entry, isLast bool) {
 			loop.schedule(func(now monotime.Time) { machine.HandleStored(now, entries, isLast) })
@@ -50,7 +51,12 @@ func (p *process) startBroker() error {
 		HandleSalvaged: func(entries []*chain.Entry) {
 			loop.schedule(func(now monotime.Time) { machine.HandleSalvaged(now, entries) })
 		},
-	}})
+	}}
+	var contents *entrystore.Contents
+	store, err := openWhenDiskHasSpace(p, func() (store *entrystore.Store, err error) {
+		store, contents, err = entrystore.Open(directory.EntriesPath(), options)
+		return store, err
+	})
 	if err != nil {
 		return err
 	}
@@ -58,7 +64,8 @@ func (p *process) startBroker() error {
 	outbox, disk := mesh.NewOutbox(), newDiskWriter(store)
 	machine = broker.New(broker.Options{
 		Genesis: p.Genesis, Index: uint8(p.ID.Index), Signer: p.newSigner(), Keys: p.keys.Final, Environment: brokerEnvironment{outbox, disk}, Logger: p.logger,
-		RecordByteLimit: int(p.RecordByteLimit), RetentionBytes: int(p.RetentionBytes), Entries: contents.Entries, IsPartial: contents.IsPartial,
+		RecordByteLimit: int(p.RecordByteLimit), RetentionBytes: int(p.RetentionBytes), PageBytes: diskio.PageBytes,
+		Entries: contents.Entries, IsPartial: contents.IsPartial,
 	})
 	handleWritten := event(machine.HandleWritten)
 	p.tasks.Go(func() error {

@@ -80,11 +80,10 @@ type checkQueue struct {
 	wake chan struct{}
 	mu   struct {
 		sync.Mutex
-		jobs []*verifyJob
+		jobs jobQueue
 		// started holds the jobs that have left jobs for the workers, in order, from the oldest unfinished one on.
-		started   []*verifyJob
-		byteCount int
-		backlog   backlogMonitor
+		started []*verifyJob
+		backlog backlogMonitor
 		// activeCount is the number of workers that were woken and have not yet found the queue empty.
 		activeCount int
 	}
@@ -104,6 +103,7 @@ var reserveWorkerThreads = sync.OnceValue(func() int {
 
 func newCheckQueue(options checkQueueOptions) *checkQueue {
 	q := &checkQueue{checkQueueOptions: options, wake: make(chan struct{}, reserveWorkerThreads())}
+	q.mu.jobs = newJobQueue(cap(q.wake))
 	metrics := promauto.With(options.registerer)
 	q.checkedCount = metrics.NewCounter(prometheus.CounterOpts{Name: "zanzibar_signature_checks_total", Help: "Payments whose signature this node has checked."})
 	q.guessedCount = metrics.NewCounter(prometheus.CounterOpts{
@@ -154,7 +154,7 @@ func (q *checkQueue) add(from wire.Address, submit *wire.Submit) {
 		return
 	}
 	q.mu.Lock()
-	isIdle := len(q.mu.jobs) == 0
+	isIdle := q.mu.jobs.isEmpty()
 	// A route probe always waits for a worker, so that it shows whether the workers get CPU time.
 	if isIdle && submit.RouteProbe == nil && job.byteCount <= maxInlineVerifyBytes && from.Node != q.self && !q.mu.backlog.isRecentlyOverloaded(job.queuedAt) {
 		q.mu.Unlock()
@@ -166,10 +166,13 @@ func (q *checkQueue) add(from wire.Address, submit *wire.Submit) {
 		job.remainingCount.Store(trialCheckCount)
 	}
 	q.mu.backlog.add(job.queuedAt, len(job.errors))
-	q.mu.jobs, q.mu.byteCount = append(q.mu.jobs, job), q.mu.byteCount+job.byteCount
+	q.mu.jobs.add(job)
 	// The workers may be starved, so the refusals are sent from here.
-	shed := q.shedLocked(job.queuedAt)
-	if len(q.mu.jobs) == 0 && len(q.mu.started) == 0 {
+	shed := q.mu.jobs.removeStale(job.queuedAt)
+	for _, stale := range shed {
+		q.mu.backlog.queuedCount -= len(stale.errors)
+	}
+	if q.mu.jobs.isEmpty() && len(q.mu.started) == 0 {
 		q.advancedAt.Store(nil)
 	} else {
 		q.advancedAt.CompareAndSwap(nil, &job.queuedAt)
@@ -190,22 +193,11 @@ func (q *checkQueue) add(from wire.Address, submit *wire.Submit) {
 
 func lacksSender(submission wire.Submission) bool { return submission.Sender == common.Address{} }
 
-// shedLocked removes and returns the queued jobs that have waited too long. It spares a job that has been started.
-func (q *checkQueue) shedLocked(now time.Time) (shed []*verifyJob) {
-	first := min(q.mu.jobs[0].nextIndex, 1)
-	end := first
-	for ; end < len(q.mu.jobs) && (q.mu.byteCount > maxVerifyQueueBytes || now.Sub(q.mu.jobs[end].queuedAt) > maxVerifyDelay); end++ {
-		q.mu.backlog.queuedCount -= len(q.mu.jobs[end].errors)
-		shed, q.mu.byteCount = append(shed, q.mu.jobs[end]), q.mu.byteCount-q.mu.jobs[end].byteCount
-	}
-	q.mu.jobs = slices.Delete(q.mu.jobs, first, end)
-	return shed
-}
-
-func (q *checkQueue) isOverloaded(now time.Time) bool {
+// isOverloaded reports whether the queue stands, and the payments of source wait in it for more than overloadDelay.
+func (q *checkQueue) isOverloaded(now time.Time, source wire.NodeID) bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	return q.mu.backlog.isOverloaded(now)
+	return q.mu.backlog.isOverloaded(now) && q.mu.jobs.countAhead(source) > q.mu.backlog.capacity
 }
 
 // workOnce checks one chunk, and reports whether there was one.
@@ -221,15 +213,12 @@ func (q *checkQueue) workOnce() bool {
 func (q *checkQueue) takeChunk() (job *verifyJob, start, end int) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if len(q.mu.jobs) == 0 {
+	if q.mu.jobs.isEmpty() {
 		q.mu.activeCount--
 		return nil, 0, 0
 	}
-	job = q.mu.jobs[0]
-	start, end = job.nextIndex, min(job.nextIndex+verifyChunkCount, len(job.errors))
-	q.mu.backlog.serve(end - start)
-	if job.nextIndex = end; end == len(job.errors) {
-		q.mu.jobs[0], q.mu.jobs, q.mu.byteCount = nil, q.mu.jobs[1:], q.mu.byteCount-job.byteCount
+	job, start, end = q.mu.jobs.takeChunk()
+	if q.mu.backlog.serve(end - start); end == len(job.errors) {
 		q.mu.started = append(q.mu.started, job)
 	}
 	return job, start, end
@@ -254,7 +243,7 @@ func (q *checkQueue) finishChunk(job *verifyJob, start, end int) {
 func (q *checkQueue) recordProgress(job *verifyJob, isLast bool) (probes []*verifyJob) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	// A job that is not in started is the first of jobs, unless another worker has finished it since.
+	// A job that is not in started is at the head of jobs, unless another worker has finished it since.
 	if !job.isFinished && (len(q.mu.started) == 0 || q.mu.started[0] == job) {
 		q.advancedAt.Store(new(time.Now()))
 	}
@@ -267,7 +256,7 @@ func (q *checkQueue) recordProgress(job *verifyJob, isLast bool) (probes []*veri
 			probes = append(probes, finished)
 		}
 	}
-	if q.mu.started = slices.Delete(q.mu.started, 0, count); len(q.mu.started) == 0 && len(q.mu.jobs) == 0 {
+	if q.mu.started = slices.Delete(q.mu.started, 0, count); len(q.mu.started) == 0 && q.mu.jobs.isEmpty() {
 		q.advancedAt.Store(nil)
 	}
 	return probes

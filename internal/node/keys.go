@@ -114,12 +114,25 @@ func (p *process) checkKeys(schedule chain.Schedule, firstBlock, lastBlock uint6
 		p.Keyring.Path, keyring.GetKey(schedule, p.ID, block), p.ID, block), reloadError)
 }
 
-// missingKeySigner stops a producer that has reached a block whose key it lacks sooner than stopBeforeMissingKey could act.
-// Its peers take its entries on the strength of TLS, so a wrong signature would stay in the chain for ever.
-type missingKeySigner struct{}
+// missingKeyPanic ends the step of a sealer that lacks its key for block. Its peers take its entries on the strength of
+// TLS, so a wrong signature would stay in the chain for ever.
+type missingKeyPanic struct{ block uint64 }
 
-func (missingKeySigner) Sign(_ chain.Domain, block uint64, _ []byte) chain.Signature {
-	panic(fmt.Errorf("field signing_key_file: the file lacks the key for block %d", block))
+// missingKeySigner signs for a block whose key the producer has not loaded. It may have learned of the change only now.
+type missingKeySigner struct {
+	file *keyring.File
+	// scheduled has a Fallback of zero signatures.
+	scheduled chain.ScheduledSigner
+}
+
+func (m missingKeySigner) Sign(domain chain.Domain, block uint64, statement []byte) chain.Signature {
+	// The error of a failed reload shows in the log of watchKeys.
+	_ = m.file.Reload()
+	signature := m.scheduled.Sign(domain, block, statement)
+	if signature == (chain.Signature{}) {
+		panic(missingKeyPanic{block})
+	}
+	return signature
 }
 
 // newLedgerSigner returns the signer of the sealer whose ledger is state, after the seal final. Only its event loop may use the signer.
@@ -127,8 +140,41 @@ func (s *sealer) newLedgerSigner(state *ledger.Ledger, final *chain.Entry) (chai
 	changes := state.GetSchedule().Changes
 	s.keys.FollowLedger(linkauth.LedgerState{Changes: changes, FinalCount: len(changes), FinalBlock: final.Block})
 	signer := s.newSigner()
-	signer.GetSchedule, signer.Fallback = state.GetSchedule, missingKeySigner{}
-	return signer, s.checkKeys(state.GetSchedule(), final.Block+1, final.Block+stopMarginBlockCount)
+	signer.GetSchedule = state.GetSchedule
+	signer.Fallback = missingKeySigner{s.Keyring, *signer}
+	err := s.checkKeys(state.GetSchedule(), final.Block+1, final.Block+stopMarginBlockCount)
+	if err != nil && !s.needsSnapshot {
+		// A later change, which the peers have, may have replaced that key.
+		err = fmt.Errorf("%w: %w", errNeedsSnapshot, err)
+	}
+	return signer, err
+}
+
+// stepUntilKeyIsMissing is step. After a missingKeyPanic it ends the process, and runs no further step.
+func (s *sealer) stepUntilKeyIsMissing() (wakeAt monotime.Time) {
+	defer func() {
+		switch cause := recover().(type) {
+		case nil:
+		case missingKeyPanic:
+			s.lacksKey = true
+			err := s.explainMissingKey(fmt.Errorf("field signing_key_file: %s lacks the key with which %s signs block %d", s.Keyring.Path, s.ID, cause.block), cause.block)
+			s.tasks.Go(func() error { return err })
+		default:
+			panic(cause)
+		}
+	}()
+	if s.lacksKey {
+		return s.clock.now() + s.Genesis.Interval()
+	}
+	return s.step()
+}
+
+// explainMissingKey adds errNeedsSnapshot to err if the chain has passed block. The restart skips the blocks that are final already.
+func (s *sealer) explainMissingKey(err error, block uint64) error {
+	if status := s.monitor.gateway.Load(); status != nil && status.KnownFinalHeight >= block {
+		return fmt.Errorf("%w: %w", errNeedsSnapshot, err)
+	}
+	return err
 }
 
 // admitMessage returns what the sealer may see of message, or nil. It answers a gateway's announcement itself.
@@ -153,7 +199,7 @@ func (s *sealer) stopBeforeMissingKey() error {
 		if status := s.monitor.producer.Load(); status != nil {
 			if err := s.checkKeys(s.keys.Final.GetSchedule(), status.SealedHeight+1, status.SealedHeight+stopMarginBlockCount); err != nil {
 				s.drain()
-				return err
+				return s.explainMissingKey(err, status.SealedHeight+stopMarginBlockCount)
 			}
 		}
 	}

@@ -64,8 +64,12 @@ func (m *monitor) checkReady() error {
 		return backend.describeStaleView()
 	case backend == nil && (brokerStatus == nil || brokerStatus.IsRecovering):
 		return errors.New("the node is catching up")
+	case brokerStatus != nil && brokerStatus.Impairment != "":
+		return errors.New("the broker sends no acks: " + brokerStatus.Impairment)
 	case producerStatus != nil && !producerStatus.IsVoter:
 		return errors.New("the producer does not vote until it has caught up")
+	case producerStatus != nil && producerStatus.Impairment != "":
+		return errors.New("the producer cannot vote: " + producerStatus.Impairment)
 	}
 	if err := m.retiredKeyError.Load(); err != nil {
 		return *err

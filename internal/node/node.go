@@ -33,8 +33,9 @@ const drainTimeout = 3 * time.Second
 // paymentDrainTimeout is the part of drainTimeout after which the sends that still wait are answered with what is known.
 const paymentDrainTimeout = 2500 * time.Millisecond
 
-// errNeedsSnapshot restarts a producer whose next block the others no longer retain. A start downloads a snapshot.
-var errNeedsSnapshot = errors.New("the other producers no longer retain the next block")
+// errNeedsSnapshot restarts a producer whose next block the others no longer retain, or that lacks its key for a block
+// which they may have passed. A start downloads their state.
+var errNeedsSnapshot = errors.New("the producer cannot continue from its next block")
 
 // process is what the shells of all roles share.
 type process struct {

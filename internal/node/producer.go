@@ -68,6 +68,8 @@ type sealer struct {
 	statusAt                       monotime.Time
 	// publishedBlock is the argument of the last PublishBlock.
 	publishedBlock publication[*chain.Block]
+	// lacksKey is set after a missingKeyPanic.
+	lacksKey bool
 	// resubmitted is closed once the embedded gateway has the batches of the last Resubmit. It is nil before the first.
 	resubmitted chan struct{}
 	// downloadingBlock is the argument of the pending RequestBlock, or 0.
@@ -119,7 +121,7 @@ func (p *process) startProducer() error {
 	p.runTask(s.releaseUnresolvedIndex)
 	p.runTask(s.follower.run)
 	p.runTask(func() { s.checks.run(p.ctx) })
-	p.runTask(func() { loop.run(p.ctx, s.step) })
+	p.runTask(func() { loop.run(p.ctx, s.stepUntilKeyIsMissing) })
 	p.tasks.Go(func() error { return s.archive.Run(p.ctx, s.follower) })
 	p.serveArchiveAdmin(s.archive, s.follower)
 	p.monitor.admin.HandleFunc("POST "+ConfirmDiskPath, s.serveConfirmDisk)
@@ -325,7 +327,9 @@ func (s *sealer) GetArchivedHeight() uint64 { return s.archive.DurableHeight() }
 func (s *sealer) IsArchiveFull() bool { return s.archive.IsFull() }
 
 // IsVerifierOverloaded implements producer.Environment.
-func (s *sealer) IsVerifierOverloaded() bool { return s.checks.isOverloaded(time.Now()) }
+func (s *sealer) IsVerifierOverloaded(source wire.NodeID) bool {
+	return s.checks.isOverloaded(time.Now(), source)
+}
 
 // GetVerifierStallDuration implements producer.Environment.
 func (s *sealer) GetVerifierStallDuration() time.Duration {

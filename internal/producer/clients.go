@@ -146,7 +146,7 @@ func (m *Machine) answerProbes(now monotime.Time) {
 		return
 	}
 	leader, nextHop := m.rotation.GetLeader(now)
-	isOverloaded := m.environment.IsVerifierOverloaded() || leader == m.index && m.sequencer.IsOverloaded()
+	isOverloaded := leader == m.index && m.sequencer.IsOverloaded()
 	var heartbeat *wire.Heartbeat
 	m.clients.probes = slices.DeleteFunc(m.clients.probes, func(probe heldProbe) bool {
 		isConfirmed := probe.Barrier && m.rotation.IsConfirmed(now, probe.barrierRound)
@@ -159,8 +159,8 @@ func (m *Machine) answerProbes(now monotime.Time) {
 		}
 		m.environment.Send(probe.from, &wire.ProducerReport{
 			Nonce: probe.Nonce, Origin: probe.Origin, Producer: m.index, Incarnation: m.rotation.Incarnation(),
-			Confirmed: isConfirmed, Leader: leader, Heartbeat: heartbeat, Final: m.rotation.KnownFinal(), Overloaded: isOverloaded,
-			Provisional: m.rotation.GetProvisionalSeal(now), Delegating: probe.from.Node == wire.Producer(m.index) && m.findDelegate(now) != nil,
+			Confirmed: isConfirmed, Leader: leader, Heartbeat: heartbeat, Final: m.rotation.KnownFinal(), Overloaded: m.environment.IsVerifierOverloaded(probe.from.Node) || isOverloaded,
+			Provisional: m.rotation.GetProvisionalSeal(now), Delegating: probe.from.Node == wire.Producer(m.index) && m.findDelegates(now) != nil,
 			ForwardingLossCount: m.forwarding.lossCount, Stored: m.describeStoredBatches(), IsLeaderIndirect: nextHop != leader,
 		})
 		return true

@@ -10,9 +10,12 @@ import (
 // delegateTimeout is how long after a gateway last reported a live leader it still gets payments. It scales with the interval.
 const delegateTimeout = 150 * time.Millisecond
 
-// findDelegate returns a gateway that reaches a live leader while this producer reaches none, or nil. The
+// maxDelegateCount gateways get each payment, so that a faulty one cannot drop it.
+const maxDelegateCount = 2
+
+// findDelegates returns gateways that reach a live leader while this producer reaches none, or nil. The
 // choice is stable, which keeps a sender's payments in order.
-func (m *Machine) findDelegate(now monotime.Time) *client {
+func (m *Machine) findDelegates(now monotime.Time) (delegates []*client) {
 	if leader, _ := m.rotation.GetLeader(now); leader != wire.NoProducer || !m.rotation.NeedsLog(now) {
 		return nil
 	}
@@ -21,17 +24,17 @@ func (m *Machine) findDelegate(now monotime.Time) *client {
 		return nil
 	}
 	for _, c := range m.clients.list {
-		if c.address.Node.Role == wire.RoleGateway && now-c.reachedLeaderAt < m.genesis.Scale(delegateTimeout) {
-			return c
+		if c.address.Node.Role == wire.RoleGateway && now-c.reachedLeaderAt < m.genesis.Scale(delegateTimeout) && len(delegates) < maxDelegateCount {
+			delegates = append(delegates, c)
 		}
 	}
-	return nil
+	return delegates
 }
 
-// delegateRequests passes the queued requests of the embedded gateway to a gateway process, if one reaches the leader.
+// delegateRequests passes the queued requests of the embedded gateway to gateway processes, if any reaches the leader.
 func (m *Machine) delegateRequests(now monotime.Time) {
-	delegate, origin := m.findDelegate(now), wire.Producer(m.index)
-	if delegate == nil {
+	delegates, origin := m.findDelegates(now), wire.Producer(m.index)
+	if delegates == nil {
 		return
 	}
 	submit := &wire.Submit{Origin: origin}
@@ -42,6 +45,8 @@ func (m *Machine) delegateRequests(now monotime.Time) {
 		}
 	}
 	if len(submit.Payments) > 0 {
-		m.environment.Send(delegate.address, submit)
+		for _, delegate := range delegates {
+			m.environment.Send(delegate.address, submit)
+		}
 	}
 }

@@ -52,8 +52,8 @@ type Environment interface {
 	GetArchivedHeight() uint64
 	// IsArchiveFull reports whether the final blocks that wait for the archive's disk have used up their memory budget.
 	IsArchiveFull() bool
-	// IsVerifierOverloaded reports whether payments arrive faster than their signatures are checked.
-	IsVerifierOverloaded() bool
+	// IsVerifierOverloaded reports whether payments arrive faster than their signatures are checked, so that those of source wait.
+	IsVerifierOverloaded(source wire.NodeID) bool
 	// GetVerifierStallDuration returns for how long the oldest unfinished signature check has made no progress.
 	GetVerifierStallDuration() time.Duration
 	// StoreVoteNote keeps note for the next process, outside the disk. It may lose the note, but must not keep an older one.
@@ -109,8 +109,10 @@ type Machine struct {
 	// publishedSeal ends the argument of the last PublishBlock.
 	publishedSeal *chain.Entry
 	// cutAt is when the last batch was cut.
-	cutAt    monotime.Time
-	counters Counters
+	cutAt monotime.Time
+	// peerConnectedAt is the last time at which statuses passed to and from a peer.
+	peerConnectedAt monotime.Time
+	counters        Counters
 }
 
 // New returns the machine of a starting producer.
@@ -231,6 +233,7 @@ func (m *Machine) Step(now monotime.Time) monotime.Time {
 	if ownTip == nil {
 		wakeAt = min(wakeAt, m.follow(now))
 	}
+	m.observePeers(now)
 	m.detectForwardingLoss(now)
 	m.sendRefusals(now)
 	m.answerProbes(now)

@@ -84,6 +84,7 @@ func (m *Machine) publishHeartbeat(now monotime.Time) {
 			heartbeat = m.buildHeartbeat(now)
 			if isBroadcast {
 				heartbeat.Proof = m.rotation.ExportProof(now, m.log.ListBrokerClocks)
+				heartbeat.BrokerClocks = m.log.ListNewestBrokerClocks()
 				// Only a broadcast passes through gateways. On a direct link, TLS proves the author.
 				heartbeat.Signature = m.signer.Sign(chain.DomainHeartbeat, heartbeat.Tip.Block, heartbeat.Statement())
 			}

@@ -11,6 +11,10 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/state/execution"
 )
 
+// impairmentTimeout is the time without a peer, or the duration of one write, from which a producer counts toward no
+// quorum. It scales with the interval.
+const impairmentTimeout = 3 * time.Second
+
 // Counters count what this producer has written or refused since its start.
 type Counters struct {
 	SealCount, EntryCount, PaymentCount, RefusalCount uint64
@@ -21,9 +25,11 @@ type Status struct {
 	Counters
 	Role rotation.Role
 	// Leader is the index of the producer that leads or is about to, or wire.NoProducer.
-	Leader                 uint8
-	IsVoter, IsLive        bool
-	NeedsDiskConfirmation  bool
+	Leader                uint8
+	IsVoter, IsLive       bool
+	NeedsDiskConfirmation bool
+	// Impairment says why no vote of this producer can reach a peer, or is empty.
+	Impairment             string
 	State                  rotation.State
 	Head, Committed, Final chain.Position
 	// SealedHeight is the newest sealed block in the chain of Head, and SealAge the time since its seal.
@@ -50,6 +56,27 @@ func (m *Machine) GetStatus(now monotime.Time) Status {
 		DiskLatency: m.storage.queue.GetLatency(now), UnfinalizedBytes: m.chain.TailBytes(),
 		UnresolvedBatchCount: m.storage.abandonedCount - m.environment.GetResubmittedCount(),
 		IsLogHealthy:         m.log.IsPreconfirming(now), LogGateways: m.log.ListActiveGateways(now), VerdictCounts: m.rotation.VerdictCounts(),
+		Impairment: m.describeImpairment(now),
+	}
+}
+
+// observePeers must be called in each step.
+func (m *Machine) observePeers(now monotime.Time) {
+	for index := range uint8(chain.ProducerCount) {
+		if m.rotation.IsPeerConnected(now, index) {
+			m.peerConnectedAt = now
+		}
+	}
+}
+
+func (m *Machine) describeImpairment(now monotime.Time) string {
+	switch timeout := m.genesis.Scale(impairmentTimeout); {
+	case now-m.peerConnectedAt > timeout:
+		return "it reaches no other producer"
+	case m.storage.queue.IsWriting() && now-m.storage.queue.GetWriteStartTime() > timeout:
+		return "its disk is full or does not respond"
+	default:
+		return ""
 	}
 }
 

@@ -52,7 +52,7 @@ func (m *Monitor) Collect(metrics chan<- prometheus.Metric) {
 	}
 	if report.Broker != nil {
 		status := m.Broker.Load()
-		w.writeFlag("broker_recovering", "1 while the broker catches up and sends no acks.", report.Broker.IsRecovering)
+		w.writeFlag("broker_recovering", "1 while the broker sends no acks: it catches up, lacks its key, is cut off or cannot write.", report.Broker.IsRecovering || report.Broker.Impairment != "")
 		w.writeGauge("broker_tip_height", "The block of the broker's newest entry.", float64(report.Broker.TipHeight))
 		w.writeGauge("broker_progress_age_seconds", "Time since a new heartbeat of a producer arrived.", report.Broker.ProgressAge)
 		w.writeGauge("broker_retained_bytes", "Size of the broker's window of entries.", float64(status.RetainedBytes))
@@ -78,7 +78,7 @@ func (w sampleWriter) writeProducer(report *ProducerReport) {
 	for _, role := range []rotation.Role{rotation.RoleFollower, rotation.RoleLeader, rotation.RoleSolo} {
 		w.writeFlag("producer_role", "1 for the producer's current role.", status.Role == role, "role", role.String())
 	}
-	w.writeFlag("producer_voter", "1 once the producer has finished recovery and may vote.", report.IsVoter)
+	w.writeFlag("producer_voter", "1 while the producer can vote: it has finished recovery, reaches a peer and can write.", report.IsVoter && report.Impairment == "")
 	w.writeFlag("producer_needs_recovery", "1 while the disk has the recovery flag.", report.NeedsRecovery)
 	w.writeFlag("producer_needs_disk_confirmation", "1 while the producer waits for a peer's answer that zanzibar confirm-disk can replace.", report.NeedsDiskConfirmation)
 	w.writeGauge("producer_epoch", "The promised epoch. Each handover and takeover raises it.", float64(report.Epoch))

@@ -29,6 +29,7 @@ type Report struct {
 type ProducerReport struct {
 	Role                  string            `json:"role"`
 	IsVoter               bool              `json:"isVoter"`
+	Impairment            string            `json:"impairment,omitempty"`
 	NeedsRecovery         bool              `json:"needsRecovery"`
 	NeedsDiskConfirmation bool              `json:"needsDiskConfirmation"`
 	IsLogHealthy          bool              `json:"isLogHealthy"`
@@ -54,6 +55,7 @@ type LogGateway struct {
 // BrokerReport describes a broker.
 type BrokerReport struct {
 	IsRecovering bool    `json:"isRecovering"`
+	Impairment   string  `json:"impairment,omitempty"`
 	TipHeight    uint64  `json:"tipHeight"`
 	ProgressAge  float64 `json:"progressAge"`
 	DiskLatency  float64 `json:"diskLatency"`
@@ -118,7 +120,7 @@ func (m *Monitor) BuildReport() *Report {
 	}
 	if status := m.Broker.Load(); status != nil {
 		report.Broker = &BrokerReport{
-			IsRecovering: status.IsRecovering, TipHeight: status.Tip.Block,
+			IsRecovering: status.IsRecovering, Impairment: status.Impairment, TipHeight: status.Tip.Block,
 			ProgressAge: m.convertAge(status.ProgressAge + m.Broker.getAge()), DiskLatency: status.DiskLatency.Seconds(),
 		}
 	}
@@ -136,7 +138,7 @@ func (m *Monitor) convertAge(age time.Duration) float64 {
 func (m *Monitor) buildProducerReport(status *producer.Status, snapshotAge time.Duration) *ProducerReport {
 	report := &ProducerReport{
 		NeedsDiskConfirmation: status.NeedsDiskConfirmation,
-		Role:                  status.Role.String(), IsVoter: status.IsVoter, NeedsRecovery: status.State.NeedsRecovery, IsLogHealthy: status.IsLogHealthy,
+		Role:                  status.Role.String(), IsVoter: status.IsVoter, Impairment: status.Impairment, NeedsRecovery: status.State.NeedsRecovery, IsLogHealthy: status.IsLogHealthy,
 		Epoch: status.State.Promised, SealAge: m.convertAge(status.SealAge + snapshotAge), DiskLatency: status.DiskLatency.Seconds(),
 		VerdictCounts: map[string]uint64{}, UnresolvedCount: status.UnresolvedBatchCount, status: status,
 	}

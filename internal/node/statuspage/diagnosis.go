@@ -40,7 +40,7 @@ func (c *Cluster) diagnose() {
 	servingBrokerCount := 0
 	for _, node := range c.Brokers {
 		node.diagnose(c.diagnoseBroker)
-		if node.Severity != SeverityCritical && node.Report.Broker != nil && !node.Report.Broker.IsRecovering {
+		if node.Severity != SeverityCritical && node.Report.Broker != nil && !node.Report.Broker.IsRecovering && node.Report.Broker.Impairment == "" {
 			servingBrokerCount++
 		}
 	}
@@ -103,6 +103,8 @@ func (c *Cluster) diagnoseBroker(report *monitoring.Report) Diagnosis {
 		return Diagnosis{SeverityWarning, "recovering", "Sends no acks until it has caught up."}
 	case broker.ProgressAge > c.Interval:
 		return Diagnosis{SeverityWarning, "stale", fmt.Sprintf("No new heartbeat for %.1f s.", broker.ProgressAge)}
+	case broker.Impairment != "":
+		return Diagnosis{SeverityWarning, "impaired", "Sends no acks: " + broker.Impairment + "."}
 	default:
 		return Diagnosis{SeverityOK, "current", ""}
 	}
@@ -149,6 +151,8 @@ func diagnoseProducer(report *monitoring.Report) Diagnosis {
 		return Diagnosis{SeverityWarning, "recovering", "Does not vote until it has caught up."}
 	case report.Gateway != nil && !report.Gateway.IsProvisionalFresh:
 		return diagnoseStaleView(report.Gateway)
+	case producer.Impairment != "":
+		return Diagnosis{SeverityWarning, "impaired", "Cannot vote: " + producer.Impairment + "."}
 	case producer.MissingBlockCount > 0:
 		return Diagnosis{SeverityWarning, "backfilling", fmt.Sprintf("Lacks %d older blocks, so keep its peers' disks.", producer.MissingBlockCount)}
 	default:

@@ -32,6 +32,7 @@ type brokerView struct {
 	tips []chain.Position
 	// tip is the broker's own. Unlike tips, it stays after a fetch.
 	tip     chain.Position
+	clock   uint64
 	sentAt  monotime.Time
 	gateway wire.Address
 }
@@ -94,18 +95,33 @@ func (r *reader) record(view *wire.LogView, sentAt monotime.Time, gateway wire.A
 	if sentAt < current.sentAt {
 		return
 	}
-	*current = brokerView{tips: append(current.tips[:0], view.Tip), tip: view.Tip, sentAt: sentAt, gateway: gateway}
+	*current = brokerView{tips: append(current.tips[:0], view.Tip), tip: view.Tip, clock: view.Clock, sentAt: sentAt, gateway: gateway}
 	for _, aged := range view.Heartbeats {
 		heartbeat, heartbeatSentAt := aged.Heartbeat, sentAt-monotime.FromMicroseconds(aged.Age)
 		if heartbeat.Producer >= chain.ProducerCount {
 			continue
 		}
 		current.tips = append(current.tips, heartbeat.Tip)
-		previous := r.evidence.Heartbeats[heartbeat.Producer]
-		if heartbeat.Supersedes(previous) && (previous == nil || previous.Incarnation == heartbeat.Incarnation || heartbeatSentAt > r.evidence.SentAt[heartbeat.Producer]) {
-			r.evidence.Heartbeats[heartbeat.Producer], r.evidence.SentAt[heartbeat.Producer] = heartbeat, heartbeatSentAt
+		held, heldSentAt := &r.evidence.Heartbeats[heartbeat.Producer], &r.evidence.SentAt[heartbeat.Producer]
+		switch {
+		case *held != nil && (*held).Incarnation == heartbeat.Incarnation:
+			// A broker that has no recent clock reading in a heartbeat dates it too early.
+			if *heldSentAt = max(*heldSentAt, heartbeatSentAt); heartbeat.Supersedes(*held) {
+				*held = heartbeat
+			}
+		case *held == nil || heartbeatSentAt > *heldSentAt:
+			*held, *heldSentAt = heartbeat, heartbeatSentAt
 		}
 	}
+}
+
+// ListNewestBrokerClocks returns the value of wire.Heartbeat.BrokerClocks.
+func (c *Client) ListNewestBrokerClocks() []uint64 {
+	clocks := make([]uint64, len(c.reader.views))
+	for broker := range clocks {
+		clocks[broker] = c.reader.views[broker].clock
+	}
+	return clocks
 }
 
 // GetEvidence returns the view of the log for the gate. The result is valid until the next call of any method.

@@ -57,7 +57,7 @@ type LogView struct {
 	HasOtherKeys bool `rlp:"-"`
 }
 
-// AgedHeartbeat is a heartbeat with the time since the broker received it.
+// AgedHeartbeat is a heartbeat with the time since the broker received it, or more if its BrokerClocks show that it was late.
 type AgedHeartbeat struct {
 	Heartbeat *Heartbeat
 	Age       Microseconds

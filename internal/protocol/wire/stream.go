@@ -55,6 +55,8 @@ type Heartbeat struct {
 	Signature    chain.Signature
 	// UnstoredCount is the number of blocks up to Sealed that are not on the sender's disk yet. Their payments get no provisional receipt.
 	UnstoredCount uint64 `rlp:"optional"`
+	// BrokerClocks holds the newest LogView.Clock of each broker, or 0, by which that broker dates a signed heartbeat.
+	BrokerClocks []uint64 `rlp:"optional"`
 }
 
 // SealProof holds clock readings of other nodes that happened before a seal of block Height was published. An unknown one is 0.

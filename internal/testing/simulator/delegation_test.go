@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
+	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 )
 
 func TestYieldingProducerAcceptsPayments(t *testing.T) {
@@ -110,6 +111,26 @@ func TestYieldingProducerAvoidsAGatewayBehindAOneWayCut(t *testing.T) {
 		p := s.newTransfer(drawElement(s.random, s.clients.wallets...), 0)
 		s.submit(yielding, chainview.GoalAccepted, 3*time.Second, p)
 		s.waitUntil("the payment is accepted despite the cut to "+gateway.String(), 1500*millisecond, p.calls[0].isAccepted)
+		heal()
+	}
+	healPeers()
+	s.end()
+}
+
+func TestOneGatewayCannotDropDelegatedPayments(t *testing.T) {
+	t.Parallel()
+	s := newScenario(t, 1, nil)
+	yielding := s.findLeader()
+	healPeers := s.cut(yielding.toSet(), s.producers&^yielding.toSet(), true)
+	s.advance(2500 * millisecond)
+	for gateway := range s.iterate(s.gateways) {
+		heal := s.addLinkFault("drop payments", linkFault{from: yielding.toSet(), to: gateway.toSet(), lossPercent: 100, matches: func(message wire.Message) bool {
+			_, isSubmit := message.(*wire.Submit)
+			return isSubmit
+		}})
+		p := s.newTransfer(drawElement(s.random, s.clients.wallets...), 0)
+		s.submit(yielding, chainview.GoalAccepted, 3*time.Second, p)
+		s.waitUntil("the payment is accepted although "+gateway.String()+" drops it", 1500*millisecond, p.calls[0].isAccepted)
 		heal()
 	}
 	healPeers()

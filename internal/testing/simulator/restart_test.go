@@ -120,3 +120,30 @@ func TestStartingProducerDoesNotServeItsOldSoloSeals(t *testing.T) {
 	heal()
 	s.end()
 }
+
+func TestThreeBrokersSufficeAfterEveryNodeHasStopped(t *testing.T) {
+	t.Parallel()
+	s := newScenario(t, 1, nil)
+	lost := s.drawSubset(s.brokers, 2)
+	startLost, start := s.applyToEach(lost, (*node).stop), s.applyToEach(s.producers|s.gateways|s.brokers&^lost, (*node).stop)
+	s.advance(time.Second)
+	start()
+	s.waitForPreconfirmation(3 * time.Second)
+	startLost()
+	s.end()
+}
+
+func TestProducerThatIsCutFromItsPeersIsImpaired(t *testing.T) {
+	t.Parallel()
+	s := newScenario(t, 1, func(parameters *settings) { parameters.paymentPeriod = 100 * millisecond })
+	isolated := s.findFollower()
+	heal := s.cut(isolated.toSet(), s.producers, true)
+	s.advance(4 * time.Second)
+	for n := range s.iterate(s.producers) {
+		if impairment := n.getProducerStatus().Impairment; (impairment != "") != (n == isolated) {
+			t.Errorf("%s has the impairment %q while %s is cut off", n, impairment, isolated)
+		}
+	}
+	heal()
+	s.waitUntil("the impairment ends", time.Second, func() bool { return isolated.getProducerStatus().Impairment == "" })
+}

@@ -151,7 +151,7 @@ func (s *sealer) IsArchiveFull() bool {
 }
 
 // IsVerifierOverloaded implements producer.Environment. Signature checks cost no time.
-func (*sealer) IsVerifierOverloaded() bool { return false }
+func (*sealer) IsVerifierOverloaded(wire.NodeID) bool { return false }
 
 // GetVerifierStallDuration implements producer.Environment.
 func (*sealer) GetVerifierStallDuration() time.Duration { return 0 }

@@ -85,9 +85,10 @@ func (s *Files) replayStoredBlocks(ctx context.Context, current *state) error {
 // fastForward downloads and applies the final blocks after current.seal while a producer is far ahead, which is several
 // times faster than the state machines' catch-up. It stores them if isStored is set. After an error the ledger is closed.
 func (s *Files) fastForward(ctx context.Context, current *state, isStored bool) error {
-	for range maxFastForwardRounds {
+	for round := range maxFastForwardRounds {
 		peer, start, first := s.getPeerStatus(ctx, PeerStatusTimeout), time.Now(), current.seal.Block+1
-		if peer.Height < first || (peer.Height-current.seal.Block)*peer.BlockCost < uint64(s.options.MinFastForwardCost) {
+		isRequired := s.options.NeedsSnapshot && round == 0
+		if peer.Height < first || !isRequired && (peer.Height-current.seal.Block)*peer.BlockCost < uint64(s.options.MinFastForwardCost) {
 			break
 		}
 		var writing errgroup.Group

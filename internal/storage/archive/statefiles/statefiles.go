@@ -72,7 +72,7 @@ type Options struct {
 	Verifier *chain.Verifier
 	// CheckSnapshot returns an error unless a producer may start from the snapshot at seal that it has downloaded.
 	CheckSnapshot func(ctx context.Context, seal *chain.Entry) error
-	// NeedsSnapshot is set if the peers have refused the producer's next block as pruned.
+	// NeedsSnapshot is set if the peers have refused the producer's next block as pruned, or if it lacks its key for that block.
 	NeedsSnapshot bool
 	// HandleDownload is called when a producer has downloaded the snapshot at height.
 	HandleDownload func(ctx context.Context, height uint64)

@@ -93,8 +93,9 @@ type Machine struct {
 	isRecovering bool
 	// lacksKey is set if the last signature failed.
 	lacksKey bool
-	// heardAt is the time of the last message.
-	heardAt monotime.Time
+	// gatewayHeardAt is the time of the last message of a gateway, and peersHeardAt that of each other broker.
+	gatewayHeardAt monotime.Time
+	peersHeardAt   []monotime.Time
 	// retainedFrom is the least block number that retention permits.
 	retainedFrom uint64
 	// isPruneDue is set when a block has begun since the last check of the retention.
@@ -109,6 +110,7 @@ func New(options Options) *Machine {
 		fetchBudget: entrytree.FetchBudget{}, isRecovering: true, isPruneDue: true,
 		diskUsage: diskUsage{pageBytes: options.PageBytes, byBlock: map[uint64]int{}},
 	}
+	m.peersHeardAt = make([]monotime.Time, len(options.Genesis.BrokerKeys))
 	m.repair.reportedTips = make([]*chain.Position, len(options.Genesis.BrokerKeys))
 	for _, entry := range options.Entries {
 		m.diskUsage.addStored(entry)
@@ -123,7 +125,7 @@ func New(options Options) *Machine {
 
 // HandleMessage records a message that has passed linkauth.Authenticate.
 func (m *Machine) HandleMessage(now monotime.Time, from wire.Address, message wire.Message) {
-	m.heardAt = now
+	m.observeSender(now, from.Node)
 	switch message := message.(type) {
 	case *wire.Append:
 		m.handleAppend(now, from, message.Entry)

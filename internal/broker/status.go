@@ -5,10 +5,11 @@ import (
 
 	"github.com/zamora-pay/zanzibar/internal/base/monotime"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 )
 
 const (
-	// impairmentTimeout is the silence of all other nodes, or the duration of one write, from which a broker counts toward
+	// impairmentTimeout is the silence of the gateways, or the duration of one write, from which a broker counts toward
 	// no majority. It scales with the interval.
 	impairmentTimeout = 3 * time.Second
 	// maxLagBlockCount is the same for the distance to another broker's tip.
@@ -45,7 +46,24 @@ func (m *Machine) GetStatus(now monotime.Time) Status {
 	return status
 }
 
-// describeImpairment does not blame the broker for stopped producers or gateways: the other brokers then stand still too.
+func (m *Machine) observeSender(now monotime.Time, sender wire.NodeID) {
+	if sender.Role == wire.RoleGateway {
+		m.gatewayHeardAt = now
+	} else if int(sender.Index) < len(m.peersHeardAt) {
+		m.peersHeardAt[sender.Index] = now
+	}
+}
+
+func (m *Machine) hearsAllPeers(since monotime.Time) bool {
+	for broker, heardAt := range m.peersHeardAt {
+		if heardAt < since && broker != int(m.Index) {
+			return false
+		}
+	}
+	return true
+}
+
+// describeImpairment does not blame the broker for stopped producers or gateways: all other brokers then stand still too.
 func (m *Machine) describeImpairment(now monotime.Time) string {
 	tip, peerTip, timeout := m.getTip(), m.repair.greatestPeerTip, m.Genesis.Scale(impairmentTimeout)
 	switch {
@@ -55,8 +73,8 @@ func (m *Machine) describeImpairment(now monotime.Time) string {
 		return "it lacks its signing key"
 	case m.queue.IsWriting() && now-m.queue.GetWriteStartTime() > timeout:
 		return "its disk is full or does not respond"
-	case now-m.heardAt > timeout && len(m.Genesis.BrokerKeys) > 1:
-		return "it hears no gateway and no other broker"
+	case now-m.gatewayHeardAt > timeout && !m.hearsAllPeers(now-timeout):
+		return "it hears no gateway"
 	case peerTip.Outranks(tip) && peerTip.Block > tip.Block+maxLagBlockCount:
 		return "it does not get the entries that the other brokers get"
 	default:

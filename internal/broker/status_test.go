@@ -31,24 +31,23 @@ func TestBrokerThatIsCutOffIsImpaired(t *testing.T) {
 	b, blocks := newRecoveredBroker(2 + maxLagBlockCount)
 	b.receiveEntries(honestGateway, blocks[0]...)
 	b.stepAndWrite()
-	advance := func(peerTip *chain.Entry) string {
+	advance := func(peerTip *chain.Entry, peerCount uint8) string {
 		for range 4 {
 			b.now += time.Second
-			if b.stepAndWrite(); peerTip != nil {
-				b.receiveReports(peerTip.Position(), 1)
-			}
+			b.stepAndWrite()
+			b.receiveReports(peerTip.Position(), peerCount)
 		}
 		return b.GetStatus(b.now).Impairment
 	}
-	require.Empty(t, advance(blocks[0][2]), "the whole log is idle")
-	require.Contains(t, advance(nil), "hears no gateway")
+	require.Empty(t, advance(blocks[0][2], 4), "the whole log is idle")
+	require.Contains(t, advance(blocks[0][2], 2), "hears no gateway", "three brokers are cut off together")
 	last := blocks[len(blocks)-1]
-	require.Contains(t, advance(last[0]), "does not get the entries")
+	require.Contains(t, advance(last[0], 4), "does not get the entries")
 	b.receiveEntries(honestGateway, last[0])
 	require.Empty(t, b.GetStatus(b.now).Impairment)
 
 	b.Step(b.now)
 	b.now += 2 * impairmentTimeout
-	b.receiveReports(last[0].Position(), 1)
+	b.receiveReports(last[0].Position(), 4)
 	require.Contains(t, b.GetStatus(b.now).Impairment, "its disk")
 }

@@ -75,6 +75,8 @@ func (m *Machine) describeImpairment(now monotime.Time) string {
 		return "it reaches no other producer"
 	case m.storage.queue.IsWriting() && now-m.storage.queue.GetWriteStartTime() > timeout:
 		return "its disk is full or does not respond"
+	case m.isArchiveFull():
+		return "it takes no entries until its archive has stored the final blocks"
 	default:
 		return ""
 	}

@@ -2,6 +2,7 @@ package simulator
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 )
@@ -146,4 +147,14 @@ func TestProducerThatIsCutFromItsPeersIsImpaired(t *testing.T) {
 	}
 	heal()
 	s.waitUntil("the impairment ends", time.Second, func() bool { return isolated.getProducerStatus().Impairment == "" })
+}
+
+func TestProducerWithAStalledDiskIsImpaired(t *testing.T) {
+	t.Parallel()
+	s := newScenario(t, 1, func(parameters *settings) { parameters.paymentPeriod = 100 * millisecond })
+	stalled := s.findFollower()
+	heal := stalled.hangDisk()
+	s.waitUntil("the producer is impaired", 4*time.Second, func() bool { return strings.Contains(stalled.getProducerStatus().Impairment, "disk") })
+	heal()
+	s.waitUntil("the impairment ends", time.Second, func() bool { return stalled.getProducerStatus().Impairment == "" })
 }

@@ -41,7 +41,8 @@ func (c *Client) FollowSequence(ctx context.Context, options FollowOptions) iter
 }
 
 // FollowPayments is FollowSequence for the payments from or to addresses. It yields a Payment event
-// for each change of status. A Void event appears only if a gateway cannot name the voided payments.
+// for each change of status. A Void event appears only if a gateway cannot name the voided payments. Those that
+// this stream has yielded precede it, with StatusVoid. For those of an earlier stream, the caller must apply the Void.
 func (c *Client) FollowPayments(ctx context.Context, addresses []common.Address, options FollowOptions) iter.Seq2[Event, error] {
 	return follower{
 		client: c, options: options, name: "payments", params: map[string]any{"addresses": addresses}, decode: decodeJSONEvent,
@@ -57,9 +58,11 @@ type follower struct {
 	decode  func(message []byte) (*Event, error)
 	// failureCount is the number of consecutive connections that delivered nothing.
 	failureCount int
+	unsettled    unsettledPayments
 }
 
 func (f follower) newIterator(ctx context.Context) iter.Seq2[Event, error] {
+	f.unsettled = unsettledPayments{}
 	return func(yield func(Event, error) bool) {
 		if err := f.run(ctx, func(event Event) bool { return yield(event, nil) }); err != nil {
 			yield(Event{}, err)
@@ -115,6 +118,12 @@ func (f *follower) readConnection(ctx context.Context, current *gateway, watch *
 			watch.observeHeight(heartbeat.SealedHeight)
 		} else if heartbeat != nil {
 			watch.observeHeight(heartbeat.FinalHeight)
+		}
+		// These keep the previous cursor, so that a stream which resumes between them gets the Void again.
+		for _, payment := range f.unsettled.applyEvent(event) {
+			if !yield(Event{Cursor: f.options.Cursor, Payment: payment}) {
+				return nil
+			}
 		}
 		event.Cursor = cmp.Or(event.Cursor, f.options.Cursor)
 		f.options.Cursor, f.failureCount = event.Cursor, 0

@@ -89,7 +89,7 @@ func TestFollowersLeaveAFrozenGateway(t *testing.T) {
 			{Seal: &client.Seal{BlockNumber: 1, BlockHash: firstSeal.Seal().BlockHash, Confirmation: client.StatusFinal}},
 			newBatch(moved, client.StatusFinal),
 		},
-		"payments": {newPayment(promised, client.StatusPreconfirmed), {Void: &promised}, newPayment(moved, client.StatusFinal)},
+		"payments": {newPayment(promised, client.StatusPreconfirmed), newPayment(promised, client.StatusVoid), {Void: &promised}, newPayment(moved, client.StatusFinal)},
 	} {
 		var reasons []error
 		connection, err := client.New([]string{frozenURL, healthyURL}, client.Options{OnFailover: func(_ string, reason error) { reasons = append(reasons, reason) }})

@@ -4,6 +4,7 @@ import { type Address, isAddress, numberToHex } from "viem";
 import { Connection, QueueFullError } from "./connection.js";
 import { createObjectDecoder, failDecoding, isRecord } from "./decode.js";
 import { decodeEvent, type PaymentsEvent } from "./events.js";
+import { UnsettledPayments } from "./unsettled.js";
 import { decodeInteger } from "./genesis.js";
 
 const responseTimeoutMilliseconds = 5000;
@@ -134,11 +135,14 @@ export async function* followPayments(options: FollowOptions): AsyncGenerator<Pa
   let failureCount = 0;
   /** A producer has no subscriptions, so the stream gives up only once every URL has said so. */
   const urlsWithoutMethod = new Set<string>();
+  const unsettled = new UnsettledPayments();
   for (;;) {
     options.signal?.throwIfAborted();
     const url = urls[urlIndex % urls.length] as string;
     try {
       for await (const event of readConnection(url, options, cursor)) {
+        // These keep the previous cursor, so that a stream which resumes between them gets the void again.
+        for (const payment of unsettled.applyEvent(event)) yield { ...payment, cursor: cursor ?? payment.cursor };
         cursor = event.cursor;
         failureCount = 0;
         yield event;

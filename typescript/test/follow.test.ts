@@ -174,3 +174,25 @@ test("the connection to a paused gateway does not keep the process alive", async
     context.after(() => subscription.socket.terminate());
   })]);
 });
+
+test("the void of a position becomes a void event for each payment that it cancels", async (context) => {
+  const createPayment = (index: number, status: string): object => ({
+    type: "payment", cursor: `${status} ${index}`, hash: zeroHash, from: zeroAddress, to: zeroAddress, value: "0x1", status, blockNumber: "0x1", transactionIndex: numberToHex(index),
+  });
+  const urls = [
+    await startGateway(context, ({ sendEvent, socket }) => {
+      for (const index of [0, 1, 2, 3]) sendEvent(createPayment(index, "preconfirmed"));
+      socket.close(1013, "stale");
+    }),
+    await startGateway(context, ({ sendEvent }) => {
+      sendEvent(createPayment(3, "void"));
+      sendEvent({ type: "void", cursor: "after", blockNumber: "0x1", firstIndex: "0x1" });
+    }),
+  ];
+  const voids: [number, string][] = [];
+  for await (const event of followPayments({ addresses, urls })) {
+    if (event.type === "void") break;
+    if (event.type === "payment" && event.status === "void") voids.push([event.transactionIndex, event.cursor]);
+  }
+  assert.deepEqual(voids, [[3, "void 3"], [2, "void 3"], [1, "void 3"]]);
+});

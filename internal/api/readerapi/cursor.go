@@ -137,6 +137,12 @@ func (c cursorCodec) appendCursor(buffer []byte, at position) []byte {
 
 func (c cursorCodec) formatCursor(at position) string { return string(c.appendCursor(nil, at)) }
 
+// isAnchorlessCursor reports whether a cursor that parseCursor accepts has anchorlessCursorVersion.
+func isAnchorlessCursor(cursor string) bool {
+	encoded, _ := base64.RawURLEncoding.DecodeString(cursor)
+	return encoded[0] == anchorlessCursorVersion
+}
+
 func (c cursorCodec) parseCursor(cursor string) (position, error) {
 	if len(cursor) > maxCursorBytes {
 		return position{}, fmt.Errorf("%w: %d bytes, expected at most %d", errMalformedCursor, len(cursor), maxCursorBytes)

@@ -24,10 +24,22 @@ func (w *walk) locateHead(at position) (isHeld bool, found *fork, err error) {
 	case err != nil:
 	case abandoned != nil:
 		found, err = w.findExactFork(at, abandoned)
-	case isReached || len(entries) > 0 && entries[len(entries)-1].Kind == chain.KindSeal:
+	case isReached || len(entries) > 0 && entries[len(entries)-1].Kind == chain.KindSeal || w.excludesHead(at):
 		found, err = w.findSafeFork(at)
 	}
 	return false, found, err
+}
+
+// excludesHead reports whether the chain has left that of the reader, whose head lies past its end. A solo chain can be
+// minutes longer than the one that replaces it, so a void must not wait for that height.
+func (w *walk) excludesHead(at position) bool {
+	current := w.snapshot
+	// Epochs never decrease along a chain.
+	hasLaterEpoch := current.Head().Epoch > at.Head.Epoch
+	// A quorum that adopts a solo chain commits all of it at once, and a fresh view would hold it.
+	hasQuorumWithoutHead := current.freshness.Final && current.Final.Block >= at.Block
+	hasLeaderWithoutHead := current.freshness.Provisional && current.IsFarBehind(at.Head.Block)
+	return hasLaterEpoch || at.Head.Solo && (hasQuorumWithoutHead || hasLeaderWithoutHead)
 }
 
 // collectDisplaced returns the reader's entries that the chain lacks, or nil if any is unknown.
@@ -68,8 +80,14 @@ func (w *walk) holdsParent(at position, entry *chain.Entry) (bool, error) {
 func (w *walk) findExactFork(at position, abandoned []*chain.Entry) (*fork, error) {
 	first := abandoned[0]
 	entries, err := w.getEntries(first.Block)
-	if err != nil || int(first.Offset) >= len(entries) || entries[first.Offset].Hash == first.Hash {
+	if err != nil {
 		return nil, err
+	}
+	isReplaced := int(first.Offset) < len(entries) && entries[first.Offset].Hash != first.Hash
+	// The first block of a stream from fromBlock may lie past the open block.
+	isDetached := first.Block > w.snapshot.Sealed().Block+1 && w.excludesHead(at)
+	if !isReplaced && !isDetached {
+		return nil, nil
 	}
 	resume := position{Block: at.Block, FinalCount: at.FinalCount, Anchor: at.Anchor, Head: findHead(entries[:first.Offset])}
 	if resume.Head.isZero() && first.Block > at.Block {

@@ -121,9 +121,12 @@ func (s *Service) subscribe(call *jsonrpc.Call) ([]byte, error) {
 func (s *Service) findStart(ctx context.Context, feed *feed, request *request) (start position, anchor anchorState, err error) {
 	switch {
 	case request.cursor != nil:
-		anchor = anchorUnchecked
 		if start, err = feed.cursors.parseCursor(*request.cursor); err != nil {
 			return start, anchor, jsonrpc.Errorf(jsonrpc.CodeInvalidParams, "%v", err)
+		}
+		// Without an anchor, a current cursor continues a stream from fromBlock that has received nothing as final.
+		if start.Anchor != (entryID{}) || isAnchorlessCursor(*request.cursor) {
+			anchor = anchorUnchecked
 		}
 	case request.fromBlock != nil:
 		start.Block = *request.fromBlock

@@ -18,10 +18,13 @@ func NewReplacedBlockError(number uint64) error {
 	return fmt.Errorf("%w: the cursor's final block %d differs from this chain's, which was restored from a backup", ErrChainReplaced, number)
 }
 
+// IsFarBehind reports whether the block with that number lies further past the view than the lag of a fresh view explains.
+func (v *View) IsFarBehind(number uint64) bool { return number > v.Head().Block+maxReportedLeadBlocks }
+
 // CheckReportedBlock fails if a block that some node reported as final lies far past the view. That
 // proves ErrChainReplaced only if the view has passed a quorum's barrier.
 func (v *View) CheckReportedBlock(number uint64) error {
-	if number <= v.Head().Block+maxReportedLeadBlocks {
+	if !v.IsFarBehind(number) {
 		return nil
 	}
 	return fmt.Errorf("%w: the cursor's block %d is past this chain's final block %d; it was restored from a backup", ErrChainReplaced, number, v.Final.Block)

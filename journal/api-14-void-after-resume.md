@@ -1,0 +1,14 @@
+# api-14: a merchant that resumes on another gateway misses a payment's `void` event
+
+**Found by** a model reading [reader-fan-out.md](reader-fan-out.md), where 1 of 32 runs still lacked the events.
+
+**Cause.** The second gateway never received the abandoned entries, so it can void only their position. Both SDKs passed that event on, and a merchant that handles only payment events saw nothing.
+
+**Fix.** The Go and TypeScript followers remember the payments that they have yielded and that are not final. They yield a `void` event for each one that a position cancels, and then the position.
+
+**What no gateway can do.** An event needs the payment's addresses and value. A void arises when the survivor cannot read the log, and then the only copies may be on the dead leader, on brokers out of reach and at the reader. Notices come only when a producer returns, and have no addresses.
+A cursor cannot carry the payments, because all subscribers share an event's bytes. So a client of the raw WebSocket, or a restarted program, must still apply the void of the position, which always comes.
+
+**Tests.** `TestFollowersLeaveAFrozenGateway`, and "the void of a position becomes a void event for each payment that it cancels" in the TypeScript package.
+
+**Cost.** A follower holds its payments until they are final. If the gateway's position is earlier than the fork, a payment gets `void` and is then confirmed again.

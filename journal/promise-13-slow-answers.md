@@ -6,8 +6,6 @@
 
 **Sends that hung for 4 s after a heal.** One copy was lost, so the refusal of the second was no verdict, and nothing sent a third until the answer timeout. The payment is now sent again 250 ms after such a refusal. Test: `TestPaymentIsSentAgainAfterARefusalThatIsNoVerdict`.
 
-An invalid payment with a lost copy still ends with -32002. That copy may yet be sequenced, so no refusal would be true.
-
 **A link reset** does not hang calls on real processes, because a gateway resends on each new link.
 
 **Cost.** One field in the producer's report.

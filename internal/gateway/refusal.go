@@ -23,10 +23,15 @@ func (t *tracker) handleRefusal(now monotime.Time, refusal *wire.Refusal) {
 	}
 	p.unansweredCount = max(p.unansweredCount-1, 0)
 	// While another copy may still be sequenced, a temporary refusal is no verdict.
-	if p.stage <= stageRefused && (isPermanent(refusal.Code) || p.unansweredCount == 0 || p.isAccepted) {
+	switch {
+	case p.stage > stageRefused:
+	case isPermanent(refusal.Code) || p.unansweredCount == 0 || p.isAccepted:
 		p.refusal = refusal
 		t.setStage(now, p, stageRefused)
-	} else {
+	case p.stage == stageSent && refusal.Code != wire.RefusalUnavailable && now-p.forwardedAt >= wire.MaxWait:
+		// A leader that was lost may have sequenced its copy, and would submit it again. Only a new call can get a verdict.
+		t.finishPayment(now, p, chainview.PaymentRecord{}, fmt.Errorf("%w: one copy got no answer, and a later one did not fit the chain", chainview.ErrOutcomeUnknown))
+	default:
 		p.refusedAt = now
 	}
 }

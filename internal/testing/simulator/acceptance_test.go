@@ -153,3 +153,24 @@ func TestProducerThatLostItsLinkToTheLeaderStillPreconfirms(t *testing.T) {
 	s.end()
 	s.requireP99(pair, since, until, 100*millisecond)
 }
+
+// The lost leader may have sequenced the payment after its predecessor, so the successor's refusal is no verdict on that call.
+func TestInvalidPaymentOfALostLeaderDoesNotWaitForItsTimeout(t *testing.T) {
+	t.Parallel()
+	s := newQuietScenario(t)
+	gateway, sender := s.drawNode(s.gateways), s.clients.wallets[0]
+	p := s.newPayment(sender, sender.nextNonce+9, s.genesis.FeeAccount, 1, 0)
+	first := s.callOnce(gateway, chainview.GoalConfirmed, 8*time.Second, p)
+	s.advance(100 * millisecond)
+	start := s.nodes[0].stop()
+	if s.requireError(first, chainview.ErrOutcomeUnknown); first.endedAt-first.startedAt > 3*time.Second {
+		t.Errorf("the call took %s, expected at most 3s", first.endedAt-first.startedAt)
+	}
+	second := s.callOnce(gateway, chainview.GoalConfirmed, 8*time.Second, p)
+	s.advance(2500 * millisecond)
+	if invalid, _ := errors.AsType[*chainview.InvalidPaymentError](second.err); invalid == nil || !invalid.IsNonceGap {
+		t.Errorf("the second call ended with %v, expected a nonce gap", second.err)
+	}
+	start()
+	s.endWithLoad()
+}

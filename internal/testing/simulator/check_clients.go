@@ -239,6 +239,8 @@ func (c *cluster) checkOutcome(p *payment) {
 		c.fail(CheckOutcome, "payment %s is neither final nor rejected (accepted at %s, provisional receipt %t)", p, p.acceptedAt, p.hasProvisionalReceipt)
 	case p.acceptedAt != 0 && p.resolvedAt > p.acceptedAt+outcomeTimeout && !slices.ContainsFunc(p.batches, isSealedInTime):
 		c.fail(CheckOutcome, "payment %s was accepted at %s, and got its outcome at %s", p, p.acceptedAt, p.resolvedAt)
+	case p.acceptedAt != 0 && p.resolvedAt > p.acceptedAt+outcomeTimeout && c.history.measureQuorumTime(p.acceptedAt, p.resolvedAt) > outcomeTimeout:
+		c.fail(CheckOutcome, "payment %s was accepted at %s, and blocks became final for over %s before its outcome at %s", p, p.acceptedAt, outcomeTimeout, p.resolvedAt)
 	case p.isFinal() && p.isRejected:
 		c.fail(CheckAnswer, "payment %s is both final at %v and rejected", p, p.finalSlot)
 	case p.isFinal() && isAlwaysRefused:

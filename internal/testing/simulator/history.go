@@ -71,6 +71,16 @@ func (c *cluster) initializeHistory(state *ledger.Ledger) {
 
 func (h *history) getFinalHeight() uint64 { return uint64(len(h.blocks) - 1) }
 
+// measureQuorumTime returns the part of from to until in which blocks became final at most two seconds apart.
+func (h *history) measureQuorumTime(from, until time.Duration) (total time.Duration) {
+	for height, finalAt := range h.finalAt[1:] {
+		if previous := h.finalAt[height]; finalAt-previous <= 2*time.Second {
+			total += max(0, min(finalAt, until)-max(previous, from))
+		}
+	}
+	return total
+}
+
 // getAncestor returns the entry with that sequence number in the chain of tip, or tip if that is shorter.
 func (h *history) getAncestor(tip chain.Position, sequence uint64) *entryRecord {
 	record := h.entries[tip.Hash]

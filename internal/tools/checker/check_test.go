@@ -149,6 +149,26 @@ var doctoredHistories = []struct {
 	{"moved with no mark", order, func(h *History) { movePayment(h, 7) }},
 	{"moved within its block", order, func(h *History) { h.Blocks[5].Payments = slices.Insert(h.Blocks[5].Payments, 0, common.Hash{9}) }},
 	{"voided in time", "", func(h *History) { movePayment(h, 7); addVoid(h, chain.Slot{Block: 5}, 9*second, true) }},
+	{"voided with a healthy log", order, func(h *History) {
+		movePayment(h, 7)
+		addFault(h, 4600*time.Millisecond, "kill", producers[:2], nil)
+		addVoid(h, chain.Slot{Block: 5}, 6*second, true)
+	}},
+	{"voided by a survivor that was cut from the log", "", func(h *History) {
+		movePayment(h, 7)
+		addFault(h, 4400*time.Millisecond, "cut", producers[2:], gateways)
+		addFault(h, 4600*time.Millisecond, "kill", producers[:2], nil)
+		addFault(h, 4700*time.Millisecond, "heal", nil, nil)
+		addVoid(h, chain.Slot{Block: 5}, 6*second, true)
+	}},
+	{"another payment under a provisional mark", "", func(h *History) {
+		h.ProvisionalBlocks = []Block{{Number: 5, Payments: []common.Hash{{9}}}}
+		addVoid(h, chain.Slot{Block: 5}, 6*second, false)
+	}},
+	{"another payment before a provisional mark", order, func(h *History) {
+		h.ProvisionalBlocks = []Block{{Number: 5, Payments: []common.Hash{{9}}}}
+		addVoid(h, chain.Slot{Block: 5, Index: 1}, 6*second, false)
+	}},
 	{"voided late", order, func(h *History) { movePayment(h, 7); addVoid(h, chain.Slot{Block: 5}, 10*second, true) }},
 	{"mark after the position", order, func(h *History) { movePayment(h, 7); addVoid(h, chain.Slot{Block: 5, Index: 1}, 6*second, true) }},
 	{"mark withdrawn", order, func(h *History) { movePayment(h, 7); addVoid(h, chain.Slot{Block: 5}, 6*second, false) }},
@@ -162,7 +182,15 @@ var doctoredHistories = []struct {
 	{"unanswered and absent", "", func(h *History) { movePayment(h, 0).Outcome = OutcomeUnanswered }},
 	{"sealed in 29.5 s", "", func(h *History) { movePayment(h, 34).Outcome = OutcomeAccepted }},
 	{"sealed in 30.5 s", sealing, func(h *History) { movePayment(h, 35).Outcome = OutcomeAccepted }},
-	{"sealed provisionally in time and finally much later", "", func(h *History) {
+	{"sealed in an abandoned block, and again after 30 s of final blocks", sealing, func(h *History) {
+		payment := movePayment(h, 39)
+		payment.Outcome = OutcomeAccepted
+		h.ProvisionalBlocks = []Block{{Number: 5, Payments: []common.Hash{payment.Hash}, FetchedAt: 6 * second}}
+	}},
+	{"sealed provisionally in time, and finally after a long wait for a quorum", "", func(h *History) {
+		for number := 6; number < 20; number++ {
+			h.Blocks[number].FetchedAt = 20 * second
+		}
 		payment := movePayment(h, 39)
 		payment.Outcome = OutcomeAccepted
 		h.ProvisionalBlocks = []Block{{Number: 5, Payments: []common.Hash{payment.Hash}, FetchedAt: 6 * second}}

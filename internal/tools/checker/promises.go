@@ -151,9 +151,17 @@ func (e *evidence) isHonoredOrVoided(payment *Payment, slot chain.Slot) bool {
 
 func (e *evidence) checkOrder(result *Result) Verdict {
 	verdict := Verdict{Name: "Promise 3: a preconfirmation is honored or publicly voided"}
+	provisional := indexProvisionalBlocks(e.History)
 	for index := range e.Payments {
 		payment := &e.Payments[index]
-		if payment.Outcome != OutcomePreconfirmed || e.isFinalAt(payment.Hash, payment.Slot) {
+		if payment.Outcome != OutcomePreconfirmed {
+			continue
+		}
+		if markIndex, isContradicted := provisional.findLateMark(payment); isContradicted {
+			verdict.addViolation("%s was promised %s, which a provisional block does not honor, and whose void mark starts at index %d",
+				e.describePayment(payment), formatSlot(payment.Slot), markIndex)
+		}
+		if e.isFinalAt(payment.Hash, payment.Slot) {
 			continue
 		}
 		description := fmt.Sprintf("%s was promised %s but %s",
@@ -162,6 +170,9 @@ func (e *evidence) checkOrder(result *Result) Verdict {
 		if !isVoided {
 			verdict.addViolation("%s, and no final void mark covers it", description)
 			continue
+		}
+		if wasLogInReach(e.History, void.SeenAt) {
+			verdict.addViolation("%s, although no fault kept the surviving producer from the log", description)
 		}
 		delay := e.producerOutages.measureOutside(payment.AnsweredAt(), void.SeenAt)
 		result.VoidedCount++
@@ -208,6 +219,7 @@ func (e *evidence) checkSealing() Verdict {
 		}
 	}
 
+	finalityStalls := findFinalityStalls(e.History)
 	acceptedCount, rejectedCount := 0, 0
 	var worstDelay time.Duration
 	for index := range e.Payments {
@@ -233,13 +245,18 @@ func (e *evidence) checkSealing() Verdict {
 			verdict.addViolation("%s is neither final nor rejected at %s%s", e.describePayment(payment), formatTime(e.End), describeStatus(status))
 			continue
 		}
+		sentAt := payment.ScheduledAt + payment.LastSendDelay.Duration()
+		if delay := finalityStalls.measureOutside(sentAt, resolvedAt); delay > SealDeadline && payment.Outcome != OutcomeProvisional {
+			verdict.addViolation("%s had no lasting outcome while blocks became final for %s, limit %s", e.describePayment(payment), formatTime(delay), SealDeadline)
+			continue
+		}
 		if sealedAt, wasSealed := provisionalSealTimes[toHashKey(payment.Hash)]; wasSealed {
 			resolvedAt = min(resolvedAt, sealedAt)
 		}
 		if payment.Outcome == OutcomeProvisional {
 			resolvedAt = min(resolvedAt, payment.AnsweredAt())
 		}
-		delay := e.producerOutages.measureOutside(payment.ScheduledAt+payment.LastSendDelay.Duration(), resolvedAt)
+		delay := e.producerOutages.measureOutside(sentAt, resolvedAt)
 		worstDelay = max(worstDelay, delay)
 		if delay > SealDeadline {
 			verdict.addViolation("%s was sealed or rejected after %s, limit %s", e.describePayment(payment), formatTime(delay), SealDeadline)

@@ -35,6 +35,7 @@ type checker struct {
 	// sealedAt and finalAt have the time at which any node first showed each final block as sealed, and as final.
 	sealedAt, finalAt []int64
 	finalMarks        map[uint32]uint32 // The first index of the mark of each final block that has one.
+	markedBlocks      map[uint32][]markedBlock
 	// voidedAt has the time of the first preconfirmation of each position that the chain did not honor.
 	voidedAt map[record.Position]int64
 	// outcomeProbes has the statuses of each payment that is not in the chain.
@@ -56,6 +57,7 @@ func Run(input Input, clockError time.Duration) (*Report, error) {
 	c.checkScrubs()
 	c.checkSealGaps()
 	c.checkVoidMarks()
+	c.indexMarkedBlocks()
 	if err := c.ScanCalls(c.indexCall); err != nil {
 		return nil, err
 	}

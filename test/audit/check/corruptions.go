@@ -62,6 +62,25 @@ var corruptions = []Corruption{
 	}},
 	{"a preconfirmation has another index", HonoredOrVoid, editCall(record.OutcomePreconfirmed, func(call *record.Call) { call.Position.Index++ })},
 	{"a void is first shown after the run", VoidDelay, addLateVoid},
+	{"a preconfirmation is void without a fault", HonoredOrVoid, func(in *Input) {
+		addLateVoid(in)
+		in.Steps = nil
+	}},
+	{"a provisional block is empty before its mark", HonoredOrVoid, func(in *Input) {
+		position := findLastPreconfirmation(in).Position
+		in.ProvisionalBlocks = append(slices.Clone(in.ProvisionalBlocks), record.ProvisionalBlock{Number: position.Block, At: never})
+		position.Index++
+		in.VoidPolls = append(slices.DeleteFunc(slices.Clone(in.VoidPolls), func(poll record.VoidPoll) bool { return poll.Node == 0 }), record.VoidPoll{Marks: []record.Mark{{Position: position}}})
+	}},
+	{"a payment of an abandoned block is sealed again at the end of the run", OutcomeDelay, func(in *Input) {
+		call, scan := findLastPreconfirmation(in), in.ScanCalls
+		call.AnsweredAt = in.Plan.StartAt
+		in.ScanCalls = func(visit func(*record.Call)) error {
+			visit(&call)
+			return scan(visit)
+		}
+		in.ProvisionalBlocks = append(slices.Clone(in.ProvisionalBlocks), record.ProvisionalBlock{At: call.AnsweredAt, HashPrefixes: []uint64{record.GetHashPrefix(call.Hash)}})
+	}},
 	{"the chain lacks a payment", OneOutcome, editPayment(func(*record.ChainPayment, func(*record.ChainPayment)) {})},
 	{"the chain has a payment twice", OneOutcome, editPayment(func(payment *record.ChainPayment, visit func(*record.ChainPayment)) {
 		visit(payment)
@@ -246,6 +265,16 @@ func hideSeals(in *Input) {
 }
 
 // addLateVoid moves a preconfirmation to a position that a final mark covers, and shows that mark only after the run.
+// findLastPreconfirmation returns the zero value if the calls cannot be read, which Run then reports.
+func findLastPreconfirmation(in *Input) (last record.Call) {
+	_ = in.ScanCalls(func(call *record.Call) {
+		if call.Outcome == record.OutcomePreconfirmed && call.AnsweredAt > last.AnsweredAt {
+			last = *call
+		}
+	})
+	return last
+}
+
 func addLateVoid(in *Input) {
 	mark := record.Mark{Position: record.Position{Block: in.Chain.Height + 1}, IsFinal: true}
 	editCall(record.OutcomePreconfirmed, func(call *record.Call) { call.Position = mark.Position })(in)

@@ -100,6 +100,7 @@ func (c *checker) checkOutcomes() {
 	}
 	c.Counts["preconfirmations within 100 ms of the scheduled send"] = c.timelyCount
 	var slowestFinal, slowestSeal int64
+	quorumTimes := c.findQuorumTimes()
 	for id, state := range c.payments.All() {
 		if state.acceptedAt == 0 {
 			c.checkProvisionalOutcome(id, state)
@@ -131,6 +132,10 @@ func (c *checker) checkOutcomes() {
 		if finalAt > deadline {
 			c.Counts["payments final or seen rejected after more than 30 s"]++
 		}
+		if openUntil := min(finalAt, pendingAt); openUntil > deadline {
+			c.expectf(OutcomeDelay, quorumTimes.measureOverlap(state.acceptedAt, openUntil) <= maxOutcomeDelay+c.clockError,
+				"%s was accepted at %s, and had no outcome until %s, although blocks became final for over 30 s", c.describePayment(id), c.formatTime(state.acceptedAt), c.formatTime(openUntil))
+		}
 		if sealedAt > deadline && pendingAt <= deadline {
 			c.Counts["rejections undecided because no poll was answered in time"]++
 			continue
@@ -142,6 +147,17 @@ func (c *checker) checkOutcomes() {
 	}
 	c.updateMaximum("slowest final outcome", slowestFinal)
 	c.updateMaximum("slowest seal or rejection", slowestSeal)
+}
+
+// findQuorumTimes returns the times in which blocks became final at most two intervals apart.
+func (c *checker) findQuorumTimes() intervals {
+	var parts []interval
+	for height, finalAt := range c.finalAt[1:] {
+		if finalAt-c.finalAt[height] <= 2*c.blockInterval {
+			parts = append(parts, interval{c.finalAt[height], finalAt})
+		}
+	}
+	return mergeIntervals(parts)
 }
 
 // checkProvisionalOutcome requires an outcome for a payment that has only a provisional receipt, unless its one disk may have been lost.

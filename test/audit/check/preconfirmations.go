@@ -26,11 +26,45 @@ func (c *checker) checkPromisedPosition(id record.PaymentID, promised record.Pos
 	c.expect(HonoredOrVoid, isHonored || isVoid, func() string {
 		return fmt.Sprintf("%s preconfirmed %s at %v at %s, and no void mark covers that position", c.getNodeName(node), c.describePayment(id), promised, c.formatTime(at))
 	})
+	for _, block := range c.markedBlocks[promised.Block] {
+		isHeld := int(promised.Index) < len(block.HashPrefixes) && block.HashPrefixes[promised.Index] == state.hashPrefix
+		c.expect(HonoredOrVoid, isHeld || block.firstIndex <= promised.Index, func() string {
+			return fmt.Sprintf("%s was preconfirmed at %v, where a provisional block of %s lacks it before its mark at index %d", c.describePayment(id), promised, c.getNodeName(block.Node), block.firstIndex)
+		})
+	}
 	if isVoid {
+		c.expect(HonoredOrVoid, c.voidExcuses.measureOverlap(at-soloMargin, at+maxVoidDelay) > 0, func() string {
+			return fmt.Sprintf("%s lost %v, preconfirmed at %s, although no fault kept a producer from the log", c.describePayment(id), promised, c.formatTime(at))
+		})
 		state.isVoided = true
 		earliest := c.voidedAt[promised]
 		keepEarliest(&earliest, at)
 		c.voidedAt[promised] = earliest
+	}
+}
+
+// markedBlock is a provisional block, with the least index of a mark that its node gave for that height.
+type markedBlock struct {
+	record.ProvisionalBlock
+	firstIndex uint32
+}
+
+// indexMarkedBlocks leaves out a block whose node answered no poll with a mark of that height.
+func (c *checker) indexMarkedBlocks() {
+	firstIndexes := map[[2]uint32]uint32{}
+	for _, poll := range c.VoidPolls {
+		for _, mark := range poll.Marks {
+			key := [2]uint32{uint32(poll.Node), mark.Position.Block}
+			if least, isMarked := firstIndexes[key]; !isMarked || mark.Position.Index < least {
+				firstIndexes[key] = mark.Position.Index
+			}
+		}
+	}
+	c.markedBlocks = map[uint32][]markedBlock{}
+	for _, block := range c.ProvisionalBlocks {
+		if firstIndex, isMarked := firstIndexes[[2]uint32{uint32(block.Node), block.Number}]; isMarked {
+			c.markedBlocks[block.Number] = append(c.markedBlocks[block.Number], markedBlock{block, firstIndex})
+		}
 	}
 }
 

@@ -93,7 +93,9 @@ type timeline struct {
 	producerFaults intervals
 	// producerLosses has the possible times of the faults that erase a producer's disk.
 	producerLosses intervals
-	stalls         intervals
+	// voidExcuses has the times at which a producer may have been unable to read the log, or was behind after its return.
+	voidExcuses intervals
+	stalls      intervals
 }
 
 func (c *checker) buildTimeline() {
@@ -135,6 +137,7 @@ func (c *checker) buildTimeline() {
 	c.producerLosses = c.selectPossibleTimes(func(fault appliedFault) bool {
 		return fault.Kind.IsDiskLoss() && slices.Contains(producers, fault.Nodes[0])
 	})
+	c.voidExcuses = c.findVoidExcuses(producers)
 	c.producersUp = map[int]intervals{}
 	for _, node := range cluster.ListIndexes(record.Producer) {
 		c.producersUp[node] = c.findUpTimes(node)
@@ -145,6 +148,20 @@ func (c *checker) buildTimeline() {
 		c.updateMaximum("longest stall of the observer", stall.To-stall.From)
 	}
 	c.stalls = mergeIntervals(c.stalls)
+}
+
+func (c *checker) findVoidExcuses(producers []string) intervals {
+	var parts []interval
+	for _, fault := range c.faults {
+		isOnProducers := !slices.ContainsFunc(slices.Concat(fault.Nodes, fault.Peers), func(name string) bool { return !slices.Contains(producers, name) })
+		switch {
+		case isOnProducers && (fault.Kind.IsExit() || fault.Kind == schedule.Pause):
+			parts = append(parts, interval{fault.certain.to, fault.possible.to})
+		case !isOnProducers || !fault.Kind.IsLinkFault():
+			parts = append(parts, fault.possible)
+		}
+	}
+	return mergeIntervals(parts)
 }
 
 func (c *checker) selectPossibleTimes(isSelected func(appliedFault) bool) intervals {

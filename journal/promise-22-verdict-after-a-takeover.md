@@ -1,4 +1,4 @@
-# An invalid payment that was in flight at a takeover hung until its timeout
+# promise-22: an invalid payment that was in flight at a takeover hung until its timeout
 
 **Found by** a model testing the core.
 

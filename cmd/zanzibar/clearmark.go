@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -54,7 +55,7 @@ func clearRecoveryFlag(configuration *config.Node) (finalHeight uint64, err erro
 	}
 	defer func() { err = errors.Join(err, store.Close()) }()
 	stored := producer.Stored{State: contents.State, IsDamaged: contents.IsDamaged, IsInitialized: directory.IsInitialized()}
-	state, final, err := stored.ClearRecoveryFlag()
+	state, final, err := stored.ClearRecoveryFlag(uint64(max(time.Now().Unix(), 0)))
 	if err != nil {
 		return 0, err
 	}

@@ -70,6 +70,9 @@ type follower struct {
 	voids         *voidCache
 	downloadBlock func(ctx context.Context, number uint64) (*chain.Block, error)
 
+	// newerGeneration feeds watchGenerations. It is nil in an embedded gateway, whose producer is on the chain that counts.
+	newerGeneration chan chain.KnownPositions
+
 	loop        *eventLoop
 	messages    *mailbox[envelope]
 	submissions *mailbox[[]*chainview.Submission]
@@ -172,6 +175,7 @@ func (f *follower) step() monotime.Time {
 		f.soloSince.Store(int64(now))
 	}
 	f.proofs.publish(proofs)
+	f.reportNewerGeneration()
 	f.mutex.Unlock()
 	f.flusher.flushOutbox(f.outbox, now, f.clock.now())
 

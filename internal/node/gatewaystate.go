@@ -57,8 +57,10 @@ func (g *gatewayState) runFollower(archiver replica.Archiver) {
 	}
 	f.logger.Info("state restored", "height", final.Block, "account_count", state.AccountCount())
 	g.maxReplayPaymentCount = uint64(max(minSkippedPaymentCount, state.AccountCount()/accountsPerReplayedPayment))
+	f.newerGeneration = make(chan chain.KnownPositions, 1)
 	f.initialize(state, final, stateRecorder{archiver, g.stored})
 	f.runTask(func() { g.stored.Run(f.ctx, f) })
+	f.runTask(f.watchGenerations)
 	f.run()
 }
 
@@ -102,6 +104,12 @@ func (g *gatewayState) installSnapshot() error {
 	state, final, err := g.stored.DownloadSnapshot(f.ctx)
 	if err != nil {
 		return err
+	}
+	if view, _ := f.view.get(); chain.GetGeneration(final.Epoch) > chain.GetGeneration(view.Final.Epoch) {
+		// Nothing links the snapshot to the blocks that the gateway has served.
+		state.Close()
+		f.requestRestart(errChainReplaced)
+		return errChainReplaced
 	}
 	f.loop.schedule(func(now monotime.Time) {
 		f.machine.InstallSnapshot(now, state, final)

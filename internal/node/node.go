@@ -7,6 +7,7 @@ import (
 	"errors"
 	"log/slog"
 	"net/http"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -45,8 +46,10 @@ type process struct {
 	registry *prometheus.Registry
 	monitor  *monitor
 	keys     *linkauth.KeyState
-	// needsSnapshot is set if the previous run ended with errNeedsSnapshot.
+	// needsSnapshot is set if the node has restarted to download one.
 	needsSnapshot bool
+	// restarts holds the first argument of requestRestart.
+	restarts chan error
 	// ctx ends when the process has drained or a task has failed. stopping ends earlier, when a stop is requested.
 	ctx, stopping context.Context
 	tasks         *errgroup.Group
@@ -60,7 +63,7 @@ type process struct {
 func Run(ctx context.Context, configuration *config.Node, logger *slog.Logger) error {
 	for needsSnapshot := false; ; needsSnapshot = true {
 		err := runProcess(ctx, configuration, logger, needsSnapshot)
-		if !errors.Is(err, errNeedsSnapshot) {
+		if !errors.Is(err, errNeedsSnapshot) && !errors.Is(err, errChainReplaced) {
 			return err
 		}
 		logger.Warn("restarting to download a snapshot", "reason", err)
@@ -70,7 +73,7 @@ func Run(ctx context.Context, configuration *config.Node, logger *slog.Logger) e
 func runProcess(ctx context.Context, configuration *config.Node, logger *slog.Logger, needsSnapshot bool) error {
 	running, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancel()
-	p := &process{Node: configuration, logger: logger, clock: newClock(), registry: prometheus.NewRegistry(), stopping: ctx, needsSnapshot: needsSnapshot}
+	p := &process{Node: configuration, logger: logger, clock: newClock(), registry: prometheus.NewRegistry(), stopping: ctx, needsSnapshot: needsSnapshot, restarts: make(chan error, 1)}
 	p.tasks, p.ctx = errgroup.WithContext(running)
 
 	err := p.start()
@@ -80,6 +83,8 @@ func runProcess(ctx context.Context, configuration *config.Node, logger *slog.Lo
 		select {
 		case <-p.ctx.Done():
 		case <-ctx.Done():
+			p.drain()
+		case err = <-p.restarts:
 			p.drain()
 		}
 	} else if ctx.Err() != nil {
@@ -93,10 +98,13 @@ func runProcess(ctx context.Context, configuration *config.Node, logger *slog.Lo
 	return err
 }
 
+// reserveHeap runs once, although Run may start a node again. A second reservation would zero 2 GiB of used addresses.
+var reserveHeap = sync.OnceValue(heap.Reserve)
+
 func (p *process) start() error {
 	// Only the roles that hold the chain have a large heap.
 	if p.ID.Role.ServesWallets() {
-		region := heap.Reserve()
+		region := reserveHeap()
 		p.runTask(func() { region.Populate(p.ctx) })
 	}
 	p.runTask(func() { heap.PaceCollector(p.ctx) })
@@ -138,6 +146,14 @@ func (p *process) drain() {
 		group.Go(func() error { drain(ctx); return nil })
 	}
 	_ = group.Wait()
+}
+
+// requestRestart stops the node gracefully, and starts it again in the same process. It does not block.
+func (p *process) requestRestart(cause error) {
+	select {
+	case p.restarts <- cause:
+	default:
+	}
 }
 
 // runTask runs a task that cannot fail until the process ends.

@@ -292,15 +292,13 @@ func (s *sealer) sendPromptly(to wire.Address, message wire.Message) {
 }
 
 func (s *sealer) downloadBlock(ctx context.Context, number uint64) (*chain.Block, error) {
-	if number <= s.archive.DurableHeight() {
-		// The embedded gateway has stored it, and the peers may have stopped since.
-		if encoded, err := s.archive.ReadEncodedBlock(number); err == nil {
-			return chain.DecodeBlock(encoded)
-		}
+	// The embedded gateway may have stored it, or it may follow a corrupt block. The peers may lack it.
+	if encoded, err := s.archive.ReadEncodedBlock(number); err == nil {
+		return chain.DecodeBlock(encoded)
 	}
 	block, err := s.downloads.GetBlock(ctx, number)
 	if errors.Is(err, chainview.ErrPruned) {
-		s.tasks.Go(func() error { return errNeedsSnapshot })
+		s.requestRestart(errNeedsSnapshot)
 	}
 	return block, err
 }

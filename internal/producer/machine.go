@@ -135,7 +135,8 @@ func New(now monotime.Time, options Options) (*Machine, error) {
 	connected := m.restoreEntries(&options.Stored, &state)
 	m.rotation = rotation.New(now, rotation.Options{
 		Genesis: m.genesis, Index: m.index, Tree: m.tree, Entries: connected, Ledger: (*preparation)(m), State: state.Rotation,
-		VoteNote: options.Stored.VoteNote, LoadDuration: options.LoadDuration, Random: options.Random, Logger: m.logger,
+		RequiredFinalBlock: m.storage.detachedFinal.Block,
+		VoteNote:           options.Stored.VoteNote, LoadDuration: options.LoadDuration, Random: options.Random, Logger: m.logger,
 	})
 	m.rotation.ObservePositions(chain.Position{}, state.Final)
 	return m, nil
@@ -201,6 +202,7 @@ func (m *Machine) Step(now monotime.Time) monotime.Time {
 	}
 	m.rotation.ObserveDelay(now, m.measureDelay(now))
 	m.finalize(now)
+	m.connectDetached(now)
 	m.pruneArchived()
 	for range maxActionsPerStep {
 		action := m.rotation.Step(now, m.getDiskLatency(now), evidence)

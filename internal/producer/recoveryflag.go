@@ -18,7 +18,9 @@ var (
 // With two flagged disks, neither can get answers from two unflagged peers. Clearing is safe for the third producer's
 // chain: a cleared disk also recovers only with both answers, so every quorum includes that producer or has caught up to it.
 // A disk without a chain is refused, because without the flag it could seal solo from the genesis.
-func (s *Stored) ClearRecoveryFlag() ([]byte, chain.Position, error) {
+//
+// The record also promises a new generation of epochs, in which no node waits for or serves what only the lost disks held.
+func (s *Stored) ClearRecoveryFlag(unixTime uint64) ([]byte, chain.Position, error) {
 	state, err := s.decodeState()
 	switch {
 	case err != nil:
@@ -31,5 +33,6 @@ func (s *Stored) ClearRecoveryFlag() ([]byte, chain.Position, error) {
 		return nil, state.Final, ErrNoChain
 	}
 	state.Rotation.NeedsRecovery, state.Rotation.Cleared = false, true
+	state.Rotation.Promised = chain.GetNextGenerationEpoch(max(state.Rotation.Promised, state.Final.Epoch), unixTime)
 	return state.encode(), state.Final, nil
 }

@@ -89,6 +89,10 @@ type storage struct {
 	// trimmedBelow and prunedBelow are the last arguments of Environment.Trim and Tree.Prune.
 	trimmedBelow, prunedBelow uint64
 
+	// detachedFinal is the stored final seal while the tree is short of it, and detached holds the stored entries after it.
+	detachedFinal chain.Position
+	detached      []*chain.Entry
+
 	// abandonedCount is the number of batches passed to Resubmit.
 	abandonedCount uint64
 	// unresolved holds the blocks of the batches, and forks the blocks in which their chains left the final one.
@@ -158,12 +162,33 @@ func (m *Machine) restoreEntries(stored *Stored, state *storedState) []*chain.En
 	m.addUnresolvedBatches(slices.Concat(abandoned, connected))
 	m.resubmit(abandoned, cmp.Or(state.ForkBlock, state.ResubmitFromBlock, 1))
 	m.storage.durableFromBlock, m.storage.mayLackBatches = state.ResubmitFromBlock, state.MayLackBatches
-	// Entries that do not connect mean that the archive lost blocks, or that a newer snapshot replaced them.
-	accepted := state.Rotation.Accepted
-	if m.tree.Lacks(accepted) && (stored.IsDamaged || state.Final.Block > m.tree.Final().Block && m.tree.Lacks(state.Final)) {
-		state.Rotation.Accepted, state.Rotation.NeedsRecovery = chain.Position{}, true
+	if stored.IsDamaged && m.tree.Lacks(state.Rotation.Accepted) {
+		state.Rotation.Accepted = chain.Position{}
+	}
+	// The archive lacks a block, or a snapshot was not stored. No vote is lost, but the tree cannot show one until it has that block.
+	if !stored.IsDamaged && m.tree.Lacks(state.Final) {
+		m.storage.detachedFinal = state.Final
+		m.storage.detached = slices.DeleteFunc(slices.Clone(stored.Entries), func(entry *chain.Entry) bool { return entry.Block <= state.Final.Block })
 	}
 	return connected
+}
+
+// connectDetached inserts the stored entries after detachedFinal once the tree has reached it. They may have
+// outgrown the tree's bound for entries without a parent, and they are on disk already.
+func (m *Machine) connectDetached(now monotime.Time) {
+	s := &m.storage
+	if s.detachedFinal.IsZero() || m.tree.Final().Block < s.detachedFinal.Block {
+		return
+	}
+	for _, entry := range s.detached {
+		for _, connected := range m.tree.Insert(entry) {
+			if connected != entry {
+				s.queue.Add(connected)
+			}
+			m.rotation.HandleReceivedEntry(now, connected)
+		}
+	}
+	s.detachedFinal, s.detached = chain.Position{}, nil
 }
 
 // resubmit passes on the batches of abandoned, whose chains hold every final block below forkBlock.
@@ -205,6 +230,9 @@ func (m *Machine) startWrite(now monotime.Time) {
 	resolvedCount := m.environment.GetResubmittedCount()
 	s.writtenFromBlock = s.unresolved.advance(resolvedCount, m.tree.Final().Block+1)
 	state := storedState{Rotation: s.writing.State, Final: m.tree.Final().Position(), ResubmitFromBlock: s.writtenFromBlock, MayLackBatches: s.mayLackBatches}
+	if s.detachedFinal.Block > state.Final.Block {
+		state.Final = s.detachedFinal
+	}
 	if forkBlock := s.forks.advance(resolvedCount, s.writtenFromBlock); forkBlock < s.writtenFromBlock {
 		state.ForkBlock = forkBlock
 	}

@@ -111,8 +111,10 @@ func (r *Replica) Committed() chain.Position { return r.known.Committed }
 func (r *Replica) KnownFinal() chain.Position { return r.known.Final }
 
 // HasApplied reports whether the view contains the entry at position, or is final past its block.
+// An entry of a later generation than the final seal is not on its chain, whatever its block.
 func (r *Replica) HasApplied(position chain.Position) bool {
-	return position.Block <= r.chain.Final().Block || r.chain.Contains(position)
+	final := r.chain.Final()
+	return position.Block <= final.Block && chain.GetGeneration(position.Epoch) <= chain.GetGeneration(final.Epoch) || r.chain.Contains(position)
 }
 
 // Contains reports whether the entry at position is a recent entry of the view.

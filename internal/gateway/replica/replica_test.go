@@ -87,3 +87,14 @@ func TestViewKeepsTheAbandonedEntriesThatItNeverApplied(t *testing.T) {
 	r.Advance(seal)
 	require.Equal(t, []*chain.Entry{unapplied}, r.View().Unapplied)
 }
+
+// A gateway that holds final blocks of a lost chain must not take a leader's answer for proof that it is current.
+func TestEntryOfALaterGenerationIsNotAppliedByItsBlockNumber(t *testing.T) {
+	network := chainfixture.NewNetwork(1)
+	lost := network.NewBranch()
+	current := lost.Fork(lost.Seal())
+	lost.Seal()
+	r := New(network.CloneAccounts(), lost.Seal(), DefaultLimits, nil)
+	require.True(t, r.HasApplied(lost.Blocks[2].SealEntry().Position()))
+	require.False(t, r.HasApplied(current.OpenEpoch(chain.GetNextGenerationEpoch(1, 0)+1).Position()))
+}

@@ -11,6 +11,9 @@ import (
 // maxCandidacyIntervalCount bounds the wait for a candidate that holds this producer's promise.
 const maxCandidacyIntervalCount = 2
 
+// lostBlockIntervalCount is how long the first leader of a generation tries to get a final block of the previous one.
+const lostBlockIntervalCount = 2
+
 // election is the state of the choice of a leader.
 type election struct {
 	// leaderSeenAt is the last time at which another producer led or was about to. lastLeader is that producer.
@@ -243,7 +246,7 @@ func (m *Machine) tryOpen(now monotime.Time) (Action, bool) {
 		}
 		m.leaveEpochsBelow(e.proposal)
 		bestPosition := chain.MaxPosition(m.acceptor.current.Accepted, p.status.Accepted)
-		if m.acceptor.durable.Promised < e.proposal || m.known.Final.Block > m.tree.Final().Block ||
+		if m.acceptor.durable.Promised < e.proposal || m.isAwaitingFinal(now, bestPosition) ||
 			bestPosition != m.acceptor.current.Accepted && m.tree.Lacks(bestPosition) {
 			continue
 		}
@@ -272,6 +275,14 @@ func (m *Machine) tryOpen(now monotime.Time) (Action, bool) {
 		return action, true
 	}
 	return Action{}, false
+}
+
+// isAwaitingFinal reports whether the open of the proposed epoch must wait for a final block. In a new generation, an operator
+// has accepted that the block may be lost. The wait then ends once no node supplies quorum entries, if the tree holds best.
+func (m *Machine) isAwaitingFinal(now monotime.Time, best chain.Position) bool {
+	isLost := chain.GetGeneration(m.election.proposal) > m.known.GetGeneration() && m.IsBehind() && !m.tree.Lacks(best) &&
+		now-m.quorumEntryAt > lostBlockIntervalCount*m.timing.Interval
+	return m.known.Final.Block > m.tree.Final().Block && !isLost
 }
 
 func (m *Machine) beginEpoch(now monotime.Time, role Role, parent *chain.Entry, reason string) {

@@ -61,6 +61,8 @@ type Options struct {
 	State   State
 	// VoteNote is the last result of GetVoteNote in an earlier process, or nil.
 	VoteNote *VoteNote
+	// RequiredFinalBlock is the final block that Tree must reach before the producer votes. It is 0 unless the stored entries do not connect to Tree.
+	RequiredFinalBlock uint64
 	// LoadDuration is the time from the start of the process until New. It counts toward the wait for the peers.
 	LoadDuration time.Duration
 	Random       *rand.Rand
@@ -104,7 +106,9 @@ type Machine struct {
 	downloadedFinal *chain.Entry
 	// receivedAt is when an entry of another producer was last connected.
 	receivedAt monotime.Time
-	steppedAt  monotime.Time
+	// quorumEntryAt is the same for the entries that are not solo, or the time of the start.
+	quorumEntryAt monotime.Time
+	steppedAt     monotime.Time
 	// unixTime is the last argument of ObserveWallClock.
 	unixTime uint64
 	// logGapAt is since when the log has had a tip that the tree lacks, or 0.
@@ -119,7 +123,7 @@ func New(now monotime.Time, options Options) *Machine {
 	m := &Machine{
 		genesis: options.Genesis, timing: NewTiming(options.Genesis), index: options.Index,
 		tree: options.Tree, ledger: options.Ledger, watchdog: watchdog.New(now, options.Genesis, options.Index), random: options.Random, logger: options.Logger,
-		incarnation: options.Random.Uint64(), known: chain.KnownPositions{Final: final.Position()}, steppedAt: now,
+		incarnation: options.Random.Uint64(), known: chain.KnownPositions{Final: final.Position()}, steppedAt: now, quorumEntryAt: now,
 	}
 	for _, entry := range options.Entries {
 		m.recordSoloTip(entry)
@@ -137,6 +141,7 @@ func New(now monotime.Time, options Options) *Machine {
 	m.reachability = reachability{reachedAt: now, relayedAt: map[wire.NodeID]monotime.Time{}}
 	m.recovery = recovery{listenUntil: now + max(m.timing.Interval-options.LoadDuration, m.timing.MinListenDuration), oneAnswerAt: now + m.timing.Interval}
 	m.recovery.neededRecoveryAtStart, m.recovery.disk = options.State.NeedsRecovery, compareWithNote(&options.State, options.VoteNote)
+	m.recovery.requiredFinalBlock = options.RequiredFinalBlock
 	if m.recovery.disk.isOld {
 		m.logger.Error("the disk lacks a vote that this machine has sent", "accepted", options.State.Accepted, "noted", options.VoteNote.Durable.Accepted)
 	}
@@ -159,7 +164,9 @@ func (m *Machine) recordSoloTip(entry *chain.Entry) {
 
 // HandleReceivedEntry records an entry from the network that was connected in the tree and queued for the disk.
 func (m *Machine) HandleReceivedEntry(now monotime.Time, entry *chain.Entry) {
-	m.receivedAt = now
+	if m.receivedAt = now; !entry.Solo {
+		m.quorumEntryAt = now
+	}
 	m.recordSoloTip(entry)
 	m.accept(entry)
 }
@@ -188,6 +195,8 @@ func (m *Machine) accept(entry *chain.Entry) {
 	}
 	m.leaveEpochsBelow(entry.Epoch)
 	m.acceptor.acceptEntry(entry)
+	// A lost final block of an earlier generation that turned up now would conflict with this vote.
+	m.known.EnterGeneration(entry.Epoch, m.tree.Final().Position())
 }
 
 // leaveEpochsBelow raises the promise to epoch, and ends the leadership or the proposal of a lower one.
@@ -216,7 +225,7 @@ func (m *Machine) setRole(role Role, reason string) {
 func (m *Machine) ObservePositions(committed, final chain.Position) {
 	m.known.Observe(committed, final)
 	// An entry commits only once it is on the disk of its epoch's owner.
-	if !m.recovery.isVoter && chain.GetEpochOwner(committed.Epoch) == m.index && committed.Outranks(m.acceptor.current.Accepted) {
+	if !m.recovery.isVoter && !committed.IsZero() && chain.GetEpochOwner(committed.Epoch) == m.index && committed.Outranks(m.acceptor.current.Accepted) {
 		m.recordLostVote()
 	}
 }

@@ -20,6 +20,8 @@ type recovery struct {
 	lacksAnswer bool
 	// neededRecoveryAtStart is the recovery flag as it was loaded.
 	neededRecoveryAtStart bool
+	// requiredFinalBlock is described at Options.
+	requiredFinalBlock uint64
 	// listenUntil ends the wait for both peers after a start or a long pause.
 	listenUntil monotime.Time
 	// oneAnswerAt ends the wait for the second answer, which may expose a rollback. A slow load does not shorten it.
@@ -124,7 +126,7 @@ func (m *Machine) stepRecovery(now monotime.Time) {
 	}
 	r.lacksAnswer = !hasBothAnswers && now >= r.oneAnswerAt
 	isOneAnswerEnough := answerCount > 0 && !m.acceptor.current.NeedsRecovery && !r.hasLostVote && !m.isListening(now) && (hasBothAnswers || r.lacksAnswer && r.disk.isCurrent)
-	if unflaggedCount < len(m.peers) && !isOneAnswerEnough {
+	if unflaggedCount < len(m.peers) && !isOneAnswerEnough || m.tree.Final().Block < r.requiredFinalBlock {
 		r.target = recoveryTarget{}
 		return
 	}

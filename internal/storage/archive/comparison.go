@@ -28,22 +28,18 @@ const (
 // ErrOtherChain reports that the final blocks of a data directory contradict those of the running producers.
 var ErrOtherChain = errors.New("the data directory holds another chain than the running producers")
 
-func identifyBlock(seal *chain.Entry) archiveapi.BlockID {
-	return archiveapi.BlockID{Number: seal.Block, Hash: seal.Seal().BlockHash}
-}
-
 // recordFinal raises newestFinal to seal. One goroutine calls it at a time.
 func (s *Store) recordFinal(seal *chain.Entry) {
 	if seal.Block > s.newestFinal.Load().Number {
-		s.newestFinal.Store(new(identifyBlock(seal)))
+		s.newestFinal.Store(new(archiveapi.IdentifyBlock(seal)))
 	}
 }
 
 // findNewestStored returns the newest final block of the block files and the snapshots that is readable.
 func (s *Store) findNewestStored() archiveapi.BlockID {
-	newest := identifyBlock(s.genesisSeal)
+	newest := archiveapi.IdentifyBlock(s.genesisSeal)
 	if seal, err := s.state.ReadSnapshotSeal(); err == nil {
-		newest = identifyBlock(seal)
+		newest = archiveapi.IdentifyBlock(seal)
 	}
 	// A failed read removes a corrupt block from the coverage.
 	for number := s.blocks.GetCoverage().GetHeight(); number > newest.Number; number = min(number-1, s.blocks.GetCoverage().GetHeight()) {
@@ -61,7 +57,7 @@ func (s *Store) judgeBlock(block archiveapi.BlockID) archiveapi.Verdict {
 		return archiveapi.VerdictUnknown
 	} else if block.Number < own.Number {
 		if seal, err := s.readFinalSeal(block.Number); err == nil {
-			own = identifyBlock(seal)
+			own = archiveapi.IdentifyBlock(seal)
 		} else if own.Hash, err = s.blocks.ReadBlockHash(block.Number); err != nil {
 			return s.judgeIndexedBlock(block)
 		}
@@ -172,7 +168,7 @@ func (s *Store) checkNotReplaced(ctx context.Context, own archiveapi.BlockID) (e
 // checkSnapshot returns nil once one peer has shown that the downloaded snapshot at seal may replace the local state:
 // it contradicts no local final block, and that peer's archive is written up to it. The producer then drops entries up to seal.
 func (s *Store) checkSnapshot(ctx context.Context, seal *chain.Entry) error {
-	snapshot, own := identifyBlock(seal), *s.newestFinal.Load()
+	snapshot, own := archiveapi.IdentifyBlock(seal), *s.newestFinal.Load()
 	if s.judgeBlock(snapshot) == archiveapi.VerdictDifferent {
 		return fmt.Errorf("the snapshot of block %d contradicts the stored final block", seal.Block)
 	}

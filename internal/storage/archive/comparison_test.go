@@ -69,7 +69,7 @@ func TestOnlyBothPeersStopAProducerWithItsOwnDisk(t *testing.T) {
 	t.Parallel()
 	current, replaced := archivetest.NewChain(t, 20), archivetest.NewForkedChain(t, 20, 8)
 	other, directory := startProducer(t, current, Options{}).advance(20).endpoint, writeArchive(t, replaced, 15)
-	own := identifyBlock(replaced.Blocks[15].SealEntry())
+	own := archiveapi.IdentifyBlock(replaced.Blocks[15].SealEntry())
 	store := openStore(t, replaced, Options{Directory: directory, Remote: newClient(current, other, other)})
 	require.ErrorIs(t, store.checkNotReplaced(t.Context(), own), ErrOtherChain)
 	store = openStore(t, replaced, Options{Directory: directory, Remote: newClient(current, other, serveNothing(t))})

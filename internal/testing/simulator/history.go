@@ -202,7 +202,7 @@ func (c *cluster) recordDurable(n *node, entry *chain.Entry) {
 
 func (c *cluster) recordPositions(sender *node, committed, final chain.Position) {
 	c.recordFinal(sender, final)
-	if h := &c.history; committed.Outranks(h.committed) {
+	if h := &c.history; !committed.IsZero() && committed.Outranks(h.committed) {
 		c.checkCommit(sender, committed)
 		h.committed = committed
 	}

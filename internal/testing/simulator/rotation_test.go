@@ -196,7 +196,7 @@ func loseTwoDisksAndClearOneFlag(t *testing.T, s scenario) (leader, second *node
 	s.advance(100 * millisecond)
 	s.requireNoFinality(4 * time.Second)
 	second.crash()
-	state, _, err := (&producer.Stored{State: second.disk.state}).ClearRecoveryFlag()
+	state, _, err := (&producer.Stored{State: second.disk.state}).ClearRecoveryFlag(uint64((simulatedEpoch + s.now) / time.Second))
 	if err != nil {
 		t.Fatal(err)
 	}

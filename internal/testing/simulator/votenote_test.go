@@ -148,7 +148,7 @@ func TestTwoClearedDisksFormNoQuorumWithoutTheSurvivor(t *testing.T) {
 	startSurvivor := s.applyToEach(s.producers&^leader.toSet()&^second.toSet(), (*node).stop)
 	startLog := s.applyToEach(s.brokers|s.gateways, (*node).stop)
 	leader.crash()
-	state, _, err := (&producer.Stored{State: leader.disk.state}).ClearRecoveryFlag()
+	state, _, err := (&producer.Stored{State: leader.disk.state}).ClearRecoveryFlag(uint64((simulatedEpoch + s.now) / time.Second))
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -110,6 +110,9 @@ type BlockID struct {
 	Hash   common.Hash
 }
 
+// IdentifyBlock returns the BlockID of the block that seal ends.
+func IdentifyBlock(seal *chain.Entry) BlockID { return BlockID{seal.Block, seal.Seal().BlockHash} }
+
 // Verdict says whether a block is on a producer's final chain.
 type Verdict uint8
 

@@ -1,0 +1,72 @@
+package operations
+
+import (
+	"math/big"
+	"slices"
+	"syscall"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/stretchr/testify/require"
+
+	"github.com/zamora-pay/zanzibar/client"
+	"github.com/zamora-pay/zanzibar/internal/node/monitoring"
+)
+
+// The survivor lacks final blocks that no node can supply. gateway-0 has applied them and stays in reach. gateway-1 and
+// broker-0 know of them too, and return only after the procedure.
+func TestTwoProducersLostWhileTheSurvivorWasBehind(t *testing.T) {
+	c := createCluster(t, shortInterval)
+	c.startAllNodes()
+	const survivor, cleared = "producer-2", "producer-0"
+	c.waitForFinalBlocks(survivor, 2)
+	c.killNode(survivor)
+	c.waitForFinalBlocks("gateway-0", 10)
+	lost, err := c.newPayer().wallet.Pay(t.Context(), client.Transfer{To: common.Address{1}, Value: big.NewInt(1)})
+	require.NoError(t, err)
+	c.waitForFinalBlocks("gateway-0", 100)
+	absent := []string{"gateway-1", "broker-0"}
+	for _, name := range absent {
+		require.NoError(t, c.processes[name].Process.Signal(syscall.SIGSTOP))
+	}
+	replaced := slices.Concat(producers[:2], brokers[1:])
+	for _, name := range replaced {
+		c.destroyMachine(name)
+	}
+
+	for _, name := range append(replaced, survivor) {
+		c.startNode(name)
+	}
+	for _, name := range producers[:2] {
+		c.waitForReport(name, "following the survivor", func(report *monitoring.Report) bool {
+			return report.Gateway.FinalHeight > 0 && report.Gateway.SealedHeight > report.Gateway.FinalHeight+2
+		})
+	}
+	c.stopNode(cleared)
+	c.runCommand("clear-recovery-mark", "--config", getConfigurationPath(cleared), "--accept-data-loss")
+	c.startNode(cleared)
+	requireCurrentChain := func(gateway string) {
+		c.waitUntilReady(gateway)
+		c.waitForReport(gateway, "past the lost block", func(report *monitoring.Report) bool {
+			return report.NotReadyReason == "" && report.Gateway.FinalHeight > lost.BlockNumber
+		})
+		c.waitForFinalBlocks(survivor, 5)
+		require.Equal(t, c.getBlockHash(survivor, "", lost.BlockNumber), c.getBlockHash(gateway, "", lost.BlockNumber), gateway)
+		require.Eventually(t, func() bool {
+			var answer struct{ Status string }
+			err := c.dialNode(gateway).Call(&answer, "zanzibar_getTransactionStatus", lost.Hash)
+			return err == nil && answer.Status == "unknown"
+		}, waitTimeout, pollPeriod, "%s must forget the lost payment", gateway)
+	}
+	requireCurrentChain("gateway-0")
+
+	for _, name := range absent {
+		require.NoError(t, c.processes[name].Process.Signal(syscall.SIGCONT))
+	}
+	// Its last report from before the pause is ready, and of the lost chain.
+	require.Eventually(t, func() bool {
+		hash, err := c.fetchBlockHash("gateway-1", "", lost.BlockNumber)
+		return err == nil && hash == c.getBlockHash(survivor, "", lost.BlockNumber)
+	}, waitTimeout, pollPeriod)
+	requireCurrentChain("gateway-1")
+}

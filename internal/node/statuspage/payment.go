@@ -79,9 +79,7 @@ func (s *server) newPaymentHandler(find func(context.Context, common.Hash) (*Pay
 
 func (s *server) findLocalPayment(ctx context.Context, hash common.Hash) (*Payment, error) {
 	record, err := s.GetPayment(ctx, hash)
-	if errors.Is(err, chainview.ErrPaymentPruned) {
-		record = chainview.PaymentRecord{Status: chainview.StatusFinal, Reason: "its block is pruned", FinalHeight: s.BuildReport().Gateway.FinalHeight}
-	} else if err != nil {
+	if err != nil {
 		return nil, err
 	}
 	payment := &Payment{Node: s.Node.String(), Status: record.Status, Reason: record.Reason, FinalHeight: record.FinalHeight, HasQuorum: record.HasQuorum}

@@ -62,11 +62,14 @@ func TestLookupWithoutAQuorumNeverDeniesAFinalPayment(t *testing.T) {
 	assert.ErrorContains(t, err, "not final up to block 8, but producer-0 has no quorum")
 	_, err = lookUpAmong(t, lookupAnswer{err: chainview.ErrPaymentMaybePruned}, stale)
 	assert.ErrorContains(t, err, "cannot tell whether the payment is final")
+	// Anybody can make up a hash with the prefix of a pruned payment.
+	_, err = lookUpAmong(t, lookupAnswer{err: chainview.ErrPaymentPruned}, stale)
+	assert.ErrorContains(t, err, "its hash prefix matches")
 
 	for expectedStatus, answer := range map[chainview.Status]lookupAnswer{
 		chainview.StatusUnknown:     newAnswer(chainview.StatusUnknown, true),
 		chainview.StatusProvisional: newAnswer(chainview.StatusProvisional, false),
-		chainview.StatusFinal:       {err: chainview.ErrPaymentPruned},
+		chainview.StatusFinal:       newAnswer(chainview.StatusFinal, false),
 	} {
 		payment, err := lookUpAmong(t, answer, stale)
 		assert.NoError(t, err)

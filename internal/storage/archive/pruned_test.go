@@ -19,6 +19,7 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/storage/archive/backup"
 	"github.com/zamora-pay/zanzibar/internal/storage/datadir"
 	"github.com/zamora-pay/zanzibar/internal/testing/archivetest"
+	"github.com/zamora-pay/zanzibar/internal/testing/knownbug"
 )
 
 // checkPrunedAnswers checks that reader reports every payment below floor as pruned, and nothing else.
@@ -87,6 +88,21 @@ func TestPrunedIndexOutlastsARestartAndARestore(t *testing.T) {
 	restored := startProducer(t, final, Options{Directory: filepath.Join(path, "archive"), RetentionBlocks: 5})
 	restored.waitUntilComplete()
 	checkPrunedAnswers(t, final, restored, 26, 30)
+}
+
+func TestOtherHashWithThePrefixOfAPrunedPaymentIsAbsent(t *testing.T) {
+	t.Parallel()
+	final := archivetest.NewChain(t, 30)
+	producer := startPrunedProducer(t, final)
+	producer.waitUntilComplete()
+	other := getFirstPayment(final, 1).Hash
+	other[common.HashLength-1]++
+	location, err := producer.FindPayment(t.Context(), other, 30)
+	require.Nil(t, location)
+	if err != nil {
+		require.ErrorIs(t, err, chainview.ErrPaymentPruned)
+	}
+	knownbug.ExpectFailure(t, "security-11", func() error { return err })
 }
 
 func TestLostPrunedIndexGivesNoAbsenceUntilItIsCopied(t *testing.T) {

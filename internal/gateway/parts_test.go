@@ -149,7 +149,8 @@ func TestRouterHoldsPaymentsUntilALeaderIsReachableAndKeepsTheirOrder(t *testing
 	r.sendQueued(monotime.Origin)
 	maxWait := monotime.ToMicroseconds(first.parkUntil - monotime.Origin)
 	require.Equal(t, []wire.Message{&wire.Submit{Origin: u.id, Payments: []wire.Submission{
-		{Raw: first.Raw, MaxWait: maxWait, NeedsAcceptance: true}, {Raw: second.Raw, MaxWait: maxWait, NeedsAcceptance: true},
+		{Raw: first.Raw, MaxWait: maxWait, NeedsAcceptance: true, AttemptID: first.getAttemptID()},
+		{Raw: second.Raw, MaxWait: maxWait, NeedsAcceptance: true, AttemptID: second.getAttemptID()},
 	}}}, inbox.messages)
 }
 

@@ -21,7 +21,12 @@ func (t *tracker) handleRefusal(now monotime.Time, refusal *wire.Refusal) {
 	if p == nil || p.stage >= stageInChain {
 		return
 	}
-	p.unansweredCount = max(p.unansweredCount-1, 0)
+	if p.isAccepted || refusal.AttemptID == p.getAttemptID() {
+		p.unansweredCount = max(p.unansweredCount-1, 0)
+	} else if !isPermanent(refusal.Code) {
+		// The refused copy was sent for a call that has ended, or by an earlier process.
+		return
+	}
 	// While another copy may still be sequenced, a temporary refusal is no verdict.
 	switch {
 	case p.stage > stageRefused:
@@ -35,6 +40,9 @@ func (t *tracker) handleRefusal(now monotime.Time, refusal *wire.Refusal) {
 		p.refusedAt = now
 	}
 }
+
+// getAttemptID returns wire.Submission.AttemptID. The clock of each process has a random origin.
+func (p *payment) getAttemptID() uint32 { return uint32(monotime.ToMicroseconds(p.forwardedAt)) }
 
 // isPermanent reports whether a refusal with that code holds in every later state of the chain.
 func isPermanent(code wire.RefusalCode) bool {

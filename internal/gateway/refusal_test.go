@@ -65,6 +65,9 @@ func TestRefusalOfAnEarlierEpochIsNoVerdict(t *testing.T) {
 	refuseAt := func(judged *chain.Entry) []Completion {
 		for _, refusals := range [][]wire.Refusal{nil, {{Hash: content.Hash, Code: wire.RefusalNonceTooHigh, At: judged.Position()}}} {
 			now += time.Millisecond
+			for index := range refusals {
+				refusals[index].AttemptID = machine.tracker.byHash[content.Hash].getAttemptID()
+			}
 			machine.HandleMessage(now, leader, &wire.Refusals{Refusals: refusals})
 			machine.HandleMessage(now, leader, &wire.ProducerReport{
 				Nonce: uint64(now), Confirmed: true, Heartbeat: &wire.Heartbeat{Counter: uint64(now), Epoch: 6, Live: true, Committed: current.Position()},

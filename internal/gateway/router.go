@@ -78,7 +78,8 @@ func (r *router) sendQueued(now monotime.Time) {
 			if t.queued[0] = nil; p.stage != stageQueued {
 				continue
 			}
-			submission := wire.Submission{Raw: p.Raw, MaxWait: monotime.ToMicroseconds(p.parkUntil - now), RejectIf: p.rejectIf}
+			p.forwardedAt = cmp.Or(p.forwardedAt, now)
+			submission := wire.Submission{Raw: p.Raw, MaxWait: monotime.ToMicroseconds(p.parkUntil - now), RejectIf: p.rejectIf, AttemptID: p.getAttemptID()}
 			submission.NeedsAcceptance = len(p.waiters) > 0 && p.waiters[0].Goal == chainview.GoalAccepted
 			if isAbandoned = p.isAbandoned; isAbandoned {
 				submission.Sender = p.Sender
@@ -87,7 +88,7 @@ func (r *router) sendQueued(now monotime.Time) {
 			}
 			submit.Payments, byteCount = append(submit.Payments, submission), byteCount+len(p.Raw)
 			p.leader, p.nextHop, p.checker = leader, submit.NextHop, checker
-			p.unansweredCount, p.forwardedAt = p.unansweredCount+1, cmp.Or(p.forwardedAt, now)
+			p.unansweredCount++
 			r.tracker.setStage(now, p, stageSent)
 		}
 		if chosen != nil {

@@ -295,7 +295,7 @@ func (q *checkQueue) deliverJob(job *verifyJob) {
 	valid := job.submit.Payments[:0]
 	for index, submission := range job.submit.Payments {
 		if err := job.errors[index]; err != nil {
-			refusals = append(refusals, wire.Refusal{Hash: chain.ComputeKeccak(submission.Raw), Code: wire.RefusalInvalid, Message: err.Error()})
+			refusals = append(refusals, wire.Refusal{Hash: chain.ComputeKeccak(submission.Raw), AttemptID: submission.AttemptID, Code: wire.RefusalInvalid, Message: err.Error()})
 		} else {
 			valid = append(valid, submission)
 		}
@@ -344,7 +344,8 @@ func (q *checkQueue) checkPayments(from wire.NodeID, submissions []wire.Submissi
 func (q *checkQueue) refuseOverload(job *verifyJob, submissions []wire.Submission) {
 	refusals := make([]wire.Refusal, len(submissions))
 	for index := range submissions {
-		refusals[index] = wire.Refusal{Hash: chain.ComputeKeccak(submissions[index].Raw), Code: wire.RefusalUnavailable, Message: "the producers are overloaded"}
+		submission := &submissions[index]
+		refusals[index] = wire.Refusal{Hash: chain.ComputeKeccak(submission.Raw), AttemptID: submission.AttemptID, Code: wire.RefusalUnavailable, Message: "the producers are overloaded"}
 	}
 	q.sendRefusals(job, refusals)
 }

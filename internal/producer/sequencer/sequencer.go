@@ -128,7 +128,7 @@ func (s *Sequencer) GetQueueAge(now monotime.Time) time.Duration {
 
 // RefuseUnavailable refuses a request that the caller holds, for a reason that is not the payment's.
 func (s *Sequencer) RefuseUnavailable(request *Request, message string) {
-	s.refused = append(s.refused, Refused{request, wire.Refusal{Hash: request.Payment.Hash, Code: wire.RefusalUnavailable, Message: message}})
+	s.refused = append(s.refused, Refused{request, wire.Refusal{Hash: request.Payment.Hash, AttemptID: request.AttemptID, Code: wire.RefusalUnavailable, Message: message}})
 }
 
 // TakeRefused returns the refusals since the last call, after it has refused the requests that waited too long.
@@ -286,7 +286,9 @@ func (s *Sequencer) execute(now monotime.Time, request *Request) bool {
 		}
 		return false
 	}
-	s.refused = append(s.refused, Refused{request, wire.Refusal{Hash: payment.Hash, Code: code, Message: err.Error(), ExpectedNonce: cause.ExpectedNonce}})
+	s.refused = append(s.refused, Refused{request, wire.Refusal{
+		Hash: payment.Hash, AttemptID: request.AttemptID, Code: code, Message: err.Error(), ExpectedNonce: cause.ExpectedNonce,
+	}})
 	return false
 }
 

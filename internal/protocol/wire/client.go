@@ -141,6 +141,8 @@ type Submission struct {
 	// now final, and that is not in the chain. If the reason still holds, the leader writes a rejection.
 	// A producer ignores a gateway's value.
 	RejectIf RefusalCode
+	// AttemptID is returned in a Refusal. The origin gives one value to all copies that it sends for the same calls.
+	AttemptID uint32
 	// LikelySender is a gateway's guess, or zero. A right one makes the signature check cheaper.
 	LikelySender common.Address `rlp:"optional"`
 	// Payment is the decoded form. A producer sets it before its state machine sees the message.
@@ -188,9 +190,11 @@ const refusalOverheadBytes = 128
 // Refusal says that one submission was not sequenced. A sequenced payment gets no message: its
 // origin finds it in the stream.
 type Refusal struct {
-	Hash    common.Hash
-	Code    RefusalCode
-	Message string
+	Hash common.Hash
+	// AttemptID is that of the Submission.
+	AttemptID uint32
+	Code      RefusalCode
+	Message   string
 	// ExpectedNonce is the sender's next nonce, for RefusalNonceTooHigh.
 	ExpectedNonce uint64
 	// At is the entry after which the leader judged the payment. The verdict holds once that entry is

@@ -174,3 +174,20 @@ func TestInvalidPaymentOfALostLeaderDoesNotWaitForItsTimeout(t *testing.T) {
 	start()
 	s.endWithLoad()
 }
+
+// The copy of the first process is refused while that of the second still waits for its nonce, and then executes.
+func TestRefusalOfAnEarlierProcessIsNoVerdict(t *testing.T) {
+	t.Parallel()
+	s := newQuietScenario(t)
+	gateway, sender := s.drawNode(s.gateways), s.clients.wallets[0]
+	missing, parked := s.newTransfer(sender, 0), s.newTransfer(sender, 0)
+	s.callOnce(gateway, chainview.GoalConfirmed, time.Second, parked)
+	s.advance(100 * millisecond)
+	gateway.stop()()
+	s.advance(300 * millisecond)
+	resend := s.callOnce(gateway, chainview.GoalConfirmed, 5*time.Second, parked)
+	s.advance(800 * millisecond)
+	s.callOnce(gateway, chainview.GoalConfirmed, time.Second, missing)
+	s.requireError(resend, nil)
+	s.endWithLoad()
+}

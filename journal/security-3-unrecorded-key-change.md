@@ -10,4 +10,4 @@ record would have needed the entries of its block, and a history that a retentio
 
 **Tests.** `TestBrokerTakesOnlyChangesThatAreProvenFinal`, `TestRetiredKeysAttestNothing`, `TestEmptyBrokerBelievesNoRetiredKey`.
 
-**Cost.** One more round trip before brokers learn of a change, and they learn of none while only one producer runs. A broker that has already stored a false list keeps it until it is wiped.
+**Cost.** One more round trip before brokers learn of a change, and they learn of none while only one producer runs. A broker that has already stored a false change drops it as in promise-20.

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/spf13/cobra"
 
@@ -21,6 +22,7 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 	"github.com/zamora-pay/zanzibar/internal/storage/changefile"
 	"github.com/zamora-pay/zanzibar/internal/storage/keyring"
+	"github.com/zamora-pay/zanzibar/internal/tools/devnet"
 	"github.com/zamora-pay/zanzibar/internal/tools/provision"
 )
 
@@ -171,6 +173,18 @@ func (p *proposeFlags) buildChange(schedule chain.Schedule, height uint64) (*cha
 	}
 }
 
+// refuseUnownedFeeAccount refuses the fee accounts that "init" does, unless the chain is a devnet.
+func (f *changeFlags) refuseUnownedFeeAccount(change *chain.ConfigChange) error {
+	if _, err := devnet.ReadManifest(f.target.directory); err == nil || change.Setting != chain.SettingFeeAccount {
+		return nil
+	}
+	address := common.BytesToAddress(change.Value)
+	if address == chain.NewDefaultGenesis().FeeAccount {
+		return fmt.Errorf("--fee-account is %s, whose private key nobody has", address)
+	}
+	return provision.RefuseDevnetWallet("--fee-account", address)
+}
+
 func (f *changeFlags) newProposeCommand() *cobra.Command {
 	var chosen proposeFlags
 	command := &cobra.Command{
@@ -192,7 +206,7 @@ func (f *changeFlags) newProposeCommand() *cobra.Command {
 				if err != nil {
 					return err
 				}
-				if err := errors.Join(schedule.ValidateProposal(change), change.CheckNotice(openBlock)); err != nil {
+				if err := errors.Join(schedule.ValidateProposal(change), change.CheckNotice(openBlock), f.refuseUnownedFeeAccount(change)); err != nil {
 					return err
 				}
 				if err := changefile.Write(path, append(slices.Clone(schedule.Changes), *change)); err != nil {

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/zamora-pay/zanzibar/internal/base/monotime"
@@ -37,24 +36,17 @@ func (m *Machine) announceKeyChanges(now monotime.Time) {
 		return
 	}
 	a.dueAt, m.upstream.keyDigest = now+m.genesis.Interval(), digest
-	if len(schedule.Changes) == 0 {
-		return
-	}
 	message := &wire.KeyChanges{Changes: schedule.Changes, Attestations: a.selectAttestations(schedule)}
 	// The producers answer with their attestations.
 	m.sendToRole(wire.RoleProducer, chain.ProducerCount, message)
-	if len(message.Attestations) == chain.FinalityQuorum {
+	if len(message.Attestations) >= chain.FinalityQuorum {
 		m.sendToRole(wire.RoleBroker, len(m.genesis.BrokerKeys), message)
 	}
 }
 
-// selectAttestations returns the newest attestations of schedule, at most chain.FinalityQuorum. That of a stopped
-// producer may have a key that has retired since.
 func (a *announcer) selectAttestations(schedule chain.Schedule) []chain.KeyAttestation {
 	headHash := schedule.ComputeHeadHash()
-	matching := slices.DeleteFunc(slices.Clone(a.attestations[:]), func(other chain.KeyAttestation) bool { return other.HeadHash != headHash })
-	slices.SortStableFunc(matching, func(first, second chain.KeyAttestation) int { return cmp.Compare(second.Block, first.Block) })
-	return matching[:min(len(matching), chain.FinalityQuorum)]
+	return slices.DeleteFunc(slices.Clone(a.attestations[:]), func(other chain.KeyAttestation) bool { return other.HeadHash != headHash })
 }
 
 func (a *announcer) handleAttestation(attestation *chain.KeyAttestation) {

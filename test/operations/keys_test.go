@@ -22,6 +22,7 @@ import (
 	"github.com/zamora-pay/zanzibar/client"
 	"github.com/zamora-pay/zanzibar/internal/node/monitoring"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/state/allocation"
 )
 
 // recordChange runs the steps of a change that producer-0 and producer-2 approve.
@@ -126,6 +127,8 @@ func TestReplaceCompromisedKeysAndChangeTheFee(t *testing.T) {
 	// The last change is a raise, which the SDK must sign for. It comes after the load, whose payments are signed in advance.
 	c.recordChange("raise.json", height+10_000, "--base-fee", strconv.FormatUint(3*baseFee, 10))
 	c.runCommand("change", "propose", "stolen.json", "--dir", "cluster", "--base-fee", "1")
+	c.requireRefusal("whose private key nobody has", "change", "propose", "keyless.json", "--dir", "cluster", "--fee-account", chain.NewDefaultGenesis().FeeAccount.Hex())
+	c.requireRefusal("whose private key is public", "change", "propose", "public.json", "--dir", "cluster", "--fee-account", allocation.DeriveDevnetAddress(7).Hex())
 	c.requireRefusal("lacks", "change", "approve", "stolen.json", "producer-1", "--dir", "cluster", "--key-file", "stolen/signing.key")
 	assert.Equal(t, baseFee, customer.payAndProve().EffectiveGasPrice.Uint64())
 

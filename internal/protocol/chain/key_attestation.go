@@ -12,7 +12,7 @@ import (
 // show only that a change was permitted, and not that the chain recorded it.
 type KeyAttestation struct {
 	Producer uint8
-	// HeadHash is the hash of the last change that replaces a key.
+	// HeadHash is the hash of the last change that replaces a key, or the genesis hash.
 	HeadHash common.Hash
 	Block    uint64
 	// Signature is made with the producer's key for Block.

@@ -3,6 +3,8 @@ package linkauth
 import (
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"sync"
 
 	"github.com/zamora-pay/zanzibar/internal/base/monotime"
@@ -12,6 +14,7 @@ import (
 
 var (
 	errConflictingChanges = fmt.Errorf("%w: the list conflicts with the final changes", chain.ErrInvalidConfigChange)
+	errOutdatedChanges    = errors.New("the changes lack one that may have been recorded after their attestations")
 	errUnprovenChanges    = errors.New("the changes lack the attestations of two producers")
 )
 
@@ -37,8 +40,11 @@ type KeyState struct {
 		ledger LedgerState
 		// attestedBlock is the newest block in a proof of the changes of known.
 		attestedBlock uint64
-		attestation   *wire.KeyAttestation
-		witnesses     witnesses
+		// lostAt is the newest block whose attestations have made a broker drop a change, and lostFrom the number of changes that it kept.
+		lostAt      uint64
+		lostFrom    int
+		attestation *wire.KeyAttestation
+		witnesses   witnesses
 	}
 }
 
@@ -69,18 +75,23 @@ func NewKeyState(genesis *chain.Genesis, node wire.NodeID, keyring chain.Keyring
 	return state, nil
 }
 
-// LearnAnnouncement verifies and keeps the changes that a gateway has sent. A broker keeps them for good, so it takes
+// LearnAnnouncement verifies and keeps the changes that a gateway has sent. A broker stores them, so it takes
 // them only while its keys are confirmed. A producer drops them once its own final changes conflict with them.
 func (s *KeyState) LearnAnnouncement(now monotime.Time, announcement *wire.KeyChanges) error {
 	if s.node.Role == wire.RoleBroker && !s.isConfirmed(now) {
 		return errUnconfirmedKeys
 	}
 	known := s.known.GetSchedule()
+	if announced := (chain.Schedule{Changes: announcement.Changes}); s.node.Role == wire.RoleBroker && !announced.StartsWith(known.Changes) {
+		return s.dropLostChanges(known, announcement)
+	}
 	merged, err := mergeChanges(known, announcement.Changes)
 	if err != nil {
 		return err
 	}
-	block, err := s.verifyAttestations(merged, announcement)
+	block, err := s.verifyAttestations(announcement, func(attestation *chain.KeyAttestation) bool {
+		return merged.VerifyAttestation(attestation, s.known.GetLiveBlock(attestation.Block))
+	})
 	if err != nil {
 		return err
 	}
@@ -103,27 +114,60 @@ func mergeChanges(known chain.Schedule, changes []chain.ConfigChange) (merged ch
 	return merged, nil
 }
 
-// verifyAttestations returns a block that two producers have attested together with the changes of announcement.
-func (s *KeyState) verifyAttestations(merged chain.Schedule, announcement *wire.KeyChanges) (block uint64, _ error) {
-	attestations := announcement.Attestations
-	if len(attestations) != chain.FinalityQuorum || attestations[0].Producer == attestations[1].Producer {
-		return 0, errUnprovenChanges
-	}
+// verifyAttestations returns the newest block that two producers have attested together with the changes of announcement.
+func (s *KeyState) verifyAttestations(announcement *wire.KeyChanges, isSigned func(*chain.KeyAttestation) bool) (block uint64, _ error) {
 	headHash := chain.Schedule{Genesis: s.genesis, Changes: announcement.Changes}.ComputeHeadHash()
-	for index := range attestations {
-		attestation := &attestations[index]
-		if attestation.HeadHash != headHash || !merged.VerifyAttestation(attestation, s.known.GetLiveBlock(attestation.Block)) {
-			return 0, errUnprovenChanges
+	blocks := map[uint8]uint64{}
+	for _, attestation := range announcement.Attestations[:min(len(announcement.Attestations), chain.ProducerCount)] {
+		if attestation.HeadHash == headHash && isSigned(&attestation) {
+			blocks[attestation.Producer] = attestation.Block
 		}
 	}
-	return min(attestations[0].Block, attestations[1].Block), nil
+	if len(blocks) < chain.FinalityQuorum {
+		return 0, errUnprovenChanges
+	}
+	return slices.Sorted(maps.Values(blocks))[len(blocks)-chain.FinalityQuorum], nil
+}
+
+// dropLostChanges replaces a broker's changes by those of announcement, which lacks some. A chain that has lost two disks can
+// lose a final change. The attestations must be of a block after the last that could record it, so that old ones
+// prove nothing, and must have the newest keys of known, so that retired ones cannot undo their own retirement.
+func (s *KeyState) dropLostChanges(known chain.Schedule, announcement *wire.KeyChanges) error {
+	sharedCount := 0
+	for sharedCount < len(announcement.Changes) && known.StartsWith(announcement.Changes[:sharedCount+1]) {
+		sharedCount++
+	}
+	block, err := s.verifyAttestations(announcement, func(attestation *chain.KeyAttestation) bool {
+		return known.VerifyAttestation(attestation, chain.NewestBlock)
+	})
+	if err != nil {
+		return err
+	} else if !isLost(known.Changes[sharedCount:], block) {
+		return errOutdatedChanges
+	}
+	replacement, err := mergeChanges(chain.Schedule{Genesis: s.genesis, Changes: known.Changes[:sharedCount]}, announcement.Changes)
+	if err != nil {
+		return err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.mu.lostAt, s.mu.lostFrom = block, len(replacement.Changes)
+	s.known.SetChain(replacement.Changes, block)
+	return nil
+}
+
+// isLost reports whether the first key change in changes is too late for any block after block.
+func isLost(changes []chain.ConfigChange, block uint64) bool {
+	index := slices.IndexFunc(changes, func(change chain.ConfigChange) bool { return change.Setting.IsKey() })
+	return index >= 0 && changes[index].CheckNotice(block+1) != nil
 }
 
 // storeChanges keeps schedule, which is final on a chain that has reached block, unless known has since taken other changes.
 func (s *KeyState) storeChanges(schedule chain.Schedule, block uint64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if schedule.StartsWith(s.known.GetSchedule().Changes) {
+	// Another broker may still hold a lost change.
+	if schedule.StartsWith(s.known.GetSchedule().Changes) && (s.mu.lostAt == 0 || !isLost(schedule.Changes[s.mu.lostFrom:], s.mu.lostAt)) {
 		s.mu.attestedBlock = max(s.mu.attestedBlock, block)
 		s.known.SetChanges(schedule.Changes)
 		s.known.ObserveBlock(block)
@@ -165,12 +209,12 @@ func (s *KeyState) updateLinksLocked() {
 	}
 }
 
-// AttestChanges returns a producer's answer to an announcement. It is nil without a final key change, and without the key to sign it.
+// AttestChanges returns a producer's answer to an announcement. It is nil on a broker, and without the key to sign it.
 func (s *KeyState) AttestChanges() *wire.KeyAttestation {
 	s.mu.Lock()
 	final, block, answer := s.getFinalScheduleLocked().SelectKeyChanges(), s.mu.ledger.FinalBlock, s.mu.attestation
 	s.mu.Unlock()
-	if len(final.Changes) == 0 || answer != nil && answer.Block == block {
+	if s.node.Role != wire.RoleProducer || answer != nil && answer.Block == block {
 		return answer
 	}
 	signer := s.keyring.FindSigner(final.GetKey(chain.SettingProducerKey, uint8(s.node.Index), block))

@@ -127,12 +127,32 @@ func TestEmptyBrokerBelievesNoRetiredKey(t *testing.T) {
 	requireNoForgery := func(phase string) {
 		broker.probeFrom(chainfixture.NewNetwork(1), 0)
 		require.Error(t, broker.LearnAnnouncement(broker.now, newAnnouncement(forged, laterBlock, 0, 1)), phase)
+		require.Error(t, broker.LearnAnnouncement(broker.now, newAnnouncement(chainfixture.NewNetwork(1), laterBlock, 0, 1, 2)), phase)
 		require.False(t, broker.isEntryAdmitted(newSignedOpen(forged, 0, changeHeight-1)), phase)
 	}
 	requireNoForgery("before any other broker has answered")
 	broker.answerFromBrokers(genuine, 1, 2)
 	requireNoForgery("after two brokers have answered")
 	require.True(t, broker.isEntryAdmitted(newSignedOpen(genuine, 0, laterBlock)))
+}
+
+func TestBrokerDropsAChangeThatTheChainHasLost(t *testing.T) {
+	lost, current := chainfixture.NewNetwork(1), chainfixture.NewNetwork(1)
+	lost.ReplaceKey(changeHeight, chain.SettingProducerKey, 1)
+	broker := newTestNode(t, lost, wire.Broker(0))
+	broker.answerFromBrokers(lost, 1, 2)
+	const lastRecordBlock = changeHeight - chain.MinNoticeBlockCount
+	require.ErrorIs(t, broker.LearnAnnouncement(broker.now, newAnnouncement(current, lastRecordBlock-1, 0, 1, 2)), errOutdatedChanges)
+	require.ErrorIs(t, broker.LearnAnnouncement(broker.now, newAnnouncement(current, laterBlock, 0, 1)), errUnprovenChanges, "the replaced key")
+	require.Len(t, broker.Final.GetSchedule().Changes, 1)
+
+	require.NoError(t, broker.LearnAnnouncement(broker.now, newAnnouncement(current, lastRecordBlock, 0, 1, 2)))
+	broker.answerFromBrokers(lost, 1, 2)
+	require.True(t, broker.isEntryAdmitted(newSignedOpen(current, 1, laterBlock)))
+
+	current.ReplaceKey(laterBlock, chain.SettingProducerKey, 1)
+	require.NoError(t, broker.LearnAnnouncement(broker.now, newAnnouncement(current, lastRecordBlock+1, 0, 2)))
+	require.True(t, broker.isEntryAdmitted(newSignedOpen(current, 1, laterBlock)))
 }
 
 func TestProducerPrefersItsLedgerToALongerAnnouncement(t *testing.T) {

@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"sync"
 	"text/template"
 	"time"
 
@@ -107,17 +108,31 @@ func createDeployment(ctx context.Context, directory string, topology *Topology,
 	return deployment, nil
 }
 
-// refuseUnownedAddresses refuses the addresses whose key nobody has, or everybody.
-func refuseUnownedAddresses(topology *Topology, rows []allocation.Row) error {
+// indexDevnetWallets returns the index of each refused devnet wallet.
+var indexDevnetWallets = sync.OnceValue(func() map[common.Address]uint64 {
 	walletIndexes := make(map[common.Address]uint64, refusedDevnetWalletCount)
 	for index := range uint64(refusedDevnetWalletCount) {
 		walletIndexes[allocation.DeriveDevnetAddress(index)] = index
 	}
+	return walletIndexes
+})
+
+// RefuseDevnetWallet returns an error that names subject if everybody has the key of address.
+func RefuseDevnetWallet(subject string, address common.Address) error {
+	if index, isDevnet := indexDevnetWallets()[address]; isDevnet {
+		return fmt.Errorf("%s is devnet wallet %d, whose private key is public", subject, index)
+	}
+	return nil
+}
+
+// refuseUnownedAddresses refuses the addresses whose key nobody has, or everybody.
+func refuseUnownedAddresses(topology *Topology, rows []allocation.Row) error {
+	walletIndexes := indexDevnetWallets()
 	if err := chain.ValidateReceiver(topology.Genesis.FeeAccount.Address); err != nil {
 		return fmt.Errorf("field genesis.fee_account: %w", err)
 	}
-	if index, isDevnet := walletIndexes[topology.Genesis.FeeAccount.Address]; isDevnet {
-		return fmt.Errorf("field genesis.fee_account is devnet wallet %d, whose private key is public", index)
+	if err := RefuseDevnetWallet("field genesis.fee_account", topology.Genesis.FeeAccount.Address); err != nil {
+		return err
 	}
 	for _, row := range rows {
 		if err := chain.ValidateReceiver(row.Address); err != nil {

@@ -241,7 +241,7 @@ func (m *Machine) dateHeartbeat(now monotime.Time, heartbeat *wire.Heartbeat) mo
 
 func (m *Machine) handleProbe(now monotime.Time, from wire.Address, probe *wire.Probe) {
 	m.updateSubscription(now, from, probe.Subscribe)
-	report := &wire.BrokerReport{Nonce: probe.Nonce, Recovering: m.isRecovering, Tip: m.getTip()}
+	report := &wire.BrokerReport{Nonce: probe.Nonce, Recovering: m.isRecovering, Tip: m.getTip(), HasKeyChanges: len(m.Keys.GetSchedule().Changes) > 0}
 	if from.Lane == wire.LanePeer {
 		report.Changes = m.Keys.GetSchedule().Changes
 	}

@@ -14,6 +14,8 @@ type announcer struct {
 	dueAt monotime.Time
 	// final is the seal for which upstream.keyDigest was computed.
 	final *chain.Entry
+	// isRequested is set if a broker has reported key changes since the last announcement was due.
+	isRequested bool
 	// attestations holds the newest one of each producer.
 	attestations [chain.ProducerCount]chain.KeyAttestation
 }
@@ -36,6 +38,10 @@ func (m *Machine) announceKeyChanges(now monotime.Time) {
 		return
 	}
 	a.dueAt, m.upstream.keyDigest = now+m.genesis.Interval(), digest
+	isNeeded := len(schedule.Changes) > 0 || a.isRequested
+	if a.isRequested = false; !isNeeded {
+		return
+	}
 	message := &wire.KeyChanges{Changes: schedule.Changes, Attestations: a.selectAttestations(schedule)}
 	// The producers answer with their attestations.
 	m.sendToRole(wire.RoleProducer, chain.ProducerCount, message)

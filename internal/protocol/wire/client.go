@@ -94,6 +94,8 @@ type BrokerReport struct {
 	Recovering bool
 	// Tip is the quorum entry of highest rank that the broker holds.
 	Tip chain.Position
+	// HasKeyChanges makes a gateway announce even an empty list, from which the broker learns that the chain has lost them.
+	HasKeyChanges bool `rlp:"optional"`
 	// Changes holds the final changes that the broker knows, in an answer to another broker.
 	Changes []chain.ConfigChange `rlp:"optional"`
 }

@@ -106,12 +106,14 @@ start_node() { run_on_node "$1" "sudo systemctl enable --now zanzibar-$1" </dev/
 restart_nodes() {
 	local name other
 	for name in "$@"; do
+		# The copy can take long, so the check of the other producers comes after it.
+		stage_program "$name" || return
 		for other in $(list_nodes producer); do
 			if [[ $name == producer-* && $other != "$name" ]]; then
 				wait_until_ready "$other" 10 >/dev/null || return
 			fi
 		done
-		install_program "$name" && install_file "$name" node.toml &&
+		install_staged_program "$name" && install_file "$name" node.toml &&
 			run_on_node "$name" "sudo systemctl restart zanzibar-$name" </dev/null && wait_until_ready "$name" || return
 	done
 }

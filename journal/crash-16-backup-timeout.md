@@ -1,8 +1,8 @@
 # crash-16: a backup waited for ever
 
-**Found by** a model testing public bug reports. The hang on a full disk, and the two faults of `restore` below, were seen once.
+**Found by** a model testing public bug reports. The two faults of `restore` below were seen once.
 
-**Symptom.** `zanzibar backup` never returned if the producer was paused, or waited for space on its disk.
+**Symptom.** `zanzibar backup` never returned if the producer was paused.
 
 **Cause.** The request had no timeout. A fixed one cannot work: the scrub before the first byte takes as long as the history is large.
 

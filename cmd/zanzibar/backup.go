@@ -20,10 +20,15 @@ func init() {
 
 // withProducerConfiguration gives command the flag --config, and makes it call run with that producer's configuration.
 func withProducerConfiguration(command *cobra.Command, run func(configuration *config.Node, arguments []string) error) *cobra.Command {
+	return withLoadedProducerConfiguration(command, config.Load, run)
+}
+
+// withLoadedProducerConfiguration is withProducerConfiguration that reads the file with load.
+func withLoadedProducerConfiguration(command *cobra.Command, load func(path string) (*config.Node, error), run func(*config.Node, []string) error) *cobra.Command {
 	path := command.Flags().String("config", "", "the producer's TOML `file` (required)")
 	cobra.CheckErr(command.MarkFlagRequired("config"))
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
-		configuration, err := config.Load(*path)
+		configuration, err := load(*path)
 		if err != nil {
 			return err
 		}
@@ -47,7 +52,7 @@ func newBackupCommand() *cobra.Command {
 		Args:    cobra.ExactArgs(1),
 	}
 	isForced := command.Flags().Bool("force", false, "save what the producer has, even if it is stale or incomplete")
-	return withProducerConfiguration(command, func(configuration *config.Node, arguments []string) error {
+	return withLoadedProducerConfiguration(command, config.LoadWithoutKeys, func(configuration *config.Node, arguments []string) error {
 		if _, port, _ := net.SplitHostPort(configuration.AdminListen); port == "0" {
 			return fmt.Errorf("field admin_listen is %q, expected a fixed port", configuration.AdminListen)
 		}
@@ -78,7 +83,7 @@ func newRestoreCommand() *cobra.Command {
 		Example: "  zanzibar restore --config /var/lib/zanzibar/producer-0/node.toml chain.backup",
 		Args:    cobra.ExactArgs(1),
 	}
-	return withProducerConfiguration(command, func(configuration *config.Node, arguments []string) error {
+	return withLoadedProducerConfiguration(command, config.LoadWithoutKeys, func(configuration *config.Node, arguments []string) error {
 		file, err := os.Open(arguments[0])
 		if err != nil {
 			return err

@@ -26,7 +26,7 @@ const (
 
 const (
 	backupProgressInterval = time.Second
-	// backupBarrierTimeout outlasts a takeover. It scales with the interval.
+	// backupBarrierTimeout outlasts a takeover. It grows with the interval.
 	backupBarrierTimeout       = 5 * time.Second
 	backupBarrierRetryInterval = 50 * time.Millisecond
 )
@@ -71,7 +71,7 @@ func (p *process) serveArchiveAdmin(store *archive.Store, source archiveapi.Snap
 // waitForQuorumBarrier returns nil once the node has applied every block that was final at the time of the call.
 // It also waits for block 1, because no chain can restart from a backup without a block.
 func (p *process) waitForQuorumBarrier(ctx context.Context) error {
-	for deadline := time.Now().Add(p.Genesis.Scale(backupBarrierTimeout)); ; {
+	for deadline := time.Now().Add(max(backupBarrierTimeout, p.Genesis.Scale(backupBarrierTimeout))); ; {
 		err := errLoading
 		if backend := p.monitor.backend.Load(); backend != nil {
 			var view *chainview.View

@@ -99,6 +99,10 @@ func TestBackupOfAProducerWithoutAQuorumNeedsForce(t *testing.T) {
 	c.requireRefusal("may lack the newest final blocks", backup...)
 	assert.NoFileExists(t, filepath.Join(c.directory, "chain.backup"))
 
+	// Neither command needs the node's certificate, which may have expired.
+	for _, name := range producers[:2] {
+		c.writeFile(filepath.Join("cluster/nodes", name, "node.crt"), "unusable")
+	}
 	output := c.runCommand(append(backup, "--force")...)
 	assert.Contains(t, output, "Warning: the producer may lack the newest final blocks")
 	heightText := fmt.Sprintf("at block %d.", solo.Gateway.FinalHeight)

@@ -64,3 +64,15 @@ wait_until_ready producer-0 0 && wait_for_history producer-0 > /dev/null && list
 	require.NoError(t, err, output)
 	require.Equal(t, "producer-0 is ready\nhttp://[fd00::2]:8545,http://10.0.0.3:8545\n", output)
 }
+
+func TestProducerIsNotRestartedIfAnotherFailsDuringTheCopy(t *testing.T) {
+	directory := t.TempDir()
+	writeFiles(t, directory, map[string]string{"nodes.txt": "producer-0 a\nproducer-1 b\n", "zanzibar": "", "cluster/nodes/producer-0/node.toml": ""})
+	output, err := runDeployScript(t, directory, `
+ssh() { echo "$2"; touch copied; }
+wait_until_ready() { [[ $1 == producer-0 || ! -e copied ]]; }
+restart_nodes producer-0`)
+	require.Error(t, err)
+	require.Contains(t, output, "zanzibar.new")
+	require.NotContains(t, output, "systemctl")
+}

@@ -82,7 +82,12 @@ func (n *Node) IsAllowed(remote wire.NodeID) bool {
 }
 
 // Load reads the configuration file at path and the files that it names. Its errors name the field.
-func Load(path string) (*Node, error) {
+func Load(path string) (*Node, error) { return loadFile(path, true) }
+
+// LoadWithoutKeys is Load that leaves Keyring, Credentials and RPCTLS nil, so an expired certificate does not fail it.
+func LoadWithoutKeys(path string) (*Node, error) { return loadFile(path, false) }
+
+func loadFile(path string, needsKeys bool) (*Node, error) {
 	contents, err := os.ReadFile(path)
 	if err != nil {
 		return nil, fmt.Errorf("read configuration: %w", err)
@@ -96,7 +101,7 @@ func Load(path string) (*Node, error) {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	file.resolvePaths(directory)
-	node, err := loadNode(file, id)
+	node, err := loadNode(file, id, needsKeys)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
@@ -127,7 +132,7 @@ func (f *File) resolvePaths(directory string) {
 	}
 }
 
-func loadNode(file *File, id wire.NodeID) (*Node, error) {
+func loadNode(file *File, id wire.NodeID, needsKeys bool) (*Node, error) {
 	genesis, err := ReadGenesis(file.GenesisFile)
 	if err != nil {
 		return nil, fmt.Errorf("field genesis_file: %w", err)
@@ -152,6 +157,9 @@ func loadNode(file *File, id wire.NodeID) (*Node, error) {
 	}
 	if node.TrustedProxies, err = jsonrpc.ParseTrustedProxies(file.TrustedProxies); err != nil {
 		return nil, err
+	}
+	if !needsKeys {
+		return node, nil
 	}
 	if id.Role.HasSigningKey() {
 		if node.Keyring, err = keyring.Load(file.SigningKeyFile, id, genesis); err != nil {

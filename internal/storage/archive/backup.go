@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -27,6 +28,8 @@ const (
 	backupBytesPerSecond = 128 << 20
 	// backupDutyCycle is the fraction of the time for which the scrub before a backup keeps the disk busy.
 	backupDutyCycle = 0.5
+	// defaultSnapshotStallTimeout bounds the time without progress of a backup's snapshot.
+	defaultSnapshotStallTimeout = 15 * time.Second
 )
 
 // ErrBackupRefused reports that a backup would be stale, or would lack history that another producer may hold.
@@ -42,6 +45,9 @@ type BackupOptions struct {
 	HandleWarning func(error)
 	// HandleProgress is called after each piece of work.
 	HandleProgress func()
+
+	// snapshotStallTimeout replaces its default in tests.
+	snapshotStallTimeout time.Duration
 }
 
 // WriteBackup saves a snapshot of source, and writes a tar stream of the archive as it was at that block. Run must be
@@ -65,7 +71,7 @@ func (s *Store) WriteBackup(ctx context.Context, writer io.Writer, source archiv
 	if err := options.checkCurrent(ctx); err != nil {
 		return err
 	}
-	if err := s.state.SaveSnapshot(ctx, source); err != nil {
+	if err := s.saveBackupSnapshot(ctx, source, cmp.Or(options.snapshotStallTimeout, defaultSnapshotStallTimeout)); err != nil {
 		return fmt.Errorf("save a snapshot: %w", err)
 	}
 	height, stored := s.state.GetSnapshotHeight(), s.blocks.GetCoverage()
@@ -73,6 +79,21 @@ func (s *Store) WriteBackup(ctx context.Context, writer io.Writer, source archiv
 		return err
 	}
 	return s.addBackupFiles(diskio.LimitWriter(ctx, writer, diskio.NewByteLimiter(backupBytesPerSecond)), stored, height)
+}
+
+// saveBackupSnapshot bounds the wait of a snapshot for the blocks up to its height, which has no end on a full disk.
+func (s *Store) saveBackupSnapshot(ctx context.Context, source archiveapi.SnapshotSource, stallTimeout time.Duration) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	timer := time.AfterFunc(stallTimeout, func() {
+		cancel(fmt.Errorf("no progress for %s, with the archive at block %d; the disk may be full", stallTimeout, s.state.Height.Load()))
+	})
+	defer timer.Stop()
+	err := s.state.SaveSnapshot(ctx, progressSource{source, func() { timer.Reset(stallTimeout) }})
+	if err != nil && ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	return err
 }
 
 func (o BackupOptions) reportProgress() {

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -144,6 +145,16 @@ func TestBackupIsRefusedIfTheProducerFallsBehindDuringTheScrub(t *testing.T) {
 			return nil
 		},
 	}, "may lack the newest final blocks: no quorum")
+}
+
+func TestBackupFailsWhileTheBlocksOfItsSnapshotAreNotWritten(t *testing.T) {
+	t.Parallel()
+	producer := startProducer(t, archivetest.NewChain(t, 6), Options{}).advance(5)
+	producer.finalHeight.Store(6)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	err := producer.WriteBackup(ctx, io.Discard, producer, BackupOptions{snapshotStallTimeout: 50 * time.Millisecond})
+	require.ErrorContains(t, err, "with the archive at block 5; the disk may be full")
 }
 
 // requireArchiveEndsAt expects an archive that has the blocks or the index up to height, and nothing about a later block.

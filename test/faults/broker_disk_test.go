@@ -19,7 +19,7 @@ func TestBrokerStartsOnAnEmptyAndFullDisk(t *testing.T) {
 	if testing.Short() {
 		t.Skip("starts a devnet")
 	}
-	if os.Getenv(namespaceVariable) == "" {
+	if !devnettest.IsInNamespaces() {
 		rerunInNamespaces(t)
 		return
 	}

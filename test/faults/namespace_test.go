@@ -15,8 +15,6 @@ import (
 )
 
 const (
-	// namespaceVariable is set in the copy of the test program that runs in namespaces of its own.
-	namespaceVariable = "ZANZIBAR_TEST_IN_NAMESPACE"
 	// subnetPrefix is the documentation range. It exists only inside the test's namespaces.
 	subnetPrefix  = "192.0.2."
 	clientAddress = subnetPrefix + "1"
@@ -29,19 +27,7 @@ func rerunInNamespaces(t *testing.T) {
 	for _, tool := range []string{"ip", "nft", "nsenter", "mount"} {
 		devnettest.FindTool(t, tool)
 	}
-	command := exec.Command(os.Args[0], "-test.run=^"+t.Name()+"$", "-test.v", "-test.timeout=5m")
-	command.Env = append(os.Environ(), namespaceVariable+"=1", "ZANZIBAR_TEST_EXECUTABLE="+devnettest.BuildExecutable(t))
-	command.SysProcAttr = &syscall.SysProcAttr{
-		Cloneflags:  syscall.CLONE_NEWUSER | syscall.CLONE_NEWNET | syscall.CLONE_NEWNS | syscall.CLONE_NEWPID,
-		UidMappings: []syscall.SysProcIDMap{{HostID: os.Getuid(), Size: 1}},
-		GidMappings: []syscall.SysProcIDMap{{HostID: os.Getgid(), Size: 1}},
-	}
-	output, err := command.CombinedOutput()
-	if command.ProcessState == nil {
-		devnettest.SkipUnlessRequired(t, "cannot create namespaces: %v", err)
-	}
-	t.Log("\n" + string(output))
-	require.NoError(t, err)
+	devnettest.RerunInNamespaces(t, syscall.CLONE_NEWNET|syscall.CLONE_NEWNS|syscall.CLONE_NEWPID)
 }
 
 func runTool(t *testing.T, input string, arguments ...string) []byte {

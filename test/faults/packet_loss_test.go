@@ -33,7 +33,7 @@ func TestKernelPacketLoss(t *testing.T) {
 	if testing.Short() {
 		t.Skip("starts 20 processes")
 	}
-	if os.Getenv(namespaceVariable) == "" {
+	if !devnettest.IsInNamespaces() {
 		rerunInNamespaces(t)
 		return
 	}

@@ -34,7 +34,7 @@ const (
 
 // Options configures a Client. The zero value of each field selects its default.
 type Options struct {
-	// AttemptTimeout bounds one request to one gateway. The default is 4 s. Keep it above 3 s if
+	// AttemptTimeout bounds one request to one gateway, and starts again with each 4 KiB of its response. The default is 4 s. Keep it above 3 s if
 	// payments can arrive out of order: a gateway holds such a payment until its sender has been idle for 2 s, or the call times out.
 	AttemptTimeout time.Duration
 	// HTTPClient sends the calls and the handshakes of subscriptions, so its credentials, proxy and TLS settings apply to both.
@@ -91,7 +91,7 @@ func New(gatewayURLs []string, options Options) (*Client, error) {
 	}
 	client := &Client{options: options, outcomes: newOutcomeCache(maxCachedOutcomes)}
 	for _, gatewayURL := range gatewayURLs {
-		next, err := newGateway(gatewayURL, options.HTTPClient)
+		next, err := newGateway(gatewayURL, newCallClient(options.HTTPClient))
 		if err != nil {
 			return nil, err
 		}
@@ -173,16 +173,12 @@ func (c *Client) Call(ctx context.Context, result any, method string, params ...
 func (c *Client) retry(ctx context.Context, method string, attempt func(context.Context, *gateway) error) error {
 	var lastError error
 	for failureCount := 0; ; failureCount++ {
-		current, failOver := c.selectGateway()
-		attemptContext, cancel := context.WithTimeout(ctx, c.options.AttemptTimeout)
-		err := attempt(attemptContext, current)
-		cancel()
-		if err == nil || isDefinite(err) || errors.Is(err, ErrChainReplaced) {
+		err := c.runAttempt(ctx, attempt)
+		if err == nil || isConclusive(err) {
 			return err
 		}
 		if ctx.Err() == nil {
 			lastError = err
-			failOver(err)
 		}
 		if ctxtime.Sleep(ctx, computeRetryDelay(failureCount)) != nil {
 			return fmt.Errorf("%s: %w", method, describeCancellation(ctx, lastError))

@@ -92,6 +92,9 @@ func isDefinite(err error) bool {
 	return false
 }
 
+// isConclusive reports whether a call ends with err, instead of trying another gateway.
+func isConclusive(err error) bool { return isDefinite(err) || errors.Is(err, ErrChainReplaced) }
+
 // mayHaveForwarded reports whether a send that failed with err, which is not definite, can still lead to execution.
 func mayHaveForwarded(err error) bool {
 	networkError, isNetworkError := errors.AsType[*net.OpError](err)

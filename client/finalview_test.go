@@ -1,8 +1,10 @@
 package client_test
 
 import (
+	"fmt"
 	"math/big"
 	"testing"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/stretchr/testify/assert"
@@ -118,8 +120,54 @@ func TestEvictedStatusesDoNotBlockCallsAfterARestore(t *testing.T) {
 	assert.Equal(t, client.StatusUnknown, status.Status)
 }
 
+func TestEvictedStatusFailsAfterARestore(t *testing.T) {
+	// The restored chain is shorter than the lost one, or has passed its height.
+	for _, newBlockCount := range []int{0, 20_000} {
+		t.Run(fmt.Sprint(newBlockCount), func(t *testing.T) {
+			t.Parallel()
+			cluster := newFakeCluster()
+			backup, b := cluster.clone(t), startBalancer(t, cluster)
+			cluster.skipBlocks(10_000)
+			connection := newClient(t, b.url)
+			connection.LimitCachedOutcomes(1)
+			payAndWait := func(cluster *fakeCluster, value int64) common.Hash {
+				payment := network.SignPayment(0, uint64(len(cluster.executed)), merchant, value, nil)
+				require.NoError(t, cluster.execute(payment))
+				_, err := connection.WaitForFinal(newContext(t), payment.Hash)
+				require.NoError(t, err)
+				return payment.Hash
+			}
+			lost := []common.Hash{payAndWait(cluster, 1), payAndWait(cluster, 1)}
+			backup.skipBlocks(newBlockCount)
+			b.setBackends(t, backup)
+			time.Sleep(client.WitnessCheckPeriod)
+			payAndWait(backup, 2)
+			for _, hash := range lost {
+				_, err := connection.GetPaymentStatus(newContext(t), hash)
+				assert.ErrorIs(t, err, client.ErrChainReplaced)
+			}
+			status, err := connection.GetPaymentStatus(newContext(t), common.Hash{1})
+			require.NoError(t, err)
+			assert.Equal(t, client.StatusUnknown, status.Status)
+		})
+	}
+}
+
 func TestPayoutsOutlastTheRetentionOfTheirView(t *testing.T) {
 	p := newPayroll(t, 2)
 	p.cluster.hasPrunedHeaders = true
 	p.finishAndRequirePaidOnce()
+}
+
+func TestReplacementsAreNotSignedWithoutFunds(t *testing.T) {
+	p := newPayroll(t, 1)
+	half := new(big.Int).Rsh(p.cluster.GetBalance(allocation.DeriveDevnetAddress(0), "").ToInt(), 1)
+	p.payouts[0].Value = half
+	p.runUntilNonce(0)
+	_, wallet := newWallet(t, 0, p.url)
+	_, err := wallet.Pay(newContext(t), client.Transfer{To: merchant, Value: half})
+	require.NoError(t, err)
+	results, err := p.run(newContext(t))
+	require.ErrorContains(t, err, "insufficient funds")
+	assert.Nil(t, results)
 }

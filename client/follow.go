@@ -176,11 +176,16 @@ func (f *follower) readEvent(ctx context.Context, socket *webSocket, watch *prog
 	startTime := time.Now()
 	readContext, cancel := context.WithTimeout(ctx, watch.getRemainingTime())
 	defer cancel()
-	message, err := socket.readMessage(readContext)
+	header, err := socket.waitForMessage(readContext)
 	watch.addWaitingTime(time.Since(startTime))
 	if watch.getRemainingTime() <= 0 {
 		return nil, fmt.Errorf("%w: it is at height %d", ErrNoProgress, watch.height)
 	}
+	if err != nil {
+		return nil, err
+	}
+	// The time that a message takes to arrive depends on the link, and says nothing about the gateway's chain.
+	message, err := socket.readPayload(ctx, header, getLagTimeout(watch.interval))
 	if err != nil {
 		return nil, err
 	}

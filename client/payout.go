@@ -192,7 +192,7 @@ func (r *payoutRun) checkPaidPayouts(ctx context.Context) error {
 
 // checkFunds refuses to sign payouts that the balance cannot cover, because a signed one can no longer be changed.
 func (r *payoutRun) checkFunds(ctx context.Context) error {
-	if len(r.selectPayouts(func(payout *payoutState) bool { return payout.Transaction == nil })) == 0 {
+	if len(r.selectPayouts((*payoutState).needsSignature)) == 0 {
 		return nil
 	}
 	// The balance is read first, so that no payment counts both as spent and as due.

@@ -48,7 +48,11 @@ func (w *Wallet) wakeSenderLocked() {
 func (w *Wallet) dequeue() (payments []*PendingPayment, transactions []*types.Transaction) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	count := w.client.countRequestPayments(len(w.mu.ready), func(index int) *types.Transaction { return w.mu.ready[index].Transaction })
+	availableCount := len(w.mu.ready)
+	if time.Now().Before(w.mu.batchResumeTime) {
+		availableCount = min(availableCount, 1)
+	}
+	count := w.client.countRequestPayments(availableCount, func(index int) *types.Transaction { return w.mu.ready[index].Transaction })
 	for _, payment := range w.mu.ready[:count] {
 		payments, transactions = append(payments, payment), append(transactions, cmp.Or(payment.cancellation, payment.Transaction))
 	}
@@ -158,12 +162,22 @@ func (w *Wallet) handleRefusal(payment *PendingPayment, refusal error) senderAct
 	case !payment.mayBeForwarded && w.releaseNonce(nonce):
 		w.complete(payment, nil, refusal)
 	default:
+		w.suspendBatches()
 		cancellation, err := w.sign(w.client.getGasPrice(w.ctx, w.genesis), nonce, Transfer{To: w.address, Value: new(big.Int)})
 		if payment.cancellation, payment.err = cancellation, refusal; err == nil {
 			return actionRetry
 		}
 	}
 	return actionNone
+}
+
+// suspendBatches follows a refusal that blocks later nonces. A batch is answered only when its last call ends, and the calls
+// behind a refused payment wait for its nonce, so every further refusal within a batch would cost that whole wait.
+// Single payments are slower, so the suspension lasts only about as long as that wait.
+func (w *Wallet) suspendBatches() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.mu.batchResumeTime = time.Now().Add(w.client.options.AttemptTimeout)
 }
 
 // confirmRefusals takes payments that were refused after an attempt with an open outcome, and whose nonce

@@ -125,26 +125,27 @@ func (c *Client) attemptSend(ctx context.Context, transactions []*types.Transact
 		calls[index] = &batchCall{method: "eth_sendRawTransactionSync", params: []any{hexutil.Bytes(raw), waitMilliseconds}, result: &answers[index]}
 	}
 
-	current, failOver := c.selectGateway()
-	attemptContext, cancel := context.WithTimeout(ctx, c.options.AttemptTimeout)
-	defer cancel()
-	current.callBatch(attemptContext, calls)
-	for index, answer := range answers {
-		result := &results[index]
-		switch {
-		case calls[index].err != nil:
-			result.err = calls[index].err
-		case answer.TransactionHash != transactions[index].Hash():
-			result.err = errors.New("the receipt names another transaction")
-		default:
-			result.receipt = &Receipt{Hash: answer.TransactionHash, Confirmation: answer.Confirmation, Position: answer.convert()}
+	// The results hold every error. The first that is not definite only causes the failover.
+	_ = c.runAttempt(ctx, func(attemptContext context.Context, current *gateway) (failure error) {
+		current.callBatch(attemptContext, calls)
+		for index, answer := range answers {
+			result := &results[index]
+			switch {
+			case calls[index].err != nil:
+				result.err = calls[index].err
+			case answer.TransactionHash != transactions[index].Hash():
+				result.err = errors.New("the receipt names another transaction")
+			default:
+				result.receipt = &Receipt{Hash: answer.TransactionHash, Confirmation: answer.Confirmation, Position: answer.convert()}
+			}
+			if getCode(result.err) == CodeExpired {
+				*result = resolvePrunedSend(transactions[index].Hash(), result.err)
+			} else if failure == nil && !isDefinite(result.err) {
+				failure = result.err
+			}
 		}
-		if getCode(result.err) == CodeExpired {
-			*result = resolvePrunedSend(transactions[index].Hash(), result.err)
-		} else if result.err != nil && !isDefinite(result.err) && ctx.Err() == nil {
-			failOver(result.err)
-		}
-	}
+		return failure
+	})
 	return results
 }
 

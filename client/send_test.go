@@ -8,6 +8,9 @@ import (
 	"io"
 	"math/big"
 	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -113,4 +116,29 @@ func TestBatchesShrinkToTheLimitOfTheGateway(t *testing.T) {
 		})
 		p.finishAndRequirePaidOnce()
 	}
+}
+
+// A node holds a batch until the calls behind a refused payment time out. This one only counts such batches.
+func TestRefusalsAfterTheFirstDoNotWaitForTheirBatch(t *testing.T) {
+	const refusalCount = 20
+	cluster := newFakeCluster()
+	release, handler := cluster.holdUntilReleased(), cluster.newHandler(t)
+	var heldBatchCount atomic.Int64
+	url := startServer(t, func(writer http.ResponseWriter, request *http.Request) {
+		recorder := httptest.NewRecorder()
+		handler.ServeHTTP(recorder, request)
+		if _, rest, isRefused := strings.Cut(recorder.Body.String(), "insufficient funds"); isRefused && strings.Contains(rest, "nonce too high") {
+			heldBatchCount.Add(1)
+		}
+		_, _ = writer.Write(recorder.Body.Bytes())
+	})
+	_, wallet := newWallet(t, 0, url)
+	for range refusalCount {
+		submit(t, wallet, unaffordable)
+	}
+	last := submit(t, wallet, big.NewInt(1))
+	release()
+	_, err := last.Wait(newContext(t))
+	require.NoError(t, err)
+	assert.Less(t, heldBatchCount.Load(), int64(refusalCount/4))
 }

@@ -7,19 +7,16 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
-	"github.com/ethereum/go-ethereum/common/lru"
 )
 
 const (
 	statusMethod = "zanzibar_getTransactionStatus"
 	// quorumSearchTimeout outlasts the 500 ms for which a node waits for a fresh view.
 	quorumSearchTimeout = 750 * time.Millisecond
-	maxCachedOutcomes   = 1 << 14
 )
 
 // PaymentStatus is what the chain says about one payment.
@@ -109,6 +106,9 @@ func (c *Client) GetPaymentStatus(ctx context.Context, hash common.Hash) (*Payme
 		if !status.isPermanent() && !status.HasQuorum {
 			status = MergeStatus(status, c.sampleStatuses(attemptContext, hash, 1, func(merged *PaymentStatus) bool { return merged.HasQuorum }))
 		}
+		if err := c.checkWitness(ctx, attemptContext, current); err != nil && status.Status != StatusFinal && c.outcomes.mayHaveEvicted(hash) {
+			return quoteError(err)
+		}
 		// With a quorum, such an answer comes from a frozen gateway or from a restored chain.
 		if status.HasQuorum && c.outcomes.mayContradict(hash, status) {
 			if currentStatus, err := c.fetchCurrentStatus(ctx, hash); err == nil {
@@ -130,6 +130,30 @@ func (c *Client) GetPaymentStatus(ctx context.Context, hash common.Hash) (*Payme
 		return nil, err
 	}
 	return c.outcomes.merge(hash, status, isCurrent)
+}
+
+// checkWitness finds out whether a restore has removed final payments, unless it did so recently. It returns an error if it cannot tell.
+func (c *Client) checkWitness(ctx, attemptContext context.Context, current *gateway) error {
+	witness, isDue := c.outcomes.getDueWitness()
+	if !isDue {
+		return nil
+	}
+	isHeld := func(status *PaymentStatus) bool {
+		return status.Status == StatusFinal && status.Position == witness.position
+	}
+	status, err := current.fetchStatus(attemptContext, witness.hash)
+	if err == nil && !isHeld(status) {
+		if !status.HasQuorum {
+			return errors.New("the gateway has no quorum, and lacks a final payment")
+		}
+		status, err = c.fetchCurrentStatus(ctx, witness.hash)
+	}
+	isPruned := getCode(err) == CodeExpired || errors.Is(err, ErrPaymentPruned) || errors.Is(err, ErrOutcomeUnknown)
+	if err != nil && !isPruned {
+		return err
+	}
+	c.outcomes.recordWitnessCheck(witness, isPruned || isHeld(status))
+	return nil
 }
 
 // fetchCurrentStatus returns the status on the chain that is advancing. It fails if no gateway shows one in time.
@@ -203,65 +227,4 @@ func (c *Client) WaitForFinal(ctx context.Context, hash common.Hash) (*PaymentSt
 			return status, fmt.Errorf("payment %s is %s, not final: %w", hash, status.Status, context.Cause(ctx))
 		}
 	}
-}
-
-// outcomeCache keeps a Client's statuses from going back, in bounded memory. It holds the newest
-// permanent statuses. Every final payment that it has evicted lies in a block up to evictedHeight,
-// so a node that has reached that height reports it as final too.
-type outcomeCache struct {
-	mutex         sync.Mutex
-	statuses      lru.BasicLRU[common.Hash, PaymentStatus]
-	evictedHeight uint64
-}
-
-func newOutcomeCache(capacity int) *outcomeCache {
-	return &outcomeCache{statuses: lru.NewBasicLRU[common.Hash, PaymentStatus](capacity)}
-}
-
-func (c *outcomeCache) get(hash common.Hash) (status PaymentStatus, isCached bool) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return c.statuses.Get(hash)
-}
-
-// mayContradict reports whether answer denies a payment that was final, or may have been before an eviction.
-func (c *outcomeCache) mayContradict(hash common.Hash, answer *PaymentStatus) bool {
-	known, _ := c.get(hash)
-	return known.Status == StatusFinal && answer.Status != StatusFinal || c.checkHeight(answer) != nil
-}
-
-// limitEvictedHeight takes the current final height. It is below evictedHeight only after a restore.
-func (c *outcomeCache) limitEvictedHeight(finalHeight uint64) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.evictedHeight = min(c.evictedHeight, finalHeight)
-}
-
-// checkHeight refuses an answer that could contradict an evicted status.
-func (c *outcomeCache) checkHeight(answer *PaymentStatus) error {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	// A FinalHeight of 0 comes from a node that does not send the field.
-	if !answer.isPermanent() && answer.FinalHeight != 0 && answer.FinalHeight < c.evictedHeight {
-		return fmt.Errorf("the node's final height is %d, but block %d is final", answer.FinalHeight, c.evictedHeight)
-	}
-	return nil
-}
-
-// merge returns the status to report. isCurrent means that answer covers a block that became final after all that is cached.
-func (c *outcomeCache) merge(hash common.Hash, answer *PaymentStatus, isCurrent bool) (*PaymentStatus, error) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if known, isCached := c.statuses.Get(hash); isCached {
-		if known.Status == StatusFinal && answer.Status != StatusFinal && (isCurrent || answer.FinalHeight >= known.BlockNumber) {
-			return nil, fmt.Errorf("%w: payment %s was final in block %d, and is %s at final height %d",
-				ErrChainReplaced, hash, known.BlockNumber, answer.Status, answer.FinalHeight)
-		}
-		answer = MergeStatus(&known, answer)
-	}
-	if answer.isPermanent() {
-		_, evicted, _ := c.statuses.Add3(hash, *answer)
-		c.evictedHeight = max(c.evictedHeight, evicted.BlockNumber)
-	}
-	return answer, nil
 }

@@ -95,6 +95,8 @@ type Wallet struct {
 		// No attempt starts before resumeTime. failureCount is the number of pauses since the last outcome.
 		resumeTime   time.Time
 		failureCount int
+		// Until batchResumeTime, each request holds one payment.
+		batchResumeTime time.Time
 	}
 }
 

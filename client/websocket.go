@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"time"
 
 	"github.com/gobwas/ws"
 	"github.com/gobwas/ws/wsutil"
@@ -80,7 +81,7 @@ func (s *webSocket) runUntilDone(ctx context.Context, operation func() error) er
 	stop := context.AfterFunc(ctx, s.close)
 	err := operation()
 	if !stop() {
-		return ctx.Err()
+		return context.Cause(ctx)
 	}
 	return err
 }
@@ -93,24 +94,40 @@ func (s *webSocket) writeJSON(ctx context.Context, value any) error {
 	return s.runUntilDone(ctx, func() error { return wsutil.WriteClientText(s.stream, message) })
 }
 
-// readMessage returns the next text or binary message, and answers the control frames before it.
-func (s *webSocket) readMessage(ctx context.Context) ([]byte, error) {
-	var message bytes.Buffer
-	err := s.runUntilDone(ctx, func() error {
-		header, err := s.frames.NextFrame()
-		for ; err == nil && header.OpCode.IsControl(); header, err = s.frames.NextFrame() {
+// waitForMessage returns once the next text or binary message begins, and answers the control frames before it.
+func (s *webSocket) waitForMessage(ctx context.Context) (header ws.Header, _ error) {
+	err := s.runUntilDone(ctx, func() (err error) {
+		for header, err = s.frames.NextFrame(); err == nil && header.OpCode.IsControl(); header, err = s.frames.NextFrame() {
 			if err := s.handleControlFrame(header, &s.frames); err != nil {
 				return err
 			}
 		}
-		if err != nil {
-			return err
-		}
+		return err
+	})
+	return header, err
+}
+
+// readPayload returns the message that header begins. It takes as long as that needs, unless it stalls for stallTimeout.
+func (s *webSocket) readPayload(ctx context.Context, header ws.Header, stallTimeout time.Duration) ([]byte, error) {
+	ctx, stall, cancel := withStallTimeout(ctx, stallTimeout)
+	defer cancel()
+	var message bytes.Buffer
+	err := s.runUntilDone(ctx, func() error {
 		message.Grow(int(header.Length) + bytes.MinRead)
-		if _, err = message.ReadFrom(io.LimitReader(&s.frames, maxEventBytes+1)); message.Len() > maxEventBytes {
+		_, err := message.ReadFrom(io.LimitReader(&progressReader{Reader: &s.frames, stall: stall}, maxEventBytes+1))
+		if message.Len() > maxEventBytes {
 			return fmt.Errorf("WebSocket message exceeds %d bytes", maxEventBytes)
 		}
 		return err
 	})
 	return message.Bytes(), err
+}
+
+// readMessage is waitForMessage followed by readPayload, for a small message.
+func (s *webSocket) readMessage(ctx context.Context) ([]byte, error) {
+	header, err := s.waitForMessage(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return s.readPayload(ctx, header, defaultAttemptTimeout)
 }

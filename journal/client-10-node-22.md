@@ -6,8 +6,6 @@
 
 **Fix.** A conditional import always selects the `ws` package in Node, and a connection fails only once. CI runs the unit tests on 20, 22 and 24.
 
-A lead was confirmed too: with blocks of 100 ms, the followers of both SDKs allowed 300 ms of lag, which is one heartbeat. They now allow at least 1.5 s.
-
-**Test.** "a refused connection does not end the process", "the connection to a paused gateway does not keep the process alive", "heartbeats that are rarer than blocks cause no failover", and `TestProgressWatchAllowsForHeartbeatsThatAreRarerThanBlocks`.
+**Test.** "a refused connection does not end the process" and "the connection to a paused gateway does not keep the process alive".
 
 **Cost.** CI installs two more versions of Node.js.

@@ -5,6 +5,12 @@ import { WebSocket } from "#websocket";
 /** A browser's WebSocket has no backpressure, so a connection closes when this many messages wait for a slow reader. */
 export const maxQueuedMessageCount = 10_000;
 
+export interface Message {
+  value: unknown;
+  /** The length of its JSON text. */
+  length: number;
+}
+
 /** Reports that the reader was too slow. The gateway is not at fault. */
 export class QueueFullError extends Error {}
 
@@ -48,7 +54,7 @@ export class Connection {
   }
 
   /** Returns the next message, or undefined if none arrives within timeoutMilliseconds. */
-  async readMessage(timeoutMilliseconds: number): Promise<unknown> {
+  async readMessage(timeoutMilliseconds: number): Promise<Message | undefined> {
     if (this.#messages.length === 0 && !this.#failure && !this.#signal?.aborted) {
       let timer: ReturnType<typeof setTimeout> | undefined;
       await new Promise<void>((resolve) => {
@@ -59,7 +65,7 @@ export class Connection {
     }
     this.#signal?.throwIfAborted();
     const message = this.#messages.shift();
-    if (message !== undefined) return JSON.parse(message);
+    if (message !== undefined) return { value: JSON.parse(message), length: message.length };
     if (this.#failure) throw this.#failure;
     return undefined;
   }

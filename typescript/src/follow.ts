@@ -12,10 +12,15 @@ const minRetryDelayMilliseconds = 25;
 const maxRetryDelayMilliseconds = 2000;
 /** Twice the longest gap between two blocks. */
 const maxLagIntervals = 3;
-/** Three of the longest gaps between heartbeats, which do not scale with the block interval. */
-const minLagMilliseconds = 1500;
+/** It does not scale with the block interval. */
+const maxHeartbeatGapMilliseconds = 500;
+const minLagMilliseconds = 3 * maxHeartbeatGapMilliseconds;
 /** The waiting time that one block accounts for. The excess lets a gateway make up for a late block. */
 const blockCreditIntervals = 1.1;
+/** The time that a longer message takes depends on the link, and says nothing about the gateway's chain. */
+const largeMessageLength = 4096;
+/** At 10 kbit/s, the largest event takes less. */
+const maxTransferMilliseconds = 300_000;
 const codeMethodNotFound = -32601;
 /** The refusals that another gateway, or a later attempt, may not give: unavailable, and an internal error. */
 const transientCodes = [-32005, -32603];
@@ -48,7 +53,7 @@ const decodeInterval = createObjectDecoder({ blockIntervalMilliseconds: decodeIn
 
 async function callMethod(connection: Connection, method: string, params: unknown[]): Promise<unknown> {
   connection.send({ jsonrpc: "2.0", id: method, method, params });
-  const response = await connection.readMessage(responseTimeoutMilliseconds);
+  const response = (await connection.readMessage(responseTimeoutMilliseconds))?.value;
   if (response === undefined) throw new Error(`no response to ${method} within ${responseTimeoutMilliseconds} ms`);
   if (!isRecord(response) || response.id !== method) return failDecoding(response, "the message", `the response to ${method}`);
   if (isRecord(response.error)) throw new SubscriptionError(Number(response.error.code), String(response.error.message));
@@ -56,10 +61,18 @@ async function callMethod(connection: Connection, method: string, params: unknow
 }
 
 /**
+ * A WebSocket shows no part of a message, so a large one on a slow link looks like silence. Each connection that ends in
+ * silence therefore gives the next one more time for a message, until the stream gets past that point.
+ */
+interface TransferBudget {
+  milliseconds: number;
+}
+
+/**
  * Yields the events of one connection until it fails. A heartbeat does not prove that a gateway is current, so waiting
  * uses up an allowance that only new blocks refill. The time that the consumer takes is not counted.
  */
-async function* readConnection(url: string, options: FollowOptions, startCursor: string | undefined): AsyncGenerator<PaymentsEvent, never> {
+async function* readConnection(url: string, options: FollowOptions, startCursor: string | undefined, transfer: TransferBudget): AsyncGenerator<PaymentsEvent, never> {
   const start = startCursor ? { cursor: startCursor } : options.fromBlock === undefined ? {} : { fromBlock: numberToHex(options.fromBlock) };
   const connection = new Connection(url, options.signal);
   try {
@@ -71,10 +84,15 @@ async function* readConnection(url: string, options: FollowOptions, startCursor:
     let cursor = startCursor;
     for (;;) {
       const waitStart = performance.now();
-      const message = await connection.readMessage(allowanceMilliseconds);
-      allowanceMilliseconds -= performance.now() - waitStart;
+      const message = await connection.readMessage(allowanceMilliseconds + transfer.milliseconds);
+      const waitMilliseconds = performance.now() - waitStart;
+      const isLarge = message !== undefined && message.length > largeMessageLength;
+      if (!isLarge) allowanceMilliseconds -= waitMilliseconds;
+      if (message === undefined && waitMilliseconds > maxHeartbeatGapMilliseconds) {
+        transfer.milliseconds = Math.min(2 * transfer.milliseconds + maxAllowanceMilliseconds, maxTransferMilliseconds);
+      }
       if (message === undefined || allowanceMilliseconds <= 0) throw new Error(`the gateway's chain is not advancing: it is at height ${height}`);
-      const event = decodeEvent(message, cursor);
+      const event = decodeEvent(message.value, cursor);
       if (event?.type === "heartbeat") {
         const reportedHeight = new URL(url).pathname.endsWith("/provisional") ? event.sealedHeight : event.finalHeight;
         if (reportedHeight > height) {
@@ -84,6 +102,7 @@ async function* readConnection(url: string, options: FollowOptions, startCursor:
         }
       }
       if (event) {
+        if (event.cursor !== cursor && !isLarge) transfer.milliseconds = 0;
         cursor = event.cursor;
         yield event;
       }
@@ -130,6 +149,7 @@ export async function* followPayments(options: FollowOptions): AsyncGenerator<Pa
   checkOptions(options);
   const urls = options.urls.map(convertToWebSocketURL);
   let cursor = options.cursor;
+  const transfer: TransferBudget = { milliseconds: 0 };
   let urlIndex = 0;
   /** The number of consecutive connections that delivered nothing. */
   let failureCount = 0;
@@ -140,7 +160,7 @@ export async function* followPayments(options: FollowOptions): AsyncGenerator<Pa
     options.signal?.throwIfAborted();
     const url = urls[urlIndex % urls.length] as string;
     try {
-      for await (const event of readConnection(url, options, cursor)) {
+      for await (const event of readConnection(url, options, cursor, transfer)) {
         // These keep the previous cursor, so that a stream which resumes between them gets the void again.
         for (const payment of unsettled.applyEvent(event)) yield { ...payment, cursor: cursor ?? payment.cursor };
         cursor = event.cursor;

@@ -196,3 +196,13 @@ test("the void of a position becomes a void event for each payment that it cance
   }
   assert.deepEqual(voids, [[3, "void 3"], [2, "void 3"], [1, "void 3"]]);
 });
+
+test("an event that takes longer than the allowed lag still arrives", async (context) => {
+  const url = await startGateway(context, ({ socket, sendEvent }) => {
+    const memo = `0x${"ab".repeat(100_000)}`;
+    const payment = { type: "payment", cursor: "0", hash: zeroHash, from: zeroAddress, to: zeroAddress, value: "0x1", status: "final", blockNumber: "0x1", transactionIndex: "0x0", memo };
+    const timer = setTimeout(() => sendEvent(payment), 2000);
+    socket.on("close", () => clearTimeout(timer));
+  }, 100);
+  await checkPayments({ urls: [url], signal: AbortSignal.timeout(30_000) }, 0);
+});

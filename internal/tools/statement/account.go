@@ -91,10 +91,17 @@ func (a *account) readAnchor(ctx context.Context) (*header, *big.Int, error) {
 
 func (a *account) iteratePayments(ctx context.Context, timeout time.Duration, first, last uint64) iter.Seq2[*client.Payment, error] {
 	return func(yield func(*client.Payment, error) bool) {
-		options := map[string]any{"fromBlock": hexutil.Uint64(first), "toBlock": hexutil.Uint64(last), "limit": pageSize}
-		for hasMore := first <= last; hasMore; {
+		options := map[string]any{"fromBlock": hexutil.Uint64(first), "toBlock": hexutil.Uint64(last)}
+		for hasMore, limit := first <= last, pageSize; hasMore; limit = min(2*limit, pageSize) {
 			var page client.PaymentPage
-			if err := a.call(ctx, timeout, &page, "zanzibar_listPayments", a.address, options); err != nil {
+			options["limit"] = limit
+			err := a.call(ctx, timeout, &page, "zanzibar_listPayments", a.address, options)
+			if errors.Is(err, context.DeadlineExceeded) && limit > 1 && timeout == callTimeout {
+				// A page of large memos has 4 MiB, which a slow link cannot deliver in time.
+				options["limit"], limit = 1, 1
+				err = a.call(ctx, timeout, &page, "zanzibar_listPayments", a.address, options)
+			}
+			if err != nil {
 				yield(nil, err)
 				return
 			}

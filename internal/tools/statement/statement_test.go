@@ -38,6 +38,8 @@ type modelChain struct {
 	staleReadCount int
 	// isProducerDown makes the reads of pruned blocks time out, as a client's retries of -32005 do.
 	isProducerDown bool
+	// maxTimelyLimit, unless it is 0, makes larger pages time out, as on a slow link.
+	maxTimelyLimit int
 }
 
 func newModelChain() *modelChain {
@@ -90,6 +92,10 @@ func (c *modelChain) Call(_ context.Context, result any, method string, params .
 		result.(*hexutil.Big).ToInt().SetInt64(c.balances[params[1].(hexutil.Uint64)][params[0].(common.Address)[0]-1])
 	default:
 		options, page := params[1].(map[string]any), result.(*client.PaymentPage)
+		limit := options["limit"].(int)
+		if c.maxTimelyLimit > 0 && limit > c.maxTimelyLimit {
+			return context.DeadlineExceeded
+		}
 		cursor, _ := options["cursor"].(string)
 		for index, _ := strconv.Atoi(cursor); index < len(c.payments) && !page.HasMore; index++ {
 			payment := c.payments[index]
@@ -100,7 +106,7 @@ func (c *modelChain) Call(_ context.Context, result any, method string, params .
 				return pruned
 			}
 			page.Payments, page.Cursor = append(page.Payments, payment), strconv.Itoa(index+1)
-			page.HasMore = len(page.Payments) == pageSize
+			page.HasMore = len(page.Payments) == limit
 		}
 	}
 	return nil
@@ -140,6 +146,17 @@ func TestBalancesMatchTheLedgerAcrossAChangeOfTheFee(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestPagesShrinkOnASlowLink(t *testing.T) {
+	chain := newModelChain()
+	var outputs [2]strings.Builder
+	for index := range outputs {
+		chain.maxTimelyLimit = 8 * index
+		_, err := Write(t.Context(), chain, modelAddresses[3], Period{}, &outputs[index])
+		require.NoError(t, err)
+	}
+	require.Equal(t, outputs[0].String(), outputs[1].String())
 }
 
 func TestRetainedRangeNeedsNoAnswerAboutPrunedBlocks(t *testing.T) {

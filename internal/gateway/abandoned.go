@@ -151,7 +151,7 @@ func (q *abandonedQueue) admitPayments(now monotime.Time) {
 	queuedLimit, examinedCount := len(t.queued)+periodCount*maxAdmittedPerPeriod, 0
 	q.admittedAt = now
 	hasRoom := func() bool {
-		return len(t.queued) < queuedLimit && examinedCount < maxClassifiedPerStep &&
+		return len(t.queued) < queuedLimit && t.large.hasRoomForResend() && examinedCount < maxClassifiedPerStep &&
 			q.outsideCount-len(q.lookups) < maxOutsideAbandonedCount && len(q.lookups) < maxAbandonedLookupCount
 	}
 	for q.search.isComplete() && len(q.search.batches) > 0 && hasRoom() {
@@ -164,7 +164,8 @@ func (q *abandonedQueue) admitPayments(now monotime.Time) {
 		examinedCount += len(batch.payments)
 		batch = q.selectUnspent(batch)
 		for _, content := range batch.payments {
-			if p := q.trackAbandoned(now, content, batch); p != nil && p.stage != stageLookup {
+			// A second copy of a large payment in flight would only load the link.
+			if p := q.trackAbandoned(now, content, batch); p != nil && p.stage != stageLookup && (!p.isLarge || p.stage > stageSent) {
 				q.tracker.requeueAccepted(now, p, now+q.genesis.Scale(reorderWait))
 			}
 		}
@@ -199,6 +200,9 @@ func (q *abandonedQueue) trackAbandoned(now monotime.Time, content *chain.Paymen
 		return nil
 	}
 	// If a client's call is tracking the payment, it must now outlive that call.
+	if p.stage != stageBuffered {
+		t.assignOrder(p)
+	}
 	t.countOutside(p, -1)
 	p.Payment, p.isAbandoned, p.isAccepted, p.batchNumber, p.firstBlock = content, true, true, batch.number, batch.firstBlock
 	t.countOutside(p, 1)

@@ -127,6 +127,9 @@ func (m *Machine) HandleMessage(now monotime.Time, from wire.Address, message wi
 		for index := range message.Refusals {
 			m.tracker.handleRefusal(now, &message.Refusals[index])
 		}
+		for _, hash := range message.Dequeued {
+			m.tracker.handleDequeued(now, hash)
+		}
 	case *wire.KeyAttestation:
 		m.announcer.handleAttestation(&message.KeyAttestation)
 	case *wire.RouteProbe:

@@ -63,7 +63,7 @@ func (m *Machine) Submit(now monotime.Time, submissions ...*chainview.Submission
 // payment would stay hidden while that payment waits for an earlier nonce, which may be the refused one.
 func (m *Machine) submitGroup(now monotime.Time, group []*chainview.Submission) {
 	var refusal error
-	if !m.tracker.hasRoomForCall(nil) {
+	if !m.tracker.hasRoomForGroup(group) {
 		refusal = errTooManyInFlight
 	} else if !m.admission.admitGroup(now, group) {
 		refusal = errOverloaded

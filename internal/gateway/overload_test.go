@@ -108,3 +108,15 @@ func TestRunOfRefusalsEndsOneWindowAfterTheOverload(t *testing.T) {
 		require.Equal(t, elapsed >= successorWindow, machine.admission.admitGroup(start+elapsed, newGroup(0, nonce+1)), "after %s", elapsed)
 	}
 }
+
+func TestLargePaymentsHaveABudgetOfTheirOwn(t *testing.T) {
+	machine, now := newProbedMachine([3]bool{}), monotime.Origin
+	raw, admittedBytes := make([]byte, chain.MaxPaymentBytes), 0
+	for index := 0; len(machine.TakeCompletions()) == 0; index++ {
+		require.LessOrEqual(t, admittedBytes, maxUnsequencedBytes+len(raw))
+		machine.Submit(now, &chainview.Submission{Payment: &chain.Payment{Raw: raw, Hash: common.Hash{1, byte(index), byte(index >> 8)}}, Timeout: time.Second})
+		admittedBytes += len(raw)
+	}
+	machine.Submit(now, newGroup(0, 0)...)
+	require.Empty(t, machine.TakeCompletions(), "the small payment was refused")
+}

@@ -176,3 +176,14 @@ func TestRouterAvoidsTheRouteOfALeaderThatWasLost(t *testing.T) {
 		require.Equal(t, test.isFailed, r.routes.listStatuses()[0].PaymentCount == 0, name)
 	}
 }
+
+func TestRefusalOfMergedCopiesAnswersAllOfThem(t *testing.T) {
+	u, _, _ := newTestUpstream()
+	payments := newTracker(u.localNode, u)
+	p := addTestCall(payments, 1)
+	p.unansweredCount, p.forwardedAt = 3, monotime.Origin
+	payments.handleRefusal(monotime.Origin, &wire.Refusal{Hash: p.Hash, AttemptID: p.getAttemptID(), Code: wire.RefusalUnavailable, MergedCount: 2})
+	payments.step(monotime.Origin)
+	require.Len(t, payments.completions, 1)
+	require.ErrorIs(t, payments.completions[0].Error, chainview.ErrUnavailable)
+}

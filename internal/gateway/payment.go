@@ -17,10 +17,9 @@ import (
 )
 
 const (
-	// maxUnsequencedBytes bounds the clients' payments that are not in the chain yet.
-	maxUnsequencedBytes = 64 << 20
-	// trackedExtraBytes estimates the memory of a tracked payment besides its transaction.
-	trackedExtraBytes = 1024
+	// maxUnsequencedBytes bounds the clients' small payments that are not in the chain yet, and separately their large ones.
+	// Payments that are parked at the leader leave 64 MiB of it to the others.
+	maxUnsequencedBytes = 64<<20 + wire.MaxParkedBytesPerOrigin
 	// maxWaiterCount bounds the calls that wait for one payment.
 	maxWaiterCount = 1024
 	// maxForgottenPerStep bounds the work of a step in which a long provisional chain becomes final.
@@ -32,15 +31,17 @@ const (
 	minVerdictTimeout = 2 * verdictDelay
 )
 
-var errTooManyInFlight = fmt.Errorf("%w: too many payments are in flight at this node (limits: %d MiB unsequenced, %d calls per payment)",
-	chainview.ErrUnavailable, maxUnsequencedBytes>>20, maxWaiterCount)
+var errTooManyInFlight = fmt.Errorf("%w: too many payments are in flight at this node (limits: %d MiB unsequenced of each size, below and from %d KiB, and %d calls per payment)",
+	chainview.ErrUnavailable, maxUnsequencedBytes>>20, wire.LargePaymentBytes>>10, maxWaiterCount)
 
 // stage is where a tracked payment is on its way to an outcome.
 type stage uint8
 
 const (
+	// stageBuffered is a large payment that waits for room in the largeWindow.
+	stageBuffered stage = iota
 	// stageQueued waits for a producer to send it to.
-	stageQueued stage = iota
+	stageQueued
 	// stageSent waits for the payment to appear in the stream, or for a refusal.
 	stageSent
 	// stageRefused waits until the entry that the refusal depends on is applied.
@@ -81,6 +82,11 @@ type payment struct {
 	slot    chain.Slot
 	// byteCount is the estimated memory of the payment. Reading Raw instead would double the cache misses of a revert.
 	byteCount int
+	// order ascends with the arrival of the clients' payments, and with the former slots of abandoned ones.
+	order uint64
+	// bufferIndex, isBufferedResend and isInWindow belong to the largeWindow, and isIndexed to the dependencyIndex.
+	bufferIndex                                      int
+	isLarge, isBufferedResend, isInWindow, isIndexed bool
 	// bucket is the payment's element of tracker.outsideBuckets.
 	bucket uint16
 	// isAccepted is set once any chain has held the payment, also a solo one. From then on this node sends it until it is final or rejected.
@@ -98,6 +104,8 @@ type payment struct {
 	changedAt monotime.Time
 	// forwardedAt is when the first copy since the last verdict was sent. refusedAt is when a refusal last arrived that was no verdict.
 	forwardedAt, refusedAt monotime.Time
+	// dequeuedAt is when a leader last reported that it has a copy.
+	dequeuedAt monotime.Time
 	// parkUntil ends the wait for an earlier nonce or for funds.
 	parkUntil monotime.Time
 	// unansweredCount is the number of sent copies without a refusal. Any of them may still be sequenced.
@@ -106,9 +114,11 @@ type payment struct {
 	// run is set once the payment has been sent, unless its nonce is low.
 	run *nonceRun
 	// checker is the node to which the newest copy was sent.
-	checker        wire.NodeID
-	refusal        *wire.Refusal
+	checker wire.NodeID
+	refusal *wire.Refusal
+	// firstRefusedAt is the time of an accepted payment's first verdict, or of later progress toward it. expectedNonce is the highest in a refusal.
 	firstRefusedAt monotime.Time
+	expectedNonce  uint64
 	rejectIf       wire.RefusalCode
 	// batchNumber and firstBlock are those of the abandonedBatch of an abandoned payment.
 	batchNumber, firstBlock uint64
@@ -140,12 +150,12 @@ type Counters struct {
 
 // tracker follows each payment from its call to its outcome.
 //
-//  1. addCall starts a payment at stageQueued, and the router moves it to stageSent.
+//  1. addCall starts a payment at stageQueued, and the router moves it to stageSent. A large one first waits in stageBuffered (large.go).
 //  2. trackUpdate moves it to stageInChain when the replica applies it, and to stageDisplaced when the replica reverts it.
 //  3. confirmCalls completes each call whose goal is reached, and forgetFinalPayments ends the tracking.
 //  4. A refusal becomes an outcome only once the view confirms it (refusal.go). An accepted payment is sent again (resubmit.go).
 //
-// Invariants: every call completes exactly once. Only setStage changes the stage of a tracked payment, which keeps the counts exact.
+// Invariants: every call completes exactly once. Only changeStage changes the stage of a tracked payment, which keeps the counts exact.
 // A list may hold payments that have left its stage, so its reader checks the stage.
 type tracker struct {
 	*localNode
@@ -158,11 +168,18 @@ type tracker struct {
 	queued, refused, lookups, displaced []*payment
 	// awaitingFinality holds the payments of stageInChain, and confirming those that have waiters.
 	awaitingFinality, confirming []*payment
-	// outsideCount is the number of payments before stageInChain, and outsideBytes the memory of the clients' among them.
-	outsideCount, outsideBytes int
+	// outsideCount is the number of payments before stageInChain. outsideBytes is the memory of the clients' small ones
+	// among them, and outsideLargeBytes that of their large ones.
+	outsideCount, outsideBytes, outsideLargeBytes int
 	// outsideBuckets splits outsideCount by hash. Most payments of the chain came through other gateways, and
 	// their empty bucket saves a cache miss in byHash.
 	outsideBuckets [outsideBucketCount]int32
+
+	// lastOrder is the highest payment.order.
+	lastOrder    uint64
+	large        largeWindow
+	dependencies dependencyIndex
+	reentry      reentry
 
 	scan       timerScan
 	requeuedAt monotime.Time
@@ -179,6 +196,7 @@ type tracker struct {
 
 func newTracker(node *localNode, upstream *upstream) *tracker {
 	t := &tracker{localNode: node, upstream: upstream, byHash: map[common.Hash]*payment{}}
+	t.dependencies = dependencyIndex{byReceiver: map[common.Address][]uint64{}, byNonce: map[uint64][]uint64{}}
 	t.abandoned = abandonedQueue{localNode: node, upstream: upstream, tracker: t}
 	return t
 }
@@ -190,19 +208,29 @@ func (m *Machine) TakeCompletions() []Completion {
 	return completions
 }
 
-// hasRoomForCall reports whether the bounds allow another call for p, which is nil for a payment that is not tracked.
-func (t *tracker) hasRoomForCall(p *payment) bool {
-	if p == nil {
-		return t.outsideBytes < maxUnsequencedBytes
+func (t *tracker) hasRoomForCall(p *payment) bool { return len(p.waiters) < maxWaiterCount }
+
+// hasRoomForGroup reports whether each budget that a payment of group would draw on has room.
+func (t *tracker) hasRoomForGroup(group []*chainview.Submission) bool {
+	return !slices.ContainsFunc(group, func(submission *chainview.Submission) bool {
+		return *t.getOutsideBytes(wire.IsLargePayment(submission.Payment.Raw)) >= maxUnsequencedBytes
+	})
+}
+
+func (t *tracker) getOutsideBytes(isLarge bool) *int {
+	if isLarge {
+		return &t.outsideLargeBytes
 	}
-	return len(p.waiters) < maxWaiterCount
+	return &t.outsideBytes
 }
 
 // addCall makes submission wait for p. If p is nil, it starts to track the payment.
 func (t *tracker) addCall(now monotime.Time, p *payment, submission *chainview.Submission) {
 	if p == nil {
 		p = &payment{Payment: submission.Payment, stage: stageDone}
-		t.trackPayment(now, p, stageQueued)
+		if t.trackPayment(now, p, stageQueued); p.stage < stageInChain {
+			t.dependencies.add(p)
+		}
 	}
 	call := waiter{submission, now}
 	p.parkUntil, p.waiters = max(p.parkUntil, call.getParkingDeadline()), append(p.waiters, call)
@@ -217,12 +245,21 @@ func (t *tracker) addCall(now monotime.Time, p *payment, submission *chainview.S
 
 // trackPayment adds a new payment, at stage first unless the view holds it.
 func (t *tracker) trackPayment(now monotime.Time, p *payment, first stage) {
-	t.byHash[p.Hash], p.byteCount, p.bucket = p, len(p.Raw)+trackedExtraBytes, getBucket(&p.Hash)
+	t.byHash[p.Hash], p.byteCount, p.bucket = p, len(p.Raw)+wire.TrackedExtraBytes, getBucket(&p.Hash)
+	p.isLarge = wire.IsLargePayment(p.Raw)
+	t.assignOrder(p)
 	if slot, isFound := t.replica.FindSlot(p.Hash); isFound {
 		t.enterChain(now, p, slot)
 	} else {
 		t.setStage(now, p, first)
 	}
+}
+
+// assignOrder makes p, which must not be in stageBuffered, the newest payment.
+func (t *tracker) assignOrder(p *payment) {
+	t.dependencies.remove(p)
+	t.lastOrder++
+	p.order = t.lastOrder
 }
 
 func getBucket(hash *common.Hash) uint16 {
@@ -250,21 +287,40 @@ func (t *tracker) countOutside(p *payment, sign int) {
 	if t.outsideCount += sign; p.isAbandoned {
 		t.abandoned.outsideCount += sign
 	} else {
-		t.outsideBytes += sign * p.byteCount
+		*t.getOutsideBytes(p.isLarge) += sign * p.byteCount
 	}
 }
 
+// setStage is changeStage, except that a large payment that is to be sent waits for the window first.
 func (t *tracker) setStage(now monotime.Time, p *payment, next stage) {
+	if next == stageQueued && p.isLarge && p.stage != stageQueued {
+		next = stageBuffered
+	}
+	t.changeStage(now, p, next)
+}
+
+func (t *tracker) changeStage(now monotime.Time, p *payment, next stage) {
 	if p.stage == next {
 		return
 	}
 	t.countOutside(p, -1)
 	if p.stage == stageSent {
 		t.sentCounts[p.nextHop]--
+	} else if p.stage == stageBuffered {
+		t.large.removeBuffered(p)
+	}
+	if next != stageQueued && next != stageSent {
+		t.large.removeFromWindow(p)
+	}
+	if next >= stageInChain {
+		t.dependencies.remove(p)
 	}
 	p.stage, p.changedAt = next, now
 	t.countOutside(p, 1)
 	switch next {
+	case stageBuffered:
+		t.large.addBuffered(p)
+		t.activateTimers(p)
 	case stageQueued:
 		t.queued = append(t.queued, p)
 		t.activateTimers(p)
@@ -296,6 +352,7 @@ func (t *tracker) setStage(now monotime.Time, p *payment, next stage) {
 func (t *tracker) enterChain(now monotime.Time, p *payment, slot chain.Slot) {
 	if p.isAccepted {
 		t.abandoned.undecidedAt = now
+		t.recordReentry(now, p)
 	}
 	p.slot, p.isAccepted, p.wasStored = slot, true, p.wasStored || t.replica.IsAccepted(slot)
 	t.setStage(now, p, stageInChain)
@@ -450,5 +507,6 @@ func (t *tracker) step(now monotime.Time) {
 	t.scanTimers(now)
 	t.abandoned.step(now)
 	t.stepDisplaced(now)
+	t.releaseBuffered(now)
 	t.startLookups()
 }

@@ -22,7 +22,7 @@ func (t *tracker) handleRefusal(now monotime.Time, refusal *wire.Refusal) {
 		return
 	}
 	if p.isAccepted || refusal.AttemptID == p.getAttemptID() {
-		p.unansweredCount = max(p.unansweredCount-1, 0)
+		p.unansweredCount = max(p.unansweredCount-1-int(refusal.MergedCount), 0)
 	} else if !isPermanent(refusal.Code) {
 		// The refused copy was sent for a call that has ended, or by an earlier process.
 		return
@@ -67,6 +67,9 @@ func (t *tracker) tryResolveRefusal(now monotime.Time, p *payment) bool {
 	u, at := t.upstream, p.refusal.At
 	if !at.IsZero() && !t.replica.Contains(at) {
 		return false
+	}
+	if !at.IsZero() && t.deferRefusal(now, p) {
+		return p.stage != stageRefused
 	}
 	if !at.IsZero() && !p.isAccepted {
 		// A client gets a verdict only on a view that a live leader has vouched for since the refusal. While a

@@ -26,9 +26,23 @@ const (
 	abandonedRejectDelay = 2 * time.Second
 	takenRejectDelay     = 10 * time.Second
 	// Both delays start again while another accepted payment, which may be the missing one, is on its way.
-	// maxRejectDelay ends that, so that the payment has its outcome within 30 s.
+	// maxRejectDelay ends that, counted from the last progress of the sender or of an earlier payment. A backlog may take longer.
 	maxRejectDelay = 24 * time.Second
+	// reentryPeriod is how long a reentry is kept in favor of those of later payments.
+	reentryPeriod = 2 * time.Second
 )
+
+// reentry is the earliest accepted payment that has recently entered the chain again.
+type reentry struct {
+	order uint64
+	at    monotime.Time
+}
+
+func (t *tracker) recordReentry(now monotime.Time, p *payment) {
+	if r := &t.reentry; r.at == 0 || p.order < r.order || now-r.at > t.genesis.Scale(reentryPeriod) {
+		*r = reentry{p.order, now}
+	}
+}
 
 // requeueDisplaced sends again every payment that was in the chain of a replaced replica.
 func (t *tracker) requeueDisplaced(now monotime.Time) { t.displaceFrom(now, chain.Slot{}) }
@@ -59,7 +73,7 @@ func (t *tracker) stepDisplaced(now monotime.Time) {
 		return
 	}
 	queuedLimit := len(t.queued) + maxRequeuedPerPeriod
-	for skippedCount := 0; len(t.displaced) > 0 && len(t.queued) < queuedLimit && skippedCount < maxSkippedPerPeriod; {
+	for skippedCount := 0; len(t.displaced) > 0 && len(t.queued) < queuedLimit && t.large.hasRoomForResend() && skippedCount < maxSkippedPerPeriod; {
 		if p := takeFirst(&t.displaced); p.stage == stageDisplaced {
 			t.counters.ResubmittedCount++
 			t.requeueAccepted(now, p, now+wire.MaxWait)
@@ -96,8 +110,9 @@ func (t *tracker) handleUsedNonce(now monotime.Time, p *payment) {
 }
 
 func (t *tracker) scheduleRetry(now monotime.Time, p *payment) {
-	if p.firstRefusedAt == 0 && p.refusal.Code != wire.RefusalUnavailable {
-		p.firstRefusedAt = now
+	hasSenderAdvanced := p.refusal.Code == wire.RefusalNonceTooHigh && p.refusal.ExpectedNonce > p.expectedNonce
+	if hasSenderAdvanced || p.firstRefusedAt == 0 && p.refusal.Code != wire.RefusalUnavailable {
+		p.firstRefusedAt, p.expectedNonce = now, p.refusal.ExpectedNonce
 	}
 	t.setStage(now, p, stageRetry)
 }
@@ -117,14 +132,24 @@ func (t *tracker) retryIfDue(now monotime.Time, p *payment) {
 	if p.isAbandoned {
 		rejectDelay = abandonedRejectDelay
 	}
+	if p.firstRefusedAt != 0 && t.reentry.order < p.order {
+		p.firstRefusedAt = max(p.firstRefusedAt, t.reentry.at)
+	}
 	rejectAt := min(max(p.firstRefusedAt, t.abandoned.undecidedAt)+t.genesis.Scale(rejectDelay), p.firstRefusedAt+t.genesis.Scale(maxRejectDelay))
 	isVerdict := refusal.Code != wire.RefusalUnavailable && refusal.Code != wire.RefusalRejected && t.replica.Contains(refusal.At)
 	p.rejectIf = 0
 	switch {
 	case !isVerdict:
 		t.requeueAccepted(now, p, now+t.genesis.Scale(reorderWait))
+	case p.isLarge && t.isRefusalOutdated(p) && now < p.firstRefusedAt+t.genesis.Scale(maxRejectDelay):
+		// While the payment waits in the buffer it lacks a verdict, which defers the rejection of its successors.
+		p.refusal = nil
+		t.setStage(now, p, stageQueued)
 	case refusal.Code != wire.RefusalNonceTooLow && now < rejectAt:
-		t.requeueAccepted(now, p, min(now+t.genesis.Scale(reorderWait), rejectAt))
+		// Large payments that are sure to be refused again would keep the later ones out of the window.
+		if !p.isLarge {
+			t.requeueAccepted(now, p, min(now+t.genesis.Scale(reorderWait), rejectAt))
+		}
 	case refusal.At.Sequence > t.replica.View().Final.Sequence:
 	case refusal.Code == wire.RefusalNonceTooLow:
 		t.handleUsedNonce(now, p)

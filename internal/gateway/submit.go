@@ -61,7 +61,7 @@ func (t *tracker) runTimers(now monotime.Time, p *payment) {
 	switch p.stage {
 	case stageSent, stageRefused:
 		// A solo leader shows a payment only at its next seal.
-		isOverdue := now > min(max(p.parkUntil, p.changedAt), p.changedAt+wire.MaxWait)+answerTimeout+t.genesis.Interval()
+		isOverdue := now > min(max(p.parkUntil, p.changedAt), max(p.changedAt, p.dequeuedAt)+wire.MaxWait)+answerTimeout+t.genesis.Interval()
 		// A refusal that was no verdict may have been that of the only copy that arrived.
 		isOverdue = isOverdue || p.stage == stageSent && p.refusedAt > p.changedAt && now-p.refusedAt > t.genesis.Scale(retryDelay)
 		if isOverdue || p.stage == stageSent && p.nextHop != p.leader && !t.upstream.isReachable(now, p.nextHop) {
@@ -69,7 +69,7 @@ func (t *tracker) runTimers(now monotime.Time, p *payment) {
 		}
 	case stageRetry:
 		t.retryIfDue(now, p)
-	case stageQueued, stageLookup, stageDisplaced, stageInChain, stageDone:
+	case stageBuffered, stageQueued, stageLookup, stageDisplaced, stageInChain, stageDone:
 	}
 }
 

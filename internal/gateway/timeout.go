@@ -13,7 +13,8 @@ var (
 	errNoLeader = fmt.Errorf("%w: no leading producer is in reach", chainview.ErrUnavailable)
 	errNoQuorum = fmt.Errorf("%w: no leading producer has a quorum, so no payment can be accepted; /provisional puts payments into blocks that are sealed but not final",
 		chainview.ErrUnavailable)
-	errStaleView = fmt.Errorf("%w: stale view, this node is catching up; try another node", chainview.ErrUnavailable)
+	errLargeBacklog = fmt.Errorf("%w: too many payments of %d KiB or more wait at this node", chainview.ErrUnavailable, wire.LargePaymentBytes>>10)
+	errStaleView    = fmt.Errorf("%w: stale view, this node is catching up; try another node", chainview.ErrUnavailable)
 )
 
 // EndCalls ends every call as if it were out of time, for a node that is about to stop.
@@ -32,8 +33,20 @@ func (t *tracker) expireWaiters(now monotime.Time, p *payment) {
 		if p.wasStored {
 			return now >= w.getDeadline() || w.Goal == chainview.GoalAccepted
 		}
-		return now >= w.getVerdictDeadline() || !p.isForwarded() && now-max(w.startedAt, p.changedAt) > t.genesis.Scale(leaderWait)
+		waitingSince := max(w.startedAt, p.changedAt)
+		if p.stage == stageBuffered {
+			waitingSince = max(waitingSince, t.getBufferStallTime(now, p))
+		}
+		return now >= w.getVerdictDeadline() || !p.isForwarded() && now-waitingSince > t.genesis.Scale(leaderWait)
 	})
+}
+
+// getBufferStallTime returns since when p, of stageBuffered, has lacked a leader to be sent to, or a time from now on if it has one.
+func (t *tracker) getBufferStallTime(now monotime.Time, p *payment) monotime.Time {
+	if _, nextHop := t.upstream.findRoutingLeader(now); nextHop != wire.NoProducer && !p.needsQuorum() {
+		return now
+	}
+	return t.upstream.getForwardingExpiry()
 }
 
 // endCalls gives each call that matches what is known about p. It forgets a payment that is left without a call, unless a chain has held it.
@@ -51,6 +64,8 @@ func (t *tracker) endCalls(now monotime.Time, p *payment, matches func(waiter) b
 			}
 		case p.isForwarded():
 			err = chainview.ErrOutcomeUnknown
+		case p.isLarge && t.getBufferStallTime(now, p) >= now:
+			err = errLargeBacklog
 		default:
 			err = t.describeUnforwarded(now)
 		}

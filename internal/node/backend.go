@@ -69,6 +69,7 @@ func (b *backend) Submit(submissions ...*chainview.Submission) {
 	f := b.follower
 	b.submittedAt.Store(int64(f.clock.now()))
 	admitted, byteCount := make([]*chainview.Submission, 0, len(submissions)), 0
+	tryPut := f.submissions.tryPut
 	for _, submission := range submissions {
 		if !f.isRunning.Load() {
 			submission.Done(chainview.PaymentRecord{}, errLoading)
@@ -77,9 +78,12 @@ func (b *backend) Submit(submissions ...*chainview.Submission) {
 		} else {
 			f.monitor.observer.TimeSubmission(submission)
 			admitted, byteCount = append(admitted, submission), byteCount+len(submission.Payment.Raw)
+			if wire.IsLargePayment(submission.Payment.Raw) {
+				tryPut = f.submissions.tryPutLowPriority
+			}
 		}
 	}
-	if len(admitted) > 0 && !f.submissions.tryPut(admitted, byteCount) {
+	if len(admitted) > 0 && !tryPut(admitted, byteCount) {
 		for _, submission := range admitted {
 			submission.Done(chainview.PaymentRecord{}, fmt.Errorf("%w: the node's submission queue is full", chainview.ErrUnavailable))
 		}

@@ -24,7 +24,7 @@ import (
 )
 
 const (
-	submissionMailboxBytes = 64 << 20
+	submissionMailboxBytes = 128 << 20
 	// maxInlineCompletionCount is the number of answers whose encoding costs the loop about as much as waking another thread.
 	maxInlineCompletionCount = 32
 	blockDownloadTimeout     = 30 * time.Second

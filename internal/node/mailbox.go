@@ -30,10 +30,10 @@ func newMailbox[T any](loop *eventLoop, byteLimit int) *mailbox[T] {
 	return &mailbox[T]{loop: loop, byteLimit: byteLimit}
 }
 
-// offer adds item and returns nil, or returns a channel that is closed when the full mailbox has been drained.
-func (m *mailbox[T]) offer(item T, byteCount int) <-chan struct{} {
+// offer adds item and returns nil if the mailbox holds less than byteLimit. Otherwise it returns a channel that is closed at the next take.
+func (m *mailbox[T]) offer(item T, byteCount, byteLimit int) <-chan struct{} {
 	m.mu.Lock()
-	if m.mu.byteCount >= m.byteLimit {
+	if m.mu.byteCount >= byteLimit {
 		defer m.mu.Unlock()
 		return m.drained.GetChannel()
 	}
@@ -43,11 +43,18 @@ func (m *mailbox[T]) offer(item T, byteCount int) <-chan struct{} {
 }
 
 // tryPut adds item unless the mailbox is full.
-func (m *mailbox[T]) tryPut(item T, byteCount int) bool { return m.offer(item, byteCount) == nil }
+func (m *mailbox[T]) tryPut(item T, byteCount int) bool {
+	return m.offer(item, byteCount, m.byteLimit) == nil
+}
+
+// tryPutLowPriority adds item unless the mailbox is half full, which leaves the other half to tryPut.
+func (m *mailbox[T]) tryPutLowPriority(item T, byteCount int) bool {
+	return m.offer(item, byteCount, m.byteLimit/2) == nil
+}
 
 // put waits for room, which slows the sender's link, and drops item if ctx ends first.
 func (m *mailbox[T]) put(ctx context.Context, item T, byteCount int) {
-	for drained := m.offer(item, byteCount); drained != nil; drained = m.offer(item, byteCount) {
+	for drained := m.offer(item, byteCount, m.byteLimit); drained != nil; drained = m.offer(item, byteCount, m.byteLimit) {
 		m.loop.notify()
 		select {
 		case <-drained:

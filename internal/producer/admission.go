@@ -39,7 +39,7 @@ func (m *Machine) handleSubmit(now monotime.Time, from wire.Address, submit *wir
 		}
 		if from.Node.Role != wire.RoleProducer {
 			// A rejection is permanent, and the leader cannot check that the payment was ever abandoned.
-			requests[index].RejectIf = 0
+			requests[index].RejectIf, requests[index].MergedCount = 0, 0
 		}
 		if overloadReason != "" {
 			m.sequencer.RefuseUnavailable(&requests[index], overloadReason)
@@ -82,12 +82,16 @@ func (m *Machine) cutEntries(now monotime.Time) {
 		return
 	}
 	head := m.rotation.Head()
-	replicated := m.log.GetPacingSequence(now, head)
+	peerSequence, logSequence := head.Sequence, head.Sequence
 	if m.rotation.Role() == rotation.RoleLeader {
-		replicated = min(replicated, m.rotation.Committed().Sequence)
+		peerSequence = m.rotation.Committed().Sequence
+	}
+	// The acks of a distant log are late whatever the load, so a wait for them would relieve nothing.
+	if m.log.GetLeastRoundTrip() < sequencer.MaxLogHold {
+		logSequence = m.log.GetPacingSequence(now, head)
 	}
 	for range maxBatchesPerWrite {
-		m.sequencer.ObserveReplication(replicated)
+		m.sequencer.ObserveReplication(now, peerSequence, logSequence)
 		batch, requests := m.sequencer.CutBatch(now)
 		if batch == nil {
 			break
@@ -114,18 +118,26 @@ func (m *Machine) sendRefusals(now monotime.Time) {
 	var messages []*wire.Refusals
 	var addresses []wire.Address
 	byOrigin := map[wire.NodeID]*wire.Refusals{}
-	for _, item := range refused {
-		origin, message := m.clients.get(item.Request.Origin), byOrigin[item.Request.Origin]
-		if message == nil || len(message.Refusals) == maxRefusalsPerMessage {
-			address := item.Request.ReplyTo
-			if origin.isReachable(now, m.genesis) {
+	getMessage := func(request *sequencer.Request) *wire.Refusals {
+		message := byOrigin[request.Origin]
+		if message == nil || len(message.Refusals)+len(message.Dequeued) == maxRefusalsPerMessage {
+			address := request.ReplyTo
+			if origin := m.clients.get(request.Origin); origin.isReachable(now, m.genesis) {
 				address = origin.address
 			}
-			message = &wire.Refusals{Origin: item.Request.Origin}
+			message = &wire.Refusals{Origin: request.Origin}
 			byOrigin[message.Origin], messages, addresses = message, append(messages, message), append(addresses, address)
 		}
+		return message
+	}
+	for _, item := range refused {
+		message := getMessage(item.Request)
 		message.Refusals = append(message.Refusals, item.Refusal)
-		origin.await(item.Refusal.At.Sequence, true)
+		m.clients.get(message.Origin).await(item.Refusal.At.Sequence, true)
+	}
+	for _, request := range m.sequencer.TakeDequeued() {
+		message := getMessage(request)
+		message.Dequeued = append(message.Dequeued, request.Payment.Hash)
 	}
 	for index, message := range messages {
 		m.environment.Send(addresses[index], message)

@@ -126,7 +126,7 @@ func (c *Client) Step(now monotime.Time, tip *chain.Entry, needsLog bool) {
 	c.trackAcks(now, tip)
 	isSearching := c.selectGateways(now)
 	// A route that has become much longer must not stay in use until the next periodic survey.
-	if roundTrip := c.getLeastRoundTrip(); now-c.surveyAt > surveyPeriod || isMuchShorter(c.surveyedRoundTrip, roundTrip) {
+	if roundTrip := c.GetLeastRoundTrip(); now-c.surveyAt > surveyPeriod || isMuchShorter(c.surveyedRoundTrip, roundTrip) {
 		c.surveyAt, c.surveyedRoundTrip = now, roundTrip
 	}
 	for _, g := range c.gateways {
@@ -204,8 +204,8 @@ func isMuchShorter(roundTrip, other time.Duration) bool {
 	return roundTrip <= other*3/4 && other-roundTrip >= minRoundTripGain
 }
 
-// getLeastRoundTrip returns the round trip of the nearest active gateway, or 0 if none is active.
-func (c *Client) getLeastRoundTrip() (least time.Duration) {
+// GetLeastRoundTrip returns the round trip of the nearest active gateway, or 0 if none is active.
+func (c *Client) GetLeastRoundTrip() (least time.Duration) {
 	for _, g := range c.gateways {
 		if g.isActive && (least == 0 || g.roundTrip < least) {
 			least = g.roundTrip

@@ -44,5 +44,5 @@ func (c *Client) GetQueueingDelay(now monotime.Time) time.Duration {
 	}
 	// The least latency remembers a shorter route for up to two windows, and the round trip of the reads only for a second.
 	latency := &c.writer.latency
-	return min(latency.getQueueingDelay(), max(0, latency.mean-c.getLeastRoundTrip()))
+	return min(latency.getQueueingDelay(), max(0, latency.mean-c.GetLeastRoundTrip()))
 }

@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"maps"
 	"slices"
 	"sort"
 	"time"
@@ -11,26 +12,45 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 )
 
+// The bounds in bytes apply to small requests, and separately to large ones.
 const (
 	maxParkedBytes = 64 << 20
+	// The last 1/reserveDivisor of maxParkedBytes and of wire.MaxParkedBytesPerOrigin is for senders with fewer than
+	// shortQueueLength parked requests. Long queues then do not deny other wallets the wait for a reordered payment.
+	reserveDivisor   = 8
+	shortQueueLength = 16
 	// maxParkedUnknownBytes is the share of senders with no balance and no history. A bad signature
 	// recovers to such a sender, so a flood of them cannot displace funded senders.
 	maxParkedUnknownBytes = 4 << 20
 	maxParkedPerSender    = 16384
 	// evictionSlackBytes bounds the growth of a full table by requests that are larger than those they evict.
 	evictionSlackBytes = 1 << 20
+	// maxComparedCopyCount bounds the search for a copy among the requests with one nonce.
+	maxComparedCopyCount = 64
+	// Each reportPeriod, the origins learn which requests have been parked for minReportedAge. A second copy would cost a signature check.
+	reportPeriod   = time.Second
+	minReportedAge = 100 * time.Millisecond
 	// The time between scans grows with the table, which bounds their share of a core.
 	parkedBytesPerExpiryPeriod = 8 << 20
 )
 
 // parking holds the requests that are ahead of their nonce or of the money that funds them.
 type parking struct {
-	bySender                map[common.Address]parkedSender
-	byteCount, unknownBytes int
+	bySender     map[common.Address]parkedSender
+	small, large parkingUsage
 	// unfundedCount counts the requests that lack funds.
 	unfundedCount int
 	// nextDeadline is at most the earliest deadline of a parked request.
 	nextDeadline monotime.Time
+	// reportAt is the earliest time of the next report.
+	reportAt monotime.Time
+}
+
+// parkingUsage is the memory of the parked requests of one size.
+type parkingUsage struct {
+	byteCount, unknownBytes int
+	// originBytes is the memory at each origin.
+	originBytes map[wire.NodeID]int
 }
 
 type parkedSender struct {
@@ -45,14 +65,17 @@ type parkedSender struct {
 func (p *parking) add(request *Request) (evicted *Request) {
 	parked := p.bySender[request.Sender]
 	requests := parked.requests
-	if len(requests) >= maxParkedPerSender || p.isFull(request, 0) {
-		if len(requests) == 0 || requests[len(requests)-1].Payment.Nonce <= request.Payment.Nonce || p.isFull(request, evictionSlackBytes) {
+	index := sort.Search(len(requests), func(index int) bool { return requests[index].Payment.Nonce > request.Payment.Nonce })
+	if mergeCopy(requests[:index], request) {
+		return nil
+	}
+	if len(requests) >= maxParkedPerSender || p.isFull(request, len(requests), 0) {
+		if index == len(requests) || p.isFull(request, len(requests), evictionSlackBytes) {
 			return request
 		}
 		evicted, requests = requests[len(requests)-1], requests[:len(requests)-1]
 		p.account(evicted, -1)
 	}
-	index := sort.Search(len(requests), func(index int) bool { return requests[index].Payment.Nonce > request.Payment.Nonce })
 	if index == 0 || requests[index-1].Payment.Nonce != request.Payment.Nonce {
 		parked.activeAt = max(parked.activeAt, request.ArrivedAt)
 	}
@@ -65,17 +88,55 @@ func (p *parking) add(request *Request) (evicted *Request) {
 	return evicted
 }
 
-func (p *parking) isFull(request *Request, slackBytes int) bool {
-	return p.byteCount >= maxParkedBytes+slackBytes || request.isUnknownSender && p.unknownBytes >= maxParkedUnknownBytes+slackBytes
+// mergeCopy merges request into an earlier copy from its origin among the last of requests, and reports whether there was one.
+// An origin sends its unanswered payments again after a fault, which must neither take more room nor be refused for the lack of it.
+func mergeCopy(requests []*Request, request *Request) bool {
+	for _, parked := range slices.Backward(requests[max(0, len(requests)-maxComparedCopyCount):]) {
+		if parked.Payment.Nonce != request.Payment.Nonce {
+			break
+		}
+		isCopy := parked.Payment.Hash == request.Payment.Hash && parked.Origin == request.Origin && parked.AttemptID == request.AttemptID
+		if isCopy && parked.RejectIf == request.RejectIf && parked.lacksFunds == request.lacksFunds {
+			parked.MergedCount += 1 + request.MergedCount
+			parked.MaxWait = max(parked.MaxWait, monotime.ToMicroseconds(min(request.GetDeadline()-parked.ArrivedAt, wire.MaxActiveWait)))
+			parked.NeedsAcceptance = parked.NeedsAcceptance || request.NeedsAcceptance
+			return true
+		}
+	}
+	return false
+}
+
+func (p *parking) getUsage(request *Request) *parkingUsage {
+	if request.isLarge() {
+		return &p.large
+	}
+	return &p.small
+}
+
+// isFull reports whether a bound excludes request, whose sender has queueLength parked requests.
+func (p *parking) isFull(request *Request, queueLength, slackBytes int) bool {
+	usage, totalLimit, originLimit := p.getUsage(request), maxParkedBytes, wire.MaxParkedBytesPerOrigin
+	if queueLength >= shortQueueLength {
+		totalLimit, originLimit = totalLimit-totalLimit/reserveDivisor, originLimit-originLimit/reserveDivisor
+	}
+	return usage.byteCount >= totalLimit+slackBytes || usage.originBytes[request.Origin] >= originLimit+slackBytes ||
+		request.isUnknownSender && usage.unknownBytes >= maxParkedUnknownBytes+slackBytes
 }
 
 func (p *parking) account(request *Request, sign int) {
-	p.byteCount += sign * request.getMemoryBytes()
+	usage := p.getUsage(request)
+	if usage.originBytes == nil {
+		usage.originBytes = map[wire.NodeID]int{}
+	}
+	usage.byteCount += sign * request.getMemoryBytes()
+	if usage.originBytes[request.Origin] += sign * (len(request.Raw) + wire.TrackedExtraBytes); usage.originBytes[request.Origin] == 0 {
+		delete(usage.originBytes, request.Origin)
+	}
 	if request.lacksFunds {
 		p.unfundedCount += sign
 	}
 	if request.isUnknownSender {
-		p.unknownBytes += sign * request.getMemoryBytes()
+		usage.unknownBytes += sign * request.getMemoryBytes()
 	}
 }
 
@@ -132,7 +193,7 @@ func (p *parking) resumeExpired(now monotime.Time, destination *inbox) {
 	if len(p.bySender) == 0 || now < p.nextDeadline {
 		return
 	}
-	period := expiryPeriod * time.Duration(1+p.byteCount/parkedBytesPerExpiryPeriod)
+	period := expiryPeriod * time.Duration(1+p.small.byteCount/parkedBytesPerExpiryPeriod)
 	p.nextDeadline = now + wire.MaxWait
 	p.resumeMatching(now, destination, func(request *Request, parked parkedSender) bool {
 		deadline := request.getParkingDeadline(parked.activeAt)
@@ -141,6 +202,22 @@ func (p *parking) resumeExpired(now monotime.Time, destination *inbox) {
 		}
 		return deadline <= now
 	})
+}
+
+// appendReported appends the requests of the report that is due, if any, in a deterministic order.
+func (p *parking) appendReported(now monotime.Time, reported []*Request) []*Request {
+	if len(p.bySender) == 0 || now < p.reportAt {
+		return reported
+	}
+	p.reportAt = now + minReportedAge
+	for _, sender := range slices.SortedFunc(maps.Keys(p.bySender), common.Address.Cmp) {
+		for _, request := range p.bySender[sender].requests {
+			if now-request.ArrivedAt >= minReportedAge {
+				reported, p.reportAt = append(reported, request), now+reportPeriod
+			}
+		}
+	}
+	return reported
 }
 
 // resumeMatching moves all requests that match into the inbox, in a deterministic order.

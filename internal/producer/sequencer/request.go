@@ -9,9 +9,6 @@ import (
 )
 
 const (
-	// largePaymentBytes is the size from which a payment is paced, so that a burst of large payments
-	// cannot fill the links and disks ahead of small ones.
-	largePaymentBytes       = 4 << 10
 	largeBytesPerSecond     = 24 << 20
 	maxLargeBurstBytes      = 2 * chain.MaxPaymentBytes
 	maxQueuedLargeBytes     = 48 << 20
@@ -47,7 +44,7 @@ func (r *Request) getParkingDeadline(senderActiveAt monotime.Time) monotime.Time
 	return min(r.GetDeadline(), max(r.ArrivedAt, senderActiveAt)+wire.MaxWait)
 }
 
-func (r *Request) isLarge() bool { return len(r.Raw) >= largePaymentBytes }
+func (r *Request) isLarge() bool { return wire.IsLargePayment(r.Raw) }
 
 func (r *Request) getMemoryBytes() int { return len(r.Raw) + queuedRequestExtraBytes }
 

@@ -22,6 +22,8 @@ const (
 	maxFundsWait = 25 * time.Millisecond
 	// maxQueueTime bounds the wait for a leader or for room in a block.
 	maxQueueTime = 2500 * time.Millisecond
+	// MaxLogHold bounds the wait of large payments for the log, which so cannot slow them below maxLargeBurstBytes in that time, or 6 MiB/s.
+	MaxLogHold = 40 * time.Millisecond
 	// expiryPeriod is the least time between two scans of the parking table.
 	expiryPeriod = 20 * time.Millisecond
 	// MaxBatchRequestCount bounds the work of one CutBatch, which a seal may have to wait for. Each request may have its own origin.
@@ -65,8 +67,9 @@ type Sequencer struct {
 	roots   RootBuilder
 
 	inbox inbox
-	// largeSequence is the newest batch with a large payment, or 0. isLargeHeld is set until it is replicated.
+	// largeSequence is the newest batch with a large payment, or 0. It was cut at largeCutAt. isLargeHeld is set until it is replicated.
 	largeSequence uint64
+	largeCutAt    monotime.Time
 	isLargeHeld   bool
 	parking       parking
 	// resumedForwardAt is the virtual time of the token bucket for forwarding requests that were parked.
@@ -75,7 +78,9 @@ type Sequencer struct {
 	rejections []*Request
 	voids      []chain.Notice
 	refused    []Refused
-	block      openBlock
+	// dequeued is the result of TakeDequeued.
+	dequeued []*Request
+	block    openBlock
 	// checkpoints are in the order of arrival.
 	checkpoints []*wire.RootCheckpoint
 	// proposedChange is described at ProposeConfigChange.
@@ -128,7 +133,19 @@ func (s *Sequencer) GetQueueAge(now monotime.Time) time.Duration {
 
 // RefuseUnavailable refuses a request that the caller holds, for a reason that is not the payment's.
 func (s *Sequencer) RefuseUnavailable(request *Request, message string) {
-	s.refused = append(s.refused, Refused{request, wire.Refusal{Hash: request.Payment.Hash, AttemptID: request.AttemptID, Code: wire.RefusalUnavailable, Message: message}})
+	s.refuse(request, wire.Refusal{Code: wire.RefusalUnavailable, Message: message})
+}
+
+func (s *Sequencer) refuse(request *Request, refusal wire.Refusal) {
+	refusal.Hash, refusal.AttemptID, refusal.MergedCount = request.Payment.Hash, request.AttemptID, request.MergedCount
+	s.refused = append(s.refused, Refused{request, refusal})
+}
+
+// TakeDequeued returns the large requests that had their first execution since the last call, and the parked ones that are due for a report.
+func (s *Sequencer) TakeDequeued() []*Request {
+	dequeued := s.dequeued
+	s.dequeued = nil
+	return dequeued
 }
 
 // TakeRefused returns the refusals since the last call, after it has refused the requests that waited too long.
@@ -183,11 +200,12 @@ func (s *Sequencer) GetWakeTime(now monotime.Time) (monotime.Time, bool) {
 	return s.inbox.largeReadyAt, hasLarge && s.inbox.largeReadyAt > now
 }
 
-// ObserveReplication tells the leader's sequencer up to which sequence number its entries have been
-// replicated. Large payments then wait while an earlier batch of them is in flight, so that a slow
+// ObserveReplication tells the leader's sequencer up to which sequence numbers a peer and the log have its
+// entries. Large payments then wait while an earlier batch of them is in flight, so that a slow
 // cluster gets them no faster than it can take them.
-func (s *Sequencer) ObserveReplication(sequence uint64) {
-	s.isLargeHeld = sequence < s.largeSequence && s.largeSequence <= s.chain.Head().Sequence
+func (s *Sequencer) ObserveReplication(now monotime.Time, peerSequence, logSequence uint64) {
+	isInFlight := peerSequence < s.largeSequence || logSequence < s.largeSequence && now-s.largeCutAt < MaxLogHold
+	s.isLargeHeld = isInFlight && s.largeSequence <= s.chain.Head().Sequence
 }
 
 // CutBatch executes queued requests and returns the batch of those that were valid, or nil, with their
@@ -198,6 +216,7 @@ func (s *Sequencer) CutBatch(now monotime.Time) (*chain.Entry, []*Request) {
 		return nil, nil
 	}
 	s.parking.resumeExpired(now, &s.inbox)
+	s.dequeued = s.parking.appendReported(now, s.dequeued)
 	header := s.newHeader(chain.KindBatch)
 	s.chain.Ledger().SelectBlock(header.Block)
 	batchBytes, gasUsed := chain.EntryOverheadBytes, header.GasUsed
@@ -226,6 +245,9 @@ func (s *Sequencer) CutBatch(now monotime.Time) (*chain.Entry, []*Request) {
 		if request == nil {
 			break
 		}
+		if request.isLarge() && request.resumedAt == 0 {
+			s.dequeued = append(s.dequeued, request)
+		}
 		if s.execute(now, request) {
 			recordBytes := chain.GetBatchRecordBytes(request.Payment)
 			batchBytes, s.block.byteCount, gasUsed = batchBytes+recordBytes, s.block.byteCount+recordBytes, gasUsed+request.Payment.GasUsed
@@ -237,7 +259,7 @@ func (s *Sequencer) CutBatch(now monotime.Time) (*chain.Entry, []*Request) {
 		batch = chain.NewBatch(header, s.payments, &s.block.accumulator, s.signer)
 		s.chain.Extend(batch)
 		if slices.ContainsFunc(s.sequenced, (*Request).isLarge) {
-			s.largeSequence = batch.Sequence
+			s.largeSequence, s.largeCutAt = batch.Sequence, now
 		}
 		s.roots.Add(batch, s.chain.GetChanges(batch))
 		s.block.accumulated = batch.Position()
@@ -286,9 +308,7 @@ func (s *Sequencer) execute(now monotime.Time, request *Request) bool {
 		}
 		return false
 	}
-	s.refused = append(s.refused, Refused{request, wire.Refusal{
-		Hash: payment.Hash, AttemptID: request.AttemptID, Code: code, Message: err.Error(), ExpectedNonce: cause.ExpectedNonce,
-	}})
+	s.refuse(request, wire.Refusal{Code: code, Message: err.Error(), ExpectedNonce: cause.ExpectedNonce, Sender: payment.Sender})
 	return false
 }
 

@@ -180,8 +180,8 @@ func TestEvictionByLargerRequestsKeepsTheByteBound(t *testing.T) {
 			table.add(&Request{Submission: wire.Submission{Raw: raw, Payment: &chain.Payment{Nonce: uint64(nonce)}}, isUnknownSender: true})
 		}
 	}
-	if limit := maxParkedUnknownBytes + 2*evictionSlackBytes; table.unknownBytes > limit {
-		t.Fatalf("unknown senders hold %d bytes, expected at most %d", table.unknownBytes, limit)
+	if limit := maxParkedUnknownBytes + 2*evictionSlackBytes; table.small.unknownBytes > limit {
+		t.Fatalf("unknown senders hold %d bytes, expected at most %d", table.small.unknownBytes, limit)
 	}
 }
 

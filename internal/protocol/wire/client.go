@@ -14,7 +14,18 @@ const (
 	MaxWait = 2 * time.Second
 	// MaxActiveWait bounds that wait whatever the sender does.
 	MaxActiveWait = 30 * time.Second
+	// LargePaymentBytes is the size from which a payment is paced and has budgets of its own, so that a burst of large payments
+	// cannot fill the queues, links and disks ahead of small ones.
+	LargePaymentBytes = 4 << 10
+	// TrackedExtraBytes estimates the memory of a payment at its origin, besides its transaction.
+	TrackedExtraBytes = 1024
+	// MaxParkedBytesPerOrigin bounds an origin's small payments, and separately its large ones, that wait at the leader for a nonce or
+	// for funds. It counts TrackedExtraBytes. Only the leader can end that wait, so it enforces this budget for the origin.
+	MaxParkedBytesPerOrigin = 32 << 20
 )
+
+// IsLargePayment reports whether the transaction raw has LargePaymentBytes or more.
+func IsLargePayment(raw []byte) bool { return len(raw) >= LargePaymentBytes }
 
 // Probe asks a producer for a ProducerReport, or a broker for a BrokerReport.
 type Probe struct {
@@ -147,6 +158,8 @@ type Submission struct {
 	AttemptID uint32
 	// LikelySender is a gateway's guess, or zero. A right one makes the signature check cheaper.
 	LikelySender common.Address `rlp:"optional"`
+	// MergedCount is the number of further copies from the same origin that a leader has merged into this one.
+	MergedCount uint32 `rlp:"optional"`
 	// Payment is the decoded form. A producer sets it before its state machine sees the message.
 	Payment *chain.Payment `rlp:"-"`
 }
@@ -187,7 +200,7 @@ type KeyChanges struct {
 type KeyAttestation struct{ chain.KeyAttestation }
 
 // refusalOverheadBytes is the size estimate of a Refusal without its text.
-const refusalOverheadBytes = 128
+const refusalOverheadBytes = 160
 
 // Refusal says that one submission was not sequenced. A sequenced payment gets no message: its
 // origin finds it in the stream.
@@ -202,10 +215,17 @@ type Refusal struct {
 	// At is the entry after which the leader judged the payment. The verdict holds once that entry is
 	// accepted. It is zero if the verdict does not depend on state.
 	At chain.Position
+	// Sender is set if the verdict depends on state.
+	Sender common.Address
+	// MergedCount is that of the Submission. The refusal answers those copies too.
+	MergedCount uint32
 }
 
 // Refusals carries refusals back to the origin of the payments.
 type Refusals struct {
 	Origin   NodeID
 	Refusals []Refusal
+	// Dequeued holds large payments that have left the leader's queue, whatever the result, and periodically the payments that stay parked.
+	// It serves only flow control: the origin sends the next large payments, and no further copy of these for now.
+	Dequeued []common.Hash
 }

@@ -6,6 +6,7 @@ import (
 	"io"
 	"reflect"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/rlp"
 )
 
@@ -104,6 +105,7 @@ func EstimateBytes(message Message) int {
 	case *RootCheckpoint:
 		byteCount += len(message.Roots)
 	case *Refusals:
+		byteCount += len(message.Dequeued) * (common.HashLength + 1)
 		for index := range message.Refusals {
 			byteCount += len(message.Refusals[index].Message) + refusalOverheadBytes
 		}

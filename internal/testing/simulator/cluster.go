@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"log/slog"
@@ -27,6 +28,8 @@ const (
 type settings struct {
 	gatewayCount int
 	turnLength   uint64
+	// blockByteLimit replaces the default of the genesis, unless it is 0.
+	blockByteLimit uint64
 	// limits are those of every replica, and its step also that of every sealer. A small window makes the gateways search the archive.
 	limits replica.Limits
 	// linkDelay and fsyncDuration are the least values. Each message and write takes up to twice as long.
@@ -78,6 +81,7 @@ type cluster struct {
 func newCluster(random *rand.Rand, parameters settings, tracer Tracer) *cluster {
 	c := &cluster{scheduler: scheduler{random: random}, settings: parameters, tracer: tracer, genesis: chain.NewDefaultGenesis()}
 	c.genesis.TurnLength, c.genesis.RecordByteLimit = c.turnLength, chain.MinRecordByteLimit
+	c.genesis.BlockByteLimit = cmp.Or(c.blockByteLimit, c.genesis.BlockByteLimit)
 	c.genesis.ProducerKeys, c.genesis.BrokerKeys = make([]chain.PublicKey, chain.ProducerCount), make([]chain.PublicKey, brokerCount)
 	state := c.createWallets()
 	if c.changeCount > 0 {

@@ -6,26 +6,35 @@ import (
 	"time"
 )
 
-// A late log is usually overloaded, and more large entries would keep it late. A dead log must hold up nothing.
+// A log whose acks queue is overloaded, and more large entries would keep it late. A dead or distant log must hold up nothing.
 func TestLargePaymentsWaitOnlyForALateLog(t *testing.T) {
 	t.Parallel()
+	const burstCount = 128
 	countSequenced := func(begin fault) int {
 		s := newScenario(t, 1, limitToLogFaults)
 		heal := begin(s.cluster)
 		s.advance(1100 * millisecond)
-		burst := s.submitLargeBurst(s.findLeader(), 32)
+		burst := s.submitLargeBurst(s.findLeader(), burstCount)
 		s.advance(time.Second)
 		count := len(slices.DeleteFunc(burst, func(p *payment) bool { return len(p.batches) == 0 }))
 		heal()
 		s.end()
 		return count
 	}
-	if count := countSequenced(func(c *cluster) func() { return c.freeze(c.gateways) }); count != 32 {
-		t.Errorf("%d of 32 large payments were sequenced in 1 s with the log frozen", count)
+	for name, begin := range map[string]fault{
+		"frozen": func(c *cluster) func() { return c.freeze(c.gateways) },
+		"300 ms away": func(c *cluster) func() {
+			return c.addLinkFault("delay", linkFault{from: c.gateways, to: c.brokers, isTwoWay: true, delay: 150 * millisecond})
+		},
+	} {
+		if count := countSequenced(begin); count != burstCount {
+			t.Errorf("%d of %d large payments were sequenced in 1 s with the log %s", count, burstCount, name)
+		}
 	}
-	if count := countSequenced(func(c *cluster) func() {
-		return c.addLinkFault("delay", linkFault{from: c.gateways, to: c.brokers, isTwoWay: true, delay: 150 * millisecond})
-	}); count == 0 || count > 16 {
-		t.Errorf("%d of 32 large payments were sequenced in 1 s with the log 300 ms late, expected 1 to 16", count)
+	slowBrokerDisks := func(c *cluster) func() {
+		return c.applyToEach(c.brokers, func(n *node) func() { return n.slowDisk(300 * millisecond) })
+	}
+	if count := countSequenced(slowBrokerDisks); count < 40 || count > burstCount/2 {
+		t.Errorf("%d of %d large payments were sequenced in 1 s with the log's acks 300 ms late, expected 40 to %d", count, burstCount, burstCount/2)
 	}
 }

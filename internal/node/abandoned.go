@@ -1,10 +1,13 @@
 package node
 
 import (
+	"context"
+	"errors"
 	"slices"
 
 	"github.com/zamora-pay/zanzibar/internal/base/monotime"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
 )
 
 // Resubmit implements producer.Environment. It keeps the order of its calls.
@@ -27,6 +30,22 @@ func (s *sealer) Resubmit(batches []*chain.Entry, firstBlock uint64) {
 			<-previous
 		}
 		s.follower.loop.schedule(func(monotime.Time) { s.follower.machine.Resubmit(checked, firstBlock) })
+	}()
+}
+
+// RequestArchivedBlock implements producer.Environment.
+func (s *sealer) RequestArchivedBlock(number uint64) {
+	go func() {
+		ctx, cancel := context.WithTimeout(s.ctx, blockDownloadTimeout)
+		defer cancel()
+		block, err := s.archive.GetBlock(ctx, number)
+		if err == nil {
+			err = chain.DecodeBodies(block.Entries)
+		}
+		if err != nil {
+			block = nil
+		}
+		s.loop.schedule(func(monotime.Time) { s.machine.HandleArchivedBlock(number, block, errors.Is(err, chainview.ErrPruned)) })
 	}()
 }
 

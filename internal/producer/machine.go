@@ -44,6 +44,8 @@ type Environment interface {
 	Resubmit(batches []*chain.Entry, firstBlock uint64)
 	// GetResubmittedCount returns the greatest n for which all payments of the first n of those batches are final or rejected.
 	GetResubmittedCount() uint64
+	// RequestArchivedBlock starts a read of a final block from the history. HandleArchivedBlock is then called exactly once.
+	RequestArchivedBlock(number uint64)
 	// PublishBlock serves this producer's newest block to its clients, without the embedded gateway. nil withdraws it.
 	PublishBlock(block *chain.Block)
 	// GetShownFinalHeight returns the final height in the view of the embedded gateway. Clients are shown no other seal up to it.
@@ -103,6 +105,7 @@ type Machine struct {
 	clients     clients
 	publisher   publisher
 	forwarding  forwarding
+	voidReports voidReports
 	pendingWork pendingWork
 	// isSequencing is set from an open until the sequencer has been told that the producer follows.
 	isSequencing bool
@@ -154,6 +157,10 @@ func (m *Machine) HandleMessage(now monotime.Time, from wire.Address, message wi
 	case *wire.RootCheckpoint:
 		if isFromPeer {
 			m.sequencer.AddCheckpoint(message)
+		}
+	case *wire.VoidNotices:
+		if isFromPeer {
+			m.sequencer.AdoptVoids(message.Notices)
 		}
 	case *wire.Append:
 		m.receiveEntry(now, from, message.Entry)
@@ -237,6 +244,7 @@ func (m *Machine) Step(now monotime.Time) monotime.Time {
 	}
 	m.observePeers(now)
 	m.detectForwardingLoss(now)
+	m.reportVoids(now)
 	m.sendRefusals(now)
 	m.answerProbes(now)
 	m.answerRouteProbes(now)

@@ -93,8 +93,8 @@ type storage struct {
 	detachedFinal chain.Position
 	detached      []*chain.Entry
 
-	// abandonedCount is the number of batches passed to Resubmit.
-	abandonedCount uint64
+	// abandonedCount is the number of batches passed to Resubmit, and resolvedCount the last result of getResolvedCount.
+	abandonedCount, resolvedCount uint64
 	// unresolved holds the blocks of the batches, and forks the blocks in which their chains left the final one.
 	unresolved, forks unresolvedBlocks
 	// unresolvedBatches is the result of GetUnresolvedBatches.
@@ -160,6 +160,7 @@ func (m *Machine) restoreEntries(stored *Stored, state *storedState) []*chain.En
 	}
 	abandoned := listAbandoned(stored.Entries, m.tree, state)
 	m.addUnresolvedBatches(slices.Concat(abandoned, connected))
+	m.sequencer.HandleFinalized(nil, abandoned)
 	m.resubmit(abandoned, cmp.Or(state.ForkBlock, state.ResubmitFromBlock, 1))
 	m.storage.durableFromBlock, m.storage.mayLackBatches = state.ResubmitFromBlock, state.MayLackBatches
 	if stored.IsDamaged && m.tree.Lacks(state.Rotation.Accepted) {
@@ -227,7 +228,7 @@ func (m *Machine) startWrite(now monotime.Time) {
 		return
 	}
 	s.writing, s.hasWritten = m.rotation.TakeCheckpoint(), true
-	resolvedCount := m.environment.GetResubmittedCount()
+	resolvedCount := m.getResolvedCount()
 	s.writtenFromBlock = s.unresolved.advance(resolvedCount, m.tree.Final().Block+1)
 	state := storedState{Rotation: s.writing.State, Final: m.tree.Final().Position(), ResubmitFromBlock: s.writtenFromBlock, MayLackBatches: s.mayLackBatches}
 	if s.detachedFinal.Block > state.Final.Block {

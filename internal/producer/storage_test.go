@@ -21,6 +21,7 @@ type storageEnvironment struct {
 	resubmitted      []*chain.Entry
 	resubmittedCount uint64
 	firstBlock       uint64
+	blockReads       []uint64
 }
 
 func (e *storageEnvironment) Write(_ []*chain.Entry, state []byte) { e.state = state }

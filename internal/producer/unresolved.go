@@ -61,7 +61,7 @@ func (m *Machine) dropResolvedBatches() {
 	if s.unresolvedBatches == nil {
 		return
 	}
-	fromBlock := s.unresolved.advance(m.environment.GetResubmittedCount(), finalHeight+1)
+	fromBlock := s.unresolved.advance(m.getResolvedCount(), finalHeight+1)
 	batches := slices.DeleteFunc(slices.Clone(s.unresolvedBatches.Batches), func(batch *chain.Entry) bool {
 		return batch.Block < fromBlock || batch.Block <= finalHeight && m.tree.Get(batch.Hash) != nil
 	})

@@ -85,6 +85,8 @@ type Sequencer struct {
 	checkpoints []*wire.RootCheckpoint
 	// proposedChange is described at ProposeConfigChange.
 	proposedChange *chain.ConfigChange
+	// voidCandidates holds abandoned entries that can have been preconfirmed, by block, until the final block with that number is known.
+	voidCandidates map[uint64][]*chain.Entry
 	// finalVoids is described at HandleFinalized. queueFinalVoids has checked the first queuedVoidCount in this epoch.
 	finalVoids      []chain.Notice
 	queuedVoidCount int
@@ -98,7 +100,7 @@ type Sequencer struct {
 func New(genesis *chain.Genesis, index uint8, signer chain.Signer, executed *execution.Chain, roots RootBuilder) *Sequencer {
 	return &Sequencer{
 		genesis: genesis, index: index, signer: signer, chain: executed, roots: roots,
-		parking: parking{bySender: map[common.Address]parkedSender{}},
+		parking: parking{bySender: map[common.Address]parkedSender{}}, voidCandidates: map[uint64][]*chain.Entry{},
 	}
 }
 

@@ -39,6 +39,7 @@ var messageTypes = []reflect.Type{
 	reflect.TypeFor[RootCheckpoint](),
 	reflect.TypeFor[RouteProbe](),
 	reflect.TypeFor[ConfigProposal](), reflect.TypeFor[KeyChanges](), reflect.TypeFor[KeyAttestation](),
+	reflect.TypeFor[VoidNotices](),
 }
 
 var typeBytes = func() map[reflect.Type]byte {
@@ -104,6 +105,8 @@ func EstimateBytes(message Message) int {
 		}
 	case *RootCheckpoint:
 		byteCount += len(message.Roots)
+	case *VoidNotices:
+		byteCount += len(message.Notices) * noticeBytes
 	case *Refusals:
 		byteCount += len(message.Dequeued) * (common.HashLength + 1)
 		for index := range message.Refusals {

@@ -34,7 +34,7 @@ func listSamples() []Message {
 		&ConfigProposal{Change: change},
 		&KeyChanges{Changes: []chain.ConfigChange{change}, Attestations: []chain.KeyAttestation{{Producer: 1, Block: 7}}},
 		&KeyAttestation{chain.KeyAttestation{Producer: 1, Block: 7}},
-		&RootCheckpoint{At: position, Roots: []byte{1}},
+		&RootCheckpoint{At: position, Roots: []byte{1}}, &VoidNotices{Notices: []chain.Notice{{Voided: chain.Slot{Block: 1}}}},
 		&Submit{NextHop: 1, RouteProbe: &RouteProbe{Checker: Verifier(1), Round: 5}}, &RouteProbe{Checker: Producer(1), Round: 5},
 	}
 }

@@ -123,6 +123,12 @@ func (s *sealer) RequestBlock(number uint64) {
 	s.linkProcess.post(duration, func(now monotime.Time) { s.machine.HandleBlock(now, block) })
 }
 
+// RequestArchivedBlock implements producer.Environment. The model of the archive prunes nothing.
+func (s *sealer) RequestArchivedBlock(number uint64) {
+	block := s.cluster.history.blocks[number]
+	s.linkProcess.post(s.cluster.fsyncDuration, func(monotime.Time) { s.machine.HandleArchivedBlock(number, block, false) })
+}
+
 // Resubmit implements producer.Environment.
 func (s *sealer) Resubmit(batches []*chain.Entry, firstBlock uint64) {
 	f := s.follower

@@ -116,6 +116,23 @@ func TestSurvivorVoidsWithTheLogDown(t *testing.T) {
 // The leader whose open made a void final may stop before its notices are stored anywhere else.
 func TestVoidNoticesOutliveTheirLeader(t *testing.T) {
 	t.Parallel()
+	runLostNotices(t, func(scenario, nodeSet) {})
+}
+
+// The other producers restart too. All have archived the marked block, so no final block abandons the batch again.
+func TestVoidNoticesOutliveARestartOfAllHolders(t *testing.T) {
+	t.Parallel()
+	runLostNotices(t, func(s scenario, others nodeSet) {
+		start := s.applyToEach(others, (*node).stop)
+		for n := range s.iterate(s.producers) {
+			n.disk.archivedHeight = s.history.getFinalHeight()
+		}
+		start()
+	})
+}
+
+// runLostNotices stops the leader that made a void final, whose notices reached no peer, and then calls addFault with those peers.
+func runLostNotices(t *testing.T, addFault func(s scenario, others nodeSet)) {
 	s := newScenario(t, 1, allowVoids)
 	survivor, _, start := s.strandSurvivor(s.gateways)
 	healLog := s.cut(survivor.toSet(), s.gateways, false)
@@ -134,6 +151,7 @@ func TestVoidNoticesOutliveTheirLeader(t *testing.T) {
 	start()
 	s.waitUntil("the solo blocks are final", time.Second, func() bool { return s.history.getFinalHeight() > height })
 	startSurvivor := survivor.stop()
+	addFault(s, s.producers&^survivor.toSet())
 	healNotices()
 	healLog()
 	s.advance(2 * time.Second)

@@ -150,6 +150,13 @@ func (f *follower) endCalls() {
 	}
 }
 
+// archiveTailCertificates queues the certificates of the blocks that are not final for the disk, as every other node may be stopping too.
+func (f *follower) archiveTailCertificates() {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.machine.Replica().ArchiveTailCertificates()
+}
+
 func (f *follower) run() { f.loop.run(f.ctx, f.step) }
 
 func (f *follower) step() monotime.Time {

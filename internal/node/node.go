@@ -55,6 +55,8 @@ type process struct {
 	tasks         *errgroup.Group
 	// drains are the steps of a graceful stop. They run at the same time, while everything else still works.
 	drains []func(ctx context.Context)
+	// afterDrains may be nil. It is the last step of a graceful stop.
+	afterDrains func()
 	// closers run in reverse order after all tasks have ended.
 	closers []func() error
 }
@@ -145,7 +147,9 @@ func (p *process) drain() {
 	for _, drain := range p.drains {
 		group.Go(func() error { drain(ctx); return nil })
 	}
-	_ = group.Wait()
+	if _ = group.Wait(); p.afterDrains != nil {
+		p.afterDrains()
+	}
 }
 
 // requestRestart stops the node gracefully, and starts it again in the same process. It does not block.

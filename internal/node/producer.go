@@ -125,7 +125,7 @@ func (p *process) startProducer() error {
 	p.tasks.Go(func() error { return s.archive.Run(p.ctx, s.follower) })
 	p.serveArchiveAdmin(s.archive, s.follower)
 	p.monitor.admin.HandleFunc("POST "+ConfirmDiskPath, s.serveConfirmDisk)
-	p.drains = append(p.drains, s.resign)
+	p.drains, p.afterDrains = append(p.drains, s.resign), s.follower.archiveTailCertificates
 	if err := p.serveMesh(s.mesh, archiveserver.AddUnresolvedHandler(archiveserver.NewHandler(s.archive, s.follower), s.findUnresolvedPayment)); err != nil {
 		return err
 	}

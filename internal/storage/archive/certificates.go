@@ -16,14 +16,15 @@ import (
 )
 
 const (
-	// certificateDelay bounds how long a certificate stays in memory when no block follows it.
+	// certificateDelay bounds how long an uploaded certificate stays in memory when no block follows it.
 	certificateDelay = 2 * time.Second
 )
 
 // PutCertificates queues certificates of this producer's final chain for the disk and for the peers. It does
-// not block. Certificates reach the disk together with the next block, or after certificateDelay.
+// not block, and the write starts at once.
 func (s *Store) PutCertificates(certificates chain.BlockCertificates) {
 	s.queueCertificates(certificates)
+	s.queued.Notify()
 	if s.uploader != nil {
 		s.uploader.PutCertificates(certificates)
 	}

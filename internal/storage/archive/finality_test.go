@@ -18,6 +18,7 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/storage/datadir"
 	"github.com/zamora-pay/zanzibar/internal/storage/history"
 	"github.com/zamora-pay/zanzibar/internal/testing/archivetest"
+	"github.com/zamora-pay/zanzibar/internal/testing/knownbug"
 )
 
 func startSigner(t *testing.T, c *archivetest.Chain, index uint8, options Options) *testProducer {
@@ -102,4 +103,15 @@ func TestFinalityRequestForABadRangeIsRefused(t *testing.T) {
 		_, err := producer.ReadFinalityCertificates(blocks)
 		require.Error(t, err, blocks)
 	}
+}
+
+func TestLastProducerProvesABlockThatBecameFinalAsItsPeersStopped(t *testing.T) {
+	t.Parallel()
+	built := archivetest.NewChain(t, 1)
+	stopped := archivetest.StartServer(t, func(writer http.ResponseWriter, _ *http.Request) { writer.WriteHeader(http.StatusServiceUnavailable) })
+	survivor := startSigner(t, built, 0, Options{Remote: newClient(built, stopped, stopped)}).advance(1)
+	knownbug.ExpectFailure(t, "loss-15", func() error {
+		_, err := survivor.GetFinalityCertificate(t.Context(), summarizeBlock(built, 1))
+		return err
+	})
 }

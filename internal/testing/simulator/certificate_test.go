@@ -7,6 +7,7 @@ import (
 
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
+	"github.com/zamora-pay/zanzibar/internal/testing/knownbug"
 )
 
 // TestCertificateThatOnlyAGatewayGotOutlivesTheLeader loses the leader's last broadcasts, and all its heartbeats to producers.
@@ -49,4 +50,21 @@ func TestCertificateThatOnlyAGatewayGotOutlivesTheLeader(t *testing.T) {
 			s.waitUntil("the survivor holds the certificate", time.Second, func() bool { return getCertifiedCount(survivor.toSet()) >= expected })
 		})
 	}
+}
+
+// A power loss of all nodes keeps only what a node has passed to its archive.
+func TestCertificateIsArchivedBeforeItsBlockIsFinal(t *testing.T) {
+	t.Parallel()
+	s := newScenario(t, 1, nil)
+	s.waitForPreconfirmation(100 * millisecond)
+	s.advance(100 * millisecond)
+	openBlock := s.history.getFinalHeight() + 1
+	knownbug.ExpectFailure(t, "loss-15", func() error {
+		for n := range s.iterate(s.producers) {
+			if !n.follower.proofs.archived[openBlock].IsEmpty() {
+				return nil
+			}
+		}
+		return fmt.Errorf("no producer has archived a certificate of block %d, 100 ms after a preconfirmation in it", openBlock)
+	})
 }

@@ -59,7 +59,8 @@ func (d *dependencyIndex) hasEarlierDependency(p *payment) bool {
 	var orders []uint64
 	if p.refusal.Code == wire.RefusalInsufficientFunds {
 		orders = d.byReceiver[p.refusal.Sender]
-	} else if p.refusal.Code == wire.RefusalNonceTooHigh {
+	}
+	if p.refusal.Code == wire.RefusalNonceTooHigh {
 		orders = d.byNonce[p.refusal.ExpectedNonce]
 	}
 	return len(orders) > 0 && orders[0] < p.order

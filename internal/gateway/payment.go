@@ -306,7 +306,8 @@ func (t *tracker) changeStage(now monotime.Time, p *payment, next stage) {
 	t.countOutside(p, -1)
 	if p.stage == stageSent {
 		t.sentCounts[p.nextHop]--
-	} else if p.stage == stageBuffered {
+	}
+	if p.stage == stageBuffered {
 		t.large.removeBuffered(p)
 	}
 	if next != stageQueued && next != stageSent {

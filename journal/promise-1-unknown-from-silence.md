@@ -10,7 +10,7 @@
 
 A recovery copies the best chain but no abandoned batch, so a wiped holder would deny a payment that only the other holder still has. A producer whose disk was empty or not proven current therefore denies nothing until its view covers the reports of both peers. It stores that, because it may restart first.
 
-A payment that exactly one producer is found to store gives -32005: it is not accepted, but is about to be sequenced again. That is best effort. If that producer is silent and the other two deny it, it is `unknown`, which is true.
+A payment that exactly one producer is found to store gives -32005: it is not accepted, but is about to be sequenced again. That is best effort. If that producer has been silent for 250 ms and the other two deny it, it is `unknown`, which is true.
 
 **A wrong guess.** The first test voided a committed payment. Every node then knows it from the void notice, so no producer is asked. The test now stores a payment in two solo chains.
 

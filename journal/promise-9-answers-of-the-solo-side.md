@@ -15,4 +15,4 @@
 
 The contract requires the last two rows. So the audit still excuses a null receipt of a final payment from a node that has no quorum and lacks the block.
 
-**Tests.** `TestResolveStatus`, and the solo columns of `test/stockclients`.
+**Tests.** `TestResolveStatus`, and the solo columns of `test/stockclients`. `TestSoloSideKnowsThatAPaymentIsFinal` in the simulator shows what remains, as an expected failure.

@@ -81,7 +81,9 @@ type StatusQuery struct {
 	hasAnswered                                                                        [chain.ProducerCount]bool
 	// holderCount producers have answered that they store the payment. denialCount have proven that they do not, by an answer
 	// or, once hasAskedProducers is set, by a report.
-	holderCount, denialCount                int
+	holderCount, denialCount int
+	// lacksForkAnswer is set if a producer with a recent fork was asked in vain.
+	lacksForkAnswer                         bool
 	unplaced                                *chain.Payment
 	final                                   *chainview.PaymentRecord
 	barrierError, quorumError, historyError error
@@ -118,16 +120,20 @@ func (q *StatusQuery) countDenials() int {
 }
 
 // ListHolders returns the producers whose answers the query still needs. Two denials prove that the payment is not accepted.
-// A third producer with a fork is still asked, because it will submit the payment again if it has it.
+// A third producer that has just reported a fork must still answer, because it will submit the payment again if it has it.
 func (q *StatusQuery) ListHolders() (holders []wire.NodeID) {
 	isDenied := q.countDenials() >= holderQuorum
 	for index, evidence := range q.Local.Proofs.Holders {
-		hasFork := evidence.ForkedAt > max(evidence.CoveredAt, q.BarrierAt-recentForkAge)
-		if q.isOpen() && !q.hasAnswered[index] && evidence.CoveredAt < q.BarrierAt && (!isDenied || hasFork) {
+		if q.isOpen() && !q.hasAnswered[index] && evidence.CoveredAt < q.BarrierAt && (!isDenied || q.hasRecentFork(index)) {
 			holders = append(holders, wire.Producer(uint8(index)))
 		}
 	}
 	return holders
+}
+
+func (q *StatusQuery) hasRecentFork(producer int) bool {
+	evidence := &q.Local.Proofs.Holders[producer]
+	return evidence.ForkedAt > max(evidence.CoveredAt, q.BarrierAt-recentForkAge)
 }
 
 func (q *StatusQuery) hasQuorum() bool {
@@ -161,6 +167,7 @@ func (q *StatusQuery) RecordHolder(producer wire.NodeID, answer chainview.Holder
 
 // RecordProducers ends StepAskProducers at now.
 func (q *StatusQuery) RecordProducers(now monotime.Time) {
+	q.lacksForkAnswer = slices.ContainsFunc(q.ListHolders(), func(holder wire.NodeID) bool { return q.hasRecentFork(int(holder.Index)) })
 	q.denialCount = q.countDenials()
 	if q.hasAskedProducers = true; q.isOpen() && q.quorumError == nil {
 		// A producer may have dropped the payment because of an outcome that an earlier barrier does not cover.
@@ -225,7 +232,7 @@ func (q *StatusQuery) checkAbsence(record *chainview.PaymentRecord) error {
 		return errContentUnavailable
 	case !record.HasQuorum:
 		return cmp.Or(q.quorumError, errUndecided)
-	case q.holderCount > 0 || q.countDenials() < holderQuorum:
+	case q.holderCount > 0 || q.lacksForkAnswer || q.countDenials() < holderQuorum:
 		return errUndecided
 	default:
 		return q.historyError

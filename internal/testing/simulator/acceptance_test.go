@@ -2,12 +2,14 @@ package simulator
 
 import (
 	"errors"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
+	"github.com/zamora-pay/zanzibar/internal/testing/knownbug"
 )
 
 // callOnce makes one call. The clients of a quiet scenario do not repeat it.
@@ -189,5 +191,30 @@ func TestRefusalOfAnEarlierProcessIsNoVerdict(t *testing.T) {
 	s.advance(800 * millisecond)
 	s.callOnce(gateway, chainview.GoalConfirmed, time.Second, missing)
 	s.requireError(resend, nil)
+	s.endWithLoad()
+}
+
+// A solo producer cannot tell that its peers have made the payment final, and must answer with one producer left.
+func TestSoloSideKnowsThatAPaymentIsFinal(t *testing.T) {
+	t.Parallel()
+	s := newQuietScenario(t)
+	solo := s.nodes[2]
+	heal := s.cut(solo.toSet(), s.producers|s.gateways, true)
+	s.advance(2 * time.Second)
+	p := s.newTransfer(s.clients.wallets[0], 0)
+	s.requireError(s.callOnce(solo, chainview.GoalSealed, 3*time.Second, p), nil)
+	s.requireError(s.callOnce(s.drawNode(s.gateways), chainview.GoalAccepted, 3*time.Second, p), nil)
+	s.waitUntil("the payment is final", 2*time.Second, p.isFinal)
+	record, err := s.lookUp(solo, p, chainview.DetailStatus)
+	if record.HasQuorum {
+		t.Errorf("%s claims a quorum", solo)
+	}
+	knownbug.ExpectFailure(t, "promise-9", func() error {
+		if err == nil && record.Status != chainview.StatusFinal {
+			return fmt.Errorf("%s answers %q for a final payment", solo, record.Status)
+		}
+		return nil
+	})
+	heal()
 	s.endWithLoad()
 }

@@ -73,9 +73,7 @@ func (t *tracker) isRefusalOutdated(p *payment) bool {
 	if refusal.Code != wire.RefusalInsufficientFunds {
 		return refusal.Code == wire.RefusalNonceTooHigh && current.Nonce > refusal.ExpectedNonce
 	}
-	// A state that is no longer held gives a zero balance, and the next refusal then has a newer position.
-	judged, _ := t.replica.GetAccount(refusal.Sender, refusal.At)
-	return current.Balance.Gt(&judged.Balance) && !current.Balance.Lt(&p.Value)
+	return current.Balance.Gt(&refusal.Balance) && !current.Balance.Lt(&p.Value)
 }
 
 // deferRefusal reports whether the refusal of p is no verdict, because p may have overtaken a payment that it depends on.

@@ -310,7 +310,7 @@ func (s *Sequencer) execute(now monotime.Time, request *Request) bool {
 		}
 		return false
 	}
-	s.refuse(request, wire.Refusal{Code: code, Message: err.Error(), ExpectedNonce: cause.ExpectedNonce, Sender: payment.Sender})
+	s.refuse(request, wire.Refusal{Code: code, Message: err.Error(), ExpectedNonce: cause.ExpectedNonce, Sender: payment.Sender, Balance: cause.Balance})
 	return false
 }
 

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/holiman/uint256"
 
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 )
@@ -200,7 +201,7 @@ type KeyChanges struct {
 type KeyAttestation struct{ chain.KeyAttestation }
 
 // refusalOverheadBytes is the size estimate of a Refusal without its text.
-const refusalOverheadBytes = 160
+const refusalOverheadBytes = 192
 
 // Refusal says that one submission was not sequenced. A sequenced payment gets no message: its
 // origin finds it in the stream.
@@ -215,8 +216,9 @@ type Refusal struct {
 	// At is the entry after which the leader judged the payment. The verdict holds once that entry is
 	// accepted. It is zero if the verdict does not depend on state.
 	At chain.Position
-	// Sender is set if the verdict depends on state.
-	Sender common.Address
+	// Sender and its Balance are set if the verdict depends on state. The state after At may have a higher balance.
+	Sender  common.Address
+	Balance uint256.Int
 	// MergedCount is that of the Submission. The refusal answers those copies too.
 	MergedCount uint32
 }

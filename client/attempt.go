@@ -48,21 +48,34 @@ func (r *progressReader) Read(buffer []byte) (int, error) {
 	return count, err
 }
 
-// progressTransport reports each response body to the stallTimer of the request's context.
+// progressTransport reports the bodies of a request and its response to the stallTimer of the request's context.
 type progressTransport struct{ http.RoundTripper }
 
 func (t progressTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	stall, hasTimer := request.Context().Value(stallTimerKey{}).(*stallTimer)
+	if !hasTimer {
+		return t.RoundTripper.RoundTrip(request)
+	}
+	// A wrapped body is sent apart from its header, which costs a small request a second packet.
+	if request.ContentLength > minProgressBytes {
+		request = request.Clone(request.Context())
+		request.Body = stall.watchBody(request.Body)
+	}
 	response, err := t.RoundTripper.RoundTrip(request)
-	if stall, hasTimer := request.Context().Value(stallTimerKey{}).(*stallTimer); hasTimer && err == nil {
-		response.Body = struct {
-			io.Reader
-			io.Closer
-		}{&progressReader{Reader: response.Body, stall: stall}, response.Body}
+	if err == nil {
+		response.Body = stall.watchBody(response.Body)
 	}
 	return response, err
 }
 
-// newCallClient returns a copy of httpClient whose responses count as progress.
+func (s *stallTimer) watchBody(body io.ReadCloser) io.ReadCloser {
+	return struct {
+		io.Reader
+		io.Closer
+	}{&progressReader{Reader: body, stall: s}, body}
+}
+
+// newCallClient returns a copy of httpClient whose requests and responses count as progress.
 func newCallClient(httpClient *http.Client) *http.Client {
 	callClient := *httpClient
 	if callClient.Transport == nil {

@@ -1,9 +1,11 @@
 package client_test
 
 import (
+	"bytes"
 	"context"
 	"io"
 	"net"
+	"net/http"
 	"strings"
 	"testing"
 	"time"
@@ -93,4 +95,25 @@ func TestCallsWithShortDeadlinesLeaveAPausedGateway(t *testing.T) {
 		require.NoError(t, err, name)
 		connection.Close()
 	}
+}
+
+// slowUplink takes 8 KB of a request each 100 ms, as a socket with a full send buffer does.
+type slowUplink struct{}
+
+func (slowUplink) RoundTrip(request *http.Request) (*http.Response, error) {
+	body := new(bytes.Buffer)
+	for err := error(nil); err == nil && request.Context().Err() == nil; time.Sleep(100 * time.Millisecond) {
+		_, err = io.CopyN(body, request.Body, 8000)
+	}
+	request = request.Clone(request.Context())
+	request.Body = io.NopCloser(body)
+	return http.DefaultTransport.RoundTrip(request)
+}
+
+func TestLargeMemoIsSentOverASlowLink(t *testing.T) {
+	t.Parallel()
+	connection, err := client.New([]string{newFakeCluster().startGateway(t, nil)}, client.Options{AttemptTimeout: time.Second, HTTPClient: &http.Client{Transport: slowUplink{}}})
+	require.NoError(t, err)
+	_, err = connection.SendAndWait(newContext(t), decodeTransaction(t, network.SignPayment(0, 0, merchant, 1, make([]byte, 120_000))))
+	require.NoError(t, err)
 }

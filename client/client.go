@@ -34,7 +34,7 @@ const (
 
 // Options configures a Client. The zero value of each field selects its default.
 type Options struct {
-	// AttemptTimeout bounds one request to one gateway, and starts again with each 4 KiB of its response. The default is 4 s. Keep it above 3 s if
+	// AttemptTimeout bounds one request to one gateway, and starts again with each 4 KiB that is transferred. The default is 4 s. Keep it above 3 s if
 	// payments can arrive out of order: a gateway holds such a payment until its sender has been idle for 2 s, or the call times out.
 	AttemptTimeout time.Duration
 	// HTTPClient sends the calls and the handshakes of subscriptions, so its credentials, proxy and TLS settings apply to both.

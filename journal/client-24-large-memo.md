@@ -6,6 +6,6 @@
 
 **Fix.** In Go, each 4 KiB starts the timeout again, and the transfer of an event is not counted as lag. A browser shows no part of a message, so in TypeScript each connection that ends in silence doubles the next one's extra time, until the stream passes that point. After a page times out, the statement asks for one payment, and doubles that.
 
-**Test.** `TestLargeMemoArrivesOverASlowLink`, `TestPagesShrinkOnASlowLink`, and "an event that takes longer than the allowed lag still arrives".
+**Test.** `TestLargeMemoArrivesOverASlowLink`, `TestLargeMemoIsSentOverASlowLink`, `TestPagesShrinkOnASlowLink`, and "an event that takes longer than the allowed lag still arrives".
 
-**Cost.** A follower stays on a slow gateway while a backlog arrives. TypeScript reconnects a few times before the first large event. Uploads still have 4 s, so a payer on such a link must raise `AttemptTimeout` to send a large memo.
+**Cost.** A follower stays on a slow gateway while a backlog arrives. TypeScript reconnects a few times before the first large event. An upload counts as progress when the socket takes it, so what the send buffer holds must still leave within 4 s.

@@ -9,5 +9,6 @@
 **Fix.** The tree is pruned only up to the archived height, in every step. [crash-6](crash-6-archive-queue.md) bounds the memory. The entry stores were never trimmed in this state, so a stopped cluster recovers by starting the fixed program.
 
 **Tests.** `TestRestartWithManyUnarchivedBlocks` in the simulator. `TestFinalBlocksSurviveInTheEntryStores` in `test/operations` starts from the same files as such a cluster.
+A cluster of real d2651fa processes was also stopped this way, with full volumes. On the fixed program it confirmed a payment again and passed `zanzibar verify`.
 
 **Cost.** The memory of the unarchived blocks, which the archive's queue already held.

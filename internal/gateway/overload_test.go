@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"fmt"
 	"log/slog"
 	"slices"
 	"testing"
@@ -14,6 +15,7 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 	"github.com/zamora-pay/zanzibar/internal/state/ledger"
+	"github.com/zamora-pay/zanzibar/internal/testing/knownbug"
 )
 
 // newProbedMachine returns a gateway that has a report of each producer, with producer 0 as the leader.
@@ -119,4 +121,34 @@ func TestLargePaymentsHaveABudgetOfTheirOwn(t *testing.T) {
 	}
 	machine.Submit(now, newGroup(0, 0)...)
 	require.Empty(t, machine.TakeCompletions(), "the small payment was refused")
+}
+
+// countAdmittedBehindAGap sends one sender's nonces to gatewayCount gateways in turn, which have room for two of each five.
+// It returns the number of admitted payments that follow a refused one. Each costs a signature check, and cannot execute.
+func countAdmittedBehindAGap(gatewayCount int) (admittedCount int) {
+	var machines []*Machine
+	for range gatewayCount {
+		machines = append(machines, newProbedMachine([3]bool{}))
+	}
+	hasGap := false
+	for nonce := range 50 {
+		machine := machines[nonce%gatewayCount]
+		machine.upstream.producers[0].isOverloaded = nonce%5 >= 2
+		if !machine.admission.admitGroup(monotime.Origin+time.Duration(nonce)*time.Millisecond, newGroup(0, uint64(nonce))) {
+			hasGap = true
+		} else if hasGap {
+			admittedCount++
+		}
+	}
+	return admittedCount
+}
+
+func TestOverloadAdmitsNoPaymentBehindARefusedNonce(t *testing.T) {
+	require.Zero(t, countAdmittedBehindAGap(1))
+	knownbug.ExpectFailure(t, "crash-18", func() error {
+		if admittedCount := countAdmittedBehindAGap(12); admittedCount > 0 {
+			return fmt.Errorf("12 gateways admitted %d of 50 payments behind a refused nonce", admittedCount)
+		}
+		return nil
+	})
 }

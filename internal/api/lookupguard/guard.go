@@ -33,7 +33,7 @@ type Source interface {
 
 // Guard is safe for concurrent use. Until Follow runs it knows no payment.
 type Guard struct {
-	queue *fairQueue
+	queue *Queue
 
 	mu struct {
 		sync.RWMutex
@@ -53,7 +53,7 @@ const MinBytes = 2 * UnitBytes
 
 // New returns an empty guard, which allocates up to about maxBytes as payments arrive. maxBytes is at least MinBytes.
 func New(maxBytes int) *Guard {
-	guard := &Guard{queue: newFairQueue()}
+	guard := &Guard{queue: NewQueue("history lookups", lookupSlotCount, laneSlotCount)}
 	guard.mu.cache, guard.mu.filter = newPaymentCache(maxBytes/UnitBytes), newHashFilter(maxBytes/UnitBytes)
 	return guard
 }
@@ -143,5 +143,5 @@ func (g *Guard) GetPresence(hash common.Hash, through uint64) Presence {
 // WaitForTurn admits one lookup at a producer. The caller must call release after it. It fails with
 // chainview.ErrUnavailable if the connection's lookups exceed their share for long.
 func (g *Guard) WaitForTurn(ctx context.Context, connectionID uint64, presence Presence) (release func(), err error) {
-	return g.queue.acquire(ctx, laneKey{connectionID: connectionID, isUnlikely: presence == Unlikely})
+	return g.queue.acquire(ctx, laneKey{connectionID: connectionID, isUnlikely: presence == Unlikely}, queueTimeout)
 }

@@ -151,3 +151,16 @@ func TestFloodWaitsBehindItself(t *testing.T) {
 		require.Empty(t, guard.queue.mu.lanes)
 	})
 }
+
+func TestLookupsOfManyConnectionsAreBounded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		guard := New(MinBytes)
+		for connectionID := range uint64(lookupSlotCount) {
+			_, err := guard.WaitForTurn(t.Context(), connectionID, Likely)
+			require.NoError(t, err)
+		}
+		_, err := guard.WaitForTurn(t.Context(), lookupSlotCount, Likely)
+		require.ErrorIs(t, err, chainview.ErrUnavailable)
+		require.ErrorContains(t, err, "the node runs 256 at once")
+	})
+}

@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/zamora-pay/zanzibar/internal/api/jsonrpc"
+	"github.com/zamora-pay/zanzibar/internal/api/lookupguard"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
 	"github.com/zamora-pay/zanzibar/internal/protocol/proof"
@@ -38,6 +39,7 @@ type api struct {
 	backend                chainview.Backend
 	genesis                *chain.Genesis
 	blocks                 *blockCache
+	blockLoads, listings   *lookupguard.Queue
 	gasUsed                *gasUsedReader
 	heads                  *headFeed
 	proofs                 proof.Cache
@@ -54,6 +56,8 @@ func Register(server *jsonrpc.Server, backend chainview.Backend, options Options
 	}
 	a := &api{
 		backend: backend, genesis: backend.Genesis(), blocks: newBlockCache(options), heads: newHeadFeed(backend), gasUsed: newGasUsedReader(backend),
+		blockLoads: lookupguard.NewQueue("reads of old blocks", maxLoadedBlockCount, maxLoadedBlockCount),
+		listings:   lookupguard.NewQueue("listings", maxListingCount, maxListingCount),
 		preconfirmationLatency: promauto.With(server.Registerer()).NewHistogram(prometheus.HistogramOpts{
 			Name: "zanzibar_preconfirmation_latency_seconds",
 			Help: "Time from the arrival of eth_sendRawTransactionSync to its preconfirmed or final receipt.",

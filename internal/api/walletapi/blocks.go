@@ -63,10 +63,12 @@ func (a *api) getEncodedBlock(call *jsonrpc.Call, selector blockSelector, encodi
 	if reference == nil {
 		return nil, err
 	}
+	load := &blockLoad{api: a, call: call}
+	defer load.finish()
 	return a.blocks.getEncoded(reference, encoding, func() (*blockContents, error) {
 		ctx, cancel := context.WithTimeout(context.Background(), sharedLoadTimeout)
 		defer cancel()
-		return a.loadBlock(ctx, reference)
+		return a.loadBlock(ctx, load, reference)
 	})
 }
 
@@ -134,7 +136,9 @@ func (a *api) loadPaymentAt(call *jsonrpc.Call, reference *blockReference, index
 		}
 		return a.backend.GetFinalPayment(newRequest(call), slot)
 	}
-	block, err := a.loadBlock(call.Context(), reference)
+	load := &blockLoad{api: a, call: call}
+	defer load.finish()
+	block, err := a.loadBlock(call.Context(), load, reference)
 	if err != nil {
 		return chainview.PaymentRecord{}, err
 	}
@@ -156,26 +160,14 @@ func (a *api) loadReferencedSeal(ctx context.Context, reference *blockReference)
 	return a.loadSeal(ctx, reference.view, reference.number)
 }
 
-// loadEntries returns the entries of a block of view, sealed or open.
-func (a *api) loadEntries(ctx context.Context, view *chainview.View, number uint64) ([]*chain.Entry, error) {
-	if entries := view.GetEntries(number); len(entries) > 0 || number > view.Final.Block {
-		return entries, nil
-	}
-	block, err := a.backend.GetFinalBlock(ctx, number)
-	if err != nil {
-		return nil, err
-	}
-	return block.Entries, nil
-}
-
-func (a *api) loadBlock(ctx context.Context, reference *blockReference) (*blockContents, error) {
+func (a *api) loadBlock(ctx context.Context, load *blockLoad, reference *blockReference) (*blockContents, error) {
 	if reference.status == chainview.StatusAccepted {
 		return a.buildPendingBlock(reference), nil
 	}
 	if reference.published != nil {
 		return buildSealedBlock(reference.published.Entries, reference.status), nil
 	}
-	entries, err := a.loadEntries(ctx, reference.view, reference.number)
+	entries, err := load.getEntries(ctx, reference.view, reference.number)
 	if err != nil {
 		return nil, err
 	}

@@ -15,6 +15,9 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
 )
 
+// maxConfigChangeBytes bounds the JSON of a change, which takes about 1 KiB with three approvals.
+const maxConfigChangeBytes = 16 << 10
+
 // getSchedule returns the configuration of the chain of record, which is right for all blocks up to its own.
 // A final record may come from a peer's history, so the view's tail need not be its chain, and it may lie so far ahead that a change in between applies to it.
 func (a *api) getSchedule(record *chainview.PaymentRecord) (chain.Schedule, error) {
@@ -104,6 +107,9 @@ func (a *api) submitConfigChange(call *jsonrpc.Call) ([]byte, error) {
 	var value gjson.Result
 	if err := call.ParseParams(1, &value); err != nil {
 		return nil, err
+	}
+	if len(value.Raw) > maxConfigChangeBytes {
+		return nil, newParamError("change", fmt.Sprintf("at most %d bytes, got %d", maxConfigChangeBytes, len(value.Raw)))
 	}
 	change := new(chain.ConfigChange)
 	decoder := json.NewDecoder(strings.NewReader(value.Raw))

@@ -23,9 +23,20 @@ type callArguments struct {
 	Value                                  *hexutil.U256
 	Input, Data                            hexutil.Bytes
 	AccessList                             types.AccessList
-	AuthorizationList, BlobVersionedHashes []json.RawMessage
+	AuthorizationList, BlobVersionedHashes listPresence
 	// balanceOverride replaces the balance of From, unless it is nil.
 	balanceOverride *uint256.Int
+}
+
+// listPresence says whether a JSON array has an element. Decoding the elements would take many times the size of the request.
+type listPresence bool
+
+// UnmarshalJSON implements json.Unmarshaler.
+func (p *listPresence) UnmarshalJSON(encoded []byte) error {
+	var first [1]json.RawMessage
+	err := json.Unmarshal(encoded, &first)
+	*p = first[0] != nil
+	return err
 }
 
 // parseCallParams parses the parameters of eth_estimateGas and eth_call. It moves Data to Input.
@@ -62,15 +73,24 @@ func (c *callArguments) parseStateOverrides(overrides gjson.Result) error {
 	if err := jsonrpc.ValidateKeyCase("stateOverrides", overrides); err != nil {
 		return err
 	}
-	for addressText, override := range overrides.Map() {
-		address, err := parseAddress(gjson.Result{Type: gjson.String, Str: addressText})
-		if err := errors.Join(err, jsonrpc.ValidateOptions("stateOverrides", override, "balance", "nonce")); err != nil {
-			return err
-		}
-		if balance := override.Get("balance"); balance.Type != gjson.Null && c.From != nil && address == *c.From {
-			if c.balanceOverride, err = uint256.FromHex(balance.Str); err != nil {
-				return newParamError("stateOverrides", "a hex quantity as balance")
-			}
+	var err error
+	if overrides.IsObject() {
+		overrides.ForEach(func(address, override gjson.Result) bool {
+			err = c.parseStateOverride(address, override)
+			return err == nil
+		})
+	}
+	return err
+}
+
+func (c *callArguments) parseStateOverride(addressValue, override gjson.Result) error {
+	address, err := parseAddress(addressValue)
+	if err := errors.Join(err, jsonrpc.ValidateOptions("stateOverrides", override, "balance", "nonce")); err != nil {
+		return err
+	}
+	if balance := override.Get("balance"); balance.Type != gjson.Null && c.From != nil && address == *c.From {
+		if c.balanceOverride, err = uint256.FromHex(balance.Str); err != nil {
+			return newParamError("stateOverrides", "a hex quantity as balance")
 		}
 	}
 	return nil
@@ -84,7 +104,7 @@ func (a *api) estimateGas(call *jsonrpc.Call) ([]byte, error) {
 		return nil, err
 	case arguments.To == nil && len(arguments.Input) > 0:
 		return nil, jsonrpc.Errorf(jsonrpc.CodeInvalidInput, "%v: the transaction has no recipient", chain.ErrContractCreation)
-	case len(arguments.AuthorizationList)+len(arguments.BlobVersionedHashes) > 0:
+	case bool(arguments.AuthorizationList || arguments.BlobVersionedHashes):
 		return nil, jsonrpc.Errorf(jsonrpc.CodeInvalidInput, "%v: the transaction has authorizationList or blobVersionedHashes", types.ErrTxTypeNotSupported)
 	case len(arguments.Input) > chain.MaxPaymentBytes:
 		return nil, jsonrpc.Errorf(jsonrpc.CodeInvalidInput, "%v: input of %d bytes, limit %d", chain.ErrOversizedData, len(arguments.Input), chain.MaxPaymentBytes)

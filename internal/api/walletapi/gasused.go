@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common/lru"
@@ -58,32 +59,42 @@ func (r *gasUsedReader) listRetained(ctx context.Context, view *chainview.View, 
 	defer cancel()
 	// stopped ends the loop at the first error. The lookups of newer blocks that are in progress still finish.
 	group, stopped := errgroup.WithContext(ctx)
-	gasUsed, failures := make([]uint64, count), make([]error, count)
+	gasUsed := make([]uint64, count)
+	// failure is that of the newest block that has one, and failedAge the age of that block.
+	var mutex sync.Mutex
+	var failure error
+	failedAge := count
+	recordFailure := func(age uint64, err error) error {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if err != nil && age < failedAge {
+			failedAge, failure = age, err
+		}
+		return err
+	}
 	for age := range count {
 		var isHeld bool
 		if gasUsed[age], isHeld = r.getHeldGasUsed(view, newest-age); isHeld {
 			continue
 		}
-		if failures[age] = r.lookups.Acquire(stopped, 1); failures[age] != nil {
+		if recordFailure(age, r.lookups.Acquire(stopped, 1)) != nil {
 			break
 		}
 		group.Go(func() error {
 			defer r.lookups.Release(1)
 			seal, err := r.backend.GetFinalSeal(ctx, newest-age)
-			if failures[age] = err; err == nil {
+			if err == nil {
 				gasUsed[age] = seal.GasUsed
 				r.finalBlocks.Add(newest-age, seal.GasUsed)
 			}
-			return err
+			return recordFailure(age, err)
 		})
 	}
-	_ = group.Wait() // failures has the errors.
-	if age := slices.IndexFunc(failures, func(err error) bool { return err != nil }); age >= 0 {
-		if age == 0 || !errors.Is(failures[age], chainview.ErrPruned) {
-			return nil, fmt.Errorf("read block %d: %w", newest-uint64(age), failures[age])
-		}
-		gasUsed = gasUsed[:age]
+	_ = group.Wait() // failure has the error.
+	if failure != nil && (failedAge == 0 || !errors.Is(failure, chainview.ErrPruned)) {
+		return nil, fmt.Errorf("read block %d: %w", newest-failedAge, failure)
 	}
+	gasUsed = gasUsed[:failedAge]
 	slices.Reverse(gasUsed)
 	return gasUsed, nil
 }

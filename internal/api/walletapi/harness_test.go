@@ -54,18 +54,28 @@ type testNode struct {
 }
 
 func startTestNode(t testing.TB) *testNode {
+	node := newTestNode(t)
+	node.serve(node)
+	return node
+}
+
+func newTestNode(t testing.TB) *testNode {
 	network := chainfixture.NewNetwork(1)
 	node := &testNode{t: t, network: network, branch: network.NewBranch(), submissions: make(chan *chainview.Submission, 16)}
 	node.Backend = chainfixture.NewBackend(node.branch)
-	server := jsonrpc.NewServer(jsonrpc.Options{})
-	Register(server, node, Options{})
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	go func() { _ = server.Serve(listener) }()
-	t.Cleanup(func() { require.NoError(t, server.Shutdown(context.Background())) })
-	node.address = listener.Addr().String()
-	node.defaultClient = node.dial("/")
 	return node
+}
+
+// serve starts the API on backend, which is n or wraps it.
+func (n *testNode) serve(backend chainview.Backend) {
+	server := jsonrpc.NewServer(jsonrpc.Options{})
+	Register(server, backend, Options{})
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(n.t, err)
+	go func() { _ = server.Serve(listener) }()
+	n.t.Cleanup(func() { require.NoError(n.t, server.Shutdown(context.Background())) })
+	n.address = listener.Addr().String()
+	n.defaultClient = n.dial("/")
 }
 
 func (n *testNode) dial(path string) *rpc.Client {

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strconv"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/holiman/uint256"
@@ -15,9 +14,6 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
 )
-
-// maxPageBytes is the size of a result from which a page takes no further payment. Only large memos reach it.
-const maxPageBytes = 4 << 20
 
 func (a *api) listPayments(call *jsonrpc.Call) ([]byte, error) {
 	finalHeight := a.getHeldView().Final.Block
@@ -33,41 +29,29 @@ func (a *api) listPayments(call *jsonrpc.Call) ([]byte, error) {
 	if query.end.Compare(chain.Slot{Block: finalHeight + 1}) > 0 {
 		_, barrierError = a.backend.WaitForView(newRequest(call), chainview.Consistency{Barrier: true})
 	}
-	var records []chainview.PaymentRecord
-	var hasMore bool
-	switch {
-	case !query.isDescending:
-		if records, err = a.listRange(newRequest(call), query, query.start, query.end, query.pageSize+1); err == nil && len(records) <= query.pageSize {
-			err = barrierError
-		}
-	case barrierError != nil:
-		err = barrierError
-	default:
+	if query.isDescending && barrierError != nil {
+		return nil, barrierError
+	}
+	release, err := waitForTurn(call.Context(), a.listings, call)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	page := &listingPage{api: a, query: query, buffer: []byte(`{"payments":[`)}
+	if query.isDescending {
 		query.end = getEarlierSlot(query.end, chain.Slot{Block: a.getHeldView().Final.Block + 1})
 		if query.startsAtTag {
 			// The range is one block, so that a cursor in it also says where the range starts.
 			query.start.Block = max(query.start.Block, query.end.Block-1)
 		}
-		records, hasMore, err = a.listNewestFirst(newRequest(call), query)
+		err = page.readNewestFirst(newRequest(call))
+	} else if err = page.readOldestFirst(newRequest(call)); err == nil && !page.hasMore {
+		err = barrierError
 	}
 	if err != nil {
 		return nil, err
 	}
-	buffer := []byte(`{"payments":[`)
-	var last *chainview.PaymentRecord
-	for index := range records {
-		if index == query.pageSize || len(buffer) >= maxPageBytes {
-			hasMore = true
-			break
-		}
-		baseFee, err := a.getBaseFee(&records[index])
-		if err != nil {
-			return nil, err
-		}
-		buffer, last = appendListedPayment(appendSeparator(buffer), &records[index], baseFee), &records[index]
-	}
-	buffer = appendData(buffer, `],"cursor":`, query.encodeCursor(last))
-	return append(strconv.AppendBool(append(buffer, `,"hasMore":`...), hasMore), '}'), nil
+	return page.finish(), nil
 }
 
 // checkPageAnchor refuses a cursor whose last payment was in a block that a restore has replaced.
@@ -124,31 +108,6 @@ func (a *api) listRange(ctx context.Context, query *listingQuery, start, end cha
 	}
 	records, err := a.backend.ListPayments(ctx, query.address, start, limit)
 	return slices.DeleteFunc(records, func(record chainview.PaymentRecord) bool { return record.Slot.Compare(end) >= 0 }), err
-}
-
-// listNewestFirst finds where the page starts and reads it forward, so both orders share the checks
-// that no payment is missing. Pruned payments count as more, and are an error on the page that would hold them.
-func (a *api) listNewestFirst(ctx context.Context, query *listingQuery) (records []chainview.PaymentRecord, hasMore bool, _ error) {
-	found, err := a.backend.FindPageStart(ctx, query.address, query.end, query.pageSize)
-	if err != nil {
-		return nil, false, err
-	}
-	start := getLaterSlot(query.start, *found)
-	if *found == query.end {
-		start = query.start
-	}
-	if records, err = a.listRange(ctx, query, start, query.end, query.pageSize+1); err != nil {
-		return nil, false, err
-	}
-	if len(records) > query.pageSize {
-		return nil, false, fmt.Errorf("%w: the index changed during the read", chainview.ErrUnavailable)
-	}
-	slices.Reverse(records)
-	older, err := a.listRange(ctx, query, query.start, start, 1)
-	if errors.Is(err, chainview.ErrPruned) && len(records) > 0 {
-		return records, true, nil
-	}
-	return records, len(older) > 0, err
 }
 
 // appendListedPayment starts with the fields of a payment event of the reader API.

@@ -32,7 +32,7 @@ func (a *api) getPaymentProof(call *jsonrpc.Call) ([]byte, error) {
 		return nil, err
 	}
 	for {
-		record, err := a.getProvenPayment(call, hash, chainview.StatusUnknown, chainview.StatusAccepted, chainview.StatusVoid, chainview.StatusProvisional)
+		record, err := a.locatePayment(call, hash)
 		if err != nil || record.Payment == nil && record.Status != chainview.StatusAccepted {
 			return nil, err
 		}
@@ -41,7 +41,7 @@ func (a *api) getPaymentProof(call *jsonrpc.Call) ([]byte, error) {
 		}
 		if record.Status == chainview.StatusPreconfirmed {
 			var preconfirmation *proof.Preconfirmation
-			if preconfirmation, err = a.buildProof(call.Context(), &record); preconfirmation != nil {
+			if preconfirmation, err = a.buildProof(call, &record); preconfirmation != nil {
 				return json.Marshal(preconfirmation)
 			}
 		}
@@ -59,7 +59,7 @@ func (a *api) encodeFinalPaymentProof(call *jsonrpc.Call, record *chainview.Paym
 		return json.Marshal(finality)
 	}
 	if errors.Is(err, chainview.ErrUnavailable) {
-		if preconfirmation, _ := a.buildProof(call.Context(), record); preconfirmation != nil {
+		if preconfirmation, _ := a.buildProof(call, record); preconfirmation != nil {
 			return json.Marshal(preconfirmation)
 		}
 	}
@@ -79,12 +79,10 @@ func (a *api) buildFinalityProof(call *jsonrpc.Call, record *chainview.PaymentRe
 	if err != nil {
 		return nil, err
 	}
+	load := &blockLoad{api: a, call: call}
+	defer load.finish()
 	finality, err := a.proofs.BuildFinality(seal, certificate.Signatures, record.Slot.Index, func() ([]*chain.Entry, error) {
-		block, err := a.backend.GetFinalBlock(call.Context(), seal.Block)
-		if err != nil {
-			return nil, err
-		}
-		return block.Entries, nil
+		return load.getFinalEntries(call.Context(), seal.Block)
 	})
 	if errors.Is(err, proof.ErrNotCovered) || err == nil && finality.TransactionHash != record.Payment.Hash {
 		return nil, fmt.Errorf("%w: block %d of the history does not hold the payment at index %d", chainview.ErrUnavailable, seal.Block, record.Slot.Index)

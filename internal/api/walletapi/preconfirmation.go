@@ -1,10 +1,11 @@
 package walletapi
 
 import (
-	"context"
 	"encoding/json"
 	"fmt"
 	"time"
+
+	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/zamora-pay/zanzibar/internal/api/jsonrpc"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
@@ -27,11 +28,11 @@ func (a *api) getPreconfirmation(call *jsonrpc.Call) ([]byte, error) {
 		return nil, err
 	}
 	for {
-		record, err := a.getProvenPayment(call, hash, chainview.StatusUnknown, chainview.StatusAccepted, chainview.StatusVoid, chainview.StatusProvisional)
+		record, err := a.locatePayment(call, hash)
 		if err != nil || record.Payment == nil {
 			return nil, err
 		}
-		preconfirmation, err := a.buildProof(call.Context(), &record)
+		preconfirmation, err := a.buildProof(call, &record)
 		if preconfirmation != nil {
 			return json.Marshal(preconfirmation)
 		}
@@ -43,13 +44,22 @@ func (a *api) getPreconfirmation(call *jsonrpc.Call) ([]byte, error) {
 	}
 }
 
+// locatePayment returns a record whose payment has only its hash, so that a call which waits for a proof holds no memo.
+func (a *api) locatePayment(call *jsonrpc.Call, hash common.Hash) (chainview.PaymentRecord, error) {
+	record, err := a.getProvenPayment(call, hash, chainview.StatusUnknown, chainview.StatusAccepted, chainview.StatusVoid, chainview.StatusProvisional)
+	if record.Payment != nil {
+		record.Payment = &chain.Payment{Hash: record.Payment.Hash}
+	}
+	return record, err
+}
+
 // buildProof returns neither a proof nor an error only if no certificate is known to cover the payment.
-func (a *api) buildProof(ctx context.Context, record *chainview.PaymentRecord) (*proof.Preconfirmation, error) {
+func (a *api) buildProof(call *jsonrpc.Call, record *chainview.PaymentRecord) (*proof.Preconfirmation, error) {
 	if finalHeight := a.getHeldView().Final.Block; record.Status == chainview.StatusFinal && record.Slot.Block > finalHeight {
 		// A peer's history supplied the record.
 		return nil, fmt.Errorf("%w: the payment is in block %d, and this node is at block %d", chainview.ErrUnavailable, record.Slot.Block, finalHeight)
 	}
-	found, err := a.backend.FindCertificate(ctx, record.Slot, record.Payment.Hash)
+	found, err := a.backend.FindCertificate(call.Context(), record.Slot, record.Payment.Hash)
 	var preconfirmation *proof.Preconfirmation
 	switch {
 	case err != nil || found.IsEmpty() && record.Status != chainview.StatusPreconfirmed:
@@ -59,11 +69,16 @@ func (a *api) buildProof(ctx context.Context, record *chainview.PaymentRecord) (
 	case len(found.Detached) > 0:
 		preconfirmation, err = a.proofs.BuildDetached(found.Detached[0], record.Slot.Index)
 	default:
-		var entries []*chain.Entry
-		if entries, err = a.loadEntries(ctx, a.getHeldView(), record.Slot.Block); err != nil {
-			return nil, err
+		load := &blockLoad{api: a, call: call}
+		defer load.finish()
+		var loadError error
+		preconfirmation, err = a.proofs.LoadAndBuild(found.Attached, record.Slot.Index, func() (entries []*chain.Entry, _ error) {
+			entries, loadError = load.getEntries(call.Context(), a.getHeldView(), record.Slot.Block)
+			return entries, loadError
+		})
+		if loadError != nil {
+			return nil, loadError
 		}
-		preconfirmation, err = a.proofs.Build(entries, found.Attached, record.Slot.Index)
 	}
 	if err == nil && preconfirmation.TransactionHash != record.Payment.Hash {
 		// The payment's entry was abandoned after its record was read.

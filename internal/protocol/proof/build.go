@@ -51,10 +51,25 @@ type cachedTree struct {
 
 // Build is the function Build, but hashes only the payments that earlier calls have not seen.
 func (c *Cache) Build(entries []*chain.Entry, certificate *chain.Certificate, index uint32) (*Preconfirmation, error) {
+	return c.LoadAndBuild(certificate, index, func() ([]*chain.Entry, error) { return entries, nil })
+}
+
+// LoadAndBuild is Build, but calls loadEntries only if the cached tree lacks a prefix of certificate. Concurrent calls share that load.
+func (c *Cache) LoadAndBuild(certificate *chain.Certificate, index uint32, loadEntries func() ([]*chain.Entry, error)) (*Preconfirmation, error) {
 	if certificate == nil || index >= certificate.Prefix.Position.Count {
 		return nil, fmt.Errorf("%w: index %d", ErrNotCovered, index)
 	}
 	position := certificate.Prefix.Position
+	cached := c.getTree(treeKey{block: position.Block})
+	cached.mutex.Lock()
+	defer cached.mutex.Unlock()
+	if cached.tree.hasPrefix(slices.MaxFunc(certificate.ListPrefixes(), compareCounts)) {
+		return assemble(&cached.tree, certificate, index)
+	}
+	entries, err := loadEntries()
+	if err != nil {
+		return nil, err
+	}
 	if len(entries) == 0 || entries[len(entries)-1].Count < position.Count {
 		return nil, fmt.Errorf("%w: %s", ErrEntriesMissing, position)
 	}
@@ -62,10 +77,6 @@ func (c *Cache) Build(entries []*chain.Entry, certificate *chain.Certificate, in
 	if entries[0].FirstIndex != 0 || entries[0].Block != position.Block || last.Block != position.Block {
 		return nil, fmt.Errorf("%w: the entries are not a prefix of block %d", ErrNotCovered, position.Block)
 	}
-
-	cached := c.getTree(treeKey{block: position.Block})
-	cached.mutex.Lock()
-	defer cached.mutex.Unlock()
 	cached.tree.update(entries, last.Prefix())
 	return assemble(&cached.tree, certificate, index)
 }

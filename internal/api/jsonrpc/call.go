@@ -22,7 +22,7 @@ type Call struct {
 	method   *method
 	stage    Stage
 	// waitingBudget is the budget that Finish releases, or nil.
-	waitingBudget *budget
+	waitingBudget *Budget
 	// body is the encoded result, or the error object if hasFailed.
 	body         []byte
 	hasFailed    bool
@@ -90,10 +90,11 @@ func (c *Call) Finish(result []byte, err error) {
 }
 
 func (c *Call) finish(result []byte, err error, mode flushMode) {
-	server := c.exchange.session.server
+	session := c.exchange.session
+	server := session.server
 	// The result of a payment is never refused, because the refusal would say "not taken".
 	if err == nil && len(result) > c.exchange.getFreeResultBytes() && c.method.class == classRead {
-		if refusal := server.responseBytes.acquire(len(result)); refusal != nil {
+		if refusal := session.acquire(server.responseBytes, len(result)); refusal != nil {
 			err = refusal
 		} else {
 			c.exchange.largeResultBytes.Add(int64(len(result)))
@@ -112,7 +113,7 @@ func (c *Call) finish(result []byte, err error, mode flushMode) {
 	// The response is queued first, so that Shutdown does not close its connection before.
 	c.exchange.finishCall(mode)
 	if c.waitingBudget != nil {
-		c.waitingBudget.release(1)
+		session.release(c.waitingBudget, 1)
 	}
 }
 

@@ -9,8 +9,9 @@ import (
 	"golang.org/x/time/rate"
 )
 
-// clientRates holds the token buckets of one client.
+// clientRates holds the token buckets of one client, and its use of the budgets.
 type clientRates struct {
+	usage    usage
 	mutex    sync.Mutex
 	limiters [classCount]*rate.Limiter
 	// newestTime is the greatest time that the limiters have got. A limiter credits an interval again after an earlier time.

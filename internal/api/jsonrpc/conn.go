@@ -27,9 +27,9 @@ var ErrClosed = errors.New("the connection or subscription is closed")
 
 // Conn is the sending side of one WebSocket. It is safe for concurrent use.
 type Conn struct {
-	server *Server
-	id     uint64
-	socket net.Conn
+	server  *Server
+	session *session
+	socket  net.Conn
 	// tcp is the connection beneath socket, or nil if it cannot write without waiting.
 	tcp    *socket.Conn
 	ctx    context.Context
@@ -57,15 +57,15 @@ type Conn struct {
 	}
 }
 
-func newConn(server *Server, id uint64, hijacked net.Conn, tcp *socket.Conn) *Conn {
-	conn := &Conn{server: server, id: id, socket: hijacked, tcp: tcp, wakeWriter: make(chan struct{}, 1)}
+func newConn(owner *session, hijacked net.Conn, tcp *socket.Conn) *Conn {
+	conn := &Conn{server: owner.server, session: owner, socket: hijacked, tcp: tcp, wakeWriter: make(chan struct{}, 1)}
 	conn.ctx, conn.cancel = context.WithCancel(context.Background())
 	conn.mu.subscriptions = map[string]*Subscription{}
 	return conn
 }
 
 // ID returns a number that no other connection of the server has. Numbers are consecutive.
-func (c *Conn) ID() uint64 { return c.id }
+func (c *Conn) ID() uint64 { return c.session.connectionID }
 
 // Context ends when the connection closes.
 func (c *Conn) Context() context.Context { return c.ctx }
@@ -112,7 +112,7 @@ func (c *Conn) closeWithStatus(status ws.StatusCode, reason string) {
 	}
 	c.mu.isClosed = true
 	c.cancel()
-	c.server.subscriptions.release(len(c.mu.subscriptions))
+	c.session.release(c.server.subscriptions, len(c.mu.subscriptions))
 	c.mu.subscriptions = nil
 	_ = c.socket.SetDeadline(time.Now().Add(closeTimeout))
 }
@@ -150,12 +150,12 @@ func (c *Conn) enqueuePong(payload []byte) {
 
 // enqueue queues a ping, or the answer to a message.
 func (c *Conn) enqueue(frame frame, mode flushMode) {
-	c.server.responseBytes.charge(frame.chargedBytes)
+	c.session.charge(c.server.responseBytes, frame.chargedBytes)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	isEmptyResponse := frame.response != nil && frame.length == 0
 	if isEmptyResponse || !c.enqueueLocked(frame, mode) {
-		frame.release(c.server)
+		frame.release(c.session)
 	}
 }
 

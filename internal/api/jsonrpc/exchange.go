@@ -59,10 +59,10 @@ func (e *exchange) finishCall(mode flushMode) {
 // release returns the byte budgets once the response is written or dropped.
 func (e *exchange) release() {
 	if e.largeRequestBytes > 0 {
-		e.session.server.requestBytes.release(e.largeRequestBytes)
+		e.session.release(e.session.server.requestBytes, e.largeRequestBytes)
 	}
 	if byteCount := e.largeResultBytes.Load(); byteCount > 0 {
-		e.session.server.responseBytes.release(int(byteCount))
+		e.session.release(e.session.server.responseBytes, int(byteCount))
 	}
 }
 

@@ -25,9 +25,9 @@ func newFrame(opCode ws.OpCode, payload []byte) frame {
 
 func (f *frame) getMemoryBytes() int { return f.length + f.retainedBytes + frameMemoryBytes }
 
-func (f *frame) release(server *Server) {
+func (f *frame) release(holder *session) {
 	if f.chargedBytes != 0 {
-		server.responseBytes.release(f.chargedBytes)
+		holder.release(holder.server.responseBytes, f.chargedBytes)
 	}
 	if f.response != nil {
 		f.response.release()

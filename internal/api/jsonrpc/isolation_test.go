@@ -59,7 +59,7 @@ func FuzzReadMessage(f *testing.F) {
 	server := NewServer(Options{Limits: limits})
 	f.Fuzz(func(t *testing.T, announcedLength int64, length uint32) {
 		body := bytes.Repeat([]byte{'x'}, int(length%200_000))
-		exchange := &exchange{session: &session{server: server}}
+		exchange := &exchange{session: &session{server: server, rates: new(clientRates)}}
 		message, err := exchange.readMessage(iotest.HalfReader(bytes.NewReader(body)), announcedLength)
 		exchange.release()
 		require.Zero(t, server.requestBytes.used.Load())

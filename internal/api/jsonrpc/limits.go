@@ -3,7 +3,6 @@ package jsonrpc
 import (
 	"fmt"
 	"reflect"
-	"sync/atomic"
 	"unsafe"
 )
 
@@ -43,7 +42,7 @@ func DefaultLimits() Limits {
 		MaxBatchCalls: 1000, MaxNestingDepth: 32, MaxConnections: 50_000,
 		MaxWaitingPayments: 200_000, MaxWaitingReads: 50_000,
 		MaxBufferedResponseBytes: 512 << 20, MaxConnectionQueueBytes: 64 << 20,
-		MaxSubscriptions: 250_000, MaxConnectionSubscriptions: 10_000,
+		MaxSubscriptions: 300_000, MaxConnectionSubscriptions: 10_000,
 		MaxClientPaymentsPerSecond: 500_000, MaxClientReadsPerSecond: 250_000, MaxClientWebSockets: 25_000,
 		TimeoutSeconds: 30,
 	}
@@ -68,43 +67,11 @@ const (
 	batchResultBytes = 1280
 	batchCallBytes   = batchResultBytes + callBytes
 	callBytes        = int(unsafe.Sizeof(Call{}))
-	// crowdedQueueBytes replaces MaxConnectionQueueBytes for requests while the response budget is used up.
+	// crowdedQueueBytes replaces MaxConnectionQueueBytes for requests while the response budget, or a share of it, is used up.
 	crowdedQueueBytes = 64 << 10
 	maxTrackedClients = 65_536
 	ipv6ClientBits    = 64
 )
-
-// budget is a counting semaphore that refuses instead of blocking.
-type budget struct {
-	used  atomic.Int64
-	limit int64
-	// refusal is the error of acquire.
-	refusal *Error
-}
-
-func newBudget(name string, limit int) *budget {
-	return &budget{limit: int64(limit), refusal: newLimitError(name, limit)}
-}
-
-func newLimitError(name string, limit int) *Error {
-	return Errorf(CodeUnavailable, "limit exceeded: %s is %d, try again or elsewhere", name, limit)
-}
-
-// acquire takes amount from the budget. An unused budget grants any amount.
-func (b *budget) acquire(amount int) *Error {
-	if used := b.used.Add(int64(amount)); used > b.limit && used > int64(amount) {
-		b.release(amount)
-		return b.refusal
-	}
-	return nil
-}
-
-// charge takes amount even if that exceeds the limit.
-func (b *budget) charge(amount int) { b.used.Add(int64(amount)) }
-
-func (b *budget) isExceeded() bool { return b.used.Load() > b.limit }
-
-func (b *budget) release(amount int) { b.used.Add(-int64(amount)) }
 
 // class selects the budgets that a call counts against.
 type class uint8

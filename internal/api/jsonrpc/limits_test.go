@@ -108,8 +108,8 @@ func TestUnreadSmallResponsesAreBounded(t *testing.T) {
 			}
 		}()
 	}
-	require.Eventually(t, server.responseBytes.isExceeded, time.Minute, time.Millisecond)
-	require.Never(t, func() bool { return server.responseBytes.used.Load() > limitBytes+socketCount<<20 }, time.Second, time.Millisecond)
+	require.Eventually(t, func() bool { return server.responseBytes.used.Load() > socketCount*crowdedQueueBytes }, time.Minute, time.Millisecond)
+	require.Never(t, func() bool { return server.responseBytes.used.Load() > limitBytes+socketCount<<18 }, time.Second, time.Millisecond)
 	require.Equal(t, "1", server.dial(t).call(buildRequest("1", "echo", "1")).Get("result").Raw, "a client that reads is still served")
 }
 

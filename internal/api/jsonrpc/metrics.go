@@ -14,7 +14,7 @@ func newMetrics(server *Server) metrics {
 	factory := promauto.With(server.options.Registerer)
 	for _, gauge := range []struct {
 		name, help string
-		budget     *budget
+		budget     *Budget
 	}{
 		{"waiting_reads", "Unanswered calls other than payments.", server.waitingCalls[classRead]},
 		{"waiting_payments", "Unanswered payment calls.", server.waitingCalls[classPayment]},
@@ -24,7 +24,7 @@ func newMetrics(server *Server) metrics {
 		{"subscriptions", "Active subscriptions.", server.subscriptions},
 	} {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "zanzibar_rpc_" + gauge.name, Help: gauge.help},
-			func() float64 { return float64(gauge.budget.used.Load()) })
+			func() float64 { return float64(gauge.budget.GetUsed()) })
 	}
 	return metrics{
 		calls: factory.NewCounterVec(prometheus.CounterOpts{

@@ -74,11 +74,12 @@ type Server struct {
 	readTurns      chan struct{}
 	workers        *workerPool
 
-	waitingCalls  [classCount]*budget
-	requestBytes  *budget
-	responseBytes *budget
-	webSockets    *budget
-	subscriptions *budget
+	waitingCalls  [classCount]*Budget
+	requestBytes  *Budget
+	responseBytes *Budget
+	webSockets    *Budget
+	subscriptions *Budget
+	budgetCount   int
 
 	// draining ends when Shutdown starts, drained when no call is left or Shutdown's context has ended.
 	draining      context.Context
@@ -99,15 +100,16 @@ func NewServer(options Options) *Server {
 	server := &Server{
 		options: options, methods: map[string]*method{}, clients: newClientTable(limits, cmp.Or(options.PortCapacity, math.MaxInt)),
 		readTurns: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/coresPerTurn)),
-		waitingCalls: [classCount]*budget{
-			classRead:    newBudget("max_waiting_reads", limits.MaxWaitingReads),
-			classPayment: newBudget("max_waiting_payments", limits.MaxWaitingPayments),
-		},
-		requestBytes:  newBudget("max_buffered_request_bytes", limits.MaxBufferedRequestBytes),
-		responseBytes: newBudget("max_buffered_response_bytes", limits.MaxBufferedResponseBytes),
-		webSockets:    newBudget("max_connections", limits.MaxConnections),
-		subscriptions: newBudget("max_subscriptions", limits.MaxSubscriptions),
 	}
+	server.waitingCalls = [classCount]*Budget{
+		classRead:    server.newBudget("max_waiting_reads", limits.MaxWaitingReads, limits.MaxBatchCalls),
+		classPayment: server.newBudget("max_waiting_payments", limits.MaxWaitingPayments, limits.MaxBatchCalls),
+	}
+	server.requestBytes = server.newBudget("max_buffered_request_bytes", limits.MaxBufferedRequestBytes, largeMessageBytes)
+	server.responseBytes = server.newBudget("max_buffered_response_bytes", limits.MaxBufferedResponseBytes, largeMessageBytes)
+	// A client's WebSockets have a limit of their own.
+	server.webSockets = server.newBudget("max_connections", limits.MaxConnections, limits.MaxConnections)
+	server.subscriptions = server.NewClientBudget("max_subscriptions", limits.MaxSubscriptions)
 	server.draining, server.startDraining = context.WithCancel(context.Background())
 	server.drained, server.endDraining = context.WithCancel(context.Background())
 	server.workers = newWorkerPool(server.drained.Done())
@@ -205,7 +207,7 @@ func (s *Server) Shutdown(ctx context.Context) error {
 	return errors.Join(callError, waitUntilUnused(ctx, s.webSockets), <-httpResult)
 }
 
-func waitUntilUnused(ctx context.Context, budgets ...*budget) error {
+func waitUntilUnused(ctx context.Context, budgets ...*Budget) error {
 	for _, budget := range budgets {
 		for budget.used.Load() > 0 {
 			select {

@@ -20,6 +20,7 @@ type session struct {
 	server        *Server
 	ctx           context.Context
 	rates         *clientRates
+	usage         usage
 	connectionID  uint64
 	isProvisional bool
 	// conn is nil over HTTP, where httpDone counts the incomplete response.
@@ -104,9 +105,9 @@ func (e *exchange) readMessage(reader io.Reader, lengthHint int64) ([]byte, erro
 			capacity = int(min(int64(capacity), lengthHint+1))
 		}
 		if capacity > largeMessageBytes {
-			server.requestBytes.release(e.largeRequestBytes)
+			e.session.release(server.requestBytes, e.largeRequestBytes)
 			e.largeRequestBytes = 0
-			if refusal := server.requestBytes.acquire(capacity); refusal != nil {
+			if refusal := e.session.acquire(server.requestBytes, capacity); refusal != nil {
 				return nil, refusal
 			}
 			e.largeRequestBytes = capacity
@@ -134,7 +135,7 @@ func (s *session) dispatchMessage(exchange *exchange, message string) {
 		return
 	}
 	if len(elements) > largeBatchCalls {
-		if refusal := s.server.requestBytes.acquire(len(elements) * batchCallBytes); refusal != nil {
+		if refusal := s.acquire(s.server.requestBytes, len(elements)*batchCallBytes); refusal != nil {
 			exchange.refuse(refusal)
 			return
 		}
@@ -184,7 +185,7 @@ func (s *session) admitCall(call *Call) (*method, *Error) {
 		return nil, s.server.clients.refusals[method.class]
 	}
 	waitingCalls := s.server.waitingCalls[method.class]
-	if refusal := waitingCalls.acquire(1); refusal != nil {
+	if refusal := s.acquire(waitingCalls, 1); refusal != nil {
 		return nil, refusal
 	}
 	// The call is counted before this check, so Shutdown either waits for it or is seen here.

@@ -50,7 +50,7 @@ func (c *Call) Subscribe(notificationMethod string, run func(*Subscription)) ([]
 	if limit := conn.server.options.Limits.MaxConnectionSubscriptions; len(conn.mu.subscriptions) >= limit {
 		return nil, newLimitError("max_connection_subscriptions", limit)
 	}
-	if refusal := conn.server.subscriptions.acquire(1); refusal != nil {
+	if refusal := conn.session.acquire(conn.server.subscriptions, 1); refusal != nil {
 		return nil, refusal
 	}
 	subscription.ctx, subscription.cancel = context.WithCancel(conn.ctx)
@@ -92,7 +92,7 @@ func (c *Conn) removeSubscription(id string) bool {
 	subscription, found := c.mu.subscriptions[id]
 	if found {
 		delete(c.mu.subscriptions, id)
-		c.server.subscriptions.release(1)
+		c.session.release(c.server.subscriptions, 1)
 		subscription.isRemoved = true
 		subscription.cancel()
 	}

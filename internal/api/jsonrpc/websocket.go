@@ -35,10 +35,10 @@ func (s *session) upgradeConnection(request *fasthttp.RequestCtx, client netip.A
 		refusal := s.server.clients.addWebSocket(client)
 		defer s.server.clients.removeWebSocket(client)
 		if refusal == nil {
-			refusal = s.server.webSockets.acquire(1)
+			refusal = s.acquire(s.server.webSockets, 1)
 		}
 		if refusal == nil {
-			defer s.server.webSockets.release(1)
+			defer s.release(s.server.webSockets, 1)
 		} else {
 			upgrader.OnBeforeUpgrade = func() (ws.HandshakeHeader, error) {
 				return nil, ws.RejectConnectionError(ws.RejectionStatus(fasthttp.StatusServiceUnavailable), ws.RejectionReason(refusal.Message))
@@ -49,7 +49,7 @@ func (s *session) upgradeConnection(request *fasthttp.RequestCtx, client netip.A
 			io.Writer
 		}{bytes.NewReader(handshake), socket})
 		if err == nil {
-			s.conn = newConn(s.server, s.connectionID, socket, tcp)
+			s.conn = newConn(s, socket, tcp)
 			s.serveWebSocket(socket)
 		}
 	})
@@ -112,7 +112,7 @@ func (s *session) readFrames(socket net.Conn) error {
 	}
 	for {
 		maxQueueBytes := s.server.options.Limits.MaxConnectionQueueBytes
-		if s.server.responseBytes.isExceeded() {
+		if s.isOverLimit(s.server.responseBytes) {
 			maxQueueBytes = min(maxQueueBytes, crowdedQueueBytes)
 		}
 		if s.conn.QueuedBytes() > maxQueueBytes {

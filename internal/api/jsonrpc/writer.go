@@ -149,7 +149,7 @@ func (c *Conn) finishWrite() (hasMore bool) {
 	byteCount := 0
 	for index := range c.writing {
 		byteCount += c.writing[index].getMemoryBytes()
-		c.writing[index].release(c.server)
+		c.writing[index].release(c.session)
 	}
 	clear(c.writing)
 	c.writing = c.writing[:0]

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sort"
 	"time"
 
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
@@ -55,46 +56,110 @@ func (s *subscriber) runCatchUpStep(ctx context.Context) (isDone bool, err error
 	if err := s.waitForDrain(ctx); err != nil {
 		return false, err
 	}
-	isDone, current, published := s.feed.tryJoin(s)
-	if isDone {
+	// A reader that is up to date must not wait for the window of another subscription.
+	if isDone, _, _ := s.feed.tryJoin(s); isDone {
 		return true, nil
+	}
+	before := s.at
+	outcome, err := s.deliverWindow(ctx)
+	if err != nil || outcome.isDone {
+		return outcome.isDone, err
+	}
+	if s.at = outcome.next; !outcome.hasMore && s.at == before {
+		waitForSignal(ctx, outcome.published)
+	} else if pause := time.Until(s.nextSliceAt); pause > 0 && s.at.FinalCount > 0 {
+		ctx, cancel := context.WithTimeout(ctx, pause)
+		defer cancel()
+		waitForSignal(ctx, outcome.published)
+	}
+	return false, nil
+}
+
+// stepOutcome is the result of a step without its events. It refers to no block and no snapshot.
+type stepOutcome struct {
+	next            position
+	isDone, hasMore bool
+	// isBudgeted is false for the newest final block and the tail, which cost what a live reader costs.
+	isBudgeted bool
+	published  <-chan struct{}
+}
+
+// deliverWindow encodes the next events, and only then waits for the reader, so a slow one keeps no block in memory.
+func (s *subscriber) deliverWindow(ctx context.Context) (stepOutcome, error) {
+	window, err := s.feed.service.windows.open(ctx, s.subscription.Conn())
+	if err != nil {
+		return stepOutcome{}, err
+	}
+	defer window.close()
+	defer s.flush()
+	outcome, err := s.fillWindow(ctx, window)
+	if errors.Is(err, errWindowFull) {
+		outcome.next, outcome.hasMore, err = window.events[len(window.events)-1].after, true, nil
+	}
+	for _, next := range window.events {
+		if err := s.sendEvent(ctx, next, outcome.isBudgeted); err != nil {
+			return stepOutcome{}, err
+		}
+	}
+	return outcome, err
+}
+
+func (s *subscriber) fillWindow(ctx context.Context, window *window) (outcome stepOutcome, err error) {
+	var current snapshot
+	if outcome.isDone, current, outcome.published = s.feed.tryJoin(s); outcome.isDone {
+		return outcome, nil
 	}
 	if s.anchor != anchorChecked {
 		if s.anchor, err = s.feed.service.checkAnchor(ctx, current, &s.at, s.anchor); err != nil {
-			return false, err
+			return outcome, err
 		}
 		// Nothing is delivered on top of final events that this chain may not hold.
 		if s.anchor == anchorUnchecked && s.at.Anchor != (entryID{}) {
-			waitForSignal(ctx, published)
-			return false, nil
+			outcome.next = s.at
+			return outcome, nil
 		}
 	}
-	history := s.feed.service.history
-	step := &catchUpStep{ctx: ctx, reader: s, history: history, current: current, isBudgeted: s.at.Block < current.Final.Block}
+	outcome.isBudgeted = s.at.Block < current.Final.Block
+	step := &catchUpStep{ctx: ctx, reader: s, history: s.feed.service.history, current: current, window: window}
 	var visitor visitor = &sequenceCatchUp{step, sequenceVisitor{
-		encoding: s.feed.encoding, cursors: s.feed.cursors, getEntries: step.getEntries, emit: step.emit,
+		encoding: s.feed.encoding, cursors: s.feed.cursors, getEntries: step.getEntries, emit: window.add,
 	}}
 	walk := s.feed.newWalk(current, step.getEntries)
 	if walk.isPayments {
-		payments := &paymentCatchUp{step, paymentVisitor{cursors: s.feed.cursors, filter: s.addresses, getEntries: step.getEntries, emit: step.emit}}
+		payments := &paymentCatchUp{step, paymentVisitor{cursors: s.feed.cursors, filter: s.addresses, getEntries: step.getEntries, emit: window.add}}
 		if visitor = payments; s.isBusy && current.GetFinalBlock(s.at.Block) != nil {
 			walk.visitFinalSlice = payments.visitFinalSlice
 		}
 	}
-	before := s.at
-	next, hasMore, err := walk.step(before, visitor)
-	s.subscription.Conn().Flush()
-	if err != nil {
-		return false, err
+	outcome.next, outcome.hasMore, err = walk.step(s.at, visitor)
+	return outcome, err
+}
+
+func (s *subscriber) sendEvent(ctx context.Context, next event, isBudgeted bool) error {
+	if err := s.waitForDrain(ctx); err != nil {
+		return err
 	}
-	if s.at = next; !hasMore && next == before {
-		waitForSignal(ctx, published)
-	} else if pause := time.Until(s.nextSliceAt); pause > 0 && next.FinalCount > 0 {
-		ctx, cancel := context.WithTimeout(ctx, pause)
-		defer cancel()
-		waitForSignal(ctx, published)
+	history := s.feed.service.history
+	if isBudgeted {
+		if err := history.spend(ctx, len(next.payload)); err != nil {
+			return err
+		}
 	}
-	return false, nil
+	history.metrics.catchUpBytes.Add(float64(len(next.payload)))
+	s.at = next.after
+	err := s.subscription.Queue(next.payload)
+	if s.subscription.Conn().QueuedBytes() >= catchUpWriteBytes {
+		s.flush()
+	}
+	return err
+}
+
+// flush writes in a slot of catch-up. Readers that are never short of data would otherwise fill the run queues, and the
+// gateway would handle its producers' messages so late that it became stale.
+func (s *subscriber) flush() {
+	if conn := s.subscription.Conn(); conn.QueuedBytes() > 0 {
+		s.feed.service.catchUpFlusher.flushInSlot(conn)
+	}
 }
 
 func waitForSignal(ctx context.Context, signal <-chan struct{}) {
@@ -110,7 +175,7 @@ func (s *subscriber) waitForDrain(ctx context.Context) error {
 	if conn.QueuedBytes() <= maxBytes {
 		return nil
 	}
-	conn.Flush()
+	s.flush()
 	ctx, cancel := context.WithTimeout(ctx, time.Duration(limits.StallTimeoutSeconds)*time.Second)
 	defer cancel()
 	err := conn.WaitForDrain(ctx, maxBytes)
@@ -126,10 +191,7 @@ type catchUpStep struct {
 	reader  *subscriber
 	history *history
 	current snapshot
-	// isBudgeted is false for the newest final block and the tail, which cost what a live reader costs.
-	isBudgeted bool
-	// eventCount counts the calls of emit.
-	eventCount int
+	window  *window
 }
 
 func (c *catchUpStep) getEntries(number uint64) ([]*chain.Entry, error) {
@@ -139,24 +201,6 @@ func (c *catchUpStep) getEntries(number uint64) ([]*chain.Entry, error) {
 	return c.history.getEntries(c.ctx, c.current, number)
 }
 
-func (c *catchUpStep) emit(next event) error {
-	if err := c.reader.waitForDrain(c.ctx); err != nil {
-		return err
-	}
-	if c.isBudgeted {
-		if err := c.history.spend(c.ctx, len(next.payload)); err != nil {
-			return err
-		}
-	}
-	c.history.metrics.catchUpBytes.Add(float64(len(next.payload)))
-	c.reader.at, c.eventCount = next.after, c.eventCount+1
-	err := c.reader.subscription.Queue(next.payload)
-	if conn := c.reader.subscription.Conn(); conn.QueuedBytes() >= catchUpWriteBytes {
-		conn.Flush()
-	}
-	return err
-}
-
 // sequenceCatchUp sends whole final blocks from the shared cache.
 type sequenceCatchUp struct {
 	*catchUpStep
@@ -164,12 +208,19 @@ type sequenceCatchUp struct {
 }
 
 func (c *sequenceCatchUp) visitFinalBlock(from position) (seal entryID, err error) {
-	if from.FinalCount > 0 || !from.Head.isZero() {
+	// The batches of a stream that began within the block have other boundaries than the cached ones.
+	if from.FinalCount > 0 && from != c.reader.cachedEventEnd || !from.Head.isZero() {
 		return c.sequenceVisitor.visitFinalBlock(from)
 	}
 	events, err := c.history.getEvents(c.ctx, c.current, c.reader.feed, from.Block)
-	for index := 0; index < len(events) && err == nil; index++ {
-		seal, err = events[index].after.Anchor, c.catchUpStep.emit(events[index])
+	first := sort.Search(len(events), func(index int) bool {
+		return events[index].after.Block > from.Block || events[index].after.FinalCount > from.FinalCount
+	})
+	for _, next := range events[first:] {
+		if err := c.window.add(next); err != nil {
+			return seal, err
+		}
+		seal, c.reader.cachedEventEnd = next.after.Anchor, next.after
 	}
 	return seal, err
 }
@@ -201,14 +252,14 @@ func (c *paymentCatchUp) visitFinalBlock(from position) (entryID, error) {
 
 // visitFinalSlice implements walk.visitFinalSlice. The slice is empty until the next one is due.
 func (c *paymentCatchUp) visitFinalSlice(from position) (end uint32, err error) {
-	now, earlierEventCount := time.Now(), c.eventCount
+	now, earlierEventCount := time.Now(), len(c.window.events)
 	if from.FinalCount > 0 && now.Before(c.reader.nextSliceAt) {
 		return from.FinalCount, nil
 	}
 	end = from.FinalCount + finalSliceCount
 	err = c.emitFinalPayments(from, c.current.GetEntries(from.Block), end)
 	maxSpacing := c.reader.feed.service.backend.Genesis().Scale(maxFinalDuration) * finalSliceCount / time.Duration(c.current.Final.Count)
-	c.reader.nextSliceAt = now.Add(min(time.Duration(c.eventCount-earlierEventCount)*finalEventSpacing, maxSpacing))
+	c.reader.nextSliceAt = now.Add(min(time.Duration(len(c.window.events)-earlierEventCount)*finalEventSpacing, maxSpacing))
 	return end, err
 }
 

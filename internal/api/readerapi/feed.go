@@ -38,7 +38,9 @@ type feed struct {
 	// activated holds a token after the first subscriber was added.
 	activated chan struct{}
 
-	mu struct {
+	// subscriberQueue is held by the one subscriber that waits for mu, so that a flush never waits behind thousands.
+	subscriberQueue sync.Mutex
+	mu              struct {
 		sync.Mutex
 		// current is the snapshot that at has been moved through. Both are valid only with subscribers.
 		current snapshot
@@ -84,9 +86,15 @@ func (f *feed) newWalk(current snapshot, getEntries entrySource) *walk {
 	}
 }
 
+func (f *feed) lockForSubscriber() {
+	f.subscriberQueue.Lock()
+	defer f.subscriberQueue.Unlock()
+	f.mu.Lock()
+}
+
 func (f *feed) add(reader *subscriber) {
 	f.service.metrics.subscriptions.WithLabelValues(string(f.stream.format)).Inc()
-	f.mu.Lock()
+	f.lockForSubscriber()
 	defer f.mu.Unlock()
 	reader.shard = int(reader.subscription.Conn().ID() % heartbeatShardCount)
 	f.mu.shards[reader.shard][reader] = struct{}{}
@@ -103,7 +111,7 @@ func (f *feed) add(reader *subscriber) {
 // remove is called once, after the subscription has ended.
 func (f *feed) remove(reader *subscriber) {
 	f.service.metrics.subscriptions.WithLabelValues(string(f.stream.format)).Dec()
-	f.mu.Lock()
+	f.lockForSubscriber()
 	defer f.mu.Unlock()
 	delete(f.mu.shards[reader.shard], reader)
 	f.mu.members.remove(reader)
@@ -115,7 +123,7 @@ func (f *feed) remove(reader *subscriber) {
 // tryJoin makes reader a member if it is at the feed's position. Otherwise it returns the feed's
 // snapshot and a channel that is closed when there is a newer one. isDone is also set if the subscription has ended.
 func (f *feed) tryJoin(reader *subscriber) (isDone bool, current snapshot, published <-chan struct{}) {
-	f.mu.Lock()
+	f.lockForSubscriber()
 	defer f.mu.Unlock()
 	if reader.subscription.Context().Err() != nil {
 		return true, snapshot{}, nil

@@ -31,12 +31,14 @@ func (f *flusher) flushConnections(connections []*jsonrpc.Conn) {
 		return
 	}
 	for chunk := range slices.Chunk(slices.Clone(connections), connectionsPerTask) {
-		go func() {
-			f.slots <- struct{}{}
-			defer func() { <-f.slots }()
-			flushEach(chunk)
-		}()
+		go f.flushInSlot(chunk...)
 	}
+}
+
+func (f *flusher) flushInSlot(connections ...*jsonrpc.Conn) {
+	f.slots <- struct{}{}
+	defer func() { <-f.slots }()
+	flushEach(connections)
 }
 
 func flushEach(connections []*jsonrpc.Conn) {

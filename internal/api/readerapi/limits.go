@@ -20,13 +20,14 @@ type Limits struct {
 	// CatchUpBytesPerSecond is shared by all readers that are behind.
 	CatchUpBytesPerSecond int `toml:"catch_up_bytes_per_second"`
 	// CatchUpCacheBytes bounds the final blocks that are kept, ready to send, for readers that are behind.
+	// Their large windows take at most as much again.
 	CatchUpCacheBytes int `toml:"catch_up_cache_bytes"`
 }
 
 // DefaultLimits returns limits that are well above real use.
 func DefaultLimits() Limits {
 	return Limits{
-		MaxSubscriptionAddresses: 100_000, MaxAddresses: 1_000_000,
+		MaxSubscriptionAddresses: 100_000, MaxAddresses: 1_200_000,
 		LiveQueueBytes: 2 << 20, StallTimeoutSeconds: 15,
 		CatchUpBytesPerSecond: 2_000_000_000, CatchUpCacheBytes: 128 << 20,
 	}

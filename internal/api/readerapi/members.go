@@ -14,15 +14,23 @@ const notMember = -1
 type members struct {
 	all       []*subscriber
 	byAddress map[common.Address][]*subscriber
+	// indexes locates each element of byAddress, which may have 300,000 for one address.
+	indexes map[followedAddress]int
+}
+
+type followedAddress struct {
+	reader  *subscriber
+	address common.Address
 }
 
 func (m *members) add(reader *subscriber) {
 	reader.memberIndex = len(m.all)
 	m.all = append(m.all, reader)
 	if m.byAddress == nil {
-		m.byAddress = map[common.Address][]*subscriber{}
+		m.byAddress, m.indexes = map[common.Address][]*subscriber{}, map[followedAddress]int{}
 	}
 	for address := range reader.addresses {
+		m.indexes[followedAddress{reader, address}] = len(m.byAddress[address])
 		m.byAddress[address] = append(m.byAddress[address], reader)
 	}
 }
@@ -37,10 +45,13 @@ func (m *members) remove(reader *subscriber) bool {
 	reader.memberIndex = notMember
 	for address := range reader.addresses {
 		if readers := m.byAddress[address]; len(readers) > 1 {
-			m.byAddress[address] = removeUnordered(readers, slices.Index(readers, reader))
+			index := m.indexes[followedAddress{reader, address}]
+			m.indexes[followedAddress{readers[len(readers)-1], address}] = index
+			m.byAddress[address] = removeUnordered(readers, index)
 		} else {
 			delete(m.byAddress, address)
 		}
+		delete(m.indexes, followedAddress{reader, address})
 	}
 	return true
 }

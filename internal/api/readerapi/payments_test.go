@@ -149,7 +149,7 @@ func TestAddressLimitIsReleasedByUnsubscribe(t *testing.T) {
 	assert.Equal(t, jsonrpc.CodeUnavailable, refusal.Code)
 
 	require.NoError(t, reader.socket.WriteJSON(options{"jsonrpc": "2.0", "id": 2, "method": "zanzibar_unsubscribe", "params": []string{reader.id}}))
-	require.Eventually(t, func() bool { return gateway.service.addressCount.Load() == 0 }, testTimeout, heartbeatStep)
+	require.Eventually(t, func() bool { return gateway.service.addresses.GetUsed() == 0 }, testTimeout, heartbeatStep)
 	gateway.subscribe(t, "/", "payments", options{"addresses": getAddresses(3, 4)})
 }
 

@@ -11,7 +11,6 @@ import (
 	"context"
 	"errors"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/zamora-pay/zanzibar/internal/api/jsonrpc"
@@ -35,10 +34,12 @@ type Service struct {
 	observer *observer
 	history  *history
 	metrics  *metrics
-	flusher  *flusher
-	feeds    map[stream]*feed
-	// addressCount is the sum of the filters of all payments subscriptions.
-	addressCount atomic.Int64
+	// Live feeds have their own slots, so that they do not queue behind a herd.
+	flusher, catchUpFlusher *flusher
+	feeds                   map[stream]*feed
+	// addresses bounds the sum of the filters of all payments subscriptions.
+	addresses *jsonrpc.Budget
+	windows   *windows
 }
 
 // Register adds zanzibar_subscribe and zanzibar_unsubscribe to server. Events flow while Run runs.
@@ -48,7 +49,9 @@ func Register(server *jsonrpc.Server, backend chainview.Backend, options Options
 	}
 	service := &Service{
 		backend: backend, limits: options.Limits, observer: newObserver(backend),
-		metrics: newMetrics(server.Registerer()), flusher: newFlusher(), feeds: map[stream]*feed{},
+		metrics: newMetrics(server.Registerer()), flusher: newFlusher(), catchUpFlusher: newFlusher(), feeds: map[stream]*feed{},
+		addresses: server.NewClientBudget("max_addresses", options.Limits.MaxAddresses),
+		windows:   newWindows(options.Limits),
 	}
 	service.history = newHistory(backend, options.Limits, service.metrics)
 	for _, format := range []format{formatSequenceJSON, formatSequenceProtobuf, formatPayments} {
@@ -88,14 +91,14 @@ func (s *Service) subscribe(call *jsonrpc.Call) ([]byte, error) {
 		return nil, err
 	}
 	feed := s.feeds[request.stream]
-	start, anchor, err := s.findStart(call.Context(), feed, request)
+	releaseAddresses, err := call.Acquire(s.addresses, len(request.addresses))
 	if err != nil {
 		return nil, err
 	}
-	addressCount := int64(len(request.addresses))
-	if s.addressCount.Add(addressCount) > int64(s.limits.MaxAddresses) {
-		s.addressCount.Add(-addressCount)
-		return nil, jsonrpc.Errorf(jsonrpc.CodeUnavailable, "limit exceeded: max_addresses is %d; try another gateway", s.limits.MaxAddresses)
+	start, anchor, err := s.findStart(call.Context(), feed, request)
+	if err != nil {
+		releaseAddresses()
+		return nil, err
 	}
 	id, err := call.Subscribe("zanzibar_subscription", func(subscription *jsonrpc.Subscription) {
 		reader := newSubscriber(feed, subscription, request.addresses, start, anchor)
@@ -107,12 +110,12 @@ func (s *Service) subscribe(call *jsonrpc.Call) ([]byte, error) {
 		feed.add(reader)
 		context.AfterFunc(subscription.Context(), func() {
 			feed.remove(reader)
-			s.addressCount.Add(-addressCount)
+			releaseAddresses()
 		})
 		reader.catchUp()
 	})
 	if err != nil {
-		s.addressCount.Add(-addressCount)
+		releaseAddresses()
 	}
 	return id, err
 }

@@ -22,6 +22,8 @@ type subscriber struct {
 	// anchor and nextSliceAt, the earliest time of the next slice of final events, belong to the goroutine of catchUp.
 	anchor      anchorState
 	nextSliceAt time.Time
+	// cachedEventEnd is the position after the last event from the cache of final blocks. It has the same owner.
+	cachedEventEnd position
 
 	// The feed's mutex guards these.
 	shard        int

@@ -1,0 +1,163 @@
+package readerapi
+
+import (
+	"runtime"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/gorilla/websocket"
+	"github.com/prometheus/client_golang/prometheus/testutil"
+	"github.com/stretchr/testify/require"
+
+	"github.com/zamora-pay/zanzibar/internal/api/jsonrpc"
+	"github.com/zamora-pay/zanzibar/internal/testing/chainfixture"
+)
+
+const largeMemoBytes = 120 << 10
+
+func addLargeBlocks(branch *chainfixture.Branch, blockCount, paymentCount int) {
+	for range blockCount {
+		for range paymentCount {
+			branch.AddTransfers(chainfixture.Transfer{Receiver: 1, Memo: make([]byte, largeMemoBytes)})
+		}
+		branch.Seal()
+	}
+}
+
+func measureLiveBytes() int {
+	var statistics runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&statistics)
+	return int(statistics.HeapAlloc)
+}
+
+// waitUntilSocketsAreFull returns once catch-up has loaded and sent nothing for a while.
+func waitUntilSocketsAreFull(gateway *testGateway) {
+	metrics := gateway.service.metrics
+	for previous := 0.0; ; {
+		time.Sleep(500 * time.Millisecond)
+		progress := testutil.ToFloat64(metrics.catchUpBytes) + testutil.ToFloat64(metrics.blockLoads)
+		if progress == previous && progress > 0 {
+			return
+		}
+		previous = progress
+	}
+}
+
+// TestReadersThatDoNotReadHoldNoBlocks must not run in parallel, because it measures the heap. An encoded block has 12 MiB.
+func TestReadersThatDoNotReadHoldNoBlocks(t *testing.T) {
+	const blockCount, maxGrowthBytes = 12, 48 << 20
+	branch := network.NewBranch()
+	addLargeBlocks(branch, blockCount, 50)
+	limits := DefaultLimits()
+	limits.CatchUpCacheBytes, limits.StallTimeoutSeconds = 8<<20, 60
+	for name, connectionCount := range map[string]int{"one connection": 1, "a connection per block": blockCount} {
+		t.Run(name, func(t *testing.T) {
+			gateway := startGateway(t, branch, limits)
+			before := measureLiveBytes()
+			var sockets []*websocket.Conn
+			for range connectionCount {
+				sockets = append(sockets, gateway.subscribe(t, "/", "sequence", nil).socket)
+			}
+			for index := range blockCount {
+				for _, params := range [][]any{
+					{"sequence", options{"fromBlock": index + 1}}, {"sequence", options{"fromBlock": index + 1, "encoding": "protobuf"}},
+					{"payments", options{"fromBlock": index + 1, "addresses": getAddresses(1)}},
+				} {
+					require.NoError(t, sockets[index%connectionCount].WriteJSON(options{"jsonrpc": "2.0", "id": 2, "method": "zanzibar_subscribe", "params": params}))
+				}
+			}
+			waitUntilSocketsAreFull(gateway)
+			require.Less(t, measureLiveBytes()-before, maxGrowthBytes)
+		})
+	}
+}
+
+func TestCatchUpContinuesAcrossWindows(t *testing.T) {
+	t.Parallel()
+	const blockCount, paymentCount = 2, 20
+	branch := network.NewBranch()
+	addLargeBlocks(branch, blockCount, paymentCount)
+	for _, cacheBytes := range []int{1, DefaultLimits().CatchUpCacheBytes} {
+		limits := DefaultLimits()
+		limits.CatchUpCacheBytes = cacheBytes
+		gateway := startGateway(t, branch, limits)
+		for name, base := range map[string]options{"sequence": nil, "payments": {"addresses": getAddresses(1)}} {
+			reader := gateway.subscribe(t, "/", name, withOption(base, "fromBlock", 1))
+			for count := range blockCount * paymentCount {
+				next := reader.readEvent()
+				if next.Type == "seal" {
+					next = reader.readEvent()
+				}
+				require.EqualValues(t, []int{1 + count/paymentCount, count % paymentCount}, []int{int(next.BlockNumber), int(next.FirstIndex + next.TransactionIndex)})
+				if count == paymentCount+1 {
+					reader = gateway.subscribe(t, "/", name, withOption(base, "cursor", reader.cursor))
+				}
+			}
+		}
+	}
+}
+
+func TestMembersThatShareAddressesAreRemovedInLinearTime(t *testing.T) {
+	t.Parallel()
+	// A search among the other members would take 2^37 comparisons, which is about a minute. Without one the removals take about a second.
+	const memberCount, maxDuration = 1 << 18, 20 * time.Second
+	payment := &transfer{receiver: common.Address{1}}
+	addresses := addressSet{payment.receiver: {}, {2}: {}, {3}: {}, {4}: {}}
+	var set members
+	readers := make([]subscriber, memberCount)
+	for index := range readers {
+		readers[index].addresses = addresses
+		set.add(&readers[index])
+	}
+	start := time.Now()
+	for index := memberCount - 1; index > 2; index-- {
+		set.remove(&readers[index])
+		if index%1024 == 0 {
+			require.Less(t, time.Since(start), maxDuration)
+		}
+	}
+	// The first removal moves the last member, which the second must then find.
+	set.remove(&readers[0])
+	set.remove(&readers[2])
+	require.Equal(t, []*subscriber{&readers[1]}, slices.Collect(set.selectRecipients(payment)))
+	set.remove(&readers[1])
+	require.False(t, set.contains(payment.receiver))
+}
+
+func TestOneClientLeavesRoomForAddresses(t *testing.T) {
+	t.Parallel()
+	limits := DefaultLimits()
+	limits.MaxAddresses = 8
+	gateway := startGateway(t, network.NewBranch(), limits)
+	gateway.subscribe(t, "/", "payments", options{"addresses": getAddresses(1, 2, 3, 4, 5, 6, 7)})
+	_, refusal := gateway.trySubscribe(t, "/", "payments", options{"addresses": getAddresses(8)})
+	require.NotNil(t, refusal)
+	require.Equal(t, jsonrpc.CodeUnavailable, refusal.Code)
+	require.Contains(t, refusal.Message, "this client's share of max_addresses")
+}
+
+func TestCatchUpWritesOnlyInItsSlots(t *testing.T) {
+	t.Parallel()
+	branch := network.NewBranch()
+	addLargeBlocks(branch, 2, 10)
+	gateway := startGateway(t, branch, Limits{})
+	slots := gateway.service.catchUpFlusher.slots
+	live := gateway.subscribe(t, "/", "sequence", nil)
+	live.expectHeartbeats(2)
+	for range cap(slots) {
+		slots <- struct{}{}
+	}
+	behind := gateway.subscribe(t, "/", "sequence", options{"fromBlock": 1})
+	addBatch(branch, 1, 1)
+	gateway.publishAll(branch)
+	live.expect("batch 3/0+1 preconfirmed")
+	live.expectHeartbeats(2)
+	require.Less(t, testutil.ToFloat64(gateway.service.metrics.catchUpBytes), 3.0*largeMemoBytes, "only the first event is queued")
+	for range cap(slots) {
+		<-slots
+	}
+	behind.expect("batch 1/0+1 final", "batch 1/1+1 final")
+}

@@ -100,7 +100,7 @@ func runProcess(ctx context.Context, configuration *config.Node, logger *slog.Lo
 	return err
 }
 
-// reserveHeap runs once, although Run may start a node again. A second reservation would zero 2 GiB of used addresses.
+// reserveHeap runs once, although Run may start a node again. A second reservation would lie past the heap that is in use.
 var reserveHeap = sync.OnceValue(heap.Reserve)
 
 func (p *process) start() error {

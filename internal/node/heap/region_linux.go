@@ -6,9 +6,11 @@ import (
 	"context"
 	"runtime/debug"
 	"runtime/metrics"
+	"strings"
 	"time"
 	"unsafe"
 
+	"github.com/KimMachineGun/automemlimit/memlimit"
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 )
@@ -18,6 +20,8 @@ const (
 	hugePageBytes = 2 << 20
 	// populatePeriod is the time between two comparisons of the mapped pages with the heap's goal.
 	populatePeriod = 250 * time.Millisecond
+	// maxMarginBytes bounds the pages that are mapped past the goal, which a few large requests would otherwise inflate.
+	maxMarginBytes = 256 << 20
 	// strictOvercommit is the value of vm.overcommit_memory at which unused address space counts as memory.
 	strictOvercommit = "2"
 )
@@ -32,19 +36,27 @@ type Region struct {
 }
 
 // Reserve must be called once, while the heap is small. The runtime has no option for huge pages, but it reuses the addresses of
-// a freed allocation, lowest first. The result is empty if the address space might be refused.
+// a freed allocation, lowest first. The result is empty if the address space might be refused, or the machine or container is small.
 func Reserve() Region {
-	if !hasSpareAddressSpace() {
+	if !hasSpareAddressSpace(memlimit.FromCgroup) {
 		return Region{}
 	}
 	defer debug.FreeOSMemory()
-	memory := make([]byte, regionBytes)
+	// Unlike make, a Builder does not zero its memory. That would make all of it resident if any of its addresses had been in use.
+	var builder strings.Builder
+	builder.Grow(regionBytes)
+	builder.WriteByte(0)
+	memory := unsafe.Slice(unsafe.StringData(builder.String()), regionBytes)
 	// Without huge pages the region still works.
 	_ = unix.Madvise(memory, unix.MADV_HUGEPAGE)
 	return Region{uintptr(unsafe.Pointer(unsafe.SliceData(memory))), regionBytes}
 }
 
-func hasSpareAddressSpace() bool {
+func hasSpareAddressSpace(getContainerLimit memlimit.Provider) bool {
+	// An error means that there is no limit, or no control group.
+	if limitBytes, err := getContainerLimit(); err == nil && limitBytes <= 2*regionBytes {
+		return false
+	}
 	var system unix.Sysinfo_t
 	var addressLimit unix.Rlimit
 	files, err := procfs.NewDefaultFS()
@@ -70,7 +82,7 @@ func (r Region) Populate(ctx context.Context) {
 		}
 		metrics.Read(samples)
 		// The margin covers the growth until the next comparison.
-		neededBytes := min(uintptr(samples[0].Value.Uint64()+2*(samples[1].Value.Uint64()-allocatedBytes)), r.byteCount)
+		neededBytes := min(uintptr(samples[0].Value.Uint64()+min(2*(samples[1].Value.Uint64()-allocatedBytes), maxMarginBytes)), r.byteCount)
 		// The runtime may unmap what lies above a goal that has fallen.
 		for populatedBytes = min(populatedBytes, neededBytes&^(hugePageBytes-1)); populatedBytes+hugePageBytes <= neededBytes; populatedBytes += hugePageBytes {
 			// The call changes no contents. Each is short, because it blocks other changes of the address space.

@@ -4,6 +4,7 @@ package heap
 
 import (
 	"context"
+	"runtime"
 	"testing"
 	"time"
 	"unsafe"
@@ -36,4 +37,21 @@ func TestHeapGrowsIntoThePopulatedRegion(t *testing.T) {
 		return errno == 0 && residency&1 == 1
 	}, time.Minute, 10*time.Millisecond)
 	require.EqualValues(t, 1, retained[0])
+}
+
+func TestReserveTouchesNoPage(t *testing.T) {
+	// This leaves used pages at the end of the heap, so that the region overlaps them.
+	retained = make([]byte, 128<<20)
+	retained = nil
+	runtime.GC()
+	if Reserve().byteCount == 0 {
+		t.Skip("the machine has no spare address space")
+	}
+	var usage unix.Rusage
+	require.NoError(t, unix.Getrusage(unix.RUSAGE_SELF, &usage))
+	require.Less(t, usage.Maxrss<<10, int64(regionBytes/2))
+}
+
+func TestSmallContainerGetsNoRegion(t *testing.T) {
+	require.False(t, hasSpareAddressSpace(func() (uint64, error) { return regionBytes, nil }))
 }

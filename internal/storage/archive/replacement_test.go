@@ -35,10 +35,10 @@ func TestHistoryIsIncompleteUntilEveryPartIsCopied(t *testing.T) {
 			var producer *testProducer
 			// The second start must remember that the disk was replaced.
 			for _, isReplaced := range []bool{true, false} {
-				producer = restoreProducer(t, final, options, StoredEntries{IsReplaced: isReplaced}).run()
-				archivetest.WaitUntil(t, func() bool { return producer.blocks.GetCoverage().Covers(21, 30) })
-				require.Never(t, func() bool { return producer.CountMissingBlocks() == 0 }, 500*time.Millisecond, 5*time.Millisecond)
-				if isReplaced {
+				started := restoreProducer(t, final, options, StoredEntries{IsReplaced: isReplaced}).run()
+				archivetest.WaitUntil(t, func() bool { return started.blocks.GetCoverage().Covers(21, 30) })
+				require.Never(t, func() bool { return started.CountMissingBlocks() == 0 }, 500*time.Millisecond, 5*time.Millisecond)
+				if producer = started; isReplaced {
 					producer.stop()
 				}
 			}

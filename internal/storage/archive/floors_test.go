@@ -41,6 +41,7 @@ func TestPeersAnswerForWhatOnlyThisProducerHasPruned(t *testing.T) {
 	t.Parallel()
 	final := archivetest.NewChain(t, 30)
 	peer, producer := startProducer(t, final, Options{}).advance(30), startPrunedProducer(t, final)
+	producer.stop()
 	producer.options.inventoryPeriod = time.Millisecond
 	producer = producer.restart(newClient(final, peer.endpoint))
 	archivetest.WaitUntil(t, producer.isPeerRetentionLonger.Load)

@@ -54,12 +54,12 @@ func (d backupDownload) saveToFile(ctx context.Context, path string) (saved save
 			}
 		}
 	}()
-	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{Got1xxResponse: func(int, textproto.MIMEHeader) error {
+	tracedCtx := httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{Got1xxResponse: func(int, textproto.MIMEHeader) error {
 		idleTicks.Store(0)
 		return nil
 	}})
 	err = diskio.WriteFile(path, func(file io.Writer) error {
-		response, err := d.sendRequest(ctx)
+		response, err := d.sendRequest(tracedCtx)
 		if err != nil {
 			return err
 		}

@@ -35,11 +35,15 @@ func (v Void) contains(mark chain.VoidMark) bool {
 	return mark.Block == v.Block && mark.Index == v.FirstIndex || mark.Block > v.Block && mark.Block <= v.LastBlock && mark.Index == 0
 }
 
+func (v Void) isContinuedBy(mark chain.VoidMark) bool {
+	return mark.Block == v.LastBlock+1 && mark.Index == 0
+}
+
 // appendVoid adds void to voids, or extends their last range in place. void must not start before that range.
 func appendVoid(voids []Void, void Void) []Void {
 	if len(voids) > 0 {
 		last := &voids[len(voids)-1]
-		isAdjacent := void.Block == last.LastBlock+1 && void.FirstIndex == 0
+		isAdjacent := last.isContinuedBy(chain.VoidMark{Block: void.Block, Index: void.FirstIndex})
 		if last.IsFinal == void.IsFinal && (isAdjacent || last.contains(chain.VoidMark{Block: void.Block, Index: void.FirstIndex})) {
 			last.LastBlock = max(last.LastBlock, void.LastBlock)
 			return voids
@@ -122,7 +126,9 @@ func (o *voidObserver) addMarks(marks []chainview.Void) {
 		mark := next.Mark
 		if !slices.ContainsFunc(previous, func(void Void) bool { return void.contains(mark) }) {
 			o.mu.markCount++
-			o.logger.Warn("void mark sealed", "block", mark.Block, "first_index", mark.Index)
+			if len(voids) == 0 || !voids[len(voids)-1].isContinuedBy(mark) {
+				o.logger.Warn("void mark sealed", "block", mark.Block, "first_index", mark.Index)
+			}
 		}
 		voids = appendVoid(voids, Void{Block: mark.Block, FirstIndex: mark.Index, LastBlock: mark.Block, IsFinal: next.Final})
 	}

@@ -189,7 +189,8 @@ func (c *Client) selectGateways(now monotime.Time) (isSearching bool) {
 		c.Logger.Info("log gateway dropped", "gateway", worst.address.Node, "progress_age", worst.breaker.GetProgressAge(now), "round_trip", worst.roundTrip)
 	}
 	best.isActive, c.writer.activatedAt = true, now
-	c.writer.mustResend = c.writer.mustResend || c.isStalled(now)
+	// The appends from before the first gateway was selected were sent nowhere.
+	c.writer.mustResend = c.writer.mustResend || c.isStalled(now) || activeCount == 0
 	c.Logger.Info("log gateway selected", "gateway", best.address.Node, "round_trip", best.roundTrip)
 	return isSearching
 }

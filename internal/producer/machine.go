@@ -138,8 +138,8 @@ func New(now monotime.Time, options Options) (*Machine, error) {
 	connected := m.restoreEntries(&options.Stored, &state)
 	m.rotation = rotation.New(now, rotation.Options{
 		Genesis: m.genesis, Index: m.index, Tree: m.tree, Entries: connected, Ledger: (*preparation)(m), State: state.Rotation,
-		RequiredFinalBlock: m.storage.detachedFinal.Block,
-		VoteNote:           options.Stored.VoteNote, LoadDuration: options.LoadDuration, Random: options.Random, Logger: m.logger,
+		RequiredFinalBlock: m.storage.detachedFinal.Block, GreatestHeight: max(options.Final.Block, chain.GetGreatestHeight(options.Stored.Entries)),
+		VoteNote: options.Stored.VoteNote, LoadDuration: options.LoadDuration, Random: options.Random, Logger: m.logger,
 	})
 	m.rotation.ObservePositions(chain.Position{}, state.Final)
 	return m, nil

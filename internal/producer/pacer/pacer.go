@@ -14,8 +14,7 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/base/monotime"
 )
 
-// pacedHeightCount is the number of consecutive heights whose times a pacer remembers. It bounds the seals
-// that follow each other at once when a shorter chain replaces a longer one.
+// pacedHeightCount is the number of consecutive heights whose times a pacer remembers.
 const pacedHeightCount = 4
 
 // Config holds the durations of a Pacer.
@@ -37,6 +36,8 @@ type Pacer struct {
 	assumedAt monotime.Time
 	// heights is indexed by height modulo its length.
 	heights [pacedHeightCount]heightTime
+	// greatest is the greatest height on any chain.
+	greatest heightTime
 }
 
 // heightTime is the earliest known time of a seal of one height. The zero value means "unknown".
@@ -103,6 +104,7 @@ func (p *Pacer) RecordOwnSeal(now monotime.Time, height uint64) {
 		sealedAt = now
 	}
 	p.AdoptSeal(now, height)
+	p.RecordHeight(height, now)
 	p.RecordReport(height, sealedAt, 0)
 }
 

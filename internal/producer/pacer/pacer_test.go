@@ -52,3 +52,22 @@ func TestFirstSealOfAHeightTimesTheNext(t *testing.T) {
 	p.RecordOwnSeal(toTime(5000), 2)
 	require.Equal(t, toTime(5000), p.GetDueTime(), "a seal is not late before its parent exists")
 }
+
+func TestNewHeightIsOverdueBehindAnotherChain(t *testing.T) {
+	p := newPacer()
+	p.RecordOwnSeal(toTime(1000), 2)
+	require.False(t, p.IsNewHeightOverdue(toTime(2000)))
+
+	p.RecordHeight(4, toTime(1200))
+	p.RecordHeight(4, toTime(1300))
+	p.RecordOwnSeal(toTime(1400), 3)
+	require.True(t, p.IsNewHeightOverdue(toTime(1400)))
+	p.RecordOwnSeal(toTime(1410), 4)
+	require.False(t, p.IsNewHeightOverdue(toTime(2200)))
+	require.True(t, p.IsNewHeightOverdue(toTime(2260)), "the first seal of height 4 times the next")
+
+	p.RecordHeight(4+MaxRepeatedHeightCount, toTime(2300))
+	require.True(t, p.IsNewHeightOverdue(toTime(2300)))
+	p.RecordHeight(5+MaxRepeatedHeightCount, toTime(2300))
+	require.False(t, p.IsNewHeightOverdue(toTime(2300)))
+}

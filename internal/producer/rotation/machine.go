@@ -57,8 +57,10 @@ type Options struct {
 	Tree *entrytree.Tree
 	// Entries are those of Tree after its final seal, parents first.
 	Entries []*chain.Entry
-	Ledger  Ledger
-	State   State
+	// GreatestHeight is that of the seals on disk, with those of abandoned chains.
+	GreatestHeight uint64
+	Ledger         Ledger
+	State          State
 	// VoteNote is the last result of GetVoteNote in an earlier process, or nil.
 	VoteNote *VoteNote
 	// RequiredFinalBlock is the final block that Tree must reach before the producer votes. It is 0 unless the stored entries do not connect to Tree.
@@ -147,6 +149,8 @@ func New(now monotime.Time, options Options) *Machine {
 	}
 	// Unless a peer knows better, the first seal is due when the wait for the peers ends.
 	m.pacer = pacer.New(m.timing.getPacerConfig(), m.lastSeal.Block, m.recovery.listenUntil-m.timing.Interval)
+	m.pacer.RecordHeight(options.GreatestHeight, now)
+	m.watchdog.RecordStoredHeight(options.GreatestHeight)
 	if final.Block == 0 && options.State == (State{}) {
 		m.recovery.isNewChain, m.recovery.listenUntil = true, now+firstStartIntervalCount*m.timing.Interval
 	}
@@ -166,6 +170,9 @@ func (m *Machine) recordSoloTip(entry *chain.Entry) {
 func (m *Machine) HandleReceivedEntry(now monotime.Time, entry *chain.Entry) {
 	if m.receivedAt = now; !entry.Solo {
 		m.quorumEntryAt = now
+	}
+	if entry.Kind == chain.KindSeal {
+		m.pacer.RecordHeight(entry.Block, now)
 	}
 	m.recordSoloTip(entry)
 	m.accept(entry)

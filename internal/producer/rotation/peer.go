@@ -163,6 +163,8 @@ func (m *Machine) SendStatuses(now monotime.Time, sender wire.Sender) {
 		HeadSeal: m.lastSeal.Position(), SealAge: monotime.ToMicroseconds(m.GetSealAge(now)), IsSealTimed: m.pacer.IsTimed(),
 		UnixTime: m.unixTime, ProvenHeight: proof.Height, Delay: monotime.ToMicroseconds(m.fitness.GetReportedDelay()), Unfit: !m.fitness.IsFit(),
 	}
+	greatestHeight, greatestAge := m.pacer.GetGreatestHeight(now)
+	status.GreatestHeight, status.GreatestAge = greatestHeight, monotime.ToMicroseconds(greatestAge)
 	if m.election.handover == m.acceptor.current.Promised {
 		status.Handover = m.election.handover
 	}

@@ -98,6 +98,10 @@ func (m *Machine) observeSealTimes(now monotime.Time) {
 		if !m.isReachable(now, p) || !p.hasAnswered() {
 			continue
 		}
+		// A solo leader that matched a peer's longer chain would not yield to it.
+		if m.role == RoleLeader {
+			m.pacer.RecordHeight(p.status.GreatestHeight, p.getStatusTime()-monotime.FromMicroseconds(p.status.GreatestAge))
+		}
 		if sealedAt := p.getStatusTime() - monotime.FromMicroseconds(p.status.SealAge); p.status.IsSealTimed {
 			m.pacer.RecordReport(p.status.HeadSeal.Block, sealedAt, m.detector.EstimateTransit(&p.link))
 		} else {
@@ -162,7 +166,10 @@ func (m *Machine) hasSlowOwnDisk(now monotime.Time) bool {
 
 func (m *Machine) sealIfDue(now monotime.Time, evidence *LogEvidence) Action {
 	// Once a follower has published the open height, clients wait for its final block.
-	if isOvertaken := m.role == RoleLeader && m.watchdog.GetProof().Height == m.lastSeal.Block+1; now < m.GetSealTime() && !isOvertaken {
+	isOvertaken := m.role == RoleLeader && m.watchdog.GetProof().Height == m.lastSeal.Block+1
+	// A chain that lacks a final block is abandoned already, however fast it grows.
+	isOverdue := m.pacer.IsNewHeightOverdue(now) && !m.IsBehind()
+	if now < m.GetSealTime() && !isOvertaken && !isOverdue {
 		return Action{}
 	}
 	if m.evaluateGate(now, evidence) == gate.Yield {

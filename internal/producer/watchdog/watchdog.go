@@ -51,6 +51,8 @@ type Watchdog struct {
 	// ownHeight is the height of the newest proof if this producer published that seal, or else 0. A peer's seal of
 	// the same height is no progress to a client, so its proof is ignored. That only makes the deadline earlier.
 	ownHeight uint64
+	// storedHeight is the argument of RecordStoredHeight.
+	storedHeight uint64
 }
 
 // New returns the watchdog of the producer with that index, which begins to run at now.
@@ -65,6 +67,9 @@ func New(now monotime.Time, genesis *chain.Genesis, index uint8) *Watchdog {
 
 // Restart records that the producer could not seal until now, so that the promise counts from now.
 func (w *Watchdog) Restart(now monotime.Time) { w.deadline = max(w.deadline, now+w.minTimeout) }
+
+// RecordStoredHeight records the greatest height on the disk at the start. Clients have seen it, so a proof of another seal of it is ignored.
+func (w *Watchdog) RecordStoredHeight(height uint64) { w.storedHeight = height }
 
 // RecordPause records a pause that ended at now. It restarts only a deadline that a proof has set, because a process that
 // is starved of CPU pauses before every step, and must still seal.
@@ -87,7 +92,7 @@ func (w *Watchdog) RecordPublication(now monotime.Time, height uint64) {
 // RecordProof records a proof that arrived at now. It ignores one that is not newer than the last, or lies in the future.
 // Each start of a producer draws a random origin for its clock, so a proof for an earlier start has no effect.
 func (w *Watchdog) RecordProof(now monotime.Time, proof Proof) {
-	if proof.At > w.proof.At && proof.At <= now && proof.Height != w.ownHeight {
+	if proof.At > w.proof.At && proof.At <= now && proof.Height != w.ownHeight && proof.Height != w.storedHeight {
 		timeout := min(max(w.minTimeout, w.maxBlockDuration+now-proof.At), w.maxTimeout)
 		w.proof, w.ownHeight, w.deadline = proof, 0, max(w.deadline, proof.At+timeout)
 	}

@@ -81,3 +81,13 @@ func TestClockMapReturnsOnlyEarlierReadings(t *testing.T) {
 	require.Zero(t, clocks.FindEarlierReading(at(10*(last-sampleCount))), "the sample has been overwritten")
 	require.Zero(t, clocks.FindEarlierReading(at(10*last)+time.Hour), "the reading is from another start of that node")
 }
+
+func TestProofOfTheStoredHeightIsNoProgress(t *testing.T) {
+	w := New(start, chain.NewDefaultGenesis(), 0)
+	w.RecordStoredHeight(4)
+	w.RecordProof(at(100), Proof{Height: 3, At: at(-500)})
+	w.RecordProof(at(900), Proof{Height: 4, At: at(890)})
+	require.Equal(t, at(1350), w.GetDeadline())
+	w.RecordProof(at(1000), Proof{Height: 5, At: at(990)})
+	require.Equal(t, at(2340), w.GetDeadline())
+}

@@ -102,3 +102,13 @@ func FindPayment(entries []*Entry, slot Slot) *Payment {
 	}
 	return &entries[index].Payments()[slot.Index-entries[index].FirstIndex]
 }
+
+// GetGreatestHeight returns the greatest block number of a seal in entries, which may be of several chains, or 0.
+func GetGreatestHeight(entries []*Entry) (height uint64) {
+	for _, entry := range entries {
+		if entry.Kind == KindSeal {
+			height = max(height, entry.Block)
+		}
+	}
+	return height
+}

@@ -72,6 +72,9 @@ type PeerStatus struct {
 	HeadSeal    chain.Position
 	SealAge     Microseconds
 	IsSealTimed bool
+	// GreatestHeight is the greatest height of a seal on any chain that the sender knows, and GreatestAge the time since that seal.
+	GreatestHeight uint64
+	GreatestAge    Microseconds
 	// ProvenClock is a Clock of the receiver that happened before a seal of block ProvenHeight was published, or 0.
 	ProvenHeight uint64
 	ProvenClock  uint64

@@ -4,17 +4,13 @@ import (
 	"slices"
 	"time"
 
+	"github.com/zamora-pay/zanzibar/internal/producer/rotation"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 )
 
-const (
-	// promisedSealGap is the bound of promise 1.
-	promisedSealGap = 1500 * time.Millisecond
-	// degradedViewGap bounds the time between new blocks in views when more than one producer has failed. A block that is
-	// replaced at once, or whose producer stops right after the seal, is served only by that producer and enters no view.
-	degradedViewGap = 2 * promisedSealGap
-)
+// promisedSealGap is the bound of promise 1.
+const promisedSealGap = 1500 * time.Millisecond
 
 // updateSealDuty notes whether the node is a running producer with a chain.
 func (n *node) updateSealDuty() {
@@ -50,15 +46,46 @@ func (c *cluster) checkSealGap() {
 		if gap := getGap(h.shownAt); gap > promisedSealGap {
 			c.fail(CheckCadence, "no node has served a new block for %s while %s runs", gap, n)
 		}
-		if gap := getGap(h.appliedAt); gap > c.maxViewGap {
-			c.fail(CheckCadence, "no view has had a new block for %s while %s runs, and the limit is %s", gap, n, c.maxViewGap)
+		if gap := getGap(h.appliedAt); gap > promisedSealGap {
+			c.fail(CheckCadence, "no view has had a new block for %s while %s runs", gap, n)
 		}
-		// Without a lasting quorum, a shorter chain may replace a longer one, whose heights are then sealed again.
-		// The loss of one producer cannot cause that.
-		if gap := getGap(h.sealedHeightAt); (c.requiresNewHeights || c.maxSealGap < promisedSealGap) && gap > promisedSealGap {
+		if gap := getGap(max(h.sealedHeightAt, n.sealer.updateHeightExemption())); gap > promisedSealGap {
 			c.fail(CheckCadence, "no node has shown a new height for %s while %s runs", gap, n)
 		}
 	}
+}
+
+// recordHeldHeight records a seal that the process has loaded, published or stored.
+func (s *sealer) recordHeldHeight(height uint64) {
+	if height > s.heldHeight {
+		s.heldHeight, s.heightExemptAt = height, s.cluster.now
+	}
+}
+
+// updateHeightExemption returns the last time at which the producer could not extend the greatest height, or 0. There are two such cases,
+// and journal/promise-11-greatest-height.md argues that neither can be avoided. The loss of one producer must cause neither.
+func (s *sealer) updateHeightExemption() time.Duration {
+	c := s.cluster
+	if c.forbidsHeightExemptions || c.maxSealGap < promisedSealGap {
+		return 0
+	}
+	if lacksHeight := s.heldHeight < c.history.sealedHeight; lacksHeight || s.isUnheardOnShorterChain() {
+		s.heightExemptAt = c.now
+	}
+	return s.heightExemptAt
+}
+
+// isUnheardOnShorterChain reports whether the producer has left the chain of the greatest height for another's, while a link to a peer is faulty.
+func (s *sealer) isUnheardOnShorterChain() bool {
+	c := s.cluster
+	for peer := range c.iterate(c.producers &^ s.toSet()) {
+		if slices.ContainsFunc(c.network.faults, func(fault *linkFault) bool { return fault.covers(s.node, peer) }) {
+			status := s.getProducerStatus()
+			head := c.history.entries[status.Head.Hash]
+			return status.Role == rotation.RoleFollower && head != nil && (head.Block < s.heldHeight || head.Block == s.heldHeight && head.Kind != chain.KindSeal)
+		}
+	}
+	return false
 }
 
 // recordPublishedBlock records a block that the sealer beside f serves. It must be whole.

@@ -45,11 +45,11 @@ type settings struct {
 	paymentWeight int
 	// changeCount is the number of configuration changes. With 0, signatures are constants.
 	changeCount int
-	// requiresNewHeights is set in a random run until its faults exceed those of the log and the loss of one producer.
-	requiresNewHeights bool
-	// maxSealGap, maxViewGap and allowsVoids state what the faults of the run may cost.
-	maxSealGap, maxViewGap time.Duration
-	allowsVoids            bool
+	// forbidsHeightExemptions is set in a random run until its faults exceed those of the log and the loss of one producer.
+	forbidsHeightExemptions bool
+	// maxSealGap and allowsVoids state what the faults of the run may cost.
+	maxSealGap  time.Duration
+	allowsVoids bool
 }
 
 // cluster is one simulation.

@@ -40,7 +40,7 @@ func startScenario(t *testing.T, seed uint64, adjust func(*settings)) scenario {
 	}
 	parameters := settings{
 		gatewayCount: 4, turnLength: 4, limits: replica.DefaultLimits, linkDelay: 250 * time.Microsecond, fsyncDuration: millisecond,
-		maxClockSkewPPM: 100, paymentPeriod: 5 * millisecond, walletCount: 256, maxSealGap: promisedSealGap, maxViewGap: promisedSealGap,
+		maxClockSkewPPM: 100, paymentPeriod: 5 * millisecond, walletCount: 256, maxSealGap: promisedSealGap,
 	}
 	if adjust != nil {
 		adjust(&parameters)

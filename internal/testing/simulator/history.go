@@ -198,6 +198,9 @@ func (c *cluster) recordDurable(n *node, entry *chain.Entry) {
 		record.durableAt[n.index] = c.now
 	}
 	record.durableOn |= n.toSet()
+	if n.incarnation != nil && n.sealer != nil && entry.Kind == chain.KindSeal {
+		n.sealer.recordHeldHeight(entry.Block)
+	}
 }
 
 func (c *cluster) recordPositions(sender *node, committed, final chain.Position) {

@@ -174,7 +174,12 @@ func TestRecoveryAwaitsAnAnswerThatARestartRevoked(t *testing.T) {
 	leader.stop()()
 	startThird()
 	second.start()
+	healResults := s.addLinkFault("results lost", linkFault{from: s.producers | s.gateways, to: second.toSet(), lossPercent: 100, matches: func(message wire.Message) bool {
+		_, isResult := message.(*wire.FetchResult)
+		return isResult
+	}})
 	s.advance(2 * millisecond)
+	healResults()
 	// The restarted leader is heard, but cannot answer yet.
 	heal := s.addLinkFault("one-way cut", linkFault{from: s.producers, to: leader.toSet(), lossPercent: 100})
 	leader.stop()()

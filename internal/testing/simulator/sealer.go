@@ -29,6 +29,10 @@ type sealer struct {
 	state     *ledger.Ledger
 	// dutySince is the time from which promise 1 holds this producer to seal, or 0 if it does not.
 	dutySince time.Duration
+	// heldHeight is the greatest height of a seal that this process has loaded, published or stored.
+	heldHeight uint64
+	// heightExemptAt is the last result of updateHeightExemption.
+	heightExemptAt time.Duration
 	// isNewChain is set on a first start, which waits for both peers.
 	isNewChain, isResigned bool
 }
@@ -41,6 +45,7 @@ func (n *node) startProducer() {
 	}
 	state, final := c.buildLedger(d.archivedHeight)
 	s := &sealer{node: n, state: state, isNewChain: d.isInitialized || d.state != nil && d.decodeState().Promised == 0}
+	s.recordHeldHeight(max(final.Block, chain.GetGreatestHeight(d.entries)))
 	n.sealer, s.processor = s, &processor{Builder: commitment.NewBuilder(), sealer: s}
 	n.startFollower(state.Clone(), final)
 	n.beginVoteRecord()
@@ -141,6 +146,7 @@ func (s *sealer) GetResubmittedCount() uint64 { return s.follower.machine.GetRes
 // PublishBlock implements producer.Environment.
 func (s *sealer) PublishBlock(block *chain.Block) {
 	if block != nil {
+		s.recordHeldHeight(block.Number())
 		s.processor.runAfterWork(func() { s.cluster.recordPublishedBlock(s.follower, block) })
 	}
 }

@@ -88,7 +88,7 @@ func Run(seed uint64, tracer Tracer) Result {
 		fsyncDuration:   drawElement(random, 100*time.Microsecond, time.Millisecond, 4*time.Millisecond),
 		maxClockSkewPPM: drawElement[int64](random, 100, 10_000),
 		paymentPeriod:   drawElement(random, 30*time.Millisecond, 60*time.Millisecond), irregularPercent: 30, walletCount: 24,
-		maxSealGap: promisedSealGap, maxViewGap: promisedSealGap, allowsVoids: true, requiresNewHeights: true,
+		maxSealGap: promisedSealGap, allowsVoids: true, forbidsHeightExemptions: true,
 		loadDuration: drawElement(random, 0, 200*time.Millisecond, time.Second),
 	}
 	if seed/8%2 == 1 {
@@ -175,10 +175,11 @@ func (c *cluster) requireQuorumOfTwo() {
 		}
 	}
 	start := stopped.stop()
-	for n := range c.iterate(c.producers &^ stopped.toSet()) {
-		n.confirmDisk()
-	}
 	c.require(CheckProgress, recoveryTimeout, func() string {
+		// A graceful stop may end the process that got an earlier confirmation.
+		for n := range c.iterate(c.producers &^ stopped.toSet()) {
+			n.confirmDisk()
+		}
 		for n := range c.iterate((c.producers | c.gateways) &^ stopped.toSet()) {
 			if n.incarnation == nil || n.follower == nil || c.history.finalAt[n.follower.getFinalHeight()] < healedAt {
 				return fmt.Sprintf("%s has no new final block while only %s is down", n, stopped)

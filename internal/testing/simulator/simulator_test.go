@@ -3,6 +3,7 @@ package simulator
 import (
 	"bytes"
 	"context"
+	"reflect"
 	"runtime"
 	"testing"
 	"time"
@@ -39,7 +40,8 @@ func TestSeedReproducesRun(t *testing.T) {
 		untraced := Run(seed, Tracer{})
 		first := Run(seed, Tracer{Output: &firstTrace, MessagesFrom: 2 * time.Second, MessagesUntil: 2100 * millisecond})
 		second := Run(seed, Tracer{Output: &secondTrace, MessagesFrom: 2 * time.Second, MessagesUntil: 2100 * millisecond})
-		if first != untraced || first != second || !bytes.Equal(firstTrace.Bytes(), secondTrace.Bytes()) {
+		// A Result points to its Violation, so == would report any violation as a difference.
+		if !reflect.DeepEqual(first, untraced) || !reflect.DeepEqual(first, second) || !bytes.Equal(firstTrace.Bytes(), secondTrace.Bytes()) {
 			t.Fatalf("seed %d gave different runs:\n%+v\n%+v\n%+v", seed, untraced, first, second)
 		}
 		if digests[first.Digest] {

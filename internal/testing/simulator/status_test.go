@@ -215,7 +215,7 @@ func TestAcceptedPaymentIsKnownAfterAFullRestart(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			s := newScenario(t, seed, func(parameters *settings) {
-				parameters.allowsVoids, parameters.maxViewGap, parameters.paymentPeriod = true, degradedViewGap, 30*millisecond
+				parameters.allowsVoids, parameters.paymentPeriod = true, 30*millisecond
 				parameters.gatewayCount, parameters.turnLength, parameters.fsyncDuration = 2, 1+seed%2, []time.Duration{100 * time.Microsecond, 4 * millisecond}[seed/2%2]
 			})
 			s.advance(s.drawDuration(0, 2*time.Second))

@@ -1,8 +1,11 @@
 package simulator
 
 import (
+	"fmt"
 	"testing"
 	"time"
+
+	"github.com/zamora-pay/zanzibar/internal/testing/knownbug"
 )
 
 // The resumed leader has a recent peer ack by its own clock, and has not yet heard of the later epoch.
@@ -37,6 +40,28 @@ func TestSuspendedLeaderMakesNoViewFresh(t *testing.T) {
 		if s.advance(millisecond); stranded.follower.machine.GetProofs().Evaluate(stranded.readClock()).Final {
 			t.Fatalf("%s is fresh at final height %d, expected height %d", stranded, stranded.follower.getFinalHeight(), s.history.getFinalHeight())
 		}
+	}
+	heal()
+	s.end()
+}
+
+// A gateway whose clock has stopped with it cannot tell until its next probe times out. The checks of freshness exempt that time.
+func TestKnownIssueSuspendedGatewayTakesItsViewForFresh(t *testing.T) {
+	t.Parallel()
+	s := newScenario(t, 1, nil)
+	suspended := s.drawNode(s.gateways)
+	resume, heal := suspended.suspend(), s.cut(suspended.toSet(), s.producers|s.brokers, false)
+	s.advance(3 * time.Second)
+	resume()
+	isFresh := func() bool { return suspended.follower.machine.GetProofs().Evaluate(suspended.readClock()).Final }
+	knownbug.ExpectFailure(t, "test-4", func() error {
+		if height := suspended.follower.getFinalHeight(); isFresh() && height < s.history.getFinalHeight() {
+			return fmt.Errorf("%s is fresh at final height %d, expected height %d", suspended, height, s.history.getFinalHeight())
+		}
+		return nil
+	})
+	if s.advance(260 * millisecond); isFresh() {
+		t.Errorf("%s is still fresh 260 ms after it resumed", suspended)
 	}
 	heal()
 	s.end()

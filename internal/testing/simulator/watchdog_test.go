@@ -7,6 +7,7 @@ import (
 
 	"github.com/zamora-pay/zanzibar/internal/producer/rotation"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
+	"github.com/zamora-pay/zanzibar/internal/testing/knownbug"
 )
 
 // No disk completes a write, so the producers hear each other and never open an epoch. Only the watchdog seals.
@@ -70,18 +71,23 @@ func TestSuspendedLeaderCannotPostponeTheDeadline(t *testing.T) {
 // The survivor gets 40 blocks of 60,000 payments at once, and its peers stop. Executing them takes 1.4 s.
 func TestSurvivorSealsWhileItExecutesALongChain(t *testing.T) {
 	t.Parallel()
-	runLongChainTakeover(t, 40*time.Second, promisedSealGap)
+	runLongChainTakeover(t, 40*time.Second).requireNoViolation()
 }
 
 // The survivor's own blocks are the only new ones until it has executed the chain.
 func TestSurvivorServesItsBlocksWhileItExecutesALongerChain(t *testing.T) {
 	t.Parallel()
-	runLongChainTakeover(t, 70*time.Second, degradedViewGap)
+	runLongChainTakeover(t, 70*time.Second).requireNoViolation()
 }
 
-func runLongChainTakeover(t *testing.T, pauseDuration, maxViewGap time.Duration) {
+func TestKnownIssueViewsStandStillWhileALongChainIsExecuted(t *testing.T) {
+	t.Parallel()
+	s := runLongChainTakeover(t, 130*time.Second)
+	knownbug.ExpectFailure(t, "promise-11", func() error { return s.findViolation(0, "no view has had a new block") })
+}
+
+func runLongChainTakeover(t *testing.T, pauseDuration time.Duration) scenario {
 	s := newScenario(t, 1, func(parameters *settings) {
-		parameters.maxViewGap = maxViewGap
 		parameters.allowsVoids, parameters.turnLength, parameters.paymentPeriod = true, 1000, 50*millisecond
 		parameters.setPaymentRate(loadedPaymentRate)
 	})
@@ -94,15 +100,17 @@ func runLongChainTakeover(t *testing.T, pauseDuration, maxViewGap time.Duration)
 	s.advance(5 * millisecond)
 	sealer.stop()
 	height := s.history.sealedHeight
-	s.waitUntil("the survivor extends the whole chain", 4*time.Second, func() bool {
+	for deadline := s.now + 4*time.Second; s.violation == nil && s.history.sealedHeight == height; s.runFor(millisecond) {
 		// The watchdog's greatest timeout leaves this much of promisedSealGap for one step.
 		const maxStepDuration = 50 * millisecond
 		if duration := survivor.linkProcess.busyUntil - s.now; duration > maxStepDuration {
 			s.fail(CheckCadence, "a step of %s takes %s, expected at most %s", survivor, duration, maxStepDuration)
 		}
-		return s.history.sealedHeight > height
-	})
-	s.requireNoViolation()
+		if s.now >= deadline {
+			s.fail(CheckProgress, "%s has not extended the whole chain", survivor)
+		}
+	}
+	return s
 }
 
 // Each result is a large message, and the survivor's statuses wait behind it.

@@ -62,30 +62,33 @@ func (s *sealer) recordHeldHeight(height uint64) {
 	}
 }
 
-// updateHeightExemption returns the last time at which the producer could not extend the greatest height, or 0. There are two such cases,
-// and journal/promise-11-greatest-height.md argues that neither can be avoided. The loss of one producer must cause neither.
+// updateHeightExemption returns the last time at which the producer could not extend the greatest height, or 0. It lacks that height, or has
+// left it for a shorter chain whose leader it cannot inform: a link to a peer is faulty, or a peer has just stopped.
+// See journal/promise-11-greatest-height.md. The loss of one producer must cause neither.
 func (s *sealer) updateHeightExemption() time.Duration {
 	c := s.cluster
 	if c.forbidsHeightExemptions || c.maxSealGap < promisedSealGap {
 		return 0
 	}
-	if lacksHeight := s.heldHeight < c.history.sealedHeight; lacksHeight || s.isUnheardOnShorterChain() {
+	wereRunning, isHindered := s.runningPeers, false
+	s.runningPeers = 0
+	for peer := range c.iterate(c.producers &^ s.toSet()) {
+		if peer.isRunning() {
+			s.runningPeers |= peer.toSet()
+		}
+		isHindered = isHindered || slices.ContainsFunc(c.network.faults, func(fault *linkFault) bool { return fault.covers(s.node, peer) })
+	}
+	isHindered = isHindered || wereRunning&^s.runningPeers != 0
+	if s.heldHeight < c.history.sealedHeight || isHindered && s.isFollowingShorterChain() {
 		s.heightExemptAt = c.now
 	}
 	return s.heightExemptAt
 }
 
-// isUnheardOnShorterChain reports whether the producer has left the chain of the greatest height for another's, while a link to a peer is faulty.
-func (s *sealer) isUnheardOnShorterChain() bool {
-	c := s.cluster
-	for peer := range c.iterate(c.producers &^ s.toSet()) {
-		if slices.ContainsFunc(c.network.faults, func(fault *linkFault) bool { return fault.covers(s.node, peer) }) {
-			status := s.getProducerStatus()
-			head := c.history.entries[status.Head.Hash]
-			return status.Role == rotation.RoleFollower && head != nil && (head.Block < s.heldHeight || head.Block == s.heldHeight && head.Kind != chain.KindSeal)
-		}
-	}
-	return false
+func (s *sealer) isFollowingShorterChain() bool {
+	status := s.getProducerStatus()
+	head := s.cluster.history.entries[status.Head.Hash]
+	return status.Role == rotation.RoleFollower && head != nil && (head.Block < s.heldHeight || head.Block == s.heldHeight && head.Kind != chain.KindSeal)
 }
 
 // recordPublishedBlock records a block that the sealer beside f serves. It must be whole.

@@ -102,7 +102,7 @@ var mutations = []mutation{
 	},
 	{
 		name:    "a solo seal has no void mark",
-		patches: []patch{{"producer/sequencer/block.go", "FindVoidIndex(tail[len(tail)-int(header.Offset):], header.Solo)", "FindVoidIndex(tail[:0], false)"}},
+		patches: []patch{{"producer/sequencer/block.go", "FindVoidIndex(entries, header.Solo)", "FindVoidIndex(entries[:0], false)"}},
 		test:    "TestVoidNoticesOutliveTheirLeader", check: CheckPosition,
 	},
 	{

@@ -33,6 +33,8 @@ type sealer struct {
 	heldHeight uint64
 	// heightExemptAt is the last result of updateHeightExemption.
 	heightExemptAt time.Duration
+	// runningPeers holds the peers that were running at its last call.
+	runningPeers nodeSet
 	// isNewChain is set on a first start, which waits for both peers.
 	isNewChain, isResigned bool
 }

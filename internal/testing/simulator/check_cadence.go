@@ -92,7 +92,7 @@ func (s *sealer) isFollowingShorterChain() bool {
 }
 
 // recordPublishedBlock records a block that the sealer beside f serves. It must be whole.
-func (c *cluster) recordPublishedBlock(f *follower, block *chain.Block) {
+func (c *cluster) recordPublishedBlock(f *follower, block *chain.Block, isFromFollower bool) {
 	record := c.history.entries[block.SealEntry().Hash]
 	for _, entry := range slices.Backward(block.Entries) {
 		if entry.Hash != record.Hash {
@@ -104,6 +104,11 @@ func (c *cluster) recordPublishedBlock(f *follower, block *chain.Block) {
 		c.fail(CheckCadence, "%s publishes block %d without entry %s", f.node, block.Number(), record.Position())
 	}
 	c.recordShownSeal(f, block.SealEntry())
+	// A view that took such a seal would void preconfirmations that its producer is about to honor.
+	if h := &c.history; c.allowsHiddenPrefixSeals && isFromFollower && !h.isAncestor(h.committed, block.SealEntry().Position()) {
+		c.checkSealGap()
+		h.appliedAt = c.now
+	}
 }
 
 // recordShownSeal records a block that the clients of f can read, in its view or from its sealer.

@@ -95,3 +95,24 @@ func TestKnownIssueAbandonedChainIsTooFarAhead(t *testing.T) {
 	heal()
 	knownbug.ExpectFailure(t, "promise-11", func() error { return s.findViolation(4*time.Second, noNewHeight) })
 }
+
+// The survivor seals at its deadline while a slow link still delivers the stopped leader's batches, which then replace that block.
+func TestKnownIssueNoViewShowsASealOnAPrefix(t *testing.T) {
+	t.Parallel()
+	runScenario := func(isExempt bool) error {
+		s := newScenario(t, 1, func(parameters *settings) {
+			parameters.allowsVoids, parameters.allowsHiddenPrefixSeals, parameters.turnLength, parameters.paymentPeriod = true, isExempt, 1000, millisecond
+		})
+		leader, survivor, third := s.listByRole()
+		peers := leader.toSet() | third.toSet()
+		s.addLinkFault("delay", linkFault{from: survivor.toSet(), to: peers, isTwoWay: true, delay: 600 * millisecond})
+		s.advance(3 * time.Second)
+		s.advanceToSeal(-20 * millisecond)
+		s.applyToEach(peers, (*node).stop)
+		return s.findViolation(3*time.Second, "no view has had a new block")
+	}
+	if err := runScenario(true); err != nil {
+		t.Errorf("the exemption does not cover the case: %v", err)
+	}
+	knownbug.ExpectFailure(t, "promise-11", func() error { return runScenario(false) })
+}

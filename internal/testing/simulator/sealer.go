@@ -149,7 +149,8 @@ func (s *sealer) GetResubmittedCount() uint64 { return s.follower.machine.GetRes
 func (s *sealer) PublishBlock(block *chain.Block) {
 	if block != nil {
 		s.recordHeldHeight(block.Number())
-		s.processor.runAfterWork(func() { s.cluster.recordPublishedBlock(s.follower, block) })
+		isFromFollower := block.SealEntry().Solo && s.getProducerStatus().Role == rotation.RoleFollower
+		s.processor.runAfterWork(func() { s.cluster.recordPublishedBlock(s.follower, block, isFromFollower) })
 	}
 }
 

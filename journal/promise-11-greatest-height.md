@@ -1,0 +1,37 @@
+# promise-11 and test-1: the greatest height, and the views, stood still
+
+**Found by** a model that reviewed the checks. The simulator had given views 3 s after a fault of a producer, and required new heights only up to one lost producer.
+With 1.5 s for both in every run, 68 of 3,000 seeds failed, all for heights.
+
+## Causes and fixes
+
+| Cause | Fix | Test |
+| --- | --- | --- |
+| When a shorter chain won, its leader sealed the abandoned heights again, one a second. After 70 s of solo blocks, clients saw no new height for 70 s. | A producer keeps the greatest height that it has held, and statuses carry it with its age. A leader that is behind it seals at once. | `TestShorterChainPassesTheGreatestHeightAtOnce`, `TestNewHeightIsOverdueBehindAnotherChain` |
+| A restarted producer took a peer's seal of the height on its own disk for progress, and moved its deadline. | The watchdog ignores proofs of the stored height. | `TestProofOfTheStoredHeightIsNoProgress` |
+
+Only a quorum leader takes a peer's height. A solo leader that matched a longer solo chain would no longer yield to it.
+
+Wrong turns: the first version timed the next seal only when the leader wrote its own, so a report that came later had no effect (seed 3594). The stored height first shared
+a field that any older proof cleared (seed 4186), and then left out a final block whose entries had been trimmed (seed 16474).
+
+**Cost.** Two fields in a status. Up to 256 blocks follow each other within milliseconds, with equal timestamps, and a pending configuration change takes effect that many seconds sooner.
+
+## What is exempt, and why
+
+None of the exemptions applies to faults of the log with one lost producer.
+
+| Case | Argument | Test that is expected to fail |
+| --- | --- | --- |
+| The running producer does not hold the greatest height. | If it is cut off, its inputs are the same whether its peers sealed one block or a thousand before they stopped. If it has only heard of the height, it lacks the state, and any block that it puts above is on a chain that cannot be extended to the final one. | `TestKnownIssueProducerLacksTheGreatestHeight` |
+| It has left that height for a shorter chain, and a link to a peer is faulty or a peer stops just then. | The leader cannot learn the height in time. The follower could seal the missing blocks itself, but two solo seals win by parent rule 2, so the next takeover would void preconfirmations that it could have honored. Promise 3 comes first. | `TestKnownIssueLeaderDoesNotHearOfTheGreatestHeight` |
+| No view takes a follower's deadline seal on a prefix of the committed entries. | The rest of those entries is still arriving or being executed. A view that took the seal would report voids that promise 3 forbids. The block itself is served on time. | `TestKnownIssueNoViewShowsASealOnAPrefix`, `TestKnownIssueViewsStandStillWhileALongChainIsExecuted` |
+
+One more case has no exemption, because no random run is long enough: a chain that is over 256 blocks behind keeps its schedule until it is within 256. Each block needs a commit, so some
+distance always takes over 1.5 s, and a longer burst would use up the notice of a key change. `TestKnownIssueAbandonedChainIsTooFarAhead` shows it.
+
+## test-4: suspensions
+
+The checks of freshness leave out the time for which a node was suspended with its monotonic clock. That stays. Such a node has the same inputs as one that was not suspended, and the suspension
+can fall between any test of freshness and the write to the socket. Only a round trip after the request rules it out, and reads behind a barrier have that and no exemption.
+`TestKnownIssueSuspendedGatewayTakesItsViewForFresh` shows the stale view, and requires that it ends within 260 ms.

@@ -4,9 +4,11 @@ package faults
 
 import (
 	"bytes"
+	"cmp"
 	"flag"
 	"runtime"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -27,8 +29,9 @@ const (
 	smallMachineDivisor = 15
 	// A scenario above maxSharedRate needs the whole machine, so it is reduced on any machine.
 	maxSharedRate = 20_000
-	maxOutage     = 8 * time.Second
-	walletCount   = 100_000
+	// defaultMaxOutage applies to the scenarios that maxOutages does not list.
+	defaultMaxOutage = 8 * time.Second
+	walletCount      = 100_000
 )
 
 var (
@@ -44,11 +47,20 @@ var essentialScenarios = []string{
 	"two-producers-lost", "two-producers-lost-log-down", "survivor-voids", "restart-all", "producer-wipe", "broker-wipes",
 }
 
-// acquireDevnetSlot lets the test run beside as many others as the machine has room for.
-func acquireDevnetSlot(t *testing.T) {
+// maxOutages keeps the frozen tail and the partition before the catch-up herd at their full length, and two outages above the 30 s of promise 4.
+var maxOutages = map[string]time.Duration{
+	"frozen-tail": 13 * time.Second, "catch-up-herd": 90 * time.Second, "log-outage": 35 * time.Second, "two-producers-lost": 35 * time.Second,
+}
+
+func skipIfShort(t *testing.T) {
 	if testing.Short() {
 		t.Skip("starts 20 processes")
 	}
+}
+
+// acquireDevnetSlot lets the test run beside as many others as the machine has room for.
+func acquireDevnetSlot(t *testing.T) {
+	skipIfShort(t)
 	t.Parallel()
 	devnetSlots <- struct{}{}
 	t.Cleanup(func() { <-devnetSlots })
@@ -78,28 +90,65 @@ func runScenario(t *testing.T, cluster *devnettest.Devnet, selected *scenario.Sc
 	}
 	t.Log("\n" + log.String())
 	require.NoError(t, err)
+	if maxVoidCount := selected.Targets.VoidCount; maxVoidCount != nil {
+		assert.LessOrEqual(t, summary.VoidedCount, *maxVoidCount, "voided preconfirmations")
+	}
 	return summary
 }
 
 func TestScenario(t *testing.T) {
 	scenarios, err := scenario.List()
 	require.NoError(t, err)
+	// The longest outages start first, so that they overlap the other scenarios.
+	slices.SortStableFunc(scenarios, func(first, second *scenario.Scenario) int {
+		return cmp.Compare(maxOutages[second.Name], maxOutages[first.Name])
+	})
+	// t.Parallel would resume the subtests in any order.
+	var running sync.WaitGroup
 	for _, selected := range scenarios {
-		t.Run(selected.Name, func(t *testing.T) {
-			if !*runsAll && !slices.Contains(essentialScenarios, selected.Name) {
-				t.Skip("pass -all-scenarios to run it on a small machine")
-			}
-			acquireDevnetSlot(t)
-			if !*runsInFull {
-				selected.Outage.Duration = min(selected.Outage.Duration, maxOutage)
-			}
-			cluster := devnettest.Start(t, devnettest.Options{WalletCount: walletCount, HasLinkFaults: selected.NeedsLinkFaults()})
-			summary := runScenario(t, cluster, selected, buildWorkload(t, selected, isSmallMachine))
-			require.NoError(t, summary.Judge())
-			assert.Zero(t, summary.StrandedCount, "a healthy cluster must take every resent payment")
-			if selected.Name == "survivor-voids" {
-				assert.Positive(t, summary.VoidedCount, "the scenario must exercise a void")
-			}
+		devnetSlots <- struct{}{}
+		running.Go(func() {
+			defer func() { <-devnetSlots }()
+			t.Run(selected.Name, func(t *testing.T) { testScenario(t, selected) })
 		})
 	}
+	running.Wait()
+}
+
+func testScenario(t *testing.T, selected *scenario.Scenario) {
+	skipIfShort(t)
+	if !*runsAll && !slices.Contains(essentialScenarios, selected.Name) {
+		t.Skip("pass -all-scenarios to run it on a small machine")
+	}
+	if !*runsInFull {
+		selected.Outage.Duration = min(selected.Outage.Duration, cmp.Or(maxOutages[selected.Name], defaultMaxOutage))
+	}
+	cluster := devnettest.Start(t, devnettest.Options{WalletCount: walletCount, HasLinkFaults: selected.NeedsLinkFaults()})
+	summary := runScenario(t, cluster, selected, buildWorkload(t, selected, isSmallMachine))
+	require.NoError(t, summary.Judge())
+	assert.Zero(t, summary.StrandedCount, "a healthy cluster must take every resent payment")
+	if selected.Name == "survivor-voids" {
+		assert.Positive(t, summary.VoidedCount, "the scenario must exercise a void")
+	}
+}
+
+func TestRequiredFailuresRunAtFullSize(t *testing.T) {
+	scenarios, err := scenario.List()
+	require.NoError(t, err)
+	checkedCount := 0
+	for _, selected := range scenarios {
+		if !slices.Contains([]string{"frozen-tail", "poison-record", "catch-up-herd"}, selected.Name) {
+			continue
+		}
+		checkedCount++
+		workload := buildWorkload(t, selected, false)
+		assert.EqualValues(t, 3000, workload.Rate, selected.Name)
+		assert.LessOrEqual(t, selected.Outage.Duration, maxOutages[selected.Name], selected.Name)
+		assert.Equal(t, new(0), selected.Targets.VoidCount, selected.Name)
+		if selected.Name == "catch-up-herd" {
+			assert.EqualValues(t, 400, workload.ReaderCount)
+			assert.Equal(t, 90*time.Second, selected.Outage.Duration)
+		}
+	}
+	assert.Equal(t, 3, checkedCount)
 }

@@ -8,5 +8,6 @@
 The same search found three more: a waiting proof held its payment's memo, a producer ran any number of history lookups at once (now 256), and a waiting `eth_feeHistory` held 16 KiB of empty errors.
 
 **Tests.** `TestBatchesLoadFewBlocksAtOnce`, `TestLookupsOfManyConnectionsAreBounded`. On real processes, on three shared cores, the batch took the producer from 219 to 701 MiB, and every call was answered.
+`TestFloodsStayUnderAMemoryCap` sends 10 batches of 1,000 calls of each large read to real nodes, under a cap of 3 GiB. The greatest peak was 1,516 MiB; without these fixes the listings passed the cap.
 
 **Cost.** A call that has no slot after 5 s gets -32005.

@@ -111,6 +111,8 @@ type Machine struct {
 	// quorumEntryAt is the same for the entries that are not solo, or the time of the start.
 	quorumEntryAt monotime.Time
 	steppedAt     monotime.Time
+	// startedAt is the start of the process, before the state was loaded.
+	startedAt monotime.Time
 	// unixTime is the last argument of ObserveWallClock.
 	unixTime uint64
 	// logGapAt is since when the log has had a tip that the tree lacks, or 0.
@@ -125,7 +127,7 @@ func New(now monotime.Time, options Options) *Machine {
 	m := &Machine{
 		genesis: options.Genesis, timing: NewTiming(options.Genesis), index: options.Index,
 		tree: options.Tree, ledger: options.Ledger, watchdog: watchdog.New(now, options.Genesis, options.Index), random: options.Random, logger: options.Logger,
-		incarnation: options.Random.Uint64(), known: chain.KnownPositions{Final: final.Position()}, steppedAt: now, quorumEntryAt: now,
+		incarnation: options.Random.Uint64(), known: chain.KnownPositions{Final: final.Position()}, steppedAt: now, startedAt: now - options.LoadDuration, quorumEntryAt: now,
 	}
 	for _, entry := range options.Entries {
 		m.recordSoloTip(entry)

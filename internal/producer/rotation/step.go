@@ -239,7 +239,12 @@ func (m *Machine) isSoloDue(now monotime.Time) bool {
 	isTimedOut := now >= m.getTakeoverTime(now)+m.timing.SoloTimeout
 	// The backoff and the stagger would otherwise leave a late seal to the watchdog.
 	isSealLate := now-m.GetSealTime() >= m.timing.MaxSealLateness && now-m.election.leaderSeenAt >= m.timing.TakeoverTimeout
-	return (isTimedOut || isSealLate) && m.isUp() && !m.hasResponsiveVoter(now) && !m.isCopying(now) && !m.isCopyingLog(now) && m.ledger.IsPrepared(m.head)
+	return (isTimedOut || isSealLate || m.isFirstSealLate(now)) && m.isUp() && !m.hasResponsiveVoter(now) && !m.isCopying(now) && !m.isCopyingLog(now) && m.ledger.IsPrepared(m.head)
+}
+
+// isFirstSealLate reports whether a slow load has left no time for the timeouts of an election, and no peer has been heard since the start.
+func (m *Machine) isFirstSealLate(now monotime.Time) bool {
+	return now-m.startedAt >= m.timing.MaxFirstSealDelay && m.findPeer(func(p *peer) bool { return p.status != nil }) == nil
 }
 
 func (m *Machine) openSolo(now monotime.Time, reason string) Action {

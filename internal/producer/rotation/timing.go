@@ -35,6 +35,8 @@ type Timing struct {
 	MaxScheduleSlip time.Duration
 	// MinListenDuration is the least wait for the peers after a start, however long the state took to load.
 	MinListenDuration time.Duration
+	// MaxFirstSealDelay is the time from the start of the process after which a producer that has heard no peer goes solo once that wait ends.
+	MaxFirstSealDelay time.Duration
 	// CopyTimeout is the wait for a copy of a peer's chain that has stopped advancing.
 	CopyTimeout time.Duration
 	// LogCopyTimeout is the same for the log, whose first entries take a round trip to find and another to fetch.
@@ -55,7 +57,8 @@ func NewTiming(genesis *chain.Genesis) Timing {
 		TakeoverTimeout: scale(150), TakeoverStagger: scale(75), MaxBackoff: scale(150), BackoffReset: scale(5000),
 		SoloTimeout: scale(100), ProvisionalDelay: scale(200), MaxSealLateness: scale(250),
 		SlowRoundTrip: scale(350), MinPauseDuration: scale(250), MaxScheduleSlip: scale(50),
-		MinListenDuration: scale(500), CopyTimeout: scale(300), LogCopyTimeout: scale(600), MaxStatusDelay: scale(500), SlowDisk: scale(250),
+		MinListenDuration: scale(500), MaxFirstSealDelay: scale(1400),
+		CopyTimeout: scale(300), LogCopyTimeout: scale(600), MaxStatusDelay: scale(500), SlowDisk: scale(250),
 	}
 }
 

@@ -5,6 +5,9 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/testing/knownbug"
 )
 
 func TestProducerReturnsBeforeItsTurn(t *testing.T) {
@@ -157,4 +160,34 @@ func TestProducerWithAStalledDiskIsImpaired(t *testing.T) {
 	s.waitUntil("the producer is impaired", 4*time.Second, func() bool { return strings.Contains(stalled.getProducerStatus().Impairment, "disk") })
 	heal()
 	s.waitUntil("the impairment ends", time.Second, func() bool { return stalled.getProducerStatus().Impairment == "" })
+}
+
+// measureLoneStart returns an error unless each producer, started alone with that loading time, seals within promisedSealGap of its process's start.
+func measureLoneStart(t *testing.T, loadDuration time.Duration) error {
+	t.Helper()
+	for index := range chain.ProducerCount {
+		s := newScenario(t, 1, func(parameters *settings) { parameters.allowsVoids, parameters.loadDuration = true, loadDuration })
+		s.applyToEach(s.producers, (*node).stop)
+		s.advance(time.Second)
+		s.nodes[index].start()
+		startedAt := s.now
+		if delay := loadDuration + s.waitUntil("a block is shown", 2*time.Second, func() bool { return s.history.shownAt > startedAt }); delay > promisedSealGap {
+			return fmt.Errorf("%s shows its first block %s after its start, expected at most %s", s.nodes[index], delay, promisedSealGap)
+		}
+	}
+	return nil
+}
+
+func TestLoneProducerSealsInTimeAfterItsStart(t *testing.T) {
+	t.Parallel()
+	for _, loadDuration := range listMilliseconds(0, 500, 800, 950) {
+		if err := measureLoneStart(t, loadDuration); err != nil {
+			t.Errorf("loading time %s: %v", loadDuration, err)
+		}
+	}
+}
+
+func TestKnownIssueSlowLoadDelaysTheFirstBlock(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "promise-17", func() error { return measureLoneStart(t, 1200*millisecond) })
 }

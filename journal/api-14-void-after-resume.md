@@ -9,6 +9,6 @@
 **What no gateway can do.** An event needs the payment's addresses and value. A void arises when the survivor cannot read the log, and then the only copies may be on the dead leader, on brokers out of reach and at the reader. Notices come only when a producer returns, and have no addresses.
 A cursor cannot carry the payments, because all subscribers share an event's bytes. So a client of the raw WebSocket, or a restarted program, must still apply the void of the position, which always comes.
 
-**Tests.** `TestFollowersLeaveAFrozenGateway`, and "the void of a position becomes a void event for each payment that it cancels" in the TypeScript package.
+**Tests.** `TestFollowersLeaveAFrozenGateway`, and "the void of a position becomes a void event for each payment that it cancels" in the TypeScript package. `TestGatewayThatNeverSawAPaymentNamesItsVoid` is expected to fail, and shows what remains.
 
 **Cost.** A follower holds its payments until they are final. If the gateway's position is earlier than the fork, a payment gets `void` and is then confirmed again.

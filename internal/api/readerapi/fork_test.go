@@ -1,10 +1,14 @@
 package readerapi
 
 import (
+	"errors"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
 	"github.com/zamora-pay/zanzibar/internal/testing/chainfixture"
+	"github.com/zamora-pay/zanzibar/internal/testing/knownbug"
 )
 
 const soloBlockCount = 12
@@ -85,4 +89,23 @@ func TestGatewayThatLagsOnTheSameSoloChainSendsNoVoid(t *testing.T) {
 	addBlocks(solo, 1, 1)
 	behind.publishAll(solo)
 	reader.expect("batch 13/0+2 provisional")
+}
+
+func TestGatewayThatNeverSawAPaymentNamesItsVoid(t *testing.T) {
+	t.Parallel()
+	abandoned := network.NewBranch()
+	solo := abandoned.Fork(abandoned.Head())
+	addBatch(abandoned, 1, 1)
+	reader := startGateway(t, abandoned, Limits{}).subscribe(t, "/", "payments", options{"addresses": getAddresses(1), "fromBlock": 1})
+	reader.expect("payment 1/0 preconfirmed")
+	solo.OpenSoloEpoch()
+	solo.Seal()
+	next := startGateway(t, solo, Limits{}).subscribe(t, "/", "payments", options{"addresses": getAddresses(1), "cursor": reader.cursor}).readEvent().String()
+	knownbug.ExpectFailure(t, "api-14", func() error {
+		if next == "void 1/0" {
+			return errors.New("the subscriber gets only the void of the position")
+		}
+		require.Equal(t, "payment 1/0 void", next)
+		return nil
+	})
 }

@@ -9,3 +9,7 @@ A scenario fails above its target `voids`, and every scenario that loses at most
 **Test.** `TestRequiredFailuresRunAtFullSize` keeps the three sizes from shrinking. A machine with fewer than 8 CPUs still divides the load by 15, and the devnets have 100,000 wallets.
 
 **Cost.** 141 s more of outages, over four devnets at a time. The long scenarios start first. Sorting the parallel subtests was not enough for that, because `t.Parallel` resumes them in any order.
+
+**A wrong first version.** With an outage of 35 s, `two-producers-lost` failed with 7,425 payments never taken. The cluster was not at fault: it confirmed about 6,000 a second from its recovery to the end.
+Since loss-9, all 108,000 payments of the outage are refused, and the bench's own budget resends at most 6,000 a second, so its drain timeout of 15 s ended before it had sent them.
+That timeout now adds the time which the budget needs, half of the outage. The cluster still has 15 s beyond it, and the assertion is unchanged.

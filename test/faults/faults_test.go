@@ -120,11 +120,16 @@ func testScenario(t *testing.T, selected *scenario.Scenario) {
 	if !*runsAll && !slices.Contains(essentialScenarios, selected.Name) {
 		t.Skip("pass -all-scenarios to run it on a small machine")
 	}
+	workload, fullOutage := buildWorkload(t, selected, isSmallMachine), selected.Outage.Duration
 	if !*runsInFull {
 		selected.Outage.Duration = min(selected.Outage.Duration, cmp.Or(maxOutages[selected.Name], defaultMaxOutage))
 	}
+	if selected.Name == "two-producers-lost" {
+		// Its drain timeout includes the time that the bench needs to resend the payments of the full outage.
+		workload.DrainTimeout -= (fullOutage - selected.Outage.Duration) / 2
+	}
 	cluster := devnettest.Start(t, devnettest.Options{WalletCount: walletCount, HasLinkFaults: selected.NeedsLinkFaults()})
-	summary := runScenario(t, cluster, selected, buildWorkload(t, selected, isSmallMachine))
+	summary := runScenario(t, cluster, selected, workload)
 	require.NoError(t, summary.Judge())
 	assert.Zero(t, summary.StrandedCount, "a healthy cluster must take every resent payment")
 	if selected.Name == "survivor-voids" {

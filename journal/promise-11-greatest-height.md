@@ -25,7 +25,7 @@ None of the exemptions applies to faults of the log with one lost producer.
 | --- | --- | --- |
 | The running producer does not hold the greatest height. | If it is cut off, its inputs are the same whether its peers sealed one block or a thousand before they stopped. If it has only heard of the height, it lacks the state, and any block that it puts above is on a chain that cannot be extended to the final one. | `TestKnownIssueProducerLacksTheGreatestHeight` |
 | It has left that height for a shorter chain, and a link to a peer is faulty or a peer stops just then. | The leader cannot learn the height in time. The follower could seal the missing blocks itself, but two solo seals win by parent rule 2, so the next takeover would void preconfirmations that it could have honored. Promise 3 comes first. | `TestKnownIssueLeaderDoesNotHearOfTheGreatestHeight` |
-| No view takes a follower's deadline seal on a prefix of the committed entries. | The rest of those entries is still arriving or being executed. A view that took the seal would report voids that promise 3 forbids. The block itself is served on time. | `TestKnownIssueNoViewShowsASealOnAPrefix`, `TestKnownIssueViewsStandStillWhileALongChainIsExecuted` |
+| No view takes a published block, because its producer follows another chain or has stopped. | Usually that is a deadline seal on a prefix of entries that are still arriving or being executed. A view that took it would report voids that promise 3 forbids. Otherwise the block was replaced in the milliseconds before a view had it (seed 53700, after 15 ms). Avoiding that would make the deadline depend on the gateway's loop, and was not tried. The block itself is served on time. | `TestKnownIssueNoViewShowsASealOnAPrefix`, `TestKnownIssueViewsStandStillWhileALongChainIsExecuted` |
 
 One more case has no exemption, because no random run is long enough: a chain that is over 256 blocks behind keeps its schedule until it is within 256. Each block needs a commit, so some
 distance always takes over 1.5 s, and a longer burst would use up the notice of a key change. `TestKnownIssueAbandonedChainIsTooFarAhead` shows it.

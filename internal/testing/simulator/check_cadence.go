@@ -30,6 +30,7 @@ func (n *node) updateSealDuty() {
 // checkSealGap is I5 and, in a run whose faults permit less than promisedSealGap, I1. It must precede each update of the times that it reads.
 func (c *cluster) checkSealGap() {
 	h := &c.history
+	c.exemptWithdrawnBlock()
 	for n := range c.iterate(c.producers) {
 		if n.incarnation == nil || n.sealer.dutySince == 0 {
 			continue
@@ -91,8 +92,9 @@ func (s *sealer) isFollowingShorterChain() bool {
 	return status.Role == rotation.RoleFollower && head != nil && (head.Block < s.heldHeight || head.Block == s.heldHeight && head.Kind != chain.KindSeal)
 }
 
-// recordPublishedBlock records a block that the sealer beside f serves. It must be whole.
-func (c *cluster) recordPublishedBlock(f *follower, block *chain.Block, isFromFollower bool) {
+// recordPublishedBlock records a block that publisher serves. It must be whole.
+func (c *cluster) recordPublishedBlock(publisher *sealer, block *chain.Block) {
+	f := publisher.follower
 	record := c.history.entries[block.SealEntry().Hash]
 	for _, entry := range slices.Backward(block.Entries) {
 		if entry.Hash != record.Hash {
@@ -104,10 +106,24 @@ func (c *cluster) recordPublishedBlock(f *follower, block *chain.Block, isFromFo
 		c.fail(CheckCadence, "%s publishes block %d without entry %s", f.node, block.Number(), record.Position())
 	}
 	c.recordShownSeal(f, block.SealEntry())
-	// A view that took such a seal would void preconfirmations that its producer is about to honor.
-	if h := &c.history; c.allowsHiddenPrefixSeals && isFromFollower && !h.isAncestor(h.committed, block.SealEntry().Position()) {
-		c.checkSealGap()
-		h.appliedAt = c.now
+	c.exemptWithdrawnBlock()
+	c.history.published = publication{publisher, block.SealEntry().Position(), c.now}
+}
+
+// publication is a block that a sealer has served.
+type publication struct {
+	sealer *sealer
+	seal   chain.Position
+	at     time.Duration
+}
+
+// exemptWithdrawnBlock counts the newest published block as if a view had taken it, if its producer has stopped or follows another chain.
+func (c *cluster) exemptWithdrawnBlock() {
+	h := &c.history
+	if p := h.published; c.allowsWithdrawnBlocks && p.at > h.appliedAt {
+		if n := p.sealer.node; !n.isRunning() || n.sealer != p.sealer || !h.isAncestor(p.seal, n.getProducerStatus().Head) {
+			h.appliedAt = p.at
+		}
 	}
 }
 

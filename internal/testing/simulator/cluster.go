@@ -47,8 +47,8 @@ type settings struct {
 	changeCount int
 	// forbidsHeightExemptions is set in a random run until its faults exceed those of the log and the loss of one producer.
 	forbidsHeightExemptions bool
-	// allowsHiddenPrefixSeals exempts from the check of views a seal that a follower writes at its deadline on a prefix of the committed entries.
-	allowsHiddenPrefixSeals bool
+	// allowsWithdrawnBlocks exempts from the check of views a published block whose producer has stopped, or follows another chain.
+	allowsWithdrawnBlocks bool
 	// maxSealGap and allowsVoids state what the faults of the run may cost.
 	maxSealGap  time.Duration
 	allowsVoids bool

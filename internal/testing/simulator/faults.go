@@ -276,7 +276,7 @@ func (p *faultPlan) countLosses(lossCount int, faults ...fault) (counted []fault
 		counted = append(counted, func(c *cluster) func() {
 			p.lossCount += lossCount
 			if p.lossCount > 1 {
-				c.forbidsHeightExemptions, c.allowsHiddenPrefixSeals = false, true
+				c.forbidsHeightExemptions, c.allowsWithdrawnBlocks = false, true
 			}
 			return begin(c)
 		})

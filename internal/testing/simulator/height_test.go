@@ -101,7 +101,7 @@ func TestKnownIssueNoViewShowsASealOnAPrefix(t *testing.T) {
 	t.Parallel()
 	runScenario := func(isExempt bool) error {
 		s := newScenario(t, 1, func(parameters *settings) {
-			parameters.allowsVoids, parameters.allowsHiddenPrefixSeals, parameters.turnLength, parameters.paymentPeriod = true, isExempt, 1000, millisecond
+			parameters.allowsVoids, parameters.allowsWithdrawnBlocks, parameters.turnLength, parameters.paymentPeriod = true, isExempt, 1000, millisecond
 		})
 		leader, survivor, third := s.listByRole()
 		peers := leader.toSet() | third.toSet()

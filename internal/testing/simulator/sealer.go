@@ -149,8 +149,7 @@ func (s *sealer) GetResubmittedCount() uint64 { return s.follower.machine.GetRes
 func (s *sealer) PublishBlock(block *chain.Block) {
 	if block != nil {
 		s.recordHeldHeight(block.Number())
-		isFromFollower := block.SealEntry().Solo && s.getProducerStatus().Role == rotation.RoleFollower
-		s.processor.runAfterWork(func() { s.cluster.recordPublishedBlock(s.follower, block, isFromFollower) })
+		s.processor.runAfterWork(func() { s.cluster.recordPublishedBlock(s, block) })
 	}
 }
 

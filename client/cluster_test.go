@@ -160,7 +160,7 @@ func (c *fakeCluster) GetTransactionStatus(hash common.Hash) (any, error) {
 	if c.isSolo && !isExecuted {
 		return nil, errUnavailable
 	}
-	answer := map[string]any{"status": client.StatusUnknown, "hasQuorum": true, "finalHeight": c.getHeightLocked()}
+	answer := map[string]any{"status": client.StatusUnknown, "hasQuorum": true, "finalHeight": c.getHeightLocked(), "finalTimestamp": hexutil.Uint64(c.blockTimes[c.getHeightLocked()])}
 	if isExecuted {
 		answer["status"], answer["blockNumber"], answer["transactionIndex"] = client.StatusFinal, c.executed[index].block, hexutil.Uint64(index)
 	}
@@ -336,6 +336,12 @@ func runBehindBalancers(t *testing.T, test func(t *testing.T, current *fakeClust
 			lost := current.clone(t)
 			lost.skipBlocks(10_000)
 			b.setBackends(t, current, lost.freeze(t, current))
+		},
+		"gateway from before a restore and split batches": func(t *testing.T, b *balancer, current *fakeCluster) {
+			lost := current.clone(t)
+			lost.skipBlocks(10_000)
+			b.setBackends(t, current, lost.freeze(t, current), current, current, lost.freeze(t, current))
+			b.splitsBatches.Store(true)
 		},
 	} {
 		// An odd offset swaps the backends that a fixed sequence of calls reaches.

@@ -185,15 +185,29 @@ func (v *accountView) waitForNextAccountView(ctx context.Context) (*accountView,
 // Client's cache, which may be from before a restore. Its errors for a pruned payment are those of GetPaymentStatus.
 func (v *FinalView) getPaymentStatus(ctx context.Context, hash common.Hash) (status *PaymentStatus, _ error) {
 	err := v.callAndDecode(ctx, func(answer []byte) (err error) {
-		if status, err = ParsePaymentStatus(answer); err == nil && !status.isPermanent() && status.FinalHeight < v.BlockNumber() {
+		if status, err = ParsePaymentStatus(answer); err != nil {
+			return err
+		} else if !status.isPermanent() && status.FinalHeight < v.BlockNumber() {
 			return fmt.Errorf("the node's final height is %d, but block %d is final", status.FinalHeight, v.block.Number)
 		}
-		return err
+		return v.checkFinalTimestamp(answer)
 	}, statusMethod, hash)
 	if getCode(err) == CodeExpired {
 		return nil, convertPrunedStatus(hash, err)
 	}
 	return status, err
+}
+
+// checkFinalTimestamp refuses the status answer of a node whose newest final block is older than the view's. A chain
+// from before a restore may be higher, and a balancer that splits batches passes the request for the header to another node.
+func (v *FinalView) checkFinalTimestamp(answer []byte) error {
+	// A node of an earlier release omits the field.
+	fields := struct{ FinalTimestamp hexutil.Uint64 }{v.block.Timestamp}
+	err := json.Unmarshal(answer, &fields)
+	if err == nil && fields.FinalTimestamp < v.block.Timestamp {
+		err = fmt.Errorf("the node's newest final block has the timestamp %d, but block %d has %d", fields.FinalTimestamp, v.block.Number, v.block.Timestamp)
+	}
+	return err
 }
 
 // finalOutcome says what has become of a signed payment. The zero value means that it can still be executed.

@@ -186,7 +186,13 @@ func (r *payoutRun) listUnknownPayments(ctx context.Context) (unknown []*unknown
 	return unknown, nil
 }
 
+// fetchTransaction also confirms the listing, which a gateway from before a restore may have supplied.
 func (r *payoutRun) fetchTransaction(ctx context.Context, payment *unknownPayment) error {
+	if status, err := r.view.getPaymentStatus(ctx, payment.Hash); err == nil && status.Status != StatusFinal {
+		return errListingIncomplete
+	} else if err != nil && !errors.Is(err, ErrPaymentPruned) {
+		return err
+	}
 	return r.view.callAndDecode(ctx, func(answer []byte) error {
 		var raw hexutil.Bytes
 		payment.transaction = new(types.Transaction)

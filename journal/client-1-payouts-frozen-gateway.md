@@ -15,4 +15,4 @@ had an even number of calls and its one send always reached the solo side. A rou
 
 **Test.** `TestPayoutsArePaidOnceBehindABalancer` (frozen, split batches, solo producer, from before a restore), `TestCallsLeaveAFrozenGateway`, `TestPayoutsOutlastTheRetentionOfTheirView`, and on real processes `TestClientsBehindABalancerInAPartition`.
 
-**Cost.** A run starts 0.5 to 1.5 block intervals later, and each read is two calls. 10,000 payouts took 3.8 and 4.1 s, against 2.3 and 3.2 s, in alternating runs on 4 cores of a busy machine. A balancer that splits batches, in front of a gateway that answers with a quorum from before a restore, defeats both checks. A real gateway refuses there.
+**Cost.** A run starts 0.5 to 1.5 block intervals later, and each read is two calls. 10,000 payouts took 3.8 and 4.1 s, against 2.3 and 3.2 s, in alternating runs on 4 cores of a busy machine. A balancer that splits batches, in front of a gateway that answers with a quorum from before a restore, defeated both checks: see [client-31](client-31-split-batches.md).

@@ -11,5 +11,5 @@ which is not charged. An unknown payment with that tip is adopted by the payout 
 
 **Test.** That test, and the others in `client/payout_copies_test.go`. `testdata/untagged_journal.json` was written by the SDK of d2651fa.
 
-**Cost.** A run stops with `ErrJournalOutdated` if it must sign and the unknown payments are pruned, or if its journal has no tag and one of them equals a payout. Two copies that run at the same time are not covered:
+**Cost.** A run stops with `ErrJournalOutdated` if it must sign and the unknown payments are pruned, or if its journal has no tag and one of them equals a payout. Two copies that [run at the same time](client-30-concurrent-copies.md) are not covered:
 neither can see what the other has signed but no node has accepted yet.

@@ -19,7 +19,7 @@ import (
 )
 
 // volatileFields describe the answering node or the encoding of a cursor, not the chain.
-var volatileFields = []string{"cursor", "finalHeight", "hasQuorum"}
+var volatileFields = []string{"cursor", "finalHeight", "finalTimestamp", "hasQuorum"}
 
 func TestChainOfEachReleaseOpensWhole(t *testing.T) {
 	paths, err := filepath.Glob("testdata/*.tar.gz")

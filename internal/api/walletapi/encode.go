@@ -21,7 +21,7 @@ import (
 
 // Typical sizes of the encodings, for the capacity of buffers.
 const (
-	statusBytes      = 112
+	statusBytes      = 192
 	receiptBytes     = 1088
 	transactionBytes = 720
 	headerBytes      = 1536
@@ -96,7 +96,7 @@ func appendSlot(buffer []byte, slot chain.Slot) []byte {
 	return appendQuantity(appendQuantity(buffer, `"blockNumber":`, slot.Block), `,"transactionIndex":`, uint64(slot.Index))
 }
 
-func appendStatus(buffer []byte, record *chainview.PaymentRecord) []byte {
+func appendStatus(buffer []byte, record *chainview.PaymentRecord, finalTimestamp uint64) []byte {
 	buffer = append(append(append(buffer, `{"status":"`...), record.Status...), `",`...)
 	if record.Payment != nil {
 		buffer = appendSlot(buffer, record.Slot)
@@ -110,6 +110,7 @@ func appendStatus(buffer []byte, record *chainview.PaymentRecord) []byte {
 		buffer = append(buffer, "null"...)
 	}
 	buffer = appendQuantity(buffer, `,"finalHeight":`, record.FinalHeight)
+	buffer = appendQuantity(buffer, `,"finalTimestamp":`, finalTimestamp)
 	buffer = strconv.AppendBool(append(buffer, `,"hasQuorum":`...), record.HasQuorum)
 	buffer = append(buffer, `,"voided":[`...)
 	for _, slot := range record.Voided {

@@ -126,5 +126,5 @@ func (a *api) getTransactionStatus(call *jsonrpc.Call) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return appendStatus(make([]byte, 0, statusBytes), &record), nil
+	return appendStatus(make([]byte, 0, statusBytes), &record, a.getHeldView().Final.Seal().Header.Time), nil
 }

@@ -26,7 +26,7 @@ func TestLaggingNodeGivesNoFalseNull(t *testing.T) {
 	require.Equal(t, "null", node.call("eth_getBlockByNumber", "0x3", false).Raw)
 	require.Equal(t, "null", node.call("eth_getBlockByHash", common.Hash{1}, false).Raw)
 	require.Equal(t, "null", node.call("eth_getTransactionReceipt", common.Hash{1}).Raw)
-	require.JSONEq(t, `{"status":"unknown","blockNumber":null,"transactionIndex":null,"reason":null,"finalHeight":"0x2","hasQuorum":true,"voided":[]}`,
+	require.JSONEq(t, `{"status":"unknown","blockNumber":null,"transactionIndex":null,"reason":null,"finalHeight":"0x2","finalTimestamp":"0x2","hasQuorum":true,"voided":[]}`,
 		node.call("zanzibar_getTransactionStatus", common.Hash{1}).Raw)
 }
 
@@ -50,7 +50,7 @@ func TestPendingAddsAcceptedPayments(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, parent.BlockHash, block.ParentHash())
 	require.Equal(t, payment.Hash, block.Transactions()[0].Hash())
-	require.JSONEq(t, `{"status":"preconfirmed","blockNumber":"0x2","transactionIndex":"0x0","reason":null,"finalHeight":"0x1","hasQuorum":true,"voided":[]}`,
+	require.JSONEq(t, `{"status":"preconfirmed","blockNumber":"0x2","transactionIndex":"0x0","reason":null,"finalHeight":"0x1","finalTimestamp":"0x1","hasQuorum":true,"voided":[]}`,
 		node.call("zanzibar_getTransactionStatus", payment.Hash).Raw)
 }
 

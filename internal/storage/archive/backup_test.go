@@ -160,6 +160,8 @@ func TestBackupFailsWhileTheBlocksOfItsSnapshotAreNotWritten(t *testing.T) {
 // requireArchiveEndsAt expects an archive that has the blocks or the index up to height, and nothing about a later block.
 func requireArchiveEndsAt(t *testing.T, final *archivetest.Chain, directory string, height uint64) {
 	t.Helper()
+	// Otherwise Open would truncate the index itself.
+	require.NoError(t, os.WriteFile(filepath.Join(directory, verifiedName), nil, diskio.FileMode))
 	store, err := Open(Options{Directory: directory, Genesis: final.Network.Genesis, Logger: slog.New(slog.DiscardHandler)})
 	require.NoError(t, err)
 	defer store.Close()

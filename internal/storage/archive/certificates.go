@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -135,6 +136,9 @@ func (s *Store) AcceptCertificates(ctx context.Context, uploaded chain.BlockCert
 func (s *Store) copyCertificates(ctx context.Context, block *chain.Block) (certificates chain.BlockCertificates) {
 	if count := block.SealEntry().Count; count > 0 {
 		certificates, _ = s.options.Remote.FetchCertificates(ctx, chain.Slot{Block: block.Number(), Index: count - 1}, common.Hash{})
+	}
+	if attached := certificates.Attached; attached != nil && !slices.ContainsFunc(block.Entries, func(entry *chain.Entry) bool { return entry.Hash == attached.Prefix.Position.Hash }) {
+		certificates.Attached = nil
 	}
 	return certificates
 }

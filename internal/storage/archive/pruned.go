@@ -21,6 +21,9 @@ import (
 // compact applies the retention and merges index files. Blocks that a kept snapshot needs for its replay
 // stay on disk, even when they are no longer served.
 func (s *Store) compact(ctx context.Context) error {
+	if err := s.removeForeignIndex(ctx); err != nil {
+		return err
+	}
 	for {
 		pruneErr := s.pruneFiles(ctx)
 		isMoreDue, err := s.index.Compact(ctx)

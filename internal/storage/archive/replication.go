@@ -116,7 +116,7 @@ func (s *Store) copyCertificateRange(ctx context.Context, blocks history.Range, 
 		if needsAllPeers && err != nil && certificates.Select(slot.Index, common.Hash{}).IsEmpty() {
 			failure = fmt.Errorf("copy the certificates of block %d: %w", slot.Block, err)
 		}
-		copied = append(copied, certificates)
+		copied = append(copied, s.omitForeignCertificate(certificates))
 	}
 	if err := s.writeCertificates(ctx, slices.DeleteFunc(copied, chain.BlockCertificates.IsEmpty)); err != nil {
 		return err

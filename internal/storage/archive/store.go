@@ -86,6 +86,7 @@ type Store struct {
 	// isPeerRetentionLonger is set if a peer retained more blocks than this producer when it last answered.
 	isPeerRetentionLonger atomic.Bool
 	proofCopy             proofCopy
+	surplusRepair         surplusRepair
 	exchange              finalityExchange
 	// copiedVoids holds the void marks that peers supplied for blocks that were not indexed.
 	copiedVoids atomic.Pointer[history.VoidSet]
@@ -129,9 +130,10 @@ func Open(options Options) (*Store, error) {
 		return nil, fmt.Errorf("open archive %s: %w", options.Directory, err)
 	}
 	store.scrubber = scrub.Open(store.getPath(scrubProgressName))
+	store.newestFinal.Store(new(store.findNewestStored()))
+	store.truncateSurplusIndex()
 	store.deletedFloor = store.findDeletedFloor()
 	store.loadCopiedVoids()
-	store.newestFinal.Store(new(store.findNewestStored()))
 	return store, nil
 }
 
@@ -165,6 +167,7 @@ func (s *Store) Restore(ctx context.Context, stored StoredEntries) (*ledger.Ledg
 	if seal := stored.findFinalSeal(); seal != nil {
 		s.recordFinal(seal)
 	}
+	s.truncateSurplusCertificates(stored)
 	var comparing errgroup.Group
 	if own := *s.newestFinal.Load(); s.options.Remote != nil && own.Number > 0 {
 		comparing.Go(func() error {
@@ -216,6 +219,7 @@ func (s *Store) Run(ctx context.Context, source archiveapi.SnapshotSource) error
 		"reindex":      s.reindex,
 		"backfill":     s.backfill,
 		"pruned index": s.copyPrunedIndex,
+		"surplus":      s.removeForeignCertificates,
 		"proofs":       s.copyProofs,
 		"scrub":        func(ctx context.Context) error { return s.scrubAfterPause(ctx, source) },
 		"rewrite":      s.rewriteBlockFiles,

@@ -111,13 +111,15 @@ func (x *Index) addRun(number uint64, items []item) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	if !x.GetCoverage().Covers(number, number) {
-		x.insertRun(&run{blocks: Range{number, number}, items: items, itemCount: int64(len(items))})
+		x.insertRuns(&run{blocks: Range{number, number}, items: items, itemCount: int64(len(items))})
 	}
 }
 
-func (x *Index) insertRun(added *run) {
-	position := sort.Search(len(x.mu.runs), func(position int) bool { return x.mu.runs[position].blocks.First > added.blocks.First })
-	x.mu.runs = slices.Insert(x.mu.runs, position, added)
+func (x *Index) insertRuns(runs ...*run) {
+	for _, added := range runs {
+		position := sort.Search(len(x.mu.runs), func(position int) bool { return x.mu.runs[position].blocks.First > added.blocks.First })
+		x.mu.runs = slices.Insert(x.mu.runs, position, added)
+	}
 	x.rebuildCoverage()
 }
 
@@ -181,23 +183,29 @@ func (x *Index) replaceRuns(ctx context.Context, inputs []*run, limiter *rate.Li
 
 // writeRun stores what write produces as the file of blocks, in place of the runs in that range.
 func (x *Index) writeRun(ctx context.Context, blocks Range, limiter *rate.Limiter, write func(io.Writer) error) error {
-	path := x.getPath(blocks)
-	err := diskio.WriteFile(path, func(output io.Writer) error { return write(diskio.LimitWriter(ctx, output, limiter)) })
-	if err != nil {
-		return err
-	}
-	merged, err := openRun(path, blocks)
+	merged, err := x.createRun(ctx, blocks, limiter, write)
 	if err != nil {
 		return err
 	}
 	// A run that replaced a corrupt input during the merge is superseded too.
-	return x.removeRuns(func(current *run) bool {
-		return current.blocks.Last >= blocks.First && current.blocks.First <= blocks.Last
-	}, merged)
+	return x.removeRuns(blocks.overlapsRun, merged)
 }
 
-// removeRuns removes the runs that match and inserts replacement, unless it is nil, in one step.
-func (x *Index) removeRuns(matches func(*run) bool, replacement *run) error {
+// createRun stores what write produces as the file of blocks, and opens it.
+func (x *Index) createRun(ctx context.Context, blocks Range, limiter *rate.Limiter, write func(io.Writer) error) (*run, error) {
+	path := x.getPath(blocks)
+	if err := diskio.WriteFile(path, func(output io.Writer) error { return write(diskio.LimitWriter(ctx, output, limiter)) }); err != nil {
+		return nil, err
+	}
+	return openRun(path, blocks)
+}
+
+func (r Range) overlapsRun(other *run) bool {
+	return other.blocks.Last >= r.First && other.blocks.First <= r.Last
+}
+
+// removeRuns removes the runs that match and inserts replacements, in one step.
+func (x *Index) removeRuns(matches func(*run) bool, replacements ...*run) error {
 	var removed []*run
 	x.mu.Lock()
 	x.mu.runs = slices.DeleteFunc(x.mu.runs, func(current *run) bool {
@@ -207,16 +215,12 @@ func (x *Index) removeRuns(matches func(*run) bool, replacement *run) error {
 		}
 		return isMatch
 	})
-	if replacement != nil {
-		x.insertRun(replacement)
-	} else {
-		x.rebuildCoverage()
-	}
+	x.insertRuns(replacements...)
 	x.mu.Unlock()
 	var names []string
 	for _, current := range removed {
 		_ = current.file.Close()
-		if replacement == nil || current.blocks != replacement.blocks {
+		if !slices.ContainsFunc(replacements, func(replacement *run) bool { return replacement.blocks == current.blocks }) {
 			names = append(names, current.blocks.formatName(runSuffix))
 		}
 	}
@@ -225,7 +229,7 @@ func (x *Index) removeRuns(matches func(*run) bool, replacement *run) error {
 
 func (x *Index) dropCorruptRun(corrupt *runError) error {
 	x.logger.Error("index file is corrupt; its blocks will be indexed again", "error", corrupt)
-	return x.removeRuns(func(current *run) bool { return current == corrupt.run }, nil)
+	return x.removeRuns(func(current *run) bool { return current == corrupt.run })
 }
 
 // Lookup returns the first slots of key, up to limit, from the slot from through the block last, in

@@ -124,7 +124,7 @@ func (p PrunedIndex) TakeRuns(ctx context.Context, source *Index, floor uint64) 
 		} else if err != nil {
 			return err
 		}
-		if err := source.removeRuns(func(current *run) bool { return slices.Contains(inputs, current) }, nil); err != nil {
+		if err := source.removeRuns(func(current *run) bool { return slices.Contains(inputs, current) }); err != nil {
 			return err
 		}
 	}
@@ -150,9 +150,7 @@ type transferHeader struct {
 // Export writes the input of Import for the first indexed part of blocks. If there is none, it writes nothing
 // and returns ErrMissing. It fails if a merge deletes the file meanwhile.
 func (x *Index) Export(output io.Writer, blocks Range) error {
-	inputs, exported := selectAdjacent(x.listRuns(), func(current *run) bool {
-		return current.blocks.Last >= blocks.First && current.blocks.First <= blocks.Last
-	})
+	inputs, exported := selectAdjacent(x.listRuns(), blocks.overlapsRun)
 	if inputs == nil {
 		return fmt.Errorf("index of blocks %d to %d: %w", blocks.First, blocks.Last, ErrMissing)
 	}

@@ -6,7 +6,6 @@ import (
 	"math"
 	"os"
 	"path/filepath"
-	"slices"
 
 	"github.com/zamora-pay/zanzibar/internal/base/diskio"
 )
@@ -38,17 +37,7 @@ func (b *Blocks) Truncate(last uint64) error {
 
 // Truncate deletes the items of the blocks after last.
 func (x *Index) Truncate(ctx context.Context, last uint64) error {
-	if err := x.removeRuns(func(current *run) bool { return current.blocks.First > last }, nil); err != nil {
-		return err
-	}
-	runs := x.listRuns()
-	if position := slices.IndexFunc(runs, func(current *run) bool { return current.blocks.Last > last }); position >= 0 {
-		blocks := Range{runs[position].blocks.First, last}
-		if err := x.writeRun(ctx, blocks, x.mergeLimiter, func(output io.Writer) error { return x.writePrefix(output, runs[position], blocks) }); err != nil {
-			return err
-		}
-	}
-	return diskio.SyncPath(x.directory)
+	return x.RemoveBlocks(ctx, Range{last + 1, math.MaxUint64})
 }
 
 // Truncate deletes the certificates of the blocks after last.

@@ -103,7 +103,7 @@ func (x *Index) visitRun(input *run, last uint64, visit FileVisitor) error {
 	}
 	var byteCount int64
 	blocks := Range{input.blocks.First, last}
-	write := func(output io.Writer) error { return x.writePrefix(output, input, blocks) }
+	write := func(output io.Writer) error { return x.writePart(output, input, blocks) }
 	err := write(diskio.WriterFunc(func(data []byte) (int, error) {
 		byteCount += int64(len(data))
 		return len(data), nil
@@ -114,14 +114,14 @@ func (x *Index) visitRun(input *run, last uint64, visit FileVisitor) error {
 	return visit(blocks.formatName(runSuffix), byteCount, write)
 }
 
-// writePrefix writes the run file of blocks, which are the first blocks of input.
-func (x *Index) writePrefix(output io.Writer, input *run, blocks Range) error {
+// writePart writes the run file of blocks, which are a part of those of input.
+func (x *Index) writePart(output io.Writer, input *run, blocks Range) error {
 	if x.isCondensed {
 		return condenseRuns(output, []*run{input}, blocks, true)
 	}
 	writer := &runWriter{output: output}
 	err := mergeItems([]*run{input}, func(next item) error {
-		if next.getSlot().Block > blocks.Last {
+		if !blocks.Contains(next.getSlot().Block) {
 			return nil
 		}
 		return writer.add(next)

@@ -1,0 +1,23 @@
+# loss-20: a data directory kept the surplus of an earlier restore
+
+**Found by** the model that fixed [loss-4](loss-4-backup-index-surplus.md) and loss-5, from the code. That fix truncates backup files only.
+
+**Symptom.** In a directory that d2651fa had restored, final payments at the surplus heights had no receipt, were missing from listings, or had the lost chain's certificate, also on the new release.
+
+**Cause.** Nothing ever compared an index or a certificate with the block of its height.
+
+**Fix.** `archive/surplus.go` checks an archive once, and then writes `archive/verified`.
+
+1. A start deletes the index and the certificates above the newest block. It keeps a certificate that names a stored entry, which may be the only copy for the open block.
+2. Each stored block's hash is looked up in both indexes. The mismatched range is cut out of the index files, and is indexed again. This precedes the retention, which would delete the blocks.
+3. Each attached certificate whose entry the stored block lacks is deleted. A certificate from a peer gets the same check, or producers would copy the surplus back from each other.
+
+**Wrong guess.** Step 1 looked sufficient. It repairs only a directory whose chain has not grown since the restore. Deleting whole index files was refused: they also cover pruned blocks, which cannot be indexed again.
+
+**Tests.** `TestSurplusAboveTheNewestBlockIsDeleted`, `TestSurplusBelowTheNewestBlockIsRepaired`, `TestSurplusCertificatesOfAPeerAreNotCopied` and `TestCertificatesOfStoredEntriesAreNoSurplus` in `internal/storage/archive`.
+
+**Cost.** Once per archive, a few small reads per stored block, in a quarter of the time. The retention and index merges wait for step 2. The old answers last until it reaches the block.
+
+**What remains.** Data that the earlier release has already deleted. A certificate that the surplus displaced on every producer is gone, and its payments keep their finality proofs.
+A block that was pruned under a surplus is in no file, and nothing records which heights the surplus had, so its payments still read as never made.
+`TestPaymentThatWasPrunedUnderASurplusIsNotDenied` is expected to fail.

@@ -19,3 +19,7 @@ The first note after a recovery must not name the previous disk contents, which 
 **Cost.** While one producer is down, a reboot of another leaves blocks provisional until the first returns or an operator acts. Each write adds two small writes to a memory file. The note is a new format, version 1.
 
 **What remains.** A machine that keeps its memory while its identity votes elsewhere has a note that matches its old disk. No local evidence can show that. The procedure for a replacement requires the old machine to stay off.
+
+`TestReplacedMachineWithItsVoteNoteDoesNotVote` reproduces that in the simulator, and is expected to fail. No fix exists that keeps restarts unattended: the returning machine and its one peer have the same
+disks, notes and messages as after a plain restart with the third producer down, because every witness of the replacement's last votes is down. A note that expires would only turn this into a
+race with the replacement, and would not stop a replaced process that never exited. Requiring both answers at every start closes the restart case, and stops finality at each crash while a peer is down.

@@ -17,6 +17,9 @@
 The payments keep their positions and get finality proofs. Only `zanzibar_getPreconfirmation` gives null. No fix was built. A certificate exists only after the acks, so it needs a second fsync before every answer,
 which the 100 ms would have to absorb on slow disks, or brokers that sign old prefixes again. `TestCertificateIsArchivedBeforeItsBlockIsFinal` in the simulator is expected to fail.
 
+Writing the open block's certificate in the background was considered too, and not built. It would make that test pass and leave the bug, for the answers given during the write.
+It also rewrites 32 bytes per payment each time, because the certificate of a block that is not final must be stored as a detached one.
+
 ## Open: no finality proof while two producers that stopped just then stay down
 
 The call gives -32005 until either returns. Nothing is lost, and no answer is wrong.

@@ -13,3 +13,7 @@ Opening the solo epoch at the committed entry was rejected: it would abandon bat
 **Tests.** `TestVoidMarkCoversUncommittedEntries`, `TestSoloChainVoidsTheUncommittedSealBeneathIt`, `TestVoidMarkMayStartEarlyButNotLate`. Every simulated run now compares each solo seal, not only the final chain, with the preconfirmations (test-3).
 
 **Cost.** The format change. An older `zanzibar verify` refuses to audit a chain in which such a block became final.
+
+**What remains.** `TestUncommittedSealThatOutlivesBothPeersHonorsOrVoids` reproduces the second form with both other disks and the log lost, and is expected to fail. The leader cannot know at its seal that it is cut off.
+A mark in every seal that has an uncommitted batch would mark nearly all blocks, and a seal that waits for the commit breaks the cadence. The next solo header could carry a mark for its parent,
+but every reader of marks (the index, `zanzibar_getVoids`, the audit and `verify --outcome`) takes a mark to be about its own block. That format change was not attempted.

@@ -1,6 +1,7 @@
 package linkauth
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 	"github.com/zamora-pay/zanzibar/internal/testing/chainfixture"
+	"github.com/zamora-pay/zanzibar/internal/testing/knownbug"
 )
 
 const (
@@ -207,4 +209,37 @@ func TestProbesFromBeforeAPauseConfirmNothing(t *testing.T) {
 		producer.admitMessage(wire.Address{Node: wire.Gateway(index), Lane: wire.LaneClient}, &wire.Probe{})
 	}
 	require.False(t, producer.isEntryAdmitted(entry))
+}
+
+func TestTwoFaultyGatewaysMisleadNoNodeThatMissedAChange(t *testing.T) {
+	_, forged := newRivalNetworks()
+	for _, node := range []wire.NodeID{wire.Producer(2), wire.Broker(0)} {
+		victim := newTestNode(t, forged, node)
+		victim.probeFrom(chainfixture.NewNetwork(1), 0, 1)
+		knownbug.ExpectFailure(t, "security-13", func() error {
+			if victim.isEntryAdmitted(newSignedOpen(forged, 0, laterBlock)) {
+				return fmt.Errorf("%s admits an entry with the retired key of producer 0", node)
+			}
+			return nil
+		})
+	}
+}
+
+func TestBrokerDropsLostKeyChangesOfTwoProducers(t *testing.T) {
+	lost, _ := newRivalNetworks()
+	broker := newTestNode(t, lost, wire.Broker(0))
+	broker.answerFromBrokers(lost, 1, 2)
+	knownbug.ExpectFailure(t, "promise-23", func() error {
+		return broker.LearnAnnouncement(broker.now, newAnnouncement(chainfixture.NewNetwork(1), laterBlock, 0, 1, 2))
+	})
+}
+
+func TestBrokerDropsLostKeyChangesOnceOneOfTheKeysSignsAgain(t *testing.T) {
+	lost, _ := newRivalNetworks()
+	broker, current := newTestNode(t, lost, wire.Broker(0)), chainfixture.NewNetwork(1)
+	broker.answerFromBrokers(lost, 1, 2)
+	current.ChangeSetting(laterBlock, chain.SettingProducerKey, 0, lost.GetSchedule().Changes[0].Value)
+	current.Producers[0] = lost.Producers[0]
+	require.NoError(t, broker.LearnAnnouncement(broker.now, newAnnouncement(current, laterBlock, 0, 1, 2)))
+	require.Equal(t, current.GetSchedule().Changes, broker.Final.GetSchedule().Changes)
 }

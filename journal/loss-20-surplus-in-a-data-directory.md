@@ -13,6 +13,7 @@
 3. Each attached certificate whose entry the stored block lacks is deleted. A certificate from a peer gets the same check, or producers would copy the surplus back from each other.
 
 **Wrong guess.** Step 1 looked sufficient. It repairs only a directory whose chain has not grown since the restore. Deleting whole index files was refused: they also cover pruned blocks, which cannot be indexed again.
+The first version checked new archives too. Its reads then found a damaged block before the scrub, which did not count it, and `TestScrubRepairsTheActiveBlockFile` failed.
 
 **Tests.** `TestSurplusAboveTheNewestBlockIsDeleted`, `TestSurplusBelowTheNewestBlockIsRepaired`, `TestSurplusCertificatesOfAPeerAreNotCopied` and `TestCertificatesOfStoredEntriesAreNoSurplus` in `internal/storage/archive`.
 

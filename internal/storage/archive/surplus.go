@@ -40,13 +40,20 @@ func (s *Store) recordSurplusFailure(err error) {
 	}
 }
 
-// truncateSurplusIndex begins the check. An archive without any block or snapshot has lost its files, and keeps its index.
+func (s *Store) markVerified() error {
+	return diskio.WriteFile(s.getPath(verifiedName), func(io.Writer) error { return nil })
+}
+
+// truncateSurplusIndex begins the check. A new archive needs none. One with an index but no block or snapshot has lost files, and keeps that index.
 func (s *Store) truncateSurplusIndex() {
 	if _, err := os.Stat(s.getPath(verifiedName)); err == nil {
 		return
 	}
-	s.surplusRepair.isPending.Store(true)
 	last := s.newestFinal.Load().Number
+	if last == 0 && len(s.getIndexableCoverage()) == 0 && s.markVerified() == nil {
+		return
+	}
+	s.surplusRepair.isPending.Store(true)
 	for _, index := range []*history.Index{s.index, s.prunedIndex.Index} {
 		if height := index.GetCoverage().GetHeight(); height > last && last > 0 {
 			s.options.Logger.Warn("deleting the index of blocks that the archive lacks", "first", last+1, "last", height)
@@ -182,7 +189,7 @@ func (s *Store) removeForeignCertificates(ctx context.Context) error {
 		return err
 	}
 	if !s.surplusRepair.isIncomplete.Load() {
-		s.recordSurplusFailure(diskio.WriteFile(s.getPath(verifiedName), func(io.Writer) error { return nil }))
+		s.recordSurplusFailure(s.markVerified())
 	}
 	s.surplusRepair.isPending.Store(false)
 	return nil

@@ -10,7 +10,7 @@ Designs that were dropped before any code:
 
 - A note with the entry store's record number, accepted if the disk has at least that many records. A rolled-back producer keeps writing while it waits, and would pass that number. Votes do not change before the recovery ends, so the note holds votes.
 - Accepting a disk that is at least as new as the note. A note that a run could not update (another user, an older program, another container) would then prove every later copy. So only equality counts, which needs the second value for a write in progress.
-- Setting the recovery flag when the disk is behind the note. Three copies started on one machine would then all wait for an operator, although both answers are enough.
+- Setting the recovery flag when the disk is behind the note. Three copies started on one machine would then all wait for an operator, although both answers are enough. That was wrong: see [loss-23](loss-23-known-old-disks.md).
 
 The first note after a recovery must not name the previous disk contents, which may be the old ones. `TestRollbackStaysUnprovenUntilItsRecoveryIsDurable` covers that.
 

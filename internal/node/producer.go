@@ -60,6 +60,8 @@ type sealer struct {
 	catchUp       catchUpPacer
 	// voteNote is nil if the note cannot be kept.
 	voteNote *notefile.File
+	// directoryChecksum is that of the path of the data directory.
+	directoryChecksum uint32
 
 	loop                           *eventLoop
 	outbox                         *transport.Outbox

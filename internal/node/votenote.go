@@ -8,6 +8,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/rlp"
 
+	"github.com/zamora-pay/zanzibar/internal/base/diskio"
 	"github.com/zamora-pay/zanzibar/internal/base/monotime"
 	"github.com/zamora-pay/zanzibar/internal/node/config"
 	"github.com/zamora-pay/zanzibar/internal/producer/rotation"
@@ -24,9 +25,15 @@ func GetProducerIdentity(producer *config.Node) string {
 	return fmt.Sprintf("%x-%s", producer.Genesis.ComputeHash(), producer.ID)
 }
 
-// GetVoteNotePath returns the file of a producer's rotation.VoteNote. It does not depend on the data directory, so all copies of that meet one note.
+// GetVoteNotePath returns the file of a producer's rotation.VoteNote. It does not depend on the data directory, so a run from another one replaces the note.
 func GetVoteNotePath(producer *config.Node) string {
 	return filepath.Join(notefile.Directory, fmt.Sprintf("zanzibar-%d-%s", os.Geteuid(), GetProducerIdentity(producer)))
+}
+
+// voteNoteRecord ties a note to the path of its data directory. A copy of a whole cluster at another path is then unproven, not known to be old.
+type voteNoteRecord struct {
+	Note              rotation.VoteNote
+	DirectoryChecksum uint32
 }
 
 // openVoteNote returns the note of the previous process, or nil. A producer without a note is safe, so a failure is only logged.
@@ -37,11 +44,12 @@ func (s *sealer) openVoteNote() *rotation.VoteNote {
 		return nil
 	}
 	s.voteNote, s.closers = file, append(s.closers, file.Close)
-	note := new(rotation.VoteNote)
-	if rlp.DecodeBytes(record, note) != nil {
+	s.directoryChecksum = diskio.ComputeChecksum([]byte(s.DataDirectory))
+	var stored voteNoteRecord
+	if rlp.DecodeBytes(record, &stored) != nil || stored.DirectoryChecksum != s.directoryChecksum {
 		return nil
 	}
-	return note
+	return &stored.Note
 }
 
 func (s *sealer) logVoteNoteFailure(err error) {
@@ -53,7 +61,7 @@ func (s *sealer) StoreVoteNote(note rotation.VoteNote) {
 	if s.voteNote == nil {
 		return
 	}
-	if err := s.voteNote.Write(chain.MustEncodeRLP(&note)); err != nil {
+	if err := s.voteNote.Write(chain.MustEncodeRLP(&voteNoteRecord{note, s.directoryChecksum})); err != nil {
 		// The note that remains would prove a disk that lacks the next votes.
 		s.voteNote, _ = nil, os.Remove(GetVoteNotePath(s.Node))
 		s.logVoteNoteFailure(err)

@@ -148,6 +148,7 @@ func New(now monotime.Time, options Options) *Machine {
 	m.recovery.requiredFinalBlock = options.RequiredFinalBlock
 	if m.recovery.disk.isOld {
 		m.logger.Error("the disk lacks a vote that this machine has sent", "accepted", options.State.Accepted, "noted", options.VoteNote.Durable.Accepted)
+		m.recordLostVote()
 	}
 	// Unless a peer knows better, the first seal is due when the wait for the peers ends.
 	m.pacer = pacer.New(m.timing.getPacerConfig(), m.lastSeal.Block, m.recovery.listenUntil-m.timing.Interval)

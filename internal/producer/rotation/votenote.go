@@ -11,7 +11,6 @@ var (
 	ErrAlreadyVoter = errors.New("the producer already votes")
 	ErrFlaggedDisk  = errors.New("the disk was empty, restored, damaged or shown to be old, so it needs the answers of both other producers")
 	ErrNeverVoted   = errors.New("the disk holds no vote, so it needs the answers of both other producers")
-	ErrOldDisk      = errors.New("the disk lacks a vote that this machine has sent, so it needs the answers of both other producers")
 )
 
 // Votes is the part of State that a disk must never forget.
@@ -45,15 +44,15 @@ func compareWithNote(state *State, note *VoteNote) diskProof {
 	}
 	votes := state.getVotes()
 	return diskProof{
-		isCurrent: votes == note.Durable || votes == note.Writing,
+		isCurrent: votes == note.Durable && votes != (Votes{}) || votes == note.Writing,
 		isOld:     note.Durable.Promised > votes.Promised || note.Durable.Accepted.Outranks(votes.Accepted),
 	}
 }
 
 // GetVoteNote returns the note for the time in which writing is the newest checkpoint passed to the disk. It returns false if the stored note must stay.
 func (m *Machine) GetVoteNote(writing *Checkpoint) (VoteNote, bool) {
-	note := VoteNote{Durable: writing.getVotes(), Writing: writing.getVotes()}
-	// Until the result of a recovery is durable, the disk may still be an old one.
+	note := VoteNote{Writing: writing.getVotes()}
+	// Until the result of a recovery is durable, the disk may still be an old one, and no vote of that result has been sent.
 	if m.recovery.disk.isCurrent {
 		note.Durable = m.acceptor.durable.getVotes()
 	}
@@ -71,8 +70,6 @@ func (m *Machine) checkConfirmable() error {
 		return ErrFlaggedDisk
 	case state.Promised == 0:
 		return ErrNeverVoted
-	case m.recovery.disk.isOld:
-		return ErrOldDisk
 	}
 	return nil
 }

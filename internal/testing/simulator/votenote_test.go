@@ -41,7 +41,7 @@ func TestUnwitnessedRollbackDoesNotVote(t *testing.T) {
 			s.requireNoFinality(4 * time.Second)
 			switch loss {
 			case "rolled back":
-				requireConfirmResult(t, second, rotation.ErrOldDisk)
+				requireConfirmResult(t, second, rotation.ErrFlaggedDisk)
 			case "first data directory":
 				requireConfirmResult(t, second, rotation.ErrNeverVoted)
 			}
@@ -160,4 +160,25 @@ func TestTwoClearedDisksFormNoQuorumWithoutTheSurvivor(t *testing.T) {
 	startSurvivor()
 	startLog()
 	s.end()
+}
+
+// Both answers rule out nothing if the other holder of the lost votes is old too.
+func TestTwoDisksThatAreKnownToBeOldNeedAnOperator(t *testing.T) {
+	t.Parallel()
+	s := newScenario(t, 1, allowVoids)
+	leader, second, third := s.listByRole()
+	oldImages := map[*node]diskImage{leader: leader.disk.diskImage, second: second.disk.diskImage}
+	s.finalizeWithout(third)
+	for _, n := range []*node{leader, second} {
+		n.replaceDisk("rolled back", oldImages[n])
+	}
+	for n := range s.iterate(s.producers) {
+		n.start()
+	}
+	s.requireNoFinality(4 * time.Second)
+	for n := range oldImages {
+		if status := n.getProducerStatus(); status.IsVoter || !status.State.NeedsRecovery {
+			t.Errorf("%s has voter %t and recovery flag %t, expected a flagged disk", n, status.IsVoter, status.State.NeedsRecovery)
+		}
+	}
 }

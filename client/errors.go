@@ -129,6 +129,18 @@ func resolvePruned(hash common.Hash, pruned error) (position Position, err error
 	return position, nil
 }
 
+// extractPrunedMatch returns the CodeExpired of a producer whose pruned index matches a payment, if err quotes one, or else err.
+// A gateway gives CodeUnavailable for such a payment while another producer, which may retain its block, is down.
+func extractPrunedMatch(err error) error {
+	prefix, _, _ := strings.Cut(prunedMatchFormat, "%")
+	if nodeError, isNodeError := errors.AsType[*Error](err); isNodeError && nodeError.Code == CodeUnavailable {
+		if index := strings.Index(nodeError.Message, prefix); index >= 0 {
+			return &Error{Code: CodeExpired, Message: nodeError.Message[index:]}
+		}
+	}
+	return err
+}
+
 // describeCancellation wraps the cause of ctx. lastError is only quoted, so that it does not pass for a definite *Error.
 func describeCancellation(ctx context.Context, lastError error) error {
 	if lastError == nil {

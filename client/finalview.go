@@ -25,6 +25,8 @@ type FinalView struct {
 	client   *Client
 	interval time.Duration
 	block    blockHeader
+	// isSigner is set if the calls concern payments of the caller's own, for which a match in the pruned index is enough.
+	isSigner bool
 }
 
 type blockHeader struct {
@@ -91,33 +93,52 @@ func (v *FinalView) Call(ctx context.Context, result any, method string, params 
 
 // callAndDecode also retries after an error of decode.
 func (v *FinalView) callAndDecode(ctx context.Context, decode func(answer []byte) error, method string, params ...any) error {
-	isRetry := false
-	return v.client.retry(ctx, method, func(ctx context.Context, current *gateway) error {
-		var held, newest *blockHeader
+	isRetry, isLimited := false, false
+	return v.client.retry(ctx, method, func(attemptContext context.Context, current *gateway) error {
 		var answer json.RawMessage
-		headerCall, call := &batchCall{method: headerMethod, params: []any{v.block.Number}, result: &held}, &batchCall{method: method, params: params, result: &answer}
-		calls := []*batchCall{headerCall, call}
-		if isRetry {
-			calls = append(calls, &batchCall{method: headerMethod, params: []any{finalizedTag}, result: &newest})
+		call, headers := &batchCall{method: method, params: params, result: &answer}, newViewHeaders(v.block.Number)
+		if batch := current.joinSharedBatch(v.block.Number, call, isLimited, v.client.options.AttemptTimeout); batch != nil {
+			select {
+			case <-batch.done:
+				headers = batch.headers
+			case <-ctx.Done():
+				return context.Cause(ctx)
+			}
+		} else {
+			calls := []*batchCall{headers.heldCall, call}
+			if isRetry {
+				calls = append(calls, headers.newestCall)
+			}
+			// With a fixed order, a round-robin balancer that splits batches could pass the call to the same node every time.
+			rand.Shuffle(len(calls), func(i, j int) { calls[i], calls[j] = calls[j], calls[i] })
+			current.callBatch(attemptContext, calls)
 		}
-		// With a fixed order, a round-robin balancer that splits batches could pass the call to the same node every time.
-		rand.Shuffle(len(calls), func(i, j int) { calls[i], calls[j] = calls[j], calls[i] })
-		isRetry = true
-		switch current.callBatch(ctx, calls); {
-		case held.replaces(&v.block) || newest.replaces(&v.block):
-			return fmt.Errorf("%w: the chain no longer holds block %d with hash %s", ErrChainReplaced, v.block.Number, v.block.Hash)
-		case getCode(headerCall.err) == CodeExpired:
-			// A node that has pruned the block is well past it. That error must not pass for one about the call.
-		case headerCall.err != nil:
-			return headerCall.err
-		case held == nil || held.Hash != v.block.Hash:
-			return fmt.Errorf("the gateway lacks the final block %d with hash %s", v.block.Number, v.block.Hash)
+		isRetry, isLimited = true, isReadLimitError(call.err) || isReadLimitError(headers.heldCall.err)
+		if err := v.checkHeaders(headers); err != nil {
+			return err
 		}
-		if call.err != nil {
+		if call.err != nil && v.isSigner {
+			return extractPrunedMatch(call.err)
+		} else if call.err != nil {
 			return call.err
 		}
 		return decode(answer)
 	})
+}
+
+// checkHeaders returns nil if the gateway that sent headers holds the view's block.
+func (v *FinalView) checkHeaders(headers *viewHeaders) error {
+	switch {
+	case headers.held.replaces(&v.block) || headers.newest.replaces(&v.block):
+		return fmt.Errorf("%w: the chain no longer holds block %d with hash %s", ErrChainReplaced, v.block.Number, v.block.Hash)
+	case getCode(headers.heldCall.err) == CodeExpired:
+		// A node that has pruned the block is well past it. That error must not pass for one about the call.
+	case headers.heldCall.err != nil:
+		return headers.heldCall.err
+	case headers.held == nil || headers.held.Hash != v.block.Hash:
+		return fmt.Errorf("the gateway lacks the final block %d with hash %s", v.block.Number, v.block.Hash)
+	}
+	return nil
 }
 
 // waitForNext returns a view of a later block of the same chain.
@@ -154,7 +175,9 @@ func (v *FinalView) readAccount(ctx context.Context, address common.Address) (*a
 		readContext, cancel := context.WithTimeout(ctx, 2*v.client.options.AttemptTimeout)
 		readError := view.Call(readContext, &nonce, "eth_getTransactionCount", address, view.block.Hash)
 		if cancel(); readError == nil {
-			return &accountView{FinalView: view, address: address, nonce: uint64(nonce)}, nil
+			signerView := *view
+			signerView.isSigner = true
+			return &accountView{FinalView: &signerView, address: address, nonce: uint64(nonce)}, nil
 		}
 		var err error
 		if view, err = view.waitForNext(ctx); err != nil {

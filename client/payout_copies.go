@@ -1,7 +1,7 @@
 package client
 
 // An older copy of a journal lacks the payments that a newer copy has signed: replacements, and added payouts.
-// So all payments of one journal carry one random tag as their tip, and a run reads the payer's payments that its
+// So each payment names its journal and its payout (see payout_tag.go), and a run reads the payer's payments that its
 // journal does not know before it signs anything.
 
 import (
@@ -9,7 +9,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"math/rand/v2"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -17,23 +16,20 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 )
 
-const (
-	maxJournalTag   = 1 << 24
-	listingPageSize = 1000
-)
+const listingPageSize = 1000
 
 var errListingIncomplete = errors.New("the gateway's listing lacks final payments of the payer")
 
-// selectJournalTag returns the tag of the stored payments, 0 unless all have the same, or a new tag if there are none.
-func selectJournalTag(stored *journalContents) uint64 {
-	if stored == nil || len(stored.Records) == 0 {
-		return 1 + rand.Uint64N(maxJournalTag)
+// findFirstNonce returns the lowest nonce that a payment of the journal has had.
+func findFirstNonce(contents *journalContents) uint64 {
+	first := uint64(math.MaxUint64)
+	if contents.FirstNonce != nil {
+		first = *contents.FirstNonce
 	}
-	tag := stored.Records[0].Transaction.GasTipCap()
-	if slices.ContainsFunc(stored.Records, func(record *journalRecord) bool { return record.Transaction.GasTipCapIntCmp(tag) != 0 }) {
-		return 0
+	for _, record := range contents.Records {
+		first = min(first, record.Transaction.Nonce())
 	}
-	return tag.Uint64()
+	return first
 }
 
 // findAccountedNonce returns the lowest nonce that was not final when records were written. Later runs signed no lower one.
@@ -79,7 +75,7 @@ func (r *payoutRun) accountForUnknownPayments(ctx context.Context) error {
 	if r.tag == 0 {
 		return r.refuseEqualTransfers(unknown)
 	}
-	unknown = slices.DeleteFunc(unknown, func(payment *unknownPayment) bool { return payment.transaction.GasTipCap().Uint64() != r.tag })
+	unknown = slices.DeleteFunc(unknown, func(payment *unknownPayment) bool { return getJournalTag(payment.transaction) != r.tag })
 	if len(unknown) > 0 {
 		// The newer copy may have replaced a rejected payment whose nonce is still unused.
 		if err := r.lookUpOutcomes(ctx, r.selectPayouts(func(payout *payoutState) bool { return !payout.needsSignature() })); err != nil {
@@ -88,9 +84,9 @@ func (r *payoutRun) accountForUnknownPayments(ctx context.Context) error {
 	}
 	unsigned, paidBy := r.groupUnsignedPayouts(), map[*payoutState]*unknownPayment{}
 	for _, payment := range unknown {
-		key := payment.getTransferKey()
+		key := attributionKey{payment.getTransferKey(), getIDDigest(payment.transaction)}
 		if len(unsigned[key]) == 0 {
-			return fmt.Errorf("%w: another copy of %s has paid %s to %s in payment %s; use that copy, or add that payout to the list",
+			return fmt.Errorf("%w: another copy of %s has paid %s to %s in payment %s; use that copy, or add that payout to the list with the ID that it had there",
 				ErrJournalOutdated, r.file.path, payment.Value, payment.To, payment.Hash)
 		}
 		paidBy[unsigned[key][0]], unsigned[key] = payment, unsigned[key][1:]
@@ -107,21 +103,30 @@ func (p *unknownPayment) getTransferKey() transferKey {
 	return newTransferKey(Transfer{To: *p.transaction.To(), Value: p.transaction.Value(), Memo: p.transaction.Data()})
 }
 
-func (r *payoutRun) groupUnsignedPayouts() map[transferKey][]*payoutState {
-	groups := map[transferKey][]*payoutState{}
+// attributionKey is equal for a payout and its payment. idDigest is 0 in a journal without a tag.
+type attributionKey struct {
+	transferKey
+	idDigest uint64
+}
+
+func (r *payoutRun) groupUnsignedPayouts() map[attributionKey][]*payoutState {
+	groups := map[attributionKey][]*payoutState{}
 	for _, payout := range r.selectPayouts((*payoutState).needsSignature) {
-		key := newTransferKey(payout.transfer)
+		key := attributionKey{transferKey: newTransferKey(payout.transfer)}
+		if r.tag != 0 {
+			key.idDigest = r.computeIDDigest(payout)
+		}
 		groups[key] = append(groups[key], payout)
 	}
 	return groups
 }
 
 // refuseEqualTransfers serves a journal without a tag, for which an equal transfer may or may not be the same debt.
-// It leaves accountedNonce, because a payment may equal a payout that needs its signature in a later round.
+// It leaves accountedNonce, because a payment may equal a payout that needs its signature in a later round or run.
 func (r *payoutRun) refuseEqualTransfers(unknown []*unknownPayment) error {
 	unsigned := r.groupUnsignedPayouts()
 	for _, payment := range unknown {
-		if payouts := unsigned[payment.getTransferKey()]; len(payouts) > 0 {
+		if payouts := unsigned[attributionKey{transferKey: payment.getTransferKey()}]; len(payouts) > 0 {
 			return fmt.Errorf("%w: %s lacks payment %s, which equals payout %q; use the newest copy, or check who was paid, and pay the rest with a new journal",
 				ErrJournalOutdated, r.file.path, payment.Hash, payouts[0].ID)
 		}

@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"slices"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/zamora-pay/zanzibar/client"
 	"github.com/zamora-pay/zanzibar/client/payoutcsv"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 )
 
 // copyJournal returns a function that puts the journal back as it is now.
@@ -133,4 +135,84 @@ func TestOlderCopyWithoutATagIsRefused(t *testing.T) {
 	_, err = p.run(newContext(t))
 	require.ErrorIs(t, err, client.ErrJournalOutdated)
 	p.requireBalances(3500, 2000)
+}
+
+func TestOlderCopyTakesNoEqualTransferOfAnotherID(t *testing.T) {
+	p := newPayroll(t, 1)
+	rent := p.payouts[0]
+	runInvoices := func(ids ...string) ([]client.PayoutResult, error) {
+		p.payouts = nil
+		for _, id := range ids {
+			p.payouts = append(p.payouts, client.Payout{ID: id, Transfer: rent.Transfer})
+		}
+		return p.run(newContext(t))
+	}
+	_, err := runInvoices("january")
+	require.NoError(t, err)
+	restore := p.copyJournal()
+	paid, err := runInvoices("january", "february")
+	require.NoError(t, err)
+	restore()
+	_, err = runInvoices("january", "march")
+	require.ErrorIs(t, err, client.ErrJournalOutdated)
+
+	results, err := runInvoices("january", "march", "february")
+	require.NoError(t, err)
+	assert.False(t, results[1].WasPaidEarlier)
+	assert.Equal(t, paid[1].Hash, results[2].Hash)
+	assert.EqualValues(t, 3, p.getReceivedAmount(rent))
+}
+
+func TestOlderCopyFindsRowsWhoseCounterHasChanged(t *testing.T) {
+	p := newPayroll(t, 0)
+	runRows := func(rows ...string) { require.NoError(t, p.runRows(rows...)) }
+	runRows("A,1")
+	restore := p.copyJournal()
+	runRows("A,1", "A,20", "A,300")
+	restore()
+	runRows("A,300", "A,1", "A,20", "A,20")
+	p.requireBalances(341, 0)
+}
+
+func (p *payroll) runRows(rows ...string) error {
+	p.setRows(rows...)
+	_, err := p.run(newContext(p.t))
+	return err
+}
+
+func TestOlderCopyWithoutATagIsRefusedAfterItHasPaidAnotherRow(t *testing.T) {
+	p := newPayrollWithoutTag(t)
+	require.NoError(t, p.runRows("A,3000", "B,2000", "A,500"))
+	restore := p.copyJournal()
+	require.NoError(t, p.runRows("A,3000", "B,2000", "A,500", "B,70"))
+	restore()
+	require.NoError(t, p.runRows("A,3000", "B,2000", "A,500", "A,1"))
+	require.ErrorIs(t, p.runRows("A,3000", "B,2000", "A,500", "A,1", "B,70"), client.ErrJournalOutdated)
+	p.requireBalances(3501, 2070)
+}
+
+func TestOlderCopyWithoutATagIsRefusedAfterItHasReplacedAllPayments(t *testing.T) {
+	p := newPayrollWithoutTag(t)
+	restore := p.copyJournal()
+	p.payFromAnotherProgram(3)
+	// The newer copy pays only its added row, whose nonce is below all that the older copy then signs.
+	ctx, cancel := context.WithCancel(newContext(t))
+	defer cancel()
+	p.setInterceptors(func(payment *chain.Payment) error {
+		if payment.Nonce == 6 {
+			cancel()
+		}
+		if payment.Nonce > 3 {
+			return errUnavailable
+		}
+		return nil
+	}, nil)
+	p.setRows("B,70", "A,3000", "B,2000", "A,500")
+	_, err := p.run(ctx)
+	require.ErrorIs(t, err, client.ErrOutcomeUnknown)
+	p.setInterceptors(nil, nil)
+	restore()
+	require.NoError(t, p.runRows("A,3000", "B,2000", "A,500"))
+	require.ErrorIs(t, p.runRows("B,70", "A,3000", "B,2000", "A,500"), client.ErrJournalOutdated)
+	p.requireBalances(3500, 2070)
 }

@@ -15,7 +15,11 @@ import (
 	"github.com/gofrs/flock"
 )
 
-const journalFormatVersion = 1
+const (
+	journalFormatVersion = 1
+	// firstNonceFormatVersion is that of a journal with a FirstNonce.
+	firstNonceFormatVersion = 2
+)
 
 // journalEnvelope is the file. Checksum is the SHA-256 of Contents.
 type journalEnvelope struct {
@@ -28,6 +32,8 @@ type journalContents struct {
 	GenesisHash common.Hash      `json:"genesisHash"`
 	Payer       common.Address   `json:"payer"`
 	Records     []*journalRecord `json:"payouts"`
+	// FirstNonce is set in a journal without a tag, once its payment with the lowest nonce is replaced. It is that nonce.
+	FirstNonce *uint64 `json:"firstNonce,omitempty"`
 }
 
 // journalRecord is one payout. In the file it always has a Transaction.
@@ -87,8 +93,8 @@ func decodeJournal(encoded []byte) (*journalContents, error) {
 	if err := json.Unmarshal(encoded, &envelope); err != nil {
 		return nil, err
 	}
-	if envelope.Version != journalFormatVersion {
-		return nil, fmt.Errorf("its version is %d, expected %d", envelope.Version, journalFormatVersion)
+	if envelope.Version != journalFormatVersion && envelope.Version != firstNonceFormatVersion {
+		return nil, fmt.Errorf("its version is %d, expected %d or %d", envelope.Version, journalFormatVersion, firstNonceFormatVersion)
 	}
 	if sha256.Sum256(envelope.Contents) != envelope.Checksum {
 		return nil, errors.New("its checksum does not match")
@@ -111,7 +117,11 @@ func (f *journalFile) write(contents *journalContents) error {
 	if err != nil {
 		return err
 	}
-	if encoded, err = json.Marshal(journalEnvelope{Version: journalFormatVersion, Checksum: sha256.Sum256(encoded), Contents: encoded}); err != nil {
+	version := journalFormatVersion
+	if contents.FirstNonce != nil {
+		version = firstNonceFormatVersion
+	}
+	if encoded, err = json.Marshal(journalEnvelope{Version: version, Checksum: sha256.Sum256(encoded), Contents: encoded}); err != nil {
 		return err
 	}
 	temporary, err := os.OpenFile(f.path+".tmp", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)

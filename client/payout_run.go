@@ -171,7 +171,7 @@ func (r *payoutRun) cancelUnderpriced(ctx context.Context, transactions []*types
 	gasPrice := r.client.getGasPrice(ctx, r.genesis)
 	for index, transaction := range transactions {
 		if transaction.GasFeeCap().Uint64() < gasPrice {
-			if transactions[index], err = signTransfer(r.key, r.genesis, gasPrice, 0, transaction.Nonce(), Transfer{To: r.payer, Value: new(big.Int)}); err != nil {
+			if transactions[index], err = signTransfer(r.key, r.genesis, gasPrice, transaction.Nonce(), Transfer{To: r.payer, Value: new(big.Int)}); err != nil {
 				return nil, err
 			}
 		}
@@ -267,7 +267,7 @@ func (r *payoutRun) signPayments(finalNonce, gasPrice uint64) error {
 		nonce := nextNonce
 		nextNonce, r.isDurable = nonce+1, false
 		group.Go(func() error {
-			signed, err := signTransfer(r.key, r.genesis, gasPrice, r.tag, nonce, payout.transfer)
+			signed, err := r.signPayout(payout, gasPrice, nonce)
 			if err != nil {
 				return err
 			}
@@ -282,6 +282,9 @@ func (r *payoutRun) writeJournal() error {
 	contents := &journalContents{GenesisHash: r.genesis.ComputeHash(), Payer: r.payer}
 	for _, payout := range r.payouts {
 		contents.Records = append(contents.Records, &payout.journalRecord)
+	}
+	if r.tag == 0 && r.accountedNonce < findFirstNonce(contents) {
+		contents.FirstNonce = &r.accountedNonce
 	}
 	err := r.file.write(contents)
 	if r.isDurable = err == nil; err != nil {

@@ -237,6 +237,21 @@ func TestPrunedPayoutsAreNeverPaidAgain(t *testing.T) {
 	}
 }
 
+func TestPrunedPayoutsCountAsPaidWhileAProducerIsDown(t *testing.T) {
+	p := newPayroll(t, 3)
+	p.finishAndRequirePaidOnce()
+	p.addPayout()
+	p.runUntilNonce(3)
+	p.setInterceptors(nil, func(_ common.Hash, isExecuted bool) (client.Status, error) {
+		if isExecuted {
+			return "", nodeError{client.CodeUnavailable, "no producer gave the history: producer-2: connection refused; producer-0: " + errPrunedMatch.message, nil}
+		}
+		return "", nil
+	})
+	p.addPayout()
+	p.finishAndRequirePaidOnce()
+}
+
 func TestResendOfAPrunedPaymentIsNoRefusal(t *testing.T) {
 	p := newPayroll(t, 0)
 	connection, wallet := newWallet(t, 0, p.url)

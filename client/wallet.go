@@ -44,13 +44,15 @@ func (t Transfer) validate() error {
 	return nil
 }
 
-// signTransfer puts tag into the tip, which is not charged either. It is 0, or the tag of a payout journal.
-func signTransfer(key *ecdsa.PrivateKey, genesis *chain.Genesis, gasPrice, tag, nonce uint64, transfer Transfer) (*types.Transaction, error) {
+func signTransfer(key *ecdsa.PrivateKey, genesis *chain.Genesis, gasPrice, nonce uint64, transfer Transfer) (*types.Transaction, error) {
+	return signWithFees(key, genesis, 0, gasPrice+rand.Uint64N(feeCapSpread), nonce, transfer)
+}
+
+func signWithFees(key *ecdsa.PrivateKey, genesis *chain.Genesis, tip, feeCap, nonce uint64, transfer Transfer) (*types.Transaction, error) {
 	chainID := new(big.Int).SetUint64(genesis.ChainID)
 	return types.SignNewTx(key, types.LatestSignerForChainID(chainID), &types.DynamicFeeTx{
 		ChainID: chainID, Nonce: nonce, To: &transfer.To, Value: transfer.Value, Data: transfer.Memo,
-		Gas: chain.ComputeGasUsed(transfer.Memo, 0, 0), GasTipCap: new(big.Int).SetUint64(tag),
-		GasFeeCap: new(big.Int).SetUint64(gasPrice + tag + rand.Uint64N(feeCapSpread)),
+		Gas: chain.ComputeGasUsed(transfer.Memo, 0, 0), GasTipCap: new(big.Int).SetUint64(tip), GasFeeCap: new(big.Int).SetUint64(feeCap),
 	})
 }
 
@@ -215,7 +217,7 @@ func (w *Wallet) reserveNonce(ctx context.Context) (uint64, error) {
 
 // sign stops the wallet if it fails, because the nonce can then never be used.
 func (w *Wallet) sign(gasPrice, nonce uint64, transfer Transfer) (*types.Transaction, error) {
-	transaction, err := signTransfer(w.key, w.genesis, gasPrice, 0, nonce, transfer)
+	transaction, err := signTransfer(w.key, w.genesis, gasPrice, nonce, transfer)
 	if err != nil {
 		err = fmt.Errorf("sign nonce %d: %w", nonce, err)
 		w.stop(err)

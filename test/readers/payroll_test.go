@@ -88,6 +88,7 @@ func testKilledPayroll(t *testing.T, cluster *devnettest.Devnet) {
 		}
 	}
 	t.Logf("killed %d times with %d rows", killCount, rowCount)
+	require.Positive(t, killCount, "no run was killed before it finished")
 	require.True(t, runPayroll(testTimeout))
 	var checks sync.WaitGroup
 	for first := range 20 {

@@ -47,10 +47,12 @@ type testNode struct {
 	isSignerMissing   atomic.Bool
 	blockReads        atomic.Int64
 	oldestListedBlock atomic.Uint64
-	isLoading         atomic.Bool
-	isHistoryDown     atomic.Bool
-	publishMutex      sync.Mutex
-	defaultClient     *rpc.Client
+	// isProducerDown makes a listing below oldestListedBlock fail with ErrUnavailable instead of ErrPruned.
+	isProducerDown atomic.Bool
+	isLoading      atomic.Bool
+	isHistoryDown  atomic.Bool
+	publishMutex   sync.Mutex
+	defaultClient  *rpc.Client
 }
 
 func startTestNode(t testing.TB) *testNode {
@@ -204,6 +206,9 @@ func (n *testNode) ListPayments(_ context.Context, address common.Address, from 
 	for _, record := range n.getRecords() {
 		isInRange := record.Slot.Compare(from) >= 0
 		if isInRange && record.Slot.Block < n.oldestListedBlock.Load() {
+			if n.isProducerDown.Load() {
+				return nil, chainview.ErrUnavailable
+			}
 			return nil, chainview.ErrPruned
 		}
 		if isInRange && record.Payment.To == address && record.Status == chainview.StatusFinal && len(page) < limit {

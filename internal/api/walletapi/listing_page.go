@@ -57,10 +57,11 @@ func (p *listingPage) readOldestFirst(ctx context.Context) error {
 	}
 }
 
-// readNewestFirst counts pruned payments as more. They are an error on the page that would start with them.
+// readNewestFirst counts payments that are pruned or out of reach as more. They are an error on the page that would
+// start with them. While a producer is down, pruned payments give ErrUnavailable.
 func (p *listingPage) readNewestFirst(ctx context.Context) error {
 	err := p.readRoundsBackward(ctx)
-	if errors.Is(err, chainview.ErrPruned) && p.paymentCount > 0 {
+	if (errors.Is(err, chainview.ErrPruned) || errors.Is(err, chainview.ErrUnavailable)) && p.paymentCount > 0 {
 		p.hasMore = true
 		return nil
 	}

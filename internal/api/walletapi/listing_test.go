@@ -123,6 +123,22 @@ func TestNewestFirstListsTheRetainedPaymentsAndThenReportsThePrunedOnes(t *testi
 	require.Len(t, hashes, 2)
 }
 
+func TestNewestFirstListsTheRetainedPaymentsWhileAProducerIsDown(t *testing.T) {
+	node := startTestNode(t)
+	for range 2 {
+		node.addPayment()
+		node.branch.Seal()
+	}
+	node.oldestListedBlock.Store(2)
+	node.isProducerDown.Store(true)
+	for _, limit := range []int{1, 100} {
+		page := node.call("zanzibar_listPayments", receiver, map[string]any{"order": "desc", "limit": limit})
+		require.Equal(t, `["0x2"]`, page.Get("payments.#.blockNumber").Raw)
+		require.True(t, page.Get("hasMore").Bool())
+		node.requireCallError(jsonrpc.CodeUnavailable, "", "zanzibar_listPayments", receiver, map[string]any{"cursor": page.Get("cursor").Str})
+	}
+}
+
 func TestCursorOutranksATagThatHasMoved(t *testing.T) {
 	for _, order := range []string{orderAscending, orderDescending} {
 		node := startTestNode(t)

@@ -1,4 +1,4 @@
-# Readers that catch up together make their gateway stale
+# crash-22: readers that catch up together make their gateway stale
 
 **Found by** a model stress-testing the API, as a lead: 400 readers were closed as `stale` 673 times. It repeated on three cores, with 400 readers that began 25 blocks behind.
 

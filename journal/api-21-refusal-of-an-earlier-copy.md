@@ -1,4 +1,4 @@
-# A resend got the refusal of an earlier copy, and then executed
+# api-21: a resend got the refusal of an earlier copy, and then executed
 
 **Found by** a model testing the core, by reading. The simulator reproduced it.
 

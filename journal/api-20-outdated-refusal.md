@@ -1,4 +1,4 @@
-# Error 6 for a valid payment, from a producer that had just resumed
+# api-20: error 6 for a valid payment, from a producer that had just resumed
 
 **Found by** a model testing answers, once. It was reproduced on the gateway's state machine.
 

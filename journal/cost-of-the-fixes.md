@@ -1,0 +1,13 @@
+# What the fixes cost in speed
+
+d2651fa against 0460b08, on one otherwise idle machine with 32 AMD EPYC cores, all 20 processes and the load generator on loopback. The fsync time was not measured.
+Each run was `scripts/benchmark --rate RATE --duration 12s`, three times for each commit, alternating. Every run passed all checks.
+
+| Payments/s | Commit | p50, ms | p99, ms | Cores, all nodes |
+| --- | --- | --- | --- | --- |
+| 3,000 | d2651fa | 3.29, 3.00, 2.91 | 6.85, 5.24, 5.01 | 7.8, 7.0, 6.9 |
+| 3,000 | 0460b08 | 2.93, 2.93, 2.99 | 4.95, 4.88, 5.17 | 6.9, 7.0, 7.2 |
+| 60,000 | d2651fa | 13.7, 13.0, 12.6 | 48.4, 69.7, 26.9 | 13.8, 10.9, 10.7 |
+| 60,000 | 0460b08 | 13.3, 13.0, 12.9 | 29.4, 34.8, 33.9 | 11.4, 11.2, 11.0 |
+
+The difference is within the spread of the runs. The first run of d2651fa waited most for the host's CPUs. The costs in availability are in each bug's own entry.

@@ -7,7 +7,7 @@
 **Cause.** Only the setting, or a peer that still had it, said that the deleted blocks were pruned. Without either they looked like blocks that had yet to be copied.
 
 **Fix.** A start derives the floor from the files: a block was pruned if it is not stored, and is in the pruned index or is indexed and precedes all block files. A stored floor was rejected, because existing disks and backups lack it.
-The backfill still asks the peers for those blocks.
+The backfill still asks the peers for those blocks. That derivation took a lost file for a pruned one, so [loss-21](loss-21-lost-file-counts-as-pruned.md) added the stored floor after all.
 
 **Test.** `TestPrunedBlocksStayPrunedWithoutTheRetention` in `internal/storage/archive`.
 

@@ -139,7 +139,8 @@ func (p progressSource) WriteSnapshot(writer io.Writer) (*chain.Entry, error) {
 // checkBackfilled refuses a backup while stored lacks a retained block up to height. If every peer shows that it lacks
 // all of those too, no backup can be better, and the accounts must still be saved.
 func (s *Store) checkBackfilled(ctx context.Context, stored history.Coverage, height uint64, options BackupOptions) error {
-	floor := s.GetCompleteFloor()
+	// A block that only this producer has pruned counts too, because its present retention includes that block.
+	floor := s.getBackfillFloor()
 	gap, hasGap := stored.FindGap(floor, height)
 	if !hasGap {
 		return nil
@@ -216,11 +217,11 @@ func (s *Store) addBackupFiles(output io.Writer, expected history.Coverage, heig
 	if err != nil {
 		return err
 	}
-	floor := s.GetCompleteFloor()
+	floor := s.getBackfillFloor()
 	if lostCount := copied.CountMissing(floor, height) - copied.Merge(expected).CountMissing(floor, height); lostCount > 0 {
 		return fmt.Errorf("%d blocks turned out to be corrupt during the backup; try again after their repair", lostCount)
 	}
-	err = s.index.VisitFiles(floor, height, addTo(datadir.IndexName))
+	err = s.index.VisitFiles(s.GetCompleteFloor(), height, addTo(datadir.IndexName))
 	if err == nil {
 		err = s.prunedIndex.VisitFiles(math.MaxUint64, height, addTo(datadir.PrunedIndexName))
 	}

@@ -2,6 +2,9 @@ package archive
 
 import "github.com/zamora-pay/zanzibar/internal/storage/history"
 
+// deletedFloorName is the file that holds Store.deletedFloor. The other files cannot tell a pruned block from a lost one.
+const deletedFloorName = "floor"
+
 // getRetentionFloor returns the oldest block after the genesis that may be served.
 func (s *Store) getRetentionFloor() uint64 {
 	if height, retention := s.state.Height.Load(), s.options.RetentionBlocks; retention != 0 && height > retention {
@@ -15,7 +18,7 @@ func (s *Store) getBackfillFloor() uint64 { return max(s.getRetentionFloor(), s.
 
 // getGapFloor returns the block below which a block that is not stored counts as pruned, and not as missing.
 func (s *Store) getGapFloor() uint64 {
-	floor := max(1, s.peerFloor.Load(), s.deletedFloor)
+	floor := max(1, s.peerFloor.Load(), s.deletedFloor.Load())
 	for _, stored := range s.blocks.GetCoverage() {
 		if stored.Contains(floor - 1) {
 			return stored.First
@@ -28,17 +31,43 @@ func (s *Store) getGapFloor() uint64 {
 func (s *Store) GetCompleteFloor() uint64 { return max(s.getRetentionFloor(), s.getGapFloor()) }
 
 // findDeletedFloor returns the block after the newest one that an earlier retention has deleted, which may have been shorter
-// than the current one. Such a block is indexed but not stored: it is in the pruned index, or precedes all block files.
-func (s *Store) findDeletedFloor() (floor uint64) {
-	stored := s.blocks.GetCoverage()
-	deleted := s.prunedIndex.GetCoverage()
-	if len(stored) > 0 {
+// than the current one. Such a block is not stored, and is below the recorded floor or in the pruned index.
+func (s *Store) findDeletedFloor() uint64 {
+	stored, deleted := s.blocks.GetCoverage(), s.prunedIndex.GetCoverage()
+	switch floor, err := history.ReadFloor(s.getPath(deletedFloorName)); {
+	case err != nil:
+		s.options.Logger.Error("the floor of the pruned blocks is unreadable; it will be written again", "error", err)
+	case floor > 0:
+		s.recordedFloor, deleted = floor, deleted.Merge(history.Coverage{{Last: floor - 1}})
+	case len(stored) > 0:
+		// A backup and the disk of an earlier release have no such file. An index file that also covers retained blocks
+		// stays in the main index, and is then the only trace of the pruned ones.
 		deleted = deleted.Merge(s.index.GetCoverage().Intersect(history.Coverage{{Last: stored[0].First - 1}}))
 	}
-	for _, blocks := range deleted {
+	return findFloorAfterGaps(stored, deleted)
+}
+
+// findFloorAfterGaps returns the block after the newest one of expired that stored lacks, or 1.
+func findFloorAfterGaps(stored, expired history.Coverage) uint64 {
+	floor := uint64(1)
+	for _, blocks := range expired {
 		for gap, hasGap := stored.FindGap(blocks.First, blocks.Last); hasGap; gap, hasGap = stored.FindGap(gap.Last+1, blocks.Last) {
 			floor = gap.Last + 1
 		}
 	}
 	return floor
+}
+
+// recordDeletedFloor updates deletedFloor and its file. The floor rises when expired blocks are deleted, and falls when they are
+// fetched again. It follows the deletion, which a full disk needs first. One goroutine calls it at a time.
+func (s *Store) recordDeletedFloor() error {
+	floor := findFloorAfterGaps(s.blocks.GetCoverage(), history.Coverage{{Last: max(s.deletedFloor.Load(), s.getBackfillFloor()) - 1}})
+	if s.deletedFloor.Store(floor); floor == s.recordedFloor {
+		return nil
+	}
+	if err := history.WriteFloor(s.getPath(deletedFloorName), floor); err != nil {
+		return err
+	}
+	s.recordedFloor = floor
+	return nil
 }

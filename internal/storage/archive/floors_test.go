@@ -1,6 +1,8 @@
 package archive
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -9,6 +11,9 @@ import (
 
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
+	"github.com/zamora-pay/zanzibar/internal/storage/archive/archiveclient"
+	"github.com/zamora-pay/zanzibar/internal/storage/datadir"
+	"github.com/zamora-pay/zanzibar/internal/storage/history"
 	"github.com/zamora-pay/zanzibar/internal/testing/archivetest"
 )
 
@@ -57,4 +62,81 @@ func TestPeersAnswerForWhatOnlyThisProducerHasPruned(t *testing.T) {
 	require.ErrorIs(t, err, chainview.ErrPaymentPruned)
 	_, err = producer.FindCertificate(t.Context(), chain.Slot{Block: 1}, common.Hash{1})
 	require.ErrorIs(t, err, chainview.ErrPruned)
+}
+
+// startWithOneIndexFile returns a producer at height 140 with block files from 1 and from 21, and an index file that spans both.
+func startWithOneIndexFile(t *testing.T, c *archivetest.Chain) *testProducer {
+	producer := startProducer(t, c, Options{}).advance(20).takeSnapshot().restart(nil)
+	producer.waitUntilComplete()
+	producer.advance(139).takeSnapshot().advance(140).takeSnapshot()
+	archivetest.WaitUntil(t, func() bool { return producer.index.GetDurableCoverage().Covers(1, 128) })
+	return producer
+}
+
+// restartWithoutOldestBlockFile starts the producer without peers, which keeps the blocks missing.
+func (p *testProducer) restartWithoutOldestBlockFile() *testProducer {
+	p.stop()
+	paths, err := filepath.Glob(filepath.Join(p.getPath(datadir.BlocksName), "*"))
+	require.NoError(p.t, err)
+	require.NoError(p.t, os.Remove(paths[0]))
+	return p.restart(nil)
+}
+
+func (p *testProducer) waitForRecordedFloor(expected uint64) {
+	archivetest.WaitUntil(p.t, func() bool {
+		floor, err := history.ReadFloor(p.getPath(deletedFloorName))
+		return err == nil && floor == expected
+	})
+}
+
+func TestLostOldestBlockFileIsNotPruned(t *testing.T) {
+	t.Parallel()
+	final := archivetest.NewChain(t, 140)
+	producer := startWithOneIndexFile(t, final)
+	producer.waitForRecordedFloor(1)
+	producer = producer.restartWithoutOldestBlockFile()
+	_, err := producer.FindPayment(t.Context(), getFirstPayment(final, 1).Hash, 140)
+	require.ErrorIs(t, err, chainview.ErrUnavailable)
+	require.EqualValues(t, 1, producer.GetStatus().Floor)
+}
+
+func TestBackupIsRefusedWithoutTheOldestBlockFile(t *testing.T) {
+	t.Parallel()
+	final := archivetest.NewChain(t, 140)
+	producer := startWithOneIndexFile(t, final).restartWithoutOldestBlockFile()
+	producer.stop()
+	// As on the disk of an earlier release.
+	require.NoError(t, os.RemoveAll(producer.getPath(deletedFloorName)))
+	producer.options.Remote = newClient(final, serveNothing(t))
+	producer = startProducer(t, final, producer.options)
+	requireRefusal(t, producer.Store, producer, BackupOptions{}, "20 retained blocks are corrupt or missing, first the blocks 1 to 20, and not copied")
+}
+
+func TestFloorOutlastsTheRetentionWithoutAPrunedIndex(t *testing.T) {
+	t.Parallel()
+	final := archivetest.NewChain(t, 140)
+	producer := startWithOneIndexFile(t, final)
+	producer.stop()
+	restart := func(retentionBlocks uint64, peers *archiveclient.Client) {
+		producer = startProducer(t, final, Options{Directory: producer.options.Directory, RetentionBlocks: retentionBlocks, Remote: peers})
+	}
+	restart(100, nil)
+	producer.waitForRecordedFloor(21)
+	require.Empty(t, producer.prunedIndex.GetCoverage())
+	for _, hasFloorFile := range []bool{true, false} {
+		producer.stop()
+		if !hasFloorFile {
+			require.NoError(t, os.Remove(producer.getPath(deletedFloorName)))
+		}
+		restart(0, nil)
+		producer.waitUntilComplete()
+		checkPrunedAnswers(t, final, producer, 21, 140)
+		producer.waitForRecordedFloor(21)
+	}
+
+	// Blocks that were fetched again are retained, so their loss is a gap.
+	producer.stop()
+	restart(0, newClient(final, startProducer(t, final, Options{}).advance(140).endpoint))
+	producer.waitForRecordedFloor(1)
+	require.EqualValues(t, 1, producer.restartWithoutOldestBlockFile().GetStatus().Floor)
 }

@@ -25,7 +25,7 @@ func (s *Store) compact(ctx context.Context) error {
 		return err
 	}
 	for {
-		pruneErr := s.pruneFiles(ctx)
+		pruneErr := errors.Join(s.pruneFiles(ctx), s.recordDeletedFloor())
 		isMoreDue, err := s.index.Compact(ctx)
 		isMorePrunedDue, prunedErr := s.prunedIndex.Compact(ctx)
 		if err = errors.Join(pruneErr, err, prunedErr); err != nil || !isMoreDue && !isMorePrunedDue {

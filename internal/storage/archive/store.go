@@ -79,8 +79,10 @@ type Store struct {
 
 	// peerFloor is the block below which a gap is permanent, because every peer has pruned it.
 	peerFloor atomic.Uint64
-	// deletedFloor is the result of findDeletedFloor at the start.
-	deletedFloor uint64
+	// deletedFloor is the block after the newest one that has expired, at any time, and is not stored.
+	deletedFloor atomic.Uint64
+	// recordedFloor is the value of deletedFloor that is on disk, or 0.
+	recordedFloor uint64
 	// lostIndex holds the pruned blocks whose index every peer lacked at the last attempt to copy it.
 	lostIndex atomic.Pointer[history.Coverage]
 	// isPeerRetentionLonger is set if a peer retained more blocks than this producer when it last answered.
@@ -132,7 +134,7 @@ func Open(options Options) (*Store, error) {
 	store.scrubber = scrub.Open(store.getPath(scrubProgressName))
 	store.newestFinal.Store(new(store.findNewestStored()))
 	store.truncateSurplusIndex()
-	store.deletedFloor = store.findDeletedFloor()
+	store.deletedFloor.Store(store.findDeletedFloor())
 	store.loadCopiedVoids()
 	return store, nil
 }

@@ -1,0 +1,17 @@
+# loss-21: a lost oldest block file counted as pruned, and backups omitted it
+
+**Found by** a model testing the archive's fixes. The fix of [api-2](api-2-retention-removed.md) caused it, so no release has it.
+
+**Symptom.** With no retention, a producer started without its oldest block files. `zanzibar backup` exited 0 without them or a warning. While no peer could supply them, their payments read as pruned.
+
+**Cause.** A start took "indexed, and before all block files" as the trace of a retention. A lost file leaves the same trace.
+
+**Fix.** The producer records in `archive/floor` up to where expired blocks are deleted, and lowers that when it has fetched them again. The old derivation remains only for a disk without that file.
+A backup ignores this floor: it requires every block of the present retention, unless each peer has said that it lacks the block too.
+
+A pruned index that is not empty was rejected as the evidence. It stays empty while one index file spans pruned and retained blocks, and with a retention it would hide a lost file again.
+
+**Tests.** `TestLostOldestBlockFileIsNotPruned`, `TestBackupIsRefusedWithoutTheOldestBlockFile` and `TestFloorOutlastsTheRetentionWithoutAPrunedIndex` in `internal/storage/archive`.
+
+**Cost.** One small synced write for each deletion of block files. After a retention is raised, a backup needs `--force` until both peers have answered once since the start.
+A file that is already lost at the first start on this version still reads as pruned while no peer supplies it. That disk holds nothing that tells the two cases apart. Backups are refused then too.

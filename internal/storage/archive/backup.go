@@ -228,6 +228,10 @@ func (s *Store) addBackupFiles(output io.Writer, expected history.Coverage, heig
 	if err == nil {
 		err = s.certificates.VisitFiles(height, addTo(datadir.CertificatesName))
 	}
+	// The peers cannot sign again a block that they have pruned, or whose key they have destroyed.
+	if err == nil {
+		err = s.finality.VisitFiles(height, addTo(datadir.FinalityName))
+	}
 	if err != nil {
 		return err
 	}

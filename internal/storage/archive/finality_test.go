@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"bytes"
 	"io"
 	"net/http"
 	"os"
@@ -13,8 +14,10 @@ import (
 
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
+	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 	"github.com/zamora-pay/zanzibar/internal/storage/archive/archiveapi"
 	"github.com/zamora-pay/zanzibar/internal/storage/archive/archiveclient"
+	"github.com/zamora-pay/zanzibar/internal/storage/archive/backup"
 	"github.com/zamora-pay/zanzibar/internal/storage/datadir"
 	"github.com/zamora-pay/zanzibar/internal/storage/history"
 	"github.com/zamora-pay/zanzibar/internal/testing/archivetest"
@@ -94,6 +97,29 @@ func TestLastProducerProvesOldAndNewBlocks(t *testing.T) {
 		requireFinality(t, built, survivor, number, 0, 1)
 		requireFinality(t, built, client, number, 0, 1)
 	}
+}
+
+func TestRestoredProducerProvesBlocksThatNoPeerCanSign(t *testing.T) {
+	t.Parallel()
+	built := archivetest.NewChain(t, 6)
+	peer := startSigner(t, built, 1, Options{}).advance(5)
+	producer := startSigner(t, built, 0, Options{Remote: newClient(built, peer.endpoint)}).advance(5)
+	producer.waitForFinalityCertificates(5)
+	// As if the chain had grown during the backup, also into the next file.
+	distant := summarizeBlock(built, 6)
+	distant.Number = 5000
+	require.NoError(t, producer.finality.Write([]chain.FinalityCertificate{built.Network.SignFinality(summarizeBlock(built, 6), 0, 1), built.Network.SignFinality(distant, 0, 1)}))
+	var stream bytes.Buffer
+	require.NoError(t, producer.WriteBackup(t.Context(), &stream, producer, BackupOptions{}))
+
+	path := t.TempDir()
+	_, err := backup.Restore(t.Context(), &stream, path, wire.Producer(2), built.Network.Genesis)
+	require.NoError(t, err)
+	restored := startSigner(t, built, 2, Options{Directory: filepath.Join(path, "archive")})
+	for number := uint64(1); number <= 5; number++ {
+		requireFinality(t, built, restored, number, 0, 1)
+	}
+	require.False(t, slices.ContainsFunc(restored.finality.Read(history.Range{First: 6, Last: distant.Number}), chain.FinalityCertificate.IsComplete))
 }
 
 func TestFinalityRequestForABadRangeIsRefused(t *testing.T) {

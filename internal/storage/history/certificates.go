@@ -193,16 +193,7 @@ func (c *Certificates) writeSlot(certificate *chain.Certificate, changedPaths ma
 
 // listFiles returns the names of the files whose range matches.
 func (c *Certificates) listFiles(matches func(Range) bool) ([]string, error) {
-	entries, err := os.ReadDir(c.directory)
-	var names []string
-	for _, entry := range entries {
-		for _, suffix := range append(slotSuffixes[:], detachedSuffix) {
-			if blocks, isValid := parseRangeName(entry.Name(), suffix); isValid && matches(blocks) {
-				names = append(names, entry.Name())
-			}
-		}
-	}
-	return names, err
+	return listRangeFiles(c.directory, append(slotSuffixes[:], detachedSuffix), matches)
 }
 
 // Prune deletes the files that hold only blocks below floor.

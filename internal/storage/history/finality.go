@@ -85,14 +85,13 @@ func (f *FinalityFiles) writeFile(certificates []chain.FinalityCertificate) erro
 	return file.Sync()
 }
 
+// listFiles returns the names of the files whose range matches.
+func (f *FinalityFiles) listFiles(matches func(Range) bool) ([]string, error) {
+	return listRangeFiles(f.directory, []string{finalitySuffix}, matches)
+}
+
 // Prune deletes the files that hold only blocks below floor.
 func (f *FinalityFiles) Prune(floor uint64) error {
-	entries, err := os.ReadDir(f.directory)
-	var names []string
-	for _, entry := range entries {
-		if blocks, isValid := parseRangeName(entry.Name(), finalitySuffix); isValid && blocks.Last < floor {
-			names = append(names, entry.Name())
-		}
-	}
+	names, err := f.listFiles(func(blocks Range) bool { return blocks.Last < floor })
 	return errors.Join(err, removeFiles(f.directory, names))
 }

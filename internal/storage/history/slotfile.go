@@ -29,6 +29,20 @@ func locateSlot(directory string, number uint64, suffix string, slotBytes int) (
 	return filepath.Join(directory, blocks.formatName(suffix)), int64(number-blocks.First) * int64(slotBytes)
 }
 
+// listRangeFiles returns the names in directory that have one of suffixes, and a range that matches.
+func listRangeFiles(directory string, suffixes []string, matches func(Range) bool) ([]string, error) {
+	entries, err := os.ReadDir(directory)
+	var names []string
+	for _, entry := range entries {
+		for _, suffix := range suffixes {
+			if blocks, isValid := parseRangeName(entry.Name(), suffix); isValid && matches(blocks) {
+				names = append(names, entry.Name())
+			}
+		}
+	}
+	return names, err
+}
+
 // openSlotFile opens the file at path for writing, and creates it durably if it is missing. If the sync of the
 // directory fails, it removes the file, so that the next call creates it again. Calls for one path must not overlap.
 func openSlotFile(path string, syncPath func(string) error) (*os.File, error) {

@@ -5,9 +5,11 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 
 	"github.com/zamora-pay/zanzibar/internal/base/diskio"
 )
@@ -139,22 +141,45 @@ func (c *Certificates) VisitFiles(last uint64, visit FileVisitor) error {
 		return err
 	}
 	for _, name := range names {
-		c.mu.RLock()
-		contents, err := os.ReadFile(filepath.Join(c.directory, name))
-		c.mu.RUnlock()
-		if errors.Is(err, fs.ErrNotExist) {
-			continue
-		} else if err != nil {
-			return err
-		}
-		contents = contents[:min(int64(len(contents)), c.getPrefixBytes(name, last))]
-		err = visit(name, int64(len(contents)), func(output io.Writer) error {
-			_, err := output.Write(contents)
-			return err
-		})
-		if err != nil {
+		if err := visitPrefix(filepath.Join(c.directory, name), c.mu.RLocker(), c.getPrefixBytes(name, last), visit); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// VisitFiles calls visit with each file, without the certificates of the blocks after last.
+func (f *FinalityFiles) VisitFiles(last uint64, visit FileVisitor) error {
+	names, err := f.listFiles(func(blocks Range) bool { return blocks.First <= last })
+	if err != nil {
+		return err
+	}
+	lastPath, lastOffset := locateSlot(f.directory, last, finalitySuffix, finalitySlotBytes)
+	for _, name := range names {
+		path, maxBytes := filepath.Join(f.directory, name), int64(math.MaxInt64)
+		if path == lastPath {
+			maxBytes = lastOffset + finalitySlotBytes
+		}
+		if err := visitPrefix(path, &f.writeMutex, maxBytes, visit); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// visitPrefix calls visit with at most maxBytes of the file at path, which it reads under lock. It skips a file that was pruned.
+func visitPrefix(path string, lock sync.Locker, maxBytes int64, visit FileVisitor) error {
+	lock.Lock()
+	contents, err := os.ReadFile(path)
+	lock.Unlock()
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	contents = contents[:min(int64(len(contents)), maxBytes)]
+	return visit(filepath.Base(path), int64(len(contents)), func(output io.Writer) error {
+		_, err := output.Write(contents)
+		return err
+	})
 }

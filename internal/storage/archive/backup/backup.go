@@ -15,8 +15,8 @@ import (
 )
 
 // FormatVersion is the version of the backup stream: a tar of the manifest, the files, and a checksum.
-// Version 1 has no index files.
-const FormatVersion = 2
+// Version 1 has no index files, and version 2 no finality files.
+const FormatVersion = 3
 
 const (
 	manifestName     = "manifest.json"

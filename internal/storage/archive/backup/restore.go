@@ -61,7 +61,7 @@ func Restore(ctx context.Context, reader io.Reader, dataDirectory string, node w
 
 func extractFile(name string, contents io.Reader, target string) error {
 	subdirectory, fileName, _ := strings.Cut(name, "/")
-	if !fs.ValidPath(name) || fileName != path.Base(name) || !slices.Contains([]string{datadir.SnapshotsName, datadir.BlocksName, datadir.CertificatesName, datadir.IndexName, datadir.PrunedIndexName}, subdirectory) {
+	if !fs.ValidPath(name) || fileName != path.Base(name) || !slices.Contains([]string{datadir.SnapshotsName, datadir.BlocksName, datadir.CertificatesName, datadir.FinalityName, datadir.IndexName, datadir.PrunedIndexName}, subdirectory) {
 		return fmt.Errorf("%w: unexpected file %q", ErrInvalid, name)
 	}
 	if err := diskio.CreateDirectory(filepath.Join(target, subdirectory)); err != nil {

@@ -11,6 +11,8 @@ A backup ignores this floor: it requires every block of the present retention, u
 
 A pruned index that is not empty was rejected as the evidence. It stays empty while one index file spans pruned and retained blocks, and with a retention it would hide a lost file again.
 
+The third test below also showed a remaining case of api-2: a listing gave -32005 for pruned blocks that only the main index covered. It now reports them as pruned.
+
 **Tests.** `TestLostOldestBlockFileIsNotPruned`, `TestBackupIsRefusedWithoutTheOldestBlockFile` and `TestFloorOutlastsTheRetentionWithoutAPrunedIndex` in `internal/storage/archive`.
 
 **Cost.** One small synced write for each deletion of block files. After a retention is raised, a backup needs `--force` until both peers have answered once since the start.

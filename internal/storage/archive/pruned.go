@@ -72,6 +72,17 @@ func (s *Store) checkNoPrunedPayment(address common.Address, from chain.Slot, la
 	if err != nil {
 		return err
 	}
+	// The main index may still cover blocks that an earlier, shorter retention has deleted.
+	stored, end := s.blocks.GetCoverage(), min(last, floor-1)
+	for gap, hasGap := stored.FindGap(max(from.Block, s.getRetentionFloor()), end); hasGap && len(slots) == 0; gap, hasGap = stored.FindGap(gap.Last+1, end) {
+		start := from
+		if gap.First > from.Block {
+			start = chain.Slot{Block: gap.First}
+		}
+		if slots, _, err = s.index.Lookup(key, start, gap.Last, 1); err != nil {
+			return err
+		}
+	}
 	// The last slot of an address stands for its earlier ones, so this lookup has no upper bound.
 	prunedSlots, pruned, err := s.prunedIndex.Lookup(key, from, math.MaxUint64, 1)
 	if err != nil {
@@ -79,7 +90,7 @@ func (s *Store) checkNoPrunedPayment(address common.Address, from chain.Slot, la
 	}
 	reason := fmt.Sprintf("%s has payments in blocks that are no longer retained", address)
 	if len(slots)+len(prunedSlots) == 0 {
-		gap, hasGap := main.Merge(pruned).FindGap(from.Block, min(last, floor-1))
+		gap, hasGap := main.Merge(pruned).FindGap(from.Block, end)
 		if !hasGap {
 			return nil
 		}

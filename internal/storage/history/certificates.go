@@ -193,7 +193,7 @@ func (c *Certificates) writeSlot(certificate *chain.Certificate, changedPaths ma
 
 // listFiles returns the names of the files whose range matches.
 func (c *Certificates) listFiles(matches func(Range) bool) ([]string, error) {
-	return listRangeFiles(c.directory, append(slotSuffixes[:], detachedSuffix), matches)
+	return listMatchingFiles(c.directory, append(slotSuffixes[:], detachedSuffix), matches)
 }
 
 // Prune deletes the files that hold only blocks below floor.

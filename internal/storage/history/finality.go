@@ -87,7 +87,7 @@ func (f *FinalityFiles) writeFile(certificates []chain.FinalityCertificate) erro
 
 // listFiles returns the names of the files whose range matches.
 func (f *FinalityFiles) listFiles(matches func(Range) bool) ([]string, error) {
-	return listRangeFiles(f.directory, []string{finalitySuffix}, matches)
+	return listMatchingFiles(f.directory, []string{finalitySuffix}, matches)
 }
 
 // Prune deletes the files that hold only blocks below floor.

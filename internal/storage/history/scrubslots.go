@@ -110,14 +110,8 @@ func scrubSlotFiles(
 	return damagedCount, err
 }
 
-func listRangeFiles(directory, suffix string) (names []string, _ error) {
-	entries, err := os.ReadDir(directory)
-	for _, entry := range entries {
-		if _, isValid := parseRangeName(entry.Name(), suffix); isValid {
-			names = append(names, entry.Name())
-		}
-	}
-	return names, err
+func listRangeFiles(directory, suffix string) ([]string, error) {
+	return listMatchingFiles(directory, []string{suffix}, func(Range) bool { return true })
 }
 
 // Scrub checks every file on the disk, empties the corrupt slots, and returns the number of damaged files.

@@ -29,8 +29,8 @@ func locateSlot(directory string, number uint64, suffix string, slotBytes int) (
 	return filepath.Join(directory, blocks.formatName(suffix)), int64(number-blocks.First) * int64(slotBytes)
 }
 
-// listRangeFiles returns the names in directory that have one of suffixes, and a range that matches.
-func listRangeFiles(directory string, suffixes []string, matches func(Range) bool) ([]string, error) {
+// listMatchingFiles returns the names in directory that have one of suffixes, and a range that matches.
+func listMatchingFiles(directory string, suffixes []string, matches func(Range) bool) ([]string, error) {
 	entries, err := os.ReadDir(directory)
 	var names []string
 	for _, entry := range entries {

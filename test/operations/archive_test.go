@@ -77,10 +77,21 @@ func TestBackupOfAReplacedChainIsNotServed(t *testing.T) {
 	c.waitForFinalBlocks("producer-0", 2)
 
 	configuration := getConfigurationPath("producer-2")
-	c.destroyMachine("producer-2")
-	c.runCommand("restore", "--config", configuration, "later.backup")
-	c.startNode("producer-2")
-	require.Eventually(t, func() bool { return strings.Contains(c.readFile("producer-2.log"), "holds another chain") }, waitTimeout, pollPeriod)
+	offerReplacedChain := func() {
+		c.destroyMachine("producer-2")
+		countRefusals := func() int { return strings.Count(c.readFile("producer-2.log"), "holds another chain") }
+		earlierCount := countRefusals()
+		c.runCommand("restore", "--config", configuration, "later.backup")
+		c.startNode("producer-2")
+		require.Eventually(t, func() bool { return countRefusals() > earlierCount }, waitTimeout, pollPeriod)
+	}
+	offerReplacedChain()
+	c.waitForFinalBlocks("producer-0", 2)
+
+	// Two peers would stop any disk of another chain. One must suffice for a restored disk.
+	c.stopNode("producer-1")
+	offerReplacedChain()
+	c.startNode("producer-1")
 	c.waitForFinalBlocks("producer-0", 2)
 
 	c.destroyMachine("producer-2")

@@ -61,7 +61,9 @@ func findFloorAfterGaps(stored, expired history.Coverage) uint64 {
 // recordDeletedFloor updates deletedFloor and its file. The floor rises when expired blocks are deleted, and falls when they are
 // fetched again. It follows the deletion, which a full disk needs first. One goroutine calls it at a time.
 func (s *Store) recordDeletedFloor() error {
-	floor := findFloorAfterGaps(s.blocks.GetCoverage(), history.Coverage{{Last: max(s.deletedFloor.Load(), s.getBackfillFloor()) - 1}})
+	// The pruned index may have a surplus above the height, and a block that does not exist yet has not expired.
+	last := min(max(s.deletedFloor.Load(), s.getBackfillFloor())-1, s.state.Height.Load())
+	floor := findFloorAfterGaps(s.blocks.GetCoverage(), history.Coverage{{Last: last}})
 	if s.deletedFloor.Store(floor); floor == s.recordedFloor {
 		return nil
 	}

@@ -39,9 +39,11 @@ type Options struct {
 	// Signer returns a zero signature for a block whose key it lacks.
 	Signer chain.Signer
 	// Keys holds the final configuration changes.
-	Keys        *chain.Verifier
-	Environment Environment
-	Logger      *slog.Logger
+	Keys *chain.Verifier
+	// AreKeysConfirmed is linkauth.KeyState.IsConfirmed. While it returns false, no append reaches the machine.
+	AreKeysConfirmed func(now monotime.Time) bool
+	Environment      Environment
+	Logger           *slog.Logger
 	// RecordByteLimit is the size above which an entry is refused for good.
 	RecordByteLimit int
 	// RetentionBytes bounds the estimated memory of the entries that the broker keeps. Their records take at most diskPercent of it.

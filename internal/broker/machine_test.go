@@ -40,7 +40,7 @@ func newTestBroker(blockCount int) (*testBroker, [][]*chain.Entry) {
 	b := &testBroker{now: monotime.Origin}
 	b.Machine = New(Options{
 		Genesis: network.Genesis, Signer: network.Brokers[0], Keys: network.NewVerifier(), Environment: b, Logger: slog.New(slog.DiscardHandler),
-		RecordByteLimit: int(network.Genesis.RecordByteLimit), RetentionBytes: 1,
+		RecordByteLimit: int(network.Genesis.RecordByteLimit), RetentionBytes: 1, AreKeysConfirmed: func(monotime.Time) bool { return true },
 	})
 	b.Step(b.now)
 	branch, blocks := network.NewBranch(), make([][]*chain.Entry, blockCount)

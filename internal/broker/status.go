@@ -75,6 +75,8 @@ func (m *Machine) describeImpairment(now monotime.Time) string {
 		return "its disk is full or does not respond"
 	case now-m.gatewayHeardAt > timeout && !m.hearsAllPeers(now-timeout):
 		return "it hears no gateway"
+	case !m.AreKeysConfirmed(now):
+		return "neither a majority of the brokers nor two gateways confirm its keys"
 	case peerTip.Outranks(tip) && peerTip.Block > tip.Block+maxLagBlockCount:
 		return "it does not get the entries that the other brokers get"
 	default:

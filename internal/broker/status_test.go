@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/zamora-pay/zanzibar/internal/base/monotime"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 )
@@ -50,4 +51,20 @@ func TestBrokerThatIsCutOffIsImpaired(t *testing.T) {
 	b.now += 2 * impairmentTimeout
 	b.receiveReports(last[0].Position(), 4)
 	require.Contains(t, b.GetStatus(b.now).Impairment, "its disk")
+}
+
+func TestBrokerWithUnconfirmedKeysIsImpaired(t *testing.T) {
+	b, blocks := newRecoveredBroker(1)
+	b.receiveEntries(honestGateway, blocks[0]...)
+	b.stepAndWrite()
+	isConfirmed := false
+	b.AreKeysConfirmed = func(monotime.Time) bool { return isConfirmed }
+	b.now += 2 * impairmentTimeout
+	// Only the probes of one gateway still reach the machine.
+	b.HandleMessage(b.now, honestGateway, &wire.Probe{})
+	b.stepAndWrite()
+	require.Contains(t, b.GetStatus(b.now).Impairment, "confirm its keys")
+
+	isConfirmed = true
+	require.Empty(t, b.GetStatus(b.now).Impairment)
 }

@@ -65,7 +65,7 @@ func (p *process) startBroker() error {
 	machine = broker.New(broker.Options{
 		Genesis: p.Genesis, Index: uint8(p.ID.Index), Signer: p.newSigner(), Keys: p.keys.Final, Environment: brokerEnvironment{outbox, disk}, Logger: p.logger,
 		RecordByteLimit: int(p.RecordByteLimit), RetentionBytes: int(p.RetentionBytes), PageBytes: diskio.PageBytes,
-		Entries: contents.Entries, IsPartial: contents.IsPartial,
+		Entries: contents.Entries, IsPartial: contents.IsPartial, AreKeysConfirmed: p.keys.IsConfirmed,
 	})
 	handleWritten := event(machine.HandleWritten)
 	p.tasks.Go(func() error {
@@ -91,10 +91,23 @@ func (p *process) startBroker() error {
 			outbox.Flush()
 			if now-statusAt >= statusPeriod {
 				statusAt = now
-				p.monitor.broker.Store(new(machine.GetStatus(now)))
+				p.publishBrokerStatus(machine.GetStatus(now))
 			}
 			return wakeAt
 		})
 	})
 	return nil
+}
+
+// publishBrokerStatus gives status to the monitor, and logs a change of status.Impairment.
+func (p *process) publishBrokerStatus(status broker.Status) {
+	previous := p.monitor.broker.Load()
+	p.monitor.broker.Store(&status)
+	switch {
+	case previous == nil || previous.Impairment == status.Impairment:
+	case status.Impairment == "":
+		p.logger.Info("broker no longer impaired")
+	default:
+		p.logger.Warn("broker impaired", "reason", status.Impairment)
+	}
 }

@@ -75,7 +75,8 @@ func (w *witnesses) observeBroker(broker uint16, probedAt monotime.Time) {
 	w.confirm(times[len(times)-(w.genesis.BrokerQuorum()-1)])
 }
 
-func (s *KeyState) isConfirmed(now monotime.Time) bool {
+// IsConfirmed reports whether other nodes have confirmed the known keys within confirmationLease before now.
+func (s *KeyState) IsConfirmed(now monotime.Time) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	confirmedAt, isOnlyBroker := s.mu.witnesses.confirmedAt, s.node.Role == wire.RoleBroker && s.genesis.BrokerQuorum() == 1
@@ -94,18 +95,18 @@ func (s *KeyState) Admit(now monotime.Time, from wire.Address, message wire.Mess
 	// The confirmation is read before any signature is checked, so it is one of the keys that check it, or of older ones.
 	switch message := message.(type) {
 	case *wire.Append, *wire.Heartbeat, *wire.FetchResult:
-		return selectIf(message, s.isConfirmed(now) && authenticate(from, message))
+		return selectIf(message, s.IsConfirmed(now) && authenticate(from, message))
 	case *wire.Probe:
 		probe := *message
 		s.mu.Lock()
 		s.mu.witnesses.observeGateway(now, from.Node, probe.KeyDigest == s.known.GetKeyDigest())
 		s.mu.Unlock()
-		if !s.isConfirmed(now) {
+		if !s.IsConfirmed(now) {
 			probe.Heartbeat, probe.Certificates = nil, nil
 		}
 		return selectIf(&probe, authenticate(from, &probe))
 	case *wire.LogView:
-		if isConfirmed := s.isConfirmed(now); authenticate(from, message) {
+		if isConfirmed := s.IsConfirmed(now); authenticate(from, message) {
 			return s.filterView(*message, isConfirmed)
 		}
 		return nil

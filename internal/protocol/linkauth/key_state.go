@@ -78,7 +78,7 @@ func NewKeyState(genesis *chain.Genesis, node wire.NodeID, keyring chain.Keyring
 // LearnAnnouncement verifies and keeps the changes that a gateway has sent. A broker stores them, so it takes
 // them only while its keys are confirmed. A producer drops them once its own final changes conflict with them.
 func (s *KeyState) LearnAnnouncement(now monotime.Time, announcement *wire.KeyChanges) error {
-	if s.node.Role == wire.RoleBroker && !s.isConfirmed(now) {
+	if s.node.Role == wire.RoleBroker && !s.IsConfirmed(now) {
 		return errUnconfirmedKeys
 	}
 	known := s.known.GetSchedule()

@@ -9,6 +9,7 @@ With 1.5 s for both in every run, 68 of 3,000 seeds failed, all for heights.
 | --- | --- | --- |
 | When a shorter chain won, its leader sealed the abandoned heights again, one a second. After 70 s of solo blocks, clients saw no new height for 70 s. | A producer keeps the greatest height that it has held, and statuses carry it with its age. A leader that is behind it seals at once. | `TestShorterChainPassesTheGreatestHeightAtOnce`, `TestNewHeightIsOverdueBehindAnotherChain` |
 | A restarted producer took a peer's seal of the height on its own disk for progress, and moved its deadline. | The watchdog ignores proofs of the stored height. | `TestProofOfTheStoredHeightIsNoProgress` |
+| A producer's status still named a solo tip that a final block had abandoned, so its peer delayed a takeover by an interval to copy it (seed 65618). | A status names only a tip that the tree holds. | `TestStatusOmitsAnAbandonedSoloTip` |
 
 Only a quorum leader takes a peer's height. A solo leader that matched a longer solo chain would no longer yield to it.
 
@@ -29,6 +30,8 @@ None of the exemptions applies to faults of the log with one lost producer.
 
 One more case has no exemption, because no random run is long enough: a chain that is over 256 blocks behind keeps its schedule until it is within 256. Each block needs a commit, so some
 distance always takes over 1.5 s, and a longer burst would use up the notice of a key change. `TestKnownIssueAbandonedChainIsTooFarAhead` shows it.
+
+Slow disks have none either: at 200 ms a write, a few repeated heights take over 1.5 s (`TestKnownIssueSlowDisksRepeatHeightsSlowly`). Of the last 11,736 fresh seeds, 64786 failed for that reason and 65618 for the one above.
 
 ## test-4: suspensions
 

@@ -163,6 +163,10 @@ func (m *Machine) SendStatuses(now monotime.Time, sender wire.Sender) {
 		HeadSeal: m.lastSeal.Position(), SealAge: monotime.ToMicroseconds(m.GetSealAge(now)), IsSealTimed: m.pacer.IsTimed(),
 		UnixTime: m.unixTime, ProvenHeight: proof.Height, Delay: monotime.ToMicroseconds(m.fitness.GetReportedDelay()), Unfit: !m.fitness.IsFit(),
 	}
+	// The disk keeps an abandoned solo tip until the next write, and a peer would delay its election to copy it.
+	if m.tree.Get(status.Solo.Hash) == nil {
+		status.Solo = chain.Position{}
+	}
 	greatestHeight, greatestAge := m.pacer.GetGreatestHeight(now)
 	status.GreatestHeight, status.GreatestAge = greatestHeight, monotime.ToMicroseconds(greatestAge)
 	if m.election.handover == m.acceptor.current.Promised {

@@ -116,3 +116,13 @@ func TestKnownIssueNoViewShowsASealOnAPrefix(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "promise-11", func() error { return runScenario(false) })
 }
+
+// Each repeated height needs a commit.
+func TestKnownIssueSlowDisksRepeatHeightsSlowly(t *testing.T) {
+	t.Parallel()
+	s := newHeightScenario(t)
+	_, heal := s.buildLongerAbandonedChain(20 * time.Second)
+	s.applyToEach(s.producers, func(n *node) func() { return n.slowDisk(200 * millisecond) })
+	heal()
+	knownbug.ExpectFailure(t, "promise-11", func() error { return s.findViolation(6*time.Second, noNewHeight) })
+}

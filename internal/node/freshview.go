@@ -52,7 +52,8 @@ func (b *backend) waitBesideSends(request chainview.Request, consistency chainvi
 			return nil
 		case monotime.Time(b.submittedAt.Load()) < arrivedAt-f.Genesis.Interval():
 			return err
-		case isForwarded && now > proofs.RecentUntil:
+		case isForwarded && now > max(proofs.RecentUntil, arrivedAt+f.Genesis.Scale(chainview.BriefOutageDuration)):
+			// After a cut, ForwardingUntil is renewed before the view has caught up, and RecentUntil only afterwards.
 			return nil
 		case !isForwarded && now >= arrivedAt+maxPairingGap+f.Genesis.Scale(freshViewTimeout):
 			// A send waits as long as a read to be forwarded.

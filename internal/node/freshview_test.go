@@ -1,6 +1,7 @@
 package node
 
 import (
+	"fmt"
 	"log/slog"
 	"math"
 	"testing"
@@ -13,6 +14,7 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/node/config"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
 	"github.com/zamora-pay/zanzibar/internal/testing/chainfixture"
+	"github.com/zamora-pay/zanzibar/internal/testing/knownbug"
 )
 
 // newUnstartedBackend returns the backend of a follower without a machine, whose view and proofs the test publishes.
@@ -62,6 +64,48 @@ func TestHeightIsRefusedOnlyIfTheSendBesideItIs(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A leader's answer renews ForwardingUntil at once, and the other proofs only when the view has caught up.
+func TestHeightWaitsForTheCatchUpAfterACut(t *testing.T) {
+	network := chainfixture.NewNetwork(1)
+	branch := network.NewBranch()
+	branch.OpenEpoch(3)
+	current := branch.BuildView(branch.Seal())
+	synctest.Test(t, func(t *testing.T) {
+		b := newUnstartedBackend(network)
+		f := b.follower
+		defer time.AfterFunc(100*time.Millisecond, func() { f.proofs.publish(gateway.Proofs{ForwardingUntil: math.MaxInt64}) }).Stop()
+		defer time.AfterFunc(time.Second, func() {
+			f.view.publish(current)
+			f.proofs.publish(gateway.Proofs{FinalUntil: math.MaxInt64, ProvisionalUntil: math.MaxInt64, FinalBarrier: f.clock.now()})
+		}).Stop()
+		b.Submit()
+		view, err := b.WaitForView(t.Context(), chainview.Consistency{AllowsNoQuorum: true})
+		require.NoError(t, err)
+		require.True(t, view == current, "the read got the view from before the cut")
+	})
+}
+
+// A seal was due between the start of the cut and the read, so another gateway may have reported a greater height.
+func TestHeightAtTheStartOfALastingCutIsNotStale(t *testing.T) {
+	network := chainfixture.NewNetwork(1)
+	synctest.Test(t, func(t *testing.T) {
+		b := newUnstartedBackend(network)
+		cutAt := b.follower.clock.now() - 200*time.Millisecond
+		until := cutAt + 250*time.Millisecond
+		b.follower.proofs.publish(gateway.Proofs{
+			FinalUntil: until, ProvisionalUntil: until, ForwardingUntil: until, RecentUntil: until + chainview.BriefOutageDuration, NextSealAt: cutAt + 50*time.Millisecond,
+		})
+		time.Sleep(100 * time.Millisecond)
+		b.Submit()
+		knownbug.ExpectFailure(t, "promise-24", func() error {
+			if view, err := b.WaitForView(t.Context(), chainview.Consistency{AllowsNoQuorum: true}); err == nil {
+				return fmt.Errorf("the read got the height %d from before the cut", view.Final.Block)
+			}
+			return nil
+		})
+	})
 }
 
 // Another gateway may already have heard that the seal is final.

@@ -96,6 +96,20 @@ func (u *upstream) getExpectedLeader(now monotime.Time) uint8 {
 	return wire.NoProducer
 }
 
+// isHandoverPending reports whether a quorum leader was live within maxHandoverDuration, and a producer follows a leader that is not live yet.
+// It implies Freshness.Provisional, so a read that a client pairs with a waiting payment is not refused.
+func (u *upstream) isHandoverPending(now monotime.Time) bool {
+	if u.hasQuorumLeader(now) || !u.anyLeader.IsClosed(now) || now-u.liveAt > u.genesis.Scale(maxHandoverDuration) {
+		return false
+	}
+	for index := range uint8(chain.ProducerCount) {
+		if leader := u.producers[index].leader; leader != index && u.isReachable(now, index) && u.isReachable(now, leader) {
+			return true
+		}
+	}
+	return false
+}
+
 // findNextHop returns leader if it answers, else a producer that answers and follows it, else wire.NoProducer.
 // It prefers one with a link to the leader, because only that one relays probes.
 func (u *upstream) findNextHop(now monotime.Time, leader uint8) uint8 {

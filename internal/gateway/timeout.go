@@ -27,7 +27,7 @@ func (m *Machine) EndCalls(now monotime.Time) {
 	}
 }
 
-// expireWaiters ends the calls that are out of time, or that have waited leaderWait to be forwarded.
+// expireWaiters ends the calls that are out of time, or that have waited leaderWait to be forwarded while no handover is pending.
 func (t *tracker) expireWaiters(now monotime.Time, p *payment) {
 	t.endCalls(now, p, func(w waiter) bool {
 		if p.wasStored {
@@ -37,7 +37,7 @@ func (t *tracker) expireWaiters(now monotime.Time, p *payment) {
 		if p.stage == stageBuffered {
 			waitingSince = max(waitingSince, t.getBufferStallTime(now, p))
 		}
-		return now >= w.getVerdictDeadline() || !p.isForwarded() && now-waitingSince > t.genesis.Scale(leaderWait)
+		return now >= w.getVerdictDeadline() || !p.isForwarded() && now-waitingSince > t.genesis.Scale(leaderWait) && !t.upstream.isHandoverPending(now)
 	})
 }
 

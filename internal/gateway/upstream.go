@@ -16,6 +16,8 @@ import (
 const (
 	// silenceTimeout is the time without an answer after which a producer gets no payments.
 	silenceTimeout = 150 * time.Millisecond
+	// maxHandoverDuration is how long after the last answer of a live leader payments wait for its successor's epoch to commit.
+	maxHandoverDuration = 2 * time.Second
 	// barrierRetryDelay is the pause after a barrier probe that proved nothing.
 	barrierRetryDelay = 2 * time.Millisecond
 	// certificateOfferDuration is how long after the loss of the leader the probes carry its last certificates.

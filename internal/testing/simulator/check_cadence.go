@@ -47,7 +47,7 @@ func (c *cluster) checkSealGap() {
 		if gap := getGap(h.shownAt); gap > promisedSealGap {
 			c.fail(CheckCadence, "no node has served a new block for %s while %s runs", gap, n)
 		}
-		if gap := getGap(h.appliedAt); gap > promisedSealGap {
+		if gap := getGap(h.appliedAt); gap > 2*promisedSealGap || gap > promisedSealGap && getGap(h.withdrawnAt) > promisedSealGap {
 			c.fail(CheckCadence, "no view has had a new block for %s while %s runs", gap, n)
 		}
 		if gap := getGap(max(h.sealedHeightAt, n.sealer.updateHeightExemption())); gap > promisedSealGap {
@@ -118,11 +118,12 @@ type publication struct {
 }
 
 // exemptWithdrawnBlock counts the newest published block as if a view had taken it, if its producer has stopped or follows another chain.
+// Such blocks extend the limit for the views to at most twice promisedSealGap.
 func (c *cluster) exemptWithdrawnBlock() {
 	h := &c.history
 	if p := h.published; c.allowsWithdrawnBlocks && p.at > h.appliedAt {
 		if n := p.sealer.node; !n.isRunning() || n.sealer != p.sealer || !h.isAncestor(p.seal, n.getProducerStatus().Head) {
-			h.appliedAt = p.at
+			h.withdrawnAt = p.at
 		}
 	}
 }

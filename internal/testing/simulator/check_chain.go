@@ -73,7 +73,11 @@ func (c *cluster) checkCertifiedBatches() {
 // checkSoloSeals is I4 for provisional blocks: each solo seal of the slot's block holds the payment there, or has a mark that covers it.
 func (c *cluster) checkSoloSeals(batch *entryRecord, content *chain.Payment, slot chain.Slot) {
 	for _, seal := range c.history.seals[slot.Block] {
-		if mark, _ := chain.GetVoidMark(seal.Seal().Header); !seal.Solo || mark.Index <= slot.Index {
+		mark, isMarked := chain.GetVoidMark(seal.Seal().Header)
+		if seal.Solo && !isMarked {
+			c.fail(CheckPosition, "%s has no void mark", formatEntry(seal.Entry))
+		}
+		if !seal.Solo || mark.Index <= slot.Index {
 			continue
 		}
 		holder := seal

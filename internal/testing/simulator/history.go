@@ -53,7 +53,9 @@ type history struct {
 	sealedAt, worstSealGap time.Duration
 	// shownAt is when a node last showed a seal that no node had shown, and appliedAt the same for the blocks in views.
 	shownAt, appliedAt time.Duration
-	published          publication
+	// withdrawnAt is when the newest block that exemptWithdrawnBlock counted was published.
+	withdrawnAt time.Duration
+	published   publication
 	// sealedHeight is the greatest height that any node has shown, provisional or final, first at sealedHeightAt.
 	sealedHeight   uint64
 	sealedHeightAt time.Duration

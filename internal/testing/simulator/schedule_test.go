@@ -18,7 +18,6 @@ func TestLateStatusesDoNotPostponeTheDeadline(t *testing.T) {
 			for seed := range uint64(10) {
 				s := newScenario(t, seed, func(parameters *settings) {
 					parameters.allowsVoids, parameters.turnLength, parameters.paymentPeriod = true, 1000, 50*millisecond
-					parameters.allowsWithdrawnBlocks = true
 				})
 				survivor := s.findFollower()
 				heal := s.addLinkFault("delay", linkFault{from: survivor.toSet(), to: s.producers, isTwoWay: true, delay: delay})

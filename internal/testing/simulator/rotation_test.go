@@ -168,9 +168,11 @@ func TestRecoveryAwaitsAnAnswerThatARestartRevoked(t *testing.T) {
 	s := newScenario(t, 1, func(parameters *settings) { parameters.turnLength = 1000 })
 	leader, second, third := s.listByRole()
 	startThird := third.stop()
-	old := second.disk.diskImage
+	old, oldNote := second.disk.diskImage, second.voteNote
 	s.advance(3 * time.Second)
 	second.replaceDisk("rolled back", old)
+	// With a matching note, only the wait for the second answer holds the vote back.
+	second.voteNote = oldNote
 	leader.stop()()
 	startThird()
 	second.start()

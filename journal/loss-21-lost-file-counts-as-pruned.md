@@ -17,3 +17,4 @@ The third test below also showed a remaining case of api-2: a listing gave -3200
 
 **Cost.** One small synced write for each deletion of block files. After a retention is raised, a backup needs `--force` until both peers have answered once since the start.
 A file that is already lost at the first start on this version still reads as pruned while no peer supplies it. That disk holds nothing that tells the two cases apart. Backups are refused then too.
+`TestBlockFileThatAnEarlierReleaseLostIsNotPruned` shows that, as an expected failure.

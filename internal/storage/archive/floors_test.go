@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -15,6 +16,7 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/storage/datadir"
 	"github.com/zamora-pay/zanzibar/internal/storage/history"
 	"github.com/zamora-pay/zanzibar/internal/testing/archivetest"
+	"github.com/zamora-pay/zanzibar/internal/testing/knownbug"
 )
 
 func TestPrunedBlocksStayPrunedWithoutTheRetention(t *testing.T) {
@@ -98,6 +100,21 @@ func TestLostOldestBlockFileIsNotPruned(t *testing.T) {
 	_, err := producer.FindPayment(t.Context(), getFirstPayment(final, 1).Hash, 140)
 	require.ErrorIs(t, err, chainview.ErrUnavailable)
 	require.EqualValues(t, 1, producer.GetStatus().Floor)
+}
+
+func TestBlockFileThatAnEarlierReleaseLostIsNotPruned(t *testing.T) {
+	t.Parallel()
+	final := archivetest.NewChain(t, 140)
+	producer := startWithOneIndexFile(t, final).restartWithoutOldestBlockFile()
+	producer.stop()
+	require.NoError(t, os.RemoveAll(producer.getPath(deletedFloorName)))
+	producer = startProducer(t, final, producer.options)
+	knownbug.ExpectFailure(t, "loss-21", func() error {
+		if _, err := producer.FindPayment(t.Context(), getFirstPayment(final, 1).Hash, 140); errors.Is(err, chainview.ErrPruned) {
+			return err
+		}
+		return nil
+	})
 }
 
 func TestBackupIsRefusedWithoutTheOldestBlockFile(t *testing.T) {

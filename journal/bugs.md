@@ -1,0 +1,168 @@
+# Bugs
+
+Every bug found since d2651fa. An open one is also in the [known issues](../README.md#known-issues); its entry says which part is fixed. A new bug gets the next number of its group.
+
+| ID | State | Entry |
+| --- | --- | --- |
+| loss-1 | fixed | [final blocks vanished from all three producers](loss-1-snapshot-drops-blocks.md) |
+| loss-2 | fixed | [a restart with over 64 unarchived blocks stopped the chain](loss-2-unarchived-blocks-pruned.md) |
+| loss-3 | fixed | [a backup of a replaced chain was served, and replaced the healthy producers' blocks](loss-3-replaced-chain.md) |
+| loss-4 | fixed | [a backup held the index of blocks that it lacked](loss-4-backup-index-surplus.md) |
+| loss-5 | fixed | [a backup held certificates of blocks that it lacked](loss-5-backup-certificate-surplus.md) |
+| loss-6 | fixed | [a stale or incomplete backup exited 0](loss-6-stale-backup.md) |
+| loss-7 | fixed | [`wait_for_history` returned before the history was copied](loss-7-wait-for-history.md) |
+| loss-8 | fixed | [an abandoned payment was dropped without a rejection](loss-8-pruned-rival.md) |
+| loss-9 | fixed | [an accepted payment was lost with one disk](loss-9-accepted-on-two-disks.md) |
+| loss-10 | **open** | [a rolled-back disk votes after one answer](loss-10-unwitnessed-rollback.md) |
+| loss-11 | fixed | [a corrupt last record passes as a torn write](loss-11-corrupt-last-record.md) |
+| loss-12 | fixed | [salvage stored an abandoned block as final](loss-12-salvage-memo.md) |
+| loss-13 | fixed | [three operator mistakes lose final blocks](loss-13-operator-mistakes.md) |
+| loss-14 | fixed | [the scrub started over at each restart](loss-14-scrub-restarts.md) |
+| loss-15 | **open** | [proofs that a stop of several nodes takes away](loss-15-proofs-at-a-stop.md) |
+| loss-16 | fixed | [a restart lost void notices](loss-16-void-notices.md) |
+| loss-17 | fixed | [a restore undid key changes](loss-17-restore-undoes-key-changes.md) |
+| loss-18 | fixed | [restore printed a height below the restored chain's](loss-18-restore-height.md) |
+| loss-19 | fixed | [a gateway reported a lost payment as final after "Two producers lost for good"](loss-19-gateway-keeps-lost-chain.md) |
+| loss-20 | **open** | [a data directory kept the surplus of an earlier restore](loss-20-surplus-in-a-data-directory.md) |
+| loss-21 | **open** | [a lost oldest block file counted as pruned, and backups omitted it](loss-21-lost-file-counts-as-pruned.md) |
+| loss-22 | fixed | [a restore lost the finality proofs of blocks that the peers had pruned](loss-22-backup-lacks-finality.md) |
+| loss-23 | fixed | [two disks that are known to be old vote unattended](loss-23-known-old-disks.md) |
+| security-1 | fixed | [one request ends any node](security-1-announced-length.md) |
+| security-2 | fixed | [retired producer keys and one gateway could spend from any account](security-2-retired-keys.md) |
+| security-3 | fixed | [brokers believed a key change that was never recorded](security-3-unrecorded-key-change.md) |
+| security-4 | fixed | [a removal revoked nothing if the bundle had been moved](security-4-removal-without-bundle.md) |
+| security-5 | fixed | [concurrent connections pass the rate limits](security-5-rate-limit-time.md) |
+| security-6 | fixed | [`verify` passed a file that showed a false hash](security-6-repeated-keys.md) |
+| security-7 | fixed | [one client's WebSockets lock out every wallet](security-7-client-share.md) |
+| security-8 | fixed | [payments behind a nonce gap got other wallets refused](security-8-parked-payments.md) |
+| security-9 | fixed | [a wiped broker acked before it had caught up](security-9-recovering-broker-acks.md) |
+| security-10 | fixed | [one faulty gateway could delay a takeover, drop payments or get other gateways' clients refused](security-10-one-faulty-gateway.md) |
+| security-11 | **open** | [two hashes can share one key of the pruned index](security-11-pruned-key-collision.md) |
+| security-12 | fixed | [one slow client holds the whole response budget](security-12-shares-of-budgets.md) |
+| security-13 | **open** | [two faulty gateways confirm a retired key](security-13-two-faulty-gateways.md) |
+| security-14 | **open** | [copies of parked payments sustain an overload where CPU is short (open)](security-14-parked-copies-sustain-overload.md) |
+| crash-1 | fixed | [one batch of proofs takes a producer past 4 GiB](crash-1-block-loads.md) |
+| crash-2 | fixed | [pings queue pongs without a bound](crash-2-pong-queue.md) |
+| crash-3 | fixed | [a parameter is decoded at any size](crash-3-large-parameters.md) |
+| crash-4 | fixed | [a listing loads 1,001 whole payments for a page of 4 MiB](crash-4-listing-memory.md) |
+| crash-5 | fixed | [a reader that does not read holds a block for each subscription](crash-5-slow-catch-up.md) |
+| crash-6 | fixed | [a stalled archive filled a follower's memory](crash-6-archive-queue.md) |
+| crash-7 | fixed | [a producer panicked for a key that its file held](crash-7-key-loaded-too-late.md) |
+| crash-8 | fixed | [a producer could not start after a second change had repaired its key](crash-8-start-after-key-repair.md) |
+| crash-9 | fixed | [a distant producer never got its snapshot](crash-9-distant-snapshot.md) |
+| crash-10 | fixed | [no quorum with one producer behind the retention and one down](crash-10-pruned-with-peer-down.md) |
+| crash-11 | fixed | ["Two producers lost for good" never ended if the survivor was far behind](crash-11-survivor-behind.md) |
+| crash-12 | fixed | [a bad sector in an entry segment stopped every start](crash-12-unreadable-segment.md) |
+| crash-13 | fixed | [the heap's reservation becomes resident](crash-13-heap-reservation.md) |
+| crash-14 | fixed | [a broker exited on an empty, full disk](crash-14-empty-full-disk.md) |
+| crash-15 | fixed | [closing 40,000 subscriptions silences the other merchants](crash-15-closing-subscriptions.md) |
+| crash-16 | fixed | [a backup waited for ever](crash-16-backup-timeout.md) |
+| crash-17 | fixed | [a data race on a submitted list of payments](crash-17-submit-race.md) |
+| crash-18 | **open** | [a lasting overload collapses if senders use several gateways (open)](crash-18-overload-with-several-gateways.md) |
+| crash-19 | fixed | [three of five brokers were not enough after a full restart](crash-19-three-brokers-after-restart.md) |
+| crash-20 | fixed | [a corrupt old block on each of two producers stopped finality](crash-20-corrupt-old-blocks.md) |
+| crash-21 | fixed | [a node that returned after "Two producers lost for good" stopped the chain](crash-21-returning-node.md) |
+| crash-22 | fixed | [readers that catch up together make their gateway stale](crash-22-herd-makes-gateway-stale.md) |
+| promise-1 | fixed | [`unknown` for an accepted payment](promise-1-unknown-from-silence.md) |
+| promise-2 | fixed | [a resend of an accepted payment got -32000](promise-2-resend-refused-as-invalid.md) |
+| promise-3 | fixed | [a null transaction for an accepted payment](promise-3-null-transaction.md) |
+| promise-4 | fixed | [a survivor voids what the log is delivering](promise-4-solo-during-download.md) |
+| promise-5 | **open** | [a solo block contradicts a preconfirmation before its mark](promise-5-uncommitted-positions.md) |
+| promise-6 | fixed | [a survivor that is n blocks behind voids n seconds late](promise-6-void-past-the-head.md) |
+| promise-7 | fixed | [a producer that was far behind accepted a double spend](promise-7-far-behind-producer.md) |
+| promise-8 | fixed | [an outcome took over 30 s although a quorum ran](promise-8-outcome-after-30-s.md) |
+| promise-9 | **open** | [the solo side's answers after another node said `final`](promise-9-answers-of-the-solo-side.md) |
+| promise-10 | fixed | [`eth_blockNumber` went back between two gateways](promise-10-height-goes-back.md) |
+| promise-11 | **open** | [the greatest height, and the views, stood still](promise-11-greatest-height.md) |
+| promise-12 | **open** | [one fast clock dates all later blocks](promise-12-fast-clock.md) |
+| promise-13 | fixed | [answers that came late](promise-13-slow-answers.md) |
+| promise-14 | fixed | [a burst of large payments got small ones refused](promise-14-large-burst-refuses-small.md) |
+| promise-15 | fixed | [one broker without its key delayed preconfirmations](promise-15-unsigned-acks.md) |
+| promise-16 | fixed | [`pending` included payments that were not accepted](promise-16-pending-reads.md) |
+| promise-17 | **open** | [a lone producer's first block, and unexplained gaps](promise-17-late-blocks.md) |
+| promise-18 | fixed | [resubmission of a large abandoned chain rejected valid payments](promise-18-resubmission-rejects-valid-payments.md) |
+| promise-19 | fixed | [a null transaction from a producer without a quorum](promise-19-null-transaction-without-a-quorum.md) |
+| promise-20 | fixed | [brokers kept a key change that the chain had lost](promise-20-brokers-keep-a-lost-key-change.md) |
+| promise-21 | fixed | [a slow log throttled large payments](promise-21-slow-log-throttles-large-payments.md) |
+| promise-22 | fixed | [an invalid payment that was in flight at a takeover hung until its timeout](promise-22-verdict-after-a-takeover.md) |
+| promise-23 | **open** | [brokers keep lost key changes of two producers](promise-23-two-lost-key-changes.md) |
+| promise-24 | **open** | [`eth_blockNumber` went back on a gateway that takes payments](promise-24-height-goes-back-beside-sends.md) |
+| promise-25 | fixed | [a healthy quorum of distant producers refused payments](promise-25-refusals-at-a-slow-handover.md) |
+| promise-26 | **open** | [brokers keep a lost key change if another change follows it (open)](promise-26-brokers-keep-lost-change.md) |
+| promise-27 | **open** | [the burst of missing heights makes gateways stale](promise-27-burst-makes-gateways-stale.md) |
+| api-1 | fixed | [a final receipt has the wrong fee](api-1-fee-of-solo-fork.md) |
+| api-2 | fixed | [-32005 for good after the retention was raised or removed](api-2-retention-removed.md) |
+| api-3 | fixed | [a loading gateway quotes the genesis fee](api-3-fee-while-loading.md) |
+| api-4 | fixed | [the pending block has the previous fee](api-4-pending-block-fee.md) |
+| api-5 | fixed | [newHeads on a loading gateway sends old headers](api-5-old-heads.md) |
+| api-6 | fixed | [newHeads is out of order, or skips headers](api-6-head-order.md) |
+| api-7 | fixed | [a valid `/provisional` cursor gets `chain replaced`](api-7-cursor-without-anchor.md) |
+| api-8 | fixed | [a resumed subscriber waits for the height of an abandoned solo chain](api-8-void-waits-for-solo-height.md) |
+| api-9 | fixed | [a producer said "pruned" while its peers retained the block](api-9-pruned-while-peer-retains.md) |
+| api-10 | fixed | [sends answered 1.5 s after their timeout](api-10-send-timeout.md) |
+| api-11 | fixed | [a resend ended with the timeout of the first call](api-11-joined-call.md) |
+| api-12 | fixed | [a response that is read at 20 KB/s is closed](api-12-slow-response.md) |
+| api-13 | **open** | [some cursors resumed silently on a restored chain](api-13-cursors-after-restore.md) |
+| api-14 | **open** | [a merchant that resumes on another gateway misses a payment's `void` event](api-14-void-after-resume.md) |
+| api-15 | fixed | [`zanzibar_getVoids` was refused under faults](api-15-voids-refused.md) |
+| api-16 | fixed | [sends got no answer when their node stopped](api-16-sends-unanswered-at-a-stop.md) |
+| api-17 | fixed | [a listing that starts at a tag skips payments](api-17-listing-from-a-tag.md) |
+| api-18 | fixed | [a listing at /provisional omits final payments](api-18-listing-at-provisional.md) |
+| api-19 | fixed | [a small payment overtook the large one that funds it](api-19-small-payment-overtakes-its-funding.md) |
+| api-20 | fixed | [error 6 for a valid payment, from a producer that had just resumed](api-20-outdated-refusal.md) |
+| api-21 | fixed | [a resend got the refusal of an earlier copy, and then executed](api-21-refusal-of-an-earlier-copy.md) |
+| client-1 | fixed | [payouts were paid up to five times behind a balancer](client-1-payouts-frozen-gateway.md) |
+| client-2 | fixed | [a client that outlived a restore reported a lost payout as paid](client-2-cache-after-restore.md) |
+| client-3 | fixed | [the till skipped a paid sale for good](client-3-till-skips-sale.md) |
+| client-4 | fixed | [ethers threw -32005 for a payment that executed](client-4-height-beside-a-send.md) |
+| client-5 | fixed | [a refusal overrode an attempt that later executed](client-5-refusal-after-open-attempt.md) |
+| client-6 | fixed | [`verify --outcome` voided an honored preconfirmation](client-6-outcome-of-two-nodes.md) |
+| client-7 | fixed | [a CSV file lost rows, or digits of an amount](client-7-csv-quotes.md) |
+| client-8 | fixed | [ethers' `wait()` threw for a final payment](client-8-wait-with-one-producer.md) |
+| client-9 | fixed | [the till booked an unproven amount](client-9-till-unproven-amount.md) |
+| client-10 | fixed | [the TypeScript package crashed or hung on Node.js 22 and 24](client-10-node-22.md) |
+| client-11 | fixed | [the audit passed a stale gateway's prefix](client-11-stale-audit.md) |
+| client-12 | fixed | [the SDK could not pay a raised fee over a slow link](client-12-slow-gas-price.md) |
+| client-13 | fixed | [the SDK retried on a dead HTTP/2 connection](client-13-dead-http2.md) |
+| client-14 | fixed | [a follower ended at a producer's URL](client-14-follower-producer-url.md) |
+| client-15 | fixed | [payouts paid nobody under a low `max_batch_calls`](client-15-batch-limit.md) |
+| client-16 | fixed | [a sorted payroll could not resume](client-16-sorted-payroll.md) |
+| client-17 | fixed | [`ProvePayment` returned no memo](client-17-proven-memo.md) |
+| client-18 | fixed | [TypeScript events lacked `memo` and `blockTimestamp`](client-18-typescript-memo.md) |
+| client-19 | fixed | [a statement failed with a retention and one producer down](client-19-statement-with-producer-down.md) |
+| client-20 | fixed | [an older copy of the payout journal paid people twice](client-20-older-journal.md) |
+| client-21 | fixed | [a leading zero made a flag octal](client-21-octal-flags.md) |
+| client-22 | fixed | [a wallet resolved one refusal every 2 to 3 s](client-22-serial-refusals.md) |
+| client-23 | fixed | [calls with deadlines below 4 s never left a paused gateway](client-23-short-deadline.md) |
+| client-24 | fixed | [one large memo blocked a feed for good on a slow link](client-24-large-memo.md) |
+| client-25 | fixed | [after a restore, an evicted final status became `unknown`](client-25-evicted-status.md) |
+| client-26 | fixed | [after a small raise of the fee, payouts advanced by one in 2 s](client-26-small-raise.md) |
+| client-27 | fixed | [payouts were signed without the funds](client-27-funds-check.md) |
+| client-28 | fixed | [with blocks of 100 ms, followers left a healthy gateway](client-28-short-blocks.md) |
+| client-29 | fixed | [commands with --dir cannot reach a node that has rpc_tls](client-29-dir-with-tls.md) |
+| client-30 | **open** | [two copies of a payout journal that run at the same time pay twice](client-30-concurrent-copies.md) |
+| client-31 | **open** | [a balancer that splits batches defeated the final view](client-31-split-batches.md) |
+| client-32 | fixed | [an older journal reported an unpaid payout as paid](client-32-payment-of-another-id.md) |
+| client-33 | fixed | [with a retention and one producer down, a stored journal paid nothing](client-33-payouts-with-producer-down.md) |
+| client-34 | fixed | [an older copy of a journal without a tag still paid twice](client-34-untagged-journal.md) |
+| client-35 | fixed | [a final view starved under a low read limit](client-35-view-under-read-limit.md) |
+| ops-1 | fixed | [a broker without its key showed as healthy](ops-1-broker-without-key-is-healthy.md) |
+| ops-2 | fixed | [nodes that were cut off counted toward their quorum](ops-2-cut-off-nodes-count.md) |
+| ops-3 | fixed | [a deleted directory of the archive was never created again](ops-3-deleted-directory.md) |
+| ops-4 | fixed | [a broker took 305 MiB of disk at 300 payments/s](ops-4-broker-disk-at-low-rate.md) |
+| ops-5 | fixed | [the documents contradict each other](ops-5-contradictions.md) |
+| ops-5 | fixed | [no procedure for an upgrade that changes the messages](ops-5-upgrade-procedure.md) |
+| ops-6 | fixed | [the status page says false things](ops-6-status-page.md) |
+| ops-7 | fixed | [a producer that could not vote for a full disk was ready](ops-7-full-disk-producer-is-ready.md) |
+| ops-8 | fixed | [two failures of deploy/functions.sh](ops-8-deploy-functions.md) |
+| ops-9 | fixed | [a backup hung while the producer's disk was full](ops-9-backup-on-full-disk.md) |
+| ops-10 | fixed | [`change propose` took a fee account that nobody owns](ops-10-unowned-fee-account.md) |
+| ops-11 | fixed | [brokers dropped every append and reported themselves healthy](ops-11-unconfirmed-broker-is-ready.md) |
+| test-1 | fixed | [the simulator's limits for views and heights were loosened](test-1-limit-of-views.md) |
+| test-2 | fixed | [the simulator excused rollbacks and lost disks](test-2-simulator-excuses-lost-disks.md) |
+| test-3 | fixed | [the checks of promises 3 and 4 looked only at the final chain](test-3-checks-of-promises-3-and-4.md) |
+| test-4 | **open** | [the audit and the simulator excused wrong answers](test-4-excuses-of-the-audit.md) |
+| test-5 | fixed | [the fault tests were shorter than the requirements](test-5-full-size-failures.md) |
+| test-6 | fixed | [no fault test combined the features](test-6-mixed-faults.md) |
+| test-6 | fixed | [no fault test combined the storage features](test-6-mixed-storage-faults.md) |
+| test-7 | fixed | [tests that failed now and then](test-7-unsteady-tests.md) |

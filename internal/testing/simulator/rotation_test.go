@@ -83,7 +83,11 @@ func TestCommitNeedsTheLeadersDisk(t *testing.T) {
 func TestLostDiskDoesNotVoteOnOneAnswer(t *testing.T) {
 	t.Parallel()
 	losses := map[string]func(n *node, old diskImage){
-		"wiped": func(n *node, _ diskImage) { n.wipe() },
+		"wiped": func(n *node, _ diskImage) {
+			n.wipe()
+			// A vote note would expose the loss by itself.
+			n.voteNote = nil
+		},
 		"restored": func(n *node, old diskImage) {
 			old.needsRecovery = true
 			n.replaceDisk("restored", old)

@@ -25,6 +25,8 @@ import (
 const (
 	// A machine with cpusPerDevnet CPUs runs one devnet at the full rate.
 	cpusPerDevnet = 8
+	// cpusPerSlot leaves slack for a virtual machine that gets less than half of its CPUs.
+	cpusPerSlot = 32
 	// A smaller machine divides the rate and the number of readers by smallMachineDivisor.
 	smallMachineDivisor = 15
 	// A scenario above maxSharedRate needs the whole machine, so it is reduced on any machine.
@@ -38,7 +40,7 @@ var (
 	isSmallMachine = runtime.NumCPU() < cpusPerDevnet
 	runsAll        = flag.Bool("all-scenarios", !isSmallMachine, "run every scenario, not only the essential ones")
 	runsInFull     = flag.Bool("full-outages", false, "do not shorten long outages")
-	devnetSlots    = make(chan struct{}, max(1, runtime.NumCPU()/cpusPerDevnet))
+	devnetSlots    = make(chan struct{}, max(1, runtime.NumCPU()/cpusPerSlot))
 )
 
 // essentialScenarios run on a machine of any size.

@@ -132,10 +132,14 @@ func (s *Store) AcceptCertificates(ctx context.Context, uploaded chain.BlockCert
 }
 
 // copyCertificates returns the certificates that the peers in reach have of a block that is being downloaded.
-// One that is missed here is still read from the peers on demand.
+// If a peer has not answered and no other certifies the whole block, copyProofs asks again.
 func (s *Store) copyCertificates(ctx context.Context, block *chain.Block) (certificates chain.BlockCertificates) {
 	if count := block.SealEntry().Count; count > 0 {
-		certificates, _ = s.options.Remote.FetchCertificates(ctx, chain.Slot{Block: block.Number(), Index: count - 1}, common.Hash{})
+		var err error
+		certificates, err = s.options.Remote.FetchCertificates(ctx, chain.Slot{Block: block.Number(), Index: count - 1}, common.Hash{})
+		if err != nil && certificates.GetAttachedCount() < count {
+			s.recordFailedLookup(block.Number())
+		}
 	}
 	if attached := certificates.Attached; attached != nil && !slices.ContainsFunc(block.Entries, func(entry *chain.Entry) bool { return entry.Hash == attached.Prefix.Position.Hash }) {
 		certificates.Attached = nil

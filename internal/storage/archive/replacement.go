@@ -1,11 +1,13 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
 	"io/fs"
 	"os"
+	"sync"
 	"sync/atomic"
 
 	"github.com/zamora-pay/zanzibar/internal/base/diskio"
@@ -14,27 +16,48 @@ import (
 )
 
 const (
-	// incompleteName is an empty file that exists until a replaced disk has the proofs of the blocks before its replacement.
+	// incompleteName is an empty file that exists until the disk has the proofs of the blocks that preceded its replacement or were downloaded without them.
 	incompleteName = "incomplete"
 	// maxCaughtUpLagBlocks is the lag behind a peer's archive at which a producer receives new certificates by itself.
 	maxCaughtUpLagBlocks = 2
 	maxProofCopyBlocks   = min(maxComparedBlocks, archiveapi.MaxFinalityBlocks)
 )
 
-// proofCopy is the progress of a replaced disk in copying the certificates and finality signatures of its peers. A missing
+// proofCopy is the progress of a disk in copying the certificates and finality signatures of its peers. A missing
 // certificate looks like a block without one, so only a comparison with every peer shows that the copy is complete.
 type proofCopy struct {
 	isPending atomic.Bool
 	// copiedHeight is the block up to which that comparison has succeeded since the start.
 	copiedHeight atomic.Uint64
+	// mu orders the end of a copy with recordFailedLookup, and guards firstFailedBlock.
+	mu sync.Mutex
+	// firstFailedBlock is the lowest block whose lookup has failed since copyProofs last began, or 0.
+	firstFailedBlock uint64
+}
+
+func (s *Store) markIncomplete() {
+	if err := diskio.WriteFile(s.getPath(incompleteName), func(io.Writer) error { return nil }); err != nil {
+		s.options.Logger.Error("the history is not marked as incomplete; a restart will forget that it is", "error", err)
+	}
+}
+
+// recordFailedLookup makes copyProofs compare the blocks from number on, whose certificates a peer may hold but has not sent.
+func (s *Store) recordFailedLookup(number uint64) {
+	progress := &s.proofCopy
+	progress.mu.Lock()
+	defer progress.mu.Unlock()
+	progress.firstFailedBlock = min(number, cmp.Or(progress.firstFailedBlock, number))
+	if !progress.isPending.Load() {
+		s.markIncomplete()
+		progress.copiedHeight.Store(number - 1)
+		progress.isPending.Store(true)
+	}
 }
 
 // beginProofCopy marks a replaced disk, or resumes the copy of one that was marked by an earlier start.
 func (s *Store) beginProofCopy(isReplaced bool) {
 	if isReplaced {
-		if err := diskio.WriteFile(s.getPath(incompleteName), func(io.Writer) error { return nil }); err != nil {
-			s.options.Logger.Error("the history is not marked as incomplete; a restart will forget that it is", "error", err)
-		}
+		s.markIncomplete()
 	}
 	_, err := os.Stat(s.getPath(incompleteName))
 	s.proofCopy.isPending.Store(s.options.Remote != nil && (isReplaced || err == nil))
@@ -58,6 +81,12 @@ func (s *Store) copyProofs(ctx context.Context) error {
 	if !progress.isPending.Load() || !s.blocks.GetCoverage().Covers(s.getBackfillFloor(), height) {
 		return nil
 	}
+	progress.mu.Lock()
+	if progress.firstFailedBlock > 0 {
+		progress.copiedHeight.Store(min(progress.copiedHeight.Load(), progress.firstFailedBlock-1))
+		progress.firstFailedBlock = 0
+	}
+	progress.mu.Unlock()
 	statuses, err := s.options.Remote.ListStatuses(ctx)
 	if err != nil {
 		return err
@@ -73,6 +102,11 @@ func (s *Store) copyProofs(ctx context.Context) error {
 	}
 	if err := s.copyProofsThrough(ctx, target); err != nil || target > height+maxCaughtUpLagBlocks {
 		return err
+	}
+	progress.mu.Lock()
+	defer progress.mu.Unlock()
+	if progress.firstFailedBlock > 0 {
+		return nil
 	}
 	if err := os.Remove(s.getPath(incompleteName)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err

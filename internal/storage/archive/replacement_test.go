@@ -54,6 +54,21 @@ func TestHistoryIsIncompleteUntilEveryPartIsCopied(t *testing.T) {
 	}
 }
 
+func TestCertificatesThatABackfillMissedAreCopiedLater(t *testing.T) {
+	t.Parallel()
+	final := archivetest.NewChain(t, 600)
+	var isReleased atomic.Bool
+	peer := startFilter(t, startProducer(t, final, Options{}).advance(600), func(method string) bool {
+		return method != archiveapi.CertificatesMethod || isReleased.Load()
+	})
+	producer := startProducer(t, final, Options{Remote: newClient(final, peer)})
+	producer.waitUntilComplete()
+	require.NotZero(t, producer.CountMissingBlocks())
+	isReleased.Store(true)
+	producer.waitForHistory()
+	final.CheckReader(t, producer.restart(nil), 0, 30)
+}
+
 func TestIndexThatNoProducerHasIsNotAwaited(t *testing.T) {
 	t.Parallel()
 	final := archivetest.NewChain(t, 30)

@@ -93,7 +93,7 @@ func TestEmptyProducerDownloadsAndBackfills(t *testing.T) {
 	final.CheckReader(t, producer, 0, 10)
 
 	producer.advance(600).waitUntilComplete()
-	require.Zero(t, producer.CountMissingBlocks())
+	producer.waitForHistory()
 	peer.stop()
 	producer.stop()
 	producer = startProducer(t, final, Options{Directory: producer.options.Directory})

@@ -25,8 +25,10 @@ import (
 const (
 	// A machine with cpusPerDevnet CPUs runs one devnet at the full rate.
 	cpusPerDevnet = 8
-	// cpusPerSlot leaves slack for a virtual machine that gets less than half of its CPUs.
-	cpusPerSlot = 32
+	// cpusPerSlot leaves slack for a virtual machine whose host takes part of its CPU time.
+	cpusPerSlot = 10
+	// briefRate is the rate of payments in the requirements, and the default of a scenario.
+	briefRate = 3000
 	// A smaller machine divides the rate and the number of readers by smallMachineDivisor.
 	smallMachineDivisor = 15
 	// A scenario above maxSharedRate needs the whole machine, so it is reduced on any machine.
@@ -107,7 +109,12 @@ func TestScenario(t *testing.T) {
 	})
 	// t.Parallel would resume the subtests in any order.
 	var running sync.WaitGroup
+	var exclusive []*scenario.Scenario
 	for _, selected := range scenarios {
+		if isBoundByCPU(buildWorkload(t, selected, isSmallMachine)) {
+			exclusive = append(exclusive, selected)
+			continue
+		}
 		devnetSlots <- struct{}{}
 		running.Go(func() {
 			defer func() { <-devnetSlots }()
@@ -115,6 +122,14 @@ func TestScenario(t *testing.T) {
 		})
 	}
 	running.Wait()
+	for _, selected := range exclusive {
+		t.Run(selected.Name, func(t *testing.T) { testScenario(t, selected) })
+	}
+}
+
+// isBoundByCPU reports whether workload builds up a backlog, which drains within its timeout only on spare CPUs.
+func isBoundByCPU(workload bench.Workload) bool {
+	return workload.Rate > briefRate || workload.BurstCount > 0 || workload.HotSenderShare > 0
 }
 
 func testScenario(t *testing.T, selected *scenario.Scenario) {
@@ -149,10 +164,16 @@ func TestRequiredFailuresRunAtFullSize(t *testing.T) {
 		}
 		checkedCount++
 		workload := buildWorkload(t, selected, false)
-		assert.EqualValues(t, 3000, workload.Rate, selected.Name)
+		assert.EqualValues(t, briefRate, workload.Rate, selected.Name)
 		assert.LessOrEqual(t, selected.Outage.Duration, maxOutages[selected.Name], selected.Name)
 		assert.Equal(t, new(0), selected.Targets.VoidCount, selected.Name)
-		if selected.Name == "catch-up-herd" {
+		switch selected.Name {
+		case "frozen-tail":
+			assert.Equal(t, 13*time.Second, selected.Outage.Duration)
+		case "poison-record":
+			assert.Equal(t, 64, workload.BurstCount)
+			assert.Equal(t, 120<<10, workload.BurstMemoBytes)
+		case "catch-up-herd":
 			assert.EqualValues(t, 400, workload.ReaderCount)
 			assert.Equal(t, 90*time.Second, selected.Outage.Duration)
 		}

@@ -24,7 +24,8 @@ func (s *sealer) restoreArchive(stored *producer.Stored) (*ledger.Ledger, *chain
 		return nil, nil, err
 	}
 	isReplaced := !stored.IsInitialized && (stored.State == nil || s.archive.IsEmpty())
-	return s.archive.Restore(s.stopping, archive.StoredEntries{Entries: stored.Entries, Final: final, IsReplaced: isReplaced})
+	s.archive.SetStoredEntries(archive.StoredEntries{Entries: stored.Entries, Final: final, IsReplaced: isReplaced})
+	return s.archive.Restore(s.stopping)
 }
 
 // confirmChain is archive.Store.ConfirmChain. Meanwhile the cluster port answers only the same question of the

@@ -212,7 +212,7 @@ func BenchmarkRejoin(b *testing.B) {
 	wallSeconds, cpuSeconds := measure(func() {
 		store, err = Open(synthetic.options)
 		require.NoError(b, err)
-		_, seal, err := store.Restore(b.Context(), StoredEntries{})
+		_, seal, err := store.Restore(b.Context())
 		require.NoError(b, err)
 		require.Equal(b, synthetic.head.Hash, seal.Hash)
 	})

@@ -49,7 +49,8 @@ func openStore(t *testing.T, c *archivetest.Chain, options Options) *Store {
 // restoreProducer is startProducer without Run, so the archive writes nothing, as on a full disk.
 func restoreProducer(t *testing.T, c *archivetest.Chain, options Options, stored StoredEntries) *testProducer {
 	store := openStore(t, c, options)
-	accounts, seal, err := store.Restore(t.Context(), stored)
+	store.SetStoredEntries(stored)
+	accounts, seal, err := store.Restore(t.Context())
 	require.NoError(t, err)
 	require.Equal(t, c.EncodeSnapshot(t, seal.Block), archivetest.EncodeLedger(t, accounts, seal))
 

@@ -88,6 +88,7 @@ type Store struct {
 	// isPeerRetentionLonger is set if a peer retained more blocks than this producer when it last answered.
 	isPeerRetentionLonger atomic.Bool
 	proofCopy             proofCopy
+	storedEntries         StoredEntries
 	surplusRepair         surplusRepair
 	exchange              finalityExchange
 	// copiedVoids holds the void marks that peers supplied for blocks that were not indexed.
@@ -162,9 +163,14 @@ func (s *Store) openFiles(options Options, verifier *chain.Verifier) (err error)
 	return err
 }
 
-// Restore is statefiles.Files.Restore. It also queues the final blocks up to its result that only stored holds.
+// SetStoredEntries gives the next Restore the producer's entry store. Without it, that store counts as empty.
+func (s *Store) SetStoredEntries(stored StoredEntries) { s.storedEntries = stored }
+
+// Restore is statefiles.Files.Restore. It also queues the final blocks up to its result that only the stored entries hold.
 // It fails with ErrOtherChain if both peers promptly contradict the newest local final block.
-func (s *Store) Restore(ctx context.Context, stored StoredEntries) (*ledger.Ledger, *chain.Entry, error) {
+func (s *Store) Restore(ctx context.Context) (*ledger.Ledger, *chain.Entry, error) {
+	stored := s.storedEntries
+	s.storedEntries = StoredEntries{}
 	s.beginProofCopy(stored.IsReplaced)
 	if seal := stored.findFinalSeal(); seal != nil {
 		s.recordFinal(seal)

@@ -20,4 +20,4 @@ With four clusters at once, `flash-sale`, `pipelined-sender` and `poison-then-ki
 The load generator's own scheduling lagged by 130 to 200 ms at p99. An earlier run, on an earlier commit, had passed all three. `test/faults` now runs one cluster per 32 cores, and the other process tests one per 16. No limit, workload or seed changed, and CI takes about twice as long.
 
 That does not explain everything. With two clusters and up to 57% steal time, `pipelined-sender` failed once more, and did not recover: 9,400 payments were still failing 14 s after the load had ended, while about 20 a second were confirmed.
-Alone, with about 20% steal time, it passed. The cause of that stall is not known. It resembles crash-18 and security-14, and the budgets of security-8 may have caused it. It was not compared with d2651fa.
+Alone, with about 20% steal time, it passed. That stall is [crash-23](crash-23-retries-out-of-phase.md).

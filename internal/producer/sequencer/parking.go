@@ -30,6 +30,8 @@ const (
 	// Each reportPeriod, the origins learn which requests have been parked for minReportedAge. A second copy would cost a signature check.
 	reportPeriod   = time.Second
 	minReportedAge = 100 * time.Millisecond
+	// minStallDuration is the time since a sender's last execution from which its queue is waiting for a resend, and not for the sequencer.
+	minStallDuration = 100 * time.Millisecond
 	// The time between scans grows with the table, which bounds their share of a core.
 	parkedBytesPerExpiryPeriod = 8 << 20
 )
@@ -58,6 +60,35 @@ type parkedSender struct {
 	requests []*Request
 	// activeAt is when a payment of the sender last executed, or arrived with a nonce that requests lacked.
 	activeAt monotime.Time
+	// executedAt is when a payment of the sender last executed while requests was not empty, or 0.
+	executedAt monotime.Time
+}
+
+// isStalled reports whether a long queue loses nonces by timeouts while its first gap is still closing.
+//
+// A client may resend each payment alone after a backoff. Once those calls are out of phase, a fixed share of the nonces is missing
+// at any time, and the sender advances by a few payments per backoff, however idle the cluster is. If all calls end together
+// instead, all payments return within one backoff and execute, provided that the backoff is below the timeout.
+func (s parkedSender) isStalled(now monotime.Time) bool {
+	if len(s.requests) < shortQueueLength || s.executedAt == 0 || now-s.executedAt < minStallDuration || now-s.activeAt >= wire.MaxWait {
+		return false
+	}
+	isNonceKept, hasTimeout := false, false
+	for index, request := range s.requests {
+		if request.getParkingDeadline(s.activeAt) > now {
+			isNonceKept = true
+		} else if !request.IsResubmitted && !request.lacksFunds && request.ArrivedAt <= s.executedAt {
+			hasTimeout = true
+		}
+		if index+1 == len(s.requests) || s.requests[index+1].Payment.Nonce != request.Payment.Nonce {
+			// Only the loss of a nonce with a successor opens a gap.
+			if hasTimeout && !isNonceKept && index+1 < len(s.requests) {
+				return true
+			}
+			isNonceKept, hasTimeout = false, false
+		}
+	}
+	return false
 }
 
 // add parks request. At a bound it removes and returns the sender's request with the highest nonce, which may be request:
@@ -100,6 +131,7 @@ func mergeCopy(requests []*Request, request *Request) bool {
 			parked.MergedCount += 1 + request.MergedCount
 			parked.MaxWait = max(parked.MaxWait, monotime.ToMicroseconds(min(request.GetDeadline()-parked.ArrivedAt, wire.MaxActiveWait)))
 			parked.NeedsAcceptance = parked.NeedsAcceptance || request.NeedsAcceptance
+			parked.IsResubmitted = parked.IsResubmitted || request.IsResubmitted
 			return true
 		}
 	}
@@ -155,7 +187,7 @@ func (p *parking) resumeWhile(now monotime.Time, sender common.Address, destinat
 // resumeSuccessors records that the payment of sender with nonce has executed.
 func (p *parking) resumeSuccessors(now monotime.Time, sender common.Address, nonce uint64, destination *inbox) {
 	if parked, isParked := p.bySender[sender]; isParked {
-		parked.activeAt = now
+		parked.activeAt, parked.executedAt = now, now
 		p.bySender[sender] = parked
 		p.resumeWhile(now, sender, destination, func(request *Request) bool { return request.Payment.Nonce <= nonce+1 })
 	}
@@ -188,11 +220,12 @@ func (p *parking) resumeAll(now monotime.Time, destination *inbox) {
 	})
 }
 
-// resumeExpired moves the requests whose wait has ended into the inbox.
-func (p *parking) resumeExpired(now monotime.Time, destination *inbox) {
+// resumeExpired moves the requests whose wait has ended into the inbox. It removes and returns the clients' other requests of each stalled sender.
+func (p *parking) resumeExpired(now monotime.Time, destination *inbox) (evicted []*Request) {
 	if len(p.bySender) == 0 || now < p.nextDeadline {
-		return
+		return nil
 	}
+	evicted = p.evictStalled(now)
 	period := expiryPeriod * time.Duration(1+p.small.byteCount/parkedBytesPerExpiryPeriod)
 	p.nextDeadline = now + wire.MaxWait
 	p.resumeMatching(now, destination, func(request *Request, parked parkedSender) bool {
@@ -202,6 +235,31 @@ func (p *parking) resumeExpired(now monotime.Time, destination *inbox) {
 		}
 		return deadline <= now
 	})
+	return evicted
+}
+
+// evictStalled removes and returns the clients' unexpired requests of the stalled senders, in a deterministic order.
+func (p *parking) evictStalled(now monotime.Time) (evicted []*Request) {
+	var senders []common.Address
+	for sender, parked := range p.bySender {
+		if parked.isStalled(now) {
+			senders = append(senders, sender)
+		}
+	}
+	slices.SortFunc(senders, common.Address.Cmp)
+	for _, sender := range senders {
+		parked := p.bySender[sender]
+		parked.requests = slices.DeleteFunc(parked.requests, func(request *Request) bool {
+			isEvicted := !request.IsResubmitted && request.getParkingDeadline(parked.activeAt) > now
+			if isEvicted {
+				p.account(request, -1)
+				evicted = append(evicted, request)
+			}
+			return isEvicted
+		})
+		p.store(sender, parked)
+	}
+	return evicted
 }
 
 // appendReported appends the requests of the report that is due, if any, in a deterministic order.

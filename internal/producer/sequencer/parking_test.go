@@ -1,11 +1,14 @@
 package sequencer
 
 import (
+	"math/rand/v2"
 	"testing"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/stretchr/testify/require"
 
+	"github.com/zamora-pay/zanzibar/internal/base/monotime"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 )
@@ -48,4 +51,90 @@ func TestCopiesOfAParkedPaymentShareOneRequestAndOneRefusal(t *testing.T) {
 	refused := l.TakeRefused(l.now)
 	require.Len(t, refused, 1)
 	require.EqualValues(t, 2, refused[0].Refusal.MergedCount)
+}
+
+func (l *leader) submitWithTimeout(payment *chain.Payment, timeout time.Duration, isResubmitted bool) {
+	submission := wire.Submission{Raw: payment.Raw, Sender: payment.Sender, Payment: payment, MaxWait: monotime.ToMicroseconds(timeout), IsResubmitted: isResubmitted}
+	l.Add(&Request{Submission: submission, ArrivedAt: l.now})
+}
+
+func (l *leader) signTransfer(nonce uint64) *chain.Payment {
+	return l.network.SignPayment(0, nonce, common.Address{1}, 1, nil)
+}
+
+// The first calls are spread over more than one timeout, as after an overload, so the backlog is never complete by itself.
+func TestBacklogOfIndependentRetriesDrains(t *testing.T) {
+	const paymentCount, timeout, maxBackoff, stepDuration = 500, 4800 * time.Millisecond, 4 * time.Second, 20 * time.Millisecond
+	for seed := range uint64(5) {
+		l, random := newLeader(), rand.New(rand.NewPCG(seed, 0))
+		start, sendsByTime := l.now, map[monotime.Time][]*chain.Payment{}
+		scheduleSend := func(payment *chain.Payment, maxDelay time.Duration) {
+			sendAt := l.now + (1+time.Duration(random.Int64N(int64(maxDelay/stepDuration))))*stepDuration
+			sendsByTime[sendAt] = append(sendsByTime[sendAt], payment)
+		}
+		for nonce := range uint64(paymentCount) {
+			scheduleSend(l.signTransfer(nonce), timeout+maxBackoff)
+		}
+		executedCount := 0
+		for ; l.now < start+maxBackoff+3*timeout; l.now += stepDuration {
+			for _, payment := range sendsByTime[l.now] {
+				l.submitWithTimeout(payment, timeout, false)
+			}
+			for isBusy := true; isBusy; isBusy = l.CountQueued() > 0 {
+				executedCount += len(l.cutHashes())
+			}
+			for _, refused := range l.TakeRefused(l.now) {
+				scheduleSend(refused.Request.Payment, maxBackoff)
+			}
+		}
+		require.Equal(t, paymentCount, executedCount, "seed %d", seed)
+	}
+}
+
+func TestTimeoutEvictsOnlyTheClientPaymentsOfAStalledQueue(t *testing.T) {
+	const timeout, expiringNonce, successorCount = time.Second, 2, shortQueueLength
+	type setup struct {
+		isGapUnchanged, isExecuting, hasSecondCall, isExpiringResubmitted, areSuccessorsResubmitted bool
+		removedCount                                                                                uint64
+	}
+	for name, test := range map[string]struct {
+		setup
+		expectedCount int
+	}{
+		"a stalled queue":                {expectedCount: successorCount},
+		"a gap that has not narrowed":    {setup: setup{isGapUnchanged: true}},
+		"a sender that executes":         {setup: setup{isExecuting: true}},
+		"a nonce that has a second call": {setup: setup{hasSecondCall: true}},
+		"a resubmitted payment expires":  {setup: setup{isExpiringResubmitted: true}},
+		"resubmitted successors":         {setup: setup{areSuccessorsResubmitted: true}},
+		"a short queue":                  {setup: setup{removedCount: 2}},
+	} {
+		l := newLeader()
+		l.submitWithTimeout(l.signTransfer(expiringNonce), timeout, test.isExpiringResubmitted)
+		for index := range successorCount - test.removedCount {
+			l.submitWithTimeout(l.signTransfer(expiringNonce+1+index), 2*timeout, test.areSuccessorsResubmitted)
+		}
+		if test.hasSecondCall {
+			payment := l.signTransfer(expiringNonce)
+			l.Add(&Request{Origin: wire.Gateway(1), ArrivedAt: l.now, Submission: wire.Submission{
+				Raw: payment.Raw, Sender: payment.Sender, Payment: payment, MaxWait: monotime.ToMicroseconds(2 * timeout),
+			}})
+		}
+		l.requireBatch(t)
+		expiresAt := l.now + timeout
+		if test.isExecuting {
+			l.now = expiresAt - minStallDuration/2
+		}
+		if !test.isGapUnchanged {
+			l.requireBatch(t, l.submitTransfer(0, 0, 0))
+		}
+		l.now = expiresAt
+		l.requireBatch(t)
+		counts := map[wire.RefusalCode]int{}
+		for _, refused := range l.TakeRefused(l.now) {
+			counts[refused.Refusal.Code]++
+		}
+		require.Equal(t, 1, counts[wire.RefusalNonceTooHigh], name)
+		require.Equal(t, test.expectedCount, counts[wire.RefusalUnavailable], name)
+	}
 }

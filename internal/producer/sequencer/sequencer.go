@@ -217,7 +217,9 @@ func (s *Sequencer) CutBatch(now monotime.Time) (*chain.Entry, []*Request) {
 	if s.roots.GetBacklogCount() >= maxRootBacklogCount {
 		return nil, nil
 	}
-	s.parking.resumeExpired(now, &s.inbox)
+	for _, evicted := range s.parking.resumeExpired(now, &s.inbox) {
+		s.RefuseUnavailable(evicted, "payments of this sender time out behind a nonce gap; send all of them again, in nonce order")
+	}
 	s.dequeued = s.parking.appendReported(now, s.dequeued)
 	header := s.newHeader(chain.KindBatch)
 	s.chain.Ledger().SelectBlock(header.Block)

@@ -161,6 +161,8 @@ type Submission struct {
 	LikelySender common.Address `rlp:"optional"`
 	// MergedCount is the number of further copies from the same origin that a leader has merged into this one.
 	MergedCount uint32 `rlp:"optional"`
+	// IsResubmitted is set if a chain has held the payment. Its origin, not a client, then sends it again after a refusal.
+	IsResubmitted bool `rlp:"optional"`
 	// Payment is the decoded form. A producer sets it before its state machine sees the message.
 	Payment *chain.Payment `rlp:"-"`
 }

@@ -10,4 +10,4 @@ the broker knows, or two retired keys could undo their retirement. The broker th
 
 **Tests.** `TestBrokerDropsAChangeThatTheChainHasLost`, `TestBrokersDropAKeyChangeThatTheChainLacks`.
 
-**Cost.** If the lost changes replace the keys of two producers, no two attestations count, which is [promise-23](promise-23-two-lost-key-changes.md).
+**Cost.** If the lost changes replace the keys of two producers, no two attestations counted, which was [promise-23](promise-23-two-lost-key-changes.md).

@@ -42,8 +42,10 @@ type Options struct {
 	Keys *chain.Verifier
 	// AreKeysConfirmed is linkauth.KeyState.IsConfirmed. While it returns false, no append reaches the machine.
 	AreKeysConfirmed func(now monotime.Time) bool
-	Environment      Environment
-	Logger           *slog.Logger
+	// GetAttestedChanges is linkauth.KeyState.GetAttestedChanges.
+	GetAttestedChanges func() ([]chain.ConfigChange, chain.AttestedBlock)
+	Environment        Environment
+	Logger             *slog.Logger
 	// RecordByteLimit is the size above which an entry is refused for good.
 	RecordByteLimit int
 	// RetentionBytes bounds the estimated memory of the entries that the broker keeps. Their records take at most diskPercent of it.
@@ -245,7 +247,7 @@ func (m *Machine) handleProbe(now monotime.Time, from wire.Address, probe *wire.
 	m.updateSubscription(now, from, probe.Subscribe)
 	report := &wire.BrokerReport{Nonce: probe.Nonce, Recovering: m.isRecovering, Tip: m.getTip(), HasKeyChanges: len(m.Keys.GetSchedule().Changes) > 0}
 	if from.Lane == wire.LanePeer {
-		report.Changes = m.Keys.GetSchedule().Changes
+		report.Changes, report.Attested = m.GetAttestedChanges()
 	}
 	m.Environment.Send(from, report)
 }

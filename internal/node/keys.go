@@ -53,37 +53,69 @@ func (p *process) learnKeyChanges(from wire.Address, message wire.Message) bool 
 // watchKeys loads the stored changes from path. It then stores new ones, and loads the keys that they need.
 // The file makes a broker refuse a retired key from its start, and lets a producer check its archive before it has a ledger.
 func (p *process) watchKeys(path string) {
-	if err := loadConfigChanges(path, p.keys.Final); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err := loadConfigChanges(path, p.keys); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		p.logger.Warn("ignored the stored configuration changes, which the node learns again", "path", path, "error", err)
 	}
-	storedHash := p.keys.Final.GetSchedule().ComputeHeadHash()
+	stored := p.getFinalChanges()
 	missingKeyLog := rate.Sometimes{Interval: missingKeyLogInterval}
 	p.runTask(func() {
-		for checkedRevision := uint64(0); ctxtime.Sleep(p.ctx, p.Genesis.Scale(keyCheckPeriod)) == nil; {
-			revision, schedule := p.keys.Final.GetRevision(), p.keys.Final.GetSchedule()
-			if revision != checkedRevision && schedule.ComputeHeadHash() != storedHash {
-				if err := changefile.Write(path, schedule.Changes); err != nil {
-					p.logger.Warn("cannot store the configuration changes", "path", path, "error", err)
-					revision = checkedRevision
-				} else {
-					storedHash = schedule.ComputeHeadHash()
-					p.logger.Info("configuration changes stored", "count", len(schedule.Changes))
-				}
+		for ctxtime.Sleep(p.ctx, p.Genesis.Scale(keyCheckPeriod)) == nil {
+			if err := p.storeConfigChanges(path, &stored); err != nil {
+				p.logger.Warn("cannot store the configuration changes", "path", path, "error", err)
 			}
-			checkedRevision = revision
-			if err := p.checkKeys(schedule, p.getChainHeight()+1, chain.NewestBlock); err != nil {
+			if err := p.checkKeys(p.keys.Final.GetSchedule(), p.getChainHeight()+1, chain.NewestBlock); err != nil {
 				missingKeyLog.Do(func() { p.logger.Warn("a signing key is missing", "error", err) })
+			} else if p.ID.Role == wire.RoleProducer {
+				// An attestation also needs the key of a change that the producer has never seen. checkKeys reports a failure once the chain needs a key.
+				_ = p.Keyring.Reload()
 			}
 		}
 	})
 }
 
-func loadConfigChanges(path string, verifier *chain.Verifier) error {
+// finalChanges is what watchKeys stores. generation is 0 except on a broker.
+type finalChanges struct {
+	chain.Schedule
+	generation uint64
+}
+
+func (p *process) getFinalChanges() finalChanges {
+	if p.ID.Role != wire.RoleBroker {
+		return finalChanges{Schedule: p.keys.Final.GetSchedule()}
+	}
+	changes, attested := p.keys.GetAttestedChanges()
+	return finalChanges{chain.Schedule{Genesis: p.Genesis, Changes: changes}, attested.Generation}
+}
+
+// storeConfigChanges writes what differs from stored, and updates stored.
+func (p *process) storeConfigChanges(path string, stored *finalChanges) error {
+	current := p.getFinalChanges()
+	if !current.HasSameChanges(stored.Schedule) {
+		if err := changefile.Write(path, current.Changes); err != nil {
+			return err
+		}
+		stored.Schedule = current.Schedule
+		p.logger.Info("configuration changes stored", "count", len(current.Changes))
+	}
+	if current.generation != stored.generation {
+		if err := changefile.WriteGeneration(path, current.generation); err != nil {
+			return err
+		}
+		stored.generation = current.generation
+	}
+	return nil
+}
+
+func loadConfigChanges(path string, keys *linkauth.KeyState) error {
 	changes, err := changefile.Read(path)
 	if err != nil {
 		return err
 	}
-	_, err = verifier.LearnChanges(changes)
+	if _, err = keys.Final.LearnChanges(changes); err != nil {
+		return err
+	}
+	generation, err := changefile.ReadGeneration(path)
+	keys.RestoreGeneration(generation)
 	return err
 }
 
@@ -138,7 +170,7 @@ func (m missingKeySigner) Sign(domain chain.Domain, block uint64, statement []by
 // newLedgerSigner returns the signer of the sealer whose ledger is state, after the seal final. Only its event loop may use the signer.
 func (s *sealer) newLedgerSigner(state *ledger.Ledger, final *chain.Entry) (chain.Signer, error) {
 	changes := state.GetSchedule().Changes
-	s.keys.FollowLedger(linkauth.LedgerState{Changes: changes, FinalCount: len(changes), FinalBlock: final.Block})
+	s.keys.FollowLedger(linkauth.LedgerState{Changes: changes, FinalCount: len(changes), FinalBlock: final.Block, Generation: chain.GetGeneration(final.Epoch)})
 	signer := s.newSigner()
 	signer.GetSchedule = state.GetSchedule
 	signer.Fallback = missingKeySigner{s.Keyring, *signer}

@@ -38,3 +38,25 @@ func TestSealerLoadsAKeyThatItsFileHasGained(t *testing.T) {
 	require.True(t, verifier.VerifyProducer(1, chain.DomainEntry, installedHeight, nil, signer.Sign(chain.DomainEntry, installedHeight, nil)))
 	require.PanicsWithValue(t, missingKeyPanic{missingHeight}, func() { signer.Sign(chain.DomainEntry, missingHeight, nil) })
 }
+
+func TestRestartedBrokerKeepsTheGenerationOfItsChanges(t *testing.T) {
+	const generation = 7
+	network, path := chainfixture.NewNetwork(1), filepath.Join(t.TempDir(), "config-changes.json")
+	network.ReplaceKey(20, chain.SettingProducerKey, 1)
+	newBroker := func() *process {
+		p := newStartingProcess(t, t.Context(), func() {})
+		p.ID = wire.Broker(0)
+		require.NoError(t, p.initializeKeys())
+		return p
+	}
+	stopped, restarted := newBroker(), newBroker()
+	stored := stopped.getFinalChanges()
+	stopped.keys.Final.SetChanges(network.GetSchedule().Changes)
+	stopped.keys.RestoreGeneration(generation)
+	require.NoError(t, stopped.storeConfigChanges(path, &stored))
+
+	require.NoError(t, loadConfigChanges(path, restarted.keys))
+	changes, attested := restarted.keys.GetAttestedChanges()
+	require.Equal(t, network.GetSchedule().Changes, changes)
+	require.EqualValues(t, generation, attested.Generation)
+}

@@ -3,6 +3,7 @@ package producer
 import (
 	"github.com/zamora-pay/zanzibar/internal/base/monotime"
 	"github.com/zamora-pay/zanzibar/internal/producer/rotation"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/linkauth"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 )
@@ -13,6 +14,7 @@ func (m *Machine) GetLedgerState(now monotime.Time) linkauth.LedgerState {
 	finalVersion, _ := m.chain.GetVersion(final.Position())
 	result := linkauth.LedgerState{
 		Changes: state.GetSchedule().Changes, FinalCount: len(state.GetScheduleAt(finalVersion).Changes), FinalBlock: final.Block,
+		Generation:     chain.GetGeneration(final.Epoch),
 		IsQuorumLeader: m.rotation.Role() == rotation.RoleLeader, ConfirmedAt: m.log.GetKeyConfirmationTime(),
 	}
 	leader, _ := m.rotation.GetLeader(now)

@@ -1,34 +1,52 @@
 package chain
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
+	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 )
 
-// KeyAttestation is one producer's statement that a list of changes is final, and that so is block Block. Approvals
-// show only that a change was permitted, and not that the chain recorded it.
+// MaxOtherSignatureCount bounds KeyAttestation.OtherSignatures.
+const MaxOtherSignatureCount = 8
+
+// AttestedBlock is a final block of a generation. The final changes only grow within a generation, but a later one may lack some.
+type AttestedBlock struct{ Generation, Block uint64 }
+
+// Compare orders by Generation, and then by Block.
+func (a AttestedBlock) Compare(other AttestedBlock) int {
+	return cmp.Or(cmp.Compare(a.Generation, other.Generation), cmp.Compare(a.Block, other.Block))
+}
+
+// KeyAttestation is one producer's statement that a list of changes is final, and holds every key change up to AttestedBlock.
+// Approvals show only that a change was permitted, and not that the chain recorded it.
 type KeyAttestation struct {
 	Producer uint8
 	// HeadHash is the hash of the last change that replaces a key, or the genesis hash.
 	HeadHash common.Hash
-	Block    uint64
+	AttestedBlock
 	// Signature is made with the producer's key for Block.
 	Signature Signature
+	// OtherSignatures are made with the newest other keys that the producer holds, whether or not the chain has recorded them.
+	// A broker whose list has a lost change takes one of those for the producer's newest key.
+	OtherSignatures []Signature
 }
 
-// Statement returns the bytes that Signature covers.
+// Statement returns the bytes that the signatures cover.
 func (a *KeyAttestation) Statement() []byte {
-	return binary.BigEndian.AppendUint64(a.HeadHash.Bytes(), a.Block)
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(a.HeadHash.Bytes(), a.Generation), a.Block)
 }
 
-// VerifyAttestation reports whether the key that s gives the producer of attestation for keyBlock signed it.
+// VerifyAttestation reports whether the key that s gives the producer of attestation for keyBlock made one of its signatures.
 func (s Schedule) VerifyAttestation(attestation *KeyAttestation, keyBlock uint64) bool {
 	key := s.GetKey(SettingProducerKey, attestation.Producer, keyBlock)
 	message := buildSignedMessage(s.Genesis.ComputeHash(), DomainKeyAttestation, attestation.Statement())
-	return attestation.Producer < ProducerCount && ed25519.Verify(key[:], message, attestation.Signature[:])
+	isValid := func(signature Signature) bool { return ed25519.Verify(key[:], message, signature[:]) }
+	return attestation.Producer < ProducerCount && len(attestation.OtherSignatures) <= MaxOtherSignatureCount &&
+		(isValid(attestation.Signature) || slices.ContainsFunc(attestation.OtherSignatures, isValid))
 }
 
 // SelectKeyChanges returns s without the changes after the last one that replaces a key.
@@ -40,6 +58,11 @@ func (s Schedule) SelectKeyChanges() Schedule {
 func (s Schedule) StartsWith(prefix []ConfigChange) bool {
 	count := len(prefix)
 	return count == 0 || count <= len(s.Changes) && (&s.Changes[count-1] == &prefix[count-1] || s.Changes[count-1].hasSameHash(&prefix[count-1]))
+}
+
+// HasSameChanges reports whether s and other hold the same changes, whatever their approvals.
+func (s Schedule) HasSameChanges(other Schedule) bool {
+	return len(s.Changes) == len(other.Changes) && s.StartsWith(other.Changes)
 }
 
 // findPassedHeight returns the Height of the newest key change that a chain at block has passed, or 0, and the block at which that rises.

@@ -124,9 +124,15 @@ func selectIf(message wire.Message, isAdmitted bool) wire.Message {
 
 // learnFromBroker takes the changes in another broker's answer. Brokers do not lie, so they need no attestation.
 func (s *KeyState) learnFromBroker(now monotime.Time, broker wire.NodeID, report *wire.BrokerReport) {
-	merged, err := mergeChanges(s.known.GetSchedule(), report.Changes)
-	if probedAt := monotime.Time(report.Nonce); err == nil && probedAt <= now && int(broker.Index) < len(s.genesis.BrokerKeys) && s.genesis.BrokerQuorum() > 1 {
-		s.storeChanges(merged, report.Tip.Block)
+	probedAt := monotime.Time(report.Nonce)
+	if probedAt > now || int(broker.Index) >= len(s.genesis.BrokerKeys) || s.genesis.BrokerQuorum() == 1 {
+		return
+	}
+	reported := peerList{chain.Schedule{Genesis: s.genesis, Changes: report.Changes}, report.Attested, probedAt}
+	s.recordPeerList(now, broker.Index, reported)
+	if merged, err := mergeChanges(s.known.GetSchedule(), report.Changes); err == nil {
+		s.storeChanges(merged, report.Tip.Block, report.Attested.Generation)
+		s.recordAttestedBlock(reported.Schedule, report.Attested)
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		s.mu.witnesses.observeBroker(broker.Index, probedAt)

@@ -14,9 +14,16 @@ import (
 
 var (
 	errConflictingChanges = fmt.Errorf("%w: the list conflicts with the final changes", chain.ErrInvalidConfigChange)
-	errOutdatedChanges    = errors.New("the changes lack one that may have been recorded after their attestations")
+	errOutdatedChanges    = errors.New("the known changes may be newer than the attestations")
 	errUnprovenChanges    = errors.New("the changes lack the attestations of two producers")
 )
+
+// Keyring holds the private keys of one node.
+type Keyring interface {
+	chain.Keyring
+	// ListKeys returns the keys for which FindSigner has a result, oldest first.
+	ListKeys() []chain.PublicKey
+}
 
 // KeyState is what a node knows of the configuration changes. It is safe for concurrent use.
 //
@@ -32,17 +39,18 @@ type KeyState struct {
 	known   *chain.Verifier
 	node    wire.NodeID
 	genesis *chain.Genesis
-	keyring chain.Keyring
+	keyring Keyring
 
 	mu struct {
 		sync.Mutex
 		// ledger is the argument of the last FollowLedger.
 		ledger LedgerState
-		// attestedBlock is the newest block in a proof of the changes of known.
-		attestedBlock uint64
-		// lostAt is the newest block whose attestations have made a broker drop a change, and lostFrom the number of changes that it kept.
-		lostAt      uint64
-		lostFrom    int
+		// attestedBlock is the newest block in a proof of the changes of known, and announcedGeneration the generation of the proof that added the last.
+		attestedBlock, announcedGeneration uint64
+		// attested is the second result of GetAttestedChanges.
+		attested chain.AttestedBlock
+		// peerLists holds the newest answer of each other broker.
+		peerLists   []peerList
 		attestation *wire.KeyAttestation
 		witnesses   witnesses
 	}
@@ -54,6 +62,8 @@ type LedgerState struct {
 	Changes    []chain.ConfigChange
 	FinalCount int
 	FinalBlock uint64
+	// Generation is that of the seal of FinalBlock.
+	Generation uint64
 	// IsQuorumLeader is set for a producer that has every change, and so ignores announcements.
 	IsQuorumLeader bool
 	// ConfirmedAt is the newest time at which a quorum leader or a majority of the brokers knew no other key change, or 0.
@@ -61,7 +71,7 @@ type LedgerState struct {
 }
 
 // NewKeyState returns the state of a node that knows no change. Only a producer needs keyring.
-func NewKeyState(genesis *chain.Genesis, node wire.NodeID, keyring chain.Keyring) (_ *KeyState, err error) {
+func NewKeyState(genesis *chain.Genesis, node wire.NodeID, keyring Keyring) (_ *KeyState, err error) {
 	state := &KeyState{node: node, genesis: genesis, keyring: keyring}
 	for _, verifier := range []**chain.Verifier{&state.Final, &state.Links, &state.known} {
 		if *verifier, err = chain.NewVerifier(genesis); err != nil {
@@ -71,31 +81,35 @@ func NewKeyState(genesis *chain.Genesis, node wire.NodeID, keyring chain.Keyring
 	if node.Role == wire.RoleBroker {
 		state.Links, state.known = state.Final, state.Final
 	}
-	state.mu.witnesses = newWitnesses(genesis)
+	state.mu.witnesses, state.mu.peerLists = newWitnesses(genesis), make([]peerList, len(genesis.BrokerKeys))
 	return state, nil
 }
 
 // LearnAnnouncement verifies and keeps the changes that a gateway has sent. A broker stores them, so it takes
 // them only while its keys are confirmed. A producer drops them once its own final changes conflict with them.
 func (s *KeyState) LearnAnnouncement(now monotime.Time, announcement *wire.KeyChanges) error {
-	if s.node.Role == wire.RoleBroker && !s.IsConfirmed(now) {
+	isBroker, announced := s.node.Role == wire.RoleBroker, chain.Schedule{Genesis: s.genesis, Changes: announcement.Changes}
+	if isBroker && !announced.StartsWith(s.known.GetSchedule().Changes) {
+		return s.dropLostChanges(now, announcement)
+	} else if isBroker && !s.IsConfirmed(now) {
 		return errUnconfirmedKeys
 	}
-	known := s.known.GetSchedule()
-	if announced := (chain.Schedule{Changes: announcement.Changes}); s.node.Role == wire.RoleBroker && !announced.StartsWith(known.Changes) {
-		return s.dropLostChanges(known, announcement)
-	}
-	merged, err := mergeChanges(known, announcement.Changes)
+	merged, err := mergeChanges(s.known.GetSchedule(), announcement.Changes)
 	if err != nil {
 		return err
 	}
-	block, err := s.verifyAttestations(announcement, func(attestation *chain.KeyAttestation) bool {
-		return merged.VerifyAttestation(attestation, s.known.GetLiveBlock(attestation.Block))
-	})
+	attested, err := verifyAttestations(merged, announcement, s.known.GetLiveBlock)
 	if err != nil {
 		return err
+	} else if !s.storeChanges(merged, attested.Block, attested.Generation) {
+		return errOutdatedChanges
 	}
-	s.storeChanges(merged, block)
+	if !isBroker {
+		return nil
+	}
+	if attested, err = verifyAttestations(merged, announcement, getNewestBlock); err == nil {
+		s.recordAttestedBlock(announced, attested)
+	}
 	return nil
 }
 
@@ -115,72 +129,51 @@ func mergeChanges(known chain.Schedule, changes []chain.ConfigChange) (merged ch
 }
 
 // verifyAttestations returns the newest block that two producers have attested together with the changes of announcement.
-func (s *KeyState) verifyAttestations(announcement *wire.KeyChanges, isSigned func(*chain.KeyAttestation) bool) (block uint64, _ error) {
-	headHash := chain.Schedule{Genesis: s.genesis, Changes: announcement.Changes}.ComputeHeadHash()
-	blocks := map[uint8]uint64{}
+// Each must have signed with the key that keys gives it for getKeyBlock of the attested block.
+func verifyAttestations(keys chain.Schedule, announcement *wire.KeyChanges, getKeyBlock func(uint64) uint64) (chain.AttestedBlock, error) {
+	headHash := chain.Schedule{Genesis: keys.Genesis, Changes: announcement.Changes}.ComputeHeadHash()
+	byProducer := map[uint8]chain.AttestedBlock{}
 	for _, attestation := range announcement.Attestations[:min(len(announcement.Attestations), chain.ProducerCount)] {
-		if attestation.HeadHash == headHash && isSigned(&attestation) {
-			blocks[attestation.Producer] = attestation.Block
+		if attestation.HeadHash == headHash && keys.VerifyAttestation(&attestation, getKeyBlock(attestation.Block)) {
+			byProducer[attestation.Producer] = attestation.AttestedBlock
 		}
 	}
-	if len(blocks) < chain.FinalityQuorum {
-		return 0, errUnprovenChanges
+	// The blocks of two generations have no order, so one stolen key could choose the lesser of such a pair freely.
+	sorted := slices.SortedFunc(maps.Values(byProducer), chain.AttestedBlock.Compare)
+	for index := len(sorted) - chain.FinalityQuorum; index >= 0; index-- {
+		if sorted[index].Generation == sorted[index+chain.FinalityQuorum-1].Generation {
+			return sorted[index], nil
+		}
 	}
-	return slices.Sorted(maps.Values(blocks))[len(blocks)-chain.FinalityQuorum], nil
+	return chain.AttestedBlock{}, errUnprovenChanges
 }
 
-// dropLostChanges replaces a broker's changes by those of announcement, which lacks some. A chain that has lost two disks can
-// lose a final change. The attestations must be of a block after the last that could record it, so that old ones
-// prove nothing, and must have the newest keys of known, so that retired ones cannot undo their own retirement.
-func (s *KeyState) dropLostChanges(known chain.Schedule, announcement *wire.KeyChanges) error {
-	sharedCount := 0
-	for sharedCount < len(announcement.Changes) && known.StartsWith(announcement.Changes[:sharedCount+1]) {
-		sharedCount++
-	}
-	block, err := s.verifyAttestations(announcement, func(attestation *chain.KeyAttestation) bool {
-		return known.VerifyAttestation(attestation, chain.NewestBlock)
-	})
-	if err != nil {
-		return err
-	} else if !isLost(known.Changes[sharedCount:], block) {
-		return errOutdatedChanges
-	}
-	replacement, err := mergeChanges(chain.Schedule{Genesis: s.genesis, Changes: known.Changes[:sharedCount]}, announcement.Changes)
-	if err != nil {
-		return err
-	}
+// storeChanges keeps schedule, which is final on a chain of generation that has reached block, and reports whether it did.
+// It does not if known has since taken other changes, or if the chain has lost those that schedule adds.
+func (s *KeyState) storeChanges(schedule chain.Schedule, block, generation uint64) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.mu.lostAt, s.mu.lostFrom = block, len(replacement.Changes)
-	s.known.SetChain(replacement.Changes, block)
-	return nil
-}
-
-// isLost reports whether the first key change in changes is too late for any block after block.
-func isLost(changes []chain.ConfigChange, block uint64) bool {
-	index := slices.IndexFunc(changes, func(change chain.ConfigChange) bool { return change.Setting.IsKey() })
-	return index >= 0 && changes[index].CheckNotice(block+1) != nil
-}
-
-// storeChanges keeps schedule, which is final on a chain that has reached block, unless known has since taken other changes.
-func (s *KeyState) storeChanges(schedule chain.Schedule, block uint64) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	// Another broker may still hold a lost change.
-	if schedule.StartsWith(s.known.GetSchedule().Changes) && (s.mu.lostAt == 0 || !isLost(schedule.Changes[s.mu.lostFrom:], s.mu.lostAt)) {
-		s.mu.attestedBlock = max(s.mu.attestedBlock, block)
-		s.known.SetChanges(schedule.Changes)
-		s.known.ObserveBlock(block)
-		s.updateLinksLocked()
+	known := s.known.GetSchedule().Changes
+	if !schedule.StartsWith(known) || s.isLostExtensionLocked(schedule.Changes[len(known):], generation) {
+		return false
 	}
+	if len(schedule.Changes) > len(known) {
+		s.mu.announcedGeneration = generation
+	}
+	s.mu.attestedBlock = max(s.mu.attestedBlock, block)
+	s.known.SetChanges(schedule.Changes)
+	s.known.ObserveBlock(block)
+	s.updateLinksLocked()
+	return true
 }
 
 // FollowLedger records the state of a sealer's ledger.
 func (s *KeyState) FollowLedger(ledger LedgerState) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	isGenerationPassed := ledger.Generation > s.mu.ledger.Generation && ledger.Generation > s.mu.announcedGeneration
 	s.mu.ledger = ledger
-	if final := s.getFinalScheduleLocked(); ledger.IsQuorumLeader || !s.known.GetSchedule().StartsWith(final.Changes) {
+	if final := s.getFinalScheduleLocked(); ledger.IsQuorumLeader || isGenerationPassed || !s.known.GetSchedule().StartsWith(final.Changes) {
 		s.mu.attestedBlock = 0
 		s.known.SetChain(final.Changes, ledger.FinalBlock)
 	}
@@ -212,17 +205,26 @@ func (s *KeyState) updateLinksLocked() {
 // AttestChanges returns a producer's answer to an announcement. It is nil on a broker, and without the key to sign it.
 func (s *KeyState) AttestChanges() *wire.KeyAttestation {
 	s.mu.Lock()
-	final, block, answer := s.getFinalScheduleLocked().SelectKeyChanges(), s.mu.ledger.FinalBlock, s.mu.attestation
+	final, answer := s.getFinalScheduleLocked().SelectKeyChanges(), s.mu.attestation
+	attested := chain.AttestedBlock{Generation: s.mu.ledger.Generation, Block: s.mu.ledger.FinalBlock}
 	s.mu.Unlock()
-	if s.node.Role != wire.RoleProducer || answer != nil && answer.Block == block {
+	if s.node.Role != wire.RoleProducer || answer != nil && answer.AttestedBlock == attested {
 		return answer
 	}
-	signer := s.keyring.FindSigner(final.GetKey(chain.SettingProducerKey, uint8(s.node.Index), block))
-	if signer == nil {
+	currentKey := final.GetKey(chain.SettingProducerKey, uint8(s.node.Index), attested.Block)
+	if s.keyring.FindSigner(currentKey) == nil {
 		return nil
 	}
-	answer = &wire.KeyAttestation{KeyAttestation: chain.KeyAttestation{Producer: uint8(s.node.Index), HeadHash: final.ComputeHeadHash(), Block: block}}
-	answer.Signature = signer.Sign(chain.DomainKeyAttestation, block, answer.Statement())
+	answer = &wire.KeyAttestation{KeyAttestation: chain.KeyAttestation{Producer: uint8(s.node.Index), HeadHash: final.ComputeHeadHash(), AttestedBlock: attested}}
+	signWithKey := func(key chain.PublicKey) chain.Signature {
+		return s.keyring.FindSigner(key).Sign(chain.DomainKeyAttestation, attested.Block, answer.Statement())
+	}
+	answer.Signature = signWithKey(currentKey)
+	for _, key := range slices.Backward(s.keyring.ListKeys()) {
+		if key != currentKey && len(answer.OtherSignatures) < chain.MaxOtherSignatureCount {
+			answer.OtherSignatures = append(answer.OtherSignatures, signWithKey(key))
+		}
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.mu.attestation = answer

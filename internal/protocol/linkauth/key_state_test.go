@@ -77,7 +77,7 @@ func (n *testNode) answerFromBrokers(network *chainfixture.Network, brokers ...u
 func newAnnouncement(network *chainfixture.Network, block uint64, producers ...uint8) *wire.KeyChanges {
 	announcement := &wire.KeyChanges{Changes: network.GetSchedule().Changes}
 	for _, producer := range producers {
-		attestation := chain.KeyAttestation{Producer: producer, HeadHash: network.GetSchedule().ComputeHeadHash(), Block: block}
+		attestation := chain.KeyAttestation{Producer: producer, HeadHash: network.GetSchedule().ComputeHeadHash(), AttestedBlock: chain.AttestedBlock{Block: block}}
 		attestation.Signature = network.Producers[producer].Sign(chain.DomainKeyAttestation, block, attestation.Statement())
 		announcement.Attestations = append(announcement.Attestations, attestation)
 	}
@@ -223,15 +223,6 @@ func TestTwoFaultyGatewaysMisleadNoNodeThatMissedAChange(t *testing.T) {
 			return nil
 		})
 	}
-}
-
-func TestBrokerDropsLostKeyChangesOfTwoProducers(t *testing.T) {
-	lost, _ := newRivalNetworks()
-	broker := newTestNode(t, lost, wire.Broker(0))
-	broker.answerFromBrokers(lost, 1, 2)
-	knownbug.ExpectFailure(t, "promise-23", func() error {
-		return broker.LearnAnnouncement(broker.now, newAnnouncement(chainfixture.NewNetwork(1), laterBlock, 0, 1, 2))
-	})
 }
 
 func TestBrokerDropsLostKeyChangesOnceOneOfTheKeysSignsAgain(t *testing.T) {

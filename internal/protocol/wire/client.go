@@ -110,6 +110,8 @@ type BrokerReport struct {
 	HasKeyChanges bool `rlp:"optional"`
 	// Changes holds the final changes that the broker knows, in an answer to another broker.
 	Changes []chain.ConfigChange `rlp:"optional"`
+	// Attested orders Changes among lists that conflict: see linkauth.KeyState.GetAttestedChanges.
+	Attested chain.AttestedBlock `rlp:"optional"`
 }
 
 // submissionOverheadBytes is the size estimate of a Submission without its transaction.

@@ -32,8 +32,8 @@ func listSamples() []Message {
 		&Probe{Heartbeat: heartbeat}, &ProducerReport{Heartbeat: heartbeat}, &BrokerReport{Tip: position},
 		&Submit{Origin: Gateway(2), Payments: []Submission{{Raw: []byte{1, 2}}}}, &Refusals{Refusals: []Refusal{{Message: "nonce too low"}}},
 		&ConfigProposal{Change: change},
-		&KeyChanges{Changes: []chain.ConfigChange{change}, Attestations: []chain.KeyAttestation{{Producer: 1, Block: 7}}},
-		&KeyAttestation{chain.KeyAttestation{Producer: 1, Block: 7}},
+		&KeyChanges{Changes: []chain.ConfigChange{change}, Attestations: []chain.KeyAttestation{{Producer: 1, AttestedBlock: chain.AttestedBlock{Generation: 2, Block: 7}, OtherSignatures: []chain.Signature{{3}}}}},
+		&KeyAttestation{chain.KeyAttestation{Producer: 1, AttestedBlock: chain.AttestedBlock{Generation: 2, Block: 7}, OtherSignatures: []chain.Signature{{3}}}},
 		&RootCheckpoint{At: position, Roots: []byte{1}}, &VoidNotices{Notices: []chain.Notice{{Voided: chain.Slot{Block: 1}}}},
 		&Submit{NextHop: 1, RouteProbe: &RouteProbe{Checker: Verifier(1), Round: 5}}, &RouteProbe{Checker: Producer(1), Round: 5},
 	}

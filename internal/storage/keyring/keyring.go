@@ -8,6 +8,7 @@ import (
 	"crypto/ed25519"
 	"fmt"
 	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -21,9 +22,15 @@ type File struct {
 	Path    string
 	node    wire.NodeID
 	genesis *chain.Genesis
-	// mutex serializes the replacements of signers.
-	mutex   sync.Mutex
-	signers atomic.Pointer[map[chain.PublicKey]chain.Signer]
+	// mutex serializes the replacements of loaded.
+	mutex  sync.Mutex
+	loaded atomic.Pointer[loadedKeys]
+}
+
+// loadedKeys is immutable. keys are those of signers, in the order of their loading.
+type loadedKeys struct {
+	signers map[chain.PublicKey]chain.Signer
+	keys    []chain.PublicKey
 }
 
 // GetSetting returns the setting that replaces the key of node, which is a producer or a broker.
@@ -55,7 +62,7 @@ func Generate(path string, node wire.NodeID, genesis *chain.Genesis) (chain.Publ
 // Load reads the file at path, and checks that every key in it belongs to node.
 func Load(path string, node wire.NodeID, genesis *chain.Genesis) (*File, error) {
 	file := &File{Path: path, node: node, genesis: genesis}
-	file.signers.Store(&map[chain.PublicKey]chain.Signer{})
+	file.loaded.Store(&loadedKeys{signers: map[chain.PublicKey]chain.Signer{}})
 	if err := file.Reload(); err != nil {
 		return nil, err
 	}
@@ -70,20 +77,25 @@ func (f *File) Reload() error {
 	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	signers, headers := maps.Clone(*f.signers.Load()), buildHeaders(f.node, f.genesis)
+	signers, keys, headers := maps.Clone(f.loaded.Load().signers), slices.Clone(f.ListKeys()), buildHeaders(f.node, f.genesis)
 	for index, block := range blocks {
 		publicKey := chain.PublicKey(block.Key[ed25519.SeedSize:])
 		if publicKey != GetKey(chain.Schedule{Genesis: f.genesis}, f.node, 0) && !maps.Equal(block.Headers, headers) {
 			return fmt.Errorf("key %d in %s is not the key that the genesis lists for %s, nor one that was generated to replace it", index+1, f.Path, f.node)
 		}
-		signers[publicKey] = chain.NewSigner(f.genesis, [ed25519.SeedSize]byte(block.Key.Seed()))
+		if signers[publicKey] == nil {
+			signers[publicKey], keys = chain.NewSigner(f.genesis, [ed25519.SeedSize]byte(block.Key.Seed())), append(keys, publicKey)
+		}
 	}
-	f.signers.Store(&signers)
+	f.loaded.Store(&loadedKeys{signers, keys})
 	return nil
 }
 
 // FindSigner implements chain.Keyring.
-func (f *File) FindSigner(key chain.PublicKey) chain.Signer { return (*f.signers.Load())[key] }
+func (f *File) FindSigner(key chain.PublicKey) chain.Signer { return f.loaded.Load().signers[key] }
+
+// ListKeys returns the loaded keys, oldest first.
+func (f *File) ListKeys() []chain.PublicKey { return f.loaded.Load().keys }
 
 // FindMissingKey returns the first block from firstBlock on for which the file lacks the node's key, if there is one.
 func (f *File) FindMissingKey(schedule chain.Schedule, firstBlock uint64) (block uint64, isMissing bool) {

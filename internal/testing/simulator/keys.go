@@ -23,6 +23,24 @@ type signingKeys map[chain.PublicKey]chain.Signer
 
 func (k signingKeys) FindSigner(key chain.PublicKey) chain.Signer { return k[key] }
 
+// nodeKeyring is the linkauth.Keyring of one node. Its key file holds the keys of the genesis and of the final changes.
+type nodeKeyring struct {
+	*cluster
+	id wire.NodeID
+}
+
+func (k nodeKeyring) FindSigner(key chain.PublicKey) chain.Signer { return k.signingKeys[key] }
+
+func (k nodeKeyring) ListKeys() []chain.PublicKey {
+	keys := []chain.PublicKey{keyring.GetKey(chain.Schedule{Genesis: k.genesis}, k.id, 0)}
+	for _, change := range k.history.finalState.GetSchedule().Changes {
+		if change.Setting == keyring.GetSetting(k.id) && uint16(change.Index) == k.id.Index {
+			keys = append(keys, chain.PublicKey(change.Value))
+		}
+	}
+	return keys
+}
+
 func (c *cluster) drawKey() (seed [ed25519.SeedSize]byte, _ chain.PublicKey) {
 	binary.BigEndian.PutUint64(seed[:], c.random.Uint64())
 	return seed, chain.PublicKey(ed25519.NewKeyFromSeed(seed[:])[ed25519.SeedSize:])
@@ -44,7 +62,7 @@ func (c *cluster) createGenesisKeys() {
 }
 
 func (c *cluster) newKeyState(id wire.NodeID) *linkauth.KeyState {
-	state, err := linkauth.NewKeyState(c.genesis, id, c.signingKeys)
+	state, err := linkauth.NewKeyState(c.genesis, id, nodeKeyring{c, id})
 	if err != nil {
 		panic(err)
 	}
@@ -59,7 +77,9 @@ func (n *node) initializeKeys() {
 	}
 	if n.keys = c.newKeyState(n.id); c.changeCount > 0 {
 		if previous != nil && n.id.Role == wire.RoleBroker && !c.drawPercent(50) {
-			n.keys.Final.SetChanges(previous.Final.GetSchedule().Changes)
+			changes, attested := previous.GetAttestedChanges()
+			n.keys.Final.SetChanges(changes)
+			n.keys.RestoreGeneration(attested.Generation)
 		}
 		n.authenticator = linkauth.New(n.id.Role, n.keys.Links)
 	}

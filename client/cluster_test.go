@@ -79,7 +79,17 @@ func (c *fakeCluster) GetTransactionCount(address common.Address, block string) 
 	if block != "pending" && c.isFinalityStopped.Load() {
 		return 0, nil
 	}
-	return hexutil.Uint64(c.getAccount(address).Nonce), nil
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	account, _ := c.accounts.GetAccount(address, c.accounts.Checkpoint())
+	// A read by block hash excludes later payments.
+	height := slices.Index(c.blockTimes, common.HexToHash(block).Big().Uint64())
+	for _, executed := range c.executed {
+		if len(block) > 2*common.HashLength && height >= 0 && int(executed.block) > height && executed.payment.Sender == address {
+			account.Nonce--
+		}
+	}
+	return hexutil.Uint64(account.Nonce), nil
 }
 
 func (c *fakeCluster) SendRawTransactionSync(raw hexutil.Bytes, timeout int) (any, error) {

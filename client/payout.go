@@ -129,11 +129,7 @@ func (r *payoutRun) loadPayouts(payouts []Payout, stored *journalContents) error
 		record.ID, unmatched[key] = state.ID, unmatched[key][1:]
 		state.journalRecord, state.wasPaidEarlier = *record, record.IsPaid
 	}
-	r.accountedNonce, r.hasStoredPayments = findAccountedNonce(stored.Records), len(stored.Records) > 0
-	if r.tag == 0 {
-		// Earlier runs could not attribute the payments that they found, so any of them may be that of an added payout.
-		r.accountedNonce = findFirstNonce(stored)
-	}
+	r.accountedNonce, r.reservedUntil, r.hasStoredPayments = findAccountedNonce(stored), stored.ReservedUntil, len(stored.Records) > 0
 	return nil
 }
 

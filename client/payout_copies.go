@@ -20,32 +20,16 @@ const listingPageSize = 1000
 
 var errListingIncomplete = errors.New("the gateway's listing lacks final payments of the payer")
 
-// findFirstNonce returns the lowest nonce that a payment of the journal has had.
-func findFirstNonce(contents *journalContents) uint64 {
-	first := uint64(math.MaxUint64)
-	if contents.FirstNonce != nil {
-		first = *contents.FirstNonce
+// findAccountedNonce returns the lowest nonce that a payment which stored lacks may have.
+func findAccountedNonce(stored *journalContents) uint64 {
+	if stored.AccountedNonce != nil {
+		return *stored.AccountedNonce
 	}
-	for _, record := range contents.Records {
+	first := uint64(math.MaxUint64)
+	for _, record := range stored.Records {
 		first = min(first, record.Transaction.Nonce())
 	}
 	return first
-}
-
-// findAccountedNonce returns the lowest nonce that was not final when records were written. Later runs signed no lower one.
-func findAccountedNonce(records []*journalRecord) uint64 {
-	lowestUnpaid, afterPaid := uint64(math.MaxUint64), uint64(0)
-	for _, record := range records {
-		if nonce := record.Transaction.Nonce(); record.IsPaid {
-			afterPaid = max(afterPaid, nonce+1)
-		} else {
-			lowestUnpaid = min(lowestUnpaid, nonce)
-		}
-	}
-	if lowestUnpaid == math.MaxUint64 {
-		return afterPaid
-	}
-	return lowestUnpaid
 }
 
 // unknownPayment is a final payment of the payer that is not in the journal.
@@ -71,6 +55,11 @@ func (r *payoutRun) accountForUnknownPayments(ctx context.Context) error {
 			ErrJournalOutdated, r.file.path, r.payer, r.accountedNonce, err.Error())
 	} else if err != nil {
 		return quoteError(err)
+	}
+	for _, payment := range unknown {
+		if signed := payment.transaction; getJournalTag(signed) == r.tag && getReservedCount(signed) > 0 {
+			r.reservedUntil = max(r.reservedUntil, signed.Nonce()+1+getReservedCount(signed))
+		}
 	}
 	if r.tag == 0 {
 		return r.refuseEqualTransfers(unknown)
@@ -155,7 +144,8 @@ func (r *payoutRun) waitForAcceptedPayments(ctx context.Context) error {
 func (r *payoutRun) listUnknownPayments(ctx context.Context) (unknown []*unknownPayment, _ error) {
 	isKnownHash, remainingCount := map[common.Hash]bool{}, r.view.nonce-min(r.accountedNonce, r.view.nonce)
 	for _, payout := range r.payouts {
-		if signed := payout.Transaction; signed != nil {
+		// Another copy may have signed and sent the same bytes as a payment whose prerequisite has failed.
+		if signed := payout.Transaction; !payout.needsSignature() {
 			isKnownHash[signed.Hash()] = true
 			if !payout.isUnresolved() && signed.Nonce() >= r.accountedNonce && signed.Nonce() < r.view.nonce {
 				remainingCount--

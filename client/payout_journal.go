@@ -16,9 +16,9 @@ import (
 )
 
 const (
-	journalFormatVersion = 1
-	// firstNonceFormatVersion is that of a journal with a FirstNonce.
-	firstNonceFormatVersion = 2
+	// journalFormatVersion keeps the SDK of version 1 from adding payments that have no tag, or sending one before its prerequisite.
+	journalFormatVersion = 2
+	oldestJournalVersion = 1
 )
 
 // journalEnvelope is the file. Checksum is the SHA-256 of Contents.
@@ -32,8 +32,9 @@ type journalContents struct {
 	GenesisHash common.Hash      `json:"genesisHash"`
 	Payer       common.Address   `json:"payer"`
 	Records     []*journalRecord `json:"payouts"`
-	// FirstNonce is set in a journal without a tag, once its payment with the lowest nonce is replaced. It is that nonce.
-	FirstNonce *uint64 `json:"firstNonce,omitempty"`
+	// AccountedNonce and ReservedUntil are those of payoutRun. Version 1 has neither.
+	AccountedNonce *uint64 `json:"accountedNonce,omitempty"`
+	ReservedUntil  uint64  `json:"reservedUntil,omitempty"`
 }
 
 // journalRecord is one payout. In the file it always has a Transaction.
@@ -41,6 +42,8 @@ type journalRecord struct {
 	ID string `json:"id"`
 	// Transaction is the only signed payment of this payout that is, or can still be, executed.
 	Transaction *types.Transaction `json:"transaction"`
+	// Prerequisite, unless it is zero, is the payment that must be final before Transaction is sent.
+	Prerequisite common.Hash `json:"prerequisite,omitzero"`
 	// Replaced lists the earlier payments, which can never be executed.
 	Replaced []common.Hash `json:"replaced,omitempty"`
 	IsPaid   bool          `json:"paid"`
@@ -93,8 +96,8 @@ func decodeJournal(encoded []byte) (*journalContents, error) {
 	if err := json.Unmarshal(encoded, &envelope); err != nil {
 		return nil, err
 	}
-	if envelope.Version != journalFormatVersion && envelope.Version != firstNonceFormatVersion {
-		return nil, fmt.Errorf("its version is %d, expected %d or %d", envelope.Version, journalFormatVersion, firstNonceFormatVersion)
+	if envelope.Version < oldestJournalVersion || envelope.Version > journalFormatVersion {
+		return nil, fmt.Errorf("its version is %d, expected %d to %d", envelope.Version, oldestJournalVersion, journalFormatVersion)
 	}
 	if sha256.Sum256(envelope.Contents) != envelope.Checksum {
 		return nil, errors.New("its checksum does not match")
@@ -117,11 +120,7 @@ func (f *journalFile) write(contents *journalContents) error {
 	if err != nil {
 		return err
 	}
-	version := journalFormatVersion
-	if contents.FirstNonce != nil {
-		version = firstNonceFormatVersion
-	}
-	if encoded, err = json.Marshal(journalEnvelope{Version: version, Checksum: sha256.Sum256(encoded), Contents: encoded}); err != nil {
+	if encoded, err = json.Marshal(journalEnvelope{Version: journalFormatVersion, Checksum: sha256.Sum256(encoded), Contents: encoded}); err != nil {
 		return err
 	}
 	temporary, err := os.OpenFile(f.path+".tmp", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)

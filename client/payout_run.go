@@ -1,13 +1,11 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"crypto/ecdsa"
 	"errors"
 	"fmt"
 	"math/big"
-	"runtime"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -33,11 +31,12 @@ const (
 //
 //  1. Read the payer's nonce after a new final block. Each payment below it is final, or can never be executed. Ask
 //     which, and take only answers that cover that block.
-//  2. Sign a payment for each payout that has none that can still be executed, and write the journal.
+//  2. Sign a payment for each payout that has none that can still be executed, and write the journal. That waits
+//     while the final nonce belongs to a signed payment (see payout_reservation.go).
 //  3. Send the payments from the final nonce on, in order, and wait until they are final.
 //
 // Two invariants make every payout execute at most once. A payment is durable in the journal before it
-// is sent. It is replaced only if it is rejected, or if a final block has given its nonce to another payment.
+// is sent. Once sent, it is replaced only if it is rejected, or if a final block has given its nonce to another payment.
 //
 // A refusal alone never replaces a payment, because its bytes stay valid: funds can arrive, and the
 // payment that took its nonce can be voided. Nor does a run cancel payments, as a Wallet does, so a
@@ -54,10 +53,12 @@ type payoutRun struct {
 	view *accountView
 	// tag marks the payments of this journal and of its copies. It is 0 for a journal whose payments have none.
 	tag uint64
-	// hasStoredPayments is set if an earlier run wrote the journal, so that a newer copy of it may exist.
+	// hasStoredPayments is set once the journal has payments, so that a copy of it may exist.
 	hasStoredPayments bool
 	// accountedNonce is the lowest nonce that a payment of a newer copy may have.
 	accountedNonce uint64
+	// reservedUntil follows the greatest nonce that another copy has reserved.
+	reservedUntil uint64
 	// isDurable is false at first even for a stored journal: its writer may have been killed before the sync.
 	isDurable bool
 }
@@ -80,7 +81,7 @@ func (p *payoutState) replaceTransaction(replacement *types.Transaction) {
 	if p.Transaction != nil {
 		p.Replaced = append(p.Replaced, p.Transaction.Hash())
 	}
-	p.Transaction, p.isDead = replacement, false
+	p.Transaction, p.Prerequisite, p.isDead = replacement, common.Hash{}, false
 }
 
 // selectPayouts returns the unresolved payouts that match.
@@ -125,8 +126,7 @@ func markInterruption(ctx context.Context, err error) error {
 
 // runRound does steps 2 and 3. It returns in obstacle why it stopped sending, if a later round may get further.
 func (r *payoutRun) runRound(ctx context.Context) (obstacle, err error) {
-	finalNonce := r.view.nonce
-	if err := r.signPayments(finalNonce, r.client.getGasPrice(ctx, r.genesis)); err != nil {
+	if err := r.signBatch(r.client.getGasPrice(ctx, r.genesis)); err != nil {
 		return nil, err
 	}
 	if !r.isDurable {
@@ -134,10 +134,9 @@ func (r *payoutRun) runRound(ctx context.Context) (obstacle, err error) {
 			return nil, err
 		}
 	}
-	unsent := r.selectPayouts(func(payout *payoutState) bool { return payout.Transaction.Nonce() >= finalNonce })
-	slices.SortFunc(unsent, func(a, b *payoutState) int { return cmp.Compare(a.Transaction.Nonce(), b.Transaction.Nonce()) })
+	unsent := r.listSendablePayouts()
 	if len(unsent) == 0 {
-		return errors.New("the outcomes of some payments are not final yet"), nil
+		return r.passReservedNonces(ctx)
 	}
 	transactions := make([]*types.Transaction, len(unsent))
 	for index, payout := range unsent {
@@ -170,19 +169,24 @@ func (r *payoutRun) runRound(ctx context.Context) (obstacle, err error) {
 func (r *payoutRun) cancelUnderpriced(ctx context.Context, transactions []*types.Transaction) (obstacle, err error) {
 	gasPrice := r.client.getGasPrice(ctx, r.genesis)
 	for index, transaction := range transactions {
-		if transaction.GasFeeCap().Uint64() < gasPrice {
-			if transactions[index], err = signTransfer(r.key, r.genesis, gasPrice, transaction.Nonce(), Transfer{To: r.payer, Value: new(big.Int)}); err != nil {
+		if transaction.GasFeeCapIntCmp(new(big.Int).SetUint64(gasPrice)) < 0 {
+			if transactions[index], err = r.signCancellation(gasPrice, transaction.Nonce()); err != nil {
 				return nil, err
 			}
 		}
 	}
+	return r.sendCancellations(ctx, transactions, "was signed for a lower base fee")
+}
+
+// sendCancellations sends transactions, of which the first is a cancellation for reason. Its results are those of runRound.
+func (r *payoutRun) sendCancellations(ctx context.Context, transactions []*types.Transaction, reason string) (obstacle, err error) {
 	switch sentCount, refusal := r.sendPayments(ctx, transactions); {
 	case sentCount > 0:
 		return nil, r.waitForFinalNonce(ctx, transactions[sentCount-1].Nonce()+1)
 	case !isDefinite(refusal) || getCode(refusal) == CodeNonceGap || r.client.learnBaseFee(refusal):
 		return refusal, nil
 	default:
-		return nil, fmt.Errorf("the payout with nonce %d was signed for a lower base fee, and its cancellation was refused: %s", transactions[0].Nonce(), refusal.Error())
+		return nil, fmt.Errorf("the payment with nonce %d %s, and its cancellation was refused: %s", transactions[0].Nonce(), reason, refusal.Error())
 	}
 }
 
@@ -226,6 +230,7 @@ func (r *payoutRun) lookUpUsedNonces(ctx context.Context) error {
 
 // lookUpOutcomes marks each payout whose payment has a permanent outcome.
 func (r *payoutRun) lookUpOutcomes(ctx context.Context, payouts []*payoutState) error {
+	defer r.resolvePrerequisites()
 	return runLookups(ctx, payouts, func(ctx context.Context, payout *payoutState) error {
 		outcome, err := r.view.getOutcome(ctx, payout.Transaction)
 		payout.IsPaid, payout.Position, payout.isDead, payout.err = outcome.isFinal, outcome.position, outcome.isDead, outcome.undecidable
@@ -248,43 +253,12 @@ func runLookups[Element any](ctx context.Context, elements []Element, lookUp fun
 	return group.Wait()
 }
 
-// signPayments gives the payouts that need a payment the lowest nonces from finalNonce on that no other
-// payout holds. Nonces that are accepted but not final could still be freed, which would leave a gap.
-func (r *payoutRun) signPayments(finalNonce, gasPrice uint64) error {
-	isHeld := map[uint64]bool{}
-	for _, payout := range r.payouts {
-		if !payout.needsSignature() {
-			isHeld[payout.Transaction.Nonce()] = true
-		}
-	}
-	var group errgroup.Group
-	group.SetLimit(runtime.GOMAXPROCS(0))
-	nextNonce := finalNonce
-	for _, payout := range r.selectPayouts((*payoutState).needsSignature) {
-		for isHeld[nextNonce] {
-			nextNonce++
-		}
-		nonce := nextNonce
-		nextNonce, r.isDurable = nonce+1, false
-		group.Go(func() error {
-			signed, err := r.signPayout(payout, gasPrice, nonce)
-			if err != nil {
-				return err
-			}
-			payout.replaceTransaction(signed)
-			return nil
-		})
-	}
-	return group.Wait()
-}
-
 func (r *payoutRun) writeJournal() error {
-	contents := &journalContents{GenesisHash: r.genesis.ComputeHash(), Payer: r.payer}
+	contents := &journalContents{GenesisHash: r.genesis.ComputeHash(), Payer: r.payer, AccountedNonce: &r.accountedNonce, ReservedUntil: r.reservedUntil}
 	for _, payout := range r.payouts {
-		contents.Records = append(contents.Records, &payout.journalRecord)
-	}
-	if r.tag == 0 && r.accountedNonce < findFirstNonce(contents) {
-		contents.FirstNonce = &r.accountedNonce
+		if payout.Transaction != nil {
+			contents.Records = append(contents.Records, &payout.journalRecord)
+		}
 	}
 	err := r.file.write(contents)
 	if r.isDurable = err == nil; err != nil {

@@ -5,10 +5,14 @@ package client
 //   - The low tagBits of the tip are the journal's random tag. The bits above them count the payout's replaced
 //     payments, so that a replacement differs from a rejected payment with the same nonce.
 //   - The low tagBits of the fee cap are a digest of the tag and the payout's ID.
+//   - A payment that reserves later nonces has a longer tip: reservationMarker, their number, and random bytes,
+//     so that no two batches start with the same payment.
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
+	"math/big"
 	"math/rand/v2"
 	"slices"
 
@@ -18,6 +22,9 @@ import (
 const (
 	tagBits = 24
 	tagMask = 1<<tagBits - 1
+	// A reserving tip is reservationMarker, followed by three integers of 8 bytes: the count, a random one, and the usual tip.
+	reservationMarker = "rs"
+	reservingTipBytes = len(reservationMarker) + 3*8
 )
 
 // selectJournalTag returns the tag of the stored payments, 0 unless all have the same, or a new tag if there are none.
@@ -32,12 +39,19 @@ func selectJournalTag(stored *journalContents) uint64 {
 	return tag
 }
 
-func getJournalTag(transaction *types.Transaction) uint64 {
-	return transaction.GasTipCap().Uint64() & tagMask
-}
+func getTagBits(fee *big.Int) uint64 { return new(big.Int).And(fee, big.NewInt(tagMask)).Uint64() }
 
-func getIDDigest(transaction *types.Transaction) uint64 {
-	return transaction.GasFeeCap().Uint64() & tagMask
+func getJournalTag(transaction *types.Transaction) uint64 { return getTagBits(transaction.GasTipCap()) }
+
+func getIDDigest(transaction *types.Transaction) uint64 { return getTagBits(transaction.GasFeeCap()) }
+
+// getReservedCount returns how many nonces after its own transaction reserves.
+func getReservedCount(transaction *types.Transaction) uint64 {
+	tip := transaction.GasTipCap().Bytes()
+	if fields, hasMarker := bytes.CutPrefix(tip, []byte(reservationMarker)); hasMarker && len(tip) == reservingTipBytes {
+		return binary.BigEndian.Uint64(fields)
+	}
+	return 0
 }
 
 // computeIDDigest is equal for payouts that may exchange their IDs.
@@ -46,16 +60,24 @@ func (r *payoutRun) computeIDDigest(payout *payoutState) uint64 {
 	return binary.BigEndian.Uint64(digest[:]) & tagMask
 }
 
-// signPayout returns a new payment for payout, and leaves payout unchanged.
-func (r *payoutRun) signPayout(payout *payoutState, gasPrice, nonce uint64) (*types.Transaction, error) {
-	if r.tag == 0 {
+// signPayout returns a new payment for payout that reserves the next reservedCount nonces, and leaves payout unchanged.
+func (r *payoutRun) signPayout(payout *payoutState, gasPrice, nonce, reservedCount uint64) (*types.Transaction, error) {
+	if r.tag == 0 && reservedCount == 0 {
 		return signTransfer(r.key, r.genesis, gasPrice, nonce, payout.transfer)
 	}
 	replacedCount := uint64(len(payout.Replaced))
 	if payout.Transaction != nil {
 		replacedCount++
 	}
-	tip := replacedCount<<tagBits | r.tag
-	minFeeCap := max(gasPrice, tip)
-	return signWithFees(r.key, r.genesis, tip, minFeeCap+(r.computeIDDigest(payout)-minFeeCap)&tagMask, nonce, payout.transfer)
+	usualTip := replacedCount<<tagBits | r.tag
+	minFeeCap := max(gasPrice, usualTip)
+	tip, feeCap := new(big.Int).SetUint64(usualTip), new(big.Int).SetUint64(minFeeCap+(r.computeIDDigest(payout)-minFeeCap)&tagMask)
+	if reservedCount > 0 {
+		// The fee cap must cover the tip. It then permits any base fee, as a run does by signing again after a raise.
+		prefix := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64([]byte(reservationMarker), reservedCount), rand.Uint64())
+		reservation := new(big.Int).Lsh(new(big.Int).SetBytes(prefix), 64)
+		tip.Add(tip, reservation)
+		feeCap.Add(feeCap, reservation)
+	}
+	return signWithFees(r.key, r.genesis, tip, feeCap, nonce, payout.transfer)
 }

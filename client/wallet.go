@@ -45,14 +45,14 @@ func (t Transfer) validate() error {
 }
 
 func signTransfer(key *ecdsa.PrivateKey, genesis *chain.Genesis, gasPrice, nonce uint64, transfer Transfer) (*types.Transaction, error) {
-	return signWithFees(key, genesis, 0, gasPrice+rand.Uint64N(feeCapSpread), nonce, transfer)
+	return signWithFees(key, genesis, new(big.Int), new(big.Int).SetUint64(gasPrice+rand.Uint64N(feeCapSpread)), nonce, transfer)
 }
 
-func signWithFees(key *ecdsa.PrivateKey, genesis *chain.Genesis, tip, feeCap, nonce uint64, transfer Transfer) (*types.Transaction, error) {
+func signWithFees(key *ecdsa.PrivateKey, genesis *chain.Genesis, tip, feeCap *big.Int, nonce uint64, transfer Transfer) (*types.Transaction, error) {
 	chainID := new(big.Int).SetUint64(genesis.ChainID)
 	return types.SignNewTx(key, types.LatestSignerForChainID(chainID), &types.DynamicFeeTx{
 		ChainID: chainID, Nonce: nonce, To: &transfer.To, Value: transfer.Value, Data: transfer.Memo,
-		Gas: chain.ComputeGasUsed(transfer.Memo, 0, 0), GasTipCap: new(big.Int).SetUint64(tip), GasFeeCap: new(big.Int).SetUint64(feeCap),
+		Gas: chain.ComputeGasUsed(transfer.Memo, 0, 0), GasTipCap: tip, GasFeeCap: feeCap,
 	})
 }
 

@@ -283,11 +283,18 @@ func (f *changeFlags) newSubmitCommand() *cobra.Command {
 			}
 			return f.queryCluster(command.Context(), genesis, func(ctx context.Context, cluster *client.Client, schedule chain.Schedule) error {
 				// A chain that was restored from a backup may lack earlier changes too.
-				for _, change := range proposal.ListChanges() {
-					if !schedule.Contains(change.ComputeHash()) {
-						if err := submitUntilFinal(ctx, cluster, &change, genesis.Scale(changeSubmitPeriod)); err != nil {
-							return err
-						}
+				proposed := chain.Schedule{Genesis: genesis, Changes: proposal.ListChanges()}
+				for index, change := range proposed.Changes {
+					if schedule.Contains(change.ComputeHash()) {
+						continue
+					}
+					var finalHeight hexutil.Uint64
+					if err := cluster.Call(ctx, &finalHeight, "eth_blockNumber"); err != nil {
+						return err
+					} else if err := proposed.CheckCancellation(index, uint64(finalHeight)+1); err != nil {
+						return err
+					} else if err := submitUntilFinal(ctx, cluster, &change, genesis.Scale(changeSubmitPeriod)); err != nil {
+						return err
 					}
 				}
 				fmt.Fprintf(command.OutOrStdout(), "Final: %s.\n", proposal.Change)

@@ -40,7 +40,8 @@ func (b *backend) watchLostChanges(path string) {
 		f.monitor.retiredKeyError.Store(new(errChangesUnchecked))
 	}
 	f.runTask(func() {
-		log := rate.Sometimes{Interval: lostChangeLogInterval}
+		// The file is rewritten right after the warning of a loss, so no other message may suppress that warning.
+		log, lossLog := rate.Sometimes{Interval: lostChangeLogInterval}, rate.Sometimes{Interval: lostChangeLogInterval}
 		for ctxtime.Sleep(f.ctx, f.Genesis.Scale(lostChangeCheckPeriod)) == nil {
 			// A view that a quorum vouches for has every change that was final before.
 			if !b.GetFreshness().Final {
@@ -69,7 +70,7 @@ func (b *backend) watchLostChanges(path string) {
 					log.Do(func() { f.logger.Error("a lost key change cannot be recorded again", "error", keyError) })
 					continue
 				}
-				log.Do(func() {
+				lossLog.Do(func() {
 					f.logger.Warn("the chain lacks configuration changes that were final; publish its list again", "lost_last_change", &stored.Changes[len(stored.Changes)-1])
 				})
 			}
@@ -84,7 +85,7 @@ func (b *backend) watchLostChanges(path string) {
 }
 
 // findNextLostChange returns the change of stored that follows recorded, or nil if recorded has them all. It reports
-// false if recorded has another change in its place, or if block is too near its height.
+// false if recorded has another change in its place, or if block is too near its height or that of its cancellation.
 func findNextLostChange(recorded, stored chain.Schedule, block uint64) (_ *chain.ConfigChange, isPossible bool) {
 	if recorded.Contains(stored.ComputeHeadHash()) {
 		return nil, true
@@ -92,7 +93,7 @@ func findNextLostChange(recorded, stored chain.Schedule, block uint64) (_ *chain
 		return nil, false
 	}
 	next := &stored.Changes[len(recorded.Changes)]
-	return next, next.PreviousHash == recorded.ComputeHeadHash() && next.CheckNotice(block) == nil
+	return next, next.PreviousHash == recorded.ComputeHeadHash() && next.CheckNotice(block) == nil && stored.CheckCancellation(len(recorded.Changes), block) == nil
 }
 
 // checkNoRetiredKey fails if the newest key that current gives a node is one that stored has replaced.

@@ -84,6 +84,23 @@ func TestRestoredChainRegainsItsKeyChangesOrSaysSo(t *testing.T) {
 	c.waitUntilReady("gateway-0")
 }
 
+func TestSubmitRecordsNoCancelledChangeWithoutItsCancellation(t *testing.T) {
+	c := createCluster(t)
+	c.startAllNodes()
+	c.runCommand("backup", "--config", getConfigurationPath("producer-0"), "chain.backup")
+	c.recordChange("mistaken.json", 10_000, "--base-fee", "7")
+	height := c.getFinalHeight("gateway-0") + chain.MinNoticeBlockCount + 12
+	c.recordChange("cancellation.json", height, "--base-fee", "8")
+	c.writeFile("changes.json", c.runCommand("change", "list", "--json", "--dir", "cluster"))
+	for _, name := range slices.Concat(producers, brokers, gateways) {
+		c.destroyMachine(name)
+	}
+	c.restartChain("chain.backup")
+	c.waitUntilFinal(height - chain.MinNoticeBlockCount)
+	c.requireRefusal("was cancelled by change 2", "change", "submit", "changes.json", "--dir", "cluster")
+	assert.Contains(t, c.runCommand("change", "list", "--dir", "cluster"), "the configuration of its genesis")
+}
+
 func TestBackupOfAProducerWithoutAQuorumNeedsForce(t *testing.T) {
 	c := createCluster(t)
 	for _, name := range producers {

@@ -15,6 +15,9 @@ import (
 // NewestBlock selects, in place of a block number, the configuration that results from all changes.
 const NewestBlock = math.MaxUint64
 
+// blocksPerRecord bounds the blocks that pass until a change is final and the next one is recorded.
+const blocksPerRecord = 3
+
 // Schedule gives the configuration of every block. It is immutable.
 //
 // A setting has the value of the last change in Changes whose Height the block has reached, or else that of the genesis.
@@ -111,6 +114,21 @@ func (s Schedule) NewChange(height uint64, setting Setting, index uint8, value [
 func (s Schedule) Contains(hash common.Hash) bool {
 	return len(s.Changes) > 0 &&
 		(s.ComputeHeadHash() == hash || slices.ContainsFunc(s.Changes[1:], func(change ConfigChange) bool { return change.PreviousHash == hash }))
+}
+
+// CheckCancellation returns an error if a later change cancels Changes[index], and could not follow a record of it in block.
+// A chain that has lost both must then record neither, or the cancelled one would apply.
+func (s Schedule) CheckCancellation(index int, block uint64) error {
+	change, later := &s.Changes[index], s.Changes[index+1:]
+	offset := slices.IndexFunc(later, func(other ConfigChange) bool {
+		return other.Setting == change.Setting && other.Index == change.Index && other.Height <= change.Height
+	})
+	for position := range later[:offset+1] {
+		if err := later[position].CheckNotice(block + uint64(position+1)*blocksPerRecord); err != nil {
+			return fmt.Errorf("change %d (%s) was cancelled by change %d, and change %d cannot follow it in time: %w", index+1, change, index+offset+2, index+position+2, err)
+		}
+	}
+	return nil
 }
 
 // Extend returns s with change, if two producers have approved it as the next one. Its errors wrap ErrInvalidConfigChange.

@@ -18,6 +18,7 @@ import (
 	"github.com/ethereum/go-ethereum/rpc"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"github.com/tidwall/gjson"
 
 	"github.com/zamora-pay/zanzibar/client"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
@@ -47,6 +48,8 @@ type fakeCluster struct {
 	// leader is set on a gateway whose chain stands still. If isSolo is set too, it refuses what needs a quorum.
 	leader *fakeCluster
 	isSolo bool
+	// checksConditions makes a call that is not in a batch take a BlockCondition. Otherwise the nodes are of an earlier release.
+	checksConditions bool
 	// intercept, if set, replaces the answer to a payment. It may call execute.
 	intercept func(payment *chain.Payment) error
 	// interceptStatus, if set, replaces a status with another or with an error, unless it returns neither.
@@ -203,6 +206,7 @@ func (c *fakeCluster) clone(t *testing.T) *fakeCluster {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	cloned := newFakeCluster()
+	cloned.checksConditions = c.checksConditions
 	for _, executed := range c.executed {
 		require.NoError(t, cloned.execute(executed.payment))
 	}
@@ -275,7 +279,27 @@ func (c *fakeCluster) ListPayments(address common.Address, options struct {
 func (c *fakeCluster) newHandler(t *testing.T) http.Handler {
 	handler := rpc.NewServer()
 	require.NoError(t, errors.Join(handler.RegisterName("eth", c), handler.RegisterName("zanzibar", c)))
-	return handler
+	if !c.checksConditions {
+		return handler
+	}
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		var call map[string]any
+		assert.NoError(t, json.NewDecoder(request.Body).Decode(&call))
+		params, _ := call["params"].([]any)
+		encoded, _ := json.Marshal(params)
+		if hash := gjson.GetBytes(encoded, "@reverse.0.requireFinalBlock.hash"); hash.Exists() {
+			c.mutex.Lock()
+			isHeld := slices.Contains(c.blockTimes, common.HexToHash(hash.Str).Big().Uint64())
+			c.mutex.Unlock()
+			if call["params"] = params[:len(params)-1]; !isHeld {
+				_ = json.NewEncoder(writer).Encode(map[string]any{"jsonrpc": "2.0", "id": call["id"], "error": client.Error{Code: client.CodeUnavailable}})
+				return
+			}
+		}
+		body, _ := json.Marshal(call)
+		request.Body, request.ContentLength = io.NopCloser(bytes.NewReader(body)), int64(len(body))
+		handler.ServeHTTP(writer, request)
+	})
 }
 
 func startServer(t *testing.T, handler http.HandlerFunc) string {

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net"
@@ -31,7 +32,7 @@ const (
 	codeInvalidParams  = -32602
 )
 
-// prunedMatchFormat starts the message for a hash that the index of the pruned blocks has.
+// prunedMatchFormat starts the message for a hash that the index of the pruned blocks has. A node of an earlier release sends no data with it.
 const prunedMatchFormat = "pruned: cannot tell whether the payment is final: its hash prefix matches a payment in block %d at index %d"
 
 var (
@@ -83,6 +84,25 @@ func getCode(err error) int {
 	return 0
 }
 
+// errorData is the data of a node's error, if that is an object.
+type errorData struct {
+	// Limit is the name of the limit that refused the call.
+	Limit string
+	// PrunedMatch is where a producer's index of the pruned blocks has the prefix of the payment's hash.
+	PrunedMatch *positionJSON
+}
+
+// getErrorData returns the zero value for any other data, and for an error that no node sent.
+func getErrorData(err error) errorData {
+	var data errorData
+	if nodeError, isNodeError := errors.AsType[*Error](err); isNodeError {
+		if encoded, err := json.Marshal(nodeError.Data); err == nil && json.Unmarshal(encoded, &data) == nil {
+			return data
+		}
+	}
+	return errorData{}
+}
+
 // isDefinite reports whether every gateway would give the same refusal.
 func isDefinite(err error) bool {
 	switch getCode(err) {
@@ -123,20 +143,20 @@ func isNonceTooLow(err error) bool { return strings.HasPrefix(err.Error(), "nonc
 // resolvePruned interprets a node's CodeExpired about a payment. It returns the position of the pruned
 // payment that matches hash. Otherwise the error wraps ErrOutcomeUnknown, and no *Error, which would pass for a refusal.
 func resolvePruned(hash common.Hash, pruned error) (position Position, err error) {
+	if match := getErrorData(pruned).PrunedMatch; match != nil {
+		return match.convert(), nil
+	}
 	if _, err := fmt.Sscanf(pruned.Error(), prunedMatchFormat, &position.BlockNumber, &position.TransactionIndex); err != nil {
 		return Position{}, fmt.Errorf("%w: %s: %s", ErrOutcomeUnknown, hash, pruned.Error())
 	}
 	return position, nil
 }
 
-// extractPrunedMatch returns the CodeExpired of a producer whose pruned index matches a payment, if err quotes one, or else err.
+// extractPrunedMatch returns err with CodeExpired if a producer's pruned index matches the payment, or else err.
 // A gateway gives CodeUnavailable for such a payment while another producer, which may retain its block, is down.
 func extractPrunedMatch(err error) error {
-	prefix, _, _ := strings.Cut(prunedMatchFormat, "%")
-	if nodeError, isNodeError := errors.AsType[*Error](err); isNodeError && nodeError.Code == CodeUnavailable {
-		if index := strings.Index(nodeError.Message, prefix); index >= 0 {
-			return &Error{Code: CodeExpired, Message: nodeError.Message[index:]}
-		}
+	if nodeError, _ := errors.AsType[*Error](err); getErrorData(err).PrunedMatch != nil {
+		return &Error{Code: CodeExpired, Message: nodeError.Message, Data: nodeError.Data}
 	}
 	return err
 }

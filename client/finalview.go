@@ -7,11 +7,14 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/types"
+
+	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
 )
 
 const (
@@ -27,6 +30,8 @@ type FinalView struct {
 	block    blockHeader
 	// isSigner is set if the calls concern payments of the caller's own, for which a match in the pruned index is enough.
 	isSigner bool
+	// hasCondition is set unless the nodes are of an earlier release, which refuses the parameter that names the block.
+	hasCondition bool
 }
 
 type blockHeader struct {
@@ -70,13 +75,24 @@ func (c *Client) WaitForFinalView(ctx context.Context) (*FinalView, error) {
 		}
 		if header.isNewerThan(&view.block) {
 			if view.block = header; hasAnswered && time.Since(firstAnswerTime) >= view.interval/2 {
-				return view, nil
+				return view.probeCondition(ctx)
 			}
 		}
 		if err := poller.wait(ctx, uint64(view.block.Number)); err != nil {
 			return nil, view.describeStall(err)
 		}
 	}
+}
+
+// probeCondition sets hasCondition, and returns v.
+func (v *FinalView) probeCondition(ctx context.Context) (*FinalView, error) {
+	v.hasCondition = true
+	if err := v.Call(ctx, new(*blockHeader), headerMethod, v.block.Number); getCode(err) == codeInvalidParams {
+		v.hasCondition = false
+	} else if err != nil && getCode(err) != CodeExpired {
+		return nil, quoteError(err)
+	}
+	return v, nil
 }
 
 // BlockNumber returns the height of the view's block.
@@ -93,6 +109,10 @@ func (v *FinalView) Call(ctx context.Context, result any, method string, params 
 
 // callAndDecode also retries after an error of decode.
 func (v *FinalView) callAndDecode(ctx context.Context, decode func(answer []byte) error, method string, params ...any) error {
+	if v.hasCondition {
+		// A balancer that splits batches may pass the requests for the headers to other nodes than the call.
+		params = append(slices.Clip(params), map[string]any{chainview.BlockConditionKey: chainview.BlockCondition(v.block)})
+	}
 	isRetry, isLimited := false, false
 	return v.client.retry(ctx, method, func(attemptContext context.Context, current *gateway) error {
 		var answer json.RawMessage

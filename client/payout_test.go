@@ -244,7 +244,7 @@ func TestPrunedPayoutsCountAsPaidWhileAProducerIsDown(t *testing.T) {
 	p.runUntilNonce(3)
 	p.setInterceptors(nil, func(_ common.Hash, isExecuted bool) (client.Status, error) {
 		if isExecuted {
-			return "", nodeError{client.CodeUnavailable, "no producer gave the history: producer-2: connection refused; producer-0: " + errPrunedMatch.message, nil}
+			return "", nodeError{client.CodeUnavailable, "refused", map[string]any{"prunedMatch": map[string]any{"blockNumber": "0x3", "transactionIndex": "0x4"}}}
 		}
 		return "", nil
 	})

@@ -7,7 +7,6 @@ package client
 import (
 	"context"
 	"errors"
-	"strings"
 	"sync"
 	"time"
 
@@ -24,7 +23,7 @@ const (
 var errSharedBatchFull = errors.New("the call did not fit into the request with the view's header")
 
 func isReadLimitError(err error) bool {
-	return getCode(err) == CodeUnavailable && strings.Contains(err.Error(), "max_client_reads_per_second")
+	return getCode(err) == CodeUnavailable && getErrorData(err).Limit == "max_client_reads_per_second"
 }
 
 // viewHeaders holds what a gateway has answered about a view's block, beside a call.

@@ -27,7 +27,7 @@ func startLimitedGateway(t *testing.T, cluster *fakeCluster, readsPerSecond int)
 		assert.NoError(t, json.Unmarshal(body, &call))
 		if !strings.HasPrefix(call.Method, "eth_send") {
 			if !limiter.Allow() {
-				return map[string]any{"jsonrpc": "2.0", "id": call.ID, "error": client.Error{Code: client.CodeUnavailable, Message: "limit exceeded: max_client_reads_per_second"}}
+				return map[string]any{"jsonrpc": "2.0", "id": call.ID, "error": client.Error{Code: client.CodeUnavailable, Message: "refused", Data: map[string]any{"limit": "max_client_reads_per_second"}}}
 			}
 			readCount.Add(1)
 		}

@@ -2,7 +2,6 @@ package client_test
 
 import (
 	"bytes"
-	"fmt"
 	"io"
 	"net/http"
 	"regexp"
@@ -14,7 +13,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zamora-pay/zanzibar/internal/state/allocation"
-	"github.com/zamora-pay/zanzibar/internal/testing/knownbug"
 )
 
 // startSplittingBalancer passes the first lostCallCount calls whose method matches methodPattern to a gateway that is frozen
@@ -61,16 +59,12 @@ func TestListingFromBeforeARestoreInASplitBatchPaysNobodyTwice(t *testing.T) {
 
 func TestViewCallInASplitBatchIsAnsweredFromItsChain(t *testing.T) {
 	current := newFakeCluster()
+	current.checksConditions = true
 	lost := current.clone(t)
 	require.NoError(t, lost.execute(network.SignPayment(0, 0, merchant, 1, nil)))
 	view, err := newClient(t, startSplittingBalancer(t, current, lost, "eth_getTransactionCount", 1)).WaitForFinalView(newContext(t))
 	require.NoError(t, err)
 	var nonce hexutil.Uint64
 	require.NoError(t, view.Call(newContext(t), &nonce, "eth_getTransactionCount", allocation.DeriveDevnetAddress(0), "latest"))
-	knownbug.ExpectFailure(t, "client-31", func() error {
-		if nonce != 0 {
-			return fmt.Errorf("the nonce is %d, which is that of the lost chain", nonce)
-		}
-		return nil
-	})
+	assert.Zero(t, nonce)
 }

@@ -9,9 +9,11 @@
 **Fix.** A status has the `finalTimestamp` of its node, and counts only if that is at least the timestamp of the view's block. That block became final after the restore, so the lost chain is older.
 Each listed payment that the journal does not know must have such a `final` status.
 
-**Tests.** `TestStatusFromBeforeARestoreInASplitBatchPaysNobodyTwice`, `TestListingFromBeforeARestoreInASplitBatchPaysNobodyTwice`, and a new case of `runBehindBalancers`, in `client`.
+That left every other answer of `FinalView.Call`, and a "pruned" error. So each call now ends with a parameter that names the view's block, and a node refuses any read with -32005 unless that block is final there.
 
-**Cost.** One more field in a status, and one more call per unknown payment. The SDK cannot check a node of an earlier release, which omits the field.
+**Rejected.** An HTTP header, or one more member of the request: a balancer that splits batches builds new requests, and keeps only the method and the parameters.
 
-**What remains.** Any other answer of `FinalView.Call`, and a "pruned" error, names no chain. Each method would need a field or a parameter of its own, also Ethereum's.
-`TestViewCallInASplitBatchIsAnsweredFromItsChain` is expected to fail. It takes a gateway that claims a quorum which it lacks: a real one refuses once its probes go unanswered.
+**Tests.** `TestViewCallInASplitBatchIsAnsweredFromItsChain`, the other two in `client/splitbatch_test.go`, and `TestReadWithAConditionIsAnsweredOnlyOnThatChain` in `internal/api/walletapi`.
+
+**Cost.** One more field in a status, one more call per unknown payment, one more request per view, and a second lookup of the view's header per call. The SDK cannot check a node of an earlier release, which refuses the parameter.
+A node that has pruned the view's block compares only the timestamp.

@@ -7,11 +7,11 @@
 **Cause.** While a producer is down, a gateway answers -32005 for pruned history, since that producer may retain it. A run met that twice: in the status of each paid payout,
 and in the newest page of the payer's payments, which failed as a whole if an older payment was pruned.
 
-**Fix.** A newest-first page now ends before payments that are out of reach, as it did before pruned ones, which serves every caller. The gateway's -32005 for a status quotes each producer's answer,
-and the signer of a payment takes one producer's match in the pruned index as final.
+**Fix.** A newest-first page now ends before payments that are out of reach, as it did before pruned ones, which serves every caller. The gateway's -32005 for a status has a producer's match in the pruned index as `data.prunedMatch`,
+and the signer of a payment takes that as final. The first fix searched the message for it.
 
 **Rejected.** A smaller page does not help, because the node looks one payment further to set `hasMore`. A block hash in the journal cannot be checked once that block is pruned too.
 
-**Tests.** `TestPrunedPayoutsCountAsPaidWhileAProducerIsDown` in `client`, and `TestNewestFirstListsTheRetainedPaymentsWhileAProducerIsDown` in `internal/api/walletapi`.
+**Tests.** `TestPrunedPayoutsCountAsPaidWhileAProducerIsDown` in `client`, and `TestNewestFirstListsTheRetainedPaymentsWhileAProducerIsDown` and `TestPrunedMatchIsInTheDataWhetherOrNotAProducerIsDown` in `internal/api/walletapi`.
 
 **Cost.** During an outage, a page may have `hasMore` although no payment follows. A run that needs pruned payments of other programs still waits for the producer.

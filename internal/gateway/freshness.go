@@ -41,11 +41,19 @@ func (p Proofs) Evaluate(now monotime.Time) chainview.Freshness {
 
 // IsProven reports whether the view meets consistency at now, for a request that arrived at arrivedAt.
 func (p Proofs) IsProven(now monotime.Time, consistency chainview.Consistency, arrivedAt monotime.Time) bool {
-	freshUntil, barrier := p.FinalUntil, p.FinalBarrier
+	freshUntil := p.FinalUntil
 	if consistency.Provisional {
-		freshUntil, barrier = p.ProvisionalUntil, p.ProvisionalBarrier
+		freshUntil = p.ProvisionalUntil
 	}
-	return now <= freshUntil && (!consistency.Barrier || barrier >= arrivedAt)
+	return now <= freshUntil && (!consistency.Barrier || p.GetBarrier(consistency) >= arrivedAt)
+}
+
+// GetBarrier returns the barrier that counts for consistency.
+func (p Proofs) GetBarrier(consistency chainview.Consistency) monotime.Time {
+	if consistency.Provisional {
+		return p.ProvisionalBarrier
+	}
+	return p.FinalBarrier
 }
 
 // proof is a leader's answer to a probe. It counts once the replica has applied position and finalized

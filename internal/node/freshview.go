@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/zamora-pay/zanzibar/internal/base/monotime"
+	"github.com/zamora-pay/zanzibar/internal/gateway"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
 )
 
@@ -22,6 +23,8 @@ const (
 
 // maxPairingGap is the greatest time between a send and a read that a stock client pairs with it. ethers reuses a read for that long.
 const maxPairingGap = 250 * time.Millisecond
+
+var errHeightUnknown = fmt.Errorf("the node has lost the producers and cannot tell the height; for a payment that was sent beside this call: %w", chainview.ErrOutcomeUnknown)
 
 func (b *backend) WaitForView(ctx context.Context, consistency chainview.Consistency) (*chainview.View, error) {
 	if freshness := b.GetFreshness(); consistency.AllowsNoQuorum && freshness.Provisional && !freshness.Final && !b.isSoloViewNew() {
@@ -41,7 +44,7 @@ func (b *backend) WaitForView(ctx context.Context, consistency chainview.Consist
 
 // waitBesideSends continues a read whose first wait ended with err. A stock client reports the refusal of that read as the failure of its
 // send, so the read is refused only if every send that may belong to it was refused too. Otherwise it waits for a brief
-// outage to end, and then gets the view that the node holds.
+// outage to end, and then gets the view that the node holds, or ErrOutcomeUnknown if that may lack a block.
 func (b *backend) waitBesideSends(request chainview.Request, consistency chainview.Consistency, err error) error {
 	f, arrivedAt := b.follower, b.getArrivalTime(request)
 	for ; errors.Is(err, chainview.ErrUnavailable) && request.Err() == nil; err = b.waitForProofs(request, consistency) {
@@ -54,6 +57,9 @@ func (b *backend) waitBesideSends(request chainview.Request, consistency chainvi
 			return err
 		case isForwarded && now > max(proofs.RecentUntil, arrivedAt+f.Genesis.Scale(chainview.BriefOutageDuration)):
 			// After a cut, ForwardingUntil is renewed before the view has caught up, and RecentUntil only afterwards.
+			if b.needsBarrier(proofs, consistency, arrivedAt) && proofs.GetBarrier(consistency) < arrivedAt {
+				return errHeightUnknown
+			}
 			return nil
 		case !isForwarded && now >= arrivedAt+maxPairingGap+f.Genesis.Scale(freshViewTimeout):
 			// A send waits as long as a read to be forwarded.
@@ -73,12 +79,16 @@ func (b *backend) getArrivalTime(request chainview.Request) monotime.Time {
 	return b.follower.clock.origin + request.ArrivalTime.Sub(b.follower.clock.start)
 }
 
+// needsBarrier also holds around a seal: another gateway may have announced a block that this one has not applied yet, or that it holds as provisional.
+func (b *backend) needsBarrier(proofs gateway.Proofs, consistency chainview.Consistency, arrivedAt monotime.Time) bool {
+	view, _ := b.GetView()
+	return consistency.Barrier || arrivedAt >= proofs.NextSealAt || !consistency.Provisional && view.SealedLength > 0
+}
+
 func (b *backend) waitForProofs(request chainview.Request, consistency chainview.Consistency) error {
 	f, arrivedAt := b.follower, b.getArrivalTime(request)
 	proofs, replaced := f.proofs.get()
-	view, _ := b.GetView()
-	// Around a seal, another gateway may have announced a block that this one has not applied yet, or that it holds as provisional.
-	needsBarrier := consistency.Barrier || arrivedAt >= proofs.NextSealAt || !consistency.Provisional && view.SealedLength > 0
+	needsBarrier := b.needsBarrier(proofs, consistency, arrivedAt)
 	isMet := func() bool {
 		return proofs.IsProven(f.clock.now(), chainview.Consistency{Provisional: consistency.Provisional, Barrier: needsBarrier}, arrivedAt)
 	}

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"fmt"
 	"log/slog"
 	"math"
 	"testing"
@@ -14,7 +13,6 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/node/config"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
 	"github.com/zamora-pay/zanzibar/internal/testing/chainfixture"
-	"github.com/zamora-pay/zanzibar/internal/testing/knownbug"
 )
 
 // newUnstartedBackend returns the backend of a follower without a machine, whose view and proofs the test publishes.
@@ -36,7 +34,7 @@ func TestHeightIsRefusedOnlyIfTheSendBesideItIs(t *testing.T) {
 	}{
 		"no send":                            {healDelay: time.Hour, expectedError: chainview.ErrUnavailable, maxDuration: freshViewTimeout},
 		"forwarded before a brief stall":     {hasSend: true, healDelay: 1200 * time.Millisecond, maxDuration: 1200 * time.Millisecond},
-		"forwarded before a lasting cut":     {hasSend: true, healDelay: time.Hour, maxDuration: 4 * time.Second},
+		"forwarded before a lasting cut":     {hasSend: true, healDelay: time.Hour, expectedError: chainview.ErrOutcomeUnknown, maxDuration: 4 * time.Second},
 		"refused during a lasting cut":       {hasSend: true, stallAge: time.Minute, healDelay: time.Hour, expectedError: chainview.ErrUnavailable, maxDuration: 750 * time.Millisecond},
 		"forwarded as the cut heals at last": {hasSend: true, stallAge: time.Minute, healDelay: 600 * time.Millisecond, maxDuration: 600 * time.Millisecond},
 	} {
@@ -99,13 +97,25 @@ func TestHeightAtTheStartOfALastingCutIsNotStale(t *testing.T) {
 		})
 		time.Sleep(100 * time.Millisecond)
 		b.Submit()
-		knownbug.ExpectFailure(t, "promise-24", func() error {
-			if view, err := b.WaitForView(t.Context(), chainview.Consistency{AllowsNoQuorum: true}); err == nil {
-				return fmt.Errorf("the read got the height %d from before the cut", view.Final.Block)
-			}
-			return nil
-		})
+		_, err := b.WaitForView(t.Context(), chainview.Consistency{AllowsNoQuorum: true})
+		require.ErrorIs(t, err, chainview.ErrOutcomeUnknown)
+		require.NotErrorIs(t, err, chainview.ErrUnavailable)
 	})
+}
+
+// Neither gateway has a fresh view. One is far from the leader, and the other is cut off before a seal is due.
+func TestHeightBesideASendIsServedIfItCoversTheArrival(t *testing.T) {
+	network := chainfixture.NewNetwork(1)
+	for _, proofs := range []gateway.Proofs{{FinalBarrier: math.MaxInt64}, {NextSealAt: math.MaxInt64}} {
+		synctest.Test(t, func(t *testing.T) {
+			b := newUnstartedBackend(network)
+			proofs.ForwardingUntil = b.follower.clock.now()
+			b.follower.proofs.publish(proofs)
+			b.Submit()
+			_, err := b.WaitForView(t.Context(), chainview.Consistency{AllowsNoQuorum: true})
+			require.NoError(t, err)
+		})
+	}
 }
 
 // Another gateway may already have heard that the seal is final.

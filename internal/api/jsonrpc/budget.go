@@ -46,11 +46,17 @@ func (s *Server) newBudget(name string, limit, minShare int) *Budget {
 func (b *Budget) GetUsed() int { return int(b.used.Load()) }
 
 func newLimitError(name string, limit int) *Error {
-	return Errorf(CodeUnavailable, "limit exceeded: %s is %d, try again or elsewhere", name, limit)
+	return Errorf(CodeUnavailable, "limit exceeded: %s is %d, try again or elsewhere", name, limit).withLimit(name)
 }
 
 func newShareError(holder, name string, limit int) *Error {
-	return Errorf(CodeUnavailable, "limit exceeded: this %s's share of %s, which is %d; try again or elsewhere", holder, name, limit)
+	return Errorf(CodeUnavailable, "limit exceeded: this %s's share of %s, which is %d; try again or elsewhere", holder, name, limit).withLimit(name)
+}
+
+// withLimit names the exceeded limit in the error's data.
+func (e *Error) withLimit(name string) *Error {
+	e.Data = map[string]string{"limit": name}
+	return e
 }
 
 // holdings are the amounts of one budget that the node, a client and one of its connections hold.

@@ -136,5 +136,10 @@ func (c *Call) invoke() (result []byte, err error) {
 			err = Errorf(CodeInternalError, "the handler of %s crashed", c.request.method)
 		}
 	}()
+	if c.request.condition != "" {
+		if err := c.exchange.session.server.conditionHandler(c, parseValue(c.request.condition)); err != nil {
+			return nil, err
+		}
+	}
 	return c.method.handler(c)
 }

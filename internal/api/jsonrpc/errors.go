@@ -27,7 +27,7 @@ const (
 type Error struct {
 	Code    int    `json:"code"`
 	Message string `json:"message"`
-	Data    string `json:"data,omitempty"`
+	Data    any    `json:"data,omitempty"`
 }
 
 func (e *Error) Error() string { return e.Message }
@@ -47,6 +47,6 @@ func convertError(err error) *Error {
 }
 
 func (e *Error) encode() []byte {
-	encoded, _ := json.Marshal(e) // An integer and two strings always encode.
+	encoded, _ := json.Marshal(e) // Data holds only strings and integers.
 	return encoded
 }

@@ -51,6 +51,7 @@ func TestReadRateLeavesRoomForPayments(t *testing.T) {
 	responses := gjson.Parse(socket.receive()).Array()
 	require.True(t, responses[1].Get("result").Exists())
 	requireError(t, responses[2], CodeUnavailable, "max_client_reads_per_second")
+	require.Equal(t, "max_client_reads_per_second", responses[2].Get("error.data.limit").Str)
 	require.True(t, responses[3].Get("result").Bool())
 }
 

@@ -20,6 +20,8 @@ type request struct {
 	method string
 	// params is the JSON text of the parameters, or empty.
 	params string
+	// condition is the JSON text of the value that cutCondition has found, or empty.
+	condition string
 	// err is set if the request is not valid. Its id is then never empty.
 	err *Error
 }

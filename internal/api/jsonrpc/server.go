@@ -68,11 +68,14 @@ type Server struct {
 	options        Options
 	methods        map[string]*method
 	paymentHandler PaymentHandler
-	http           *fasthttp.Server
-	metrics        metrics
-	clients        *clientTable
-	readTurns      chan struct{}
-	workers        *workerPool
+	// conditionKey is a JSON string.
+	conditionKey     string
+	conditionHandler ConditionHandler
+	http             *fasthttp.Server
+	metrics          metrics
+	clients          *clientTable
+	readTurns        chan struct{}
+	workers          *workerPool
 
 	waitingCalls  [classCount]*Budget
 	requestBytes  *Budget

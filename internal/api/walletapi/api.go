@@ -66,6 +66,7 @@ func Register(server *jsonrpc.Server, backend chainview.Backend, options Options
 			},
 		}),
 	}
+	server.HandleCondition(chainview.BlockConditionKey, a.checkBlockCondition)
 	server.HandlePayments(a.submitPayments, methodSend, methodSendSync)
 	for name, result := range a.buildConstantResults(options.Version) {
 		server.HandleInline(name, func(*jsonrpc.Call) ([]byte, error) { return result, nil })

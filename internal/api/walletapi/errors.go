@@ -32,12 +32,23 @@ func convertReadError(err error) error {
 	switch {
 	case errors.Is(err, chainview.ErrWouldWait):
 		return jsonrpc.ErrNextStage
+	case errors.Is(err, chainview.ErrOutcomeUnknown):
+		return &jsonrpc.Error{Code: jsonrpc.CodeOutcomeUnknown, Message: err.Error()}
 	case errors.Is(err, chainview.ErrPruned):
-		return &jsonrpc.Error{Code: jsonrpc.CodeNotFound, Message: err.Error()}
+		return &jsonrpc.Error{Code: jsonrpc.CodeNotFound, Message: err.Error(), Data: encodePrunedMatch(err)}
 	case errors.Is(err, chainview.ErrUnavailable), errors.Is(err, context.Canceled), errors.Is(err, context.DeadlineExceeded):
-		return &jsonrpc.Error{Code: jsonrpc.CodeUnavailable, Message: err.Error()}
+		return &jsonrpc.Error{Code: jsonrpc.CodeUnavailable, Message: err.Error(), Data: encodePrunedMatch(err)}
 	}
 	return err
+}
+
+// encodePrunedMatch returns the data of an error, or nil unless a producer's pruned index matches the payment.
+func encodePrunedMatch(err error) any {
+	match, isMatch := errors.AsType[*chainview.PrunedMatchError](err)
+	if !isMatch {
+		return nil
+	}
+	return map[string]any{"prunedMatch": map[string]hexutil.Uint64{"blockNumber": hexutil.Uint64(match.Slot.Block), "transactionIndex": hexutil.Uint64(match.Slot.Index)}}
 }
 
 // convertSubmitError never reports "not taken" unless the backend said so.

@@ -1,6 +1,10 @@
 package chainview
 
-import "fmt"
+import (
+	"fmt"
+
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+)
 
 // Errors of a lookup by payment hash. Both wrap ErrPruned, and clients match on their texts.
 var (
@@ -10,3 +14,21 @@ var (
 	// ErrPaymentMaybePruned means that no indexed block has the payment, and that some pruned blocks have no index.
 	ErrPaymentMaybePruned = fmt.Errorf("%w: cannot tell whether the payment is final", ErrPruned)
 )
+
+const prunedMatchFormat = " a payment in block %d at index %d, which is no longer retained; do not pay again"
+
+// PrunedMatchError is an ErrPaymentPruned with the slot that matches.
+type PrunedMatchError struct{ Slot chain.Slot }
+
+func (e *PrunedMatchError) Error() string {
+	return ErrPaymentPruned.Error() + fmt.Sprintf(prunedMatchFormat, e.Slot.Block, e.Slot.Index)
+}
+
+func (e *PrunedMatchError) Unwrap() error { return ErrPaymentPruned }
+
+// ParsePrunedMatch is the inverse of PrunedMatchError.Error, which the archive protocol sends.
+func ParsePrunedMatch(message string) (_ *PrunedMatchError, isMatch bool) {
+	match := new(PrunedMatchError)
+	_, err := fmt.Sscanf(message, ErrPaymentPruned.Error()+prunedMatchFormat, &match.Slot.Block, &match.Slot.Index)
+	return match, err == nil
+}

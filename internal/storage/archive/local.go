@@ -134,7 +134,7 @@ func (s *Store) FindLocalPayment(hash common.Hash, through uint64) (*archiveapi.
 	}
 	for _, slot := range slots {
 		if s.checkRetained(slot.Block, slot.Block) != nil {
-			err = fmt.Errorf("%w a payment in block %d at index %d, which is no longer retained; do not pay again", chainview.ErrPaymentPruned, slot.Block, slot.Index)
+			err = &chainview.PrunedMatchError{Slot: slot}
 		} else if locations, err := s.blocks.ReadPayments([]chain.Slot{slot}); err != nil {
 			return nil, err
 		} else if locations[0].Payment.Hash == hash {

@@ -141,6 +141,9 @@ var prunedErrors = []error{chainview.ErrPaymentPruned, chainview.ErrPaymentMaybe
 
 // ParsePrunedError returns the error that a producer sent as message.
 func ParsePrunedError(message string) error {
+	if match, isMatch := chainview.ParsePrunedMatch(message); isMatch {
+		return match
+	}
 	for _, sentinel := range prunedErrors {
 		if details, isMatch := strings.CutPrefix(message, sentinel.Error()); isMatch {
 			return fmt.Errorf("%w%s", sentinel, details)

@@ -42,6 +42,12 @@ type partlyPrunedError struct {
 
 func (e partlyPrunedError) Unwrap() error { return e.error }
 
+// As finds the match of the pruned index, which must not make e an ErrPruned.
+func (e partlyPrunedError) As(target any) bool {
+	match, isMatchTarget := target.(**chainview.PrunedMatchError)
+	return isMatchTarget && errors.As(e.pruned, match)
+}
+
 type producer struct {
 	archiveapi.Endpoint
 	// suspectedAt is the time of the last failure, or nil.

@@ -1,0 +1,39 @@
+package walletapi
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/tidwall/gjson"
+
+	"github.com/zamora-pay/zanzibar/internal/api/jsonrpc"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
+)
+
+// checkBlockCondition refuses a read unless the block that condition names is final on this node.
+func (a *api) checkBlockCondition(call *jsonrpc.Call, condition gjson.Result) error {
+	var expected chainview.BlockCondition
+	if json.Unmarshal([]byte(condition.Raw), &expected) != nil || expected.Hash == (common.Hash{}) {
+		return newParamError(chainview.BlockConditionKey, "an object with the number, timestamp and hash of a block")
+	}
+	isFinal, err := a.isFinalBlock(call, expected)
+	if err == nil && !isFinal {
+		err = fmt.Errorf("%w: block %d with hash %s is not final on this node", chainview.ErrUnavailable, expected.Number, expected.Hash)
+	}
+	return convertReadError(err)
+}
+
+func (a *api) isFinalBlock(call *jsonrpc.Call, expected chainview.BlockCondition) (bool, error) {
+	reference, err := a.resolveBlock(call, blockSelector{kind: selectNumber, number: uint64(expected.Number)})
+	if reference == nil || reference.status != chainview.StatusFinal {
+		return false, err
+	}
+	entry, err := a.loadReferencedSeal(newRequest(call), reference)
+	if errors.Is(err, chainview.ErrPruned) {
+		// A chain from before a restore may be higher, but it is older.
+		return reference.view.Final.Seal().Header.Time >= uint64(expected.Timestamp), nil
+	}
+	return err == nil && entry.Seal().BlockHash == expected.Hash, err
+}

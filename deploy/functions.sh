@@ -133,14 +133,18 @@ run_systemctl() {
 # restart_nodes, it works when the message format changes. It changes nothing unless the program runs on every machine,
 # and from then on it continues after a failure, so that the chain is not left stopped. It is safe to repeat.
 upgrade_nodes() {
-	local name role status=0
+	local name role interval_milliseconds status=0
+	interval_milliseconds=$(grep -o '"blockIntervalMilliseconds": *[0-9]*' cluster/genesis.json) || { echo "cluster/genesis.json has no block interval" >&2; return 1; }
 	for name in $(list_nodes); do
 		stage_program "$name" || { echo "$name cannot run the new program; no node was changed" >&2; return 1; }
 	done
 	for name in $(list_nodes); do
 		{ install_staged_program "$name" && install_file "$name" node.toml; } || { echo "$name: the installation failed" >&2; status=1; }
 	done
-	for role in gateway verifier producer broker; do run_systemctl stop "$role" || status=1; done
+	run_systemctl stop gateway || status=1
+	# Without gateways nothing is preconfirmed. An earlier release stores the brokers' acks only once their block is final.
+	sleep $(((3 * ${interval_milliseconds#*:} + 999) / 1000))
+	for role in verifier producer broker; do run_systemctl stop "$role" || status=1; done
 	for role in broker producer verifier gateway; do run_systemctl start "$role" || status=1; done
 	for name in $(list_nodes); do wait_until_ready "$name" || return; done
 	return $status

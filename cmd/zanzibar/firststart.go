@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/zamora-pay/zanzibar/internal/node"
 	"github.com/zamora-pay/zanzibar/internal/node/config"
 	"github.com/zamora-pay/zanzibar/internal/tools/provision"
 )
@@ -22,6 +23,10 @@ func newPrepareFirstStartCommand() *cobra.Command {
 		Args: cobra.NoArgs,
 	}
 	return withProducerConfiguration(command, func(configuration *config.Node, _ []string) error {
+		if node.HasVoteNote(configuration) {
+			return fmt.Errorf("%s has voted on this chain, as %s shows, so a new chain needs \"zanzibar init\" again: %w",
+				configuration.ID, node.GetVoteNotePath(configuration), provision.ErrNotFirstStart)
+		}
 		if err := provision.PrepareFirstStart(command.Context(), configuration, time.Now()); err != nil {
 			return fmt.Errorf("%s: %w", configuration.ID, err)
 		}

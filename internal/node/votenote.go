@@ -36,6 +36,12 @@ type voteNoteRecord struct {
 	DirectoryChecksum uint32
 }
 
+// HasVoteNote reports whether this machine has the note of a vote of the producer. It creates no file.
+func HasVoteNote(producer *config.Node) bool {
+	info, err := os.Stat(GetVoteNotePath(producer))
+	return err == nil && info.Size() > 0
+}
+
 // openVoteNote returns the note of the previous process, or nil. A producer without a note is safe, so a failure is only logged.
 func (s *sealer) openVoteNote() *rotation.VoteNote {
 	file, record, err := notefile.Open(GetVoteNotePath(s.Node))

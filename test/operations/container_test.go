@@ -40,4 +40,11 @@ func TestFirstStartOnEmptyVolumesWithSecretMounts(t *testing.T) {
 
 	c.destroyMachine(producers[0])
 	c.requireRefusal("after a lost disk", "prepare-first-start", "--config", getConfigurationPath(producers[0]))
+
+	// With no producer running, only the vote note shows that the chain has run.
+	c.stopNode(producers[1])
+	c.stopNode(producers[2])
+	require.NoError(t, os.RemoveAll(c.getDataPath(producers[1])))
+	c.requireRefusal("has voted on this chain", "prepare-first-start", "--config", getConfigurationPath(producers[1]))
+	require.NoDirExists(t, c.getDataPath(producers[1]))
 }

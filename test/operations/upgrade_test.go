@@ -15,6 +15,7 @@ import (
 	"sync"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
@@ -64,6 +65,7 @@ func buildPreviousExecutable(t *testing.T) string {
 // serveMachines returns the SERVICE_URL of machineStubs. mutex guards c.processes and c.executable.
 func (c *cluster) serveMachines(mutex *sync.Mutex) string {
 	mux := http.NewServeMux()
+	var gatewaysStoppedAt time.Time
 	mux.HandleFunc("POST /start/{name}", func(_ http.ResponseWriter, request *http.Request) {
 		mutex.Lock()
 		defer mutex.Unlock()
@@ -76,9 +78,17 @@ func (c *cluster) serveMachines(mutex *sync.Mutex) string {
 		mutex.Lock()
 		command := c.processes[request.PathValue("name")]
 		delete(c.processes, request.PathValue("name"))
+		if slices.Contains(producers, request.PathValue("name")) {
+			assert.Greater(c.t, time.Since(gatewaysStoppedAt), 2*time.Second, "an earlier release stores the acks of a block only once it is final")
+		}
 		mutex.Unlock()
 		assert.NoError(c.t, command.Process.Signal(syscall.SIGTERM))
 		assert.NoError(c.t, command.Wait())
+		if slices.Contains(gateways, request.PathValue("name")) {
+			mutex.Lock()
+			defer mutex.Unlock()
+			gatewaysStoppedAt = time.Now()
+		}
 	})
 	mux.HandleFunc("GET /{name}/readyz", func(writer http.ResponseWriter, request *http.Request) {
 		if report, err := c.fetchReport(request.PathValue("name")); err == nil && report.NotReadyReason == "" {

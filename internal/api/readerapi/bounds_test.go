@@ -10,6 +10,7 @@ import (
 	"github.com/gorilla/websocket"
 	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/zamora-pay/zanzibar/internal/api/jsonrpc"
 	"github.com/zamora-pay/zanzibar/internal/testing/chainfixture"
@@ -112,11 +113,19 @@ func TestMembersThatShareAddressesAreRemovedInLinearTime(t *testing.T) {
 		readers[index].addresses = addresses
 		set.add(&readers[index])
 	}
-	start := time.Now()
+	// The CPU time of the thread does not grow while other tests hold the cores.
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	readCPUTime := func() time.Duration {
+		var elapsed unix.Timespec
+		require.NoError(t, unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &elapsed))
+		return time.Duration(elapsed.Nano())
+	}
+	start := readCPUTime()
 	for index := memberCount - 1; index > 2; index-- {
 		set.remove(&readers[index])
 		if index%1024 == 0 {
-			require.Less(t, time.Since(start), maxDuration)
+			require.Less(t, readCPUTime()-start, maxDuration)
 		}
 	}
 	// The first removal moves the last member, which the second must then find.

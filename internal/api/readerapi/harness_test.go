@@ -144,6 +144,7 @@ func (r *testReader) readNotification() (testEvent, error) {
 // readEvent skips heartbeats.
 func (r *testReader) readEvent() testEvent {
 	r.t.Helper()
+	require.NoError(r.t, r.socket.SetReadDeadline(time.Now().Add(testTimeout)))
 	for {
 		next, err := r.readNotification()
 		require.NoError(r.t, err)

@@ -9,7 +9,12 @@ import (
 // The methods of this file implement upstreamOwner.
 
 func (m *Machine) handleForwardingLoss(producer uint8) {
-	m.tracker.resendSubmitted(func(p *payment) bool { return p.nextHop == producer })
+	m.tracker.resendSubmitted(func(p *payment) bool {
+		if p.parkedAt != 0 {
+			return p.leader == producer
+		}
+		return p.nextHop == producer
+	})
 }
 
 func (m *Machine) handleDelegationStart() {
@@ -20,8 +25,8 @@ func (m *Machine) handleDelegationStart() {
 // live leader answered over another link. Without a takeover, only answerTimeout would resend them.
 func (m *Machine) handleLiveAnswer(probedAt monotime.Time) {
 	for index := range uint8(chain.ProducerCount) {
-		if m.tracker.sentCounts[index] > 0 && !m.upstream.isReachable(probedAt, index) {
-			m.tracker.resendSubmitted(func(p *payment) bool { return p.stage == stageSent && p.nextHop == index })
+		if m.tracker.sentCounts[index] > m.tracker.parkedCounts[index] && !m.upstream.isReachable(probedAt, index) {
+			m.tracker.suspectLoss(probedAt, func(p *payment) bool { return p.nextHop == index })
 		}
 	}
 }

@@ -130,6 +130,9 @@ func (m *Machine) HandleMessage(now monotime.Time, from wire.Address, message wi
 		for _, hash := range message.Dequeued {
 			m.tracker.handleDequeued(now, hash)
 		}
+		for _, parked := range message.Parked {
+			m.tracker.handleParked(now, message.Leader, parked)
+		}
 	case *wire.KeyAttestation:
 		m.announcer.handleAttestation(&message.KeyAttestation)
 	case *wire.RouteProbe:

@@ -66,7 +66,7 @@ func (m *Machine) submitGroup(now monotime.Time, group []*chainview.Submission) 
 	if !m.tracker.hasRoomForGroup(group) {
 		refusal = errTooManyInFlight
 	} else if !m.admission.admitGroup(now, group) {
-		refusal = errOverloaded
+		refusal, m.tracker.overloadedUntil = errOverloaded, now+limitDuration
 	}
 	for _, submission := range group {
 		p, err := m.tracker.byHash[submission.Payment.Hash], error(nil)

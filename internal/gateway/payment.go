@@ -97,6 +97,11 @@ type payment struct {
 	isAbandoned bool
 	// uncertainLookupCount is the number of consecutive lookups that could not rule out that a pruned block holds it.
 	uncertainLookupCount uint8
+	// wasShed is set if the refusal at refusedAt was for overload.
+	wasShed bool
+	// hasFailedRoute is set if the route of the newest copy has failed since. suspicionCount counts the copies of resendSuspected.
+	hasFailedRoute bool
+	suspicionCount uint8
 	// isActive, isAwaitingFinality and isConfirming say which lists of the tracker hold the payment.
 	isActive, isAwaitingFinality, isConfirming bool
 
@@ -106,6 +111,9 @@ type payment struct {
 	forwardedAt, refusedAt monotime.Time
 	// dequeuedAt is when a leader last reported that it has a copy.
 	dequeuedAt monotime.Time
+	// parkedAt is when the producer leader last reported that it has parked a copy, or 0. reportedSender is from that report.
+	parkedAt       monotime.Time
+	reportedSender common.Address
 	// parkUntil ends the wait for an earlier nonce or for funds.
 	parkUntil monotime.Time
 	// unansweredCount is the number of sent copies without a refusal. Any of them may still be sequenced.
@@ -183,15 +191,17 @@ type tracker struct {
 
 	scan       timerScan
 	requeuedAt monotime.Time
+	// overloadedUntil is limitDuration after the last refusal of the admission control.
+	overloadedUntil monotime.Time
 	// isConfirmDue is set when a waiter's goal may have been reached, and isForgetDue when a payment may be final.
 	isConfirmDue, isForgetDue bool
 	wasPreconfirming          bool
 	lookupCount               int
-	// sentCounts holds the number of payments of stageSent for each next hop.
-	sentCounts  [chain.ProducerCount]int
-	abandoned   abandonedQueue
-	completions []Completion
-	counters    Counters
+	// sentCounts holds the number of payments of stageSent for each next hop, and parkedCounts the number of those with a parkedAt.
+	sentCounts, parkedCounts [chain.ProducerCount]int
+	abandoned                abandonedQueue
+	completions              []Completion
+	counters                 Counters
 }
 
 func newTracker(node *localNode, upstream *upstream) *tracker {
@@ -306,6 +316,11 @@ func (t *tracker) changeStage(now monotime.Time, p *payment, next stage) {
 	t.countOutside(p, -1)
 	if p.stage == stageSent {
 		t.sentCounts[p.nextHop]--
+		p.hasFailedRoute = false
+		t.setParkedTime(p, 0)
+	}
+	if next > stageSent {
+		p.suspicionCount = 0
 	}
 	if p.stage == stageBuffered {
 		t.large.removeBuffered(p)

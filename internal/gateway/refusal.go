@@ -37,7 +37,10 @@ func (t *tracker) handleRefusal(now monotime.Time, refusal *wire.Refusal) {
 		// A leader that was lost may have sequenced its copy, and would submit it again. Only a new call can get a verdict.
 		t.finishPayment(now, p, chainview.PaymentRecord{}, fmt.Errorf("%w: one copy got no answer, and a later one did not fit the chain", chainview.ErrOutcomeUnknown))
 	default:
-		p.refusedAt = now
+		// A signature queue sheds only copies that are not parked yet. Any other refusal may be that of the parked copy.
+		if p.refusedAt, p.wasShed = now, refusal.Code == wire.RefusalUnavailable; !p.wasShed {
+			t.setParkedTime(p, 0)
+		}
 	}
 }
 
@@ -119,6 +122,7 @@ func (t *tracker) applyRefusal(now monotime.Time, p *payment) {
 		verdict = fmt.Errorf("%w: %s", chainview.ErrUnavailable, refusal.Message)
 	}
 	// A temporary refusal is no verdict on a call that began after the copy was sent. That call gets a copy with its own wait.
+	p.parkUntil = 0
 	p.waiters = slices.DeleteFunc(p.waiters, func(w waiter) bool {
 		if !isPermanent(refusal.Code) && w.startedAt > p.forwardedAt {
 			p.parkUntil = max(p.parkUntil, w.getParkingDeadline())

@@ -119,7 +119,7 @@ func (r *router) activateRoutes(now monotime.Time, leader, nextHop uint8) bool {
 	view := r.replica.View()
 	rate := time.Duration(max(view.Final.Count, view.Head().Count)) * time.Second / r.genesis.Interval()
 	// Only a producer that gets an abandoned payment directly trusts its sender.
-	isHeavy := rate >= spreadPaymentsPerSecond || r.tracker.sentCounts[nextHop] >= spreadInFlightCount
+	isHeavy := rate >= spreadPaymentsPerSecond || r.tracker.sentCounts[nextHop]-r.tracker.parkedCounts[nextHop] >= spreadInFlightCount
 	if !isHeavy || leader != nextHop || r.tracker.abandoned.outsideCount > 0 {
 		return false
 	}
@@ -138,13 +138,16 @@ func (r *router) failRouteOfLostLeader(now monotime.Time) {
 	if now < r.previousLeaderUntil && !r.upstream.isReachable(now, r.previousLeader) {
 		r.previousLeaderUntil = 0
 		r.routes.failRoute(&r.routes.routes[r.previousLeader])
-		r.resendPayments(wire.Producer(r.previousLeader))
+		r.resendPayments(now, wire.Producer(r.previousLeader))
 	}
 }
 
-func (r *router) resendPayments(checker wire.NodeID) {
+func (r *router) resendPayments(now monotime.Time, checker wire.NodeID) {
 	r.logger.Warn("resending the payments of a slow route", "checker", checker)
-	r.tracker.resendSubmitted(func(p *payment) bool { return p.stage == stageSent && p.checker == checker })
+	r.tracker.suspectLoss(now, func(p *payment) bool {
+		p.hasFailedRoute = p.hasFailedRoute || p.checker == checker
+		return p.hasFailedRoute
+	})
 }
 
 // probeRoutes begins the next round if it is due, and queues again the payments of the routes that have failed.
@@ -154,7 +157,7 @@ func (r *router) probeRoutes(now monotime.Time) {
 		return
 	}
 	for _, checker := range t.startRound(now) {
-		r.resendPayments(checker)
+		r.resendPayments(now, checker)
 	}
 	leader, _ := r.upstream.findRoutingLeader(now)
 	if leader == wire.NoProducer {

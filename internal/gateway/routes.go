@@ -13,7 +13,7 @@ import (
 const (
 	// spreadPaymentsPerSecond is the chain's rate above which other nodes share the leader's signature checks, at the cost of one hop.
 	spreadPaymentsPerSecond = 10_000
-	// spreadInFlightCount is the number of a gateway's payments in flight that has the same effect. It precedes the chain's rate when a load sets in.
+	// spreadInFlightCount is the number of a gateway's payments in flight, but not parked, that has the same effect. It precedes the chain's rate when a load sets in.
 	spreadInFlightCount = 512
 	// routeProbePeriod is the time between two rounds of probes. It scales with the interval.
 	routeProbePeriod = 20 * time.Millisecond

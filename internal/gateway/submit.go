@@ -16,6 +16,9 @@ const (
 	leaderWait = 500 * time.Millisecond
 	// answerTimeout is the time after the end of the parking at which a silent submission is sent again.
 	answerTimeout = time.Second
+	// The backoff between the copies of a payment that may be lost doubles up to maxSuspicionCount times. It scales with the interval.
+	minSuspicionBackoff = 500 * time.Millisecond
+	maxSuspicionCount   = 2
 	// maxSubmitBytes bounds one Submit, and maxSendBytesPerStep all of one step. A backlog is spread over the routes one Submit at a time.
 	maxSubmitBytes      = 32 << 10
 	maxSendBytesPerStep = 2 << 20
@@ -37,6 +40,26 @@ func (t *tracker) resendSubmitted(matches func(*payment) bool) {
 	}
 }
 
+// suspectLoss calls resendSuspected for the sent payments that match.
+func (t *tracker) suspectLoss(now monotime.Time, matches func(*payment) bool) {
+	for _, p := range t.active {
+		if p != nil && p.stage == stageSent && matches(p) {
+			t.resendSuspected(now, p)
+		}
+	}
+}
+
+// resendSuspected may queue p again, whose route is slow, silent or has shed a copy. The caller repeats it while that holds.
+// An overload has the same signs, and each copy prolongs it by a signature check. So a parked payment gets no copy,
+// and the others get theirs with a backoff, except for the first one while there is no overload.
+func (t *tracker) resendSuspected(now monotime.Time, p *payment) {
+	isImmediate := p.suspicionCount == 0 && now >= t.overloadedUntil
+	if !p.isParked(now) && (isImmediate || now-p.changedAt >= t.genesis.Scale(minSuspicionBackoff)<<p.suspicionCount) {
+		p.suspicionCount = min(p.suspicionCount+1, maxSuspicionCount)
+		t.setStage(now, p, stageQueued)
+	}
+}
+
 // HandleLinkUp takes a new link to node. The previous one may have lost the payments that were sent on it, or their refusals.
 func (m *Machine) HandleLinkUp(node wire.NodeID) {
 	m.announcer.dueAt = 0
@@ -51,6 +74,7 @@ func (t *tracker) runTimers(now monotime.Time, p *payment) {
 			return
 		}
 	}
+	t.refuseShorterCalls(now, p)
 	t.expireWaiters(now, p)
 	if p.stage >= stageInChain {
 		return
@@ -63,9 +87,12 @@ func (t *tracker) runTimers(now monotime.Time, p *payment) {
 		// A solo leader shows a payment only at its next seal.
 		isOverdue := now > min(max(p.parkUntil, p.changedAt), max(p.changedAt, p.dequeuedAt)+wire.MaxWait)+answerTimeout+t.genesis.Interval()
 		// A refusal that was no verdict may have been that of the only copy that arrived.
-		isOverdue = isOverdue || p.stage == stageSent && p.refusedAt > p.changedAt && now-p.refusedAt > t.genesis.Scale(retryDelay)
-		if isOverdue || p.stage == stageSent && p.nextHop != p.leader && !t.upstream.isReachable(now, p.nextHop) {
+		isRefused := p.refusedAt > p.changedAt && now-p.refusedAt > t.genesis.Scale(retryDelay)
+		isRelayLost := p.nextHop != p.leader && !t.upstream.isReachable(now, p.nextHop)
+		if isOverdue || p.stage == stageSent && isRefused && !p.wasShed && !p.isParked(now) {
 			t.setStage(now, p, stageQueued)
+		} else if p.stage == stageSent && (isRefused || isRelayLost || p.hasFailedRoute) {
+			t.resendSuspected(now, p)
 		}
 	case stageRetry:
 		t.retryIfDue(now, p)

@@ -120,12 +120,12 @@ func (m *Machine) sendRefusals(now monotime.Time) {
 	byOrigin := map[wire.NodeID]*wire.Refusals{}
 	getMessage := func(request *sequencer.Request) *wire.Refusals {
 		message := byOrigin[request.Origin]
-		if message == nil || len(message.Refusals)+len(message.Dequeued) == maxRefusalsPerMessage {
+		if message == nil || len(message.Refusals)+len(message.Dequeued)+len(message.Parked) == maxRefusalsPerMessage {
 			address := request.ReplyTo
 			if origin := m.clients.get(request.Origin); origin.isReachable(now, m.genesis) {
 				address = origin.address
 			}
-			message = &wire.Refusals{Origin: request.Origin}
+			message = &wire.Refusals{Origin: request.Origin, Leader: m.index}
 			byOrigin[message.Origin], messages, addresses = message, append(messages, message), append(addresses, address)
 		}
 		return message
@@ -138,6 +138,10 @@ func (m *Machine) sendRefusals(now monotime.Time) {
 	for _, request := range m.sequencer.TakeDequeued() {
 		message := getMessage(request)
 		message.Dequeued = append(message.Dequeued, request.Payment.Hash)
+	}
+	for _, request := range m.sequencer.TakeParkingReport() {
+		message := getMessage(request)
+		message.Parked = append(message.Parked, wire.ParkedPayment{Hash: request.Payment.Hash, Sender: request.Sender})
 	}
 	for index, message := range messages {
 		m.environment.Send(addresses[index], message)

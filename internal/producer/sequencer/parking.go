@@ -27,7 +27,7 @@ const (
 	evictionSlackBytes = 1 << 20
 	// maxComparedCopyCount bounds the search for a copy among the requests with one nonce.
 	maxComparedCopyCount = 64
-	// Each reportPeriod, the origins learn which requests have been parked for minReportedAge. A second copy would cost a signature check.
+	// An origin learns of a parked request minReportedAge after its arrival, and then each reportPeriod. A second copy would cost a signature check.
 	reportPeriod   = time.Second
 	minReportedAge = 100 * time.Millisecond
 	// minStallDuration is the time since a sender's last execution from which its queue is waiting for a resend, and not for the sequencer.
@@ -44,8 +44,10 @@ type parking struct {
 	unfundedCount int
 	// nextDeadline is at most the earliest deadline of a parked request.
 	nextDeadline monotime.Time
-	// reportAt is the earliest time of the next report.
+	// reportAt is the earliest time of the next periodic report.
 	reportAt monotime.Time
+	// unreported holds the requests that have had no report since they were parked or got a copy. Some have left the table.
+	unreported []*Request
 }
 
 // parkingUsage is the memory of the parked requests of one size.
@@ -97,7 +99,8 @@ func (p *parking) add(request *Request) (evicted *Request) {
 	parked := p.bySender[request.Sender]
 	requests := parked.requests
 	index := sort.Search(len(requests), func(index int) bool { return requests[index].Payment.Nonce > request.Payment.Nonce })
-	if mergeCopy(requests[:index], request) {
+	if merged := mergeCopy(requests[:index], request); merged != nil {
+		p.unreported = append(p.unreported, merged)
 		return nil
 	}
 	if len(requests) >= maxParkedPerSender || p.isFull(request, len(requests), 0) {
@@ -116,12 +119,13 @@ func (p *parking) add(request *Request) (evicted *Request) {
 	parked.requests = slices.Insert(requests, index, request)
 	p.bySender[request.Sender] = parked
 	p.account(request, 1)
+	p.unreported = append(p.unreported, request)
 	return evicted
 }
 
-// mergeCopy merges request into an earlier copy from its origin among the last of requests, and reports whether there was one.
+// mergeCopy merges request into an earlier copy from its origin among the last of requests, and returns that copy, or nil.
 // An origin sends its unanswered payments again after a fault, which must neither take more room nor be refused for the lack of it.
-func mergeCopy(requests []*Request, request *Request) bool {
+func mergeCopy(requests []*Request, request *Request) *Request {
 	for _, parked := range slices.Backward(requests[max(0, len(requests)-maxComparedCopyCount):]) {
 		if parked.Payment.Nonce != request.Payment.Nonce {
 			break
@@ -132,10 +136,10 @@ func mergeCopy(requests []*Request, request *Request) bool {
 			parked.MaxWait = max(parked.MaxWait, monotime.ToMicroseconds(min(request.GetDeadline()-parked.ArrivedAt, wire.MaxActiveWait)))
 			parked.NeedsAcceptance = parked.NeedsAcceptance || request.NeedsAcceptance
 			parked.IsResubmitted = parked.IsResubmitted || request.IsResubmitted
-			return true
+			return parked
 		}
 	}
-	return false
+	return nil
 }
 
 func (p *parking) getUsage(request *Request) *parkingUsage {
@@ -157,6 +161,7 @@ func (p *parking) isFull(request *Request, queueLength, slackBytes int) bool {
 
 func (p *parking) account(request *Request, sign int) {
 	usage := p.getUsage(request)
+	request.isParked = sign > 0
 	if usage.originBytes == nil {
 		usage.originBytes = map[wire.NodeID]int{}
 	}
@@ -209,6 +214,7 @@ func (p *parking) store(sender common.Address, parked parkedSender) {
 
 // resumeAll empties the table for the next leader.
 func (p *parking) resumeAll(now monotime.Time, destination *inbox) {
+	p.unreported = nil
 	p.resumeMatching(now, destination, func(request *Request, parked parkedSender) bool {
 		// A leader has judged the request, so its earlier hops were no forwarding loop.
 		request.ForwardCount = min(request.ForwardCount, 1)
@@ -262,16 +268,19 @@ func (p *parking) evictStalled(now monotime.Time) (evicted []*Request) {
 	return evicted
 }
 
-// appendReported appends the requests of the report that is due, if any, in a deterministic order.
+// appendReported appends the requests that are due for a report, in a deterministic order. Some may have left the table.
 func (p *parking) appendReported(now monotime.Time, reported []*Request) []*Request {
-	if len(p.bySender) == 0 || now < p.reportAt {
+	for ; len(p.unreported) > 0 && now-p.unreported[0].ArrivedAt >= minReportedAge; p.unreported[0], p.unreported = nil, p.unreported[1:] {
+		reported = append(reported, p.unreported[0])
+	}
+	if len(p.bySender) > 0 && now < p.reportAt {
 		return reported
 	}
-	p.reportAt = now + minReportedAge
+	p.reportAt = now + reportPeriod
 	for _, sender := range slices.SortedFunc(maps.Keys(p.bySender), common.Address.Cmp) {
 		for _, request := range p.bySender[sender].requests {
 			if now-request.ArrivedAt >= minReportedAge {
-				reported, p.reportAt = append(reported, request), now+reportPeriod
+				reported = append(reported, request)
 			}
 		}
 	}

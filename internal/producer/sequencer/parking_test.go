@@ -138,3 +138,19 @@ func TestTimeoutEvictsOnlyTheClientPaymentsOfAStalledQueue(t *testing.T) {
 		require.Equal(t, test.expectedCount, counts[wire.RefusalUnavailable], name)
 	}
 }
+
+func TestParkedPaymentIsReportedSoonAfterEachCopyAndThenPeriodically(t *testing.T) {
+	l := newLeader()
+	countReportsAfter := func(delay time.Duration) int {
+		l.now += delay
+		l.requireBatch(t)
+		return len(l.TakeParkingReport())
+	}
+	for range 2 {
+		l.submitTransfer(0, 1, 0)
+		require.Zero(t, countReportsAfter(0))
+		require.Equal(t, 1, countReportsAfter(minReportedAge))
+	}
+	require.Zero(t, countReportsAfter(reportPeriod/2))
+	require.Equal(t, 1, countReportsAfter(reportPeriod/2))
+}

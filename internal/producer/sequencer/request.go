@@ -29,6 +29,7 @@ type Request struct {
 	resumedAt monotime.Time
 	// lacksFunds and isUnknownSender describe the request while it is in the parking table.
 	lacksFunds, isUnknownSender bool
+	isParked                    bool
 }
 
 // GetDeadline returns the latest time at which the request stops waiting for an earlier nonce or for funds.

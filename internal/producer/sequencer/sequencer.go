@@ -78,9 +78,9 @@ type Sequencer struct {
 	rejections []*Request
 	voids      []chain.Notice
 	refused    []Refused
-	// dequeued is the result of TakeDequeued.
-	dequeued []*Request
-	block    openBlock
+	// dequeued is the result of TakeDequeued, and reported that of TakeParkingReport.
+	dequeued, reported []*Request
+	block              openBlock
 	// checkpoints are in the order of arrival.
 	checkpoints []*wire.RootCheckpoint
 	// proposedChange is described at ProposeConfigChange.
@@ -143,11 +143,18 @@ func (s *Sequencer) refuse(request *Request, refusal wire.Refusal) {
 	s.refused = append(s.refused, Refused{request, refusal})
 }
 
-// TakeDequeued returns the large requests that had their first execution since the last call, and the parked ones that are due for a report.
+// TakeDequeued returns the large requests that had their first execution since the last call.
 func (s *Sequencer) TakeDequeued() []*Request {
 	dequeued := s.dequeued
 	s.dequeued = nil
 	return dequeued
+}
+
+// TakeParkingReport returns the parked requests that have become due for a report since the last call.
+func (s *Sequencer) TakeParkingReport() []*Request {
+	reported := slices.DeleteFunc(s.reported, func(request *Request) bool { return !request.isParked })
+	s.reported = nil
+	return reported
 }
 
 // TakeRefused returns the refusals since the last call, after it has refused the requests that waited too long.
@@ -220,7 +227,7 @@ func (s *Sequencer) CutBatch(now monotime.Time) (*chain.Entry, []*Request) {
 	for _, evicted := range s.parking.resumeExpired(now, &s.inbox) {
 		s.RefuseUnavailable(evicted, "payments of this sender time out behind a nonce gap; send all of them again, in nonce order")
 	}
-	s.dequeued = s.parking.appendReported(now, s.dequeued)
+	s.reported = s.parking.appendReported(now, s.reported)
 	header := s.newHeader(chain.KindBatch)
 	s.chain.Ledger().SelectBlock(header.Block)
 	batchBytes, gasUsed := chain.EntryOverheadBytes, header.GasUsed

@@ -207,6 +207,9 @@ type KeyAttestation struct{ chain.KeyAttestation }
 // refusalOverheadBytes is the size estimate of a Refusal without its text.
 const refusalOverheadBytes = 192
 
+// parkedPaymentBytes is the encoded size of a ParkedPayment.
+const parkedPaymentBytes = common.HashLength + common.AddressLength + 3
+
 // Refusal says that one submission was not sequenced. A sequenced payment gets no message: its
 // origin finds it in the stream.
 type Refusal struct {
@@ -231,7 +234,15 @@ type Refusal struct {
 type Refusals struct {
 	Origin   NodeID
 	Refusals []Refusal
-	// Dequeued holds large payments that have left the leader's queue, whatever the result, and periodically the payments that stay parked.
-	// It serves only flow control: the origin sends the next large payments, and no further copy of these for now.
+	// Dequeued holds large payments that have left the leader's queue, whatever the result. The origin then sends the next ones.
 	Dequeued []common.Hash
+	// Parked holds payments that wait at the producer Leader for an earlier nonce. It repeats them every second.
+	Parked []ParkedPayment
+	Leader uint8
+}
+
+// ParkedPayment is an element of Refusals.Parked.
+type ParkedPayment struct {
+	Hash   common.Hash
+	Sender common.Address
 }

@@ -108,7 +108,7 @@ func EstimateBytes(message Message) int {
 	case *VoidNotices:
 		byteCount += len(message.Notices) * noticeBytes
 	case *Refusals:
-		byteCount += len(message.Dequeued) * (common.HashLength + 1)
+		byteCount += len(message.Dequeued)*(common.HashLength+1) + len(message.Parked)*parkedPaymentBytes
 		for index := range message.Refusals {
 			byteCount += len(message.Refusals[index].Message) + refusalOverheadBytes
 		}

@@ -122,6 +122,27 @@ func TestCallThatJoinsAParkedPaymentWaitsItsOwnTime(t *testing.T) {
 	s.endWithLoad()
 }
 
+func TestShorterCallThatJoinsAParkedPaymentGetsTheNonceGap(t *testing.T) {
+	t.Parallel()
+	// The last call outlives the refusal of the first, which comes after wire.MaxWait.
+	for _, joinDelay := range []time.Duration{0, 500 * millisecond, 1900 * millisecond} {
+		s := newQuietScenario(t)
+		gateway, sender := s.drawNode(s.gateways), s.clients.wallets[0]
+		missing, parked := s.newTransfer(sender, 0), s.newTransfer(sender, 0)
+		long := s.callOnce(gateway, chainview.GoalConfirmed, 30*time.Second, parked)
+		s.advance(joinDelay)
+		short := s.callOnce(gateway, chainview.GoalConfirmed, 600*millisecond, parked)
+		s.advance(700 * millisecond)
+		if invalid, _ := errors.AsType[*chainview.InvalidPaymentError](short.err); invalid == nil || !invalid.IsNonceGap || invalid.ExpectedNonce != missing.Nonce {
+			t.Errorf("the call that joined after %s ended with %v, expected a gap at nonce %d", joinDelay, short.err, missing.Nonce)
+		}
+		if s.callOnce(gateway, chainview.GoalConfirmed, time.Second, missing); joinDelay < time.Second {
+			s.requireError(long, nil)
+		}
+		s.endWithLoad()
+	}
+}
+
 // The first copy is lost, so the refusal of the second is no verdict. The leader has dropped both.
 func TestPaymentIsSentAgainAfterARefusalThatIsNoVerdict(t *testing.T) {
 	t.Parallel()

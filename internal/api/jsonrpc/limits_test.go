@@ -98,20 +98,31 @@ func TestByteBudgets(t *testing.T) {
 }
 
 func TestUnreadSmallResponsesAreBounded(t *testing.T) {
-	const limitBytes, socketCount = 4 << 20, 4
-	server := startTestServer(t, func(limits *Limits) { limits.MaxBufferedResponseBytes = limitBytes })
-	// Each response is 50 times as long as its request.
-	batch := []byte("[" + strings.Repeat("1,", 999) + "1]")
-	for range socketCount {
-		socket := server.dial(t)
-		go func() {
-			for socket.WriteMessage(websocket.TextMessage, batch) == nil {
+	const socketCount = 4
+	for name, test := range map[string]struct{ limitBytes, otherClientBytes, reachedBytes int64 }{
+		"by the shares of the connections": {limitBytes: 4 << 20, reachedBytes: socketCount * crowdedQueueBytes},
+		// Here the shares would allow 1 MiB for each connection.
+		"by the node-wide limit": {limitBytes: 512 << 20, otherClientBytes: 511 << 20, reachedBytes: 512 << 20},
+	} {
+		t.Run(name, func(t *testing.T) {
+			server := startTestServer(t, func(limits *Limits) { limits.MaxBufferedResponseBytes = int(test.limitBytes) })
+			used := &server.responseBytes.used
+			used.Add(test.otherClientBytes)
+			defer used.Add(-test.otherClientBytes)
+			// Each response is 50 times as long as its request.
+			batch := []byte("[" + strings.Repeat("1,", 999) + "1]")
+			for range socketCount {
+				socket := server.dial(t)
+				go func() {
+					for socket.WriteMessage(websocket.TextMessage, batch) == nil {
+					}
+				}()
 			}
-		}()
+			require.Eventually(t, func() bool { return used.Load() > test.reachedBytes }, time.Minute, time.Millisecond)
+			require.Never(t, func() bool { return used.Load() > test.limitBytes+socketCount<<18 }, time.Second, time.Millisecond)
+			require.Equal(t, "1", server.dial(t).call(buildRequest("1", "echo", "1")).Get("result").Raw, "a client that reads is still served")
+		})
 	}
-	require.Eventually(t, func() bool { return server.responseBytes.used.Load() > socketCount*crowdedQueueBytes }, time.Minute, time.Millisecond)
-	require.Never(t, func() bool { return server.responseBytes.used.Load() > limitBytes+socketCount<<18 }, time.Second, time.Millisecond)
-	require.Equal(t, "1", server.dial(t).call(buildRequest("1", "echo", "1")).Get("result").Raw, "a client that reads is still served")
 }
 
 func TestWebSocketLimit(t *testing.T) {

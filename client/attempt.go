@@ -40,7 +40,8 @@ type progressReader struct {
 }
 
 func (r *progressReader) Read(buffer []byte) (int, error) {
-	count, err := r.Reader.Read(buffer)
+	// The reader of a chunked body returns only when buffer is full.
+	count, err := r.Reader.Read(buffer[:min(len(buffer), minProgressBytes)])
 	if r.byteCount += count; r.byteCount >= minProgressBytes {
 		r.byteCount = 0
 		r.stall.timer.Reset(r.stall.timeout)

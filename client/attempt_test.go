@@ -46,6 +46,7 @@ func startSlowLink(t *testing.T, gatewayURL string) string {
 
 func TestLargeMemoArrivesOverASlowLink(t *testing.T) {
 	paid := network.SignPayment(0, 0, merchant, 1, make([]byte, 120_000))
+	// The gateway sends this response in chunks.
 	t.Run("call", func(t *testing.T) {
 		t.Parallel()
 		cluster := newFakeCluster()

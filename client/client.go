@@ -16,7 +16,6 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/rpc"
 
 	"github.com/zamora-pay/zanzibar/internal/base/ctxtime"
@@ -67,7 +66,6 @@ type gateway struct {
 	maxBatchCalls atomic.Int64
 	// timeoutTime is when a request to the gateway last timed out, or nil.
 	timeoutTime atomic.Pointer[time.Time]
-	shared      sharedBatches
 }
 
 func (g *gateway) isPenalized() bool {
@@ -115,7 +113,6 @@ func newGateway(gatewayURL string, httpClient *http.Client) (*gateway, error) {
 	parsed.Path = strings.TrimSuffix(parsed.Path, "/")
 	parsed.Scheme = "http" + suffix
 	result := &gateway{url: parsed.Redacted(), endpoint: parsed, httpClient: httpClient}
-	result.shared.unsent = map[hexutil.Uint64]*sharedBatch{}
 	result.maxBatchCalls.Store(maxRequestPayments)
 	result.rpc, err = rpc.DialOptions(context.Background(), parsed.String(), rpc.WithHTTPClient(httpClient))
 	return result, err

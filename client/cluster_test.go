@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"math/big"
 	"net/http"
 	"net/http/httptest"
+	"regexp"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -16,7 +18,6 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/rpc"
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"github.com/tidwall/gjson"
 
@@ -48,8 +49,8 @@ type fakeCluster struct {
 	// leader is set on a gateway whose chain stands still. If isSolo is set too, it refuses what needs a quorum.
 	leader *fakeCluster
 	isSolo bool
-	// checksConditions makes a call that is not in a batch take a BlockCondition. Otherwise the nodes are of an earlier release.
-	checksConditions bool
+	// isEarlierRelease makes the nodes refuse a BlockCondition.
+	isEarlierRelease bool
 	// intercept, if set, replaces the answer to a payment. It may call execute.
 	intercept func(payment *chain.Payment) error
 	// interceptStatus, if set, replaces a status with another or with an error, unless it returns neither.
@@ -206,7 +207,7 @@ func (c *fakeCluster) clone(t *testing.T) *fakeCluster {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	cloned := newFakeCluster()
-	cloned.checksConditions = c.checksConditions
+	cloned.isEarlierRelease = c.isEarlierRelease
 	for _, executed := range c.executed {
 		require.NoError(t, cloned.execute(executed.payment))
 	}
@@ -279,27 +280,51 @@ func (c *fakeCluster) ListPayments(address common.Address, options struct {
 func (c *fakeCluster) newHandler(t *testing.T) http.Handler {
 	handler := rpc.NewServer()
 	require.NoError(t, errors.Join(handler.RegisterName("eth", c), handler.RegisterName("zanzibar", c)))
-	if !c.checksConditions {
+	if c.isEarlierRelease {
 		return handler
 	}
-	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		var call map[string]any
-		assert.NoError(t, json.NewDecoder(request.Body).Decode(&call))
-		params, _ := call["params"].([]any)
-		encoded, _ := json.Marshal(params)
-		if hash := gjson.GetBytes(encoded, "@reverse.0.requireFinalBlock.hash"); hash.Exists() {
+	return newCallHandler(func(call json.RawMessage) json.RawMessage {
+		if hash := gjson.GetBytes(call, "params.@reverse.0.requireFinalBlock.hash"); hash.Exists() {
 			c.mutex.Lock()
 			isHeld := slices.Contains(c.blockTimes, common.HexToHash(hash.Str).Big().Uint64())
 			c.mutex.Unlock()
-			if call["params"] = params[:len(params)-1]; !isHeld {
-				_ = json.NewEncoder(writer).Encode(map[string]any{"jsonrpc": "2.0", "id": call["id"], "error": client.Error{Code: client.CodeUnavailable}})
-				return
+			if !isHeld {
+				return refuseCall(call, "null")
 			}
+			call = conditionPattern.ReplaceAll(call, nil)
 		}
-		body, _ := json.Marshal(call)
-		request.Body, request.ContentLength = io.NopCloser(bytes.NewReader(body)), int64(len(body))
-		handler.ServeHTTP(writer, request)
+		return serveCall(handler, call)
 	})
+}
+
+var conditionPattern = regexp.MustCompile(`,?\{"requireFinalBlock":.*?\}\}`)
+
+// newCallHandler passes the calls of a request to answerCall, one by one.
+func newCallHandler(answerCall func(call json.RawMessage) json.RawMessage) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		body, _ := io.ReadAll(request.Body)
+		var calls []json.RawMessage
+		if json.Unmarshal(body, &calls) != nil {
+			_, _ = writer.Write(answerCall(body))
+			return
+		}
+		for index, call := range calls {
+			calls[index] = answerCall(call)
+		}
+		_ = json.NewEncoder(writer).Encode(calls)
+	}
+}
+
+func serveCall(handler http.Handler, body json.RawMessage) json.RawMessage {
+	recorder, request := httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, "/", bytes.NewReader(body))
+	request.Header.Set("Content-Type", "application/json")
+	handler.ServeHTTP(recorder, request)
+	return recorder.Body.Bytes()
+}
+
+// refuseCall answers with CodeUnavailable and data, which is JSON.
+func refuseCall(call json.RawMessage, data string) json.RawMessage {
+	return fmt.Appendf(nil, `{"jsonrpc":"2.0","id":%s,"error":{"code":%d,"message":"refused","data":%s}}`, gjson.GetBytes(call, "id").Raw, client.CodeUnavailable, data)
 }
 
 func startServer(t *testing.T, handler http.HandlerFunc) string {
@@ -320,25 +345,17 @@ type balancer struct {
 func startBalancer(t *testing.T, clusters ...*fakeCluster) *balancer {
 	b := new(balancer)
 	b.setBackends(t, clusters...)
-	forward := func(body []byte) json.RawMessage {
-		backends, recorder, request := *b.backends.Load(), httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, "/", bytes.NewReader(body))
-		request.Header.Set("Content-Type", "application/json")
-		backends[int(b.requestCount.Add(1))%len(backends)].ServeHTTP(recorder, request)
-		return recorder.Body.Bytes()
+	forward := func(body json.RawMessage) json.RawMessage {
+		backends := *b.backends.Load()
+		return serveCall(backends[int(b.requestCount.Add(1))%len(backends)], body)
 	}
 	b.url = startServer(t, func(writer http.ResponseWriter, request *http.Request) {
-		body, _ := io.ReadAll(request.Body)
-		var calls []json.RawMessage
-		if !b.splitsBatches.Load() || json.Unmarshal(body, &calls) != nil {
-			_, _ = writer.Write(forward(body))
+		if b.splitsBatches.Load() {
+			newCallHandler(forward)(writer, request)
 			return
 		}
-		for index := range calls {
-			calls[index] = forward(calls[index])
-		}
-		answers, err := json.Marshal(calls)
-		assert.NoError(t, err)
-		_, _ = writer.Write(answers)
+		body, _ := io.ReadAll(request.Body)
+		_, _ = writer.Write(forward(body))
 	})
 	return b
 }
@@ -360,6 +377,10 @@ func runBehindBalancers(t *testing.T, test func(t *testing.T, current *fakeClust
 		"frozen gateway and split batches": func(t *testing.T, b *balancer, current *fakeCluster) {
 			b.setBackends(t, current, current.freeze(t, current), current, current, current.freeze(t, current))
 			b.splitsBatches.Store(true)
+		},
+		"frozen gateway of an earlier release": func(t *testing.T, b *balancer, current *fakeCluster) {
+			current.isEarlierRelease = true
+			b.setBackends(t, current, current.freeze(t, current))
 		},
 		"gateway with a solo producer": func(t *testing.T, b *balancer, current *fakeCluster) {
 			solo := current.freeze(t, current)

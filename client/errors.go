@@ -138,6 +138,10 @@ func markChainReplaced(err error) error {
 	return err
 }
 
+func isReadLimitError(err error) bool {
+	return getErrorData(err).Limit == "max_client_reads_per_second"
+}
+
 func isNonceTooLow(err error) bool { return strings.HasPrefix(err.Error(), "nonce too low") }
 
 // resolvePruned interprets a node's CodeExpired about a payment. It returns the position of the pruned

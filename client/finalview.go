@@ -32,6 +32,8 @@ type FinalView struct {
 	isSigner bool
 	// hasCondition is set unless the nodes are of an earlier release, which refuses the parameter that names the block.
 	hasCondition bool
+	// limitTurn queues the calls that have met the read limit, so that they are repeated one by one, and none starves.
+	limitTurn chan struct{}
 }
 
 type blockHeader struct {
@@ -57,7 +59,7 @@ func (c *Client) WaitForFinalView(ctx context.Context) (*FinalView, error) {
 	if err != nil {
 		return nil, err
 	}
-	view, poller := &FinalView{client: c, interval: genesis.Interval()}, c.newProgressPoller(genesis.Interval())
+	view, poller := &FinalView{client: c, interval: genesis.Interval(), limitTurn: make(chan struct{}, 1)}, c.newProgressPoller(genesis.Interval())
 	// The first answers from a URL only raise the baseline: they may come from gateways that froze at different heights.
 	firstAnswerTimes := map[*gateway]time.Time{}
 	for {
@@ -110,55 +112,65 @@ func (v *FinalView) Call(ctx context.Context, result any, method string, params 
 // callAndDecode also retries after an error of decode.
 func (v *FinalView) callAndDecode(ctx context.Context, decode func(answer []byte) error, method string, params ...any) error {
 	if v.hasCondition {
-		// A balancer that splits batches may pass the requests for the headers to other nodes than the call.
 		params = append(slices.Clip(params), map[string]any{chainview.BlockConditionKey: chainview.BlockCondition(v.block)})
 	}
-	isRetry, isLimited := false, false
+	mayBeReplaced, hasTurn := false, false
+	releaseTurn := func() {
+		if hasTurn {
+			<-v.limitTurn
+		}
+		hasTurn = false
+	}
+	defer releaseTurn()
 	return v.client.retry(ctx, method, func(attemptContext context.Context, current *gateway) error {
-		var answer json.RawMessage
-		call, headers := &batchCall{method: method, params: params, result: &answer}, newViewHeaders(v.block.Number)
-		if batch := current.joinSharedBatch(v.block.Number, call, isLimited, v.client.options.AttemptTimeout); batch != nil {
+		answer, err := v.attemptCall(attemptContext, current, mayBeReplaced, method, params)
+		if mayBeReplaced = !isReadLimitError(err); mayBeReplaced {
+			releaseTurn()
+		} else if !hasTurn {
 			select {
-			case <-batch.done:
-				headers = batch.headers
+			case v.limitTurn <- struct{}{}:
+				hasTurn = true
 			case <-ctx.Done():
-				return context.Cause(ctx)
 			}
-		} else {
-			calls := []*batchCall{headers.heldCall, call}
-			if isRetry {
-				calls = append(calls, headers.newestCall)
-			}
-			// With a fixed order, a round-robin balancer that splits batches could pass the call to the same node every time.
-			rand.Shuffle(len(calls), func(i, j int) { calls[i], calls[j] = calls[j], calls[i] })
-			current.callBatch(attemptContext, calls)
 		}
-		isRetry, isLimited = true, isReadLimitError(call.err) || isReadLimitError(headers.heldCall.err)
-		if err := v.checkHeaders(headers); err != nil {
+		if err != nil {
 			return err
-		}
-		if call.err != nil && v.isSigner {
-			return extractPrunedMatch(call.err)
-		} else if call.err != nil {
-			return call.err
 		}
 		return decode(answer)
 	})
 }
 
-// checkHeaders returns nil if the gateway that sent headers holds the view's block.
-func (v *FinalView) checkHeaders(headers *viewHeaders) error {
-	switch {
-	case headers.held.replaces(&v.block) || headers.newest.replaces(&v.block):
-		return fmt.Errorf("%w: the chain no longer holds block %d with hash %s", ErrChainReplaced, v.block.Number, v.block.Hash)
-	case getCode(headers.heldCall.err) == CodeExpired:
-		// A node that has pruned the block is well past it. That error must not pass for one about the call.
-	case headers.heldCall.err != nil:
-		return headers.heldCall.err
-	case headers.held == nil || headers.held.Hash != v.block.Hash:
-		return fmt.Errorf("the gateway lacks the final block %d with hash %s", v.block.Number, v.block.Hash)
+// attemptCall sends the call in one batch with the headers that it needs. If mayBeReplaced is set, they include those that would show a restore.
+func (v *FinalView) attemptCall(ctx context.Context, current *gateway, mayBeReplaced bool, method string, params []any) (answer json.RawMessage, _ error) {
+	var held, newest *blockHeader
+	call := &batchCall{method: method, params: params, result: &answer}
+	heldCall := &batchCall{method: headerMethod, params: []any{v.block.Number}, result: &held}
+	calls := []*batchCall{call}
+	if mayBeReplaced || !v.hasCondition {
+		calls = append(calls, heldCall)
 	}
-	return nil
+	if mayBeReplaced {
+		calls = append(calls, &batchCall{method: headerMethod, params: []any{finalizedTag}, result: &newest})
+	}
+	// With a fixed order, a round-robin balancer that splits batches could pass the call to the same node every time.
+	rand.Shuffle(len(calls), func(i, j int) { calls[i], calls[j] = calls[j], calls[i] })
+	current.callBatch(ctx, calls)
+	switch {
+	case held.replaces(&v.block) || newest.replaces(&v.block):
+		return nil, fmt.Errorf("%w: the chain no longer holds block %d with hash %s", ErrChainReplaced, v.block.Number, v.block.Hash)
+	case v.hasCondition:
+		// The node that answered the call has checked the block.
+	case getCode(heldCall.err) == CodeExpired:
+		// A node that has pruned the block is well past it. That error must not pass for one about the call.
+	case heldCall.err != nil:
+		return nil, heldCall.err
+	case held == nil || held.Hash != v.block.Hash:
+		return nil, fmt.Errorf("the gateway lacks the final block %d with hash %s", v.block.Number, v.block.Hash)
+	}
+	if v.isSigner {
+		return answer, extractPrunedMatch(call.err)
+	}
+	return answer, call.err
 }
 
 // waitForNext returns a view of a later block of the same chain.

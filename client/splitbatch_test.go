@@ -59,7 +59,6 @@ func TestListingFromBeforeARestoreInASplitBatchPaysNobodyTwice(t *testing.T) {
 
 func TestViewCallInASplitBatchIsAnsweredFromItsChain(t *testing.T) {
 	current := newFakeCluster()
-	current.checksConditions = true
 	lost := current.clone(t)
 	require.NoError(t, lost.execute(network.SignPayment(0, 0, merchant, 1, nil)))
 	view, err := newClient(t, startSplittingBalancer(t, current, lost, "eth_getTransactionCount", 1)).WaitForFinalView(newContext(t))

@@ -15,5 +15,5 @@ That left every other answer of `FinalView.Call`, and a "pruned" error. So each 
 
 **Tests.** `TestViewCallInASplitBatchIsAnsweredFromItsChain`, the other two in `client/splitbatch_test.go`, and `TestReadWithAConditionIsAnsweredOnlyOnThatChain` in `internal/api/walletapi`.
 
-**Cost.** One more field in a status, one more call per unknown payment, one more request per view, and a second lookup of the view's header per call. The SDK cannot check a node of an earlier release, which refuses the parameter.
+**Cost.** One more field in a status, one more call per unknown payment, and one more request per view. The SDK cannot check a node of an earlier release, which refuses the parameter.
 A node that has pruned the view's block compares only the timestamp.

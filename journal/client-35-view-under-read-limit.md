@@ -7,7 +7,7 @@
 **Cause.** An answer counts only with the header of its batch, and a node admits calls one by one. Of 32 concurrent batches, each got one call admitted, and was discarded.
 
 **Fix.** Calls of a view that meet the limit wait 1 s for it to refill, and share one batch that starts with the headers. That is in `FinalView`, so `statement` and `verify` have it too.
-The SDK knows the limit by the error's `data.limit`. The first fix searched the message.
+[client-37](client-37-view-beside-other-reads.md) has replaced that, with its cost and its figures. The SDK now knows the limit by the error's `data.limit`, not by its message.
 
 **Rejected.** A shared backoff alone would still spend two or three calls on each answer.
 

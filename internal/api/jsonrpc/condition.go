@@ -9,15 +9,15 @@ import (
 // ConditionHandler returns the error of a call whose condition does not hold. It obeys Call.Stage, as the handler of HandleStaged does.
 type ConditionHandler func(call *Call, condition gjson.Result) error
 
-// HandleCondition lets any read have one more parameter, at the end: an object whose first member is named key. The
-// method's handler runs only if handler accepts that member's value, and does not see the parameter.
+// HandleCondition lets any call have one more parameter, at the end: an object whose first member is named key. The
+// method's handler does not see it. That of a read runs only if handler accepts that member's value.
 func (s *Server) HandleCondition(key string, handler ConditionHandler) {
 	s.conditionKey, s.conditionHandler = `"`+key+`"`, handler
 }
 
 // cutCondition moves the condition of parsed, if it has one, out of its parameters.
 func (s *Server) cutCondition(parsed *request) {
-	if s.conditionHandler == nil || !strings.HasPrefix(parsed.params, "[") || !strings.Contains(parsed.params, s.conditionKey) {
+	if s.conditionHandler == nil || !strings.HasPrefix(parsed.params, "[") || !strings.HasSuffix(strings.TrimRight(parsed.params, "] \t\r\n"), "}") {
 		return
 	}
 	var last, afterLast string

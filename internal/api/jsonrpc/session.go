@@ -178,9 +178,7 @@ func (s *session) admitCall(call *Call) (*method, *Error) {
 		return nil, Errorf(CodeMethodNotFound, "the method %s does not exist/is not available", call.request.method)
 	}
 	method.counter.Inc()
-	if method.class == classRead {
-		s.server.cutCondition(&call.request)
-	}
+	s.server.cutCondition(&call.request)
 	if call.method = method; method.isUnlimited && call.request.condition == "" {
 		return method, nil
 	}

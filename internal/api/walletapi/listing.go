@@ -16,7 +16,8 @@ import (
 )
 
 func (a *api) listPayments(call *jsonrpc.Call) ([]byte, error) {
-	finalHeight := a.getHeldView().Final.Block
+	view := a.getHeldView()
+	finalHeight := view.Final.Block
 	query, err := parseListingQuery(call, finalHeight)
 	if err != nil {
 		return nil, err
@@ -51,13 +52,28 @@ func (a *api) listPayments(call *jsonrpc.Call) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	if page.last == nil && !query.isDescending {
+		a.anchorEmptyPage(newRequest(call), view, query)
+	}
 	return page.finish(), nil
 }
 
-// checkPageAnchor refuses a cursor whose last payment was in a block that a restore has replaced.
+// anchorEmptyPage ties the cursor of a page without payments to its first block, if that is final in view.
+func (a *api) anchorEmptyPage(ctx context.Context, view *chainview.View, query *listingQuery) {
+	isAnchored := query.start == query.anchorSlot && len(query.anchor) > 0
+	if isAnchored || query.start.Index > 0 || query.start.Block == 0 || query.start.Block > view.Final.Block {
+		return
+	}
+	// view holds the block of a tag. An older one may be pruned or out of reach, and the next page tries again.
+	if seal, err := a.loadSeal(ctx, view, query.start.Block); err == nil {
+		query.anchorSlot, query.anchor = query.start, seal.Seal().BlockHash[:pageAnchorBytes]
+	}
+}
+
+// checkPageAnchor refuses a cursor whose block a restore has replaced.
 func (a *api) checkPageAnchor(call *jsonrpc.Call, query *listingQuery) (err error) {
-	// Only a cursor that follows a payment has an index.
-	if query.anchorSlot.Index == 0 {
+	// A cursor of version 1 has no anchor, and an index only if it follows a payment.
+	if query.anchorSlot.Index == 0 && len(query.anchor) == 0 {
 		return nil
 	}
 	view, number := a.getHeldView(), query.anchorSlot.Block

@@ -64,3 +64,14 @@ func TestPageCursorOfVersion1IsRefusedIfItsPaymentIsGone(t *testing.T) {
 	restored.requireCallError(jsonrpc.CodeNotFound, "chain replaced", "zanzibar_listPayments", receiver, removeAnchor(lostCursor))
 	startTestNode(t).requireCallError(jsonrpc.CodeUnavailable, "not final on this node yet", "zanzibar_listPayments", receiver, removeAnchor(lostCursor))
 }
+
+func TestCursorOfAnEmptyPageIsRefusedOnAReplacedChain(t *testing.T) {
+	lost, restored, _, _ := startReplacedChains(t)
+	for _, options := range []map[string]any{{"fromBlock": "finalized"}, {"fromBlock": "0x5"}, {"cursor": "0x000000000000000500000000"}} {
+		cursor := lost.call("zanzibar_listPayments", receiver, options).Get("cursor").Str
+		options["cursor"] = cursor
+		require.Equal(t, cursor, lost.call("zanzibar_listPayments", receiver, options).Get("cursor").Str)
+		restored.requireCallError(jsonrpc.CodeNotFound, "chain replaced", "zanzibar_listPayments", receiver, options)
+		startTestNode(t).requireCallError(jsonrpc.CodeNotFound, "chain replaced", "zanzibar_listPayments", receiver, options)
+	}
+}

@@ -19,7 +19,7 @@ const (
 	maxPageSize     = 1000
 	// A page cursor is a slot: block (8 bytes), index (4 bytes). In ascending order the next page starts at it.
 	// In descending order descendingCursorSuffix follows, and the next page ends before it.
-	// In ascending order an anchor follows once a payment was listed: a prefix of the hash of the slot's block.
+	// In ascending order an anchor follows once the slot's block is final: a prefix of the hash of the slot's block.
 	pageCursorBytes        = 12
 	pageAnchorBytes        = 12
 	descendingCursorSuffix = 1

@@ -14,4 +14,4 @@ The generation follows the clock because the survivor may never have seen the ep
 
 **Tests.** `TestTwoProducersLostWhileTheSurvivorWasBehind` in `test/operations`. The simulator now skips a committed position without a hash, which names only a generation.
 
-**Cost.** Epochs are large numbers after the procedure. Two restores of one backup within 17 minutes get the same generation.
+**Cost.** Epochs are large numbers after the procedure.

@@ -22,7 +22,7 @@ const (
 type Proofs struct {
 	// These are the expiries of the fields of chainview.Freshness.
 	FinalUntil, ProvisionalUntil, PreconfirmingUntil, DelegatingUntil, RecentUntil monotime.Time
-	// ForwardingUntil is the time up to which the node may forward a payment that needs a quorum, as far as it knows now.
+	// ForwardingUntil is the time up to which the node may forward a payment that needs a quorum, or holds it for a handover, as far as it knows now.
 	ForwardingUntil monotime.Time
 	// The view holds all that was accepted before FinalBarrier, and all that a leader showed before ProvisionalBarrier.
 	FinalBarrier, ProvisionalBarrier monotime.Time
@@ -77,8 +77,8 @@ func (u *upstream) getProofs() Proofs {
 		FinalUntil: u.liveLeader.GetExpiry(), ProvisionalUntil: u.anyLeader.GetExpiry(),
 		FinalBarrier: u.finalBarrier, ProvisionalBarrier: u.provisionalBarrier, NextSealAt: u.nextSealAt,
 	}
-	proofs.DelegatingUntil, proofs.ForwardingUntil = u.getDelegationExpiry(), u.getForwardingExpiry()
-	proofs.RecentUntil = proofs.ProvisionalUntil + u.genesis.Scale(chainview.BriefOutageDuration)
+	proofs.DelegatingUntil, proofs.ForwardingUntil = u.getDelegationExpiry(), max(u.getForwardingExpiry(), u.handoverSeenAt)
+	proofs.RecentUntil = u.provenUntil + u.genesis.Scale(chainview.BriefOutageDuration)
 	proofs.Holders = u.getHolderEvidence()
 	if u.viewLeader.isPreconfirming {
 		proofs.PreconfirmingUntil = min(proofs.FinalUntil, u.getBrokerQuorumExpiry(proofs.FinalUntil))
@@ -139,11 +139,15 @@ func (u *upstream) hasApplied(answer *proof) bool {
 
 func (u *upstream) applyProofs(now monotime.Time) {
 	u.applyReports()
+	if u.isHandoverPending(now) {
+		u.handoverSeenAt = now
+	}
 	u.waitingProofs = slices.DeleteFunc(u.waitingProofs, func(answer proof) bool {
 		if !u.hasApplied(&answer) {
 			return now-answer.sentAt > u.genesis.Interval()
 		}
 		u.anyLeader.Observe(now, answer.sentAt)
+		u.provenUntil = max(u.provenUntil, u.anyLeader.GetExpiry())
 		u.nextSealAt = answer.nextSealAt
 		if answer.isLive {
 			u.observeLiveLeader(now, &answer)

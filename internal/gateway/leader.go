@@ -97,9 +97,9 @@ func (u *upstream) getExpectedLeader(now monotime.Time) uint8 {
 }
 
 // isHandoverPending reports whether a quorum leader was live within maxHandoverDuration, and a producer follows a leader that is not live yet.
-// It implies Freshness.Provisional, so a read that a client pairs with a waiting payment is not refused.
+// It needs no fresh view, which a node far from the leader never has. Proofs.ForwardingUntil covers it, so a read that a client pairs with a waiting payment is not refused.
 func (u *upstream) isHandoverPending(now monotime.Time) bool {
-	if u.hasQuorumLeader(now) || !u.anyLeader.IsClosed(now) || now-u.liveAt > u.genesis.Scale(maxHandoverDuration) {
+	if u.hasQuorumLeader(now) || now-u.liveAt > u.genesis.Scale(maxHandoverDuration) {
 		return false
 	}
 	for index := range uint8(chain.ProducerCount) {

@@ -27,17 +27,17 @@ func (m *Machine) EndCalls(now monotime.Time) {
 	}
 }
 
-// expireWaiters ends the calls that are out of time, or that have waited leaderWait to be forwarded while no handover is pending.
+// expireWaiters ends the calls that are out of time, or that have waited leaderWait to be forwarded since a handover was last pending.
 func (t *tracker) expireWaiters(now monotime.Time, p *payment) {
 	t.endCalls(now, p, func(w waiter) bool {
 		if p.wasStored {
 			return now >= w.getDeadline() || w.Goal == chainview.GoalAccepted
 		}
-		waitingSince := max(w.startedAt, p.changedAt)
+		waitingSince := max(w.startedAt, p.changedAt, t.upstream.handoverSeenAt)
 		if p.stage == stageBuffered {
 			waitingSince = max(waitingSince, t.getBufferStallTime(now, p))
 		}
-		return now >= w.getVerdictDeadline() || !p.isForwarded() && now-waitingSince > t.genesis.Scale(leaderWait) && !t.upstream.isHandoverPending(now)
+		return now >= w.getVerdictDeadline() || !p.isForwarded() && now-waitingSince > t.genesis.Scale(leaderWait)
 	})
 }
 

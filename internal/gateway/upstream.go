@@ -94,6 +94,10 @@ type upstream struct {
 	waitingProofs         []proof
 	freshness             chainview.Freshness
 	nextSealAt            monotime.Time
+	// provenUntil is the greatest expiry that anyLeader has had. A late proof resets that expiry.
+	provenUntil monotime.Time
+	// handoverSeenAt is the time of the last step in which isHandoverPending held.
+	handoverSeenAt monotime.Time
 
 	barrierRequestedAt, finalBarrier, provisionalBarrier monotime.Time
 	// barrierAnsweredAt is the nonce of the newest answer that meets a barrier, applied or not.

@@ -10,6 +10,7 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/base/monotime"
 	"github.com/zamora-pay/zanzibar/internal/gateway/replica"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 	"github.com/zamora-pay/zanzibar/internal/testing/chainfixture"
 )
@@ -75,4 +76,23 @@ func TestViewIsFreshOnlyOnceItHasFinalizedTheLeadersFinalBlock(t *testing.T) {
 	require.False(t, isFreshWith(held))
 	require.Same(t, provisional, machine.Replica().View().Sealed())
 	require.True(t, isFreshWith(branch.Entries[1:]))
+}
+
+func TestLateProofDoesNotEndABriefOutage(t *testing.T) {
+	network, start := chainfixture.NewNetwork(1), monotime.Origin
+	machine, genesis := newGateway(network), network.Genesis.BuildSeal().Position()
+	deliverReport := func(sentAt, now monotime.Time) {
+		heartbeat := &wire.Heartbeat{Producer: 1, Counter: uint64(now), Live: true, Committed: genesis, Final: genesis, Sealed: genesis}
+		machine.HandleMessage(now, getClientAddress(wire.Producer(1)), &wire.ProducerReport{Nonce: uint64(sentAt), Producer: 1, Leader: 1, Confirmed: true, Heartbeat: heartbeat})
+		machine.Step(now)
+	}
+	deliverReport(start, start)
+	require.True(t, machine.GetProofs().Evaluate(start).Provisional)
+	for sentAt := start + 100*time.Millisecond; sentAt < start+4*time.Second; sentAt += 100 * time.Millisecond {
+		now := sentAt + 400*time.Millisecond
+		deliverReport(sentAt, now)
+		freshness := machine.GetProofs().Evaluate(now)
+		require.False(t, freshness.Provisional)
+		require.Equal(t, now <= start+freshnessBound+chainview.BriefOutageDuration, freshness.Recent, "after %s", now-start)
+	}
 }

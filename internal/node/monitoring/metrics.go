@@ -81,7 +81,7 @@ func (w sampleWriter) writeProducer(report *ProducerReport) {
 	w.writeFlag("producer_voter", "1 while the producer can vote: it has finished recovery, reaches a peer and can write.", report.IsVoter && report.Impairment == "")
 	w.writeFlag("producer_needs_recovery", "1 while the disk has the recovery flag.", report.NeedsRecovery)
 	w.writeFlag("producer_needs_disk_confirmation", "1 while the producer waits for a peer's answer that zanzibar confirm-disk can replace.", report.NeedsDiskConfirmation)
-	w.writeGauge("producer_epoch", "The promised epoch. Each handover and takeover raises it.", float64(report.Epoch))
+	w.writeGauge("producer_epoch", "The promised epoch, within its generation. Each handover and takeover raises it.", float64(report.Epoch))
 	w.writeGauge("producer_seal_age_seconds", "Time since the newest seal in the chain that the producer writes or follows.", report.SealAge)
 	w.writeGauge("producer_unfinalized_bytes", "Size of the entries after the final block.", float64(status.UnfinalizedBytes))
 	w.writeGauge("producer_unresolved_batches", "Abandoned batches with a payment that is neither final nor rejected.", float64(report.UnresolvedCount))

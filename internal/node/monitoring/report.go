@@ -7,6 +7,7 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/gateway"
 	"github.com/zamora-pay/zanzibar/internal/producer"
 	"github.com/zamora-pay/zanzibar/internal/producer/gate"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 )
 
@@ -33,6 +34,7 @@ type ProducerReport struct {
 	NeedsRecovery         bool              `json:"needsRecovery"`
 	NeedsDiskConfirmation bool              `json:"needsDiskConfirmation"`
 	IsLogHealthy          bool              `json:"isLogHealthy"`
+	Generation            uint64            `json:"generation,omitempty"`
 	Epoch                 uint64            `json:"epoch"`
 	SealAge               float64           `json:"sealAge"`
 	DiskLatency           float64           `json:"diskLatency"`
@@ -139,7 +141,8 @@ func (m *Monitor) buildProducerReport(status *producer.Status, snapshotAge time.
 	report := &ProducerReport{
 		NeedsDiskConfirmation: status.NeedsDiskConfirmation,
 		Role:                  status.Role.String(), IsVoter: status.IsVoter, Impairment: status.Impairment, NeedsRecovery: status.State.NeedsRecovery, IsLogHealthy: status.IsLogHealthy,
-		Epoch: status.State.Promised, SealAge: m.convertAge(status.SealAge + snapshotAge), DiskLatency: status.DiskLatency.Seconds(),
+		Generation: chain.GetGeneration(status.State.Promised), Epoch: chain.GetEpochInGeneration(status.State.Promised),
+		SealAge: m.convertAge(status.SealAge + snapshotAge), DiskLatency: status.DiskLatency.Seconds(),
 		VerdictCounts: map[string]uint64{}, UnresolvedCount: status.UnresolvedBatchCount, status: status,
 	}
 	if archive := m.archive.Load(); archive != nil {

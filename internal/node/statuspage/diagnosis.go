@@ -74,7 +74,7 @@ func (c *Cluster) findLeader() *Node {
 	}
 	return slices.MaxFunc(sealers, func(first, second *Node) int {
 		return cmp.Or(cmp.Compare(min(first.getService(), serviceFinal), min(second.getService(), serviceFinal)),
-			cmp.Compare(first.Report.Producer.Epoch, second.Report.Producer.Epoch))
+			cmp.Compare(first.Report.Producer.Generation, second.Report.Producer.Generation), cmp.Compare(first.Report.Producer.Epoch, second.Report.Producer.Epoch))
 	})
 }
 

@@ -1,19 +1,19 @@
 package chain
 
-// A generation has 2^31 epochs, and is numbered by its start in units of generationSeconds. Epochs so stay below 2^53, and exact as floats.
-const (
-	generationShift   = 31
-	generationSeconds = 1024
-)
+// A generation has 2^31 epochs, and is numbered by the Unix time of its start, so that two restores never share one.
+const generationShift = 31
 
 // GetGeneration returns the generation of an epoch. A generation begins when an operator accepts that lost disks may have held
 // final blocks. Its chain need not contain what earlier generations committed, and it replaces what it lacks.
 func GetGeneration(epoch uint64) uint64 { return epoch >> generationShift }
 
+// GetEpochInGeneration returns the number of an epoch within its generation. Unlike the epoch, it is exact as a float.
+func GetEpochInGeneration(epoch uint64) uint64 { return epoch % (1 << generationShift) }
+
 // GetNextGenerationEpoch returns the first epoch of a generation after that of epoch. The lost disks may have reached a
 // generation that the caller never saw, so the number also follows the clock.
 func GetNextGenerationEpoch(epoch, unixTime uint64) uint64 {
-	return max(GetGeneration(epoch)+1, unixTime/generationSeconds) << generationShift
+	return max(GetGeneration(epoch)+1, unixTime) << generationShift
 }
 
 // KnownPositions holds the newest committed entry and the newest final seal that a node has heard of. The node may

@@ -19,9 +19,8 @@ func TestKnownPositionsNeverDecrease(t *testing.T) {
 func TestLaterGenerationReplacesKnownPositions(t *testing.T) {
 	const unixTime = 1_800_000_000
 	epoch := GetNextGenerationEpoch(2, unixTime) + 1
-	require.Less(t, epoch, uint64(1<<53))
 	require.Greater(t, GetNextGenerationEpoch(epoch, 0), epoch, "a clock that is behind must not repeat a generation")
-	require.Greater(t, GetNextGenerationEpoch(2, unixTime+generationSeconds), epoch, "a later restore of the same backup")
+	require.Greater(t, GetNextGenerationEpoch(2, unixTime+1), epoch, "a later restore of the same backup")
 
 	lost := KnownPositions{Position{Epoch: 9, Sequence: 90, Block: 31}, Position{Epoch: 9, Sequence: 80, Block: 30}}
 	current := KnownPositions{Position{Epoch: epoch, Sequence: 21, Block: 8}, Position{Epoch: 2, Sequence: 20, Block: 7}}

@@ -16,10 +16,12 @@ func TestHandoverBetweenDistantProducersRefusesNoPayment(t *testing.T) {
 		s.clients.isStopped = true
 		heal := s.addLinkFault("delay", linkFault{from: s.producers, to: s.producers, delay: delay})
 		s.advance(4 * time.Second)
-		gateway := s.drawNode(s.gateways)
+		targets := s.producers | s.drawNode(s.gateways).toSet()
 		var calls []*call
 		for range 100 {
-			calls = append(calls, s.callOnce(gateway, chainview.GoalAccepted, 8*time.Second, s.newTransfer(s.clients.wallets[len(calls)%len(s.clients.wallets)], 0)))
+			for target := range s.iterate(targets) {
+				calls = append(calls, s.callOnce(target, chainview.GoalAccepted, 8*time.Second, s.newTransfer(s.clients.wallets[len(calls)%len(s.clients.wallets)], 0)))
+			}
 			s.advance(100 * millisecond)
 		}
 		s.advance(3 * time.Second)

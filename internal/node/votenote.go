@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"net/http"
 	"os"
-	"path/filepath"
 
 	"github.com/ethereum/go-ethereum/rlp"
 
@@ -27,7 +26,7 @@ func GetProducerIdentity(producer *config.Node) string {
 
 // GetVoteNotePath returns the file of a producer's rotation.VoteNote. It does not depend on the data directory, so a run from another one replaces the note.
 func GetVoteNotePath(producer *config.Node) string {
-	return filepath.Join(notefile.Directory, fmt.Sprintf("zanzibar-%d-%s", os.Geteuid(), GetProducerIdentity(producer)))
+	return notefile.GetPath(GetProducerIdentity(producer))
 }
 
 // voteNoteRecord ties a note to the path of its data directory. A copy of a whole cluster at another path is then unproven, not known to be old.

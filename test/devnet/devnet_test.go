@@ -104,6 +104,7 @@ func TestBundlesOfInitFormAClusterThatAnAddedGatewayJoins(t *testing.T) {
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "topology.toml"), []byte(topology.String()), 0o600))
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "balances.csv"), []byte("address,balance\n0x"+strings.Repeat("11", 20)+",5\n"), 0o600))
 	run("init", "--topology", "topology.toml", "--alloc", "balances.csv")
+	devnettest.RemoveVoteNotesAtCleanup(t, filepath.Join(directory, "cluster"))
 
 	startNode := func(name string) *devnet.Node {
 		role, _, _ := strings.Cut(name, "-")

@@ -70,6 +70,7 @@ func createClusterWith(t *testing.T, executable string, genesisLines ...string) 
 		t: t, executable: executable, directory: t.TempDir(),
 		nextPort: devnettest.ReservePortRange(t), processes: map[string]*exec.Cmd{},
 	}
+	devnettest.RemoveVoteNotesAtCleanup(t, filepath.Join(c.directory, "cluster"))
 	t.Cleanup(c.tearDown)
 	topology := "[genesis]\nchain_id = 7701\n" + strings.Join(genesisLines, "\n") + "\n"
 	for _, names := range [][]string{producers, brokers, gateways} {

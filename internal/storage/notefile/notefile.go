@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"syscall"
 
 	"github.com/zamora-pay/zanzibar/internal/base/diskio"
@@ -28,10 +29,24 @@ type File struct {
 	buffer []byte
 }
 
+// GetPath returns the path in Directory of this user's file with that name.
+func GetPath(name string) string {
+	return filepath.Join(Directory, fmt.Sprintf("zanzibar-%d-%s", os.Geteuid(), name))
+}
+
 // Open creates the file at path if it is missing. It returns the record in it, or nil if there is no whole one.
-// All users can create files in Directory, so it refuses a file that another user can write.
 func Open(path string) (*File, []byte, error) {
-	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|syscall.O_NOFOLLOW, 0o600)
+	file, contents, err := OpenPrivate(path, os.O_CREATE)
+	if err != nil {
+		return nil, nil, err
+	}
+	return &File{file: file}, decodeRecord(contents), nil
+}
+
+// OpenPrivate opens the file at path for reading and writing, with the additional flags, and returns its contents.
+// All users can create files in Directory, so it refuses a file that another user can write.
+func OpenPrivate(path string, flags int) (*os.File, []byte, error) {
+	file, err := os.OpenFile(path, os.O_RDWR|syscall.O_NOFOLLOW|flags, 0o600)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -39,7 +54,7 @@ func Open(path string) (*File, []byte, error) {
 	if err != nil {
 		return nil, nil, errors.Join(err, file.Close())
 	}
-	return &File{file: file}, decodeRecord(contents), nil
+	return file, contents, nil
 }
 
 func readOwnFile(file *os.File) ([]byte, error) {

@@ -118,6 +118,8 @@ func (s *supervisor) run(ctx context.Context, rows []allocation.Row) error {
 	if err := s.prepareBundles(ctx, saved == nil, rows); err != nil {
 		return err
 	}
+	removeOrphanedVoteNotes()
+	defer markVoteNotes(s.cluster.Genesis, s.directory)()
 	if s.options.HasLinkFaults {
 		// The proxies outlive ctx, because the nodes use their links while they stop.
 		proxyContext, stopProxies := context.WithCancel(context.WithoutCancel(ctx))

@@ -47,6 +47,7 @@ func startDevnet(t *testing.T, options devnet.Options) *runningDevnet {
 		cancel()
 		require.NoError(t, <-done)
 	})}
+	devnettest.RemoveVoteNotesAtCleanup(t, options.Directory)
 	t.Cleanup(d.stop)
 	waitUntil(t, func() bool {
 		_, err := devnet.ReadManifest(options.Directory)

@@ -75,9 +75,20 @@ func Start(t testing.TB, options Options) *Devnet {
 		"--gateways", strconv.Itoa(cmp.Or(options.GatewayCount, devnet.DefaultGatewayCount)),
 		"--faults=" + strconv.FormatBool(options.HasLinkFaults),
 	}, options.Arguments...)
+	RemoveVoteNotesAtCleanup(t, d.Directory)
 	t.Cleanup(d.cleanUp)
 	d.Resume()
 	return d
+}
+
+// RemoveVoteNotesAtCleanup removes the vote notes of the cluster in directory at the end of the test. Call it before
+// registering the cleanup that stops the nodes.
+func RemoveVoteNotesAtCleanup(t testing.TB, directory string) {
+	t.Cleanup(func() {
+		if err := devnet.RemoveVoteNotes(directory); err != nil {
+			t.Errorf("remove the vote notes of %s: %v", directory, err)
+		}
+	})
 }
 
 func (d *Devnet) getSupervisorLogPath() string { return d.Directory + ".log" }

@@ -52,6 +52,7 @@ type sealer struct {
 	machine       *producer.Machine
 	mesh          *transport.Mesh
 	authenticator *linkauth.Authenticator
+	senderCheck   senderCheck
 	checks        *checkQueue
 	follower      *follower
 	archive       *archive.Store
@@ -211,7 +212,7 @@ func (s *sealer) runDisk(directory *datadir.Directory) error {
 
 // receive sorts a message into its mailbox. It blocks only for a peer.
 func (s *sealer) receive(from wire.Address, message wire.Message) {
-	if message = s.admitMessage(from, message); message == nil || !decodeBodies(message) {
+	if message = s.admitMessage(from, message); message == nil || !decodeBodies(message) || s.senderCheck.isForged(s.Genesis, message) {
 		return
 	}
 	item, byteCount := envelope{from, message}, wire.EstimateBytes(message)

@@ -36,6 +36,21 @@ func (m *Machine) receiveEntry(now monotime.Time, from wire.Address, entry *chai
 	return len(connected)
 }
 
+// receiveUnconfirmedEntry is receiveEntry for an entry that a retired key may have signed. It gets no vote, which would
+// outrank the committed entries in the next election. It is not kept as an orphan, whose parent would bring it that vote.
+func (m *Machine) receiveUnconfirmedEntry(now monotime.Time, from wire.Address, entry *chain.Entry) int {
+	if m.isStorageFull() || m.tree.Get(entry.Parent) == nil {
+		return 0
+	}
+	connected := m.tree.Insert(entry)
+	for _, stored := range connected {
+		m.storage.queue.Add(stored)
+		m.rotation.HandleUnconfirmedEntry(now, stored)
+		m.relay(now, from, &wire.Append{Entry: stored})
+	}
+	return len(connected)
+}
+
 // storeReceived must get every entry of another node that the tree connects, or a later ack would cover one that is not on disk.
 func (m *Machine) storeReceived(now monotime.Time, from wire.Address, entries []*chain.Entry) {
 	for _, connected := range entries {
@@ -106,7 +121,12 @@ func (m *Machine) handleFetchResult(now monotime.Time, from wire.Address, result
 		// A producer that is in touch with the quorum asks no gateway for entries.
 		return
 	}
-	insertEntry := func(entry *chain.Entry) int { return m.receiveEntry(now, from, entry) }
+	insertEntry := func(entry *chain.Entry) int {
+		if result.IsUnconfirmed {
+			return m.receiveUnconfirmedEntry(now, from, entry)
+		}
+		return m.receiveEntry(now, from, entry)
+	}
 	switch from.Lane {
 	case wire.LanePeer:
 		m.fetchers.peers[from.Node.Index].HandleResult(now, result, insertEntry)

@@ -171,6 +171,12 @@ func (m *Machine) recordSoloTip(entry *chain.Entry) {
 
 // HandleReceivedEntry records an entry from the network that was connected in the tree and queued for the disk.
 func (m *Machine) HandleReceivedEntry(now monotime.Time, entry *chain.Entry) {
+	m.HandleUnconfirmedEntry(now, entry)
+	m.accept(entry)
+}
+
+// HandleUnconfirmedEntry is HandleReceivedEntry without a vote.
+func (m *Machine) HandleUnconfirmedEntry(now monotime.Time, entry *chain.Entry) {
 	if m.receivedAt = now; !entry.Solo {
 		m.quorumEntryAt = now
 	}
@@ -178,7 +184,6 @@ func (m *Machine) HandleReceivedEntry(now monotime.Time, entry *chain.Entry) {
 		m.pacer.RecordHeight(entry.Block, now)
 	}
 	m.recordSoloTip(entry)
-	m.accept(entry)
 }
 
 // HandleOwnEntry records an entry that this leader wrote, connected and queued for the disk.

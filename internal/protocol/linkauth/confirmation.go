@@ -28,8 +28,9 @@ var errUnconfirmedKeys = errors.New("no other nodes have confirmed the known key
 //   - On a broker, the changes of other brokers that form a majority with it, in answers to its own probes.
 //   - Two gateways whose probes have the node's key digest, as one faulty gateway cannot be both.
 type witnesses struct {
-	genesis     *chain.Genesis
-	confirmedAt monotime.Time
+	genesis *chain.Genesis
+	// confirmedAt is the time of the newest confirmation, and trustedAt that of the newest one that rests on no gateway.
+	confirmedAt, trustedAt monotime.Time
 	// brokerProbedAt holds the time of the newest probe that each broker has answered.
 	brokerProbedAt []monotime.Time
 	// gateways holds the run of agreeing probes of each gateway with a certificate, which bounds it.
@@ -44,7 +45,9 @@ func newWitnesses(genesis *chain.Genesis) witnesses {
 	return witnesses{genesis: genesis, brokerProbedAt: make([]monotime.Time, len(genesis.BrokerKeys)), gateways: map[wire.NodeID]agreement{}}
 }
 
-func (w *witnesses) confirm(at monotime.Time) { w.confirmedAt = max(w.confirmedAt, at) }
+func (w *witnesses) confirm(at monotime.Time) {
+	w.confirmedAt, w.trustedAt = max(w.confirmedAt, at), max(w.trustedAt, at)
+}
 
 func (w *witnesses) observeGateway(now monotime.Time, gateway wire.NodeID, isAgreeing bool) {
 	if !isAgreeing {
@@ -60,7 +63,7 @@ func (w *witnesses) observeGateway(now monotime.Time, gateway wire.NodeID, isAgr
 		return
 	}
 	if gateway != w.lastGateway && w.isWitness(now, w.gateways[w.lastGateway]) {
-		w.confirm(now)
+		w.confirmedAt = max(w.confirmedAt, now)
 	}
 	w.lastGateway = gateway
 }
@@ -79,8 +82,20 @@ func (w *witnesses) observeBroker(broker uint16, probedAt monotime.Time) {
 func (s *KeyState) IsConfirmed(now monotime.Time) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	confirmedAt, isOnlyBroker := s.mu.witnesses.confirmedAt, s.node.Role == wire.RoleBroker && s.genesis.BrokerQuorum() == 1
-	return isOnlyBroker || confirmedAt != 0 && now-confirmedAt < s.genesis.Scale(confirmationLease)
+	isOnlyBroker := s.node.Role == wire.RoleBroker && s.genesis.BrokerQuorum() == 1
+	return isOnlyBroker || s.isWithinLease(now, s.mu.witnesses.confirmedAt)
+}
+
+// dependsOnGateways reports whether no producers or brokers have confirmed the known keys within confirmationLease before now.
+// Two faulty gateways can then pass off a retired key as one in use.
+func (s *KeyState) dependsOnGateways(now monotime.Time) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return !s.isWithinLease(now, s.mu.witnesses.trustedAt)
+}
+
+func (s *KeyState) isWithinLease(now, confirmedAt monotime.Time) bool {
+	return confirmedAt != 0 && now-confirmedAt < s.genesis.Scale(confirmationLease)
 }
 
 // Admit returns what the state machine may see of message, or nil. authenticate is Authenticator.Admit for Links.
@@ -94,8 +109,12 @@ func (s *KeyState) Admit(now monotime.Time, from wire.Address, message wire.Mess
 	}
 	// The confirmation is read before any signature is checked, so it is one of the keys that check it, or of older ones.
 	switch message := message.(type) {
-	case *wire.Append, *wire.Heartbeat, *wire.FetchResult:
+	case *wire.Append, *wire.Heartbeat:
 		return selectIf(message, s.IsConfirmed(now) && authenticate(from, message))
+	case *wire.FetchResult:
+		result := *message
+		result.IsUnconfirmed = s.dependsOnGateways(now)
+		return selectIf(&result, s.IsConfirmed(now) && authenticate(from, &result))
 	case *wire.Probe:
 		probe := *message
 		s.mu.Lock()

@@ -75,7 +75,7 @@ func (s *KeyState) replaceChangesLocked(schedule chain.Schedule, attested chain.
 // countRecentPeersLocked returns the number of other brokers whose answer is recent enough to confirm keys, and satisfies matches.
 func (s *KeyState) countRecentPeersLocked(now monotime.Time, matches func(peerList) bool) (peerCount int) {
 	for _, list := range s.mu.peerLists {
-		if list.probedAt != 0 && now-list.probedAt < s.genesis.Scale(confirmationLease) && matches(list) {
+		if s.isWithinLease(now, list.probedAt) && matches(list) {
 			peerCount++
 		}
 	}

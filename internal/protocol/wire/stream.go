@@ -102,4 +102,6 @@ type FetchResult struct {
 	ID       uint64
 	Entries  []*chain.Entry
 	Producer uint8
+	// IsUnconfirmed is set by a receiver whose keys only gateways confirm. A retired key may have signed the entries.
+	IsUnconfirmed bool `rlp:"-"`
 }

@@ -110,10 +110,48 @@ func (s scenario) replaceKey(setting chain.Setting, index uint8) {
 	for change.Setting != setting || uint8(change.Index) != index {
 		change = o.draftChange(chain.FinalityQuorum)
 	}
+	s.recordChange(s.findLeader(), change)
+}
+
+// replaceKeyAt is replaceKey for a change at height.
+func (s scenario) replaceKeyAt(setting chain.Setting, index uint8, height uint64) {
+	s.t.Helper()
+	schedule := s.history.finalState.GetSchedule()
+	seed, key := s.drawKey()
+	s.signingKeys[key] = chain.NewSigner(s.genesis, seed)
+	change := schedule.NewChange(height, setting, index, key[:])
+	for producer := range uint8(chain.FinalityQuorum) {
+		change.Approve(producer, s.signingKeys[schedule.GetKey(chain.SettingProducerKey, producer, chain.NewestBlock)])
+	}
+	s.recordChange(s.drawNode(s.gateways), change)
+}
+
+func (s scenario) recordChange(submitter *node, change *chain.ConfigChange) {
+	s.t.Helper()
 	s.configuration.isApproved[change.ComputeHash()] = true
-	f := s.findLeader().follower
+	f := submitter.follower
 	s.waitUntil("the change is final", 3*time.Second, func() bool {
 		f.process.post(0, func(monotime.Time) { f.machine.ProposeConfigChange(change) })
 		return s.history.finalState.GetSchedule().ComputeHeadHash() == change.ComputeHash()
 	})
+}
+
+// The changes are recorded while the chain is shorter than an abandoned one, so their notice passes in a fraction of its usual time.
+func TestKeysChangeDuringABurstOfHeights(t *testing.T) {
+	t.Parallel()
+	s := newScenario(t, 1, func(parameters *settings) {
+		parameters.changeCount, parameters.allowsVoids, parameters.paymentPeriod, parameters.gatewayCount = 1, true, 200*millisecond, 2
+	})
+	s.waitForChanges()
+	_, heal := s.buildLongerAbandonedChain(30 * time.Second)
+	s.waitForPreconfirmation(5 * time.Second)
+	height := s.history.getFinalHeight() + 2*chain.MinNoticeBlockCount
+	for index := range uint8(chain.ProducerCount) {
+		s.replaceKeyAt(chain.SettingProducerKey, index, height)
+	}
+	s.replaceKeyAt(chain.SettingBrokerKey, 0, height)
+	heal()
+	s.waitUntil("the changes apply", 8*time.Second, func() bool { return s.history.getFinalHeight() > height })
+	s.waitForPreconfirmation(2 * time.Second)
+	s.end()
 }

@@ -35,15 +35,19 @@ func (p *payment) isParked(now monotime.Time) bool {
 	return p.parkedAt != 0 && now-p.parkedAt < parkingReportLifetime
 }
 
-// refuseShorterCalls gives a nonce gap to each call whose wait has ended while p stays parked for a later deadline.
+// refuseShorterCalls gives a nonce gap to each call whose wait has ended while p stays parked for another call.
 // The leader sends no refusal for such a call, so the verdict is from the view, once a live leader has vouched for it since.
 func (t *tracker) refuseShorterCalls(now monotime.Time, p *payment) {
 	if p.isAccepted || !p.isParked(now) {
 		return
 	}
+	var latestDeadline monotime.Time
+	for _, w := range p.waiters {
+		latestDeadline = max(latestDeadline, w.getParkingDeadline())
+	}
 	p.waiters = slices.DeleteFunc(p.waiters, func(w waiter) bool {
 		deadline := w.getParkingDeadline()
-		if now < deadline || deadline >= p.parkUntil {
+		if now < deadline || deadline == latestDeadline {
 			return false
 		}
 		if t.upstream.requestBarrier(deadline); t.upstream.finalBarrier < deadline {

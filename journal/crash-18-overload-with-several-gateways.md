@@ -4,9 +4,21 @@
 
 **Cause.** Each gateway refuses by itself, so the others admit payments behind the refused nonce. Those use up the signature checks, and expire in the parking table.
 
-**Not reproduced on four cores.** With the nodes on three shared cores, 4 gateways, 2,500 payments/s and 3 s at eight times that, the clients' backlog was gone after 20 s with `--batch 20`,
-and after 18 s with each sender on one gateway (one run each). At 4,000/s these cores refused payments before the surge. The backlog then stayed for as long as the load, before and after the changes for security-8.
+**Reproduced on five cores** of a busy machine: the three producers on one core, 6 gateways, 3 brokers, 100,000 wallets, and
+`bench --rate 2500 --surge 8s --surge-factor 10 --resend-budget 10 --duration 18s --drain 6s`, which keeps the overload going to its end.
 
-**No fix was built,** because none could be measured here. Parked payments are no longer sent again (security-8), which removes some of the wasted checks; its effect at 250,000 calls/s is unknown.
+| Build | `--batch` | Confirmed in 24 s |
+| --- | --- | --- |
+| Before the fixes of crash-23 and security-14 | 20 | 28,000 |
+| With them | 20 | 41,000; 37,000 |
+| With them | 1, so that each sender keeps to one gateway | 81,000 |
+| With them, and a cache of senders by hash at each producer | 20 | 47,000; 27,000 |
+
+Each figure is one run. With the producers on two cores and a surge of 3 s at 20,000/s, the backlog of 46,000 was gone 6 s after the surge.
+
+**A fifth attempt failed.** The cache was to make the resend of an expired payment free. It served at most 13% of the checks, and is not in the code.
+
+**Why it stays open.** A gateway must decide once for a batch, which mixes senders that it does not know. So it leaves holes unless the gateways agree on whom to refuse, and
+learning the sender costs the signature check that a refusal must save.
 
 **Test.** `TestOverloadAdmitsNoPaymentBehindARefusedNonce` in `internal/gateway` is expected to fail. It shows the cause, not the loss of throughput.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -24,6 +25,10 @@ func (r *clientRun) callCast(ctx context.Context, arguments ...string) (string, 
 	var errorOutput bytes.Buffer
 	command.Stderr = &errorOutput
 	output, err := command.Output()
+	// The npm package's launcher exits with 0 whatever the status of cast.
+	if err == nil && strings.Contains(errorOutput.String(), "Error:") {
+		err = errors.New("printed an error")
+	}
 	if err != nil {
 		return "", fmt.Errorf("cast %s: %w: %s", arguments[0], err, errorOutput.String())
 	}

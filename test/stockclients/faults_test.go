@@ -86,7 +86,7 @@ func (c *cluster) requireSoloService(t *testing.T, address string, heldReceipt g
 	provisional.requireRefusal(jsonrpc.CodeUnavailable, "", getStatus, payment.hash)
 	require.Equal(t, "null", provisional.call("eth_getTransactionReceipt", payment.hash).Raw)
 
-	receipt := provisional.call(sendSync, payment.raw, 30_000)
+	receipt := provisional.call(sendSync, payment.raw, 8000)
 	require.Equal(t, "provisional", receipt.Get("confirmation").Str)
 	require.Equal(t, receipt.Raw, provisional.call("eth_getTransactionReceipt", payment.hash).Raw)
 	require.Equal(t, "0x1", provisional.call("eth_getTransactionCount", receipt.Get("from").Str, "latest").Str)

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os/exec"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -15,9 +16,12 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/ethclient"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"github.com/tidwall/gjson"
 	"golang.org/x/sync/errgroup"
+
+	"github.com/zamora-pay/zanzibar/internal/api/jsonrpc"
 )
 
 // soloWaitBlockCount is the number of provisional blocks for which every client waits before the quorum returns.
@@ -56,8 +60,10 @@ func (c *cluster) acceptAndPauseProducers(t *testing.T, paymentCount int) []sign
 }
 
 // testClientsWithOneProducerLeft sends accepted payments again while two producers are paused, and waits for them. No client may report a failure.
+// New payments are refused meanwhile, and never execute.
 func (c *cluster) testClientsWithOneProducerLeft(t *testing.T) {
 	payments, node := c.acceptAndPauseProducers(t, 5), dialEndpoint(t, c.rpcURL)
+	refused := c.sendRefusedPayments(t)
 	ctx, cancel := context.WithTimeout(t.Context(), stepTimeout)
 	defer cancel()
 
@@ -92,6 +98,40 @@ func (c *cluster) testClientsWithOneProducerLeft(t *testing.T) {
 	require.NoError(t, err, scriptErrors.String())
 	require.NoError(t, group.Wait())
 	c.WaitUntilPreconfirming()
+	// A node that had kept a refused payment would have forwarded it before a later one.
+	for _, address := range c.ListRPCURLs("gateway") {
+		gateway := dialEndpoint(t, address)
+		gateway.call(sendSync, c.signPayment(c.takeWallet(), 0, nil).raw, 30_000)
+	}
+	c.payUntilFinal(node)
+	for _, payment := range refused {
+		status := node.waitUntil(func(_ gjson.Result, err error) bool { return err == nil }, getStatus, payment.hash)
+		require.Equal(t, "unknown", status.Get("status").Str)
+	}
+}
+
+// sendRefusedPayments sends a new payment with each client, and requires -32005. cast reports it after 8 retries.
+func (c *cluster) sendRefusedPayments(t *testing.T) []signedPayment {
+	ctx, cancel := context.WithTimeout(t.Context(), stepTimeout)
+	defer cancel()
+	payments := make([]signedPayment, 4)
+	for index := range payments {
+		payments[index] = c.signPayment(c.takeWallet(), 0, nil)
+	}
+	var clients sync.WaitGroup
+	defer clients.Wait()
+	clients.Go(func() {
+		output, err := exec.CommandContext(ctx, "node", "build/refused.js", c.rpcURL, payments[0].raw.String(), payments[1].raw.String()).CombinedOutput()
+		assert.NoError(t, err, "%s", output)
+	})
+	clients.Go(func() {
+		_, err := (&clientRun{cluster: c}).callCast(ctx, "publish", "--async", payments[2].raw.String())
+		assert.ErrorContains(t, err, "-32005")
+	})
+	err := sendAndWaitWithEthclient(ctx, ethclient.NewClient(dialEndpoint(t, c.rpcURL).client), payments[3])
+	assert.Equal(t, jsonrpc.CodeUnavailable, getErrorCode(err), err)
+	assert.ErrorContains(t, err, "/provisional")
+	return payments
 }
 
 func sendAndWaitWithEthclient(ctx context.Context, client *ethclient.Client, payment signedPayment) error {

@@ -29,6 +29,8 @@ type Proofs struct {
 	// NextSealAt is the earliest time at which a seal may exist that the view lacks.
 	NextSealAt monotime.Time
 	Holders    [chain.ProducerCount]HolderEvidence
+	// IsViewBehind is set while the view lacks more than maxForwardingLag blocks that are known to be final.
+	IsViewBehind bool
 }
 
 // Evaluate returns the freshness at now.
@@ -79,7 +81,7 @@ func (u *upstream) getProofs() Proofs {
 	}
 	proofs.DelegatingUntil, proofs.ForwardingUntil = u.getDelegationExpiry(), max(u.getForwardingExpiry(), u.handoverSeenAt)
 	proofs.RecentUntil = u.provenUntil + u.genesis.Scale(chainview.BriefOutageDuration)
-	proofs.Holders = u.getHolderEvidence()
+	proofs.Holders, proofs.IsViewBehind = u.getHolderEvidence(), u.isViewBehind()
 	if u.viewLeader.isPreconfirming {
 		proofs.PreconfirmingUntil = min(proofs.FinalUntil, u.getBrokerQuorumExpiry(proofs.FinalUntil))
 	}

@@ -27,7 +27,7 @@ const maxPairingGap = 250 * time.Millisecond
 var errHeightUnknown = fmt.Errorf("the node has lost the producers and cannot tell the height; for a payment that was sent beside this call: %w", chainview.ErrOutcomeUnknown)
 
 func (b *backend) WaitForView(ctx context.Context, consistency chainview.Consistency) (*chainview.View, error) {
-	if freshness := b.GetFreshness(); consistency.AllowsNoQuorum && freshness.Provisional && !freshness.Final && !b.isSoloViewNew() {
+	if freshness := b.GetFreshness(); consistency.AllowsNoQuorum && freshness.Provisional && !freshness.Final && !b.isSoloViewNew() && !b.lacksFinalBlocks() {
 		consistency.Provisional = true
 	}
 	request := chainview.GetRequest(ctx)
@@ -37,9 +37,19 @@ func (b *backend) WaitForView(ctx context.Context, consistency chainview.Consist
 	}
 	if err != nil {
 		return nil, err
+	} else if consistency.Barrier && b.lacksFinalBlocks() {
+		return nil, b.describeStaleView()
 	}
 	view, _ := b.GetView()
 	return view, nil
+}
+
+// lacksFinalBlocks reports whether a view that no quorum vouches for is known to be old, so that the node may have served a newer one.
+func (b *backend) lacksFinalBlocks() bool {
+	proofs, _ := b.follower.proofs.get()
+	view, _ := b.GetView()
+	storedHeight := b.follower.storedFinalHeight
+	return !b.GetFreshness().Final && (proofs.IsViewBehind || storedHeight > 0 && view.Final.Block < storedHeight)
 }
 
 // waitBesideSends continues a read whose first wait ended with err. A stock client reports the refusal of that read as the failure of its
@@ -51,13 +61,13 @@ func (b *backend) waitBesideSends(request chainview.Request, consistency chainvi
 		proofs, _ := f.proofs.get()
 		now, isForwarded := f.clock.now(), proofs.ForwardingUntil >= arrivedAt-maxPairingGap
 		switch {
-		case proofs.Evaluate(now).IsAccepting():
+		case proofs.Evaluate(now).IsAccepting() && (consistency.Provisional || !b.lacksFinalBlocks()):
 			return nil
 		case monotime.Time(b.submittedAt.Load()) < arrivedAt-f.Genesis.Interval():
 			return err
 		case isForwarded && now > max(proofs.RecentUntil, arrivedAt+f.Genesis.Scale(chainview.BriefOutageDuration)):
 			// After a cut, ForwardingUntil is renewed before the view has caught up, and RecentUntil only afterwards.
-			if b.needsBarrier(proofs, consistency, arrivedAt) && proofs.GetBarrier(consistency) < arrivedAt {
+			if b.needsBarrier(proofs, consistency, arrivedAt) && proofs.GetBarrier(consistency) < arrivedAt || b.lacksFinalBlocks() {
 				return errHeightUnknown
 			}
 			return nil
@@ -130,7 +140,9 @@ func (b *backend) waitForProofs(request chainview.Request, consistency chainview
 func (b *backend) describeStaleView() error {
 	view, _ := b.GetView()
 	reason, advice := "no leading producer has answered recently", "try another node"
-	if freshness := b.GetFreshness(); freshness.Provisional {
+	if freshness := b.GetFreshness(); freshness.Provisional && b.lacksFinalBlocks() {
+		reason = "this node lacks blocks that are final"
+	} else if freshness.Provisional {
 		reason, advice = "a producer is sealing without a quorum", "/provisional serves blocks that are sealed but not final"
 	} else if freshness.Delegating {
 		reason, advice = "this producer reaches the leader only through a gateway", "/provisional is stale too, so try another node"

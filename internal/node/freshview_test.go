@@ -133,3 +133,31 @@ func TestFinalHeadNeedsABarrierWhileASealIsProvisional(t *testing.T) {
 	require.ErrorIs(t, readAtOnce(chainview.Consistency{}), chainview.ErrWouldWait)
 	require.NoError(t, readAtOnce(chainview.Consistency{Provisional: true}))
 }
+
+func TestSoloNodeThatLacksFinalBlocksServesNoOlderHead(t *testing.T) {
+	network := chainfixture.NewNetwork(1)
+	for name, test := range map[string]struct {
+		storedFinalHeight uint64
+		isViewBehind      bool
+		expectedError     error
+	}{
+		"current":                       {},
+		"restarted from an older state": {storedFinalHeight: 32, expectedError: chainview.ErrUnavailable},
+		"catching up":                   {isViewBehind: true, expectedError: chainview.ErrUnavailable},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				b := newUnstartedBackend(network)
+				b.follower.storedFinalHeight = test.storedFinalHeight
+				b.follower.view.publish(&chainview.View{Final: network.Genesis.BuildSeal()})
+				b.follower.proofs.publish(gateway.Proofs{ProvisionalUntil: math.MaxInt64, ProvisionalBarrier: math.MaxInt64, NextSealAt: math.MaxInt64, IsViewBehind: test.isViewBehind})
+				for _, consistency := range []chainview.Consistency{{AllowsNoQuorum: true}, {Provisional: true, Barrier: true}} {
+					_, err := b.WaitForView(t.Context(), consistency)
+					require.ErrorIs(t, err, test.expectedError, "%+v", consistency)
+				}
+				_, err := b.WaitForView(t.Context(), chainview.Consistency{Provisional: true, AllowsNoQuorum: true})
+				require.NoError(t, err, "solo blocks stay visible")
+			})
+		})
+	}
+}

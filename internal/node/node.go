@@ -48,6 +48,8 @@ type process struct {
 	keys     *linkauth.KeyState
 	// needsSnapshot is set if the node has restarted to download one.
 	needsSnapshot bool
+	// storedFinalHeight is the final height in a producer's entry store at its start, which its restored state may be short of.
+	storedFinalHeight uint64
 	// restarts holds the first argument of requestRestart.
 	restarts chan error
 	// ctx ends when the process has drained or a task has failed. stopping ends earlier, when a stop is requested.

@@ -23,6 +23,7 @@ func (s *sealer) restoreArchive(stored *producer.Stored) (*ledger.Ledger, *chain
 	if err != nil {
 		return nil, nil, err
 	}
+	s.storedFinalHeight = final.Block
 	isReplaced := !stored.IsInitialized && (stored.State == nil || s.archive.IsEmpty())
 	s.archive.SetStoredEntries(archive.StoredEntries{Entries: stored.Entries, Final: final, IsReplaced: isReplaced})
 	return s.archive.Restore(s.stopping)

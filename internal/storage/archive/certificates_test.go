@@ -154,6 +154,18 @@ func TestLesserCertificateProvesNoAbsence(t *testing.T) {
 	}
 }
 
+func TestProducerThatMissedACertificateProvesNoAbsenceBesideOneThatPrunedIt(t *testing.T) {
+	t.Parallel()
+	final := archivetest.NewChain(t, 30)
+	uncertified := *final
+	uncertified.Certificates = nil
+	missing, pruned := startProducer(t, &uncertified, Options{}).advance(30), startPrunedProducer(t, final)
+	location, err := missing.FindPayment(t.Context(), getFirstPayment(final, 1).Hash, 30)
+	require.NoError(t, err)
+	_, err = newClient(final, missing.endpoint, pruned.endpoint).FindCertificate(t.Context(), location.Slot, location.Payment.Hash)
+	require.ErrorIs(t, err, chainview.ErrPruned)
+}
+
 func TestUploadOfReplayedCertificatesEndsAtItsWorkLimit(t *testing.T) {
 	t.Parallel()
 	cut := newCutChain(t)

@@ -19,7 +19,7 @@ const (
 
 // FindCertificate implements Reader. It asks all producers, and reports an absence only if all of them do.
 func (c *Client) FindCertificate(ctx context.Context, slot chain.Slot, hash common.Hash) (chain.BlockCertificates, error) {
-	merged, err := c.FetchCertificates(ctx, slot, hash)
+	merged, _, err := c.mergeCertificates(ctx, slot, hash)
 	if merged = merged.Select(slot.Index, hash); !merged.IsEmpty() {
 		return merged, nil
 	}
@@ -27,10 +27,19 @@ func (c *Client) FindCertificate(ctx context.Context, slot chain.Slot, hash comm
 }
 
 // FetchCertificates merges the answers to CertificatesMethod. The error is nil if no producer can have more.
-func (c *Client) FetchCertificates(ctx context.Context, slot chain.Slot, hash common.Hash) (merged chain.BlockCertificates, _ error) {
+func (c *Client) FetchCertificates(ctx context.Context, slot chain.Slot, hash common.Hash) (chain.BlockCertificates, error) {
+	merged, answerCount, err := c.mergeCertificates(ctx, slot, hash)
+	if answerCount > 0 && errors.Is(err, chainview.ErrPruned) {
+		return merged, nil
+	}
+	return merged, err
+}
+
+// mergeCertificates returns an error unless every producer answers. One that has pruned the block may have held the only certificate.
+func (c *Client) mergeCertificates(ctx context.Context, slot chain.Slot, hash common.Hash) (merged chain.BlockCertificates, answerCount int, _ error) {
 	release, err := c.certificates.Acquire(ctx)
 	if err != nil {
-		return merged, err
+		return merged, 0, err
 	}
 	defer release(0)
 	ctx, cancel := context.WithTimeout(ctx, certificateLookupTimeout)
@@ -42,8 +51,5 @@ func (c *Client) FetchCertificates(ctx context.Context, slot chain.Slot, hash co
 			merged = merged.Merge(*answer)
 		}
 	}
-	if len(answers) > 0 && errors.Is(err, chainview.ErrPruned) {
-		return merged, nil
-	}
-	return merged, err
+	return merged, len(answers), err
 }

@@ -11,12 +11,12 @@ With 1.5 s for both in every run, 68 of 3,000 seeds failed, all for heights.
 | A restarted producer took a peer's seal of the height on its own disk for progress, and moved its deadline. | The watchdog ignores proofs of the stored height. | `TestProofOfTheStoredHeightIsNoProgress` |
 | A producer's status still named a solo tip that a final block had abandoned, so its peer delayed a takeover by an interval to copy it (seed 65618). | A status names only a tip that the tree holds. | `TestStatusOmitsAnAbandonedSoloTip` |
 
-Only a quorum leader takes a peer's height. A solo leader that matched a longer solo chain would no longer yield to it.
+Only a quorum leader takes a peer's height, from its last status of any age. A solo leader that matched a longer solo chain would no longer yield to it.
 
 Wrong turns: the first version timed the next seal only when the leader wrote its own, so a report that came later had no effect (seed 3594). The stored height first shared
 a field that any older proof cleared (seed 4186), and then left out a final block whose entries had been trimmed (seed 16474).
 
-**Cost.** Two fields in a status. Up to 256 blocks follow each other within milliseconds, with equal timestamps, and a pending configuration change takes effect that many seconds sooner.
+**Cost.** Two fields in a status. Up to 256 blocks follow each other within about a second, with equal timestamps, and a pending configuration change takes effect that many seconds sooner.
 
 ## What is exempt, and why
 
@@ -28,10 +28,11 @@ None of the exemptions applies to faults of the log with one lost producer.
 | It has left that height for a shorter chain, and a link to a peer is faulty or a peer stops just then. | The leader cannot learn the height in time. The follower could seal the missing blocks itself, but two solo seals win by parent rule 2, so the next takeover would void preconfirmations that it could have honored. Promise 3 comes first. | `TestKnownIssueLeaderDoesNotHearOfTheGreatestHeight` |
 | No view takes a published block, because its producer follows another chain or has stopped. | Usually that is a deadline seal on a prefix of entries that are still arriving or being executed. A view that took it would report voids that promise 3 forbids. Otherwise the block was replaced in the milliseconds before a view had it (seed 53700, after 15 ms). Avoiding that would make the deadline depend on the gateway's loop, and was not tried. The block itself is served on time. | `TestKnownIssueNoViewShowsASealOnAPrefix`, `TestKnownIssueViewsStandStillWhileALongChainIsExecuted` |
 
-One more case has no exemption, because no random run is long enough: a chain that is over 256 blocks behind keeps its schedule until it is within 256. Each block needs a commit, so some
+One more case has no exemption, because no random run is long enough: a chain that is over 256 blocks behind keeps its schedule until it is within 256. Each block costs every node CPU time, so some
 distance always takes over 1.5 s, and a longer burst would use up the notice of a key change. `TestKnownIssueAbandonedChainIsTooFarAhead` shows it.
 
-Slow disks have none either: at 200 ms a write, a few repeated heights take over 1.5 s (`TestKnownIssueSlowDisksRepeatHeightsSlowly`). Of the last 11,736 fresh seeds, 64786 failed for that reason and 65618 for the one above.
+Slow commits were another: at 200 ms a write, a few repeated heights took over 1.5 s (seed 64786). The leader now seals them without waiting for commits, as [promise-27](promise-27-burst-makes-gateways-stale.md) describes
+(`TestSlowCommitsDoNotDelayTheGreatestHeight`). It still waits for each while a configuration change is pending.
 
 ## test-4: suspensions
 

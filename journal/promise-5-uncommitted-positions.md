@@ -6,14 +6,22 @@
 
 **Fix.** A solo seal's mark starts no later than the first payment that is not known to be committed. The audit cannot recompute that index, so such a header has version 2 of the extra data, and the audit accepts any earlier mark under that version.
 
-The same mistake has a second form. A leader that is cut off just before its seal is due seals under its quorum epoch, with no mark at all, and every normal seal has an uncommitted last batch. No header can cover that. So `zanzibar_getVoids` reports a provisional mark for such a block once a solo block follows it. If both other disks are then lost for good, that block becomes final without a mark, which is part of what `--accept-data-loss` gives up.
+The same mistake has a second form. A leader that is cut off just before its seal is due seals under its quorum epoch, with no mark at all, and every normal seal has an uncommitted last batch. No header can cover that. So `zanzibar_getVoids` reports a provisional mark for such a block once a solo block follows it. If both other disks were then lost for good, that block became final without a mark.
+
+The leader cannot know at its seal that it is cut off, but its successor knows that it may be. A leader steps down at most 250 ms, plus a transit, after a takeover that its silence caused. So a successor whose open block is
+due within 300 ms and a round trip seals it at once, and issues no certificate for it. All preconfirmations of that block are then the old leader's, and its seal honors them. That rests on the rate of the clocks, as the cadence does.
 
 Opening the solo epoch at the committed entry was rejected: it would abandon batches that the producer holds and that may be preconfirmed.
 
-**Tests.** `TestVoidMarkCoversUncommittedEntries`, `TestSoloChainVoidsTheUncommittedSealBeneathIt`, `TestVoidMarkMayStartEarlyButNotLate`. Every simulated run now compares each solo seal, not only the final chain, with the preconfirmations (test-3).
+**Tests.** `TestVoidMarkCoversUncommittedEntries`, `TestSoloChainVoidsTheUncommittedSealBeneathIt`, `TestVoidMarkMayStartEarlyButNotLate`, and `TestSealOfALeaderThatIsCutOffHonorsOrVoids`, in which cuts from 240 to 30 ms before the seal failed. Every simulated run now compares each solo seal, not only the final chain, with the preconfirmations (test-3).
 
-**Cost.** The format change. An older `zanzibar verify` refuses to audit a chain in which such a block became final.
+**Cost.** The format change. An older `zanzibar verify` refuses to audit a chain in which such a block became final. About three in ten takeovers shorten a block by up to 300 ms, and its last payments are answered as final, without a preconfirmation.
 
-**What remains.** `TestUncommittedSealThatOutlivesBothPeersHonorsOrVoids` reproduces the second form with both other disks and the log lost, and is expected to fail. The leader cannot know at its seal that it is cut off.
-A mark in every seal that has an uncommitted batch would mark nearly all blocks, and a seal that waits for the commit breaks the cadence. The next solo header could carry a mark for its parent,
-but every reader of marks (the index, `zanzibar_getVoids`, the audit and `verify --outcome`) takes a mark to be about its own block. That format change was not attempted.
+Rejected: a mark in every seal with an uncommitted batch would mark nearly all blocks, and a seal that waits for the commit breaks the cadence. A mark for the parent in the next solo header would change
+the marks of a block after it is final, and every reader takes a mark to be about its own block.
+
+The first version covered only takeovers on schedule. A trial check of every unmarked seal against the preconfirmations then failed 2 of 1,000 seeds, both for a handover whose last seal was lost
+(`TestSealThatAHandoverLosesHonorsEveryPreconfirmation`). A leader that [repeats heights](promise-27-burst-makes-gateways-stale.md) also seals many blocks before it notices a cut, so a successor that
+must repeat them preconfirms nothing up to the first new height (`TestSealsOfALeaderThatIsCutOffInABurstHonorOrVoid`). The trial check is not among the simulator's invariants, because the rule rests on timing.
+
+**Not covered.** Two lost disks can also take whole blocks that the survivor never heard of, with their preconfirmations. That is what `--accept-data-loss` gives up.

@@ -30,6 +30,8 @@ const (
 type Environment interface {
 	wire.Sender
 	groupcommit.Disk
+	// GetUnixTime returns the wall clock in seconds.
+	GetUnixTime() uint64
 }
 
 // Options are the inputs of New.
@@ -261,6 +263,7 @@ func (m *Machine) getTip() chain.Position {
 
 func (m *Machine) answerRead(now monotime.Time, from wire.Address, read *wire.LogRead) {
 	view := &wire.LogView{Producer: read.Producer, Broker: m.Index, Nonce: read.Nonce, ReadBlock: read.Block, Clock: uint64(now), Tip: m.getTip(), KeyDigest: m.Keys.GetKeyDigest()}
+	view.UnixTime = m.Environment.GetUnixTime()
 	for index := range m.authors {
 		if source := &m.authors[index]; source.heartbeat != nil {
 			view.Heartbeats = append(view.Heartbeats, wire.AgedHeartbeat{Heartbeat: source.heartbeat, Age: monotime.ToMicroseconds(now - source.heartbeatSentAt)})

@@ -32,7 +32,8 @@ func (b *testBroker) Send(_ wire.Address, message wire.Message) { b.sent = appen
 func (b *testBroker) Write(entries []*chain.Entry, state []byte) {
 	b.state, b.written = state, append(b.written, entries...)
 }
-func (*testBroker) Trim(uint64) {}
+func (*testBroker) Trim(uint64)         {}
+func (*testBroker) GetUnixTime() uint64 { return 0 }
 
 // newTestBroker returns an empty broker with the least retention, and blockCount blocks of one producer with three entries each.
 func newTestBroker(blockCount int) (*testBroker, [][]*chain.Entry) {

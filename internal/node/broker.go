@@ -19,6 +19,9 @@ type brokerEnvironment struct {
 	*diskWriter
 }
 
+// GetUnixTime implements broker.Environment.
+func (brokerEnvironment) GetUnixTime() uint64 { return readUnixTime() }
+
 func (p *process) startBroker() error {
 	authenticator := linkauth.New(p.ID.Role, p.keys.Links)
 	directory, err := p.openDataDirectory()

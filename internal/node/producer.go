@@ -338,4 +338,6 @@ func (s *sealer) GetVerifierStallDuration() time.Duration {
 }
 
 // GetUnixTime implements producer.Environment.
-func (s *sealer) GetUnixTime() uint64 { return uint64(max(time.Now().Unix(), 0)) }
+func (s *sealer) GetUnixTime() uint64 { return readUnixTime() }
+
+func readUnixTime() uint64 { return uint64(max(time.Now().Unix(), 0)) }

@@ -66,7 +66,7 @@ func (m *Machine) getOverloadReason() string {
 }
 
 func (m *Machine) isArchiveBehind() bool {
-	return m.tree.Final().Block > m.environment.GetArchivedHeight()+maxArchiveLagBlocks || m.isArchiveFull()
+	return m.isArchiveLagAbove(maxArchiveLagBlocks) || m.isArchiveFull()
 }
 
 // isArchiveFull reports whether the unarchived blocks have used up their memory budget, in the archive's queue or in the tree.

@@ -43,6 +43,8 @@ func (c *client) await(sequence uint64, needsAcceptance bool) {
 }
 
 type heldProbe struct {
+	// sealedHeight is that of the newest seal in the step in which the probe arrived. A burst of later seals must not hold it.
+	sealedHeight uint64
 	*wire.Probe
 	from      wire.Address
 	arrivedAt monotime.Time
@@ -148,10 +150,15 @@ func (m *Machine) answerProbes(now monotime.Time) {
 	leader, nextHop := m.rotation.GetLeader(now)
 	isOverloaded := leader == m.index && m.sequencer.IsOverloaded()
 	var heartbeat *wire.Heartbeat
+	for index := range m.clients.probes {
+		if probe := &m.clients.probes[index]; probe.sealedHeight == 0 {
+			probe.sealedHeight = m.rotation.GetSealedHeight()
+		}
+	}
 	m.clients.probes = slices.DeleteFunc(m.clients.probes, func(probe heldProbe) bool {
 		isConfirmed := probe.Barrier && m.rotation.IsConfirmed(now, probe.barrierRound)
 		// A client may have seen the header of a published seal, and then expects the block from any node.
-		if probe.Barrier && (!isConfirmed || m.rotation.HasUnshownSeal(now)) && m.rotation.Role() == rotation.RoleLeader && now-probe.arrivedAt < m.genesis.Scale(maxProbeHold) {
+		if probe.Barrier && (!isConfirmed || m.rotation.HasUnshownSeal(now, probe.sealedHeight)) && m.rotation.Role() == rotation.RoleLeader && now-probe.arrivedAt < m.genesis.Scale(maxProbeHold) {
 			return false
 		}
 		if heartbeat == nil && (leader == m.index || m.rotation.HasLeaderlessSeal(now)) {

@@ -55,7 +55,7 @@ func (m *Machine) measureDelay(now monotime.Time) time.Duration {
 	} else {
 		delay = max(delay, m.measureQueueDelay(now))
 	}
-	if m.tree.Final().Block > m.environment.GetArchivedHeight()+slowArchiveLagBlocks {
+	if m.isArchiveLagAbove(slowArchiveLagBlocks) {
 		delay = max(delay, m.genesis.Scale(fitness.MaxDelay))
 	}
 	return delay

@@ -1,6 +1,8 @@
 package producer
 
 import (
+	"slices"
+
 	"github.com/zamora-pay/zanzibar/internal/base/monotime"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/state/entrytree"
@@ -15,6 +17,10 @@ func (p *preparation) IsPrepared(parent *chain.Entry) bool {
 }
 
 func (p *preparation) GetAppliedSeal() *chain.Entry { return p.tree.GetLastSeal(p.chain.Head()) }
+
+func (p *preparation) HasPendingChange() bool {
+	return slices.ContainsFunc(p.chain.Ledger().GetSchedule().Changes, func(change chain.ConfigChange) bool { return uint64(change.Height) > p.tree.Final().Block })
+}
 
 // moveToward moves the ledger by at most about stepPaymentCount payments.
 func (m *Machine) moveToward(target *chain.Entry) {
@@ -60,6 +66,7 @@ func (m *Machine) finalize(now monotime.Time) {
 	}
 	blocks, abandoned := m.chain.Finalize(seal), m.tree.Finalize(seal)
 	m.chain.Release(seal.Sequence)
+	m.recentBlocks.currentCount += uint64(len(blocks))
 	m.sequencer.HandleFinalized(blocks, abandoned)
 	m.resubmit(abandoned, blocks[0].Number())
 	m.dropResolvedBatches()
@@ -72,9 +79,13 @@ func (m *Machine) finalize(now monotime.Time) {
 
 // pruneArchived drops the final blocks that the archive has on disk. The embedded gateway fetches the others from the
 // tree, which may be their only source, so none is dropped earlier. isArchiveFull bounds their memory.
+// Recent blocks stay too, so that a node with a gap fetches all of them in one round trip.
 func (m *Machine) pruneArchived() {
-	nextBlock := m.tree.Final().Block + 1
-	below := min(nextBlock-min(nextBlock, entrytree.RetainedFinalBlockCount), m.environment.GetArchivedHeight()+1)
+	nextBlock, retainedCount := m.tree.Final().Block+1, uint64(entrytree.RetainedFinalBlockCount)
+	if m.tree.ByteCount() < maxRecentBlockBytes {
+		retainedCount = max(retainedCount, m.recentBlocks.getCount())
+	}
+	below := min(nextBlock-min(nextBlock, retainedCount), m.environment.GetArchivedHeight()+1)
 	if below > m.storage.prunedBelow {
 		m.storage.prunedBelow = below
 		m.tree.Prune(below)

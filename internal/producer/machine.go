@@ -99,14 +99,15 @@ type Machine struct {
 	sequencer *sequencer.Sequencer
 	log       *logclient.Client
 
-	storage     storage
-	fetchers    fetchers
-	fetchBudget entrytree.FetchBudget
-	clients     clients
-	publisher   publisher
-	forwarding  forwarding
-	voidReports voidReports
-	pendingWork pendingWork
+	storage      storage
+	fetchers     fetchers
+	fetchBudget  entrytree.FetchBudget
+	clients      clients
+	publisher    publisher
+	forwarding   forwarding
+	voidReports  voidReports
+	pendingWork  pendingWork
+	recentBlocks recentBlocks
 	// isSequencing is set from an open until the sequencer has been told that the producer follows.
 	isSequencing bool
 	// publishedSeal ends the argument of the last PublishBlock.
@@ -208,6 +209,7 @@ func (m *Machine) Step(now monotime.Time) monotime.Time {
 		}
 	}
 	m.rotation.ObserveDelay(now, m.measureDelay(now))
+	m.recentBlocks.expire(now, m.genesis.Scale(recentBlockPeriod))
 	m.finalize(now)
 	m.connectDetached(now)
 	m.pruneArchived()
@@ -257,6 +259,9 @@ func (m *Machine) Step(now monotime.Time) monotime.Time {
 	if m.publisher.isBroadcastPending {
 		wakeAt = min(wakeAt, m.getBroadcastTime(now))
 	}
+	if m.rotation.CanPipelineSeal(now) {
+		wakeAt = min(wakeAt, m.rotation.GetRepeatTime())
+	}
 	if m.rotation.GetNewFinal() != nil {
 		wakeAt = now
 	}
@@ -272,6 +277,9 @@ func (m *Machine) performAction(now monotime.Time, action *rotation.Action) {
 	}
 	m.chain.MoveTo(m.tree, action.Parent)
 	m.isSequencing = true
+	if action.ContestedBlock != 0 {
+		m.log.WithholdCertificates(action.ContestedBlock)
+	}
 	m.emitEntry(now, m.sequencer.Open(action.Epoch, action.IsSolo, action.Voided))
 	if action.Kind == rotation.ActionFollowerSeal {
 		m.sealAsFollower(now)
@@ -303,7 +311,8 @@ func (m *Machine) getObsoleteHeight() uint64 {
 
 // sealBlock writes a seal, and publishes it unless its height is obsolete. Only a publication satisfies the watchdog.
 func (m *Machine) sealBlock(now monotime.Time) (isPublished bool) {
-	seal := m.sequencer.Seal(m.rotation.SelectBlockTime(now), m.rotation.Committed())
+	blockTime := m.rotation.SelectBlockTime(now, m.log.EstimateUnixTime(now), m.counters.PaymentCount > 0)
+	seal := m.sequencer.Seal(blockTime, m.rotation.Committed())
 	m.emitEntry(now, seal)
 	m.counters.SealCount++
 	if seal.Block <= m.getObsoleteHeight() {

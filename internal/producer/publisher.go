@@ -68,8 +68,9 @@ func (m *Machine) publishHeartbeat(now monotime.Time) {
 	p.last = current
 	isReportable := isLeading || current.Committed.Epoch == current.Epoch
 	isCommitted := isReportable && current.Committed != previous.Committed
-	isUrgent := isReportable && (current.Final != previous.Final || current.Sealed != previous.Sealed || current.UnstoredCount != previous.UnstoredCount) ||
-		current.Live != previous.Live || current.Solo != previous.Solo || !isLeading && isCertified
+	hasNewBlock := isReportable && (current.Final != previous.Final || current.Sealed != previous.Sealed || current.UnstoredCount != previous.UnstoredCount)
+	// In a burst of seals the periodic broadcast suffices. Every node checks the signature of each.
+	isUrgent := hasNewBlock && !m.rotation.CanPipelineSeal(now) || current.Live != previous.Live || current.Solo != previous.Solo || !isLeading && isCertified
 
 	p.isBroadcastPending = p.isBroadcastPending || isCertified || isCommitted && !m.log.IsPreconfirming(now)
 	isBroadcast := isUrgent || p.isBroadcastPending && now >= m.getBroadcastTime(now) ||

@@ -18,6 +18,8 @@ type certifier struct {
 	// blocks holds the two newest blocks with a committed ack, indexed by block number mod 2.
 	blocks       [2]blockAcks
 	certificates []*chain.Certificate
+	// withheldBlock is the argument of WithholdCertificates.
+	withheldBlock uint64
 }
 
 type blockAcks struct {
@@ -83,8 +85,11 @@ func (c *Client) Certify(committed *chain.Entry) bool {
 	return isIssued
 }
 
+// WithholdCertificates makes Certify issue no further certificate for any block up to that one.
+func (c *Client) WithholdCertificates(block uint64) { c.acks.withheldBlock = block }
+
 func (c *Client) certifyBlock(block *blockAcks, committed *chain.Entry) bool {
-	if !block.hasNewAck {
+	if !block.hasNewAck || block.number <= c.acks.withheldBlock {
 		return false
 	}
 	block.hasNewAck = false

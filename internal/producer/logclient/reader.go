@@ -2,6 +2,7 @@ package logclient
 
 import (
 	"math/bits"
+	"slices"
 	"time"
 
 	"github.com/zamora-pay/zanzibar/internal/base/monotime"
@@ -31,10 +32,11 @@ type brokerView struct {
 	// tips holds the broker's tip and those of the heartbeats in its answer.
 	tips []chain.Position
 	// tip is the broker's own. Unlike tips, it stays after a fetch.
-	tip     chain.Position
-	clock   uint64
-	sentAt  monotime.Time
-	gateway wire.Address
+	tip      chain.Position
+	clock    uint64
+	unixTime uint64
+	sentAt   monotime.Time
+	gateway  wire.Address
 }
 
 // reader is the producer's view of the log. Only answers to its own recent nonces change it.
@@ -95,7 +97,7 @@ func (r *reader) record(view *wire.LogView, sentAt monotime.Time, gateway wire.A
 	if sentAt < current.sentAt {
 		return
 	}
-	*current = brokerView{tips: append(current.tips[:0], view.Tip), tip: view.Tip, clock: view.Clock, sentAt: sentAt, gateway: gateway}
+	*current = brokerView{tips: append(current.tips[:0], view.Tip), tip: view.Tip, clock: view.Clock, unixTime: view.UnixTime, sentAt: sentAt, gateway: gateway}
 	for _, aged := range view.Heartbeats {
 		heartbeat, heartbeatSentAt := aged.Heartbeat, sentAt-monotime.FromMicroseconds(aged.Age)
 		if heartbeat.Producer >= chain.ProducerCount {
@@ -122,6 +124,21 @@ func (c *Client) ListNewestBrokerClocks() []uint64 {
 		clocks[broker] = c.reader.views[broker].clock
 	}
 	return clocks
+}
+
+// EstimateUnixTime returns the median of the wall clocks of the brokers that have answered since the start, or 0 if none has.
+func (c *Client) EstimateUnixTime(now monotime.Time) uint64 {
+	var clocks []uint64
+	for index := range c.reader.views {
+		if view := &c.reader.views[index]; view.sentAt != 0 {
+			clocks = append(clocks, view.unixTime+uint64((now-view.sentAt)/time.Second))
+		}
+	}
+	if len(clocks) == 0 {
+		return 0
+	}
+	slices.Sort(clocks)
+	return clocks[len(clocks)/2]
 }
 
 // GetEvidence returns the view of the log for the gate. The result is valid until the next call of any method.

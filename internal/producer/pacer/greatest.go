@@ -7,8 +7,15 @@ import (
 )
 
 // MaxRepeatedHeightCount bounds the seals that follow each other at once when a shorter chain has replaced a longer one.
-// More could not be committed within an interval, and would shorten the notice of a configuration change.
+// More would load every node for over an interval, and would shorten the notice of a configuration change.
 const MaxRepeatedHeightCount = 256
+
+const (
+	// repeatGroupSize is the number of repeated seals that follow each other at once, and so share their writes and acks.
+	repeatGroupSize = 16
+	// minGroupsPerInterval is the least rate of such groups.
+	minGroupsPerInterval = 12
+)
 
 // RecordHeight records that some chain, which may be abandoned, had a seal of height at sealedAt.
 func (p *Pacer) RecordHeight(height uint64, sealedAt monotime.Time) {
@@ -29,4 +36,15 @@ func (p *Pacer) IsNewHeightOverdue(now monotime.Time) bool {
 		return p.height > 0 && now-p.greatest.sealedAt > p.config.Interval+p.config.MaxScheduleSlip
 	}
 	return p.height < p.greatest.height && p.greatest.height-p.height <= MaxRepeatedHeightCount
+}
+
+// GetRepeatTime returns the earliest time of the next seal while IsNewHeightOverdue holds. Every node spends CPU time on each block, so
+// the missing heights are spread over the time that is left until 1.25 intervals after the first seal of the greatest one.
+func (p *Pacer) GetRepeatTime() monotime.Time {
+	missingCount := p.greatest.height - min(p.greatest.height, p.height)
+	if missingCount == 0 || missingCount%repeatGroupSize != 0 {
+		return p.adoptedAt
+	}
+	remaining := max(0, p.greatest.sealedAt+p.config.Interval*5/4-p.adoptedAt)
+	return p.adoptedAt + min(remaining/time.Duration(missingCount/repeatGroupSize+1), p.config.Interval/minGroupsPerInterval)
 }

@@ -71,3 +71,22 @@ func TestNewHeightIsOverdueBehindAnotherChain(t *testing.T) {
 	p.RecordHeight(5+MaxRepeatedHeightCount, toTime(2300))
 	require.False(t, p.IsNewHeightOverdue(toTime(2300)))
 }
+
+func TestRepeatedSealsAreSpreadOverTheRemainingTime(t *testing.T) {
+	for _, expected := range []struct {
+		greatestHeight    uint64
+		sealedMillisecond int
+		spacing           time.Duration
+	}{
+		{2 + 9*repeatGroupSize, 1950, time.Second / minGroupsPerInterval},
+		{2 + 9*repeatGroupSize, 950, 20 * time.Millisecond},
+		{2 + 9*repeatGroupSize, 700, 0},
+		{1 + 9*repeatGroupSize, 1950, 0},
+		{2, 1950, 0},
+	} {
+		p := newPacer()
+		p.RecordHeight(expected.greatestHeight, toTime(expected.sealedMillisecond))
+		p.RecordOwnSeal(toTime(2000), 2)
+		require.Equal(t, expected.spacing, p.GetRepeatTime()-toTime(2000), "%+v", expected)
+	}
+}

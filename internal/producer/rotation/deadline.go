@@ -13,7 +13,7 @@ func (m *Machine) GetDeadline() monotime.Time { return m.watchdog.GetDeadline() 
 // ExportProof returns the watchdog's newest proof on the clocks of the other nodes, for a heartbeat. That may reach a peer
 // which cannot get the seal, so it carries no proof until the gateways can serve the block.
 func (m *Machine) ExportProof(now monotime.Time, listBrokerClocks func(provenAt monotime.Time) []uint64) wire.SealProof {
-	if m.HasUnshownSeal(now) {
+	if m.HasUnshownSeal(now, m.lastSeal.Block) {
 		return wire.SealProof{}
 	}
 	proof := m.watchdog.GetProof()

@@ -30,6 +30,8 @@ type election struct {
 	handover uint64
 	// takeover is described at wire.Heartbeat.
 	takeover uint64
+	// contestedBlock is the greatest result of findContestedBlock.
+	contestedBlock uint64
 	// yieldedAt is when the gate last returned gate.Yield.
 	yieldedAt monotime.Time
 
@@ -233,9 +235,11 @@ func (m *Machine) answerProposals(now monotime.Time) {
 // disk and the tree holds the greater of the two accepted tips. It returns no action and true while the owner executes the parent.
 func (m *Machine) tryOpen(now monotime.Time) (Action, bool) {
 	e := &m.election
-	if now-e.proposedAt < m.timing.SoloTimeout && m.findPeer(func(p *peer) bool {
-		return m.isReachable(now, p) && p.status.Handover == e.proposal && m.tree.Lacks(p.status.Head)
-	}) != nil {
+	// oldLeader has handed over, and its last entries have not arrived.
+	oldLeader := m.findPeer(func(p *peer) bool {
+		return p.status != nil && p.status.Handover == e.proposal && m.tree.Lacks(p.status.Head)
+	})
+	if now-e.proposedAt < m.timing.SoloTimeout && oldLeader != nil && m.isReachable(now, oldLeader) {
 		// The third producer's promise would do, but would abandon the last entries of the old leader.
 		return Action{}, false
 	}
@@ -272,9 +276,28 @@ func (m *Machine) tryOpen(now monotime.Time) (Action, bool) {
 		}
 		e.proposal, e.peerAckAt = 0, now
 		m.beginEpoch(now, RoleLeader, parent, reason)
+		if !e.isHandover || oldLeader != nil {
+			e.contestedBlock = max(e.contestedBlock, m.findContestedBlock(now))
+		}
+		action.ContestedBlock = e.contestedBlock
 		return action, true
 	}
 	return Action{}, false
+}
+
+// findContestedBlock returns the newest block that a previous leader, which may be cut off, can seal before it notices a takeover
+// at now, or 0. Such a seal has no void mark, and lacks all later payments. So the new leader preconfirms none up to that block,
+// and seals it without waiting for its time.
+func (m *Machine) findContestedBlock(now monotime.Time) uint64 {
+	m.observeGreatestHeights()
+	if m.isNewHeightOverdue(now) {
+		greatestHeight, _ := m.pacer.GetGreatestHeight(now)
+		return greatestHeight + 1
+	}
+	if m.GetSealTime()-now < m.timing.MaxStepDownDelay+max(m.peers[0].link.GetRoundTrip(), m.peers[1].link.GetRoundTrip()) {
+		return m.lastSeal.Block + 1
+	}
+	return 0
 }
 
 // isAwaitingFinal reports whether the open of the proposed epoch must wait for a final block. In a new generation, an operator
@@ -292,8 +315,9 @@ func (m *Machine) beginEpoch(now monotime.Time, role Role, parent *chain.Entry, 
 }
 
 // handOverAtTurnEnd passes the lead, after a seal, to the first fit producer from the next turn's owner on.
+// A leader that repeats heights keeps the lead, as each handover would interrupt the gateways' streams and the preconfirmations.
 func (m *Machine) handOverAtTurnEnd(now monotime.Time) {
-	if m.role != RoleLeader {
+	if m.role != RoleLeader || m.isNewHeightOverdue(now) {
 		return
 	}
 	for producer := m.genesis.GetTurnOwner(m.head.Block + 1); producer != m.index; producer = (producer + 1) % chain.ProducerCount {

@@ -47,6 +47,8 @@ type Ledger interface {
 	IsPrepared(parent *chain.Entry) bool
 	// GetAppliedSeal returns the newest seal that the owner has executed.
 	GetAppliedSeal() *chain.Entry
+	// HasPendingChange reports whether the executed chain has a configuration change whose height is not final.
+	HasPendingChange() bool
 }
 
 // Options are the inputs of New.
@@ -115,6 +117,8 @@ type Machine struct {
 	startedAt monotime.Time
 	// unixTime is the last argument of ObserveWallClock.
 	unixTime uint64
+	// startSeal is lastSeal at the start.
+	startSeal *chain.Entry
 	// logGapAt is since when the log has had a tip that the tree lacks, or 0.
 	logGapAt monotime.Time
 
@@ -134,6 +138,7 @@ func New(now monotime.Time, options Options) *Machine {
 	}
 	m.head = SelectParent(m.tree, m.tree.Best(), m.soloTips)
 	m.lastSeal = m.tree.GetLastSeal(m.head)
+	m.startSeal = m.lastSeal
 	m.acceptor.current.State = options.State
 	m.acceptor.durable = m.acceptor.current
 	for offset := range m.peers {

@@ -36,6 +36,9 @@ func (m *Machine) GetSealAge(now monotime.Time) time.Duration { return now - m.p
 // GetSealTime returns when the next seal is due.
 func (m *Machine) GetSealTime() monotime.Time { return m.pacer.GetDueTime() }
 
+// GetRepeatTime returns when a quorum leader may seal the next height that another chain has sealed already.
+func (m *Machine) GetRepeatTime() monotime.Time { return m.pacer.GetRepeatTime() }
+
 // VerdictCounts returns how often the gate gave each verdict.
 func (m *Machine) VerdictCounts() [gate.VerdictCount]uint64 { return m.verdictCounts }
 

@@ -31,6 +31,8 @@ type Action struct {
 	IsSolo bool
 	// Voided holds the accepted entries that the open abandons in favor of a solo chain.
 	Voided []*chain.Entry
+	// ContestedBlock is the newest block that a previous leader may seal too, or 0. No block up to it may get a preconfirmation.
+	ContestedBlock uint64
 }
 
 // LogEvidence is what the background reader of the log knows. The zero value means "nothing".
@@ -70,6 +72,7 @@ func (m *Machine) Step(now monotime.Time, diskLatency time.Duration, evidence *L
 		m.answerProposals(now)
 	}
 	if m.role == RoleLeader {
+		m.observeGreatestHeights()
 		m.observeSealTimes(now)
 		if action := m.stepLeader(now, evidence); m.role != RoleFollower {
 			return action
@@ -91,16 +94,22 @@ func (m *Machine) Step(now monotime.Time, diskLatency time.Duration, evidence *L
 	return m.stepWithoutLeader(now, evidence)
 }
 
+// observeGreatestHeights passes the greatest height in each peer's last status, of any age, to the pacer. Only a quorum leader
+// calls it, because a solo leader that matched a peer's longer chain would not yield to it.
+func (m *Machine) observeGreatestHeights() {
+	for index := range m.peers {
+		if p := &m.peers[index]; p.hasAnswered() {
+			m.pacer.RecordHeight(p.status.GreatestHeight, p.getStatusTime()-monotime.FromMicroseconds(p.status.GreatestAge))
+		}
+	}
+}
+
 // observeSealTimes passes the peers' times of their last seals to the pacer.
 func (m *Machine) observeSealTimes(now monotime.Time) {
 	for index := range m.peers {
 		p := &m.peers[index]
 		if !m.isReachable(now, p) || !p.hasAnswered() {
 			continue
-		}
-		// A solo leader that matched a peer's longer chain would not yield to it.
-		if m.role == RoleLeader {
-			m.pacer.RecordHeight(p.status.GreatestHeight, p.getStatusTime()-monotime.FromMicroseconds(p.status.GreatestAge))
 		}
 		if sealedAt := p.getStatusTime() - monotime.FromMicroseconds(p.status.SealAge); p.status.IsSealTimed {
 			m.pacer.RecordReport(p.status.HeadSeal.Block, sealedAt, m.detector.EstimateTransit(&p.link))
@@ -143,7 +152,7 @@ func (m *Machine) stepLeader(now monotime.Time, evidence *LogEvidence) Action {
 		m.election.leaderSeenAt = 0
 		return Action{}
 	}
-	if !m.hasUncommittedSeal() {
+	if !m.hasUncommittedSeal() || m.CanPipelineSeal(now) {
 		return m.sealIfDue(now, evidence)
 	}
 	if now-m.pacer.GetAdoptionTime() >= m.timing.Interval {
@@ -152,9 +161,21 @@ func (m *Machine) stepLeader(now monotime.Time, evidence *LogEvidence) Action {
 	return Action{}
 }
 
-// hasUncommittedSeal reports whether the last seal is of this leader's epoch and not final. The next one must wait, or be solo.
+// hasUncommittedSeal reports whether the last seal is of this leader's epoch and not final. The next one must wait, or be solo, unless CanPipelineSeal holds.
 func (m *Machine) hasUncommittedSeal() bool {
 	return m.lastSeal != m.tree.Final() && !m.lastSeal.Solo && m.lastSeal.Epoch == m.acceptor.current.Promised
+}
+
+// isNewHeightOverdue reports whether another chain is ahead, so that the next seal is due at once.
+// A chain that lacks a final block is abandoned already, however fast it grows.
+func (m *Machine) isNewHeightOverdue(now monotime.Time) bool {
+	return m.pacer.IsNewHeightOverdue(now) && !m.IsBehind()
+}
+
+// CanPipelineSeal reports whether this leader repeats the heights of another chain without waiting for a commit of each.
+// It waits while a configuration change is pending, because other nodes learn keys from final blocks.
+func (m *Machine) CanPipelineSeal(now monotime.Time) bool {
+	return m.hasRecentPeerAck(now) && m.isNewHeightOverdue(now) && !m.ledger.HasPendingChange()
 }
 
 // hasSlowOwnDisk reports whether a responsive peer has a much faster disk.
@@ -167,9 +188,9 @@ func (m *Machine) hasSlowOwnDisk(now monotime.Time) bool {
 func (m *Machine) sealIfDue(now monotime.Time, evidence *LogEvidence) Action {
 	// Once a follower has published the open height, clients wait for its final block.
 	isOvertaken := m.role == RoleLeader && m.watchdog.GetProof().Height == m.lastSeal.Block+1
-	// A chain that lacks a final block is abandoned already, however fast it grows.
-	isOverdue := m.pacer.IsNewHeightOverdue(now) && !m.IsBehind()
-	if now < m.GetSealTime() && !isOvertaken && !isOverdue {
+	isRepeatDue := m.isNewHeightOverdue(now) && (m.role == RoleSolo || now >= m.GetRepeatTime())
+	isContested := m.role == RoleLeader && m.election.contestedBlock == m.lastSeal.Block+1
+	if now < m.GetSealTime() && !isOvertaken && !isRepeatDue && !isContested {
 		return Action{}
 	}
 	if m.evaluateGate(now, evidence) == gate.Yield {

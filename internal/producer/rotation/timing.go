@@ -23,6 +23,9 @@ type Timing struct {
 	BackoffReset time.Duration
 	// SoloTimeout is the wait for a promise before a candidate goes solo.
 	SoloTimeout time.Duration
+	// MaxStepDownDelay is how long after a takeover a leader that is cut off may still seal as a quorum leader, without the transit
+	// of its last ack. It exceeds SoloTimeout plus MaxBackoff.
+	MaxStepDownDelay time.Duration
 	// ProvisionalDelay is how long after it was due an uncommitted seal is shown as provisional.
 	ProvisionalDelay time.Duration
 	// MaxSealLateness is the lateness of its seal at which a leader stops being live.
@@ -55,7 +58,7 @@ func NewTiming(genesis *chain.Genesis) Timing {
 	return Timing{
 		Interval: genesis.Interval(), StatusPeriod: scale(25), PeerAckTimeout: scale(100),
 		TakeoverTimeout: scale(150), TakeoverStagger: scale(75), MaxBackoff: scale(150), BackoffReset: scale(5000),
-		SoloTimeout: scale(100), ProvisionalDelay: scale(200), MaxSealLateness: scale(250),
+		SoloTimeout: scale(100), MaxStepDownDelay: scale(300), ProvisionalDelay: scale(200), MaxSealLateness: scale(250),
 		SlowRoundTrip: scale(350), MinPauseDuration: scale(250), MaxScheduleSlip: scale(50),
 		MinListenDuration: scale(500), MaxFirstSealDelay: scale(1400),
 		CopyTimeout: scale(300), LogCopyTimeout: scale(600), MaxStatusDelay: scale(500), SlowDisk: scale(250),

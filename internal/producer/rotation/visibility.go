@@ -39,8 +39,11 @@ func (m *Machine) GetProvisionalSeal(now monotime.Time) chain.Position {
 	return chain.Position{}
 }
 
-// HasUnshownSeal reports whether the newest seal of the head's chain is neither final nor shown as provisional yet.
-func (m *Machine) HasUnshownSeal(now monotime.Time) bool {
+// HasUnshownSeal reports whether a seal of the head's chain up to height is neither final nor shown as provisional yet.
+func (m *Machine) HasUnshownSeal(now monotime.Time, height uint64) bool {
 	shown, _ := m.getShownSeal(now)
-	return shown.Block < m.lastSeal.Block
+	return shown.Block < min(height, m.lastSeal.Block)
 }
+
+// GetSealedHeight returns the height of the newest seal in the head's chain.
+func (m *Machine) GetSealedHeight() uint64 { return m.lastSeal.Block }

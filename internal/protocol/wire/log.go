@@ -46,6 +46,8 @@ type LogView struct {
 	ReadBlock uint64
 	// Clock is the broker's monotonic time in nanoseconds.
 	Clock uint64
+	// UnixTime is its wall clock in seconds. It affects only block timestamps.
+	UnixTime uint64
 	// Tip is the quorum entry of highest rank that the broker holds.
 	Tip chain.Position
 	// Heartbeats holds the newest heartbeat of each producer that has sent one.

@@ -1,44 +1,96 @@
 package simulator
 
 import (
-	"fmt"
+	"slices"
 	"testing"
 	"time"
 
-	"github.com/zamora-pay/zanzibar/internal/testing/knownbug"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
 )
 
-// measureLongestStaleness runs for duration, and returns the longest time for which no quorum vouched for the view of gateway.
-func (s scenario) measureLongestStaleness(gateway *node, duration time.Duration) (longest time.Duration) {
-	for freshAt, end := s.now, s.now+duration; s.now < end; s.advance(5 * millisecond) {
-		if gateway.follower.machine.GetProofs().Evaluate(gateway.readClock()).Final {
-			freshAt = s.now
+// measureLongestStaleness runs for duration, and returns the longest time for which no quorum vouched for the view of a gateway.
+func (s scenario) measureLongestStaleness(duration time.Duration) (longest time.Duration) {
+	freshAt := map[*node]time.Duration{}
+	for startedAt := s.now; s.now < startedAt+duration; s.advance(5 * millisecond) {
+		for gateway := range s.iterate(s.gateways) {
+			if gateway.follower.machine.GetProofs().Evaluate(gateway.readClock()).Final {
+				freshAt[gateway] = s.now
+			}
+			longest = max(longest, s.now-max(startedAt, freshAt[gateway]))
 		}
-		longest = max(longest, s.now-freshAt)
 	}
 	return longest
 }
 
-// A producer with a long abandoned chain rejoins a healthy quorum, whose leader then seals the missing heights at once.
-func TestKnownIssueBurstOfHeightsMakesGatewaysStale(t *testing.T) {
-	t.Parallel()
-	knownbug.ExpectFailure(t, "promise-27", func() error {
-		for _, delay := range listMilliseconds(25, 15, 18, 21, 28, 31, 34) {
-			s := newScenario(t, 1, func(parameters *settings) {
-				parameters.allowsVoids, parameters.paymentPeriod, parameters.gatewayCount = true, 200*millisecond, 2
-			})
-			_, heal := s.buildLongerAbandonedChain(100 * time.Second)
-			s.addLinkFault("delay", linkFault{from: s.gateways, to: s.producers | s.brokers, isTwoWay: true, delay: delay})
-			s.advance(5 * time.Second)
-			gateway := s.drawNode(s.gateways)
-			if staleness := s.measureLongestStaleness(gateway, 3*time.Second); staleness > 0 {
-				t.Fatalf("%s was stale for %s before the producer rejoined", gateway, staleness)
-			}
-			heal()
-			if staleness := s.measureLongestStaleness(gateway, 3*time.Second); staleness > 250*millisecond {
-				return fmt.Errorf("%s, which is %s away, was stale for %s", gateway, delay, staleness)
-			}
-		}
-		return nil
+// rejoinWithAbandonedChain lets a producer with an abandoned chain of 100 blocks rejoin a healthy quorum, whose leader then seals
+// the missing heights at once. The gateways are delay away, and the last seal of that chain has that age.
+func rejoinWithAbandonedChain(t *testing.T, delay, age time.Duration) scenario {
+	s := newScenario(t, 1, func(parameters *settings) {
+		parameters.allowsVoids, parameters.paymentPeriod, parameters.gatewayCount = true, 200*millisecond, 2
 	})
+	_, heal := s.buildLongerAbandonedChain(100 * time.Second)
+	s.addLinkFault("delay", linkFault{from: s.gateways, to: s.producers | s.brokers, isTwoWay: true, delay: delay})
+	s.advance(5 * time.Second)
+	if staleness := s.measureLongestStaleness(3 * time.Second); staleness > 0 {
+		t.Fatalf("a gateway was stale for %s before the producer rejoined", staleness)
+	}
+	height := s.history.sealedHeight
+	s.paymentPeriod = 2 * millisecond
+	s.waitUntil("the abandoned chain has a new height", 2*time.Second, func() bool { return s.history.sealedHeight > height })
+	s.advance(age)
+	heal()
+	return s
+}
+
+func TestBurstOfHeightsLeavesGatewaysFresh(t *testing.T) {
+	t.Parallel()
+	for index, delay := range listMilliseconds(25, 15, 18, 21, 28, 31, 34) {
+		s := rejoinWithAbandonedChain(t, delay, time.Duration(index)*150*millisecond)
+		if staleness := s.measureLongestStaleness(3 * time.Second); staleness > 250*millisecond {
+			t.Errorf("a gateway that is %s away was stale for %s", delay, staleness)
+		}
+	}
+}
+
+// The gateways lose every message while 20 blocks of the burst become final. A read waits 500 ms for a fresh view.
+func TestGatewayFetchesAGapInABurstOfHeights(t *testing.T) {
+	t.Parallel()
+	for _, delay := range listMilliseconds(15, 20, 25) {
+		s := rejoinWithAbandonedChain(t, delay, 900*millisecond)
+		s.waitUntil("block 30 is final", time.Second, func() bool { return s.history.getFinalHeight() >= 30 })
+		heal := s.addLinkFault("loss", linkFault{from: s.producers | s.brokers, to: s.gateways, lossPercent: 100})
+		s.waitUntil("block 50 is final", time.Second, func() bool { return s.history.getFinalHeight() >= 50 })
+		heal()
+		if staleness := s.measureLongestStaleness(3 * time.Second); staleness > 500*millisecond {
+			t.Errorf("a gateway that is %s away was stale for %s", delay, staleness)
+		}
+	}
+}
+
+// The archives take a second to store the burst.
+func TestBurstOfHeightsRefusesNoPayment(t *testing.T) {
+	t.Parallel()
+	s := rejoinWithAbandonedChain(t, 0, 0)
+	rejoinedAt := s.now
+	heal := s.applyToEach(s.producers, func(n *node) func() { return n.stallArchive(1000) })
+	s.advance(time.Second)
+	heal()
+	s.advance(2 * time.Second)
+	latencies := s.listLatencies(s.gateways, rejoinedAt, rejoinedAt+time.Second, chainview.StatusPreconfirmed, chainview.StatusProvisional, chainview.StatusFinal)
+	if slowest := slices.Max(latencies); slowest > 100*millisecond {
+		t.Errorf("the slowest call took %s, expected at most 100ms", slowest)
+	}
+}
+
+// A read of the head needs a barrier around a seal, and so throughout the burst. A commit takes 100 ms, so some seal is always uncommitted.
+func TestBurstOfHeightsDelaysNoBarrier(t *testing.T) {
+	t.Parallel()
+	s := rejoinWithAbandonedChain(t, 0, 0)
+	s.addLinkFault("delay", linkFault{from: s.producers, to: s.producers, delay: 50 * millisecond})
+	gateway := s.drawNode(s.gateways)
+	for height := s.history.sealedHeight; s.history.getFinalHeight() < height-20; {
+		requestedAt := gateway.readClock()
+		gateway.follower.machine.RequestBarrier(requestedAt)
+		s.waitUntil("the barrier is met", 250*millisecond, func() bool { return gateway.follower.machine.GetProofs().FinalBarrier >= requestedAt })
+	}
 }

@@ -173,9 +173,9 @@ func (*sealer) GetVerifierStallDuration() time.Duration { return 0 }
 // StoreVoteNote implements producer.Environment.
 func (s *sealer) StoreVoteNote(note rotation.VoteNote) { s.voteNote = &note }
 
-// GetUnixTime implements producer.Environment.
-func (s *sealer) GetUnixTime() uint64 {
-	return uint64((simulatedEpoch + s.cluster.now + s.wallClockOffset) / time.Second)
+// GetUnixTime implements producer.Environment and broker.Environment.
+func (n *node) GetUnixTime() uint64 {
+	return uint64((simulatedEpoch + n.cluster.now + n.wallClockOffset) / time.Second)
 }
 
 // findLeader returns the running producer that leads with the highest promise, or nil.

@@ -93,7 +93,8 @@ func (m *Monitor) Observe(now monotime.Time, observation Observation) {
 	if m.slowDuration += elapsed; !observation.HasReference || m.meanDelay <= limit {
 		m.slowDuration = 0
 	}
-	isSlow := m.slowDuration >= m.scale(minSlowDuration)
+	// The mean of a new leader includes its waits for the previous one's entries, which ended with the handover.
+	isSlow := m.slowDuration >= m.scale(minSlowDuration) && (!observation.IsLeading || observation.Delay > limit)
 	switch {
 	case m.IsFit() && isSlow:
 		m.probation, m.nextProbation = m.nextProbation, min(2*m.nextProbation, m.scale(maxProbation))

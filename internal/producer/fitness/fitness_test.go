@@ -65,3 +65,16 @@ func TestEquallySlowSuccessorKeepsItsTurn(t *testing.T) {
 		}
 	}
 }
+
+func TestWaitBeforeATurnMakesNoLeaderUnfit(t *testing.T) {
+	m, waiting, leading := New(0, time.Second), slow, healthy
+	waiting.Delay, leading.IsLeading = MaxDelay, true
+	observeUntilChange(&m, waiting, 100*time.Millisecond)
+	if observeUntilChange(&m, leading, time.Second); !m.IsFit() {
+		t.Fatal("a leader without any delay is unfit")
+	}
+	leading.Delay = slow.Delay
+	if observeUntilChange(&m, leading, 250*time.Millisecond); m.IsFit() {
+		t.Fatal("a slow leader is fit after 250ms")
+	}
+}

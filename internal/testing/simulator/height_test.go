@@ -99,8 +99,8 @@ func TestKnownIssueAbandonedChainIsTooFarAhead(t *testing.T) {
 // The survivor seals at its deadline while a slow link still delivers the stopped leader's batches, which then replace that block.
 func TestKnownIssueNoViewShowsASealOnAPrefix(t *testing.T) {
 	t.Parallel()
-	runScenario := func(isExempt bool) error {
-		s := newScenario(t, 1, func(parameters *settings) {
+	runScenario := func(seed uint64, isExempt bool) error {
+		s := newScenario(t, seed, func(parameters *settings) {
 			parameters.allowsVoids, parameters.allowsWithdrawnBlocks, parameters.turnLength, parameters.paymentPeriod = true, isExempt, 1000, millisecond
 		})
 		leader, survivor, third := s.listByRole()
@@ -111,10 +111,18 @@ func TestKnownIssueNoViewShowsASealOnAPrefix(t *testing.T) {
 		s.applyToEach(peers, (*node).stop)
 		return s.findViolation(3*time.Second, "no view has had a new block")
 	}
-	if err := runScenario(true); err != nil {
-		t.Errorf("the exemption does not cover the case: %v", err)
-	}
-	knownbug.ExpectFailure(t, "promise-11", func() error { return runScenario(false) })
+	// With some seeds a view takes the block in the millisecond before the next batch arrives.
+	knownbug.ExpectFailure(t, "promise-11", func() error {
+		for seed := range uint64(6) {
+			if violation := runScenario(seed, false); violation != nil {
+				if err := runScenario(seed, true); err != nil {
+					t.Errorf("seed %d: the exemption does not cover the case: %v", seed, err)
+				}
+				return violation
+			}
+		}
+		return nil
+	})
 }
 
 // One commit takes 100 ms or more, so the leader must not wait for that of each repeated height.

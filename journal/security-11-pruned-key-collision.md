@@ -2,20 +2,21 @@
 
 **Found by** a model reading the code and its documents.
 
-**Symptom.** A hash with the first 62 bits of a pruned payment gets "cannot tell whether the payment is final: its hash prefix matches", not null. A payer can sign two such payments in about 2³¹ tries, and anybody can make up such a hash.
+**Symptom.** A hash with the first 62 bits of a pruned payment got "cannot tell whether the payment is final: its hash prefix matches", not null. A payer can sign two such payments in about 2³¹ tries, and anybody can make up such a hash.
+The status page showed `final` for it.
 
-**Fixed in part.** One caller drew a conclusion from that error: the status page showed `final`. It now shows the error. The SDK takes a match as final only for a payment that its own wallet signed.
-So no answer is wrong any more, and the key of somebody else's payment still takes 2⁶² tries.
+**Fix.** The status page shows the error. The index has a second item for each payment, with the last 62 bits of its hash, and a marker for each block that has such items (`history/hashsuffix.go`).
+A match in a pruned block counts only if the second item matches too, so a collision takes about 2⁶² tries. The marker lets old and new blocks share a file, and travel between producers and in backups unchanged.
 
-**Still open.** The index cannot say that such a hash never executed. No change was built, for these reasons:
-
-| Option | Why not |
+| Other option | Why not |
 | --- | --- |
-| A second 62 bits for each payment | It doubles the permanent index, which is documented at 16 bytes a payment, and needs every block decoded again when it is pruned. |
-| Keys salted with a secret | The producers and every backup would have to share it, and losing it would void the whole index. |
+| Keys salted with a secret | It saves the space, but each lookup would try the salt of every disk that ever wrote a part of the index. |
+| Adding the second item when a block is pruned | A block leaves the retention, and may be deleted, long before its index file is condensed. |
+| Raising the version of the index files | An earlier release deletes a file of an unknown version as corrupt, so one failed downgrade would destroy the pruned index. It ignores the new items. |
 
-Neither helps for blocks that are pruned already, whose hashes are gone, so receivers would still have to treat a match as no evidence.
+**Tests.** `TestOtherHashWithThePrefixOfAPrunedPaymentIsAbsent` in `internal/storage/archive`, `TestLookupWithoutAQuorumNeverDeniesAFinalPayment` in `internal/node/statuspage`.
 
-**Tests.** `TestLookupWithoutAQuorumNeverDeniesAFinalPayment` in `internal/node/statuspage`, which expected `final` before. `TestOtherHashWithThePrefixOfAPrunedPaymentIsAbsent` in `internal/storage/archive` is expected to fail.
+**Cost.** 16 more bytes per payment: the index grows by a third, and the pruned index doubles. The status page shows an error for a pruned payment, with its block.
 
-**Cost.** The status page shows an error for a pruned payment, with its block.
+**What remains.** Blocks that an earlier release indexed keep 62 bits. The hashes of those that are pruned are gone, and indexing the others again would refuse lookups for as long as that takes.
+So a receiver must still treat a match as no evidence. `TestOtherHashIsExcludedFromABlockThatAnEarlierReleaseIndexed` in `internal/storage/history` is expected to fail.

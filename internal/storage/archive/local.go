@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -134,7 +135,7 @@ func (s *Store) FindLocalPayment(hash common.Hash, through uint64) (*archiveapi.
 	}
 	for _, slot := range slots {
 		if s.checkRetained(slot.Block, slot.Block) != nil {
-			err = &chainview.PrunedMatchError{Slot: slot}
+			err = cmp.Or(s.checkPrunedMatch(hash, slot), err)
 		} else if locations, err := s.blocks.ReadPayments([]chain.Slot{slot}); err != nil {
 			return nil, err
 		} else if locations[0].Payment.Hash == hash {

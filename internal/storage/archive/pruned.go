@@ -61,6 +61,16 @@ func (s *Store) lookUpIndexes(key history.Key) (slots []chain.Slot, main, both h
 	return append(slots, prunedSlots...), main, main.Merge(pruned), err
 }
 
+// checkPrunedMatch returns nil if an index shows that the payment at slot, whose block is pruned, shares only its key with hash.
+func (s *Store) checkPrunedMatch(hash common.Hash, slot chain.Slot) error {
+	for _, index := range []*history.Index{s.index, s.prunedIndex.Index} {
+		if isExcluded, err := index.ExcludesPayment(hash, slot); isExcluded || err != nil {
+			return err
+		}
+	}
+	return &chainview.PrunedMatchError{Slot: slot}
+}
+
 // checkNoPrunedPayment returns an error unless the indexes show that address has no payment in a pruned
 // block, from the slot from through the block last.
 func (s *Store) checkNoPrunedPayment(address common.Address, from chain.Slot, last uint64) error {

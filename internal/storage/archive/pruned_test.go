@@ -19,7 +19,6 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/storage/archive/backup"
 	"github.com/zamora-pay/zanzibar/internal/storage/datadir"
 	"github.com/zamora-pay/zanzibar/internal/testing/archivetest"
-	"github.com/zamora-pay/zanzibar/internal/testing/knownbug"
 )
 
 // checkPrunedAnswers checks that reader reports every payment below floor as pruned, and nothing else.
@@ -95,14 +94,15 @@ func TestOtherHashWithThePrefixOfAPrunedPaymentIsAbsent(t *testing.T) {
 	final := archivetest.NewChain(t, 30)
 	producer := startPrunedProducer(t, final)
 	producer.waitUntilComplete()
-	other := getFirstPayment(final, 1).Hash
-	other[common.HashLength-1]++
-	location, err := producer.FindPayment(t.Context(), other, 30)
-	require.Nil(t, location)
-	if err != nil {
-		require.ErrorIs(t, err, chainview.ErrPaymentPruned)
+	// Block 1 is deleted, and block 25 is stored but no longer served.
+	for _, number := range []uint64{1, 25} {
+		other := getFirstPayment(final, number).Hash
+		other[common.HashLength-1]++
+		location, err := producer.FindPayment(t.Context(), other, 30)
+		require.NoError(t, err, number)
+		require.Nil(t, location)
 	}
-	knownbug.ExpectFailure(t, "security-11", func() error { return err })
+	checkPrunedAnswers(t, final, producer, 26, 30)
 }
 
 func TestLostPrunedIndexGivesNoAbsenceUntilItIsCopied(t *testing.T) {

@@ -23,7 +23,7 @@ const (
 	// maxMemoryItems and maxMemoryRuns bound the adjacent runs in memory, which a restart has to rebuild.
 	maxMemoryItems = 1 << 20
 	maxMemoryRuns  = 128
-	// Write rates. Flushes keep up with 1,300,000 payments per second, and merges with 400,000.
+	// Write rates. Flushes keep up with 1,000,000 payments per second, and merges with 300,000.
 	flushBytesPerSecond = 64 << 20
 	mergeBytesPerSecond = 64 << 20
 )
@@ -236,10 +236,15 @@ func (x *Index) dropCorruptRun(corrupt *runError) error {
 // order. It also returns the coverage that it searched: the result says nothing about other blocks.
 func (x *Index) Lookup(key Key, from chain.Slot, last uint64, limit int) ([]chain.Slot, Coverage, error) {
 	slots, coverage, err := x.searchRuns(item{key, packSlot(from)}, last, limit)
+	return slots, coverage, x.handleLookupError(err)
+}
+
+// handleLookupError drops the run that err reports as corrupt, and then wraps ErrMissing.
+func (x *Index) handleLookupError(err error) error {
 	if corrupt, isCorrupt := errors.AsType[*runError](err); isCorrupt {
-		return nil, nil, errors.Join(fmt.Errorf("%w: %w", ErrMissing, err), x.dropCorruptRun(corrupt))
+		return errors.Join(fmt.Errorf("%w: %w", ErrMissing, err), x.dropCorruptRun(corrupt))
 	}
-	return slots, coverage, err
+	return err
 }
 
 func (x *Index) searchRuns(start item, last uint64, limit int) ([]chain.Slot, Coverage, error) {

@@ -91,15 +91,19 @@ func compareItems(a, b item) int {
 // buildItems returns the items of block, in order.
 func buildItems(block *chain.Block) []item {
 	seal := block.SealEntry()
-	items := make([]item, 0, 3*int(seal.Count)+2)
+	items := make([]item, 0, 4*int(seal.Count)+3)
 	items = append(items, item{GetBlockKey(seal.Seal().BlockHash), packSlot(chain.Slot{Block: seal.Block})})
 	if mark, isMarked := chain.GetVoidMark(seal.Seal().Header); isMarked {
 		items = append(items, item{VoidKey, packSlot(mark)})
 	}
+	if seal.Count > 0 {
+		items = append(items, item{hasSuffixesKey, packSlot(chain.Slot{Block: seal.Block})})
+	}
 	addressKeys := new(addressKeyCache)
 	for index, payment := range block.Payments() {
 		slot := packSlot(chain.Slot{Block: seal.Block, Index: index})
-		items = append(items, item{GetPaymentKey(payment.Hash), slot}, item{addressKeys.getKey(&payment.Sender), slot}, item{addressKeys.getKey(&payment.To), slot})
+		items = append(items, item{GetPaymentKey(payment.Hash), slot}, item{getSuffixKey(payment.Hash), slot},
+			item{addressKeys.getKey(&payment.Sender), slot}, item{addressKeys.getKey(&payment.To), slot})
 	}
 	return slices.Compact(sortItems(items))
 }

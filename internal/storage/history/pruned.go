@@ -49,7 +49,7 @@ func (c *condenser) add(next item) error {
 	if kind == addressKind && c.isInputCondensed {
 		next.slot = min(next.slot, packSlot(chain.Slot{Block: c.blocks.Last + 1})-1)
 	}
-	if kind == VoidKey || !c.blocks.Contains(next.getSlot().Block) {
+	if next.key == VoidKey || !c.blocks.Contains(next.getSlot().Block) {
 		return nil
 	}
 	if next.key != c.pending.key {

@@ -1,8 +1,6 @@
 package history
 
 import (
-	"errors"
-	"fmt"
 	"slices"
 	"sort"
 
@@ -13,10 +11,7 @@ import (
 // LookupBackward is Lookup for the last slots of key before the slot end, from the block first on, newest first.
 func (x *Index) LookupBackward(key Key, first uint64, end chain.Slot, limit int) ([]chain.Slot, Coverage, error) {
 	slots, coverage, err := x.searchRunsBackward(item{key, packSlot(end)}, first, limit)
-	if corrupt, isCorrupt := errors.AsType[*runError](err); isCorrupt {
-		return nil, nil, errors.Join(fmt.Errorf("%w: %w", ErrMissing, err), x.dropCorruptRun(corrupt))
-	}
-	return slots, coverage, err
+	return slots, coverage, x.handleLookupError(err)
 }
 
 func (x *Index) searchRunsBackward(end item, first uint64, limit int) (slots []chain.Slot, _ Coverage, _ error) {

@@ -70,7 +70,7 @@ type follower struct {
 	voids         *voidCache
 	downloadBlock func(ctx context.Context, number uint64) (*chain.Block, error)
 
-	// newerGeneration feeds watchGenerations. It is nil in an embedded gateway, whose producer is on the chain that counts.
+	// newerGeneration feeds watchGenerations, or stopOnReplacedChain in a producer.
 	newerGeneration chan chain.KnownPositions
 
 	loop        *eventLoop
@@ -97,7 +97,8 @@ type follower struct {
 func newFollower(p *process) *follower {
 	loop := newEventLoop(p.clock, p.logger.With("loop", "gateway"))
 	f := &follower{
-		process: p, voids: newVoidCache(), loop: loop, messages: newMailbox[envelope](loop, messageMailboxBytes),
+		newerGeneration: make(chan chain.KnownPositions, 1),
+		process:         p, voids: newVoidCache(), loop: loop, messages: newMailbox[envelope](loop, messageMailboxBytes),
 		submissions: newMailbox[[]*chainview.Submission](loop, submissionMailboxBytes),
 	}
 	f.view.publish(&chainview.View{Final: p.Genesis.BuildSeal(), IsPlaceholder: true})

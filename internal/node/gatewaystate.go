@@ -57,7 +57,6 @@ func (g *gatewayState) runFollower(archiver replica.Archiver) {
 	}
 	f.logger.Info("state restored", "height", final.Block, "account_count", state.AccountCount())
 	g.maxReplayPaymentCount = uint64(max(minSkippedPaymentCount, state.AccountCount()/accountsPerReplayedPayment))
-	f.newerGeneration = make(chan chain.KnownPositions, 1)
 	f.initialize(state, final, stateRecorder{archiver, g.stored})
 	f.runTask(func() { g.stored.Run(f.ctx, f) })
 	f.runTask(f.watchGenerations)

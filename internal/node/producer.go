@@ -138,6 +138,7 @@ func (p *process) startProducer() error {
 		return err
 	}
 	p.tasks.Go(s.stopBeforeMissingKey)
+	p.tasks.Go(s.stopOnReplacedChain)
 	return nil
 }
 

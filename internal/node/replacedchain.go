@@ -35,7 +35,7 @@ func (f *follower) watchGenerations() {
 			if view.Final.Hash == confirmed || chain.GetGeneration(view.Final.Epoch) >= known.GetGeneration() {
 				continue
 			}
-			if isContradicted(view.Final, known) || !f.confirmFinal(view.Final) {
+			if isContradicted(view.Final, known) || !f.confirmFinal(view.Final, known) {
 				f.requestRestart(fmt.Errorf("%w, up to block %d", errChainReplaced, view.Final.Block))
 				return
 			}
@@ -44,15 +44,33 @@ func (f *follower) watchGenerations() {
 	}
 }
 
+// stopOnReplacedChain fails once a peer shows that a later generation has replaced this producer's final blocks.
+// The check at the start misses a peer that was down then, and lost blocks that arrive afterwards.
+func (s *sealer) stopOnReplacedChain() error {
+	for ctxtime.Sleep(s.ctx, finalComparisonInterval) == nil {
+		select {
+		case <-s.ctx.Done():
+		case <-s.follower.newerGeneration:
+			ctx, cancel := context.WithTimeout(s.ctx, finalConfirmationTimeout)
+			err := s.archive.CheckChain(ctx)
+			if cancel(); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
 // isContradicted takes the positions of a later generation than seal. On one chain, their entries would be in later blocks.
 func isContradicted(seal *chain.Entry, known chain.KnownPositions) bool {
 	newest := chain.MaxPosition(known.Committed, known.Final)
 	return !newest.IsZero() && newest.Block <= seal.Block
 }
 
-// reportNewerGeneration wakes watchGenerations if the final block of the view is of an earlier generation than the producers.
+// reportNewerGeneration signals newerGeneration if the final block of the view is of an earlier generation than the producers.
 func (f *follower) reportNewerGeneration() {
 	replica := f.machine.Replica()
+	f.producers.RaiseGeneration(chain.GetGeneration(replica.View().Final.Epoch))
 	if known := (chain.KnownPositions{Committed: replica.Committed(), Final: replica.KnownFinal()}); known.GetGeneration() > chain.GetGeneration(replica.View().Final.Epoch) {
 		select {
 		case f.newerGeneration <- known:
@@ -61,8 +79,9 @@ func (f *follower) reportNewerGeneration() {
 	}
 }
 
-// confirmFinal reports whether the first producer that can tell has seal on its final chain.
-func (f *follower) confirmFinal(seal *chain.Entry) bool {
+// confirmFinal reports whether the first producer that can tell has seal on its final chain. Once the generation of
+// known has a final block, a producer without one cannot tell: it may run from a disk of the replaced chain.
+func (f *follower) confirmFinal(seal *chain.Entry, known chain.KnownPositions) bool {
 	ctx, cancel := context.WithTimeout(f.ctx, finalConfirmationTimeout)
 	defer cancel()
 	verdicts := make(chan archiveapi.Verdict, f.producers.CountProducers())
@@ -70,7 +89,7 @@ func (f *follower) confirmFinal(seal *chain.Entry) bool {
 		go func() {
 			for isOver := false; !isOver; isOver = ctxtime.Sleep(ctx, finalComparisonInterval) != nil {
 				answer, err := f.producers.CompareBlock(ctx, index, archiveapi.IdentifyBlock(seal))
-				if err == nil && answer.IsRunning && answer.Verdict != archiveapi.VerdictUnknown {
+				if err == nil && answer.IsRunning && answer.NewestFinal.Generation >= chain.GetGeneration(known.Final.Epoch) && answer.Verdict != archiveapi.VerdictUnknown {
 					verdicts <- answer.Verdict
 					return
 				}
@@ -81,8 +100,8 @@ func (f *follower) confirmFinal(seal *chain.Entry) bool {
 		select {
 		case verdict := <-verdicts:
 			return verdict == archiveapi.VerdictSame
-		case known := <-f.newerGeneration:
-			if isContradicted(seal, known) {
+		case later := <-f.newerGeneration:
+			if isContradicted(seal, later) {
 				return false
 			}
 		case <-ctx.Done():

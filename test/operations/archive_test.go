@@ -99,3 +99,37 @@ func TestBackupOfAReplacedChainIsNotServed(t *testing.T) {
 	c.startNode("producer-2")
 	c.waitUntilReady("producer-2")
 }
+
+func TestOldDiskOfAReplacedChainIsStoppedByOnePeer(t *testing.T) {
+	c := createCluster(t, shortInterval)
+	c.startAllNodes()
+	c.waitForFinalBlocks("producer-0", 5)
+	c.runCommand("backup", "--force", "--config", getConfigurationPath("producer-0"), "chain.backup")
+	lostHeight := c.getFinalHeight("producer-0") + 5
+	c.waitForReport("producer-2", "past the backup", func(report *monitoring.Report) bool { return report.Gateway.FinalHeight > lostHeight })
+	c.stopNode("producer-2")
+	oldDisk := c.getDataPath("producer-2") + ".old"
+	require.NoError(t, os.Rename(c.getDataPath("producer-2"), oldDisk))
+	for _, node := range c.topology.ListNodes() {
+		if name := node.String(); name != "producer-2" {
+			c.destroyMachine(name)
+		}
+	}
+	c.restartChain("chain.backup")
+	c.waitForFinalBlocks("producer-0", 5)
+	c.stopNode("producer-1")
+	c.destroyMachine("producer-2")
+	require.NoError(t, os.Rename(oldDisk, c.getDataPath("producer-2")))
+	countRefusals := func() int { return strings.Count(c.readFile("producer-2.log"), "holds another chain") }
+
+	c.startNode("producer-2")
+	require.Eventually(t, func() bool { return countRefusals() > 0 }, waitTimeout, pollPeriod, "a running peer stops the start")
+	c.killNode("producer-2")
+
+	c.stopNode("producer-0")
+	earlierCount := countRefusals()
+	c.startNode("producer-2")
+	c.waitForReport("producer-2", "running alone", func(report *monitoring.Report) bool { return report.Producer != nil })
+	c.startNode("producer-0")
+	require.Eventually(t, func() bool { return countRefusals() > earlierCount }, waitTimeout, pollPeriod, "a peer that returns stops the running producer")
+}

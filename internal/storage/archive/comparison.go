@@ -43,8 +43,8 @@ func (s *Store) findNewestStored() archiveapi.BlockID {
 	}
 	// A failed read removes a corrupt block from the coverage.
 	for number := s.blocks.GetCoverage().GetHeight(); number > newest.Number; number = min(number-1, s.blocks.GetCoverage().GetHeight()) {
-		if hash, err := s.blocks.ReadBlockHash(number); err == nil {
-			return archiveapi.BlockID{Number: number, Hash: hash}
+		if seal, err := s.blocks.ReadSeal(number); err == nil {
+			return archiveapi.IdentifyBlock(seal)
 		}
 	}
 	return newest
@@ -78,6 +78,9 @@ func (s *Store) judgeIndexedBlock(block archiveapi.BlockID) archiveapi.Verdict {
 		return archiveapi.VerdictDifferent
 	}
 }
+
+// GetGeneration implements archiveserver.Store.
+func (s *Store) GetGeneration() uint64 { return s.newestFinal.Load().Generation }
 
 // CompareBlock implements archiveserver.Store.
 func (s *Store) CompareBlock(block archiveapi.BlockID) *archiveapi.Comparison {
@@ -155,12 +158,28 @@ func (s *Store) ConfirmChain(ctx context.Context) error {
 	}
 }
 
-// checkNotReplaced fails if every peer is running on another chain. One peer cannot stop a producer with a disk of its own.
+// CheckChain fails with ErrOtherChain if the peers show that the final chain of this producer has been replaced.
+func (s *Store) CheckChain(ctx context.Context) error {
+	return s.checkNotReplaced(ctx, *s.newestFinal.Load())
+}
+
+// checkNotReplaced fails if every peer is running on another chain, or one is on a chain of a later generation.
+// A peer that is not may itself be the one with an old disk.
 func (s *Store) checkNotReplaced(ctx context.Context, own archiveapi.BlockID) (err error) {
-	for _, peer := range s.compareWithPeers(ctx, own) {
+	isUnanimous, comparisons := true, make(chan peerComparison, s.options.Remote.CountProducers())
+	for index := range cap(comparisons) {
+		go func() { comparisons <- s.compareWithPeer(ctx, index, own) }()
+	}
+	for range cap(comparisons) {
+		peer := <-comparisons
 		if err = peer.checkAgreement(); err == nil {
-			break
+			isUnanimous = false
+		} else if peer.NewestFinal.Generation > own.Generation {
+			return err
 		}
+	}
+	if !isUnanimous {
+		return nil
 	}
 	return err
 }

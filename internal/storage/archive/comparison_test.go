@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
 	"github.com/zamora-pay/zanzibar/internal/storage/archive/archiveapi"
 	"github.com/zamora-pay/zanzibar/internal/storage/archive/archiveserver"
 	"github.com/zamora-pay/zanzibar/internal/storage/datadir"
@@ -74,6 +75,30 @@ func TestOnlyBothPeersStopAProducerWithItsOwnDisk(t *testing.T) {
 	require.ErrorIs(t, store.checkNotReplaced(t.Context(), own), ErrOtherChain)
 	store = openStore(t, replaced, Options{Directory: directory, Remote: newClient(current, other, serveNothing(t))})
 	require.NoError(t, store.checkNotReplaced(t.Context(), own))
+}
+
+func TestNoAnswerOfAnEarlierGenerationIsUsed(t *testing.T) {
+	t.Parallel()
+	current, replaced := archivetest.NewChain(t, 20), archivetest.NewForkedChain(t, 30, 8)
+	running, old := current.Serve(t, 20, 1), replaced.Serve(t, 30, 1)
+	running.Generation.Store(1)
+
+	client := newClient(current, old.Endpoint, serveNothing(t))
+	client.RaiseGeneration(1)
+	_, err := client.FetchBlock(t.Context(), 10)
+	require.ErrorIs(t, err, chainview.ErrUnavailable)
+
+	// A client without a chain learns the generation from an answer.
+	client = newClient(current, running.Endpoint, old.Endpoint)
+	archivetest.WaitUntil(t, func() bool {
+		block, err := client.FetchBlock(t.Context(), 10)
+		return err == nil && block.SealEntry().Hash == current.Blocks[10].SealEntry().Hash
+	})
+	for number := uint64(8); number <= 20; number++ {
+		block, err := client.FetchBlock(t.Context(), number)
+		require.NoError(t, err)
+		require.Equal(t, current.Blocks[number].SealEntry().Hash, block.SealEntry().Hash)
+	}
 }
 
 func TestSnapshotOfAnotherChainIsNotAdopted(t *testing.T) {

@@ -40,6 +40,7 @@ type MemoryStore struct {
 	archiveserver.Store
 	Chain       *Chain
 	FinalHeight atomic.Uint64
+	Generation  atomic.Uint64
 	// Handler and endpoint are set by Chain.Serve.
 	Handler  http.Handler
 	Endpoint archiveapi.Endpoint
@@ -54,6 +55,9 @@ func (s *MemoryStore) GetGenesis() *chain.Genesis { return s.Chain.Network.Genes
 func (s *MemoryStore) GetStatus() archiveapi.Status {
 	return archiveapi.Status{Floor: s.floor, Height: s.FinalHeight.Load(), BlockCost: 1}
 }
+
+// GetGeneration implements archiveserver.Store.
+func (s *MemoryStore) GetGeneration() uint64 { return s.Generation.Load() }
 
 // WaitForStoredHeight implements archiveserver.Store.
 func (s *MemoryStore) WaitForStoredHeight(context.Context, uint64) {}

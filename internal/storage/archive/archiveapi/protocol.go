@@ -108,10 +108,14 @@ type BlockNumber struct{ Number uint64 }
 type BlockID struct {
 	Number uint64
 	Hash   common.Hash
+	// Generation is that of the seal's epoch. A request carries none.
+	Generation uint64
 }
 
 // IdentifyBlock returns the BlockID of the block that seal ends.
-func IdentifyBlock(seal *chain.Entry) BlockID { return BlockID{seal.Block, seal.Seal().BlockHash} }
+func IdentifyBlock(seal *chain.Entry) BlockID {
+	return BlockID{seal.Block, seal.Seal().BlockHash, chain.GetGeneration(seal.Epoch)}
+}
 
 // Verdict says whether a block is on a producer's final chain.
 type Verdict uint8
@@ -135,6 +139,9 @@ type Comparison struct {
 
 // HeightHeader is the response header with the height of the producer's archive, in decimal.
 const HeightHeader = "Archive-Height"
+
+// GenerationHeader is the response header with the generation of a running producer's newest final block, in decimal.
+const GenerationHeader = "Archive-Generation"
 
 // prunedErrors are the errors of status 410, the most specific first.
 var prunedErrors = []error{chainview.ErrPaymentPruned, chainview.ErrPaymentMaybePruned, chainview.ErrPruned}

@@ -56,6 +56,7 @@ type Client struct {
 	cache        *cache
 	// storedHeight is the height that came with the last block. A request beyond it would wait and then fail.
 	storedHeight atomic.Uint64
+	fence        generationFence
 }
 
 var _ archiveapi.Reader = (*Client)(nil)
@@ -70,7 +71,7 @@ func New(options Options) *Client {
 		client.getLeader = func() (wire.NodeID, bool) { return wire.NodeID{}, false }
 	}
 	for _, endpoint := range options.Producers {
-		client.producers = append(client.producers, &producer{Endpoint: endpoint})
+		client.producers = append(client.producers, &producer{Endpoint: endpoint, fence: &client.fence})
 	}
 	client.finality = newFinalityLookups(options.Verifier, options.Genesis, client.producers)
 	client.rotation.Store(uint64(rand.Uint32()))

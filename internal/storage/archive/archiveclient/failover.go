@@ -50,6 +50,7 @@ func (e partlyPrunedError) As(target any) bool {
 
 type producer struct {
 	archiveapi.Endpoint
+	fence *generationFence
 	// suspectedAt is the time of the last failure, or nil.
 	suspectedAt atomic.Pointer[time.Time]
 }
@@ -123,6 +124,10 @@ func (p *producer) post(ctx context.Context, method string, requestBody []byte) 
 	}
 	if err != nil {
 		cancel(nil)
+		return nil, err
+	}
+	if err := p.fence.checkAnswer(method, answer.Header); err != nil {
+		answer.close()
 		return nil, err
 	}
 	if answer.StatusCode == http.StatusOK || answer.StatusCode == http.StatusNoContent {

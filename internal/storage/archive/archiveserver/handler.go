@@ -111,7 +111,10 @@ func NewHandler(store Store, source archiveapi.SnapshotSource) http.Handler {
 	} {
 		route(method, server.serveAnswer(lookups, answer))
 	}
-	return mux
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		writer.Header().Set(archiveapi.GenerationHeader, strconv.FormatUint(store.GetGeneration(), 10))
+		mux.ServeHTTP(writer, request)
+	})
 }
 
 // encodeAnswer returns no bytes for a nil answer.

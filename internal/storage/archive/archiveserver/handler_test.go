@@ -30,6 +30,8 @@ func (blockedStore) GetInventory() *archiveapi.Inventory { return &archiveapi.In
 
 func (blockedStore) GetStatus() archiveapi.Status { return archiveapi.Status{} }
 
+func (blockedStore) GetGeneration() uint64 { return 0 }
+
 func (blockedStore) WaitForStoredHeight(context.Context, uint64) {}
 
 func TestInventoryIsServedWhileLookupsAreRefused(t *testing.T) {

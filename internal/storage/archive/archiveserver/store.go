@@ -14,6 +14,8 @@ import (
 // Store answers from the local disk alone. It is safe for concurrent use. A nil answer means that the object does not exist.
 type Store interface {
 	GetGenesis() *chain.Genesis
+	// GetGeneration returns the generation of the newest final block.
+	GetGeneration() uint64
 	GetStatus() archiveapi.Status
 	GetInventory() *archiveapi.Inventory
 	CompareBlock(block archiveapi.BlockID) *archiveapi.Comparison

@@ -18,8 +18,18 @@ The first note after a recovery must not name the previous disk contents, which 
 
 **Cost.** While one producer is down, a reboot of another leaves blocks provisional until the first returns or an operator acts. Each write adds two small writes to a memory file. The note is a new format, version 1.
 
-**What remains.** A machine that keeps its memory while its identity votes elsewhere has a note that matches its old disk. No local evidence can show that. The procedure for a replacement requires the old machine to stay off.
+## A replaced machine that returns with its note
 
-`TestReplacedMachineWithItsVoteNoteDoesNotVote` reproduces that in the simulator, and is expected to fail. No fix exists that keeps restarts unattended: the returning machine and its one peer have the same
-disks, notes and messages as after a plain restart with the third producer down, because every witness of the replacement's last votes is down. A note that expires would only turn this into a
-race with the replacement, and would not stop a replaced process that never exited. Requiring both answers at every start closes the restart case, and stops finality at each crash while a peer is down.
+Its note matches its old disk, so one answer sufficed. This was first given up, with the argument that every witness of the replacement's last votes is down. That overlooked that both peers answered the replacement's recovery.
+
+**Fix.** Such a recovery raises the producer's disk version, and ends only when both peers have stored it (`rotation/diskversion.go`). Every status carries all three versions. A producer that is shown a newer version of itself
+gets the recovery flag, and if it is running it withdraws its votes first. A version is at least the promised epoch, so it also rises across "All producers lost". A random identity would not say which of two disks is the newer.
+
+**Tests.** `TestReplacedMachineWithItsVoteNoteDoesNotVote`, `TestRunningVoterThatWasReplacedRecoversAgain`, `TestRecoveryWaitsUntilBothPeersHaveStoredTheDiskVersion`.
+
+**Cost.** A start without a matching note takes two more writes and a round trip. A peer whose disk is full or hung now holds up such a start like a peer that is down.
+
+## What remains
+
+A virtual machine that is rolled back with its memory has the same version, disk and note as after a plain restart. If the only peer that saw its later votes is down, nobody can tell.
+Requiring both answers at every start would stop finality at each crash while a peer is down, and would still miss a process that resumes inside the snapshot. `TestMachineThatIsRolledBackWithItsVoteNoteDoesNotVote` is expected to fail.

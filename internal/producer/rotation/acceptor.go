@@ -26,6 +26,8 @@ type State struct {
 	NeedsRecovery bool
 	// Cleared is set from an operator's removal of the flag until the recovery ends.
 	Cleared bool `rlp:"optional"`
+	// DiskVersions holds the version of this disk, and the greatest known one of each peer. See diskversion.go.
+	DiskVersions [chain.ProducerCount]uint64 `rlp:"optional"`
 }
 
 // Checkpoint is the part of a producer's memory that others may see only after it is on disk.

@@ -159,7 +159,7 @@ func New(now monotime.Time, options Options) *Machine {
 	m.pacer = pacer.New(m.timing.getPacerConfig(), m.lastSeal.Block, m.recovery.listenUntil-m.timing.Interval)
 	m.pacer.RecordHeight(options.GreatestHeight, now)
 	m.watchdog.RecordStoredHeight(options.GreatestHeight)
-	if final.Block == 0 && options.State == (State{}) {
+	if final.Block == 0 && options.State == (State{DiskVersions: options.State.DiskVersions}) {
 		m.recovery.isNewChain, m.recovery.listenUntil = true, now+firstStartIntervalCount*m.timing.Interval
 	}
 	return m
@@ -294,7 +294,7 @@ func (m *Machine) NeedsWrite() bool { return m.acceptor.needsWrite() }
 // HandleDurable records that checkpoint is on disk.
 func (m *Machine) HandleDurable(checkpoint Checkpoint) {
 	m.acceptor.durable = checkpoint
-	m.recovery.disk.isCurrent = m.recovery.disk.isCurrent || checkpoint.isVoter
+	m.recovery.disk.isCurrent = m.recovery.disk.isCurrent || checkpoint.isVoter && m.recovery.isVoter
 	m.updateCommitted()
 }
 

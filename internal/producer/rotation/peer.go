@@ -95,6 +95,7 @@ func (m *Machine) HandleStatus(now monotime.Time, sender uint8, status *wire.Pee
 	if p == nil {
 		return
 	}
+	m.detectReplacement(status)
 	m.ObservePositions(status.Committed, status.Final)
 	p.seenPromise, p.seenAck = max(p.seenPromise, status.Promise), chain.MaxPosition(p.seenAck, status.Ack)
 	// A vote was on disk before anybody saw it, so this evidence needs neither a token nor a recent status.
@@ -114,7 +115,10 @@ func (m *Machine) HandleStatus(now monotime.Time, sender uint8, status *wire.Pee
 		// The leader's tip may have arrived while this producer could not vote.
 		m.accept(entry)
 	}
-	if !p.hasAnswered() || !status.Voter {
+	if !p.hasAnswered() {
+		return
+	}
+	if m.recordDiskVersions(status); !status.Voter {
 		return
 	}
 	if !wasVoter && status.Promise != status.Promised {
@@ -185,6 +189,7 @@ func (m *Machine) SendStatuses(now monotime.Time, sender wire.Sender) {
 		p := &m.peers[index]
 		status.ProvenClock = p.translateProof(proof)
 		status.Token, status.SeenPromise, status.SeenAck = p.token, p.seenPromise, p.seenAck
+		status.DiskVersions, status.StoredDiskVersion = m.exportDiskVersions(), m.acceptor.durable.DiskVersions[p.index]
 		status.HearsReceiver, status.Subscribe = m.isReachable(now, p), p == relay
 		status.EchoToken, status.EchoClock, status.EchoBarrierRound, status.Clock = 0, 0, 0, uint64(now)
 		if p.status != nil {
@@ -210,6 +215,7 @@ func isUrgentChange(p *peer, status *wire.PeerStatus) bool {
 		status.LeadingSolo != last.LeadingSolo || status.Leader != last.Leader || status.Final != last.Final ||
 		status.HeadSeal != last.HeadSeal && status.IsSealTimed || status.ProvenHeight != last.ProvenHeight ||
 		status.BarrierRound != last.BarrierRound || status.EchoBarrierRound != last.EchoBarrierRound ||
+		status.DiskVersions != last.DiskVersions || status.StoredDiskVersion != last.StoredDiskVersion ||
 		status.Token != last.Token || status.EchoToken != last.EchoToken || status.HearsReceiver != last.HearsReceiver ||
 		status.Voter != last.Voter || status.Subscribe != last.Subscribe || status.Resigned != last.Resigned || status.Unfit != last.Unfit
 }

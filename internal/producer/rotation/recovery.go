@@ -33,6 +33,11 @@ type recovery struct {
 	resumedAt monotime.Time
 	// hasLostVote is set once anybody has shown a vote of this producer that its disk lacks.
 	hasLostVote bool
+	// hasNewDiskVersion is set once this recovery has raised the disk version, at diskVersionAt.
+	// otherDiskVersion is the greatest that a peer has shown of another disk.
+	hasNewDiskVersion bool
+	otherDiskVersion  uint64
+	diskVersionAt     monotime.Time
 	// target is a past value of the answers, kept so that catching up does not chase a moving tip.
 	target recoveryTarget
 }
@@ -124,9 +129,10 @@ func (m *Machine) stepRecovery(now monotime.Time) {
 	if hasBothAnswers {
 		r.oneAnswerAt = min(m.peers[0].link.GetLastArrival(), m.peers[1].link.GetLastArrival()) + m.timing.Interval
 	}
-	r.lacksAnswer = !hasBothAnswers && now >= r.oneAnswerAt
+	// A peer that has not stored the disk version by then counts as silent, so that an operator is asked.
+	r.lacksAnswer = !hasBothAnswers && now >= r.oneAnswerAt || r.hasNewDiskVersion && now-r.diskVersionAt >= m.timing.Interval && !m.isDiskRegistered()
 	isOneAnswerEnough := answerCount > 0 && !m.acceptor.current.NeedsRecovery && !r.hasLostVote && !m.isListening(now) && (hasBothAnswers || r.lacksAnswer && r.disk.isCurrent)
-	if unflaggedCount < len(m.peers) && !isOneAnswerEnough || m.tree.Final().Block < r.requiredFinalBlock {
+	if unflaggedCount < len(m.peers) && !isOneAnswerEnough || m.tree.Final().Block < r.requiredFinalBlock || hasBothAnswers && !m.registerDisk(now, latest.promised) {
 		r.target = recoveryTarget{}
 		return
 	}

@@ -17,6 +17,7 @@ const (
 	MaxMessageBytes = 8 << 20
 	// smallMessageBytes is the size estimate of a message without entries or payments.
 	smallMessageBytes = 512
+	finalityVoteBytes = 120
 	// transferSubmissionBytes is a little below the encoded size of the Submission of a plain transfer.
 	transferSubmissionBytes = 130
 )
@@ -103,6 +104,8 @@ func EstimateBytes(message Message) int {
 		for _, entry := range message.Entries {
 			byteCount += len(entry.Encoded)
 		}
+	case *PeerStatus:
+		byteCount += len(message.FinalityVotes) * finalityVoteBytes
 	case *RootCheckpoint:
 		byteCount += len(message.Roots)
 	case *VoidNotices:

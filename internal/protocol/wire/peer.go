@@ -2,6 +2,15 @@ package wire
 
 import "github.com/zamora-pay/zanzibar/internal/protocol/chain"
 
+// MaxFinalityVoteCount bounds PeerStatus.FinalityVotes, and so the signatures of one step when a long solo chain is accepted.
+const MaxFinalityVoteCount = 256
+
+// FinalityVote is the sender's finality signature of a block that may not be final yet.
+type FinalityVote struct {
+	Block     chain.BlockSummary
+	Signature chain.Signature
+}
+
 // PeerStatus is the whole state that one producer shows to another. It is the promise request, the
 // promise, the ack, the recovery request and the recovery answer: each is a field that stays set for
 // as long as it holds, so a lost status needs no retransmission logic.
@@ -80,4 +89,11 @@ type PeerStatus struct {
 	ProvenClock  uint64
 	// UnixTime is the sender's wall clock in seconds. It affects only block timestamps.
 	UnixTime uint64
+
+	// DiskVersions holds the greatest disk version that the sender knows of each producer, and
+	// StoredDiskVersion that of the receiver on the sender's disk.
+	DiskVersions      [chain.ProducerCount]uint64
+	StoredDiskVersion uint64
+	// FinalityVotes ascends by block. It covers the accepted seals that the receiver has not reported as final.
+	FinalityVotes []FinalityVote
 }

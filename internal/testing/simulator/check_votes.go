@@ -35,12 +35,13 @@ func (c *cluster) checkVotes(n *node, status *wire.PeerStatus) {
 			c.fail(CheckRecovery, "%s votes with the tip %s, but %s was committed with its help", n, accepted, v.required)
 		}
 	}
-	if status.Promise != v.lastPromise {
+	// A producer that learns of its replacement withdraws its votes.
+	if status.Promise != v.lastPromise && status.Promise != 0 {
 		if durable := n.disk.decodeState().Promised; !status.Voter || durable < status.Promise {
 			c.fail(CheckRecovery, "%s promised epoch %d with %d on its disk, voter %t", n, status.Promise, durable, status.Voter)
 		}
 	}
-	if status.Ack != v.lastAck {
+	if status.Ack != v.lastAck && !status.Ack.IsZero() {
 		if !status.Voter || !c.history.entries[status.Ack.Hash].durableOn.contains(n) {
 			c.fail(CheckRecovery, "%s acknowledged %s before its disk held it, or before it could vote", n, status.Ack)
 		}

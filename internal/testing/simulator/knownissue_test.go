@@ -17,20 +17,16 @@ func (s scenario) getExpectedViolation(expected Check) error {
 	return s.violation
 }
 
-// The replaced machine has kept its disk and its memory. The only witness of its replacement's last votes is down.
-func TestReplacedMachineWithItsVoteNoteDoesNotVote(t *testing.T) {
+// A virtual machine returns to a snapshot of its disk and its memory. The only witness of its later votes is down.
+func TestMachineThatIsRolledBackWithItsVoteNoteDoesNotVote(t *testing.T) {
 	t.Parallel()
 	s := newScenario(t, 1, nil)
 	leader, second, third := s.listByRole()
-	second.crash()
+	s.waitUntil("the note describes the disk", time.Second, func() bool { return second.disk.pending == nil })
 	oldDisk, oldNote := second.disk.diskImage, second.voteNote
-	second.wipe()
-	second.voteNote = nil
-	second.start()
-	s.waitUntil("the replacement votes", 3*time.Second, func() bool { return !second.disk.isLost })
 	s.finalizeWithout(third)
 	leader.crash()
-	second.replaceDisk("of the replaced machine", oldDisk)
+	second.replaceDisk("of the snapshot", oldDisk)
 	second.voteNote = oldNote
 	third.start()
 	second.start()

@@ -7,6 +7,7 @@ import (
 
 	"github.com/zamora-pay/zanzibar/internal/producer"
 	"github.com/zamora-pay/zanzibar/internal/producer/rotation"
+	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 )
 
 func requireConfirmResult(t *testing.T, n *node, expected error) {
@@ -181,4 +182,71 @@ func TestTwoDisksThatAreKnownToBeOldNeedAnOperator(t *testing.T) {
 			t.Errorf("%s has voter %t and recovery flag %t, expected a flagged disk", n, status.IsVoter, status.State.NeedsRecovery)
 		}
 	}
+}
+
+// The replaced machine has kept its disk and its memory. The only witness of its replacement's last votes is down.
+func TestReplacedMachineWithItsVoteNoteDoesNotVote(t *testing.T) {
+	t.Parallel()
+	for _, replacement := range []string{"empty disk", "copy of the disk"} {
+		t.Run(replacement, func(t *testing.T) {
+			s := newScenario(t, 1, nil)
+			leader, second, third := s.listByRole()
+			second.crash()
+			oldDisk, oldNote := second.disk.diskImage, second.voteNote
+			if replacement == "empty disk" {
+				second.wipe()
+			}
+			second.voteNote = nil
+			second.start()
+			s.waitUntil("the replacement votes", 3*time.Second, func() bool { return second.getProducerStatus().IsVoter })
+			startLog := s.finalizeWithout(third)
+			startLeader := leader.stop()
+			second.replaceDisk("of the replaced machine", oldDisk)
+			second.voteNote = oldNote
+			third.start()
+			second.start()
+			s.requireNoFinality(4 * time.Second)
+			requireConfirmResult(t, second, rotation.ErrFlaggedDisk)
+			startLeader()
+			startLog()
+			s.end()
+		})
+	}
+}
+
+// A peer that could forget the new disk in a crash would not expose the old one.
+func TestRecoveryWaitsUntilBothPeersHaveStoredTheDiskVersion(t *testing.T) {
+	t.Parallel()
+	s := newScenario(t, 1, nil)
+	_, second, third := s.listByRole()
+	heal := third.hangDisk()
+	second.crash()
+	second.voteNote = nil
+	second.start()
+	s.advance(3 * time.Second)
+	if status := second.getProducerStatus(); status.IsVoter || !status.NeedsDiskConfirmation {
+		t.Errorf("%s has voter %t and asks for a confirmation %t, expected it to wait and ask", second, status.IsVoter, status.NeedsDiskConfirmation)
+	}
+	heal()
+	s.end()
+}
+
+// The process of a replaced machine has kept running, and is shown the version of its replacement.
+func TestRunningVoterThatWasReplacedRecoversAgain(t *testing.T) {
+	t.Parallel()
+	s := newScenario(t, 1, nil)
+	leader, second, third := s.listByRole()
+	startThird := third.stop()
+	s.advance(100 * millisecond)
+	status := &wire.PeerStatus{}
+	status.DiskVersions[leader.id.Index] = 1000
+	leader.sealer.machine.HandleMessage(leader.readClock(), wire.Address{Node: third.id, Lane: wire.LanePeer}, status)
+	s.advance(100 * millisecond)
+	s.requireNoFinality(4 * time.Second)
+	startThird()
+	s.waitUntil("the producer votes again", 5*time.Second, func() bool { return leader.getProducerStatus().IsVoter })
+	if version := second.disk.decodeState().DiskVersions[leader.id.Index]; version <= 1000 {
+		t.Errorf("%s stores disk version %d of %s, expected one above 1000", second, version, leader)
+	}
+	s.end()
 }

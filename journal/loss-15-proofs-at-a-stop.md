@@ -1,8 +1,8 @@
 # loss-15: proofs that a stop of several nodes takes away
 
-**Found by** a model that checked a record against the promises (56 cases), and from the documents. It has three parts, and one is fixed.
+**Found by** a model that checked a record against the promises (56 cases), and from the documents. Three parts are fixed, and a part of the last remains.
 
-## Fixed: the brokers' acks, after finality or at a graceful stop
+## The brokers' acks, after finality or at a graceful stop
 
 **Cause.** A certificate was queued just after its block, so it often waited for the next block, or 2 s. Those of the open block were never written.
 
@@ -12,18 +12,30 @@
 
 **Cost.** Up to one more sync per block, and 32 bytes per payment of the open block at each stop of a producer.
 
-## Open: the acks of the open block, when all producers and gateways crash
+## The acks of the open block, when all producers and gateways crash
 
-The payments keep their positions and get finality proofs. Only `zanzibar_getPreconfirmation` gives null. No fix was built. A certificate exists only after the acks, so it needs a second fsync before every answer,
-which the 100 ms would have to absorb on slow disks, or brokers that sign old prefixes again. `TestCertificateIsArchivedBeforeItsBlockIsFinal` in the simulator is expected to fail.
+**Cause.** The leader published a certificate that was only in memory.
 
-Writing the open block's certificate in the background was considered too, and not built. It would make that test pass and leave the bug, for the answers given during the write.
-It also rewrites 32 bytes per payment each time, because the certificate of a block that is not final must be stored as a detached one.
+**Fix.** The leader puts its newest certificates into the state record of its entry store, and publishes one only after that write (`producer/certificates.go`). A start passes them to the archive.
+The record needs no payment hashes, because the same store holds the certified entries.
 
-## Open: no finality proof while two producers that stopped just then stay down
+Two designs were dropped before any code. A write in the background, or a note in `/dev/shm`, would leave the last answers before a power loss unproven. Brokers that sign old prefixes again need the log, and the old leader's key, after the crash.
 
-The call gives -32005 until either returns. Nothing is lost, and no answer is wrong.
+**Tests.** `TestCertificateIsDurableBeforeItsPreconfirmation` in the simulator, `TestPreconfirmationOutlivesACrashOfAllNodes` in `test/readers`.
 
-A producer may sign only a block that it knows to be final, so the second signature comes at least one message after the first producer knows. If both peers stop between those two, the survivor knows of a final block that it cannot prove.
-No exchange closes that interval. The survivor could only hide the block until it has both signatures. That adds a round trip to every final answer, and it would then deny a block that another node has reported as final. It was not built.
-`TestLastProducerProvesABlockThatBecameFinalAsItsPeersStopped` in `internal/storage/archive` is expected to fail.
+**Cost.** A preconfirmation waits for one more write of the leader, which may queue behind that of a batch. The leader's records grow by about 1.4 KB. MEASURED
+
+## No finality proof while two producers that stopped just then stay down
+
+**Cause.** A producer signed only blocks that it knew to be final, so the second signature came a round trip after finality. The first analysis concluded that no exchange could close that interval. It had taken that rule as given.
+
+**Fix.** A producer signs a seal when it accepts it, and its statuses carry the signature until the peer reports the block as final (`producer/finalityvotes.go`). So the signature arrives before the ack or the report that makes the block final.
+It goes only to producers, whose archive neither serves nor stores it until it holds that block as final. The proof's format is unchanged. Producers are trusted not to lie, and one that lied could already get a peer's signature by reporting a block as final.
+
+**Tests.** `TestProducerHoldsAPeerSignatureOfEachBlockThatBecomesFinal` in the simulator, `TestLastProducerProvesABlockThatBecameFinalAsItsPeersStopped` in `internal/storage/archive`.
+
+**Cost.** One signature per block on the sealer's loop, up to 256 at once after a solo chain, and about 110 bytes in some statuses.
+
+**What remains.** The call gives -32005 until a second producer returns, for blocks whose signature the survivor had to ask for: those that it copied after they were final, all but the newest 256 of a solo chain,
+and one whose certificate it had not written when it crashed too. Nothing is lost, and no answer is wrong. Closing it needs the signatures in every fetch and download, and in the write of each final block. That was not built.
+`TestLastProducerProvesABlockThatItCopiedAsItsPeersStopped` is expected to fail.

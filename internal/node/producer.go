@@ -177,6 +177,9 @@ func (s *sealer) restore() error {
 	if err := chain.DecodeBodies(tail); err != nil {
 		return err
 	}
+	if err := s.archiveStoredCertificates(&stored, final.Block); err != nil {
+		return err
+	}
 
 	s.follower.initialize(state.Clone(), final, s.archive)
 	roots := commitment.NewPipeline()
@@ -324,6 +327,16 @@ func (s *sealer) GetResubmittedCount() uint64 { return s.follower.resubmittedCou
 
 // GetArchivedHeight implements producer.Environment.
 func (s *sealer) GetArchivedHeight() uint64 { return s.archive.DurableHeight() }
+
+// SignFinality implements producer.Environment.
+func (s *sealer) SignFinality(block chain.BlockSummary) chain.Signature {
+	return s.archive.SignFinality(block).Signature
+}
+
+// AddFinalityVotes implements producer.Environment.
+func (s *sealer) AddFinalityVotes(producer uint8, votes []wire.FinalityVote) {
+	s.archive.AddFinalityVotes(producer, votes)
+}
 
 // IsArchiveFull implements producer.Environment.
 func (s *sealer) IsArchiveFull() bool { return s.archive.IsFull() }

@@ -60,6 +60,10 @@ type Environment interface {
 	GetVerifierStallDuration() time.Duration
 	// StoreVoteNote keeps note for the next process, outside the disk. It may lose the note, but must not keep an older one.
 	StoreVoteNote(note rotation.VoteNote)
+	// SignFinality returns this producer's finality signature of block, or the zero signature if it lacks the key.
+	SignFinality(block chain.BlockSummary) chain.Signature
+	// AddFinalityVotes keeps the signatures of the peer with index producer until their blocks are final.
+	AddFinalityVotes(producer uint8, votes []wire.FinalityVote)
 	// GetUnixTime returns the wall clock in seconds. It affects only block timestamps.
 	GetUnixTime() uint64
 }
@@ -108,6 +112,9 @@ type Machine struct {
 	voidReports  voidReports
 	pendingWork  pendingWork
 	recentBlocks recentBlocks
+
+	certificates  certificates
+	finalityVotes finalityVotes
 	// isSequencing is set from an open until the sequencer has been told that the producer follows.
 	isSequencing bool
 	// publishedSeal ends the argument of the last PublishBlock.
@@ -153,7 +160,7 @@ func (m *Machine) HandleMessage(now monotime.Time, from wire.Address, message wi
 	switch message := message.(type) {
 	case *wire.PeerStatus:
 		if isFromPeer {
-			m.rotation.HandleStatus(now, uint8(from.Node.Index), message)
+			m.handleStatus(now, uint8(from.Node.Index), message)
 		}
 	case *wire.RootCheckpoint:
 		if isFromPeer {
@@ -238,9 +245,10 @@ func (m *Machine) Step(now monotime.Time) monotime.Time {
 		}
 	}
 	m.observeRecovery(now)
+	m.issueCertificates()
 	m.startWrite(now)
 	m.publishHeartbeat(now)
-	m.rotation.SendStatuses(now, m.environment)
+	m.sendStatuses(now)
 	if ownTip == nil {
 		wakeAt = min(wakeAt, m.follow(now))
 	}

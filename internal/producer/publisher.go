@@ -33,7 +33,7 @@ type publisher struct {
 func (m *Machine) buildHeartbeat(now monotime.Time) *wire.Heartbeat {
 	m.publisher.counter++
 	heartbeat := &wire.Heartbeat{
-		Counter: m.publisher.counter, Preconfirming: m.log.IsPreconfirming(now), Certificates: m.log.GetCertificates(m.rotation.Head().Block),
+		Counter: m.publisher.counter, Preconfirming: m.log.IsPreconfirming(now), Certificates: m.listPublishedCertificates(),
 	}
 	m.rotation.FillHeartbeat(now, heartbeat)
 	return heartbeat
@@ -52,7 +52,8 @@ func (m *Machine) getBroadcastTime(now monotime.Time) monotime.Time {
 
 func (m *Machine) publishHeartbeat(now monotime.Time) {
 	p := &m.publisher
-	isLeading := m.rotation.Role() != rotation.RoleFollower
+	isLeading, isCertified := m.rotation.Role() != rotation.RoleFollower, m.certificates.hasNewDurable
+	m.certificates.hasNewDurable = false
 	if isLeading {
 		p.ledAt = now
 	} else if now-p.ledAt > m.genesis.Interval() {
@@ -60,8 +61,6 @@ func (m *Machine) publishHeartbeat(now monotime.Time) {
 		p.isBroadcastPending = false
 		return
 	}
-	committed := m.tree.Get(m.rotation.Committed().Hash)
-	isCertified := committed != nil && m.log.Certify(committed)
 	var current wire.Heartbeat
 	m.rotation.FillHeartbeat(now, &current)
 	previous := p.last
@@ -100,7 +99,7 @@ func (m *Machine) publishHeartbeat(now monotime.Time) {
 		}
 	}
 	if isCertified {
-		for _, certificate := range m.log.GetCertificates(0) {
+		for _, certificate := range m.certificates.durable {
 			p.preconfirmedSequence = max(p.preconfirmedSequence, certificate.Prefix.Position.Sequence)
 		}
 	}

@@ -47,6 +47,8 @@ type storedState struct {
 	ForkBlock uint64 `rlp:"optional"`
 	// MayLackBatches is storage.mayLackBatches.
 	MayLackBatches bool `rlp:"optional"`
+	// Certificates is certificates.stored.
+	Certificates []*chain.Certificate `rlp:"optional"`
 }
 
 func (s *storedState) encode() []byte {
@@ -163,6 +165,7 @@ func (m *Machine) restoreEntries(stored *Stored, state *storedState) []*chain.En
 	m.sequencer.HandleFinalized(nil, abandoned)
 	m.resubmit(abandoned, cmp.Or(state.ForkBlock, state.ResubmitFromBlock, 1))
 	m.storage.durableFromBlock, m.storage.mayLackBatches = state.ResubmitFromBlock, state.MayLackBatches
+	m.certificates.stored = state.Certificates
 	if stored.IsDamaged && m.tree.Lacks(state.Rotation.Accepted) {
 		state.Rotation.Accepted = chain.Position{}
 	}
@@ -224,13 +227,14 @@ func (m *Machine) getDiskLatency(now monotime.Time) time.Duration {
 // startWrite begins the next write if there is anything to store and the disk is idle.
 func (m *Machine) startWrite(now monotime.Time) {
 	s := &m.storage
-	if s.queue.IsWriting() || s.hasWritten && !s.queue.HasPending() && !m.rotation.NeedsWrite() {
+	if s.queue.IsWriting() || s.hasWritten && !s.queue.HasPending() && !m.rotation.NeedsWrite() && !m.certificates.needsWrite {
 		return
 	}
 	s.writing, s.hasWritten = m.rotation.TakeCheckpoint(), true
 	resolvedCount := m.getResolvedCount()
 	s.writtenFromBlock = s.unresolved.advance(resolvedCount, m.tree.Final().Block+1)
 	state := storedState{Rotation: s.writing.State, Final: m.tree.Final().Position(), ResubmitFromBlock: s.writtenFromBlock, MayLackBatches: s.mayLackBatches}
+	state.Certificates = m.beginCertificateWrite()
 	if s.detachedFinal.Block > state.Final.Block {
 		state.Final = s.detachedFinal
 	}
@@ -255,6 +259,7 @@ func (m *Machine) HandleWritten(now monotime.Time) {
 	s := &m.storage
 	m.addUnresolvedBatches(s.queue.FinishWrite(now))
 	m.rotation.HandleDurable(s.writing)
+	m.certificates.finishWrite()
 	m.storeVoteNote()
 	s.durableFromBlock = s.writtenFromBlock
 	if below := min(s.durableFromBlock, m.environment.GetArchivedHeight()+1); below > s.trimmedBelow {

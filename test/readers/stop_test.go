@@ -11,6 +11,15 @@ import (
 )
 
 func TestPreconfirmationOutlivesAGracefulStopOfAllNodes(t *testing.T) {
+	requirePreconfirmationAfterRestart(t, "stop")
+}
+
+func TestPreconfirmationOutlivesACrashOfAllNodes(t *testing.T) {
+	requirePreconfirmationAfterRestart(t, "kill")
+}
+
+// requirePreconfirmationAfterRestart ends all nodes with fault, just after a preconfirmation.
+func requirePreconfirmationAfterRestart(t *testing.T, fault string) {
 	cluster := startDevnet(t, false)
 	connection := newClient(t, cluster.GetNode("producer-0").RPCURL)
 	genesisJSON, err := os.ReadFile(cluster.ReadManifest().GenesisFile)
@@ -25,7 +34,7 @@ func TestPreconfirmationOutlivesAGracefulStopOfAllNodes(t *testing.T) {
 	for receipt.Confirmation != client.StatusPreconfirmed {
 		receipt = pay(t, wallet, merchant)
 	}
-	cluster.Fault("stop", "producers,gateways,brokers")
+	cluster.Fault(fault, "producers,gateways,brokers")
 	// Without the log, no certificate is issued again.
 	cluster.Fault("start", "producers")
 	require.EventuallyWithT(t, func(collect *assert.CollectT) {

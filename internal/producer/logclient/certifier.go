@@ -117,9 +117,6 @@ func (c *Client) certifyBlock(block *blockAcks, committed *chain.Entry) bool {
 
 // GetCertificates returns this producer's newest certificate of block and of the block before it. The result is immutable.
 func (c *Client) GetCertificates(block uint64) []*chain.Certificate {
-	isOld := func(certificate *chain.Certificate) bool { return certificate.Prefix.Position.Block+1 < block }
-	if slices.ContainsFunc(c.acks.certificates, isOld) {
-		c.acks.certificates = slices.DeleteFunc(slices.Clone(c.acks.certificates), isOld)
-	}
+	c.acks.certificates = chain.DropOldCertificates(c.acks.certificates, block)
 	return c.acks.certificates
 }

@@ -15,6 +15,15 @@ func (c *Certificate) ListPrefixes() []Prefix {
 	return prefixes
 }
 
+// DropOldCertificates returns those of certificates whose block is at least block-1. It does not modify its argument.
+func DropOldCertificates(certificates []*Certificate, block uint64) []*Certificate {
+	isOld := func(certificate *Certificate) bool { return certificate.Prefix.Position.Block+1 < block }
+	if slices.ContainsFunc(certificates, isOld) {
+		return slices.DeleteFunc(slices.Clone(certificates), isOld)
+	}
+	return certificates
+}
+
 // getSignedCount returns the greatest payment count that a signature of c covers.
 func (c *Certificate) getSignedCount() (count uint32) {
 	for _, prefix := range c.ListPrefixes() {

@@ -34,7 +34,7 @@ type FinalitySignature struct {
 	Signature Signature
 }
 
-// SignFinality returns the signature of the producer with that index. The caller must know that block is final.
+// SignFinality returns the signature of the producer with that index. Only a producer may get it before block is final.
 func SignFinality(block BlockSummary, producer uint8, signer Signer) FinalitySignature {
 	return FinalitySignature{Producer: producer, Signature: signer.Sign(DomainFinality, block.Number, block.encodeStatement())}
 }

@@ -7,9 +7,44 @@ import (
 
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
+	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 	"github.com/zamora-pay/zanzibar/internal/storage/archive/archiveapi"
 	"github.com/zamora-pay/zanzibar/internal/storage/history"
 )
+
+// keptFinalityVoteCount covers the longest list of each peer, and the blocks that follow while the archive catches up.
+const keptFinalityVoteCount = 4 * wire.MaxFinalityVoteCount
+
+type finalityVoteKey struct {
+	block    chain.BlockSummary
+	producer uint8
+}
+
+// SignFinality returns this producer's signature of block. It is zero if the producer lacks its key for the block.
+func (s *Store) SignFinality(block chain.BlockSummary) chain.FinalitySignature {
+	return chain.SignFinality(block, s.options.ProducerIndex, s.options.Signer)
+}
+
+// AddFinalityVotes keeps a peer's signatures. None is used or served before this producer holds its block as final. It does not block.
+func (s *Store) AddFinalityVotes(producer uint8, votes []wire.FinalityVote) {
+	for _, vote := range votes {
+		s.finalityVotes.Add(finalityVoteKey{vote.Block, producer}, vote.Signature)
+	}
+}
+
+// buildFinalityCertificate returns the signatures of a final block that the producer has without a request.
+func (s *Store) buildFinalityCertificate(block chain.BlockSummary) chain.FinalityCertificate {
+	certificate := chain.FinalityCertificate{Block: block}
+	if own := s.SignFinality(block); own.Signature != (chain.Signature{}) {
+		certificate.Signatures = []chain.FinalitySignature{own}
+	}
+	for producer := range uint8(chain.ProducerCount) {
+		if signature, isKept := s.finalityVotes.Peek(finalityVoteKey{block, producer}); isKept {
+			certificate = certificate.Merge([]chain.FinalitySignature{{Producer: producer, Signature: signature}}, s.verifier)
+		}
+	}
+	return certificate
+}
 
 // GetFinalityCertificate implements Reader.
 func (s *Store) GetFinalityCertificate(ctx context.Context, block chain.BlockSummary) (chain.FinalityCertificate, error) {
@@ -55,7 +90,7 @@ func (s *Store) readFinalSeal(number uint64) (*chain.Entry, error) {
 }
 
 // ReadFinalityCertificates returns, for each of blocks that this producer holds as final, the stored certificate
-// or else one with its own signature. It fails only if it holds none of them.
+// or else one with its own signature and a finality vote. It fails only if it holds none of them.
 func (s *Store) ReadFinalityCertificates(blocks history.Range) (held []chain.FinalityCertificate, lastError error) {
 	if s.options.Signer == nil || blocks.First > blocks.Last || blocks.Last-blocks.First >= archiveapi.MaxFinalityBlocks {
 		return nil, fmt.Errorf("cannot sign blocks %d to %d: expected a signer and 1 to %d blocks", blocks.First, blocks.Last, archiveapi.MaxFinalityBlocks)
@@ -72,11 +107,7 @@ func (s *Store) ReadFinalityCertificates(blocks history.Range) (held []chain.Fin
 			continue
 		}
 		if block := chain.SummarizeBlock(seal); certificate.Block != block {
-			certificate = chain.FinalityCertificate{Block: block}
-			// The signature is zero if the producer no longer has its key for the block.
-			if own := chain.SignFinality(block, s.options.ProducerIndex, s.options.Signer); own.Signature != (chain.Signature{}) {
-				certificate.Signatures = []chain.FinalitySignature{own}
-			}
+			certificate = s.buildFinalityCertificate(block)
 		}
 		held = append(held, certificate)
 	}

@@ -27,7 +27,7 @@ const (
 // finalityExchange stores a complete finality certificate for every retained block, so that the producer can prove
 // those blocks when it is the only one left.
 //
-//  1. followHead asks the peers for their signatures as soon as a block is final.
+//  1. followHead stores a certificate as soon as a block is final. Without a finality vote, it asks the peers.
 //  2. sweep reads the certificates of all retained blocks, newest first, and fills the empty slots: blocks from before
 //     a restart, a restore or an upgrade, blocks that were downloaded later, and slots that are corrupt.
 //
@@ -126,11 +126,18 @@ func (e *finalityExchange) fillRange(ctx context.Context, blocks history.Range) 
 	if err := e.write(nil); err != nil {
 		return fillPartial, err
 	}
-	if !slices.ContainsFunc(s.finality.Read(blocks), archiveclient.IsIncomplete) {
+	stored := s.finality.Read(blocks)
+	if !slices.ContainsFunc(stored, archiveclient.IsIncomplete) {
 		return fillComplete, nil
 	}
 	// A block that the producer lacks is left to a sweep after the backfill.
 	held, _ := s.ReadFinalityCertificates(blocks)
+	voted := slices.DeleteFunc(slices.Clone(held), func(certificate chain.FinalityCertificate) bool {
+		return !certificate.IsComplete() || stored[certificate.Block.Number-blocks.First].Block == certificate.Block
+	})
+	if err := e.write(voted); err != nil {
+		return fillPartial, err
+	}
 	missing := slices.DeleteFunc(held, chain.FinalityCertificate.IsComplete)
 	if len(missing) == 0 {
 		return fillComplete, nil

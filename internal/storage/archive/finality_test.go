@@ -131,11 +131,37 @@ func TestFinalityRequestForABadRangeIsRefused(t *testing.T) {
 	}
 }
 
+// startSurvivor returns producer 0, whose peers have stopped.
+func startSurvivor(t *testing.T, built *archivetest.Chain) *testProducer {
+	stopped := archivetest.StartServer(t, func(writer http.ResponseWriter, _ *http.Request) { writer.WriteHeader(http.StatusServiceUnavailable) })
+	return startSigner(t, built, 0, Options{Remote: newClient(built, stopped, stopped)})
+}
+
 func TestLastProducerProvesABlockThatBecameFinalAsItsPeersStopped(t *testing.T) {
 	t.Parallel()
+	built := archivetest.NewChain(t, 3)
+	survivor := startSurvivor(t, built)
+	for number := range uint64(3) {
+		block := summarizeBlock(built, number+1)
+		survivor.AddFinalityVotes(1, []wire.FinalityVote{{Block: block, Signature: chain.Signature{1}}})
+		survivor.AddFinalityVotes(2, []wire.FinalityVote{{Block: block, Signature: built.Network.SignFinality(block, 2).Signatures[0].Signature}})
+	}
+	survivor.advance(2)
+	requireFinality(t, built, survivor, 2, 0, 2)
+	survivor.waitForFinalityCertificates(2)
+
+	_, err := survivor.GetFinalityCertificate(t.Context(), summarizeBlock(built, 3))
+	require.ErrorIs(t, err, chainview.ErrUnavailable, "a vote proves no block that is not final")
+	held, err := survivor.ReadFinalityCertificates(history.Range{First: 1, Last: 3})
+	require.NoError(t, err)
+	require.Len(t, held, 2)
+}
+
+// A block that was final before the producer received it comes without a finality vote.
+func TestLastProducerProvesABlockThatItCopiedAsItsPeersStopped(t *testing.T) {
+	t.Parallel()
 	built := archivetest.NewChain(t, 1)
-	stopped := archivetest.StartServer(t, func(writer http.ResponseWriter, _ *http.Request) { writer.WriteHeader(http.StatusServiceUnavailable) })
-	survivor := startSigner(t, built, 0, Options{Remote: newClient(built, stopped, stopped)}).advance(1)
+	survivor := startSurvivor(t, built).advance(1)
 	knownbug.ExpectFailure(t, "loss-15", func() error {
 		_, err := survivor.GetFinalityCertificate(t.Context(), summarizeBlock(built, 1))
 		return err

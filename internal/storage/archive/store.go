@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common/lru"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/zamora-pay/zanzibar/internal/base/broadcast"
@@ -76,6 +77,9 @@ type Store struct {
 	// uploader is nil without Options.Remote.
 	uploader      *certupload.Uploader
 	authenticator *linkauth.Authenticator
+	verifier      *chain.Verifier
+	// finalityVotes holds the signatures that peers sent ahead of finality. They are not verified.
+	finalityVotes *lru.Cache[finalityVoteKey, chain.Signature]
 
 	// peerFloor is the block below which a gap is permanent, because every peer has pruned it.
 	peerFloor atomic.Uint64
@@ -125,7 +129,8 @@ func Open(options Options) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	store.authenticator = linkauth.New(wire.RoleProducer, verifier)
+	store.authenticator, store.verifier = linkauth.New(wire.RoleProducer, verifier), verifier
+	store.finalityVotes = lru.NewCache[finalityVoteKey, chain.Signature](keptFinalityVoteCount)
 	if options.Remote != nil {
 		store.uploader = certupload.NewUploader(options.Remote)
 	}
@@ -167,7 +172,7 @@ func (s *Store) openFiles(options Options, verifier *chain.Verifier) (err error)
 func (s *Store) SetStoredEntries(stored StoredEntries) { s.storedEntries = stored }
 
 // Restore is statefiles.Files.Restore. It also queues the final blocks up to its result that only the stored entries hold.
-// It fails with ErrOtherChain if both peers promptly contradict the newest local final block.
+// It fails with ErrOtherChain if the peers promptly show that the local final chain has been replaced.
 func (s *Store) Restore(ctx context.Context) (*ledger.Ledger, *chain.Entry, error) {
 	stored := s.storedEntries
 	s.storedEntries = StoredEntries{}

@@ -5,9 +5,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
+	"github.com/zamora-pay/zanzibar/internal/producer"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
-	"github.com/zamora-pay/zanzibar/internal/testing/knownbug"
 )
 
 // TestCertificateThatOnlyAGatewayGotOutlivesTheLeader loses the leader's last broadcasts, and all its heartbeats to producers.
@@ -52,19 +54,70 @@ func TestCertificateThatOnlyAGatewayGotOutlivesTheLeader(t *testing.T) {
 	}
 }
 
-// A power loss of all nodes keeps only what a node has passed to its archive.
-func TestCertificateIsArchivedBeforeItsBlockIsFinal(t *testing.T) {
+// A power loss of all nodes keeps only what is on a disk, so that must prove each preconfirmation at the moment of its answer.
+func TestCertificateIsDurableBeforeItsPreconfirmation(t *testing.T) {
 	t.Parallel()
-	s := newScenario(t, 1, nil)
-	s.waitForPreconfirmation(100 * millisecond)
-	s.advance(100 * millisecond)
-	openBlock := s.history.getFinalHeight() + 1
-	knownbug.ExpectFailure(t, "loss-15", func() error {
+	s := newScenario(t, 1, func(parameters *settings) { parameters.paymentPeriod = 10 * millisecond })
+	isProven := func(given promise) bool {
 		for n := range s.iterate(s.producers) {
-			if !n.follower.proofs.archived[openBlock].IsEmpty() {
-				return nil
+			listed, err := (&producer.Stored{Entries: n.disk.entries, State: n.disk.state}).ListCertificates(n.disk.archivedHeight)
+			require.NoError(t, err)
+			for _, certificates := range listed {
+				for _, detached := range certificates.Detached {
+					require.True(t, detached.IsConsistent())
+				}
+				if certificates.Block == given.slot.Block && !certificates.Select(given.slot.Index, given.payment.Hash).IsEmpty() {
+					return true
+				}
 			}
 		}
-		return fmt.Errorf("no producer has archived a certificate of block %d, 100 ms after a preconfirmation in it", openBlock)
-	})
+		return false
+	}
+	checked, lastBlock := map[promise]bool{}, s.history.getFinalHeight()+2*s.turnLength
+	for s.history.getFinalHeight() < lastBlock {
+		s.runFor(100 * time.Microsecond)
+		for n := range s.iterate(s.gateways | s.producers) {
+			for _, given := range n.follower.proofs.owed {
+				if !checked[given] && !isProven(given) {
+					t.Fatalf("%s preconfirmed payment %s at %v before a disk held its certificate", n, given.payment, given.slot)
+				}
+				checked[given] = true
+			}
+		}
+	}
+	require.Greater(t, len(checked), 100)
+	s.end()
+}
+
+// Both peers may stop at the moment at which a block becomes final, so a producer must hold the signature of one by then.
+func TestProducerHoldsAPeerSignatureOfEachBlockThatBecomesFinal(t *testing.T) {
+	t.Parallel()
+	s := newScenario(t, 1, allowVoids)
+	requireVotes := func(producers nodeSet, blockCount uint64) {
+		t.Helper()
+		checkedHeights := map[*node]uint64{}
+		for n := range s.iterate(producers) {
+			checkedHeights[n] = s.history.getFinalHeight()
+		}
+		for lastBlock := s.history.getFinalHeight() + blockCount; s.history.getFinalHeight() <= lastBlock; s.runFor(100 * time.Microsecond) {
+			for n := range s.iterate(producers) {
+				for ; checkedHeights[n] < n.follower.getFinalHeight(); checkedHeights[n]++ {
+					if seal := s.history.blocks[checkedHeights[n]+1].SealEntry(); !n.sealer.votedBlocks[chain.SummarizeBlock(seal)] {
+						t.Fatalf("%s shows block %d as final without a peer's signature", n, seal.Block)
+					}
+				}
+			}
+			s.requireNoViolation()
+		}
+	}
+	requireVotes(s.producers, 2*s.turnLength)
+
+	// The blocks of a solo chain become final together.
+	leader, second, third := s.listByRole()
+	startSecond, startThird := second.stop(), third.stop()
+	s.advance(5 * time.Second)
+	startSecond()
+	requireVotes(leader.toSet()|second.toSet(), 7)
+	startThird()
+	s.end()
 }

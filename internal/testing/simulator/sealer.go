@@ -35,6 +35,8 @@ type sealer struct {
 	heightExemptAt time.Duration
 	// runningPeers holds the peers that were running at its last call.
 	runningPeers nodeSet
+	// votedBlocks holds the blocks of which a peer has sent its finality signature.
+	votedBlocks map[chain.BlockSummary]bool
 	// isNewChain is set on a first start, which waits for both peers.
 	isNewChain, isResigned bool
 }
@@ -48,6 +50,7 @@ func (n *node) startProducer() {
 	state, final := c.buildLedger(d.archivedHeight)
 	s := &sealer{node: n, state: state, isNewChain: d.isInitialized || d.state != nil && d.decodeState().Promised == 0}
 	s.recordHeldHeight(max(final.Block, chain.GetGreatestHeight(d.entries)))
+	s.votedBlocks = map[chain.BlockSummary]bool{}
 	n.sealer, s.processor = s, &processor{Builder: commitment.NewBuilder(), sealer: s}
 	n.startFollower(state.Clone(), final)
 	n.beginVoteRecord()
@@ -106,8 +109,9 @@ func (n *node) resign() {
 }
 
 // confirmDisk acts as an operator if the machine has rebooted and the producer has not voted since.
+// The first note after a reboot has no durable vote, and proves nothing if a crash interrupts its write.
 func (n *node) confirmDisk() {
-	if n.incarnation != nil && n.voteNote == nil {
+	if n.incarnation != nil && (n.voteNote == nil || n.voteNote.Durable == rotation.Votes{}) {
 		s := n.sealer
 		n.linkProcess.post(0, func(monotime.Time) { n.cluster.trace("%s confirms its disk: error %v", n, s.machine.ConfirmDisk()) })
 	}
@@ -172,6 +176,16 @@ func (*sealer) GetVerifierStallDuration() time.Duration { return 0 }
 
 // StoreVoteNote implements producer.Environment.
 func (s *sealer) StoreVoteNote(note rotation.VoteNote) { s.voteNote = &note }
+
+// SignFinality implements producer.Environment.
+func (*sealer) SignFinality(chain.BlockSummary) chain.Signature { return chain.Signature{1} }
+
+// AddFinalityVotes implements producer.Environment.
+func (s *sealer) AddFinalityVotes(_ uint8, votes []wire.FinalityVote) {
+	for _, vote := range votes {
+		s.votedBlocks[vote.Block] = true
+	}
+}
 
 // GetUnixTime implements producer.Environment and broker.Environment.
 func (n *node) GetUnixTime() uint64 {

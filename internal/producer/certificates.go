@@ -1,0 +1,103 @@
+package producer
+
+import (
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+)
+
+// maxStoredCertificateCount bounds the certificates of the state record while the archive is stalled.
+const maxStoredCertificateCount = 4
+
+// certificates holds what this producer has issued as a leader. A certificate is published only once the state record
+// holds it, so a crash of all nodes loses the proof of no preconfirmation that a client has received.
+type certificates struct {
+	// stored is the list of the next state record: the newest certificate of each block and epoch, until the archive has passed that block.
+	stored []*chain.Certificate
+	// needsWrite is set from the issue of a certificate until its write starts.
+	needsWrite bool
+	// writing holds the new certificates of the write in progress, and durable those of the last write that had any. Both are immutable.
+	writing, durable []*chain.Certificate
+	// hasNewDurable is set from the end of such a write until the next publishHeartbeat.
+	hasNewDurable bool
+}
+
+// issueCertificates certifies what the brokers have acknowledged, for the next write.
+func (m *Machine) issueCertificates() {
+	committed := m.tree.Get(m.rotation.Committed().Hash)
+	if committed == nil || !m.log.Certify(committed) {
+		return
+	}
+	c := &m.certificates
+	for _, issued := range m.log.GetCertificates(0) {
+		c.stored = append(slices.DeleteFunc(c.stored, func(earlier *chain.Certificate) bool {
+			return earlier.Prefix.Position.Block == issued.Prefix.Position.Block && earlier.Prefix.Position.Epoch == issued.Prefix.Position.Epoch
+		}), issued)
+	}
+	c.stored, c.needsWrite = c.stored[max(0, len(c.stored)-maxStoredCertificateCount):], true
+}
+
+// beginCertificateWrite returns the certificates for the state record of a write that starts now.
+func (m *Machine) beginCertificateWrite() []*chain.Certificate {
+	c := &m.certificates
+	if c.needsWrite {
+		c.writing, c.needsWrite = m.log.GetCertificates(m.rotation.Head().Block), false
+	}
+	// The archive gets a certificate just after its block, so only the next block shows that it is on disk.
+	c.stored = slices.DeleteFunc(c.stored, func(certificate *chain.Certificate) bool {
+		return certificate.Prefix.Position.Block < m.environment.GetArchivedHeight() && !slices.Contains(c.writing, certificate)
+	})
+	return c.stored
+}
+
+func (c *certificates) finishWrite() {
+	if c.writing != nil {
+		c.durable, c.writing, c.hasNewDurable = c.writing, nil, true
+	}
+}
+
+// listPublishedCertificates returns the durable certificates of the open block and of the one before it. The result is immutable.
+func (m *Machine) listPublishedCertificates() []*chain.Certificate {
+	c := &m.certificates
+	c.durable = chain.DropOldCertificates(c.durable, m.rotation.Head().Block)
+	return c.durable
+}
+
+// ListCertificates returns the certificates of the state record, which the archive may lack. Those of a block after finalBlock
+// are detached, because a void can still cut it. The bodies of the entries after finalBlock must be decoded.
+func (s *Stored) ListCertificates(finalBlock uint64) ([]chain.BlockCertificates, error) {
+	state, err := s.decodeState()
+	if err != nil || len(state.Certificates) == 0 {
+		return nil, err
+	}
+	entries := map[common.Hash]*chain.Entry{}
+	for _, entry := range s.Entries {
+		if entry.Block > finalBlock {
+			entries[entry.Hash] = entry
+		}
+	}
+	var listed []chain.BlockCertificates
+	for _, certificate := range state.Certificates {
+		block := certificate.Prefix.Position.Block
+		if block <= finalBlock {
+			listed = append(listed, chain.BlockCertificates{Block: block, Attached: certificate})
+			continue
+		}
+		var newest chain.Position
+		for _, prefix := range certificate.ListPrefixes() {
+			newest = chain.MaxPosition(newest, prefix.Position)
+		}
+		var signed []*chain.Entry
+		for entry := entries[newest.Hash]; entry != nil && entry.Block == block; entry = entries[entry.Parent] {
+			signed = append(signed, entry)
+		}
+		slices.Reverse(signed)
+		// A damaged entry store may lack the start of the block.
+		if len(signed) > 0 && signed[0].Offset == 0 {
+			listed = append(listed, chain.BlockCertificates{Block: block, Detached: []*chain.DetachedCertificate{chain.DetachCertificate(certificate, signed)}})
+		}
+	}
+	return listed, nil
+}

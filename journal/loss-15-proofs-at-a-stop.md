@@ -23,7 +23,7 @@ Two designs were dropped before any code. A write in the background, or a note i
 
 **Tests.** `TestCertificateIsDurableBeforeItsPreconfirmation` in the simulator, `TestPreconfirmationOutlivesACrashOfAllNodes` in `test/readers`.
 
-**Cost.** A preconfirmation waits for one more write of the leader, which may queue behind that of a batch. The leader's records grow by about 1.4 KB. MEASURED
+**Cost.** A preconfirmation waits for one more write of the leader, which may queue behind that of a batch. The leader's records grow by about 1.4 KB.
 
 ## No finality proof while two producers that stopped just then stay down
 

@@ -171,6 +171,8 @@ func (m *Machine) getNextEpoch(producer uint8) uint64 {
 func (m *Machine) givePromise(now monotime.Time, epoch uint64) {
 	m.leaveEpochsBelow(epoch)
 	m.acceptor.promiseEpoch(epoch)
+	// The candidate may open without a lost final block of an earlier generation, so none may become final here from now on.
+	m.known.EnterGeneration(epoch, m.tree.Final().Position())
 	m.election.promisedAt = now
 }
 
@@ -226,7 +228,8 @@ func (m *Machine) answerProposals(now monotime.Time) {
 			epoch = max(epoch, p.status.Proposal)
 		}
 	}
-	if !hasSupport && epoch > max(m.acceptor.current.Promised, e.proposal) {
+	isAwaitingLostBlock := chain.GetGeneration(epoch) > m.known.GetGeneration() && m.isAwaitingFinal(now, epoch, m.acceptor.current.Accepted)
+	if !hasSupport && !isAwaitingLostBlock && epoch > max(m.acceptor.current.Promised, e.proposal) {
 		m.givePromise(now, epoch)
 	}
 }
@@ -250,7 +253,7 @@ func (m *Machine) tryOpen(now monotime.Time) (Action, bool) {
 		}
 		m.leaveEpochsBelow(e.proposal)
 		bestPosition := chain.MaxPosition(m.acceptor.current.Accepted, p.status.Accepted)
-		if m.acceptor.durable.Promised < e.proposal || m.isAwaitingFinal(now, bestPosition) ||
+		if m.acceptor.durable.Promised < e.proposal || m.isAwaitingFinal(now, e.proposal, bestPosition) ||
 			bestPosition != m.acceptor.current.Accepted && m.tree.Lacks(bestPosition) {
 			continue
 		}
@@ -300,10 +303,10 @@ func (m *Machine) findContestedBlock(now monotime.Time) uint64 {
 	return 0
 }
 
-// isAwaitingFinal reports whether the open of the proposed epoch must wait for a final block. In a new generation, an operator
+// isAwaitingFinal reports whether the open of epoch must wait for a final block. In a new generation, an operator
 // has accepted that the block may be lost. The wait then ends once no node supplies quorum entries, if the tree holds best.
-func (m *Machine) isAwaitingFinal(now monotime.Time, best chain.Position) bool {
-	isLost := chain.GetGeneration(m.election.proposal) > m.known.GetGeneration() && m.IsBehind() && !m.tree.Lacks(best) &&
+func (m *Machine) isAwaitingFinal(now monotime.Time, epoch uint64, best chain.Position) bool {
+	isLost := chain.GetGeneration(epoch) > m.known.GetGeneration() && m.IsBehind() && !m.tree.Lacks(best) &&
 		now-m.quorumEntryAt > lostBlockIntervalCount*m.timing.Interval
 	return m.known.Final.Block > m.tree.Final().Block && !isLost
 }

@@ -123,10 +123,15 @@ func (m *Machine) HandleLookup(now monotime.Time, hash common.Hash, record *chai
 
 func (t *tracker) handleLookup(now monotime.Time, hash common.Hash, record *chainview.PaymentRecord, err error) {
 	t.lookupCount--
-	p, isFailure := t.byHash[hash], err != nil && !errors.Is(err, chainview.ErrPruned)
+	p := t.byHash[hash]
 	if p == nil || p.stage != stageLookup {
 		return
 	}
+	// One producer's match answers a resend, also while another producer is down.
+	if match, isMatch := errors.AsType[*chainview.PrunedMatchError](err); isMatch && !p.isAccepted {
+		err = match
+	}
+	isFailure := err != nil && !errors.Is(err, chainview.ErrPruned)
 	isUncertain := errors.Is(err, chainview.ErrPaymentMaybePruned)
 	if isUncertain {
 		p.uncertainLookupCount = min(p.uncertainLookupCount+1, maxUncertainLookupCount)

@@ -2,7 +2,6 @@ package readerapi
 
 import (
 	"context"
-	"errors"
 
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
@@ -74,7 +73,7 @@ func (s *Service) loadSealID(ctx context.Context, current snapshot, number uint6
 	if err == nil {
 		return getEntryID(seal.Hash), nil
 	}
-	if errors.Is(err, chainview.ErrPruned) {
+	if chainview.IsPrunedInReach(err) {
 		var successor []*chain.Entry
 		if successor, err = s.history.getEntries(ctx, current, number+1); err == nil {
 			return getEntryID(successor[0].Parent), nil

@@ -2,7 +2,6 @@ package walletapi
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -91,7 +90,7 @@ func (r *gasUsedReader) listRetained(ctx context.Context, view *chainview.View, 
 		})
 	}
 	_ = group.Wait() // failure has the error.
-	if failure != nil && (failedAge == 0 || !errors.Is(failure, chainview.ErrPruned)) {
+	if failure != nil && (failedAge == 0 || !chainview.IsPrunedInReach(failure)) {
 		return nil, fmt.Errorf("read block %d: %w", newest-failedAge, failure)
 	}
 	gasUsed = gasUsed[:failedAge]

@@ -3,7 +3,6 @@ package walletapi
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -90,7 +89,7 @@ func (a *api) checkPageAnchor(call *jsonrpc.Call, query *listingQuery) (err erro
 	}
 	isOnChain, err := a.isPageAnchorOnChain(newRequest(call), view, query)
 	switch {
-	case errors.Is(err, chainview.ErrPruned):
+	case chainview.IsPrunedInReach(err):
 		// An address may have had no payment for longer than the retention.
 		return nil
 	case err == nil && !isOnChain:
@@ -109,7 +108,7 @@ func (a *api) isPageAnchorOnChain(ctx context.Context, view *chainview.View, que
 		return len(records) > 0, err
 	}
 	seal, err := a.loadSeal(ctx, view, query.anchorSlot.Block)
-	if errors.Is(err, chainview.ErrPruned) {
+	if chainview.IsPrunedInReach(err) {
 		// The pruned index keeps a shorter prefix of each block's hash than the anchor does.
 		_, isFound, err := a.backend.FindFinalBlock(ctx, common.Hash(common.RightPadBytes(query.anchor, common.HashLength)))
 		return isFound, err

@@ -1,6 +1,7 @@
 package chainview
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
@@ -14,6 +15,14 @@ var (
 	// ErrPaymentMaybePruned means that no indexed block has the payment, and that some pruned blocks have no index.
 	ErrPaymentMaybePruned = fmt.Errorf("%w: cannot tell whether the payment is final", ErrPruned)
 )
+
+// ErrPartlyPruned accompanies an ErrUnavailable if a producer has pruned the data, and another, which may retain it, did not answer.
+var ErrPartlyPruned = errors.New("pruned by the producers that answered")
+
+// IsPrunedInReach reports whether err is ErrPruned or ErrPartlyPruned. It serves a read that can do without pruned data.
+func IsPrunedInReach(err error) bool {
+	return errors.Is(err, ErrPruned) || errors.Is(err, ErrPartlyPruned)
+}
 
 const prunedMatchFormat = " a payment in block %d at index %d, which is no longer retained; do not pay again"
 

@@ -42,6 +42,8 @@ type partlyPrunedError struct {
 
 func (e partlyPrunedError) Unwrap() error { return e.error }
 
+func (e partlyPrunedError) Is(target error) bool { return target == chainview.ErrPartlyPruned }
+
 // As finds the match of the pruned index, which must not make e an ErrPruned.
 func (e partlyPrunedError) As(target any) bool {
 	match, isMatchTarget := target.(**chainview.PrunedMatchError)

@@ -18,6 +18,7 @@ They all return within one backoff. A gap that does not narrow gives error 6 as 
 
 **Measured** on five shared cores, with 3 gateways, 1,000 payments/s, a fifth of them from one sender, and all nodes stopped for 300 of each 400 ms during 4.8 s after the outage.
 Before, in three runs, 6,100 to 8,100 payments were left 15 s after the load. After, in three runs, none was.
+The unchanged scenario, with 20 nodes on those cores and stopped half the time for 3 s, left 24,900 before (one run) and none after (two runs). The hot sender then needed 15 s, against the target of 10 s.
 
 **Tests.** `TestBacklogOfIndependentRetriesDrains` (54 of 500 payments executed without the fix), `TestTimeoutEvictsOnlyTheClientPaymentsOfAStalledQueue`.
 

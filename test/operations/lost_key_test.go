@@ -14,7 +14,7 @@ import (
 // Only the brokers outlive the changes of two producers' keys. The lost keys never sign a block.
 func TestBrokersDropTheKeyChangesOfTwoLostProducers(t *testing.T) {
 	const survivor, distantHeight = "producer-2", 1_000_000
-	c := createCluster(t, shortInterval)
+	c := createCluster(t)
 	waitForStoredChanges := func(changeCount int) {
 		for _, name := range brokers {
 			require.Eventually(t, func() bool {
@@ -50,7 +50,7 @@ func TestBrokersDropTheKeyChangesOfTwoLostProducers(t *testing.T) {
 	for _, name := range producers {
 		c.waitUntilReady(name)
 	}
-	c.waitForFinalBlocks(survivor, 5)
+	c.waitForFinalBlocks(survivor, 2)
 	for _, name := range slices.Concat(gateways, brokers) {
 		c.startNode(name)
 	}

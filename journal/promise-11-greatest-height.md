@@ -39,3 +39,6 @@ Slow commits were another: at 200 ms a write, a few repeated heights took over 1
 The checks of freshness leave out the time for which a node was suspended with its monotonic clock. That stays. Such a node has the same inputs as one that was not suspended, and the suspension
 can fall between any test of freshness and the write to the socket. Only a round trip after the request rules it out, and reads behind a barrier have that and no exemption.
 `TestKnownIssueSuspendedGatewayTakesItsViewForFresh` shows the stale view, and requires that it ends within 260 ms.
+
+`TestLateStatusesDoNotPostponeTheDeadline` meets the withdrawn block by chance: a late batch replaces the survivor's block before a view has it. With its link of 600 ms, 1 or 2 of 40 seeds did so,
+both before and after the leader began to store its certificates, which moved the case onto one of the test's ten seeds. The test now has the exemption that the random seeds have when two producers are lost. Its limit for seals is unchanged.

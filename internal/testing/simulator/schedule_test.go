@@ -18,6 +18,8 @@ func TestLateStatusesDoNotPostponeTheDeadline(t *testing.T) {
 			for seed := range uint64(10) {
 				s := newScenario(t, seed, func(parameters *settings) {
 					parameters.allowsVoids, parameters.turnLength, parameters.paymentPeriod = true, 1000, 50*millisecond
+					// A late batch can replace the survivor's block before a view has it, as in TestKnownIssueNoViewShowsASealOnAPrefix.
+					parameters.allowsWithdrawnBlocks = true
 				})
 				survivor := s.findFollower()
 				heal := s.addLinkFault("delay", linkFault{from: survivor.toSet(), to: s.producers, isTwoWay: true, delay: delay})

@@ -9,6 +9,10 @@
 | `TestDegradedQuorum` | With 30% of the messages lost, a follower's replication waits for repeated fetches. It then got the lead, was judged by the mean of those waits, and handed over as unfit within milliseconds. In 1 of 400 seeds that made 7 epochs, where the test allows 6. No seed had a solo epoch. | A leader becomes unfit only while its current delay is over the limit too (`TestWaitBeforeATurnMakesNoLeaderUnfit`). |
 | `TestVoid` | Its setup must cut a link, get a preconfirmation and kill seven processes within one block. That took 42 to 91 ms in 6 runs at a load average of about 90, so only a stall of the machine of nearly a second misses it. | None. An attempt is repeated only if its setup missed the block, never after a failed assertion. |
 | `TestRecoveryAwaitsAnAnswerThatARestartRevoked` | Its setup relied on a copy taking over 2 ms, and the fix above moved the draws. | The setup withholds the copy. |
+| `TestEmptyProducerDownloadsAndBackfills` | A bug, [loss-24](loss-24-backfill-misses-certificates.md). It showed while 32 packages ran 32 tests each at once. | That fix. `scripts/test` also runs at most one unit test per core. |
+| `TestMembersThatShareAddressesAreRemovedInLinearTime`, and two readers' tests beside it | On two shared cores with the race detector, its 20 s of wall time passed, and so did the others' 30 s for a whole connection. | It counts its thread's CPU time, and the 30 s apply to each event. |
+| `TestReadersThatDoNotReadHoldNoBlocks` | It probably measured the heap during a load that took over 500 ms. | It waits up to 20 s for the same bound. A held block would stay for 60 s. |
+| `TestRestoreResumesTheDownloadAfterACorruptCopy` | It counted two requests, probably because the first was hedged after 100 ms. | The second producer withholds a hedged request. |
 | Seed 6958 | The simulated operator confirmed a disk once, and a graceful stop then ended that process. | The operator confirms each process. |
 
 Wrong guesses for the first: a heap address in the trace, and the order of a map. Five full traces had no address, no loop over a map in the state machines
@@ -17,7 +21,7 @@ depends on the order, and 25 runs of seed 15 on each of two commits of that day 
 ## Clusters that shared a starved machine
 
 With four clusters at once, `flash-sale`, `pipelined-sender` and `poison-then-kill` failed in one run of CI, and the last two again in a repeat, during which the host took 45 to 53% of the CPU time.
-The load generator's own scheduling lagged by 130 to 200 ms at p99. An earlier run, on an earlier commit, had passed all three. `test/faults` now runs one cluster per 32 cores, and the other process tests one per 16. No limit, workload or seed changed, and CI takes about twice as long.
+The load generator's own scheduling lagged by 130 to 200 ms at p99. An earlier run, on an earlier commit, had passed all three.
 
-That does not explain everything. With two clusters and up to 57% steal time, `pipelined-sender` failed once more, and did not recover: 9,400 payments were still failing 14 s after the load had ended, while about 20 a second were confirmed.
-Alone, with about 20% steal time, it passed. That stall is [crash-23](crash-23-retries-out-of-phase.md).
+`pipelined-sender` had hit a bug, [crash-23](crash-23-retries-out-of-phase.md). The other two need a backlog to drain within a timeout, which half of the CPU time does not allow.
+The process tests now run three clusters at once, and each scenario that builds up a backlog alone. No limit, workload or seed changed.

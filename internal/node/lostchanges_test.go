@@ -24,3 +24,15 @@ func TestLostChangeIsNotRecordedWithoutItsCancellation(t *testing.T) {
 	_, isPossible := findNextLostChange(restored, stored, 45)
 	assert.True(t, isPossible, "a change that nothing cancels needs only its own notice")
 }
+
+func TestLostChangeIsNotRecordedIfItsCancellationWillBeHeldBack(t *testing.T) {
+	network := chainfixture.NewNetwork(1)
+	restored := network.GetSchedule()
+	for index, height := range []uint64{80, 80, 45} {
+		network.ChangeSetting(height, chain.SettingBaseFee, 0, chain.EncodeBaseFee(uint64(7+index)))
+	}
+	for block, expected := range map[uint64]bool{20: true, 40: false} {
+		_, isPossible := findNextLostChange(restored, network.GetSchedule(), block)
+		assert.Equal(t, expected, isPossible, "block %d", block)
+	}
+}

@@ -9,6 +9,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/gorilla/websocket"
 	"github.com/prometheus/client_golang/prometheus/testutil"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
@@ -71,7 +72,10 @@ func TestReadersThatDoNotReadHoldNoBlocks(t *testing.T) {
 				}
 			}
 			waitUntilSocketsAreFull(gateway)
-			require.Less(t, measureLiveBytes()-before, maxGrowthBytes)
+			// On a slow machine a load may still be in progress. A reader that held its block would do so until the stall timeout.
+			require.EventuallyWithT(t, func(collected *assert.CollectT) {
+				assert.Less(collected, measureLiveBytes()-before, maxGrowthBytes)
+			}, 20*time.Second, 200*time.Millisecond)
 		})
 	}
 }

@@ -117,18 +117,24 @@ func (s Schedule) Contains(hash common.Hash) bool {
 }
 
 // CheckCancellation returns an error if a later change cancels Changes[index], and could not follow a record of it in block.
-// A chain that has lost both must then record neither, or the cancelled one would apply.
+// A chain that has lost both must then record neither, or the cancelled one would apply. The changes up to that cancellation need their own too.
 func (s Schedule) CheckCancellation(index int, block uint64) error {
-	change, later := &s.Changes[index], s.Changes[index+1:]
-	offset := slices.IndexFunc(later, func(other ConfigChange) bool {
-		return other.Setting == change.Setting && other.Index == change.Index && other.Height <= change.Height
-	})
-	for position := range later[:offset+1] {
-		if err := later[position].CheckNotice(block + uint64(position+1)*blocksPerRecord); err != nil {
-			return fmt.Errorf("change %d (%s) was cancelled by change %d, and change %d cannot follow it in time: %w", index+1, change, index+offset+2, index+position+2, err)
+	cancellation := s.findCancellation(index)
+	for position, last := index+1, cancellation; position <= last; position++ {
+		if err := s.Changes[position].CheckNotice(block + uint64(position-index)*blocksPerRecord); err != nil {
+			return fmt.Errorf("change %d (%s) was cancelled by change %d, and change %d cannot follow it in time: %w", index+1, &s.Changes[index], cancellation+1, position+1, err)
 		}
+		last = max(last, s.findCancellation(position))
 	}
 	return nil
+}
+
+// findCancellation returns the index of the first later change that keeps Changes[index] from ever applying, or index if there is none.
+func (s Schedule) findCancellation(index int) int {
+	change := &s.Changes[index]
+	return index + 1 + slices.IndexFunc(s.Changes[index+1:], func(other ConfigChange) bool {
+		return other.Setting == change.Setting && other.Index == change.Index && other.Height <= change.Height
+	})
 }
 
 // Extend returns s with change, if two producers have approved it as the next one. Its errors wrap ErrInvalidConfigChange.

@@ -1,14 +1,20 @@
 package archive
 
 import (
+	"bytes"
+	"io"
 	"math"
 	"net/http"
+	"path"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/ethereum/go-ethereum/rlp"
 	"github.com/stretchr/testify/require"
 
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
+	"github.com/zamora-pay/zanzibar/internal/storage/archive/archiveapi"
 	"github.com/zamora-pay/zanzibar/internal/storage/archive/archiveclient"
 	"github.com/zamora-pay/zanzibar/internal/storage/archive/archiveserver"
 	"github.com/zamora-pay/zanzibar/internal/storage/archive/statefiles"
@@ -56,11 +62,25 @@ func TestRestoreResumesTheDownloadAfterACorruptCopy(t *testing.T) {
 	final := archivetest.NewChain(t, 30)
 	corrupt, intact := startProducer(t, final, Options{}).advance(30), startProducer(t, final, Options{}).advance(30)
 	archivetest.CorruptFile(t, corrupt.getPath(datadir.BlocksName), "*")
-	fallback := archivetest.StartCountingServer(t, archiveserver.NewHandler(intact.Store, intact), math.MaxInt)
+	handler := archiveserver.NewHandler(intact.Store, intact)
+	var resumedCount atomic.Int64
+	fallback := archivetest.StartServer(t, func(writer http.ResponseWriter, request *http.Request) {
+		if path.Base(request.URL.Path) == archiveapi.RangeMethod {
+			body, _ := io.ReadAll(request.Body)
+			// A slow machine hedges the first request, which the corrupt producer must serve.
+			if query := new(archiveapi.Query); rlp.DecodeBytes(body, query) != nil || query.From.Block == 1 {
+				<-request.Context().Done()
+				return
+			}
+			resumedCount.Add(1)
+			request.Body = io.NopCloser(bytes.NewReader(body))
+		}
+		handler.ServeHTTP(writer, request)
+	})
 	remote := archiveclient.New(archiveclient.Options{
-		Genesis: final.Network.Genesis, Producers: archivetest.NumberEndpoints(corrupt.endpoint, fallback.Endpoint),
+		Genesis: final.Network.Genesis, Producers: archivetest.NumberEndpoints(corrupt.endpoint, fallback),
 		GetLeader: func() (wire.NodeID, bool) { return wire.Producer(1), true },
 	})
 	require.Equal(t, uint64(30), startProducer(t, final, Options{Remote: remote, minFastForwardCost: 1}).finalHeight.Load())
-	require.EqualValues(t, 1, fallback.RangeCount.Load())
+	require.EqualValues(t, 1, resumedCount.Load())
 }

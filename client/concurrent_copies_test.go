@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"github.com/tidwall/gjson"
@@ -190,4 +191,32 @@ func TestJournalWithATagDoesNotHaveVersion1(t *testing.T) {
 	contents, err := os.ReadFile(p.journalPath)
 	require.NoError(t, err)
 	assert.EqualValues(t, 2, gjson.GetBytes(contents, "version").Int())
+}
+
+// Ethereum libraries such as alloy hold each fee in 128 bits.
+func TestFeesOfAReservingPaymentFitIn128Bits(t *testing.T) {
+	p := newPayroll(t, 1)
+	p.finishAndRequirePaidOnce()
+	p.addPayout()
+	p.addPayout()
+	p.finishAndRequirePaidOnce()
+	var reserving types.Transaction
+	require.NoError(t, reserving.UnmarshalBinary(p.cluster.executed[1].payment.Raw))
+	assert.Greater(t, reserving.GasTipCap().BitLen(), 64)
+	assert.LessOrEqual(t, reserving.GasFeeCap().BitLen(), 128)
+}
+
+func TestRunAfterARestoreLeavesTheNoncesOfLostPaymentsFree(t *testing.T) {
+	p := newPayroll(t, 2)
+	p.payFromAnotherProgram(3)
+	p.runUntilRequest(0)
+	lost := p.cluster
+	p.cluster = newFakeCluster()
+	p.url = p.cluster.startGateway(t, nil)
+	_, err := p.run(newContext(t))
+	require.ErrorIs(t, err, client.ErrChainReplaced)
+	for _, executed := range lost.executed {
+		require.NoError(t, p.cluster.execute(executed.payment))
+	}
+	p.finishAndRequirePaidOnce()
 }

@@ -138,8 +138,10 @@ func markChainReplaced(err error) error {
 	return err
 }
 
+// isReadLimitError also knows the error of an earlier release, which has no data.
 func isReadLimitError(err error) bool {
-	return getErrorData(err).Limit == "max_client_reads_per_second"
+	const limit = "max_client_reads_per_second"
+	return getErrorData(err).Limit == limit || getCode(err) == CodeUnavailable && strings.HasPrefix(err.Error(), "limit exceeded: "+limit)
 }
 
 func isNonceTooLow(err error) bool { return strings.HasPrefix(err.Error(), "nonce too low") }

@@ -14,12 +14,15 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/types"
 
+	"github.com/zamora-pay/zanzibar/internal/base/ctxtime"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
 )
 
 const (
 	headerMethod = "eth_getHeaderByNumber"
 	finalizedTag = "finalized"
+	// readLimitRefillTime is how long a client's read limit takes to reach its burst.
+	readLimitRefillTime = time.Second
 )
 
 // FinalView ties a series of calls to one final block. Behind a load balancer each call may reach another gateway,
@@ -132,6 +135,9 @@ func (v *FinalView) callAndDecode(ctx context.Context, decode func(answer []byte
 				hasTurn = true
 			case <-ctx.Done():
 			}
+		} else if !v.hasCondition {
+			// The call and its header need two tokens at once, and each earlier attempt would take the first.
+			_ = ctxtime.Sleep(ctx, readLimitRefillTime) // retry sees the end of ctx.
 		}
 		if err != nil {
 			return err

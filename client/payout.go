@@ -165,6 +165,10 @@ func (r *payoutRun) prepare(ctx context.Context) (err error) {
 	if err := r.checkPaidPayouts(ctx); err != nil {
 		return err
 	}
+	if r.hasStoredPayments && r.view.nonce < r.accountedNonce {
+		return fmt.Errorf("%w: the final nonce of %s was %d, and is %d after block %d; send its lost payments again, or use their nonces, and run again with the same journal",
+			ErrChainReplaced, r.payer, r.accountedNonce, r.view.nonce, r.view.BlockNumber())
+	}
 	if err := r.resolveUsedNonces(ctx); err != nil {
 		return err
 	}

@@ -22,9 +22,11 @@ import (
 const (
 	tagBits = 24
 	tagMask = 1<<tagBits - 1
-	// A reserving tip is reservationMarker, followed by three integers of 8 bytes: the count, a random one, and the usual tip.
-	reservationMarker = "rs"
-	reservingTipBytes = len(reservationMarker) + 3*8
+	// A reserving tip is reservationMarker, the count and a random number of 4 bytes each, and the usual tip. It
+	// has 16 bytes, because Ethereum libraries such as alloy hold a fee in 128 bits.
+	reservationMarker = "r"
+	usualTipBytes     = 7
+	reservingTipBytes = len(reservationMarker) + 4 + 4 + usualTipBytes
 )
 
 // selectJournalTag returns the tag of the stored payments, 0 unless all have the same, or a new tag if there are none.
@@ -49,7 +51,7 @@ func getIDDigest(transaction *types.Transaction) uint64 { return getTagBits(tran
 func getReservedCount(transaction *types.Transaction) uint64 {
 	tip := transaction.GasTipCap().Bytes()
 	if fields, hasMarker := bytes.CutPrefix(tip, []byte(reservationMarker)); hasMarker && len(tip) == reservingTipBytes {
-		return binary.BigEndian.Uint64(fields)
+		return uint64(binary.BigEndian.Uint32(fields))
 	}
 	return 0
 }
@@ -74,8 +76,8 @@ func (r *payoutRun) signPayout(payout *payoutState, gasPrice, nonce, reservedCou
 	tip, feeCap := new(big.Int).SetUint64(usualTip), new(big.Int).SetUint64(minFeeCap+(r.computeIDDigest(payout)-minFeeCap)&tagMask)
 	if reservedCount > 0 {
 		// The fee cap must cover the tip. It then permits any base fee, as a run does by signing again after a raise.
-		prefix := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64([]byte(reservationMarker), reservedCount), rand.Uint64())
-		reservation := new(big.Int).Lsh(new(big.Int).SetBytes(prefix), 64)
+		prefix := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32([]byte(reservationMarker), uint32(reservedCount)), rand.Uint32())
+		reservation := new(big.Int).Lsh(new(big.Int).SetBytes(prefix), 8*usualTipBytes)
 		tip.Add(tip, reservation)
 		feeCap.Add(feeCap, reservation)
 	}

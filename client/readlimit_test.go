@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"bytes"
 	"encoding/json"
 	"strings"
 	"sync"
@@ -21,7 +22,9 @@ func startLimitedGateway(t *testing.T, cluster *fakeCluster, allowRead func() bo
 	handler, readCount := cluster.newHandler(t), new(atomic.Int64)
 	return startServer(t, newCallHandler(func(call json.RawMessage) json.RawMessage {
 		if !strings.HasPrefix(gjson.GetBytes(call, "method").Str, "eth_send") {
-			if !allowRead() {
+			if isAllowed := allowRead(); !isAllowed && cluster.isEarlierRelease {
+				return bytes.Replace(refuseCall(call, "null"), []byte("refused"), []byte("limit exceeded: max_client_reads_per_second is 20, try again or elsewhere"), 1)
+			} else if !isAllowed {
 				return refuseCall(call, readLimitData)
 			}
 			readCount.Add(1)
@@ -82,4 +85,16 @@ func TestPayoutsUseALowReadLimitForTheirLookups(t *testing.T) {
 	p.url = url
 	p.finishAndRequirePaidOnce()
 	assert.Less(t, readCount.Load(), int64(4*payoutCount))
+}
+
+// Those nodes name the limit only in the message, and a call needs its header's token too.
+func TestPayoutsUseALowReadLimitOfAnEarlierRelease(t *testing.T) {
+	t.Parallel()
+	const payoutCount = 40
+	p := newPayroll(t, payoutCount)
+	p.cluster.isEarlierRelease = true
+	url, readCount := startLimitedGateway(t, p.cluster, rate.NewLimiter(20, 20).Allow)
+	p.url = url
+	p.finishAndRequirePaidOnce()
+	assert.Less(t, readCount.Load(), int64(6*payoutCount))
 }

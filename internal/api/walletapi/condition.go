@@ -2,7 +2,6 @@ package walletapi
 
 import (
 	"encoding/json"
-	"errors"
 	"fmt"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -31,7 +30,7 @@ func (a *api) isFinalBlock(call *jsonrpc.Call, expected chainview.BlockCondition
 		return false, err
 	}
 	entry, err := a.loadReferencedSeal(newRequest(call), reference)
-	if errors.Is(err, chainview.ErrPruned) {
+	if chainview.IsPrunedInReach(err) {
 		// A chain from before a restore may be higher, but it is older.
 		return reference.view.Final.Seal().Header.Time >= uint64(expected.Timestamp), nil
 	}

@@ -79,6 +79,7 @@ func TestReadsThatNeedNoPrunedBlockAreServedWhileAProducerIsDown(t *testing.T) {
 	node.addPayment()
 	node.branch.Seal()
 	cursor := node.call("zanzibar_listPayments", receiver).Get("cursor").Str
+	condition := map[string]any{"requireFinalBlock": node.call("eth_getHeaderByNumber", "0x1").Value()}
 	node.branch.SealUntil(100)
 	later := node.addPayment()
 	node.branch.Seal()
@@ -89,6 +90,7 @@ func TestReadsThatNeedNoPrunedBlockAreServedWhileAProducerIsDown(t *testing.T) {
 	page := node.call("zanzibar_listPayments", receiver, map[string]any{"cursor": cursor})
 	require.Equal(t, later.Hash.Hex(), page.Get("payments.0.hash").Str)
 	require.Equal(t, "0xa", node.call("eth_feeHistory", 1024, "latest").Get("oldestBlock").Str)
+	node.call("eth_blockNumber", condition)
 	node.requireCallError(-32005, "no producer gave", "eth_getHeaderByNumber", "0x1")
 	node.requireCallError(-32001, "chain replaced", "zanzibar_listPayments", receiver, map[string]any{"cursor": cursor[:len("0x")+2*pageCursorBytes] + strings.Repeat("00", pageAnchorBytes)})
 }

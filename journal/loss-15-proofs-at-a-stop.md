@@ -23,7 +23,8 @@ Two designs were dropped before any code. A write in the background, or a note i
 
 **Tests.** `TestCertificateIsDurableBeforeItsPreconfirmation` in the simulator, `TestPreconfirmationOutlivesACrashOfAllNodes` in `test/readers`.
 
-**Cost.** A preconfirmation waits for one more write of the leader, which may queue behind that of a batch. The leader's records grow by about 1.4 KB.
+**Cost.** A preconfirmation waits for one more write of the leader, which may queue behind that of a batch. The leader's records grow by up to two certificates.
+At 1,000 payments/s, with 11 nodes on 3 cores of a busy machine, three alternating runs had a p50 of 17, 22 and 23 ms against 15, 11 and 20 before, and a p99 of 60, 110 and 99 ms against 55, 54 and 96. It was not measured on an idle machine.
 
 ## No finality proof while two producers that stopped just then stay down
 

@@ -6,7 +6,7 @@
 
 **Cause.** The lookup for clients shared a rule with the copying between producers, for which a peer that has pruned a block has nothing more to give.
 
-**Fix.** A client gets -32001 unless every producer retains the block. `zanzibar_getPaymentProof` still gives the finality proof.
+**Fix.** A client gets -32001 unless every producer retains the block. A first fix missed the producer that has pruned it itself. `zanzibar_getPaymentProof` still gives the finality proof.
 
 **Test.** `TestProducerThatMissedACertificateProvesNoAbsenceBesideOneThatPrunedIt` in `internal/storage/archive`, which failed without the fix.
 

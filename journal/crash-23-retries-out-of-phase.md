@@ -22,4 +22,5 @@ The unchanged scenario, with 20 nodes on those cores and stopped half the time f
 
 **Tests.** `TestBacklogOfIndependentRetriesDrains` (54 of 500 payments executed without the fix), `TestTimeoutEvictsOnlyTheClientPaymentsOfAStalledQueue`.
 
-**Cost.** Such a sender's calls can end before their timeout, and each costs another signature check. A backoff above the timeout still defeats the parking.
+**Cost.** Such a sender's calls can end before their timeout, and each costs another signature check. A backoff above the timeout still defeats the parking, and more than before: in a tester's runs with a timeout of 1 s and a backoff of up to 1.5 s,
+none of 10 senders of 120 payments finished in 40 s, against 6 on d2651fa. With 5 s and 4 s they finished in 15 s, against 33 s or more.

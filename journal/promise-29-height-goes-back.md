@@ -7,7 +7,8 @@ In another run, a producer that was catching up answered 1111 at a final height 
 
 **Cause.** Without a quorum, `eth_blockNumber` and the reads at `/provisional` take the view that the node holds, even if the node knows that it is old.
 
-**Fix.** Without a quorum, that call on `/` and all reads behind a barrier give -32005 while the view is below the final height in the producer's entry store, or over 4 blocks below a known final one. Solo blocks stay visible at `/provisional`.
+**Fix.** Without a quorum, that call on `/`, the tags `finalized` and `pending`, and the absence of a block give -32005 while the view is below the final height in the producer's entry store, or over 4 blocks below a known final one. In the first case so does a payment that is not final or rejected.
+Solo blocks and void marks stay visible. A first fix missed `finalized` and the payments, and caused [promise-31](promise-31-lagging-survivor-hides-voids.md).
 Refusing at any known gap was rejected: a survivor can hear of the last final block just as its peers stop, and ethers would then throw for earlier payments, which is client-8.
 
 **Test.** `TestSoloNodeThatLacksFinalBlocksServesNoOlderHead` in `internal/node`, which failed without the fix. The finder's script now gets -32005.

@@ -37,7 +37,7 @@ func (b *backend) WaitForView(ctx context.Context, consistency chainview.Consist
 	}
 	if err != nil {
 		return nil, err
-	} else if consistency.Barrier && b.lacksFinalBlocks() {
+	} else if consistency.RefusesOldView && b.lacksFinalBlocks() {
 		return nil, b.describeStaleView()
 	}
 	view, _ := b.GetView()
@@ -47,9 +47,12 @@ func (b *backend) WaitForView(ctx context.Context, consistency chainview.Consist
 // lacksFinalBlocks reports whether a view that no quorum vouches for is known to be old, so that the node may have served a newer one.
 func (b *backend) lacksFinalBlocks() bool {
 	proofs, _ := b.follower.proofs.get()
+	return !b.GetFreshness().Final && (proofs.IsViewBehind || b.isViewBelowStoredHeight())
+}
+
+func (b *backend) isViewBelowStoredHeight() bool {
 	view, _ := b.GetView()
-	storedHeight := b.follower.storedFinalHeight
-	return !b.GetFreshness().Final && (proofs.IsViewBehind || storedHeight > 0 && view.Final.Block < storedHeight)
+	return b.follower.storedFinalHeight > 0 && view.Final.Block < b.follower.storedFinalHeight
 }
 
 // waitBesideSends continues a read whose first wait ended with err. A stock client reports the refusal of that read as the failure of its

@@ -151,12 +151,17 @@ func TestSoloNodeThatLacksFinalBlocksServesNoOlderHead(t *testing.T) {
 				b.follower.storedFinalHeight = test.storedFinalHeight
 				b.follower.view.publish(&chainview.View{Final: network.Genesis.BuildSeal()})
 				b.follower.proofs.publish(gateway.Proofs{ProvisionalUntil: math.MaxInt64, ProvisionalBarrier: math.MaxInt64, NextSealAt: math.MaxInt64, IsViewBehind: test.isViewBehind})
-				for _, consistency := range []chainview.Consistency{{AllowsNoQuorum: true}, {Provisional: true, Barrier: true}} {
+				for _, consistency := range []chainview.Consistency{{AllowsNoQuorum: true}, {Provisional: true, Barrier: true, RefusesOldView: true}, {Provisional: true, RefusesOldView: true}} {
 					_, err := b.WaitForView(t.Context(), consistency)
 					require.ErrorIs(t, err, test.expectedError, "%+v", consistency)
 				}
 				_, err := b.WaitForView(t.Context(), chainview.Consistency{Provisional: true, AllowsNoQuorum: true})
 				require.NoError(t, err, "solo blocks stay visible")
+				_, err = b.WaitForView(t.Context(), chainview.Consistency{Provisional: true, Barrier: true})
+				require.NoError(t, err, "void marks stay visible")
+				for status, isRefused := range map[chainview.Status]bool{chainview.StatusAccepted: test.storedFinalHeight > 0, chainview.StatusFinal: false} {
+					require.Equal(t, isRefused, b.checkRecordIsCurrent(&chainview.PaymentRecord{Status: status}) != nil, status)
+				}
 			})
 		})
 	}

@@ -65,12 +65,23 @@ func (b *backend) GetPayment(ctx context.Context, hash common.Hash) (chainview.P
 			query.RecordHistory(final, err)
 		case gateway.StepDone:
 			record.IsNewSoloView = !record.HasQuorum && b.isSoloViewNew()
+			if err == nil {
+				err = b.checkRecordIsCurrent(&record)
+			}
 			return record, err
 		}
 		if errors.Is(err, chainview.ErrWouldWait) {
 			return chainview.PaymentRecord{}, err
 		}
 	}
+}
+
+// checkRecordIsCurrent refuses an open outcome from a view that is older than one which this producer had before its restart.
+func (b *backend) checkRecordIsCurrent(record *chainview.PaymentRecord) error {
+	if record.HasQuorum || record.Status == chainview.StatusFinal || record.Status == chainview.StatusRejected || !b.isViewBelowStoredHeight() {
+		return nil
+	}
+	return b.describeStaleView()
 }
 
 // isSoloViewNew reports whether a quorum may be about to answer, as after a pause of the solo producer.

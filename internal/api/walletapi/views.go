@@ -30,7 +30,7 @@ func (a *api) getHeldView() *chainview.View {
 }
 
 func (a *api) waitForBarrier(call *jsonrpc.Call) (*chainview.View, error) {
-	return a.backend.WaitForView(newRequest(call), chainview.Consistency{Provisional: call.IsProvisional(), Barrier: true})
+	return a.backend.WaitForView(newRequest(call), chainview.Consistency{Provisional: call.IsProvisional(), Barrier: true, RefusesOldView: true})
 }
 
 // waitDuringBriefOutage pauses before another attempt at a read that was refused. It returns false once the outage, or the call, has lasted too long.
@@ -50,10 +50,6 @@ func getLatestSeal(view *chainview.View, isProvisional bool) *chain.Entry {
 		return view.Sealed()
 	}
 	return view.Final
-}
-
-func (a *api) waitForLatest(call *jsonrpc.Call) (*chainview.View, error) {
-	return a.backend.WaitForView(newRequest(call), chainview.Consistency{Provisional: call.IsProvisional()})
 }
 
 // blockReference is a block that exists.
@@ -86,7 +82,7 @@ func (a *api) resolveBlock(call *jsonrpc.Call, selector blockSelector) (*blockRe
 		return &blockReference{view: view, number: view.Sealed().Block + 1, status: chainview.StatusAccepted}, nil
 	}
 	if selector.isTag() {
-		view, err := a.waitForLatest(call)
+		view, err := a.backend.WaitForView(newRequest(call), chainview.Consistency{Provisional: call.IsProvisional(), RefusesOldView: selector.kind == selectFinalized})
 		if err != nil {
 			return nil, err
 		}

@@ -109,6 +109,8 @@ type Consistency struct {
 	// Barrier demands a proof from a probe sent after the Request arrived, so that the view holds all that
 	// any gateway had reported by then. Pending reads and null answers need it.
 	Barrier bool
+	// RefusesOldView refuses a solo view that is known to lack final blocks. Solo blocks and void marks must stay visible, so their reads leave it unset.
+	RefusesOldView bool
 }
 
 // Account is the state of one address. An address that was never used has the zero value.

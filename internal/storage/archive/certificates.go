@@ -91,6 +91,9 @@ func (s *Store) FindCertificate(ctx context.Context, slot chain.Slot, hash commo
 		return *local, archiveapi.MarkUnavailable(err)
 	}
 	certificates, remoteErr := s.options.Remote.FindCertificate(ctx, slot, hash)
+	if remoteErr == nil && certificates.IsEmpty() && errors.Is(err, chainview.ErrPruned) {
+		return certificates, err
+	}
 	return certificates, s.selectError(err, remoteErr)
 }
 

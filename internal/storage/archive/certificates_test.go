@@ -164,6 +164,8 @@ func TestProducerThatMissedACertificateProvesNoAbsenceBesideOneThatPrunedIt(t *t
 	require.NoError(t, err)
 	_, err = newClient(final, missing.endpoint, pruned.endpoint).FindCertificate(t.Context(), location.Slot, location.Payment.Hash)
 	require.ErrorIs(t, err, chainview.ErrPruned)
+	_, err = pruned.restart(newClient(final, missing.endpoint)).FindCertificate(t.Context(), location.Slot, location.Payment.Hash)
+	require.ErrorIs(t, err, chainview.ErrPruned, "on the producer that pruned it")
 }
 
 func TestUploadOfReplayedCertificatesEndsAtItsWorkLimit(t *testing.T) {

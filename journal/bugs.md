@@ -27,6 +27,10 @@ Every bug found since d2651fa. An open one is also in the [known issues](../READ
 | loss-21 | **open** | [a lost oldest block file counted as pruned, and backups omitted it](loss-21-lost-file-counts-as-pruned.md) |
 | loss-22 | fixed | [a restore lost the finality proofs of blocks that the peers had pruned](loss-22-backup-lacks-finality.md) |
 | loss-23 | fixed | [two disks that are known to be old vote unattended](loss-23-known-old-disks.md) |
+| loss-24 | fixed | [a backfill dropped the certificates of a block whose lookup failed](loss-24-backfill-misses-certificates.md) |
+| loss-25 | fixed | [a disk of a replaced chain joins while a peer is down](loss-25-replaced-disk-joins.md) |
+| loss-26 | fixed | [an upgrade from an earlier release lost the acks of the open block](loss-26-upgrade-loses-acks.md) |
+| loss-27 | fixed | [a lost block becomes final between a generation's promise and its first vote](loss-27-lost-block-after-a-promise.md) |
 | security-1 | fixed | [one request ends any node](security-1-announced-length.md) |
 | security-2 | fixed | [retired producer keys and one gateway could spend from any account](security-2-retired-keys.md) |
 | security-3 | fixed | [brokers believed a key change that was never recorded](security-3-unrecorded-key-change.md) |
@@ -40,7 +44,7 @@ Every bug found since d2651fa. An open one is also in the [known issues](../READ
 | security-11 | **open** | [two hashes can share one key of the pruned index](security-11-pruned-key-collision.md) |
 | security-12 | fixed | [one slow client holds the whole response budget](security-12-shares-of-budgets.md) |
 | security-13 | **open** | [two faulty gateways confirm a retired key](security-13-two-faulty-gateways.md) |
-| security-14 | **open** | [copies of parked payments sustain an overload where CPU is short (open)](security-14-parked-copies-sustain-overload.md) |
+| security-14 | fixed | [copies of parked payments sustained an overload where CPU was short](security-14-parked-copies-sustain-overload.md) |
 | crash-1 | fixed | [one batch of proofs takes a producer past 4 GiB](crash-1-block-loads.md) |
 | crash-2 | fixed | [pings queue pongs without a bound](crash-2-pong-queue.md) |
 | crash-3 | fixed | [a parameter is decoded at any size](crash-3-large-parameters.md) |
@@ -63,11 +67,13 @@ Every bug found since d2651fa. An open one is also in the [known issues](../READ
 | crash-20 | fixed | [a corrupt old block on each of two producers stopped finality](crash-20-corrupt-old-blocks.md) |
 | crash-21 | fixed | [a node that returned after "Two producers lost for good" stopped the chain](crash-21-returning-node.md) |
 | crash-22 | fixed | [readers that catch up together make their gateway stale](crash-22-herd-makes-gateway-stale.md) |
+| crash-23 | fixed | [a backlog of independent retries never drained](crash-23-retries-out-of-phase.md) |
+| crash-24 | fixed | [two restores within 17 minutes shared a generation](crash-24-two-restores-share-a-generation.md) |
 | promise-1 | fixed | [`unknown` for an accepted payment](promise-1-unknown-from-silence.md) |
 | promise-2 | fixed | [a resend of an accepted payment got -32000](promise-2-resend-refused-as-invalid.md) |
 | promise-3 | fixed | [a null transaction for an accepted payment](promise-3-null-transaction.md) |
 | promise-4 | fixed | [a survivor voids what the log is delivering](promise-4-solo-during-download.md) |
-| promise-5 | **open** | [a solo block contradicts a preconfirmation before its mark](promise-5-uncommitted-positions.md) |
+| promise-5 | fixed | [a solo block contradicts a preconfirmation before its mark](promise-5-uncommitted-positions.md) |
 | promise-6 | fixed | [a survivor that is n blocks behind voids n seconds late](promise-6-void-past-the-head.md) |
 | promise-7 | fixed | [a producer that was far behind accepted a double spend](promise-7-far-behind-producer.md) |
 | promise-8 | fixed | [an outcome took over 30 s although a quorum ran](promise-8-outcome-after-30-s.md) |
@@ -85,11 +91,15 @@ Every bug found since d2651fa. An open one is also in the [known issues](../READ
 | promise-20 | fixed | [brokers kept a key change that the chain had lost](promise-20-brokers-keep-a-lost-key-change.md) |
 | promise-21 | fixed | [a slow log throttled large payments](promise-21-slow-log-throttles-large-payments.md) |
 | promise-22 | fixed | [an invalid payment that was in flight at a takeover hung until its timeout](promise-22-verdict-after-a-takeover.md) |
-| promise-23 | **open** | [brokers keep lost key changes of two producers](promise-23-two-lost-key-changes.md) |
-| promise-24 | **open** | [`eth_blockNumber` went back on a gateway that takes payments](promise-24-height-goes-back-beside-sends.md) |
+| promise-23 | fixed | [brokers kept lost key changes of two producers](promise-23-two-lost-key-changes.md) |
+| promise-24 | fixed | [`eth_blockNumber` went back on a gateway that takes payments](promise-24-height-goes-back-beside-sends.md) |
 | promise-25 | fixed | [a healthy quorum of distant producers refused payments](promise-25-refusals-at-a-slow-handover.md) |
-| promise-26 | **open** | [brokers keep a lost key change if another change follows it (open)](promise-26-brokers-keep-lost-change.md) |
-| promise-27 | **open** | [the burst of missing heights makes gateways stale](promise-27-burst-makes-gateways-stale.md) |
+| promise-26 | fixed | [brokers kept a lost key change if another change followed it](promise-26-brokers-keep-lost-change.md) |
+| promise-27 | fixed | [the burst of missing heights makes gateways stale](promise-27-burst-makes-gateways-stale.md) |
+| promise-28 | fixed | [a restored chain recorded a cancelled change without its cancellation](promise-28-cancelled-change-returns.md) |
+| promise-29 | fixed | [`eth_blockNumber` went back on one producer](promise-29-height-goes-back.md) |
+| promise-30 | fixed | [a cancelled change was recorded, and its cancellation held back](promise-30-cancellation-held-back.md) |
+| promise-31 | fixed | [a survivor that was far behind refused `zanzibar_getVoids`](promise-31-lagging-survivor-hides-voids.md) |
 | api-1 | fixed | [a final receipt has the wrong fee](api-1-fee-of-solo-fork.md) |
 | api-2 | fixed | [-32005 for good after the retention was raised or removed](api-2-retention-removed.md) |
 | api-3 | fixed | [a loading gateway quotes the genesis fee](api-3-fee-while-loading.md) |
@@ -111,6 +121,11 @@ Every bug found since d2651fa. An open one is also in the [known issues](../READ
 | api-19 | fixed | [a small payment overtook the large one that funds it](api-19-small-payment-overtakes-its-funding.md) |
 | api-20 | fixed | [error 6 for a valid payment, from a producer that had just resumed](api-20-outdated-refusal.md) |
 | api-21 | fixed | [a resend got the refusal of an earlier copy, and then executed](api-21-refusal-of-an-earlier-copy.md) |
+| api-22 | fixed | [a shorter call that joined a parked payment got -32002 instead of error 6](api-22-shorter-joined-call.md) |
+| api-23 | fixed | [the cursor of an empty page skipped payments after a restore](api-23-cursor-of-an-empty-page.md) |
+| api-24 | fixed | [with a retention and one producer down, an old listing cursor got -32005](api-24-old-cursor-with-a-producer-down.md) |
+| api-25 | fixed | [`zanzibar_getPreconfirmation` gave null where the certificate was pruned](api-25-null-for-a-pruned-certificate.md) |
+| api-26 | fixed | [a read that named a pruned block got -32005 while a producer was down](api-26-pruned-condition-with-a-producer-down.md) |
 | client-1 | fixed | [payouts were paid up to five times behind a balancer](client-1-payouts-frozen-gateway.md) |
 | client-2 | fixed | [a client that outlived a restore reported a lost payout as paid](client-2-cache-after-restore.md) |
 | client-3 | fixed | [the till skipped a paid sale for good](client-3-till-skips-sale.md) |
@@ -140,12 +155,19 @@ Every bug found since d2651fa. An open one is also in the [known issues](../READ
 | client-27 | fixed | [payouts were signed without the funds](client-27-funds-check.md) |
 | client-28 | fixed | [with blocks of 100 ms, followers left a healthy gateway](client-28-short-blocks.md) |
 | client-29 | fixed | [commands with --dir cannot reach a node that has rpc_tls](client-29-dir-with-tls.md) |
-| client-30 | **open** | [two copies of a payout journal that run at the same time pay twice](client-30-concurrent-copies.md) |
-| client-31 | **open** | [a balancer that splits batches defeated the final view](client-31-split-batches.md) |
+| client-30 | fixed | [two copies of a payout journal that ran at the same time paid twice](client-30-concurrent-copies.md) |
+| client-31 | fixed | [a balancer that splits batches defeated the final view](client-31-split-batches.md) |
 | client-32 | fixed | [an older journal reported an unpaid payout as paid](client-32-payment-of-another-id.md) |
 | client-33 | fixed | [with a retention and one producer down, a stored journal paid nothing](client-33-payouts-with-producer-down.md) |
 | client-34 | fixed | [an older copy of a journal without a tag still paid twice](client-34-untagged-journal.md) |
 | client-35 | fixed | [a final view starved under a low read limit](client-35-view-under-read-limit.md) |
+| client-36 | fixed | [the SDK of d2651fa added untagged payments to a tagged journal](client-36-older-sdk-on-a-tagged-journal.md) |
+| client-37 | fixed | [payouts and statements still starved under the read limit](client-37-view-beside-other-reads.md) |
+| client-38 | fixed | [a large chunked response never arrived over a slow link](client-38-chunked-response-on-a-slow-link.md) |
+| client-39 | fixed | [a latency spike made ethers throw for payments that became final](client-39-latency-spike.md) |
+| client-40 | fixed | [cast could not decode the reserving payment of a payout run](client-40-reserving-tip-over-128-bits.md) |
+| client-41 | fixed | [the SDK starved under the read limit of nodes of d2651fa](client-41-read-limit-of-an-earlier-release.md) |
+| client-42 | fixed | [after a restore, a payout run spent nonces that no copy had reserved](client-42-nonces-spent-after-a-restore.md) |
 | ops-1 | fixed | [a broker without its key showed as healthy](ops-1-broker-without-key-is-healthy.md) |
 | ops-2 | fixed | [nodes that were cut off counted toward their quorum](ops-2-cut-off-nodes-count.md) |
 | ops-3 | fixed | [a deleted directory of the archive was never created again](ops-3-deleted-directory.md) |
@@ -158,6 +180,9 @@ Every bug found since d2651fa. An open one is also in the [known issues](../READ
 | ops-9 | fixed | [a backup hung while the producer's disk was full](ops-9-backup-on-full-disk.md) |
 | ops-10 | fixed | [`change propose` took a fee account that nobody owns](ops-10-unowned-fee-account.md) |
 | ops-11 | fixed | [brokers dropped every append and reported themselves healthy](ops-11-unconfirmed-broker-is-ready.md) |
+| ops-12 | fixed | [devnets and tests left vote notes in /dev/shm](ops-12-vote-notes-left-behind.md) |
+| ops-13 | fixed | [after a trial start, `prepare-first-start` succeeded and no block became final](ops-13-first-start-after-a-trial.md) |
+| ops-14 | fixed | ["Two producers lost for good" did not say to start the brokers](ops-14-two-lost-with-brokers-down.md) |
 | test-1 | fixed | [the simulator's limits for views and heights were loosened](test-1-limit-of-views.md) |
 | test-2 | fixed | [the simulator excused rollbacks and lost disks](test-2-simulator-excuses-lost-disks.md) |
 | test-3 | fixed | [the checks of promises 3 and 4 looked only at the final chain](test-3-checks-of-promises-3-and-4.md) |

@@ -55,12 +55,12 @@ func (m *Machine) detectReplacement(status *wire.PeerStatus) {
 func (m *Machine) registerDisk(now monotime.Time, promised uint64) bool {
 	r, own := &m.recovery, &m.acceptor.current.DiskVersions[m.index]
 	// No earlier disk of a new chain has voted.
-	if r.disk.isCurrent && !r.hasLostVote || promised == 0 && !m.acceptor.current.NeedsRecovery {
+	if r.disk.isCurrent && !r.hasLostVote || promised == 0 && !m.acceptor.current.NeedsRecovery && !m.acceptor.current.Cleared {
 		return true
 	}
 	if !r.hasNewDiskVersion {
 		// Epochs keep rising when all three disks are lost with their versions.
-		*own, r.hasNewDiskVersion, r.diskVersionAt = max(*own, r.otherDiskVersion, promised)+1, true, now
+		*own, r.hasNewDiskVersion, r.diskVersionAt = max(*own, r.otherDiskVersion, promised, m.acceptor.current.Promised)+1, true, now
 	}
 	return m.isDiskRegistered()
 }

@@ -15,4 +15,4 @@ Ready gateways read its archive, and reported lost payments as final and final o
 
 **Cost.** A producer that has not caught up to a new generation serves no history to the other nodes. The archive protocol has one more header, and a comparison one more field.
 
-**Limits.** While no peer runs, the producer cannot know, and its own API serves the replaced chain. Two restores within 17 minutes share a generation, so between their chains both peers are still needed.
+**Limits.** While no peer runs, the producer cannot know, and its own API serves the replaced chain.

@@ -12,7 +12,8 @@ A match in a pruned block counts only if the second item matches too, so a colli
 | --- | --- |
 | Keys salted with a secret | It saves the space, but each lookup would try the salt of every disk that ever wrote a part of the index. |
 | Adding the second item when a block is pruned | A block leaves the retention, and may be deleted, long before its index file is condensed. |
-| Raising the version of the index files | An earlier release deletes a file of an unknown version as corrupt, so one failed downgrade would destroy the pruned index. It ignores the new items. |
+
+Index files have version 2. An earlier release deletes a file of an unknown version as corrupt, so one failed downgrade would destroy the pruned index. A producer's data directory therefore has version 2 as well, which such a release refuses first.
 
 **Tests.** `TestOtherHashWithThePrefixOfAPrunedPaymentIsAbsent` in `internal/storage/archive`, `TestLookupWithoutAQuorumNeverDeniesAFinalPayment` in `internal/node/statuspage`.
 

@@ -20,6 +20,9 @@ import (
 // FormatVersion is the version of the directory layout.
 const FormatVersion = 1
 
+// producerFormatVersion makes the releases that read only version 1 refuse a producer's directory. They would delete its index files as corrupt.
+const producerFormatVersion = 2
+
 const (
 	identityName    = "identity.json"
 	lockName        = "lock"
@@ -55,7 +58,11 @@ type Directory struct {
 // the chain with genesisHash.
 func Open(path string, node wire.NodeID, genesisHash common.Hash) (*Directory, error) {
 	directory := &Directory{path: path, lock: flock.New(filepath.Join(path, lockName))}
-	if err := directory.open(identity{FormatVersion, node.String(), genesisHash}); err != nil {
+	expected := identity{FormatVersion, node.String(), genesisHash}
+	if node.Role == wire.RoleProducer {
+		expected.FormatVersion = producerFormatVersion
+	}
+	if err := directory.open(expected); err != nil {
 		return nil, errors.Join(fmt.Errorf("data directory %s: %w", path, err), directory.Close())
 	}
 	return directory, nil
@@ -88,26 +95,34 @@ func (d *Directory) open(expected identity) error {
 		return err
 	}
 	identityPath := filepath.Join(d.path, identityName)
+	writeIdentity := func() error {
+		return diskio.WriteFile(identityPath, func(writer io.Writer) error { return json.NewEncoder(writer).Encode(expected) })
+	}
 	contents, err := os.ReadFile(identityPath)
 	if errors.Is(err, fs.ErrNotExist) {
 		if err := d.Invalidate(); err != nil {
 			return err
 		}
-		return diskio.WriteFile(identityPath, func(writer io.Writer) error { return json.NewEncoder(writer).Encode(expected) })
+		return writeIdentity()
 	} else if err != nil {
 		return err
 	}
 	var actual identity
 	err = json.Unmarshal(contents, &actual)
 	switch {
-	case actual.FormatVersion > FormatVersion:
-		return fmt.Errorf("%w: version %d, this program reads version %d", ErrNewerFormat, actual.FormatVersion, FormatVersion)
+	case actual.FormatVersion > producerFormatVersion:
+		return fmt.Errorf("%w: version %d, this program reads up to version %d", ErrNewerFormat, actual.FormatVersion, producerFormatVersion)
 	case err != nil:
 		return fmt.Errorf("%s is corrupt; delete it if the directory belongs to %s: %w", identityName, expected.Node, err)
 	case actual.GenesisHash != expected.GenesisHash:
 		return fmt.Errorf("%w: genesis hash %s, expected %s", ErrOtherChain, actual.GenesisHash, expected.GenesisHash)
 	case actual.Node != expected.Node:
 		return fmt.Errorf("%w: %s, expected %s", ErrOtherNode, actual.Node, expected.Node)
+	case actual.FormatVersion < expected.FormatVersion:
+		// A full disk must not keep the upgraded producer from starting. The next start tries again.
+		if err := writeIdentity(); !diskio.IsDiskFull(err) {
+			return err
+		}
 	}
 	return nil
 }

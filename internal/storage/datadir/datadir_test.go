@@ -1,6 +1,7 @@
 package datadir
 
 import (
+	"encoding/json"
 	"os"
 	"path/filepath"
 	"testing"
@@ -63,11 +64,29 @@ func TestOpenRefuses(t *testing.T) {
 	require.ErrorIs(t, err, ErrOtherChain)
 
 	identityPath := filepath.Join(path, identityName)
-	require.NoError(t, os.WriteFile(identityPath, []byte(`{"formatVersion": 2, "node": 7}`), 0o600))
+	require.NoError(t, os.WriteFile(identityPath, []byte(`{"formatVersion": 3, "node": 7}`), 0o600))
 	_, err = Open(path, node, genesisHash)
 	require.ErrorIs(t, err, ErrNewerFormat)
 
 	require.NoError(t, os.WriteFile(identityPath, []byte(`{"formatVer`), 0o600))
 	_, err = Open(path, node, genesisHash)
 	require.ErrorContains(t, err, "identity.json is corrupt")
+}
+
+func TestDirectoryOfAnUpgradedProducerHasAVersionThatEarlierReleasesRefuse(t *testing.T) {
+	for upgraded, expected := range map[wire.NodeID]string{node: `"formatVersion":2`, wire.Broker(1): `"formatVersion":1`} {
+		path := t.TempDir()
+		require.NoError(t, Initialize(path, upgraded, genesisHash))
+		identityPath := filepath.Join(path, identityName)
+		released, err := json.Marshal(identity{1, upgraded.String(), genesisHash})
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(identityPath, released, 0o600))
+		directory, err := Open(path, upgraded, genesisHash)
+		require.NoError(t, err)
+		require.True(t, directory.IsInitialized())
+		require.NoError(t, directory.Close())
+		contents, err := os.ReadFile(identityPath)
+		require.NoError(t, err)
+		require.Contains(t, string(contents), expected)
+	}
 }

@@ -11,7 +11,7 @@ import (
 	"sort"
 )
 
-// FormatVersion is the version of the block, certificate and index files.
+// FormatVersion is the version of the block and certificate files.
 const FormatVersion = 1
 
 var (

@@ -15,11 +15,13 @@ import (
 
 // A run file is pages of items and then a footer page. A page is: checksum, item count, page index, items.
 const (
-	runSuffix       = ".index"
-	runMagic        = "ZNZINDEX"
-	pageHeaderBytes = 16
-	itemBytes       = 16
-	itemsPerPage    = (diskio.PageBytes - pageHeaderBytes) / itemBytes
+	// runFormatVersion 1 had no items for the ends of payment hashes, and is still read.
+	runFormatVersion = 2
+	runSuffix        = ".index"
+	runMagic         = "ZNZINDEX"
+	pageHeaderBytes  = 16
+	itemBytes        = 16
+	itemsPerPage     = (diskio.PageBytes - pageHeaderBytes) / itemBytes
 	// maxPivotCount bounds the memory of a run at 32 KiB.
 	maxPivotCount = 4096
 	// mergeReadPages is the number of pages that a merge reads at a time from each input.
@@ -50,7 +52,17 @@ func (e *runError) Error() string {
 func (r *run) getPageCount() int64 { return (r.itemCount + itemsPerPage - 1) / itemsPerPage }
 
 func encodeFooter(blocks Range, itemCount int64) []byte {
-	footer := binary.BigEndian.AppendUint64([]byte(runMagic), FormatVersion)
+	return encodeFooterOfVersion(runFormatVersion, blocks, itemCount)
+}
+
+// isFooterValid reports whether footer is that of r in a version that this program reads.
+func (r *run) isFooterValid(footer []byte) bool {
+	version := binary.BigEndian.Uint64(footer[len(runMagic):])
+	return version >= 1 && version <= runFormatVersion && slices.Equal(footer, encodeFooterOfVersion(version, r.blocks, r.itemCount))
+}
+
+func encodeFooterOfVersion(version uint64, blocks Range, itemCount int64) []byte {
+	footer := binary.BigEndian.AppendUint64([]byte(runMagic), version)
 	footer = binary.BigEndian.AppendUint64(footer, blocks.First)
 	footer = binary.BigEndian.AppendUint64(footer, blocks.Last)
 	footer = binary.BigEndian.AppendUint64(footer, uint64(itemCount))
@@ -81,8 +93,8 @@ func (r *run) readFooter() error {
 		return err
 	}
 	r.itemCount = int64(binary.BigEndian.Uint64(footer[32:]))
-	if r.itemCount < 0 || r.itemCount > info.Size() || !slices.Equal(footer, encodeFooter(r.blocks, r.itemCount)) || footerOffset != r.getPageCount()*diskio.PageBytes {
-		return fmt.Errorf("%w: footer does not match the name, the size or version %d", errCorrupt, FormatVersion)
+	if r.itemCount < 0 || r.itemCount > info.Size() || !r.isFooterValid(footer) || footerOffset != r.getPageCount()*diskio.PageBytes {
+		return fmt.Errorf("%w: footer does not match the name, the size or a version up to %d", errCorrupt, runFormatVersion)
 	}
 	return nil
 }

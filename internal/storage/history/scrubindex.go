@@ -24,11 +24,11 @@ func (r *run) copyVerified(output io.Writer, file io.ReaderAt) error {
 			return err
 		}
 	}
-	expected := encodeFooter(r.blocks, r.itemCount)
-	if actual := buffer[:len(expected)]; readAt(file, actual, r.getPageCount()*diskio.PageBytes) != nil || !slices.Equal(actual, expected) {
+	footer := encodeFooter(r.blocks, r.itemCount)
+	if readAt(file, footer, r.getPageCount()*diskio.PageBytes) != nil || !r.isFooterValid(footer) {
 		return &runError{r, fmt.Errorf("%w: footer", errCorrupt)}
 	}
-	_, err := output.Write(expected)
+	_, err := output.Write(footer)
 	return err
 }
 

@@ -56,5 +56,5 @@ func hasForgedSender(verifier *chain.Verifier, batch *chain.Entry) bool {
 	if !batch.IsRelayed && (len(schedule.GetKeyChanges(chain.NewestBlock)) == 0 || verifier.IsLiveKey(batch.Producer, batch.Block) && verifier.VerifyEntry(batch)) {
 		return false
 	}
-	return hasWrongSender(schedule.Genesis, batch)
+	return hasWrongSender(schedule.Genesis, batch.Payments())
 }

@@ -214,9 +214,13 @@ func (s *sealer) runDisk(directory *datadir.Directory) error {
 	})
 }
 
+func (s *sealer) reportCheckProgress(block uint64) {
+	s.loop.schedule(func(now monotime.Time) { s.machine.HandleCheckProgress(now, block) })
+}
+
 // receive sorts a message into its mailbox. It blocks only for a peer.
 func (s *sealer) receive(from wire.Address, message wire.Message) {
-	if message = s.admitMessage(from, message); message == nil || !decodeBodies(message) || s.senderCheck.isForged(s.Genesis, message) {
+	if message = s.admitMessage(from, message); message == nil || !decodeBodies(message) || s.senderCheck.isForged(s.Genesis, message, s.reportCheckProgress) {
 		return
 	}
 	item, byteCount := envelope{from, message}, wire.EstimateBytes(message)

@@ -10,8 +10,12 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 )
 
-// maxCheckedBatchCount bounds the batches that a senderCheck remembers.
-const maxCheckedBatchCount = 1 << 14
+const (
+	// maxCheckedBatchCount bounds the batches that a senderCheck remembers.
+	maxCheckedBatchCount = 1 << 14
+	// progressPaymentCount payments take about 15 ms to check.
+	progressPaymentCount = 256
+)
 
 // senderCheck recovers the senders in the entries that a retired key may have signed, so that its thief can spend from no
 // account. A fetch that waits for the check is repeated at other gateways, so it checks each batch once, on one core.
@@ -23,7 +27,8 @@ type senderCheck struct {
 }
 
 // isForged reports whether message is an unconfirmed wire.FetchResult with a wrong sender. Its bodies must be decoded.
-func (c *senderCheck) isForged(genesis *chain.Genesis, message wire.Message) bool {
+// While it checks, it calls reportProgress with the block of the batch.
+func (c *senderCheck) isForged(genesis *chain.Genesis, message wire.Message, reportProgress func(block uint64)) bool {
 	result, isResult := message.(*wire.FetchResult)
 	if !isResult || !result.IsUnconfirmed {
 		return false
@@ -37,17 +42,20 @@ func (c *senderCheck) isForged(genesis *chain.Genesis, message wire.Message) boo
 		if entry.Kind != chain.KindBatch || c.mu.validBatches[entry.Hash] {
 			continue
 		}
-		if hasWrongSender(genesis, entry) {
-			return true
+		for payments := range slices.Chunk(entry.Payments(), progressPaymentCount) {
+			if hasWrongSender(genesis, payments) {
+				return true
+			}
+			reportProgress(entry.Block)
 		}
 		c.mu.validBatches[entry.Hash] = true
 	}
 	return false
 }
 
-// hasWrongSender reports whether a payment of batch is not signed by the sender that the batch states.
-func hasWrongSender(genesis *chain.Genesis, batch *chain.Entry) bool {
-	return slices.ContainsFunc(batch.Payments(), func(payment chain.Payment) bool {
+// hasWrongSender reports whether one of payments is not signed by the sender that its batch states.
+func hasWrongSender(genesis *chain.Genesis, payments []chain.Payment) bool {
+	return slices.ContainsFunc(payments, func(payment chain.Payment) bool {
 		stated := payment.Sender
 		return payment.RecoverSender(genesis.ChainID) != nil || payment.Sender != stated
 	})

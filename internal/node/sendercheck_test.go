@@ -20,7 +20,8 @@ func TestProducerThatOnlyGatewaysConfirmTakesNoForgedPayment(t *testing.T) {
 	s.ID, s.clock = wire.Producer(2), newClock()
 	require.NoError(t, s.initializeKeys())
 	s.authenticator = linkauth.New(s.ID.Role, s.keys.Links)
-	s.log = newMailbox[envelope](newEventLoop(s.clock, s.logger), messageMailboxBytes)
+	s.loop = newEventLoop(s.clock, s.logger)
+	s.log = newMailbox[envelope](s.loop, messageMailboxBytes)
 	// The probes are dated in the future, so the confirmation outlasts any delay of the test.
 	start := s.clock.now() + time.Hour
 	for step := range 2 {
@@ -37,5 +38,6 @@ func TestProducerThatOnlyGatewaysConfirmTakesNoForgedPayment(t *testing.T) {
 		return len(s.log.take()) > 0
 	}
 	require.True(t, isTaken(1), "the signer's payment")
+	require.Len(t, s.loop.events.take(), 1, "the check reports its progress")
 	require.False(t, isTaken(5), "a payment from another account")
 }

@@ -51,6 +51,11 @@ func (m *Machine) receiveUnconfirmedEntry(now monotime.Time, from wire.Address, 
 	return len(connected)
 }
 
+// HandleCheckProgress records that the owner is checking the senders of a fetched batch of block, which it will then deliver.
+func (m *Machine) HandleCheckProgress(now monotime.Time, block uint64) {
+	m.rotation.HandleCheckProgress(now, block)
+}
+
 // storeReceived must get every entry of another node that the tree connects, or a later ack would cover one that is not on disk.
 func (m *Machine) storeReceived(now monotime.Time, from wire.Address, entries []*chain.Entry) {
 	for _, connected := range entries {

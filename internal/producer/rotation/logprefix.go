@@ -17,5 +17,12 @@ func (m *Machine) observeLogTip(now monotime.Time, tip chain.Position) {
 // isCopyingLog reports whether the log is delivering entries that may be preconfirmed, which a solo epoch would void.
 // It delays only that epoch: the election ignores it, and the watchdog seals an empty block that the entries then replace.
 func (m *Machine) isCopyingLog(now monotime.Time) bool {
-	return m.logGapAt != 0 && now-max(m.logGapAt, m.receivedAt) < m.timing.LogCopyTimeout
+	return m.logGapAt != 0 && now-max(m.logGapAt, m.receivedAt) < m.timing.LogCopyTimeout || m.checkProgressAt != 0 && now-m.checkProgressAt < m.timing.LogCopyTimeout
+}
+
+// HandleCheckProgress counts the check of a batch of block as a delivery by the log. A replay of a final block does not count.
+func (m *Machine) HandleCheckProgress(now monotime.Time, block uint64) {
+	if block > m.tree.Final().Block {
+		m.checkProgressAt = now
+	}
 }

@@ -110,6 +110,8 @@ type Machine struct {
 	downloadedFinal *chain.Entry
 	// receivedAt is when an entry of another producer was last connected.
 	receivedAt monotime.Time
+	// checkProgressAt is when the owner last reported that it is checking entries from a gateway.
+	checkProgressAt monotime.Time
 	// quorumEntryAt is the same for the entries that are not solo, or the time of the start.
 	quorumEntryAt monotime.Time
 	steppedAt     monotime.Time

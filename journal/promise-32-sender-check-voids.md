@@ -1,0 +1,13 @@
+# promise-32: a survivor voided preconfirmations while it checked their senders
+
+**Found by** a model testing the sender check of [security-13](security-13-two-faulty-gateways.md), which caused it.
+
+**Symptom.** A producer that lacked 18,550 payments started with its peers and the brokers down. The gateways were delivering them, but it opened a solo epoch in the middle, and voided about 3,000 preconfirmations.
+
+**Cause.** The check holds a whole fetch while one core recovers its senders. The state machine saw no entry for that time, and took the delivery for ended.
+
+**Fix.** The check reports its progress every 256 payments, and that counts as a delivery by the log, unless the block is final. The watchdog still seals on time meanwhile.
+
+**Tests.** `TestCheckOfFetchedEntriesCountsAsADelivery` in `internal/producer/rotation`, and `TestProducerThatOnlyGatewaysConfirmTakesNoForgedPayment` in `internal/node` for the report.
+
+**Cost.** Such a survivor takes payments later, by the time of the check.

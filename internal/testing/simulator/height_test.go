@@ -112,16 +112,16 @@ func TestKnownIssueNoViewShowsASealOnAPrefix(t *testing.T) {
 		return s.findViolation(3*time.Second, "no view has had a new block")
 	}
 	// With some seeds a view takes the block in the millisecond before the next batch arrives.
-	knownbug.ExpectFailure(t, "promise-11", func() error {
+	knownbug.ExpectFailure(t, "promise-11", func() (violation error) {
 		for seed := range uint64(6) {
-			if violation := runScenario(seed, false); violation != nil {
-				if err := runScenario(seed, true); err != nil {
-					t.Errorf("seed %d: the exemption does not cover the case: %v", seed, err)
-				}
-				return violation
+			if violation == nil {
+				violation = runScenario(seed, false)
+			}
+			if err := runScenario(seed, true); err != nil {
+				t.Errorf("seed %d: the exemption does not cover the case: %v", seed, err)
 			}
 		}
-		return nil
+		return violation
 	})
 }
 

@@ -11,3 +11,16 @@ Each run was `scripts/benchmark --rate RATE --duration 12s`, three times for eac
 | 60,000 | 0460b08 | 13.3, 13.0, 12.9 | 29.4, 34.8, 33.9 | 11.4, 11.2, 11.0 |
 
 The difference is within the spread of the runs. The first run of d2651fa waited most for the host's CPUs. The costs in availability are in each bug's own entry.
+
+## With the stored certificate
+
+The leader now stores a certificate before it sends it (loss-15). d2651fa against 62d5158, by the same method. Every run passed all checks.
+
+| Payments/s | Commit | p50, ms | p99, ms | Cores, all nodes |
+| --- | --- | --- | --- | --- |
+| 3,000 | d2651fa | 3.25, 3.10, 2.78 | 6.55, 5.55, 4.87 | 7.7, 7.2, 6.5 |
+| 3,000 | 62d5158 | 3.85, 4.17, 3.82 | 6.66, 7.20, 6.74 | 6.9, 7.3, 6.9 |
+| 60,000 | d2651fa | 13.7, 13.3, 12.3 | 42.3, 24.5, 33.2 | 13.5, 11.9, 10.5 |
+| 60,000 | 62d5158 | 17.3, 12.2, 12.8 | 53.6, 28.4, 28.4 | 13.8, 10.2, 10.6 |
+
+At 3,000/s the median p50 rose by 0.75 ms and the median p99 by 1.2 ms. At 60,000/s the medians are within the spread. The first run of 62d5158 waited 63 s in all for the host's CPUs, and no other over 13 s.

@@ -22,6 +22,8 @@ type certificates struct {
 	writing, durable []*chain.Certificate
 	// hasNewDurable is set from the end of such a write until the next publishHeartbeat.
 	hasNewDurable bool
+	// isBroadcastOwed is set from then until a broadcast. Only that reaches the other nodes, whose archives need what one gateway has served.
+	isBroadcastOwed bool
 }
 
 // issueCertificates certifies what the brokers have acknowledged, for the next write.
@@ -54,15 +56,23 @@ func (m *Machine) beginCertificateWrite() []*chain.Certificate {
 
 func (c *certificates) finishWrite() {
 	if c.writing != nil {
-		c.durable, c.writing, c.hasNewDurable = c.writing, nil, true
+		c.durable, c.writing, c.hasNewDurable, c.isBroadcastOwed = c.writing, nil, true, true
 	}
 }
 
-// listPublishedCertificates returns the durable certificates of the open block and of the one before it. The result is immutable.
+// listPublishedCertificates returns the durable certificates of the open block and of the one before it, and older ones until their broadcast. The result is immutable.
 func (m *Machine) listPublishedCertificates() []*chain.Certificate {
 	c := &m.certificates
-	c.durable = chain.DropOldCertificates(c.durable, m.rotation.Head().Block)
+	if !c.isBroadcastOwed {
+		c.durable = chain.DropOldCertificates(c.durable, m.rotation.Head().Block)
+	}
 	return c.durable
+}
+
+// isCertificateOverdue reports whether a burst of seals has passed a certificate that no broadcast has carried.
+func (m *Machine) isCertificateOverdue() bool {
+	c := &m.certificates
+	return c.isBroadcastOwed && len(chain.DropOldCertificates(c.durable, m.rotation.Head().Block)) < len(c.durable)
 }
 
 // ListCertificates returns the certificates of the state record, which the archive may lack. Those of a block after finalBlock

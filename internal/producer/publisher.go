@@ -58,7 +58,7 @@ func (m *Machine) publishHeartbeat(now monotime.Time) {
 		p.ledAt = now
 	} else if now-p.ledAt > m.genesis.Interval() {
 		// For one interval after a handover, the old leader still reports on its last entries.
-		p.isBroadcastPending = false
+		p.isBroadcastPending, m.certificates.isBroadcastOwed = false, false
 		return
 	}
 	var current wire.Heartbeat
@@ -69,7 +69,8 @@ func (m *Machine) publishHeartbeat(now monotime.Time) {
 	isCommitted := isReportable && current.Committed != previous.Committed
 	hasNewBlock := isReportable && (current.Final != previous.Final || current.Sealed != previous.Sealed || current.UnstoredCount != previous.UnstoredCount)
 	// In a burst of seals the periodic broadcast suffices. Every node checks the signature of each.
-	isUrgent := hasNewBlock && !m.rotation.CanPipelineSeal(now) || current.Live != previous.Live || current.Solo != previous.Solo || !isLeading && isCertified
+	isUrgent := hasNewBlock && !m.rotation.CanPipelineSeal(now) || current.Live != previous.Live || current.Solo != previous.Solo || !isLeading && isCertified ||
+		m.isCertificateOverdue()
 
 	p.isBroadcastPending = p.isBroadcastPending || isCertified || isCommitted && !m.log.IsPreconfirming(now)
 	isBroadcast := isUrgent || p.isBroadcastPending && now >= m.getBroadcastTime(now) ||
@@ -107,5 +108,6 @@ func (m *Machine) publishHeartbeat(now monotime.Time) {
 		p.broadcastAt, p.isBroadcastPending = now, false
 		m.log.SendHeartbeat(now, getHeartbeat())
 		m.sendToPeers(getHeartbeat())
+		m.certificates.isBroadcastOwed = false
 	}
 }

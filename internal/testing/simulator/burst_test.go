@@ -2,9 +2,11 @@ package simulator
 
 import (
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
 )
 
@@ -92,5 +94,40 @@ func TestBurstOfHeightsDelaysNoBarrier(t *testing.T) {
 		requestedAt := gateway.readClock()
 		gateway.follower.machine.RequestBarrier(requestedAt)
 		s.waitUntil("the barrier is met", 250*millisecond, func() bool { return gateway.follower.machine.GetProofs().FinalBarrier >= requestedAt })
+	}
+}
+
+// A gateway that waits for a certificate gets it at once, and the other nodes with the next broadcast.
+func TestBurstOfHeightsLosesNoCertificate(t *testing.T) {
+	t.Parallel()
+	for index := 20; index <= 30; index++ {
+		t.Run(strconv.Itoa(index), func(t *testing.T) {
+			t.Parallel()
+			age := time.Duration(index) * 23 * millisecond
+			s := rejoinWithAbandonedChain(t, 0, age)
+			s.paymentPeriod = 500 * time.Microsecond
+			given := map[promise]bool{}
+			for endAt := s.now + 1500*millisecond; s.now < endAt; s.advance(200 * time.Microsecond) {
+				for gateway := range s.iterate(s.gateways) {
+					for _, owed := range gateway.follower.proofs.owed {
+						given[owed] = true
+					}
+				}
+			}
+			s.advance(3 * time.Second)
+			lostCount := 0
+			for promised := range given {
+				var archived chain.BlockCertificates
+				for n := range s.iterate(s.producers) {
+					archived = n.follower.proofs.archived[promised.slot.Block].Merge(archived)
+				}
+				if archived.Select(promised.slot.Index, promised.payment.Hash).IsEmpty() {
+					lostCount++
+				}
+			}
+			if lostCount > 0 || len(given) == 0 {
+				t.Errorf("age %s: no producer archived the certificate of %d of %d preconfirmations", age, lostCount, len(given))
+			}
+		})
 	}
 }

@@ -220,3 +220,26 @@ func TestRunAfterARestoreLeavesTheNoncesOfLostPaymentsFree(t *testing.T) {
 	}
 	p.finishAndRequirePaidOnce()
 }
+
+func TestJournalWithoutATagLeavesTheNoncesOfLostPaymentsFree(t *testing.T) {
+	p := newPayrollWithoutTag(t)
+	require.NoError(t, p.runRows("A,3000", "B,2000", "A,500"))
+	backedUpCount := len(p.cluster.executed)
+	p.payFromAnotherProgram(3)
+	p.setRows("A,3000", "B,2000", "A,500", "A,1", "B,70")
+	p.runUntilRequest(0)
+	lost := p.cluster
+	p.cluster = newFakeCluster()
+	p.url = p.cluster.startGateway(t, nil)
+	for _, executed := range lost.executed[:backedUpCount] {
+		require.NoError(t, p.cluster.execute(executed.payment))
+	}
+	_, err := p.run(newContext(t))
+	require.ErrorIs(t, err, client.ErrChainReplaced)
+	for _, executed := range lost.executed[backedUpCount:] {
+		require.NoError(t, p.cluster.execute(executed.payment))
+	}
+	_, err = p.run(newContext(t))
+	require.NoError(t, err)
+	p.requireBalances(3501, 2070)
+}

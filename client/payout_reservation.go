@@ -13,6 +13,7 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/big"
 	"runtime"
 
@@ -124,6 +125,11 @@ func (r *payoutRun) passReservedNonces(ctx context.Context) (obstacle, err error
 			return nil, err
 		}
 	}
+	// Without a tag, accountedNonce does not show that these nonces were final before a restore.
+	if r.tag == 0 && finalNonce >= r.findReservationEnd() {
+		return nil, fmt.Errorf("%w: nonce %d of %s is unused below payments of the journal; send its lost payments again, or use their nonces, and run again with the same journal",
+			ErrChainReplaced, finalNonce, r.payer)
+	}
 	gasPrice := r.client.getGasPrice(ctx, r.genesis)
 	var cancellations []*types.Transaction
 	for nonce := finalNonce; nonce < endNonce && byNonce[nonce] == nil; nonce++ {
@@ -134,6 +140,17 @@ func (r *payoutRun) passReservedNonces(ctx context.Context) (obstacle, err error
 		cancellations = append(cancellations, cancellation)
 	}
 	return r.sendCancellations(ctx, cancellations, "was reserved by another copy of the journal")
+}
+
+// findReservationEnd returns the nonce after the last one that another copy, or a final payment of this one, has reserved.
+func (r *payoutRun) findReservationEnd() uint64 {
+	end := r.reservedUntil
+	for _, payout := range r.payouts {
+		if signed := payout.Transaction; payout.IsPaid && getReservedCount(signed) > 0 {
+			end = max(end, signed.Nonce()+1+getReservedCount(signed))
+		}
+	}
+	return end
 }
 
 func (r *payoutRun) signCancellation(gasPrice, nonce uint64) (*types.Transaction, error) {

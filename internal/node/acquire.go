@@ -66,3 +66,16 @@ func (p *process) openDataDirectory() (*datadir.Directory, error) {
 	}
 	return directory, err
 }
+
+// raiseDirectoryVersion calls raise. On a full disk, which must not keep an upgraded producer from starting, it goes on in the background.
+func (p *process) raiseDirectoryVersion(raise func() error) error {
+	if err := raise(); !diskio.IsDiskFull(err) {
+		return err
+	}
+	p.runTask(func() {
+		if err := diskio.RetryWhileFull(p.ctx, p.logger, raise); err != nil && p.ctx.Err() == nil {
+			p.logger.Warn("cannot raise the version of the data directory", "error", err)
+		}
+	})
+	return nil
+}

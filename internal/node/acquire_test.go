@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/zamora-pay/zanzibar/internal/base/diskio"
 	"github.com/zamora-pay/zanzibar/internal/node/config"
@@ -53,4 +54,18 @@ func TestStopEndsTheWaitForAPort(t *testing.T) {
 	_, err = newStartingProcess(t, stopping, stop).listen("rpc_listen", other.Addr().String())
 	require.ErrorIs(t, err, syscall.EADDRINUSE)
 	require.ErrorContains(t, err, "rpc_listen")
+}
+
+func TestDirectoryVersionIsRaisedOnceTheDiskHasSpace(t *testing.T) {
+	p := newStartingProcess(t, t.Context(), func() {})
+	p.tasks = new(errgroup.Group)
+	attemptCount := 0
+	require.NoError(t, p.raiseDirectoryVersion(func() error {
+		if attemptCount++; attemptCount < 3 {
+			return syscall.ENOSPC
+		}
+		return nil
+	}))
+	require.NoError(t, p.tasks.Wait())
+	require.Equal(t, 3, attemptCount)
 }

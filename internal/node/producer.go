@@ -148,6 +148,9 @@ func (s *sealer) restore() error {
 	if err != nil {
 		return err
 	}
+	if err := s.raiseDirectoryVersion(directory.RaiseVersion); err != nil {
+		return err
+	}
 	s.watchKeys(directory.ConfigChangesPath())
 	s.archive, err = archive.Open(archive.Options{
 		Directory: directory.ArchivePath(), Genesis: s.Genesis, GenesisAccountsFile: s.GenesisAccountsFile,

@@ -52,6 +52,8 @@ type identity struct {
 type Directory struct {
 	path string
 	lock *flock.Flock
+	// raisedIdentity is set if the stored identity has an earlier version.
+	raisedIdentity *identity
 }
 
 // Open creates the directory if it is missing, locks it, and checks that it belongs to node and to
@@ -95,15 +97,12 @@ func (d *Directory) open(expected identity) error {
 		return err
 	}
 	identityPath := filepath.Join(d.path, identityName)
-	writeIdentity := func() error {
-		return diskio.WriteFile(identityPath, func(writer io.Writer) error { return json.NewEncoder(writer).Encode(expected) })
-	}
 	contents, err := os.ReadFile(identityPath)
 	if errors.Is(err, fs.ErrNotExist) {
 		if err := d.Invalidate(); err != nil {
 			return err
 		}
-		return writeIdentity()
+		return d.writeIdentity(expected)
 	} else if err != nil {
 		return err
 	}
@@ -119,12 +118,21 @@ func (d *Directory) open(expected identity) error {
 	case actual.Node != expected.Node:
 		return fmt.Errorf("%w: %s, expected %s", ErrOtherNode, actual.Node, expected.Node)
 	case actual.FormatVersion < expected.FormatVersion:
-		// A full disk must not keep the upgraded producer from starting. The next start tries again.
-		if err := writeIdentity(); !diskio.IsDiskFull(err) {
-			return err
-		}
+		d.raisedIdentity = &expected
 	}
 	return nil
+}
+
+func (d *Directory) writeIdentity(written identity) error {
+	return diskio.WriteFile(filepath.Join(d.path, identityName), func(writer io.Writer) error { return json.NewEncoder(writer).Encode(written) })
+}
+
+// RaiseVersion makes earlier releases refuse a producer's directory. Call it before the archive is written.
+func (d *Directory) RaiseVersion() error {
+	if d.raisedIdentity == nil {
+		return nil
+	}
+	return d.writeIdentity(*d.raisedIdentity)
 }
 
 // EntriesPath returns the directory of the entry store.

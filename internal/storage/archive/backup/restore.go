@@ -53,7 +53,7 @@ func Restore(ctx context.Context, reader io.Reader, dataDirectory string, node w
 	if err != nil {
 		return summary, fmt.Errorf("restore backup: %w", err)
 	}
-	if err := directory.Invalidate(); err != nil {
+	if err := errors.Join(directory.RaiseVersion(), directory.Invalidate()); err != nil {
 		return summary, err
 	}
 	return summary, diskio.RenameDurably(target, directory.ArchivePath())

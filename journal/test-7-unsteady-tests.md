@@ -11,7 +11,7 @@
 | `TestRecoveryAwaitsAnAnswerThatARestartRevoked` | Its setup relied on a copy taking over 2 ms, and the fix above moved the draws. | The setup withholds the copy. |
 | `TestEmptyProducerDownloadsAndBackfills` | A bug, [loss-24](loss-24-backfill-misses-certificates.md). It showed while 32 packages ran 32 tests each at once. | That fix. `scripts/test` also runs at most one unit test per core. |
 | `TestMembersThatShareAddressesAreRemovedInLinearTime`, and two readers' tests beside it | On two shared cores with the race detector, its 20 s of wall time passed, and so did the others' 30 s for a whole connection. | It counts its thread's CPU time, and the 30 s apply to each event. |
-| `TestReadersThatDoNotReadHoldNoBlocks` | It probably measured the heap during a load that took over 500 ms. | It waits up to 20 s for the same bound. A held block would stay for 60 s. |
+| `TestReadersThatDoNotReadHoldNoBlocks` | It probably measured the heap during a load that took over 500 ms. | It waits up to 20 s for the same bound. A held block would stay for 600 s. |
 | `TestRestoreResumesTheDownloadAfterACorruptCopy` | It counted two requests, probably because the first was hedged after 100 ms. | The second producer withholds a hedged request. |
 | Seed 6958 | The simulated operator confirmed a disk once, and a graceful stop then ended that process. | The operator confirms each process. |
 

@@ -54,10 +54,12 @@ func TestReadersThatDoNotReadHoldNoBlocks(t *testing.T) {
 	branch := network.NewBranch()
 	addLargeBlocks(branch, blockCount, 50)
 	limits := DefaultLimits()
-	limits.CatchUpCacheBytes, limits.StallTimeoutSeconds = 8<<20, 60
+	limits.CatchUpCacheBytes, limits.StallTimeoutSeconds = 8<<20, 600
+	serverLimits := jsonrpc.DefaultLimits()
+	serverLimits.TimeoutSeconds = 600
 	for name, connectionCount := range map[string]int{"one connection": 1, "a connection per block": blockCount} {
 		t.Run(name, func(t *testing.T) {
-			gateway := startGateway(t, branch, limits)
+			gateway := startGatewayWithOptions(t, branch, limits, jsonrpc.Options{Limits: serverLimits})
 			before := measureLiveBytes()
 			var sockets []*websocket.Conn
 			for range connectionCount {
@@ -72,7 +74,7 @@ func TestReadersThatDoNotReadHoldNoBlocks(t *testing.T) {
 				}
 			}
 			waitUntilSocketsAreFull(gateway)
-			// On a slow machine a load may still be in progress. A reader that held its block would do so until the stall timeout.
+			// On a slow machine a load may still be in progress. A reader that held its block would do so until one of those timeouts.
 			require.EventuallyWithT(t, func(collected *assert.CollectT) {
 				assert.Less(collected, measureLiveBytes()-before, maxGrowthBytes)
 			}, 20*time.Second, 200*time.Millisecond)

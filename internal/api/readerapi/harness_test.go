@@ -39,9 +39,13 @@ type testGateway struct {
 }
 
 func startGateway(t testing.TB, branch *chainfixture.Branch, limits Limits) *testGateway {
+	return startGatewayWithOptions(t, branch, limits, jsonrpc.Options{})
+}
+
+func startGatewayWithOptions(t testing.TB, branch *chainfixture.Branch, limits Limits, serverOptions jsonrpc.Options) *testGateway {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
-	server := jsonrpc.NewServer(jsonrpc.Options{})
+	server := jsonrpc.NewServer(serverOptions)
 	ctx, cancel := context.WithCancel(context.Background())
 	gateway := &testGateway{Backend: chainfixture.NewBackend(branch), url: "ws://" + listener.Addr().String(), stop: cancel}
 	gateway.service = Register(server, gateway.Backend, Options{Limits: limits})

@@ -27,6 +27,7 @@ type Backend struct {
 	freshness   chainview.Freshness
 	oldestBlock uint64
 	isLagging   atomic.Bool
+	isViewOld   atomic.Bool
 }
 
 // NewBackend returns a fresh backend that shows all of branch.
@@ -67,6 +68,9 @@ func (b *Backend) SetFreshness(freshness chainview.Freshness) {
 // FailBarriers models a gateway that may be behind others, and so cannot pass a barrier.
 func (b *Backend) FailBarriers() { b.isLagging.Store(true) }
 
+// MarkViewOld makes WaitForView fail for each read that refuses an old view.
+func (b *Backend) MarkViewOld() { b.isViewOld.Store(true) }
+
 // Prune makes the blocks before oldestBlock unavailable.
 func (b *Backend) Prune(oldestBlock uint64) {
 	b.mutex.Lock()
@@ -96,7 +100,7 @@ func (b *Backend) WaitForView(_ context.Context, consistency chainview.Consisten
 	if freshness := b.GetFreshness(); !freshness.Final && (!consistency.Provisional && !consistency.AllowsNoQuorum || !freshness.Provisional) {
 		return nil, fmt.Errorf("%w: the view is stale", chainview.ErrUnavailable)
 	}
-	if consistency.Barrier && b.isLagging.Load() {
+	if consistency.Barrier && b.isLagging.Load() || consistency.RefusesOldView && b.isViewOld.Load() {
 		return nil, fmt.Errorf("%w: the view is behind the leader's", chainview.ErrUnavailable)
 	}
 	view, _ := b.GetView()

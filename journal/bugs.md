@@ -31,6 +31,7 @@ Every bug found since d2651fa. An open one is also in the [known issues](../READ
 | loss-25 | fixed | [a disk of a replaced chain joins while a peer is down](loss-25-replaced-disk-joins.md) |
 | loss-26 | fixed | [an upgrade from an earlier release lost the acks of the open block](loss-26-upgrade-loses-acks.md) |
 | loss-27 | fixed | [a lost block becomes final between a generation's promise and its first vote](loss-27-lost-block-after-a-promise.md) |
+| loss-28 | fixed | [a burst of heights lost the certificates of some preconfirmations](loss-28-burst-loses-certificates.md) |
 | security-1 | fixed | [one request ends any node](security-1-announced-length.md) |
 | security-2 | fixed | [retired producer keys and one gateway could spend from any account](security-2-retired-keys.md) |
 | security-3 | fixed | [brokers believed a key change that was never recorded](security-3-unrecorded-key-change.md) |
@@ -69,6 +70,7 @@ Every bug found since d2651fa. An open one is also in the [known issues](../READ
 | crash-22 | fixed | [readers that catch up together make their gateway stale](crash-22-herd-makes-gateway-stale.md) |
 | crash-23 | fixed | [a backlog of independent retries never drained](crash-23-retries-out-of-phase.md) |
 | crash-24 | fixed | [two restores within 17 minutes shared a generation](crash-24-two-restores-share-a-generation.md) |
+| crash-25 | fixed | [after a restore, an old disk got a healthy producer flagged](crash-25-old-disk-flags-a-healthy-producer.md) |
 | promise-1 | fixed | [`unknown` for an accepted payment](promise-1-unknown-from-silence.md) |
 | promise-2 | fixed | [a resend of an accepted payment got -32000](promise-2-resend-refused-as-invalid.md) |
 | promise-3 | fixed | [a null transaction for an accepted payment](promise-3-null-transaction.md) |
@@ -100,6 +102,7 @@ Every bug found since d2651fa. An open one is also in the [known issues](../READ
 | promise-29 | fixed | [`eth_blockNumber` went back on one producer](promise-29-height-goes-back.md) |
 | promise-30 | fixed | [a cancelled change was recorded, and its cancellation held back](promise-30-cancellation-held-back.md) |
 | promise-31 | fixed | [a survivor that was far behind refused `zanzibar_getVoids`](promise-31-lagging-survivor-hides-voids.md) |
+| promise-32 | fixed | [a survivor voided preconfirmations while it checked their senders](promise-32-sender-check-voids.md) |
 | api-1 | fixed | [a final receipt has the wrong fee](api-1-fee-of-solo-fork.md) |
 | api-2 | fixed | [-32005 for good after the retention was raised or removed](api-2-retention-removed.md) |
 | api-3 | fixed | [a loading gateway quotes the genesis fee](api-3-fee-while-loading.md) |
@@ -168,6 +171,7 @@ Every bug found since d2651fa. An open one is also in the [known issues](../READ
 | client-40 | fixed | [cast could not decode the reserving payment of a payout run](client-40-reserving-tip-over-128-bits.md) |
 | client-41 | fixed | [the SDK starved under the read limit of nodes of d2651fa](client-41-read-limit-of-an-earlier-release.md) |
 | client-42 | fixed | [after a restore, a payout run spent nonces that no copy had reserved](client-42-nonces-spent-after-a-restore.md) |
+| client-43 | fixed | [after a restore, a journal begun by d2651fa spent the nonces of lost payments](client-43-untagged-journal-spends-lost-nonces.md) |
 | ops-1 | fixed | [a broker without its key showed as healthy](ops-1-broker-without-key-is-healthy.md) |
 | ops-2 | fixed | [nodes that were cut off counted toward their quorum](ops-2-cut-off-nodes-count.md) |
 | ops-3 | fixed | [a deleted directory of the archive was never created again](ops-3-deleted-directory.md) |
@@ -183,6 +187,8 @@ Every bug found since d2651fa. An open one is also in the [known issues](../READ
 | ops-12 | fixed | [devnets and tests left vote notes in /dev/shm](ops-12-vote-notes-left-behind.md) |
 | ops-13 | fixed | [after a trial start, `prepare-first-start` succeeded and no block became final](ops-13-first-start-after-a-trial.md) |
 | ops-14 | fixed | ["Two producers lost for good" did not say to start the brokers](ops-14-two-lost-with-brokers-down.md) |
+| ops-15 | fixed | [after a first start on a full disk, d2651fa still deleted the index files](ops-15-full-disk-skips-the-directory-version.md) |
+| ops-16 | fixed | [a refused command locked d2651fa out of its directory](ops-16-refused-command-raises-the-version.md) |
 | test-1 | fixed | [the simulator's limits for views and heights were loosened](test-1-limit-of-views.md) |
 | test-2 | fixed | [the simulator excused rollbacks and lost disks](test-2-simulator-excuses-lost-disks.md) |
 | test-3 | fixed | [the checks of promises 3 and 4 looked only at the final chain](test-3-checks-of-promises-3-and-4.md) |

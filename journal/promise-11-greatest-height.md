@@ -34,6 +34,18 @@ distance always takes over 1.5 s, and a longer burst would use up the notice of 
 Slow commits were another: at 200 ms a write, a few repeated heights took over 1.5 s (seed 64786). The leader now seals them without waiting for commits, as [promise-27](promise-27-burst-makes-gateways-stale.md) describes
 (`TestSlowCommitsDoNotDelayTheGreatestHeight`). It still waits for each while a configuration change is pending.
 
+## Seeds that still fail
+
+Of the 200,000 seeds from 7,000,000 on, at 0917c95, 16 failed, all for this limit: 14 for a new height and 2 for a view. None broke another check, and the worst gap between seals was 1.393 s.
+A run ends at its violation, so the length of those pauses is not known. `TestKnownIssueSeedsShowAHeightLate` repeats them, and no exemption was added. Nine traces were skimmed, and each follows faults of two or more producers. No fix was tried yet.
+
+| Seeds | What the trace shows |
+| --- | --- |
+| 7015850, 7019708, 7056026 | A producer seals a repeated height at its deadline, and steps back in the same step because its disk is slow. So it does not go on to the new height. |
+| 7058186, 7085674, 7093930, 7119148 | A longer solo chain is replaced or yields, and the leader seals the repeated height on schedule, or not at all. |
+| 7027053 | A leader resumes from a pause below the greatest height, whose holders have crashed. |
+| 7101292 | A new leader with a slow disk hands over just after its seal, which no view has yet. |
+
 ## test-4: suspensions
 
 The checks of freshness leave out the time for which a node was suspended with its monotonic clock. That stays. Such a node has the same inputs as one that was not suspended, and the suspension

@@ -25,3 +25,6 @@ The first version covered only takeovers on schedule. A trial check of every unm
 must repeat them preconfirms nothing up to the first new height (`TestSealsOfALeaderThatIsCutOffInABurstHonorOrVoid`). The trial check is not among the simulator's invariants, because the rule rests on timing.
 
 **Not covered.** Two lost disks can also take whole blocks that the survivor never heard of, with their preconfirmations. That is what `--accept-data-loss` gives up.
+
+**An unconfirmed lead.** On real processes, in 1 of 93 trials, a leader that was paused for 222 ms and cut off meanwhile sealed a block without a mark that lacked 10 preconfirmed payments. It takes two lost disks to make such a block final.
+The guess is that statuses which waited during the pause renewed `peerAckAt`, which is set at their arrival. About 300 simulated pauses of 180 to 245 ms, with cuts at different instants, did not repeat it.

@@ -1,8 +1,14 @@
 package simulator
 
-import "testing"
+import (
+	"errors"
+	"fmt"
+	"testing"
 
-// failedSeeds lists every seed that has failed in a recorded run. A change of timing changes what a seed does, so the
+	"github.com/zamora-pay/zanzibar/internal/testing/knownbug"
+)
+
+// failedSeeds lists every seed that has failed in a recorded run, and passes now. A change of timing changes what a seed does, so the
 // scripted scenarios guard the causes. These guard against a return to the code that a seed exposed.
 var failedSeeds = []uint64{
 	15, 28, 37, 53, 69, 573, 620, 621, 683, 693, 973, 1034, 1098, 1217, 1270, 1756, 2035, 2482, 3177, 3460, 3690, 4116, 4934, 5183,
@@ -28,4 +34,29 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 			t.Errorf("seed %d: %v", seed, result.Violation)
 		}
 	}
+}
+
+// lateHeightSeeds have shown a new height or view after over 1.5 s, outside every exemption.
+var lateHeightSeeds = []uint64{
+	7015850, 7019708, 7027053, 7056026, 7058186, 7085674, 7093930, 7101292,
+	7119148, 7124514, 7126668, 7143291, 7158698, 7164330, 7170994, 7190250,
+}
+
+func TestKnownIssueSeedsShowAHeightLate(t *testing.T) {
+	if isRaceEnabled {
+		t.Skip("a run has one goroutine, so the race detector only slows it")
+	}
+	t.Parallel()
+	knownbug.ExpectFailure(t, "promise-11", func() (violations error) {
+		for _, seed := range lateHeightSeeds {
+			switch violation := Run(seed, Tracer{}).Violation; {
+			case violation == nil:
+			case violation.Check == CheckCadence:
+				violations = errors.Join(violations, fmt.Errorf("seed %d: %w", seed, violation))
+			default:
+				t.Errorf("seed %d: %v", seed, violation)
+			}
+		}
+		return violations
+	})
 }

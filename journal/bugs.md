@@ -103,6 +103,7 @@ Every bug found since d2651fa. An open one is also in the [known issues](../READ
 | promise-30 | fixed | [a cancelled change was recorded, and its cancellation held back](promise-30-cancellation-held-back.md) |
 | promise-31 | fixed | [a survivor that was far behind refused `zanzibar_getVoids`](promise-31-lagging-survivor-hides-voids.md) |
 | promise-32 | fixed | [a survivor voided preconfirmations while it checked their senders](promise-32-sender-check-voids.md) |
+| promise-33 | **open** | [`eth_blockNumber` goes back between gateways in a burst of heights](promise-33-height-goes-back-in-a-burst.md) |
 | api-1 | fixed | [a final receipt has the wrong fee](api-1-fee-of-solo-fork.md) |
 | api-2 | fixed | [-32005 for good after the retention was raised or removed](api-2-retention-removed.md) |
 | api-3 | fixed | [a loading gateway quotes the genesis fee](api-3-fee-while-loading.md) |

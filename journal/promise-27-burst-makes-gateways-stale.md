@@ -17,5 +17,3 @@ Wrong guesses: with the first four fixes, reads on real processes still waited 4
 **Measured** with 11 nodes on 4 cores of a busy machine, 200 to 215 missing blocks, and delays of 15 ms between producers and 10 ms to gateways. Before, 247 reads took over 100 ms. Now 11 to 19 do, in 3 runs, the slowest 460 ms, and none is refused.
 
 **Cost.** A burst still costs each producer about 2 ms of CPU time per block, and preconfirmations can pause during it. Its uncommitted blocks appear at `/provisional`. One turn is longer.
-
-**An unconfirmed lead.** Once, during a burst, one gateway answered `eth_blockNumber` with 53 after another had answered 69. A read skips its barrier until `NextSealAt`, which assumes one seal per interval. Three further runs did not repeat it.

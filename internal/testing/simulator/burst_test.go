@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"fmt"
 	"slices"
 	"strconv"
 	"testing"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
+	"github.com/zamora-pay/zanzibar/internal/testing/knownbug"
 )
 
 // measureLongestStaleness runs for duration, and returns the longest time for which no quorum vouched for the view of a gateway.
@@ -130,4 +132,32 @@ func TestBurstOfHeightsLosesNoCertificate(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A read of the height needs no barrier before Proofs.NextSealAt, so until then no other gateway may show a newer final block.
+func TestGatewayExpectsEachSealOfABurst(t *testing.T) {
+	t.Parallel()
+	var staleAtStart error
+	for _, age := range listMilliseconds(0, 250, 500, 750) {
+		s := rejoinWithAbandonedChain(t, 0, age)
+		distant, startHeight := s.drawNode(s.gateways), s.history.getFinalHeight()
+		s.addLinkFault("delay", linkFault{from: s.producers | s.brokers, to: distant.toSet(), delay: 20 * millisecond})
+		for endAt := s.now + 2*time.Second; s.now < endAt; s.advance(millisecond) {
+			var newest uint64
+			for gateway := range s.iterate(s.gateways) {
+				newest = max(newest, gateway.follower.getFinalHeight())
+			}
+			proofs, view, now := distant.follower.machine.GetProofs(), distant.follower.machine.Replica().View(), distant.readClock()
+			if !proofs.Evaluate(now).Final || now >= proofs.NextSealAt || view.SealedLength > 0 || view.Final.Block >= newest {
+				continue
+			}
+			stale := fmt.Errorf("at %s a gateway needs no barrier for block %d, and another shows block %d", s.now, view.Final.Block, newest)
+			if view.Final.Block > startHeight {
+				t.Fatal(stale)
+			}
+			staleAtStart = stale
+		}
+	}
+	// No heartbeat announces the first seals.
+	knownbug.ExpectFailure(t, "promise-33", func() error { return staleAtStart })
 }

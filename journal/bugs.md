@@ -32,6 +32,7 @@ Every bug found since d2651fa. An open one is also in the [known issues](../READ
 | loss-26 | fixed | [an upgrade from an earlier release lost the acks of the open block](loss-26-upgrade-loses-acks.md) |
 | loss-27 | fixed | [a lost block becomes final between a generation's promise and its first vote](loss-27-lost-block-after-a-promise.md) |
 | loss-28 | fixed | [a burst of heights lost the certificates of some preconfirmations](loss-28-burst-loses-certificates.md) |
+| loss-29 | **open** | [an old disk runs if the new generation has no final block yet](loss-29-old-disk-before-the-first-final-block.md) |
 | security-1 | fixed | [one request ends any node](security-1-announced-length.md) |
 | security-2 | fixed | [retired producer keys and one gateway could spend from any account](security-2-retired-keys.md) |
 | security-3 | fixed | [brokers believed a key change that was never recorded](security-3-unrecorded-key-change.md) |

@@ -13,6 +13,8 @@
 | `TestMembersThatShareAddressesAreRemovedInLinearTime`, and two readers' tests beside it | On two shared cores with the race detector, its 20 s of wall time passed, and so did the others' 30 s for a whole connection. | It counts its thread's CPU time, and the 30 s apply to each event. |
 | `TestReadersThatDoNotReadHoldNoBlocks` | It probably measured the heap during a load that took over 500 ms. | It waits up to 20 s for the same bound. A held block would stay for 600 s. |
 | `TestRestoreResumesTheDownloadAfterACorruptCopy` | It counted two requests, probably because the first was hedged after 100 ms. | The second producer withholds a hedged request. |
+| `TestTwoProducersLostWhileTheSurvivorWasBehind` | It stopped a replacement 150 ms after its start, when its gateway showed the survivor's chain and its disk had none. `clear-recovery-mark` rightly refused. | After that refusal, the test does once what the message says. |
+| `TestOldDiskOfAReplacedChainIsStoppedByOnePeer` | A bug, [loss-29](loss-29-old-disk-before-the-first-final-block.md), which is open. | That case has its own test. |
 | Seed 6958 | The simulated operator confirmed a disk once, and a graceful stop then ended that process. | The operator confirms each process. |
 
 Wrong guesses for the first: a heap address in the trace, and the order of a map. Five full traces had no address, no loop over a map in the state machines

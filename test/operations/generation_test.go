@@ -5,6 +5,7 @@ import (
 	"slices"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/stretchr/testify/require"
@@ -12,6 +13,25 @@ import (
 	"github.com/zamora-pay/zanzibar/client"
 	"github.com/zamora-pay/zanzibar/internal/node/monitoring"
 )
+
+// clearRecoveryFlag restarts a replacement around clear-recovery-mark. Its gateway shows the survivor's chain a moment
+// before its disk has it. The command then refuses, and says to let the producer copy the chain.
+func (c *cluster) clearRecoveryFlag(name string) {
+	c.t.Helper()
+	arguments := []string{"clear-recovery-mark", "--config", getConfigurationPath(name), "--accept-data-loss"}
+	c.stopNode(name)
+	if output, err := c.newCommand(arguments...).CombinedOutput(); err != nil {
+		require.Contains(c.t, string(output), "let it copy the chain first")
+		c.startNode(name)
+		c.waitForReport(name, "following the survivor", func(report *monitoring.Report) bool {
+			return report.Gateway.FinalHeight > 0 && report.Gateway.SealedHeight > report.Gateway.FinalHeight+2
+		})
+		time.Sleep(time.Second)
+		c.stopNode(name)
+		c.runCommand(arguments...)
+	}
+	c.startNode(name)
+}
 
 // The survivor lacks final blocks that no node can supply. gateway-0 has applied them and stays in reach. gateway-1 and
 // broker-0 know of them too, and return only after the procedure.
@@ -42,9 +62,7 @@ func TestTwoProducersLostWhileTheSurvivorWasBehind(t *testing.T) {
 			return report.Gateway.FinalHeight > 0 && report.Gateway.SealedHeight > report.Gateway.FinalHeight+2
 		})
 	}
-	c.stopNode(cleared)
-	c.runCommand("clear-recovery-mark", "--config", getConfigurationPath(cleared), "--accept-data-loss")
-	c.startNode(cleared)
+	c.clearRecoveryFlag(cleared)
 	requireCurrentChain := func(gateway string) {
 		c.waitUntilReady(gateway)
 		c.waitForReport(gateway, "past the lost block", func(report *monitoring.Report) bool {

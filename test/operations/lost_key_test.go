@@ -44,9 +44,7 @@ func TestBrokersDropTheKeyChangesOfTwoLostProducers(t *testing.T) {
 			return report.Gateway.FinalHeight > 0 && report.Gateway.SealedHeight > report.Gateway.FinalHeight+2
 		})
 	}
-	c.stopNode("producer-0")
-	c.runCommand("clear-recovery-mark", "--config", getConfigurationPath("producer-0"), "--accept-data-loss")
-	c.startNode("producer-0")
+	c.clearRecoveryFlag("producer-0")
 	for _, name := range producers {
 		c.waitUntilReady(name)
 	}

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"os"
 	"testing"
@@ -14,6 +15,7 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/storage/archive/archiveserver"
 	"github.com/zamora-pay/zanzibar/internal/storage/datadir"
 	"github.com/zamora-pay/zanzibar/internal/testing/archivetest"
+	"github.com/zamora-pay/zanzibar/internal/testing/knownbug"
 )
 
 // writeArchive returns the directory of a stopped producer with the blocks of c up to height.
@@ -76,6 +78,25 @@ func TestOnlyBothPeersStopAProducerWithItsOwnDisk(t *testing.T) {
 	store = openStore(t, replaced, Options{Directory: directory, Remote: newClient(current, other, serveNothing(t))})
 	require.NoError(t, store.checkNotReplaced(t.Context(), own))
 }
+
+// The peer is in a new generation, but its newest final block is a solo block from before that.
+func TestOnePeerStopsAnOldDiskBeforeItsGenerationHasAFinalBlock(t *testing.T) {
+	t.Parallel()
+	current, replaced := archivetest.NewChain(t, 20), archivetest.NewForkedChain(t, 20, 8)
+	peer := startProducer(t, current, Options{}).advance(20)
+	endpoint := archivetest.StartServer(t, archiveserver.NewHandler(storeOfGeneration1{peer.Store}, peer).ServeHTTP)
+	store := openStore(t, replaced, Options{Directory: writeArchive(t, replaced, 15), Remote: newClient(current, endpoint, serveNothing(t))})
+	knownbug.ExpectFailure(t, "loss-29", func() error {
+		if store.checkNotReplaced(t.Context(), archiveapi.IdentifyBlock(replaced.Blocks[15].SealEntry())) == nil {
+			return errors.New("the producer starts on the replaced chain")
+		}
+		return nil
+	})
+}
+
+type storeOfGeneration1 struct{ *Store }
+
+func (storeOfGeneration1) GetGeneration() uint64 { return 1 }
 
 func TestNoAnswerOfAnEarlierGenerationIsUsed(t *testing.T) {
 	t.Parallel()

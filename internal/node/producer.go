@@ -260,6 +260,7 @@ func (s *sealer) step() monotime.Time {
 	}
 	wakeAt := s.machine.Step(now)
 	s.keys.FollowLedger(s.machine.GetLedgerState(now))
+	s.archive.SetTip(s.machine.GetTip())
 	s.checks.trial.isActive.Store(s.machine.IsOnProbation())
 	s.publishUnresolvedBatches()
 	if s.downloadingBlock != 0 || !s.machine.IsFinalizing() {

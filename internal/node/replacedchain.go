@@ -17,6 +17,8 @@ const (
 	// finalConfirmationTimeout bounds the wait for a producer to show a gateway's final block. Its archive may be just behind it.
 	finalConfirmationTimeout = 2 * time.Second
 	finalComparisonInterval  = 50 * time.Millisecond
+	// chainCheckPeriod is the time between a producer's comparisons with its peers. One without a quorum announces no generation.
+	chainCheckPeriod = time.Second
 )
 
 // errChainReplaced restarts a gateway, which drops its view and every cache of final answers.
@@ -50,12 +52,14 @@ func (s *sealer) stopOnReplacedChain() error {
 	for ctxtime.Sleep(s.ctx, finalComparisonInterval) == nil {
 		select {
 		case <-s.ctx.Done():
+			return nil
 		case <-s.follower.newerGeneration:
-			ctx, cancel := context.WithTimeout(s.ctx, finalConfirmationTimeout)
-			err := s.archive.CheckChain(ctx)
-			if cancel(); err != nil {
-				return err
-			}
+		case <-time.After(chainCheckPeriod):
+		}
+		ctx, cancel := context.WithTimeout(s.ctx, finalConfirmationTimeout)
+		err := s.archive.CheckChain(ctx)
+		if cancel(); err != nil {
+			return err
 		}
 	}
 	return nil

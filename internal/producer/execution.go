@@ -92,5 +92,8 @@ func (m *Machine) pruneArchived() {
 	}
 }
 
+// GetTip returns the quorum entry of highest rank after the final seal, or else that seal.
+func (m *Machine) GetTip() chain.Position { return m.tree.Best().Position() }
+
 // IsFinalizing reports whether the producer holds a final block that it has not finished applying.
 func (m *Machine) IsFinalizing() bool { return m.rotation.GetNewFinal() != nil }

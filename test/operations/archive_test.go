@@ -116,9 +116,6 @@ func TestOldDiskOfAReplacedChainIsStoppedByOnePeer(t *testing.T) {
 		}
 	}
 	c.restartChain("chain.backup")
-	// The solo blocks from before the new generation become final first, all at once.
-	c.waitForFinalBlocks("producer-0", 1)
-	c.waitUntilReady("producer-0")
 	c.waitForFinalBlocks("producer-0", 5)
 	c.stopNode("producer-1")
 	c.destroyMachine("producer-2")

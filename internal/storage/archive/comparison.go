@@ -82,11 +82,17 @@ func (s *Store) judgeIndexedBlock(block archiveapi.BlockID) archiveapi.Verdict {
 // GetGeneration implements archiveserver.Store.
 func (s *Store) GetGeneration() uint64 { return s.newestFinal.Load().Generation }
 
+// SetTip takes the producer's best quorum entry, which must be its final seal or a descendant. A generation
+// that the producer has only heard of or promised does not count, because a disk of a replaced chain learns those too.
+func (s *Store) SetTip(tip chain.Position) { s.tipGeneration.Store(chain.GetGeneration(tip.Epoch)) }
+
+func (s *Store) getTipGeneration() uint64 { return max(s.tipGeneration.Load(), s.GetGeneration()) }
+
 // CompareBlock implements archiveserver.Store.
 func (s *Store) CompareBlock(block archiveapi.BlockID) *archiveapi.Comparison {
 	return &archiveapi.Comparison{
 		Verdict: s.judgeBlock(block), NewestFinal: *s.newestFinal.Load(),
-		ArchivedHeight: s.limitToWritten(s.state.Height.Load()), IsRunning: s.isRestored.Load(),
+		ArchivedHeight: s.limitToWritten(s.state.Height.Load()), IsRunning: s.isRestored.Load(), TipGeneration: s.getTipGeneration(),
 	}
 }
 
@@ -164,7 +170,7 @@ func (s *Store) CheckChain(ctx context.Context) error {
 }
 
 // checkNotReplaced fails if every peer is running on another chain, or one is on a chain of a later generation.
-// A peer that is not may itself be the one with an old disk.
+// A peer that is not may itself be the one with an old disk, and one of an earlier generation is.
 func (s *Store) checkNotReplaced(ctx context.Context, own archiveapi.BlockID) (err error) {
 	isUnanimous, comparisons := true, make(chan peerComparison, s.options.Remote.CountProducers())
 	for index := range cap(comparisons) {
@@ -174,9 +180,13 @@ func (s *Store) checkNotReplaced(ctx context.Context, own archiveapi.BlockID) (e
 		peer := <-comparisons
 		if err = peer.checkAgreement(); err == nil {
 			isUnanimous = false
-		} else if peer.NewestFinal.Generation > own.Generation {
+			continue
+		}
+		order := cmp.Or(cmp.Compare(peer.TipGeneration, s.getTipGeneration()), cmp.Compare(peer.NewestFinal.Generation, own.Generation))
+		if order > 0 {
 			return err
 		}
+		isUnanimous = isUnanimous && order == 0
 	}
 	if !isUnanimous {
 		return nil

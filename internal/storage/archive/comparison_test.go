@@ -2,20 +2,20 @@ package archive
 
 import (
 	"context"
-	"errors"
 	"net/http"
 	"os"
 	"testing"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/stretchr/testify/require"
 
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
 	"github.com/zamora-pay/zanzibar/internal/storage/archive/archiveapi"
 	"github.com/zamora-pay/zanzibar/internal/storage/archive/archiveserver"
 	"github.com/zamora-pay/zanzibar/internal/storage/datadir"
 	"github.com/zamora-pay/zanzibar/internal/testing/archivetest"
-	"github.com/zamora-pay/zanzibar/internal/testing/knownbug"
 )
 
 // writeArchive returns the directory of a stopped producer with the blocks of c up to height.
@@ -79,24 +79,23 @@ func TestOnlyBothPeersStopAProducerWithItsOwnDisk(t *testing.T) {
 	require.NoError(t, store.checkNotReplaced(t.Context(), own))
 }
 
-// The peer is in a new generation, but its newest final block is a solo block from before that.
+// The final blocks of both chains are of generation 0, like the solo blocks with which a restored chain begins.
 func TestOnePeerStopsAnOldDiskBeforeItsGenerationHasAFinalBlock(t *testing.T) {
 	t.Parallel()
 	current, replaced := archivetest.NewChain(t, 20), archivetest.NewForkedChain(t, 20, 8)
+	open := &chain.Entry{Hash: common.Hash{1}}
+	open.Block, open.Epoch = 21, chain.GetNextGenerationEpoch(0, 0)
 	peer := startProducer(t, current, Options{}).advance(20)
-	endpoint := archivetest.StartServer(t, archiveserver.NewHandler(storeOfGeneration1{peer.Store}, peer).ServeHTTP)
-	store := openStore(t, replaced, Options{Directory: writeArchive(t, replaced, 15), Remote: newClient(current, endpoint, serveNothing(t))})
-	knownbug.ExpectFailure(t, "loss-29", func() error {
-		if store.checkNotReplaced(t.Context(), archiveapi.IdentifyBlock(replaced.Blocks[15].SealEntry())) == nil {
-			return errors.New("the producer starts on the replaced chain")
-		}
-		return nil
-	})
+	peer.SetTip(open.Position())
+	store := openStore(t, replaced, Options{Directory: writeArchive(t, replaced, 15), Remote: newClient(current, peer.endpoint, serveNothing(t))})
+	require.ErrorIs(t, store.CheckChain(t.Context()), ErrOtherChain)
+
+	// A restarted producer finds its generation in the entry store, and two old disks do not outvote it.
+	old := startProducer(t, replaced, Options{}).advance(15).endpoint
+	options := Options{Directory: writeArchive(t, current, 20), Remote: newClient(current, old, old)}
+	restarted := restoreProducer(t, current, options, StoredEntries{Entries: []*chain.Entry{open}})
+	require.NoError(t, restarted.CheckChain(t.Context()))
 }
-
-type storeOfGeneration1 struct{ *Store }
-
-func (storeOfGeneration1) GetGeneration() uint64 { return 1 }
 
 func TestNoAnswerOfAnEarlierGenerationIsUsed(t *testing.T) {
 	t.Parallel()

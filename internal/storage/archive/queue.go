@@ -102,6 +102,16 @@ func (e StoredEntries) findFinalSeal() *chain.Entry {
 	return nil
 }
 
+// findTip returns the position of highest rank among the quorum entries after Final, or zero.
+func (e StoredEntries) findTip() (tip chain.Position) {
+	for _, entry := range e.Entries {
+		if !entry.Solo && entry.Block > e.Final.Block {
+			tip = chain.MaxPosition(tip, entry.Position())
+		}
+	}
+	return tip
+}
+
 // listFinalBlocks returns, in ascending order, the whole blocks of the entries in the chains of Final and of seal.
 func (e StoredEntries) listFinalBlocks(seal *chain.Entry) (blocks []*chain.Block) {
 	unvisited := make(map[common.Hash]*chain.Entry, len(e.Entries)+1)

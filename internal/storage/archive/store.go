@@ -101,6 +101,8 @@ type Store struct {
 	queued broadcast.Signal
 	// newestFinal is the newest block that the producer knows to be final, whether or not it is stored.
 	newestFinal atomic.Pointer[archiveapi.BlockID]
+	// tipGeneration is the generation of the last argument of SetTip.
+	tipGeneration atomic.Uint64
 	// isRestored is set once Restore has succeeded.
 	isRestored atomic.Bool
 	// queueSummary describes mu.blocks.
@@ -180,6 +182,7 @@ func (s *Store) Restore(ctx context.Context) (*ledger.Ledger, *chain.Entry, erro
 	if seal := stored.findFinalSeal(); seal != nil {
 		s.recordFinal(seal)
 	}
+	s.SetTip(stored.findTip())
 	s.truncateSurplusCertificates(stored)
 	var comparing errgroup.Group
 	if own := *s.newestFinal.Load(); s.options.Remote != nil && own.Number > 0 {

@@ -29,10 +29,10 @@ func GetLastBlock(end chain.Slot) uint64 {
 	return end.Block
 }
 
-// PathPrefix starts the path of every request of version 3. A request is a POST to PathPrefix and a
+// PathPrefix starts the path of every request of version 4. A request is a POST to PathPrefix and a
 // method, with the RLP of a query as its body. The answer is RLP, except for a snapshot. Status 204
 // means that the object does not exist, 410 that it is pruned, and 503 that this producer cannot answer now.
-const PathPrefix = "/archive/v3/"
+const PathPrefix = "/archive/v4/"
 
 // The methods, with the type of their answer.
 const (
@@ -135,6 +135,8 @@ type Comparison struct {
 	ArchivedHeight uint64
 	// IsRunning is false while the producer waits for its own restored chain to be confirmed.
 	IsRunning bool
+	// TipGeneration is the newest generation that has built on NewestFinal. That block may be of an earlier one.
+	TipGeneration uint64
 }
 
 // HeightHeader is the response header with the height of the producer's archive, in decimal.

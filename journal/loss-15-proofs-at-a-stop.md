@@ -1,6 +1,6 @@
 # loss-15: proofs that a stop of several nodes takes away
 
-**Found by** a model that checked a record against the promises (56 cases), and from the documents. Three parts are fixed, and a part of the last remains.
+**Found by** a model that checked a record against the promises (56 cases), and from the documents. Four parts are fixed, and one remains.
 
 ## The brokers' acks, after finality or at a graceful stop
 
@@ -37,6 +37,23 @@ It goes only to producers, whose archive neither serves nor stores it until it h
 
 **Cost.** One signature per block on the sealer's loop, up to 256 at once after a solo chain, and about 110 bytes in some statuses.
 
-**What remains.** The call gives -32005 until a second producer returns, for blocks whose signature the survivor had to ask for: those that it copied after they were final, all but the newest 256 of a solo chain,
-and one whose certificate it had not written when it crashed too. Nothing is lost, and no answer is wrong. Closing it needs the signatures in every fetch and download, and in the write of each final block. That was not built.
-`TestLastProducerProvesABlockThatItCopiedAsItsPeersStopped` is expected to fail.
+## No finality proof for downloaded blocks
+
+**Cause.** A producer asked for the signatures of a downloaded block only later: at once for the newest 128, and in a sweep at least 5 s apart for the others.
+
+**Fix.** A producer's downloads carry each block's signatures, in a catch-up, at a start and in the backfill. It uses them like those of a status, and writes them without a request.
+
+**Test.** `TestLastProducerProvesABlockThatItCopiedAsItsPeersStopped` in `internal/storage/archive`.
+
+**Cost.** Archive protocol 4. About 200 bytes and two small reads per downloaded block, one more sync per step of the backfill, and about 3 MiB of memory.
+
+## What remains
+
+The call gives -32005 until a second producer returns, for a block whose signature the survivor had to ask for. Nothing is lost, and no answer is wrong.
+
+- The survivor fetched the block from a peer's memory, in the last round trip before both peers stopped.
+- It had the block from the log, because it was cut off from both peers. The log would have to carry the signatures.
+- The block is not among the newest 256 of a solo chain, and the sweep has not reached it.
+- The survivor crashed too, before it had written the certificate. Votes in the state record would narrow this case, but not close it: a follower that never learned that the block is final must not release a signature.
+
+`TestLastProducerProvesABlockThatNoPeerSupplied` is expected to fail.

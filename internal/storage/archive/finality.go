@@ -12,8 +12,11 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/storage/history"
 )
 
-// keptFinalityVoteCount covers the longest list of each peer, and the blocks that follow while the archive catches up.
-const keptFinalityVoteCount = 4 * wire.MaxFinalityVoteCount
+const (
+	// keptFinalityBlockCount covers the longest list of a peer, and the downloaded blocks whose certificates are not written yet.
+	keptFinalityBlockCount = 8192
+	keptFinalityVoteCount  = chain.FinalityQuorum * keptFinalityBlockCount
+)
 
 type finalityVoteKey struct {
 	block    chain.BlockSummary
@@ -29,6 +32,13 @@ func (s *Store) SignFinality(block chain.BlockSummary) chain.FinalitySignature {
 func (s *Store) AddFinalityVotes(producer uint8, votes []wire.FinalityVote) {
 	for _, vote := range votes {
 		s.finalityVotes.Add(finalityVoteKey{vote.Block, producer}, vote.Signature)
+	}
+}
+
+// addDownloadedSignatures keeps the signatures that came with a block as finality votes.
+func (s *Store) addDownloadedSignatures(certificate chain.FinalityCertificate) {
+	for _, signature := range certificate.Signatures {
+		s.finalityVotes.Add(finalityVoteKey{certificate.Block, signature.Producer}, signature.Signature)
 	}
 }
 

@@ -29,7 +29,7 @@ const (
 //
 //  1. followHead stores a certificate as soon as a block is final. Without a finality vote, it asks the peers.
 //  2. sweep reads the certificates of all retained blocks, newest first, and fills the empty slots: blocks from before
-//     a restart, a restore or an upgrade, blocks that were downloaded later, and slots that are corrupt.
+//     a restart, a restore or an upgrade, blocks that came without signatures, and slots that are corrupt.
 //
 // Neither holds up the writer of blocks, and no failure stops the node.
 type finalityExchange struct {
@@ -67,7 +67,9 @@ func (e *finalityExchange) followHead(ctx context.Context) {
 	s := e.store
 	for next := uint64(1); s.queued.WaitUntil(ctx, func() bool { return s.getFinalHeight() >= next }) == nil && ctx.Err() == nil; {
 		blocks := getNewestRange(next, s.getFinalHeight())
-		if outcome, _ := e.fillRange(ctx, blocks); outcome == fillComplete {
+		outcome, _ := e.fillRange(ctx, blocks)
+		e.storeSkipped(ctx, next, blocks.First-1)
+		if next = blocks.First; outcome == fillComplete {
 			next = blocks.Last + 1
 			continue
 		}
@@ -120,26 +122,42 @@ func (e *finalityExchange) fillFromAllPeers(ctx context.Context, blocks history.
 	return err
 }
 
-// fillRange stores the missing certificates of those of blocks that the producer holds.
-func (e *finalityExchange) fillRange(ctx context.Context, blocks history.Range) (fillOutcome, error) {
+// storeVoted stores the certificates of blocks that need no request. It returns those that stay incomplete, of the blocks that the producer holds.
+func (e *finalityExchange) storeVoted(blocks history.Range) (missing []chain.FinalityCertificate, _ error) {
 	s := e.store
 	if err := e.write(nil); err != nil {
-		return fillPartial, err
+		return nil, err
 	}
 	stored := s.finality.Read(blocks)
 	if !slices.ContainsFunc(stored, archiveclient.IsIncomplete) {
-		return fillComplete, nil
+		return nil, nil
 	}
-	// A block that the producer lacks is left to a sweep after the backfill.
+	// A block that the producer lacks is left to the backfill.
 	held, _ := s.ReadFinalityCertificates(blocks)
 	voted := slices.DeleteFunc(slices.Clone(held), func(certificate chain.FinalityCertificate) bool {
 		return !certificate.IsComplete() || stored[certificate.Block.Number-blocks.First].Block == certificate.Block
 	})
-	if err := e.write(voted); err != nil {
-		return fillPartial, err
+	return slices.DeleteFunc(held, chain.FinalityCertificate.IsComplete), e.write(voted)
+}
+
+// storeSkipped is storeVoted for the blocks from first to last, as far back as votes are kept.
+func (e *finalityExchange) storeSkipped(ctx context.Context, first, last uint64) {
+	for first = max(first, last+1-min(last, keptFinalityBlockCount)); last >= first && ctx.Err() == nil; {
+		blocks := getNewestRange(first, last)
+		if _, err := e.storeVoted(blocks); err != nil {
+			return
+		}
+		last = blocks.First - 1
 	}
-	missing := slices.DeleteFunc(held, chain.FinalityCertificate.IsComplete)
-	if len(missing) == 0 {
+}
+
+// fillRange stores the missing certificates of those of blocks that the producer holds.
+func (e *finalityExchange) fillRange(ctx context.Context, blocks history.Range) (fillOutcome, error) {
+	s := e.store
+	missing, err := e.storeVoted(blocks)
+	if err != nil {
+		return fillPartial, err
+	} else if len(missing) == 0 {
 		return fillComplete, nil
 	}
 	answerCount, lookupError := s.options.Remote.CollectSignatures(ctx, missing)

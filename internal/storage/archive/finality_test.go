@@ -3,6 +3,7 @@ package archive
 import (
 	"bytes"
 	"io"
+	"math"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -157,8 +158,46 @@ func TestLastProducerProvesABlockThatBecameFinalAsItsPeersStopped(t *testing.T) 
 	require.Len(t, held, 2)
 }
 
-// A block that was final before the producer received it comes without a finality vote.
+// The peer stops just after its last block, so it answers no request for signatures.
 func TestLastProducerProvesABlockThatItCopiedAsItsPeersStopped(t *testing.T) {
+	t.Parallel()
+	const height = archiveapi.MaxFinalityBlocks + 5
+	built := archivetest.NewChain(t, height)
+	peer := startFilter(t, startSigner(t, built, 1, Options{}).advance(height), func(method string) bool { return method != archiveapi.FinalityMethod })
+	for name, copyBlocks := range map[string]func(Options) *testProducer{
+		"catch-up": func(options Options) *testProducer {
+			options.Directory, options.minFastForwardCost = writeArchive(t, built, 1), math.MaxInt64
+			survivor := startSigner(t, built, 0, options)
+			downloads := options.Remote.NewCatchUp(t.Context())
+			for number := uint64(1); number <= height; number++ {
+				_, err := downloads.GetBlock(t.Context(), number)
+				require.NoError(t, err)
+			}
+			return survivor.advance(height)
+		},
+		"download at the start": func(options Options) *testProducer {
+			options.minFastForwardCost = 1
+			return startSigner(t, built, 0, options)
+		},
+		"backfill": func(options Options) *testProducer {
+			options.Directory = writeArchive(t, built, height)
+			require.NoError(t, os.RemoveAll(filepath.Join(options.Directory, datadir.BlocksName)))
+			return startSigner(t, built, 0, options)
+		},
+	} {
+		survivor := copyBlocks(Options{Remote: newClient(built, peer)})
+		survivor.waitUntilComplete()
+		require.EqualValues(t, height, survivor.finalHeight.Load(), name)
+		for number := uint64(1); number <= height; number++ {
+			requireFinality(t, built, survivor, number, 0, 1)
+		}
+		survivor.waitForFinalityCertificates(height)
+		survivor.stop()
+	}
+}
+
+// A block that a producer has from the log, or from its entry store after a crash, comes without a finality vote.
+func TestLastProducerProvesABlockThatNoPeerSupplied(t *testing.T) {
 	t.Parallel()
 	built := archivetest.NewChain(t, 1)
 	survivor := startSurvivor(t, built).advance(1)

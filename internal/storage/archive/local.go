@@ -204,12 +204,15 @@ func (s *Store) GetStatus() archiveapi.Status {
 }
 
 // CopyBlocks implements archiveserver.Store.
-func (s *Store) CopyBlocks(body io.Writer, first, last uint64) error {
+func (s *Store) CopyBlocks(body io.Writer, first, last uint64, afterBlock func(number uint64) error) error {
 	for number, buffer := first, make([]byte, diskio.ChunkBytes); ; {
 		if err := s.checkRetained(number, number); err != nil {
 			return err
 		}
 		if err := s.blocks.CopyBlock(body, number, buffer); err != nil {
+			return err
+		}
+		if err := afterBlock(number); err != nil {
 			return err
 		}
 		if number++; number > last || !s.blocks.GetCoverage().Covers(number, number) {

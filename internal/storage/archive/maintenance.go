@@ -121,6 +121,8 @@ func (s *Store) fillGap(ctx context.Context, writer *history.BlockWriter, gap hi
 			return err
 		}
 		s.state.Progress.Notify()
+		// A sweep repeats a write that fails, and reports it.
+		_, _ = s.exchange.storeVoted(history.Range{First: gap.First, Last: blocks[len(blocks)-1].Number()})
 		if err := s.index.Flush(ctx); err != nil {
 			return err
 		}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/storage/archive/archiveapi"
 	"github.com/zamora-pay/zanzibar/internal/storage/archive/archiveclient"
 	"github.com/zamora-pay/zanzibar/internal/storage/datadir"
@@ -35,7 +36,10 @@ func TestHistoryIsIncompleteUntilEveryPartIsCopied(t *testing.T) {
 			var producer *testProducer
 			// The second start must remember that the disk was replaced.
 			for _, isReplaced := range []bool{true, false} {
-				started := restoreProducer(t, final, options, StoredEntries{IsReplaced: isReplaced}).run()
+				started := restoreProducer(t, final, options, StoredEntries{IsReplaced: isReplaced})
+				// The signatures that come with the blocks are lost, as in a crash before their write.
+				options.Remote.SetFinalityHandler(func(chain.FinalityCertificate) {})
+				started.run()
 				archivetest.WaitUntil(t, func() bool { return started.blocks.GetCoverage().Covers(21, 30) })
 				require.Never(t, func() bool { return started.CountMissingBlocks() == 0 }, 500*time.Millisecond, 5*time.Millisecond)
 				if producer = started; isReplaced {

@@ -78,7 +78,7 @@ type Store struct {
 	uploader      *certupload.Uploader
 	authenticator *linkauth.Authenticator
 	verifier      *chain.Verifier
-	// finalityVotes holds the signatures that peers sent ahead of finality. They are not verified.
+	// finalityVotes holds the signatures that peers sent ahead of finality, or with a downloaded block. They are not verified.
 	finalityVotes *lru.Cache[finalityVoteKey, chain.Signature]
 
 	// peerFloor is the block below which a gap is permanent, because every peer has pruned it.
@@ -135,6 +135,9 @@ func Open(options Options) (*Store, error) {
 	store.finalityVotes = lru.NewCache[finalityVoteKey, chain.Signature](keptFinalityVoteCount)
 	if options.Remote != nil {
 		store.uploader = certupload.NewUploader(options.Remote)
+		if options.Signer != nil {
+			options.Remote.SetFinalityHandler(store.addDownloadedSignatures)
+		}
 	}
 	if err := store.openFiles(options, verifier); err != nil {
 		return nil, fmt.Errorf("open archive %s: %w", options.Directory, err)

@@ -81,11 +81,14 @@ func (s *MemoryStore) ReadEncodedBlock(number uint64) ([]byte, error) {
 }
 
 // CopyBlocks implements archiveserver.Store.
-func (s *MemoryStore) CopyBlocks(body io.Writer, first, last uint64) error {
+func (s *MemoryStore) CopyBlocks(body io.Writer, first, last uint64, afterBlock func(number uint64) error) error {
 	for number := first; number <= max(first, min(last, s.FinalHeight.Load())); number++ {
 		encoded, err := s.ReadEncodedBlock(number)
 		if err == nil {
 			_, err = body.Write(append(binary.BigEndian.AppendUint32(nil, uint32(len(encoded))), encoded...))
+		}
+		if err == nil {
+			err = afterBlock(number)
 		}
 		if err != nil {
 			return err

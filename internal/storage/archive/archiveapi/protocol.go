@@ -92,6 +92,9 @@ type Query struct {
 	Address common.Address
 	From    chain.Slot
 	Limit   uint32
+	// IncludesFinality makes each block of BlockMethod and RangeMethod be followed by its chain.FinalityCertificate, which may be incomplete.
+	// In a range, that too is its length in 4 big-endian bytes and its RLP.
+	IncludesFinality bool
 }
 
 type Status struct {

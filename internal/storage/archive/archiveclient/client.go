@@ -57,6 +57,8 @@ type Client struct {
 	// storedHeight is the height that came with the last block. A request beyond it would wait and then fail.
 	storedHeight atomic.Uint64
 	fence        generationFence
+	// finalityHandler is the argument of SetFinalityHandler, or nil.
+	finalityHandler atomic.Pointer[func(chain.FinalityCertificate)]
 }
 
 var _ archiveapi.Reader = (*Client)(nil)
@@ -160,8 +162,12 @@ func (c *Client) FetchBlock(ctx context.Context, number uint64) (*chain.Block, e
 	}
 	defer release(0)
 	var result *chain.Block
-	err = c.call(ctx, archiveapi.BlockMethod, &archiveapi.Query{Height: number}, func(answer *response) error {
+	arguments := &archiveapi.Query{Height: number, IncludesFinality: c.finalityHandler.Load() != nil}
+	err = c.call(ctx, archiveapi.BlockMethod, arguments, func(answer *response) error {
 		encoded, err := readAnswer(answer)
+		if err == nil && arguments.IncludesFinality {
+			encoded, err = c.splitFinality(encoded)
+		}
 		if err != nil {
 			return err
 		}

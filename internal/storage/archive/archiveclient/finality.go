@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common/lru"
+	"github.com/ethereum/go-ethereum/rlp"
 	"golang.org/x/sync/singleflight"
 
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
@@ -56,6 +57,30 @@ func newFinalityLookups(verifier *chain.Verifier, genesis *chain.Genesis, produc
 		lookups.budgets[source] = admission.NewBudget(clientFinalityLimits)
 	}
 	return lookups
+}
+
+// SetFinalityHandler makes each later download of a block include its finality signatures. handle gets them, unverified,
+// before the caller gets the block. It must not block.
+func (c *Client) SetFinalityHandler(handle func(chain.FinalityCertificate)) {
+	c.finalityHandler.Store(&handle)
+}
+
+func (c *Client) handleEncodedFinality(encoded []byte) error {
+	var certificate chain.FinalityCertificate
+	if err := rlp.DecodeBytes(encoded, &certificate); err != nil {
+		return fmt.Errorf("decode the finality certificate of a block: %w", err)
+	}
+	(*c.finalityHandler.Load())(certificate)
+	return nil
+}
+
+// splitFinality passes on the certificate that ends answer, and returns the RLP of the block before it.
+func (c *Client) splitFinality(answer []byte) ([]byte, error) {
+	_, certificate, err := rlp.SplitList(answer)
+	if err != nil {
+		return nil, err
+	}
+	return answer[:len(answer)-len(certificate)], c.handleEncodedFinality(certificate)
 }
 
 // GetFinalityCertificate implements Reader.

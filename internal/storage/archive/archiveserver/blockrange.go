@@ -2,6 +2,7 @@ package archiveserver
 
 import (
 	"context"
+	"encoding/binary"
 	"fmt"
 	"io"
 	"net/http"
@@ -28,7 +29,14 @@ func (h *handler) serveRange(class requestClass) func(context.Context, http.Resp
 		}
 		defer release(0)
 		return sendBody(ctx, writer, class.limiter, func(body io.Writer) error {
-			return h.store.CopyBlocks(body, number, arguments.Height)
+			return h.store.CopyBlocks(body, number, arguments.Height, func(copied uint64) error {
+				if !arguments.IncludesFinality {
+					return nil
+				}
+				encoded := h.encodeFinality(copied)
+				_, err := body.Write(append(binary.BigEndian.AppendUint32(nil, uint32(len(encoded))), encoded...))
+				return err
+			})
 		})
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/storage/archive/admission"
 	"github.com/zamora-pay/zanzibar/internal/storage/archive/archiveapi"
 	"github.com/zamora-pay/zanzibar/internal/storage/history"
@@ -35,4 +36,13 @@ func (h *handler) serveFinality(class requestClass) func(context.Context, http.R
 			return encodeAnswer(&certificates, err)
 		})(ctx, writer, &archiveapi.Query{})
 	}
+}
+
+// encodeFinality returns the RLP of the certificate that follows a block. It has no signature if the producer cannot read any.
+func (h *handler) encodeFinality(number uint64) []byte {
+	var certificate chain.FinalityCertificate
+	if held, err := h.store.ReadFinalityCertificates(history.Range{First: number, Last: number}); err == nil {
+		certificate = held[0]
+	}
+	return chain.MustEncodeRLP(&certificate)
 }

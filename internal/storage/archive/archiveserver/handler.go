@@ -78,7 +78,7 @@ func NewHandler(store Store, source archiveapi.SnapshotSource) http.Handler {
 	route(archiveapi.SnapshotMethod, server.serveSnapshot)
 	route(archiveapi.RangeMethod, server.serveRange(requestClass{budget: admission.NewBudget(rangeLimits), limiter: diskio.NewByteLimiter(rangeBytesPerSecond)}))
 	route(archiveapi.IndexMethod, server.serveIndex)
-	route(archiveapi.BlockMethod, server.serveAnswer(blocks, func(q *archiveapi.Query) ([]byte, error) { return store.ReadEncodedBlock(q.Height) }))
+	route(archiveapi.BlockMethod, server.serveAnswer(blocks, server.readBlock))
 	// A peer takes a refused inventory for the loss of every block, so clients' lookups must not use up its budget.
 	inventories := requestClass{budget: admission.NewBudget(lookupLimits), limiter: diskio.NewByteLimiter(lookupBytesPerSecond)}
 	route(archiveapi.InventoryMethod, server.serveAnswer(inventories, func(*archiveapi.Query) ([]byte, error) { return encodeAnswer(store.GetInventory(), nil) }))
@@ -144,6 +144,14 @@ func serveRequest(writer http.ResponseWriter, request *http.Request, serve func(
 func (h *handler) serveStatus(_ context.Context, writer http.ResponseWriter, _ *archiveapi.Query) error {
 	_, _ = writer.Write(chain.MustEncodeRLP(new(h.store.GetStatus())))
 	return nil
+}
+
+func (h *handler) readBlock(arguments *archiveapi.Query) ([]byte, error) {
+	encoded, err := h.store.ReadEncodedBlock(arguments.Height)
+	if err == nil && arguments.IncludesFinality {
+		encoded = append(encoded, h.encodeFinality(arguments.Height)...)
+	}
+	return encoded, err
 }
 
 // waitForHeight waits for the writer without holding a slot.

@@ -24,8 +24,8 @@ type Store interface {
 	// WaitForFinalHeight waits until the block at height is final, or ctx ends.
 	WaitForFinalHeight(ctx context.Context, height uint64)
 	ReadEncodedBlock(number uint64) ([]byte, error)
-	// CopyBlocks writes the answer to RangeMethod.
-	CopyBlocks(body io.Writer, first, last uint64) error
+	// CopyBlocks writes the answer to RangeMethod, and calls afterBlock after each block.
+	CopyBlocks(body io.Writer, first, last uint64, afterBlock func(number uint64) error) error
 	// ExportIndex writes the answer to IndexMethod.
 	ExportIndex(body io.Writer, blocks history.Range) error
 	ReadSeal(number uint64) (*chain.Entry, error)

@@ -75,8 +75,8 @@ func (m *Machine) isCertificateOverdue() bool {
 	return c.isBroadcastOwed && len(chain.DropOldCertificates(c.durable, m.rotation.Head().Block)) < len(c.durable)
 }
 
-// ListCertificates returns the certificates of the state record, which the archive may lack. Those of a block after finalBlock
-// are detached, because a void can still cut it. The bodies of the entries after finalBlock must be decoded.
+// ListCertificates returns the certificates of the state record, which the archive may lack. Each is listed as detached if its entries
+// are stored, because a void can cut its block, or has done so while the producer was down. Up to finalBlock it is also listed as attached.
 func (s *Stored) ListCertificates(finalBlock uint64) ([]chain.BlockCertificates, error) {
 	state, err := s.decodeState()
 	if err != nil || len(state.Certificates) == 0 {
@@ -84,16 +84,13 @@ func (s *Stored) ListCertificates(finalBlock uint64) ([]chain.BlockCertificates,
 	}
 	entries := map[common.Hash]*chain.Entry{}
 	for _, entry := range s.Entries {
-		if entry.Block > finalBlock {
-			entries[entry.Hash] = entry
-		}
+		entries[entry.Hash] = entry
 	}
 	var listed []chain.BlockCertificates
 	for _, certificate := range state.Certificates {
 		block := certificate.Prefix.Position.Block
 		if block <= finalBlock {
 			listed = append(listed, chain.BlockCertificates{Block: block, Attached: certificate})
-			continue
 		}
 		var newest chain.Position
 		for _, prefix := range certificate.ListPrefixes() {
@@ -101,6 +98,9 @@ func (s *Stored) ListCertificates(finalBlock uint64) ([]chain.BlockCertificates,
 		}
 		var signed []*chain.Entry
 		for entry := entries[newest.Hash]; entry != nil && entry.Block == block; entry = entries[entry.Parent] {
+			if err := entry.DecodeBody(); err != nil {
+				return nil, err
+			}
 			signed = append(signed, entry)
 		}
 		slices.Reverse(signed)

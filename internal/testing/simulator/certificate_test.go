@@ -2,6 +2,7 @@ package simulator
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -86,6 +87,31 @@ func TestCertificateIsDurableBeforeItsPreconfirmation(t *testing.T) {
 		}
 	}
 	require.Greater(t, len(checked), 100)
+	s.end()
+}
+
+// A leader that crashes may return with a snapshot or downloaded blocks, in which a void has cut its last block.
+func TestStoredCertificateKeepsItsPaymentHashesBehindTheFinalHeight(t *testing.T) {
+	t.Parallel()
+	s := newScenario(t, 1, func(parameters *settings) { parameters.paymentPeriod = 10 * millisecond })
+	var stored producer.Stored
+	var expected chain.BlockCertificates
+	for lastBlock := s.history.getFinalHeight() + 2*s.turnLength; len(expected.Detached) == 0; s.advance(10 * millisecond) {
+		require.Less(t, s.history.getFinalHeight(), lastBlock, "no producer has stored a certificate of its open block")
+		for n := range s.iterate(s.producers) {
+			candidate := producer.Stored{Entries: slices.Clone(n.disk.entries), State: n.disk.state}
+			listed, err := candidate.ListCertificates(0)
+			require.NoError(t, err)
+			if len(listed) > 0 {
+				stored, expected = candidate, listed[len(listed)-1]
+			}
+		}
+	}
+
+	afterSnapshot, err := stored.ListCertificates(expected.Block + 100)
+	require.NoError(t, err)
+	require.Contains(t, afterSnapshot, expected)
+	require.Contains(t, afterSnapshot, chain.BlockCertificates{Block: expected.Block, Attached: expected.Detached[0].Certificate})
 	s.end()
 }
 

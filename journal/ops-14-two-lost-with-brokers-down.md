@@ -8,6 +8,6 @@
 
 **Fix.** Step 1 starts them, and step 3 compares the final heights. The command cannot require the brokers, whose disks may be lost too.
 
-**Test.** None, as only the procedure changed. The finder's two runs that started the brokers first lost nothing.
+**Test.** `TestTwoProducersLostKeepsWhatTheBrokersHold` in `test/operations` follows the procedure after such a power loss, and requires the preconfirmed payments of five missed blocks at their positions.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** Only a producer's start and a completed restore raise it.
 
-**Test.** `TestDirectoryOfAnUpgradedProducerHasAVersionThatEarlierReleasesRefuse` in `internal/storage/datadir` requires that opening changes nothing.
+**Test.** `TestDirectoryOfAnUpgradedProducerHasAVersionThatEarlierReleasesRefuse` in `internal/storage/datadir` requires that opening changes nothing. It fails if `Open` writes the raised version again.
 
 **Cost.** None.

@@ -88,3 +88,50 @@ func TestTwoProducersLostWhileTheSurvivorWasBehind(t *testing.T) {
 	}, waitTimeout, pollPeriod)
 	requireCurrentChain("gateway-1")
 }
+
+// After a power loss, only the brokers' disks hold the blocks that the survivor has missed.
+func TestTwoProducersLostKeepsWhatTheBrokersHold(t *testing.T) {
+	c := createCluster(t)
+	c.startAllNodes()
+	const survivor, missedBlockCount = "producer-2", 5
+	c.waitForFinalBlocks(survivor, 2)
+	c.killNode(survivor)
+	payer := c.newPayer()
+	preconfirmed := map[common.Hash]client.Position{}
+	var lastBlock uint64
+	for deadline := time.Now().Add(waitTimeout); len(preconfirmed) < missedBlockCount; c.waitForFinalBlocks("gateway-0", 1) {
+		require.True(t, time.Now().Before(deadline), "payments must be preconfirmed")
+		receipt, err := payer.wallet.Pay(t.Context(), client.Transfer{To: common.Address{1}, Value: big.NewInt(1)})
+		require.NoError(t, err)
+		if receipt.Confirmation == client.StatusPreconfirmed {
+			status, err := payer.client.WaitForFinal(t.Context(), receipt.Hash)
+			require.NoError(t, err)
+			if status.Position == receipt.Position {
+				preconfirmed[receipt.Hash], lastBlock = receipt.Position, receipt.BlockNumber
+			}
+		}
+	}
+	for _, name := range slices.Concat(gateways, brokers) {
+		c.killNode(name)
+	}
+	for _, name := range producers[:2] {
+		c.destroyMachine(name)
+	}
+
+	for _, name := range slices.Concat([]string{survivor}, brokers, gateways, producers[:2]) {
+		c.startNode(name)
+	}
+	for _, name := range producers[:2] {
+		c.waitForReport(name, "following the survivor", func(report *monitoring.Report) bool {
+			return report.Gateway.FinalHeight > 0 && report.Gateway.SealedHeight > max(lastBlock, report.Gateway.FinalHeight+2)
+		})
+	}
+	c.clearRecoveryFlag("producer-0")
+	for _, name := range producers {
+		c.waitUntilReady(name)
+	}
+	c.waitForFinalBlocks("gateway-0", 2)
+	for _, name := range []string{survivor, "gateway-0"} {
+		c.requireFinalPayments(name, preconfirmed, false)
+	}
+}

@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"syscall"
 	"testing"
@@ -21,6 +22,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/zamora-pay/zanzibar/client"
 	"github.com/zamora-pay/zanzibar/internal/node/monitoring"
@@ -34,8 +36,9 @@ const (
 	volumeBytes          = 128 << 20
 	mixedRetentionBlocks = 60
 	// outageBlockCount exceeds the retention.
-	outageBlockCount = 80
-	payerCount       = 4
+	outageBlockCount     = 80
+	payerCount           = 4
+	concurrentCheckCount = 32
 )
 
 var mixedSeed = flag.Uint64("mixed-seed", 1, "seed of the order and the victims of TestMixedFaultsLoseNoFinalPayment")
@@ -69,7 +72,7 @@ func TestMixedFaultsLoseNoFinalPayment(t *testing.T) {
 			// A gateway's caches would hide what the producers have lost.
 			r.restartNode("gateway-1")
 			for _, name := range slices.Concat(producers, gateways) {
-				r.checkFinalPayments(name, hasRetention)
+				r.requireFinalPayments(name, r.getFinalPayments(), hasRetention)
 			}
 			if !hasRetention {
 				r.runCommand("verify", "--dir", "cluster")
@@ -242,31 +245,38 @@ func (r *mixedRun) changeFee() {
 	r.recordChange("fee.json", r.getFinalHeight("gateway-0")+2*outageBlockCount, "--base-fee", "7")
 }
 
-// checkFinalPayments requires of each final payment its receipt and its proof, or else a pruned error that names its position.
-func (r *mixedRun) checkFinalPayments(name string, mayBePruned bool) {
-	sdk, err := client.New([]string{r.getRPCURL(name)}, client.Options{})
-	require.NoError(r.t, err)
+// requireFinalPayments requires of each of payments its receipt and its proof, or else a pruned error that names its position.
+func (c *cluster) requireFinalPayments(name string, payments map[common.Hash]client.Position, mayBePruned bool) {
+	sdk, err := client.New([]string{c.getRPCURL(name)}, client.Options{})
+	require.NoError(c.t, err)
 	defer sdk.Close()
-	ctx, cancel := context.WithTimeout(r.t.Context(), waitTimeout)
+	ctx, cancel := context.WithTimeout(c.t.Context(), waitTimeout)
 	defer cancel()
-	verifier, err := client.NewVerifier([]byte(r.readFile("cluster/genesis.json")))
-	require.NoError(r.t, err)
-	for hash, position := range r.getFinalPayments() {
-		var receipt *struct{ BlockNumber, TransactionIndex hexutil.Uint64 }
-		err := sdk.Call(ctx, &receipt, "eth_getTransactionReceipt", hash)
-		if err != nil && mayBePruned {
-			require.ErrorContains(r.t, err, fmt.Sprintf("matches a payment in block %d at index %d,", position.BlockNumber, position.TransactionIndex), name)
-			continue
-		}
-		require.NoError(r.t, err, "the receipt of block %d on %s", position.BlockNumber, name)
-		require.NotNil(r.t, receipt, "the receipt of block %d on %s", position.BlockNumber, name)
-		require.EqualValues(r.t, position.BlockNumber, receipt.BlockNumber, name)
-		require.EqualValues(r.t, position.TransactionIndex, receipt.TransactionIndex, name)
-		// A gateway may have the receipt in its cache, and the block may be pruned since.
-		if _, _, err := sdk.ProvePayment(ctx, verifier, hash); err != nil && mayBePruned {
-			require.ErrorContains(r.t, err, "pruned", name)
-		} else {
-			require.NoError(r.t, err, "the proof of block %d on %s", position.BlockNumber, name)
-		}
+	verifier, err := client.NewVerifier([]byte(c.readFile("cluster/genesis.json")))
+	require.NoError(c.t, err)
+	// Each check waits for fresh views, so in series their sum could exceed waitTimeout on a busy machine.
+	var checks errgroup.Group
+	checks.SetLimit(concurrentCheckCount)
+	for hash, position := range payments {
+		checks.Go(func() error { return checkFinalPayment(ctx, sdk, verifier, hash, position, mayBePruned) })
 	}
+	require.NoError(c.t, checks.Wait(), name)
+}
+
+func checkFinalPayment(ctx context.Context, sdk *client.Client, verifier *client.Verifier, hash common.Hash, position client.Position, mayBePruned bool) error {
+	var receipt *struct{ BlockNumber, TransactionIndex hexutil.Uint64 }
+	err := sdk.Call(ctx, &receipt, "eth_getTransactionReceipt", hash)
+	switch prunedText := fmt.Sprintf("matches a payment in block %d at index %d,", position.BlockNumber, position.TransactionIndex); {
+	case err != nil && mayBePruned && strings.Contains(err.Error(), prunedText):
+		return nil
+	case err != nil:
+		return fmt.Errorf("the receipt at %+v: %w", position, err)
+	case receipt == nil || uint64(receipt.BlockNumber) != position.BlockNumber || uint64(receipt.TransactionIndex) != position.TransactionIndex:
+		return fmt.Errorf("the receipt is %+v, expected one at %+v", receipt, position)
+	}
+	// A gateway may have the receipt in its cache, and the block may be pruned since.
+	if _, _, err := sdk.ProvePayment(ctx, verifier, hash); err != nil && (!mayBePruned || !strings.Contains(err.Error(), "pruned")) {
+		return fmt.Errorf("the proof at %+v: %w", position, err)
+	}
+	return nil
 }

@@ -26,5 +26,10 @@ must repeat them preconfirms nothing up to the first new height (`TestSealsOfALe
 
 **Not covered.** Two lost disks can also take whole blocks that the survivor never heard of, with their preconfirmations. That is what `--accept-data-loss` gives up.
 
-**An unconfirmed lead.** On real processes, in 1 of 93 trials, a leader that was paused for 222 ms and cut off meanwhile sealed a block without a mark that lacked 10 preconfirmed payments. It takes two lost disks to make such a block final.
-The guess is that statuses which waited during the pause renewed `peerAckAt`, which is set at their arrival. About 300 simulated pauses of 180 to 245 ms, with cuts at different instants, did not repeat it.
+**A leader that falls silent before it is cut off.** On real processes, in 1 of 93 trials, a leader that was paused for 222 ms and cut off meanwhile sealed a block without a mark that lacked 10 preconfirmed payments.
+The 250 ms above assumed that both directions fail at once. But the leader's timeout ran from the arrival of the last status, and statuses go on arriving: from its socket after a pause, or from a peer that has just stopped hearing it.
+A pause usually hides this, because the leader then counts as unfit and hands over. It needs two unfit followers too, which is why 300 simulated pauses had not repeated it. A one-way cut needs only a raised timeout.
+
+Before a quorum seal, the leader now also tests when a peer last reported a newly received status of its own, without the time that the report was queued. If that is over its timeout plus 100 ms ago, it steps down, and
+seals after an election or solo. `TestSealOfALeaderThatFellSilentHonorsOrVoids` failed for both faults. The cost is an election if a stall of over 250 ms ends just as a seal is due. The other uses of the ack's time are unchanged,
+since a busy leader would otherwise stop being live after each long step. A suspension that also stops the monotonic clock is [not covered](promise-11-greatest-height.md#test-4-suspensions).

@@ -51,7 +51,7 @@ func (m *Machine) isUp() bool { return m.hasChain() && !m.recovery.isNewChain &&
 func (m *Machine) sealAtDeadline(now monotime.Time) Action {
 	const reason = "the seal deadline passed"
 	switch {
-	case m.role == RoleLeader && m.hasUncommittedSeal():
+	case m.role == RoleLeader && m.hasUncommittedSeal(), m.isLeaseExpired(now):
 		return m.openSolo(now, reason)
 	case m.role != RoleFollower:
 		m.verdictCounts[gate.ProceedDeadline]++

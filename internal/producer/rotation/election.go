@@ -37,6 +37,15 @@ type election struct {
 
 	// peerAckAt is when a voter last showed that it follows this leader.
 	peerAckAt monotime.Time
+	// heardAt is when a voter last reported a newly received status of this leader, without the time that the report was queued.
+	heardAt monotime.Time
+}
+
+// isLeaseExpired reports whether this is a quorum leader whose peers may have taken over more than MaxStepDownDelay ago. Its successor
+// may then have issued preconfirmations that a seal without a void mark would lack. peerAckAt cannot show this: it also advances
+// with statuses that were queued during a pause, and with those of a peer that has stopped receiving.
+func (m *Machine) isLeaseExpired(now monotime.Time) bool {
+	return m.role == RoleLeader && now-m.election.heardAt > m.detector.GetTimeout()+m.timing.SoloTimeout
 }
 
 // hasRecentPeerAck reports whether this producer is a quorum leader that a voter follows.
@@ -277,7 +286,7 @@ func (m *Machine) tryOpen(now monotime.Time) (Action, bool) {
 		if !e.isHandover {
 			e.takeover, reason = m.random.Uint64(), "takeover"
 		}
-		e.proposal, e.peerAckAt = 0, now
+		e.proposal, e.peerAckAt, e.heardAt = 0, now, now
 		m.beginEpoch(now, RoleLeader, parent, reason)
 		if !e.isHandover || oldLeader != nil {
 			e.contestedBlock = max(e.contestedBlock, m.findContestedBlock(now))

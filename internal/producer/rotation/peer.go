@@ -22,6 +22,9 @@ type peer struct {
 	// clocks maps the peer's clock to the local one. provenClock is the reading of the peer's clock before the local provenAt.
 	clocks                watchdog.ClockMap
 	provenAt, provenClock monotime.Time
+	// echoClock is the newest EchoClock, also of a status that was not admitted, and echoSentAt the peer's clock in the first status with it.
+	echoClock  uint64
+	echoSentAt monotime.Time
 	// relayedAt is when the peer last relayed the probe of a gateway that does not hear this producer.
 	relayedAt monotime.Time
 
@@ -129,7 +132,7 @@ func (m *Machine) HandleStatus(now monotime.Time, sender uint8, status *wire.Pee
 		m.updateCommitted()
 	}
 	if m.role == RoleLeader && status.HearsReceiver && status.Promised <= m.acceptor.current.Promised {
-		m.election.peerAckAt = now
+		m.election.peerAckAt, m.election.heardAt = now, max(m.election.heardAt, p.link.GetUnqueuedArrival(p.echoSentAt))
 		m.barrier.confirm(status.EchoBarrierRound)
 	}
 }
@@ -145,6 +148,9 @@ func (m *Machine) admitStatus(now monotime.Time, p *peer, status *wire.PeerStatu
 	}
 	if status.Clock <= p.status.Clock {
 		return false
+	}
+	if status.EchoClock != p.echoClock {
+		p.echoClock, p.echoSentAt = status.EchoClock, peerClock
 	}
 	var echoedAt monotime.Time
 	if status.EchoToken == p.token {

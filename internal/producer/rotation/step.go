@@ -147,9 +147,7 @@ func (m *Machine) stepLeader(now monotime.Time, evidence *LogEvidence) Action {
 		return Action{}
 	}
 	if timeout := m.detector.GetTimeout(); now-m.election.peerAckAt > timeout+m.timing.SoloTimeout {
-		// The peers have had their timeouts already, so this producer waits no further.
-		m.setRole(RoleFollower, "no peer ack")
-		m.election.leaderSeenAt = 0
+		m.stepDownAfterSilence("no peer ack")
 		return Action{}
 	}
 	if !m.hasUncommittedSeal() || m.CanPipelineSeal(now) {
@@ -159,6 +157,12 @@ func (m *Machine) stepLeader(now monotime.Time, evidence *LogEvidence) Action {
 		return m.openSolo(now, "the previous seal is uncommitted")
 	}
 	return Action{}
+}
+
+// stepDownAfterSilence ends a quorum epoch. The peers have had their timeouts already, so this producer waits no further.
+func (m *Machine) stepDownAfterSilence(reason string) {
+	m.setRole(RoleFollower, reason)
+	m.election.leaderSeenAt = 0
 }
 
 // hasUncommittedSeal reports whether the last seal is of this leader's epoch and not final. The next one must wait, or be solo, unless CanPipelineSeal holds.
@@ -191,6 +195,10 @@ func (m *Machine) sealIfDue(now monotime.Time, evidence *LogEvidence) Action {
 	isRepeatDue := m.isNewHeightOverdue(now) && (m.role == RoleSolo || now >= m.GetRepeatTime())
 	isContested := m.role == RoleLeader && m.election.contestedBlock == m.lastSeal.Block+1
 	if now < m.GetSealTime() && !isOvertaken && !isRepeatDue && !isContested {
+		return Action{}
+	}
+	if m.isLeaseExpired(now) {
+		m.stepDownAfterSilence("no peer has reported a recent status of this leader")
 		return Action{}
 	}
 	if m.evaluateGate(now, evidence) == gate.Yield {

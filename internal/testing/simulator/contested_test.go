@@ -83,3 +83,52 @@ func TestSealThatAHandoverLosesHonorsEveryPreconfirmation(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+// The peers' statuses arrive after the leader's silence has begun: they wait for the end of its pause, or only its own direction fails.
+// They must not extend the time in which it seals without a void mark.
+func TestSealOfALeaderThatFellSilentHonorsOrVoids(t *testing.T) {
+	t.Parallel()
+	for name, silence := range map[string]func(s scenario, leader *node){
+		"pause": func(s scenario, leader *node) {
+			resume := leader.pause()
+			s.advance(140 * millisecond)
+			s.isolate(leader)
+			s.advance(100 * millisecond)
+			resume()
+		},
+		"outbound cut": func(s scenario, leader *node) {
+			s.addLinkFault("one-way cut", linkFault{from: leader.toSet(), to: s.producers | s.gateways, lossPercent: 100})
+			s.advance(140 * millisecond)
+			s.isolate(leader)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			for offset := -540 * millisecond; offset <= -420*millisecond; offset += 40 * millisecond {
+				s := newScenario(t, 1, func(parameters *settings) {
+					parameters.turnLength, parameters.allowsVoids, parameters.paymentPeriod = 1000, true, 20*millisecond
+				})
+				leader, second, third := s.listByRole()
+				// A leader hands over after a pause, unless both followers are unfit.
+				for _, follower := range []*node{second, third} {
+					heal := follower.hangDisk()
+					s.advance(240 * millisecond)
+					heal()
+					s.advance(500 * millisecond)
+				}
+				// A short silence of a follower raises the leader's timeout to its maximum.
+				s.advanceToSeal(50 * millisecond)
+				heal := s.addLinkFault("one-way cut", linkFault{from: third.toSet(), to: leader.toSet(), lossPercent: 100})
+				s.advance(270 * millisecond)
+				heal()
+				s.advanceToSeal(offset)
+				silentAt := s.now
+				silence(s, leader)
+				s.advance(2 * time.Second)
+				if err := s.checkSeals(leader, silentAt); err != nil {
+					t.Errorf("silent from %s before the seal: %v", -offset, err)
+				}
+			}
+		})
+	}
+}

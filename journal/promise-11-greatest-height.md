@@ -25,7 +25,8 @@ None of the exemptions applies to faults of the log with one lost producer.
 | Case | Argument | Test that is expected to fail |
 | --- | --- | --- |
 | The running producer does not hold the greatest height. | If it is cut off, its inputs are the same whether its peers sealed one block or a thousand before they stopped. If it has only heard of the height, it lacks the state, and any block that it puts above is on a chain that cannot be extended to the final one. | `TestKnownIssueProducerLacksTheGreatestHeight` |
-| It has left that height for a shorter chain, and a link to a peer is faulty or a peer stops just then. | The leader cannot learn the height in time. The follower could seal the missing blocks itself, but two solo seals win by parent rule 2, so the next takeover would void preconfirmations that it could have honored. Promise 3 comes first. | `TestKnownIssueLeaderDoesNotHearOfTheGreatestHeight` |
+| It has left that height for a shorter chain, and a link to a peer is faulty, or still delivers what a fault delayed, or a peer stops just then. | The leader cannot learn the height in time. The follower could seal the missing blocks itself, but two solo seals win by parent rule 2, so the next takeover would void preconfirmations that it could have honored. Promise 3 comes first. | `TestKnownIssueLeaderDoesNotHearOfTheGreatestHeight`, `TestKnownIssueGreatestHeightIsStillInTransit` |
+| It follows a chain with under two solo seals, a new height takes the second, and it has such a link, or its only running peer and it are not both voters. | The producer that it does not hear may hold preconfirmed batches, which a second solo seal voids by parent rule 2. A solo leader that took the height from it would void the same batches, up to an interval sooner than it must. | `TestKnownIssueFollowerWithoutAQuorumWaitsForTheSecondSoloSeal` |
 | No view takes a published block, because its producer follows another chain or has stopped. | Usually that is a deadline seal on a prefix of entries that are still arriving or being executed. A view that took it would report voids that promise 3 forbids. Otherwise the block was replaced in the milliseconds before a view had it (seed 53700, after 15 ms). Avoiding that would make the deadline depend on the gateway's loop, and was not tried. The block itself is served on time. | `TestKnownIssueNoViewShowsASealOnAPrefix`, `TestKnownIssueViewsStandStillWhileALongChainIsExecuted` |
 
 One more case has no exemption, because no random run is long enough: a chain that is over 256 blocks behind keeps its schedule until it is within 256. Each block costs every node CPU time, so some
@@ -34,17 +35,25 @@ distance always takes over 1.5 s, and a longer burst would use up the notice of 
 Slow commits were another: at 200 ms a write, a few repeated heights took over 1.5 s (seed 64786). The leader now seals them without waiting for commits, as [promise-27](promise-27-burst-makes-gateways-stale.md) describes
 (`TestSlowCommitsDoNotDelayTheGreatestHeight`). It still waits for each while a configuration change is pending.
 
-## Seeds that still fail
+## The 16 seeds of 200,000
 
-Of the 200,000 seeds from 7,000,000 on, at 0917c95, 16 failed, all for this limit: 14 for a new height and 2 for a view. None broke another check, and the worst gap between seals was 1.393 s.
-A run ends at its violation, so the length of those pauses is not known. `TestKnownIssueSeedsShowAHeightLate` repeats them, and no exemption was added. Nine traces were skimmed, and each follows faults of two or more producers. No fix was tried yet.
+Of the 200,000 seeds from 7,000,000 on, at 0917c95, 16 failed: 14 for a new height and 2 for a view. Each test below failed before its fix.
 
-| Seeds | What the trace shows |
-| --- | --- |
-| 7015850, 7019708, 7056026 | A producer seals a repeated height at its deadline, and steps back in the same step because its disk is slow. So it does not go on to the new height. |
-| 7058186, 7085674, 7093930, 7119148 | A longer solo chain is replaced or yields, and the leader seals the repeated height on schedule, or not at all. |
-| 7027053 | A leader resumes from a pause below the greatest height, whose holders have crashed. |
-| 7101292 | A new leader with a slow disk hands over just after its seal, which no view has yet. |
+| Seeds | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| 7015850, 7019708, 7056026, 7164330, 7170994, 7190250 | A producer with a slow disk sealed one repeated height at its deadline, and stepped back. | A follower has a second deadline, which only a new height moves. It then seals empty blocks up to one. | `TestProducerWithAHungDiskPassesTheGreatestHeight`, `TestFollowerOfASoloLeaderPassesTheGreatestHeight` |
+| 7085674, 7093930, 7158698 | A producer's own seals of repeated heights moved its deadline. It then yielded to a leader that it could not reach. | The same. | `TestRepeatedHeightsDoNotPostponeANewHeight` |
+| 7058186, 7119148, 7124514 | The leader ignored the greatest height of a peer that could send but not receive, because its statuses echoed no token. | Any status counts. A height is no vote. | `TestLeaderTakesTheGreatestHeightFromAPeerThatCannotReceive` |
+| 7101292, 7143291 | A restarted leader's deadline came before its schedule. That seal stayed uncommitted, and was hidden for the usual 200 ms. | It is shown from the deadline on. | `TestUncommittedSealAtTheDeadlineIsShownAtOnce` |
+| 7126668 | The holder's statuses were still delayed after the link's fault had ended. | None: the second exemption above ended too early. | |
+| 7027053 | The holder, cut from a solo leader, followed that leader's first solo seal, at the same height. | None: the third exemption above. | |
+
+The follower's seals void nothing new. It writes a single solo seal, which wins by no rule that voids; or extends a chain that has two already; or holds every committed entry.
+
+Wrong turns: at the second deadline, the follower first went solo, as it does at the watchdog's. The gate or the slow disk then made it step back before it sealed, in a loop. Keeping a solo leader with a slow disk in its role
+until it had caught up fixed only the first row.
+
+**Cost.** After overlapping faults, up to 257 empty provisional blocks with void marks, 64 at a time, which may become final.
 
 ## test-4: suspensions
 

@@ -290,7 +290,7 @@ func (m *Machine) performAction(now monotime.Time, action *rotation.Action) {
 	}
 	m.emitEntry(now, m.sequencer.Open(action.Epoch, action.IsSolo, action.Voided))
 	if action.Kind == rotation.ActionFollowerSeal {
-		m.sealAsFollower(now)
+		m.sealAsFollower(now, action.MinHeight)
 		return
 	}
 	for entry := m.sequencer.CutNotices(); entry != nil; entry = m.sequencer.CutNotices() {
@@ -298,10 +298,10 @@ func (m *Machine) performAction(now monotime.Time, action *rotation.Action) {
 	}
 }
 
-// sealAsFollower seals empty blocks until one is published.
-func (m *Machine) sealAsFollower(now monotime.Time) {
+// sealAsFollower seals empty blocks until one of at least minHeight is published.
+func (m *Machine) sealAsFollower(now monotime.Time, minHeight uint64) {
 	for range maxFollowerSealCount {
-		if m.sealBlock(now) {
+		if m.sealBlock(now) && m.rotation.GetSealedHeight() >= minHeight {
 			return
 		}
 	}

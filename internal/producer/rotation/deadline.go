@@ -4,6 +4,7 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/base/monotime"
 	"github.com/zamora-pay/zanzibar/internal/producer/gate"
 	"github.com/zamora-pay/zanzibar/internal/producer/watchdog"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 )
 
@@ -47,6 +48,31 @@ func (m *Machine) recordProof(now monotime.Time, proof watchdog.Proof) {
 // isUp reports whether promise 1 binds the producer: it has a chain, that chain has begun, and it is not stopping.
 func (m *Machine) isUp() bool { return m.hasChain() && !m.recovery.isNewChain && !m.isResigned }
 
+// mustSealNewHeight reports whether this follower seals past the greatest height, because all recent seals have repeated a height.
+// Two solo seals win by parent rule 2, and void the batches that they lack. So it creates such a chain only if that lacks none.
+func (m *Machine) mustSealNewHeight(now monotime.Time) bool {
+	height, age := m.pacer.GetGreatestHeight(now)
+	if m.role != RoleFollower || !m.isNewHeightOverdue(now) || !m.watchdog.IsHeightExpired(now, height, now-age) || !m.ledger.IsPrepared(m.head) {
+		return false
+	}
+	if leader := m.findLiveLeader(now); leader != nil && leader.status.HearsReceiver {
+		// That leader knows the height and its age.
+		return false
+	}
+	soloSealCount := m.lastSeal.Block - min(m.lastSeal.Block, m.tree.GetLastSeal(m.tree.Best()).Block)
+	return soloSealCount >= 2 || soloSealCount == 0 && m.lastSeal.Block == height || m.holdsAllCommitted(now)
+}
+
+// holdsAllCommitted reports whether the head contains every committed entry. Each is on the disk of one of any two voters,
+// and no more are added while no peer knows a leader. With all three producers in touch, none needs to be a voter.
+func (m *Machine) holdsAllCommitted(now monotime.Time) bool {
+	best := m.tree.Best().Position()
+	hearsBothPeers := m.findPeer(func(p *peer) bool { return !m.isReachable(now, p) || !p.hasAnswered() }) == nil
+	return (hearsBothPeers || m.recovery.isVoter && m.hasResponsiveVoter(now)) && m.tree.Contains(m.head, best) && m.findPeer(func(p *peer) bool {
+		return m.isReachable(now, p) && (p.status.Leader != wire.NoProducer || p.status.Accepted.Outranks(best))
+	}) == nil
+}
+
 // sealAtDeadline returns the action of a producer whose watchdog has expired. Each path ends in a seal within this step.
 func (m *Machine) sealAtDeadline(now monotime.Time) Action {
 	const reason = "the seal deadline passed"
@@ -66,7 +92,11 @@ func (m *Machine) sealAtDeadline(now monotime.Time) Action {
 	case !m.isCopying(now) && !m.isCopyingLog(now) && m.findLiveLeader(now) == nil && m.findRelay(now) == nil:
 		return m.openSolo(now, reason)
 	}
+	return m.sealAsFollower(parent, 0, reason)
+}
+
+func (m *Machine) sealAsFollower(parent *chain.Entry, minHeight uint64, reason string) Action {
 	m.verdictCounts[gate.ProceedDeadline]++
 	m.logger.Warn("sealing as a follower", "reason", reason, "parent", parent.Position(), "head", m.head.Position())
-	return Action{Kind: ActionFollowerSeal, Parent: parent, Epoch: parent.Epoch, IsSolo: true}
+	return Action{Kind: ActionFollowerSeal, Parent: parent, Epoch: parent.Epoch, IsSolo: true, MinHeight: minHeight}
 }

@@ -11,7 +11,7 @@ import (
 func (m *Machine) setHead(now monotime.Time, head *chain.Entry) {
 	m.head = head
 	if seal := m.tree.GetLastSeal(head); seal != m.lastSeal {
-		m.lastSeal = seal
+		m.lastSeal, m.lastSealDeadline = seal, 0
 		m.pacer.AdoptSeal(now, seal.Block)
 	}
 }

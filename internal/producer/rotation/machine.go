@@ -103,6 +103,8 @@ type Machine struct {
 
 	// head is the tip that the producer writes or follows, and lastSeal the newest seal in its chain.
 	head, lastSeal *chain.Entry
+	// lastSealDeadline is the watchdog's deadline just before this producer wrote lastSeal, or 0 if it adopted that seal.
+	lastSealDeadline monotime.Time
 	// soloTips holds the newest entry of each solo chain in the tree.
 	soloTips []*chain.Entry
 	known    chain.KnownPositions
@@ -204,7 +206,7 @@ func (m *Machine) HandleOwnEntry(now monotime.Time, entry *chain.Entry) {
 		m.accept(entry)
 	}
 	if entry.Kind == chain.KindSeal {
-		m.lastSeal = entry
+		m.lastSeal, m.lastSealDeadline = entry, m.watchdog.GetDeadline()
 		m.pacer.RecordOwnSeal(now, entry.Block)
 		m.handOverAtTurnEnd(now)
 	}

@@ -33,6 +33,8 @@ type Action struct {
 	Voided []*chain.Entry
 	// ContestedBlock is the newest block that a previous leader may seal too, or 0. No block up to it may get a preconfirmation.
 	ContestedBlock uint64
+	// MinHeight is the least height at which ActionFollowerSeal may stop sealing.
+	MinHeight uint64
 }
 
 // LogEvidence is what the background reader of the log knows. The zero value means "nothing".
@@ -83,6 +85,10 @@ func (m *Machine) Step(now monotime.Time, diskLatency time.Duration, evidence *L
 		m.followHead(now, hasLiveLeader)
 	}
 	m.observeSealTimes(now)
+	if m.mustSealNewHeight(now) {
+		greatestHeight, _ := m.pacer.GetGreatestHeight(now)
+		return m.sealAsFollower(m.head, greatestHeight+1, "the deadline for a new height passed")
+	}
 	if m.isListening(now) {
 		// The peers get their time to answer a proposal, which this producer has not made yet.
 		m.election.leaderSeenAt = max(m.election.leaderSeenAt, now-m.timing.TakeoverTimeout)
@@ -98,7 +104,7 @@ func (m *Machine) Step(now monotime.Time, diskLatency time.Duration, evidence *L
 // calls it, because a solo leader that matched a peer's longer chain would not yield to it.
 func (m *Machine) observeGreatestHeights() {
 	for index := range m.peers {
-		if p := &m.peers[index]; p.hasAnswered() {
+		if p := &m.peers[index]; p.status != nil {
 			m.pacer.RecordHeight(p.status.GreatestHeight, p.getStatusTime()-monotime.FromMicroseconds(p.status.GreatestAge))
 		}
 	}

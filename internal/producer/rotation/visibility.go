@@ -7,7 +7,7 @@ import (
 
 // getShownSeal returns the newest seal to show to clients, and how many seals up to it this producer's disk lacks.
 // A solo seal is shown at once. A quorum seal is usually final within milliseconds, so it is shown as provisional only
-// ProvisionalDelay after it was due.
+// ProvisionalDelay after it was due, or at the deadline that it had to meet.
 func (m *Machine) getShownSeal(now monotime.Time) (seal *chain.Entry, unstoredCount uint64) {
 	final := m.tree.Final()
 	seal, stored := m.tree.GetLastSeal(m.head), final
@@ -17,7 +17,7 @@ func (m *Machine) getShownSeal(now monotime.Time) (seal *chain.Entry, unstoredCo
 	if durableHead := m.tree.Get(m.acceptor.durable.head.Hash); durableHead != nil && durableHead.Sequence >= final.Sequence {
 		stored = m.tree.GetLastSeal(m.tree.FindCommonAncestor(m.head, durableHead))
 	}
-	if !seal.Solo && now-m.pacer.GetExpectedTime() < m.timing.ProvisionalDelay {
+	if isOverdue := m.lastSealDeadline != 0 && now >= m.lastSealDeadline; !seal.Solo && !isOverdue && now-m.pacer.GetExpectedTime() < m.timing.ProvisionalDelay {
 		seal = m.tree.Get(m.tree.GetBlockEntries(seal)[0].Parent)
 	}
 	return seal, seal.Block - min(stored.Block, seal.Block)

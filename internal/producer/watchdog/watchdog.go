@@ -48,6 +48,8 @@ type Watchdog struct {
 	// proof is the newest proof. Its time and the deadline never decrease.
 	proof    Proof
 	deadline monotime.Time
+	// restartedAt is the argument of the last Restart.
+	restartedAt monotime.Time
 	// ownHeight is the height of the newest proof if this producer published that seal, or else 0. A peer's seal of
 	// the same height is no progress to a client, so its proof is ignored. That only makes the deadline earlier.
 	ownHeight uint64
@@ -66,7 +68,9 @@ func New(now monotime.Time, genesis *chain.Genesis, index uint8) *Watchdog {
 }
 
 // Restart records that the producer could not seal until now, so that the promise counts from now.
-func (w *Watchdog) Restart(now monotime.Time) { w.deadline = max(w.deadline, now+w.minTimeout) }
+func (w *Watchdog) Restart(now monotime.Time) {
+	w.restartedAt, w.deadline = now, max(w.deadline, now+w.minTimeout)
+}
 
 // RecordStoredHeight records the greatest height on the disk at the start. Clients have seen it, so a proof of another seal of it is ignored.
 func (w *Watchdog) RecordStoredHeight(height uint64) { w.storedHeight = height }
@@ -106,3 +110,8 @@ func (w *Watchdog) GetDeadline() monotime.Time { return w.deadline }
 
 // IsExpired reports whether the producer must seal now.
 func (w *Watchdog) IsExpired(now monotime.Time) bool { return now >= w.deadline }
+
+// IsHeightExpired reports whether a whole timeout has passed since the first seal of height, at sealedAt, without a proof of a greater height.
+func (w *Watchdog) IsHeightExpired(now monotime.Time, height uint64, sealedAt monotime.Time) bool {
+	return w.proof.Height <= height && now >= max(sealedAt, w.restartedAt)+w.minTimeout
+}

@@ -12,6 +12,9 @@ import (
 // promisedSealGap is the bound of promise 1.
 const promisedSealGap = 1500 * time.Millisecond
 
+// maxHealthyTransit exceeds the time that a message spends on a link without a fault. A delay outlasts its fault, because links keep their order.
+const maxHealthyTransit = 50 * time.Millisecond
+
 // updateSealDuty notes whether the node is a running producer with a chain.
 func (n *node) updateSealDuty() {
 	if n.incarnation == nil || n.sealer == nil {
@@ -65,7 +68,8 @@ func (s *sealer) recordHeldHeight(height uint64) {
 
 // updateHeightExemption returns the last time at which the producer could not extend the greatest height, or 0. It lacks that height, or has
 // left it for a shorter chain whose leader it cannot inform: a link to a peer is faulty, or a peer has just stopped.
-// See journal/promise-11-greatest-height.md. The loss of one producer must cause neither.
+// Or it follows, and a new height takes a second solo seal on a chain that may lack committed entries.
+// See journal/promise-11-greatest-height.md. The loss of one producer must cause none of these.
 func (s *sealer) updateHeightExemption() time.Duration {
 	c := s.cluster
 	if c.forbidsHeightExemptions || c.maxSealGap < promisedSealGap {
@@ -77,10 +81,11 @@ func (s *sealer) updateHeightExemption() time.Duration {
 		if peer.isRunning() {
 			s.runningPeers |= peer.toSet()
 		}
-		isHindered = isHindered || slices.ContainsFunc(c.network.faults, func(fault *linkFault) bool { return fault.covers(s.node, peer) })
+		isHindered = isHindered || slices.ContainsFunc(c.network.faults, func(fault *linkFault) bool { return fault.covers(s.node, peer) }) ||
+			c.network.lastArrival[s.index][peer.index][wire.LanePeer] > c.now+maxHealthyTransit
 	}
 	isHindered = isHindered || wereRunning&^s.runningPeers != 0
-	if s.heldHeight < c.history.sealedHeight || isHindered && s.isFollowingShorterChain() {
+	if s.heldHeight < c.history.sealedHeight || isHindered && s.isFollowingShorterChain() || (isHindered || s.lacksSecondVoter()) && s.needsSecondSoloSeal() {
 		s.heightExemptAt = c.now
 	}
 	return s.heightExemptAt
@@ -90,6 +95,35 @@ func (s *sealer) isFollowingShorterChain() bool {
 	status := s.getProducerStatus()
 	head := s.cluster.history.entries[status.Head.Hash]
 	return status.Role == rotation.RoleFollower && head != nil && (head.Block < s.heldHeight || head.Block == s.heldHeight && head.Kind != chain.KindSeal)
+}
+
+// lacksSecondVoter reports whether exactly one peer runs, and it or this producer cannot vote.
+func (s *sealer) lacksSecondVoter() bool {
+	if s.runningPeers.count() != 1 {
+		return false
+	}
+	for n := range s.cluster.iterate(s.runningPeers | s.toSet()) {
+		if !n.votes.isVoter {
+			return true
+		}
+	}
+	return false
+}
+
+// needsSecondSoloSeal reports whether this is a follower whose chain has under two solo seals, and would have two or more at a new height.
+func (s *sealer) needsSecondSoloSeal() bool {
+	status := s.getProducerStatus()
+	head := s.cluster.history.entries[status.Head.Hash]
+	if status.Role != rotation.RoleFollower || head == nil {
+		return false
+	}
+	soloSealCount := 0
+	for record := head; record != nil && record.Solo && record.Block > status.Final.Block && soloSealCount < 2; record = record.parent {
+		if record.Kind == chain.KindSeal {
+			soloSealCount++
+		}
+	}
+	return soloSealCount == 1 || soloSealCount == 0 && s.isFollowingShorterChain()
 }
 
 // recordPublishedBlock records a block that publisher serves. It must be whole.

@@ -23,6 +23,9 @@ type mutation struct {
 
 var trustUnprovenDisk = patch{"producer/rotation/recovery.go", "r.lacksAnswer && r.disk.isCurrent", "r.lacksAnswer"}
 
+// disableHeightDeadline is for mutations of the watchdog's proofs or deadline, whose effect the deadline for a new height would hide.
+var disableHeightDeadline = patch{"producer/rotation/step.go", "if m.mustSealNewHeight(now) {", "if false {"}
+
 var mutations = []mutation{
 	{
 		name:    "one producer's approval suffices for a change",
@@ -42,6 +45,7 @@ var mutations = []mutation{
 	{
 		name: "the gate trusts a successful read",
 		patches: []patch{
+			disableHeightDeadline,
 			// Any answer makes the view fresh and its heartbeats and their proofs recent.
 			{"producer/logclient/reader.go", "	for index := range g.reads {\n", `	c.reader.provenAt = now
 	c.reader.record(view, now, g.address)
@@ -56,7 +60,7 @@ var mutations = []mutation{
 	},
 	{
 		name:    "the watchdog never expires",
-		patches: []patch{{"producer/watchdog/watchdog.go", "return now >= w.deadline", "return false"}, {"producer/rotation/deadline.go", "return m.watchdog.GetDeadline()", "return 1 << 62"}},
+		patches: []patch{{"producer/watchdog/watchdog.go", "return now >= w.deadline", "return false"}, {"producer/rotation/deadline.go", "return m.watchdog.GetDeadline()", "return 1 << 62"}, disableHeightDeadline},
 		test:    "TestWatchdogSealsWhileAnElectionHangs", check: CheckCadence,
 	},
 	{

@@ -1,12 +1,6 @@
 package simulator
 
-import (
-	"errors"
-	"fmt"
-	"testing"
-
-	"github.com/zamora-pay/zanzibar/internal/testing/knownbug"
-)
+import "testing"
 
 // failedSeeds lists every seed that has failed in a recorded run, and passes now. A change of timing changes what a seed does, so the
 // scripted scenarios guard the causes. These guard against a return to the code that a seed exposed.
@@ -22,6 +16,7 @@ var failedSeeds = []uint64{
 	1300001787, 1300022762, 1300022829, 1300028077, 1300028099, 1300032076, 1300036574, 1300038221, 1300083551,
 	1400016116, 1400016649, 1400048807, 1400055183, 1400077931, 1400081114, 1400119455,
 	34, 100, 2026, 3181, 3594, 3746, 3834, 4186, 6958, 16474, 64786, 65618,
+	7015850, 7019708, 7027053, 7056026, 7058186, 7085674, 7093930, 7101292, 7119148, 7124514, 7126668, 7143291, 7158698, 7164330, 7170994, 7190250,
 }
 
 func TestSeedsThatOnceFailed(t *testing.T) {
@@ -34,29 +29,4 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 			t.Errorf("seed %d: %v", seed, result.Violation)
 		}
 	}
-}
-
-// lateHeightSeeds have shown a new height or view after over 1.5 s, outside every exemption.
-var lateHeightSeeds = []uint64{
-	7015850, 7019708, 7027053, 7056026, 7058186, 7085674, 7093930, 7101292,
-	7119148, 7124514, 7126668, 7143291, 7158698, 7164330, 7170994, 7190250,
-}
-
-func TestKnownIssueSeedsShowAHeightLate(t *testing.T) {
-	if isRaceEnabled {
-		t.Skip("a run has one goroutine, so the race detector only slows it")
-	}
-	t.Parallel()
-	knownbug.ExpectFailure(t, "promise-11", func() (violations error) {
-		for _, seed := range lateHeightSeeds {
-			switch violation := Run(seed, Tracer{}).Violation; {
-			case violation == nil:
-			case violation.Check == CheckCadence:
-				violations = errors.Join(violations, fmt.Errorf("seed %d: %w", seed, violation))
-			default:
-				t.Errorf("seed %d: %v", seed, violation)
-			}
-		}
-		return violations
-	})
 }

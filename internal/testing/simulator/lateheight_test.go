@@ -1,0 +1,154 @@
+package simulator
+
+import (
+	"testing"
+	"time"
+
+	"github.com/zamora-pay/zanzibar/internal/producer/rotation"
+	"github.com/zamora-pay/zanzibar/internal/testing/knownbug"
+)
+
+// advanceToNewHeight runs until offset after the next new height on any chain.
+func (s scenario) advanceToNewHeight(offset time.Duration) {
+	s.t.Helper()
+	height := s.history.sealedHeight
+	s.waitUntil("a chain has a new height", 2*time.Second, func() bool { return s.history.sealedHeight > height })
+	s.advance(offset)
+}
+
+// suspendPeersAfterAFinalBlock isolates survivor, and suspends its peers 50 ms after they have finalized a block without it.
+// survivor stays cut from its peers after healLog.
+func (s scenario) suspendPeersAfterAFinalBlock() (survivor *node, healPeers, healLog, resume func()) {
+	s.t.Helper()
+	_, _, survivor = s.listByRole()
+	healPeers, healLog = s.cut(survivor.toSet(), s.producers, false), s.cut(survivor.toSet(), s.gateways, false)
+	height := s.history.getFinalHeight()
+	s.waitUntil("the peers finalize a block", 2*time.Second, func() bool { return s.history.getFinalHeight() > height })
+	s.advance(50 * millisecond)
+	return survivor, healPeers, healLog, s.applyToEach(s.producers&^survivor.toSet(), (*node).suspend)
+}
+
+// Two disks hang, so no epoch opens, and the survivor's deadline is the first.
+func TestProducerWithAHungDiskPassesTheGreatestHeight(t *testing.T) {
+	t.Parallel()
+	s := newHeightScenario(t)
+	_, second, _ := s.listByRole()
+	survivor, heal := s.buildLongerAbandonedChain(60 * time.Second)
+	start := s.applyToEach(s.producers&^survivor.toSet(), (*node).stop)
+	s.applyToEach(survivor.toSet()|second.toSet(), (*node).hangDisk)
+	s.advanceToNewHeight(500 * millisecond)
+	height := s.history.sealedHeight
+	start()
+	heal()
+	if s.advance(time.Second); s.history.sealedHeight <= height {
+		t.Errorf("the greatest height is %d, expected more than %d", s.history.sealedHeight, height)
+	}
+}
+
+// The survivor has not received a status since its peers started, so its own statuses echo no token.
+func TestLeaderTakesTheGreatestHeightFromAPeerThatCannotReceive(t *testing.T) {
+	t.Parallel()
+	s := newHeightScenario(t)
+	survivor, heal := s.buildLongerAbandonedChain(8 * time.Second)
+	s.addLinkFault("one-way cut", linkFault{from: s.producers, to: survivor.toSet(), lossPercent: 100})
+	s.advance(2 * time.Second)
+	height := s.history.sealedHeight
+	heal()
+	s.waitUntil("a new height is final", 1500*millisecond, func() bool { return s.history.getFinalHeight() > height })
+	s.advance(3 * time.Second)
+}
+
+// The survivor repeats its heights on the final chain, and then yields to a leader that it cannot inform.
+func TestRepeatedHeightsDoNotPostponeANewHeight(t *testing.T) {
+	t.Parallel()
+	s := newHeightScenario(t)
+	_, _, healLog, resume := s.suspendPeersAfterAFinalBlock()
+	s.advance(3 * time.Second)
+	s.advanceToNewHeight(400 * millisecond)
+	height := s.history.sealedHeight
+	healLog()
+	s.advance(400 * millisecond)
+	resume()
+	if s.advance(800 * millisecond); s.history.sealedHeight <= height {
+		t.Errorf("the greatest height is %d, expected more than %d", s.history.sealedHeight, height)
+	}
+}
+
+// A restarted producer gets its chain late, so its deadline precedes its schedule. The disks hang just before that seal.
+func TestUncommittedSealAtTheDeadlineIsShownAtOnce(t *testing.T) {
+	t.Parallel()
+	s := newHeightScenario(t)
+	restarted := s.nodes[2]
+	restarted.crash()
+	s.advance(3 * time.Second)
+	s.advanceToSeal(500 * millisecond)
+	startPeers, heal := s.applyToEach(s.producers&^restarted.toSet(), (*node).stop), s.isolate(restarted)
+	restarted.start()
+	s.advance(800 * millisecond)
+	heal()
+	s.advance(350 * millisecond)
+	startPeers()
+	s.advance(100 * millisecond)
+	if leader := s.findLeader(); leader != restarted {
+		t.Fatalf("%s leads, expected %s", leader, restarted)
+	}
+	s.applyToEach(s.producers, (*node).hangDisk)
+	s.advance(time.Second)
+}
+
+// startBehindASoloLeader restarts a producer with an abandoned chain after a reboot, so that it cannot vote while third is down.
+// The other peer leads a solo epoch on the final chain, and the producer's deadline for a new height precedes that epoch's second seal.
+func (s scenario) startBehindASoloLeader() (third *node) {
+	s.t.Helper()
+	leader, third, _ := s.listByRole()
+	survivor, heal := s.buildLongerAbandonedChain(8 * time.Second)
+	third.crash()
+	s.advance(100 * millisecond)
+	survivor.crash()
+	survivor.voteNote, third.voteNote = nil, nil
+	heal()
+	survivor.start()
+	s.waitUntil("a peer leads a solo epoch", 1300*millisecond, func() bool { return leader.getProducerStatus().Role == rotation.RoleSolo })
+	return third
+}
+
+// The disks that hang keep two producers from voting. All three are in touch, so no disk holds an entry that the follower lacks.
+func TestFollowerOfASoloLeaderPassesTheGreatestHeight(t *testing.T) {
+	t.Parallel()
+	s := newHeightScenario(t)
+	third := s.startBehindASoloLeader()
+	s.applyToEach(s.producers, (*node).hangDisk)
+	third.start()
+	s.advance(3 * time.Second)
+}
+
+// The producer that is down may hold preconfirmed batches, which a second solo seal would void.
+func TestKnownIssueFollowerWithoutAQuorumWaitsForTheSecondSoloSeal(t *testing.T) {
+	t.Parallel()
+	requireExactHeightExemption(t, func(s scenario) { s.startBehindASoloLeader() })
+}
+
+// The survivor's statuses are still in transit after the fault that delayed them has ended.
+func TestKnownIssueGreatestHeightIsStillInTransit(t *testing.T) {
+	t.Parallel()
+	requireExactHeightExemption(t, func(s scenario) {
+		survivor, heal := s.buildLongerAbandonedChain(8 * time.Second)
+		healDelay := s.addLinkFault("delay", linkFault{from: survivor.toSet(), to: s.producers, delay: 5 * time.Second})
+		s.advance(2 * time.Second)
+		heal()
+		s.advance(100 * millisecond)
+		healDelay()
+	})
+}
+
+// requireExactHeightExemption expects a late height in the 4 s after inject, and no violation with the exemptions.
+func requireExactHeightExemption(t *testing.T, inject func(s scenario)) {
+	t.Helper()
+	strict := newHeightScenario(t)
+	inject(strict)
+	knownbug.ExpectFailure(t, "promise-11", func() error { return strict.findViolation(4*time.Second, noNewHeight) })
+	exempt := newHeightScenario(t)
+	exempt.forbidsHeightExemptions = false
+	inject(exempt)
+	exempt.advance(4 * time.Second)
+}

@@ -190,7 +190,7 @@ func TestJournalWithATagDoesNotHaveVersion1(t *testing.T) {
 	p.finishAndRequirePaidOnce()
 	contents, err := os.ReadFile(p.journalPath)
 	require.NoError(t, err)
-	assert.EqualValues(t, 2, gjson.GetBytes(contents, "version").Int())
+	assert.EqualValues(t, 3, gjson.GetBytes(contents, "version").Int())
 }
 
 // Ethereum libraries such as alloy hold each fee in 128 bits.

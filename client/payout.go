@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/big"
+	"slices"
 	"strings"
 	"unicode/utf8"
 
@@ -129,7 +130,8 @@ func (r *payoutRun) loadPayouts(payouts []Payout, stored *journalContents) error
 		record.ID, unmatched[key] = state.ID, unmatched[key][1:]
 		state.journalRecord, state.wasPaidEarlier = *record, record.IsPaid
 	}
-	r.accountedNonce, r.reservedUntil, r.hasStoredPayments = findAccountedNonce(stored), stored.ReservedUntil, len(stored.Records) > 0
+	r.firstNonce, r.accountedNonce = findNonceBounds(stored)
+	r.accountedBlock, r.reservedUntil, r.hasStoredPayments = stored.AccountedBlock, stored.ReservedUntil, len(stored.Records) > 0
 	return nil
 }
 
@@ -162,36 +164,13 @@ func (r *payoutRun) prepare(ctx context.Context) (err error) {
 	if r.view, err = r.client.waitForAccountView(ctx, r.payer); err != nil {
 		return err
 	}
-	if err := r.checkPaidPayouts(ctx); err != nil {
+	if err := r.checkForRestore(ctx); err != nil || !slices.ContainsFunc(r.payouts, (*payoutState).isUnresolved) {
 		return err
-	}
-	if r.hasStoredPayments && r.view.nonce < r.accountedNonce {
-		return fmt.Errorf("%w: the final nonce of %s was %d, and is %d after block %d; send its lost payments again, or use their nonces, and run again with the same journal",
-			ErrChainReplaced, r.payer, r.accountedNonce, r.view.nonce, r.view.BlockNumber())
 	}
 	if err := r.resolveUsedNonces(ctx); err != nil {
 		return err
 	}
 	return quoteError(r.checkFunds(ctx))
-}
-
-// checkPaidPayouts fails if a restore has removed a paid payout. It checks each, because some may have been sent again since.
-func (r *payoutRun) checkPaidPayouts(ctx context.Context) error {
-	return runLookups(ctx, r.payouts, func(ctx context.Context, payout *payoutState) error {
-		if !payout.IsPaid {
-			return nil
-		}
-		switch outcome, err := r.view.getOutcome(ctx, payout.Transaction); {
-		case err != nil:
-			return err
-		case !outcome.isFinal && outcome.undecidable == nil:
-			return fmt.Errorf("%w: payout %q was final, and the chain up to block %d lacks its payment %s",
-				ErrChainReplaced, payout.ID, r.view.BlockNumber(), payout.Transaction.Hash())
-		case outcome.position != (Position{}):
-			payout.Position = outcome.position
-		}
-		return nil
-	})
 }
 
 // checkFunds refuses to sign payouts that the balance cannot cover, because a signed one can no longer be changed.

@@ -5,6 +5,7 @@ package client
 // journal does not know before it signs anything.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,16 +21,13 @@ const listingPageSize = 1000
 
 var errListingIncomplete = errors.New("the gateway's listing lacks final payments of the payer")
 
-// findAccountedNonce returns the lowest nonce that a payment which stored lacks may have.
-func findAccountedNonce(stored *journalContents) uint64 {
-	if stored.AccountedNonce != nil {
-		return *stored.AccountedNonce
-	}
-	first := uint64(math.MaxUint64)
+// findNonceBounds returns the firstNonce and the accountedNonce of a run with the journal stored.
+func findNonceBounds(stored *journalContents) (first, accounted uint64) {
+	first = *cmp.Or(stored.FirstNonce, stored.AccountedNonce, new(uint64(math.MaxUint64)))
 	for _, record := range stored.Records {
 		first = min(first, record.Transaction.Nonce())
 	}
-	return first
+	return first, *cmp.Or(stored.AccountedNonce, &first)
 }
 
 // unknownPayment is a final payment of the payer that is not in the journal.
@@ -71,10 +69,13 @@ func (r *payoutRun) accountForUnknownPayments(ctx context.Context) error {
 			return err
 		}
 	}
-	unsigned, paidBy := r.groupUnsignedPayouts(), map[*payoutState]*unknownPayment{}
+	unsigned, paidBy := r.groupPayouts((*payoutState).needsSignature), map[*payoutState]*unknownPayment{}
 	for _, payment := range unknown {
 		key := attributionKey{payment.getTransferKey(), getIDDigest(payment.transaction)}
 		if len(unsigned[key]) == 0 {
+			if signed := r.groupPayouts(func(payout *payoutState) bool { return !payout.needsSignature() })[key]; r.mayBeRestored && len(signed) > 0 {
+				return r.describeSecondPayment(signed[0], payment.Hash)
+			}
 			return fmt.Errorf("%w: another copy of %s has paid %s to %s in payment %s; use that copy, or add that payout to the list with the ID that it had there",
 				ErrJournalOutdated, r.file.path, payment.Value, payment.To, payment.Hash)
 		}
@@ -98,9 +99,10 @@ type attributionKey struct {
 	idDigest uint64
 }
 
-func (r *payoutRun) groupUnsignedPayouts() map[attributionKey][]*payoutState {
+// groupPayouts groups the unresolved payouts that match.
+func (r *payoutRun) groupPayouts(isMatch func(*payoutState) bool) map[attributionKey][]*payoutState {
 	groups := map[attributionKey][]*payoutState{}
-	for _, payout := range r.selectPayouts((*payoutState).needsSignature) {
+	for _, payout := range r.selectPayouts(isMatch) {
 		key := attributionKey{transferKey: newTransferKey(payout.transfer)}
 		if r.tag != 0 {
 			key.idDigest = r.computeIDDigest(payout)
@@ -113,9 +115,9 @@ func (r *payoutRun) groupUnsignedPayouts() map[attributionKey][]*payoutState {
 // refuseEqualTransfers serves a journal without a tag, for which an equal transfer may or may not be the same debt.
 // It leaves accountedNonce, because a payment may equal a payout that needs its signature in a later round or run.
 func (r *payoutRun) refuseEqualTransfers(unknown []*unknownPayment) error {
-	unsigned := r.groupUnsignedPayouts()
+	candidates := r.groupPayouts(func(payout *payoutState) bool { return payout.needsSignature() || r.mayBeRestored })
 	for _, payment := range unknown {
-		if payouts := unsigned[attributionKey{transferKey: payment.getTransferKey()}]; len(payouts) > 0 {
+		if payouts := candidates[attributionKey{transferKey: payment.getTransferKey()}]; len(payouts) > 0 {
 			return fmt.Errorf("%w: %s lacks payment %s, which equals payout %q; use the newest copy, or check who was paid, and pay the rest with a new journal",
 				ErrJournalOutdated, r.file.path, payment.Hash, payouts[0].ID)
 		}

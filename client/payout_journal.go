@@ -16,8 +16,8 @@ import (
 )
 
 const (
-	// journalFormatVersion keeps the SDK of version 1 from adding payments that have no tag, or sending one before its prerequisite.
-	journalFormatVersion = 2
+	// journalFormatVersion keeps an earlier SDK from adding payments that have no tag, sending one before its prerequisite, or dropping fields.
+	journalFormatVersion = 3
 	oldestJournalVersion = 1
 )
 
@@ -35,6 +35,9 @@ type journalContents struct {
 	// AccountedNonce and ReservedUntil are those of payoutRun. Version 1 has neither.
 	AccountedNonce *uint64 `json:"accountedNonce,omitempty"`
 	ReservedUntil  uint64  `json:"reservedUntil,omitempty"`
+	// FirstNonce and AccountedBlock are those of payoutRun, from version 3 on.
+	FirstNonce     *uint64      `json:"firstNonce,omitempty"`
+	AccountedBlock *blockHeader `json:"accountedBlock,omitempty"`
 }
 
 // journalRecord is one payout. In the file it always has a Transaction.

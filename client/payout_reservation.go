@@ -37,7 +37,7 @@ func (r *payoutRun) mapPayoutsByNonce() map[uint64]*payoutState {
 }
 
 // signBatch gives the payouts that need a payment the lowest nonces from the final one on that no other payout holds.
-// It signs nothing if the final nonce is held or reserved.
+// It signs nothing if the final nonce is held or reserved, or if one of those nonces may be that of a lost payment.
 func (r *payoutRun) signBatch(gasPrice uint64) error {
 	batch, byNonce := r.selectPayouts((*payoutState).needsSignature), r.mapPayoutsByNonce()
 	if len(batch) == 0 || byNonce[r.view.nonce] != nil || r.view.nonce < r.reservedUntil {
@@ -49,11 +49,14 @@ func (r *payoutRun) signBatch(gasPrice uint64) error {
 			nonces = append(nonces, nonce)
 		}
 	}
+	if r.tag == 0 && r.hasLostNonce(nonces, batch) {
+		return nil
+	}
 	reservedCounts := make([]uint64, len(batch))
 	if r.hasStoredPayments {
 		reservedCounts[0] = nonces[len(nonces)-1] - nonces[0]
 	} else {
-		r.accountedNonce = r.view.nonce
+		r.firstNonce, r.accountedNonce = r.view.nonce, r.view.nonce
 	}
 	transactions := make([]*types.Transaction, len(batch))
 	var group errgroup.Group
@@ -126,7 +129,10 @@ func (r *payoutRun) passReservedNonces(ctx context.Context) (obstacle, err error
 		}
 	}
 	// Without a tag, accountedNonce does not show that these nonces were final before a restore.
-	if r.tag == 0 && finalNonce >= r.findReservationEnd() {
+	if r.tag == 0 {
+		endNonce = min(endNonce, r.findReservationEnd())
+	}
+	if finalNonce >= endNonce {
 		return nil, fmt.Errorf("%w: nonce %d of %s is unused below payments of the journal; send its lost payments again, or use their nonces, and run again with the same journal",
 			ErrChainReplaced, finalNonce, r.payer)
 	}

@@ -57,6 +57,12 @@ type payoutRun struct {
 	hasStoredPayments bool
 	// accountedNonce is the lowest nonce that a payment of a newer copy may have.
 	accountedNonce uint64
+	// firstNonce is the lowest nonce that a payment of any copy may have.
+	firstNonce uint64
+	// accountedBlock is a final block of the chain on which the stored journal was valid, or nil.
+	accountedBlock *blockHeader
+	// mayBeRestored is set while the chain is not known to have accountedBlock (see payout_restore.go).
+	mayBeRestored bool
 	// reservedUntil follows the greatest nonce that another copy has reserved.
 	reservedUntil uint64
 	// isDurable is false at first even for a stored journal: its writer may have been killed before the sync.
@@ -216,10 +222,13 @@ func (r *payoutRun) waitForFinalNonce(ctx context.Context, expectedNonce uint64)
 
 // resolveUsedNonces is step 1. If it succeeds, a payout that needs a signature has no payment on the chain.
 func (r *payoutRun) resolveUsedNonces(ctx context.Context) error {
-	if err := r.lookUpUsedNonces(ctx); err != nil || !r.hasStoredPayments || len(r.selectPayouts((*payoutState).needsSignature)) == 0 {
+	if err := r.lookUpUsedNonces(ctx); err != nil || !r.hasStoredPayments || !r.mayBeRestored && len(r.selectPayouts((*payoutState).needsSignature)) == 0 {
 		return err
 	}
-	return r.accountForUnknownPayments(ctx)
+	if err := r.accountForUnknownPayments(ctx); err != nil || !r.mayBeRestored {
+		return err
+	}
+	return r.checkStoredPayments(ctx)
 }
 
 func (r *payoutRun) lookUpUsedNonces(ctx context.Context) error {
@@ -254,7 +263,10 @@ func runLookups[Element any](ctx context.Context, elements []Element, lookUp fun
 }
 
 func (r *payoutRun) writeJournal() error {
-	contents := &journalContents{GenesisHash: r.genesis.ComputeHash(), Payer: r.payer, AccountedNonce: &r.accountedNonce, ReservedUntil: r.reservedUntil}
+	contents := &journalContents{GenesisHash: r.genesis.ComputeHash(), Payer: r.payer, FirstNonce: &r.firstNonce, AccountedNonce: &r.accountedNonce, ReservedUntil: r.reservedUntil}
+	if !r.mayBeRestored {
+		contents.AccountedBlock = &r.view.block
+	}
 	for _, payout := range r.payouts {
 		if payout.Transaction != nil {
 			contents.Records = append(contents.Records, &payout.journalRecord)

@@ -8,7 +8,9 @@
 
 **Fix.** The check reports its progress every 256 payments, and that counts as a delivery by the log, unless the block is final. The watchdog still seals on time meanwhile.
 
-**Tests.** `TestCheckOfFetchedEntriesCountsAsADelivery` in `internal/producer/rotation`, and `TestProducerThatOnlyGatewaysConfirmTakesNoForgedPayment` in `internal/node` for the report.
+The final fix of security-13 replaced the check by a quarantine, whose progress counts in the same way.
+
+**Tests.** `TestCheckOfFetchedEntriesCountsAsADelivery` in `internal/producer/rotation`, and `TestSurvivorThatOnlyGatewaysConfirmWaitsForALongFetch` in the simulator for the report.
 The finder's script voided preconfirmations in 3 of 3 runs before the fix, and in none of 5 after it.
 
-**Cost.** Such a survivor takes payments later, by the time of the check. With only 20 to 40% of a CPU, its `newHeads` at `/provisional` paused for over 2.5 s meanwhile.
+**Cost.** Such a survivor takes payments later, by the time of the fetch.

@@ -34,4 +34,4 @@ seal final. Confirmation by brokers had a hole at first: a forged list can repla
 **Tests.** `TestRetiredKeyMisleadsNoProducerThatMissedItsChange` in the simulator, `linkauth/key_state_test.go`, and `TestAbandonedBatchOfDoubtfulOriginHasItsSendersChecked`.
 
 **Cost.** A node that reaches one gateway and no other witness for 5 s takes no entries from it. A producer that is behind a key change cannot catch up through the log.
-Brokers probe each other once a second. Messages have new fields. Two faulty gateways with a retired key can still confirm each other to a node that has missed its change: see [security-13](security-13-two-faulty-gateways.md).
+Brokers probe each other once a second. Messages have new fields. For two faulty gateways that confirm each other, see [security-13](security-13-two-faulty-gateways.md).

@@ -134,9 +134,15 @@ func (m *Machine) HandleMessage(now monotime.Time, from wire.Address, message wi
 	m.observeSender(now, from.Node)
 	switch message := message.(type) {
 	case *wire.Append:
-		m.handleAppend(now, from, message.Entry)
+		if message.IsUnconfirmed {
+			m.handleAppends(now, from, m.tree.Quarantine(message.Entry))
+		} else {
+			m.handleAppends(now, from, m.tree.Release(getParentPosition(message.Entry)))
+			m.handleAppend(now, from, message.Entry)
+		}
 		m.sendHeld(message.Origins)
 	case *wire.Heartbeat:
+		m.handleAppends(now, from, m.tree.Release(message.ListPositions()...))
 		m.handleHeartbeat(now, message)
 	case *wire.LogRead:
 		if !m.isRecovering {
@@ -156,6 +162,12 @@ func (m *Machine) HandleMessage(now monotime.Time, from wire.Address, message wi
 		if from.Lane == wire.LanePeer {
 			m.handlePeerReport(now, from.Node, message)
 		}
+	}
+}
+
+func (m *Machine) handleAppends(now monotime.Time, from wire.Address, entries []*chain.Entry) {
+	for _, entry := range entries {
+		m.handleAppend(now, from, entry)
 	}
 }
 

@@ -102,6 +102,25 @@ func TestReplayedAppendDoesNotStopPruning(t *testing.T) {
 	require.Len(t, b.tree.ListBlocks(), maxSparedBlockCount)
 }
 
+func TestUnconfirmedAppendIsStoredOnlyOnceAHeartbeatCoversIt(t *testing.T) {
+	b, blocks := newRecoveredBroker(2)
+	block, later := blocks[0], blocks[1][0]
+	for _, entry := range []*chain.Entry{block[0], later, block[1], block[2]} {
+		b.HandleMessage(b.now, honestGateway, &wire.Append{Entry: entry, IsUnconfirmed: true})
+	}
+	b.stepAndWrite()
+	require.Empty(t, b.written)
+
+	b.HandleMessage(b.now, honestGateway, &wire.Heartbeat{Tip: block[1].Position()})
+	b.stepAndWrite()
+	require.Equal(t, block[:2], b.written)
+	require.Equal(t, []chain.Position{block[1].Position()}, b.listAcked())
+
+	b.receiveEntries(honestGateway, later)
+	b.stepAndWrite()
+	require.Equal(t, append(slices.Clone(block), later), b.written, "a confirmed append proves its ancestors")
+}
+
 func TestReplayedAppendsDoNotDisplaceAnAck(t *testing.T) {
 	b, blocks := newRecoveredBroker(3)
 	// The gaps in the earlier blocks hide that the replayed entries are ancestors of the open one.

@@ -17,7 +17,7 @@ type announcer struct {
 	// isRequested is set if a broker has reported key changes since the last announcement was due.
 	isRequested bool
 	// attestations holds the newest one of each producer.
-	attestations [chain.ProducerCount]chain.KeyAttestation
+	attestations [chain.ProducerCount]wire.KeyAttestation
 }
 
 // ProposeConfigChange sends change to every producer, so that a leader which ignores it delays it by one turn at most.
@@ -50,12 +50,12 @@ func (m *Machine) announceKeyChanges(now monotime.Time) {
 	}
 }
 
-func (a *announcer) selectAttestations(schedule chain.Schedule) []chain.KeyAttestation {
+func (a *announcer) selectAttestations(schedule chain.Schedule) []wire.KeyAttestation {
 	headHash := schedule.ComputeHeadHash()
-	return slices.DeleteFunc(slices.Clone(a.attestations[:]), func(other chain.KeyAttestation) bool { return other.HeadHash != headHash })
+	return slices.DeleteFunc(slices.Clone(a.attestations[:]), func(other wire.KeyAttestation) bool { return other.HeadHash != headHash })
 }
 
-func (a *announcer) handleAttestation(attestation *chain.KeyAttestation) {
+func (a *announcer) handleAttestation(attestation *wire.KeyAttestation) {
 	if attestation.Producer >= chain.ProducerCount {
 		return
 	}

@@ -134,7 +134,7 @@ func (m *Machine) HandleMessage(now monotime.Time, from wire.Address, message wi
 			m.tracker.handleParked(now, message.Leader, parked)
 		}
 	case *wire.KeyAttestation:
-		m.announcer.handleAttestation(&message.KeyAttestation)
+		m.announcer.handleAttestation(message)
 	case *wire.RouteProbe:
 		m.router.routes.observeAnswer(now, message)
 	case *wire.Fetch:

@@ -86,6 +86,8 @@ type upstream struct {
 	liveProbedAt monotime.Time
 	// signedHeartbeat is the newest heartbeat that a producer without a leader can verify, or nil.
 	signedHeartbeat *wire.Heartbeat
+	// appliedHeartbeat is the same among those whose committed entry had arrived before them.
+	appliedHeartbeat *wire.Heartbeat
 	// certificates holds the newest certificate of the last blocks, indexed by block number modulo its length.
 	certificates [wire.MaxCertificateCount]*chain.Certificate
 
@@ -158,6 +160,9 @@ func (u *upstream) sendProbes(now monotime.Time, source wire.NodeID) monotime.Ti
 		probe := &wire.Probe{Nonce: uint64(now), Subscribe: source == wire.Producer(index), Barrier: isBarrier, Relay: index == nextHop && leader != nextHop, KeyDigest: u.keyDigest}
 		if !hasPromptLeader && u.getLeaderSilence(now) > u.genesis.Scale(probePeriod) {
 			probe.Heartbeat, probe.Tip = u.signedHeartbeat, u.getBestTip()
+			if u.appliedHeartbeat != u.signedHeartbeat {
+				probe.EarlierHeartbeat = u.appliedHeartbeat
+			}
 			if now-u.liveAt < u.genesis.Scale(certificateOfferDuration) {
 				probe.Certificates = u.listCertificates()
 			}
@@ -299,12 +304,21 @@ func (u *upstream) observePositions(heartbeat *wire.Heartbeat) {
 	}
 }
 
+// selectSignedHeartbeat returns received if it is signed and has committed no less than previous, which may be nil, or else previous.
+func selectSignedHeartbeat(previous, received *wire.Heartbeat) *wire.Heartbeat {
+	if received.Signature != (chain.Signature{}) && (previous == nil || !previous.Committed.Outranks(received.Committed)) {
+		return received
+	}
+	return previous
+}
+
 // handleHeartbeat records a pushed heartbeat. It may be of any age, so it moves positions and prompts
 // probes, but proves no freshness.
 func (u *upstream) handleHeartbeat(now monotime.Time, from wire.Address, heartbeat *wire.Heartbeat) {
 	u.observePositions(heartbeat)
-	if heartbeat.Signature != (chain.Signature{}) && (u.signedHeartbeat == nil || !u.signedHeartbeat.Committed.Outranks(heartbeat.Committed)) {
-		u.signedHeartbeat = heartbeat
+	u.signedHeartbeat = selectSignedHeartbeat(u.signedHeartbeat, heartbeat)
+	if !u.replica.Tree().Lacks(heartbeat.Committed) {
+		u.appliedHeartbeat = selectSignedHeartbeat(u.appliedHeartbeat, heartbeat)
 	}
 	if from.Node != wire.Producer(heartbeat.Producer) {
 		return

@@ -96,3 +96,33 @@ func TestLateProofDoesNotEndABriefOutage(t *testing.T) {
 		require.Equal(t, now <= start+freshnessBound+chainview.BriefOutageDuration, freshness.Recent, "after %s", now-start)
 	}
 }
+
+func TestGatewayKeepsAHeartbeatThatProvesTheEntriesThatItHolds(t *testing.T) {
+	network := chainfixture.NewNetwork(1)
+	machine, branch, source := newGateway(network), network.NewBranch(), getClientAddress(wire.Broker(0))
+	var recorder probeRecorder
+	machine.upstream.environment = &recorder
+	held := branch.AddTransfers(chainfixture.Transfer{})
+	for _, entry := range branch.Entries[1:] {
+		machine.HandleMessage(monotime.Origin, source, &wire.Append{Entry: entry})
+	}
+	earlier := &wire.Heartbeat{Committed: held.Position(), Signature: chain.Signature{1}}
+	newest := &wire.Heartbeat{Committed: branch.Seal().Position(), Signature: chain.Signature{1}}
+	machine.HandleMessage(monotime.Origin, source, earlier)
+	machine.HandleMessage(monotime.Origin, source, newest)
+	machine.upstream.sendProbes(monotime.Origin+time.Second, source.Node)
+	require.Same(t, newest, recorder.probe.Heartbeat)
+	require.Same(t, earlier, recorder.probe.EarlierHeartbeat)
+}
+
+// probeRecorder keeps the last probe to a producer.
+type probeRecorder struct {
+	Environment
+	probe *wire.Probe
+}
+
+func (r *probeRecorder) Send(to wire.Address, message wire.Message) {
+	if to.Node.Role == wire.RoleProducer {
+		r.probe = message.(*wire.Probe)
+	}
+}

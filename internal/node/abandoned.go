@@ -56,5 +56,8 @@ func hasForgedSender(verifier *chain.Verifier, batch *chain.Entry) bool {
 	if !batch.IsRelayed && (len(schedule.GetKeyChanges(chain.NewestBlock)) == 0 || verifier.IsLiveKey(batch.Producer, batch.Block) && verifier.VerifyEntry(batch)) {
 		return false
 	}
-	return hasWrongSender(schedule.Genesis, batch.Payments())
+	return slices.ContainsFunc(batch.Payments(), func(payment chain.Payment) bool {
+		stated := payment.Sender
+		return payment.RecoverSender(schedule.Genesis.ChainID) != nil || payment.Sender != stated
+	})
 }

@@ -28,7 +28,7 @@ const (
 )
 
 func (p *process) initializeKeys() (err error) {
-	p.keys, err = linkauth.NewKeyState(p.Genesis, p.ID, p.Keyring)
+	p.keys, err = linkauth.NewKeyState(p.Genesis, p.ID, p.Keyring, p.Credentials)
 	return err
 }
 

@@ -52,7 +52,6 @@ type sealer struct {
 	machine       *producer.Machine
 	mesh          *transport.Mesh
 	authenticator *linkauth.Authenticator
-	senderCheck   senderCheck
 	checks        *checkQueue
 	follower      *follower
 	archive       *archive.Store
@@ -217,13 +216,9 @@ func (s *sealer) runDisk(directory *datadir.Directory) error {
 	})
 }
 
-func (s *sealer) reportCheckProgress(block uint64) {
-	s.loop.schedule(func(now monotime.Time) { s.machine.HandleCheckProgress(now, block) })
-}
-
 // receive sorts a message into its mailbox. It blocks only for a peer.
 func (s *sealer) receive(from wire.Address, message wire.Message) {
-	if message = s.admitMessage(from, message); message == nil || !decodeBodies(message) || s.senderCheck.isForged(s.Genesis, message, s.reportCheckProgress) {
+	if message = s.admitMessage(from, message); message == nil || !decodeBodies(message) {
 		return
 	}
 	item, byteCount := envelope{from, message}, wire.EstimateBytes(message)
@@ -339,6 +334,11 @@ func (s *sealer) GetArchivedHeight() uint64 { return s.archive.DurableHeight() }
 // SignFinality implements producer.Environment.
 func (s *sealer) SignFinality(block chain.BlockSummary) chain.Signature {
 	return s.archive.SignFinality(block).Signature
+}
+
+// SignWithTLSKey implements producer.Environment.
+func (s *sealer) SignWithTLSKey(statement []byte) wire.TLSSignature {
+	return s.Credentials.SignStatement(statement)
 }
 
 // AddFinalityVotes implements producer.Environment.

@@ -107,8 +107,11 @@ func (m *Machine) handleProbe(now monotime.Time, from wire.Address, probe *wire.
 		if from.Node.Role == wire.RoleGateway {
 			m.log.ObserveGateway(now, from.Node)
 		}
+		if probe.EarlierHeartbeat != nil {
+			m.releaseEntries(now, probe.EarlierHeartbeat.ListPositions()...)
+		}
 		if probe.Heartbeat != nil {
-			m.rotation.ObserveHeartbeat(now, probe.Heartbeat)
+			m.observeRelayedHeartbeat(now, probe.Heartbeat)
 			if len(probe.Heartbeat.Certificates) > 0 && from.Node != wire.Producer(m.index) && m.rotation.NeedsLog(now) {
 				// The lost leader's last certificates may exist only at gateways. The embedded gateway archives them.
 				m.environment.Send(m.clients.get(wire.Producer(m.index)).address, probe.Heartbeat)

@@ -24,6 +24,8 @@ type fetchers struct {
 	peers   [chain.ProducerCount]entrytree.Fetcher
 	gateway entrytree.Fetcher
 	catchUp entrytree.CatchUp
+	// quarantinedSequence is the greatest sequence number that the quarantine has held since it last released or dropped entries.
+	quarantinedSequence uint64
 }
 
 // receiveEntry inserts, stores and relays an entry from another node. It returns the number of entries that became connected.
@@ -34,26 +36,6 @@ func (m *Machine) receiveEntry(now monotime.Time, from wire.Address, entry *chai
 	connected := m.tree.Insert(entry)
 	m.storeReceived(now, from, connected)
 	return len(connected)
-}
-
-// receiveUnconfirmedEntry is receiveEntry for an entry that a retired key may have signed. It gets no vote, which would
-// outrank the committed entries in the next election. It is not kept as an orphan, whose parent would bring it that vote.
-func (m *Machine) receiveUnconfirmedEntry(now monotime.Time, from wire.Address, entry *chain.Entry) int {
-	if m.isStorageFull() || m.tree.Get(entry.Parent) == nil {
-		return 0
-	}
-	connected := m.tree.Insert(entry)
-	for _, stored := range connected {
-		m.storage.queue.Add(stored)
-		m.rotation.HandleUnconfirmedEntry(now, stored)
-		m.relay(now, from, &wire.Append{Entry: stored})
-	}
-	return len(connected)
-}
-
-// HandleCheckProgress records that the owner is checking the senders of a fetched batch of block, which it will then deliver.
-func (m *Machine) HandleCheckProgress(now monotime.Time, block uint64) {
-	m.rotation.HandleCheckProgress(now, block)
 }
 
 // storeReceived must get every entry of another node that the tree connects, or a later ack would cover one that is not on disk.
@@ -128,7 +110,7 @@ func (m *Machine) handleFetchResult(now monotime.Time, from wire.Address, result
 	}
 	insertEntry := func(entry *chain.Entry) int {
 		if result.IsUnconfirmed {
-			return m.receiveUnconfirmedEntry(now, from, entry)
+			return m.receiveEntries(now, m.tree.Quarantine(entry))
 		}
 		return m.receiveEntry(now, from, entry)
 	}
@@ -139,6 +121,9 @@ func (m *Machine) handleFetchResult(now monotime.Time, from wire.Address, result
 		m.log.HandleFetchResult(now, result, insertEntry)
 	case wire.LaneClient:
 		m.fetchers.gateway.HandleResult(now, result, insertEntry)
+	}
+	if result.IsUnconfirmed && len(result.Entries) > 0 {
+		m.reportQuarantineProgress(now, result.Entries[len(result.Entries)-1])
 	}
 }
 

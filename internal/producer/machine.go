@@ -62,6 +62,8 @@ type Environment interface {
 	StoreVoteNote(note rotation.VoteNote)
 	// SignFinality returns this producer's finality signature of block, or the zero signature if it lacks the key.
 	SignFinality(block chain.BlockSummary) chain.Signature
+	// SignWithTLSKey signs statement with the key of the producer's links.
+	SignWithTLSKey(statement []byte) wire.TLSSignature
 	// AddFinalityVotes keeps the signatures of the peer with index producer until their blocks are final.
 	AddFinalityVotes(producer uint8, votes []wire.FinalityVote)
 	// GetUnixTime returns the wall clock in seconds. It affects only block timestamps.
@@ -212,9 +214,10 @@ func (m *Machine) Step(now monotime.Time) monotime.Time {
 	evidence := m.log.GetEvidence(now)
 	for _, heartbeat := range evidence.Heartbeats {
 		if heartbeat != nil {
-			m.rotation.ObserveHeartbeat(now, heartbeat)
+			m.observeRelayedHeartbeat(now, heartbeat)
 		}
 	}
+	m.stepQuarantine(now)
 	m.rotation.ObserveDelay(now, m.measureDelay(now))
 	m.recentBlocks.expire(now, m.genesis.Scale(recentBlockPeriod))
 	m.finalize(now)

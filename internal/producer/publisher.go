@@ -83,10 +83,12 @@ func (m *Machine) publishHeartbeat(now monotime.Time) {
 	getHeartbeat := func() *wire.Heartbeat {
 		if heartbeat == nil {
 			heartbeat = m.buildHeartbeat(now)
-			if isBroadcast {
+			if isBroadcast || isCertified {
 				heartbeat.Proof = m.rotation.ExportProof(now, m.log.ListBrokerClocks)
 				heartbeat.BrokerClocks = m.log.ListNewestBrokerClocks()
-				// Only a broadcast passes through gateways. On a direct link, TLS proves the author.
+				// On a direct link, TLS proves the author. A broadcast passes through gateways, and so may the report of a
+				// certificate, without which a producer that only gateways confirm would void the newest preconfirmations.
+				heartbeat.TLSSignature = m.environment.SignWithTLSKey(heartbeat.GetTLSStatement())
 				heartbeat.Signature = m.signer.Sign(chain.DomainHeartbeat, heartbeat.Tip.Block, heartbeat.Statement())
 			}
 		}

@@ -10,6 +10,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -35,6 +36,8 @@ type Credentials struct {
 	files       CredentialFiles
 	// peers maps each open *tls.Conn to the func(error) that closes it.
 	peers sync.Map
+	// loaded is mu.current, for the callers that must not wait for a reload.
+	loaded atomic.Pointer[keyMaterial]
 
 	mu struct {
 		sync.Mutex
@@ -47,6 +50,14 @@ type keyMaterial struct {
 	authorities *x509.CertPool
 	revoked     revokedKeys
 	certificate tls.Certificate
+}
+
+// verifyCertificate returns an error unless an authority has issued certificate to node, and it is neither expired nor revoked.
+func (m *keyMaterial) verifyCertificate(certificate *x509.Certificate, node wire.NodeID) error {
+	if _, err := certificate.Verify(x509.VerifyOptions{Roots: m.authorities, DNSName: node.String()}); err != nil {
+		return err
+	}
+	return m.revoked.checkCertificate(certificate)
 }
 
 // LoadCredentials reads files and checks that they hold a valid certificate for node.
@@ -71,6 +82,7 @@ func (c *Credentials) reload() (*keyMaterial, error) {
 
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	defer func() { c.loaded.Store(c.mu.current) }()
 	if authorityError != nil {
 		return c.mu.current, authorityError
 	}
@@ -86,10 +98,10 @@ func (c *Credentials) reload() (*keyMaterial, error) {
 		material.certificate, err = tls.X509KeyPair(certificatePEM, keyPEM)
 	}
 	if err == nil {
-		_, err = material.certificate.Leaf.Verify(x509.VerifyOptions{Roots: material.authorities, DNSName: c.node.String()})
+		err = material.verifyCertificate(material.certificate.Leaf, c.node)
 	}
-	if err == nil {
-		err = material.revoked.checkCertificate(material.certificate.Leaf)
+	if err == nil && c.node.Role.HasSigningKey() && material.certificate.Leaf.PublicKeyAlgorithm != x509.Ed25519 {
+		err = fmt.Errorf("the key is of type %s, expected Ed25519", material.certificate.Leaf.PublicKeyAlgorithm)
 	}
 	if err != nil {
 		if c.mu.current != nil {

@@ -20,9 +20,9 @@ func (m *Machine) isCopyingLog(now monotime.Time) bool {
 	return m.logGapAt != 0 && now-max(m.logGapAt, m.receivedAt) < m.timing.LogCopyTimeout || m.checkProgressAt != 0 && now-m.checkProgressAt < m.timing.LogCopyTimeout
 }
 
-// HandleCheckProgress counts the check of a batch of block as a delivery by the log. A replay of a final block does not count.
+// HandleCheckProgress counts an entry of block that waits for its authentication as a delivery by the log. A replay of a final block does not count.
 func (m *Machine) HandleCheckProgress(now monotime.Time, block uint64) {
 	if block > m.tree.Final().Block {
-		m.checkProgressAt = now
+		m.checkProgressAt, m.quorumEntryAt = now, now
 	}
 }

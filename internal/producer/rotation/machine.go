@@ -112,7 +112,7 @@ type Machine struct {
 	downloadedFinal *chain.Entry
 	// receivedAt is when an entry of another producer was last connected.
 	receivedAt monotime.Time
-	// checkProgressAt is when the owner last reported that it is checking entries from a gateway.
+	// checkProgressAt is when the owner last reported that it is collecting entries from a gateway, which it cannot authenticate yet.
 	checkProgressAt monotime.Time
 	// quorumEntryAt is the same for the entries that are not solo, or the time of the start.
 	quorumEntryAt monotime.Time
@@ -180,12 +180,6 @@ func (m *Machine) recordSoloTip(entry *chain.Entry) {
 
 // HandleReceivedEntry records an entry from the network that was connected in the tree and queued for the disk.
 func (m *Machine) HandleReceivedEntry(now monotime.Time, entry *chain.Entry) {
-	m.HandleUnconfirmedEntry(now, entry)
-	m.accept(entry)
-}
-
-// HandleUnconfirmedEntry is HandleReceivedEntry without a vote.
-func (m *Machine) HandleUnconfirmedEntry(now monotime.Time, entry *chain.Entry) {
 	if m.receivedAt = now; !entry.Solo {
 		m.quorumEntryAt = now
 	}
@@ -193,6 +187,7 @@ func (m *Machine) HandleUnconfirmedEntry(now monotime.Time, entry *chain.Entry) 
 		m.pacer.RecordHeight(entry.Block, now)
 	}
 	m.recordSoloTip(entry)
+	m.accept(entry)
 }
 
 // HandleOwnEntry records an entry that this leader wrote, connected and queued for the disk.

@@ -56,6 +56,7 @@ func (a *Authenticator) Authenticate(from wire.Address, message wire.Message) bo
 		return len(message.Known) <= wire.MaxKnownCount
 	case *wire.Probe:
 		return !isLog && (message.Heartbeat == nil || a.verifyHeartbeat(message.Heartbeat)) &&
+			(message.EarlierHeartbeat == nil || a.verifyHeartbeat(message.EarlierHeartbeat)) &&
 			// A broker does not read the certificates.
 			len(message.Certificates) <= wire.MaxCertificateCount && (!isProducer || !slices.ContainsFunc(message.Certificates, a.IsForged))
 	case *wire.ConfigProposal:

@@ -82,8 +82,11 @@ func (w *witnesses) observeBroker(broker uint16, probedAt monotime.Time) {
 func (s *KeyState) IsConfirmed(now monotime.Time) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	isOnlyBroker := s.node.Role == wire.RoleBroker && s.genesis.BrokerQuorum() == 1
-	return isOnlyBroker || s.isWithinLease(now, s.mu.witnesses.confirmedAt)
+	return s.isOnlyBroker() || s.isWithinLease(now, s.mu.witnesses.confirmedAt)
+}
+
+func (s *KeyState) isOnlyBroker() bool {
+	return s.node.Role == wire.RoleBroker && s.genesis.BrokerQuorum() == 1
 }
 
 // dependsOnGateways reports whether no producers or brokers have confirmed the known keys within confirmationLease before now.
@@ -91,7 +94,15 @@ func (s *KeyState) IsConfirmed(now monotime.Time) bool {
 func (s *KeyState) dependsOnGateways(now monotime.Time) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return !s.isWithinLease(now, s.mu.witnesses.trustedAt)
+	return !s.isOnlyBroker() && !s.isWithinLease(now, s.mu.witnesses.trustedAt)
+}
+
+// getHeartbeatFilter returns a function that reports whether the node must not believe a relayed heartbeat, even with a valid signature.
+func (s *KeyState) getHeartbeatFilter(now monotime.Time) func(*wire.Heartbeat) bool {
+	isConfirmed, needsTLSSignature := s.IsConfirmed(now), s.dependsOnGateways(now)
+	return func(heartbeat *wire.Heartbeat) bool {
+		return !isConfirmed || needsTLSSignature && !s.tls.VerifyStatement(wire.Producer(heartbeat.Producer), heartbeat.GetTLSStatement(), heartbeat.TLSSignature)
+	}
 }
 
 func (s *KeyState) isWithinLease(now, confirmedAt monotime.Time) bool {
@@ -100,6 +111,7 @@ func (s *KeyState) isWithinLease(now, confirmedAt monotime.Time) bool {
 
 // Admit returns what the state machine may see of message, or nil. authenticate is Authenticator.Admit for Links.
 // While the node's keys are not confirmed, it removes all that a gateway relays in the name of a producer.
+// While only gateways confirm them, it removes the heartbeats without a valid TLS signature, and marks entries as unconfirmed.
 func (s *KeyState) Admit(now monotime.Time, from wire.Address, message wire.Message, authenticate func(wire.Address, wire.Message) bool) wire.Message {
 	if from.Node.Role != wire.RoleGateway {
 		if report, isReport := message.(*wire.BrokerReport); isReport && from.Node.Role == wire.RoleBroker {
@@ -109,8 +121,12 @@ func (s *KeyState) Admit(now monotime.Time, from wire.Address, message wire.Mess
 	}
 	// The confirmation is read before any signature is checked, so it is one of the keys that check it, or of older ones.
 	switch message := message.(type) {
-	case *wire.Append, *wire.Heartbeat:
-		return selectIf(message, s.IsConfirmed(now) && authenticate(from, message))
+	case *wire.Append:
+		appended := *message
+		appended.IsUnconfirmed = s.dependsOnGateways(now)
+		return selectIf(&appended, s.IsConfirmed(now) && authenticate(from, &appended))
+	case *wire.Heartbeat:
+		return selectIf(message, !s.getHeartbeatFilter(now)(message) && authenticate(from, message))
 	case *wire.FetchResult:
 		result := *message
 		result.IsUnconfirmed = s.dependsOnGateways(now)
@@ -120,13 +136,13 @@ func (s *KeyState) Admit(now monotime.Time, from wire.Address, message wire.Mess
 		s.mu.Lock()
 		s.mu.witnesses.observeGateway(now, from.Node, probe.KeyDigest == s.known.GetKeyDigest())
 		s.mu.Unlock()
-		if !s.IsConfirmed(now) {
-			probe.Heartbeat, probe.Certificates = nil, nil
+		if probe.RemoveHeartbeats(s.getHeartbeatFilter(now)); !s.IsConfirmed(now) {
+			probe.Certificates = nil
 		}
 		return selectIf(&probe, authenticate(from, &probe))
 	case *wire.LogView:
-		if isConfirmed := s.IsConfirmed(now); authenticate(from, message) {
-			return s.filterView(*message, isConfirmed)
+		if isUntrusted := s.getHeartbeatFilter(now); authenticate(from, message) {
+			return s.filterView(*message, isUntrusted)
 		}
 		return nil
 	default:
@@ -159,20 +175,18 @@ func (s *KeyState) learnFromBroker(now monotime.Time, broker wire.NodeID, report
 }
 
 // filterView sets HasOtherKeys of a validly signed view, and removes the heartbeats that the producer cannot believe.
-func (s *KeyState) filterView(view wire.LogView, isConfirmed bool) *wire.LogView {
+func (s *KeyState) filterView(view wire.LogView, isUntrusted func(*wire.Heartbeat) bool) *wire.LogView {
 	s.mu.Lock()
 	final := s.getFinalScheduleLocked()
 	s.mu.Unlock()
 	// An announcement must not supply the keys of the brokers that confirm it.
 	block := s.Links.GetLiveBlock(view.GetKeyBlock())
 	isKeyFinal := final.GetKey(chain.SettingBrokerKey, view.Broker, block) == s.Links.GetSchedule().GetKey(chain.SettingBrokerKey, view.Broker, block)
-	if view.HasOtherKeys = !isKeyFinal || view.KeyDigest != s.known.GetKeyDigest(); !isConfirmed {
-		view.Heartbeats = nil
-	} else if view.HasOtherKeys {
-		view.Heartbeats = slices.DeleteFunc(slices.Clone(view.Heartbeats), func(aged wire.AgedHeartbeat) bool {
-			heartbeat := aged.Heartbeat
-			return !s.Links.VerifyProducer(heartbeat.Producer, chain.DomainHeartbeat, s.Links.GetLiveBlock(heartbeat.Tip.Block), heartbeat.Statement(), heartbeat.Signature)
-		})
-	}
+	view.HasOtherKeys = !isKeyFinal || view.KeyDigest != s.known.GetKeyDigest()
+	view.Heartbeats = slices.DeleteFunc(slices.Clone(view.Heartbeats), func(aged wire.AgedHeartbeat) bool {
+		heartbeat := aged.Heartbeat
+		return isUntrusted(heartbeat) || view.HasOtherKeys &&
+			!s.Links.VerifyProducer(heartbeat.Producer, chain.DomainHeartbeat, s.Links.GetLiveBlock(heartbeat.Tip.Block), heartbeat.Statement(), heartbeat.Signature)
+	})
 	return &view
 }

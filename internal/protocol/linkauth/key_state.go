@@ -25,6 +25,13 @@ type Keyring interface {
 	ListKeys() []chain.PublicKey
 }
 
+// TLSKeys signs with the TLS key of one node, and checks signatures against the cluster's CA and its revocations.
+type TLSKeys interface {
+	SignStatement(statement []byte) wire.TLSSignature
+	// VerifyStatement reports whether the node signer has signed statement with a TLS key that is valid now.
+	VerifyStatement(signer wire.NodeID, statement []byte, signature wire.TLSSignature) bool
+}
+
 // KeyState is what a node knows of the configuration changes. It is safe for concurrent use.
 //
 // A list from a gateway counts only if it extends the known one, and if two producers have attested that it is final.
@@ -40,6 +47,7 @@ type KeyState struct {
 	node    wire.NodeID
 	genesis *chain.Genesis
 	keyring Keyring
+	tls     TLSKeys
 
 	mu struct {
 		sync.Mutex
@@ -71,8 +79,8 @@ type LedgerState struct {
 }
 
 // NewKeyState returns the state of a node that knows no change. Only a producer needs keyring.
-func NewKeyState(genesis *chain.Genesis, node wire.NodeID, keyring Keyring) (_ *KeyState, err error) {
-	state := &KeyState{node: node, genesis: genesis, keyring: keyring}
+func NewKeyState(genesis *chain.Genesis, node wire.NodeID, keyring Keyring, tls TLSKeys) (_ *KeyState, err error) {
+	state := &KeyState{node: node, genesis: genesis, keyring: keyring, tls: tls}
 	for _, verifier := range []**chain.Verifier{&state.Final, &state.Links, &state.known} {
 		if *verifier, err = chain.NewVerifier(genesis); err != nil {
 			return nil, err
@@ -89,6 +97,9 @@ func NewKeyState(genesis *chain.Genesis, node wire.NodeID, keyring Keyring) (_ *
 // them only while its keys are confirmed. A producer drops them once its own final changes conflict with them.
 func (s *KeyState) LearnAnnouncement(now monotime.Time, announcement *wire.KeyChanges) error {
 	isBroker, announced := s.node.Role == wire.RoleBroker, chain.Schedule{Genesis: s.genesis, Changes: announcement.Changes}
+	if isBroker && s.dependsOnGateways(now) {
+		announcement = s.filterAttestations(*announcement)
+	}
 	if isBroker && !announced.StartsWith(s.known.GetSchedule().Changes) {
 		return s.dropLostChanges(now, announcement)
 	} else if isBroker && !s.IsConfirmed(now) {
@@ -113,6 +124,15 @@ func (s *KeyState) LearnAnnouncement(now monotime.Time, announcement *wire.KeyCh
 	return nil
 }
 
+// filterAttestations removes the attestations that lack a valid TLS signature, which two retired keys may have made.
+func (s *KeyState) filterAttestations(announcement wire.KeyChanges) *wire.KeyChanges {
+	attestations := slices.Clone(announcement.Attestations[:min(len(announcement.Attestations), chain.ProducerCount)])
+	announcement.Attestations = slices.DeleteFunc(attestations, func(attestation wire.KeyAttestation) bool {
+		return !s.tls.VerifyStatement(wire.Producer(attestation.Producer), attestation.GetTLSStatement(), attestation.TLSSignature)
+	})
+	return &announcement
+}
+
 // mergeChanges returns the longer of known and the unverified changes, if the other is a prefix of it.
 func mergeChanges(known chain.Schedule, changes []chain.ConfigChange) (merged chain.Schedule, err error) {
 	sharedCount := min(len(known.Changes), len(changes))
@@ -134,7 +154,7 @@ func verifyAttestations(keys chain.Schedule, announcement *wire.KeyChanges, getK
 	headHash := chain.Schedule{Genesis: keys.Genesis, Changes: announcement.Changes}.ComputeHeadHash()
 	byProducer := map[uint8]chain.AttestedBlock{}
 	for _, attestation := range announcement.Attestations[:min(len(announcement.Attestations), chain.ProducerCount)] {
-		if attestation.HeadHash == headHash && keys.VerifyAttestation(&attestation, getKeyBlock(attestation.Block)) {
+		if attestation.HeadHash == headHash && keys.VerifyAttestation(&attestation.KeyAttestation, getKeyBlock(attestation.Block)) {
 			byProducer[attestation.Producer] = attestation.AttestedBlock
 		}
 	}
@@ -219,7 +239,7 @@ func (s *KeyState) AttestChanges() *wire.KeyAttestation {
 	signWithKey := func(key chain.PublicKey) chain.Signature {
 		return s.keyring.FindSigner(key).Sign(chain.DomainKeyAttestation, attested.Block, answer.Statement())
 	}
-	answer.Signature = signWithKey(currentKey)
+	answer.Signature, answer.TLSSignature = signWithKey(currentKey), s.tls.SignStatement(answer.GetTLSStatement())
 	for _, key := range slices.Backward(s.keyring.ListKeys()) {
 		if key != currentKey && len(answer.OtherSignatures) < chain.MaxOtherSignatureCount {
 			answer.OtherSignatures = append(answer.OtherSignatures, signWithKey(key))

@@ -1,7 +1,6 @@
 package linkauth
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -12,7 +11,6 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 	"github.com/zamora-pay/zanzibar/internal/testing/chainfixture"
-	"github.com/zamora-pay/zanzibar/internal/testing/knownbug"
 )
 
 const (
@@ -47,7 +45,7 @@ func newRivalNetworks() (genuine, forged *chainfixture.Network) {
 }
 
 func newTestNode(t *testing.T, network *chainfixture.Network, node wire.NodeID) *testNode {
-	state, err := NewKeyState(network.Genesis, node, nil)
+	state, err := NewKeyState(network.Genesis, node, nil, chainfixture.TLSKeys{})
 	require.NoError(t, err)
 	return &testNode{state, monotime.Origin}
 }
@@ -79,7 +77,7 @@ func newAnnouncement(network *chainfixture.Network, block uint64, producers ...u
 	for _, producer := range producers {
 		attestation := chain.KeyAttestation{Producer: producer, HeadHash: network.GetSchedule().ComputeHeadHash(), AttestedBlock: chain.AttestedBlock{Block: block}}
 		attestation.Signature = network.Producers[producer].Sign(chain.DomainKeyAttestation, block, attestation.Statement())
-		announcement.Attestations = append(announcement.Attestations, attestation)
+		announcement.Attestations = append(announcement.Attestations, wire.KeyAttestation{KeyAttestation: attestation})
 	}
 	return announcement
 }
@@ -211,18 +209,46 @@ func TestProbesFromBeforeAPauseConfirmNothing(t *testing.T) {
 	require.False(t, producer.isEntryAdmitted(entry))
 }
 
+// newSignedHeartbeat returns a heartbeat of producer 0 with a TLS signature by tlsSigner.
+func newSignedHeartbeat(network *chainfixture.Network, tlsSigner wire.NodeID) *wire.Heartbeat {
+	heartbeat := &wire.Heartbeat{Tip: chain.Position{Block: laterBlock}, Final: chain.Position{Block: laterBlock}}
+	heartbeat.TLSSignature = chainfixture.TLSKeys{Node: tlsSigner}.SignStatement(heartbeat.GetTLSStatement())
+	heartbeat.Signature = network.Producers[0].Sign(chain.DomainHeartbeat, laterBlock, heartbeat.Statement())
+	return heartbeat
+}
+
+// The nodes hold the keys of the genesis. The forged heartbeat has such a key, and the TLS key of a faulty gateway.
 func TestTwoFaultyGatewaysMisleadNoNodeThatMissedAChange(t *testing.T) {
-	_, forged := newRivalNetworks()
-	for _, node := range []wire.NodeID{wire.Producer(2), wire.Broker(0)} {
-		victim := newTestNode(t, forged, node)
-		victim.probeFrom(chainfixture.NewNetwork(1), 0, 1)
-		knownbug.ExpectFailure(t, "security-13", func() error {
-			if victim.isEntryAdmitted(newSignedOpen(forged, 0, laterBlock)) {
-				return fmt.Errorf("%s admits an entry with the retired key of producer 0", node)
-			}
-			return nil
-		})
+	network := chainfixture.NewNetwork(1)
+	producer, broker := newTestNode(t, network, wire.Producer(2)), newTestNode(t, network, wire.Broker(0))
+	producer.probeFrom(network, 0, 1)
+	broker.probeFrom(network, 0, 1)
+	for tlsSigner, isAuthentic := range map[wire.NodeID]bool{wire.Producer(0): true, wire.Gateway(0): false} {
+		heartbeat := newSignedHeartbeat(network, tlsSigner)
+		require.Equal(t, isAuthentic, broker.admitMessage(faultyLogLink, heartbeat) != nil, "heartbeat to a broker")
+
+		probe := producer.admitMessage(faultyLink, &wire.Probe{Heartbeat: heartbeat, EarlierHeartbeat: heartbeat}).(*wire.Probe)
+		require.Equal(t, isAuthentic, probe.Heartbeat != nil, "Probe.Heartbeat")
+		require.Equal(t, isAuthentic, probe.EarlierHeartbeat != nil, "Probe.EarlierHeartbeat")
+
+		view := &wire.LogView{Tip: heartbeat.Tip, Heartbeats: []wire.AgedHeartbeat{{Heartbeat: heartbeat}}}
+		view.Signature = network.Brokers[0].Sign(chain.DomainLogView, laterBlock, view.Statement())
+		require.Equal(t, isAuthentic, len(producer.admitMessage(faultyLogLink, view).(*wire.LogView).Heartbeats) > 0, "LogView.Heartbeats")
 	}
+	entry := newSignedOpen(network, 0, laterBlock)
+	require.True(t, broker.admitMessage(faultyLogLink, &wire.Append{Entry: entry}).(*wire.Append).IsUnconfirmed)
+	require.True(t, producer.admitMessage(faultyLink, &wire.FetchResult{Entries: []*chain.Entry{entry}}).(*wire.FetchResult).IsUnconfirmed)
+	broker.answerFromBrokers(network, 1, 2)
+	require.False(t, broker.admitMessage(faultyLogLink, &wire.Append{Entry: entry}).(*wire.Append).IsUnconfirmed, "after two brokers have answered")
+}
+
+func TestBrokerThatOnlyGatewaysConfirmStoresNoChangeOfRetiredKeys(t *testing.T) {
+	genuine, forged := newRivalNetworks()
+	broker := newTestNode(t, genuine, wire.Broker(0))
+	broker.probeFrom(chainfixture.NewNetwork(1), 0, 1)
+	require.ErrorIs(t, broker.LearnAnnouncement(broker.now, newAnnouncement(forged, laterBlock, 0, 1)), errUnprovenChanges)
+	require.NoError(t, broker.LearnAnnouncement(broker.now, collectAttestations(t, genuine, chain.AttestedBlock{Block: laterBlock})))
+	require.Equal(t, genuine.GetSchedule().Changes, broker.Final.GetSchedule().Changes)
 }
 
 func TestBrokerDropsLostKeyChangesOnceOneOfTheKeysSignsAgain(t *testing.T) {

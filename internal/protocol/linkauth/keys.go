@@ -24,9 +24,7 @@ func (a *Authenticator) Admit(from wire.Address, message wire.Message) bool {
 // removeInvalidAttachments lets probe be answered. An honest gateway can hold signatures of a retired key, or of a fork with
 // other key changes, and it replaces them only after an answer.
 func (a *Authenticator) removeInvalidAttachments(probe *wire.Probe) {
-	if probe.Heartbeat != nil && (a.isRetired(probe.Heartbeat) || !a.verifyHeartbeat(probe.Heartbeat)) {
-		probe.Heartbeat = nil
-	}
+	probe.RemoveHeartbeats(func(heartbeat *wire.Heartbeat) bool { return a.isRetired(heartbeat) || !a.verifyHeartbeat(heartbeat) })
 	if a.role == wire.RoleProducer && len(probe.Certificates) <= wire.MaxCertificateCount {
 		probe.Certificates = slices.DeleteFunc(slices.Clone(probe.Certificates), a.IsForged)
 	}

@@ -47,10 +47,10 @@ func (f keyFile) FindSigner(key chain.PublicKey) chain.Signer {
 func collectAttestations(t *testing.T, network *chainfixture.Network, attested chain.AttestedBlock, others ...*chainfixture.Network) *wire.KeyChanges {
 	announcement := &wire.KeyChanges{Changes: network.GetSchedule().Changes}
 	for index := range uint8(chain.ProducerCount) {
-		producer, err := NewKeyState(network.Genesis, wire.Producer(index), keyFile{index, append(others, chainfixture.NewNetwork(1), network)})
+		producer, err := NewKeyState(network.Genesis, wire.Producer(index), keyFile{index, append(others, chainfixture.NewNetwork(1), network)}, chainfixture.TLSKeys{Node: wire.Producer(index)})
 		require.NoError(t, err)
 		producer.FollowLedger(LedgerState{Changes: announcement.Changes, FinalCount: len(announcement.Changes), FinalBlock: attested.Block, Generation: attested.Generation})
-		announcement.Attestations = append(announcement.Attestations, producer.AttestChanges().KeyAttestation)
+		announcement.Attestations = append(announcement.Attestations, *producer.AttestChanges())
 	}
 	return announcement
 }
@@ -95,7 +95,7 @@ func TestTwoRetiredKeysAndACurrentOneUndoNoChangeWithALaterGeneration(t *testing
 func TestRetiredKeysCannotRaiseTheGenerationOfABroker(t *testing.T) {
 	genuine, _ := newRivalNetworks()
 	broker := newTestNode(t, genuine, wire.Broker(0))
-	broker.probeFrom(chainfixture.NewNetwork(1), 0, 1)
+	broker.answerFromBrokers(chainfixture.NewNetwork(1), 1, 2)
 	// The changes are pending, so the replaced keys still sign blocks.
 	announcement := newAnnouncement(genuine, 5, 0, 1)
 	for index := range announcement.Attestations {

@@ -43,8 +43,11 @@ type Probe struct {
 	// neither without a signature. Tip is zero exactly while the gateway hears both a live leader and the receiver.
 	Tip       chain.Position
 	Heartbeat *Heartbeat `rlp:"nil"`
+	// EarlierHeartbeat is set if the gateway may lack the committed entry of Heartbeat. It is the newest whose committed entry
+	// the gateway holds, and so proves the entries up to that one to a producer that only gateways confirm.
+	EarlierHeartbeat *Heartbeat `rlp:"nil"`
 	// Certificates holds the gateway's newest ones after it has lost the leader, at most MaxCertificateCount. The last
-	// of them may have reached only the gateways whose clients were waiting, in a heartbeat without a signature.
+	// of them may have reached only the gateways whose clients were waiting.
 	Certificates []*chain.Certificate `rlp:"optional"`
 	// Final is the final seal of an embedded gateway, in a probe of its own producer. Any other receiver ignores it.
 	Final chain.Position `rlp:"optional"`
@@ -53,6 +56,15 @@ type Probe struct {
 	PeersCoveredAt uint64 `rlp:"optional"`
 	// KeyDigest is chain.Schedule.ComputeKeyDigest of a gateway's final view.
 	KeyDigest common.Hash `rlp:"optional"`
+}
+
+// RemoveHeartbeats removes each heartbeat of the probe for which isInvalid returns true.
+func (p *Probe) RemoveHeartbeats(isInvalid func(*Heartbeat) bool) {
+	for _, heartbeat := range []**Heartbeat{&p.Heartbeat, &p.EarlierHeartbeat} {
+		if *heartbeat != nil && isInvalid(*heartbeat) {
+			*heartbeat = nil
+		}
+	}
 }
 
 // NoProducer is the producer index that means "none".
@@ -198,11 +210,19 @@ type ConfigProposal struct {
 type KeyChanges struct {
 	Changes []chain.ConfigChange
 	// Attestations prove that Changes are final, if two producers have made them.
-	Attestations []chain.KeyAttestation
+	Attestations []KeyAttestation
 }
 
 // KeyAttestation is a producer's answer to KeyChanges.
-type KeyAttestation struct{ chain.KeyAttestation }
+type KeyAttestation struct {
+	chain.KeyAttestation
+	TLSSignature TLSSignature
+}
+
+// GetTLSStatement returns the bytes that TLSSignature covers.
+func (a *KeyAttestation) GetTLSStatement() []byte {
+	return append([]byte{byte(chain.DomainKeyAttestation)}, a.Statement()...)
+}
 
 // refusalOverheadBytes is the size estimate of a Refusal without its text.
 const refusalOverheadBytes = 192

@@ -19,6 +19,15 @@ type Append struct {
 	Entry *chain.Entry
 	// Origins lists the gateways whose clients wait for this entry or an earlier one. It is only a hint, which no signature covers.
 	Origins []uint16
+	// IsUnconfirmed is described at FetchResult.
+	IsUnconfirmed bool `rlp:"-"`
+}
+
+// TLSSignature is a signature by the key with which a node opens its links. The operator revokes that key on every node, outside the
+// chain, so a node that has missed the change of a signing key can still rely on it.
+type TLSSignature struct {
+	// Certificate is the signer's, in DER form.
+	Certificate, Signature []byte
 }
 
 // Heartbeat is a leader's signed report of its positions. The leader sends one whenever a position
@@ -52,6 +61,8 @@ type Heartbeat struct {
 	Proof SealProof
 	// Certificates holds the newest certificate of each of the last blocks, at most two.
 	Certificates []*chain.Certificate
+	// TLSSignature is set only in a signed heartbeat. Signature covers it, so no gateway can remove it.
+	TLSSignature TLSSignature
 	Signature    chain.Signature
 	// UnstoredCount is the number of blocks up to Sealed that are not on the sender's disk yet. Their payments get no provisional receipt.
 	UnstoredCount uint64 `rlp:"optional"`
@@ -75,6 +86,22 @@ func (h *Heartbeat) Statement() []byte {
 	unsigned := *h
 	unsigned.Signature = chain.Signature{}
 	return chain.MustEncodeRLP(&unsigned)
+}
+
+// GetTLSStatement returns the bytes that TLSSignature covers.
+func (h *Heartbeat) GetTLSStatement() []byte {
+	unsigned := *h
+	unsigned.TLSSignature = TLSSignature{}
+	return append([]byte{byte(chain.DomainHeartbeat)}, unsigned.Statement()...)
+}
+
+// ListPositions returns the position of every entry that the heartbeat names.
+func (h *Heartbeat) ListPositions() []chain.Position {
+	positions := []chain.Position{h.Final, h.Sealed, h.Committed, h.Tip}
+	for _, certificate := range h.Certificates {
+		positions = append(positions, certificate.Prefix.Position)
+	}
+	return positions
 }
 
 // Supersedes reports whether h replaces previous, an earlier heartbeat of the same producer or nil.

@@ -1,6 +1,7 @@
 package entrytree
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/zamora-pay/zanzibar/internal/base/monotime"
@@ -70,7 +71,8 @@ func (f *Fetcher) newRequest(now monotime.Time, timeout time.Duration, tree *Tre
 	}
 	f.nextAt, f.lastByteCount = now+timeout, 0
 	request := &wire.Fetch{ID: f.lastID, Target: target, WithinBlock: tree.final == nil}
-	for _, known := range []*chain.Entry{tree.entries[f.lastFetched.Hash], head, tree.best, tree.final} {
+	lastFetched := cmp.Or(tree.entries[f.lastFetched.Hash], tree.quarantine.entries[f.lastFetched.Hash])
+	for _, known := range []*chain.Entry{lastFetched, head, tree.best, tree.final} {
 		if known != nil {
 			request.Known = append(request.Known, known.Position())
 		}

@@ -46,6 +46,7 @@ type Tree struct {
 
 	orphans     map[common.Hash][]*chain.Entry
 	orphanBytes int
+	quarantine  quarantine
 }
 
 // NewUnrooted returns an empty unrooted tree.

@@ -10,6 +10,7 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/protocol/linkauth"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 	"github.com/zamora-pay/zanzibar/internal/storage/keyring"
+	"github.com/zamora-pay/zanzibar/internal/testing/chainfixture"
 )
 
 // fakeSigner returns a constant signature, which the state machines can tell from an absent one.
@@ -62,7 +63,7 @@ func (c *cluster) createGenesisKeys() {
 }
 
 func (c *cluster) newKeyState(id wire.NodeID) *linkauth.KeyState {
-	state, err := linkauth.NewKeyState(c.genesis, id, nodeKeyring{c, id})
+	state, err := linkauth.NewKeyState(c.genesis, id, nodeKeyring{c, id}, chainfixture.TLSKeys{Node: id})
 	if err != nil {
 		panic(err)
 	}

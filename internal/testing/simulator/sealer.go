@@ -12,6 +12,7 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 	"github.com/zamora-pay/zanzibar/internal/state/commitment"
 	"github.com/zamora-pay/zanzibar/internal/state/ledger"
+	"github.com/zamora-pay/zanzibar/internal/testing/chainfixture"
 )
 
 const (
@@ -179,6 +180,11 @@ func (s *sealer) StoreVoteNote(note rotation.VoteNote) { s.voteNote = &note }
 
 // SignFinality implements producer.Environment.
 func (*sealer) SignFinality(chain.BlockSummary) chain.Signature { return chain.Signature{1} }
+
+// SignWithTLSKey implements producer.Environment.
+func (s *sealer) SignWithTLSKey(statement []byte) wire.TLSSignature {
+	return chainfixture.TLSKeys{Node: s.id}.SignStatement(statement)
+}
 
 // AddFinalityVotes implements producer.Environment.
 func (s *sealer) AddFinalityVotes(_ uint8, votes []wire.FinalityVote) {

@@ -1,0 +1,35 @@
+package transport
+
+import (
+	"crypto/ed25519"
+	"crypto/x509"
+	"slices"
+
+	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
+)
+
+// statementPrefix separates the signature of a statement from that of a TLS 1.3 handshake, whose input starts with 64 spaces.
+const statementPrefix = "zanzibar statement"
+
+// getLoadedMaterial returns the result of the last reload, which a mesh repeats every revocationCheckInterval. It reads no file.
+func (c *Credentials) getLoadedMaterial() *keyMaterial { return c.loaded.Load() }
+
+func (c *Credentials) getSignatureInput(statement []byte) []byte {
+	return slices.Concat([]byte(statementPrefix), c.genesisHash[:], statement)
+}
+
+// SignStatement signs statement with the node's TLS key. It does not block.
+func (c *Credentials) SignStatement(statement []byte) wire.TLSSignature {
+	certificate := &c.getLoadedMaterial().certificate
+	return wire.TLSSignature{
+		Certificate: certificate.Leaf.Raw, Signature: ed25519.Sign(certificate.PrivateKey.(ed25519.PrivateKey), c.getSignatureInput(statement)),
+	}
+}
+
+// VerifyStatement reports whether signature is the result of SignStatement with a certificate that a link to signer would accept now.
+func (c *Credentials) VerifyStatement(signer wire.NodeID, statement []byte, signature wire.TLSSignature) bool {
+	material := c.getLoadedMaterial()
+	certificate, err := x509.ParseCertificate(signature.Certificate)
+	return err == nil && material.verifyCertificate(certificate, signer) == nil &&
+		certificate.CheckSignature(x509.PureEd25519, c.getSignatureInput(statement), signature.Signature) == nil
+}

@@ -38,7 +38,7 @@ func (t *tracker) handleRefusal(now monotime.Time, refusal *wire.Refusal) {
 		t.finishPayment(now, p, chainview.PaymentRecord{}, fmt.Errorf("%w: one copy got no answer, and a later one did not fit the chain", chainview.ErrOutcomeUnknown))
 	default:
 		// A signature queue sheds only copies that are not parked yet. Any other refusal may be that of the parked copy.
-		if p.refusedAt, p.wasShed = now, refusal.Code == wire.RefusalUnavailable; !p.wasShed {
+		if p.refusedAt, p.wasShed = now, refusal.Code == wire.RefusalUnavailable; !p.wasShed || refusal.IsEviction {
 			t.setParkedTime(p, 0)
 		}
 	}

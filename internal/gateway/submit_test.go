@@ -62,6 +62,20 @@ func TestOverloadResendsNoPaymentThatIsReportedAsParked(t *testing.T) {
 	}
 }
 
+// An earlier copy is unanswered, so the eviction is no verdict.
+func TestEvictedPaymentIsSentAgainWithTheBackoffOfAShedCopy(t *testing.T) {
+	machine := newProbedMachine([3]bool{})
+	sendThroughFollower(monotime.Origin, machine, common.Hash{1})
+	p := sendThroughFollower(monotime.Origin, machine, common.Hash{1})
+	machine.tracker.overloadedUntil = monotime.Origin + time.Minute
+	reportParked(monotime.Origin, machine, 0, p.Hash)
+	machine.tracker.handleRefusal(monotime.Origin+1, &wire.Refusal{Hash: p.Hash, AttemptID: p.getAttemptID(), Code: wire.RefusalUnavailable, IsEviction: true})
+	machine.tracker.runTimers(monotime.Origin+minSuspicionBackoff-1, p)
+	require.Equal(t, stageSent, p.stage)
+	machine.tracker.runTimers(monotime.Origin+minSuspicionBackoff, p)
+	require.Equal(t, stageQueued, p.stage)
+}
+
 func TestCopiesOfAPaymentThatMayBeLostBackOff(t *testing.T) {
 	const stepDuration = 500 * time.Millisecond
 	for name, applySign := range lossSigns {

@@ -133,6 +133,7 @@ func TestTimeoutEvictsOnlyTheClientPaymentsOfAStalledQueue(t *testing.T) {
 		counts := map[wire.RefusalCode]int{}
 		for _, refused := range l.TakeRefused(l.now) {
 			counts[refused.Refusal.Code]++
+			require.Equal(t, refused.Refusal.Code == wire.RefusalUnavailable, refused.Refusal.IsEviction, name)
 		}
 		require.Equal(t, 1, counts[wire.RefusalNonceTooHigh], name)
 		require.Equal(t, test.expectedCount, counts[wire.RefusalUnavailable], name)

@@ -138,6 +138,10 @@ func (s *Sequencer) RefuseUnavailable(request *Request, message string) {
 	s.refuse(request, wire.Refusal{Code: wire.RefusalUnavailable, Message: message})
 }
 
+func (s *Sequencer) refuseEvicted(request *Request, message string) {
+	s.refuse(request, wire.Refusal{Code: wire.RefusalUnavailable, Message: message, IsEviction: true})
+}
+
 func (s *Sequencer) refuse(request *Request, refusal wire.Refusal) {
 	refusal.Hash, refusal.AttemptID, refusal.MergedCount = request.Payment.Hash, request.AttemptID, request.MergedCount
 	s.refused = append(s.refused, Refused{request, refusal})
@@ -225,7 +229,7 @@ func (s *Sequencer) CutBatch(now monotime.Time) (*chain.Entry, []*Request) {
 		return nil, nil
 	}
 	for _, evicted := range s.parking.resumeExpired(now, &s.inbox) {
-		s.RefuseUnavailable(evicted, "payments of this sender time out behind a nonce gap; send all of them again, in nonce order")
+		s.refuseEvicted(evicted, "payments of this sender time out behind a nonce gap; send all of them again, in nonce order")
 	}
 	s.reported = s.parking.appendReported(now, s.reported)
 	header := s.newHeader(chain.KindBatch)
@@ -315,7 +319,7 @@ func (s *Sequencer) execute(now monotime.Time, request *Request) bool {
 	if (code == wire.RefusalNonceTooHigh || request.lacksFunds) && now < request.getParkingDeadline(s.parking.bySender[request.Sender].activeAt) {
 		request.isUnknownSender = cause.ExpectedNonce == 0 && cause.Balance.IsZero()
 		if evicted := s.parking.add(request); evicted != nil {
-			s.RefuseUnavailable(evicted, "too many payments wait for an earlier nonce or for funds")
+			s.refuseEvicted(evicted, "too many payments wait for an earlier nonce or for funds")
 		}
 		return false
 	}

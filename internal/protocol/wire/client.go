@@ -248,6 +248,8 @@ type Refusal struct {
 	Balance uint256.Int
 	// MergedCount is that of the Submission. The refusal answers those copies too.
 	MergedCount uint32
+	// IsEviction is set on a RefusalUnavailable after which the leader no longer has the payment parked.
+	IsEviction bool
 }
 
 // Refusals carries refusals back to the origin of the payments.

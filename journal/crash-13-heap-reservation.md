@@ -6,6 +6,7 @@
 
 **Fix.** The reservation is made once, and through `strings.Builder`, whose memory is not zeroed. A container of at most 4 GiB gets none, like a machine of that size. At most 256 MiB are mapped past the heap's goal.
 
-**Tests.** `TestReserveTouchesNoPage` failed in 2 of 3 runs with `make`, because the runtime sometimes releases the used pages first. `TestSmallContainerGetsNoRegion` passes in a limit; no test runs in a real control group.
+**Tests.** Each fails with its part of the fix removed: `TestReserveTouchesNoPage`, `TestRestartReservesNoSecondHeapRegion`, `TestBurstOfAllocationsMapsOnlyTheMarginPastTheGoal` and `TestSmallContainerGetsNoRegion`.
+The first reserves eight times, because the runtime sometimes releases the used pages first. With `make` it failed in 10 of 10 runs. The last passes in a limit; no test runs in a real control group.
 
 **Cost.** A small container has no huge pages. The limit is read with the `automemlimit` module.

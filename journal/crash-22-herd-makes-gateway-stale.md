@@ -12,6 +12,6 @@
 | With the windows of crash-5 alone | 0, 0 | 116, 86 | 3.9, 3.7 s |
 | **With the slots** | 0, 0 | 0, 0 | 4.3, 5.4 s |
 
-**Test.** `TestCatchUpWritesOnlyInItsSlots`.
+**Test.** `TestCatchUpWritesOnlyInItsSlots`. It fails if a catch-up writes without a slot, or in those of the live feeds.
 
 **Cost.** A herd can use only half of the cores.

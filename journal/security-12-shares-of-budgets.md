@@ -11,5 +11,6 @@ A share by address alone would not help: the victim in the find had the same add
 A first version refused one client's 960,000 addresses, which the documents allow, so the defaults of `max_addresses` and `max_subscriptions` rose by a fifth.
 
 **Tests.** `TestSlowConnectionsLeaveRoomForResults`, `TestUnreadWebSocketLeavesRoomForResults`, `TestOneConnectionLeavesRoomForRequests`, `TestOneClientLeavesRoomForOthers`, `TestOneClientLeavesRoomForAddresses`.
+The first three fail without the connection's share, and the last two without the client's. The second also fails if a WebSocket past its share is still read.
 
 **Cost.** One connection gets 192 MiB of results instead of 512 MiB, and 75,000 waiting payments instead of 200,000. Dozens of slow connections can still use up their client's share, which hits all users behind a load balancer that is not in `trusted_proxies`.

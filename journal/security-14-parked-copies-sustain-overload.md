@@ -17,5 +17,6 @@ So the script's limit of 5% is still missed on two cores: its upload of 10,000 p
 
 **Tests.** `TestOverloadResendsNoPaymentThatIsReportedAsParked`, `TestCopiesOfAPaymentThatMayBeLostBackOff`, `TestOverloadDelaysTheFirstCopyOfAFailedRoute`, `TestParkedPaymentIsSentAgainOnlyWhenItsLeaderIsLost`,
 `TestParkedPaymentsAreNoHeavyLoad`, `TestParkedPaymentIsReportedSoonAfterEachCopyAndThenPeriodically`.
+`TestParkedPaymentIsSentAgainOnlyWhenItsLeaderIsLost` fails if the gateway ignores the leader in a report, or resends by the next hop. The last fails without the early report, that of a copy, or the periodic one.
 
 **Cost.** A route that dies during an overload delays its payments by 500 ms, and a second dead route by 1 s. A report takes 55 bytes a payment instead of 33. `Refusals` has two new fields.

@@ -67,6 +67,12 @@ func hasSpareAddressSpace(getContainerLimit memlimit.Provider) bool {
 	return err == nil && mode[0] != strictOvercommit && addressLimit.Cur == unix.RLIM_INFINITY && system.Totalram*uint64(system.Unit) > 2*regionBytes
 }
 
+// getNeededBytes returns how much of the region to map. The margin past goalBytes covers the growth until the next
+// comparison, given that the last period allocated allocatedBytes.
+func (r Region) getNeededBytes(goalBytes, allocatedBytes uint64) uintptr {
+	return min(uintptr(goalBytes+min(2*allocatedBytes, maxMarginBytes)), r.byteCount)
+}
+
 // Populate keeps the pages mapped that the heap will reach before its next collection, until ctx ends.
 func (r Region) Populate(ctx context.Context) {
 	samples := []metrics.Sample{{Name: "/gc/heap/goal:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
@@ -81,8 +87,7 @@ func (r Region) Populate(ctx context.Context) {
 		case <-ticker.C:
 		}
 		metrics.Read(samples)
-		// The margin covers the growth until the next comparison.
-		neededBytes := min(uintptr(samples[0].Value.Uint64()+min(2*(samples[1].Value.Uint64()-allocatedBytes), maxMarginBytes)), r.byteCount)
+		neededBytes := r.getNeededBytes(samples[0].Value.Uint64(), samples[1].Value.Uint64()-allocatedBytes)
 		// The runtime may unmap what lies above a goal that has fallen.
 		for populatedBytes = min(populatedBytes, neededBytes&^(hugePageBytes-1)); populatedBytes+hugePageBytes <= neededBytes; populatedBytes += hugePageBytes {
 			// The call changes no contents. Each is short, because it blocks other changes of the address space.

@@ -40,12 +40,15 @@ func TestHeapGrowsIntoThePopulatedRegion(t *testing.T) {
 }
 
 func TestReserveTouchesNoPage(t *testing.T) {
-	// This leaves used pages at the end of the heap, so that the region overlaps them.
-	retained = make([]byte, 128<<20)
-	retained = nil
-	runtime.GC()
-	if Reserve().byteCount == 0 {
-		t.Skip("the machine has no spare address space")
+	// The runtime may release the used pages before the reservation, which then has nothing to zero.
+	for range 8 {
+		// This leaves used pages at the end of the heap, so that the region overlaps them.
+		retained = make([]byte, 128<<20)
+		retained = nil
+		runtime.GC()
+		if Reserve().byteCount == 0 {
+			t.Skip("the machine has no spare address space")
+		}
 	}
 	var usage unix.Rusage
 	require.NoError(t, unix.Getrusage(unix.RUSAGE_SELF, &usage))
@@ -54,4 +57,11 @@ func TestReserveTouchesNoPage(t *testing.T) {
 
 func TestSmallContainerGetsNoRegion(t *testing.T) {
 	require.False(t, hasSpareAddressSpace(func() (uint64, error) { return regionBytes, nil }))
+}
+
+func TestBurstOfAllocationsMapsOnlyTheMarginPastTheGoal(t *testing.T) {
+	const goalBytes = 64 << 20
+	region := Region{byteCount: regionBytes}
+	require.EqualValues(t, goalBytes+2<<20, region.getNeededBytes(goalBytes, 1<<20))
+	require.EqualValues(t, goalBytes+256<<20, region.getNeededBytes(goalBytes, regionBytes))
 }

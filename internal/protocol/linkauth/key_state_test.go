@@ -1,6 +1,7 @@
 package linkauth
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 	"github.com/zamora-pay/zanzibar/internal/testing/chainfixture"
+	"github.com/zamora-pay/zanzibar/internal/testing/knownbug"
 )
 
 const (
@@ -240,6 +242,18 @@ func TestTwoFaultyGatewaysMisleadNoNodeThatMissedAChange(t *testing.T) {
 	require.True(t, producer.admitMessage(faultyLink, &wire.FetchResult{Entries: []*chain.Entry{entry}}).(*wire.FetchResult).IsUnconfirmed)
 	broker.answerFromBrokers(network, 1, 2)
 	require.False(t, broker.admitMessage(faultyLogLink, &wire.Append{Entry: entry}).(*wire.Append).IsUnconfirmed, "after two brokers have answered")
+}
+
+func TestBrokersThatAllMissedAChangeBelieveNoRetiredKey(t *testing.T) {
+	network := chainfixture.NewNetwork(1)
+	broker := newTestNode(t, network, wire.Broker(0))
+	broker.answerFromBrokers(network, 1, 2)
+	knownbug.ExpectFailure(t, "security-16", func() error {
+		if broker.admitMessage(faultyLogLink, newSignedHeartbeat(network, wire.Gateway(0))) != nil {
+			return errors.New("the broker admits a heartbeat that lacks the TLS signature of its producer")
+		}
+		return nil
+	})
 }
 
 func TestBrokerThatOnlyGatewaysConfirmStoresNoChangeOfRetiredKeys(t *testing.T) {

@@ -141,6 +141,27 @@ func TestKnownIssueGreatestHeightIsStillInTransit(t *testing.T) {
 	})
 }
 
+// A solo leader resumes from a suspension, and is on schedule by its own clock. The views follow it, and not the peer
+// that seals at its deadline and steps back for its slow disk. No exemption covers this.
+func TestKnownIssueViewsFollowASoloLeaderThatWasSuspended(t *testing.T) {
+	t.Parallel()
+	s := newHeightScenario(t)
+	s.forbidsHeightExemptions, s.allowsWithdrawnBlocks = false, true
+	slow, _, suspended := s.listByRole()
+	heal := s.isolate(suspended)
+	s.applyToEach(s.producers&^suspended.toSet(), (*node).stop)
+	s.advanceToNewHeight(0)
+	s.advanceToNewHeight(50 * millisecond)
+	resume := suspended.suspend()
+	heal()
+	slow.voteNote = nil
+	slow.slowDisk(900 * millisecond)
+	slow.start()
+	s.advance(1900 * millisecond)
+	resume()
+	knownbug.ExpectFailure(t, "promise-11", func() error { return s.findViolation(2*time.Second, "no view has had a new block") })
+}
+
 // requireExactHeightExemption expects a late height in the 4 s after inject, and no violation with the exemptions.
 func requireExactHeightExemption(t *testing.T, inject func(s scenario)) {
 	t.Helper()

@@ -14,7 +14,8 @@
 | `TestReadersThatDoNotReadHoldNoBlocks` | It probably measured the heap during a load that took over 500 ms. | It waits up to 20 s for the same bound. A held block would stay for 600 s. |
 | `TestRestoreResumesTheDownloadAfterACorruptCopy` | It counted two requests, probably because the first was hedged after 100 ms. | The second producer withholds a hedged request. |
 | `TestTwoProducersLostWhileTheSurvivorWasBehind` | It stopped a replacement 150 ms after its start, when its gateway showed the survivor's chain and its disk had none. `clear-recovery-mark` rightly refused. | After that refusal, the test does once what the message says. |
-| `TestOldDiskOfAReplacedChainIsStoppedByOnePeer` | A bug, [loss-29](loss-29-old-disk-before-the-first-final-block.md), which is open. | That case has its own test. |
+| `TestOldDiskOfAReplacedChainIsStoppedByOnePeer` | A bug, [loss-29](loss-29-old-disk-before-the-first-final-block.md), which is fixed. | None. |
+| `TestBackupOfAReplacedChainIsNotServed` | Read from the code, not seen: two producers can form the quorum while the third still needs the answer of the one that the test then destroys. | It waits until all three are ready. |
 | Seed 6958 | The simulated operator confirmed a disk once, and a graceful stop then ended that process. | The operator confirms each process. |
 
 Wrong guesses for the first: a heap address in the trace, and the order of a map. Five full traces had no address, no loop over a map in the state machines

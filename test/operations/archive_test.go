@@ -74,6 +74,10 @@ func TestBackupOfAReplacedChainIsNotServed(t *testing.T) {
 		c.destroyMachine(node.String())
 	}
 	c.restartChain("earlier.backup")
+	// A cleared producer needs the answer of producer-2, which is about to be destroyed.
+	for _, name := range producers {
+		c.waitUntilReady(name)
+	}
 	c.waitForFinalBlocks("producer-0", 2)
 
 	configuration := getConfigurationPath("producer-2")

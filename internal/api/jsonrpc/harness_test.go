@@ -55,6 +55,7 @@ func startTestServerWithOptions(t testing.TB, options Options) *testServer {
 		}
 		return nil, nil
 	})
+	server.HandleBesidePayments("height", func(*Call) ([]byte, error) { return []byte("1"), nil })
 	server.Handle("panic", func(*Call) ([]byte, error) { panic("test") })
 	large := []byte(`"` + strings.Repeat("x", 1<<20) + `"`)
 	server.HandleInline("large", func(*Call) ([]byte, error) { return large, nil })

@@ -55,6 +55,22 @@ func TestReadRateLeavesRoomForPayments(t *testing.T) {
 	require.True(t, responses[3].Get("result").Bool())
 }
 
+func TestReadBesideAPaymentIsNotRefusedForTheLimitsOfReads(t *testing.T) {
+	server := startTestServer(t, func(limits *Limits) { limits.MaxClientReadsPerSecond, limits.MaxWaitingReads = 1, 1 })
+	socket, height := server.dial(t), buildRequest("1", "height", "")
+	for range 3 {
+		require.True(t, gjson.Parse(server.post(t, "/", height)).Get("result").Exists())
+		require.NoError(t, waitUntilUnused(t.Context(), server.waitingCalls[classRead]))
+	}
+	socket.send(buildRequest("2", "wait", ""))
+	defer close(<-server.waiting)
+	socket.send("[" + height + "," + buildRequest("3", "pay", "") + "," + height + "]")
+	(<-server.payments).Finish([]byte("true"), nil)
+	responses := gjson.Parse(socket.receive()).Array()
+	require.True(t, responses[0].Get("result").Exists(), responses[0].Raw)
+	requireError(t, responses[2], CodeUnavailable, "max_waiting_reads")
+}
+
 func TestOnlyBulkReadsWaitForATurn(t *testing.T) {
 	server := startTestServer(t, nil)
 	for range cap(server.readTurns) {

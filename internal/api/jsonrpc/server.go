@@ -46,7 +46,9 @@ type method struct {
 	firstStage Stage
 	// isUnlimited is set if the calls count against no limit.
 	isUnlimited bool
-	counter     prometheus.Counter
+	// isBesidePayments is set by HandleBesidePayments.
+	isBesidePayments bool
+	counter          prometheus.Counter
 }
 
 // Options configures a Server. The zero value of each field selects its default.
@@ -154,6 +156,12 @@ func (s *Server) Handle(name string, handler Handler) {
 // Call.Stage, and returns ErrNextStage where it would block.
 func (s *Server) HandleStaged(name string, handler Handler) {
 	s.register(name, &method{handler: handler})
+}
+
+// HandleBesidePayments is HandleStaged for a read whose refusal a client reports as the failure of a payment. The read rate does not
+// apply, because that client also reuses an earlier refusal. The first call in a batch with a payment waits on the payments' budget.
+func (s *Server) HandleBesidePayments(name string, handler Handler) {
+	s.register(name, &method{handler: handler, isBesidePayments: true})
 }
 
 // HandleInline registers a method whose handler never blocks. It runs on the goroutine that reads the

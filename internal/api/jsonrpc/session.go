@@ -145,10 +145,19 @@ func (s *session) dispatchMessage(exchange *exchange, message string) {
 		exchange.calls = make([]Call, len(elements))
 	}
 	exchange.unfinishedCount.Store(int32(len(elements)))
+	hasUnpairedPayment := false
 	for index, element := range elements {
 		call := &exchange.calls[index]
 		call.request, call.exchange = parseRequest(element), exchange
-		method, err := s.admitCall(call)
+		if isBatch && !hasUnpairedPayment {
+			method := s.server.methods[call.request.method]
+			hasUnpairedPayment = method != nil && method.class == classPayment
+		}
+	}
+	for index := range elements {
+		call := &exchange.calls[index]
+		method, err := s.admitCall(call, hasUnpairedPayment)
+		hasUnpairedPayment = hasUnpairedPayment && (err != nil || !method.isBesidePayments)
 		if (err != nil || method.class == classRead) && s.pacer.countRead() {
 			s.flushPayments()
 			s.pacer.takeTurn()
@@ -168,8 +177,9 @@ func (s *session) dispatchMessage(exchange *exchange, message string) {
 	}
 }
 
-// admitCall looks up the method of call and applies the limits of its class.
-func (s *session) admitCall(call *Call) (*method, *Error) {
+// admitCall looks up the method of call and applies the limits of its class. hasUnpairedPayment is set if the message
+// has a payment, and no earlier call of it was registered by HandleBesidePayments.
+func (s *session) admitCall(call *Call, hasUnpairedPayment bool) (*method, *Error) {
 	if call.request.err != nil {
 		return nil, call.request.err
 	}
@@ -182,10 +192,13 @@ func (s *session) admitCall(call *Call) (*method, *Error) {
 	if call.method = method; method.isUnlimited && call.request.condition == "" {
 		return method, nil
 	}
-	if !s.rates.allowCall(method.class, call.exchange.arrivalTime) {
+	if !method.isBesidePayments && !s.rates.allowCall(method.class, call.exchange.arrivalTime) {
 		return nil, s.server.clients.refusals[method.class]
 	}
 	waitingCalls := s.server.waitingCalls[method.class]
+	if method.isBesidePayments && hasUnpairedPayment {
+		waitingCalls = s.server.waitingCalls[classPayment]
+	}
 	if refusal := s.acquire(waitingCalls, 1); refusal != nil {
 		return nil, refusal
 	}

@@ -88,7 +88,6 @@ func Register(server *jsonrpc.Server, backend chainview.Backend, options Options
 		server.HandleInline(name, handler)
 	}
 	for name, handler := range map[string]jsonrpc.Handler{
-		"eth_blockNumber":               a.getBlockNumber,
 		"eth_getBalance":                a.getBalance,
 		"eth_getTransactionCount":       a.getNonce,
 		"eth_getTransactionReceipt":     a.getReceipt,
@@ -96,6 +95,7 @@ func Register(server *jsonrpc.Server, backend chainview.Backend, options Options
 	} {
 		server.HandleStaged(name, withReadErrors(handler))
 	}
+	server.HandleBesidePayments("eth_blockNumber", withReadErrors(a.getBlockNumber))
 	for name, handler := range map[string]jsonrpc.Handler{
 		"eth_feeHistory":                          a.getFeeHistory,
 		"eth_getBlockByNumber":                    a.getBlock,

@@ -26,6 +26,9 @@ const (
 	maxClockReadingAge = 250 * time.Millisecond
 )
 
+// maxReadsPerStep bounds the signatures that one link's LogRead messages add to a step. Three producers send at most 120 in one block interval.
+const maxReadsPerStep = 24
+
 // Environment is the rest of the broker's process. No method blocks.
 type Environment interface {
 	wire.Sender
@@ -94,7 +97,9 @@ type Machine struct {
 	repair      repair
 	loading     loading
 	fetchBudget entrytree.FetchBudget
-	diskUsage   diskUsage
+	// readCounts has the number of each link's LogRead messages in this step.
+	readCounts map[wire.Address]int
+	diskUsage  diskUsage
 	// isRecovering is set until the broker has caught up from the others. It signs no ack and no view meanwhile.
 	isRecovering bool
 	// lacksKey is set if the last signature failed.
@@ -113,7 +118,7 @@ type Machine struct {
 func New(options Options) *Machine {
 	m := &Machine{
 		Options: options, tree: entrytree.NewUnrooted(), queue: groupcommit.NewQueue(options.Environment),
-		fetchBudget: entrytree.FetchBudget{}, isRecovering: true, isPruneDue: true,
+		fetchBudget: entrytree.FetchBudget{}, readCounts: map[wire.Address]int{}, isRecovering: true, isPruneDue: true,
 		diskUsage: diskUsage{pageBytes: options.PageBytes, byBlock: map[uint64]int{}},
 	}
 	m.peersHeardAt = make([]monotime.Time, len(options.Genesis.BrokerKeys))
@@ -145,7 +150,7 @@ func (m *Machine) HandleMessage(now monotime.Time, from wire.Address, message wi
 		m.handleAppends(now, from, m.tree.Release(message.ListPositions()...))
 		m.handleHeartbeat(now, message)
 	case *wire.LogRead:
-		if !m.isRecovering {
+		if m.readCounts[from]++; !m.isRecovering && m.readCounts[from] <= maxReadsPerStep {
 			m.answerRead(now, from, message)
 		}
 	case *wire.Probe:
@@ -305,6 +310,7 @@ func (m *Machine) finishRecovery(reason string) {
 // Step does all that is due at now, and returns the latest time for the next call.
 func (m *Machine) Step(now monotime.Time) monotime.Time {
 	clear(m.fetchBudget)
+	clear(m.readCounts)
 	m.startWrite(now)
 	m.stepRepair(now)
 	if m.isPruneDue {

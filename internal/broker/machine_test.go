@@ -211,3 +211,17 @@ func TestRefusalIsSigned(t *testing.T) {
 	refusal := b.sent[0].(*wire.AppendRefusal)
 	require.True(t, verifier.VerifyBroker(refusal.Broker, chain.DomainAppendRefusal, 0, refusal.Statement(), refusal.Signature))
 }
+
+func TestLogReadsOfOneLinkAreBoundedInEachStep(t *testing.T) {
+	b, _ := newRecoveredBroker(1)
+	for range 2 {
+		b.sent = nil
+		for nonce := range uint64(1000) {
+			b.HandleMessage(b.now, replayingGateway, &wire.LogRead{Nonce: nonce})
+		}
+		b.HandleMessage(b.now, honestGateway, &wire.LogRead{Nonce: 1000})
+		require.Equal(t, maxReadsPerStep+1, len(b.sent))
+		require.EqualValues(t, 1000, b.sent[maxReadsPerStep].(*wire.LogView).Nonce)
+		b.Step(b.now)
+	}
+}

@@ -5,6 +5,7 @@ package main
 
 import (
 	"context"
+	"crypto/ecdsa"
 	"errors"
 	"flag"
 	"fmt"
@@ -13,7 +14,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/crypto"
 
 	"github.com/zamora-pay/zanzibar/client"
@@ -50,16 +50,20 @@ func readSalaries() ([]client.Payout, error) {
 	return payoutcsv.Read(file)
 }
 
+// parseKey returns the key of devnet wallet 0 if keyHex is empty.
+func parseKey(keyHex string) (*ecdsa.PrivateKey, error) {
+	if keyHex == "" {
+		return crypto.ToECDSA(crypto.Keccak256([]byte("zanzibar devnet wallet 0")))
+	}
+	return crypto.HexToECDSA(strings.TrimPrefix(strings.ToLower(strings.TrimSpace(keyHex)), "0x"))
+}
+
 func runPayroll(ctx context.Context) error {
 	salaries, err := readSalaries()
 	if err != nil {
 		return fmt.Errorf("%s: %w", *inputPath, err)
 	}
-	keyBytes := crypto.Keccak256([]byte("zanzibar devnet wallet 0"))
-	if keyHex := os.Getenv("PAYROLL_KEY"); keyHex != "" {
-		keyBytes = common.FromHex(keyHex)
-	}
-	key, err := crypto.ToECDSA(keyBytes)
+	key, err := parseKey(os.Getenv("PAYROLL_KEY"))
 	if err != nil {
 		return fmt.Errorf("PAYROLL_KEY: %w", err)
 	}

@@ -1,16 +1,19 @@
-# promise-33: `eth_blockNumber` goes back between gateways in a burst of heights
+# promise-33: `eth_blockNumber` went back between gateways in a burst of heights
 
 **Found by** a model testing the fix of [promise-27](promise-27-burst-makes-gateways-stale.md), once, and repeated by another. The burst itself came with the fix of promise-11.
 
 **Symptom.** A producer with about 75 abandoned blocks rejoined. One gateway answered 38, and a later call to another got 22, in 3 of 4 runs.
 
-**Cause.** A read at `latest` skips its barrier until one interval after the last seal. In a burst the next seal comes at once.
+**Cause.** A read at `latest` skipped its barrier until one interval after the last seal. In a burst the next seal comes at once.
+The simulator showed the same after a takeover, whose contested block is sealed up to 300 ms early.
 
-**Fixed in part.** While a seal is due at once, a heartbeat gives the age of the last one as at least an interval, so gateways use a barrier. A first version missed the first new height, which follows the other chain's seal of the height before it.
+**Fix.** A heartbeat's seal age now tells the earliest time at which any producer can seal (`rotation/earliestseal.go`). While a peer does not follow the leader, that is now, because the peer may hold a longer chain.
+Shortly before a seal is due, it is the earliest time of a takeover. No seal waits for this, and no message has changed.
 
-**Still open.** No heartbeat announces the first group of seals, so a gateway that has not heard of it yet answers with an older height. The leader would have to announce a burst 250 ms ahead, out of the 1.5 s in which the new height is due. That was not tried.
-With the partial fix, 1 of 3 runs of the finder's script still gave 22 and then 19, within the first group.
+**Failed fix.** The first one announced a burst once it had begun, which no gateway hears before the first group of seals. The finder's script still gave 22 and then 19.
 
-**Test.** `TestGatewayExpectsEachSealOfABurst` in the simulator. Its check of the later groups failed without the fix, and that of the first is expected to fail.
+**Rejected.** A barrier for every read at `latest` is simpler, but limits a client that reads serially to 300 reads a second on a healthy cluster.
 
-**Cost.** Reads at `latest` wait for a probe throughout a burst.
+**Tests.** `TestGatewayExpectsEachSealOfABurst` and `TestGatewayExpectsTheEarlySealOfATakeover` in the simulator, which both failed without the fix. `TestMostReadsOfAHealthyClusterNeedNoBarrier` bounds the cost.
+
+**Cost.** While a producer is down or cut off, every read at `latest` waits for a probe, as a `pending` read does. On links with a round trip of about 100 ms or more, so do those of the last 400 ms or more of each block.

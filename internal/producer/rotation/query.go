@@ -56,14 +56,7 @@ func (m *Machine) FillHeartbeat(now monotime.Time, heartbeat *wire.Heartbeat) {
 	heartbeat.Tip, heartbeat.Committed, heartbeat.Final = m.head.Position(), m.known.Committed, m.known.Final
 	sealed, unstoredCount := m.getShownSeal(now)
 	heartbeat.Sealed, heartbeat.UnstoredCount = sealed.Position(), unstoredCount
-	sealAge := m.GetSealAge(now)
-	if greatestHeight, greatestAge := m.pacer.GetGreatestHeight(now); m.isNewHeightOverdue(now) {
-		sealAge = max(sealAge, m.timing.Interval)
-	} else if greatestHeight == m.lastSeal.Block {
-		// The next seal follows an earlier one of this height on another chain.
-		sealAge = max(sealAge, min(greatestAge, m.timing.Interval))
-	}
-	heartbeat.SealAge = monotime.ToMicroseconds(sealAge)
+	heartbeat.SealAge = monotime.ToMicroseconds(max(m.GetSealAge(now), m.timing.Interval-max(0, m.getEarliestSealTime(now)-now)))
 }
 
 // GetLeader returns the producer that leads or is about to, and the peer to reach it through. Both are

@@ -55,7 +55,7 @@ type Heartbeat struct {
 	Final     chain.Position
 	// Sealed is the newest seal to show: Final, or a later provisional seal.
 	Sealed chain.Position
-	// SealAge is the time since the newest seal in the chain of Tip. It is at least the interval while the next seal is due at once.
+	// SealAge is the time since the newest seal in the chain of Tip. It is raised so that no producer seals before it reaches the interval.
 	SealAge Microseconds
 	// Proof is set only in a signed heartbeat.
 	Proof SealProof

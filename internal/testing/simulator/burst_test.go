@@ -1,7 +1,6 @@
 package simulator
 
 import (
-	"fmt"
 	"slices"
 	"strconv"
 	"testing"
@@ -9,7 +8,6 @@ import (
 
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
-	"github.com/zamora-pay/zanzibar/internal/testing/knownbug"
 )
 
 // measureLongestStaleness runs for duration, and returns the longest time for which no quorum vouched for the view of a gateway.
@@ -134,30 +132,66 @@ func TestBurstOfHeightsLosesNoCertificate(t *testing.T) {
 	}
 }
 
-// A read of the height needs no barrier before Proofs.NextSealAt, so until then no other gateway may show a newer final block.
-func TestGatewayExpectsEachSealOfABurst(t *testing.T) {
-	t.Parallel()
-	var staleAtStart error
-	for _, age := range listMilliseconds(0, 250, 500, 750) {
-		s := rejoinWithAbandonedChain(t, 0, age)
-		distant, startHeight := s.drawNode(s.gateways), s.history.getFinalHeight()
-		s.addLinkFault("delay", linkFault{from: s.producers | s.brokers, to: distant.toSet(), delay: 20 * millisecond})
-		for endAt := s.now + 2*time.Second; s.now < endAt; s.advance(millisecond) {
-			var newest uint64
-			for gateway := range s.iterate(s.gateways) {
-				newest = max(newest, gateway.follower.getFinalHeight())
-			}
-			proofs, view, now := distant.follower.machine.GetProofs(), distant.follower.machine.Replica().View(), distant.readClock()
-			if !proofs.Evaluate(now).Final || now >= proofs.NextSealAt || view.SealedLength > 0 || view.Final.Block >= newest {
-				continue
-			}
-			stale := fmt.Errorf("at %s a gateway needs no barrier for block %d, and another shows block %d", s.now, view.Final.Block, newest)
-			if view.Final.Block > startHeight {
-				t.Fatal(stale)
-			}
-			staleAtStart = stale
+// requireNoUnexpectedSeal runs for duration. A read of the height needs no
+// barrier before Proofs.NextSealAt, so until then no other gateway may show a newer final block.
+func (s scenario) requireNoUnexpectedSeal(distant *node, duration time.Duration) {
+	for endAt := s.now + duration; s.now < endAt; s.advance(millisecond) {
+		var newest uint64
+		for gateway := range s.iterate(s.gateways) {
+			newest = max(newest, gateway.follower.getFinalHeight())
+		}
+		if height := distant.follower.getFinalHeight(); height < newest && !distant.needsBarrier() {
+			s.t.Fatalf("at %s a gateway needs no barrier for block %d, and another shows block %d", s.now, height, newest)
 		}
 	}
-	// No heartbeat announces the first seals.
-	knownbug.ExpectFailure(t, "promise-33", func() error { return staleAtStart })
+}
+
+// needsBarrier reports whether a read of the newest final block would wait at this gateway.
+func (n *node) needsBarrier() bool {
+	proofs, now := n.follower.machine.GetProofs(), n.readClock()
+	return !proofs.Evaluate(now).Final || now >= proofs.NextSealAt || n.follower.machine.Replica().View().SealedLength > 0
+}
+
+// delayOneGateway returns a gateway that gets all messages 20 ms late.
+func (s scenario) delayOneGateway() *node {
+	distant := s.drawNode(s.gateways)
+	s.addLinkFault("delay", linkFault{from: s.producers | s.brokers, to: distant.toSet(), delay: 20 * millisecond})
+	return distant
+}
+
+func TestGatewayExpectsEachSealOfABurst(t *testing.T) {
+	t.Parallel()
+	for _, age := range listMilliseconds(0, 250, 500, 750) {
+		s := rejoinWithAbandonedChain(t, 0, age)
+		s.requireNoUnexpectedSeal(s.delayOneGateway(), 2*time.Second)
+	}
+}
+
+// The successor of a lost leader seals a contested block before it is due.
+func TestGatewayExpectsTheEarlySealOfATakeover(t *testing.T) {
+	t.Parallel()
+	for offset := 500 * millisecond; offset < time.Second; offset += 50 * millisecond {
+		s := newScenario(t, 1, func(parameters *settings) { parameters.gatewayCount = 2 })
+		distant := s.delayOneGateway()
+		s.advance(2 * time.Second)
+		s.advanceToSeal(offset)
+		s.findLeader().crash()
+		s.requireNoUnexpectedSeal(distant, time.Second)
+	}
+}
+
+func TestMostReadsOfAHealthyClusterNeedNoBarrier(t *testing.T) {
+	t.Parallel()
+	s := newScenario(t, 1, func(parameters *settings) { parameters.gatewayCount = 2 })
+	s.advance(2 * time.Second)
+	const sampleCount = 4000
+	gateway, barrierCount := s.drawNode(s.gateways), 0
+	for range sampleCount {
+		if s.advance(millisecond); gateway.needsBarrier() {
+			barrierCount++
+		}
+	}
+	if barrierCount > sampleCount/10 {
+		t.Errorf("%d of %d reads need a barrier, expected at most a tenth", barrierCount, sampleCount)
+	}
 }

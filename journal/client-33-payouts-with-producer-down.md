@@ -13,5 +13,7 @@ and the signer of a payment takes that as final. The first fix searched the mess
 **Rejected.** A smaller page does not help, because the node looks one payment further to set `hasMore`. A block hash in the journal cannot be checked once that block is pruned too.
 
 **Tests.** `TestPrunedPayoutsCountAsPaidWhileAProducerIsDown` in `client`, and `TestNewestFirstListsTheRetainedPaymentsWhileAProducerIsDown` and `TestPrunedMatchIsInTheDataWhetherOrNotAProducerIsDown` in `internal/api/walletapi`.
+Each of the nine places that produce or test for an error's `data` was removed in turn. Seven failed a test. The match of a producer's own index and the name in the refusal of a share did not, so
+`checkPrunedAnswers` in `internal/storage/archive` and `TestOneClientLeavesRoomForOthers` now check them, and fail without them.
 
 **Cost.** During an outage, a page may have `hasMore` although no payment follows. A run that needs pruned payments of other programs still waits for the producer.

@@ -11,6 +11,6 @@ In another run, a producer that was catching up answered 1111 at a final height 
 Solo blocks and void marks stay visible. A first fix missed `finalized` and the payments, and caused [promise-31](promise-31-lagging-survivor-hides-voids.md).
 Refusing at any known gap was rejected: a survivor can hear of the last final block just as its peers stop, and ethers would then throw for earlier payments, which is client-8.
 
-**Test.** `TestSoloNodeThatLacksFinalBlocksServesNoOlderHead` in `internal/node`, which failed without the fix. The finder's script now gets -32005.
+**Test.** `TestSoloNodeThatLacksFinalBlocksServesNoOlderHead` in `internal/node`, which failed without the fix. `TestSoloNodeThatRestartedFromAnOlderStateDeniesNoPayment` fails if `GetPayment` omits its check. The finder's script now gets -32005.
 
 **Cost.** Such a node answers those calls only once it has caught up.

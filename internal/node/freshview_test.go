@@ -7,11 +7,14 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/stretchr/testify/require"
 
 	"github.com/zamora-pay/zanzibar/internal/gateway"
+	"github.com/zamora-pay/zanzibar/internal/gateway/replica"
 	"github.com/zamora-pay/zanzibar/internal/node/config"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
+	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 	"github.com/zamora-pay/zanzibar/internal/testing/chainfixture"
 )
 
@@ -164,5 +167,22 @@ func TestSoloNodeThatLacksFinalBlocksServesNoOlderHead(t *testing.T) {
 				}
 			})
 		})
+	}
+}
+
+// The view ends at the genesis, so the payment may be in one of the final blocks that the entry store names.
+func TestSoloNodeThatRestartedFromAnOlderStateDeniesNoPayment(t *testing.T) {
+	network := chainfixture.NewNetwork(1)
+	for storedFinalHeight, expectedError := range map[uint64]error{0: nil, 32: chainview.ErrUnavailable} {
+		b := newUnstartedBackend(network)
+		f := b.follower
+		f.machine = gateway.New(gateway.Options{
+			Genesis: f.Genesis, ID: wire.Producer(0), Logger: f.logger, Ledger: network.CloneAccounts(), Final: f.Genesis.BuildSeal(), Limits: replica.DefaultLimits,
+		})
+		f.storedFinalHeight = storedFinalHeight
+		f.isRunning.Store(true)
+		f.proofs.publish(gateway.Proofs{ProvisionalUntil: math.MaxInt64, ProvisionalBarrier: math.MaxInt64})
+		_, err := b.GetPayment(&chainview.Request{Context: t.Context(), ArrivalTime: time.Now(), Detail: chainview.DetailPosition}, common.Hash{1})
+		require.ErrorIs(t, err, expectedError, "stored final height %d", storedFinalHeight)
 	}
 }

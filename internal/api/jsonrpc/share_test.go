@@ -101,6 +101,7 @@ func TestOneClientLeavesRoomForOthers(t *testing.T) {
 			holder, amount := &session{rates: client}, int(budget.limit/smallAmountDivisor)
 			if refusal := holder.acquire(budget, amount); refusal != nil {
 				require.Contains(t, refusal.Message, "this client's share of max_")
+				require.Contains(t, refusal.Message, "share of "+gjson.GetBytes(refusal.encode(), "data.limit").Str+",")
 				break
 			}
 			defer holder.release(budget, amount)

@@ -32,6 +32,9 @@ func checkPrunedAnswers(t *testing.T, c *archivetest.Chain, reader archiveapi.Re
 			_, err := reader.FindPayment(ctx, payment.Hash, height)
 			require.ErrorIs(t, err, chainview.ErrPaymentPruned)
 			require.ErrorContains(t, err, fmt.Sprintf("pruned: cannot tell whether the payment is final: its hash prefix matches a payment in block %d at index %d,", block.Number(), index))
+			var match *chainview.PrunedMatchError
+			require.ErrorAs(t, err, &match)
+			require.Equal(t, chain.Slot{Block: block.Number(), Index: index}, match.Slot)
 			lastSlots[payment.Sender] = chain.Slot{Block: block.Number(), Index: index}
 			lastSlots[payment.To] = lastSlots[payment.Sender]
 		}

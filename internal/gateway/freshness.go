@@ -37,7 +37,7 @@ type Proofs struct {
 func (p Proofs) Evaluate(now monotime.Time) chainview.Freshness {
 	return chainview.Freshness{
 		Final: now <= p.FinalUntil, Provisional: now <= p.ProvisionalUntil, Preconfirming: now <= p.PreconfirmingUntil, Delegating: now <= p.DelegatingUntil,
-		Recent: now <= p.RecentUntil,
+		Recent: now <= p.RecentUntil, Behind: p.IsViewBehind && now > p.FinalUntil,
 	}
 }
 

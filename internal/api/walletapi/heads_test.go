@@ -1,6 +1,7 @@
 package walletapi
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -9,6 +10,8 @@ import (
 	"github.com/ethereum/go-ethereum/ethclient"
 	"github.com/stretchr/testify/require"
 
+	"github.com/zamora-pay/zanzibar/internal/base/monotime"
+	"github.com/zamora-pay/zanzibar/internal/gateway"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
 	"github.com/zamora-pay/zanzibar/internal/testing/chainfixture"
@@ -109,6 +112,21 @@ func TestNewHeadsOfALoadingNodeStartsAtTheHead(t *testing.T) {
 	node.isLoading.Store(false)
 	node.branch.SealUntil(10)
 	node.publish()
+	node.branch.SealUntil(20)
+	node.publish()
+	node.SetFreshness(chainfixture.Fresh)
+	node.branch.Seal()
+	node.publish()
+	first, err := receiveHead()
+	require.NoError(t, err)
+	require.GreaterOrEqual(t, first, uint64(19))
+}
+
+// A producer that returns alone vouches for its own view, although it knows of final blocks that it lacks.
+func TestNewHeadsOfALaggingSurvivorStartsAtTheHead(t *testing.T) {
+	node := startTestNode(t)
+	node.SetFreshness(gateway.Proofs{ProvisionalUntil: math.MaxInt64, IsViewBehind: true}.Evaluate(monotime.Origin))
+	receiveHead := node.subscribeToHeads("/")
 	node.branch.SealUntil(20)
 	node.publish()
 	node.SetFreshness(chainfixture.Fresh)

@@ -28,10 +28,17 @@ type headStream struct {
 }
 
 func (a *api) newHeadStream(isProvisional bool) *headStream {
-	stream := &headStream{api: a, isProvisional: isProvisional, hasFreshStart: a.backend.GetFreshness().IsAccepting()}
+	stream := &headStream{api: a, isProvisional: isProvisional}
+	stream.hasFreshStart = stream.isViewCurrent()
 	stream.sentView = a.getHeldView()
 	stream.published, _ = chainview.GetPublishedSeal(a.backend)
 	return stream
+}
+
+// isViewCurrent reports whether the stream may start at the held view. Solo blocks stay visible on a node that lacks final ones.
+func (s *headStream) isViewCurrent() bool {
+	freshness := s.api.backend.GetFreshness()
+	return freshness.IsAccepting() && (s.isProvisional || !freshness.Behind)
 }
 
 func (s *headStream) run(subscription *jsonrpc.Subscription) {
@@ -41,7 +48,7 @@ func (s *headStream) run(subscription *jsonrpc.Subscription) {
 	defer heads.removeSubscriber()
 	for {
 		changed := heads.changed.GetChannel()
-		isFresh := s.api.backend.GetFreshness().IsAccepting()
+		isFresh := s.isViewCurrent()
 		view := s.api.getHeldView()
 		var err error
 		if s.hasFreshStart || isFresh {

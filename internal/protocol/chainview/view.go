@@ -117,6 +117,8 @@ type Freshness struct {
 	Delegating bool
 	// Recent is set while Provisional is, and for BriefOutageDuration afterwards.
 	Recent bool
+	// Behind is set if Final is not, and the view is known to lack more than a few final blocks.
+	Behind bool
 }
 
 // IsAccepting reports whether the node takes payments on at least one path.

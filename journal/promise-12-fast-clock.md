@@ -22,5 +22,6 @@ Its inputs are the same as after a real outage, so no rule dates that payment co
 - Backdating the payment gives it a wrong date after every real outage, to guard against a rarer fault.
 - Refusing it breaks the promise that a lone producer takes payments with the log down.
 - Abandoning future-dated solo blocks when a peer returns makes finality depend on clocks.
+- Letting a gateway's clock choose between the producer's clock and the chain's time would be safe, but needs a new field in the probes, and does not help a producer that reaches no gateway. It was not built.
 
 The dates of a chain that is already in the future stay.

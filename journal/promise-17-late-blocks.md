@@ -12,6 +12,7 @@ On processes with 2 million wallets the load took 0.14 to 0.21 s, and the solo e
 **Cost.** After a slow load, a peer that starts later has up to 250 ms less before a provisional block is sealed.
 
 **Open.** A load of 1 s or more still misses: `TestKnownIssueSlowLoadDelaysTheFirstBlock`. A shorter wait would make each slow restart on long links seal a solo block, and no wait helps a load of 1.5 s.
+An empty block needs no ledger, so a producer could seal while it loads. That takes a second sealer with its own links, votes and API, and was not built.
 
 ## At 100,000 payments/s and more
 

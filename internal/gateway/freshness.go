@@ -171,8 +171,16 @@ func (u *upstream) applyProofs(now monotime.Time) {
 
 // observeLiveLeader records a leader's claim to be live. The claim rests on the leader's clock, which a suspension stops,
 // so it only extends an unbroken series of proofs. After a gap, a peer of the leader must confirm it in a barrier.
+// That barrier may take longer than a proof lasts, so it also confirms the series of claims during which it was sent.
 func (u *upstream) observeLiveLeader(now monotime.Time, answer *proof) {
-	if answer.isBarrier || answer.sentAt <= u.liveLeader.GetExpiry()+u.genesis.Scale(freshnessBound) {
+	bound := u.genesis.Scale(freshnessBound)
+	if !answer.isBarrier {
+		if answer.sentAt > u.liveClaims.GetExpiry()+bound {
+			u.liveClaimsSince = answer.sentAt
+		}
+		u.liveClaims.Observe(now, answer.sentAt)
+	}
+	if answer.isBarrier || answer.sentAt <= u.liveLeader.GetExpiry()+bound || u.finalBarrier >= u.liveClaimsSince {
 		u.liveLeader.Observe(now, answer.sentAt)
 	} else {
 		u.requestBarrier(answer.sentAt)

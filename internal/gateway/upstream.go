@@ -96,6 +96,9 @@ type upstream struct {
 	waitingProofs         []proof
 	freshness             chainview.Freshness
 	nextSealAt            monotime.Time
+	// liveClaims sees the unconfirmed answers of live leaders. They have been prompt and without a gap since liveClaimsSince.
+	liveClaims      breaker.Breaker
+	liveClaimsSince monotime.Time
 	// provenUntil is the greatest expiry that anyLeader has had. A late proof resets that expiry.
 	provenUntil monotime.Time
 	// handoverSeenAt is the time of the last step in which isHandoverPending held.
@@ -111,7 +114,7 @@ type upstream struct {
 
 func newUpstream(node *localNode, owner upstreamOwner) *upstream {
 	u, bound := &upstream{localNode: node, owner: owner}, node.genesis.Scale(freshnessBound)
-	u.liveLeader, u.anyLeader = breaker.New(bound, 1), breaker.New(bound, 1)
+	u.liveLeader, u.anyLeader, u.liveClaims = breaker.New(bound, 1), breaker.New(bound, 1), breaker.New(bound, 1)
 	u.viewLeader.producer = wire.NoProducer
 	for index := range u.producers {
 		u.producers[index].leader = wire.NoProducer

@@ -126,3 +126,30 @@ func (r *probeRecorder) Send(to wire.Address, message wire.Message) {
 		r.probe = message.(*wire.Probe)
 	}
 }
+
+// A peer's confirmation takes longer than a proof lasts, while the leader answers the other probes at once.
+func TestLateBarrierConfirmsOnlyAnUnbrokenSeriesOfClaims(t *testing.T) {
+	network, start := chainfixture.NewNetwork(1), monotime.Origin
+	for name, isLeaderSuspended := range map[string]bool{"distant peers": false, "suspended leader": true} {
+		machine, genesis := newGateway(network), network.Genesis.BuildSeal().Position()
+		deliverReport := func(sentAt, now monotime.Time, isConfirmed bool) {
+			heartbeat := &wire.Heartbeat{Producer: 1, Counter: uint64(now), Live: true, Committed: genesis, Final: genesis, Sealed: genesis}
+			machine.HandleMessage(now, getClientAddress(wire.Producer(1)), &wire.ProducerReport{Nonce: uint64(sentAt), Producer: 1, Leader: 1, Confirmed: isConfirmed, Heartbeat: heartbeat})
+			machine.Step(now)
+		}
+		barrierAt, confirmedAt := start+10*time.Millisecond, start+400*time.Millisecond
+		deliverReport(start, start, false)
+		for sentAt := start + leaderProbePeriod; sentAt < confirmedAt; sentAt += leaderProbePeriod {
+			if isLeaderSuspended {
+				deliverReport(sentAt, confirmedAt, false)
+			} else {
+				deliverReport(sentAt, sentAt, false)
+			}
+		}
+		require.False(t, machine.GetProofs().Evaluate(confirmedAt).Final, name)
+		deliverReport(barrierAt, confirmedAt, true)
+		now := confirmedAt + leaderProbePeriod
+		deliverReport(now, now, false)
+		require.Equal(t, !isLeaderSuspended, machine.GetProofs().Evaluate(now).Final, name)
+	}
+}

@@ -1,6 +1,7 @@
 // A wallet on stock viem: it pays, shows the preconfirmation, and waits for the final receipt.
 // Usage: npm start -- [GATEWAY_URL...]
-import { createWalletClient, fallback, http, keccak256, publicActions, stringToHex } from "viem";
+import { setTimeout as sleep } from "node:timers/promises";
+import { type BaseError, createWalletClient, fallback, type Hex, http, keccak256, publicActions, stringToHex } from "viem";
 import { privateKeyToAccount } from "viem/accounts";
 
 const gatewayUrls = process.argv.length > 2 ? process.argv.slice(2) : ["http://127.0.0.1:8545"];
@@ -11,18 +12,28 @@ function getDevnetAccount(index: number) {
 
 const wallet = createWalletClient({
   account: getDevnetAccount(2),
-  // Sending the same signed bytes to another gateway never pays twice.
   transport: fallback(gatewayUrls.map((url) => http(url))),
   pollingInterval: 200,
 }).extend(publicActions);
 
+// Behind `fallback`, an error describes only the last gateway: an earlier one may have taken the payment.
+// So the wallet signs once and repeats those bytes, which can never pay twice. A real wallet stores them first.
+async function sendUntilConfirmed(serializedTransaction: Hex) {
+  for (const deadline = Date.now() + 60_000; ; await sleep(500)) {
+    try {
+      return await wallet.sendRawTransactionSync({ serializedTransaction });
+    } catch (error) {
+      // The error is only quoted, because its code would tell a caller that the payment was not taken.
+      if (Date.now() > deadline) {
+        throw new Error(`the outcome is unknown (${(error as BaseError).details}); sign no new payment, and send these bytes again: ${serializedTransaction}`);
+      }
+    }
+  }
+}
+
 const receiver = getDevnetAccount(3).address;
-const promised = await wallet.sendTransactionSync({
-  chain: null,
-  to: receiver,
-  value: 1000n,
-  data: stringToHex("invoice 42"),
-});
+const request = await wallet.prepareTransactionRequest({ chain: null, to: receiver, value: 1000n, data: stringToHex("invoice 42") });
+const promised = await sendUntilConfirmed(await wallet.signTransaction({ ...request, chain: null }));
 // The confirmation is "preconfirmed", or "final" while the log is down.
 const { confirmation } = promised as typeof promised & { confirmation: string };
 console.log(`${confirmation}: ${promised.transactionHash} in block ${promised.blockNumber}, index ${promised.transactionIndex}`);

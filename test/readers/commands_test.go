@@ -1,20 +1,26 @@
 package readers
 
 import (
+	"bytes"
 	"encoding/hex"
 	"encoding/json"
 	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"github.com/tidwall/gjson"
 
 	"github.com/zamora-pay/zanzibar/client"
 	"github.com/zamora-pay/zanzibar/internal/state/allocation"
@@ -166,7 +172,33 @@ func testViemWallet(t *testing.T, cluster *devnettest.Devnet) {
 	if _, err := os.Stat(filepath.Join(directory, "node_modules")); err != nil {
 		runProgram(t, directory, "npm", "ci", "--no-audit", "--no-fund")
 	}
-	output := runProgram(t, directory, "npm", append([]string{"start", "--"}, cluster.ListRPCURLs("gateway")...)...)
+	// The first send is forwarded and has no outcome. More are then refused than viem repeats by itself.
+	var sendCount atomic.Int64
+	proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		body, _ := io.ReadAll(request.Body) // The gateway refuses a partial body.
+		count := int64(0)
+		if strings.HasPrefix(gjson.GetBytes(body, "method").Str, "eth_sendRaw") {
+			count = sendCount.Add(1)
+		}
+		writer.Header().Set("Content-Type", "application/json")
+		const refusal = `{"jsonrpc":"2.0","id":%s,"error":{"code":%d,"message":"unavailable"}}`
+		if count > 1 && count <= 10 {
+			fmt.Fprintf(writer, refusal, gjson.GetBytes(body, "id").Raw, client.CodeUnavailable)
+			return
+		}
+		response, err := http.Post(cluster.ListRPCURLs("gateway")[0], "application/json", bytes.NewReader(body)) //nolint:noctx // The gateway bounds its wait.
+		if !assert.NoError(t, err) {
+			return
+		}
+		defer response.Body.Close()
+		if count == 1 {
+			fmt.Fprintf(writer, refusal, gjson.GetBytes(body, "id").Raw, -32002)
+			return
+		}
+		_, _ = io.Copy(writer, response.Body) // The wallet reports a broken answer.
+	}))
+	defer proxy.Close()
+	output := runProgram(t, directory, "npm", "start", "--", proxy.URL, proxy.URL+"/")
 	assert.Regexp(t, `(preconfirmed|final): 0x\w+ in block \d+, index \d+\nfinal: block \d+`, output)
 	assert.Contains(t, output, ": 1000000000000000000001000")
 }

@@ -10,7 +10,6 @@ import (
 	"os"
 	"path"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"github.com/zamora-pay/zanzibar/internal/base/diskio"
@@ -140,17 +139,15 @@ func (p progressSource) WriteSnapshot(writer io.Writer) (*chain.Entry, error) {
 // all of those too, no backup can be better, and the accounts must still be saved.
 func (s *Store) checkBackfilled(ctx context.Context, stored history.Coverage, height uint64, options BackupOptions) error {
 	// A block that only this producer has pruned counts too, because its present retention includes that block.
-	floor := s.getBackfillFloor()
+	floor := s.getRetentionFloor()
 	gap, hasGap := stored.FindGap(floor, height)
 	if !hasGap {
 		return nil
 	}
 	missingCount, isLost := stored.CountMissing(floor, height), true
 	if s.options.Remote != nil {
-		inventories, err := s.options.Remote.ListInventories(ctx)
-		isLost = err == nil && !slices.ContainsFunc(inventories, func(peer *archiveapi.Inventory) bool {
-			return peer == nil || stored.Merge(peer.Blocks.Intersect(history.Coverage{{First: peer.RetentionFloor, Last: height}})).CountMissing(floor, height) < missingCount
-		})
+		offered, err := s.listOfferedBlocks(ctx)
+		isLost = stored.Merge(offered).CountMissing(floor, height) == missingCount && (err == nil || stored.Merge(*s.unavailable.Load()).Covers(floor, height))
 	}
 	return options.refuseOrWarn(fmt.Errorf("%d retained blocks are corrupt or missing, first the blocks %d to %d, %s", missingCount, gap.First, gap.Last, describeLoss(isLost)), isLost)
 }

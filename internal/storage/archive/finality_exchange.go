@@ -83,7 +83,7 @@ func (e *finalityExchange) followHead(ctx context.Context) {
 func (e *finalityExchange) sweep(ctx context.Context) error {
 	s := e.store
 	floor := s.getRetentionFloor()
-	if err := s.finality.Prune(floor); err != nil {
+	if err := s.finality.Prune(s.getProofFloor()); err != nil {
 		return err
 	}
 	for last := s.state.Height.Load(); last >= floor; {

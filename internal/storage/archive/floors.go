@@ -1,6 +1,10 @@
 package archive
 
-import "github.com/zamora-pay/zanzibar/internal/storage/history"
+import (
+	"math"
+
+	"github.com/zamora-pay/zanzibar/internal/storage/history"
+)
 
 // deletedFloorName is the file that holds Store.deletedFloor. The other files cannot tell a pruned block from a lost one.
 const deletedFloorName = "floor"
@@ -13,12 +17,32 @@ func (s *Store) getRetentionFloor() uint64 {
 	return 1
 }
 
-// getBackfillFloor returns the oldest block that the producer should store and that a peer may have.
-func (s *Store) getBackfillFloor() uint64 { return max(s.getRetentionFloor(), s.peerFloor.Load()) }
+// getBackfillFloor returns the oldest block that the producer should store, and stores or may get from a peer.
+func (s *Store) getBackfillFloor() uint64 {
+	gap, _ := s.unavailable.Load().FindGap(s.getRetentionFloor(), math.MaxUint64)
+	return gap.First
+}
+
+// getPeerFloor returns the block after the newest unavailable one. Older blocks may still be stored or fetched.
+func (s *Store) getPeerFloor() uint64 { return s.unavailable.Load().GetHeight() + 1 }
+
+// getSettledCoverage returns the blocks that leave the backfill nothing to do.
+func (s *Store) getSettledCoverage() history.Coverage {
+	return s.blocks.GetCoverage().Merge(*s.unavailable.Load())
+}
+
+// getProofFloor returns the oldest block whose certificates and finality signatures are kept. A stored block keeps them
+// below the retention too, because a longer retention would serve it again.
+func (s *Store) getProofFloor() uint64 {
+	if stored := s.blocks.GetCoverage(); len(stored) > 0 {
+		return min(stored[0].First, s.getRetentionFloor())
+	}
+	return s.getRetentionFloor()
+}
 
 // getGapFloor returns the block below which a block that is not stored counts as pruned, and not as missing.
 func (s *Store) getGapFloor() uint64 {
-	floor := max(1, s.peerFloor.Load(), s.deletedFloor.Load())
+	floor := max(s.getPeerFloor(), s.deletedFloor.Load())
 	for _, stored := range s.blocks.GetCoverage() {
 		if stored.Contains(floor - 1) {
 			return stored.First
@@ -49,20 +73,14 @@ func (s *Store) findDeletedFloor() uint64 {
 
 // findFloorAfterGaps returns the block after the newest one of expired that stored lacks, or 1.
 func findFloorAfterGaps(stored, expired history.Coverage) uint64 {
-	floor := uint64(1)
-	for _, blocks := range expired {
-		for gap, hasGap := stored.FindGap(blocks.First, blocks.Last); hasGap; gap, hasGap = stored.FindGap(gap.Last+1, blocks.Last) {
-			floor = gap.Last + 1
-		}
-	}
-	return floor
+	return expired.Subtract(stored).GetHeight() + 1
 }
 
 // recordDeletedFloor updates deletedFloor and its file. The floor rises when expired blocks are deleted, and falls when they are
 // fetched again. It follows the deletion, which a full disk needs first. One goroutine calls it at a time.
 func (s *Store) recordDeletedFloor() error {
 	// The pruned index may have a surplus above the height, and a block that does not exist yet has not expired.
-	last := min(max(s.deletedFloor.Load(), s.getBackfillFloor())-1, s.state.Height.Load())
+	last := min(max(s.deletedFloor.Load(), s.getRetentionFloor(), s.getPeerFloor())-1, s.state.Height.Load())
 	floor := findFloorAfterGaps(s.blocks.GetCoverage(), history.Coverage{{Last: last}})
 	if s.deletedFloor.Store(floor); floor == s.recordedFloor {
 		return nil

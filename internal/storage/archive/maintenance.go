@@ -21,6 +21,8 @@ const (
 	// maxBackfillBlocks are fetched at once while their size stays under maxBackfillBytes.
 	maxBackfillBlocks = 8
 	maxBackfillBytes  = 4 << 20
+	// unavailableCheckPeriod is the time between two checks whether a peer offers an unavailable block again.
+	unavailableCheckPeriod = 500 * time.Millisecond
 )
 
 // reindex adds the stored blocks that the index lacks after a restart or a corruption. One below the
@@ -56,40 +58,55 @@ func (s *Store) backfill(ctx context.Context) error {
 	if s.options.Remote == nil {
 		return nil
 	}
+	floor, height := s.getRetentionFloor(), s.state.Height.Load()
+	isCheckDue := len(*s.unavailable.Load()) > 0 && time.Since(s.backfillInventoryAt) >= unavailableCheckPeriod
+	if !isCheckDue && s.getSettledCoverage().Covers(floor, height) {
+		return nil
+	}
+	// A peer that does not answer offers nothing.
+	offered, _ := s.listOfferedBlocks(ctx)
+	s.backfillInventoryAt = time.Now()
+	s.unavailable.Store(new(s.unavailable.Load().Subtract(s.blocks.GetCoverage().Merge(offered).Merge(history.Coverage{{Last: floor - 1}}))))
+
 	var failures error
-	for next := s.getBackfillFloor(); ctx.Err() == nil; {
-		gap, hasGap := s.blocks.GetCoverage().FindGap(next, s.state.Height.Load())
+	for next := floor; ctx.Err() == nil; {
+		gap, hasGap := s.getSettledCoverage().FindGap(max(next, s.getRetentionFloor()), height)
 		if !hasGap {
 			break
 		}
+		// A block that no peer offers must not fail the download of its neighbors.
+		if unoffered, isPartial := offered.FindGap(gap.First, gap.Last); isPartial && unoffered.First == gap.First {
+			gap = unoffered
+		} else if isPartial {
+			gap.Last = unoffered.First - 1
+		}
 		writer := s.blocks.NewWriter()
 		err := errors.Join(s.fillGap(ctx, writer, gap), writer.Finish(ctx))
-		if next = gap.Last + 1; errors.Is(err, chainview.ErrPruned) {
-			err = s.adoptPeerFloor(ctx, gap)
-		} else if err != nil {
-			next = s.findNextPeerFloor(ctx, gap)
+		if errors.Is(err, chainview.ErrPruned) {
+			if err = s.markUnavailable(ctx, gap); err == nil {
+				continue
+			}
 		}
-		failures = errors.Join(failures, err)
+		next, failures = gap.Last+1, errors.Join(failures, err)
 	}
 	return failures
 }
 
-// findNextPeerFloor returns the lowest floor of a peer that is above gap.First, or at most gap.Last+1. One peer
-// may retain the end of a gap whose start it has pruned, while the other is down or has an empty disk too.
-func (s *Store) findNextPeerFloor(ctx context.Context, gap history.Range) uint64 {
-	// A peer that does not answer has no floor to offer.
-	statuses, _ := s.options.Remote.ListStatuses(ctx)
-	floor := gap.Last + 1
-	for _, peer := range statuses {
-		if peer != nil && peer.Floor > gap.First {
-			floor = min(floor, peer.Floor)
+// listOfferedBlocks returns the blocks that the peers store and serve. The error is nil only if all answered.
+func (s *Store) listOfferedBlocks(ctx context.Context) (offered history.Coverage, _ error) {
+	inventories, err := s.options.Remote.ListInventories(ctx)
+	for _, peer := range inventories {
+		if peer == nil {
+			err = errors.Join(err, errors.New("a peer has sent no inventory"))
+		} else {
+			offered = offered.Merge(peer.Blocks.Intersect(history.Coverage{{First: peer.RetentionFloor, Last: peer.Blocks.GetHeight()}}))
 		}
 	}
-	return floor
+	return offered, err
 }
 
-// adoptPeerFloor gives up the part of gap that every peer has pruned.
-func (s *Store) adoptPeerFloor(ctx context.Context, gap history.Range) error {
+// markUnavailable gives up the blocks of gap that every peer has pruned, until one offers them. It fails if there are none.
+func (s *Store) markUnavailable(ctx context.Context, gap history.Range) error {
 	statuses, err := s.options.Remote.ListStatuses(ctx)
 	if err != nil {
 		return err
@@ -100,11 +117,17 @@ func (s *Store) adoptPeerFloor(ctx context.Context, gap history.Range) error {
 			floor = min(floor, peer.Floor)
 		}
 	}
-	if floor <= gap.First {
-		return fmt.Errorf("every peer refuses block %d as pruned, but one reports blocks from %d", gap.First, floor)
+	// A peer may serve blocks below its floor, which follows its newest gap.
+	offered, err := s.listOfferedBlocks(ctx)
+	if err != nil {
+		return err
 	}
-	s.options.Logger.Warn("no peer retains the missing blocks; they count as pruned", "belowBlock", floor)
-	s.peerFloor.Store(floor)
+	pruned := history.Coverage{{First: gap.First, Last: max(floor, 1) - 1}}.Subtract(s.getSettledCoverage().Merge(offered))
+	if len(pruned) == 0 {
+		return fmt.Errorf("every peer refuses one of the blocks %d to %d as pruned, but one reports it as retained", gap.First, gap.Last)
+	}
+	s.options.Logger.Warn("no peer retains the missing blocks; they count as pruned", "first", pruned[0].First, "last", pruned.GetHeight())
+	s.unavailable.Store(new(s.unavailable.Load().Merge(pruned)))
 	return nil
 }
 

@@ -68,17 +68,17 @@ func (s *Store) beginProofCopy(isReplaced bool) {
 func (s *Store) CountMissingBlocks() uint64 {
 	// A block enters the coverage before height reaches it, so height is read first.
 	height, floor := s.state.Height.Load(), s.getBackfillFloor()
-	retainedCount := s.blocks.GetCoverage().CountMissing(floor, height)
+	retainedCount := s.getSettledCoverage().CountMissing(floor, height)
 	if s.proofCopy.isPending.Load() {
 		retainedCount = max(retainedCount, 1, height-min(height, max(floor-1, s.proofCopy.copiedHeight.Load())))
 	}
-	return retainedCount + s.getIndexableCoverage().Merge(*s.lostIndex.Load()).CountMissing(1, floor-1)
+	return retainedCount + s.getIndexableCoverage().Merge(*s.lostIndex.Load()).CountMissing(1, max(floor, s.getPeerFloor())-1)
 }
 
 // copyProofs is the task that ends a pending proofCopy. It begins once the backfill has ended.
 func (s *Store) copyProofs(ctx context.Context) error {
 	progress, height := &s.proofCopy, s.state.Height.Load()
-	if !progress.isPending.Load() || !s.blocks.GetCoverage().Covers(s.getBackfillFloor(), height) {
+	if !progress.isPending.Load() || !s.getSettledCoverage().Covers(s.getBackfillFloor(), height) {
 		return nil
 	}
 	progress.mu.Lock()

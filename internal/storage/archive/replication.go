@@ -40,11 +40,18 @@ func (s *Store) measureReplication(ctx context.Context) error {
 	}
 	answers, err := s.options.Remote.ListInventories(ctx)
 	answers = slices.DeleteFunc(answers, func(answer *archiveapi.Inventory) bool { return answer == nil })
-	s.scrubber.RecordInventories(append(answers, s.GetInventory()), s.getBackfillFloor(), height)
+	s.scrubber.RecordInventories(append(answers, s.GetInventory()), s.getBackfillFloor(), height, s.countLostBlocks(height))
 	if isLonger := slices.ContainsFunc(answers, s.hasLongerRetention); isLonger || err == nil {
 		s.isPeerRetentionLonger.Store(isLonger)
 	}
 	return nil
+}
+
+// countLostBlocks counts the unavailable blocks that this producer had stored after an older one that it still serves.
+// The main index covers those, unlike the blocks that the peers pruned while the producer was down.
+func (s *Store) countLostBlocks(height uint64) uint64 {
+	lost := s.unavailable.Load().Intersect(s.index.GetCoverage())
+	return history.Coverage{{Last: height}}.Subtract(lost).CountMissing(s.getBackfillFloor(), height)
 }
 
 func (s *Store) hasLongerRetention(peer *archiveapi.Inventory) bool {
@@ -72,7 +79,7 @@ func (s *Store) copyBetterCertificates(ctx context.Context, pace diskio.Pacer) e
 	if s.options.Remote == nil {
 		return nil
 	}
-	for first, height := s.GetCompleteFloor(), s.state.Height.Load(); first <= height; first += maxComparedBlocks {
+	for first, height := min(s.GetCompleteFloor(), s.getBackfillFloor()), s.state.Height.Load(); first <= height; first += maxComparedBlocks {
 		if err := s.copyCertificateRange(ctx, history.Range{First: first, Last: min(height, first+maxComparedBlocks-1)}, pace, false); errors.Is(err, errNoComparison) {
 			break
 		} else if err != nil {

@@ -81,8 +81,10 @@ type Store struct {
 	// finalityVotes holds the signatures that peers sent ahead of finality, or with a downloaded block. They are not verified.
 	finalityVotes *lru.Cache[finalityVoteKey, chain.Signature]
 
-	// peerFloor is the block below which a gap is permanent, because every peer has pruned it.
-	peerFloor atomic.Uint64
+	// unavailable holds the retained blocks that are not stored, and that every peer has refused as pruned. Only the backfill sets it.
+	unavailable atomic.Pointer[history.Coverage]
+	// backfillInventoryAt is when the backfill last had the peers' inventories.
+	backfillInventoryAt time.Time
 	// deletedFloor is the block after the newest one that has expired, at any time, and is not stored.
 	deletedFloor atomic.Uint64
 	// recordedFloor is the value of deletedFloor that is on disk, or 0.
@@ -126,6 +128,7 @@ func Open(options Options) (*Store, error) {
 	store.mu.certificates = map[uint64]chain.BlockCertificates{}
 	store.queueSummary.Store(new(queueSummary))
 	store.lostIndex.Store(new(history.Coverage))
+	store.unavailable.Store(new(history.Coverage))
 	store.exchange.store = store
 	verifier, err := archiveclient.SelectVerifier(options.Verifier, options.Genesis)
 	if err != nil {
@@ -181,7 +184,8 @@ func (s *Store) SetStoredEntries(stored StoredEntries) { s.storedEntries = store
 func (s *Store) Restore(ctx context.Context) (*ledger.Ledger, *chain.Entry, error) {
 	stored := s.storedEntries
 	s.storedEntries = StoredEntries{}
-	s.beginProofCopy(stored.IsReplaced)
+	// An earlier release copied no proofs to a replaced disk.
+	s.beginProofCopy(stored.IsReplaced || s.surplusRepair.isPending.Load())
 	if seal := stored.findFinalSeal(); seal != nil {
 		s.recordFinal(seal)
 	}

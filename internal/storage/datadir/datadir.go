@@ -102,6 +102,10 @@ func (d *Directory) open(expected identity) error {
 		if err := d.Invalidate(); err != nil {
 			return err
 		}
+		if d.CheckEmpty() == nil && expected.FormatVersion > FormatVersion {
+			d.raisedIdentity = &expected
+			return d.writeIdentity(identity{FormatVersion, expected.Node, expected.GenesisHash})
+		}
 		return d.writeIdentity(expected)
 	} else if err != nil {
 		return err

@@ -94,3 +94,28 @@ func TestDirectoryOfAnUpgradedProducerHasAVersionThatEarlierReleasesRefuse(t *te
 		require.Contains(t, string(contents), expected)
 	}
 }
+
+func TestOpenLeavesAnEmptyDirectoryToEarlierReleases(t *testing.T) {
+	path := t.TempDir()
+	identityPath := filepath.Join(path, identityName)
+	requireVersion := func(expected string) {
+		t.Helper()
+		contents, err := os.ReadFile(identityPath)
+		require.NoError(t, err)
+		require.Contains(t, string(contents), `"formatVersion":`+expected)
+	}
+	directory, err := Open(path, node, genesisHash)
+	require.NoError(t, err)
+	requireVersion("1")
+	require.NoError(t, directory.RaiseVersion())
+	requireVersion("2")
+	require.NoError(t, os.Mkdir(directory.ArchivePath(), 0o700))
+	require.NoError(t, directory.Close())
+
+	// An archive whose identity was deleted may have files of this release.
+	require.NoError(t, os.Remove(identityPath))
+	directory, err = Open(path, node, genesisHash)
+	require.NoError(t, err)
+	requireVersion("2")
+	require.NoError(t, directory.Close())
+}

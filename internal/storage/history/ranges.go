@@ -84,6 +84,16 @@ func (c Coverage) Intersect(other Coverage) (shared Coverage) {
 	return shared
 }
 
+// Subtract returns the blocks of c that other lacks.
+func (c Coverage) Subtract(other Coverage) (remaining Coverage) {
+	for _, blocks := range c {
+		for gap, hasGap := other.FindGap(blocks.First, blocks.Last); hasGap; gap, hasGap = other.FindGap(gap.Last+1, blocks.Last) {
+			remaining = append(remaining, gap)
+		}
+	}
+	return remaining
+}
+
 // CountMissing returns the number of blocks from first to last that c lacks.
 func (c Coverage) CountMissing(first, last uint64) (blockCount uint64) {
 	for gap, hasGap := c.FindGap(first, last); hasGap; gap, hasGap = c.FindGap(gap.Last+1, last) {

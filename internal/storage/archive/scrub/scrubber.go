@@ -147,8 +147,9 @@ func (s *Scrubber) saveProgress() {
 }
 
 // RecordInventories counts the blocks from first to last that too few of inventories hold.
-func (s *Scrubber) RecordInventories(inventories []*archiveapi.Inventory, first, last uint64) {
-	s.underReplicatedCount.Store(countUnderReplicated(inventories, first, last))
+// lostCount is the number of blocks whose last copy is gone, even if only one producer is configured to retain them.
+func (s *Scrubber) RecordInventories(inventories []*archiveapi.Inventory, first, last, lostCount uint64) {
+	s.underReplicatedCount.Store(max(lostCount, countUnderReplicated(inventories, first, last)))
 }
 
 // GetStatus does not block.

@@ -1,0 +1,130 @@
+package archive
+
+import (
+	"bytes"
+	"net/http"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/storage/archive/archiveapi"
+	"github.com/zamora-pay/zanzibar/internal/storage/archive/archiveserver"
+	"github.com/zamora-pay/zanzibar/internal/storage/datadir"
+	"github.com/zamora-pay/zanzibar/internal/storage/history"
+	"github.com/zamora-pay/zanzibar/internal/testing/archivetest"
+)
+
+// corruptBlock flips a bit of the stored block, and makes the producer notice it.
+func (p *testProducer) corruptBlock(number uint64) {
+	paths, err := filepath.Glob(filepath.Join(p.getPath(datadir.BlocksName), "*"))
+	require.NoError(p.t, err)
+	seal := p.chain.Blocks[number].SealEntry().Encoded
+	for _, path := range paths {
+		contents, err := os.ReadFile(path)
+		require.NoError(p.t, err)
+		if offset := bytes.Index(contents, seal); offset >= 0 {
+			file, err := os.OpenFile(path, os.O_WRONLY, 0)
+			require.NoError(p.t, err)
+			_, err = file.WriteAt([]byte{seal[len(seal)-1] ^ 1}, int64(offset+len(seal)-1))
+			require.NoError(p.t, err)
+			require.NoError(p.t, file.Close())
+		}
+	}
+	_, err = p.blocks.ReadBlock(number)
+	require.Error(p.t, err)
+}
+
+// startWithLostBlocks returns a producer at height 30 without a retention, which has given up on blocks 5 and 15, and its peer, which has pruned them.
+func startWithLostBlocks(t *testing.T, c *archivetest.Chain) (producer, peer *testProducer) {
+	peer = startPrunedProducer(t, c)
+	producer = startProducer(t, c, Options{inventoryPeriod: time.Millisecond}).advance(30).takeSnapshot().restart(newClient(c, peer.endpoint))
+	producer.waitUntilComplete()
+	producer.corruptBlock(5)
+	producer.corruptBlock(15)
+	producer.waitForHistory()
+	return producer, peer
+}
+
+func TestLossOfTheOnlyCopyOfABlockIsReported(t *testing.T) {
+	t.Parallel()
+	producer, peer := startWithLostBlocks(t, archivetest.NewChain(t, 30))
+	const expected = "2 retained blocks are corrupt or missing, first the blocks 5 to 5, and no producer has a copy"
+	requireWarning(t, producer.Store, producer, BackupOptions{}, expected)
+	archivetest.WaitUntil(t, func() bool { return producer.GetScrubStatus().UnderReplicatedBlockCount == 2 })
+
+	peer.stop()
+	requireWarning(t, producer.Store, producer, BackupOptions{}, expected)
+}
+
+func TestNewDiskCopiesTheBlocksBetweenAPeersGaps(t *testing.T) {
+	t.Parallel()
+	final := archivetest.NewChain(t, 30)
+	source, pruned := startWithLostBlocks(t, final)
+	replaced := restoreProducer(t, final, Options{Remote: newClient(final, source.endpoint, pruned.endpoint)}, StoredEntries{IsReplaced: true}).run()
+	replaced.waitForHistory()
+	require.Equal(t, history.Coverage{{First: 1, Last: 4}, {First: 6, Last: 14}, {First: 16, Last: 30}}, replaced.blocks.GetCoverage())
+}
+
+func TestBlocksAreCopiedOnceAPeerHasRemovedItsRetention(t *testing.T) {
+	t.Parallel()
+	final := archivetest.NewChain(t, 30)
+	// Without a snapshot, the peer deletes no block.
+	var current atomic.Pointer[testProducer]
+	current.Store(startProducer(t, final, Options{RetentionBlocks: 5}).advance(30))
+	endpoint := archivetest.StartServer(t, func(writer http.ResponseWriter, request *http.Request) {
+		archiveserver.NewHandler(current.Load().Store, current.Load()).ServeHTTP(writer, request)
+	})
+	producer := startPrunedProducer(t, final)
+	producer.options.RetentionBlocks = 0
+	producer = producer.restart(newClient(final, endpoint))
+	producer.waitForHistory()
+
+	current.Store(startProducer(t, final, Options{}).advance(30))
+	archivetest.WaitUntil(t, func() bool { return producer.blocks.GetCoverage().Covers(1, 30) && producer.GetStatus().Floor == 1 })
+}
+
+// The first certificate and finality files end at block 4095.
+func TestProofsStayForAsLongAsTheirBlockIsStored(t *testing.T) {
+	t.Parallel()
+	final := archivetest.NewChain(t, 3)
+	producer := startProducer(t, final, Options{}).advance(3)
+	archivetest.WaitUntil(t, func() bool { _, isDurable, _ := producer.readCertificates(1); return isDurable })
+	signed := final.Network.SignFinality(summarizeBlock(final, 1), 0, 1)
+	require.NoError(t, producer.finality.Write([]chain.FinalityCertificate{signed}))
+	producer.stop()
+
+	store := openStore(t, final, Options{Directory: producer.options.Directory, RetentionBlocks: 1, Signer: final.Network.Producers[0]})
+	defer store.Close()
+	store.state.Height.Store(5000)
+	require.NoError(t, store.pruneFiles(t.Context()))
+	require.NoError(t, store.exchange.sweep(t.Context()))
+	require.True(t, store.blocks.GetCoverage().Covers(1, 3))
+	held, err := store.certificates.Read(1)
+	require.NoError(t, err)
+	require.False(t, held.IsEmpty())
+	require.Equal(t, signed, store.finality.Read(history.Range{First: 1, Last: 1})[0])
+}
+
+func TestFirstStartAfterAnUpgradeComparesTheProofs(t *testing.T) {
+	t.Parallel()
+	final := archivetest.NewChain(t, 10)
+	directory := writeArchive(t, final, 10)
+	for _, name := range []string{verifiedName, datadir.CertificatesName} {
+		require.NoError(t, os.RemoveAll(filepath.Join(directory, name)))
+	}
+	peer := startProducer(t, final, Options{}).advance(10)
+	upgraded := restoreProducer(t, final, Options{Directory: directory, Remote: newClient(final, peer.endpoint)}, StoredEntries{})
+	require.NotZero(t, upgraded.CountMissingBlocks())
+	upgraded.run().waitForHistory()
+	expected, err := peer.CountCertificates(1, 10)
+	require.NoError(t, err)
+	require.NotEqual(t, make([]archiveapi.CertificateCount, 10), *expected)
+	actual, err := upgraded.CountCertificates(1, 10)
+	require.NoError(t, err)
+	require.Equal(t, expected, actual)
+}

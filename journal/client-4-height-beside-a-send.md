@@ -10,7 +10,7 @@
 
 **Rejected.** Serving the held height whenever a call is open: a busy gateway would then answer from a frozen view for 30 s.
 
-**What remains.** With batching off and a load balancer, the two calls can reach different gateways, and the one that is cut off must refuse. The documents say to keep batching on.
+**What remains.** Behind a load balancer, the two calls can reach different gateways: [client-49](client-49-cached-height-behind-a-balancer.md).
 
 **Test.** `TestHeightIsRefusedOnlyIfTheSendBesideItIs` in `internal/node`.
 

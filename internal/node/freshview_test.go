@@ -16,6 +16,7 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 	"github.com/zamora-pay/zanzibar/internal/testing/chainfixture"
+	"github.com/zamora-pay/zanzibar/internal/testing/knownbug"
 )
 
 // newUnstartedBackend returns the backend of a follower without a machine, whose view and proofs the test publishes.
@@ -27,6 +28,20 @@ func newUnstartedBackend(network *chainfixture.Network) *backend {
 }
 
 // A gateway's links stall just before a seal is due. ethers reads the height beside each send, and reports a refusal of either.
+// ethers reports the refusal of a height call as the failure of a send that has reached another node.
+func TestHeightIsNotRefusedBesideASendToAnotherNode(t *testing.T) {
+	network := chainfixture.NewNetwork(1)
+	knownbug.ExpectFailure(t, "client-49", func() (refusal error) {
+		synctest.Test(t, func(t *testing.T) {
+			_, refusal = newUnstartedBackend(network).WaitForView(t.Context(), chainview.Consistency{AllowsNoQuorum: true})
+			if refusal != nil {
+				require.ErrorIs(t, refusal, chainview.ErrUnavailable)
+			}
+		})
+		return refusal
+	})
+}
+
 func TestHeightIsRefusedOnlyIfTheSendBesideItIs(t *testing.T) {
 	for name, test := range map[string]struct {
 		// stallAge is the time since the last answer of the leader, and healDelay the time until the next one.

@@ -80,6 +80,7 @@ func TestBlocksAreCopiedOnceAPeerHasRemovedItsRetention(t *testing.T) {
 		archiveserver.NewHandler(current.Load().Store, current.Load()).ServeHTTP(writer, request)
 	})
 	producer := startPrunedProducer(t, final)
+	producer.stop()
 	producer.options.RetentionBlocks = 0
 	producer = producer.restart(newClient(final, endpoint))
 	producer.waitForHistory()

@@ -11,6 +11,7 @@
 The final fix of security-13 replaced the check by a quarantine, whose progress counts in the same way.
 
 **Tests.** `TestCheckOfFetchedEntriesCountsAsADelivery` in `internal/producer/rotation`, and `TestSurvivorThatOnlyGatewaysConfirmWaitsForALongFetch` in the simulator for the report.
+Without the rule both fail, and without the report the second does.
 The finder's script voided preconfirmations in 3 of 3 runs before the fix, and in none of 5 after it.
 
 **Cost.** Such a survivor takes payments later, by the time of the fetch.

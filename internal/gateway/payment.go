@@ -197,6 +197,8 @@ type tracker struct {
 	isConfirmDue, isForgetDue bool
 	wasPreconfirming          bool
 	lookupCount               int
+	// refusedUntilFinal holds the refusals that wait for the next final block. In refused, they would delay the others.
+	refusedUntilFinal []*payment
 	// sentCounts holds the number of payments of stageSent for each next hop, and parkedCounts the number of those with a parkedAt.
 	sentCounts, parkedCounts [chain.ProducerCount]int
 	abandoned                abandonedQueue
@@ -408,6 +410,7 @@ func (t *tracker) trackUpdate(now monotime.Time, update *replica.Update) {
 	if len(update.Finalized) > 0 {
 		t.confirmCalls(now)
 		t.isForgetDue = true
+		t.refused, t.refusedUntilFinal = append(t.refused, t.refusedUntilFinal...), nil
 	}
 }
 

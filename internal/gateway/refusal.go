@@ -64,7 +64,7 @@ func (t *tracker) resolveRefusals(now monotime.Time) {
 	t.refused = append(t.refused, undecided...)
 }
 
-// tryResolveRefusal reports whether the refusal needs no more waiting. A payment that is in the chain by
+// tryResolveRefusal reports whether p may leave t.refused. A payment that is in the chain by
 // then has left stageRefused, so what remains is a payment that the window does not hold.
 func (t *tracker) tryResolveRefusal(now monotime.Time, p *payment) bool {
 	u, at := t.upstream, p.refusal.At
@@ -97,6 +97,10 @@ func (t *tracker) tryResolveRefusal(now monotime.Time, p *payment) bool {
 			t.setStage(now, p, stageQueued)
 			return true
 		}
+		if t.isRevocableCancellation(p) {
+			t.refusedUntilFinal = append(t.refusedUntilFinal, p)
+			return true
+		}
 	}
 	if p.refusal.Code == wire.RefusalNonceTooLow && t.replica.GetUnindexedHeight() > 0 {
 		t.setStage(now, p, stageLookup)
@@ -104,6 +108,20 @@ func (t *tracker) tryResolveRefusal(now monotime.Time, p *payment) bool {
 		t.applyRefusal(now, p)
 	}
 	return true
+}
+
+// isRevocableCancellation reports whether the refusal of p tells the payer that p can never execute, while the final state does not
+// show that yet. A void would free the nonce or drop the rejection notice, and any node may hold a copy of p.
+func (t *tracker) isRevocableCancellation(p *payment) bool {
+	refusal, final := p.refusal, t.replica.View().Final
+	if refusal.At.Sequence <= final.Sequence {
+		return false
+	}
+	if refusal.Code == wire.RefusalNonceTooLow {
+		account, err := t.replica.GetAccount(refusal.Sender, final.Position())
+		return err != nil || account.Nonce <= p.Nonce
+	}
+	return refusal.Code == wire.RefusalRejected && t.replica.GetRejection(p.Hash) == ""
 }
 
 func (t *tracker) applyRefusal(now monotime.Time, p *payment) {

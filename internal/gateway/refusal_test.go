@@ -13,6 +13,7 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
+	"github.com/zamora-pay/zanzibar/internal/state/allocation"
 	"github.com/zamora-pay/zanzibar/internal/testing/chainfixture"
 )
 
@@ -78,4 +79,87 @@ func TestRefusalOfAnEarlierEpochIsNoVerdict(t *testing.T) {
 	}
 	require.Empty(t, refuseAt(outdated))
 	require.Len(t, refuseAt(current), 1)
+}
+
+// refusalScenario is a gateway that follows one live leader. Nonce 0 of wallet 1 is used in a final block, and nonce 1 in the open one.
+type refusalScenario struct {
+	*Machine
+	network *chainfixture.Network
+	branch  *chainfixture.Branch
+	now     monotime.Time
+}
+
+func newRefusalScenario() *refusalScenario {
+	network := chainfixture.NewNetwork(1)
+	s := &refusalScenario{newGateway(network), network, network.NewBranch(), monotime.Origin}
+	s.branch.OpenEpoch(3)
+	s.branch.AddTransfers(chainfixture.Transfer{Sender: 1})
+	s.branch.Seal()
+	s.branch.AddTransfers(chainfixture.Transfer{Sender: 1})
+	s.commitBranch()
+	return s
+}
+
+// commitBranch delivers the entries of the branch, and a confirmed report that they are committed.
+func (s *refusalScenario) commitBranch() {
+	leader := getClientAddress(wire.Producer(0))
+	for _, entry := range s.branch.Entries[1:] {
+		s.HandleMessage(s.now, leader, &wire.Append{Entry: entry})
+	}
+	s.now += time.Millisecond
+	heartbeat := &wire.Heartbeat{Counter: uint64(s.now), Epoch: s.branch.Head().Epoch, Live: true, Committed: s.branch.Head().Position()}
+	s.HandleMessage(s.now, leader, &wire.ProducerReport{Nonce: uint64(s.now), Confirmed: true, Heartbeat: heartbeat})
+	s.Step(s.now)
+}
+
+// submitRefused submits another payment of wallet 1 with nonce, which the leader refuses with code at its head.
+func (s *refusalScenario) submitRefused(nonce uint64, code wire.RefusalCode) *chain.Payment {
+	content := s.network.SignPayment(1, nonce, common.Address{1}, 2, nil)
+	s.Submit(s.now, &chainview.Submission{Payment: content, Timeout: 5 * time.Second})
+	s.commitBranch()
+	s.HandleMessage(s.now, getClientAddress(wire.Producer(0)), &wire.Refusals{Refusals: []wire.Refusal{{
+		Hash: content.Hash, AttemptID: s.tracker.byHash[content.Hash].getAttemptID(), Code: code, Message: "refused",
+		At: s.branch.Head().Position(), Sender: allocation.DeriveDevnetAddress(1),
+	}}})
+	s.commitBranch()
+	return content
+}
+
+func TestRefusalThatCancelsAPaymentWaitsForFinalState(t *testing.T) {
+	for name, test := range map[string]struct {
+		nonce     uint64
+		code      wire.RefusalCode
+		isDelayed bool
+	}{
+		"a nonce of a final block":      {0, wire.RefusalNonceTooLow, false},
+		"a nonce of the open block":     {1, wire.RefusalNonceTooLow, true},
+		"a rejection that is not final": {2, wire.RefusalRejected, true},
+		"a lack of funds":               {2, wire.RefusalInsufficientFunds, false},
+	} {
+		s := newRefusalScenario()
+		if s.submitRefused(test.nonce, test.code); test.isDelayed {
+			require.Empty(t, s.TakeCompletions(), name)
+			require.Empty(t, s.tracker.refused, "%s: it would delay other refusals", name)
+			s.branch.Seal()
+			s.commitBranch()
+		}
+		completions := s.TakeCompletions()
+		require.Len(t, completions, 1, name)
+		require.EqualError(t, completions[0].Error, "refused", name)
+	}
+}
+
+// A chain that holds the payment replaces the committed payment with its nonce.
+func TestPaymentWhoseNonceIsFreedByAVoidGetsItsReceipt(t *testing.T) {
+	s := newRefusalScenario()
+	content := s.submitRefused(1, wire.RefusalNonceTooLow)
+	s.branch = s.branch.Fork(s.branch.Blocks[1].SealEntry())
+	s.branch.OpenEpoch(6)
+	s.branch.AddPayments(content)
+	s.branch.Seal()
+	s.commitBranch()
+	completions := s.TakeCompletions()
+	require.Len(t, completions, 1)
+	require.NoError(t, completions[0].Error)
+	require.Equal(t, chainview.StatusFinal, completions[0].Record.Status)
 }

@@ -26,7 +26,7 @@ None of the exemptions applies to faults of the log with one lost producer.
 | --- | --- | --- |
 | The running producer does not hold the greatest height. | If it is cut off, its inputs are the same whether its peers sealed one block or a thousand before they stopped. If it has only heard of the height, it lacks the state, and any block that it puts above is on a chain that cannot be extended to the final one. | `TestKnownIssueProducerLacksTheGreatestHeight` |
 | It has left that height for a shorter chain, and a link to a peer is faulty, or still delivers what a fault delayed, or a peer stops just then. | The leader cannot learn the height in time. The follower could seal the missing blocks itself, but two solo seals win by parent rule 2, so the next takeover would void preconfirmations that it could have honored. Promise 3 comes first. | `TestKnownIssueLeaderDoesNotHearOfTheGreatestHeight`, `TestKnownIssueGreatestHeightIsStillInTransit` |
-| It follows a chain with under two solo seals, a new height takes the second, and it has such a link, or its only running peer and it are not both voters. | The producer that it does not hear may hold preconfirmed batches, which a second solo seal voids by parent rule 2. A solo leader that took the height from it would void the same batches, up to an interval sooner than it must. | `TestKnownIssueFollowerWithoutAQuorumWaitsForTheSecondSoloSeal` |
+| It follows a chain with under two solo seals, a new height takes the second, and it has such a link, or it hears only one peer and they are not both voters. | The producer that it does not hear may hold preconfirmed batches, which a second solo seal voids by parent rule 2. A solo leader that took the height from it would void the same batches, up to an interval sooner than it must. | `TestKnownIssueFollowerWithoutAQuorumWaitsForTheSecondSoloSeal` |
 | No view takes a published block, because its producer follows another chain or has stopped. | Usually that is a deadline seal on a prefix of entries that are still arriving or being executed. A view that took it would report voids that promise 3 forbids. Otherwise the block was replaced in the milliseconds before a view had it (seed 53700, after 15 ms). Avoiding that would make the deadline depend on the gateway's loop, and was not tried. The block itself is served on time. | `TestKnownIssueNoViewShowsASealOnAPrefix`, `TestKnownIssueViewsStandStillWhileALongChainIsExecuted` |
 
 One more case has no exemption, because no random run is long enough: a chain that is over 256 blocks behind keeps its schedule until it is within 256. Each block costs every node CPU time, so some
@@ -48,10 +48,16 @@ Of the 200,000 seeds from 7,000,000 on, at 0917c95, 16 failed: 14 for a new heig
 | 7126668 | The holder's statuses were still delayed after the link's fault had ended. | None: the second exemption above ended too early. | |
 | 7027053 | The holder, cut from a solo leader, followed that leader's first solo seal, at the same height. | None: the third exemption above. | |
 
-The follower's seals void nothing new. It writes a single solo seal, which wins by no rule that voids; or extends a chain that has two already; or holds every committed entry.
+The follower's seals void nothing new. It writes a single solo seal, which wins by no rule that voids; or extends a chain that has two already; or holds every committed entry; or is on a chain that a final block has abandoned.
 
 Wrong turns: at the second deadline, the follower first went solo, as it does at the watchdog's. The gate or the slow disk then made it step back before it sealed, in a loop. Keeping a solo leader with a slow disk in its role
 until it had caught up fixed only the first row.
+
+A temporary generator that aims its faults at the end of a longer solo chain failed 11 of 5,000 seeds before these fixes, and 5 of 75,000 after the first version. Three of those led to changes: the follower also seals with
+three producers in touch that cannot vote, and while it lacks a final block; and the third exemption covers a peer that cannot send. Two remain, with no fix and no exemption, both for the views:
+
+- A solo leader resumes from a suspension, and is on schedule by its clock. The views stay with it, and ignore a peer that seals at its deadline and steps back for a slow disk (`TestKnownIssueViewsFollowASoloLeaderThatWasSuspended`).
+- A solo leader's embedded gateway has downloaded a final block that its sealer still waits for, over a slow link. No view can take its seals, and its peers have just started. This has no test of its own.
 
 **Cost.** After overlapping faults, up to 257 empty provisional blocks with void marks, 64 at a time, which may become final.
 

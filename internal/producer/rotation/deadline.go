@@ -52,12 +52,16 @@ func (m *Machine) isUp() bool { return m.hasChain() && !m.recovery.isNewChain &&
 // Two solo seals win by parent rule 2, and void the batches that they lack. So it creates such a chain only if that lacks none.
 func (m *Machine) mustSealNewHeight(now monotime.Time) bool {
 	height, age := m.pacer.GetGreatestHeight(now)
-	if m.role != RoleFollower || !m.isNewHeightOverdue(now) || !m.watchdog.IsHeightExpired(now, height, now-age) || !m.ledger.IsPrepared(m.head) {
+	if m.role != RoleFollower || !m.pacer.IsNewHeightOverdue(now) || !m.watchdog.IsHeightExpired(now, height, now-age) || !m.ledger.IsPrepared(m.head) {
 		return false
 	}
 	if leader := m.findLiveLeader(now); leader != nil && leader.status.HearsReceiver {
 		// That leader knows the height and its age.
 		return false
+	}
+	if m.IsBehind() {
+		// This chain is abandoned, so it voids nothing, and is not worth repeating heights on.
+		return m.lastSeal.Block == height
 	}
 	soloSealCount := m.lastSeal.Block - min(m.lastSeal.Block, m.tree.GetLastSeal(m.tree.Best()).Block)
 	return soloSealCount >= 2 || soloSealCount == 0 && m.lastSeal.Block == height || m.holdsAllCommitted(now)

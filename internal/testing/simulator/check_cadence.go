@@ -81,8 +81,7 @@ func (s *sealer) updateHeightExemption() time.Duration {
 		if peer.isRunning() {
 			s.runningPeers |= peer.toSet()
 		}
-		isHindered = isHindered || slices.ContainsFunc(c.network.faults, func(fault *linkFault) bool { return fault.covers(s.node, peer) }) ||
-			c.network.lastArrival[s.index][peer.index][wire.LanePeer] > c.now+maxHealthyTransit
+		isHindered = isHindered || c.isLinkImpaired(s.node, peer)
 	}
 	isHindered = isHindered || wereRunning&^s.runningPeers != 0
 	if s.heldHeight < c.history.sealedHeight || isHindered && s.isFollowingShorterChain() || (isHindered || s.lacksSecondVoter()) && s.needsSecondSoloSeal() {
@@ -97,17 +96,22 @@ func (s *sealer) isFollowingShorterChain() bool {
 	return status.Role == rotation.RoleFollower && head != nil && (head.Block < s.heldHeight || head.Block == s.heldHeight && head.Kind != chain.KindSeal)
 }
 
-// lacksSecondVoter reports whether exactly one peer runs, and it or this producer cannot vote.
+// lacksSecondVoter reports whether exactly one peer runs and has a sound link to this producer, and one of the two cannot vote.
 func (s *sealer) lacksSecondVoter() bool {
-	if s.runningPeers.count() != 1 {
-		return false
-	}
-	for n := range s.cluster.iterate(s.runningPeers | s.toSet()) {
-		if !n.votes.isVoter {
-			return true
+	c := s.cluster
+	heardCount, areAllVoters := 0, s.votes.isVoter
+	for peer := range c.iterate(s.runningPeers) {
+		if !c.isLinkImpaired(peer, s.node) {
+			heardCount, areAllVoters = heardCount+1, areAllVoters && peer.votes.isVoter
 		}
 	}
-	return false
+	return heardCount == 1 && !areAllVoters
+}
+
+// isLinkImpaired reports whether a fault covers the link from one producer to another, or still delays its messages.
+func (c *cluster) isLinkImpaired(sender, receiver *node) bool {
+	return slices.ContainsFunc(c.network.faults, func(fault *linkFault) bool { return fault.covers(sender, receiver) }) ||
+		c.network.lastArrival[sender.index][receiver.index][wire.LanePeer] > c.now+maxHealthyTransit
 }
 
 // needsSecondSoloSeal reports whether this is a follower whose chain has under two solo seals, and would have two or more at a new height.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/zamora-pay/zanzibar/internal/producer/rotation"
+	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 	"github.com/zamora-pay/zanzibar/internal/testing/knownbug"
 )
 
@@ -14,18 +15,6 @@ func (s scenario) advanceToNewHeight(offset time.Duration) {
 	height := s.history.sealedHeight
 	s.waitUntil("a chain has a new height", 2*time.Second, func() bool { return s.history.sealedHeight > height })
 	s.advance(offset)
-}
-
-// suspendPeersAfterAFinalBlock isolates survivor, and suspends its peers 50 ms after they have finalized a block without it.
-// survivor stays cut from its peers after healLog.
-func (s scenario) suspendPeersAfterAFinalBlock() (survivor *node, healPeers, healLog, resume func()) {
-	s.t.Helper()
-	_, _, survivor = s.listByRole()
-	healPeers, healLog = s.cut(survivor.toSet(), s.producers, false), s.cut(survivor.toSet(), s.gateways, false)
-	height := s.history.getFinalHeight()
-	s.waitUntil("the peers finalize a block", 2*time.Second, func() bool { return s.history.getFinalHeight() > height })
-	s.advance(50 * millisecond)
-	return survivor, healPeers, healLog, s.applyToEach(s.producers&^survivor.toSet(), (*node).suspend)
 }
 
 // Two disks hang, so no epoch opens, and the survivor's deadline is the first.
@@ -59,18 +48,33 @@ func TestLeaderTakesTheGreatestHeightFromAPeerThatCannotReceive(t *testing.T) {
 }
 
 // The survivor repeats its heights on the final chain, and then yields to a leader that it cannot inform.
+// If that leader's next block is final by then, the survivor hears of it but cannot get it.
 func TestRepeatedHeightsDoNotPostponeANewHeight(t *testing.T) {
 	t.Parallel()
-	s := newHeightScenario(t)
-	_, _, healLog, resume := s.suspendPeersAfterAFinalBlock()
-	s.advance(3 * time.Second)
-	s.advanceToNewHeight(400 * millisecond)
-	height := s.history.sealedHeight
-	healLog()
-	s.advance(400 * millisecond)
-	resume()
-	if s.advance(800 * millisecond); s.history.sealedHeight <= height {
-		t.Errorf("the greatest height is %d, expected more than %d", s.history.sealedHeight, height)
+	for name, openBlockAge := range map[string]time.Duration{"holds the final block": 50 * millisecond, "lacks the final block": 900 * millisecond} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newHeightScenario(t)
+			_, _, survivor := s.listByRole()
+			s.cut(survivor.toSet(), s.producers, false)
+			healLog, finalHeight := s.cut(survivor.toSet(), s.gateways, false), s.history.getFinalHeight()
+			s.waitUntil("the peers finalize a block", 2*time.Second, func() bool { return s.history.getFinalHeight() > finalHeight })
+			s.advance(openBlockAge)
+			resume := s.applyToEach(s.producers&^survivor.toSet(), (*node).suspend)
+			s.advance(3 * time.Second)
+			s.advanceToNewHeight(400 * millisecond)
+			height := s.history.sealedHeight
+			healLog()
+			s.advance(400 * millisecond)
+			s.addLinkFault("loss", linkFault{from: s.gateways, to: survivor.toSet(), lossPercent: 100, matches: func(message wire.Message) bool {
+				_, isFetchResult := message.(*wire.FetchResult)
+				return isFetchResult
+			}})
+			resume()
+			if s.advance(800 * millisecond); s.history.sealedHeight <= height {
+				t.Errorf("the greatest height is %d, expected more than %d", s.history.sealedHeight, height)
+			}
+		})
 	}
 }
 
@@ -97,10 +101,10 @@ func TestUncommittedSealAtTheDeadlineIsShownAtOnce(t *testing.T) {
 }
 
 // startBehindASoloLeader restarts a producer with an abandoned chain after a reboot, so that it cannot vote while third is down.
-// The other peer leads a solo epoch on the final chain, and the producer's deadline for a new height precedes that epoch's second seal.
+// The other peer will lead a solo epoch on the final chain, and the producer's deadline for a new height precedes that epoch's second seal.
 func (s scenario) startBehindASoloLeader() (third *node) {
 	s.t.Helper()
-	leader, third, _ := s.listByRole()
+	_, third, _ = s.listByRole()
 	survivor, heal := s.buildLongerAbandonedChain(8 * time.Second)
 	third.crash()
 	s.advance(100 * millisecond)
@@ -108,7 +112,6 @@ func (s scenario) startBehindASoloLeader() (third *node) {
 	survivor.voteNote, third.voteNote = nil, nil
 	heal()
 	survivor.start()
-	s.waitUntil("a peer leads a solo epoch", 1300*millisecond, func() bool { return leader.getProducerStatus().Role == rotation.RoleSolo })
 	return third
 }
 
@@ -116,16 +119,23 @@ func (s scenario) startBehindASoloLeader() (third *node) {
 func TestFollowerOfASoloLeaderPassesTheGreatestHeight(t *testing.T) {
 	t.Parallel()
 	s := newHeightScenario(t)
+	leader := s.findLeader()
 	third := s.startBehindASoloLeader()
+	s.waitUntil("a peer leads a solo epoch", 1300*millisecond, func() bool { return leader.getProducerStatus().Role == rotation.RoleSolo })
 	s.applyToEach(s.producers, (*node).hangDisk)
 	third.start()
 	s.advance(3 * time.Second)
 }
 
-// The producer that is down may hold preconfirmed batches, which a second solo seal would void.
+// The producer that is down or cannot send may hold preconfirmed batches, which a second solo seal would void.
 func TestKnownIssueFollowerWithoutAQuorumWaitsForTheSecondSoloSeal(t *testing.T) {
 	t.Parallel()
 	requireExactHeightExemption(t, func(s scenario) { s.startBehindASoloLeader() })
+	requireExactHeightExemption(t, func(s scenario) {
+		third := s.startBehindASoloLeader()
+		s.addLinkFault("one-way cut", linkFault{from: third.toSet(), to: s.producers, lossPercent: 100})
+		third.start()
+	})
 }
 
 // The survivor's statuses are still in transit after the fault that delayed them has ended.

@@ -7,7 +7,7 @@ By the code, the brokers then stream a forged heartbeat to the gateways, and sho
 
 **Cause.** A key change needs no broker, so a majority of them does not prove that none was missed.
 
-**Not tried.** Brokers could require the TLS signature of every heartbeat, and not only while gateways alone confirm them. That stops the false positions.
+**Not tried.** Brokers could require the TLS signature of every heartbeat, and not only while gateways alone confirm them. That stops the false positions, but a broker whose wall clock steps outside the validity of a certificate would then drop every heartbeat.
 To stop the entries too, each needs a TLS signature of its own, or must wait for the next heartbeat. Both lengthen every preconfirmation.
 
 **Test.** `TestBrokersThatAllMissedAChangeBelieveNoRetiredKey` in `internal/protocol/linkauth` is expected to fail.

@@ -52,7 +52,8 @@ groups:
     rules:
       - alert: ZanzibarGatewayFrozen
         expr: >-
-          sum without (broker) (zanzibar_gateway_broker_progress_age_seconds < bool 1) < zanzibar_broker_quorum
+          sum without (broker) (zanzibar_gateway_broker_progress_age_seconds < bool ignoring (broker) group_left zanzibar_block_interval_seconds)
+          < zanzibar_broker_quorum
           and on () sum(1 - zanzibar_broker_recovering) >= max(zanzibar_broker_quorum)
         for: 15s
         labels: { severity: warning }

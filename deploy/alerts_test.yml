@@ -92,11 +92,18 @@ tests:
         exp_alerts:
           - exp_labels: { severity: warning }
             exp_annotations: { summary: "More than 1% of the payment calls are refused or time out." }
-  # Silent while the brokers themselves are recovering, and for a gateway that lacks only a minority.
+  # Silent while the brokers themselves are recovering, for a gateway that lacks only a minority, and for the probe period of long blocks.
   - interval: 5s
     input_series:
       - { series: 'zanzibar_broker_quorum{instance="a"}', values: 2x95 }
       - { series: 'zanzibar_broker_quorum{instance="b"}', values: 2x95 }
+      - { series: 'zanzibar_broker_quorum{instance="c"}', values: 2x95 }
+      - { series: 'zanzibar_block_interval_seconds{instance="a"}', values: 1x95 }
+      - { series: 'zanzibar_block_interval_seconds{instance="b"}', values: 1x95 }
+      - { series: 'zanzibar_block_interval_seconds{instance="c"}', values: 10x95 }
+      - { series: 'zanzibar_gateway_broker_progress_age_seconds{instance="c",broker="broker-0"}', values: 1.3x95 }
+      - { series: 'zanzibar_gateway_broker_progress_age_seconds{instance="c",broker="broker-1"}', values: 1.3x95 }
+      - { series: 'zanzibar_gateway_broker_progress_age_seconds{instance="c",broker="broker-2"}', values: 1.3x95 }
       - { series: 'zanzibar_broker_recovering{instance="broker-0"}', values: 1x23 0x71 }
       - { series: 'zanzibar_broker_recovering{instance="broker-1"}', values: 1x23 0x71 }
       - { series: 'zanzibar_gateway_broker_progress_age_seconds{instance="a",broker="broker-0"}', values: 9x95 }

@@ -4,6 +4,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -75,4 +76,17 @@ restart_nodes producer-0`)
 	require.Error(t, err)
 	require.Contains(t, output, "zanzibar.new")
 	require.NotContains(t, output, "systemctl")
+}
+
+// Gateways and verifiers dial the producers, and read their hosts only at the start.
+func TestHostChangeRestartsGatewaysAndVerifiers(t *testing.T) {
+	document, err := os.ReadFile("../../docs/operations.md")
+	require.NoError(t, err)
+	match := regexp.MustCompile("(?s)To change the `host` itself:.*?Run `(restart_nodes [^`]*)`").FindSubmatch(document)
+	require.NotNil(t, match)
+	directory := t.TempDir()
+	writeFiles(t, directory, map[string]string{"nodes.txt": "producer-0 a\nbroker-0 b\ngateway-0 c\nverifier-0 d\n"})
+	output, err := runDeployScript(t, directory, `restart_nodes() { echo "$@"; }; `+string(match[1]))
+	require.NoError(t, err, output)
+	require.ElementsMatch(t, []string{"gateway-0", "verifier-0"}, strings.Fields(output))
 }

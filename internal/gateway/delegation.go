@@ -39,8 +39,9 @@ func (u *upstream) observeDelegation(link *producerLink, isDelegating bool) {
 }
 
 // isFollowingLeader reports whether the view is near the head of a leader that payments can reach.
+// It needs no fresh view, which a node far from the leader never has.
 func (u *upstream) isFollowingLeader(now monotime.Time) bool {
-	return u.anyLeader.IsClosed(now) || u.isDelegating(now) && u.replica.KnownFinal().Block <= u.replica.View().Final.Block
+	return now <= u.followingUntil || u.isDelegating(now) && u.replica.KnownFinal().Block <= u.replica.View().Final.Block
 }
 
 // handleDelegated takes the payments of a producer's Submit like those of a client.

@@ -24,6 +24,8 @@ type Proofs struct {
 	FinalUntil, ProvisionalUntil, PreconfirmingUntil, DelegatingUntil, RecentUntil monotime.Time
 	// ForwardingUntil is the time up to which the node may forward a payment that needs a quorum, or holds it for a handover, as far as it knows now.
 	ForwardingUntil monotime.Time
+	// FollowingUntil is freshnessBound after the view last caught up with a leader's answer, however late that answer was.
+	FollowingUntil monotime.Time
 	// The view holds all that was accepted before FinalBarrier, and all that a leader showed before ProvisionalBarrier.
 	FinalBarrier, ProvisionalBarrier monotime.Time
 	// NextSealAt is the earliest time at which a seal may exist that the view lacks.
@@ -47,7 +49,11 @@ func (p Proofs) IsProven(now monotime.Time, consistency chainview.Consistency, a
 	if consistency.Provisional {
 		freshUntil = p.ProvisionalUntil
 	}
-	return now <= freshUntil && (!consistency.Barrier || p.GetBarrier(consistency) >= arrivedAt)
+	isFresh := now <= freshUntil
+	if !consistency.Barrier {
+		return isFresh
+	}
+	return p.GetBarrier(consistency) >= arrivedAt && (isFresh || consistency.AllowsLateBarrier)
 }
 
 // GetBarrier returns the barrier that counts for consistency.
@@ -77,7 +83,7 @@ func (m *Machine) GetProofs() Proofs {
 func (u *upstream) getProofs() Proofs {
 	proofs := Proofs{
 		FinalUntil: u.liveLeader.GetExpiry(), ProvisionalUntil: u.anyLeader.GetExpiry(),
-		FinalBarrier: u.finalBarrier, ProvisionalBarrier: u.provisionalBarrier, NextSealAt: u.nextSealAt,
+		FinalBarrier: u.finalBarrier, ProvisionalBarrier: u.provisionalBarrier, NextSealAt: u.nextSealAt, FollowingUntil: u.followingUntil,
 	}
 	proofs.DelegatingUntil, proofs.ForwardingUntil = u.getDelegationExpiry(), max(u.getForwardingExpiry(), u.handoverSeenAt)
 	proofs.RecentUntil = u.provenUntil + u.genesis.Scale(chainview.BriefOutageDuration)
@@ -150,7 +156,7 @@ func (u *upstream) applyProofs(now monotime.Time) {
 		}
 		u.anyLeader.Observe(now, answer.sentAt)
 		u.provenUntil = max(u.provenUntil, u.anyLeader.GetExpiry())
-		u.nextSealAt = answer.nextSealAt
+		u.nextSealAt, u.followingUntil = answer.nextSealAt, now+u.genesis.Scale(freshnessBound)
 		if answer.isLive {
 			u.observeLiveLeader(now, &answer)
 		}

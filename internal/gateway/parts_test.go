@@ -187,3 +187,25 @@ func TestRefusalOfMergedCopiesAnswersAllOfThem(t *testing.T) {
 	require.Len(t, payments.completions, 1)
 	require.ErrorIs(t, payments.completions[0].Error, chainview.ErrUnavailable)
 }
+
+func TestDisplacedPaymentIsRequeuedAfterALateAnswerThatTheViewHolds(t *testing.T) {
+	u, _, _ := newTestUpstream()
+	payments, now := newTracker(u.localNode, u), monotime.Origin+time.Second
+	p := addTestCall(payments, 1)
+	payments.setStage(now, p, stageDisplaced)
+	payments.displaced = []*payment{p}
+	deliverLateReport := func(finalHeight uint64) {
+		now += 100 * time.Millisecond
+		report := buildLeaderReport(u, 0, 1, 1)
+		report.Nonce, report.Heartbeat.Final.Block = uint64(now-2*freshnessBound), finalHeight
+		u.handleProducerReport(now, getClientAddress(wire.Producer(0)), &report)
+		u.applyProofs(now)
+		payments.stepDisplaced(now)
+	}
+	deliverLateReport(1)
+	require.Equal(t, stageDisplaced, p.stage, "the view lacks the final block of the answer")
+	deliverLateReport(0)
+	require.Equal(t, stageQueued, p.stage)
+	require.False(t, u.getProofs().Evaluate(now).Provisional)
+	require.False(t, u.isFollowingLeader(now+freshnessBound+1))
+}

@@ -101,6 +101,8 @@ type upstream struct {
 	liveClaimsSince monotime.Time
 	// provenUntil is the greatest expiry that anyLeader has had. A late proof resets that expiry.
 	provenUntil monotime.Time
+	// followingUntil is Proofs.FollowingUntil. It proves no freshness.
+	followingUntil monotime.Time
 	// handoverSeenAt is the time of the last step in which isHandoverPending held.
 	handoverSeenAt monotime.Time
 

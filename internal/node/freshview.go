@@ -103,7 +103,9 @@ func (b *backend) waitForProofs(request chainview.Request, consistency chainview
 	proofs, replaced := f.proofs.get()
 	needsBarrier := b.needsBarrier(proofs, consistency, arrivedAt)
 	isMet := func() bool {
-		return proofs.IsProven(f.clock.now(), chainview.Consistency{Provisional: consistency.Provisional, Barrier: needsBarrier}, arrivedAt)
+		return proofs.IsProven(f.clock.now(), chainview.Consistency{
+			Provisional: consistency.Provisional, Barrier: needsBarrier, AllowsLateBarrier: consistency.AllowsLateBarrier,
+		}, arrivedAt)
 	}
 	if isMet() {
 		return nil
@@ -117,6 +119,9 @@ func (b *backend) waitForProofs(request chainview.Request, consistency chainview
 	timeout := b.getRemainingWait(arrivedAt)
 	if request.WaitLimit == chainview.WaitForProbe {
 		timeout = arrivedAt + f.Genesis.Scale(probeTimeout) - f.clock.now()
+	} else if consistency.AllowsLateBarrier && f.clock.now() <= proofs.FollowingUntil {
+		// An answer counts for one interval after its probe.
+		timeout += f.Genesis.Interval()
 	}
 	timer := time.NewTimer(timeout)
 	defer timer.Stop()

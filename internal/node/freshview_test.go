@@ -201,3 +201,34 @@ func TestSoloNodeThatRestartedFromAnOlderStateDeniesNoPayment(t *testing.T) {
 		require.ErrorIs(t, err, expectedError, "stored final height %d", storedFinalHeight)
 	}
 }
+
+// Each answer of the leader arrives after its proof has expired.
+func TestLateBarrierServesOnlyAReadThatAllowsIt(t *testing.T) {
+	network := chainfixture.NewNetwork(1)
+	for name, test := range map[string]struct {
+		roundTrip                     time.Duration
+		allowsLateBarrier, isAnswered bool
+		expectedError                 error
+	}{
+		"300 ms":                       {300 * time.Millisecond, true, true, nil},
+		"900 ms":                       {900 * time.Millisecond, true, true, nil},
+		"another read":                 {300 * time.Millisecond, false, true, chainview.ErrUnavailable},
+		"only earlier probes answered": {300 * time.Millisecond, true, false, chainview.ErrUnavailable},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				b := newUnstartedBackend(network)
+				f := b.follower
+				publishAnswer := func() {
+					sentAt := f.clock.now() - test.roundTrip
+					f.proofs.publish(gateway.Proofs{ProvisionalBarrier: sentAt, FollowingUntil: f.clock.now() + 250*time.Millisecond})
+				}
+				if publishAnswer(); test.isAnswered {
+					defer time.AfterFunc(test.roundTrip, publishAnswer).Stop()
+				}
+				_, err := b.WaitForView(t.Context(), chainview.Consistency{Provisional: true, Barrier: true, AllowsLateBarrier: test.allowsLateBarrier})
+				require.ErrorIs(t, err, test.expectedError)
+			})
+		})
+	}
+}

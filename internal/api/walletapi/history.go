@@ -37,7 +37,7 @@ func parseVoidRange(call *jsonrpc.Call, view *chainview.View) (fromBlock, toBloc
 // waitForVoids outlasts a brief outage, because the faults that cause a void also leave a node without a leader for a moment.
 func (a *api) waitForVoids(call *jsonrpc.Call) (*chainview.View, error) {
 	for {
-		view, err := a.backend.WaitForView(newRequest(call), chainview.Consistency{Provisional: true, Barrier: true})
+		view, err := a.backend.WaitForView(newRequest(call), chainview.Consistency{Provisional: true, Barrier: true, AllowsLateBarrier: true})
 		if !errors.Is(err, chainview.ErrUnavailable) || !a.waitDuringBriefOutage(call) {
 			return view, err
 		}

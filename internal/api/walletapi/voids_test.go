@@ -41,3 +41,13 @@ func TestSoloChainVoidsTheUncommittedSealBeneathIt(t *testing.T) {
 	require.Equal(t, []chainview.Void{{Mark: chain.VoidMark{Block: certified.Block, Index: 1}}}, listImpliedVoids(view, 0, 100))
 	require.Empty(t, listImpliedVoids(view, certified.Block+1, 100))
 }
+
+func TestNodeFarFromTheSoloProducerShowsItsVoidMarks(t *testing.T) {
+	node := startTestNode(t)
+	node.branch.OpenSoloEpoch()
+	node.branch.Seal()
+	node.publish()
+	node.SetFreshness(chainview.Freshness{})
+	node.SetDistant(true)
+	require.Equal(t, `[{"blockNumber":"0x20","firstIndex":"0x0","final":false}]`, node.call("zanzibar_getVoids", "0x20", "0x20").Raw)
+}

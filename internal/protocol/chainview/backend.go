@@ -111,6 +111,9 @@ type Consistency struct {
 	Barrier bool
 	// RefusesOldView refuses a solo view that is known to lack final blocks. Solo blocks and void marks must stay visible, so their reads leave it unset.
 	RefusesOldView bool
+	// AllowsLateBarrier meets Barrier on a view that is not fresh, and waits longer for a leader that answers late. A node far
+	// from the leader never has a fresh view, but must show void marks.
+	AllowsLateBarrier bool
 }
 
 // Account is the state of one address. An address that was never used has the zero value.

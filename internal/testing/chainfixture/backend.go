@@ -26,6 +26,7 @@ type Backend struct {
 	changed     broadcast.Signal
 	freshness   chainview.Freshness
 	oldestBlock uint64
+	isDistant   atomic.Bool
 	isLagging   atomic.Bool
 	isViewOld   atomic.Bool
 }
@@ -95,9 +96,13 @@ func (b *Backend) GetFreshness() chainview.Freshness {
 	return b.freshness
 }
 
+// SetDistant makes barriers succeed without a fresh view, for a read with Consistency.AllowsLateBarrier.
+func (b *Backend) SetDistant(isDistant bool) { b.isDistant.Store(isDistant) }
+
 // WaitForView implements chainview.Backend, but does not wait.
 func (b *Backend) WaitForView(_ context.Context, consistency chainview.Consistency) (*chainview.View, error) {
-	if freshness := b.GetFreshness(); !freshness.Final && (!consistency.Provisional && !consistency.AllowsNoQuorum || !freshness.Provisional) {
+	isLateBarrier := consistency.AllowsLateBarrier && b.isDistant.Load()
+	if freshness := b.GetFreshness(); !isLateBarrier && !freshness.Final && (!consistency.Provisional && !consistency.AllowsNoQuorum || !freshness.Provisional) {
 		return nil, fmt.Errorf("%w: the view is stale", chainview.ErrUnavailable)
 	}
 	if consistency.Barrier && b.isLagging.Load() || consistency.RefusesOldView && b.isViewOld.Load() {

@@ -38,3 +38,35 @@ func TestHandoverBetweenDistantProducersRefusesNoPayment(t *testing.T) {
 		s.endWithLoad()
 	}
 }
+
+// A round trip above 350 ms leaves the producer without a turn, and one above 250 ms without a fresh view.
+func TestDistantProducerResolvesItsAbandonedPayments(t *testing.T) {
+	t.Parallel()
+	for _, delay := range listMilliseconds(200, 400) {
+		s := newScenario(t, 1, allowVoids)
+		var valid, conflicting, unfunded *payment
+		solo, _, heal := s.isolateLeader(func(solo *node, senders []*wallet) {
+			valid, conflicting = s.newTransfer(senders[0], 0), s.newTransfer(senders[1], 0)
+			account, _ := s.history.finalState.GetAccount(senders[2].address, s.history.finalState.Checkpoint())
+			receiver, amount := senders[0].address, account.Balance.Uint64()/3*2
+			spending := s.newPayment(senders[2], account.Nonce, receiver, amount, 0)
+			predecessor := s.newPayment(senders[2], account.Nonce, receiver, 1, 0)
+			unfunded = s.newPayment(senders[2], account.Nonce+1, receiver, amount, 0)
+			for _, p := range []*payment{valid, conflicting, predecessor, unfunded} {
+				s.submit(solo, chainview.GoalSealed, 3*time.Second, p)
+				s.waitUntil("the solo producer seals the payment", 2*time.Second, p.calls[0].hasProvisionalReceipt)
+			}
+			for _, p := range []*payment{s.newPayment(senders[1], conflicting.Nonce, receiver, 5000, 0), spending} {
+				s.submit(s.drawNode(s.gateways), chainview.GoalAccepted, 3*time.Second, p)
+				s.waitUntil("the majority finalizes the payment", 3*time.Second, p.isFinal)
+			}
+			// After the restart, no answer of its own solo epoch keeps its view fresh.
+			solo.crash()
+		})
+		heal()
+		s.addLinkFault("delay", linkFault{from: solo.toSet(), to: (s.producers | s.gateways) &^ solo.toSet(), delay: delay, isTwoWay: true})
+		s.advance(time.Second)
+		solo.start()
+		s.waitUntil("each payment has its outcome", 20*time.Second, func() bool { return valid.isFinal() && conflicting.isRejected && unfunded.isRejected })
+	}
+}

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"bytes"
+	"io"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -128,4 +129,19 @@ func TestFirstStartAfterAnUpgradeComparesTheProofs(t *testing.T) {
 	actual, err := upgraded.CountCertificates(1, 10)
 	require.NoError(t, err)
 	require.Equal(t, expected, actual)
+}
+
+func TestBackupIsRefusedUntilTheProofsAreCopied(t *testing.T) {
+	t.Parallel()
+	final := archivetest.NewChain(t, 10)
+	var isReleased atomic.Bool
+	peer := startFilter(t, startProducer(t, final, Options{}).advance(10), func(method string) bool {
+		return method != archiveapi.CertificateCountsMethod || isReleased.Load()
+	})
+	replaced := restoreProducer(t, final, Options{Directory: writeArchive(t, final, 10), Remote: newClient(final, peer)}, StoredEntries{IsReplaced: true}).run()
+	replaced.waitUntilComplete()
+	requireRefusal(t, replaced.Store, replaced, BackupOptions{proofCopyTimeout: time.Millisecond}, "certificates and finality signatures are not copied")
+
+	isReleased.Store(true)
+	require.NoError(t, replaced.WriteBackup(t.Context(), io.Discard, replaced, BackupOptions{proofCopyTimeout: time.Minute}))
 }

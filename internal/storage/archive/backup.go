@@ -29,6 +29,8 @@ const (
 	backupDutyCycle = 0.5
 	// defaultSnapshotStallTimeout bounds the time without progress of a backup's snapshot.
 	defaultSnapshotStallTimeout = 15 * time.Second
+	// defaultProofCopyTimeout exceeds the longest pause of a task that has failed, so a copy that the peers now allow can end.
+	defaultProofCopyTimeout = 10 * time.Second
 )
 
 // ErrBackupRefused reports that a backup would be stale, or would lack history that another producer may hold.
@@ -45,8 +47,8 @@ type BackupOptions struct {
 	// HandleProgress is called after each piece of work.
 	HandleProgress func()
 
-	// snapshotStallTimeout replaces its default in tests.
-	snapshotStallTimeout time.Duration
+	// snapshotStallTimeout and proofCopyTimeout replace their defaults in tests.
+	snapshotStallTimeout, proofCopyTimeout time.Duration
 }
 
 // WriteBackup saves a snapshot of source, and writes a tar stream of the archive as it was at that block. Run must be
@@ -75,6 +77,9 @@ func (s *Store) WriteBackup(ctx context.Context, writer io.Writer, source archiv
 	}
 	height, stored := s.state.GetSnapshotHeight(), s.blocks.GetCoverage()
 	if err := errors.Join(s.checkBackfilled(ctx, stored, height, options), s.checkPrunedIndexCopied(ctx, height, options)); err != nil {
+		return err
+	}
+	if err := s.checkProofsCopied(ctx, stored, height, options); err != nil {
 		return err
 	}
 	return s.addBackupFiles(diskio.LimitWriter(ctx, writer, diskio.NewByteLimiter(backupBytesPerSecond)), stored, height)
@@ -166,6 +171,23 @@ func (s *Store) checkPrunedIndexCopied(ctx context.Context, height uint64, optio
 		isLost = errors.Is(s.options.Remote.ReadIndex(ctx, gap, func(io.Reader) error { return nil }), chainview.ErrPruned)
 	}
 	return options.refuseOrWarn(fmt.Errorf("the index of %d pruned blocks is missing, first of the blocks %d to %d, %s", known.CountMissing(1, last), first.First, first.Last, describeLoss(isLost)), isLost)
+}
+
+// checkProofsCopied refuses a backup until the proofCopy has ended. That begins after the backfill, which checkBackfilled judges.
+func (s *Store) checkProofsCopied(ctx context.Context, stored history.Coverage, height uint64, options BackupOptions) error {
+	if !stored.Merge(*s.unavailable.Load()).Covers(s.getBackfillFloor(), height) {
+		return nil
+	}
+	if !options.IsForced {
+		ctx, cancel := context.WithTimeout(ctx, cmp.Or(options.proofCopyTimeout, defaultProofCopyTimeout))
+		defer cancel()
+		_ = s.state.Progress.WaitUntil(ctx, func() bool { return !s.proofCopy.isPending.Load() })
+		options.reportProgress()
+	}
+	if !s.proofCopy.isPending.Load() {
+		return nil
+	}
+	return options.refuseOrWarn(errors.New("the certificates and finality signatures are not copied from both peers yet"), false)
 }
 
 func describeLoss(isLost bool) string {

@@ -112,6 +112,7 @@ func (s *Store) copyProofs(ctx context.Context) error {
 		return err
 	}
 	progress.isPending.Store(false)
+	s.state.Progress.Notify()
 	s.options.Logger.Info("copied the certificates and finality signatures of the peers", "block", target)
 	return nil
 }

@@ -6,10 +6,10 @@
 
 **Cause.** ethers sends `eth_blockNumber` with each payment, and throws the error of either. Reads and payments have separate budgets, so the node refused one and admitted the other. The fix of client-4 ran only after admission.
 
-**Fix.** The read rate does not apply to `eth_blockNumber`. Pairing it with a send would not suffice, because ethers reuses an earlier request for 250 ms, with its error. In a batch with a payment, the first such call counts against `max_waiting_payments`, as the send does.
+**Fix.** The read rate does not apply to `eth_blockNumber`. Pairing it with a send would not suffice, because ethers reuses an earlier request for 250 ms, with its error. In a batch with a payment, the first such call counts against no limit of waiting calls, since [client-50](client-50-height-under-the-payment-limit.md).
 
 **Not covered.** A call without a payment in its batch is still refused once its client has its share of `max_waiting_reads` in progress, by default 43,750. That budget bounds memory.
 
-**Test.** `TestReadBesideAPaymentIsNotRefusedForTheLimitsOfReads` in `internal/api/jsonrpc` failed without the fix. The finder's script passes.
+**Test.** `TestReadBesideAPaymentIsNotRefusedForALimit` in `internal/api/jsonrpc` failed without the fix. The finder's script passes.
 
 **Cost.** An operator cannot limit the rate of that method. It still waits for a turn in a large batch.

@@ -55,8 +55,10 @@ func TestReadRateLeavesRoomForPayments(t *testing.T) {
 	require.True(t, responses[3].Get("result").Bool())
 }
 
-func TestReadBesideAPaymentIsNotRefusedForTheLimitsOfReads(t *testing.T) {
-	server := startTestServer(t, func(limits *Limits) { limits.MaxClientReadsPerSecond, limits.MaxWaitingReads = 1, 1 })
+func TestReadBesideAPaymentIsNotRefusedForALimit(t *testing.T) {
+	server := startTestServer(t, func(limits *Limits) {
+		limits.MaxClientReadsPerSecond, limits.MaxWaitingReads, limits.MaxWaitingPayments = 1, 1, 1
+	})
 	socket, height := server.dial(t), buildRequest("1", "height", "")
 	for range 3 {
 		require.True(t, gjson.Parse(server.post(t, "/", height)).Get("result").Exists())
@@ -64,10 +66,11 @@ func TestReadBesideAPaymentIsNotRefusedForTheLimitsOfReads(t *testing.T) {
 	}
 	socket.send(buildRequest("2", "wait", ""))
 	defer close(<-server.waiting)
-	socket.send("[" + height + "," + buildRequest("3", "pay", "") + "," + height + "]")
-	(<-server.payments).Finish([]byte("true"), nil)
-	responses := gjson.Parse(socket.receive()).Array()
+	socket.send(buildRequest("3", "pay", ""))
+	defer (<-server.payments).Finish(nil, nil)
+	responses := socket.call("[" + height + "," + buildRequest("4", "pay", "") + "," + height + "]").Array()
 	require.True(t, responses[0].Get("result").Exists(), responses[0].Raw)
+	requireError(t, responses[1], CodeUnavailable, "max_waiting_payments")
 	requireError(t, responses[2], CodeUnavailable, "max_waiting_reads")
 }
 

@@ -195,10 +195,11 @@ func (s *session) admitCall(call *Call, hasUnpairedPayment bool) (*method, *Erro
 	if !method.isBesidePayments && !s.rates.allowCall(method.class, call.exchange.arrivalTime) {
 		return nil, s.server.clients.refusals[method.class]
 	}
-	waitingCalls := s.server.waitingCalls[method.class]
 	if method.isBesidePayments && hasUnpairedPayment {
-		waitingCalls = s.server.waitingCalls[classPayment]
+		// The budget of request bytes bounds these calls, as each has a batch of its own.
+		return method, nil
 	}
+	waitingCalls := s.server.waitingCalls[method.class]
 	if refusal := s.acquire(waitingCalls, 1); refusal != nil {
 		return nil, refusal
 	}

@@ -27,7 +27,12 @@ func findNonceBounds(stored *journalContents) (first, accounted uint64) {
 	for _, record := range stored.Records {
 		first = min(first, record.Transaction.Nonce())
 	}
-	return first, *cmp.Or(stored.AccountedNonce, &first)
+	accounted = *cmp.Or(stored.AccountedNonce, &first)
+	// A journal of an earlier version lacks the nonces of its replaced payments.
+	if stored.FirstNonce == nil && slices.ContainsFunc(stored.Records, func(record *journalRecord) bool { return len(record.Replaced) > 0 }) {
+		first = 0
+	}
+	return first, accounted
 }
 
 // unknownPayment is a final payment of the payer that is not in the journal.

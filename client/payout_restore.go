@@ -7,7 +7,6 @@ package client
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -71,27 +70,15 @@ func (r *payoutRun) hasAccountedBlock(ctx context.Context) (bool, error) {
 }
 
 // checkStoredPayments follows accountForUnknownPayments while mayBeRestored is set. It fails with ErrJournalOutdated if
-// another copy has paid, or may be about to pay, a payout that the listing could not attribute.
-func (r *payoutRun) checkStoredPayments(ctx context.Context) error {
+// another copy may be about to pay a payout whose stored payment can still be executed.
+func (r *payoutRun) checkStoredPayments() error {
 	executable := r.selectPayouts(func(payout *payoutState) bool { return !payout.needsSignature() })
 	if index := slices.IndexFunc(executable, func(payout *payoutState) bool { return payout.Transaction.Nonce() < r.reservedUntil }); index >= 0 {
 		return fmt.Errorf("%w: another copy of %s has reserved nonce %d, which payout %q holds, and the chain may have been restored; use that copy",
 			ErrJournalOutdated, r.file.path, executable[index].Transaction.Nonce(), executable[index].ID)
 	}
-	// A journal of an earlier version lacks the nonces of its replaced payments, so the listing may have started above them.
-	err := runLookups(ctx, r.selectPayouts(func(*payoutState) bool { return true }), func(ctx context.Context, payout *payoutState) error {
-		for _, hash := range payout.Replaced {
-			switch status, err := r.view.getPaymentStatus(ctx, hash); {
-			case errors.Is(err, ErrPaymentPruned) || err == nil && status.Status == StatusFinal:
-				return r.describeSecondPayment(payout, hash)
-			case err != nil && !errors.Is(err, ErrOutcomeUnknown):
-				return quoteError(err)
-			}
-		}
-		return nil
-	})
 	r.mayBeRestored = len(executable) > 0
-	return err
+	return nil
 }
 
 func (r *payoutRun) describeSecondPayment(payout *payoutState, hash common.Hash) error {

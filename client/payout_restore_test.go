@@ -85,6 +85,22 @@ func TestReplacedPaymentsThatARestoreRevivesAreNotPaidAgain(t *testing.T) {
 	}
 }
 
+func TestJournalOfAnEarlierVersionFindsANewPaymentBelowItsReplacement(t *testing.T) {
+	p := newPayroll(t, 1)
+	p.runUntilRequest(0)
+	p.payFromAnotherProgram(1)
+	useOlderCopy, restoreChain := p.copyJournal(), p.backUpChain()
+	p.payFromAnotherProgram(1)
+	p.runUntilRequest(0)
+	p.downgradeJournal(2, "firstNonce", "accountedBlock")
+	useNewerCopy := p.copyJournal()
+	restoreChain()
+	useOlderCopy()
+	p.finishAndRequirePaidOnce()
+	useNewerCopy()
+	p.requireRefusedAsOutdated()
+}
+
 func TestPaymentInAnotherCopysReservationIsNotSentAfterARestore(t *testing.T) {
 	p := newPayroll(t, 1)
 	p.finishAndRequirePaidOnce()

@@ -228,7 +228,7 @@ func (r *payoutRun) resolveUsedNonces(ctx context.Context) error {
 	if err := r.accountForUnknownPayments(ctx); err != nil || !r.mayBeRestored {
 		return err
 	}
-	return r.checkStoredPayments(ctx)
+	return r.checkStoredPayments()
 }
 
 func (r *payoutRun) lookUpUsedNonces(ctx context.Context) error {

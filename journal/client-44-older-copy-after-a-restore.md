@@ -8,7 +8,7 @@ In the second form, the restore freed the nonces of payments that the newer copy
 **Cause.** The journal said that it knew every payment below a nonce, but not on which chain. It noticed a restore only while the final nonce was still lower, and the older copy's payments closed that gap.
 
 **Fix.** The journal stores its first nonce and a final block (`client/payout_restore.go`). Unless the chain has that block, a run lists the key's payments from the first nonce before each round, also if nothing needs a signature.
-It refuses to send a payment whose payout another copy has paid, or whose nonce another copy has reserved. A journal of an earlier version names no block, so its first run does the same, and also looks up its replaced payments.
+It refuses to send a payment whose payout another copy has paid, or whose nonce another copy has reserved. A journal of an earlier version names no block, so its first run does the same: see [client-51](client-51-earlier-journal-after-a-restore.md).
 The check precedes the report of a lost payout, whose advice is to send it again.
 
 Counting the other copy's payment and cancelling the journal's own was not built: a refusal is safe, and the other copy can continue.

@@ -119,17 +119,38 @@ func (f *verifyFlags) verifyProof(command *cobra.Command, genesis *chain.Genesis
 	if printValidProof(output, paymentProof); cluster == nil {
 		return nil
 	}
-	// The outcome depends only on the claim, whichever kind of proof made it.
 	outcome, err := cluster.GetOutcome(ctx, &client.Preconfirmation{
 		TransactionHash: claim.TransactionHash, BlockNumber: claim.BlockNumber, TransactionIndex: claim.TransactionIndex,
 	})
+	if err == nil && paymentProof.Finality != nil && outcome != client.OutcomeHonored {
+		outcome, err = f.getFinalOutcome(ctx, cluster, claim)
+	}
 	if err != nil {
 		return err
 	}
-	if fmt.Fprintf(output, "outcome: %s\n", outcome); outcome == client.OutcomeBroken {
-		return errors.New("the final block neither honors nor voids the proven position")
+	switch fmt.Fprintf(output, "outcome: %s\n", outcome); {
+	case outcome != client.OutcomeBroken:
+		return nil
+	case paymentProof.Finality != nil:
+		return fmt.Errorf("%w: the chain lacks the proven payment in block %d", client.ErrChainReplaced, claim.BlockNumber)
 	}
-	return nil
+	return errors.New("the final block neither honors nor voids the proven position")
+}
+
+// getFinalOutcome serves a claim that was final, so it can be neither pending nor void. A new final block tells a node that lags from a restored chain.
+func (f *verifyFlags) getFinalOutcome(ctx context.Context, cluster *client.Client, claim proof.Claim) (client.Outcome, error) {
+	view, err := waitForFinalView(ctx, cluster, f.timeout)
+	if err != nil {
+		return "", err
+	}
+	var receipt *struct{ BlockNumber, TransactionIndex hexutil.Uint64 }
+	if err := view.Call(ctx, &receipt, "eth_getTransactionReceipt", claim.TransactionHash); err != nil {
+		return "", err
+	}
+	if receipt != nil && receipt.BlockNumber == claim.BlockNumber && receipt.TransactionIndex == claim.TransactionIndex {
+		return client.OutcomeHonored, nil
+	}
+	return client.OutcomeBroken, nil
 }
 
 // printValidProof prints what a verified proof states, and who signed it.

@@ -1,6 +1,7 @@
 package readerapi
 
 import (
+	"maps"
 	"runtime"
 	"slices"
 	"testing"
@@ -116,7 +117,8 @@ func TestMembersThatShareAddressesAreRemovedInLinearTime(t *testing.T) {
 	var set members
 	readers := make([]subscriber, memberCount)
 	for index := range readers {
-		readers[index].addresses = addresses
+		readers[index].unindexed = slices.Collect(maps.Keys(addresses))
+		require.True(t, set.indexChunk(&readers[index]))
 		set.add(&readers[index])
 	}
 	// The CPU time of the thread does not grow while other tests hold the cores.
@@ -127,18 +129,24 @@ func TestMembersThatShareAddressesAreRemovedInLinearTime(t *testing.T) {
 		require.NoError(t, unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &elapsed))
 		return time.Duration(elapsed.Nano())
 	}
+	removeSubscriber := func(reader *subscriber) {
+		set.remove(reader)
+		for address := range addresses {
+			set.unindexAddress(reader, address)
+		}
+	}
 	start := readCPUTime()
 	for index := memberCount - 1; index > 2; index-- {
-		set.remove(&readers[index])
+		removeSubscriber(&readers[index])
 		if index%1024 == 0 {
 			require.Less(t, readCPUTime()-start, maxDuration)
 		}
 	}
 	// The first removal moves the last member, which the second must then find.
-	set.remove(&readers[0])
-	set.remove(&readers[2])
+	removeSubscriber(&readers[0])
+	removeSubscriber(&readers[2])
 	require.Equal(t, []*subscriber{&readers[1]}, slices.Collect(set.selectRecipients(payment)))
-	set.remove(&readers[1])
+	removeSubscriber(&readers[1])
 	require.False(t, set.contains(payment.receiver))
 }
 

@@ -118,6 +118,19 @@ func (f *feed) remove(reader *subscriber) {
 	if f.mu.subscriberCount--; f.mu.subscriberCount == 0 {
 		f.mu.current = snapshot{}
 	}
+	addressCount := 0
+	for address := range reader.addresses {
+		f.mu.members.unindexAddress(reader, address)
+		if addressCount++; addressCount%indexChunkCount == 0 {
+			f.yieldLocked()
+		}
+	}
+}
+
+// yieldLocked releases mu and takes it again, so that a flush does not wait for the rest of a large filter.
+func (f *feed) yieldLocked() {
+	f.mu.Unlock()
+	f.lockForSubscriber()
 }
 
 // tryJoin makes reader a member if it is at the feed's position. Otherwise it returns the feed's
@@ -125,8 +138,14 @@ func (f *feed) remove(reader *subscriber) {
 func (f *feed) tryJoin(reader *subscriber) (isDone bool, current snapshot, published <-chan struct{}) {
 	f.lockForSubscriber()
 	defer f.mu.Unlock()
-	if reader.subscription.Context().Err() != nil {
-		return true, snapshot{}, nil
+	for ; ; f.yieldLocked() {
+		// The check is under mu, so no address is indexed once remove has started.
+		if reader.subscription.Context().Err() != nil {
+			return true, snapshot{}, nil
+		}
+		if f.mu.members.indexChunk(reader) {
+			break
+		}
 	}
 	if reader.at == f.mu.at {
 		reader.isBusy = false

@@ -1,7 +1,11 @@
 package readerapi
 
 import (
+	"maps"
+	"slices"
 	"time"
+
+	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/zamora-pay/zanzibar/internal/api/jsonrpc"
 	"github.com/zamora-pay/zanzibar/proto/readerpb"
@@ -29,6 +33,8 @@ type subscriber struct {
 	shard        int
 	memberIndex  int
 	isOverflowed bool
+	// unindexed lists the addresses for which members.byAddress lacks the subscriber.
+	unindexed []common.Address
 	// listedRound is the feed's round in which the connection was last listed for a write, and roundBytes counts that round's payloads.
 	listedRound uint64
 	roundBytes  int
@@ -36,6 +42,7 @@ type subscriber struct {
 
 func newSubscriber(feed *feed, subscription *jsonrpc.Subscription, addresses addressSet, start position, anchor anchorState) *subscriber {
 	reader := &subscriber{feed: feed, subscription: subscription, addresses: addresses, at: start, anchor: anchor, memberIndex: notMember}
+	reader.unindexed = slices.Collect(maps.Keys(addresses))
 	if feed.stream.format == formatSequenceProtobuf {
 		// Concatenated protobuf messages merge, so the subscription field completes a shared payload.
 		subscription.UseBinaryMessages(mustMarshal(&readerpb.Event{Subscription: subscription.ID()}))

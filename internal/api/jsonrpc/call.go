@@ -24,9 +24,10 @@ type Call struct {
 	// waitingBudget is the budget that Finish releases, or nil.
 	waitingBudget *Budget
 	// body is the encoded result, or the error object if hasFailed.
-	body         []byte
-	hasFailed    bool
-	subscription *Subscription
+	body           []byte
+	hasFailed      bool
+	hasComputeSlot bool
+	subscription   *Subscription
 }
 
 // Method returns the name of the method.
@@ -131,6 +132,7 @@ func (c *Call) runStage(stage Stage) (isFinished bool) {
 // invoke turns a panic of the handler into an error, so that one request cannot stop the node.
 func (c *Call) invoke() (result []byte, err error) {
 	defer func() {
+		c.ReleaseComputeSlot()
 		if value := recover(); value != nil {
 			c.exchange.session.server.logPanic(c.request.method, value)
 			err = Errorf(CodeInternalError, "the handler of %s crashed", c.request.method)

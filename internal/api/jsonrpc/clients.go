@@ -34,7 +34,7 @@ type clientTable struct {
 	perSecond [classCount]int
 	refusals  [classCount]*Error
 
-	maxWebSocketCount int
+	maxWebSocketCount, maxConnectionCount int
 	// portCapacity is Options.PortCapacity.
 	portCapacity int
 	mu           struct {
@@ -52,7 +52,7 @@ func newClientTable(limits Limits, portCapacity int) *clientTable {
 			classRead:    newLimitError("max_client_reads_per_second", limits.MaxClientReadsPerSecond),
 			classPayment: newLimitError("max_client_payments_per_second", limits.MaxClientPaymentsPerSecond),
 		},
-		maxWebSocketCount: limits.MaxClientWebSockets, portCapacity: portCapacity,
+		maxWebSocketCount: limits.MaxClientWebSockets, maxConnectionCount: limits.MaxConnections, portCapacity: portCapacity,
 	}
 	table.mu.clients = lru.NewBasicLRU[netip.Addr, *clientRates](maxTrackedClients)
 	table.mu.counts = map[netip.Addr]connectionCounts{}
@@ -93,7 +93,11 @@ func (t *clientTable) removeWebSocket(address netip.Addr) {
 // addRequest counts an HTTP request until removeRequest, even if it returns a refusal. WebSockets have a share of their own,
 // so that the wallets behind one load balancer can still pay while it holds all of its WebSockets.
 func (t *clientTable) addRequest(address netip.Addr) *Error {
-	return checkShare(t.addCounts(address, connectionCounts{http: 1}).http, t.portCapacity/4)
+	count := t.addCounts(address, connectionCounts{http: 1}).http
+	if int64(count) > getClientShare(int64(t.maxConnectionCount)) {
+		return newShareError("client", "max_connections", t.maxConnectionCount)
+	}
+	return checkShare(count, t.portCapacity/4)
 }
 
 func (t *clientTable) removeRequest(address netip.Addr) {

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"strings"
 )
 
 // The error codes of JSON-RPC 2.0 and EIP-1474.
@@ -46,7 +47,16 @@ func convertError(err error) *Error {
 	return &Error{Code: CodeInternalError, Message: err.Error()}
 }
 
+// encode truncates a message that quotes a long parameter, because an error needs no room in the response budget.
 func (e *Error) encode() []byte {
-	encoded, _ := json.Marshal(e) // Data holds only strings and integers.
-	return encoded
+	truncated := *e
+	for maxBytes := batchResultBytes; ; maxBytes /= 2 {
+		if len(e.Message) > maxBytes {
+			truncated.Message = strings.ToValidUTF8(e.Message[:maxBytes], "") + "..."
+		}
+		encoded, _ := json.Marshal(&truncated) // Data holds only strings and integers.
+		if len(encoded) <= batchResultBytes || maxBytes == 0 {
+			return encoded
+		}
+	}
 }

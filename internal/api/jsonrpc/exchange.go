@@ -27,6 +27,32 @@ type exchange struct {
 	// largeRequestBytes and largeResultBytes are held from the server's byte budgets until release.
 	largeRequestBytes int
 	largeResultBytes  atomic.Int64
+	// smallRequestBytes is held from Server.smallRequestBytes until the last call has finished.
+	smallRequestBytes int
+	// callRefusal is set if that budget had no room. Each call that could wait gets it, with its own id.
+	callRefusal *Error
+}
+
+// acquireRequestBytes counts what the parsed message holds until its last call has finished, and readMessage has not counted.
+func (e *exchange) acquireRequestBytes(callCount int, isBatch bool) *Error {
+	server, smallBytes := e.session.server, 0
+	if e.largeRequestBytes == 0 {
+		smallBytes = e.messageBytes
+	}
+	if callCount > largeBatchCalls {
+		if refusal := e.session.acquire(server.requestBytes, callCount*batchCallBytes); refusal != nil {
+			return refusal
+		}
+		e.largeRequestBytes += callCount * batchCallBytes
+	} else if isBatch {
+		smallBytes += callCount * batchCallBytes
+	}
+	if smallBytes > freeMessageBytes {
+		if e.callRefusal = e.session.acquire(server.smallRequestBytes, smallBytes); e.callRefusal == nil {
+			e.smallRequestBytes = smallBytes
+		}
+	}
+	return nil
 }
 
 // getFreeResultBytes returns the length above which a result needs room in the response budget.
@@ -40,6 +66,9 @@ func (e *exchange) getFreeResultBytes() int {
 func (e *exchange) finishCall(mode flushMode) {
 	if e.unfinishedCount.Add(-1) > 0 {
 		return
+	}
+	if e.smallRequestBytes > 0 {
+		e.session.release(e.session.server.smallRequestBytes, e.smallRequestBytes)
 	}
 	if e.session.conn == nil {
 		e.session.httpDone.Done()

@@ -96,7 +96,7 @@ func serveOnLoopback(t testing.TB, server *Server) string {
 		defer cancel()
 		require.NoError(t, server.Shutdown(ctx))
 		require.NoError(t, <-served)
-		require.NoError(t, waitUntilUnused(ctx, server.requestBytes, server.responseBytes, server.subscriptions))
+		require.NoError(t, waitUntilUnused(ctx, server.requestBytes, server.smallRequestBytes, server.responseBytes, server.subscriptions))
 	})
 	return listener.Addr().String()
 }

@@ -11,8 +11,6 @@ import (
 	"time"
 
 	"github.com/valyala/fasthttp"
-
-	"github.com/zamora-pay/zanzibar/internal/network/connlimit"
 )
 
 const writeBufferBytes = 64 << 10
@@ -31,7 +29,6 @@ func writeBuffered(destination io.Writer, write func(*bufio.Writer)) error {
 }
 
 func (s *Server) serveHTTP(request *fasthttp.RequestCtx) {
-	connlimit.SetIdle(request.Conn(), false)
 	client := s.options.TrustedProxies.findClient(request)
 	session := &session{
 		server: s, ctx: s.drained, connectionID: request.ConnID(), pacer: readPacer{turns: s.readTurns},
@@ -90,8 +87,7 @@ func answerPreflight(request *fasthttp.RequestCtx) {
 }
 
 func (s *session) servePost(request *fasthttp.RequestCtx, client netip.Addr) {
-	defer s.server.clients.removeRequest(client)
-	if refusal := s.server.clients.addRequest(client); refusal != nil {
+	if refusal := s.server.httpConnections.startRequest(request.Conn(), client); refusal != nil {
 		refuseHTTP(request, fasthttp.StatusServiceUnavailable, refusal.Message)
 		return
 	}
@@ -109,8 +105,7 @@ func (s *session) servePost(request *fasthttp.RequestCtx, client netip.Addr) {
 	s.httpDone.Wait()
 	request.SetContentType("application/json")
 	if length := exchange.measureResponse(); length > writeBufferBytes {
-		_ = s.server.clients.addRequest(client) // The stream counts until it is closed.
-		request.SetBodyStream(responseStream{exchange, length, request.Conn(), client}, length)
+		request.SetBodyStream(responseStream{exchange, length, request.Conn()}, length)
 		return
 	}
 	_ = writeBuffered(request, exchange.writeResponse) // It appends to memory.
@@ -122,7 +117,6 @@ type responseStream struct {
 	exchange *exchange
 	length   int
 	socket   net.Conn
-	client   netip.Addr
 }
 
 var _ fasthttp.BodyWriterTo = responseStream{}
@@ -141,6 +135,5 @@ func (responseStream) Read([]byte) (int, error) { return 0, errors.ErrUnsupporte
 
 func (s responseStream) Close() error {
 	s.exchange.release()
-	s.exchange.session.server.clients.removeRequest(s.client)
 	return nil
 }

@@ -12,6 +12,7 @@ type Limits struct {
 	// MaxRequestBytes bounds one HTTP body or WebSocket message.
 	MaxRequestBytes int `toml:"max_request_bytes"`
 	// MaxBufferedRequestBytes bounds the sum of all unanswered requests of more than largeMessageBytes or largeBatchCalls.
+	// The smaller ones have a second budget of that size, so that large requests cannot get them refused.
 	MaxBufferedRequestBytes int `toml:"max_buffered_request_bytes"`
 	MaxBatchCalls           int `toml:"max_batch_calls"`
 	MaxNestingDepth         int `toml:"max_nesting_depth"`
@@ -59,10 +60,12 @@ func (l Limits) Validate() error {
 }
 
 const (
-	// largeMessageBytes is the size above which a request or a result counts against a byte budget.
+	// freeMessageBytes is the size up to which only the limits of waiting calls bound a request.
+	freeMessageBytes = 1024
+	// largeMessageBytes is the size above which a request or a result counts against Server.requestBytes or Server.responseBytes.
 	largeMessageBytes = 16 << 10
-	// A batch of more than largeBatchCalls counts batchCallBytes per call against the request budget. That
-	// covers the call's state and a result of up to batchResultBytes, such as a receipt.
+	// A batch counts batchCallBytes per call, as a large request if it has more than largeBatchCalls. That
+	// covers the call's state and an error or a result of up to batchResultBytes, such as a receipt.
 	largeBatchCalls  = 32
 	batchResultBytes = 1280
 	batchCallBytes   = batchResultBytes + callBytes

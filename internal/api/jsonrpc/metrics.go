@@ -14,17 +14,22 @@ func newMetrics(server *Server) metrics {
 	factory := promauto.With(server.options.Registerer)
 	for _, gauge := range []struct {
 		name, help string
-		budget     *Budget
+		budgets    []*Budget
 	}{
-		{"waiting_reads", "Unanswered calls other than payments.", server.waitingCalls[classRead]},
-		{"waiting_payments", "Unanswered payment calls.", server.waitingCalls[classPayment]},
-		{"buffered_request_bytes", "Bytes of large unanswered requests.", server.requestBytes},
-		{"buffered_response_bytes", "Bytes of large unsent results.", server.responseBytes},
-		{"websocket_connections", "Open WebSocket connections.", server.webSockets},
-		{"subscriptions", "Active subscriptions.", server.subscriptions},
+		{"waiting_reads", "Unanswered calls other than payments.", []*Budget{server.waitingCalls[classRead]}},
+		{"waiting_payments", "Unanswered payment calls.", []*Budget{server.waitingCalls[classPayment]}},
+		{"buffered_request_bytes", "Bytes of unanswered requests above 1 KiB, and of batches.", []*Budget{server.requestBytes, server.smallRequestBytes}},
+		{"buffered_response_bytes", "Bytes of large unsent results.", []*Budget{server.responseBytes}},
+		{"websocket_connections", "Open WebSocket connections.", []*Budget{server.webSockets}},
+		{"subscriptions", "Active subscriptions.", []*Budget{server.subscriptions}},
 	} {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "zanzibar_rpc_" + gauge.name, Help: gauge.help},
-			func() float64 { return float64(gauge.budget.GetUsed()) })
+			func() (used float64) {
+				for _, budget := range gauge.budgets {
+					used += float64(budget.GetUsed())
+				}
+				return used
+			})
 	}
 	return metrics{
 		calls: factory.NewCounterVec(prometheus.CounterOpts{

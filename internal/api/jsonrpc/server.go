@@ -22,7 +22,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/valyala/fasthttp"
 
-	"github.com/zamora-pay/zanzibar/internal/network/connlimit"
 	"github.com/zamora-pay/zanzibar/internal/network/fdtable"
 )
 
@@ -74,17 +73,19 @@ type Server struct {
 	conditionKey     string
 	conditionHandler ConditionHandler
 	http             *fasthttp.Server
+	httpConnections  *httpTable
 	metrics          metrics
 	clients          *clientTable
 	readTurns        chan struct{}
+	computeSlots     chan struct{}
 	workers          *workerPool
 
-	waitingCalls  [classCount]*Budget
-	requestBytes  *Budget
-	responseBytes *Budget
-	webSockets    *Budget
-	subscriptions *Budget
-	budgetCount   int
+	waitingCalls                    [classCount]*Budget
+	requestBytes, smallRequestBytes *Budget
+	responseBytes                   *Budget
+	webSockets                      *Budget
+	subscriptions                   *Budget
+	budgetCount                     int
 
 	// draining ends when Shutdown starts, drained when no call is left or Shutdown's context has ended.
 	draining      context.Context
@@ -106,11 +107,13 @@ func NewServer(options Options) *Server {
 		options: options, methods: map[string]*method{}, clients: newClientTable(limits, cmp.Or(options.PortCapacity, math.MaxInt)),
 		readTurns: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/coresPerTurn)),
 	}
+	server.computeSlots = make(chan struct{}, cap(server.readTurns))
 	server.waitingCalls = [classCount]*Budget{
 		classRead:    server.newBudget("max_waiting_reads", limits.MaxWaitingReads, limits.MaxBatchCalls),
 		classPayment: server.newBudget("max_waiting_payments", limits.MaxWaitingPayments, limits.MaxBatchCalls),
 	}
 	server.requestBytes = server.newBudget("max_buffered_request_bytes", limits.MaxBufferedRequestBytes, largeMessageBytes)
+	server.smallRequestBytes = server.newBudget("max_buffered_request_bytes", limits.MaxBufferedRequestBytes, largeMessageBytes+largeBatchCalls*batchCallBytes)
 	server.responseBytes = server.newBudget("max_buffered_response_bytes", limits.MaxBufferedResponseBytes, largeMessageBytes)
 	// A client's WebSockets have a limit of their own.
 	server.webSockets = server.newBudget("max_connections", limits.MaxConnections, limits.MaxConnections)
@@ -118,20 +121,16 @@ func NewServer(options Options) *Server {
 	server.draining, server.startDraining = context.WithCancel(context.Background())
 	server.drained, server.endDraining = context.WithCancel(context.Background())
 	server.workers = newWorkerPool(server.drained.Done())
+	server.httpConnections = newHTTPTable(limits.MaxConnections, server.clients)
 	server.metrics = newMetrics(server)
 	server.http = &fasthttp.Server{
 		Handler: server.serveHTTP, Logger: slog.NewLogLogger(options.Logger.Handler(), slog.LevelDebug),
-		Concurrency: limits.MaxConnections, ReadBufferSize: maxHeaderBytes,
+		Concurrency: limits.MaxConnections + maxEvictedWorkerCount, ReadBufferSize: maxHeaderBytes,
 		// A streamed body is read by serveHTTP, which applies the limits.
 		StreamRequestBody: true, MaxRequestBodySize: largeMessageBytes, DisablePreParseMultipartForm: true,
 		ReadTimeout: server.getTimeout(), WriteTimeout: server.getTimeout(), IdleTimeout: httpIdleTimeout,
 		NoDefaultServerHeader: true, CloseOnShutdown: true,
-		// serveHTTP marks a connection as busy, so one that never completes its header stays idle.
-		ConnState: func(connection net.Conn, state fasthttp.ConnState) {
-			if state == fasthttp.StateIdle {
-				connlimit.SetIdle(connection, true)
-			}
-		},
+		ConnState: server.httpConnections.updateState,
 	}
 	return server
 }

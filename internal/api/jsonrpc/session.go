@@ -26,6 +26,9 @@ type session struct {
 	// conn is nil over HTTP, where httpDone counts the incomplete response.
 	conn     *Conn
 	httpDone sync.WaitGroup
+	// computeQueue holds a token of the one call that waits for a compute slot. Most sessions never create it.
+	computeQueue     chan struct{}
+	computeQueueOnce sync.Once
 
 	// Only the reading goroutine uses these.
 	// readAt is when the last read from a WebSocket returned.
@@ -134,12 +137,9 @@ func (s *session) dispatchMessage(exchange *exchange, message string) {
 		exchange.refuse(err)
 		return
 	}
-	if len(elements) > largeBatchCalls {
-		if refusal := s.acquire(s.server.requestBytes, len(elements)*batchCallBytes); refusal != nil {
-			exchange.refuse(refusal)
-			return
-		}
-		exchange.largeRequestBytes += len(elements) * batchCallBytes
+	if refusal := exchange.acquireRequestBytes(len(elements), isBatch); refusal != nil {
+		exchange.refuse(refusal)
+		return
 	}
 	if exchange.isBatch = isBatch; isBatch {
 		exchange.calls = make([]Call, len(elements))
@@ -188,9 +188,14 @@ func (s *session) admitCall(call *Call, hasUnpairedPayment bool) (*method, *Erro
 		return nil, Errorf(CodeMethodNotFound, "the method %s does not exist/is not available", call.request.method)
 	}
 	method.counter.Inc()
-	s.server.cutCondition(&call.request)
+	if err := s.server.cutCondition(&call.request); err != nil {
+		return nil, err
+	}
 	if call.method = method; method.isUnlimited && call.request.condition == "" {
 		return method, nil
+	}
+	if refusal := call.exchange.callRefusal; refusal != nil {
+		return nil, refusal
 	}
 	if !method.isBesidePayments && !s.rates.allowCall(method.class, call.exchange.arrivalTime) {
 		return nil, s.server.clients.refusals[method.class]

@@ -116,3 +116,56 @@ func TestOneClientLeavesRoomForOthers(t *testing.T) {
 		require.True(t, other.call(request).Get("result").Exists())
 	}
 }
+
+func TestSmallWaitingRequestsCountAgainstABudget(t *testing.T) {
+	const limitBytes, messageCount = 1 << 20, 400
+	payment := buildRequest("1", "pay", "")
+	for name, message := range map[string]string{
+		"padding": payment + strings.Repeat(" ", 4000),
+		"results": "[" + strings.Repeat(buildRequest("3", "path", "")+",", 9) + payment + "]",
+	} {
+		t.Run(name, func(t *testing.T) {
+			server := startTestServer(t, func(limits *Limits) { limits.MaxBufferedRequestBytes = limitBytes })
+			defer func() {
+				for len(server.payments) > 0 {
+					(<-server.payments).Finish(nil, nil)
+				}
+			}()
+			greedy := server.dial(t)
+			for range messageCount {
+				greedy.send(message)
+			}
+			greedy.send(buildRequest("2", "path", ""))
+			refusedCount := 0
+			for response := gjson.Parse(greedy.receive()); response.Get("id").Int() != 2; response = gjson.Parse(greedy.receive()) {
+				responses := response.Array()
+				requireError(t, responses[len(responses)-1], CodeUnavailable, "max_buffered_request_bytes")
+				require.EqualValues(t, 1, responses[len(responses)-1].Get("id").Int())
+				refusedCount++
+			}
+			require.Less(t, (messageCount-refusedCount)*4000, limitBytes/2)
+			other := server.dial(t)
+			other.send(message)
+			require.EqualValues(t, 2, other.call(buildRequest("2", "path", "")).Get("id").Int(), "the payment waits, and is not refused")
+			for _, socket := range []*testSocket{greedy, other} {
+				socket.call("[]")
+			}
+		})
+	}
+}
+
+func TestLargeRequestsLeaveRoomForSmallBatches(t *testing.T) {
+	server := startTestServer(t, nil)
+	holder := &session{rates: server.clients.getRates(netip.MustParseAddr("127.0.0.1"))}
+	holder.charge(server.requestBytes, int(server.requestBytes.limit))
+	defer holder.release(server.requestBytes, int(server.requestBytes.limit))
+	require.EqualValues(t, 7, server.dial(t).call("["+buildRequest("1", "echo", "7")+"]").Get("0.result").Int())
+}
+
+func TestLongErrorMessageIsTruncated(t *testing.T) {
+	for _, character := range []string{"x", "<", "€"} {
+		encoded := Errorf(CodeInvalidParams, "unknown field %s", strings.Repeat(character, 15_000)).encode()
+		require.LessOrEqual(t, len(encoded), batchResultBytes)
+		require.Regexp(t, `^unknown field `+character+`+\.\.\.$`, gjson.GetBytes(encoded, "message").Str)
+	}
+}

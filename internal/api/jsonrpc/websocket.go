@@ -15,6 +15,7 @@ import (
 	"github.com/gobwas/ws/wsutil"
 	"github.com/valyala/fasthttp"
 
+	"github.com/zamora-pay/zanzibar/internal/network/connlimit"
 	"github.com/zamora-pay/zanzibar/internal/network/socket"
 )
 
@@ -28,7 +29,8 @@ var errClosedByClient = errors.New("the client closed the connection")
 
 func (s *session) upgradeConnection(request *fasthttp.RequestCtx, client netip.Addr) {
 	handshake := bytes.Clone(request.Request.Header.Header())
-	tcp := getTCPConn(request.Conn())
+	accepted := request.Conn()
+	tcp := getTCPConn(accepted)
 	request.HijackSetNoResponse(true)
 	request.Hijack(func(socket net.Conn) {
 		var upgrader ws.Upgrader
@@ -39,16 +41,20 @@ func (s *session) upgradeConnection(request *fasthttp.RequestCtx, client netip.A
 		}
 		if refusal == nil {
 			defer s.release(s.server.webSockets, 1)
+			connlimit.SetIdle(accepted, false)
 		} else {
 			upgrader.OnBeforeUpgrade = func() (ws.HandshakeHeader, error) {
 				return nil, ws.RejectConnectionError(ws.RejectionStatus(fasthttp.StatusServiceUnavailable), ws.RejectionReason(refusal.Message))
 			}
 		}
+		// Unread responses to earlier HTTP requests may have filled the socket.
+		_ = socket.SetWriteDeadline(time.Now().Add(s.server.getTimeout()))
 		_, err := upgrader.Upgrade(struct {
 			io.Reader
 			io.Writer
 		}{bytes.NewReader(handshake), socket})
 		if err == nil {
+			_ = socket.SetWriteDeadline(time.Time{})
 			s.conn = newConn(s, socket, tcp)
 			s.serveWebSocket(socket)
 		}

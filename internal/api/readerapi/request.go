@@ -10,6 +10,9 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 )
 
+// largeOptionsBytes is the length of the options of about 350 addresses.
+const largeOptionsBytes = 16 << 10
+
 // format is a kind of subscription in one encoding.
 type format string
 
@@ -39,12 +42,19 @@ func newParamsError(format string, arguments ...any) error {
 	return jsonrpc.Errorf(jsonrpc.CodeInvalidParams, format, arguments...)
 }
 
-func parseRequest(call *jsonrpc.Call, limits Limits) (*request, error) {
+func (s *Service) parseRequest(call *jsonrpc.Call) (*request, error) {
 	var name, options gjson.Result
 	if err := call.ParseParams(1, &name, &options); err != nil {
 		return nil, err
 	}
-	parsed, err := parseOptions(name.Str, options.Raw, limits)
+	if len(options.Raw) > largeOptionsBytes {
+		s.largeOptionsQueue.Lock()
+		defer s.largeOptionsQueue.Unlock()
+	}
+	if err := call.Context().Err(); err != nil {
+		return nil, err
+	}
+	parsed, err := parseOptions(name.Str, options.Raw, s.limits)
 	if err != nil {
 		return nil, err
 	}

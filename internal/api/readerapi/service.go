@@ -40,6 +40,8 @@ type Service struct {
 	// addresses bounds the sum of the filters of all payments subscriptions.
 	addresses *jsonrpc.Budget
 	windows   *windows
+	// largeOptionsQueue limits the parsing of large filters to one core. One takes too long for a compute slot, which wallets share.
+	largeOptionsQueue sync.Mutex
 }
 
 // Register adds zanzibar_subscribe and zanzibar_unsubscribe to server. Events flow while Run runs.
@@ -86,7 +88,7 @@ func (s *Service) Run(ctx context.Context) {
 }
 
 func (s *Service) subscribe(call *jsonrpc.Call) ([]byte, error) {
-	request, err := parseRequest(call, s.limits)
+	request, err := s.parseRequest(call)
 	if err != nil {
 		return nil, err
 	}

@@ -40,6 +40,7 @@ type api struct {
 	genesis                *chain.Genesis
 	blocks                 *blockCache
 	blockLoads, listings   *lookupguard.Queue
+	longVoidReads          *lookupguard.Queue
 	gasUsed                *gasUsedReader
 	heads                  *headFeed
 	proofs                 proof.Cache
@@ -56,8 +57,9 @@ func Register(server *jsonrpc.Server, backend chainview.Backend, options Options
 	}
 	a := &api{
 		backend: backend, genesis: backend.Genesis(), blocks: newBlockCache(options), heads: newHeadFeed(backend), gasUsed: newGasUsedReader(backend),
-		blockLoads: lookupguard.NewQueue("reads of old blocks", maxLoadedBlockCount, maxLoadedBlockCount),
-		listings:   lookupguard.NewQueue("listings", maxListingCount, maxListingCount),
+		blockLoads:    lookupguard.NewQueue("reads of old blocks", maxLoadedBlockCount, maxLoadedBlockCount),
+		listings:      lookupguard.NewQueue("listings", maxListingCount, maxListingCount),
+		longVoidReads: lookupguard.NewQueue("reads of long ranges of voids", maxLongVoidReadCount, maxLongVoidReadCount/2),
 		preconfirmationLatency: promauto.With(server.Registerer()).NewHistogram(prometheus.HistogramOpts{
 			Name: "zanzibar_preconfirmation_latency_seconds",
 			Help: "Time from the arrival of eth_sendRawTransactionSync to its preconfirmed or final receipt.",

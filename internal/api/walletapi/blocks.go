@@ -120,6 +120,9 @@ func (a *api) getTransactionByIndex(call *jsonrpc.Call) ([]byte, error) {
 	if record.Payment == nil {
 		return nil, err
 	}
+	if err := a.acquireSlotForPayment(call, &record); err != nil {
+		return nil, err
+	}
 	baseFee, err := a.getBaseFee(&record)
 	if err != nil {
 		return nil, err

@@ -13,8 +13,13 @@ import (
 
 // checkBlockCondition refuses a read unless the block that condition names is final on this node.
 func (a *api) checkBlockCondition(call *jsonrpc.Call, condition gjson.Result) error {
+	// A whole header is a valid condition, so other keys are permitted. A misspelled key shows as a missing one.
+	if err := jsonrpc.ValidateKeyCase(chainview.BlockConditionKey, condition, "number", "timestamp", "hash"); err != nil {
+		return err
+	}
 	var expected chainview.BlockCondition
-	if json.Unmarshal([]byte(condition.Raw), &expected) != nil || expected.Hash == (common.Hash{}) {
+	if json.Unmarshal([]byte(condition.Raw), &expected) != nil || expected.Hash == (common.Hash{}) ||
+		!condition.Get("number").Exists() || !condition.Get("timestamp").Exists() {
 		return newParamError(chainview.BlockConditionKey, "an object with the number, timestamp and hash of a block")
 	}
 	isFinal, err := a.isFinalBlock(call, expected)

@@ -1,6 +1,8 @@
 package walletapi
 
 import (
+	"encoding/json"
+	"fmt"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -35,4 +37,22 @@ func TestReadWithAConditionIsAnsweredOnlyOnThatChain(t *testing.T) {
 	node.Prune(2)
 	node.call("eth_blockNumber", held)
 	node.requireCallError(jsonrpc.CodeUnavailable, "is not final on this node", "eth_blockNumber", newCondition("timestamp", "0xffffffffffff"))
+}
+
+func TestMalformedConditionIsRefused(t *testing.T) {
+	node := startTestNode(t)
+	node.branch.Seal()
+	node.publish()
+	header := node.call("eth_getHeaderByNumber", "0x1")
+	for _, format := range []string{
+		`{"requireFinalBlock":{"number":"0x1","timestamp":%s,"hash":%s},"blockNumber":"0x0"}`,
+		`{"blockNumber":"0x0","requireFinalBlock":{"number":"0x1","timestamp":%s,"hash":%s}}`,
+		`{"requireFinalBlock":{"number":"0x1","time":%s,"hash":%s}}`,
+		`{"requireFinalBlock":{"Number":"0x1","timestamp":%s,"hash":%s}}`,
+		`{"requireFinalBlock":{"number":"0x9","number":"0x1","timestamp":%s,"hash":%s}}`,
+	} {
+		parameter := json.RawMessage(fmt.Sprintf(format, header.Get("timestamp").Raw, header.Get("hash").Raw))
+		node.requireCallError(jsonrpc.CodeInvalidParams, "requireFinalBlock", "eth_getBalance", sender, parameter)
+		node.requireCallError(jsonrpc.CodeInvalidParams, "requireFinalBlock", "eth_gasPrice", parameter)
+	}
 }

@@ -99,7 +99,11 @@ func (a *api) getConfigChanges(call *jsonrpc.Call) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return json.Marshal(append([]chain.ConfigChange{}, view.GetFinalSchedule(a.genesis).Changes...))
+	changes := view.GetFinalSchedule(a.genesis).Changes
+	if len(changes) == 0 {
+		return []byte("[]"), nil
+	}
+	return marshalInComputeSlot(call, changes)
 }
 
 // submitConfigChange passes an approved change to the producers once, and says how far it has come. The caller repeats it until it is final.
@@ -115,10 +119,13 @@ func (a *api) submitConfigChange(call *jsonrpc.Call) ([]byte, error) {
 	decoder := json.NewDecoder(strings.NewReader(value.Raw))
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(change); err != nil {
-		return nil, newParamError("change", "a configuration change: "+err.Error())
+		return nil, newParamError("change", fmt.Sprintf("a configuration change: %.200v", err))
 	}
 	view, err := a.backend.WaitForView(newRequest(call), chainview.Consistency{Barrier: true})
 	if err != nil {
+		return nil, err
+	}
+	if err := call.AcquireComputeSlot(); err != nil {
 		return nil, err
 	}
 	result := struct {
@@ -132,6 +139,7 @@ func (a *api) submitConfigChange(call *jsonrpc.Call) ([]byte, error) {
 		if err = cmp.Or(err, change.CheckNotice(view.Final.Block+1)); err != nil {
 			return nil, &jsonrpc.Error{Code: jsonrpc.CodeInvalidInput, Message: err.Error()}
 		}
+		call.ReleaseComputeSlot()
 		a.backend.ProposeConfigChange(change)
 	}
 	return json.Marshal(result)

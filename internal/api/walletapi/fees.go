@@ -3,6 +3,7 @@ package walletapi
 import (
 	"encoding/json"
 	"slices"
+	"strings"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/tidwall/gjson"
@@ -44,6 +45,9 @@ func (a *api) getFeeHistory(call *jsonrpc.Call) ([]byte, error) {
 		return nil, err
 	}
 	_, staleError := a.backend.WaitForView(newRequest(call), chainview.Consistency{Provisional: true})
+	if err := call.AcquireComputeSlot(); err != nil {
+		return nil, err
+	}
 	view := a.getHeldView()
 	if staleError != nil && view.Sealed().Block == 0 {
 		// The node has not loaded the chain yet.
@@ -66,19 +70,21 @@ func (a *api) getFeeHistory(call *jsonrpc.Call) ([]byte, error) {
 		gasUsed = a.gasUsed.listHeld(view, newest, blockCount)
 	}
 	if len(gasUsed) == 0 {
-		if gasUsed, err = a.gasUsed.listRetained(call.Context(), view, newest, blockCount); err != nil {
+		if gasUsed, err = a.gasUsed.listRetained(call, view, newest, blockCount); err != nil {
 			return nil, err
 		}
+	}
+	if err := call.AcquireComputeSlot(); err != nil {
+		return nil, err
 	}
 	ratios := make([]float64, len(gasUsed))
 	for index, gas := range gasUsed {
 		ratios[index] = float64(gas) / float64(a.genesis.BlockGasLimit)
 	}
 	history := struct {
-		OldestBlock   hexutil.Uint64     `json:"oldestBlock"`
-		BaseFeePerGas []hexutil.Uint64   `json:"baseFeePerGas"`
-		GasUsedRatio  []float64          `json:"gasUsedRatio"`
-		Reward        [][]hexutil.Uint64 `json:"reward,omitempty"`
+		OldestBlock   hexutil.Uint64   `json:"oldestBlock"`
+		BaseFeePerGas []hexutil.Uint64 `json:"baseFeePerGas"`
+		GasUsedRatio  []float64        `json:"gasUsedRatio"`
 	}{
 		OldestBlock:  hexutil.Uint64(newest + 1 - uint64(len(ratios))),
 		GasUsedRatio: ratios,
@@ -86,8 +92,16 @@ func (a *api) getFeeHistory(call *jsonrpc.Call) ([]byte, error) {
 	for block := uint64(history.OldestBlock); block <= newest+1; block++ {
 		history.BaseFeePerGas = append(history.BaseFeePerGas, hexutil.Uint64(view.GetSchedule(a.genesis).GetBaseFee(block)))
 	}
-	if percentileCount > 0 {
-		history.Reward = slices.Repeat([][]hexutil.Uint64{make([]hexutil.Uint64, percentileCount)}, len(ratios))
+	encoded, err := json.Marshal(history)
+	if err != nil || percentileCount == 0 || len(ratios) == 0 {
+		return encoded, err
 	}
-	return json.Marshal(history)
+	// Every reward is 0. Reflection would take milliseconds for the 102,400 of the largest call.
+	row := "[" + strings.Repeat(`"0x0",`, percentileCount-1) + `"0x0"]`
+	encoded = slices.Grow(encoded[:len(encoded)-len("}")], len(`,"reward":[]}`)+len(ratios)*(len(row)+len(",")))
+	encoded = append(append(encoded, `,"reward":[`...), row...)
+	for range len(ratios) - 1 {
+		encoded = append(append(encoded, ','), row...)
+	}
+	return append(encoded, "]}"...), nil
 }

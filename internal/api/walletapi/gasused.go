@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/zamora-pay/zanzibar/internal/api/jsonrpc"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
 )
 
@@ -52,9 +53,9 @@ func (r *gasUsedReader) listHeld(view *chainview.View, newest, count uint64) (ga
 	return gasUsed
 }
 
-// listRetained is listHeld, but stops only at a pruned block.
-func (r *gasUsedReader) listRetained(ctx context.Context, view *chainview.View, newest, count uint64) ([]uint64, error) {
-	ctx, cancel := context.WithTimeout(ctx, sealLookupTimeout)
+// listRetained is listHeld, but stops only at a pruned block. It releases the compute slot of call before a lookup.
+func (r *gasUsedReader) listRetained(call *jsonrpc.Call, view *chainview.View, newest, count uint64) ([]uint64, error) {
+	ctx, cancel := context.WithTimeout(call.Context(), sealLookupTimeout)
 	defer cancel()
 	// stopped ends the loop at the first error. The lookups of newer blocks that are in progress still finish.
 	group, stopped := errgroup.WithContext(ctx)
@@ -76,6 +77,7 @@ func (r *gasUsedReader) listRetained(ctx context.Context, view *chainview.View, 
 		if gasUsed[age], isHeld = r.getHeldGasUsed(view, newest-age); isHeld {
 			continue
 		}
+		call.ReleaseComputeSlot()
 		if recordFailure(age, r.lookups.Acquire(stopped, 1)) != nil {
 			break
 		}

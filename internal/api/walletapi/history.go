@@ -13,7 +13,12 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
 )
 
-const maxVoidRangeBlocks = 10_000
+const (
+	maxVoidRangeBlocks = 10_000
+	// At most maxLongVoidReadCount calls hold the marks of more than maxShortVoidRangeBlocks blocks.
+	maxShortVoidRangeBlocks = 256
+	maxLongVoidReadCount    = 16
+)
 
 func parseVoidRange(call *jsonrpc.Call, view *chainview.View) (fromBlock, toBlock uint64, isFinal bool, err error) {
 	var from, to gjson.Result
@@ -61,14 +66,23 @@ func (a *api) getVoids(call *jsonrpc.Call) ([]byte, error) {
 		FirstIndex  hexutil.Uint64 `json:"firstIndex"`
 		Final       bool           `json:"final"`
 	}
-	voids := listImpliedVoids(view, fromBlock, toBlock)
-	if toBlock = min(toBlock, view.Sealed().Block); fromBlock <= toBlock {
-		marked, err := a.backend.GetVoids(call.Context(), view, fromBlock, toBlock)
-		if err != nil {
+	var voids []chainview.Void
+	if lastSealed := min(toBlock, view.Sealed().Block); fromBlock <= lastSealed {
+		if lastSealed-fromBlock >= maxShortVoidRangeBlocks {
+			release, err := waitForTurn(call.Context(), a.longVoidReads, call)
+			if err != nil {
+				return nil, err
+			}
+			defer release()
+		}
+		if voids, err = a.backend.GetVoids(call.Context(), view, fromBlock, lastSealed); err != nil {
 			return nil, err
 		}
-		voids = append(voids, marked...)
 	}
+	if err := call.AcquireComputeSlot(); err != nil {
+		return nil, err
+	}
+	voids = append(listImpliedVoids(view, fromBlock, toBlock), voids...)
 	slices.SortFunc(voids, func(first, second chainview.Void) int { return first.Mark.Compare(second.Mark) })
 	result := []voidJSON{}
 	for _, void := range voids {

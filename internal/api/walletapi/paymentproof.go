@@ -2,7 +2,6 @@ package walletapi
 
 import (
 	"cmp"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"time"
@@ -42,7 +41,7 @@ func (a *api) getPaymentProof(call *jsonrpc.Call) ([]byte, error) {
 		if record.Status == chainview.StatusPreconfirmed {
 			var preconfirmation *proof.Preconfirmation
 			if preconfirmation, err = a.buildProof(call, &record); preconfirmation != nil {
-				return json.Marshal(preconfirmation)
+				return marshalInComputeSlot(call, preconfirmation)
 			}
 		}
 		elapsed := time.Since(call.ArrivalTime())
@@ -56,11 +55,11 @@ func (a *api) getPaymentProof(call *jsonrpc.Call) ([]byte, error) {
 func (a *api) encodeFinalPaymentProof(call *jsonrpc.Call, record *chainview.PaymentRecord) ([]byte, error) {
 	finality, err := a.buildFinalityProof(call, record)
 	if err == nil {
-		return json.Marshal(finality)
+		return marshalInComputeSlot(call, finality)
 	}
 	if errors.Is(err, chainview.ErrUnavailable) {
 		if preconfirmation, _ := a.buildProof(call, record); preconfirmation != nil {
-			return json.Marshal(preconfirmation)
+			return marshalInComputeSlot(call, preconfirmation)
 		}
 	}
 	return nil, err

@@ -49,11 +49,14 @@ func isHeld(record *chainview.PaymentRecord) bool {
 	return record.Unplaced != nil || record.Status != "" && record.Status != chainview.StatusUnknown
 }
 
-// findContent is findPayment with the payment in the record whether or not the chain holds it.
+// findContent is findPayment with the payment in the record whether or not the chain holds it. The caller must not block after it.
 func (a *api) findContent(call *jsonrpc.Call) (chainview.PaymentRecord, error) {
 	record, err := a.findPayment(call, chainview.DetailContent)
 	if record.Unplaced != nil {
 		record.Payment, record.Slot = record.Unplaced, chain.Slot{Block: a.getHeldView().Final.Block + 1}
+	}
+	if err == nil && record.Payment != nil {
+		err = a.acquireSlotForPayment(call, &record)
 	}
 	return record, err
 }

@@ -16,9 +16,7 @@ import (
 const (
 	// acceptRetryInterval is the wait after a failed accept, such as one for lack of file descriptors.
 	acceptRetryInterval = 50 * time.Millisecond
-	// maxEvictionScanCount bounds the connections that one accept examines for an idle one.
-	maxEvictionScanCount = 256
-	logInterval          = 10 * time.Second
+	logInterval         = 10 * time.Second
 )
 
 // Listener bounds the open connections of a TCP listener, and retries an accept that fails.
@@ -81,7 +79,7 @@ func (l *Listener) addConnection(added *conn) *conn {
 		added.element = connections.PushBack(added)
 		return nil
 	}
-	for range min(connections.Len(), maxEvictionScanCount) {
+	for range connections.Len() {
 		oldest := connections.Front().Value.(*conn)
 		if !oldest.isBusy.Load() {
 			connections.Remove(oldest.element)

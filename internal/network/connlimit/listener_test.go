@@ -110,3 +110,16 @@ func TestBudgetLeavesDescriptorsForStorageAndLinks(t *testing.T) {
 		require.Greater(t, budget.RPCCount, fileLimit/2)
 	}
 }
+
+func TestIdleConnectionIsFoundBehindManyBusyOnes(t *testing.T) {
+	const busyCount = 1000
+	listener := &Listener{maxCount: busyCount + 1}
+	for range busyCount {
+		busy := new(conn)
+		require.Nil(t, listener.addConnection(busy))
+		SetIdle(busy, false)
+	}
+	idle := new(conn)
+	require.Nil(t, listener.addConnection(idle))
+	require.Same(t, idle, listener.addConnection(new(conn)))
+}

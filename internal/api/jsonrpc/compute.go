@@ -1,0 +1,25 @@
+package jsonrpc
+
+// AcquireComputeSlot blocks until the call may do CPU work that grows with its parameters or its result.
+//
+// The readPacer bounds only what a call does before it first blocks. Calls that wait for the same event become runnable together,
+// and a producer's sealer shares their run queues. A connection has one call in the queue for the slots, so a flood waits
+// behind itself. The handler must be in StageAlone, and must call ReleaseComputeSlot before it blocks. Its return releases the slot too.
+func (c *Call) AcquireComputeSlot() error {
+	if session := c.exchange.session; !c.hasComputeSlot {
+		session.computeQueueOnce.Do(func() { session.computeQueue = make(chan struct{}, 1) })
+		session.computeQueue <- struct{}{}
+		session.server.computeSlots <- struct{}{}
+		<-session.computeQueue
+		c.hasComputeSlot = true
+	}
+	return c.Context().Err()
+}
+
+// ReleaseComputeSlot does nothing if the call has no slot.
+func (c *Call) ReleaseComputeSlot() {
+	if c.hasComputeSlot {
+		c.hasComputeSlot = false
+		<-c.exchange.session.server.computeSlots
+	}
+}

@@ -45,7 +45,9 @@ type fakeCluster struct {
 	executed         []executedPayment
 	prunedCount      int
 	hasPrunedHeaders bool
-	blockTimes       []uint64
+	// unavailableHeaderCount is the number of oldest headers that are refused as out of reach.
+	unavailableHeaderCount int
+	blockTimes             []uint64
 	// leader is set on a gateway whose chain stands still. If isSolo is set too, it refuses what needs a quorum.
 	leader *fakeCluster
 	isSolo bool
@@ -236,6 +238,8 @@ func (c *fakeCluster) GetHeaderByNumber(number rpc.BlockNumber) (any, error) {
 		number = rpc.BlockNumber(c.getHeightLocked())
 	} else if int(number) >= len(c.blockTimes) {
 		return nil, nil
+	} else if int(number) < c.unavailableHeaderCount {
+		return nil, errUnavailable
 	} else if c.hasPrunedHeaders {
 		return nil, nodeError{client.CodeExpired, "pruned: the block is no longer retained", nil}
 	}

@@ -19,14 +19,10 @@ func (r *payoutRun) checkForRestore(ctx context.Context) error {
 	if err != nil || !r.hasStoredPayments {
 		return err
 	}
-	hasBlock, err := r.hasAccountedBlock(ctx)
-	if err != nil {
-		return err
-	}
 	seenNonce := r.accountedNonce
-	r.mayBeRestored = !hasBlock || len(lost) > 0
+	r.mayBeRestored = len(lost) > 0 || !r.hasAccountedBlock(ctx)
 	if r.mayBeRestored && slices.ContainsFunc(r.payouts, (*payoutState).isUnresolved) {
-		r.accountedNonce = r.firstNonce
+		r.accountedNonce, r.accountedBlock = r.firstNonce, nil
 		// A lost payment must not be sent again if another copy has paid its payout.
 		if err := r.resolveUsedNonces(ctx); err != nil {
 			return err
@@ -35,6 +31,11 @@ func (r *payoutRun) checkForRestore(ctx context.Context) error {
 	if index := slices.IndexFunc(lost, func(payout *payoutState) bool { return !payout.IsPaid }); index >= 0 {
 		return fmt.Errorf("%w: payout %q was final, and the chain up to block %d lacks its payment %s",
 			ErrChainReplaced, lost[index].ID, r.view.BlockNumber(), lost[index].Transaction.Hash())
+	}
+	// Another copy has paid the lost payouts, so the nonces that their payments reserved for the others are free for that copy too.
+	if len(lost) > 0 && r.mayBeRestored {
+		return fmt.Errorf("%w: since a restore of the chain, another copy of %s has paid payout %q, and may be paying the others; use that copy",
+			ErrJournalOutdated, r.file.path, lost[0].ID)
 	}
 	if r.view.nonce < seenNonce {
 		return fmt.Errorf("%w: the final nonce of %s was %d, and is %d after block %d; send its lost payments again, or use their nonces, and run again with the same journal",
@@ -56,17 +57,15 @@ func (r *payoutRun) findLostPayouts(ctx context.Context) ([]*payoutState, error)
 	return slices.DeleteFunc(paid, func(payout *payoutState) bool { return payout.IsPaid }), err
 }
 
-// hasAccountedBlock returns false if the journal names no block, or if that block is pruned.
-func (r *payoutRun) hasAccountedBlock(ctx context.Context) (bool, error) {
+// hasAccountedBlock returns false, which is always safe, if the journal names no block, or if that block is pruned or out of reach.
+func (r *payoutRun) hasAccountedBlock(ctx context.Context) bool {
 	if r.accountedBlock == nil || r.accountedBlock.Number > r.view.block.Number {
-		return false, nil
+		return false
 	}
+	ctx, cancel := context.WithTimeout(ctx, 2*r.client.options.AttemptTimeout)
+	defer cancel()
 	var header *blockHeader
-	err := r.view.Call(ctx, &header, headerMethod, r.accountedBlock.Number)
-	if getCode(err) == CodeExpired {
-		return false, nil
-	}
-	return header != nil && header.Hash == r.accountedBlock.Hash, quoteError(err)
+	return r.view.Call(ctx, &header, headerMethod, r.accountedBlock.Number) == nil && header != nil && header.Hash == r.accountedBlock.Hash
 }
 
 // checkStoredPayments follows accountForUnknownPayments while mayBeRestored is set. It fails with ErrJournalOutdated if

@@ -5,12 +5,14 @@ import (
 	"encoding/json"
 	"os"
 	"testing"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/zamora-pay/zanzibar/client"
+	"github.com/zamora-pay/zanzibar/internal/state/allocation"
 )
 
 // backUpChain returns a function that puts the chain back as it is now.
@@ -122,6 +124,44 @@ func TestPaymentInAnotherCopysReservationIsNotSentAfterARestore(t *testing.T) {
 	p.requireRefusedAsOutdated()
 	assert.Len(t, p.cluster.executed, 2)
 	useOlderCopy()
+	p.finishAndRequirePaidOnce()
+}
+
+func TestPaymentsWhoseReservationARestoreLostAreNotSent(t *testing.T) {
+	p := newPayroll(t, 1)
+	p.finishAndRequirePaidOnce()
+	useOlderCopy, restoreChain := p.copyJournal(), p.backUpChain()
+	for range 3 {
+		p.addPayout()
+	}
+	p.runUntilRequest(1)
+	useNewerCopy, complete := p.copyJournal(), p.payouts
+	restoreChain()
+
+	// The older copy pays the first added payout without a reservation, so it may sign the others at any time.
+	useOlderCopy()
+	p.payouts = complete[:2]
+	p.finishAndRequirePaidOnce()
+	useOlderCopy, p.payouts = p.copyJournal(), complete
+	useNewerCopy()
+	p.requireRefusedAsOutdated()
+	useOlderCopy()
+	p.finishAndRequirePaidOnce()
+	useNewerCopy()
+	p.finishAndRequirePaidOnce()
+}
+
+// While a producer is down, a node cannot tell that a block is pruned.
+func TestUnavailableAccountedBlockStopsNoRun(t *testing.T) {
+	p := newPayroll(t, 1)
+	p.finishAndRequirePaidOnce()
+	p.cluster.unavailableHeaderCount = len(p.cluster.blockTimes)
+	p.addPayout()
+	connection, err := client.New([]string{p.url}, client.Options{AttemptTimeout: time.Second})
+	require.NoError(t, err)
+	defer connection.Close()
+	_, err = connection.RunPayouts(newContext(t), allocation.DeriveDevnetKey(0), p.journalPath, p.payouts, client.PayoutOptions{})
+	require.NoError(t, err)
 	p.finishAndRequirePaidOnce()
 }
 

@@ -264,8 +264,9 @@ func runLookups[Element any](ctx context.Context, elements []Element, lookUp fun
 
 func (r *payoutRun) writeJournal() error {
 	contents := &journalContents{GenesisHash: r.genesis.ComputeHash(), Payer: r.payer, FirstNonce: &r.firstNonce, AccountedNonce: &r.accountedNonce, ReservedUntil: r.reservedUntil}
-	if !r.mayBeRestored {
-		contents.AccountedBlock = &r.view.block
+	if contents.AccountedBlock = &r.view.block; r.mayBeRestored {
+		// That is nil unless this run had nothing to pay. The next run may reach the block that this one could not.
+		contents.AccountedBlock = r.accountedBlock
 	}
 	for _, payout := range r.payouts {
 		if payout.Transaction != nil {

@@ -15,4 +15,4 @@ Counting the other copy's payment and cancelling the journal's own was not built
 
 **Tests.** `TestRowThatAnOlderCopyPaidAfterARestoreIsNotPaidAgain`, `TestReplacedPaymentsThatARestoreRevivesAreNotPaidAgain` and `TestPaymentInAnotherCopysReservationIsNotSentAfterARestore` in `client` failed without the fix. Both of the finder's scripts pass.
 
-**Cost.** Version 3 of the payout journal, and one more read for each run. A pruned block proves nothing, so a journal whose last run is older than the retention gives `ErrJournalOutdated` if it has an unpaid payout, and other payments of the key since its first nonce are pruned.
+**Cost.** Version 3 of the payout journal, and one more read for each run. A pruned block proves nothing, so a journal of an earlier version, or one that once went without a run for longer than the retention, gives `ErrJournalOutdated` if it has an unpaid payout, and other payments of the key since its first nonce are pruned.

@@ -7,6 +7,7 @@
 **Cause.** Abandoned and displaced payments were admitted only while the leader's breaker was closed. That needs an answer within 250 ms of its probe.
 
 **Fix.** They are admitted for 250 ms after the view has applied a leader's answer, however late that was. A view that lacks the answer's position still admits nothing.
+That first fix failed at 600 ms each way, because an answer that takes a whole interval is no proof. A producer now also admits after such an answer, if its view has every block that it knows to be final.
 
 **The other uses of freshness.** This is the second failure of its kind after [promise-25](promise-25-refusals-at-a-slow-handover.md), and [promise-37](promise-37-slow-link-hides-voids.md) is the third, so all uses in the gateway, the node and the APIs were read:
 
@@ -21,7 +22,7 @@
 | Resubmission, void marks | No. Both are fixed. |
 
 **Tests.** `TestDistantProducerResolvesItsAbandonedPayments` in the simulator, which includes rejections for a nonce and for funds, and `TestDisplacedPaymentIsRequeuedAfterALateAnswerThatTheViewHolds`. Both failed without the fix.
-A first version of the former passed without it, because the producer did not restart. On real processes the payments were final 2.8 s after the rejoin at 200 ms each way, and 5.3 s at 400 ms.
+A first version of the former passed without it, because the producer did not restart. On real processes the payments were final 2.8 s after the rejoin at 200 ms each way, 5.3 s at 400 ms, 6.1 s at 600 ms and 7.0 s at 800 ms.
 
 **Cost.** The view may be up to one interval old, so some payments that have just become final are sent to the leader in vain.
-An answer that takes a whole interval is still dropped, so a node that far away counts as cut off.
+With 1 s each way, a restarted producer did not follow the chain at all, as if it were cut off, and its payments waited for a better link.

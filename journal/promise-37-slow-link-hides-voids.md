@@ -13,4 +13,4 @@
 **Tests.** `TestLateBarrierServesOnlyAReadThatAllowsIt` in `internal/node` and `TestNodeFarFromTheSoloProducerShowsItsVoidMarks` in `walletapi`. Both failed without the fix.
 On real processes, a read 4.5 s after the preconfirmation got the mark one round trip later, at 150 and at 400 ms each way.
 
-**Cost.** A refusal of this call can come one interval later. With a round trip of a whole interval it is still refused.
+**Cost.** A refusal of this call can come one interval later. With a round trip of a whole interval it is still refused: that gateway takes the producer for unreachable, and its sealed height stands still.

@@ -7,6 +7,7 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/base/monotime"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
+	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 )
 
 const (
@@ -139,6 +140,14 @@ func (u *upstream) requestBarrier(since monotime.Time) {
 
 func (u *upstream) addProof(answer proof) {
 	u.waitingProofs = append(u.waitingProofs[max(0, len(u.waitingProofs)+1-maxWaitingProofCount):], answer)
+}
+
+// observeExpiredAnswer records an answer that is too old to be a proof. A producer that far from the leader still follows the
+// chain, and forwards its abandoned payments. heartbeat may be nil.
+func (u *upstream) observeExpiredAnswer(now monotime.Time, heartbeat *wire.Heartbeat) {
+	if u.id.Role == wire.RoleProducer && heartbeat != nil && u.isCurrentLiveLeader(heartbeat) && u.replica.KnownFinal().Block <= u.replica.View().Final.Block {
+		u.followingUntil = now + u.genesis.Scale(freshnessBound)
+	}
 }
 
 func (u *upstream) hasApplied(answer *proof) bool {

@@ -242,6 +242,7 @@ func (u *upstream) handleProducerReport(now monotime.Time, from wire.Address, re
 	u.replica.ObservePositions(chain.Position{}, report.Final)
 	sentAt, isRecent := u.getProbeTime(now, report.Nonce)
 	if !isRecent || report.Producer >= chain.ProducerCount {
+		u.observeExpiredAnswer(now, report.Heartbeat)
 		return
 	}
 	if from.Node == wire.Producer(report.Producer) {

@@ -42,7 +42,7 @@ func TestHandoverBetweenDistantProducersRefusesNoPayment(t *testing.T) {
 // A round trip above 350 ms leaves the producer without a turn, and one above 250 ms without a fresh view.
 func TestDistantProducerResolvesItsAbandonedPayments(t *testing.T) {
 	t.Parallel()
-	for _, delay := range listMilliseconds(200, 400) {
+	for _, delay := range listMilliseconds(200, 400, 600) {
 		s := newScenario(t, 1, allowVoids)
 		var valid, conflicting, unfunded *payment
 		solo, _, heal := s.isolateLeader(func(solo *node, senders []*wallet) {

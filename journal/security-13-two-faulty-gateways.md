@@ -39,6 +39,7 @@ An earlier fix recovered the senders of such entries and withheld the vote. It s
 | `TestUnconfirmedAppendIsStoredOnlyOnceAHeartbeatCoversIt` | The broker's quarantine |
 | `TestSurvivorThatOnlyGatewaysConfirmKeepsTheNewestPreconfirmation`, `TestSurvivorThatOnlyGatewaysConfirmWaitsForALongFetch` | Ordinary faults |
 
+This fix caused [loss-36](loss-36-revocation-loses-final-blocks.md), whose fix exempts the survivor of two lost disks.
 Brokers that confirm each other are a separate case: see [security-16](security-16-brokers-confirm-a-retired-key.md).
 
 **Cost.** Messages have version 16. A signed heartbeat carries a certificate, and takes a second signature. The report of a certificate takes two instead of none. The TLS key of a producer or a broker must be Ed25519, as `zanzibar init` makes it.

@@ -7,7 +7,8 @@ import (
 )
 
 // While only gateways confirm a producer's keys, a retired key may have signed the entries that they relay. Those wait in the tree's
-// quarantine. Every heartbeat that reaches the machine is authentic, because linkauth then requires its TLS signature.
+// quarantine. Every heartbeat that reaches the machine is authentic, because linkauth then requires its TLS signature
+// unless both peers have lost their disks.
 
 func (m *Machine) observeRelayedHeartbeat(now monotime.Time, heartbeat *wire.Heartbeat) {
 	m.rotation.ObserveHeartbeat(now, heartbeat)

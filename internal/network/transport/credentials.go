@@ -52,9 +52,9 @@ type keyMaterial struct {
 	certificate tls.Certificate
 }
 
-// verifyCertificate returns an error unless an authority has issued certificate to node, and it is neither expired nor revoked.
-func (m *keyMaterial) verifyCertificate(certificate *x509.Certificate, node wire.NodeID) error {
-	if _, err := certificate.Verify(x509.VerifyOptions{Roots: m.authorities, DNSName: node.String()}); err != nil {
+// verifyCertificate returns an error unless an authority has issued certificate to node, it is valid at validAt, and it is not revoked.
+func (m *keyMaterial) verifyCertificate(certificate *x509.Certificate, node wire.NodeID, validAt time.Time) error {
+	if _, err := certificate.Verify(x509.VerifyOptions{Roots: m.authorities, DNSName: node.String(), CurrentTime: validAt}); err != nil {
 		return err
 	}
 	return m.revoked.checkCertificate(certificate)
@@ -98,7 +98,7 @@ func (c *Credentials) reload() (*keyMaterial, error) {
 		material.certificate, err = tls.X509KeyPair(certificatePEM, keyPEM)
 	}
 	if err == nil {
-		err = material.verifyCertificate(material.certificate.Leaf, c.node)
+		err = material.verifyCertificate(material.certificate.Leaf, c.node, time.Now())
 	}
 	if err == nil && c.node.Role.HasSigningKey() && material.certificate.Leaf.PublicKeyAlgorithm != x509.Ed25519 {
 		err = fmt.Errorf("the key is of type %s, expected Ed25519", material.certificate.Leaf.PublicKeyAlgorithm)

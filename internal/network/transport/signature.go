@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"crypto/x509"
 	"slices"
+	"time"
 
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 )
@@ -26,10 +27,22 @@ func (c *Credentials) SignStatement(statement []byte) wire.TLSSignature {
 	}
 }
 
-// VerifyStatement reports whether signature is the result of SignStatement with a certificate that a link to signer would accept now.
+// VerifyStatement reports whether signature is the result of SignStatement with a certificate of signer whose key is not revoked.
+// An expiry does not count: a statement outlives its signer, and a renewal keeps the key.
 func (c *Credentials) VerifyStatement(signer wire.NodeID, statement []byte, signature wire.TLSSignature) bool {
 	material := c.getLoadedMaterial()
 	certificate, err := x509.ParseCertificate(signature.Certificate)
-	return err == nil && material.verifyCertificate(certificate, signer) == nil &&
+	return err == nil && material.verifyCertificate(certificate, signer, clampToValidity(time.Now(), certificate)) == nil &&
 		certificate.CheckSignature(x509.PureEd25519, c.getSignatureInput(statement), signature.Signature) == nil
+}
+
+// clampToValidity returns the time nearest to now in the validity period of certificate.
+func clampToValidity(now time.Time, certificate *x509.Certificate) time.Time {
+	switch {
+	case now.Before(certificate.NotBefore):
+		return certificate.NotBefore
+	case now.After(certificate.NotAfter):
+		return certificate.NotAfter
+	}
+	return now
 }

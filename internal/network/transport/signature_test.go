@@ -2,6 +2,7 @@ package transport_test
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -29,4 +30,16 @@ func TestStatementVerifiesOnlyWithAValidCertificateOfItsSigner(t *testing.T) {
 
 	require.NoError(t, own.authority.Revoke(directory, producer))
 	require.False(t, own.newCredentials(wire.Broker(0)).VerifyStatement(producer, statement, signature), "a revoked key")
+}
+
+func TestStatementOfAnExpiredCertificateVerifiesUntilItsKeyIsRevoked(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		own, producer, directory, statement := newCluster(t), wire.Producer(0), t.TempDir(), []byte("statement")
+		signature := own.issue(directory, producer, time.Hour).SignStatement(statement)
+		time.Sleep(2 * time.Hour)
+		require.True(t, own.newCredentials(wire.Broker(0)).VerifyStatement(producer, statement, signature))
+		require.NoError(t, own.authority.Revoke(directory, producer))
+		require.False(t, own.newCredentials(wire.Broker(0)).VerifyStatement(producer, statement, signature))
+	})
 }

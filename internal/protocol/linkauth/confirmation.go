@@ -37,6 +37,8 @@ type witnesses struct {
 	gateways map[wire.NodeID]agreement
 	// lastGateway is the witness that probed last, if gateways holds it.
 	lastGateway wire.NodeID
+	// hasLostDisk is set for each peer from a status with the recovery flag until one as a voter.
+	hasLostDisk [chain.ProducerCount]bool
 }
 
 type agreement struct{ firstAt, lastAt monotime.Time }
@@ -97,9 +99,25 @@ func (s *KeyState) dependsOnGateways(now monotime.Time) bool {
 	return !s.isOnlyBroker() && !s.isWithinLease(now, s.mu.witnesses.trustedAt)
 }
 
+func (s *KeyState) observePeerStatus(peer uint16, status *wire.PeerStatus) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	hasLostDisk := &s.mu.witnesses.hasLostDisk[peer]
+	*hasLostDisk = status.NeedsRecovery || *hasLostDisk && !status.Voter
+}
+
+// isLastProducerDisk reports whether both peers have lost their disks. The local chain is then about to become the final one, and the
+// blocks that it lacks may be named only by heartbeats whose TLS keys were revoked with the lost machines.
+func (s *KeyState) isLastProducerDisk() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	hasLostDisk := &s.mu.witnesses.hasLostDisk
+	return hasLostDisk[(s.node.Index+1)%chain.ProducerCount] && hasLostDisk[(s.node.Index+2)%chain.ProducerCount]
+}
+
 // getHeartbeatFilter returns a function that reports whether the node must not believe a relayed heartbeat, even with a valid signature.
 func (s *KeyState) getHeartbeatFilter(now monotime.Time) func(*wire.Heartbeat) bool {
-	isConfirmed, needsTLSSignature := s.IsConfirmed(now), s.dependsOnGateways(now)
+	isConfirmed, needsTLSSignature := s.IsConfirmed(now), s.dependsOnGateways(now) && !s.isLastProducerDisk()
 	return func(heartbeat *wire.Heartbeat) bool {
 		return !isConfirmed || needsTLSSignature && !s.tls.VerifyStatement(wire.Producer(heartbeat.Producer), heartbeat.GetTLSStatement(), heartbeat.TLSSignature)
 	}
@@ -111,11 +129,13 @@ func (s *KeyState) isWithinLease(now, confirmedAt monotime.Time) bool {
 
 // Admit returns what the state machine may see of message, or nil. authenticate is Authenticator.Admit for Links.
 // While the node's keys are not confirmed, it removes all that a gateway relays in the name of a producer.
-// While only gateways confirm them, it removes the heartbeats without a valid TLS signature, and marks entries as unconfirmed.
+// While only gateways confirm them, it marks entries as unconfirmed and, unless isLastProducerDisk, removes the heartbeats without a valid TLS signature.
 func (s *KeyState) Admit(now monotime.Time, from wire.Address, message wire.Message, authenticate func(wire.Address, wire.Message) bool) wire.Message {
 	if from.Node.Role != wire.RoleGateway {
 		if report, isReport := message.(*wire.BrokerReport); isReport && from.Node.Role == wire.RoleBroker {
 			s.learnFromBroker(now, from.Node, report)
+		} else if status, isStatus := message.(*wire.PeerStatus); isStatus && from.Node.Role == wire.RoleProducer && from.Node.Index < chain.ProducerCount {
+			s.observePeerStatus(from.Node.Index, status)
 		}
 		return selectIf(message, authenticate(from, message))
 	}

@@ -28,7 +28,7 @@ type Keyring interface {
 // TLSKeys signs with the TLS key of one node, and checks signatures against the cluster's CA and its revocations.
 type TLSKeys interface {
 	SignStatement(statement []byte) wire.TLSSignature
-	// VerifyStatement reports whether the node signer has signed statement with a TLS key that is valid now.
+	// VerifyStatement reports whether the node signer has signed statement with a TLS key that is not revoked.
 	VerifyStatement(signer wire.NodeID, statement []byte, signature wire.TLSSignature) bool
 }
 

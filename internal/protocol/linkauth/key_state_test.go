@@ -244,6 +244,43 @@ func TestTwoFaultyGatewaysMisleadNoNodeThatMissedAChange(t *testing.T) {
 	require.False(t, broker.admitMessage(faultyLogLink, &wire.Append{Entry: entry}).(*wire.Append).IsUnconfirmed, "after two brokers have answered")
 }
 
+func (n *testNode) receivePeerStatus(peer uint8, status wire.PeerStatus) {
+	n.admitMessage(wire.Address{Node: wire.Producer(peer), Lane: wire.LanePeer}, &status)
+}
+
+func (n *testNode) isHeartbeatAdmitted(heartbeat *wire.Heartbeat) bool {
+	return n.admitMessage(faultyLink, &wire.Probe{Heartbeat: heartbeat}).(*wire.Probe).Heartbeat != nil
+}
+
+func TestProducerNeedsNoTLSSignatureOnlyWhileBothPeersHaveLostTheirDisks(t *testing.T) {
+	network := chainfixture.NewNetwork(1)
+	producer, heartbeat := newTestNode(t, network, wire.Producer(2)), newSignedHeartbeat(network, wire.Gateway(0))
+	producer.probeFrom(network, 0, 1)
+	producer.receivePeerStatus(0, wire.PeerStatus{NeedsRecovery: true})
+	producer.receivePeerStatus(1, wire.PeerStatus{})
+	require.False(t, producer.isHeartbeatAdmitted(heartbeat), "one lost disk and one restart")
+	producer.receivePeerStatus(1, wire.PeerStatus{NeedsRecovery: true})
+	require.True(t, producer.isHeartbeatAdmitted(heartbeat), "two lost disks")
+	producer.receivePeerStatus(1, wire.PeerStatus{})
+	require.True(t, producer.isHeartbeatAdmitted(heartbeat), "one recovery flag is cleared")
+	producer.receivePeerStatus(1, wire.PeerStatus{Voter: true})
+	require.False(t, producer.isHeartbeatAdmitted(heartbeat), "one replacement votes")
+}
+
+func TestSurvivorOfTwoLostDisksBelievesNoRetiredKey(t *testing.T) {
+	network := chainfixture.NewNetwork(1)
+	producer := newTestNode(t, network, wire.Producer(2))
+	producer.probeFrom(network, 0, 1)
+	producer.receivePeerStatus(0, wire.PeerStatus{NeedsRecovery: true})
+	producer.receivePeerStatus(1, wire.PeerStatus{NeedsRecovery: true})
+	knownbug.ExpectFailure(t, "security-18", func() error {
+		if producer.isHeartbeatAdmitted(newSignedHeartbeat(network, wire.Gateway(0))) {
+			return errors.New("the survivor admits a heartbeat that lacks the TLS signature of its producer")
+		}
+		return nil
+	})
+}
+
 func TestBrokersThatAllMissedAChangeBelieveNoRetiredKey(t *testing.T) {
 	network := chainfixture.NewNetwork(1)
 	broker := newTestNode(t, network, wire.Broker(0))

@@ -67,6 +67,8 @@ type cluster struct {
 	network network
 	history history
 	clients clients
+	// revokedNodes are the nodes whose TLS signatures no other node accepts.
+	revokedNodes nodeSet
 	// signingKeys and configuration are nil if changeCount is 0.
 	signingKeys   signingKeys
 	configuration *configurationRecord

@@ -36,6 +36,30 @@ func TestGatewaysConfirmTheKeysOfASurvivorThatStartsWithTheLogDown(t *testing.T)
 	require.GreaterOrEqual(t, third.getProducerStatus().Final.Block+1, final.Block, "the gateways call the earlier blocks final")
 }
 
+// Only the heartbeats of the two lost producers name the final blocks that the survivor lacks.
+func TestSurvivorOfTwoRevokedProducersTakesTheirFinalBlocks(t *testing.T) {
+	t.Parallel()
+	s := newScenario(t, 1, allowVoids)
+	leader, second, survivor := s.listByRole()
+	survivor.crash()
+	s.advance(3 * time.Second)
+	s.revokedNodes = leader.toSet() | second.toSet()
+	s.applyToEach(s.brokers|s.revokedNodes, (*node).stop)
+	final := s.history.blocks[s.history.getFinalHeight()].SealEntry()
+	survivor.start()
+	s.advance(10 * time.Second)
+	require.Less(t, survivor.getProducerStatus().Final.Block+1, final.Block, "the revocation holds while the lost disks may return")
+
+	for lost := range s.iterate(s.revokedNodes) {
+		lost.wipe()
+		lost.start()
+	}
+	s.advance(3 * time.Second)
+	for producer := range s.iterate(s.producers) {
+		require.True(t, s.history.isAncestor(final.Position(), producer.getSealedHead().Position()), "%s lacks the final block %d", producer, final.Block)
+	}
+}
+
 // The victim is cut off during the change. It then hears only two gateways, which report its old keys and relay what the thief
 // of the retired key has signed: an open of a later epoch, a batch that no ledger can execute, and a heartbeat that calls it final.
 func TestTwoFaultyGatewaysWithARetiredKeyMisleadNoProducer(t *testing.T) {

@@ -42,6 +42,21 @@ func (k nodeKeyring) ListKeys() []chain.PublicKey {
 	return keys
 }
 
+// tlsKeys is the linkauth.TLSKeys of one node. It applies cluster.revokedNodes.
+type tlsKeys struct {
+	chainfixture.TLSKeys
+	cluster *cluster
+}
+
+func (k tlsKeys) VerifyStatement(signer wire.NodeID, statement []byte, signature wire.TLSSignature) bool {
+	for revoked := range k.cluster.iterate(k.cluster.revokedNodes) {
+		if revoked.id == signer {
+			return false
+		}
+	}
+	return k.TLSKeys.VerifyStatement(signer, statement, signature)
+}
+
 func (c *cluster) drawKey() (seed [ed25519.SeedSize]byte, _ chain.PublicKey) {
 	binary.BigEndian.PutUint64(seed[:], c.random.Uint64())
 	return seed, chain.PublicKey(ed25519.NewKeyFromSeed(seed[:])[ed25519.SeedSize:])
@@ -63,7 +78,7 @@ func (c *cluster) createGenesisKeys() {
 }
 
 func (c *cluster) newKeyState(id wire.NodeID) *linkauth.KeyState {
-	state, err := linkauth.NewKeyState(c.genesis, id, nodeKeyring{c, id}, chainfixture.TLSKeys{Node: id})
+	state, err := linkauth.NewKeyState(c.genesis, id, nodeKeyring{c, id}, tlsKeys{chainfixture.TLSKeys{Node: id}, c})
 	if err != nil {
 		panic(err)
 	}

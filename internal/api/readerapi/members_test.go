@@ -21,7 +21,10 @@ func TestLeavingAndJoiningTouchOnlyTheAddressesThatWerePaid(t *testing.T) {
 	t.Parallel()
 	addresses := buildAddresses(3 * indexChunkCount)
 	var set members
-	reader := &subscriber{unindexed: slices.Clone(addresses)}
+	reader := &subscriber{addresses: addressSet{}, unindexed: slices.Clone(addresses)}
+	for _, address := range addresses {
+		reader.addresses[address] = struct{}{}
+	}
 	for range 2 {
 		require.False(t, set.indexChunk(reader))
 	}

@@ -100,9 +100,6 @@ func (c *Credentials) reload() (*keyMaterial, error) {
 	if err == nil {
 		err = material.verifyCertificate(material.certificate.Leaf, c.node, time.Now())
 	}
-	if err == nil && c.node.Role.HasSigningKey() && material.certificate.Leaf.PublicKeyAlgorithm != x509.Ed25519 {
-		err = fmt.Errorf("the key is of type %s, expected Ed25519", material.certificate.Leaf.PublicKeyAlgorithm)
-	}
 	if err != nil {
 		if c.mu.current != nil {
 			// The revocations of other nodes apply even while this node's own files do not fit.

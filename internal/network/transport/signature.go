@@ -1,7 +1,9 @@
 package transport
 
 import (
-	"crypto/ed25519"
+	"crypto"
+	"crypto/rand"
+	"crypto/rsa"
 	"crypto/x509"
 	"slices"
 	"time"
@@ -11,6 +13,16 @@ import (
 
 // statementPrefix separates the signature of a statement from that of a TLS 1.3 handshake, whose input starts with 64 spaces.
 const statementPrefix = "zanzibar statement"
+
+// signatureSchemes has the scheme of a statement for each type of key that tls.X509KeyPair loads.
+var signatureSchemes = map[x509.PublicKeyAlgorithm]struct {
+	algorithm x509.SignatureAlgorithm
+	options   crypto.SignerOpts
+}{
+	x509.Ed25519: {x509.PureEd25519, crypto.Hash(0)},
+	x509.ECDSA:   {x509.ECDSAWithSHA256, crypto.SHA256},
+	x509.RSA:     {x509.SHA256WithRSAPSS, &rsa.PSSOptions{SaltLength: rsa.PSSSaltLengthEqualsHash, Hash: crypto.SHA256}},
+}
 
 // getLoadedMaterial returns the result of the last reload, which a mesh repeats every revocationCheckInterval. It reads no file.
 func (c *Credentials) getLoadedMaterial() *keyMaterial { return c.loaded.Load() }
@@ -22,9 +34,10 @@ func (c *Credentials) getSignatureInput(statement []byte) []byte {
 // SignStatement signs statement with the node's TLS key. It does not block.
 func (c *Credentials) SignStatement(statement []byte) wire.TLSSignature {
 	certificate := &c.getLoadedMaterial().certificate
-	return wire.TLSSignature{
-		Certificate: certificate.Leaf.Raw, Signature: ed25519.Sign(certificate.PrivateKey.(ed25519.PrivateKey), c.getSignatureInput(statement)),
-	}
+	options := signatureSchemes[certificate.Leaf.PublicKeyAlgorithm].options
+	// Only a key that fails every handshake too gives an error. Its empty signature verifies nowhere.
+	signature, _ := crypto.SignMessage(certificate.PrivateKey.(crypto.Signer), rand.Reader, c.getSignatureInput(statement), options)
+	return wire.TLSSignature{Certificate: certificate.Leaf.Raw, Signature: signature}
 }
 
 // VerifyStatement reports whether signature is the result of SignStatement with a certificate of signer whose key is not revoked.
@@ -33,7 +46,7 @@ func (c *Credentials) VerifyStatement(signer wire.NodeID, statement []byte, sign
 	material := c.getLoadedMaterial()
 	certificate, err := x509.ParseCertificate(signature.Certificate)
 	return err == nil && material.verifyCertificate(certificate, signer, clampToValidity(time.Now(), certificate)) == nil &&
-		certificate.CheckSignature(x509.PureEd25519, c.getSignatureInput(statement), signature.Signature) == nil
+		certificate.CheckSignature(signatureSchemes[certificate.PublicKeyAlgorithm].algorithm, c.getSignatureInput(statement), signature.Signature) == nil
 }
 
 // clampToValidity returns the time nearest to now in the validity period of certificate.

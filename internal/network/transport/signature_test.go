@@ -1,6 +1,15 @@
 package transport_test
 
 import (
+	"crypto"
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/rsa"
+	"crypto/x509"
+	"encoding/pem"
+	"os"
+	"path/filepath"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -8,6 +17,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/stretchr/testify/require"
 
+	"github.com/zamora-pay/zanzibar/internal/network/transport"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 )
 
@@ -42,4 +52,34 @@ func TestStatementOfAnExpiredCertificateVerifiesUntilItsKeyIsRevoked(t *testing.
 		require.NoError(t, own.authority.Revoke(directory, producer))
 		require.False(t, own.newCredentials(wire.Broker(0)).VerifyStatement(producer, statement, signature))
 	})
+}
+
+// loadSelfSigned returns the credentials of node with key, whose certificate is also the CA.
+func loadSelfSigned(t *testing.T, node wire.NodeID, key crypto.Signer) *transport.Credentials {
+	template := &x509.Certificate{DNSNames: []string{node.String()}, NotAfter: time.Now().Add(time.Hour)}
+	certificate, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
+	require.NoError(t, err)
+	encodedKey, err := x509.MarshalPKCS8PrivateKey(key)
+	require.NoError(t, err)
+	certificatePath, keyPath := filepath.Join(t.TempDir(), "node.crt"), filepath.Join(t.TempDir(), "node.key")
+	require.NoError(t, os.WriteFile(certificatePath, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate}), 0o600))
+	require.NoError(t, os.WriteFile(keyPath, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: encodedKey}), 0o600))
+	credentials, err := transport.LoadCredentials(node, common.Hash{1}, transport.CredentialFiles{Authority: certificatePath, Certificate: certificatePath, Key: keyPath})
+	require.NoError(t, err)
+	return credentials
+}
+
+func TestProducerSignsStatementsWithAnECDSAOrRSAKey(t *testing.T) {
+	t.Parallel()
+	ecdsaKey, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	require.NoError(t, err)
+	rsaKey, err := rsa.GenerateKey(rand.Reader, 2048)
+	require.NoError(t, err)
+	for _, key := range []crypto.Signer{ecdsaKey, rsaKey} {
+		producer, statement := wire.Producer(0), []byte("statement")
+		credentials := loadSelfSigned(t, producer, key)
+		signature := credentials.SignStatement(statement)
+		require.True(t, credentials.VerifyStatement(producer, statement, signature), "%T", key)
+		require.False(t, credentials.VerifyStatement(producer, []byte("other"), signature), "%T", key)
+	}
 }

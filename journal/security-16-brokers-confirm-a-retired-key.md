@@ -7,7 +7,11 @@ By the code, the brokers then stream a forged heartbeat to the gateways, and sho
 
 **Cause.** A key change needs no broker, so a majority of them does not prove that none was missed.
 
-**Not tried.** Brokers could require the TLS signature of every heartbeat, and not only while gateways alone confirm them. That stops the false positions, but a broker whose wall clock steps outside the validity of a certificate would then drop every heartbeat.
-To stop the entries too, each needs a TLS signature of its own, or must wait for the next heartbeat. Both lengthen every preconfirmation.
+**Tried.** Every broker always required TLS signatures and kept entries in its quarantine, as one that only gateways confirm does. Each ack then waits for the next heartbeat.
+For 150 single payments on a devnet of three cores, the median time to a receipt rose from 11 to 28 ms, and the 90th percentile from 19 to 41 ms. Every payment would pay that, so it was not kept.
+The TLS signature of heartbeats alone takes 0.11 ms to check, but leaves the forged entries.
+
+**Left to try.** A producer puts its key digest into the signed heartbeat, and a broker skips the quarantine only while a recent heartbeat with a valid TLS signature has its own digest.
+That changes a message and the path of every ack after a gap without a leader, and there was no time left to test it under faults.
 
 **Test.** `TestBrokersThatAllMissedAChangeBelieveNoRetiredKey` in `internal/protocol/linkauth` is expected to fail.

@@ -84,6 +84,15 @@ func newAnnouncement(network *chainfixture.Network, block uint64, producers ...u
 	return announcement
 }
 
+// addTLSSignatures signs each attestation of announcement with the TLS key of its producer.
+func addTLSSignatures(announcement *wire.KeyChanges) *wire.KeyChanges {
+	for index := range announcement.Attestations {
+		attestation := &announcement.Attestations[index]
+		attestation.TLSSignature = chainfixture.TLSKeys{Node: wire.Producer(attestation.Producer)}.SignStatement(attestation.GetTLSStatement())
+	}
+	return announcement
+}
+
 func newSignedOpen(network *chainfixture.Network, producer uint8, block uint64) *chain.Entry {
 	return chain.NewOpen(chain.EntryHeader{Kind: chain.KindOpen, Producer: producer, Block: block}, network.Producers[producer])
 }
@@ -128,8 +137,8 @@ func TestEmptyBrokerBelievesNoRetiredKey(t *testing.T) {
 	broker := newTestNode(t, genuine, wire.Broker(0))
 	requireNoForgery := func(phase string) {
 		broker.probeFrom(chainfixture.NewNetwork(1), 0)
-		require.Error(t, broker.LearnAnnouncement(broker.now, newAnnouncement(forged, laterBlock, 0, 1)), phase)
-		require.Error(t, broker.LearnAnnouncement(broker.now, newAnnouncement(chainfixture.NewNetwork(1), laterBlock, 0, 1, 2)), phase)
+		require.Error(t, broker.LearnAnnouncement(broker.now, addTLSSignatures(newAnnouncement(forged, laterBlock, 0, 1))), phase)
+		require.Error(t, broker.LearnAnnouncement(broker.now, addTLSSignatures(newAnnouncement(chainfixture.NewNetwork(1), laterBlock, 0, 1, 2))), phase)
 		require.False(t, broker.isEntryAdmitted(newSignedOpen(forged, 0, changeHeight-1)), phase)
 	}
 	requireNoForgery("before any other broker has answered")

@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
+	"github.com/zamora-pay/zanzibar/internal/testing/knownbug"
 )
 
 func TestGatewaysConfirmTheKeysOfBrokersThatAreCutFromEachOther(t *testing.T) {
@@ -58,6 +60,45 @@ func TestSurvivorOfTwoRevokedProducersTakesTheirFinalBlocks(t *testing.T) {
 	for producer := range s.iterate(s.producers) {
 		require.True(t, s.history.isAncestor(final.Position(), producer.getSealedHead().Position()), "%s lacks the final block %d", producer, final.Block)
 	}
+}
+
+// restartAfterPowerLoss stops every node while the survivor lacks final blocks, and wipes all brokers but two. It starts the gateways,
+// startedBrokerCount brokers and then the survivor, and returns an error if the survivor's chain lacks the newest final block.
+func restartAfterPowerLoss(t *testing.T, startedBrokerCount int) error {
+	// At this rate the brokers retain every block.
+	s := newScenario(t, 1, func(parameters *settings) { parameters.paymentPeriod, parameters.allowsVoids = 100*millisecond, true })
+	survivor := s.findFollower()
+	survivor.crash()
+	s.advanceToSeal(500 * millisecond)
+	s.advance(3 * time.Second)
+	s.applyToEach((s.brokers|s.gateways|s.producers)&^survivor.toSet(), (*node).stop)
+	final := s.history.blocks[s.history.getFinalHeight()].SealEntry()
+	for index, broker := range slices.Collect(s.iterate(s.brokers))[:startedBrokerCount] {
+		if index >= 2 {
+			broker.wipe()
+		}
+		broker.start()
+	}
+	for gateway := range s.iterate(s.gateways) {
+		gateway.start()
+	}
+	s.advance(2 * time.Second)
+	survivor.start()
+	s.advance(4 * time.Second)
+	if !s.history.isAncestor(final.Position(), survivor.getSealedHead().Position()) {
+		return fmt.Errorf("the survivor's chain lacks the final block %d", final.Block)
+	}
+	return nil
+}
+
+func TestSurvivorReadsTwoBrokerDisksOnceTheOtherBrokersAreReplaced(t *testing.T) {
+	t.Parallel()
+	require.NoError(t, restartAfterPowerLoss(t, 5))
+}
+
+func TestSurvivorReadsAMinorityOfRestartedBrokers(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "loss-37", func() error { return restartAfterPowerLoss(t, 2) })
 }
 
 // The victim is cut off during the change. It then hears only two gateways, which report its old keys and relay what the thief

@@ -12,5 +12,7 @@
 
 **Cost.** None.
 
+**Not covered.** If the gateways and the brokers are down too, the survivor knows of no later block, as in [promise-9](promise-9-answers-of-the-solo-side.md). Its subscribers get those headers late, in order and once.
+
 **Not a bug.** In the same run the gateways answered `[]` from `zanzibar_getVoids` while the solo chain was below their height, and -32005 afterwards. That chain conflicts with a block that they hold as final,
 so it can void nothing, and the preconfirmation was honored. Their `payments` streams sent no event, and closed as `stale`.

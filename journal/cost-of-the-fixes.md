@@ -24,3 +24,16 @@ The leader now stores a certificate before it sends it (loss-15). d2651fa agains
 | 60,000 | 62d5158 | 17.3, 12.2, 12.8 | 53.6, 28.4, 28.4 | 13.8, 10.2, 10.6 |
 
 At 3,000/s the median p50 rose by 0.75 ms and the median p99 by 1.2 ms. At 60,000/s the medians are within the spread. The first run of 62d5158 waited 63 s in all for the host's CPUs, and no other over 13 s.
+
+## With TLS signatures and the limits of small requests
+
+d2651fa against c70f5ba, by the same method. Every run passed all checks.
+
+| Payments/s | Commit | p50, ms | p99, ms | Cores, all nodes |
+| --- | --- | --- | --- | --- |
+| 3,000 | d2651fa | 3.12, 2.77, 3.01 | 6.74, 4.71, 5.33 | 7.5, 6.4, 7.0 |
+| 3,000 | c70f5ba | 3.87, 3.55, 3.94 | 6.86, 6.33, 6.96 | 7.1, 6.8, 7.3 |
+| 60,000 | d2651fa | 13.8, 12.0, 13.4 | 69.5, 32.9, 33.0 | 13.9, 10.3, 11.5 |
+| 60,000 | c70f5ba | 12.3, 13.4, 13.5 | 26.0, 29.6, 28.6 | 10.2, 11.0, 11.3 |
+
+The difference to d2651fa is about that of 62d5158.

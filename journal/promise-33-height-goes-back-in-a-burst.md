@@ -17,4 +17,4 @@ Shortly before a seal is due, it is the earliest time of a takeover. No seal wai
 **Tests.** `TestGatewayExpectsEachSealOfABurst` and `TestGatewayExpectsTheEarlySealOfATakeover` in the simulator, which both failed without the fix. `TestMostReadsOfAHealthyClusterNeedNoBarrier` bounds the cost.
 With one gateway 50 ms away and 40 abandoned blocks, the finder's script showed the bug in 3 of 3 runs before the fix, and in none of 3 after it.
 
-**Cost.** While a producer is down or cut off, every read at `latest` waits for a probe, as a `pending` read does: the median was 5 ms, against 2 to 3 ms with all three up. On links with a round trip of about 100 ms or more, so do those of the last 400 ms or more of each block.
+**Cost.** While a producer is down or cut off, every read at `latest` waits for a probe, as a `pending` read does: the median was 5 ms, against 2 to 3 ms with all three up. It is about 250 ms if the other two are 100 ms apart each way, which also caused [promise-39](promise-39-handover-during-a-barrier.md). On links with a round trip of about 100 ms or more, so do those of the last 400 ms or more of each block.

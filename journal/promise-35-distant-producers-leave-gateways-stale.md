@@ -12,6 +12,6 @@
 
 **Test.** `TestLateBarrierConfirmsOnlyAnUnbrokenSeriesOfClaims` in `internal/gateway`, which failed without the fix.
 
-**Measured.** 47 of 1,017 reads are still refused at that distance. They are probably those of the handovers, which with a barrier take longer than the 500 ms that a read waits.
+**Measured.** 47 of 1,017 reads are still refused at that distance. They are probably those of the handovers, which with a barrier take longer than the 500 ms that a read waits: see [promise-39](promise-39-handover-during-a-barrier.md). Greater distances are [promise-38](promise-38-long-round-trips.md).
 
 **Cost.** None.

@@ -123,6 +123,7 @@ func (b *backend) waitForProofs(request chainview.Request, consistency chainview
 		// An answer counts for one interval after its probe.
 		timeout += f.Genesis.Interval()
 	}
+	isWaitExtended := false
 	timer := time.NewTimer(timeout)
 	defer timer.Stop()
 	for !isMet() {
@@ -135,10 +136,15 @@ func (b *backend) waitForProofs(request chainview.Request, consistency chainview
 			if request.WaitLimit == chainview.WaitForProbe {
 				return chainview.ErrWouldWait
 			}
-			if needsBarrier = consistency.Barrier; !isMet() {
+			now := f.clock.now()
+			if proofs.IsProven(now, consistency, arrivedAt) {
+				return nil
+			} else if isWaitExtended || proofs.FinalUntil < arrivedAt || now > proofs.ForwardingUntil+f.Genesis.Scale(probeTimeout) {
 				return b.describeStaleView()
 			}
-			return nil
+			// The read has spent part of its wait on a barrier, and a leader or its successor is still in reach. During a handover, ForwardingUntil is the time of the gateway's last step.
+			isWaitExtended = true
+			timer.Reset(f.Genesis.Scale(freshViewTimeout))
 		}
 	}
 	return nil

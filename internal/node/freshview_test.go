@@ -203,6 +203,36 @@ func TestSoloNodeThatRestartedFromAnOlderStateDeniesNoPayment(t *testing.T) {
 }
 
 // Each answer of the leader arrives after its proof has expired.
+func TestHandoverDuringTheWaitForABarrierRefusesNoRead(t *testing.T) {
+	network := chainfixture.NewNetwork(1)
+	for name, test := range map[string]struct {
+		isHandover       bool
+		expectedError    error
+		expectedDuration time.Duration
+	}{
+		"handover": {true, nil, 700 * time.Millisecond},
+		"cut":      {false, chainview.ErrUnavailable, freshViewTimeout},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				b := newUnstartedBackend(network)
+				f, startedAt := b.follower, time.Now()
+				proofs := gateway.Proofs{FinalUntil: f.clock.now() + 250*time.Millisecond, ForwardingUntil: f.clock.now() + 250*time.Millisecond}
+				if test.isHandover {
+					proofs.ForwardingUntil = f.clock.now() + freshViewTimeout - 20*time.Millisecond
+					defer time.AfterFunc(test.expectedDuration, func() {
+						f.proofs.publish(gateway.Proofs{FinalUntil: f.clock.now() + 250*time.Millisecond, FinalBarrier: f.clock.now()})
+					}).Stop()
+				}
+				f.proofs.publish(proofs)
+				_, err := b.WaitForView(t.Context(), chainview.Consistency{})
+				require.ErrorIs(t, err, test.expectedError)
+				require.Equal(t, test.expectedDuration, time.Since(startedAt))
+			})
+		})
+	}
+}
+
 func TestLateBarrierServesOnlyAReadThatAllowsIt(t *testing.T) {
 	network := chainfixture.NewNetwork(1)
 	for name, test := range map[string]struct {

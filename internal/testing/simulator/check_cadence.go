@@ -84,7 +84,8 @@ func (s *sealer) updateHeightExemption() time.Duration {
 		isHindered = isHindered || c.isLinkImpaired(s.node, peer)
 	}
 	isHindered = isHindered || wereRunning&^s.runningPeers != 0
-	if s.heldHeight < c.history.sealedHeight || isHindered && s.isFollowingShorterChain() || (isHindered || s.lacksSecondVoter()) && s.needsSecondSoloSeal() {
+	if s.heldHeight < c.history.sealedHeight || isHindered && s.isFollowingShorterChain() ||
+		(isHindered || s.lacksSecondVoter()) && !s.hasSoundVoter() && s.needsSecondSoloSeal() {
 		s.heightExemptAt = c.now
 	}
 	return s.heightExemptAt
@@ -106,6 +107,17 @@ func (s *sealer) lacksSecondVoter() bool {
 		}
 	}
 	return heardCount == 1 && !areAllVoters
+}
+
+// hasSoundVoter reports whether this producer and a running peer can both vote, and have sound links in both directions.
+func (s *sealer) hasSoundVoter() bool {
+	c := s.cluster
+	for peer := range c.iterate(s.runningPeers) {
+		if peer != s.node && s.votes.isVoter && peer.votes.isVoter && !c.isLinkImpaired(peer, s.node) && !c.isLinkImpaired(s.node, peer) {
+			return true
+		}
+	}
+	return false
 }
 
 // isLinkImpaired reports whether a fault covers the link from one producer to another, or still delays its messages.

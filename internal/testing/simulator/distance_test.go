@@ -2,10 +2,12 @@ package simulator
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
+	"github.com/zamora-pay/zanzibar/internal/testing/knownbug"
 )
 
 // A new leader is not live until its epoch commits, which takes a round trip between the producers at each handover.
@@ -69,4 +71,23 @@ func TestDistantProducerResolvesItsAbandonedPayments(t *testing.T) {
 		solo.start()
 		s.waitUntil("each payment has its outcome", 20*time.Second, func() bool { return valid.isFinal() && conflicting.isRejected && unfunded.isRejected })
 	}
+}
+
+func TestKnownIssueGatewayAWholeIntervalAwayDoesNotFollowASoloProducer(t *testing.T) {
+	t.Parallel()
+	s := newScenario(t, 1, allowVoids)
+	s.clients.isStopped = true
+	distant := s.drawNode(s.gateways)
+	s.addLinkFault("delay", linkFault{from: s.gateways, to: s.producers, delay: 600 * millisecond, isTwoWay: true})
+	s.advance(2 * time.Second)
+	s.applyToEach(s.brokers|s.producers&^s.drawNode(s.producers).toSet(), (*node).stop)
+	s.advance(5 * time.Second)
+	sealedHeight := distant.follower.view.Sealed().Block
+	s.advance(5 * time.Second)
+	knownbug.ExpectFailure(t, "promise-38", func() error {
+		if distant.follower.view.Sealed().Block == sealedHeight {
+			return fmt.Errorf("the sealed height of %s has been %d for 5 s", distant.id, sealedHeight)
+		}
+		return nil
+	})
 }

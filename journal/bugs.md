@@ -32,7 +32,15 @@ Every bug found since d2651fa. An open one is also in the [known issues](../READ
 | loss-26 | fixed | [an upgrade from an earlier release lost the acks of the open block](loss-26-upgrade-loses-acks.md) |
 | loss-27 | fixed | [a lost block becomes final between a generation's promise and its first vote](loss-27-lost-block-after-a-promise.md) |
 | loss-28 | fixed | [a burst of heights lost the certificates of some preconfirmations](loss-28-burst-loses-certificates.md) |
-| loss-29 | **open** | [an old disk runs if the new generation has no final block yet](loss-29-old-disk-before-the-first-final-block.md) |
+| loss-29 | fixed | [an old disk runs if the new generation has no final block yet](loss-29-old-disk-before-the-first-final-block.md) |
+| loss-30 | fixed | [a leader that returns past its last block drops that block's certificate](loss-30-stored-certificate-behind-a-snapshot.md) |
+| loss-31 | fixed | [the loss of the only copy of a block was silent](loss-31-lost-only-copy-is-silent.md) |
+| loss-32 | fixed | [after a retention was removed, producers never fetched what the last one still had](loss-32-removed-retention-skips-blocks.md) |
+| loss-33 | fixed | [a raised retention served blocks without their proofs](loss-33-raised-retention-lacks-proofs.md) |
+| loss-34 | fixed | [a new disk skipped the blocks between a peer's two gaps](loss-34-backfill-skips-blocks-between-gaps.md) |
+| loss-35 | fixed | [after an upgrade, `wait_for_history` did not cover the proofs that an earlier replacement lacked](loss-35-upgrade-skips-the-proof-copy.md) |
+| loss-36 | fixed | [revoking the TLS keys of two lost producers loses final blocks](loss-36-revocation-loses-final-blocks.md) |
+| loss-37 | **open** | [the survivor reads nothing from a minority of restarted brokers](loss-37-minority-of-restarted-brokers.md) |
 | security-1 | fixed | [one request ends any node](security-1-announced-length.md) |
 | security-2 | fixed | [retired producer keys and one gateway could spend from any account](security-2-retired-keys.md) |
 | security-3 | fixed | [brokers believed a key change that was never recorded](security-3-unrecorded-key-change.md) |
@@ -45,8 +53,12 @@ Every bug found since d2651fa. An open one is also in the [known issues](../READ
 | security-10 | fixed | [one faulty gateway could delay a takeover, drop payments or get other gateways' clients refused](security-10-one-faulty-gateway.md) |
 | security-11 | **open** | [two hashes can share one key of the pruned index](security-11-pruned-key-collision.md) |
 | security-12 | fixed | [one slow client holds the whole response budget](security-12-shares-of-budgets.md) |
-| security-13 | **open** | [two faulty gateways confirm a retired key](security-13-two-faulty-gateways.md) |
+| security-13 | fixed | [two faulty gateways confirm a retired key](security-13-two-faulty-gateways.md) |
 | security-14 | fixed | [copies of parked payments sustained an overload where CPU was short](security-14-parked-copies-sustain-overload.md) |
+| security-15 | fixed | [one client fills the port with HTTP connections](security-15-one-client-fills-the-port.md) |
+| security-16 | **open** | [brokers that have all missed a key change confirm the retired key](security-16-brokers-confirm-a-retired-key.md) |
+| security-17 | fixed | [one gateway's reads of the log stopped preconfirmations](security-17-log-read-flood.md) |
+| security-18 | **open** | [the survivor of two lost disks trusts two gateways](security-18-survivor-trusts-two-gateways.md) |
 | crash-1 | fixed | [one batch of proofs takes a producer past 4 GiB](crash-1-block-loads.md) |
 | crash-2 | fixed | [pings queue pongs without a bound](crash-2-pong-queue.md) |
 | crash-3 | fixed | [a parameter is decoded at any size](crash-3-large-parameters.md) |
@@ -72,6 +84,10 @@ Every bug found since d2651fa. An open one is also in the [known issues](../READ
 | crash-23 | fixed | [a backlog of independent retries never drained](crash-23-retries-out-of-phase.md) |
 | crash-24 | fixed | [two restores within 17 minutes shared a generation](crash-24-two-restores-share-a-generation.md) |
 | crash-25 | fixed | [after a restore, an old disk got a healthy producer flagged](crash-25-old-disk-flags-a-healthy-producer.md) |
+| crash-26 | fixed | [batches of `eth_feeHistory` stop a producer's seals](crash-26-fee-history-stops-seals.md) |
+| crash-27 | fixed | [small waiting requests and long errors count against no budget](crash-27-small-waiting-requests.md) |
+| crash-28 | fixed | [a large filter silences other merchants](crash-28-large-filter-silences-merchants.md) |
+| crash-29 | fixed | [an evicted payment counted as parked for 2 s](crash-29-eviction-counts-as-parked.md) |
 | promise-1 | fixed | [`unknown` for an accepted payment](promise-1-unknown-from-silence.md) |
 | promise-2 | fixed | [a resend of an accepted payment got -32000](promise-2-resend-refused-as-invalid.md) |
 | promise-3 | fixed | [a null transaction for an accepted payment](promise-3-null-transaction.md) |
@@ -104,7 +120,13 @@ Every bug found since d2651fa. An open one is also in the [known issues](../READ
 | promise-30 | fixed | [a cancelled change was recorded, and its cancellation held back](promise-30-cancellation-held-back.md) |
 | promise-31 | fixed | [a survivor that was far behind refused `zanzibar_getVoids`](promise-31-lagging-survivor-hides-voids.md) |
 | promise-32 | fixed | [a survivor voided preconfirmations while it checked their senders](promise-32-sender-check-voids.md) |
-| promise-33 | **open** | [`eth_blockNumber` goes back between gateways in a burst of heights](promise-33-height-goes-back-in-a-burst.md) |
+| promise-33 | fixed | [`eth_blockNumber` went back between gateways in a burst of heights](promise-33-height-goes-back-in-a-burst.md) |
+| promise-34 | fixed | [a payment got `nonce too low`, and then became final](promise-34-nonce-too-low-then-final.md) |
+| promise-35 | fixed | [with the producers 130 ms apart, gateways stayed stale](promise-35-distant-producers-leave-gateways-stale.md) |
+| promise-36 | fixed | [a distant producer never resubmitted its abandoned payments](promise-36-distant-producer-never-resubmits.md) |
+| promise-37 | fixed | [a gateway with a slow link to the survivor showed no void mark](promise-37-slow-link-hides-voids.md) |
+| promise-38 | **open** | [on very long links, reads and void marks are refused](promise-38-long-round-trips.md) |
+| promise-39 | fixed | [with one producer down, a slow handover refused reads](promise-39-handover-during-a-barrier.md) |
 | api-1 | fixed | [a final receipt has the wrong fee](api-1-fee-of-solo-fork.md) |
 | api-2 | fixed | [-32005 for good after the retention was raised or removed](api-2-retention-removed.md) |
 | api-3 | fixed | [a loading gateway quotes the genesis fee](api-3-fee-while-loading.md) |
@@ -131,6 +153,8 @@ Every bug found since d2651fa. An open one is also in the [known issues](../READ
 | api-24 | fixed | [with a retention and one producer down, an old listing cursor got -32005](api-24-old-cursor-with-a-producer-down.md) |
 | api-25 | fixed | [`zanzibar_getPreconfirmation` gave null where the certificate was pruned](api-25-null-for-a-pruned-certificate.md) |
 | api-26 | fixed | [a read that named a pruned block got -32005 while a producer was down](api-26-pruned-condition-with-a-producer-down.md) |
+| api-27 | fixed | [`newHeads` on a lagging survivor sent old headers](api-27-old-heads-on-a-lagging-survivor.md) |
+| api-28 | fixed | [options beside `requireFinalBlock` are dropped](api-28-condition-drops-options.md) |
 | client-1 | fixed | [payouts were paid up to five times behind a balancer](client-1-payouts-frozen-gateway.md) |
 | client-2 | fixed | [a client that outlived a restore reported a lost payout as paid](client-2-cache-after-restore.md) |
 | client-3 | fixed | [the till skipped a paid sale for good](client-3-till-skips-sale.md) |
@@ -174,6 +198,17 @@ Every bug found since d2651fa. An open one is also in the [known issues](../READ
 | client-41 | fixed | [the SDK starved under the read limit of nodes of d2651fa](client-41-read-limit-of-an-earlier-release.md) |
 | client-42 | fixed | [after a restore, a payout run spent nonces that no copy had reserved](client-42-nonces-spent-after-a-restore.md) |
 | client-43 | fixed | [after a restore, a journal begun by d2651fa spent the nonces of lost payments](client-43-untagged-journal-spends-lost-nonces.md) |
+| client-44 | fixed | [after a restore, a journal and its backup both paid a row](client-44-older-copy-after-a-restore.md) |
+| client-45 | fixed | [after a restore, an added row took the nonce of a lost payment](client-45-added-row-takes-a-lost-nonce.md) |
+| client-46 | fixed | [under a read limit, ethers threw -32005 for payments that executed](client-46-height-under-the-read-limit.md) |
+| client-47 | fixed | [the wallet example reported "not taken" for a payment that executed](client-47-wallet-example-hides-a-send.md) |
+| client-48 | fixed | [the payroll example took a key with a line end for another key](client-48-key-with-whitespace.md) |
+| client-49 | **open** | [behind a balancer, ethers throws -32005 for a payment that executes](client-49-cached-height-behind-a-balancer.md) |
+| client-50 | fixed | [under `max_waiting_payments`, ethers threw -32005 for payments that executed](client-50-height-under-the-payment-limit.md) |
+| client-51 | fixed | [after a restore, a journal of version 1 or 2 and its backup still both paid a row](client-51-earlier-journal-after-a-restore.md) |
+| client-52 | fixed | [`verify --outcome` passed a finality proof that a restore had lost](client-52-lost-finality-proof.md) |
+| client-53 | fixed | [with a retention and one producer down, `RunPayouts` waited for ever](client-53-journal-block-out-of-reach.md) |
+| client-54 | fixed | [after a restore, two copies that ran at once paid one row twice](client-54-concurrent-copies-after-a-restore.md) |
 | ops-1 | fixed | [a broker without its key showed as healthy](ops-1-broker-without-key-is-healthy.md) |
 | ops-2 | fixed | [nodes that were cut off counted toward their quorum](ops-2-cut-off-nodes-count.md) |
 | ops-3 | fixed | [a deleted directory of the archive was never created again](ops-3-deleted-directory.md) |
@@ -191,6 +226,13 @@ Every bug found since d2651fa. An open one is also in the [known issues](../READ
 | ops-14 | fixed | ["Two producers lost for good" did not say to start the brokers](ops-14-two-lost-with-brokers-down.md) |
 | ops-15 | fixed | [after a first start on a full disk, d2651fa still deleted the index files](ops-15-full-disk-skips-the-directory-version.md) |
 | ops-16 | fixed | [a refused command locked d2651fa out of its directory](ops-16-refused-command-raises-the-version.md) |
+| ops-17 | fixed | [a gateway that had missed a cancellation recorded the cancelled change again](ops-17-gateway-missed-a-cancellation.md) |
+| ops-18 | fixed | [a refused command locked d2651fa out of an empty directory](ops-18-empty-directory-gets-the-new-version.md) |
+| ops-19 | fixed | [the runbook said that a node retries all writes to its archive](ops-19-runbook-overstates-retries.md) |
+| ops-20 | fixed | [a backup succeeded while a replaced disk still copied its proofs](ops-20-backup-during-the-proof-copy.md) |
+| ops-21 | fixed | [changing a producer's host left the verifiers on the old one](ops-21-host-change-skips-verifiers.md) |
+| ops-22 | fixed | [ZanzibarGatewayFrozen went pending on a healthy gateway](ops-22-frozen-alert-with-long-blocks.md) |
+| ops-23 | fixed | [the upgrade stops a cluster whose TLS keys are ECDSA or RSA](ops-23-upgrade-refuses-tls-keys.md) |
 | test-1 | fixed | [the simulator's limits for views and heights were loosened](test-1-limit-of-views.md) |
 | test-2 | fixed | [the simulator excused rollbacks and lost disks](test-2-simulator-excuses-lost-disks.md) |
 | test-3 | fixed | [the checks of promises 3 and 4 looked only at the final chain](test-3-checks-of-promises-3-and-4.md) |

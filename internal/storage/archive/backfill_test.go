@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"path"
 	"path/filepath"
 	"sync/atomic"
 	"testing"
@@ -69,6 +70,26 @@ func TestNewDiskCopiesTheBlocksBetweenAPeersGaps(t *testing.T) {
 	replaced := restoreProducer(t, final, Options{Remote: newClient(final, source.endpoint, pruned.endpoint)}, StoredEntries{IsReplaced: true}).run()
 	replaced.waitForHistory()
 	require.Equal(t, history.Coverage{{First: 1, Last: 4}, {First: 6, Last: 14}, {First: 16, Last: 30}}, replaced.blocks.GetCoverage())
+}
+
+// A peer's oldest blocks expire while the inventory waits for the other peer, whose silence also hides that they are pruned.
+func TestBlocksThatHaveJustExpiredStopNoCopyOfTheOthers(t *testing.T) {
+	t.Parallel()
+	final := archivetest.NewChain(t, 30)
+	current, outdated := startProducer(t, final, Options{RetentionBlocks: 23}).advance(30), startProducer(t, final, Options{RetentionBlocks: 28}).advance(30)
+	peer := archivetest.StartServer(t, func(writer http.ResponseWriter, request *http.Request) {
+		source := current
+		if path.Base(request.URL.Path) == archiveapi.InventoryMethod {
+			source = outdated
+		}
+		archiveserver.NewHandler(source.Store, source).ServeHTTP(writer, request)
+	})
+	silent := startFilter(t, current, func(string) bool { return false })
+	producer := startProducer(t, final, Options{}).advance(30).takeSnapshot()
+	producer.stop()
+	require.NoError(t, os.RemoveAll(producer.getPath(datadir.BlocksName)))
+	producer = producer.restart(newClient(final, peer, silent))
+	archivetest.WaitUntil(t, func() bool { return producer.blocks.GetCoverage().Covers(10, 30) })
 }
 
 func TestBlocksAreCopiedOnceAPeerHasRemovedItsRetention(t *testing.T) {

@@ -68,6 +68,9 @@ func (s *Store) backfill(ctx context.Context) error {
 	s.backfillInventoryAt = time.Now()
 	s.unavailable.Store(new(s.unavailable.Load().Subtract(s.blocks.GetCoverage().Merge(offered).Merge(history.Coverage{{Last: floor - 1}}))))
 
+	for _, served := range offered {
+		s.copyOfferedBlocks(ctx, history.Range{First: served.First, Last: min(served.Last, height)})
+	}
 	var failures error
 	for next := floor; ctx.Err() == nil; {
 		gap, hasGap := s.getSettledCoverage().FindGap(max(next, s.getRetentionFloor()), height)
@@ -90,6 +93,25 @@ func (s *Store) backfill(ctx context.Context) error {
 		next, failures = gap.Last+1, errors.Join(failures, err)
 	}
 	return failures
+}
+
+// copyOfferedBlocks downloads the missing blocks of served before they expire on the peer. The oldest may have expired since its inventory,
+// so each failure skips twice as many blocks as the last. backfill then asks for those again, and reports the failures.
+func (s *Store) copyOfferedBlocks(ctx context.Context, served history.Range) {
+	for skippedCount := uint64(1); ctx.Err() == nil; {
+		gap, hasGap := s.getSettledCoverage().FindGap(max(served.First, s.getRetentionFloor()), served.Last)
+		if !hasGap {
+			return
+		}
+		writer := s.blocks.NewWriter()
+		if errors.Join(s.fillGap(ctx, writer, gap), writer.Finish(ctx)) == nil {
+			served.First, skippedCount = gap.Last+1, 1
+		} else if rest, isLeft := s.getSettledCoverage().FindGap(gap.First, gap.Last); isLeft {
+			served.First, skippedCount = rest.First+skippedCount, 2*skippedCount
+		} else {
+			return
+		}
+	}
 }
 
 // listOfferedBlocks returns the blocks that the peers store and serve. The error is nil only if all answered.

@@ -8,7 +8,7 @@
 
 **Fix.** The read rate does not apply to `eth_blockNumber`. Pairing it with a send would not suffice, because ethers reuses an earlier request for 250 ms, with its error. In a batch with a payment, the first such call counts against no limit of waiting calls, since [client-50](client-50-height-under-the-payment-limit.md).
 
-**Not covered.** A call without a payment in its batch is still refused once its client has its share of `max_waiting_reads` in progress, by default 43,750. That budget bounds memory.
+[client-56](client-56-height-under-the-byte-limit.md) has the rule for the other limits.
 
 **Test.** `TestReadBesideAPaymentIsNotRefusedForALimit` in `internal/api/jsonrpc` failed without the fix. The finder's script passes.
 

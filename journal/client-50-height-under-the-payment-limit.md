@@ -4,7 +4,7 @@
 
 **Cause.** That fix charged the `eth_blockNumber` beside a send to the payments' budget, so that both would be refused together. But ethers reuses the refusal for 250 ms, and a later send in that time found room.
 
-**Fix.** The first such call in a batch with a payment counts against neither budget of calls. The budget of request bytes bounds those batches.
+**Fix.** The first such call in a batch with a payment is refused for neither budget of calls. The budget of request bytes bounds those batches.
 
 **Test.** `TestReadBesideAPaymentIsNotRefusedForALimit` in `internal/api/jsonrpc` now fills both budgets, and failed without the fix. The finder's script passes.
 

@@ -1,5 +1,7 @@
 package jsonrpc
 
+import "sync"
+
 // AcquireComputeSlot blocks until the call may do CPU work that grows with its parameters or its result.
 //
 // The readPacer bounds only what a call does before it first blocks. Calls that wait for the same event become runnable together,
@@ -22,4 +24,12 @@ func (c *Call) ReleaseComputeSlot() {
 		c.hasComputeSlot = false
 		<-c.exchange.session.server.computeSlots
 	}
+}
+
+// LockFairly locks shared. A connection has one call in the queue for it, so a flood waits behind itself.
+func (c *Call) LockFairly(shared sync.Locker) {
+	queue := &c.exchange.session.lockQueue
+	queue.Lock()
+	defer queue.Unlock()
+	shared.Lock()
 }

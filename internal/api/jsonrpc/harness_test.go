@@ -59,7 +59,10 @@ func startTestServerWithOptions(t testing.TB, options Options) *testServer {
 	server.Handle("panic", func(*Call) ([]byte, error) { panic("test") })
 	large := []byte(`"` + strings.Repeat("x", 1<<20) + `"`)
 	server.HandleInline("large", func(*Call) ([]byte, error) { return large, nil })
-	server.Handle("wait", func(call *Call) ([]byte, error) {
+	wait := func(call *Call) ([]byte, error) {
+		if call.Stage() != StageAlone {
+			return nil, ErrNextStage
+		}
 		release := make(chan struct{})
 		server.waiting <- release
 		select {
@@ -68,7 +71,9 @@ func startTestServerWithOptions(t testing.TB, options Options) *testServer {
 		case <-call.Context().Done():
 			return nil, call.Context().Err()
 		}
-	})
+	}
+	server.Handle("wait", wait)
+	server.HandleBesidePayments("waitForHeight", wait)
 	server.HandlePayments(func(calls []*Call) {
 		for _, call := range calls {
 			server.payments <- call

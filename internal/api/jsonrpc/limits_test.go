@@ -66,12 +66,42 @@ func TestReadBesideAPaymentIsNotRefusedForALimit(t *testing.T) {
 	}
 	socket.send(buildRequest("2", "wait", ""))
 	defer close(<-server.waiting)
-	socket.send(buildRequest("3", "pay", ""))
+	waitingHeight := buildRequest("1", "waitForHeight", "")
+	require.True(t, socket.call(height).Get("result").Exists(), "a call that need not wait")
+	requireError(t, socket.call(waitingHeight), CodeUnavailable, "max_waiting_reads")
+
+	socket.send("[" + height + "," + buildRequest("3", "pay", "") + "]")
 	defer (<-server.payments).Finish(nil, nil)
-	responses := socket.call("[" + height + "," + buildRequest("4", "pay", "") + "," + height + "]").Array()
+	socket.send("[" + waitingHeight + "," + buildRequest("4", "pay", "") + "," + waitingHeight + "]")
+	close(<-server.waiting)
+	responses := gjson.Parse(socket.receive()).Array()
 	require.True(t, responses[0].Get("result").Exists(), responses[0].Raw)
 	requireError(t, responses[1], CodeUnavailable, "max_waiting_payments")
-	requireError(t, responses[2], CodeUnavailable, "max_waiting_reads")
+	requireError(t, responses[2], CodeOutcomeUnknown, "max_waiting_reads")
+}
+
+func TestReadBesideAPaymentIsNotRefusedForTheBytesOfRequests(t *testing.T) {
+	server := startTestServer(t, nil)
+	server.smallRequestBytes.used.Add(1 << 40)
+	defer server.smallRequestBytes.used.Add(-1 << 40)
+	responses := server.dial(t).call("[" + buildRequest("1", "height", "") + "," + buildRequest("2", "waitForHeight", "") + "," + buildRequest("3", "pay", "") + "]").Array()
+	require.True(t, responses[0].Get("result").Exists(), responses[0].Raw)
+	requireError(t, responses[1], CodeOutcomeUnknown, "max_buffered_request_bytes")
+	requireError(t, responses[2], CodeUnavailable, "max_buffered_request_bytes")
+}
+
+func TestShutdownWaitsForAReadBesideAPayment(t *testing.T) {
+	server := startTestServer(t, nil)
+	socket := server.dial(t)
+	socket.send("[" + buildRequest("1", "waitForHeight", "") + "," + buildRequest("2", "pay", "") + "]")
+	release := <-server.waiting
+	(<-server.payments).Finish([]byte("true"), nil)
+	shutdownResult := make(chan error, 1)
+	go func() { shutdownResult <- server.Shutdown(t.Context()) }()
+	require.Never(t, func() bool { return len(shutdownResult) > 0 }, 300*time.Millisecond, 10*time.Millisecond)
+	close(release)
+	require.Equal(t, "[true,true]", gjson.Get(socket.receive(), "#.result").Raw)
+	require.NoError(t, <-shutdownResult)
 }
 
 func TestOnlyBulkReadsWaitForATurn(t *testing.T) {

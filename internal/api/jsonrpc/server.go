@@ -159,6 +159,7 @@ func (s *Server) HandleStaged(name string, handler Handler) {
 
 // HandleBesidePayments is HandleStaged for a read whose refusal a client reports as the failure of a payment. The read rate does not
 // apply, because that client also reuses an earlier refusal. Nor does the limit of waiting calls, to the first call in a batch with a payment.
+// Past any other limit, the handler still runs in StageInline.
 func (s *Server) HandleBesidePayments(name string, handler Handler) {
 	s.register(name, &method{handler: handler, isBesidePayments: true})
 }

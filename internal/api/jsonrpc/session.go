@@ -29,6 +29,8 @@ type session struct {
 	// computeQueue holds a token of the one call that waits for a compute slot. Most sessions never create it.
 	computeQueue     chan struct{}
 	computeQueueOnce sync.Once
+	// lockQueue is held by the one call that waits in LockFairly.
+	lockQueue sync.Mutex
 
 	// Only the reading goroutine uses these.
 	// readAt is when the last read from a WebSocket returned.
@@ -145,15 +147,16 @@ func (s *session) dispatchMessage(exchange *exchange, message string) {
 		exchange.calls = make([]Call, len(elements))
 	}
 	exchange.unfinishedCount.Store(int32(len(elements)))
-	hasUnpairedPayment := false
+	hasPayment := false
 	for index, element := range elements {
 		call := &exchange.calls[index]
 		call.request, call.exchange = parseRequest(element), exchange
-		if isBatch && !hasUnpairedPayment {
+		if isBatch && !hasPayment {
 			method := s.server.methods[call.request.method]
-			hasUnpairedPayment = method != nil && method.class == classPayment
+			hasPayment = method != nil && method.class == classPayment
 		}
 	}
+	hasUnpairedPayment := hasPayment
 	for index := range elements {
 		call := &exchange.calls[index]
 		method, err := s.admitCall(call, hasUnpairedPayment)
@@ -163,6 +166,8 @@ func (s *session) dispatchMessage(exchange *exchange, message string) {
 			s.pacer.takeTurn()
 		}
 		switch {
+		case err != nil && call.method != nil && call.method.isBesidePayments:
+			s.answerWithoutWaiting(call, err, hasPayment)
 		case err != nil:
 			call.finish(nil, err, flushByCaller)
 		case method.class == classPayment:
@@ -200,12 +205,11 @@ func (s *session) admitCall(call *Call, hasUnpairedPayment bool) (*method, *Erro
 	if !method.isBesidePayments && !s.rates.allowCall(method.class, call.exchange.arrivalTime) {
 		return nil, s.server.clients.refusals[method.class]
 	}
+	waitingCalls := s.server.waitingCalls[method.class]
 	if method.isBesidePayments && hasUnpairedPayment {
 		// The budget of request bytes bounds these calls, as each has a batch of its own.
-		return method, nil
-	}
-	waitingCalls := s.server.waitingCalls[method.class]
-	if refusal := s.acquire(waitingCalls, 1); refusal != nil {
+		s.charge(waitingCalls, 1)
+	} else if refusal := s.acquire(waitingCalls, 1); refusal != nil {
 		return nil, refusal
 	}
 	// The call is counted before this check, so Shutdown either waits for it or is seen here.
@@ -214,6 +218,18 @@ func (s *session) admitCall(call *Call, hasUnpairedPayment bool) (*method, *Erro
 		return nil, errShuttingDown
 	}
 	return method, nil
+}
+
+// answerWithoutWaiting serves a call of HandleBesidePayments that a limit has refused. If it would have to wait,
+// and its client is sending payments, the error does not say that nothing was taken.
+func (s *session) answerWithoutWaiting(call *Call, refusal *Error, hasPayment bool) {
+	if call.runStage(StageInline) {
+		return
+	}
+	if hasPayment || s.rates.usage[s.server.waitingCalls[classPayment].index].Load() > 0 {
+		refusal = Errorf(CodeOutcomeUnknown, "%s; the outcome of a payment that was sent beside this call is unknown", refusal.Message)
+	}
+	call.finish(nil, refusal, flushByCaller)
 }
 
 // prepareToBlock must be called before the session waits for its client or for its calls.

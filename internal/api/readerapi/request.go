@@ -10,8 +10,11 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 )
 
-// largeOptionsBytes is the length of the options of about 350 addresses.
-const largeOptionsBytes = 16 << 10
+const (
+	// costlyOptionsBytes is the length of the options of about 350 addresses, and largeOptionsBytes that of about 5,800.
+	costlyOptionsBytes = 16 << 10
+	largeOptionsBytes  = 256 << 10
+)
 
 // format is a kind of subscription in one encoding.
 type format string
@@ -48,8 +51,13 @@ func (s *Service) parseRequest(call *jsonrpc.Call) (*request, error) {
 		return nil, err
 	}
 	if len(options.Raw) > largeOptionsBytes {
-		s.largeOptionsQueue.Lock()
+		call.LockFairly(&s.largeOptionsQueue)
 		defer s.largeOptionsQueue.Unlock()
+	} else if len(options.Raw) > costlyOptionsBytes {
+		defer call.ReleaseComputeSlot()
+		if err := call.AcquireComputeSlot(); err != nil {
+			return nil, err
+		}
 	}
 	if err := call.Context().Err(); err != nil {
 		return nil, err

@@ -3,6 +3,7 @@ package archive
 import (
 	"bytes"
 	"io"
+	"log/slog"
 	"net/http"
 	"os"
 	"path"
@@ -14,8 +15,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 	"github.com/zamora-pay/zanzibar/internal/storage/archive/archiveapi"
 	"github.com/zamora-pay/zanzibar/internal/storage/archive/archiveserver"
+	"github.com/zamora-pay/zanzibar/internal/storage/archive/backup"
 	"github.com/zamora-pay/zanzibar/internal/storage/datadir"
 	"github.com/zamora-pay/zanzibar/internal/storage/history"
 	"github.com/zamora-pay/zanzibar/internal/testing/archivetest"
@@ -61,6 +64,42 @@ func TestLossOfTheOnlyCopyOfABlockIsReported(t *testing.T) {
 
 	peer.stop()
 	requireWarning(t, producer.Store, producer, BackupOptions{}, expected)
+}
+
+func TestLossOfTheOldestBlockIsReported(t *testing.T) {
+	t.Parallel()
+	producer, _ := startWithLostBlocks(t, archivetest.NewChain(t, 30))
+	producer.corruptBlock(1)
+	archivetest.WaitUntil(t, func() bool { return producer.GetScrubStatus().UnderReplicatedBlockCount == 3 })
+}
+
+func TestGapThatEveryProducerLacksCountsOnlyWhereItWasLost(t *testing.T) {
+	t.Parallel()
+	final := archivetest.NewChain(t, 30)
+	source, pruned := startWithLostBlocks(t, final)
+	options := Options{Remote: newClient(final, source.endpoint, pruned.endpoint), inventoryPeriod: time.Millisecond}
+	replaced := restoreProducer(t, final, options, StoredEntries{IsReplaced: true}).run()
+	replaced.waitForHistory()
+	require.NoError(t, replaced.measureReplication(t.Context()))
+	archivetest.WaitUntil(t, func() bool { return replaced.GetScrubStatus().UnderReplicatedBlockCount == 0 })
+}
+
+func TestBackupHoldsTheIndexOfALostBlock(t *testing.T) {
+	t.Parallel()
+	final := archivetest.NewChain(t, 30)
+	producer, _ := startWithLostBlocks(t, final)
+	var encoded bytes.Buffer
+	require.NoError(t, producer.WriteBackup(t.Context(), &encoded, producer, BackupOptions{HandleWarning: func(error) {}}))
+	directory := t.TempDir()
+	_, err := backup.Restore(t.Context(), &encoded, directory, wire.Producer(0), final.Network.Genesis)
+	require.NoError(t, err)
+	paths, err := filepath.Glob(filepath.Join(directory, "*", datadir.IndexName))
+	require.NoError(t, err)
+	require.Len(t, paths, 1)
+	index, err := history.OpenIndex(paths[0], slog.New(slog.DiscardHandler))
+	require.NoError(t, err)
+	defer index.Close()
+	require.True(t, index.GetCoverage().Covers(15, 15))
 }
 
 func TestNewDiskCopiesTheBlocksBetweenAPeersGaps(t *testing.T) {

@@ -82,6 +82,12 @@ func (s *Store) WriteBackup(ctx context.Context, writer io.Writer, source archiv
 	if err := s.checkProofsCopied(ctx, stored, height, options); err != nil {
 		return err
 	}
+	// The backup holds only index files, and a restore cannot index a block that is lost.
+	if len(s.index.GetCoverage().Subtract(s.index.GetDurableCoverage().Merge(stored)).Intersect(history.Coverage{{Last: height}})) > 0 {
+		if err := s.index.FlushAll(ctx); err != nil {
+			return err
+		}
+	}
 	return s.addBackupFiles(diskio.LimitWriter(ctx, writer, diskio.NewByteLimiter(backupBytesPerSecond)), stored, height)
 }
 

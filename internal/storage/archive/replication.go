@@ -40,18 +40,19 @@ func (s *Store) measureReplication(ctx context.Context) error {
 	}
 	answers, err := s.options.Remote.ListInventories(ctx)
 	answers = slices.DeleteFunc(answers, func(answer *archiveapi.Inventory) bool { return answer == nil })
-	s.scrubber.RecordInventories(append(answers, s.GetInventory()), s.getBackfillFloor(), height, s.countLostBlocks(height))
+	unavailable := s.unavailable.Load().Merge(history.Coverage{{Last: s.getRetentionFloor() - 1}})
+	s.scrubber.RecordInventories(append(answers, s.GetInventory()), unavailable, height, s.countLostBlocks(height))
 	if isLonger := slices.ContainsFunc(answers, s.hasLongerRetention); isLonger || err == nil {
 		s.isPeerRetentionLonger.Store(isLonger)
 	}
 	return nil
 }
 
-// countLostBlocks counts the unavailable blocks that this producer had stored after an older one that it still serves.
-// The main index covers those, unlike the blocks that the peers pruned while the producer was down.
+// countLostBlocks counts the unavailable blocks that this producer had stored at its start, or after an older one that it still serves.
+// The main index covers those, unlike the blocks that the peers pruned while the producer was down. It may also cover some that an earlier retention deleted.
 func (s *Store) countLostBlocks(height uint64) uint64 {
 	lost := s.unavailable.Load().Intersect(s.index.GetCoverage())
-	return history.Coverage{{Last: height}}.Subtract(lost).CountMissing(s.getBackfillFloor(), height)
+	return history.Coverage{{Last: height}}.Subtract(lost).CountMissing(min(s.initialDeletedFloor, s.getBackfillFloor()), height)
 }
 
 func (s *Store) hasLongerRetention(peer *archiveapi.Inventory) bool {

@@ -87,6 +87,8 @@ type Store struct {
 	backfillInventoryAt time.Time
 	// deletedFloor is the block after the newest one that has expired, at any time, and is not stored.
 	deletedFloor atomic.Uint64
+	// initialDeletedFloor is the value of deletedFloor at Open.
+	initialDeletedFloor uint64
 	// recordedFloor is the value of deletedFloor that is on disk, or 0.
 	recordedFloor uint64
 	// lostIndex holds the pruned blocks whose index every peer lacked at the last attempt to copy it.
@@ -148,7 +150,8 @@ func Open(options Options) (*Store, error) {
 	store.scrubber = scrub.Open(store.getPath(scrubProgressName))
 	store.newestFinal.Store(new(store.findNewestStored()))
 	store.truncateSurplusIndex()
-	store.deletedFloor.Store(store.findDeletedFloor())
+	store.initialDeletedFloor = store.findDeletedFloor()
+	store.deletedFloor.Store(store.initialDeletedFloor)
 	store.loadCopiedVoids()
 	return store, nil
 }

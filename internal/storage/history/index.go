@@ -136,6 +136,22 @@ func (x *Index) Flush(ctx context.Context) error {
 	return nil
 }
 
+// FlushAll writes all runs that are in memory at the time of the call to files. It fails if the disk is full.
+func (x *Index) FlushAll(ctx context.Context) error {
+	x.flushMutex.Lock()
+	defer x.flushMutex.Unlock()
+	for runs := x.listRuns(); ; {
+		inputs, _ := selectAdjacent(runs, func(current *run) bool { return current.file == nil })
+		if inputs == nil {
+			return nil
+		}
+		if err := x.replaceRuns(ctx, inputs, x.flushLimiter); err != nil {
+			return fmt.Errorf("flush the index: %w", err)
+		}
+		runs = runs[slices.Index(runs, inputs[0])+len(inputs):]
+	}
+}
+
 // chooseFlush returns adjacent runs in memory that have reached a bound, or that a file follows.
 func (x *Index) chooseFlush() []*run {
 	x.mu.RLock()

@@ -20,9 +20,9 @@ const (
 	progressSaveInterval = time.Second
 )
 
-// countUnderReplicated returns the number of blocks from first to last that fewer than minCopyCount of
+// countUnderReplicated returns the number of blocks up to last, outside unavailable, that fewer than minCopyCount of
 // inventories hold. It leaves out the blocks that only one of them is configured to retain.
-func countUnderReplicated(inventories []*archiveapi.Inventory, first, last uint64) uint64 {
+func countUnderReplicated(inventories []*archiveapi.Inventory, unavailable history.Coverage, last uint64) uint64 {
 	var floors []uint64
 	var once, twice history.Coverage
 	for _, held := range inventories {
@@ -30,7 +30,7 @@ func countUnderReplicated(inventories []*archiveapi.Inventory, first, last uint6
 		once, twice = once.Merge(held.Blocks), twice.Merge(once.Intersect(held.Blocks))
 	}
 	slices.Sort(floors)
-	return twice.CountMissing(max(first, floors[min(minCopyCount, len(floors))-1]), last)
+	return twice.Merge(unavailable).CountMissing(floors[min(minCopyCount, len(floors))-1], last)
 }
 
 // Status describes the health of the stored history.
@@ -146,10 +146,10 @@ func (s *Scrubber) saveProgress() {
 	writeProgress(s.progressPath, s.progress)
 }
 
-// RecordInventories counts the blocks from first to last that too few of inventories hold.
+// RecordInventories counts the blocks up to last, outside unavailable, that too few of inventories hold.
 // lostCount is the number of blocks whose last copy is gone, even if only one producer is configured to retain them.
-func (s *Scrubber) RecordInventories(inventories []*archiveapi.Inventory, first, last, lostCount uint64) {
-	s.underReplicatedCount.Store(max(lostCount, countUnderReplicated(inventories, first, last)))
+func (s *Scrubber) RecordInventories(inventories []*archiveapi.Inventory, unavailable history.Coverage, last, lostCount uint64) {
+	s.underReplicatedCount.Store(lostCount + countUnderReplicated(inventories, unavailable, last))
 }
 
 // GetStatus does not block.

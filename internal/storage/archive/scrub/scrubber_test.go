@@ -18,8 +18,8 @@ import (
 
 func TestUnderReplicatedCountRespectsRetention(t *testing.T) {
 	all, recent := history.Coverage{{First: 1, Last: 30}}, history.Coverage{{First: 21, Last: 30}}
-	require.Zero(t, countUnderReplicated([]*archiveapi.Inventory{{RetentionFloor: 1, Blocks: all}, {RetentionFloor: 21, Blocks: recent}, {RetentionFloor: 21, Blocks: recent}}, 1, 30), "only one producer retains the older blocks")
-	require.Equal(t, uint64(20), countUnderReplicated([]*archiveapi.Inventory{{RetentionFloor: 1, Blocks: all}, {RetentionFloor: 1, Blocks: recent}, {RetentionFloor: 21, Blocks: recent}}, 1, 30))
+	require.Zero(t, countUnderReplicated([]*archiveapi.Inventory{{RetentionFloor: 1, Blocks: all}, {RetentionFloor: 21, Blocks: recent}, {RetentionFloor: 21, Blocks: recent}}, nil, 30), "only one producer retains the older blocks")
+	require.Equal(t, uint64(20), countUnderReplicated([]*archiveapi.Inventory{{RetentionFloor: 1, Blocks: all}, {RetentionFloor: 1, Blocks: recent}, {RetentionFloor: 21, Blocks: recent}}, nil, 30))
 }
 
 func TestFailedPassRunsEveryCheckAndKeepsItsAge(t *testing.T) {

@@ -41,6 +41,9 @@ Every bug found since d2651fa. An open one is also in the [known issues](../READ
 | loss-35 | fixed | [after an upgrade, `wait_for_history` did not cover the proofs that an earlier replacement lacked](loss-35-upgrade-skips-the-proof-copy.md) |
 | loss-36 | fixed | [revoking the TLS keys of two lost producers loses final blocks](loss-36-revocation-loses-final-blocks.md) |
 | loss-37 | **open** | [the survivor reads nothing from a minority of restarted brokers](loss-37-minority-of-restarted-brokers.md) |
+| loss-38 | fixed | [the runbook's advice for a lost only copy dropped the newer blocks](loss-38-runbook-restore-drops-newer-blocks.md) |
+| loss-39 | fixed | [with one silent peer, the backfill copied nothing until the blocks had expired](loss-39-silent-peer-stops-the-backfill.md) |
+| loss-40 | fixed | [a backup omitted the index of a lost block](loss-40-backup-lacks-the-index-of-a-lost-block.md) |
 | security-1 | fixed | [one request ends any node](security-1-announced-length.md) |
 | security-2 | fixed | [retired producer keys and one gateway could spend from any account](security-2-retired-keys.md) |
 | security-3 | fixed | [brokers believed a key change that was never recorded](security-3-unrecorded-key-change.md) |
@@ -88,6 +91,7 @@ Every bug found since d2651fa. An open one is also in the [known issues](../READ
 | crash-27 | fixed | [small waiting requests and long errors count against no budget](crash-27-small-waiting-requests.md) |
 | crash-28 | fixed | [a large filter silences other merchants](crash-28-large-filter-silences-merchants.md) |
 | crash-29 | fixed | [an evicted payment counted as parked for 2 s](crash-29-eviction-counts-as-parked.md) |
+| crash-30 | fixed | [one connection's large filters kept other merchants from subscribing](crash-30-large-filters-lock-out-merchants.md) |
 | promise-1 | fixed | [`unknown` for an accepted payment](promise-1-unknown-from-silence.md) |
 | promise-2 | fixed | [a resend of an accepted payment got -32000](promise-2-resend-refused-as-invalid.md) |
 | promise-3 | fixed | [a null transaction for an accepted payment](promise-3-null-transaction.md) |
@@ -209,6 +213,8 @@ Every bug found since d2651fa. An open one is also in the [known issues](../READ
 | client-52 | fixed | [`verify --outcome` passed a finality proof that a restore had lost](client-52-lost-finality-proof.md) |
 | client-53 | fixed | [with a retention and one producer down, `RunPayouts` waited for ever](client-53-journal-block-out-of-reach.md) |
 | client-54 | fixed | [after a restore, two copies that ran at once paid one row twice](client-54-concurrent-copies-after-a-restore.md) |
+| client-55 | fixed | [a graceful stop cancelled the height beside a send](client-55-stop-cancels-the-height.md) |
+| client-56 | fixed | [the budget of small requests refused the height beside a send](client-56-height-under-the-byte-limit.md) |
 | ops-1 | fixed | [a broker without its key showed as healthy](ops-1-broker-without-key-is-healthy.md) |
 | ops-2 | fixed | [nodes that were cut off counted toward their quorum](ops-2-cut-off-nodes-count.md) |
 | ops-3 | fixed | [a deleted directory of the archive was never created again](ops-3-deleted-directory.md) |
@@ -233,6 +239,7 @@ Every bug found since d2651fa. An open one is also in the [known issues](../READ
 | ops-21 | fixed | [changing a producer's host left the verifiers on the old one](ops-21-host-change-skips-verifiers.md) |
 | ops-22 | fixed | [ZanzibarGatewayFrozen went pending on a healthy gateway](ops-22-frozen-alert-with-long-blocks.md) |
 | ops-23 | fixed | [the upgrade stops a cluster whose TLS keys are ECDSA or RSA](ops-23-upgrade-refuses-tls-keys.md) |
+| ops-24 | fixed | [`under_replicated_blocks` missed the oldest blocks, and never cleared for an old gap](ops-24-under-replicated-count.md) |
 | test-1 | fixed | [the simulator's limits for views and heights were loosened](test-1-limit-of-views.md) |
 | test-2 | fixed | [the simulator excused rollbacks and lost disks](test-2-simulator-excuses-lost-disks.md) |
 | test-3 | fixed | [the checks of promises 3 and 4 looked only at the final chain](test-3-checks-of-promises-3-and-4.md) |
@@ -241,3 +248,4 @@ Every bug found since d2651fa. An open one is also in the [known issues](../READ
 | test-6 | fixed | [no fault test combined the features](test-6-mixed-faults.md) |
 | test-6 | fixed | [no fault test combined the storage features](test-6-mixed-storage-faults.md) |
 | test-7 | fixed | [tests that failed now and then](test-7-unsteady-tests.md) |
+| test-8 | fixed | [`scripts/test` failed for a user other than root](test-8-remount-needs-root.md) |

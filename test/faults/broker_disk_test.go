@@ -41,7 +41,8 @@ func TestBrokerStartsOnAnEmptyAndFullDisk(t *testing.T) {
 		log, _ := os.ReadFile(broker.LogFile)
 		return strings.Contains(string(log), "no space left on device")
 	}, time.Minute, 20*time.Millisecond)
-	runTool(t, "", "mount", "-o", "remount,size=256m", broker.DataDirectory)
+	// mount(8) would repeat the options uid and gid, which name a user outside the namespace unless that is root.
+	require.NoError(t, syscall.Mount("", broker.DataDirectory, "", syscall.MS_REMOUNT, "size=256m"))
 	require.NoError(t, <-started)
 	require.Eventually(t, func() bool {
 		response, err := http.Get(strings.TrimSuffix(broker.MetricsURL, "metrics") + "readyz")

@@ -44,6 +44,8 @@ Every bug found since d2651fa. An open one is also in the [known issues](../READ
 | loss-38 | fixed | [the runbook's advice for a lost only copy dropped the newer blocks](loss-38-runbook-restore-drops-newer-blocks.md) |
 | loss-39 | fixed | [with one silent peer, the backfill copied nothing until the blocks had expired](loss-39-silent-peer-stops-the-backfill.md) |
 | loss-40 | fixed | [a backup omitted the index of a lost block](loss-40-backup-lacks-the-index-of-a-lost-block.md) |
+| loss-41 | fixed | [the backup that found a lost block still omitted its index](loss-41-first-backup-lacks-the-index.md) |
+| loss-42 | **open** | [with a silent peer, offered blocks expire during the copy](loss-42-blocks-expire-during-the-copy.md) |
 | security-1 | fixed | [one request ends any node](security-1-announced-length.md) |
 | security-2 | fixed | [retired producer keys and one gateway could spend from any account](security-2-retired-keys.md) |
 | security-3 | fixed | [brokers believed a key change that was never recorded](security-3-unrecorded-key-change.md) |
@@ -215,6 +217,8 @@ Every bug found since d2651fa. An open one is also in the [known issues](../READ
 | client-54 | fixed | [after a restore, two copies that ran at once paid one row twice](client-54-concurrent-copies-after-a-restore.md) |
 | client-55 | fixed | [a graceful stop cancelled the height beside a send](client-55-stop-cancels-the-height.md) |
 | client-56 | fixed | [the budget of small requests refused the height beside a send](client-56-height-under-the-byte-limit.md) |
+| client-57 | fixed | [a stop during a brief outage gave -32005 to the height beside a send](client-57-stop-cancels-a-delayed-height.md) |
+| client-58 | fixed | [one connection's heights took all of `max_waiting_reads`](client-58-paired-heights-take-all-reads.md) |
 | ops-1 | fixed | [a broker without its key showed as healthy](ops-1-broker-without-key-is-healthy.md) |
 | ops-2 | fixed | [nodes that were cut off counted toward their quorum](ops-2-cut-off-nodes-count.md) |
 | ops-3 | fixed | [a deleted directory of the archive was never created again](ops-3-deleted-directory.md) |
@@ -240,6 +244,7 @@ Every bug found since d2651fa. An open one is also in the [known issues](../READ
 | ops-22 | fixed | [ZanzibarGatewayFrozen went pending on a healthy gateway](ops-22-frozen-alert-with-long-blocks.md) |
 | ops-23 | fixed | [the upgrade stops a cluster whose TLS keys are ECDSA or RSA](ops-23-upgrade-refuses-tls-keys.md) |
 | ops-24 | fixed | [`under_replicated_blocks` missed the oldest blocks, and never cleared for an old gap](ops-24-under-replicated-count.md) |
+| ops-25 | fixed | [an added verifier was missing from `nodes.txt`](ops-25-verifier-missing-from-the-node-list.md) |
 | test-1 | fixed | [the simulator's limits for views and heights were loosened](test-1-limit-of-views.md) |
 | test-2 | fixed | [the simulator excused rollbacks and lost disks](test-2-simulator-excuses-lost-disks.md) |
 | test-3 | fixed | [the checks of promises 3 and 4 looked only at the final chain](test-3-checks-of-promises-3-and-4.md) |

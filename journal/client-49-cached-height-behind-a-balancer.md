@@ -17,3 +17,6 @@
 **What users can do.** With `cacheTimeout: -1` and batching on, none of 123 invoices was paid twice. A program that repeats its signed bytes is safe with any setting.
 
 **Test.** `TestHeightIsNotRefusedBesideASendToAnotherNode` in `internal/node` is expected to fail.
+
+**Other triggers.** A model testing client-56 showed the same reuse after a node refuses a batch of over 32 calls as a whole, in 7 of 10 sends with a lowered `max_buffered_request_bytes`. A waiting height past `max_waiting_reads` does it too.
+These have a fix left to try: refuse such a batch call by call, and give every such height -32002. A message that was refused unread has no ids to answer.

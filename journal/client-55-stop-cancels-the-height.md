@@ -4,8 +4,8 @@
 
 **Cause.** That call counted against no budget, and a stop waits only for counted calls.
 
-**Fix.** It is counted as a waiting read, without being refused.
+**Fix.** It is counted, without being refused.
 
 **Test.** `TestShutdownWaitsForAReadBesideAPayment` in `internal/api/jsonrpc` failed without the fix. The finder's script passes.
 
-**Cost.** Such calls take room from other reads.
+**Cost.** None. The first version counted it as a waiting read, which caused [client-58](client-58-paired-heights-take-all-reads.md).

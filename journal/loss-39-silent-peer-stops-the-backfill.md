@@ -10,4 +10,4 @@
 
 **Test.** `TestBlocksThatHaveJustExpiredStopNoCopyOfTheOthers` in `internal/storage/archive` failed without the fix. The finder's script passes.
 
-**Cost.** The few skipped blocks are asked for last, and may have expired by then.
+**Cost.** The skipped blocks are asked for last, and may have expired by then: see [loss-42](loss-42-blocks-expire-during-the-copy.md).

@@ -79,6 +79,10 @@ func (b *backend) waitBesideSends(request chainview.Request, consistency chainvi
 			return err
 		}
 	}
+	if errors.Is(err, chainview.ErrUnavailable) && monotime.Time(b.submittedAt.Load()) >= arrivedAt-f.Genesis.Interval() {
+		// A stop of the node has ended the wait.
+		return errHeightUnknown
+	}
 	return err
 }
 

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"log/slog"
 	"math"
 	"testing"
@@ -28,6 +29,20 @@ func newUnstartedBackend(network *chainfixture.Network) *backend {
 }
 
 // A gateway's links stall just before a seal is due. ethers reads the height beside each send, and reports a refusal of either.
+func TestHeightThatAStopCancelsBesideASendHasAnUnknownOutcome(t *testing.T) {
+	network := chainfixture.NewNetwork(1)
+	synctest.Test(t, func(t *testing.T) {
+		b := newUnstartedBackend(network)
+		until := b.follower.clock.now() + 250*time.Millisecond
+		b.follower.proofs.publish(gateway.Proofs{FinalUntil: until, ForwardingUntil: until, RecentUntil: until + chainview.BriefOutageDuration})
+		b.Submit()
+		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+		defer cancel()
+		_, err := b.WaitForView(ctx, chainview.Consistency{AllowsNoQuorum: true})
+		require.ErrorIs(t, err, chainview.ErrOutcomeUnknown)
+	})
+}
+
 // ethers reports the refusal of a height call as the failure of a send that has reached another node.
 func TestHeightIsNotRefusedBesideASendToAnotherNode(t *testing.T) {
 	network := chainfixture.NewNetwork(1)

@@ -3,7 +3,7 @@ package jsonrpc
 import "sync/atomic"
 
 const (
-	maxBudgetCount = 8
+	maxBudgetCount = 9
 	// A connection's small amount is at least 1/smallAmountDivisor of a budget.
 	smallAmountDivisor = 512
 	// maxSmallAmountsPerGrant bounds one grant from the reserve.

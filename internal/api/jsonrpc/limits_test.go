@@ -90,6 +90,15 @@ func TestReadBesideAPaymentIsNotRefusedForTheBytesOfRequests(t *testing.T) {
 	requireError(t, responses[2], CodeUnavailable, "max_buffered_request_bytes")
 }
 
+func TestReadsBesidePaymentsTakeNoRoomFromOtherReads(t *testing.T) {
+	server := startTestServer(t, func(limits *Limits) { limits.MaxWaitingReads = 1 })
+	server.dial(t).send("[" + buildRequest("1", "waitForHeight", "") + "," + buildRequest("2", "pay", "") + "]")
+	defer close(<-server.waiting)
+	(<-server.payments).Finish(nil, nil)
+	response := server.dial(t).call(buildRequest("3", "echo", "1"))
+	require.True(t, response.Get("result").Exists(), response.Raw)
+}
+
 func TestShutdownWaitsForAReadBesideAPayment(t *testing.T) {
 	server := startTestServer(t, nil)
 	socket := server.dial(t)

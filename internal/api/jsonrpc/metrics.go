@@ -16,7 +16,7 @@ func newMetrics(server *Server) metrics {
 		name, help string
 		budgets    []*Budget
 	}{
-		{"waiting_reads", "Unanswered calls other than payments.", []*Budget{server.waitingCalls[classRead]}},
+		{"waiting_reads", "Unanswered calls other than payments.", []*Budget{server.waitingCalls[classRead], server.pairedCalls}},
 		{"waiting_payments", "Unanswered payment calls.", []*Budget{server.waitingCalls[classPayment]}},
 		{"buffered_request_bytes", "Bytes of unanswered requests above 1 KiB, and of batches.", []*Budget{server.requestBytes, server.smallRequestBytes}},
 		{"buffered_response_bytes", "Bytes of large unsent results.", []*Budget{server.responseBytes}},

@@ -82,10 +82,12 @@ type Server struct {
 
 	waitingCalls                    [classCount]*Budget
 	requestBytes, smallRequestBytes *Budget
-	responseBytes                   *Budget
-	webSockets                      *Budget
-	subscriptions                   *Budget
-	budgetCount                     int
+	// pairedCalls counts the calls of HandleBesidePayments that bypass waitingCalls. It refuses none.
+	pairedCalls   *Budget
+	responseBytes *Budget
+	webSockets    *Budget
+	subscriptions *Budget
+	budgetCount   int
 
 	// draining ends when Shutdown starts, drained when no call is left or Shutdown's context has ended.
 	draining      context.Context
@@ -113,6 +115,7 @@ func NewServer(options Options) *Server {
 		classPayment: server.newBudget("max_waiting_payments", limits.MaxWaitingPayments, limits.MaxBatchCalls),
 	}
 	server.requestBytes = server.newBudget("max_buffered_request_bytes", limits.MaxBufferedRequestBytes, largeMessageBytes)
+	server.pairedCalls = server.newBudget("", 0, 0)
 	server.smallRequestBytes = server.newBudget("max_buffered_request_bytes", limits.MaxBufferedRequestBytes, largeMessageBytes+largeBatchCalls*batchCallBytes)
 	server.responseBytes = server.newBudget("max_buffered_response_bytes", limits.MaxBufferedResponseBytes, largeMessageBytes)
 	// A client's WebSockets have a limit of their own.
@@ -213,7 +216,7 @@ func (s *Server) Shutdown(ctx context.Context) error {
 	s.startDraining()
 	httpResult := make(chan error, 1)
 	go func() { httpResult <- s.http.ShutdownWithContext(ctx) }()
-	callError := waitUntilUnused(ctx, s.waitingCalls[:]...)
+	callError := waitUntilUnused(ctx, s.waitingCalls[classRead], s.waitingCalls[classPayment], s.pairedCalls)
 	s.endDraining()
 	return errors.Join(callError, waitUntilUnused(ctx, s.webSockets), <-httpResult)
 }

@@ -208,6 +208,7 @@ func (s *session) admitCall(call *Call, hasUnpairedPayment bool) (*method, *Erro
 	waitingCalls := s.server.waitingCalls[method.class]
 	if method.isBesidePayments && hasUnpairedPayment {
 		// The budget of request bytes bounds these calls, as each has a batch of its own.
+		waitingCalls = s.server.pairedCalls
 		s.charge(waitingCalls, 1)
 	} else if refusal := s.acquire(waitingCalls, 1); refusal != nil {
 		return nil, refusal

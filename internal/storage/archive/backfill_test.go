@@ -2,9 +2,12 @@ package archive
 
 import (
 	"bytes"
+	"fmt"
 	"io"
 	"log/slog"
+	"maps"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"path"
 	"path/filepath"
@@ -22,6 +25,7 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/storage/datadir"
 	"github.com/zamora-pay/zanzibar/internal/storage/history"
 	"github.com/zamora-pay/zanzibar/internal/testing/archivetest"
+	"github.com/zamora-pay/zanzibar/internal/testing/knownbug"
 )
 
 // corruptBlock flips a bit of the stored block, and makes the producer notice it.
@@ -88,10 +92,26 @@ func TestBackupHoldsTheIndexOfALostBlock(t *testing.T) {
 	t.Parallel()
 	final := archivetest.NewChain(t, 30)
 	producer, _ := startWithLostBlocks(t, final)
+	requireBackupWithIndex(t, producer, 15)
+}
+
+// While its peer is down, the producer cannot give up on the block.
+func TestBackupHoldsTheIndexOfABlockThatIsStillMissing(t *testing.T) {
+	t.Parallel()
+	final := archivetest.NewChain(t, 30)
+	peer := startPrunedProducer(t, final)
+	producer := startProducer(t, final, Options{}).advance(30).takeSnapshot().restart(newClient(final, peer.endpoint))
+	producer.waitUntilComplete()
+	peer.stop()
+	producer.corruptBlock(15)
+	requireBackupWithIndex(t, producer, 15)
+}
+
+func requireBackupWithIndex(t *testing.T, producer *testProducer, number uint64) {
 	var encoded bytes.Buffer
-	require.NoError(t, producer.WriteBackup(t.Context(), &encoded, producer, BackupOptions{HandleWarning: func(error) {}}))
+	require.NoError(t, producer.WriteBackup(t.Context(), &encoded, producer, BackupOptions{IsForced: true, HandleWarning: func(error) {}}))
 	directory := t.TempDir()
-	_, err := backup.Restore(t.Context(), &encoded, directory, wire.Producer(0), final.Network.Genesis)
+	_, err := backup.Restore(t.Context(), &encoded, directory, wire.Producer(0), producer.chain.Network.Genesis)
 	require.NoError(t, err)
 	paths, err := filepath.Glob(filepath.Join(directory, "*", datadir.IndexName))
 	require.NoError(t, err)
@@ -99,7 +119,7 @@ func TestBackupHoldsTheIndexOfALostBlock(t *testing.T) {
 	index, err := history.OpenIndex(paths[0], slog.New(slog.DiscardHandler))
 	require.NoError(t, err)
 	defer index.Close()
-	require.True(t, index.GetCoverage().Covers(15, 15))
+	require.True(t, index.GetCoverage().Covers(number, number))
 }
 
 func TestNewDiskCopiesTheBlocksBetweenAPeersGaps(t *testing.T) {
@@ -114,6 +134,28 @@ func TestNewDiskCopiesTheBlocksBetweenAPeersGaps(t *testing.T) {
 // A peer's oldest blocks expire while the inventory waits for the other peer, whose silence also hides that they are pruned.
 func TestBlocksThatHaveJustExpiredStopNoCopyOfTheOthers(t *testing.T) {
 	t.Parallel()
+	copyExpiringBlocks(t, func(string) {})
+}
+
+// Each such request can take 2 s, in which more of the offered blocks expire.
+func TestCopyAsksNoSilentPeerForOfferedBlocks(t *testing.T) {
+	t.Parallel()
+	var requestCount atomic.Int64
+	copyExpiringBlocks(t, func(method string) {
+		if method == archiveapi.BlockMethod {
+			requestCount.Add(1)
+		}
+	})
+	knownbug.ExpectFailure(t, "loss-42", func() error {
+		if count := requestCount.Load(); count > 0 {
+			return fmt.Errorf("the peer that sent no inventory got %d requests for blocks", count)
+		}
+		return nil
+	})
+}
+
+// copyExpiringBlocks calls handleSilentRequest for each request to the silent peer that precedes the copy of block 30.
+func copyExpiringBlocks(t *testing.T, handleSilentRequest func(method string)) {
 	final := archivetest.NewChain(t, 30)
 	current, outdated := startProducer(t, final, Options{RetentionBlocks: 23}).advance(30), startProducer(t, final, Options{RetentionBlocks: 28}).advance(30)
 	peer := archivetest.StartServer(t, func(writer http.ResponseWriter, request *http.Request) {
@@ -123,12 +165,55 @@ func TestBlocksThatHaveJustExpiredStopNoCopyOfTheOthers(t *testing.T) {
 		}
 		archiveserver.NewHandler(source.Store, source).ServeHTTP(writer, request)
 	})
-	silent := startFilter(t, current, func(string) bool { return false })
+	var restarted atomic.Pointer[testProducer]
+	silent := startFilter(t, current, func(method string) bool {
+		if copying := restarted.Load(); copying == nil || !copying.blocks.GetCoverage().Covers(30, 30) {
+			handleSilentRequest(method)
+		}
+		return false
+	})
 	producer := startProducer(t, final, Options{}).advance(30).takeSnapshot()
 	producer.stop()
 	require.NoError(t, os.RemoveAll(producer.getPath(datadir.BlocksName)))
 	producer = producer.restart(newClient(final, peer, silent))
+	restarted.Store(producer)
 	archivetest.WaitUntil(t, func() bool { return producer.blocks.GetCoverage().Covers(10, 30) })
+}
+
+// The peer's two oldest blocks expire while the inventory waits 2 s for the other peer.
+func TestCopyStartsAboveTheBlocksThatExpiredDuringTheInventory(t *testing.T) {
+	t.Parallel()
+	final := archivetest.NewChain(t, 30)
+	current, outdated := startProducer(t, final, Options{RetentionBlocks: 26}).advance(30), startProducer(t, final, Options{RetentionBlocks: 28}).advance(30)
+	var isCopying atomic.Bool
+	var firstStatus atomic.Int64
+	peer := archivetest.StartServer(t, func(writer http.ResponseWriter, request *http.Request) {
+		source, recorder := current, httptest.NewRecorder()
+		if path.Base(request.URL.Path) == archiveapi.InventoryMethod {
+			source = outdated
+		}
+		archiveserver.NewHandler(source.Store, source).ServeHTTP(recorder, request)
+		if path.Base(request.URL.Path) == archiveapi.BlockMethod && isCopying.Load() {
+			firstStatus.CompareAndSwap(0, int64(recorder.Code))
+		}
+		maps.Copy(writer.Header(), recorder.Header())
+		writer.WriteHeader(recorder.Code)
+		_, _ = recorder.Body.WriteTo(writer) // The client reports a broken answer.
+	})
+	silent := archivetest.StartServer(t, func(writer http.ResponseWriter, request *http.Request) {
+		if path.Base(request.URL.Path) == archiveapi.InventoryMethod {
+			isCopying.Store(true)
+			_, _ = io.Copy(io.Discard, request.Body) // Only then does the server notice that the client has left.
+			<-request.Context().Done()
+		}
+		writer.WriteHeader(http.StatusServiceUnavailable)
+	})
+	producer := startProducer(t, final, Options{}).advance(30).takeSnapshot()
+	producer.stop()
+	require.NoError(t, os.RemoveAll(producer.getPath(datadir.BlocksName)))
+	producer.restart(newClient(final, peer, silent))
+	archivetest.WaitUntil(t, func() bool { return firstStatus.Load() != 0 })
+	require.EqualValues(t, http.StatusOK, firstStatus.Load())
 }
 
 func TestBlocksAreCopiedOnceAPeerHasRemovedItsRetention(t *testing.T) {

@@ -246,7 +246,8 @@ func (s *Store) addBackupFiles(output io.Writer, expected history.Coverage, heig
 	if lostCount := copied.CountMissing(floor, height) - copied.Merge(expected).CountMissing(floor, height); lostCount > 0 {
 		return fmt.Errorf("%d blocks turned out to be corrupt during the backup; try again after their repair", lostCount)
 	}
-	err = s.index.VisitFiles(s.GetCompleteFloor(), height, addTo(datadir.IndexName))
+	// A block that was just found to be lost is still above the complete floor.
+	err = s.index.VisitFiles(max(s.GetCompleteFloor(), findFloorAfterGaps(copied, history.Coverage{{First: 1, Last: height}})), height, addTo(datadir.IndexName))
 	if err == nil {
 		err = s.prunedIndex.VisitFiles(math.MaxUint64, height, addTo(datadir.PrunedIndexName))
 	}

@@ -64,12 +64,18 @@ func (s *Store) backfill(ctx context.Context) error {
 		return nil
 	}
 	// A peer that does not answer offers nothing.
+	askedAt := time.Now()
 	offered, _ := s.listOfferedBlocks(ctx)
 	s.backfillInventoryAt = time.Now()
 	s.unavailable.Store(new(s.unavailable.Load().Subtract(s.blocks.GetCoverage().Merge(offered).Merge(history.Coverage{{Last: floor - 1}}))))
 
+	// The wait for a silent peer lets the other's oldest blocks expire, and each request for one would wait again.
+	expiredCount := uint64(0)
+	if waited, interval := time.Since(askedAt), s.options.Genesis.Interval(); waited > interval {
+		expiredCount = uint64(waited/interval) + 1
+	}
 	for _, served := range offered {
-		s.copyOfferedBlocks(ctx, history.Range{First: served.First, Last: min(served.Last, height)})
+		s.copyOfferedBlocks(ctx, history.Range{First: served.First + expiredCount, Last: min(served.Last, height)})
 	}
 	var failures error
 	for next := floor; ctx.Err() == nil; {

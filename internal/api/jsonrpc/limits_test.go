@@ -72,6 +72,7 @@ func TestReadBesideAPaymentIsNotRefusedForALimit(t *testing.T) {
 
 	socket.send("[" + height + "," + buildRequest("3", "pay", "") + "]")
 	defer (<-server.payments).Finish(nil, nil)
+	requireError(t, socket.call(waitingHeight), CodeOutcomeUnknown, "max_waiting_reads")
 	socket.send("[" + waitingHeight + "," + buildRequest("4", "pay", "") + "," + waitingHeight + "]")
 	close(<-server.waiting)
 	responses := gjson.Parse(socket.receive()).Array()

@@ -1,16 +1,18 @@
-# loss-42: with a silent peer, offered blocks expire during the copy
+# loss-42: with a silent peer, offered blocks expired during the copy
 
-**Found by** a model testing the fix of [loss-39](loss-39-silent-peer-stops-the-backfill.md), which was incomplete. It is open.
+**Found by** a model testing the fix of [loss-39](loss-39-silent-peer-stops-the-backfill.md), which was incomplete.
 
-**Cause.** Each request for an expired block waits 2 s for the silent peer, in which more expire. A request for certificates may do so too.
+**Cause.** Each request for an expired block waited 2 s for the silent peer, in which more expired. So could a request for certificates.
 
-**Fixed in part.** The copy starts above the blocks that expired during the inventory. With a retention of 60 on the peers, and one run for each figure but the two at 400 ms:
+**Fix.** The copy of offered blocks asks no peer that has sent no inventory, for a block or for its certificates. Certificates that only that peer may have are marked as missing, and copied when it returns.
+The first fix only started the copy above the blocks that expired during the inventory. With a retention of 60 on the peers and an interval of 400 ms, on real processes:
 
-| Interval | Served blocks lost before | After |
-| --- | --- | --- |
-| 1 s | 13 of 58 | 2 of 58 |
-| 400 ms | 45 of 53, 47 of 55 | 24 of 55, on one core |
+| Build | Blocks not copied, of those served when the producer was ready |
+| --- | --- |
+| Before | 45 of 53, 47 of 55 |
+| First fix | 24 of 55, on one core |
+| Both | 4 of 55, in a run with each peer silent |
 
-**Left to try.** Ask only the peers that offered a block, for it and for its certificates.
+Those four expired during the inventory's wait of 2 s, as they would have if the producer had started 2 s later.
 
-**Tests.** `TestCopyStartsAboveTheBlocksThatExpiredDuringTheInventory` in `internal/storage/archive` failed without the partial fix. `TestCopyAsksNoSilentPeerForOfferedBlocks` is expected to fail. **Cost:** none.
+**Tests.** `TestCopyStartsAboveTheBlocksThatExpiredDuringTheInventory` and `TestCopyAsksNoSilentPeerForOfferedBlocks` in `internal/storage/archive`. **Cost:** none.

@@ -2,7 +2,6 @@ package archive
 
 import (
 	"bytes"
-	"fmt"
 	"io"
 	"log/slog"
 	"maps"
@@ -25,7 +24,6 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/storage/datadir"
 	"github.com/zamora-pay/zanzibar/internal/storage/history"
 	"github.com/zamora-pay/zanzibar/internal/testing/archivetest"
-	"github.com/zamora-pay/zanzibar/internal/testing/knownbug"
 )
 
 // corruptBlock flips a bit of the stored block, and makes the producer notice it.
@@ -146,12 +144,7 @@ func TestCopyAsksNoSilentPeerForOfferedBlocks(t *testing.T) {
 			requestCount.Add(1)
 		}
 	})
-	knownbug.ExpectFailure(t, "loss-42", func() error {
-		if count := requestCount.Load(); count > 0 {
-			return fmt.Errorf("the peer that sent no inventory got %d requests for blocks", count)
-		}
-		return nil
-	})
+	require.Zero(t, requestCount.Load(), "requests for blocks to the peer that sent no inventory")
 }
 
 // copyExpiringBlocks calls handleSilentRequest for each request to the silent peer that precedes the copy of block 30.

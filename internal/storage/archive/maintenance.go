@@ -12,6 +12,7 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/base/ctxtime"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
+	"github.com/zamora-pay/zanzibar/internal/storage/archive/archiveapi"
 	"github.com/zamora-pay/zanzibar/internal/storage/history"
 )
 
@@ -65,17 +66,18 @@ func (s *Store) backfill(ctx context.Context) error {
 	}
 	// A peer that does not answer offers nothing.
 	askedAt := time.Now()
-	offered, _ := s.listOfferedBlocks(ctx)
+	inventories, copyCtx := s.options.Remote.ListReachableInventories(ctx)
+	offered := mergeOfferedBlocks(inventories)
 	s.backfillInventoryAt = time.Now()
 	s.unavailable.Store(new(s.unavailable.Load().Subtract(s.blocks.GetCoverage().Merge(offered).Merge(history.Coverage{{Last: floor - 1}}))))
 
-	// The wait for a silent peer lets the other's oldest blocks expire, and each request for one would wait again.
+	// The wait for a silent peer lets the other's oldest blocks expire.
 	expiredCount := uint64(0)
 	if waited, interval := time.Since(askedAt), s.options.Genesis.Interval(); waited > interval {
 		expiredCount = uint64(waited/interval) + 1
 	}
 	for _, served := range offered {
-		s.copyOfferedBlocks(ctx, history.Range{First: served.First + expiredCount, Last: min(served.Last, height)})
+		s.copyOfferedBlocks(copyCtx, history.Range{First: served.First + expiredCount, Last: min(served.Last, height)})
 	}
 	var failures error
 	for next := floor; ctx.Err() == nil; {
@@ -121,16 +123,21 @@ func (s *Store) copyOfferedBlocks(ctx context.Context, served history.Range) {
 }
 
 // listOfferedBlocks returns the blocks that the peers store and serve. The error is nil only if all answered.
-func (s *Store) listOfferedBlocks(ctx context.Context) (offered history.Coverage, _ error) {
+func (s *Store) listOfferedBlocks(ctx context.Context) (history.Coverage, error) {
 	inventories, err := s.options.Remote.ListInventories(ctx)
+	if slices.Contains(inventories, nil) {
+		err = errors.Join(err, errors.New("a peer has sent no inventory"))
+	}
+	return mergeOfferedBlocks(inventories), err
+}
+
+func mergeOfferedBlocks(inventories []*archiveapi.Inventory) (offered history.Coverage) {
 	for _, peer := range inventories {
-		if peer == nil {
-			err = errors.Join(err, errors.New("a peer has sent no inventory"))
-		} else {
+		if peer != nil {
 			offered = offered.Merge(peer.Blocks.Intersect(history.Coverage{{First: peer.RetentionFloor, Last: peer.Blocks.GetHeight()}}))
 		}
 	}
-	return offered, err
+	return offered
 }
 
 // markUnavailable gives up the blocks of gap that every peer has pruned, until one offers them. It fails if there are none.

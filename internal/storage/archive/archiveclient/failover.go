@@ -32,7 +32,13 @@ const (
 	maxDrainBytes = 4 << 10
 )
 
-var errNoProgress = errors.New("no progress within the timeout")
+var (
+	errNoProgress = errors.New("no progress within the timeout")
+	errExcluded   = errors.New("not asked, because it has sent no inventory")
+)
+
+// exclusionKey is set in a context whose requests to source fail at once.
+type exclusionKey struct{ source *producer }
 
 // partlyPrunedError is an ErrUnavailable for which at least one producer answered ErrPruned.
 type partlyPrunedError struct {
@@ -111,6 +117,9 @@ func (p *producer) send(ctx context.Context, method string, arguments *archiveap
 
 // post is send for any body.
 func (p *producer) post(ctx context.Context, method string, requestBody []byte) (*response, error) {
+	if ctx.Value(exclusionKey{p}) != nil {
+		return nil, errExcluded
+	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	timeout := headerTimeout
 	if method == archiveapi.SnapshotMethod || method == archiveapi.IndexMethod {
@@ -146,12 +155,14 @@ func (p *producer) post(ctx context.Context, method string, requestBody []byte) 
 
 // failures collects the errors of the producers for one query.
 type failures struct {
+	sources     []*producer
 	messages    []string
 	pruned      error
 	prunedCount int
 }
 
 func (f *failures) add(source *producer, err error) {
+	f.sources = append(f.sources, source)
 	f.messages = append(f.messages, fmt.Sprintf("%s: %s", source.Node, err))
 	if errors.Is(err, chainview.ErrPruned) {
 		if f.prunedCount++; !errors.Is(f.pruned, chainview.ErrPaymentPruned) {
@@ -264,6 +275,15 @@ func race(ctx context.Context, candidates []*producer, method string, arguments 
 // askAll asks every producer at once. It returns when all have answered or failed, or hedgeDelay after
 // an answer that isEnough accepts. The error is nil only if all answered. A nil answer is status 204.
 func askAll[Answer any](ctx context.Context, c *Client, method string, arguments *archiveapi.Query, isEnough func(*Answer) bool) ([]*Answer, error) {
+	answers, failed := collectAnswers(ctx, c, method, arguments, isEnough)
+	if len(answers) == 0 || len(failed.messages) > 0 {
+		return answers, failed.summarize()
+	}
+	return answers, nil
+}
+
+// collectAnswers is askAll with the failure of each producer.
+func collectAnswers[Answer any](ctx context.Context, c *Client, method string, arguments *archiveapi.Query, isEnough func(*Answer) bool) (answers []*Answer, failed failures) {
 	type outcome struct {
 		source *producer
 		answer *Answer
@@ -283,8 +303,6 @@ func askAll[Answer any](ctx context.Context, c *Client, method string, arguments
 			outcomes <- result
 		}()
 	}
-	var answers []*Answer
-	var failed failures
 	for range c.producers {
 		result := <-outcomes
 		if result.err != nil {
@@ -295,8 +313,5 @@ func askAll[Answer any](ctx context.Context, c *Client, method string, arguments
 			defer time.AfterFunc(hedgeDelay, cancel).Stop()
 		}
 	}
-	if len(answers) == 0 || len(failed.messages) > 0 {
-		return answers, failed.summarize()
-	}
-	return answers, nil
+	return answers, failed
 }

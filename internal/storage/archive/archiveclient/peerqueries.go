@@ -23,6 +23,15 @@ func (c *Client) ListInventories(ctx context.Context) ([]*archiveapi.Inventory, 
 	return askAll(ctx, c, archiveapi.InventoryMethod, &archiveapi.Query{}, func(*archiveapi.Inventory) bool { return false })
 }
 
+// ListReachableInventories returns the inventories that arrive, and a context whose requests wait for none of the other producers.
+func (c *Client) ListReachableInventories(ctx context.Context) ([]*archiveapi.Inventory, context.Context) {
+	inventories, failed := collectAnswers(ctx, c, archiveapi.InventoryMethod, &archiveapi.Query{}, func(*archiveapi.Inventory) bool { return false })
+	for _, source := range failed.sources {
+		ctx = context.WithValue(ctx, exclusionKey{source}, true)
+	}
+	return inventories, ctx
+}
+
 // ListCertificateCounts returns the counts for blocks, of each producer that answers promptly, or at all if waitsForAll is set. An element may be nil.
 func (c *Client) ListCertificateCounts(ctx context.Context, blocks history.Range, waitsForAll bool) ([]*[]archiveapi.CertificateCount, error) {
 	return askAll(ctx, c, archiveapi.CertificateCountsMethod, &archiveapi.Query{From: chain.Slot{Block: blocks.First}, Height: blocks.Last},

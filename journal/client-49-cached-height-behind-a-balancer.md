@@ -19,4 +19,6 @@
 **Test.** `TestHeightIsNotRefusedBesideASendToAnotherNode` in `internal/node` is expected to fail.
 
 **Other triggers.** A model testing client-56 showed the same reuse after a node refuses a batch of over 32 calls as a whole, in 7 of 10 sends with a lowered `max_buffered_request_bytes`. A waiting height past `max_waiting_reads` does it too.
-These have a fix left to try: refuse such a batch call by call, and give every such height -32002. A message that was refused unread has no ids to answer.
+Both are narrowed. A batch of up to 100 calls is refused call by call (`TestBatchOfAStockClientIsRefusedCallByCall`), and the tester's script then had no false failure in 15 sends.
+A refused height gets -32002 on a WebSocket that has sent a payment before (`TestRefusedHeightOnAWebSocketThatHasPaidHasAnUnknownOutcome`).
+What remains has no fix at the node: a message over 16 KiB that is refused unread has no ids to answer, and the height before a client's first payment is the same call as a reader's.

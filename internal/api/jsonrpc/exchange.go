@@ -29,7 +29,7 @@ type exchange struct {
 	largeResultBytes  atomic.Int64
 	// smallRequestBytes is held from Server.smallRequestBytes until the last call has finished.
 	smallRequestBytes int
-	// callRefusal is set if that budget had no room. Each call that could wait gets it, with its own id.
+	// callRefusal is set if a budget of request bytes had no room. Each call that could wait gets it, with its own id.
 	callRefusal *Error
 }
 
@@ -41,7 +41,11 @@ func (e *exchange) acquireRequestBytes(callCount int, isBatch bool) *Error {
 	}
 	if callCount > largeBatchCalls {
 		if refusal := e.session.acquire(server.requestBytes, callCount*batchCallBytes); refusal != nil {
-			return refusal
+			if callCount > stockBatchCalls {
+				return refusal
+			}
+			e.callRefusal = refusal
+			return nil
 		}
 		e.largeRequestBytes += callCount * batchCallBytes
 	} else if isBatch {

@@ -70,6 +70,9 @@ const (
 	batchResultBytes = 1280
 	batchCallBytes   = batchResultBytes + callBytes
 	callBytes        = int(unsafe.Sizeof(Call{}))
+	// stockBatchCalls is the size of ethers' largest batch. One up to that size is refused call by call, because
+	// ethers reuses the answer to its eth_blockNumber for later sends.
+	stockBatchCalls = 100
 	// crowdedQueueBytes replaces MaxConnectionQueueBytes for requests while the response budget, or a share of it, is used up.
 	crowdedQueueBytes = 64 << 10
 	maxTrackedClients = 65_536

@@ -91,6 +91,35 @@ func TestReadBesideAPaymentIsNotRefusedForTheBytesOfRequests(t *testing.T) {
 	requireError(t, responses[2], CodeUnavailable, "max_buffered_request_bytes")
 }
 
+func TestBatchOfAStockClientIsRefusedCallByCall(t *testing.T) {
+	server := startTestServer(t, nil)
+	server.requestBytes.used.Add(1 << 40)
+	defer server.requestBytes.used.Add(-1 << 40)
+	buildBatch := func(callCount int) string {
+		return "[" + buildRequest("1", "height", "") + strings.Repeat(","+buildRequest("2", "pay", ""), callCount-1) + "]"
+	}
+	responses := gjson.Parse(server.post(t, "/", buildBatch(100))).Array()
+	require.Len(t, responses, 100)
+	require.True(t, responses[0].Get("result").Exists(), responses[0].Raw)
+	for _, response := range responses[1:] {
+		requireError(t, response, CodeUnavailable, "max_buffered_request_bytes")
+	}
+	requireError(t, gjson.Parse(server.post(t, "/", buildBatch(101))), CodeUnavailable, "max_buffered_request_bytes")
+}
+
+// ethers sends the height before the payment on a WebSocket, as a message of its own.
+func TestRefusedHeightOnAWebSocketThatHasPaidHasAnUnknownOutcome(t *testing.T) {
+	server := startTestServer(t, nil)
+	socket, waitingHeight := server.dial(t), buildRequest("1", "waitForHeight", "")
+	socket.send(buildRequest("2", "pay", ""))
+	(<-server.payments).Finish(nil, nil)
+	socket.receive()
+	server.waitingCalls[classRead].used.Add(1 << 40)
+	defer server.waitingCalls[classRead].used.Add(-1 << 40)
+	requireError(t, socket.call(waitingHeight), CodeOutcomeUnknown, "max_waiting_reads")
+	requireError(t, server.dial(t).call(waitingHeight), CodeUnavailable, "max_waiting_reads")
+}
+
 func TestReadsBesidePaymentsTakeNoRoomFromOtherReads(t *testing.T) {
 	server := startTestServer(t, func(limits *Limits) { limits.MaxWaitingReads = 1 })
 	server.dial(t).send("[" + buildRequest("1", "waitForHeight", "") + "," + buildRequest("2", "pay", "") + "]")

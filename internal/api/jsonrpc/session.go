@@ -38,6 +38,8 @@ type session struct {
 	// payments holds the calls for the next flushPayments, and group those for the next runGroup.
 	payments, group []*Call
 	pacer           readPacer
+	// hasSentPayment is set by the first payment. On a WebSocket, ethers' read precedes the payment that it belongs to.
+	hasSentPayment bool
 }
 
 // containPanic ends only the connection if the reading goroutine panics. It must be deferred.
@@ -171,7 +173,7 @@ func (s *session) dispatchMessage(exchange *exchange, message string) {
 		case err != nil:
 			call.finish(nil, err, flushByCaller)
 		case method.class == classPayment:
-			s.payments = append(s.payments, call)
+			s.payments, s.hasSentPayment = append(s.payments, call), true
 		case s.conn == nil && !isBatch:
 			call.runStage(StageAlone)
 		case method.firstStage == StageAlone:
@@ -227,7 +229,7 @@ func (s *session) answerWithoutWaiting(call *Call, refusal *Error, hasPayment bo
 	if call.runStage(StageInline) {
 		return
 	}
-	if hasPayment || s.rates.usage[s.server.waitingCalls[classPayment].index].Load() > 0 {
+	if hasPayment || s.hasSentPayment || s.rates.usage[s.server.waitingCalls[classPayment].index].Load() > 0 {
 		refusal = Errorf(CodeOutcomeUnknown, "%s; the outcome of a payment that was sent beside this call is unknown", refusal.Message)
 	}
 	call.finish(nil, refusal, flushByCaller)

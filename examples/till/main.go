@@ -63,7 +63,7 @@ func runTill(ctx context.Context) error {
 		chain: chain, verifier: verifier, merchant: merchant, output: os.Stdout,
 		salesDirectory: cmp.Or(*releasedPath, *cursorPath+".released"), changesPath: *cursorPath + ".changes",
 	}
-	if err := errors.Join(os.MkdirAll(shop.salesDirectory, 0o700), shop.loadConfigChanges()); err != nil {
+	if err := errors.Join(os.MkdirAll(shop.salesDirectory, 0o700), syncDirectory(shop.salesDirectory+"/.."), shop.loadConfigChanges()); err != nil {
 		return err
 	}
 	fmt.Println("waiting for payments to", merchant)

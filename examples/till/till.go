@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/google/renameio/v2"
 
 	"github.com/zamora-pay/zanzibar/client"
 )
@@ -65,7 +64,7 @@ func (t *till) storeConfigChanges() error {
 	if err != nil {
 		return err
 	}
-	return renameio.WriteFile(t.changesPath, contents, 0o600)
+	return writeFileDurably(t.changesPath, contents)
 }
 
 // handleEvent reports whether every sale up to event is dealt with, so that its cursor may be stored.
@@ -119,7 +118,7 @@ func (t *till) handleSale(ctx context.Context, reported sale) (isDone bool, err 
 		return true, nil
 	}
 	if !isRecorded(releasedPath) {
-		if err := renameio.WriteFile(releasedPath, nil, 0o600); err != nil {
+		if err := writeFileDurably(releasedPath, nil); err != nil {
 			return false, err
 		}
 		fmt.Fprintf(t.output, "%s: %s of %s is verified; release the goods\n", proven.Status, proven.Hash, proven.Value)
@@ -127,7 +126,7 @@ func (t *till) handleSale(ctx context.Context, reported sale) (isDone bool, err 
 	if proven.Status != client.StatusFinal {
 		return !reported.isReportedFinal, nil
 	}
-	if err := renameio.WriteFile(bookedPath, nil, 0o600); err != nil {
+	if err := writeFileDurably(bookedPath, nil); err != nil {
 		return false, err
 	}
 	fmt.Fprintf(t.output, "final: %s of %s is booked in block %d\n", proven.Hash, proven.Value, proven.BlockNumber)

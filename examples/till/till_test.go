@@ -8,6 +8,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -24,6 +25,7 @@ func TestTillBooksOnlyWhatAFinalityProofShows(t *testing.T) {
 	require.NoError(t, err)
 	vectors := gjson.ParseBytes(contents)
 	var finalCount, preconfirmedCount int
+	defer func(original func(string) error) { syncDirectory = original }(syncDirectory)
 	for _, vector := range vectors.Get("valid").Array() {
 		results := map[string]string{
 			"zanzibar_getConfigChanges": "[]", "zanzibar_getPaymentProof": vector.Get("proof").Raw, "eth_getRawTransactionByHash": vector.Get("payment.rawTransaction").Raw,
@@ -41,6 +43,11 @@ func TestTillBooksOnlyWhatAFinalityProofShows(t *testing.T) {
 		shop.verifier, err = client.NewVerifier([]byte(vectors.Get("genesis").Raw))
 		require.NoError(t, err)
 
+		syncDirectory = func(path string) error {
+			fmt.Fprintln(output, "synced", path)
+			return nil
+		}
+
 		// The event lies about the value and the block, and is repeated.
 		event := client.Event{Payment: &client.Payment{
 			Hash: common.HexToHash(vector.Get("payment.hash").Str), To: shop.merchant, Status: client.StatusFinal,
@@ -54,7 +61,9 @@ func TestTillBooksOnlyWhatAFinalityProofShows(t *testing.T) {
 		}
 		assert.NotContains(t, output.String(), "987654321")
 		assert.Equal(t, 1, strings.Count(output.String(), "release the goods"), output)
+		assert.Regexp(t, "synced "+regexp.QuoteMeta(directory)+"\n.*release the goods", output.String())
 		if isFinal {
+			assert.Regexp(t, "synced "+regexp.QuoteMeta(directory)+"\n.*is booked", output.String())
 			finalCount++
 			assert.Equal(t, 1, strings.Count(output.String(), "is booked"), output)
 		} else {

@@ -64,7 +64,7 @@ type PayoutResult struct {
 //
 // A later call may reorder and add payouts. If it changes or omits one, it fails with
 // ErrJournalMismatch. The results are in the order of payouts, and nil after an error that precedes
-// any payment of this call.
+// any payment of this call, except for an ErrJournalOutdated that pruning has caused.
 func (c *Client) RunPayouts(ctx context.Context, key *ecdsa.PrivateKey, journalPath string, payouts []Payout, options PayoutOptions) ([]PayoutResult, error) {
 	file, err := lockJournal(journalPath)
 	if err != nil {
@@ -83,10 +83,12 @@ func (c *Client) RunPayouts(ctx context.Context, key *ecdsa.PrivateKey, journalP
 	if err := run.loadPayouts(payouts, stored); err != nil {
 		return nil, err
 	}
-	if err := run.prepare(ctx); err != nil {
+	// After errPaymentsPruned, only the results can tell which payouts are known to be paid.
+	if err = run.prepare(ctx); err == nil {
+		err = run.payAll(ctx)
+	} else if !errors.Is(err, errPaymentsPruned) {
 		return nil, markInterruption(ctx, err)
 	}
-	err = run.payAll(ctx)
 	results := make([]PayoutResult, len(payouts))
 	for index, payout := range run.payouts {
 		results[index] = PayoutResult{ID: payout.ID, IsPaid: payout.IsPaid, WasPaidEarlier: payout.wasPaidEarlier, Position: payout.Position, Err: payout.err}

@@ -19,7 +19,10 @@ import (
 
 const listingPageSize = 1000
 
-var errListingIncomplete = errors.New("the gateway's listing lacks final payments of the payer")
+var (
+	errListingIncomplete = errors.New("the gateway's listing lacks final payments of the payer")
+	errPaymentsPruned    = errors.New("their blocks are pruned")
+)
 
 // findNonceBounds returns the firstNonce and the accountedNonce of a run with the journal stored.
 func findNonceBounds(stored *journalContents) (first, accounted uint64) {
@@ -54,8 +57,12 @@ func (r *payoutRun) accountForUnknownPayments(ctx context.Context) error {
 		}
 	}
 	if getCode(err) == CodeExpired {
-		return fmt.Errorf("%w: %s lacks some payments of %s from nonce %d on, and their blocks are pruned; check who was paid, and pay the rest with a new journal: %s",
-			ErrJournalOutdated, r.file.path, r.payer, r.accountedNonce, err.Error())
+		if !slices.ContainsFunc(r.payouts, (*payoutState).isUnresolved) {
+			// Nothing will be sent, and accountedNonce stays for a run that adds a payout.
+			return nil
+		}
+		return fmt.Errorf("%w: %s lacks some payments of %s from nonce %d on, and %w; check the payouts that the results do not mark as paid, and pay those that are still due with a new journal: %s",
+			ErrJournalOutdated, r.file.path, r.payer, r.accountedNonce, errPaymentsPruned, err.Error())
 	} else if err != nil {
 		return quoteError(err)
 	}

@@ -193,3 +193,27 @@ func TestAddedRowOfAJournalWithoutATagTakesNoLostNonce(t *testing.T) {
 	require.NoError(t, err)
 	p.requireBalances(3501, 2070)
 }
+
+// The run that sent the payments was killed before it could mark them as paid.
+func TestRunAfterPruningReportsWhatAKilledRunHasPaid(t *testing.T) {
+	p := newPayroll(t, 3)
+	p.runUntilRequest(0)
+	useKilledJournal := p.copyJournal()
+	p.finishAndRequirePaidOnce()
+	p.payFromAnotherProgram(1)
+	p.cluster.prunedCount, p.cluster.hasPrunedHeaders = 4, true
+	useKilledJournal()
+	p.finishAndRequirePaidOnce()
+
+	p.addPayout()
+	for range 2 {
+		results, err := p.run(newContext(t))
+		require.ErrorIs(t, err, client.ErrJournalOutdated)
+		require.Len(t, results, 4)
+		for index, result := range results {
+			require.Equal(t, index < 3, result.IsPaid, result.ID)
+		}
+		useKilledJournal()
+	}
+	require.Len(t, p.cluster.executed, 4)
+}

@@ -2,9 +2,11 @@ package main
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 
+	"github.com/gofrs/flock"
 	"github.com/google/renameio/v2"
 )
 
@@ -23,4 +25,15 @@ func writeFileDurably(path string, contents []byte) error {
 		return err
 	}
 	return syncDirectory(filepath.Dir(path))
+}
+
+// lockDirectory takes a lock that ends with the process.
+func lockDirectory(path string) (*flock.Flock, error) {
+	lock := flock.New(filepath.Join(path, ".lock"))
+	if isLocked, err := lock.TryLock(); err != nil {
+		return nil, err
+	} else if !isLocked {
+		return nil, fmt.Errorf("another till is using %s", path)
+	}
+	return lock, nil
 }

@@ -8,14 +8,15 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"io"
 	"io/fs"
 	"log"
 	"os"
 	"os/signal"
 	"strings"
+	"sync"
 
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/google/renameio/v2"
 
 	"github.com/zamora-pay/zanzibar/client"
 )
@@ -32,12 +33,12 @@ func main() {
 	flag.Parse()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
 	defer stop()
-	if err := runTill(ctx); ctx.Err() == nil {
+	if err := runTill(ctx, os.Stdout); ctx.Err() == nil {
 		log.Fatal(err)
 	}
 }
 
-func runTill(ctx context.Context) error {
+func runTill(ctx context.Context, output io.Writer) error {
 	merchant, err := client.ParseAddress(*address)
 	if err != nil {
 		return fmt.Errorf("-address: %w", err)
@@ -60,13 +61,22 @@ func runTill(ctx context.Context) error {
 	}
 
 	shop := &till{
-		chain: chain, verifier: verifier, merchant: merchant, output: os.Stdout,
+		chain: chain, verifier: verifier, merchant: merchant, output: output,
 		salesDirectory: cmp.Or(*releasedPath, *cursorPath+".released"), changesPath: *cursorPath + ".changes",
 	}
 	if err := errors.Join(os.MkdirAll(shop.salesDirectory, 0o700), syncDirectory(shop.salesDirectory+"/.."), shop.loadConfigChanges()); err != nil {
 		return err
 	}
-	fmt.Println("waiting for payments to", merchant)
+	lock, err := lockDirectory(shop.salesDirectory)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	// Without a cursor the stream starts when it reaches a gateway, and would miss a payment that is made before.
+	announce := sync.OnceFunc(func() { fmt.Fprintln(output, "waiting for payments to", merchant) })
+	if len(cursor) > 0 {
+		announce()
+	}
 	for event, err := range chain.FollowPayments(ctx, []common.Address{merchant}, client.FollowOptions{Cursor: string(cursor)}) {
 		if err != nil {
 			return err
@@ -74,12 +84,15 @@ func runTill(ctx context.Context) error {
 		// The stored cursor stays before a sale that awaits its proof, so that the next run gets its event again.
 		// A real till stores the cursor in the same database transaction as the sale.
 		isComplete, err := shop.handleEvent(ctx, event)
-		if isComplete {
-			err = renameio.WriteFile(*cursorPath, []byte(event.Cursor), 0o600)
-		}
 		if err != nil {
 			return err
+		} else if !isComplete {
+			continue
 		}
+		if err := writeFileDurably(*cursorPath, []byte(event.Cursor)); err != nil {
+			return err
+		}
+		announce()
 	}
 	return nil
 }

@@ -118,19 +118,35 @@ func (t *till) handleSale(ctx context.Context, reported sale) (isDone bool, err 
 		return true, nil
 	}
 	if !isRecorded(releasedPath) {
-		if err := writeFileDurably(releasedPath, nil); err != nil {
+		line := fmt.Sprintf("%s: %s of %s is verified; release the goods", proven.Status, proven.Hash, proven.Value)
+		if err := t.reportOnce(releasedPath, line, proven, "released"); err != nil {
 			return false, err
 		}
-		fmt.Fprintf(t.output, "%s: %s of %s is verified; release the goods\n", proven.Status, proven.Hash, proven.Value)
 	}
 	if proven.Status != client.StatusFinal {
 		return !reported.isReportedFinal, nil
 	}
-	if err := writeFileDurably(bookedPath, nil); err != nil {
-		return false, err
+	err = t.reportOnce(bookedPath, fmt.Sprintf("final: %s of %s is booked in block %d", proven.Hash, proven.Value, proven.BlockNumber), proven, "booked")
+	return err == nil, err
+}
+
+// reportOnce prints line, and records that in the file at path. The file holds the line until it is printed, and is then empty.
+// If a crash leaves it in between, nobody knows whether the line was acted on, so the next run asks for a check.
+func (t *till) reportOnce(path, line string, payment *client.Payment, action string) error {
+	_, err := os.Stat(path)
+	wasInterrupted := err == nil
+	if wasInterrupted {
+		line = fmt.Sprintf("interrupted: %s of %s is paid; check whether it was %s", payment.Hash, payment.Value, action)
+	} else if err := writeFileDurably(path, []byte(line)); err != nil {
+		return err
 	}
-	fmt.Fprintf(t.output, "final: %s of %s is booked in block %d\n", proven.Hash, proven.Value, proven.BlockNumber)
-	return true, nil
+	if _, err := fmt.Fprintln(t.output, line); err != nil {
+		if wasInterrupted {
+			return err
+		}
+		return errors.Join(err, os.Remove(path))
+	}
+	return os.Truncate(path, 0)
 }
 
 // provePayment first learns the key changes, because a proof that was forged with a replaced key would omit them.
@@ -149,6 +165,6 @@ func (t *till) provePayment(ctx context.Context, hash common.Hash) (*client.Paym
 }
 
 func isRecorded(path string) bool {
-	_, err := os.Stat(path)
-	return err == nil
+	info, err := os.Stat(path)
+	return err == nil && info.Size() == 0
 }

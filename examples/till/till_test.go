@@ -20,29 +20,40 @@ import (
 	"github.com/zamora-pay/zanzibar/client"
 )
 
-func TestTillBooksOnlyWhatAFinalityProofShows(t *testing.T) {
+func readVectors(t *testing.T) gjson.Result {
 	contents, err := os.ReadFile("../../docs/formats/proof-vectors.json")
 	require.NoError(t, err)
-	vectors := gjson.ParseBytes(contents)
+	return gjson.ParseBytes(contents)
+}
+
+// newTill returns a till whose gateway serves the proof of vector.
+func newTill(t *testing.T, vectors, vector gjson.Result) *till {
+	results := map[string]string{
+		"zanzibar_getConfigChanges": "[]", "zanzibar_getPaymentProof": vector.Get("proof").Raw, "eth_getRawTransactionByHash": vector.Get("payment.rawTransaction").Raw,
+	}
+	gateway := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		var call struct{ Method string }
+		assert.NoError(t, json.NewDecoder(request.Body).Decode(&call))
+		fmt.Fprintf(writer, `{"jsonrpc":"2.0","id":1,"result":%s}`, results[call.Method])
+	}))
+	t.Cleanup(gateway.Close)
+	directory := t.TempDir()
+	var err error
+	shop := &till{merchant: common.HexToAddress(vector.Get("payment.to").Str), salesDirectory: directory, changesPath: filepath.Join(directory, "changes")}
+	shop.chain, err = client.New([]string{gateway.URL}, client.Options{})
+	require.NoError(t, err)
+	shop.verifier, err = client.NewVerifier([]byte(vectors.Get("genesis").Raw))
+	require.NoError(t, err)
+	return shop
+}
+
+func TestTillBooksOnlyWhatAFinalityProofShows(t *testing.T) {
+	vectors := readVectors(t)
 	var finalCount, preconfirmedCount int
 	defer func(original func(string) error) { syncDirectory = original }(syncDirectory)
 	for _, vector := range vectors.Get("valid").Array() {
-		results := map[string]string{
-			"zanzibar_getConfigChanges": "[]", "zanzibar_getPaymentProof": vector.Get("proof").Raw, "eth_getRawTransactionByHash": vector.Get("payment.rawTransaction").Raw,
-		}
-		gateway := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-			var call struct{ Method string }
-			assert.NoError(t, json.NewDecoder(request.Body).Decode(&call))
-			fmt.Fprintf(writer, `{"jsonrpc":"2.0","id":1,"result":%s}`, results[call.Method])
-		}))
-		t.Cleanup(gateway.Close)
-		output, directory := new(strings.Builder), t.TempDir()
-		shop := &till{merchant: common.HexToAddress(vector.Get("payment.to").Str), output: output, salesDirectory: directory, changesPath: filepath.Join(directory, "changes")}
-		shop.chain, err = client.New([]string{gateway.URL}, client.Options{})
-		require.NoError(t, err)
-		shop.verifier, err = client.NewVerifier([]byte(vectors.Get("genesis").Raw))
-		require.NoError(t, err)
-
+		shop, output := newTill(t, vectors, vector), new(strings.Builder)
+		shop.output = output
 		syncDirectory = func(path string) error {
 			fmt.Fprintln(output, "synced", path)
 			return nil
@@ -61,9 +72,9 @@ func TestTillBooksOnlyWhatAFinalityProofShows(t *testing.T) {
 		}
 		assert.NotContains(t, output.String(), "987654321")
 		assert.Equal(t, 1, strings.Count(output.String(), "release the goods"), output)
-		assert.Regexp(t, "synced "+regexp.QuoteMeta(directory)+"\n.*release the goods", output.String())
+		assert.Regexp(t, "synced "+regexp.QuoteMeta(shop.salesDirectory)+"\n.*release the goods", output.String())
 		if isFinal {
-			assert.Regexp(t, "synced "+regexp.QuoteMeta(directory)+"\n.*is booked", output.String())
+			assert.Regexp(t, "synced "+regexp.QuoteMeta(shop.salesDirectory)+"\n.*is booked", output.String())
 			finalCount++
 			assert.Equal(t, 1, strings.Count(output.String(), "is booked"), output)
 		} else {

@@ -1,0 +1,57 @@
+package typescript
+
+import (
+	"bufio"
+	"context"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/zamora-pay/zanzibar/internal/tools/devnet/devnettest"
+)
+
+func TestDocumentedTillReleasesEachSaleOnceAcrossARestart(t *testing.T) {
+	runInPackage(t, "npm", "run", "build")
+	cluster := devnettest.Start(t, devnettest.Options{WalletCount: 10, BrokerCount: 1, GatewayCount: 2})
+	cluster.WaitUntilPreconfirming()
+	document, err := os.ReadFile("../../docs/typescript.md")
+	require.NoError(t, err)
+	directory, urls := t.TempDir(), cluster.ListRPCURLs("gateway")
+	script := strings.NewReplacer("http://127.0.0.1:8545", urls[0], "http://127.0.0.1:8546", urls[1], "devnet/genesis.json", cluster.ReadManifest().GenesisFile, `"till.`, `"`+directory+"/till.").
+		Replace(string(regexp.MustCompile("(?s)```ts\n(.*?)```").FindSubmatch(document)[1]))
+
+	// runTill pays amount once the till has a cursor, and returns that cursor and the first sale that the till reports.
+	cursorPath := filepath.Join(directory, "till.cursor")
+	runTill := func(amount string) (cursor []byte, sale string) {
+		ctx, cancel := context.WithTimeout(t.Context(), runTimeout)
+		till := exec.CommandContext(ctx, devnettest.FindTool(t, "node"), "--input-type=module", "--eval", script)
+		till.Dir, till.Stderr = packageDirectory, t.Output()
+		stdout, err := till.StdoutPipe()
+		require.NoError(t, err)
+		require.NoError(t, till.Start())
+		defer till.Wait() //nolint:errcheck // The till is killed.
+		defer cancel()
+		require.Eventually(t, func() bool {
+			cursor, err = os.ReadFile(cursorPath)
+			return err == nil
+		}, runTimeout, 50*time.Millisecond)
+		output, err := cluster.Run("send", "--dir", cluster.Directory, "--to", "0x1000000000000000000000000000000000000002", "--value", amount)
+		require.NoError(t, err, output)
+		lines := bufio.NewScanner(stdout)
+		for lines.Scan() && !strings.Contains(lines.Text(), " from ") {
+		}
+		return cursor, lines.Text()
+	}
+	firstCursor, sale := runTill("71")
+	require.Contains(t, sale, ": 71 from ")
+	// The restart repeats the events of the first sale.
+	require.NoError(t, os.WriteFile(cursorPath, firstCursor, 0o600))
+	_, sale = runTill("72")
+	require.Contains(t, sale, ": 72 from ")
+}

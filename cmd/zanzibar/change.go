@@ -48,10 +48,10 @@ func newChangeCommand() *cobra.Command {
 		Short: "Replace a signing key, the base fee or the fee account",
 		Long: "Replace a producer's or a broker's signing key, the base fee or the fee account, from a stated block on.\n" +
 			"A change is recorded on the chain, and needs the approval of two producers.",
-		Example: "  zanzibar change propose fee.json --base-fee 2000000000\n" +
-			"  zanzibar change approve fee.json producer-0\n" +
-			"  zanzibar change approve fee.json producer-2\n" +
-			"  zanzibar change submit fee.json",
+		Example: "  zanzibar change propose fee.json --base-fee 2000000000 &&\n" +
+			"    zanzibar change approve fee.json producer-0 &&\n" +
+			"    zanzibar change approve fee.json producer-2 &&\n" +
+			"    zanzibar change submit fee.json",
 	}
 	flags := new(changeFlags)
 	for _, subcommand := range []*cobra.Command{flags.newKeyCommand(), flags.newProposeCommand(), flags.newApproveCommand(), flags.newSubmitCommand(), flags.newListCommand()} {
@@ -298,6 +298,9 @@ func (f *changeFlags) newSubmitCommand() *cobra.Command {
 					}
 				}
 				fmt.Fprintf(command.OutOrStdout(), "Final: %s.\n", proposal.Change)
+				if schedule.Contains(proposal.Change.ComputeHash()) {
+					fmt.Fprintf(command.OutOrStdout(), "The chain had that change already. For a new one, propose another file than %s.\n", arguments[0])
+				}
 				return nil
 			})
 		}),

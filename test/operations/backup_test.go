@@ -47,6 +47,7 @@ func TestRestoredChainRegainsItsKeyChangesOrSaysSo(t *testing.T) {
 	c.runCommand("backup", "--config", getConfigurationPath("producer-0"), "chain.backup")
 	c.replaceKey("broker-0", 10_000)
 	c.recordChange("fee.json", 10_000, "--base-fee", "7")
+	require.Contains(t, c.runCommand("change", "submit", "fee.json", "--dir", "cluster"), "had that change already")
 	listChanges := func() string { return c.runCommand("change", "list", "--json", "--dir", "cluster") }
 	publishedChanges := listChanges()
 	loseProducers := func(changeCount int) {

@@ -90,3 +90,30 @@ func TestHostChangeRestartsGatewaysAndVerifiers(t *testing.T) {
 	require.NoError(t, err, output)
 	require.ElementsMatch(t, []string{"gateway-0", "verifier-0"}, strings.Fields(output))
 }
+
+func TestDocumentedChangeSubmitsNoFileOfAnEarlierOne(t *testing.T) {
+	const fakeCommands = `install_file() { :; }
+zanzibar() {
+	case $2 in
+	new-key) echo "0x$$" ;;
+	propose) [[ ! -e $3 ]] && echo "$$" >"$3" ;;
+	submit) [[ $(<"$3") == "$$" ]] && echo "submitted its own" || echo "submitted an earlier one" ;;
+	esac
+}
+`
+	blockCount := 0
+	for _, name := range []string{"runbook.md", "changes.md"} {
+		document, err := os.ReadFile("../../docs/" + name)
+		require.NoError(t, err)
+		for _, match := range regexp.MustCompile("```sh\n([^`]*zanzibar change propose[^`]*)```").FindAllSubmatch(document, -1) {
+			blockCount++
+			directory := t.TempDir()
+			for range 2 {
+				output, err := runDeployScript(t, directory, fakeCommands+string(match[1]))
+				require.NoError(t, err, output)
+				require.Equal(t, "submitted its own\n", output, "%s", match[1])
+			}
+		}
+	}
+	require.Equal(t, 3, blockCount)
+}

@@ -154,7 +154,7 @@ groups:
         expr: increase(zanzibar_producer_scrub_corrupt_files_total[1h]) > 0
         labels: { severity: warning }
         annotations:
-          summary: "The scrub of {{ $labels.instance }} found a corrupt file in the last hour."
+          summary: "{{ $labels.instance }} found a corrupt file in the last hour."
       - alert: ZanzibarScrubOverdue
         expr: zanzibar_producer_scrub_age_seconds > 14 * 86400
         labels: { severity: warning }

@@ -291,7 +291,7 @@ tests:
         eval_time: 6m
         exp_alerts:
           - exp_labels: { severity: warning, instance: a }
-            exp_annotations: { summary: "The scrub of a found a corrupt file in the last hour." }
+            exp_annotations: { summary: "a found a corrupt file in the last hour." }
   - interval: 5s
     input_series:
       - { series: 'zanzibar_producer_scrub_age_seconds{instance="a"}', values: 1209480+5x95 }

@@ -90,7 +90,9 @@ func (n *Node) diagnose(diagnoseRole func(*monitoring.Report) Diagnosis) {
 			return
 		}
 	}
-	n.Diagnosis = diagnoseRole(n.Report)
+	if n.Diagnosis = diagnoseRole(n.Report); n.Severity == SeverityOK && n.Report.NotReadyReason != "" {
+		n.Diagnosis = Diagnosis{SeverityWarning, "not ready", "Fails /readyz: " + n.Report.NotReadyReason + "."}
+	}
 }
 
 var starting = Diagnosis{SeverityWarning, stateStarting, "Loading its state."}

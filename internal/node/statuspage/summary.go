@@ -104,6 +104,8 @@ func (c *Cluster) summarize(isLeaderSolo bool) (Severity, string) {
 		return SeverityCritical, "No gateway accepts payments, only producers do; blocks are on schedule"
 	case bestOfGateways == serviceProvisional:
 		return SeverityCritical, "No gateway confirms payments: they reach only a producer without a quorum"
+	case len(c.Gateways) > 0 && !slices.ContainsFunc(c.Gateways, func(node *Node) bool { return node.Report != nil && node.Report.NotReadyReason == "" }):
+		return SeverityCritical, "No gateway is ready, so a load balancer that checks /readyz uses none; blocks are on schedule"
 	case staleCount > 0:
 		summary := fmt.Sprintf("Payments are refused by %d of %d gateways", staleCount, len(c.Gateways))
 		if bestOfGateways < servicePreconfirming {

@@ -49,3 +49,20 @@ func TestHeadlineClaimsNoServiceThatTheTilesContradict(t *testing.T) {
 		assert.Regexp(t, "^No quorum of (producers|brokers) reports", nodes.buildCluster().Summary)
 	}
 }
+
+func TestNodeThatIsNotReadyIsNotHealthy(t *testing.T) {
+	const reason = "the chain uses the retired key"
+	nodes := newHealthyNodes()
+	nodes[wire.Gateway(0)].Report.NotReadyReason = reason
+	cluster := nodes.buildCluster()
+	assert.Equal(t, SeverityWarning, cluster.Severity)
+	assert.Equal(t, []string{"Not ready: gateway-0"}, cluster.Findings)
+	assert.Contains(t, cluster.Gateways[0].Evidence, reason)
+
+	for _, gateway := range cluster.Gateways {
+		gateway.Report.NotReadyReason = reason
+	}
+	cluster = nodes.buildCluster()
+	assert.Equal(t, SeverityCritical, cluster.Severity)
+	assert.Contains(t, cluster.Summary, "No gateway is ready")
+}

@@ -25,7 +25,17 @@ const (
 
 // GetScrubStatus does not block.
 func (s *Store) GetScrubStatus() scrub.Status {
-	return s.scrubber.GetStatus()
+	status := s.scrubber.GetStatus()
+	status.CorruptFileCount += s.blocks.CountDamagedFiles() + s.index.CountDamagedFiles() + s.prunedIndex.CountDamagedFiles()
+	return status
+}
+
+// omitCount serves the checks of files that count their own damage, because a read may find it first.
+func omitCount(check scrub.Check) scrub.Check {
+	return func(ctx context.Context, pace diskio.Pacer, isDue history.ScrubFilter) (int, error) {
+		_, err := check(ctx, pace, isDue)
+		return 0, err
+	}
 }
 
 // scrubAfterPause is one run of the background scrub.
@@ -41,7 +51,8 @@ func (s *Store) scrubAfterPause(ctx context.Context, source archiveapi.SnapshotS
 //   - a new snapshot is saved from source.
 func (s *Store) listScrubChecks(source archiveapi.SnapshotSource) []scrub.Check {
 	return []scrub.Check{
-		s.blocks.Scrub, s.index.Scrub, s.prunedIndex.Scrub, scrub.NewIndivisibleCheck(s.scrubCertificates), scrub.NewIndivisibleCheck(s.scrubVoids),
+		omitCount(s.blocks.Scrub), omitCount(s.index.Scrub), omitCount(s.prunedIndex.Scrub),
+		scrub.NewIndivisibleCheck(s.scrubCertificates), scrub.NewIndivisibleCheck(s.scrubVoids),
 		scrub.NewIndivisibleCheck(func(ctx context.Context, pace diskio.Pacer) (int, error) {
 			return s.state.ScrubSnapshots(ctx, source, pace)
 		}),

@@ -135,3 +135,27 @@ func TestScrubRunsAlthoughEveryProcessEndsBeforeItsPause(t *testing.T) {
 		require.True(t, time.Now().Before(deadline), "no scrub has found the corrupt file")
 	}
 }
+
+func TestCorruptionIsCountedWithoutAScrub(t *testing.T) {
+	t.Parallel()
+	final := archivetest.NewChain(t, 140)
+	producer := startProducer(t, final, Options{scrubPause: time.Hour}).advance(140).takeSnapshot()
+	require.Zero(t, producer.GetScrubStatus().CorruptFileCount)
+
+	// Both blocks are in one file.
+	for _, number := range []uint64{2, 3} {
+		producer.corruptBlock(number)
+		_, err := producer.blocks.ReadBlock(number)
+		require.ErrorIs(t, err, history.ErrMissing)
+		require.EqualValues(t, 1, producer.GetScrubStatus().CorruptFileCount)
+	}
+}
+
+func TestIndexFileThatAStartDropsIsCounted(t *testing.T) {
+	t.Parallel()
+	producer := startProducer(t, archivetest.NewChain(t, 140), Options{scrubPause: time.Hour}).advance(140).takeSnapshot()
+	archivetest.WaitUntil(t, func() bool { return len(producer.index.GetDurableCoverage()) > 0 })
+	producer.stop()
+	require.NoError(t, os.Truncate(producer.findFile(datadir.IndexName, "*.index"), 1))
+	require.EqualValues(t, 1, producer.restart(nil).GetScrubStatus().CorruptFileCount)
+}

@@ -41,6 +41,8 @@ type blockFile struct {
 	corrupt []uint64
 	// isTableCorrupt is set if a scrub found the records intact, but not the table.
 	isTableCorrupt bool
+	// isCounted is set once Blocks.damagedFileCount includes the file.
+	isCounted bool
 }
 
 // Blocks is the set of block files. It is safe for concurrent use.
@@ -48,9 +50,10 @@ type Blocks struct {
 	directory string
 	logger    *slog.Logger
 	// syncData is diskio.SyncData, except in tests.
-	syncData func(*os.File) error
-	coverage atomic.Pointer[Coverage]
-	mu       struct {
+	syncData         func(*os.File) error
+	coverage         atomic.Pointer[Coverage]
+	damagedFileCount atomic.Uint64
+	mu               struct {
 		sync.RWMutex
 		// files is ordered by first block.
 		files []*blockFile
@@ -218,8 +221,15 @@ func (b *Blocks) markCorrupt(file *blockFile, numbers ...uint64) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	file.corrupt = slices.Compact(slices.Sorted(slices.Values(slices.Concat(file.corrupt, numbers))))
+	if !file.isCounted {
+		file.isCounted = true
+		b.damagedFileCount.Add(1)
+	}
 	b.rebuildCoverage()
 }
+
+// CountDamagedFiles returns the number of files in which a read, a write or a scrub has found damage since OpenBlocks.
+func (b *Blocks) CountDamagedFiles() uint64 { return b.damagedFileCount.Load() }
 
 // markLost marks every block of a file that no longer exists.
 func (b *Blocks) markLost(file *blockFile) {

@@ -41,8 +41,9 @@ type Index struct {
 	mergeLimiter  *rate.Limiter
 	maxMemoryRuns int
 	// isCondensed is set for a PrunedIndex.
-	isCondensed bool
-	coverage    atomic.Pointer[Coverage]
+	isCondensed      bool
+	coverage         atomic.Pointer[Coverage]
+	damagedFileCount atomic.Uint64
 	// flushMutex lets one caller at a time flush.
 	flushMutex sync.Mutex
 	// mu is held for reading during a lookup, so that no file is closed under it.
@@ -77,6 +78,7 @@ func OpenIndex(directory string, logger *slog.Logger) (*Index, error) {
 			obsoleteNames = append(obsoleteNames, name)
 		} else if opened, err := openRun(filepath.Join(directory, name), blocks); errors.Is(err, errCorrupt) {
 			logger.Error("index file is corrupt; its blocks will be indexed again", "error", err)
+			index.damagedFileCount.Add(1)
 			obsoleteNames = append(obsoleteNames, name)
 		} else if err != nil {
 			return nil, errors.Join(err, index.Close())
@@ -245,8 +247,16 @@ func (x *Index) removeRuns(matches func(*run) bool, replacements ...*run) error 
 
 func (x *Index) dropCorruptRun(corrupt *runError) error {
 	x.logger.Error("index file is corrupt; its blocks will be indexed again", "error", corrupt)
-	return x.removeRuns(func(current *run) bool { return current == corrupt.run })
+	return x.removeRuns(func(current *run) bool {
+		if current == corrupt.run {
+			x.damagedFileCount.Add(1)
+		}
+		return current == corrupt.run
+	})
 }
+
+// CountDamagedFiles returns the number of files that OpenIndex, a lookup, a merge or a scrub has dropped as corrupt.
+func (x *Index) CountDamagedFiles() uint64 { return x.damagedFileCount.Load() }
 
 // Lookup returns the first slots of key, up to limit, from the slot from through the block last, in
 // order. It also returns the coverage that it searched: the result says nothing about other blocks.

@@ -32,6 +32,7 @@ import (
 const drainTimeout = 3 * time.Second
 
 // paymentDrainTimeout is the part of drainTimeout after which the sends that still wait are answered with what is known.
+// The API server cancels the remaining reads at the same time.
 const paymentDrainTimeout = 2500 * time.Millisecond
 
 // errNeedsSnapshot restarts a producer whose next block the others no longer retain, or that lacks its key for a block

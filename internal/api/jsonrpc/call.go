@@ -48,7 +48,7 @@ func (c *Call) SharesResponse(other *Call) bool { return c.exchange == other.exc
 // Stage returns how long the handler may block.
 func (c *Call) Stage() Stage { return c.stage }
 
-// Context ends when the call's WebSocket closes or the server has shut down.
+// Context ends when the call's WebSocket closes or Shutdown cancels the call.
 func (c *Call) Context() context.Context { return c.exchange.session.ctx }
 
 // ParseParams stores the positional parameters in targets. The first requiredCount of them must be
@@ -88,6 +88,13 @@ func (c *Call) Finish(result []byte, err error) {
 	}
 	c.finish(result, err, flushByCaller)
 	session.flushResponses()
+}
+
+// RefuseMalformed is Finish for a payment that does not parse, which is then paced like any other input.
+// Only the PaymentHandler may call it, before it returns.
+func (c *Call) RefuseMalformed(err error) {
+	c.exchange.session.addInputCost(c.getPaymentCredit() + minInputCostBytes)
+	c.Finish(nil, err)
 }
 
 func (c *Call) finish(result []byte, err error, mode flushMode) {

@@ -1,6 +1,7 @@
 package jsonrpc
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -24,7 +25,8 @@ const (
 	CodeUnavailable = -32005
 )
 
-// Error is a JSON-RPC error object. A handler's error of any other type is sent as CodeInternalError.
+// Error is a JSON-RPC error object. A handler's error of any other type is sent as CodeInternalError,
+// or as CodeUnavailable if it is a cancellation.
 type Error struct {
 	Code    int    `json:"code"`
 	Message string `json:"message"`
@@ -43,6 +45,9 @@ var errShuttingDown = Errorf(CodeUnavailable, "the node is shutting down")
 func convertError(err error) *Error {
 	if rpcError, ok := errors.AsType[*Error](err); ok {
 		return rpcError
+	}
+	if errors.Is(err, context.Canceled) {
+		return &Error{Code: CodeUnavailable, Message: err.Error()}
 	}
 	return &Error{Code: CodeInternalError, Message: err.Error()}
 }

@@ -31,10 +31,11 @@ func writeBuffered(destination io.Writer, write func(*bufio.Writer)) error {
 func (s *Server) serveHTTP(request *fasthttp.RequestCtx) {
 	client := s.options.TrustedProxies.findClient(request)
 	session := &session{
-		server: s, ctx: s.drained, connectionID: request.ConnID(), pacer: readPacer{turns: s.readTurns},
-		rates: s.clients.getRates(client),
+		server: s, ctx: s.callContext, connectionID: request.ConnID(), pacer: readPacer{turns: s.readTurns},
+		rates: s.clients.getRates(client), tcp: getTCPConn(request.Conn()),
 	}
 	defer session.containPanic(func() { refuseHTTP(request, fasthttp.StatusInternalServerError, panicMessage) })
+	session.paceInput(max(minInputCostBytes, len(request.RequestURI())+len(request.Request.Header.RawHeaders())))
 	switch string(request.Path()) {
 	case "/":
 	case "/provisional", "/provisional/":
@@ -102,6 +103,7 @@ func (s *session) servePost(request *fasthttp.RequestCtx, client netip.Addr) {
 		return
 	}
 	s.prepareToBlock()
+	s.paceInput(0)
 	s.httpDone.Wait()
 	request.SetContentType("application/json")
 	if length := exchange.measureResponse(); length > writeBufferBytes {

@@ -29,6 +29,8 @@ const (
 	httpIdleTimeout   = 5 * time.Minute
 	maxHeaderBytes    = 8 << 10
 	drainPollInterval = 5 * time.Millisecond
+	// cancelMargin is the time before Shutdown's deadline in which cancelled calls return and their responses are written.
+	cancelMargin = 500 * time.Millisecond
 )
 
 // Handler answers a call with encoded JSON, which must not be modified afterwards. A nil result is null.
@@ -94,6 +96,9 @@ type Server struct {
 	startDraining context.CancelFunc
 	drained       context.Context
 	endDraining   context.CancelFunc
+	// callContext ends the contexts of all calls. It ends with drained at the latest.
+	callContext context.Context
+	cancelCalls context.CancelFunc
 }
 
 // NewServer returns a server with no methods.
@@ -123,6 +128,7 @@ func NewServer(options Options) *Server {
 	server.subscriptions = server.NewClientBudget("max_subscriptions", limits.MaxSubscriptions)
 	server.draining, server.startDraining = context.WithCancel(context.Background())
 	server.drained, server.endDraining = context.WithCancel(context.Background())
+	server.callContext, server.cancelCalls = context.WithCancel(server.drained)
 	server.workers = newWorkerPool(server.drained.Done())
 	server.httpConnections = newHTTPTable(limits.MaxConnections, server.clients)
 	server.metrics = newMetrics(server)
@@ -211,9 +217,13 @@ type onceClosedListener struct {
 func (l *onceClosedListener) Close() error { return l.close() }
 
 // Shutdown stops accepting connections, refuses new calls, answers the calls in flight and closes all
-// connections. If ctx ends first, it cancels the remaining calls and returns the error of ctx.
+// connections. It cancels the remaining calls cancelMargin before the deadline of ctx, while their connections are
+// still open. If ctx ends first, it cancels them then, and returns the error of ctx.
 func (s *Server) Shutdown(ctx context.Context) error {
 	s.startDraining()
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		defer time.AfterFunc(time.Until(deadline)-cancelMargin, s.cancelCalls).Stop()
+	}
 	httpResult := make(chan error, 1)
 	go func() { httpResult <- s.http.ShutdownWithContext(ctx) }()
 	callError := waitUntilUnused(ctx, s.waitingCalls[classRead], s.waitingCalls[classPayment], s.pairedCalls)

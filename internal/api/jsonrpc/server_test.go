@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/gorilla/websocket"
 	"github.com/stretchr/testify/require"
@@ -193,4 +194,35 @@ func TestShutdownCancelsCallsAtItsDeadline(t *testing.T) {
 	cancel()
 	require.ErrorIs(t, server.Shutdown(ctx), context.Canceled)
 	require.NoError(t, waitUntilUnused(t.Context(), server.waitingCalls[classRead]))
+}
+
+// expiringContext reports a deadline and does not end at it, so that no test depends on the speed of cancelled calls.
+type expiringContext struct {
+	context.Context
+	deadline time.Time
+}
+
+func (c expiringContext) Deadline() (time.Time, bool) { return c.deadline, true }
+
+func TestShutdownAnswersTheCallsThatItCancels(t *testing.T) {
+	server := startTestServer(t, nil)
+	socket := server.dial(t)
+	socket.send(buildRequest("1", "wait", ""))
+	socket.send("[" + buildRequest("2", "waitForHeight", "") + "," + buildRequest("3", "pay", "") + "]")
+	httpResponse := make(chan string, 1)
+	go func() { httpResponse <- server.post(t, "/", buildRequest("4", "wait", "")) }()
+	for range 3 {
+		<-server.waiting
+	}
+	(<-server.payments).Finish([]byte("true"), nil)
+
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	require.NoError(t, server.Shutdown(expiringContext{ctx, time.Now().Add(cancelMargin)}))
+	requireError(t, gjson.Parse(<-httpResponse), CodeUnavailable, "canceled")
+	for range 2 {
+		requireError(t, gjson.Parse(socket.receive()).Array()[0], CodeUnavailable, "canceled")
+	}
+	_, _, err := socket.ReadMessage()
+	require.True(t, websocket.IsCloseError(err, websocket.CloseGoingAway), err)
 }

@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 	"unsafe"
+
+	"github.com/zamora-pay/zanzibar/internal/network/socket"
 )
 
 const (
@@ -23,6 +25,8 @@ type session struct {
 	usage         usage
 	connectionID  uint64
 	isProvisional bool
+	// tcp is the connection beneath TLS, or nil if it is no socket.Conn.
+	tcp *socket.Conn
 	// conn is nil over HTTP, where httpDone counts the incomplete response.
 	conn     *Conn
 	httpDone sync.WaitGroup
@@ -65,7 +69,7 @@ func (s *session) receiveMessage(reader io.Reader, lengthHint int64) (*exchange,
 			return nil, err
 		}
 		// A client reads the refusal only after it has sent the whole message.
-		if _, err := io.Copy(io.Discard, reader); err != nil {
+		if err := s.discardMessage(reader); err != nil {
 			return nil, err
 		}
 		exchange.refuse(refusal)
@@ -76,6 +80,7 @@ func (s *session) receiveMessage(reader io.Reader, lengthHint int64) (*exchange,
 	}
 	exchange.messageBytes = cap(message)
 	// Nothing writes to message from here on.
+	s.addInputCost(len(message))
 	s.dispatchMessage(exchange, unsafe.String(unsafe.SliceData(message), len(message)))
 	return exchange, nil
 }
@@ -92,7 +97,7 @@ func (e *exchange) readMessage(reader io.Reader, lengthHint int64) ([]byte, erro
 		lengthHint = initialReadBytes
 	}
 	message := make([]byte, 0, min(lengthHint, largeMessageBytes)+1)
-	for {
+	for surplusBytes := 0; ; {
 		byteCount, err := reader.Read(message[len(message):cap(message)])
 		message = message[:len(message)+byteCount]
 		switch {
@@ -105,6 +110,11 @@ func (e *exchange) readMessage(reader io.Reader, lengthHint int64) ([]byte, erro
 		case err != nil:
 			return nil, err
 		case len(message) < cap(message):
+			// A message may arrive in any number of empty frames or tiny chunks, which its length does not cover.
+			if surplusBytes += byteCount - minInputCostBytes; surplusBytes < 0 {
+				e.session.paceInput(-surplusBytes)
+				surplusBytes = 0
+			}
 			continue
 		}
 		capacity := min(4*len(message), maxBytes+1)
@@ -166,6 +176,11 @@ func (s *session) dispatchMessage(exchange *exchange, message string) {
 		if (err != nil || method.class == classRead) && s.pacer.countRead() {
 			s.flushPayments()
 			s.pacer.takeTurn()
+		}
+		if err == nil && method.class == classPayment {
+			s.addInputCost(-call.getPaymentCredit())
+		} else if s.pacer.hasTurn {
+			s.addInputCost(-callCreditBytes)
 		}
 		switch {
 		case err != nil && call.method != nil && call.method.isBesidePayments:

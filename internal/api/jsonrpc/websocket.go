@@ -30,7 +30,6 @@ var errClosedByClient = errors.New("the client closed the connection")
 func (s *session) upgradeConnection(request *fasthttp.RequestCtx, client netip.Addr) {
 	handshake := bytes.Clone(request.Request.Header.Header())
 	accepted := request.Conn()
-	tcp := getTCPConn(accepted)
 	request.HijackSetNoResponse(true)
 	request.Hijack(func(socket net.Conn) {
 		var upgrader ws.Upgrader
@@ -55,7 +54,7 @@ func (s *session) upgradeConnection(request *fasthttp.RequestCtx, client netip.A
 		}{bytes.NewReader(handshake), socket})
 		if err == nil {
 			_ = socket.SetWriteDeadline(time.Time{})
-			s.conn = newConn(s, socket, tcp)
+			s.conn = newConn(s, socket, s.tcp)
 			s.serveWebSocket(socket)
 		}
 	})
@@ -72,7 +71,9 @@ func getTCPConn(connection net.Conn) *socket.Conn {
 
 // serveWebSocket returns when nothing uses socket any more.
 func (s *session) serveWebSocket(socket net.Conn) {
-	s.ctx = s.conn.ctx
+	ctx, cancelCalls := context.WithCancel(s.conn.ctx)
+	s.ctx = ctx
+	defer context.AfterFunc(s.server.callContext, cancelCalls)()
 	defer context.AfterFunc(s.server.drained, func() { s.conn.closeWithStatus(ws.StatusGoingAway, errShuttingDown.Message) })()
 	writerDone := make(chan struct{})
 	go func() {
@@ -123,7 +124,7 @@ func (s *session) readFrames(socket net.Conn) error {
 		}
 		if s.conn.QueuedBytes() > maxQueueBytes {
 			s.prepareToBlock()
-			_ = s.conn.WaitForDrain(s.ctx, maxQueueBytes) // A closed connection is handled below.
+			_ = s.conn.WaitForDrain(s.conn.ctx, maxQueueBytes) // A closed connection is handled below.
 		}
 		source.messageDeadline = time.Time{}
 		header, err := reader.NextFrame()
@@ -134,9 +135,9 @@ func (s *session) readFrames(socket net.Conn) error {
 		switch {
 		case header.OpCode.IsControl():
 			err = s.handleControlFrame(header, reader)
-		case s.ctx.Err() != nil:
+		case s.conn.ctx.Err() != nil:
 			// Unread bytes would reset the connection before the client has read the close frame.
-			err = reader.Discard()
+			err = s.discardMessage(&messageReader{reader: reader})
 		case header.Fin:
 			_, err = s.receiveMessage(&messageReader{reader: reader}, header.Length)
 		default:
@@ -145,6 +146,7 @@ func (s *session) readFrames(socket net.Conn) error {
 		if err != nil {
 			return err
 		}
+		s.paceInput(minInputCostBytes)
 	}
 }
 

@@ -37,7 +37,7 @@ func (a *api) submitPayments(calls []*jsonrpc.Call) {
 		}
 		send := &sendCall{api: a, call: call, submission: chainview.Submission{ResponseIndex: responseIndex}}
 		if err := send.parse(); err != nil {
-			call.Finish(nil, err)
+			call.RefuseMalformed(err)
 			continue
 		}
 		send.submission.Done = send.finish

@@ -34,6 +34,8 @@ type Conn struct {
 	net.Conn
 	// BeforeRead, if it is not nil, is called by Read, which may then wait. Only the reader may set it.
 	BeforeRead func()
+	// BurstCost is the reader's count of its work since it last waited for the peer: such a Read sets it to 0. Only the reader may use it.
+	BurstCost int
 
 	raw         syscall.RawConn
 	read, write transfer
@@ -74,7 +76,10 @@ func (t *transfer) call(trap, descriptor, flags uintptr) {
 
 func (c *Conn) receive(descriptor uintptr) (isDone bool) {
 	c.read.call(syscall.SYS_RECVFROM, descriptor, 0)
-	return c.read.errno != syscall.EAGAIN
+	if isDone = c.read.errno != syscall.EAGAIN; !isDone {
+		c.BurstCost = 0
+	}
+	return isDone
 }
 
 func (c *Conn) send(descriptor uintptr) (isDone bool) {

@@ -59,3 +59,20 @@ func TestDeadlineAndCloseEndARead(t *testing.T) {
 	_, err = connection.Read(make([]byte, 1))
 	require.ErrorIs(t, err, net.ErrClosed)
 }
+
+func TestOnlyAnEmptySocketResetsBurstCost(t *testing.T) {
+	connection, peer := newPair(t)
+	_, err := peer.Write([]byte{1, 2})
+	require.NoError(t, err)
+	buffer := make([]byte, 1)
+	_, err = connection.Read(buffer)
+	require.NoError(t, err)
+	connection.BurstCost = 5
+	_, err = connection.Read(buffer)
+	require.NoError(t, err)
+	require.Equal(t, 5, connection.BurstCost)
+
+	connection.read.buffer, connection.read.count = buffer, 0
+	require.NoError(t, connection.raw.Control(func(descriptor uintptr) { require.False(t, connection.receive(descriptor)) }))
+	require.Zero(t, connection.BurstCost)
+}

@@ -1,0 +1,130 @@
+package jsonrpc
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"net"
+	"net/netip"
+	"strings"
+	"testing"
+	"testing/synctest"
+
+	"github.com/gobwas/ws"
+	"github.com/stretchr/testify/require"
+	"github.com/valyala/fasthttp"
+
+	"github.com/zamora-pay/zanzibar/internal/network/socket"
+)
+
+// checkNeedsTurn reports whether serve blocks while other connections hold all turns. Its connection never waits for input.
+func checkNeedsTurn(t *testing.T, serve func(*Server, *socket.Conn)) (needsTurn bool) {
+	synctest.Test(t, func(t *testing.T) {
+		limits := DefaultLimits()
+		limits.MaxRequestBytes = 1 << 20
+		server := NewServer(Options{Limits: limits})
+		defer server.endDraining()
+		server.HandleInline("path", func(*Call) ([]byte, error) { return nil, nil })
+		server.HandlePayments(func(calls []*Call) {
+			for _, call := range calls {
+				if call.Method() == "pay" {
+					call.Finish(nil, nil)
+				} else {
+					call.RefuseMalformed(Errorf(CodeInvalidInput, "malformed payment"))
+				}
+			}
+		}, "pay", "payMalformed")
+		for range cap(server.readTurns) {
+			server.readTurns <- struct{}{}
+		}
+		near, far := net.Pipe()
+		defer near.Close()
+		go func() { _, _ = io.Copy(io.Discard, far) }()
+		served := make(chan struct{}, 1)
+		go func() {
+			serve(server, &socket.Conn{Conn: near})
+			served <- struct{}{}
+		}()
+		synctest.Wait()
+		needsTurn = len(served) == 0
+		<-server.readTurns
+		<-served
+		require.Len(t, server.readTurns, cap(server.readTurns)-1, "the turn was returned")
+	})
+	return needsTurn
+}
+
+// presetInput is a connection whose reads come from reader.
+type presetInput struct {
+	net.Conn
+	reader io.Reader
+}
+
+func (c presetInput) Read(buffer []byte) (int, error) { return c.reader.Read(buffer) }
+
+func checkFramesNeedTurn(t *testing.T, frames string) bool {
+	return checkNeedsTurn(t, func(server *Server, tcp *socket.Conn) {
+		owner := &session{server: server, tcp: tcp, pacer: readPacer{turns: server.readTurns}, rates: server.clients.getRates(netip.IPv6Loopback())}
+		owner.conn = newConn(owner, tcp.Conn, nil)
+		owner.serveWebSocket(presetInput{tcp.Conn, strings.NewReader(frames)})
+	})
+}
+
+func checkRequestsNeedTurn(t *testing.T, requests string) bool {
+	return checkNeedsTurn(t, func(server *Server, tcp *socket.Conn) {
+		server.httpConnections.updateState(tcp, fasthttp.StateNew)
+		for reader := bufio.NewReader(strings.NewReader(requests)); ; server.httpConnections.updateState(tcp, fasthttp.StateIdle) {
+			var request fasthttp.RequestCtx
+			if request.Init2(tcp, nil, false); request.Request.Read(reader) != nil {
+				return
+			}
+			server.serveHTTP(&request)
+			request.Response.Reset()
+		}
+	})
+}
+
+func encodeClientFrame(opCode ws.OpCode, isFinal bool, payload string) string {
+	return string(ws.MustCompileFrame(ws.MaskFrame(ws.NewFrame(opCode, isFinal, []byte(payload)))))
+}
+
+func TestEveryBurstButPaymentsNeedsATurn(t *testing.T) {
+	read, payment := buildRequest("1", "path", ""), buildRequest("1", "pay", `"0x`+strings.Repeat("ab", 118)+`"`)
+	paymentBatch := "[" + strings.Repeat(payment+", ", 999) + payment + "]"
+	for name, test := range map[string]struct {
+		message   string
+		count     int
+		needsTurn bool
+	}{
+		"a few reads":        {read, freeCallCount, false},
+		"payments":           {payment, 2000, false},
+		"payment batches":    {paymentBatch, 3, false},
+		"large payments":     {buildRequest("1", "pay", `"0x`+strings.Repeat("ab", 100_000)+`"`), 3, false},
+		"malformed messages": {"x", 200, true},
+		"malformed payments": {buildRequest("1", "payMalformed", `"0x00"`), 1000, true},
+		"padded reads":       {read + strings.Repeat(" ", 1100), 40, true},
+		"a padded payment":   {payment + strings.Repeat(" ", 100_000), 1, true},
+		"padded parameters":  {buildRequest("1", "pay", `"0x00"`+strings.Repeat(" ", 100_000)), 1, true},
+		"a refused batch":    {"[" + strings.Repeat(read+",", 1000) + read + "]", 1, true},
+		"a refused message":  {strings.Repeat(" ", 2<<20), 1, true},
+	} {
+		frame := encodeClientFrame(ws.OpText, true, test.message)
+		require.Equal(t, test.needsTurn, checkFramesNeedTurn(t, strings.Repeat(frame, test.count)), "WebSocket: %s", name)
+		request := fmt.Sprintf("POST / HTTP/1.1\r\nHost: node\r\nContent-Length: %d\r\n\r\n%s", len(test.message), test.message)
+		require.Equal(t, test.needsTurn, checkRequestsNeedTurn(t, strings.Repeat(request, test.count)), "HTTP: %s", name)
+	}
+
+	ping, firstFragment := encodeClientFrame(ws.OpPing, true, ""), encodeClientFrame(ws.OpText, false, " ")
+	for name, frames := range map[string]string{
+		"pings":                  strings.Repeat(ping, 200),
+		"pongs":                  strings.Repeat(encodeClientFrame(ws.OpPong, true, ""), 200),
+		"pings inside a message": firstFragment + strings.Repeat(ping, 200),
+		"empty fragments":        firstFragment + strings.Repeat(encodeClientFrame(ws.OpContinuation, false, ""), 200),
+		"pings after payments":   encodeClientFrame(ws.OpText, true, paymentBatch) + strings.Repeat(ping, 200),
+	} {
+		require.True(t, checkFramesNeedTurn(t, frames), name)
+	}
+	fragment := encodeClientFrame(ws.OpContinuation, false, payment+",")
+	require.False(t, checkFramesNeedTurn(t, encodeClientFrame(ws.OpText, false, "[")+strings.Repeat(fragment, 99)+encodeClientFrame(ws.OpContinuation, true, payment+"]")))
+	require.True(t, checkRequestsNeedTurn(t, strings.Repeat("GET / HTTP/1.1\r\nHost: node\r\n\r\n", 200)))
+}

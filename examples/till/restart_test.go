@@ -43,7 +43,7 @@ func startConnectingTill(t *testing.T) (stop func() string) {
 	}
 	return func() string {
 		cancel()
-		<-done
+		require.ErrorIs(t, <-done, context.Canceled)
 		return output.String()
 	}
 }

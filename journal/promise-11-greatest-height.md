@@ -54,15 +54,39 @@ Wrong turns: at the second deadline, the follower first went solo, as it does at
 until it had caught up fixed only the first row.
 
 A temporary generator that aims its faults at the end of a longer solo chain failed 11 of 5,000 seeds before these fixes, and 5 of 75,000 after the first version. Three of those led to changes: the follower also seals with
-three producers in touch that cannot vote, and while it lacks a final block; and the third exemption covers a peer that cannot send. Two remain, with no fix and no exemption, both for the views:
+three producers in touch that cannot vote, and while it lacks a final block; and the third exemption covers a peer that cannot send. Two remained, with no exemption, both for the views:
 
 - A solo leader resumes from a suspension, and is on schedule by its clock. The views stay with it, and ignore a peer that seals at its deadline and steps back for a slow disk (`TestKnownIssueViewsFollowASoloLeaderThatWasSuspended`).
-- A solo leader's embedded gateway has downloaded a final block that its sealer still waits for, over a slow link. No view can take its seals, and its peers have just started. This has no test of its own.
+  It is open. The views would have to alternate between two solo chains, or the solo leader to match another chain, to which it then never yields. Neither was tried.
+- A solo leader's embedded gateway has downloaded a final block that its sealer still waits for, over a slow link. No view can take its seals, and its peers have just started. It is [fixed](#a-producer-that-lacks-a-final-block).
 
-At fcca110, 1 of the 130,000 seeds from 9,000,000 on failed: in 9018671, no view had a new block for 1.55 s. Its trace has not been read. The worst gap between seals was 1.444 s.
+At fcca110, 1 of the 130,000 seeds from 9,000,000 on failed: in 9018671, no view had a new block for 1.55 s. It is fixed below. The worst gap between seals was 1.444 s.
 At 1555334, 34,020 ordinary seeds from 8,010,000 on passed. On 3,000 other seeds, the first version voided 548 preconfirmations, as many as the code before it.
 
 **Cost.** After overlapping faults, up to 257 empty provisional blocks with void marks, 64 at a time, which may become final.
+
+## A producer that lacks a final block
+
+| Cause | Fix | Test |
+| --- | --- | --- |
+| Seed 9018671: restarted peers held a final block only in their archives. The producer fetched in vain for 200 ms before it asked an archive, and was cut off by then. | An empty answer of a peer starts the download at once. | `TestFinalBlockThatPeersHoldOnlyInArchivesIsDownloadedAtOnce` |
+| The sealer fetched the final blocks of its embedded gateway, but kept only the newest final position that it had heard of. If that was a later one, they never became final, and it sealed on a chain that no view could take. | A head that lacks the gateway's final seal moves to it, unless that seal is of an earlier generation. | `TestSealerThatKnowsOfLaterFinalBlocksTakesThoseOfItsGateway` |
+
+**Cost.** A download that a later fetch would have made unnecessary. No message changed.
+
+Two cases are open, with no exemption:
+
+- The first fix shortens the window from 200 ms to two round trips. A producer that is cut off within it seals a height that it knows to be final, and no view takes that block (`TestKnownIssueNoViewShowsASealOfAFinalHeight`).
+  Sealing past the final height was rejected without a trial: the producer cannot tell whether the block is about to arrive, and its view would report voids of final payments.
+- A producer gets only the first of the final blocks that abandon its long solo chain, and its peers stop. It repeats the heights on schedule (`TestKnownIssueChainThatLacksAFinalBlockRepeatsHeightsOnSchedule`).
+  A failed fix kept the published height after its block was withdrawn, so that the watchdog sealed past it. The test still failed, 4 s later. No random seed has shown this case.
+
+## Two leads that broke no promise
+
+- **A follower's burst might void a batch of a leader that it does not hear.** 1,096 scripted runs combined an abandoned chain, a cut from the leader, late statuses and the leader's crash around the deadline. None broke a check.
+  In 24 the follower sealed several blocks. One of those had a void, which its earlier seals as a solo leader without the log had caused, under a mark. A status that is out of date could still allow such a void, and it would have a mark too.
+- **Two followers might seal together.** The deadline for a new height has the watchdog's stagger (`TestDeadlineForANewHeightIsStaggered`). Each follower counts from its own receipt of the height, so both can seal on slow links, as at the watchdog's deadline.
+  In 500 of those runs with 279 such seals, no two followers sealed within 100 ms.
 
 ## test-4: suspensions
 

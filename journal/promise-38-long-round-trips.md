@@ -13,4 +13,5 @@
 
 **Not tried.** Both bounds could follow the measured round trip. They also decide how soon a frozen source is left, and they scale with the block interval, so a chain on such links can choose a longer one.
 
-**Test.** `TestKnownIssueGatewayAWholeIntervalAwayDoesNotFollowASoloProducer` in the simulator is expected to fail. It shows the third row.
+**Tests.** Two in the simulator are expected to fail. `TestKnownIssueDistantProducersLeaveNoFreshViewForARead` shows the second row, and requires a fresh view at 100 ms.
+`TestKnownIssueGatewayAWholeIntervalAwayDoesNotFollowASoloProducer` shows the third.

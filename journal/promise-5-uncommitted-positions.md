@@ -33,3 +33,6 @@ A pause usually hides this, because the leader then counts as unfit and hands ov
 Before a quorum seal, the leader now also tests when a peer last reported a newly received status of its own, without the time that the report was queued. If that is over its timeout plus 100 ms ago, it steps down, and
 seals after an election or solo. `TestSealOfALeaderThatFellSilentHonorsOrVoids` failed for both faults. The cost is an election if a stall of over 250 ms ends just as a seal is due. The other uses of the ack's time are unchanged,
 since a busy leader would otherwise stop being live after each long step. A suspension that also stops the monotonic clock is [not covered](promise-11-greatest-height.md#test-4-suspensions).
+
+The first case was run again on real processes at b374fda: in 150 trials, of which 91 had preconfirmations in the contested block, every seal of the paused leader had a void mark.
+At the earlier rate of 1 in 93, one such run in five would miss the bug, so the simulator's test is the stronger evidence.

@@ -127,7 +127,7 @@ func (m *Machine) handleProbe(now monotime.Time, from wire.Address, probe *wire.
 		}
 		if from.Node == wire.Producer(m.index) && m.rotation.NeedsLog(now) {
 			// The embedded gateway has links of its own, and would show no seal on a chain that lacks its final block.
-			m.rotation.ObservePositions(chain.Position{}, probe.Final)
+			m.rotation.ObserveGatewayFinal(probe.Final)
 			m.fetchFromGateway(now, from, probe.Final)
 		}
 		m.fetchFromGateway(now, from, probe.Tip)

@@ -116,7 +116,9 @@ func (m *Machine) handleFetchResult(now monotime.Time, from wire.Address, result
 	}
 	switch from.Lane {
 	case wire.LanePeer:
-		m.fetchers.peers[from.Node.Index].HandleResult(now, result, insertEntry)
+		if outcome := m.fetchers.peers[from.Node.Index].HandleResult(now, result, insertEntry); outcome.IsCurrent && outcome.IsEmpty {
+			m.fetchers.catchUp.SkipWait()
+		}
 	case wire.LaneLog:
 		m.log.HandleFetchResult(now, result, insertEntry)
 	case wire.LaneClient:

@@ -39,5 +39,6 @@ func TestLostBlockDoesNotBecomeFinalAfterThePromiseOfANewGeneration(t *testing.T
 
 	require.Equal(t, lost, extendChain(m.tree, root, 1, "Oss").Position())
 	m.ObservePositions(lost, lost)
+	m.ObserveGatewayFinal(lost)
 	require.Nil(t, m.GetNewFinal())
 }

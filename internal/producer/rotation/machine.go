@@ -108,7 +108,7 @@ type Machine struct {
 	// soloTips holds the newest entry of each solo chain in the tree.
 	soloTips []*chain.Entry
 	known    chain.KnownPositions
-	// downloadedFinal is the seal of the newest block that came from an archive, or nil.
+	// downloadedFinal is the seal of the newest block that came from an archive or the embedded gateway, or nil.
 	downloadedFinal *chain.Entry
 	// receivedAt is when an entry of another producer was last connected.
 	receivedAt monotime.Time
@@ -268,6 +268,17 @@ func (m *Machine) GetNewFinal() *chain.Entry {
 func (m *Machine) ObserveFinalSeal(seal *chain.Entry) {
 	m.downloadedFinal = seal
 	m.ObservePositions(chain.Position{}, seal.Position())
+}
+
+// ObserveGatewayFinal records the final seal of the embedded gateway, which shows no chain without it. A head that lacks
+// that seal moves to it, even if KnownFinal is a later one that no node in reach supplies.
+func (m *Machine) ObserveGatewayFinal(final chain.Position) {
+	m.ObservePositions(chain.Position{}, final)
+	seal := m.tree.Get(final.Hash)
+	// A final block of an earlier generation may be lost, and so conflict with a vote in the newest one.
+	if seal != nil && seal.Block > m.tree.Final().Block && !m.tree.Contains(m.head, final) && chain.GetGeneration(seal.Epoch) == m.known.GetGeneration() {
+		m.ObserveFinalSeal(seal)
+	}
 }
 
 // updateCommitted applies the commit rule to the epoch that this producer opened last.

@@ -91,3 +91,11 @@ func TestProofOfTheStoredHeightIsNoProgress(t *testing.T) {
 	w.RecordProof(at(1000), Proof{Height: 5, At: at(990)})
 	require.Equal(t, at(2340), w.GetDeadline())
 }
+
+func TestDeadlineForANewHeightIsStaggered(t *testing.T) {
+	for index, deadline := range []monotime.Time{at(1450), at(1465), at(1480)} {
+		w := New(start, chain.NewDefaultGenesis(), uint8(index))
+		require.False(t, w.IsHeightExpired(deadline-1, 4, at(100)))
+		require.True(t, w.IsHeightExpired(deadline, 4, at(100)))
+	}
+}

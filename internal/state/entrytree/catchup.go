@@ -45,6 +45,9 @@ func (c *CatchUp) Step(now monotime.Time, tree *Tree, knownHeight uint64) {
 	}
 }
 
+// SkipWait permits the download of a near final block at once, for an owner whose fetch a peer has answered with no entry.
+func (c *CatchUp) SkipWait() { c.progressAt -= maxFetchWait }
+
 // HandleBlock ends the pending download, whose block is nil on failure, and passes each entry to insertEntry.
 // It returns the block's seal if tree now holds it, or else nil.
 func (c *CatchUp) HandleBlock(now monotime.Time, tree *Tree, block *chain.Block, insertEntry func(*chain.Entry) int) *chain.Entry {

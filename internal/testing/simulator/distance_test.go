@@ -91,3 +91,27 @@ func TestKnownIssueGatewayAWholeIntervalAwayDoesNotFollowASoloProducer(t *testin
 		return nil
 	})
 }
+
+// A read at latest needs a fresh view, and waits readTimeout for one.
+func TestKnownIssueDistantProducersLeaveNoFreshViewForARead(t *testing.T) {
+	t.Parallel()
+	findRefusedRead := func(delay time.Duration) error {
+		s := newScenario(t, 1, allowVoids)
+		s.clients.isStopped = true
+		s.addLinkFault("delay", linkFault{from: s.producers, to: s.producers, delay: delay})
+		s.advance(4 * time.Second)
+		gateway := s.drawNode(s.gateways)
+		for freshAt, endAt := s.now, s.now+8*time.Second; s.now < endAt; s.advance(millisecond) {
+			if gateway.follower.machine.GetProofs().Evaluate(gateway.readClock()).Final {
+				freshAt = s.now
+			} else if s.now-freshAt > readTimeout {
+				return fmt.Errorf("delay %s: %s has had no fresh view for %s", delay, gateway, s.now-freshAt)
+			}
+		}
+		return nil
+	}
+	if err := findRefusedRead(100 * millisecond); err != nil {
+		t.Error(err)
+	}
+	knownbug.ExpectFailure(t, "promise-38", func() error { return findRefusedRead(260 * millisecond) })
+}

@@ -1,0 +1,108 @@
+package simulator
+
+import (
+	"testing"
+	"time"
+
+	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
+	"github.com/zamora-pay/zanzibar/internal/testing/knownbug"
+)
+
+// newViewScenario returns a cluster with all exemptions of a random run that has lost several producers.
+func newViewScenario(t *testing.T) scenario {
+	s := newHeightScenario(t)
+	s.forbidsHeightExemptions, s.allowsWithdrawnBlocks = false, true
+	return s
+}
+
+const noNewView = "no view has had a new block"
+
+func dropMessagesOfType[Message wire.Message](s scenario, from, to nodeSet) (heal func()) {
+	return s.addLinkFault("loss", linkFault{from: from, to: to, lossPercent: 100, matches: func(message wire.Message) bool {
+		_, isMatch := message.(Message)
+		return isMatch
+	}})
+}
+
+// connectBeforeDeadline restarts a producer that lacks one final block. Shortly before its deadline, it reaches its peers for
+// connectionDuration. They have restarted too, so they hold that block only in their archives.
+func (s scenario) connectBeforeDeadline(connectionDuration time.Duration) (lagging *node) {
+	s.t.Helper()
+	_, _, lagging = s.listByRole()
+	lagging.crash()
+	s.advanceToSeal(500 * millisecond)
+	startOthers := s.applyToEach((s.producers|s.gateways|s.brokers)&^lagging.toSet(), (*node).stop)
+	lagging.voteNote = nil
+	lagging.start()
+	s.advance(950 * millisecond)
+	startOthers()
+	s.advance(connectionDuration)
+	s.cut(lagging.toSet(), s.producers, false)
+	return lagging
+}
+
+func TestFinalBlockThatPeersHoldOnlyInArchivesIsDownloadedAtOnce(t *testing.T) {
+	t.Parallel()
+	s := newViewScenario(t)
+	lagging := s.connectBeforeDeadline(100 * millisecond)
+	if height := lagging.getProducerStatus().Final.Block; height != s.history.getFinalHeight() {
+		t.Errorf("%s has final block %d, expected %d", lagging, height, s.history.getFinalHeight())
+	}
+	s.advance(3 * time.Second)
+}
+
+// The producer still waits for the log at its deadline. A view that took its seal would void payments that are final.
+func TestKnownIssueNoViewShowsASealOfAFinalHeight(t *testing.T) {
+	t.Parallel()
+	s := newViewScenario(t)
+	dropMessagesOfType[*wire.FetchResult](s, s.gateways, s.producers)
+	s.connectBeforeDeadline(0)
+	knownbug.ExpectFailure(t, "promise-11", func() error { return s.findViolation(2*time.Second, noNewView) })
+}
+
+// interruptCatchUp stops the peers of a solo leader that is several final blocks behind. Its embedded gateway has then downloaded
+// the first of them. Its sealer has heard of them later, over a slower link, and still waits for that block.
+func (s scenario) interruptCatchUp(solo *node, healIsolation func()) {
+	s.t.Helper()
+	s.applyToEach(s.gateways|s.brokers, (*node).stop)
+	height := solo.follower.getFinalHeight()
+	s.addLinkFault("delay", linkFault{from: solo.toSet(), to: s.producers, delay: 100 * millisecond})
+	// Without statuses, the solo leader keeps its role.
+	dropMessagesOfType[*wire.PeerStatus](s, s.producers, solo.toSet())
+	healLoss := dropMessagesOfType[*wire.Heartbeat](s, s.producers, solo.toSet())
+	healIsolation()
+	s.waitUntil("the embedded gateway hears of the final blocks", time.Second, func() bool { return solo.follower.machine.Replica().KnownFinal().Block > height })
+	s.addLinkFault("delay", linkFault{from: solo.toSet(), to: s.producers, delay: 2 * time.Second})
+	healLoss()
+	s.waitUntil("the embedded gateway downloads a block", time.Second, func() bool { return solo.follower.getFinalHeight() > height })
+	s.applyToEach(s.producers&^solo.toSet(), (*node).stop)
+	if s.advance(300 * millisecond); solo.follower.getFinalHeight() == s.history.getFinalHeight() {
+		s.t.Fatalf("%s has all %d final blocks, expected fewer", solo, s.history.getFinalHeight())
+	}
+}
+
+func TestSealerThatKnowsOfLaterFinalBlocksTakesThoseOfItsGateway(t *testing.T) {
+	t.Parallel()
+	s := newViewScenario(t)
+	_, _, solo := s.listByRole()
+	heal, start := s.isolate(solo), solo.stop()
+	s.advance(10 * time.Second)
+	start()
+	s.advance(1500 * millisecond)
+	s.interruptCatchUp(solo, heal)
+	s.advance(3 * time.Second)
+	if height := solo.getProducerStatus().Final.Block; height != solo.follower.getFinalHeight() {
+		t.Errorf("the sealer has final block %d, expected %d", height, solo.follower.getFinalHeight())
+	}
+}
+
+// The first final block abandons the solo chain. The new one lacks the other final blocks, so it repeats the heights on schedule.
+func TestKnownIssueChainThatLacksAFinalBlockRepeatsHeightsOnSchedule(t *testing.T) {
+	t.Parallel()
+	s := newViewScenario(t)
+	_, _, solo := s.listByRole()
+	heal := s.isolate(solo)
+	s.advance(10 * time.Second)
+	s.interruptCatchUp(solo, heal)
+	knownbug.ExpectFailure(t, "promise-11", func() error { return s.findViolation(4*time.Second, noNewHeight) })
+}

@@ -34,5 +34,5 @@ Before a quorum seal, the leader now also tests when a peer last reported a newl
 seals after an election or solo. `TestSealOfALeaderThatFellSilentHonorsOrVoids` failed for both faults. The cost is an election if a stall of over 250 ms ends just as a seal is due. The other uses of the ack's time are unchanged,
 since a busy leader would otherwise stop being live after each long step. A suspension that also stops the monotonic clock is [not covered](promise-11-greatest-height.md#test-4-suspensions).
 
-The first case was run again on real processes at b374fda: in 150 trials, of which 91 had preconfirmations in the contested block, every seal of the paused leader had a void mark.
-At the earlier rate of 1 in 93, one such run in five would miss the bug, so the simulator's test is the stronger evidence.
+The first case was run again on real processes, 150 times at b374fda and 110 times at 475a6ab. In 148 of those trials the block had preconfirmations, and in all 260 the seal of the paused leader had a void mark.
+At the earlier rate of 1 in 93, that would happen by chance about once in 17.

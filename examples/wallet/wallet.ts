@@ -39,5 +39,10 @@ const { confirmation } = promised as typeof promised & { confirmation: string };
 console.log(`${confirmation}: ${promised.transactionHash} in block ${promised.blockNumber}, index ${promised.transactionIndex}`);
 
 const receipt = await wallet.waitForTransactionReceipt({ hash: promised.transactionHash });
+// After a void, another payment of this key may take the nonce. viem then returns the receipt of that one.
+if (receipt.transactionHash !== promised.transactionHash) {
+  throw new Error(`${promised.transactionHash} is rejected: ${receipt.transactionHash} has taken its nonce`);
+}
 console.log(`final: block ${receipt.blockNumber}, index ${receipt.transactionIndex}`);
-console.log(`balance of ${receiver}: ${await wallet.getBalance({ address: receiver })}`);
+// The payment is made, so a refused read must not look like a failure that invites a second one.
+console.log(`balance of ${receiver}: ${await wallet.getBalance({ address: receiver }).catch(() => "unavailable")}`);

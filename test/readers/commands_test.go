@@ -37,6 +37,7 @@ func TestCommandsAndExamples(t *testing.T) {
 	t.Run("till without a proof", func(t *testing.T) { testTillWithoutAProof(t, cluster) })
 	t.Run("killed payroll", func(t *testing.T) { testKilledPayroll(t, cluster) })
 	t.Run("viem wallet", func(t *testing.T) { testViemWallet(t, cluster) })
+	t.Run("viem wallet's outcomes", func(t *testing.T) { testViemWalletOutcomes(t, cluster) })
 
 	output, err := cluster.Run("verify", "--dir", cluster.Directory)
 	require.NoError(t, err, output)
@@ -201,4 +202,43 @@ func testViemWallet(t *testing.T, cluster *devnettest.Devnet) {
 	output := runProgram(t, directory, "npm", "start", "--", proxy.URL, proxy.URL+"/")
 	assert.Regexp(t, `(preconfirmed|final): 0x\w+ in block \d+, index \d+\nfinal: block \d+`, output)
 	assert.Contains(t, output, ": 1000000000000000000001000")
+}
+
+// testViemWalletOutcomes follows testViemWallet, which installs the packages.
+func testViemWalletOutcomes(t *testing.T, cluster *devnettest.Devnet) {
+	// runWallet lets editResponse change the gateway's responses to method.
+	runWallet := func(method string, editResponse func([]byte) []byte) (string, error) {
+		proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			body, _ := io.ReadAll(request.Body)                                                                      // The gateway refuses a partial body.
+			response, err := http.Post(cluster.ListRPCURLs("gateway")[0], "application/json", bytes.NewReader(body)) //nolint:noctx // The gateway bounds its wait.
+			if !assert.NoError(t, err) {
+				return
+			}
+			defer response.Body.Close()
+			answer, _ := io.ReadAll(response.Body) // The wallet reports a broken answer.
+			if gjson.GetBytes(body, "method").Str == method {
+				answer = editResponse(answer)
+			}
+			writer.Header().Set("Content-Type", "application/json")
+			_, _ = writer.Write(answer)
+		}))
+		defer proxy.Close()
+		wallet := exec.CommandContext(newContext(t), "npm", "start", "--", proxy.URL)
+		wallet.Dir = "../../examples/wallet"
+		output, err := wallet.CombinedOutput()
+		return string(output), err
+	}
+	// viem returns the receipt of whichever payment has taken the nonce.
+	output, err := runWallet("eth_getTransactionReceipt", func(answer []byte) []byte {
+		return regexp.MustCompile(`"transactionHash":"\w+"`).ReplaceAll(answer, []byte(`"transactionHash":"`+common.MaxHash.Hex()+`"`))
+	})
+	assert.Error(t, err, output)
+	assert.NotContains(t, output, "final: block")
+	assert.Contains(t, output, "has taken its nonce")
+
+	output, err = runWallet("eth_getBalance", func(answer []byte) []byte {
+		return fmt.Appendf(nil, `{"jsonrpc":"2.0","id":%s,"error":{"code":%d,"message":"unavailable"}}`, gjson.GetBytes(answer, "id").Raw, client.CodeUnavailable)
+	})
+	assert.NoError(t, err, output)
+	assert.Contains(t, output, "final: block")
 }

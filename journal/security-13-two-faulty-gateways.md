@@ -40,7 +40,7 @@ An earlier fix recovered the senders of such entries and withheld the vote. It s
 | `TestSurvivorThatOnlyGatewaysConfirmKeepsTheNewestPreconfirmation`, `TestSurvivorThatOnlyGatewaysConfirmWaitsForALongFetch` | Ordinary faults |
 
 This fix caused [loss-36](loss-36-revocation-loses-final-blocks.md), whose fix exempts the survivor of two lost disks.
-Brokers that confirm each other are a separate case: see [security-16](security-16-brokers-confirm-a-retired-key.md).
+The same rules now also apply while only brokers confirm a node: see [security-16](security-16-brokers-confirm-a-retired-key.md).
 
 **Cost.** Messages have version 16. A signed heartbeat carries a certificate, and takes a second signature. The report of a certificate takes two instead of none.
 A broker that only gateways confirm acks up to 25 ms later. A survivor whose fetch outlasts its first deadline now voids the whole open block, and not only the part that had not arrived.

@@ -76,6 +76,10 @@ func (m *Machine) HandleSalvaged(now monotime.Time, entries []*chain.Entry) {
 // handleFetch gives no empty answer about a block that is still being read, because the requester would give it up.
 func (m *Machine) handleFetch(from wire.Address, request *wire.Fetch) {
 	if result := m.tree.AnswerFetch(request); len(result.Entries) > 0 || request.Target.Block >= m.loading.greatestBlock {
+		if from.Lane == wire.LaneLog && len(result.Entries) > 0 {
+			result.Broker = m.Index
+			result.TLSSignature = m.Environment.SignWithTLSKey(result.GetTLSStatement())
+		}
 		m.Environment.Send(from, result)
 	}
 }

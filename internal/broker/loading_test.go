@@ -32,12 +32,17 @@ func TestLoadingBrokerDoesNotDenyAnOlderBlock(t *testing.T) {
 		b.HandleMessage(b.now, honestGateway, &wire.Fetch{Target: block[2].Position(), WithinBlock: true})
 		return b.sent
 	}
+	newSignedResult := func(entries []*chain.Entry) *wire.FetchResult {
+		result := &wire.FetchResult{Entries: entries}
+		result.TLSSignature = b.SignWithTLSKey(result.GetTLSStatement())
+		return result
+	}
 	require.Empty(t, fetchBlock(blocks[0]))
-	require.Equal(t, []wire.Message{&wire.FetchResult{Entries: blocks[1]}}, fetchBlock(blocks[1]))
+	require.Equal(t, []wire.Message{newSignedResult(blocks[1])}, fetchBlock(blocks[1]))
 	require.Equal(t, []wire.Message{&wire.FetchResult{}}, fetchBlock(blocks[2]))
 
 	b.HandleStored(b.now, blocks[0][:1], true)
-	require.Equal(t, []wire.Message{&wire.FetchResult{Entries: blocks[0]}}, fetchBlock(blocks[0]))
+	require.Equal(t, []wire.Message{newSignedResult(blocks[0])}, fetchBlock(blocks[0]))
 }
 
 func TestEntryThatWaitedForAStoredParentIsWritten(t *testing.T) {

@@ -35,6 +35,8 @@ type Environment interface {
 	groupcommit.Disk
 	// GetUnixTime returns the wall clock in seconds.
 	GetUnixTime() uint64
+	// SignWithTLSKey is linkauth.TLSKeys.SignStatement.
+	SignWithTLSKey(statement []byte) wire.TLSSignature
 }
 
 // Options are the inputs of New.
@@ -256,10 +258,11 @@ func (m *Machine) handleHeartbeat(now monotime.Time, heartbeat *wire.Heartbeat) 
 // dateHeartbeat returns when heartbeat was sent at the latest, or 0 if it has no reading of this broker's clock. Its
 // arrival says nothing, because a gateway may have withheld or replayed it.
 func (m *Machine) dateHeartbeat(now monotime.Time, heartbeat *wire.Heartbeat) monotime.Time {
-	if int(m.Index) >= len(heartbeat.BrokerClocks) || heartbeat.BrokerClocks[m.Index] > uint64(now) {
+	reading := heartbeat.GetBrokerClock(m.Index, now)
+	if reading == 0 {
 		return 0
 	}
-	return min(now, monotime.Time(heartbeat.BrokerClocks[m.Index])+m.Genesis.Scale(maxClockReadingAge))
+	return min(now, reading+m.Genesis.Scale(maxClockReadingAge))
 }
 
 func (m *Machine) handleProbe(now monotime.Time, from wire.Address, probe *wire.Probe) {

@@ -35,6 +35,10 @@ func (b *testBroker) Write(entries []*chain.Entry, state []byte) {
 func (*testBroker) Trim(uint64)         {}
 func (*testBroker) GetUnixTime() uint64 { return 0 }
 
+func (b *testBroker) SignWithTLSKey(statement []byte) wire.TLSSignature {
+	return chainfixture.TLSKeys{Node: wire.Broker(b.Index)}.SignStatement(statement)
+}
+
 // newTestBroker returns an empty broker with the least retention, and blockCount blocks of one producer with three entries each.
 func newTestBroker(blockCount int) (*testBroker, [][]*chain.Entry) {
 	network := chainfixture.NewNetwork(1)

@@ -17,6 +17,12 @@ const messageMailboxBytes = 16 << 20
 type brokerEnvironment struct {
 	*transport.Outbox
 	*diskWriter
+	credentials *transport.Credentials
+}
+
+// SignWithTLSKey implements broker.Environment.
+func (e brokerEnvironment) SignWithTLSKey(statement []byte) wire.TLSSignature {
+	return e.credentials.SignStatement(statement)
 }
 
 // GetUnixTime implements broker.Environment.
@@ -66,7 +72,7 @@ func (p *process) startBroker() error {
 	p.logger.Info("entry store opened", "entry_count", len(contents.Entries), "is_partial", contents.IsPartial)
 	outbox, disk := mesh.NewOutbox(), newDiskWriter(store)
 	machine = broker.New(broker.Options{
-		Genesis: p.Genesis, Index: uint8(p.ID.Index), Signer: p.newSigner(), Keys: p.keys.Final, Environment: brokerEnvironment{outbox, disk}, Logger: p.logger,
+		Genesis: p.Genesis, Index: uint8(p.ID.Index), Signer: p.newSigner(), Keys: p.keys.Final, Environment: brokerEnvironment{outbox, disk, p.Credentials}, Logger: p.logger,
 		RecordByteLimit: int(p.RecordByteLimit), RetentionBytes: int(p.RetentionBytes), PageBytes: diskio.PageBytes,
 		Entries: contents.Entries, IsPartial: contents.IsPartial, AreKeysConfirmed: p.keys.IsConfirmed, GetAttestedChanges: p.keys.GetAttestedChanges,
 	})

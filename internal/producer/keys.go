@@ -10,16 +10,20 @@ import (
 
 // GetLedgerState returns the argument of linkauth.KeyState.FollowLedger after a step at now.
 func (m *Machine) GetLedgerState(now monotime.Time) linkauth.LedgerState {
-	final, state := m.chain.Final(), m.chain.Ledger()
-	finalVersion, _ := m.chain.GetVersion(final.Position())
+	final := m.chain.Final()
 	result := linkauth.LedgerState{
-		Changes: state.GetSchedule().Changes, FinalCount: len(state.GetScheduleAt(finalVersion).Changes), FinalBlock: final.Block,
+		Changes: m.chain.Ledger().GetSchedule().Changes, FinalCount: len(m.getFinalSchedule().Changes), FinalBlock: final.Block,
 		Generation:     chain.GetGeneration(final.Epoch),
-		IsQuorumLeader: m.rotation.Role() == rotation.RoleLeader, ConfirmedAt: m.log.GetKeyConfirmationTime(),
+		IsQuorumLeader: m.rotation.Role() == rotation.RoleLeader, LogConfirmedAt: m.log.GetKeyConfirmationTime(),
 	}
 	leader, _ := m.rotation.GetLeader(now)
 	if leader != wire.NoProducer && m.rotation.IsVoter() && !m.rotation.NeedsLog(now) && m.rotation.KnownFinal().Block <= final.Block+1 {
 		result.ConfirmedAt = now
 	}
 	return result
+}
+
+func (m *Machine) getFinalSchedule() chain.Schedule {
+	finalVersion, _ := m.chain.GetVersion(m.chain.Final().Position())
+	return m.chain.Ledger().GetScheduleAt(finalVersion)
 }

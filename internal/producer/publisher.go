@@ -86,8 +86,9 @@ func (m *Machine) publishHeartbeat(now monotime.Time) {
 			if isBroadcast || isCertified {
 				heartbeat.Proof = m.rotation.ExportProof(now, m.log.ListBrokerClocks)
 				heartbeat.BrokerClocks = m.log.ListNewestBrokerClocks()
+				heartbeat.KeyDigest = m.getFinalSchedule().ComputeKeyDigest(m.chain.Final().Block)
 				// On a direct link, TLS proves the author. A broadcast passes through gateways, and so may the report of a
-				// certificate, without which a producer that only gateways confirm would void the newest preconfirmations.
+				// certificate, without which a producer that no quorum leader confirms would void the newest preconfirmations.
 				heartbeat.TLSSignature = m.environment.SignWithTLSKey(heartbeat.GetTLSStatement())
 				heartbeat.Signature = m.signer.Sign(chain.DomainHeartbeat, heartbeat.Tip.Block, heartbeat.Statement())
 			}

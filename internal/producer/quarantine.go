@@ -3,11 +3,12 @@ package producer
 import (
 	"github.com/zamora-pay/zanzibar/internal/base/monotime"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/linkauth"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 )
 
-// While only gateways confirm a producer's keys, a retired key may have signed the entries that they relay. Those wait in the tree's
-// quarantine. Every heartbeat that reaches the machine is authentic, because linkauth then requires its TLS signature
+// While no quorum leader confirms a producer's keys, a retired key may have signed the entries that gateways relay. Unless a broker has
+// signed them, those wait in the tree's quarantine. Every heartbeat that reaches the machine is authentic, because linkauth then requires its TLS signature
 // unless both peers have lost their disks.
 
 func (m *Machine) observeRelayedHeartbeat(now monotime.Time, heartbeat *wire.Heartbeat) {
@@ -35,8 +36,10 @@ func (m *Machine) receiveEntries(now monotime.Time, entries []*chain.Entry) (con
 }
 
 // reportQuarantineProgress delays a solo epoch while a fetch that has reached entry is still on its way to an authentic position.
+// While the brokers confirm the producer's keys, only their deliveries delay it: a fetch that lasts past the deadline costs a repeated height.
 func (m *Machine) reportQuarantineProgress(now monotime.Time, entry *chain.Entry) {
-	if m.tree.IsQuarantined(entry.Hash) && entry.Sequence > m.fetchers.quarantinedSequence {
+	isLogAvailable := now-m.log.GetKeyConfirmationTime() < m.genesis.Scale(linkauth.ConfirmationLease)
+	if !isLogAvailable && m.tree.IsQuarantined(entry.Hash) && entry.Sequence > m.fetchers.quarantinedSequence {
 		m.fetchers.quarantinedSequence = entry.Sequence
 		m.rotation.HandleCheckProgress(now, entry.Block)
 	}

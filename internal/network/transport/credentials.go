@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/lru"
 
 	"github.com/zamora-pay/zanzibar/internal/base/keyfile"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
@@ -38,6 +39,8 @@ type Credentials struct {
 	peers sync.Map
 	// loaded is mu.current, for the callers that must not wait for a reload.
 	loaded atomic.Pointer[keyMaterial]
+	// validStatements holds the recent inputs for which VerifyStatement has returned true.
+	validStatements *lru.Cache[statementKey, struct{}]
 
 	mu struct {
 		sync.Mutex
@@ -62,7 +65,7 @@ func (m *keyMaterial) verifyCertificate(certificate *x509.Certificate, node wire
 
 // LoadCredentials reads files and checks that they hold a valid certificate for node.
 func LoadCredentials(node wire.NodeID, genesisHash common.Hash, files CredentialFiles) (*Credentials, error) {
-	credentials := &Credentials{node: node, genesisHash: genesisHash, files: files}
+	credentials := &Credentials{node: node, genesisHash: genesisHash, files: files, validStatements: lru.NewCache[statementKey, struct{}](validStatementCount)}
 	if _, err := credentials.reload(); err != nil {
 		return nil, err
 	}

@@ -4,15 +4,27 @@ import (
 	"crypto"
 	"crypto/rand"
 	"crypto/rsa"
+	"crypto/sha256"
 	"crypto/x509"
 	"slices"
 	"time"
 
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 )
 
 // statementPrefix separates the signature of a statement from that of a TLS 1.3 handshake, whose input starts with 64 spaces.
 const statementPrefix = "zanzibar statement"
+
+// validStatementCount bounds Credentials.validStatements. A producer gets each heartbeat in the views of all brokers, through several gateways.
+const validStatementCount = 64
+
+// statementKey identifies the inputs of a verification. A reload that changes a file replaces material.
+type statementKey struct {
+	material *keyMaterial
+	signer   wire.NodeID
+	digest   [sha256.Size]byte
+}
 
 // signatureSchemes has the scheme of a statement for each type of key that tls.X509KeyPair loads.
 var signatureSchemes = map[x509.PublicKeyAlgorithm]struct {
@@ -44,9 +56,17 @@ func (c *Credentials) SignStatement(statement []byte) wire.TLSSignature {
 // An expiry does not count: a statement outlives its signer, and a renewal keeps the key.
 func (c *Credentials) VerifyStatement(signer wire.NodeID, statement []byte, signature wire.TLSSignature) bool {
 	material := c.getLoadedMaterial()
+	key := statementKey{material, signer, sha256.Sum256(chain.MustEncodeRLP([][]byte{statement, signature.Certificate, signature.Signature}))}
+	if _, isValid := c.validStatements.Get(key); isValid {
+		return true
+	}
 	certificate, err := x509.ParseCertificate(signature.Certificate)
-	return err == nil && material.verifyCertificate(certificate, signer, clampToValidity(time.Now(), certificate)) == nil &&
+	isValid := err == nil && material.verifyCertificate(certificate, signer, clampToValidity(time.Now(), certificate)) == nil &&
 		certificate.CheckSignature(signatureSchemes[certificate.PublicKeyAlgorithm].algorithm, c.getSignatureInput(statement), signature.Signature) == nil
+	if isValid {
+		c.validStatements.Add(key, struct{}{})
+	}
+	return isValid
 }
 
 // clampToValidity returns the time nearest to now in the validity period of certificate.

@@ -42,6 +42,25 @@ func TestStatementVerifiesOnlyWithAValidCertificateOfItsSigner(t *testing.T) {
 	require.False(t, own.newCredentials(wire.Broker(0)).VerifyStatement(producer, statement, signature), "a revoked key")
 }
 
+func TestVerifiedStatementFailsForAnotherSignerAndAfterARevocation(t *testing.T) {
+	t.Parallel()
+	own, producer, directory, statement := newCluster(t), wire.Producer(0), t.TempDir(), []byte("statement")
+	signature := own.issue(directory, producer, time.Hour).SignStatement(statement)
+	files, err := own.authority.Issue(t.TempDir(), wire.Broker(0), time.Hour)
+	require.NoError(t, err)
+	verifier, err := transport.LoadCredentials(wire.Broker(0), own.genesisHash, files)
+	require.NoError(t, err)
+	require.True(t, verifier.VerifyStatement(producer, statement, signature))
+	require.False(t, verifier.VerifyStatement(wire.Producer(1), statement, signature))
+
+	require.NoError(t, own.authority.Revoke(directory, producer))
+	_, err = own.authority.Issue(filepath.Dir(files.Authority), wire.Broker(0), time.Hour)
+	require.NoError(t, err)
+	// Each handshake reads the files again.
+	verifier.NewServerConfig()
+	require.False(t, verifier.VerifyStatement(producer, statement, signature))
+}
+
 func TestStatementOfAnExpiredCertificateVerifiesUntilItsKeyIsRevoked(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {

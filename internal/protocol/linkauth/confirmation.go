@@ -12,8 +12,10 @@ import (
 
 // The durations scale with the interval.
 const (
-	// confirmationLease is how long a confirmation lasts. A key that was not due to retire then signs for chain.MinNoticeBlockCount more blocks.
-	confirmationLease = chain.MinNoticeBlockCount / 2 * time.Second
+	// ConfirmationLease is how long a confirmation lasts. A key that was not due to retire then signs for chain.MinNoticeBlockCount more blocks.
+	ConfirmationLease = chain.MinNoticeBlockCount / 2 * time.Second
+	// leaseRenewalAge is the age of a leader's confirmation from which a broker checks the TLS signature of another heartbeat.
+	leaseRenewalAge = 500 * time.Millisecond
 	// A gateway is a witness once its probes have agreed for minAgreementDuration, with no gap of maxProbeGap. The
 	// first that a node reads after a pause or a partition are old.
 	minAgreementDuration = 40 * time.Millisecond
@@ -24,12 +26,14 @@ var errUnconfirmedKeys = errors.New("no other nodes have confirmed the known key
 
 // witnesses tracks the evidence that a node has missed no key change. Any of these suffices:
 //
-//   - On a producer, LedgerState.ConfirmedAt.
-//   - On a broker, the changes of other brokers that form a majority with it, in answers to its own probes.
+//   - A quorum leader: LedgerState.ConfirmedAt on a producer, and a heartbeat with the node's key digest on a broker.
+//   - A majority of the brokers: LedgerState.LogConfirmedAt on a producer, and the changes in the answers to its probes on a broker.
 //   - Two gateways whose probes have the node's key digest, as one faulty gateway cannot be both.
+//
+// Only the first is proof. A key change needs no broker, so all of them can miss one, and two gateways can be faulty.
 type witnesses struct {
 	genesis *chain.Genesis
-	// confirmedAt is the time of the newest confirmation, and trustedAt that of the newest one that rests on no gateway.
+	// confirmedAt is the time of the newest confirmation, and trustedAt that of the newest one by a quorum leader.
 	confirmedAt, trustedAt monotime.Time
 	// brokerProbedAt holds the time of the newest probe that each broker has answered.
 	brokerProbedAt []monotime.Time
@@ -47,8 +51,11 @@ func newWitnesses(genesis *chain.Genesis) witnesses {
 	return witnesses{genesis: genesis, brokerProbedAt: make([]monotime.Time, len(genesis.BrokerKeys)), gateways: map[wire.NodeID]agreement{}}
 }
 
-func (w *witnesses) confirm(at monotime.Time) {
-	w.confirmedAt, w.trustedAt = max(w.confirmedAt, at), max(w.trustedAt, at)
+func (w *witnesses) confirm(at monotime.Time) { w.confirmedAt = max(w.confirmedAt, at) }
+
+func (w *witnesses) observeLeader(at monotime.Time) {
+	w.confirm(at)
+	w.trustedAt = max(w.trustedAt, at)
 }
 
 func (w *witnesses) observeGateway(now monotime.Time, gateway wire.NodeID, isAgreeing bool) {
@@ -65,7 +72,7 @@ func (w *witnesses) observeGateway(now monotime.Time, gateway wire.NodeID, isAgr
 		return
 	}
 	if gateway != w.lastGateway && w.isWitness(now, w.gateways[w.lastGateway]) {
-		w.confirmedAt = max(w.confirmedAt, now)
+		w.confirm(now)
 	}
 	w.lastGateway = gateway
 }
@@ -80,7 +87,7 @@ func (w *witnesses) observeBroker(broker uint16, probedAt monotime.Time) {
 	w.confirm(times[len(times)-(w.genesis.BrokerQuorum()-1)])
 }
 
-// IsConfirmed reports whether other nodes have confirmed the known keys within confirmationLease before now.
+// IsConfirmed reports whether other nodes have confirmed the known keys within ConfirmationLease before now.
 func (s *KeyState) IsConfirmed(now monotime.Time) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -91,12 +98,34 @@ func (s *KeyState) isOnlyBroker() bool {
 	return s.node.Role == wire.RoleBroker && s.genesis.BrokerQuorum() == 1
 }
 
-// dependsOnGateways reports whether no producers or brokers have confirmed the known keys within confirmationLease before now.
-// Two faulty gateways can then pass off a retired key as one in use.
-func (s *KeyState) dependsOnGateways(now monotime.Time) bool {
+// mayHoldRetiredKey reports whether no quorum leader has confirmed the known keys within ConfirmationLease before now.
+func (s *KeyState) mayHoldRetiredKey(now monotime.Time) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return !s.isOnlyBroker() && !s.isWithinLease(now, s.mu.witnesses.trustedAt)
+	return !s.isWithinLease(now, s.mu.witnesses.trustedAt)
+}
+
+// learnFromHeartbeat confirms a broker's keys if heartbeat is from a quorum leader with the same keys. The confirmation has the
+// time of the broker's clock reading in heartbeat, so a replay extends no lease.
+func (s *KeyState) learnFromHeartbeat(now monotime.Time, heartbeat *wire.Heartbeat) {
+	reading := heartbeat.GetBrokerClock(uint8(s.node.Index), now)
+	s.mu.Lock()
+	isRenewal := s.isWithinLease(now, reading) && reading-s.mu.witnesses.trustedAt >= s.genesis.Scale(leaseRenewalAge)
+	s.mu.Unlock()
+	if isRenewal && heartbeat.Live && heartbeat.KeyDigest == s.known.GetKeyDigest() && s.hasTLSSignature(heartbeat) {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.mu.witnesses.observeLeader(reading)
+	}
+}
+
+func (s *KeyState) hasTLSSignature(heartbeat *wire.Heartbeat) bool {
+	return s.tls.VerifyStatement(wire.Producer(heartbeat.Producer), heartbeat.GetTLSStatement(), heartbeat.TLSSignature)
+}
+
+// isSignedByBroker reports whether a broker holds the last entry of result. A broker stores no entry of a retired key.
+func (s *KeyState) isSignedByBroker(result *wire.FetchResult) bool {
+	return len(result.Entries) > 0 && s.tls.VerifyStatement(wire.Broker(result.Broker), result.GetTLSStatement(), result.TLSSignature)
 }
 
 func (s *KeyState) observePeerStatus(peer uint16, status *wire.PeerStatus) {
@@ -117,19 +146,20 @@ func (s *KeyState) isLastProducerDisk() bool {
 
 // getHeartbeatFilter returns a function that reports whether the node must not believe a relayed heartbeat, even with a valid signature.
 func (s *KeyState) getHeartbeatFilter(now monotime.Time) func(*wire.Heartbeat) bool {
-	isConfirmed, needsTLSSignature := s.IsConfirmed(now), s.dependsOnGateways(now) && !s.isLastProducerDisk()
+	isConfirmed, needsTLSSignature := s.IsConfirmed(now), s.mayHoldRetiredKey(now) && !s.isLastProducerDisk()
 	return func(heartbeat *wire.Heartbeat) bool {
-		return !isConfirmed || needsTLSSignature && !s.tls.VerifyStatement(wire.Producer(heartbeat.Producer), heartbeat.GetTLSStatement(), heartbeat.TLSSignature)
+		return !isConfirmed || needsTLSSignature && !s.hasTLSSignature(heartbeat)
 	}
 }
 
 func (s *KeyState) isWithinLease(now, confirmedAt monotime.Time) bool {
-	return confirmedAt != 0 && now-confirmedAt < s.genesis.Scale(confirmationLease)
+	return confirmedAt != 0 && now-confirmedAt < s.genesis.Scale(ConfirmationLease)
 }
 
 // Admit returns what the state machine may see of message, or nil. authenticate is Authenticator.Admit for Links.
 // While the node's keys are not confirmed, it removes all that a gateway relays in the name of a producer.
-// While only gateways confirm them, it marks entries as unconfirmed and, unless isLastProducerDisk, removes the heartbeats without a valid TLS signature.
+// While no quorum leader confirms them, it marks the entries that no broker has signed as unconfirmed and, unless isLastProducerDisk,
+// removes the heartbeats without a valid TLS signature.
 func (s *KeyState) Admit(now monotime.Time, from wire.Address, message wire.Message, authenticate func(wire.Address, wire.Message) bool) wire.Message {
 	if from.Node.Role != wire.RoleGateway {
 		if report, isReport := message.(*wire.BrokerReport); isReport && from.Node.Role == wire.RoleBroker {
@@ -143,13 +173,18 @@ func (s *KeyState) Admit(now monotime.Time, from wire.Address, message wire.Mess
 	switch message := message.(type) {
 	case *wire.Append:
 		appended := *message
-		appended.IsUnconfirmed = s.dependsOnGateways(now)
+		appended.IsUnconfirmed = s.mayHoldRetiredKey(now)
 		return selectIf(&appended, s.IsConfirmed(now) && authenticate(from, &appended))
 	case *wire.Heartbeat:
-		return selectIf(message, !s.getHeartbeatFilter(now)(message) && authenticate(from, message))
+		if s.getHeartbeatFilter(now)(message) || !authenticate(from, message) {
+			return nil
+		} else if s.node.Role == wire.RoleBroker {
+			s.learnFromHeartbeat(now, message)
+		}
+		return message
 	case *wire.FetchResult:
 		result := *message
-		result.IsUnconfirmed = s.dependsOnGateways(now)
+		result.IsUnconfirmed = s.mayHoldRetiredKey(now) && !s.isSignedByBroker(message)
 		return selectIf(&result, s.IsConfirmed(now) && authenticate(from, &result))
 	case *wire.Probe:
 		probe := *message

@@ -74,8 +74,8 @@ type LedgerState struct {
 	Generation uint64
 	// IsQuorumLeader is set for a producer that has every change, and so ignores announcements.
 	IsQuorumLeader bool
-	// ConfirmedAt is the newest time at which a quorum leader or a majority of the brokers knew no other key change, or 0.
-	ConfirmedAt monotime.Time
+	// ConfirmedAt is the newest time at which a quorum leader knew no other key change, or 0. LogConfirmedAt is the same for a majority of the brokers.
+	ConfirmedAt, LogConfirmedAt monotime.Time
 }
 
 // NewKeyState returns the state of a node that knows no change. Only a producer needs keyring.
@@ -97,7 +97,7 @@ func NewKeyState(genesis *chain.Genesis, node wire.NodeID, keyring Keyring, tls 
 // them only while its keys are confirmed. A producer drops them once its own final changes conflict with them.
 func (s *KeyState) LearnAnnouncement(now monotime.Time, announcement *wire.KeyChanges) error {
 	isBroker, announced := s.node.Role == wire.RoleBroker, chain.Schedule{Genesis: s.genesis, Changes: announcement.Changes}
-	if isBroker && s.dependsOnGateways(now) {
+	if isBroker && s.mayHoldRetiredKey(now) {
 		announcement = s.filterAttestations(*announcement)
 	}
 	if isBroker && !announced.StartsWith(s.known.GetSchedule().Changes) {
@@ -199,7 +199,8 @@ func (s *KeyState) FollowLedger(ledger LedgerState) {
 	}
 	s.known.ObserveBlock(ledger.FinalBlock)
 	s.updateLinksLocked()
-	s.mu.witnesses.confirm(ledger.ConfirmedAt)
+	s.mu.witnesses.observeLeader(ledger.ConfirmedAt)
+	s.mu.witnesses.confirm(ledger.LogConfirmedAt)
 }
 
 func (s *KeyState) getFinalScheduleLocked() chain.Schedule {

@@ -73,6 +73,16 @@ func (n *testNode) answerFromBrokers(network *chainfixture.Network, brokers ...u
 	}
 }
 
+// newLeaderHeartbeat returns an unsigned heartbeat of a quorum leader of network at laterBlock, which has just read the clock of broker 0.
+func (n *testNode) newLeaderHeartbeat(network *chainfixture.Network) *wire.Heartbeat {
+	position := chain.Position{Block: laterBlock}
+	return &wire.Heartbeat{Live: true, Tip: position, Final: position, BrokerClocks: []uint64{uint64(n.now)}, KeyDigest: network.GetSchedule().ComputeKeyDigest(laterBlock)}
+}
+
+func (n *testNode) receiveLeaderHeartbeat(network *chainfixture.Network) {
+	n.admitMessage(faultyLogLink, signHeartbeat(network, wire.Producer(0), n.newLeaderHeartbeat(network)))
+}
+
 // newAnnouncement returns the changes of network with the attestations of producers at block.
 func newAnnouncement(network *chainfixture.Network, block uint64, producers ...uint8) *wire.KeyChanges {
 	announcement := &wire.KeyChanges{Changes: network.GetSchedule().Changes}
@@ -108,6 +118,7 @@ func TestBrokerTakesOnlyChangesThatAreProvenFinal(t *testing.T) {
 	network := chainfixture.NewNetwork(1)
 	broker := newTestNode(t, network, wire.Broker(0))
 	broker.answerFromBrokers(network, 1, 2)
+	broker.receiveLeaderHeartbeat(network)
 	network.ReplaceKey(changeHeight, chain.SettingProducerKey, 1)
 	otherList, otherBlock := newAnnouncement(network, 5, 0, 2), newAnnouncement(network, 5, 0, 2)
 	otherList.Attestations = newAnnouncement(chainfixture.NewNetwork(1), 5, 0, 2).Attestations
@@ -127,6 +138,7 @@ func TestRetiredKeysAttestNothing(t *testing.T) {
 	network, _ := newRivalNetworks()
 	broker := newTestNode(t, network, wire.Broker(0))
 	broker.answerFromBrokers(network, 1, 2)
+	broker.receiveLeaderHeartbeat(network)
 	network.ReplaceKey(2*laterBlock, chain.SettingBrokerKey, 1)
 	require.ErrorIs(t, broker.LearnAnnouncement(broker.now, newAnnouncement(network, changeHeight-1, 0, 1)), errUnprovenChanges)
 	require.NoError(t, broker.LearnAnnouncement(broker.now, newAnnouncement(network, laterBlock, 0, 1)))
@@ -152,6 +164,7 @@ func TestBrokerDropsAChangeThatTheChainHasLost(t *testing.T) {
 	lost.ReplaceKey(changeHeight, chain.SettingProducerKey, 1)
 	broker := newTestNode(t, lost, wire.Broker(0))
 	broker.answerFromBrokers(lost, 1, 2)
+	broker.receiveLeaderHeartbeat(lost)
 	const lastRecordBlock = changeHeight - chain.MinNoticeBlockCount
 	require.ErrorIs(t, broker.LearnAnnouncement(broker.now, newAnnouncement(current, lastRecordBlock-1, 0, 1, 2)), errOutdatedChanges)
 	require.ErrorIs(t, broker.LearnAnnouncement(broker.now, newAnnouncement(current, laterBlock, 0, 1)), errUnprovenChanges, "the replaced key")
@@ -222,7 +235,10 @@ func TestProbesFromBeforeAPauseConfirmNothing(t *testing.T) {
 
 // newSignedHeartbeat returns a heartbeat of producer 0 with a TLS signature by tlsSigner.
 func newSignedHeartbeat(network *chainfixture.Network, tlsSigner wire.NodeID) *wire.Heartbeat {
-	heartbeat := &wire.Heartbeat{Tip: chain.Position{Block: laterBlock}, Final: chain.Position{Block: laterBlock}}
+	return signHeartbeat(network, tlsSigner, &wire.Heartbeat{Tip: chain.Position{Block: laterBlock}, Final: chain.Position{Block: laterBlock}})
+}
+
+func signHeartbeat(network *chainfixture.Network, tlsSigner wire.NodeID, heartbeat *wire.Heartbeat) *wire.Heartbeat {
 	heartbeat.TLSSignature = chainfixture.TLSKeys{Node: tlsSigner}.SignStatement(heartbeat.GetTLSStatement())
 	heartbeat.Signature = network.Producers[0].Sign(chain.DomainHeartbeat, laterBlock, heartbeat.Statement())
 	return heartbeat
@@ -249,8 +265,8 @@ func TestTwoFaultyGatewaysMisleadNoNodeThatMissedAChange(t *testing.T) {
 	entry := newSignedOpen(network, 0, laterBlock)
 	require.True(t, broker.admitMessage(faultyLogLink, &wire.Append{Entry: entry}).(*wire.Append).IsUnconfirmed)
 	require.True(t, producer.admitMessage(faultyLink, &wire.FetchResult{Entries: []*chain.Entry{entry}}).(*wire.FetchResult).IsUnconfirmed)
-	broker.answerFromBrokers(network, 1, 2)
-	require.False(t, broker.admitMessage(faultyLogLink, &wire.Append{Entry: entry}).(*wire.Append).IsUnconfirmed, "after two brokers have answered")
+	broker.receiveLeaderHeartbeat(network)
+	require.False(t, broker.admitMessage(faultyLogLink, &wire.Append{Entry: entry}).(*wire.Append).IsUnconfirmed, "after a heartbeat of the leader")
 }
 
 func (n *testNode) receivePeerStatus(peer uint8, status wire.PeerStatus) {
@@ -290,18 +306,6 @@ func TestSurvivorOfTwoLostDisksBelievesNoRetiredKey(t *testing.T) {
 	})
 }
 
-func TestBrokersThatAllMissedAChangeBelieveNoRetiredKey(t *testing.T) {
-	network := chainfixture.NewNetwork(1)
-	broker := newTestNode(t, network, wire.Broker(0))
-	broker.answerFromBrokers(network, 1, 2)
-	knownbug.ExpectFailure(t, "security-16", func() error {
-		if broker.admitMessage(faultyLogLink, newSignedHeartbeat(network, wire.Gateway(0))) != nil {
-			return errors.New("the broker admits a heartbeat that lacks the TLS signature of its producer")
-		}
-		return nil
-	})
-}
-
 func TestBrokerThatOnlyGatewaysConfirmStoresNoChangeOfRetiredKeys(t *testing.T) {
 	genuine, forged := newRivalNetworks()
 	broker := newTestNode(t, genuine, wire.Broker(0))
@@ -315,6 +319,7 @@ func TestBrokerDropsLostKeyChangesOnceOneOfTheKeysSignsAgain(t *testing.T) {
 	lost, _ := newRivalNetworks()
 	broker, current := newTestNode(t, lost, wire.Broker(0)), chainfixture.NewNetwork(1)
 	broker.answerFromBrokers(lost, 1, 2)
+	broker.receiveLeaderHeartbeat(lost)
 	current.ChangeSetting(laterBlock, chain.SettingProducerKey, 0, lost.GetSchedule().Changes[0].Value)
 	current.Producers[0] = lost.Producers[0]
 	require.NoError(t, broker.LearnAnnouncement(broker.now, newAnnouncement(current, laterBlock, 0, 1, 2)))

@@ -96,6 +96,7 @@ func TestRetiredKeysCannotRaiseTheGenerationOfABroker(t *testing.T) {
 	genuine, _ := newRivalNetworks()
 	broker := newTestNode(t, genuine, wire.Broker(0))
 	broker.answerFromBrokers(chainfixture.NewNetwork(1), 1, 2)
+	broker.receiveLeaderHeartbeat(chainfixture.NewNetwork(1))
 	// The changes are pending, so the replaced keys still sign blocks.
 	announcement := newAnnouncement(genuine, 5, 0, 1)
 	for index := range announcement.Attestations {
@@ -132,7 +133,7 @@ func TestReturningBrokerDropsALostChangeThatItsPeersHaveReplaced(t *testing.T) {
 	announcement := collectAttestations(t, current, afterLoss)
 	newReturningBroker := func() *testNode {
 		broker := newConfirmedBroker(t, lost)
-		broker.now += 2 * confirmationLease
+		broker.now += 2 * ConfirmationLease
 		broker.probeFrom(current, 0, 1)
 		return broker
 	}

@@ -44,7 +44,7 @@ type Probe struct {
 	Tip       chain.Position
 	Heartbeat *Heartbeat `rlp:"nil"`
 	// EarlierHeartbeat is set if the gateway may lack the committed entry of Heartbeat. It is the newest whose committed entry
-	// the gateway holds, and so proves the entries up to that one to a producer that only gateways confirm.
+	// the gateway holds, and so proves the entries up to that one to a producer that no quorum leader confirms.
 	EarlierHeartbeat *Heartbeat `rlp:"nil"`
 	// Certificates holds the gateway's newest ones after it has lost the leader, at most MaxCertificateCount. The last
 	// of them may have reached only the gateways whose clients were waiting.

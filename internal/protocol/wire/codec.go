@@ -12,7 +12,7 @@ import (
 
 const (
 	// FormatVersion is the version of the messages. Links negotiate it in the TLS handshake.
-	FormatVersion = 16
+	FormatVersion = 17
 	// MaxMessageBytes bounds one encoded message.
 	MaxMessageBytes = 8 << 20
 	// smallMessageBytes is the size estimate of a message without entries or payments.

@@ -1,6 +1,9 @@
 package wire
 
 import (
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/zamora-pay/zanzibar/internal/base/monotime"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 )
 
@@ -68,6 +71,8 @@ type Heartbeat struct {
 	UnstoredCount uint64 `rlp:"optional"`
 	// BrokerClocks holds the newest LogView.Clock of each broker, or 0, by which that broker dates a signed heartbeat.
 	BrokerClocks []uint64 `rlp:"optional"`
+	// KeyDigest is chain.Schedule.ComputeKeyDigest of the sender's final chain. It is set only in a signed heartbeat.
+	KeyDigest common.Hash `rlp:"optional"`
 }
 
 // SealProof holds clock readings of other nodes that happened before a seal of block Height was published. An unknown one is 0.
@@ -80,6 +85,14 @@ type SealProof struct {
 
 // GetStoredHeight returns the newest block up to Sealed that is on the sender's disk.
 func (h *Heartbeat) GetStoredHeight() uint64 { return h.Sealed.Block - h.UnstoredCount }
+
+// GetBrokerClock returns the reading of that broker's clock that preceded the heartbeat, or 0 if it has none up to now.
+func (h *Heartbeat) GetBrokerClock(broker uint8, now monotime.Time) monotime.Time {
+	if int(broker) >= len(h.BrokerClocks) || h.BrokerClocks[broker] > uint64(now) {
+		return 0
+	}
+	return monotime.Time(h.BrokerClocks[broker])
+}
 
 // Statement returns the bytes that Signature covers.
 func (h *Heartbeat) Statement() []byte {
@@ -129,6 +142,14 @@ type FetchResult struct {
 	ID       uint64
 	Entries  []*chain.Entry
 	Producer uint8
-	// IsUnconfirmed is set by a receiver whose keys only gateways confirm. A retired key may have signed the entries.
+	// Broker and its TLSSignature are set only in a result on LaneLog that has entries.
+	Broker       uint8        `rlp:"optional"`
+	TLSSignature TLSSignature `rlp:"optional"`
+	// IsUnconfirmed is set by a receiver that cannot rule out that a retired key has signed the entries.
 	IsUnconfirmed bool `rlp:"-"`
+}
+
+// GetTLSStatement returns the bytes that TLSSignature covers. Entries must not be empty. The hash of the last covers the others.
+func (r *FetchResult) GetTLSStatement() []byte {
+	return append([]byte{byte(chain.DomainEntry)}, r.Entries[len(r.Entries)-1].Hash[:]...)
 }

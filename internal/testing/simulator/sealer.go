@@ -181,9 +181,9 @@ func (s *sealer) StoreVoteNote(note rotation.VoteNote) { s.voteNote = &note }
 // SignFinality implements producer.Environment.
 func (*sealer) SignFinality(chain.BlockSummary) chain.Signature { return chain.Signature{1} }
 
-// SignWithTLSKey implements producer.Environment.
-func (s *sealer) SignWithTLSKey(statement []byte) wire.TLSSignature {
-	return chainfixture.TLSKeys{Node: s.id}.SignStatement(statement)
+// SignWithTLSKey implements producer.Environment and broker.Environment.
+func (n *node) SignWithTLSKey(statement []byte) wire.TLSSignature {
+	return chainfixture.TLSKeys{Node: n.id}.SignStatement(statement)
 }
 
 // AddFinalityVotes implements producer.Environment.

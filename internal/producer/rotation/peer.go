@@ -167,11 +167,15 @@ func (m *Machine) SendStatuses(now monotime.Time, sender wire.Sender) {
 		Incarnation: m.incarnation, BarrierRound: m.barrier.advance(now, m.timing.StatusPeriod), Voter: m.recovery.isVoter, NeedsRecovery: m.acceptor.current.NeedsRecovery || m.acceptor.durable.NeedsRecovery,
 		Resigned: m.isResigned || m.reachability.isUnreachable, DiskLatency: monotime.ToMicroseconds(m.diskLatency),
 		HighestEpoch: max(m.acceptor.current.Promised, m.election.proposal), Promised: m.acceptor.current.Promised,
-		Accepted: m.acceptor.durable.Accepted, Solo: m.acceptor.durable.solo, Promise: m.acceptor.durable.promise, Ack: m.acceptor.durable.ack,
+		Accepted: m.acceptor.durable.Accepted, Solo: m.acceptor.durable.solo,
 		Proposal: m.election.proposal, LeadingSolo: m.role == RoleSolo, Takeover: m.election.takeover,
 		Leader: wire.NoProducer, Head: m.head.Position(), Committed: m.known.Committed, Final: m.known.Final,
 		HeadSeal: m.lastSeal.Position(), SealAge: monotime.ToMicroseconds(m.GetSealAge(now)), IsSealTimed: m.pacer.IsTimed(),
 		UnixTime: m.unixTime, ProvenHeight: proof.Height, Delay: monotime.ToMicroseconds(m.fitness.GetReportedDelay()), Unfit: !m.fitness.IsFit(),
+	}
+	// A write that began before detectReplacement can still make a vote durable.
+	if status.Voter {
+		status.Promise, status.Ack = m.acceptor.durable.promise, m.acceptor.durable.ack
 	}
 	// The disk keeps an abandoned solo tip until the next write, and a peer would delay its election to copy it.
 	if m.tree.Get(status.Solo.Hash) == nil {

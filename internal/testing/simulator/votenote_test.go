@@ -250,3 +250,19 @@ func TestRunningVoterThatWasReplacedRecoversAgain(t *testing.T) {
 	}
 	s.end()
 }
+
+// The write ends after the producer has learned of its replacement, and holds an ack that it has not sent yet.
+func TestReplacedProducerSendsNoVoteOfAWriteInProgress(t *testing.T) {
+	t.Parallel()
+	s := newScenario(t, 1, nil)
+	_, second, third := s.listByRole()
+	heal := second.hangDisk()
+	s.advance(50 * millisecond)
+	status := &wire.PeerStatus{}
+	status.DiskVersions[second.id.Index] = 1000
+	second.sealer.machine.HandleMessage(second.readClock(), wire.Address{Node: third.id, Lane: wire.LanePeer}, status)
+	heal()
+	s.waitUntil("the producer stops voting", time.Second, func() bool { return !second.getProducerStatus().IsVoter })
+	s.waitUntil("the producer votes again", 5*time.Second, func() bool { return second.getProducerStatus().IsVoter })
+	s.end()
+}

@@ -92,6 +92,9 @@ func (c *Client) RunPayouts(ctx context.Context, key *ecdsa.PrivateKey, journalP
 	results := make([]PayoutResult, len(payouts))
 	for index, payout := range run.payouts {
 		results[index] = PayoutResult{ID: payout.ID, IsPaid: payout.IsPaid, WasPaidEarlier: payout.wasPaidEarlier, Position: payout.Position, Err: payout.err}
+		if payout.isUnresolved() && errors.Is(err, errPaymentsPruned) {
+			results[index].Err = fmt.Errorf("%w: another copy of the journal may have paid it in a pruned block", ErrOutcomeUnknown)
+		}
 		if payout.Transaction != nil {
 			results[index].Hash = payout.Transaction.Hash()
 		}

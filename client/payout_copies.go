@@ -61,7 +61,7 @@ func (r *payoutRun) accountForUnknownPayments(ctx context.Context) error {
 			// Nothing will be sent, and accountedNonce stays for a run that adds a payout.
 			return nil
 		}
-		return fmt.Errorf("%w: %s lacks some payments of %s from nonce %d on, and %w; check the payouts that the results do not mark as paid, and pay those that are still due with a new journal: %s",
+		return fmt.Errorf("%w: %s lacks some payments of %s from nonce %d on, and %w; for each payout that the results do not mark as paid, ask its receiver or another copy, and pay it with a new journal only if it is due: %s",
 			ErrJournalOutdated, r.file.path, r.payer, r.accountedNonce, errPaymentsPruned, err.Error())
 	} else if err != nil {
 		return quoteError(err)

@@ -7,6 +7,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -24,7 +25,9 @@ func (r *payoutRun) checkForRestore(ctx context.Context) error {
 	if r.mayBeRestored && slices.ContainsFunc(r.payouts, (*payoutState).isUnresolved) {
 		r.accountedNonce, r.accountedBlock = r.firstNonce, nil
 		// A lost payment must not be sent again if another copy has paid its payout.
-		if err := r.resolveUsedNonces(ctx); err != nil {
+		if err := r.resolveUsedNonces(ctx); errors.Is(err, errPaymentsPruned) && len(lost) > 0 {
+			return fmt.Errorf("a restore of the chain has removed the payments of %d payouts, such as %q; do not send those again, because %w", len(lost), lost[0].ID, err)
+		} else if err != nil {
 			return err
 		}
 	}
@@ -49,7 +52,9 @@ func (r *payoutRun) findLostPayouts(ctx context.Context) ([]*payoutState, error)
 	paid := slices.DeleteFunc(slices.Clone(r.payouts), func(payout *payoutState) bool { return !payout.IsPaid })
 	err := runLookups(ctx, paid, func(ctx context.Context, payout *payoutState) error {
 		outcome, err := r.view.getOutcome(ctx, payout.Transaction)
-		if payout.IsPaid = outcome.isFinal || outcome.undecidable != nil; outcome.position != (Position{}) {
+		if payout.IsPaid = outcome.isFinal || outcome.undecidable != nil; !payout.IsPaid {
+			payout.wasPaidEarlier, payout.Position = false, Position{}
+		} else if outcome.position != (Position{}) {
 			payout.Position = outcome.position
 		}
 		return err

@@ -3,6 +3,7 @@ package client_test
 import (
 	"crypto/sha256"
 	"encoding/json"
+	"errors"
 	"os"
 	"testing"
 	"time"
@@ -212,8 +213,26 @@ func TestRunAfterPruningReportsWhatAKilledRunHasPaid(t *testing.T) {
 		require.Len(t, results, 4)
 		for index, result := range results {
 			require.Equal(t, index < 3, result.IsPaid, result.ID)
+			require.Equal(t, index == 3, errors.Is(result.Err, client.ErrOutcomeUnknown), result.ID)
 		}
 		useKilledJournal()
 	}
 	require.Len(t, p.cluster.executed, 4)
+}
+
+func TestPayoutThatARestoreLostIsNotReportedAsPaidAfterPruning(t *testing.T) {
+	p := newPayroll(t, 1)
+	p.finishAndRequirePaidOnce()
+	p.payFromAnotherProgram(1)
+	restoreChain := p.backUpChain()
+	p.addPayout()
+	p.finishAndRequirePaidOnce()
+	restoreChain()
+	p.cluster.prunedCount, p.cluster.hasPrunedHeaders = 2, true
+	results, err := p.run(newContext(t))
+	require.ErrorIs(t, err, client.ErrJournalOutdated)
+	require.ErrorContains(t, err, "restore")
+	require.True(t, results[0].IsPaid)
+	require.Equal(t, client.PayoutResult{ID: p.payouts[1].ID, Hash: results[1].Hash, Err: results[1].Err}, results[1])
+	require.ErrorIs(t, results[1].Err, client.ErrOutcomeUnknown)
 }

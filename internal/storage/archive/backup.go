@@ -47,8 +47,9 @@ type BackupOptions struct {
 	// HandleProgress is called after each piece of work.
 	HandleProgress func()
 
-	// snapshotStallTimeout and proofCopyTimeout replace their defaults in tests.
+	// These replace their defaults in tests.
 	snapshotStallTimeout, proofCopyTimeout time.Duration
+	pruningDelayBlockCount                 uint64
 }
 
 // WriteBackup saves a snapshot of source, and writes a tar stream of the archive as it was at that block. Run must be
@@ -72,6 +73,8 @@ func (s *Store) WriteBackup(ctx context.Context, writer io.Writer, source archiv
 	if err := options.checkCurrent(ctx); err != nil {
 		return err
 	}
+	checkHold, release := s.holdPruning(options.pruningDelayBlockCount)
+	defer release()
 	if err := s.saveBackupSnapshot(ctx, source, cmp.Or(options.snapshotStallTimeout, defaultSnapshotStallTimeout)); err != nil {
 		return fmt.Errorf("save a snapshot: %w", err)
 	}
@@ -88,7 +91,7 @@ func (s *Store) WriteBackup(ctx context.Context, writer io.Writer, source archiv
 			return err
 		}
 	}
-	return s.addBackupFiles(diskio.LimitWriter(ctx, writer, diskio.NewByteLimiter(backupBytesPerSecond)), stored, height)
+	return s.addBackupFiles(diskio.LimitWriter(ctx, writer, diskio.NewByteLimiter(backupBytesPerSecond)), stored, height, checkHold)
 }
 
 // saveBackupSnapshot bounds the wait of a snapshot for the blocks up to its height, which has no end on a full disk.
@@ -221,8 +224,8 @@ func (s *Store) addSnapshotFile(stream *backup.Writer, height uint64) error {
 	})
 }
 
-// addBackupFiles writes the archive as it was at height. It fails if a retained block of expected is gone.
-func (s *Store) addBackupFiles(output io.Writer, expected history.Coverage, height uint64) error {
+// addBackupFiles writes the archive as it was at height. It fails if a retained block of expected is gone, or if checkHold does.
+func (s *Store) addBackupFiles(output io.Writer, expected history.Coverage, height uint64, checkHold func() error) error {
 	s.rewriteMutex.RLock()
 	defer s.rewriteMutex.RUnlock()
 	stream, err := backup.NewWriter(output, s.genesisSeal.Seal().BlockHash, height)
@@ -258,7 +261,7 @@ func (s *Store) addBackupFiles(output io.Writer, expected history.Coverage, heig
 	if err == nil {
 		err = s.finality.VisitFiles(height, addTo(datadir.FinalityName))
 	}
-	if err != nil {
+	if err = cmp.Or(err, checkHold()); err != nil {
 		return err
 	}
 	return stream.Finish()

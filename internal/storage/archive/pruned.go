@@ -48,7 +48,7 @@ func (s *Store) pruneFiles(ctx context.Context) error {
 			deletionFloor = min(deletionFloor, gap.First)
 		}
 	}
-	return errors.Join(err, s.blocks.Prune(deletionFloor), s.certificates.Prune(s.getProofFloor()))
+	return errors.Join(err, s.pruneUnheldBlocks(deletionFloor), s.certificates.Prune(s.getProofFloor()))
 }
 
 // lookUpIndexes returns the slots of key in both indexes, and the coverage of the main index and of both.

@@ -74,6 +74,7 @@ type Store struct {
 	scrubber     *scrub.Scrubber
 	// rewriteMutex keeps a backup from missing the blocks that a rewrite moves between files.
 	rewriteMutex sync.RWMutex
+	pruningHolds pruningHolds
 	// uploader is nil without Options.Remote.
 	uploader      *certupload.Uploader
 	authenticator *linkauth.Authenticator

@@ -94,3 +94,12 @@ func TestSaleIsNotLostWithItsOutput(t *testing.T) {
 		require.Regexp(t, "^.*"+expected[0]+".*\n.*"+expected[1]+".*\n$", output.String())
 	}
 }
+
+func TestVoidIsNotLostWithItsOutput(t *testing.T) {
+	shop := &till{output: writerFunc(func([]byte) (int, error) { return 0, io.ErrShortWrite })}
+	for _, event := range []client.Event{{Void: new(client.Position)}, {Payment: &client.Payment{Status: client.StatusVoid}}} {
+		isComplete, err := shop.handleEvent(t.Context(), event)
+		require.ErrorIs(t, err, io.ErrShortWrite)
+		require.False(t, isComplete)
+	}
+}

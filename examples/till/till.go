@@ -68,20 +68,23 @@ func (t *till) storeConfigChanges() error {
 }
 
 // handleEvent reports whether every sale up to event is dealt with, so that its cursor may be stored.
-func (t *till) handleEvent(ctx context.Context, event client.Event) (isComplete bool, _ error) {
+func (t *till) handleEvent(ctx context.Context, event client.Event) (isComplete bool, err error) {
 	var due []sale
 	if len(t.unproven) > 0 && time.Now().After(t.retryTime) {
 		due, t.unproven = []sale{t.unproven[0]}, t.unproven[1:]
 	}
 	switch payment := event.Payment; {
 	case event.Void != nil:
-		fmt.Fprintf(t.output, "void: recheck the sales from block %d, index %d on\n", event.Void.BlockNumber, event.Void.TransactionIndex)
+		_, err = fmt.Fprintf(t.output, "void: recheck the sales from block %d, index %d on\n", event.Void.BlockNumber, event.Void.TransactionIndex)
 	case payment == nil || payment.To != t.merchant:
 	case payment.Status == client.StatusVoid:
-		fmt.Fprintf(t.output, "void: %s will be sequenced again or rejected; do not ask for a second payment\n", payment.Hash)
+		_, err = fmt.Fprintf(t.output, "void: %s will be sequenced again or rejected; do not ask for a second payment\n", payment.Hash)
 	default:
 		// A payment can become final without a preconfirmation, so either event may be the one that releases the goods.
 		due = append(due, sale{hash: payment.Hash, isReportedFinal: payment.Status == client.StatusFinal})
+	}
+	if err != nil {
+		return false, err
 	}
 	for _, next := range due {
 		if isDone, err := t.handleSale(ctx, next); err != nil {

@@ -151,14 +151,16 @@ func TestCopyAsksNoSilentPeerForOfferedBlocks(t *testing.T) {
 func copyExpiringBlocks(t *testing.T, handleSilentRequest func(method string)) {
 	final := archivetest.NewChain(t, 30)
 	current, outdated := startProducer(t, final, Options{RetentionBlocks: 23}).advance(30), startProducer(t, final, Options{RetentionBlocks: 28}).advance(30)
+	var restarted atomic.Pointer[testProducer]
+	isRestarted := make(chan struct{})
 	peer := archivetest.StartServer(t, func(writer http.ResponseWriter, request *http.Request) {
 		source := current
 		if path.Base(request.URL.Path) == archiveapi.InventoryMethod {
 			source = outdated
+			<-isRestarted
 		}
 		archiveserver.NewHandler(source.Store, source).ServeHTTP(writer, request)
 	})
-	var restarted atomic.Pointer[testProducer]
 	silent := startFilter(t, current, func(method string) bool {
 		if copying := restarted.Load(); copying == nil || !copying.blocks.GetCoverage().Covers(30, 30) {
 			handleSilentRequest(method)
@@ -170,6 +172,7 @@ func copyExpiringBlocks(t *testing.T, handleSilentRequest func(method string)) {
 	require.NoError(t, os.RemoveAll(producer.getPath(datadir.BlocksName)))
 	producer = producer.restart(newClient(final, peer, silent))
 	restarted.Store(producer)
+	close(isRestarted)
 	archivetest.WaitUntil(t, func() bool { return producer.blocks.GetCoverage().Covers(10, 30) })
 }
 

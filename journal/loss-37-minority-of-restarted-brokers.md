@@ -1,25 +1,32 @@
 # loss-37: the survivor reads nothing from a minority of restarted brokers
 
-**Found by** a model testing "Two producers lost for good". 1775a69 does the same. It is open.
+**Found by** a model testing "Two producers lost for good". 1775a69 does the same. The case that it found is fixed, and a narrower one is open.
 
 **Symptom.** A producer is down for 3 s, and then all nodes are killed. That producer, the gateways and two of five brokers return. It seals a fork below the final blocks on those brokers' disks, and the procedure makes the fork final.
-The restarted gateways show no greater final height, so the operator gets no sign.
+The restarted gateways show no greater final height, so the operator gets no sign. A survivor that started 5 s before a majority of the brokers kept 0 of 20 final payments too.
 
-**Cause.** A restarted broker stays in recovery, and answers no read, until it has heard a majority. No heartbeat survives the restart, so nothing says that its entries are final, and a survivor that has sealed alone keeps its own chain.
+**Cause.** A restarted broker stays in recovery, and answered no read, until it had heard a majority. No heartbeat survived the restart, so nothing said that its entries are final, and a survivor that has sealed alone keeps its own chain.
 
-**Bound.** The procedure now replaces the lost brokers before the survivor starts. On real processes, one run each:
+**Fix.**
 
-| Order | Final payments kept |
+1. After 500 ms in recovery, a broker answers reads with `LogView.Recovering`. A producer fetches its tip, but counts the view neither as progress nor as a confirmation of keys.
+   The broker's TLS signature on the fetched entries, from [security-16](security-16-brokers-confirm-a-retired-key.md), spares them the quarantine.
+2. Each write of a broker repeats the newest heartbeat whose committed and final entries it holds (`broker/finality.go`). After a restart it offers that one as `LogView.Stored`, until a live one has the same positions.
+3. A producer without a leader checks both signatures of that heartbeat, and takes only its positions. Those hold at any age, as for a broker that was paused, and a later generation overrides them.
+
+**Still open.** A heartbeat calls a block final only after the write of its seal. If no write follows before the power fails, the brokers hold that block without the heartbeat.
+A survivor that lacks only that block, and seals before it reads the brokers, keeps its own. One that lacks an earlier block too leaves its fork, and takes them all.
+
+**Failed fixes.**
+
+| Attempt | Result |
 | --- | --- |
-| Three brokers are replaced, then the survivor starts | 22 of 22 |
-| The same with four, and revoked TLS keys | 18 of 18 |
-| The survivor starts, and three brokers are replaced 5 s later | 0 of 20 |
+| Only answer reads during the recovery, with no signed fetch | 0 of 11 payments kept. By the code, the entries stayed in the survivor's quarantine. |
+| One more write for each final block | It narrows the open case to one fsync, but an append can wait behind that write, so it changes the acks of a healthy log. In the simulator, the shifted timing made `TestLateStatusesDoNotPostponeTheDeadline` meet [promise-11](promise-11-greatest-height.md) at another seed. It was not kept. |
 
-A survivor that starts by itself, as when the power returns, still loses them.
+**Tests.** `TestSurvivorReadsAMinorityOfRestartedBrokers` and `TestSurvivorThatStartsBeforeTheBrokersTakesTheirFinalBlocks` in the simulator, `finality_test.go` of the broker, `stored_heartbeat_test.go` of `linkauth`,
+and `TestViewsOfRecoveringBrokersSupplyEntriesButNoEvidence`. `TestSurvivorThatStartsBeforeTheBrokersTakesTheOnlyBlockThatItLacks` is expected to fail.
 
-**Failed fix.** Brokers that answer reads during their recovery kept 0 of 11. By the code, the entries then stay in the survivor's quarantine, as no heartbeat names them.
-Such an answer would also count as evidence that no leader runs, which a recovering broker cannot give.
+On real processes, one run each, the survivor kept 23 of 23 final payments: with the finder's script, when it started 5 s before two brokers, and with one broker and revoked TLS keys once both replacements ran.
 
-**Left to try.** Brokers store their newest signed heartbeat, and offer it during their recovery in an answer that is no evidence. That changes their stored format and a message.
-
-**Tests.** `TestSurvivorReadsAMinorityOfRestartedBrokers` in the simulator is expected to fail. `TestSurvivorReadsTwoBrokerDisksOnceTheOtherBrokersAreReplaced` follows the procedure.
+**Cost.** Messages have version 17, and a broker's state version 2. Each record of a broker grows by the heartbeat, which takes 0.8 to 2 KB with five brokers. Where that needs one more page, the disk's share of the retention holds fewer records. There is no further write.

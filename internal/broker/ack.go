@@ -99,6 +99,7 @@ func (m *Machine) startWrite(now monotime.Time) {
 		isNeeded = isNeeded || len(source.writing) > 0
 	}
 	if isNeeded {
+		m.diskUsage.heartbeatBytes = len(m.finality.encoded)
 		m.diskUsage.addRecord()
 		m.queue.StartWrite(now, m.encodeState())
 	}

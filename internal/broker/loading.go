@@ -4,14 +4,19 @@ import (
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/rlp"
 
 	"github.com/zamora-pay/zanzibar/internal/base/monotime"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 )
 
-// stateFormatVersion is the first byte of a broker's state record. The hash of its tip follows, or zeros without one.
-const stateFormatVersion = 1
+const (
+	// stateFormatVersion is the first byte of a broker's state record. The hash of its tip follows, or zeros without one.
+	// Version 1 ends there. Version 2 goes on with wire.FormatVersion in one byte, and finality.encoded.
+	stateFormatVersion = 2
+	stateTipEnd        = 1 + common.HashLength
+)
 
 // loading is the state of a broker that has started with only the newest of its stored entries.
 type loading struct {
@@ -23,17 +28,29 @@ type loading struct {
 }
 
 func (m *Machine) encodeState() []byte {
-	return append([]byte{stateFormatVersion}, m.getTip().Hash.Bytes()...)
+	return slices.Concat([]byte{stateFormatVersion}, m.getTip().Hash.Bytes(), []byte{wire.FormatVersion}, m.finality.encoded)
+}
+
+// decodeFinality returns the heartbeat of state, if it has one of this message version. The signatures of no other can be checked.
+func decodeFinality(state []byte) finality {
+	if len(state) <= stateTipEnd || state[0] != stateFormatVersion || state[stateTipEnd] != wire.FormatVersion {
+		return finality{}
+	}
+	heartbeat, encoded := new(wire.Heartbeat), state[stateTipEnd+1:]
+	if rlp.DecodeBytes(encoded, heartbeat) != nil {
+		return finality{}
+	}
+	return finality{heartbeat: heartbeat, encoded: encoded, isRestored: true}
 }
 
 // CanStartWith reports whether entries, the newest of a store with that state, hold the broker's tip and its ancestors
 // in its block. The broker then reports no lower tip than before it stopped. Repairs and solo epochs write other
 // entries after the tip, so the newest entries alone do not show this.
 func CanStartWith(entries []*chain.Entry, state []byte) bool {
-	if len(state) != 1+common.HashLength || state[0] != stateFormatVersion {
+	if len(state) < stateTipEnd || state[0] > stateFormatVersion {
 		return false
 	}
-	missing := common.Hash(state[1:])
+	missing := common.Hash(state[1:stateTipEnd])
 	for _, entry := range slices.Backward(entries) {
 		if entry.Hash == missing {
 			if entry.Offset == 0 {

@@ -59,8 +59,9 @@ type Options struct {
 	RetentionBytes int
 	// PageBytes is the unit of the size of a record on the disk, or 0 if the disk does not count.
 	PageBytes int
-	// Entries is what the entry store held at the start.
+	// Entries and State are what the entry store held at the start.
 	Entries []*chain.Entry
+	State   []byte
 	// IsPartial is set if Entries are only the newest, which satisfy CanStartWith. HandleStored then supplies the rest.
 	IsPartial bool
 }
@@ -98,11 +99,12 @@ type Machine struct {
 	authors     [chain.ProducerCount]author
 	repair      repair
 	loading     loading
+	finality    finality
 	fetchBudget entrytree.FetchBudget
 	// readCounts has the number of each link's LogRead messages in this step.
 	readCounts map[wire.Address]int
 	diskUsage  diskUsage
-	// isRecovering is set until the broker has caught up from the others. It signs no ack and no view meanwhile.
+	// isRecovering is set until the broker has caught up from the others. It signs no ack meanwhile, and no view that counts toward a majority.
 	isRecovering bool
 	// lacksKey is set if the last signature failed.
 	lacksKey bool
@@ -123,6 +125,8 @@ func New(options Options) *Machine {
 		fetchBudget: entrytree.FetchBudget{}, readCounts: map[wire.Address]int{}, isRecovering: true, isPruneDue: true,
 		diskUsage: diskUsage{pageBytes: options.PageBytes, byBlock: map[uint64]int{}},
 	}
+	m.finality = decodeFinality(options.State)
+	m.diskUsage.heartbeatBytes = len(m.finality.encoded)
 	m.peersHeardAt = make([]monotime.Time, len(options.Genesis.BrokerKeys))
 	m.repair.reportedTips = make([]*chain.Position, len(options.Genesis.BrokerKeys))
 	for _, entry := range options.Entries {
@@ -131,7 +135,7 @@ func New(options Options) *Machine {
 			m.loading = loading{newest: options.Entries, greatestBlock: max(m.loading.greatestBlock, entry.Block)}
 		}
 	}
-	m.Entries = nil
+	m.Entries, m.State = nil, nil
 	m.Keys.ObserveBlock(m.getTip().Block)
 	return m
 }
@@ -152,7 +156,7 @@ func (m *Machine) HandleMessage(now monotime.Time, from wire.Address, message wi
 		m.handleAppends(now, from, m.tree.Release(message.ListPositions()...))
 		m.handleHeartbeat(now, message)
 	case *wire.LogRead:
-		if m.readCounts[from]++; !m.isRecovering && m.readCounts[from] <= maxReadsPerStep {
+		if m.readCounts[from]++; m.readCounts[from] <= maxReadsPerStep {
 			m.answerRead(now, from, message)
 		}
 	case *wire.Probe:
@@ -249,6 +253,7 @@ func (m *Machine) handleHeartbeat(now monotime.Time, heartbeat *wire.Heartbeat) 
 	if source.recordHeartbeat(now, heartbeat) {
 		source.heartbeatSentAt = m.dateHeartbeat(now, heartbeat)
 		m.flushStream(now, heartbeat)
+		m.recordFinality(heartbeat)
 		if m.tree.Get(heartbeat.Tip.Hash) == nil {
 			m.repair.add(now+m.Genesis.Scale(gapDelay), heartbeat.Tip)
 		}
@@ -282,10 +287,14 @@ func (m *Machine) getTip() chain.Position {
 }
 
 func (m *Machine) answerRead(now monotime.Time, from wire.Address, read *wire.LogRead) {
+	// An ordinary recovery ends sooner. One without a majority must not withhold what may be the only copy of a final block.
+	if m.isRecovering && now-m.repair.firstProbedAt < m.Genesis.Scale(peerReportTimeout) {
+		return
+	}
 	view := &wire.LogView{Producer: read.Producer, Broker: m.Index, Nonce: read.Nonce, ReadBlock: read.Block, Clock: uint64(now), Tip: m.getTip(), KeyDigest: m.Keys.GetKeyDigest()}
-	view.UnixTime = m.Environment.GetUnixTime()
+	view.UnixTime, view.Recovering, view.Stored = m.Environment.GetUnixTime(), m.isRecovering, m.getStoredHeartbeat(read)
 	for index := range m.authors {
-		if source := &m.authors[index]; source.heartbeat != nil {
+		if source := &m.authors[index]; source.heartbeat != nil && !m.isRecovering {
 			view.Heartbeats = append(view.Heartbeats, wire.AgedHeartbeat{Heartbeat: source.heartbeat, Age: monotime.ToMicroseconds(now - source.heartbeatSentAt)})
 		}
 	}

@@ -15,7 +15,7 @@ const (
 	maxSparedBlockCount = 8
 	// diskPercent is the size of the retained records on the disk, relative to Options.RetentionBytes.
 	diskPercent = 150
-	// recordOverheadBytes is at least the size of a record without entries.
+	// recordOverheadBytes is at least the size of a record without entries and a heartbeat.
 	recordOverheadBytes = 128
 )
 
@@ -27,6 +27,8 @@ type diskUsage struct {
 	// pendingBytes is the size of the entries that wait for the next write, which counts toward block.
 	pendingBytes int
 	block        uint64
+	// heartbeatBytes is the size of the heartbeat that each record repeats.
+	heartbeatBytes int
 }
 
 func (d *diskUsage) addEntry(entry *chain.Entry) {
@@ -38,7 +40,7 @@ func (d *diskUsage) addEntry(entry *chain.Entry) {
 
 func (d *diskUsage) addRecord() {
 	if d.pageBytes > 0 {
-		recordBytes := ((d.pendingBytes+recordOverheadBytes)/d.pageBytes + 1) * d.pageBytes
+		recordBytes := ((d.pendingBytes+d.heartbeatBytes+recordOverheadBytes)/d.pageBytes + 1) * d.pageBytes
 		d.byBlock[d.block] += recordBytes
 		d.totalBytes += recordBytes
 	}

@@ -74,7 +74,7 @@ func (p *process) startBroker() error {
 	machine = broker.New(broker.Options{
 		Genesis: p.Genesis, Index: uint8(p.ID.Index), Signer: p.newSigner(), Keys: p.keys.Final, Environment: brokerEnvironment{outbox, disk, p.Credentials}, Logger: p.logger,
 		RecordByteLimit: int(p.RecordByteLimit), RetentionBytes: int(p.RetentionBytes), PageBytes: diskio.PageBytes,
-		Entries: contents.Entries, IsPartial: contents.IsPartial, AreKeysConfirmed: p.keys.IsConfirmed, GetAttestedChanges: p.keys.GetAttestedChanges,
+		Entries: contents.Entries, State: contents.State, IsPartial: contents.IsPartial, AreKeysConfirmed: p.keys.IsConfirmed, GetAttestedChanges: p.keys.GetAttestedChanges,
 	})
 	handleWritten := event(machine.HandleWritten)
 	p.tasks.Go(func() error {

@@ -187,6 +187,7 @@ func (m *Machine) HandleMessage(now monotime.Time, from wire.Address, message wi
 		m.log.HandleRefusal(message)
 	case *wire.LogView:
 		m.log.HandleView(now, from.Node, message)
+		m.observeStoredHeartbeat(now, message.Stored)
 	case *wire.Probe:
 		m.handleProbe(now, from, message)
 	case *wire.Submit:

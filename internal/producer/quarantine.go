@@ -16,6 +16,14 @@ func (m *Machine) observeRelayedHeartbeat(now monotime.Time, heartbeat *wire.Hea
 	m.releaseEntries(now, heartbeat.ListPositions()...)
 }
 
+// observeStoredHeartbeat takes the positions of wire.LogView.Stored, which hold at any age. Neither the gate nor the watchdog sees it.
+func (m *Machine) observeStoredHeartbeat(now monotime.Time, heartbeat *wire.Heartbeat) {
+	if heartbeat != nil && m.rotation.NeedsLog(now) {
+		m.rotation.ObservePositions(heartbeat.Committed, heartbeat.Final)
+		m.releaseEntries(now, heartbeat.ListPositions()...)
+	}
+}
+
 // releaseEntries takes the entries at positions, which are authentic, and their ancestors from the quarantine, now or when they arrive.
 func (m *Machine) releaseEntries(now monotime.Time, positions ...chain.Position) {
 	if m.rotation.NeedsLog(now) {

@@ -71,6 +71,11 @@ func (c *Client) HandleView(now monotime.Time, from wire.NodeID, view *wire.LogV
 		if read.sentAt == 0 || read.nonce != view.Nonce || read.brokers&(1<<view.Broker) != 0 {
 			continue
 		}
+		if view.Recovering {
+			// It only offers entries.
+			c.reader.record(view, read.sentAt, g.address)
+			continue
+		}
 		read.brokers |= 1 << view.Broker
 		if !view.HasOtherKeys {
 			if read.confirmingCount++; read.confirmingCount == c.Genesis.BrokerQuorum() {
@@ -98,6 +103,9 @@ func (r *reader) record(view *wire.LogView, sentAt monotime.Time, gateway wire.A
 		return
 	}
 	*current = brokerView{tips: append(current.tips[:0], view.Tip), tip: view.Tip, clock: view.Clock, unixTime: view.UnixTime, sentAt: sentAt, gateway: gateway}
+	if view.Stored != nil {
+		current.tips = append(current.tips, view.Stored.Committed)
+	}
 	for _, aged := range view.Heartbeats {
 		heartbeat, heartbeatSentAt := aged.Heartbeat, sentAt-monotime.FromMicroseconds(aged.Age)
 		if heartbeat.Producer >= chain.ProducerCount {

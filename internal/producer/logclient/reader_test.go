@@ -61,3 +61,19 @@ func TestFetchMovesToTheNextBrokerAfterATimeoutOrAnEmptyResult(t *testing.T) {
 	l.advance(2 * fetchTimeout)
 	require.Empty(t, l.sent)
 }
+
+func TestViewsOfRecoveringBrokersSupplyEntriesButNoEvidence(t *testing.T) {
+	l := newTestLog()
+	missing := l.branch.Fork(l.branch.Head()).Seal().Position()
+	l.view.Recovering, l.view.Stored = true, &wire.Heartbeat{Live: true, Committed: missing}
+	recoveringAt := l.now
+	l.advance(2 * progressBound)
+	evidence := l.GetEvidence(l.now)
+	require.False(t, evidence.IsFresh)
+	require.Nil(t, evidence.Heartbeats[0])
+	require.Less(t, l.GetKeyConfirmationTime(), recoveringAt)
+
+	l.needsLog = true
+	l.advance(time.Millisecond)
+	require.Equal(t, missing, l.takeFetch(t).Target)
+}

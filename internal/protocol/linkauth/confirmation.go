@@ -196,8 +196,8 @@ func (s *KeyState) Admit(now monotime.Time, from wire.Address, message wire.Mess
 		}
 		return selectIf(&probe, authenticate(from, &probe))
 	case *wire.LogView:
-		if isUntrusted := s.getHeartbeatFilter(now); authenticate(from, message) {
-			return s.filterView(*message, isUntrusted)
+		if view, isUntrusted := *message, s.getHeartbeatFilter(now); authenticate(from, &view) {
+			return s.filterView(view, isUntrusted)
 		}
 		return nil
 	default:
@@ -243,5 +243,8 @@ func (s *KeyState) filterView(view wire.LogView, isUntrusted func(*wire.Heartbea
 		return isUntrusted(heartbeat) || view.HasOtherKeys &&
 			!s.Links.VerifyProducer(heartbeat.Producer, chain.DomainHeartbeat, s.Links.GetLiveBlock(heartbeat.Tip.Block), heartbeat.Statement(), heartbeat.Signature)
 	})
+	if view.Stored != nil && isUntrusted(view.Stored) {
+		view.Stored = nil
+	}
 	return &view
 }

@@ -7,7 +7,7 @@ import (
 )
 
 // Admit is Authenticate for a node that follows key changes, and has two effects. A valid heartbeat tells a broker how
-// far the chain has come. A gateway's probe loses the attachments that this node cannot use.
+// far the chain has come. A gateway's probe, and a broker's view, lose the attachments that this node cannot use.
 func (a *Authenticator) Admit(from wire.Address, message wire.Message) bool {
 	if probe, isProbe := message.(*wire.Probe); isProbe && from.Node.Role == wire.RoleGateway {
 		a.removeInvalidAttachments(probe)
@@ -18,16 +18,24 @@ func (a *Authenticator) Admit(from wire.Address, message wire.Message) bool {
 	if heartbeat, isHeartbeat := message.(*wire.Heartbeat); isHeartbeat && a.role == wire.RoleBroker {
 		a.verifier.ObserveBlock(min(heartbeat.Final.Block, heartbeat.Tip.Block))
 	}
+	// The broker may have known other keys when it stored the heartbeat, so its key digest says nothing about that one.
+	if view, isView := message.(*wire.LogView); isView && view.Stored != nil && a.isInvalid(view.Stored) {
+		view.Stored = nil
+	}
 	return true
 }
 
 // removeInvalidAttachments lets probe be answered. An honest gateway can hold signatures of a retired key, or of a fork with
 // other key changes, and it replaces them only after an answer.
 func (a *Authenticator) removeInvalidAttachments(probe *wire.Probe) {
-	probe.RemoveHeartbeats(func(heartbeat *wire.Heartbeat) bool { return a.isRetired(heartbeat) || !a.verifyHeartbeat(heartbeat) })
+	probe.RemoveHeartbeats(a.isInvalid)
 	if a.role == wire.RoleProducer && len(probe.Certificates) <= wire.MaxCertificateCount {
 		probe.Certificates = slices.DeleteFunc(slices.Clone(probe.Certificates), a.IsForged)
 	}
+}
+
+func (a *Authenticator) isInvalid(heartbeat *wire.Heartbeat) bool {
+	return a.isRetired(heartbeat) || !a.verifyHeartbeat(heartbeat)
 }
 
 func (a *Authenticator) isRetired(heartbeat *wire.Heartbeat) bool {

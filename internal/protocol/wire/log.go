@@ -52,6 +52,11 @@ type LogView struct {
 	Tip chain.Position
 	// Heartbeats holds the newest heartbeat of each producer that has sent one.
 	Heartbeats []AgedHeartbeat
+	// Recovering is set by a broker that may lack entries which it has acknowledged. Its view has no Heartbeats, and counts toward no majority.
+	Recovering bool
+	// Stored is the heartbeat on the disk of a restarted broker, if that names a committed entry from ReadBlock on, or else nil.
+	// Its age is unknown, so only its positions count.
+	Stored *Heartbeat `rlp:"nil"`
 	// KeyDigest is chain.Schedule.ComputeKeyDigest of the changes that the broker knows.
 	KeyDigest common.Hash
 	Signature chain.Signature

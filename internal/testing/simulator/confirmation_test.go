@@ -62,17 +62,21 @@ func TestSurvivorOfTwoRevokedProducersTakesTheirFinalBlocks(t *testing.T) {
 	}
 }
 
-// restartAfterPowerLoss stops every node while the survivor lacks final blocks, and wipes all brokers but two. It starts the gateways,
-// startedBrokerCount brokers and then the survivor, and returns an error if the survivor's chain lacks the newest final block.
-func restartAfterPowerLoss(t *testing.T, startedBrokerCount int) error {
+// restartAfterPowerLoss stops every node just after the last of missedBlockCount blocks has become final without the survivor. It wipes all
+// brokers but two, and starts the gateways, startedBrokerCount brokers and the survivor. It returns an error if the survivor's chain lacks that block.
+func restartAfterPowerLoss(t *testing.T, missedBlockCount uint64, startedBrokerCount int, isSurvivorFirst bool) error {
 	// At this rate the brokers retain every block.
 	s := newScenario(t, 1, func(parameters *settings) { parameters.paymentPeriod, parameters.allowsVoids = 100*millisecond, true })
 	survivor := s.findFollower()
 	survivor.crash()
-	s.advanceToSeal(500 * millisecond)
-	s.advance(3 * time.Second)
+	s.waitForFinalHeight(s.history.getFinalHeight() + missedBlockCount)
+	s.advance(10 * millisecond)
 	s.applyToEach((s.brokers|s.gateways|s.producers)&^survivor.toSet(), (*node).stop)
 	final := s.history.blocks[s.history.getFinalHeight()].SealEntry()
+	if isSurvivorFirst {
+		survivor.start()
+		s.advance(5 * time.Second)
+	}
 	for index, broker := range slices.Collect(s.iterate(s.brokers))[:startedBrokerCount] {
 		if index >= 2 {
 			broker.wipe()
@@ -82,23 +86,39 @@ func restartAfterPowerLoss(t *testing.T, startedBrokerCount int) error {
 	for gateway := range s.iterate(s.gateways) {
 		gateway.start()
 	}
-	s.advance(2 * time.Second)
-	survivor.start()
+	if s.advance(2 * time.Second); !isSurvivorFirst {
+		survivor.start()
+	}
 	s.advance(4 * time.Second)
 	if !s.history.isAncestor(final.Position(), survivor.getSealedHead().Position()) {
 		return fmt.Errorf("the survivor's chain lacks the final block %d", final.Block)
 	}
+	require.GreaterOrEqual(t, survivor.getProducerStatus().Final.Block+1, final.Block, "the stored heartbeat calls the earlier blocks final")
 	return nil
 }
 
 func TestSurvivorReadsTwoBrokerDisksOnceTheOtherBrokersAreReplaced(t *testing.T) {
 	t.Parallel()
-	require.NoError(t, restartAfterPowerLoss(t, 5))
+	require.NoError(t, restartAfterPowerLoss(t, 4, 5, false))
 }
 
 func TestSurvivorReadsAMinorityOfRestartedBrokers(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "loss-37", func() error { return restartAfterPowerLoss(t, 2) })
+	require.NoError(t, restartAfterPowerLoss(t, 4, 2, false))
+	require.NoError(t, restartAfterPowerLoss(t, 1, 2, false), "only the newest block")
+}
+
+func TestSurvivorThatStartsBeforeTheBrokersTakesTheirFinalBlocks(t *testing.T) {
+	t.Parallel()
+	for _, brokerCount := range []int{1, 2, 5} {
+		t.Run(fmt.Sprintf("%d brokers", brokerCount), func(t *testing.T) { require.NoError(t, restartAfterPowerLoss(t, 4, brokerCount, true)) })
+	}
+}
+
+// No write has followed the seal, so no broker has stored that it is final.
+func TestSurvivorThatStartsBeforeTheBrokersTakesTheOnlyBlockThatItLacks(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "loss-37", func() error { return restartAfterPowerLoss(t, 1, 2, true) })
 }
 
 // The victim is cut off during the change. It then hears only two gateways, which report its old keys and relay what the thief

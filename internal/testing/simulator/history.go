@@ -150,7 +150,9 @@ func (c *cluster) observeBrokerMessage(sender *node, message wire.Message) {
 	case *wire.AppendAck:
 		c.checkBrokerAck(sender, message.Ack.Prefix.Position)
 	case *wire.LogView:
-		c.history.brokerAnsweredAt[sender.id.Index] = c.now
+		if !message.Recovering {
+			c.history.brokerAnsweredAt[sender.id.Index] = c.now
+		}
 	case *wire.AppendRefusal:
 		c.history.refusalCount++
 	}

@@ -24,7 +24,7 @@ func (n *node) startBroker() {
 	machine := broker.New(broker.Options{
 		Genesis: c.genesis, Index: uint8(n.id.Index), Signer: n.newSigner(n.keys.Final.GetSchedule), Keys: n.keys.Final, Environment: n, Logger: n.logger,
 		RecordByteLimit: int(c.genesis.RecordByteLimit), RetentionBytes: brokerRetentionBytes, Entries: stored[olderCount:], IsPartial: olderCount > 0,
-		AreKeysConfirmed: n.keys.IsConfirmed, GetAttestedChanges: n.keys.GetAttestedChanges,
+		State: n.disk.state, AreKeysConfirmed: n.keys.IsConfirmed, GetAttestedChanges: n.keys.GetAttestedChanges,
 	})
 	n.broker = machine
 	n.linkProcess = n.addProcess(func(now monotime.Time, received *input) {

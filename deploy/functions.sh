@@ -81,7 +81,7 @@ install_program() { stage_program "$1" && install_staged_program "$1"; }
 install_file() {
 	local receive
 	receive=$(format_receive_command "cluster/nodes/$1/$2" "$2.new") &&
-		run_on_node "$1" "sudo -u zanzibar sh -c 'umask 077 && cd /var/lib/zanzibar/$1 && $receive && mv $2.new $2'" <"cluster/nodes/$1/$2"
+		run_on_node "$1" "sudo -u zanzibar sh -c 'umask 077 && cd /var/lib/zanzibar/$1 && $receive && sync $2.new && mv $2.new $2 && sync .'" <"cluster/nodes/$1/$2"
 }
 
 # install_node NAME copies the program, the bundle and the unit. It then deletes the workstation's copy of

@@ -51,6 +51,17 @@ sudo() { if [[ $1 == -u ]]; then shift 2; fi; "$@"; }
 	}
 }
 
+func TestInstalledFileIsSyncedBeforeAndAfterItsRename(t *testing.T) {
+	directory := t.TempDir()
+	writeFiles(t, directory, map[string]string{"nodes.txt": "broker-0 host\n", "cluster/nodes/broker-0/ca.crt": "new", "machine/broker-0/ca.crt": "old", "bin/sync": "#!/bin/sh\necho \"$1 $(cat ca.crt)\"\n"})
+	output, err := runDeployScript(t, directory, `chmod +x bin/sync; PATH=$PWD/bin:$PATH
+ssh() { cd machine && eval "${2//\/var\/lib\/zanzibar/.}"; }
+sudo() { shift 2; "$@"; }
+install_file broker-0 ca.crt`)
+	require.NoError(t, err, output)
+	require.Equal(t, "ca.crt.new old\n. new\n", output)
+}
+
 func TestURLsOfIPv6HostsHaveBrackets(t *testing.T) {
 	directory := t.TempDir()
 	writeFiles(t, directory, map[string]string{"nodes.txt": "producer-0 fd00::2\nproducer-1 10.0.0.3\n"})

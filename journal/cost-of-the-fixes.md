@@ -37,3 +37,14 @@ d2651fa against c70f5ba, by the same method. Every run passed all checks.
 | 60,000 | c70f5ba | 12.3, 13.4, 13.5 | 26.0, 29.6, 28.6 | 10.2, 11.0, 11.3 |
 
 The difference to d2651fa is about that of 62d5158.
+
+## With the leader's confirmation of keys, stored heartbeats and paced input
+
+d2651fa against bff7053, by the same method. Every run passed all checks.
+
+| Payments/s | Commit | p50, ms | p99, ms | Cores, all nodes |
+| --- | --- | --- | --- | --- |
+| 3,000 | d2651fa | 3.05, 2.88, 2.83 | 5.59, 5.14, 4.77 | 7.3, 6.8, 6.6 |
+| 3,000 | bff7053 | 3.80, 3.74, 3.69 | 6.41, 6.43, 6.55 | 7.1, 7.1, 7.1 |
+| 60,000 | d2651fa | 13.4, 12.3, 12.0 | 31.6, 29.8, 24.3 | 13.3, 10.6, 10.3 |
+| 60,000 | bff7053 | 13.9, 13.0, 13.1 | 28.7, 29.8, 33.3 | 11.3, 10.8, 10.7 |

@@ -62,6 +62,36 @@ func TestSurvivorOfTwoRevokedProducersTakesTheirFinalBlocks(t *testing.T) {
 	}
 }
 
+// readGatewaysBesideNewBrokers returns an error unless the survivor of two lost producers takes the final blocks that only the gateways hold.
+func readGatewaysBesideNewBrokers(t *testing.T, isRevoked bool) error {
+	s := newScenario(t, 1, allowVoids)
+	survivor := s.findFollower()
+	survivor.crash()
+	s.advance(3 * time.Second)
+	lost := s.producers &^ survivor.toSet()
+	if s.applyToEach(s.brokers|lost, (*node).stop); isRevoked {
+		s.revokedNodes = lost
+	}
+	final := s.history.blocks[s.history.getFinalHeight()].SealEntry()
+	for broker := range s.iterate(s.brokers) {
+		broker.wipe()
+		broker.start()
+	}
+	s.advance(7 * time.Second)
+	survivor.start()
+	s.advance(5 * time.Second)
+	if !s.history.isAncestor(final.Position(), survivor.getSealedHead().Position()) {
+		return fmt.Errorf("the survivor's chain lacks the final block %d", final.Block)
+	}
+	return nil
+}
+
+func TestSurvivorOfTwoRevokedProducersReadsTheGatewaysAtOnce(t *testing.T) {
+	t.Parallel()
+	require.NoError(t, readGatewaysBesideNewBrokers(t, false))
+	knownbug.ExpectFailure(t, "loss-44", func() error { return readGatewaysBesideNewBrokers(t, true) })
+}
+
 // restartAfterPowerLoss stops every node just after the last of missedBlockCount blocks has become final without the survivor. It wipes all
 // brokers but two, and starts the gateways, startedBrokerCount brokers and the survivor. It returns an error if the survivor's chain lacks that block.
 func restartAfterPowerLoss(t *testing.T, missedBlockCount uint64, startedBrokerCount int, isSurvivorFirst bool) error {

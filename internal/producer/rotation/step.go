@@ -195,12 +195,16 @@ func (m *Machine) hasSlowOwnDisk(now monotime.Time) bool {
 	}) != nil
 }
 
+// mustSealAtOnce reports whether this leader's open height is contested, or a follower has published it, so that clients wait for its final block.
+// getEarliestSealTime must predict each such cause.
+func (m *Machine) mustSealAtOnce() bool {
+	openHeight := m.lastSeal.Block + 1
+	return m.role == RoleLeader && (m.watchdog.GetProof().Height == openHeight || m.election.contestedBlock == openHeight)
+}
+
 func (m *Machine) sealIfDue(now monotime.Time, evidence *LogEvidence) Action {
-	// Once a follower has published the open height, clients wait for its final block.
-	isOvertaken := m.role == RoleLeader && m.watchdog.GetProof().Height == m.lastSeal.Block+1
 	isRepeatDue := m.isNewHeightOverdue(now) && (m.role == RoleSolo || now >= m.GetRepeatTime())
-	isContested := m.role == RoleLeader && m.election.contestedBlock == m.lastSeal.Block+1
-	if now < m.GetSealTime() && !isOvertaken && !isRepeatDue && !isContested {
+	if now < m.GetSealTime() && !isRepeatDue && !m.mustSealAtOnce() {
 		return Action{}
 	}
 	if m.isLeaseExpired(now) {

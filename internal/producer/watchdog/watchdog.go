@@ -108,6 +108,11 @@ func (w *Watchdog) GetProof() Proof { return w.proof }
 // GetDeadline returns the time from which IsExpired holds, unless a proof arrives.
 func (w *Watchdog) GetDeadline() monotime.Time { return w.deadline }
 
+// GetEarliestDeadline returns a time before which no watchdog expires that holds a proof from provenAt or later.
+func GetEarliestDeadline(genesis *chain.Genesis, provenAt monotime.Time) monotime.Time {
+	return provenAt + genesis.Scale(minTimeout)
+}
+
 // IsExpired reports whether the producer must seal now.
 func (w *Watchdog) IsExpired(now monotime.Time) bool { return now >= w.deadline }
 

@@ -195,3 +195,22 @@ func TestMostReadsOfAHealthyClusterNeedNoBarrier(t *testing.T) {
 		t.Errorf("%d of %d reads need a barrier, expected at most a tenth", barrierCount, sampleCount)
 	}
 }
+
+// A producer whose statuses are withheld across a seal gets an old proof of it. Its watchdog then expires
+// after the heal and before the next seal is due, whether it follows or has become the leader.
+func TestGatewayExpectsTheSealOfAnExpiredWatchdog(t *testing.T) {
+	t.Parallel()
+	for blockCount := range 4 {
+		for followerIndex := range 2 {
+			s := newScenario(t, 1, func(parameters *settings) { parameters.paymentPeriod, parameters.gatewayCount = 200*millisecond, 2 })
+			distant := s.delayOneGateway()
+			s.advance(time.Duration(1+blockCount) * time.Second)
+			s.advanceToSeal(50 * millisecond)
+			follower := slices.Collect(s.iterate(s.producers &^ s.findLeader().toSet()))[followerIndex].toSet()
+			heal := s.addLinkFault("one-way cut", linkFault{from: follower, to: s.producers&^follower | s.gateways | s.brokers, isWithholding: true})
+			s.requireNoUnexpectedSeal(distant, time.Second)
+			heal()
+			s.requireNoUnexpectedSeal(distant, time.Second)
+		}
+	}
+}

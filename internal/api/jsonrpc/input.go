@@ -15,6 +15,8 @@ const (
 	minInputCostBytes = 256
 	// callCreditBytes is deducted for a read that has a turn already, and is part of getPaymentCredit.
 	callCreditBytes = 2 * minInputCostBytes
+	// smallCallBytes is the length per call, beyond maxBurstCostBytes, that a message may have without a parse slot.
+	smallCallBytes = 512
 )
 
 // getPaymentCredit covers the frame, the envelope and the first parameter of a payment call, so it needs a turn only for padding.
@@ -47,6 +49,28 @@ func (s *session) paceInput(costBytes int) {
 	runtime.Gosched()
 	s.pacer.endTurn()
 	s.tcp.BurstCost = 0
+}
+
+// acquireParseSlot waits for a slot if messageBytes exceeds the length of callCount small calls.
+//
+// A turn is charged after the work and does not grow with it, so the slots bound how many long messages are parsed at once.
+// They are separate from the turns, so that no small call waits behind those messages. The holder of a slot may wait for a turn,
+// but not the reverse. It must release the slot before it reads the socket or runs a handler that may block.
+func (s *session) acquireParseSlot(messageBytes, callCount int) {
+	if s.hasParseSlot || (messageBytes-maxBurstCostBytes)/smallCallBytes < callCount {
+		return
+	}
+	s.prepareToBlock()
+	s.server.parseSlots <- struct{}{}
+	s.hasParseSlot = true
+}
+
+// releaseParseSlot does nothing if the session has no slot.
+func (s *session) releaseParseSlot() {
+	if s.hasParseSlot {
+		s.hasParseSlot = false
+		<-s.server.parseSlots
+	}
 }
 
 // discardMessage reads the rest of a message.

@@ -2,6 +2,7 @@ package jsonrpc
 
 import (
 	"bufio"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -15,10 +16,16 @@ import (
 	"github.com/valyala/fasthttp"
 
 	"github.com/zamora-pay/zanzibar/internal/network/socket"
+	"github.com/zamora-pay/zanzibar/internal/testing/knownbug"
 )
 
-// checkNeedsTurn reports whether serve blocks while other connections hold all turns. Its connection never waits for input.
-func checkNeedsTurn(t *testing.T, serve func(*Server, *socket.Conn)) (needsTurn bool) {
+// checkNeedsTurn reports whether serve blocks while other connections hold all turns.
+func checkNeedsTurn(t *testing.T, serve func(*Server, *socket.Conn)) bool {
+	return checkNeedsSemaphore(t, func(server *Server) chan struct{} { return server.readTurns }, serve)
+}
+
+// checkNeedsSemaphore reports whether serve blocks while the semaphore is full. Its connection never waits for input.
+func checkNeedsSemaphore(t *testing.T, getSemaphore func(*Server) chan struct{}, serve func(*Server, *socket.Conn)) (isBlocked bool) {
 	synctest.Test(t, func(t *testing.T) {
 		limits := DefaultLimits()
 		limits.MaxRequestBytes = 1 << 20
@@ -27,15 +34,19 @@ func checkNeedsTurn(t *testing.T, serve func(*Server, *socket.Conn)) (needsTurn 
 		server.HandleInline("path", func(*Call) ([]byte, error) { return nil, nil })
 		server.HandlePayments(func(calls []*Call) {
 			for _, call := range calls {
-				if call.Method() == "pay" {
+				switch call.Method() {
+				case "pay":
 					call.Finish(nil, nil)
-				} else {
+				case "payUnfunded":
+					call.Finish(nil, Errorf(CodeInvalidInput, "insufficient funds"))
+				default:
 					call.RefuseMalformed(Errorf(CodeInvalidInput, "malformed payment"))
 				}
 			}
-		}, "pay", "payMalformed")
-		for range cap(server.readTurns) {
-			server.readTurns <- struct{}{}
+		}, "pay", "payUnfunded", "payMalformed")
+		semaphore := getSemaphore(server)
+		for range cap(semaphore) {
+			semaphore <- struct{}{}
 		}
 		near, far := net.Pipe()
 		defer near.Close()
@@ -46,12 +57,12 @@ func checkNeedsTurn(t *testing.T, serve func(*Server, *socket.Conn)) (needsTurn 
 			served <- struct{}{}
 		}()
 		synctest.Wait()
-		needsTurn = len(served) == 0
-		<-server.readTurns
+		isBlocked = len(served) == 0
+		<-semaphore
 		<-served
-		require.Len(t, server.readTurns, cap(server.readTurns)-1, "the turn was returned")
+		require.Len(t, semaphore, cap(semaphore)-1, "the semaphore was released")
 	})
-	return needsTurn
+	return isBlocked
 }
 
 // presetInput is a connection whose reads come from reader.
@@ -63,15 +74,23 @@ type presetInput struct {
 func (c presetInput) Read(buffer []byte) (int, error) { return c.reader.Read(buffer) }
 
 func checkFramesNeedTurn(t *testing.T, frames string) bool {
-	return checkNeedsTurn(t, func(server *Server, tcp *socket.Conn) {
+	return checkNeedsTurn(t, newFrameServer(frames))
+}
+
+func newFrameServer(frames string) func(*Server, *socket.Conn) {
+	return func(server *Server, tcp *socket.Conn) {
 		owner := &session{server: server, tcp: tcp, pacer: readPacer{turns: server.readTurns}, rates: server.clients.getRates(netip.IPv6Loopback())}
 		owner.conn = newConn(owner, tcp.Conn, nil)
 		owner.serveWebSocket(presetInput{tcp.Conn, strings.NewReader(frames)})
-	})
+	}
 }
 
 func checkRequestsNeedTurn(t *testing.T, requests string) bool {
-	return checkNeedsTurn(t, func(server *Server, tcp *socket.Conn) {
+	return checkNeedsTurn(t, newRequestServer(requests))
+}
+
+func newRequestServer(requests string) func(*Server, *socket.Conn) {
+	return func(server *Server, tcp *socket.Conn) {
 		server.httpConnections.updateState(tcp, fasthttp.StateNew)
 		for reader := bufio.NewReader(strings.NewReader(requests)); ; server.httpConnections.updateState(tcp, fasthttp.StateIdle) {
 			var request fasthttp.RequestCtx
@@ -81,7 +100,7 @@ func checkRequestsNeedTurn(t *testing.T, requests string) bool {
 			server.serveHTTP(&request)
 			request.Response.Reset()
 		}
-	})
+	}
 }
 
 func encodeClientFrame(opCode ws.OpCode, isFinal bool, payload string) string {
@@ -127,4 +146,60 @@ func TestEveryBurstButPaymentsNeedsATurn(t *testing.T) {
 	fragment := encodeClientFrame(ws.OpContinuation, false, payment+",")
 	require.False(t, checkFramesNeedTurn(t, encodeClientFrame(ws.OpText, false, "[")+strings.Repeat(fragment, 99)+encodeClientFrame(ws.OpContinuation, true, payment+"]")))
 	require.True(t, checkRequestsNeedTurn(t, strings.Repeat("GET / HTTP/1.1\r\nHost: node\r\n\r\n", 200)))
+}
+
+func TestOnlyLongCallsNeedAParseSlot(t *testing.T) {
+	getParseSlots := func(server *Server) chan struct{} { return server.parseSlots }
+	read, payment := buildRequest("1", "path", ""), buildRequest("1", "pay", `"0x`+strings.Repeat("ab", 180)+`"`)
+	longData := `"0x` + strings.Repeat("ab", 100_000) + `"`
+	for name, test := range map[string]struct {
+		message   string
+		needsSlot bool
+	}{
+		"a payment":                {payment, false},
+		"a full batch of payments": {"[" + strings.Repeat(payment+",", 999) + payment + "]", false},
+		"a full batch of reads":    {"[" + strings.Repeat(read+",", 999) + read + "]", false},
+		"a long payment":           {buildRequest("1", "payUnfunded", longData), true},
+		"a long malformed payment": {buildRequest("1", "payMalformed", longData), true},
+		"a long read":              {buildRequest("1", "path", longData), true},
+		"a long read in a batch":   {"[" + strings.Repeat(read+",", 2*callsPerTurn) + buildRequest("1", "path", longData) + "]", true},
+		"a long malformed message": {strings.Repeat("x", 1_000_000), true},
+	} {
+		frames := strings.Repeat(encodeClientFrame(ws.OpText, true, test.message), 2)
+		require.Equal(t, test.needsSlot, checkNeedsSemaphore(t, getParseSlots, newFrameServer(frames)), "WebSocket: %s", name)
+		request := fmt.Sprintf("POST / HTTP/1.1\r\nHost: node\r\nContent-Length: %d\r\n\r\n%s", len(test.message), test.message)
+		require.Equal(t, test.needsSlot, checkNeedsSemaphore(t, getParseSlots, newRequestServer(request+request)), "HTTP: %s", name)
+	}
+}
+
+func TestParseSlotCoversThePaymentHandlerButNoBlockingHandler(t *testing.T) {
+	server := NewServer(Options{Limits: DefaultLimits()})
+	defer server.endDraining()
+	var slotCounts []int
+	server.HandlePayments(func(calls []*Call) {
+		slotCounts = append(slotCounts, len(server.parseSlots))
+		calls[0].Finish(nil, nil)
+	}, "pay")
+	server.Handle("wait", func(*Call) ([]byte, error) {
+		slotCounts = append(slotCounts, len(server.parseSlots))
+		return nil, nil
+	})
+	for _, method := range []string{"pay", "wait"} {
+		owner := &session{server: server, ctx: t.Context(), pacer: readPacer{turns: server.readTurns}, rates: server.clients.getRates(netip.IPv6Loopback())}
+		owner.httpDone.Add(1)
+		_, err := owner.receiveMessage(strings.NewReader(buildRequest("1", method, `"`+strings.Repeat("a", 100_000)+`"`)), -1)
+		require.NoError(t, err)
+	}
+	require.Equal(t, []int{1, 0}, slotCounts)
+}
+
+func TestBurstOfRefusedSmallPaymentsNeedsATurn(t *testing.T) {
+	frame := encodeClientFrame(ws.OpText, true, buildRequest("1", "payUnfunded", `"0x`+strings.Repeat("ab", 118)+`"`))
+	needsTurn := checkFramesNeedTurn(t, strings.Repeat(frame, 2000))
+	knownbug.ExpectFailure(t, "crash-32", func() error {
+		if !needsTurn {
+			return errors.New("2000 refused payments of one connection took no turn")
+		}
+		return nil
+	})
 }

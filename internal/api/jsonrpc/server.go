@@ -79,6 +79,7 @@ type Server struct {
 	metrics          metrics
 	clients          *clientTable
 	readTurns        chan struct{}
+	parseSlots       chan struct{}
 	computeSlots     chan struct{}
 	workers          *workerPool
 
@@ -114,6 +115,7 @@ func NewServer(options Options) *Server {
 		options: options, methods: map[string]*method{}, clients: newClientTable(limits, cmp.Or(options.PortCapacity, math.MaxInt)),
 		readTurns: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/coresPerTurn)),
 	}
+	server.parseSlots = make(chan struct{}, cap(server.readTurns))
 	server.computeSlots = make(chan struct{}, cap(server.readTurns))
 	server.waitingCalls = [classCount]*Budget{
 		classRead:    server.newBudget("max_waiting_reads", limits.MaxWaitingReads, limits.MaxBatchCalls),

@@ -44,6 +44,7 @@ type session struct {
 	pacer           readPacer
 	// hasSentPayment is set by the first payment. On a WebSocket, ethers' read precedes the payment that it belongs to.
 	hasSentPayment bool
+	hasParseSlot   bool
 }
 
 // containPanic ends only the connection if the reading goroutine panics. It must be deferred.
@@ -51,6 +52,7 @@ func (s *session) containPanic(closeConnection func()) {
 	if value := recover(); value != nil {
 		s.server.logPanic("connection", value)
 		s.pacer.endTurn()
+		s.releaseParseSlot()
 		closeConnection()
 	}
 }
@@ -82,6 +84,10 @@ func (s *session) receiveMessage(reader io.Reader, lengthHint int64) (*exchange,
 	// Nothing writes to message from here on.
 	s.addInputCost(len(message))
 	s.dispatchMessage(exchange, unsafe.String(unsafe.SliceData(message), len(message)))
+	if s.hasParseSlot {
+		s.flushPayments()
+		s.releaseParseSlot()
+	}
 	return exchange, nil
 }
 
@@ -146,11 +152,14 @@ func (e *exchange) refuse(err *Error) {
 
 func (s *session) dispatchMessage(exchange *exchange, message string) {
 	var storage [1]string
+	// MaxBatchCalls is the upper bound of the call count until the message is split.
+	s.acquireParseSlot(len(message), s.server.options.Limits.MaxBatchCalls)
 	elements, isBatch, err := splitMessage(message, &s.server.options.Limits, storage[:0])
 	if err != nil {
 		exchange.refuse(err)
 		return
 	}
+	s.acquireParseSlot(len(message), len(elements))
 	if refusal := exchange.acquireRequestBytes(len(elements), isBatch); refusal != nil {
 		exchange.refuse(refusal)
 		return
@@ -190,6 +199,7 @@ func (s *session) dispatchMessage(exchange *exchange, message string) {
 		case method.class == classPayment:
 			s.payments, s.hasSentPayment = append(s.payments, call), true
 		case s.conn == nil && !isBatch:
+			s.releaseParseSlot() // The handler may block.
 			call.runStage(StageAlone)
 		case method.firstStage == StageAlone:
 			s.pacer.startCall(call)

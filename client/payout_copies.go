@@ -61,8 +61,8 @@ func (r *payoutRun) accountForUnknownPayments(ctx context.Context) error {
 			// Nothing will be sent, and accountedNonce stays for a run that adds a payout.
 			return nil
 		}
-		return fmt.Errorf("%w: %s lacks some payments of %s from nonce %d on, and %w; for each payout that the results do not mark as paid, ask its receiver or another copy, and pay it with a new journal only if it is due: %s",
-			ErrJournalOutdated, r.file.path, r.payer, r.accountedNonce, errPaymentsPruned, err.Error())
+		return fmt.Errorf("%w: %s lacks some payments of %s from nonce %d on, and %w; %s: %s",
+			ErrJournalOutdated, r.file.path, r.payer, r.accountedNonce, errPaymentsPruned, r.describeNextStep(), err.Error())
 	} else if err != nil {
 		return quoteError(err)
 	}
@@ -99,6 +99,21 @@ func (r *payoutRun) accountForUnknownPayments(ctx context.Context) error {
 	}
 	r.accountedNonce = r.view.nonce
 	return nil
+}
+
+// describeNextStep tells the payer how to go on after errPaymentsPruned. Anybody who has a signed payment can send it
+// while its nonce is unused, so no other journal may pay its payout until then.
+func (r *payoutRun) describeNextStep() string {
+	endNonce := r.findReservationEnd()
+	for _, payout := range r.payouts {
+		if payout.isUnresolved() && payout.Transaction != nil {
+			endNonce = max(endNonce, payout.Transaction.Nonce()+1)
+		}
+	}
+	if endNonce > r.view.nonce {
+		return fmt.Sprintf("its signed payments can still be executed, so first use the nonces of the key up to %d, such as with transfers of zero, and then run again with the same journal", endNonce-1)
+	}
+	return "for each payout that the results do not mark as paid, ask its receiver or another copy, pay it with a new journal only if it is due, and never run this journal or a copy of it again"
 }
 
 func (p *unknownPayment) getTransferKey() transferKey {

@@ -26,7 +26,7 @@ func (r *payoutRun) checkForRestore(ctx context.Context) error {
 		r.accountedNonce, r.accountedBlock = r.firstNonce, nil
 		// A lost payment must not be sent again if another copy has paid its payout.
 		if err := r.resolveUsedNonces(ctx); errors.Is(err, errPaymentsPruned) && len(lost) > 0 {
-			return fmt.Errorf("a restore of the chain has removed the payments of %d payouts, such as %q; do not send those again, because %w", len(lost), lost[0].ID, err)
+			return fmt.Errorf("a restore of the chain has removed the payments of %d payouts, such as %q; do not send those again: %w", len(lost), lost[0].ID, err)
 		} else if err != nil {
 			return err
 		}

@@ -6,7 +6,7 @@
 
 **Cause.** The retention went on deleting files during the copy. The copy skipped a file that was gone, listed the certificates last, and judged its blocks by the floor at its end.
 
-**Fix.** A running backup delays the deletion of block files, which also keeps their proofs (`pruninghold.go`). The delay ends after an eighth of the retention, and at least 1,024 blocks, so a stalled client cannot fill the disk. The backup fails if a file is then deleted. Copying the proofs first would have left the missing blocks.
+**Fix.** A running backup delays the deletion of block files, which also keeps their proofs (`pruninghold.go`). The delay ends after an eighth of the retention, and at least 1,024 blocks, which bounds the disk use of a stalled client. The backup fails if a file is then deleted. Copying the proofs first would have left the missing blocks.
 
 **Tests.** `TestRetentionDeletesNothingThatABackupStillNeeds` and `TestStalledBackupFailsInsteadOfStoppingTheRetention` in `internal/storage/archive` failed without the fix.
 

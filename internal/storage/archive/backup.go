@@ -78,7 +78,7 @@ func (s *Store) WriteBackup(ctx context.Context, writer io.Writer, source archiv
 	if err := s.saveBackupSnapshot(ctx, source, cmp.Or(options.snapshotStallTimeout, defaultSnapshotStallTimeout)); err != nil {
 		return fmt.Errorf("save a snapshot: %w", err)
 	}
-	height, stored := s.state.GetSnapshotHeight(), s.blocks.GetCoverage()
+	height, stored, floor := s.state.GetSnapshotHeight(), s.blocks.GetCoverage(), s.getBackfillFloor()
 	if err := errors.Join(s.checkBackfilled(ctx, stored, height, options), s.checkPrunedIndexCopied(ctx, height, options)); err != nil {
 		return err
 	}
@@ -91,7 +91,7 @@ func (s *Store) WriteBackup(ctx context.Context, writer io.Writer, source archiv
 			return err
 		}
 	}
-	return s.addBackupFiles(diskio.LimitWriter(ctx, writer, diskio.NewByteLimiter(backupBytesPerSecond)), stored, height, checkHold)
+	return s.addBackupFiles(diskio.LimitWriter(ctx, writer, diskio.NewByteLimiter(backupBytesPerSecond)), stored, floor, height, checkHold)
 }
 
 // saveBackupSnapshot bounds the wait of a snapshot for the blocks up to its height, which has no end on a full disk.
@@ -224,8 +224,8 @@ func (s *Store) addSnapshotFile(stream *backup.Writer, height uint64) error {
 	})
 }
 
-// addBackupFiles writes the archive as it was at height. It fails if a retained block of expected is gone, or if checkHold does.
-func (s *Store) addBackupFiles(output io.Writer, expected history.Coverage, height uint64, checkHold func() error) error {
+// addBackupFiles writes the archive as it was at height. It fails if a block of expected from floor on is gone, or if checkHold does.
+func (s *Store) addBackupFiles(output io.Writer, expected history.Coverage, floor, height uint64, checkHold func() error) error {
 	s.rewriteMutex.RLock()
 	defer s.rewriteMutex.RUnlock()
 	stream, err := backup.NewWriter(output, s.genesisSeal.Seal().BlockHash, height)
@@ -242,10 +242,9 @@ func (s *Store) addBackupFiles(output io.Writer, expected history.Coverage, heig
 	}
 	// The retention moves a block from the block files to the index and on to the pruned index, so this order misses none.
 	copied, err := s.blocks.VisitFiles(height, addTo(datadir.BlocksName))
-	if err != nil {
+	if err = cmp.Or(err, checkHold()); err != nil {
 		return err
 	}
-	floor := s.getBackfillFloor()
 	if lostCount := copied.CountMissing(floor, height) - copied.Merge(expected).CountMissing(floor, height); lostCount > 0 {
 		return fmt.Errorf("%d blocks turned out to be corrupt during the backup; try again after their repair", lostCount)
 	}

@@ -7,7 +7,7 @@ import (
 )
 
 // A backup delays the deletion of blocks, and so of their proofs, until the chain has grown by minPruningDelayBlockCount
-// or by the retention over pruningDelayDivisor, whichever is more. So a stalled backup cannot fill the disk.
+// or by the retention over pruningDelayDivisor, whichever is more. That bounds the disk use of a stalled backup.
 const (
 	minPruningDelayBlockCount = 1024
 	pruningDelayDivisor       = 8
@@ -15,14 +15,16 @@ const (
 
 // pruningHold belongs to one running backup.
 type pruningHold struct {
-	lastHeight uint64
-	// isBroken is set once a block file was deleted after lastHeight.
+	// isBroken is set once a block file was deleted in spite of the hold.
 	isBroken bool
 }
 
 // pruningHolds is safe for concurrent use. Its lock is held during each deletion.
 type pruningHolds struct {
 	sync.Mutex
+	// lastHeight is the final height at which the holds end. Backups that overlap share that of the first.
+	lastHeight uint64
+	// active holds the unbroken holds.
 	active map[*pruningHold]struct{}
 }
 
@@ -30,18 +32,18 @@ type pruningHolds struct {
 // blockCount replaces the default delay unless it is 0.
 func (s *Store) holdPruning(blockCount uint64) (checkHold func() error, release func()) {
 	blockCount = cmp.Or(blockCount, max(minPruningDelayBlockCount, s.options.RetentionBlocks/pruningDelayDivisor))
-	holds, hold := &s.pruningHolds, &pruningHold{lastHeight: s.state.Height.Load() + blockCount}
+	holds, hold := &s.pruningHolds, new(pruningHold)
 	holds.Lock()
 	defer holds.Unlock()
-	if holds.active == nil {
-		holds.active = map[*pruningHold]struct{}{}
+	if len(holds.active) == 0 {
+		holds.active, holds.lastHeight = map[*pruningHold]struct{}{}, s.getFinalHeight()+blockCount
 	}
 	holds.active[hold] = struct{}{}
 	checkHold = func() error {
 		holds.Lock()
 		defer holds.Unlock()
 		if hold.isBroken {
-			return fmt.Errorf("the backup has taken over %d blocks, and the retention has deleted history that it may lack; use a faster destination", blockCount)
+			return fmt.Errorf("this backup, with any that it overlaps, has taken over %d blocks, and the retention has deleted history that it may lack; use a faster destination", blockCount)
 		}
 		return nil
 	}
@@ -57,10 +59,9 @@ func (s *Store) pruneUnheldBlocks(floor uint64) error {
 	holds := &s.pruningHolds
 	holds.Lock()
 	defer holds.Unlock()
-	for hold := range holds.active {
-		if s.state.Height.Load() <= hold.lastHeight {
-			return nil
-		}
+	// The stored height would stand still on a full disk.
+	if len(holds.active) > 0 && s.getFinalHeight() <= holds.lastHeight {
+		return nil
 	}
 	before := s.blocks.GetCoverage()
 	err := s.blocks.Prune(floor)
@@ -68,6 +69,7 @@ func (s *Store) pruneUnheldBlocks(floor uint64) error {
 		for hold := range holds.active {
 			hold.isBroken = true
 		}
+		clear(holds.active)
 	}
 	return err
 }

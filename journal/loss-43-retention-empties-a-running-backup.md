@@ -8,6 +8,6 @@
 
 **Fix.** A running backup delays the deletion of block files, which also keeps their proofs (`pruninghold.go`). The delay ends after an eighth of the retention, and at least 1,024 blocks, which bounds the disk use of a stalled client. The backup fails if a file is then deleted. Copying the proofs first would have left the missing blocks.
 
-**Tests.** `TestRetentionDeletesNothingThatABackupStillNeeds` and `TestStalledBackupFailsInsteadOfStoppingTheRetention` in `internal/storage/archive` failed without the fix.
+**Tests.** `TestRetentionDeletesNothingThatABackupStillNeeds` and `TestStalledBackupFailsInsteadOfStoppingTheRetention` in `internal/storage/archive` failed without the fix. The first at first also read the stored blocks after the backup, and raced with the retention. It now reads the backup only.
 
 **Cost.** During a backup, the disk holds up to that many more blocks. A slower backup fails.

@@ -40,8 +40,7 @@ func TestRetentionDeletesNothingThatABackupStillNeeds(t *testing.T) {
 	t.Parallel()
 	producer, stream, err := backUpDuringPruning(t, BackupOptions{})
 	require.NoError(t, err)
-	require.Contains(t, stream, ".blocks")
-	require.Equal(t, history.Coverage{{First: 1, Last: 61}}, producer.blocks.GetCoverage())
+	require.Contains(t, stream, "blocks/000000000001-000000000020.blocks")
 	require.NoError(t, producer.pruneFiles(t.Context()))
 	require.Equal(t, history.Coverage{{First: 21, Last: 61}}, producer.blocks.GetCoverage())
 }

@@ -16,6 +16,9 @@ func (m *Machine) GetLedgerState(now monotime.Time) linkauth.LedgerState {
 		Generation:     chain.GetGeneration(final.Epoch),
 		IsQuorumLeader: m.rotation.Role() == rotation.RoleLeader, LogConfirmedAt: m.log.GetKeyConfirmationTime(),
 	}
+	if !m.rotation.State().NeedsRecovery {
+		result.FinalUnixTime = final.Seal().Header.Time
+	}
 	leader, _ := m.rotation.GetLeader(now)
 	if leader != wire.NoProducer && m.rotation.IsVoter() && !m.rotation.NeedsLog(now) && m.rotation.KnownFinal().Block <= final.Block+1 {
 		result.ConfirmedAt = now

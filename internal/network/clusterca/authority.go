@@ -128,9 +128,8 @@ func (a *Authority) Revoke(directory string, node wire.NodeID) error {
 	if err != nil {
 		return err
 	}
-	return a.copyAuthorityFile(a.directory, pem.EncodeToMemory(&pem.Block{
-		Type: transport.RevokedKeyPEMType, Headers: map[string]string{"Node": node.String()}, Bytes: certificate.RawSubjectPublicKeyInfo,
-	}))
+	headers := map[string]string{transport.NodePEMHeader: node.String(), transport.TimePEMHeader: time.Now().UTC().Format(time.RFC3339)}
+	return a.copyAuthorityFile(a.directory, pem.EncodeToMemory(&pem.Block{Type: transport.RevokedKeyPEMType, Headers: headers, Bytes: certificate.RawSubjectPublicKeyInfo}))
 }
 
 // RevokeName is Revoke for every certificate of node, whose name is never used again. It needs none of them.
@@ -145,7 +144,7 @@ func (a *Authority) IsNameRevoked(node wire.NodeID) bool {
 }
 
 func encodeRevokedName(node wire.NodeID) []byte {
-	return pem.EncodeToMemory(&pem.Block{Type: transport.RevokedNodePEMType, Headers: map[string]string{"Node": node.String()}, Bytes: []byte(node.String())})
+	return pem.EncodeToMemory(&pem.Block{Type: transport.RevokedNodePEMType, Headers: map[string]string{transport.NodePEMHeader: node.String()}, Bytes: []byte(node.String())})
 }
 
 // Rekey is Issue with a new key.

@@ -22,6 +22,9 @@ const (
 	maxProbeGap          = 500 * time.Millisecond
 )
 
+// maxOperatorClockLagSeconds is how far the clock that dates a revocation may be behind the timestamps of the blocks.
+const maxOperatorClockLagSeconds = 60
+
 var errUnconfirmedKeys = errors.New("no other nodes have confirmed the known keys recently")
 
 // witnesses tracks the evidence that a node has missed no key change. Any of these suffices:
@@ -43,6 +46,8 @@ type witnesses struct {
 	lastGateway wire.NodeID
 	// hasLostDisk is set for each peer from a status with the recovery flag until one as a voter.
 	hasLostDisk [chain.ProducerCount]bool
+	// supersededRevocationTime holds the result of TLSKeys.GetRevocationTime at each peer's last status as a voter.
+	supersededRevocationTime [chain.ProducerCount]uint64
 }
 
 type agreement struct{ firstAt, lastAt monotime.Time }
@@ -133,6 +138,9 @@ func (s *KeyState) observePeerStatus(peer uint16, status *wire.PeerStatus) {
 	defer s.mu.Unlock()
 	hasLostDisk := &s.mu.witnesses.hasLostDisk[peer]
 	*hasLostDisk = status.NeedsRecovery || *hasLostDisk && !status.Voter
+	if status.Voter {
+		s.mu.witnesses.supersededRevocationTime[peer] = s.tls.GetRevocationTime(wire.Producer(uint8(peer)))
+	}
 }
 
 // isLastProducerDisk reports whether both peers have lost their disks. The local chain is then about to become the final one, and the
@@ -144,11 +152,41 @@ func (s *KeyState) isLastProducerDisk() bool {
 	return hasLostDisk[(s.node.Index+1)%chain.ProducerCount] && hasLostDisk[(s.node.Index+2)%chain.ProducerCount]
 }
 
+// getRevocationCutoff returns the timestamp of the final block less maxOperatorClockLagSeconds, if the operator has since revoked the TLS keys
+// of both peers, neither has been a voter after that, and a majority of the brokers confirms the keys. Both machines are then lost, and
+// only their heartbeats name the entries that the gateways hold. Otherwise it returns 0.
+func (s *KeyState) getRevocationCutoff(now monotime.Time) uint64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	ledger := &s.mu.ledger
+	if !s.isWithinLease(now, ledger.LogConfirmedAt) || ledger.FinalUnixTime <= maxOperatorClockLagSeconds {
+		return 0
+	}
+	cutoff := ledger.FinalUnixTime - maxOperatorClockLagSeconds
+	for peer, supersededTime := range s.mu.witnesses.supersededRevocationTime {
+		if peer == int(s.node.Index) {
+			continue
+		}
+		if unixTime := s.tls.GetRevocationTime(wire.Producer(uint8(peer))); unixTime < cutoff || unixTime <= supersededTime {
+			return 0
+		}
+	}
+	return cutoff
+}
+
+// hasTrustedTLSSignature is hasTLSSignature without the revocations from getRevocationCutoff on.
+func (s *KeyState) hasTrustedTLSSignature(now monotime.Time, heartbeat *wire.Heartbeat) bool {
+	if cutoff := s.getRevocationCutoff(now); cutoff != 0 {
+		return s.tls.VerifyStatementAsOf(wire.Producer(heartbeat.Producer), heartbeat.GetTLSStatement(), heartbeat.TLSSignature, cutoff)
+	}
+	return s.hasTLSSignature(heartbeat)
+}
+
 // getHeartbeatFilter returns a function that reports whether the node must not believe a relayed heartbeat, even with a valid signature.
 func (s *KeyState) getHeartbeatFilter(now monotime.Time) func(*wire.Heartbeat) bool {
 	isConfirmed, needsTLSSignature := s.IsConfirmed(now), s.mayHoldRetiredKey(now) && !s.isLastProducerDisk()
 	return func(heartbeat *wire.Heartbeat) bool {
-		return !isConfirmed || needsTLSSignature && !s.hasTLSSignature(heartbeat)
+		return !isConfirmed || needsTLSSignature && !s.hasTrustedTLSSignature(now, heartbeat)
 	}
 }
 

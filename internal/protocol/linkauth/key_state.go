@@ -30,6 +30,10 @@ type TLSKeys interface {
 	SignStatement(statement []byte) wire.TLSSignature
 	// VerifyStatement reports whether the node signer has signed statement with a TLS key that is not revoked.
 	VerifyStatement(signer wire.NodeID, statement []byte, signature wire.TLSSignature) bool
+	// VerifyStatementAsOf is VerifyStatement with only the revocations before the Unix time cutoff.
+	VerifyStatementAsOf(signer wire.NodeID, statement []byte, signature wire.TLSSignature, cutoff uint64) bool
+	// GetRevocationTime returns the Unix time of the newest revocation of a key of node, or 0.
+	GetRevocationTime(node wire.NodeID) uint64
 }
 
 // KeyState is what a node knows of the configuration changes. It is safe for concurrent use.
@@ -70,6 +74,8 @@ type LedgerState struct {
 	Changes    []chain.ConfigChange
 	FinalCount int
 	FinalBlock uint64
+	// FinalUnixTime is the timestamp of FinalBlock, or 0 on a producer with the recovery flag.
+	FinalUnixTime uint64
 	// Generation is that of the seal of FinalBlock.
 	Generation uint64
 	// IsQuorumLeader is set for a producer that has every change, and so ignores announcements.

@@ -67,8 +67,8 @@ type cluster struct {
 	network network
 	history history
 	clients clients
-	// revokedNodes are the nodes whose TLS signatures no other node accepts.
-	revokedNodes nodeSet
+	// revocationTimes is the chainfixture.TLSKeys.RevocationTimes of every node.
+	revocationTimes map[wire.NodeID]uint64
 	// signingKeys and configuration are nil if changeCount is 0.
 	signingKeys   signingKeys
 	configuration *configurationRecord
@@ -87,6 +87,7 @@ func newCluster(random *rand.Rand, parameters settings, tracer Tracer) *cluster 
 	c.genesis.TurnLength, c.genesis.RecordByteLimit = c.turnLength, chain.MinRecordByteLimit
 	c.genesis.BlockByteLimit = cmp.Or(c.blockByteLimit, c.genesis.BlockByteLimit)
 	c.genesis.ProducerKeys, c.genesis.BrokerKeys = make([]chain.PublicKey, chain.ProducerCount), make([]chain.PublicKey, brokerCount)
+	c.revocationTimes = map[wire.NodeID]uint64{}
 	state := c.createWallets()
 	if c.changeCount > 0 {
 		c.createGenesisKeys()

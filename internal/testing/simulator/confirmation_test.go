@@ -45,14 +45,15 @@ func TestSurvivorOfTwoRevokedProducersTakesTheirFinalBlocks(t *testing.T) {
 	leader, second, survivor := s.listByRole()
 	survivor.crash()
 	s.advance(3 * time.Second)
-	s.revokedNodes = leader.toSet() | second.toSet()
-	s.applyToEach(s.brokers|s.revokedNodes, (*node).stop)
+	revoked := leader.toSet() | second.toSet()
+	s.revokeTLSKeys(revoked)
+	s.applyToEach(s.brokers|revoked, (*node).stop)
 	final := s.history.blocks[s.history.getFinalHeight()].SealEntry()
 	survivor.start()
 	s.advance(10 * time.Second)
 	require.Less(t, survivor.getProducerStatus().Final.Block+1, final.Block, "the revocation holds while the lost disks may return")
 
-	for lost := range s.iterate(s.revokedNodes) {
+	for lost := range s.iterate(revoked) {
 		lost.wipe()
 		lost.start()
 	}
@@ -70,7 +71,7 @@ func readGatewaysBesideNewBrokers(t *testing.T, isRevoked bool) error {
 	s.advance(3 * time.Second)
 	lost := s.producers &^ survivor.toSet()
 	if s.applyToEach(s.brokers|lost, (*node).stop); isRevoked {
-		s.revokedNodes = lost
+		s.revokeTLSKeys(lost)
 	}
 	final := s.history.blocks[s.history.getFinalHeight()].SealEntry()
 	for broker := range s.iterate(s.brokers) {
@@ -89,7 +90,7 @@ func readGatewaysBesideNewBrokers(t *testing.T, isRevoked bool) error {
 func TestSurvivorOfTwoRevokedProducersReadsTheGatewaysAtOnce(t *testing.T) {
 	t.Parallel()
 	require.NoError(t, readGatewaysBesideNewBrokers(t, false))
-	knownbug.ExpectFailure(t, "loss-44", func() error { return readGatewaysBesideNewBrokers(t, true) })
+	require.NoError(t, readGatewaysBesideNewBrokers(t, true))
 }
 
 // restartAfterPowerLoss stops every node just after the last of missedBlockCount blocks has become final without the survivor. It wipes all

@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"encoding/binary"
 	"errors"
+	"time"
 
 	"github.com/zamora-pay/zanzibar/internal/base/monotime"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
@@ -42,19 +43,11 @@ func (k nodeKeyring) ListKeys() []chain.PublicKey {
 	return keys
 }
 
-// tlsKeys is the linkauth.TLSKeys of one node. It applies cluster.revokedNodes.
-type tlsKeys struct {
-	chainfixture.TLSKeys
-	cluster *cluster
-}
-
-func (k tlsKeys) VerifyStatement(signer wire.NodeID, statement []byte, signature wire.TLSSignature) bool {
-	for revoked := range k.cluster.iterate(k.cluster.revokedNodes) {
-		if revoked.id == signer {
-			return false
-		}
+// revokeTLSKeys makes every node refuse the TLS signatures of nodes.
+func (c *cluster) revokeTLSKeys(nodes nodeSet) {
+	for revoked := range c.iterate(nodes) {
+		c.revocationTimes[revoked.id] = uint64((simulatedEpoch + c.now) / time.Second)
 	}
-	return k.TLSKeys.VerifyStatement(signer, statement, signature)
 }
 
 func (c *cluster) drawKey() (seed [ed25519.SeedSize]byte, _ chain.PublicKey) {
@@ -78,7 +71,7 @@ func (c *cluster) createGenesisKeys() {
 }
 
 func (c *cluster) newKeyState(id wire.NodeID) *linkauth.KeyState {
-	state, err := linkauth.NewKeyState(c.genesis, id, nodeKeyring{c, id}, tlsKeys{chainfixture.TLSKeys{Node: id}, c})
+	state, err := linkauth.NewKeyState(c.genesis, id, nodeKeyring{c, id}, chainfixture.TLSKeys{Node: id, RevocationTimes: c.revocationTimes})
 	if err != nil {
 		panic(err)
 	}

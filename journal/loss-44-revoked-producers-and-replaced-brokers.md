@@ -1,17 +1,25 @@
-# loss-44: after an early revocation, the gateways' final blocks wait in their memory
+# loss-44: after an early revocation, the survivor ignores the gateways' blocks
 
-**Found by** a model testing the fix of [security-16](security-16-brokers-confirm-a-retired-key.md), which caused it. It is open.
+**Found by** a model testing the fix of [security-16](security-16-brokers-confirm-a-retired-key.md), which caused it. No release had it.
 
 **Symptom.** A producer is down for 3.5 s. Both others and the brokers lose their disks, and the operator revokes the two TLS keys before the survivor starts. The survivor then takes the gateways' final blocks only once both replacements run.
-If all gateways restart before that, those blocks are lost: 0 of 108 payments were kept, and all before that fix. Without the revocation, or without the restart, all are kept.
+If all gateways restart before that, those blocks are lost: 0 of 108 payments were kept. A survivor that lacks only the open block seals it empty, and loses its preconfirmations without any restart.
 
-**Cause.** Only heartbeats of the revoked producers name those blocks. A majority of the brokers no longer exempts a producer from their TLS signatures.
+**Cause.** Only heartbeats of the revoked producers name those blocks. A majority of the brokers no longer exempted a producer from their TLS signatures.
 
-**Why the survivor cannot decide.** The survivor hears no producer, the brokers confirm its keys, and a gateway relays a heartbeat whose TLS key is revoked. In this bug that heartbeat is honest.
-In security-16 the survivor and the brokers have missed a key change, and the thief of that machine has signed it. The survivor's inputs are the same, so only the operator can tell, by the order of the revocation or by starting both replacements.
+**Fix.** The revocation of both peers is the operator's statement that both machines are lost. `init revoke` writes its time into `ca.crt`. A producer accepts heartbeats with those keys while all of these hold (`linkauth/confirmation.go`):
 
-**Why the fix stays.** security-16 lets a thief forge final blocks. This bug needs the loss of every disk that held the blocks, a restart of every gateway, and two departures from the procedure, which now warns of both.
+1. Both revocations are newer than its final block, less 60 s for the operator's clock. One without a time, or with a future one, counts as old.
+2. Neither peer has shown itself as a voter since the producer has known of that peer's revocation.
+3. A majority of the brokers confirms its keys.
+4. It has no recovery flag. On an empty disk, every revocation would be newer than the final block.
 
-**Not tried.** The survivor could store its quarantine until the replacements run, or take the operator's word through a new command. The first needs a new stored format for unverified entries.
+The heartbeat still needs its producer's TLS signature, and a key that was revoked earlier stays refused.
 
-**Test.** `TestSurvivorOfTwoRevokedProducersReadsTheGatewaysAtOnce` in the simulator passes without the revocation, and is expected to fail with it.
+**Rejected.** A stored quarantine needs a new format, and would not save the preconfirmations.
+
+**Tests.** `TestSurvivorOfTwoRevokedProducersReadsTheGatewaysAtOnce` in the simulator failed before. `TestRevokedKeyCountsOnlyAfterTheLossOfBothPeers` checks each condition, and `TestRevocationAppliesOnlyToALaterCutoffUnlessItsTimeIsInvalid` the file.
+
+**Cost.** `ca.crt` has a new PEM header, which earlier releases ignore. No message changes.
+While the conditions hold, the thief of one of the two machines can mislead the survivor through a faulty gateway, if the brokers know no change of that signing key. The procedure reaches that trust anyway in step 2: see [security-18](security-18-survivor-trusts-two-gateways.md).
+If only one key is revoked, or no majority of the brokers runs, the survivor still waits for both replacements, as in [loss-36](loss-36-revocation-loses-final-blocks.md).

@@ -45,7 +45,10 @@ Every bug found since d2651fa. An open one is also in the [known issues](../READ
 | loss-39 | fixed | [with one silent peer, the backfill copied nothing until the blocks had expired](loss-39-silent-peer-stops-the-backfill.md) |
 | loss-40 | fixed | [a backup omitted the index of a lost block](loss-40-backup-lacks-the-index-of-a-lost-block.md) |
 | loss-41 | fixed | [the backup that found a lost block still omitted its index](loss-41-first-backup-lacks-the-index.md) |
-| loss-42 | **open** | [with a silent peer, offered blocks expire during the copy](loss-42-blocks-expire-during-the-copy.md) |
+| loss-42 | fixed | [with a silent peer, offered blocks expired during the copy](loss-42-blocks-expire-during-the-copy.md) |
+| loss-43 | fixed | [with a retention, a slow backup lacked proofs or retained blocks](loss-43-retention-empties-a-running-backup.md) |
+| loss-44 | **open** | [after an early revocation, the survivor ignores the gateways' blocks](loss-44-revoked-producers-and-replaced-brokers.md) |
+| loss-46 | fixed | [a slow backup omitted a corrupt block that expired meanwhile](loss-46-slow-backup-omits-a-corrupt-block.md) |
 | security-1 | fixed | [one request ends any node](security-1-announced-length.md) |
 | security-2 | fixed | [retired producer keys and one gateway could spend from any account](security-2-retired-keys.md) |
 | security-3 | fixed | [brokers believed a key change that was never recorded](security-3-unrecorded-key-change.md) |
@@ -61,9 +64,10 @@ Every bug found since d2651fa. An open one is also in the [known issues](../READ
 | security-13 | fixed | [two faulty gateways confirm a retired key](security-13-two-faulty-gateways.md) |
 | security-14 | fixed | [copies of parked payments sustained an overload where CPU was short](security-14-parked-copies-sustain-overload.md) |
 | security-15 | fixed | [one client fills the port with HTTP connections](security-15-one-client-fills-the-port.md) |
-| security-16 | **open** | [brokers that have all missed a key change confirm the retired key](security-16-brokers-confirm-a-retired-key.md) |
+| security-16 | fixed | [brokers that have all missed a key change confirm the retired key](security-16-brokers-confirm-a-retired-key.md) |
 | security-17 | fixed | [one gateway's reads of the log stopped preconfirmations](security-17-log-read-flood.md) |
 | security-18 | **open** | [the survivor of two lost disks trusts two gateways](security-18-survivor-trusts-two-gateways.md) |
+| security-19 | fixed | [a second key change by the runbook submitted the first one](security-19-second-key-change-submits-the-first.md) |
 | crash-1 | fixed | [one batch of proofs takes a producer past 4 GiB](crash-1-block-loads.md) |
 | crash-2 | fixed | [pings queue pongs without a bound](crash-2-pong-queue.md) |
 | crash-3 | fixed | [a parameter is decoded at any size](crash-3-large-parameters.md) |
@@ -94,6 +98,9 @@ Every bug found since d2651fa. An open one is also in the [known issues](../READ
 | crash-28 | fixed | [a large filter silences other merchants](crash-28-large-filter-silences-merchants.md) |
 | crash-29 | fixed | [an evicted payment counted as parked for 2 s](crash-29-eviction-counts-as-parked.md) |
 | crash-30 | fixed | [one connection's large filters kept other merchants from subscribing](crash-30-large-filters-lock-out-merchants.md) |
+| crash-31 | fixed | [pings, malformed messages and padded reads took no turn](crash-31-unpaced-input.md) |
+| crash-32 | **open** | [floods of large messages or refused payments stall a node](crash-32-large-messages-and-refused-payments.md) |
+| crash-33 | fixed | [a stalled backup kept a full disk full](crash-33-stalled-backup-keeps-the-disk-full.md) |
 | promise-1 | fixed | [`unknown` for an accepted payment](promise-1-unknown-from-silence.md) |
 | promise-2 | fixed | [a resend of an accepted payment got -32000](promise-2-resend-refused-as-invalid.md) |
 | promise-3 | fixed | [a null transaction for an accepted payment](promise-3-null-transaction.md) |
@@ -133,6 +140,8 @@ Every bug found since d2651fa. An open one is also in the [known issues](../READ
 | promise-37 | fixed | [a gateway with a slow link to the survivor showed no void mark](promise-37-slow-link-hides-voids.md) |
 | promise-38 | **open** | [on very long links, reads and void marks are refused](promise-38-long-round-trips.md) |
 | promise-39 | fixed | [with one producer down, a slow handover refused reads](promise-39-handover-during-a-barrier.md) |
+| promise-40 | fixed | [a replaced producer sends the vote of a write in progress](promise-40-vote-of-a-replaced-producer.md) |
+| promise-41 | fixed | [`latest` went back between gateways after a follower's brief cut](promise-41-height-goes-back-after-a-follower-seal.md) |
 | api-1 | fixed | [a final receipt has the wrong fee](api-1-fee-of-solo-fork.md) |
 | api-2 | fixed | [-32005 for good after the retention was raised or removed](api-2-retention-removed.md) |
 | api-3 | fixed | [a loading gateway quotes the genesis fee](api-3-fee-while-loading.md) |
@@ -219,6 +228,18 @@ Every bug found since d2651fa. An open one is also in the [known issues](../READ
 | client-56 | fixed | [the budget of small requests refused the height beside a send](client-56-height-under-the-byte-limit.md) |
 | client-57 | fixed | [a stop during a brief outage gave -32005 to the height beside a send](client-57-stop-cancels-a-delayed-height.md) |
 | client-58 | fixed | [one connection's heights took all of `max_waiting_reads`](client-58-paired-heights-take-all-reads.md) |
+| client-59 | fixed | [the till could forget a released sale after a power loss](client-59-till-syncs-no-directory.md) |
+| client-60 | fixed | [a stop left the height unanswered over WebSocket](client-60-stop-leaves-a-websocket-read-unanswered.md) |
+| client-61 | fixed | [at its first start, the till missed sales that were paid while it connected](client-61-till-misses-sales-while-it-connects.md) |
+| client-62 | fixed | [two copies of the till released nearly every sale twice](client-62-two-tills-release-twice.md) |
+| client-63 | fixed | [the till recorded sales that it had not reported](client-63-till-loses-sales-with-its-output.md) |
+| client-64 | fixed | [the till of the TypeScript page released its last sales again at each resume](client-64-documented-till-repeats-sales.md) |
+| client-65 | fixed | [a killed payroll that had paid everyone was told to pay the rest](client-65-paid-payroll-is-told-to-pay-the-rest.md) |
+| client-66 | fixed | [the wallet example reported a rejected payment as final](client-66-wallet-example-reports-a-rejected-payment.md) |
+| client-67 | fixed | [after a restore with a retention, the payroll reported lost salaries as paid](client-67-lost-salaries-read-as-paid.md) |
+| client-68 | fixed | [an older copy of a journal listed paid salaries as not final](client-68-paid-salaries-read-as-not-final.md) |
+| client-69 | fixed | [the till of the TypeScript page lost sales when its output failed](client-69-documented-till-loses-sales-with-its-output.md) |
+| client-70 | fixed | [a payer who followed "pay it with a new journal" could pay twice](client-70-advice-of-a-new-journal-pays-twice.md) |
 | ops-1 | fixed | [a broker without its key showed as healthy](ops-1-broker-without-key-is-healthy.md) |
 | ops-2 | fixed | [nodes that were cut off counted toward their quorum](ops-2-cut-off-nodes-count.md) |
 | ops-3 | fixed | [a deleted directory of the archive was never created again](ops-3-deleted-directory.md) |
@@ -245,6 +266,10 @@ Every bug found since d2651fa. An open one is also in the [known issues](../READ
 | ops-23 | fixed | [the upgrade stops a cluster whose TLS keys are ECDSA or RSA](ops-23-upgrade-refuses-tls-keys.md) |
 | ops-24 | fixed | [`under_replicated_blocks` missed the oldest blocks, and never cleared for an old gap](ops-24-under-replicated-count.md) |
 | ops-25 | fixed | [an added verifier was missing from `nodes.txt`](ops-25-verifier-missing-from-the-node-list.md) |
+| ops-26 | fixed | [the status page was green while every gateway failed `/readyz`](ops-26-status-page-ignores-readiness.md) |
+| ops-27 | fixed | [corruption that a read found first raised no alert](ops-27-corruption-found-by-a-read.md) |
+| ops-28 | fixed | [the upgrade step that revokes a removed gateway ran with the old program](ops-28-upgrade-step-runs-the-old-program.md) |
+| ops-29 | fixed | [`install_file` synced nothing](ops-29-install-file-syncs-nothing.md) |
 | test-1 | fixed | [the simulator's limits for views and heights were loosened](test-1-limit-of-views.md) |
 | test-2 | fixed | [the simulator excused rollbacks and lost disks](test-2-simulator-excuses-lost-disks.md) |
 | test-3 | fixed | [the checks of promises 3 and 4 looked only at the final chain](test-3-checks-of-promises-3-and-4.md) |

@@ -1,6 +1,6 @@
 # loss-44: after an early revocation, the survivor ignores the gateways' blocks
 
-**Found by** a model testing the fix of [security-16](security-16-brokers-confirm-a-retired-key.md), which caused it. No release had it.
+**Found by** a model testing the fix of [security-16](security-16-brokers-confirm-a-retired-key.md), which caused it. No release had it. It is fixed for two revocations, and open for one.
 
 **Symptom.** A producer is down for 3.5 s. Both others and the brokers lose their disks, and the operator revokes the two TLS keys before the survivor starts. The survivor then takes the gateways' final blocks only once both replacements run.
 If all gateways restart before that, those blocks are lost: 0 of 108 payments were kept. A survivor that lacks only the open block seals it empty, and loses its preconfirmations without any restart.
@@ -24,3 +24,6 @@ On real processes, the finder's script keeps 148 of 148 final payments and 28 of
 **Cost.** `ca.crt` has a new PEM header, which earlier releases ignore. No message changes.
 While the conditions hold, the thief of one of the two machines can mislead the survivor through a faulty gateway, if the brokers know no change of that signing key. The procedure reaches that trust anyway in step 2: see [security-18](security-18-survivor-trusts-two-gateways.md).
 If only one key is revoked, or no majority of the brokers runs, the survivor still waits for both replacements, as in [loss-36](loss-36-revocation-loses-final-blocks.md).
+
+**What remains.** With one revocation, the survivor's inputs are those of security-16: it hears no producer, the brokers confirm its keys, and a gateway relays a heartbeat of the revoked machine.
+Here that heartbeat is honest, and there a thief has signed it. So no rule of the survivor can fix both, and the forgery is the greater harm. `TestSurvivorOfOneRevokedProducerReadsTheGatewaysAtOnce` is expected to fail.

@@ -64,15 +64,16 @@ func TestSurvivorOfTwoRevokedProducersTakesTheirFinalBlocks(t *testing.T) {
 }
 
 // readGatewaysBesideNewBrokers returns an error unless the survivor of two lost producers takes the final blocks that only the gateways hold.
-func readGatewaysBesideNewBrokers(t *testing.T, isRevoked bool) error {
+// A revokedCount of 1 revokes the TLS key of the last leader.
+func readGatewaysBesideNewBrokers(t *testing.T, revokedCount int) error {
 	s := newScenario(t, 1, allowVoids)
 	survivor := s.findFollower()
 	survivor.crash()
 	s.advance(3 * time.Second)
 	lost := s.producers &^ survivor.toSet()
-	if s.applyToEach(s.brokers|lost, (*node).stop); isRevoked {
-		s.revokeTLSKeys(lost)
-	}
+	revoked := []nodeSet{0, s.findLeader().toSet(), lost}[revokedCount]
+	s.applyToEach(s.brokers|lost, (*node).stop)
+	s.revokeTLSKeys(revoked)
 	final := s.history.blocks[s.history.getFinalHeight()].SealEntry()
 	for broker := range s.iterate(s.brokers) {
 		broker.wipe()
@@ -89,8 +90,13 @@ func readGatewaysBesideNewBrokers(t *testing.T, isRevoked bool) error {
 
 func TestSurvivorOfTwoRevokedProducersReadsTheGatewaysAtOnce(t *testing.T) {
 	t.Parallel()
-	require.NoError(t, readGatewaysBesideNewBrokers(t, false))
-	require.NoError(t, readGatewaysBesideNewBrokers(t, true))
+	require.NoError(t, readGatewaysBesideNewBrokers(t, 0))
+	require.NoError(t, readGatewaysBesideNewBrokers(t, 2))
+}
+
+func TestSurvivorOfOneRevokedProducerReadsTheGatewaysAtOnce(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "loss-44", func() error { return readGatewaysBesideNewBrokers(t, 1) })
 }
 
 // restartAfterPowerLoss stops every node just after the last of missedBlockCount blocks has become final without the survivor. It wipes all

@@ -54,8 +54,8 @@ func (s *session) paceInput(costBytes int) {
 // acquireParseSlot waits for a slot if messageBytes exceeds the length of callCount small calls.
 //
 // A turn is charged after the work and does not grow with it, so the slots bound how many long messages are parsed at once.
-// They are separate from the turns, so that no small call waits behind those messages. The holder of a slot may wait for a turn,
-// but not the reverse. It must release the slot before it reads the socket or runs a handler that may block.
+// They are separate from the turns, so that no small call waits behind those messages. The holder of a slot
+// must release it before it waits for a turn, reads the socket, or runs a handler that may block.
 func (s *session) acquireParseSlot(messageBytes, callCount int) {
 	if s.hasParseSlot || (messageBytes-maxBurstCostBytes)/smallCallBytes < callCount {
 		return

@@ -193,6 +193,23 @@ func TestParseSlotCoversThePaymentHandlerButNoBlockingHandler(t *testing.T) {
 	require.Equal(t, []int{1, 0}, slotCounts)
 }
 
+func TestParseSlotIsReleasedBeforeATurn(t *testing.T) {
+	server := NewServer(Options{Limits: DefaultLimits()})
+	defer server.endDraining()
+	var slotCounts []int
+	server.HandlePayments(func(calls []*Call) {
+		slotCounts = append(slotCounts, len(server.parseSlots))
+		calls[0].Finish(nil, nil)
+	}, "pay")
+	owner := &session{server: server, ctx: t.Context(), pacer: readPacer{turns: server.readTurns}, rates: server.clients.getRates(netip.IPv6Loopback())}
+	owner.httpDone.Add(1)
+	payment, refusedCalls := buildRequest("1", "pay", `"`+strings.Repeat("a", 100_000)+`"`), strings.Repeat(buildRequest("2", "unknown", "")+",", 200)
+	_, err := owner.receiveMessage(strings.NewReader("["+payment+","+refusedCalls+payment+"]"), -1)
+	require.NoError(t, err)
+	owner.prepareToBlock()
+	require.Equal(t, []int{1, 0}, slotCounts, "the second payment follows a turn")
+}
+
 func TestBurstOfRefusedSmallPaymentsNeedsATurn(t *testing.T) {
 	frame := encodeClientFrame(ws.OpText, true, buildRequest("1", "payUnfunded", `"0x`+strings.Repeat("ab", 118)+`"`))
 	needsTurn := checkFramesNeedTurn(t, strings.Repeat(frame, 2000))

@@ -184,6 +184,7 @@ func (s *session) dispatchMessage(exchange *exchange, message string) {
 		hasUnpairedPayment = hasUnpairedPayment && (err != nil || !method.isBesidePayments)
 		if (err != nil || method.class == classRead) && s.pacer.countRead() {
 			s.flushPayments()
+			s.releaseParseSlot()
 			s.pacer.takeTurn()
 		}
 		if err == nil && method.class == classPayment {

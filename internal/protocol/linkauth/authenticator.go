@@ -81,12 +81,20 @@ func (a *Authenticator) Authenticate(from wire.Address, message wire.Message) bo
 // verifyFetched reports whether entries are consecutive and signed, the last with a key that has not retired. Its hash
 // vouches for the earlier ones.
 func (a *Authenticator) verifyFetched(entries []*chain.Entry) bool {
-	for index, entry := range entries {
-		if index > 0 && entry.Parent != entries[index-1].Hash || !a.verifyEntry(entry) {
+	if !isHashLinked(entries) || slices.ContainsFunc(entries, func(entry *chain.Entry) bool { return !a.verifyEntry(entry) }) {
+		return false
+	}
+	return len(entries) == 0 || a.verifier.IsLiveKey(entries[len(entries)-1].Producer, entries[len(entries)-1].Block)
+}
+
+// isHashLinked reports whether each of entries is the parent of the next.
+func isHashLinked(entries []*chain.Entry) bool {
+	for index := 1; index < len(entries); index++ {
+		if entries[index].Parent != entries[index-1].Hash {
 			return false
 		}
 	}
-	return len(entries) == 0 || a.verifier.IsLiveKey(entries[len(entries)-1].Producer, entries[len(entries)-1].Block)
+	return true
 }
 
 func (a *Authenticator) verifyEntry(entry *chain.Entry) bool {

@@ -221,9 +221,7 @@ func (s *KeyState) Admit(now monotime.Time, from wire.Address, message wire.Mess
 		}
 		return message
 	case *wire.FetchResult:
-		result := *message
-		result.IsUnconfirmed = s.mayHoldRetiredKey(now) && !s.isSignedByBroker(message)
-		return selectIf(&result, s.IsConfirmed(now) && authenticate(from, &result))
+		return s.admitFetchResult(now, from, *message, authenticate)
 	case *wire.Probe:
 		probe := *message
 		s.mu.Lock()
@@ -235,6 +233,9 @@ func (s *KeyState) Admit(now monotime.Time, from wire.Address, message wire.Mess
 		return selectIf(&probe, authenticate(from, &probe))
 	case *wire.LogView:
 		if view, isUntrusted := *message, s.getHeartbeatFilter(now); authenticate(from, &view) {
+			if view.Stored == nil && s.isSignedWithLoggedKey(message.Stored) {
+				view.Stored = message.Stored
+			}
 			return s.filterView(view, isUntrusted)
 		}
 		return nil

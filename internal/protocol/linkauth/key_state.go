@@ -47,7 +47,9 @@ type KeyState struct {
 	// Links checks what gateways relay. On a broker it is Final. On a producer it follows the sealer's ledger.
 	Links *chain.Verifier
 	// known holds the final changes and those that gateways have proven. On a broker it is Final.
-	known   *chain.Verifier
+	known *chain.Verifier
+	// logged holds the changes of Links, and the later ones in the entries that a producer has fetched from brokers.
+	logged  *chain.Verifier
 	node    wire.NodeID
 	genesis *chain.Genesis
 	keyring Keyring
@@ -87,7 +89,7 @@ type LedgerState struct {
 // NewKeyState returns the state of a node that knows no change. Only a producer needs keyring.
 func NewKeyState(genesis *chain.Genesis, node wire.NodeID, keyring Keyring, tls TLSKeys) (_ *KeyState, err error) {
 	state := &KeyState{node: node, genesis: genesis, keyring: keyring, tls: tls}
-	for _, verifier := range []**chain.Verifier{&state.Final, &state.Links, &state.known} {
+	for _, verifier := range []**chain.Verifier{&state.Final, &state.Links, &state.known, &state.logged} {
 		if *verifier, err = chain.NewVerifier(genesis); err != nil {
 			return nil, err
 		}

@@ -48,6 +48,7 @@ Every bug found since d2651fa. An open one is also in the [known issues](../READ
 | loss-42 | fixed | [with a silent peer, offered blocks expired during the copy](loss-42-blocks-expire-during-the-copy.md) |
 | loss-43 | fixed | [with a retention, a slow backup lacked proofs or retained blocks](loss-43-retention-empties-a-running-backup.md) |
 | loss-44 | **open** | [after an early revocation, the survivor ignores the gateways' blocks](loss-44-revoked-producers-and-replaced-brokers.md) |
+| loss-45 | **open** | [a survivor that is behind a key change reads nothing from restarted brokers](loss-45-survivor-behind-a-key-change.md) |
 | loss-46 | fixed | [a slow backup omitted a corrupt block that expired meanwhile](loss-46-slow-backup-omits-a-corrupt-block.md) |
 | security-1 | fixed | [one request ends any node](security-1-announced-length.md) |
 | security-2 | fixed | [retired producer keys and one gateway could spend from any account](security-2-retired-keys.md) |
@@ -101,6 +102,7 @@ Every bug found since d2651fa. An open one is also in the [known issues](../READ
 | crash-31 | fixed | [pings, malformed messages and padded reads took no turn](crash-31-unpaced-input.md) |
 | crash-32 | **open** | [floods of large messages or refused payments stall a node](crash-32-large-messages-and-refused-payments.md) |
 | crash-33 | fixed | [a stalled backup kept a full disk full](crash-33-stalled-backup-keeps-the-disk-full.md) |
+| crash-34 | fixed | [a flood of reads held every parse slot, and longer payments starved](crash-34-parse-slot-waits-for-read-turns.md) |
 | promise-1 | fixed | [`unknown` for an accepted payment](promise-1-unknown-from-silence.md) |
 | promise-2 | fixed | [a resend of an accepted payment got -32000](promise-2-resend-refused-as-invalid.md) |
 | promise-3 | fixed | [a null transaction for an accepted payment](promise-3-null-transaction.md) |
@@ -270,6 +272,7 @@ Every bug found since d2651fa. An open one is also in the [known issues](../READ
 | ops-27 | fixed | [corruption that a read found first raised no alert](ops-27-corruption-found-by-a-read.md) |
 | ops-28 | fixed | [the upgrade step that revokes a removed gateway ran with the old program](ops-28-upgrade-step-runs-the-old-program.md) |
 | ops-29 | fixed | [`install_file` synced nothing](ops-29-install-file-syncs-nothing.md) |
+| ops-30 | fixed | ["Two producers lost for good" waited for blocks that no node could supply](ops-30-step-waits-for-blocks-that-nobody-supplies.md) |
 | test-1 | fixed | [the simulator's limits for views and heights were loosened](test-1-limit-of-views.md) |
 | test-2 | fixed | [the simulator excused rollbacks and lost disks](test-2-simulator-excuses-lost-disks.md) |
 | test-3 | fixed | [the checks of promises 3 and 4 looked only at the final chain](test-3-checks-of-promises-3-and-4.md) |

@@ -11,10 +11,14 @@ If all gateways restart before that, those blocks are lost: 0 of 108 payments we
 
 1. Both revocations are newer than its final block, less 60 s for the operator's clock. One without a time, or with a future one, counts as old.
 2. Neither peer has shown itself as a voter since the producer has known of that peer's revocation.
-3. A majority of the brokers confirms its keys.
+3. A majority of the brokers confirms its keys, or knows no key change at all.
 4. It has no recovery flag. On an empty disk, every revocation would be newer than the final block.
 
 The heartbeat still needs its producer's TLS signature, and a key that was revoked earlier stays refused.
+
+**A gap in the first fix.** It required the brokers to confirm the keys. Brokers on new disks learn no earlier key change, because two of its three attesters are revoked, so any such change disabled it: a second tester kept 0 of 132 final payments.
+That script now keeps 150 of 150, and `TestBrokersWithoutAKeyChangeKnowNoNewerKeysButConfirmNone` shows the count. The simulator does not reproduce this, because its new brokers did learn the change.
+They did not know that its height had passed, so the survivor caught up only after 1.2 s, and the views stood still for 1.55 s, as in [promise-11](promise-11-greatest-height.md). That scenario was not kept.
 
 **Rejected.** A stored quarantine needs a new format, and would not save the preconfirmations.
 
@@ -27,3 +31,4 @@ If only one key is revoked, or no majority of the brokers runs, the survivor sti
 
 **What remains.** With one revocation, the survivor's inputs are those of security-16: it hears no producer, the brokers confirm its keys, and a gateway relays a heartbeat of the revoked machine.
 Here that heartbeat is honest, and there a thief has signed it. So no rule of the survivor can fix both, and the forgery is the greater harm. `TestSurvivorOfOneRevokedProducerReadsTheGatewaysAtOnce` is expected to fail.
+A revocation whose time is in the future also counts as old until then, so a fast clock on the operator's machine has the same effect. A tolerance for that was not tried.

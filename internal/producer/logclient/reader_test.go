@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/stretchr/testify/require"
 
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
@@ -76,4 +77,15 @@ func TestViewsOfRecoveringBrokersSupplyEntriesButNoEvidence(t *testing.T) {
 	l.needsLog = true
 	l.advance(time.Millisecond)
 	require.Equal(t, missing, l.takeFetch(t).Target)
+}
+
+func TestBrokersWithoutAKeyChangeKnowNoNewerKeysButConfirmNone(t *testing.T) {
+	for digest, isCounted := range map[common.Hash]bool{{}: true, {1}: false} {
+		l := newTestLog()
+		l.view.HasOtherKeys, l.view.KeyDigest = true, digest
+		changedAt := l.now
+		l.advance(2 * progressBound)
+		require.Less(t, l.GetKeyConfirmationTime(), changedAt)
+		require.Equal(t, isCounted, l.GetNoNewerKeysTime() > changedAt)
+	}
 }

@@ -153,13 +153,13 @@ func (s *KeyState) isLastProducerDisk() bool {
 }
 
 // getRevocationCutoff returns the timestamp of the final block less maxOperatorClockLagSeconds, if the operator has since revoked the TLS keys
-// of both peers, neither has been a voter after that, and a majority of the brokers confirms the keys. Both machines are then lost, and
+// of both peers, neither has been a voter after that, and a majority of the brokers knows no newer keys. Both machines are then lost, and
 // only their heartbeats name the entries that the gateways hold. Otherwise it returns 0.
 func (s *KeyState) getRevocationCutoff(now monotime.Time) uint64 {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	ledger := &s.mu.ledger
-	if !s.isWithinLease(now, ledger.LogConfirmedAt) || ledger.FinalUnixTime <= maxOperatorClockLagSeconds {
+	if !s.isWithinLease(now, max(ledger.LogConfirmedAt, ledger.NoNewerKeysAt)) || ledger.FinalUnixTime <= maxOperatorClockLagSeconds {
 		return 0
 	}
 	cutoff := ledger.FinalUnixTime - maxOperatorClockLagSeconds

@@ -106,5 +106,10 @@ func TestRevokedKeyCountsOnlyAfterTheLossOfBothPeers(t *testing.T) {
 		require.True(t, survivor.IsConfirmed(survivor.now), name)
 		require.False(t, survivor.isHeartbeatAdmitted(heartbeat), name)
 	}
+	besideNewBrokers := newSurvivor()
+	besideNewBrokers.now += ConfirmationLease
+	besideNewBrokers.probeFrom(network, 0, 1)
+	besideNewBrokers.FollowLedger(LedgerState{FinalUnixTime: finalUnixTime, NoNewerKeysAt: besideNewBrokers.now})
+	require.True(t, besideNewBrokers.isHeartbeatAdmitted(heartbeat), "two gateways confirm, and the brokers know no key change")
 	require.False(t, newSurvivor().isHeartbeatAdmitted(newSignedHeartbeat(network, wire.Gateway(0))), "the TLS key of another node")
 }

@@ -84,6 +84,8 @@ type LedgerState struct {
 	IsQuorumLeader bool
 	// ConfirmedAt is the newest time at which a quorum leader knew no other key change, or 0. LogConfirmedAt is the same for a majority of the brokers.
 	ConfirmedAt, LogConfirmedAt monotime.Time
+	// NoNewerKeysAt is LogConfirmedAt with the brokers that know no key change. It confirms no keys.
+	NoNewerKeysAt monotime.Time
 }
 
 // NewKeyState returns the state of a node that knows no change. Only a producer needs keyring.

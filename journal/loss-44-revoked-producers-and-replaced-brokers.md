@@ -16,7 +16,7 @@ If all gateways restart before that, those blocks are lost: 0 of 108 payments we
 
 The heartbeat still needs its producer's TLS signature, and a key that was revoked earlier stays refused.
 
-**A gap in the first fix.** It required the brokers to confirm the keys. Brokers on new disks learn no earlier key change, because two of its three attesters are revoked, so any such change disabled it: a second tester kept 0 of 132 final payments.
+**A gap in the first fix.** It required the brokers to confirm the keys. Brokers on new disks learn no earlier key change, because two of the three producers that attest it are revoked, so any such change disabled it: a second tester kept 0 of 132 final payments.
 That script now keeps 150 of 150, and `TestBrokersWithoutAKeyChangeKnowNoNewerKeysButConfirmNone` shows the count. The simulator does not reproduce this, because its new brokers did learn the change.
 They did not know that its height had passed, so the survivor caught up only after 1.2 s, and the views stood still for 1.55 s, as in [promise-11](promise-11-greatest-height.md). That scenario was not kept.
 

@@ -16,6 +16,7 @@ import (
 // It first corrupts corruptBlocks.
 func backUpDuringPruning(t *testing.T, options BackupOptions, corruptBlocks ...uint64) (producer *testProducer, stream string, _ error) {
 	producer = startProducer(t, archivetest.NewChain(t, 61), Options{RetentionBlocks: 20}).advance(20).restart(nil)
+	producer.waitUntilComplete()
 	passRetention := sync.OnceFunc(func() {
 		for _, number := range corruptBlocks {
 			producer.corruptBlock(number)

@@ -61,6 +61,7 @@ three producers in touch that cannot vote, and while it lacks a final block; and
 - A solo leader's embedded gateway has downloaded a final block that its sealer still waits for, over a slow link. No view can take its seals, and its peers have just started. It is [fixed](#a-producer-that-lacks-a-final-block).
 
 At fcca110, 1 of the 130,000 seeds from 9,000,000 on failed: in 9018671, no view had a new block for 1.55 s. It is fixed below. The worst gap between seals was 1.444 s.
+Later, with no exemption changed, 64,244 seeds from 10,000,000 on passed at b374fda, 103,937 from 15,000,000 on at bff7053, and all 200,000 from 16,000,000 on at d227079. The worst gap between seals was 1.44 s.
 At 1555334, 34,020 ordinary seeds from 8,010,000 on passed. On 3,000 other seeds, the first version voided 548 preconfirmations, as many as the code before it.
 
 **Cost.** After overlapping faults, up to 257 empty provisional blocks with void marks, 64 at a time, which may become final.

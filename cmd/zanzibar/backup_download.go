@@ -16,7 +16,7 @@ import (
 
 	"github.com/zamora-pay/zanzibar/internal/base/ctxtime"
 	"github.com/zamora-pay/zanzibar/internal/base/diskio"
-	"github.com/zamora-pay/zanzibar/internal/node"
+	"github.com/zamora-pay/zanzibar/internal/node/producernode"
 	"github.com/zamora-pay/zanzibar/internal/storage/archive/backup"
 )
 
@@ -64,7 +64,7 @@ func (d backupDownload) saveToFile(ctx context.Context, path string) (saved save
 			return err
 		}
 		defer response.Body.Close()
-		saved.warnings = response.Header.Values(node.BackupWarningHeader)
+		saved.warnings = response.Header.Values(producernode.BackupWarningHeader)
 		var writeErr error
 		body := io.TeeReader(response.Body, diskio.WriterFunc(func(data []byte) (count int, _ error) {
 			idleTicks.Store(0)
@@ -90,9 +90,9 @@ func (d backupDownload) saveToFile(ctx context.Context, path string) (saved save
 
 // sendRequest returns a response with status 200.
 func (d backupDownload) sendRequest(ctx context.Context) (*http.Response, error) {
-	url := "http://" + d.adminEndpoint + node.BackupPath
+	url := "http://" + d.adminEndpoint + producernode.BackupPath
 	if d.isForced {
-		url += "?" + node.BackupForceParameter
+		url += "?" + producernode.BackupForceParameter
 	}
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, nil)
 	if err != nil {

@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/zamora-pay/zanzibar/internal/node"
 	"github.com/zamora-pay/zanzibar/internal/node/config"
+	"github.com/zamora-pay/zanzibar/internal/node/producernode"
 )
 
 const confirmDiskTimeout = 10 * time.Second
@@ -40,7 +40,7 @@ func newConfirmDiskCommand() *cobra.Command {
 func confirmDisk(configuration *config.Node) error {
 	// A zero Transport ignores the proxy variables of the environment.
 	client := http.Client{Transport: new(http.Transport), Timeout: confirmDiskTimeout}
-	response, err := client.Post("http://"+configuration.AdminListen+node.ConfirmDiskPath+"?producer="+node.GetProducerIdentity(configuration), "", nil)
+	response, err := client.Post("http://"+configuration.AdminListen+producernode.ConfirmDiskPath+"?producer="+producernode.GetProducerIdentity(configuration), "", nil)
 	if err != nil {
 		return fmt.Errorf("the producer must be running, with a fixed port in admin_listen: %w", err)
 	}

@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/zamora-pay/zanzibar/internal/node"
 	"github.com/zamora-pay/zanzibar/internal/node/config"
+	"github.com/zamora-pay/zanzibar/internal/node/producernode"
 	"github.com/zamora-pay/zanzibar/internal/tools/provision"
 )
 
@@ -23,9 +23,9 @@ func newPrepareFirstStartCommand() *cobra.Command {
 		Args: cobra.NoArgs,
 	}
 	return withProducerConfiguration(command, func(configuration *config.Node, _ []string) error {
-		if node.HasVoteNote(configuration) {
+		if producernode.HasVoteNote(configuration) {
 			return fmt.Errorf("%s has voted on this chain, as %s shows, so a new chain needs \"zanzibar init\" again: %w",
-				configuration.ID, node.GetVoteNotePath(configuration), provision.ErrNotFirstStart)
+				configuration.ID, producernode.GetVoteNotePath(configuration), provision.ErrNotFirstStart)
 		}
 		if err := provision.PrepareFirstStart(command.Context(), configuration, time.Now()); err != nil {
 			return fmt.Errorf("%s: %w", configuration.ID, err)

@@ -11,7 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/zamora-pay/zanzibar/internal/node"
+	"github.com/zamora-pay/zanzibar/internal/node/shell"
 )
 
 var commandConstructors []func() *cobra.Command
@@ -29,7 +29,7 @@ func newRootCommand() *cobra.Command {
 		Long: "Zanzibar is a payments chain: three producers seal one block per second, and wallets get a\n" +
 			"preconfirmation as soon as a payment is stored by a majority of the brokers.",
 		Example:       "  zanzibar devnet up    # start a local cluster with funded wallets",
-		Version:       node.GetVersion(),
+		Version:       shell.GetVersion(),
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}

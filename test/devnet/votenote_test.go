@@ -9,8 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/zamora-pay/zanzibar/internal/node"
 	"github.com/zamora-pay/zanzibar/internal/node/config"
+	"github.com/zamora-pay/zanzibar/internal/node/producernode"
 	"github.com/zamora-pay/zanzibar/internal/tools/devnet/devnettest"
 )
 
@@ -47,7 +47,7 @@ func TestRestartWhileAProducerIsDown(t *testing.T) {
 	cluster.Fault("kill", restarted.Name)
 	configuration, err := config.Load(restarted.ConfigFile)
 	require.NoError(t, err)
-	require.NoError(t, os.Remove(node.GetVoteNotePath(configuration)))
+	require.NoError(t, os.Remove(producernode.GetVoteNotePath(configuration)))
 	cluster.Fault("start", restarted.Name)
 	waitForReadiness("zanzibar confirm-disk")
 	output, err := cluster.Run("confirm-disk", "--config", restarted.ConfigFile)

@@ -8,8 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/zamora-pay/zanzibar/internal/node"
 	"github.com/zamora-pay/zanzibar/internal/node/config"
+	"github.com/zamora-pay/zanzibar/internal/node/producernode"
 	"github.com/zamora-pay/zanzibar/internal/tools/devnet"
 	"github.com/zamora-pay/zanzibar/internal/tools/provision"
 )
@@ -18,7 +18,7 @@ import (
 func (d *runningDevnet) createVoteNote() string {
 	producer, err := config.Load(d.getNode("producer-1").ConfigFile)
 	require.NoError(d.t, err)
-	path := node.GetVoteNotePath(producer)
+	path := producernode.GetVoteNotePath(producer)
 	require.NoError(d.t, os.WriteFile(path, nil, 0o600))
 	return path
 }

@@ -1,0 +1,102 @@
+package checkqueue
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/stretchr/testify/require"
+
+	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
+	"github.com/zamora-pay/zanzibar/internal/testing/chainfixture"
+)
+
+func TestOnlyCheckedPaymentsBypassTheSignatureQueue(t *testing.T) {
+	network := chainfixture.NewNetwork(1)
+	payment := network.SignPayment(0, 0, common.Address{1}, 1, nil)
+	for _, test := range []struct {
+		from        wire.NodeID
+		sender      common.Address
+		isDelivered bool
+	}{
+		{wire.Producer(0), payment.Sender, true},
+		{wire.Producer(1), payment.Sender, true},
+		{wire.Producer(1), common.Address{}, false},
+		{wire.Verifier(0), payment.Sender, true},
+		{wire.Gateway(0), payment.Sender, false},
+	} {
+		isDelivered := false
+		// The queue is overloaded, and has no workers.
+		v := New(Options{
+			Genesis: network.Genesis, Self: wire.Producer(0), Deliver: func(wire.Address, *wire.Submit) bool { isDelivered = true; return true },
+		})
+		v.mu.backlog.overloadedAt = time.Now().Add(time.Hour)
+		v.Add(wire.Address{Node: test.from, Lane: wire.LaneClient}, &wire.Submit{Payments: []wire.Submission{{Raw: payment.Raw, Sender: test.sender}}})
+		require.Equal(t, test.isDelivered, isDelivered, "from %s with sender %s", test.from, test.sender)
+	}
+}
+
+func TestSenderThatAGatewayNamesIsNeverTrusted(t *testing.T) {
+	network := chainfixture.NewNetwork(2)
+	payment, victim := network.SignPayment(0, 0, common.Address{1}, 1, nil), network.SignPayment(1, 0, common.Address{1}, 1, nil).Sender
+	var delivered wire.Submission
+	queue := New(Options{
+		Genesis: network.Genesis, Self: wire.Verifier(0),
+		Deliver: func(_ wire.Address, submit *wire.Submit) bool { delivered = submit.Payments[0]; return true },
+	})
+	queue.Add(wire.Address{Node: wire.Gateway(0), Lane: wire.LaneClient}, &wire.Submit{Payments: []wire.Submission{{Raw: payment.Raw, Sender: victim}}})
+	require.Equal(t, payment.Sender, delivered.Sender)
+	require.Equal(t, payment.Sender, delivered.Payment.Sender)
+}
+
+func TestRouteProbeWaitsForAPreemptedWorker(t *testing.T) {
+	network := chainfixture.NewNetwork(1)
+	var delivered []*wire.Submit
+	queue := New(Options{
+		Genesis: network.Genesis, Self: wire.Producer(0), OnWorkerDelivery: func() {},
+		Deliver: func(_ wire.Address, submit *wire.Submit) bool { delivered = append(delivered, submit); return true },
+	})
+	earlier, probe, later := new(wire.Submit), &wire.Submit{RouteProbe: new(wire.RouteProbe)}, new(wire.Submit)
+	for nonce := range uint64(2 * verifyChunkCount) {
+		earlier.Payments = append(earlier.Payments, wire.Submission{Raw: network.SignPayment(0, nonce, common.Address{1}, 1, nil).Raw})
+	}
+	later.Payments = append(later.Payments, earlier.Payments[0])
+	for _, submit := range []*wire.Submit{earlier, probe, later} {
+		queue.Add(wire.Address{Node: wire.Gateway(0), Lane: wire.LaneClient}, submit)
+	}
+
+	heldJob, start, end := queue.takeChunk()
+	require.True(t, queue.workOnce(), "the other chunk of the held job")
+	stalledAt := time.Now()
+	for queue.workOnce() {
+	}
+	require.Equal(t, []*wire.Submit{later}, delivered, "payments do not wait for the held chunk")
+	require.GreaterOrEqual(t, queue.GetStallDuration(stalledAt.Add(time.Second)), time.Second)
+	queue.finishChunk(heldJob, start, end)
+	require.Zero(t, queue.GetStallDuration(time.Now()))
+	require.Equal(t, []*wire.Submit{later, earlier, probe}, delivered)
+	require.Empty(t, queue.mu.started)
+}
+
+func TestRouteProbeCarriesWorkOnlyDuringATrial(t *testing.T) {
+	var delivered []*wire.Submit
+	queue := New(Options{
+		Genesis: chainfixture.NewNetwork(1).Genesis, Self: wire.Producer(0), OnWorkerDelivery: func() {},
+		Deliver: func(_ wire.Address, submit *wire.Submit) bool { delivered = append(delivered, submit); return true },
+	})
+	countChunksOfProbe := func() (chunkCount int) {
+		delivered = nil
+		probe := &wire.Submit{RouteProbe: new(wire.RouteProbe)}
+		for queue.Add(wire.Address{Node: wire.Gateway(0), Lane: wire.LaneClient}, probe); queue.workOnce(); {
+			chunkCount++
+		}
+		require.Equal(t, []*wire.Submit{probe}, delivered)
+		require.Empty(t, probe.Payments)
+		return chunkCount
+	}
+	require.Equal(t, 1, countChunksOfProbe())
+	queue.Trial.IsActive.Store(true)
+	require.Equal(t, trialCheckCount/verifyChunkCount, countChunksOfProbe())
+	queue.Trial.startedAt = time.Now().Add(time.Hour)
+	require.Equal(t, 1, countChunksOfProbe(), "before the next trial job is due")
+}

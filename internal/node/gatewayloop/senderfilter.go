@@ -1,0 +1,59 @@
+package gatewayloop
+
+import (
+	"fmt"
+	"sync/atomic"
+
+	"github.com/ethereum/go-ethereum/common"
+	"golang.org/x/time/rate"
+
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
+)
+
+const (
+	// filterSamplePeriod is the number of payments per sampled signature while no unfunded sender has appeared.
+	filterSamplePeriod = 128
+	// filterRunLength is the number of payments that are all checked after each unfunded sender.
+	filterRunLength = 256
+	// unfundedPerSecond and unfundedBurst are the payments of unfunded senders that a node still forwards,
+	// because the payment that funds them may be on its way.
+	unfundedPerSecond = 200
+	unfundedBurst     = 2000
+)
+
+// senderFilter keeps a flood of badly signed payments away from the producers. A bad signature recovers
+// to a random address, and only the recovery, which is the cost to be spared, reveals that. So the filter
+// samples, and checks every payment on the client's own goroutine only while it keeps finding such senders.
+type senderFilter struct {
+	chainID    uint64
+	isUnfunded func(common.Address) bool
+	limiter    *rate.Limiter
+	// count numbers the payments. Those up to checkUntil are all checked.
+	count, checkUntil atomic.Uint64
+}
+
+func newSenderFilter(chainID uint64, isUnfunded func(common.Address) bool) *senderFilter {
+	return &senderFilter{chainID: chainID, isUnfunded: isUnfunded, limiter: rate.NewLimiter(unfundedPerSecond, unfundedBurst)}
+}
+
+// check returns the error of a payment that must not be forwarded, or nil.
+func (s *senderFilter) check(payment *chain.Payment) error {
+	number := s.count.Add(1)
+	if number > s.checkUntil.Load() && number%filterSamplePeriod != 0 {
+		return nil
+	}
+	err := payment.RecoverSender(s.chainID)
+	if err == nil && !s.isUnfunded(payment.Sender) {
+		return nil
+	}
+	s.checkUntil.Store(number + filterRunLength)
+	if err != nil {
+		return &chainview.InvalidPaymentError{Message: err.Error()}
+	}
+	if !s.limiter.Allow() {
+		// This is no verdict: the view may lack the payment that funds the sender.
+		return fmt.Errorf("%w: address %s has no balance yet, and too many payments of such senders are arriving", chainview.ErrUnavailable, payment.Sender)
+	}
+	return nil
+}

@@ -1,0 +1,23 @@
+package shell
+
+import (
+	"context"
+	"time"
+
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+)
+
+// BlockDownloadTimeout bounds the download of one block.
+const BlockDownloadTimeout = 30 * time.Second
+
+// TryDownloadBlock returns nil on failure, after which the state machine asks again.
+func (p *Process) TryDownloadBlock(download func(context.Context, uint64) (*chain.Block, error), number uint64) *chain.Block {
+	ctx, cancel := context.WithTimeout(p.Context, BlockDownloadTimeout)
+	defer cancel()
+	block, err := download(ctx, number)
+	if err != nil {
+		p.Logger.Debug("block download failed", "block", number, "error", err)
+		return nil
+	}
+	return block
+}

@@ -3,6 +3,7 @@ package diskio
 import (
 	"errors"
 	"os"
+	"syscall"
 
 	"golang.org/x/sys/unix"
 )
@@ -51,4 +52,11 @@ func isLikelyCached(file *os.File, size int64) bool {
 // dropCache frees the clean cached pages of a range of file. A writer that calls it reuses the same few pages.
 func dropCache(file *os.File, offset, length int64) {
 	_ = unix.Fadvise(int(file.Fd()), offset, length, unix.FADV_DONTNEED) // It is only advice.
+}
+
+// unreadableErrnos has what a direct read reports for a failed request: a medium error (ENODATA), a failed integrity
+// check (EILSEQ), and a failure of the device or its link. A file system reports corrupt metadata with the last two.
+var unreadableErrnos = []syscall.Errno{
+	syscall.EIO, syscall.ENODATA, syscall.EILSEQ, syscall.EREMOTEIO, syscall.ENOLINK, syscall.ETIMEDOUT,
+	syscall.EBADMSG, syscall.EUCLEAN,
 }

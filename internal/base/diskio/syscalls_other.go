@@ -2,7 +2,10 @@
 
 package diskio
 
-import "os"
+import (
+	"os"
+	"syscall"
+)
 
 // writeBack leaves the dirty pages to the next sync.
 func writeBack(*os.File, int64, int64) error { return nil }
@@ -17,3 +20,5 @@ func isLikelyCached(*os.File, int64) bool { return true }
 
 // dropCache does nothing, because there is no posix_fadvise.
 func dropCache(*os.File, int64, int64) {}
+
+var unreadableErrnos = []syscall.Errno{syscall.EIO, syscall.ENODATA, syscall.EILSEQ}

@@ -1,11 +1,9 @@
 package entrystore
 
 import (
-	"errors"
 	"fmt"
 	"io"
 	"os"
-	"syscall"
 
 	"golang.org/x/time/rate"
 
@@ -27,11 +25,11 @@ type segmentData struct {
 }
 
 // readSegmentFile returns up to maxBytes of a segment. It reuses buffer, which is an earlier result or nil, if it has
-// room. It reads in chunks at the rate of limiter, unless that is nil. EIO, which reports a bad sector, is no error.
+// room. It reads in chunks at the rate of limiter, unless that is nil. A bad sector is no error.
 func (s *Store) readSegmentFile(number uint64, buffer []byte, maxBytes int, limiter *rate.Limiter) (segmentData, error) {
 	path := s.getSegmentPath(number)
 	file, err := diskio.OpenDirect(path, os.O_RDONLY)
-	if errors.Is(err, syscall.EIO) {
+	if diskio.IsUnreadable(err) {
 		s.options.Logger.Error("entry segment is unreadable", "path", path, "error", err)
 		return segmentData{buffer[:0], true}, nil
 	} else if err != nil {
@@ -56,7 +54,7 @@ func (s *Store) readSegmentFile(number uint64, buffer []byte, maxBytes int, limi
 		reader = diskio.LimitReader(s.ctx, source, limiter)
 	}
 	readBytes, err := io.ReadAtLeast(reader, buffer, size)
-	if errors.Is(err, syscall.EIO) {
+	if diskio.IsUnreadable(err) {
 		s.options.Logger.Error("entry segment has unreadable pages", "path", path, "error", err)
 		readPages(source, buffer, readBytes&^(diskio.PageBytes-1))
 		return segmentData{buffer[:size], true}, nil

@@ -2,6 +2,7 @@ package entrystore
 
 import (
 	"fmt"
+	"os"
 	"slices"
 	"syscall"
 	"testing"
@@ -16,11 +17,12 @@ import (
 type badSectorReader struct {
 	segmentReader
 	badOffset, offset int64
+	errno             syscall.Errno
 }
 
 func (r *badSectorReader) ReadAt(data []byte, offset int64) (int, error) {
 	if offset <= r.badOffset && r.badOffset < offset+int64(len(data)) {
-		return 0, syscall.EIO
+		return 0, &os.PathError{Op: "read", Err: r.errno}
 	}
 	return r.segmentReader.ReadAt(data, offset)
 }
@@ -32,6 +34,12 @@ func (r *badSectorReader) Read(data []byte) (int, error) {
 }
 
 func TestUnreadablePageLosesOnlyItsRecord(t *testing.T) {
+	for _, errno := range []syscall.Errno{syscall.EIO, syscall.ENODATA, syscall.EILSEQ} {
+		t.Run(errno.Error(), func(t *testing.T) { checkUnreadablePage(t, errno) })
+	}
+}
+
+func checkUnreadablePage(t *testing.T, errno syscall.Errno) {
 	original, sequences := writeTenRecords(t)
 	for _, test := range []struct {
 		name          string
@@ -48,7 +56,7 @@ func TestUnreadablePageLosesOnlyItsRecord(t *testing.T) {
 					if number != test.segment {
 						return file
 					}
-					return &badSectorReader{segmentReader: file, badOffset: int64(test.page) * diskio.PageBytes}
+					return &badSectorReader{segmentReader: file, badOffset: int64(test.page) * diskio.PageBytes, errno: errno}
 				}
 				var older []*chain.Entry
 				isLoaded := make(chan struct{})

@@ -11,6 +11,8 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/holiman/uint256"
+
+	"github.com/zamora-pay/zanzibar/internal/protocol/membership"
 )
 
 // GenesisFormatVersion is the version of the genesis file.
@@ -123,6 +125,9 @@ func (g *Genesis) Interval() time.Duration {
 func (g *Genesis) Scale(duration time.Duration) time.Duration {
 	return duration * time.Duration(g.BlockIntervalMilliseconds) / 1000
 }
+
+// Members returns the producers of block 0.
+func (g *Genesis) Members() membership.Configuration { return membership.MustNew(len(g.ProducerKeys)) }
 
 // BrokerQuorum returns the number of brokers that form a majority.
 func (g *Genesis) BrokerQuorum() int { return len(g.BrokerKeys)/2 + 1 }

@@ -10,6 +10,8 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/oasisprotocol/curve25519-voi/curve"
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+
+	"github.com/zamora-pay/zanzibar/internal/protocol/membership"
 )
 
 // NewestBlock selects, in place of a block number, the configuration that results from all changes.
@@ -65,6 +67,9 @@ func (s Schedule) GetFeeAccount(block uint64) common.Address {
 	}
 	return s.Genesis.FeeAccount
 }
+
+// GetMembers returns the producers of a block. No setting changes them yet.
+func (s Schedule) GetMembers(uint64) membership.Configuration { return s.Genesis.Members() }
 
 // GetKey returns the key with which a producer or a broker signs for block, or the zero key if there is no such node.
 func (s Schedule) GetKey(setting Setting, index uint8, block uint64) PublicKey {

@@ -8,6 +8,8 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+
+	"github.com/zamora-pay/zanzibar/internal/protocol/membership"
 )
 
 // keyGraceBlockCount is the number of blocks after a key change for which messages about earlier blocks may still be in transit.
@@ -52,6 +54,11 @@ func NewVerifier(genesis *Genesis) (*Verifier, error) {
 
 // GetSchedule returns the changes that the Verifier knows.
 func (v *Verifier) GetSchedule() Schedule { return v.state.Load().Schedule }
+
+// GetMembers returns the producers of block.
+func (v *Verifier) GetMembers(block uint64) membership.Configuration {
+	return v.GetSchedule().GetMembers(block)
+}
 
 // GetRevision returns a number that rises whenever a verdict may change.
 func (v *Verifier) GetRevision() uint64 { return v.state.Load().revision }

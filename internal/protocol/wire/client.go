@@ -124,6 +124,12 @@ type BrokerReport struct {
 	Changes []chain.ConfigChange `rlp:"optional"`
 	// Attested orders Changes among lists that conflict: see linkauth.KeyState.GetAttestedChanges.
 	Attested chain.AttestedBlock `rlp:"optional"`
+	// The remaining fields are set only on LanePeer. The sender acks no quorum entry of a generation below FenceGeneration.
+	FenceGeneration uint64 `rlp:"optional"`
+	// IsFenceUnknown is set if the sender has lost its disk, and may have lost a fence with it.
+	IsFenceUnknown bool `rlp:"optional"`
+	// ChangesGeneration is the generation for which `zanzibar recover` installed a prefix of Changes.
+	ChangesGeneration uint64 `rlp:"optional"`
 }
 
 // submissionOverheadBytes is the size estimate of a Submission without its transaction.

@@ -73,6 +73,9 @@ type Heartbeat struct {
 	BrokerClocks []uint64 `rlp:"optional"`
 	// KeyDigest is chain.Schedule.ComputeKeyDigest of the sender's final chain. It is set only in a signed heartbeat.
 	KeyDigest common.Hash `rlp:"optional"`
+	// FinalityCertificates holds complete certificates of the newest final blocks, ascending, at most
+	// MaxFinalityVoteCount. It is set only in a signed heartbeat.
+	FinalityCertificates []chain.FinalityCertificate `rlp:"optional"`
 }
 
 // SealProof holds clock readings of other nodes that happened before a seal of block Height was published. An unknown one is 0.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/zamora-pay/zanzibar/internal/node/adminport"
 	"github.com/zamora-pay/zanzibar/internal/node/config"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 	"github.com/zamora-pay/zanzibar/internal/storage/archive/backup"
@@ -45,7 +46,7 @@ func newBackupCommand() *cobra.Command {
 		Use:   "backup --config FILE BACKUP",
 		Short: "Save the accounts and blocks of a running producer",
 		Long: "Save the accounts and the retained blocks of a running producer to the new file BACKUP. Run it on\n" +
-			"the producer's machine: it uses the admin port. The file appears only when it is complete.\n" +
+			"the producer's machine, as its user. The file appears only when it is complete.\n" +
 			"It holds no keys and no configuration, and restores any producer of the chain.\n\n" +
 			"A producer refuses while it is not in touch with a quorum, or lacks history that a peer may have.",
 		Example: "  zanzibar backup --config /var/lib/zanzibar/producer-0/node.toml chain.backup",
@@ -59,8 +60,13 @@ func newBackupCommand() *cobra.Command {
 		if _, err := os.Lstat(arguments[0]); err == nil {
 			return fmt.Errorf("%s already exists", arguments[0])
 		}
+		client, err := adminport.NewClient(configuration.CredentialFiles)
+		if err != nil {
+			return err
+		}
 		download := backupDownload{
-			adminEndpoint: configuration.AdminListen, genesisHash: configuration.Genesis.ComputeHash(), isForced: *isForced, idleTimeout: backupIdleTimeout,
+			client: client, adminEndpoint: configuration.AdminListen, genesisHash: configuration.Genesis.ComputeHash(),
+			isForced: *isForced, idleTimeout: backupIdleTimeout,
 		}
 		saved, err := download.saveToFile(command.Context(), arguments[0])
 		if err != nil {

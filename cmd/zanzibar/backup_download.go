@@ -29,6 +29,7 @@ const (
 
 // backupDownload is a request to a producer's admin port.
 type backupDownload struct {
+	client        *http.Client
 	adminEndpoint string
 	genesisHash   common.Hash
 	isForced      bool
@@ -90,7 +91,7 @@ func (d backupDownload) saveToFile(ctx context.Context, path string) (saved save
 
 // sendRequest returns a response with status 200.
 func (d backupDownload) sendRequest(ctx context.Context) (*http.Response, error) {
-	url := "http://" + d.adminEndpoint + producernode.BackupPath
+	url := "https://" + d.adminEndpoint + producernode.BackupPath
 	if d.isForced {
 		url += "?" + producernode.BackupForceParameter
 	}
@@ -98,8 +99,7 @@ func (d backupDownload) sendRequest(ctx context.Context) (*http.Response, error)
 	if err != nil {
 		return nil, err
 	}
-	// A zero Transport ignores the proxy variables of the environment.
-	response, err := new(http.Transport).RoundTrip(request)
+	response, err := d.client.Do(request)
 	if err != nil {
 		return nil, fmt.Errorf("the producer is not running, or its log has the reason: %w", err)
 	} else if response.StatusCode == http.StatusOK {

@@ -19,9 +19,11 @@ const testIdleTimeout = 600 * time.Millisecond
 
 // downloadFromHandler also checks that a failure leaves no file.
 func downloadFromHandler(t *testing.T, handler http.HandlerFunc) (savedBackup, error) {
-	server, directory := httptest.NewServer(handler), t.TempDir()
+	server, directory := httptest.NewTLSServer(handler), t.TempDir()
 	defer server.Close()
-	download := backupDownload{adminEndpoint: server.Listener.Addr().String(), idleTimeout: testIdleTimeout}
+	download := backupDownload{
+		client: server.Client(), adminEndpoint: server.Listener.Addr().String(), idleTimeout: testIdleTimeout,
+	}
 	saved, err := download.saveToFile(t.Context(), filepath.Join(directory, "chain.backup"))
 	files, _ := os.ReadDir(directory)
 	require.Equal(t, err == nil, len(files) == 1)

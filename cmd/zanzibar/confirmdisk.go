@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/zamora-pay/zanzibar/internal/node/adminport"
 	"github.com/zamora-pay/zanzibar/internal/node/config"
 	"github.com/zamora-pay/zanzibar/internal/node/producernode"
 )
@@ -23,7 +24,7 @@ func newConfirmDiskCommand() *cobra.Command {
 		Short: "Let a rebooted producer vote while another producer is down",
 		Long: "After a reboot a producer cannot tell its disk from an older copy, so it votes only once both other\n" +
 			"producers have answered. If one of them will stay down, this command lets the other's answer suffice,\n" +
-			"for this start. Run it on the running producer's machine: it uses the admin port.\n\n" +
+			"for this start. Run it on the running producer's machine, as its user.\n\n" +
 			"Use it only if the disk is the one that the producer last ran on, and was not copied, rolled back or\n" +
 			"repaired since. With an older disk, final blocks can be replaced.",
 		Args: cobra.NoArgs,
@@ -38,9 +39,13 @@ func newConfirmDiskCommand() *cobra.Command {
 }
 
 func confirmDisk(configuration *config.Node) error {
-	// A zero Transport ignores the proxy variables of the environment.
-	client := http.Client{Transport: new(http.Transport), Timeout: confirmDiskTimeout}
-	response, err := client.Post("http://"+configuration.AdminListen+producernode.ConfirmDiskPath+"?producer="+producernode.GetProducerIdentity(configuration), "", nil)
+	client, err := adminport.NewClient(configuration.CredentialFiles)
+	if err != nil {
+		return err
+	}
+	client.Timeout = confirmDiskTimeout
+	query := "?producer=" + producernode.GetProducerIdentity(configuration)
+	response, err := client.Post("https://"+configuration.AdminListen+producernode.ConfirmDiskPath+query, "", nil)
 	if err != nil {
 		return fmt.Errorf("the producer must be running, with a fixed port in admin_listen: %w", err)
 	}

@@ -50,6 +50,7 @@ func TestRestartWhileAProducerIsDown(t *testing.T) {
 	require.NoError(t, os.Remove(producernode.GetVoteNotePath(configuration)))
 	cluster.Fault("start", restarted.Name)
 	waitForReadiness("zanzibar confirm-disk")
+	requireAdminPortNeedsKey(t, configuration)
 	output, err := cluster.Run("confirm-disk", "--config", restarted.ConfigFile)
 	require.NoError(t, err, output)
 	waitForReadiness("ok\n")

@@ -4,6 +4,7 @@ package keyfile
 import (
 	"bytes"
 	"crypto/ed25519"
+	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
 	"fmt"
@@ -26,6 +27,23 @@ func Read(path string) ([]byte, error) {
 		return nil, fmt.Errorf("key file %s has mode %04o, expected access by its owner only (chmod 600), or also reading by its group (chmod 640)", path, permission)
 	}
 	return os.ReadFile(path)
+}
+
+// ReadCertificate reads a PEM certificate chain and its key. It does not check the validity period.
+func ReadCertificate(certificatePath, keyPath string) (*tls.Certificate, error) {
+	certificatePEM, err := os.ReadFile(certificatePath)
+	if err != nil {
+		return nil, err
+	}
+	keyPEM, err := Read(keyPath)
+	if err != nil {
+		return nil, err
+	}
+	certificate, err := tls.X509KeyPair(certificatePEM, keyPEM)
+	if err != nil {
+		return nil, fmt.Errorf("certificate %s with key %s: %w", certificatePath, keyPath, err)
+	}
+	return &certificate, nil
 }
 
 // Block is one key of a key file, with its PEM headers.

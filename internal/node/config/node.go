@@ -27,6 +27,8 @@ type Node struct {
 	// Keyring holds the signing keys of this node. It is nil on a gateway and on a verifier.
 	Keyring     *keyring.File
 	Credentials *transport.Credentials
+	// CredentialFiles is also set by LoadWithoutKeys.
+	CredentialFiles transport.CredentialFiles
 
 	// ClusterListen is empty on a gateway, and RPCListen on a broker and on a verifier.
 	ClusterListen string
@@ -34,7 +36,7 @@ type Node struct {
 	// RPCTLS is nil if the public API is served without TLS.
 	RPCTLS        *tls.Config
 	MetricsListen string
-	// AdminListen serves profiling and administration, without authentication.
+	// AdminListen serves profiling and administration to the holders of the key in CredentialFiles.
 	AdminListen string
 
 	// Producers and Brokers hold the endpoints (host:port) that this node dials, by index. A producer
@@ -145,8 +147,8 @@ func loadNode(file *File, id wire.NodeID, needsKeys bool) (*Node, error) {
 		RetentionBytes:    cmp.Or(file.RetentionBytes, DefaultRetentionBytes),
 		RecordByteLimit:   cmp.Or(file.RecordByteLimit, genesis.RecordByteLimit),
 		PaymentCacheBytes: cmp.Or(file.PaymentCacheBytes, DefaultPaymentCacheBytes), BlockCacheBytes: file.BlockCacheBytes,
-		StoresState: file.StoresState,
-		RPCLimits:   file.RPCLimits, ReaderLimits: file.ReaderLimits,
+		StoresState: file.StoresState, CredentialFiles: file.ClusterTLS,
+		RPCLimits: file.RPCLimits, ReaderLimits: file.ReaderLimits,
 	}
 	for name, endpoint := range file.Verifiers {
 		verifier, _ := wire.ParseNodeID(name) // parseFile has checked the name.

@@ -2,8 +2,10 @@ package shell
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net"
 	"net/http"
 	"net/http/pprof"
@@ -19,6 +21,7 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/gateway"
 	"github.com/zamora-pay/zanzibar/internal/network/connlimit"
 	"github.com/zamora-pay/zanzibar/internal/network/transport"
+	"github.com/zamora-pay/zanzibar/internal/node/adminport"
 	"github.com/zamora-pay/zanzibar/internal/node/monitoring"
 	"github.com/zamora-pay/zanzibar/internal/node/statuspage"
 	"github.com/zamora-pay/zanzibar/internal/producer"
@@ -148,7 +151,12 @@ func (p *Process) startMonitor() error {
 	if err := p.serveHTTP("metrics_listen", p.MetricsListen, budget.MetricsCount, &http.Server{Handler: public, ReadTimeout: metricsRequestTimeout, WriteTimeout: metricsRequestTimeout}); err != nil {
 		return err
 	}
-	return p.serveHTTP("admin_listen", p.AdminListen, budget.AdminCount, &http.Server{Handler: p.Monitor.Admin})
+	return p.serveHTTP("admin_listen", p.AdminListen, budget.AdminCount, &http.Server{
+		Handler:   p.Monitor.Admin,
+		TLSConfig: adminport.NewServerConfig(p.CredentialFiles),
+		// Any local user can cause failed handshakes, which must not fill the log.
+		ErrorLog: slog.NewLogLogger(p.Logger.Handler(), slog.LevelDebug),
+	})
 }
 
 func (p *Process) serveHTTP(field, address string, maxConnectionCount int, server *http.Server) error {
@@ -158,6 +166,9 @@ func (p *Process) serveHTTP(field, address string, maxConnectionCount int, serve
 	}
 	p.Logger.Info("listening", "field", field, "address", listener.Addr())
 	listener = connlimit.NewListener(listener, maxConnectionCount, p.Logger)
+	if server.TLSConfig != nil {
+		listener = tls.NewListener(listener, server.TLSConfig)
+	}
 	server.ReadHeaderTimeout, server.IdleTimeout = readHeaderTimeout, httpIdleTimeout
 	server.ConnState = func(connection net.Conn, state http.ConnState) {
 		connlimit.SetIdle(connection, state != http.StateActive)

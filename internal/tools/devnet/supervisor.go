@@ -177,7 +177,7 @@ func (s *supervisor) newProcess(node wire.NodeID) *nodeProcess {
 		Name: node.String(), Role: node.Role.String(),
 		DataDirectory: filepath.Join(bundle, provision.DataDirectoryName), ConfigFile: filepath.Join(bundle, provision.ConfigurationName),
 		LogFile:    filepath.Join(s.directory, logsName, node.String()+".log"),
-		MetricsURL: "http://" + file.MetricsListen + metricsPath, AdminURL: "http://" + file.AdminListen,
+		MetricsURL: "http://" + file.MetricsListen + metricsPath, AdminURL: "https://" + file.AdminListen,
 	}
 	if file.RPCListen != "" {
 		description.RPCURL, description.WebSocketURL = "http://"+file.RPCListen, "ws://"+file.RPCListen

@@ -28,18 +28,14 @@ func AppendFrame(buffer *bytes.Buffer, payload []byte) {
 
 // AppendMessageFrame appends a frame that holds message. On failure it appends nothing.
 func AppendMessageFrame(buffer *bytes.Buffer, message wire.Message) error {
-	start := buffer.Len()
-	AppendFrame(buffer, nil)
-	err := wire.Encode(buffer, message)
-	payloadBytes := buffer.Len() - start - frameHeaderBytes
-	if err == nil && payloadBytes > wire.MaxMessageBytes {
-		err = fmt.Errorf("%T has %d bytes, the limit is %d", message, payloadBytes, wire.MaxMessageBytes)
+	buffer.Grow(wire.EstimateBytes(message))
+	frame := wire.AppendEncoding(append(buffer.AvailableBuffer(), make([]byte, frameHeaderBytes)...), message)
+	payloadBytes := len(frame) - frameHeaderBytes
+	if payloadBytes > wire.MaxMessageBytes {
+		return fmt.Errorf("%T has %d bytes, the limit is %d", message, payloadBytes, wire.MaxMessageBytes)
 	}
-	if err != nil {
-		buffer.Truncate(start)
-		return err
-	}
-	binary.BigEndian.PutUint32(buffer.Bytes()[start:], uint32(payloadBytes))
+	binary.BigEndian.PutUint32(frame, uint32(payloadBytes))
+	buffer.Write(frame)
 	return nil
 }
 

@@ -207,6 +207,10 @@ func (l *link) runReader() error {
 			continue
 		}
 		message, err := wire.Decode(payload)
+		if errors.Is(err, wire.ErrUnknownMessage) {
+			l.metrics.skippedMessages.Inc()
+			continue
+		}
 		if err != nil {
 			return err
 		}

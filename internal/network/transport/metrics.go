@@ -16,6 +16,7 @@ type metrics struct {
 type laneMetrics struct {
 	sentMessages, sentBytes, receivedBytes prometheus.Counter
 	droppedLinkDown, droppedQueueFull      prometheus.Counter
+	skippedMessages                        prometheus.Counter
 }
 
 func newMetrics(registerer prometheus.Registerer, credentials *Credentials) *metrics {
@@ -40,12 +41,15 @@ func newMetrics(registerer prometheus.Registerer, credentials *Credentials) *met
 	sentBytes := newCounterVector("zanzibar_transport_sent_bytes_total", "Bytes written to links, before encryption.", "lane")
 	receivedBytes := newCounterVector("zanzibar_transport_received_bytes_total", "Bytes read from links, after decryption.", "lane")
 	dropped := newCounterVector("zanzibar_transport_dropped_messages_total", "Messages that were not queued for a link.", "lane", "reason")
+	skipped := newCounterVector("zanzibar_transport_skipped_messages_total",
+		"Received messages of a type or a statement version that only a later release knows.", "lane")
 	for lane := wire.LanePeer; lane <= wire.LaneClient; lane++ {
 		name := lane.String()
 		m.lanes[lane] = laneMetrics{
 			sentMessages: sentMessages.WithLabelValues(name), sentBytes: sentBytes.WithLabelValues(name),
 			receivedBytes:   receivedBytes.WithLabelValues(name),
 			droppedLinkDown: dropped.WithLabelValues(name, "link_down"), droppedQueueFull: dropped.WithLabelValues(name, "queue_full"),
+			skippedMessages: skipped.WithLabelValues(name),
 		}
 	}
 	return m

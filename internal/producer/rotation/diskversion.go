@@ -3,6 +3,7 @@ package rotation
 import (
 	"github.com/zamora-pay/zanzibar/internal/base/monotime"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/membership"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 )
 
@@ -14,15 +15,16 @@ import (
 //  3. A producer that is shown a version above its own has been replaced. It stops voting, and recovers like an old disk.
 
 // exportDiskVersions returns wire.PeerStatus.DiskVersions. An own version that a crash can still lose would expose an intact disk.
-func (m *Machine) exportDiskVersions() [chain.ProducerCount]uint64 {
-	versions := m.acceptor.current.DiskVersions
+func (m *Machine) exportDiskVersions() [membership.IndexLimit]uint64 {
+	var versions [membership.IndexLimit]uint64
+	copy(versions[:], m.acceptor.current.DiskVersions[:])
 	versions[m.index] = m.acceptor.durable.DiskVersions[m.index]
 	return versions
 }
 
 // recordDiskVersions takes a status that echoes the current token.
 func (m *Machine) recordDiskVersions(status *wire.PeerStatus) {
-	for index, version := range status.DiskVersions {
+	for index, version := range status.DiskVersions[:len(m.acceptor.current.DiskVersions)] {
 		if known := &m.acceptor.current.DiskVersions[index]; uint8(index) != m.index {
 			*known = max(*known, version)
 		}

@@ -2,11 +2,11 @@ package chain
 
 import (
 	"crypto/sha256"
-	"io"
+	"encoding/binary"
+	"fmt"
 	"math/bits"
 
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/rlp"
 )
 
 // Accumulator is an append-only Merkle tree over the payment hashes of one block, shaped as in
@@ -19,23 +19,29 @@ type Accumulator struct {
 	peaks [32]common.Hash
 }
 
-// encodedAccumulator is the RLP form of an Accumulator.
-type encodedAccumulator struct {
-	Count uint32
-	Peaks [32]common.Hash
+// MarshalBinary returns the number of leaves in 4 bytes, and the root of each full subtree, the smallest first.
+func (a *Accumulator) MarshalBinary() ([]byte, error) {
+	encoded := binary.BigEndian.AppendUint32(nil, a.count)
+	for remaining := a.count; remaining != 0; remaining &= remaining - 1 {
+		encoded = append(encoded, a.peaks[bits.TrailingZeros32(remaining)][:]...)
+	}
+	return encoded, nil
 }
 
-// EncodeRLP implements rlp.Encoder.
-func (a *Accumulator) EncodeRLP(writer io.Writer) error {
-	return rlp.Encode(writer, &encodedAccumulator{a.count, a.peaks})
-}
-
-// DecodeRLP implements rlp.Decoder.
-func (a *Accumulator) DecodeRLP(stream *rlp.Stream) error {
-	var decoded encodedAccumulator
-	err := stream.Decode(&decoded)
-	a.count, a.peaks = decoded.Count, decoded.Peaks
-	return err
+// UnmarshalBinary reads what MarshalBinary wrote.
+func (a *Accumulator) UnmarshalBinary(encoded []byte) error {
+	var count uint32
+	countBytes, err := binary.Decode(encoded, binary.BigEndian, &count)
+	if err != nil || len(encoded) != countBytes+bits.OnesCount32(count)*common.HashLength {
+		return fmt.Errorf("an accumulator of %d leaves cannot have %d bytes", count, len(encoded))
+	}
+	*a = Accumulator{count: count}
+	peaks := encoded[countBytes:]
+	for remaining := count; remaining != 0; remaining &= remaining - 1 {
+		a.peaks[bits.TrailingZeros32(remaining)] = common.Hash(peaks)
+		peaks = peaks[common.HashLength:]
+	}
+	return nil
 }
 
 // HashChildren returns the inner node above left and right.

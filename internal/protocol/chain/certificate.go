@@ -4,8 +4,8 @@ import "github.com/ethereum/go-ethereum/common"
 
 // Prefix names the first Position.Count payments of block Position.Block by their Accumulator root.
 type Prefix struct {
-	Position     Position
-	PaymentsRoot common.Hash
+	Position     Position    `proto:"1"`
+	PaymentsRoot common.Hash `proto:"2"`
 }
 
 // Prefix returns the payments of the entry's block up to and including the entry.
@@ -18,9 +18,9 @@ func (p Prefix) Statement() []byte {
 
 // BrokerAck is a broker's statement that an entry and its ancestors back to the previous seal are on its disk.
 type BrokerAck struct {
-	Broker    uint8
-	Prefix    Prefix
-	Signature Signature
+	Broker    uint8     `proto:"1"`
+	Prefix    Prefix    `proto:"2"`
+	Signature Signature `proto:"3"`
 }
 
 // Certificate preconfirms the payments of Prefix. The owner of the prefix's epoch signs it once the
@@ -28,9 +28,9 @@ type BrokerAck struct {
 // committed entry of the same block, at or after Prefix. A later certificate of a block covers all
 // that an earlier one of the same fork does.
 type Certificate struct {
-	Prefix    Prefix
-	Acks      []BrokerAck
-	Signature Signature
+	Prefix    Prefix      `proto:"1"`
+	Acks      []BrokerAck `proto:"2"`
+	Signature Signature   `proto:"3"`
 }
 
 // VerifyBrokerAck reports whether the broker that ack names signed it.

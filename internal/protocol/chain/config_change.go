@@ -44,23 +44,23 @@ func (s Setting) IsKey() bool { return s == SettingProducerKey || s == SettingBr
 // ConfigChange replaces one parameter of the genesis from block Height on. The changes of a chain form a
 // hash-linked list that starts at the genesis, and that anybody can verify without the blocks.
 type ConfigChange struct {
-	Version hexutil.Uint64 `json:"version"`
+	Version hexutil.Uint64 `json:"version" proto:"1"`
 	// PreviousHash is the hash of the previous change, or the genesis hash.
-	PreviousHash common.Hash    `json:"previousHash"`
-	Height       hexutil.Uint64 `json:"height"`
-	Setting      Setting        `json:"setting"`
+	PreviousHash common.Hash    `json:"previousHash" proto:"2"`
+	Height       hexutil.Uint64 `json:"height" proto:"3"`
+	Setting      Setting        `json:"setting" proto:"4"`
 	// Index is that of the producer or the broker whose key changes, and otherwise 0.
-	Index hexutil.Uint64 `json:"index"`
-	Value hexutil.Bytes  `json:"value"`
+	Index hexutil.Uint64 `json:"index" proto:"5"`
+	Value hexutil.Bytes  `json:"value" proto:"6"`
 	// Approvals come from FinalityQuorum producers, in ascending order. Each uses the newest key that the
 	// earlier changes give its producer, whether or not that key applies to blocks yet.
-	Approvals []Approval `json:"approvals"`
+	Approvals []Approval `json:"approvals" proto:"7"`
 }
 
 // Approval is one producer's signature of the hash of a ConfigChange.
 type Approval struct {
-	Producer  hexutil.Uint64 `json:"producer"`
-	Signature hexutil.Bytes  `json:"signature"`
+	Producer  hexutil.Uint64 `json:"producer" proto:"1"`
+	Signature hexutil.Bytes  `json:"signature" proto:"2"`
 }
 
 // EncodeBaseFee returns the Value of a change of SettingBaseFee.

@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -198,6 +199,12 @@ func (e *Entry) DecodeRLP(stream *rlp.Stream) error {
 	}
 	return e.decode(encoded)
 }
+
+// MarshalBinary returns Encoded, without a copy.
+func (e *Entry) MarshalBinary() ([]byte, error) { return e.Encoded, nil }
+
+// UnmarshalBinary is DecodeEntry on a copy of encoded.
+func (e *Entry) UnmarshalBinary(encoded []byte) error { return e.decode(bytes.Clone(encoded)) }
 
 // Position returns the position of the entry.
 func (e *Entry) Position() Position {

@@ -14,9 +14,9 @@ const FinalityQuorum = ProducerCount/2 + 1
 // BlockSummary is what a producer signs to state that a block is final. The block header has the Merkle root
 // of the payments but not their number, which a verifier needs to fix the depth of each leaf.
 type BlockSummary struct {
-	Number       uint64
-	Hash         common.Hash
-	PaymentCount uint32
+	Number       uint64      `proto:"1"`
+	Hash         common.Hash `proto:"2"`
+	PaymentCount uint32      `proto:"3"`
 }
 
 // SummarizeBlock returns the summary of the block that seal ends.
@@ -30,8 +30,8 @@ func (b BlockSummary) encodeStatement() []byte {
 
 // FinalitySignature is one producer's statement that a block is in its final chain.
 type FinalitySignature struct {
-	Producer  uint8
-	Signature Signature
+	Producer  uint8     `proto:"1"`
+	Signature Signature `proto:"2"`
 }
 
 // SignFinality returns the signature of the producer with that index. Only a producer may get it before block is final.
@@ -46,9 +46,9 @@ func (v *Verifier) VerifyFinality(block BlockSummary, signature FinalitySignatur
 
 // FinalityCertificate collects the signatures of one final block.
 type FinalityCertificate struct {
-	Block BlockSummary
+	Block BlockSummary `proto:"1"`
 	// Signatures are of distinct producers, in ascending order. There are at most FinalityQuorum.
-	Signatures []FinalitySignature
+	Signatures []FinalitySignature `proto:"2"`
 }
 
 // IsComplete reports whether c proves that its block is final.

@@ -8,13 +8,18 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+
+	"github.com/zamora-pay/zanzibar/internal/base/protostruct"
 )
 
 // MaxOtherSignatureCount bounds KeyAttestation.OtherSignatures.
 const MaxOtherSignatureCount = 8
 
 // AttestedBlock is a final block of a generation. The final changes only grow within a generation, but a later one may lack some.
-type AttestedBlock struct{ Generation, Block uint64 }
+type AttestedBlock struct {
+	Generation uint64 `proto:"1"`
+	Block      uint64 `proto:"2"`
+}
 
 // Compare orders by Generation, and then by Block.
 func (a AttestedBlock) Compare(other AttestedBlock) int {
@@ -24,21 +29,20 @@ func (a AttestedBlock) Compare(other AttestedBlock) int {
 // KeyAttestation is one producer's statement that a list of changes is final, and holds every key change up to AttestedBlock.
 // Approvals show only that a change was permitted, and not that the chain recorded it.
 type KeyAttestation struct {
-	Producer uint8
+	Signed   protostruct.Signed `proto:"1"`
+	Producer uint8              `proto:"2"`
 	// HeadHash is the hash of the last change that replaces a key, or the genesis hash.
-	HeadHash common.Hash
-	AttestedBlock
+	HeadHash      common.Hash `proto:"3"`
+	AttestedBlock `proto:"4"`
 	// Signature is made with the producer's key for Block.
-	Signature Signature
+	Signature Signature `proto:"5,unsigned"`
 	// OtherSignatures are made with the newest other keys that the producer holds, whether or not the chain has recorded them.
 	// A broker whose list has a lost change takes one of those for the producer's newest key.
-	OtherSignatures []Signature
+	OtherSignatures []Signature `proto:"6,unsigned"`
 }
 
 // Statement returns the bytes that the signatures cover.
-func (a *KeyAttestation) Statement() []byte {
-	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(a.HeadHash.Bytes(), a.Generation), a.Block)
-}
+func (a *KeyAttestation) Statement() []byte { return protostruct.AppendStatement(nil, a) }
 
 // VerifyAttestation reports whether the key that s gives the producer of attestation for keyBlock made one of its signatures.
 func (s Schedule) VerifyAttestation(attestation *KeyAttestation, keyBlock uint64) bool {

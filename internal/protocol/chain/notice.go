@@ -10,11 +10,11 @@ const MaxNoticesPerEntry = 1024
 
 // Notice is a permanent public record about a payment whose entry was abandoned.
 type Notice struct {
-	Hash common.Hash
+	Hash common.Hash `proto:"1"`
 	// Rejection is the reason why the payment will never be sequenced. It is empty in a void notice.
-	Rejection string
+	Rejection string `proto:"2"`
 	// Voided is the slot that a void mark cancelled. It is zero in a rejection.
-	Voided Slot
+	Voided Slot `proto:"3"`
 }
 
 // NewNoticeEntry returns a signed entry of at most MaxNoticesPerEntry notices.

@@ -15,15 +15,15 @@ const ProducerCount = 3
 
 // Position identifies an entry and locates it in the stream. The zero value means "none".
 type Position struct {
-	Hash common.Hash
+	Hash common.Hash `proto:"1"`
 	// Epoch is the entry's quorum epoch. A solo entry repeats the epoch of its parent.
-	Epoch uint64
+	Epoch uint64 `proto:"2"`
 	// Sequence is the number of ancestors of the entry. The genesis seal has sequence 0.
-	Sequence uint64
+	Sequence uint64 `proto:"3"`
 	// Block is the number of the block that the entry belongs to. A seal belongs to the block it seals.
-	Block uint64
+	Block uint64 `proto:"4"`
 	// Count is the number of payments in Block up to and including the entry.
-	Count uint32
+	Count uint32 `proto:"5"`
 }
 
 // IsZero reports whether p names no entry.
@@ -60,8 +60,8 @@ func (p Position) appendBinary(buffer []byte) []byte {
 
 // Slot is the block number and index of one payment.
 type Slot struct {
-	Block uint64
-	Index uint32
+	Block uint64 `proto:"1"`
+	Index uint32 `proto:"2"`
 }
 
 // Compare orders slots by block and then by index.

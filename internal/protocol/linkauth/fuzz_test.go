@@ -1,7 +1,6 @@
 package linkauth
 
 import (
-	"bytes"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -23,9 +22,7 @@ func FuzzGatewayWithRetiredKeys(f *testing.F) {
 		&wire.Append{Entry: entry}, &wire.FetchResult{Entries: []*chain.Entry{entry}}, heartbeat, view, &wire.BrokerReport{Changes: forged.GetSchedule().Changes},
 		&wire.Probe{Heartbeat: heartbeat, Certificates: []*chain.Certificate{forged.Certify(entry, entry, entry, entry)}},
 	} {
-		var encoded bytes.Buffer
-		require.NoError(f, wire.Encode(&encoded, message))
-		f.Add(encoded.Bytes())
+		f.Add(wire.AppendEncoding(nil, message))
 	}
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		message, err := wire.Decode(encoded)

@@ -37,8 +37,8 @@ func (r Role) ChecksSignatures() bool { return r == RoleProducer || r == RoleVer
 
 // NodeID identifies a node. Its text form is the node name, such as "gateway-11".
 type NodeID struct {
-	Role  Role
-	Index uint16
+	Role  Role   `proto:"1"`
+	Index uint16 `proto:"2"`
 }
 
 // Producer returns the ID of the producer with that index.

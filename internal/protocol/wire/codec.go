@@ -3,32 +3,40 @@ package wire
 import (
 	"errors"
 	"fmt"
-	"io"
 	"reflect"
 
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/rlp"
+
+	"github.com/zamora-pay/zanzibar/internal/base/protostruct"
 )
 
 const (
-	// FormatVersion is the version of the messages. Links negotiate it in the TLS handshake.
-	FormatVersion = 17
+	// FormatVersion is the version of the messages. Links negotiate it in the TLS handshake. It need not rise for a new
+	// field or a new type, if a node that ignores it stays correct.
+	FormatVersion = 18
+	// MinFormatVersion is the oldest version that this release speaks. It is the previous release's FormatVersion,
+	// but never below 18, the first that tolerates unknown fields.
+	MinFormatVersion = 18
 	// MaxMessageBytes bounds one encoded message.
 	MaxMessageBytes = 8 << 20
 	// smallMessageBytes is the size estimate of a message without entries or payments.
-	smallMessageBytes = 512
-	finalityVoteBytes = 120
-	// transferSubmissionBytes is a little below the encoded size of the Submission of a plain transfer.
-	transferSubmissionBytes = 130
+	smallMessageBytes        = 512
+	hashFieldBytes           = common.HashLength + 2
+	finalityVoteBytes        = 120
+	finalityCertificateBytes = 384
 )
 
-// ErrMalformedMessage reports bytes that are not a valid message.
-var ErrMalformedMessage = errors.New("malformed message")
+var (
+	// ErrMalformedMessage reports bytes that are not a valid message.
+	ErrMalformedMessage = errors.New("malformed message")
+	// ErrUnknownMessage reports a message of a later release. The receiver skips it.
+	ErrUnknownMessage = errors.New("unknown message")
+)
 
 // Message is a pointer to one of the message types of this package.
 type Message interface{ isMessage() }
 
-// messageTypes is indexed by the type byte of the encoding. Add new types at the end.
+// messageTypes is indexed by the type byte of the encoding. Add new types at the end, and reuse no index.
 var messageTypes = []reflect.Type{
 	reflect.TypeFor[Append](), reflect.TypeFor[Heartbeat](),
 	reflect.TypeFor[Fetch](), reflect.TypeFor[FetchResult](),
@@ -70,25 +78,26 @@ func (*ConfigProposal) isMessage() {}
 func (*KeyChanges) isMessage()     {}
 func (*KeyAttestation) isMessage() {}
 
-// Encode writes the type byte and the RLP encoding of message.
-func Encode(writer io.Writer, message Message) error {
-	if _, err := writer.Write([]byte{typeBytes[reflect.TypeOf(message)]}); err != nil {
-		return err
-	}
-	return rlp.Encode(writer, message)
+// AppendEncoding appends the type byte and the protobuf encoding of message. proto/wire.proto is the schema.
+func AppendEncoding(buffer []byte, message Message) []byte {
+	return protostruct.Append(append(buffer, typeBytes[reflect.TypeOf(message)]), message)
 }
 
-// Decode parses what Encode wrote. The result holds no reference to encoded.
+// Decode parses what AppendEncoding wrote, and skips unknown fields. The result holds no reference to encoded.
+// An error wraps ErrUnknownMessage or ErrMalformedMessage.
 func Decode(encoded []byte) (Message, error) {
-	if len(encoded) == 0 || int(encoded[0]) >= len(messageTypes) {
-		return nil, fmt.Errorf("%w: unknown type", ErrMalformedMessage)
+	if len(encoded) == 0 {
+		return nil, fmt.Errorf("%w: no type byte", ErrMalformedMessage)
+	}
+	if int(encoded[0]) >= len(messageTypes) {
+		return nil, fmt.Errorf("%w: type %d, expected less than %d", ErrUnknownMessage, encoded[0], len(messageTypes))
 	}
 	message, _ := reflect.TypeAssert[Message](reflect.New(messageTypes[encoded[0]]))
-	if submit, isSubmit := message.(*Submit); isSubmit {
-		// The decoder fills spare capacity. From none, it would grow and copy the slice many times.
-		submit.Payments = make([]Submission, 0, len(encoded)/transferSubmissionBytes)
-	}
-	if err := rlp.DecodeBytes(encoded[1:], message); err != nil {
+	err := protostruct.Decode(encoded[1:], message)
+	switch {
+	case errors.Is(err, protostruct.ErrUnknownStatementVersion):
+		return nil, fmt.Errorf("%w: %w", ErrUnknownMessage, err)
+	case err != nil:
 		return nil, fmt.Errorf("%w: %w", ErrMalformedMessage, err)
 	}
 	return message, nil
@@ -104,6 +113,8 @@ func EstimateBytes(message Message) int {
 		for _, entry := range message.Entries {
 			byteCount += len(entry.Encoded)
 		}
+	case *Heartbeat:
+		byteCount += len(message.FinalityCertificates) * finalityCertificateBytes
 	case *PeerStatus:
 		byteCount += len(message.FinalityVotes) * finalityVoteBytes
 	case *RootCheckpoint:
@@ -111,7 +122,8 @@ func EstimateBytes(message Message) int {
 	case *VoidNotices:
 		byteCount += len(message.Notices) * noticeBytes
 	case *Refusals:
-		byteCount += len(message.Dequeued)*(common.HashLength+1) + len(message.Parked)*parkedPaymentBytes
+		byteCount += (len(message.Dequeued) + len(message.Sequenced)) * hashFieldBytes
+		byteCount += len(message.Parked) * parkedPaymentBytes
 		for index := range message.Refusals {
 			byteCount += len(message.Refusals[index].Message) + refusalOverheadBytes
 		}

@@ -3,79 +3,74 @@ package wire
 import (
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/zamora-pay/zanzibar/internal/base/protostruct"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 )
 
 // AppendAck carries a broker's signed ack back to the author of the entry.
 type AppendAck struct {
-	Producer uint8
-	Ack      chain.BrokerAck
+	Producer uint8           `proto:"1"`
+	Ack      chain.BrokerAck `proto:"2"`
 }
 
 // AppendRefusal tells the author of an entry that a broker will never store it.
 type AppendRefusal struct {
-	Producer uint8
-	Broker   uint8
-	Position chain.Position
+	Signed   protostruct.Signed `proto:"1"`
+	Producer uint8              `proto:"2"`
+	Broker   uint8              `proto:"3"`
+	Position chain.Position     `proto:"4"`
 	// Signature keeps a gateway from forging refusals, after which the leader would stop appending its block.
-	Signature chain.Signature
+	Signature chain.Signature `proto:"5,unsigned"`
 }
 
 // Statement returns the bytes that Signature covers.
-func (r *AppendRefusal) Statement() []byte {
-	unsigned := *r
-	unsigned.Signature = chain.Signature{}
-	return chain.MustEncodeRLP(&unsigned)
-}
+func (r *AppendRefusal) Statement() []byte { return protostruct.AppendStatement(nil, r) }
 
 // LogRead asks every broker, through a gateway, for a LogView that repeats Nonce.
 type LogRead struct {
-	Producer uint8
-	Nonce    uint64
+	Producer uint8  `proto:"1"`
+	Nonce    uint64 `proto:"2"`
 	// Block is the first that is not final at the reader. A broker whose tip is older must not sign with a key that has retired since.
-	Block uint64
+	Block uint64 `proto:"3"`
 }
 
 // LogView is a broker's signed answer to a LogRead. The signature covers the nonce, so a gateway
 // that is cut off from the brokers cannot produce one.
 type LogView struct {
-	Producer uint8
-	Broker   uint8
-	Nonce    uint64
+	Signed   protostruct.Signed `proto:"1"`
+	Producer uint8              `proto:"2"`
+	Broker   uint8              `proto:"3"`
+	Nonce    uint64             `proto:"4"`
 	// ReadBlock repeats LogRead.Block.
-	ReadBlock uint64
+	ReadBlock uint64 `proto:"5"`
 	// Clock is the broker's monotonic time in nanoseconds.
-	Clock uint64
+	Clock uint64 `proto:"6"`
 	// UnixTime is its wall clock in seconds. It affects only block timestamps.
-	UnixTime uint64
+	UnixTime uint64 `proto:"7"`
 	// Tip is the quorum entry of highest rank that the broker holds.
-	Tip chain.Position
+	Tip chain.Position `proto:"8"`
 	// Heartbeats holds the newest heartbeat of each producer that has sent one.
-	Heartbeats []AgedHeartbeat
+	Heartbeats []AgedHeartbeat `proto:"9"`
 	// Recovering is set by a broker that may lack entries which it has acknowledged. Its view has no Heartbeats, and counts toward no majority.
-	Recovering bool
+	Recovering bool `proto:"10"`
 	// Stored is the heartbeat on the disk of a restarted broker, if that names a committed entry from ReadBlock on, or else nil.
 	// Its age is unknown, so only its positions count.
-	Stored *Heartbeat `rlp:"nil"`
+	Stored *Heartbeat `proto:"11,optional"`
 	// KeyDigest is chain.Schedule.ComputeKeyDigest of the changes that the broker knows.
-	KeyDigest common.Hash
-	Signature chain.Signature
+	KeyDigest common.Hash     `proto:"12"`
+	Signature chain.Signature `proto:"13,unsigned"`
 	// HasOtherKeys is set by the receiving producer if the view does not confirm the keys that it knows.
-	HasOtherKeys bool `rlp:"-"`
+	HasOtherKeys bool `proto:"-"`
 }
 
 // AgedHeartbeat is a heartbeat with the time since the broker received it, or more if its BrokerClocks show that it was late.
 type AgedHeartbeat struct {
-	Heartbeat *Heartbeat
-	Age       Microseconds
+	Heartbeat *Heartbeat   `proto:"1"`
+	Age       Microseconds `proto:"2"`
 }
 
 // GetKeyBlock returns the block whose key signs the view.
 func (v *LogView) GetKeyBlock() uint64 { return max(v.Tip.Block, v.ReadBlock) }
 
 // Statement returns the bytes that Signature covers.
-func (v *LogView) Statement() []byte {
-	unsigned := *v
-	unsigned.Signature = chain.Signature{}
-	return chain.MustEncodeRLP(&unsigned)
-}
+func (v *LogView) Statement() []byte { return protostruct.AppendStatement(nil, v) }

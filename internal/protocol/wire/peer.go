@@ -1,14 +1,17 @@
 package wire
 
-import "github.com/zamora-pay/zanzibar/internal/protocol/chain"
+import (
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/membership"
+)
 
 // MaxFinalityVoteCount bounds PeerStatus.FinalityVotes, and so the signatures of one step when a long solo chain is accepted.
 const MaxFinalityVoteCount = 256
 
 // FinalityVote is the sender's finality signature of a block that may not be final yet.
 type FinalityVote struct {
-	Block     chain.BlockSummary
-	Signature chain.Signature
+	Block     chain.BlockSummary `proto:"1"`
+	Signature chain.Signature    `proto:"2"`
 }
 
 // PeerStatus is the whole state that one producer shows to another. It is the promise request, the
@@ -16,84 +19,84 @@ type FinalityVote struct {
 // as long as it holds, so a lost status needs no retransmission logic.
 type PeerStatus struct {
 	// Incarnation is drawn at random at each start.
-	Incarnation uint64
+	Incarnation uint64 `proto:"1"`
 	// Clock is the sender's monotonic time in nanoseconds. It rises with every status.
-	Clock uint64
+	Clock uint64 `proto:"2"`
 	// Token is the sender's token for the receiver. It changes with either side's incarnation.
-	Token uint64
+	Token uint64 `proto:"3"`
 	// EchoToken and EchoClock repeat the newest status from the receiver. A status counts as a
 	// promise, an ack or a recovery answer only if EchoToken is the receiver's current token.
-	EchoToken uint64
-	EchoClock uint64
+	EchoToken uint64 `proto:"4"`
+	EchoClock uint64 `proto:"5"`
 	// BarrierRound rises when a leader needs an echo for a read barrier. EchoBarrierRound repeats the receiver's.
-	BarrierRound     uint64
-	EchoBarrierRound uint64
+	BarrierRound     uint64 `proto:"6"`
+	EchoBarrierRound uint64 `proto:"7"`
 	// HearsReceiver is set if that status arrived recently.
-	HearsReceiver bool
+	HearsReceiver bool `proto:"8"`
 
 	// Voter is clear during recovery. NeedsRecovery is the disk's recovery flag.
-	Voter         bool
-	NeedsRecovery bool
+	Voter         bool `proto:"9"`
+	NeedsRecovery bool `proto:"10"`
 	// Resigned is set by a producer that must get no handover: it is shutting down, or no gateway reaches it.
-	Resigned bool
+	Resigned bool `proto:"11"`
 	// DiskLatency is the duration of the last write, or the age of the pending one if that is greater.
-	DiskLatency Microseconds
+	DiskLatency Microseconds `proto:"12"`
 	// Delay is the mean wait of the sender's work, with which the receiver compares its own. Unfit is set by a producer
 	// that has recently been much slower than its peers, and leads only if no other can. See package fitness.
-	Delay Microseconds
-	Unfit bool
+	Delay Microseconds `proto:"13"`
+	Unfit bool         `proto:"14"`
 
 	// HighestEpoch is the greatest epoch that the sender has promised or proposed, on disk or not.
-	HighestEpoch uint64
+	HighestEpoch uint64 `proto:"15"`
 	// Promised is the greatest epoch that the sender has promised, on disk or not.
-	Promised uint64
+	Promised uint64 `proto:"16"`
 	// Accepted and Solo are the tips on the sender's disk.
-	Accepted chain.Position
-	Solo     chain.Position
+	Accepted chain.Position `proto:"17"`
+	Solo     chain.Position `proto:"18"`
 	// Promise is an epoch that the sender promised in this incarnation, once that is on disk.
-	Promise uint64
+	Promise uint64 `proto:"19"`
 	// Ack is the newest entry that the sender accepted in this incarnation, once that is on disk.
-	Ack chain.Position
+	Ack chain.Position `proto:"20"`
 	// SeenPromise and SeenAck are the greatest Promise and Ack that the receiver has ever sent.
-	SeenPromise uint64
-	SeenAck     chain.Position
+	SeenPromise uint64         `proto:"21"`
+	SeenAck     chain.Position `proto:"22"`
 
 	// Proposal is the epoch for which the sender asks for promises, or 0.
-	Proposal uint64
+	Proposal uint64 `proto:"23"`
 	// Handover is the epoch that the sender's successor is to open, or 0.
-	Handover uint64
+	Handover uint64 `proto:"24"`
 	// LeadingEpoch is the quorum epoch that the sender leads, or 0.
-	LeadingEpoch uint64
-	LeadingSolo  bool
+	LeadingEpoch uint64 `proto:"25"`
+	LeadingSolo  bool   `proto:"26"`
 	// Takeover is described at Heartbeat.
-	Takeover uint64
+	Takeover uint64 `proto:"27"`
 	// Leader is the live quorum leader that the sender hears directly, itself included, or NoProducer.
-	Leader uint8
+	Leader uint8 `proto:"28"`
 	// Subscribe asks the receiver to relay the entries and heartbeats of its leader.
-	Subscribe bool
+	Subscribe bool `proto:"29"`
 
 	// Head is the tip of the chain that the sender writes or follows.
-	Head      chain.Position
-	Committed chain.Position
-	Final     chain.Position
+	Head      chain.Position `proto:"30"`
+	Committed chain.Position `proto:"31"`
+	Final     chain.Position `proto:"32"`
 	// HeadSeal is the newest seal in the chain of Head, and SealAge the time since its height was first sealed.
 	// Unless IsSealTimed is set, SealAge is an estimate, or counts from the sender's start.
-	HeadSeal    chain.Position
-	SealAge     Microseconds
-	IsSealTimed bool
+	HeadSeal    chain.Position `proto:"33"`
+	SealAge     Microseconds   `proto:"34"`
+	IsSealTimed bool           `proto:"35"`
 	// GreatestHeight is the greatest height of a seal on any chain that the sender knows, and GreatestAge the time since that seal.
-	GreatestHeight uint64
-	GreatestAge    Microseconds
+	GreatestHeight uint64       `proto:"36"`
+	GreatestAge    Microseconds `proto:"37"`
 	// ProvenClock is a Clock of the receiver that happened before a seal of block ProvenHeight was published, or 0.
-	ProvenHeight uint64
-	ProvenClock  uint64
+	ProvenHeight uint64 `proto:"38"`
+	ProvenClock  uint64 `proto:"39"`
 	// UnixTime is the sender's wall clock in seconds. It affects only block timestamps.
-	UnixTime uint64
+	UnixTime uint64 `proto:"40"`
 
 	// DiskVersions holds the greatest disk version that the sender knows of each producer, and
 	// StoredDiskVersion that of the receiver on the sender's disk.
-	DiskVersions      [chain.ProducerCount]uint64
-	StoredDiskVersion uint64
+	DiskVersions      [membership.IndexLimit]uint64 `proto:"41"`
+	StoredDiskVersion uint64                        `proto:"42"`
 	// FinalityVotes ascends by block. It covers the accepted seals that the receiver has not reported as final.
-	FinalityVotes []FinalityVote
+	FinalityVotes []FinalityVote `proto:"43"`
 }

@@ -1,10 +1,14 @@
 package wire
 
 import (
+	"crypto/sha256"
+
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/zamora-pay/zanzibar/internal/base/monotime"
+	"github.com/zamora-pay/zanzibar/internal/base/protostruct"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/membership"
 )
 
 // Microseconds is a duration on the wire.
@@ -17,73 +21,78 @@ const (
 	MaxCertificateCount = 2
 )
 
+// heartbeatBufferBytes holds the statement of a usual heartbeat.
+const heartbeatBufferBytes = 2 << 10
+
 // Append carries one new entry: from the leader to its peers and to the log, and on to followers.
 type Append struct {
-	Entry *chain.Entry
+	Entry *chain.Entry `proto:"1"`
 	// Origins lists the gateways whose clients wait for this entry or an earlier one. It is only a hint, which no signature covers.
-	Origins []uint16
+	Origins []uint16 `proto:"2"`
 	// IsUnconfirmed is described at FetchResult.
-	IsUnconfirmed bool `rlp:"-"`
+	IsUnconfirmed bool `proto:"-"`
 }
 
 // TLSSignature is a signature by the key with which a node opens its links. The operator revokes that key on every node, outside the
 // chain, so a node that has missed the change of a signing key can still rely on it.
 type TLSSignature struct {
 	// Certificate is the signer's, in DER form.
-	Certificate, Signature []byte
+	Certificate []byte `proto:"1"`
+	Signature   []byte `proto:"2"`
 }
 
 // Heartbeat is a leader's signed report of its positions. The leader sends one whenever a position
 // advances and on a timer when idle, so that an idle stream differs from a frozen one.
 type Heartbeat struct {
-	Producer uint8
+	Signed   protostruct.Signed `proto:"1"`
+	Producer uint8              `proto:"2"`
 	// Incarnation is drawn at random at each start. Counter orders the heartbeats of one incarnation.
-	Incarnation uint64
-	Counter     uint64
+	Incarnation uint64 `proto:"3"`
+	Counter     uint64 `proto:"4"`
 	// Epoch is the sender's latest quorum epoch.
-	Epoch uint64
+	Epoch uint64 `proto:"5"`
 	// Live is set by a quorum leader with a committed open and a recent peer ack, and Solo by any
 	// other leader. A heartbeat with neither only reports positions, as a leader does after its handover.
-	Live bool
-	Solo bool
+	Live bool `proto:"6"`
+	Solo bool `proto:"7"`
 	// Takeover changes whenever an epoch starts without a handover, which may have lost submissions.
-	Takeover uint64
+	Takeover uint64 `proto:"8"`
 	// Preconfirming is set while a majority of the brokers show recent progress to the leader.
-	Preconfirming bool
+	Preconfirming bool `proto:"9"`
 	// Tip is the newest entry that the sender has written.
-	Tip       chain.Position
-	TipIsSeal bool
+	Tip       chain.Position `proto:"10"`
+	TipIsSeal bool           `proto:"11"`
 	// Committed is the newest entry known to be committed, and Final the newest seal known to be final.
-	Committed chain.Position
-	Final     chain.Position
+	Committed chain.Position `proto:"12"`
+	Final     chain.Position `proto:"13"`
 	// Sealed is the newest seal to show: Final, or a later provisional seal.
-	Sealed chain.Position
+	Sealed chain.Position `proto:"14"`
 	// SealAge is the time since the newest seal in the chain of Tip. It is raised so that no producer seals before it reaches the interval.
-	SealAge Microseconds
+	SealAge Microseconds `proto:"15"`
 	// Proof is set only in a signed heartbeat.
-	Proof SealProof
+	Proof SealProof `proto:"16"`
 	// Certificates holds the newest certificate of each of the last blocks, at most two.
-	Certificates []*chain.Certificate
+	Certificates []*chain.Certificate `proto:"17"`
 	// TLSSignature is set only in a signed heartbeat. Signature covers it, so no gateway can remove it.
-	TLSSignature TLSSignature
-	Signature    chain.Signature
+	TLSSignature TLSSignature    `proto:"18,unsigned"`
+	Signature    chain.Signature `proto:"19,unsigned"`
 	// UnstoredCount is the number of blocks up to Sealed that are not on the sender's disk yet. Their payments get no provisional receipt.
-	UnstoredCount uint64 `rlp:"optional"`
+	UnstoredCount uint64 `proto:"20"`
 	// BrokerClocks holds the newest LogView.Clock of each broker, or 0, by which that broker dates a signed heartbeat.
-	BrokerClocks []uint64 `rlp:"optional"`
+	BrokerClocks []uint64 `proto:"21"`
 	// KeyDigest is chain.Schedule.ComputeKeyDigest of the sender's final chain. It is set only in a signed heartbeat.
-	KeyDigest common.Hash `rlp:"optional"`
+	KeyDigest common.Hash `proto:"22"`
 	// FinalityCertificates holds complete certificates of the newest final blocks, ascending, at most
 	// MaxFinalityVoteCount. It is set only in a signed heartbeat.
-	FinalityCertificates []chain.FinalityCertificate `rlp:"optional"`
+	FinalityCertificates []chain.FinalityCertificate `proto:"23"`
 }
 
 // SealProof holds clock readings of other nodes that happened before a seal of block Height was published. An unknown one is 0.
 type SealProof struct {
-	Height uint64
+	Height uint64 `proto:"1"`
 	// ProducerClocks holds a PeerStatus.Clock of each producer, and BrokerClocks a LogView.Clock of each broker.
-	ProducerClocks [chain.ProducerCount]uint64
-	BrokerClocks   []uint64
+	ProducerClocks [membership.IndexLimit]uint64 `proto:"2"`
+	BrokerClocks   []uint64                      `proto:"3"`
 }
 
 // GetStoredHeight returns the newest block up to Sealed that is on the sender's disk.
@@ -97,18 +106,16 @@ func (h *Heartbeat) GetBrokerClock(broker uint8, now monotime.Time) monotime.Tim
 	return monotime.Time(h.BrokerClocks[broker])
 }
 
-// Statement returns the bytes that Signature covers.
+// Statement returns the bytes that Signature covers: the statement in Signed, and the hash of TLSSignature.
 func (h *Heartbeat) Statement() []byte {
-	unsigned := *h
-	unsigned.Signature = chain.Signature{}
-	return chain.MustEncodeRLP(&unsigned)
+	buffer := protostruct.Append(make([]byte, 0, heartbeatBufferBytes), &h.TLSSignature)
+	tlsHash := sha256.Sum256(buffer)
+	return append(protostruct.AppendStatement(buffer[:0], h), tlsHash[:]...)
 }
 
 // GetTLSStatement returns the bytes that TLSSignature covers.
 func (h *Heartbeat) GetTLSStatement() []byte {
-	unsigned := *h
-	unsigned.TLSSignature = TLSSignature{}
-	return append([]byte{byte(chain.DomainHeartbeat)}, unsigned.Statement()...)
+	return protostruct.AppendStatement(append(make([]byte, 0, heartbeatBufferBytes), byte(chain.DomainHeartbeat)), h)
 }
 
 // ListPositions returns the position of every entry that the heartbeat names.
@@ -127,29 +134,29 @@ func (h *Heartbeat) Supersedes(previous *Heartbeat) bool {
 
 // Fetch asks for the ancestors of Target, and Target itself, that the requester lacks.
 type Fetch struct {
-	ID     uint64
-	Target chain.Position
+	ID     uint64         `proto:"1"`
+	Target chain.Position `proto:"2"`
 	// Known lists entries that the requester holds. The result starts after the newest of them that
 	// is an ancestor of Target.
-	Known []chain.Position
+	Known []chain.Position `proto:"3"`
 	// WithinBlock limits the result to the block of Target, so that no entry of Known need be an ancestor.
-	WithinBlock bool
+	WithinBlock bool `proto:"4"`
 	// Broker and Producer route the request and the result through a gateway on LaneLog.
-	Broker   uint8
-	Producer uint8
+	Broker   uint8 `proto:"5"`
+	Producer uint8 `proto:"6"`
 }
 
 // FetchResult answers a Fetch with consecutive entries, oldest first. It may stop before the target,
 // and it is empty if the sender cannot connect the target to a known entry.
 type FetchResult struct {
-	ID       uint64
-	Entries  []*chain.Entry
-	Producer uint8
+	ID       uint64         `proto:"1"`
+	Entries  []*chain.Entry `proto:"2"`
+	Producer uint8          `proto:"3"`
 	// Broker and its TLSSignature are set only in a result on LaneLog that has entries.
-	Broker       uint8        `rlp:"optional"`
-	TLSSignature TLSSignature `rlp:"optional"`
+	Broker       uint8        `proto:"4"`
+	TLSSignature TLSSignature `proto:"5"`
 	// IsUnconfirmed is set by a receiver that cannot rule out that a retired key has signed the entries.
-	IsUnconfirmed bool `rlp:"-"`
+	IsUnconfirmed bool `proto:"-"`
 }
 
 // GetTLSStatement returns the bytes that TLSSignature covers. Entries must not be empty. The hash of the last covers the others.

@@ -7,7 +7,7 @@ const noticeBytes = 56
 
 // VoidNotices passes notices that a follower has derived from final void marks toward the leader, which may lack the voided batches.
 type VoidNotices struct {
-	Notices []chain.Notice
+	Notices []chain.Notice `proto:"1"`
 }
 
 func (*VoidNotices) isMessage() {}

@@ -90,7 +90,7 @@ func (n *testNode) deliver(receiver *testNode, lane wire.Lane, message wire.Mess
 	n.t.Helper()
 	n.Send(receiver.on(lane), message)
 	received := receiver.receive()
-	require.Equal(n.t, chain.MustEncodeRLP(message), chain.MustEncodeRLP(received))
+	require.Equal(n.t, wire.AppendEncoding(nil, message), wire.AppendEncoding(nil, received))
 	return received
 }
 

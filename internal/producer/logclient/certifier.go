@@ -12,7 +12,13 @@ const maxWaitingAckCount = 1024
 
 // certifier turns acks into certificates. A certificate uses only acks of committed entries, so that
 // every node that holds the committed chain can prove a payment against each of them.
+//
+// Those entries must also have been committed in their own epoch. Every quorum entry of a higher rank then contains
+// them, so a recovery that selects the greatest entry on the brokers' disks keeps them. An entry that only a later
+// epoch commits can be outranked by a dead fork of an epoch in between.
 type certifier struct {
+	// ownCommitted is the newest committed position of the last epoch in which this producer committed an entry.
+	ownCommitted chain.Position
 	// waiting holds each broker's acks of entries that are not yet committed, oldest first.
 	waiting [][]chain.BrokerAck
 	// blocks holds the two newest blocks with a committed ack, indexed by block number mod 2.
@@ -37,6 +43,12 @@ func (a *certifier) add(ack *chain.BrokerAck) {
 	a.waiting[ack.Broker] = append(a.waiting[ack.Broker], *ack)
 }
 
+// isCertifiable reports whether the producer has committed the acknowledged entry in its current epoch.
+func (a *certifier) isCertifiable(ack *chain.BrokerAck) bool {
+	position := ack.Prefix.Position
+	return position.Epoch == a.ownCommitted.Epoch && position.Sequence <= a.ownCommitted.Sequence
+}
+
 func (b *blockAcks) record(ack *chain.BrokerAck) {
 	position := ack.Prefix.Position
 	if position.Block < b.number {
@@ -58,13 +70,16 @@ func (b *blockAcks) record(ack *chain.BrokerAck) {
 // payments of the chain of committed, and reports whether it issued any.
 func (c *Client) Certify(committed *chain.Entry) bool {
 	a := &c.acks
+	if committed.Producer == c.Index {
+		a.ownCommitted = committed.Position()
+	}
 	for broker := range a.waiting {
 		a.waiting[broker] = slices.DeleteFunc(a.waiting[broker], func(ack chain.BrokerAck) bool {
 			position := ack.Prefix.Position
 			if position.Outranks(committed.Position()) {
 				return false
 			}
-			if c.Tree.Contains(committed, position) {
+			if a.isCertifiable(&ack) && c.Tree.Contains(committed, position) {
 				a.blocks[position.Block%2].record(&ack)
 			}
 			return true
@@ -94,7 +109,9 @@ func (c *Client) certifyBlock(block *blockAcks, committed *chain.Entry) bool {
 	}
 	block.hasNewAck = false
 	// A void can remove committed entries, and their acks must not count for the chain that replaced them.
-	block.acks = slices.DeleteFunc(block.acks, func(ack chain.BrokerAck) bool { return !c.Tree.Contains(committed, ack.Prefix.Position) })
+	block.acks = slices.DeleteFunc(block.acks, func(ack chain.BrokerAck) bool {
+		return !c.acks.isCertifiable(&ack) || !c.Tree.Contains(committed, ack.Prefix.Position)
+	})
 	if block.certificate != nil && !c.Tree.Contains(committed, block.certificate.Prefix.Position) {
 		block.certificate = nil
 	}

@@ -40,3 +40,44 @@ func TestAcksOfAVoidedEntryDoNotCountForItsReplacement(t *testing.T) {
 	require.True(t, l.Certify(replacement))
 	require.Equal(t, replacement.Prefix(), l.GetCertificates(replacement.Block)[0].Prefix)
 }
+
+// The batch is on one producer's disk when epoch 2 opens without it, and epoch 4 then commits it. The brokers that
+// acknowledged the batch may hold the open of epoch 2, which outranks it, and nothing of epoch 4. A recovery from
+// their disks would select that dead fork.
+func TestAckOfAnEntryThatOnlyALaterEpochCommitsIsNotCertified(t *testing.T) {
+	for _, epoch := range []uint64{3, 4} {
+		l := newTestLog()
+		parent := l.branch.Head()
+		l.Certify(parent)
+		batch := l.appendBatch(1)
+		l.acknowledge(0, batch, 0, 1, 2)
+		deadFork := l.branch.Fork(parent).OpenEpoch(2)
+		require.True(t, deadFork.Position().Outranks(batch.Position()))
+
+		open := l.appendEntry(l.branch.OpenEpoch(epoch))
+		require.False(t, l.Certify(open), "epoch %d committed the batch", epoch)
+	}
+}
+
+func TestAcksOfTwoEpochsFormNoCertificate(t *testing.T) {
+	l := newTestLog()
+	l.Certify(l.branch.Head())
+	l.acknowledge(0, l.appendBatch(1), 0, 1)
+	open := l.appendEntry(l.branch.OpenEpoch(4))
+	l.acknowledge(0, open, 2)
+	require.False(t, l.Certify(open))
+	l.acknowledge(0, open, 0, 1)
+	require.True(t, l.Certify(open))
+	require.Equal(t, open.Prefix(), l.GetCertificates(open.Block)[0].Prefix)
+}
+
+func TestLateAcksOfAnEntryThatItsOwnEpochCommittedAreCertifiedAfterAHandover(t *testing.T) {
+	l := newTestLog()
+	batch := l.appendBatch(1)
+	l.Certify(batch)
+	open := l.branch.OpenEpoch(2)
+	l.Tree.Insert(open)
+	l.acknowledge(0, batch, 0, 1, 2)
+	require.True(t, l.Certify(open))
+	require.Equal(t, batch.Prefix(), l.GetCertificates(batch.Block)[0].Prefix)
+}

@@ -13,10 +13,13 @@ type Summary struct {
 	Counts
 	SeedCount, ViolationCount int
 	WorstSealGap              time.Duration
+	// Digest is the sum of the digests of the runs. A change that leaves it equal has moved no event.
+	Digest uint64
 }
 
 func (s *Summary) add(result *Result) {
 	s.SeedCount++
+	s.Digest += result.Digest
 	if result.Violation != nil {
 		s.ViolationCount++
 	}
@@ -30,9 +33,9 @@ func (s *Summary) add(result *Result) {
 
 func (s *Summary) String() string {
 	return fmt.Sprintf("%d seeds, %d violations, worst seal gap %s; %s of virtual time, %d events, %d final blocks, %d payments, "+
-		"%d barrier reads, %d statuses, %d quorum epochs, %d solo epochs, %d voided preconfirmations, %d rejections, %d replayed answers",
+		"%d barrier reads, %d statuses, %d quorum epochs, %d solo epochs, %d voided preconfirmations, %d rejections, %d replayed answers; digest %016x",
 		s.SeedCount, s.ViolationCount, s.WorstSealGap.Round(time.Millisecond), s.VirtualTime.Round(time.Second), s.Events, s.FinalBlocks, s.Payments,
-		s.Reads, s.Statuses, s.QuorumEpochs, s.SoloEpochs, s.Voids, s.Rejections, s.OldAnswers)
+		s.Reads, s.Statuses, s.QuorumEpochs, s.SoloEpochs, s.Voids, s.Rejections, s.OldAnswers, s.Digest)
 }
 
 // RunSeeds runs seedCount seeds from firstSeed on workerCount goroutines, until ctx ends. It calls

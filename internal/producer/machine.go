@@ -149,9 +149,9 @@ func New(now monotime.Time, options Options) (*Machine, error) {
 	m.rotation = rotation.New(now, rotation.Options{
 		Genesis: m.genesis, Index: m.index, Tree: m.tree, Entries: connected, Ledger: (*preparation)(m), State: state.Rotation,
 		RequiredFinalBlock: m.storage.detachedFinal.Block, GreatestHeight: max(options.Final.Block, chain.GetGreatestHeight(options.Stored.Entries)),
-		VoteNote: options.Stored.VoteNote, LoadDuration: options.LoadDuration, Random: options.Random, Logger: m.logger,
+		StoredFinal: state.Final,
+		VoteNote:    options.Stored.VoteNote, LoadDuration: options.LoadDuration, Random: options.Random, Logger: m.logger,
 	})
-	m.rotation.ObservePositions(chain.Position{}, state.Final)
 	return m, nil
 }
 
@@ -211,7 +211,7 @@ func (m *Machine) Resign() { m.rotation.Resign() }
 // Step does all that is due at now, and returns the latest time for the next call.
 func (m *Machine) Step(now monotime.Time) monotime.Time {
 	clear(m.fetchBudget)
-	m.rotation.ObserveWallClock(m.environment.GetUnixTime())
+	m.rotation.ObserveWallClocks(m.environment.GetUnixTime(), m.log.EstimateUnixTime(now))
 	evidence := m.log.GetEvidence(now)
 	for _, heartbeat := range evidence.Heartbeats {
 		if heartbeat != nil {
@@ -323,7 +323,7 @@ func (m *Machine) getObsoleteHeight() uint64 {
 
 // sealBlock writes a seal, and publishes it unless its height is obsolete. Only a publication satisfies the watchdog.
 func (m *Machine) sealBlock(now monotime.Time) (isPublished bool) {
-	blockTime := m.rotation.SelectBlockTime(now, m.log.EstimateUnixTime(now), m.counters.PaymentCount > 0)
+	blockTime := m.rotation.SelectBlockTime(now, m.counters.PaymentCount > 0)
 	seal := m.sequencer.Seal(blockTime, m.rotation.Committed())
 	m.emitEntry(now, seal)
 	m.counters.SealCount++

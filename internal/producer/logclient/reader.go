@@ -147,7 +147,7 @@ func (c *Client) ListNewestBrokerClocks() []uint64 {
 
 // EstimateUnixTime returns the median of the wall clocks of the brokers that have answered since the start, or 0 if none has.
 func (c *Client) EstimateUnixTime(now monotime.Time) uint64 {
-	var clocks []uint64
+	clocks := make([]uint64, 0, chain.MaxBrokerCount)
 	for index := range c.reader.views {
 		if view := &c.reader.views[index]; view.sentAt != 0 {
 			clocks = append(clocks, view.unixTime+uint64((now-view.sentAt)/time.Second))

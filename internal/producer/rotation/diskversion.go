@@ -57,7 +57,7 @@ func (m *Machine) detectReplacement(status *wire.PeerStatus) {
 func (m *Machine) registerDisk(now monotime.Time, promised uint64) bool {
 	r, own := &m.recovery, &m.acceptor.current.DiskVersions[m.index]
 	// No earlier disk of a new chain has voted.
-	if r.disk.isCurrent && !r.hasLostVote || promised == 0 && !m.acceptor.current.NeedsRecovery && !m.acceptor.current.Cleared {
+	if r.disk.isCurrent && !r.hasLostVote || promised == 0 && !m.acceptor.current.NeedsRecovery && !m.acceptor.current.isAtGenerationStart() {
 		return true
 	}
 	if !r.hasNewDiskVersion {

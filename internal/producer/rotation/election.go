@@ -271,7 +271,7 @@ func (m *Machine) tryOpen(now monotime.Time) (Action, bool) {
 		if best == nil || best.Sequence < m.tree.Final().Sequence {
 			best = m.tree.Final()
 		}
-		parent := SelectParent(m.tree, best, m.soloTips)
+		parent := m.selectParent(now, best)
 		if extension := m.tree.Best(); parent == best && extension.Epoch == best.Epoch {
 			parent = extension
 		}

@@ -21,7 +21,7 @@ func (m *Machine) setHead(now monotime.Time, head *chain.Entry) {
 func (m *Machine) followHead(now monotime.Time, hasLiveLeader bool) {
 	best := m.tree.Best()
 	if !hasLiveLeader || m.findPeer(func(p *peer) bool { return m.isReachable(now, p) && p.status.LeadingEpoch > best.Epoch }) != nil {
-		m.setHead(now, SelectParent(m.tree, best, m.soloTips))
+		m.setHead(now, m.selectParent(now, best))
 		return
 	}
 	// A seal at the deadline stays the head, and so visible to the gateways, until the leader writes again.

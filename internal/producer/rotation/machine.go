@@ -63,6 +63,8 @@ type Options struct {
 	GreatestHeight uint64
 	Ledger         Ledger
 	State          State
+	// StoredFinal is the newest seal that the producer knew to be final. Tree may lack it.
+	StoredFinal chain.Position
 	// VoteNote is the last result of GetVoteNote in an earlier process, or nil.
 	VoteNote *VoteNote
 	// RequiredFinalBlock is the final block that Tree must reach before the producer votes. It is 0 unless the stored entries do not connect to Tree.
@@ -119,8 +121,8 @@ type Machine struct {
 	steppedAt     monotime.Time
 	// startedAt is the start of the process, before the state was loaded.
 	startedAt monotime.Time
-	// unixTime is the last argument of ObserveWallClock.
-	unixTime uint64
+	// unixTime and logUnixTime are the last arguments of ObserveWallClocks.
+	unixTime, logUnixTime uint64
 	// startSeal is lastSeal at the start.
 	startSeal *chain.Entry
 	// logGapAt is since when the log has had a tip that the tree lacks, or 0.
@@ -136,6 +138,11 @@ func New(now monotime.Time, options Options) *Machine {
 		genesis: options.Genesis, timing: NewTiming(options.Genesis), index: options.Index,
 		tree: options.Tree, ledger: options.Ledger, watchdog: watchdog.New(now, options.Genesis, options.Index), random: options.Random, logger: options.Logger,
 		incarnation: options.Random.Uint64(), known: chain.KnownPositions{Final: final.Position()}, steppedAt: now, startedAt: now - options.LoadDuration, quorumEntryAt: now,
+	}
+	m.known.Observe(chain.Position{}, options.StoredFinal)
+	if !options.State.Cleared {
+		// What earlier generations finalized beyond this producer's disk is either in the present one, or given up.
+		m.known.EnterGeneration(options.State.Promised, m.known.Final)
 	}
 	for _, entry := range options.Entries {
 		m.recordSoloTip(entry)
@@ -244,7 +251,7 @@ func (m *Machine) setRole(role Role, reason string) {
 func (m *Machine) ObservePositions(committed, final chain.Position) {
 	m.known.Observe(committed, final)
 	// An entry commits only once it is on the disk of its epoch's owner.
-	if !m.recovery.isVoter && !committed.IsZero() && chain.GetEpochOwner(committed.Epoch) == m.index && committed.Outranks(m.acceptor.current.Accepted) {
+	if !m.recovery.isVoter && !committed.IsZero() && chain.GetEpochOwner(committed.Epoch) == m.index && m.acceptor.current.lacksVotes(Votes{Accepted: committed}) {
 		m.recordLostVote()
 	}
 }

@@ -102,7 +102,7 @@ func (m *Machine) HandleStatus(now monotime.Time, sender uint8, status *wire.Pee
 	m.ObservePositions(status.Committed, status.Final)
 	p.seenPromise, p.seenAck = max(p.seenPromise, status.Promise), chain.MaxPosition(p.seenAck, status.Ack)
 	// A vote was on disk before anybody saw it, so this evidence needs neither a token nor a recent status.
-	if !m.recovery.isVoter && (status.SeenPromise > m.acceptor.current.Promised || status.SeenAck.Outranks(m.acceptor.current.Accepted)) {
+	if !m.recovery.isVoter && m.acceptor.current.lacksVotes(Votes{status.SeenPromise, status.SeenAck}) {
 		m.recordLostVote()
 	}
 	// A proof holds however long it was in transit.

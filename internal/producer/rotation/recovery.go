@@ -94,7 +94,7 @@ func (m *Machine) ObserveHeartbeat(now monotime.Time, heartbeat *wire.Heartbeat)
 	m.recordProof(now, watchdog.Proof{Height: heartbeat.Proof.Height, At: monotime.Time(heartbeat.Proof.ProducerClocks[m.index])})
 	m.ObservePositions(heartbeat.Committed, heartbeat.Final)
 	if !m.recovery.isVoter && heartbeat.Producer == m.index && heartbeat.Live &&
-		(heartbeat.Epoch > m.acceptor.current.Promised || heartbeat.Committed.Outranks(m.acceptor.current.Accepted)) {
+		m.acceptor.current.lacksVotes(Votes{heartbeat.Epoch, heartbeat.Committed}) {
 		m.recordLostVote()
 	}
 }
@@ -155,5 +155,6 @@ func (m *Machine) stepRecovery(now monotime.Time) {
 // hasChain reports whether the producer may seal alone. A disk that was known to be lost at the start first needs a chain from somebody.
 // Learning of a loss later changes nothing, or it would restart the watchdog of a producer that is up.
 func (m *Machine) hasChain() bool {
-	return !m.recovery.neededRecoveryAtStart || !m.acceptor.current.NeedsRecovery || m.head.Sequence > 0
+	isLost := m.recovery.neededRecoveryAtStart && m.acceptor.current.NeedsRecovery || m.acceptor.current.isAtGenerationStart() && m.IsBehind()
+	return !isLost || m.head.Sequence > 0
 }

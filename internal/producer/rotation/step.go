@@ -238,7 +238,7 @@ func (m *Machine) observeLeaders(now monotime.Time) bool {
 		e.leaderSeenAt = max(e.leaderSeenAt, p.link.GetLastArrival())
 	}
 	if p := m.findSoloLeader(now); p != nil {
-		if isCopyWorthwhile := m.hasLongerSoloChain(p) && p.status.Final.Block >= m.tree.Final().Block && m.isCopying(now); m.role == RoleSolo && (isCopyWorthwhile || m.isSoloChainPreferred(p.index)) {
+		if isCopyWorthwhile := m.hasLongerSoloChain(p) && p.status.Final.Block >= m.tree.Final().Block && m.isCopying(now); m.role == RoleSolo && (isCopyWorthwhile || m.isSoloChainPreferred(now, p.index)) {
 			m.setRole(RoleFollower, "another solo chain is preferred")
 		}
 		// A solo leader that can vote is the candidate, because its open loses none of its blocks.
@@ -257,8 +257,8 @@ func (m *Machine) hasResponsiveVoter(now monotime.Time) bool {
 	return m.findPeer(func(p *peer) bool { return m.isResponsiveVoter(now, p) }) != nil
 }
 
-func (m *Machine) isSoloChainPreferred(producer uint8) bool {
-	preferred := SelectParent(m.tree, m.tree.Best(), m.soloTips)
+func (m *Machine) isSoloChainPreferred(now monotime.Time, producer uint8) bool {
+	preferred := m.selectParent(now, m.tree.Best())
 	return preferred.Solo && preferred.Producer == producer && preferred != m.tree.Final()
 }
 
@@ -302,7 +302,7 @@ func (m *Machine) evaluateGate(now monotime.Time, evidence *LogEvidence) gate.Ve
 		age := now - evidence.SentAt[producer]
 		if heartbeat.Preconfirming && age < m.timing.TakeoverTimeout && m.isOnSchedule(monotime.FromMicroseconds(heartbeat.SealAge)+age) {
 			view.IsAdvancing = true
-			view.IsPreferred = heartbeat.Live && heartbeat.Epoch >= m.acceptor.current.Accepted.Epoch || m.isSoloChainPreferred(uint8(producer))
+			view.IsPreferred = heartbeat.Live && heartbeat.Epoch >= m.acceptor.current.Accepted.Epoch || m.isSoloChainPreferred(now, uint8(producer))
 		}
 	}
 	verdict := gate.Evaluate(gate.Input{HasRecentPeerAck: m.hasRecentPeerAck(now), View: view})

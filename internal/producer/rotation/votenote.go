@@ -21,6 +21,18 @@ type Votes struct {
 
 func (s *State) getVotes() Votes { return Votes{s.Promised, s.Accepted} }
 
+// lacksVotes reports whether the state is older than votes that the producer has sent. An ack of a generation before
+// that of the promise does not count: either the disk is newer than that ack, or an operator has given it up.
+func (s *State) lacksVotes(sent Votes) bool {
+	isAckBinding := chain.GetGeneration(sent.Accepted.Epoch) >= chain.GetGeneration(s.Promised)
+	return sent.Promised > s.Promised || isAckBinding && sent.Accepted.Outranks(s.Accepted)
+}
+
+// isAtGenerationStart reports whether an operator has begun a generation on this disk, and the producer has not voted since.
+func (s *State) isAtGenerationStart() bool {
+	return s.Promised != 0 && chain.GetEpochInGeneration(s.Promised) == 0
+}
+
 // VoteNote is what a voter keeps outside its disk, in memory that outlives the process. It is stored before each write
 // begins and again before the write's votes are sent, so a disk that is current holds either Durable or Writing.
 //
@@ -45,7 +57,7 @@ func compareWithNote(state *State, note *VoteNote) diskProof {
 	votes := state.getVotes()
 	return diskProof{
 		isCurrent: votes == note.Durable && votes != (Votes{}) || votes == note.Writing,
-		isOld:     note.Durable.Promised > votes.Promised || note.Durable.Accepted.Outranks(votes.Accepted),
+		isOld:     state.lacksVotes(note.Durable),
 	}
 }
 
@@ -68,7 +80,7 @@ func (m *Machine) checkConfirmable() error {
 		return ErrAlreadyVoter
 	case state.NeedsRecovery || state.Cleared:
 		return ErrFlaggedDisk
-	case state.Promised == 0:
+	case state.Promised == 0 || state.isAtGenerationStart():
 		return ErrNeverVoted
 	}
 	return nil

@@ -1,13 +1,13 @@
 package simulator
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
-	"github.com/zamora-pay/zanzibar/internal/testing/knownbug"
 )
 
 func TestOneWrongWallClockDatesNoBlock(t *testing.T) {
@@ -37,9 +37,11 @@ func TestOneWrongWallClockDatesNoBlock(t *testing.T) {
 
 const fortyDays = 40 * 24 * time.Hour
 
-// loneStart describes a producer that restarts while its peers are down, with a wall clock that is 40 days ahead of the last block.
+// loneStart describes a producer that restarts while its peers are down, with a wall clock that is ahead of the last block.
 type loneStart struct {
-	// isClockRight makes those 40 days a real outage.
+	// lead is by how much, or 0 for 40 days.
+	lead time.Duration
+	// isClockRight makes that time a real outage.
 	isClockRight, isLogDown, hasPayments bool
 }
 
@@ -57,8 +59,9 @@ func (l loneStart) run(t *testing.T) error {
 	}
 	startAll := s.applyToEach(stopped, (*node).stop)
 	s.advance(time.Second)
-	if lone.wallClockOffset = fortyDays; l.isClockRight {
-		offset = fortyDays
+	lone.wallClockOffset = cmp.Or(l.lead, fortyDays)
+	if l.isClockRight {
+		offset = lone.wallClockOffset
 	}
 	setClocks := func(nodes nodeSet) {
 		for n := range s.iterate(nodes) {
@@ -69,6 +72,7 @@ func (l loneStart) run(t *testing.T) error {
 	startedAt := s.now
 	lone.start()
 	s.advance(4 * time.Second)
+	wasSoloPaymentWritten := lone.getProducerStatus().PaymentCount > 0
 	setClocks(lone.toSet())
 	startAll()
 	s.clients.isStopped = false
@@ -89,8 +93,12 @@ func (l loneStart) run(t *testing.T) error {
 			return fmt.Errorf("block %d is dated %s ahead", seal.Block, lead)
 		}
 	}
-	if l.hasPayments && !hasSoloPayment {
+	isDateKnown := l.isClockRight || !l.isLogDown
+	if l.hasPayments && isDateKnown && !hasSoloPayment {
 		t.Fatal("no solo block with a payment is final")
+	}
+	if l.hasPayments && !wasSoloPaymentWritten {
+		t.Fatal("the producer sequenced no payment alone")
 	}
 	return nil
 }
@@ -114,8 +122,35 @@ func TestPaymentsAfterALongOutageHaveTheirDate(t *testing.T) {
 	}
 }
 
-// The producer has the same inputs as in the last case of TestPaymentsAfterALongOutageHaveTheirDate.
-func TestKnownIssueFastClockDatesPaymentsWithoutTheLog(t *testing.T) {
+// The producer has the same inputs as in the last case of TestPaymentsAfterALongOutageHaveTheirDate, so it dates its
+// solo blocks by its own clock. The first quorum must abandon them, and their payments must become final in others.
+func TestSoloChainWithADateInTheFutureIsAbandoned(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "promise-12", func() error { return loneStart{isLogDown: true, hasPayments: true}.run(t) })
+	for _, lead := range []time.Duration{fortyDays, 45 * time.Second} {
+		if err := (loneStart{lead: lead, isLogDown: true, hasPayments: true}).run(t); err != nil {
+			t.Errorf("with a clock that is %s ahead: %v", lead, err)
+		}
+	}
+}
+
+// Of two clocks the earlier one counts, but not if the chain shows it to be late.
+func TestLateClockOfAPeerAbandonsNoSoloChain(t *testing.T) {
+	t.Parallel()
+	s := newScenario(t, 1, allowVoids)
+	lone, second, third := s.listByRole()
+	startOthers := s.applyToEach(third.toSet()|s.brokers, (*node).stop)
+	startSecond := second.stop()
+	second.wallClockOffset = -fortyDays
+	s.advance(3 * time.Second)
+	lone.crash()
+	lone.start()
+	s.advance(2 * time.Second)
+	soloTip := lone.getProducerStatus().Head
+	startSecond()
+	s.waitUntil("the solo blocks are final", 5*time.Second, func() bool { return s.history.getFinalHeight() >= soloTip.Block })
+	if !slices.ContainsFunc(s.history.blocks[soloTip.Block].Entries, func(entry *chain.Entry) bool { return entry.Hash == soloTip.Hash }) {
+		t.Errorf("the final chain lacks the solo tip %s", soloTip)
+	}
+	startOthers()
+	s.end()
 }

@@ -1,0 +1,79 @@
+// Package effects describes what an executed payment did, in terms that do not depend on its type. The leader computes
+// effects. Replicas, the history and the readers' streams consume them, and need no rule of any payment type.
+//
+// The effects of a plain transfer follow from its record in a batch, so they are never encoded. See docs/formats/ledger.md.
+package effects
+
+import (
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/holiman/uint256"
+)
+
+// Effects are the changes of one payment. They apply in the order of the fields, and all or not at all.
+type Effects struct {
+	// Sender signed the payment.
+	Sender common.Address
+	// NextNonce is the account nonce of Sender after the payment, or 0 if the payment did not use that nonce.
+	NextNonce uint64
+	// FeePayer pays the block's base fee for GasUsed to the block's fee account.
+	FeePayer common.Address
+	GasUsed  uint64
+
+	Transfers []Transfer
+	Writes    []Write
+	Events    []Event
+}
+
+// Transfer moves Value from one account to another. It is what listings, statements and streams show of a payment.
+type Transfer struct {
+	From, To common.Address
+	// Asset is the zero address for the native asset.
+	Asset common.Address
+	Value uint256.Int
+	Memo  Span
+}
+
+// Span locates bytes within a signed transaction, so that effects need not repeat them. An empty span has Offset 0.
+type Span struct {
+	Offset, Length uint32
+}
+
+// Write sets one record of the state beside the accounts. Only the rule of a payment type interprets Key and Value.
+type Write struct {
+	Key []byte
+	// Value is empty to delete the record.
+	Value []byte
+	// ExpiresAt is the block timestamp from which the record no longer exists, or 0 if it never expires.
+	ExpiresAt uint64 `rlp:"optional"`
+}
+
+// Event is an Ethereum log that does not follow from a Transfer.
+type Event struct {
+	Address common.Address
+	Topics  []common.Hash
+	Data    []byte
+}
+
+// SetPlainTransfer makes e the effects of a payment that uses the account nonce of its sender, who pays the fee. It returns
+// the one transfer, in which the caller sets To, Value and Memo. It reuses the memory of e.Transfers.
+func (e *Effects) SetPlainTransfer(sender *common.Address, nonce, gasUsed uint64) *Transfer {
+	e.Sender = *sender
+	e.NextNonce = nonce + 1
+	e.FeePayer = *sender
+	e.GasUsed = gasUsed
+	e.Transfers = append(e.Transfers[:0], Transfer{From: *sender})
+	e.Writes = nil
+	e.Events = nil
+	return &e.Transfers[0]
+}
+
+// IsNative reports whether the transfer moves the native asset.
+func (t *Transfer) IsNative() bool { return t.Asset == common.Address{} }
+
+// GetBytes returns the part of signed, the transaction of the span, that s locates. It is nil for an empty span.
+func (s Span) GetBytes(signed []byte) []byte {
+	if s.Length == 0 {
+		return nil
+	}
+	return signed[s.Offset:][:s.Length:s.Length]
+}

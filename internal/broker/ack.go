@@ -86,32 +86,52 @@ func (m *Machine) repeatAck(now monotime.Time, source *author) {
 	}
 }
 
-// startWrite begins the next write if the disk is idle. An entry that the broker already held is
-// acknowledged through a write too, because the page cache may have supplied it at the start.
+func (m *Machine) canAck(entry *chain.Entry) bool {
+	return !m.isRecovering && !m.isFenced(entry) && !m.solo.isVolatile(entry)
+}
+
+// startWrite begins the next write if the disk is idle. The first ack needs a write even if the broker already held
+// its entry, because the page cache may have supplied that at the start. Later ones do not, so replayed appends
+// cannot fill the retention with empty records.
 func (m *Machine) startWrite(now monotime.Time) {
 	if m.queue.IsWriting() {
 		return
 	}
-	isNeeded := m.queue.HasPending()
+	hasNewData := m.queue.HasPending() || m.needsStateWrite
+	isNeeded := hasNewData
 	for index := range m.authors {
 		source := &m.authors[index]
 		source.writing, source.unacked = source.unacked, source.writing[:0]
 		isNeeded = isNeeded || len(source.writing) > 0
 	}
-	if isNeeded {
-		m.diskUsage.heartbeatBytes = len(m.finality.encoded)
-		m.diskUsage.addRecord()
-		m.queue.StartWrite(now, m.encodeState())
+	if !isNeeded {
+		return
 	}
+	if m.hasWritten && !hasNewData {
+		m.sendAcks(now)
+		return
+	}
+	m.needsStateWrite = false
+	m.state.Tip = m.getTip().Hash
+	m.diskUsage.addRecord()
+	m.queue.StartWrite(now, m.state.encode())
 }
 
 // HandleWritten records that the write in progress is durable, and acknowledges it.
 func (m *Machine) HandleWritten(now monotime.Time) {
 	m.queue.FinishWrite(now)
+	m.hasWritten = true
+	m.sendAcks(now)
+}
+
+func (m *Machine) sendAcks(now monotime.Time) {
 	for index := range m.authors {
 		source := &m.authors[index]
 		for _, entry := range source.writing {
-			m.sendAck(now, source, entry)
+			// The fence may have risen since the request.
+			if !m.isFenced(entry) {
+				m.sendAck(now, source, entry)
+			}
 		}
 		source.writing = source.writing[:0]
 	}

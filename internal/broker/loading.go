@@ -4,18 +4,10 @@ import (
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/rlp"
 
 	"github.com/zamora-pay/zanzibar/internal/base/monotime"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
-)
-
-const (
-	// stateFormatVersion is the first byte of a broker's state record. The hash of its tip follows, or zeros without one.
-	// Version 1 ends there. Version 2 goes on with wire.FormatVersion in one byte, and finality.encoded.
-	stateFormatVersion = 2
-	stateTipEnd        = 1 + common.HashLength
 )
 
 // loading is the state of a broker that has started with only the newest of its stored entries.
@@ -27,30 +19,15 @@ type loading struct {
 	trimmedBelow uint64
 }
 
-func (m *Machine) encodeState() []byte {
-	return slices.Concat([]byte{stateFormatVersion}, m.getTip().Hash.Bytes(), []byte{wire.FormatVersion}, m.finality.encoded)
-}
-
-// decodeFinality returns the heartbeat of state, if it has one of this message version. The signatures of no other can be checked.
-func decodeFinality(state []byte) finality {
-	if len(state) <= stateTipEnd || state[0] != stateFormatVersion || state[stateTipEnd] != wire.FormatVersion {
-		return finality{}
-	}
-	heartbeat, encoded := new(wire.Heartbeat), state[stateTipEnd+1:]
-	if rlp.DecodeBytes(encoded, heartbeat) != nil {
-		return finality{}
-	}
-	return finality{heartbeat: heartbeat, encoded: encoded, isRestored: true}
-}
-
 // CanStartWith reports whether entries, the newest of a store with that state, hold the broker's tip and its ancestors
 // in its block. The broker then reports no lower tip than before it stopped. Repairs and solo epochs write other
 // entries after the tip, so the newest entries alone do not show this.
 func CanStartWith(entries []*chain.Entry, state []byte) bool {
-	if len(state) < stateTipEnd || state[0] > stateFormatVersion {
+	decoded, err := DecodeState(state)
+	if state == nil || err != nil {
 		return false
 	}
-	missing := common.Hash(state[1:stateTipEnd])
+	missing := decoded.Tip
 	for _, entry := range slices.Backward(entries) {
 		if entry.Hash == missing {
 			if entry.Offset == 0 {
@@ -76,7 +53,7 @@ func (m *Machine) HandleStored(now monotime.Time, entries []*chain.Entry, isLast
 		}
 		// An entry from the network may have waited for this one, and is not on the disk yet.
 		if connected := m.tree.Insert(entry); len(connected) > 0 {
-			m.diskUsage.addStored(entry)
+			m.retainEntry(entry, true)
 			m.storeConnected(now, connected[1:])
 		}
 	}

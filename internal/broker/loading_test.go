@@ -16,9 +16,9 @@ func TestStartNeedsTheTipAndItsAncestorsInItsBlock(t *testing.T) {
 	stored := slices.Concat(blocks[1], blocks[0])
 	b.receiveEntries(honestGateway, stored...)
 	b.stepAndWrite()
-	require.True(t, CanStartWith(stored, b.state))
-	require.False(t, CanStartWith(stored[1:], b.state))
-	require.False(t, CanStartWith(blocks[0], b.state))
+	require.True(t, CanStartWith(stored, b.record))
+	require.False(t, CanStartWith(stored[1:], b.record))
+	require.False(t, CanStartWith(blocks[0], b.record))
 	require.False(t, CanStartWith(stored, nil), "a store of an earlier release has no state")
 }
 

@@ -55,13 +55,16 @@ type Options struct {
 	Logger             *slog.Logger
 	// RecordByteLimit is the size above which an entry is refused for good.
 	RecordByteLimit int
-	// RetentionBytes bounds the estimated memory of the entries that the broker keeps. Their records take at most diskPercent of it.
+	// RetentionBytes bounds the estimated memory of the quorum entries and their ancestors. Their records take at most
+	// diskPercent of it. Other entries have the budgets of soloEntries.
 	RetentionBytes int
 	// PageBytes is the unit of the size of a record on the disk, or 0 if the disk does not count.
 	PageBytes int
 	// Entries and State are what the entry store held at the start.
 	Entries []*chain.Entry
-	State   []byte
+	State   State
+	// IsDiskLost is set if the entry store is damaged, or is empty and not the first of a new chain.
+	IsDiskLost bool
 	// IsPartial is set if Entries are only the newest, which satisfy CanStartWith. HandleStored then supplies the rest.
 	IsPartial bool
 }
@@ -99,12 +102,19 @@ type Machine struct {
 	authors     [chain.ProducerCount]author
 	repair      repair
 	loading     loading
-	finality    finality
+	fence       fence
+	solo        soloEntries
 	fetchBudget entrytree.FetchBudget
 	// readCounts has the number of each link's LogRead messages in this step.
 	readCounts map[wire.Address]int
 	diskUsage  diskUsage
-	// isRecovering is set until the broker has caught up from the others. It signs no ack meanwhile, and no view that counts toward a majority.
+	// state is the content of the next state record, except for its tip.
+	state State
+	// needsStateWrite is set while a change of state must not wait for the next entry.
+	needsStateWrite bool
+	// hasWritten is set once a write of this process is durable.
+	hasWritten bool
+	// isRecovering is set until the broker has caught up from the others. It signs no ack and no view meanwhile.
 	isRecovering bool
 	// lacksKey is set if the last signature failed.
 	lacksKey bool
@@ -124,18 +134,22 @@ func New(options Options) *Machine {
 		Options: options, tree: entrytree.NewUnrooted(), queue: groupcommit.NewQueue(options.Environment),
 		fetchBudget: entrytree.FetchBudget{}, readCounts: map[wire.Address]int{}, isRecovering: true, isPruneDue: true,
 		diskUsage: diskUsage{pageBytes: options.PageBytes, byBlock: map[uint64]int{}},
+		solo:      newSoloEntries(),
+		state:     options.State,
 	}
-	m.finality = decodeFinality(options.State)
-	m.diskUsage.heartbeatBytes = len(m.finality.encoded)
+	hasPeers := len(options.Genesis.BrokerKeys) > 1
+	m.state.IsFenceUnknown = hasPeers && (m.state.IsFenceUnknown || options.IsDiskLost)
 	m.peersHeardAt = make([]monotime.Time, len(options.Genesis.BrokerKeys))
 	m.repair.reportedTips = make([]*chain.Position, len(options.Genesis.BrokerKeys))
 	for _, entry := range options.Entries {
-		m.diskUsage.addStored(entry)
-		if m.tree.Insert(entry); options.IsPartial {
+		for _, connected := range m.tree.Insert(entry) {
+			m.retainEntry(connected, true)
+		}
+		if options.IsPartial {
 			m.loading = loading{newest: options.Entries, greatestBlock: max(m.loading.greatestBlock, entry.Block)}
 		}
 	}
-	m.Entries, m.State = nil, nil
+	m.Entries = nil
 	m.Keys.ObserveBlock(m.getTip().Block)
 	return m
 }
@@ -196,10 +210,10 @@ func (m *Machine) handleAppend(now monotime.Time, from wire.Address, entry *chai
 	}
 	m.insert(now, entry)
 	if held := m.tree.Get(entry.Hash); held != nil {
-		if m.isRecovering && m.isPlausibleOpenBlock(held.Block) {
+		if m.isRecovering && !m.state.IsFenceUnknown && m.isPlausibleOpenBlock(held.Block) {
 			m.finishRecovery("holds the leader's open block")
 		}
-		if !m.isRecovering {
+		if m.canAck(held) {
 			source.requestAck(m.tree, held)
 			m.repeatAck(now, source)
 		}
@@ -220,15 +234,14 @@ func (m *Machine) insert(now monotime.Time, entry *chain.Entry) (connectedCount 
 // storeConnected queues entries that joined the tree for the disk, and streams those of the newest blocks.
 func (m *Machine) storeConnected(now monotime.Time, entries []*chain.Entry) {
 	for _, connected := range entries {
-		m.queue.Add(connected)
-		m.diskUsage.addEntry(connected)
+		m.retainEntry(connected, false)
 		m.counters.EntryCount++
 		if connected.Offset == 0 {
 			m.isPruneDue = true
 			m.repair.add(now+m.Genesis.Scale(gapDelay), getParentPosition(connected))
 		}
 		if source := &m.authors[connected.Producer]; connected.Block+1 >= source.appendedBlock && m.isAppending(now, source) {
-			if !m.isRecovering {
+			if m.canAck(connected) {
 				source.requestAck(m.tree, connected)
 			}
 			m.holdEntry(now, connected)
@@ -253,7 +266,6 @@ func (m *Machine) handleHeartbeat(now monotime.Time, heartbeat *wire.Heartbeat) 
 	if source.recordHeartbeat(now, heartbeat) {
 		source.heartbeatSentAt = m.dateHeartbeat(now, heartbeat)
 		m.flushStream(now, heartbeat)
-		m.recordFinality(heartbeat)
 		if m.tree.Get(heartbeat.Tip.Hash) == nil {
 			m.repair.add(now+m.Genesis.Scale(gapDelay), heartbeat.Tip)
 		}
@@ -275,6 +287,8 @@ func (m *Machine) handleProbe(now monotime.Time, from wire.Address, probe *wire.
 	report := &wire.BrokerReport{Nonce: probe.Nonce, Recovering: m.isRecovering, Tip: m.getTip(), HasKeyChanges: len(m.Keys.GetSchedule().Changes) > 0}
 	if from.Lane == wire.LanePeer {
 		report.Changes, report.Attested = m.GetAttestedChanges()
+		report.FenceGeneration = m.state.FenceGeneration
+		report.IsFenceUnknown = m.state.IsFenceUnknown
 	}
 	m.Environment.Send(from, report)
 }
@@ -287,14 +301,13 @@ func (m *Machine) getTip() chain.Position {
 }
 
 func (m *Machine) answerRead(now monotime.Time, from wire.Address, read *wire.LogRead) {
-	// An ordinary recovery ends sooner. One without a majority must not withhold what may be the only copy of a final block.
-	if m.isRecovering && now-m.repair.firstProbedAt < m.Genesis.Scale(peerReportTimeout) {
+	if m.isRecovering {
 		return
 	}
 	view := &wire.LogView{Producer: read.Producer, Broker: m.Index, Nonce: read.Nonce, ReadBlock: read.Block, Clock: uint64(now), Tip: m.getTip(), KeyDigest: m.Keys.GetKeyDigest()}
-	view.UnixTime, view.Recovering, view.Stored = m.Environment.GetUnixTime(), m.isRecovering, m.getStoredHeartbeat(read)
+	view.UnixTime = m.Environment.GetUnixTime()
 	for index := range m.authors {
-		if source := &m.authors[index]; source.heartbeat != nil && !m.isRecovering {
+		if source := &m.authors[index]; source.heartbeat != nil {
 			view.Heartbeats = append(view.Heartbeats, wire.AgedHeartbeat{Heartbeat: source.heartbeat, Age: monotime.ToMicroseconds(now - source.heartbeatSentAt)})
 		}
 	}
@@ -328,6 +341,7 @@ func (m *Machine) Step(now monotime.Time) monotime.Time {
 	if m.isPruneDue {
 		m.isPruneDue = false
 		m.prune(now)
+		m.pruneVolatile(now)
 	}
 	if len(m.stream.held) > 0 && now < m.stream.flushAt {
 		return m.stream.flushAt

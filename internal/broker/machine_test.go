@@ -24,15 +24,27 @@ type testBroker struct {
 	*Machine
 	now     monotime.Time
 	sent    []wire.Message
-	state   []byte
+	record  []byte
 	written []*chain.Entry
+	// isTrimming makes written the content of the disk, instead of all that was written.
+	isTrimming bool
 }
 
 func (b *testBroker) Send(_ wire.Address, message wire.Message) { b.sent = append(b.sent, message) }
 func (b *testBroker) Write(entries []*chain.Entry, state []byte) {
-	b.state, b.written = state, append(b.written, entries...)
+	b.record, b.written = state, append(b.written, entries...)
 }
-func (*testBroker) Trim(uint64)         {}
+
+// Trim deletes as early as the entry store may.
+func (b *testBroker) Trim(belowBlock uint64) {
+	if !b.isTrimming {
+		return
+	}
+	for len(b.written) > 0 && b.written[0].Block < belowBlock {
+		b.written = b.written[1:]
+	}
+}
+
 func (*testBroker) GetUnixTime() uint64 { return 0 }
 
 func (b *testBroker) SignWithTLSKey(statement []byte) wire.TLSSignature {
@@ -93,6 +105,19 @@ func (b *testBroker) stepAndWrite() {
 	if b.Step(b.now); b.queue.IsWriting() {
 		b.HandleWritten(b.now)
 	}
+}
+
+// restart replaces the machine by one that starts from written and record.
+func (b *testBroker) restart(t *testing.T, isDiskLost bool) {
+	options := b.Options
+	state, err := DecodeState(b.record)
+	require.NoError(t, err)
+	options.Entries = b.written
+	options.State = state
+	options.IsDiskLost = isDiskLost
+	b.Machine = New(options)
+	b.sent = nil
+	b.Step(b.now)
 }
 
 func TestReplayedAppendDoesNotStopPruning(t *testing.T) {

@@ -146,11 +146,16 @@ func (m *Machine) stepRecovery(now monotime.Time) {
 	heldCount := 0
 	for broker, tip := range r.reportedTips {
 		// A tip below the retention is never fetched.
-		if tip != nil && (!m.tree.Lacks(*tip) || tip.Block < m.retainedFrom) {
+		isHeld := tip != nil && (!m.tree.Lacks(*tip) || tip.Block < m.retainedFrom)
+		if isHeld {
 			heldCount++
-		} else if isProbeDue {
+		}
+		if isProbeDue && (!isHeld || m.state.IsFenceUnknown) {
 			m.probePeer(now, broker)
 		}
+	}
+	if m.state.IsFenceUnknown {
+		return
 	}
 	if heldCount >= min(brokerCount-m.Genesis.BrokerQuorum()+1, brokerCount-1) {
 		m.finishRecovery("caught up from the other brokers")
@@ -182,6 +187,7 @@ func (m *Machine) isPlausibleOpenBlock(block uint64) bool {
 }
 
 func (m *Machine) handlePeerReport(now monotime.Time, from wire.NodeID, report *wire.BrokerReport) {
+	m.learnFence(from.Index, report)
 	r := &m.repair
 	r.greatestPeerTip, r.roundPeerTip = chain.MaxPosition(r.greatestPeerTip, report.Tip), chain.MaxPosition(r.roundPeerTip, report.Tip)
 	if _, isKnown := r.find(report.Tip.Block); m.isRecovering && int(from.Index) < len(r.reportedTips) && (r.reportedTips[from.Index] == nil || !isKnown) {

@@ -2,6 +2,7 @@ package broker
 
 import (
 	"maps"
+	"slices"
 
 	"github.com/zamora-pay/zanzibar/internal/base/monotime"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
@@ -15,8 +16,8 @@ const (
 	maxSparedBlockCount = 8
 	// diskPercent is the size of the retained records on the disk, relative to Options.RetentionBytes.
 	diskPercent = 150
-	// recordOverheadBytes is at least the size of a record without entries and a heartbeat.
-	recordOverheadBytes = 128
+	// recordOverheadBytes is at least the size of a record without entries.
+	recordOverheadBytes = 512
 )
 
 // diskUsage estimates the size of the retained records. Each takes whole pages, so at a low rate they are much larger than their entries.
@@ -27,8 +28,6 @@ type diskUsage struct {
 	// pendingBytes is the size of the entries that wait for the next write, which counts toward block.
 	pendingBytes int
 	block        uint64
-	// heartbeatBytes is the size of the heartbeat that each record repeats.
-	heartbeatBytes int
 }
 
 func (d *diskUsage) addEntry(entry *chain.Entry) {
@@ -38,22 +37,35 @@ func (d *diskUsage) addEntry(entry *chain.Entry) {
 	d.pendingBytes += len(entry.Encoded)
 }
 
+// estimateRecordBytes returns the size of a record with entryBytes of entries, or 0 if the disk does not count.
+func (d *diskUsage) estimateRecordBytes(entryBytes int) int {
+	if d.pageBytes == 0 {
+		return 0
+	}
+	return ((entryBytes+recordOverheadBytes)/d.pageBytes + 1) * d.pageBytes
+}
+
+// estimateRetainedBytes returns the share of a budget that entry takes, in memory or as a record of its own.
+func (d *diskUsage) estimateRetainedBytes(entry *chain.Entry) int {
+	return max(entry.EstimateMemory(), d.estimateRecordBytes(len(entry.Encoded))*100/diskPercent)
+}
+
+func (d *diskUsage) countRecord(block uint64, entryBytes int) {
+	recordBytes := d.estimateRecordBytes(entryBytes)
+	d.byBlock[block] += recordBytes
+	d.totalBytes += recordBytes
+}
+
+// addRecord counts the write that starts now, unless it has no argument of addEntry.
 func (d *diskUsage) addRecord() {
-	if d.pageBytes > 0 {
-		recordBytes := ((d.pendingBytes+d.heartbeatBytes+recordOverheadBytes)/d.pageBytes + 1) * d.pageBytes
-		d.byBlock[d.block] += recordBytes
-		d.totalBytes += recordBytes
+	if d.pendingBytes > 0 {
+		d.countRecord(d.block, d.pendingBytes)
 	}
 	d.pendingBytes = 0
 }
 
-// addStored counts an entry that the store held at the start as a record of its own.
-func (d *diskUsage) addStored(entry *chain.Entry) {
-	pendingBytes, block := d.pendingBytes, d.block
-	d.pendingBytes, d.block = len(entry.Encoded), entry.Block
-	d.addRecord()
-	d.pendingBytes, d.block = pendingBytes, max(block, entry.Block)
-}
+// addStored counts an entry that is on the disk already as a record of its own.
+func (d *diskUsage) addStored(entry *chain.Entry) { d.countRecord(entry.Block, len(entry.Encoded)) }
 
 func (d *diskUsage) trim(belowBlock uint64) {
 	maps.DeleteFunc(d.byBlock, func(block uint64, byteCount int) bool {
@@ -66,13 +78,24 @@ func (d *diskUsage) trim(belowBlock uint64) {
 
 // getRetainedBytes returns what counts toward Options.RetentionBytes.
 func (m *Machine) getRetainedBytes() int {
-	return max(m.tree.ByteCount(), m.diskUsage.totalBytes*100/diskPercent)
+	return max(m.tree.ByteCount()-m.solo.memoryBytes, m.diskUsage.totalBytes*100/diskPercent)
+}
+
+// listRetainedBlocks returns the blocks with an entry that counts toward Options.RetentionBytes, in ascending order.
+func (m *Machine) listRetainedBlocks() []uint64 {
+	isRetained := func(entry *chain.Entry) bool { return !m.solo.contains(entry) }
+	return slices.DeleteFunc(m.tree.ListBlocks(), func(block uint64) bool {
+		return !slices.ContainsFunc(m.tree.ListEntries(block), isRetained)
+	})
 }
 
 // prune drops the oldest blocks beyond the retention. It spares the blocks that any leader is appending to,
 // up to twice the retention or maxSparedBlockCount blocks, whichever is more.
 func (m *Machine) prune(now monotime.Time) {
-	blocks := m.tree.ListBlocks()
+	if m.getRetainedBytes() <= m.RetentionBytes {
+		return
+	}
+	blocks := m.listRetainedBlocks()
 	for ; m.getRetainedBytes() > m.RetentionBytes && len(blocks) > minRetainedBlockCount; blocks = blocks[1:] {
 		maySpare := m.getRetainedBytes() <= 2*m.RetentionBytes || len(blocks) <= maxSparedBlockCount
 		for index := range m.authors {
@@ -82,6 +105,7 @@ func (m *Machine) prune(now monotime.Time) {
 		}
 		m.retainedFrom, m.loading.trimmedBelow = blocks[1], max(m.loading.trimmedBelow, blocks[1])
 		m.tree.Prune(m.retainedFrom)
+		m.forgetSoloEntries(m.retainedFrom)
 		m.diskUsage.trim(m.retainedFrom)
 		m.Environment.Trim(m.retainedFrom)
 	}

@@ -2,6 +2,8 @@
 package brokernode
 
 import (
+	"errors"
+
 	"github.com/zamora-pay/zanzibar/internal/base/diskio"
 	"github.com/zamora-pay/zanzibar/internal/base/monotime"
 	"github.com/zamora-pay/zanzibar/internal/broker"
@@ -71,15 +73,30 @@ func Start(p *shell.Process) error {
 		return err
 	}
 	p.Logger.Info("entry store opened", "entry_count", len(contents.Entries), "is_partial", contents.IsPartial)
+	state, err := broker.DecodeState(contents.State)
+	if err != nil {
+		return errors.Join(err, store.Close())
+	}
+	isInitialized := directory.IsInitialized()
+	isEmpty := contents.State == nil && len(contents.Entries) == 0
 	outbox, disk := mesh.NewOutbox(), eventloop.NewDiskWriter(store)
 	machine = broker.New(broker.Options{
 		Genesis: p.Genesis, Index: uint8(p.ID.Index), Signer: p.NewSigner(), Keys: p.Keys.Final, Environment: brokerEnvironment{outbox, disk, p.Credentials}, Logger: p.Logger,
 		RecordByteLimit: int(p.RecordByteLimit), RetentionBytes: int(p.RetentionBytes), PageBytes: diskio.PageBytes,
-		Entries: contents.Entries, State: contents.State, IsPartial: contents.IsPartial, AreKeysConfirmed: p.Keys.IsConfirmed, GetAttestedChanges: p.Keys.GetAttestedChanges,
+		Entries: contents.Entries, State: state, IsPartial: contents.IsPartial,
+		IsDiskLost:       contents.IsDamaged || isEmpty && !isInitialized,
+		AreKeysConfirmed: p.Keys.IsConfirmed, GetAttestedChanges: p.Keys.GetAttestedChanges,
 	})
 	handleWritten := eventloop.Event(machine.HandleWritten)
 	p.Tasks.Go(func() error {
 		return disk.Run(p.Context, func() error {
+			// Once a state record exists, a directory without one has lost it.
+			if isInitialized {
+				isInitialized = false
+				if err := directory.Invalidate(); err != nil {
+					return err
+				}
+			}
 			loop.Events.TryPut(handleWritten, 0)
 			loop.Poll()
 			return nil

@@ -207,7 +207,7 @@ func (t *Tree) Prune(belowBlock uint64) {
 		}
 	}
 	if t.best != nil && t.best.Block < belowBlock {
-		// Solo blocks have displaced it. A broker must not report a tip that nobody can fetch from it.
+		// Higher blocks of a lower rank have displaced it. A broker must not report a tip that nobody can fetch from it.
 		t.best = nil
 		for _, block := range t.ListBlocks() {
 			for _, entry := range t.blocks[block] {
@@ -217,6 +217,26 @@ func (t *Tree) Prune(belowBlock uint64) {
 	}
 	t.dropOrphans(belowBlock)
 }
+
+// RemoveEntries removes and returns the entries of block that satisfy isRemoved, from an unrooted tree. They must be
+// solo entries, and include all their descendants in block.
+func (t *Tree) RemoveEntries(block uint64, isRemoved func(*chain.Entry) bool) (removed []*chain.Entry) {
+	t.blocks[block] = slices.DeleteFunc(t.blocks[block], func(entry *chain.Entry) bool {
+		if !isRemoved(entry) {
+			return false
+		}
+		t.remove(entry)
+		removed = append(removed, entry)
+		return true
+	})
+	if len(t.blocks[block]) == 0 {
+		delete(t.blocks, block)
+	}
+	return removed
+}
+
+// ListEntries returns the entries of block on all forks, parents first. The caller must not modify the result.
+func (t *Tree) ListEntries(block uint64) []*chain.Entry { return t.blocks[block] }
 
 // ListBlocks returns the block numbers that have entries, in ascending order.
 func (t *Tree) ListBlocks() []uint64 { return slices.Sorted(maps.Keys(t.blocks)) }

@@ -125,13 +125,16 @@ func (s *Store) listSegments() (numbers []uint64, err error) {
 	names, err := diskio.PrepareDirectory(s.directory)
 	s.nextSegment = 1
 	for _, name := range names {
-		var number uint64
-		if _, err := fmt.Sscanf(name, segmentNameFormat, &number); err != nil || name != fmt.Sprintf(segmentNameFormat, number) {
-			continue
+		if number, isSegment := parseSegmentName(name); isSegment {
+			numbers, s.nextSegment = append(numbers, number), number+1
 		}
-		numbers, s.nextSegment = append(numbers, number), number+1
 	}
 	return numbers, err
+}
+
+func parseSegmentName(name string) (number uint64, isSegment bool) {
+	_, err := fmt.Sscanf(name, segmentNameFormat, &number)
+	return number, err == nil && name == fmt.Sprintf(segmentNameFormat, number)
 }
 
 // load returns a loader if it leaves segments unread.

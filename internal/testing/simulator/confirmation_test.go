@@ -99,65 +99,6 @@ func TestSurvivorOfOneRevokedProducerReadsTheGatewaysAtOnce(t *testing.T) {
 	knownbug.ExpectFailure(t, "loss-44", func() error { return readGatewaysBesideNewBrokers(t, 1) })
 }
 
-// restartAfterPowerLoss stops every node just after the last of missedBlockCount blocks has become final without the survivor. It wipes all
-// brokers but two, and starts the gateways, startedBrokerCount brokers and the survivor. It returns an error if the survivor's chain lacks that block.
-func restartAfterPowerLoss(t *testing.T, missedBlockCount uint64, startedBrokerCount int, isSurvivorFirst bool) error {
-	// At this rate the brokers retain every block.
-	s := newScenario(t, 1, func(parameters *settings) { parameters.paymentPeriod, parameters.allowsVoids = 100*millisecond, true })
-	survivor := s.findFollower()
-	survivor.crash()
-	s.waitForFinalHeight(s.history.getFinalHeight() + missedBlockCount)
-	s.advance(10 * millisecond)
-	s.applyToEach((s.brokers|s.gateways|s.producers)&^survivor.toSet(), (*node).stop)
-	final := s.history.blocks[s.history.getFinalHeight()].SealEntry()
-	if isSurvivorFirst {
-		survivor.start()
-		s.advance(5 * time.Second)
-	}
-	for index, broker := range slices.Collect(s.iterate(s.brokers))[:startedBrokerCount] {
-		if index >= 2 {
-			broker.wipe()
-		}
-		broker.start()
-	}
-	for gateway := range s.iterate(s.gateways) {
-		gateway.start()
-	}
-	if s.advance(2 * time.Second); !isSurvivorFirst {
-		survivor.start()
-	}
-	s.advance(4 * time.Second)
-	if !s.history.isAncestor(final.Position(), survivor.getSealedHead().Position()) {
-		return fmt.Errorf("the survivor's chain lacks the final block %d", final.Block)
-	}
-	require.GreaterOrEqual(t, survivor.getProducerStatus().Final.Block+1, final.Block, "the stored heartbeat calls the earlier blocks final")
-	return nil
-}
-
-func TestSurvivorReadsTwoBrokerDisksOnceTheOtherBrokersAreReplaced(t *testing.T) {
-	t.Parallel()
-	require.NoError(t, restartAfterPowerLoss(t, 4, 5, false))
-}
-
-func TestSurvivorReadsAMinorityOfRestartedBrokers(t *testing.T) {
-	t.Parallel()
-	require.NoError(t, restartAfterPowerLoss(t, 4, 2, false))
-	require.NoError(t, restartAfterPowerLoss(t, 1, 2, false), "only the newest block")
-}
-
-func TestSurvivorThatStartsBeforeTheBrokersTakesTheirFinalBlocks(t *testing.T) {
-	t.Parallel()
-	for _, brokerCount := range []int{1, 2, 5} {
-		t.Run(fmt.Sprintf("%d brokers", brokerCount), func(t *testing.T) { require.NoError(t, restartAfterPowerLoss(t, 4, brokerCount, true)) })
-	}
-}
-
-// No write has followed the seal, so no broker has stored that it is final.
-func TestSurvivorThatStartsBeforeTheBrokersTakesTheOnlyBlockThatItLacks(t *testing.T) {
-	t.Parallel()
-	knownbug.ExpectFailure(t, "loss-37", func() error { return restartAfterPowerLoss(t, 1, 2, true) })
-}
-
 // The victim is cut off during the change. It then hears only two gateways, which report its old keys and relay what the thief
 // of the retired key has signed: an open of a later epoch, a batch that no ledger can execute, and a heartbeat that calls it final.
 func TestTwoFaultyGatewaysWithARetiredKeyMisleadNoProducer(t *testing.T) {

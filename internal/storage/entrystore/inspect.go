@@ -1,0 +1,35 @@
+package entrystore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+)
+
+// Read returns the contents of the store in directory, which are empty if that is missing. It changes no file.
+//
+// Beside a process that writes the store, the result is no snapshot: it lacks the segments that were recycled
+// meanwhile, and may report those as damage.
+func Read(directory string, logger *slog.Logger) (*Contents, error) {
+	files, err := os.ReadDir(directory)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("read entry store %s: %w", directory, err)
+	}
+	store := &Store{directory: directory, options: Options{Logger: logger}, ctx: context.Background()}
+	var recovered recovery
+	for _, file := range files {
+		number, isSegment := parseSegmentName(file.Name())
+		if !isSegment {
+			continue
+		}
+		err := store.readSegments(&recovered, []uint64{number})
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, fmt.Errorf("read entry store %s: %w", directory, err)
+		}
+	}
+	recovered.contents.IsDamaged = recovered.describeDamage() != ""
+	return &recovered.contents, nil
+}

@@ -21,6 +21,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zamora-pay/zanzibar/client"
+	"github.com/zamora-pay/zanzibar/internal/api/access"
 	"github.com/zamora-pay/zanzibar/internal/api/jsonrpc"
 	"github.com/zamora-pay/zanzibar/internal/api/readerapi"
 	"github.com/zamora-pay/zanzibar/internal/state/allocation"
@@ -35,7 +36,7 @@ func startReaderGateway(t *testing.T, branch *chainfixture.Branch) (string, *cha
 	// A short interval makes the follower's breaker open soon.
 	genesis := *network.Genesis
 	genesis.BlockIntervalMilliseconds = 250
-	server.Handle("zanzibar_getGenesis", func(*jsonrpc.Call) ([]byte, error) { return json.Marshal(&genesis) })
+	server.Handle("zanzibar_getGenesis", access.RulePublic, func(*jsonrpc.Call) ([]byte, error) { return json.Marshal(&genesis) })
 	service := readerapi.Register(server, backend, readerapi.Options{})
 	var group sync.WaitGroup
 	group.Go(func() { _ = server.Serve(listener) })
@@ -179,7 +180,7 @@ func TestFollowerOutlastsAnOutageOfItsGatewayBesideAProducer(t *testing.T) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	producer, producerURL := jsonrpc.NewServer(jsonrpc.Options{}), "http://"+listener.Addr().String()
-	producer.Handle("zanzibar_getGenesis", func(*jsonrpc.Call) ([]byte, error) { return json.Marshal(network.Genesis) })
+	producer.Handle("zanzibar_getGenesis", access.RulePublic, func(*jsonrpc.Call) ([]byte, error) { return json.Marshal(network.Genesis) })
 	go func() { _ = producer.Serve(listener) }()
 	t.Cleanup(func() { _ = producer.Shutdown(t.Context()) })
 

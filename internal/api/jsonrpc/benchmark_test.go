@@ -18,6 +18,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"github.com/tidwall/gjson"
 	"github.com/valyala/fasthttp"
+
+	"github.com/zamora-pay/zanzibar/internal/api/access"
 )
 
 // The request has the size of a signed transfer, and the result that of a receipt.
@@ -39,12 +41,12 @@ func BenchmarkCall(b *testing.B) {
 		return result, call.ParseParams(1, &transaction)
 	}
 	payments, reads := NewServer(Options{}), NewServer(Options{})
-	payments.HandlePayments(func(calls []*Call) {
+	payments.HandlePayments(access.RulePublic, func(calls []*Call) {
 		for _, call := range calls {
 			call.Finish(handler(call))
 		}
 	}, "test_pay")
-	reads.HandleStaged("test_pay", handler)
+	reads.HandleStaged("test_pay", access.RulePublic, handler)
 	for _, server := range []*Server{payments, reads} {
 		server.clients.perSecond = [classCount]int{1e9, 1e9}
 	}

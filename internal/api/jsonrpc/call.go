@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/tidwall/gjson"
+
+	"github.com/zamora-pay/zanzibar/internal/api/access"
 )
 
 // maxInlinePaymentCount is the number of waiting payments up to which Finish writes the response itself, which
@@ -27,14 +29,22 @@ type Call struct {
 	body           []byte
 	hasFailed      bool
 	hasComputeSlot bool
-	subscription   *Subscription
+	// rule is set unless the caller is an operator. isAuthorized is set once the handler has checked its addresses.
+	rule         access.Rule
+	isAuthorized bool
+	subscription *Subscription
 }
 
 // Method returns the name of the method.
 func (c *Call) Method() string { return c.request.method }
 
 // IsProvisional reports whether the call arrived at the path /provisional.
-func (c *Call) IsProvisional() bool { return c.exchange.session.isProvisional }
+func (c *Call) IsProvisional() bool { return c.exchange.session.path == pathProvisional }
+
+// ListsTransactions reports whether the caller gets blocks with their transactions.
+func (c *Call) ListsTransactions() bool {
+	return c.exchange.session.path != pathWallet && c.exchange.grant.IsOperator()
+}
 
 // ArrivalTime returns when the server had read the call's message.
 func (c *Call) ArrivalTime() time.Time { return c.exchange.arrivalTime }
@@ -150,5 +160,9 @@ func (c *Call) invoke() (result []byte, err error) {
 			return nil, err
 		}
 	}
-	return c.method.handler(c)
+	result, err = c.method.handler(c)
+	if err == nil {
+		err = c.checkResult(result)
+	}
+	return result, err
 }

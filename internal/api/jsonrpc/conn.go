@@ -39,8 +39,9 @@ type Conn struct {
 	queuedBytes atomic.Int64
 	// The goroutine that has the right to write owns these: the frames that it writes, and whether
 	// tcp has kept bytes that the socket did not accept.
-	writing    []frame
-	hasBacklog bool
+	writing        []frame
+	hasBacklog     bool
+	tokenWatchOnce sync.Once
 
 	mu struct {
 		sync.Mutex

@@ -23,6 +23,8 @@ const (
 	CodeOutcomeUnknown = -32002
 	// CodeUnavailable means "not taken, try again or elsewhere".
 	CodeUnavailable = -32005
+	// CodeUnauthorized, from EIP-1193, means that the caller's token does not permit the call.
+	CodeUnauthorized = 4100
 )
 
 // Error is a JSON-RPC error object. A handler's error of any other type is sent as CodeInternalError,

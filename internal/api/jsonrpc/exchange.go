@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/gobwas/ws"
+
+	"github.com/zamora-pay/zanzibar/internal/api/access"
 )
 
 const (
@@ -31,6 +33,11 @@ type exchange struct {
 	smallRequestBytes int
 	// callRefusal is set if a budget of request bytes had no room. Each call that could wait gets it, with its own id.
 	callRefusal *Error
+	// grant is nil without a token, and if tokenError says why the token gives no rights.
+	grant      *access.Grant
+	tokenError error
+	// isUnauthorized is set if every call is refused for tokenError, with HTTP status 401.
+	isUnauthorized bool
 }
 
 // acquireRequestBytes counts what the parsed message holds until its last call has finished, and readMessage has not counted.

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"github.com/tidwall/gjson"
 
+	"github.com/zamora-pay/zanzibar/internal/api/access"
 	"github.com/zamora-pay/zanzibar/internal/network/socket"
 )
 
@@ -44,21 +45,21 @@ func startTestServerWithOptions(t testing.TB, options Options) *testServer {
 		Server:   NewServer(options),
 		payments: make(chan *Call, 4096), waiting: make(chan chan struct{}, 16), subscriptions: make(chan *Subscription, 16),
 	}
-	server.Handle("echo", func(call *Call) ([]byte, error) {
+	server.Handle("echo", access.RulePublic, func(call *Call) ([]byte, error) {
 		var value gjson.Result
 		err := call.ParseParams(1, &value)
 		return []byte(value.Raw), err
 	})
-	server.HandleInline("path", func(call *Call) ([]byte, error) {
+	server.HandleInline("path", access.RulePublic, func(call *Call) ([]byte, error) {
 		if call.IsProvisional() {
 			return []byte(`"provisional"`), nil
 		}
 		return nil, nil
 	})
-	server.HandleBesidePayments("height", func(*Call) ([]byte, error) { return []byte("1"), nil })
-	server.Handle("panic", func(*Call) ([]byte, error) { panic("test") })
+	server.HandleBesidePayments("height", access.RulePublic, func(*Call) ([]byte, error) { return []byte("1"), nil })
+	server.Handle("panic", access.RulePublic, func(*Call) ([]byte, error) { panic("test") })
 	large := []byte(`"` + strings.Repeat("x", 1<<20) + `"`)
-	server.HandleInline("large", func(*Call) ([]byte, error) { return large, nil })
+	server.HandleInline("large", access.RulePublic, func(*Call) ([]byte, error) { return large, nil })
 	wait := func(call *Call) ([]byte, error) {
 		if call.Stage() != StageAlone {
 			return nil, ErrNextStage
@@ -72,20 +73,20 @@ func startTestServerWithOptions(t testing.TB, options Options) *testServer {
 			return nil, call.Context().Err()
 		}
 	}
-	server.Handle("wait", wait)
-	server.HandleBesidePayments("waitForHeight", wait)
-	server.HandlePayments(func(calls []*Call) {
+	server.Handle("wait", access.RulePublic, wait)
+	server.HandleBesidePayments("waitForHeight", access.RulePublic, wait)
+	server.HandlePayments(access.RulePublic, func(calls []*Call) {
 		for _, call := range calls {
 			server.payments <- call
 		}
 	}, "pay")
-	server.HandleInline("subscribe", func(call *Call) ([]byte, error) {
+	server.HandleInline("subscribe", access.RulePublic, func(call *Call) ([]byte, error) {
 		return call.Subscribe("event", func(subscription *Subscription) {
 			_ = subscription.Notify([]byte(`"first"`))
 			server.subscriptions <- subscription
 		})
 	})
-	server.HandleInline("unsubscribe", Unsubscribe)
+	server.HandleInline("unsubscribe", access.RulePublic, Unsubscribe)
 	server.address = serveOnLoopback(t, server.Server)
 	return server
 }

@@ -5,8 +5,10 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"maps"
 	"net"
 	"net/netip"
+	"slices"
 	"sync"
 	"time"
 
@@ -14,6 +16,24 @@ import (
 )
 
 const writeBufferBytes = 64 << 10
+
+// apiPath is one of the URL paths of the API.
+type apiPath uint8
+
+const (
+	pathDefault apiPath = iota
+	pathProvisional
+	pathWallet
+)
+
+var apiPaths = map[string]apiPath{
+	"/":            pathDefault,
+	"/provisional": pathProvisional, "/provisional/": pathProvisional,
+	"/wallet": pathWallet, "/wallet/": pathWallet,
+}
+
+// ListPaths returns the URL paths that a Server answers, in order.
+func ListPaths() []string { return slices.Sorted(maps.Keys(apiPaths)) }
 
 var writerPool = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, writeBufferBytes) }}
 
@@ -36,23 +56,20 @@ func (s *Server) serveHTTP(request *fasthttp.RequestCtx) {
 	}
 	defer session.containPanic(func() { refuseHTTP(request, fasthttp.StatusInternalServerError, panicMessage) })
 	session.paceInput(max(minInputCostBytes, len(request.RequestURI())+len(request.Request.Header.RawHeaders())))
-	switch string(request.Path()) {
-	case "/":
-	case "/provisional", "/provisional/":
-		session.isProvisional = true
-	default:
-		refuseHTTP(request, fasthttp.StatusNotFound, "the JSON-RPC API is at / and /provisional")
+	path, isKnown := apiPaths[string(request.Path())]
+	if !isKnown {
+		refuseHTTP(request, fasthttp.StatusNotFound, "the JSON-RPC API is at /, /wallet and /provisional")
 		return
 	}
-	// The API has no credentials and no private data, so every origin may call it.
-	request.Response.Header.Set(fasthttp.HeaderAccessControlAllowOrigin, "*")
+	session.path = path
+	isOriginAllowed := s.applyOriginPolicy(request)
 	switch {
 	case request.IsPost():
 		session.servePost(request, client)
 	case request.IsOptions():
 		answerPreflight(request)
 	case request.IsGet() && bytes.EqualFold(request.Request.Header.Peek(fasthttp.HeaderUpgrade), []byte("websocket")):
-		session.upgradeConnection(request, client)
+		session.serveHandshake(request, client, isOriginAllowed)
 	case request.IsGet() || request.IsHead():
 		request.SetBodyString("Zanzibar JSON-RPC: send a POST request or open a WebSocket.\n")
 		closeIfBodyUnread(request)
@@ -87,11 +104,26 @@ func answerPreflight(request *fasthttp.RequestCtx) {
 	closeIfBodyUnread(request)
 }
 
+func (s *session) serveHandshake(request *fasthttp.RequestCtx, client netip.Addr, isOriginAllowed bool) {
+	if !isOriginAllowed {
+		refuseHTTP(request, fasthttp.StatusForbidden, "the request's origin is not in allowed_origins")
+		return
+	}
+	s.authenticate(request)
+	if err := s.checkToken(time.Now()); err != nil {
+		refuseHTTP(request, fasthttp.StatusUnauthorized, "unauthorized: "+err.Error())
+		setUnauthorizedStatus(request)
+		return
+	}
+	s.upgradeConnection(request, client)
+}
+
 func (s *session) servePost(request *fasthttp.RequestCtx, client netip.Addr) {
 	if refusal := s.server.httpConnections.startRequest(request.Conn(), client); refusal != nil {
 		refuseHTTP(request, fasthttp.StatusServiceUnavailable, refusal.Message)
 		return
 	}
+	s.authenticate(request)
 	body := request.RequestBodyStream()
 	if body == nil {
 		body = bytes.NewReader(request.PostBody())
@@ -106,6 +138,9 @@ func (s *session) servePost(request *fasthttp.RequestCtx, client netip.Addr) {
 	s.paceInput(0)
 	s.httpDone.Wait()
 	request.SetContentType("application/json")
+	if exchange.isUnauthorized {
+		setUnauthorizedStatus(request)
+	}
 	if length := exchange.measureResponse(); length > writeBufferBytes {
 		request.SetBodyStream(responseStream{exchange, length, request.Conn()}, length)
 		return

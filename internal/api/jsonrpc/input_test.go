@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"github.com/valyala/fasthttp"
 
+	"github.com/zamora-pay/zanzibar/internal/api/access"
 	"github.com/zamora-pay/zanzibar/internal/network/socket"
 	"github.com/zamora-pay/zanzibar/internal/testing/knownbug"
 )
@@ -31,8 +32,8 @@ func checkNeedsSemaphore(t *testing.T, getSemaphore func(*Server) chan struct{},
 		limits.MaxRequestBytes = 1 << 20
 		server := NewServer(Options{Limits: limits})
 		defer server.endDraining()
-		server.HandleInline("path", func(*Call) ([]byte, error) { return nil, nil })
-		server.HandlePayments(func(calls []*Call) {
+		server.HandleInline("path", access.RulePublic, func(*Call) ([]byte, error) { return nil, nil })
+		server.HandlePayments(access.RulePublic, func(calls []*Call) {
 			for _, call := range calls {
 				switch call.Method() {
 				case "pay":
@@ -176,11 +177,11 @@ func TestParseSlotCoversThePaymentHandlerButNoBlockingHandler(t *testing.T) {
 	server := NewServer(Options{Limits: DefaultLimits()})
 	defer server.endDraining()
 	var slotCounts []int
-	server.HandlePayments(func(calls []*Call) {
+	server.HandlePayments(access.RulePublic, func(calls []*Call) {
 		slotCounts = append(slotCounts, len(server.parseSlots))
 		calls[0].Finish(nil, nil)
 	}, "pay")
-	server.Handle("wait", func(*Call) ([]byte, error) {
+	server.Handle("wait", access.RulePublic, func(*Call) ([]byte, error) {
 		slotCounts = append(slotCounts, len(server.parseSlots))
 		return nil, nil
 	})
@@ -197,7 +198,7 @@ func TestParseSlotIsReleasedBeforeATurn(t *testing.T) {
 	server := NewServer(Options{Limits: DefaultLimits()})
 	defer server.endDraining()
 	var slotCounts []int
-	server.HandlePayments(func(calls []*Call) {
+	server.HandlePayments(access.RulePublic, func(calls []*Call) {
 		slotCounts = append(slotCounts, len(server.parseSlots))
 		calls[0].Finish(nil, nil)
 	}, "pay")

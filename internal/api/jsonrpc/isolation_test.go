@@ -17,6 +17,8 @@ import (
 	"github.com/gobwas/ws"
 	"github.com/gorilla/websocket"
 	"github.com/stretchr/testify/require"
+
+	"github.com/zamora-pay/zanzibar/internal/api/access"
 )
 
 func (s *testServer) dialTCP(t testing.TB) *net.TCPConn {
@@ -85,9 +87,9 @@ func TestTruncatedBodyRunsNoCall(t *testing.T) {
 
 func TestPanicOutsideAHandlerEndsOnlyItsConnection(t *testing.T) {
 	server := &testServer{Server: NewServer(Options{})}
-	server.HandleInline("path", func(*Call) ([]byte, error) { return nil, nil })
-	server.HandlePayments(func([]*Call) { panic("test") }, "pay")
-	server.HandleInline("subscribe", func(call *Call) ([]byte, error) {
+	server.HandleInline("path", access.RulePublic, func(*Call) ([]byte, error) { return nil, nil })
+	server.HandlePayments(access.RulePublic, func([]*Call) { panic("test") }, "pay")
+	server.HandleInline("subscribe", access.RulePublic, func(call *Call) ([]byte, error) {
 		return call.Subscribe("event", func(*Subscription) { panic("test") })
 	})
 	listener, err := net.Listen("tcp", "127.0.0.1:0")

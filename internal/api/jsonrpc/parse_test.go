@@ -11,6 +11,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"github.com/tidwall/gjson"
+
+	"github.com/zamora-pay/zanzibar/internal/api/access"
 )
 
 // measureDepth is the reference for exceedsDepth on valid JSON.
@@ -41,7 +43,7 @@ func FuzzMessage(f *testing.F) {
 	limits := DefaultLimits()
 	limits.MaxNestingDepth = 5
 	server := NewServer(Options{Limits: limits})
-	server.HandleInline("echo", func(call *Call) ([]byte, error) {
+	server.HandleInline("echo", access.RulePublic, func(call *Call) ([]byte, error) {
 		var value gjson.Result
 		err := call.ParseParams(1, &value)
 		return []byte(value.Raw), err

@@ -14,6 +14,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"github.com/tidwall/gjson"
 	"github.com/valyala/fasthttp"
+
+	"github.com/zamora-pay/zanzibar/internal/api/access"
 )
 
 var loopbackProxy = TrustedProxies{netip.MustParsePrefix("127.0.0.1/32")}
@@ -67,7 +69,7 @@ func TestClientsBehindATrustedProxyHaveSeparateRates(t *testing.T) {
 	limits := DefaultLimits()
 	limits.MaxClientReadsPerSecond = 1
 	server := NewServer(Options{Limits: limits, TrustedProxies: loopbackProxy})
-	server.Handle("read", func(*Call) ([]byte, error) { return []byte("true"), nil })
+	server.Handle("read", access.RulePublic, func(*Call) ([]byte, error) { return []byte("true"), nil })
 	address, read := serveOnLoopback(t, server), buildRequest("1", "read", "")
 	for _, client := range []string{"192.0.2.1", "192.0.2.2", "192.0.2.3"} {
 		conn, response, err := websocket.DefaultDialer.Dial("ws://"+address, http.Header{fasthttp.HeaderXForwardedFor: {client}})

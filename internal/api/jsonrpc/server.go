@@ -22,6 +22,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/valyala/fasthttp"
 
+	"github.com/zamora-pay/zanzibar/internal/api/access"
 	"github.com/zamora-pay/zanzibar/internal/network/fdtable"
 )
 
@@ -41,8 +42,10 @@ type Handler func(call *Call) (result []byte, err error)
 type PaymentHandler func(calls []*Call)
 
 type method struct {
-	class   class
-	handler Handler
+	class      class
+	rule       access.Rule
+	paramRules []paramRule
+	handler    Handler
 	// firstStage is where the handler first runs.
 	firstStage Stage
 	// isUnlimited is set if the calls count against no limit.
@@ -64,9 +67,13 @@ type Options struct {
 	// PortCapacity is the number of connections that the listener holds, by default without a bound. One client may occupy half of
 	// them with WebSockets, and a quarter with HTTP requests.
 	PortCapacity int
+	// Verifier makes the server private: the rules of its methods apply. Without it, every caller may read everything.
+	Verifier *access.Verifier
+	// AllowedOrigins applies to CORS and to the WebSocket handshake.
+	AllowedOrigins access.Origins
 }
 
-// Server serves the registered methods at the paths / and /provisional. Register them before Serve.
+// Server serves the registered methods at the paths /, /wallet and /provisional. Register them before Serve.
 type Server struct {
 	options        Options
 	methods        map[string]*method
@@ -81,6 +88,7 @@ type Server struct {
 	readTurns        chan struct{}
 	parseSlots       chan struct{}
 	computeSlots     chan struct{}
+	tokenSlots       chan struct{}
 	workers          *workerPool
 
 	waitingCalls                    [classCount]*Budget
@@ -117,6 +125,7 @@ func NewServer(options Options) *Server {
 	}
 	server.parseSlots = make(chan struct{}, cap(server.readTurns))
 	server.computeSlots = make(chan struct{}, cap(server.readTurns))
+	server.tokenSlots = make(chan struct{}, cap(server.readTurns))
 	server.waitingCalls = [classCount]*Budget{
 		classRead:    server.newBudget("max_waiting_reads", limits.MaxWaitingReads, limits.MaxBatchCalls),
 		classPayment: server.newBudget("max_waiting_payments", limits.MaxWaitingPayments, limits.MaxBatchCalls),
@@ -140,6 +149,8 @@ func NewServer(options Options) *Server {
 		// A streamed body is read by serveHTTP, which applies the limits.
 		StreamRequestBody: true, MaxRequestBodySize: largeMessageBytes, DisablePreParseMultipartForm: true,
 		ReadTimeout: server.getTimeout(), WriteTimeout: server.getTimeout(), IdleTimeout: httpIdleTimeout,
+		// Without this, the error of a malformed request quotes the request, with its token, into the log.
+		SecureErrorLogMessage: true,
 		NoDefaultServerHeader: true, CloseOnShutdown: true,
 		ConnState: server.httpConnections.updateState,
 	}
@@ -158,34 +169,34 @@ func (s *Server) logPanic(method string, value any) {
 func (s *Server) Registerer() prometheus.Registerer { return s.options.Registerer }
 
 // Handle registers a method whose handler may block. Its calls run concurrently.
-func (s *Server) Handle(name string, handler Handler) {
-	s.register(name, &method{handler: handler, firstStage: StageAlone})
+func (s *Server) Handle(name string, rule access.Rule, handler Handler) {
+	s.register(name, &method{rule: rule, handler: handler, firstStage: StageAlone})
 }
 
 // HandleStaged registers a method that takes microseconds unless it has to wait. Its handler obeys
 // Call.Stage, and returns ErrNextStage where it would block.
-func (s *Server) HandleStaged(name string, handler Handler) {
-	s.register(name, &method{handler: handler})
+func (s *Server) HandleStaged(name string, rule access.Rule, handler Handler) {
+	s.register(name, &method{rule: rule, handler: handler})
 }
 
 // HandleBesidePayments is HandleStaged for a read whose refusal a client reports as the failure of a payment. The read rate does not
 // apply, because that client also reuses an earlier refusal. Nor does the limit of waiting calls, to the first call in a batch with a payment.
 // Past any other limit, the handler still runs in StageInline.
-func (s *Server) HandleBesidePayments(name string, handler Handler) {
-	s.register(name, &method{handler: handler, isBesidePayments: true})
+func (s *Server) HandleBesidePayments(name string, rule access.Rule, handler Handler) {
+	s.register(name, &method{rule: rule, handler: handler, isBesidePayments: true})
 }
 
 // HandleInline registers a method whose handler never blocks. It runs on the goroutine that reads the
 // connection and is never refused: it costs no more than a refusal.
-func (s *Server) HandleInline(name string, handler Handler) {
-	s.register(name, &method{handler: handler, isUnlimited: true})
+func (s *Server) HandleInline(name string, rule access.Rule, handler Handler) {
+	s.register(name, &method{rule: rule, handler: handler, isUnlimited: true})
 }
 
 // HandlePayments registers the one handler of all methods that count against the payment limits.
-func (s *Server) HandlePayments(handler PaymentHandler, names ...string) {
+func (s *Server) HandlePayments(rule access.Rule, handler PaymentHandler, names ...string) {
 	s.paymentHandler = handler
 	for _, name := range names {
-		s.register(name, &method{class: classPayment})
+		s.register(name, &method{rule: rule, class: classPayment})
 	}
 }
 

@@ -13,6 +13,8 @@ import (
 	"github.com/gorilla/websocket"
 	"github.com/stretchr/testify/require"
 	"github.com/tidwall/gjson"
+
+	"github.com/zamora-pay/zanzibar/internal/api/access"
 )
 
 func TestTranscripts(t *testing.T) {
@@ -61,7 +63,7 @@ func TestProvisionalPath(t *testing.T) {
 }
 
 func TestHTTPStatusAndCORS(t *testing.T) {
-	server := startTestServer(t, nil)
+	server := startTestServerWithOptions(t, Options{AllowedOrigins: access.Origins{access.AnyOrigin}})
 	for _, testCase := range []struct {
 		method, path    string
 		status          int
@@ -124,7 +126,7 @@ func TestPaymentsArriveInOrderAndFinishInAnyOrder(t *testing.T) {
 
 func TestBatchIsOneCallOfThePaymentHandler(t *testing.T) {
 	server := &testServer{Server: NewServer(Options{})}
-	server.HandlePayments(func(calls []*Call) {
+	server.HandlePayments(access.RulePublic, func(calls []*Call) {
 		for _, call := range calls {
 			call.Finish([]byte(strconv.Itoa(len(calls))), nil)
 		}

@@ -9,6 +9,7 @@ import (
 	"time"
 	"unsafe"
 
+	"github.com/zamora-pay/zanzibar/internal/api/access"
 	"github.com/zamora-pay/zanzibar/internal/network/socket"
 )
 
@@ -19,12 +20,15 @@ const (
 
 // session dispatches the messages of one WebSocket, or the message of one HTTP request.
 type session struct {
-	server        *Server
-	ctx           context.Context
-	rates         *clientRates
-	usage         usage
-	connectionID  uint64
-	isProvisional bool
+	server       *Server
+	ctx          context.Context
+	rates        *clientRates
+	usage        usage
+	connectionID uint64
+	path         apiPath
+	// grant is that of the session's token, which may have ended. tokenError is set instead if the token is invalid.
+	grant      *access.Grant
+	tokenError error
 	// tcp is the connection beneath TLS, or nil if it is no socket.Conn.
 	tcp *socket.Conn
 	// conn is nil over HTTP, where httpDone counts the incomplete response.
@@ -177,6 +181,7 @@ func (s *session) dispatchMessage(exchange *exchange, message string) {
 			hasPayment = method != nil && method.class == classPayment
 		}
 	}
+	exchange.selectGrant()
 	hasUnpairedPayment := hasPayment
 	for index := range elements {
 		call := &exchange.calls[index]
@@ -224,7 +229,12 @@ func (s *session) admitCall(call *Call, hasUnpairedPayment bool) (*method, *Erro
 	if err := s.server.cutCondition(&call.request); err != nil {
 		return nil, err
 	}
-	if call.method = method; method.isUnlimited && call.request.condition == "" {
+	// This precedes the assignment of call.method, with which a refused call may still be served.
+	if refusal := call.checkRule(method); refusal != nil {
+		return nil, refusal
+	}
+	call.method = method
+	if method.isUnlimited && call.request.condition == "" {
 		return method, nil
 	}
 	if refusal := call.exchange.callRefusal; refusal != nil {

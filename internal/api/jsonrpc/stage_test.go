@@ -7,13 +7,15 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"github.com/tidwall/gjson"
+
+	"github.com/zamora-pay/zanzibar/internal/api/access"
 )
 
 // startStagedServer has the method stage, which answers with its stage once that is at least its
 // parameter. In StageAlone it first waits for a value from the returned channel.
 func startStagedServer(t *testing.T) (*testServer, chan<- struct{}) {
 	server, proceed := &testServer{Server: NewServer(Options{})}, make(chan struct{}, 1000)
-	server.HandleStaged("stage", func(call *Call) ([]byte, error) {
+	server.HandleStaged("stage", access.RulePublic, func(call *Call) ([]byte, error) {
 		var needed gjson.Result
 		if err := call.ParseParams(1, &needed); err != nil {
 			return nil, err

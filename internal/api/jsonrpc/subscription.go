@@ -56,6 +56,9 @@ func (c *Call) Subscribe(notificationMethod string, run func(*Subscription)) ([]
 	subscription.ctx, subscription.cancel = context.WithCancel(conn.ctx)
 	conn.mu.subscriptions[subscription.id] = subscription
 	c.subscription = subscription
+	if !c.method.selectRule(c.request.params).IsPublic() {
+		conn.closeWhenTokenEnds()
+	}
 	return strconv.AppendQuote(nil, subscription.id), nil
 }
 

@@ -10,9 +10,12 @@ package readerapi
 import (
 	"context"
 	"errors"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
+	"github.com/zamora-pay/zanzibar/internal/api/access"
 	"github.com/zamora-pay/zanzibar/internal/api/jsonrpc"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
 )
@@ -62,8 +65,10 @@ func Register(server *jsonrpc.Server, backend chainview.Backend, options Options
 			service.feeds[key] = newFeed(service, key)
 		}
 	}
-	server.Handle("zanzibar_subscribe", service.subscribe)
-	server.HandleInline("zanzibar_unsubscribe", jsonrpc.Unsubscribe)
+	server.Handle("zanzibar_subscribe", access.RuleOperator, service.subscribe)
+	server.SetParamRule("zanzibar_subscribe", 0, "sequence", access.RuleOperator)
+	server.SetParamRule("zanzibar_subscribe", 0, "payments", access.RuleAddress)
+	server.HandleInline("zanzibar_unsubscribe", access.RulePublic, jsonrpc.Unsubscribe)
 	return service
 }
 
@@ -90,6 +95,9 @@ func (s *Service) Run(ctx context.Context) {
 func (s *Service) subscribe(call *jsonrpc.Call) ([]byte, error) {
 	request, err := s.parseRequest(call)
 	if err != nil {
+		return nil, err
+	}
+	if err := call.AuthorizeAll(slices.Collect(maps.Keys(request.addresses))...); err != nil {
 		return nil, err
 	}
 	feed := s.feeds[request.stream]

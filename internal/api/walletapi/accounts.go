@@ -1,6 +1,7 @@
 package walletapi
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -76,10 +77,9 @@ func parseAccountParams(call *jsonrpc.Call) (address common.Address, selector bl
 	if err := call.ParseParams(1, &addressValue, &blockValue); err != nil {
 		return address, selector, err
 	}
-	if address, err = parseAddress(addressValue); err == nil {
-		selector, err = parseBlockSelector(blockValue)
-	}
-	return address, selector, err
+	address, addressError := parseAddress(addressValue)
+	selector, selectorError := parseBlockSelector(blockValue)
+	return address, selector, cmp.Or(addressError, selectorError, call.Authorize(address))
 }
 
 func (a *api) getAccount(call *jsonrpc.Call, address common.Address, selector blockSelector) (chainview.Account, error) {

@@ -68,61 +68,7 @@ func Register(server *jsonrpc.Server, backend chainview.Backend, options Options
 			},
 		}),
 	}
-	server.HandleCondition(chainview.BlockConditionKey, a.checkBlockCondition)
-	server.HandlePayments(a.submitPayments, methodSend, methodSendSync)
-	for name, result := range a.buildConstantResults(options.Version) {
-		server.HandleInline(name, func(*jsonrpc.Call) ([]byte, error) { return result, nil })
-	}
-	for name, handler := range map[string]jsonrpc.Handler{
-		"eth_estimateGas":          a.estimateGas,
-		"eth_gasPrice":             a.requireLoadedState(a.getGasPrice),
-		"eth_maxPriorityFeePerGas": a.requireLoadedState(a.getPriorityFee),
-		"eth_coinbase":             a.requireLoadedState(a.getCoinbase),
-		"eth_call":                 callContract,
-		"eth_getCode":              getCode,
-		"eth_getStorageAt":         getStorageAt,
-		"eth_getLogs":              getLogs,
-		"eth_syncing":              a.getSyncProgress,
-		"eth_subscribe":            a.subscribe,
-		"eth_unsubscribe":          jsonrpc.Unsubscribe,
-		"zanzibar_getStatus":       a.getNodeStatus,
-	} {
-		server.HandleInline(name, handler)
-	}
-	for name, handler := range map[string]jsonrpc.Handler{
-		"eth_getBalance":                a.getBalance,
-		"eth_getTransactionCount":       a.getNonce,
-		"eth_getTransactionReceipt":     a.getReceipt,
-		"zanzibar_getTransactionStatus": a.getTransactionStatus,
-	} {
-		server.HandleStaged(name, withReadErrors(handler))
-	}
-	server.HandleBesidePayments("eth_blockNumber", withReadErrors(a.getBlockNumber))
-	for name, handler := range map[string]jsonrpc.Handler{
-		"eth_feeHistory":                          a.getFeeHistory,
-		"eth_getBlockByNumber":                    a.getBlock,
-		"eth_getBlockByHash":                      a.getBlock,
-		"eth_getHeaderByNumber":                   a.getHeader,
-		"eth_getHeaderByHash":                     a.getHeader,
-		"eth_getBlockReceipts":                    a.getBlockReceipts,
-		"eth_getBlockTransactionCountByNumber":    a.getBlockTransactionCount,
-		"eth_getBlockTransactionCountByHash":      a.getBlockTransactionCount,
-		"eth_getUncleCountByBlockNumber":          a.getUncleCount,
-		"eth_getUncleCountByBlockHash":            a.getUncleCount,
-		"eth_getTransactionByBlockNumberAndIndex": a.getTransactionByIndex,
-		"eth_getTransactionByBlockHashAndIndex":   a.getTransactionByIndex,
-		"eth_getTransactionByHash":                a.getTransactionByHash,
-		"eth_getRawTransactionByHash":             a.getRawTransaction,
-		"zanzibar_getPreconfirmation":             a.getPreconfirmation,
-		"zanzibar_getPaymentProof":                a.getPaymentProof,
-		"zanzibar_getConfigChanges":               a.getConfigChanges,
-		"zanzibar_submitConfigChange":             a.submitConfigChange,
-		"zanzibar_getVoids":                       a.getVoids,
-		"zanzibar_listPayments":                   a.listPayments,
-		"zanzibar_getRawBlock":                    a.getRawBlock,
-	} {
-		server.Handle(name, withReadErrors(handler))
-	}
+	a.registerMethods(server, options.Version)
 }
 
 func (a *api) buildConstantResults(version string) map[string][]byte {

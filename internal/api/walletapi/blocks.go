@@ -33,12 +33,14 @@ func (a *api) getBlock(call *jsonrpc.Call) ([]byte, error) {
 	switch {
 	case err != nil:
 		return nil, err
+	case !isFull.IsBool() && isFull.Type != gjson.Null:
+		return nil, newParamError("fullTransactions", "true or false")
+	case !call.ListsTransactions():
+		return a.getWalletBlock(call, selector)
 	case isFull.Type == gjson.True:
 		return a.getEncodedBlock(call, selector, encodingTransactions)
-	case isFull.Type == gjson.False || isFull.Type == gjson.Null:
-		return a.getEncodedBlock(call, selector, encodingHashes)
 	}
-	return nil, newParamError("fullTransactions", "true or false")
+	return a.getEncodedBlock(call, selector, encodingHashes)
 }
 
 func (a *api) getBlockReceipts(call *jsonrpc.Call) ([]byte, error) {
@@ -118,6 +120,9 @@ func (a *api) getTransactionByIndex(call *jsonrpc.Call) ([]byte, error) {
 	}
 	record, err := a.loadPaymentAt(call, reference, uint32(min(index, math.MaxUint32)))
 	if record.Payment == nil {
+		return nil, err
+	}
+	if err := authorizePayment(call, record.Payment); err != nil {
 		return nil, err
 	}
 	if err := a.acquireSlotForPayment(call, &record); err != nil {

@@ -1,6 +1,8 @@
 package walletapi
 
 import (
+	"cmp"
+
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/tidwall/gjson"
 
@@ -48,7 +50,7 @@ func getLogs(call *jsonrpc.Call) ([]byte, error) {
 	if err := call.ParseParams(1, &filter); err != nil {
 		return nil, err
 	}
-	return emptyList, validateLogFilter(filter)
+	return emptyList, cmp.Or(validateLogFilter(filter), call.AuthorizeAll())
 }
 
 func validateLogFilter(filter gjson.Result) error {

@@ -103,7 +103,8 @@ func appendStatus(buffer []byte, record *chainview.PaymentRecord, finalTimestamp
 	} else {
 		buffer = append(buffer, `"blockNumber":null,"transactionIndex":null`...)
 	}
-	if buffer = append(buffer, `,"reason":`...); record.Status == chainview.StatusRejected {
+	buffer = append(buffer, `,"reason":`...)
+	if record.Status == chainview.StatusRejected && record.Reason != "" {
 		reason, _ := json.Marshal(record.Reason) // A string always encodes.
 		buffer = append(buffer, reason...)
 	} else {

@@ -51,14 +51,16 @@ func encodePrunedMatch(err error) any {
 	return map[string]any{"prunedMatch": map[string]hexutil.Uint64{"blockNumber": hexutil.Uint64(match.Slot.Block), "transactionIndex": hexutil.Uint64(match.Slot.Index)}}
 }
 
-// convertSubmitError never reports "not taken" unless the backend said so.
-func convertSubmitError(err error, hash common.Hash, isSync bool) error {
-	if invalid, ok := errors.AsType[*chainview.InvalidPaymentError](err); ok {
-		if isSync && invalid.IsNonceGap {
-			return &jsonrpc.Error{Code: codeNonceGap, Message: invalid.Message, Data: hexutil.EncodeUint64(invalid.ExpectedNonce)}
-		}
-		return &jsonrpc.Error{Code: jsonrpc.CodeInvalidInput, Message: invalid.Message}
+func convertRefusal(invalid *chainview.InvalidPaymentError, isSync bool) *jsonrpc.Error {
+	if isSync && invalid.IsNonceGap {
+		expectedNonce := hexutil.EncodeUint64(invalid.ExpectedNonce)
+		return &jsonrpc.Error{Code: codeNonceGap, Message: invalid.Message, Data: expectedNonce}
 	}
+	return &jsonrpc.Error{Code: jsonrpc.CodeInvalidInput, Message: invalid.Message}
+}
+
+// convertSubmitError never reports "not taken" unless the backend said so.
+func convertSubmitError(err error, hash common.Hash) error {
 	switch {
 	case errors.Is(err, chainview.ErrPruned):
 		return convertReadError(err)

@@ -2,6 +2,7 @@ package walletapi
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 
@@ -65,7 +66,7 @@ func parseCallParams(call *jsonrpc.Call) (*callArguments, error) {
 	} else if len(arguments.Data) > 0 && !bytes.Equal(arguments.Input, arguments.Data) {
 		return nil, newParamError("transaction", "input and data to be equal, or only one of them")
 	}
-	return arguments, arguments.parseStateOverrides(stateOverrides)
+	return arguments, cmp.Or(arguments.parseStateOverrides(stateOverrides), arguments.authorize(call))
 }
 
 // parseStateOverrides refuses overrides of code and storage, which the chain does not have. A nonce changes no answer.

@@ -1,6 +1,7 @@
 package walletapi
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"sync/atomic"
@@ -39,7 +40,7 @@ func (a *api) subscribe(call *jsonrpc.Call) ([]byte, error) {
 		}
 		return call.Subscribe(ethNotificationMethod, a.newHeadStream(call.IsProvisional()).run)
 	case "logs":
-		if err := validateLogFilter(filter); err != nil {
+		if err := cmp.Or(validateLogFilter(filter), call.AuthorizeAll()); err != nil {
 			return nil, err
 		}
 		// Payments emit no logs, so the subscription is complete without a notification.

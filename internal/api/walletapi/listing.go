@@ -21,6 +21,9 @@ func (a *api) listPayments(call *jsonrpc.Call) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := call.Authorize(query.address); err != nil {
+		return nil, err
+	}
 	if err := a.checkPageAnchor(call, query); err != nil {
 		return nil, err
 	}

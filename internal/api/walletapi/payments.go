@@ -1,6 +1,7 @@
 package walletapi
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -38,6 +39,9 @@ func (a *api) findPayment(call *jsonrpc.Call, detail chainview.Detail) (chainvie
 			break
 		}
 	}
+	if err := authorizePayment(call, cmp.Or(record.Payment, record.Unplaced)); err != nil {
+		return chainview.PaymentRecord{}, err
+	}
 	if record.Status == chainview.StatusProvisional && !call.IsProvisional() {
 		record.Status = chainview.StatusAccepted
 	}
@@ -64,6 +68,9 @@ func (a *api) findContent(call *jsonrpc.Call) (chainview.PaymentRecord, error) {
 // getReceipt answers null for every payment that is not sealed, so it needs no producer to tell unknown from accepted.
 func (a *api) getReceipt(call *jsonrpc.Call) ([]byte, error) {
 	record, err := a.findPayment(call, chainview.DetailPosition)
+	if err == nil && isUnsettled(&record) && a.mayScanOversizedBlock(call) {
+		record, err = a.waitForSeal(call)
+	}
 	if err != nil || !isSealed(record.Status) {
 		return nil, err
 	}
@@ -129,5 +136,6 @@ func (a *api) getTransactionStatus(call *jsonrpc.Call) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	redactReason(call.Grant(), &record)
 	return appendStatus(make([]byte, 0, statusBytes), &record, a.getHeldView().Final.Seal().Header.Time), nil
 }

@@ -46,6 +46,9 @@ func (a *api) getPreconfirmation(call *jsonrpc.Call) ([]byte, error) {
 // locatePayment returns a record whose payment has only its hash, so that a call which waits for a proof holds no memo.
 func (a *api) locatePayment(call *jsonrpc.Call, hash common.Hash) (chainview.PaymentRecord, error) {
 	record, err := a.getProvenPayment(call, hash, chainview.StatusUnknown, chainview.StatusAccepted, chainview.StatusVoid, chainview.StatusProvisional)
+	if err := authorizePayment(call, record.Payment); err != nil {
+		return chainview.PaymentRecord{}, err
+	}
 	if record.Payment != nil {
 		record.Payment = &chain.Payment{Hash: record.Payment.Hash}
 	}

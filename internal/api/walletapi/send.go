@@ -1,6 +1,7 @@
 package walletapi
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -88,18 +89,21 @@ func parseSyncTimeout(value gjson.Result) time.Duration {
 
 func (s *sendCall) finish(record chainview.PaymentRecord, err error) {
 	hash, isSync := s.submission.Payment.Hash, s.submission.Goal != chainview.GoalAccepted
+	invalid, isInvalid := errors.AsType[*chainview.InvalidPaymentError](err)
 	switch {
+	case isInvalid:
+		s.finishWithRefusal(convertRefusal(invalid, isSync))
 	case err != nil:
-		s.call.Finish(nil, convertSubmitError(err, hash, isSync))
+		s.call.Finish(nil, convertSubmitError(err, hash))
 	case record.Status == chainview.StatusRejected:
-		s.call.Finish(nil, &jsonrpc.Error{Code: jsonrpc.CodeInvalidInput, Message: record.Reason})
+		s.finishWithRefusal(&jsonrpc.Error{Code: jsonrpc.CodeInvalidInput, Message: record.Reason})
 	case isSync:
 		if record.Status != chainview.StatusProvisional {
 			s.api.preconfirmationLatency.Observe(time.Since(s.call.ArrivalTime()).Seconds())
 		}
 		baseFee, err := s.api.getBaseFee(&record)
 		if err != nil {
-			s.call.Finish(nil, convertSubmitError(fmt.Errorf("%w: %w", chainview.ErrOutcomeUnknown, err), hash, isSync))
+			s.call.Finish(nil, convertSubmitError(fmt.Errorf("%w: %w", chainview.ErrOutcomeUnknown, err), hash))
 			return
 		}
 		s.call.Finish(appendReceipt(make([]byte, 0, receiptBytes), &record, baseFee), nil)

@@ -53,7 +53,7 @@ func (s *senderFilter) check(payment *chain.Payment) error {
 	}
 	if !s.limiter.Allow() {
 		// This is no verdict: the view may lack the payment that funds the sender.
-		return fmt.Errorf("%w: address %s has no balance yet, and too many payments of such senders are arriving", chainview.ErrUnavailable, payment.Sender)
+		return fmt.Errorf("%w: too many payments that lack funds are arriving", chainview.ErrUnavailable)
 	}
 	return nil
 }

@@ -1,0 +1,30 @@
+package access
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/golang-jwt/jwt/v5"
+
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+)
+
+// MaxAddressCount bounds the addresses of one token, so that it fits the 8 KiB of a request's header.
+const MaxAddressCount = 100
+
+// claims is the payload of a token. Its audience is the hash of the genesis, because two chains may share a chain ID.
+type claims struct {
+	jwt.RegisteredClaims
+	Addresses  []chain.CheckedAddress `json:"addresses,omitempty"`
+	IsOperator bool                   `json:"operator,omitempty"`
+}
+
+func (c *claims) validateScope() error {
+	switch {
+	case c.IsOperator == (len(c.Addresses) > 0):
+		return errors.New(`expected either the claim "addresses" or the claim "operator": true`)
+	case len(c.Addresses) > MaxAddressCount:
+		return fmt.Errorf(`the claim "addresses" has %d elements, expected at most %d`, len(c.Addresses), MaxAddressCount)
+	}
+	return nil
+}

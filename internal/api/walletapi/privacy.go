@@ -1,0 +1,66 @@
+package walletapi
+
+import (
+	"strings"
+
+	"github.com/zamora-pay/zanzibar/internal/api/access"
+	"github.com/zamora-pay/zanzibar/internal/api/jsonrpc"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
+)
+
+// authorizePayment returns an error unless the caller is a party to payment. A nil payment discloses nothing.
+func authorizePayment(call *jsonrpc.Call, payment *chain.Payment) error {
+	if payment == nil {
+		return nil
+	}
+	return call.Authorize(payment.Sender, payment.To)
+}
+
+// authorize returns an error unless the caller may read the account that the arguments name, if they name one.
+func (c *callArguments) authorize(call *jsonrpc.Call) error {
+	if c.From == nil {
+		return call.AuthorizeAll()
+	}
+	return call.Authorize(*c.From)
+}
+
+// finishWithRefusal answers a send with the refusal of its payment. The sender's balance and nonce are only for a
+// caller whose token covers the sender, because a payment's receiver holds its signed bytes too.
+func (s *sendCall) finishWithRefusal(refusal *jsonrpc.Error) {
+	grant := s.call.Grant()
+	// The text that stock clients match precedes the first colon.
+	reason, _, _ := strings.Cut(refusal.Message, ":")
+	redacted := &jsonrpc.Error{Code: refusal.Code, Message: reason}
+	switch {
+	case grant.IsOperator():
+		s.call.Finish(nil, refusal)
+	case grant == nil:
+		s.call.Finish(nil, redacted)
+	default:
+		// The caller may be the event loop, which has no time for the recovery of a sender.
+		payment := *s.submission.Payment
+		go func() {
+			answer := redacted
+			if s.call.AcquireComputeSlot() == nil && s.coversSender(&payment) {
+				answer = refusal
+			}
+			s.call.ReleaseComputeSlot()
+			s.call.Finish(nil, answer)
+		}()
+	}
+}
+
+func (s *sendCall) coversSender(payment *chain.Payment) bool {
+	err := payment.RecoverSender(s.api.genesis.ChainID)
+	return err == nil && s.call.Grant().Covers(payment.Sender)
+}
+
+// redactReason removes the reason of a rejection, which is about the sender's account, unless grant covers the
+// sender. A node knows the sender of a rejected payment only while it holds the payment.
+func redactReason(grant *access.Grant, record *chainview.PaymentRecord) {
+	isSender := record.Unplaced != nil && grant.Covers(record.Unplaced.Sender)
+	if !isSender && !grant.IsOperator() {
+		record.Reason = ""
+	}
+}

@@ -19,3 +19,12 @@ Refusing both would break every stored cursor of v0.1.0, and recording restores 
 `TestCursorOfVersion1IsRefusedOnARestoredChainOfItsHeight` in `internal/api/readerapi` is expected to fail.
 
 **Cost.** One more lookup for each call with such a listing cursor. On a chain that v0.1.0 has pruned, an unknown block hash gives -32001.
+
+## The last case
+
+"No block records a restore" stopped being true when recoveries began to start a generation. Only v0.1.0 issued cursors of version 1, and it had no generations, so such a cursor precedes every recovery
+that a chain records. `checkAnchor` now refuses it with `chain replaced` once the head's generation is above 0. The test is a regular one, and failed without the fix.
+
+A more exact rule was rejected: accept the cursor if its own block is of generation 0. Solo blocks on top of a backup repeat their parent's epoch, so they look like the old chain's.
+
+A restore by v0.1.0 or d2651fa recorded nothing, and no check can find it. The changelog announces the end of version 1.

@@ -22,3 +22,19 @@ The first version checked new archives too. Its reads then found a damaged block
 **What remains.** Data that the earlier release has already deleted. A certificate that the surplus displaced on every producer is gone, and its payments keep their finality proofs.
 A block that was pruned under a surplus is in no file, and nothing records which heights the surplus had, so its payments still read as never made.
 `TestPaymentThatWasPrunedUnderASurplusIsNotDenied` is expected to fail.
+
+## The denial
+
+The data is gone, but answering "never made" was a choice. A pruned block whose index has format 1 now proves no absence: an unknown hash gives -32001, as after pruning by v0.1.0, until the operator sets `was_never_restored`.
+
+| Where to record "an earlier release indexed this" | Verdict |
+| --- | --- |
+| A marker file, written at the first start without `verified` | Misses directories that 872b478 has verified already, and does not reach a replaced producer, which copies the pruned index. |
+| The footer's version | Lost at the first merge. |
+| The per-block item of format 2 | Only blocks with payments have it, so a new chain's first empty blocks look old. This was the first guess. |
+| **Count items** | Format 2 has one suffix item for each payment item, and format 1 none. Two binary searches per file, cached, tell them apart. The property survives merges, copies and backups. |
+
+The statement is a field of the configuration and not a file in the data directory, so that it survives a replaced disk.
+It errs towards refusing: a block that d2651fa indexed, that 872b478 verified and that was pruned later counts as unverified too, because nothing recorded that order.
+
+`TestPaymentThatWasPrunedUnderASurplusIsNotDenied` is now a regular test. It converts the index to format 1, which its first version did not need, and also checks a producer that copied the index.

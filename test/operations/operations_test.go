@@ -102,8 +102,7 @@ func TestReplaceTheMachinesOfABrokerAndAProducer(t *testing.T) {
 		c.startNode(name)
 		c.waitUntilReady(name)
 	}
-
-	c.waitForReport(leader, "holding all blocks", func(report *monitoring.Report) bool { return report.Producer.MissingBlockCount == 0 })
+	require.Zero(t, c.getMetric(leader, "zanzibar_producer_missing_blocks"), "a ready producer holds the history")
 
 	// Both quorums now need the replacements.
 	c.stopNode("broker-1")

@@ -2,6 +2,7 @@ package readerapi
 
 import (
 	"context"
+	"fmt"
 
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
@@ -22,6 +23,11 @@ const (
 // while current is too short for that.
 func (s *Service) checkAnchor(ctx context.Context, current snapshot, at *position, state anchorState) (anchorState, error) {
 	number, isKnown := at.getAnchorBlock(), at.Anchor != entryID{}
+	// Only a cursor of version 1 is unchecked without an anchor. It precedes every generation but the first.
+	if state == anchorUnchecked && !isKnown && chain.GetGeneration(current.Head().Epoch) > 0 {
+		return state, fmt.Errorf("%w: a recovery has followed this cursor of version 1, which does not name its block",
+			chainview.ErrChainReplaced)
+	}
 	if number > current.Final.Block {
 		if state == anchorFromBlock {
 			return state, nil

@@ -3,7 +3,6 @@ package readerapi
 import (
 	"encoding/base64"
 	"encoding/binary"
-	"errors"
 	"hash/crc32"
 	"maps"
 	"testing"
@@ -12,9 +11,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zamora-pay/zanzibar/internal/api/jsonrpc"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
 	"github.com/zamora-pay/zanzibar/internal/testing/chainfixture"
-	"github.com/zamora-pay/zanzibar/internal/testing/knownbug"
 )
 
 func addBlocks(branch *chainfixture.Branch, blockCount int, value int64) {
@@ -116,17 +115,18 @@ func TestCursorResumesAtTheOldestRetainedBlock(t *testing.T) {
 
 func TestCursorOfVersion1IsRefusedOnARestoredChainOfItsHeight(t *testing.T) {
 	t.Parallel()
-	_, restored := buildLostChain()
+	lost, restored := buildLostChain()
+	restored.OpenEpoch(chain.GetNextGenerationEpoch(0, 0))
 	addBlocks(restored, 8, 2)
 	// This is the cursor that v0.1.0 gave with the seal of the lost block 5.
 	encoded := position{Block: 6}.appendRLP([]byte{anchorlessCursorVersion})
-	encoded = binary.BigEndian.AppendUint32(encoded, crc32.Update(newCursorCodec(network.Genesis.ComputeHash(), "sequence").checksumSeed, crc32.IEEETable, encoded))
-	_, refusal := startGateway(t, restored, Limits{}).trySubscribe(t, "/", "sequence", options{"cursor": base64.RawURLEncoding.EncodeToString(encoded)})
-	knownbug.ExpectFailure(t, "api-13", func() error {
-		if refusal == nil {
-			return errors.New("the subscription resumes")
-		}
-		require.Regexp(t, "^chain replaced: ", refusal.Message)
-		return nil
-	})
+	checksumSeed := newCursorCodec(network.Genesis.ComputeHash(), "sequence").checksumSeed
+	encoded = binary.BigEndian.AppendUint32(encoded, crc32.Update(checksumSeed, crc32.IEEETable, encoded))
+	start := options{"cursor": base64.RawURLEncoding.EncodeToString(encoded)}
+
+	_, refusal := startGateway(t, restored, Limits{}).trySubscribe(t, "/", "sequence", start)
+	require.NotNil(t, refusal)
+	require.Equal(t, jsonrpc.CodeNotFound, refusal.Code)
+	require.Regexp(t, "^chain replaced: ", refusal.Message)
+	startGateway(t, lost, Limits{}).subscribe(t, "/", "sequence", start).expect("batch 6/0+2 final")
 }

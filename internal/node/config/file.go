@@ -38,6 +38,8 @@ type File struct {
 	AllowedVerifiers []string `toml:"allowed_verifiers,omitempty"`
 	TrustedProxies   []string `toml:"trusted_proxies,omitempty"`
 
+	WasNeverRestored bool `toml:"was_never_restored,omitempty"`
+
 	RetentionBlocks uint64 `toml:"retention_blocks,omitempty"`
 	RetentionBytes  uint64 `toml:"retention_bytes,omitempty"`
 	RecordByteLimit uint64 `toml:"record_byte_limit,omitempty"`
@@ -105,6 +107,7 @@ func (f *File) validatePresence(role wire.Role) error {
 		{"allowed_gateways", f.AllowedGateways != nil, !isGateway, optional},
 		{"trusted_proxies", f.TrustedProxies != nil, role.ServesWallets(), optional},
 		{"retention_blocks", f.RetentionBlocks != 0, isProducer, optional},
+		{"was_never_restored", f.WasNeverRestored, isProducer, optional},
 		{"retention_bytes", f.RetentionBytes != 0, isBroker, optional},
 		{"record_byte_limit", f.RecordByteLimit != 0, isBroker, optional},
 		{"payment_cache_bytes", f.PaymentCacheBytes != 0, isGateway, optional},

@@ -54,6 +54,8 @@ type Node struct {
 
 	// RetentionBlocks is the number of final blocks that a producer keeps, or 0 for all.
 	RetentionBlocks uint64
+	// WasNeverRestored is described at archive.Options.
+	WasNeverRestored bool
 	// RetentionBytes is the size of a broker's window of entries.
 	RetentionBytes uint64
 	// RecordByteLimit is the largest entry that a broker stores. It is at least the genesis limit.
@@ -144,6 +146,7 @@ func loadNode(file *File, id wire.NodeID, needsKeys bool) (*Node, error) {
 		ClusterListen: file.ClusterListen, RPCListen: file.RPCListen, MetricsListen: file.MetricsListen, AdminListen: file.AdminListen,
 		Producers: file.Producers, Brokers: file.Brokers, AllowedGateways: file.AllowedGateways, StatusEndpoints: file.StatusEndpoints,
 		Verifiers: map[wire.NodeID]string{}, AllowedVerifiers: file.AllowedVerifiers, PreferredCPUs: file.PreferredCPUs, RetentionBlocks: file.RetentionBlocks,
+		WasNeverRestored:  file.WasNeverRestored,
 		RetentionBytes:    cmp.Or(file.RetentionBytes, DefaultRetentionBytes),
 		RecordByteLimit:   cmp.Or(file.RecordByteLimit, genesis.RecordByteLimit),
 		PaymentCacheBytes: cmp.Or(file.PaymentCacheBytes, DefaultPaymentCacheBytes), BlockCacheBytes: file.BlockCacheBytes,

@@ -5,6 +5,7 @@ package monitoring
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"sync/atomic"
 	"time"
@@ -58,6 +59,7 @@ type Chain interface {
 type Archive interface {
 	DurableHeight() uint64
 	CountMissingBlocks() uint64
+	CountUncopiedBlocks() uint64
 }
 
 // Links is the part of transport.Mesh that lists the working links.
@@ -141,4 +143,17 @@ func (m *Monitor) getLoopAges() map[string]time.Duration {
 		ages[wire.RoleGateway.String()] = m.Gateway.getAge()
 	}
 	return ages
+}
+
+// CheckHistory returns an error while a producer has yet to copy a part of the history that a peer may hold.
+// An operator replaces the next disk once this producer is ready, so that peer's copy may be the last.
+func (m *Monitor) CheckHistory() error {
+	archive := m.archive.Load()
+	if archive == nil {
+		return nil
+	}
+	if blockCount := (*archive).CountUncopiedBlocks(); blockCount > 0 {
+		return fmt.Errorf("the producer has yet to copy the history of %d blocks from its peers", blockCount)
+	}
+	return nil
 }

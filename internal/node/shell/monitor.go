@@ -89,7 +89,7 @@ func (m *Monitor) checkReady() error {
 	if err := m.RetiredKeyError.Load(); err != nil {
 		return *err
 	}
-	return nil
+	return m.Observer.CheckHistory()
 }
 
 // checkPreconfirming is checkReady for a load balancer that prefers the nodes that serve preconfirmations.

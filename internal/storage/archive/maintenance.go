@@ -69,6 +69,7 @@ func (s *Store) backfill(ctx context.Context) error {
 	inventories, copyCtx := s.options.Remote.ListReachableInventories(ctx)
 	offered := mergeOfferedBlocks(inventories)
 	s.backfillInventoryAt = time.Now()
+	s.recordUnofferedBlocks(inventories, offered)
 	s.unavailable.Store(new(s.unavailable.Load().Subtract(s.blocks.GetCoverage().Merge(offered).Merge(history.Coverage{{Last: floor - 1}}))))
 
 	// The wait for a silent peer lets the other's oldest blocks expire.

@@ -51,14 +51,19 @@ func (s *Store) pruneFiles(ctx context.Context) error {
 	return errors.Join(err, s.pruneUnheldBlocks(deletionFloor), s.certificates.Prune(s.getProofFloor()))
 }
 
-// lookUpIndexes returns the slots of key in both indexes, and the coverage of the main index and of both.
+// lookUpIndexes returns the slots of key in both indexes, the coverage of the main index, and the blocks for which
+// the absence of a key from both is evidence.
 func (s *Store) lookUpIndexes(key history.Key) (slots []chain.Slot, main, both history.Coverage, _ error) {
 	slots, main, err := s.index.Lookup(key, chain.Slot{}, math.MaxUint64, math.MaxInt)
 	if err != nil {
 		return nil, nil, nil, err
 	}
 	prunedSlots, pruned, err := s.prunedIndex.Lookup(key, chain.Slot{}, math.MaxUint64, math.MaxInt)
-	return append(slots, prunedSlots...), main, main.Merge(pruned), err
+	if err != nil {
+		return nil, nil, nil, err
+	}
+	both, err = s.omitUnverifiableBlocks(main.Merge(pruned))
+	return append(slots, prunedSlots...), main, both, err
 }
 
 // checkPrunedMatch returns nil if an index shows that the payment at slot, whose block is pruned, shares only its key with hash.
@@ -100,7 +105,11 @@ func (s *Store) checkNoPrunedPayment(address common.Address, from chain.Slot, la
 	}
 	reason := fmt.Sprintf("%s has payments in blocks that are no longer retained", address)
 	if len(slots)+len(prunedSlots) == 0 {
-		gap, hasGap := main.Merge(pruned).FindGap(from.Block, end)
+		indexed, err := s.omitUnverifiableBlocks(main.Merge(pruned))
+		if err != nil {
+			return err
+		}
+		gap, hasGap := indexed.FindGap(from.Block, end)
 		if !hasGap {
 			return nil
 		}

@@ -7,6 +7,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -63,12 +64,28 @@ func (s *Store) beginProofCopy(isReplaced bool) {
 	s.proofCopy.isPending.Store(s.options.Remote != nil && (isReplaced || err == nil))
 }
 
-// CountMissingBlocks returns the number of blocks of which the producer has yet to copy something from its peers: a retained
-// block, its certificates or finality signatures, or the index of a pruned one. At 0, another disk may be replaced. It does not block.
-func (s *Store) CountMissingBlocks() uint64 {
+// recordUnofferedBlocks sets unoffered from the inventories of the peers that answered, which together offer offered.
+// A silent peer may hold any block, and a peer may be about to write those above its newest one.
+func (s *Store) recordUnofferedBlocks(inventories []*archiveapi.Inventory, offered history.Coverage) {
+	var unoffered history.Coverage
+	if len(inventories) == s.options.Remote.CountProducers() && !slices.Contains(inventories, nil) {
+		unoffered = history.Coverage{{Last: offered.GetHeight()}}.Subtract(offered)
+	}
+	s.unoffered.Store(&unoffered)
+}
+
+// CountMissingBlocks returns the number of blocks of which the producer lacks something: a retained block, its
+// certificates or finality signatures, or the index of a pruned one. It does not block.
+func (s *Store) CountMissingBlocks() uint64 { return s.countMissingBlocks(nil) }
+
+// CountUncopiedBlocks is CountMissingBlocks without the blocks that every peer has shown to lack too.
+// At 0, another disk may be replaced.
+func (s *Store) CountUncopiedBlocks() uint64 { return s.countMissingBlocks(*s.unoffered.Load()) }
+
+func (s *Store) countMissingBlocks(excluded history.Coverage) uint64 {
 	// A block enters the coverage before height reaches it, so height is read first.
 	height, floor := s.state.Height.Load(), s.getBackfillFloor()
-	retainedCount := s.getSettledCoverage().CountMissing(floor, height)
+	retainedCount := s.getSettledCoverage().Merge(excluded).CountMissing(floor, height)
 	if s.proofCopy.isPending.Load() {
 		retainedCount = max(retainedCount, 1, height-min(height, max(floor-1, s.proofCopy.copiedHeight.Load())))
 	}
@@ -78,7 +95,7 @@ func (s *Store) CountMissingBlocks() uint64 {
 // copyProofs is the task that ends a pending proofCopy. It begins once the backfill has ended.
 func (s *Store) copyProofs(ctx context.Context) error {
 	progress, height := &s.proofCopy, s.state.Height.Load()
-	if !progress.isPending.Load() || !s.getSettledCoverage().Covers(s.getBackfillFloor(), height) {
+	if !progress.isPending.Load() || !s.getSettledCoverage().Merge(*s.unoffered.Load()).Covers(s.getBackfillFloor(), height) {
 		return nil
 	}
 	progress.mu.Lock()

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"os"
+	"path/filepath"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -81,6 +82,34 @@ func TestIndexThatNoProducerHasIsNotAwaited(t *testing.T) {
 	require.NoError(t, os.RemoveAll(peer.getPath(datadir.PrunedIndexName)))
 	options := Options{RetentionBlocks: 5, Remote: newClient(final, peer.restart(nil).endpoint)}
 	restoreProducer(t, final, options, StoredEntries{IsReplaced: true}).run().waitForHistory()
+}
+
+func TestOnlyBlocksThatAPeerMayHoldCountAsUncopied(t *testing.T) {
+	t.Parallel()
+	final := archivetest.NewChain(t, 30)
+	peer := startSigner(t, final, 1, Options{}).advance(10)
+	// A restart ends a block file.
+	peer.stop()
+	lostPaths, err := filepath.Glob(peer.getPath(datadir.BlocksName) + "/*")
+	require.NoError(t, err)
+	peer = peer.restart(nil).advance(25).takeSnapshot().advance(30).takeSnapshot()
+	archivetest.WaitUntil(t, func() bool { return peer.index.GetCoverage().Covers(1, 30) })
+	peer.stop()
+	for _, path := range lostPaths {
+		require.NoError(t, os.Remove(path))
+	}
+	directory := t.TempDir()
+	require.NoError(t, os.CopyFS(directory, os.DirFS(peer.options.Directory)))
+	peer = peer.restart(nil)
+	var isAnswering atomic.Bool
+	other := startFilter(t, peer, func(string) bool { return isAnswering.Load() })
+	options := Options{Directory: directory, Remote: newClient(final, peer.endpoint, other), Signer: final.Network.Producers[0]}
+	producer := restoreProducer(t, final, options, StoredEntries{IsReplaced: true}).run()
+	require.Never(t, func() bool { return producer.CountUncopiedBlocks() < 10 }, 500*time.Millisecond, 5*time.Millisecond)
+
+	isAnswering.Store(true)
+	archivetest.WaitUntil(t, func() bool { return producer.CountUncopiedBlocks() == 0 })
+	require.EqualValues(t, 10, producer.CountMissingBlocks())
 }
 
 func TestDeletedDirectoriesAreCreatedAgain(t *testing.T) {

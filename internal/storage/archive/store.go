@@ -42,6 +42,8 @@ type Options struct {
 	GenesisAccountsFile string
 	// RetentionBlocks is the number of newest blocks that stay readable. 0 keeps all.
 	RetentionBlocks uint64
+	// WasNeverRestored is the operator's statement that no release with index format 1 has restored this chain.
+	WasNeverRestored bool
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
 	// Remote reads from the other producers. It may be nil.
@@ -84,6 +86,8 @@ type Store struct {
 
 	// unavailable holds the retained blocks that are not stored, and that every peer has refused as pruned. Only the backfill sets it.
 	unavailable atomic.Pointer[history.Coverage]
+	// unoffered holds the blocks that no peer offered when all of them last answered. Only the backfill sets it.
+	unoffered atomic.Pointer[history.Coverage]
 	// backfillInventoryAt is when the backfill last had the peers' inventories.
 	backfillInventoryAt time.Time
 	// deletedFloor is the block after the newest one that has expired, at any time, and is not stored.
@@ -132,6 +136,7 @@ func Open(options Options) (*Store, error) {
 	store.queueSummary.Store(new(queueSummary))
 	store.lostIndex.Store(new(history.Coverage))
 	store.unavailable.Store(new(history.Coverage))
+	store.unoffered.Store(new(history.Coverage))
 	store.exchange.store = store
 	verifier, err := archiveclient.SelectVerifier(options.Verifier, options.Genesis)
 	if err != nil {

@@ -1,18 +1,22 @@
 package archive
 
 import (
+	"encoding/binary"
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/stretchr/testify/require"
 
 	"github.com/zamora-pay/zanzibar/internal/base/diskio"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
 	"github.com/zamora-pay/zanzibar/internal/storage/datadir"
+	"github.com/zamora-pay/zanzibar/internal/storage/history"
 	"github.com/zamora-pay/zanzibar/internal/testing/archivetest"
-	"github.com/zamora-pay/zanzibar/internal/testing/knownbug"
 )
 
 const (
@@ -141,13 +145,79 @@ func TestPaymentThatWasPrunedUnderASurplusIsNotDenied(t *testing.T) {
 		earlier.advance(290).takeSnapshot().advance(300).takeSnapshot()
 		archivetest.WaitUntil(t, func() bool { return !earlier.blocks.GetCoverage().Covers(surplusBackupHeight+1, surplusBackupHeight+1) })
 	})
+	convertIndexToVersion1(t, directory)
 	producer := startProducer(t, final, options).waitUntilVerified()
-	knownbug.ExpectFailure(t, "loss-20", func() error {
-		for _, payment := range final.Blocks[surplusBackupHeight+1].Payments() {
-			if location, err := producer.FindPayment(t.Context(), payment.Hash, 300); location == nil && err == nil {
-				return fmt.Errorf("the final payment %s reads as never made", payment.Hash)
+	// A replaced producer copies the pruned index, and must not trust it either.
+	replaced := startProducer(t, final, Options{RetentionBlocks: 5, Remote: newClient(final, producer.endpoint)})
+	replaced.waitForHistory()
+	block := final.Blocks[surplusBackupHeight+1]
+	require.NotZero(t, block.SealEntry().Count)
+	for _, reader := range []*testProducer{producer, replaced} {
+		for _, payment := range block.Payments() {
+			_, err := reader.FindLocalPayment(payment.Hash, 300)
+			require.ErrorIs(t, err, chainview.ErrPaymentMaybePruned)
+		}
+		_, err := reader.FindLocalBlock(block.SealEntry().Seal().BlockHash, 300)
+		require.ErrorIs(t, err, chainview.ErrPruned)
+		_, err = reader.ReadPaymentPage(common.Address{1}, chain.Slot{}, 300, 1)
+		require.ErrorIs(t, err, chainview.ErrPruned)
+	}
+}
+
+func TestAbsenceIsReportedUnlessAnEarlierIndexMayHaveASurplus(t *testing.T) {
+	t.Parallel()
+	final := archivetest.NewChain(t, 300)
+	options := Options{Directory: t.TempDir(), RetentionBlocks: 5}
+	findUnknownPayment := func(options Options, use func(*testProducer)) error {
+		producer := startProducer(t, final, options)
+		defer producer.stop()
+		use(producer)
+		producer.waitUntilComplete()
+		location, err := producer.FindLocalPayment(common.Hash{1}, producer.DurableHeight())
+		require.Nil(t, location)
+		return err
+	}
+	require.NoError(t, findUnknownPayment(options, func(producer *testProducer) { producer.advance(200) }))
+	convertIndexToVersion1(t, options.Directory)
+	require.NoError(t, findUnknownPayment(options, func(*testProducer) {}), "the blocks are still stored")
+	require.ErrorIs(t, findUnknownPayment(options, func(producer *testProducer) {
+		producer.advance(290).takeSnapshot().advance(300).takeSnapshot()
+		archivetest.WaitUntil(t, func() bool { return !producer.blocks.GetCoverage().Covers(1, 1) })
+	}), chainview.ErrPaymentMaybePruned)
+	options.WasNeverRestored = true
+	require.NoError(t, findUnknownPayment(options, func(*testProducer) {}))
+}
+
+// convertIndexToVersion1 rewrites the index files of a stopped archive without the items that version 2 has added.
+func convertIndexToVersion1(t *testing.T, directory string) {
+	const pageHeaderBytes, itemBytes, footerBytes = 16, 16, 44
+	const itemsPerPage = (diskio.PageBytes - pageHeaderBytes) / itemBytes
+	paths, err := filepath.Glob(filepath.Join(directory, "*index", "*.index"))
+	require.NoError(t, err)
+	require.NotEmpty(t, paths)
+	for _, path := range paths {
+		contents, err := os.ReadFile(path)
+		require.NoError(t, err)
+		var items, converted []byte
+		for page := range slices.Chunk(contents[:len(contents)-footerBytes], diskio.PageBytes) {
+			for item := range slices.Chunk(page[pageHeaderBytes:][:binary.BigEndian.Uint32(page[4:])*itemBytes], itemBytes) {
+				if history.Key(binary.BigEndian.Uint64(item)) <= history.VoidKey {
+					items = append(items, item...)
+				}
 			}
 		}
-		return nil
-	})
+		for pageItems := range slices.Chunk(items, itemsPerPage*itemBytes) {
+			page := make([]byte, diskio.PageBytes)
+			binary.BigEndian.PutUint32(page[4:], uint32(len(pageItems)/itemBytes))
+			binary.BigEndian.PutUint64(page[8:], uint64(len(converted)/diskio.PageBytes))
+			copy(page[pageHeaderBytes:], pageItems)
+			binary.BigEndian.PutUint32(page, diskio.ComputeChecksum(page[4:]))
+			converted = append(converted, page...)
+		}
+		footer := contents[len(contents)-footerBytes:]
+		binary.BigEndian.PutUint64(footer[8:], 1)
+		binary.BigEndian.PutUint64(footer[32:], uint64(len(items)/itemBytes))
+		binary.BigEndian.PutUint32(footer[40:], diskio.ComputeChecksum(footer[:40]))
+		require.NoError(t, os.WriteFile(path, append(converted, footer...), diskio.FileMode))
+	}
 }

@@ -37,6 +37,8 @@ type run struct {
 	// pivots caches the last key of the pages that the first steps of a binary search visit, in heap order.
 	// Zero means not read yet.
 	pivots []atomic.Uint64
+	// earlierFormatHeight caches computeEarlierFormatHeight.
+	earlierFormatHeight atomic.Pointer[uint64]
 }
 
 // runError reports a run whose file is unreadable.

@@ -45,11 +45,19 @@ type Auditor struct {
 
 // NewAuditor checks that accounts are the opening balances of genesis. It changes them as it replays blocks.
 func NewAuditor(genesis *chain.Genesis, accounts *ledger.Ledger) (*Auditor, error) {
+	return NewAuditorAt(genesis, accounts, genesis.BuildSeal())
+}
+
+// NewAuditorAt is NewAuditor for the accounts after seal, which the caller trusts.
+func NewAuditorAt(genesis *chain.Genesis, accounts *ledger.Ledger, seal *chain.Entry) (*Auditor, error) {
 	signatures, err := chain.NewVerifier(genesis)
 	if err != nil {
 		return nil, err
 	}
-	auditor := &Auditor{genesis: genesis, signatures: signatures, accounts: accounts, roots: commitment.NewBuilder(), parentSeal: genesis.BuildSeal()}
+	signatures.SetChanges(accounts.GetSchedule().Changes)
+	auditor := &Auditor{
+		genesis: genesis, signatures: signatures, accounts: accounts, roots: commitment.NewBuilder(), parentSeal: seal,
+	}
 	return auditor, auditor.CheckState()
 }
 
@@ -82,11 +90,33 @@ func (a *Auditor) CheckState() error {
 // CheckBlock checks and applies the RLP encoding of the next block.
 func (a *Auditor) CheckBlock(encoded []byte) error {
 	block, err := chain.DecodeBlock(encoded)
+	if err != nil {
+		return a.wrapFinding(err)
+	}
+	return a.CheckDecodedBlock(block)
+}
+
+func (a *Auditor) wrapFinding(err error) error {
+	return fmt.Errorf("%w: block %d: %w", ErrInvalidChain, a.parentSeal.Block+1, err)
+}
+
+// CheckOpenBlock checks and applies the entries after the last seal, and returns the roots that their seal must have.
+// The Auditor must not be used afterwards.
+func (a *Auditor) CheckOpenBlock(entries []*chain.Entry) (chain.Roots, error) {
+	if err := a.replay(&chain.Block{Entries: entries}); err != nil {
+		return chain.Roots{}, a.wrapFinding(err)
+	}
+	return a.roots.Finish(), nil
+}
+
+// CheckDecodedBlock is CheckBlock for a block whose bodies are decoded.
+func (a *Auditor) CheckDecodedBlock(block *chain.Block) error {
+	err := a.replay(block)
 	if err == nil {
-		err = a.replay(block)
+		err = a.checkSeal(block)
 	}
 	if err != nil {
-		return fmt.Errorf("%w: block %d: %w", ErrInvalidChain, a.parentSeal.Block+1, err)
+		return a.wrapFinding(err)
 	}
 	a.parentSeal = block.SealEntry()
 	a.paymentCount += uint64(a.parentSeal.Count)
@@ -124,7 +154,7 @@ func (a *Auditor) replay(block *chain.Block) error {
 	}
 	a.accounts.Release(blockEnd)
 	a.signatures.SetChanges(a.accounts.GetSchedule().Changes)
-	return a.checkSeal(block)
+	return nil
 }
 
 // checkEntries checks the links, epochs, totals and sizes in the entry headers.
@@ -172,17 +202,18 @@ func (a *Auditor) checkSignatures(block *chain.Block) error {
 			return nil
 		})
 		for payments := range slices.Chunk(entry.Payments(), paymentsPerTask) {
-			group.Go(func() error { return a.checkSenders(payments) })
+			group.Go(func() error { return CheckSenders(a.genesis, payments) })
 		}
 	}
 	return group.Wait()
 }
 
-func (a *Auditor) checkSenders(payments []chain.Payment) error {
+// CheckSenders checks that each of the payments of a batch is valid, and signed by the sender that the batch names.
+func CheckSenders(genesis *chain.Genesis, payments []chain.Payment) error {
 	for _, recorded := range payments {
-		payment, err := chain.ParsePayment(a.genesis, recorded.Raw)
+		payment, err := chain.ParsePayment(genesis, recorded.Raw)
 		if err == nil {
-			err = payment.RecoverSender(a.genesis.ChainID)
+			err = payment.RecoverSender(genesis.ChainID)
 		}
 		if err != nil {
 			return fmt.Errorf("payment %s: %w", recorded.Hash, err)

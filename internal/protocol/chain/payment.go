@@ -8,6 +8,8 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/params"
 	"github.com/holiman/uint256"
+
+	"github.com/zamora-pay/zanzibar/internal/protocol/effects"
 )
 
 // MaxPaymentBytes bounds one signed transaction.
@@ -22,12 +24,16 @@ type Payment struct {
 	To     common.Address
 	Value  uint256.Int
 	Nonce  uint64
+	// Memo locates the calldata in Raw.
+	Memo effects.Span
 	// GasUsed is the greater of the intrinsic gas and the calldata floor.
 	GasUsed uint64
 	// FeeCap is the greatest price per gas that the sender accepts, or the greatest uint64 if it is more.
 	FeeCap uint64
 	// CumulativeGasUsed is set only on the payments of a batch.
 	CumulativeGasUsed uint64
+	// Effects is nil for a plain transfer, whose effects follow from the other fields. See GetEffects and Transfers.
+	Effects *effects.Effects `rlp:"nil"`
 }
 
 // Decode fills p from a signed transaction and keeps a reference to raw. It checks only the
@@ -53,6 +59,7 @@ func (p *Payment) setFieldsExceptHash(raw []byte, fields *transactionFields) {
 	}
 	p.Value.SetBytes(fields.value)
 	p.FeeCap = decodeSaturated(fields.feeCap)
+	p.Memo = fields.memo
 }
 
 // decodeSaturated returns the value of a canonical big-endian integer, or the greatest uint64 if it is more.
@@ -75,15 +82,7 @@ func (p *Payment) Type() uint8 {
 }
 
 // GetMemo returns the calldata of a decoded payment, as a part of Raw.
-func (p *Payment) GetMemo() []byte {
-	// Each byte of calldata costs gas.
-	if p.GasUsed == params.TxGas {
-		return nil
-	}
-	var fields transactionFields
-	_ = fields.decode(p.Raw) // Raw has been decoded before.
-	return fields.calldata
-}
+func (p *Payment) GetMemo() []byte { return p.Memo.GetBytes(p.Raw) }
 
 // ComputeGasUsed returns the gas of a transfer under Prague's rules: the greater of the intrinsic gas
 // and the EIP-7623 floor. The counts are the addresses and the storage keys of its access list.

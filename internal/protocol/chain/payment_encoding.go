@@ -8,6 +8,8 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/rlp"
+
+	"github.com/zamora-pay/zanzibar/internal/protocol/effects"
 )
 
 const (
@@ -34,6 +36,8 @@ type transactionFields struct {
 	tipCap, feeCap                     []byte
 	to, value, calldata                []byte
 	accessAddressCount, accessKeyCount int
+	// memo locates calldata in the encoding.
+	memo effects.Span
 	// unsigned is the encoding of the list elements before v.
 	unsigned []byte
 	v, r, s  []byte
@@ -41,6 +45,7 @@ type transactionFields struct {
 
 // decode accepts only canonical RLP, so one transaction has one encoding and one hash.
 func (f *transactionFields) decode(raw []byte) error {
+	whole := raw
 	if len(raw) == 0 || raw[0] <= maxTransactionType {
 		if len(raw) <= 1 {
 			return errTypedTransactionTooShort
@@ -70,6 +75,7 @@ func (f *transactionFields) decode(raw []byte) error {
 	}
 	f.gasLimit = reader.readUint64()
 	f.to, f.value, f.calldata = reader.readString(), reader.readInteger(), reader.readString()
+	f.memo = locateCalldata(whole, f.calldata)
 	if f.transactionType != types.LegacyTxType {
 		reader.recordError(f.countAccessList(reader.readList()))
 	}

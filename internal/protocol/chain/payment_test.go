@@ -116,6 +116,8 @@ func requireReferenceBehavior(t *testing.T, raw []byte) {
 	if reference.FeeCap = math.MaxUint64; expected.GasFeeCap().IsUint64() {
 		reference.FeeCap = expected.GasFeeCap().Uint64()
 	}
+	require.True(t, bytes.Equal(expected.Data(), payment.GetMemo()), "%x", raw)
+	reference.Memo = payment.Memo
 	require.Equal(t, reference, payment)
 	require.Equal(t, expected.Type(), payment.Type())
 

@@ -1,0 +1,94 @@
+package chain
+
+import (
+	"fmt"
+	"iter"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/zamora-pay/zanzibar/internal/protocol/effects"
+)
+
+// GetEffects returns what the payment does if it is executed. For a plain transfer it fills and returns buffer, and
+// allocates nothing once buffer has been used. The caller must not modify the result.
+func (p *Payment) GetEffects(buffer *effects.Effects) *effects.Effects {
+	if p.Effects != nil {
+		return p.Effects
+	}
+	*buffer.SetPlainTransfer(&p.Sender, p.Nonce, p.GasUsed) = p.getPlainTransfer()
+	return buffer
+}
+
+// Transfers yields each transfer of the payment's effects with its index. It allocates nothing.
+func (p *Payment) Transfers() iter.Seq2[int, effects.Transfer] {
+	return func(yield func(int, effects.Transfer) bool) {
+		if p.Effects == nil {
+			yield(0, p.getPlainTransfer())
+			return
+		}
+		for index, transfer := range p.Effects.Transfers {
+			if !yield(index, transfer) {
+				return
+			}
+		}
+	}
+}
+
+// Parties yields the sender, the fee payer and both sides of each transfer. An address may repeat.
+func (p *Payment) Parties() iter.Seq[common.Address] {
+	return func(yield func(common.Address) bool) {
+		if !yield(p.Sender) || p.Effects != nil && !yield(p.Effects.FeePayer) {
+			return
+		}
+		for _, transfer := range p.Transfers() {
+			if transfer.From != p.Sender && !yield(transfer.From) || !yield(transfer.To) {
+				return
+			}
+		}
+	}
+}
+
+// HasParty reports whether Parties yields address.
+func (p *Payment) HasParty(address common.Address) bool {
+	for party := range p.Parties() {
+		if party == address {
+			return true
+		}
+	}
+	return false
+}
+
+func (p *Payment) getPlainTransfer() effects.Transfer {
+	return effects.Transfer{From: p.Sender, To: p.To, Value: p.Value, Memo: p.Memo}
+}
+
+// locateCalldata returns the span of calldata, which is a part of raw that shares its capacity.
+func locateCalldata(raw, calldata []byte) effects.Span {
+	if len(calldata) == 0 {
+		return effects.Span{}
+	}
+	return effects.Span{Offset: uint32(cap(raw) - cap(calldata)), Length: uint32(len(calldata))}
+}
+
+// DecodeEffects fills results, which has one element for each payment of a batch. Unlike DecodeBody it hashes nothing.
+// For a plain transfer it allocates nothing if the element's Transfers has a capacity.
+func (e *Entry) DecodeEffects(results []effects.Effects) error {
+	body := e.getBody()
+	for index := range results {
+		var fields transactionFields
+		sender, _, rest, err := decodeBatchRecord(body, &fields)
+		if err != nil {
+			return fmt.Errorf("%w: record %d of %s: %w", ErrMalformedEntry, index, e.Position(), err)
+		}
+		gasUsed := ComputeGasUsed(fields.calldata, fields.accessAddressCount, fields.accessKeyCount)
+		transfer := results[index].SetPlainTransfer(sender, fields.nonce, gasUsed)
+		transfer.To = common.Address(fields.to)
+		transfer.Value.SetBytes(fields.value)
+		transfer.Memo = fields.memo
+		body = rest
+	}
+	if len(body) != 0 {
+		return fmt.Errorf("%w: %d bytes follow the last record of %s", ErrMalformedEntry, len(body), e.Position())
+	}
+	return nil
+}

@@ -49,10 +49,10 @@ type Options struct {
 	Keys *chain.Verifier
 	// AreKeysConfirmed is linkauth.KeyState.IsConfirmed. While it returns false, no append reaches the machine.
 	AreKeysConfirmed func(now monotime.Time) bool
-	// GetAttestedChanges is linkauth.KeyState.GetAttestedChanges.
-	GetAttestedChanges func() ([]chain.ConfigChange, chain.AttestedBlock)
-	Environment        Environment
-	Logger             *slog.Logger
+	// GetInstalledChanges is linkauth.KeyState.GetInstalledChanges.
+	GetInstalledChanges func() (_ []chain.ConfigChange, generation uint64)
+	Environment         Environment
+	Logger              *slog.Logger
 	// RecordByteLimit is the size above which an entry is refused for good.
 	RecordByteLimit int
 	// RetentionBytes bounds the estimated memory of the quorum entries and their ancestors. Their records take at most
@@ -284,9 +284,9 @@ func (m *Machine) dateHeartbeat(now monotime.Time, heartbeat *wire.Heartbeat) mo
 
 func (m *Machine) handleProbe(now monotime.Time, from wire.Address, probe *wire.Probe) {
 	m.updateSubscription(now, from, probe.Subscribe)
-	report := &wire.BrokerReport{Nonce: probe.Nonce, Recovering: m.isRecovering, Tip: m.getTip(), HasKeyChanges: len(m.Keys.GetSchedule().Changes) > 0}
+	report := &wire.BrokerReport{Nonce: probe.Nonce, Recovering: m.isRecovering, Tip: m.getTip()}
 	if from.Lane == wire.LanePeer {
-		report.Changes, report.Attested = m.GetAttestedChanges()
+		report.Changes, report.ChangesGeneration = m.GetInstalledChanges()
 		report.FenceGeneration = m.state.FenceGeneration
 		report.IsFenceUnknown = m.state.IsFenceUnknown
 	}

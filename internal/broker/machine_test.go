@@ -58,7 +58,7 @@ func newTestBroker(blockCount int) (*testBroker, [][]*chain.Entry) {
 	b.Machine = New(Options{
 		Genesis: network.Genesis, Signer: network.Brokers[0], Keys: network.NewVerifier(), Environment: b, Logger: slog.New(slog.DiscardHandler),
 		RecordByteLimit: int(network.Genesis.RecordByteLimit), RetentionBytes: 1, AreKeysConfirmed: func(monotime.Time) bool { return true },
-		GetAttestedChanges: func() (_ []chain.ConfigChange, _ chain.AttestedBlock) { return },
+		GetInstalledChanges: func() (_ []chain.ConfigChange, _ uint64) { return },
 	})
 	b.Step(b.now)
 	branch, blocks := network.NewBranch(), make([][]*chain.Entry, blockCount)

@@ -14,8 +14,6 @@ type announcer struct {
 	dueAt monotime.Time
 	// final is the seal for which upstream.keyDigest was computed.
 	final *chain.Entry
-	// isRequested is set if a broker has reported key changes since the last announcement was due.
-	isRequested bool
 	// attestations holds the newest one of each producer.
 	attestations [chain.ProducerCount]wire.KeyAttestation
 }
@@ -38,8 +36,7 @@ func (m *Machine) announceKeyChanges(now monotime.Time) {
 		return
 	}
 	a.dueAt, m.upstream.keyDigest = now+m.genesis.Interval(), digest
-	isNeeded := len(schedule.Changes) > 0 || a.isRequested
-	if a.isRequested = false; !isNeeded {
+	if len(schedule.Changes) == 0 {
 		return
 	}
 	message := &wire.KeyChanges{Changes: schedule.Changes, Attestations: a.selectAttestations(schedule)}

@@ -119,7 +119,6 @@ func (m *Machine) HandleMessage(now monotime.Time, from wire.Address, message wi
 	case *wire.ProducerReport:
 		m.upstream.handleProducerReport(now, from, message)
 	case *wire.BrokerReport:
-		m.announcer.isRequested = m.announcer.isRequested || message.HasKeyChanges
 		m.upstream.handleBrokerReport(now, from, message)
 	case *wire.Submit:
 		m.handleDelegated(now, message)

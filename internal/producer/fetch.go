@@ -40,6 +40,7 @@ func (m *Machine) receiveEntry(now monotime.Time, from wire.Address, entry *chai
 
 // storeReceived must get every entry of another node that the tree connects, or a later ack would cover one that is not on disk.
 func (m *Machine) storeReceived(now monotime.Time, from wire.Address, entries []*chain.Entry) {
+	m.recordKeyChanges(entries)
 	for _, connected := range entries {
 		m.storage.queue.Add(connected)
 		m.rotation.HandleReceivedEntry(now, connected)
@@ -110,7 +111,10 @@ func (m *Machine) handleFetchResult(now monotime.Time, from wire.Address, result
 	}
 	insertEntry := func(entry *chain.Entry) int {
 		if result.IsUnconfirmed {
-			return m.receiveEntries(now, m.tree.Quarantine(entry))
+			return m.receiveEntries(now, m.quarantineEntry(entry, result.VerifiedChanges))
+		}
+		if from.Node.Role == wire.RoleGateway {
+			return m.receiveRelayedEntry(now, from, entry, result.VerifiedChanges)
 		}
 		return m.receiveEntry(now, from, entry)
 	}

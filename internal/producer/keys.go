@@ -14,10 +14,7 @@ func (m *Machine) GetLedgerState(now monotime.Time) linkauth.LedgerState {
 	result := linkauth.LedgerState{
 		Changes: m.chain.Ledger().GetSchedule().Changes, FinalCount: len(m.getFinalSchedule().Changes), FinalBlock: final.Block,
 		Generation:     chain.GetGeneration(final.Epoch),
-		IsQuorumLeader: m.rotation.Role() == rotation.RoleLeader, LogConfirmedAt: m.log.GetKeyConfirmationTime(), NoNewerKeysAt: m.log.GetNoNewerKeysTime(),
-	}
-	if !m.rotation.State().NeedsRecovery {
-		result.FinalUnixTime = final.Seal().Header.Time
+		IsQuorumLeader: m.rotation.Role() == rotation.RoleLeader, LogConfirmedAt: m.log.GetKeyConfirmationTime(),
 	}
 	leader, _ := m.rotation.GetLeader(now)
 	if leader != wire.NoProducer && m.rotation.IsVoter() && !m.rotation.NeedsLog(now) && m.rotation.KnownFinal().Block <= final.Block+1 {

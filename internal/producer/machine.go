@@ -117,6 +117,7 @@ type Machine struct {
 
 	certificates  certificates
 	finalityVotes finalityVotes
+	relayedKeys   relayedKeys
 	// isSequencing is set from an open until the sequencer has been told that the producer follows.
 	isSequencing bool
 	// publishedSeal ends the argument of the last PublishBlock.
@@ -146,6 +147,7 @@ func New(now monotime.Time, options Options) (*Machine, error) {
 		Genesis: m.genesis, Index: m.index, Tree: m.tree, Signer: m.signer, Sender: m.environment, Random: options.Random, Logger: m.logger,
 	})
 	connected := m.restoreEntries(&options.Stored, &state)
+	m.recordKeyChanges(connected)
 	m.rotation = rotation.New(now, rotation.Options{
 		Genesis: m.genesis, Index: m.index, Tree: m.tree, Entries: connected, Ledger: (*preparation)(m), State: state.Rotation,
 		RequiredFinalBlock: m.storage.detachedFinal.Block, GreatestHeight: max(options.Final.Block, chain.GetGreatestHeight(options.Stored.Entries)),
@@ -187,7 +189,6 @@ func (m *Machine) HandleMessage(now monotime.Time, from wire.Address, message wi
 		m.log.HandleRefusal(message)
 	case *wire.LogView:
 		m.log.HandleView(now, from.Node, message)
-		m.observeStoredHeartbeat(now, message.Stored)
 	case *wire.Probe:
 		m.handleProbe(now, from, message)
 	case *wire.Submit:

@@ -8,20 +8,11 @@ import (
 )
 
 // While no quorum leader confirms a producer's keys, a retired key may have signed the entries that gateways relay. Unless a broker has
-// signed them, those wait in the tree's quarantine. Every heartbeat that reaches the machine is authentic, because linkauth then requires its TLS signature
-// unless both peers have lost their disks.
+// signed them, those wait in the tree's quarantine. Every heartbeat that reaches the machine is authentic, because linkauth then requires its TLS signature.
 
 func (m *Machine) observeRelayedHeartbeat(now monotime.Time, heartbeat *wire.Heartbeat) {
 	m.rotation.ObserveHeartbeat(now, heartbeat)
 	m.releaseEntries(now, heartbeat.ListPositions()...)
-}
-
-// observeStoredHeartbeat takes the positions of wire.LogView.Stored, which hold at any age. Neither the gate nor the watchdog sees it.
-func (m *Machine) observeStoredHeartbeat(now monotime.Time, heartbeat *wire.Heartbeat) {
-	if heartbeat != nil && m.rotation.NeedsLog(now) {
-		m.rotation.ObservePositions(heartbeat.Committed, heartbeat.Final)
-		m.releaseEntries(now, heartbeat.ListPositions()...)
-	}
 }
 
 // releaseEntries takes the entries at positions, which are authentic, and their ancestors from the quarantine, now or when they arrive.
@@ -34,7 +25,7 @@ func (m *Machine) releaseEntries(now monotime.Time, positions ...chain.Position)
 // receiveEntries is receiveEntry for entries that leave the quarantine.
 func (m *Machine) receiveEntries(now monotime.Time, entries []*chain.Entry) (connectedCount int) {
 	for _, entry := range entries {
-		connectedCount += m.receiveEntry(now, wire.Address{}, entry)
+		connectedCount += m.receiveRelayedEntry(now, wire.Address{}, entry, m.relayedKeys.quarantineChanges)
 	}
 	if connectedCount > 0 {
 		// Full storage may have refused the rest, whose next fetch is progress again.

@@ -128,7 +128,7 @@ func (a *Authority) Revoke(directory string, node wire.NodeID) error {
 	if err != nil {
 		return err
 	}
-	headers := map[string]string{transport.NodePEMHeader: node.String(), transport.TimePEMHeader: time.Now().UTC().Format(time.RFC3339)}
+	headers := map[string]string{transport.NodePEMHeader: node.String()}
 	return a.copyAuthorityFile(a.directory, pem.EncodeToMemory(&pem.Block{Type: transport.RevokedKeyPEMType, Headers: headers, Bytes: certificate.RawSubjectPublicKeyInfo}))
 }
 

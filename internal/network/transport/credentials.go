@@ -55,12 +55,12 @@ type keyMaterial struct {
 	certificate tls.Certificate
 }
 
-// verifyCertificate returns an error unless an authority has issued certificate to node, it is valid at validAt, and it was not revoked before cutoff.
-func (m *keyMaterial) verifyCertificate(certificate *x509.Certificate, node wire.NodeID, validAt time.Time, cutoff uint64) error {
+// verifyCertificate returns an error unless an authority has issued certificate to node, it is valid at validAt, and it is not revoked.
+func (m *keyMaterial) verifyCertificate(certificate *x509.Certificate, node wire.NodeID, validAt time.Time) error {
 	if _, err := certificate.Verify(x509.VerifyOptions{Roots: m.authorities, DNSName: node.String(), CurrentTime: validAt}); err != nil {
 		return err
 	}
-	return m.revoked.checkCertificate(certificate, cutoff)
+	return m.revoked.checkCertificate(certificate)
 }
 
 // LoadCredentials reads files and checks that they hold a valid certificate for node.
@@ -101,7 +101,7 @@ func (c *Credentials) reload() (*keyMaterial, error) {
 		material.certificate, err = tls.X509KeyPair(certificatePEM, keyPEM)
 	}
 	if err == nil {
-		err = material.verifyCertificate(material.certificate.Leaf, c.node, time.Now(), noCutoff)
+		err = material.verifyCertificate(material.certificate.Leaf, c.node, time.Now())
 	}
 	if err != nil {
 		if c.mu.current != nil {

@@ -23,7 +23,6 @@ const validStatementCount = 64
 type statementKey struct {
 	material *keyMaterial
 	signer   wire.NodeID
-	cutoff   uint64
 	digest   [sha256.Size]byte
 }
 
@@ -56,18 +55,13 @@ func (c *Credentials) SignStatement(statement []byte) wire.TLSSignature {
 // VerifyStatement reports whether signature is the result of SignStatement with a certificate of signer whose key is not revoked.
 // An expiry does not count: a statement outlives its signer, and a renewal keeps the key.
 func (c *Credentials) VerifyStatement(signer wire.NodeID, statement []byte, signature wire.TLSSignature) bool {
-	return c.VerifyStatementAsOf(signer, statement, signature, noCutoff)
-}
-
-// VerifyStatementAsOf is VerifyStatement with only the revocations before the Unix time cutoff, and those without a time. cutoff must not be 0.
-func (c *Credentials) VerifyStatementAsOf(signer wire.NodeID, statement []byte, signature wire.TLSSignature, cutoff uint64) bool {
 	material := c.getLoadedMaterial()
-	key := statementKey{material, signer, cutoff, sha256.Sum256(chain.MustEncodeRLP([][]byte{statement, signature.Certificate, signature.Signature}))}
+	key := statementKey{material, signer, sha256.Sum256(chain.MustEncodeRLP([][]byte{statement, signature.Certificate, signature.Signature}))}
 	if _, isValid := c.validStatements.Get(key); isValid {
 		return true
 	}
 	certificate, err := x509.ParseCertificate(signature.Certificate)
-	isValid := err == nil && material.verifyCertificate(certificate, signer, clampToValidity(time.Now(), certificate), cutoff) == nil &&
+	isValid := err == nil && material.verifyCertificate(certificate, signer, clampToValidity(time.Now(), certificate)) == nil &&
 		certificate.CheckSignature(signatureSchemes[certificate.PublicKeyAlgorithm].algorithm, c.getSignatureInput(statement), signature.Signature) == nil
 	if isValid {
 		c.validStatements.Add(key, struct{}{})

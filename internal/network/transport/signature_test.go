@@ -74,36 +74,25 @@ func TestStatementOfAnExpiredCertificateVerifiesUntilItsKeyIsRevoked(t *testing.
 	})
 }
 
-func TestRevocationAppliesOnlyToALaterCutoffUnlessItsTimeIsInvalid(t *testing.T) {
+// An earlier release wrote the time of each revocation.
+func TestRevocationAppliesWithAnyTimeHeader(t *testing.T) {
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		own, producer, directory, statement := newCluster(t), wire.Producer(0), t.TempDir(), []byte("statement")
-		signature, revokedAt := own.issue(directory, producer, time.Hour).SignStatement(statement), time.Now().UTC()
-		for range 2 {
-			require.NoError(t, own.authority.Revoke(directory, producer))
-			time.Sleep(time.Minute)
-		}
-		files, err := own.authority.Issue(t.TempDir(), wire.Broker(0), time.Hour)
-		require.NoError(t, err)
+	own, producer, directory, statement := newCluster(t), wire.Producer(0), t.TempDir(), []byte("statement")
+	signature := own.issue(directory, producer, time.Hour).SignStatement(statement)
+	require.NoError(t, own.authority.Revoke(directory, producer))
+	files, err := own.authority.Issue(t.TempDir(), wire.Broker(0), time.Hour)
+	require.NoError(t, err)
+	contents, err := os.ReadFile(files.Authority)
+	require.NoError(t, err)
+	const nodeHeader = "Node: producer-0\n"
+	require.Contains(t, string(contents), nodeHeader+"\n")
+	for _, header := range []string{"", "Time: 2026-01-01T00:00:00Z\n", "Time: 2999-01-01T00:00:00Z\n"} {
+		modified := strings.Replace(string(contents), nodeHeader, nodeHeader+header, 1)
+		require.NoError(t, os.WriteFile(files.Authority, []byte(modified), 0o600))
 		verifier, err := transport.LoadCredentials(wire.Broker(0), own.genesisHash, files)
 		require.NoError(t, err)
-		unixTime := uint64(revokedAt.Unix())
-		require.Equal(t, unixTime, verifier.GetRevocationTime(producer), "the first revocation of the key")
-		require.Zero(t, verifier.GetRevocationTime(wire.Producer(1)))
-		require.True(t, verifier.VerifyStatementAsOf(producer, statement, signature, unixTime))
-		require.False(t, verifier.VerifyStatementAsOf(producer, statement, signature, unixTime+1))
-		require.False(t, verifier.VerifyStatement(producer, statement, signature))
-
-		contents, err := os.ReadFile(files.Authority)
-		require.NoError(t, err)
-		for _, header := range []string{"", "Time: invalid\n", "Time: 2999-01-01T00:00:00Z\n"} {
-			modified := strings.Replace(string(contents), "Time: "+revokedAt.Format(time.RFC3339)+"\n", header, 1)
-			require.NoError(t, os.WriteFile(files.Authority, []byte(modified), 0o600))
-			verifier.NewServerConfig()
-			require.Zero(t, verifier.GetRevocationTime(producer), header)
-			require.False(t, verifier.VerifyStatementAsOf(producer, statement, signature, unixTime), header)
-		}
-	})
+		require.False(t, verifier.VerifyStatement(producer, statement, signature), header)
+	}
 }
 
 // loadSelfSigned returns the credentials of node with key, whose certificate is also the CA.

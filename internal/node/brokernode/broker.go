@@ -85,7 +85,7 @@ func Start(p *shell.Process) error {
 		RecordByteLimit: int(p.RecordByteLimit), RetentionBytes: int(p.RetentionBytes), PageBytes: diskio.PageBytes,
 		Entries: contents.Entries, State: state, IsPartial: contents.IsPartial,
 		IsDiskLost:       contents.IsDamaged || isEmpty && !isInitialized,
-		AreKeysConfirmed: p.Keys.IsConfirmed, GetAttestedChanges: p.Keys.GetAttestedChanges,
+		AreKeysConfirmed: p.Keys.IsConfirmed, GetInstalledChanges: p.Keys.GetInstalledChanges,
 	})
 	handleWritten := eventloop.Event(machine.HandleWritten)
 	p.Tasks.Go(func() error {

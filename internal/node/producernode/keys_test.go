@@ -65,7 +65,7 @@ func TestRestartedBrokerKeepsTheGenerationOfItsChanges(t *testing.T) {
 	require.NoError(t, stopped.StoreConfigChanges(path, &stored))
 
 	require.NoError(t, shell.LoadConfigChanges(path, restarted.Keys))
-	changes, attested := restarted.Keys.GetAttestedChanges()
+	changes, restoredGeneration := restarted.Keys.GetInstalledChanges()
 	require.Equal(t, network.GetSchedule().Changes, changes)
-	require.EqualValues(t, generation, attested.Generation)
+	require.EqualValues(t, generation, restoredGeneration)
 }

@@ -62,9 +62,6 @@ func (p *Process) WatchKeys(path string) {
 			}
 			if err := p.CheckKeys(p.Keys.Final.GetSchedule(), p.getChainHeight()+1, chain.NewestBlock); err != nil {
 				missingKeyLog.Do(func() { p.Logger.Warn("a signing key is missing", "error", err) })
-			} else if p.ID.Role == wire.RoleProducer {
-				// An attestation also needs the key of a change that the producer has never seen. checkKeys reports a failure once the chain needs a key.
-				_ = p.Keyring.Reload()
 			}
 		}
 	})
@@ -80,8 +77,8 @@ func (p *Process) GetFinalChanges() finalChanges {
 	if p.ID.Role != wire.RoleBroker {
 		return finalChanges{Schedule: p.Keys.Final.GetSchedule()}
 	}
-	changes, attested := p.Keys.GetAttestedChanges()
-	return finalChanges{chain.Schedule{Genesis: p.Genesis, Changes: changes}, attested.Generation}
+	changes, generation := p.Keys.GetInstalledChanges()
+	return finalChanges{chain.Schedule{Genesis: p.Genesis, Changes: changes}, generation}
 }
 
 // StoreConfigChanges writes what differs from stored, and updates stored.

@@ -5,8 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/ethereum/go-ethereum/common"
-
 	"github.com/zamora-pay/zanzibar/internal/base/monotime"
 	"github.com/zamora-pay/zanzibar/internal/producer/rotation"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
@@ -27,8 +25,6 @@ type pendingRead struct {
 	// brokers is the bit set of the brokers that have signed nonce, and confirmingCount the number of them with this producer's keys.
 	brokers         uint32
 	confirmingCount int
-	// noNewerKeysCount is the count for reader.noNewerKeysAt.
-	noNewerKeysCount int
 }
 
 // brokerView is one broker's newest answer.
@@ -51,9 +47,7 @@ type reader struct {
 	provenAt monotime.Time
 	// keysConfirmedAt is the same for the views without wire.LogView.HasOtherKeys.
 	keysConfirmedAt monotime.Time
-	// noNewerKeysAt also counts the views of brokers that know no key change.
-	noNewerKeysAt monotime.Time
-	fetcher       entrytree.Fetcher
+	fetcher         entrytree.Fetcher
 	// nextBroker spreads the fetches, so that one bad broker or tip cannot block the others.
 	nextBroker int
 }
@@ -77,20 +71,10 @@ func (c *Client) HandleView(now monotime.Time, from wire.NodeID, view *wire.LogV
 		if read.sentAt == 0 || read.nonce != view.Nonce || read.brokers&(1<<view.Broker) != 0 {
 			continue
 		}
-		if view.Recovering {
-			// It only offers entries.
-			c.reader.record(view, read.sentAt, g.address)
-			continue
-		}
 		read.brokers |= 1 << view.Broker
 		if !view.HasOtherKeys {
 			if read.confirmingCount++; read.confirmingCount == c.Genesis.BrokerQuorum() {
 				c.reader.keysConfirmedAt = max(c.reader.keysConfirmedAt, read.sentAt)
-			}
-		}
-		if !view.HasOtherKeys || view.KeyDigest == (common.Hash{}) {
-			if read.noNewerKeysCount++; read.noNewerKeysCount == c.Genesis.BrokerQuorum() {
-				c.reader.noNewerKeysAt = max(c.reader.noNewerKeysAt, read.sentAt)
 			}
 		}
 		c.reader.record(view, read.sentAt, g.address)
@@ -114,9 +98,6 @@ func (r *reader) record(view *wire.LogView, sentAt monotime.Time, gateway wire.A
 		return
 	}
 	*current = brokerView{tips: append(current.tips[:0], view.Tip), tip: view.Tip, clock: view.Clock, unixTime: view.UnixTime, sentAt: sentAt, gateway: gateway}
-	if view.Stored != nil {
-		current.tips = append(current.tips, view.Stored.Committed)
-	}
 	for _, aged := range view.Heartbeats {
 		heartbeat, heartbeatSentAt := aged.Heartbeat, sentAt-monotime.FromMicroseconds(aged.Age)
 		if heartbeat.Producer >= chain.ProducerCount {
@@ -174,9 +155,6 @@ func (c *Client) GetEvidence(now monotime.Time) *rotation.LogEvidence {
 
 // GetKeyConfirmationTime returns the newest time at which a majority of the brokers knew no other keys than this producer, or 0.
 func (c *Client) GetKeyConfirmationTime() monotime.Time { return c.reader.keysConfirmedAt }
-
-// GetNoNewerKeysTime is GetKeyConfirmationTime that also counts the brokers without any key change, such as those on new disks.
-func (c *Client) GetNoNewerKeysTime() monotime.Time { return c.reader.noNewerKeysAt }
 
 // selectFetch returns a request to one broker for a tip that it has reported recently and that the tree lacks.
 func (c *Client) selectFetch(now monotime.Time) (entrytree.Attempt, bool) {

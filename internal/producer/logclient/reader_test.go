@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ethereum/go-ethereum/common"
 	"github.com/stretchr/testify/require"
 
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
@@ -61,31 +60,4 @@ func TestFetchMovesToTheNextBrokerAfterATimeoutOrAnEmptyResult(t *testing.T) {
 	l.Tree.Insert(missing)
 	l.advance(2 * fetchTimeout)
 	require.Empty(t, l.sent)
-}
-
-func TestViewsOfRecoveringBrokersSupplyEntriesButNoEvidence(t *testing.T) {
-	l := newTestLog()
-	missing := l.branch.Fork(l.branch.Head()).Seal().Position()
-	l.view.Recovering, l.view.Stored = true, &wire.Heartbeat{Live: true, Committed: missing}
-	recoveringAt := l.now
-	l.advance(2 * progressBound)
-	evidence := l.GetEvidence(l.now)
-	require.False(t, evidence.IsFresh)
-	require.Nil(t, evidence.Heartbeats[0])
-	require.Less(t, l.GetKeyConfirmationTime(), recoveringAt)
-
-	l.needsLog = true
-	l.advance(time.Millisecond)
-	require.Equal(t, missing, l.takeFetch(t).Target)
-}
-
-func TestBrokersWithoutAKeyChangeKnowNoNewerKeysButConfirmNone(t *testing.T) {
-	for digest, isCounted := range map[common.Hash]bool{{}: true, {1}: false} {
-		l := newTestLog()
-		l.view.HasOtherKeys, l.view.KeyDigest = true, digest
-		changedAt := l.now
-		l.advance(2 * progressBound)
-		require.Less(t, l.GetKeyConfirmationTime(), changedAt)
-		require.Equal(t, isCounted, l.GetNoNewerKeysTime() > changedAt)
-	}
 }

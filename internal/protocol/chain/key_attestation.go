@@ -4,16 +4,12 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
-	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 
 	"github.com/zamora-pay/zanzibar/internal/base/protostruct"
 )
-
-// MaxOtherSignatureCount bounds KeyAttestation.OtherSignatures.
-const MaxOtherSignatureCount = 8
 
 // AttestedBlock is a final block of a generation. The final changes only grow within a generation, but a later one may lack some.
 type AttestedBlock struct {
@@ -36,21 +32,16 @@ type KeyAttestation struct {
 	AttestedBlock `proto:"4"`
 	// Signature is made with the producer's key for Block.
 	Signature Signature `proto:"5,unsigned"`
-	// OtherSignatures are made with the newest other keys that the producer holds, whether or not the chain has recorded them.
-	// A broker whose list has a lost change takes one of those for the producer's newest key.
-	OtherSignatures []Signature `proto:"6,unsigned"`
 }
 
-// Statement returns the bytes that the signatures cover.
+// Statement returns the bytes that Signature covers.
 func (a *KeyAttestation) Statement() []byte { return protostruct.AppendStatement(nil, a) }
 
-// VerifyAttestation reports whether the key that s gives the producer of attestation for keyBlock made one of its signatures.
+// VerifyAttestation reports whether the key that s gives the producer of attestation for keyBlock made its signature.
 func (s Schedule) VerifyAttestation(attestation *KeyAttestation, keyBlock uint64) bool {
 	key := s.GetKey(SettingProducerKey, attestation.Producer, keyBlock)
 	message := buildSignedMessage(s.Genesis.ComputeHash(), DomainKeyAttestation, attestation.Statement())
-	isValid := func(signature Signature) bool { return ed25519.Verify(key[:], message, signature[:]) }
-	return attestation.Producer < ProducerCount && len(attestation.OtherSignatures) <= MaxOtherSignatureCount &&
-		(isValid(attestation.Signature) || slices.ContainsFunc(attestation.OtherSignatures, isValid))
+	return attestation.Producer < ProducerCount && ed25519.Verify(key[:], message, attestation.Signature[:])
 }
 
 // SelectKeyChanges returns s without the changes after the last one that replaces a key.

@@ -22,9 +22,6 @@ const (
 	maxProbeGap          = 500 * time.Millisecond
 )
 
-// maxOperatorClockLagSeconds is how far the clock that dates a revocation may be behind the timestamps of the blocks.
-const maxOperatorClockLagSeconds = 60
-
 var errUnconfirmedKeys = errors.New("no other nodes have confirmed the known keys recently")
 
 // witnesses tracks the evidence that a node has missed no key change. Any of these suffices:
@@ -44,10 +41,6 @@ type witnesses struct {
 	gateways map[wire.NodeID]agreement
 	// lastGateway is the witness that probed last, if gateways holds it.
 	lastGateway wire.NodeID
-	// hasLostDisk is set for each peer from a status with the recovery flag until one as a voter.
-	hasLostDisk [chain.ProducerCount]bool
-	// supersededRevocationTime holds the result of TLSKeys.GetRevocationTime at each peer's last status as a voter.
-	supersededRevocationTime [chain.ProducerCount]uint64
 }
 
 type agreement struct{ firstAt, lastAt monotime.Time }
@@ -133,60 +126,11 @@ func (s *KeyState) isSignedByBroker(result *wire.FetchResult) bool {
 	return len(result.Entries) > 0 && s.tls.VerifyStatement(wire.Broker(result.Broker), result.GetTLSStatement(), result.TLSSignature)
 }
 
-func (s *KeyState) observePeerStatus(peer uint16, status *wire.PeerStatus) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	hasLostDisk := &s.mu.witnesses.hasLostDisk[peer]
-	*hasLostDisk = status.NeedsRecovery || *hasLostDisk && !status.Voter
-	if status.Voter {
-		s.mu.witnesses.supersededRevocationTime[peer] = s.tls.GetRevocationTime(wire.Producer(uint8(peer)))
-	}
-}
-
-// isLastProducerDisk reports whether both peers have lost their disks. The local chain is then about to become the final one, and the
-// blocks that it lacks may be named only by heartbeats whose TLS keys were revoked with the lost machines.
-func (s *KeyState) isLastProducerDisk() bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	hasLostDisk := &s.mu.witnesses.hasLostDisk
-	return hasLostDisk[(s.node.Index+1)%chain.ProducerCount] && hasLostDisk[(s.node.Index+2)%chain.ProducerCount]
-}
-
-// getRevocationCutoff returns the timestamp of the final block less maxOperatorClockLagSeconds, if the operator has since revoked the TLS keys
-// of both peers, neither has been a voter after that, and a majority of the brokers knows no newer keys. Both machines are then lost, and
-// only their heartbeats name the entries that the gateways hold. Otherwise it returns 0.
-func (s *KeyState) getRevocationCutoff(now monotime.Time) uint64 {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	ledger := &s.mu.ledger
-	if !s.isWithinLease(now, max(ledger.LogConfirmedAt, ledger.NoNewerKeysAt)) || ledger.FinalUnixTime <= maxOperatorClockLagSeconds {
-		return 0
-	}
-	cutoff := ledger.FinalUnixTime - maxOperatorClockLagSeconds
-	for peer, supersededTime := range s.mu.witnesses.supersededRevocationTime {
-		if peer == int(s.node.Index) {
-			continue
-		}
-		if unixTime := s.tls.GetRevocationTime(wire.Producer(uint8(peer))); unixTime < cutoff || unixTime <= supersededTime {
-			return 0
-		}
-	}
-	return cutoff
-}
-
-// hasTrustedTLSSignature is hasTLSSignature without the revocations from getRevocationCutoff on.
-func (s *KeyState) hasTrustedTLSSignature(now monotime.Time, heartbeat *wire.Heartbeat) bool {
-	if cutoff := s.getRevocationCutoff(now); cutoff != 0 {
-		return s.tls.VerifyStatementAsOf(wire.Producer(heartbeat.Producer), heartbeat.GetTLSStatement(), heartbeat.TLSSignature, cutoff)
-	}
-	return s.hasTLSSignature(heartbeat)
-}
-
 // getHeartbeatFilter returns a function that reports whether the node must not believe a relayed heartbeat, even with a valid signature.
 func (s *KeyState) getHeartbeatFilter(now monotime.Time) func(*wire.Heartbeat) bool {
-	isConfirmed, needsTLSSignature := s.IsConfirmed(now), s.mayHoldRetiredKey(now) && !s.isLastProducerDisk()
+	isConfirmed, needsTLSSignature := s.IsConfirmed(now), s.mayHoldRetiredKey(now)
 	return func(heartbeat *wire.Heartbeat) bool {
-		return !isConfirmed || needsTLSSignature && !s.hasTrustedTLSSignature(now, heartbeat)
+		return !isConfirmed || needsTLSSignature && !s.hasTLSSignature(heartbeat)
 	}
 }
 
@@ -196,14 +140,12 @@ func (s *KeyState) isWithinLease(now, confirmedAt monotime.Time) bool {
 
 // Admit returns what the state machine may see of message, or nil. authenticate is Authenticator.Admit for Links.
 // While the node's keys are not confirmed, it removes all that a gateway relays in the name of a producer.
-// While no quorum leader confirms them, it marks the entries that no broker has signed as unconfirmed and, unless isLastProducerDisk,
+// While no quorum leader confirms them, it marks the entries that no broker has signed as unconfirmed, and
 // removes the heartbeats without a valid TLS signature.
 func (s *KeyState) Admit(now monotime.Time, from wire.Address, message wire.Message, authenticate func(wire.Address, wire.Message) bool) wire.Message {
 	if from.Node.Role != wire.RoleGateway {
 		if report, isReport := message.(*wire.BrokerReport); isReport && from.Node.Role == wire.RoleBroker {
 			s.learnFromBroker(now, from.Node, report)
-		} else if status, isStatus := message.(*wire.PeerStatus); isStatus && from.Node.Role == wire.RoleProducer && from.Node.Index < chain.ProducerCount {
-			s.observePeerStatus(from.Node.Index, status)
 		}
 		return selectIf(message, authenticate(from, message))
 	}
@@ -233,15 +175,21 @@ func (s *KeyState) Admit(now monotime.Time, from wire.Address, message wire.Mess
 		return selectIf(&probe, authenticate(from, &probe))
 	case *wire.LogView:
 		if view, isUntrusted := *message, s.getHeartbeatFilter(now); authenticate(from, &view) {
-			if view.Stored == nil && s.isSignedWithLoggedKey(message.Stored) {
-				view.Stored = message.Stored
-			}
 			return s.filterView(view, isUntrusted)
 		}
 		return nil
 	default:
 		return selectIf(message, authenticate(from, message))
 	}
+}
+
+// admitFetchResult is Admit for a result that a gateway has relayed.
+func (s *KeyState) admitFetchResult(
+	now monotime.Time, from wire.Address, result wire.FetchResult, authenticate func(wire.Address, wire.Message) bool,
+) wire.Message {
+	result.IsUnconfirmed = s.mayHoldRetiredKey(now) && !s.isSignedByBroker(&result)
+	result.VerifiedChanges = s.Links.GetSchedule().Changes
+	return selectIf(&result, s.IsConfirmed(now) && authenticate(from, &result))
 }
 
 func selectIf(message wire.Message, isAdmitted bool) wire.Message {
@@ -257,11 +205,10 @@ func (s *KeyState) learnFromBroker(now monotime.Time, broker wire.NodeID, report
 	if probedAt > now || int(broker.Index) >= len(s.genesis.BrokerKeys) || s.genesis.BrokerQuorum() == 1 {
 		return
 	}
-	reported := peerList{chain.Schedule{Genesis: s.genesis, Changes: report.Changes}, report.Attested, probedAt}
-	s.recordPeerList(now, broker.Index, reported)
-	if merged, err := mergeChanges(s.known.GetSchedule(), report.Changes); err == nil {
-		s.storeChanges(merged, report.Tip.Block, report.Attested.Generation)
-		s.recordAttestedBlock(reported.Schedule, report.Attested)
+	s.followGeneration(report)
+	merged, err := mergeChanges(s.known.GetSchedule(), report.Changes)
+	// A list of an earlier generation may hold lost changes, and confirms nothing.
+	if err == nil && s.storeChanges(merged, report.Tip.Block, report.ChangesGeneration) {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		s.mu.witnesses.observeBroker(broker.Index, probedAt)
@@ -282,8 +229,5 @@ func (s *KeyState) filterView(view wire.LogView, isUntrusted func(*wire.Heartbea
 		return isUntrusted(heartbeat) || view.HasOtherKeys &&
 			!s.Links.VerifyProducer(heartbeat.Producer, chain.DomainHeartbeat, s.Links.GetLiveBlock(heartbeat.Tip.Block), heartbeat.Statement(), heartbeat.Signature)
 	})
-	if view.Stored != nil && isUntrusted(view.Stored) {
-		view.Stored = nil
-	}
 	return &view
 }

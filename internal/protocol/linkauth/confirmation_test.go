@@ -74,42 +74,11 @@ func TestProducerThatBrokersConfirmBelievesOnlyTLSSignatures(t *testing.T) {
 	require.True(t, isQuarantined(), "the broker's signature of another entry")
 }
 
-func TestRevokedKeyCountsOnlyAfterTheLossOfBothPeers(t *testing.T) {
-	const cutoff, finalUnixTime = 1000, 1000 + maxOperatorClockLagSeconds
-	network, first, second := chainfixture.NewNetwork(1), wire.Producer(0), wire.Producer(1)
-	revocationTimes, heartbeat := map[wire.NodeID]uint64{}, newSignedHeartbeat(network, first)
-	newSurvivor := func() *testNode {
-		revocationTimes[first], revocationTimes[second] = cutoff, finalUnixTime+1
-		survivor := newTestNode(t, network, wire.Producer(2))
-		survivor.tls = chainfixture.TLSKeys{RevocationTimes: revocationTimes}
-		survivor.FollowLedger(LedgerState{FinalUnixTime: finalUnixTime, LogConfirmedAt: survivor.now})
-		return survivor
-	}
-	receiveStatus := func(n *testNode, status *wire.PeerStatus) {
-		n.admitMessage(wire.Address{Node: second, Lane: wire.LanePeer}, status)
-	}
-	for name, modify := range map[string]func(*testNode){
-		"one revocation":              func(*testNode) { delete(revocationTimes, second) },
-		"an old revocation":           func(*testNode) { revocationTimes[second] = cutoff - 1 },
-		"a revocation without a time": func(*testNode) { revocationTimes[second] = 0 },
-		"a later final block": func(n *testNode) {
-			n.FollowLedger(LedgerState{FinalUnixTime: finalUnixTime + 1, LogConfirmedAt: n.now})
-		},
-		"the recovery flag":        func(n *testNode) { n.FollowLedger(LedgerState{LogConfirmedAt: n.now}) },
-		"a replacement that votes": func(n *testNode) { receiveStatus(n, &wire.PeerStatus{Voter: true}) },
-		"only gateways confirm":    func(n *testNode) { n.now += ConfirmationLease; n.probeFrom(network, 0, 1) },
-	} {
-		survivor := newSurvivor()
-		receiveStatus(survivor, &wire.PeerStatus{NeedsRecovery: true})
-		require.True(t, survivor.isHeartbeatAdmitted(heartbeat), name)
-		modify(survivor)
-		require.True(t, survivor.IsConfirmed(survivor.now), name)
-		require.False(t, survivor.isHeartbeatAdmitted(heartbeat), name)
-	}
-	besideNewBrokers := newSurvivor()
-	besideNewBrokers.now += ConfirmationLease
-	besideNewBrokers.probeFrom(network, 0, 1)
-	besideNewBrokers.FollowLedger(LedgerState{FinalUnixTime: finalUnixTime, NoNewerKeysAt: besideNewBrokers.now})
-	require.True(t, besideNewBrokers.isHeartbeatAdmitted(heartbeat), "two gateways confirm, and the brokers know no key change")
-	require.False(t, newSurvivor().isHeartbeatAdmitted(newSignedHeartbeat(network, wire.Gateway(0))), "the TLS key of another node")
+func TestProducerBelievesNoHeartbeatOfARevokedKey(t *testing.T) {
+	network := chainfixture.NewNetwork(1)
+	survivor, heartbeat := newTestNode(t, network, wire.Producer(2)), newSignedHeartbeat(network, wire.Producer(0))
+	survivor.FollowLedger(LedgerState{LogConfirmedAt: survivor.now})
+	require.True(t, survivor.isHeartbeatAdmitted(heartbeat))
+	survivor.tls = chainfixture.TLSKeys{Revoked: map[wire.NodeID]bool{wire.Producer(0): true, wire.Producer(1): true}}
+	require.False(t, survivor.isHeartbeatAdmitted(heartbeat))
 }

@@ -18,22 +18,11 @@ var (
 	errUnprovenChanges    = errors.New("the changes lack the attestations of two producers")
 )
 
-// Keyring holds the private keys of one node.
-type Keyring interface {
-	chain.Keyring
-	// ListKeys returns the keys for which FindSigner has a result, oldest first.
-	ListKeys() []chain.PublicKey
-}
-
 // TLSKeys signs with the TLS key of one node, and checks signatures against the cluster's CA and its revocations.
 type TLSKeys interface {
 	SignStatement(statement []byte) wire.TLSSignature
 	// VerifyStatement reports whether the node signer has signed statement with a TLS key that is not revoked.
 	VerifyStatement(signer wire.NodeID, statement []byte, signature wire.TLSSignature) bool
-	// VerifyStatementAsOf is VerifyStatement with only the revocations before the Unix time cutoff.
-	VerifyStatementAsOf(signer wire.NodeID, statement []byte, signature wire.TLSSignature, cutoff uint64) bool
-	// GetRevocationTime returns the Unix time of the newest revocation of a key of node, or 0.
-	GetRevocationTime(node wire.NodeID) uint64
 }
 
 // KeyState is what a node knows of the configuration changes. It is safe for concurrent use.
@@ -47,12 +36,10 @@ type KeyState struct {
 	// Links checks what gateways relay. On a broker it is Final. On a producer it follows the sealer's ledger.
 	Links *chain.Verifier
 	// known holds the final changes and those that gateways have proven. On a broker it is Final.
-	known *chain.Verifier
-	// logged holds the changes of Links, and the later ones in the entries that a producer has fetched from brokers.
-	logged  *chain.Verifier
+	known   *chain.Verifier
 	node    wire.NodeID
 	genesis *chain.Genesis
-	keyring Keyring
+	keyring chain.Keyring
 	tls     TLSKeys
 
 	mu struct {
@@ -61,12 +48,10 @@ type KeyState struct {
 		ledger LedgerState
 		// attestedBlock is the newest block in a proof of the changes of known, and announcedGeneration the generation of the proof that added the last.
 		attestedBlock, announcedGeneration uint64
-		// attested is the second result of GetAttestedChanges.
-		attested chain.AttestedBlock
-		// peerLists holds the newest answer of each other broker.
-		peerLists   []peerList
-		attestation *wire.KeyAttestation
-		witnesses   witnesses
+		// installedGeneration is the second result of GetInstalledChanges.
+		installedGeneration uint64
+		attestation         *wire.KeyAttestation
+		witnesses           witnesses
 	}
 }
 
@@ -76,22 +61,18 @@ type LedgerState struct {
 	Changes    []chain.ConfigChange
 	FinalCount int
 	FinalBlock uint64
-	// FinalUnixTime is the timestamp of FinalBlock, or 0 on a producer with the recovery flag.
-	FinalUnixTime uint64
 	// Generation is that of the seal of FinalBlock.
 	Generation uint64
 	// IsQuorumLeader is set for a producer that has every change, and so ignores announcements.
 	IsQuorumLeader bool
 	// ConfirmedAt is the newest time at which a quorum leader knew no other key change, or 0. LogConfirmedAt is the same for a majority of the brokers.
 	ConfirmedAt, LogConfirmedAt monotime.Time
-	// NoNewerKeysAt is LogConfirmedAt with the brokers that know no key change. It confirms no keys.
-	NoNewerKeysAt monotime.Time
 }
 
 // NewKeyState returns the state of a node that knows no change. Only a producer needs keyring.
-func NewKeyState(genesis *chain.Genesis, node wire.NodeID, keyring Keyring, tls TLSKeys) (_ *KeyState, err error) {
+func NewKeyState(genesis *chain.Genesis, node wire.NodeID, keyring chain.Keyring, tls TLSKeys) (_ *KeyState, err error) {
 	state := &KeyState{node: node, genesis: genesis, keyring: keyring, tls: tls}
-	for _, verifier := range []**chain.Verifier{&state.Final, &state.Links, &state.known, &state.logged} {
+	for _, verifier := range []**chain.Verifier{&state.Final, &state.Links, &state.known} {
 		if *verifier, err = chain.NewVerifier(genesis); err != nil {
 			return nil, err
 		}
@@ -99,37 +80,31 @@ func NewKeyState(genesis *chain.Genesis, node wire.NodeID, keyring Keyring, tls 
 	if node.Role == wire.RoleBroker {
 		state.Links, state.known = state.Final, state.Final
 	}
-	state.mu.witnesses, state.mu.peerLists = newWitnesses(genesis), make([]peerList, len(genesis.BrokerKeys))
+	state.mu.witnesses = newWitnesses(genesis)
 	return state, nil
 }
 
 // LearnAnnouncement verifies and keeps the changes that a gateway has sent. A broker stores them, so it takes
 // them only while its keys are confirmed. A producer drops them once its own final changes conflict with them.
 func (s *KeyState) LearnAnnouncement(now monotime.Time, announcement *wire.KeyChanges) error {
-	isBroker, announced := s.node.Role == wire.RoleBroker, chain.Schedule{Genesis: s.genesis, Changes: announcement.Changes}
-	if isBroker && s.mayHoldRetiredKey(now) {
-		announcement = s.filterAttestations(*announcement)
-	}
-	if isBroker && !announced.StartsWith(s.known.GetSchedule().Changes) {
-		return s.dropLostChanges(now, announcement)
-	} else if isBroker && !s.IsConfirmed(now) {
-		return errUnconfirmedKeys
+	if s.node.Role == wire.RoleBroker {
+		if s.mayHoldRetiredKey(now) {
+			announcement = s.filterAttestations(*announcement)
+		}
+		if !s.IsConfirmed(now) {
+			return errUnconfirmedKeys
+		}
 	}
 	merged, err := mergeChanges(s.known.GetSchedule(), announcement.Changes)
 	if err != nil {
 		return err
 	}
-	attested, err := verifyAttestations(merged, announcement, s.known.GetLiveBlock)
+	attested, err := s.verifyAttestations(merged, announcement)
 	if err != nil {
 		return err
-	} else if !s.storeChanges(merged, attested.Block, attested.Generation) {
+	}
+	if !s.storeChanges(merged, attested.Block, attested.Generation) {
 		return errOutdatedChanges
-	}
-	if !isBroker {
-		return nil
-	}
-	if attested, err = verifyAttestations(merged, announcement, getNewestBlock); err == nil {
-		s.recordAttestedBlock(announced, attested)
 	}
 	return nil
 }
@@ -159,12 +134,12 @@ func mergeChanges(known chain.Schedule, changes []chain.ConfigChange) (merged ch
 }
 
 // verifyAttestations returns the newest block that two producers have attested together with the changes of announcement.
-// Each must have signed with the key that keys gives it for getKeyBlock of the attested block.
-func verifyAttestations(keys chain.Schedule, announcement *wire.KeyChanges, getKeyBlock func(uint64) uint64) (chain.AttestedBlock, error) {
+// Each must have signed with the key that keys gives it for the attested block, unless that key has retired.
+func (s *KeyState) verifyAttestations(keys chain.Schedule, announcement *wire.KeyChanges) (chain.AttestedBlock, error) {
 	headHash := chain.Schedule{Genesis: keys.Genesis, Changes: announcement.Changes}.ComputeHeadHash()
 	byProducer := map[uint8]chain.AttestedBlock{}
 	for _, attestation := range announcement.Attestations[:min(len(announcement.Attestations), chain.ProducerCount)] {
-		if attestation.HeadHash == headHash && keys.VerifyAttestation(&attestation.KeyAttestation, getKeyBlock(attestation.Block)) {
+		if attestation.HeadHash == headHash && keys.VerifyAttestation(&attestation.KeyAttestation, s.known.GetLiveBlock(attestation.Block)) {
 			byProducer[attestation.Producer] = attestation.AttestedBlock
 		}
 	}
@@ -179,12 +154,12 @@ func verifyAttestations(keys chain.Schedule, announcement *wire.KeyChanges, getK
 }
 
 // storeChanges keeps schedule, which is final on a chain of generation that has reached block, and reports whether it did.
-// It does not if known has since taken other changes, or if the chain has lost those that schedule adds.
+// It does not if known has since taken other changes, or if a later generation has begun.
 func (s *KeyState) storeChanges(schedule chain.Schedule, block, generation uint64) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	known := s.known.GetSchedule().Changes
-	if !schedule.StartsWith(known) || s.isLostExtensionLocked(schedule.Changes[len(known):], generation) {
+	if !schedule.StartsWith(known) || generation < max(s.mu.installedGeneration, s.mu.ledger.Generation) {
 		return false
 	}
 	if len(schedule.Changes) > len(known) {
@@ -242,20 +217,15 @@ func (s *KeyState) AttestChanges() *wire.KeyAttestation {
 	if s.node.Role != wire.RoleProducer || answer != nil && answer.AttestedBlock == attested {
 		return answer
 	}
-	currentKey := final.GetKey(chain.SettingProducerKey, uint8(s.node.Index), attested.Block)
-	if s.keyring.FindSigner(currentKey) == nil {
+	signer := s.keyring.FindSigner(final.GetKey(chain.SettingProducerKey, uint8(s.node.Index), attested.Block))
+	if signer == nil {
 		return nil
 	}
-	answer = &wire.KeyAttestation{KeyAttestation: chain.KeyAttestation{Producer: uint8(s.node.Index), HeadHash: final.ComputeHeadHash(), AttestedBlock: attested}}
-	signWithKey := func(key chain.PublicKey) chain.Signature {
-		return s.keyring.FindSigner(key).Sign(chain.DomainKeyAttestation, attested.Block, answer.Statement())
-	}
-	answer.Signature, answer.TLSSignature = signWithKey(currentKey), s.tls.SignStatement(answer.GetTLSStatement())
-	for _, key := range slices.Backward(s.keyring.ListKeys()) {
-		if key != currentKey && len(answer.OtherSignatures) < chain.MaxOtherSignatureCount {
-			answer.OtherSignatures = append(answer.OtherSignatures, signWithKey(key))
-		}
-	}
+	answer = &wire.KeyAttestation{KeyAttestation: chain.KeyAttestation{
+		Producer: uint8(s.node.Index), HeadHash: final.ComputeHeadHash(), AttestedBlock: attested,
+	}}
+	answer.Signature = signer.Sign(chain.DomainKeyAttestation, attested.Block, answer.Statement())
+	answer.TLSSignature = s.tls.SignStatement(answer.GetTLSStatement())
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.mu.attestation = answer

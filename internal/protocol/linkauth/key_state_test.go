@@ -1,7 +1,6 @@
 package linkauth
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -12,7 +11,6 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 	"github.com/zamora-pay/zanzibar/internal/testing/chainfixture"
-	"github.com/zamora-pay/zanzibar/internal/testing/knownbug"
 )
 
 const (
@@ -159,26 +157,6 @@ func TestEmptyBrokerBelievesNoRetiredKey(t *testing.T) {
 	require.True(t, broker.isEntryAdmitted(newSignedOpen(genuine, 0, laterBlock)))
 }
 
-func TestBrokerDropsAChangeThatTheChainHasLost(t *testing.T) {
-	lost, current := chainfixture.NewNetwork(1), chainfixture.NewNetwork(1)
-	lost.ReplaceKey(changeHeight, chain.SettingProducerKey, 1)
-	broker := newTestNode(t, lost, wire.Broker(0))
-	broker.answerFromBrokers(lost, 1, 2)
-	broker.receiveLeaderHeartbeat(lost)
-	const lastRecordBlock = changeHeight - chain.MinNoticeBlockCount
-	require.ErrorIs(t, broker.LearnAnnouncement(broker.now, newAnnouncement(current, lastRecordBlock-1, 0, 1, 2)), errOutdatedChanges)
-	require.ErrorIs(t, broker.LearnAnnouncement(broker.now, newAnnouncement(current, laterBlock, 0, 1)), errUnprovenChanges, "the replaced key")
-	require.Len(t, broker.Final.GetSchedule().Changes, 1)
-
-	require.NoError(t, broker.LearnAnnouncement(broker.now, newAnnouncement(current, lastRecordBlock, 0, 1, 2)))
-	broker.answerFromBrokers(lost, 1, 2)
-	require.True(t, broker.isEntryAdmitted(newSignedOpen(current, 1, laterBlock)))
-
-	current.ReplaceKey(laterBlock, chain.SettingProducerKey, 1)
-	require.NoError(t, broker.LearnAnnouncement(broker.now, newAnnouncement(current, lastRecordBlock+1, 0, 2)))
-	require.True(t, broker.isEntryAdmitted(newSignedOpen(current, 1, laterBlock)))
-}
-
 func TestProducerPrefersItsLedgerToALongerAnnouncement(t *testing.T) {
 	genuine, forged := newRivalNetworks()
 	producer, changes := newTestNode(t, genuine, wire.Producer(2)), genuine.GetSchedule().Changes
@@ -277,33 +255,14 @@ func (n *testNode) isHeartbeatAdmitted(heartbeat *wire.Heartbeat) bool {
 	return n.admitMessage(faultyLink, &wire.Probe{Heartbeat: heartbeat}).(*wire.Probe).Heartbeat != nil
 }
 
-func TestProducerNeedsNoTLSSignatureOnlyWhileBothPeersHaveLostTheirDisks(t *testing.T) {
-	network := chainfixture.NewNetwork(1)
-	producer, heartbeat := newTestNode(t, network, wire.Producer(2)), newSignedHeartbeat(network, wire.Gateway(0))
-	producer.probeFrom(network, 0, 1)
-	producer.receivePeerStatus(0, wire.PeerStatus{NeedsRecovery: true})
-	producer.receivePeerStatus(1, wire.PeerStatus{})
-	require.False(t, producer.isHeartbeatAdmitted(heartbeat), "one lost disk and one restart")
-	producer.receivePeerStatus(1, wire.PeerStatus{NeedsRecovery: true})
-	require.True(t, producer.isHeartbeatAdmitted(heartbeat), "two lost disks")
-	producer.receivePeerStatus(1, wire.PeerStatus{})
-	require.True(t, producer.isHeartbeatAdmitted(heartbeat), "one recovery flag is cleared")
-	producer.receivePeerStatus(1, wire.PeerStatus{Voter: true})
-	require.False(t, producer.isHeartbeatAdmitted(heartbeat), "one replacement votes")
-}
-
 func TestSurvivorOfTwoLostDisksBelievesNoRetiredKey(t *testing.T) {
 	network := chainfixture.NewNetwork(1)
 	producer := newTestNode(t, network, wire.Producer(2))
 	producer.probeFrom(network, 0, 1)
 	producer.receivePeerStatus(0, wire.PeerStatus{NeedsRecovery: true})
 	producer.receivePeerStatus(1, wire.PeerStatus{NeedsRecovery: true})
-	knownbug.ExpectFailure(t, "security-18", func() error {
-		if producer.isHeartbeatAdmitted(newSignedHeartbeat(network, wire.Gateway(0))) {
-			return errors.New("the survivor admits a heartbeat that lacks the TLS signature of its producer")
-		}
-		return nil
-	})
+	require.False(t, producer.isHeartbeatAdmitted(newSignedHeartbeat(network, wire.Gateway(0))))
+	require.True(t, producer.isHeartbeatAdmitted(newSignedHeartbeat(network, wire.Producer(0))))
 }
 
 func TestBrokerThatOnlyGatewaysConfirmStoresNoChangeOfRetiredKeys(t *testing.T) {
@@ -311,17 +270,6 @@ func TestBrokerThatOnlyGatewaysConfirmStoresNoChangeOfRetiredKeys(t *testing.T) 
 	broker := newTestNode(t, genuine, wire.Broker(0))
 	broker.probeFrom(chainfixture.NewNetwork(1), 0, 1)
 	require.ErrorIs(t, broker.LearnAnnouncement(broker.now, newAnnouncement(forged, laterBlock, 0, 1)), errUnprovenChanges)
-	require.NoError(t, broker.LearnAnnouncement(broker.now, collectAttestations(t, genuine, chain.AttestedBlock{Block: laterBlock})))
+	require.NoError(t, broker.LearnAnnouncement(broker.now, addTLSSignatures(newAnnouncement(genuine, laterBlock, 0, 1, 2))))
 	require.Equal(t, genuine.GetSchedule().Changes, broker.Final.GetSchedule().Changes)
-}
-
-func TestBrokerDropsLostKeyChangesOnceOneOfTheKeysSignsAgain(t *testing.T) {
-	lost, _ := newRivalNetworks()
-	broker, current := newTestNode(t, lost, wire.Broker(0)), chainfixture.NewNetwork(1)
-	broker.answerFromBrokers(lost, 1, 2)
-	broker.receiveLeaderHeartbeat(lost)
-	current.ChangeSetting(laterBlock, chain.SettingProducerKey, 0, lost.GetSchedule().Changes[0].Value)
-	current.Producers[0] = lost.Producers[0]
-	require.NoError(t, broker.LearnAnnouncement(broker.now, newAnnouncement(current, laterBlock, 0, 1, 2)))
-	require.Equal(t, current.GetSchedule().Changes, broker.Final.GetSchedule().Changes)
 }

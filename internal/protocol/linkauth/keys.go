@@ -7,7 +7,7 @@ import (
 )
 
 // Admit is Authenticate for a node that follows key changes, and has two effects. A valid heartbeat tells a broker how
-// far the chain has come. A gateway's probe, and a broker's view, lose the attachments that this node cannot use.
+// far the chain has come. A gateway's probe loses the attachments that this node cannot use.
 func (a *Authenticator) Admit(from wire.Address, message wire.Message) bool {
 	if probe, isProbe := message.(*wire.Probe); isProbe && from.Node.Role == wire.RoleGateway {
 		a.removeInvalidAttachments(probe)
@@ -17,10 +17,6 @@ func (a *Authenticator) Admit(from wire.Address, message wire.Message) bool {
 	}
 	if heartbeat, isHeartbeat := message.(*wire.Heartbeat); isHeartbeat && a.role == wire.RoleBroker {
 		a.verifier.ObserveBlock(min(heartbeat.Final.Block, heartbeat.Tip.Block))
-	}
-	// The broker may have known other keys when it stored the heartbeat, so its key digest says nothing about that one.
-	if view, isView := message.(*wire.LogView); isView && view.Stored != nil && a.isInvalid(view.Stored) {
-		view.Stored = nil
 	}
 	return true
 }

@@ -118,13 +118,9 @@ type BrokerReport struct {
 	Recovering bool `proto:"2"`
 	// Tip is the quorum entry of highest rank that the broker holds.
 	Tip chain.Position `proto:"3"`
-	// HasKeyChanges makes a gateway announce even an empty list, from which the broker learns that the chain has lost them.
-	HasKeyChanges bool `proto:"4"`
 	// Changes holds the final changes that the broker knows, in an answer to another broker.
 	Changes []chain.ConfigChange `proto:"5"`
-	// Attested orders Changes among lists that conflict: see linkauth.KeyState.GetAttestedChanges.
-	Attested chain.AttestedBlock `proto:"6"`
-	// The remaining fields are set only on LanePeer. The sender acks no quorum entry of a generation below FenceGeneration.
+	// The remaining fields are set only on LanePeer. The sender acks no entry of a generation below FenceGeneration.
 	FenceGeneration uint64 `proto:"7"`
 	// IsFenceUnknown is set if the sender has lost its disk, and may have lost a fence with it.
 	IsFenceUnknown bool `proto:"8"`

@@ -51,11 +51,6 @@ type LogView struct {
 	Tip chain.Position `proto:"8"`
 	// Heartbeats holds the newest heartbeat of each producer that has sent one.
 	Heartbeats []AgedHeartbeat `proto:"9"`
-	// Recovering is set by a broker that may lack entries which it has acknowledged. Its view has no Heartbeats, and counts toward no majority.
-	Recovering bool `proto:"10"`
-	// Stored is the heartbeat on the disk of a restarted broker, if that names a committed entry from ReadBlock on, or else nil.
-	// Its age is unknown, so only its positions count.
-	Stored *Heartbeat `proto:"11,optional"`
 	// KeyDigest is chain.Schedule.ComputeKeyDigest of the changes that the broker knows.
 	KeyDigest common.Hash     `proto:"12"`
 	Signature chain.Signature `proto:"13,unsigned"`

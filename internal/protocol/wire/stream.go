@@ -157,6 +157,8 @@ type FetchResult struct {
 	TLSSignature TLSSignature `proto:"5"`
 	// IsUnconfirmed is set by a receiver that cannot rule out that a retired key has signed the entries.
 	IsUnconfirmed bool `proto:"-"`
+	// VerifiedChanges is set by a receiver to the changes that it knew when it verified the entries of a gateway.
+	VerifiedChanges []chain.ConfigChange `proto:"-"`
 }
 
 // GetTLSStatement returns the bytes that TLSSignature covers. Entries must not be empty. The hash of the last covers the others.

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/binary"
 	"hash/crc32"
-	"math"
 
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 )
@@ -12,8 +11,8 @@ import (
 // TLSKeys replaces the nodes' TLS keys by a checksum. A test signs with it only what the node itself would sign.
 type TLSKeys struct {
 	Node wire.NodeID
-	// RevocationTimes holds the Unix time at which the key of a node was revoked.
-	RevocationTimes map[wire.NodeID]uint64
+	// Revoked is the set of the nodes whose keys are revoked.
+	Revoked map[wire.NodeID]bool
 }
 
 // SignStatement implements linkauth.TLSKeys.
@@ -23,15 +22,7 @@ func (k TLSKeys) SignStatement(statement []byte) wire.TLSSignature {
 
 // VerifyStatement implements linkauth.TLSKeys.
 func (k TLSKeys) VerifyStatement(signer wire.NodeID, statement []byte, signature wire.TLSSignature) bool {
-	return k.VerifyStatementAsOf(signer, statement, signature, math.MaxUint64)
-}
-
-// VerifyStatementAsOf implements linkauth.TLSKeys.
-func (k TLSKeys) VerifyStatementAsOf(signer wire.NodeID, statement []byte, signature wire.TLSSignature, cutoff uint64) bool {
-	unixTime, isRevoked := k.RevocationTimes[signer]
 	expected := TLSKeys{Node: signer}.SignStatement(statement)
-	return (!isRevoked || unixTime >= cutoff) && bytes.Equal(signature.Certificate, expected.Certificate) && bytes.Equal(signature.Signature, expected.Signature)
+	isEqual := bytes.Equal(signature.Certificate, expected.Certificate) && bytes.Equal(signature.Signature, expected.Signature)
+	return isEqual && !k.Revoked[signer]
 }
-
-// GetRevocationTime implements linkauth.TLSKeys.
-func (k TLSKeys) GetRevocationTime(node wire.NodeID) uint64 { return k.RevocationTimes[node] }

@@ -67,8 +67,8 @@ type cluster struct {
 	network network
 	history history
 	clients clients
-	// revocationTimes is the chainfixture.TLSKeys.RevocationTimes of every node.
-	revocationTimes map[wire.NodeID]uint64
+	// revokedNodes is the chainfixture.TLSKeys.Revoked of every node.
+	revokedNodes map[wire.NodeID]bool
 	// signingKeys and configuration are nil if changeCount is 0.
 	signingKeys   signingKeys
 	configuration *configurationRecord
@@ -87,7 +87,7 @@ func newCluster(random *rand.Rand, parameters settings, tracer Tracer) *cluster 
 	c.genesis.TurnLength, c.genesis.RecordByteLimit = c.turnLength, chain.MinRecordByteLimit
 	c.genesis.BlockByteLimit = cmp.Or(c.blockByteLimit, c.genesis.BlockByteLimit)
 	c.genesis.ProducerKeys, c.genesis.BrokerKeys = make([]chain.PublicKey, chain.ProducerCount), make([]chain.PublicKey, brokerCount)
-	c.revocationTimes = map[wire.NodeID]uint64{}
+	c.revokedNodes = map[wire.NodeID]bool{}
 	state := c.createWallets()
 	if c.changeCount > 0 {
 		c.createGenesisKeys()

@@ -1,7 +1,6 @@
 package simulator
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -11,7 +10,6 @@ import (
 
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
-	"github.com/zamora-pay/zanzibar/internal/testing/knownbug"
 )
 
 func TestGatewaysConfirmTheKeysOfBrokersThatAreCutFromEachOther(t *testing.T) {
@@ -36,67 +34,6 @@ func TestGatewaysConfirmTheKeysOfASurvivorThatStartsWithTheLogDown(t *testing.T)
 		t.Errorf("the survivor's chain lacks the final block %d", final.Block)
 	}
 	require.GreaterOrEqual(t, third.getProducerStatus().Final.Block+1, final.Block, "the gateways call the earlier blocks final")
-}
-
-// Only the heartbeats of the two lost producers name the final blocks that the survivor lacks.
-func TestSurvivorOfTwoRevokedProducersTakesTheirFinalBlocks(t *testing.T) {
-	t.Parallel()
-	s := newScenario(t, 1, allowVoids)
-	leader, second, survivor := s.listByRole()
-	survivor.crash()
-	s.advance(3 * time.Second)
-	revoked := leader.toSet() | second.toSet()
-	s.revokeTLSKeys(revoked)
-	s.applyToEach(s.brokers|revoked, (*node).stop)
-	final := s.history.blocks[s.history.getFinalHeight()].SealEntry()
-	survivor.start()
-	s.advance(10 * time.Second)
-	require.Less(t, survivor.getProducerStatus().Final.Block+1, final.Block, "the revocation holds while the lost disks may return")
-
-	for lost := range s.iterate(revoked) {
-		lost.wipe()
-		lost.start()
-	}
-	s.advance(3 * time.Second)
-	for producer := range s.iterate(s.producers) {
-		require.True(t, s.history.isAncestor(final.Position(), producer.getSealedHead().Position()), "%s lacks the final block %d", producer, final.Block)
-	}
-}
-
-// readGatewaysBesideNewBrokers returns an error unless the survivor of two lost producers takes the final blocks that only the gateways hold.
-// A revokedCount of 1 revokes the TLS key of the last leader.
-func readGatewaysBesideNewBrokers(t *testing.T, revokedCount int) error {
-	s := newScenario(t, 1, allowVoids)
-	survivor := s.findFollower()
-	survivor.crash()
-	s.advance(3 * time.Second)
-	lost := s.producers &^ survivor.toSet()
-	revoked := []nodeSet{0, s.findLeader().toSet(), lost}[revokedCount]
-	s.applyToEach(s.brokers|lost, (*node).stop)
-	s.revokeTLSKeys(revoked)
-	final := s.history.blocks[s.history.getFinalHeight()].SealEntry()
-	for broker := range s.iterate(s.brokers) {
-		broker.wipe()
-		broker.start()
-	}
-	s.advance(7 * time.Second)
-	survivor.start()
-	s.advance(5 * time.Second)
-	if !s.history.isAncestor(final.Position(), survivor.getSealedHead().Position()) {
-		return fmt.Errorf("the survivor's chain lacks the final block %d", final.Block)
-	}
-	return nil
-}
-
-func TestSurvivorOfTwoRevokedProducersReadsTheGatewaysAtOnce(t *testing.T) {
-	t.Parallel()
-	require.NoError(t, readGatewaysBesideNewBrokers(t, 0))
-	require.NoError(t, readGatewaysBesideNewBrokers(t, 2))
-}
-
-func TestSurvivorOfOneRevokedProducerReadsTheGatewaysAtOnce(t *testing.T) {
-	t.Parallel()
-	knownbug.ExpectFailure(t, "loss-44", func() error { return readGatewaysBesideNewBrokers(t, 1) })
 }
 
 // The victim is cut off during the change. It then hears only two gateways, which report its old keys and relay what the thief

@@ -150,9 +150,7 @@ func (c *cluster) observeBrokerMessage(sender *node, message wire.Message) {
 	case *wire.AppendAck:
 		c.checkBrokerAck(sender, message.Ack.Prefix.Position)
 	case *wire.LogView:
-		if !message.Recovering {
-			c.history.brokerAnsweredAt[sender.id.Index] = c.now
-		}
+		c.history.brokerAnsweredAt[sender.id.Index] = c.now
 	case *wire.AppendRefusal:
 		c.history.refusalCount++
 	}

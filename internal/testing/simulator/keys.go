@@ -4,7 +4,6 @@ import (
 	"crypto/ed25519"
 	"encoding/binary"
 	"errors"
-	"time"
 
 	"github.com/zamora-pay/zanzibar/internal/base/monotime"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
@@ -25,28 +24,10 @@ type signingKeys map[chain.PublicKey]chain.Signer
 
 func (k signingKeys) FindSigner(key chain.PublicKey) chain.Signer { return k[key] }
 
-// nodeKeyring is the linkauth.Keyring of one node. Its key file holds the keys of the genesis and of the final changes.
-type nodeKeyring struct {
-	*cluster
-	id wire.NodeID
-}
-
-func (k nodeKeyring) FindSigner(key chain.PublicKey) chain.Signer { return k.signingKeys[key] }
-
-func (k nodeKeyring) ListKeys() []chain.PublicKey {
-	keys := []chain.PublicKey{keyring.GetKey(chain.Schedule{Genesis: k.genesis}, k.id, 0)}
-	for _, change := range k.history.finalState.GetSchedule().Changes {
-		if change.Setting == keyring.GetSetting(k.id) && uint16(change.Index) == k.id.Index {
-			keys = append(keys, chain.PublicKey(change.Value))
-		}
-	}
-	return keys
-}
-
 // revokeTLSKeys makes every node refuse the TLS signatures of nodes.
 func (c *cluster) revokeTLSKeys(nodes nodeSet) {
 	for revoked := range c.iterate(nodes) {
-		c.revocationTimes[revoked.id] = uint64((simulatedEpoch + c.now) / time.Second)
+		c.revokedNodes[revoked.id] = true
 	}
 }
 
@@ -71,7 +52,7 @@ func (c *cluster) createGenesisKeys() {
 }
 
 func (c *cluster) newKeyState(id wire.NodeID) *linkauth.KeyState {
-	state, err := linkauth.NewKeyState(c.genesis, id, nodeKeyring{c, id}, chainfixture.TLSKeys{Node: id, RevocationTimes: c.revocationTimes})
+	state, err := linkauth.NewKeyState(c.genesis, id, c.signingKeys, chainfixture.TLSKeys{Node: id, Revoked: c.revokedNodes})
 	if err != nil {
 		panic(err)
 	}
@@ -86,9 +67,9 @@ func (n *node) initializeKeys() {
 	}
 	if n.keys = c.newKeyState(n.id); c.changeCount > 0 {
 		if previous != nil && n.id.Role == wire.RoleBroker && !c.drawPercent(50) {
-			changes, attested := previous.GetAttestedChanges()
+			changes, generation := previous.GetInstalledChanges()
 			n.keys.Final.SetChanges(changes)
-			n.keys.RestoreGeneration(attested.Generation)
+			n.keys.RestoreGeneration(generation)
 		}
 		n.authenticator = linkauth.New(n.id.Role, n.keys.Links)
 	}

@@ -29,7 +29,7 @@ func (n *node) startBroker() {
 		Genesis: c.genesis, Index: uint8(n.id.Index), Signer: n.newSigner(n.keys.Final.GetSchedule), Keys: n.keys.Final, Environment: n, Logger: n.logger,
 		RecordByteLimit: int(c.genesis.RecordByteLimit), RetentionBytes: brokerRetentionBytes, Entries: stored[olderCount:], IsPartial: olderCount > 0,
 		State: state, IsDiskLost: n.disk.needsRecovery || n.disk.state == nil && !n.disk.isInitialized,
-		AreKeysConfirmed: n.keys.IsConfirmed, GetAttestedChanges: n.keys.GetAttestedChanges,
+		AreKeysConfirmed: n.keys.IsConfirmed, GetInstalledChanges: n.keys.GetInstalledChanges,
 	})
 	n.broker = machine
 	n.linkProcess = n.addProcess(func(now monotime.Time, received *input) {

@@ -100,11 +100,9 @@ func TestSurvivorOfTwoRevokedProducersTakesTheLogsPrefix(t *testing.T) {
 		s.advanceToSeal(50 * millisecond)
 		s.submitLargeBurst(s.drawNode(s.gateways), 80)
 		s.advance(700 * millisecond)
-		// Revocations without a time exempt no heartbeat, so only the brokers' signatures release the entries.
-		for lost := range s.iterate(s.producers &^ survivor.toSet()) {
-			s.revocationTimes[lost.id] = 0
-			lost.stop()
-		}
+		// Only the brokers' signatures release the entries.
+		s.revokeTLSKeys(s.producers &^ survivor.toSet())
+		s.applyToEach(s.producers&^survivor.toSet(), (*node).stop)
 		s.advance(7 * time.Second)
 		s.addLinkFault("delay", linkFault{from: survivor.toSet(), to: s.gateways, isTwoWay: true, delay: delay})
 		survivor.start()

@@ -1,0 +1,201 @@
+package planner
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
+)
+
+// maxVoidBlockCount bounds the empty blocks of one recovery. Each takes 3 KB of a producer's memory until it is final.
+const maxVoidBlockCount = 1 << 17
+
+// decide fills the Report for the selected chain, or refuses that chain.
+func (p *Plan) decide() (err error) {
+	in, tip := p.input, p.path.getTip()
+	p.Report = Report{
+		Base: p.graph.base.position, Root: p.root.position, Final: p.findFinal().position, Best: p.best.position,
+		Tip: tip.position, KeptBlock: p.best.getNextBlock() - 1,
+	}
+	usedGeneration := max(p.graph.usedGeneration, chain.GetGeneration(p.Best.Epoch))
+	if p.Generation, err = in.selectGeneration(usedGeneration); err != nil {
+		return err
+	}
+	if err := p.checkLosses(); err != nil {
+		return err
+	}
+	recorded := tip.keys.GetSchedule().Changes
+	p.Changes = recorded
+	if required := p.graph.required.Changes; len(required) > len(recorded) {
+		p.Changes = slices.Concat(recorded, required[len(recorded):])
+		p.RestoredChangeCount = len(required) - len(recorded)
+	}
+	p.describeEntries()
+	p.describeCertificates()
+	p.describeSources(usedGeneration)
+	return nil
+}
+
+// findFinal returns the newest seal of path that is proven final. Later ones become final in the new generation.
+func (p *Plan) findFinal() *vertex {
+	for _, v := range slices.Backward(p.path[p.path.getIndex(p.root.position.Sequence):]) {
+		if v.summary != nil && p.certificates.isFinal[*v.summary] {
+			return v
+		}
+	}
+	return p.root
+}
+
+// isBeyondBest reports whether an entry at position would take the place of best if it were usable.
+func (p *Plan) isBeyondBest(position chain.Position) bool {
+	return position.Outranks(p.Best) && !isCoveredByFinal(position, p.Root) && !p.path.contains(position)
+}
+
+// checkLosses sets Losses, and refuses unless the operator has accepted them.
+func (p *Plan) checkLosses() error {
+	// reason is the error of the first loss.
+	var reason error
+	addLoss := func(cause error, loss Loss) {
+		reason = cmp.Or(reason, cause)
+		p.Losses = append(p.Losses, loss)
+	}
+	var trusted, uncertified *vertex
+	for _, v := range p.graph.ordered {
+		switch {
+		case !v.isSigned || v.isSolo || !p.isBeyondBest(v.position):
+		case v.isTrusted:
+			trusted = selectHigher(trusted, v)
+		case v.kind == chain.KindSeal && v.defect == nil:
+			uncertified = selectHigher(uncertified, v)
+		}
+	}
+	if trusted != nil {
+		holder := trusted.copies[0].source.GetName()
+		addLoss(cmp.Or(trusted.defect, ErrGap), Loss{Evidence: holder + " holds an entry", Position: trusted.position})
+	}
+	for _, source := range p.input.Sources {
+		position := chain.MaxPosition(source.Accepted, source.Final)
+		if !source.isGateway() && p.isBeyondBest(position) {
+			addLoss(ErrGap, Loss{Evidence: source.GetName() + " has accepted an entry", Position: position})
+		}
+	}
+	var certified chain.Position
+	for _, certificate := range p.certificates.preconfirmations {
+		if p.isBeyondBest(certificate.Prefix.Position) {
+			certified = chain.MaxPosition(certified, certificate.Prefix.Position)
+		}
+	}
+	if !certified.IsZero() {
+		addLoss(ErrGap, Loss{Evidence: "a certificate preconfirms payments", Position: certified})
+	}
+	for _, certificate := range slices.Backward(p.certificates.finality) {
+		if !p.hasBlock(certificate.Block) {
+			position := chain.Position{Block: certificate.Block.Number}
+			addLoss(ErrGap, Loss{Evidence: "a finality certificate names a block", Position: position})
+			break
+		}
+	}
+	if uncertified != nil {
+		cause := ErrGap
+		if uncertified.isUsable() {
+			cause = ErrUncertified
+		}
+		holder := uncertified.copies[0].source.GetName()
+		addLoss(cause, Loss{Evidence: holder + " holds a seal", Position: uncertified.position, IsUnproven: true})
+	}
+	if reason == nil || p.input.AcceptLossAfter != nil && *p.input.AcceptLossAfter <= p.KeptBlock {
+		return nil
+	}
+	remedy := "collect more evidence"
+	if p.Losses[0].IsUnproven {
+		remedy = "collect more evidence, name a gateway that is not compromised in --trust"
+	}
+	return fmt.Errorf("%w: %s, and the recovered chain ends after block %d; %s, or give --accept-loss-after %d",
+		reason, p.Losses[0], p.KeptBlock, remedy, p.KeptBlock)
+}
+
+// selectHigher returns the vertex of higher rank. first may be nil.
+func selectHigher(first, second *vertex) *vertex {
+	if first == nil || second.position.Outranks(first.position) {
+		return second
+	}
+	return first
+}
+
+func (p *Plan) hasBlock(block chain.BlockSummary) bool {
+	seal := p.path.findSeal(block.Number)
+	return seal != nil && seal.summary != nil && *seal.summary == block
+}
+
+// describeEntries counts the entries that are not kept, and sets Height.
+func (p *Plan) describeEntries() {
+	tip := p.path.getTip()
+	greatest := tip.getNextBlock()
+	if tip.isSolo && tip.kind == chain.KindSeal && tip != p.best && p.RestoredChangeCount == 0 {
+		// The solo chain has voided whatever followed best.
+		greatest = tip.position.Block
+	}
+	for _, loss := range p.Losses {
+		greatest = max(greatest, loss.Position.Block)
+	}
+	for _, v := range p.graph.ordered {
+		if !v.isSigned {
+			p.ForgedEntryCount++
+			continue
+		}
+		greatest = max(greatest, v.position.Block)
+		switch {
+		case p.path.contains(v.position) || isCoveredByFinal(v.position, p.Root):
+		case !v.isTrusted:
+			p.UncertifiedEntryCount++
+		case v.kind == chain.KindSeal && v.isSolo:
+			p.AbandonedBlockCount++
+		}
+	}
+	p.Height = min(greatest, tip.position.Block+maxVoidBlockCount)
+	p.IsHeightLimited = p.Height < greatest
+}
+
+// describeCertificates sets Unhonored.
+func (p *Plan) describeCertificates() {
+	for _, certificate := range p.certificates.preconfirmations {
+		position := certificate.Prefix.Position
+		if p.path.contains(position) {
+			continue
+		}
+		seal := p.path.findSeal(position.Block)
+		wasVoid := seal != nil && seal.hasVoidMark && seal.position.Sequence <= p.Best.Sequence
+		p.Unhonored = append(p.Unhonored, UnhonoredCertificate{Position: position, WasVoid: wasVoid})
+	}
+}
+
+// describeSources sets Sources and the guarantee. A preconfirmed batch is on a majority of the brokers, and a fenced
+// broker acknowledges no more of them. So any fenced majority of the original disks includes a holder of each batch.
+func (p *Plan) describeSources(usedGeneration uint64) {
+	in := p.input
+	for _, node := range in.listNodes() {
+		isFenced := func(source *Source) bool { return source.Fence > usedGeneration }
+		described := SourceReport{
+			Name: node.String(), IsLost: in.isLost(node), IsTrusted: slices.Contains(in.Trusted, node),
+			IsCollected: in.hasSource(node, func(*Source) bool { return true }),
+			IsFenced:    node.Role != wire.RoleGateway && in.hasSource(node, isFenced),
+		}
+		described.IsWitness = node.Role == wire.RoleBroker && !described.IsLost &&
+			in.hasSource(node, func(source *Source) bool {
+				oldest, hasEntries := p.graph.oldestBlocks[source]
+				return isFenced(source) && source.IsIntact && hasEntries && oldest <= p.Root.Block+1
+			})
+		if described.IsWitness {
+			p.WitnessCount++
+		}
+		p.Sources = append(p.Sources, described)
+	}
+	if in.hasSource(wire.NodeID{}, func(*Source) bool { return true }) {
+		p.Sources = append(p.Sources, SourceReport{Name: "backup", IsCollected: true})
+	}
+	p.KeepsPreconfirmations = p.WitnessCount >= in.Genesis.BrokerQuorum() &&
+		!slices.ContainsFunc(p.Losses, func(loss Loss) bool { return !loss.IsUnproven }) &&
+		!slices.ContainsFunc(p.Unhonored, func(certificate UnhonoredCertificate) bool { return !certificate.WasVoid })
+}

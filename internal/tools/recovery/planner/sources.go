@@ -1,0 +1,127 @@
+package planner
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/membership"
+	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
+)
+
+// listNodes returns the nodes that can hold evidence.
+func (in *Input) listNodes() []wire.NodeID {
+	var nodes []wire.NodeID
+	for index := range in.Genesis.Members().Members().All() {
+		nodes = append(nodes, wire.Producer(index))
+	}
+	for index := range in.Genesis.BrokerKeys {
+		nodes = append(nodes, wire.Broker(uint8(index)))
+	}
+	return append(nodes, in.Gateways...)
+}
+
+func (in *Input) isLost(node wire.NodeID) bool { return slices.Contains(in.Lost, node) }
+
+func (in *Input) isTrusted(source *Source) bool {
+	return !source.isGateway() || slices.Contains(in.Trusted, source.Node)
+}
+
+// hasSource reports whether a collection of node matches.
+func (in *Input) hasSource(node wire.NodeID, matches func(*Source) bool) bool {
+	return slices.ContainsFunc(in.Sources, func(source *Source) bool { return source.Node == node && matches(source) })
+}
+
+// checkNodes refuses unless every node is accounted for, and too few producers survive to continue by themselves.
+func (in *Input) checkNodes() error {
+	nodes := in.listNodes()
+	for _, node := range slices.Concat(in.Lost, in.Trusted) {
+		if !slices.Contains(nodes, node) {
+			return fmt.Errorf("%s is no producer, broker or gateway of the topology", node)
+		}
+	}
+	var silent []string
+	var survivors membership.Set
+	for _, node := range nodes {
+		switch {
+		case in.isLost(node):
+		case !in.hasSource(node, func(*Source) bool { return true }):
+			silent = append(silent, node.String())
+		case node.Role != wire.RoleProducer:
+		case in.hasSource(node, func(source *Source) bool { return source.IsIntact }):
+			survivors = survivors.With(uint8(node.Index))
+		default:
+			// The evidence may be that of a replacement, which says nothing about the original machine.
+			silent = append(silent, node.String()+" (its disk is empty, restored or damaged)")
+		}
+	}
+	if len(silent) > 0 {
+		return fmt.Errorf("%w: %s; collect from each original disk, or name the node in --lost",
+			ErrSilentNode, strings.Join(silent, ", "))
+	}
+	if in.Genesis.Members().HasQuorum(survivors) {
+		return fmt.Errorf("%w: start producers %s and replace the others, which loses nothing",
+			ErrQuorumReadable, survivors)
+	}
+	return nil
+}
+
+// selectGeneration returns the greatest fence. Each surviving producer needs a fence above usedGeneration, which shows
+// that it was stopped when it was collected.
+func (in *Input) selectGeneration(usedGeneration uint64) (uint64, error) {
+	for index := range in.Genesis.Members().Members().All() {
+		node := wire.Producer(index)
+		if !in.isLost(node) && !in.hasSource(node, func(source *Source) bool { return source.Fence > usedGeneration }) {
+			return 0, fmt.Errorf("%w: stop %s and fence it", ErrNotFenced, node)
+		}
+	}
+	var generation uint64
+	for _, source := range in.Sources {
+		if !source.isGateway() {
+			generation = max(generation, source.Fence)
+		}
+	}
+	if generation <= usedGeneration {
+		return 0, fmt.Errorf("%w: no node has a fence above generation %d; fence the producers and the brokers",
+			ErrNotFenced, usedGeneration)
+	}
+	return generation, nil
+}
+
+// findBase returns the source with the newest snapshot. Among equals it prefers a producer, which has the history.
+func (in *Input) findBase() (*Source, error) {
+	var base *Source
+	for _, source := range in.Sources {
+		switch {
+		case source.isGateway() || source.Snapshot.IsZero():
+		case base == nil || source.Snapshot.Outranks(base.Snapshot):
+			base = source
+		case source.Snapshot == base.Snapshot && source.Node.Role == wire.RoleProducer:
+			base = source
+		}
+	}
+	if base == nil {
+		return nil, fmt.Errorf("%w: collect a producer's disk or a backup", ErrNoBase)
+	}
+	return base, nil
+}
+
+// buildRequiredSchedule returns the published list, with the later changes that a trusted source holds as final.
+// A change that became final just before the failure may never have been published.
+func (in *Input) buildRequiredSchedule() (chain.Schedule, error) {
+	required, err := chain.Schedule{Genesis: in.Genesis}.Merge(in.Changes)
+	if err != nil {
+		return required, fmt.Errorf("%w: %w", ErrChangeList, err)
+	}
+	for _, source := range in.Sources {
+		if !in.isTrusted(source) {
+			continue
+		}
+		held, err := chain.Schedule{Genesis: in.Genesis}.Merge(source.Changes)
+		if err == nil && len(held.Changes) > len(required.Changes) && held.StartsWith(required.Changes) {
+			required = held
+		}
+	}
+	return required, nil
+}

@@ -13,8 +13,6 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/crypto"
-
-	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 )
 
 // The errors of RunPayouts that precede any payment.
@@ -128,8 +126,8 @@ func (r *payoutRun) loadPayouts(payouts []Payout, stored *journalContents) error
 		signed := record.Transaction
 		key := newDebtKey(record.ID, Transfer{To: *signed.To(), Value: signed.Value(), Memo: signed.Data()})
 		if len(unmatched[key]) == 0 {
-			return fmt.Errorf("%w: %s has signed payout %q, of %s to %s, which is now changed or missing",
-				ErrJournalMismatch, r.file.path, record.ID, signed.Value(), signed.To())
+			return fmt.Errorf("%w: %s has signed payout %q, of %s to %s with the memo %.80q, which is now changed or missing",
+				ErrJournalMismatch, r.file.path, record.ID, signed.Value(), signed.To(), signed.Data())
 		}
 		state := unmatched[key][0]
 		record.ID, unmatched[key] = state.ID, unmatched[key][1:]
@@ -198,8 +196,7 @@ func (r *payoutRun) checkFunds(ctx context.Context) error {
 	}
 	due := new(big.Int)
 	for _, payout := range r.selectPayouts(func(payout *payoutState) bool { return payout.needsSignature() || payout.Transaction.Nonce() >= nonce }) {
-		fee := new(big.Int).SetUint64(chain.ComputeGasUsed(payout.transfer.Memo, 0, 0))
-		due.Add(due, payout.transfer.Value).Add(due, fee.Mul(fee, gasPrice.ToInt()))
+		due.Add(due, payout.computeCost(gasPrice.ToInt()))
 	}
 	if balance.ToInt().Cmp(due) < 0 {
 		return fmt.Errorf("insufficient funds: %s has %s, and the payouts need %s with their fees", r.payer, balance.ToInt(), due)

@@ -10,11 +10,14 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"math/big"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/types"
+
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 )
 
 const listingPageSize = 1000
@@ -61,8 +64,8 @@ func (r *payoutRun) accountForUnknownPayments(ctx context.Context) error {
 			// Nothing will be sent, and accountedNonce stays for a run that adds a payout.
 			return nil
 		}
-		return fmt.Errorf("%w: %s lacks some payments of %s from nonce %d on, and %w; %s: %s",
-			ErrJournalOutdated, r.file.path, r.payer, r.accountedNonce, errPaymentsPruned, r.describeNextStep(), err.Error())
+		return fmt.Errorf("%w: %s lacks some payments of %s from nonce %d on, and %w (%s); %s",
+			ErrJournalOutdated, r.file.path, r.payer, r.accountedNonce, errPaymentsPruned, err.Error(), r.describeNextStep(ctx))
 	} else if err != nil {
 		return quoteError(err)
 	}
@@ -72,7 +75,7 @@ func (r *payoutRun) accountForUnknownPayments(ctx context.Context) error {
 		}
 	}
 	if r.tag == 0 {
-		return r.refuseEqualTransfers(unknown)
+		return r.refuseEqualTransfers(ctx, unknown)
 	}
 	unknown = slices.DeleteFunc(unknown, func(payment *unknownPayment) bool { return getJournalTag(payment.transaction) != r.tag })
 	if len(unknown) > 0 {
@@ -101,19 +104,40 @@ func (r *payoutRun) accountForUnknownPayments(ctx context.Context) error {
 	return nil
 }
 
-// describeNextStep tells the payer how to go on after errPaymentsPruned. Anybody who has a signed payment can send it
-// while its nonce is unused, so no other journal may pay its payout until then.
-func (r *payoutRun) describeNextStep() string {
-	endNonce := r.findReservationEnd()
-	for _, payout := range r.payouts {
-		if payout.isUnresolved() && payout.Transaction != nil {
-			endNonce = max(endNonce, payout.Transaction.Nonce()+1)
-		}
+// describeNextStep tells the payer how to give up a journal that cannot account for the key's payments.
+//
+// Anybody who has a signed payment can send it while its nonce is unused. Another copy may have signed for any number
+// of later nonces, and the payment that says how many may be pruned. So no count of used nonces makes it safe to pay
+// in another way: only an account that cannot cover those payments does.
+func (r *payoutRun) describeNextStep(ctx context.Context) string {
+	if r.mayCoverUnresolvedPayout(ctx) {
+		return "use the newest copy if you have it; otherwise payments that were signed for later nonces can still be " +
+			"executed, so pay nobody in another way, move the whole balance of the key to a new key, " +
+			"and then run again with the same journal"
 	}
-	if endNonce > r.view.nonce {
-		return fmt.Sprintf("its signed payments can still be executed, so first use the nonces of the key up to %d, such as with transfers of zero, and then run again with the same journal", endNonce-1)
+	return "the key now covers none of the payouts, so never let it receive money again, and never run this journal " +
+		"or a copy of it again; for each payout that is not marked as paid, ask its receiver or another copy, " +
+		"and if it is due, pay it from the new key with a new journal"
+}
+
+// mayCoverUnresolvedPayout reports whether the payer's final balance covers an unresolved payout, or cannot be read.
+func (r *payoutRun) mayCoverUnresolvedPayout(ctx context.Context) bool {
+	var balance, gasPrice hexutil.Big
+	if r.view.Call(ctx, &balance, "eth_getBalance", r.payer, "finalized") != nil {
+		return true
 	}
-	return "for each payout that the results do not mark as paid, ask its receiver or another copy, pay it with a new journal only if it is due, and never run this journal or a copy of it again"
+	if r.view.Call(ctx, &gasPrice, "eth_gasPrice") != nil {
+		return true
+	}
+	return slices.ContainsFunc(r.payouts, func(payout *payoutState) bool {
+		return payout.isUnresolved() && balance.ToInt().Cmp(payout.computeCost(gasPrice.ToInt())) >= 0
+	})
+}
+
+// computeCost returns the value of the payout plus its fee.
+func (p *payoutState) computeCost(gasPrice *big.Int) *big.Int {
+	cost := new(big.Int).SetUint64(chain.ComputeGasUsed(p.transfer.Memo, 0, 0))
+	return cost.Mul(cost, gasPrice).Add(cost, p.transfer.Value)
 }
 
 func (p *unknownPayment) getTransferKey() transferKey {
@@ -141,12 +165,12 @@ func (r *payoutRun) groupPayouts(isMatch func(*payoutState) bool) map[attributio
 
 // refuseEqualTransfers serves a journal without a tag, for which an equal transfer may or may not be the same debt.
 // It leaves accountedNonce, because a payment may equal a payout that needs its signature in a later round or run.
-func (r *payoutRun) refuseEqualTransfers(unknown []*unknownPayment) error {
+func (r *payoutRun) refuseEqualTransfers(ctx context.Context, unknown []*unknownPayment) error {
 	candidates := r.groupPayouts(func(payout *payoutState) bool { return payout.needsSignature() || r.mayBeRestored })
 	for _, payment := range unknown {
 		if payouts := candidates[attributionKey{transferKey: payment.getTransferKey()}]; len(payouts) > 0 {
-			return fmt.Errorf("%w: %s lacks payment %s, which equals payout %q; use the newest copy, or check who was paid, and pay the rest with a new journal",
-				ErrJournalOutdated, r.file.path, payment.Hash, payouts[0].ID)
+			return fmt.Errorf("%w: %s lacks payment %s, which equals payout %q; %s",
+				ErrJournalOutdated, r.file.path, payment.Hash, payouts[0].ID, r.describeNextStep(ctx))
 		}
 	}
 	return nil

@@ -3,18 +3,22 @@ package client_test
 import (
 	"context"
 	"fmt"
+	"math/big"
 	"os"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/params"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/zamora-pay/zanzibar/client"
 	"github.com/zamora-pay/zanzibar/client/payoutcsv"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/state/allocation"
 )
 
 // copyJournal returns a function that puts the journal back as it is now.
@@ -134,6 +138,7 @@ func TestOlderCopyWithoutATagIsRefused(t *testing.T) {
 	restore()
 	_, err = p.run(newContext(t))
 	require.ErrorIs(t, err, client.ErrJournalOutdated)
+	require.ErrorContains(t, err, "move the whole balance")
 	p.requireBalances(3500, 2000)
 }
 
@@ -215,4 +220,43 @@ func TestOlderCopyWithoutATagIsRefusedAfterItHasReplacedAllPayments(t *testing.T
 	require.NoError(t, p.runRows("A,3000", "B,2000", "A,500"))
 	require.ErrorIs(t, p.runRows("B,70", "A,3000", "B,2000", "A,500"), client.ErrJournalOutdated)
 	p.requireBalances(3500, 2070)
+}
+
+// emptyPayerAccount moves all of the payer's balance to the merchant.
+func (p *payroll) emptyPayerAccount() {
+	account, genesis := p.cluster.getAccount(allocation.DeriveDevnetAddress(0)), network.Genesis
+	baseFee := new(big.Int).SetUint64(genesis.BaseFee)
+	value := new(big.Int).Sub(account.Balance.ToBig(), new(big.Int).Mul(baseFee, big.NewInt(int64(params.TxGas))))
+	signer := types.LatestSignerForChainID(new(big.Int).SetUint64(genesis.ChainID))
+	raw, err := types.MustSignNewTx(allocation.DeriveDevnetKey(0), signer, &types.LegacyTx{
+		Nonce: account.Nonce, GasPrice: baseFee, Gas: params.TxGas, To: &merchant, Value: value,
+	}).MarshalBinary()
+	require.NoError(p.t, err)
+	_, err = p.cluster.SendRawTransactionSync(raw, 0)
+	require.NoError(p.t, err)
+}
+
+func TestOlderCopyAdvisesNoNewJournalWhileAPrunedReservationCanBeExecuted(t *testing.T) {
+	newer := newPayroll(t, 1)
+	newer.finishAndRequirePaidOnce()
+	for range 3 {
+		newer.addPayout()
+	}
+	older := newer.fork()
+	// Only the first payment of the batch is executed. It reserves the nonces of the two others.
+	newer.runUntilRequest(1)
+	newer.cluster.prunedCount = 2
+	_, err := older.run(newContext(t))
+	require.ErrorIs(t, err, client.ErrJournalOutdated)
+	require.NotContains(t, err.Error(), "new journal")
+	require.ErrorContains(t, err, "move the whole balance")
+
+	older.emptyPayerAccount()
+	_, err = older.run(newContext(t))
+	require.ErrorContains(t, err, "new journal")
+	_, err = newer.run(newContext(t))
+	require.Error(t, err)
+	for _, payout := range newer.payouts[2:] {
+		require.Zero(t, newer.getReceivedAmount(payout), payout.ID)
+	}
 }

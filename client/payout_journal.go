@@ -89,7 +89,9 @@ func (f *journalFile) read() (*journalContents, error) {
 	}
 	contents, err := decodeJournal(encoded)
 	if err != nil {
-		return nil, fmt.Errorf("%w: %s: %w; its payouts may be paid, so check the payer's payments before you start a new journal", ErrJournalDamaged, f.path, err)
+		return nil, fmt.Errorf("%w: %s: %w; its payouts may be paid, and its signed payments may still be executed, "+
+			"so use a copy of it, or move the whole balance of the key to a new key for good, "+
+			"and then check the payer's payments before you start a new journal", ErrJournalDamaged, f.path, err)
 	}
 	return contents, nil
 }

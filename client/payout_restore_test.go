@@ -210,7 +210,7 @@ func TestRunAfterPruningReportsWhatAKilledRunHasPaid(t *testing.T) {
 	for range 2 {
 		results, err := p.run(newContext(t))
 		require.ErrorIs(t, err, client.ErrJournalOutdated)
-		require.ErrorContains(t, err, "never run this journal or a copy of it again")
+		require.ErrorContains(t, err, "move the whole balance")
 		require.Len(t, results, 4)
 		for index, result := range results {
 			require.Equal(t, index < 3, result.IsPaid, result.ID)
@@ -233,13 +233,14 @@ func TestPayoutThatARestoreLostIsNotReportedAsPaidAfterPruning(t *testing.T) {
 	results, err := p.run(newContext(t))
 	require.ErrorIs(t, err, client.ErrJournalOutdated)
 	require.ErrorContains(t, err, "restore")
-	require.ErrorContains(t, err, "first use the nonces of the key up to 2")
+	require.ErrorContains(t, err, "move the whole balance")
 	require.NotContains(t, err.Error(), "new journal", "the lost payment can still be executed")
 	require.True(t, results[0].IsPaid)
 	require.Equal(t, client.PayoutResult{ID: p.payouts[1].ID, Hash: results[1].Hash, Err: results[1].Err}, results[1])
 	require.ErrorIs(t, results[1].Err, client.ErrOutcomeUnknown)
 
-	p.payFromAnotherProgram(1)
+	p.emptyPayerAccount()
 	_, err = p.run(newContext(t))
 	require.ErrorContains(t, err, "new journal")
+	require.ErrorContains(t, err, "never run this journal or a copy of it again")
 }

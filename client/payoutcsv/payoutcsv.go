@@ -14,12 +14,13 @@ import (
 )
 
 // Read returns one payout for each row of a file whose header names the columns address and amount.
-// Amounts are whole numbers of the smallest unit. An error names the line.
+// Amounts are whole numbers of the smallest unit. A column memo, if there is one, gives each payment its memo.
+// An error names the line.
 //
 // A payout's ID is its address, followed by "#2" for the address's second row and so on. So sorting
 // the file, or saving it in another dialect, does not make a new payout of an old one.
 func Read(input io.Reader) ([]client.Payout, error) {
-	rows, err := allocation.ReadAmounts(input, "amount")
+	rows, err := allocation.ReadAmounts(input, allocation.Columns{Amount: "amount", Memo: "memo"})
 	if err != nil {
 		return nil, err
 	}
@@ -32,6 +33,9 @@ func Read(input io.Reader) ([]client.Payout, error) {
 			return nil, fmt.Errorf("line %d: %w", row.Line, err)
 		}
 		payouts[index] = client.Payout{ID: row.Address.Hex(), Transfer: client.Transfer{To: row.Address, Value: row.Balance.ToBig()}}
+		if row.Memo != "" {
+			payouts[index].Memo = []byte(row.Memo)
+		}
 		if rowCounts[row.Address]++; rowCounts[row.Address] > 1 {
 			payouts[index].ID += fmt.Sprint("#", rowCounts[row.Address])
 		}

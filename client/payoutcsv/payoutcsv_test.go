@@ -35,3 +35,16 @@ func TestAmbiguousRowsAreRefusedWithTheirLine(t *testing.T) {
 		assert.ErrorContains(t, err, expected)
 	}
 }
+
+func TestMemoColumnBecomesTheMemo(t *testing.T) {
+	text := "Memo,address,amount\n\"Março, rent\",@,5\n,@,7\n"
+	payouts, err := Read(strings.NewReader(strings.ReplaceAll(text, "@", address)))
+	require.NoError(t, err)
+	assert.Equal(t, "Março, rent", string(payouts[0].Memo))
+	assert.Nil(t, payouts[1].Memo)
+
+	_, err = Read(strings.NewReader("address,amount,memo\n" + address + ",5,Mar\xe7o\n"))
+	assert.ErrorContains(t, err, "line 2: memo")
+	_, err = Read(strings.NewReader("address,amount,memo,Memo\n" + address + ",5,a,b\n"))
+	assert.ErrorContains(t, err, "two memo columns")
+}

@@ -1,5 +1,5 @@
-// Command payroll pays every row of a CSV file (address,amount) exactly once. If it is killed or
-// fails, run it again: its journal says who has been paid. PAYROLL_KEY holds the private key in hex;
+// Command payroll pays every row of a CSV file (address,amount and optionally memo) exactly once. If it is
+// killed or fails, run it again: its journal says who has been paid. PAYROLL_KEY holds the private key in hex;
 // without it, devnet wallet 0 pays.
 package main
 
@@ -24,7 +24,7 @@ const maxPrintedPayouts = 20
 
 var (
 	gatewayURLs = flag.String("url", "http://127.0.0.1:8545", "comma-separated gateway URLs")
-	inputPath   = flag.String("file", "examples/payroll/salaries.csv", "CSV file with the header address,amount")
+	inputPath   = flag.String("file", "examples/payroll/salaries.csv", "CSV file with the columns address, amount and optionally memo")
 	journalPath = flag.String("journal", "", "journal of this payroll; a new one pays everyone again (default: FILE.CHAIN.journal)")
 	timeout     = flag.Duration("timeout", 10*time.Minute, "time limit of the run")
 )

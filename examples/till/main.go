@@ -11,6 +11,7 @@ import (
 	"io"
 	"io/fs"
 	"log"
+	"math/big"
 	"os"
 	"os/signal"
 	"strings"
@@ -25,6 +26,7 @@ var (
 	gatewayURLs  = flag.String("url", "http://127.0.0.1:8545", "comma-separated gateway URLs")
 	genesisPath  = flag.String("genesis", "devnet/genesis.json", "genesis file")
 	address      = flag.String("address", "", "the merchant's address (required)")
+	priceText    = flag.String("price", "1", "least payment that releases the goods, in the smallest unit")
 	cursorPath   = flag.String("cursor", "till.cursor", "file that keeps the position in the stream")
 	releasedPath = flag.String("released", "", "directory that records the released and booked sales (default: the -cursor file with the suffix .released)")
 )
@@ -42,6 +44,10 @@ func runTill(ctx context.Context, output io.Writer) error {
 	merchant, err := client.ParseAddress(*address)
 	if err != nil {
 		return fmt.Errorf("-address: %w", err)
+	}
+	price, isInteger := new(big.Int).SetString(*priceText, 10)
+	if !isInteger || price.Sign() <= 0 {
+		return fmt.Errorf("-price is %q, expected a positive decimal integer", *priceText)
 	}
 	genesisJSON, err := os.ReadFile(*genesisPath)
 	if err != nil {
@@ -61,7 +67,7 @@ func runTill(ctx context.Context, output io.Writer) error {
 	}
 
 	shop := &till{
-		chain: chain, verifier: verifier, merchant: merchant, output: output,
+		chain: chain, verifier: verifier, merchant: merchant, price: price, output: output,
 		salesDirectory: cmp.Or(*releasedPath, *cursorPath+".released"), changesPath: *cursorPath + ".changes",
 	}
 	if err := errors.Join(os.MkdirAll(shop.salesDirectory, 0o700), syncDirectory(shop.salesDirectory+"/.."), shop.loadConfigChanges()); err != nil {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"math/big"
 	"os"
 	"path/filepath"
 	"slices"
@@ -28,7 +29,9 @@ type till struct {
 	chain    *client.Client
 	verifier *client.Verifier
 	merchant common.Address
-	output   io.Writer
+	// price is the least payment that releases the goods. A real till looks up the order that the memo names.
+	price  *big.Int
+	output io.Writer
 	// salesDirectory has a file for each released sale, and another for each booked one. One payment has several events,
 	// also across a restart, and a gateway can repeat a valid proof. A real till keeps its sales in a database.
 	salesDirectory string
@@ -122,6 +125,9 @@ func (t *till) handleSale(ctx context.Context, reported sale) (isDone bool, err 
 	}
 	if !isRecorded(releasedPath) {
 		line := fmt.Sprintf("%s: %s of %s is verified; release the goods", proven.Status, proven.Hash, proven.Value)
+		if proven.Value.Cmp(t.price) < 0 {
+			line = fmt.Sprintf("underpaid: %s of %s is below the price of %s; keep the goods", proven.Hash, proven.Value, t.price)
+		}
 		if err := t.reportOnce(releasedPath, line, proven, "released"); err != nil {
 			return false, err
 		}
@@ -138,7 +144,7 @@ func (t *till) handleSale(ctx context.Context, reported sale) (isDone bool, err 
 func (t *till) reportOnce(path, line string, payment *client.Payment, action string) error {
 	_, err := os.Stat(path)
 	wasInterrupted := err == nil
-	if wasInterrupted {
+	if wasInterrupted && payment.Value.Cmp(t.price) >= 0 {
 		line = fmt.Sprintf("interrupted: %s of %s is paid; check whether it was %s", payment.Hash, payment.Value, action)
 	} else if err := writeFileDurably(path, []byte(line)); err != nil {
 		return err

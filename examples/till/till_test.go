@@ -13,6 +13,7 @@ import (
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"github.com/tidwall/gjson"
@@ -40,6 +41,7 @@ func newTill(t *testing.T, vectors, vector gjson.Result) *till {
 	directory := t.TempDir()
 	var err error
 	shop := &till{merchant: common.HexToAddress(vector.Get("payment.to").Str), salesDirectory: directory, changesPath: filepath.Join(directory, "changes")}
+	shop.price = hexutil.MustDecodeBig(vector.Get("payment.value").Str)
 	shop.chain, err = client.New([]string{gateway.URL}, client.Options{})
 	require.NoError(t, err)
 	shop.verifier, err = client.NewVerifier([]byte(vectors.Get("genesis").Raw))
@@ -83,4 +85,20 @@ func TestTillBooksOnlyWhatAFinalityProofShows(t *testing.T) {
 		}
 	}
 	require.Positive(t, min(finalCount, preconfirmedCount))
+}
+
+func TestTillKeepsTheGoodsForAPaymentBelowThePrice(t *testing.T) {
+	vectors := readVectors(t)
+	for _, vector := range vectors.Get("valid").Array() {
+		shop, output := newTill(t, vectors, vector), new(strings.Builder)
+		shop.output = output
+		shop.price = new(big.Int).Add(hexutil.MustDecodeBig(vector.Get("payment.value").Str), big.NewInt(1))
+		payment := client.Payment{Hash: common.HexToHash(vector.Get("payment.hash").Str), To: shop.merchant}
+		for range 2 {
+			_, err := shop.handleEvent(t.Context(), client.Event{Payment: &payment})
+			require.NoError(t, err)
+		}
+		assert.NotContains(t, output.String(), "release the goods")
+		assert.Equal(t, 1, strings.Count(output.String(), "underpaid"), output)
+	}
 }

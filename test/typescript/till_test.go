@@ -49,6 +49,8 @@ func TestDocumentedTillReleasesEachSaleOnceAcrossARestart(t *testing.T) {
 			cursor, err = os.ReadFile(cursorPath)
 			return err == nil
 		}, runTimeout, 50*time.Millisecond)
+		// A payment below the price is no sale.
+		pay("0")
 		pay(amount)
 		lines := bufio.NewScanner(stdout)
 		for lines.Scan() && !strings.Contains(lines.Text(), " from ") {

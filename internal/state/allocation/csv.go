@@ -1,7 +1,7 @@
 package allocation
 
 import (
-	"bytes"
+	"cmp"
 	"encoding/csv"
 	"errors"
 	"fmt"
@@ -9,6 +9,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/holiman/uint256"
@@ -22,33 +23,44 @@ import (
 type Row struct {
 	Address common.Address
 	Balance uint256.Int
+	// Memo is the cell of the column Columns.Memo, or empty.
+	Memo string
 	// Line is the row's line number in the CSV file, counted from 1.
 	Line int
+}
+
+// Columns holds the names, in lower case, of the columns that ReadAmounts reads beside address.
+type Columns struct {
+	Amount string
+	// Memo names a column that the file may lack. If it is empty, no memo is read.
+	Memo string
 }
 
 const (
 	addressColumnName = "address"
 	balanceColumnName = "balance"
+	delimiters        = ",;\t"
+	// maxHeaderLine is the last line on which the header may start.
+	maxHeaderLine = 1000
 )
 
-var (
-	// headerDelimiterPattern captures the delimiter beside the name of the address column.
-	headerDelimiterPattern = regexp.MustCompile(`(?im)(?:^[" ]*address[" ]*([,;\t])|([,;\t])[" ]*address[" ]*(?:[,;\t]|$))`)
-	// addressPattern also matches an address with a few digits too few.
-	addressPattern    = regexp.MustCompile(`[0-9a-fA-F]{32}`)
-	scientificPattern = regexp.MustCompile(`^[0-9]+([.,][0-9]+)?[eE][+-]?[0-9]+$`)
-)
+var scientificPattern = regexp.MustCompile(`^[0-9]+([.,][0-9]+)?[eE][+-]?[0-9]+$`)
 
-// csvLayout is what the header says about the rows.
-type csvLayout struct {
-	addressColumn, balanceColumn int
+// csvTable is a file whose header has been read.
+type csvTable struct {
+	// lines is the whole file. The reader starts after titleLineCount of them.
+	lines          []string
+	titleLineCount int
+	reader         *csv.Reader
 	// columnNames has the header's cells in lower case.
 	columnNames []string
+	// memoColumn is -1 if no memo is read.
+	addressColumn, amountColumn, memoColumn int
 }
 
 // ReadCSV reads opening balances from a file whose header names the columns address and balance.
 func ReadCSV(input io.Reader) ([]Row, error) {
-	rows, err := ReadAmounts(input, balanceColumnName)
+	rows, err := ReadAmounts(input, Columns{Amount: balanceColumnName})
 	firstLines := make(map[common.Address]int, len(rows))
 	for _, row := range rows {
 		if firstLine, exists := firstLines[row.Address]; exists {
@@ -59,123 +71,146 @@ func ReadCSV(input io.Reader) ([]Row, error) {
 	return rows, err
 }
 
-// ReadAmounts reads a file whose header names the columns address and amountName, which is in lower case.
+// ReadAmounts reads a file whose header names the columns address and columns.Amount.
 //
 // It accepts what spreadsheets save: UTF-8 or UTF-16 with a byte order mark; commas, semicolons or tabs;
 // quotes and padding; blank rows; title rows; other named columns. An error names the line.
-func ReadAmounts(input io.Reader, amountName string) ([]Row, error) {
+func ReadAmounts(input io.Reader, columns Columns) ([]Row, error) {
 	contents, err := io.ReadAll(transform.NewReader(input, unicode.BOMOverride(unicode.UTF8.NewDecoder())))
 	if err != nil {
-		return nil, fmt.Errorf("read %ss: %w", amountName, err)
+		return nil, fmt.Errorf("read %ss: %w", columns.Amount, err)
 	}
 	// Excel for Mac ends lines with a bare carriage return, which package csv does not recognize.
-	contents = bytes.ReplaceAll(bytes.ReplaceAll(contents, []byte("\r\n"), []byte("\n")), []byte("\r"), []byte("\n"))
-	reader := newCSVReader(contents)
-	var layout *csvLayout
+	table, err := findHeader(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(contents)), columns)
+	if err != nil {
+		return nil, err
+	}
 	var rows []Row
 	for {
-		rowOffset := reader.InputOffset()
-		cells, line, err := readCells(reader)
+		cells, err := table.readCells()
 		if errors.Is(err, io.EOF) {
-			break
+			return rows, nil
 		} else if err != nil {
 			return nil, err
 		}
-		if layout == nil {
-			if layout, err = parseHeader(cells, amountName); err != nil {
-				return nil, fmt.Errorf("line %d: %w", line, err)
-			}
+		if len(trimEmptyCells(cells)) == 0 {
 			continue
 		}
-		row := Row{Line: line}
-		if err := layout.parseRow(cells, &row); err != nil {
-			return nil, fmt.Errorf("line %d: %w", line, err)
-		}
-		if err := layout.checkForSplitNumber(cells, string(contents[rowOffset:reader.InputOffset()]), line); err != nil {
-			return nil, err
+		row := Row{Line: table.getLineNumber(0)}
+		if err := table.parseRow(cells, &row); err != nil {
+			return nil, fmt.Errorf("line %d: %w", row.Line, err)
 		}
 		rows = append(rows, row)
 	}
-	if layout == nil {
-		return nil, fmt.Errorf("line 1: no header found, expected \"address,%s\"", amountName)
-	}
-	return rows, nil
 }
 
-func newCSVReader(contents []byte) *csv.Reader {
-	reader := csv.NewReader(bytes.NewReader(contents))
-	if match := headerDelimiterPattern.FindSubmatch(contents); match != nil {
-		reader.Comma = rune(slices.Concat(match[1], match[2])[0])
+// findHeader takes the first line that names both columns under one of the delimiters. The titles before it need not
+// be valid CSV.
+func findHeader(text string, columns Columns) (*csvTable, error) {
+	lines := strings.SplitAfter(text, "\n")
+	for index, line := range lines[:min(len(lines), maxHeaderLine)] {
+		for _, delimiter := range delimiters {
+			table := &csvTable{lines: lines, titleLineCount: index, reader: newCSVReader(text, delimiter)}
+			cells, err := table.readCells()
+			if err == nil && table.parseHeader(cells, columns) {
+				return table, table.checkHeader(cells)
+			}
+		}
+		text = text[len(line):]
 	}
+	return nil, fmt.Errorf("line 1: no header found, expected a row that names the columns address and %s", columns.Amount)
+}
+
+func newCSVReader(text string, delimiter rune) *csv.Reader {
+	reader := csv.NewReader(strings.NewReader(text))
+	reader.Comma = delimiter
+	reader.FieldsPerRecord = -1
 	// TrimLeadingSpace would also consume a tab that delimits an empty cell.
-	reader.FieldsPerRecord, reader.ReuseRecord, reader.TrimLeadingSpace = -1, true, reader.Comma != '\t'
+	reader.TrimLeadingSpace = delimiter != '\t'
 	return reader
 }
 
-// readCells returns the next row that is not blank, without padding and without empty cells at its end.
-func readCells(reader *csv.Reader) (cells []string, line int, err error) {
-	for len(cells) == 0 {
-		if cells, err = reader.Read(); err != nil {
-			return nil, 0, err
-		}
-		usedCount := 0
-		for index := range cells {
-			if hasEnclosedCells(cells[index], string(reader.Comma)) {
-				line, _ = reader.FieldPos(index)
-				return nil, 0, fmt.Errorf("line %d: the quote (\") in cell %d encloses the cells or rows up to the next quote; remove both, or write a ditto mark as a word", line, index+1)
-			}
-			if cells[index] = strings.TrimSpace(cells[index]); cells[index] != "" {
-				usedCount = index + 1
-			}
-		}
-		cells = cells[:usedCount]
+// parseHeader reports whether cells are the header.
+func (t *csvTable) parseHeader(cells []string, columns Columns) bool {
+	for _, cell := range trimEmptyCells(cells) {
+		t.columnNames = append(t.columnNames, strings.ToLower(strings.TrimSpace(cell)))
 	}
-	line, _ = reader.FieldPos(0)
-	return cells, line, nil
+	t.addressColumn = slices.Index(t.columnNames, addressColumnName)
+	t.amountColumn = slices.Index(t.columnNames, columns.Amount)
+	t.memoColumn = -1
+	if columns.Memo != "" {
+		t.memoColumn = slices.Index(t.columnNames, columns.Memo)
+	}
+	return t.addressColumn >= 0 && t.amountColumn >= 0
 }
 
-// hasEnclosedCells reports whether cell is what lies between two stray quotes, such as ditto marks, which is valid CSV.
-func hasEnclosedCells(cell, delimiter string) bool {
-	if strings.Contains(cell, "\n") {
-		return strings.Contains(cell, delimiter) && addressPattern.MatchString(cell)
-	}
-	cell = strings.Trim(cell, " ")
-	return strings.HasPrefix(cell, delimiter) && strings.HasSuffix(cell, delimiter)
-}
-
-// parseHeader returns nil for a title row. A row that holds an address is never skipped as a title.
-func parseHeader(cells []string, amountName string) (*csvLayout, error) {
-	layout := new(csvLayout)
-	for _, cell := range cells {
-		layout.columnNames = append(layout.columnNames, strings.ToLower(cell))
-	}
-	layout.addressColumn = slices.Index(layout.columnNames, addressColumnName)
-	layout.balanceColumn = slices.Index(layout.columnNames, amountName)
-	if layout.addressColumn < 0 || layout.balanceColumn < 0 {
-		if slices.ContainsFunc(cells, func(cell string) bool { return strings.HasPrefix(cell, "0x") || common.IsHexAddress(cell) }) {
-			return nil, fmt.Errorf("an account precedes the header, expected \"address,%s\" first", amountName)
-		}
-		return nil, nil
-	}
-	for _, column := range []int{layout.addressColumn, layout.balanceColumn} {
-		if slices.Contains(layout.columnNames[column+1:], layout.columnNames[column]) {
-			return nil, fmt.Errorf("the header has two %s columns", layout.columnNames[column])
+func (t *csvTable) checkHeader(cells []string) error {
+	for index, line := range t.lines[:t.titleLineCount] {
+		if t.isAccountLine(line) {
+			return fmt.Errorf("line %d: an account precedes the header, which is on line %d", index+1, t.getLineNumber(0))
 		}
 	}
-	return layout, nil
+	for _, column := range []int{t.addressColumn, t.amountColumn, t.memoColumn} {
+		if column >= 0 && slices.Contains(t.columnNames[column+1:], t.columnNames[column]) {
+			return fmt.Errorf("line %d: the header has two %s columns", t.getLineNumber(0), t.columnNames[column])
+		}
+	}
+	if err := t.checkForEnclosedRows(cells); err != nil {
+		return fmt.Errorf("line %d: %w", t.getLineNumber(0), err)
+	}
+	return nil
 }
 
-func (l *csvLayout) parseRow(cells []string, row *Row) (err error) {
-	amountName := l.columnNames[l.balanceColumn]
+// readCells returns the cells of the next row.
+func (t *csvTable) readCells() ([]string, error) {
+	cells, err := t.reader.Read()
+	if parseError, isParseError := errors.AsType[*csv.ParseError](err); isParseError {
+		parseError.StartLine += t.titleLineCount
+		parseError.Line += t.titleLineCount
+	}
+	return cells, err
+}
+
+// getLineNumber returns the line of the file on which a cell of the last row starts.
+func (t *csvTable) getLineNumber(column int) int {
+	line, _ := t.reader.FieldPos(column)
+	return t.titleLineCount + line
+}
+
+func trimEmptyCells(cells []string) []string {
+	for len(cells) > 0 && strings.TrimSpace(cells[len(cells)-1]) == "" {
+		cells = cells[:len(cells)-1]
+	}
+	return cells
+}
+
+func (t *csvTable) parseRow(cells []string, row *Row) (err error) {
+	amountName := t.columnNames[t.amountColumn]
 	// An unquoted 1,000 would otherwise be read as 1.
-	if len(cells) > len(l.columnNames) {
-		return fmt.Errorf("%d cells, but the header has %d; write %ss without separators", len(cells), len(l.columnNames), amountName)
+	if usedCount := len(trimEmptyCells(cells)); usedCount > len(t.columnNames) {
+		return fmt.Errorf("%d cells, but the header has %d; write %ss without separators, and quote text that contains %q",
+			usedCount, len(t.columnNames), amountName, t.reader.Comma)
 	}
-	cells = append(cells, make([]string, len(l.columnNames)-len(cells))...)
-	if row.Address, err = chain.ParseAddress(cells[l.addressColumn]); err != nil {
+	if err := cmp.Or(t.checkForEnclosedRows(cells), t.checkForEnclosedCells(cells)); err != nil {
 		return err
 	}
-	return parseAmount(amountName, cells[l.balanceColumn], &row.Balance)
+	getCell := func(column int) string {
+		if column < 0 || column >= len(cells) {
+			return ""
+		}
+		return strings.TrimSpace(cells[column])
+	}
+	if row.Address, err = chain.ParseAddress(getCell(t.addressColumn)); err != nil {
+		return err
+	}
+	if err := parseAmount(amountName, getCell(t.amountColumn), &row.Balance); err != nil {
+		return err
+	}
+	row.Memo = getCell(t.memoColumn)
+	if strings.ContainsRune(row.Memo, utf8.RuneError) {
+		return fmt.Errorf("%s %q is not UTF-8; save the file as UTF-8", t.columnNames[t.memoColumn], row.Memo)
+	}
+	return t.checkForSplitNumber(cells)
 }
 
 func parseAmount(name, cell string, amount *uint256.Int) error {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/holiman/uint256"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/text/encoding/unicode"
 )
@@ -22,21 +23,30 @@ func TestReadCSVAcceptsSpreadsheetVariants(t *testing.T) {
 	utf16File, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(expandAddresses(plainFile))
 	require.NoError(t, err)
 	for name, contents := range map[string]string{
-		"plain":            plainFile,
-		"BOM and CRLF":     "\ufeff" + strings.ReplaceAll(plainFile, "\n", "\r\n"),
-		"CR":               strings.ReplaceAll(plainFile, "\n", "\r"),
-		"UTF-16":           utf16File,
-		"no final newline": strings.TrimSpace(plainFile),
-		"semicolons":       "sep=;\n" + strings.ReplaceAll(plainFile, ",", ";"),
-		"tabs":             "name\taddress\tbalance\n\t$A\t1000000000000000000000001\nDoe, J\t$B\t0\n",
-		"quotes":           `"Address","Balance"` + "\n" + `"$A", "1000000000000000000000001"` + "\n" + `"$B","0"`,
-		"padding":          " address , balance\u00a0\n $A ,1000000000000000000000001 \n$B,\t000\n",
-		"blank rows":       "\n,,\naddress,balance,\n \n$A,1000000000000000000000001,\n,,\n$B,0,\n\n",
-		"title":            "Opening balances; January,\n\n" + plainFile,
-		"other columns":    "balance,name,address,note\n1000000000000000000000001,\"Doe,\nJ\",$A\n0,,$B,x\n",
+		"plain":               plainFile,
+		"BOM and CRLF":        "\ufeff" + strings.ReplaceAll(plainFile, "\n", "\r\n"),
+		"CR":                  strings.ReplaceAll(plainFile, "\n", "\r"),
+		"UTF-16":              utf16File,
+		"no final newline":    strings.TrimSpace(plainFile),
+		"semicolons":          "sep=;\n" + strings.ReplaceAll(plainFile, ",", ";"),
+		"tabs":                "name\taddress\tbalance\n\t$A\t1000000000000000000000001\nDoe, J\t$B\t0\n",
+		"quotes":              `"Address","Balance"` + "\n" + `"$A", "1000000000000000000000001"` + "\n" + `"$B","0"`,
+		"padding":             " address , balance\u00a0\n $A ,1000000000000000000000001 \n$B,\t000\n",
+		"blank rows":          "\n,,\naddress,balance,\n \n$A,1000000000000000000000001,\n,,\n$B,0,\n\n",
+		"title":               "Opening balances; January,\n\n" + plainFile,
+		"title with address":  "Payroll; address; March\n" + plainFile,
+		"title with payer":    "Paid from,$B\n0x prefixes are required\n" + plainFile,
+		"title with quotes":   "\"March\" payroll, 24\" screens\n" + plainFile,
+		"header of two lines": "\"Full\nname\",address,balance\n,$A,1000000000000000000000001\n,$B,0\n",
+		"note with address":   "address,balance,note\n$A,1000000000000000000000001,\"Moved, see\n$B, closed\"\n$B,0,\n",
+		"note of delimiters":  "address,note,balance\n$A,\",\",1000000000000000000000001\n$B,\", and so on,\",0\n",
+		"dates":               "address,balance,date\n$A,1000000000000000000000001,10/01/2027\n$B,0,2027-01-10\n",
+		"other columns":       "balance,name,address,note\n1000000000000000000000001,\"Doe,\nJ\",$A\n0,,$B,x\n",
 	} {
 		rows, err := ReadCSV(strings.NewReader(expandAddresses(contents)))
-		require.NoError(t, err, name)
+		if !assert.NoError(t, err, name) {
+			continue
+		}
 		require.Len(t, rows, 2, name)
 		require.Equal(t, []Row{
 			{Address: common.HexToAddress(expandAddresses("$A")), Balance: *uint256.MustFromDecimal("1000000000000000000000001"), Line: rows[0].Line},
@@ -49,7 +59,7 @@ func TestReadCSVNamesLineOfError(t *testing.T) {
 	const header = "address,balance\n"
 	for contents, expected := range map[string]string{
 		"":                               "line 1: no header",
-		"wallet,amount\n$A,1\n":          "line 2: an account precedes the header",
+		"wallet,amount\n$A,1\n":          "line 1: no header",
 		"$A,1\n" + header:                "line 1: an account precedes the header",
 		"address,balance,Balance\n":      "line 1: the header has two balance columns",
 		header + "$A,1\n\n$B,2\n$A,3\n":  "line 5: duplicate address $A, first on line 2",
@@ -100,7 +110,13 @@ func TestReadCSVRefusesANumberThatACommaSplits(t *testing.T) {
 		header + "$A,250,000\n":                         "line 2: 250,000 may be one number",
 		header + "$B,7,x\n$A,250,000,rent\n":            "line 3: 250,000 may be one number",
 		header + "$A,1,250,000.50\n":                    "line 2: 1,250 may be one number",
-		header + "$A,2,50,000\n":                        "line 2: 2,50,000 may be one number",
+		header + "$A,1,250 USD\n":                       "line 2: 1,250 may be one number",
+		header + "$A,1,250k\n":                          "line 2: 1,250 may be one number",
+		header + "$A,1,250.-\n":                         "line 2: 1,250 may be one number",
+		header + "$A,1,250/-\n":                         "line 2: 1,250 may be one number",
+		header + "$A,2500,50€\n":                        "line 2: 2500,50 may be one number",
+		"address,limit,balance,note\n$A,$1,500,2500\n":  "line 2: 1,500 may be one number",
+		header + "$A,2,50,000\n":                        "line 2: 2,50 may be one number",
 		"address,balance,Note\n$A,2500,50\n$B,3,17\n":   "line 2: 2500,50 may be one number",
 		"address,balance,branch\n$A,2500,50\n$B,3,17\n": "line 2: 2500,50 may be one number",
 		header + "$A,0,125\n":                           "line 2: 0,125 may be one number",
@@ -111,7 +127,7 @@ func TestReadCSVRefusesANumberThatACommaSplits(t *testing.T) {
 		"address,limit,balance,note\n$A,1,000,2500\n":   "line 2: 1,000 may be one number",
 	} {
 		_, err := ReadCSV(strings.NewReader(expandAddresses(contents)))
-		require.ErrorContains(t, err, expected, contents)
+		assert.ErrorContains(t, err, expected, contents)
 	}
 	for _, contents := range []string{
 		header + `$A,"250",100`, header + `$A,250,"100"`, "address,balance,branch\n$A,250,\"1\"\n$B,3,\"17\"\n", header + `$A,250,"50"`, header + "$A,250,2024\n",

@@ -126,6 +126,9 @@ func (m *Machine) HandleMessage(now monotime.Time, from wire.Address, message wi
 		for index := range message.Refusals {
 			m.tracker.handleRefusal(now, &message.Refusals[index])
 		}
+		for _, hash := range message.Sequenced {
+			m.tracker.handleSequenced(hash)
+		}
 		for _, hash := range message.Dequeued {
 			m.tracker.handleDequeued(now, hash)
 		}

@@ -93,6 +93,9 @@ type payment struct {
 	isAccepted bool
 	// wasStored is set once the view has held it at a committed slot, which is on two disks. Only then is a client told "accepted".
 	wasStored bool
+	// expectsConfirmation is set if a copy was sent whose sequencing the leader confirms, and isSequencedFromHere once
+	// it has. hasSucceeded is set once a call has succeeded. See repeats.go.
+	expectsConfirmation, isSequencedFromHere, hasSucceeded bool
 	// isAbandoned is set if it came from the producer's disk rather than from a client.
 	isAbandoned bool
 	// uncertainLookupCount is the number of consecutive lookups that could not rule out that a pruned block holds it.
@@ -188,6 +191,7 @@ type tracker struct {
 	large        largeWindow
 	dependencies dependencyIndex
 	reentry      reentry
+	arrivals     arrivalLog
 
 	scan       timerScan
 	requeuedAt monotime.Time
@@ -386,8 +390,11 @@ func (t *tracker) trackUpdate(now monotime.Time, update *replica.Update) {
 		first := slices.MinFunc(update.Reverted, func(left, right *chain.Entry) int {
 			return cmp.Or(cmp.Compare(left.Block, right.Block), cmp.Compare(left.FirstIndex, right.FirstIndex))
 		})
-		t.displaceFrom(now, chain.Slot{Block: first.Block, Index: first.FirstIndex})
+		firstSlot := chain.Slot{Block: first.Block, Index: first.FirstIndex}
+		t.displaceFrom(now, firstSlot)
+		t.arrivals.forgetFrom(firstSlot)
 	}
+	t.arrivals.recordHead(now, t.replica.View().Head())
 	for _, applied := range chain.IteratePayments(update.Applied) {
 		if t.outsideCount == 0 {
 			break
@@ -446,11 +453,12 @@ func (t *tracker) confirmCalls(now monotime.Time) {
 			p.wasStored = p.wasStored || t.replica.IsAccepted(p.slot)
 			status := t.replica.GetStatusAt(p.slot, isPreconfirming)
 			p.waiters = slices.DeleteFunc(p.waiters, func(w waiter) bool {
-				if !t.isGoalReached(p, w.Goal, status) {
+				isWaitingForOrigin := w.Goal == chainview.GoalAccepted && t.isOriginPending(now, p)
+				if isWaitingForOrigin || !t.isGoalReached(p, w.Goal, status) {
 					return false
 				}
 				if record, _ := t.replica.GetPayment(p.Hash, isPreconfirming); record.Payment != nil {
-					t.completeCall(w.Submission, record, nil)
+					t.completeSuccess(now, p, w, record)
 				} else {
 					// The block has left the window already.
 					t.completeCall(w.Submission, record, chainview.ErrOutcomeUnknown)
@@ -472,7 +480,11 @@ func (t *tracker) isGoalReached(p *payment, goal chainview.Goal, status chainvie
 // finishPayment gives all waiters one outcome, and forgets the payment.
 func (t *tracker) finishPayment(now monotime.Time, p *payment, record chainview.PaymentRecord, err error) {
 	for _, w := range p.waiters {
-		t.completeCall(w.Submission, record, err)
+		if err == nil {
+			t.completeSuccess(now, p, w, record)
+		} else {
+			t.completeCall(w.Submission, record, err)
+		}
 	}
 	p.waiters = nil
 	t.setStage(now, p, stageDone)

@@ -31,7 +31,7 @@ func (m *Machine) EndCalls(now monotime.Time) {
 func (t *tracker) expireWaiters(now monotime.Time, p *payment) {
 	t.endCalls(now, p, func(w waiter) bool {
 		if p.wasStored {
-			return now >= w.getDeadline() || w.Goal == chainview.GoalAccepted
+			return now >= w.getDeadline() || w.Goal == chainview.GoalAccepted && !t.isOriginPending(now, p)
 		}
 		waitingSince := max(w.startedAt, p.changedAt, t.upstream.handoverSeenAt)
 		if p.stage == stageBuffered {
@@ -59,9 +59,12 @@ func (t *tracker) endCalls(now monotime.Time, p *payment, matches func(waiter) b
 		var err error
 		switch {
 		case p.wasStored || t.recallAcceptance(p):
-			if record, _ = t.replica.GetPayment(p.Hash, false); w.Goal != chainview.GoalAccepted {
-				err = chainview.ErrNotConfirmed
+			record, _ = t.replica.GetPayment(p.Hash, false)
+			if w.Goal == chainview.GoalAccepted {
+				t.completeSuccess(now, p, w, record)
+				return true
 			}
+			err = chainview.ErrNotConfirmed
 		case p.isForwarded():
 			err = chainview.ErrOutcomeUnknown
 		case p.isLarge && t.getBufferStallTime(now, p) >= now:

@@ -104,12 +104,19 @@ func (m *Machine) cutEntries(now monotime.Time) {
 				origin = m.clients.get(request.Origin)
 			}
 			origin.await(batch.Sequence, request.NeedsAcceptance)
+			if request.NeedsAcceptance {
+				m.sequenced = append(m.sequenced, request)
+			}
 		}
 		m.emitEntry(now, batch)
 	}
 	if entry := m.sequencer.CutNotices(); entry != nil {
 		m.emitEntry(now, entry)
 	}
+}
+
+func countAnswers(message *wire.Refusals) int {
+	return len(message.Refusals) + len(message.Sequenced) + len(message.Dequeued) + len(message.Parked)
 }
 
 func (m *Machine) sendRefusals(now monotime.Time) {
@@ -120,7 +127,7 @@ func (m *Machine) sendRefusals(now monotime.Time) {
 	byOrigin := map[wire.NodeID]*wire.Refusals{}
 	getMessage := func(request *sequencer.Request) *wire.Refusals {
 		message := byOrigin[request.Origin]
-		if message == nil || len(message.Refusals)+len(message.Dequeued)+len(message.Parked) == maxRefusalsPerMessage {
+		if message == nil || countAnswers(message) == maxRefusalsPerMessage {
 			address := request.ReplyTo
 			if origin := m.clients.get(request.Origin); origin.isReachable(now, m.genesis) {
 				address = origin.address
@@ -130,6 +137,12 @@ func (m *Machine) sendRefusals(now monotime.Time) {
 		}
 		return message
 	}
+	// These go first, because a refusal may answer a later copy of the same payment.
+	for _, request := range m.sequenced {
+		message := getMessage(request)
+		message.Sequenced = append(message.Sequenced, request.Payment.Hash)
+	}
+	m.sequenced = nil
 	for _, item := range refused {
 		message := getMessage(item.Request)
 		message.Refusals = append(message.Refusals, item.Refusal)

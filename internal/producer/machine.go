@@ -124,6 +124,8 @@ type Machine struct {
 	publishedSeal *chain.Entry
 	// cutAt is when the last batch was cut.
 	cutAt monotime.Time
+	// sequenced holds the requests whose sequencing sendRefusals has yet to confirm.
+	sequenced []*sequencer.Request
 	// peerConnectedAt is the last time at which statuses passed to and from a peer.
 	peerConnectedAt monotime.Time
 	counters        Counters

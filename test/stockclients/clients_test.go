@@ -48,6 +48,8 @@ func TestStockClients(t *testing.T) {
 	buildScripts(t)
 	cluster := startCluster(t)
 	t.Run("healthy", func(t *testing.T) { cluster.runClients(t, false, func() {}) })
+	t.Run("separate purchases", cluster.testSeparatePurchases)
+	t.Run("copies at all gateways", cluster.testCopiesAtAllGateways)
 	t.Run("log down", func(t *testing.T) {
 		cluster.stopLog(t)
 		defer cluster.startNodes("brokers")

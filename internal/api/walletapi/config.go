@@ -64,24 +64,12 @@ func (a *api) checkFeeCap(payment *chain.Payment) error {
 	return &jsonrpc.Error{Code: jsonrpc.CodeInvalidInput, Message: chain.NewFeeCapError(payment.FeeCap, schedule.GetBaseFee(view.Head().Block)).Error()}
 }
 
-// getFeeQuote returns the base fee of the newest sealed block, and the greatest one from there on. Only the base fee
-// is charged, so a wallet that offers the greatest pays no more, and its payment survives a raise.
-func (a *api) getFeeQuote() (current, greatest uint64) {
-	view := a.getHeldView()
-	schedule, block := view.GetSchedule(a.genesis), view.Final.Block
-	_, greatest = schedule.GetBaseFeeRange(block)
-	return schedule.GetBaseFee(block), greatest
-}
-
 func (a *api) getGasPrice(*jsonrpc.Call) ([]byte, error) {
-	_, greatest := a.getFeeQuote()
-	return appendQuantity(nil, "", greatest), nil
+	return appendQuantity(nil, "", a.getFeeQuote().greatest), nil
 }
 
-// getPriorityFee is 0 unless a raise is pending. Stock wallets add it to the base fee of the latest block.
 func (a *api) getPriorityFee(*jsonrpc.Call) ([]byte, error) {
-	current, greatest := a.getFeeQuote()
-	return appendQuantity(nil, "", greatest-current), nil
+	return appendQuantity(nil, "", a.getFeeQuote().drawTip()), nil
 }
 
 func (a *api) getCoinbase(*jsonrpc.Call) ([]byte, error) {

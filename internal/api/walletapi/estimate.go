@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"errors"
+	"math/big"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -18,13 +19,14 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/state/ledger"
 )
 
-// callArguments holds what an answer of eth_estimateGas or eth_call depends on.
+// callArguments holds what an answer of eth_estimateGas, eth_fillTransaction or eth_call depends on.
 type callArguments struct {
-	From, To                               *common.Address
-	Value                                  *hexutil.U256
-	Input, Data                            hexutil.Bytes
-	AccessList                             types.AccessList
-	AuthorizationList, BlobVersionedHashes listPresence
+	From, To                                     *common.Address
+	Value                                        *hexutil.U256
+	Input, Data                                  hexutil.Bytes
+	AccessList                                   types.AccessList
+	AuthorizationList, BlobVersionedHashes       listPresence
+	GasPrice, MaxFeePerGas, MaxPriorityFeePerGas *hexutil.Big
 	// balanceOverride replaces the balance of From, unless it is nil.
 	balanceOverride *uint256.Int
 }
@@ -52,7 +54,8 @@ func parseCallParams(call *jsonrpc.Call) (*callArguments, error) {
 	}
 	_, blockError := parseBlockSelector(block)
 	if err := errors.Join(
-		jsonrpc.ValidateKeyCase("transaction", transaction, "from", "to", "value", "input", "data", "accessList", "authorizationList", "blobVersionedHashes"),
+		jsonrpc.ValidateKeyCase("transaction", transaction, "from", "to", "value", "input", "data", "accessList",
+			"authorizationList", "blobVersionedHashes", "gasPrice", "maxFeePerGas", "maxPriorityFeePerGas"),
 		blockError, jsonrpc.ValidateOptions("blockOverrides", blockOverrides),
 	); err != nil {
 		return nil, err
@@ -97,38 +100,91 @@ func (c *callArguments) parseStateOverride(addressValue, override gjson.Result) 
 	return nil
 }
 
-// estimateGas returns the exact gas of a transfer.
-func (a *api) estimateGas(call *jsonrpc.Call) ([]byte, error) {
-	arguments, err := parseCallParams(call)
-	switch {
-	case err != nil:
-		return nil, err
-	case arguments.To == nil && len(arguments.Input) > 0:
-		return nil, jsonrpc.Errorf(jsonrpc.CodeInvalidInput, "%v: the transaction has no recipient", chain.ErrContractCreation)
-	case bool(arguments.AuthorizationList || arguments.BlobVersionedHashes):
-		return nil, jsonrpc.Errorf(jsonrpc.CodeInvalidInput, "%v: the transaction has authorizationList or blobVersionedHashes", types.ErrTxTypeNotSupported)
-	case len(arguments.Input) > chain.MaxPaymentBytes:
-		return nil, jsonrpc.Errorf(jsonrpc.CodeInvalidInput, "%v: input of %d bytes, limit %d", chain.ErrOversizedData, len(arguments.Input), chain.MaxPaymentBytes)
-	}
-	if arguments.From != nil && arguments.Value != nil {
-		value, balance := (*uint256.Int)(arguments.Value), arguments.balanceOverride
-		if balance == nil {
-			if balance, err = a.findInsufficientBalance(call, *arguments.From, value); err != nil {
-				return nil, err
-			}
-		}
-		if balance != nil && balance.Lt(value) {
-			return nil, jsonrpc.Errorf(jsonrpc.CodeInvalidInput, "%v: address %s have %s want %s", ledger.ErrInsufficientFunds, arguments.From, balance.Dec(), value.Dec())
-		}
-	}
-	return appendQuantity(nil, "", chain.ComputeGasUsed(arguments.Input, len(arguments.AccessList), arguments.AccessList.StorageKeys())), nil
+func (c *callArguments) getValue() *uint256.Int {
+	return cmp.Or((*uint256.Int)(c.Value), new(uint256.Int))
 }
 
-// findInsufficientBalance returns the pending balance of sender if a barrier proves that it is below value. An estimate
+// getFeeCap returns the greatest price per gas that the transaction offers, or nil.
+func (c *callArguments) getFeeCap() *big.Int { return cmp.Or(c.MaxFeePerGas, c.GasPrice).ToInt() }
+
+var errNoRecipient = newInvalidInputError("%v: the transaction has no recipient", chain.ErrContractCreation)
+
+func newInvalidInputError(format string, arguments ...any) error {
+	return jsonrpc.Errorf(jsonrpc.CodeInvalidInput, format, arguments...)
+}
+
+// estimateGas returns the exact gas of a transfer. As in go-ethereum, the fee counts only if a fee cap above 0 is given.
+func (a *api) estimateGas(call *jsonrpc.Call) ([]byte, error) {
+	arguments, err := parseCallParams(call)
+	if err != nil {
+		return nil, err
+	}
+	chargesFee := arguments.getFeeCap() != nil && arguments.getFeeCap().Sign() > 0
+	if !chargesFee {
+		arguments.MaxFeePerGas, arguments.GasPrice = nil, nil
+	}
+	gas, err := a.checkTransfer(arguments)
+	if err != nil {
+		return nil, err
+	}
+	cost := arguments.getValue().ToBig()
+	if chargesFee {
+		cost = a.computeCost(arguments, gas)
+	}
+	if arguments.From != nil && cost.Sign() > 0 {
+		balance := arguments.balanceOverride
+		if balance == nil {
+			balance, err = a.findInsufficientBalance(call, *arguments.From, cost)
+		}
+		if balance != nil {
+			err = checkFunds(*arguments.From, balance, cost)
+		}
+	}
+	return appendQuantity(nil, "", gas), err
+}
+
+// checkTransfer returns the gas of a transfer, or the error that its send would get whatever the sender's account holds.
+func (a *api) checkTransfer(arguments *callArguments) (gas uint64, err error) {
+	feeCap, tip, baseFee := arguments.getFeeCap(), arguments.MaxPriorityFeePerGas.ToInt(), a.getOpenBaseFee()
+	switch {
+	case arguments.To == nil && len(arguments.Input) > 0:
+		err = errNoRecipient
+	case bool(arguments.AuthorizationList || arguments.BlobVersionedHashes):
+		err = newInvalidInputError("%v: the transaction has authorizationList or blobVersionedHashes", types.ErrTxTypeNotSupported)
+	case len(arguments.Input) > chain.MaxPaymentBytes:
+		err = newInvalidInputError("%v: input of %d bytes, limit %d", chain.ErrOversizedData, len(arguments.Input), chain.MaxPaymentBytes)
+	case feeCap != nil && tip != nil && tip.Cmp(feeCap) > 0:
+		err = newInvalidInputError("%v: maxPriorityFeePerGas: %v, maxFeePerGas: %v", chain.ErrTipAboveFeeCap, tip, feeCap)
+	case feeCap != nil && feeCap.IsUint64() && feeCap.Uint64() < baseFee && a.backend.GetFreshness().Final:
+		err = newInvalidInputError("%v", chain.NewFeeCapError(feeCap.Uint64(), baseFee))
+	}
+	return chain.ComputeGasUsed(arguments.Input, len(arguments.AccessList), arguments.AccessList.StorageKeys()), err
+}
+
+func (a *api) getOpenBaseFee() uint64 {
+	view := a.getHeldView()
+	return view.GetSchedule(a.genesis).GetBaseFee(view.Sealed().Block + 1)
+}
+
+// computeCost returns what the sender's balance must cover: the value, and the gas at the base fee.
+func (a *api) computeCost(arguments *callArguments, gas uint64) *big.Int {
+	cost := new(big.Int).SetUint64(gas)
+	cost.Mul(cost, new(big.Int).SetUint64(a.getOpenBaseFee()))
+	return cost.Add(cost, arguments.getValue().ToBig())
+}
+
+func checkFunds(sender common.Address, balance *uint256.Int, cost *big.Int) error {
+	if balance.CmpBig(cost) >= 0 {
+		return nil
+	}
+	return newInvalidInputError("%v: address %s have %s want %v", ledger.ErrInsufficientFunds, sender, balance.Dec(), cost)
+}
+
+// findInsufficientBalance returns the pending balance of sender if a barrier proves that it is below cost. An estimate
 // is never refused for a stale view, so without a prompt proof it returns nil. Its only error is jsonrpc.ErrNextStage.
-func (a *api) findInsufficientBalance(call *jsonrpc.Call, sender common.Address, value *uint256.Int) (*uint256.Int, error) {
+func (a *api) findInsufficientBalance(call *jsonrpc.Call, sender common.Address, cost *big.Int) (*uint256.Int, error) {
 	readInsufficientBalance := func(view *chainview.View) *uint256.Int {
-		if account, err := a.backend.GetAccount(sender, view.Head().Position()); err == nil && account.Balance.Lt(value) {
+		if account, err := a.backend.GetAccount(sender, view.Head().Position()); err == nil && account.Balance.CmpBig(cost) < 0 {
 			return &account.Balance
 		}
 		return nil

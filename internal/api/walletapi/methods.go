@@ -53,6 +53,7 @@ func (a *api) registerMethods(server *jsonrpc.Server, version string) {
 	server.SetParamRule("eth_getTransactionCount", 1, "latest", access.RuleAddressPoll)
 	server.HandleBesidePayments("eth_blockNumber", access.RulePublicPoll, withReadErrors(a.getBlockNumber))
 	for name, method := range map[string]method{
+		"eth_fillTransaction":                     {access.RuleAddress, a.fillTransaction},
 		"eth_feeHistory":                          {access.RulePublic, a.getFeeHistory},
 		"eth_getBlockByNumber":                    {access.RulePublicPoll, a.getBlock},
 		"eth_getBlockByHash":                      {access.RulePublic, a.getBlock},

@@ -38,7 +38,7 @@ func TestInvalidParamsNameTheArgument(t *testing.T) {
 		node.requireCallError(jsonrpc.CodeInvalidParams, message, call[0].(string), call[1:]...)
 	}
 	node.requireCallError(jsonrpc.CodeInvalidInput, "contract creation", "eth_estimateGas", map[string]any{"data": "0x60"})
-	node.requireCallError(jsonrpc.CodeMethodNotFound, "does not exist", "eth_fillTransaction", map[string]any{})
+	node.requireCallError(jsonrpc.CodeMethodNotFound, "does not exist", "eth_sendTransaction", map[string]any{})
 }
 
 // FuzzParams checks that no parameters crash a read, and that every result is valid JSON.

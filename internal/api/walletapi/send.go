@@ -20,7 +20,13 @@ const (
 	acceptTimeout      = 8 * time.Second
 	defaultSyncTimeout = 5 * time.Second
 	maxSyncTimeout     = 30 * time.Second
+	// repeatWindow is how long after a payment the same bytes may be another purchase. ethers signs with a nonce and fees
+	// that it has cached for up to 250 ms, and the rest is slack. It is a client's time, so it does not scale.
+	repeatWindow = time.Second
 )
+
+var errAlreadyKnown = errors.New("already known: the payment is accepted, and executes once; " +
+	"if this call is a separate purchase, it is not paid and needs the next nonce")
 
 // sendCall joins a call and its submission in one allocation.
 type sendCall struct {
@@ -106,8 +112,19 @@ func (s *sendCall) finish(record chainview.PaymentRecord, err error) {
 			s.call.Finish(nil, convertSubmitError(fmt.Errorf("%w: %w", chainview.ErrOutcomeUnknown, err), hash))
 			return
 		}
-		s.call.Finish(appendReceipt(make([]byte, 0, receiptBytes), &record, baseFee), nil)
+		receipt := appendReceipt(make([]byte, 0, receiptBytes), &record, baseFee)
+		if record.IsRepeat {
+			receipt = append(receipt[:len(receipt)-len("}")], `,"duplicate":true}`...)
+		}
+		s.call.Finish(receipt, nil)
+	case s.mayBeSeparatePurchase(&record):
+		s.call.Finish(nil, convertSubmitError(errAlreadyKnown, hash))
 	default:
 		s.call.Finish(appendData(make([]byte, 0, quotedHashBytes), "", hash[:]), nil)
 	}
+}
+
+// mayBeSeparatePurchase reports whether a client may have signed the bytes of an earlier payment again, instead of resending them.
+func (s *sendCall) mayBeSeparatePurchase(record *chainview.PaymentRecord) bool {
+	return record.IsRepeat && record.RepeatDelay < repeatWindow && !hasFilledTip(s.submission.Payment)
 }

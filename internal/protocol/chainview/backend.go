@@ -68,6 +68,10 @@ type PaymentRecord struct {
 	HasQuorum bool
 	// IsNewSoloView is set by GetPayment if the view lost its quorum only just now, so a quorum leader may be about to answer.
 	IsNewSoloView bool
+	// IsRepeat is set for a successful Submission if another one had the same bytes, and is the one that was paid.
+	IsRepeat bool
+	// RepeatDelay is how long the node had held the payment in its chain when that repeat arrived.
+	RepeatDelay time.Duration
 }
 
 // Goal is what a Submission waits for.

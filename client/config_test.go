@@ -28,7 +28,7 @@ func (c *fakeCluster) GasPrice() hexutil.Uint64 {
 func (c *fakeCluster) changeBaseFee(t *testing.T, baseFee uint64) {
 	const height = 2 * chain.MinNoticeBlockCount
 	changed := chainfixture.NewNetwork(1)
-	entry := changed.NewBranch().AddConfigChange(changed.ChangeSetting(height, chain.SettingBaseFee, 0, chain.EncodeBaseFee(baseFee)))
+	entry := changed.NewBranch().AddConfigChange(changed.ChangeSetting(height, chain.SettingBaseFee, 0, chain.EncodeInteger(baseFee)))
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	_, err := c.accounts.ApplyEntry(entry)

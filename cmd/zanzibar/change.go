@@ -169,7 +169,7 @@ func (p *proposeFlags) buildChange(schedule chain.Schedule, height uint64) (*cha
 		}
 		return schedule.NewChange(height, keyring.GetSetting(node), uint8(node.Index), key[:]), err
 	default:
-		return schedule.NewChange(height, chain.SettingBaseFee, 0, chain.EncodeBaseFee(p.baseFee)), nil
+		return schedule.NewChange(height, chain.SettingBaseFee, 0, chain.EncodeInteger(p.baseFee)), nil
 	}
 }
 

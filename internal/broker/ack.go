@@ -140,7 +140,7 @@ func (m *Machine) sendAcks(now monotime.Time) {
 func (m *Machine) sendAck(now monotime.Time, source *author, entry *chain.Entry) {
 	prefix := entry.Prefix()
 	ack := chain.BrokerAck{Broker: m.Index, Prefix: prefix}
-	if !m.trySign(&ack.Signature, chain.DomainBrokerAck, entry.Block, prefix.Statement()) {
+	if !m.trySign(&ack.Signature, chain.DomainBrokerAck, entry.Block, prefix.Statement(m.Index)) {
 		// The leader's next append asks again.
 		source.newest, source.lastAck = nil, nil
 		return

@@ -60,7 +60,9 @@ func (s *statusSender) Send(to wire.Address, message wire.Message) {
 	for len(votes) > 0 && votes[0].Block.Number <= s.finalityVotes.peerFinalHeights[to.Node.Index] {
 		votes = votes[1:]
 	}
-	message.(*wire.PeerStatus).FinalityVotes = votes
+	status := message.(*wire.PeerStatus)
+	status.FinalityVotes = votes
+	status.MaxProtocolVersion = chain.MaxProtocolVersion
 	s.environment.Send(to, message)
 }
 
@@ -68,6 +70,7 @@ func (s *statusSender) Send(to wire.Address, message wire.Message) {
 func (m *Machine) handleStatus(now monotime.Time, sender uint8, status *wire.PeerStatus) {
 	if sender < chain.ProducerCount {
 		m.finalityVotes.peerFinalHeights[sender] = status.Final.Block
+		m.peerMaxVersions[sender] = status.MaxProtocolVersion
 		m.environment.AddFinalityVotes(sender, status.FinalityVotes)
 		m.rotation.HandleStatus(now, sender, status)
 	}

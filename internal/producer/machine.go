@@ -15,6 +15,7 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/producer/rotation"
 	"github.com/zamora-pay/zanzibar/internal/producer/sequencer"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/membership"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 	"github.com/zamora-pay/zanzibar/internal/state/entrytree"
 	"github.com/zamora-pay/zanzibar/internal/state/execution"
@@ -126,6 +127,10 @@ type Machine struct {
 	cutAt monotime.Time
 	// sequenced holds the requests whose sequencing sendRefusals has yet to confirm.
 	sequenced []*sequencer.Request
+	// peerMaxVersions holds the MaxProtocolVersion of each peer's newest status, or 0.
+	peerMaxVersions [membership.IndexLimit]chain.ProtocolVersion
+	// stepTime is the argument of the current Step.
+	stepTime monotime.Time
 	// peerConnectedAt is the last time at which statuses passed to and from a peer.
 	peerConnectedAt monotime.Time
 	counters        Counters
@@ -144,7 +149,7 @@ func New(now monotime.Time, options Options) (*Machine, error) {
 		storage:  storage{queue: groupcommit.NewQueue(options.Environment)},
 		fetchers: fetchers{catchUp: entrytree.CatchUp{Source: options.Environment}}, fetchBudget: entrytree.FetchBudget{},
 	}
-	m.sequencer = sequencer.New(m.genesis, m.index, m.signer, m.chain, options.Roots)
+	m.sequencer = sequencer.New(m.genesis, m.index, m.signer, m.chain, options.Roots, m.selectBlockTime)
 	m.log = logclient.New(logclient.Options{
 		Genesis: m.genesis, Index: m.index, Tree: m.tree, Signer: m.signer, Sender: m.environment, Random: options.Random, Logger: m.logger,
 	})
@@ -196,7 +201,7 @@ func (m *Machine) HandleMessage(now monotime.Time, from wire.Address, message wi
 	case *wire.Submit:
 		m.handleSubmit(now, from, message)
 	case *wire.ConfigProposal:
-		m.sequencer.ProposeConfigChange(&message.Change)
+		m.handleProposal(&message.Change)
 	case *wire.ProducerReport:
 		if isFromPeer {
 			m.environment.Send(wire.Address{Node: message.Origin, Lane: wire.LaneClient}, message)
@@ -213,6 +218,7 @@ func (m *Machine) Resign() { m.rotation.Resign() }
 
 // Step does all that is due at now, and returns the latest time for the next call.
 func (m *Machine) Step(now monotime.Time) monotime.Time {
+	m.stepTime = now
 	clear(m.fetchBudget)
 	m.rotation.ObserveWallClocks(m.environment.GetUnixTime(), m.log.EstimateUnixTime(now))
 	evidence := m.log.GetEvidence(now)
@@ -324,10 +330,15 @@ func (m *Machine) getObsoleteHeight() uint64 {
 	return height
 }
 
+// selectBlockTime returns the timestamp for a block at the time of the current step.
+func (m *Machine) selectBlockTime() uint64 {
+	hasPayments := m.counters.PaymentCount > 0 || m.sequencer.CountQueued() > 0
+	return m.rotation.SelectBlockTime(m.stepTime, hasPayments)
+}
+
 // sealBlock writes a seal, and publishes it unless its height is obsolete. Only a publication satisfies the watchdog.
 func (m *Machine) sealBlock(now monotime.Time) (isPublished bool) {
-	blockTime := m.rotation.SelectBlockTime(now, m.counters.PaymentCount > 0)
-	seal := m.sequencer.Seal(blockTime, m.rotation.Committed())
+	seal := m.sequencer.Seal(m.rotation.Committed())
 	m.emitEntry(now, seal)
 	m.counters.SealCount++
 	if seal.Block <= m.getObsoleteHeight() {

@@ -3,7 +3,9 @@ package walletapi
 import (
 	"cmp"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"math"
 	"strings"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -62,6 +64,20 @@ func (a *api) checkFeeCap(payment *chain.Payment) error {
 		return nil
 	}
 	return &jsonrpc.Error{Code: jsonrpc.CodeInvalidInput, Message: chain.NewFeeCapError(payment.FeeCap, schedule.GetBaseFee(view.Head().Block)).Error()}
+}
+
+// parsePayment refuses a gas limit only if no block has permitted it, so that a resend gets its original outcome.
+// A stale view may lack a raise, and refuses none.
+func (a *api) parsePayment(raw []byte) (*chain.Payment, error) {
+	payment, err := chain.ParseNewPayment(a.genesis, a.genesis.BlockGasLimit, raw)
+	if !errors.Is(err, chain.ErrGasLimit) {
+		return payment, err
+	}
+	var gasLimit uint64 = math.MaxUint64
+	if a.backend.GetFreshness().Final {
+		gasLimit = a.getHeldView().GetSchedule(a.genesis).GetGreatestBlockGasLimit()
+	}
+	return chain.ParseNewPayment(a.genesis, gasLimit, raw)
 }
 
 func (a *api) getGasPrice(*jsonrpc.Call) ([]byte, error) {
@@ -124,7 +140,8 @@ func (a *api) submitConfigChange(call *jsonrpc.Call) ([]byte, error) {
 	result.IsFinal = view.GetFinalSchedule(a.genesis).Contains(result.Hash)
 	if schedule := view.GetSchedule(a.genesis); !schedule.Contains(result.Hash) {
 		_, err := schedule.Extend(change)
-		if err = cmp.Or(err, change.CheckNotice(view.Final.Block+1)); err != nil {
+		if err = cmp.Or(err, schedule.CheckRecord(change, view.Final.Block+1),
+			change.GetRequiredVersion().CheckSupport(uint64(change.Height))); err != nil {
 			return nil, &jsonrpc.Error{Code: jsonrpc.CodeInvalidInput, Message: err.Error()}
 		}
 		call.ReleaseComputeSlot()

@@ -78,19 +78,20 @@ func (a *api) getFeeHistory(call *jsonrpc.Call) ([]byte, error) {
 		return nil, err
 	}
 	ratios := make([]float64, len(gasUsed))
+	schedule, oldest := view.GetSchedule(a.genesis), newest+1-uint64(len(gasUsed))
 	for index, gas := range gasUsed {
-		ratios[index] = float64(gas) / float64(a.genesis.BlockGasLimit)
+		ratios[index] = float64(gas) / float64(schedule.GetBlockGasLimit(oldest+uint64(index)))
 	}
 	history := struct {
 		OldestBlock   hexutil.Uint64   `json:"oldestBlock"`
 		BaseFeePerGas []hexutil.Uint64 `json:"baseFeePerGas"`
 		GasUsedRatio  []float64        `json:"gasUsedRatio"`
 	}{
-		OldestBlock:  hexutil.Uint64(newest + 1 - uint64(len(ratios))),
+		OldestBlock:  hexutil.Uint64(oldest),
 		GasUsedRatio: ratios,
 	}
 	for block := uint64(history.OldestBlock); block <= newest+1; block++ {
-		history.BaseFeePerGas = append(history.BaseFeePerGas, hexutil.Uint64(view.GetSchedule(a.genesis).GetBaseFee(block)))
+		history.BaseFeePerGas = append(history.BaseFeePerGas, hexutil.Uint64(schedule.GetBaseFee(block)))
 	}
 	encoded, err := json.Marshal(history)
 	if err != nil || percentileCount == 0 || len(ratios) == 0 {

@@ -8,7 +8,6 @@ import (
 	"github.com/tidwall/gjson"
 
 	"github.com/zamora-pay/zanzibar/internal/api/jsonrpc"
-	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
 )
 
@@ -75,7 +74,7 @@ func (s *sendCall) parse() (err error) {
 	if err != nil {
 		return err
 	}
-	if s.submission.Payment, err = chain.ParseNewPayment(s.api.genesis, raw); err != nil {
+	if s.submission.Payment, err = s.api.parsePayment(raw); err != nil {
 		return &jsonrpc.Error{Code: jsonrpc.CodeInvalidInput, Message: err.Error()}
 	}
 	return s.api.checkFeeCap(s.submission.Payment)

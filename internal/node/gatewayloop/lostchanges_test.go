@@ -12,9 +12,9 @@ import (
 func TestLostChangeIsNotRecordedWithoutItsCancellation(t *testing.T) {
 	network := chainfixture.NewNetwork(1)
 	restored := network.GetSchedule()
-	network.ChangeSetting(60, chain.SettingBaseFee, 0, chain.EncodeBaseFee(7))
+	network.ChangeSetting(60, chain.SettingBaseFee, 0, chain.EncodeInteger(7))
 	network.ReplaceKey(50, chain.SettingBrokerKey, 0)
-	network.ChangeSetting(30, chain.SettingBaseFee, 0, chain.EncodeBaseFee(8))
+	network.ChangeSetting(30, chain.SettingBaseFee, 0, chain.EncodeInteger(8))
 	stored := network.GetSchedule()
 	for block, expected := range map[uint64]bool{5: true, 14: true, 15: false, 25: false} {
 		_, isPossible := findNextLostChange(restored, stored, block)
@@ -29,7 +29,7 @@ func TestLostChangeIsNotRecordedIfItsCancellationWillBeHeldBack(t *testing.T) {
 	network := chainfixture.NewNetwork(1)
 	restored := network.GetSchedule()
 	for index, height := range []uint64{80, 80, 45} {
-		network.ChangeSetting(height, chain.SettingBaseFee, 0, chain.EncodeBaseFee(uint64(7+index)))
+		network.ChangeSetting(height, chain.SettingBaseFee, 0, chain.EncodeInteger(uint64(7+index)))
 	}
 	for block, expected := range map[uint64]bool{20: true, 40: false} {
 		_, isPossible := findNextLostChange(restored, network.GetSchedule(), block)

@@ -127,7 +127,8 @@ func (c *Client) certifyBlock(block *blockAcks, committed *chain.Entry) bool {
 		return false
 	}
 	block.certificate = &chain.Certificate{
-		Prefix: prefix, Acks: slices.Clone(block.acks[:quorum]), Signature: c.Signer.Sign(chain.DomainCertificate, prefix.Position.Block, prefix.Statement()),
+		Prefix: prefix, Acks: slices.Clone(block.acks[:quorum]),
+		Signature: c.Signer.Sign(chain.DomainCertificate, prefix.Position.Block, prefix.Statement(c.Index)),
 	}
 	return true
 }

@@ -55,7 +55,7 @@ func BenchmarkLeader(b *testing.B) {
 	for index := range uint64(benchmarkAccountCount) {
 		require.NoError(b, accounts.Fund(makeAddress(index), &uint256.Int{0, 1 << 20}))
 	}
-	s := New(network.Genesis, 0, network.Producers[0], execution.NewChain(accounts, network.Genesis.BuildSeal()), roots)
+	s := New(network.Genesis, 0, network.Producers[0], execution.NewChain(accounts, network.Genesis.BuildSeal()), roots, getFixedUnixTime)
 	s.Open(3, false, nil)
 	zipf := rand.NewZipf(random, 1.1, 1, benchmarkAccountCount-1)
 	drawZipf := func() uint64 { return zipf.Uint64() * 1_000_003 % benchmarkAccountCount }
@@ -85,7 +85,7 @@ func BenchmarkLeader(b *testing.B) {
 					cutDuration += time.Since(startedAt)
 					require.Equal(b, batchLength, len(sequenced))
 				}
-				seal := s.Seal(1, s.chain.Head().Position())
+				seal := s.Seal(s.chain.Head().Position())
 				s.chain.Finalize(seal)
 				s.chain.Release(seal.Sequence)
 			}

@@ -96,7 +96,7 @@ func (s *Sequencer) accumulate(paymentCount int) {
 		}
 		paymentCount -= int(entry.Count - entry.FirstIndex)
 		for _, payment := range chain.IteratePayments([]*chain.Entry{entry}) {
-			s.block.accumulator.Add(payment.Hash)
+			s.block.accumulator.Add(payment.ComputeLeaf())
 			s.block.byteCount += chain.GetBatchRecordBytes(payment)
 		}
 		s.roots.Add(entry, s.chain.GetChanges(entry))
@@ -115,12 +115,12 @@ func countCommitted(entries []*chain.Entry, committed chain.Position) uint32 {
 }
 
 // Seal returns the seal of the open block, and starts the next block. committed is the newest position known to be committed.
-func (s *Sequencer) Seal(unixTime uint64, committed chain.Position) *chain.Entry {
+func (s *Sequencer) Seal(committed chain.Position) *chain.Entry {
 	header, tail := s.newHeader(chain.KindSeal), s.chain.Tail()
 	entries := tail[len(tail)-int(header.Offset):]
 	voidIndex := chain.FindVoidIndex(entries, header.Solo)
 	seal := chain.NewSeal(header, &chain.SealParameters{
-		Genesis: s.genesis, Parent: s.block.parent, Roots: s.roots.Finish(), UnixTime: unixTime, VoidIndex: voidIndex,
+		Genesis: s.genesis, Parent: s.block.parent, Roots: s.roots.Finish(), UnixTime: s.getUnixTime(), VoidIndex: voidIndex,
 		ConfigChanges: s.chain.Ledger().GetSchedule().Changes, UncommittedIndex: new(countCommitted(entries, committed)),
 	}, s.signer)
 	s.chain.Extend(seal)
@@ -134,7 +134,7 @@ func (s *Sequencer) startBlock(lastSeal *chain.Entry) {
 }
 
 func (s *Sequencer) newHeader(kind chain.Kind) chain.EntryHeader {
-	header := chain.NewChildHeader(s.chain.Head(), kind)
+	header := s.chain.Ledger().GetSchedule().NewChildHeader(s.chain.Head(), kind, s.getUnixTime)
 	header.Producer, header.Epoch, header.Solo = s.index, s.block.epoch, s.block.isSolo
 	return header
 }

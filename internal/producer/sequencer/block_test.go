@@ -44,7 +44,7 @@ func TestTakeoverOfALargeBlockHashesOneStepAtMost(t *testing.T) {
 	// takeOver follows heads, and seals one more payment on the last. It returns the numbers of batches that Follow and Open hashed.
 	takeOver := func(receivesCheckpoints bool, heads ...*chain.Entry) (seal *chain.Entry, followedCount, openedCount int) {
 		roots, follower := &countingBuilder{Builder: commitment.NewBuilder()}, *l
-		follower.Sequencer = New(l.network.Genesis, 1, l.network.Producers[1], execution.NewChain(l.network.CloneAccounts(), l.chain.Final()), roots)
+		follower.Sequencer = New(l.network.Genesis, 1, l.network.Producers[1], execution.NewChain(l.network.CloneAccounts(), l.chain.Final()), roots, getFixedUnixTime)
 		for _, head := range heads {
 			if checkpoint := checkpoints[head]; receivesCheckpoints && checkpoint != nil {
 				follower.AddCheckpoint(checkpoint)
@@ -57,7 +57,7 @@ func TestTakeoverOfALargeBlockHashesOneStepAtMost(t *testing.T) {
 		follower.Open(4, false, nil)
 		openedCount = roots.addedCount - followedCount
 		follower.requireBatch(t, follower.submitTransfer(1, 0, 0))
-		return follower.Seal(1, follower.chain.Head().Position()), followedCount, openedCount
+		return follower.Seal(follower.chain.Head().Position()), followedCount, openedCount
 	}
 
 	for name, heads := range map[string][]*chain.Entry{

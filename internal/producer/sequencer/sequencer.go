@@ -24,6 +24,9 @@ const (
 	maxQueueTime = 2500 * time.Millisecond
 	// MaxLogHold bounds the wait of large payments for the log, which so cannot slow them below maxLargeBurstBytes in that time, or 6 MiB/s.
 	MaxLogHold = 40 * time.Millisecond
+	// maxBlockAgeSeconds bounds the age of the timestamp of a block that takes payments. It exceeds the longest gap
+	// between seals. A block that was begun before an outage would misdate them, so they wait for the next one.
+	maxBlockAgeSeconds = 30
 	// expiryPeriod is the least time between two scans of the parking table.
 	expiryPeriod = 20 * time.Millisecond
 	// MaxBatchRequestCount bounds the work of one CutBatch, which a seal may have to wait for. Each request may have its own origin.
@@ -65,6 +68,8 @@ type Sequencer struct {
 	signer  chain.Signer
 	chain   *execution.Chain
 	roots   RootBuilder
+	// getUnixTime returns the timestamp for a block that starts now.
+	getUnixTime func() uint64
 
 	inbox inbox
 	// largeSequence is the newest batch with a large payment, or 0. It was cut at largeCutAt. isLargeHeld is set until it is replicated.
@@ -97,9 +102,12 @@ type Sequencer struct {
 }
 
 // New returns the sequencer of the producer with that index.
-func New(genesis *chain.Genesis, index uint8, signer chain.Signer, executed *execution.Chain, roots RootBuilder) *Sequencer {
+func New(
+	genesis *chain.Genesis, index uint8, signer chain.Signer, executed *execution.Chain, roots RootBuilder,
+	getUnixTime func() uint64,
+) *Sequencer {
 	return &Sequencer{
-		genesis: genesis, index: index, signer: signer, chain: executed, roots: roots,
+		genesis: genesis, index: index, signer: signer, chain: executed, roots: roots, getUnixTime: getUnixTime,
 		parking: parking{bySender: map[common.Address]parkedSender{}}, voidCandidates: map[uint64][]*chain.Entry{},
 	}
 }
@@ -233,6 +241,11 @@ func (s *Sequencer) CutBatch(now monotime.Time) (*chain.Entry, []*Request) {
 	}
 	s.reported = s.parking.appendReported(now, s.reported)
 	header := s.newHeader(chain.KindBatch)
+	if header.Timestamp != 0 && s.getUnixTime() > header.Timestamp+maxBlockAgeSeconds {
+		return nil, nil
+	}
+	schedule := s.chain.Ledger().GetSchedule()
+	blockByteLimit, blockGasLimit := schedule.GetBlockByteLimit(header.Block), schedule.GetBlockGasLimit(header.Block)
 	s.chain.Ledger().SelectBlock(header.Block)
 	batchBytes, gasUsed := chain.EntryOverheadBytes, header.GasUsed
 	fits := func(request *Request) bool {
@@ -240,7 +253,7 @@ func (s *Sequencer) CutBatch(now monotime.Time) (*chain.Entry, []*Request) {
 			return false
 		}
 		recordBytes := chain.GetBatchRecordBytes(request.Payment)
-		byteLimit, gasLimit := s.genesis.BlockByteLimit, s.genesis.BlockGasLimit
+		byteLimit, gasLimit := blockByteLimit, blockGasLimit
 		if request.isLarge() && s.block.byteCount > 0 {
 			// Half of each block stays free for small payments.
 			byteLimit, gasLimit = byteLimit/2, gasLimit/2

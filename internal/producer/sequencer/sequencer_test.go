@@ -28,7 +28,7 @@ func newLeader() *leader {
 	network.Genesis.RecordByteLimit = chain.MinRecordByteLimit
 	final := network.Genesis.BuildSeal()
 	l := &leader{network: network, now: monotime.Origin}
-	l.Sequencer = New(network.Genesis, 0, network.Producers[0], execution.NewChain(network.CloneAccounts(), final), commitment.NewBuilder())
+	l.Sequencer = New(network.Genesis, 0, network.Producers[0], execution.NewChain(network.CloneAccounts(), final), commitment.NewBuilder(), getFixedUnixTime)
 	l.Open(3, false, nil)
 	return l
 }
@@ -258,7 +258,7 @@ func TestEveryBlockOfASoloEpochHasAVoidMark(t *testing.T) {
 	l := newLeader()
 	requireMark := func(expected chain.VoidMark) {
 		t.Helper()
-		if mark, _ := chain.GetVoidMark(l.Seal(1, l.chain.Head().Position()).Seal().Header); mark != expected {
+		if mark, _ := chain.GetVoidMark(l.Seal(l.chain.Head().Position()).Seal().Header); mark != expected {
 			t.Errorf("the mark is %v, expected %v", mark, expected)
 		}
 	}
@@ -281,10 +281,12 @@ func TestVoidMarkIsTheFirstSoloOpenOfItsBlock(t *testing.T) {
 		l.Open(3, true, nil)
 	}
 	l.Open(6, false, nil)
-	if mark, isMarked := chain.GetVoidMark(l.Seal(1, l.chain.Head().Position()).Seal().Header); !isMarked || mark != (chain.VoidMark{Block: 1, Index: 1}) {
+	if mark, isMarked := chain.GetVoidMark(l.Seal(l.chain.Head().Position()).Seal().Header); !isMarked || mark != (chain.VoidMark{Block: 1, Index: 1}) {
 		t.Errorf("the mark is %v, present %t, expected index 1 of block 1", mark, isMarked)
 	}
-	if mark, isMarked := chain.GetVoidMark(l.Seal(2, l.chain.Head().Position()).Seal().Header); isMarked {
+	if mark, isMarked := chain.GetVoidMark(l.Seal(l.chain.Head().Position()).Seal().Header); isMarked {
 		t.Errorf("the next block has the mark %v", mark)
 	}
 }
+
+func getFixedUnixTime() uint64 { return 1 }

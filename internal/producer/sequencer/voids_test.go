@@ -21,14 +21,14 @@ func TestManyFinalVoidsAreWrittenOnceAndCheckedInSteps(t *testing.T) {
 	require.Len(t, l.voids, maxCheckedVoidCount-chain.MaxNoticesPerEntry)
 
 	// The first notices become final while the others are still queued or unchecked.
-	l.HandleFinalized(l.chain.Finalize(l.Seal(1, l.chain.Head().Position())), nil)
+	l.HandleFinalized(l.chain.Finalize(l.Seal(l.chain.Head().Position())), nil)
 	for entry := l.CutNotices(); entry != nil; entry = l.CutNotices() {
 		written = append(written, entry.Notices()...)
 	}
 	require.Equal(t, expected, written)
 
-	l.HandleFinalized(l.chain.Finalize(l.Seal(1, l.chain.Head().Position())), nil)
+	l.HandleFinalized(l.chain.Finalize(l.Seal(l.chain.Head().Position())), nil)
 	require.Len(t, l.finalVoids, len(expected)-chain.MaxNoticesPerEntry-maxCheckedVoidCount)
-	l.HandleFinalized(l.chain.Finalize(l.Seal(1, l.chain.Head().Position())), nil)
+	l.HandleFinalized(l.chain.Finalize(l.Seal(l.chain.Head().Position())), nil)
 	require.Empty(t, l.finalVoids)
 }

@@ -9,9 +9,9 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 )
 
-// Accumulator is an append-only Merkle tree over the payment hashes of one block, shaped as in
+// Accumulator is an append-only Merkle tree over the payments of one block, shaped as in
 // RFC 9162: the left subtree of a node holds the largest power of two of its leaves. A leaf is the
-// payment hash itself. A signed root always comes with its leaf count, which fixes the depth of
+// result of Payment.ComputeLeaf. A signed root always comes with its leaf count, which fixes the depth of
 // every leaf, so an inner node cannot pass as a leaf. The zero value is the empty tree.
 type Accumulator struct {
 	count uint32

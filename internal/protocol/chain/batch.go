@@ -2,55 +2,89 @@ package chain
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/zamora-pay/zanzibar/internal/protocol/effects"
 )
 
-// A batch body is a run of records: sender (20 bytes), length (4 bytes), signed transaction.
-const batchRecordOverheadBytes = common.AddressLength + 4
+// The content of sectionPayments is a run of records: sender (20 bytes), length (4 bytes), signed transaction.
+// In sectionedEntryFormat, hasEffectsFlag in that length says that a second length and the payment's effects follow.
+const (
+	recordLengthBytes        = 4
+	batchRecordOverheadBytes = common.AddressLength + recordLengthBytes
+	hasEffectsFlag           = 1 << 31
+)
 
 // GetBatchRecordBytes returns the number of bytes that payment adds to an encoded batch.
-func GetBatchRecordBytes(payment *Payment) int { return batchRecordOverheadBytes + len(payment.Raw) }
+func GetBatchRecordBytes(payment *Payment) int {
+	if payment.Effects != nil {
+		return batchRecordOverheadBytes + len(payment.Raw) + recordLengthBytes + len(payment.Effects.Encode())
+	}
+	return batchRecordOverheadBytes + len(payment.Raw)
+}
 
 // NewBatch returns a signed batch of copies of payments. header comes from NewChildHeader, and
 // accumulator holds the earlier payments of the block; NewBatch adds the new payments to both.
+// No payment may have Effects in a block of ProtocolVersion1.
 func NewBatch(header EntryHeader, payments []*Payment, accumulator *Accumulator, signer Signer) *Entry {
 	copies := make([]Payment, len(payments))
 	bodyBytes := 0
 	for index, payment := range payments {
 		bodyBytes += GetBatchRecordBytes(payment)
-		accumulator.Add(payment.Hash)
-		header.GasUsed += payment.GasUsed
+		accumulator.Add(payment.ComputeLeaf())
 		copies[index] = *payment
+		if payment.Effects != nil {
+			copies[index].setRecordedEffects(payment.Raw, payment.Effects)
+			copies[index].Hash = payment.Hash
+		}
+		header.GasUsed += copies[index].GasUsed
 		copies[index].CumulativeGasUsed = header.GasUsed
 	}
 	header.Count += uint32(len(payments))
 	header.PaymentsRoot = accumulator.Root()
 
-	buffer := header.encode(bodyBytes)
+	buffer := beginEntry(&header, sectionPayments, bodyBytes)
 	for index, payment := range payments {
+		length := uint32(len(payment.Raw))
+		if payment.Effects != nil {
+			length |= hasEffectsFlag
+		}
 		buffer = append(buffer, payment.Sender[:]...)
-		buffer = binary.BigEndian.AppendUint32(buffer, uint32(len(payment.Raw)))
+		buffer = binary.BigEndian.AppendUint32(buffer, length)
 		buffer = append(buffer, payment.Raw...)
 		copies[index].Raw = buffer[len(buffer)-len(payment.Raw) : len(buffer) : len(buffer)]
+		if payment.Effects != nil {
+			buffer = appendEffects(buffer, &header, payment.Effects)
+		}
 	}
 	entry := finishEntry(header, buffer, signer)
 	entry.decodeOnce.Do(func() { entry.payments = copies })
 	return entry
 }
 
+func appendEffects(buffer []byte, header *EntryHeader, recorded *effects.Effects) []byte {
+	if !header.hasSections() {
+		panic(fmt.Sprintf("block %d has protocol version 1, whose entries cannot hold effects", header.Block))
+	}
+	encoded := recorded.Encode()
+	return append(binary.BigEndian.AppendUint32(buffer, uint32(len(encoded))), encoded...)
+}
+
 func decodeBatch(header *EntryHeader, body []byte) ([]Payment, error) {
 	payments := make([]Payment, header.Count-header.FirstIndex)
 	for index := range payments {
-		var fields transactionFields
-		sender, raw, rest, err := decodeBatchRecord(body, &fields)
+		var record batchRecord
+		rest, err := record.decode(header, body)
 		if err != nil {
 			return nil, fmt.Errorf("record %d: %w", index, err)
 		}
-		payments[index].setFieldsExceptHash(raw, &fields)
-		payments[index].Sender, body = *sender, rest
+		record.fillPayment(&payments[index])
+		body = rest
 	}
 	if len(body) != 0 {
 		return nil, fmt.Errorf("%d bytes follow the last record", len(body))
@@ -80,15 +114,71 @@ func setHashes(payments []Payment) {
 	}
 }
 
-// decodeBatchRecord fills fields from the first record of body, and returns that record's parts and the other records.
-func decodeBatchRecord(body []byte, fields *transactionFields) (sender *common.Address, raw, rest []byte, _ error) {
+// batchRecord is one parsed record. It points into its batch.
+type batchRecord struct {
+	sender *common.Address
+	raw    []byte
+	// effects is nil for a plain transfer. Otherwise fields is unset, so that a reader need not know the payment's type.
+	effects *effects.Effects
+	fields  transactionFields
+}
+
+// decode fills the zero record r from the first record of body, and returns the other records.
+func (r *batchRecord) decode(header *EntryHeader, body []byte) (rest []byte, err error) {
 	if len(body) < batchRecordOverheadBytes {
-		return nil, nil, nil, fmt.Errorf("needs %d bytes, %d remain", batchRecordOverheadBytes, len(body))
+		return nil, fmt.Errorf("needs %d bytes, %d remain", batchRecordOverheadBytes, len(body))
 	}
-	end := batchRecordOverheadBytes + int(binary.BigEndian.Uint32(body[common.AddressLength:]))
+	length := binary.BigEndian.Uint32(body[common.AddressLength:])
+	hasEffects := header.hasSections() && length&hasEffectsFlag != 0
+	if hasEffects {
+		length -= hasEffectsFlag
+	}
+	end := batchRecordOverheadBytes + int(length)
 	if end > len(body) {
-		return nil, nil, nil, fmt.Errorf("needs %d bytes, %d remain", end, len(body))
+		return nil, fmt.Errorf("needs %d bytes, %d remain", end, len(body))
 	}
-	raw = body[batchRecordOverheadBytes:end:end]
-	return (*common.Address)(body), raw, body[end:], fields.decode(raw)
+	r.sender = (*common.Address)(body)
+	r.raw = body[batchRecordOverheadBytes:end:end]
+	if hasEffects {
+		return r.decodeEffects(body[end:])
+	}
+	return body[end:], r.fields.decode(r.raw)
+}
+
+func (r *batchRecord) decodeEffects(encoded []byte) (rest []byte, err error) {
+	if len(r.raw) == 0 || len(encoded) < recordLengthBytes {
+		return nil, errors.New("the transaction or the length of its effects is missing")
+	}
+	end := recordLengthBytes + int(binary.BigEndian.Uint32(encoded))
+	if end > len(encoded) {
+		return nil, fmt.Errorf("the effects need %d bytes, %d remain", end, len(encoded))
+	}
+	r.effects, err = effects.Decode(encoded[recordLengthBytes:end], *r.sender, len(r.raw))
+	return encoded[end:], err
+}
+
+func (r *batchRecord) getGasUsed() uint64 {
+	if r.effects != nil {
+		return r.effects.GasUsed
+	}
+	return ComputeGasUsed(r.fields.calldata, r.fields.accessAddressCount, r.fields.accessKeyCount)
+}
+
+// fillPayment sets all fields of payment but Hash and CumulativeGasUsed.
+func (r *batchRecord) fillPayment(payment *Payment) {
+	if r.effects != nil {
+		payment.setRecordedEffects(r.raw, r.effects)
+		return
+	}
+	payment.setFieldsExceptHash(r.raw, &r.fields)
+	payment.Sender = *r.sender
+}
+
+// setRecordedEffects makes p the payment that every reader of its record sees, without Hash and CumulativeGasUsed.
+// The leader has checked its fee cap.
+func (p *Payment) setRecordedEffects(raw []byte, recorded *effects.Effects) {
+	*p = Payment{
+		Raw: raw, Sender: recorded.Sender, Nonce: max(recorded.NextNonce, 1) - 1,
+		GasUsed: recorded.GasUsed, FeeCap: math.MaxUint64, Effects: recorded,
+	}
 }

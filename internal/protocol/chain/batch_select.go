@@ -12,20 +12,25 @@ func SelectPayments(encoded []byte, indexes []uint32) ([]Payment, error) {
 	if err := entry.decodeHeader(encoded); err != nil {
 		return nil, err
 	}
-	selected, body := make([]Payment, 0, len(indexes)), entry.getBody()
+	_, body, err := entry.getSection()
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrMalformedEntry, err)
+	}
+	selected := make([]Payment, 0, len(indexes))
 	// gasUsed counts from the start of the batch. The header tells only the block's gas at its end.
 	var gasUsed uint64
 	for index := entry.FirstIndex; index < entry.Count; index++ {
-		var fields transactionFields
-		sender, raw, rest, err := decodeBatchRecord(body, &fields)
+		var record batchRecord
+		rest, err := record.decode(&entry.EntryHeader, body)
 		if err != nil {
 			return nil, fmt.Errorf("%w: payment %d of block %d: %w", ErrMalformedEntry, index, entry.Block, err)
 		}
-		body, gasUsed = rest, gasUsed+ComputeGasUsed(fields.calldata, fields.accessAddressCount, fields.accessKeyCount)
+		body, gasUsed = rest, gasUsed+record.getGasUsed()
 		if len(selected) < len(indexes) && indexes[len(selected)] == index {
 			var payment Payment
-			payment.setFieldsExceptHash(slices.Clone(raw), &fields)
-			payment.Sender, payment.CumulativeGasUsed = *sender, gasUsed
+			record.raw = slices.Clone(record.raw)
+			record.fillPayment(&payment)
+			payment.CumulativeGasUsed = gasUsed
 			selected = append(selected, payment)
 		}
 	}

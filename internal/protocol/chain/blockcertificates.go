@@ -36,7 +36,7 @@ func (c *Certificate) getSignedCount() (count uint32) {
 // chain holds at their promised index. The chain cannot supply its Merkle paths, so it has its own leaves.
 type DetachedCertificate struct {
 	Certificate *Certificate
-	// PaymentHashes holds all that the signatures cover, from index 0.
+	// PaymentHashes holds Payment.ComputeLeaf of all that the signatures cover, from index 0.
 	PaymentHashes []common.Hash
 }
 
@@ -47,7 +47,7 @@ func DetachCertificate(certificate *Certificate, entries []*Entry) *DetachedCert
 		if int(index) == len(hashes) {
 			break
 		}
-		hashes[index] = payment.Hash
+		hashes[index] = payment.ComputeLeaf()
 	}
 	return &DetachedCertificate{certificate, hashes}
 }
@@ -94,7 +94,7 @@ func (b BlockCertificates) GetAttachedCount() uint32 {
 	return b.Attached.Prefix.Position.Count
 }
 
-// Select returns one certificate of b that proves the payment with hash at index, or none.
+// Select returns one certificate of b that proves the payment whose leaf is hash at index, or none.
 func (b BlockCertificates) Select(index uint32, hash common.Hash) BlockCertificates {
 	if index < b.GetAttachedCount() {
 		return BlockCertificates{Block: b.Block, Attached: b.Attached}

@@ -3,14 +3,12 @@ package chain
 import (
 	"bytes"
 	"crypto/sha256"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
-	"github.com/ethereum/go-ethereum/rlp"
 )
 
 const (
@@ -26,21 +24,6 @@ const (
 // ErrInvalidConfigChange reports a ConfigChange that is malformed, unauthorized or out of order.
 var ErrInvalidConfigChange = errors.New("invalid configuration change")
 
-// Setting names the parameter that a ConfigChange replaces. The values are part of the signed form.
-type Setting string
-
-// The settings.
-const (
-	// SettingBaseFee has a value of 8 bytes, big-endian.
-	SettingBaseFee     Setting = "baseFee"
-	SettingFeeAccount  Setting = "feeAccount"
-	SettingProducerKey Setting = "producerKey"
-	SettingBrokerKey   Setting = "brokerKey"
-)
-
-// IsKey reports whether s is the signing key of a node.
-func (s Setting) IsKey() bool { return s == SettingProducerKey || s == SettingBrokerKey }
-
 // ConfigChange replaces one parameter of the genesis from block Height on. The changes of a chain form a
 // hash-linked list that starts at the genesis, and that anybody can verify without the blocks.
 type ConfigChange struct {
@@ -52,7 +35,7 @@ type ConfigChange struct {
 	// Index is that of the producer or the broker whose key changes, and otherwise 0.
 	Index hexutil.Uint64 `json:"index" proto:"5"`
 	Value hexutil.Bytes  `json:"value" proto:"6"`
-	// Approvals come from FinalityQuorum producers, in ascending order. Each uses the newest key that the
+	// Approvals come from a quorum of the producers, in ascending order. Each uses the newest key that the
 	// earlier changes give its producer, whether or not that key applies to blocks yet.
 	Approvals []Approval `json:"approvals" proto:"7"`
 }
@@ -62,9 +45,6 @@ type Approval struct {
 	Producer  hexutil.Uint64 `json:"producer" proto:"1"`
 	Signature hexutil.Bytes  `json:"signature" proto:"2"`
 }
-
-// EncodeBaseFee returns the Value of a change of SettingBaseFee.
-func EncodeBaseFee(baseFee uint64) []byte { return binary.BigEndian.AppendUint64(nil, baseFee) }
 
 // ComputeHash returns the identity of c, which covers all fields but Approvals.
 func (c *ConfigChange) ComputeHash() common.Hash {
@@ -100,9 +80,10 @@ func (c *ConfigChange) isEqual(other *ConfigChange) bool {
 // String describes a change that has passed Schedule.ValidateProposal.
 func (c *ConfigChange) String() string {
 	subject, value := string(c.Setting), c.Value.String()
+	if setting, isInteger := integerSettings[c.Setting]; isInteger {
+		subject, value = setting.description, fmt.Sprint(decodeInteger(c.Value))
+	}
 	switch c.Setting {
-	case SettingBaseFee:
-		subject, value = "the base fee", fmt.Sprint(binary.BigEndian.Uint64(c.Value))
 	case SettingFeeAccount:
 		subject, value = "the fee account", common.BytesToAddress(c.Value).Hex()
 	case SettingProducerKey:
@@ -115,10 +96,7 @@ func (c *ConfigChange) String() string {
 
 // NewConfigChangeEntry returns a signed entry of KindNotice that records change.
 func NewConfigChangeEntry(header EntryHeader, change *ConfigChange, signer Signer) *Entry {
-	body := MustEncodeRLP(change)
-	unsigned := append(header.encode(len(body)), body...)
-	unsigned[0] = configChangeEntryFormatVersion
-	return finishEntry(header, unsigned, signer)
+	return newRLPEntry(header, sectionConfigChange, change, signer)
 }
 
 // ConfigChange returns the change that the entry records, or nil.
@@ -128,12 +106,4 @@ func (e *Entry) ConfigChange() *ConfigChange {
 	}
 	_ = e.DecodeBody()
 	return e.configChange
-}
-
-func (e *Entry) decodeNoticeBody(body []byte) (err error) {
-	if e.Encoded[0] == configChangeEntryFormatVersion {
-		return rlp.DecodeBytes(body, &e.configChange)
-	}
-	e.notices, err = decodeNotices(body)
-	return err
 }

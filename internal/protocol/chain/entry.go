@@ -3,7 +3,6 @@ package chain
 import (
 	"bytes"
 	"crypto/sha256"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -29,12 +28,8 @@ const (
 )
 
 const (
-	// EntryFormatVersion is the first byte of every encoded entry, except one that holds a ConfigChange.
-	EntryFormatVersion             = 1
-	configChangeEntryFormatVersion = 2
-	entryHeaderBytes               = 112
-	// EntryOverheadBytes is the encoded size of an entry with an empty body.
-	EntryOverheadBytes = entryHeaderBytes + len(Signature{})
+	// EntryOverheadBytes bounds the encoded size of an entry without the content of its section.
+	EntryOverheadBytes = sectionedHeaderBytes + sectionHeaderBytes + len(Signature{})
 	// entryMemoryBytes and paymentMemoryBytes estimate the decoded structures and their index records.
 	entryMemoryBytes   = 450
 	paymentMemoryBytes = 220
@@ -42,28 +37,6 @@ const (
 
 // ErrMalformedEntry reports bytes that are not a valid entry.
 var ErrMalformedEntry = errors.New("malformed entry")
-
-// EntryHeader is the fixed-width part of an entry.
-type EntryHeader struct {
-	Kind     Kind
-	Producer uint8
-	// Solo is set on the entries of a solo epoch.
-	Solo bool
-	// Epoch, Sequence, Block and Count are described at Position.
-	Epoch    uint64
-	Sequence uint64
-	Block    uint64
-	// Offset is the number of earlier entries in Block. The parent is a seal if and only if it is 0.
-	Offset uint32
-	// FirstIndex is the number of payments in Block before this entry.
-	FirstIndex uint32
-	Count      uint32
-	// GasUsed is the gas of the first Count payments of Block.
-	GasUsed uint64
-	Parent  common.Hash
-	// PaymentsRoot is the Accumulator root of the first Count payments of Block.
-	PaymentsRoot common.Hash
-}
 
 // Entry is one immutable, signed element of the stream. It is safe for concurrent use.
 //
@@ -84,43 +57,9 @@ type Entry struct {
 	seal         *Seal
 }
 
-// NewChildHeader returns the header of an entry that follows parent and adds no payment.
-func NewChildHeader(parent *Entry, kind Kind) EntryHeader {
-	header := parent.EntryHeader
-	header.Kind, header.Parent = kind, parent.Hash
-	header.Sequence++
-	header.Offset++
-	header.FirstIndex = header.Count
-	if parent.Kind == KindSeal {
-		header.Block++
-		header.Offset, header.FirstIndex, header.Count, header.GasUsed = 0, 0, 0, 0
-		header.PaymentsRoot = common.Hash{}
-	}
-	return header
-}
-
 // NewOpen returns a signed open entry.
 func NewOpen(header EntryHeader, signer Signer) *Entry {
-	return finishEntry(header, header.encode(0), signer)
-}
-
-// encode returns the encoded header in a buffer that has room for the body and the signature.
-func (h *EntryHeader) encode(bodyBytes int) []byte {
-	var solo byte
-	if h.Solo {
-		solo = 1
-	}
-	buffer := make([]byte, 0, EntryOverheadBytes+bodyBytes)
-	buffer = append(buffer, EntryFormatVersion, byte(h.Kind), h.Producer, solo)
-	buffer = binary.BigEndian.AppendUint64(buffer, h.Epoch)
-	buffer = binary.BigEndian.AppendUint64(buffer, h.Sequence)
-	buffer = binary.BigEndian.AppendUint64(buffer, h.Block)
-	buffer = binary.BigEndian.AppendUint32(buffer, h.Offset)
-	buffer = binary.BigEndian.AppendUint32(buffer, h.FirstIndex)
-	buffer = binary.BigEndian.AppendUint32(buffer, h.Count)
-	buffer = binary.BigEndian.AppendUint64(buffer, h.GasUsed)
-	buffer = append(buffer, h.Parent[:]...)
-	return append(buffer, h.PaymentsRoot[:]...)
+	return finishEntry(header, beginEntry(&header, sectionNone, 0), signer)
 }
 
 // finishEntry hashes and signs the encoded header and body in unsigned.
@@ -151,37 +90,11 @@ func (e *Entry) decode(encoded []byte) error {
 
 // decodeHeader sets all that decode does but Hash.
 func (e *Entry) decodeHeader(encoded []byte) error {
-	if len(encoded) < EntryOverheadBytes {
-		return fmt.Errorf("%w: %d bytes, expected at least %d", ErrMalformedEntry, len(encoded), EntryOverheadBytes)
-	}
-	if encoded[0] != EntryFormatVersion && (encoded[0] != configChangeEntryFormatVersion || Kind(encoded[1]) != KindNotice) {
-		return fmt.Errorf("%w: format version %d, expected %d", ErrMalformedEntry, encoded[0], EntryFormatVersion)
-	}
-	e.EntryHeader = EntryHeader{
-		Kind: Kind(encoded[1]), Producer: encoded[2], Solo: encoded[3] == 1,
-		Epoch:      binary.BigEndian.Uint64(encoded[4:]),
-		Sequence:   binary.BigEndian.Uint64(encoded[12:]),
-		Block:      binary.BigEndian.Uint64(encoded[20:]),
-		Offset:     binary.BigEndian.Uint32(encoded[28:]),
-		FirstIndex: binary.BigEndian.Uint32(encoded[32:]),
-		Count:      binary.BigEndian.Uint32(encoded[36:]),
-		GasUsed:    binary.BigEndian.Uint64(encoded[40:]),
-		Parent:     common.Hash(encoded[48:80]), PaymentsRoot: common.Hash(encoded[80:112]),
-	}
-	isCountValid := e.Count == e.FirstIndex
-	if e.Kind == KindBatch {
-		isCountValid = e.Count > e.FirstIndex && int(e.Count-e.FirstIndex) <= len(encoded)/batchRecordOverheadBytes
-	}
-	if e.Kind < KindOpen || e.Kind > KindSeal || e.Producer >= ProducerCount || encoded[3] > 1 || !isCountValid {
-		return fmt.Errorf("%w: kind %d, producer %d, solo %d, first index %d, count %d",
-			ErrMalformedEntry, e.Kind, e.Producer, encoded[3], e.FirstIndex, e.Count)
+	if err := e.EntryHeader.decode(encoded); err != nil {
+		return fmt.Errorf("%w: %w", ErrMalformedEntry, err)
 	}
 	e.Encoded = encoded
 	return nil
-}
-
-func (e *Entry) getBody() []byte {
-	return e.Encoded[entryHeaderBytes : len(e.Encoded)-len(Signature{})]
 }
 
 // EncodeRLP writes the entry as one RLP string.
@@ -225,18 +138,7 @@ func (e *Entry) EstimateMemory() int {
 // disk before Payments, Notices or Seal, which return nil for a malformed body.
 func (e *Entry) DecodeBody() error {
 	e.decodeOnce.Do(func() {
-		body := e.getBody()
-		var err error
-		switch e.Kind {
-		case KindBatch:
-			e.payments, err = decodeBatch(&e.EntryHeader, body)
-		case KindNotice:
-			err = e.decodeNoticeBody(body)
-		case KindSeal:
-			e.seal, err = decodeSeal(body)
-		case KindOpen:
-		}
-		if err != nil {
+		if err := e.decodeSection(); err != nil {
 			e.decodeError = fmt.Errorf("%w: body of %s: %w", ErrMalformedEntry, e.Position(), err)
 		}
 	})

@@ -78,7 +78,7 @@ func TestBatchesAccumulateOverBlockAndRestartAfterSeal(t *testing.T) {
 
 func TestBatchSizeIsSumOfRecords(t *testing.T) {
 	block := newTestBlock(t)
-	require.Len(t, block.Entries[1].Encoded, EntryOverheadBytes+GetBatchRecordBytes(block.payments[0])+GetBatchRecordBytes(block.payments[1]))
+	require.Len(t, block.Entries[1].Encoded, len(block.Entries[0].Encoded)+GetBatchRecordBytes(block.payments[0])+GetBatchRecordBytes(block.payments[1]))
 }
 
 func TestSealHeader(t *testing.T) {
@@ -118,7 +118,7 @@ func TestMalformedEntryIsRefused(t *testing.T) {
 	}
 	open, batch, notice, seal := entries[0], entries[1], entries[2], entries[4]
 	for name, encoded := range map[string][]byte{
-		"truncated":        open.Encoded[:EntryOverheadBytes-1],
+		"truncated":        open.Encoded[:len(open.Encoded)-1],
 		"format version":   setByte(open, 0, 2),
 		"kind 0":           setByte(open, 1, 0),
 		"kind 5":           setByte(open, 1, 5),
@@ -129,10 +129,10 @@ func TestMalformedEntryIsRefused(t *testing.T) {
 		"extra record":     setCount(batch, 1),
 		"missing record":   setCount(batch, 3),
 		"huge count":       setCount(batch, math.MaxUint32),
-		"record length":    setByte(batch, entryHeaderBytes+common.AddressLength, 0xff),
-		"transaction type": setByte(batch, entryHeaderBytes+batchRecordOverheadBytes, 9),
-		"notice body":      setByte(notice, entryHeaderBytes, 0),
-		"seal body":        setByte(seal, entryHeaderBytes, 0),
+		"record length":    setByte(batch, plainHeaderBytes+common.AddressLength, 0xff),
+		"transaction type": setByte(batch, plainHeaderBytes+batchRecordOverheadBytes, 9),
+		"notice body":      setByte(notice, plainHeaderBytes, 0),
+		"seal body":        setByte(seal, plainHeaderBytes, 0),
 	} {
 		entry, err := DecodeEntry(encoded)
 		if err == nil {
@@ -155,7 +155,7 @@ func FuzzDecodeEntry(f *testing.F) {
 			require.ErrorIs(t, err, ErrMalformedEntry)
 			return
 		}
-		require.Equal(t, encoded[:entryHeaderBytes], entry.encode(0))
+		require.Equal(t, encoded[:entry.getEncodedBytes()], entry.appendEncoding(nil, encoded[0]))
 		require.Len(t, entry.Payments(), int(entry.Count-entry.FirstIndex))
 		require.Equal(t, entry.Kind == KindSeal, entry.Seal() != nil)
 	})

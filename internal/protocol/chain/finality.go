@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/zamora-pay/zanzibar/internal/protocol/membership"
 )
 
 // FinalityQuorum is the number of signatures in a complete FinalityCertificate.
@@ -17,15 +19,18 @@ type BlockSummary struct {
 	Number       uint64      `proto:"1"`
 	Hash         common.Hash `proto:"2"`
 	PaymentCount uint32      `proto:"3"`
+	// Members is that of the seal.
+	Members membership.ID `rlp:"optional" proto:"4"`
 }
 
 // SummarizeBlock returns the summary of the block that seal ends.
 func SummarizeBlock(seal *Entry) BlockSummary {
-	return BlockSummary{Number: seal.Block, Hash: seal.Seal().BlockHash, PaymentCount: seal.Count}
+	return BlockSummary{Number: seal.Block, Hash: seal.Seal().BlockHash, PaymentCount: seal.Count, Members: seal.Members}
 }
 
-func (b BlockSummary) encodeStatement() []byte {
-	return binary.BigEndian.AppendUint32(append(binary.BigEndian.AppendUint64(nil, b.Number), b.Hash[:]...), b.PaymentCount)
+func (b BlockSummary) encodeStatement(producer uint8) []byte {
+	statement := binary.BigEndian.AppendUint64(newProofStatement(b.Members, producer), b.Number)
+	return binary.BigEndian.AppendUint32(append(statement, b.Hash[:]...), b.PaymentCount)
 }
 
 // FinalitySignature is one producer's statement that a block is in its final chain.
@@ -36,23 +41,29 @@ type FinalitySignature struct {
 
 // SignFinality returns the signature of the producer with that index. Only a producer may get it before block is final.
 func SignFinality(block BlockSummary, producer uint8, signer Signer) FinalitySignature {
-	return FinalitySignature{Producer: producer, Signature: signer.Sign(DomainFinality, block.Number, block.encodeStatement())}
+	signature := signer.Sign(DomainFinality, block.Number, block.encodeStatement(producer))
+	return FinalitySignature{Producer: producer, Signature: signature}
 }
 
 // VerifyFinality reports whether the producer that signature names signed block as final.
 func (v *Verifier) VerifyFinality(block BlockSummary, signature FinalitySignature) bool {
-	return v.VerifyProducer(signature.Producer, DomainFinality, block.Number, block.encodeStatement(), signature.Signature)
+	statement := block.encodeStatement(signature.Producer)
+	return v.HasMembers(block.Number, block.Members) && v.GetMembers(block.Number).Contains(signature.Producer) &&
+		v.VerifyProducer(signature.Producer, DomainFinality, block.Number, statement, signature.Signature)
 }
 
 // FinalityCertificate collects the signatures of one final block.
 type FinalityCertificate struct {
 	Block BlockSummary `proto:"1"`
-	// Signatures are of distinct producers, in ascending order. There are at most FinalityQuorum.
+	// Signatures are of distinct producers, in ascending order. There are at most a quorum.
 	Signatures []FinalitySignature `proto:"2"`
 }
 
 // IsComplete reports whether c proves that its block is final.
-func (c FinalityCertificate) IsComplete() bool { return len(c.Signatures) >= FinalityQuorum }
+func (c FinalityCertificate) IsComplete() bool {
+	members, isValid := decodeMembers(c.Block.Members)
+	return isValid && len(c.Signatures) >= members.QuorumSize()
+}
 
 // Merge returns c with those of signatures that it needs and that are valid for its block. It does not modify c.
 func (c FinalityCertificate) Merge(signatures []FinalitySignature, verifier *Verifier) FinalityCertificate {

@@ -15,8 +15,11 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/protocol/membership"
 )
 
-// GenesisFormatVersion is the version of the genesis file.
-const GenesisFormatVersion = 1
+// The versions of the genesis file. The first lacks ProtocolVersion.
+const (
+	firstGenesisFormatVersion = 1
+	GenesisFormatVersion      = 2
+)
 
 // Bounds of the genesis parameters.
 const (
@@ -35,7 +38,7 @@ const (
 type PublicKey = common.Hash
 
 // Genesis holds the initial parameters of a chain. The hash of block 0 commits to all of them.
-// A ConfigChange can replace BaseFee, FeeAccount and the keys, so read those through a Schedule.
+// A ConfigChange can replace the fee, the block limits, the protocol version and the keys, so read those through a Schedule.
 type Genesis struct {
 	FormatVersion uint64 `json:"formatVersion"`
 	ChainID       uint64 `json:"chainId"`
@@ -58,16 +61,26 @@ type Genesis struct {
 	TotalSupply *uint256.Int `json:"totalSupply"`
 	// State is the Lattice of the opening balances.
 	State hexutil.Bytes `json:"state"`
+	// ProtocolVersion is 0 in the first format, whose chains start at ProtocolVersion1.
+	ProtocolVersion ProtocolVersion `json:"protocolVersion,omitempty" rlp:"optional"`
 }
 
 // NewDefaultGenesis returns the default parameters, with no keys and no accounts.
 func NewDefaultGenesis() *Genesis {
 	return &Genesis{
-		FormatVersion: GenesisFormatVersion, ChainID: 1234,
+		FormatVersion: firstGenesisFormatVersion, ChainID: 1234,
 		BlockIntervalMilliseconds: 1000, TurnLength: 4,
 		BaseFee: 1_000_000_000, FeeAccount: common.HexToAddress("0xfee0000000000000000000000000000000000fee"),
 		BlockGasLimit: 10_000_000_000, BlockByteLimit: 64 << 20, RecordByteLimit: 1 << 20,
 		TotalSupply: new(uint256.Int), State: make([]byte, LatticeBytes),
+	}
+}
+
+// SetProtocolVersion makes the chain start at version, in the genesis format that goes with it.
+func (g *Genesis) SetProtocolVersion(version ProtocolVersion) {
+	g.FormatVersion, g.ProtocolVersion = GenesisFormatVersion, version
+	if version == ProtocolVersion1 {
+		g.FormatVersion, g.ProtocolVersion = firstGenesisFormatVersion, 0
 	}
 }
 
@@ -90,11 +103,16 @@ func ParseGenesis(contents []byte) (*Genesis, error) {
 
 // Validate returns an error that names the first field with a value out of range.
 func (g *Genesis) Validate() error {
+	minVersion, maxVersion := ProtocolVersion2, MaxProtocolVersion
+	if g.FormatVersion == firstGenesisFormatVersion {
+		minVersion, maxVersion = 0, 0
+	}
 	for _, field := range []struct {
 		name                    string
 		value, minimum, maximum uint64
 	}{
-		{"formatVersion", g.FormatVersion, GenesisFormatVersion, GenesisFormatVersion},
+		{"formatVersion", g.FormatVersion, firstGenesisFormatVersion, GenesisFormatVersion},
+		{"protocolVersion", uint64(g.ProtocolVersion), uint64(minVersion), uint64(maxVersion)},
 		{"chainId", g.ChainID, 1, maxExactJSONInteger},
 		{"blockIntervalMilliseconds", g.BlockIntervalMilliseconds, 100, 10_000},
 		{"turnLength", g.TurnLength, 1, maxExactJSONInteger},
@@ -144,7 +162,7 @@ func (g *Genesis) BuildSeal() *Entry {
 	header.Time = g.Timestamp
 	parametersHash := sha256.Sum256(MustEncodeRLP(g))
 	header.Extra = parametersHash[:]
-	return newSealEntry(EntryHeader{Kind: KindSeal}, &Seal{Header: header, State: roots.State}, NullSigner{})
+	return newRLPEntry(EntryHeader{Kind: KindSeal}, sectionSeal, &Seal{Header: header, State: roots.State}, NullSigner{})
 }
 
 // ComputeHash returns the hash of block 0, which identifies the chain.

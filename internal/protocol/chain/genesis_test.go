@@ -19,6 +19,7 @@ func derivePublicKey(seed [ed25519.SeedSize]byte) PublicKey {
 
 func newTestGenesis() *Genesis {
 	genesis := NewDefaultGenesis()
+	genesis.SetProtocolVersion(ProtocolVersion1)
 	for index := range byte(ProducerCount) {
 		genesis.ProducerKeys = append(genesis.ProducerKeys, derivePublicKey(getProducerSeed(index)))
 	}
@@ -45,7 +46,8 @@ func TestGenesisRoundTrip(t *testing.T) {
 func TestGenesisHashAndValidationCoverEveryField(t *testing.T) {
 	validHash := newTestGenesis().ComputeHash()
 	for field, invalidate := range map[string]func(*Genesis){
-		"formatVersion":             func(g *Genesis) { g.FormatVersion++ },
+		"formatVersion":             func(g *Genesis) { g.FormatVersion = GenesisFormatVersion + 1 },
+		"protocolVersion":           func(g *Genesis) { g.SetProtocolVersion(MaxProtocolVersion + 1) },
 		"chainId":                   func(g *Genesis) { g.ChainID = 0 },
 		"blockIntervalMilliseconds": func(g *Genesis) { g.BlockIntervalMilliseconds = 99 },
 		"turnLength":                func(g *Genesis) { g.TurnLength = 0 },

@@ -19,8 +19,7 @@ type Notice struct {
 
 // NewNoticeEntry returns a signed entry of at most MaxNoticesPerEntry notices.
 func NewNoticeEntry(header EntryHeader, notices []Notice, signer Signer) *Entry {
-	body := MustEncodeRLP(notices)
-	return finishEntry(header, append(header.encode(len(body)), body...), signer)
+	return newRLPEntry(header, sectionNotices, notices, signer)
 }
 
 func decodeNotices(body []byte) ([]Notice, error) {

@@ -33,6 +33,7 @@ type Payment struct {
 	// CumulativeGasUsed is set only on the payments of a batch.
 	CumulativeGasUsed uint64
 	// Effects is nil for a plain transfer, whose effects follow from the other fields. See GetEffects and Transfers.
+	// A payment of a batch that has Effects has no To, Value or Memo, and its Nonce and GasUsed follow from them.
 	Effects *effects.Effects `rlp:"nil"`
 }
 

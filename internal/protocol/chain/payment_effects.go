@@ -73,19 +73,25 @@ func locateCalldata(raw, calldata []byte) effects.Span {
 // DecodeEffects fills results, which has one element for each payment of a batch. Unlike DecodeBody it hashes nothing.
 // For a plain transfer it allocates nothing if the element's Transfers has a capacity.
 func (e *Entry) DecodeEffects(results []effects.Effects) error {
-	body := e.getBody()
+	_, body, err := e.getSection()
+	if err != nil {
+		return fmt.Errorf("%w: body of %s: %w", ErrMalformedEntry, e.Position(), err)
+	}
 	for index := range results {
-		var fields transactionFields
-		sender, _, rest, err := decodeBatchRecord(body, &fields)
+		var record batchRecord
+		rest, err := record.decode(&e.EntryHeader, body)
 		if err != nil {
 			return fmt.Errorf("%w: record %d of %s: %w", ErrMalformedEntry, index, e.Position(), err)
 		}
-		gasUsed := ComputeGasUsed(fields.calldata, fields.accessAddressCount, fields.accessKeyCount)
-		transfer := results[index].SetPlainTransfer(sender, fields.nonce, gasUsed)
-		transfer.To = common.Address(fields.to)
-		transfer.Value.SetBytes(fields.value)
-		transfer.Memo = fields.memo
 		body = rest
+		if record.effects != nil {
+			results[index] = *record.effects
+			continue
+		}
+		transfer := results[index].SetPlainTransfer(record.sender, record.fields.nonce, record.getGasUsed())
+		transfer.To = common.Address(record.fields.to)
+		transfer.Value.SetBytes(record.fields.value)
+		transfer.Memo = record.fields.memo
 	}
 	if len(body) != 0 {
 		return fmt.Errorf("%w: %d bytes follow the last record of %s", ErrMalformedEntry, len(body), e.Position())

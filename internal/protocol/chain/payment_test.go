@@ -122,7 +122,7 @@ func requireReferenceBehavior(t *testing.T, raw []byte) {
 	require.Equal(t, expected.Type(), payment.Type())
 
 	isValid := len(raw) <= MaxPaymentBytes && expected.Nonce() < math.MaxUint64 &&
-		expected.Gas() >= reference.GasUsed && expected.Gas() <= genesis.BlockGasLimit && expected.GasFeeCapIntCmp(expected.GasTipCap()) >= 0
+		expected.Gas() >= reference.GasUsed && expected.GasFeeCapIntCmp(expected.GasTipCap()) >= 0
 	if parseErr == nil {
 		require.True(t, isValid, "%x", raw)
 		require.Equal(t, reference, *parsed)
@@ -202,7 +202,7 @@ func TestParsePaymentErrors(t *testing.T) {
 		{"insufficient gas for floor data gas cost: gas 21020, minimum needed 21050", signTransfer(t, func(tx *transfer) { tx.Gas, tx.Data = 21020, []byte{0, 1} })},
 		{"max priority fee per gas higher than max fee per gas", signTransfer(t, func(tx *transfer) { tx.GasTipCap.SetInt64(testBaseFee + 1) })},
 	} {
-		_, err := ParsePayment(NewDefaultGenesis(), test.raw)
+		_, err := ParseNewPayment(NewDefaultGenesis(), 1e10, test.raw)
 		require.ErrorContains(t, err, test.expected)
 		requireReferenceBehavior(t, test.raw)
 	}

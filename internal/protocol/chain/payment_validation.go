@@ -30,13 +30,17 @@ func ParsePayment(genesis *Genesis, raw []byte) (*Payment, error) {
 	return fields.parsePayment(genesis, raw)
 }
 
-// ParseNewPayment is ParsePayment for a client's submission. It also refuses a payment whose greatest cost does
-// not fit 256 bits, which Ethereum's tools cannot process. That is no rule of the chain, whose blocks may hold one.
-func ParseNewPayment(genesis *Genesis, raw []byte) (*Payment, error) {
+// ParseNewPayment is ParsePayment for a client's submission. It also refuses a payment whose gas limit exceeds
+// blockGasLimit, or whose greatest cost does not fit 256 bits, which Ethereum's tools cannot process. Those are no rules
+// of the chain, whose blocks may hold such a payment.
+func ParseNewPayment(genesis *Genesis, blockGasLimit uint64, raw []byte) (*Payment, error) {
 	var fields transactionFields
 	payment, err := fields.parsePayment(genesis, raw)
 	if err != nil {
 		return nil, err
+	}
+	if fields.gasLimit > blockGasLimit {
+		return nil, fmt.Errorf("%w: gas %d, limit %d", ErrGasLimit, fields.gasLimit, blockGasLimit)
 	}
 	var cost uint256.Int
 	_, isFeeOverflow := cost.MulOverflow(cost.SetBytes(fields.feeCap), uint256.NewInt(fields.gasLimit))
@@ -59,7 +63,7 @@ func (f *transactionFields) parsePayment(genesis *Genesis, raw []byte) (*Payment
 	if f.nonce == math.MaxUint64 {
 		return nil, fmt.Errorf("%w: nonce %d", ErrNonceMax, f.nonce)
 	}
-	if err := f.checkGasLimit(genesis.BlockGasLimit); err != nil {
+	if err := f.checkGasLimit(); err != nil {
 		return nil, err
 	}
 	if err := f.checkTipCap(); err != nil {
@@ -70,11 +74,9 @@ func (f *transactionFields) parsePayment(genesis *Genesis, raw []byte) (*Payment
 	return payment, nil
 }
 
-func (f *transactionFields) checkGasLimit(blockGasLimit uint64) error {
+func (f *transactionFields) checkGasLimit() error {
 	intrinsic, floor := computeGasBounds(f.calldata, f.accessAddressCount, f.accessKeyCount)
 	switch {
-	case f.gasLimit > blockGasLimit:
-		return fmt.Errorf("%w: gas %d, limit %d", ErrGasLimit, f.gasLimit, blockGasLimit)
 	case f.gasLimit < intrinsic:
 		return fmt.Errorf("%w: gas %d, minimum needed %d", ErrIntrinsicGas, f.gasLimit, intrinsic)
 	case f.gasLimit < floor:

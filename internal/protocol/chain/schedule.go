@@ -1,7 +1,6 @@
 package chain
 
 import (
-	"encoding/binary"
 	"fmt"
 	"math"
 	"slices"
@@ -41,10 +40,7 @@ func (s Schedule) findValue(setting Setting, index uint8, block uint64) []byte {
 
 // GetBaseFee returns the price of one unit of gas in block.
 func (s Schedule) GetBaseFee(block uint64) uint64 {
-	if value := s.findValue(SettingBaseFee, 0, block); value != nil {
-		return binary.BigEndian.Uint64(value)
-	}
-	return s.Genesis.BaseFee
+	return s.getInteger(SettingBaseFee, block, s.Genesis.BaseFee)
 }
 
 // GetBaseFeeRange returns the least and the greatest base fee of firstBlock and all later blocks.
@@ -142,13 +138,14 @@ func (s Schedule) findCancellation(index int) int {
 	})
 }
 
-// Extend returns s with change, if two producers have approved it as the next one. Its errors wrap ErrInvalidConfigChange.
+// Extend returns s with change, if a quorum of the producers has approved it as the next one. It accepts most settings
+// of later releases: see validateUnknownSetting. Its errors wrap ErrInvalidConfigChange.
 func (s Schedule) Extend(change *ConfigChange) (Schedule, error) {
 	if err := s.validateFields(change); err != nil {
 		return s, fmt.Errorf("%w: %w", ErrInvalidConfigChange, err)
 	}
-	if len(change.Approvals) != FinalityQuorum {
-		return s, fmt.Errorf("%w: it has %d approvals, expected those of %d producers", ErrInvalidConfigChange, len(change.Approvals), FinalityQuorum)
+	if quorum := s.GetMembers(NewestBlock).QuorumSize(); len(change.Approvals) != quorum {
+		return s, fmt.Errorf("%w: it has %d approvals, expected those of %d producers", ErrInvalidConfigChange, len(change.Approvals), quorum)
 	}
 	if err := s.verifyApprovals(change); err != nil {
 		return s, err
@@ -156,11 +153,15 @@ func (s Schedule) Extend(change *ConfigChange) (Schedule, error) {
 	return Schedule{s.Genesis, append(slices.Clip(s.Changes), *change)}, nil
 }
 
-// ValidateProposal makes the checks of Extend that do not concern Approvals. It also refuses a key that could never sign.
+// ValidateProposal makes the checks of Extend that do not concern Approvals. It also refuses an unknown setting,
+// and a key that could never sign.
 // Extend accepts such a key, because a chain that has recorded one must stay valid. The Verifier accepts no signature of a small-order key.
 func (s Schedule) ValidateProposal(change *ConfigChange) error {
 	if err := s.validateFields(change); err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidConfigChange, err)
+	}
+	if !change.Setting.isKnown() {
+		return fmt.Errorf("%w: setting %.40q is unknown", ErrInvalidConfigChange, change.Setting)
 	}
 	if change.Setting.IsKey() && !isPrimeOrderKey(PublicKey(change.Value)) {
 		return fmt.Errorf("%w: no Ed25519 private key has the public key %s, expected a canonical point of prime order", ErrInvalidConfigChange, change.Value)
@@ -176,17 +177,6 @@ func isPrimeOrderKey(key PublicKey) bool {
 }
 
 func (s Schedule) validateFields(change *ConfigChange) error {
-	valueBytes, indexCount := len(PublicKey{}), 1
-	switch change.Setting {
-	case SettingBaseFee:
-		valueBytes = len(EncodeBaseFee(0))
-	case SettingFeeAccount:
-		valueBytes = common.AddressLength
-	case SettingProducerKey, SettingBrokerKey:
-		indexCount = len(s.getGenesisKeys(change.Setting))
-	default:
-		return fmt.Errorf("setting %.40q is unknown", change.Setting)
-	}
 	switch headHash := s.ComputeHeadHash(); {
 	case change.Version != ConfigChangeFormatVersion:
 		return fmt.Errorf("version is %d, expected %d", change.Version, ConfigChangeFormatVersion)
@@ -194,6 +184,16 @@ func (s Schedule) validateFields(change *ConfigChange) error {
 		return fmt.Errorf("previousHash is %s, expected %s after %d changes", change.PreviousHash, headHash, len(s.Changes))
 	case len(s.Changes) >= MaxConfigChangeCount:
 		return fmt.Errorf("the chain has reached the limit of %d changes", MaxConfigChangeCount)
+	case !change.Setting.isKnown():
+		return validateUnknownSetting(change)
+	}
+	valueBytes, indexCount := integerValueBytes, 1
+	if change.Setting == SettingFeeAccount {
+		valueBytes = common.AddressLength
+	} else if change.Setting.IsKey() {
+		valueBytes, indexCount = len(PublicKey{}), len(s.getGenesisKeys(change.Setting))
+	}
+	switch {
 	case change.Index >= hexutil.Uint64(indexCount):
 		return fmt.Errorf("index is %d, expected less than %d for %s", change.Index, indexCount, change.Setting)
 	case len(change.Value) != valueBytes:
@@ -206,11 +206,8 @@ func (s Schedule) validateValue(change *ConfigChange) error {
 	if change.Setting == SettingFeeAccount {
 		return ValidateReceiver(common.Address(change.Value))
 	}
-	if change.Setting == SettingBaseFee {
-		if baseFee := binary.BigEndian.Uint64(change.Value); baseFee < 1 || baseFee > maxExactJSONInteger {
-			return fmt.Errorf("the base fee is %d, expected 1 to %d", baseFee, maxExactJSONInteger)
-		}
-		return nil
+	if setting, isInteger := integerSettings[change.Setting]; isInteger {
+		return s.validateInteger(change, setting)
 	}
 	// One key must never count as two signers, and a retired key may have been stolen.
 	key := PublicKey(change.Value)
@@ -225,9 +222,12 @@ func (s Schedule) validateValue(change *ConfigChange) error {
 // verifyApprovals checks each approval of change against the newest keys of s.
 func (s Schedule) verifyApprovals(change *ConfigChange) error {
 	message := buildSignedMessage(s.Genesis.ComputeHash(), DomainConfigChange, change.ComputeHash().Bytes())
+	members := s.GetMembers(NewestBlock)
 	for index, approval := range change.Approvals {
-		if approval.Producer >= ProducerCount || index > 0 && approval.Producer <= change.Approvals[index-1].Producer {
-			return fmt.Errorf("%w: approvals[%d] names producer %d, expected ascending indexes below %d", ErrInvalidConfigChange, index, approval.Producer, ProducerCount)
+		isMember := approval.Producer < membership.IndexLimit && members.Contains(uint8(approval.Producer))
+		if !isMember || index > 0 && approval.Producer <= change.Approvals[index-1].Producer {
+			return fmt.Errorf("%w: approvals[%d] names producer %d, expected ascending indexes below %d",
+				ErrInvalidConfigChange, index, approval.Producer, members.Size())
 		}
 		if key := s.GetKey(SettingProducerKey, uint8(approval.Producer), NewestBlock); !ed25519.Verify(key[:], message, approval.Signature) {
 			return fmt.Errorf("%w: the current key of producer %d did not sign approvals[%d]", ErrInvalidConfigChange, approval.Producer, index)

@@ -55,7 +55,8 @@ type SealParameters struct {
 	// Parent is the seal of the previous block.
 	Parent *Seal
 	Roots  Roots
-	// UnixTime is raised to the parent's timestamp if it is lower.
+	// UnixTime dates a block of ProtocolVersion1, and is raised to the parent's timestamp if it is lower.
+	// A later block has EntryHeader.Timestamp.
 	UnixTime uint64
 	// VoidIndex is the result of FindVoidIndex.
 	VoidIndex *uint32
@@ -69,7 +70,10 @@ func NewSeal(header EntryHeader, parameters *SealParameters, signer Signer) *Ent
 	blockHeader := newBlockHeader(Schedule{parameters.Genesis, parameters.ConfigChanges}, header.Block, &parameters.Roots)
 	blockHeader.ParentHash = parameters.Parent.BlockHash
 	blockHeader.GasUsed = header.GasUsed
-	blockHeader.Time = max(parameters.UnixTime, parameters.Parent.Header.Time)
+	blockHeader.Time = header.Timestamp
+	if header.GetProtocolVersion() == ProtocolVersion1 {
+		blockHeader.Time = max(parameters.UnixTime, parameters.Parent.Header.Time)
+	}
 	blockHeader.MixDigest = header.PaymentsRoot
 	blockHeader.Extra = []byte{extraDataVersion, header.Producer}
 	if index := parameters.VoidIndex; index != nil {
@@ -78,7 +82,7 @@ func NewSeal(header EntryHeader, parameters *SealParameters, signer Signer) *Ent
 		}
 		blockHeader.Extra = binary.BigEndian.AppendUint32(blockHeader.Extra, *index)
 	}
-	return newSealEntry(header, &Seal{Header: blockHeader, State: parameters.Roots.State}, signer)
+	return newRLPEntry(header, sectionSeal, &Seal{Header: blockHeader, State: parameters.Roots.State}, signer)
 }
 
 func newBlockHeader(schedule Schedule, number uint64, roots *Roots) *types.Header {
@@ -86,13 +90,8 @@ func newBlockHeader(schedule Schedule, number uint64, roots *Roots) *types.Heade
 		UncleHash: types.EmptyUncleHash, Coinbase: schedule.GetFeeAccount(number),
 		Root: roots.State.StateRoot(), TxHash: roots.Transactions, ReceiptHash: roots.Receipts,
 		Difficulty: new(big.Int), Number: new(big.Int).SetUint64(number),
-		GasLimit: schedule.Genesis.BlockGasLimit, BaseFee: new(big.Int).SetUint64(schedule.GetBaseFee(number)),
+		GasLimit: schedule.GetBlockGasLimit(number), BaseFee: new(big.Int).SetUint64(schedule.GetBaseFee(number)),
 	}
-}
-
-func newSealEntry(header EntryHeader, seal *Seal, signer Signer) *Entry {
-	body := MustEncodeRLP(seal)
-	return finishEntry(header, append(header.encode(len(body)), body...), signer)
 }
 
 func decodeSeal(body []byte) (*Seal, error) {

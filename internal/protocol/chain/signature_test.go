@@ -46,11 +46,11 @@ func TestEntrySignatureCoversEveryByte(t *testing.T) {
 func TestAckAndPromiseCoverEveryPrefixField(t *testing.T) {
 	block := newTestBlock(t)
 	verifier, prefix := mustCreateVerifier(t, block.genesis), block.Entries[1].Prefix()
-	ack := BrokerAck{Broker: 4, Prefix: prefix, Signature: NewSigner(block.genesis, getBrokerSeed(4)).Sign(DomainBrokerAck, 0, prefix.Statement())}
-	promise := NewSigner(block.genesis, getProducerSeed(1)).Sign(DomainCertificate, 0, prefix.Statement())
+	ack := BrokerAck{Broker: 4, Prefix: prefix, Signature: NewSigner(block.genesis, getBrokerSeed(4)).Sign(DomainBrokerAck, 0, prefix.Statement(4))}
+	promise := NewSigner(block.genesis, getProducerSeed(1)).Sign(DomainCertificate, 0, prefix.Statement(1))
 	require.True(t, verifier.VerifyBrokerAck(&ack))
 	require.True(t, verifier.VerifyPromise(prefix, promise))
-	require.False(t, verifier.VerifyPromise(prefix, NewSigner(block.genesis, getProducerSeed(2)).Sign(DomainCertificate, 0, prefix.Statement())))
+	require.False(t, verifier.VerifyPromise(prefix, NewSigner(block.genesis, getProducerSeed(2)).Sign(DomainCertificate, 0, prefix.Statement(2))))
 	for field, modify := range map[string]func(*Prefix){
 		"Hash":         func(p *Prefix) { p.Position.Hash[0]++ },
 		"Epoch":        func(p *Prefix) { p.Position.Epoch += ProducerCount },

@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -17,14 +18,20 @@ type Transfer struct {
 // DecodeTransfers fills transfers, which has one element for each payment of a batch. Unlike DecodeBody, it hashes
 // and allocates nothing.
 func (e *Entry) DecodeTransfers(transfers []Transfer) error {
-	body := e.Encoded[entryHeaderBytes : len(e.Encoded)-len(Signature{})]
+	_, body, err := e.getSection()
+	if err != nil {
+		return fmt.Errorf("%w: body of %s: %w", ErrMalformedEntry, e.Position(), err)
+	}
 	for index := range transfers {
-		var fields transactionFields
-		sender, _, rest, err := decodeBatchRecord(body, &fields)
+		var record batchRecord
+		rest, err := record.decode(&e.EntryHeader, body)
+		if record.effects != nil {
+			err = errors.New("it is no plain transfer")
+		}
 		if err != nil {
 			return fmt.Errorf("%w: record %d of %s: %w", ErrMalformedEntry, index, e.Position(), err)
 		}
-		transfer := &transfers[index]
+		transfer, sender, fields := &transfers[index], record.sender, &record.fields
 		transfer.Sender, transfer.To, transfer.Nonce = *sender, common.Address(fields.to), fields.nonce
 		transfer.GasUsed = ComputeGasUsed(fields.calldata, fields.accessAddressCount, fields.accessKeyCount)
 		transfer.Value.SetBytes(fields.value)

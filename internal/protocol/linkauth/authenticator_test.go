@@ -27,7 +27,7 @@ func TestGatewayCannotForge(t *testing.T) {
 	}
 	newAck := func(signer chain.Signer, change func(*chain.BrokerAck)) *wire.AppendAck {
 		ack := chain.BrokerAck{Prefix: newEntry(producer).Prefix()}
-		ack.Signature = signer.Sign(chain.DomainBrokerAck, 0, ack.Prefix.Statement())
+		ack.Signature = signer.Sign(chain.DomainBrokerAck, 0, ack.Statement())
 		change(&ack)
 		return &wire.AppendAck{Ack: ack}
 	}

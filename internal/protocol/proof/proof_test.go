@@ -183,7 +183,7 @@ func TestVerifyRefuses(t *testing.T) {
 	duplicate := network.Certify(batch, batch, batch, batch)
 	duplicate.Acks[2] = duplicate.Acks[1]
 	wrongProducer := network.Certify(batch, batch, batch, batch)
-	wrongProducer.Signature = network.Producers[0].Sign(chain.DomainCertificate, 0, batch.Prefix().Statement())
+	wrongProducer.Signature = network.Producers[0].Sign(chain.DomainCertificate, 0, batch.Prefix().Statement(0))
 	for expected, certificate := range map[string]*chain.Certificate{
 		"2 broker acks":              network.Certify(batch, batch, batch),
 		"expected ascending indexes": duplicate,

@@ -79,7 +79,7 @@ func buildScenarios(t *testing.T) []scenario {
 	var brokerKey, baseFee, producerKey, expired *chain.ConfigChange
 	changed := newChangedChain(t, func(n *chainfixture.Network) {
 		brokerKey = n.ReplaceKey(keyChangeHeight, chain.SettingBrokerKey, 2)
-		baseFee = n.ChangeSetting(1000, chain.SettingBaseFee, 0, chain.EncodeBaseFee(7))
+		baseFee = n.ChangeSetting(1000, chain.SettingBaseFee, 0, chain.EncodeInteger(7))
 		producerKey = n.ReplaceKey(keyChangeHeight, chain.SettingProducerKey, 1)
 	})
 	// The other chains have the same genesis. retired signs with its keys throughout.
@@ -87,7 +87,7 @@ func buildScenarios(t *testing.T) []scenario {
 	newChangedChain(t, func(n *chainfixture.Network) { expired = n.ReplaceKey(keyChangeHeight-1, chain.SettingProducerKey, 1) })
 	schedule, unchanged := changed.network.GetSchedule(), retired.network.GetSchedule()
 	draftFee := func(n *chainfixture.Network, approvers ...uint8) *chain.ConfigChange {
-		return n.DraftChange(2000, chain.SettingBaseFee, 0, chain.EncodeBaseFee(9), approvers...)
+		return n.DraftChange(2000, chain.SettingBaseFee, 0, chain.EncodeInteger(9), approvers...)
 	}
 	approvedByRetiredKey := draftFee(changed.network, 0)
 	approvedByRetiredKey.Approve(1, retired.network.Producers[1])
@@ -97,7 +97,7 @@ func buildScenarios(t *testing.T) []scenario {
 	rivalNetwork := chainfixture.NewNetwork(1)
 	var rival []*chain.ConfigChange
 	for range 3 {
-		rival = append(rival, rivalNetwork.ChangeSetting(2000, chain.SettingBaseFee, 0, chain.EncodeBaseFee(9)))
+		rival = append(rival, rivalNetwork.ChangeSetting(2000, chain.SettingBaseFee, 0, chain.EncodeInteger(9)))
 	}
 	rival = append(rival, draftFee(rivalNetwork, 0, 1))
 	wrongVersion := changed.buildFinality(keyChangeHeight, 0, 0, 1)
@@ -128,7 +128,7 @@ func buildScenarios(t *testing.T) []scenario {
 		{"a change needs a valid value", slices.Concat(
 			offerChanges(false, retired.network.DraftChange(20, chain.SettingProducerKey, 1, schedule.Genesis.ProducerKeys[0][:], 0, 2)),
 			offerChanges(false, retired.network.DraftChange(20, chain.SettingProducerKey, 3, producerKey.Value, 0, 2)),
-			offerChanges(false, retired.network.DraftChange(20, chain.SettingBaseFee, 0, chain.EncodeBaseFee(0), 0, 2)),
+			offerChanges(false, retired.network.DraftChange(20, chain.SettingBaseFee, 0, chain.EncodeInteger(0), 0, 2)),
 			offerChanges(false, retired.network.DraftChange(20, chain.SettingFeeAccount, 0, []byte{1}, 0, 2)),
 		)},
 		{"a retired key cannot rewrite the known changes", slices.Concat(

@@ -53,7 +53,7 @@ func (t *tree) extend(entries []*chain.Entry) {
 	}
 	for index, payment := range chain.IteratePayments(entries[first:]) {
 		if index == t.getLeafCount() {
-			t.addLeaf(payment.Hash)
+			t.addLeaf(payment.ComputeLeaf())
 		}
 	}
 }

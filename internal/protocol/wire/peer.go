@@ -99,4 +99,6 @@ type PeerStatus struct {
 	StoredDiskVersion uint64                        `proto:"42"`
 	// FinalityVotes ascends by block. It covers the accepted seals that the receiver has not reported as final.
 	FinalityVotes []FinalityVote `proto:"43"`
+	// MaxProtocolVersion is the newest that the sender supports.
+	MaxProtocolVersion chain.ProtocolVersion `proto:"44"`
 }

@@ -53,7 +53,7 @@ func (l *Ledger) SelectBlock(number uint64) {
 
 // applyConfigChange is ApplyEntry for an entry of block that records change.
 func (l *Ledger) applyConfigChange(block uint64, change *chain.ConfigChange) (Version, error) {
-	if err := change.CheckNotice(block); err != nil {
+	if err := l.GetSchedule().CheckRecord(change, block); err != nil {
 		return 0, err
 	}
 	extended, err := l.GetSchedule().Extend(change)

@@ -57,9 +57,14 @@ func (b *Branch) append(entry *chain.Entry) *chain.Entry {
 	before := b.accounts.Checkpoint()
 	b.roots.Add(entry, b.accounts.GetChanges(before, must(b.accounts.ApplyEntry(entry))))
 	for _, payment := range entry.Payments() {
-		b.accumulator.Add(payment.Hash)
+		b.accumulator.Add(payment.ComputeLeaf())
 	}
 	return entry
+}
+
+// newHeader dates each block by its number.
+func (b *Branch) newHeader(kind chain.Kind) chain.EntryHeader {
+	return b.accounts.GetSchedule().NewChildHeader(b.Head(), kind, func() uint64 { return uint64(len(b.Blocks)) })
 }
 
 func (b *Branch) getSigner() chain.Signer { return b.network.Producers[b.Head().Producer] }
@@ -69,7 +74,7 @@ func (b *Branch) OpenQuorumEpoch() *chain.Entry { return b.OpenEpoch(b.Head().Ep
 
 // OpenEpoch appends the open entry of a quorum epoch. A real cluster opens each on one branch only.
 func (b *Branch) OpenEpoch(epoch uint64) *chain.Entry {
-	header := chain.NewChildHeader(b.Head(), chain.KindOpen)
+	header := b.newHeader(chain.KindOpen)
 	header.Epoch = epoch
 	header.Solo, header.Producer = false, chain.GetEpochOwner(header.Epoch)
 	return b.append(chain.NewOpen(header, b.network.Producers[header.Producer]))
@@ -77,7 +82,7 @@ func (b *Branch) OpenEpoch(epoch uint64) *chain.Entry {
 
 // OpenSoloEpoch appends a solo open entry of the next producer.
 func (b *Branch) OpenSoloEpoch() *chain.Entry {
-	header := chain.NewChildHeader(b.Head(), chain.KindOpen)
+	header := b.newHeader(chain.KindOpen)
 	header.Solo, header.Producer = true, (header.Producer+1)%chain.ProducerCount
 	return b.append(chain.NewOpen(header, b.network.Producers[header.Producer]))
 }
@@ -105,12 +110,12 @@ func (b *Branch) AddTransfers(transfers ...Transfer) *chain.Entry {
 // AddPayments appends one batch.
 func (b *Branch) AddPayments(payments ...*chain.Payment) *chain.Entry {
 	accumulator := b.accumulator
-	return b.append(chain.NewBatch(chain.NewChildHeader(b.Head(), chain.KindBatch), payments, &accumulator, b.getSigner()))
+	return b.append(chain.NewBatch(b.newHeader(chain.KindBatch), payments, &accumulator, b.getSigner()))
 }
 
 // AddNotices appends one notice entry.
 func (b *Branch) AddNotices(notices ...chain.Notice) *chain.Entry {
-	return b.append(chain.NewNoticeEntry(chain.NewChildHeader(b.Head(), chain.KindNotice), notices, b.getSigner()))
+	return b.append(chain.NewNoticeEntry(b.newHeader(chain.KindNotice), notices, b.getSigner()))
 }
 
 // Seal appends the seal of the open block.
@@ -118,7 +123,7 @@ func (b *Branch) Seal() *chain.Entry { return b.SealWith(func(*chain.SealParamet
 
 // SealWith is Seal for a producer that signs the parameters as change leaves them.
 func (b *Branch) SealWith(change func(*chain.SealParameters)) *chain.Entry {
-	header := chain.NewChildHeader(b.Head(), chain.KindSeal)
+	header := b.newHeader(chain.KindSeal)
 	parameters := &chain.SealParameters{
 		Genesis: b.network.Genesis, ConfigChanges: b.accounts.GetSchedule().Changes, Parent: b.Blocks[len(b.Blocks)-1].SealEntry().Seal(),
 		Roots: b.roots.Finish(), UnixTime: uint64(len(b.Blocks)), VoidIndex: chain.FindVoidIndex(b.Entries[len(b.Entries)-int(header.Offset):], header.Solo),

@@ -61,7 +61,7 @@ func (n *Network) ReplaceKey(height uint64, setting chain.Setting, index uint8) 
 
 // AddConfigChange appends the entry that records change.
 func (b *Branch) AddConfigChange(change *chain.ConfigChange) *chain.Entry {
-	return b.append(chain.NewConfigChangeEntry(chain.NewChildHeader(b.Head(), chain.KindNotice), change, b.getSigner()))
+	return b.append(chain.NewConfigChangeEntry(b.newHeader(chain.KindNotice), change, b.getSigner()))
 }
 
 // SealUntil seals blocks until the one with that number is open.

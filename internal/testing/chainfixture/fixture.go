@@ -76,11 +76,12 @@ func (n *Network) SignPayment(sender, nonce uint64, receiver common.Address, val
 // Certify returns a certificate for promised. Broker i acknowledges acknowledged[i].
 func (n *Network) Certify(promised *chain.Entry, acknowledged ...*chain.Entry) *chain.Certificate {
 	certificate := &chain.Certificate{Prefix: promised.Prefix()}
-	certificate.Signature = n.Producers[chain.GetEpochOwner(promised.Epoch)].Sign(chain.DomainCertificate, promised.Block, promised.Prefix().Statement())
+	owner := n.Genesis.Members().GetEpochOwner(promised.Epoch)
+	certificate.Signature = n.Producers[owner].Sign(chain.DomainCertificate, promised.Block, promised.Prefix().Statement(owner))
 	for broker, entry := range acknowledged {
 		certificate.Acks = append(certificate.Acks, chain.BrokerAck{
 			Broker: uint8(broker), Prefix: entry.Prefix(),
-			Signature: n.Brokers[broker].Sign(chain.DomainBrokerAck, entry.Block, entry.Prefix().Statement()),
+			Signature: n.Brokers[broker].Sign(chain.DomainBrokerAck, entry.Block, entry.Prefix().Statement(uint8(broker))),
 		})
 	}
 	return certificate

@@ -32,7 +32,7 @@ func (o *operator) draftChange(approverCount int) *chain.ConfigChange {
 	change := drawElement(o.random,
 		schedule.NewChange(height, chain.SettingProducerKey, uint8(o.random.IntN(chain.ProducerCount)), key[:]),
 		schedule.NewChange(height, chain.SettingBrokerKey, uint8(o.random.IntN(brokerCount)), key[:]),
-		schedule.NewChange(height, chain.SettingBaseFee, 0, chain.EncodeBaseFee(drawElement(o.random, o.genesis.BaseFee/2, o.genesis.BaseFee*2))),
+		schedule.NewChange(height, chain.SettingBaseFee, 0, chain.EncodeInteger(drawElement(o.random, o.genesis.BaseFee/2, o.genesis.BaseFee*2))),
 		schedule.NewChange(height, chain.SettingFeeAccount, 0, o.newWallet().address[:]),
 	)
 	for n := range o.iterate(o.drawSubset(o.producers, approverCount)) {

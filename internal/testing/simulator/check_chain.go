@@ -114,7 +114,7 @@ func (c *cluster) checkFinalBlock(block *chain.Block) {
 			c.fail(CheckOutcome, "payment %s is final at %v and at %v", p, p.finalSlot, slot)
 		}
 		p.finalSlot, p.resolvedAt = slot, c.now
-		accumulator.Add(content.Hash)
+		accumulator.Add(content.ComputeLeaf())
 	}
 	for _, entry := range block.Entries {
 		if _, err := h.finalState.ApplyEntry(entry); err != nil {

@@ -161,8 +161,9 @@ func (a *Auditor) replay(block *chain.Block) error {
 func (a *Auditor) checkEntries(block *chain.Block) error {
 	var accumulator chain.Accumulator
 	parent, blockBytes := a.parentSeal, 0
+	schedule := a.accounts.GetSchedule()
 	for offset, entry := range block.Entries {
-		expected := chain.NewChildHeader(parent, entry.Kind)
+		expected := schedule.NewChildHeader(parent, entry.Kind, func() uint64 { return entry.Timestamp })
 		if entry.Kind == chain.KindOpen {
 			expected.Solo, expected.Producer = entry.Solo, entry.Producer
 			if !entry.Solo {
@@ -171,7 +172,7 @@ func (a *Auditor) checkEntries(block *chain.Block) error {
 			}
 		}
 		for _, payment := range chain.IteratePayments(block.Entries[offset : offset+1]) {
-			accumulator.Add(payment.Hash)
+			accumulator.Add(payment.ComputeLeaf())
 			expected.Count++
 			expected.GasUsed += payment.GasUsed
 			blockBytes += chain.GetBatchRecordBytes(payment)
@@ -184,9 +185,10 @@ func (a *Auditor) checkEntries(block *chain.Block) error {
 		}
 		parent = entry
 	}
-	if uint64(blockBytes) > a.genesis.BlockByteLimit || parent.GasUsed > a.genesis.BlockGasLimit {
+	byteLimit, gasLimit := schedule.GetBlockByteLimit(parent.Block), schedule.GetBlockGasLimit(parent.Block)
+	if uint64(blockBytes) > byteLimit || parent.GasUsed > gasLimit {
 		return fmt.Errorf("it has %d bytes and %d gas, the limits are %d and %d",
-			blockBytes, parent.GasUsed, a.genesis.BlockByteLimit, a.genesis.BlockGasLimit)
+			blockBytes, parent.GasUsed, byteLimit, gasLimit)
 	}
 	return nil
 }

@@ -26,7 +26,7 @@ var uploadLimits = admission.Limits{MaxConcurrent: 2, MaxQueued: 256, QueueTimeo
 // serveUpload answers UploadMethod.
 func (h *handler) serveUpload(writer http.ResponseWriter, request *http.Request) {
 	// A hash is smaller than its payment, so the limit has room for several detached certificates of a full block.
-	stream := rlp.NewStream(request.Body, 2*h.store.GetGenesis().BlockByteLimit+2*archiveapi.MaxUploadHashBytes)
+	stream := rlp.NewStream(request.Body, chain.MaxBlockByteLimit+2*archiveapi.MaxUploadHashBytes)
 	height, err := stream.Uint64()
 	if err != nil {
 		http.Error(writer, "malformed upload: "+err.Error(), http.StatusBadRequest)

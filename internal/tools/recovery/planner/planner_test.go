@@ -201,8 +201,8 @@ func TestLostChangesAreRecordedAgain(t *testing.T) {
 
 func TestChangeListMustAgreeWithTheChain(t *testing.T) {
 	s, branch := newLaggingScenario(t)
-	unrecorded := s.network.DraftChange(500, chain.SettingBaseFee, 0, chain.EncodeBaseFee(1), 0, 1)
-	branch.AddConfigChange(s.network.ChangeSetting(400, chain.SettingBaseFee, 0, chain.EncodeBaseFee(2)))
+	unrecorded := s.network.DraftChange(500, chain.SettingBaseFee, 0, chain.EncodeInteger(1), 0, 1)
+	branch.AddConfigChange(s.network.ChangeSetting(400, chain.SettingBaseFee, 0, chain.EncodeInteger(2)))
 	addEntries(branch.Entries[1:], s.brokers...)
 	require.Len(t, s.requirePlan().Changes, 1, "the list may lack a change that was not published yet")
 	s.Changes = []chain.ConfigChange{*unrecorded}

@@ -68,6 +68,7 @@ func TestProducerBehindAKeyChangeStoresNoSignatureOfTheRetiredKey(t *testing.T) 
 				from: victim.toSet(), to: s.producers | s.gateways, isTwoWay: true, lossPercent: 100,
 				matches: func(message wire.Message) bool { return message != probe && !slices.Contains(results, message) },
 			})
+			startPeers := s.applyToEach(s.producers&^victim.toSet(), (*node).stop)
 			victim.start()
 			faulty, address := s.drawSubset(s.gateways, 2), wire.Address{Node: victim.id, Lane: wire.LaneClient}
 			for round := range 20 {
@@ -97,6 +98,7 @@ func TestProducerBehindAKeyChangeStoresNoSignatureOfTheRetiredKey(t *testing.T) 
 				require.GreaterOrEqual(t, victim.getProducerStatus().Head.Block+1, changeHeight, "the earlier blocks count")
 			}
 			heal()
+			startPeers()
 			s.end()
 		})
 	}

@@ -150,6 +150,9 @@ func New(options Options) *Machine {
 		}
 	}
 	m.Entries = nil
+	if m.state.Finality != nil {
+		m.tree.AddFinalityCertificates(*m.state.Finality)
+	}
 	m.Keys.ObserveBlock(m.getTip().Block)
 	return m
 }
@@ -266,8 +269,20 @@ func (m *Machine) handleHeartbeat(now monotime.Time, heartbeat *wire.Heartbeat) 
 	if source.recordHeartbeat(now, heartbeat) {
 		source.heartbeatSentAt = m.dateHeartbeat(now, heartbeat)
 		m.flushStream(now, heartbeat)
+		m.recordFinality(heartbeat.FinalityCertificates)
 		if m.tree.Get(heartbeat.Tip.Hash) == nil {
 			m.repair.add(now+m.Genesis.Scale(gapDelay), heartbeat.Tip)
+		}
+	}
+}
+
+// recordFinality keeps certificates for the readers, and the newest for the next write. It causes no write of its own,
+// which would delay acks.
+func (m *Machine) recordFinality(certificates []chain.FinalityCertificate) {
+	m.tree.AddFinalityCertificates(certificates...)
+	for _, certificate := range certificates {
+		if m.state.Finality == nil || certificate.Block.Number > m.state.Finality.Block.Number {
+			m.state.Finality = &certificate
 		}
 	}
 }

@@ -111,6 +111,7 @@ func (r *repair) findNext(now monotime.Time) (next *gap) {
 }
 
 func (m *Machine) handleFetchResult(now monotime.Time, result *wire.FetchResult) {
+	m.recordFinality(result.FinalityCertificates)
 	r := &m.repair
 	outcome := r.fetcher.HandleResult(now, result, func(entry *chain.Entry) int { return m.insert(now, entry) })
 	m.counters.RepairedEntryCount += uint64(outcome.ConnectedCount)

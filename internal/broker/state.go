@@ -25,7 +25,7 @@ type State struct {
 	FenceGeneration uint64
 	// IsFenceUnknown is set from the loss of the disk until the other brokers have supplied FenceGeneration.
 	IsFenceUnknown bool
-	// Finality is the newest complete certificate of a heartbeat, or nil. Only the heartbeat's signature was checked.
+	// Finality is the complete certificate of the newest final block that the broker knows, or nil. It is not verified.
 	Finality *chain.FinalityCertificate `rlp:"nil"`
 }
 

@@ -158,6 +158,7 @@ func (s *stream) insertEntry(entry *chain.Entry) int {
 }
 
 func (s *stream) handleFetchResult(now monotime.Time, from wire.Address, result *wire.FetchResult) {
+	s.replica.Tree().AddFinalityCertificates(result.FinalityCertificates...)
 	switch outcome := s.fetcher.HandleResult(now, result, s.insertEntry); {
 	case outcome.IsEmpty:
 		if outcome.IsCurrent && s.attemptCount <= chain.ProducerCount {

@@ -301,6 +301,7 @@ func (u *upstream) handleProducerReport(now monotime.Time, from wire.Address, re
 
 func (u *upstream) observePositions(heartbeat *wire.Heartbeat) {
 	u.replica.ObservePositions(heartbeat.Committed, heartbeat.Final)
+	u.replica.Tree().AddFinalityCertificates(heartbeat.FinalityCertificates...)
 	for _, certificate := range heartbeat.Certificates {
 		u.replica.AddCertificate(certificate)
 		position := certificate.Prefix.Position

@@ -109,6 +109,7 @@ func (m *Machine) handleFetchResult(now monotime.Time, from wire.Address, result
 		// A producer that is in touch with the quorum asks no gateway for entries.
 		return
 	}
+	m.receiveFinalityCertificates(result.FinalityCertificates)
 	insertEntry := func(entry *chain.Entry) int {
 		if result.IsUnconfirmed {
 			return m.receiveEntries(now, m.quarantineEntry(entry, result.VerifiedChanges))

@@ -21,13 +21,18 @@ type finalityVotes struct {
 	peerFinalHeights [chain.ProducerCount]uint64
 }
 
-// sendStatuses sends the statuses that are due, with the finality votes.
-func (m *Machine) sendStatuses(now monotime.Time) {
+// stepFinality signs the newly accepted seals, and certifies the newly final ones.
+func (m *Machine) stepFinality() {
 	if tip := m.tree.Get(m.rotation.State().Accepted.Hash); tip != nil {
 		if seal := m.tree.GetLastSeal(tip); seal != nil && seal != m.finalityVotes.seal {
 			m.signAcceptedSeals(seal)
 		}
 	}
+	m.certifyFinalBlocks()
+}
+
+// sendStatuses sends the statuses that are due, with the finality votes.
+func (m *Machine) sendStatuses(now monotime.Time) {
 	m.rotation.SendStatuses(now, (*statusSender)(m))
 }
 
@@ -42,14 +47,19 @@ func (m *Machine) signAcceptedSeals(newest *chain.Entry) {
 		} else {
 			list = append(list, wire.FinalityVote{Block: block, Signature: m.environment.SignFinality(block)})
 		}
-		entries := m.tree.GetBlockEntries(seal)
-		if len(entries) == 0 {
-			break
-		}
-		seal = m.tree.Get(entries[0].Parent)
+		seal = m.getPreviousSeal(seal)
 	}
 	slices.Reverse(list)
 	v.list, v.seal = list, newest
+}
+
+// getPreviousSeal returns the seal of the block before that of seal, or nil if the tree lacks it.
+func (m *Machine) getPreviousSeal(seal *chain.Entry) *chain.Entry {
+	entries := m.tree.GetBlockEntries(seal)
+	if len(entries) == 0 {
+		return nil
+	}
+	return m.tree.Get(entries[0].Parent)
 }
 
 // statusSender adds to each status the finality votes that its receiver may need.
@@ -71,6 +81,7 @@ func (m *Machine) handleStatus(now monotime.Time, sender uint8, status *wire.Pee
 	if sender < chain.ProducerCount {
 		m.finalityVotes.peerFinalHeights[sender] = status.Final.Block
 		m.peerMaxVersions[sender] = status.MaxProtocolVersion
+		m.finalityCertifier.recordVotes(sender, status.FinalityVotes)
 		m.environment.AddFinalityVotes(sender, status.FinalityVotes)
 		m.rotation.HandleStatus(now, sender, status)
 	}

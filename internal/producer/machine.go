@@ -65,7 +65,7 @@ type Environment interface {
 	SignFinality(block chain.BlockSummary) chain.Signature
 	// SignWithTLSKey signs statement with the key of the producer's links.
 	SignWithTLSKey(statement []byte) wire.TLSSignature
-	// AddFinalityVotes keeps the signatures of the peer with index producer until their blocks are final.
+	// AddFinalityVotes keeps the signatures of the producer with that index until their blocks are final.
 	AddFinalityVotes(producer uint8, votes []wire.FinalityVote)
 	// GetUnixTime returns the wall clock in seconds. It affects only block timestamps.
 	GetUnixTime() uint64
@@ -116,9 +116,10 @@ type Machine struct {
 	pendingWork  pendingWork
 	recentBlocks recentBlocks
 
-	certificates  certificates
-	finalityVotes finalityVotes
-	relayedKeys   relayedKeys
+	certificates      certificates
+	finalityVotes     finalityVotes
+	finalityCertifier finalityCertifier
+	relayedKeys       relayedKeys
 	// isSequencing is set from an open until the sequencer has been told that the producer follows.
 	isSequencing bool
 	// publishedSeal ends the argument of the last PublishBlock.
@@ -184,6 +185,7 @@ func (m *Machine) HandleMessage(now monotime.Time, from wire.Address, message wi
 	case *wire.Append:
 		m.receiveEntry(now, from, message.Entry)
 	case *wire.Heartbeat:
+		m.receiveFinalityCertificates(message.FinalityCertificates)
 		m.rotation.ObserveHeartbeat(now, message)
 		m.relay(now, from, message)
 	case *wire.Fetch:
@@ -259,6 +261,7 @@ func (m *Machine) Step(now monotime.Time) monotime.Time {
 	}
 	m.observeRecovery(now)
 	m.issueCertificates()
+	m.stepFinality()
 	m.startWrite(now)
 	m.publishHeartbeat(now)
 	m.sendStatuses(now)

@@ -59,6 +59,7 @@ func (m *Machine) publishHeartbeat(now monotime.Time) {
 	} else if now-p.ledAt > m.genesis.Interval() {
 		// For one interval after a handover, the old leader still reports on its last entries.
 		p.isBroadcastPending, m.certificates.isBroadcastOwed = false, false
+		m.finalityCertifier.broadcastHeight = m.rotation.KnownFinal().Block
 		return
 	}
 	var current wire.Heartbeat
@@ -85,6 +86,7 @@ func (m *Machine) publishHeartbeat(now monotime.Time) {
 			heartbeat = m.buildHeartbeat(now)
 			if isBroadcast || isCertified {
 				heartbeat.Proof = m.rotation.ExportProof(now, m.log.ListBrokerClocks)
+				heartbeat.FinalityCertificates = m.listAnnouncedFinality(heartbeat.Final.Block)
 				heartbeat.BrokerClocks = m.log.ListNewestBrokerClocks()
 				heartbeat.KeyDigest = m.getFinalSchedule().ComputeKeyDigest(m.chain.Final().Block)
 				// On a direct link, TLS proves the author. A broadcast passes through gateways, and so may the report of a
@@ -111,6 +113,7 @@ func (m *Machine) publishHeartbeat(now monotime.Time) {
 		p.broadcastAt, p.isBroadcastPending = now, false
 		m.log.SendHeartbeat(now, getHeartbeat())
 		m.sendToPeers(getHeartbeat())
+		m.finalityCertifier.broadcastHeight = current.Final.Block
 		m.certificates.isBroadcastOwed = false
 	}
 }

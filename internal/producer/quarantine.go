@@ -11,6 +11,7 @@ import (
 // signed them, those wait in the tree's quarantine. Every heartbeat that reaches the machine is authentic, because linkauth then requires its TLS signature.
 
 func (m *Machine) observeRelayedHeartbeat(now monotime.Time, heartbeat *wire.Heartbeat) {
+	m.receiveFinalityCertificates(heartbeat.FinalityCertificates)
 	m.rotation.ObserveHeartbeat(now, heartbeat)
 	m.releaseEntries(now, heartbeat.ListPositions()...)
 }

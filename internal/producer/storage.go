@@ -19,7 +19,7 @@ import (
 
 const (
 	// StateFormatVersion is the first byte of the state record in the entry store.
-	StateFormatVersion = 2
+	StateFormatVersion = 3
 	// oldestStateFormatVersion lacks only optional fields.
 	oldestStateFormatVersion = 1
 )
@@ -49,6 +49,8 @@ type storedState struct {
 	MayLackBatches bool `rlp:"optional"`
 	// Certificates is certificates.stored.
 	Certificates []*chain.Certificate `rlp:"optional"`
+	// FinalityCertificates holds those of Final and of the blocks just before it, which the archive may lack.
+	FinalityCertificates []chain.FinalityCertificate `rlp:"optional"`
 }
 
 func (s *storedState) encode() []byte {
@@ -166,6 +168,7 @@ func (m *Machine) restoreEntries(stored *Stored, state *storedState) []*chain.En
 	m.resubmit(abandoned, cmp.Or(state.ForkBlock, state.ResubmitFromBlock, 1))
 	m.storage.durableFromBlock, m.storage.mayLackBatches = state.ResubmitFromBlock, state.MayLackBatches
 	m.certificates.stored = state.Certificates
+	m.receiveFinalityCertificates(state.FinalityCertificates)
 	if stored.IsDamaged && m.tree.Lacks(state.Rotation.Accepted) {
 		state.Rotation.Accepted = chain.Position{}
 	}
@@ -238,6 +241,7 @@ func (m *Machine) startWrite(now monotime.Time) {
 	if s.detachedFinal.Block > state.Final.Block {
 		state.Final = s.detachedFinal
 	}
+	state.FinalityCertificates = m.listStoredFinality(state.Final.Block)
 	if forkBlock := s.forks.advance(resolvedCount, s.writtenFromBlock); forkBlock < s.writtenFromBlock {
 		state.ForkBlock = forkBlock
 	}

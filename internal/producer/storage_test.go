@@ -24,6 +24,8 @@ type storageEnvironment struct {
 	blockReads       []uint64
 }
 
+func (*storageEnvironment) GetArchivedHeight() uint64 { return 0 }
+
 func (e *storageEnvironment) Write(_ []*chain.Entry, state []byte) { e.state = state }
 func (e *storageEnvironment) GetResubmittedCount() uint64          { return e.resubmittedCount }
 func (*storageEnvironment) IsArchiveFull() bool                    { return false }

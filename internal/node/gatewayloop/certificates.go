@@ -66,6 +66,15 @@ func (b *backend) FindCertificate(ctx context.Context, slot chain.Slot, hash com
 	return b.certificates.findCertificate(ctx, b.follower.History, slot, hash)
 }
 
+// GetFinalityCertificate needs no producer if a heartbeat or a fetch has supplied the certificate of block.
 func (b *backend) GetFinalityCertificate(ctx context.Context, block chain.BlockSummary) (chain.FinalityCertificate, error) {
+	var held chain.FinalityCertificate
+	err := b.readReplica(func(r *replica.Replica) { held, _ = r.Tree().GetFinalityCertificate(block.Number) })
+	if err == nil && held.Block == block {
+		verified := chain.FinalityCertificate{Block: block}.Merge(held.Signatures, b.follower.Keys.Final)
+		if verified.IsComplete() {
+			return verified, nil
+		}
+	}
 	return b.follower.History.GetFinalityCertificate(ctx, block)
 }

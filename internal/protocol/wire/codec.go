@@ -110,6 +110,7 @@ func EstimateBytes(message Message) int {
 	case *Append:
 		byteCount += len(message.Entry.Encoded) + 2*len(message.Origins)
 	case *FetchResult:
+		byteCount += len(message.FinalityCertificates) * finalityCertificateBytes
 		for _, entry := range message.Entries {
 			byteCount += len(entry.Encoded)
 		}

@@ -155,6 +155,8 @@ type FetchResult struct {
 	// Broker and its TLSSignature are set only in a result on LaneLog that has entries.
 	Broker       uint8        `proto:"4"`
 	TLSSignature TLSSignature `proto:"5"`
+	// FinalityCertificates holds the complete certificates that the sender has for the numbers of the seals in Entries.
+	FinalityCertificates []chain.FinalityCertificate `proto:"6"`
 	// IsUnconfirmed is set by a receiver that cannot rule out that a retired key has signed the entries.
 	IsUnconfirmed bool `proto:"-"`
 	// VerifiedChanges is set by a receiver to the changes that it knew when it verified the entries of a gateway.

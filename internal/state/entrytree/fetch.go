@@ -56,6 +56,13 @@ func (t *Tree) answerFetch(request *wire.Fetch, byteLimit int) *wire.FetchResult
 			break
 		}
 		result.Entries = append(result.Entries, entry)
+		if entry.Kind != chain.KindSeal {
+			continue
+		}
+		if certificate, isHeld := t.GetFinalityCertificate(entry.Block); isHeld {
+			result.FinalityCertificates = append(result.FinalityCertificates, certificate)
+			byteCount += len(certificate.Signatures) * finalitySignatureBytes
+		}
 	}
 	return result
 }

@@ -47,6 +47,8 @@ type Tree struct {
 	orphans     map[common.Hash][]*chain.Entry
 	orphanBytes int
 	quarantine  quarantine
+	// finality is indexed by the block number modulo finalitySlotCount.
+	finality map[uint64]chain.FinalityCertificate
 }
 
 // NewUnrooted returns an empty unrooted tree.
@@ -54,6 +56,7 @@ func NewUnrooted() *Tree {
 	return &Tree{
 		runs: map[common.Hash]*run{}, entries: map[common.Hash]*chain.Entry{},
 		blocks: map[uint64][]*chain.Entry{}, orphans: map[common.Hash][]*chain.Entry{},
+		finality: map[uint64]chain.FinalityCertificate{},
 	}
 }
 

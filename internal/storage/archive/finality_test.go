@@ -196,8 +196,21 @@ func TestLastProducerProvesABlockThatItCopiedAsItsPeersStopped(t *testing.T) {
 	}
 }
 
-// A block that a producer has from the log, or from its entry store after a crash, comes without a finality vote.
+// A heartbeat of the log, a fetch or the state record supplies a complete certificate, with or without the own signature.
 func TestLastProducerProvesABlockThatNoPeerSupplied(t *testing.T) {
+	t.Parallel()
+	built := archivetest.NewChain(t, 1)
+	survivor, block := startSurvivor(t, built), summarizeBlock(built, 1)
+	for _, signature := range built.Network.SignFinality(block, 1, 2).Signatures {
+		survivor.AddFinalityVotes(signature.Producer, []wire.FinalityVote{{Block: block, Signature: signature.Signature}})
+	}
+	requireFinality(t, built, survivor.advance(1), 1, 0, 1)
+	survivor.waitForFinalityCertificates(1)
+}
+
+// A block that is not among the newest 256 of a solo chain has no votes, and so no certificate in the log. Nor has one
+// whose certificate was only in the memory of nodes that have all restarted.
+func TestLastProducerProvesABlockWhoseCertificateNoNodeHolds(t *testing.T) {
 	t.Parallel()
 	built := archivetest.NewChain(t, 1)
 	survivor := startSurvivor(t, built).advance(1)

@@ -54,6 +54,23 @@ func (c *cluster) checkCertificate(issuer *node, certificate *chain.Certificate)
 	}
 }
 
+// checkFinalityCertificates requires that a producer sends only complete certificates, and only of final blocks.
+func (c *cluster) checkFinalityCertificates(sender *node, certificates []chain.FinalityCertificate) {
+	h := &c.history
+	for _, certificate := range certificates {
+		block := certificate.Block
+		if block.Number > h.getFinalHeight() {
+			// The sender may not have announced that block yet.
+			c.recordFinal(sender, sender.getProducerStatus().Final)
+		}
+		if block.Number > h.getFinalHeight() || chain.SummarizeBlock(h.blocks[block.Number].SealEntry()) != block {
+			c.fail(CheckFinality, "%s sent a finality certificate of a block %d that is not final", sender, block.Number)
+		} else if len(certificate.Signatures) != c.genesis.Members().QuorumSize() {
+			c.fail(CheckFinality, "%s sent %d finality signatures of block %d", sender, len(certificate.Signatures), block.Number)
+		}
+	}
+}
+
 // checkCertifiedBatches is I4: each preconfirmed payment is final at its slot, or a void mark covers that slot.
 func (c *cluster) checkCertifiedBatches() {
 	h := &c.history

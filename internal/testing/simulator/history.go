@@ -131,6 +131,8 @@ func (c *cluster) observeProducerMessage(sender *node, to wire.Address, message 
 		}
 	case *wire.Heartbeat:
 		c.observeHeartbeat(sender, message)
+	case *wire.FetchResult:
+		c.checkFinalityCertificates(sender, message.FinalityCertificates)
 	case *wire.ProducerReport:
 		if message.Heartbeat != nil {
 			c.observeHeartbeat(sender, message.Heartbeat)
@@ -140,6 +142,7 @@ func (c *cluster) observeProducerMessage(sender *node, to wire.Address, message 
 
 func (c *cluster) observeHeartbeat(sender *node, heartbeat *wire.Heartbeat) {
 	c.recordPositions(sender, heartbeat.Committed, heartbeat.Final)
+	c.checkFinalityCertificates(sender, heartbeat.FinalityCertificates)
 	for _, certificate := range heartbeat.Certificates {
 		c.checkCertificate(sender, certificate)
 	}

@@ -179,7 +179,9 @@ func (*sealer) GetVerifierStallDuration() time.Duration { return 0 }
 func (s *sealer) StoreVoteNote(note rotation.VoteNote) { s.voteNote = &note }
 
 // SignFinality implements producer.Environment.
-func (*sealer) SignFinality(chain.BlockSummary) chain.Signature { return chain.Signature{1} }
+func (s *sealer) SignFinality(block chain.BlockSummary) chain.Signature {
+	return chain.SignFinality(block, uint8(s.id.Index), s.newSigner(s.state.GetSchedule)).Signature
+}
 
 // SignWithTLSKey implements producer.Environment and broker.Environment.
 func (n *node) SignWithTLSKey(statement []byte) wire.TLSSignature {
@@ -187,9 +189,9 @@ func (n *node) SignWithTLSKey(statement []byte) wire.TLSSignature {
 }
 
 // AddFinalityVotes implements producer.Environment.
-func (s *sealer) AddFinalityVotes(_ uint8, votes []wire.FinalityVote) {
+func (s *sealer) AddFinalityVotes(producer uint8, votes []wire.FinalityVote) {
 	for _, vote := range votes {
-		s.votedBlocks[vote.Block] = true
+		s.votedBlocks[vote.Block] = s.votedBlocks[vote.Block] || uint16(producer) != s.id.Index
 	}
 }
 

@@ -45,8 +45,9 @@ type changeFlags struct {
 func newChangeCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "change",
-		Short: "Replace a signing key, the base fee or the fee account",
-		Long: "Replace a producer's or a broker's signing key, the base fee or the fee account, from a stated block on.\n" +
+		Short: "Replace a signing key, the fee, a block limit or the protocol version",
+		Long: "Replace a producer's or a broker's signing key, the base fee, the fee account, a block limit\n" +
+			"or the protocol version, from a stated block on.\n" +
 			"A change is recorded on the chain, and needs the approval of two producers.",
 		Example: "  zanzibar change propose fee.json --base-fee 2000000000 &&\n" +
 			"    zanzibar change approve fee.json producer-0 &&\n" +
@@ -152,8 +153,23 @@ func (f *changeFlags) newKeyCommand() *cobra.Command {
 
 // proposeFlags name the setting, its value and its height.
 type proposeFlags struct {
-	nodeName, publicKey, feeAccount   string
-	baseFee, height, noticeBlockCount uint64
+	nodeName, publicKey, feeAccount string
+	height, noticeBlockCount        uint64
+	// integerSetting is the setting of the one flag of integerFlags that was given, if any. integer is its value.
+	integerSetting chain.Setting
+	integer        uint64
+}
+
+// integerFlags are the flags of "propose" that take a number.
+var integerFlags = []struct {
+	name    string
+	setting chain.Setting
+	usage   string
+}{
+	{"base-fee", chain.SettingBaseFee, "new price of one unit of gas, in the chain's smallest `units`"},
+	{"block-gas-limit", chain.SettingBlockGasLimit, "new limit of the `gas` of a block; a plain transfer uses 21000"},
+	{"block-byte-limit", chain.SettingBlockByteLimit, "new limit of the `bytes` of a block; a plain transfer has about 140"},
+	{"protocol-version", chain.SettingProtocolVersion, "protocol `version` to activate; nodes cannot go back afterwards"},
 }
 
 func (p *proposeFlags) buildChange(schedule chain.Schedule, height uint64) (*chain.ConfigChange, error) {
@@ -169,7 +185,7 @@ func (p *proposeFlags) buildChange(schedule chain.Schedule, height uint64) (*cha
 		}
 		return schedule.NewChange(height, keyring.GetSetting(node), uint8(node.Index), key[:]), err
 	default:
-		return schedule.NewChange(height, chain.SettingBaseFee, 0, chain.EncodeInteger(p.baseFee)), nil
+		return schedule.NewChange(height, p.integerSetting, 0, chain.EncodeInteger(p.integer)), nil
 	}
 }
 
@@ -188,10 +204,16 @@ func (f *changeFlags) refuseUnownedFeeAccount(change *chain.ConfigChange) error 
 func (f *changeFlags) newProposeCommand() *cobra.Command {
 	var chosen proposeFlags
 	command := &cobra.Command{
-		Use:   "propose FILE (--base-fee UNITS | --fee-account ADDRESS | --node NODE --public-key KEY)",
+		Use: "propose FILE (--base-fee UNITS | --fee-account ADDRESS | --node NODE --public-key KEY |\n" +
+			"    --block-gas-limit GAS | --block-byte-limit BYTES | --protocol-version VERSION)",
 		Short: "Write a new FILE with a change for two producers to approve",
 		Args:  cobra.ExactArgs(1),
 		RunE: f.withGenesis(func(command *cobra.Command, genesis *chain.Genesis, arguments []string) error {
+			for _, flag := range integerFlags {
+				if command.Flags().Changed(flag.name) {
+					chosen.integerSetting = flag.setting
+				}
+			}
 			path := arguments[0]
 			if _, err := os.Lstat(path); err == nil {
 				return fmt.Errorf("%s already exists; choose another file", path)
@@ -206,7 +228,9 @@ func (f *changeFlags) newProposeCommand() *cobra.Command {
 				if err != nil {
 					return err
 				}
-				if err := errors.Join(schedule.ValidateProposal(change), change.CheckNotice(openBlock), f.refuseUnownedFeeAccount(change)); err != nil {
+				err = errors.Join(schedule.ValidateProposal(change), schedule.CheckRecord(change, openBlock),
+					change.GetRequiredVersion().CheckSupport(uint64(change.Height)), f.refuseUnownedFeeAccount(change))
+				if err != nil {
 					return err
 				}
 				if err := changefile.Write(path, append(slices.Clone(schedule.Changes), *change)); err != nil {
@@ -219,14 +243,18 @@ func (f *changeFlags) newProposeCommand() *cobra.Command {
 		}),
 	}
 	flags := command.Flags()
-	flags.Uint64Var(&chosen.baseFee, "base-fee", 0, "new price of one unit of gas, in the chain's smallest `units`")
+	settingFlags := []string{"fee-account", "node"}
+	for _, flag := range integerFlags {
+		flags.Uint64Var(&chosen.integer, flag.name, 0, flag.usage)
+		settingFlags = append(settingFlags, flag.name)
+	}
 	flags.StringVar(&chosen.feeAccount, "fee-account", "", "new `address` that receives the fees")
 	flags.StringVar(&chosen.nodeName, "node", "", "`name` of the producer or broker whose signing key is replaced")
 	flags.StringVar(&chosen.publicKey, "public-key", "", "its new public `key`")
 	flags.Uint64Var(&chosen.noticeBlockCount, "notice", defaultNoticeBlockCount, "number of `blocks` from now until the change takes effect")
 	flags.Uint64Var(&chosen.height, "height", 0, "`number` of the block at which the change takes effect, in place of --notice")
-	command.MarkFlagsOneRequired("base-fee", "fee-account", "node")
-	command.MarkFlagsMutuallyExclusive("base-fee", "fee-account", "node")
+	command.MarkFlagsOneRequired(settingFlags...)
+	command.MarkFlagsMutuallyExclusive(settingFlags...)
 	command.MarkFlagsMutuallyExclusive("notice", "height")
 	command.MarkFlagsRequiredTogether("node", "public-key")
 	return command
@@ -292,6 +320,8 @@ func (f *changeFlags) newSubmitCommand() *cobra.Command {
 					if err := cluster.Call(ctx, &finalHeight, "eth_blockNumber"); err != nil {
 						return err
 					} else if err := proposed.CheckCancellation(index, uint64(finalHeight)+1); err != nil {
+						return err
+					} else if err := f.checkNodeSupport(ctx, genesis, &change); err != nil {
 						return err
 					} else if err := submitUntilFinal(ctx, cluster, &change, genesis.Scale(changeSubmitPeriod)); err != nil {
 						return err

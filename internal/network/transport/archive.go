@@ -6,7 +6,6 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"slices"
 	"sync"
 	"time"
 
@@ -47,7 +46,7 @@ func NewArchiveClient(credentials *Credentials, node wire.NodeID, endpoint strin
 
 // paceArchiveHandshake is a tls.Config.GetConfigForClient that delays or refuses an archive client, and never a link.
 func (m *Mesh) paceArchiveHandshake(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-	if !slices.Contains(hello.SupportedProtos, m.options.Credentials.GetProtocol(laneArchive)) {
+	if !m.options.Credentials.SelectsLane(hello.SupportedProtos, laneArchive) {
 		return nil, nil
 	}
 	ctx, cancel := context.WithTimeout(hello.Context(), maxArchiveHandshakeWait)

@@ -35,6 +35,7 @@ type Credentials struct {
 	node        wire.NodeID
 	genesisHash common.Hash
 	files       CredentialFiles
+	protocols   []applicationProtocol
 	// peers maps each open *tls.Conn to the func(error) that closes it.
 	peers sync.Map
 	// loaded is mu.current, for the callers that must not wait for a reload.
@@ -66,6 +67,7 @@ func (m *keyMaterial) verifyCertificate(certificate *x509.Certificate, node wire
 // LoadCredentials reads files and checks that they hold a valid certificate for node.
 func LoadCredentials(node wire.NodeID, genesisHash common.Hash, files CredentialFiles) (*Credentials, error) {
 	credentials := &Credentials{node: node, genesisHash: genesisHash, files: files, validStatements: lru.NewCache[statementKey, struct{}](validStatementCount)}
+	credentials.setMessageVersions(wire.MinFormatVersion, wire.FormatVersion)
 	if _, err := credentials.reload(); err != nil {
 		return nil, err
 	}
@@ -122,21 +124,6 @@ func (c *Credentials) getExpiry() time.Time {
 	return material.certificate.Leaf.NotAfter
 }
 
-// laneArchive stands for the archive's HTTP service where a lane selects the protocol.
-const laneArchive wire.Lane = 0
-
-var lanes = []wire.Lane{laneArchive, wire.LanePeer, wire.LaneLog, wire.LaneClient}
-
-// GetProtocol returns the ALPN identifier of a lane. It includes the message format and the chain,
-// so nodes that disagree on either fail the TLS handshake.
-func (c *Credentials) GetProtocol(lane wire.Lane) string {
-	name := lane.String()
-	if lane == laneArchive {
-		name = "archive"
-	}
-	return fmt.Sprintf("zanzibar/%d/%x/%s", wire.FormatVersion, c.genesisHash[:16], name)
-}
-
 func (c *Credentials) newConfig() *tls.Config {
 	material, _ := c.reload()
 	return &tls.Config{
@@ -156,16 +143,14 @@ func (c *Credentials) newConfig() *tls.Config {
 func (c *Credentials) NewClientConfig(to wire.Address) *tls.Config {
 	config := c.newConfig()
 	config.ServerName = to.Node.String()
-	config.NextProtos = []string{c.GetProtocol(to.Lane)}
+	config.NextProtos = c.listIdentifiers(to.Lane)
 	return config
 }
 
 // NewServerConfig returns the TLS configuration for one accepted connection.
 func (c *Credentials) NewServerConfig() *tls.Config {
 	config := c.newConfig()
-	for _, lane := range lanes {
-		config.NextProtos = append(config.NextProtos, c.GetProtocol(lane))
-	}
+	config.NextProtos = c.listIdentifiers(lanes...)
 	return config
 }
 
@@ -179,12 +164,11 @@ func (c *Credentials) identifyDialer(state tls.ConnectionState) (wire.Address, e
 	if err != nil {
 		return wire.Address{}, err
 	}
-	for _, lane := range lanes {
-		if c.GetProtocol(lane) == state.NegotiatedProtocol {
-			return wire.Address{Node: node, Lane: lane}, nil
-		}
+	protocol, isFound := c.findProtocol(state.NegotiatedProtocol)
+	if !isFound {
+		return wire.Address{}, errors.New("no application protocol was negotiated")
 	}
-	return wire.Address{}, errors.New("no application protocol was negotiated")
+	return wire.Address{Node: node, Lane: protocol.lane}, nil
 }
 
 // mayDial reports whether the roles of two nodes permit dialer to open a connection on lane.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/bits"
 	"net"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -197,7 +198,8 @@ func (d *dialer) raceHandshakes(ctx context.Context) (*tls.Conn, error) {
 		}
 		if err != nil {
 			rawConnection.Close()
-			err = fmt.Errorf("TLS handshake for protocol %s: %w", d.mesh.options.Credentials.GetProtocol(d.remote.Lane), err)
+			offered := strings.Join(d.mesh.options.Credentials.listIdentifiers(d.remote.Lane), " or ")
+			err = fmt.Errorf("TLS handshake for protocol %s: %w", offered, err)
 		}
 		select {
 		case results <- result{connection, err}:

@@ -32,6 +32,8 @@ var (
 type link struct {
 	mesh   *Mesh
 	remote wire.Address
+	// messageVersion is the wire.FormatVersion that the handshake selected. A renewal joins the same two processes.
+	messageVersion int
 	// connection and socket are those that the link writes to. They are guarded by writer.
 	connection *ownedConnection
 	socket     *socket.Conn
@@ -77,6 +79,8 @@ func newLink(mesh *Mesh, remote wire.Address, connection *tls.Conn) *link {
 		mesh: mesh, remote: remote, metrics: &mesh.metrics.lanes[remote.Lane],
 		wake: make(chan struct{}, 1), silent: make(chan struct{}, 1),
 	}
+	protocol, _ := mesh.options.Credentials.findProtocol(connection.ConnectionState().NegotiatedProtocol)
+	l.messageVersion = protocol.messageVersion
 	l.socket, l.frames = connection.NetConn().(*socket.Conn), NewFrameReader(l)
 	l.ctx, l.close = context.WithCancelCause(context.Background())
 	l.connection = l.takeOwnership(connection)

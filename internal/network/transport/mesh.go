@@ -240,7 +240,7 @@ func (m *Mesh) start(installed *link) {
 	_ = installed.renewal.reading.SetDeadline(time.Time{}) // If the connection is closed, the reader reports it.
 	go installed.runWriter()
 	go func() { installed.close(installed.runReader()) }()
-	m.logger.Info("link up", "remote", installed.remote.String())
+	m.logger.Info("link up", "remote", installed.remote.String(), "message_version", installed.messageVersion)
 	if m.onLinkUp != nil {
 		m.onLinkUp(installed.remote)
 	}

@@ -44,7 +44,8 @@ func Start(p *shell.Process) error {
 		if p.LearnKeyChanges(from, message) {
 			return
 		}
-		if message = p.Keys.Admit(p.Clock.Now(), from, message, authenticator.Admit); message != nil {
+		message = p.Keys.Admit(p.Clock.Now(), from, message, authenticator.Admit)
+		if message != nil && p.AdmitProtocolVersion(message) {
 			messages.Put(p.Context, eventloop.Envelope{From: from, Message: message}, wire.EstimateBytes(message))
 		}
 	}, func(wire.Address) { loop.Poll() })

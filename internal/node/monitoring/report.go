@@ -16,6 +16,9 @@ import (
 type Report struct {
 	Name    string `json:"name"`
 	Version string `json:"version"`
+	// MinProtocolVersion and MaxProtocolVersion bound the versions that the node supports.
+	MinProtocolVersion chain.ProtocolVersion `json:"minProtocolVersion"`
+	MaxProtocolVersion chain.ProtocolVersion `json:"maxProtocolVersion"`
 	// NotReadyReason is empty if /readyz succeeds.
 	NotReadyReason string             `json:"notReadyReason,omitempty"`
 	LoopAges       map[string]float64 `json:"loopAges"`
@@ -66,13 +69,15 @@ type BrokerReport struct {
 // GatewayReport describes the state machine behind the public API.
 type GatewayReport struct {
 	BlockReport
-	IsFinalFresh       bool      `json:"isFinalFresh"`
-	IsProvisionalFresh bool      `json:"isProvisionalFresh"`
-	IsPreconfirming    bool      `json:"isPreconfirming"`
-	Source             string    `json:"source"`
-	Leader             string    `json:"leader,omitempty"`
-	LeaderProgressAge  float64   `json:"leaderProgressAge"`
-	BrokerProgressAges []float64 `json:"brokerProgressAges,omitempty"`
+	// ProtocolVersion is that of the newest final block.
+	ProtocolVersion    chain.ProtocolVersion `json:"protocolVersion"`
+	IsFinalFresh       bool                  `json:"isFinalFresh"`
+	IsProvisionalFresh bool                  `json:"isProvisionalFresh"`
+	IsPreconfirming    bool                  `json:"isPreconfirming"`
+	Source             string                `json:"source"`
+	Leader             string                `json:"leader,omitempty"`
+	LeaderProgressAge  float64               `json:"leaderProgressAge"`
+	BrokerProgressAges []float64             `json:"brokerProgressAges,omitempty"`
 	// Latencies holds one element for each recent second, newest first.
 	Latencies []LatencyCounts `json:"latencies,omitempty"`
 	// LatencyMaxima holds the greatest latency of each of those seconds.
@@ -103,7 +108,10 @@ type Sighting struct {
 
 // BuildReport returns the current state. Its ages keep growing while an event loop is stalled.
 func (m *Monitor) BuildReport() *Report {
-	report := &Report{Name: m.options.Node.String(), Version: m.options.Version, LoopAges: map[string]float64{}}
+	report := &Report{
+		Name: m.options.Node.String(), Version: m.options.Version, LoopAges: map[string]float64{},
+		MinProtocolVersion: chain.MinProtocolVersion, MaxProtocolVersion: chain.MaxProtocolVersion,
+	}
 	if err := m.options.CheckReady(); err != nil {
 		report.NotReadyReason = err.Error()
 	}
@@ -165,6 +173,9 @@ func (m *Monitor) buildGatewayReport(status *gateway.Status, snapshotAge time.Du
 		BlockReport:  m.blocks.buildReport(time.Now()),
 		IsFinalFresh: freshness.Final, IsProvisionalFresh: freshness.Provisional, IsPreconfirming: freshness.Preconfirming,
 		LeaderProgressAge: m.convertAge(status.LeaderProgressAge + snapshotAge), Latencies: latencies, LatencyMaxima: latencyMaxima, status: status,
+	}
+	if view, _ := source.GetView(); view != nil {
+		report.ProtocolVersion = view.GetFinalSchedule(m.options.Genesis).GetProtocolVersion(view.Final.Block)
 	}
 	report.Voids, report.VoidCount = m.voids.getVoids()
 	if status.Source != (wire.NodeID{}) {

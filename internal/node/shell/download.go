@@ -16,6 +16,7 @@ func (p *Process) TryDownloadBlock(download func(context.Context, uint64) (*chai
 	defer cancel()
 	block, err := download(ctx, number)
 	if err != nil {
+		p.StopIfUnsupported(err)
 		p.Logger.Debug("block download failed", "block", number, "error", err)
 		return nil
 	}

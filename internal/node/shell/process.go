@@ -139,7 +139,8 @@ func (p *Process) Drain() {
 	}
 }
 
-// RequestRestart stops the node gracefully, and starts it again in the same process. It does not block.
+// RequestRestart stops the node gracefully. If cause is ErrNeedsSnapshot or ErrChainReplaced, Run then starts it again
+// in the same process, and otherwise returns cause. It does not block.
 func (p *Process) RequestRestart(cause error) {
 	select {
 	case p.restarts <- cause:
@@ -153,7 +154,12 @@ func (p *Process) RunTask(task func()) { p.Tasks.Go(func() error { task(); retur
 // NewMesh returns a mesh that is closed with the process. Only the mesh with a registerer is monitored.
 func (p *Process) NewMesh(registerer prometheus.Registerer, handler func(wire.Address, wire.Message), onIdle func(wire.Address)) *transport.Mesh {
 	mesh := transport.NewMesh(transport.Options{
-		Credentials: p.Credentials, Handler: handler, OnIdle: onIdle, Logger: p.Logger, Registerer: registerer, IsAllowed: p.IsAllowed,
+		Handler: func(from wire.Address, message wire.Message) {
+			if from.Node.Role == wire.RoleGateway || p.AdmitProtocolVersion(message) {
+				handler(from, message)
+			}
+		},
+		Credentials: p.Credentials, OnIdle: onIdle, Logger: p.Logger, Registerer: registerer, IsAllowed: p.IsAllowed,
 	})
 	p.Tasks.Go(func() error {
 		defer mesh.Close()

@@ -42,6 +42,11 @@ type NodeStatus struct {
 	Health string `json:"health,omitempty"`
 	// Detail says why the node is not ready or not healthy.
 	Detail string `json:"detail,omitempty"`
+	// Version is the node's release, which supports the protocol versions from MinProtocolVersion to MaxProtocolVersion.
+	// All three are unset if the metrics port did not answer.
+	Version            string                `json:"version,omitempty"`
+	MinProtocolVersion chain.ProtocolVersion `json:"minProtocolVersion,omitempty"`
+	MaxProtocolVersion chain.ProtocolVersion `json:"maxProtocolVersion,omitempty"`
 	// Chain is nil for a broker, and for a node that did not answer.
 	Chain *ChainStatus `json:"chain,omitempty"`
 }
@@ -53,6 +58,8 @@ type ChainStatus struct {
 	FinalHeight   uint64   `json:"finalHeight"`
 	Preconfirming bool     `json:"preconfirming"`
 	LogGateways   []string `json:"logGateways"`
+	// ProtocolVersion is that of the newest final block. Only the metrics port reports it.
+	ProtocolVersion chain.ProtocolVersion `json:"protocolVersion,omitempty"`
 }
 
 // Status is the state of a cluster.
@@ -106,6 +113,8 @@ func Collect(ctx context.Context, genesis *chain.Genesis, nodes []endpoints.Node
 func (s *NodeStatus) setFromReport(node *statuspage.Node) {
 	report := node.Report
 	s.State, s.Health, s.Detail = StateReady, node.State, cmp.Or(node.Evidence, report.NotReadyReason)
+	s.Version = report.Version
+	s.MinProtocolVersion, s.MaxProtocolVersion = report.MinProtocolVersion, report.MaxProtocolVersion
 	if report.NotReadyReason != "" {
 		s.State = StateNotReady
 	}
@@ -114,6 +123,7 @@ func (s *NodeStatus) setFromReport(node *statuspage.Node) {
 		return
 	}
 	s.Chain = &ChainStatus{Leader: view.Leader, SealedHeight: view.SealedHeight, FinalHeight: view.FinalHeight, Preconfirming: view.IsPreconfirming}
+	s.Chain.ProtocolVersion = view.ProtocolVersion
 	if report.Producer != nil {
 		for _, gateway := range report.Producer.LogGateways {
 			if gateway.IsClosed {

@@ -57,11 +57,11 @@ func formatTable(t *testing.T, nodes ...endpoints.Node) string {
 func TestTableFallsBackToThePublicAPI(t *testing.T) {
 	stale, stopped := startStaleAPI(t), startStaleAPI(t)
 	stopped.Close()
-	assert.Equal(t, `NODE|STATE|HEALTH|LEADER|SEALED|FINAL|PRECONFIRMING|DETAIL
-broker-0|down|-|-|-|-|-|connection refused
-gateway-0|not ready|-|producer-1|17|16|no|stale view
-gateway-1|not ready|-|producer-1|17|16|no|stale view
-gateway-2|down|-|-|-|-|-|connect: connection refused
+	assert.Equal(t, `NODE|STATE|HEALTH|LEADER|SEALED|FINAL|PRECONFIRMING|VERSION|PROTOCOLS|DETAIL
+broker-0|down|-|-|-|-|-|-|-|connection refused
+gateway-0|not ready|-|producer-1|17|16|no|-|-|stale view
+gateway-1|not ready|-|producer-1|17|16|no|-|-|stale view
+gateway-2|down|-|-|-|-|-|-|-|connect: connection refused
 
 0 of 4 nodes are ready. Block 16 is final. The blocks up to 17 are provisional. Preconfirmations are paused.
 `, formatTable(t,
@@ -79,14 +79,15 @@ func TestTableShowsWhatTheStatusPageShows(t *testing.T) {
 	}
 	frozen := monitoring.GatewayReport{BlockReport: blocks, Leader: "producer-0", IsFinalFresh: true, IsProvisionalFresh: true, BrokerProgressAges: []float64{7}}
 	fresh := monitoring.GatewayReport{BlockReport: blocks, Leader: "producer-0", IsPreconfirming: true, IsFinalFresh: true, IsProvisionalFresh: true, LatencyMaxima: []float64{0.002}, Latencies: []monitoring.LatencyCounts{{2: 500}}}
+	fresh.ProtocolVersion = 1
 	leader := monitoring.ProducerReport{Role: "leader", IsVoter: true, LogGateways: []monitoring.LogGateway{{Name: "gateway-0"}, {Name: "gateway-2", IsClosed: true}}}
-	assert.Equal(t, `NODE|STATE|HEALTH|LEADER|SEALED|FINAL|PRECONFIRMING|DETAIL
-producer-0|ready|leader|producer-0|16|16|yes|appends through gateway-2
-broker-0|ready|current|-|-|-|-|
-gateway-0|ready|frozen|producer-0|16|16|no|No progress from a broker majority for 7.0 s.
-gateway-1|not ready|starting|-|-|-|-|Loading its state.
+	assert.Equal(t, `NODE|STATE|HEALTH|LEADER|SEALED|FINAL|PRECONFIRMING|VERSION|PROTOCOLS|DETAIL
+producer-0|ready|leader|producer-0|16|16|yes|v1.2.0|1-2|appends through gateway-2
+broker-0|ready|current|-|-|-|-|-|-|
+gateway-0|ready|frozen|producer-0|16|16|no|-|-|No progress from a broker majority for 7.0 s.
+gateway-1|not ready|starting|-|-|-|-|-|-|Loading its state.
 
-3 of 4 nodes are ready. Block 16 is final.
+3 of 4 nodes are ready. Block 16 is final. Protocol version 1 is active.
 Worst block gap in the last 60 s: 1.25 s (limit 1.50 s).
 Payments in recent blocks: 400.0/s.
 Confirmations: 100.0/s, p50 1.5 ms, p99 2.0 ms.
@@ -95,7 +96,9 @@ Preconfirmations are paused; blocks are on schedule.
 Frozen: gateway-0
 Starting: gateway-1
 `, formatTable(t,
-		newReportingNode(t, monitoring.Report{Name: "producer-0", Producer: &leader, Gateway: &fresh}),
+		newReportingNode(t, monitoring.Report{
+			Name: "producer-0", Version: "v1.2.0", MinProtocolVersion: 1, MaxProtocolVersion: 2, Producer: &leader, Gateway: &fresh,
+		}),
 		newReportingNode(t, monitoring.Report{Name: "broker-0", Broker: &monitoring.BrokerReport{}}),
 		newReportingNode(t, monitoring.Report{Name: "gateway-0", Gateway: &frozen}),
 		newReportingNode(t, monitoring.Report{Name: "gateway-1", NotReadyReason: "the node is catching up"}),

@@ -14,7 +14,7 @@ import (
 // WriteTable prints one row per node, and a summary.
 func WriteTable(output io.Writer, cluster Status) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "NODE\tSTATE\tHEALTH\tLEADER\tSEALED\tFINAL\tPRECONFIRMING\tDETAIL")
+	fmt.Fprintln(table, "NODE\tSTATE\tHEALTH\tLEADER\tSEALED\tFINAL\tPRECONFIRMING\tVERSION\tPROTOCOLS\tDETAIL")
 	for _, status := range cluster.Nodes {
 		columns, detail := "-\t-\t-\t-", status.Detail
 		if chain := status.Chain; chain != nil {
@@ -24,7 +24,12 @@ func WriteTable(output io.Writer, cluster Status) error {
 				detail = "appends through " + strings.Join(chain.LogGateways, ", ")
 			}
 		}
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", status.Name, status.State, cmp.Or(status.Health, "-"), columns, detail)
+		protocols := "-"
+		if status.MaxProtocolVersion != 0 {
+			protocols = fmt.Sprintf("%d-%d", status.MinProtocolVersion, status.MaxProtocolVersion)
+		}
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\t%s\n",
+			status.Name, status.State, cmp.Or(status.Health, "-"), columns, cmp.Or(status.Version, "-"), protocols, detail)
 	}
 	if err := table.Flush(); err != nil {
 		return err
@@ -69,12 +74,16 @@ func summarize(statuses []NodeStatus) string {
 		}
 		if chain := status.Chain; chain != nil {
 			newest.SealedHeight, newest.FinalHeight = max(newest.SealedHeight, chain.SealedHeight), max(newest.FinalHeight, chain.FinalHeight)
+			newest.ProtocolVersion = max(newest.ProtocolVersion, chain.ProtocolVersion)
 			newest.Preconfirming = newest.Preconfirming || chain.Preconfirming
 		}
 	}
 	summary := fmt.Sprintf("%d of %d nodes are ready. Block %d is final.", readyCount, len(statuses), newest.FinalHeight)
 	if newest.SealedHeight > newest.FinalHeight {
 		summary += fmt.Sprintf(" The blocks up to %d are provisional.", newest.SealedHeight)
+	}
+	if newest.ProtocolVersion != 0 {
+		summary += fmt.Sprintf(" Protocol version %d is active.", newest.ProtocolVersion)
 	}
 	if !newest.Preconfirming {
 		summary += " Preconfirmations are paused."

@@ -74,6 +74,9 @@ func (g *GatewayState) Restore(ctx context.Context) (*ledger.Ledger, *chain.Entr
 		if restored.ledger, restored.seal, err = g.DownloadSnapshot(ctx); err == nil {
 			err = g.fastForward(ctx, &restored, false)
 		}
+		if errors.Is(err, chain.ErrUnsupportedProtocolVersion) {
+			return nil, nil, err
+		}
 		if err != nil {
 			progress.logIfDue("waiting for a producer's snapshot", "error", err)
 			if err := ctxtime.Sleep(ctx, gatewayRetryInterval); err != nil {

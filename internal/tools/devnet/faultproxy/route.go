@@ -8,7 +8,6 @@ import (
 	"io"
 	"net"
 	"os"
-	"slices"
 	"time"
 
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
@@ -63,7 +62,7 @@ func (r *route) relay(accepted net.Conn) {
 	toDialer := newShapedConnection(ctx, endRelay, replayedConnection{accepted, io.MultiReader(clientHello, accepted)}, r.backward)
 	toTarget := newShapedConnection(ctx, endRelay, dialed, r.forward)
 	credentials := r.target.Credentials
-	if credentials.Node().Role == wire.RoleProducer && slices.Contains(protocols, credentials.GetProtocol(wire.LaneLog)) {
+	if credentials.Node().Role == wire.RoleProducer && credentials.SelectsLane(protocols, wire.LaneLog) {
 		r.relayLogLane(toDialer, toTarget)
 		return
 	}

@@ -84,6 +84,27 @@ install_file() {
 		run_on_node "$1" "sudo -u zanzibar sh -c 'umask 077 && cd /var/lib/zanzibar/$1 && $receive && sync $2.new && mv $2.new $2 && sync .'" <"cluster/nodes/$1/$2"
 }
 
+# check_configuration NAME fails if the node would refuse the workstation's node.toml for lack of read_access.
+check_configuration() {
+	[[ $1 != gateway-* && $1 != producer-* ]] || grep -q '^ *read_access *=' "cluster/nodes/$1/node.toml" ||
+		{ echo "$1 has no read_access; choose with: zanzibar init set-access private|public" >&2; return 1; }
+}
+
+# install_configuration NAME replaces node.toml and, before it, the token keys that it names.
+install_configuration() {
+	{ [[ ! -e cluster/nodes/$1/token-keys.pem ]] || install_file "$1" token-keys.pem; } && install_file "$1" node.toml
+}
+
+# install_token_keys gives every gateway and producer its bundle's token-keys.pem, which it uses within a second.
+# It continues after a failure, so that a removed key stops working wherever it can.
+install_token_keys() {
+	local name status=0
+	for name in $(list_nodes gateway) $(list_nodes producer); do
+		install_file "$name" token-keys.pem || { echo "$name: the installation failed" >&2; status=1; }
+	done
+	return $status
+}
+
 # install_node NAME copies the program, the bundle and the unit. It then deletes the workstation's copy of
 # the first data directory, which says that the node has never voted and so must reach a machine only once.
 install_node() {
@@ -107,13 +128,13 @@ restart_nodes() {
 	local name other
 	for name in "$@"; do
 		# The copy can take long, so the check of the other producers comes after it.
-		stage_program "$name" || return
+		check_configuration "$name" && stage_program "$name" || return
 		for other in $(list_nodes producer); do
 			if [[ $name == producer-* && $other != "$name" ]]; then
 				wait_until_ready "$other" 10 >/dev/null || return
 			fi
 		done
-		install_staged_program "$name" && install_file "$name" node.toml &&
+		install_staged_program "$name" && install_configuration "$name" &&
 			run_on_node "$name" "sudo systemctl restart zanzibar-$name" </dev/null && wait_until_ready "$name" || return
 	done
 }
@@ -136,10 +157,11 @@ upgrade_nodes() {
 	local name role interval_milliseconds status=0
 	interval_milliseconds=$(grep -o '"blockIntervalMilliseconds": *[0-9]*' cluster/genesis.json) || { echo "cluster/genesis.json has no block interval" >&2; return 1; }
 	for name in $(list_nodes); do
+		check_configuration "$name" || return
 		stage_program "$name" || { echo "$name cannot run the new program; no node was changed" >&2; return 1; }
 	done
 	for name in $(list_nodes); do
-		{ install_staged_program "$name" && install_file "$name" node.toml; } || { echo "$name: the installation failed" >&2; status=1; }
+		{ install_staged_program "$name" && install_configuration "$name"; } || { echo "$name: the installation failed" >&2; status=1; }
 	done
 	run_systemctl stop gateway || status=1
 	# Without gateways nothing is preconfirmed. An earlier release stores the brokers' acks only once their block is final.

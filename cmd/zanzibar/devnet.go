@@ -27,6 +27,7 @@ func newDevnetCommand() *cobra.Command {
 }
 
 func newDevnetUpCommand(directory *string) *cobra.Command {
+	var isPrivate bool
 	options := &devnet.Options{WalletCount: new(int), BrokerCount: new(int), GatewayCount: new(int), VerifierCount: new(int), BasePort: new(int)}
 	command := &cobra.Command{
 		Use:   "up",
@@ -46,6 +47,9 @@ func newDevnetUpCommand(directory *string) *cobra.Command {
 					*value = nil
 				}
 			}
+			if command.Flags().Changed("private") {
+				options.IsPrivate = &isPrivate
+			}
 			if options.Executable, err = os.Executable(); err != nil {
 				return err
 			}
@@ -64,6 +68,9 @@ func newDevnetUpCommand(directory *string) *cobra.Command {
 	flags.IntVar(options.GatewayCount, "gateways", devnet.DefaultGatewayCount, "run `N` gateways")
 	flags.IntVar(options.VerifierCount, "verifiers", 0, "run `N` verifiers, which check signatures for the producers under heavy load")
 	flags.IntVar(options.BrokerCount, "brokers", devnet.DefaultBrokerCount, "run `N` brokers")
+	flags.BoolVar(&isPrivate, "private", false, "serve balances and payments only with a token from \"zanzibar token\"")
+	flags.StringSliceVar((*[]string)(&options.AllowedOrigins), "origin", nil,
+		"web `origin` whose pages may call a private devnet, or * (repeatable)")
 	flags.BoolVar(&options.HasLinkFaults, "faults", false, "route all links through proxies, for the faults cut, delay, loss and freeze")
 	return command
 }

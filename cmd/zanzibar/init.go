@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/zamora-pay/zanzibar/internal/api/access"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 	"github.com/zamora-pay/zanzibar/internal/tools/provision"
 )
@@ -56,6 +57,10 @@ func newInitCommand() *cobra.Command {
 				"Use a bundle's data directory for the first start only: leave it out when you replace a machine.\n"+
 				"Keep %s off the machines. Only the subcommands of \"init\" need it.\n",
 				topology.Service.Directory, topology.Service.User, filepath.Join(directory, "ca"))
+			if deployment.Topology.ReadAccess == access.ModePrivate {
+				fmt.Fprintf(output, "\nBalances and payments need a token: see \"zanzibar token --help\". Keep %s, which\n"+
+					"signs tokens, off the machines.\n", filepath.Join(directory, provision.TokenKeyName))
+			}
 			if path := deployment.FeeAccountKeyPath; path != "" {
 				fmt.Fprintf(output, "\nThe topology has no fee_account, so all fees go to the new account %s.\n"+
 					"Its private key is in %s. Back it up, and keep it off the machines.\n", genesis.FeeAccount, path)
@@ -75,7 +80,7 @@ func newInitCommand() *cobra.Command {
 	for _, role := range []wire.Role{wire.RoleGateway, wire.RoleVerifier} {
 		command.AddCommand(newAddNodeCommand(role, &directory), newRemoveNodeCommand(role, &directory))
 	}
-	command.AddCommand(newRenewCommand(&directory), newRevokeCommand(&directory))
+	command.AddCommand(newRenewCommand(&directory), newRevokeCommand(&directory), newSetAccessCommand(&directory))
 	return command
 }
 

@@ -72,7 +72,7 @@ func createClusterWith(t *testing.T, executable string, genesisLines ...string) 
 	}
 	devnettest.RemoveVoteNotesAtCleanup(t, filepath.Join(c.directory, "cluster"))
 	t.Cleanup(c.tearDown)
-	topology := "[genesis]\nchain_id = 7701\n" + strings.Join(genesisLines, "\n") + "\n"
+	topology := "read_access = 'public'\n[genesis]\nchain_id = 7701\n" + strings.Join(genesisLines, "\n") + "\n"
 	for _, names := range [][]string{producers, brokers, gateways} {
 		for _, name := range names {
 			port := c.allocatePorts()

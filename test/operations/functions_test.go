@@ -79,7 +79,8 @@ wait_until_ready producer-0 0 && wait_for_history producer-0 > /dev/null && list
 
 func TestProducerIsNotRestartedIfAnotherFailsDuringTheCopy(t *testing.T) {
 	directory := t.TempDir()
-	writeFiles(t, directory, map[string]string{"nodes.txt": "producer-0 a\nproducer-1 b\n", "zanzibar": "", "cluster/nodes/producer-0/node.toml": ""})
+	writeFiles(t, directory, map[string]string{"nodes.txt": "producer-0 a\nproducer-1 b\n", "zanzibar": "",
+		"cluster/nodes/producer-0/node.toml": "read_access = 'public'\n"})
 	output, err := runDeployScript(t, directory, `
 ssh() { echo "$2"; touch copied; }
 wait_until_ready() { [[ $1 == producer-0 || ! -e copied ]]; }

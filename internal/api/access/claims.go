@@ -3,6 +3,7 @@ package access
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/golang-jwt/jwt/v5"
 
@@ -27,4 +28,14 @@ func (c *claims) validateScope() error {
 		return fmt.Errorf(`the claim "addresses" has %d elements, expected at most %d`, len(c.Addresses), MaxAddressCount)
 	}
 	return nil
+}
+
+// ReadExpiry returns the expiry that token claims, without verifying it, or the zero time.
+func ReadExpiry(token string) time.Time {
+	var parsed jwt.RegisteredClaims
+	_, _, err := jwt.NewParser().ParseUnverified(token, &parsed)
+	if err != nil || parsed.ExpiresAt == nil {
+		return time.Time{}
+	}
+	return parsed.ExpiresAt.Time
 }

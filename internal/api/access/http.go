@@ -2,6 +2,9 @@ package access
 
 import "bytes"
 
+// TokenParameter is the query parameter that carries the token of a client that cannot set a header.
+const TokenParameter = "token"
+
 // InvalidTokenChallenge is the WWW-Authenticate header of status 401, as RFC 6750 defines it.
 const InvalidTokenChallenge = `Bearer error="invalid_token"`
 

@@ -25,12 +25,15 @@ import (
 //  4. The handler of an access.RuleAddress calls Authorize or AuthorizeAll. If it does not, checkResult withholds
 //     its result.
 
-const tokenParameter = "token"
-
 var (
-	errNeedsOperator = Errorf(CodeUnauthorized, "unauthorized: this call needs an operator token")
-	errNeedsToken    = Errorf(CodeUnauthorized, "unauthorized: this call needs a token")
-	errOtherAddress  = Errorf(CodeUnauthorized, "unauthorized: the token does not cover the address of this call")
+	errNeedsOperator  = Errorf(CodeUnauthorized, "unauthorized: this call needs an operator token")
+	errNeedsToken     = Errorf(CodeUnauthorized, "unauthorized: this call needs a token")
+	errOtherAddress   = Errorf(CodeUnauthorized, "unauthorized: the token does not cover the address of this call")
+	errPollNeedsToken = &Error{
+		Code: CodeOutcomeUnknown, Data: map[string]bool{"needsToken": true},
+		Message: "outcome unknown: this call needs a token that has not expired; a payment that was sent may " +
+			"execute, so sign no second one, and ask again with a new token",
+	}
 )
 
 // paramRule replaces the rule of a method for the calls whose parameter at index is the string value.
@@ -44,18 +47,6 @@ type paramRule struct {
 func (s *Server) SetParamRule(name string, index int, value string, rule access.Rule) {
 	method := s.methods[name]
 	method.paramRules = append(method.paramRules, paramRule{index: index, value: value, rule: rule})
-}
-
-// ListRules returns the rule of each method by its name, and each of SetParamRule by name, space and value.
-func (s *Server) ListRules() map[string]access.Rule {
-	rules := map[string]access.Rule{}
-	for name, method := range s.methods {
-		rules[name] = method.rule
-		for _, special := range method.paramRules {
-			rules[name+" "+special.value] = special.rule
-		}
-	}
-	return rules
 }
 
 func (m *method) selectRule(params string) access.Rule {
@@ -83,7 +74,7 @@ func (s *session) authenticate(request *fasthttp.RequestCtx) {
 	}
 	token := access.ParseBearerToken(request.Request.Header.Peek(fasthttp.HeaderAuthorization))
 	if len(token) == 0 {
-		token = request.QueryArgs().Peek(tokenParameter)
+		token = request.QueryArgs().Peek(access.TokenParameter)
 	}
 	if len(token) == 0 {
 		return
@@ -141,8 +132,7 @@ func (c *Call) checkRule(method *method) *Error {
 	case c.rule.Admits(grant) && !c.exchange.isUnauthorized:
 		return nil
 	case c.rule.IsPoll() && !c.exchange.isUnauthorized:
-		return Errorf(CodeOutcomeUnknown, "outcome unknown: this call needs a token that has not expired; a "+
-			"payment that was sent may execute, so sign no second one, and ask again with a new token")
+		return errPollNeedsToken
 	case tokenError != nil:
 		return Errorf(CodeUnauthorized, "unauthorized: %v", tokenError)
 	case c.rule == access.RuleOperator:

@@ -3,6 +3,7 @@ package config
 import (
 	"fmt"
 
+	"github.com/zamora-pay/zanzibar/internal/api/access"
 	"github.com/zamora-pay/zanzibar/internal/api/jsonrpc"
 	"github.com/zamora-pay/zanzibar/internal/api/lookupguard"
 	"github.com/zamora-pay/zanzibar/internal/api/readerapi"
@@ -26,6 +27,10 @@ type File struct {
 	GenesisFile         string `toml:"genesis_file"`
 	GenesisAccountsFile string `toml:"genesis_accounts_file,omitempty"`
 	SigningKeyFile      string `toml:"signing_key_file,omitempty"`
+
+	ReadAccess     access.Mode    `toml:"read_access,omitempty"`
+	TokenKeysFile  string         `toml:"token_keys_file,omitempty"`
+	AllowedOrigins access.Origins `toml:"allowed_origins,omitempty"`
 
 	ClusterListen string `toml:"cluster_listen,omitempty"`
 	RPCListen     string `toml:"rpc_listen,omitempty"`
@@ -76,7 +81,9 @@ func parseFile(contents []byte) (*File, wire.NodeID, error) {
 	if err != nil {
 		return nil, node, fmt.Errorf("field name: %w", err)
 	}
-	for _, validate := range []func(wire.Role) error{file.validatePresence, file.validateAddresses, file.validateLimits} {
+	for _, validate := range []func(wire.Role) error{
+		file.validatePresence, file.validateAccess, file.validateAddresses, file.validateLimits,
+	} {
 		if err := validate(node.Role); err != nil {
 			return nil, node, err
 		}
@@ -98,6 +105,9 @@ func (f *File) validatePresence(role wire.Role) error {
 		{"signing_key_file", f.SigningKeyFile != "", role.HasSigningKey(), required},
 		{"cluster_listen", f.ClusterListen != "", !isGateway, required},
 		{"rpc_listen", f.RPCListen != "", role.ServesWallets(), required},
+		{"read_access", f.ReadAccess != "", role.ServesWallets(), optional}, // validateAccess requires it.
+		{"token_keys_file", f.TokenKeysFile != "", role.ServesWallets(), optional},
+		{"allowed_origins", f.AllowedOrigins != nil, role.ServesWallets(), optional},
 		{"metrics_listen", f.MetricsListen != "", true, required},
 		{"admin_listen", f.AdminListen != "", true, required},
 		{"producers", len(f.Producers) > 0, !isBroker, required},

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/zamora-pay/zanzibar/internal/api/access"
 	"github.com/zamora-pay/zanzibar/internal/api/jsonrpc"
 	"github.com/zamora-pay/zanzibar/internal/api/readerapi"
 	"github.com/zamora-pay/zanzibar/internal/network/transport"
@@ -29,6 +30,10 @@ type Node struct {
 	Credentials *transport.Credentials
 	// CredentialFiles is also set by LoadWithoutKeys.
 	CredentialFiles transport.CredentialFiles
+
+	// TokenVerifier is set if read_access is "private".
+	TokenVerifier  *access.Verifier
+	AllowedOrigins access.Origins
 
 	// ClusterListen is empty on a gateway, and RPCListen on a broker and on a verifier.
 	ClusterListen string
@@ -123,7 +128,7 @@ func ReadGenesis(path string) (*chain.Genesis, error) {
 
 func (f *File) resolvePaths(directory string) {
 	paths := []*string{
-		&f.DataDirectory, &f.GenesisFile, &f.GenesisAccountsFile, &f.SigningKeyFile,
+		&f.DataDirectory, &f.GenesisFile, &f.GenesisAccountsFile, &f.SigningKeyFile, &f.TokenKeysFile,
 		&f.ClusterTLS.Authority, &f.ClusterTLS.Certificate, &f.ClusterTLS.Key,
 	}
 	if f.RPCTLS != nil {
@@ -161,6 +166,9 @@ func loadNode(file *File, id wire.NodeID, needsKeys bool) (*Node, error) {
 		return nil, err
 	}
 	if node.TrustedProxies, err = jsonrpc.ParseTrustedProxies(file.TrustedProxies); err != nil {
+		return nil, err
+	}
+	if err := node.loadAccess(file); err != nil {
 		return nil, err
 	}
 	if !needsKeys {

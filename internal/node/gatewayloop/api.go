@@ -4,7 +4,6 @@ import (
 	"context"
 	"time"
 
-	"github.com/zamora-pay/zanzibar/internal/api/access"
 	"github.com/zamora-pay/zanzibar/internal/api/jsonrpc"
 	"github.com/zamora-pay/zanzibar/internal/api/readerapi"
 	"github.com/zamora-pay/zanzibar/internal/api/walletapi"
@@ -24,7 +23,7 @@ func (b *backend) ServeAPI() error {
 	portCapacity := connlimit.GetBudget().RPCCount
 	server := jsonrpc.NewServer(jsonrpc.Options{
 		Limits: p.RPCLimits, Logger: p.Logger, Registerer: p.Registry, TLS: p.RPCTLS, TrustedProxies: p.TrustedProxies, PortCapacity: portCapacity,
-		AllowedOrigins: access.Origins{access.AnyOrigin},
+		Verifier: p.TokenVerifier, AllowedOrigins: p.AllowedOrigins,
 	})
 	walletapi.Register(server, b, walletapi.Options{Version: shell.GetVersion(), BlockCacheBytes: p.BlockCacheBytes})
 	if p.ID.Role == wire.RoleGateway {

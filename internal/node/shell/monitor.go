@@ -139,6 +139,7 @@ func (p *Process) startMonitor() error {
 	public := http.NewServeMux()
 	statuspage.Register(public, statuspage.Options{
 		Node: p.ID, Genesis: p.Genesis, Endpoints: p.StatusEndpoints, BuildReport: m.Observer.BuildReport, GetPayment: m.getPayment,
+		Verifier: p.TokenVerifier,
 	})
 	public.Handle("GET /metrics", promhttp.HandlerFor(p.Registry, promhttp.HandlerOpts{}))
 	public.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) { _, _ = fmt.Fprintln(writer, "ok") })

@@ -106,6 +106,9 @@ func (p *Process) start(startRole func(*Process) error) error {
 		p.RunTask(func() { region.Populate(p.Context) })
 	}
 	p.RunTask(func() { heap.PaceCollector(p.Context) })
+	if p.TokenVerifier != nil {
+		p.RunTask(func() { p.TokenVerifier.WatchKeys(p.Context, p.Logger) })
+	}
 	if err := p.InitializeKeys(); err != nil {
 		return err
 	}

@@ -65,16 +65,16 @@ type failure struct {
 }
 
 func (s *server) newPaymentHandler(find func(context.Context, common.Hash) (*Payment, error)) http.HandlerFunc {
-	return func(writer http.ResponseWriter, request *http.Request) {
+	return s.requireOperator(func(writer http.ResponseWriter, request *http.Request) {
 		var hash common.Hash
 		if text := request.PathValue("hash"); hash.UnmarshalText([]byte(text)) != nil {
 			s.writeJSON(writer, request, http.StatusBadRequest, failure{fmt.Sprintf("the hash is %.80q, expected 0x and 64 hexadecimal digits", text)})
 		} else if payment, err := find(request.Context(), hash); err != nil {
-			s.writeJSON(writer, request, http.StatusServiceUnavailable, failure{err.Error()})
+			s.writeLookupError(writer, request, err)
 		} else {
 			s.writeJSON(writer, request, http.StatusOK, payment)
 		}
-	}
+	})
 }
 
 func (s *server) findLocalPayment(ctx context.Context, hash common.Hash) (*Payment, error) {

@@ -16,6 +16,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/zamora-pay/zanzibar/internal/api/access"
 	"github.com/zamora-pay/zanzibar/internal/node/monitoring"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
@@ -47,6 +48,8 @@ type Options struct {
 	// Endpoints maps node names to the host:port of their metrics ports.
 	Endpoints   map[string]string
 	BuildReport func() *monitoring.Report
+	// Verifier is set on a private node, whose lookups need an operator token.
+	Verifier *access.Verifier
 	// GetPayment is that of the node's chainview.Backend. It fails on a broker.
 	GetPayment func(ctx context.Context, hash common.Hash) (chainview.PaymentRecord, error)
 }
@@ -74,6 +77,7 @@ func Register(mux *http.ServeMux, options Options) {
 	mux.HandleFunc("GET /status/cluster", func(writer http.ResponseWriter, request *http.Request) {
 		s.writeJSON(writer, request, http.StatusOK, s.getCluster())
 	})
+	mux.HandleFunc("OPTIONS /status/", s.answerPreflight)
 	mux.HandleFunc("GET "+nodePaymentPath+"{hash}", s.newPaymentHandler(s.findLocalPayment))
 	mux.HandleFunc("GET /status/cluster/payments/{hash}", s.newPaymentHandler(s.findPayment))
 }
@@ -97,6 +101,7 @@ func fetchJSON(ctx context.Context, url string, target any) error {
 	if err != nil {
 		return err
 	}
+	forwardToken(request)
 	response, err := httpClient.Do(request)
 	if err != nil {
 		return err
@@ -110,6 +115,9 @@ func fetchJSON(ctx context.Context, url string, target any) error {
 		var failed failure
 		if json.Unmarshal(body, &failed) != nil {
 			failed.Error = strings.TrimSpace(string(body))
+		}
+		if response.StatusCode == http.StatusUnauthorized {
+			return fmt.Errorf("%w%s", errUnauthorized, strings.TrimPrefix(failed.Error, errUnauthorized.Error()))
 		}
 		return fmt.Errorf("%s: %s", response.Status, failed.Error)
 	}

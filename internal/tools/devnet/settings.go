@@ -33,6 +33,7 @@ type settings struct {
 	GatewayCount   int    `json:"gateways"`
 	VerifierCount  int    `json:"verifiers,omitempty"`
 	BasePort       int    `json:"basePort"`
+	IsPrivate      bool   `json:"private,omitempty"`
 }
 
 func digestBalances(rows []allocation.Row) string {
@@ -92,6 +93,9 @@ func resolveSettings(options *Options, saved *settings, rows []allocation.Row) (
 		default:
 			*flag.value = *flag.given
 		}
+	}
+	if options.IsPrivate != nil {
+		chosen.IsPrivate = *options.IsPrivate
 	}
 	if options.BalancesFile != "" {
 		chosen.BalancesDigest = digestBalances(rows)

@@ -16,6 +16,7 @@ import (
 
 	"github.com/gofrs/flock"
 
+	"github.com/zamora-pay/zanzibar/internal/api/access"
 	"github.com/zamora-pay/zanzibar/internal/base/ctxtime"
 	"github.com/zamora-pay/zanzibar/internal/network/clusterca"
 	"github.com/zamora-pay/zanzibar/internal/node/config"
@@ -28,7 +29,7 @@ import (
 // waitReportInterval is the time between reports about a node that is not ready.
 const waitReportInterval = 10 * time.Second
 
-// Options configure Run. A nil number means the value that Directory was last run with, or the default.
+// Options configure Run. A nil pointer means the value that Directory was last run with, or the default.
 type Options struct {
 	Directory string
 	// Executable is the program that has the commands producer, broker, gateway and verifier.
@@ -40,8 +41,11 @@ type Options struct {
 	GatewayCount  *int
 	VerifierCount *int
 	BasePort      *int
-	BalancesFile  string
-	HasLinkFaults bool
+	IsPrivate     *bool
+	// AllowedOrigins applies to a private devnet. A public one allows every origin.
+	AllowedOrigins access.Origins
+	BalancesFile   string
+	HasLinkFaults  bool
 	// Output receives progress and events.
 	Output io.Writer
 }
@@ -110,6 +114,9 @@ func (s *supervisor) run(ctx context.Context, rows []allocation.Row) error {
 	if s.layout, err = newLayout(s.settings, s.options.HasLinkFaults); err != nil {
 		return err
 	}
+	if err := s.selectAccess(); err != nil {
+		return err
+	}
 	listeners, closePorts, err := s.layout.openPorts()
 	if err != nil {
 		return err
@@ -145,6 +152,17 @@ func (s *supervisor) run(ctx context.Context, rows []allocation.Row) error {
 	return nil
 }
 
+func (s *supervisor) selectAccess() error {
+	topology := s.layout.topology
+	topology.ReadAccess = access.ModePublic
+	topology.AllowedOrigins = access.Origins{access.AnyOrigin}
+	if s.settings.IsPrivate {
+		topology.ReadAccess = access.ModePrivate
+		topology.AllowedOrigins = s.options.AllowedOrigins
+	}
+	return s.options.AllowedOrigins.Validate()
+}
+
 func (s *supervisor) prepareBundles(ctx context.Context, isNew bool, rows []allocation.Row) (err error) {
 	if err := writeJSON(filepath.Join(s.directory, settingsName), s.settings); err != nil {
 		return err
@@ -158,6 +176,9 @@ func (s *supervisor) prepareBundles(ctx context.Context, isNew bool, rows []allo
 		s.cluster, err = provision.OpenCluster(s.directory)
 	}
 	if err != nil {
+		return err
+	}
+	if err := s.cluster.EnsureTokenKeys(); err != nil {
 		return err
 	}
 	for _, node := range s.layout.topology.ListNodes() {
@@ -275,7 +296,7 @@ func (s *supervisor) reportExit(process *nodeProcess, exitStatus string) {
 func (s *supervisor) buildManifest() *Manifest {
 	manifest := &Manifest{
 		ChainID: s.cluster.Genesis.ChainID, GenesisFile: filepath.Join(s.directory, provision.GenesisName),
-		WalletCount: s.settings.WalletCount, HasLinkFaults: s.options.HasLinkFaults, SupervisorPID: os.Getpid(),
+		WalletCount: s.settings.WalletCount, IsPrivate: s.settings.IsPrivate, HasLinkFaults: s.options.HasLinkFaults, SupervisorPID: os.Getpid(),
 	}
 	for _, process := range s.processes {
 		manifest.Nodes = append(manifest.Nodes, process.describe())

@@ -4,6 +4,8 @@
 //
 //	genesis.json   written last, so its presence means that the chain was created completely
 //	ca/            the certificate authority, which no node needs
+//	token.key      the key that signs tokens, which no node needs either
+//	token-keys.pem the public keys whose tokens the nodes accept
 //	nodes/NAME/    the bundle of one node: all that its machine needs
 package provision
 
@@ -110,7 +112,7 @@ func OpenCluster(directory string) (*Cluster, error) {
 	return &Cluster{Directory: directory, Genesis: genesis, authority: authority}, nil
 }
 
-var clusterEntryNames = []string{GenesisName, authorityName, bundlesName, feeAccountKeyName}
+var clusterEntryNames = []string{GenesisName, authorityName, bundlesName, feeAccountKeyName, TokenKeyName, TokenKeysName}
 
 // CheckAbsent returns an error if directory holds anything that CreateCluster would write.
 func CheckAbsent(directory string) error {
@@ -232,7 +234,7 @@ func (c *Cluster) writeGenesis(directory string) error {
 }
 
 // WriteBundle writes a node's configuration, a new certificate and the genesis into its bundle.
-// It leaves the node's keys and data as they are.
+// It leaves the node's keys and data as they are. EnsureTokenKeys must precede it.
 func (c *Cluster) WriteBundle(node wire.NodeID, file *config.File, certificateValidity time.Duration) error {
 	bundle := GetBundlePath(c.Directory, node)
 	if err := diskio.CreateDirectory(filepath.Join(bundle, DataDirectoryName)); err != nil {
@@ -243,6 +245,11 @@ func (c *Cluster) WriteBundle(node wire.NodeID, file *config.File, certificateVa
 	}
 	if err := c.writeGenesis(bundle); err != nil {
 		return err
+	}
+	if node.Role.ServesWallets() {
+		if err := c.copyTokenKeys(bundle); err != nil {
+			return err
+		}
 	}
 	return writeTOML(filepath.Join(bundle, ConfigurationName), file)
 }

@@ -1,6 +1,7 @@
 package provision
 
 import (
+	"cmp"
 	"context"
 	"crypto/ecdsa"
 	_ "embed"
@@ -19,6 +20,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/crypto"
 
+	"github.com/zamora-pay/zanzibar/internal/api/access"
 	"github.com/zamora-pay/zanzibar/internal/base/diskio"
 	"github.com/zamora-pay/zanzibar/internal/node/config"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
@@ -79,7 +81,9 @@ func CreateDeployment(ctx context.Context, directory string, topology *Topology,
 
 // CreateTestDeployment is CreateDeployment for a chain of test money, which may fund the devnet wallets.
 func CreateTestDeployment(ctx context.Context, directory string, topology *Topology, funding Funding) (*Deployment, error) {
-	return createDeployment(ctx, directory, topology, funding, nil)
+	completed := *topology
+	completed.ReadAccess = cmp.Or(topology.ReadAccess, access.ModePublic)
+	return createDeployment(ctx, directory, &completed, funding, nil)
 }
 
 // createDeployment saves feeAccountKey, unless it is nil, before any bundle can start.
@@ -268,6 +272,10 @@ func (d *Deployment) getCertificateValidity() time.Duration {
 }
 
 func (d *Deployment) writeBundles(nodes []wire.NodeID) error {
+	if err := d.EnsureTokenKeys(); err != nil {
+		return err
+	}
+	d.Topology.ReadAccess = d.Topology.getReadAccess()
 	for _, node := range nodes {
 		if err := d.WriteBundle(node, d.Topology.BuildConfiguration(node), d.getCertificateValidity()); err != nil {
 			return err

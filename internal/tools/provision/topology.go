@@ -12,6 +12,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/zamora-pay/zanzibar/internal/api/access"
 	"github.com/zamora-pay/zanzibar/internal/api/jsonrpc"
 	"github.com/zamora-pay/zanzibar/internal/network/clusterca"
 	"github.com/zamora-pay/zanzibar/internal/node/config"
@@ -38,6 +39,10 @@ var (
 // Topology is the TOML description of a cluster. A node's index is its position in its list.
 type Topology struct {
 	CertificateValidityDays int `toml:"certificate_validity_days"`
+	// ReadAccess and AllowedOrigins are copied to the configuration of every gateway and producer. Without
+	// ReadAccess, a deployment is private, and a test deployment public.
+	ReadAccess     access.Mode    `toml:"read_access,omitempty"`
+	AllowedOrigins access.Origins `toml:"allowed_origins,omitempty"`
 	// TrustedProxies is copied to the configuration of every gateway.
 	TrustedProxies []string          `toml:"trusted_proxies,omitempty"`
 	Genesis        GenesisParameters `toml:"genesis"`
@@ -149,8 +154,10 @@ func (t *Topology) Validate() error {
 	if _, err := jsonrpc.ParseTrustedProxies(t.TrustedProxies); err != nil {
 		return err
 	}
-	return t.validateMachines()
+	return cmp.Or(t.getReadAccess().Validate(), t.AllowedOrigins.Validate(), t.validateMachines())
 }
+
+func (t *Topology) getReadAccess() access.Mode { return cmp.Or(t.ReadAccess, access.ModePrivate) }
 
 func (t *Topology) validateMachines() error {
 	portOwners := map[string]string{}
@@ -290,6 +297,9 @@ func (t *Topology) BuildConfiguration(node wire.NodeID) *config.File {
 	}
 	if node.Role.ServesWallets() {
 		file.RPCListen = joinHostPort(machine.ListenHost, machine.Ports.RPC)
+		file.ReadAccess = t.getReadAccess()
+		file.TokenKeysFile = TokenKeysName
+		file.AllowedOrigins = t.AllowedOrigins
 	}
 	if node.Role != wire.RoleBroker {
 		file.Producers = t.listEndpoints(wire.RoleProducer)

@@ -53,7 +53,13 @@ function mergeWithRemembered(hash, answer) {
   return answer;
 }
 
-/** @param {(path: string, timeoutMilliseconds: number) => Promise<unknown>} fetchJSON */
+/** @returns {Record<string, string>} */
+function getHeaders() {
+  const token = /** @type {HTMLInputElement} */ (getElement("token")).value.trim();
+  return token ? { Authorization: `Bearer ${token}` } : {};
+}
+
+/** @param {(path: string, timeoutMilliseconds: number, headers: Record<string, string>) => Promise<unknown>} fetchJSON */
 export function registerLookup(fetchJSON) {
   const input = /** @type {HTMLInputElement} */ (getElement("hash"));
   input.addEventListener("input", () => renderOutput(""));
@@ -67,7 +73,7 @@ export function registerLookup(fetchJSON) {
     }
     renderOutput("", "Looking up…");
     const startVersion = outputVersion;
-    const answer = mergeWithRemembered(hash, await fetchJSON(`status/cluster/payments/${hash}`, lookupTimeoutMilliseconds).then(
+    const answer = mergeWithRemembered(hash, await fetchJSON(`status/cluster/payments/${hash}`, lookupTimeoutMilliseconds, getHeaders()).then(
       (payment) => ({ .../** @type {Payment} */ (payment), answeredAt: new Date() }),
       (error) => (error instanceof Error ? error : new Error(String(error)))));
     if (outputVersion !== startVersion) return;

@@ -20,10 +20,11 @@ let shownCluster;
 /**
  * @param {string} path
  * @param {number} timeoutMilliseconds
+ * @param {Record<string, string>} [headers]
  * @returns {Promise<unknown>}
  */
-async function fetchJSON(path, timeoutMilliseconds) {
-  const response = await fetch(`${sourceURLs[0]}/${path}`, { signal: AbortSignal.timeout(timeoutMilliseconds) }).catch(() => {
+async function fetchJSON(path, timeoutMilliseconds, headers) {
+  const response = await fetch(`${sourceURLs[0]}/${path}`, { headers, signal: AbortSignal.timeout(timeoutMilliseconds) }).catch(() => {
     throw new Error(`${new URL(sourceURLs[0], location.href).host} does not answer`);
   });
   const body = await response.json().catch(() => undefined);

@@ -18,9 +18,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/zamora-pay/zanzibar/internal/api/access"
 	"github.com/zamora-pay/zanzibar/internal/node/config"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/tools/devnet"
+	"github.com/zamora-pay/zanzibar/internal/tools/provision"
 )
 
 const (
@@ -205,6 +207,16 @@ func (d *Devnet) GetNode(name string) devnet.Node {
 	node, isFound := d.ReadManifest().FindNode(name)
 	require.True(d.t, isFound, "the devnet has no node %s", name)
 	return node
+}
+
+// IssueToken returns a token of the devnet's chain. A negative lifetime gives one that has expired.
+func (d *Devnet) IssueToken(scope access.Scope, lifetime time.Duration) string {
+	d.t.Helper()
+	issuer, err := provision.OpenTokenIssuer(d.Directory)
+	require.NoError(d.t, err)
+	token, err := issuer.IssueToken(scope, time.Now().Add(lifetime))
+	require.NoError(d.t, err)
+	return token
 }
 
 // ListRPCURLs returns the HTTP URLs of the nodes of a role, "gateway" or "producer".

@@ -100,6 +100,9 @@ func (c *Client) runAttempt(ctx context.Context, attempt func(context.Context, *
 	if errors.Is(err, context.Canceled) && attemptContext.Err() != nil {
 		err = context.Cause(attemptContext)
 	}
+	if getErrorData(err).NeedsToken {
+		current.tokens.markRefused()
+	}
 	switch {
 	case err == nil || isConclusive(err) || hadEnded:
 	case ctx.Err() == nil:

@@ -18,6 +18,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/rpc"
 
+	"github.com/zamora-pay/zanzibar/internal/api/access"
 	"github.com/zamora-pay/zanzibar/internal/base/ctxtime"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 )
@@ -39,6 +40,8 @@ type Options struct {
 	AttemptTimeout time.Duration
 	// HTTPClient sends the calls and the handshakes of subscriptions, so its credentials, proxy and TLS settings apply to both.
 	HTTPClient *http.Client
+	// Token gives the tokens that a private chain needs for reads. A URL's query parameter "token" takes precedence.
+	Token TokenSource
 	// OnFailover is called, possibly concurrently, when the client leaves a gateway. It must not block.
 	OnFailover func(gatewayURL string, reason error)
 }
@@ -57,11 +60,13 @@ type Client struct {
 }
 
 type gateway struct {
-	// url is endpoint without its password.
+	// url is endpoint without its password. Neither has a token.
 	url        string
 	endpoint   *url.URL
 	rpc        *rpc.Client
 	httpClient *http.Client
+	// tokens is nil without a token.
+	tokens *tokenCache
 	// maxBatchCalls is halved each time that the gateway refuses a request as too large.
 	maxBatchCalls atomic.Int64
 	// timeoutTime is when a request to the gateway last timed out, or nil.
@@ -90,8 +95,12 @@ func New(gatewayURLs []string, options Options) (*Client, error) {
 		}}
 	}
 	client := &Client{options: options, outcomes: newOutcomeCache(maxCachedOutcomes)}
+	var tokens *tokenCache
+	if options.Token != nil {
+		tokens = newTokenCache(options.Token)
+	}
 	for _, gatewayURL := range gatewayURLs {
-		next, err := newGateway(gatewayURL, newCallClient(options.HTTPClient))
+		next, err := newGateway(gatewayURL, newCallClient(options.HTTPClient), tokens)
 		if err != nil {
 			return nil, err
 		}
@@ -100,21 +109,28 @@ func New(gatewayURLs []string, options Options) (*Client, error) {
 	return client, nil
 }
 
-func newGateway(gatewayURL string, httpClient *http.Client) (*gateway, error) {
+func newGateway(gatewayURL string, httpClient *http.Client, tokens *tokenCache) (*gateway, error) {
 	suffixes := map[string]string{"http": "", "ws": "", "https": "s", "wss": "s"}
 	parsed, err := url.Parse(gatewayURL)
 	if err != nil {
-		return nil, fmt.Errorf("invalid gateway URL: %w", err)
+		// The outer error would quote the URL with its token.
+		return nil, fmt.Errorf("invalid gateway URL: %w", errors.Unwrap(err))
+	}
+	if query := parsed.Query(); query.Has(access.TokenParameter) {
+		tokens = newTokenCache(StaticToken(query.Get(access.TokenParameter)))
+		query.Del(access.TokenParameter)
+		parsed.RawQuery = query.Encode()
 	}
 	suffix, isKnown := suffixes[parsed.Scheme]
 	if !isKnown || parsed.Host == "" {
-		return nil, fmt.Errorf("invalid gateway URL %q: expected http://host:port or https://host:port", gatewayURL)
+		return nil, fmt.Errorf("invalid gateway URL %q: expected http://host:port or https://host:port", parsed.Redacted())
 	}
 	parsed.Path = strings.TrimSuffix(parsed.Path, "/")
 	parsed.Scheme = "http" + suffix
-	result := &gateway{url: parsed.Redacted(), endpoint: parsed, httpClient: httpClient}
+	result := &gateway{url: parsed.Redacted(), endpoint: parsed, tokens: tokens}
+	result.httpClient = result.withToken(httpClient)
 	result.maxBatchCalls.Store(maxRequestPayments)
-	result.rpc, err = rpc.DialOptions(context.Background(), parsed.String(), rpc.WithHTTPClient(httpClient))
+	result.rpc, err = rpc.DialOptions(context.Background(), parsed.String(), rpc.WithHTTPClient(result.httpClient))
 	return result, err
 }
 
@@ -172,10 +188,14 @@ func (c *Client) Call(ctx context.Context, result any, method string, params ...
 // retry runs attempt on one gateway after another, until it succeeds or fails definitely.
 func (c *Client) retry(ctx context.Context, method string, attempt func(context.Context, *gateway) error) error {
 	var lastError error
+	var refusals refusalCounter
 	for failureCount := 0; ; failureCount++ {
 		err := c.runAttempt(ctx, attempt)
 		if err == nil || isConclusive(err) {
 			return err
+		}
+		if err := refusals.countAttempt(c, err); err != nil {
+			return fmt.Errorf("%s: %w", method, err)
 		}
 		if ctx.Err() == nil {
 			lastError = err

@@ -27,6 +27,7 @@ const (
 	// CodeUnavailable means "not taken, try again or elsewhere".
 	CodeUnavailable = -32005
 
+	codeUnauthorized   = 4100
 	codeInvalidRequest = -32600
 	codeMethodNotFound = -32601
 	codeInvalidParams  = -32602
@@ -49,6 +50,9 @@ var (
 	// ErrChainReplaced means that the chain no longer holds a block that was final, because its
 	// operator restored an older backup. Reconcile your records with the chain before you go on.
 	ErrChainReplaced = errors.New("final blocks were lost")
+	// ErrUnauthorized means that a token is missing, invalid or expired, or does not permit the call. It says
+	// nothing about a payment that was sent earlier.
+	ErrUnauthorized = errors.New("unauthorized")
 	// ErrWalletClosed is the reason why a Wallet stopped after Close.
 	ErrWalletClosed = errors.New("the wallet is closed")
 	// ErrNoProgress is the failover reason for a gateway whose chain does not advance on schedule.
@@ -88,6 +92,8 @@ func getCode(err error) int {
 type errorData struct {
 	// Limit is the name of the limit that refused the call.
 	Limit string
+	// NeedsToken is set if a poll was refused for a missing or expired token.
+	NeedsToken bool
 	// PrunedMatch is where a producer's index of the pruned blocks has the prefix of the payment's hash.
 	PrunedMatch *positionJSON
 }
@@ -119,7 +125,8 @@ func isConclusive(err error) bool { return isDefinite(err) || errors.Is(err, Err
 func mayHaveForwarded(err error) bool {
 	networkError, isNetworkError := errors.AsType[*net.OpError](err)
 	isUnconnected := isNetworkError && networkError.Op == "dial"
-	return !isUnconnected && getCode(err) != CodeUnavailable && !errors.Is(err, errRequestTooLarge)
+	isRefusedWhole := errors.Is(err, errRequestTooLarge) || errors.Is(err, ErrUnauthorized)
+	return !isUnconnected && !isRefusedWhole && getCode(err) != CodeUnavailable
 }
 
 // quoteError replaces an *Error of a read with its text, so that it does not pass for the refusal of a payment.

@@ -217,6 +217,9 @@ func (v *FinalView) readAccount(ctx context.Context, address common.Address) (*a
 			signerView.isSigner = true
 			return &accountView{FinalView: &signerView, address: address, nonce: uint64(nonce)}, nil
 		}
+		if errors.Is(readError, ErrUnauthorized) {
+			return nil, readError
+		}
 		var err error
 		if view, err = view.waitForNext(ctx); err != nil {
 			return nil, fmt.Errorf("%w; the read of the final nonce failed with: %s", err, readError.Error())

@@ -32,8 +32,8 @@ type FollowOptions struct {
 // FollowSequence yields every batch, seal and void of the chain in order, and heartbeats.
 //
 // It resumes by cursor on the next gateway when a connection fails or the gateway's chain falls
-// three block intervals behind schedule. The stream ends with one error: the cause of ctx, or an
-// *Error such as CodeExpired. It reads only as fast as the loop consumes events.
+// three block intervals behind schedule. The stream ends with one error: the cause of ctx, ErrUnauthorized,
+// or an *Error such as CodeExpired. It reads only as fast as the loop consumes events.
 func (c *Client) FollowSequence(ctx context.Context, options FollowOptions) iter.Seq2[Event, error] {
 	return follower{
 		client: c, options: options, name: "sequence", params: map[string]any{"encoding": "protobuf"}, decode: decodeBinaryEvent,
@@ -58,6 +58,7 @@ type follower struct {
 	decode  func(message []byte) (*Event, error)
 	// failureCount is the number of consecutive connections that delivered nothing.
 	failureCount int
+	refusals     refusalCounter
 	unsettled    unsettledPayments
 }
 
@@ -84,6 +85,9 @@ func (f *follower) run(ctx context.Context, yield func(Event) bool) error {
 		if getCode(err) == codeMethodNotFound {
 			gatewaysWithoutMethod[current] = true
 		} else if err == nil || isDefinite(err) {
+			return err
+		}
+		if err := f.refusals.countAttempt(f.client, err); err != nil {
 			return err
 		}
 		if len(gatewaysWithoutMethod) == len(f.client.gateways) {
@@ -127,6 +131,7 @@ func (f *follower) readConnection(ctx context.Context, current *gateway, watch *
 		}
 		event.Cursor = cmp.Or(event.Cursor, f.options.Cursor)
 		f.options.Cursor, f.failureCount = event.Cursor, 0
+		f.refusals = 0
 		if !yield(*event) {
 			return nil
 		}
@@ -139,7 +144,7 @@ func (f *follower) dial(ctx context.Context, current *gateway) (*webSocket, erro
 	if f.options.Provisional {
 		target = target.JoinPath("provisional")
 	}
-	socket, err := dialWebSocket(ctx, f.client.options.HTTPClient, target.String())
+	socket, err := dialWebSocket(ctx, current.withToken(f.client.options.HTTPClient), target.String())
 	if err != nil {
 		return nil, err
 	}

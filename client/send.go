@@ -36,10 +36,16 @@ type sendResult struct {
 func (c *Client) SendAndWait(ctx context.Context, transaction *types.Transaction) (*Receipt, error) {
 	var lastError error
 	var firstRefusalTime time.Time
+	var refusals refusalCounter
 	mayBeForwarded := false
 	for failureCount := 0; ; failureCount++ {
 		result := c.attemptSend(ctx, []*types.Transaction{transaction})[0]
+		denial := refusals.countAttempt(c, result.err)
 		switch {
+		case denial != nil && mayBeForwarded:
+			return nil, fmt.Errorf("%w: %s: %w", ErrOutcomeUnknown, transaction.Hash(), denial)
+		case denial != nil:
+			return nil, denial
 		case result.err == nil || errors.Is(result.err, ErrOutcomeUnknown):
 			return result.receipt, result.err
 		case !isDefinite(result.err):
@@ -127,7 +133,7 @@ func (c *Client) attemptSend(ctx context.Context, transactions []*types.Transact
 
 	// The results hold every error. The first that is not definite only causes the failover.
 	_ = c.runAttempt(ctx, func(attemptContext context.Context, current *gateway) (failure error) {
-		current.callBatch(attemptContext, calls)
+		current.callBatch(withOptionalToken(attemptContext), calls)
 		for index, answer := range answers {
 			result := &results[index]
 			switch {

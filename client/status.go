@@ -183,7 +183,7 @@ func convertPrunedStatus(hash common.Hash, pruned error) error {
 
 func (g *gateway) fetchStatus(ctx context.Context, hash common.Hash) (*PaymentStatus, error) {
 	var result json.RawMessage
-	if err := g.rpc.CallContext(ctx, &result, statusMethod, hash); err != nil {
+	if err := g.rpc.CallContext(withOptionalToken(ctx), &result, statusMethod, hash); err != nil {
 		return nil, convertError(err)
 	}
 	return ParsePaymentStatus(result)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"math"
 	"os"
 	"runtime/debug"
@@ -16,6 +17,7 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/spf13/cobra"
 
+	"github.com/zamora-pay/zanzibar/client"
 	"github.com/zamora-pay/zanzibar/internal/tools/bench"
 	"github.com/zamora-pay/zanzibar/internal/tools/bench/report"
 	"github.com/zamora-pay/zanzibar/internal/tools/bench/scenario"
@@ -40,8 +42,10 @@ type benchFlags struct {
 	directory                              string
 	gatewayURLs, producerURLs, metricsURLs []string
 	fundingKeyPath, startAt, historyPath   string
+	tokenPath                              string
 	scenarioName                           string
 	outage                                 time.Duration
+	hasDirectory                           bool
 	measuresFloor, isRamp, isQuiet         bool
 }
 
@@ -65,6 +69,7 @@ func newBenchCommand() *cobra.Command {
 	flags.StringSliceVar(&options.gatewayURLs, "gateway", nil, "URL of a gateway or of any Ethereum JSON-RPC endpoint, in place of a devnet (repeatable)")
 	flags.StringSliceVar(&options.producerURLs, "producer", nil, "URL of a producer, to watch its blocks too (repeatable)")
 	flags.StringSliceVar(&options.metricsURLs, "metrics", nil, "NAME=URL of a node's metrics, such as broker-0=http://host:9100/metrics (repeatable)")
+	addTokenFlag(flags, &options.tokenPath)
 	flags.StringVar(&options.scenarioName, "scenario", "", `fault scenario: a built-in name, a file, or "list"`)
 	flags.DurationVar(&options.outage, "outage", 0, "length of the scenario's long outage (default: as in the scenario)")
 	flags.BoolVar(&options.isRamp, "ramp", false, "repeat the run to find the highest rate with p99 within 100 ms, starting at --rate")
@@ -85,6 +90,7 @@ func (f *benchFlags) run(command *cobra.Command) error {
 	if f.scenarioName == "list" {
 		return listScenarios(command.OutOrStdout())
 	}
+	f.hasDirectory = command.Flags().Changed("dir")
 	options, err := f.buildOptions(command.ErrOrStderr())
 	if err != nil {
 		return err
@@ -160,9 +166,24 @@ func (f *benchFlags) findCluster() (*bench.Cluster, error) {
 	return cluster, errors.Join(errs...)
 }
 
+// selectToken signs for the nodes of --gateway only if --dir is given too, so that no stranger gets an operator token.
+func (f *benchFlags) selectToken(cluster *bench.Cluster) (err error) {
+	cluster.Token, err = client.FindTokenSource(f.tokenPath)
+	if err != nil || !f.hasDirectory || len(f.gatewayURLs)+len(f.producerURLs) == 0 {
+		return err
+	}
+	if err := cluster.UseTokenKey(f.directory); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
 func (f *benchFlags) runLoad(ctx context.Context, options bench.Options) (*checker.History, *report.Report, error) {
 	cluster, err := f.findCluster()
 	if err != nil {
+		return nil, nil, err
+	}
+	if err := f.selectToken(cluster); err != nil {
 		return nil, nil, err
 	}
 	if f.workload.Rate*f.workload.Duration.Seconds() >= largeRunPaymentCount {

@@ -25,6 +25,7 @@ const maxPrintedPayouts = 20
 var (
 	gatewayURLs = flag.String("url", "http://127.0.0.1:8545", "comma-separated gateway URLs")
 	inputPath   = flag.String("file", "examples/payroll/salaries.csv", "CSV file with the columns address, amount and optionally memo")
+	tokenPath   = flag.String("token-file", "", "file with a token for a private chain (default: $ZANZIBAR_TOKEN)")
 	journalPath = flag.String("journal", "", "journal of this payroll; a new one pays everyone again (default: FILE.CHAIN.journal)")
 	timeout     = flag.Duration("timeout", 10*time.Minute, "time limit of the run")
 )
@@ -67,7 +68,11 @@ func runPayroll(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("PAYROLL_KEY: %w", err)
 	}
-	chain, err := client.New(strings.Split(*gatewayURLs, ","), client.Options{})
+	tokens, err := client.FindTokenSource(*tokenPath)
+	if err != nil {
+		return err
+	}
+	chain, err := client.New(strings.Split(*gatewayURLs, ","), client.Options{Token: tokens})
 	if err != nil {
 		return err
 	}

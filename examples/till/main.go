@@ -24,6 +24,7 @@ import (
 
 var (
 	gatewayURLs  = flag.String("url", "http://127.0.0.1:8545", "comma-separated gateway URLs")
+	tokenPath    = flag.String("token-file", "", "file with a token for a private chain (default: $ZANZIBAR_TOKEN)")
 	genesisPath  = flag.String("genesis", "devnet/genesis.json", "genesis file")
 	address      = flag.String("address", "", "the merchant's address (required)")
 	priceText    = flag.String("price", "1", "least payment that releases the goods, in the smallest unit")
@@ -57,7 +58,11 @@ func runTill(ctx context.Context, output io.Writer) error {
 	if err != nil {
 		return err
 	}
-	chain, err := client.New(strings.Split(*gatewayURLs, ","), client.Options{})
+	tokens, err := client.FindTokenSource(*tokenPath)
+	if err != nil {
+		return err
+	}
+	chain, err := client.New(strings.Split(*gatewayURLs, ","), client.Options{Token: tokens})
 	if err != nil {
 		return err
 	}

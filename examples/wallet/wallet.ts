@@ -1,10 +1,20 @@
-// A wallet on stock viem: it pays, shows the preconfirmation, and waits for the final receipt.
+// A wallet on stock viem: it pays, shows the preconfirmation, and waits until it is final.
 // Usage: npm start -- [GATEWAY_URL...]
+// On a private chain, set ZANZIBAR_TOKEN to a token for the sender's address.
 import { setTimeout as sleep } from "node:timers/promises";
 import { type BaseError, createWalletClient, fallback, type Hex, http, keccak256, publicActions, stringToHex } from "viem";
 import { privateKeyToAccount } from "viem/accounts";
 
 const gatewayUrls = process.argv.length > 2 ? process.argv.slice(2) : ["http://127.0.0.1:8545"];
+
+const token = process.env.ZANZIBAR_TOKEN;
+const fetchOptions = token ? { headers: { Authorization: `Bearer ${token}` } } : {};
+
+type StatusMethod = {
+  Method: "zanzibar_getTransactionStatus";
+  Parameters: [Hex];
+  ReturnType: { status: string; blockNumber: Hex; transactionIndex: Hex };
+};
 
 function getDevnetAccount(index: number) {
   return privateKeyToAccount(keccak256(stringToHex(`zanzibar devnet wallet ${index}`)));
@@ -12,8 +22,8 @@ function getDevnetAccount(index: number) {
 
 const wallet = createWalletClient({
   account: getDevnetAccount(2),
-  transport: fallback(gatewayUrls.map((url) => http(url))),
-  pollingInterval: 200,
+  // At the path /wallet, blocks come without other people's payments.
+  transport: fallback(gatewayUrls.map((url) => http(url.replace(/\/?$/, "/wallet"), { fetchOptions }))),
 }).extend(publicActions);
 
 // Behind `fallback`, an error describes only the last gateway: an earlier one may have taken the payment.
@@ -38,11 +48,18 @@ const promised = await sendUntilConfirmed(await wallet.signTransaction({ ...requ
 const { confirmation } = promised as typeof promised & { confirmation: string };
 console.log(`${confirmation}: ${promised.transactionHash} in block ${promised.blockNumber}, index ${promised.transactionIndex}`);
 
-const receipt = await wallet.waitForTransactionReceipt({ hash: promised.transactionHash });
-// After a void, another payment of this key may take the nonce. viem then returns the receipt of that one.
-if (receipt.transactionHash !== promised.transactionHash) {
-  throw new Error(`${promised.transactionHash} is rejected: ${receipt.transactionHash} has taken its nonce`);
+// A read that fails says nothing about the payment, so it is repeated. Unlike a receipt, the status also shows a
+// rejection: after a void, another payment of this key may take the nonce.
+async function waitUntilFinal(hash: Hex) {
+  for (const deadline = Date.now() + 60_000; Date.now() < deadline; await sleep(200)) {
+    const answer = await wallet.request<StatusMethod>({ method: "zanzibar_getTransactionStatus", params: [hash] }).catch(() => undefined);
+    if (answer?.status === "final") return answer;
+    if (answer?.status === "rejected") throw new Error(`${hash} is rejected, and will never execute`);
+  }
+  throw new Error(`the outcome is unknown; sign no new payment, and ask for the status of ${hash}`);
 }
-console.log(`final: block ${receipt.blockNumber}, index ${receipt.transactionIndex}`);
+
+const final = await waitUntilFinal(promised.transactionHash);
+console.log(`final: block ${BigInt(final.blockNumber)}, index ${BigInt(final.transactionIndex)}`);
 // The payment is made, so a refused read must not look like a failure that invites a second one.
 console.log(`balance of ${receiver}: ${await wallet.getBalance({ address: receiver }).catch(() => "unavailable")}`);

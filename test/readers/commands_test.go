@@ -228,13 +228,12 @@ func testViemWalletOutcomes(t *testing.T, cluster *devnettest.Devnet) {
 		output, err := wallet.CombinedOutput()
 		return string(output), err
 	}
-	// viem returns the receipt of whichever payment has taken the nonce.
-	output, err := runWallet("eth_getTransactionReceipt", func(answer []byte) []byte {
-		return regexp.MustCompile(`"transactionHash":"\w+"`).ReplaceAll(answer, []byte(`"transactionHash":"`+common.MaxHash.Hex()+`"`))
+	output, err := runWallet("zanzibar_getTransactionStatus", func(answer []byte) []byte {
+		return regexp.MustCompile(`"status":"\w+"`).ReplaceAll(answer, []byte(`"status":"rejected"`))
 	})
 	assert.Error(t, err, output)
 	assert.NotContains(t, output, "final: block")
-	assert.Contains(t, output, "has taken its nonce")
+	assert.Contains(t, output, "is rejected")
 
 	output, err = runWallet("eth_getBalance", func(answer []byte) []byte {
 		return fmt.Appendf(nil, `{"jsonrpc":"2.0","id":%s,"error":{"code":%d,"message":"unavailable"}}`, gjson.GetBytes(answer, "id").Raw, client.CodeUnavailable)

@@ -14,6 +14,9 @@ export interface Message {
 /** Reports that the reader was too slow. The gateway is not at fault. */
 export class QueueFullError extends Error {}
 
+/** Reports that the connection never opened. A browser does not say why. */
+export class HandshakeError extends Error {}
+
 export class Connection {
   readonly #socket: WebSocket;
   readonly #signal: AbortSignal | undefined;
@@ -26,7 +29,12 @@ export class Connection {
   constructor(url: string, signal: AbortSignal | undefined) {
     this.#signal = signal;
     this.#socket = new WebSocket(url);
-    this.#socket.onerror = (event) => this.#fail(new Error(`the connection failed${"message" in event ? `: ${event.message}` : ""}`));
+    let hasOpened = false;
+    this.#socket.addEventListener("open", () => (hasOpened = true));
+    this.#socket.onerror = (event) => {
+      const message = `the connection failed${"message" in event ? `: ${event.message}` : ""}`;
+      this.#fail(hasOpened ? new Error(message) : new HandshakeError(message));
+    };
     this.#socket.onclose = ({ code, reason }) => this.#fail(new Error(`the connection closed with status ${code} ${reason}`.trim()));
     this.#socket.onmessage = ({ data }) => {
       if (this.#failure) return;

@@ -4,6 +4,7 @@ import { type Address, isAddress, numberToHex } from "viem";
 import { Connection, QueueFullError } from "./connection.js";
 import { createObjectDecoder, failDecoding, isRecord } from "./decode.js";
 import { decodeEvent, type PaymentsEvent } from "./events.js";
+import { addToken, isUnauthorized, type TokenSource, UnauthorizedError } from "./token.js";
 import { UnsettledPayments } from "./unsettled.js";
 import { decodeInteger } from "./genesis.js";
 
@@ -21,6 +22,7 @@ const blockCreditIntervals = 1.1;
 const largeMessageLength = 4096;
 /** At 10 kbit/s, the largest event takes less. */
 const maxTransferMilliseconds = 300_000;
+const codeUnauthorized = 4100;
 const codeMethodNotFound = -32601;
 /** The refusals that another gateway, or a later attempt, may not give: unavailable, and an internal error. */
 const transientCodes = [-32005, -32603];
@@ -34,6 +36,8 @@ export interface FollowOptions {
   cursor?: string | undefined;
   /** The first block. With neither cursor nor fromBlock, the stream starts at the tail. */
   fromBlock?: bigint | undefined;
+  /** The token for a private chain. A function is called for each connection, and so renews it. */
+  token?: string | TokenSource | undefined;
   /** Ends the stream, which then throws the signal's reason. */
   signal?: AbortSignal | undefined;
   /** Is called before the stream moves from the gateway at url to the next. */
@@ -56,6 +60,9 @@ async function callMethod(connection: Connection, method: string, params: unknow
   const response = (await connection.readMessage(responseTimeoutMilliseconds))?.value;
   if (response === undefined) throw new Error(`no response to ${method} within ${responseTimeoutMilliseconds} ms`);
   if (!isRecord(response) || response.id !== method) return failDecoding(response, "the message", `the response to ${method}`);
+  if (isRecord(response.error) && response.error.code === codeUnauthorized) {
+    throw new UnauthorizedError(String(response.error.message));
+  }
   if (isRecord(response.error)) throw new SubscriptionError(Number(response.error.code), String(response.error.message));
   return response.result;
 }
@@ -142,8 +149,8 @@ async function waitBeforeRetry(failureCount: number, signal: AbortSignal | undef
  * event with the result of processing it, and pass it to the next run.
  *
  * The stream resumes by cursor on the next gateway when a connection fails or the gateway's chain falls three block
- * intervals behind schedule. It ends only when the loop is left, with the reason of options.signal, or with a
- * SubscriptionError that every gateway would give.
+ * intervals behind schedule. It ends only when the loop is left, with the reason of options.signal, with a
+ * SubscriptionError that every gateway would give, or with an UnauthorizedError once every gateway has refused the token.
  */
 export async function* followPayments(options: FollowOptions): AsyncGenerator<PaymentsEvent, never> {
   checkOptions(options);
@@ -155,21 +162,30 @@ export async function* followPayments(options: FollowOptions): AsyncGenerator<Pa
   let failureCount = 0;
   /** A producer has no subscriptions, so the stream gives up only once every URL has said so. */
   const urlsWithoutMethod = new Set<string>();
+  /** The number of refusals of a token since the last event. One gateway may only lack a new key. */
+  let refusalCount = 0;
   const unsettled = new UnsettledPayments();
   for (;;) {
     options.signal?.throwIfAborted();
     const url = urls[urlIndex % urls.length] as string;
+    let authorizedUrl: string | undefined;
     try {
-      for await (const event of readConnection(url, options, cursor, transfer)) {
+      authorizedUrl = await addToken(url, options.token);
+      for await (const event of readConnection(authorizedUrl, options, cursor, transfer)) {
         // These keep the previous cursor, so that a stream which resumes between them gets the void again.
         for (const payment of unsettled.applyEvent(event)) yield { ...payment, cursor: cursor ?? payment.cursor };
         cursor = event.cursor;
         failureCount = 0;
+        refusalCount = 0;
         yield event;
       }
     } catch (error) {
       options.signal?.throwIfAborted();
       if (error instanceof QueueFullError) continue;
+      if (await isUnauthorized(error, authorizedUrl, options.signal)) {
+        refusalCount++;
+        if (refusalCount > urls.length) throw error instanceof UnauthorizedError ? error : new UnauthorizedError("HTTP status 401");
+      }
       if (error instanceof SubscriptionError && !transientCodes.includes(error.code)) {
         if (error.code !== codeMethodNotFound || urlsWithoutMethod.add(url).size === new Set(urls).size) throw error;
       }

@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
 import { once } from "node:events";
+import type { IncomingMessage } from "node:http";
 import type { AddressInfo } from "node:net";
 import { test, type TestContext } from "node:test";
 import { promisify } from "node:util";
@@ -205,4 +206,29 @@ test("an event that takes longer than the allowed lag still arrives", async (con
     socket.on("close", () => clearTimeout(timer));
   }, 100);
   await checkPayments({ urls: [url], signal: AbortSignal.timeout(30_000) }, 0);
+});
+
+test("each connection gets a new token, and a lasting refusal ends the stream", { timeout: 10_000 }, async (context) => {
+  const tokens: (string | null)[] = [];
+  const server = new WebSocketServer({
+    host: "127.0.0.1",
+    port: 0,
+    verifyClient: ({ req }: { req: IncomingMessage }) => {
+      tokens.push(new URL(req.url ?? "", "ws://gateway").searchParams.get("token"));
+      return false;
+    },
+  });
+  context.after(() => server.close());
+  await once(server, "listening");
+  const refusing = `ws://127.0.0.1:${(server.address() as AddressInfo).port}`;
+  let issuedCount = 0;
+  const signal = AbortSignal.timeout(5000);
+  const events = followPayments({ urls: [refusing], addresses, signal, token: async () => `token-${issuedCount++}` });
+  await assert.rejects(events.next(), { name: "UnauthorizedError" });
+  assert.deepEqual(tokens, ["token-0", "token-1"]);
+
+  const uncovered = await startGateway(context, 4100);
+  await assert.rejects(followPayments({ urls: [uncovered], addresses, signal }).next(), { name: "UnauthorizedError" });
+  const accepting = await startGateway(context, (subscription) => sendPayments(subscription, 1));
+  await checkPayments({ urls: [refusing, uncovered, accepting], token: "static" }, 1);
 });

@@ -17,6 +17,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/rpc"
 
+	"github.com/zamora-pay/zanzibar/internal/api/access"
 	"github.com/zamora-pay/zanzibar/internal/base/ctxtime"
 	"github.com/zamora-pay/zanzibar/internal/tools/checker"
 	"github.com/zamora-pay/zanzibar/internal/tools/devnet"
@@ -40,6 +41,9 @@ type Cluster struct {
 	Nodes []Node
 	// GetProcessIDs returns the current pid of each node by name. It is nil for remote nodes.
 	GetProcessIDs func() map[string]int
+	// Token, if set, gives an operator token for each run. Otherwise issuer does, unless it is nil.
+	Token  func(context.Context) (string, error)
+	issuer *access.Issuer
 }
 
 // LoadDevnet returns the devnet that runs in directory.
@@ -60,6 +64,9 @@ func LoadDevnet(directory string) (*Cluster, error) {
 	for _, node := range manifest.Nodes {
 		cluster.Nodes = append(cluster.Nodes, Node{checker.Node{Name: node.Name, Role: node.Role}, node.RPCURL, node.WebSocketURL, node.MetricsURL})
 	}
+	if manifest.IsPrivate {
+		return cluster, cluster.UseTokenKey(directory)
+	}
 	return cluster, nil
 }
 
@@ -68,6 +75,9 @@ func (c *Cluster) AddNode(role, rawURL string) error {
 	parsed, err := url.Parse(rawURL)
 	if err != nil || parsed.Host == "" || parsed.Scheme != "http" && parsed.Scheme != "https" {
 		return fmt.Errorf("%s URL %q must start with http:// or https://", role, rawURL)
+	}
+	if parsed.Query().Has(access.TokenParameter) {
+		return fmt.Errorf("the %s URL holds a token, which the report would show: give it with --token-file", role)
 	}
 	rawURL = strings.TrimSuffix(rawURL, "/")
 	name := fmt.Sprintf("%s-%d", role, len(c.findRole(role)))
@@ -150,12 +160,13 @@ type rpcClients struct {
 	servingNodes []uint8
 }
 
-func newRPCClients(cluster *Cluster) (*rpcClients, error) {
+func newRPCClients(cluster *Cluster, token string) (*rpcClients, error) {
 	if len(cluster.Nodes) > maxRunNodes {
 		return nil, fmt.Errorf("%d nodes are given, expected at most %d", len(cluster.Nodes), maxRunNodes)
 	}
+	transport := bearerTransport{Transport: &http.Transport{MaxIdleConnsPerHost: 8}, token: token}
 	clients := &rpcClients{
-		httpClient: &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 8}, Timeout: callTimeout},
+		httpClient: &http.Client{Transport: transport, Timeout: callTimeout},
 		final:      make([]*rpc.Client, len(cluster.Nodes)),
 	}
 	for index, node := range cluster.Nodes {
@@ -196,7 +207,7 @@ func (c *rpcClients) callWithFailover(ctx context.Context, nodes []uint8, firstI
 	deadline := time.Now().Add(timeout)
 	for attempt := firstIndex; ; attempt++ {
 		err := call(c.final[nodes[attempt%len(nodes)]])
-		if err == nil || time.Now().After(deadline) || ctxtime.Sleep(ctx, retryDelay) != nil {
+		if err == nil || isUnauthorized(err) || time.Now().After(deadline) || ctxtime.Sleep(ctx, retryDelay) != nil {
 			return err
 		}
 	}

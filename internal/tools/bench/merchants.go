@@ -44,8 +44,9 @@ func newMerchant(clock *clock, addresses []common.Address, subscriptionCount int
 }
 
 // followPayments reads until ctx ends. After each lost connection it resumes on the next of urls.
-func (m *merchant) followPayments(ctx context.Context, urls []string) {
+func (m *merchant) followPayments(ctx context.Context, urls []string, token string) {
 	stream := subscriptions{method: "zanzibar_subscribe", timeout: streamTimeout, handleEvent: m.handleEvent}
+	stream.token = token
 	for attempt := 0; attempt == 0 || sleepBeforeReconnect(ctx); attempt++ {
 		stream.url, stream.params = urls[attempt%len(urls)], nil
 		for index := range m.filters {

@@ -68,9 +68,10 @@ func newReader(clock *clock, batches *batchCache, firstBlock uint64) *reader {
 
 // followSequence reads until ctx ends. After each lost connection it resumes on the next of urls.
 // A stalling reader stalls until loadContext ends.
-func (r *reader) followSequence(ctx, loadContext context.Context, urls []string) {
+func (r *reader) followSequence(ctx, loadContext context.Context, urls []string, token string) {
 	nextStallAt := stallInterval
 	stream := subscriptions{method: "zanzibar_subscribe", timeout: streamTimeout, handleEvent: r.handleJSONEvent, handleRaw: r.handleRawMessage}
+	stream.token = token
 	stream.aroundRead = func(byteCount int, handleMessages func()) {
 		if byteCount >= catchUpReadBytes {
 			readerDecodeSlots <- struct{}{}

@@ -61,6 +61,8 @@ type run struct {
 	options  Options
 	history  *checker.History
 	clients  *rpcClients
+	// token is empty if the run has none.
+	token string
 	// sendNodes and readNodes index cluster.Nodes.
 	sendNodes, readNodes []uint8
 
@@ -89,7 +91,11 @@ func Run(ctx context.Context, cluster *Cluster, workload Workload, options Optio
 	}
 	r := &run{cluster: cluster, workload: &workload, options: options, history: &checker.History{Seed: workload.Seed}}
 	var err error
-	if r.clients, err = newRPCClients(cluster); err != nil {
+	r.token, err = cluster.fetchToken(ctx, time.Now().Add(max(0, time.Until(options.StartAt))+workload.Duration))
+	if err != nil {
+		return nil, err
+	}
+	if r.clients, err = newRPCClients(cluster, r.token); err != nil {
 		return nil, err
 	}
 	defer r.clients.httpClient.CloseIdleConnections()
@@ -136,6 +142,7 @@ func (r *run) connect(nodes []uint8, path string, options pipeline.Options) []pi
 	var dials sync.WaitGroup
 	for index, node := range nodes {
 		options := options
+		options.Token = r.token
 		options.Timeout = r.workload.ConfirmationWait + answerSlack
 		if r.workload.Transport == "http" {
 			options.URL = r.cluster.Nodes[node].RPCURL + path
@@ -277,7 +284,7 @@ func (r *run) startStreams(observers *taskGroup, loadContext context.Context, fi
 		reader.record.HasHashDigests, reader.record.IsStalling = index == 0, index >= r.workload.ReaderCount
 		reader.record.IsBinary = r.workload.ReaderProtocol == "binary"
 		r.readers = append(r.readers, reader)
-		observers.start(func(ctx context.Context) { reader.followSequence(ctx, loadContext, getURLs(index)) })
+		observers.start(func(ctx context.Context) { reader.followSequence(ctx, loadContext, getURLs(index), r.token) })
 	}
 	for index, wallets := range r.plan.merchantWallets {
 		var addresses []common.Address
@@ -286,7 +293,7 @@ func (r *run) startStreams(observers *taskGroup, loadContext context.Context, fi
 		}
 		merchant := newMerchant(&r.clock, addresses, r.workload.SubscriptionsPerMerchant, firstBlock)
 		r.merchants = append(r.merchants, merchant)
-		observers.start(func(ctx context.Context) { merchant.followPayments(ctx, getURLs(index)) })
+		observers.start(func(ctx context.Context) { merchant.followPayments(ctx, getURLs(index), r.token) })
 	}
 }
 

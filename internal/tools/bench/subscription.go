@@ -25,7 +25,7 @@ var errCursorExpired = errors.New("cursor expired")
 
 // subscriptions are the subscriptions of one WebSocket.
 type subscriptions struct {
-	url, method string
+	url, token, method string
 	// params holds the parameters of each subscription.
 	params [][]any
 	// timeout ends a silent connection. Zero means none.
@@ -42,7 +42,7 @@ type subscriptions struct {
 
 // follow delivers events until the connection ends, and returns why it did.
 func (s *subscriptions) follow(ctx context.Context) error {
-	socket, err := pipeline.DialSocket(ctx, s.url)
+	socket, err := pipeline.DialSocket(ctx, s.url, s.token)
 	if err != nil {
 		return err
 	}

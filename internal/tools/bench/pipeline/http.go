@@ -68,6 +68,9 @@ func (c *httpConnection) post(ids []uint32) {
 	defer fasthttp.ReleaseRequest(request)
 	defer fasthttp.ReleaseResponse(response)
 	request.SetRequestURI(c.URL)
+	if c.Token != "" {
+		request.Header.Set(fasthttp.HeaderAuthorization, "Bearer "+c.Token)
+	}
 	request.Header.SetMethod(fasthttp.MethodPost)
 	request.Header.SetContentType("application/json")
 	request.SwapBody(c.appendMessage(request.SwapBody(nil)[:0], ids))

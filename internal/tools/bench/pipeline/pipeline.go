@@ -23,7 +23,9 @@ type Handler interface {
 
 // Options configure a Connection.
 type Options struct {
-	URL     string
+	URL string
+	// Token is sent as a bearer token, unless it is empty.
+	Token   string
 	Handler Handler
 	// BatchSize is the greatest number of calls in one message. A batch size of 1 sends no arrays.
 	BatchSize int

@@ -47,9 +47,13 @@ type Receiver struct {
 	Timeout time.Duration
 }
 
-// DialSocket connects to url. The socket is closed when ctx ends.
-func DialSocket(ctx context.Context, url string) (*Socket, error) {
-	conn, buffered, _, err := ws.Dialer{Timeout: handshakeTimeout}.Dial(ctx, url)
+// DialSocket connects to url, with token unless that is empty. The socket is closed when ctx ends.
+func DialSocket(ctx context.Context, url, token string) (*Socket, error) {
+	dialer := ws.Dialer{Timeout: handshakeTimeout}
+	if token != "" {
+		dialer.Header = ws.HandshakeHeaderHTTP{"Authorization": {"Bearer " + token}}
+	}
+	conn, buffered, _, err := dialer.Dial(ctx, url)
 	if err != nil {
 		return nil, err
 	}

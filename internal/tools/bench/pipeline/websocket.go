@@ -47,7 +47,7 @@ func NewWebSocket(options Options) Connection {
 }
 
 func (c *webSocketConnection) connect(ctx context.Context) *Socket {
-	socket, err := DialSocket(ctx, c.URL)
+	socket, err := DialSocket(ctx, c.URL, c.Token)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.mu.isConnected = err == nil

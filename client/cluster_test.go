@@ -128,7 +128,7 @@ func (c *fakeCluster) execute(payment *chain.Payment) error {
 	if _, isExecuted := c.indexes[payment.Hash]; isExecuted {
 		return nil
 	}
-	err := c.accounts.Apply(payment)
+	err := c.accounts.Execute(payment)
 	if refusal, _ := errors.AsType[*ledger.RefusalError](err); errors.Is(err, ledger.ErrNonceTooHigh) {
 		return nodeError{client.CodeNonceGap, err.Error(), hexutil.Uint64(refusal.ExpectedNonce)}
 	} else if err != nil {

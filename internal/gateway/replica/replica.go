@@ -80,8 +80,6 @@ type Replica struct {
 	index       paymentIndex
 
 	certificates certificateSet
-	// pins holds the sequence numbers of the seals whose state a snapshot is reading.
-	pins []uint64
 	// unapplied and reverted are described at chainview.View.
 	unapplied, reverted []*chain.Entry
 	view                *chainview.View
@@ -284,7 +282,7 @@ func (r *Replica) finalize(seal *chain.Entry, update *Update) {
 	r.window = slices.Clone(window)
 	r.index.expire(r.window[0].Number(), seal.Block)
 	oldest := r.window[max(0, len(r.window)-chainview.MaxStateBlockCount)].Entries[0].Sequence - 1
-	r.chain.Release(slices.Min(append([]uint64{oldest}, r.pins...)))
+	r.chain.Release(oldest)
 }
 
 func (r *Replica) buildView() *chainview.View {
@@ -299,17 +297,8 @@ func (r *Replica) buildView() *chainview.View {
 	}
 }
 
-// Pin returns the final seal and its state, which stays readable until Unpin.
-func (r *Replica) Pin() (*chain.Entry, *ledger.Ledger, ledger.Version) {
-	final := r.chain.Final()
-	version, _ := r.chain.GetVersion(final.Position())
-	r.pins = append(r.pins, final.Sequence)
-	return final, r.chain.Ledger(), version
-}
+// Share returns a reader of the replica's ledger for other goroutines, which is valid until Unshare.
+func (r *Replica) Share() *execution.Reader { return r.chain.Share() }
 
-// Unpin ends one Pin that returned seal.
-func (r *Replica) Unpin(seal *chain.Entry) {
-	if index := slices.Index(r.pins, seal.Sequence); index >= 0 {
-		r.pins = slices.Delete(r.pins, index, index+1)
-	}
-}
+// Unshare ends one Share.
+func (r *Replica) Unshare() { r.chain.Unshare() }

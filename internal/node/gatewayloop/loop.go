@@ -264,12 +264,12 @@ func newFinalRecord(location *archiveapi.PaymentLocation) chainview.PaymentRecor
 func (f *Loop) WriteSnapshot(writer io.Writer) (*chain.Entry, error) {
 	f.mutex.Lock()
 	source := f.Machine.Replica()
-	seal, state, version := source.Pin()
+	reader := source.Share()
 	f.mutex.Unlock()
 	defer func() {
 		f.mutex.Lock()
 		defer f.mutex.Unlock()
-		source.Unpin(seal)
+		source.Unshare()
 	}()
-	return seal, state.WriteSnapshot(writer, seal, version, f.mutex.RLocker())
+	return reader.WriteSnapshot(writer)
 }

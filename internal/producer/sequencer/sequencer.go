@@ -312,7 +312,7 @@ func (s *Sequencer) prefetchAccounts() {
 // execute applies, parks or refuses request, and reports whether it was applied.
 func (s *Sequencer) execute(now monotime.Time, request *Request) bool {
 	payment := request.Payment
-	err := s.chain.Ledger().Apply(payment)
+	err := s.chain.Ledger().Execute(payment)
 	if err == nil {
 		s.inbox.charge(now, request)
 		if len(s.parking.bySender) > 0 {

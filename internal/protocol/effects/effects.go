@@ -61,7 +61,8 @@ func (e *Effects) SetPlainTransfer(sender *common.Address, nonce, gasUsed uint64
 	e.NextNonce = nonce + 1
 	e.FeePayer = *sender
 	e.GasUsed = gasUsed
-	e.Transfers = append(e.Transfers[:0], Transfer{From: *sender})
+	e.Transfers = append(e.Transfers[:0], Transfer{})
+	e.Transfers[0].From = *sender
 	e.Writes = nil
 	e.Events = nil
 	return &e.Transfers[0]

@@ -58,7 +58,7 @@ func TestBuildFundsWalletsAndRows(t *testing.T) {
 	require.Equal(t, "3000000000000000000000000007", genesis.TotalSupply.Dec())
 
 	var file bytes.Buffer
-	require.NoError(t, built.WriteSnapshot(&file, genesis.BuildSeal(), 0, nil))
+	require.NoError(t, built.WriteSnapshot(&file, genesis.BuildSeal(), 0))
 	accounts, seal, err := ledger.ReadSnapshot(&file, genesis)
 	require.NoError(t, err)
 	require.Equal(t, seal.Seal().State, commitment.ComputeLattice(accounts))

@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/ethereum/go-ethereum/common"
-
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/state/entrytree"
 	"github.com/zamora-pay/zanzibar/internal/state/ledger"
@@ -15,25 +13,23 @@ import (
 // DefaultStepPaymentCount is the default argument of FindStop. Applying that many payments takes about 10 ms.
 const DefaultStepPaymentCount = 16384
 
-// checkpoint is the ledger version after one applied entry.
-type checkpoint struct {
-	hash    common.Hash
-	version ledger.Version
-}
-
 // Chain is the sequence of entries that has been applied to a ledger. The part after the final seal,
 // the tail, can be reverted. It is deterministic, and safe for concurrent readers while no writer runs.
+// Other readers use Share.
 type Chain struct {
 	ledger *ledger.Ledger
 	final  *chain.Entry
 	// tail is append-only within its capacity, so a slice of it stays valid after later changes.
 	tail []*chain.Entry
 	// tailBytes is the estimated memory of tail.
-	tailBytes int
-	// checkpoints[index] belongs to the entry with sequence number firstSequence+index.
-	checkpoints   []checkpoint
-	firstSequence uint64
-	work          Work
+	tailBytes   int
+	checkpoints checkpointList
+	work        Work
+
+	// reader is nil while shareCount is 0.
+	reader     *Reader
+	shareCount int
+	limits     retentionLimits
 }
 
 // Work counts the payments that a Chain has handled.
@@ -49,10 +45,10 @@ func countPayments(entry *chain.Entry) int { return int(entry.Count - entry.Firs
 
 // NewChain returns the chain whose state after the seal final is state.
 func NewChain(state *ledger.Ledger, final *chain.Entry) *Chain {
-	return &Chain{
-		ledger: state, final: final, firstSequence: final.Sequence,
-		checkpoints: []checkpoint{{final.Hash, state.Checkpoint()}},
-	}
+	c := &Chain{ledger: state, final: final, limits: defaultRetentionLimits}
+	c.checkpoints.firstSequence = final.Sequence
+	c.checkpoints.add(final, state.Checkpoint())
+	return c
 }
 
 // Ledger returns the ledger, whose newest version is the state after Head.
@@ -77,11 +73,7 @@ func (c *Chain) Head() *chain.Entry {
 
 // GetVersion returns the ledger version after the entry at position, if that entry is applied and not released.
 func (c *Chain) GetVersion(position chain.Position) (ledger.Version, bool) {
-	index := position.Sequence - c.firstSequence
-	if position.Sequence < c.firstSequence || index >= uint64(len(c.checkpoints)) || c.checkpoints[index].hash != position.Hash {
-		return 0, false
-	}
-	return c.checkpoints[index].version, true
+	return c.checkpoints.getVersion(position)
 }
 
 // Contains reports whether the entry at position is applied and not released.
@@ -92,20 +84,20 @@ func (c *Chain) Contains(position chain.Position) bool {
 
 // GetChanges returns the account changes of an entry of Tail.
 func (c *Chain) GetChanges(entry *chain.Entry) []ledger.Change {
-	index := entry.Sequence - c.firstSequence
-	return c.ledger.GetChanges(c.checkpoints[index-1].version, c.checkpoints[index].version)
+	return c.ledger.GetChanges(c.checkpoints.getVersionAt(entry.Sequence-1), c.checkpoints.getVersionAt(entry.Sequence))
 }
 
 // Extend appends a child of Head whose effects the caller has already applied to the ledger.
 func (c *Chain) Extend(entry *chain.Entry) {
 	c.work.SequencedCount += countPayments(entry)
 	c.appendEntry(entry)
+	c.publish(nil)
 }
 
 func (c *Chain) appendEntry(entry *chain.Entry) {
 	c.tail = append(c.tail, entry)
 	c.tailBytes += entry.EstimateMemory()
-	c.checkpoints = append(c.checkpoints, checkpoint{entry.Hash, c.ledger.Checkpoint()})
+	c.checkpoints.add(entry, c.ledger.Checkpoint())
 }
 
 // FindStop returns how far one step of an event loop moves toward target, an entry of tree at or after Final:
@@ -158,8 +150,9 @@ func (c *Chain) MoveTo(tree *entrytree.Tree, target *chain.Entry) (reverted, app
 			c.tailBytes -= entry.EstimateMemory()
 			c.work.RevertedCount += countPayments(entry)
 		}
-		c.checkpoints = c.checkpoints[:len(c.checkpoints)-len(reverted)]
-		c.ledger.Revert(c.checkpoints[len(c.checkpoints)-1].version)
+		c.checkpoints.truncateAfter(ancestor.Sequence)
+		c.publish(func(next *publishedChain) { next.revertCount++ })
+		c.ledger.Revert(c.checkpoints.getVersionAt(ancestor.Sequence))
 	}
 	applied = tree.GetPath(ancestor.Sequence, target)
 	for _, entry := range applied {
@@ -170,10 +163,12 @@ func (c *Chain) MoveTo(tree *entrytree.Tree, target *chain.Entry) (reverted, app
 		c.work.AppliedCount += countPayments(entry)
 		c.appendEntry(entry)
 	}
+	c.publish(nil)
 	return reverted, applied
 }
 
 // Finalize makes seal, an entry of Tail, the final seal, and returns the blocks that became final.
+// A Reader sees that only after the next Release, so the owner can pass the blocks on first.
 func (c *Chain) Finalize(seal *chain.Entry) []*chain.Block {
 	var blocks []*chain.Block
 	finalCount := int(seal.Sequence - c.final.Sequence)
@@ -188,10 +183,14 @@ func (c *Chain) Finalize(seal *chain.Entry) []*chain.Block {
 }
 
 // Release frees the ledger versions before the entry with that sequence number, which is at most that of Final.
+// It keeps those that a Reader needs, up to defaultRetentionLimits.
 func (c *Chain) Release(sequence uint64) {
-	if sequence <= c.firstSequence {
+	c.publish(func(next *publishedChain) { next.final = c.prepareFinalSnapshot() })
+	if sequence <= c.checkpoints.firstSequence {
 		return
 	}
-	c.checkpoints, c.firstSequence = c.checkpoints[sequence-c.firstSequence:], sequence
-	c.ledger.Release(c.checkpoints[0].version)
+	sequence = c.limitRelease(sequence)
+	c.checkpoints.dropBefore(sequence)
+	c.publish(nil)
+	c.ledger.Release(c.checkpoints.getVersionAt(sequence))
 }

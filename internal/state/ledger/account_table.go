@@ -43,10 +43,22 @@ type accountTable struct {
 	nextIndex        accountIndex
 	touchedSlotCount int
 	movedCount       uint32
+
+	// isShared is set if a Reader may load from pages and index. hasMoved is set when either has been replaced or extended.
+	isShared, hasMoved bool
 }
 
 func (t *accountTable) getRecord(index uint32) *accountRecord {
 	return &t.pages[index/recordsPerPage].elements[index%recordsPerPage]
+}
+
+// setAccount sets the value of a record.
+func (t *accountTable) setAccount(record *accountRecord, value *Account) {
+	if t.isShared {
+		record.storeShared(value)
+	} else {
+		record.Account = *value
+	}
 }
 
 func (t *accountTable) findAccount(address *common.Address) (index uint32, exists bool) {
@@ -73,8 +85,13 @@ func (t *accountTable) createAccount(address *common.Address, mode growthMode) u
 		t.index = newAccountIndex(minSlotCount, mode)
 	}
 	index := t.count
-	*t.appendRecord(mode) = accountRecord{address: *address}
-	t.index.insertAccount(hashAddress(address), index)
+	record := t.appendRecord(mode)
+	if t.isShared {
+		record.initializeShared(address)
+	} else {
+		*record = accountRecord{address: *address}
+	}
+	t.index.insertAccount(hashAddress(address), index, t.isShared)
 	t.advanceGrowth(mode)
 	return index
 }
@@ -85,15 +102,21 @@ func (t *accountTable) appendRecord(mode growthMode) *accountRecord {
 	case t.count == maxAccountCount:
 		panic(fmt.Errorf("the ledger is full at %d accounts", t.count))
 	case len(t.pages) == 0:
-		t.pages = append(t.pages, allocateArray[accountRecord](minRecordCount, mode))
+		t.setPages(append(t.pages, allocateArray[accountRecord](minRecordCount, mode)))
 	case t.count == uint32(len(t.pages))*recordsPerPage:
 		t.pages[len(t.pages)-1].adviseHugePages()
-		t.pages = append(t.pages, allocateArray[accountRecord](int(recordsPerPage), mode))
+		t.setPages(append(t.pages, allocateArray[accountRecord](int(recordsPerPage), mode)))
 	case t.count < recordsPerPage && int(t.count) == len(t.pages[0].elements):
-		t.pages[0] = t.pages[0].copyWithLength(2*int(t.count), mode)
+		t.setPages([]array[accountRecord]{t.pages[0].copyWithLength(2*int(t.count), mode)})
 	}
 	t.count++
 	return t.getRecord(t.count - 1)
+}
+
+// setPages takes a slice that has changed no element of the previous one, which a Reader may hold.
+func (t *accountTable) setPages(pages []array[accountRecord]) {
+	t.pages = pages
+	t.hasMoved = true
 }
 
 func isOverloaded(accountCount uint32, slotCount int) bool { return 8*int(accountCount) > 5*slotCount }
@@ -111,7 +134,7 @@ func (t *accountTable) advanceGrowth(mode growthMode) {
 		return
 	}
 	for _, hash := range t.prefetchSlots(&t.nextIndex, t.movedCount, new([movedAccountsPerStep]uint64)[:]) {
-		t.nextIndex.insertAccount(hash, t.movedCount)
+		t.nextIndex.insertAccount(hash, t.movedCount, false)
 		t.movedCount++
 	}
 	if t.movedCount == t.count {
@@ -121,21 +144,23 @@ func (t *accountTable) advanceGrowth(mode growthMode) {
 		}
 		t.nextIndex.adviseHugePages()
 		t.index, t.nextIndex, t.touchedSlotCount, t.movedCount = t.nextIndex, accountIndex{}, 0, 0
+		t.hasMoved = true
 	}
 }
 
 func (t *accountTable) removeNewest() {
 	t.count--
 	hash := hashAddress(&t.getRecord(t.count).address)
-	t.index.removeNewest(hash, t.count)
+	t.index.removeNewest(hash, t.count, t.isShared)
 	if t.movedCount > t.count {
-		t.nextIndex.removeNewest(hash, t.count)
+		t.nextIndex.removeNewest(hash, t.count, false)
 		t.movedCount = t.count
 	}
 }
 
 func (t *accountTable) clone() accountTable {
 	clone := *t
+	clone.isShared = false
 	clone.index.array, clone.nextIndex.array = t.index.clone(), t.nextIndex.clone()
 	if len(t.pages) > 0 {
 		clone.pages = allocateArrays[accountRecord](len(t.pages), len(t.pages[0].elements))

@@ -1,96 +1,34 @@
 package ledger
 
 import (
+	"errors"
 	"fmt"
-	"math/bits"
 	"runtime"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/holiman/uint256"
 
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/effects"
 )
 
-// Check returns the error that Apply would return, and changes nothing.
-func (l *Ledger) Check(payment *chain.Payment) error {
-	defer runtime.KeepAlive(l)
-	var fee uint256.Int
-	_, err := l.checkPayment(payment, 0, &fee)
-	return err
-}
+// This file applies effects. It knows no payment type.
 
-// Apply executes a payment whose Sender is set. It charges the base fee for GasUsed, and pays it to the
-// fee account, both of the block of the last SelectBlock. A refusal is a *RefusalError and changes nothing.
-func (l *Ledger) Apply(payment *chain.Payment) error {
-	defer runtime.KeepAlive(l)
-	return l.applyPayment(payment, 0, 0)
-}
+// ErrInapplicableEffects reports effects that were not computed on this ledger's state, or that need a later version.
+var ErrInapplicableEffects = errors.New("effects do not apply to the ledger")
 
-// applyPayment is Apply with arguments for findHintedAccount.
-func (l *Ledger) applyPayment(payment *chain.Payment, senderHint, receiverHint uint32) error {
-	var fee uint256.Int
-	senderIndex, err := l.checkPayment(payment, senderHint, &fee)
-	if err != nil {
-		return err
-	}
-	sender := l.beginChange(senderIndex, false)
-	sender.Nonce++
-	sender.Balance.Sub(sender.Balance.Sub(&sender.Balance, &fee), &payment.Value)
-	l.creditAccount(&payment.To, receiverHint, &payment.Value)
-	l.feeAccountHint = l.creditAccount(&l.fees.account, l.feeAccountHint, &fee)
-	return nil
-}
-
-// checkPayment sets fee, and returns the index of the sender if the payment can be executed.
-func (l *Ledger) checkPayment(payment *chain.Payment, senderHint uint32, fee *uint256.Int) (uint32, error) {
-	fee[1], fee[0] = bits.Mul64(l.fees.baseFee, payment.GasUsed)
-	sender := &Account{}
-	index, exists := l.accounts.findHintedAccount(&payment.Sender, senderHint)
-	if exists {
-		sender = &l.accounts.getRecord(index).Account
-	}
-	var cost uint256.Int
-	_, overflow := cost.AddOverflow(fee, &payment.Value)
-	rejection := l.notices.getRejection(&payment.Hash)
-
-	var reason error
-	switch {
-	case rejection != "":
-		reason = ErrRejected
-	case payment.Nonce < sender.Nonce:
-		reason = ErrNonceTooLow
-	case payment.FeeCap < l.fees.baseFee:
-		reason = chain.NewFeeCapError(payment.FeeCap, l.fees.baseFee)
-	case payment.Nonce > sender.Nonce:
-		reason = ErrNonceTooHigh
-	case !exists || overflow || sender.Balance.Lt(&cost):
-		reason = ErrInsufficientFunds
-	default:
-		return index, nil
-	}
-	return 0, &RefusalError{
-		Reason: reason, Rejection: rejection, Nonce: payment.Nonce, ExpectedNonce: sender.Nonce,
-		Balance: sender.Balance, Value: payment.Value, Fee: *fee,
-	}
-}
-
-// creditAccount creates no account for a zero amount. It returns a hint for the next call with address.
-func (l *Ledger) creditAccount(address *common.Address, hint uint32, amount *uint256.Int) uint32 {
-	if amount.IsZero() {
-		return hint
-	}
-	index, exists := l.accounts.findHintedAccount(address, hint)
-	if !exists {
-		index = l.accounts.createAccount(address, forLatency)
-	}
-	account := l.beginChange(index, !exists)
-	account.Balance.Add(&account.Balance, amount)
-	return index
-}
-
-// ApplyEntry applies the payments or notices of an entry of any kind, and returns the checkpoint after
-// them. On error nothing has changed.
+// ApplyEntry applies the effects or the notices of an entry of any kind, and returns the checkpoint after them.
+// It runs no rule: see ExecuteEntry. On error nothing has changed.
 func (l *Ledger) ApplyEntry(entry *chain.Entry) (Version, error) {
+	return l.processEntry(entry, l.applyPayment)
+}
+
+func (l *Ledger) applyPayment(payment *chain.Payment) error {
+	return l.applyEffects(payment.GetEffects(&l.effectsBuffer), l.prefetched.takeHints())
+}
+
+// processEntry is ApplyEntry with processPayment as the step for each payment.
+func (l *Ledger) processEntry(entry *chain.Entry, processPayment func(*chain.Payment) error) (Version, error) {
 	defer runtime.KeepAlive(l)
 	if err := entry.DecodeBody(); err != nil {
 		return 0, err
@@ -102,17 +40,15 @@ func (l *Ledger) ApplyEntry(entry *chain.Entry) (Version, error) {
 	previousCheckpoint := l.checkpoint
 	start := l.Checkpoint()
 	payments := entry.Payments()
-	var hints accountHints
 	for index := range payments {
 		if index%PrefetchPaymentCount == 0 {
 			next := make([]*chain.Payment, 0, PrefetchPaymentCount)
 			for offset := range min(cap(next), len(payments)-index) {
 				next = append(next, &payments[index+offset])
 			}
-			l.prefetchAccounts(next, &hints)
+			l.Prefetch(next)
 		}
-		hint := hints[index%PrefetchPaymentCount]
-		if err := l.applyPayment(&payments[index], hint[0], hint[1]); err != nil {
+		if err := processPayment(&payments[index]); err != nil {
 			l.Revert(start)
 			l.checkpoint = previousCheckpoint
 			return 0, fmt.Errorf("payment %d of block %d: %w", int(entry.FirstIndex)+index, entry.Block, err)
@@ -122,4 +58,110 @@ func (l *Ledger) ApplyEntry(entry *chain.Entry) (Version, error) {
 		l.ApplyNotice(notice)
 	}
 	return l.Checkpoint(), nil
+}
+
+// accountUpdate is an account with changes that are not stored yet.
+type accountUpdate struct {
+	Account
+	address *common.Address
+	// index is valid if exists is set.
+	index  uint32
+	exists bool
+}
+
+// applyEffects changes the accounts for one payment, for the leader, a replica, a replay and an audit alike. It checks
+// only what shows that this ledger has diverged: the nonce, and that no balance becomes negative. After an error the
+// caller must revert or close the ledger.
+func (l *Ledger) applyEffects(applied *effects.Effects, hints accountHints) error {
+	if len(applied.Writes) > 0 {
+		return fmt.Errorf("%w: %d writes, and this version stores only accounts", ErrInapplicableEffects, len(applied.Writes))
+	}
+	// Most changes are the sender's, so its account is stored once, at the end.
+	sender := accountUpdate{address: &applied.Sender}
+	l.loadAccount(&sender, hints.sender)
+	if applied.NextNonce != 0 {
+		if applied.NextNonce-1 != sender.Nonce {
+			return fmt.Errorf("%w: %s has nonce %d, expected %d",
+				ErrInapplicableEffects, applied.Sender, applied.NextNonce-1, sender.Nonce)
+		}
+		sender.Nonce = applied.NextNonce
+	}
+	fee := l.fees.computeFee(applied.GasUsed)
+	if err := l.debitAccount(&sender, &applied.FeePayer, &fee); err != nil {
+		return err
+	}
+	for index := range applied.Transfers {
+		transfer := &applied.Transfers[index]
+		if !isSameAddress(&transfer.Asset, &common.Address{}) {
+			return fmt.Errorf("%w: asset %s, and this version stores only the native one", ErrInapplicableEffects, transfer.Asset)
+		}
+		if err := l.debitAccount(&sender, &transfer.From, &transfer.Value); err != nil {
+			return err
+		}
+		if isSameAddress(&transfer.To, &applied.Sender) {
+			sender.Balance.Add(&sender.Balance, &transfer.Value)
+		} else {
+			l.creditAccount(&transfer.To, hints.receiver, &transfer.Value)
+		}
+	}
+	l.storeAccount(&sender)
+	l.collectFee(&fee)
+	return nil
+}
+
+// debitAccount subtracts amount from the balance of address, which is in sender if that is its update.
+func (l *Ledger) debitAccount(sender *accountUpdate, address *common.Address, amount *uint256.Int) error {
+	if isSameAddress(address, sender.address) {
+		return sender.debit(amount)
+	}
+	other := accountUpdate{address: address}
+	l.loadAccount(&other, 0)
+	if err := other.debit(amount); err != nil {
+		return err
+	}
+	l.storeAccount(&other)
+	return nil
+}
+
+func (u *accountUpdate) debit(amount *uint256.Int) error {
+	if u.Balance.Lt(amount) {
+		return fmt.Errorf("%w: %s has insufficient funds: balance %s, debit %s",
+			ErrInapplicableEffects, u.address.Hex(), u.Balance.Dec(), amount.Dec())
+	}
+	u.Balance.Sub(&u.Balance, amount)
+	return nil
+}
+
+// creditAccount cannot overflow, because the amount has been debited and the total supply fits.
+func (l *Ledger) creditAccount(address *common.Address, hint uint32, amount *uint256.Int) {
+	if amount.IsZero() {
+		return
+	}
+	update := accountUpdate{address: address}
+	l.loadAccount(&update, hint)
+	update.Balance.Add(&update.Balance, amount)
+	l.storeAccount(&update)
+}
+
+// loadAccount fills update from the newest state of its address.
+func (l *Ledger) loadAccount(update *accountUpdate, hint uint32) {
+	update.index, update.exists = l.accounts.findHintedAccount(update.address, hint)
+	if !update.exists {
+		return
+	}
+	if update.index == l.fees.accountIndex {
+		l.creditCollectedFees()
+	}
+	update.Account = l.accounts.getRecord(update.index).Account
+}
+
+// storeAccount creates no account for the zero value.
+func (l *Ledger) storeAccount(update *accountUpdate) {
+	if !update.exists {
+		if update.Account == (Account{}) {
+			return
+		}
+		update.index = l.accounts.createAccount(update.address, l.getGrowthMode())
+	}
+	l.writeAccount(update.index, !update.exists, &update.Account)
 }

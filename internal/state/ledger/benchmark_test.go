@@ -31,8 +31,18 @@ func makeBatches(paymentCount, batchLength int, drawAccount func() uint64) []*ch
 }
 
 func BenchmarkApplyEntry(b *testing.B) {
+	benchmarkApplyEntry(b, newFundedLedger(b, benchmarkAccountCount))
+}
+
+func BenchmarkApplyEntryToSharedLedger(b *testing.B) {
+	ledger := newFundedLedger(b, benchmarkAccountCount)
+	ledger.Share()
+	benchmarkApplyEntry(b, ledger)
+}
+
+func benchmarkApplyEntry(b *testing.B, ledger *Ledger) {
 	const paymentCount = 500_000
-	ledger, random := newFundedLedger(b, benchmarkAccountCount), rand.New(rand.NewPCG(1, 1))
+	random := rand.New(rand.NewPCG(1, 1))
 	zipf := rand.NewZipf(random, 1.1, 1, benchmarkAccountCount-1)
 	for _, traffic := range []struct {
 		name        string
@@ -96,7 +106,7 @@ func BenchmarkSnapshot(b *testing.B) {
 	file := encodeSnapshot(b, ledger, 0)
 	b.Run("write", func(b *testing.B) {
 		for b.Loop() {
-			require.NoError(b, ledger.WriteSnapshot(io.Discard, ledger.genesis.BuildSeal(), 0, nil))
+			require.NoError(b, ledger.WriteSnapshot(io.Discard, ledger.genesis.BuildSeal(), 0))
 		}
 	})
 	b.Run("read", func(b *testing.B) {
@@ -108,23 +118,15 @@ func BenchmarkSnapshot(b *testing.B) {
 	})
 }
 
-// BenchmarkStart loads and clones a ledger, as a producer's start does. Both stay mapped, so that each page is touched for the first time.
-func BenchmarkStart(b *testing.B) {
+// BenchmarkLoad keeps each ledger mapped, so that each page is touched for the first time, as at a node's start.
+func BenchmarkLoad(b *testing.B) {
 	funded := newFundedLedger(b, benchmarkAccountCount)
 	file := encodeSnapshot(b, funded, 0)
-	var kept []*Ledger
-	b.Run("load", func(b *testing.B) {
-		for b.Loop() {
-			loaded, _, err := ReadSnapshot(bytes.NewReader(file), funded.genesis)
-			require.NoError(b, err)
-			kept = append(kept, loaded)
-		}
-	})
-	b.Run("clone", func(b *testing.B) {
-		for b.Loop() {
-			kept = append(kept, funded.Clone())
-		}
-	})
+	for b.Loop() {
+		loaded, _, err := ReadSnapshot(bytes.NewReader(file), funded.genesis)
+		require.NoError(b, err)
+		b.Cleanup(loaded.Close)
+	}
 }
 
 func BenchmarkCloneSmallLedger(b *testing.B) {

@@ -11,7 +11,7 @@ type chunkList[T any] struct {
 	// chunks[0] holds the position start.
 	chunks     []*[chunkLength]T
 	start, end uint64
-	// dropped holds the chunks that dropBefore has freed, or is nil. A journal reuses them instead of growing the heap.
+	// dropped holds the chunks that recycleChunks has freed, or is nil. A journal reuses them instead of growing the heap.
 	dropped *sync.Pool
 }
 
@@ -49,20 +49,33 @@ func (c *chunkList[T]) truncateAt(position uint64) {
 	c.chunks, c.end = c.chunks[:keptCount], position
 }
 
-// dropBefore removes the elements before position, which is at most end.
-func (c *chunkList[T]) dropBefore(position uint64) {
-	if position <= c.start {
-		return
-	}
-	droppedCount := position/chunkLength - c.start/chunkLength
+// truncateCopyAt is truncateAt for a position before end, and changes no memory that a copy of c refers to.
+func (c *chunkList[T]) truncateCopyAt(position uint64) {
+	lastIndex := position/chunkLength - c.start/chunkLength
+	last := c.allocateChunk()
+	copy(last[:], c.chunks[lastIndex][:position%chunkLength])
+	c.chunks = append(c.chunks[:lastIndex:lastIndex], last)
+	c.end = position
+}
+
+// dropBefore removes the elements before position, which is from start to end. It changes no memory that a copy of c
+// refers to, and returns the chunks that hold no element any more.
+func (c *chunkList[T]) dropBefore(position uint64) []*[chunkLength]T {
+	dropped := c.chunks[:position/chunkLength-c.start/chunkLength]
+	c.chunks = c.chunks[len(dropped):]
+	c.start = position
+	return dropped
+}
+
+// recycleChunks keeps a result of dropBefore for later elements. No earlier copy of c may be in use.
+func (c *chunkList[T]) recycleChunks(dropped []*[chunkLength]T) {
 	if c.dropped == nil {
 		c.dropped = new(sync.Pool)
 	}
-	for _, chunk := range c.chunks[:droppedCount] {
+	for _, chunk := range dropped {
 		c.dropped.Put(chunk)
 	}
-	clear(c.chunks[:droppedCount])
-	c.chunks, c.start = c.chunks[droppedCount:], position
+	clear(dropped)
 }
 
 func (c *chunkList[T]) clone() chunkList[T] {

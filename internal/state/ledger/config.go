@@ -3,16 +3,8 @@ package ledger
 import (
 	"slices"
 
-	"github.com/ethereum/go-ethereum/common"
-
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 )
-
-// feeTerms are the base fee and the fee account of one block.
-type feeTerms struct {
-	baseFee uint64
-	account common.Address
-}
 
 // configLog holds the recorded configuration changes. Its slices are replaced and never modified, so readers may keep them.
 type configLog struct {
@@ -45,10 +37,10 @@ func (l *Ledger) GetScheduleAt(at Version) chain.Schedule {
 	return schedule
 }
 
-// SelectBlock makes Check and Apply use the fee of the block with that number. ApplyEntry selects the block of its entry.
+// SelectBlock makes Check and Execute use the fee of the block with that number. ApplyEntry selects the block of its entry.
 func (l *Ledger) SelectBlock(number uint64) {
 	schedule := l.GetSchedule()
-	l.fees = feeTerms{schedule.GetBaseFee(number), schedule.GetFeeAccount(number)}
+	l.setFeeTerms(schedule.GetBaseFee(number), schedule.GetFeeAccount(number))
 }
 
 // applyConfigChange is ApplyEntry for an entry of block that records change.
@@ -60,7 +52,7 @@ func (l *Ledger) applyConfigChange(block uint64, change *chain.ConfigChange) (Ve
 	if err != nil {
 		return 0, err
 	}
-	l.journal.appendElement().subject = noticeSubject
+	l.appendNoticeUndo()
 	l.notices.config = configLog{extended.Changes, append(slices.Clip(l.notices.config.versions), Version(l.journal.end))}
 	return l.Checkpoint(), nil
 }

@@ -3,6 +3,7 @@ package ledger
 import (
 	"fmt"
 	"runtime"
+	"slices"
 )
 
 const (
@@ -35,17 +36,22 @@ func (u *undoRecord) findLinkTarget(level int, position, minimum uint64) (uint64
 	return position - distance, distance != 0 && distance <= position-minimum
 }
 
+// undoJournal holds the undo records from the oldest readable version on.
+type undoJournal struct {
+	chunkList[undoRecord]
+}
+
 // findNewestUndo returns the newest undo record of an account, or nil if none is at or after minimum.
 //
 // record.newestUndo holds only the low 32 bits of a position, and Release does not clear it. A stale
 // value that wraps around into the journal always meets a record of another subject, because appending
 // a record for this account would have replaced the value.
-func (l *Ledger) findNewestUndo(index uint32, record *accountRecord, minimum uint64) (*undoRecord, uint64) {
-	position, isRetained := l.locateNewestUndo(record, minimum)
+func (j *undoJournal) findNewestUndo(index uint32, record *accountRecord, minimum uint64) (*undoRecord, uint64) {
+	position, isRetained := j.locateNewestUndo(record, minimum)
 	if !isRetained {
 		return nil, 0
 	}
-	undo := l.journal.getElement(position)
+	undo := j.getElement(position)
 	if undo.getAccountIndex() != index {
 		return nil, 0
 	}
@@ -53,21 +59,21 @@ func (l *Ledger) findNewestUndo(index uint32, record *accountRecord, minimum uin
 }
 
 // locateNewestUndo returns the position that record.newestUndo stands for, and whether it is in the journal at or after minimum.
-func (l *Ledger) locateNewestUndo(record *accountRecord, minimum uint64) (position uint64, isRetained bool) {
-	age := uint64(uint32(l.journal.end) - record.newestUndo)
-	return l.journal.end - age, age != 0 && age <= l.journal.end-minimum
+func (j *undoJournal) locateNewestUndo(record *accountRecord, minimum uint64) (position uint64, isRetained bool) {
+	age := uint64(uint32(j.end) - record.newestUndo)
+	return j.end - age, age != 0 && age <= j.end-minimum
 }
 
 // findOldestUndo returns the undo record that holds the value of an account at a readable version, or
 // nil if the account has not changed since.
-func (l *Ledger) findOldestUndo(index uint32, at Version) *undoRecord {
-	undo, position := l.findNewestUndo(index, l.accounts.getRecord(index), uint64(at))
+func (j *undoJournal) findOldestUndo(index uint32, record *accountRecord, at Version) *undoRecord {
+	undo, position := j.findNewestUndo(index, record, uint64(at))
 	if undo == nil {
 		return nil
 	}
 	for level := skipLevelCount - 1; level >= 0; {
 		if target, found := undo.findLinkTarget(level, position, uint64(at)); found {
-			undo, position = l.journal.getElement(target), target
+			undo, position = j.getElement(target), target
 		} else {
 			level--
 		}
@@ -77,22 +83,30 @@ func (l *Ledger) findOldestUndo(index uint32, at Version) *undoRecord {
 
 // readAccount returns the value of an account at a readable version.
 func (l *Ledger) readAccount(index uint32, at Version) *Account {
-	if undo := l.findOldestUndo(index, at); undo != nil {
+	record := l.accounts.getRecord(index)
+	if undo := l.journal.findOldestUndo(index, record, at); undo != nil {
 		return &undo.before
 	}
-	return &l.accounts.getRecord(index).Account
+	return &record.Account
 }
 
-// beginChange journals an account unless the open group already has, and returns it for modification.
-// The pointer is valid until the next account is created.
-func (l *Ledger) beginChange(index uint32, isCreated bool) *Account {
+// writeAccount sets the value of an account. Reader explains the order of the stores.
+func (l *Ledger) writeAccount(index uint32, isCreated bool, value *Account) {
 	record := l.accounts.getRecord(index)
-	previous, previousPosition := l.findNewestUndo(index, record, l.journal.start)
+	if !l.isReplaying {
+		l.journalAccount(index, record, isCreated)
+	}
+	l.accounts.setAccount(record, value)
+}
+
+// journalAccount appends the undo record of an account, unless the open group has one.
+func (l *Ledger) journalAccount(index uint32, record *accountRecord, isCreated bool) {
+	previous, previousPosition := l.journal.findNewestUndo(index, record, l.journal.start)
 	if previous != nil && previousPosition >= uint64(l.checkpoint) {
-		return &record.Account
+		return
 	}
 	position := l.journal.end
-	undo := l.journal.appendElement()
+	undo := l.beginUndo()
 	undo.before, undo.subject = record.Account, index
 	if isCreated {
 		undo.subject |= createdFlag
@@ -104,12 +118,38 @@ func (l *Ledger) beginChange(index uint32, isCreated bool) *Account {
 			undo.distances[level] = uint32(position - target)
 		}
 	}
-	record.newestUndo = uint32(position)
-	return &record.Account
+	l.finishUndo()
+	storeWord(&record.newestUndo, uint32(position), l.accounts.isShared)
+}
+
+func (l *Ledger) appendNoticeUndo() {
+	l.beginUndo().subject = noticeSubject
+	l.finishUndo()
+}
+
+// beginUndo appends a zero undo record, which no Reader sees before finishUndo.
+func (l *Ledger) beginUndo() *undoRecord {
+	chunkCount := len(l.journal.chunks)
+	undo := l.journal.appendElement()
+	if len(l.journal.chunks) != chunkCount {
+		l.publishTables()
+	}
+	return undo
+}
+
+func (l *Ledger) finishUndo() {
+	if l.reader != nil {
+		l.sharedJournalEnd.Store(l.journal.end)
+	}
 }
 
 // Checkpoint ends the open group of changes, and returns the version of the newest state.
 func (l *Ledger) Checkpoint() Version {
+	defer runtime.KeepAlive(l)
+	l.creditCollectedFees()
+	if l.accounts.hasMoved {
+		l.publishTables()
+	}
 	l.checkpoint = Version(l.journal.end)
 	return l.checkpoint
 }
@@ -119,6 +159,13 @@ func (l *Ledger) Checkpoint() Version {
 func (l *Ledger) Revert(to Version) {
 	defer runtime.KeepAlive(l)
 	l.requireReadable(to)
+	l.discardCollectedFees()
+	l.checkpoint = to
+	if l.journal.end == uint64(to) {
+		return
+	}
+	l.suspendReads()
+	defer l.resumeReads()
 	for position := l.journal.end; position > uint64(to); {
 		position--
 		switch undo := l.journal.getElement(position); {
@@ -128,16 +175,30 @@ func (l *Ledger) Revert(to Version) {
 			l.accounts.removeNewest()
 		default:
 			record := l.accounts.getRecord(undo.subject)
-			record.Account, record.newestUndo = undo.before, uint32(position)-undo.distances[0]
+			l.accounts.setAccount(record, &undo.before)
+			storeWord(&record.newestUndo, uint32(position)-undo.distances[0], l.accounts.isShared)
 		}
 	}
-	l.journal.truncateAt(uint64(to))
-	l.checkpoint = to
+	l.journal.truncateCopyAt(uint64(to))
 }
 
 // Release makes the versions below oldest unreadable, and frees their undo records. The newest
 // checkpoint always stays readable.
-func (l *Ledger) Release(oldest Version) { l.journal.dropBefore(uint64(min(oldest, l.checkpoint))) }
+func (l *Ledger) Release(oldest Version) {
+	position := uint64(min(oldest, l.checkpoint))
+	if position <= l.journal.start {
+		return
+	}
+	dropped := l.journal.dropBefore(position)
+	l.publishTables()
+	if !l.isBeingRead() {
+		l.journal.recycleChunks(dropped)
+		return
+	}
+	// The array of the chunks still refers to the dropped ones, and would retain them.
+	l.journal.chunks = slices.Clone(l.journal.chunks)
+	l.publishTables()
+}
 
 // GetChanges returns one Change for each account that was written between two checkpoints, in the order
 // of first write. It panics if either is released or in the future.

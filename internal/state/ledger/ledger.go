@@ -5,20 +5,25 @@
 // that journal, so the state at a version is the table with all later undo records applied. Reads of
 // old versions, Revert and snapshots all use that, and finalizing an entry copies nothing.
 //
+// A leader and an audit run the rule of a payment, which yields its effects (rule.go). Every node applies effects with
+// one function (apply.go).
+//
 // A Ledger has one writer, and uses no clock or file. Only a load, Clone and a Replayer use goroutines, which
 // end before they return and do not affect the result. Check, Clone, AccountCount and the
-// Get methods may run concurrently while no other method does.
+// Get methods may run concurrently while no other method does. A Reader may run at any time.
 package ledger
 
 import (
 	"errors"
 	"fmt"
 	"runtime"
+	"sync/atomic"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/holiman/uint256"
 
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/effects"
 )
 
 // Errors of Fund.
@@ -50,22 +55,36 @@ type Change struct {
 type Ledger struct {
 	genesis  *chain.Genesis
 	accounts accountTable
-	// feeAccountHint is the likely index of the fee account.
-	feeAccountHint uint32
-	notices        noticeTable
-	// journal holds the undo records from the oldest readable version on.
-	journal chunkList[undoRecord]
+	notices  noticeTable
+	journal  undoJournal
 	// checkpoint is the newest readable version. Later undo records belong to the open group of changes.
 	checkpoint Version
 	// totalSupply is the sum of all balances. Payments conserve it, so no balance can overflow.
 	totalSupply uint256.Int
-	fees        feeTerms
+	fees        blockFees
+	// isReplaying is set while a Replayer changes accounts without undo records.
+	isReplaying bool
 	isClosed    bool
+
+	// reader and sharedJournalEnd are nil until Share.
+	reader           *Reader
+	sharedJournalEnd *atomic.Uint64
+
+	prefetched    prefetchedHints
+	effectsBuffer effects.Effects
 }
 
 // New returns a ledger with no accounts. It keeps a reference to genesis.
 func New(genesis *chain.Genesis) *Ledger {
-	return &Ledger{genesis: genesis, fees: feeTerms{genesis.BaseFee, genesis.FeeAccount}}
+	fees := blockFees{baseFee: genesis.BaseFee, account: genesis.FeeAccount, accountIndex: noAccountIndex}
+	return &Ledger{genesis: genesis, fees: fees}
+}
+
+func (l *Ledger) getGrowthMode() growthMode {
+	if l.isReplaying {
+		return forThroughput
+	}
+	return forLatency
 }
 
 // Fund creates an account with an opening balance. It must precede all other changes.
@@ -86,12 +105,19 @@ func (l *Ledger) Fund(address common.Address, balance *uint256.Int) error {
 	return nil
 }
 
-// Clone returns an independent copy with the same readable versions.
+// Clone returns an independent copy with the same readable versions. It is not shared.
 func (l *Ledger) Clone() *Ledger {
 	defer runtime.KeepAlive(l)
-	clone := *l
-	clone.accounts, clone.notices, clone.journal = l.accounts.clone(), l.notices.clone(), l.journal.clone()
-	return &clone
+	return &Ledger{
+		genesis:     l.genesis,
+		accounts:    l.accounts.clone(),
+		notices:     l.notices.clone(),
+		journal:     undoJournal{l.journal.clone()},
+		checkpoint:  l.checkpoint,
+		totalSupply: l.totalSupply,
+		fees:        l.fees,
+		isClosed:    l.isClosed,
+	}
 }
 
 // Close frees the tables at once. No version is readable afterwards, and the ledger must not be changed.
@@ -110,8 +136,9 @@ func (l *Ledger) GetTotalSupply() *uint256.Int { return l.totalSupply.Clone() }
 // and index must be less than AccountCount.
 func (l *Ledger) GetAccountByIndex(index int) (common.Address, Account) {
 	defer runtime.KeepAlive(l)
-	record := l.accounts.getRecord(uint32(index))
-	return record.address, record.Account
+	var account Account
+	l.readNewestAccount(uint32(index), &account)
+	return l.accounts.getRecord(uint32(index)).address, account
 }
 
 // GetAccount returns the state of address at a version, or false if that version is released or in the future.

@@ -33,11 +33,12 @@ func makePayment(sender, to, nonce, value uint64) *chain.Payment {
 }
 
 func makeBatch(payments ...*chain.Payment) *chain.Entry {
-	return chain.NewBatch(chain.EntryHeader{Kind: chain.KindBatch, Block: 1}, payments, new(chain.Accumulator), chain.NullSigner{})
+	header := chain.EntryHeader{Kind: chain.KindBatch, Block: 1, ProtocolVersion: chain.ProtocolVersion2}
+	return chain.NewBatch(header, payments, new(chain.Accumulator), chain.NullSigner{})
 }
 
 func mustApply(t testing.TB, ledger *Ledger, payment *chain.Payment) {
-	if err := ledger.Apply(payment); err != nil {
+	if err := ledger.Execute(payment); err != nil {
 		t.Fatal(err)
 	}
 }
@@ -71,14 +72,14 @@ func TestRefusalsUseEthereumTextAndChangeNothing(t *testing.T) {
 		"insufficient funds for gas * price + value: balance 30000, tx cost 115792089237316":   overflowing,
 		"nonce too high: next nonce 0, tx nonce 9 (permanently rejected)":                      rejected,
 	} {
-		require.ErrorContains(t, ledger.Apply(payment), expected)
+		require.ErrorContains(t, ledger.Execute(payment), expected)
 	}
 	var refusal *RefusalError
 	require.ErrorAs(t, ledger.Check(makePayment(0, 2, 3, 1)), &refusal)
 	require.EqualValues(t, 1, refusal.ExpectedNonce)
 	require.Equal(t, version, ledger.Checkpoint())
 	require.Equal(t, 3, ledger.AccountCount())
-	require.NoError(t, ledger.Apply(makePayment(1, 2, 0, 9000)), "the exact balance suffices")
+	require.NoError(t, ledger.Execute(makePayment(1, 2, 0, 9000)), "the exact balance suffices")
 }
 
 func TestFundRefusesInvalidAccount(t *testing.T) {
@@ -94,7 +95,7 @@ func TestApplyEntryIsAtomic(t *testing.T) {
 	ledger := newFundedLedger(t, 1)
 	mustApply(t, ledger, makePayment(0, 1, 0, 5))
 	_, err := ledger.ApplyEntry(makeBatch(makePayment(0, 1, 1, 10), makePayment(0, 2, 2, 10), makePayment(0, 2, 2, 10)))
-	require.ErrorIs(t, err, ErrNonceTooLow)
+	require.ErrorIs(t, err, ErrInapplicableEffects)
 	require.ErrorContains(t, err, "payment 2 of block 1")
 	require.Equal(t, 3, ledger.AccountCount())
 
@@ -155,7 +156,7 @@ func TestStaleUndoPositionIsIgnoredAfterWraparound(t *testing.T) {
 	ledger := newFundedLedger(t, 4)
 	mustApply(t, ledger, makePayment(0, 1, 0, 5))
 	// Accounts 0 and 1 keep the positions 0 and 1, which now alias the records of accounts 2 and 3.
-	ledger.journal = chunkList[undoRecord]{start: 1 << 32, end: 1 << 32}
+	ledger.journal.chunkList = chunkList[undoRecord]{start: 1 << 32, end: 1 << 32}
 	version := ledger.Checkpoint()
 	mustApply(t, ledger, makePayment(2, 3, 0, 7))
 	requireBalance(t, ledger, makeAddress(1), version, openingBalance+5)

@@ -99,6 +99,9 @@ func newModelTest(t *testing.T, seed uint64) *modelTest {
 		// The 32-bit positions in the account records wrap around during the test.
 		m.ledger.journal.start, m.ledger.journal.end = 1<<32-100, 1<<32-100
 	}
+	if seed%3 != 0 {
+		m.ledger.Share()
+	}
 	m.addCheckpoint()
 	return m
 }
@@ -125,7 +128,7 @@ func (m *modelTest) applyPayment() {
 	}
 	expected := m.newest.applyPayment(m.genesis, payment)
 	require.ErrorIs(m, m.ledger.Check(payment), expected)
-	require.ErrorIs(m, m.ledger.Apply(payment), expected)
+	require.ErrorIs(m, m.ledger.Execute(payment), expected)
 }
 
 func (m *modelTest) applyNotice() {
@@ -145,6 +148,12 @@ func (m *modelTest) requireState(ledger *Ledger, at Version, expected *modelStat
 			m.Fatalf("account %d at version %d is %v (readable %t), expected %v", index, at, account, isReadable, expected.accounts[makeAddress(index)])
 		}
 	}
+	for index := uint64(0); ledger.reader != nil && index < modelAddressCount; index++ {
+		account, isReadable := ledger.reader.GetAccount(makeAddress(index), at)
+		if !isReadable || account != expected.accounts[makeAddress(index)] {
+			m.Fatalf("shared account %d at version %d is %v (readable %t)", index, at, account, isReadable)
+		}
+	}
 	for index := range byte(modelHashCount) {
 		require.True(m, slices.Equal(expected.getNotices(common.Hash{index}), ledger.GetNotices(common.Hash{index}, at)))
 	}
@@ -162,7 +171,7 @@ func (m *modelTest) requireChanges(from, to *modelState) {
 
 func (m *modelTest) requireSnapshot(expected *modelState) {
 	var file bytes.Buffer
-	require.NoError(m, m.ledger.WriteSnapshot(&file, m.genesis.BuildSeal(), expected.version, nil))
+	require.NoError(m, m.ledger.WriteSnapshot(&file, m.genesis.BuildSeal(), expected.version))
 	loaded, _, err := ReadSnapshot(&file, m.genesis)
 	require.NoError(m, err)
 	require.Equal(m, len(expected.accounts), loaded.AccountCount())
@@ -189,6 +198,9 @@ func (m *modelTest) runStep() {
 	case choice < 189:
 		original := m.ledger
 		m.ledger = original.Clone()
+		if original.reader != nil {
+			m.ledger.Share()
+		}
 		original.Revert(m.checkpoints[0].version)
 		original.Close()
 	case choice < 190:

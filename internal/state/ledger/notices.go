@@ -33,7 +33,7 @@ func (l *Ledger) ApplyNotice(notice chain.Notice) {
 	if slices.Contains(l.notices.getNotices(notice.Hash, Version(l.journal.end)), notice) {
 		return
 	}
-	l.journal.appendElement().subject = noticeSubject
+	l.appendNoticeUndo()
 	l.notices.addNotice(notice, Version(l.journal.end))
 }
 

@@ -27,9 +27,9 @@ func (x *accountIndex) loadSlots(hashes []uint64) (sum uint32) {
 }
 
 //go:noinline
-func (t *accountTable) loadRecords(indexes []uint32) (sum uint32) {
-	for _, index := range indexes {
-		sum += t.getRecord(index).newestUndo
+func (t *accountTable) loadRecords(hints []accountHints) (sum uint32) {
+	for _, hint := range hints {
+		sum += t.getRecord(hint.sender).newestUndo + t.getRecord(hint.receiver).newestUndo
 	}
 	return sum
 }
@@ -45,47 +45,62 @@ func (t *accountTable) prefetchSlots(index *accountIndex, first uint32, hashes [
 }
 
 //go:noinline
-func (l *Ledger) loadNewestUndos(indexes []uint32) (sum uint32) {
-	for _, index := range indexes {
-		if position, isRetained := l.locateNewestUndo(l.accounts.getRecord(index), l.journal.start); isRetained {
-			sum += l.journal.getElement(position).subject
+func (l *Ledger) loadNewestUndos(hints []accountHints) (sum uint32) {
+	for _, hint := range hints {
+		for _, index := range [...]uint32{hint.sender, hint.receiver} {
+			if position, isRetained := l.journal.locateNewestUndo(l.accounts.getRecord(index), l.journal.start); isRetained {
+				sum += l.journal.getElement(position).subject
+			}
 		}
 	}
 	return sum
 }
 
-// accountHints holds the likely indexes of the sender and the receiver of each of some payments. Any value is safe.
-type accountHints [PrefetchPaymentCount][2]uint32
-
-// Prefetch loads what Apply will read for at most PrefetchPaymentCount payments into the CPU's cache.
-func (l *Ledger) Prefetch(payments []*chain.Payment) {
-	defer runtime.KeepAlive(l)
-	l.prefetchAccounts(payments, new(accountHints))
+// accountHints holds the likely indexes of the sender and the receiver of a payment. Any value is safe.
+type accountHints struct {
+	sender, receiver uint32
 }
 
-func (l *Ledger) prefetchAccounts(payments []*chain.Payment, hints *accountHints) {
-	t := &l.accounts
-	if t.count < recordsPerPage {
+// prefetchedHints holds the hints of the payments of the last Prefetch, which are likely to be applied in that order.
+type prefetchedHints struct {
+	hints      [PrefetchPaymentCount]accountHints
+	takenCount uint
+}
+
+func (p *prefetchedHints) takeHints() accountHints {
+	p.takenCount++
+	return p.hints[(p.takenCount-1)%PrefetchPaymentCount]
+}
+
+// Prefetch loads what the next calls of Execute will read, for at most PrefetchPaymentCount payments, into the CPU's cache.
+func (l *Ledger) Prefetch(payments []*chain.Payment) {
+	defer runtime.KeepAlive(l)
+	if l.accounts.count < recordsPerPage {
 		return
 	}
 	hashes := make([]uint64, 0, prefetchCount)
 	for _, payment := range payments {
 		hashes = append(hashes, hashAddress(&payment.Sender), hashAddress(&payment.To))
 	}
-	t.index.loadSlots(hashes)
+	hints := l.prefetched.hints[:len(payments)]
+	l.prefetched.takenCount = 0
+	l.accounts.findHints(hashes, hints)
+	l.accounts.loadRecords(hints)
+	l.loadNewestUndos(hints)
+}
 
-	indexes := make([]uint32, 0, prefetchCount)
-	for hashIndex, hash := range hashes {
-		indexes = append(indexes, t.index.findCandidate(hash))
-		hints[hashIndex/2][hashIndex%2] = indexes[hashIndex]
+// findHints sets each of hints from two elements of hashes. It reads no record, so an index is only the first one in
+// the probe sequence whose hash bits match. The table must not be empty.
+func (t *accountTable) findHints(hashes []uint64, hints []accountHints) {
+	t.index.loadSlots(hashes)
+	for index := range hints {
+		hints[index] = accountHints{t.index.findCandidate(hashes[2*index]), t.index.findCandidate(hashes[2*index+1])}
 	}
-	t.loadRecords(indexes)
-	l.loadNewestUndos(indexes)
 }
 
 // findHintedAccount is findAccount, and needs no hash if hint is the result.
 func (t *accountTable) findHintedAccount(address *common.Address, hint uint32) (index uint32, exists bool) {
-	if hint < t.count && t.getRecord(hint).address == *address {
+	if hint < t.count && isSameAddress(&t.getRecord(hint).address, address) {
 		return hint, true
 	}
 	return t.findAccount(address)

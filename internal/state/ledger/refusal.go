@@ -16,6 +16,8 @@ var (
 	ErrNonceTooHigh      = errors.New("nonce too high")
 	ErrInsufficientFunds = errors.New("insufficient funds for gas * price + value")
 	ErrRejected          = errors.New("permanently rejected")
+	// ErrUnknownPaymentType refuses a payment with explicit effects, which no rule of this version computes.
+	ErrUnknownPaymentType = errors.New("payment type has no rule in this version")
 )
 
 // RefusalError says why a payment cannot be executed on the newest state.
@@ -33,7 +35,7 @@ func (e *RefusalError) Error() string {
 	switch {
 	case errors.Is(e.Reason, ErrRejected):
 		return fmt.Sprintf("%s (%v)", e.Rejection, e.Reason)
-	case errors.Is(e.Reason, chain.ErrFeeCapTooLow):
+	case errors.Is(e.Reason, chain.ErrFeeCapTooLow), errors.Is(e.Reason, ErrUnknownPaymentType):
 		return e.Reason.Error()
 	case errors.Is(e.Reason, ErrInsufficientFunds):
 		cost := new(big.Int).Add(e.Value.ToBig(), e.Fee.ToBig())

@@ -2,15 +2,12 @@ package ledger
 
 import (
 	"fmt"
-	"math/bits"
 	"runtime"
 	"slices"
 	"sync/atomic"
 
-	"github.com/ethereum/go-ethereum/common"
-	"github.com/holiman/uint256"
-
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/effects"
 )
 
 // minParallelPaymentCount is the number of payments that is worth a task of its own.
@@ -19,13 +16,14 @@ const minParallelPaymentCount = 1024
 // Replayer applies final blocks to a ledger that nothing else uses, several times faster than ApplyEntry.
 //
 // A block takes two steps. First all cores parse its batches and look up their addresses, which only reads the
-// table. Then one core changes the accounts in order. A final block is never reverted, so nothing is journaled, and
-// no payment is hashed. Nonces and funds are checked as in Apply; the fee cap and the rejection
-// notices, which do not affect the result, are not. The zero value is ready, and keeps its buffers between blocks.
+// table. Then one core applies the effects in order. A final block is never reverted, so nothing is journaled, and
+// no payment is hashed. The zero value is ready, and keeps its buffers between blocks.
 type Replayer struct {
-	transfers []chain.Transfer
-	// indexes holds the hints for the sender and the receiver of each transfer.
-	indexes []uint32
+	// payments and hints have an element for each payment of the block.
+	payments []effects.Effects
+	hints    []accountHints
+	// transfers is the memory of the first transfer of each payment.
+	transfers []effects.Transfer
 }
 
 // ReplayBlock applies the block that follows the ledger's newest state, and releases all earlier versions. The
@@ -59,21 +57,20 @@ func (r *Replayer) resolveBatches(table *accountTable, block *chain.Block) error
 		}
 		paymentCount = int(entry.Count)
 	}
+	r.payments = slices.Grow(r.payments[:0], paymentCount)[:paymentCount]
+	r.hints = slices.Grow(r.hints[:0], paymentCount)[:paymentCount]
 	r.transfers = slices.Grow(r.transfers[:0], paymentCount)[:paymentCount]
-	r.indexes = slices.Grow(r.indexes[:0], 2*paymentCount)[:2*paymentCount]
 	var failure atomic.Pointer[error]
 	entriesPerTask := max(1, len(block.Entries)*minParallelPaymentCount/max(1, paymentCount))
 	runInParallel(len(block.Entries), entriesPerTask, func(first, end int) {
 		for _, entry := range block.Entries[first:end] {
-			if entry.Kind != chain.KindBatch {
-				continue
-			}
-			if err := entry.DecodeTransfers(r.transfers[entry.FirstIndex:entry.Count]); err != nil {
+			if err := r.decodeEffects(entry); err != nil {
 				failure.Store(&err)
 			}
 		}
-		for start, stop := int(block.Entries[first].FirstIndex), int(block.Entries[end-1].Count); start < stop; start += prefetchCount / 2 {
-			table.resolveAddresses(r.transfers[start:min(start+prefetchCount/2, stop)], r.indexes[2*start:])
+		stop := int(block.Entries[end-1].Count)
+		for start := int(block.Entries[first].FirstIndex); start < stop; start += PrefetchPaymentCount {
+			r.findHints(table, start, min(start+PrefetchPaymentCount, stop))
 		}
 	})
 	if err := failure.Load(); err != nil {
@@ -82,74 +79,41 @@ func (r *Replayer) resolveBatches(table *accountTable, block *chain.Block) error
 	return nil
 }
 
-// resolveAddresses sets two elements of indexes for each of at most prefetchCount/2 transfers. It reads no record,
-// so an index is only the first one in the probe sequence whose hash bits match.
-func (t *accountTable) resolveAddresses(transfers []chain.Transfer, indexes []uint32) {
-	if t.count == 0 {
-		clear(indexes[:2*len(transfers)])
+func (r *Replayer) decodeEffects(entry *chain.Entry) error {
+	if entry.Kind != chain.KindBatch {
+		return nil
+	}
+	for index := entry.FirstIndex; index < entry.Count; index++ {
+		r.payments[index].Transfers = r.transfers[index : index : index+1]
+	}
+	return entry.DecodeEffects(r.payments[entry.FirstIndex:entry.Count])
+}
+
+// findHints sets the hints of at most PrefetchPaymentCount payments, from first up to end.
+func (r *Replayer) findHints(table *accountTable, first, end int) {
+	if table.count == 0 {
+		clear(r.hints[first:end])
 		return
 	}
 	hashes := make([]uint64, 0, prefetchCount)
-	for index := range transfers {
-		hashes = append(hashes, hashAddress(&transfers[index].Sender), hashAddress(&transfers[index].To))
+	for index := first; index < end; index++ {
+		hashes = append(hashes, hashAddress(&r.payments[index].Sender), hashAddress(&r.transfers[index].To))
 	}
-	t.index.loadSlots(hashes)
-	for offset, hash := range hashes {
-		indexes[offset] = t.index.findCandidate(hash)
-	}
-}
-
-// findCandidate returns the first account in the probe sequence of hash that has its hash bits, or 0.
-func (x *accountIndex) findCandidate(hash uint64) uint32 {
-	mask := x.getMask()
-	for slot, tag := splitHash(hash, mask); x.elements[slot] != 0; slot = (slot + 1) & mask {
-		if value := x.elements[slot]; value&^mask == tag {
-			return value&mask - 1
-		}
-	}
-	return 0
+	table.findHints(hashes, r.hints[first:end])
 }
 
 func (r *Replayer) replayBatch(l *Ledger, batch *chain.Entry) error {
 	l.SelectBlock(batch.Block)
-	table, baseFee, feeAccount := &l.accounts, l.fees.baseFee, &l.fees.account
-	var feeIndex uint32
-	for index := int(batch.FirstIndex); index < int(batch.Count); index++ {
-		if (index-int(batch.FirstIndex))%(prefetchCount/2) == 0 && table.count > 0 {
-			table.loadRecords(r.indexes[2*index : min(2*index+prefetchCount, 2*int(batch.Count))])
+	l.isReplaying = true
+	defer func() { l.isReplaying = false }()
+	for index := batch.FirstIndex; index < batch.Count; index++ {
+		if (index-batch.FirstIndex)%PrefetchPaymentCount == 0 && l.accounts.count > 0 {
+			l.accounts.loadRecords(r.hints[index:min(index+PrefetchPaymentCount, batch.Count)])
 		}
-		transfer := &r.transfers[index]
-		var fee, cost uint256.Int
-		fee[1], fee[0] = bits.Mul64(baseFee, transfer.GasUsed)
-		senderIndex, exists := table.findHintedAccount(&transfer.Sender, r.indexes[2*index])
-		if !exists {
-			return fmt.Errorf("payment %d: %w: sender %s has no account", index, ErrInsufficientFunds, transfer.Sender)
+		if err := l.applyEffects(&r.payments[index], r.hints[index]); err != nil {
+			return fmt.Errorf("payment %d: %w", index, err)
 		}
-		sender := table.getRecord(senderIndex)
-		if sender.Nonce != transfer.Nonce {
-			return fmt.Errorf("payment %d has nonce %d, expected %d", index, transfer.Nonce, sender.Nonce)
-		}
-		if _, isOverflow := cost.AddOverflow(&fee, &transfer.Value); isOverflow || sender.Balance.Lt(&cost) {
-			return fmt.Errorf("payment %d: %w: balance %s, value %s, fee %s", index, ErrInsufficientFunds, sender.Balance.Dec(), transfer.Value.Dec(), fee.Dec())
-		}
-		sender.Nonce++
-		sender.Balance.Sub(&sender.Balance, &cost)
-		table.addToBalance(&transfer.To, r.indexes[2*index+1], &transfer.Value)
-		feeIndex = table.addToBalance(feeAccount, feeIndex, &fee)
 	}
+	l.creditCollectedFees()
 	return nil
-}
-
-// addToBalance is Ledger.creditAccount without the journal.
-func (t *accountTable) addToBalance(address *common.Address, hint uint32, amount *uint256.Int) uint32 {
-	if amount.IsZero() {
-		return hint
-	}
-	index, exists := t.findHintedAccount(address, hint)
-	if !exists {
-		index = t.createAccount(address, forThroughput)
-	}
-	balance := &t.getRecord(index).Balance
-	balance.Add(balance, amount)
-	return index
 }

@@ -29,7 +29,7 @@ func makeUndecodedBlock(t testing.TB, number uint64, payments []*chain.Payment, 
 	return block
 }
 
-func TestReplayEqualsApplyEntry(t *testing.T) {
+func TestReplayEqualsExecuteEntry(t *testing.T) {
 	const fundedCount, changeHeight = 300, 1 + chain.MinNoticeBlockCount
 	applied, random, nonces := newFundedLedger(t, fundedCount), rand.New(rand.NewPCG(1, 2)), map[uint64]uint64{}
 	applied.loadConfigChanges(0, []chain.ConfigChange{{Height: changeHeight, Setting: chain.SettingBaseFee, Value: chain.EncodeInteger(3)}})
@@ -46,17 +46,17 @@ func TestReplayEqualsApplyEntry(t *testing.T) {
 		block := makeUndecodedBlock(t, changeHeight-2+uint64(offset), payments, batchLength)
 		require.NoError(t, replayer.ReplayBlock(replayed, block))
 		for _, entry := range block.Entries {
-			_, err := applied.ApplyEntry(entry)
+			_, err := applied.ExecuteEntry(entry)
 			require.NoError(t, err)
 		}
 		require.True(t, bytes.Equal(encodeSnapshot(t, applied, applied.Checkpoint()), encodeSnapshot(t, replayed, replayed.Checkpoint())), "block %d", offset)
 	}
 }
 
-func TestReplayRefusesPaymentsThatApplyRefuses(t *testing.T) {
+func TestReplayRefusesInapplicableEffects(t *testing.T) {
 	for expected, payments := range map[string][]*chain.Payment{
 		"has nonce 0, expected 1": {makeEncodedPayment(t, 0, 1, 0, 1, nil), makeEncodedPayment(t, 0, 1, 0, 2, nil)},
-		"has no account":          {makeEncodedPayment(t, 5, 1, 0, 1, nil)},
+		"balance 0, debit":        {makeEncodedPayment(t, 5, 1, 0, 1, nil)},
 		"insufficient funds":      {makeEncodedPayment(t, 0, 5, 0, 1, nil), makeEncodedPayment(t, 5, 1, 0, 1, nil)},
 		"malformed entry":         {makePayment(0, 1, 0, 1)},
 	} {

@@ -8,7 +8,7 @@ import (
 	"io"
 	"runtime"
 	"sort"
-	"sync"
+	"sync/atomic"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/rlp"
@@ -25,8 +25,9 @@ const (
 	snapshotMagic            = "ZNZBSNAP"
 	// EncodedAccountBytes is the size of the result of AppendAccount.
 	EncodedAccountBytes = common.AddressLength + 8 + 32
-	// framePayloadBytes is the size at which a frame is cut. It bounds how long WriteSnapshot holds the lock.
+	// framePayloadBytes is the size at which a frame is cut.
 	framePayloadBytes = 128 << 10
+	accountsPerFrame  = (framePayloadBytes + EncodedAccountBytes - 1) / EncodedAccountBytes
 )
 
 // Errors of WriteSnapshot and ReadSnapshot.
@@ -65,55 +66,55 @@ func decodeAccount(encoded *[EncodedAccountBytes]byte, record *accountRecord) {
 	}
 }
 
-// WriteSnapshot writes the state at a version, which is the state after seal. It holds lock while it reads
-// one frame from the ledger and never while it writes, so the ledger's writer can go on. lock may be a read
-// lock, or nil if there is no concurrent writer. Until it returns, the writer must not revert below the
-// version. If the writer releases the version or closes the ledger, the result is ErrVersionUnavailable.
-func (l *Ledger) WriteSnapshot(writer io.Writer, seal *chain.Entry, at Version, lock sync.Locker) error {
+// Snapshot describes the state at one version, for a Reader that writes it later. It is immutable.
+type Snapshot struct {
+	genesis *chain.Genesis
+	// header lacks the genesis hash.
+	header snapshotHeader
+	at     Version
+	// notices may be read up to header.NoticeCount. The writer changes only later ones.
+	notices chunkList[noticeRecord]
+}
+
+// PrepareSnapshot describes the state at a readable version, which is the state after seal. It copies no account.
+func (l *Ledger) PrepareSnapshot(seal *chain.Entry, at Version) *Snapshot {
 	defer runtime.KeepAlive(l)
-	if lock == nil {
-		lock = new(sync.Mutex)
+	l.requireReadable(at)
+	header := snapshotHeader{
+		Seal:          seal,
+		AccountCount:  uint64(l.countAccounts(at)),
+		NoticeCount:   uint64(l.notices.countNotices(at)),
+		ConfigChanges: l.GetScheduleAt(at).Changes,
 	}
-	frames := frameWriter{writer: writer}
-	writeFrame := func(appendPayload func([]byte) []byte) error {
-		return frames.writeFrame(func(buffer []byte) ([]byte, error) {
-			lock.Lock()
-			defer lock.Unlock()
-			if err := l.checkReadable(at); err != nil {
-				return nil, err
-			}
-			return appendPayload(buffer), nil
-		})
-	}
-	lock.Lock()
-	header, version := snapshotHeader{Seal: seal, ConfigChanges: l.GetScheduleAt(at).Changes}, uint32(unchangedSnapshotVersion)
-	lock.Unlock()
-	if len(header.ConfigChanges) > 0 {
-		version = SnapshotFormatVersion
-	}
-	if _, err := writer.Write(binary.LittleEndian.AppendUint32([]byte(snapshotMagic), version)); err != nil {
+	return &Snapshot{genesis: l.genesis, header: header, at: at, notices: l.notices.records}
+}
+
+// Seal returns the seal after which the state is.
+func (s *Snapshot) Seal() *chain.Entry { return s.header.Seal }
+
+// WriteSnapshot writes the state at a version, which is the state after seal. No writer may run meanwhile.
+func (l *Ledger) WriteSnapshot(writer io.Writer, seal *chain.Entry, at Version) error {
+	defer runtime.KeepAlive(l)
+	if err := l.checkReadable(at); err != nil {
 		return fmt.Errorf("write snapshot: %w", err)
 	}
-	err := writeFrame(func(buffer []byte) []byte {
-		header.GenesisHash = l.genesis.ComputeHash()
-		header.AccountCount, header.NoticeCount = uint64(l.countAccounts(at)), uint64(l.notices.countNotices(at))
-		return append(buffer, chain.MustEncodeRLP(&header)...)
-	})
-	for index := uint32(0); err == nil && uint64(index) < header.AccountCount; {
-		err = writeFrame(func(buffer []byte) []byte {
-			for ; uint64(index) < header.AccountCount && len(buffer) < framePayloadBytes; index++ {
-				buffer = AppendAccount(buffer, &l.accounts.getRecord(index).address, l.readAccount(index, at))
-			}
-			return buffer
-		})
+	var reader Reader
+	var journalEnd atomic.Uint64
+	journalEnd.Store(l.journal.end)
+	reader.tables.Store(l.describeTables(&journalEnd))
+	return reader.WriteSnapshot(writer, l.PrepareSnapshot(seal, at))
+}
+
+// WriteSnapshot writes a snapshot of the reader's ledger. Until it returns, the ledger's writer must not revert below the
+// snapshot's version. If it releases that version, the result is ErrVersionUnavailable.
+func (r *Reader) WriteSnapshot(writer io.Writer, snapshot *Snapshot) error {
+	frames := &frameWriter{writer: writer}
+	err := snapshot.writeHeader(frames)
+	if err == nil {
+		err = r.writeAccounts(frames, snapshot)
 	}
-	for position := uint64(0); err == nil && position < header.NoticeCount; {
-		err = writeFrame(func(buffer []byte) []byte {
-			for ; position < header.NoticeCount && len(buffer) < framePayloadBytes; position++ {
-				buffer = append(buffer, chain.MustEncodeRLP(&l.notices.records.getElement(position).Notice)...)
-			}
-			return buffer
-		})
+	if err == nil {
+		err = snapshot.writeNotices(frames)
 	}
 	if err != nil {
 		return fmt.Errorf("write snapshot: %w", err)
@@ -121,10 +122,60 @@ func (l *Ledger) WriteSnapshot(writer io.Writer, seal *chain.Entry, at Version, 
 	return nil
 }
 
+func (s *Snapshot) writeHeader(frames *frameWriter) error {
+	header := s.header
+	header.GenesisHash = s.genesis.ComputeHash()
+	version := uint32(unchangedSnapshotVersion)
+	if len(header.ConfigChanges) > 0 {
+		version = SnapshotFormatVersion
+	}
+	if _, err := frames.writer.Write(binary.LittleEndian.AppendUint32([]byte(snapshotMagic), version)); err != nil {
+		return err
+	}
+	return frames.writeFrame(func(buffer []byte) []byte { return append(buffer, chain.MustEncodeRLP(&header)...) })
+}
+
+func (r *Reader) writeAccounts(frames *frameWriter, snapshot *Snapshot) error {
+	accountCount := uint32(snapshot.header.AccountCount)
+	records := make([]accountRecord, min(accountsPerFrame, accountCount))
+	for first := uint32(0); first < accountCount; first += accountsPerFrame {
+		records = records[:min(accountsPerFrame, accountCount-first)]
+		if !r.readRecords(records, snapshot.at, func(*accountTable) (uint32, bool) { return first, true }) {
+			return fmt.Errorf("%w: version %d was released at account %d of %d",
+				ErrVersionUnavailable, snapshot.at, first, accountCount)
+		}
+		err := frames.writeFrame(func(buffer []byte) []byte {
+			for index := range records {
+				buffer = AppendAccount(buffer, &records[index].address, &records[index].Account)
+			}
+			return buffer
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Snapshot) writeNotices(frames *frameWriter) error {
+	for position := uint64(0); position < s.header.NoticeCount; {
+		err := frames.writeFrame(func(buffer []byte) []byte {
+			for ; position < s.header.NoticeCount && len(buffer) < framePayloadBytes; position++ {
+				buffer = append(buffer, chain.MustEncodeRLP(&s.notices.getElement(position).Notice)...)
+			}
+			return buffer
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // countAccounts returns the number of accounts at a readable version. They are a prefix of the table.
 func (l *Ledger) countAccounts(at Version) int {
 	return sort.Search(l.AccountCount(), func(index int) bool {
-		undo := l.findOldestUndo(uint32(index), at)
+		undo := l.journal.findOldestUndo(uint32(index), l.accounts.getRecord(uint32(index)), at)
 		return undo != nil && undo.subject&createdFlag != 0
 	})
 }

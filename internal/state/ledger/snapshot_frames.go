@@ -26,15 +26,12 @@ type frameWriter struct {
 }
 
 // writeFrame writes the payload that appendPayload appends to its argument.
-func (w *frameWriter) writeFrame(appendPayload func([]byte) ([]byte, error)) error {
-	frame, err := appendPayload(binary.LittleEndian.AppendUint32(w.buffer[:0], 0))
-	if err != nil {
-		return err
-	}
+func (w *frameWriter) writeFrame(appendPayload func([]byte) []byte) error {
+	frame := appendPayload(binary.LittleEndian.AppendUint32(w.buffer[:0], 0))
 	binary.LittleEndian.PutUint32(frame, uint32(len(frame)-frameLengthBytes))
 	w.checksum = crc32.Update(w.checksum, checksumTable, frame)
 	w.buffer = binary.LittleEndian.AppendUint32(frame, w.checksum)
-	_, err = w.writer.Write(w.buffer)
+	_, err := w.writer.Write(w.buffer)
 	return err
 }
 

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io"
 	"slices"
-	"sync"
 	"testing"
 	"testing/iotest"
 
@@ -21,7 +20,7 @@ func (f writerFunc) Write(data []byte) (int, error) { return f(data) }
 
 func encodeSnapshot(t testing.TB, ledger *Ledger, at Version) []byte {
 	var file bytes.Buffer
-	require.NoError(t, ledger.WriteSnapshot(&file, ledger.genesis.BuildSeal(), at, nil))
+	require.NoError(t, ledger.WriteSnapshot(&file, ledger.genesis.BuildSeal(), at))
 	return file.Bytes()
 }
 
@@ -34,12 +33,10 @@ func TestSnapshotIsUnaffectedByWritesBetweenFrames(t *testing.T) {
 	version := ledger.Checkpoint()
 	expected := encodeSnapshot(t, ledger, version)
 
-	var lock sync.Mutex
 	var file bytes.Buffer
 	var nonce uint64
 	writer := writerFunc(func(frame []byte) (int, error) {
-		require.True(t, lock.TryLock(), "the lock is held during a write")
-		defer lock.Unlock()
+		require.False(t, ledger.isBeingRead(), "a read is in progress during a write")
 		for range 1000 {
 			mustApply(t, ledger, makePayment(accountCount-1, nonce*7%(2*accountCount), nonce, 1))
 			nonce++
@@ -48,7 +45,7 @@ func TestSnapshotIsUnaffectedByWritesBetweenFrames(t *testing.T) {
 		}
 		return file.Write(frame)
 	})
-	require.NoError(t, ledger.WriteSnapshot(writer, ledger.genesis.BuildSeal(), version, &lock))
+	require.NoError(t, ledger.Share().WriteSnapshot(writer, ledger.PrepareSnapshot(ledger.genesis.BuildSeal(), version)))
 	require.Equal(t, expected, file.Bytes())
 
 	file.WriteString("next")
@@ -59,26 +56,24 @@ func TestSnapshotIsUnaffectedByWritesBetweenFrames(t *testing.T) {
 	require.Equal(t, expected, encodeSnapshot(t, loaded, 0))
 }
 
-func TestSnapshotFailsIfVersionIsLost(t *testing.T) {
-	for name, loseVersion := range map[string]func(*Ledger){
-		"release": func(ledger *Ledger) { ledger.Release(ledger.Checkpoint()) }, "close": (*Ledger).Close,
-	} {
-		ledger, writeCount := newFundedLedger(t, 10_000), 0
-		mustApply(t, ledger, makePayment(0, 1, 0, 1))
-		writer := writerFunc(func(frame []byte) (int, error) {
-			if writeCount++; writeCount == 3 {
-				loseVersion(ledger)
-			}
-			return len(frame), nil
-		})
-		require.ErrorIs(t, ledger.WriteSnapshot(writer, ledger.genesis.BuildSeal(), 0, nil), ErrVersionUnavailable, name)
-	}
+func TestSnapshotFailsIfVersionIsReleased(t *testing.T) {
+	ledger, writeCount := newFundedLedger(t, 10_000), 0
+	mustApply(t, ledger, makePayment(0, 1, 0, 1))
+	writer := writerFunc(func(frame []byte) (int, error) {
+		writeCount++
+		if writeCount == 3 {
+			ledger.Release(ledger.Checkpoint())
+		}
+		return len(frame), nil
+	})
+	snapshot := ledger.PrepareSnapshot(ledger.genesis.BuildSeal(), 0)
+	require.ErrorIs(t, ledger.Share().WriteSnapshot(writer, snapshot), ErrVersionUnavailable)
 }
 
 func TestSnapshotReportsIOErrors(t *testing.T) {
 	ledger, errDisk := newFundedLedger(t, 1), errors.New("disk failure")
 	writer := writerFunc(func([]byte) (int, error) { return 0, errDisk })
-	require.ErrorIs(t, ledger.WriteSnapshot(writer, ledger.genesis.BuildSeal(), 0, nil), errDisk)
+	require.ErrorIs(t, ledger.WriteSnapshot(writer, ledger.genesis.BuildSeal(), 0), errDisk)
 	_, _, err := ReadSnapshot(iotest.ErrReader(errDisk), ledger.genesis)
 	require.ErrorIs(t, err, errDisk)
 	require.NotErrorIs(t, err, ErrCorruptSnapshot)
@@ -121,7 +116,7 @@ func FuzzReadSnapshot(f *testing.F) {
 		file := bytes.NewBufferString(snapshotMagic + "\x01\x00\x00\x00")
 		frames := frameWriter{writer: file}
 		for _, payload := range [][]byte{chain.MustEncodeRLP(&header), accounts, notices} {
-			require.NoError(t, frames.writeFrame(func(buffer []byte) ([]byte, error) { return append(buffer, payload...), nil }))
+			require.NoError(t, frames.writeFrame(func(buffer []byte) []byte { return append(buffer, payload...) }))
 		}
 		ledger, seal, err := ReadSnapshot(file, genesis)
 		if err != nil {
@@ -134,6 +129,6 @@ func FuzzReadSnapshot(f *testing.F) {
 			actual, _ := ledger.GetAccount(address, 0)
 			require.Equal(t, expected, actual)
 		}
-		require.NoError(t, ledger.WriteSnapshot(io.Discard, seal, 0, nil))
+		require.NoError(t, ledger.WriteSnapshot(io.Discard, seal, 0))
 	})
 }

@@ -81,7 +81,7 @@ func newSyntheticChain(b *testing.B) *syntheticChain {
 // WriteSnapshot writes the genesis accounts.
 func (c *syntheticChain) WriteSnapshot(writer io.Writer) (*chain.Entry, error) {
 	seal := c.genesis.BuildSeal()
-	return seal, c.accounts.WriteSnapshot(writer, seal, 0, nil)
+	return seal, c.accounts.WriteSnapshot(writer, seal, 0)
 }
 
 func (c *syntheticChain) buildPayment(b *testing.B) *chain.Payment {

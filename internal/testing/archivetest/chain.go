@@ -79,7 +79,7 @@ func (c *Chain) EncodeSnapshot(t testing.TB, height uint64) []byte {
 // EncodeLedger returns the snapshot of accounts at seal.
 func EncodeLedger(t testing.TB, accounts *ledger.Ledger, seal *chain.Entry) []byte {
 	var encoded bytes.Buffer
-	require.NoError(t, accounts.WriteSnapshot(&encoded, seal, accounts.Checkpoint(), nil))
+	require.NoError(t, accounts.WriteSnapshot(&encoded, seal, accounts.Checkpoint()))
 	return encoded.Bytes()
 }
 

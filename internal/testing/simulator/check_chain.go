@@ -134,7 +134,7 @@ func (c *cluster) checkFinalBlock(block *chain.Block) {
 		accumulator.Add(content.ComputeLeaf())
 	}
 	for _, entry := range block.Entries {
-		if _, err := h.finalState.ApplyEntry(entry); err != nil {
+		if _, err := h.finalState.ExecuteEntry(entry); err != nil {
 			c.fail(CheckLedger, "final block %d does not execute: %v", block.Number(), err)
 		}
 		for _, notice := range entry.Notices() {

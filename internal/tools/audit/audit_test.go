@@ -117,7 +117,7 @@ func TestMissingAndForeignBlocksFail(t *testing.T) {
 
 func TestWrongOpeningBalancesFail(t *testing.T) {
 	accounts := network.CloneAccounts()
-	require.NoError(t, accounts.Apply(network.SignPayment(0, 0, common.Address{1}, 1, nil)))
+	require.NoError(t, accounts.Execute(network.SignPayment(0, 0, common.Address{1}, 1, nil)))
 	_, err := audit.NewAuditor(network.Genesis, accounts)
 	assert.ErrorContains(t, err, "state root of block 0")
 

@@ -137,7 +137,7 @@ func (a *Auditor) replay(block *chain.Block) error {
 	blockStart := a.accounts.Checkpoint()
 	for _, entry := range block.Entries {
 		before := a.accounts.Checkpoint()
-		after, err := a.accounts.ApplyEntry(entry)
+		after, err := a.accounts.ExecuteEntry(entry)
 		if err != nil {
 			return fmt.Errorf("entry %d cannot be executed: %w", entry.Offset, err)
 		}

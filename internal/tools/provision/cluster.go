@@ -217,7 +217,7 @@ func (c *Cluster) writeAccounts(accounts *ledger.Ledger) error {
 			continue
 		}
 		if err := diskio.WriteFile(getPath(index), func(writer io.Writer) error {
-			return accounts.WriteSnapshot(writer, c.Genesis.BuildSeal(), accounts.Checkpoint(), nil)
+			return accounts.WriteSnapshot(writer, c.Genesis.BuildSeal(), accounts.Checkpoint())
 		}); err != nil {
 			return err
 		}

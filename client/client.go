@@ -229,16 +229,7 @@ func (c *Client) GetGenesisHash(ctx context.Context) (common.Hash, error) {
 	return genesis.ComputeHash(), nil
 }
 
-// getGenesisOfChain is getGenesis, and requires expectedChainID unless that is 0.
-func (c *Client) getGenesisOfChain(ctx context.Context, expectedChainID uint64) (*chain.Genesis, error) {
-	genesis, err := c.getGenesis(ctx)
-	if err == nil && expectedChainID != 0 && expectedChainID != genesis.ChainID {
-		return nil, fmt.Errorf("the gateway reports chain ID %d, expected %d", genesis.ChainID, expectedChainID)
-	}
-	return genesis, err
-}
-
-// getGenesis returns the parameters that a gateway reports. They set the chain ID, fees and timeouts, and verify no proof.
+// getGenesis returns the parameters that a gateway reports. They set fees and timeouts, and verify no proof.
 func (c *Client) getGenesis(ctx context.Context) (*chain.Genesis, error) {
 	if genesis := c.genesis.Load(); genesis != nil {
 		return genesis, nil

@@ -77,6 +77,7 @@ func (c *Client) GetPaymentProof(ctx context.Context, hash common.Hash) (*Paymen
 // ProvePayment fetches a preconfirmed or final payment and its proof, and checks both. Unlike an event or a receipt,
 // the result needs no trust in the gateway: its fields come from the signed transaction whose hash the proof
 // names. Its Status is StatusFinal for a FinalityProof, and otherwise StatusPreconfirmed.
+// It keeps the configuration changes of verifier current: see RefreshConfigChanges.
 func (c *Client) ProvePayment(ctx context.Context, verifier *Verifier, hash common.Hash) (*Payment, *PaymentProof, error) {
 	return c.fetchProvenPayment(ctx, verifier, hash, c.GetPaymentProof)
 }
@@ -91,6 +92,9 @@ func (c *Client) fetchProvenPayment(
 	for failureCount := 0; ; {
 		paymentProof, err := getProof(ctx, hash)
 		if err != nil {
+			return nil, nil, err
+		}
+		if err := c.refreshExpiredChanges(ctx, verifier); err != nil {
 			return nil, nil, err
 		}
 		if err := verifier.VerifyPaymentProof(paymentProof, hash); err != nil {

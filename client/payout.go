@@ -13,6 +13,8 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/crypto"
+
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 )
 
 // The errors of RunPayouts that precede any payment.
@@ -38,7 +40,7 @@ type Payout struct {
 
 // PayoutOptions configures RunPayouts.
 type PayoutOptions struct {
-	// ChainID is as in WalletOptions.
+	// ChainID is as in WalletOptions. A journal that exists needs none, because it names its chain.
 	ChainID uint64
 }
 
@@ -73,7 +75,13 @@ func (c *Client) RunPayouts(ctx context.Context, key *ecdsa.PrivateKey, journalP
 	if err != nil {
 		return nil, err
 	}
-	genesis, err := c.getGenesisOfChain(ctx, options.ChainID)
+	var genesis *chain.Genesis
+	if stored != nil && options.ChainID == 0 {
+		// loadPayouts compares it with the genesis hash of the journal.
+		genesis, err = c.getGenesis(ctx)
+	} else {
+		genesis, err = c.getGenesisForSigning(ctx, options.ChainID)
+	}
 	if err != nil {
 		return nil, err
 	}

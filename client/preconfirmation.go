@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"math/big"
 	"slices"
+	"sync/atomic"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -33,10 +35,15 @@ var ErrInvalidPreconfirmation = proof.ErrInvalid
 type Verifier struct {
 	genesis *chain.Genesis
 	proofs  *proof.Verifier
+	// refreshTime is the start of the last Client.RefreshConfigChanges that succeeded, or nil.
+	refreshTime atomic.Pointer[time.Time]
 }
 
 // NewVerifier returns the Verifier for the contents of a genesis file. Get that file from the
 // chain's operator, not from a gateway: it is all that the Verifier trusts.
+//
+// It accepts a replaced key until it learns of the change. Client.ProvePayment fetches the changes. For offline
+// checks, use LoadVerifier or LearnConfigChanges.
 func NewVerifier(genesisJSON []byte) (*Verifier, error) {
 	genesis, err := chain.ParseGenesis(genesisJSON)
 	if err != nil {

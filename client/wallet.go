@@ -60,8 +60,8 @@ func signWithFees(key *ecdsa.PrivateKey, genesis *chain.Genesis, tip, feeCap *bi
 type WalletOptions struct {
 	// MaxInFlight bounds the payments that have no outcome yet. The default is 4,096.
 	MaxInFlight int
-	// ChainID, if it is not 0, is the only chain that the wallet signs for. Otherwise it takes the gateway's
-	// word, so set it if the key also holds funds on another chain.
+	// ChainID is the only chain that the wallet signs for. The default is the devnet's. For another chain, take it
+	// from the operator's genesis file, not from a gateway.
 	ChainID uint64
 }
 
@@ -127,7 +127,7 @@ type PendingPayment struct {
 
 // NewWallet returns a Wallet for key. Close it when it is no longer needed.
 func (c *Client) NewWallet(ctx context.Context, key *ecdsa.PrivateKey, options WalletOptions) (*Wallet, error) {
-	genesis, err := c.getGenesisOfChain(ctx, options.ChainID)
+	genesis, err := c.getGenesisForSigning(ctx, options.ChainID)
 	if err != nil {
 		return nil, err
 	}

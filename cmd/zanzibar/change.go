@@ -66,7 +66,7 @@ func newChangeCommand() *cobra.Command {
 
 // readGenesis reads the file at path, or the one in the target's directory if path is empty.
 func (t *clusterTarget) readGenesis(path string) (*chain.Genesis, error) {
-	genesis, err := config.ReadGenesis(cmp.Or(path, filepath.Join(t.directory, provision.GenesisName)))
+	genesis, err := config.ReadGenesis(t.getGenesisPath(path))
 	if err != nil {
 		return nil, fmt.Errorf("%w (give --genesis or --dir)", err)
 	}
@@ -299,8 +299,9 @@ func (f *changeFlags) newSubmitCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "submit FILE",
 		Short: "Record the approved changes in FILE on the chain, and wait until they are final",
-		Long:  "Record the approved changes in FILE on the chain, and wait until they are final. It is safe to repeat.",
-		Args:  cobra.ExactArgs(1),
+		Long: "Record the approved changes in FILE on the chain, and wait until they are final. It is safe to repeat.\n" +
+			"It then writes the list of all changes to changes.json beside the genesis, for proof verifiers.",
+		Args: cobra.ExactArgs(1),
 		RunE: f.withGenesis(func(command *cobra.Command, genesis *chain.Genesis, arguments []string) error {
 			proposal, err := changefile.ReadProposal(arguments[0], genesis)
 			if err != nil {
@@ -327,6 +328,12 @@ func (f *changeFlags) newSubmitCommand() *cobra.Command {
 						return err
 					}
 				}
+				// The chain may hold later changes than the file.
+				published := proposed.Changes
+				if schedule.Contains(proposal.Change.ComputeHash()) {
+					published = schedule.Changes
+				}
+				publishChanges(getPublishedChangesPath(f.target.getGenesisPath(f.genesisPath)), published, command.ErrOrStderr())
 				fmt.Fprintf(command.OutOrStdout(), "Final: %s.\n", proposal.Change)
 				if schedule.Contains(proposal.Change.ComputeHash()) {
 					fmt.Fprintf(command.OutOrStdout(), "The chain had that change already. For a new one, propose another file than %s.\n", arguments[0])

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"math/big"
 	"os"
 	"strconv"
@@ -14,6 +15,7 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/spf13/cobra"
 
@@ -27,6 +29,7 @@ func init() { registerCommand(newSendCommand) }
 
 type sendFlags struct {
 	target                                    clusterTarget
+	chainID                                   uint64
 	senderIndex                               uint64
 	keyPath, receiver, value, memo, proofPath string
 	timeout                                   time.Duration
@@ -40,7 +43,7 @@ func newSendCommand() *cobra.Command {
 		Long: "Sign and send one payment, and wait until it is preconfirmed and then final. With no flags, wallet 0\n" +
 			"of the devnet in ./devnet pays 1 unit to wallet 1.",
 		Example: "  zanzibar send --from 3 --to 4 --value 1000 --proof proof.json\n" +
-			"  zanzibar send --url http://gateway.example:8545 --key-file payer.key --to 0x... --value 1000",
+			"  zanzibar send --url http://gateway.example:8545 --chain-id 1800000001 --key-file payer.key --to 0x... --value 1000",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			if flags.keyPath != "" && (!common.IsHexAddress(flags.receiver) || !command.Flags().Changed("value")) {
@@ -58,6 +61,8 @@ func newSendCommand() *cobra.Command {
 	command.Flags().StringVar(&flags.value, "value", "1", "`amount` in the smallest unit, as a decimal integer")
 	command.Flags().StringVar(&flags.memo, "memo", "", "`text` to attach to the payment")
 	command.Flags().StringVar(&flags.proofPath, "proof", "", "`file` to write the payment's proof to, for \"zanzibar verify\"")
+	command.Flags().Uint64Var(&flags.chainID, "chain-id", 0,
+		"`ID` of the chain that --key-file signs for (default: that of the genesis in --dir)")
 	command.Flags().DurationVar(&flags.timeout, "timeout", 35*time.Second, "time limit of the whole command")
 	command.MarkFlagsMutuallyExclusive("from", "key-file")
 	return command
@@ -76,6 +81,25 @@ func (f *sendFlags) loadKey() (*ecdsa.PrivateKey, error) {
 		return nil, fmt.Errorf("--key-file %s does not hold a private key of 64 hex digits", f.keyPath)
 	}
 	return key, nil
+}
+
+// findChainID returns the chain to sign for, or 0 for the devnet's. It takes a node's word only for a public key.
+func (f *sendFlags) findChainID(ctx context.Context, cluster *client.Client) (uint64, error) {
+	if f.chainID != 0 {
+		return f.chainID, nil
+	}
+	if f.keyPath == "" {
+		var reportedID hexutil.Uint64
+		err := cluster.Call(ctx, &reportedID, "eth_chainId")
+		return uint64(reportedID), err
+	}
+	genesis, err := f.target.readGenesis("")
+	if errors.Is(err, fs.ErrNotExist) {
+		return 0, nil
+	} else if err != nil {
+		return 0, err
+	}
+	return genesis.ChainID, nil
 }
 
 func (f *sendFlags) parseTransfer() (transfer client.Transfer, err error) {
@@ -111,8 +135,14 @@ func (f *sendFlags) send(ctx context.Context, output io.Writer) error {
 		return err
 	}
 	defer cluster.Close()
-	wallet, err := cluster.NewWallet(ctx, key, client.WalletOptions{})
+	chainID, err := f.findChainID(ctx, cluster)
 	if err != nil {
+		return err
+	}
+	wallet, err := cluster.NewWallet(ctx, key, client.WalletOptions{ChainID: chainID})
+	if errors.Is(err, client.ErrOtherChain) {
+		return fmt.Errorf("%w, with --chain-id", err)
+	} else if err != nil {
 		return err
 	}
 	defer wallet.Close()

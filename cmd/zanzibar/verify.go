@@ -23,7 +23,6 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/proof"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
-	"github.com/zamora-pay/zanzibar/internal/storage/changefile"
 	"github.com/zamora-pay/zanzibar/internal/tools/audit"
 	"github.com/zamora-pay/zanzibar/internal/tools/provision"
 )
@@ -48,7 +47,7 @@ func newVerifyCommand() *cobra.Command {
 		Use:   "verify [FILE | HASH]",
 		Short: "Check the proof of a payment, or audit the whole chain",
 		Long: "With a FILE (- for standard input), check the preconfirmation or finality proof in it offline, against\n" +
-			"the genesis alone.\n" +
+			"the genesis and, if it lies beside that, the list of key changes in changes.json.\n" +
 			"With a transaction HASH, fetch its proof, check it, and ask whether it was honored or voided.\n" +
 			"With no argument, replay the chain from the genesis and check its links, the signatures of producers\n" +
 			"and senders, all roots, and the conservation of money.\n\n" +
@@ -65,12 +64,12 @@ func newVerifyCommand() *cobra.Command {
 			if len(arguments) == 0 {
 				return flags.auditChain(command, genesis)
 			}
-			return flags.verifyProof(command, genesis, arguments[0])
+			return flags.verifyProof(command, arguments[0])
 		},
 	}
 	flags.target.addFlags(command)
 	command.Flags().StringVar(&flags.genesisPath, "genesis", "", "genesis `file` (default: the one in --dir)")
-	command.Flags().StringVar(&flags.changesPath, "changes", "", "`file` from \"zanzibar change list --json\", to refuse the keys that it replaces")
+	command.Flags().StringVar(&flags.changesPath, "changes", "", "`file` from \"zanzibar change list --json\", in addition to changes.json beside the genesis")
 	command.Flags().BoolVar(&flags.needsOutcome, "outcome", false, "also ask a node whether the position in FILE was honored or voided")
 	command.Flags().StringVar(&flags.accountsPath, "accounts", "", "`file` of opening balances, for an audit (default: that of producer-0 in --dir)")
 	command.Flags().Uint64Var(&flags.lastBlock, "to-block", 0, "`number` of the last block to audit (default: the newest final block)")
@@ -78,7 +77,7 @@ func newVerifyCommand() *cobra.Command {
 	return command
 }
 
-func (f *verifyFlags) verifyProof(command *cobra.Command, genesis *chain.Genesis, argument string) (err error) {
+func (f *verifyFlags) verifyProof(command *cobra.Command, argument string) (err error) {
 	ctx, cancel := context.WithTimeout(command.Context(), f.timeout)
 	defer cancel()
 	var hash common.Hash
@@ -99,24 +98,17 @@ func (f *verifyFlags) verifyProof(command *cobra.Command, genesis *chain.Genesis
 	if err != nil {
 		return err
 	}
-	verifier, err := proof.NewVerifier(genesis)
+	verifier, sources, err := f.loadVerifier(ctx, cluster, command.ErrOrStderr())
 	if err != nil {
 		return err
 	}
-	if f.changesPath != "" {
-		changes, err := changefile.Read(f.changesPath)
-		if err == nil {
-			err = verifier.LearnConfigChanges(changes)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	if err := verifier.VerifyPaymentProof(paymentProof); err != nil {
+	if err := verifier.VerifyPaymentProof(paymentProof, paymentProof.GetClaim().TransactionHash); err != nil {
 		return err
 	}
 	output, claim := command.OutOrStdout(), paymentProof.GetClaim()
-	if printValidProof(output, paymentProof); cluster == nil {
+	printValidProof(output, paymentProof)
+	printAssumedKeys(output, verifier, sources)
+	if cluster == nil {
 		return nil
 	}
 	outcome, err := cluster.GetOutcome(ctx, &client.Preconfirmation{

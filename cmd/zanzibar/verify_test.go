@@ -2,6 +2,8 @@ package main
 
 import (
 	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"strings"
 	"testing"
@@ -39,4 +41,41 @@ func TestProofFileThatShowsAnotherClaimIsRefused(t *testing.T) {
 			assert.ErrorIs(t, read(contents), proof.ErrInvalid, name)
 		}
 	}
+}
+
+func TestVerifyTakesTheChangesBesideTheGenesisAndRemembersThoseOfTheNodes(t *testing.T) {
+	vectors, err := os.ReadFile("../../docs/formats/proof-vectors.json")
+	require.NoError(t, err)
+	steps := gjson.GetBytes(vectors, `scenarios.#(name=="a replaced broker key acknowledges nothing").steps`).Array()
+	t.Chdir(t.TempDir())
+	for name, contents := range map[string]string{
+		"genesis.json": gjson.GetBytes(vectors, "genesis").Raw,
+		"forged.json":  steps[1].Get("proof").Raw,
+		"genuine.json": steps[2].Get("proof").Raw,
+	} {
+		require.NoError(t, os.WriteFile(name, []byte(contents), 0o600))
+	}
+	runVerify := func(arguments ...string) (string, error) {
+		command, output := newRootCommand(), new(strings.Builder)
+		command.SetOut(output)
+		command.SetArgs(append([]string{"verify", "--genesis", "genesis.json", "--timeout", "3s"}, arguments...))
+		err := command.ExecuteContext(t.Context())
+		return output.String(), err
+	}
+	output, err := runVerify("forged.json")
+	require.NoError(t, err)
+	assert.Contains(t, output, "keys: those of the genesis, with 0 configuration changes; no list of changes was found")
+
+	gateway := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		fmt.Fprintf(writer, `{"jsonrpc":"2.0","id":1,"result":%s}`, steps[0].Get("configChanges").Raw)
+	}))
+	defer gateway.Close()
+	_, err = runVerify("forged.json", "--outcome", "--url", gateway.URL)
+	assert.ErrorIs(t, err, proof.ErrInvalid)
+
+	_, err = runVerify("forged.json")
+	assert.ErrorIs(t, err, proof.ErrInvalid)
+	output, err = runVerify("genuine.json")
+	require.NoError(t, err)
+	assert.Contains(t, output, "changes.json")
 }

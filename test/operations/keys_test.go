@@ -54,7 +54,7 @@ func (c *cluster) newPayer() *payer {
 	require.NoError(c.t, err)
 	key, err := crypto.HexToECDSA(c.readFile("funding.key")[len("0x"):])
 	require.NoError(c.t, err)
-	wallet, err := sdk.NewWallet(c.t.Context(), key, client.WalletOptions{})
+	wallet, err := sdk.NewWallet(c.t.Context(), key, client.WalletOptions{ChainID: c.topology.Genesis.ChainID})
 	require.NoError(c.t, err)
 	c.t.Cleanup(func() { wallet.Close(); sdk.Close() })
 	return &payer{cluster: c, client: sdk, wallet: wallet}
@@ -159,6 +159,7 @@ func TestReplaceCompromisedKeysAndChangeTheFee(t *testing.T) {
 	assert.Equal(t, baseFee, receipt.EffectiveGasPrice.Uint64())
 
 	c.writeFile("changes.json", c.runCommand("change", "list", "--json", "--dir", "cluster"))
+	require.FileExists(t, filepath.Join(c.directory, "cluster", "changes.json"), "change submit publishes the list")
 	for index, path := range customer.proofPaths {
 		assert.Equal(t, index >= 4, strings.Contains(c.readFile(path), string(chain.SettingProducerKey)), path)
 		c.runCommand("verify", path, "--genesis", "cluster/genesis.json")

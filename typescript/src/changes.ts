@@ -9,6 +9,10 @@ import { encodeInteger, type Genesis, type SigningKeys } from "./genesis.js";
 import { checkAscending, decodeSignature, isSignedBy, producerQuorum } from "./signature.js";
 
 const maxChangeCount = 1024;
+const changeSampleCount = 3;
+const changeSampleTimeoutMilliseconds = 2000;
+/** Half of the shortest notice of a change: 10 blocks of 100 ms. */
+const changeListLifetimeMilliseconds = 500;
 const newestBlock = 2n ** 64n - 1n;
 const valueByteCounts = { baseFee: 8, feeAccount: 20, producerKey: 32, brokerKey: 32 } as const;
 const keyRoles = { baseFee: undefined, feeAccount: undefined, producerKey: "producers", brokerKey: "brokers" } as const;
@@ -117,7 +121,58 @@ export function getConfigChanges(genesis: Genesis): unknown[] {
 
 type ChangesMethod = { Method: "zanzibar_getConfigChanges"; Parameters: []; ReturnType: unknown };
 
-/** Fetches the chain's changes through a viem client, and passes them to learnConfigChanges. */
-export async function fetchConfigChanges(client: Pick<Client, "request">, genesis: Genesis): Promise<void> {
-  learnConfigChanges(genesis, await client.request<ChangesMethod>({ method: "zanzibar_getConfigChanges", params: [] }));
+type Requester = Pick<Client, "request">;
+
+/** Returns the transports of a fallback client, or else the client, repeated: a balancer spreads its requests. */
+function listChangeSources(client: Requester): Requester[] {
+  const transports = (client as { transport?: { transports?: Requester[] } }).transport?.transports ?? [client];
+  return Array.from({ length: changeSampleCount }, () => transports).flat().slice(0, changeSampleCount);
+}
+
+/** Returns the lists that arrive in time, and that the genesis alone shows to be valid, and the first failure. */
+async function sampleChanges(client: Requester, genesis: Genesis): Promise<{ lists: unknown[]; failure: unknown }> {
+  const lists: unknown[] = [];
+  let failure: unknown;
+  const requests = listChangeSources(client).map(async (source) => {
+    try {
+      const call = { method: "zanzibar_getConfigChanges", params: [] as [] } as const;
+      const list = await source.request<ChangesMethod>(call, { retryCount: 0 });
+      learnConfigChanges({ ...genesis }, list);
+      lists.push(list);
+    } catch (error) {
+      failure ??= error;
+    }
+  });
+  let timer: ReturnType<typeof setTimeout> | undefined;
+  const timeout = new Promise((resolve) => { timer = setTimeout(resolve, changeSampleTimeoutMilliseconds); });
+  await Promise.race([Promise.all(requests), timeout]);
+  clearTimeout(timer);
+  return { lists, failure };
+}
+
+/**
+ * Fetches the chain's changes from up to three gateways of a viem client, and passes them to learnConfigChanges. One
+ * honest gateway suffices. It throws if none sends a valid list within 2 s, or if two signed lists conflict.
+ */
+export async function fetchConfigChanges(client: Requester, genesis: Genesis): Promise<void> {
+  const { lists, failure } = await sampleChanges(client, genesis);
+  if (lists.length === 0) {
+    throw failure ?? new Error(`no gateway sent its configuration changes within ${changeSampleTimeoutMilliseconds} ms`);
+  }
+  for (const list of lists) learnConfigChanges(genesis, list);
+}
+
+/** When the last refreshConfigChanges that got a list started, for each result of parseGenesis. */
+const refreshTimes = new WeakMap<Genesis, number>();
+
+/**
+ * Is fetchConfigChanges, unless the list is recent. If no gateway answers, as none does without a quorum, it leaves the
+ * remembered list: a gateway that withholds the list can as well send an empty one.
+ */
+export async function refreshConfigChanges(client: Requester, genesis: Genesis): Promise<void> {
+  const startTime = performance.now();
+  if (startTime - (refreshTimes.get(genesis) ?? -Infinity) < changeListLifetimeMilliseconds) return;
+  const { lists } = await sampleChanges(client, genesis);
+  for (const list of lists) learnConfigChanges(genesis, list);
+  if (lists.length > 0) refreshTimes.set(genesis, startTime);
 }

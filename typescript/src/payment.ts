@@ -3,6 +3,7 @@ import {
   type Address, type Client, getAddress, type Hash, type Hex, isHex, keccak256, parseTransaction, recoverTransactionAddress, type TransactionSerialized,
 } from "viem";
 
+import { refreshConfigChanges } from "./changes.js";
 import { createObjectDecoder, decodeBoolean, decodeString, decodeUint64 } from "./decode.js";
 import type { Genesis } from "./genesis.js";
 import { InvalidProofError, type ProvenPosition, verifyProof } from "./proof.js";
@@ -52,6 +53,7 @@ const decodeStatus = createObjectDecoder({ status: decodeString, finalHeight: de
 /**
  * Fetches a preconfirmed or final payment and its proof through a viem client, and verifies both, so the result needs no
  * trust in the gateway. Throws NoProofError, InvalidProofError, or another error if no node can answer: then try again.
+ * It also gives genesis the configuration changes that several gateways report, so that it refuses replaced keys.
  *
  * Behind a load balancer each call may reach another gateway, which may be behind or frozen. So a missing answer is
  * requested again, and NoProofError needs a node whose final height advances during the call.
@@ -64,7 +66,9 @@ export async function provePayment(client: Pick<Client, "request">, genesis: Gen
   for (; performance.now() - startTime < proofTimeoutMilliseconds; await new Promise((resolve) => setTimeout(resolve, retryDelayMilliseconds))) {
     // The proof comes first, because a node may wait for the payment to be confirmed before it answers.
     proof ??= await request("zanzibar_getPaymentProof");
-    const rawTransaction = proof === null ? null : await request("eth_getRawTransactionByHash");
+    const [rawTransaction] = proof === null
+      ? [null]
+      : await Promise.all([request("eth_getRawTransactionByHash"), refreshConfigChanges(client, genesis)]);
     if (rawTransaction !== null) {
       if (!isHex(rawTransaction) || keccak256(rawTransaction) !== hash.toLowerCase()) {
         throw new InvalidProofError(`the node did not send the transaction with hash ${hash}`);

@@ -1,7 +1,7 @@
 // Verifies the two kinds of payment proof. docs/verification.md specifies them.
 import { concatHex, encodePacked, fromRlp, type Hash, type Hex, keccak256, sha256 } from "viem";
 
-import { getSigningKeys, learnConfigChanges } from "./changes.js";
+import { getConfigChanges, getSigningKeys, learnConfigChanges } from "./changes.js";
 import {
   createArrayDecoder, createBytesDecoder, createLiteralDecoder, createStrictObjectDecoder, decodeHash, decodeUint32, decodeUint64, isRecord,
 } from "./decode.js";
@@ -23,6 +23,8 @@ export interface ProvenPosition {
   status: "preconfirmed" | "final";
   blockNumber: bigint;
   transactionIndex: number;
+  /** The number of configuration changes that the check knew. A key that a later change has replaced still passes. */
+  configChangeCount: number;
 }
 
 const claimFields = {
@@ -142,7 +144,9 @@ export function verifyProof(genesis: Genesis, proof: unknown, expectedHash: Hash
     learnProofChanges(genesis, decoded);
     if ("type" in decoded) checkFinality(genesis, decoded);
     else checkPreconfirmation(genesis, decoded);
-    return { hash, status: "type" in decoded ? "final" : "preconfirmed", blockNumber: decoded.blockNumber, transactionIndex: decoded.transactionIndex };
+    const { blockNumber, transactionIndex } = decoded;
+    const status = "type" in decoded ? "final" : "preconfirmed";
+    return { hash, status, blockNumber, transactionIndex, configChangeCount: getConfigChanges(genesis).length };
   } catch (cause) {
     throw new InvalidProofError(`invalid proof: ${cause instanceof Error ? cause.message : String(cause)}`, { cause });
   }

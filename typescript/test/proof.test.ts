@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
 
-import { createClient, custom, type Hash, numberToHex } from "viem";
+import { createClient, custom, fallback, type Hash, numberToHex } from "viem";
 
 import { InvalidProofError, NoProofError, parseGenesis, type ProvenPayment, provePayment, verifyPayment, verifyProof } from "../src/index.js";
 import { checkVectors, type VectorFile } from "./vectors.js";
@@ -111,4 +111,21 @@ test("provePayment outlasts a gateway that lacks the payment", async () => {
     proveThroughNode([...missing, proof], [payment.rawTransaction], [frozen, { status: "final" }]),
   ]);
   assert.deepEqual(results.map(({ hash }) => hash), [payment.hash, payment.hash]);
+});
+
+test("provePayment refuses a retired key that another gateway reports", async () => {
+  const steps = file.scenarios.find(({ name }) => name === "a replaced broker key acknowledges nothing")?.steps;
+  const [changes, forged] = [steps?.[0]?.configChanges, steps?.[1]?.proof];
+  assert.ok(forged);
+  const createGateway = (list: unknown) => custom({
+    request: async ({ method }: { method: string }) =>
+      ({ zanzibar_getConfigChanges: list, zanzibar_getPaymentProof: forged })[method] ?? "0x",
+  });
+  for (const falseList of [[], [{}]]) {
+    const ownGenesis = parseGenesis(file.genesis);
+    assert.equal(verifyProof(ownGenesis, forged, forged.transactionHash).configChangeCount, 0);
+    const client = createClient({ transport: fallback([createGateway(falseList), createGateway(changes)]) });
+    await assert.rejects(provePayment(client, ownGenesis, forged.transactionHash), InvalidProofError);
+    assert.throws(() => verifyProof(ownGenesis, forged, forged.transactionHash), InvalidProofError);
+  }
 });

@@ -14,6 +14,9 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 )
 
+// PublishedName is the name of the file beside a genesis file from which proof verifiers take the changes by default.
+const PublishedName = "changes.json"
+
 // Read returns the unverified changes in the file at path.
 func Read(path string) ([]chain.ConfigChange, error) {
 	contents, err := os.ReadFile(path)

@@ -1,0 +1,122 @@
+package client
+
+// A proof that was forged with a retired key omits the change that retired it. So a Verifier takes the list of changes
+// from other sources than the proof: a published file, and several gateways. The list is signed, so one source that
+// has it suffices, and the others can only omit it.
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/storage/changefile"
+)
+
+const (
+	// changeSampleCount is the number of requests for the list. Behind a balancer they reach different gateways.
+	changeSampleCount = 3
+	// changeSampleTimeout bounds the wait for those requests. It exceeds the 500 ms for which a stale node holds a read.
+	changeSampleTimeout = 2 * time.Second
+	// changeListLifetimeBlocks is below the notice of a change, so a list is refreshed before a new change takes effect.
+	changeListLifetimeBlocks = chain.MinNoticeBlockCount / 2
+)
+
+// ErrNoConfigChanges means that no gateway sent a valid list of configuration changes.
+var ErrNoConfigChanges = errors.New("no gateway sent its configuration changes")
+
+// LoadVerifier is NewVerifier for the genesis file at genesisPath. It also learns the configuration changes in the
+// file changes.json of the same directory, if that exists.
+func LoadVerifier(genesisPath string) (*Verifier, error) {
+	genesisJSON, err := os.ReadFile(genesisPath)
+	if err != nil {
+		return nil, err
+	}
+	verifier, err := NewVerifier(genesisJSON)
+	if err != nil {
+		return nil, err
+	}
+	changesPath := filepath.Join(filepath.Dir(genesisPath), changefile.PublishedName)
+	changes, err := changefile.Read(changesPath)
+	if errors.Is(err, fs.ErrNotExist) {
+		return verifier, nil
+	} else if err != nil {
+		return nil, err
+	}
+	if err := verifier.LearnConfigChanges(changes); err != nil {
+		return nil, fmt.Errorf("%s does not fit %s: %w", changesPath, genesisPath, err)
+	}
+	return verifier, nil
+}
+
+// RefreshConfigChanges gives verifier the configuration changes that up to three gateways report within 2 s.
+// ProvePayment and VerifyPayment call it. It fails with ErrNoConfigChanges if none answers, and with
+// ErrInvalidConfigChange if two signed lists conflict, which suggests that retired producer keys were stolen.
+func (c *Client) RefreshConfigChanges(ctx context.Context, verifier *Verifier) error {
+	startTime := time.Now()
+	ctx, cancel := context.WithTimeout(ctx, changeSampleTimeout)
+	defer cancel()
+	answers := make(chan *chain.Schedule, changeSampleCount)
+	for _, target := range c.selectChangeSources() {
+		go func() { answers <- target.fetchSchedule(ctx, verifier.genesis, startTime.Add(changeSampleTimeout)) }()
+	}
+	hasList := false
+	for range changeSampleCount {
+		schedule := <-answers
+		if schedule == nil {
+			continue
+		}
+		if err := verifier.LearnConfigChanges(schedule.Changes); err != nil {
+			return err
+		}
+		hasList = true
+	}
+	if !hasList {
+		return ErrNoConfigChanges
+	}
+	verifier.refreshTime.Store(&startTime)
+	return nil
+}
+
+// refreshExpiredChanges lets a proof be checked with the remembered list if no gateway answers, as none does without
+// a quorum. A refusal to go on would protect nobody: a gateway that withholds the list can as well send an empty one.
+func (c *Client) refreshExpiredChanges(ctx context.Context, verifier *Verifier) error {
+	refreshTime := verifier.refreshTime.Load()
+	if refreshTime != nil && time.Since(*refreshTime) < changeListLifetimeBlocks*verifier.genesis.Interval() {
+		return nil
+	}
+	if err := c.RefreshConfigChanges(ctx, verifier); !errors.Is(err, ErrNoConfigChanges) {
+		return err
+	}
+	return nil
+}
+
+// selectChangeSources returns changeSampleCount gateways: the current one and those after it that have no penalty,
+// with repeats if they are too few.
+func (c *Client) selectChangeSources() []*gateway {
+	current, _ := c.selectGateway()
+	index := slices.Index(c.gateways, current)
+	others := slices.DeleteFunc(slices.Concat(c.gateways[index+1:], c.gateways[:index]), (*gateway).isPenalized)
+	return slices.Repeat(append([]*gateway{current}, others...), changeSampleCount)[:changeSampleCount]
+}
+
+// fetchSchedule returns nil unless the gateway sends a valid list. It penalizes a gateway that is silent at deadline.
+func (g *gateway) fetchSchedule(ctx context.Context, genesis *chain.Genesis, deadline time.Time) *chain.Schedule {
+	var changes []ConfigChange
+	if g.rpc.CallContext(ctx, &changes, "zanzibar_getConfigChanges") != nil {
+		if now := time.Now(); !now.Before(deadline) {
+			g.timeoutTime.Store(&now)
+		}
+		return nil
+	}
+	schedule, err := chain.Schedule{Genesis: genesis}.Merge(changes)
+	if err != nil {
+		return nil
+	}
+	return &schedule
+}

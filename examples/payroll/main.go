@@ -14,6 +14,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/crypto"
 
 	"github.com/zamora-pay/zanzibar/client"
@@ -27,6 +28,7 @@ var (
 	inputPath   = flag.String("file", "examples/payroll/salaries.csv", "CSV file with the columns address, amount and optionally memo")
 	tokenPath   = flag.String("token-file", "", "file with a token for a private chain (default: $ZANZIBAR_TOKEN)")
 	journalPath = flag.String("journal", "", "journal of this payroll; a new one pays everyone again (default: FILE.CHAIN.journal)")
+	chainID     = flag.Uint64("chain-id", 0, "chainId of the genesis file, which PAYROLL_KEY signs for (default: the devnet's)")
 	timeout     = flag.Duration("timeout", 10*time.Minute, "time limit of the run")
 )
 
@@ -86,8 +88,15 @@ func runPayroll(ctx context.Context) error {
 		*journalPath = fmt.Sprintf("%s.%x.journal", *inputPath, genesisHash[:4])
 	}
 
+	if *chainID == 0 && os.Getenv("PAYROLL_KEY") == "" {
+		// Only a key that is public anyway may sign for whatever chain the gateway names.
+		if err := chain.Call(ctx, (*hexutil.Uint64)(chainID), "eth_chainId"); err != nil {
+			return err
+		}
+	}
+
 	startTime := time.Now()
-	results, err := chain.RunPayouts(ctx, key, *journalPath, salaries, client.PayoutOptions{})
+	results, err := chain.RunPayouts(ctx, key, *journalPath, salaries, client.PayoutOptions{ChainID: *chainID})
 	if results != nil {
 		printResults(results, time.Since(startTime))
 	}

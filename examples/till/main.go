@@ -50,11 +50,7 @@ func runTill(ctx context.Context, output io.Writer) error {
 	if !isInteger || price.Sign() <= 0 {
 		return fmt.Errorf("-price is %q, expected a positive decimal integer", *priceText)
 	}
-	genesisJSON, err := os.ReadFile(*genesisPath)
-	if err != nil {
-		return err
-	}
-	verifier, err := client.NewVerifier(genesisJSON)
+	verifier, err := client.LoadVerifier(*genesisPath)
 	if err != nil {
 		return err
 	}

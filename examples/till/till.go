@@ -158,17 +158,9 @@ func (t *till) reportOnce(path, line string, payment *client.Payment, action str
 	return os.Truncate(path, 0)
 }
 
-// provePayment first learns the key changes, because a proof that was forged with a replaced key would omit them.
 func (t *till) provePayment(ctx context.Context, hash common.Hash) (*client.Payment, error) {
 	ctx, cancel := context.WithTimeout(ctx, proofTimeout)
 	defer cancel()
-	changes, err := t.chain.GetConfigChanges(ctx)
-	if err == nil {
-		err = t.verifier.LearnConfigChanges(changes)
-	}
-	if err != nil {
-		return nil, err
-	}
 	proven, _, err := t.chain.ProvePayment(ctx, t.verifier, hash)
 	return proven, err
 }

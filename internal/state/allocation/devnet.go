@@ -25,9 +25,13 @@ func GetDevnetBalance() *uint256.Int {
 }
 
 // DeriveDevnetKeyBytes returns the big-endian private key of a devnet wallet. The keys are public knowledge.
-func DeriveDevnetKeyBytes(index uint64) [32]byte {
-	var buffer [len(devnetKeyPrefix) + 20]byte
-	return chain.ComputeKeccak(strconv.AppendUint(append(buffer[:0], devnetKeyPrefix...), index, 10))
+func DeriveDevnetKeyBytes(index uint64) [32]byte { return deriveKeyBytes(nil, index) }
+
+// deriveKeyBytes returns the private key of a wallet, which only those who know secret can compute.
+func deriveKeyBytes(secret []byte, index uint64) [32]byte {
+	var buffer [32 + len(devnetKeyPrefix) + 20]byte
+	prefix := append(append(buffer[:0], secret...), devnetKeyPrefix...)
+	return chain.ComputeKeccak(strconv.AppendUint(prefix, index, 10))
 }
 
 // DeriveDevnetKey returns the key pair of a devnet wallet.

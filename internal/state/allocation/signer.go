@@ -15,21 +15,24 @@ type Signature struct {
 }
 
 // DevnetKeyring derives the addresses and signatures of devnet wallets in batches, several times faster than
-// libsecp256k1 does singly. It is not constant-time, which the public devnet keys permit. It is safe for concurrent use.
+// libsecp256k1 does singly. It is not constant-time, so it suits only wallets for load tests.
+// It is safe for concurrent use.
 type DevnetKeyring struct {
 	table *baseTable
+	// Secret, if it is not empty, replaces the devnet wallets by wallets whose keys depend on it.
+	Secret []byte
 }
 
 // NewDevnetKeyring returns a keyring that is sized for about operationCount addresses and signatures.
 func NewDevnetKeyring(operationCount int) *DevnetKeyring {
-	return &DevnetKeyring{newBaseTable(operationCount)}
+	return &DevnetKeyring{table: newBaseTable(operationCount)}
 }
 
 // DeriveAddresses returns the address of each of wallets.
 func (k *DevnetKeyring) DeriveAddresses(wallets []uint32) []common.Address {
 	keys, addresses := make([]uint256.Int, len(wallets)), make([]common.Address, len(wallets))
 	for index, wallet := range wallets {
-		key := DeriveDevnetKeyBytes(uint64(wallet))
+		key := deriveKeyBytes(k.Secret, uint64(wallet))
 		keys[index].SetBytes32(key[:])
 	}
 	for index, publicKey := range k.table.multiplyBatch(keys) {
@@ -45,7 +48,7 @@ func (k *DevnetKeyring) DeriveAddresses(wallets []uint32) []common.Address {
 func (k *DevnetKeyring) Sign(wallets []uint32, digests []common.Hash) []Signature {
 	keys, nonces, scalars := make([]fr.Element, len(wallets)), make([]fr.Element, len(wallets)), make([]uint256.Int, len(wallets))
 	for index, wallet := range wallets {
-		key := DeriveDevnetKeyBytes(uint64(wallet))
+		key := deriveKeyBytes(k.Secret, uint64(wallet))
 		nonce := chain.ComputeKeccak(key[:], digests[index][:])
 		keys[index].SetBytes(key[:])
 		scalars[index] = nonces[index].SetBytes(nonce[:]).Bits()

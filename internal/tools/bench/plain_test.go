@@ -18,6 +18,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/zamora-pay/zanzibar/internal/state/allocation"
 	"github.com/zamora-pay/zanzibar/internal/tools/bench"
 	"github.com/zamora-pay/zanzibar/internal/tools/bench/report"
 	"github.com/zamora-pay/zanzibar/internal/tools/checker"
@@ -166,4 +167,18 @@ func TestWrongReceiptFailsTheRun(t *testing.T) {
 	t.Parallel()
 	summary := runBriefly(t, startPlainNode(t, &plainNode{receiptIndexError: 1}), func(*bench.Workload) {})
 	assert.ErrorContains(t, summary.Judge(), "Receipts")
+}
+
+func TestFundingKeyPaysNoWalletWhoseKeyIsPublic(t *testing.T) {
+	t.Parallel()
+	node := new(plainNode)
+	require.NoError(t, runBriefly(t, startPlainNode(t, node), func(*bench.Workload) {}).Judge())
+	node.mu.Lock()
+	defer node.mu.Unlock()
+	require.Greater(t, len(node.fundedAccounts), 1)
+	for index := range uint64(50) {
+		require.NotContains(t, node.fundedAccounts, allocation.DeriveDevnetAddress(index))
+	}
+	firstKey := crypto.Keccak256(crypto.FromECDSA(funderKey), []byte("zanzibar devnet wallet 0"))
+	require.Contains(t, node.fundedAccounts, crypto.PubkeyToAddress(crypto.ToECDSAUnsafe(firstKey).PublicKey))
 }

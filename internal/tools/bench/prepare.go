@@ -50,6 +50,10 @@ func (r *run) prepare(ctx context.Context) error {
 	r.logf("seed %d, %d wallets", r.workload.Seed, r.workload.WalletCount)
 	r.plan = buildPlan(r.workload, r.sendNodes)
 	keyring := allocation.NewDevnetKeyring(len(r.plan.payments))
+	if r.options.FundingKey != nil {
+		// The money may be real, so it must not reach the public keys of the devnet wallets.
+		keyring.Secret = crypto.FromECDSA(r.options.FundingKey)
+	}
 	if r.addresses, err = r.plan.deriveAddresses(ctx, keyring); err != nil {
 		return err
 	}

@@ -55,34 +55,41 @@ func loadTopology(directory string) ([]Node, error) {
 		}
 		node := Node{Name: id.String(), Role: id.Role.String(), MetricsURL: formatURL("http", machine.Ports.Metrics) + "/metrics"}
 		if id.Role.ServesWallets() {
-			scheme, err := readRPCScheme(filepath.Join(provision.GetBundlePath(directory, id), provision.ConfigurationName))
+			file, err := readConfiguration(filepath.Join(provision.GetBundlePath(directory, id), provision.ConfigurationName))
 			if err != nil {
 				return nil, err
 			}
-			node.RPCURL = formatURL(scheme, machine.Ports.RPC)
+			listenHost, _, _ := net.SplitHostPort(file.RPCListen) // The host is empty without a bundle.
+			switch {
+			case isLoopback(listenHost) && !isLoopback(machine.Host):
+				// Only the node's own machine reaches that API.
+			case file.RPCTLS != nil:
+				node.RPCURL = formatURL("https", machine.Ports.RPC)
+			default:
+				node.RPCURL = formatURL("http", machine.Ports.RPC)
+			}
 		}
 		nodes = append(nodes, node)
 	}
 	return nodes, nil
 }
 
-// readRPCScheme returns "https" if the node's configuration has rpc_tls. The topology alone suffices for a cluster without it.
-func readRPCScheme(path string) (string, error) {
+func isLoopback(host string) bool { return host == "localhost" || net.ParseIP(host).IsLoopback() }
+
+// readConfiguration returns an empty configuration if the bundle is absent. The topology alone then gives the URL.
+func readConfiguration(path string) (*config.File, error) {
+	file := new(config.File)
 	contents, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return "http", nil
+		return file, nil
 	}
-	var file config.File
 	if err == nil {
-		err = config.DecodeTOML(contents, &file)
+		err = config.DecodeTOML(contents, file)
 	}
-	switch {
-	case err != nil:
-		return "", fmt.Errorf("%s: %w", path, err)
-	case file.RPCTLS != nil:
-		return "https", nil
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	return "http", nil
+	return file, nil
 }
 
 // ListRPCURLs returns the URLs of the wallet API: those of the gateways, then those of the producers.

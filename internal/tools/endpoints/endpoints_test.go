@@ -28,3 +28,15 @@ func TestNodeWithRPCTLSHasAnHTTPSURL(t *testing.T) {
 		require.True(t, strings.HasPrefix(node.MetricsURL, "http://"), node)
 	}
 }
+
+func TestAPIOnTheLoopbackOfAnotherMachineHasNoURL(t *testing.T) {
+	topology, err := provision.ReadTopology("../../../deploy/topology.toml")
+	require.NoError(t, err)
+	topology.Producers[1].Host = "127.0.0.1"
+	directory := t.TempDir()
+	_, err = provision.CreateDeployment(t.Context(), directory, topology, nil)
+	require.NoError(t, err)
+	nodes, err := Load(directory)
+	require.NoError(t, err)
+	require.Equal(t, []string{"", "http://127.0.0.1:8545"}, []string{nodes[0].RPCURL, nodes[1].RPCURL})
+}

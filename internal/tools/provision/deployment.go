@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -33,6 +34,9 @@ const (
 	TopologyName = "topology.toml"
 	// refusedDevnetWalletCount is the number of devnet wallets whose addresses a deployment refuses.
 	refusedDevnetWalletCount = 4096
+	// A random chain ID avoids the small numbers of public chains, and keeps EIP-155's v within 32 bits.
+	minRandomChainID = 1_000_000_000
+	maxRandomChainID = 2_000_000_000
 )
 
 //go:embed unit.service.tmpl
@@ -67,22 +71,32 @@ func CreateDeployment(ctx context.Context, directory string, topology *Topology,
 	if err := refuseUnownedAddresses(topology, rows); err != nil {
 		return nil, err
 	}
+	completed := *topology
+	switch chainID := topology.Genesis.ChainID; chainID {
+	case 0:
+		completed.Genesis.ChainID = minRandomChainID + rand.Uint64N(maxRandomChainID-minRandomChainID)
+	case chain.NewDefaultGenesis().ChainID:
+		return nil, fmt.Errorf("field genesis.chain_id is %d, as on every devnet, so payments could be replayed "+
+			"between them; remove the field to get a random ID", chainID)
+	}
 	if topology.Genesis.FeeAccount != NewDefaultTopology().Genesis.FeeAccount {
-		return createDeployment(ctx, directory, topology, Funding{Rows: rows}, nil)
+		return createDeployment(ctx, directory, &completed, Funding{Rows: rows}, nil)
 	}
 	feeAccountKey, err := crypto.GenerateKey()
 	if err != nil {
 		return nil, err
 	}
-	completed := *topology
 	completed.Genesis.FeeAccount.Address = crypto.PubkeyToAddress(feeAccountKey.PublicKey)
 	return createDeployment(ctx, directory, &completed, Funding{Rows: rows}, feeAccountKey)
 }
 
-// CreateTestDeployment is CreateDeployment for a chain of test money, which may fund the devnet wallets.
+// CreateTestDeployment is CreateDeployment for a chain of test money, which may fund the devnet wallets. Its chain ID
+// is by default the devnet's, and its producers serve their API to other machines.
 func CreateTestDeployment(ctx context.Context, directory string, topology *Topology, funding Funding) (*Deployment, error) {
 	completed := *topology
 	completed.ReadAccess = cmp.Or(topology.ReadAccess, access.ModePublic)
+	completed.Genesis.ChainID = topology.newGenesis().ChainID
+	completed.isTestChain = true
 	return createDeployment(ctx, directory, &completed, funding, nil)
 }
 

@@ -229,11 +229,44 @@ func TestAddingAndRemovingVerifiersUpdatesTheGateways(t *testing.T) {
 	require.Nil(t, verifier.Keyring)
 }
 
-func TestDevnetDefaultsInTheGenesisGiveWarnings(t *testing.T) {
-	topology := provision.NewDefaultTopology()
-	require.Len(t, topology.ListWarnings(), 1)
-	topology.Genesis.ChainID++
+func TestDeploymentsShareNoChainIDByDefault(t *testing.T) {
+	chainIDs := map[uint64]bool{1234: true, 7701: true}
+	for range 2 {
+		topology, err := provision.ReadTopology("../../../deploy/topology.toml")
+		require.NoError(t, err)
+		directory := t.TempDir()
+		_, err = provision.CreateDeployment(t.Context(), directory, topology, openingBalances)
+		require.NoError(t, err)
+		opened, err := provision.OpenDeployment(directory)
+		require.NoError(t, err)
+		require.Equal(t, opened.Genesis.ChainID, opened.Topology.Genesis.ChainID)
+		require.NotContains(t, chainIDs, opened.Genesis.ChainID)
+		chainIDs[opened.Genesis.ChainID] = true
+	}
+}
+
+func TestOnlyATestDeploymentTakesTheChainIDOfTheDevnet(t *testing.T) {
+	topology := parseValidTopology(t)
 	require.Empty(t, topology.ListWarnings())
+	topology.Genesis.ChainID = 7701
+	require.Len(t, topology.ListWarnings(), 1)
+	topology.Genesis.ChainID = 1234
+	_, err := provision.CreateDeployment(t.Context(), t.TempDir(), topology, openingBalances)
+	require.ErrorContains(t, err, "field genesis.chain_id is 1234")
+	directory := t.TempDir()
+	_, err = provision.CreateTestDeployment(t.Context(), directory, topology, provision.Funding{WalletCount: 1})
+	require.NoError(t, err)
+	producer, _ := installBundle(t, directory, wire.Producer(0))
+	require.Equal(t, ":8545", producer.RPCListen, "the benchmark reads the producers from another machine")
+	_, err = provision.OpenDeployment(directory)
+	require.NoError(t, err)
+}
+
+func TestProducerServesItsAPIOnLoopbackByDefault(t *testing.T) {
+	directory := createDeployment(t)
+	producer, _ := installBundle(t, directory, wire.Producer(0))
+	gateway, _ := installBundle(t, directory, wire.Gateway(0))
+	require.Equal(t, []string{"127.0.0.1:8545", ":8545"}, []string{producer.RPCListen, gateway.RPCListen})
 }
 
 func TestRenewedCertificateMatchesAKeyThatTheOperatorNoLongerHolds(t *testing.T) {

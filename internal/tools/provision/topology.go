@@ -23,6 +23,8 @@ import (
 const (
 	loopbackHost               = "127.0.0.1"
 	maxCertificateValidityDays = 3650
+	// publishedChainID was in the example topology of the first releases.
+	publishedChainID = 7701
 )
 
 var (
@@ -54,10 +56,14 @@ type Topology struct {
 	Gateways  []Machine `toml:"gateway"`
 	// Verifiers is optional.
 	Verifiers []Machine `toml:"verifier,omitempty"`
+
+	// isTestChain is set while the bundles of a chain of test money are written.
+	isTestChain bool
 }
 
 // GenesisParameters are the fields of chain.Genesis that an operator chooses.
 type GenesisParameters struct {
+	// ChainID is 0 for the default: a random ID in a deployment, and the devnet's in a test chain.
 	ChainID                   uint64               `toml:"chain_id"`
 	BlockIntervalMilliseconds uint64               `toml:"block_interval_milliseconds"`
 	TurnLength                uint64               `toml:"turn_length"`
@@ -88,7 +94,8 @@ type Ports struct {
 type Machine struct {
 	// Host is the name or IP address at which the other nodes reach the machine.
 	Host string `toml:"host"`
-	// ListenHost is the address to bind. If it is empty, the node listens on all interfaces.
+	// ListenHost is the address to bind. If it is empty, the node listens on all interfaces, except that a
+	// producer serves its API on loopback.
 	ListenHost string `toml:"listen_host,omitempty"`
 	// Ports overrides Topology.Ports.
 	Ports Ports `toml:"ports,omitempty,inline"`
@@ -102,7 +109,7 @@ func NewDefaultTopology() *Topology {
 	return &Topology{
 		CertificateValidityDays: 365,
 		Genesis: GenesisParameters{
-			ChainID: genesis.ChainID, BlockIntervalMilliseconds: genesis.BlockIntervalMilliseconds, TurnLength: genesis.TurnLength,
+			BlockIntervalMilliseconds: genesis.BlockIntervalMilliseconds, TurnLength: genesis.TurnLength,
 			BaseFee: genesis.BaseFee, FeeAccount: chain.CheckedAddress{Address: genesis.FeeAccount}, BlockGasLimit: genesis.BlockGasLimit,
 			BlockByteLimit: genesis.BlockByteLimit, RecordByteLimit: genesis.RecordByteLimit,
 		},
@@ -202,7 +209,8 @@ func joinHostPort(host string, port uint16) string {
 // newGenesis returns a genesis with the chosen parameters, zero keys and no accounts.
 func (t *Topology) newGenesis() *chain.Genesis {
 	genesis, chosen := chain.NewDefaultGenesis(), &t.Genesis
-	genesis.ChainID, genesis.BlockIntervalMilliseconds, genesis.TurnLength = chosen.ChainID, chosen.BlockIntervalMilliseconds, chosen.TurnLength
+	genesis.ChainID = cmp.Or(chosen.ChainID, genesis.ChainID)
+	genesis.BlockIntervalMilliseconds, genesis.TurnLength = chosen.BlockIntervalMilliseconds, chosen.TurnLength
 	genesis.BaseFee, genesis.FeeAccount = chosen.BaseFee, chosen.FeeAccount.Address
 	genesis.BlockGasLimit, genesis.BlockByteLimit, genesis.RecordByteLimit = chosen.BlockGasLimit, chosen.BlockByteLimit, chosen.RecordByteLimit
 	genesis.ProducerKeys = make([]chain.PublicKey, len(t.Producers))
@@ -259,14 +267,13 @@ func (t *Topology) getMetricsEndpoint(node wire.NodeID) string {
 	return joinHostPort(machine.Host, machine.Ports.Metrics)
 }
 
-// ListWarnings describes the genesis fields that have defaults which suit only a devnet.
+// ListWarnings describes the fields that are probably not the operator's own choice.
 func (t *Topology) ListWarnings() []string {
-	var warnings []string
-	defaults := NewDefaultTopology().Genesis
-	if t.Genesis.ChainID == defaults.ChainID {
-		warnings = append(warnings, fmt.Sprintf("field genesis.chain_id is %d, as on every devnet, so payments can be replayed between them", defaults.ChainID))
+	if t.Genesis.ChainID != publishedChainID {
+		return nil
 	}
-	return warnings
+	return []string{fmt.Sprintf("field genesis.chain_id is %d, as in an earlier example, so payments can be replayed "+
+		"on every chain that copied it; remove the field to get a random ID", publishedChainID)}
 }
 
 // BuildConfiguration returns the configuration of a node, with paths that are relative to its bundle.
@@ -300,6 +307,10 @@ func (t *Topology) BuildConfiguration(node wire.NodeID) *config.File {
 		file.ReadAccess = t.getReadAccess()
 		file.TokenKeysFile = TokenKeysName
 		file.AllowedOrigins = t.AllowedOrigins
+	}
+	// Clients belong on the gateways. A producer's API has no TLS, and shares a process with the seal path.
+	if node.Role == wire.RoleProducer && machine.ListenHost == "" && !t.isTestChain {
+		file.RPCListen = joinHostPort(loopbackHost, machine.Ports.RPC)
 	}
 	if node.Role != wire.RoleBroker {
 		file.Producers = t.listEndpoints(wire.RoleProducer)

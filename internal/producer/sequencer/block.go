@@ -3,6 +3,7 @@ package sequencer
 import (
 	"math"
 	"slices"
+	"time"
 
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
@@ -131,6 +132,14 @@ func (s *Sequencer) Seal(committed chain.Position) *chain.Entry {
 func (s *Sequencer) startBlock(lastSeal *chain.Entry) {
 	s.block = openBlock{epoch: s.block.epoch, isSolo: s.block.isSolo, parent: lastSeal.Seal(), accumulated: lastSeal.Position()}
 	s.roots.Reset(&s.block.parent.State)
+}
+
+// isTimestampStale reports whether the open block would misdate a new payment, because it began before an outage or
+// before a correction of the clocks. Payments then wait for the next block.
+func (s *Sequencer) isTimestampStale(header *chain.EntryHeader) bool {
+	// Seals are at most 1.5 intervals apart, and each of the two times is rounded down to a second.
+	maxAgeSeconds := uint64(s.genesis.Interval()*3/2/time.Second) + 2
+	return header.Timestamp != 0 && s.getUnixTime() > header.Timestamp+maxAgeSeconds
 }
 
 func (s *Sequencer) newHeader(kind chain.Kind) chain.EntryHeader {

@@ -24,9 +24,6 @@ const (
 	maxQueueTime = 2500 * time.Millisecond
 	// MaxLogHold bounds the wait of large payments for the log, which so cannot slow them below maxLargeBurstBytes in that time, or 6 MiB/s.
 	MaxLogHold = 40 * time.Millisecond
-	// maxBlockAgeSeconds bounds the age of the timestamp of a block that takes payments. It exceeds the longest gap
-	// between seals. A block that was begun before an outage would misdate them, so they wait for the next one.
-	maxBlockAgeSeconds = 30
 	// expiryPeriod is the least time between two scans of the parking table.
 	expiryPeriod = 20 * time.Millisecond
 	// MaxBatchRequestCount bounds the work of one CutBatch, which a seal may have to wait for. Each request may have its own origin.
@@ -241,7 +238,7 @@ func (s *Sequencer) CutBatch(now monotime.Time) (*chain.Entry, []*Request) {
 	}
 	s.reported = s.parking.appendReported(now, s.reported)
 	header := s.newHeader(chain.KindBatch)
-	if header.Timestamp != 0 && s.getUnixTime() > header.Timestamp+maxBlockAgeSeconds {
+	if s.isTimestampStale(&header) {
 		return nil, nil
 	}
 	schedule := s.chain.Ledger().GetSchedule()

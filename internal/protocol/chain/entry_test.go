@@ -143,7 +143,7 @@ func TestMalformedEntryIsRefused(t *testing.T) {
 }
 
 func FuzzDecodeEntry(f *testing.F) {
-	for _, entry := range newTestBlock(f).Entries {
+	for _, entry := range slices.Concat(newTestBlock(f).Entries, newSectionedBlock(f).Entries) {
 		f.Add(entry.Encoded)
 	}
 	f.Fuzz(func(t *testing.T, encoded []byte) {

@@ -35,7 +35,11 @@ func TestOneWrongWallClockDatesNoBlock(t *testing.T) {
 	}
 }
 
-const fortyDays = 40 * 24 * time.Hour
+const (
+	fortyDays = 40 * 24 * time.Hour
+	// maxPaymentDateLag is the greatest age of a block that takes payments, and the rounding of the clock.
+	maxPaymentDateLag = 4 * time.Second
+)
 
 // loneStart describes a producer that restarts while its peers are down, with a wall clock that is ahead of the last block.
 type loneStart struct {
@@ -89,8 +93,19 @@ func (l loneStart) run(t *testing.T) error {
 		})
 		hasSoloPayment = hasSoloPayment || seal.Solo && hasNewBatch
 		mustBeExact := !seal.Solo || hasNewBatch || !l.isLogDown
-		if lead := time.Duration(seal.Seal().Header.Time)*time.Second - simulatedEpoch - offset - seal.writtenAt; lead > 3*time.Second || mustBeExact && lead < -3*time.Second {
+		// The first entry dates the block, so one that began before the start has an old date, and must take no new payment.
+		first := s.history.entries[block.Entries[0].Hash]
+		getLead := func(entry *entryRecord) time.Duration {
+			return time.Duration(seal.Seal().Header.Time)*time.Second - simulatedEpoch - offset - entry.writtenAt
+		}
+		if lead := getLead(first); lead > 3*time.Second || mustBeExact && first.writtenAt >= startedAt && lead < -3*time.Second {
 			return fmt.Errorf("block %d is dated %s ahead", seal.Block, lead)
+		}
+		for _, entry := range block.Entries {
+			batch := s.history.entries[entry.Hash]
+			if batch.Kind == chain.KindBatch && batch.writtenAt >= startedAt && getLead(batch) < -maxPaymentDateLag {
+				return fmt.Errorf("%s is dated %s ahead", formatEntry(entry), getLead(batch))
+			}
 		}
 	}
 	isDateKnown := l.isClockRight || !l.isLogDown

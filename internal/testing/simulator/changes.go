@@ -11,6 +11,8 @@ import (
 const (
 	// FirstChangeSeed is the least seed whose run has configuration changes and real signatures.
 	FirstChangeSeed = 1_000_000_000
+	// FirstActivationSeed is the least seed whose chain also starts at the previous protocol version, and activates the newest.
+	FirstActivationSeed = 2_000_000_000
 	// changeSubmitPeriod is the mean time between two submissions of a change.
 	changeSubmitPeriod = 250 * time.Millisecond
 	// outdatedPricePercent of the payments offer the base fee of the genesis, whatever the chain has recorded.
@@ -35,10 +37,19 @@ func (o *operator) draftChange(approverCount int) *chain.ConfigChange {
 		schedule.NewChange(height, chain.SettingBaseFee, 0, chain.EncodeInteger(drawElement(o.random, o.genesis.BaseFee/2, o.genesis.BaseFee*2))),
 		schedule.NewChange(height, chain.SettingFeeAccount, 0, o.newWallet().address[:]),
 	)
+	if o.activatesVersion && len(schedule.Changes) == o.changeCount-1 {
+		change = schedule.NewChange(height, chain.SettingProtocolVersion, 0, chain.EncodeInteger(uint64(chain.MaxProtocolVersion)))
+	}
+	o.approve(change, approverCount)
+	return change
+}
+
+// approve adds the approvals of approverCount random producers to change.
+func (o *operator) approve(change *chain.ConfigChange, approverCount int) {
+	schedule := o.history.finalState.GetSchedule()
 	for n := range o.iterate(o.drawSubset(o.producers, approverCount)) {
 		change.Approve(uint8(n.id.Index), o.signingKeys[schedule.GetKey(chain.SettingProducerKey, uint8(n.id.Index), chain.NewestBlock)])
 	}
-	return change
 }
 
 // draftUnauthorizedChange returns a change that one producer's key has signed, alone or also in the name of another.

@@ -134,6 +134,9 @@ func (c *cluster) checkFinalBlock(block *chain.Block) {
 		accumulator.Add(content.ComputeLeaf())
 	}
 	for _, entry := range block.Entries {
+		if entry.GetProtocolVersion() > chain.ProtocolVersion1 && entry.Timestamp != seal.Header.Time {
+			c.fail(CheckLedger, "the final %s has the timestamp %d, and its block %d", formatEntry(entry), entry.Timestamp, seal.Header.Time)
+		}
 		if _, err := h.finalState.ExecuteEntry(entry); err != nil {
 			c.fail(CheckLedger, "final block %d does not execute: %v", block.Number(), err)
 		}

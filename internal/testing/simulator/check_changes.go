@@ -42,6 +42,7 @@ func (c *cluster) checkBlockConfiguration(block *chain.Block) {
 		}
 	}
 	baseFee, feeAccount := c.genesis.BaseFee, c.genesis.FeeAccount
+	version := max(c.genesis.ProtocolVersion, chain.ProtocolVersion1)
 	for _, change := range state.GetSchedule().Changes {
 		switch {
 		case uint64(change.Height) > block.Number():
@@ -49,6 +50,13 @@ func (c *cluster) checkBlockConfiguration(block *chain.Block) {
 			baseFee = binary.BigEndian.Uint64(change.Value)
 		case change.Setting == chain.SettingFeeAccount:
 			feeAccount = common.Address(change.Value)
+		case change.Setting == chain.SettingProtocolVersion:
+			version = chain.ProtocolVersion(binary.BigEndian.Uint64(change.Value))
+		}
+	}
+	for _, entry := range block.Entries {
+		if actual := entry.GetProtocolVersion(); actual != version {
+			c.fail(CheckConfiguration, "the final %s has protocol version %d, expected %d", formatEntry(entry), actual, version)
 		}
 	}
 	if header.BaseFee.Uint64() != baseFee || header.Coinbase != feeAccount {

@@ -30,6 +30,10 @@ type settings struct {
 	turnLength   uint64
 	// blockByteLimit replaces the default of the genesis, unless it is 0.
 	blockByteLimit uint64
+	// protocolVersion is that of the genesis, or 0 for the newest.
+	protocolVersion chain.ProtocolVersion
+	// activatesVersion makes the last configuration change activate chain.MaxProtocolVersion.
+	activatesVersion bool
 	// limits are those of every replica, and its step also that of every sealer. A small window makes the gateways search the archive.
 	limits replica.Limits
 	// linkDelay and fsyncDuration are the least values. Each message and write takes up to twice as long.
@@ -85,6 +89,7 @@ type cluster struct {
 func newCluster(random *rand.Rand, parameters settings, tracer Tracer) *cluster {
 	c := &cluster{scheduler: scheduler{random: random}, settings: parameters, tracer: tracer, genesis: chain.NewDefaultGenesis()}
 	c.genesis.TurnLength, c.genesis.RecordByteLimit = c.turnLength, chain.MinRecordByteLimit
+	c.genesis.SetProtocolVersion(cmp.Or(c.protocolVersion, chain.MaxProtocolVersion))
 	c.genesis.BlockByteLimit = cmp.Or(c.blockByteLimit, c.genesis.BlockByteLimit)
 	c.genesis.ProducerKeys, c.genesis.BrokerKeys = make([]chain.PublicKey, chain.ProducerCount), make([]chain.PublicKey, brokerCount)
 	c.revokedNodes = map[wire.NodeID]bool{}

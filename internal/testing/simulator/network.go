@@ -48,6 +48,8 @@ type transmission struct {
 // network delivers the messages of each link in order, unless a fault says otherwise.
 type network struct {
 	faults []*linkFault
+	// rewriteMessage, unless it is nil, returns what a node of another release would send in place of message.
+	rewriteMessage func(sender *node, message wire.Message) wire.Message
 	// lastArrival is indexed by sender, receiver and lane.
 	lastArrival [maxNodeCount][maxNodeCount][wire.LaneClient + 1]time.Duration
 	// latestArrival is the greatest value in lastArrival.
@@ -56,6 +58,9 @@ type network struct {
 
 // send carries a message of sender. isFromFollower is set if a gateway machine sent it.
 func (c *cluster) send(sender *node, isFromFollower bool, to wire.Address, message wire.Message) {
+	if c.network.rewriteMessage != nil {
+		message = c.network.rewriteMessage(sender, message)
+	}
 	receiver := c.getNode(to.Node)
 	if c.now >= c.tracer.MessagesFrom && c.now < c.tracer.MessagesUntil {
 		c.trace("  %s > %s %s", sender, to, formatMessage(message))

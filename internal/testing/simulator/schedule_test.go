@@ -311,7 +311,7 @@ func TestWallClockStep(t *testing.T) {
 		start()
 		s.end()
 		seal := s.history.blocks[2].SealEntry().Seal()
-		if writtenAt := s.history.entries[s.history.blocks[2].SealEntry().Hash].writtenAt; (time.Duration(seal.Header.Time)*time.Second - simulatedEpoch - writtenAt).Abs() > time.Second {
+		if writtenAt := s.history.entries[s.history.blocks[2].Entries[0].Hash].writtenAt; (time.Duration(seal.Header.Time)*time.Second - simulatedEpoch - writtenAt).Abs() > time.Second {
 			t.Errorf("block 2 has timestamp %d after a step of %s", seal.Header.Time, step)
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/zamora-pay/zanzibar/internal/gateway/replica"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 )
 
 // Check names an invariant of the design, and the promise that it keeps.
@@ -105,6 +106,9 @@ func Run(seed uint64, tracer Tracer) Result {
 	}
 	if seed >= FirstChangeSeed {
 		parameters.changeCount = 2 + random.IntN(5)
+	}
+	if seed >= FirstActivationSeed {
+		parameters.protocolVersion, parameters.activatesVersion = chain.MaxProtocolVersion-1, true
 	}
 	c := newCluster(random, parameters, tracer)
 	c.trace("settings %+v", parameters)

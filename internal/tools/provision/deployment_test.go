@@ -111,7 +111,7 @@ func TestKeysAreOwnerOnlyAndTheAuthorityKeyIsInNoBundle(t *testing.T) {
 		}
 		return err
 	}))
-	require.Equal(t, map[string]int{"ca": 1, "producer-0": 2, "producer-1": 2, "producer-2": 2, "broker-0": 2, "gateway-0": 1}, keyCounts)
+	require.Equal(t, map[string]int{"ca": 1, "cluster": 1, "producer-0": 2, "producer-1": 2, "producer-2": 2, "broker-0": 2, "gateway-0": 1}, keyCounts)
 }
 
 func TestCreateDeploymentRefusesDevnetWalletsAndAUsedDirectory(t *testing.T) {

@@ -64,6 +64,7 @@ func (m *Machine) finalize(now monotime.Time) {
 			return
 		}
 	}
+	m.rotation.CheckFinalizable(seal)
 	blocks, abandoned := m.chain.Finalize(seal), m.tree.Finalize(seal)
 	m.chain.Release(seal.Sequence)
 	m.recentBlocks.currentCount += uint64(len(blocks))

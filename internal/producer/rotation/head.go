@@ -1,9 +1,10 @@
 package rotation
 
 import (
-	"slices"
-
+	"github.com/zamora-pay/zanzibar/internal/base/invariant"
 	"github.com/zamora-pay/zanzibar/internal/base/monotime"
+	"github.com/zamora-pay/zanzibar/internal/producer/rotation/forkchoice"
+	"github.com/zamora-pay/zanzibar/internal/producer/rotation/tracker"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 )
 
@@ -11,46 +12,144 @@ import (
 func (m *Machine) setHead(now monotime.Time, head *chain.Entry) {
 	m.head = head
 	if seal := m.tree.GetLastSeal(head); seal != m.lastSeal {
-		m.lastSeal, m.lastSealDeadline = seal, 0
+		m.lastSeal = seal
+		m.lastSealDeadline = 0
 		m.pacer.AdoptSeal(now, seal.Block)
 	}
 }
 
-// followHead moves the head of a follower to the chain that the parent rules would keep. Until the tree holds a live leader's
-// open, that may be the solo chain on which the leader built: leaving it would mean executing all of it again.
+// selectParent returns the entry that an epoch would build on if best were the greatest accepted tip.
+func (m *Machine) selectParent(now monotime.Time, best *chain.Entry) *chain.Entry {
+	if m.soloTips.IsEmpty() {
+		return best
+	}
+	return m.soloTips.SelectParent(best, m.clocks.GetMaxSoloTime(now, forkchoice.GetTimestamp(m.tree, best)))
+}
+
+func (m *Machine) isSoloChainPreferred(now monotime.Time, producer uint8) bool {
+	preferred := m.selectParent(now, m.tree.Best())
+	return preferred.Solo && preferred.Producer == producer && preferred != m.tree.Final()
+}
+
+// followHead moves the head of a follower to the chain that the parent rules would keep. Until the tree holds a live
+// leader's open, that may be the solo chain on which the leader built: leaving it would mean executing all of it again.
 func (m *Machine) followHead(now monotime.Time, hasLiveLeader bool) {
 	best := m.tree.Best()
-	if !hasLiveLeader || m.findPeer(func(p *peer) bool { return m.isReachable(now, p) && p.status.LeadingEpoch > best.Epoch }) != nil {
+	leadsLaterEpoch := func(p *tracker.Peer) bool { return m.peers.IsReachable(now, p) && p.Status.LeadingEpoch > best.Epoch }
+	if !hasLiveLeader || m.peers.HasAny(leadsLaterEpoch) {
 		m.setHead(now, m.selectParent(now, best))
 		return
 	}
 	// A seal at the deadline stays the head, and so visible to the gateways, until the leader writes again.
-	if isOwnExtension := m.head == m.lastSeal && m.head.Solo && m.head.Producer == m.index && m.tree.Contains(m.head, best.Position()); !isOwnExtension {
+	isOwnSoloSeal := m.head == m.lastSeal && m.head.Solo && m.head.Producer == m.index
+	if !isOwnSoloSeal || !m.tree.Contains(m.head, best.Position()) {
 		m.setHead(now, best)
 	}
-	if committed := m.tree.Get(m.known.Committed.Hash); committed != nil && committed.Epoch == best.Epoch && committed.Count > 0 {
-		// A working quorum has issued preconfirmations, which an older solo chain must not void.
-		m.soloTips = slices.DeleteFunc(m.soloTips, func(tip *chain.Entry) bool { return !m.tree.Contains(tip, committed.Position()) })
+	// A working quorum has issued preconfirmations, which an older solo chain must not void.
+	committed := m.tree.Get(m.known.Committed.Hash)
+	if committed != nil && committed.Epoch == best.Epoch && committed.Count > 0 {
+		m.soloTips.DropLacking(committed.Position())
 	}
+}
+
+// ObservePositions records a committed and a final position that a producer has vouched for.
+func (m *Machine) ObservePositions(committed, final chain.Position) {
+	m.known.Observe(committed, final)
+	// An entry commits only once it is on the disk of its epoch's owner.
+	if !m.IsVoter() && !committed.IsZero() && m.members.GetEpochOwner(committed.Epoch) == m.index {
+		m.recovery.ObserveSentVotes(Votes{Accepted: committed})
+	}
+}
+
+// ObserveFinalSeal records a seal of the tree that came from an archive, which holds only final blocks.
+func (m *Machine) ObserveFinalSeal(seal *chain.Entry) {
+	m.downloadedFinal = seal
+	m.ObservePositions(chain.Position{}, seal.Position())
+}
+
+// ObserveGatewayFinal records the final seal of the embedded gateway, which shows no chain without it. A head that
+// lacks that seal moves to it, even if KnownFinal is a later one that no node in reach supplies.
+func (m *Machine) ObserveGatewayFinal(final chain.Position) {
+	m.ObservePositions(chain.Position{}, final)
+	seal := m.tree.Get(final.Hash)
+	// A final block of an earlier generation may be lost, and so conflict with a vote in the newest one.
+	if m.isNewSeal(seal) && !m.tree.Contains(m.head, final) && chain.GetGeneration(seal.Epoch) == m.known.GetGeneration() {
+		m.ObserveFinalSeal(seal)
+	}
+}
+
+// GetNewFinal returns the newest final seal that the tree holds and has not finalized, or nil.
+func (m *Machine) GetNewFinal() *chain.Entry {
+	if committed := m.tree.Get(m.known.Committed.Hash); committed != nil {
+		if seal := m.tree.GetLastSeal(committed); seal != nil {
+			m.ObservePositions(m.known.Committed, seal.Position())
+		}
+	}
+	if seal := m.tree.Get(m.known.Final.Hash); m.isNewSeal(seal) {
+		return seal
+	}
+	if m.isNewSeal(m.downloadedFinal) && m.tree.Get(m.downloadedFinal.Hash) != nil {
+		return m.downloadedFinal
+	}
+	return nil
+}
+
+// isNewSeal reports whether entry, which may be nil, seals a block after the final one.
+func (m *Machine) isNewSeal(entry *chain.Entry) bool {
+	return entry != nil && entry.Kind == chain.KindSeal && entry.Block > m.tree.Final().Block
 }
 
 // FollowFinal must precede a move of the owner's ledger toward seal, a final seal of the tree that it has not applied.
 func (m *Machine) FollowFinal(now monotime.Time, seal *chain.Entry) {
 	if !m.tree.Contains(m.head, seal.Position()) {
 		m.setHead(now, seal)
-		m.setRole(RoleFollower, "a final block replaced the local chain")
+		m.election.StepDown("a final block replaced the local chain")
+	}
+}
+
+// CheckFinalizable must precede each Tree.Finalize. It panics unless seal extends the final chain, and is in the chain
+// of a seal that is known to be final.
+func (m *Machine) CheckFinalizable(seal *chain.Entry) {
+	isKnownFinal := false
+	for _, final := range [...]*chain.Entry{m.tree.Get(m.known.Final.Hash), m.downloadedFinal} {
+		isKnownFinal = isKnownFinal || (final != nil && m.tree.Contains(final, seal.Position()))
+	}
+	if !isKnownFinal || !m.isNewSeal(seal) || !m.tree.Contains(seal, m.tree.Final().Position()) {
+		invariant.Fail("producer %d finalizes %s of kind %v after %s, and knows %s to be final",
+			m.index, seal.Position(), seal.Kind, m.tree.Final().Position(), m.known.Final)
 	}
 }
 
 // HandleFinalized must follow each Tree.Finalize.
 func (m *Machine) HandleFinalized(now monotime.Time) {
-	final := m.tree.Final()
-	isAbandoned := func(entry *chain.Entry) bool { return m.tree.Get(entry.Hash) == nil }
-	m.soloTips = slices.DeleteFunc(m.soloTips, func(tip *chain.Entry) bool { return isAbandoned(tip) || tip.Sequence <= final.Sequence })
-	if isAbandoned(m.head) || m.head.Sequence < final.Sequence {
+	m.soloTips.HandleFinalized()
+	if final := m.tree.Final(); m.tree.Get(m.head.Hash) == nil || m.head.Sequence < final.Sequence {
 		m.setHead(now, final)
 	}
 }
 
-// IsBehind reports whether the producer knows of a final block that it lacks. Nothing that it sequences can then become final.
+// IsBehind reports whether the producer knows of a final block that it lacks.
+// Nothing that it sequences can then become final.
 func (m *Machine) IsBehind() bool { return m.tree.Lacks(m.known.Final) }
+
+// HandleCheckProgress counts an entry of block that waits for its authentication as a delivery by the log.
+func (m *Machine) HandleCheckProgress(now monotime.Time, block uint64) {
+	m.catchUp.RecordUnauthenticatedEntry(now, block)
+	if block > m.tree.Final().Block {
+		m.quorumEntryAt = now
+	}
+}
+
+func (m *Machine) isCopying(now monotime.Time) bool {
+	return m.catchUp.IsCopying(now, m.head.Block, m.known.Final)
+}
+
+// ObserveWallClocks records this producer's wall clock and that of the log, which may be 0, in Unix seconds.
+func (m *Machine) ObserveWallClocks(unixTime, logUnixTime uint64) {
+	m.clocks.Observe(unixTime, logUnixTime)
+}
+
+// SelectBlockTime returns the timestamp for the next block. hasSequenced says that this process has payments to date.
+func (m *Machine) SelectBlockTime(now monotime.Time, hasSequenced bool) uint64 {
+	return m.clocks.SelectBlockTime(now, m.lastSeal.Seal().Header.Time, hasSequenced)
+}

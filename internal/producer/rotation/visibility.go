@@ -14,10 +14,12 @@ func (m *Machine) getShownSeal(now monotime.Time) (seal *chain.Entry, unstoredCo
 	if seal == final {
 		return final, 0
 	}
-	if durableHead := m.tree.Get(m.acceptor.durable.head.Hash); durableHead != nil && durableHead.Sequence >= final.Sequence {
+	durableHead := m.tree.Get(m.acceptor.Durable().Head.Hash)
+	if durableHead != nil && durableHead.Sequence >= final.Sequence {
 		stored = m.tree.GetLastSeal(m.tree.FindCommonAncestor(m.head, durableHead))
 	}
-	if isOverdue := m.lastSealDeadline != 0 && now >= m.lastSealDeadline; !seal.Solo && !isOverdue && now-m.pacer.GetExpectedTime() < m.timing.ProvisionalDelay {
+	isOverdue := m.lastSealDeadline != 0 && now >= m.lastSealDeadline
+	if !seal.Solo && !isOverdue && now-m.pacer.GetExpectedTime() < m.timeouts.ProvisionalDelay {
 		seal = m.tree.Get(m.tree.GetBlockEntries(seal)[0].Parent)
 	}
 	return seal, seal.Block - min(stored.Block, seal.Block)
@@ -27,8 +29,8 @@ func (m *Machine) getShownSeal(now monotime.Time) (seal *chain.Entry, unstoredCo
 // when a handover fails, or while every disk is too slow to open an epoch. A producer that still listens for
 // its peers cannot tell, and its seal may be of any age.
 func (m *Machine) HasLeaderlessSeal(now monotime.Time) bool {
-	_, source := m.findStreamSource(now)
-	return source == nil && !m.isListening(now) && !m.GetProvisionalSeal(now).IsZero()
+	_, source := m.election.FindStreamSource(now)
+	return source == nil && !m.startup.isListening(now) && !m.GetProvisionalSeal(now).IsZero()
 }
 
 // GetProvisionalSeal returns the newest seal to show to clients if it is not final, or else the zero position.

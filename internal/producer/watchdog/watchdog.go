@@ -26,7 +26,7 @@ import (
 
 // The durations are for an interval of 1 s and scale with it.
 const (
-	// minTimeout is the time from a proof to the deadline. Each producer adds timeoutStagger per index, so
+	// minTimeout is the time from a proof to the deadline. Each producer adds timeoutStagger per rank, so
 	// that the seal of one can be proven to the next before that one seals too.
 	minTimeout     = 1350 * time.Millisecond
 	timeoutStagger = 15 * time.Millisecond
@@ -57,10 +57,10 @@ type Watchdog struct {
 	storedHeight uint64
 }
 
-// New returns the watchdog of the producer with that index, which begins to run at now.
-func New(now monotime.Time, genesis *chain.Genesis, index uint8) *Watchdog {
+// New returns the watchdog of the producer with that rank among the members, which begins to run at now.
+func New(now monotime.Time, genesis *chain.Genesis, rank int) *Watchdog {
 	w := &Watchdog{
-		minTimeout: genesis.Scale(minTimeout + time.Duration(index)*timeoutStagger),
+		minTimeout: genesis.Scale(minTimeout + time.Duration(rank)*timeoutStagger),
 		maxTimeout: genesis.Scale(maxTimeout), maxBlockDuration: genesis.Scale(maxBlockDuration),
 	}
 	w.Restart(now)

@@ -47,7 +47,7 @@ func TestSecondSealOfAHeightCountsOnlyAtTheDeadline(t *testing.T) {
 func TestDeadlineNeverFallsAndStaysWithinThePromise(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	for index := range uint8(chain.ProducerCount) {
-		w, now, provenAt := New(start, chain.NewDefaultGenesis(), index), start, start
+		w, now, provenAt := New(start, chain.NewDefaultGenesis(), int(index)), start, start
 		for range 10_000 {
 			now += time.Duration(random.Int64N(int64(time.Second)))
 			previous, height := w.GetDeadline(), random.Uint64N(4)

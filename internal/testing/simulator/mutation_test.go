@@ -21,12 +21,25 @@ type mutation struct {
 	check   Check
 }
 
-var trustUnprovenDisk = patch{"producer/rotation/recovery.go", "r.lacksAnswer && r.disk.isCurrent", "r.lacksAnswer"}
+var trustUnprovenDisk = patch{"producer/rotation/recovery/recovery.go", "r.isDiskCurrent && r.isAnswerOverdue", "r.isAnswerOverdue"}
+
+// disableAssertions is added to each mutation that another check than CheckPanic must report.
+var disableAssertions = patch{"base/invariant/invariant.go", "panic(Violation(", "_ = (Violation("}
+
+var (
+	ignorePromise      = patch{"producer/rotation/acceptor/acceptor.go", " && entry.Epoch >= a.current.Promised", ""}
+	certifyWithTwoAcks = patch{"producer/logclient/certifier.go", "quorum := c.Genesis.BrokerQuorum()", "quorum := 2"}
+)
 
 // disableHeightDeadline is for mutations of the watchdog's proofs or deadline, whose effect the deadline for a new height would hide.
 var disableHeightDeadline = patch{"producer/rotation/step.go", "if m.mustSealNewHeight(now) {", "if false {"}
 
 var mutations = []mutation{
+	{
+		name:    "an assertion stops a producer that ignores its promise",
+		patches: []patch{ignorePromise},
+		test:    "TestPromiseFencesTheOldLeader", check: CheckPanic,
+	},
 	{
 		name:    "one producer's approval suffices for a change",
 		patches: []patch{{"protocol/chain/schedule.go", "len(change.Approvals) != FinalityQuorum", "len(change.Approvals) == 0"}},
@@ -81,17 +94,17 @@ var mutations = []mutation{
 	},
 	{
 		name:    "two brokers suffice for a preconfirmation",
-		patches: []patch{{"producer/logclient/certifier.go", "quorum := c.Genesis.BrokerQuorum()", "quorum := 2"}},
+		patches: []patch{certifyWithTwoAcks},
 		test:    "TestRandomSeeds", check: CheckDurability,
 	},
 	{
 		name:    "a recent peer ack passes for a barrier",
-		patches: []patch{{"producer/rotation/barrier.go", " && round <= m.barrier.confirmedRound", ""}},
+		patches: []patch{{"producer/rotation/leader.go", " && m.barrier.IsConfirmed(round)", ""}},
 		test:    "TestSuspendedLeaderServesNoStaleBarrierRead", check: CheckLinearizability,
 	},
 	{
 		name:    "a producer ignores its promise",
-		patches: []patch{{"producer/rotation/acceptor.go", " && entry.Epoch >= a.current.Promised", ""}},
+		patches: []patch{ignorePromise},
 		test:    "TestPromiseFencesTheOldLeader", check: CheckFinality,
 	},
 	{
@@ -116,12 +129,12 @@ var mutations = []mutation{
 	},
 	{
 		name:    "a solo chain without a void mark wins",
-		patches: []patch{{"producer/rotation/parent.go", "divergence.Kind == chain.KindOpen && divergence.Solo", "divergence != nil"}},
+		patches: []patch{{"producer/rotation/forkchoice/parent.go", "divergence.Kind == chain.KindOpen && divergence.Solo", "divergence != nil"}},
 		test:    "TestUnmarkedDivergenceDoesNotWin", check: CheckLinearizability,
 	},
 	{
 		name:    "a commit does not wait for the leader's disk",
-		patches: []patch{{"producer/rotation/acceptor.go", "ownTip := a.durable.ownTip", "ownTip := a.current.ownTip"}},
+		patches: []patch{{"producer/rotation/votes.go", "m.acceptor.Durable().OwnTip", "m.acceptor.Current().OwnTip"}},
 		test:    "TestRandomSeeds", check: CheckFinality,
 	},
 	{
@@ -171,7 +184,11 @@ func TestMutations(t *testing.T) {
 		t.Run(current.name, func(t *testing.T) {
 			t.Parallel()
 			pattern := "^" + strings.ReplaceAll(current.test, "/", "$/^") + "$"
-			command := exec.CommandContext(t.Context(), "go", "test", "-overlay", writeOverlay(t, current.patches), "-vet=off", "-count=1", "-failfast", "-run", pattern, ".")
+			patches := current.patches
+			if current.check != CheckPanic {
+				patches = append([]patch{disableAssertions}, patches...)
+			}
+			command := exec.CommandContext(t.Context(), "go", "test", "-overlay", writeOverlay(t, patches), "-vet=off", "-count=1", "-failfast", "-run", pattern, ".")
 			output, err := command.CombinedOutput()
 			_, report, isReported := strings.Cut(string(output), "["+string(current.check)+"]")
 			if err == nil || !isReported {

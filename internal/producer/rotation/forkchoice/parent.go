@@ -1,4 +1,5 @@
-package rotation
+// Package forkchoice selects the chain that a new epoch builds on, among the greatest accepted tip and the solo chains.
+package forkchoice
 
 import (
 	"cmp"

@@ -1,4 +1,4 @@
-package rotation
+package forkchoice
 
 import (
 	"crypto/sha256"

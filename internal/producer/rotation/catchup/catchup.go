@@ -1,0 +1,92 @@
+// Package catchup tells a producer whether entries are still arriving that it should have before it leads.
+// Each such wait ends when the entries stop arriving.
+package catchup
+
+import (
+	"github.com/zamora-pay/zanzibar/internal/base/monotime"
+	"github.com/zamora-pay/zanzibar/internal/producer/rotation/timing"
+	"github.com/zamora-pay/zanzibar/internal/producer/rotation/tracker"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/state/entrytree"
+)
+
+// Monitor times the arrival of entries in a producer's tree.
+type Monitor struct {
+	tree     *entrytree.Tree
+	peers    *tracker.Tracker
+	timeouts *timing.Timeouts
+	// receivedAt is when an entry of another producer was last connected.
+	receivedAt monotime.Time
+	// unauthenticatedAt is when an entry last arrived that waits for its authentication, or 0.
+	unauthenticatedAt monotime.Time
+	// logGapAt is since when the log has had a tip that the tree lacks, or 0.
+	logGapAt monotime.Time
+}
+
+// New returns the monitor of tree.
+func New(tree *entrytree.Tree, peers *tracker.Tracker, timeouts *timing.Timeouts) Monitor {
+	return Monitor{tree: tree, peers: peers, timeouts: timeouts}
+}
+
+// RecordEntry records that the tree has connected an entry of another producer.
+func (m *Monitor) RecordEntry(now monotime.Time) { m.receivedAt = now }
+
+// RecordUnauthenticatedEntry counts an entry of block that waits for its authentication as a delivery by the log.
+// A replay of a final block does not count.
+func (m *Monitor) RecordUnauthenticatedEntry(now monotime.Time, block uint64) {
+	if block > m.tree.Final().Block {
+		m.unauthenticatedAt = now
+	}
+}
+
+// ObserveLogTip takes the greatest quorum entry that a broker has reported recently, or the zero position.
+func (m *Monitor) ObserveLogTip(now monotime.Time, tip chain.Position) {
+	switch {
+	case !m.tree.Lacks(tip) || !tip.Outranks(m.tree.Best().Position()):
+		m.logGapAt = 0
+	case m.logGapAt == 0:
+		m.logGapAt = now
+	}
+}
+
+// IsCopyingLog reports whether the log is delivering entries that may be preconfirmed, which a solo epoch would void.
+// It delays only that epoch: the election ignores it, and the watchdog seals an empty block that the entries replace.
+func (m *Monitor) IsCopyingLog(now monotime.Time) bool {
+	isClosingGap := m.logGapAt != 0 && now-max(m.logGapAt, m.receivedAt) < m.timeouts.LogCopyTimeout
+	isAuthenticating := m.unauthenticatedAt != 0 && now-m.unauthenticatedAt < m.timeouts.LogCopyTimeout
+	return isClosingGap || isAuthenticating
+}
+
+// IsCopying reports whether the producer is still receiving final blocks up to knownFinal, or the solo chain of a peer.
+// headBlock is the block of the tip that it writes or follows.
+func (m *Monitor) IsCopying(now monotime.Time, headBlock uint64, knownFinal chain.Position) bool {
+	// Final blocks come from any source, also while no peer's status is recent.
+	if m.lacksFinalBlocks(knownFinal) && now-m.receivedAt < m.timeouts.CopyTimeout {
+		return true
+	}
+	return m.peers.HasAny(func(p *tracker.Peer) bool { return m.isCopyingFrom(now, p, headBlock) })
+}
+
+func (m *Monitor) isCopyingFrom(now monotime.Time, p *tracker.Peer, headBlock uint64) bool {
+	if m.HasLongerSoloChain(p, headBlock) {
+		// Whole blocks are in transit, and the peer's statuses wait behind them, so the timeout is one interval.
+		return now-min(p.Link.GetLastArrival(), m.GetProgressTime(p)) < m.timeouts.Interval
+	}
+	return m.peers.IsReachable(now, p) && now-m.GetProgressTime(p) < m.timeouts.CopyTimeout &&
+		(m.tree.Lacks(p.Status.Solo) || m.lacksFinalBlocks(p.Status.Final))
+}
+
+// lacksFinalBlocks reports whether the tree is more than one block behind the seal final.
+func (m *Monitor) lacksFinalBlocks(final chain.Position) bool {
+	return final.Block > m.tree.Final().Block+1 && m.tree.Lacks(final)
+}
+
+// GetProgressTime returns when a copy from p last advanced or became possible.
+func (m *Monitor) GetProgressTime(p *tracker.Peer) monotime.Time {
+	return max(m.receivedAt, p.Link.GetReachableSince())
+}
+
+// HasLongerSoloChain reports whether p can supply a solo chain that is more than a block ahead of headBlock.
+func (m *Monitor) HasLongerSoloChain(p *tracker.Peer, headBlock uint64) bool {
+	return p.Status != nil && p.Status.HearsReceiver && p.Status.Solo.Block > headBlock+1 && m.tree.Lacks(p.Status.Solo)
+}

@@ -1,0 +1,171 @@
+package rotation
+
+import (
+	"github.com/zamora-pay/zanzibar/internal/base/monotime"
+	"github.com/zamora-pay/zanzibar/internal/producer/rotation/tracker"
+	"github.com/zamora-pay/zanzibar/internal/producer/watchdog"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
+)
+
+// HandleStatus records a status from the producer with index sender.
+func (m *Machine) HandleStatus(now monotime.Time, sender uint8, status *wire.PeerStatus) {
+	p := m.peers.Get(sender)
+	if p == nil {
+		return
+	}
+	// This evidence holds however long it was in transit, and needs no token.
+	if m.recovery.ObserveOwnVersion(status.DiskVersions[m.index]) {
+		m.election.Withdraw("the producer was replaced")
+		m.commits.ForgetAll()
+	}
+	m.ObservePositions(status.Committed, status.Final)
+	m.recovery.ObserveSentVotes(Votes{Promised: status.SeenPromise, Accepted: status.SeenAck})
+	m.recordProof(now, watchdog.Proof{Height: status.ProvenHeight, At: monotime.Time(status.ProvenClock)})
+
+	switch m.peers.HandleStatus(now, p, status) {
+	case tracker.Ignored:
+		return
+	case tracker.Restarted:
+		m.commits.Forget(sender)
+	}
+	m.clocks.ObservePeer(now, sender, status.UnixTime)
+	// The leader's tip may have arrived while this producer could not vote.
+	if tip := m.tree.Get(status.Head.Hash); tip != nil && tip.Block > m.tree.Final().Block && status.LeadingEpoch != 0 {
+		m.accept(tip)
+	}
+	if p.HasAnswered() {
+		m.mergeDiskVersions(status)
+		m.countVotes(now, p)
+	}
+}
+
+// mergeDiskVersions drops the held votes of each peer of which status shows a newer disk. That disk has recovered, or
+// is about to, and with more than three members it may do so without asking this producer.
+func (m *Machine) mergeDiskVersions(status *wire.PeerStatus) {
+	for _, p := range m.peers.List() {
+		if m.acceptor.RaiseDiskVersion(p.Index, status.DiskVersions[p.Index]) {
+			m.commits.Forget(p.Index)
+			m.barrier.Forget(p.Index)
+		}
+	}
+}
+
+// countVotes takes the ack and the echoes in the status of p.
+func (m *Machine) countVotes(now monotime.Time, p *tracker.Peer) {
+	status, current := p.Status, m.acceptor.Current()
+	if !p.HasValidVotes(current.DiskVersions[p.Index]) {
+		return
+	}
+	if !current.OwnTip.IsZero() && status.Ack.Epoch == current.OwnTip.Epoch {
+		m.commits.RecordAck(p.Index, status.Ack)
+		m.updateCommitted()
+	}
+	if m.Role() == RoleLeader && status.HearsReceiver && status.Promised <= current.Promised {
+		m.lease.RecordAck(now, p.Index, p.GetEchoTime())
+		m.barrier.RecordEcho(p.Index, status.EchoBarrierRound)
+	}
+}
+
+// ObserveHeartbeat records a heartbeat with a verified author, from any source and of any age.
+func (m *Machine) ObserveHeartbeat(now monotime.Time, heartbeat *wire.Heartbeat) {
+	provenAt := monotime.Time(heartbeat.Proof.ProducerClocks[m.index])
+	m.recordProof(now, watchdog.Proof{Height: heartbeat.Proof.Height, At: provenAt})
+	m.ObservePositions(heartbeat.Committed, heartbeat.Final)
+	if heartbeat.Producer == m.index && heartbeat.Live {
+		m.recovery.ObserveSentVotes(Votes{Promised: heartbeat.Epoch, Accepted: heartbeat.Committed})
+	}
+}
+
+// ObserveProbe records a probe from sender, which is a gateway, a peer that relays it, or an embedded gateway.
+func (m *Machine) ObserveProbe(now monotime.Time, sender wire.Address, probe *wire.Probe) {
+	m.succession.ObserveProbe(now, sender, probe)
+}
+
+// SendStatuses sends each peer a status if its contents changed or the status period has passed.
+func (m *Machine) SendStatuses(now monotime.Time, sender wire.Sender) {
+	status := wire.PeerStatus{
+		Incarnation:  m.incarnation,
+		BarrierRound: m.barrier.Advance(now, m.timeouts.StatusPeriod),
+		UnixTime:     m.clocks.GetOwnTime(),
+	}
+	m.fillVotes(&status)
+	m.fillElection(now, &status)
+	m.fillProgress(now, &status)
+	relay := m.election.FindRelay(now)
+	for _, p := range m.peers.List() {
+		status.ProvenClock = p.TranslateProof(m.watchdog.GetProof())
+		status.StoredDiskVersion = m.acceptor.Durable().DiskVersions[p.Index]
+		status.Subscribe = p == relay
+		m.peers.SendStatus(now, p, &status, sender)
+	}
+}
+
+func (m *Machine) fillVotes(status *wire.PeerStatus) {
+	current, durable := m.acceptor.Current(), m.acceptor.Durable()
+	status.Voter = current.IsVoter
+	status.NeedsRecovery = current.NeedsRecovery || durable.NeedsRecovery
+	status.Promised = current.Promised
+	status.HighestEpoch = max(current.Promised, m.election.Proposal().Epoch)
+	status.Accepted = durable.Accepted
+	status.Promise, status.Ack = m.acceptor.GetDurableVotes()
+	status.DiskVersions = current.DiskVersions
+	// An own version that a crash can still lose would make an intact disk look replaced.
+	status.DiskVersions[m.index] = durable.DiskVersions[m.index]
+	// The disk keeps an abandoned solo tip until the next write, and a peer would delay its election to copy it.
+	if m.tree.Get(durable.Solo.Hash) != nil {
+		status.Solo = durable.Solo
+	}
+}
+
+func (m *Machine) fillElection(now monotime.Time, status *wire.PeerStatus) {
+	status.Proposal = m.election.Proposal().Epoch
+	status.Handover = m.election.GetHandover()
+	status.Takeover = m.election.Takeover()
+	status.LeadingSolo = m.Role() == RoleSolo
+	if m.Role() == RoleLeader {
+		status.LeadingEpoch = m.acceptor.Promised()
+	}
+	status.Leader = wire.NoProducer
+	if m.hasRecentQuorumAck(now) {
+		status.Leader = m.index
+	} else if leader := m.election.FindLiveLeader(now); leader != nil {
+		status.Leader = leader.Index
+	}
+	status.Resigned = m.isResigned || m.succession.IsUnreachable()
+	status.Unfit = !m.fitness.IsFit()
+	status.Delay = monotime.ToMicroseconds(m.fitness.GetReportedDelay())
+	status.DiskLatency = monotime.ToMicroseconds(m.diskLatency)
+}
+
+func (m *Machine) fillProgress(now monotime.Time, status *wire.PeerStatus) {
+	status.Head = m.head.Position()
+	status.Committed = m.known.Committed
+	status.Final = m.known.Final
+	status.HeadSeal = m.lastSeal.Position()
+	status.SealAge = monotime.ToMicroseconds(m.GetSealAge(now))
+	status.IsSealTimed = m.pacer.IsTimed()
+	status.ProvenHeight = m.watchdog.GetProof().Height
+	greatestHeight, greatestAge := m.pacer.GetGreatestHeight(now)
+	status.GreatestHeight = greatestHeight
+	status.GreatestAge = monotime.ToMicroseconds(greatestAge)
+}
+
+// FillHeartbeat sets the fields of heartbeat that the rotation decides.
+func (m *Machine) FillHeartbeat(now monotime.Time, heartbeat *wire.Heartbeat) {
+	heartbeat.Producer = m.index
+	heartbeat.Incarnation = m.incarnation
+	heartbeat.Epoch = m.acceptor.Current().OwnTip.Epoch
+	heartbeat.Live = m.IsLive(now)
+	heartbeat.Solo = m.Role() != RoleFollower && !heartbeat.Live
+	heartbeat.Takeover = m.election.Takeover()
+	heartbeat.Tip = m.head.Position()
+	heartbeat.TipIsSeal = m.head.Kind == chain.KindSeal
+	heartbeat.Committed = m.known.Committed
+	heartbeat.Final = m.known.Final
+	sealed, unstoredCount := m.getShownSeal(now)
+	heartbeat.Sealed = sealed.Position()
+	heartbeat.UnstoredCount = unstoredCount
+	timeToNextSeal := max(0, m.getEarliestSealTime(now)-now)
+	heartbeat.SealAge = monotime.ToMicroseconds(max(m.GetSealAge(now), m.timeouts.Interval-timeToNextSeal))
+}

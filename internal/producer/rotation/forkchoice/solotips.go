@@ -53,5 +53,5 @@ func (s *SoloTips) SelectParent(best *chain.Entry, maxTimestamp uint64) *chain.E
 
 // GetTimestamp returns the newest block timestamp that the chain of tip has fixed.
 func GetTimestamp(tree *entrytree.Tree, tip *chain.Entry) uint64 {
-	return tree.GetLastSeal(tip).Seal().Header.Time
+	return max(tip.Timestamp, tree.GetLastSeal(tip).Seal().Header.Time)
 }

@@ -94,7 +94,7 @@ func TestProofOfTheStoredHeightIsNoProgress(t *testing.T) {
 
 func TestDeadlineForANewHeightIsStaggered(t *testing.T) {
 	for index, deadline := range []monotime.Time{at(1450), at(1465), at(1480)} {
-		w := New(start, chain.NewDefaultGenesis(), uint8(index))
+		w := New(start, chain.NewDefaultGenesis(), index)
 		require.False(t, w.IsHeightExpired(deadline-1, 4, at(100)))
 		require.True(t, w.IsHeightExpired(deadline, 4, at(100)))
 	}

@@ -82,26 +82,6 @@ func TestRetiredKeyMisleadsNoProducerThatMissedItsChange(t *testing.T) {
 	s.end()
 }
 
-func TestBrokersDropAKeyChangeThatTheChainLacks(t *testing.T) {
-	t.Parallel()
-	s := startScenario(t, 1, func(parameters *settings) { parameters.changeCount, parameters.paymentPeriod = 1, 100*millisecond })
-	// The nodes have started with real keys, and the operator has not submitted its change yet.
-	s.advance(250 * millisecond)
-	s.changeCount = 0
-	s.waitForFinalHeight(1)
-	schedule := s.history.finalState.GetSchedule()
-	require.Empty(t, schedule.Changes)
-	_, key := s.drawKey()
-	lost := schedule.NewChange(s.history.sealedHeight+2+chain.MinNoticeBlockCount, chain.SettingProducerKey, 1, key[:])
-	for n := range s.iterate(s.brokers) {
-		n.keys.Final.SetChanges([]chain.ConfigChange{*lost})
-	}
-	s.advance(5 * time.Second)
-	for n := range s.iterate(s.brokers) {
-		require.Empty(t, n.keys.Final.GetSchedule().Changes, "%s", n)
-	}
-}
-
 // replaceKey records a new key for a node, and waits until the record is final.
 func (s scenario) replaceKey(setting chain.Setting, index uint8) {
 	s.t.Helper()

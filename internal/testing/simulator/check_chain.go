@@ -18,11 +18,14 @@ func (c *cluster) checkCommit(claimant *node, committed chain.Position) {
 	}
 }
 
-// checkBrokerAck requires that the entry and its ancestors in its block are on the broker's disk.
-func (c *cluster) checkBrokerAck(broker *node, acked chain.Position) {
+// checkBrokerAck requires that the entry and its ancestors in its block are on the broker's disk, and pass its fence.
+func (c *cluster) checkBrokerAck(sender *node, acked chain.Position) {
+	if fence := sender.readBrokerState().FenceGeneration; chain.GetGeneration(acked.Epoch) < fence {
+		c.fail(CheckRecovery, "%s acknowledged %s, although it is fenced at generation %d", sender, acked, fence)
+	}
 	for record := c.history.entries[acked.Hash]; record.Block == acked.Block; record = record.parent {
-		if !record.durableOn.contains(broker) {
-			c.fail(CheckDurability, "%s acknowledged %s, but %s is not on its disk", broker, acked, record.Position())
+		if !record.durableOn.contains(sender) {
+			c.fail(CheckDurability, "%s acknowledged %s, but %s is not on its disk", sender, acked, record.Position())
 		}
 	}
 }

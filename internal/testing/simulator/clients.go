@@ -1,18 +1,23 @@
 package simulator
 
 import (
+	"crypto/ecdsa"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math/big"
 	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/holiman/uint256"
 
 	"github.com/zamora-pay/zanzibar/internal/base/monotime"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
+	"github.com/zamora-pay/zanzibar/internal/state/allocation"
 	"github.com/zamora-pay/zanzibar/internal/state/commitment"
 	"github.com/zamora-pay/zanzibar/internal/state/ledger"
 )
@@ -28,6 +33,8 @@ const (
 type wallet struct {
 	address   common.Address
 	nextNonce uint64
+	// key is nil unless settings.hasRealSignatures.
+	key *ecdsa.PrivateKey
 }
 
 // usesProvisionalPath is true for half of the wallets. Only their payments get into solo blocks while no quorum is in reach.
@@ -111,20 +118,30 @@ func (c *cluster) createWallets() *ledger.Ledger {
 }
 
 func (c *cluster) newWallet() *wallet {
+	if c.hasRealSignatures {
+		key := allocation.DeriveDevnetKey(c.random.Uint64())
+		return &wallet{address: crypto.PubkeyToAddress(key.PublicKey), key: key}
+	}
 	return &wallet{address: common.BytesToAddress(binary.BigEndian.AppendUint64(nil, c.random.Uint64()))}
 }
 
-// newPayment returns a well-formed payment whose signature is a serial number. Its sender is preset.
+// newPayment returns a well-formed payment with a preset sender. A serial number makes it unique: that is its signature,
+// or, if the wallet has a key, a surplus of its gas limit.
 func (c *cluster) newPayment(sender *wallet, nonce uint64, to common.Address, value uint64, memoBytes int) *payment {
 	const protectedVOffset = 35
-	memo := make([]byte, memoBytes)
-	content, err := chain.ParsePayment(c.genesis, chain.MustEncodeRLP([]any{
-		nonce, c.drawGasPrice(), chain.ComputeGasUsed(memo, 0, 0), to, value, memo,
-		protectedVOffset + 2*c.genesis.ChainID, uint64(len(c.clients.payments) + 1), uint64(1),
-	}))
-	if err != nil {
-		panic(err)
+	memo, serial := make([]byte, memoBytes), uint64(len(c.clients.payments)+1)
+	gasPrice, gas := c.drawGasPrice(), chain.ComputeGasUsed(memo, 0, 0)
+	raw := chain.MustEncodeRLP([]any{
+		nonce, gasPrice, gas, to, value, memo, protectedVOffset + 2*c.genesis.ChainID, serial, uint64(1),
+	})
+	if sender.key != nil {
+		signer := types.NewEIP155Signer(new(big.Int).SetUint64(c.genesis.ChainID))
+		raw = must(types.MustSignNewTx(sender.key, signer, &types.LegacyTx{
+			Nonce: nonce, GasPrice: new(big.Int).SetUint64(gasPrice), Gas: gas + serial, To: &to,
+			Value: new(big.Int).SetUint64(value), Data: memo,
+		}).MarshalBinary())
 	}
+	content := must(chain.ParsePayment(c.genesis, raw))
 	content.Sender = sender.address
 	p := &payment{Payment: content, sender: sender}
 	c.clients.payments, c.clients.byHash[content.Hash] = append(c.clients.payments, p), p

@@ -47,8 +47,10 @@ type settings struct {
 	walletCount      int
 	// paymentWeight is the number of real payments whose CPU time a sealer spends on each simulated one. With 0, computation is free.
 	paymentWeight int
-	// changeCount is the number of configuration changes. With 0, signatures are constants.
+	// changeCount is the number of configuration changes. With 0, signatures are constants unless hasRealSignatures.
 	changeCount int
+	// hasRealSignatures makes the wallets sign too, as the planner of a recovery requires.
+	hasRealSignatures bool
 	// forbidsHeightExemptions is set in a random run until its faults exceed those of the log and the loss of one producer.
 	forbidsHeightExemptions bool
 	// allowsWithdrawnBlocks exempts from the check of views a published block whose producer has stopped, or follows another chain.
@@ -73,7 +75,7 @@ type cluster struct {
 	clients clients
 	// revokedNodes is the chainfixture.TLSKeys.Revoked of every node.
 	revokedNodes map[wire.NodeID]bool
-	// signingKeys and configuration are nil if changeCount is 0.
+	// signingKeys and configuration are nil if signatures are constants.
 	signingKeys   signingKeys
 	configuration *configurationRecord
 	// onElection holds faults that wait for the next proposal or handover.
@@ -94,7 +96,7 @@ func newCluster(random *rand.Rand, parameters settings, tracer Tracer) *cluster 
 	c.genesis.ProducerKeys, c.genesis.BrokerKeys = make([]chain.PublicKey, chain.ProducerCount), make([]chain.PublicKey, brokerCount)
 	c.revokedNodes = map[wire.NodeID]bool{}
 	state := c.createWallets()
-	if c.changeCount > 0 {
+	if c.changeCount > 0 || c.hasRealSignatures {
 		c.createGenesisKeys()
 		c.startChanges()
 	}

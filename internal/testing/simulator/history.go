@@ -60,7 +60,7 @@ type history struct {
 	sealedHeight   uint64
 	sealedHeightAt time.Duration
 	// The counts show that a fault took effect.
-	openCount, soloOpenCount, replayCount, refusalCount, rejectionCount int
+	openCount, soloOpenCount, replayCount, refusalCount, rejectionCount, recoveryCount int
 }
 
 func (c *cluster) initializeHistory(state *ledger.Ledger) {

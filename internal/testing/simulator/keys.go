@@ -65,7 +65,7 @@ func (n *node) initializeKeys() {
 	if !n.id.Role.HasSigningKey() {
 		return
 	}
-	if n.keys = c.newKeyState(n.id); c.changeCount > 0 {
+	if n.keys = c.newKeyState(n.id); c.signingKeys != nil {
 		if previous != nil && n.id.Role == wire.RoleBroker && !c.drawPercent(50) {
 			changes, generation := previous.GetInstalledChanges()
 			n.keys.Final.SetChanges(changes)
@@ -79,7 +79,13 @@ func (n *node) newSigner(getSchedule func() chain.Schedule) chain.Signer {
 	if n.authenticator == nil {
 		return fakeSigner{}
 	}
-	return &chain.ScheduledSigner{Setting: keyring.GetSetting(n.id), Index: uint8(n.id.Index), Keyring: n.cluster.signingKeys, GetSchedule: getSchedule}
+	return n.cluster.newScheduledSigner(n.id, getSchedule)
+}
+
+func (c *cluster) newScheduledSigner(id wire.NodeID, getSchedule func() chain.Schedule) chain.Signer {
+	return &chain.ScheduledSigner{
+		Setting: keyring.GetSetting(id), Index: uint8(id.Index), Keyring: c.signingKeys, GetSchedule: getSchedule,
+	}
 }
 
 // admitMessage reports whether the state machine of a producer or a broker may see received.message.

@@ -21,14 +21,10 @@ func (n *node) startBroker() {
 	c, stored := n.cluster, slices.Clone(n.disk.entries)
 	// The broker starts with the fewest entries that it permits, and gets the others later.
 	olderCount := sort.Search(len(stored), func(index int) bool { return !broker.CanStartWith(stored[index+1:], n.disk.state) })
-	state, err := broker.DecodeState(n.disk.state)
-	if err != nil {
-		panic(err)
-	}
 	machine := broker.New(broker.Options{
 		Genesis: c.genesis, Index: uint8(n.id.Index), Signer: n.newSigner(n.keys.Final.GetSchedule), Keys: n.keys.Final, Environment: n, Logger: n.logger,
 		RecordByteLimit: int(c.genesis.RecordByteLimit), RetentionBytes: brokerRetentionBytes, Entries: stored[olderCount:], IsPartial: olderCount > 0,
-		State: state, IsDiskLost: n.disk.needsRecovery || n.disk.state == nil && !n.disk.isInitialized,
+		State: n.readBrokerState(), IsDiskLost: n.disk.needsRecovery || n.disk.state == nil && !n.disk.isInitialized,
 		AreKeysConfirmed: n.keys.IsConfirmed, GetInstalledChanges: n.keys.GetInstalledChanges,
 	})
 	n.broker = machine

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/zamora-pay/zanzibar/internal/producer"
 	"github.com/zamora-pay/zanzibar/internal/producer/rotation"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
@@ -193,46 +192,6 @@ func TestRecoveryAwaitsAnAnswerThatARestartRevoked(t *testing.T) {
 		t.Errorf("%s votes without the answer of %s", second, leader)
 	}
 	heal()
-	s.end()
-}
-
-// loseTwoDisksAndClearOneFlag wipes two producers, requires that nothing becomes final, and leaves second stopped with its recovery flag cleared.
-func loseTwoDisksAndClearOneFlag(t *testing.T, s scenario) (leader, second *node) {
-	t.Helper()
-	leader, second, _ = s.listByRole()
-	s.applyToEach(leader.toSet()|second.toSet(), func(n *node) func() {
-		n.wipe()
-		return n.start
-	})()
-	s.advance(100 * millisecond)
-	s.requireNoFinality(4 * time.Second)
-	second.crash()
-	state, _, err := (&producer.Stored{State: second.disk.state}).ClearRecoveryFlag(uint64((simulatedEpoch + s.now) / time.Second))
-	if err != nil {
-		t.Fatal(err)
-	}
-	second.disk.state, second.disk.isLost = state, false
-	return leader, second
-}
-
-// A flagged peer's answer does not count toward two answers, so two lost disks need an operator.
-func TestTwoLostDisksNeedAnOperator(t *testing.T) {
-	t.Parallel()
-	s := newScenario(t, 1, nil)
-	_, second := loseTwoDisksAndClearOneFlag(t, s)
-	second.start()
-	s.end()
-}
-
-// The survivor remembers the lost disk's votes, and may be heard long before the other replacement.
-func TestClearedRecoveryFlagSurvivesEvidenceOfLostVotes(t *testing.T) {
-	t.Parallel()
-	s := newScenario(t, 1, nil)
-	leader, second := loseTwoDisksAndClearOneFlag(t, s)
-	startOther := leader.stop()
-	second.start()
-	s.requireNoFinality(3 * time.Second)
-	startOther()
 	s.end()
 }
 

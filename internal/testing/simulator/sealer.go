@@ -60,7 +60,7 @@ func (n *node) startProducer() {
 		Genesis: c.genesis, Index: uint8(n.id.Index), Signer: n.newSigner(state.GetSchedule), Environment: s, Roots: s.processor,
 		Random: rand.New(rand.NewPCG(c.random.Uint64(), 0)), Logger: n.logger, Ledger: state, Final: final, LoadDuration: c.loadDuration,
 		StepPaymentCount: c.limits.StepPaymentCount,
-		Stored:           producer.Stored{Entries: slices.Clone(d.entries), State: d.state, IsDamaged: d.needsRecovery, IsInitialized: d.isInitialized, VoteNote: n.voteNote},
+		Stored:           *n.readStored(),
 	})
 	if err != nil {
 		panic(err)

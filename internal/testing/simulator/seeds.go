@@ -27,15 +27,15 @@ func (s *Summary) add(result *Result) {
 	s.Counts = Counts{
 		s.VirtualTime + result.VirtualTime, s.Events + result.Events, s.FinalBlocks + result.FinalBlocks, s.Payments + result.Payments,
 		s.Reads + result.Reads, s.Statuses + result.Statuses, s.QuorumEpochs + result.QuorumEpochs, s.SoloEpochs + result.SoloEpochs, s.Voids + result.Voids,
-		s.Rejections + result.Rejections, s.OldAnswers + result.OldAnswers,
+		s.Rejections + result.Rejections, s.OldAnswers + result.OldAnswers, s.Recoveries + result.Recoveries,
 	}
 }
 
 func (s *Summary) String() string {
 	return fmt.Sprintf("%d seeds, %d violations, worst seal gap %s; %s of virtual time, %d events, %d final blocks, %d payments, "+
-		"%d barrier reads, %d statuses, %d quorum epochs, %d solo epochs, %d voided preconfirmations, %d rejections, %d replayed answers; digest %016x",
+		"%d barrier reads, %d statuses, %d quorum epochs, %d solo epochs, %d voided preconfirmations, %d rejections, %d replayed answers, %d recoveries; digest %016x",
 		s.SeedCount, s.ViolationCount, s.WorstSealGap.Round(time.Millisecond), s.VirtualTime.Round(time.Second), s.Events, s.FinalBlocks, s.Payments,
-		s.Reads, s.Statuses, s.QuorumEpochs, s.SoloEpochs, s.Voids, s.Rejections, s.OldAnswers, s.Digest)
+		s.Reads, s.Statuses, s.QuorumEpochs, s.SoloEpochs, s.Voids, s.Rejections, s.OldAnswers, s.Recoveries, s.Digest)
 }
 
 // RunSeeds runs seedCount seeds from firstSeed on workerCount goroutines, until ctx ends. It calls

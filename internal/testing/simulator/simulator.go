@@ -66,6 +66,8 @@ type Counts struct {
 	VirtualTime                                             time.Duration
 	Events, FinalBlocks, Payments, Reads, Statuses          int
 	QuorumEpochs, SoloEpochs, Voids, Rejections, OldAnswers int
+	// Recoveries counts the plans for two lost producers that lost nothing, and from which the chain continued.
+	Recoveries int
 }
 
 // Result describes one run.
@@ -82,6 +84,9 @@ type Result struct {
 // Run runs the random faults and workload of seed.
 func Run(seed uint64, tracer Tracer) Result {
 	random := rand.New(rand.NewPCG(seed, 0x5eed))
+	if seed >= FirstRecoverySeed {
+		return runDisaster(random, tracer).buildResult(seed)
+	}
 	parameters := settings{
 		gatewayCount: drawElement(random, 2, 3, 3), turnLength: drawElement[uint64](random, 1, 1, 2, 4),
 		limits:          replica.Limits{WindowBytes: drawElement(random, 1, replica.DefaultLimits.WindowBytes), StepPaymentCount: drawElement(random, 1, 1, 100)},
@@ -130,11 +135,16 @@ func Run(seed uint64, tracer Tracer) Result {
 		c.waitForFinalHeight(lastChangeHeight)
 		c.finish()
 	}
+	return c.buildResult(seed)
+}
+
+func (c *cluster) buildResult(seed uint64) Result {
 	h := &c.history
 	return Result{Seed: seed, Violation: c.violation, Digest: c.digest, WorstSealGap: h.worstSealGap, Counts: Counts{
 		VirtualTime: c.now, Events: int(c.eventCount), FinalBlocks: int(h.getFinalHeight()), Payments: len(c.clients.payments), Reads: c.clients.readCount,
 		Statuses:     c.clients.statusCount,
 		QuorumEpochs: h.openCount, SoloEpochs: h.soloOpenCount, Voids: len(h.voids), Rejections: h.rejectionCount, OldAnswers: h.replayCount,
+		Recoveries: h.recoveryCount,
 	}}
 }
 

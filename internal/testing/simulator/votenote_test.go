@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/zamora-pay/zanzibar/internal/producer"
 	"github.com/zamora-pay/zanzibar/internal/producer/rotation"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 )
@@ -138,27 +137,6 @@ func TestRollbackStaysUnprovenUntilItsRecoveryIsDurable(t *testing.T) {
 	if note, state := second.voteNote, old.decodeState(); note.Durable.Accepted == state.Accepted {
 		t.Errorf("the note %+v proves the old disk", note)
 	}
-	startLog()
-	s.end()
-}
-
-func TestTwoClearedDisksFormNoQuorumWithoutTheSurvivor(t *testing.T) {
-	t.Parallel()
-	s := newScenario(t, 1, nil)
-	leader, second := loseTwoDisksAndClearOneFlag(t, s)
-	startSurvivor := s.applyToEach(s.producers&^leader.toSet()&^second.toSet(), (*node).stop)
-	startLog := s.applyToEach(s.brokers|s.gateways, (*node).stop)
-	leader.crash()
-	state, _, err := (&producer.Stored{State: leader.disk.state}).ClearRecoveryFlag(uint64((simulatedEpoch + s.now) / time.Second))
-	if err != nil {
-		t.Fatal(err)
-	}
-	leader.disk.state, leader.disk.isLost = state, false
-	leader.start()
-	second.start()
-	s.requireNoFinality(4 * time.Second)
-	requireConfirmResult(t, second, rotation.ErrFlaggedDisk)
-	startSurvivor()
 	startLog()
 	s.end()
 }

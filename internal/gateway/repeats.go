@@ -96,6 +96,7 @@ func (t *tracker) completeSuccess(now monotime.Time, p *payment, w waiter, recor
 	if record.IsRepeat && record.Payment != nil {
 		record.RepeatDelay = max(w.startedAt-t.arrivals.getArrivalTime(now, record.Slot), 0)
 	}
+	record.HasQuorum = t.upstream.liveLeader.IsClosed(now)
 	p.hasSucceeded = true
 	t.completeCall(w.Submission, record, nil)
 }

@@ -29,6 +29,8 @@ type Call struct {
 	body           []byte
 	hasFailed      bool
 	hasComputeSlot bool
+	// isStale is set by MarkStale, and needsFailover if another node may have a better answer.
+	isStale, needsFailover bool
 	// rule is set unless the caller is an operator. isAuthorized is set once the handler has checked its addresses.
 	rule         access.Rule
 	isAuthorized bool
@@ -120,7 +122,7 @@ func (c *Call) finish(result []byte, err error, mode flushMode) {
 	}
 	switch {
 	case err != nil:
-		rpcError := convertError(err)
+		rpcError := c.applyFailover(convertError(err))
 		server.metrics.errors.WithLabelValues(strconv.Itoa(rpcError.Code)).Inc()
 		c.body, c.hasFailed = rpcError.encode(), true
 	case result == nil:

@@ -23,6 +23,8 @@ const (
 	CodeOutcomeUnknown = -32002
 	// CodeUnavailable means "not taken, try again or elsewhere".
 	CodeUnavailable = -32005
+	// CodeNotConfirmed, from EIP-7966, means that a payment is accepted, and was not confirmed in time.
+	CodeNotConfirmed = 4
 	// CodeUnauthorized, from EIP-1193, means that the caller's token does not permit the call.
 	CodeUnauthorized = 4100
 )

@@ -11,9 +11,10 @@ import (
 )
 
 const (
-	responsePrefix = `{"jsonrpc":"2.0","id":`
-	resultMember   = `,"result":`
-	errorMember    = `,"error":`
+	responsePrefix    = `{"jsonrpc":"2.0","id":`
+	resultMember      = `,"result":`
+	staleResultMember = `,"stale":true` + resultMember
+	errorMember       = `,"error":`
 )
 
 // exchange is one message, a single call or a batch, and its response.
@@ -109,6 +110,9 @@ func (e *exchange) release() {
 func (c *Call) getMember() string {
 	if c.hasFailed {
 		return errorMember
+	}
+	if c.isStale {
+		return staleResultMember
 	}
 	return resultMember
 }

@@ -62,6 +62,11 @@ func (s *Server) serveHTTP(request *fasthttp.RequestCtx) {
 		return
 	}
 	session.path = path
+	session.proxy, isKnown = parseProxyState(&request.Request.Header, path)
+	if !isKnown {
+		refuseHTTP(request, fasthttp.StatusBadRequest, "header "+failoverHeader+": expected stale, cut-off or never")
+		return
+	}
 	isOriginAllowed := s.applyOriginPolicy(request)
 	switch {
 	case request.IsPost():
@@ -115,6 +120,10 @@ func (s *session) serveHandshake(request *fasthttp.RequestCtx, client netip.Addr
 		setUnauthorizedStatus(request)
 		return
 	}
+	if s.proxy.isRetrying && s.isBelowRequiredLevel() {
+		refuseHTTP(request, fasthttp.StatusServiceUnavailable, "the node is stale, cut off or stopping")
+		return
+	}
 	s.upgradeConnection(request, client)
 }
 
@@ -140,6 +149,8 @@ func (s *session) servePost(request *fasthttp.RequestCtx, client netip.Addr) {
 	request.SetContentType("application/json")
 	if exchange.isUnauthorized {
 		setUnauthorizedStatus(request)
+	} else if exchange.needsFailover() {
+		request.SetStatusCode(fasthttp.StatusServiceUnavailable)
 	}
 	if length := exchange.measureResponse(); length > writeBufferBytes {
 		request.SetBodyStream(responseStream{exchange, length, request.Conn()}, length)

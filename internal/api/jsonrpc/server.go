@@ -81,6 +81,7 @@ type Server struct {
 	// conditionKey is a JSON string.
 	conditionKey     string
 	conditionHandler ConditionHandler
+	getNodeLevel     func() ServiceLevel
 	http             *fasthttp.Server
 	httpConnections  *httpTable
 	metrics          metrics
@@ -105,7 +106,7 @@ type Server struct {
 	startDraining context.CancelFunc
 	drained       context.Context
 	endDraining   context.CancelFunc
-	// callContext ends the contexts of all calls. It ends with drained at the latest.
+	// callContext ends the contexts of all calls. It ends with Shutdown at the latest.
 	callContext context.Context
 	cancelCalls context.CancelFunc
 }
@@ -123,6 +124,7 @@ func NewServer(options Options) *Server {
 		options: options, methods: map[string]*method{}, clients: newClientTable(limits, cmp.Or(options.PortCapacity, math.MaxInt)),
 		readTurns: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/coresPerTurn)),
 	}
+	server.getNodeLevel = func() ServiceLevel { return LevelFresh }
 	server.parseSlots = make(chan struct{}, cap(server.readTurns))
 	server.computeSlots = make(chan struct{}, cap(server.readTurns))
 	server.tokenSlots = make(chan struct{}, cap(server.readTurns))
@@ -139,7 +141,7 @@ func NewServer(options Options) *Server {
 	server.subscriptions = server.NewClientBudget("max_subscriptions", limits.MaxSubscriptions)
 	server.draining, server.startDraining = context.WithCancel(context.Background())
 	server.drained, server.endDraining = context.WithCancel(context.Background())
-	server.callContext, server.cancelCalls = context.WithCancel(server.drained)
+	server.callContext, server.cancelCalls = context.WithCancel(context.Background())
 	server.workers = newWorkerPool(server.drained.Done())
 	server.httpConnections = newHTTPTable(limits.MaxConnections, server.clients)
 	server.metrics = newMetrics(server)
@@ -229,11 +231,12 @@ type onceClosedListener struct {
 
 func (l *onceClosedListener) Close() error { return l.close() }
 
-// Shutdown stops accepting connections, refuses new calls, answers the calls in flight and closes all
+// Shutdown stops accepting connections, refuses new calls on WebSockets, answers the calls in flight and closes all
 // connections. It cancels the remaining calls cancelMargin before the deadline of ctx, while their connections are
 // still open. If ctx ends first, it cancels them then, and returns the error of ctx.
 func (s *Server) Shutdown(ctx context.Context) error {
 	s.startDraining()
+	defer s.cancelCalls()
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 		defer time.AfterFunc(time.Until(deadline)-cancelMargin, s.cancelCalls).Stop()
 	}

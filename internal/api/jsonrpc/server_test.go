@@ -2,7 +2,9 @@ package jsonrpc
 
 import (
 	"context"
+	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"strconv"
@@ -184,6 +186,28 @@ func TestShutdownAnswersCallsInFlight(t *testing.T) {
 	require.Contains(t, socket.receive(), `"result":true`)
 	_, _, err := socket.ReadMessage()
 	require.True(t, websocket.IsCloseError(err, websocket.CloseGoingAway), err)
+	require.NoError(t, <-shutdownResult)
+}
+
+func TestShutdownServesAnHTTPRequestThatIsStillArriving(t *testing.T) {
+	server := startTestServer(t, nil)
+	connection, err := net.Dial("tcp", server.address)
+	require.NoError(t, err)
+	defer connection.Close()
+	body := buildRequest("1", "echo", "7")
+	_, err = fmt.Fprintf(connection, "POST / HTTP/1.1\r\nHost: node\r\nExpect: 100-continue\r\nContent-Length: %d\r\n\r\n", len(body))
+	require.NoError(t, err)
+	_, err = connection.Read(make([]byte, 1024))
+	require.NoError(t, err)
+
+	shutdownResult := make(chan error)
+	go func() { shutdownResult <- server.Shutdown(t.Context()) }()
+	<-server.drained.Done()
+	_, err = io.WriteString(connection, body)
+	require.NoError(t, err)
+	response, err := io.ReadAll(connection)
+	require.NoError(t, err)
+	require.Contains(t, string(response), `"result":7`)
 	require.NoError(t, <-shutdownResult)
 }
 

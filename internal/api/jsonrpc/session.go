@@ -26,6 +26,7 @@ type session struct {
 	usage        usage
 	connectionID uint64
 	path         apiPath
+	proxy        proxyState
 	// grant is that of the session's token, which may have ended. tokenError is set instead if the token is invalid.
 	grant      *access.Grant
 	tokenError error
@@ -253,7 +254,8 @@ func (s *session) admitCall(call *Call, hasUnpairedPayment bool) (*method, *Erro
 	}
 	// The call is counted before this check, so Shutdown either waits for it or is seen here.
 	call.waitingBudget = waitingCalls
-	if s.server.draining.Err() != nil {
+	// An HTTP request is the last of its connection by then. A balancer would pass its refusal on, so it is served.
+	if s.server.draining.Err() != nil && (s.conn != nil || s.server.callContext.Err() != nil) {
 		return nil, errShuttingDown
 	}
 	return method, nil

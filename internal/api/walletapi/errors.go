@@ -11,11 +11,8 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
 )
 
-// The error codes of EIP-7966.
-const (
-	codeNotConfirmed = 4
-	codeNonceGap     = 6
-)
+// codeNonceGap is from EIP-7966.
+const codeNonceGap = 6
 
 // withReadErrors returns handler with the backend's errors converted to those of the API.
 func withReadErrors(handler jsonrpc.Handler) jsonrpc.Handler {
@@ -65,7 +62,7 @@ func convertSubmitError(err error, hash common.Hash) error {
 	case errors.Is(err, chainview.ErrPruned):
 		return convertReadError(err)
 	case errors.Is(err, chainview.ErrNotConfirmed):
-		return &jsonrpc.Error{Code: codeNotConfirmed, Message: err.Error(), Data: hash.Hex()}
+		return &jsonrpc.Error{Code: jsonrpc.CodeNotConfirmed, Message: err.Error(), Data: hash.Hex()}
 	case errors.Is(err, chainview.ErrUnavailable) && !errors.Is(err, chainview.ErrOutcomeUnknown):
 		return &jsonrpc.Error{Code: jsonrpc.CodeUnavailable, Message: err.Error()}
 	}

@@ -14,6 +14,7 @@ type method struct {
 
 func (a *api) registerMethods(server *jsonrpc.Server, version string) {
 	server.HandleCondition(chainview.BlockConditionKey, a.checkBlockCondition)
+	server.HandleServiceLevel(a.getServiceLevel)
 	server.HandlePayments(access.RulePublic, a.submitPayments, methodSend, methodSendSync)
 	for name, result := range a.buildConstantResults(version) {
 		rule := access.RulePublic
@@ -24,18 +25,18 @@ func (a *api) registerMethods(server *jsonrpc.Server, version string) {
 		server.HandleInline(name, rule, func(*jsonrpc.Call) ([]byte, error) { return result, nil })
 	}
 	for name, method := range map[string]method{
-		"eth_estimateGas":          {access.RuleAddress, a.estimateGas},
-		"eth_gasPrice":             {access.RulePublic, a.requireLoadedState(a.getGasPrice)},
-		"eth_maxPriorityFeePerGas": {access.RulePublic, a.requireLoadedState(a.getPriorityFee)},
-		"eth_coinbase":             {access.RulePublic, a.requireLoadedState(a.getCoinbase)},
+		"eth_estimateGas":          {access.RuleAddress, a.withStaleMark(a.estimateGas)},
+		"eth_gasPrice":             {access.RulePublic, a.withStaleMark(a.requireLoadedState(a.getGasPrice))},
+		"eth_maxPriorityFeePerGas": {access.RulePublic, a.withStaleMark(a.requireLoadedState(a.getPriorityFee))},
+		"eth_coinbase":             {access.RulePublic, a.withStaleMark(a.requireLoadedState(a.getCoinbase))},
 		"eth_call":                 {access.RuleAddress, callContract},
 		"eth_getCode":              {access.RulePublic, getCode},
 		"eth_getStorageAt":         {access.RulePublic, getStorageAt},
 		"eth_getLogs":              {access.RuleAddress, getLogs},
-		"eth_syncing":              {access.RulePublic, a.getSyncProgress},
+		"eth_syncing":              {access.RulePublic, a.withStaleMark(a.getSyncProgress)},
 		"eth_subscribe":            {access.RuleOperator, a.subscribe},
 		"eth_unsubscribe":          {access.RulePublic, jsonrpc.Unsubscribe},
-		"zanzibar_getStatus":       {access.RulePublic, a.getNodeStatus},
+		"zanzibar_getStatus":       {access.RulePublic, a.withStaleMark(a.getNodeStatus)},
 	} {
 		server.HandleInline(name, method.rule, method.handler)
 	}
@@ -47,11 +48,11 @@ func (a *api) registerMethods(server *jsonrpc.Server, version string) {
 		"eth_getTransactionReceipt":     {access.RuleAddressPoll, a.getReceipt},
 		"zanzibar_getTransactionStatus": {access.RulePublic, a.getTransactionStatus},
 	} {
-		server.HandleStaged(name, method.rule, withReadErrors(method.handler))
+		server.HandleStaged(name, method.rule, withReadErrors(a.withStaleMark(method.handler)))
 	}
 	// ethers reads this nonce after a null receipt. Before it signs, it reads the pending one.
 	server.SetParamRule("eth_getTransactionCount", 1, "latest", access.RuleAddressPoll)
-	server.HandleBesidePayments("eth_blockNumber", access.RulePublicPoll, withReadErrors(a.getBlockNumber))
+	server.HandleBesidePayments("eth_blockNumber", access.RulePublicPoll, withReadErrors(a.withStaleMark(a.getBlockNumber)))
 	for name, method := range map[string]method{
 		"eth_fillTransaction":                     {access.RuleAddress, a.fillTransaction},
 		"eth_feeHistory":                          {access.RulePublic, a.getFeeHistory},
@@ -76,7 +77,7 @@ func (a *api) registerMethods(server *jsonrpc.Server, version string) {
 		"zanzibar_listPayments":                   {access.RuleAddress, a.listPayments},
 		"zanzibar_getRawBlock":                    {access.RuleOperator, a.getRawBlock},
 	} {
-		server.Handle(name, method.rule, withReadErrors(method.handler))
+		server.Handle(name, method.rule, withReadErrors(a.withStaleMark(method.handler)))
 	}
 	// The first call of ethers and of viem for a new payment reads the latest block. Their polls name a number.
 	server.SetParamRule("eth_getBlockByNumber", 0, "latest", access.RulePublic)

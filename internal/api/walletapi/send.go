@@ -115,6 +115,9 @@ func (s *sendCall) finish(record chainview.PaymentRecord, err error) {
 		if record.IsRepeat {
 			receipt = append(receipt[:len(receipt)-len("}")], `,"duplicate":true}`...)
 		}
+		if record.Status == chainview.StatusProvisional && !record.HasQuorum {
+			s.call.MarkStale()
+		}
 		s.call.Finish(receipt, nil)
 	case s.mayBeSeparatePurchase(&record):
 		s.call.Finish(nil, convertSubmitError(errAlreadyKnown, hash))
@@ -125,5 +128,9 @@ func (s *sendCall) finish(record chainview.PaymentRecord, err error) {
 
 // mayBeSeparatePurchase reports whether a client may have signed the bytes of an earlier payment again, instead of resending them.
 func (s *sendCall) mayBeSeparatePurchase(record *chainview.PaymentRecord) bool {
-	return record.IsRepeat && record.RepeatDelay < repeatWindow && !hasFilledTip(s.submission.Payment)
+	if !record.IsRepeat || hasFilledTip(s.submission.Payment) {
+		return false
+	}
+	// A balancer may have kept the call on a node that could not serve it.
+	return record.RepeatDelay-s.call.ProxyDelay() < repeatWindow
 }

@@ -90,7 +90,7 @@ func TestSendErrors(t *testing.T) {
 		{methodSendSync, nonceGap, codeNonceGap, "0x1a"},
 		{methodSend, nonceGap, jsonrpc.CodeInvalidInput, nil},
 		{methodSendSync, &chainview.InvalidPaymentError{Message: "nonce too low"}, jsonrpc.CodeInvalidInput, nil},
-		{methodSendSync, fmt.Errorf("%w: 5s", chainview.ErrNotConfirmed), codeNotConfirmed, payment.Hash.Hex()},
+		{methodSendSync, fmt.Errorf("%w: 5s", chainview.ErrNotConfirmed), jsonrpc.CodeNotConfirmed, payment.Hash.Hex()},
 		{methodSend, fmt.Errorf("%w: overload", chainview.ErrUnavailable), jsonrpc.CodeUnavailable, nil},
 		{methodSend, chainview.ErrOutcomeUnknown, jsonrpc.CodeOutcomeUnknown, payment.Hash.Hex()},
 		{methodSend, errors.New("unexpected"), jsonrpc.CodeOutcomeUnknown, payment.Hash.Hex()},

@@ -2,6 +2,7 @@ package gatewayloop
 
 import (
 	"context"
+	"net"
 	"time"
 
 	"github.com/zamora-pay/zanzibar/internal/api/jsonrpc"
@@ -13,13 +14,47 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 )
 
-// ServeAPI starts the public API. Only gateways serve readers.
+// ServeAPI starts the public API of a producer, which operators need while it loads.
 func (b *backend) ServeAPI() error {
-	p := b.follower.Process
-	listener, err := p.Listen("rpc_listen", p.RPCListen)
-	if err != nil {
-		return err
+	listener, err := b.listen()
+	if err == nil {
+		serve := b.prepareServer()
+		b.follower.Tasks.Go(func() error { return serve(listener) })
 	}
+	return err
+}
+
+// ServeAPIOnceLoaded starts the public API of a gateway.
+func (b *backend) ServeAPIOnceLoaded(hasProducerLink func() bool) {
+	serve := b.prepareServer()
+	b.follower.Tasks.Go(func() error {
+		if !b.waitUntilServing(b.follower.Context, hasProducerLink) {
+			return nil
+		}
+		listener, err := b.listen()
+		if err != nil {
+			return ignoreDuringStop(b.follower.Context, err)
+		}
+		return serve(listener)
+	})
+}
+
+func ignoreDuringStop(ctx context.Context, err error) error {
+	if ctx.Err() != nil {
+		return nil
+	}
+	return err
+}
+
+func (b *backend) listen() (net.Listener, error) {
+	listener, err := b.follower.Listen("rpc_listen", b.follower.RPCListen)
+	b.isListening.Store(err == nil)
+	return listener, err
+}
+
+// prepareServer returns the function that serves the API until the process ends. Only gateways serve readers.
+func (b *backend) prepareServer() (serve func(net.Listener) error) {
+	p := b.follower.Process
 	portCapacity := connlimit.GetBudget().RPCCount
 	server := jsonrpc.NewServer(jsonrpc.Options{
 		Limits: p.RPCLimits, Logger: p.Logger, Registerer: p.Registry, TLS: p.RPCTLS, TrustedProxies: p.TrustedProxies, PortCapacity: portCapacity,
@@ -30,15 +65,15 @@ func (b *backend) ServeAPI() error {
 		readers := readerapi.Register(server, b, readerapi.Options{Limits: p.ReaderLimits})
 		p.RunTask(func() { readers.Run(p.Context) })
 	}
-	listener = connlimit.NewListener(listener, portCapacity, p.Logger)
-	p.Tasks.Go(func() error { return server.Serve(socket.Listener{Listener: listener}) })
 	// A shutdown that runs out of time cancels the remaining calls, which is all that its error reports.
 	p.Drains = append(p.Drains, func(ctx context.Context) {
 		defer time.AfterFunc(paymentDrainTimeout, b.follower.endCalls).Stop()
 		_ = server.Shutdown(ctx)
 	})
 	context.AfterFunc(p.Context, func() { _ = server.Shutdown(p.Context) })
-	return nil
+	return func(listener net.Listener) error {
+		return server.Serve(socket.Listener{Listener: connlimit.NewListener(listener, portCapacity, p.Logger)})
+	}
 }
 
 // paymentDrainTimeout is the part of drainTimeout after which the sends that still wait are answered with what is known.

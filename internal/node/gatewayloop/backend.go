@@ -28,6 +28,7 @@ type backend struct {
 	certificates      *certificateCache
 	// submittedAt is the time of the last Submit.
 	submittedAt atomic.Int64
+	isListening atomic.Bool
 }
 
 func NewBackend(f *Loop) *backend {
@@ -38,7 +39,7 @@ func NewBackend(f *Loop) *backend {
 	}
 	f.RunTask(f.fillVoidCache)
 	b.filter = newSenderFilter(f.Genesis.ChainID, b.isUnfunded)
-	f.MonitorBackend(b)
+	f.MonitorBackend(monitoredBackend{b})
 	return b
 }
 

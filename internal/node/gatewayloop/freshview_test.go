@@ -19,7 +19,6 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 	"github.com/zamora-pay/zanzibar/internal/testing/chainfixture"
-	"github.com/zamora-pay/zanzibar/internal/testing/knownbug"
 )
 
 // newUnstartedBackend returns the backend of a follower without a machine, whose view and proofs the test publishes.
@@ -42,20 +41,6 @@ func TestHeightThatAStopCancelsBesideASendHasAnUnknownOutcome(t *testing.T) {
 		defer cancel()
 		_, err := b.WaitForView(ctx, chainview.Consistency{AllowsNoQuorum: true})
 		require.ErrorIs(t, err, chainview.ErrOutcomeUnknown)
-	})
-}
-
-// ethers reports the refusal of a height call as the failure of a send that has reached another node.
-func TestHeightIsNotRefusedBesideASendToAnotherNode(t *testing.T) {
-	network := chainfixture.NewNetwork(1)
-	knownbug.ExpectFailure(t, "client-49", func() (refusal error) {
-		synctest.Test(t, func(t *testing.T) {
-			_, refusal = newUnstartedBackend(network).WaitForView(t.Context(), chainview.Consistency{AllowsNoQuorum: true})
-			if refusal != nil {
-				require.ErrorIs(t, refusal, chainview.ErrUnavailable)
-			}
-		})
-		return refusal
 	})
 }
 

@@ -53,5 +53,15 @@ func Start(p *shell.Process) error {
 	p.RunTask(func() { state.runFollower(certupload.NewFilter(p.Genesis, uploader.PutCertificates)) })
 	backend := gatewayloop.NewBackend(follower)
 	backend.WatchLostChanges(directory.ConfigChangesPath())
-	return backend.ServeAPI()
+	backend.ServeAPIOnceLoaded(func() bool { return hasProducerLink(mesh, len(p.Producers)) })
+	return nil
+}
+
+func hasProducerLink(mesh *transport.Mesh, producerCount int) bool {
+	for index := range uint8(producerCount) {
+		if mesh.IsConnected(wire.Address{Node: wire.Producer(index), Lane: wire.LaneClient}) {
+			return true
+		}
+	}
+	return false
 }

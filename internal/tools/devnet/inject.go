@@ -60,13 +60,21 @@ func (s *supervisor) applyFault(ctx context.Context, fault *Fault) (*FaultResult
 	return result, s.waitForNodes(ctx, processes, processes, s.checkStarted)
 }
 
-// checkStarted also requires that a broker listens for links, which needs no other node.
+// checkStarted also requires that a broker listens for links and a gateway for clients. Neither needs another node.
 func (s *supervisor) checkStarted(ctx context.Context, node *Node) error {
 	id, err := wire.ParseNodeID(node.Name)
-	if err != nil || id.Role != wire.RoleBroker {
-		return errors.Join(err, checkHealthy(ctx, node))
+	var port int
+	switch {
+	case err != nil:
+		return err
+	case id.Role == wire.RoleBroker:
+		port = int(s.layout.topology.Brokers[id.Index].Ports.Cluster)
+	case id.Role == wire.RoleGateway:
+		port = int(s.layout.topology.Gateways[id.Index].Ports.RPC)
+	default:
+		return checkHealthy(ctx, node)
 	}
-	connection, err := new(net.Dialer).DialContext(ctx, "tcp", formatEndpoint(int(s.layout.topology.Brokers[id.Index].Ports.Cluster)))
+	connection, err := new(net.Dialer).DialContext(ctx, "tcp", formatEndpoint(port))
 	if err != nil {
 		return err
 	}

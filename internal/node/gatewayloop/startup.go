@@ -1,0 +1,40 @@
+package gatewayloop
+
+import (
+	"context"
+	"time"
+
+	"github.com/zamora-pay/zanzibar/internal/base/ctxtime"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
+)
+
+const startupPollPeriod = 2 * time.Millisecond
+
+// waitUntilServing returns true once a starting gateway has a fresh view. Until then its port stays closed, which every
+// balancer answers by trying another node. A gateway that has nothing to load, or no producer to load it from, gives up
+// after chainview.BriefOutageDuration, and then tells its clients that it is cut off.
+func (b *backend) waitUntilServing(ctx context.Context, hasProducerLink func() bool) bool {
+	f := b.follower
+	for loadingAt := f.Clock.Now(); ; {
+		now, freshness := f.Clock.Now(), b.GetFreshness()
+		if hasProducerLink() && (!f.isRunning.Load() || freshness.Behind) {
+			loadingAt = now
+		}
+		if freshness.Provisional && !freshness.Behind || now-loadingAt >= f.Genesis.Scale(chainview.BriefOutageDuration) {
+			return true
+		}
+		if ctxtime.Sleep(ctx, startupPollPeriod) != nil {
+			return false
+		}
+	}
+}
+
+// monitoredBackend keeps the readiness check failing until the port is open.
+type monitoredBackend struct{ *backend }
+
+func (m monitoredBackend) GetFreshness() chainview.Freshness {
+	if !m.isListening.Load() {
+		return chainview.Freshness{}
+	}
+	return m.backend.GetFreshness()
+}

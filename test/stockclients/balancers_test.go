@@ -1,0 +1,199 @@
+package stockclients
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"github.com/tidwall/gjson"
+
+	"github.com/zamora-pay/zanzibar/internal/api/jsonrpc"
+	"github.com/zamora-pay/zanzibar/internal/tools/devnet/devnettest"
+)
+
+const (
+	// balancedGatewayCount is the number of gateways in the files of deploy/.
+	balancedGatewayCount = 3
+	payerCount           = 12
+	// cutDuration covers the wait of a send that was forwarded as the cut began.
+	cutDuration = 9 * time.Second
+)
+
+// writeBalancerConfig copies a file of deploy/, and replaces only its addresses. It returns the copy and the URL.
+func (c *cluster) writeBalancerConfig(t *testing.T, name string, port int) (path, balancerURL string) {
+	contents, err := os.ReadFile(filepath.Join("../../deploy", name))
+	require.NoError(t, err)
+	address := fmt.Sprintf("127.0.0.1:%d", port)
+	replacements := []string{"listen 8545", "listen " + address, "bind :8545", "bind " + address}
+	for index := range balancedGatewayCount {
+		gateway := c.GetNode(fmt.Sprintf("gateway-%d", index))
+		metrics, err := url.Parse(gateway.MetricsURL)
+		require.NoError(t, err)
+		example, actual := fmt.Sprintf("10.0.2.%d:8545", index+1), strings.TrimPrefix(gateway.RPCURL, "http://")
+		replacements = append(replacements, example+" check port 7601", actual+" check port "+metrics.Port(), example, actual)
+	}
+	replaced := strings.NewReplacer(replacements...).Replace(string(contents))
+	require.NotRegexp(t, `10\.0\.|\b8545\b`, replaced)
+	path = filepath.Join(t.TempDir(), name)
+	require.NoError(t, os.WriteFile(path, []byte(replaced), 0o600))
+	return path, "http://" + address
+}
+
+func runBalancer(t *testing.T, balancerURL, program string, arguments ...string) {
+	command := exec.Command(program, arguments...)
+	var output bytes.Buffer
+	command.Stdout, command.Stderr = &output, &output
+	require.NoError(t, command.Start())
+	t.Cleanup(func() {
+		_ = command.Process.Signal(syscall.SIGTERM)
+		_ = command.Wait()
+		if t.Failed() {
+			t.Logf("%s: %.6000s", program, output.String())
+		}
+	})
+	require.Eventually(t, func() bool {
+		connection, err := net.Dial("tcp", strings.TrimPrefix(balancerURL, "http://"))
+		return err == nil && connection.Close() == nil
+	}, 10*time.Second, pollInterval)
+}
+
+func (c *cluster) startNginx(t *testing.T, program string, port int) string {
+	included, balancerURL := c.writeBalancerConfig(t, "nginx.conf", port)
+	directory := filepath.Dir(included)
+	main := "daemon off; master_process off; pid nginx.pid; events {} http {\n"
+	for _, module := range []string{"client_body", "proxy", "fastcgi", "scgi", "uwsgi"} {
+		main += module + "_temp_path " + module + ";\n"
+	}
+	main += "access_log off; include " + included + "; }"
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "main.conf"), []byte(main), 0o600))
+	runBalancer(t, balancerURL, program, "-p", directory, "-c", "main.conf")
+	return balancerURL
+}
+
+func (c *cluster) startHAProxy(t *testing.T, program string, port int) string {
+	path, balancerURL := c.writeBalancerConfig(t, "haproxy.cfg", port)
+	runBalancer(t, balancerURL, program, "-db", "-f", path)
+	return balancerURL
+}
+
+// startInvoiceLoop returns once an invoice is paid. The result ends the loop, and checks its invoices.
+func (c *cluster) startInvoiceLoop(ctx context.Context, t *testing.T, name, balancerURL string) (finish func()) {
+	arguments := []string{"build/invoices.js", c.ListRPCURLs("gateway")[balancedGatewayCount], balancerURL}
+	for range payerCount {
+		arguments = append(arguments, c.formatPrivateKey(c.takeWallet()))
+	}
+	command := exec.CommandContext(ctx, "node", arguments...)
+	var report bytes.Buffer
+	command.Stderr = &report
+	input, err := command.StdinPipe()
+	require.NoError(t, err)
+	output, err := command.StdoutPipe()
+	require.NoError(t, err)
+	require.NoError(t, command.Start())
+	bufio.NewScanner(output).Scan()
+	go func() { _, _ = io.Copy(io.Discard, output) }()
+	return func() {
+		_ = input.Close()
+		assert.NoError(t, command.Wait(), name)
+		t.Logf("%s: %s", name, report.String())
+	}
+}
+
+// TestBalancers runs default clients behind nginx and HAProxy with the files of deploy/.
+func TestBalancers(t *testing.T) {
+	nginx, haproxy := devnettest.FindTool(t, "nginx"), devnettest.FindTool(t, "haproxy")
+	buildScripts(t)
+	c := startCluster(t)
+	port := devnettest.ReservePortRange(t)
+	balancers := map[string]string{"nginx": c.startNginx(t, nginx, port), "HAProxy": c.startHAProxy(t, haproxy, port+1)}
+
+	t.Run("invoices", func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), 2*stepTimeout)
+		defer cancel()
+		for name, balancerURL := range balancers {
+			defer c.startInvoiceLoop(ctx, t, name, balancerURL)()
+		}
+		for index, action := range []string{"stop", "kill", "stop"} {
+			gateway := fmt.Sprintf("gateway-%d", index)
+			c.Fault(action, gateway)
+			c.Fault("start", gateway)
+			time.Sleep(time.Second)
+		}
+		c.Fault("cut", "gateway-0", "producers,brokers")
+		time.Sleep(cutDuration / 2)
+		c.Fault("kill", "gateway-1")
+		c.Fault("start", "gateway-1")
+		time.Sleep(cutDuration / 2)
+		c.Fault("heal")
+		c.WaitUntilPreconfirming()
+	})
+	t.Run("a gateway is cut off with one producer", func(t *testing.T) { c.testStaleGateway(t, balancers) })
+	t.Run("one producer left", func(t *testing.T) { c.testBalancersWithOneProducerLeft(t, balancers) })
+}
+
+func (c *cluster) waitUntilStale(t *testing.T, address string) {
+	require.Eventually(t, func() bool {
+		return postCall(t, address, "eth_blockNumber").Get("stale").Bool()
+	}, stepTimeout, pollInterval)
+}
+
+// testStaleGateway requires that the frozen height of a gateway is marked, and that no balancer passes it on.
+func (c *cluster) testStaleGateway(t *testing.T, balancers map[string]string) {
+	c.Fault("cut", "gateway-0,producer-0", "producer-1,producer-2,brokers,gateway-1,gateway-2,gateway-3")
+	defer c.WaitUntilPreconfirming()
+	defer c.Fault("heal")
+	staleURL := c.GetNode("gateway-0").RPCURL
+	c.waitUntilStale(t, staleURL)
+	runNode(t, "build/stale.js", staleURL)
+	dialEndpoint(t, staleURL).call("eth_blockNumber")
+	for name, balancerURL := range balancers {
+		for range 4 * balancedGatewayCount {
+			response := postCall(t, balancerURL, "eth_blockNumber")
+			require.True(t, response.Get("result").Exists() && !response.Get("stale").Exists(), "%s: %s", name, response.Raw)
+			dialEndpoint(t, "ws"+strings.TrimPrefix(balancerURL, "http")).call("eth_getBalance", c.genesis.FeeAccount, "latest")
+		}
+	}
+}
+
+// testBalancersWithOneProducerLeft requires the answers of the gateways themselves, although all of them are stale.
+func (c *cluster) testBalancersWithOneProducerLeft(t *testing.T, balancers map[string]string) {
+	c.Fault("pause", "producer-0,producer-1")
+	defer c.Fault("resume", "producer-0,producer-1")
+	for _, address := range c.ListRPCURLs("gateway") {
+		c.waitUntilStale(t, address)
+	}
+	for name, balancerURL := range balancers {
+		require.True(t, postCall(t, balancerURL, "eth_blockNumber").Get("stale").Bool(), name)
+		dialEndpoint(t, balancerURL+"/provisional").call("eth_getBalance", c.genesis.FeeAccount, "latest")
+		payment := c.signPayment(c.takeWallet(), 0, nil)
+		dialEndpoint(t, balancerURL).requireRefusal(jsonrpc.CodeOutcomeUnknown, "/provisional", send, payment.raw)
+	}
+}
+
+// postCall returns the whole response to a call without parameters, which must have HTTP status 200.
+func postCall(t *testing.T, address, method string) gjson.Result {
+	body := strings.NewReader(`{"jsonrpc":"2.0","id":1,"method":"` + method + `"}`)
+	response, err := http.Post(address, "application/json", body)
+	if !assert.NoError(t, err) {
+		return gjson.Result{}
+	}
+	defer response.Body.Close()
+	contents, err := io.ReadAll(response.Body)
+	assert.NoError(t, err)
+	assert.Equal(t, http.StatusOK, response.StatusCode, "%s", contents)
+	return gjson.ParseBytes(contents)
+}

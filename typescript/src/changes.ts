@@ -1,9 +1,10 @@
-// Configuration changes: the hash-linked list by which two producers replace a key or a fee. docs/verification.md specifies it.
+// Configuration changes: the hash-linked list by which two producers replace a key or another setting. docs/verification.md specifies it.
 import { ed25519 } from "@noble/curves/ed25519";
 import { type Client, type Hash, sha256, size, stringToHex, toRlp } from "viem";
 
 import {
-  createArrayDecoder, createBytesDecoder, createLiteralDecoder, createStrictObjectDecoder, decodeHash, decodeUint32, decodeUint64,
+  createArrayDecoder, createBytesDecoder, createLiteralDecoder, createStrictObjectDecoder, decodeHash, decodeString,
+  decodeUint32, decodeUint64,
 } from "./decode.js";
 import { encodeInteger, type Genesis, type SigningKeys } from "./genesis.js";
 import { checkAscending, decodeSignature, isSignedBy, producerQuorum } from "./signature.js";
@@ -14,8 +15,27 @@ const changeSampleTimeoutMilliseconds = 2000;
 /** Half of the shortest notice of a change: 10 blocks of 100 ms. */
 const changeListLifetimeMilliseconds = 500;
 const newestBlock = 2n ** 64n - 1n;
-const valueByteCounts = { baseFee: 8, feeAccount: 20, producerKey: 32, brokerKey: 32 } as const;
-const keyRoles = { baseFee: undefined, feeAccount: undefined, producerKey: "producers", brokerKey: "brokers" } as const;
+const maxSettingNameByteCount = 32;
+const maxSettingValueByteCount = 1024;
+const maxSafeInteger = BigInt(Number.MAX_SAFE_INTEGER);
+
+interface SettingRule {
+  valueByteCount: number;
+  /** The nodes whose key the setting is. */
+  role?: keyof SigningKeys;
+  /** The least and the greatest value. */
+  range?: [bigint, bigint];
+}
+
+const settingRules = new Map<string, SettingRule>([
+  ["producerKey", { valueByteCount: 32, role: "producers" }],
+  ["brokerKey", { valueByteCount: 32, role: "brokers" }],
+  ["feeAccount", { valueByteCount: 20, range: [1n, 2n ** 160n - 1n] }],
+  ["baseFee", { valueByteCount: 8, range: [1n, maxSafeInteger] }],
+  ["protocolVersion", { valueByteCount: 8, range: [1n, 2n ** 16n - 1n] }],
+  ["blockGasLimit", { valueByteCount: 8, range: [30_000_000n, maxSafeInteger] }],
+  ["blockByteLimit", { valueByteCount: 8, range: [2n ** 18n, 2n ** 28n] }],
+]);
 
 /** Reports a list of changes that is malformed, unauthorized, or in conflict with the known one. */
 export class InvalidConfigChangeError extends Error {
@@ -26,7 +46,7 @@ const decodeChangeFields = createStrictObjectDecoder({
   version: createLiteralDecoder("0x1"),
   previousHash: decodeHash,
   height: decodeUint64,
-  setting: createLiteralDecoder("baseFee", "feeAccount", "producerKey", "brokerKey"),
+  setting: decodeString,
   index: decodeUint32,
   value: createBytesDecoder(),
   approvals: createArrayDecoder(createStrictObjectDecoder({ producer: decodeUint32, signature: decodeSignature }), producerQuorum, producerQuorum),
@@ -49,7 +69,7 @@ const learnedChanges = new WeakMap<Genesis, readonly Change[]>();
 function computeKeys(genesis: Genesis, changes: readonly Change[], blockNumber: bigint): SigningKeys {
   const keys = { producers: [...genesis.initialKeys.producers], brokers: [...genesis.initialKeys.brokers] };
   for (const { setting, index, value, height } of changes) {
-    const role = keyRoles[setting];
+    const role = settingRules.get(setting)?.role;
     if (role && height <= blockNumber) keys[role][index] = value;
   }
   return keys;
@@ -65,17 +85,37 @@ function isApproved(genesis: Genesis, earlier: readonly Change[], { hash, approv
   return approvals.every(({ producer, signature }) => isSignedBy(genesis, producers[producer], "configChange", hash, signature));
 }
 
-function checkValue(genesis: Genesis, earlier: readonly Change[], { setting, index, value }: Change): void {
-  const role = keyRoles[setting];
-  const { producers, brokers } = genesis.initialKeys;
+/** A setting of a later release passes, unless its name shows that it may alter who signs. */
+function checkUnknownSetting({ setting, value }: Change): void {
+  const name = JSON.stringify(setting.slice(0, maxSettingNameByteCount));
+  if (/^(producer|broker)/.test(setting)) {
+    throw new Error(`setting ${name} is unknown, and concerns the signers; upgrade this package`);
+  }
+  if (setting === "" || size(stringToHex(setting)) > maxSettingNameByteCount || size(value) > maxSettingValueByteCount) {
+    throw new Error(`setting ${name} has a value of ${size(value)} bytes, expected a name of 1 to ` +
+      `${maxSettingNameByteCount} bytes and a value of at most ${maxSettingValueByteCount}`);
+  }
+}
+
+function checkValue(genesis: Genesis, earlier: readonly Change[], change: Change): void {
+  const { setting, index, value } = change;
+  const rule = settingRules.get(setting);
+  if (!rule) return checkUnknownSetting(change);
+  const { role, range, valueByteCount } = rule;
   const indexCount = role ? genesis.initialKeys[role].length : 1;
-  if (index >= indexCount || size(value) !== valueByteCounts[setting]) {
-    throw new Error(`index is ${index} and value has ${size(value)} bytes, expected less than ${indexCount} and ${valueByteCounts[setting]} bytes`);
+  if (index >= indexCount || size(value) !== valueByteCount) {
+    throw new Error(
+      `index is ${index} and value has ${size(value)} bytes, expected less than ${indexCount} and ${valueByteCount} bytes`);
   }
   if (role) {
-    if ([...producers, ...brokers, ...earlier.map((change) => change.value)].includes(value)) throw new Error(`key ${value} has been used on this chain before`);
+    const { producers, brokers } = genesis.initialKeys;
+    const earlierKeys = earlier.filter((other) => settingRules.get(other.setting)?.role).map((other) => other.value);
+    if ([...producers, ...brokers, ...earlierKeys].includes(value)) {
+      throw new Error(`key ${value} has been used on this chain before`);
+    }
     ed25519.ExtendedPoint.fromHex(value.slice(2), true);
-  } else if (BigInt(value) === 0n || (setting === "baseFee" && BigInt(value) > Number.MAX_SAFE_INTEGER)) {
+  }
+  if (range && (BigInt(value) < range[0] || BigInt(value) > range[1])) {
     throw new Error(`${setting} is ${value}, which is out of range`);
   }
 }

@@ -32,7 +32,7 @@ const decodeAmount: Decoder<bigint> = (value, field) =>
   typeof value === "string" && /^(\d{1,78}|0x[0-9a-fA-F]{1,64})$/.test(value) ? BigInt(value) : BigInt(decodeInteger(value, field));
 
 const decodeGenesis = createStrictObjectDecoder({
-  formatVersion: createLiteralDecoder(1),
+  formatVersion: createLiteralDecoder(1, 2),
   chainId: decodeInteger,
   timestamp: decodeInteger,
   blockIntervalMilliseconds: decodeInteger,
@@ -46,6 +46,7 @@ const decodeGenesis = createStrictObjectDecoder({
   brokerKeys: createArrayDecoder(decodeHash, 1, maxBrokerCount),
   totalSupply: decodeAmount,
   state: createBytesDecoder(latticeByteCount),
+  protocolVersion: (value, field) => (value === undefined ? undefined : decodeInteger(value, field)),
 });
 
 /** Returns the RLP content of an integer: big-endian, and empty for 0. */
@@ -59,6 +60,7 @@ function computeGenesisHash(file: ReturnType<typeof decodeGenesis>): Hash {
     file.feeAccount,
     ...[file.blockGasLimit, file.blockByteLimit, file.recordByteLimit].map(encodeInteger),
     file.producerKeys, file.brokerKeys, encodeInteger(file.totalSupply), file.state,
+    ...(file.protocolVersion === undefined ? [] : [encodeInteger(file.protocolVersion)]),
   ]));
   const emptyTrieRoot = keccak256(toRlp("0x"));
   const header = {
@@ -88,5 +90,8 @@ function computeGenesisHash(file: ReturnType<typeof decodeGenesis>): Hash {
  */
 export function parseGenesis(contents: string | object): Genesis {
   const file = decodeGenesis(typeof contents === "string" ? JSON.parse(contents) : contents, "genesis");
+  if ((file.formatVersion === 1) !== (file.protocolVersion === undefined)) {
+    failDecoding(file.protocolVersion, "genesis.protocolVersion", "a value in formatVersion 2, and none in formatVersion 1");
+  }
   return { chainId: file.chainId, hash: computeGenesisHash(file), initialKeys: { producers: file.producerKeys, brokers: file.brokerKeys } };
 }

@@ -85,6 +85,10 @@ func buildScenarios(t *testing.T) []scenario {
 	// The other chains have the same genesis. retired signs with its keys throughout.
 	retired := newChangedChain(t, func(*chainfixture.Network) {})
 	newChangedChain(t, func(n *chainfixture.Network) { expired = n.ReplaceKey(keyChangeHeight-1, chain.SettingProducerKey, 1) })
+	upgraded := newChangedChain(t, func(n *chainfixture.Network) {
+		n.ChangeSetting(1000, chain.SettingProtocolVersion, 0, chain.EncodeInteger(3))
+		n.ReplaceKey(keyChangeHeight, chain.SettingProducerKey, 1)
+	})
 	schedule, unchanged := changed.network.GetSchedule(), retired.network.GetSchedule()
 	draftFee := func(n *chainfixture.Network, approvers ...uint8) *chain.ConfigChange {
 		return n.DraftChange(2000, chain.SettingBaseFee, 0, chain.EncodeInteger(9), approvers...)
@@ -130,6 +134,15 @@ func buildScenarios(t *testing.T) []scenario {
 			offerChanges(false, retired.network.DraftChange(20, chain.SettingProducerKey, 3, producerKey.Value, 0, 2)),
 			offerChanges(false, retired.network.DraftChange(20, chain.SettingBaseFee, 0, chain.EncodeInteger(0), 0, 2)),
 			offerChanges(false, retired.network.DraftChange(20, chain.SettingFeeAccount, 0, []byte{1}, 0, 2)),
+		)},
+		{"a setting that concerns no signer passes, even if it is unknown", slices.Concat(
+			offerChanges(false, retired.network.DraftChange(20, "producerSet", 0, []byte{1}, 0, 2)),
+			offerChanges(false, retired.network.DraftChange(20, "authority", 0, []byte{1}, 0)),
+			offerChanges(false, retired.network.DraftChange(20, chain.SettingBlockGasLimit, 0, chain.EncodeInteger(1), 0, 2)),
+			offerChanges(true, retired.network.DraftChange(20, "authority", 0, []byte{1}, 0, 2)),
+		)},
+		{"a proof carries the changes of other settings that precede a key change", upgraded.listProofSteps(
+			keyChangeHeight, upgraded.network.GetSchedule(), true,
 		)},
 		{"a retired key cannot rewrite the known changes", slices.Concat(
 			offerChanges(true, brokerKey, baseFee, producerKey), offerChanges(false, rival...), retired.listProofSteps(keyChangeHeight, unchanged, false)[1:],

@@ -165,3 +165,14 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "The cluster certificate of {{ $labels.instance }} expires within 30 days."
+      - alert: ZanzibarRPCCertificateExpiring
+        expr: zanzibar_rpc_certificate_expiry_timestamp_seconds - time() < 7 * 86400
+        labels: { severity: warning }
+        annotations:
+          summary: "The certificate of the public API of {{ $labels.instance }} expires within 7 days."
+      - alert: ZanzibarTLSFilesInvalid
+        expr: zanzibar_tls_files_invalid == 1
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} cannot load the files of {{ $labels.table }}, and uses the previous ones."

@@ -313,3 +313,23 @@ tests:
         exp_alerts:
           - exp_labels: { severity: warning, instance: a }
             exp_annotations: { summary: "The cluster certificate of a expires within 30 days." }
+  # The certificate of a expires 7 days and 2 minutes after the start, and b has none.
+  - interval: 5s
+    input_series:
+      - { series: 'zanzibar_rpc_certificate_expiry_timestamp_seconds{instance="a"}', values: 604920x95 }
+      - { series: 'zanzibar_rpc_certificate_expiry_timestamp_seconds{instance="b"}', values: Inf Inf }
+      - { series: 'zanzibar_tls_files_invalid{instance="a",table="rpc_tls"}', values: 1x95 }
+      - { series: 'zanzibar_tls_files_invalid{instance="a",table="cluster_tls"}', values: 1x5 0x90 }
+    alert_rule_test:
+      - { alertname: ZanzibarRPCCertificateExpiring, eval_time: 115s }
+      - alertname: ZanzibarRPCCertificateExpiring
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: a }
+            exp_annotations: { summary: "The certificate of the public API of a expires within 7 days." }
+      - { alertname: ZanzibarTLSFilesInvalid, eval_time: 1m }
+      - alertname: ZanzibarTLSFilesInvalid
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: a, table: rpc_tls }
+            exp_annotations: { summary: "a cannot load the files of rpc_tls, and uses the previous ones." }

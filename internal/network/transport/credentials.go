@@ -118,6 +118,12 @@ func (c *Credentials) reload() (*keyMaterial, error) {
 	return material, nil
 }
 
+// Reload reads the files again, as a handshake does, and returns why the previous ones stay in use.
+func (c *Credentials) Reload() error {
+	_, err := c.reload()
+	return err
+}
+
 // getExpiry returns the expiry of the certificate that the next handshake will use.
 func (c *Credentials) getExpiry() time.Time {
 	material, _ := c.reload()

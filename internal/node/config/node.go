@@ -39,8 +39,10 @@ type Node struct {
 	ClusterListen string
 	RPCListen     string
 	// RPCTLS is nil if the public API is served without TLS.
-	RPCTLS        *tls.Config
-	MetricsListen string
+	RPCTLS *tls.Config
+	// RPCCertificate is what RPCTLS serves. Its files are read again only by its method Reload.
+	RPCCertificate *PublicCertificate
+	MetricsListen  string
 	// AdminListen serves profiling and administration to the holders of the key in CredentialFiles.
 	AdminListen string
 
@@ -183,9 +185,10 @@ func loadNode(file *File, id wire.NodeID, needsKeys bool) (*Node, error) {
 		return nil, fmt.Errorf("field cluster_tls: %w", err)
 	}
 	if file.RPCTLS != nil {
-		if node.RPCTLS, err = newPublicTLSConfig(*file.RPCTLS); err != nil {
+		if node.RPCCertificate, err = loadPublicCertificate(*file.RPCTLS); err != nil {
 			return nil, fmt.Errorf("field rpc_tls: %w", err)
 		}
+		node.RPCTLS = node.RPCCertificate.newServerConfig()
 	}
 	return node, nil
 }

@@ -2,46 +2,48 @@ package config
 
 import (
 	"crypto/tls"
-	"os"
+	"fmt"
 	"sync/atomic"
 	"time"
-
-	"golang.org/x/time/rate"
 
 	"github.com/zamora-pay/zanzibar/internal/base/keyfile"
 )
 
-// publicCertificateReloadInterval bounds how often handshakes of the public API read the files again.
-const publicCertificateReloadInterval = 10 * time.Second
+// PublicCertificate is the certificate of the public API. It is safe for concurrent use.
+type PublicCertificate struct {
+	files   PublicTLS
+	current atomic.Pointer[tls.Certificate]
+}
 
-// newPublicTLSConfig returns a server configuration that picks up renewed files without a restart.
-// While the files are invalid it keeps the previous certificate.
-func newPublicTLSConfig(files PublicTLS) (*tls.Config, error) {
-	var current atomic.Pointer[tls.Certificate]
-	reload := func() error {
-		certificatePEM, err := os.ReadFile(files.CertificateFile)
-		if err != nil {
-			return err
-		}
-		keyPEM, err := keyfile.Read(files.KeyFile)
-		if err != nil {
-			return err
-		}
-		certificate, err := tls.X509KeyPair(certificatePEM, keyPEM)
-		if err == nil {
-			current.Store(&certificate)
-		}
-		return err
-	}
-	if err := reload(); err != nil {
+func loadPublicCertificate(files PublicTLS) (*PublicCertificate, error) {
+	loaded, err := keyfile.ReadCertificate(files.CertificateFile, files.KeyFile)
+	if err != nil {
 		return nil, err
 	}
-	reloads := &rate.Sometimes{Interval: publicCertificateReloadInterval}
+	certificate := &PublicCertificate{files: files}
+	certificate.current.Store(loaded)
+	return certificate, nil
+}
+
+// Reload reads the files again. If they are invalid or expired, it fails and keeps the previous certificate.
+func (c *PublicCertificate) Reload() error {
+	loaded, err := keyfile.ReadCertificate(c.files.CertificateFile, c.files.KeyFile)
+	if err != nil {
+		return err
+	}
+	if expiry := loaded.Leaf.NotAfter; time.Now().After(expiry) {
+		return fmt.Errorf("certificate %s expired at %s", c.files.CertificateFile, expiry.Format(time.RFC3339))
+	}
+	c.current.Store(loaded)
+	return nil
+}
+
+// GetExpiry returns the expiry of the certificate that the next handshake will use.
+func (c *PublicCertificate) GetExpiry() time.Time { return c.current.Load().Leaf.NotAfter }
+
+func (c *PublicCertificate) newServerConfig() *tls.Config {
 	return &tls.Config{
-		MinVersion: tls.VersionTLS12,
-		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
-			reloads.Do(func() { _ = reload() })
-			return current.Load(), nil
-		},
-	}, nil
+		MinVersion:     tls.VersionTLS12,
+		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return c.current.Load(), nil },
+	}
 }

@@ -4,6 +4,9 @@ package heap
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"io/fs"
 	"runtime/debug"
 	"runtime/metrics"
 	"strings"
@@ -33,12 +36,22 @@ const (
 type Region struct {
 	// start is no pointer, because the collector must not keep the allocation that it came from.
 	start, byteCount uintptr
+	// err is why the region is empty although the machine may have room for it.
+	err error
 }
 
 // Reserve must be called once, while the heap is small. The runtime has no option for huge pages, but it reuses the addresses of
 // a freed allocation, lowest first. The result is empty if the address space might be refused, or the machine or container is small.
-func Reserve() Region {
-	if !hasSpareAddressSpace(memlimit.FromCgroup) {
+func Reserve() Region { return reserve(memlimit.FromCgroup) }
+
+func reserve(getContainerLimit memlimit.Provider) Region {
+	limitBytes, err := getContainerLimit()
+	// The root control group has no file for its limit.
+	isUnlimited := errors.Is(err, memlimit.ErrNoLimit) || errors.Is(err, memlimit.ErrNoCgroup) || errors.Is(err, fs.ErrNotExist)
+	if err != nil && !isUnlimited {
+		return Region{err: fmt.Errorf("read the memory limit of the control group: %w", err)}
+	}
+	if !isUnlimited && limitBytes <= 2*regionBytes || !hasSpareAddressSpace() {
 		return Region{}
 	}
 	defer debug.FreeOSMemory()
@@ -49,14 +62,10 @@ func Reserve() Region {
 	memory := unsafe.Slice(unsafe.StringData(builder.String()), regionBytes)
 	// Without huge pages the region still works.
 	_ = unix.Madvise(memory, unix.MADV_HUGEPAGE)
-	return Region{uintptr(unsafe.Pointer(unsafe.SliceData(memory))), regionBytes}
+	return Region{start: uintptr(unsafe.Pointer(unsafe.SliceData(memory))), byteCount: regionBytes}
 }
 
-func hasSpareAddressSpace(getContainerLimit memlimit.Provider) bool {
-	// An error means that there is no limit, or no control group.
-	if limitBytes, err := getContainerLimit(); err == nil && limitBytes <= 2*regionBytes {
-		return false
-	}
+func hasSpareAddressSpace() bool {
 	var system unix.Sysinfo_t
 	var addressLimit unix.Rlimit
 	files, err := procfs.NewDefaultFS()
@@ -74,7 +83,8 @@ func (r Region) getNeededBytes(goalBytes, allocatedBytes uint64) uintptr {
 }
 
 // Populate keeps the pages mapped that the heap will reach before its next collection, until ctx ends.
-func (r Region) Populate(ctx context.Context) {
+// Its error says why it cannot, which costs only latency.
+func (r Region) Populate(ctx context.Context) error {
 	samples := []metrics.Sample{{Name: "/gc/heap/goal:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
 	ticker := time.NewTicker(populatePeriod)
 	defer ticker.Stop()
@@ -83,7 +93,7 @@ func (r Region) Populate(ctx context.Context) {
 		allocatedBytes := samples[1].Value.Uint64()
 		select {
 		case <-ctx.Done():
-			return
+			return nil
 		case <-ticker.C:
 		}
 		metrics.Read(samples)
@@ -92,9 +102,9 @@ func (r Region) Populate(ctx context.Context) {
 		for populatedBytes = min(populatedBytes, neededBytes&^(hugePageBytes-1)); populatedBytes+hugePageBytes <= neededBytes; populatedBytes += hugePageBytes {
 			// The call changes no contents. Each is short, because it blocks other changes of the address space.
 			if _, _, errno := unix.Syscall(unix.SYS_MADVISE, r.start+populatedBytes, hugePageBytes, unix.MADV_POPULATE_WRITE); errno != 0 && errno != unix.EINTR {
-				// Linux has the call from 5.14 on.
-				return
+				return fmt.Errorf("madvise(MADV_POPULATE_WRITE), which needs Linux 5.14: %w", errno)
 			}
 		}
 	}
+	return r.err
 }

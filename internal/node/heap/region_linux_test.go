@@ -4,6 +4,7 @@ package heap
 
 import (
 	"context"
+	"io/fs"
 	"runtime"
 	"testing"
 	"time"
@@ -28,7 +29,7 @@ func TestHeapGrowsIntoThePopulatedRegion(t *testing.T) {
 
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
-	go region.Populate(ctx)
+	go region.Populate(ctx) //nolint:errcheck // The page shows the result.
 	// Nothing has accessed this page, and the heap's goal lies beyond it.
 	page := address + uintptr(len(retained))/2
 	require.Eventually(t, func() bool {
@@ -56,7 +57,7 @@ func TestReserveTouchesNoPage(t *testing.T) {
 }
 
 func TestSmallContainerGetsNoRegion(t *testing.T) {
-	require.False(t, hasSpareAddressSpace(func() (uint64, error) { return regionBytes, nil }))
+	require.Zero(t, reserve(func() (uint64, error) { return regionBytes, nil }))
 }
 
 func TestBurstOfAllocationsMapsOnlyTheMarginPastTheGoal(t *testing.T) {
@@ -64,4 +65,10 @@ func TestBurstOfAllocationsMapsOnlyTheMarginPastTheGoal(t *testing.T) {
 	region := Region{byteCount: regionBytes}
 	require.EqualValues(t, goalBytes+2<<20, region.getNeededBytes(goalBytes, 1<<20))
 	require.EqualValues(t, goalBytes+256<<20, region.getNeededBytes(goalBytes, regionBytes))
+}
+
+func TestUnreadableContainerLimitGivesNoRegion(t *testing.T) {
+	region := reserve(func() (uint64, error) { return 0, fs.ErrPermission })
+	require.Zero(t, region.byteCount)
+	require.ErrorIs(t, region.Populate(t.Context()), fs.ErrPermission)
 }

@@ -11,4 +11,4 @@ type Region struct{}
 func Reserve() Region { return Region{} }
 
 // Populate returns at once.
-func (Region) Populate(context.Context) {}
+func (Region) Populate(context.Context) error { return nil }

@@ -1,7 +1,9 @@
 package producernode
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
 	"net/http"
 	"os"
 
@@ -67,8 +69,12 @@ func (s *sealer) StoreVoteNote(note rotation.VoteNote) {
 		return
 	}
 	if err := s.voteNote.Write(chain.MustEncodeRLP(&voteNoteRecord{note, s.directoryChecksum})); err != nil {
-		// The note that remains would prove a disk that lacks the next votes.
-		s.voteNote, _ = nil, os.Remove(GetVoteNotePath(s.Node))
+		// The note that remains would prove a disk that lacks the next votes, so none may follow it.
+		removeError := os.Remove(GetVoteNotePath(s.Node))
+		if removeError != nil && !errors.Is(removeError, fs.ErrNotExist) {
+			panic(fmt.Errorf("cannot write or remove the vote note: %w", errors.Join(err, removeError)))
+		}
+		s.voteNote = nil
 		s.logVoteNoteFailure(err)
 	}
 }

@@ -103,7 +103,11 @@ func (p *Process) start(startRole func(*Process) error) error {
 	// Only the roles that hold the chain have a large heap.
 	if p.ID.Role.ServesWallets() {
 		region := reserveHeap()
-		p.RunTask(func() { region.Populate(p.Context) })
+		p.RunTask(func() {
+			if err := region.Populate(p.Context); err != nil {
+				p.Logger.Warn("a growing heap will add latency", "error", err)
+			}
+		})
 	}
 	p.RunTask(func() { heap.PaceCollector(p.Context) })
 	if p.TokenVerifier != nil {
@@ -115,6 +119,7 @@ func (p *Process) start(startRole func(*Process) error) error {
 	if err := p.startMonitor(); err != nil {
 		return err
 	}
+	p.watchCertificates(certificateReloadInterval)
 	return startRole(p)
 }
 

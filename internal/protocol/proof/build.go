@@ -12,6 +12,7 @@ import (
 	"github.com/ethereum/go-ethereum/common/lru"
 
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/membership"
 )
 
 // Errors of Build.
@@ -126,12 +127,21 @@ func (c *Cache) getTree(key treeKey) *cachedTree {
 
 func assemble(payments *tree, certificate *chain.Certificate, index uint32) (*Preconfirmation, error) {
 	prefixes := certificate.ListPrefixes()
+	members := hexutil.Uint64(certificate.Prefix.Members)
 	preconfirmation := &Preconfirmation{
-		Version:          FormatVersion,
+		Version:          selectVersion(members, nil),
+		Members:          members,
 		TransactionHash:  payments.levels[0][index],
 		BlockNumber:      hexutil.Uint64(certificate.Prefix.Position.Block),
 		TransactionIndex: hexutil.Uint64(index),
 		Promise:          newStatement(certificate.Prefix, certificate.Signature),
+	}
+	if members != 0 {
+		producers, err := membership.FromID(certificate.Prefix.Members)
+		if err != nil {
+			return nil, err
+		}
+		preconfirmation.Producer = new(hexutil.Uint64(producers.GetEpochOwner(certificate.Prefix.Position.Epoch)))
 	}
 	for _, ack := range certificate.Acks {
 		preconfirmation.BrokerAcks = append(preconfirmation.BrokerAcks,

@@ -12,14 +12,11 @@ import (
 	"github.com/ethereum/go-ethereum/rlp"
 
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/membership"
 )
 
-const (
-	// FinalityType is the value of Finality.Type. A Preconfirmation has no such field.
-	FinalityType = "finality"
-	// FinalityFormatVersion is the version of the Finality format.
-	FinalityFormatVersion = 1
-)
+// FinalityType is the value of Finality.Type. A Preconfirmation has no such field.
+const FinalityType = "finality"
 
 // Finality proves the position of one payment in a final block to anyone who has the genesis.
 type Finality struct {
@@ -29,10 +26,13 @@ type Finality struct {
 	BlockNumber      hexutil.Uint64 `json:"blockNumber"`
 	TransactionIndex hexutil.Uint64 `json:"transactionIndex"`
 	BlockHash        common.Hash    `json:"blockHash"`
+	// Members and Transfers are described at Preconfirmation.
+	Members   hexutil.Uint64 `json:"members,omitempty"`
+	Transfers *Transfers     `json:"transfers,omitempty"`
 	// Header is the RLP of the block header. Path leads to its mixHash.
 	Header hexutil.Bytes `json:"header"`
 	Path
-	// Signatures come from two producers, in ascending order of Producer.
+	// Signatures come from a quorum of the producers, in ascending order of Producer.
 	Signatures []ProducerSignature `json:"signatures"`
 	// ConfigChanges lead from the keys of the genesis to those of the block. It is nil while no key has changed.
 	ConfigChanges []chain.ConfigChange `json:"configChanges,omitempty"`
@@ -63,7 +63,7 @@ func (c *Cache) BuildFinality(seal *chain.Entry, signatures []chain.FinalitySign
 		}
 	}
 	finality := &Finality{
-		Type: FinalityType, Version: FinalityFormatVersion,
+		Type: FinalityType, Version: selectVersion(hexutil.Uint64(seal.Members), nil), Members: hexutil.Uint64(seal.Members),
 		TransactionHash: cached.tree.levels[0][index], BlockNumber: hexutil.Uint64(seal.Block), TransactionIndex: hexutil.Uint64(index),
 		BlockHash: seal.Seal().BlockHash, Header: chain.MustEncodeRLP(seal.Seal().Header),
 		Path: Path{TransactionCount: hexutil.Uint64(seal.Count), Siblings: cached.tree.buildPath(index, seal.Count)},
@@ -78,19 +78,25 @@ func (v *Verifier) verifyFinality(f *Finality) error {
 	if f.Type != FinalityType {
 		return fmt.Errorf("type is %q, expected %q", f.Type, FinalityType)
 	}
-	if err := v.learnProofChanges(f.Version, FinalityFormatVersion, f.ConfigChanges); err != nil {
+	members, err := v.checkVersion(versionedFields{f.Version, f.BlockNumber, f.Members, f.ConfigChanges, f.Transfers})
+	if err != nil {
 		return err
 	}
 	if err := verifyInclusion(f); err != nil {
 		return err
 	}
-	if len(f.Signatures) != chain.FinalityQuorum {
-		return fmt.Errorf("%d signatures, expected %d", len(f.Signatures), chain.FinalityQuorum)
+	if len(f.Signatures) != members.QuorumSize() {
+		return fmt.Errorf("%d signatures, expected %d", len(f.Signatures), members.QuorumSize())
 	}
-	block := chain.BlockSummary{Number: uint64(f.BlockNumber), Hash: f.BlockHash, PaymentCount: uint32(f.TransactionCount)}
+	block := chain.BlockSummary{
+		Number: uint64(f.BlockNumber), Hash: f.BlockHash, PaymentCount: uint32(f.TransactionCount),
+		Members: membership.ID(f.Members),
+	}
 	for index, signed := range f.Signatures {
-		if signed.Producer >= chain.ProducerCount || index > 0 && signed.Producer <= f.Signatures[index-1].Producer {
-			return fmt.Errorf("signatures[%d] names producer %d, expected ascending indexes below %d", index, signed.Producer, chain.ProducerCount)
+		isMember := signed.Producer < membership.IndexLimit && members.Contains(uint8(signed.Producer))
+		if !isMember || (index > 0 && signed.Producer <= f.Signatures[index-1].Producer) {
+			return fmt.Errorf("signatures[%d] names producer %d, expected ascending indexes of the members %s",
+				index, signed.Producer, members.Members())
 		}
 		if len(signed.Signature) != len(chain.Signature{}) ||
 			!v.signatures.VerifyFinality(block, chain.FinalitySignature{Producer: uint8(signed.Producer), Signature: chain.Signature(signed.Signature)}) {
@@ -105,7 +111,11 @@ func verifyInclusion(f *Finality) error {
 	if f.TransactionCount <= f.TransactionIndex || f.TransactionCount > math.MaxUint32 {
 		return fmt.Errorf("transactionCount is %d, expected a 32-bit count above transactionIndex %d", f.TransactionCount, f.TransactionIndex)
 	}
-	root, isValid := foldPath(f.TransactionHash, uint32(f.TransactionIndex), 0, uint32(f.TransactionCount), f.Siblings)
+	leaf, err := computeLeaf(f.TransactionHash, f.Transfers)
+	if err != nil {
+		return err
+	}
+	root, isValid := foldPath(leaf, uint32(f.TransactionIndex), 0, uint32(f.TransactionCount), f.Siblings)
 	if !isValid {
 		return fmt.Errorf("%d siblings are not the depth of index %d among %d transactions", len(f.Siblings), f.TransactionIndex, f.TransactionCount)
 	}

@@ -1,6 +1,6 @@
 // Package proof builds and verifies the self-contained proofs of a payment. A preconfirmation shows that a producer
 // promised the payment its block and index, and that a majority of the brokers stored that promise. A finality
-// proof shows that the payment is in a block that two producers hold as final.
+// proof shows that the payment is in a block that a majority of the producers hold as final.
 package proof
 
 import (
@@ -10,17 +10,19 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 )
 
-// FormatVersion is the version of the Preconfirmation format.
-const FormatVersion = 1
-
 // Preconfirmation proves the promised position of one payment to anyone who has the genesis.
 type Preconfirmation struct {
 	Version          hexutil.Uint64 `json:"version"`
 	TransactionHash  common.Hash    `json:"transactionHash"`
 	BlockNumber      hexutil.Uint64 `json:"blockNumber"`
 	TransactionIndex hexutil.Uint64 `json:"transactionIndex"`
-	// Promise is signed by the producer that owns Promise.Epoch.
-	Promise Statement `json:"promise"`
+	// Members has bit i set if producer i is a member in the block. It is 0 below MembersFormatVersion.
+	Members hexutil.Uint64 `json:"members,omitempty"`
+	// Producer signed Promise, as the member that owns Promise.Epoch. It is set only together with Members.
+	Producer *hexutil.Uint64 `json:"producer,omitempty"`
+	// Transfers is nil for a plain transfer.
+	Transfers *Transfers `json:"transfers,omitempty"`
+	Promise   Statement  `json:"promise"`
 	// BrokerAcks come from a majority of the brokers, in ascending order of Broker.
 	BrokerAcks []BrokerAck `json:"brokerAcks"`
 	// Paths holds one path for each distinct TransactionCount of the statements, in ascending order.

@@ -32,6 +32,7 @@ type vectorFile struct {
 	GenesisHash common.Hash     `json:"genesisHash"`
 	Valid       []vector        `json:"valid"`
 	Invalid     []vector        `json:"invalid"`
+	Transfers   []vector        `json:"transfers"`
 	Scenarios   []scenario      `json:"scenarios"`
 }
 
@@ -78,6 +79,12 @@ func TestPublishedVectors(t *testing.T) {
 		expected := valid.Payment
 		assert.Equal(t, proof.Claim{TransactionHash: expected.Hash, BlockNumber: expected.BlockNumber, TransactionIndex: expected.TransactionIndex}, parsed.GetClaim(), valid.Name)
 		assert.Equal(t, expected.Status == "final", parsed.Finality != nil, valid.Name)
+	}
+	require.NotEmpty(t, file.Transfers)
+	for _, valid := range file.Transfers {
+		parsed, err := proof.ParsePaymentProof(valid.Proof)
+		require.NoError(t, err, valid.Name)
+		assert.NoError(t, verifier.VerifyPaymentProof(parsed), valid.Name)
 	}
 	require.NotEmpty(t, file.Invalid)
 	for _, invalid := range file.Invalid {
@@ -267,6 +274,7 @@ func buildInvalidVectors[Proof any](c *vectorChain, kind string, build func() *P
 
 func buildVectors(t *testing.T) vectorFile {
 	c, otherChain := newVectorChain(t, chainfixture.NewNetwork(1)), newVectorChain(t, chainfixture.NewNetwork(2))
+	activated := newActivatedChain(t)
 	return vectorFile{
 		Genesis: c.encodeJSON(c.network.Genesis), GenesisHash: c.network.Genesis.ComputeHash(),
 		Valid: []vector{
@@ -276,12 +284,16 @@ func buildVectors(t *testing.T) vectorFile {
 			c.newValidVector("finality: the only payment", proof.PaymentProof{Finality: c.buildFinality(1, 0, 0, 1)}),
 			c.newValidVector("finality: an inner payment", proof.PaymentProof{Finality: c.buildFinality(2, 5, 0, 2)}),
 			c.newValidVector("finality: the last payment of an unbalanced tree", proof.PaymentProof{Finality: c.buildFinality(2, 12, 1, 2)}),
+			activated.newValidVector("preconfirmation: version 3", proof.PaymentProof{Preconfirmation: activated.buildPreconfirmation(0, 0, 0, 0, 0)}),
+			activated.newValidVector("finality: version 3", proof.PaymentProof{Finality: activated.buildFinality(activationHeight, 0, 0, 2)}),
 		},
+		Transfers: activated.listTransferVectors(),
 		Scenarios: buildScenarios(t),
 		Invalid: slices.Concat(
 			[]vector{{Name: "null", Proof: json.RawMessage("null")}, {Name: "empty object", Proof: json.RawMessage("{}")}},
 			buildInvalidVectors(c, "preconfirmation", func() *proof.Preconfirmation { return c.buildPreconfirmation(5, 2, 2, 3, 3) }, c.listPreconfirmationChanges(otherChain)),
 			buildInvalidVectors(c, "finality", func() *proof.Finality { return c.buildFinality(2, 5, 0, 2) }, c.listFinalityChanges(otherChain)),
+			activated.listInvalidVectorsOfVersion3(),
 		),
 	}
 }

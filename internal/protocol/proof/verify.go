@@ -9,6 +9,7 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/membership"
 )
 
 // ErrInvalid reports a Preconfirmation that proves nothing.
@@ -52,8 +53,16 @@ func (v *Verifier) verify(p *Preconfirmation) error {
 	if p == nil {
 		return errors.New("it is null")
 	}
-	if err := v.learnProofChanges(p.Version, FormatVersion, p.ConfigChanges); err != nil {
+	members, err := v.checkVersion(versionedFields{p.Version, p.BlockNumber, p.Members, p.ConfigChanges, p.Transfers})
+	if err != nil {
 		return err
+	}
+	owner := members.GetEpochOwner(uint64(p.Promise.Epoch))
+	if (p.Producer != nil) != (p.Members != 0) {
+		return fmt.Errorf("version is %d, expected producer exactly in version %d", p.Version, MembersFormatVersion)
+	}
+	if p.Producer != nil && *p.Producer != hexutil.Uint64(owner) {
+		return fmt.Errorf("producer is %d, expected %d, which owns epoch %d", *p.Producer, owner, p.Promise.Epoch)
 	}
 	if len(p.BrokerAcks) < v.quorum || len(p.BrokerAcks) > v.brokerCount {
 		return fmt.Errorf("%d broker acks, expected %d to %d", len(p.BrokerAcks), v.quorum, v.brokerCount)
@@ -62,18 +71,18 @@ func (v *Verifier) verify(p *Preconfirmation) error {
 	if err != nil {
 		return err
 	}
-	prefix, signature, err := p.Promise.decode(p.BlockNumber, roots)
+	prefix, signature, err := p.Promise.decode(p, roots)
 	if err != nil {
 		return fmt.Errorf("promise: %w", err)
 	}
 	if !v.signatures.VerifyPromise(prefix, signature) {
-		return fmt.Errorf("producer %d of this genesis did not sign the promise", chain.GetEpochOwner(prefix.Position.Epoch))
+		return fmt.Errorf("producer %d of this genesis did not sign the promise", owner)
 	}
 	for index, ack := range p.BrokerAcks {
 		if ack.Broker >= hexutil.Uint64(v.brokerCount) || index > 0 && ack.Broker <= p.BrokerAcks[index-1].Broker {
 			return fmt.Errorf("brokerAcks[%d] names broker %d, expected ascending indexes below %d", index, ack.Broker, v.brokerCount)
 		}
-		if prefix, signature, err = ack.decode(p.BlockNumber, roots); err != nil {
+		if prefix, signature, err = ack.decode(p, roots); err != nil {
 			return fmt.Errorf("brokerAcks[%d]: %w", index, err)
 		}
 		if !v.signatures.VerifyBrokerAck(&chain.BrokerAck{Broker: uint8(ack.Broker), Prefix: prefix, Signature: signature}) {
@@ -86,6 +95,10 @@ func (v *Verifier) verify(p *Preconfirmation) error {
 // computeRoots returns the Merkle root that each path gives, by transaction count. It refuses a path
 // that no statement uses, so that no part of a valid proof is unchecked.
 func computeRoots(p *Preconfirmation) (map[hexutil.Uint64]common.Hash, error) {
+	leaf, err := computeLeaf(p.TransactionHash, p.Transfers)
+	if err != nil {
+		return nil, err
+	}
 	isSigned := map[hexutil.Uint64]bool{p.Promise.TransactionCount: true}
 	for _, ack := range p.BrokerAcks {
 		isSigned[ack.TransactionCount] = true
@@ -98,7 +111,7 @@ func computeRoots(p *Preconfirmation) (map[hexutil.Uint64]common.Hash, error) {
 		if count <= lowerBound || count > math.MaxUint32 || !isSigned[count] {
 			return nil, fmt.Errorf("paths[%d] has transactionCount %d, expected a signed count above %d", index, count, lowerBound)
 		}
-		root, isValid := foldPath(p.TransactionHash, uint32(p.TransactionIndex), 0, uint32(count), path.Siblings)
+		root, isValid := foldPath(leaf, uint32(p.TransactionIndex), 0, uint32(count), path.Siblings)
 		if !isValid {
 			return nil, fmt.Errorf("paths[%d] has %d siblings, which is not the depth of index %d among %d transactions",
 				index, len(path.Siblings), p.TransactionIndex, count)
@@ -109,7 +122,9 @@ func computeRoots(p *Preconfirmation) (map[hexutil.Uint64]common.Hash, error) {
 }
 
 // decode returns the prefix that s signs, and the signature.
-func (s *Statement) decode(block hexutil.Uint64, roots map[hexutil.Uint64]common.Hash) (chain.Prefix, chain.Signature, error) {
+func (s *Statement) decode(
+	p *Preconfirmation, roots map[hexutil.Uint64]common.Hash,
+) (chain.Prefix, chain.Signature, error) {
 	var signature chain.Signature
 	root, hasPath := roots[s.TransactionCount]
 	if !hasPath {
@@ -120,7 +135,8 @@ func (s *Statement) decode(block hexutil.Uint64, roots map[hexutil.Uint64]common
 	}
 	position := chain.Position{
 		Hash: s.EntryHash, Epoch: uint64(s.Epoch), Sequence: uint64(s.Sequence),
-		Block: uint64(block), Count: uint32(s.TransactionCount),
+		Block: uint64(p.BlockNumber), Count: uint32(s.TransactionCount),
 	}
-	return chain.Prefix{Position: position, PaymentsRoot: root}, chain.Signature(s.Signature), nil
+	prefix := chain.Prefix{Position: position, PaymentsRoot: root, Members: membership.ID(p.Members)}
+	return prefix, chain.Signature(s.Signature), nil
 }

@@ -34,7 +34,7 @@ func (v Verifier) VerifyChanges(changes []record.Change) error {
 	for index, change := range changes {
 		fields, err := rlp.EncodeToBytes([]any{change.Version, change.PreviousHash, change.Height, change.Setting, change.Index, change.Value})
 		hash := sha256.Sum256(fields)
-		err = errors.Join(err, v.verifyProducerSignatures(GetKeys(v.Genesis, changes[:index], math.MaxUint64), change.Approvals, approvalTag, hash))
+		err = errors.Join(err, v.verifyProducerSignatures(GetKeys(v.Genesis, changes[:index], math.MaxUint64), claim{}, change.Approvals, approvalTag, hash))
 		if err != nil {
 			return fmt.Errorf("change %d: %w", index, err)
 		} else if change.Version != 1 || change.PreviousHash != previousHash {
@@ -47,7 +47,14 @@ func (v Verifier) VerifyChanges(changes []record.Change) error {
 
 // verifyClaim checks the version and the changes of a proof, and returns the keys that must have signed it.
 func (v Verifier) verifyClaim(c claim) (Keys, error) {
-	if expected := 1 + min(1, len(c.ConfigChanges)); c.Version != hexutil.Uint64(expected) {
+	expected := 1 + min(1, len(c.ConfigChanges))
+	if c.Members != 0 {
+		expected = 3
+		if allProducers := hexutil.Uint64(1)<<len(v.Genesis.ProducerKeys) - 1; c.Members != allProducers {
+			return Keys{}, fmt.Errorf("members is %s, expected %s", c.Members, allProducers)
+		}
+	}
+	if c.Version != hexutil.Uint64(expected) {
 		return Keys{}, fmt.Errorf("version %d with %d configChanges, expected version %d", c.Version, len(c.ConfigChanges), expected)
 	}
 	return GetKeys(v.Genesis, c.ConfigChanges, uint64(c.BlockNumber)), v.VerifyChanges(c.ConfigChanges)

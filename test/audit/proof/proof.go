@@ -29,7 +29,11 @@ const (
 	approvalTag = 8
 )
 
-const producerSignerCount = 2
+const (
+	producerSignerCount = 2
+	// statementVersion starts each statement in a proof of version 3.
+	statementVersion = 2
+)
 
 func hashChildren(left, right common.Hash) common.Hash {
 	var children [2 * common.HashLength]byte
@@ -91,20 +95,30 @@ func (v Verifier) verifySignature(keys []hexutil.Bytes, signer uint64, signature
 	return nil
 }
 
-func (v Verifier) verifyProducerSignatures(keys Keys, signatures []record.Signature, tag byte, fields ...any) (err error) {
+func (v Verifier) verifyProducerSignatures(keys Keys, c claim, signatures []record.Signature, tag byte, fields ...any) (err error) {
 	if len(signatures) != producerSignerCount || signatures[0].Producer >= signatures[1].Producer {
 		return fmt.Errorf("expected the signatures of %d distinct producers in ascending order", producerSignerCount)
 	}
 	for _, s := range signatures {
-		err = errors.Join(err, v.verifySignature(keys.Producers, uint64(s.Producer), s.Signature, tag, fields...))
+		statement := append([]any{c.getStatementStart(s.Producer)}, fields...)
+		err = errors.Join(err, v.verifySignature(keys.Producers, uint64(s.Producer), s.Signature, tag, statement...))
 	}
 	return err
 }
 
 type claim struct {
 	Version, BlockNumber, TransactionIndex hexutil.Uint64
+	Members                                hexutil.Uint64
 	TransactionHash                        common.Hash
 	ConfigChanges                          []record.Change
+}
+
+// getStatementStart returns the bytes that precede each statement of signer.
+func (c claim) getStatementStart(signer hexutil.Uint64) []byte {
+	if c.Members == 0 {
+		return nil
+	}
+	return []byte{statementVersion, byte(c.Members >> 8), byte(c.Members), byte(signer)}
 }
 
 type path struct {
@@ -122,6 +136,7 @@ type statement struct {
 func (v Verifier) VerifyPreconfirmation(document []byte) error {
 	var p struct {
 		claim
+		Producer   *hexutil.Uint64
 		Promise    statement
 		BrokerAcks []statement
 		Paths      []path
@@ -135,6 +150,9 @@ func (v Verifier) VerifyPreconfirmation(document []byte) error {
 	if err != nil {
 		return err
 	}
+	if p.Members != 0 && (p.Producer == nil || *p.Producer != p.Promise.Epoch%3) {
+		return fmt.Errorf("the proof does not name the owner of epoch %d as its producer", p.Promise.Epoch)
+	}
 	isPathUsed := make([]bool, len(p.Paths))
 	verifyStatement := func(s statement, keys []hexutil.Bytes, signer hexutil.Uint64, tag byte) error {
 		index := slices.IndexFunc(p.Paths, func(candidate path) bool { return candidate.TransactionCount == s.TransactionCount })
@@ -143,7 +161,8 @@ func (v Verifier) VerifyPreconfirmation(document []byte) error {
 		}
 		isPathUsed[index] = true
 		root, err := foldPath(p.TransactionHash, uint64(p.TransactionIndex), uint64(s.TransactionCount), p.Paths[index].Siblings)
-		return errors.Join(err, v.verifySignature(keys, uint64(signer), s.Signature, tag, s.EntryHash, s.Epoch, s.Sequence, p.BlockNumber, uint32(s.TransactionCount), root))
+		return errors.Join(err, v.verifySignature(keys, uint64(signer), s.Signature, tag,
+			p.getStatementStart(signer), s.EntryHash, s.Epoch, s.Sequence, p.BlockNumber, uint32(s.TransactionCount), root))
 	}
 	err = verifyStatement(p.Promise, blockKeys.Producers, p.Promise.Epoch%3, promiseTag)
 	for index, ack := range p.BrokerAcks {
@@ -180,5 +199,5 @@ func (v Verifier) VerifyFinality(document []byte) error {
 	} else if root != header.MixDigest || crypto.Keccak256Hash(p.Header) != p.BlockHash || header.Number.Uint64() != uint64(p.BlockNumber) {
 		return errors.New("the path, header, blockHash and blockNumber do not agree")
 	}
-	return v.verifyProducerSignatures(blockKeys, p.Signatures, finalityTag, p.BlockNumber, p.BlockHash, uint32(p.TransactionCount))
+	return v.verifyProducerSignatures(blockKeys, p.claim, p.Signatures, finalityTag, p.BlockNumber, p.BlockHash, uint32(p.TransactionCount))
 }

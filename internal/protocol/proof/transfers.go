@@ -1,0 +1,101 @@
+package proof
+
+import (
+	"fmt"
+	"math"
+	"math/big"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/holiman/uint256"
+
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+)
+
+// Transfers is what the leaf of a payment commits to beside its hash, unless the payment is a plain transfer.
+type Transfers struct {
+	Count hexutil.Uint64 `json:"count"`
+	// Root is that of the Merkle tree of the transfers, or zero for none.
+	Root common.Hash `json:"root"`
+	// Disclosed is in ascending order of Index. It says nothing about the other transfers.
+	Disclosed []DisclosedTransfer `json:"disclosed"`
+}
+
+// DisclosedTransfer is one transfer, with its path to Transfers.Root.
+type DisclosedTransfer struct {
+	Index hexutil.Uint64 `json:"index"`
+	Salt  common.Hash    `json:"salt"`
+	From  common.Address `json:"from"`
+	To    common.Address `json:"to"`
+	// Asset is the zero address for the native asset.
+	Asset common.Address `json:"asset"`
+	Value *hexutil.Big   `json:"value"`
+	// MemoHash is the SHA-256 of the memo, which may be empty.
+	MemoHash common.Hash   `json:"memoHash"`
+	Siblings []common.Hash `json:"siblings"`
+}
+
+// DescribeTransfers returns the Transfers field of a proof of payment, which is nil for a plain transfer.
+// The proof's TransactionHash is then payment.Hash, in place of the leaf that its builder has set.
+func DescribeTransfers(payment *chain.Payment, isDisclosed func(*chain.SaltedTransfer) bool) *Transfers {
+	if payment.Effects == nil {
+		return nil
+	}
+	salted := payment.ListSaltedTransfers()
+	var leaves tree
+	for index := range salted {
+		leaves.addLeaf(salted[index].ComputeLeaf())
+	}
+	count := leaves.getLeafCount()
+	transfers := &Transfers{Count: hexutil.Uint64(count), Disclosed: []DisclosedTransfer{}}
+	if count > 0 {
+		transfers.Root = leaves.computeRoot(0, count)
+	}
+	for index, transfer := range salted {
+		if isDisclosed(&transfer) {
+			transfers.Disclosed = append(transfers.Disclosed, DisclosedTransfer{
+				Index: hexutil.Uint64(index), Salt: transfer.Salt, From: transfer.From, To: transfer.To,
+				Asset: transfer.Asset, Value: (*hexutil.Big)(transfer.Value.ToBig()), MemoHash: transfer.MemoHash,
+				Siblings: leaves.buildPath(uint32(index), count),
+			})
+		}
+	}
+	return transfers
+}
+
+// computeLeaf returns the leaf of the payment with hash in its block, after it has checked each disclosed transfer.
+func computeLeaf(hash common.Hash, transfers *Transfers) (common.Hash, error) {
+	if transfers == nil {
+		return hash, nil
+	}
+	if transfers.Count > math.MaxUint32 || transfers.Disclosed == nil {
+		return common.Hash{}, fmt.Errorf("transfers has count %d, expected a 32-bit count and a list disclosed",
+			transfers.Count)
+	}
+	minIndex := hexutil.Uint64(0)
+	for position, disclosed := range transfers.Disclosed {
+		if err := disclosed.verify(transfers, minIndex); err != nil {
+			return common.Hash{}, fmt.Errorf("transfers.disclosed[%d]: %w", position, err)
+		}
+		minIndex = disclosed.Index + 1
+	}
+	return chain.ComputePaymentLeaf(hash, uint32(transfers.Count), transfers.Root), nil
+}
+
+func (d *DisclosedTransfer) verify(transfers *Transfers, minIndex hexutil.Uint64) error {
+	if d.Index < minIndex || d.Index >= transfers.Count {
+		return fmt.Errorf("index is %d, expected at least %d and less than %d", d.Index, minIndex, transfers.Count)
+	}
+	value, isOverflow := uint256.FromBig((*big.Int)(d.Value))
+	if d.Value == nil || isOverflow || d.Value.ToInt().Sign() < 0 {
+		return fmt.Errorf("value is %v, expected a quantity of at most 256 bits", d.Value)
+	}
+	salted := chain.SaltedTransfer{
+		Salt: d.Salt, From: d.From, To: d.To, Asset: d.Asset, Value: *value, MemoHash: d.MemoHash,
+	}
+	root, isDepthValid := foldPath(salted.ComputeLeaf(), uint32(d.Index), 0, uint32(transfers.Count), d.Siblings)
+	if !isDepthValid || root != transfers.Root {
+		return fmt.Errorf("its %d siblings do not lead to the root %s", len(d.Siblings), transfers.Root)
+	}
+	return nil
+}

@@ -45,6 +45,11 @@ export const decodeUint64 = createQuantityDecoder(64);
 const decodeBigUint32 = createQuantityDecoder(32);
 export const decodeUint32: Decoder<number> = (value, field) => Number(decodeBigUint32(value, field));
 
+/** Passes an absent field, but not null. */
+export function createOptionalDecoder<Value>(decode: Decoder<Value>): Decoder<Value | undefined> {
+  return (value, field) => (value === undefined ? undefined : decode(value, field));
+}
+
 export function createArrayDecoder<Element>(decodeElement: Decoder<Element>, minLength: number, maxLength: number): Decoder<Element[]> {
   return (value, field) =>
     Array.isArray(value) && value.length >= minLength && value.length <= maxLength

@@ -4,4 +4,5 @@ export { type FollowOptions, followPayments, SubscriptionError } from "./follow.
 export { type Genesis, parseGenesis } from "./genesis.js";
 export { NoProofError, type ProvenPayment, provePayment, verifyPayment } from "./payment.js";
 export { InvalidProofError, type ProvenPosition, verifyProof } from "./proof.js";
+export type { ProvenTransfer } from "./transfers.js";
 export { type TokenSource, UnauthorizedError } from "./token.js";

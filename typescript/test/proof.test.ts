@@ -38,7 +38,7 @@ test("the published vectors get their verdicts", async () => {
 });
 
 test("changing any field of a proof fails", () => {
-  for (const name of ["preconfirmation: two paths", "finality: an inner payment"]) {
+  for (const name of ["preconfirmation: two paths", "finality: an inner payment", "preconfirmation: version 3", "finality: version 3"]) {
     const vector = file.valid.find((candidate) => candidate.name === name);
     assert.ok(vector);
     for (const mutation of generateMutations(vector.proof)) {

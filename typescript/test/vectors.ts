@@ -11,6 +11,8 @@ export interface VectorFile {
     proof: Record<string, unknown>;
     payment: Record<"hash" | "blockNumber" | "transactionIndex" | "from" | "to" | "value" | "memo" | "rawTransaction", Hex> & { status: string };
   }[];
+  /** Valid proofs of a payment with several transfers. */
+  transfers: { name: string; proof: { transactionHash: Hash; transfers: { disclosed: Record<"to" | "value", Hex>[] } } }[];
   invalid: { name: string; proof: { transactionHash?: Hash } | null }[];
   /** Each scenario starts with a new verifier, whose steps each offer it a list of changes or a proof. */
   scenarios: { name: string; steps: { configChanges?: unknown; proof?: { transactionHash: Hash }; valid: boolean }[] }[];
@@ -49,6 +51,13 @@ export async function checkVectors(file: VectorFile): Promise<number> {
       from: getAddress(payment.from), to: getAddress(payment.to), value: BigInt(payment.value),
     });
   }
+  for (const { name, proof } of file.transfers) {
+    const { transfers = [] } = verifyProof(genesis, proof, proof.transactionHash);
+    checkFields(name, transfers, { length: proof.transfers.disclosed.length });
+    for (const [index, { to, value }] of proof.transfers.disclosed.entries()) {
+      checkFields(name, transfers[index] ?? {}, { to: getAddress(to), value: BigInt(value) });
+    }
+  }
   for (const { name, proof } of file.invalid) {
     try {
       verifyProof(genesis, proof, proof?.transactionHash ?? zeroHash);
@@ -59,5 +68,5 @@ export async function checkVectors(file: VectorFile): Promise<number> {
     throw new Error(`the invalid vector "${name}" passed`);
   }
   file.scenarios.forEach((scenario) => checkScenario(file, scenario));
-  return file.valid.length + file.invalid.length + file.scenarios.length;
+  return file.valid.length + file.transfers.length + file.invalid.length + file.scenarios.length;
 }

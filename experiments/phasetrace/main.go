@@ -50,11 +50,12 @@ func readTrace(path string) (*nodeTrace, error) {
 	for lines.Scan() {
 		var phase, id string
 		var next event
+		var microseconds int64
 		// The last line of a running node may be incomplete.
-		if _, err := fmt.Sscan(lines.Text(), &phase, &next.at, &id, &next.block, &next.count); err != nil {
+		if _, err := fmt.Sscan(lines.Text(), &phase, &microseconds, &id, &next.block, &next.count); err != nil {
 			break
 		}
-		next.at *= time.Microsecond
+		next.at = time.Duration(microseconds) * time.Microsecond
 		if id == "x" {
 			trace.positions[phase] = append(trace.positions[phase], next)
 			continue

@@ -93,6 +93,11 @@ var mutations = []mutation{
 		test: "TestRandomSeeds", check: CheckDurability,
 	},
 	{
+		name:    "solo entries count toward a broker's retention",
+		patches: []patch{{"broker/solo.go", "if entry.Solo && !hasQuorumDescendant {", "if false && !hasQuorumDescendant {"}},
+		test:    "TestRecoveryKeepsTheFinalBlocksAfterALongSoloChain", check: CheckFinality,
+	},
+	{
 		name:    "two brokers suffice for a preconfirmation",
 		patches: []patch{certifyWithTwoAcks},
 		test:    "TestRandomSeeds", check: CheckDurability,

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 	"github.com/zamora-pay/zanzibar/internal/state/commitment"
 	"github.com/zamora-pay/zanzibar/internal/state/ledger"
@@ -368,6 +369,25 @@ func TestFencedGenerationGetsNoPreconfirmationAlsoAfterAWipe(t *testing.T) {
 	}
 }
 
+// reserveWallet returns a wallet that the load no longer uses.
+func (s scenario) reserveWallet() *wallet {
+	reserved := s.clients.wallets[0]
+	s.clients.wallets = s.clients.wallets[1:]
+	s.advance(time.Second)
+	return reserved
+}
+
+// sealLargeSoloBlocks makes survivor seal three times the brokers' retention.
+func (s scenario) sealLargeSoloBlocks(survivor *node, sender *wallet) {
+	s.t.Helper()
+	for range 3*brokerRetentionBytes/largeMemoBytes + 1 {
+		p := s.newTransfer(sender, largeMemoBytes)
+		s.submit(survivor, chainview.GoalSealed, 5*time.Second, p)
+		s.waitUntil("a solo block holds the payment", 3*time.Second, func() bool { return p.hasProvisionalReceipt })
+	}
+	s.advance(time.Second)
+}
+
 // listQuorumHashes returns the quorum entries on the disk of n after the block afterBlock.
 func listQuorumHashes(n *node, afterBlock uint64) map[common.Hash]bool {
 	hashes := map[common.Hash]bool{}
@@ -381,8 +401,10 @@ func listQuorumHashes(n *node, afterBlock uint64) map[common.Hash]bool {
 
 // requireNothingIrreversible starts the survivor of a power loss with some brokers and gateways. For duration it must
 // seal, and neither vote nor finalize. No disk may lose a quorum entry that follows its archive.
-func (s scenario) requireNothingIrreversible(brokerCount, gatewayCount int, duration time.Duration) (soloBytes int) {
+func (s scenario) requireNothingIrreversible(brokerCount, gatewayCount int, duration time.Duration) {
 	s.t.Helper()
+	// A restart may abandon the first solo chain, and with it the nonces of its sender.
+	senders := []*wallet{s.reserveWallet(), s.reserveWallet()}
 	survivor := s.findFollower()
 	s.cut(survivor.toSet(), s.producers|s.gateways, false)
 	s.advance(2 * time.Second)
@@ -398,9 +420,10 @@ func (s scenario) requireNothingIrreversible(brokerCount, gatewayCount int, dura
 	}
 
 	started := survivor.toSet() | s.drawSubset(s.brokers, brokerCount) | s.drawSubset(s.gateways, gatewayCount)
-	for range 2 {
+	for _, sender := range senders {
 		s.startNodes(started)
 		s.advance(duration / 2)
+		s.sealLargeSoloBlocks(survivor, sender)
 		require.False(s.t, survivor.getProducerStatus().IsVoter)
 		s.stopAllNodes()
 	}
@@ -418,11 +441,6 @@ func (s scenario) requireNothingIrreversible(brokerCount, gatewayCount int, dura
 			require.True(s.t, held[hash] || isArchived, "%s has lost %s", n, formatEntry(entry.Entry))
 		}
 	}
-	for _, record := range s.history.entries {
-		if record.Solo {
-			soloBytes += record.EstimateMemory()
-		}
-	}
 	for n := range s.iterate(s.brokers) {
 		diskBytes := 0
 		for _, entry := range n.disk.entries {
@@ -430,7 +448,6 @@ func (s scenario) requireNothingIrreversible(brokerCount, gatewayCount int, dura
 		}
 		require.LessOrEqual(s.t, diskBytes, 2*brokerRetentionBytes, "%s", n)
 	}
-	return soloBytes
 }
 
 func TestSurvivorThatStartsAfterAPowerLossDoesNothingIrreversible(t *testing.T) {
@@ -440,10 +457,9 @@ func TestSurvivorThatStartsAfterAPowerLossDoesNothingIrreversible(t *testing.T) 
 			t.Run(fmt.Sprintf("%d brokers, %d gateways", brokerCount, gatewayCount), func(t *testing.T) {
 				t.Parallel()
 				s := newScenario(t, uint64(10*brokerCount+gatewayCount), func(parameters *settings) {
-					parameters.allowsVoids, parameters.gatewayCount, parameters.paymentPeriod = true, 3, 8*millisecond
+					parameters.allowsVoids, parameters.gatewayCount, parameters.paymentPeriod = true, 3, 50*millisecond
 				})
-				soloBytes := s.requireNothingIrreversible(brokerCount, gatewayCount, 60*time.Second)
-				require.Greater(t, soloBytes, 2*brokerRetentionBytes, "the solo chain must exceed the brokers' retention")
+				s.requireNothingIrreversible(brokerCount, gatewayCount, 20*time.Second)
 			})
 		}
 	}
@@ -460,20 +476,25 @@ func TestSurvivorThatStartsAfterAPowerLossDoesNothingIrreversible(t *testing.T) 
 func TestRecoveryKeepsTheFinalBlocksAfterALongSoloChain(t *testing.T) {
 	t.Parallel()
 	runRecoveryScenarios(t, "five brokers", func(s scenario) {
-		survivor := s.findFollower()
+		sender, survivor := s.reserveWallet(), s.findFollower()
 		survivor.crash()
 		s.advance(4 * time.Second)
 		s.stopAllNodes()
 		d := s.loseProducers(survivor, 0)
 		survivor.start()
 		s.advance(5 * time.Second)
+		// The survivor must not copy the blocks to its own disk.
+		heal := s.addLinkFault("drop fetches", linkFault{
+			from: survivor.toSet(), to: s.gateways, lossPercent: 100,
+			matches: func(message wire.Message) bool {
+				_, isFetch := message.(*wire.Fetch)
+				return isFetch
+			},
+		})
 		s.startNodes(s.brokers | s.gateways)
 		s.advance(time.Second)
-		for range 8 {
-			sender := s.clients.wallets[slices.IndexFunc(s.clients.wallets, (*wallet).usesProvisionalPath)]
-			s.submit(survivor, sender.getGoal(), 5*time.Second, s.newTransfer(sender, largeMemoBytes))
-			s.advance(time.Second)
-		}
+		s.sealLargeSoloBlocks(survivor, sender)
+		heal()
 		require.True(s.t, s.recoverWithoutLoss(d).KeepsPreconfirmations)
 	})
 }

@@ -90,6 +90,17 @@ restart_nodes producer-0`)
 	require.NotContains(t, output, "systemctl")
 }
 
+func TestUpgradeWithoutReadAccessChangesNoNode(t *testing.T) {
+	directory := t.TempDir()
+	writeFiles(t, directory, map[string]string{
+		"nodes.txt": "gateway-0 a\n", "zanzibar": "", "cluster/nodes/gateway-0/node.toml": "name = 'gateway-0'\n",
+		"cluster/genesis.json": `{"blockIntervalMilliseconds": 1000}`,
+	})
+	output, err := runDeployScript(t, directory, `ssh() { echo "$2"; }; wait_until_ready() { :; }; upgrade_nodes`)
+	require.Error(t, err)
+	require.Equal(t, "gateway-0 has no read_access; choose with: zanzibar init set-access private|public\n", output)
+}
+
 // Gateways and verifiers dial the producers, and read their hosts only at the start.
 func TestHostChangeRestartsGatewaysAndVerifiers(t *testing.T) {
 	document, err := os.ReadFile("../../docs/operations.md")

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/go-json-experiment/json"
 	"github.com/golang-jwt/jwt/v5"
 
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
@@ -18,6 +19,12 @@ type claims struct {
 	jwt.RegisteredClaims
 	Addresses  []chain.CheckedAddress `json:"addresses,omitempty"`
 	IsOperator bool                   `json:"operator,omitempty"`
+}
+
+// UnmarshalJSON matches names exactly. The standard decoder would take a login service's claim "Operator" for ours.
+func (c *claims) UnmarshalJSON(encoded []byte) error {
+	type plainClaims claims
+	return json.Unmarshal(encoded, (*plainClaims)(c))
 }
 
 func (c *claims) validateScope() error {

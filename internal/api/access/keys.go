@@ -12,6 +12,7 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/golang-jwt/jwt/v5"
 )
@@ -36,7 +37,10 @@ type verificationKey struct {
 	remove  context.CancelCauseFunc
 }
 
-// parsePublicKeys parses 1 to maxKeyCount PEM blocks. It refuses a damaged block, which pem.Decode would skip.
+func (k *verificationKey) isEqual(other *verificationKey) bool { return bytes.Equal(k.der, other.der) }
+
+// parsePublicKeys returns the distinct keys of 1 to maxKeyCount PEM blocks. It refuses a damaged block, which
+// pem.Decode would skip.
 func parsePublicKeys(contents []byte) ([]*verificationKey, error) {
 	var keys []*verificationKey
 	for block, rest := pem.Decode(contents); block != nil; block, rest = pem.Decode(rest) {
@@ -52,7 +56,8 @@ func parsePublicKeys(contents []byte) ([]*verificationKey, error) {
 	if len(keys) == 0 || len(keys) > maxKeyCount {
 		return nil, fmt.Errorf("found %d public keys in PEM format, expected 1 to %d", len(keys), maxKeyCount)
 	}
-	return keys, nil
+	slices.SortFunc(keys, func(first, second *verificationKey) int { return bytes.Compare(first.der, second.der) })
+	return slices.CompactFunc(keys, (*verificationKey).isEqual), nil
 }
 
 func parsePublicKey(block *pem.Block) (*verificationKey, error) {

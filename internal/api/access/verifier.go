@@ -1,7 +1,6 @@
 package access
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -26,7 +25,9 @@ const (
 	cacheEntryBytes = 256
 	// maxIssuerClockSkew is how far the claim nbf may lie ahead. The expiry has no such margin.
 	maxIssuerClockSkew = time.Minute
-	keyReloadInterval  = time.Second
+	// maxExpirySeconds is in the year 2286. An expiry in milliseconds exceeds it, and would never come.
+	maxExpirySeconds  = 10_000_000_000
+	keyReloadInterval = time.Second
 )
 
 // Verifier checks the tokens of one chain against the public keys in a file. It is safe for concurrent use.
@@ -81,8 +82,7 @@ func (v *Verifier) reloadKeys() (hasChanged bool, _ error) {
 	}
 	previousKeys := *v.keys.Load()
 	for _, previous := range previousKeys {
-		index := slices.IndexFunc(keys, func(key *verificationKey) bool { return bytes.Equal(key.der, previous.der) })
-		if index >= 0 {
+		if index := slices.IndexFunc(keys, previous.isEqual); index >= 0 {
 			keys[index] = previous
 		}
 	}
@@ -142,6 +142,8 @@ func (v *Verifier) validateRegisteredClaims(parsed *claims, now time.Time) error
 	switch {
 	case parsed.ExpiresAt == nil:
 		return errors.New(`the claim "exp" is missing`)
+	case parsed.ExpiresAt.Unix() < 0 || parsed.ExpiresAt.Unix() > maxExpirySeconds:
+		return errors.New(`the claim "exp" is in seconds since 1970, and its value is out of range`)
 	case !slices.Contains(parsed.Audience, v.audience):
 		return fmt.Errorf(`expected the claim "aud" to be %s, the hash of this chain's block 0`, v.audience)
 	case parsed.NotBefore != nil && parsed.NotBefore.After(now.Add(maxIssuerClockSkew)):

@@ -11,6 +11,8 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"io"
+	"log"
 	"log/slog"
 	"math"
 	"net"
@@ -146,13 +148,13 @@ func NewServer(options Options) *Server {
 	server.httpConnections = newHTTPTable(limits.MaxConnections, server.clients)
 	server.metrics = newMetrics(server)
 	server.http = &fasthttp.Server{
-		Handler: server.serveHTTP, Logger: slog.NewLogLogger(options.Logger.Handler(), slog.LevelDebug),
+		Handler: server.serveHTTP,
+		// The library quotes malformed requests, with their tokens, even with SecureErrorLogMessage.
+		Logger:      log.New(io.Discard, "", 0),
 		Concurrency: limits.MaxConnections + maxEvictedWorkerCount, ReadBufferSize: maxHeaderBytes,
 		// A streamed body is read by serveHTTP, which applies the limits.
 		StreamRequestBody: true, MaxRequestBodySize: largeMessageBytes, DisablePreParseMultipartForm: true,
 		ReadTimeout: server.getTimeout(), WriteTimeout: server.getTimeout(), IdleTimeout: httpIdleTimeout,
-		// Without this, the error of a malformed request quotes the request, with its token, into the log.
-		SecureErrorLogMessage: true,
 		NoDefaultServerHeader: true, CloseOnShutdown: true,
 		ConnState: server.httpConnections.updateState,
 	}

@@ -10,6 +10,7 @@ import (
 )
 
 // authorizePayment returns an error unless the caller is a party to payment. A nil payment discloses nothing.
+// It does not use Parties: the receiver of one of several transfers may not see the others.
 func authorizePayment(call *jsonrpc.Call, payment *chain.Payment) error {
 	if payment == nil {
 		return nil

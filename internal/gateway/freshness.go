@@ -32,6 +32,7 @@ type Proofs struct {
 	// NextSealAt is the earliest time at which a seal may exist that the view lacks.
 	NextSealAt monotime.Time
 	Holders    [chain.ProducerCount]HolderEvidence
+	Pending    PendingEvidence
 	// IsViewBehind is set while the view lacks more than maxForwardingLag blocks that are known to be final.
 	IsViewBehind bool
 }
@@ -53,6 +54,9 @@ func (p Proofs) IsProven(now monotime.Time, consistency chainview.Consistency, a
 	isFresh := now <= freshUntil
 	if !consistency.Barrier {
 		return isFresh
+	}
+	if consistency.Pending && !p.HoldsAcceptedPayments(arrivedAt) {
+		return false
 	}
 	return p.GetBarrier(consistency) >= arrivedAt && (isFresh || consistency.AllowsLateBarrier)
 }
@@ -89,6 +93,7 @@ func (u *upstream) getProofs() Proofs {
 	proofs.DelegatingUntil, proofs.ForwardingUntil = u.getDelegationExpiry(), max(u.getForwardingExpiry(), u.handoverSeenAt)
 	proofs.RecentUntil = u.provenUntil + u.genesis.Scale(chainview.BriefOutageDuration)
 	proofs.Holders, proofs.IsViewBehind = u.getHolderEvidence(), u.isViewBehind()
+	proofs.Pending = u.getPendingEvidence(proofs.Holders[:])
 	if u.viewLeader.isPreconfirming {
 		proofs.PreconfirmingUntil = min(proofs.FinalUntil, u.getBrokerQuorumExpiry(proofs.FinalUntil))
 	}
@@ -177,6 +182,7 @@ func (u *upstream) applyProofs(now monotime.Time) {
 		}
 		return true
 	})
+	u.settleTakeover(now)
 	if freshness := u.getProofs().Evaluate(now); freshness != u.freshness {
 		u.freshness = freshness
 		u.logger.Info("freshness changed", "final", freshness.Final, "provisional", freshness.Provisional, "preconfirming", freshness.Preconfirming,

@@ -24,7 +24,8 @@ type viewLeader struct {
 	sealedHeight, storedHeight uint64
 	isLive, isPreconfirming    bool
 	// seenAt is when it last answered as a leader.
-	seenAt monotime.Time
+	seenAt       monotime.Time
+	lastTakeover takeoverState
 }
 
 func (u *upstream) isCurrentLiveLeader(heartbeat *wire.Heartbeat) bool {
@@ -52,6 +53,9 @@ func (u *upstream) setViewLeader(now monotime.Time, heartbeat *wire.Heartbeat) {
 	if heartbeat.Producer == current.producer && heartbeat.Incarnation == current.incarnation && heartbeat.Counter <= current.counter {
 		return
 	}
+	if heartbeat.Takeover != current.takeover || current.producer == wire.NoProducer {
+		u.observeTakeover(now)
+	}
 	if heartbeat.Takeover != current.takeover {
 		u.owner.handleTakeover(heartbeat.Producer, current.producer == heartbeat.Producer && heartbeat.Incarnation != current.incarnation)
 	}
@@ -61,6 +65,7 @@ func (u *upstream) setViewLeader(now monotime.Time, heartbeat *wire.Heartbeat) {
 	*current = viewLeader{
 		producer: heartbeat.Producer, incarnation: heartbeat.Incarnation, counter: heartbeat.Counter, takeover: heartbeat.Takeover,
 		sealedHeight: heartbeat.Sealed.Block, storedHeight: heartbeat.GetStoredHeight(), isLive: heartbeat.Live, isPreconfirming: heartbeat.Preconfirming, seenAt: now,
+		lastTakeover: current.lastTakeover,
 	}
 	u.replica.SetSealed(heartbeat.Sealed, heartbeat.GetStoredHeight())
 }

@@ -72,7 +72,9 @@ func referToSealedBlock(view *chainview.View, number uint64) *blockReference {
 // resolveBlock returns the block that selector names, or nil if a barrier view proves that there is none.
 func (a *api) resolveBlock(call *jsonrpc.Call, selector blockSelector) (*blockReference, error) {
 	if selector.kind == selectPending {
-		view, err := a.waitForBarrier(call)
+		view, err := a.backend.WaitForView(newRequest(call), chainview.Consistency{
+			Provisional: call.IsProvisional(), Barrier: true, Pending: true, RefusesOldView: true,
+		})
 		if err != nil {
 			return nil, err
 		}

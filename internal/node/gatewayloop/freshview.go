@@ -26,6 +26,9 @@ const maxPairingGap = 250 * time.Millisecond
 
 var errHeightUnknown = fmt.Errorf("the node has lost the producers and cannot tell the height; for a payment that was sent beside this call: %w", chainview.ErrOutcomeUnknown)
 
+var errPendingIncomplete = fmt.Errorf("%w: the pending state may lack accepted payments that are not in a block yet; try again",
+	chainview.ErrUnavailable)
+
 func (b *backend) WaitForView(ctx context.Context, consistency chainview.Consistency) (*chainview.View, error) {
 	if freshness := b.GetFreshness(); consistency.AllowsNoQuorum && freshness.Provisional && !freshness.Final && !b.isSoloViewNew() && !b.lacksFinalBlocks() {
 		consistency.Provisional = true
@@ -109,6 +112,7 @@ func (b *backend) waitForProofs(request chainview.Request, consistency chainview
 	isMet := func() bool {
 		return proofs.IsProven(f.Clock.Now(), chainview.Consistency{
 			Provisional: consistency.Provisional, Barrier: needsBarrier, AllowsLateBarrier: consistency.AllowsLateBarrier,
+			Pending: consistency.Pending,
 		}, arrivedAt)
 	}
 	if isMet() {
@@ -143,6 +147,8 @@ func (b *backend) waitForProofs(request chainview.Request, consistency chainview
 			now := f.Clock.Now()
 			if proofs.IsProven(now, consistency, arrivedAt) {
 				return nil
+			} else if consistency.Pending && proofs.GetBarrier(consistency) >= arrivedAt && !proofs.HoldsAcceptedPayments(arrivedAt) {
+				return errPendingIncomplete
 			} else if isWaitExtended || proofs.FinalUntil < arrivedAt || now > proofs.ForwardingUntil+f.Genesis.Scale(probeTimeout) {
 				return b.DescribeStaleView()
 			}

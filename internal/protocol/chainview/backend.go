@@ -113,6 +113,8 @@ type Consistency struct {
 	// Barrier demands a proof from a probe sent after the Request arrived, so that the view holds all that
 	// any gateway had reported by then. Pending reads and null answers need it.
 	Barrier bool
+	// Pending goes with Barrier. It also demands that the view lack no accepted payment, as it may after a takeover.
+	Pending bool
 	// RefusesOldView refuses a solo view that is known to lack final blocks. Solo blocks and void marks must stay visible, so their reads leave it unset.
 	RefusesOldView bool
 	// AllowsLateBarrier meets Barrier on a view that is not fresh, and waits longer for a leader that answers late. A node far

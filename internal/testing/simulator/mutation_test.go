@@ -95,7 +95,7 @@ var mutations = []mutation{
 	{
 		name:    "solo entries count toward a broker's retention",
 		patches: []patch{{"broker/solo.go", "if entry.Solo && !hasQuorumDescendant {", "if false && !hasQuorumDescendant {"}},
-		test:    "TestRecoveryKeepsTheFinalBlocksAfterALongSoloChain", check: CheckFinality,
+		test:    "TestRecoveryKeepsTheFinalBlocksAfterALongSoloChain", check: CheckRecovery,
 	},
 	{
 		name:    "two brokers suffice for a preconfirmation",

@@ -69,7 +69,10 @@ func (s scenario) applyLosslessPlan(d *disaster, r *recovery) *planner.Plan {
 	s.t.Helper()
 	r.fence()
 	plan, err := planner.Build(&r.input)
-	require.NoError(s.t, err)
+	if err != nil {
+		s.fail(CheckRecovery, "the planner refuses: %v", err)
+	}
+	s.requireNoViolation()
 	isLossless := s.checkPlan(plan, d.evidence)
 	s.requireNoViolation()
 	require.True(s.t, isLossless, "the plan lacks a final block or a certified batch:\n%s", &plan.Report)

@@ -9,3 +9,8 @@
 **Tests.** `TestMemoColumnBecomesTheMemo`, `TestTillKeepsTheGoodsForAPaymentBelowThePrice` and `TestDocumentedTillReleasesEachSaleOnceAcrossARestart` failed without the fixes.
 
 **Cost.** A journal that was started from a file with a `memo` column has payments without memos, so it gives `ErrJournalMismatch` until the column is renamed. That error now shows the signed memo.
+
+## HTTP status 401 was retried until the timeout
+
+The SDKs took it for a failure of one gateway. A call or a stream now ends once every gateway has refused it, and one has refused a renewed token. One refusal is not enough, because a gateway may only lack a new key. A browser hides the status of a handshake, so there an HTTP request finds it.
+The tests are `TestStatus401EndsACall` and the last one of `typescript/test/follow.test.ts`.

@@ -96,5 +96,5 @@ can fall between any test of freshness and the write to the socket. Only a round
 `TestKnownIssueSuspendedGatewayTakesItsViewForFresh` shows the stale view, and requires that it ends within 260 ms.
 
 `TestLateStatusesDoNotPostponeTheDeadline` meets the withdrawn block by chance: a late batch replaces the survivor's block before a view has it. With its link of 600 ms, 1 or 2 of 40 seeds did so,
-both before and after the leader began to store its certificates, which moved the case onto one of the test's ten seeds. That one run is now an expected failure, and is repeated with the exemption. The other 29 have none.
-A first change exempted all 30, which a reviewing model refused.
+both before and after the leader began to store its certificates, which moved the case onto one of the test's ten seeds. That one run was made an expected failure, and was repeated with the exemption. The other 29 had none.
+A first change exempted all 30, which a reviewing model refused. The leader's confirmations of sequenced payments then moved the case off that seed again, so no run has the exemption now.

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
-	"github.com/zamora-pay/zanzibar/internal/testing/knownbug"
 )
 
 // A slow link goes on delivering the statuses of a leader that has stopped.
@@ -16,32 +15,19 @@ func TestLateStatusesDoNotPostponeTheDeadline(t *testing.T) {
 		t.Run(delay.String(), func(t *testing.T) {
 			t.Parallel()
 			figures := newWorst(t)
-			startScenario := func(seed uint64, allowsWithdrawnBlocks bool) (_ scenario, finish func()) {
+			for seed := range uint64(10) {
 				s := newScenario(t, seed, func(parameters *settings) {
 					parameters.allowsVoids, parameters.turnLength, parameters.paymentPeriod = true, 1000, 50*millisecond
-					parameters.allowsWithdrawnBlocks = allowsWithdrawnBlocks
 				})
 				survivor := s.findFollower()
 				heal := s.addLinkFault("delay", linkFault{from: survivor.toSet(), to: s.producers, isTwoWay: true, delay: delay})
 				s.advance(10*time.Second + time.Duration(seed)*100*millisecond)
 				start := s.applyToEach(s.producers&^survivor.toSet(), (*node).stop)
-				return s, func() {
-					s.advance(3 * time.Second)
-					heal()
-					start()
-					s.end()
-					figures.record("seal gap", s.history.worstSealGap)
-				}
-			}
-			for seed := range uint64(10) {
-				// In this run a late batch replaces the survivor's block before a view has it, as in TestKnownIssueNoViewShowsASealOnAPrefix.
-				isWithdrawn := delay == 600*millisecond && seed == 5
-				if isWithdrawn {
-					s, _ := startScenario(seed, false)
-					knownbug.ExpectFailure(t, "promise-11", func() error { return s.findViolation(3*time.Second, "no view has had a new block") })
-				}
-				_, finish := startScenario(seed, isWithdrawn)
-				finish()
+				s.advance(3 * time.Second)
+				heal()
+				start()
+				s.end()
+				figures.record("seal gap", s.history.worstSealGap)
 			}
 		})
 	}

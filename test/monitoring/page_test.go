@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/chromedp/chromedp"
@@ -67,6 +68,44 @@ func (p *page) checkPhoneLayout() {
 	assert.LessOrEqual(p.t, evaluate[int](p, `document.documentElement.scrollWidth`), 360)
 	p.saveScreenshot("phone")
 	require.NoError(p.t, chromedp.Do(p.ctx, chromedp.EmulateViewport(1360, 1100)))
+}
+
+// checkWordsAreWhole checks that no word of a tile's heading is split between lines, at common window widths.
+func (p *page) checkWordsAreWhole() {
+	const listSplitWords = `[...document.querySelectorAll(".tile h3 > *")].flatMap(({ firstChild: text }) =>
+		[...text.data.matchAll(/\S+/g)].filter((word) => {
+			const range = new Range();
+			range.setStart(text, word.index);
+			range.setEnd(text, word.index + word[0].length);
+			return range.getClientRects().length > 1;
+		}).map((word) => word[0]))`
+	for _, width := range []int64{360, 900, 1280} {
+		require.NoError(p.t, chromedp.Do(p.ctx, chromedp.EmulateViewport(width, 1100)))
+		assert.Empty(p.t, evaluate[[]string](p, listSplitWords), "width %d", width)
+		assert.LessOrEqual(p.t, evaluate[int64](p, `document.documentElement.scrollWidth`), width)
+		p.saveScreenshot(fmt.Sprint("width-", width))
+	}
+}
+
+// checkHungServerEndsTheGreenBanner pauses the serving node, and bounds the time from the last update to the warning.
+func (p *page) checkHungServerEndsTheGreenBanner(cluster *devnettest.Devnet, name string) {
+	evaluate[bool](p, `{
+		let updatedAt;
+		new MutationObserver(() => { updatedAt = performance.now(); }).observe(document.getElementById("gateways"), {
+			subtree: true, characterData: true,
+		});
+		const timer = setInterval(() => {
+			if (!updatedAt || !document.querySelector("main.outdated")) return;
+			window.greenMilliseconds = performance.now() - updatedAt;
+			clearInterval(timer);
+		}, 10);
+		window.hasUpdate = () => updatedAt !== undefined;
+		true;
+	}`)
+	require.Eventually(p.t, func() bool { return evaluate[bool](p, "hasUpdate()") }, waitTimeout, pollPeriod)
+	cluster.Fault("pause", name)
+	require.Eventually(p.t, func() bool { return evaluate[bool](p, "'greenMilliseconds' in window") }, waitTimeout, pollPeriod)
+	assert.Less(p.t, evaluate[float64](p, "greenMilliseconds"), 2500.0)
 }
 
 func (p *page) saveScreenshot(name string) {
@@ -142,6 +181,7 @@ func TestStatusPageThroughFaults(t *testing.T) {
 	tab.lookUpPayment(common.Hash{1}.Hex())
 	tab.waitForText("#payment", `^Cannot tell: `)
 	tab.saveScreenshot("solo")
+	tab.checkWordsAreWhole()
 
 	cluster.Fault("kill", "gateway-1,gateway-2,gateway-3,producer-2")
 	tab.waitForText("#summary", "No status for")
@@ -149,4 +189,39 @@ func TestStatusPageThroughFaults(t *testing.T) {
 	tab.waitForText("main.outdated", "Gateways")
 	tab.lookUpPayment(hash)
 	tab.waitForText("#payment", `^final at block \d+, index 0 \(answered by \S+ on .*\d:\d\d:\d\d`)
+}
+
+func TestStatusPageOfABrokerShowsOnlyWhatItKnows(t *testing.T) {
+	tab := &page{t, browsertest.OpenTab(t)}
+	cluster := devnettest.Start(t, devnettest.Options{GatewayCount: 1})
+	openPage := func(name, host string) {
+		node := cluster.GetNode(name)
+		url := strings.Replace(node.GetMonitoringURL("/"), "127.0.0.1", host, 1)
+		require.NoError(t, chromedp.Do(tab.ctx, chromedp.Navigate(url)))
+		tab.waitForText("#identity", "as seen from "+name)
+	}
+
+	t.Log("A page that was opened as localhost leaves a hung node.")
+	openPage("broker-0", "localhost")
+	tab.waitForText("#summary", "all nodes are healthy")
+	tab.checkHungServerEndsTheGreenBanner(cluster, "broker-0")
+	tab.waitForText("#findings", "^Unreachable: broker-0$")
+	cluster.Fault("resume", "broker-0")
+
+	t.Log("The other nodes refuse a page of an unlisted name, which must not blame them.")
+	openPage("broker-1", "status.localhost")
+	cluster.Fault("kill", "broker-1")
+	tab.waitForText("#findings", `^status\.localhost:\d+ does not answer; open http://127\.0\.0\.1:\d+ instead$`)
+
+	openPage("broker-0", "127.0.0.1")
+	cluster.Fault("kill", "producers,gateways")
+	tab.waitForText("#summary", "No producer or gateway reports a chain")
+	tab.waitForText("#figures b", `^(unknown\n){5}0 of 1$`)
+	tab.waitForText("#voids", "^Unknown")
+	tab.saveScreenshot("no-chain")
+
+	t.Log("Restarted nodes know no earlier gap.")
+	cluster.Fault("start", "producers,gateways")
+	tab.waitForText("#figures", `Worst gap, only the last \d+\x{a0}s are known`)
+	tab.saveScreenshot("restarted")
 }

@@ -32,11 +32,15 @@ type Cluster struct {
 	Findings []string `json:"findings,omitempty"`
 	Leader   string   `json:"leader,omitempty"`
 
+	// HasChain is false if no producer or gateway reports its view. The figures from here to Voids are then unknown.
+	HasChain     bool   `json:"hasChain"`
 	SealedHeight uint64 `json:"sealedHeight"`
 	FinalHeight  uint64 `json:"finalHeight"`
 	// SealedAge is the time since any node first saw SealedHeight.
 	SealedAge float64 `json:"sealedAge"`
 	Gaps      []Gap   `json:"gaps,omitempty"`
+	// ObservedSeconds is the span that Gaps cover. It is less than a minute after all nodes have restarted.
+	ObservedSeconds float64 `json:"observedSeconds"`
 	// PaymentRate is the number of payments per second in the recent blocks, however they were sent.
 	PaymentRate float64 `json:"paymentRate"`
 	// Latencies holds one element for each recent second, newest first. RecentLatency covers recentSecondCount of them.
@@ -61,7 +65,7 @@ type Node struct {
 	receivedAt time.Time
 }
 
-// Gap is the time between the first sightings, by any node, of a height and the one before it.
+// Gap is the time between the first sightings, by any node, of a height and the previous height that any saw.
 type Gap struct {
 	Height  uint64  `json:"height"`
 	Age     float64 `json:"age"`
@@ -151,6 +155,7 @@ func buildCluster(genesis *chain.Genesis, nodes map[wire.NodeID]*Node, now time.
 		*lists[id.Role] = append(*lists[id.Role], nodes[id])
 	}
 	viewers := slices.DeleteFunc(slices.Concat(c.Producers, c.Gateways), func(node *Node) bool { return node.getView() == nil })
+	c.HasChain = len(viewers) > 0
 	c.mergeBlocks(viewers, now)
 	c.mergeLatencies(viewers)
 	c.diagnose()
@@ -184,11 +189,13 @@ func (c *Cluster) mergeBlocks(viewers []*Node, now time.Time) {
 		laterAge = max(laterAge, ages[height])
 		ages[height] = laterAge
 	}
-	for _, height := range heights {
-		if previousAge, isSeen := ages[height-1]; isSeen && ages[height] <= monitoring.HistorySeconds {
-			c.Gaps = append(c.Gaps, Gap{Height: height, Age: ages[height], Seconds: max(previousAge-ages[height], 0)})
+	// Nodes that catch up after a stop skip heights.
+	for index, height := range heights {
+		if index > 0 && ages[height] <= monitoring.HistorySeconds {
+			c.Gaps = append(c.Gaps, Gap{Height: height, Age: ages[height], Seconds: ages[heights[index-1]] - ages[height]})
 		}
 	}
+	c.ObservedSeconds = min(max(laterAge, c.SealedAge), monitoring.HistorySeconds)
 	c.PaymentRate, c.Voids = c.computePaymentRate(paymentCounts), monitoring.MergeVoids(voids, c.FinalHeight)
 }
 

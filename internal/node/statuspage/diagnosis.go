@@ -29,6 +29,9 @@ const (
 	stateStalled  = "stalled"
 )
 
+// stateNotReady is that of a node that fails /readyz and is otherwise healthy.
+const stateNotReady = "not ready"
+
 // Diagnosis is a node's state in a word or two, and the evidence for it.
 type Diagnosis struct {
 	Severity Severity `json:"severity"`
@@ -49,8 +52,13 @@ func (c *Cluster) diagnose() {
 			return c.diagnoseGateway(report.Gateway, servingBrokerCount >= c.BrokerQuorum)
 		})
 	}
+	isQuorumLost := findBestService(c.ListNodes()) == serviceProvisional
 	for _, node := range c.Producers {
 		node.diagnose(diagnoseProducer)
+		// Without a quorum every node fails /readyz, and the fault is with the producers that cannot vote.
+		if isQuorumLost && node.State == stateNotReady {
+			node.Diagnosis = Diagnosis{SeverityOK, node.Report.Producer.Role, "Can vote, and waits for a quorum."}
+		}
 	}
 	for _, node := range c.Verifiers {
 		node.diagnose(func(*monitoring.Report) Diagnosis { return Diagnosis{SeverityOK, "ready", ""} })
@@ -91,7 +99,7 @@ func (n *Node) diagnose(diagnoseRole func(*monitoring.Report) Diagnosis) {
 		}
 	}
 	if n.Diagnosis = diagnoseRole(n.Report); n.Severity == SeverityOK && n.Report.NotReadyReason != "" {
-		n.Diagnosis = Diagnosis{SeverityWarning, "not ready", "Fails /readyz: " + n.Report.NotReadyReason + "."}
+		n.Diagnosis = Diagnosis{SeverityWarning, stateNotReady, "Fails /readyz: " + n.Report.NotReadyReason + "."}
 	}
 }
 
@@ -145,6 +153,9 @@ func diagnoseProducer(report *monitoring.Report) Diagnosis {
 		return starting
 	case producer.NeedsDiskConfirmation:
 		return Diagnosis{SeverityCritical, "unconfirmed disk", "Does not vote until both other producers have answered, or an operator runs zanzibar confirm-disk."}
+	case producer.Role == rotation.RoleSolo.String() && (producer.NeedsRecovery || !producer.IsVoter):
+		return Diagnosis{SeverityCritical, "solo, cannot vote",
+			"Seals provisional blocks. Its disk may lack votes, so it counts toward no quorum until it has recovered."}
 	case producer.Role == rotation.RoleSolo.String():
 		return Diagnosis{SeverityCritical, "solo", "Seals provisional blocks without a quorum."}
 	case producer.NeedsRecovery:

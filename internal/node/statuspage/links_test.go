@@ -106,13 +106,13 @@ func TestSummarySaysWhatTheGatewaysServe(t *testing.T) {
 	provisional := monitoring.GatewayReport{IsProvisionalFresh: true}
 	var stale monitoring.GatewayReport
 	for expectedSummary, views := range map[string]map[string]monitoring.GatewayReport{
-		"Preconfirmations are paused; blocks are on schedule":                                             {"gateway": final},
-		"Payments are refused by 1 of 4 gateways; blocks are on schedule":                                 {"gateway-2": stale},
-		"No gateway accepts payments, only producers do; blocks are on schedule":                          {"gateway": stale},
-		"No gateway confirms payments: they reach only a producer without a quorum":                       {"gateway": provisional},
-		"Payments are refused: no node has a proof from a leader":                                         {"gateway": stale, "producer": stale},
-		"Blocks are provisional: no node reaches a leader with a quorum":                                  {"gateway": provisional, "producer": provisional},
-		"Blocks are provisional: no node reaches a leader with a quorum, and no gateway accepts payments": {"gateway": stale, "producer": provisional},
+		"Preconfirmations are paused; blocks are on schedule":                                                          {"gateway": final},
+		"Payments are refused by 1 of 4 gateways; blocks are on schedule":                                              {"gateway-2": stale},
+		"No gateway accepts payments, only producers do; blocks are on schedule":                                       {"gateway": stale},
+		"Payments are refused by every gateway: they reach only a producer without a quorum":                           {"gateway": provisional},
+		"Payments are refused: no node has a proof from a leader":                                                      {"gateway": stale, "producer": stale},
+		"Payments are refused, except at /provisional. Blocks are provisional: no node reaches a leader with a quorum": {"gateway": provisional, "producer": provisional},
+		"Blocks are provisional: no node reaches a leader with a quorum, and no gateway accepts payments":              {"gateway": stale, "producer": provisional},
 	} {
 		nodes := newHealthyNodes()
 		for prefix, view := range views {

@@ -85,8 +85,9 @@ func Register(mux *http.ServeMux, options Options) {
 // writeJSON lets the pages of the other nodes read the answer, so that a page outlives the node that served it.
 func (s *server) writeJSON(writer http.ResponseWriter, request *http.Request, statusCode int, value any) {
 	origin := request.Header.Get("Origin")
+	numericOrigin := strings.Replace(origin, "//localhost:", "//127.0.0.1:", 1)
 	for _, endpoint := range s.Endpoints {
-		if origin == "http://"+endpoint {
+		if url := "http://" + endpoint; url == origin || url == numericOrigin {
 			writer.Header().Set("Access-Control-Allow-Origin", origin)
 		}
 	}

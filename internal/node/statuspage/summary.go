@@ -83,7 +83,9 @@ func (c *Cluster) summarize(isLeaderSolo bool) (Severity, string) {
 	if len(c.Gateways) == 0 {
 		bestOfGateways = best
 	}
-	staleCount := len(slices.DeleteFunc(slices.Clone(c.Gateways), func(node *Node) bool { return node.getService() != serviceStale }))
+	refusingCount := len(slices.DeleteFunc(slices.Clone(c.Gateways), func(node *Node) bool {
+		return node.getService() != serviceStale && node.getService() != serviceProvisional
+	}))
 	switch {
 	case best == serviceNone:
 		return SeverityCritical, "No producer or gateway reports a chain"
@@ -97,17 +99,17 @@ func (c *Cluster) summarize(isLeaderSolo bool) (Severity, string) {
 			summary = "Blocks are provisional: " + c.Leader + " has no quorum"
 		}
 		if bestOfGateways <= serviceStale {
-			summary += ", and no gateway accepts payments"
+			return SeverityCritical, summary + ", and no gateway accepts payments"
 		}
-		return SeverityCritical, summary
+		return SeverityCritical, "Payments are refused, except at /provisional. " + summary
 	case bestOfGateways <= serviceStale:
 		return SeverityCritical, "No gateway accepts payments, only producers do; blocks are on schedule"
 	case bestOfGateways == serviceProvisional:
-		return SeverityCritical, "No gateway confirms payments: they reach only a producer without a quorum"
+		return SeverityCritical, "Payments are refused by every gateway: they reach only a producer without a quorum"
 	case len(c.Gateways) > 0 && !slices.ContainsFunc(c.Gateways, func(node *Node) bool { return node.Report != nil && node.Report.NotReadyReason == "" }):
 		return SeverityCritical, "No gateway is ready, so a load balancer that checks /readyz uses none; blocks are on schedule"
-	case staleCount > 0:
-		summary := fmt.Sprintf("Payments are refused by %d of %d gateways", staleCount, len(c.Gateways))
+	case refusingCount > 0:
+		summary := fmt.Sprintf("Payments are refused by %d of %d gateways", refusingCount, len(c.Gateways))
 		if bestOfGateways < servicePreconfirming {
 			summary += ", and preconfirmations are paused"
 		}

@@ -3,6 +3,7 @@ package statuspage
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 
@@ -65,4 +66,46 @@ func TestNodeThatIsNotReadyIsNotHealthy(t *testing.T) {
 	cluster = nodes.buildCluster()
 	assert.Equal(t, SeverityCritical, cluster.Severity)
 	assert.Contains(t, cluster.Summary, "No gateway is ready")
+}
+
+// newSoloNodes has producer-0 sealing alone, producer-1 following it, and producer-2 down.
+func newSoloNodes() testNodes {
+	nodes := newHealthyNodes()
+	for _, node := range nodes {
+		if view := node.getView(); view != nil {
+			view.IsPreconfirming, view.IsFinalFresh, node.Report.NotReadyReason = false, false, "stale view"
+		}
+	}
+	nodes[wire.Producer(0)].Report.Producer.Role = "solo"
+	nodes[wire.Producer(1)].Report.Producer.Role = "follower"
+	nodes[wire.Producer(2)] = &Node{Name: "producer-2", fetchError: errors.New("connection refused")}
+	return nodes
+}
+
+func TestHeadlineSaysThatPaymentsAreRefusedWithoutAQuorum(t *testing.T) {
+	assert.Regexp(t, "^Payments are refused", newSoloNodes().buildCluster().Summary)
+
+	nodes := newHealthyNodes()
+	view := nodes[wire.Gateway(0)].Report.Gateway
+	view.IsPreconfirming, view.IsFinalFresh = false, false
+	assert.Regexp(t, "^Payments are refused by 1 of 4 gateways", nodes.buildCluster().Summary)
+}
+
+func TestWipedSoloProducerIsBlamedAndItsIntactFollowerIsNot(t *testing.T) {
+	nodes := newSoloNodes()
+	wiped := nodes[wire.Producer(0)].Report.Producer
+	wiped.IsVoter, wiped.NeedsRecovery = false, true
+	producers := nodes.buildCluster().Producers
+	assert.Equal(t, "solo, cannot vote", producers[0].State)
+	assert.Equal(t, Diagnosis{SeverityOK, "follower", "Can vote, and waits for a quorum."}, producers[1].Diagnosis)
+}
+
+func TestGapCoversHeightsThatNoNodeSaw(t *testing.T) {
+	nodes := newHealthyNodes()
+	gateway := nodes[wire.Gateway(0)]
+	gateway.receivedAt = time.Now()
+	gateway.Report.Gateway.Sightings = []monitoring.Sighting{{Height: 10, Age: 7}, {Height: 12, Age: 1}}
+	if gaps := nodes.buildCluster().Gaps; assert.Len(t, gaps, 1) {
+		assert.InDelta(t, 6, gaps[0].Seconds, 0.001)
+	}
 }

@@ -88,7 +88,7 @@ gateway-0|ready|frozen|producer-0|16|16|no|-|-|No progress from a broker majorit
 gateway-1|not ready|starting|-|-|-|-|-|-|Loading its state.
 
 3 of 4 nodes are ready. Block 16 is final. Protocol version 1 is active.
-Worst block gap in the last 60 s: 1.25 s (limit 1.50 s).
+Worst block gap in the last 2 s: 1.25 s (limit 1.50 s).
 Payments in recent blocks: 400.0/s.
 Confirmations: 100.0/s, p50 1.5 ms, p99 2.0 ms.
 Newest void mark: block 9, from index 4, and every block up to 12.

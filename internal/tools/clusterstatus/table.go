@@ -7,7 +7,6 @@ import (
 	"strings"
 	"text/tabwriter"
 
-	"github.com/zamora-pay/zanzibar/internal/node/monitoring"
 	"github.com/zamora-pay/zanzibar/internal/node/statuspage"
 )
 
@@ -44,11 +43,15 @@ func WriteTable(output io.Writer, cluster Status) error {
 
 // describeCluster returns the figures and the findings of the status page as lines.
 func describeCluster(cluster *statuspage.Cluster) []string {
+	if !cluster.HasChain {
+		return append([]string{cluster.Summary + "."}, cluster.Findings...)
+	}
 	worstGap := cluster.SealedAge
 	for _, gap := range cluster.Gaps {
 		worstGap = max(worstGap, gap.Seconds)
 	}
-	lines := []string{fmt.Sprintf("Worst block gap in the last %d s: %.2f s (limit %.2f s).", monitoring.HistorySeconds, worstGap, cluster.GapLimit)}
+	lines := []string{fmt.Sprintf("Worst block gap in the last %.0f s: %.2f s (limit %.2f s).",
+		cluster.ObservedSeconds, worstGap, cluster.GapLimit)}
 	if cluster.PaymentRate > 0 {
 		lines = append(lines, fmt.Sprintf("Payments in recent blocks: %.1f/s.", cluster.PaymentRate))
 	}

@@ -7,7 +7,7 @@ import { createShape, formatDuration, getElement, renderInto } from "./dom.js";
 /** The plot area of the chart being drawn, in CSS pixels. */
 const plot = { left: 52, right: 0, top: 8, bottom: 140 };
 const chartHeight = 160;
-const historySeconds = 60;
+export const historySeconds = 60;
 export const latencyTarget = 0.1;
 
 /**

@@ -88,7 +88,7 @@ function renderRotation(cluster) {
     const label = ["Current turn", "Next turn", "Later turn"][turn - openTurn];
     return createElement("div", turn === openTurn ? "current" : "", `${label}, producer-${index}: ${blocks}${isTakenOver ? `, led by ${cluster.leader}` : ""}`);
   });
-  renderInto("rotation", ...turns);
+  renderInto("rotation", ...(cluster.hasChain ? turns : []));
   renderInto("rotation-note", `fixed rotation, turns of ${cluster.turnLength}`);
 }
 

@@ -1,18 +1,24 @@
 // Polls the cluster's status and renders it. If the serving node stops answering, the page asks the others.
 
-import { latencyTarget, renderGaps, renderLatency } from "./charts.js";
+import { historySeconds, latencyTarget, renderGaps, renderLatency } from "./charts.js";
 import { createElement, formatCount, formatDuration, getElement, renderInto } from "./dom.js";
 import { registerLookup } from "./lookup.js";
 import { renderNodes } from "./nodes.js";
 
 /** @import { Cluster } from "./types" */
 
-const pollMilliseconds = 1000;
+const pollMilliseconds = 500;
+/** A poll, the 700 ms for which the serving node waits for a hung node, and a round trip. */
+const outdatedMilliseconds = 1500;
 const statusTimeoutMilliseconds = 2500;
 const ownURL = ".";
 
 /** The base URLs that can serve the status. The first is in use. */
 let sourceURLs = [ownURL];
+/** A node to open instead, if the others refuse this page because of its origin. */
+let alternativeURL = "";
+/** @type {number | undefined} */
+let outdatedTimer;
 let updatedAt = performance.now();
 /** @type {Cluster | undefined} */
 let shownCluster;
@@ -50,12 +56,17 @@ function renderFigures(cluster) {
   const { rate, p99 } = cluster.recentLatency;
   const gateways = cluster.gateways ?? [];
   const freshCount = gateways.filter((node) => node.report?.gateway?.isPreconfirming && node.state !== "stalled").length;
-  const figures = [
+  const knownSeconds = Math.round(cluster.observedSeconds);
+  const gapSpan = cluster.hasChain && knownSeconds < historySeconds ? `only the last ${knownSeconds}\u00a0s are known` : "last minute";
+  const chainFigures = [
     ["Leader", cluster.leader ?? "none", ""],
     ["Sealed / final", `${formatCount(cluster.sealedHeight)} / ${formatCount(cluster.finalHeight)}`, cluster.sealedHeight > cluster.finalHeight + 1 ? "critical" : ""],
-    ["Worst gap, last minute", formatDuration(worstGap), worstGap > cluster.gapLimit ? "critical" : ""],
+    [`Worst gap, ${gapSpan}`, formatDuration(worstGap), worstGap > cluster.gapLimit ? "critical" : ""],
     ["Latency p99, last 5\u00a0s", rate ? formatDuration(p99) : "no samples", p99 > latencyTarget ? "warning" : ""],
     ["Payments, recent blocks", `${cluster.paymentRate < 10 ? +cluster.paymentRate.toFixed(1) : formatCount(cluster.paymentRate)} /s`, ""],
+  ];
+  const figures = [
+    ...chainFigures.map((figure) => (cluster.hasChain ? figure : [figure[0], "unknown", "muted"])),
     ["Fresh gateways", `${freshCount} of ${gateways.length}`, freshCount < gateways.length ? "critical" : ""],
   ];
   renderInto("figures", ...figures.map(([label, value, severity]) =>
@@ -69,7 +80,8 @@ function renderVoids(cluster) {
     const grade = isFinal ? "final" : "provisional, may be withdrawn";
     return createElement("li", "", `Block ${formatCount(block)}, from index ${formatCount(firstIndex)}${laterBlocks}: ${grade}`);
   });
-  renderInto("voids", ...(items.length ? items : [createElement("li", "muted", "None since the nodes started.")]));
+  const absence = cluster.hasChain ? "None since the nodes started." : "Unknown: no producer or gateway reports.";
+  renderInto("voids", ...(items.length ? items : [createElement("li", "muted", absence)]));
 }
 
 /** @param {Cluster} cluster */
@@ -80,23 +92,45 @@ function renderCluster(cluster) {
   for (const render of [renderFigures, renderNodes, renderGaps, renderLatency, renderVoids]) render(cluster);
 }
 
+/** @param {string[]} findings */
+function renderOutdated(findings) {
+  document.querySelector("main")?.classList.add("outdated");
+  const age = formatDuration((performance.now() - updatedAt) / 1000);
+  renderBanner("critical", `No status for ${age}${sourceURLs.length > 1 ? "; trying the other nodes" : ""}`, findings);
+}
+
+/**
+ * Lists the nodes to ask next. They answer only a page whose origin is a node's, and a browser cannot tell that
+ * refusal from a node that is down.
+ *
+ * @param {Cluster} cluster
+ */
+function updateSources(cluster) {
+  const nodes = [cluster.gateways, cluster.brokers, cluster.producers, cluster.verifiers].flatMap((list) => list ?? []);
+  const reachableFirst = [...nodes.filter((node) => node.report), ...nodes.filter((node) => !node.report)];
+  const nodeURLs = reachableFirst.flatMap((node) => node.url ?? []);
+  const isOriginListed = [location.origin, location.origin.replace("//localhost:", "//127.0.0.1:")]
+    .some((origin) => nodeURLs.includes(origin));
+  sourceURLs = isOriginListed ? [...new Set([sourceURLs[0], ownURL, ...nodeURLs])] : [ownURL];
+  alternativeURL = isOriginListed ? "" : reachableFirst.find((node) => node.name !== cluster.servedBy)?.url ?? "";
+}
+
 async function pollStatus() {
-  const main = document.querySelector("main");
   try {
     const cluster = /** @type {Cluster} */ (await fetchJSON("status/cluster", statusTimeoutMilliseconds));
-    const nodes = [...(cluster.gateways ?? []), ...(cluster.brokers ?? []), ...(cluster.producers ?? []), ...(cluster.verifiers ?? [])];
-    const reachableFirst = [...nodes.filter((node) => node.report), ...nodes.filter((node) => !node.report)];
-    sourceURLs = [...new Set([sourceURLs[0], ownURL, ...reachableFirst.flatMap((node) => node.url ?? [])])];
+    updateSources(cluster);
     updatedAt = performance.now();
     renderCluster(cluster);
-    main?.classList.remove("outdated");
+    document.querySelector("main")?.classList.remove("outdated");
+    clearTimeout(outdatedTimer);
+    outdatedTimer = setTimeout(() => renderOutdated([]), outdatedMilliseconds);
     setTimeout(pollStatus, pollMilliseconds);
   } catch (error) {
     sourceURLs = [...sourceURLs.slice(1), sourceURLs[0]];
-    main?.classList.add("outdated");
-    const age = formatDuration((performance.now() - updatedAt) / 1000);
-    renderBanner("critical", `No status for ${age}; trying the other nodes`, [error instanceof Error ? error.message : String(error)]);
-    setTimeout(pollStatus, pollMilliseconds / 4);
+    clearTimeout(outdatedTimer);
+    const reason = error instanceof Error ? error.message : String(error);
+    renderOutdated([alternativeURL ? `${reason}; open ${alternativeURL} instead` : reason]);
+    setTimeout(pollStatus, pollMilliseconds / 2);
   }
 }
 

@@ -14,6 +14,8 @@ export interface Cluster {
   summary: string;
   findings?: string[];
   leader?: string;
+  hasChain: boolean;
+  observedSeconds: number;
   sealedHeight: number;
   finalHeight: number;
   sealedAge: number;

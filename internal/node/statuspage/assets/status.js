@@ -56,12 +56,13 @@ function renderFigures(cluster) {
   const { rate, p99 } = cluster.recentLatency;
   const gateways = cluster.gateways ?? [];
   const freshCount = gateways.filter((node) => node.report?.gateway?.isPreconfirming && node.state !== "stalled").length;
+  const isGapKnown = cluster.gaps !== undefined || worstGap > cluster.gapLimit;
   const knownSeconds = Math.round(cluster.observedSeconds);
   const gapSpan = cluster.hasChain && knownSeconds < historySeconds ? `only the last ${knownSeconds}\u00a0s are known` : "last minute";
   const chainFigures = [
     ["Leader", cluster.leader ?? "none", ""],
     ["Sealed / final", `${formatCount(cluster.sealedHeight)} / ${formatCount(cluster.finalHeight)}`, cluster.sealedHeight > cluster.finalHeight + 1 ? "critical" : ""],
-    [`Worst gap, ${gapSpan}`, formatDuration(worstGap), worstGap > cluster.gapLimit ? "critical" : ""],
+    [`Worst gap, ${gapSpan}`, isGapKnown ? formatDuration(worstGap) : "unknown", worstGap > cluster.gapLimit ? "critical" : ""],
     ["Latency p99, last 5\u00a0s", rate ? formatDuration(p99) : "no samples", p99 > latencyTarget ? "warning" : ""],
     ["Payments, recent blocks", `${cluster.paymentRate < 10 ? +cluster.paymentRate.toFixed(1) : formatCount(cluster.paymentRate)} /s`, ""],
   ];

@@ -1,0 +1,58 @@
+package catchup
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/zamora-pay/zanzibar/internal/producer/rotation/tracker/trackertest"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
+	"github.com/zamora-pay/zanzibar/internal/state/entrytree"
+)
+
+func newMonitor() (Monitor, *trackertest.Peers) {
+	peers := trackertest.New(3)
+	return New(entrytree.NewRooted(chain.NewDefaultGenesis().BuildSeal()), peers.Tracker, peers.Timeouts), peers
+}
+
+func newLackedPosition(block uint64) chain.Position {
+	return chain.Position{Epoch: 1, Block: block, Sequence: block, Hash: [32]byte{1}}
+}
+
+func TestUnauthenticatedEntryCountsAsADeliveryByTheLog(t *testing.T) {
+	m, peers := newMonitor()
+	m.RecordUnauthenticatedEntry(peers.Now, 0)
+	require.False(t, m.IsCopyingLog(peers.Now), "block 0 is final")
+	m.RecordUnauthenticatedEntry(peers.Now, 1)
+	require.True(t, m.IsCopyingLog(peers.Now+peers.Timeouts.LogCopyTimeout-1))
+	require.False(t, m.IsCopyingLog(peers.Now+peers.Timeouts.LogCopyTimeout))
+}
+
+func TestGapToTheLogIsAwaitedOnlyWhileEntriesArrive(t *testing.T) {
+	m, peers := newMonitor()
+	m.ObserveLogTip(peers.Now, newLackedPosition(1))
+	require.True(t, m.IsCopyingLog(peers.Now))
+	peers.Now += peers.Timeouts.LogCopyTimeout
+	m.ObserveLogTip(peers.Now, newLackedPosition(2))
+	require.False(t, m.IsCopyingLog(peers.Now), "a moving tip delivers nothing")
+	m.RecordEntry(peers.Now)
+	require.True(t, m.IsCopyingLog(peers.Now))
+}
+
+func TestFinalBlocksAreAwaitedFromAGapOfTwo(t *testing.T) {
+	m, peers := newMonitor()
+	m.RecordEntry(peers.Now)
+	require.False(t, m.IsCopying(peers.Now, 0, newLackedPosition(1)))
+	require.True(t, m.IsCopying(peers.Now, 0, newLackedPosition(2)))
+	require.False(t, m.IsCopying(peers.Now+peers.Timeouts.CopyTimeout, 0, newLackedPosition(2)))
+}
+
+func TestLongerSoloChainOfAPeerIsAwaitedForAnInterval(t *testing.T) {
+	m, peers := newMonitor()
+	peers.Answer(1, func(status *wire.PeerStatus) { status.Solo = newLackedPosition(5) })
+	almostOver := peers.Now + peers.Timeouts.Interval - 1
+	require.True(t, m.IsCopying(almostOver, 3, chain.Position{}))
+	require.False(t, m.IsCopying(almostOver, 4, chain.Position{}), "that chain is only one block ahead")
+	require.False(t, m.IsCopying(almostOver+1, 3, chain.Position{}))
+}

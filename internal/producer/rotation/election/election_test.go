@@ -1,0 +1,208 @@
+package election
+
+import (
+	"math"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/zamora-pay/zanzibar/internal/producer/rotation/acceptor"
+	"github.com/zamora-pay/zanzibar/internal/producer/rotation/tracker/trackertest"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/membership"
+	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
+)
+
+// testElection is that of producer 0, a voter.
+type testElection struct {
+	*Election
+	*trackertest.Peers
+}
+
+func newTestElection(memberCount int) testElection {
+	peers, votes := trackertest.New(memberCount), acceptor.New(acceptor.State{})
+	votes.StartVoting(acceptor.Votes{})
+	return testElection{New(peers.Now, peers.Tracker, votes, peers.Timeouts, func(Role, string) {}), peers}
+}
+
+func (e testElection) write() {
+	e.acceptor.HandleDurable(new(e.acceptor.TakeCheckpoint(chain.Position{}, chain.Position{})))
+}
+
+func (e testElection) receivePromise(peer uint8, acceptedSequence uint64) {
+	e.Answer(peer, func(status *wire.PeerStatus) {
+		status.Promise = e.proposal.Epoch
+		status.Promised = e.proposal.Epoch
+		status.Accepted = chain.Position{Sequence: acceptedSequence, Hash: [32]byte{1}}
+	})
+}
+
+func (e testElection) receiveProposal(peer uint8, epoch uint64) {
+	e.Answer(peer, func(status *wire.PeerStatus) { status.Proposal = epoch })
+}
+
+func (e testElection) receiveLeader(peer uint8) {
+	e.Answer(peer, func(status *wire.PeerStatus) {
+		status.Leader = peer
+		status.LeadingEpoch = uint64(peer)
+	})
+}
+
+func (e testElection) answerProposals() uint64 {
+	return e.AnswerProposals(e.Now, func(uint64) bool { return true })
+}
+
+// collectPromises gives the own promise the time for one write. The tree holds the tips up to heldSequence.
+func (e testElection) collectPromises(heldSequence uint64) (Promises, bool) {
+	isHeld := func(best chain.Position) bool { return best.Sequence <= heldSequence }
+	e.CollectPromises(e.Now, isHeld)
+	e.write()
+	return e.CollectPromises(e.Now, isHeld)
+}
+
+func TestCandidatePromisesItsEpochOnlyAfterAQuorumAndOpensOnlyAfterItsWrite(t *testing.T) {
+	e := newTestElection(5)
+	e.Propose(e.Now, 7)
+	require.EqualValues(t, 10, e.Proposal().Epoch)
+	e.receivePromise(1, 8)
+	_, hasQuorum := e.collectPromises(9)
+	require.False(t, hasQuorum)
+	require.Zero(t, e.acceptor.Promised())
+
+	e.receivePromise(4, 6)
+	_, hasQuorum = e.CollectPromises(e.Now, func(chain.Position) bool { return true })
+	require.False(t, hasQuorum, "the own promise is not on disk")
+	promises, hasQuorum := e.collectPromises(9)
+	require.True(t, hasQuorum)
+	require.Equal(t, membership.NewSet(0, 1, 4), promises.Voters)
+	require.EqualValues(t, 8, promises.Best.Sequence)
+	e.Lead(promises, func() uint64 { return 1 })
+	require.Equal(t, RoleLeader, e.Role())
+
+	e.LeaveEpochsBelow(e.Now, 11)
+	require.Equal(t, RoleFollower, e.Role())
+}
+
+func TestPromiseWhoseTipIsNotHeldDoesNotCount(t *testing.T) {
+	e := newTestElection(3)
+	e.Propose(e.Now, 0)
+	e.receivePromise(1, 20)
+	_, hasQuorum := e.collectPromises(9)
+	require.False(t, hasQuorum)
+	e.receivePromise(2, 5)
+	promises, _ := e.collectPromises(9)
+	require.Equal(t, membership.NewSet(0, 2), promises.Voters)
+}
+
+func TestPromiseOfAReplacedDiskDoesNotCount(t *testing.T) {
+	e := newTestElection(3)
+	e.Propose(e.Now, 0)
+	e.receivePromise(1, 0)
+	e.acceptor.RaiseDiskVersion(1, 1)
+	_, hasQuorum := e.collectPromises(9)
+	require.False(t, hasQuorum)
+}
+
+func TestOpenWithoutAQuorumPanics(t *testing.T) {
+	e := newTestElection(5)
+	e.Propose(e.Now, 0)
+	e.LeaveEpochsBelow(e.Now, e.Proposal().Epoch)
+	e.write()
+	require.Panics(t, func() { e.Lead(Promises{Voters: membership.NewSet(0, 1)}, func() uint64 { return 1 }) })
+}
+
+func TestLiveLeaderBlocksAPromiseUntilItsTimeout(t *testing.T) {
+	e := newTestElection(3)
+	e.receiveLeader(1)
+	e.receiveProposal(2, 5)
+	require.Zero(t, e.answerProposals())
+	e.Now += e.Timeouts.TakeoverTimeout + e.Timeouts.MaxBackoff
+	e.receiveProposal(2, 5)
+	require.EqualValues(t, 5, e.answerProposals())
+}
+
+func TestCandidateThatHoldsThePromiseBlocksAHigherProposal(t *testing.T) {
+	e := newTestElection(3)
+	e.receiveProposal(1, 4)
+	require.EqualValues(t, 4, e.answerProposals())
+	e.receiveProposal(2, 5)
+	require.Zero(t, e.answerProposals())
+	e.Now += e.Timeouts.MaxCandidacy + 1
+	e.receiveProposal(1, 4)
+	e.receiveProposal(2, 5)
+	require.EqualValues(t, 5, e.answerProposals())
+}
+
+func TestHandoverIsJoinedWithoutATimeout(t *testing.T) {
+	for epoch, expectedPromise := range map[uint64]uint64{2: 2, 3: 0} {
+		e := newTestElection(3)
+		e.Answer(1, func(status *wire.PeerStatus) { status.Handover = epoch })
+		require.Equal(t, expectedPromise, e.answerProposals())
+		require.Equal(t, epoch, e.acceptor.Promised())
+		require.Equal(t, epoch == 3, e.Proposal().IsHandover)
+	}
+}
+
+func TestProposalIsRenewedOnceAVoterIsPastIt(t *testing.T) {
+	e := newTestElection(3)
+	e.Propose(e.Now, 0)
+	e.Propose(e.Now, 4)
+	require.EqualValues(t, 3, e.Proposal().Epoch)
+	e.Answer(1, func(status *wire.PeerStatus) { status.Promised = 7 })
+	e.Propose(e.Now, 4)
+	require.EqualValues(t, 9, e.Proposal().Epoch)
+}
+
+func TestGreatestEpochDoesNotWrapAround(t *testing.T) {
+	e := newTestElection(3)
+	e.LeaveEpochsBelow(e.Now, math.MaxUint64)
+	e.Propose(e.Now, 0)
+	require.Zero(t, e.Proposal().Epoch)
+	require.Zero(t, e.HandOver(e.Now, 1, 0, "test"))
+}
+
+func TestTakeoverOrder(t *testing.T) {
+	e := newTestElection(5)
+	require.Equal(t, 0, e.getTakeoverRank(e.Now, 0, true))
+	require.Equal(t, 3, e.getTakeoverRank(e.Now, 2, true))
+	e.receiveLeader(2)
+	require.True(t, e.FollowLiveLeader(e.Now))
+	require.Equal(t, 2, e.getTakeoverRank(e.Now, 2, true), "the last leader is skipped")
+	e.Answer(3, func(status *wire.PeerStatus) { status.HearsReceiver = false })
+	require.Equal(t, 1, e.getTakeoverRank(e.Now, 2, true), "a peer that does not receive is skipped")
+	e.Answer(4, func(status *wire.PeerStatus) { status.Unfit = true })
+	require.Equal(t, 0, e.getTakeoverRank(e.Now, 2, true), "a fit producer precedes an unfit one")
+	e.LeadSolo(1, "test")
+	require.Equal(t, 4, e.getTakeoverRank(e.Now, 0, true), "the last leader comes last")
+}
+
+func TestSuccession(t *testing.T) {
+	peers, tip := trackertest.New(3), Tip{Epoch: 3, Block: 8}
+	succession := NewSuccession(peers.Now, peers.Tracker, peers.Timeouts)
+	follow := func(peer uint8, ackedBlock uint64, isUnfit bool) {
+		peers.Answer(peer, func(status *wire.PeerStatus) {
+			status.Leader = 0
+			status.Ack = chain.Position{Epoch: tip.Epoch, Block: ackedBlock}
+			status.Unfit = isUnfit
+		})
+	}
+	follow(1, 6, false)
+	follow(2, 7, false)
+	require.Equal(t, peers.Get(2), succession.FindAtTurnEnd(peers.Now, tip, 1), "producer 1 is two blocks behind")
+	require.Nil(t, succession.FindAtTurnEnd(peers.Now, tip, 0), "the turn continues")
+
+	follow(2, 7, true)
+	require.Nil(t, succession.FindAtTurnEnd(peers.Now, tip, 1))
+	successor, _ := succession.SelectEarly(peers.Now, tip, false, false)
+	require.Nil(t, successor, "an unfit leader does not hand over to an unfit peer")
+	successor, _ = succession.SelectEarly(peers.Now, tip, true, true)
+	require.Equal(t, peers.Get(2), successor, "a resigned leader does")
+
+	peers.Now += peers.Timeouts.TakeoverTimeout + 1
+	follow(1, 8, false)
+	relay := wire.Address{Node: wire.Producer(1), Lane: wire.LanePeer}
+	succession.ObserveProbe(peers.Now, relay, &wire.Probe{Origin: wire.Gateway(0)})
+	successor, _ = succession.SelectEarly(peers.Now, tip, false, true)
+	require.Equal(t, peers.Get(1), successor, "the gateways reach only producer 1")
+	require.True(t, succession.IsUnreachable())
+}

@@ -283,13 +283,15 @@ func (f *changeFlags) newApproveCommand() *cobra.Command {
 			if signer == nil {
 				return fmt.Errorf("%s lacks %s, the current key of %s", keys.Path, publicKey, node)
 			}
-			if proposal.Change.Approve(uint8(node.Index), signer); len(proposal.Change.Approvals) > chain.FinalityQuorum {
-				return fmt.Errorf("%s already has the %d approvals that it needs", arguments[0], chain.FinalityQuorum)
+			proposal.Change.Approve(uint8(node.Index), signer)
+			quorumSize := genesis.Members().QuorumSize()
+			if len(proposal.Change.Approvals) > quorumSize {
+				return fmt.Errorf("%s already has the %d approvals that it needs", arguments[0], quorumSize)
 			}
 			if err := changefile.Write(arguments[0], proposal.ListChanges()); err != nil {
 				return err
 			}
-			fmt.Fprintf(command.OutOrStdout(), "%s approves: %s.\n%s has %d of %d approvals.\n", node, proposal.Change, arguments[0], len(proposal.Change.Approvals), chain.FinalityQuorum)
+			fmt.Fprintf(command.OutOrStdout(), "%s approves: %s.\n%s has %d of %d approvals.\n", node, proposal.Change, arguments[0], len(proposal.Change.Approvals), quorumSize)
 			return nil
 		}),
 	})

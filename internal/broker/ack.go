@@ -99,7 +99,7 @@ func (m *Machine) startWrite(now monotime.Time) {
 	}
 	hasNewData := m.queue.HasPending() || m.needsStateWrite
 	isNeeded := hasNewData
-	for index := range m.authors {
+	for index := range m.Genesis.Members().All() {
 		source := &m.authors[index]
 		source.writing, source.unacked = source.unacked, source.writing[:0]
 		isNeeded = isNeeded || len(source.writing) > 0
@@ -125,7 +125,7 @@ func (m *Machine) HandleWritten(now monotime.Time) {
 }
 
 func (m *Machine) sendAcks(now monotime.Time) {
-	for index := range m.authors {
+	for index := range m.Genesis.Members().All() {
 		source := &m.authors[index]
 		for _, entry := range source.writing {
 			// The fence may have risen since the request.

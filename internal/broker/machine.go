@@ -12,6 +12,7 @@ import (
 
 	"github.com/zamora-pay/zanzibar/internal/base/monotime"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/membership"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 	"github.com/zamora-pay/zanzibar/internal/state/entrytree"
 	"github.com/zamora-pay/zanzibar/internal/state/groupcommit"
@@ -99,7 +100,7 @@ type Machine struct {
 	tree        *entrytree.Tree
 	queue       *groupcommit.Queue
 	stream      stream
-	authors     [chain.ProducerCount]author
+	authors     [membership.IndexLimit]author
 	repair      repair
 	loading     loading
 	fence       fence
@@ -321,7 +322,7 @@ func (m *Machine) answerRead(now monotime.Time, from wire.Address, read *wire.Lo
 	}
 	view := &wire.LogView{Producer: read.Producer, Broker: m.Index, Nonce: read.Nonce, ReadBlock: read.Block, Clock: uint64(now), Tip: m.getTip(), KeyDigest: m.Keys.GetKeyDigest()}
 	view.UnixTime = m.Environment.GetUnixTime()
-	for index := range m.authors {
+	for index := range m.Genesis.Members().All() {
 		if source := &m.authors[index]; source.heartbeat != nil {
 			view.Heartbeats = append(view.Heartbeats, wire.AgedHeartbeat{Heartbeat: source.heartbeat, Age: monotime.ToMicroseconds(now - source.heartbeatSentAt)})
 		}

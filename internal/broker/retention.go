@@ -98,7 +98,7 @@ func (m *Machine) prune(now monotime.Time) {
 	blocks := m.listRetainedBlocks()
 	for ; m.getRetainedBytes() > m.RetentionBytes && len(blocks) > minRetainedBlockCount; blocks = blocks[1:] {
 		maySpare := m.getRetainedBytes() <= 2*m.RetentionBytes || len(blocks) <= maxSparedBlockCount
-		for index := range m.authors {
+		for index := range m.Genesis.Members().All() {
 			if source := &m.authors[index]; maySpare && m.isAppending(now, source) && blocks[0]+1 >= source.appendedBlock {
 				return
 			}

@@ -176,7 +176,7 @@ func (m *Machine) pruneVolatile(now monotime.Time) {
 
 // isBlockInUse reports whether a leader is appending to block or to the next one.
 func (m *Machine) isBlockInUse(now monotime.Time, block uint64) bool {
-	for index := range m.authors {
+	for index := range m.Genesis.Members().All() {
 		source := &m.authors[index]
 		if m.isAppending(now, source) && (source.appendedBlock == block || source.appendedBlock == block+1) {
 			return true

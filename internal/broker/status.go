@@ -40,7 +40,7 @@ func (m *Machine) GetStatus(now monotime.Time) Status {
 		Counters: m.counters, IsRecovering: m.isRecovering, Impairment: m.describeImpairment(now), Tip: m.getTip(), ProgressAge: now,
 		DiskLatency: m.queue.GetLatency(now), RetainedBytes: m.tree.ByteCount(),
 	}
-	for index := range m.authors {
+	for index := range m.Genesis.Members().All() {
 		status.ProgressAge = min(status.ProgressAge, now-m.authors[index].heartbeatAt)
 	}
 	return status

@@ -1,10 +1,9 @@
 package gateway
 
 import (
-	"slices"
-
 	"github.com/zamora-pay/zanzibar/internal/base/monotime"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/membership"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 )
 
@@ -15,12 +14,12 @@ type announcer struct {
 	// final is the seal for which upstream.keyDigest was computed.
 	final *chain.Entry
 	// attestations holds the newest one of each producer.
-	attestations [chain.ProducerCount]wire.KeyAttestation
+	attestations [membership.IndexLimit]wire.KeyAttestation
 }
 
 // ProposeConfigChange sends change to every producer, so that a leader which ignores it delays it by one turn at most.
 func (m *Machine) ProposeConfigChange(change *chain.ConfigChange) {
-	m.sendToRole(wire.RoleProducer, chain.ProducerCount, &wire.ConfigProposal{Change: *change})
+	m.sendToProducers(&wire.ConfigProposal{Change: *change})
 }
 
 // announceKeyChanges sends the final key changes when they are new, and once per interval. It is how a broker, which has no
@@ -41,19 +40,26 @@ func (m *Machine) announceKeyChanges(now monotime.Time) {
 	}
 	message := &wire.KeyChanges{Changes: schedule.Changes, Attestations: a.selectAttestations(schedule)}
 	// The producers answer with their attestations.
-	m.sendToRole(wire.RoleProducer, chain.ProducerCount, message)
-	if len(message.Attestations) >= chain.FinalityQuorum {
-		m.sendToRole(wire.RoleBroker, len(m.genesis.BrokerKeys), message)
+	m.sendToProducers(message)
+	if len(message.Attestations) >= m.genesis.Members().QuorumSize() {
+		for index := range uint8(len(m.genesis.BrokerKeys)) {
+			m.environment.Send(getClientAddress(wire.Broker(index)), message)
+		}
 	}
 }
 
-func (a *announcer) selectAttestations(schedule chain.Schedule) []wire.KeyAttestation {
+func (a *announcer) selectAttestations(schedule chain.Schedule) (selected []wire.KeyAttestation) {
 	headHash := schedule.ComputeHeadHash()
-	return slices.DeleteFunc(slices.Clone(a.attestations[:]), func(other wire.KeyAttestation) bool { return other.HeadHash != headHash })
+	for producer := range schedule.Genesis.Members().All() {
+		if a.attestations[producer].HeadHash == headHash {
+			selected = append(selected, a.attestations[producer])
+		}
+	}
+	return selected
 }
 
 func (a *announcer) handleAttestation(attestation *wire.KeyAttestation) {
-	if attestation.Producer >= chain.ProducerCount {
+	if int(attestation.Producer) >= len(a.attestations) {
 		return
 	}
 	held := &a.attestations[attestation.Producer]
@@ -63,8 +69,8 @@ func (a *announcer) handleAttestation(attestation *wire.KeyAttestation) {
 	*held = *attestation
 }
 
-func (m *Machine) sendToRole(role wire.Role, nodeCount int, message wire.Message) {
-	for index := range nodeCount {
-		m.environment.Send(wire.Address{Node: wire.NodeID{Role: role, Index: uint16(index)}, Lane: wire.LaneClient}, message)
+func (m *Machine) sendToProducers(message wire.Message) {
+	for index := range m.genesis.Members().All() {
+		m.environment.Send(getClientAddress(wire.Producer(index)), message)
 	}
 }

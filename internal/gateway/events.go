@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"github.com/zamora-pay/zanzibar/internal/base/monotime"
-	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 )
 
@@ -24,7 +23,7 @@ func (m *Machine) handleDelegationStart() {
 // handleLiveAnswer queues again the payments that went to a producer which was unreachable at probedAt, when a
 // live leader answered over another link. Without a takeover, only answerTimeout would resend them.
 func (m *Machine) handleLiveAnswer(probedAt monotime.Time) {
-	for index := range uint8(chain.ProducerCount) {
+	for index := range m.genesis.Members().All() {
 		if m.tracker.sentCounts[index] > m.tracker.parkedCounts[index] && !m.upstream.isReachable(probedAt, index) {
 			m.tracker.suspectLoss(probedAt, func(p *payment) bool { return p.nextHop == index })
 		}

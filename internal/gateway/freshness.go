@@ -7,6 +7,7 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/base/monotime"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
+	"github.com/zamora-pay/zanzibar/internal/protocol/membership"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 )
 
@@ -31,8 +32,10 @@ type Proofs struct {
 	FinalBarrier, ProvisionalBarrier monotime.Time
 	// NextSealAt is the earliest time at which a seal may exist that the view lacks.
 	NextSealAt monotime.Time
-	Holders    [chain.ProducerCount]HolderEvidence
-	Pending    PendingEvidence
+	// Holders has an element for each of Members.
+	Members membership.Configuration
+	Holders [membership.IndexLimit]HolderEvidence
+	Pending PendingEvidence
 	// IsViewBehind is set while the view lacks more than maxForwardingLag blocks that are known to be final.
 	IsViewBehind bool
 }
@@ -92,7 +95,9 @@ func (u *upstream) getProofs() Proofs {
 	}
 	proofs.DelegatingUntil, proofs.ForwardingUntil = u.getDelegationExpiry(), max(u.getForwardingExpiry(), u.handoverSeenAt)
 	proofs.RecentUntil = u.provenUntil + u.genesis.Scale(chainview.BriefOutageDuration)
-	proofs.Holders, proofs.IsViewBehind = u.getHolderEvidence(), u.isViewBehind()
+	proofs.Members = u.genesis.Members()
+	proofs.Holders = u.getHolderEvidence()
+	proofs.IsViewBehind = u.isViewBehind()
 	proofs.Pending = u.getPendingEvidence(proofs.Holders[:])
 	if u.viewLeader.isPreconfirming {
 		proofs.PreconfirmingUntil = min(proofs.FinalUntil, u.getBrokerQuorumExpiry(proofs.FinalUntil))

@@ -1,20 +1,19 @@
 package gateway
 
 import (
+	"cmp"
+	"math"
 	"slices"
 	"time"
 
 	"github.com/zamora-pay/zanzibar/internal/base/monotime"
-	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/membership"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 )
 
-const (
-	// holderQuorum is the number of producers that store an accepted payment. Any that many producers therefore include one of them.
-	holderQuorum = 2
-	// recentForkAge is the age up to which a report of forked batches makes a query ask that producer, although the others suffice.
-	recentForkAge = 250 * time.Millisecond
-)
+// recentForkAge is the age up to which a report of forked batches makes a query ask that producer,
+// although the others suffice.
+const recentForkAge = 250 * time.Millisecond
 
 // HolderEvidence is what the probes prove about the unresolved batches of one producer. Each time is the send time
 // of the newest probe with that result. It applies only to requests that arrived at or before that time.
@@ -32,19 +31,16 @@ func (e HolderEvidence) isDenialSince(since monotime.Time) bool {
 	return e.CoveredAt >= since && !e.MayLackBatches
 }
 
-func (p Proofs) countDenialsSince(since monotime.Time) (denialCount int) {
-	for _, evidence := range p.Holders {
-		if evidence.isDenialSince(since) {
-			denialCount++
-		}
-	}
-	return denialCount
+func (p *Proofs) listDenialsSince(since monotime.Time) membership.Set {
+	return p.Members.Members().Filter(func(producer uint8) bool { return p.Holders[producer].isDenialSince(since) })
 }
 
 // HasReportsSince reports whether more answers to the probes sent at or after since could spare no query of a producer.
 func (p Proofs) HasReportsSince(since monotime.Time) bool {
-	return p.countDenialsSince(since) >= holderQuorum ||
-		!slices.ContainsFunc(p.Holders[:], func(e HolderEvidence) bool { return max(e.CoveredAt, e.ForkedAt) < since })
+	reporters := p.Members.Members().Filter(func(producer uint8) bool {
+		return max(p.Holders[producer].CoveredAt, p.Holders[producer].ForkedAt) >= since
+	})
+	return p.Members.HasAll(reporters) || p.Members.IntersectsEveryQuorum(p.listDenialsSince(since))
 }
 
 // storageReport is a producer's answer to the probe of sentAt.
@@ -85,7 +81,7 @@ func (u *upstream) isCovered(report *storageReport) bool {
 }
 
 func (u *upstream) applyReports() {
-	for producer := range u.producers {
+	for producer := range u.genesis.Members().All() {
 		h := &u.producers[producer].holder
 		for index := range slices.Backward(h.waiting) {
 			if u.isCovered(&h.waiting[index]) {
@@ -97,8 +93,8 @@ func (u *upstream) applyReports() {
 	}
 }
 
-func (u *upstream) getHolderEvidence() (evidence [chain.ProducerCount]HolderEvidence) {
-	for producer := range evidence {
+func (u *upstream) getHolderEvidence() (evidence [membership.IndexLimit]HolderEvidence) {
+	for producer := range u.genesis.Members().All() {
 		h := &u.producers[producer].holder
 		evidence[producer].ForkedAt = h.forkedAt
 		// The view may have been reverted since applyReports.
@@ -109,8 +105,18 @@ func (u *upstream) getHolderEvidence() (evidence [chain.ProducerCount]HolderEvid
 	return evidence
 }
 
-// getPeersCoveredTime returns wire.Probe.PeersCoveredAt of an embedded gateway.
+// getPeersCoveredTime returns wire.Probe.PeersCoveredAt of an embedded gateway. An accepted payment that this producer
+// has lost is stored by a peer, and by one of any N - Q + 1 peers that have lost nothing.
 func (u *upstream) getPeersCoveredTime() monotime.Time {
-	evidence, index := u.getHolderEvidence(), u.id.Index
-	return min(evidence[(index+1)%chain.ProducerCount].CoveredAt, evidence[(index+2)%chain.ProducerCount].CoveredAt)
+	members, evidence := u.genesis.Members(), u.getHolderEvidence()
+	allCoveredAt := monotime.Time(math.MaxInt64)
+	var intactCoveredAt [membership.IndexLimit]monotime.Time
+	for peer := range members.Peers(uint8(u.id.Index)) {
+		allCoveredAt = min(allCoveredAt, evidence[peer].CoveredAt)
+		if !evidence[peer].MayLackBatches {
+			intactCoveredAt[peer] = evidence[peer].CoveredAt
+		}
+	}
+	getTime := func(member uint8) monotime.Time { return intactCoveredAt[member] }
+	return max(allCoveredAt, membership.GetBlockingValue(members, getTime, cmp.Compare))
 }

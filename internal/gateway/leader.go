@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"github.com/zamora-pay/zanzibar/internal/base/monotime"
-	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 )
 
@@ -78,7 +77,7 @@ func (u *upstream) findRoutingLeader(now monotime.Time) (leader, nextHop uint8) 
 			return leader, nextHop
 		}
 	}
-	for index := range uint8(chain.ProducerCount) {
+	for index := range u.genesis.Members().All() {
 		if leader = u.producers[index].leader; leader != wire.NoProducer && u.isReachable(now, index) {
 			return leader, u.findNextHop(now, leader)
 		}
@@ -107,7 +106,7 @@ func (u *upstream) isHandoverPending(now monotime.Time) bool {
 	if u.hasQuorumLeader(now) || now-u.liveAt > u.genesis.Scale(maxHandoverDuration) {
 		return false
 	}
-	for index := range uint8(chain.ProducerCount) {
+	for index := range u.genesis.Members().All() {
 		if leader := u.producers[index].leader; leader != index && u.isReachable(now, index) && u.isReachable(now, leader) {
 			return true
 		}
@@ -122,7 +121,7 @@ func (u *upstream) findNextHop(now monotime.Time, leader uint8) uint8 {
 		return leader
 	}
 	nextHop := uint8(wire.NoProducer)
-	for index := range uint8(chain.ProducerCount) {
+	for index := range u.genesis.Members().All() {
 		if link := &u.producers[index]; u.isReachable(now, index) && link.leader == leader && (nextHop == wire.NoProducer || u.producers[nextHop].isLeaderIndirect) {
 			nextHop = index
 		}

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/zamora-pay/zanzibar/internal/base/monotime"
-	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
 )
 
@@ -121,12 +120,13 @@ func (a *admissionControl) requestRoom(now monotime.Time) bool {
 	return !a.upstream.isOverloaded(now)
 }
 
-// isOverloaded reports whether the leader is overloaded, or both followers, which share its signature checks.
+// isOverloaded reports whether the leader is overloaded, or all followers, which share its signature checks.
 func (u *upstream) isOverloaded(now monotime.Time) bool {
 	overloadedCount := 0
-	for index := range uint8(chain.ProducerCount) {
+	for index := range u.genesis.Members().All() {
 		if link := &u.producers[index]; link.isOverloaded && u.isReachable(now, index) {
-			if overloadedCount++; overloadedCount > 1 || link.leader == index {
+			overloadedCount++
+			if overloadedCount >= u.genesis.Members().Size()-1 || link.leader == index {
 				return true
 			}
 		}

@@ -21,6 +21,7 @@ import (
 // newProbedMachine returns a gateway that has a report of each producer, with producer 0 as the leader.
 func newProbedMachine(isOverloaded [chain.ProducerCount]bool) *Machine {
 	genesis, now := chain.NewDefaultGenesis(), monotime.Origin
+	genesis.ProducerKeys = make([]chain.PublicKey, chain.ProducerCount)
 	machine := New(Options{
 		Genesis: genesis, ID: wire.Gateway(0), Environment: new(leaderInbox), Logger: slog.New(slog.DiscardHandler),
 		Ledger: ledger.New(genesis), Final: genesis.BuildSeal(),

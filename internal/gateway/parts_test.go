@@ -139,7 +139,7 @@ func TestTrackerCompletesEachCallOnceAndReleasesThePayment(t *testing.T) {
 
 func TestRouterHoldsPaymentsUntilALeaderIsReachableAndKeepsTheirOrder(t *testing.T) {
 	u, _, inbox := newTestUpstream()
-	r := &router{localNode: u.localNode, upstream: u, tracker: newTracker(u.localNode, u), routes: newRouteTable(nil)}
+	r := &router{localNode: u.localNode, upstream: u, tracker: newTracker(u.localNode, u), routes: newRouteTable(u.genesis.Members(), nil)}
 	first, second := addTestCall(r.tracker, 2), addTestCall(r.tracker, 1)
 	r.sendQueued(monotime.Origin)
 	require.Empty(t, inbox.messages)
@@ -160,7 +160,7 @@ func TestRouterAvoidsTheRouteOfALeaderThatWasLost(t *testing.T) {
 		isFailed bool
 	}{"handover": {0, false}, "takeover": {silenceTimeout, true}} {
 		u, _, _ := newTestUpstream()
-		r, now := &router{localNode: u.localNode, upstream: u, tracker: newTracker(u.localNode, u), routes: newRouteTable(nil)}, monotime.Origin
+		r, now := &router{localNode: u.localNode, upstream: u, tracker: newTracker(u.localNode, u), routes: newRouteTable(u.genesis.Members(), nil)}, monotime.Origin
 		r.tracker.sentCounts[0], r.tracker.sentCounts[1] = spreadInFlightCount, spreadInFlightCount
 		deliverReport(u, now, buildLeaderReport(u, 0, 1, 1))
 		require.True(t, r.activateRoutes(now, 0, 0))

@@ -13,6 +13,7 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/gateway/replica"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
+	"github.com/zamora-pay/zanzibar/internal/protocol/membership"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 )
 
@@ -204,7 +205,7 @@ type tracker struct {
 	// refusedUntilFinal holds the refusals that wait for the next final block. In refused, they would delay the others.
 	refusedUntilFinal []*payment
 	// sentCounts holds the number of payments of stageSent for each next hop, and parkedCounts the number of those with a parkedAt.
-	sentCounts, parkedCounts [chain.ProducerCount]int
+	sentCounts, parkedCounts [membership.IndexLimit]int
 	abandoned                abandonedQueue
 	completions              []Completion
 	counters                 Counters

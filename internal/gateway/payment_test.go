@@ -18,6 +18,7 @@ import (
 // The rejection became final since the last scan, so the gateway still tracks the payment as accepted.
 func TestRejectedPaymentIsNotAcceptedAgain(t *testing.T) {
 	genesis, content := chain.NewDefaultGenesis(), &chain.Payment{Raw: []byte{0}, Hash: common.Hash{1}}
+	genesis.ProducerKeys = make([]chain.PublicKey, chain.ProducerCount)
 	state := ledger.New(genesis)
 	state.ApplyNotice(chain.Notice{Hash: content.Hash, Rejection: "nonce too low"})
 	machine := New(Options{

@@ -44,23 +44,19 @@ func (u *upstream) observeTakeover(now monotime.Time) {
 	u.reportsRequestedAt = max(u.reportsRequestedAt, now)
 }
 
-// settleTakeover needs the reports of holderQuorum producers, one of which stores each accepted payment, or else of all
+// settleTakeover needs the reports of a member of every quorum, which covers each accepted payment, or else of all
 // producers in reach. A gateway with one link would otherwise never serve a nonce.
 func (u *upstream) settleTakeover(now monotime.Time) {
 	takeover := &u.viewLeader.lastTakeover
 	if takeover.isPermanent {
 		return
 	}
-	coveredCount, isReportMissing := 0, false
-	for index, evidence := range u.getHolderEvidence() {
-		if evidence.CoveredAt >= takeover.seenAt {
-			coveredCount++
-		} else if u.isReachable(now, uint8(index)) {
-			isReportMissing = true
-		}
-	}
-	takeover.isSettled = coveredCount >= holderQuorum || !isReportMissing
-	takeover.isPermanent = coveredCount >= holderQuorum && u.finalBarrier >= takeover.seenAt
+	members, evidence := u.genesis.Members(), u.getHolderEvidence()
+	covered := members.Members().Filter(func(producer uint8) bool { return evidence[producer].CoveredAt >= takeover.seenAt })
+	reachable := members.Members().Filter(func(producer uint8) bool { return u.isReachable(now, producer) })
+	coversEveryQuorum := members.IntersectsEveryQuorum(covered)
+	takeover.isSettled = coversEveryQuorum || covered.ContainsAll(reachable)
+	takeover.isPermanent = coversEveryQuorum && u.finalBarrier >= takeover.seenAt
 }
 
 func (u *upstream) getPendingEvidence(holders []HolderEvidence) PendingEvidence {

@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/membership"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 )
 
@@ -12,17 +13,18 @@ import (
 // because both ends do. It is safe for concurrent use if its sender is.
 type Relay struct {
 	sender       wire.Sender
+	members      membership.Configuration
 	brokerCount  int
 	brokerQuorum int
 	mu           struct {
 		sync.Mutex
-		acks [chain.ProducerCount]ackFilter
+		acks [membership.IndexLimit]ackFilter
 	}
 }
 
 // NewRelay returns the relay of one gateway.
 func NewRelay(genesis *chain.Genesis, sender wire.Sender) *Relay {
-	r := &Relay{sender: sender, brokerCount: len(genesis.BrokerKeys), brokerQuorum: genesis.BrokerQuorum()}
+	r := &Relay{sender: sender, members: genesis.Members(), brokerCount: len(genesis.BrokerKeys), brokerQuorum: genesis.BrokerQuorum()}
 	for producer := range r.mu.acks {
 		r.mu.acks[producer].newest = make([]chain.Position, r.brokerCount)
 	}
@@ -59,7 +61,7 @@ func (r *Relay) send(node wire.NodeID, message wire.Message) {
 }
 
 func (r *Relay) relayAck(ack *wire.AppendAck) {
-	if ack.Producer >= chain.ProducerCount || int(ack.Ack.Broker) >= r.brokerCount {
+	if !r.members.Contains(ack.Producer) || int(ack.Ack.Broker) >= r.brokerCount {
 		return
 	}
 	r.mu.Lock()

@@ -49,6 +49,7 @@ func answerProbe(machine *Machine, now monotime.Time, probe *wire.Probe, final *
 // second, or has stopped tracking both.
 func measureRejectDelay(t *testing.T, id wire.NodeID, predecessorCode wire.RefusalCode) time.Duration {
 	genesis, inbox, leader := chain.NewDefaultGenesis(), new(leaderInbox), getClientAddress(wire.Producer(0))
+	genesis.ProducerKeys = make([]chain.PublicKey, chain.ProducerCount)
 	final := genesis.BuildSeal()
 	machine := New(Options{
 		Genesis: genesis, ID: id, Environment: inbox, Logger: slog.New(slog.DiscardHandler), Ledger: ledger.New(genesis), Final: final,

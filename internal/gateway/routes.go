@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/zamora-pay/zanzibar/internal/base/monotime"
-	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/membership"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 )
 
@@ -99,9 +99,9 @@ type routeTable struct {
 	virtualTime float64
 }
 
-func newRouteTable(verifiers []wire.NodeID) routeTable {
+func newRouteTable(members membership.Configuration, verifiers []wire.NodeID) routeTable {
 	var checkers []wire.NodeID
-	for index := range uint8(chain.ProducerCount) {
+	for index := range members.All() {
 		checkers = append(checkers, wire.Producer(index))
 	}
 	byIndex := func(left, right wire.NodeID) int { return cmp.Compare(left.Index, right.Index) }
@@ -139,7 +139,7 @@ func (t *routeTable) startRound(now monotime.Time) (failed []wire.NodeID) {
 	reference, verifierReference := t.referenceRound, max(t.verifierReferenceRound, t.referenceRound-verifierLagRounds)
 	for index := range t.routes {
 		t.referenceRound = max(t.referenceRound, t.routes[index].answeredRound)
-		if index >= chain.ProducerCount {
+		if t.routes[index].checker.Role == wire.RoleVerifier {
 			t.verifierReferenceRound = max(t.verifierReferenceRound, t.routes[index].answeredRound)
 		}
 	}

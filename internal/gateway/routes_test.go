@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/zamora-pay/zanzibar/internal/protocol/membership"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 )
 
@@ -20,7 +21,7 @@ type routeRig struct {
 const deadDelayRounds = 1 << 20
 
 func newRouteRig(verifiers ...wire.NodeID) *routeRig {
-	rig := &routeRig{routeTable: newRouteTable(verifiers), delayRounds: map[wire.NodeID]uint64{}}
+	rig := &routeRig{routeTable: newRouteTable(membership.MustNew(3), verifiers), delayRounds: map[wire.NodeID]uint64{}}
 	rig.round, rig.firstRound, rig.referenceRound = 2*deadDelayRounds, 2*deadDelayRounds+1, 2*deadDelayRounds
 	rig.runRounds(2)
 	return rig

@@ -12,6 +12,7 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/base/monotime"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
+	"github.com/zamora-pay/zanzibar/internal/protocol/membership"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 	"github.com/zamora-pay/zanzibar/internal/state/ledger"
 )
@@ -28,8 +29,8 @@ type LocalStatus struct {
 
 var (
 	errContentUnavailable = fmt.Errorf("%w: the payment is accepted, but no producer that stores it has answered", chainview.ErrUnavailable)
-	errUndecided          = fmt.Errorf("%w: the payment is in no block of this node, and fewer than %d producers have confirmed either that they store it or that they lack it",
-		chainview.ErrUnavailable, holderQuorum)
+	errUndecided          = fmt.Errorf("%w: the payment is in no block of this node, and no majority of the producers has confirmed either that it stores it or that it lacks it",
+		chainview.ErrUnavailable)
 )
 
 // GetLocalStatus reads the replica and the tracked payments. It is safe for concurrent readers between steps.
@@ -78,10 +79,9 @@ type StatusQuery struct {
 	Local           LocalStatus
 
 	hasWaited, hasWaitedForQuorum, hasWaitedForReports, hasAskedProducers, hasSearched bool
-	hasAnswered                                                                        [chain.ProducerCount]bool
-	// holderCount producers have answered that they store the payment. denialCount have proven that they do not, by an answer
+	// holders are those of answered that store the payment. denials have proven that they do not, by an answer
 	// or, once hasAskedProducers is set, by a report.
-	holderCount, denialCount int
+	answered, holders, denials membership.Set
 	// lacksForkAnswer is set if a producer with a recent fork was asked in vain.
 	lacksForkAnswer                         bool
 	unplaced                                *chain.Payment
@@ -104,34 +104,43 @@ func (q *StatusQuery) isOpen() bool {
 	case chainview.DetailContent:
 		return record.Payment == nil && record.Status != chainview.StatusRejected && q.unplaced == nil
 	default:
-		return record.Status == chainview.StatusUnknown && q.holderCount < holderQuorum
+		return record.Status == chainview.StatusUnknown && !q.isAccepted()
 	}
 }
 
-// countDenials returns the number of producers that have proven, after the request arrived, that they lack the payment.
-func (q *StatusQuery) countDenials() int {
-	denialCount := q.denialCount
-	for index, evidence := range q.Local.Proofs.Holders {
-		if !q.hasAskedProducers && !q.hasAnswered[index] && evidence.isDenialSince(q.BarrierAt) {
-			denialCount++
-		}
-	}
-	return denialCount
+// isAccepted reports whether a quorum has answered that it stores the payment.
+func (q *StatusQuery) isAccepted() bool { return q.Local.Proofs.Members.HasQuorum(q.holders) }
+
+// isDenied reports whether no quorum can have stored the payment when the request arrived.
+func (q *StatusQuery) isDenied() bool {
+	return q.Local.Proofs.Members.IntersectsEveryQuorum(q.listDenials())
 }
 
-// ListHolders returns the producers whose answers the query still needs. Two denials prove that the payment is not accepted.
-// A third producer that has just reported a fork must still answer, because it will submit the payment again if it has it.
+// listDenials returns the producers that have proven, after the request arrived, that they lack the payment.
+func (q *StatusQuery) listDenials() membership.Set {
+	if q.hasAskedProducers {
+		return q.denials
+	}
+	return q.denials | q.Local.Proofs.listDenialsSince(q.BarrierAt)&^q.answered
+}
+
+// ListHolders returns the producers whose answers the query still needs. Even if the payment is denied, a producer
+// that has just reported a fork must answer, because it will submit the payment again if it has it.
 func (q *StatusQuery) ListHolders() (holders []wire.NodeID) {
-	isDenied := q.countDenials() >= holderQuorum
-	for index, evidence := range q.Local.Proofs.Holders {
-		if q.isOpen() && !q.hasAnswered[index] && evidence.CoveredAt < q.BarrierAt && (!isDenied || q.hasRecentFork(index)) {
-			holders = append(holders, wire.Producer(uint8(index)))
+	if !q.isOpen() {
+		return nil
+	}
+	isDenied := q.isDenied()
+	for producer := range q.Local.Proofs.Members.All() {
+		isKnown := q.answered.Contains(producer) || q.Local.Proofs.Holders[producer].CoveredAt >= q.BarrierAt
+		if !isKnown && (!isDenied || q.hasRecentFork(producer)) {
+			holders = append(holders, wire.Producer(producer))
 		}
 	}
 	return holders
 }
 
-func (q *StatusQuery) hasRecentFork(producer int) bool {
+func (q *StatusQuery) hasRecentFork(producer uint8) bool {
 	evidence := &q.Local.Proofs.Holders[producer]
 	return evidence.ForkedAt > max(evidence.CoveredAt, q.BarrierAt-recentForkAge)
 }
@@ -158,17 +167,20 @@ func (q *StatusQuery) RecordReports(local LocalStatus) { q.hasWaitedForReports, 
 
 // RecordHolder records the answer of one producer during StepAskProducers. A failure or a silence is no answer.
 func (q *StatusQuery) RecordHolder(producer wire.NodeID, answer chainview.HolderAnswer) {
-	if q.hasAnswered[producer.Index] = true; answer.Payment != nil {
-		q.holderCount, q.unplaced = q.holderCount+1, answer.Payment
+	index := uint8(producer.Index)
+	q.answered = q.answered.With(index)
+	if answer.Payment != nil {
+		q.holders = q.holders.With(index)
+		q.unplaced = answer.Payment
 	} else if !answer.MayLackBatches {
-		q.denialCount++
+		q.denials = q.denials.With(index)
 	}
 }
 
 // RecordProducers ends StepAskProducers at now.
 func (q *StatusQuery) RecordProducers(now monotime.Time) {
-	q.lacksForkAnswer = slices.ContainsFunc(q.ListHolders(), func(holder wire.NodeID) bool { return q.hasRecentFork(int(holder.Index)) })
-	q.denialCount = q.countDenials()
+	q.lacksForkAnswer = slices.ContainsFunc(q.ListHolders(), func(holder wire.NodeID) bool { return q.hasRecentFork(uint8(holder.Index)) })
+	q.denials = q.listDenials()
 	if q.hasAskedProducers = true; q.isOpen() && q.quorumError == nil {
 		// A producer may have dropped the payment because of an outcome that an earlier barrier does not cover.
 		q.BarrierAt, q.hasWaited, q.hasWaitedForQuorum = now, false, false
@@ -184,7 +196,7 @@ func (q *StatusQuery) RecordHistory(final *chainview.PaymentRecord, err error) {
 // ResolveStatus returns the next step of query, and with StepDone the answer. It has no side effects.
 //
 // The outcomes final and rejected are permanent, so they need no fresh view. Every other status needs a barrier.
-// StatusUnknown needs the barrier of a quorum leader, and negative answers from the history and from holderQuorum producers.
+// StatusUnknown needs the barrier of a quorum leader, and negative answers from the history and from a member of every quorum.
 func ResolveStatus(query *StatusQuery) (StatusStep, chainview.PaymentRecord, error) {
 	local := &query.Local
 	record, isRejected := local.Record, local.Record.Status == chainview.StatusRejected
@@ -215,7 +227,7 @@ func ResolveStatus(query *StatusQuery) (StatusStep, chainview.PaymentRecord, err
 	if record.HasQuorum = query.hasQuorum(); record.Payment == nil {
 		record.Unplaced = query.unplaced
 	}
-	if record.Status == chainview.StatusUnknown && query.holderCount >= holderQuorum {
+	if record.Status == chainview.StatusUnknown && query.isAccepted() {
 		record.Status = chainview.StatusAccepted
 	}
 	return StepDone, record, cmp.Or(query.barrierError, query.checkAbsence(&record))
@@ -232,7 +244,7 @@ func (q *StatusQuery) checkAbsence(record *chainview.PaymentRecord) error {
 		return errContentUnavailable
 	case !record.HasQuorum:
 		return cmp.Or(q.quorumError, errUndecided)
-	case q.holderCount > 0 || q.lacksForkAnswer || q.countDenials() < holderQuorum:
+	case q.holders.Len() > 0 || q.lacksForkAnswer || !q.isDenied():
 		return errUndecided
 	default:
 		return q.historyError

@@ -11,13 +11,14 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/base/monotime"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
+	"github.com/zamora-pay/zanzibar/internal/protocol/membership"
 )
 
 func TestResolveStatus(t *testing.T) {
 	const barrier, quorum, reports, ask, search = StepWaitForBarrier, StepWaitForQuorum, StepWaitForReports, StepAskProducers, StepSearchHistory
 	const unknown, accepted, final, rejected = chainview.StatusUnknown, chainview.StatusAccepted, chainview.StatusFinal, chainview.StatusRejected
 	const arrivedAt = monotime.Origin
-	type evidence = [chain.ProducerCount]HolderEvidence
+	type evidence = [membership.IndexLimit]HolderEvidence
 	type answers = map[uint16]chainview.HolderAnswer
 	covered, forked, silent := HolderEvidence{CoveredAt: arrivedAt}, HolderEvidence{ForkedAt: arrivedAt}, HolderEvidence{CoveredAt: arrivedAt - 1}
 	wiped := HolderEvidence{CoveredAt: arrivedAt, MayLackBatches: true}
@@ -66,6 +67,7 @@ func TestResolveStatus(t *testing.T) {
 			local := LocalStatus{
 				Record: chainview.PaymentRecord{Status: test.local, Reason: "nonce too low"}, IsComplete: test.local == rejected, UnindexedHeight: 5, view: new(chainview.View),
 			}
+			local.Proofs.Members = membership.MustNew(3)
 			local.Proofs.Holders = cmp.Or(test.evidence, evidence{covered, covered, covered})
 			if !test.isSolo {
 				local.Proofs.FinalBarrier = math.MaxInt64

@@ -161,7 +161,7 @@ func (s *stream) handleFetchResult(now monotime.Time, from wire.Address, result 
 	s.replica.Tree().AddFinalityCertificates(result.FinalityCertificates...)
 	switch outcome := s.fetcher.HandleResult(now, result, s.insertEntry); {
 	case outcome.IsEmpty:
-		if outcome.IsCurrent && s.attemptCount <= chain.ProducerCount {
+		if outcome.IsCurrent && s.attemptCount <= s.genesis.Members().Size() {
 			s.fetcher.SkipWait(now)
 		}
 	case outcome.ConnectedCount == 0:

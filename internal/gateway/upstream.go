@@ -9,6 +9,7 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/base/monotime"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
+	"github.com/zamora-pay/zanzibar/internal/protocol/membership"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 )
 
@@ -76,7 +77,7 @@ type upstream struct {
 	keyDigest common.Hash
 	owner     upstreamOwner
 
-	producers  [chain.ProducerCount]producerLink
+	producers  [membership.IndexLimit]producerLink
 	brokers    []brokerLink
 	viewLeader viewLeader
 	// liveProducer was a live quorum leader when its heartbeat arrived, at liveAt.
@@ -134,7 +135,7 @@ func getClientAddress(node wire.NodeID) wire.Address {
 }
 
 func (u *upstream) isReachable(now monotime.Time, producer uint8) bool {
-	if producer >= chain.ProducerCount {
+	if !u.genesis.Members().Contains(producer) {
 		return false
 	}
 	link := &u.producers[producer]
@@ -147,7 +148,7 @@ func (u *upstream) sendProbes(now monotime.Time, source wire.NodeID) monotime.Ti
 	isBarrierPending := u.barrierRequestedAt > u.barrierAnsweredAt && now-u.barrierRequestedAt < u.genesis.Interval() && nextHop != wire.NoProducer
 	isBarrierDue := isBarrierPending && now >= u.nextBarrierAt
 	wakeAt, hasPromptLeader := now+u.genesis.Interval(), u.hasPromptLeader(now, leader)
-	for index := range uint8(chain.ProducerCount) {
+	for index := range u.genesis.Members().All() {
 		link := &u.producers[index]
 		period, extension := u.getProducerProbePeriod(now, index, nextHop, hasPromptLeader)
 		link.periodExtension = max(link.periodExtension, extension)
@@ -241,7 +242,7 @@ func (u *upstream) handleBrokerReport(now monotime.Time, from wire.Address, repo
 func (u *upstream) handleProducerReport(now monotime.Time, from wire.Address, report *wire.ProducerReport) {
 	u.replica.ObservePositions(chain.Position{}, report.Final)
 	sentAt, isRecent := u.getProbeTime(now, report.Nonce)
-	if !isRecent || report.Producer >= chain.ProducerCount {
+	if !isRecent || !u.genesis.Members().Contains(report.Producer) {
 		u.observeExpiredAnswer(now, report.Heartbeat)
 		return
 	}
@@ -344,8 +345,9 @@ func (u *upstream) handleHeartbeat(now monotime.Time, from wire.Address, heartbe
 func (u *upstream) listProducers(now monotime.Time) []wire.NodeID {
 	leader, _ := u.findRoutingLeader(now)
 	var followers, others []wire.NodeID
-	for offset := range chain.ProducerCount {
-		index := uint8((int(u.id.Index) + offset) % chain.ProducerCount)
+	// Each node starts at another member, which spreads their load.
+	members := u.genesis.Members()
+	for index := range members.Members().AllFrom(members.GetMember(uint64(u.id.Index))) {
 		switch {
 		case !u.isReachable(now, index):
 		case index != leader && u.producers[index].leader == leader && u.liveLeader.IsClosed(now):

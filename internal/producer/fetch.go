@@ -5,6 +5,7 @@ import (
 
 	"github.com/zamora-pay/zanzibar/internal/base/monotime"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/membership"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 	"github.com/zamora-pay/zanzibar/internal/state/entrytree"
 )
@@ -21,7 +22,7 @@ const maxSmallFetchPaymentCount = 1024
 
 // fetchers fill the gaps of the tree. The log client has its own.
 type fetchers struct {
-	peers   [chain.ProducerCount]entrytree.Fetcher
+	peers   [membership.IndexLimit]entrytree.Fetcher
 	gateway entrytree.Fetcher
 	catchUp entrytree.CatchUp
 	// quarantinedSequence is the greatest sequence number that the quarantine has held since it last released or dropped entries.
@@ -51,7 +52,7 @@ func (m *Machine) storeReceived(now monotime.Time, from wire.Address, entries []
 // relay passes a message of the leader's stream to the subscribed gateways and peer.
 func (m *Machine) relay(now monotime.Time, from wire.Address, message wire.Message) {
 	m.sendToSubscribers(now, message)
-	for index := range uint8(chain.ProducerCount) {
+	for index := range m.genesis.Members().All() {
 		if address := getPeerAddress(index); address != from && m.rotation.IsPeerSubscribed(now, index) {
 			m.environment.Send(address, message)
 		}
@@ -65,7 +66,7 @@ func (m *Machine) fetchMissing(now monotime.Time) {
 	if m.rotation.GetNewFinal() == nil {
 		m.fetchers.catchUp.Step(now, m.tree, m.rotation.KnownFinal().Block)
 	}
-	for index := range uint8(chain.ProducerCount) {
+	for index := range m.genesis.Members().All() {
 		if index != m.index {
 			m.fetchers.peers[index].Step(now, m.tree, m.environment, func() (entrytree.Attempt, bool) {
 				target, isMissing := m.rotation.GetMissing(now, index)

@@ -5,6 +5,7 @@ import (
 
 	"github.com/zamora-pay/zanzibar/internal/base/monotime"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/membership"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 )
 
@@ -18,7 +19,7 @@ type finalityVotes struct {
 	// seal is the last argument of signAcceptedSeals.
 	seal *chain.Entry
 	// peerFinalHeights holds the final height in each peer's last status. The peer asks for the signatures up to it by itself.
-	peerFinalHeights [chain.ProducerCount]uint64
+	peerFinalHeights [membership.IndexLimit]uint64
 }
 
 // stepFinality signs the newly accepted seals, and certifies the newly final ones.
@@ -78,7 +79,7 @@ func (s *statusSender) Send(to wire.Address, message wire.Message) {
 
 // handleStatus passes on the finality votes of status first, because it may make their blocks final.
 func (m *Machine) handleStatus(now monotime.Time, sender uint8, status *wire.PeerStatus) {
-	if sender < chain.ProducerCount {
+	if m.genesis.Members().Contains(sender) {
 		m.finalityVotes.peerFinalHeights[sender] = status.Final.Block
 		m.peerMaxVersions[sender] = status.MaxProtocolVersion
 		m.finalityCertifier.recordVotes(sender, status.FinalityVotes)

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/zamora-pay/zanzibar/internal/base/monotime"
-	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/membership"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 )
 
@@ -22,7 +22,7 @@ const (
 // forwarding records where a follower has passed requests. It keeps no copy of them: their gateways do.
 type forwarding struct {
 	// sentAt holds the time of the last Submit to each peer, or 0.
-	sentAt [chain.ProducerCount]monotime.Time
+	sentAt [membership.IndexLimit]monotime.Time
 	// lossCount is described at wire.ProducerReport. It last rose at countedAt.
 	lossCount     uint64
 	countedAt     monotime.Time
@@ -78,8 +78,8 @@ func (m *Machine) HandleLinkUp(now monotime.Time, remote wire.Address) {
 // detectForwardingLoss counts the loss of a peer soon after requests were passed to it.
 func (m *Machine) detectForwardingLoss(now monotime.Time) {
 	f := &m.forwarding
-	for index, sentAt := range f.sentAt {
-		if now-sentAt < m.genesis.Interval() && !m.rotation.IsPeerConnected(now, uint8(index)) {
+	for index := range m.genesis.Members().Peers(m.index) {
+		if now-f.sentAt[index] < m.genesis.Interval() && !m.rotation.IsPeerConnected(now, index) {
 			f.sentAt[index], f.isLossPending = 0, true
 		}
 	}

@@ -132,9 +132,9 @@ type Machine struct {
 	peerMaxVersions [membership.IndexLimit]chain.ProtocolVersion
 	// stepTime is the argument of the current Step.
 	stepTime monotime.Time
-	// peerConnectedAt is the last time at which statuses passed to and from a peer.
-	peerConnectedAt monotime.Time
-	counters        Counters
+	// quorumConnectedAt is the last time at which statuses passed to and from enough peers for a quorum.
+	quorumConnectedAt monotime.Time
+	counters          Counters
 }
 
 // New returns the machine of a starting producer.
@@ -368,8 +368,8 @@ func (m *Machine) emitEntry(now monotime.Time, entry *chain.Entry) {
 }
 
 func (m *Machine) sendToPeers(message wire.Message) {
-	for offset := uint8(1); offset < chain.ProducerCount; offset++ {
-		m.environment.Send(getPeerAddress((m.index+offset)%chain.ProducerCount), message)
+	for peer := range m.genesis.Members().Peers(m.index) {
+		m.environment.Send(getPeerAddress(peer), message)
 	}
 }
 

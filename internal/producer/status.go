@@ -11,7 +11,7 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/state/execution"
 )
 
-// impairmentTimeout is the time without a peer, or the duration of one write, from which a producer counts toward no
+// impairmentTimeout is the time without a quorum in reach, or the duration of one write, from which a producer counts toward no
 // quorum. It scales with the interval.
 const impairmentTimeout = 3 * time.Second
 
@@ -62,16 +62,14 @@ func (m *Machine) GetStatus(now monotime.Time) Status {
 
 // observePeers must be called in each step.
 func (m *Machine) observePeers(now monotime.Time) {
-	for index := range uint8(chain.ProducerCount) {
-		if m.rotation.IsPeerConnected(now, index) {
-			m.peerConnectedAt = now
-		}
+	if m.rotation.IsConnectedToQuorum(now) {
+		m.quorumConnectedAt = now
 	}
 }
 
 func (m *Machine) describeImpairment(now monotime.Time) string {
 	switch timeout := m.genesis.Scale(impairmentTimeout); {
-	case now-m.peerConnectedAt > timeout:
+	case now-m.quorumConnectedAt > timeout:
 		return "it reaches no other producer"
 	case m.storage.queue.IsWriting() && now-m.storage.queue.GetWriteStartTime() > timeout:
 		return "its disk is full or does not respond"

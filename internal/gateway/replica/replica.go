@@ -11,6 +11,7 @@ import (
 
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
+	"github.com/zamora-pay/zanzibar/internal/protocol/membership"
 	"github.com/zamora-pay/zanzibar/internal/state/entrytree"
 	"github.com/zamora-pay/zanzibar/internal/state/execution"
 	"github.com/zamora-pay/zanzibar/internal/state/ledger"
@@ -69,8 +70,9 @@ type Replica struct {
 	committedEntry, sealedEntry *chain.Entry
 	// acceptedEntry is the newest entry of the view that is known to be committed.
 	acceptedEntry *chain.Entry
-	// provisional holds the newest provisional seal that each producer has reported.
-	provisional [chain.ProducerCount]chain.Position
+	// provisional holds the newest provisional seal that each of provisionalProducers has reported.
+	provisional          [membership.IndexLimit]chain.Position
+	provisionalProducers membership.Set
 	// storedHeight and entryStoredHeight are the newest blocks of the chains of sealed and sealedEntry that are on their
 	// leader's disk. viewStoredHeight is the same for the view, or math.MaxUint64 if the view ends at a committed entry.
 	storedHeight, entryStoredHeight, viewStoredHeight uint64
@@ -136,12 +138,15 @@ func (r *Replica) SetSealed(sealed chain.Position, storedHeight uint64) {
 
 // SetProvisional records the newest provisional seal of any producer. The view shows it if it only extends
 // what the leader has shown, so that a leader which stops right after a seal does not hide it.
-func (r *Replica) SetProvisional(producer uint8, seal chain.Position) { r.provisional[producer] = seal }
+func (r *Replica) SetProvisional(producer uint8, seal chain.Position) {
+	r.provisional[producer] = seal
+	r.provisionalProducers = r.provisionalProducers.With(producer)
+}
 
 // IsStored reports whether the payment at a slot of the view is known to be on the disk of at least one producer.
 func (r *Replica) IsStored(slot chain.Slot) bool { return slot.Block <= r.viewStoredHeight }
 
-// IsAccepted reports whether the payment at a slot of the view is known to be committed, and so on the disks of two producers.
+// IsAccepted reports whether the payment at a slot of the view is known to be committed, and so on the disks of a quorum.
 func (r *Replica) IsAccepted(slot chain.Slot) bool { return slot.Compare(r.getAcceptedEnd()) < 0 }
 
 // getAcceptedEnd returns the slot after the last accepted payment of the view.
@@ -212,7 +217,8 @@ func (r *Replica) selectHead() (head *chain.Entry, storedHeight uint64) {
 	if r.isAfterFinal(r.sealedEntry) && !r.tree.Contains(head, r.sealedEntry.Position()) {
 		head, storedHeight = r.sealedEntry, max(r.entryStoredHeight, r.chain.Final().Block)
 	}
-	for _, position := range r.provisional {
+	for producer := range r.provisionalProducers.All() {
+		position := r.provisional[producer]
 		if position.Sequence <= head.Sequence {
 			continue
 		}

@@ -11,8 +11,8 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/base/monotime"
 	"github.com/zamora-pay/zanzibar/internal/gateway"
 	"github.com/zamora-pay/zanzibar/internal/gateway/replica"
-	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
+	"github.com/zamora-pay/zanzibar/internal/protocol/membership"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 )
 
@@ -123,7 +123,7 @@ func (b *backend) askHolders(request chainview.Request, query *gateway.StatusQue
 	_, err := lookUpHistory(b, request, lookupguard.Unlikely, func(ctx context.Context) (struct{}, error) {
 		ctx, cancel := context.WithTimeout(ctx, b.getRemainingWait(query.BarrierAt))
 		defer cancel()
-		holders, hash, results := query.ListHolders(), query.Hash, make(chan result, chain.ProducerCount)
+		holders, hash, results := query.ListHolders(), query.Hash, make(chan result, membership.MaxSize)
 		for _, holder := range holders {
 			go func() {
 				answer, err := b.askHolder(ctx, holder, hash)

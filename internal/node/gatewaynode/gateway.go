@@ -48,7 +48,7 @@ func Start(p *shell.Process) error {
 		mesh.Dial(wire.Address{Node: verifier, Lane: wire.LaneClient}, endpoint)
 	}
 
-	uploader := certupload.NewUploader(remote)
+	uploader := certupload.NewUploader(remote, p.Genesis.Members())
 	p.RunTask(func() { uploader.Run(p.Context) })
 	p.RunTask(func() { state.runFollower(certupload.NewFilter(p.Genesis, uploader.PutCertificates)) })
 	backend := gatewayloop.NewBackend(follower)

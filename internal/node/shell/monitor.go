@@ -25,8 +25,8 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/node/monitoring"
 	"github.com/zamora-pay/zanzibar/internal/node/statuspage"
 	"github.com/zamora-pay/zanzibar/internal/producer"
-	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
+	"github.com/zamora-pay/zanzibar/internal/protocol/membership"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 )
 
@@ -186,7 +186,7 @@ func (p *Process) serveHTTP(field, address string, maxConnectionCount int, serve
 
 // checkProducerLinks returns an error if a verifier's mesh reaches no producer.
 func checkProducerLinks(mesh *transport.Mesh) error {
-	for index := range uint8(chain.ProducerCount) {
+	for index := range uint8(membership.IndexLimit) {
 		if mesh.IsConnected(wire.Address{Node: wire.Producer(index), Lane: wire.LaneClient}) {
 			return nil
 		}

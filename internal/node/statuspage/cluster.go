@@ -12,6 +12,7 @@ import (
 
 	"github.com/zamora-pay/zanzibar/internal/node/monitoring"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/membership"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 )
 
@@ -23,6 +24,7 @@ type Cluster struct {
 	GapLimit     float64 `json:"gapLimit"`
 	TurnLength   uint64  `json:"turnLength"`
 	BrokerQuorum int     `json:"brokerQuorum"`
+	members      membership.Configuration
 	// ProgressBound is the age of progress at which a breaker opens.
 	ProgressBound float64 `json:"progressBound"`
 
@@ -148,7 +150,8 @@ func buildCluster(genesis *chain.Genesis, nodes map[wire.NodeID]*Node, now time.
 	interval := genesis.Interval().Seconds()
 	c := &Cluster{
 		ChainID: genesis.ChainID, Interval: interval, GapLimit: monitoring.MaxGapIntervals * interval,
-		TurnLength: genesis.TurnLength, BrokerQuorum: genesis.BrokerQuorum(), ProgressBound: genesis.Scale(progressBound).Seconds(),
+		TurnLength: genesis.TurnLength, BrokerQuorum: genesis.BrokerQuorum(), members: genesis.Members(),
+		ProgressBound: genesis.Scale(progressBound).Seconds(),
 	}
 	lists := map[wire.Role]*[]*Node{wire.RoleProducer: &c.Producers, wire.RoleBroker: &c.Brokers, wire.RoleGateway: &c.Gateways, wire.RoleVerifier: &c.Verifiers}
 	for _, id := range slices.SortedFunc(maps.Keys(nodes), func(first, second wire.NodeID) int { return cmp.Compare(first.Index, second.Index) }) {

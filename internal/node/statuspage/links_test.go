@@ -56,6 +56,7 @@ func (n testNodes) cutOneWay(senderPrefix, receiverPrefix string) {
 
 func (n testNodes) buildCluster() *Cluster {
 	genesis := chain.NewDefaultGenesis()
+	genesis.ProducerKeys = make([]chain.PublicKey, chain.ProducerCount)
 	genesis.BrokerKeys = make([]chain.PublicKey, 5)
 	return buildCluster(genesis, n, time.Now())
 }

@@ -10,9 +10,9 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/zamora-pay/zanzibar/internal/node/monitoring"
-	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
+	"github.com/zamora-pay/zanzibar/internal/testing/chainfixture"
 )
 
 type lookupAnswer struct {
@@ -32,7 +32,7 @@ func lookUpAmong(t *testing.T, producerAnswer lookupAnswer, gatewayAnswers ...lo
 		view.IsFinalFresh = answer.record.HasQuorum
 		mux := http.NewServeMux()
 		Register(mux, Options{
-			Node: id, Genesis: chain.NewDefaultGenesis(), Endpoints: endpoints,
+			Node: id, Genesis: chainfixture.NewNetwork(1).Genesis, Endpoints: endpoints,
 			BuildReport: func() *monitoring.Report { return &monitoring.Report{Name: id.String(), Gateway: new(*view)} },
 			GetPayment:  func(context.Context, common.Hash) (chainview.PaymentRecord, error) { return answer.record, answer.err },
 		})

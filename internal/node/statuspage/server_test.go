@@ -15,7 +15,9 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/node/monitoring"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
+	"github.com/zamora-pay/zanzibar/internal/protocol/membership"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
+	"github.com/zamora-pay/zanzibar/internal/testing/chainfixture"
 )
 
 func TestGapsUseTheFirstSightingByAnyNode(t *testing.T) {
@@ -48,7 +50,7 @@ func TestOutageOfOneNodeIsNoGapAfterTheOthersHaveDroppedItsBlocks(t *testing.T) 
 }
 
 func TestGatewayDiagnosis(t *testing.T) {
-	cluster := Cluster{BrokerQuorum: 2, ProgressBound: 0.25}
+	cluster := Cluster{members: membership.MustNew(3), BrokerQuorum: 2, ProgressBound: 0.25}
 	cutOff, connected := []float64{0.1, 9, 9}, []float64{0.1, 9, 0.1}
 	for _, test := range []struct {
 		view              monitoring.GatewayReport
@@ -76,7 +78,7 @@ func TestBrokerServesThePageFromTheOtherNodes(t *testing.T) {
 		mux := http.NewServeMux()
 		report.Name = id.String()
 		Register(mux, Options{
-			Node: id, Genesis: chain.NewDefaultGenesis(), Endpoints: endpoints, BuildReport: func() *monitoring.Report { return report },
+			Node: id, Genesis: chainfixture.NewNetwork(1).Genesis, Endpoints: endpoints, BuildReport: func() *monitoring.Report { return report },
 			GetPayment: func(context.Context, common.Hash) (chainview.PaymentRecord, error) {
 				return chainview.PaymentRecord{Status: chainview.StatusVoid, Voided: []chain.Slot{{Block: 7, Index: 3}}}, lookupError
 			},

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/zamora-pay/zanzibar/internal/node/monitoring"
-	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 )
 
 // latencyTarget is the time within which a wallet should get its preconfirmation.
@@ -116,7 +115,7 @@ func (c *Cluster) summarize(isLeaderSolo bool) (Severity, string) {
 		return SeverityWarning, summary + "; blocks are on schedule"
 	case bestOfGateways < servicePreconfirming:
 		return SeverityWarning, "Preconfirmations are paused; blocks are on schedule"
-	case countUnreachable(c.Producers) > chain.ProducerCount-chain.FinalityQuorum:
+	case countUnreachable(c.Producers) > c.members.ToleratedFailureCount():
 		return SeverityCritical, "No quorum of producers reports, although the gateways last saw one"
 	case len(c.Brokers) >= c.BrokerQuorum && len(c.Brokers)-countUnreachable(c.Brokers) < c.BrokerQuorum:
 		return SeverityWarning, "No quorum of brokers reports, although the gateways last saw one"

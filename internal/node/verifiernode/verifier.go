@@ -5,7 +5,6 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/network/transport"
 	"github.com/zamora-pay/zanzibar/internal/node/checkqueue"
 	"github.com/zamora-pay/zanzibar/internal/node/shell"
-	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 )
 
@@ -18,7 +17,7 @@ func Start(p *shell.Process) error {
 	mesh = p.NewMesh(p.Registry, func(from wire.Address, message wire.Message) {
 		switch message := message.(type) {
 		case *wire.Submit:
-			if from.Node.Role == wire.RoleGateway && message.NextHop < chain.ProducerCount && wire.EstimateBytes(message) <= wire.MaxSubmitBytes {
+			if from.Node.Role == wire.RoleGateway && p.Genesis.Members().Contains(message.NextHop) && wire.EstimateBytes(message) <= wire.MaxSubmitBytes {
 				message.Origin, message.ForwardCount = from.Node, 0
 				checks.Add(from, message)
 			}

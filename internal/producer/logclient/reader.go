@@ -100,7 +100,7 @@ func (r *reader) record(view *wire.LogView, sentAt monotime.Time, gateway wire.A
 	*current = brokerView{tips: append(current.tips[:0], view.Tip), tip: view.Tip, clock: view.Clock, unixTime: view.UnixTime, sentAt: sentAt, gateway: gateway}
 	for _, aged := range view.Heartbeats {
 		heartbeat, heartbeatSentAt := aged.Heartbeat, sentAt-monotime.FromMicroseconds(aged.Age)
-		if heartbeat.Producer >= chain.ProducerCount {
+		if int(heartbeat.Producer) >= len(r.evidence.Heartbeats) {
 			continue
 		}
 		current.tips = append(current.tips, heartbeat.Tip)

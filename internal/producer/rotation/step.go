@@ -59,7 +59,7 @@ func (m *Machine) Step(now monotime.Time, diskLatency time.Duration, evidence *L
 	m.peers.ObserveOwnDisk(diskLatency)
 	m.detectPause(now)
 	m.updateStartup(now)
-	for producer := range m.members.Members().All() {
+	for producer := range m.members.All() {
 		m.recordProof(now, evidence.Proofs[producer])
 	}
 	m.catchUp.ObserveLogTip(now, evidence.Tip)

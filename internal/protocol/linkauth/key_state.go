@@ -15,7 +15,7 @@ import (
 var (
 	errConflictingChanges = fmt.Errorf("%w: the list conflicts with the final changes", chain.ErrInvalidConfigChange)
 	errOutdatedChanges    = errors.New("the known changes may be newer than the attestations")
-	errUnprovenChanges    = errors.New("the changes lack the attestations of two producers")
+	errUnprovenChanges    = errors.New("the changes lack the attestations of a quorum of the producers")
 )
 
 // TLSKeys signs with the TLS key of one node, and checks signatures against the cluster's CA and its revocations.
@@ -27,7 +27,7 @@ type TLSKeys interface {
 
 // KeyState is what a node knows of the configuration changes. It is safe for concurrent use.
 //
-// A list from a gateway counts only if it extends the known one, and if two producers have attested that it is final.
+// A list from a gateway counts only if it extends the known one, and if a quorum has attested that it is final.
 // A node that has missed a change would still take such signatures, and entries, from the thief of a retired key. So it
 // believes them only while other nodes confirm its keys: see Admit.
 type KeyState struct {
@@ -111,7 +111,7 @@ func (s *KeyState) LearnAnnouncement(now monotime.Time, announcement *wire.KeyCh
 
 // filterAttestations removes the attestations that lack a valid TLS signature, which two retired keys may have made.
 func (s *KeyState) filterAttestations(announcement wire.KeyChanges) *wire.KeyChanges {
-	attestations := slices.Clone(announcement.Attestations[:min(len(announcement.Attestations), chain.ProducerCount)])
+	attestations := slices.Clone(announcement.Attestations[:min(len(announcement.Attestations), s.genesis.Members().Size())])
 	announcement.Attestations = slices.DeleteFunc(attestations, func(attestation wire.KeyAttestation) bool {
 		return !s.tls.VerifyStatement(wire.Producer(attestation.Producer), attestation.GetTLSStatement(), attestation.TLSSignature)
 	})
@@ -133,20 +133,21 @@ func mergeChanges(known chain.Schedule, changes []chain.ConfigChange) (merged ch
 	return merged, nil
 }
 
-// verifyAttestations returns the newest block that two producers have attested together with the changes of announcement.
+// verifyAttestations returns the newest block that a quorum has attested together with the changes of announcement.
 // Each must have signed with the key that keys gives it for the attested block, unless that key has retired.
 func (s *KeyState) verifyAttestations(keys chain.Schedule, announcement *wire.KeyChanges) (chain.AttestedBlock, error) {
 	headHash := chain.Schedule{Genesis: keys.Genesis, Changes: announcement.Changes}.ComputeHeadHash()
 	byProducer := map[uint8]chain.AttestedBlock{}
-	for _, attestation := range announcement.Attestations[:min(len(announcement.Attestations), chain.ProducerCount)] {
+	for _, attestation := range announcement.Attestations[:min(len(announcement.Attestations), s.genesis.Members().Size())] {
 		if attestation.HeadHash == headHash && keys.VerifyAttestation(&attestation.KeyAttestation, s.known.GetLiveBlock(attestation.Block)) {
 			byProducer[attestation.Producer] = attestation.AttestedBlock
 		}
 	}
 	// The blocks of two generations have no order, so one stolen key could choose the lesser of such a pair freely.
 	sorted := slices.SortedFunc(maps.Values(byProducer), chain.AttestedBlock.Compare)
-	for index := len(sorted) - chain.FinalityQuorum; index >= 0; index-- {
-		if sorted[index].Generation == sorted[index+chain.FinalityQuorum-1].Generation {
+	quorumSize := s.genesis.Members().QuorumSize()
+	for index := len(sorted) - quorumSize; index >= 0; index-- {
+		if sorted[index].Generation == sorted[index+quorumSize-1].Generation {
 			return sorted[index], nil
 		}
 	}

@@ -21,7 +21,7 @@ const (
 // ErrInvalidMembers is returned for a set of members that no chain may have.
 var ErrInvalidMembers = errors.New("invalid set of producers")
 
-// Configuration is an immutable set of members. Values are comparable with ==. The zero value is invalid.
+// Configuration is an immutable set of members. Values are comparable with ==. The zero value has no quorum.
 // Each method that takes a Set ignores the indexes in it that are not members.
 type Configuration struct {
 	members Set
@@ -69,6 +69,9 @@ func (c Configuration) ID() ID { return ID(c.members) }
 // Members returns the indexes of the members.
 func (c Configuration) Members() Set { return c.members }
 
+// All yields the members in ascending order.
+func (c Configuration) All() iter.Seq[uint8] { return c.members.All() }
+
 // Contains reports whether producer is a member.
 func (c Configuration) Contains(producer uint8) bool { return c.members.Contains(producer) }
 
@@ -85,10 +88,10 @@ func (c Configuration) QuorumSize() int { return c.Size()/2 + 1 }
 
 // BlockingSize returns N - Q + 1, the least number of members that includes one of every quorum.
 // That many denials prove that no quorum holds a payment.
-func (c Configuration) BlockingSize() int { return c.Size() - c.QuorumSize() + 1 }
+func (c Configuration) BlockingSize() int { return c.ToleratedFailureCount() + 1 }
 
 // ToleratedFailureCount returns f = N - Q, the number of members that may be down, or have a lost disk, at one time.
-func (c Configuration) ToleratedFailureCount() int { return c.Size() - c.QuorumSize() }
+func (c Configuration) ToleratedFailureCount() int { return c.Size() / 2 }
 
 // HasQuorum reports whether producers includes a quorum.
 func (c Configuration) HasQuorum(producers Set) bool {
@@ -111,7 +114,7 @@ func (c Configuration) HasAll(producers Set) bool { return producers.ContainsAll
 func (c Configuration) countMembers(producers Set) int { return (producers & c.members).Len() }
 
 // GetEpochOwner returns the member that may lead the quorum epoch.
-func (c Configuration) GetEpochOwner(epoch uint64) uint8 { return c.getMember(epoch) }
+func (c Configuration) GetEpochOwner(epoch uint64) uint8 { return c.GetMember(epoch) }
 
 // GetNextEpoch returns the least epoch above epoch that member owns. It panics if member is not a member.
 func (c Configuration) GetNextEpoch(member uint8, epoch uint64) uint64 {
@@ -120,7 +123,7 @@ func (c Configuration) GetNextEpoch(member uint8, epoch uint64) uint64 {
 
 // GetTurnOwner returns the member whose turn includes block. turnLength is the number of blocks in a turn.
 func (c Configuration) GetTurnOwner(block, turnLength uint64) uint8 {
-	return c.getMember(block / turnLength)
+	return c.GetMember(block / turnLength)
 }
 
 // GetRank returns the number of members with an index below member. It panics if member is not a member.
@@ -137,8 +140,8 @@ func (c Configuration) GetTakeoverRank(first, member uint8) int {
 	return (c.GetRank(member) - c.GetRank(first) + c.Size()) % c.Size()
 }
 
-// getMember returns the member whose rank is counter modulo N.
-func (c Configuration) getMember(counter uint64) uint8 {
+// GetMember returns the member whose rank is counter modulo N.
+func (c Configuration) GetMember(counter uint64) uint8 {
 	rank := counter % uint64(c.Size())
 	for member := range c.members.All() {
 		if rank == 0 {
@@ -155,6 +158,12 @@ func (c Configuration) String() string { return c.members.String() }
 // getValue returns a member's value, or the least possible one if that is unknown.
 func GetQuorumValue[T any](c Configuration, getValue func(member uint8) T, compare func(a, b T) int) T {
 	return selectGreatest(c.members, c.QuorumSize(), getValue, compare)
+}
+
+// GetBlockingValue returns the greatest value that a member of every quorum has reached, which is the
+// (N-Q+1)-th greatest. getValue is as for GetQuorumValue.
+func GetBlockingValue[T any](c Configuration, getValue func(member uint8) T, compare func(a, b T) int) T {
+	return selectGreatest(c.members, c.BlockingSize(), getValue, compare)
 }
 
 // GetCommittedPosition returns the greatest position that a quorum which includes leader has reached: the lesser of

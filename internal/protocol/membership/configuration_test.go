@@ -65,6 +65,7 @@ func TestOtherProducersDoNotCount(t *testing.T) {
 	require.False(t, c.HasQuorum(set))
 	require.False(t, c.IntersectsEveryQuorum(set))
 	require.True(t, c.ToleratesFailureOf(set))
+	require.False(t, Configuration{}.HasQuorum(set) || Configuration{}.IntersectsEveryQuorum(set))
 	require.Panics(t, func() { c.GetRank(3) })
 }
 
@@ -95,17 +96,21 @@ func TestSelectedValuesAreTheGreatestThatAQuorumHasReached(t *testing.T) {
 		leader := rapid.SampledFrom(members).Draw(t, "leader")
 		values := rapid.SliceOfN(rapid.IntRange(0, 9), IndexLimit, IndexLimit).Draw(t, "values")
 		getValue := func(member uint8) int { return values[member] }
-		var expectedValue, expectedCommitted int
+		var expectedValue, expectedBlocking, expectedCommitted int
 		for candidate := range 10 {
 			reached := c.Members().Filter(func(member uint8) bool { return values[member] >= candidate })
 			if c.HasQuorum(reached) {
 				expectedValue = candidate
+			}
+			if c.IntersectsEveryQuorum(reached) {
+				expectedBlocking = candidate
 			}
 			if c.HasQuorum(reached) && reached.Contains(leader) {
 				expectedCommitted = candidate
 			}
 		}
 		require.Equal(t, expectedValue, GetQuorumValue(c, getValue, cmp.Compare))
+		require.Equal(t, expectedBlocking, GetBlockingValue(c, getValue, cmp.Compare))
 		require.Equal(t, expectedCommitted, GetCommittedPosition(c, leader, getValue, cmp.Compare))
 	})
 }

@@ -59,6 +59,7 @@ func getSyntheticAddress(index uint64) common.Address {
 
 func newSyntheticChain(b *testing.B) *syntheticChain {
 	genesis, random := chain.NewDefaultGenesis(), rand.New(rand.NewPCG(1, 0))
+	genesis.ProducerKeys = make([]chain.PublicKey, chain.ProducerCount)
 	built := &syntheticChain{
 		genesis: genesis, accounts: ledger.New(genesis), head: genesis.BuildSeal(),
 		random: random, wallets: rand.NewZipf(random, 1.01, 10, benchmarkAccountCount-1), nonces: make([]uint64, benchmarkAccountCount),

@@ -11,6 +11,7 @@ import (
 
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
+	"github.com/zamora-pay/zanzibar/internal/protocol/membership"
 	"github.com/zamora-pay/zanzibar/internal/storage/archive/archiveapi"
 	"github.com/zamora-pay/zanzibar/internal/storage/archive/archiveclient"
 	"github.com/zamora-pay/zanzibar/internal/storage/archive/archiveserver"
@@ -58,7 +59,7 @@ func (c *cutChain) requireSecond(t *testing.T, reader archiveapi.Reader, expecte
 }
 
 func startUploader(t *testing.T, client *archiveclient.Client) *certupload.Uploader {
-	uploader, stopped := certupload.NewUploader(client), make(chan struct{})
+	uploader, stopped := certupload.NewUploader(client, membership.MustNew(3)), make(chan struct{})
 	ctx, cancel := context.WithCancel(t.Context())
 	go func() {
 		uploader.Run(ctx)

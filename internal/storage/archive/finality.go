@@ -15,7 +15,6 @@ import (
 const (
 	// keptFinalityBlockCount covers the longest list of a peer, and the downloaded blocks whose certificates are not written yet.
 	keptFinalityBlockCount = 8192
-	keptFinalityVoteCount  = chain.FinalityQuorum * keptFinalityBlockCount
 )
 
 type finalityVoteKey struct {
@@ -48,7 +47,7 @@ func (s *Store) buildFinalityCertificate(block chain.BlockSummary) chain.Finalit
 	if own := s.SignFinality(block); own.Signature != (chain.Signature{}) {
 		certificate.Signatures = []chain.FinalitySignature{own}
 	}
-	for producer := range uint8(chain.ProducerCount) {
+	for producer := range s.verifier.GetMembers(block.Number).All() {
 		if signature, isKept := s.finalityVotes.Peek(finalityVoteKey{block, producer}); isKept {
 			certificate = certificate.Merge([]chain.FinalitySignature{{Producer: producer, Signature: signature}}, s.verifier)
 		}

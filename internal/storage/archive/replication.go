@@ -41,7 +41,8 @@ func (s *Store) measureReplication(ctx context.Context) error {
 	answers, err := s.options.Remote.ListInventories(ctx)
 	answers = slices.DeleteFunc(answers, func(answer *archiveapi.Inventory) bool { return answer == nil })
 	unavailable := s.unavailable.Load().Merge(history.Coverage{{Last: s.getRetentionFloor() - 1}})
-	s.scrubber.RecordInventories(append(answers, s.GetInventory()), unavailable, height, s.countLostBlocks(height))
+	s.scrubber.RecordInventories(s.options.Genesis.Members(),
+		append(answers, s.GetInventory()), unavailable, height, s.countLostBlocks(height))
 	if isLonger := slices.ContainsFunc(answers, s.hasLongerRetention); isLonger || err == nil {
 		s.isPeerRetentionLonger.Store(isLonger)
 	}

@@ -154,7 +154,7 @@ var mutations = []mutation{
 	},
 	{
 		name:    "a silent producer counts as one that lacks the payment",
-		patches: []patch{{"gateway/status.go", " || q.countDenials() < holderQuorum:", ":"}},
+		patches: []patch{{"gateway/status.go", " || !q.isDenied():", ":"}},
 		test:    "TestStoredPaymentIsNeverUnknown", check: CheckStatus,
 	},
 	{

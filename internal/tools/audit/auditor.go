@@ -168,7 +168,7 @@ func (a *Auditor) checkEntries(block *chain.Block) error {
 			expected.Solo, expected.Producer = entry.Solo, entry.Producer
 			if !entry.Solo {
 				expected.Epoch = max(entry.Epoch, parent.Epoch)
-				expected.Producer = chain.GetEpochOwner(expected.Epoch)
+				expected.Producer = schedule.GetMembers(expected.Block).GetEpochOwner(expected.Epoch)
 			}
 		}
 		for _, payment := range chain.IteratePayments(block.Entries[offset : offset+1]) {

@@ -212,7 +212,7 @@ func (c *Cluster) writeAccounts(accounts *ledger.Ledger) error {
 	getPath := func(index uint8) string {
 		return filepath.Join(GetBundlePath(c.Directory, wire.Producer(index)), accountsName)
 	}
-	for index := range uint8(chain.ProducerCount) {
+	for index := range c.Genesis.Members().All() {
 		if index > 0 && os.Link(getPath(0), getPath(index)) == nil {
 			continue
 		}

@@ -132,13 +132,14 @@ func (c *Client) CollectSignatures(ctx context.Context, certificates []chain.Fin
 		}()
 	}
 	var failed failures
+	quorumSize := verifier.GetMembers(blocks.Last).QuorumSize()
 	for range c.producers {
 		var result outcome
 		select {
 		case result = <-outcomes:
 		case <-ctx.Done():
 			return answerCount, fmt.Errorf("%w: %d producers did not sign block %d as final within %s",
-				chainview.ErrUnavailable, chain.FinalityQuorum, blocks.Last, finalityLookupTimeout)
+				chainview.ErrUnavailable, quorumSize, blocks.Last, finalityLookupTimeout)
 		}
 		if result.err != nil {
 			if failed.add(result.source, result.err); errors.Is(result.err, chainview.ErrPruned) {
@@ -155,7 +156,7 @@ func (c *Client) CollectSignatures(ctx context.Context, certificates []chain.Fin
 		if !slices.ContainsFunc(certificates, IsIncomplete) {
 			return answerCount, nil
 		}
-		failed.add(result.source, fmt.Errorf("it has fewer than %d signatures that the block is final", chain.FinalityQuorum))
+		failed.add(result.source, fmt.Errorf("it has fewer than %d signatures that the block is final", quorumSize))
 	}
 	return answerCount, failed.summarize()
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/base/broadcast"
 	"github.com/zamora-pay/zanzibar/internal/base/ctxtime"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/membership"
 	"github.com/zamora-pay/zanzibar/internal/storage/archive/archiveapi"
 	"github.com/zamora-pay/zanzibar/internal/storage/archive/archiveclient"
 )
@@ -29,15 +30,16 @@ const (
 type pendingUpload struct {
 	certificates chain.BlockCertificates
 	// isConfirmed and dueAt are indexed like the producers of the client.
-	isConfirmed    [chain.ProducerCount]bool
-	dueAt          [chain.ProducerCount]time.Time
+	isConfirmed    [membership.IndexLimit]bool
+	dueAt          [membership.IndexLimit]time.Time
 	confirmedCount int
 }
 
-// Uploader sends a node's certificates to the producers until all but one of them have those, or better ones, on
+// Uploader sends a node's certificates to the producers until a quorum has those, or better ones, on
 // disk. The node that gave a preconfirmation may be the only one that got its certificate. It is safe for concurrent use.
 type Uploader struct {
 	client  *archiveclient.Client
+	members membership.Configuration
 	changed broadcast.Signal
 	mu      struct {
 		sync.Mutex
@@ -46,8 +48,8 @@ type Uploader struct {
 }
 
 // NewUploader returns an uploader to the producers of client. Call Run.
-func NewUploader(client *archiveclient.Client) *Uploader {
-	uploader := &Uploader{client: client}
+func NewUploader(client *archiveclient.Client, members membership.Configuration) *Uploader {
+	uploader := &Uploader{client: client, members: members}
 	uploader.mu.pending = map[uint64]*pendingUpload{}
 	return uploader
 }
@@ -124,7 +126,9 @@ func (u *Uploader) upload(ctx context.Context, producerIndex int, due []*pending
 	for _, pending := range due {
 		if number := pending.certificates.Block; slices.Contains(confirmed, number) && u.mu.pending[number] == pending {
 			pending.isConfirmed[producerIndex] = true
-			if pending.confirmedCount++; pending.confirmedCount >= u.client.CountProducers()-1 {
+			pending.confirmedCount++
+			// The client of a producer lacks that producer, which has the certificates.
+			if u.client.CountProducers()-pending.confirmedCount <= u.members.ToleratedFailureCount() {
 				delete(u.mu.pending, number)
 			}
 		}

@@ -9,28 +9,29 @@ import (
 
 	"github.com/zamora-pay/zanzibar/internal/base/ctxtime"
 	"github.com/zamora-pay/zanzibar/internal/base/diskio"
+	"github.com/zamora-pay/zanzibar/internal/protocol/membership"
 	"github.com/zamora-pay/zanzibar/internal/storage/archive/archiveapi"
 	"github.com/zamora-pay/zanzibar/internal/storage/history"
 )
 
-const (
-	// minCopyCount is the number of producers that should hold each block.
-	minCopyCount = 2
-	// progressSaveInterval is the least time between two writes of the progress file within a pass.
-	progressSaveInterval = time.Second
-)
+// progressSaveInterval is the least time between two writes of the progress file within a pass.
+const progressSaveInterval = time.Second
 
 // countUnderReplicated returns the number of blocks up to last, outside unavailable, that fewer than minCopyCount of
-// inventories hold. It leaves out the blocks that only one of them is configured to retain.
-func countUnderReplicated(inventories []*archiveapi.Inventory, unavailable history.Coverage, last uint64) uint64 {
+// inventories hold. It leaves out the blocks that too few of them are configured to retain.
+func countUnderReplicated(inventories []*archiveapi.Inventory, minCopyCount int, unavailable history.Coverage, last uint64) uint64 {
 	var floors []uint64
-	var once, twice history.Coverage
+	// copies[n] covers the blocks with more than n copies.
+	copies := make([]history.Coverage, minCopyCount)
 	for _, held := range inventories {
 		floors = append(floors, held.RetentionFloor)
-		once, twice = once.Merge(held.Blocks), twice.Merge(once.Intersect(held.Blocks))
+		for count := minCopyCount - 1; count > 0; count-- {
+			copies[count] = copies[count].Merge(copies[count-1].Intersect(held.Blocks))
+		}
+		copies[0] = copies[0].Merge(held.Blocks)
 	}
 	slices.Sort(floors)
-	return twice.Merge(unavailable).CountMissing(floors[min(minCopyCount, len(floors))-1], last)
+	return copies[minCopyCount-1].Merge(unavailable).CountMissing(floors[min(minCopyCount, len(floors))-1], last)
 }
 
 // Status describes the health of the stored history.
@@ -39,7 +40,7 @@ type Status struct {
 	Age time.Duration
 	// CorruptFileCount counts the files in which scrubs have found new damage since Open.
 	CorruptFileCount uint64
-	// UnderReplicatedBlockCount is the number of retained blocks of which the producers in reach hold fewer than two good copies.
+	// UnderReplicatedBlockCount is the number of retained blocks of which the producers in reach that hold a good copy form no quorum.
 	UnderReplicatedBlockCount uint64
 }
 
@@ -146,10 +147,12 @@ func (s *Scrubber) saveProgress() {
 	writeProgress(s.progressPath, s.progress)
 }
 
-// RecordInventories counts the blocks up to last, outside unavailable, that too few of inventories hold.
+// RecordInventories counts the blocks up to last, outside unavailable, that no quorum of members holds.
 // lostCount is the number of blocks whose last copy is gone, even if only one producer is configured to retain them.
-func (s *Scrubber) RecordInventories(inventories []*archiveapi.Inventory, unavailable history.Coverage, last, lostCount uint64) {
-	s.underReplicatedCount.Store(lostCount + countUnderReplicated(inventories, unavailable, last))
+func (s *Scrubber) RecordInventories(
+	members membership.Configuration, inventories []*archiveapi.Inventory, unavailable history.Coverage, last, lostCount uint64,
+) {
+	s.underReplicatedCount.Store(lostCount + countUnderReplicated(inventories, members.QuorumSize(), unavailable, last))
 }
 
 // GetStatus does not block.

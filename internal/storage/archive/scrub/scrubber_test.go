@@ -18,8 +18,16 @@ import (
 
 func TestUnderReplicatedCountRespectsRetention(t *testing.T) {
 	all, recent := history.Coverage{{First: 1, Last: 30}}, history.Coverage{{First: 21, Last: 30}}
-	require.Zero(t, countUnderReplicated([]*archiveapi.Inventory{{RetentionFloor: 1, Blocks: all}, {RetentionFloor: 21, Blocks: recent}, {RetentionFloor: 21, Blocks: recent}}, nil, 30), "only one producer retains the older blocks")
-	require.Equal(t, uint64(20), countUnderReplicated([]*archiveapi.Inventory{{RetentionFloor: 1, Blocks: all}, {RetentionFloor: 1, Blocks: recent}, {RetentionFloor: 21, Blocks: recent}}, nil, 30))
+	require.Zero(t, countUnderReplicated([]*archiveapi.Inventory{{RetentionFloor: 1, Blocks: all}, {RetentionFloor: 21, Blocks: recent}, {RetentionFloor: 21, Blocks: recent}}, 2, nil, 30), "only one producer retains the older blocks")
+	require.Equal(t, uint64(20), countUnderReplicated([]*archiveapi.Inventory{{RetentionFloor: 1, Blocks: all}, {RetentionFloor: 1, Blocks: recent}, {RetentionFloor: 21, Blocks: recent}}, 2, nil, 30))
+}
+
+func TestUnderReplicatedCountNeedsEveryCopyOfAQuorum(t *testing.T) {
+	var inventories []*archiveapi.Inventory
+	for _, last := range []uint64{30, 10, 25, 20, 5} {
+		inventories = append(inventories, &archiveapi.Inventory{RetentionFloor: 1, Blocks: history.Coverage{{First: 1, Last: last}}})
+	}
+	require.Equal(t, uint64(10), countUnderReplicated(inventories, 3, nil, 30))
 }
 
 func TestFailedPassRunsEveryCheckAndKeepsItsAge(t *testing.T) {

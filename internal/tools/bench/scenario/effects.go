@@ -116,7 +116,7 @@ var impliedEffects = map[string]string{
 func listEffectNames() []string { return slices.Sorted(maps.Keys(effects)) }
 
 func getTurnOwnerName(genesis *chain.Genesis, block uint64) string {
-	return formatProducerName(int(genesis.GetTurnOwner(block)))
+	return formatProducerName(genesis.Members().GetTurnOwner(block, genesis.TurnLength))
 }
 
 func mapConcurrently[Result any](nodes []uint8, probe func(node uint8) Result) []Result {

@@ -10,7 +10,7 @@ import (
 	"time"
 	"unicode"
 
-	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 	"github.com/zamora-pay/zanzibar/internal/tools/bench"
 	"github.com/zamora-pay/zanzibar/internal/tools/bench/report"
 	"github.com/zamora-pay/zanzibar/internal/tools/checker"
@@ -260,11 +260,9 @@ func (r *runner) trackFault(fault *checker.Fault) {
 }
 
 // rotationOffsets places producers relative to the one that "leader" last named.
-var rotationOffsets = map[string]int{"leader": 0, "last-leader": 0, "successor": 1, "predecessor": 2}
+var rotationOffsets = map[string]int{"leader": 0, "last-leader": 0, "successor": 1, "predecessor": -1}
 
-func formatProducerName(index int) string {
-	return fmt.Sprintf("producer-%d", index%chain.ProducerCount)
-}
+func formatProducerName(index uint8) string { return wire.Producer(index).String() }
 
 // resolveProducers replaces the elements of selector that depend on the rotation with names.
 func (r *runner) resolveProducers(ctx context.Context, selector string) (string, error) {
@@ -277,7 +275,9 @@ func (r *runner) resolveProducers(ctx context.Context, selector string) (string,
 		if (element == "leader" || r.leaderIndex < 0) && !r.waitUntil(ctx, effectPollInterval, func() bool { return r.findLeader(ctx) }) {
 			return "", fmt.Errorf("no producer named itself as leader in %s", effectTimeout)
 		}
-		elements[index] = formatProducerName(r.leaderIndex + offset)
+		members := r.session.GetGenesis().Members()
+		rank := members.GetRank(uint8(r.leaderIndex)) + offset + members.Size()
+		elements[index] = formatProducerName(members.GetMember(uint64(rank)))
 	}
 	return strings.Join(elements, ","), nil
 }

@@ -20,7 +20,8 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/tools/devnet/devnettest"
 )
 
-// TestChainOfEachReleaseTakesChanges replaces so many keys that no proof can do without a new one, and raises the fee.
+// TestChainOfEachReleaseTakesChanges activates protocol version 2, replaces so many keys that no proof can do without
+// a new one, and raises the fee and the gas limit.
 func TestChainOfEachReleaseTakesChanges(t *testing.T) {
 	paths, err := filepath.Glob("testdata/*.tar.gz")
 	require.NoError(t, err)
@@ -30,15 +31,21 @@ func TestChainOfEachReleaseTakesChanges(t *testing.T) {
 	}
 }
 
-func recordChange(t *testing.T, cluster *devnettest.Devnet, flags ...string) {
+// approveChange returns the path of an approved change with these flags of "change propose".
+func approveChange(t *testing.T, cluster *devnettest.Devnet, flags ...string) string {
 	const noticeBlockCount = 15
 	path := filepath.Join(t.TempDir(), "change.json")
 	for _, arguments := range [][]string{
 		append([]string{"propose", path, "--notice", fmt.Sprint(noticeBlockCount)}, flags...),
-		{"approve", path, "producer-0"}, {"approve", path, "producer-2"}, {"submit", path},
+		{"approve", path, "producer-0"}, {"approve", path, "producer-2"},
 	} {
 		runCommand(t, cluster, slices.Concat([]string{"change"}, arguments, []string{"--dir", cluster.Directory})...)
 	}
+	return path
+}
+
+func recordChange(t *testing.T, cluster *devnettest.Devnet, flags ...string) {
+	runCommand(t, cluster, "change", "submit", approveChange(t, cluster, flags...), "--dir", cluster.Directory)
 }
 
 func replaceKeys(t *testing.T, cluster *devnettest.Devnet, names ...string) {
@@ -56,17 +63,43 @@ func waitForChanges(t *testing.T, connection *client.Client) hexutil.Uint64 {
 	return height
 }
 
+const newGasLimit uint64 = 42_000_000_000
+
+func checkGasLimitChanges(t *testing.T, connection *client.Client, height hexutil.Uint64, oldGasLimit uint64) {
+	for number, expected := range map[hexutil.Uint64]uint64{height - 1: oldGasLimit, height: newGasLimit} {
+		var header types.Header
+		require.NoError(t, connection.Call(newContext(t), &header, "eth_getBlockByNumber", number, false))
+		assert.Equal(t, expected, header.GasLimit)
+	}
+}
+
+// checkActivationNeedsEveryNode stops a broker, whose support no leader checks.
+func checkActivationNeedsEveryNode(t *testing.T, cluster *devnettest.Devnet) {
+	path := approveChange(t, cluster, "--protocol-version", "2")
+	cluster.Fault("kill", "broker-4")
+	output, err := cluster.Run("change", "submit", path, "--dir", cluster.Directory)
+	require.Error(t, err)
+	require.Contains(t, fmt.Sprint(output, err), "broker-4 reports no protocol version")
+	cluster.Fault("start", "broker-4")
+}
+
 func checkChanges(t *testing.T, fixturePath string) {
 	cluster, recorded := startFixture(t, fixturePath)
 	ctx, gateway, genesisPath := newContext(t), newClient(t, cluster.ListRPCURLs("gateway")...), cluster.ReadManifest().GenesisFile
 	runInCluster := func(arguments ...string) string {
 		return runCommand(t, cluster, append(arguments, "--dir", cluster.Directory)...)
 	}
+	checkActivationNeedsEveryNode(t, cluster)
+	// The proofs carry the activation, because it precedes the key changes.
+	recordChange(t, cluster, "--protocol-version", "2")
 	replaceKeys(t, cluster, "producer-0", "producer-1", "broker-0", "broker-1", "broker-2")
 	oldFee, feeAccount := cluster.ReadGenesis().BaseFee, common.Address{0xfe}
 	recordChange(t, cluster, "--fee-account", feeAccount.Hex())
 	recordChange(t, cluster, "--base-fee", fmt.Sprint(3*oldFee))
 	height := waitForChanges(t, gateway)
+	assert.Contains(t, runInCluster("status"), "Protocol version 2 is active.")
+	recordChange(t, cluster, "--block-gas-limit", fmt.Sprint(newGasLimit))
+	checkGasLimitChanges(t, gateway, waitForChanges(t, gateway), cluster.ReadGenesis().BlockGasLimit)
 
 	newProofPath := filepath.Join(t.TempDir(), "proof.json")
 	runInCluster("send", "--to", merchant.Hex(), "--proof", newProofPath)

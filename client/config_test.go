@@ -27,7 +27,7 @@ func (c *fakeCluster) GasPrice() hexutil.Uint64 {
 // changeBaseFee records a change in the ledger, and skips to the block at which it takes effect.
 func (c *fakeCluster) changeBaseFee(t *testing.T, baseFee uint64) {
 	const height = 2 * chain.MinNoticeBlockCount
-	changed := chainfixture.NewNetwork(1)
+	changed := chainfixture.NewVersion1Network(1)
 	entry := changed.NewBranch().AddConfigChange(changed.ChangeSetting(height, chain.SettingBaseFee, 0, chain.EncodeInteger(baseFee)))
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

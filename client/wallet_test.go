@@ -23,7 +23,7 @@ import (
 )
 
 var (
-	network  = chainfixture.NewNetwork(1)
+	network  = chainfixture.NewVersion1Network(1)
 	merchant = common.Address{0xaa}
 	// unaffordable exceeds the balance of a devnet wallet.
 	unaffordable = new(big.Int).Lsh(big.NewInt(1), 100)

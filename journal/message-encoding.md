@@ -15,22 +15,23 @@ written once, and submitted payments and entries were not to get slower.
 | Generated types in the state machines | Positions become pointers and hashes slices, so `==` and map keys stop working in all three machines. Not tried. |
 | Generated types, converted at the link | Each field is written three times. Decoding 50 payments allocates three times as often, before any conversion: see below. |
 | `segmentio/encoding/proto` v0.5.4, on tagged structs | Read, not measured. It panics on `uint8` and `uint16`, cannot leave a field out, truncates a value that is too long for its array, and has no bound on allocations. |
-| **Tagged structs on `protowire`** (`internal/base/protostruct`) | Chosen. About 550 lines of our own. The schema is generated from the structs, and a test compares the bytes with those of generated code. |
+| **Tagged structs on `protowire`** (`internal/base/protostruct`) | Chosen. About 600 lines of our own. The schema is generated from the structs, and a test compares the bytes with those of generated code. |
 
 The choice was made from the shapes of the types. The generated code was measured afterwards, and confirmed it.
 
-`BenchmarkCodec`, three alternating runs on 4 busy vCPUs of an AMD EPYC, in µs, with allocations in parentheses:
+`BenchmarkCodec`, three alternating runs with 4 threads on a busy Intel Xeon, in µs, with allocations in parentheses:
 
 | Message | RLP | Tagged structs | Generated, without conversion |
 | --- | --- | --- | --- |
-| Decode a `Submit` of 50 | 27.7 to 32.8 (53) | 16.3 to 17.4 (52) | GENDEC |
-| Encode it | SUBRLP (1) | SUBPB (0) | GENENC |
+| Decode a `Submit` of 50 | 27.7 to 32.8 (53) | 16.3 to 17.4 (52) | 36.9 to 44.1 (158) |
+| Encode it | 11.3 to 12.1 (1) | 11.1 to 11.4 (0) | 11.1 to 11.9 (0) |
 | Decode an `Append` of 2,000 | 284 to 296 (5) | 272 to 290 (3) | |
 | Encode it | 15.1 to 16.0 (1) | 7.4 to 8.1 (0) | |
 | Decode a heartbeat | 6.2 to 7.0 (9) | 4.5 (5) | |
 | Decode a `PeerStatus` | 4.4 to 4.9 (3) | 1.3 to 1.5 (1) | |
 
-Encoding a `Submit` is the one case that did not gain. `reflect.Value.Field` takes 31% of it. Field offsets through `unsafe` would remove that; it is about 0.06 µs a payment.
+Encoding a `Submit` was 5 to 15% slower than RLP until the tag of each field was precomputed. `reflect.Value.Field` takes 31% of it, which offsets through `unsafe` would remove.
+The generated code ran separately, at about the same load.
 
 ## What protobuf made worse, and the answers
 

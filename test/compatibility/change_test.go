@@ -54,11 +54,15 @@ func replaceKeys(t *testing.T, cluster *devnettest.Devnet, names ...string) {
 	}
 }
 
-// waitForChanges returns the height of the last change, once that block is final.
-func waitForChanges(t *testing.T, connection *client.Client) hexutil.Uint64 {
+func getLastChangeHeight(t *testing.T, connection *client.Client) hexutil.Uint64 {
 	changes, err := connection.GetConfigChanges(newContext(t))
 	require.NoError(t, err)
-	height := changes[len(changes)-1].Height
+	return changes[len(changes)-1].Height
+}
+
+// waitForChanges returns the height of the last change, once that block is final.
+func waitForChanges(t *testing.T, connection *client.Client) hexutil.Uint64 {
+	height := getLastChangeHeight(t, connection)
 	waitForHeights(t, connection, func(current heights) bool { return current.FinalHeight >= height })
 	return height
 }
@@ -92,14 +96,17 @@ func checkChanges(t *testing.T, fixturePath string) {
 	checkActivationNeedsEveryNode(t, cluster)
 	// The proofs carry the activation, because it precedes the key changes.
 	recordChange(t, cluster, "--protocol-version", "2")
+	activationHeight := getLastChangeHeight(t, gateway)
 	replaceKeys(t, cluster, "producer-0", "producer-1", "broker-0", "broker-1", "broker-2")
+	waitForHeights(t, gateway, func(current heights) bool { return current.FinalHeight >= activationHeight })
+	assert.Contains(t, runInCluster("status"), "Protocol version 2 is active.")
+	recordChange(t, cluster, "--block-gas-limit", fmt.Sprint(newGasLimit))
+	gasLimitHeight := getLastChangeHeight(t, gateway)
 	oldFee, feeAccount := cluster.ReadGenesis().BaseFee, common.Address{0xfe}
 	recordChange(t, cluster, "--fee-account", feeAccount.Hex())
 	recordChange(t, cluster, "--base-fee", fmt.Sprint(3*oldFee))
 	height := waitForChanges(t, gateway)
-	assert.Contains(t, runInCluster("status"), "Protocol version 2 is active.")
-	recordChange(t, cluster, "--block-gas-limit", fmt.Sprint(newGasLimit))
-	checkGasLimitChanges(t, gateway, waitForChanges(t, gateway), cluster.ReadGenesis().BlockGasLimit)
+	checkGasLimitChanges(t, gateway, gasLimitHeight, cluster.ReadGenesis().BlockGasLimit)
 
 	newProofPath := filepath.Join(t.TempDir(), "proof.json")
 	runInCluster("send", "--to", merchant.Hex(), "--proof", newProofPath)

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// maxLoadedBlockCount bounds the blocks from the history that calls hold, each of up to 64 MiB by default.
+	// maxLoadedBlockCount bounds the blocks from the history that calls hold, each of up to 160 MiB by default.
 	maxLoadedBlockCount = 8
 	// maxListingCount bounds the pages of zanzibar_listPayments that are being read.
 	maxListingCount = 16

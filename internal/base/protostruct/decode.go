@@ -187,8 +187,6 @@ func (d *decoder) decodeContent(content []byte, f *field, value reflect.Value) e
 }
 
 func (d *decoder) decodePacked(content []byte, list reflect.Value) error {
-	// The last byte of each varint is below continuationBit.
-	const continuationBit = 0x80
 	count := 0
 	for _, digit := range content {
 		if digit < continuationBit {

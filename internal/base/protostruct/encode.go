@@ -37,7 +37,7 @@ func (l *layout) appendFields(buffer []byte, parent reflect.Value) []byte {
 		switch {
 		case f.kind == kindUint:
 			if integer := value.Uint(); integer != 0 {
-				buffer = protowire.AppendVarint(protowire.AppendTag(buffer, f.number, protowire.VarintType), integer)
+				buffer = protowire.AppendVarint(f.appendTag(buffer), integer)
 			}
 		case f.kind == kindStatement:
 			buffer = f.appendValue(buffer, parent)
@@ -64,12 +64,20 @@ func isEmpty(value reflect.Value) bool {
 	}
 }
 
+// appendTag is protowire.AppendTag, which the compiler cannot inline for the usual tag of one byte.
+func (f *field) appendTag(buffer []byte) []byte {
+	if f.tag < continuationBit {
+		return append(buffer, byte(f.tag))
+	}
+	return protowire.AppendVarint(buffer, f.tag)
+}
+
 // appendValue appends the tag and one value. For kindStatement, value is the whole struct.
 func (f *field) appendValue(buffer []byte, value reflect.Value) []byte {
 	if f.isPointer {
 		value = value.Elem()
 	}
-	buffer = protowire.AppendTag(buffer, f.number, f.getWireType())
+	buffer = f.appendTag(buffer)
 	switch f.kind {
 	case kindBool:
 		return protowire.AppendVarint(buffer, protowire.EncodeBool(value.Bool()))

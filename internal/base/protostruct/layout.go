@@ -32,6 +32,9 @@ const StatementVersion = 1
 // stays valid through any relay, and a change to its signed fields does not change its encoding.
 type Signed struct{ received []byte }
 
+// continuationBit is set in every byte of a varint but the last.
+const continuationBit = 0x80
+
 // kind is the representation of one value.
 type kind uint8
 
@@ -52,6 +55,7 @@ type field struct {
 	name   string
 	index  int
 	number protowire.Number
+	tag    uint64
 	kind   kind
 	// valueType is the type of one value, without the slice and the pointer around it.
 	valueType                         reflect.Type
@@ -104,6 +108,7 @@ func buildLayout(structType reflect.Type) *layout {
 		}
 		added := &field{name: declared.Name, index: declared.Index[0], number: protowire.Number(number)}
 		added.setType(declared.Type)
+		added.tag = protowire.EncodeTag(added.number, added.getWireType())
 		added.isRequired = added.isPointer && !added.isRepeated && !slices.Contains(options, "optional")
 		switch {
 		case added.kind == kindStatement:

@@ -68,10 +68,10 @@ type Genesis struct {
 // NewDefaultGenesis returns the default parameters, with no keys and no accounts.
 func NewDefaultGenesis() *Genesis {
 	return &Genesis{
-		FormatVersion: firstGenesisFormatVersion, ChainID: 1234,
+		FormatVersion: GenesisFormatVersion, ProtocolVersion: MaxProtocolVersion, ChainID: 1234,
 		BlockIntervalMilliseconds: 1000, TurnLength: 4,
 		BaseFee: 1_000_000_000, FeeAccount: common.HexToAddress("0xfee0000000000000000000000000000000000fee"),
-		BlockGasLimit: 10_000_000_000, BlockByteLimit: 64 << 20, RecordByteLimit: 1 << 20,
+		BlockGasLimit: 25_000_000_000, BlockByteLimit: 160 << 20, RecordByteLimit: 1 << 20,
 		TotalSupply: new(uint256.Int), State: make([]byte, LatticeBytes),
 	}
 }

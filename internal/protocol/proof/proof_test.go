@@ -17,7 +17,7 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/testing/chainfixture"
 )
 
-var network = chainfixture.NewNetwork(1)
+var network = chainfixture.NewVersion1Network(1)
 
 // buildBlock returns an open entry and one batch per element of batchSizes. The payments are hashes only.
 func buildBlock(salt byte, batchSizes ...int) []*chain.Entry {
@@ -131,7 +131,7 @@ func TestFinalityProofOfEveryIndexVerifies(t *testing.T) {
 func TestFinalityProofNeedsTwoProducersOfItsGenesis(t *testing.T) {
 	verifier, err := proof.NewVerifier(network.Genesis)
 	require.NoError(t, err)
-	otherVerifier, err := proof.NewVerifier(chainfixture.NewNetwork(2).Genesis)
+	otherVerifier, err := proof.NewVerifier(chainfixture.NewVersion1Network(2).Genesis)
 	require.NoError(t, err)
 	build := func(producers ...uint8) *proof.PaymentProof {
 		return &proof.PaymentProof{Finality: buildFinalityExample(t, 0, 4, producers...)}
@@ -188,7 +188,7 @@ func TestVerifyRefuses(t *testing.T) {
 		"2 broker acks":              network.Certify(batch, batch, batch),
 		"expected ascending indexes": duplicate,
 		"producer 1 of this genesis": wrongProducer,
-		"did not sign the promise":   chainfixture.NewNetwork(2).Certify(batch, batch, batch, batch),
+		"did not sign the promise":   chainfixture.NewVersion1Network(2).Certify(batch, batch, batch, batch),
 	} {
 		preconfirmation, err := proof.Build(entries, certificate, 1)
 		require.NoError(t, err)

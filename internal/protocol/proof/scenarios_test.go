@@ -47,7 +47,7 @@ const keyChangeHeight = 12
 
 // newChangedChain returns a chain with one payment in each of those two blocks, on which configure has made its changes.
 func newChangedChain(t *testing.T, configure func(*chainfixture.Network)) *vectorChain {
-	network := chainfixture.NewNetwork(1)
+	network := chainfixture.NewVersion1Network(1)
 	c := &vectorChain{t: t, network: network, branch: network.NewBranch()}
 	configure(network)
 	for block := range uint64(2) {
@@ -98,7 +98,7 @@ func buildScenarios(t *testing.T) []scenario {
 	approvedTwice := draftFee(retired.network, 0)
 	approvedTwice.Approvals = slices.Repeat(approvedTwice.Approvals, 2)
 	// rival is longer than the real list, and its approvers include the retired key.
-	rivalNetwork := chainfixture.NewNetwork(1)
+	rivalNetwork := chainfixture.NewVersion1Network(1)
 	var rival []*chain.ConfigChange
 	for range 3 {
 		rival = append(rival, rivalNetwork.ChangeSetting(2000, chain.SettingBaseFee, 0, chain.EncodeInteger(9)))
@@ -126,7 +126,7 @@ func buildScenarios(t *testing.T) []scenario {
 		)},
 		{"a change needs the current keys of two producers", slices.Concat(
 			offerChanges(false, draftFee(retired.network, 1)), offerChanges(false, approvedTwice),
-			offerChanges(false, draftFee(chainfixture.NewNetwork(2), 0, 1)), offerChanges(false, brokerKey, producerKey),
+			offerChanges(false, draftFee(chainfixture.NewVersion1Network(2), 0, 1)), offerChanges(false, brokerKey, producerKey),
 			offerChanges(false, brokerKey, baseFee, producerKey, approvedByRetiredKey), offerChanges(true, brokerKey, baseFee, producerKey, draftFee(changed.network, 0, 1)),
 		)},
 		{"a change needs a valid value", slices.Concat(

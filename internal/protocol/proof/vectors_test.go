@@ -273,7 +273,7 @@ func buildInvalidVectors[Proof any](c *vectorChain, kind string, build func() *P
 }
 
 func buildVectors(t *testing.T) vectorFile {
-	c, otherChain := newVectorChain(t, chainfixture.NewNetwork(1)), newVectorChain(t, chainfixture.NewNetwork(2))
+	c, otherChain := newVectorChain(t, chainfixture.NewVersion1Network(1)), newVectorChain(t, chainfixture.NewVersion1Network(2))
 	activated := newActivatedChain(t)
 	return vectorFile{
 		Genesis: c.encodeJSON(c.network.Genesis), GenesisHash: c.network.Genesis.ComputeHash(),

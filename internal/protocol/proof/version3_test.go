@@ -27,7 +27,7 @@ const (
 // newActivatedChain returns a chain whose block activationHeight is the first of protocol version 2. It has two plain
 // transfers, and then one batch with a split payment.
 func newActivatedChain(t *testing.T) *vectorChain {
-	network := chainfixture.NewNetwork(1)
+	network := chainfixture.NewVersion1Network(1)
 	c := &vectorChain{t: t, network: network, branch: network.NewBranch()}
 	c.branch.AddConfigChange(network.ChangeSetting(activationHeight, chain.SettingProtocolVersion, 0, chain.EncodeInteger(uint64(chain.ProtocolVersion2))))
 	c.branch.SealUntil(activationHeight)

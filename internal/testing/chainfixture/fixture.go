@@ -39,8 +39,17 @@ func must[Value any](value Value, err error) Value {
 }
 
 // NewNetwork returns a network whose keys derive from seed.
-func NewNetwork(seed byte) *Network {
+func NewNetwork(seed byte) *Network { return newNetwork(seed, chain.NewDefaultGenesis()) }
+
+// NewVersion1Network is NewNetwork with the default genesis of the releases that had only chain.ProtocolVersion1.
+func NewVersion1Network(seed byte) *Network {
 	genesis := chain.NewDefaultGenesis()
+	genesis.SetProtocolVersion(chain.ProtocolVersion1)
+	genesis.BlockGasLimit, genesis.BlockByteLimit = 10_000_000_000, 64<<20
+	return newNetwork(seed, genesis)
+}
+
+func newNetwork(seed byte, genesis *chain.Genesis) *Network {
 	network := &Network{Genesis: genesis, Approvers: []uint8{0, 2}, accounts: must(allocation.Build(genesis, WalletCount, nil, func(int, int) {}))}
 	var seeds [][ed25519.SeedSize]byte
 	var keys []chain.PublicKey

@@ -42,7 +42,7 @@ var mutations = []mutation{
 	},
 	{
 		name:    "one producer's approval suffices for a change",
-		patches: []patch{{"protocol/chain/schedule.go", "len(change.Approvals) != FinalityQuorum", "len(change.Approvals) == 0"}},
+		patches: []patch{{"protocol/chain/schedule.go", "len(change.Approvals) != quorum", "len(change.Approvals) == 0"}},
 		test:    "TestConfigurationChangesUnderRandomFaults", check: CheckConfiguration,
 	},
 	{

@@ -48,6 +48,7 @@ func newReportingNode(t *testing.T, report monitoring.Report) endpoints.Node {
 
 func formatTable(t *testing.T, nodes ...endpoints.Node) string {
 	genesis := chain.NewDefaultGenesis()
+	genesis.ProducerKeys = make([]chain.PublicKey, chain.ProducerCount)
 	genesis.BrokerKeys = make([]chain.PublicKey, 1)
 	var output strings.Builder
 	require.NoError(t, clusterstatus.WriteTable(&output, clusterstatus.Collect(t.Context(), genesis, nodes)))

@@ -86,11 +86,15 @@ func testFinalityProofs(t *testing.T, cluster *devnettest.Devnet, verifier *clie
 	recent := pay(t, newWallet(t, newClient(t, gatewayURL), 6), merchant)
 	require.Equal(t, client.StatusFinal, recent.Confirmation)
 	requireFinalityProof("gateway-1", recent)
+	// No node is asked for the proof of this payment while a producer runs.
+	newest := pay(t, newWallet(t, newClient(t, gatewayURL), 7), merchant)
 	survivor := newClient(t, cluster.GetNode("producer-2").RPCURL)
-	require.Eventually(t, func() bool { return uint64(getHeights(t, survivor).FinalHeight) > recent.BlockNumber+1 }, testTimeout, pollInterval)
+	require.Eventually(t, func() bool { return uint64(getHeights(t, survivor).FinalHeight) > newest.BlockNumber+1 }, testTimeout, pollInterval)
 	cluster.Fault("kill", "producer-1")
 	for _, node := range []string{"producer-2", "gateway-0", "gateway-2"} {
 		requireFinalityProof(node, old)
 		requireFinalityProof(node, recent)
 	}
+	cluster.Fault("kill", "producer-2")
+	requireFinalityProof("gateway-2", newest)
 }

@@ -1,6 +1,6 @@
 # loss-15: proofs that a stop of several nodes takes away
 
-**Found by** a model that checked a record against the promises (56 cases), and from the documents. Four parts are fixed, and one remains.
+**Found by** a model that checked a record against the promises (56 cases), and from the documents. Five parts are fixed, and one remains.
 
 ## The brokers' acks, after finality or at a graceful stop
 
@@ -47,13 +47,26 @@ It goes only to producers, whose archive neither serves nor stores it until it h
 
 **Cost.** Archive protocol 4. About 200 bytes and two small reads per downloaded block, one more sync per step of the backfill, and about 3 MiB of memory.
 
+## No finality proof for a block from the log, or on a gateway without a producer
+
+**Cause.** Signatures travelled only between producers.
+
+**Fix.** Each producer builds the complete certificate from the votes as soon as it knows that the block is final (`producer/finalitycertificates.go`). The signed heartbeat that announces the block carries it.
+Single votes stay between producers, because a majority can sign a seal that is then replaced. Every node keeps the certificates of 4,096 blocks in its entry tree, and a fetch result has those of its seals.
+Heartbeats alone were not enough: a survivor that catches up sees only the newest. A producer stores the last four with its final position, and a broker the newest with its next write.
+A write of its own would delay acks, which [loss-37](loss-37-minority-of-restarted-brokers.md) had already tried.
+
+**Tests.** `finality_test.go` in the simulator, which also checks in every run that a certificate is complete and of a final block; `TestLastProducerProvesABlockThatNoPeerSupplied`;
+and `TestProofThatOnlyAGatewayHoldsReachesEveryNode` in `test/readers`, with all producers down.
+
+**Cost.** About 200 bytes in each signed heartbeat and in a broker's record, which no longer holds a whole heartbeat. No further signature is made. A producer's state has version 3.
+
 ## What remains
 
-The call gives -32005 until a second producer returns, for a block whose signature the survivor had to ask for. Nothing is lost, and no answer is wrong.
+The call gives -32005 until a second producer returns, for a block whose certificate no running node holds. Nothing is lost, and no answer is wrong.
 
-- The survivor fetched the block from a peer's memory, in the last round trip before both peers stopped.
-- It had the block from the log, because it was cut off from both peers. The log would have to carry the signatures.
 - The block is not among the newest 256 of a solo chain, and the sweep has not reached it.
-- The survivor crashed too, before it had written the certificate. Votes in the state record would narrow this case, but not close it: a follower that never learned that the block is final must not release a signature.
+- The survivor crashed before it had written the certificate, and has the block on its own disk, so it fetches nothing.
+- The survivor has the block from brokers that have restarted, and that kept only the newest certificate.
 
-`TestLastProducerProvesABlockThatNoPeerSupplied` is expected to fail.
+`TestLastProducerProvesABlockWhoseCertificateNoNodeHolds` is expected to fail.

@@ -20,3 +20,8 @@ A survivor that refuses to vote until an operator withdraws the revocation was c
 
 **Cost.** During that procedure the survivor trusts two gateways: see [security-18](security-18-survivor-trusts-two-gateways.md). If the revocation comes first, the survivor voids the provisional blocks that it seals before both replacements run.
 The TLS key of a stolen machine must be revoked even if its certificate has expired.
+
+## Replaced by the offline recovery
+
+The running survivor decides nothing any more: `zanzibar recover` reads the disks and the gateways offline. Step 2 of the fix is deleted, so a survivor beside two empty producers seals a provisional fork, which the plan abandons.
+`TestRecoveryKeepsTheBlocksThatOnlyGatewaysHold` replaces the simulator's test, and needs no `--trust`, because the gateways hold the finality certificates.

@@ -30,3 +30,8 @@ and `TestViewsOfRecoveringBrokersSupplyEntriesButNoEvidence`. `TestSurvivorThatS
 On real processes, one run each, the survivor kept 23 of 23 final payments: with the finder's script, when it started 5 s before two brokers, and with one broker and revoked TLS keys once both replacements ran.
 
 **Cost.** Messages have version 17, and a broker's state version 2. Each record of a broker grows by the heartbeat, which takes 0.8 to 2 KB with five brokers. Where that needs one more page, the disk's share of the retention holds fewer records. There is no further write.
+
+## Closed by the offline recovery
+
+The running survivor decides nothing any more: `zanzibar recover` reads the disks and the gateways offline. It needs no proof that a block is final, so the stored heartbeat and the views of recovering brokers are deleted.
+`TestRecoveryKeepsTheBlocksOnTheDisksOfBrokers` replaces the simulator's tests, the expected failure included.

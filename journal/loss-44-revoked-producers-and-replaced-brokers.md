@@ -32,3 +32,8 @@ If only one key is revoked, or no majority of the brokers runs, the survivor sti
 **What remains.** With one revocation, the survivor's inputs are those of security-16: it hears no producer, the brokers confirm its keys, and a gateway relays a heartbeat of the revoked machine.
 Here that heartbeat is honest, and there a thief has signed it. So no rule of the survivor can fix both, and the forgery is the greater harm. `TestSurvivorOfOneRevokedProducerReadsTheGatewaysAtOnce` is expected to fail.
 A revocation whose time is in the future also counts as old until then, so a fast clock on the operator's machine has the same effect. A tolerance for that was not tried.
+
+## Closed by the offline recovery
+
+The running survivor decides nothing any more: `zanzibar recover` reads the disks and the gateways offline. It consults no revocation, so the cutoff and the times in `ca.crt` are deleted. A file with such a time still loads.
+`TestRecoveryKeepsTheBlocksThatOnlyGatewaysHold` replaces the simulator's tests, with none, one and two revocations. Blocks that only gateways hold are still lost if all gateways restart before `collect`.

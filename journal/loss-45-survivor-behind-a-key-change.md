@@ -21,3 +21,8 @@ and replace the signatures of later entries by those of the retired key. The sur
 `TestUnconfirmedSurvivorThatMissedAKeyChangeReadsRestartedBrokers` is expected to fail. On real processes, the finder's script kept 1,150 of 1,150 final payments.
 
 **Cost.** No message or format changes. The entries of a result that spans a missed change are verified up to twice.
+
+## Closed by the offline recovery
+
+The running survivor decides nothing any more: `zanzibar recover` reads the disks and the gateways offline. It takes the keys from the chain's own records, so `linkauth/logged_changes.go` is deleted.
+`TestRecoveryKeepsTheBlocksAfterAKeyChangeThatTheSurvivorMissed` replaces the simulator's tests, the expected failure included, and also replaces the keys of all brokers.

@@ -39,7 +39,7 @@ An earlier fix recovered the senders of such entries and withheld the vote. It s
 | `TestUnconfirmedAppendIsStoredOnlyOnceAHeartbeatCoversIt` | The broker's quarantine |
 | `TestSurvivorThatOnlyGatewaysConfirmKeepsTheNewestPreconfirmation`, `TestSurvivorThatOnlyGatewaysConfirmWaitsForALongFetch` | Ordinary faults |
 
-This fix caused [loss-36](loss-36-revocation-loses-final-blocks.md), whose fix exempts the survivor of two lost disks.
+This fix caused [loss-36](loss-36-revocation-loses-final-blocks.md), whose exemption for the survivor of two lost disks the offline recovery has since replaced.
 The same rules now also apply while only brokers confirm a node: see [security-16](security-16-brokers-confirm-a-retired-key.md).
 
 **Cost.** Messages have version 16. A signed heartbeat carries a certificate, and takes a second signature. The report of a certificate takes two instead of none.

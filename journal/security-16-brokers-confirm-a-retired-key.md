@@ -30,4 +30,4 @@ At first, step 2 also let the quarantined download from a gateway delay a solo e
 **Cost.** Messages have version 17. On a healthy devnet at 50 payments/s, two runs each gave a median latency of 7.6 and 8.2 ms before, and 7.9 and 7.2 ms after.
 After 5 s without a quorum leader, or while its key changes differ from the leader's, a broker acks up to 25 ms later.
 A producer that has had no quorum leader for 5 s, or since its start, ignores the relayed heartbeats of a revoked TLS key even while the brokers run. It takes their entries from the log, but may report them as final only once a peer answers.
-Blocks that only gateways hold then wait for both replacements, as they already did without a majority of the brokers: see [loss-36](loss-36-revocation-loses-final-blocks.md). A restart of the gateways meanwhile lost them. The fix of [loss-44](loss-44-revoked-producers-and-replaced-brokers.md) ends that wait when both peers are revoked.
+Blocks that only gateways hold then wait for both replacements, as they already did without a majority of the brokers: see [loss-36](loss-36-revocation-loses-final-blocks.md). A restart of the gateways meanwhile lost them. The fix of [loss-44](loss-44-revoked-producers-and-replaced-brokers.md) ended that wait when both peers were revoked. The offline recovery has since replaced both exemptions.

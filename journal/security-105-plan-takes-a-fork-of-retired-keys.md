@@ -1,0 +1,10 @@
+# security-105: the recovery's plan took a fork that retired keys had certified
+
+**Found by** the simulator, in the rewritten test of [security-18](security-18-survivor-trusts-two-gateways.md). No release had it.
+
+**Symptom.** Two producers' keys retire at block 15, and five brokers hold the final blocks up to 20. Untrusted gateways supply a fork from block 1 in a later epoch,
+with finality certificates by the retired keys. The plan refused, and with the `--accept-loss-after` that it suggested, it continued from the forged block 4.
+
+**Cause.** A retired key stays valid for the blocks before its change, so the certificates made the fork trusted, and its epoch made it the best.
+
+**Test.** `TestNeitherTheSurvivorNorTheRecoveryTakesABlockOfRetiredKeys` in the simulator.

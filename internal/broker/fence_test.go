@@ -93,7 +93,8 @@ func TestBrokersThatAllLostTheirDisksRecoverOnceAllHaveAnswered(t *testing.T) {
 
 func TestStateOfEveryVersionOpens(t *testing.T) {
 	tip := common.Hash{1}
-	for _, record := range [][]byte{slices.Concat([]byte{1}, tip[:]), slices.Concat([]byte{2}, tip[:], []byte{17, 0xc0})} {
+	version1, version2 := slices.Concat([]byte{1}, tip[:]), slices.Concat([]byte{2}, tip[:], []byte{17, 0xc0})
+	for _, record := range [][]byte{version1, version2} {
 		state, err := DecodeState(record)
 		require.NoError(t, err)
 		require.Equal(t, State{Tip: tip}, state)

@@ -48,7 +48,8 @@ func (m *Machine) receiveRelayedEntry(
 			return known.Height == change.Height && slices.Equal(known.Value, change.Value)
 		}
 		isKeyOfEntry := change.Setting == chain.SettingProducerKey && uint8(change.Index) == entry.Producer
-		return isKeyOfEntry && uint64(change.Height) <= entry.Block && !slices.ContainsFunc(verifiedChanges, isSameChange)
+		isInEffect := uint64(change.Height) <= entry.Block
+		return isKeyOfEntry && isInEffect && !slices.ContainsFunc(verifiedChanges, isSameChange)
 	}
 	r := &m.relayedKeys
 	// A record that has left the tree is abandoned, or is in the ledger.

@@ -20,7 +20,8 @@ func attestAt(network *chainfixture.Network, attested chain.AttestedBlock) *wire
 	for index := range announcement.Attestations {
 		attestation := &announcement.Attestations[index]
 		attestation.Generation = attested.Generation
-		attestation.Signature = network.Producers[index].Sign(chain.DomainKeyAttestation, attested.Block, attestation.Statement())
+		signer := network.Producers[index]
+		attestation.Signature = signer.Sign(chain.DomainKeyAttestation, attested.Block, attestation.Statement())
 	}
 	return addTLSSignatures(announcement)
 }

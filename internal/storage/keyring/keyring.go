@@ -8,7 +8,6 @@ import (
 	"crypto/ed25519"
 	"fmt"
 	"maps"
-	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -27,10 +26,9 @@ type File struct {
 	loaded atomic.Pointer[loadedKeys]
 }
 
-// loadedKeys is immutable. keys are those of signers, in the order of their loading.
+// loadedKeys is immutable.
 type loadedKeys struct {
 	signers map[chain.PublicKey]chain.Signer
-	keys    []chain.PublicKey
 }
 
 // GetSetting returns the setting that replaces the key of node, which is a producer or a broker.
@@ -77,25 +75,22 @@ func (f *File) Reload() error {
 	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	signers, keys, headers := maps.Clone(f.loaded.Load().signers), slices.Clone(f.ListKeys()), buildHeaders(f.node, f.genesis)
+	signers, headers := maps.Clone(f.loaded.Load().signers), buildHeaders(f.node, f.genesis)
 	for index, block := range blocks {
 		publicKey := chain.PublicKey(block.Key[ed25519.SeedSize:])
 		if publicKey != GetKey(chain.Schedule{Genesis: f.genesis}, f.node, 0) && !maps.Equal(block.Headers, headers) {
 			return fmt.Errorf("key %d in %s is not the key that the genesis lists for %s, nor one that was generated to replace it", index+1, f.Path, f.node)
 		}
 		if signers[publicKey] == nil {
-			signers[publicKey], keys = chain.NewSigner(f.genesis, [ed25519.SeedSize]byte(block.Key.Seed())), append(keys, publicKey)
+			signers[publicKey] = chain.NewSigner(f.genesis, [ed25519.SeedSize]byte(block.Key.Seed()))
 		}
 	}
-	f.loaded.Store(&loadedKeys{signers, keys})
+	f.loaded.Store(&loadedKeys{signers})
 	return nil
 }
 
 // FindSigner implements chain.Keyring.
 func (f *File) FindSigner(key chain.PublicKey) chain.Signer { return f.loaded.Load().signers[key] }
-
-// ListKeys returns the loaded keys, oldest first.
-func (f *File) ListKeys() []chain.PublicKey { return f.loaded.Load().keys }
 
 // FindMissingKey returns the first block from firstBlock on for which the file lacks the node's key, if there is one.
 func (f *File) FindMissingKey(schedule chain.Schedule, firstBlock uint64) (block uint64, isMissing bool) {

@@ -10,7 +10,7 @@ import (
 )
 
 // FirstRecoverySeed is the least seed whose run loses two producers for good, and recovers with the real planner.
-const FirstRecoverySeed = 2_000_000_000
+const FirstRecoverySeed = 3_000_000_000
 
 // disaster is the loss of two producers, and of any number of brokers.
 type disaster struct {
@@ -32,8 +32,8 @@ func (c *cluster) loseProducers(survivor *node, lostBrokers nodeSet) *disaster {
 	return d
 }
 
-// planRecovery collects, fences and plans. The operator trusts the gateways, and then accepts a loss, only if the planner
-// refuses otherwise.
+// planRecovery collects, fences and plans. The operator trusts the gateways, and then accepts a loss, only if the
+// planner refuses otherwise.
 func (d *disaster) planRecovery() (*recovery, *planner.Plan, error) {
 	r := d.collectEvidence(d.lost)
 	r.fence()

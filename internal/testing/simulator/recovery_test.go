@@ -115,7 +115,8 @@ func TestRecoveryKeepsTheBlocksThatOnlyGatewaysHold(t *testing.T) {
 				s.startNodes(s.producers)
 				s.advance(3 * time.Second)
 			}
-			require.False(s.t, s.recoverWithoutLoss(d).KeepsPreconfirmations, "no broker's disk is left to guarantee that")
+			plan := s.recoverWithoutLoss(d)
+			require.False(s.t, plan.KeepsPreconfirmations, "no broker's disk is left to guarantee that")
 		})
 	}
 }
@@ -149,7 +150,8 @@ func TestRecoveryKeepsTheBlocksOnTheDisksOfBrokers(t *testing.T) {
 				s.advance(5 * time.Second)
 			}
 			started := s.drawSubset(intact, variant.startedBrokerCount)
-			s.startNodes(s.gateways | started | s.drawSubset(s.brokers&^intact, variant.startedBrokerCount-started.count()))
+			started |= s.drawSubset(s.brokers&^intact, variant.startedBrokerCount-started.count())
+			s.startNodes(s.gateways | started)
 			s.advance(2 * time.Second)
 			survivor.start()
 			s.advance(4 * time.Second)
@@ -172,7 +174,8 @@ func (s scenario) replaceKeysWithout(survivor *node, replaced nodeSet) {
 	s.advance(10 * millisecond)
 }
 
-// No attestation outlasts the power loss, so the running survivor reads nothing. The cases are those of loss-45 and loss-47.
+// No attestation outlasts the power loss, so the running survivor reads nothing.
+// The cases are those of loss-45 and loss-47.
 func TestRecoveryKeepsTheBlocksAfterAKeyChangeThatTheSurvivorMissed(t *testing.T) {
 	t.Parallel()
 	for _, variant := range []struct {
@@ -217,7 +220,8 @@ func (s scenario) forgeChain(survivor *node) (entries []*chain.Entry, certificat
 		}, retired[0])
 		certificate := chain.FinalityCertificate{Block: chain.SummarizeBlock(tip)}
 		for index, signer := range retired {
-			certificate.Signatures = append(certificate.Signatures, chain.SignFinality(certificate.Block, uint8(index), signer))
+			signature := chain.SignFinality(certificate.Block, uint8(index), signer)
+			certificate.Signatures = append(certificate.Signatures, signature)
 		}
 		entries, certificates, parent = append(entries, tip), append(certificates, certificate), tip
 	}
@@ -238,7 +242,8 @@ func TestNeitherTheSurvivorNorTheRecoveryTakesABlockOfRetiredKeys(t *testing.T) 
 		tip := forged[len(forged)-1].Position()
 		heartbeat := &wire.Heartbeat{Tip: tip, Committed: tip, Final: tip, FinalityCertificates: certificates}
 		heartbeat.TLSSignature = s.drawNode(faulty).SignWithTLSKey(heartbeat.GetTLSStatement())
-		heartbeat.Signature = s.signingKeys[s.genesis.ProducerKeys[0]].Sign(chain.DomainHeartbeat, tip.Block, heartbeat.Statement())
+		retired := s.signingKeys[s.genesis.ProducerKeys[0]]
+		heartbeat.Signature = retired.Sign(chain.DomainHeartbeat, tip.Block, heartbeat.Statement())
 		probe, result := &wire.Probe{Tip: tip, Heartbeat: heartbeat}, &wire.FetchResult{Entries: forged}
 		s.startNodes(s.producers | faulty)
 		for range 100 {
@@ -248,12 +253,13 @@ func TestNeitherTheSurvivorNorTheRecoveryTakesABlockOfRetiredKeys(t *testing.T) 
 			}
 			s.advance(20 * millisecond)
 		}
-		require.True(s.t, survivor.keys.IsConfirmed(survivor.readClock()), "the survivor cannot tell that the keys have retired")
+		require.True(s.t, survivor.keys.IsConfirmed(survivor.readClock()), "it cannot tell that the keys retired")
 		require.False(s.t, slices.Contains(survivor.disk.entries, forged[0]), "the forged open is stored")
 
 		r := s.collectEvidence(d.lost)
 		for _, gateway := range s.listIDs(faulty) {
-			source := &planner.Source{Node: gateway, FinalityCertificates: certificates, Store: &planner.MemoryStore{Entries: forged}}
+			store := &planner.MemoryStore{Entries: forged}
+			source := &planner.Source{Node: gateway, FinalityCertificates: certificates, Store: store}
 			r.input.Sources = append(r.input.Sources, source)
 		}
 		r.fence()
@@ -338,7 +344,7 @@ func TestBrokersDropAKeyChangeThatTheChainLacks(t *testing.T) {
 	})
 }
 
-// The producers that the operator takes for lost still run. Brokers 0, 1 and 2 are fenced, and 3 and 4 never hear of it.
+// The producers that the operator takes for lost still run. Brokers 0 to 2 are fenced, and 3 and 4 do not hear of it.
 func TestFencedGenerationGetsNoPreconfirmationAlsoAfterAWipe(t *testing.T) {
 	t.Parallel()
 	s := newScenario(t, 1, nil)

@@ -59,14 +59,17 @@ func TestProducerBehindAKeyChangeStoresNoSignatureOfTheRetiredKey(t *testing.T) 
 			if variant.isReversed {
 				slices.Reverse(results)
 			}
-			heartbeat := &wire.Heartbeat{Producer: 1, Tip: tip.Position(), Committed: tip.Position(), Final: tip.Position()}
+			final := tip.Position()
+			heartbeat := &wire.Heartbeat{Producer: 1, Tip: final, Committed: final, Final: final}
 			heartbeat.TLSSignature = s.nodes[1].SignWithTLSKey(heartbeat.GetTLSStatement())
 			signer := s.nodes[1].newSigner(s.history.finalState.GetSchedule)
 			heartbeat.Signature = signer.Sign(chain.DomainHeartbeat, tip.Block, heartbeat.Statement())
 			probe := &wire.Probe{Tip: tip.Position(), Heartbeat: heartbeat}
 			heal := s.addLinkFault("cut", linkFault{
 				from: victim.toSet(), to: s.producers | s.gateways, isTwoWay: true, lossPercent: 100,
-				matches: func(message wire.Message) bool { return message != probe && !slices.Contains(results, message) },
+				matches: func(message wire.Message) bool {
+					return message != probe && !slices.Contains(results, message)
+				},
 			})
 			startPeers := s.applyToEach(s.producers&^victim.toSet(), (*node).stop)
 			victim.start()
@@ -77,7 +80,7 @@ func TestProducerBehindAKeyChangeStoresNoSignatureOfTheRetiredKey(t *testing.T) 
 				for gateway := range s.iterate(faulty) {
 					s.send(gateway, true, address, probe)
 				}
-				// The results of one round all arrive before the victim executes any of them.
+				// The results all arrive before the victim executes any of them.
 				if round == 5 {
 					resume := victim.pause()
 					for _, result := range results {
@@ -95,7 +98,7 @@ func TestProducerBehindAKeyChangeStoresNoSignatureOfTheRetiredKey(t *testing.T) 
 				require.True(t, verifier.VerifyEntry(entry), "%s has the signature of a retired key", entry.Position())
 			}
 			if !variant.isReversed {
-				require.GreaterOrEqual(t, victim.getProducerStatus().Head.Block+1, changeHeight, "the earlier blocks count")
+				require.GreaterOrEqual(t, victim.getProducerStatus().Head.Block+1, changeHeight, "earlier blocks count")
 			}
 			heal()
 			startPeers()

@@ -41,6 +41,7 @@ func Start(p *shell.Process) error {
 	if err != nil {
 		return err
 	}
+	p.Monitor.Admin.HandleFunc("GET "+gatewayloop.EvidencePath, follower.ServeEvidence)
 	follower.DownloadBlock = state.downloadBlockOrSnapshot
 	shell.DialAll(mesh, wire.RoleProducer, p.Producers, wire.LaneLog, wire.LaneClient)
 	shell.DialAll(mesh, wire.RoleBroker, p.Brokers, wire.LaneLog, wire.LaneClient)

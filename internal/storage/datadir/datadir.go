@@ -110,8 +110,12 @@ func (d *Directory) open(expected identity) error {
 	} else if err != nil {
 		return err
 	}
+	return d.checkIdentity(contents, expected)
+}
+
+func (d *Directory) checkIdentity(contents []byte, expected identity) error {
 	var actual identity
-	err = json.Unmarshal(contents, &actual)
+	err := json.Unmarshal(contents, &actual)
 	switch {
 	case actual.FormatVersion > producerFormatVersion:
 		return fmt.Errorf("%w: version %d, this program reads up to version %d", ErrNewerFormat, actual.FormatVersion, producerFormatVersion)

@@ -43,9 +43,13 @@ type Certificates struct {
 func OpenCertificates(directory string, brokerCount int) (*Certificates, error) {
 	_, err := diskio.PrepareDirectory(directory)
 	return &Certificates{
-		directory: directory, slotBytes: certificateHeaderBytes + maxSignedPrefixBytes*(brokerCount+1),
+		directory: directory, slotBytes: getCertificateSlotBytes(brokerCount),
 		overwrittenCorruptPaths: map[string]bool{}, syncPath: diskio.SyncPath,
 	}, err
+}
+
+func getCertificateSlotBytes(brokerCount int) int {
+	return certificateHeaderBytes + maxSignedPrefixBytes*(brokerCount+1)
 }
 
 func (c *Certificates) locateSlot(number uint64, suffix string) (path string, offset int64) {

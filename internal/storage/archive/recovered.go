@@ -1,0 +1,49 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/zamora-pay/zanzibar/internal/base/diskio"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+)
+
+// RecoveredChain is the final part of the chain that a recovery from lost producers has selected.
+type RecoveredChain struct {
+	// SnapshotPath holds the ledger after block SnapshotHeight.
+	SnapshotPath   string
+	SnapshotHeight uint64
+	// VisitBlocks passes the final blocks after the snapshot to its argument, in order.
+	VisitBlocks          func(func(*chain.Block) error) error
+	Certificates         []chain.BlockCertificates
+	FinalityCertificates []chain.FinalityCertificate
+}
+
+// ImportRecovered makes the archive of a stopped producer reach the last block of recovered without its peers. The
+// archive must hold no block of another chain. The producer copies the earlier history after its start.
+func (s *Store) ImportRecovered(ctx context.Context, recovered RecoveredChain) error {
+	if err := diskio.WriteFile(s.getPath(incompleteName), func(io.Writer) error { return nil }); err != nil {
+		return err
+	}
+	if height := recovered.SnapshotHeight; height > 0 && height >= s.state.GetSnapshotHeight() {
+		// This also replaces a corrupt file of the same height.
+		if err := s.state.ImportSnapshot(recovered.SnapshotPath, height); err != nil {
+			return fmt.Errorf("store the snapshot of block %d: %w", height, err)
+		}
+	}
+	writer := s.blocks.NewBulkWriter()
+	defer writer.Close()
+	err := recovered.VisitBlocks(func(block *chain.Block) error {
+		if _, err := s.blocks.ReadEncodedBlock(block.Number()); err == nil {
+			return ctx.Err()
+		}
+		return errors.Join(ctx.Err(), writer.Append(ctx, block))
+	})
+	if err != nil {
+		return err
+	}
+	return errors.Join(
+		writer.Finish(ctx), s.certificates.Write(recovered.Certificates), s.finality.Write(recovered.FinalityCertificates))
+}

@@ -1,0 +1,63 @@
+package history
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+)
+
+// The functions here open files for reading alone. They create, finish and delete nothing, take a missing directory
+// for an empty one, and may run beside the node that owns the files.
+
+// InspectBlocks is OpenBlocks for reading. It salvages no block that follows a corrupt header of an active file.
+func InspectBlocks(directory string, logger *slog.Logger) (*Blocks, error) {
+	entries, err := os.ReadDir(directory)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	blocks := &Blocks{directory: directory, logger: logger}
+	for _, entry := range entries {
+		name := entry.Name()
+		var first uint64
+		if numbers, isFinished := parseRangeName(name, finishedSuffix); isFinished {
+			blocks.insertFile(&blockFile{blocks: numbers, name: name})
+		} else if _, err := fmt.Sscanf(name, "%d", &first); err == nil && filepath.Ext(name) == filepath.Ext(activeNameFormat) {
+			if err := blocks.inspectActiveFile(name, first); err != nil && !errors.Is(err, fs.ErrNotExist) {
+				return nil, fmt.Errorf("read block file %s: %w", name, err)
+			}
+		}
+	}
+	blocks.rebuildCoverage()
+	return blocks, nil
+}
+
+func (b *Blocks) inspectActiveFile(name string, first uint64) error {
+	file, err := os.Open(filepath.Join(b.directory, name))
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	var offsets []int64
+	for _, record := range scanBlockRecords(file, info.Size(), first) {
+		offsets = append(offsets, record.offset)
+	}
+	if len(offsets) > 0 {
+		b.insertFile(&blockFile{blocks: Range{first, first + uint64(len(offsets)) - 1}, name: name, offsets: offsets})
+	}
+	return checkBlockFormat(file)
+}
+
+// InspectCertificates is OpenCertificates for reading.
+func InspectCertificates(directory string, brokerCount int) *Certificates {
+	return &Certificates{directory: directory, slotBytes: getCertificateSlotBytes(brokerCount)}
+}
+
+// InspectFinalityFiles is OpenFinalityFiles for reading.
+func InspectFinalityFiles(directory string) *FinalityFiles { return &FinalityFiles{directory: directory} }

@@ -171,3 +171,61 @@ upgrade_nodes() {
 	for name in $(list_nodes); do wait_until_ready "$name" || return; done
 	return $status
 }
+
+# run_recover_step NAME ARGUMENTS runs a step of `zanzibar recover` on a node, with the evidence directory in its bundle.
+run_recover_step() {
+	run_on_node "$1" "sudo -u zanzibar zanzibar recover $2 --config /var/lib/zanzibar/$1/node.toml /var/lib/zanzibar/$1/evidence" </dev/null
+}
+
+# fetch_evidence NAME merges a node's evidence into ./evidence. It takes no file that is named after another node, because
+# a gateway must not speak for a broker, and snapshots only from a producer.
+fetch_evidence() {
+	local name names file pattern="^$1\.[0-9a-f]+\.evidence\$"
+	[[ $1 != producer-* ]] || pattern+='|^[0-9]+\.[0-9a-f]+\.snapshot$'
+	mkdir -p evidence && names=$(run_on_node "$1" "sudo -u zanzibar ls /var/lib/zanzibar/$1/evidence" </dev/null) || return
+	for name in $(grep -E "$pattern" <<<"$names"); do
+		file=evidence/$name
+		[[ -e $file ]] || { run_on_node "$1" "sudo -u zanzibar cat /var/lib/zanzibar/$1/$file" </dev/null >"$file.tmp" && mv "$file.tmp" "$file"; } || return
+	done
+}
+
+# collect_evidence LOST collects every node that it reaches, and then stops and fences the producers and the brokers.
+# LOST lists the lost nodes, separated by commas. It continues after a failure: the plan refuses for a node that is missing.
+collect_evidence() {
+	local name status=0 lost=${1-}
+	if (($(tr , '\n' <<<"$lost" | sort -u | grep -cFx "$(list_nodes producer)") * 2 <= $(list_nodes producer | wc -l))); then
+		echo "expected a list with a majority of the producers, such as producer-0,producer-1" >&2
+		return 1
+	fi
+	for name in $(list_nodes gateway) $(list_nodes broker) $(list_nodes producer); do
+		{ run_recover_step "$name" collect && fetch_evidence "$name"; } || { echo "$name is not collected" >&2; status=1; }
+	done
+	for name in $(list_nodes producer) $(list_nodes broker); do
+		{
+			run_on_node "$name" "sudo systemctl stop zanzibar-$name" </dev/null &&
+				run_recover_step "$name" "fence --lost $lost" && fetch_evidence "$name"
+		} || { echo "$name is not fenced" >&2; status=1; }
+	done
+	return $status
+}
+
+# send_evidence NAME FILE... copies files of ./evidence to a node.
+send_evidence() {
+	tar -c -C evidence "${@:2}" |
+		run_on_node "$1" "sudo -u zanzibar sh -c 'umask 077 && cd /var/lib/zanzibar/$1 && mkdir -p evidence && tar -x -C evidence'"
+}
+
+# apply_plan applies evidence/plan.json, and starts the producers and the brokers once every producer has it.
+# A broker that it does not reach learns the plan from the others.
+apply_plan() {
+	local name started=()
+	[[ -e evidence/plan.json ]] || { echo "there is no evidence/plan.json: run zanzibar recover plan" >&2; return 1; }
+	for name in $(list_nodes producer); do
+		send_evidence "$name" . && run_recover_step "$name" apply || return
+	done
+	for name in $(list_nodes broker); do
+		if send_evidence "$name" plan.json && run_recover_step "$name" apply; then started+=("$name"); else echo "$name has no plan" >&2; fi
+	done
+	for name in "${started[@]}" $(list_nodes producer); do start_node "$name" || return; done
+	for name in $(list_nodes producer); do wait_until_ready "$name" || return; done
+}

@@ -23,6 +23,7 @@ func newDevnetCommand() *cobra.Command {
 	}
 	command.PersistentFlags().StringVar(&directory, "dir", devnet.DefaultDirectory, "`directory` of the devnet's chain, logs and devnet.json")
 	command.AddCommand(newDevnetUpCommand(&directory), newDevnetFaultCommand(&directory), newDevnetBundlesCommand(&directory))
+	command.AddCommand(newDevnetRecoverCommand(&directory))
 	return command
 }
 

@@ -157,20 +157,14 @@ func requireChainReplaced(t *testing.T, connection *client.Client, name, cursor 
 	}
 }
 
-// restoreAllProducers follows "All producers lost" of docs/operations.md, so that the backup is the only source of the chain.
+// restoreAllProducers recovers with the backup as the only source of the chain.
 func restoreAllProducers(t *testing.T, cluster *devnettest.Devnet) {
 	cluster.Fault("wipe", "gateways,brokers,producers")
 	producers := cluster.ReadManifest().ListNodes("producer")
 	for _, producer := range producers {
 		runCommand(t, cluster, "restore", "--config", producer.ConfigFile, filepath.Join(cluster.Directory, backupName))
 	}
-	cluster.Fault("start", "producers")
-	for _, producer := range producers[:2] {
-		waitForHeights(t, newClient(t, producer.RPCURL), func(current heights) bool { return current.SealedHeight > current.FinalHeight })
-		cluster.Fault("stop", producer.Name)
-		runCommand(t, cluster, "clear-recovery-mark", "--config", producer.ConfigFile, "--accept-data-loss")
-		cluster.Fault("start", producer.Name)
-	}
-	cluster.Fault("start", "brokers,gateways")
+	runCommand(t, cluster, "devnet", "recover", "--dir", cluster.Directory, "--lost", "producer-0,producer-1,producer-2")
+	cluster.Fault("start", "gateways")
 	cluster.WaitUntilPreconfirming()
 }

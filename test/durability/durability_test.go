@@ -225,7 +225,7 @@ func (s *scenario) restoreOneProducer() {
 	s.applyTransientFault()
 }
 
-// restartChain follows "All producers lost" of docs/operations.md, and then restores a later backup of the lost chain on one producer.
+// restartChain recovers from a backup, and then restores a later backup of the lost chain on one producer.
 func (s *scenario) restartChain() {
 	usedPath := s.writeBackup(lostBlockCount)
 	s.recordChange(distantNoticeBlockCount)
@@ -239,15 +239,9 @@ func (s *scenario) restartChain() {
 	for _, name := range producers {
 		height = s.restoreBackup(name, usedPath)
 	}
-	s.Fault("start", "producers")
-	for _, name := range s.shuffleProducers()[:2] {
-		s.waitForHeights(name, "seals provisional blocks", func(current heights) bool { return current.SealedHeight > current.FinalHeight })
-		s.Fault("stop", name)
-		s.runCommand("clear-recovery-mark", "--config", s.GetNode(name).ConfigFile, "--accept-data-loss")
-		s.Fault("start", name)
-	}
-	s.Fault("start", "brokers,gateways")
-	s.runCommand("change", "submit", publishedPath, "--dir", s.Directory)
+	lost := "producer-0,producer-1,producer-2"
+	s.runCommand("devnet", "recover", "--dir", s.Directory, "--lost", lost, "--changes", publishedPath)
+	s.Fault("start", "gateways")
 	s.waitUntilHealthy()
 	require.Equal(s.t, publishedChanges, s.listChanges())
 	s.lostPayments = s.forgetAfter(height)

@@ -74,7 +74,7 @@ func TestBackupOfAReplacedChainIsNotServed(t *testing.T) {
 		c.destroyMachine(node.String())
 	}
 	c.restartChain("earlier.backup")
-	// A cleared producer needs the answer of producer-2, which is about to be destroyed.
+	// A recovered producer needs the answer of producer-2, which is about to be destroyed.
 	for _, name := range producers {
 		c.waitUntilReady(name)
 	}

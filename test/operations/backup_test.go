@@ -17,27 +17,15 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/storage/changefile"
 )
 
-// restartChain follows "All producers lost" from step 2 on. All nodes must be stopped.
+// restartChain recovers from a backup alone, with an empty change list. All nodes must be stopped.
 func (c *cluster) restartChain(backupPath string) {
-	for _, name := range producers {
-		c.runCommand("restore", "--config", getConfigurationPath(name), backupPath)
-		c.startNode(name)
-	}
-	for _, name := range producers[:2] {
-		c.waitForReport(name, "sealing provisional blocks", func(report *monitoring.Report) bool {
-			return report.Gateway.SealedHeight > report.Gateway.FinalHeight
-		})
-		c.stopNode(name)
-		c.runCommand("clear-recovery-mark", "--config", getConfigurationPath(name), "--accept-data-loss")
-		c.startNode(name)
-	}
-	for _, names := range [][]string{producers, brokers, gateways} {
-		for _, name := range names {
-			if c.processes[name] == nil {
-				c.startNode(name)
-			}
-		}
-	}
+	c.runCommand("restore", "--config", getConfigurationPath(producers[0]), backupPath)
+	require.NoError(c.t, os.RemoveAll(filepath.Join(c.directory, evidenceDirectory)))
+	c.writeFile("changes.json", "[]")
+	lost := slices.Concat(producers, brokers, gateways)
+	c.fenceNodes(lost)
+	c.runCommand(formatPlanCommand(lost)...)
+	c.applyPlan()
 }
 
 // The key of broker-0 changes so late that the restored chain can record the same change again. That of broker-1 does not.
@@ -92,13 +80,13 @@ func TestSubmitRecordsNoCancelledChangeWithoutItsCancellation(t *testing.T) {
 	c.recordChange("mistaken.json", 10_000, "--base-fee", "7")
 	height := c.getFinalHeight("gateway-0") + chain.MinNoticeBlockCount + 12
 	c.recordChange("cancellation.json", height, "--base-fee", "8")
-	c.writeFile("changes.json", c.runCommand("change", "list", "--json", "--dir", "cluster"))
+	c.writeFile("published.json", c.runCommand("change", "list", "--json", "--dir", "cluster"))
 	for _, name := range slices.Concat(producers, brokers, gateways) {
 		c.destroyMachine(name)
 	}
 	c.restartChain("chain.backup")
 	c.waitUntilFinal(height - chain.MinNoticeBlockCount)
-	c.requireRefusal("was cancelled by change 2", "change", "submit", "changes.json", "--dir", "cluster")
+	c.requireRefusal("was cancelled by change 2", "change", "submit", "published.json", "--dir", "cluster")
 	assert.Contains(t, c.runCommand("change", "list", "--dir", "cluster"), "the configuration of its genesis")
 }
 

@@ -214,7 +214,12 @@ func (c *cluster) stopNode(name string) {
 	require.NoError(c.t, c.signalProcess(name, syscall.SIGTERM), name)
 }
 
-func (c *cluster) killNode(name string) { _ = c.signalProcess(name, syscall.SIGKILL) }
+// killNode kills a node if it runs.
+func (c *cluster) killNode(name string) {
+	if c.processes[name] != nil {
+		_ = c.signalProcess(name, syscall.SIGKILL)
+	}
+}
 
 // destroyMachine kills a node and deletes its data directory.
 func (c *cluster) destroyMachine(name string) {

@@ -54,7 +54,9 @@ func (f *Loop) listEvidence() (held heldEvidence) {
 	first := view.Final.Block + 1 - uint64(len(view.Blocks))
 	for block := first; block <= max(best.Block, view.Head().Block); block++ {
 		held.certificates = append(held.certificates, replica.GetCertificates(block))
-		//FINALITY
+		if certificate, isHeld := tree.GetFinalityCertificate(block); isHeld {
+			held.finalityCertificates = append(held.finalityCertificates, certificate)
+		}
 	}
 	return held
 }

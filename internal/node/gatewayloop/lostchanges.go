@@ -57,7 +57,7 @@ func (b *backend) WatchLostChanges(path string) {
 			if len(stored.Changes) > 0 && !final.Contains(storedHash) {
 				keyError := checkNoRetiredKey(final, stored)
 				if keyError != nil {
-					keyError = fmt.Errorf("%w; see \"All producers lost\" in docs/operations.md, and %s", keyError, path)
+					keyError = fmt.Errorf("%w; see \"Recover from lost producers\" in docs/operations.md, and %s", keyError, path)
 				}
 				f.Monitor.RetiredKeyError.Store(&keyError)
 				if next, isPossible := findNextLostChange(view.GetSchedule(f.Genesis), stored, view.Head().Block); isPossible {

@@ -5,9 +5,16 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
+	"os"
+	"path/filepath"
 
 	"github.com/zamora-pay/zanzibar/internal/base/diskio"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/state/ledger"
+	"github.com/zamora-pay/zanzibar/internal/storage/archive/statefiles"
+	"github.com/zamora-pay/zanzibar/internal/storage/datadir"
+	"github.com/zamora-pay/zanzibar/internal/storage/history"
 )
 
 // RecoveredChain is the final part of the chain that a recovery from lost producers has selected.
@@ -46,4 +53,35 @@ func (s *Store) ImportRecovered(ctx context.Context, recovered RecoveredChain) e
 	}
 	return errors.Join(
 		writer.Finish(ctx), s.certificates.Write(recovered.Certificates), s.finality.Write(recovered.FinalityCertificates))
+}
+
+// InspectNewestSeal returns the newest readable seal of the archive in directory, or the zero position. It changes
+// nothing, whereas Open would create the directory, which a restore then refuses.
+func InspectNewestSeal(directory string, genesis *chain.Genesis, logger *slog.Logger) (chain.Position, error) {
+	var newest chain.Position
+	for _, path := range statefiles.ListSnapshotPaths(directory) {
+		file, err := os.Open(path)
+		if err != nil {
+			return newest, err
+		}
+		if seal, err := ledger.ReadSnapshotSeal(file, genesis); err == nil {
+			newest = chain.MaxPosition(newest, seal.Position())
+		}
+		_ = file.Close()
+	}
+	blocks, err := history.InspectBlocks(filepath.Join(directory, datadir.BlocksName), logger)
+	if err != nil {
+		return newest, err
+	}
+	// A failed read removes a corrupt block from the coverage.
+	for blocks.GetCoverage().GetHeight() > newest.Block {
+		seal, err := blocks.ReadSeal(blocks.GetCoverage().GetHeight())
+		if !errors.Is(err, history.ErrMissing) {
+			if err == nil {
+				newest = seal.Position()
+			}
+			return newest, err
+		}
+	}
+	return newest, nil
 }

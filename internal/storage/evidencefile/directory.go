@@ -71,7 +71,11 @@ func AddSnapshot(directory, path string, genesis *chain.Genesis) (chain.Position
 		return chain.Position{}, err
 	}
 	return seal.Position(), diskio.WriteFile(GetSnapshotPath(directory, seal.Position()), func(copied io.Writer) error {
-		return ledger.VerifySnapshot(io.TeeReader(source, copied), genesis)
+		if err := ledger.VerifySnapshot(io.TeeReader(source, copied), genesis); err != nil {
+			return err
+		}
+		_, err := io.Copy(copied, source)
+		return err
 	})
 }
 

@@ -60,4 +60,6 @@ func InspectCertificates(directory string, brokerCount int) *Certificates {
 }
 
 // InspectFinalityFiles is OpenFinalityFiles for reading.
-func InspectFinalityFiles(directory string) *FinalityFiles { return &FinalityFiles{directory: directory} }
+func InspectFinalityFiles(directory string) *FinalityFiles {
+	return &FinalityFiles{directory: directory}
+}

@@ -182,10 +182,11 @@ func (p *Plan) describeSources(usedGeneration uint64) {
 			IsCollected: in.hasSource(node, func(*Source) bool { return true }),
 			IsFenced:    node.Role != wire.RoleGateway && in.hasSource(node, isFenced),
 		}
-		described.IsWitness = node.Role == wire.RoleBroker && !described.IsLost &&
+		isDamaged := in.hasSource(node, func(source *Source) bool { return isFenced(source) && !source.IsIntact })
+		described.IsWitness = node.Role == wire.RoleBroker && !described.IsLost && !isDamaged &&
 			in.hasSource(node, func(source *Source) bool {
 				oldest, hasEntries := p.graph.oldestBlocks[source]
-				return isFenced(source) && source.IsIntact && hasEntries && oldest <= p.Root.Block+1
+				return isFenced(source) && hasEntries && oldest <= p.Root.Block+1
 			})
 		if described.IsWitness {
 			p.WitnessCount++

@@ -66,13 +66,14 @@ func (p *Plan) checkProducer(target Producer) error {
 	if err != nil {
 		return err
 	}
-	if generation := chain.GetGeneration(stored.Promised); generation >= p.Generation {
-		isUnused := generation == p.Generation && chain.GetEpochInGeneration(stored.Promised) == 0
-		if isUnused && stored.Accepted == p.Best && !stored.NeedsRecovery {
-			return ErrAlreadyApplied
-		}
+	firstEpoch := chain.GetNextGenerationEpoch(0, p.Generation)
+	if stored.Promised > firstEpoch {
 		return fmt.Errorf("%w: the producer has promised epoch %d of generation %d",
-			ErrAlreadyVoted, chain.GetEpochInGeneration(stored.Promised), generation)
+			ErrAlreadyVoted, chain.GetEpochInGeneration(stored.Promised), chain.GetGeneration(stored.Promised))
+	}
+	hasState := stored.Promised == firstEpoch && stored.Accepted == p.Best && !stored.NeedsRecovery
+	if hasState && p.isHeldBy(target.Stored.Entries) {
+		return ErrAlreadyApplied
 	}
 	for _, entry := range target.Stored.Entries {
 		if !isCoveredByFinal(entry.Position(), p.Base) && p.graph.vertices[entry.Hash] == nil {
@@ -92,6 +93,19 @@ func (p *Plan) checkProducer(target Producer) error {
 			ErrDiskChanged, final.Block, p.Final.Block)
 	}
 	return nil
+}
+
+// isHeldBy reports whether entries hold the tip, the restored changes and a seal of Height. Another plan of the same
+// generation may have the same best.
+func (p *Plan) isHeldBy(entries []*chain.Entry) bool {
+	hasEntry := func(matches func(*chain.Entry) bool) bool { return slices.ContainsFunc(entries, matches) }
+	recordsLastChange := func(entry *chain.Entry) bool {
+		return entry.Kind == chain.KindNotice && entry.ConfigChange() != nil &&
+			entry.ConfigChange().ComputeHash() == p.Changes[len(p.Changes)-1].ComputeHash()
+	}
+	return chain.GetGreatestHeight(entries) >= p.Height &&
+		(p.Tip == p.Final || hasEntry(func(entry *chain.Entry) bool { return entry.Hash == p.Tip.Hash })) &&
+		(p.RestoredChangeCount == 0 || hasEntry(recordsLastChange))
 }
 
 // selectStoredEntries returns what a producer keeps for resubmission: its entries up to the base, and its later batches
@@ -139,11 +153,15 @@ func (p *Plan) buildVoidBlocks(target Producer) []*chain.Entry {
 		block = append(block, entry)
 		tip = entry
 	}
-	open := chain.NewChildHeader(tip, chain.KindOpen)
+	schedule := chain.Schedule{Genesis: p.input.Genesis, Changes: p.Changes}
+	newHeader := func(kind chain.Kind) chain.EntryHeader {
+		return schedule.NewChildHeader(tip, kind, func() uint64 { return target.UnixTime })
+	}
+	open := newHeader(chain.KindOpen)
 	open.Solo, open.Producer = true, target.Index
 	add(chain.NewOpen(open, target.Signer))
 	for _, change := range p.Changes[len(p.Changes)-p.RestoredChangeCount:] {
-		add(chain.NewConfigChangeEntry(chain.NewChildHeader(tip, chain.KindNotice), &change, target.Signer))
+		add(chain.NewConfigChangeEntry(newHeader(chain.KindNotice), &change, target.Signer))
 	}
 	builder := commitment.NewBuilder()
 	builder.Reset(&p.openRoots.State)
@@ -154,7 +172,7 @@ func (p *Plan) buildVoidBlocks(target Producer) []*chain.Entry {
 	}
 	for tip.Kind != chain.KindSeal || tip.Block < p.Height {
 		parameters.VoidIndex = chain.FindVoidIndex(block, true)
-		add(chain.NewSeal(chain.NewChildHeader(tip, chain.KindSeal), parameters, target.Signer))
+		add(chain.NewSeal(newHeader(chain.KindSeal), parameters, target.Signer))
 		parameters.Parent, parameters.Roots = tip.Seal(), emptyRoots
 		block = nil
 	}

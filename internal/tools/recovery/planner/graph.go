@@ -130,7 +130,11 @@ func buildGraph(in *Input, baseSeal *chain.Entry, baseSchedule chain.Schedule) (
 }
 
 func (g *graph) addSource(source *Source, isTrusted bool) error {
-	greatestEpoch := max(source.Promised, source.Accepted.Epoch, source.Final.Epoch)
+	greatestEpoch := max(source.Accepted.Epoch, source.Final.Epoch)
+	// An applied plan promises the first epoch of its generation, which nobody leads.
+	if chain.GetEpochInGeneration(source.Promised) > 0 {
+		greatestEpoch = max(greatestEpoch, source.Promised)
+	}
 	err := source.Store.VisitEntries(func(entry *chain.Entry, locator int64) error {
 		greatestEpoch = max(greatestEpoch, entry.Epoch)
 		if oldest, hasEntry := g.oldestBlocks[source]; !entry.Solo && (!hasEntry || entry.Block < oldest) {

@@ -68,6 +68,10 @@ func TestUnaccountedNodesAreRefused(t *testing.T) {
 	replacement.IsIntact = false
 	s.requireRefusal(ErrSilentNode, "producer-1 (its disk is empty")
 	replacement.IsIntact = true
+	s.requireRefusal(ErrQuorumReadable, "broker-0 is fenced already")
+	for _, broker := range s.brokers {
+		broker.Fence = 0
+	}
 	s.requireRefusal(ErrQuorumReadable, "start producers")
 	s.Lost = append(s.Lost, replacement.Node)
 
@@ -75,7 +79,7 @@ func TestUnaccountedNodesAreRefused(t *testing.T) {
 	s.requireRefusal(ErrNotFenced, "stop producer-0")
 	s.survivor.Fence = testFence
 	s.requirePlan()
-	replacement.Promised = chain.GetNextGenerationEpoch(0, testFence)
+	replacement.Promised = chain.GetNextGenerationEpoch(0, testFence) + 1
 	s.requireRefusal(ErrNotFenced, "stop producer-0")
 
 	s.Lost = append(s.Lost, wire.Gateway(7))

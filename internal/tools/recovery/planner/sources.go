@@ -60,11 +60,22 @@ func (in *Input) checkNodes() error {
 		return fmt.Errorf("%w: %s; collect from each original disk, or name the node in --lost",
 			ErrSilentNode, strings.Join(silent, ", "))
 	}
-	if in.Genesis.Members().HasQuorum(survivors) {
-		return fmt.Errorf("%w: start producers %s and replace the others, which loses nothing",
-			ErrQuorumReadable, survivors)
+	if !in.Genesis.Members().HasQuorum(survivors) {
+		return nil
 	}
-	return nil
+	var greatestEpoch uint64
+	for _, source := range in.Sources {
+		if source.Node.Role == wire.RoleProducer {
+			greatestEpoch = max(greatestEpoch, source.Promised)
+		}
+	}
+	for _, source := range in.Sources {
+		if source.Node.Role == wire.RoleBroker && source.Fence > chain.GetGeneration(greatestEpoch) {
+			return fmt.Errorf("%w, but %s is fenced already, and only a plan ends that; "+
+				"name the same producers in --lost as for the fence: their evidence still counts", ErrQuorumReadable, source.Node)
+		}
+	}
+	return fmt.Errorf("%w: start producers %s and replace the others, which loses nothing", ErrQuorumReadable, survivors)
 }
 
 // selectGeneration returns the greatest fence. Each surviving producer needs a fence above usedGeneration, which shows

@@ -1,0 +1,112 @@
+package recovery
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/zamora-pay/zanzibar/internal/broker"
+	"github.com/zamora-pay/zanzibar/internal/node/brokernode"
+	"github.com/zamora-pay/zanzibar/internal/node/config"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
+	"github.com/zamora-pay/zanzibar/internal/storage/datadir"
+	"github.com/zamora-pay/zanzibar/internal/storage/entrystore"
+	"github.com/zamora-pay/zanzibar/internal/tools/recovery/planner"
+)
+
+// openStoppedNode locks the data directory of a producer or a broker.
+func openStoppedNode(node *config.Node) (*datadir.Directory, error) {
+	if !node.ID.Role.HasSigningKey() {
+		return nil, fmt.Errorf("the configuration is that of %s, expected a producer or a broker", node.ID)
+	}
+	directory, err := datadir.Open(node.DataDirectory, node.ID, node.Genesis.ComputeHash())
+	if errors.Is(err, datadir.ErrInUse) {
+		return nil, fmt.Errorf("%w; stop %s first", err, node.ID)
+	}
+	return directory, err
+}
+
+// CheckLost fails if the producers that are not in lost form a quorum.
+func CheckLost(genesis *chain.Genesis, lost []wire.NodeID) error {
+	members := genesis.Members()
+	survivors := members.Members().Filter(func(index uint8) bool { return !slices.Contains(lost, wire.Producer(index)) })
+	if members.HasQuorum(survivors) {
+		return fmt.Errorf("%w: --lost leaves producers %s; start those and replace the others, which loses nothing",
+			planner.ErrQuorumReadable, survivors)
+	}
+	return nil
+}
+
+// Fence collects a stopped producer or broker for the last time. A broker first stores a new generation, below which
+// it acknowledges nothing from then on. lost must leave no quorum of producers, because only a recovery ends a fence.
+//
+// Nodes on different machines may choose different generations. The plan takes the greatest.
+func (e Evidence) Fence(
+	ctx context.Context, node *config.Node, lost []wire.NodeID, unixTime uint64,
+) (_ *Collection, err error) {
+	if err := CheckLost(node.Genesis, lost); err != nil {
+		return nil, err
+	}
+	directory, err := openStoppedNode(node)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, directory.Close()) }()
+	if node.ID.Role == wire.RoleBroker {
+		if err := e.fenceBroker(ctx, node, directory, unixTime); err != nil {
+			return nil, fmt.Errorf("fence %s: %w", node.ID, err)
+		}
+	}
+	return e.collect(ctx, node.Genesis, node.ID.String(), func(c *collector) error {
+		err := c.addNode(node, directory)
+		if node.ID.Role == wire.RoleProducer {
+			c.Summary.Fence = selectGeneration(max(c.greatestEpoch, c.Promised, c.Final.Epoch), unixTime)
+		}
+		return err
+	})
+}
+
+func selectGeneration(greatestEpoch, unixTime uint64) uint64 {
+	return chain.GetGeneration(chain.GetNextGenerationEpoch(greatestEpoch, unixTime))
+}
+
+// brokerDisk describes the entry store of a stopped broker.
+type brokerDisk struct {
+	fence, greatestEpoch uint64
+	isDamaged            bool
+}
+
+func (e Evidence) inspectBroker(directory *datadir.Directory) (disk brokerDisk, _ error) {
+	contents, err := entrystore.Visit(directory.EntriesPath(), e.Logger, func(entry *chain.Entry) {
+		disk.greatestEpoch = max(disk.greatestEpoch, entry.Epoch)
+	})
+	if err != nil {
+		return disk, err
+	}
+	state, err := broker.DecodeState(contents.State)
+	disk.fence, disk.isDamaged = state.FenceGeneration, contents.IsDamaged
+	return disk, err
+}
+
+func (e Evidence) fenceBroker(ctx context.Context, node *config.Node, directory *datadir.Directory, now uint64) error {
+	disk, err := e.inspectBroker(directory)
+	if err != nil || disk.fence > chain.GetGeneration(disk.greatestEpoch) {
+		// An unused fence stays. Raising it could pass the generation of a plan that exists already.
+		return err
+	}
+	generation := selectGeneration(disk.greatestEpoch, now)
+	if disk.isDamaged {
+		// The write of the fence repairs the store, after which nothing shows that it may lack an acknowledged entry.
+		_, err := e.collect(ctx, node.Genesis, node.ID.String(), func(c *collector) error {
+			err := c.addNode(node, directory)
+			c.Summary.Fence = generation
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return brokernode.Fence(directory, generation, e.Logger)
+}

@@ -17,6 +17,7 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/storage/entrystore"
 	"github.com/zamora-pay/zanzibar/internal/storage/evidencefile"
+	"github.com/zamora-pay/zanzibar/internal/tools/checker"
 )
 
 // startWithLaggingSurvivor returns a running cluster whose survivor was killed after a few final blocks.
@@ -278,12 +279,9 @@ func TestRecoverKeepsTheSoloChainOfAPrunedSurvivor(t *testing.T) {
 	for _, name := range producers {
 		c.writeFile(getConfigurationPath(name), strings.TrimPrefix(c.readFile(getConfigurationPath(name)), "retention_blocks = 5"))
 	}
-	c.collectNodes(gateways...)
-	// The load checks the gap between blocks while any producer runs, so it ends before the survivor stops.
-	require.NoError(t, c.signalProcess("bench", os.Interrupt), "zanzibar bench")
-	t.Log(load.runCommand("check", "bench.history"))
-
+	stoppedAt := time.Now()
 	output := c.recoverChain(lostProducers)
+	startedAt := time.Now()
 	require.Contains(t, output, fullGuarantee)
 	require.Contains(t, output, "Solo chain kept")
 	for _, name := range producers {
@@ -296,7 +294,25 @@ func TestRecoverKeepsTheSoloChainOfAPrunedSurvivor(t *testing.T) {
 	// The replacements alone now hold the chain and its pruned index.
 	c.stopNode(survivor)
 	c.requirePrunedAnswers("producer-0", pruned)
-	c.startLoad(gateways...).finish()
+	load.waitForConfirmations(gateways...)
+	load.finishAfterFullStop(stoppedAt, startedAt)
+}
+
+// finishAfterFullStop is finish for a run in which all producers were stopped between two times, which the load itself
+// cannot know. Only the gap between blocks depends on that.
+func (l *load) finishAfterFullStop(stoppedAt, startedAt time.Time) {
+	l.t.Helper()
+	l.waitForFinalBlocks(l.targets[0], 2)
+	_ = l.signalProcess("bench", os.Interrupt) // It reports that gap.
+	history, err := checker.ReadFile(filepath.Join(l.directory, "bench.history"))
+	require.NoError(l.t, err)
+	stop, start := stoppedAt.Sub(history.Origin), startedAt.Sub(history.Origin)
+	history.Faults = []checker.Fault{
+		{BeganAt: stop, InForceAt: stop, Action: "stop", From: producers},
+		{BeganAt: start, InForceAt: start, Action: "start", From: producers},
+	}
+	require.NoError(l.t, checker.WriteFile(filepath.Join(l.directory, "stopped.history"), history))
+	l.t.Log(l.runCommand("check", "stopped.history"))
 }
 
 // deployStubs make deploy/functions.sh work on the bundles of a test, which starts and stops the nodes itself.

@@ -50,8 +50,10 @@ func Build(in *Input) (*Plan, error) {
 	if p.graph, err = buildGraph(in, p.baseSeal, accounts.GetSchedule()); err != nil {
 		return nil, err
 	}
-	p.certificates = verifyCertificates(p.graph, in.Sources)
 	p.graph.trustAncestors()
+	p.certificates = verifyCertificates(p.graph, in)
+	p.graph.trustAncestors()
+	p.graph.dismissForks(in.Sources)
 	for executionCount := 1; ; executionCount++ {
 		p.selectChain()
 		if err := p.decide(); err != nil {
@@ -101,8 +103,7 @@ func (p *Plan) selectChain() {
 	p.best = p.root
 	for _, v := range g.listUsableDescendants(p.root) {
 		// A solo seal that is final has been committed by an epoch whose open may be lost.
-		isFinal := v.summary != nil && p.certificates.isFinal[*v.summary]
-		if (!v.isSolo || isFinal) && v.position.Outranks(p.best.position) {
+		if (!v.isSolo || v.isFinal) && v.position.Outranks(p.best.position) {
 			p.best = v
 		}
 	}

@@ -41,7 +41,7 @@ func (p *Plan) decide() (err error) {
 // findFinal returns the newest seal of path that is proven final. Later ones become final in the new generation.
 func (p *Plan) findFinal() *vertex {
 	for _, v := range slices.Backward(p.path[p.path.getIndex(p.root.position.Sequence):]) {
-		if v.summary != nil && p.certificates.isFinal[*v.summary] {
+		if v.isFinal {
 			return v
 		}
 	}
@@ -65,9 +65,9 @@ func (p *Plan) checkLosses() error {
 	for _, v := range p.graph.ordered {
 		switch {
 		case !v.isSigned || v.isSolo || !p.isBeyondBest(v.position):
-		case v.isTrusted:
+		case v.isTrusted && (v.isFirstHand || v.position.Block > p.Final.Block):
 			trusted = selectHigher(trusted, v)
-		case v.kind == chain.KindSeal && v.defect == nil:
+		case !v.isTrusted && v.kind == chain.KindSeal && v.defect == nil && v.position.Block > p.Final.Block:
 			uncertified = selectHigher(uncertified, v)
 		}
 	}

@@ -30,12 +30,17 @@ type vertex struct {
 	position   chain.Position
 	parentHash common.Hash
 	kind       chain.Kind
+	producer   uint8
 	isSolo     bool
 	// copies have distinct signatures. If isSigned is set, the first is valid.
 	copies []entryCopy
 	// isTrusted is set if a trusted source holds the entry or a valid descendant, or if a certificate covers it.
 	isTrusted bool
-	isSigned  bool
+	// isFirstHand is isTrusted by a producer, a broker or a backup alone.
+	isFirstHand bool
+	isSigned    bool
+	// isFinal is set for a seal that a certificate, a producer or a backup proves final.
+	isFinal bool
 	// parent and keys are set once the entry is connected. keys has the changes that its chain has recorded.
 	parent *vertex
 	keys   *chain.Verifier
@@ -149,10 +154,14 @@ func (g *graph) addSource(source *Source, isTrusted bool) error {
 				return fmt.Errorf("%w: more than %d follow block %d; collect a newer backup",
 					ErrTooManyEntries, maxEntryCount, g.base.position.Block)
 			}
-			v = &vertex{position: entry.Position(), parentHash: entry.Parent, kind: entry.Kind, isSolo: entry.Solo}
+			v = &vertex{
+				position: entry.Position(), parentHash: entry.Parent, kind: entry.Kind, producer: entry.Producer,
+				isSolo: entry.Solo,
+			}
 			g.vertices[entry.Hash] = v
 		}
 		v.isTrusted = v.isTrusted || isTrusted
+		v.isFirstHand = v.isFirstHand || !source.isGateway()
 		v.addCopy(entryCopy{source, locator, entry.Signature()})
 		return nil
 	})
@@ -270,6 +279,7 @@ func (g *graph) trustAncestors() {
 	for _, v := range slices.Backward(g.ordered) {
 		if parent := g.vertices[v.parentHash]; parent != nil && v.isTrusted && v.isSigned {
 			parent.isTrusted = true
+			parent.isFirstHand = parent.isFirstHand || v.isFirstHand
 		}
 	}
 }

@@ -4,7 +4,7 @@
 //  2. Entries connect to the base by their hash links. Each needs the signature of the key that the change records
 //     of its own chain give, and that chain must be able to record every change of the published list.
 //  3. Producers, brokers and backups do not lie. An entry that only gateways hold counts if a certificate covers it,
-//     or if the operator trusts one of those gateways.
+//     or if the operator trusts one of those gateways. certificates.go has the exceptions.
 //  4. Best is the connected quorum entry of greatest rank. Every quorum entry that was sent contains each seal that
 //     was committed at a lower rank, so best needs no proof that it was committed itself.
 //  5. A solo chain is kept only if it contains best. The result is executed and checked as in an audit.

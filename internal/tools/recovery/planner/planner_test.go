@@ -272,3 +272,44 @@ func TestProducerDiskRefusals(t *testing.T) {
 		require.ErrorIs(t, err, expected)
 	}
 }
+
+// Retired keys are valid for the blocks before their change, so a thief can sign a fork of those, with certificates.
+func TestCertificatesOfRetiredKeysVouchForNoFork(t *testing.T) {
+	for _, trusted := range [][]wire.NodeID{nil, {wire.Gateway(0)}} {
+		s, branch := newScenario(t)
+		root := addBlocks(branch, 1)
+		s.setSurvivor(branch)
+		fork := branch.Fork(root)
+		fork.OpenEpoch(3000)
+		s.gateway.Certificates = []*chain.Certificate{s.certify(addPayment(fork, 2))}
+		summary := chain.SummarizeBlock(addBlocks(fork, 2))
+		s.gateway.FinalityCertificates = []chain.FinalityCertificate{s.network.SignFinality(summary, 0, 1)}
+		addEntries(fork.Entries[1:], s.gateway)
+		branch.AddConfigChange(s.network.ReplaceKey(20, chain.SettingProducerKey, 1))
+		branch.AddConfigChange(s.network.ReplaceKey(20, chain.SettingProducerKey, 0))
+		s.Changes = s.network.GetSchedule().Changes
+		summary = chain.SummarizeBlock(addBlocks(branch, 21))
+		addEntries(branch.Entries[1:], s.brokers...)
+		s.brokers[0].FinalityCertificates = []chain.FinalityCertificate{s.network.SignFinality(summary, 0, 1)}
+
+		s.Trusted = trusted
+		if trusted != nil {
+			s.requireRefusal(ErrGap, "--accept-loss-after 22")
+			s.AcceptLossAfter = new(uint64(22))
+		}
+		require.Equal(t, branch.Head().Position(), s.requirePlan().Best)
+	}
+}
+
+// A block hash covers no epoch, so a stolen key can put a true final block into entries of a higher rank.
+func TestFinalityCertificateVouchesForNoOtherEntriesOfItsBlock(t *testing.T) {
+	s, branch := newLaggingScenario(t)
+	seal := branch.Blocks[5].SealEntry()
+	fork := branch.Fork(branch.Blocks[4].SealEntry())
+	fork.OpenEpoch(seal.Epoch + 3000)
+	require.Equal(t, chain.SummarizeBlock(seal), chain.SummarizeBlock(addBlocks(fork, 1)))
+	addEntries(branch.Entries[1:], s.brokers...)
+	addEntries(fork.Entries[1:], s.gateway)
+	s.gateway.FinalityCertificates = []chain.FinalityCertificate{s.network.SignFinality(chain.SummarizeBlock(seal), 1, 2)}
+	require.Equal(t, branch.Head().Position(), s.requirePlan().Best)
+}

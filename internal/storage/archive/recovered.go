@@ -22,6 +22,8 @@ type RecoveredChain struct {
 	// SnapshotPath holds the ledger after block SnapshotHeight.
 	SnapshotPath   string
 	SnapshotHeight uint64
+	// OldestBlock is the first block that any producer retains.
+	OldestBlock uint64
 	// VisitBlocks passes the final blocks after the snapshot to its argument, in order.
 	VisitBlocks          func(func(*chain.Block) error) error
 	Certificates         []chain.BlockCertificates
@@ -33,6 +35,12 @@ type RecoveredChain struct {
 func (s *Store) ImportRecovered(ctx context.Context, recovered RecoveredChain) error {
 	if err := diskio.WriteFile(s.getPath(incompleteName), func(io.Writer) error { return nil }); err != nil {
 		return err
+	}
+	// A block counts as pruned only once every peer says so. Without this, two empty disks would wait for each other.
+	if s.IsEmpty() {
+		if err := history.WriteFloor(s.getPath(deletedFloorName), recovered.OldestBlock); err != nil {
+			return err
+		}
 	}
 	if height := recovered.SnapshotHeight; height > 0 && height >= s.state.GetSnapshotHeight() {
 		// This also replaces a corrupt file of the same height.

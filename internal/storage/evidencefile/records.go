@@ -44,14 +44,15 @@ var ErrInvalid = errors.New("invalid evidence")
 type Summary struct {
 	GenesisHash common.Hash `json:"genesisHash"`
 	// Source is the name of a node, or BackupSource.
-	Source   string               `json:"source"`
-	Fence    uint64               `json:"fence"`
-	IsIntact bool                 `json:"isIntact"`
-	Promised uint64               `json:"promised"`
-	Accepted chain.Position       `json:"accepted"`
-	Final    chain.Position       `json:"final"`
-	Snapshot chain.Position       `json:"snapshot"`
-	Changes  []chain.ConfigChange `json:"changes"`
+	Source      string               `json:"source"`
+	Fence       uint64               `json:"fence"`
+	IsIntact    bool                 `json:"isIntact"`
+	Promised    uint64               `json:"promised"`
+	Accepted    chain.Position       `json:"accepted"`
+	Final       chain.Position       `json:"final"`
+	Snapshot    chain.Position       `json:"snapshot"`
+	OldestBlock uint64               `json:"oldestBlock"`
+	Changes     []chain.ConfigChange `json:"changes"`
 }
 
 // BackupSource is the Summary.Source of a backup.

@@ -16,7 +16,6 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 	"github.com/zamora-pay/zanzibar/internal/state/commitment"
 	"github.com/zamora-pay/zanzibar/internal/state/ledger"
-	"github.com/zamora-pay/zanzibar/internal/testing/knownbug"
 	"github.com/zamora-pay/zanzibar/internal/tools/recovery/planner"
 )
 
@@ -262,11 +261,9 @@ func TestNeitherTheSurvivorNorTheRecoveryTakesABlockOfRetiredKeys(t *testing.T) 
 			source := &planner.Source{Node: gateway, FinalityCertificates: certificates, Store: store}
 			r.input.Sources = append(r.input.Sources, source)
 		}
-		r.fence()
-		knownbug.ExpectFailure(s.t, "security-105", func() error {
-			_, err := planner.Build(&r.input)
-			return err
-		})
+		s.applyLosslessPlan(d, r)
+		s.startNodes(s.producers | s.brokers | s.gateways)
+		s.end()
 	})
 }
 

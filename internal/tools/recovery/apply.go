@@ -192,7 +192,7 @@ func (e Evidence) importFinalChain(
 	err = store.ImportRecovered(ctx, archive.RecoveredChain{
 		SnapshotPath: evidencefile.GetSnapshotPath(e.Directory, plan.Base), SnapshotHeight: plan.Base.Block,
 		VisitBlocks: plan.VisitFinalBlocks, Certificates: plan.ListCertificates(),
-		FinalityCertificates: plan.ListFinalityCertificates(),
+		FinalityCertificates: plan.ListFinalityCertificates(), OldestBlock: plan.OldestBlock,
 	})
 	return errors.Join(err, store.Close())
 }

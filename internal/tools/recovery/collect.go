@@ -227,6 +227,9 @@ func (c *collector) addBlockFiles(archivePath string, handleSeal func(*chain.Ent
 	if err != nil {
 		return err
 	}
+	if coverage := blocks.GetCoverage(); len(coverage) > 0 {
+		c.OldestBlock = coverage[0].First
+	}
 	for _, stored := range blocks.GetCoverage() {
 		for number := max(stored.First, c.Snapshot.Block+1); number <= stored.Last && c.ctx.Err() == nil; number++ {
 			block, err := blocks.ReadUndecodedBlock(number)

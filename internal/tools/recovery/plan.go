@@ -121,7 +121,7 @@ func (e Evidence) usePlan(genesis *chain.Genesis, file *planFile, use func(*plan
 		source := &planner.Source{
 			Fence: opened.Fence, IsIntact: opened.IsIntact, Promised: opened.Promised, Accepted: opened.Accepted,
 			Final: opened.Final, Snapshot: opened.Snapshot, Changes: opened.Changes, Certificates: opened.Certificates,
-			FinalityCertificates: opened.FinalityCertificates, Store: opened,
+			FinalityCertificates: opened.FinalityCertificates, OldestBlock: opened.OldestBlock, Store: opened,
 		}
 		if opened.Source != evidencefile.BackupSource {
 			if source.Node, err = wire.ParseNodeID(opened.Source); err != nil || source.Node.Role == wire.RoleVerifier {

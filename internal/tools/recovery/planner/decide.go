@@ -19,6 +19,12 @@ func (p *Plan) decide() (err error) {
 		Base: p.graph.base.position, Root: p.root.position, Final: p.findFinal().position, Best: p.best.position,
 		Tip: tip.position, KeptBlock: p.best.getNextBlock() - 1,
 	}
+	p.OldestBlock = p.Base.Block + 1
+	for _, source := range in.Sources {
+		if source.Node.Role == wire.RoleProducer && source.OldestBlock > 0 {
+			p.OldestBlock = min(p.OldestBlock, source.OldestBlock)
+		}
+	}
 	usedGeneration := max(p.graph.usedGeneration, chain.GetGeneration(p.Best.Epoch))
 	if p.Generation, err = in.selectGeneration(usedGeneration); err != nil {
 		return err

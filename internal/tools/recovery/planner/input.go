@@ -67,6 +67,8 @@ type Source struct {
 	Final chain.Position
 	// Snapshot is the seal of Store.LoadSnapshot, or the zero position. Only a producer's and a backup's are used.
 	Snapshot chain.Position
+	// OldestBlock is the first block of a producer's archive, or 0.
+	OldestBlock uint64
 	// Changes is the node's copy of the final changes.
 	Changes []chain.ConfigChange
 	// Certificates and FinalityCertificates are not verified.

@@ -19,6 +19,8 @@ type Report struct {
 	Final chain.Position `json:"final"`
 	Best  chain.Position `json:"best"`
 	Tip   chain.Position `json:"tip"`
+	// OldestBlock is the first block that any producer retains.
+	OldestBlock uint64 `json:"oldestBlock"`
 	// KeptBlock is the newest sealed block of Best.
 	KeptBlock uint64 `json:"keptBlock"`
 	// Height is the block up to which each producer seals blocks with a void mark on Tip.

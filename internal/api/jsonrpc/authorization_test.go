@@ -62,7 +62,7 @@ func TestMalformedRequestIsLoggedWithoutItsToken(t *testing.T) {
 			"POST /?token=" + token + " HTTP/1.1\r\nHost: a\r\nContent-Length: x\r\n\r\n",
 			"POST / HTTP/1.1\r\nHost: a\r\nAuthorization Bearer " + token + "\r\n\r\n",
 			"POST / HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer " + token + "\x01\r\n\r\n",
-			"POST /?token=" + token + strings.Repeat("a", maxHeaderBytes),
+			"POST /?token=" + token + strings.Repeat("a", DefaultLimits().MaxHeaderBytes),
 		} {
 			connection, err := net.Dial("tcp", server.address)
 			require.NoError(t, err)

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"maps"
 	"net"
@@ -73,7 +74,7 @@ func (s *Server) serveHTTP(request *fasthttp.RequestCtx) {
 		session.servePost(request, client)
 	case request.IsOptions():
 		answerPreflight(request)
-	case request.IsGet() && bytes.EqualFold(request.Request.Header.Peek(fasthttp.HeaderUpgrade), []byte("websocket")):
+	case request.IsGet() && hasHeaderToken(&request.Request.Header, fasthttp.HeaderUpgrade, "websocket"):
 		session.serveHandshake(request, client, isOriginAllowed)
 	case request.IsGet() || request.IsHead():
 		request.SetBodyString("Zanzibar JSON-RPC: send a POST request or open a WebSocket.\n")
@@ -87,6 +88,21 @@ func refuseHTTP(request *fasthttp.RequestCtx, status int, message string) {
 	request.SetStatusCode(status)
 	request.SetBodyString(message + "\n")
 	request.SetConnectionClose()
+}
+
+// refuseMalformed implements fasthttp.Server.ErrorHandler.
+func (s *Server) refuseMalformed(request *fasthttp.RequestCtx, err error) {
+	_, isTooLarge := errors.AsType[*fasthttp.ErrSmallBuffer](err)
+	networkError, isNetworkError := errors.AsType[net.Error](err)
+	switch {
+	case isTooLarge:
+		message := fmt.Sprintf("request header too large: max_header_bytes is %d", s.options.Limits.MaxHeaderBytes)
+		refuseHTTP(request, fasthttp.StatusRequestHeaderFieldsTooLarge, message)
+	case isNetworkError && networkError.Timeout():
+		refuseHTTP(request, fasthttp.StatusRequestTimeout, "request timeout")
+	default:
+		refuseHTTP(request, fasthttp.StatusBadRequest, "malformed HTTP request")
+	}
 }
 
 // closeIfBodyUnread keeps the body of a request from being parsed as the next request.

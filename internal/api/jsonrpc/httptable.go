@@ -15,15 +15,18 @@ import (
 // maxEvictedWorkerCount is the room for the HTTP server's goroutines whose connections are closed, and that have not returned yet.
 const maxEvictedWorkerCount = 4096
 
+// maxIdleHeaderBytes bounds the header buffers of the connections that are not busy, and so count against no client.
+const maxIdleHeaderBytes = 1 << 30
+
 // httpTable applies max_connections and the clients' shares to the HTTP connections.
 //
 // A connection is busy from startRequest until its response is written, and counts against its client's share for that time.
 // In every other state a new connection may replace it, here and in the listener. So no client can hold one outside its share.
 type httpTable struct {
-	maxCount int
-	clients  *clientTable
-	refusal  *Error
-	mu       struct {
+	maxCount, maxIdleCount int
+	clients                *clientTable
+	refusal                *Error
+	mu                     struct {
 		sync.Mutex
 		entries map[net.Conn]*httpEntry
 		// idle holds the net.Conn values that are not busy, in the order of eviction.
@@ -37,8 +40,11 @@ type httpEntry struct {
 	client  netip.Addr
 }
 
-func newHTTPTable(maxCount int, clients *clientTable) *httpTable {
-	table := &httpTable{maxCount: maxCount, clients: clients, refusal: newLimitError("max_connections", maxCount)}
+func newHTTPTable(limits Limits, clients *clientTable) *httpTable {
+	table := &httpTable{
+		maxCount: limits.MaxConnections, maxIdleCount: maxIdleHeaderBytes / max(limits.MaxHeaderBytes, 1),
+		clients: clients, refusal: newLimitError("max_connections", limits.MaxConnections),
+	}
 	table.mu.entries = map[net.Conn]*httpEntry{}
 	return table
 }
@@ -66,7 +72,8 @@ func (t *httpTable) updateState(connection net.Conn, state fasthttp.ConnState) {
 func (t *httpTable) addConnection(added net.Conn) (evicted net.Conn) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if oldest := t.mu.idle.Front(); oldest != nil && len(t.mu.entries) >= t.maxCount {
+	isFull := len(t.mu.entries) >= t.maxCount || t.mu.idle.Len() >= t.maxIdleCount
+	if oldest := t.mu.idle.Front(); oldest != nil && isFull {
 		evicted = t.mu.idle.Remove(oldest).(net.Conn)
 		delete(t.mu.entries, evicted)
 	}

@@ -34,6 +34,11 @@ type Limits struct {
 	MaxClientWebSockets        int `toml:"max_client_websockets"`
 	// TimeoutSeconds bounds the reading of one request and a write that makes no progress.
 	TimeoutSeconds int `toml:"timeout_seconds"`
+	// IdleTimeoutSeconds bounds the time between two requests of an HTTP connection. A balancer must close the connection
+	// first, or a request can meet the node's close. The default exceeds the idle timeouts of common balancers.
+	IdleTimeoutSeconds int `toml:"idle_timeout_seconds"`
+	// MaxHeaderBytes bounds the request line and the headers. Each HTTP connection has a buffer of that size.
+	MaxHeaderBytes int `toml:"max_header_bytes"`
 }
 
 // DefaultLimits returns limits that are well above real use.
@@ -45,7 +50,7 @@ func DefaultLimits() Limits {
 		MaxBufferedResponseBytes: 512 << 20, MaxConnectionQueueBytes: 64 << 20,
 		MaxSubscriptions: 300_000, MaxConnectionSubscriptions: 10_000,
 		MaxClientPaymentsPerSecond: 500_000, MaxClientReadsPerSecond: 250_000, MaxClientWebSockets: 25_000,
-		TimeoutSeconds: 30,
+		TimeoutSeconds: 30, IdleTimeoutSeconds: 4200, MaxHeaderBytes: 64 << 10,
 	}
 }
 

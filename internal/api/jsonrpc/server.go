@@ -29,8 +29,6 @@ import (
 )
 
 const (
-	httpIdleTimeout   = 5 * time.Minute
-	maxHeaderBytes    = 8 << 10
 	drainPollInterval = 5 * time.Millisecond
 	// cancelMargin is the time before Shutdown's deadline in which cancelled calls return and their responses are written.
 	cancelMargin = 500 * time.Millisecond
@@ -145,16 +143,18 @@ func NewServer(options Options) *Server {
 	server.drained, server.endDraining = context.WithCancel(context.Background())
 	server.callContext, server.cancelCalls = context.WithCancel(context.Background())
 	server.workers = newWorkerPool(server.drained.Done())
-	server.httpConnections = newHTTPTable(limits.MaxConnections, server.clients)
+	server.httpConnections = newHTTPTable(limits, server.clients)
 	server.metrics = newMetrics(server)
 	server.http = &fasthttp.Server{
 		Handler: server.serveHTTP,
 		// The library quotes malformed requests, with their tokens, even with SecureErrorLogMessage.
 		Logger:      log.New(io.Discard, "", 0),
-		Concurrency: limits.MaxConnections + maxEvictedWorkerCount, ReadBufferSize: maxHeaderBytes,
+		Concurrency: limits.MaxConnections + maxEvictedWorkerCount, ReadBufferSize: limits.MaxHeaderBytes,
 		// A streamed body is read by serveHTTP, which applies the limits.
 		StreamRequestBody: true, MaxRequestBodySize: largeMessageBytes, DisablePreParseMultipartForm: true,
-		ReadTimeout: server.getTimeout(), WriteTimeout: server.getTimeout(), IdleTimeout: httpIdleTimeout,
+		ReadTimeout: server.getTimeout(), WriteTimeout: server.getTimeout(),
+		IdleTimeout:  time.Duration(limits.IdleTimeoutSeconds) * time.Second,
+		ErrorHandler: server.refuseMalformed, KeepHijackedConns: true,
 		NoDefaultServerHeader: true, CloseOnShutdown: true,
 		ConnState: server.httpConnections.updateState,
 	}

@@ -8,14 +8,11 @@ import (
 	"errors"
 	"io"
 	"net"
-	"net/netip"
 	"time"
 
 	"github.com/gobwas/ws"
 	"github.com/gobwas/ws/wsutil"
-	"github.com/valyala/fasthttp"
 
-	"github.com/zamora-pay/zanzibar/internal/network/connlimit"
 	"github.com/zamora-pay/zanzibar/internal/network/socket"
 )
 
@@ -27,39 +24,6 @@ const (
 
 var errClosedByClient = errors.New("the client closed the connection")
 
-func (s *session) upgradeConnection(request *fasthttp.RequestCtx, client netip.Addr) {
-	handshake := bytes.Clone(request.Request.Header.Header())
-	accepted := request.Conn()
-	request.HijackSetNoResponse(true)
-	request.Hijack(func(socket net.Conn) {
-		var upgrader ws.Upgrader
-		refusal := s.server.clients.addWebSocket(client)
-		defer s.server.clients.removeWebSocket(client)
-		if refusal == nil {
-			refusal = s.acquire(s.server.webSockets, 1)
-		}
-		if refusal == nil {
-			defer s.release(s.server.webSockets, 1)
-			connlimit.SetIdle(accepted, false)
-		} else {
-			upgrader.OnBeforeUpgrade = func() (ws.HandshakeHeader, error) {
-				return nil, ws.RejectConnectionError(ws.RejectionStatus(fasthttp.StatusServiceUnavailable), ws.RejectionReason(refusal.Message))
-			}
-		}
-		// Unread responses to earlier HTTP requests may have filled the socket.
-		_ = socket.SetWriteDeadline(time.Now().Add(s.server.getTimeout()))
-		_, err := upgrader.Upgrade(struct {
-			io.Reader
-			io.Writer
-		}{bytes.NewReader(handshake), socket})
-		if err == nil {
-			_ = socket.SetWriteDeadline(time.Time{})
-			s.conn = newConn(s, socket, s.tcp)
-			s.serveWebSocket(socket)
-		}
-	})
-}
-
 // getTCPConn returns the socket.Conn that carries connection, or nil.
 func getTCPConn(connection net.Conn) *socket.Conn {
 	if secured, isTLS := connection.(*tls.Conn); isTLS {
@@ -69,8 +33,8 @@ func getTCPConn(connection net.Conn) *socket.Conn {
 	return tcp
 }
 
-// serveWebSocket returns when nothing uses socket any more.
-func (s *session) serveWebSocket(socket net.Conn) {
+// serveWebSocket returns when nothing uses socket any more. received holds the bytes that were read with the handshake.
+func (s *session) serveWebSocket(socket net.Conn, received []byte) {
 	ctx, cancelCalls := context.WithCancel(s.conn.ctx)
 	s.ctx = ctx
 	defer context.AfterFunc(s.server.callContext, cancelCalls)()
@@ -82,7 +46,7 @@ func (s *session) serveWebSocket(socket net.Conn) {
 	}()
 	defer func() { <-writerDone }()
 	defer s.containPanic(s.conn.closeAfterPanic)
-	err := s.readFrames(socket)
+	err := s.readFrames(socket, received)
 	s.prepareToBlock()
 	if errors.Is(err, errClosedByClient) {
 		s.conn.closeWithStatus(ws.StatusNormalClosure, "")
@@ -95,12 +59,19 @@ func (s *session) serveWebSocket(socket net.Conn) {
 type frameSource struct {
 	session *session
 	socket  net.Conn
+	// received precedes the bytes of socket.
+	received []byte
 	// messageDeadline is set while a message is being read.
 	messageDeadline time.Time
 	socketDeadline  time.Time
 }
 
 func (f *frameSource) Read(buffer []byte) (int, error) {
+	if len(f.received) > 0 {
+		byteCount := copy(buffer, f.received)
+		f.received, f.session.readAt = f.received[byteCount:], time.Now()
+		return byteCount, nil
+	}
 	f.session.prepareToBlock()
 	if !f.socketDeadline.Equal(f.messageDeadline) {
 		f.socketDeadline = f.messageDeadline
@@ -111,8 +82,8 @@ func (f *frameSource) Read(buffer []byte) (int, error) {
 	return byteCount, err
 }
 
-func (s *session) readFrames(socket net.Conn) error {
-	source := &frameSource{session: s, socket: socket}
+func (s *session) readFrames(socket net.Conn, received []byte) error {
+	source := &frameSource{session: s, socket: socket, received: received}
 	reader := &wsutil.Reader{
 		Source: bufio.NewReaderSize(source, readBufferBytes), State: ws.StateServerSide,
 		OnIntermediate: s.handleControlFrame,

@@ -1,0 +1,86 @@
+package jsonrpc
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"net"
+	"net/netip"
+	"time"
+
+	"github.com/gobwas/ws"
+	"github.com/valyala/fasthttp"
+
+	"github.com/zamora-pay/zanzibar/internal/network/connlimit"
+)
+
+// hasHeaderToken reports whether any line of a header lists token. It reads the raw lines, because the HTTP server keeps
+// only one of several Connection lines.
+func hasHeaderToken(header *fasthttp.RequestHeader, name, token string) bool {
+	for lineName, value := range header.AllInOrder() {
+		if !bytes.EqualFold(lineName, []byte(name)) {
+			continue
+		}
+		for element := range bytes.SplitSeq(value, []byte(",")) {
+			if bytes.EqualFold(bytes.TrimSpace(element), []byte(token)) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// normalizeHandshake returns the request in the one form that ws.Upgrader accepts. That still checks the key and the versions.
+func normalizeHandshake(header *fasthttp.RequestHeader) []byte {
+	handshake := fmt.Appendf(nil, "GET / %s\r\nHost: node\r\nUpgrade: websocket\r\n", header.Protocol())
+	if hasHeaderToken(header, fasthttp.HeaderConnection, "upgrade") {
+		handshake = append(handshake, "Connection: Upgrade\r\n"...)
+	}
+	return fmt.Appendf(handshake, "Sec-WebSocket-Key: %s\r\nSec-WebSocket-Version: %s\r\n\r\n",
+		header.Peek(fasthttp.HeaderSecWebSocketKey), header.Peek(fasthttp.HeaderSecWebSocketVersion))
+}
+
+// upgradeConnection takes the connection from the HTTP server, whose header buffer a WebSocket would otherwise keep.
+func (s *session) upgradeConnection(request *fasthttp.RequestCtx, client netip.Addr) {
+	handshake, socket := normalizeHandshake(&request.Request.Header), request.Conn()
+	request.HijackSetNoResponse(true)
+	request.Hijack(func(buffered net.Conn) {
+		// With a deadline in the past, the read ends where the buffer does.
+		_ = socket.SetReadDeadline(time.Unix(1, 0))
+		var received bytes.Buffer
+		_, _ = received.ReadFrom(buffered)
+		_ = socket.SetReadDeadline(time.Time{})
+		go s.completeHandshake(socket, client, handshake, bytes.Clone(received.Bytes()))
+	})
+}
+
+// completeHandshake answers the handshake, serves the WebSocket and closes socket.
+func (s *session) completeHandshake(socket net.Conn, client netip.Addr, handshake, received []byte) {
+	defer func() { _ = socket.Close() }()
+	var upgrader ws.Upgrader
+	refusal := s.server.clients.addWebSocket(client)
+	defer s.server.clients.removeWebSocket(client)
+	if refusal == nil {
+		refusal = s.acquire(s.server.webSockets, 1)
+	}
+	if refusal == nil {
+		defer s.release(s.server.webSockets, 1)
+		connlimit.SetIdle(socket, false)
+	} else {
+		upgrader.OnBeforeUpgrade = func() (ws.HandshakeHeader, error) {
+			status := ws.RejectionStatus(fasthttp.StatusServiceUnavailable)
+			return nil, ws.RejectConnectionError(status, ws.RejectionReason(refusal.Message))
+		}
+	}
+	// Unread responses to earlier HTTP requests may have filled the socket.
+	_ = socket.SetWriteDeadline(time.Now().Add(s.server.getTimeout()))
+	_, err := upgrader.Upgrade(struct {
+		io.Reader
+		io.Writer
+	}{bytes.NewReader(handshake), socket})
+	if err == nil {
+		_ = socket.SetWriteDeadline(time.Time{})
+		s.conn = newConn(s, socket, s.tcp)
+		s.serveWebSocket(socket, received)
+	}
+}

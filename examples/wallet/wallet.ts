@@ -33,6 +33,11 @@ async function sendUntilConfirmed(serializedTransaction: Hex) {
     try {
       return await wallet.sendRawTransactionSync({ serializedTransaction });
     } catch (error) {
+      // -32000 is the leader's verdict, which a repeat does not change. The nonce stays that of this purchase, because
+      // anyone who has the bytes can send them again once the account is funded.
+      if ((error as { code?: number }).code === -32000) {
+        throw new Error(`declined (${(error as BaseError).details}); to try again, sign with the same nonce unless it is used`);
+      }
       // The error is only quoted, because its code would tell a caller that the payment was not taken.
       if (Date.now() > deadline) {
         throw new Error(`the outcome is unknown (${(error as BaseError).details}); sign no new payment, and send these bytes again: ${serializedTransaction}`);

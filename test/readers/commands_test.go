@@ -235,6 +235,12 @@ func testViemWalletOutcomes(t *testing.T, cluster *devnettest.Devnet) {
 	assert.NotContains(t, output, "final: block")
 	assert.Contains(t, output, "is rejected")
 
+	output, err = runWallet("eth_sendRawTransactionSync", func(answer []byte) []byte {
+		return fmt.Appendf(nil, `{"jsonrpc":"2.0","id":%s,"error":{"code":-32000,"message":"insufficient funds"}}`, gjson.GetBytes(answer, "id").Raw)
+	})
+	assert.Error(t, err, output)
+	assert.Contains(t, output, "declined (insufficient funds)")
+
 	output, err = runWallet("eth_getBalance", func(answer []byte) []byte {
 		return fmt.Appendf(nil, `{"jsonrpc":"2.0","id":%s,"error":{"code":%d,"message":"unavailable"}}`, gjson.GetBytes(answer, "id").Raw, client.CodeUnavailable)
 	})

@@ -20,11 +20,9 @@ func TestDocumentedTillReleasesEachSaleOnceAcrossARestart(t *testing.T) {
 	runInPackage(t, "npm", "run", "build")
 	cluster := devnettest.Start(t, devnettest.Options{WalletCount: 10, BrokerCount: 1, GatewayCount: 2})
 	cluster.WaitUntilPreconfirming()
-	document, err := os.ReadFile("../../docs/typescript.md")
-	require.NoError(t, err)
 	directory, urls := t.TempDir(), cluster.ListRPCURLs("gateway")
 	script := strings.NewReplacer("http://127.0.0.1:8545", urls[0], "http://127.0.0.1:8546", urls[1], "devnet/genesis.json", cluster.ReadManifest().GenesisFile, `"till.`, `"`+directory+"/till.").
-		Replace(string(regexp.MustCompile("(?s)```ts\n(.*?)```").FindSubmatch(document)[1]))
+		Replace(readExample(t, "A till"))
 
 	newTill := func(ctx context.Context) *exec.Cmd {
 		till := exec.CommandContext(ctx, devnettest.FindTool(t, "node"), "--input-type=module", "--eval", script)

@@ -1,8 +1,17 @@
+export { defineZanzibarChain, type ReceiptExtension, type ZanzibarChain, type ZanzibarChainOptions } from "./chain.js";
 export { fetchConfigChanges, getConfigChanges, InvalidConfigChangeError, learnConfigChanges } from "./changes.js";
 export type { HeartbeatEvent, PaymentEvent, PaymentsEvent, VoidEvent } from "./events.js";
 export { type FollowOptions, followPayments, SubscriptionError } from "./follow.js";
 export { type Genesis, parseGenesis } from "./genesis.js";
 export { NoProofError, type ProvenPayment, provePayment, verifyPayment } from "./payment.js";
 export { InvalidProofError, type ProvenPosition, verifyProof } from "./proof.js";
+export {
+  OutcomeUnknownError,
+  type PaymentReceipt,
+  type PaymentRequest,
+  type SendOptions,
+  sendPayment,
+  sendSignedPayment,
+} from "./send.js";
 export type { ProvenTransfer } from "./transfers.js";
 export { type TokenSource, UnauthorizedError } from "./token.js";

@@ -1,0 +1,97 @@
+import {
+  type Address,
+  BaseError,
+  type Chain,
+  type Client,
+  type Hex,
+  type LocalAccount,
+  RpcRequestError,
+  type TransactionReceipt,
+  type TransactionSerializable,
+  type Transport,
+} from "viem";
+import { prepareTransactionRequest, sendRawTransactionSync } from "viem/actions";
+import type { ReceiptExtension } from "./chain.js";
+
+export type PaymentReceipt = TransactionReceipt & ReceiptExtension;
+
+export type SendOptions = {
+  /** How long to repeat the payment while its outcome is open. The default is 60 s. */
+  timeoutMilliseconds?: number;
+};
+
+export type PaymentRequest = SendOptions & {
+  to: Address;
+  value: bigint;
+  /** The memo. */
+  data?: Hex;
+  /** Is awaited before the first send. Store the bytes here, and give them to sendSignedPayment after a crash. */
+  onSigned?: (serializedTransaction: Hex) => unknown;
+};
+
+/** The payment may still execute. Sign no second one: give serializedTransaction to sendSignedPayment. */
+export class OutcomeUnknownError extends Error {
+  override name = "OutcomeUnknownError";
+
+  constructor(
+    readonly serializedTransaction: Hex,
+    lastError: unknown,
+  ) {
+    // The last error is only quoted, because its code would tell a caller that the payment was not taken.
+    const details = lastError instanceof BaseError ? lastError.details : String(lastError);
+    super(`the outcome of the payment is unknown (${details}); send the same bytes again`);
+  }
+}
+
+const defaultTimeoutMilliseconds = 60_000;
+const retryDelayMilliseconds = 250;
+const codeInvalid = -32000;
+const codeNonceGap = 6;
+
+/** Fills a payment, signs it once and calls sendSignedPayment, which takes two round trips in all. */
+export async function sendPayment(
+  client: Client<Transport, Chain, LocalAccount>,
+  { to, value, data, onSigned, ...options }: PaymentRequest,
+): Promise<PaymentReceipt> {
+  const { account, chain } = client;
+  const request = await prepareTransactionRequest(client, { to, value, data, nonceManager: account.nonceManager });
+  const serializer = chain.serializers?.transaction;
+  const serializedTransaction = await account.signTransaction(request as TransactionSerializable, { serializer });
+  await onSigned?.(serializedTransaction);
+  return repeatSend(client, serializedTransaction, options, false);
+}
+
+/**
+ * Repeats signed bytes, which an earlier call may have sent, until they are preconfirmed or final. It throws
+ * OutcomeUnknownError, or viem's error if the payment is declined.
+ */
+export function sendSignedPayment(
+  client: Client,
+  serializedTransaction: Hex,
+  options: SendOptions = {},
+): Promise<PaymentReceipt> {
+  return repeatSend(client, serializedTransaction, options, true);
+}
+
+async function repeatSend(client: Client, serializedTransaction: Hex, options: SendOptions, wasSent: boolean) {
+  const deadline = Date.now() + (options.timeoutMilliseconds ?? defaultTimeoutMilliseconds);
+  for (let mayBeHeld = wasSent; ; mayBeHeld = true) {
+    try {
+      return (await sendRawTransactionSync(client, { serializedTransaction })) as PaymentReceipt;
+    } catch (error) {
+      if (isDeclined(error, mayBeHeld)) throw error;
+      if (Date.now() >= deadline) throw new OutcomeUnknownError(serializedTransaction, error);
+    }
+    await new Promise((resolve) => setTimeout(resolve, retryDelayMilliseconds * (1 + Math.random())));
+  }
+}
+
+/** A lack of funds, a nonce gap or a low fee cap may end, and a producer that holds an earlier copy then executes it. */
+function isDeclined(error: unknown, mayBeHeld: boolean): boolean {
+  const refusal = error instanceof BaseError ? error.walk((cause) => cause instanceof RpcRequestError) : null;
+  if (!(refusal instanceof RpcRequestError) || (refusal.code !== codeInvalid && refusal.code !== codeNonceGap)) {
+    return false;
+  }
+  const isTemporary = /^(insufficient funds|nonce too high|max fee per gas less)/.test(refusal.details);
+  return !mayBeHeld || !isTemporary || refusal.details.includes("permanently rejected");
+}

@@ -1,0 +1,59 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { createWalletClient, type Hex, http } from "viem";
+import { generatePrivateKey, privateKeyToAccount } from "viem/accounts";
+import { defineZanzibarChain, OutcomeUnknownError, sendPayment, sendSignedPayment } from "../src/index.js";
+
+const chain = defineZanzibarChain({ id: 7, url: "http://gateway.invalid" });
+const to = "0x1000000000000000000000000000000000000001";
+const receipt = { result: { status: "0x1", confirmation: "preconfirmed", duplicate: true } };
+const refuse = (code: number, message: string) => ({ error: { code, message } });
+const open = refuse(-32002, "outcome unknown");
+const unfunded = refuse(-32000, "insufficient funds for gas * price + value");
+
+/** Returns a wallet whose sends get the answers in turn, and then the last one again. */
+function createWallet(...answers: object[]) {
+  const sent: Hex[] = [];
+  const tx = { type: "0x2", chainId: "0x7", nonce: "0x0", gas: "0x5208", maxFeePerGas: "0x9", maxPriorityFeePerGas: "0x1" };
+  const fetchFn: typeof fetch = async (_url, request) => {
+    const { method, params } = JSON.parse(request!.body as string);
+    if (method === "eth_fillTransaction") return Response.json({ result: { raw: "0x", tx } });
+    sent.push(params[0]);
+    return Response.json(answers[Math.min(sent.length, answers.length) - 1]);
+  };
+  const account = privateKeyToAccount(generatePrivateKey());
+  return { sent, wallet: createWalletClient({ account, chain, transport: http(undefined, { fetchFn }) }) };
+}
+
+test("the chain uses the path /wallet once, and keeps a prefix and the token", () => {
+  for (const url of ["https://host/rpc", "https://host/rpc/", "https://host/rpc/wallet"]) {
+    const urls = defineZanzibarChain({ id: 7, url, token: "a.b" }).rpcUrls.default;
+    assert.deepEqual([urls.http, urls.webSocket], [["https://host/rpc/wallet?token=a.b"], ["wss://host/rpc/wallet?token=a.b"]]);
+  }
+  assert.throws(() => defineZanzibarChain({ id: 7, url: "ws://host" }), /expected http/);
+});
+
+test("a payment is signed once, stored first, and repeated while a copy may execute", async () => {
+  const { sent, wallet } = createWallet(open, unfunded, receipt);
+  const stored: [Hex, number][] = [];
+  const paid = await sendPayment(wallet, { to, value: 1n, onSigned: (bytes) => stored.push([bytes, sent.length]) });
+  assert.deepEqual([paid.confirmation, paid.duplicate], ["preconfirmed", true]);
+  assert.deepEqual(stored, [[sent[0], 0]]);
+  assert.deepEqual(sent, [sent[0], sent[0], sent[0]]);
+});
+
+test("viem's own receipts have the type of the added fields", async () => {
+  const paid = await createWallet(receipt).wallet.sendTransactionSync({ to, value: 1n });
+  assert.equal(paid.confirmation satisfies string, "preconfirmed");
+});
+
+test("only a verdict that no copy can overturn declines a payment", async () => {
+  await assert.rejects(sendPayment(createWallet(unfunded).wallet, { to, value: 1n }), /insufficient funds/);
+  await assert.rejects(sendSignedPayment(createWallet(refuse(-32000, "nonce too low")).wallet, "0x01"), { code: -32000 });
+  for (const answer of [unfunded, refuse(-32005, "unavailable"), refuse(6, "nonce too high")]) {
+    await assert.rejects(
+      sendSignedPayment(createWallet(answer).wallet, "0x01", { timeoutMilliseconds: 0 }),
+      (error) => error instanceof OutcomeUnknownError && error.serializedTransaction === "0x01",
+    );
+  }
+});

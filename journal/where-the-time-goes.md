@@ -2,3 +2,89 @@
 
 **The question for separate machines.** One machine of 32 cores runs out of CPU near 150,000 payments/s, and cannot hold 20 ledgers of 100 million wallets. At full size, in which phase does a payment
 spend its time, what do the machines do meanwhile, and what makes the slowest 1% slow?
+
+This is the baseline, of 872b478, before any speed work.
+
+## Method
+
+- 100 million wallets, Zipf senders, WebSockets, TLS between nodes, fsync on. The genesis had 30 billion gas and 128 MiB per block, because the defaults end at 476,000 payments/s.
+- 30 virtual machines (AMD EPYC), 167 vCPUs: 3 producers and 6 verifiers of 8, 12 gateways of 4, 5 brokers of 3, and 4 generators of 8. The least round trip was 2 ms, through tunnels on the nodes' own cores.
+  An idle fdatasync took 0.14 to 0.16 ms, and 0.7 to 1.0 ms at the p99. **The hosts withheld up to 61% of a machine's CPU time,** differently in each minute.
+- `experiments/phasetrace/872b478.patch` makes each node log when one payment in 1,024 passes each phase. `go run ./experiments/phasetrace` joins the logs. Each duration is read on one machine's clock, and "links and mailboxes" is what remains.
+  The machines' shares come from `/proc/stat`, `/proc/diskstats` and the tunnel process's ticks, once a second.
+- **Each load is one run,** on one chain, in the order of the rows. The slowest 1% are only 15 to 62 sampled payments, so their split is rough. Every run passed every check of the promises.
+
+## How long it took, and the limit
+
+| Offered/s | Confirmed/s | p50 at the client, ms | p99, ms | Within 100 ms | Worst block gap, s |
+| --- | --- | --- | --- | --- | --- |
+| 50,000, cold, 30 s | 49,909 | 44 | miss (4.3% refused) | 80% | 1.148 |
+| 150,000, 40 s | 149,592 | 65 | 482 | 72% | 1.025 |
+| 250,000 after a ramp of 10 s, 40 s in all | 200,363 of 221,748 | 459 | miss | 19% | 1.072 |
+| **500,000, 20 s** | **181,832** | miss | miss | 0.2% | 1.094 |
+| 50,000, warm, 30 s | 49,915 | 38 | 175 | 89% | 1.032 |
+
+| Limit | Counted as | Value | Measured |
+| --- | --- | --- | --- |
+| Latency of any design here | Six hops of 1 ms (client, gateway, leader, broker and back), and one fsync | 6.2 ms | p50 38 ms at 50,000/s: 6 times the limit |
+| Latency of this design | Nine hops, because of the verifier and the relay to the brokers, and two fsyncs | 9.4 ms | |
+| Rate, by signatures | 48 verifier vCPUs at 70 µs | 690,000/s | 200,000/s, and no rate with a p99 of 100 ms |
+| Rate, by the leader's loop | 1.9 µs of serial work per payment, measured on one machine | 520,000/s | |
+
+## The phases of one payment
+
+Milliseconds, as p50 / p90 / p99 / last, of the payments that were preconfirmed at their first call. The time from the p90 to the last is the long tail.
+
+| Phase | 50,000/s, warm | 150,000/s | 500,000/s offered |
+| --- | --- | --- | --- |
+| Gateway, until it sends | 2.5 / 4.2 / 11 / 54 | 2.9 / 8.4 / 39 / 235 | 4.2 / 16 / 47 / 260 |
+| Signature check, with its queue | 1.3 / 2.3 / 5.4 / 11 | 2.0 / 3.9 / 11 / 59 | 6.6 / 27 / 160 / 862 |
+| Leader, until the batch is cut, with waits for a nonce | 4.0 / 14 / 36 / 121 | 9.1 / 31 / 142 / 305 | 55 / 186 / 2,242 / 4,357 |
+| Commit: the leader's fsync and a follower's | 6.7 / 25 / 48 / 85 | 12 / 38 / 78 / 179 | 32 / 59 / 116 / 184 |
+| The rest of the wait for three brokers | 2.8 / 7.0 / 19 / 42 | 3.0 / 10 / 36 / 106 | 8.6 / 36 / 72 / 126 |
+| The certificate's fsync | 1.3 / 10 / 36 / 120 | 1.9 / 22 / 53 / 89 | 20 / 43 / 104 / 166 |
+| Links and mailboxes, both ways | 9.7 / 29 / 66 / 149 | 14 / 46 / 130 / 869 | 43 / 120 / 1,103 / 4,283 |
+| **All, at the gateway** | **31 / 89 / 163 / 226** | **52 / 155 / 354 / 1,123** | **208 / 436 / 3,168 / 5,025** |
+| Sampled payments | 1,474 | 5,653 | 3,209 |
+
+## What the machines did
+
+Percent of all vCPU time during the load, as the mean of the role and its worst machine. Sending is the tunnel process; the nodes' own TLS and socket calls count as computing. The last two columns are not CPU time.
+
+| Load | Role | Computing | Sending | Waiting for the disk | Withheld by the host | Idle | Disk busy | Serial loop busy: range of the means; busiest second |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 50,000/s, warm | Producers | 18 (19) | 3 | 1 | 20 (36) | 57 | 20 | 23 to 29; 49 |
+| | Gateways | 21 (25) | 6 | 0 | 20 (52) | 52 | 0 | 11 to 32; 45 |
+| | Verifiers | 11 (13) | 2 | 0 | 8 (17) | 79 | 0 | |
+| | Brokers | 14 (16) | 5 | 1 | 18 (57) | 61 | 12 | 5 to 13; 25 |
+| 150,000/s | Producers | 26 (27) | 4 | 1 | 13 (17) | 56 | 17 | 35 to 46; 87 |
+| | Gateways | 28 (45) | 7 | 0 | 16 (55) | 49 | 0 | 18 to 60; 100 |
+| | Verifiers | 21 (23) | 2 | 0 | 8 (14) | 69 | 0 | |
+| | Brokers | 18 (22) | 7 | 1 | 11 (25) | 63 | 9 | 5 to 8; 14 |
+| 500,000/s offered | Producers | 30 (34) | 4 | 1 | 9 (17) | 57 | 14 | 34 to 66; 95 |
+| | Gateways | 47 (61) | 7 | 0 | 11 (28) | 34 | 0 | 42 to 99; 100 |
+| | Verifiers | 39 (45) | 2 | 0 | 9 (21) | 50 | 0 | |
+| | Brokers | 16 (23) | 7 | 1 | 20 (48) | 56 | 10 | 3 to 10; 19 |
+
+A producer held 14 to 16 GiB, and a gateway 7 to 9 GiB. The busiest machine sent 205 MB/s. The generators computed for at most 42% of their time, but were up to 5 s behind their schedule at 500,000/s.
+
+## Why the last ones were last
+
+| Load | The slowest 1% spent most in | Who had them |
+| --- | --- | --- |
+| 50,000/s, cold | The leader's queue: 1,137 of 1,726 ms | One leader had all. Its loop was never over 73% busy, so the likely cause is a wait for a refused nonce. The trace does not separate the two. |
+| 50,000/s, warm | Links and mailboxes 69 ms, the leader's queue 42, the commit 36, the certificate 27, of 182 | **Slower machines.** The gateway that lost 52% of its CPU time had 8% of the payments and 40% of the slowest. The leader that lost least (9%) had 40% of the payments and none of the slowest. |
+| 150,000/s | Links and mailboxes 214 ms, the leader's queue 117, of 458 | **Slower machines.** The two gateways that lost 55% and 42% had 8% of the payments and 50% of the slowest. |
+| 500,000/s offered | The leader's queue 2,546 ms, links and mailboxes 1,401, of 4,065 | **More work and waiting for others.** Clients sent 26 million resends for 10 million payments, and two gateways' loops were over 95% busy. |
+
+## What to change
+
+The machines mostly waited: no role computed for half of its time, even in the collapse. So the coordination comes before the cost of a payment.
+
+1. **The leader's loop is on a payment's path four times:** to cut the batch, for the commit, for the brokers' acks and for the certificate's write. That write costs 0.15 ms on an idle disk, and its phase took 20 ms at full load, with the disk 14% busy.
+   The reading that fits is that each crossing waits for a long step; the trace did not time the write itself. Acks and certificates should not share a loop with execution.
+2. **A gateway has one loop,** which was full while a third of the gateways' CPU time was idle. Every gateway also executes the whole chain, so a machine that loses its CPU falls behind for all of its wallets.
+3. **One slow machine sets the p99.** Each hop is a wake-up that the host can delay, and this design has nine. Fewer hops, and moving work off a slow node, matter more here than cheaper signatures.
+4. **Refusals feed themselves.** The goodput at 500,000/s was below that at 250,000/s.
+
+**Wrong guess.** The signatures are the largest cost on one machine, so they were expected to be the first queue here. They were the shortest phase at the two lower loads, and the verifiers were half idle in the collapse.

@@ -218,7 +218,7 @@ send_evidence() {
 # apply_plan applies evidence/plan.json, and starts the producers and the brokers once every producer has it.
 # A broker that it does not reach learns the plan from the others.
 apply_plan() {
-	local name started=()
+	local name suffix started=()
 	[[ -e evidence/plan.json ]] || { echo "there is no evidence/plan.json: run zanzibar recover plan" >&2; return 1; }
 	for name in $(list_nodes producer); do
 		send_evidence "$name" . && run_recover_step "$name" apply || return
@@ -228,4 +228,10 @@ apply_plan() {
 	done
 	for name in "${started[@]}" $(list_nodes producer); do start_node "$name" || return; done
 	for name in $(list_nodes producer); do wait_until_ready "$name" || return; done
+	# The next recovery must not take these files for its own.
+	suffix=$(date +%s)
+	for name in $(list_nodes); do
+		run_on_node "$name" "sudo -u zanzibar sh -c 'cd /var/lib/zanzibar/$name && if [ -e evidence ]; then mv evidence evidence.$suffix; fi'" </dev/null
+	done
+	mv evidence "evidence.$suffix"
 }

@@ -40,7 +40,7 @@ systemctl() { command curl -fsS -X POST "$SERVICE_URL/$1/${2#zanzibar-}"; }
 curl() { local url=${*: -1}; url=${url#http://}; command curl "${@:1:$#-1}" "$SERVICE_URL/${url/:7601/}"; }
 `
 
-// buildPreviousExecutable returns this program with the previous message version, unless the environment names a release.
+// buildPreviousExecutable returns this program with an older message version than it speaks, unless the environment names a release.
 func buildPreviousExecutable(t *testing.T) string {
 	if path := os.Getenv(previousExecutableVariable); path != "" {
 		return path
@@ -49,11 +49,12 @@ func buildPreviousExecutable(t *testing.T) string {
 	require.NoError(t, err)
 	source, err := os.ReadFile(sourcePath)
 	require.NoError(t, err)
+	// It also matches MinFormatVersion, so the two programs share no version.
 	declaration := regexp.MustCompile(`FormatVersion += \d+`)
-	require.Len(t, declaration.FindAll(source, -1), 1)
+	require.Len(t, declaration.FindAll(source, -1), 2)
 	directory := t.TempDir()
 	patchedPath, overlayPath, executable := filepath.Join(directory, "patched.go"), filepath.Join(directory, "overlay.json"), filepath.Join(directory, "zanzibar")
-	require.NoError(t, os.WriteFile(patchedPath, declaration.ReplaceAll(source, fmt.Append(nil, "FormatVersion = ", wire.FormatVersion-1)), 0o600))
+	require.NoError(t, os.WriteFile(patchedPath, declaration.ReplaceAll(source, fmt.Append(nil, "FormatVersion = ", wire.MinFormatVersion-1)), 0o600))
 	overlay, err := json.Marshal(map[string]any{"Replace": map[string]string{sourcePath: patchedPath}})
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(overlayPath, overlay, 0o600))

@@ -290,3 +290,21 @@ func TestVoidMarkIsTheFirstSoloOpenOfItsBlock(t *testing.T) {
 }
 
 func getFixedUnixTime() uint64 { return 1 }
+
+func TestBlockFromBeforeAnOutageTakesNoPayment(t *testing.T) {
+	l := newLeader()
+	unixTime := getFixedUnixTime() + 3
+	l.getUnixTime = func() uint64 { return unixTime }
+	l.requireBatch(t, l.submitTransfer(1, 0, 0))
+
+	unixTime++
+	waiting := l.submitTransfer(1, 1, 0)
+	l.requireBatch(t)
+	if sealed := l.Seal(l.chain.Head().Position()).Seal().Header.Time; sealed != getFixedUnixTime() {
+		t.Errorf("the seal has the timestamp %d, expected %d, that of the open", sealed, getFixedUnixTime())
+	}
+	l.requireBatch(t, waiting)
+	if dated := l.chain.Head().Timestamp; dated != unixTime {
+		t.Errorf("the next block has the timestamp %d, expected %d", dated, unixTime)
+	}
+}

@@ -231,6 +231,9 @@ func readSnapshotHeader(frames *frameReader, genesis *chain.Genesis) (*snapshotH
 	if expected := genesis.ComputeHash(); header.GenesisHash != expected {
 		return nil, fmt.Errorf("%w: genesis hash %s, expected %s", ErrIncompatibleSnapshot, header.GenesisHash, expected)
 	}
+	if err := header.Seal.GetProtocolVersion().CheckSupport(header.Seal.Block); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrIncompatibleSnapshot, err)
+	}
 	if header.Seal.Seal() == nil || header.AccountCount > maxAccountCount {
 		return nil, fmt.Errorf("%w: header has no valid seal, or more than %d accounts", ErrCorruptSnapshot, maxAccountCount)
 	}

@@ -12,7 +12,7 @@ export interface VectorFile {
     payment: Record<"hash" | "blockNumber" | "transactionIndex" | "from" | "to" | "value" | "memo" | "rawTransaction", Hex> & { status: string };
   }[];
   /** Valid proofs of a payment with several transfers. */
-  transfers: { name: string; proof: { transactionHash: Hash; transfers: { disclosed: Record<"to" | "value", Hex>[] } } }[];
+  transfers: { name: string; proof: { transactionHash: Hash; transfers: { disclosed?: Record<"to" | "value", Hex>[] } } }[];
   invalid: { name: string; proof: { transactionHash?: Hash } | null }[];
   /** Each scenario starts with a new verifier, whose steps each offer it a list of changes or a proof. */
   scenarios: { name: string; steps: { configChanges?: unknown; proof?: { transactionHash: Hash }; valid: boolean }[] }[];
@@ -53,8 +53,9 @@ export async function checkVectors(file: VectorFile): Promise<number> {
   }
   for (const { name, proof } of file.transfers) {
     const { transfers = [] } = verifyProof(genesis, proof, proof.transactionHash);
-    checkFields(name, transfers, { length: proof.transfers.disclosed.length });
-    for (const [index, { to, value }] of proof.transfers.disclosed.entries()) {
+    const { disclosed = [] } = proof.transfers;
+    checkFields(name, transfers, { length: disclosed.length });
+    for (const [index, { to, value }] of disclosed.entries()) {
       checkFields(name, transfers[index] ?? {}, { to: getAddress(to), value: BigInt(value) });
     }
   }

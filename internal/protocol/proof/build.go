@@ -141,7 +141,8 @@ func assemble(payments *tree, certificate *chain.Certificate, index uint32) (*Pr
 		if err != nil {
 			return nil, err
 		}
-		preconfirmation.Producer = new(hexutil.Uint64(producers.GetEpochOwner(certificate.Prefix.Position.Epoch)))
+		owner := producers.GetEpochOwner(certificate.Prefix.Position.Epoch)
+		preconfirmation.Producer = OptionalIndex{Index: hexutil.Uint64(owner), IsSet: true}
 	}
 	for _, ack := range certificate.Acks {
 		preconfirmation.BrokerAcks = append(preconfirmation.BrokerAcks,

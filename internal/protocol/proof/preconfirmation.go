@@ -19,7 +19,7 @@ type Preconfirmation struct {
 	// Members has bit i set if producer i is a member in the block. It is 0 below MembersFormatVersion.
 	Members hexutil.Uint64 `json:"members,omitempty"`
 	// Producer signed Promise, as the member that owns Promise.Epoch. It is set only together with Members.
-	Producer *hexutil.Uint64 `json:"producer,omitempty"`
+	Producer OptionalIndex `json:"producer,omitzero"`
 	// Transfers is nil for a plain transfer.
 	Transfers *Transfers `json:"transfers,omitempty"`
 	Promise   Statement  `json:"promise"`
@@ -29,6 +29,21 @@ type Preconfirmation struct {
 	Paths []Path `json:"paths"`
 	// ConfigChanges lead from the keys of the genesis to those of the block. It is nil while no key has changed.
 	ConfigChanges []chain.ConfigChange `json:"configChanges,omitempty"`
+}
+
+// OptionalIndex is a quantity that may be absent. It is no pointer, because encoding/gob drops a pointer to 0.
+type OptionalIndex struct {
+	Index hexutil.Uint64
+	IsSet bool
+}
+
+// MarshalText implements encoding.TextMarshaler.
+func (o OptionalIndex) MarshalText() ([]byte, error) { return o.Index.MarshalText() }
+
+// UnmarshalJSON implements json.Unmarshaler.
+func (o *OptionalIndex) UnmarshalJSON(encoded []byte) error {
+	o.IsSet = true
+	return o.Index.UnmarshalJSON(encoded)
 }
 
 // Statement is a signature of the first TransactionCount payments of the block, as of one entry.

@@ -1,9 +1,9 @@
 package proof
 
 import (
+	"errors"
 	"fmt"
 	"math"
-	"math/big"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -18,7 +18,7 @@ type Transfers struct {
 	// Root is that of the Merkle tree of the transfers, or zero for none.
 	Root common.Hash `json:"root"`
 	// Disclosed is in ascending order of Index. It says nothing about the other transfers.
-	Disclosed []DisclosedTransfer `json:"disclosed"`
+	Disclosed []DisclosedTransfer `json:"disclosed,omitempty"`
 }
 
 // DisclosedTransfer is one transfer, with its path to Transfers.Root.
@@ -29,7 +29,7 @@ type DisclosedTransfer struct {
 	To    common.Address `json:"to"`
 	// Asset is the zero address for the native asset.
 	Asset common.Address `json:"asset"`
-	Value *hexutil.Big   `json:"value"`
+	Value *hexutil.U256  `json:"value"`
 	// MemoHash is the SHA-256 of the memo, which may be empty.
 	MemoHash common.Hash   `json:"memoHash"`
 	Siblings []common.Hash `json:"siblings"`
@@ -47,7 +47,7 @@ func DescribeTransfers(payment *chain.Payment, isDisclosed func(*chain.SaltedTra
 		leaves.addLeaf(salted[index].ComputeLeaf())
 	}
 	count := leaves.getLeafCount()
-	transfers := &Transfers{Count: hexutil.Uint64(count), Disclosed: []DisclosedTransfer{}}
+	transfers := &Transfers{Count: hexutil.Uint64(count)}
 	if count > 0 {
 		transfers.Root = leaves.computeRoot(0, count)
 	}
@@ -55,7 +55,7 @@ func DescribeTransfers(payment *chain.Payment, isDisclosed func(*chain.SaltedTra
 		if isDisclosed(&transfer) {
 			transfers.Disclosed = append(transfers.Disclosed, DisclosedTransfer{
 				Index: hexutil.Uint64(index), Salt: transfer.Salt, From: transfer.From, To: transfer.To,
-				Asset: transfer.Asset, Value: (*hexutil.Big)(transfer.Value.ToBig()), MemoHash: transfer.MemoHash,
+				Asset: transfer.Asset, Value: (*hexutil.U256)(&transfer.Value), MemoHash: transfer.MemoHash,
 				Siblings: leaves.buildPath(uint32(index), count),
 			})
 		}
@@ -68,9 +68,11 @@ func computeLeaf(hash common.Hash, transfers *Transfers) (common.Hash, error) {
 	if transfers == nil {
 		return hash, nil
 	}
-	if transfers.Count > math.MaxUint32 || transfers.Disclosed == nil {
-		return common.Hash{}, fmt.Errorf("transfers has count %d, expected a 32-bit count and a list disclosed",
-			transfers.Count)
+	if transfers.Count > math.MaxUint32 {
+		return common.Hash{}, fmt.Errorf("transfers.count is %d, expected at most 32 bits", transfers.Count)
+	}
+	if transfers.Disclosed != nil && len(transfers.Disclosed) == 0 {
+		return common.Hash{}, errors.New("transfers.disclosed is empty, expected a transfer or no such field")
 	}
 	minIndex := hexutil.Uint64(0)
 	for position, disclosed := range transfers.Disclosed {
@@ -86,12 +88,11 @@ func (d *DisclosedTransfer) verify(transfers *Transfers, minIndex hexutil.Uint64
 	if d.Index < minIndex || d.Index >= transfers.Count {
 		return fmt.Errorf("index is %d, expected at least %d and less than %d", d.Index, minIndex, transfers.Count)
 	}
-	value, isOverflow := uint256.FromBig((*big.Int)(d.Value))
-	if d.Value == nil || isOverflow || d.Value.ToInt().Sign() < 0 {
-		return fmt.Errorf("value is %v, expected a quantity of at most 256 bits", d.Value)
+	if d.Value == nil {
+		return errors.New("value is missing")
 	}
 	salted := chain.SaltedTransfer{
-		Salt: d.Salt, From: d.From, To: d.To, Asset: d.Asset, Value: *value, MemoHash: d.MemoHash,
+		Salt: d.Salt, From: d.From, To: d.To, Asset: d.Asset, Value: uint256.Int(*d.Value), MemoHash: d.MemoHash,
 	}
 	root, isDepthValid := foldPath(salted.ComputeLeaf(), uint32(d.Index), 0, uint32(transfers.Count), d.Siblings)
 	if !isDepthValid || root != transfers.Root {

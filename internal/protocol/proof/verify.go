@@ -58,11 +58,11 @@ func (v *Verifier) verify(p *Preconfirmation) error {
 		return err
 	}
 	owner := members.GetEpochOwner(uint64(p.Promise.Epoch))
-	if (p.Producer != nil) != (p.Members != 0) {
+	if p.Producer.IsSet != (p.Members != 0) {
 		return fmt.Errorf("version is %d, expected producer exactly in version %d", p.Version, MembersFormatVersion)
 	}
-	if p.Producer != nil && *p.Producer != hexutil.Uint64(owner) {
-		return fmt.Errorf("producer is %d, expected %d, which owns epoch %d", *p.Producer, owner, p.Promise.Epoch)
+	if p.Producer.IsSet && p.Producer.Index != hexutil.Uint64(owner) {
+		return fmt.Errorf("producer is %d, expected %d, which owns epoch %d", p.Producer.Index, owner, p.Promise.Epoch)
 	}
 	if len(p.BrokerAcks) < v.quorum || len(p.BrokerAcks) > v.brokerCount {
 		return fmt.Errorf("%d broker acks, expected %d to %d", len(p.BrokerAcks), v.quorum, v.brokerCount)

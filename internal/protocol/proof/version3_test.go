@@ -1,7 +1,8 @@
 package proof_test
 
 import (
-	"math/big"
+	"bytes"
+	"encoding/gob"
 	"slices"
 	"strings"
 	"testing"
@@ -68,26 +69,27 @@ func (c *vectorChain) listTransferVectors() []vector {
 
 func (c *vectorChain) listInvalidVectorsOfVersion3() []vector {
 	preconfirmationChanges := map[string]func(*proof.Preconfirmation){
-		"as version 1":      func(p *proof.Preconfirmation) { p.Version, p.Members, p.Producer, p.Transfers = 1, 0, nil, nil },
+		"as version 1": func(p *proof.Preconfirmation) {
+			p.Version, p.Members, p.Producer, p.Transfers = 1, 0, proof.OptionalIndex{}, nil
+		},
 		"no members":        func(p *proof.Preconfirmation) { p.Members = 0 },
 		"five members":      func(p *proof.Preconfirmation) { p.Members = 0b11111 },
 		"members plus 2^16": func(p *proof.Preconfirmation) { p.Members += 1 << 16 },
-		"no producer":       func(p *proof.Preconfirmation) { p.Producer = nil },
-		"other producer":    func(p *proof.Preconfirmation) { *p.Producer = (*p.Producer + 1) % 3 },
+		"no producer":       func(p *proof.Preconfirmation) { p.Producer = proof.OptionalIndex{} },
+		"other producer":    func(p *proof.Preconfirmation) { p.Producer.Index = (p.Producer.Index + 1) % 3 },
 		"no transfers":      func(p *proof.Preconfirmation) { p.Transfers = nil },
 	}
 	finalityChanges := map[string]func(*proof.Finality){
-		"other members":                    func(f *proof.Finality) { f.Members = 0b1011 },
-		"other transfer count":             func(f *proof.Finality) { f.Transfers.Count++ },
-		"transfer count plus 2^32":         func(f *proof.Finality) { f.Transfers.Count += 1 << 32 },
-		"other receiver":                   func(f *proof.Finality) { f.Transfers.Disclosed[0].To[0]++ },
-		"other asset":                      func(f *proof.Finality) { f.Transfers.Disclosed[0].Asset[0]++ },
-		"other value":                      func(f *proof.Finality) { f.Transfers.Disclosed[0].Value = (*hexutil.Big)(big.NewInt(11)) },
-		"no value":                         func(f *proof.Finality) { f.Transfers.Disclosed[0].Value = nil },
-		"other transfer index":             func(f *proof.Finality) { f.Transfers.Disclosed[0].Index++ },
-		"one transfer twice":               func(f *proof.Finality) { f.Transfers.Disclosed[1] = f.Transfers.Disclosed[0] },
-		"transfers out of order":           func(f *proof.Finality) { slices.Reverse(f.Transfers.Disclosed) },
-		"null for the disclosed transfers": func(f *proof.Finality) { f.Transfers.Disclosed = nil },
+		"other members":            func(f *proof.Finality) { f.Members = 0b1011 },
+		"other transfer count":     func(f *proof.Finality) { f.Transfers.Count++ },
+		"transfer count plus 2^32": func(f *proof.Finality) { f.Transfers.Count += 1 << 32 },
+		"other receiver":           func(f *proof.Finality) { f.Transfers.Disclosed[0].To[0]++ },
+		"other asset":              func(f *proof.Finality) { f.Transfers.Disclosed[0].Asset[0]++ },
+		"other value":              func(f *proof.Finality) { f.Transfers.Disclosed[0].Value = &hexutil.U256{11} },
+		"no value":                 func(f *proof.Finality) { f.Transfers.Disclosed[0].Value = nil },
+		"other transfer index":     func(f *proof.Finality) { f.Transfers.Disclosed[0].Index++ },
+		"one transfer twice":       func(f *proof.Finality) { f.Transfers.Disclosed[1] = f.Transfers.Disclosed[0] },
+		"transfers out of order":   func(f *proof.Finality) { slices.Reverse(f.Transfers.Disclosed) },
 	}
 	return slices.Concat(
 		buildInvalidVectors(c, "preconfirmation of version 3", func() *proof.Preconfirmation {
@@ -117,4 +119,19 @@ func TestProofOfOneTransferShowsNothingOfTheOthers(t *testing.T) {
 			}
 		}
 	}
+}
+
+// A history file of the bench holds proofs in this encoding.
+func TestProofsSurviveEncodingGob(t *testing.T) {
+	c := newActivatedChain(t)
+	undisclosed, _ := c.buildSplitProofs()
+	undisclosed.Producer.Index = 0
+	_, disclosed := c.buildSplitProofs(1)
+	disclosed.Transfers.Disclosed[0].Value = new(hexutil.U256)
+	expected := []proof.PaymentProof{{Preconfirmation: undisclosed}, {Finality: disclosed}}
+	var buffer bytes.Buffer
+	require.NoError(t, gob.NewEncoder(&buffer).Encode(expected))
+	var actual []proof.PaymentProof
+	require.NoError(t, gob.NewDecoder(&buffer).Decode(&actual))
+	require.Equal(t, expected, actual)
 }

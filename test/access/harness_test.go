@@ -113,7 +113,8 @@ func (c *cluster) payAndWait(t *testing.T, payment *types.Transaction) (receipt 
 	for _, url := range []string{c.producerURL, c.gatewayURL} {
 		waitUntil(t, func() bool {
 			receipt = postCall(t, url, c.operatorToken, "eth_getTransactionReceipt", payment.Hash()).Get("result")
-			return receipt.IsObject()
+			// For a moment after its acceptance, a repeat of the payment gets error -32002.
+			return receipt.IsObject() && !postCall(t, url, "", "eth_sendRawTransaction", encodePayment(payment)).isDenied()
 		})
 	}
 	return receipt

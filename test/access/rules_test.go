@@ -232,16 +232,18 @@ var metricsRoutes = map[string]struct {
 	path string
 	rule access.Rule
 }{
-	`"GET /"`:                               {"/", access.RulePublic},
-	`"GET /metrics"`:                        {"/metrics", access.RulePublic},
-	`"GET /healthz"`:                        {"/healthz", access.RulePublic},
-	`"GET /readyz"`:                         {"/readyz", access.RulePublic},
-	`"GET /readyz/preconfirming"`:           {"/readyz/preconfirming", access.RulePublic},
-	`"GET "+nodePath`:                       {"/status/node", access.RulePublic},
-	`"GET /status/cluster"`:                 {"/status/cluster", access.RulePublic},
-	`"OPTIONS /status/"`:                    {"/status/cluster", access.RulePublic},
-	`"GET "+nodePaymentPath+"{hash}"`:       {"/status/node/payments/HASH", access.RuleOperator},
-	`"GET /status/cluster/payments/{hash}"`: {"/status/cluster/payments/HASH", access.RuleOperator},
+	`"GET /"`:                                   {"/", access.RulePublic},
+	`"GET /metrics"`:                            {"/metrics", access.RulePublic},
+	`"GET /healthz"`:                            {"/healthz", access.RulePublic},
+	`"GET /readyz"`:                             {"/readyz", access.RulePublic},
+	`"GET /readyz/preconfirming"`:               {"/readyz/preconfirming", access.RulePublic},
+	`"GET "+nodePath`:                           {"/status/node", access.RulePublic},
+	`"GET /status/cluster"`:                     {"/status/cluster", access.RulePublic},
+	`"OPTIONS /status/"`:                        {"/status/cluster", access.RulePublic},
+	`"GET "+nodePaymentPath+"{hash}"`:           {"/status/node/payments/HASH", access.RuleOperator},
+	`"GET "+nodeAddressPath+"{address}"`:        {"/status/node/addresses/ADDRESS", access.RuleOperator},
+	`"GET /status/cluster/addresses/{address}"`: {"/status/cluster/addresses/ADDRESS", access.RuleOperator},
+	`"GET /status/cluster/payments/{hash}"`:     {"/status/cluster/payments/HASH", access.RuleOperator},
 }
 
 // listRegisteredRoutes reads the source, because an http.ServeMux does not list its routes.

@@ -136,7 +136,7 @@ func TestStatusPageThroughFaults(t *testing.T) {
 	require.NoError(t, chromedp.Do(tab.ctx, chromedp.SendKeys("#hash", "0")))
 	tab.waitForText("#payment", `^$`)
 	tab.lookUpPayment(" ")
-	tab.waitForText("#payment", `^Enter 0x and 64 hexadecimal digits\.$`)
+	tab.waitForText("#payment", `^Enter 0x and 64 or 40 hexadecimal digits\.$`)
 	tab.lookUpPayment("<b>text</b>")
 	tab.waitForText("#payment", `^"<b>text</b>" is not a transaction hash`)
 	tab.saveScreenshot("healthy")

@@ -103,8 +103,8 @@ func (e *exchange) selectGrant() {
 		e.grant = e.session.grant
 		return
 	}
-	isExpired := errors.Is(e.tokenError, access.ErrExpiredToken)
-	e.isUnauthorized = e.session.conn == nil && !(isExpired && e.hasPoll())
+	isWaiting := errors.Is(e.tokenError, access.ErrExpiredToken) && e.hasPoll()
+	e.isUnauthorized = e.session.conn == nil && !isWaiting
 }
 
 func (e *exchange) hasPoll() bool {

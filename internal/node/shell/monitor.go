@@ -12,7 +12,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/ethereum/go-ethereum/common"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
@@ -113,11 +112,11 @@ func newCheckHandler(check func() error) http.HandlerFunc {
 	}
 }
 
-func (m *Monitor) getPayment(ctx context.Context, hash common.Hash) (chainview.PaymentRecord, error) {
+func (m *Monitor) getBackend() (chainview.Backend, error) {
 	if backend := m.Backend.Load(); backend != nil {
-		return backend.GetPayment(ctx, hash)
+		return backend, nil
 	}
-	return chainview.PaymentRecord{}, fmt.Errorf("%w: the node holds no chain", chainview.ErrUnavailable)
+	return nil, fmt.Errorf("%w: the node holds no chain", chainview.ErrUnavailable)
 }
 
 // MonitorBackend adds the chain of a producer or gateway to the readiness check, the metrics and the status page.
@@ -138,7 +137,7 @@ func (p *Process) startMonitor() error {
 
 	public := http.NewServeMux()
 	statuspage.Register(public, statuspage.Options{
-		Node: p.ID, Genesis: p.Genesis, Endpoints: p.StatusEndpoints, BuildReport: m.Observer.BuildReport, GetPayment: m.getPayment,
+		Node: p.ID, Genesis: p.Genesis, Endpoints: p.StatusEndpoints, BuildReport: m.Observer.BuildReport, GetBackend: m.getBackend,
 		Verifier: p.TokenVerifier,
 	})
 	public.Handle("GET /metrics", promhttp.HandlerFor(p.Registry, promhttp.HandlerOpts{}))

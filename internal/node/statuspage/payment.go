@@ -31,6 +31,8 @@ type Payment struct {
 	Slot   *Slot  `json:"slot,omitempty"`
 	Voided []Slot `json:"voided,omitempty"`
 	Reason string `json:"reason,omitempty"`
+	// Details is nil unless the node holds the payment.
+	Details *PaymentDetails `json:"details,omitempty"`
 	// FinalHeight and HasQuorum describe the node's view, as in chainview.PaymentRecord.
 	FinalHeight uint64 `json:"finalHeight"`
 	HasQuorum   bool   `json:"hasQuorum"`
@@ -78,11 +80,16 @@ func (s *server) newPaymentHandler(find func(context.Context, common.Hash) (*Pay
 }
 
 func (s *server) findLocalPayment(ctx context.Context, hash common.Hash) (*Payment, error) {
-	record, err := s.GetPayment(ctx, hash)
+	backend, err := s.GetBackend()
+	if err != nil {
+		return nil, err
+	}
+	record, err := backend.GetPayment(ctx, hash)
 	if err != nil {
 		return nil, err
 	}
 	payment := &Payment{Node: s.Node.String(), Status: record.Status, Reason: record.Reason, FinalHeight: record.FinalHeight, HasQuorum: record.HasQuorum}
+	payment.Details = describePayment(&record)
 	if record.Payment != nil {
 		payment.Slot = new(Slot(record.Slot))
 	}

@@ -15,9 +15,15 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/testing/chainfixture"
 )
 
+// lookupAnswer is a backend that has only GetPayment.
 type lookupAnswer struct {
+	chainview.Backend
 	record chainview.PaymentRecord
 	err    error
+}
+
+func (a lookupAnswer) GetPayment(context.Context, common.Hash) (chainview.PaymentRecord, error) {
+	return a.record, a.err
 }
 
 // lookUpAmong asks a solo producer, which has the freshest view, and stale gateways.
@@ -34,7 +40,7 @@ func lookUpAmong(t *testing.T, producerAnswer lookupAnswer, gatewayAnswers ...lo
 		Register(mux, Options{
 			Node: id, Genesis: chainfixture.NewNetwork(1).Genesis, Endpoints: endpoints,
 			BuildReport: func() *monitoring.Report { return &monitoring.Report{Name: id.String(), Gateway: new(*view)} },
-			GetPayment:  func(context.Context, common.Hash) (chainview.PaymentRecord, error) { return answer.record, answer.err },
+			GetBackend:  func() (chainview.Backend, error) { return answer, nil },
 		})
 		server := httptest.NewUnstartedServer(mux)
 		endpoints[id.String()], servers = server.Listener.Addr().String(), append(servers, server)

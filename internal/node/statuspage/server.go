@@ -14,8 +14,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/ethereum/go-ethereum/common"
-
 	"github.com/zamora-pay/zanzibar/internal/api/access"
 	"github.com/zamora-pay/zanzibar/internal/node/monitoring"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
@@ -50,8 +48,8 @@ type Options struct {
 	BuildReport func() *monitoring.Report
 	// Verifier is set on a private node, whose lookups need an operator token.
 	Verifier *access.Verifier
-	// GetPayment is that of the node's chainview.Backend. It fails on a broker.
-	GetPayment func(ctx context.Context, hash common.Hash) (chainview.PaymentRecord, error)
+	// GetBackend returns the node's chain. It fails on a broker.
+	GetBackend func() (chainview.Backend, error)
 }
 
 type server struct {
@@ -80,6 +78,8 @@ func Register(mux *http.ServeMux, options Options) {
 	mux.HandleFunc("OPTIONS /status/", s.answerPreflight)
 	mux.HandleFunc("GET "+nodePaymentPath+"{hash}", s.newPaymentHandler(s.findLocalPayment))
 	mux.HandleFunc("GET /status/cluster/payments/{hash}", s.newPaymentHandler(s.findPayment))
+	mux.HandleFunc("GET "+nodeAddressPath+"{address}", s.newAddressHandler(s.findLocalAccount))
+	mux.HandleFunc("GET /status/cluster/addresses/{address}", s.newAddressHandler(s.findAccount))
 }
 
 // writeJSON lets the pages of the other nodes read the answer, so that a page outlives the node that served it.

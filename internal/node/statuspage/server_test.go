@@ -1,7 +1,6 @@
 package statuspage
 
 import (
-	"context"
 	"encoding/json"
 	"net/http"
 	"net/http/httptest"
@@ -79,8 +78,9 @@ func TestBrokerServesThePageFromTheOtherNodes(t *testing.T) {
 		report.Name = id.String()
 		Register(mux, Options{
 			Node: id, Genesis: chainfixture.NewNetwork(1).Genesis, Endpoints: endpoints, BuildReport: func() *monitoring.Report { return report },
-			GetPayment: func(context.Context, common.Hash) (chainview.PaymentRecord, error) {
-				return chainview.PaymentRecord{Status: chainview.StatusVoid, Voided: []chain.Slot{{Block: 7, Index: 3}}}, lookupError
+			GetBackend: func() (chainview.Backend, error) {
+				record := chainview.PaymentRecord{Status: chainview.StatusVoid, Voided: []chain.Slot{{Block: 7, Index: 3}}}
+				return lookupAnswer{record: record, err: lookupError}, nil
 			},
 		})
 		server := httptest.NewUnstartedServer(mux)

@@ -1,4 +1,4 @@
-// The JSON of statuspage.Cluster and statuspage.Payment, as far as the page reads it. Times are in seconds.
+// The JSON of statuspage.Cluster, Payment and Account, as far as the page reads it. Times are in seconds.
 
 export type Severity = "ok" | "warning" | "critical";
 
@@ -70,4 +70,20 @@ export interface Payment {
   slot?: Slot;
   voided?: Slot[];
   reason?: string;
+  details?: PaymentDetails;
+}
+
+export interface PaymentDetails {
+  hash: string;
+  timestamp: number;
+  transfers: { from: string; to: string; value: string }[];
+}
+
+export interface Account {
+  node: string;
+  finalHeight: number;
+  balance: string;
+  nonce: number;
+  payments: PaymentDetails[] | null;
+  historyError?: string;
 }

@@ -65,6 +65,38 @@ type Payment struct {
 	Time time.Time
 	// Fee is what the sender paid beside Value. Only a listing sets it.
 	Fee *big.Int
+	// Transfers is nil in a plain transfer. Otherwise it replaces To, Value and Memo, and holds the transfers that the
+	// listed or followed addresses may see. No payment type of this version has several transfers.
+	Transfers []PaymentTransfer
+	// FeePayer is set with Transfers, and paid the fee in place of From.
+	FeePayer common.Address
+}
+
+// PaymentTransfer is one of several transfers of a payment.
+type PaymentTransfer struct {
+	// Index counts all transfers of the payment, also those that the reader may not see.
+	Index    uint64
+	From, To common.Address
+	// Asset is the zero address for the native asset.
+	Asset common.Address
+	Value *big.Int
+	Memo  []byte
+}
+
+// UnmarshalJSON decodes a transfer as the APIs send it.
+func (t *PaymentTransfer) UnmarshalJSON(encoded []byte) error {
+	var fields struct {
+		Index           hexutil.Uint64
+		From, To, Asset common.Address
+		Value           hexutil.Big
+		Memo            hexutil.Bytes
+	}
+	err := json.Unmarshal(encoded, &fields)
+	*t = PaymentTransfer{
+		Index: uint64(fields.Index), From: fields.From, To: fields.To, Asset: fields.Asset,
+		Value: fields.Value.ToInt(), Memo: fields.Memo,
+	}
+	return err
 }
 
 // UnmarshalJSON decodes a payment as the APIs send it.
@@ -78,12 +110,16 @@ func (p *Payment) UnmarshalJSON(encoded []byte) error {
 		Memo           hexutil.Bytes
 		Fee            *hexutil.Big
 		BlockTimestamp *hexutil.Uint64
+		FeePayer       common.Address
+		Transfers      []PaymentTransfer
 	}
 	if err := json.Unmarshal(encoded, &fields); err != nil {
 		return err
 	}
 	*p = Payment{Hash: fields.Hash, From: fields.From, To: fields.To, Value: fields.Value.ToInt(), Status: fields.Status, Position: fields.convert()}
 	p.Memo, p.Fee = append([]byte(nil), fields.Memo...), fields.Fee.ToInt()
+	p.FeePayer = fields.FeePayer
+	p.Transfers = fields.Transfers
 	if fields.BlockTimestamp != nil {
 		p.Time = time.Unix(int64(*fields.BlockTimestamp), 0).UTC()
 	}

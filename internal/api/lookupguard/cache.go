@@ -74,7 +74,8 @@ func (c *paymentCache) getWritableSegment() *segment {
 }
 
 func (c *paymentCache) add(payment *chain.Payment, slot chain.Slot, seal *chain.Seal) {
-	if len(payment.Raw) > maxCachedRawBytes {
+	// Explicit effects do not follow from the signed bytes.
+	if len(payment.Raw) > maxCachedRawBytes || payment.Effects != nil {
 		return
 	}
 	target := c.getWritableSegment()

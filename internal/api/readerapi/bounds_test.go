@@ -112,7 +112,7 @@ func TestMembersThatShareAddressesAreRemovedInLinearTime(t *testing.T) {
 	t.Parallel()
 	// A search among the other members would take 2^37 comparisons, which is about a minute. Without one the removals take about a second.
 	const memberCount, maxDuration = 1 << 18, 20 * time.Second
-	payment := &transfer{receiver: common.Address{1}}
+	payment := &paymentSummary{receiver: common.Address{1}}
 	addresses := addressSet{payment.receiver: {}, {2}: {}, {3}: {}, {4}: {}}
 	var set members
 	readers := make([]subscriber, memberCount)

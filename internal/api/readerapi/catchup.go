@@ -242,7 +242,7 @@ func (c *paymentCatchUp) visitFinalBlock(from position) (entryID, error) {
 	}
 	for _, index := range block.findPayments(c.reader.addresses) {
 		if index >= from.FinalCount {
-			if err := c.emitFinalPayment(from, block.seal, block.blockTime, &block.transfers[index], index); err != nil {
+			if err := c.emitFinalPayment(from, block.seal, block.blockTime, &block.payments[index], index); err != nil {
 				return block.seal, err
 			}
 		}

@@ -86,11 +86,18 @@ func (jsonEncoding) encodeHeartbeat(current snapshot, checkpoint string) []byte 
 	return append(object, '}')
 }
 
-func (jsonEncoding) encodePayment(payment *transfer, slot chain.Slot, status string, blockTime uint64, cursor string) []byte {
-	object := newJSONEvent("payment", 160+2*len(payment.memo)).addBytes("hash", payment.hash[:]).
-		addBytes("from", payment.sender[:]).addBytes("to", payment.receiver[:]).addString("value", payment.value.Hex()).
-		addString("status", status).addQuantity("blockNumber", slot.Block).addQuantity("transactionIndex", uint64(slot.Index)).
-		addBytes("memo", payment.memo)
+// encodePayment shows only those of several transfers that a reader of the addresses of filter may see.
+func (jsonEncoding) encodePayment(
+	payment *paymentSummary, filter addressFilter, slot chain.Slot, status string, blockTime uint64, cursor string,
+) []byte {
+	object := newJSONEvent("payment", 160+2*len(payment.memo)).addBytes("hash", payment.hash[:]).addBytes("from", payment.sender[:])
+	if explicit := payment.explicit; explicit != nil {
+		object = object.addBytes("feePayer", explicit.Effects.FeePayer[:]).addKey("transfers")
+		object = explicit.Effects.AppendTransfersJSON(object, explicit.Raw, filter.contains)
+	} else {
+		object = object.addBytes("to", payment.receiver[:]).addString("value", payment.value.Hex()).addBytes("memo", payment.memo)
+	}
+	object = object.addString("status", status).addQuantity("blockNumber", slot.Block).addQuantity("transactionIndex", uint64(slot.Index))
 	if status == string(confirmationFinal) {
 		object = object.addQuantity("blockTimestamp", blockTime)
 	}

@@ -268,12 +268,16 @@ func (f *feed) advanceLocked() error {
 }
 
 func (f *feed) broadcastLocked(next event) error {
-	readerCount := 0
+	byteCount := 0
 	for reader := range f.mu.members.selectRecipients(next.payment) {
-		f.deliverLocked(reader, next.payload, next.after)
-		readerCount++
+		payload := next.payload
+		if next.encodeFor != nil {
+			payload = next.encodeFor(reader.addresses)
+		}
+		f.deliverLocked(reader, payload, next.after)
+		byteCount += len(payload)
 	}
-	f.service.metrics.liveBytes.Add(float64(readerCount * len(next.payload)))
+	f.service.metrics.liveBytes.Add(float64(byteCount))
 	// The other members must not wait while the rest of a busy receiver's block is encoded for nobody.
 	f.demoteOverflowedLocked()
 	return nil

@@ -75,11 +75,17 @@ type testEvent struct {
 
 	BlockNumber, FirstIndex, TransactionIndex, TransactionCount, SealedHeight, FinalHeight hexutil.Uint64
 
-	Transactions    []hexutil.Bytes
-	Hash, BlockHash common.Hash
-	From, To        common.Address
-	Value           *hexutil.Big
-	Preconfirming   bool
+	Transactions       []hexutil.Bytes
+	Hash, BlockHash    common.Hash
+	From, To, FeePayer common.Address
+	Value              *hexutil.Big
+	Preconfirming      bool
+	Transfers          []struct {
+		Index    hexutil.Uint64
+		From, To common.Address
+		Value    *hexutil.Big
+		Memo     hexutil.Bytes
+	}
 }
 
 func (e testEvent) String() string {

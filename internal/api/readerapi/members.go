@@ -2,6 +2,7 @@ package readerapi
 
 import (
 	"iter"
+	"maps"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -106,9 +107,18 @@ func (m *members) contains(address common.Address) bool {
 }
 
 // selectRecipients yields, once each, the members that follow an address of payment, or all members if it is nil.
-func (m *members) selectRecipients(payment *transfer) iter.Seq[*subscriber] {
+func (m *members) selectRecipients(payment *paymentSummary) iter.Seq[*subscriber] {
 	if payment == nil {
 		return slices.Values(m.all)
+	}
+	if payment.explicit != nil {
+		recipients := map[*subscriber]struct{}{}
+		for party := range payment.iterateParties() {
+			for reader := range m.iterateFollowers(party) {
+				recipients[reader] = struct{}{}
+			}
+		}
+		return maps.Keys(recipients)
 	}
 	return func(yield func(*subscriber) bool) {
 		for reader := range m.iterateFollowers(payment.receiver) {

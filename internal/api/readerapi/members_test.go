@@ -33,7 +33,7 @@ func TestLeavingAndJoiningTouchOnlyTheAddressesThatWerePaid(t *testing.T) {
 
 	require.True(t, set.remove(reader))
 	require.Len(t, set.indexes, len(addresses))
-	payment := &transfer{sender: addresses[1], receiver: addresses[2]}
+	payment := &paymentSummary{sender: addresses[1], receiver: addresses[2]}
 	require.False(t, set.contains(addresses[0]))
 	require.Empty(t, slices.Collect(set.selectRecipients(payment)))
 	require.ElementsMatch(t, addresses[:3], reader.unindexed)
@@ -41,7 +41,7 @@ func TestLeavingAndJoiningTouchOnlyTheAddressesThatWerePaid(t *testing.T) {
 	require.True(t, set.indexChunk(reader))
 	set.add(reader)
 	for _, address := range addresses {
-		require.Equal(t, []*subscriber{reader}, slices.Collect(set.selectRecipients(&transfer{receiver: address})))
+		require.Equal(t, []*subscriber{reader}, slices.Collect(set.selectRecipients(&paymentSummary{receiver: address})))
 	}
 }
 

@@ -5,26 +5,11 @@ import (
 	"sort"
 
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/holiman/uint256"
 
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 )
 
 const statusVoid = "void"
-
-// transfer is the part of a payment that a payment event shows.
-type transfer struct {
-	hash     common.Hash
-	sender   common.Address
-	receiver common.Address
-	value    uint256.Int
-	// memo is a copy, so that a transfer does not keep its block in memory.
-	memo []byte
-}
-
-func newTransfer(payment *chain.Payment) *transfer {
-	return &transfer{hash: payment.Hash, sender: payment.Sender, receiver: payment.To, value: payment.Value, memo: append([]byte(nil), payment.GetMemo()...)}
-}
 
 // addressFilter is the set of addresses that one subscription, or any subscription of a feed, follows.
 type addressFilter interface {
@@ -47,13 +32,25 @@ type paymentVisitor struct {
 }
 
 func (v *paymentVisitor) isSelected(payment *chain.Payment) bool {
-	return v.filter.contains(payment.Sender) || v.filter.contains(payment.To)
+	for party := range payment.Parties() {
+		if v.filter.contains(party) {
+			return true
+		}
+	}
+	return false
 }
 
 // emitPayment uses blockTime only for a final payment.
-func (v *paymentVisitor) emitPayment(payment *transfer, slot chain.Slot, status string, blockTime uint64, after position) error {
-	payload := jsonEncoding{}.encodePayment(payment, slot, status, blockTime, v.cursors.formatCursor(after))
-	return v.emit(event{payload: payload, after: after, payment: payment})
+func (v *paymentVisitor) emitPayment(payment *paymentSummary, slot chain.Slot, status string, blockTime uint64, after position) error {
+	cursor := v.cursors.formatCursor(after)
+	next := event{after: after, payment: payment}
+	next.payload = jsonEncoding{}.encodePayment(payment, v.filter, slot, status, blockTime, cursor)
+	if payment.explicit != nil {
+		next.encodeFor = func(addresses addressSet) []byte {
+			return jsonEncoding{}.encodePayment(payment, addresses, slot, status, blockTime, cursor)
+		}
+	}
+	return v.emit(next)
 }
 
 // visitFork reports each abandoned payment or, if they are unknown, their position. It goes from the
@@ -114,7 +111,7 @@ func (v *paymentVisitor) visitAbandonedPayment(from, after position, payment *ch
 			return err
 		}
 	}
-	return v.emitPayment(newTransfer(payment), slot, statusVoid, 0, after)
+	return v.emitPayment(summarizePayment(payment), slot, statusVoid, 0, after)
 }
 
 func (v *paymentVisitor) visitFinalBlock(from position) (entryID, error) {
@@ -134,7 +131,7 @@ func (v *paymentVisitor) emitFinalPayments(from position, entries []*chain.Entry
 			break
 		}
 		if index >= from.FinalCount && v.isSelected(payment) {
-			if err := v.emitFinalPayment(from, seal, blockTime, newTransfer(payment), index); err != nil {
+			if err := v.emitFinalPayment(from, seal, blockTime, summarizePayment(payment), index); err != nil {
 				return err
 			}
 		}
@@ -142,7 +139,7 @@ func (v *paymentVisitor) emitFinalPayments(from position, entries []*chain.Entry
 	return nil
 }
 
-func (v *paymentVisitor) emitFinalPayment(from position, seal entryID, blockTime uint64, payment *transfer, index uint32) error {
+func (v *paymentVisitor) emitFinalPayment(from position, seal entryID, blockTime uint64, payment *paymentSummary, index uint32) error {
 	return v.emitPayment(payment, chain.Slot{Block: from.Block, Index: index}, string(confirmationFinal), blockTime, from.withFinalCount(seal, index+1))
 }
 
@@ -155,7 +152,7 @@ func (v *paymentVisitor) visitTail(from position, entries []*chain.Entry, grade 
 				continue
 			}
 			from.Head = newHeadBefore(entry, index+1)
-			if err := v.emitPayment(newTransfer(payment), slot, string(grade), 0, from); err != nil {
+			if err := v.emitPayment(summarizePayment(payment), slot, string(grade), 0, from); err != nil {
 				return err
 			}
 		}

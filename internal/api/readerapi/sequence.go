@@ -13,7 +13,9 @@ type event struct {
 	// after is the position that the event's cursor holds.
 	after position
 	// payment selects the subscribers by its addresses. An event without one is for all of them.
-	payment *transfer
+	payment *paymentSummary
+	// encodeFor, unless it is nil, returns the payload for one of several subscribers, who must not see each other's transfers.
+	encodeFor func(addressSet) []byte
 }
 
 // sequenceVisitor produces the sequence stream. Consecutive batch entries become one event.

@@ -15,10 +15,10 @@ import (
 type transferIndex struct {
 	seal      entryID
 	blockTime uint64
-	transfers []transfer
-	// memoBytes is the total size of the memos of transfers.
-	memoBytes int
-	// postings has one element for each sender and each receiver, sorted by key.
+	payments  []paymentSummary
+	// paymentBytes is the estimated memory of payments.
+	paymentBytes int
+	// postings has one element for each party of each payment, sorted by key.
 	postings []posting
 }
 
@@ -33,32 +33,33 @@ func getPostingKey(address common.Address) uint64 {
 
 func newTransferIndex(block *chain.Block) *transferIndex {
 	count := int(block.SealEntry().Count)
-	result := &transferIndex{seal: getSealID(block.Entries), transfers: make([]transfer, 0, count), postings: make([]posting, 0, 2*count)}
+	result := &transferIndex{seal: getSealID(block.Entries), payments: make([]paymentSummary, 0, count), postings: make([]posting, 0, 2*count)}
 	result.blockTime = block.SealEntry().Seal().Header.Time
 	for index, payment := range block.Payments() {
-		result.transfers = append(result.transfers, *newTransfer(payment))
-		result.memoBytes += cap(result.transfers[index].memo)
-		result.postings = append(result.postings,
-			posting{key: getPostingKey(payment.Sender), index: index}, posting{key: getPostingKey(payment.To), index: index})
+		result.payments = append(result.payments, *summarizePayment(payment))
+		result.paymentBytes += result.payments[index].estimateMemory()
+		for party := range payment.Parties() {
+			result.postings = append(result.postings, posting{key: getPostingKey(party), index: index})
+		}
 	}
 	slices.SortFunc(result.postings, func(a, b posting) int { return cmp.Compare(a.key, b.key) })
 	return result
 }
 
 func (t *transferIndex) getByteCount() int {
-	return t.memoBytes + len(t.transfers)*int(unsafe.Sizeof(transfer{})) + len(t.postings)*int(unsafe.Sizeof(posting{}))
+	return t.paymentBytes + len(t.postings)*int(unsafe.Sizeof(posting{}))
 }
 
-// findPayments returns the ascending indexes of the payments from or to one of addresses.
+// findPayments returns the ascending indexes of the payments with a party in addresses.
 func (t *transferIndex) findPayments(addresses addressSet) []uint32 {
 	var indexes []uint32
 	collect := func(index uint32) {
-		if payment := &t.transfers[index]; addresses.contains(payment.sender) || addresses.contains(payment.receiver) {
+		if t.payments[index].hasPartyIn(addresses) {
 			indexes = append(indexes, index)
 		}
 	}
-	if len(addresses) > len(t.transfers)/4 {
-		for index := range uint32(len(t.transfers)) {
+	if len(addresses) > len(t.payments)/4 {
+		for index := range uint32(len(t.payments)) {
 			collect(index)
 		}
 		return indexes

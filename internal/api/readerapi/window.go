@@ -61,8 +61,9 @@ func (w *window) add(next event) error {
 	if w.byteCount >= largeWindowBytes {
 		return errWindowFull
 	}
-	// A transfer may be part of the index of its whole block.
+	// A summary may be part of the index of its whole block.
 	next.payment = nil
+	next.encodeFor = nil
 	w.events, w.byteCount = append(w.events, next), w.byteCount+len(next.payload)
 	return nil
 }

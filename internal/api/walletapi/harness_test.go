@@ -211,7 +211,7 @@ func (n *testNode) ListPayments(_ context.Context, address common.Address, from 
 			}
 			return nil, chainview.ErrPruned
 		}
-		if isInRange && record.Payment.To == address && record.Status == chainview.StatusFinal && len(page) < limit {
+		if isInRange && record.Payment.HasParty(address) && record.Status == chainview.StatusFinal && len(page) < limit {
 			page = append(page, record)
 		}
 	}

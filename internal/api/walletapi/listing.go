@@ -129,17 +129,31 @@ func (a *api) listRange(ctx context.Context, query *listingQuery, start, end cha
 }
 
 // appendListedPayment starts with the fields of a payment event of the reader API.
-func appendListedPayment(buffer []byte, record *chainview.PaymentRecord, baseFee uint64) []byte {
+func appendListedPayment(buffer []byte, address common.Address, record *chainview.PaymentRecord, baseFee uint64) []byte {
 	payment := record.Payment
 	fee := uint256.NewInt(payment.GasUsed)
 	buffer = appendData(buffer, `{"hash":`, payment.Hash[:])
 	buffer = appendData(buffer, `,"from":`, payment.Sender[:])
-	buffer = appendData(buffer, `,"to":`, payment.To[:])
-	buffer = appendWideQuantity(buffer, `,"value":`, &payment.Value)
+	buffer = appendListedTransfers(buffer, address, payment)
 	buffer = appendQuantity(buffer, `,"status":"final","blockNumber":`, record.Slot.Block)
 	buffer = appendQuantity(buffer, `,"transactionIndex":`, uint64(record.Slot.Index))
 	buffer = appendData(buffer, `,"blockHash":`, record.BlockHash[:])
 	buffer = appendQuantity(buffer, `,"blockTimestamp":`, record.BlockTime)
 	buffer = appendWideQuantity(buffer, `,"fee":`, fee.Mul(fee, uint256.NewInt(baseFee)))
-	return append(appendData(buffer, `,"memo":`, payment.GetMemo()), '}')
+	return append(buffer, '}')
+}
+
+// appendListedTransfers appends the fields of a plain transfer, or else the array of the transfers that address may see.
+func appendListedTransfers(buffer []byte, address common.Address, payment *chain.Payment) []byte {
+	if explicit := payment.Effects; explicit != nil {
+		buffer = appendData(buffer, `,"feePayer":`, explicit.FeePayer[:])
+		buffer = append(buffer, `,"transfers":`...)
+		return explicit.AppendTransfersJSON(buffer, payment.Raw, func(party common.Address) bool { return party == address })
+	}
+	for _, transfer := range payment.Transfers() {
+		buffer = appendData(buffer, `,"to":`, transfer.To[:])
+		buffer = appendWideQuantity(buffer, `,"value":`, &transfer.Value)
+		buffer = appendData(buffer, `,"memo":`, transfer.Memo.GetBytes(payment.Raw))
+	}
+	return buffer
 }

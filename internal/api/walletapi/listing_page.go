@@ -38,7 +38,7 @@ func (p *listingPage) addPayments(records []chainview.PaymentRecord) error {
 		if err != nil {
 			return err
 		}
-		p.buffer, p.last = appendListedPayment(appendSeparator(p.buffer), &record, baseFee), &record
+		p.buffer, p.last = appendListedPayment(appendSeparator(p.buffer), p.query.address, &record, baseFee), &record
 		p.paymentCount++
 	}
 	return nil

@@ -15,6 +15,10 @@ func authorizePayment(call *jsonrpc.Call, payment *chain.Payment) error {
 	if payment == nil {
 		return nil
 	}
+	if payment.Effects != nil {
+		// The signed bytes would show a receiver the transfers of the others.
+		return call.Authorize(payment.Sender)
+	}
 	return call.Authorize(payment.Sender, payment.To)
 }
 

@@ -316,7 +316,9 @@ func (s *Sequencer) execute(now monotime.Time, request *Request) bool {
 			s.parking.resumeSuccessors(now, payment.Sender, payment.Nonce, &s.inbox)
 		}
 		if s.parking.unfundedCount > 0 {
-			s.parking.resumeWhile(now, payment.To, &s.inbox, func(parked *Request) bool { return parked.lacksFunds })
+			for _, transfer := range payment.Transfers() {
+				s.parking.resumeWhile(now, transfer.To, &s.inbox, func(parked *Request) bool { return parked.lacksFunds })
+			}
 		}
 		return true
 	}

@@ -5,6 +5,9 @@
 package effects
 
 import (
+	"fmt"
+	"iter"
+
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/holiman/uint256"
 )
@@ -20,8 +23,8 @@ type Effects struct {
 	GasUsed  uint64
 
 	Transfers []Transfer
-	Writes    []Write
-	Events    []Event
+	Writes    []Write `rlp:"optional"`
+	Events    []Event `rlp:"optional"`
 }
 
 // Transfer moves Value from one account to another. It is what listings, statements and streams show of a payment.
@@ -66,6 +69,36 @@ func (e *Effects) SetPlainTransfer(sender *common.Address, nonce, gasUsed uint64
 	e.Writes = nil
 	e.Events = nil
 	return &e.Transfers[0]
+}
+
+// selectTransfers yields, with their indexes, the transfers that a reader of the addresses for which isOwn is true may see:
+// all if the sender is one of them, and otherwise those from or to one.
+func (e *Effects) selectTransfers(isOwn func(common.Address) bool) iter.Seq2[int, *Transfer] {
+	return func(yield func(int, *Transfer) bool) {
+		isSender := isOwn(e.Sender)
+		for index := range e.Transfers {
+			transfer := &e.Transfers[index]
+			if (isSender || isOwn(transfer.From) || isOwn(transfer.To)) && !yield(index, transfer) {
+				return
+			}
+		}
+	}
+}
+
+// AppendTransfersJSON appends the APIs' array of the transfers that selectTransfers yields. signed is the transaction.
+func (e *Effects) AppendTransfersJSON(buffer, signed []byte, isOwn func(common.Address) bool) []byte {
+	buffer = append(buffer, '[')
+	separator := ""
+	for index, transfer := range e.selectTransfers(isOwn) {
+		buffer = fmt.Appendf(buffer, `%s{"index":"%#x","from":"%#x","to":"%#x","value":"%s","memo":"0x%x"`,
+			separator, index, transfer.From[:], transfer.To[:], transfer.Value.Hex(), transfer.Memo.GetBytes(signed))
+		if !transfer.IsNative() {
+			buffer = fmt.Appendf(buffer, `,"asset":"%#x"`, transfer.Asset[:])
+		}
+		buffer = append(buffer, '}')
+		separator = ","
+	}
+	return append(buffer, ']')
 }
 
 // IsNative reports whether the transfer moves the native asset.

@@ -182,7 +182,7 @@ func (s *Store) ReadPaymentPage(address common.Address, from chain.Slot, through
 			return nil, err
 		}
 		for _, location := range locations {
-			if location.Payment.Sender == address || location.Payment.To == address {
+			if location.Payment.HasParty(address) {
 				page.Locations = append(page.Locations, location)
 				byteCount += len(location.Payment.Raw)
 			}

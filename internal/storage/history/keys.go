@@ -102,8 +102,10 @@ func buildItems(block *chain.Block) []item {
 	addressKeys := new(addressKeyCache)
 	for index, payment := range block.Payments() {
 		slot := packSlot(chain.Slot{Block: seal.Block, Index: index})
-		items = append(items, item{GetPaymentKey(payment.Hash), slot}, item{getSuffixKey(payment.Hash), slot},
-			item{addressKeys.getKey(&payment.Sender), slot}, item{addressKeys.getKey(&payment.To), slot})
+		items = append(items, item{GetPaymentKey(payment.Hash), slot}, item{getSuffixKey(payment.Hash), slot})
+		for party := range payment.Parties() {
+			items = append(items, item{addressKeys.getKey(&party), slot})
+		}
 	}
 	return slices.Compact(sortItems(items))
 }

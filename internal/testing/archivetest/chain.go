@@ -37,7 +37,7 @@ func NewChain(t testing.TB, height int) *Chain { return NewForkedChain(t, height
 
 // NewForkedChain returns a chain that differs from that of NewChain from forkBlock on, or nowhere if that is 0.
 func NewForkedChain(t testing.TB, height, forkBlock int) *Chain {
-	built := &Chain{Network: chainfixture.NewNetwork(1), Certificates: map[uint64]*chain.Certificate{}, AccountsFile: filepath.Join(t.TempDir(), "accounts")}
+	built := newEmptyChain(t)
 	random, branch := rand.New(rand.NewPCG(1, 0)), built.Network.NewBranch()
 	branch.OpenQuorumEpoch()
 	for number := 1; number <= height; number++ {
@@ -58,9 +58,51 @@ func NewForkedChain(t testing.TB, height, forkBlock int) *Chain {
 		}
 		branch.Seal()
 	}
-	built.Blocks = branch.Blocks
-	require.NoError(t, os.WriteFile(built.AccountsFile, built.EncodeSnapshot(t, 0), 0o600))
+	built.finish(t, branch)
 	return built
+}
+
+// NewChainWithSplits returns a chain in which each block has a sponsored payment with several transfers, and a plain one.
+func NewChainWithSplits(t testing.TB, height uint64) *Chain {
+	built := newEmptyChain(t)
+	built.Network.Genesis.SetProtocolVersion(chain.ProtocolVersion2)
+	branch := built.Network.NewBranch()
+	for number := range height {
+		branch.AddSplit(0, 1,
+			chainfixture.Transfer{Sender: 0, Receiver: 2, Value: 1, Memo: []byte("order")},
+			chainfixture.Transfer{Sender: 0, Receiver: 2, Value: 2},
+			chainfixture.Transfer{Sender: 3, Receiver: 100 + number, Value: 3})
+		batch := branch.AddTransfers(chainfixture.Transfer{Sender: 2, Receiver: 3, Value: 1})
+		built.Certificates[batch.Block] = built.Network.Certify(batch, batch, batch, batch)
+		branch.Seal()
+	}
+	built.finish(t, branch)
+	return built
+}
+
+func newEmptyChain(t testing.TB) *Chain {
+	return &Chain{
+		Network: chainfixture.NewNetwork(1), Certificates: map[uint64]*chain.Certificate{},
+		AccountsFile: filepath.Join(t.TempDir(), "accounts"),
+	}
+}
+
+func (c *Chain) finish(t testing.TB, branch *chainfixture.Branch) {
+	c.Blocks = branch.Blocks
+	require.NoError(t, os.WriteFile(c.AccountsFile, c.EncodeSnapshot(t, 0), 0o600))
+}
+
+// listParties is independent of chain.Payment.Parties, which the archive uses.
+func listParties(payment *chain.Payment) map[common.Address]bool {
+	if payment.Effects == nil {
+		return map[common.Address]bool{payment.Sender: true, payment.To: true}
+	}
+	parties := map[common.Address]bool{payment.Sender: true, payment.Effects.FeePayer: true}
+	for _, transfer := range payment.Effects.Transfers {
+		parties[transfer.From] = true
+		parties[transfer.To] = true
+	}
+	return parties
 }
 
 // EncodeSnapshot returns the snapshot of the state at height.
@@ -134,7 +176,7 @@ func (c *Chain) CheckReader(t *testing.T, reader archiveapi.Reader, first, last 
 			certificates, err := reader.FindCertificate(ctx, location.Slot, payment.Hash)
 			require.NoError(t, err)
 			require.Equal(t, c.Certificates[number], certificates.Attached)
-			for address := range map[common.Address]bool{payment.Sender: true, payment.To: true} {
+			for address := range listParties(payment) {
 				locations[address] = append(locations[address], location)
 			}
 

@@ -164,8 +164,10 @@ func (a *account) visitMovements(ctx context.Context, first, last uint64, visit 
 		if err := visitIncomeThrough(payment.BlockNumber); err != nil {
 			return err
 		}
-		if err := visit(newPaymentMovement(a.address, payment)); err != nil {
-			return err
+		for _, row := range listPaymentMovements(a.address, payment) {
+			if err := visit(row); err != nil {
+				return err
+			}
 		}
 	}
 	return visitIncomeThrough(last)

@@ -23,6 +23,7 @@ const (
 	kindReceived  = "received"
 	kindSent      = "sent"
 	kindSelf      = "self"
+	kindFee       = "fee"
 	kindFeeIncome = "fee_income"
 	kindClosing   = "closing"
 )
@@ -42,22 +43,48 @@ type movement struct {
 	// payment is nil for fee income.
 	payment      *client.Payment
 	counterparty common.Address
+	memo         []byte
 }
 
-func newPaymentMovement(address common.Address, payment *client.Payment) *movement {
-	m := &movement{kind: kindSelf, blockNumber: payment.BlockNumber, time: payment.Time, payment: payment, counterparty: address}
-	if payment.To == address {
-		m.credit.Set(payment.Value)
-	} else {
-		m.kind, m.counterparty = kindSent, payment.To
+// listPaymentMovements returns a movement for each transfer of the native asset from or to address. The first bears the
+// fee if address paid it. Without such a transfer, the fee has a movement of its own.
+func listPaymentMovements(address common.Address, payment *client.Payment) (movements []*movement) {
+	transfers, feePayer := payment.Transfers, payment.FeePayer
+	if transfers == nil {
+		transfers = []client.PaymentTransfer{{From: payment.From, To: payment.To, Value: payment.Value, Memo: payment.Memo}}
+		feePayer = payment.From
 	}
-	if payment.From == address {
-		m.debit.Set(payment.Value)
-		m.fee.Set(payment.Fee)
-	} else {
-		m.kind, m.counterparty = kindReceived, payment.From
+	addMovement := func(kind string, counterparty common.Address) *movement {
+		added := &movement{kind: kind, blockNumber: payment.BlockNumber, time: payment.Time, payment: payment, counterparty: counterparty}
+		movements = append(movements, added)
+		return added
 	}
-	return m
+	for _, transfer := range transfers {
+		if transfer.Asset == (common.Address{}) && (transfer.From == address || transfer.To == address) {
+			addMovement(kindSelf, address).setTransfer(address, &transfer)
+		}
+	}
+	if feePayer == address {
+		if len(movements) == 0 {
+			addMovement(kindFee, payment.From)
+		}
+		movements[0].fee.Set(payment.Fee)
+	}
+	return movements
+}
+
+func (m *movement) setTransfer(address common.Address, transfer *client.PaymentTransfer) {
+	m.memo = transfer.Memo
+	if transfer.To == address {
+		m.credit.Set(transfer.Value)
+	} else {
+		m.kind, m.counterparty = kindSent, transfer.To
+	}
+	if transfer.From == address {
+		m.debit.Set(transfer.Value)
+	} else {
+		m.kind, m.counterparty = kindReceived, transfer.From
+	}
 }
 
 func newFeeMovement(block *header) *movement {
@@ -125,8 +152,9 @@ func (w *rowWriter) writeMovement(m *movement) error {
 	cells := map[string]string{"credit": m.credit.String(), "debit": m.debit.String(), "fee": m.fee.String()}
 	if payment := m.payment; payment != nil {
 		cells["index"], cells["hash"], cells["counterparty"] = strconv.FormatUint(payment.TransactionIndex, 10), payment.Hash.Hex(), m.counterparty.Hex()
-		if cells["memo"] = formatMemo(payment.Memo); len(payment.Memo) > 0 {
-			cells["memo_hex"] = hexutil.Encode(payment.Memo)
+		cells["memo"] = formatMemo(m.memo)
+		if len(m.memo) > 0 {
+			cells["memo_hex"] = hexutil.Encode(m.memo)
 		}
 	}
 	return w.writeRow(m.kind, m.blockNumber, m.time, cells)

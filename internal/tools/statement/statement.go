@@ -120,7 +120,9 @@ func (a *account) checkForFeeIncome(ctx context.Context, anchorBlock uint64, bal
 			return true, ctx.Err()
 		}
 		remainingCount--
-		newPaymentMovement(a.address, payment).applyTo(net)
+		for _, row := range listPaymentMovements(a.address, payment) {
+			row.applyTo(net)
+		}
 	}
 	return net.Cmp(balance) != 0, nil
 }

@@ -109,29 +109,50 @@ func (q *abandonedQueue) step(now monotime.Time) {
 
 func (q *abandonedQueue) classifyPayments() {
 	for classifiedCount := 0; len(q.unclassified) > 0 && classifiedCount < maxClassifiedPerStep; {
-		entry := takeFirst(&q.unclassified)
+		entry := q.unclassified[0]
 		batch := abandonedBatch{number: q.resolvedCount + uint64(len(q.openCounts)), firstBlock: entry.firstBlock}
 		for _, content := range chain.IteratePayments([]*chain.Entry{entry.Entry}) {
 			batch.payments = append(batch.payments, content)
 		}
+		nonces, isReadable := q.readFinalNonces(batch)
+		if !isReadable {
+			return
+		}
+		takeFirst(&q.unclassified)
 		q.openCounts, classifiedCount = append(q.openCounts, len(batch.payments)), classifiedCount+len(batch.payments)
 		q.tracker.counters.ResubmittedCount += uint64(len(batch.payments))
-		if batch = q.selectUnspent(batch); len(batch.payments) > 0 {
+		batch = q.selectUnspent(batch, nonces)
+		if len(batch.payments) > 0 {
 			q.unspent = append(q.unspent, batch)
 		}
 	}
 }
 
+// readFinalNonces returns the final nonce of the sender of each payment. It fails while the view lags so far behind
+// its replica.AccountReader that the state is released.
+func (q *abandonedQueue) readFinalNonces(batch abandonedBatch) (nonces []uint64, isReadable bool) {
+	final := q.replica.View().Final.Position()
+	nonces = make([]uint64, len(batch.payments))
+	for index, content := range batch.payments {
+		account, err := q.replica.GetAccount(content.Sender, final)
+		if err != nil {
+			return nil, false
+		}
+		nonces[index] = account.Nonce
+	}
+	return nonces, true
+}
+
 // selectUnspent returns the payments of batch whose nonce is free in the final state. It resolves those
 // that are rejected, and adds the others to the next search.
-func (q *abandonedQueue) selectUnspent(batch abandonedBatch) abandonedBatch {
+func (q *abandonedQueue) selectUnspent(batch abandonedBatch, finalNonces []uint64) abandonedBatch {
 	final := q.replica.View().Final.Position()
 	unspent := abandonedBatch{payments: batch.payments[:0], number: batch.number, firstBlock: max(batch.firstBlock, final.Block+1)}
 	spent := abandonedBatch{number: batch.number, firstBlock: batch.firstBlock}
-	for _, content := range batch.payments {
+	for index, content := range batch.payments {
 		if q.replica.GetRejection(content.Hash) != "" {
 			q.resolve(batch.number)
-		} else if account, _ := q.replica.GetAccount(content.Sender, final); content.Nonce >= account.Nonce {
+		} else if content.Nonce >= finalNonces[index] {
 			unspent.payments = append(unspent.payments, content)
 		} else {
 			spent.payments = append(spent.payments, content)
@@ -160,9 +181,13 @@ func (q *abandonedQueue) admitPayments(now monotime.Time) {
 		q.admitSpent(now, batch)
 	}
 	for len(q.unspent) > 0 && hasRoom() {
+		nonces, isReadable := q.readFinalNonces(q.unspent[0])
+		if !isReadable {
+			return
+		}
 		batch := takeFirst(&q.unspent)
 		examinedCount += len(batch.payments)
-		batch = q.selectUnspent(batch)
+		batch = q.selectUnspent(batch, nonces)
 		for _, content := range batch.payments {
 			// A second copy of a large payment in flight would only load the link.
 			if p := q.trackAbandoned(now, content, batch); p != nil && p.stage != stageLookup && (!p.isLarge || p.stage > stageSent) {

@@ -69,7 +69,11 @@ func (d *dependencyIndex) hasEarlierDependency(p *payment) bool {
 // isRefusalOutdated reports whether the sender's nonce or funds, whichever the refusal of p was for, have risen since. The view holds the refusal's position.
 func (t *tracker) isRefusalOutdated(p *payment) bool {
 	refusal := p.refusal
-	current, _ := t.replica.GetAccount(refusal.Sender, t.replica.View().Head().Position())
+	current, err := t.replica.GetAccount(refusal.Sender, t.replica.View().Head().Position())
+	if err != nil {
+		// The executor has left the view's fork, on which the refusal rests.
+		return refusal.Code != wire.RefusalUnavailable
+	}
 	if refusal.Code != wire.RefusalInsufficientFunds {
 		return refusal.Code == wire.RefusalNonceTooHigh && current.Nonce > refusal.ExpectedNonce
 	}

@@ -23,6 +23,9 @@ import (
 // stepPeriod is the greatest time between steps of a gateway that is not idle. It scales with the interval.
 const stepPeriod = 10 * time.Millisecond
 
+// accountReaderPollPeriod is the time between steps while the view waits for Options.Accounts.
+const accountReaderPollPeriod = time.Millisecond
+
 // Environment is the rest of the process. No method blocks.
 type Environment interface {
 	wire.Sender
@@ -46,7 +49,9 @@ type Options struct {
 	// Ledger is the state after the seal Final.
 	Ledger *ledger.Ledger
 	Final  *chain.Entry
-	Limits replica.Limits
+	// Accounts is nil unless Ledger has no accounts. Its final seal is Final.
+	Accounts replica.AccountReader
+	Limits   replica.Limits
 	// Archiver may be nil.
 	Archiver replica.Archiver
 	// Verifiers lists the verifiers to which the gateway has links.
@@ -83,8 +88,12 @@ type Machine struct {
 func New(options Options) *Machine {
 	m := &Machine{archiver: options.Archiver, limits: options.Limits, localNode: localNode{
 		genesis: options.Genesis, id: options.ID, environment: options.Environment, logger: options.Logger,
-		replica: replica.New(options.Ledger, options.Final, options.Limits, options.Archiver),
 	}}
+	if options.Accounts != nil {
+		m.replica = replica.NewWithAccountReader(options.Ledger, options.Accounts, options.Limits, options.Archiver)
+	} else {
+		m.replica = replica.New(options.Ledger, options.Final, options.Limits, options.Archiver)
+	}
 	node := &m.localNode
 	m.upstream = newUpstream(node, m)
 	m.stream = &stream{localNode: node, upstream: m.upstream, catchUp: entrytree.CatchUp{Source: options.Environment}}
@@ -148,7 +157,7 @@ func (m *Machine) HandleMessage(now monotime.Time, from wire.Address, message wi
 
 // Step does all that is due at now, and returns the latest time for the next call.
 func (m *Machine) Step(now monotime.Time) monotime.Time {
-	isPartial := m.advance(now, nil)
+	update := m.advance(now, nil)
 	m.upstream.applyProofs(now)
 	m.tracker.step(now)
 	m.router.probeRoutes(now)
@@ -162,20 +171,22 @@ func (m *Machine) Step(now monotime.Time) monotime.Time {
 	if m.router.isSubmitDeferred(now) {
 		wakeAt = min(wakeAt, m.router.routes.nextSubmitAt)
 	}
-	if isPartial {
+	if update.IsWaiting {
+		wakeAt = min(wakeAt, now+accountReaderPollPeriod)
+	}
+	if update.IsPartial {
 		wakeAt = now
 	}
 	return max(wakeAt, now+time.Microsecond)
 }
 
-// advance reports whether the replica has more to apply.
-func (m *Machine) advance(now monotime.Time, finalSeal *chain.Entry) bool {
+func (m *Machine) advance(now monotime.Time, finalSeal *chain.Entry) replica.Update {
 	update := m.replica.Advance(finalSeal)
 	m.tracker.isConfirmDue = m.tracker.isConfirmDue || update.IsStoredChanged
 	if update.IsChanged {
 		m.tracker.trackUpdate(now, &update)
 	}
-	return update.IsPartial
+	return update
 }
 
 // Status is a snapshot of a gateway, for metrics and checks.

@@ -54,8 +54,8 @@ func (t *tracker) refuseShorterCalls(now monotime.Time, p *payment) {
 			return false
 		}
 		committed, err := t.replica.GetAccount(p.reportedSender, t.replica.Committed())
-		head, _ := t.replica.GetAccount(p.reportedSender, t.replica.View().Head().Position())
-		if err != nil || max(committed.Nonce, head.Nonce) >= p.Nonce || t.recallAcceptance(p) {
+		head, headErr := t.replica.GetAccount(p.reportedSender, t.replica.View().Head().Position())
+		if err != nil || headErr != nil || max(committed.Nonce, head.Nonce) >= p.Nonce || t.recallAcceptance(p) {
 			return false
 		}
 		cause := &ledger.RefusalError{Reason: ledger.ErrNonceTooHigh, Nonce: p.Nonce, ExpectedNonce: committed.Nonce}

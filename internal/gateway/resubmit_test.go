@@ -16,6 +16,7 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
+	"github.com/zamora-pay/zanzibar/internal/state/execution"
 	"github.com/zamora-pay/zanzibar/internal/state/ledger"
 	"github.com/zamora-pay/zanzibar/internal/testing/chainfixture"
 )
@@ -368,4 +369,37 @@ func TestAbandonedPaymentsShareNoSubmitWithUncheckedOnes(t *testing.T) {
 	r.Submit(r.now, &chainview.Submission{Payment: taken, Timeout: time.Second})
 	r.advance(10 * time.Millisecond)
 	require.Len(t, r.submits, 2)
+}
+
+// releasedAccounts is a reader whose executor has released the state of the view.
+type releasedAccounts struct {
+	replica.AccountReader
+	isReleased bool
+}
+
+func (a *releasedAccounts) GetAccount(address common.Address, after chain.Position) (ledger.Account, bool) {
+	account, isReadable := a.AccountReader.GetAccount(address, after)
+	return account, isReadable && !a.isReleased
+}
+
+func TestAbandonedPaymentWaitsWhileItsNonceIsUnreadable(t *testing.T) {
+	r := newResubmission(t, 1, 1)
+	state := r.network.CloneAccounts()
+	_, err := state.ApplyEntry(r.batches[0])
+	require.NoError(t, err)
+	final := r.block.SealEntry()
+	accounts := &releasedAccounts{AccountReader: execution.NewChain(state, final).Share(), isReleased: true}
+	r.Machine = New(Options{
+		Genesis: r.network.Genesis, ID: wire.Producer(1), Environment: &r.leaderInbox, Logger: slog.New(slog.DiscardHandler),
+		Ledger: state.CloneWithoutAccounts(), Final: final, Accounts: accounts,
+	})
+	r.Resubmit(r.batches, 1)
+	r.advance(time.Second)
+	require.Empty(t, r.submits)
+	require.Zero(t, r.GetResubmittedCount())
+
+	accounts.isReleased = false
+	r.advance(time.Second)
+	require.Empty(t, r.submits, "the payment is final")
+	require.EqualValues(t, 1, r.GetResubmittedCount())
 }

@@ -101,7 +101,7 @@ func (s *stream) restartFetch(now monotime.Time) {
 // leader last. It returns when it next has something to do.
 func (s *stream) fillGap(now monotime.Time) monotime.Time {
 	tree := s.replica.Tree()
-	s.catchUp.Step(now, tree, s.replica.KnownFinal().Block)
+	s.catchUp.Step(now, tree, s.replica.GetReachableFinalHeight())
 	target, isMissing := s.replica.GetMissing(s.failedRoundCount)
 	if !isMissing {
 		s.gapTarget, s.failedRoundCount = chain.Position{}, 0
@@ -120,13 +120,21 @@ func (s *stream) fillGap(now monotime.Time) monotime.Time {
 	return now + s.genesis.Interval()
 }
 
-// selectFetch returns the request to the next source. After a round over all sources, it moves on from target.
-func (s *stream) selectFetch(now monotime.Time, target chain.Position) (entrytree.Attempt, bool) {
-	var sources []wire.NodeID
+func (s *stream) listFetchSources(now monotime.Time) (sources []wire.NodeID) {
+	if s.id.Role == wire.RoleProducer {
+		// An embedded gateway can show only what its sealer has, and so holds no more than that.
+		return []wire.NodeID{s.id}
+	}
 	if broker, isFound := s.findBroker(now, 1+s.attemptCount); isFound {
 		sources = append(sources, broker)
 	}
-	if sources = append(sources, s.upstream.listProducers(now)...); len(sources) == 0 {
+	return append(sources, s.upstream.listProducers(now)...)
+}
+
+// selectFetch returns the request to the next source. After a round over all sources, it moves on from target.
+func (s *stream) selectFetch(now monotime.Time, target chain.Position) (entrytree.Attempt, bool) {
+	sources := s.listFetchSources(now)
+	if len(sources) == 0 {
 		return entrytree.Attempt{}, false
 	}
 	roundCount, sourceIndex := s.attemptCount/len(sources), s.attemptCount%len(sources)

@@ -177,7 +177,8 @@ func (u *upstream) sendProbes(now monotime.Time, source wire.NodeID) monotime.Ti
 			probe.Tip = u.getBestTip()
 		}
 		if u.id == wire.Producer(index) {
-			probe.Final, probe.PeersCoveredAt = u.replica.View().Final.Position(), uint64(u.getPeersCoveredTime())
+			probe.Final = u.replica.GetNewestFinal()
+			probe.PeersCoveredAt = uint64(u.getPeersCoveredTime())
 		}
 		if isBarrier {
 			u.barrierProbedAt, u.nextBarrierAt = now, now+u.genesis.Scale(leaderProbePeriod)

@@ -14,7 +14,7 @@ const maxStoredCertificateCount = 4
 // certificates holds what this producer has issued as a leader. A certificate is published only once the state record
 // holds it, so a crash of all nodes loses the proof of no preconfirmation that a client has received.
 type certificates struct {
-	// stored is the list of the next state record: the newest certificate of each block and epoch, until the archive has passed that block.
+	// stored is the list of the next state record: the newest certificate of each block and epoch, until the archive has it on disk.
 	stored []*chain.Certificate
 	// needsWrite is set from the issue of a certificate until its write starts.
 	needsWrite bool
@@ -24,6 +24,28 @@ type certificates struct {
 	hasNewDurable bool
 	// isBroadcastOwed is set from then until a broadcast. Only that reaches the other nodes, whose archives need what one gateway has served.
 	isBroadcastOwed bool
+
+	// The archive gets blocks from the sealer and certificates from the embedded gateway, and writes them in the order of
+	// their arrival. It had the certificates up to queuedHeight before block queuedBefore, and has those up to archivedHeight on disk.
+	queuedHeight, queuedBefore, archivedHeight uint64
+}
+
+// markArchivedCertificates must precede the passing of block nextBlock to the archive.
+func (m *Machine) markArchivedCertificates(nextBlock uint64) {
+	if m.updateArchivedCertificates() {
+		m.certificates.queuedHeight = m.environment.GetShownFinalHeight()
+		m.certificates.queuedBefore = nextBlock
+	}
+}
+
+// updateArchivedCertificates reports whether the certificates up to queuedHeight are on disk.
+func (m *Machine) updateArchivedCertificates() bool {
+	c := &m.certificates
+	isArchived := c.queuedBefore <= m.environment.GetArchivedHeight()
+	if isArchived {
+		c.archivedHeight = c.queuedHeight
+	}
+	return isArchived
 }
 
 // issueCertificates certifies what the brokers have acknowledged, for the next write.
@@ -47,9 +69,9 @@ func (m *Machine) beginCertificateWrite() []*chain.Certificate {
 	if c.needsWrite {
 		c.writing, c.needsWrite = m.log.GetCertificates(m.rotation.Head().Block), false
 	}
-	// The archive gets a certificate just after its block, so only the next block shows that it is on disk.
+	m.updateArchivedCertificates()
 	c.stored = slices.DeleteFunc(c.stored, func(certificate *chain.Certificate) bool {
-		return certificate.Prefix.Position.Block < m.environment.GetArchivedHeight() && !slices.Contains(c.writing, certificate)
+		return certificate.Prefix.Position.Block <= c.archivedHeight && !slices.Contains(c.writing, certificate)
 	})
 	return c.stored
 }

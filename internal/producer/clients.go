@@ -126,9 +126,8 @@ func (m *Machine) handleProbe(now monotime.Time, from wire.Address, probe *wire.
 			m.observePeersCovered(monotime.Time(probe.PeersCoveredAt))
 		}
 		if from.Node == wire.Producer(m.index) && m.rotation.NeedsLog(now) {
-			// The embedded gateway has links of its own, and would show no seal on a chain that lacks its final block.
+			// The embedded gateway has links of its own, and its view waits for a final block that only it has heard of.
 			m.rotation.ObserveGatewayFinal(probe.Final)
-			m.fetchFromGateway(now, from, probe.Final)
 		}
 		m.fetchFromGateway(now, from, probe.Tip)
 		if leader, nextHop := m.rotation.GetLeader(now); probe.Relay && leader == nextHop && leader != m.index && leader != wire.NoProducer {

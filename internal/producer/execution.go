@@ -6,6 +6,7 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/base/monotime"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/state/entrytree"
+	"github.com/zamora-pay/zanzibar/internal/state/execution"
 )
 
 // preparation implements rotation.Ledger.
@@ -66,6 +67,8 @@ func (m *Machine) finalize(now monotime.Time) {
 	}
 	m.rotation.CheckFinalizable(seal)
 	blocks, abandoned := m.chain.Finalize(seal), m.tree.Finalize(seal)
+	m.markArchivedCertificates(blocks[0].Number())
+	m.environment.ArchiveBlocks(blocks)
 	m.chain.Release(seal.Sequence)
 	m.recentBlocks.currentCount += uint64(len(blocks))
 	m.sequencer.HandleFinalized(blocks, abandoned)
@@ -78,7 +81,7 @@ func (m *Machine) finalize(now monotime.Time) {
 	}
 }
 
-// pruneArchived drops the final blocks that the archive has on disk. The embedded gateway fetches the others from the
+// pruneArchived drops the final blocks that the archive has on disk. Other nodes fetch the others from the
 // tree, which may be their only source, so none is dropped earlier. isArchiveFull bounds their memory.
 // Recent blocks stay too, so that a node with a gap fetches all of them in one round trip.
 func (m *Machine) pruneArchived() {
@@ -96,5 +99,5 @@ func (m *Machine) pruneArchived() {
 // GetTip returns the quorum entry of highest rank after the final seal, or else that seal.
 func (m *Machine) GetTip() chain.Position { return m.tree.Best().Position() }
 
-// IsFinalizing reports whether the producer holds a final block that it has not finished applying.
-func (m *Machine) IsFinalizing() bool { return m.rotation.GetNewFinal() != nil }
+// Share returns the reader of the producer's only ledger, for the embedded gateway and for snapshots. Call it before the first Step.
+func (m *Machine) Share() *execution.Reader { return m.chain.Share() }

@@ -28,7 +28,7 @@ const (
 	stepPeriod = 10 * time.Millisecond
 	// maxActionsPerStep allows a solo open, a seal, and a quorum open in one step.
 	maxActionsPerStep = 3
-	// maxFollowerSealCount bounds the empty blocks of one action that passes the final height of the embedded gateway.
+	// maxFollowerSealCount bounds the empty blocks of one action that passes an obsolete height.
 	maxFollowerSealCount = 64
 	// hashingPollPeriod is the time between steps while a follower waits for the hashing of its open block.
 	hashingPollPeriod = time.Millisecond
@@ -49,7 +49,10 @@ type Environment interface {
 	RequestArchivedBlock(number uint64)
 	// PublishBlock serves this producer's newest block to its clients, without the embedded gateway. nil withdraws it.
 	PublishBlock(block *chain.Block)
-	// GetShownFinalHeight returns the final height in the view of the embedded gateway. Clients are shown no other seal up to it.
+	// ArchiveBlocks passes the next final blocks to the archive, before the machine's execution.Reader shows them as final.
+	ArchiveBlocks(blocks []*chain.Block)
+	// GetShownFinalHeight returns the final height in the view of the embedded gateway, which has passed the
+	// certificates up to it to the archive.
 	GetShownFinalHeight() uint64
 	// GetArchivedHeight returns the height up to which final blocks survive without the entry store.
 	GetArchivedHeight() uint64
@@ -326,11 +329,10 @@ func (m *Machine) sealAsFollower(now monotime.Time, minHeight uint64) {
 // getObsoleteHeight returns the greatest height that this producer's clients have seen and that is final. Another seal of it is no
 // progress to them, and its chain cannot win by any parent rule.
 func (m *Machine) getObsoleteHeight() uint64 {
-	height := m.environment.GetShownFinalHeight()
-	if m.publishedSeal != nil {
-		height = max(height, min(m.publishedSeal.Block, m.rotation.KnownFinal().Block))
+	if m.publishedSeal == nil {
+		return 0
 	}
-	return height
+	return min(m.publishedSeal.Block, m.rotation.KnownFinal().Block)
 }
 
 // selectBlockTime returns the timestamp for a block at the time of the current step.

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"fmt"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -9,19 +8,6 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
 )
-
-// GetAccount returns the state of address after the entry at position.
-func (r *Replica) GetAccount(address common.Address, after chain.Position) (chainview.Account, error) {
-	if version, isHeld := r.chain.GetVersion(after); isHeld {
-		if account, isReadable := r.chain.Ledger().GetAccount(address, version); isReadable {
-			return chainview.Account(account), nil
-		}
-	}
-	if after.Block > r.chain.Final().Block {
-		return chainview.Account{}, fmt.Errorf("%w: block %d was reorganized during the read", chainview.ErrUnavailable, after.Block)
-	}
-	return chainview.Account{}, fmt.Errorf("%w: the state of block %d is no longer held", chainview.ErrPruned, after.Block)
-}
 
 // GetUnindexedHeight returns the newest final block that the window does not cover.
 func (r *Replica) GetUnindexedHeight() uint64 { return r.chain.Final().Block - uint64(len(r.window)) }

@@ -43,6 +43,8 @@ type Update struct {
 	IsStoredChanged bool
 	// IsPartial is set if the next Advance will apply more.
 	IsPartial bool
+	// IsWaiting is set if the view could advance further once the AccountReader has.
+	IsWaiting bool
 }
 
 // Limits bound the memory of a replica and the work of one Advance.
@@ -62,6 +64,10 @@ type Replica struct {
 	chain    *execution.Chain
 	archiver Archiver
 	limits   Limits
+	// accounts is nil if the ledger of chain has the accounts.
+	accounts AccountReader
+	// awaitedFinal is the newest final seal of the tree if accounts has not finalized it, and otherwise nil.
+	awaitedFinal *chain.Entry
 
 	// known and sealed are the newest positions heard of. The tree may lack them.
 	known  chain.KnownPositions
@@ -96,6 +102,14 @@ func New(state *ledger.Ledger, final *chain.Entry, limits Limits, archiver Archi
 		index: newPaymentIndex(), certificates: newCertificateSet(applied, archiver),
 		view: &chainview.View{Final: final, ConfigChanges: changes, FinalConfigChangeCount: len(changes)},
 	}
+}
+
+// NewWithAccountReader is New for a state without accounts. accounts has the same final seal, and has not begun to advance.
+func NewWithAccountReader(state *ledger.Ledger, accounts AccountReader, limits Limits, archiver Archiver) *Replica {
+	r := New(state, accounts.GetFinal(), limits, archiver)
+	r.accounts = accounts
+	accounts.Retain(r.chain.Final().Sequence)
+	return r
 }
 
 // Tree returns the entries, into which the owner inserts.
@@ -185,19 +199,8 @@ func (r *Replica) Advance(finalSeal *chain.Entry) Update {
 	if entry := r.tree.Get(r.sealed.Hash); entry != nil {
 		r.sealedEntry, r.entryStoredHeight = entry, r.storedHeight
 	}
-	for _, seal := range [...]*chain.Entry{finalSeal, r.tree.Get(r.known.Final.Hash), r.tree.GetLastSeal(r.getCommitted())} {
-		if seal != nil && r.isAfterFinal(seal) && !update.IsPartial {
-			if !r.chain.Contains(seal.Position()) {
-				seal = r.moveToward(seal, &update)
-			}
-			r.finalize(seal, &update)
-		}
-	}
-	target, storedHeight := r.selectHead()
-	update.IsStoredChanged, r.viewStoredHeight = storedHeight != r.viewStoredHeight, storedHeight
-	if !update.IsPartial {
-		r.moveToward(target, &update)
-	}
+	r.advanceFinal(finalSeal, &update)
+	r.advanceHead(&update)
 	accepted := r.tree.FindCommonAncestor(r.getCommitted(), r.chain.Head())
 	isAcceptedChanged := accepted != r.acceptedEntry
 	// A commit that only extends the view says nothing new about the payments that the view held.
@@ -209,6 +212,43 @@ func (r *Replica) Advance(finalSeal *chain.Entry) Update {
 		r.view = r.buildView()
 	}
 	return update
+}
+
+func (r *Replica) advanceFinal(finalSeal *chain.Entry, update *Update) {
+	executedSeal, maxHeight := r.observeExecutedFinal()
+	r.awaitedFinal = nil
+	committedSeal := r.tree.GetLastSeal(r.getCommitted())
+	for _, seal := range [...]*chain.Entry{finalSeal, executedSeal, r.tree.Get(r.known.Final.Hash), committedSeal} {
+		switch {
+		case seal == nil || !r.isAfterFinal(seal) || update.IsPartial:
+		case seal.Block <= maxHeight:
+			if !r.chain.Contains(seal.Position()) {
+				seal = r.moveToward(seal, update)
+			}
+			r.finalize(seal, update)
+		case r.awaitedFinal == nil || seal.Block > r.awaitedFinal.Block:
+			r.awaitedFinal = seal
+		}
+	}
+}
+
+func (r *Replica) advanceHead(update *Update) {
+	target, storedHeight := r.selectHead()
+	switch {
+	case update.IsPartial:
+	case r.awaitedFinal != nil:
+		// The tail must not show that block as provisional, nor a fork that conflicts with it.
+		update.IsWaiting = true
+	default:
+		reachable := r.limitToExecuted(target)
+		update.IsWaiting = reachable != target
+		r.moveToward(reachable, update)
+	}
+	// storedHeight describes the chain of target, which a view that waits may not have joined.
+	if !update.IsWaiting || r.tree.Contains(target, r.chain.Head().Position()) {
+		update.IsStoredChanged = storedHeight != r.viewStoredHeight
+		r.viewStoredHeight = storedHeight
+	}
 }
 
 // selectHead returns the entry at which the view must end, and its value of viewStoredHeight.
@@ -289,6 +329,9 @@ func (r *Replica) finalize(seal *chain.Entry, update *Update) {
 	r.index.expire(r.window[0].Number(), seal.Block)
 	oldest := r.window[max(0, len(r.window)-chainview.MaxStateBlockCount)].Entries[0].Sequence - 1
 	r.chain.Release(oldest)
+	if r.accounts != nil {
+		r.accounts.Retain(oldest)
+	}
 }
 
 func (r *Replica) buildView() *chainview.View {

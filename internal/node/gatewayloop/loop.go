@@ -39,7 +39,6 @@ const (
 type LocalProducer interface {
 	// ReceiveFromGateway queues a message of the embedded gateway.
 	ReceiveFromGateway(from wire.Address, message wire.Message)
-	IsArchiveFull() bool
 	// GetOldestHeight returns the first block of the complete history.
 	GetOldestHeight() uint64
 	GetPublishedBlock() (*chain.Block, <-chan struct{})
@@ -94,14 +93,15 @@ func New(p *shell.Process) *Loop {
 	return f
 }
 
-func (f *Loop) Initialize(state *ledger.Ledger, final *chain.Entry, archiver replica.Archiver) {
+// Initialize creates the machine. The arguments are described at gateway.Options.
+func (f *Loop) Initialize(state *ledger.Ledger, final *chain.Entry, accounts replica.AccountReader, archiver replica.Archiver) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.Keys.Final.SetChanges(state.GetSchedule().Changes)
 	f.Machine = gateway.New(gateway.Options{
 		Genesis: f.Genesis, ID: f.ID, Environment: f, Logger: f.Logger,
 		Verifiers: slices.Collect(maps.Keys(f.Verifiers)),
-		Ledger:    state, Final: final, Limits: replica.DefaultLimits, Archiver: voidRecorder{configRecorder{archiver, f.Keys.Final}, f.voids},
+		Ledger:    state, Final: final, Accounts: accounts, Limits: replica.DefaultLimits, Archiver: voidRecorder{archiver, f.voids},
 	})
 	f.View.Publish(f.Machine.Replica().View())
 	f.isRunning.Store(true)
@@ -207,10 +207,7 @@ func (f *Loop) GetLeader() (wire.NodeID, bool) {
 // Send implements gateway.Environment.
 func (f *Loop) Send(to wire.Address, message wire.Message) {
 	if to.Node != f.ID {
-		// While the archive is full, an embedded gateway gets entries only from its own sealer, which takes none.
-		if _, isFetch := message.(*wire.Fetch); !isFetch || f.Local == nil || !f.Local.IsArchiveFull() {
-			f.Outbox.Send(to, message)
-		}
+		f.Outbox.Send(to, message)
 		return
 	}
 	f.Local.ReceiveFromGateway(to, message)
@@ -260,7 +257,7 @@ func newFinalRecord(location *archiveapi.PaymentLocation) chainview.PaymentRecor
 	}
 }
 
-// WriteSnapshot implements archiveapi.SnapshotSource.
+// WriteSnapshot implements archiveapi.SnapshotSource for a machine with accounts of its own.
 func (f *Loop) WriteSnapshot(writer io.Writer) (*chain.Entry, error) {
 	f.mutex.Lock()
 	source := f.Machine.Replica()

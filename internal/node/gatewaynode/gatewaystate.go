@@ -59,19 +59,21 @@ func (g *gatewayState) runFollower(archiver replica.Archiver) {
 	}
 	f.Logger.Info("state restored", "height", final.Block, "account_count", state.AccountCount())
 	g.maxReplayPaymentCount = uint64(max(minSkippedPaymentCount, state.AccountCount()/accountsPerReplayedPayment))
-	f.Initialize(state, final, stateRecorder{archiver, g.stored})
+	f.Initialize(state, final, nil, stateRecorder{archiver, f.Process, g.stored})
 	f.RunTask(func() { g.stored.Run(f.Context, f) })
 	f.RunTask(f.WatchGenerations)
 	f.Run()
 }
 
-// stateRecorder is an archiver that also stores each final block on a gateway's disk.
+// stateRecorder is an archiver that also records the key changes of each final block, and stores it on a gateway's disk.
 type stateRecorder struct {
 	replica.Archiver
-	stored *statefiles.GatewayState
+	process *shell.Process
+	stored  *statefiles.GatewayState
 }
 
 func (r stateRecorder) Append(block *chain.Block) {
+	r.process.RecordFinalChanges(block)
 	r.stored.Append(block)
 	r.Archiver.Append(block)
 }

@@ -45,8 +45,6 @@ const (
 	resignLinger  = 100 * time.Millisecond
 )
 
-var errArchiveFull = errors.New("too many final blocks wait for the archive's disk")
-
 // sealer is the event loop of a producer.Machine, and that machine's environment.
 //
 // It shares no lock with the embedded gateway, and each source of input has its own mailbox. Only the
@@ -62,7 +60,9 @@ type sealer struct {
 	archive       *archive.Store
 	remote        *archiveclient.Client
 	downloads     *archiveclient.CatchUp
-	catchUp       catchUpPacer
+	finalBlocks   *finalBlockQueue
+	// accounts is how other goroutines read the machine's ledger.
+	accounts *execution.Reader
 	// voteNote is nil if the note cannot be kept.
 	voteNote *notefile.File
 	// directoryChecksum is that of the path of the data directory.
@@ -79,8 +79,6 @@ type sealer struct {
 	lacksKey bool
 	// resubmitted is closed once the embedded gateway has the batches of the last Resubmit. It is nil before the first.
 	resubmitted chan struct{}
-	// downloadingBlock is the argument of the pending RequestBlock, or 0.
-	downloadingBlock uint64
 	// unresolvedBatches is the machine's list after the last step. Only readers use unresolvedIndex.
 	unresolvedBatches atomic.Pointer[batchindex.List]
 	unresolvedIndex   batchindex.Index
@@ -118,23 +116,19 @@ func Start(p *shell.Process) error {
 	clientMesh.SetLinkUpHandler(s.follower.HandleLinkUp)
 	s.follower.Outbox, s.follower.Local = clientMesh.NewOutbox(), s
 	s.follower.History, s.follower.Producers = s.archive, s.remote
-	s.follower.DownloadBlock = func(ctx context.Context, number uint64) (*chain.Block, error) {
-		if s.archive.IsFull() {
-			return nil, errArchiveFull
-		}
-		s.catchUp.waitForSealer(ctx, number)
-		return s.downloadBlock(ctx, number)
-	}
+	s.follower.DownloadBlock = s.readArchivedBlock
+	snapshots := snapshotSource{s.accounts, s.finalBlocks}
 	s.publishUnresolvedBatches()
 	p.RunTask(s.releaseUnresolvedIndex)
 	p.RunTask(s.follower.Run)
+	p.RunTask(func() { s.finalBlocks.run(p.Context) })
 	p.RunTask(func() { s.checks.Run(p.Context) })
 	p.RunTask(func() { loop.Run(p.Context, s.stepUntilKeyIsMissing) })
-	p.Tasks.Go(func() error { return s.archive.Run(p.Context, s.follower) })
-	s.serveArchiveAdmin(s.archive, s.follower)
+	p.Tasks.Go(func() error { return s.archive.Run(p.Context, snapshots) })
+	s.serveArchiveAdmin(s.archive, snapshots)
 	p.Monitor.Admin.HandleFunc("POST "+ConfirmDiskPath, s.serveConfirmDisk)
 	p.Drains, p.AfterDrains = append(p.Drains, s.resign), s.follower.ArchiveTailCertificates
-	if err := p.ServeMesh(s.mesh, archiveserver.AddUnresolvedHandler(archiveserver.NewHandler(s.archive, s.follower), s.FindUnresolvedPayment)); err != nil {
+	if err := p.ServeMesh(s.mesh, archiveserver.AddUnresolvedHandler(archiveserver.NewHandler(s.archive, snapshots), s.FindUnresolvedPayment)); err != nil {
 		return err
 	}
 	shell.DialAll(s.mesh, wire.RoleProducer, p.Producers, wire.LanePeer)
@@ -190,7 +184,6 @@ func (s *sealer) restore() error {
 		return err
 	}
 
-	s.follower.Initialize(state.Clone(), final, s.archive)
 	roots := commitment.NewPipeline()
 	s.Closers = append(s.Closers, func() error { roots.Close(); return nil })
 	// Tokens and nonces must be unpredictable to gateways.
@@ -202,8 +195,14 @@ func (s *sealer) restore() error {
 		StepPaymentCount: execution.DefaultStepPaymentCount,
 		Stored:           stored,
 	})
+	if err != nil {
+		return err
+	}
+	s.accounts = s.machine.Share()
+	s.finalBlocks = newFinalBlockQueue(s.storeFinalBlock)
+	s.follower.Initialize(state.CloneWithoutAccounts(), final, s.accounts, gatewayArchiver{s.archive, s.finalBlocks})
 	s.Logger.Info("state restored", "height", final.Block, "stored_entry_count", len(contents.Entries), "is_damaged", contents.IsDamaged)
-	return err
+	return nil
 }
 
 func (s *sealer) runDisk(directory *datadir.Directory) error {
@@ -260,13 +259,15 @@ func (s *sealer) step() monotime.Time {
 			s.machine.HandleMessage(now, item.From, item.Message)
 		}
 	}
+	previousFinal := s.accounts.GetFinal()
 	wakeAt := s.machine.Step(now)
 	s.Keys.FollowLedger(s.machine.GetLedgerState(now))
 	s.archive.SetTip(s.machine.GetTip())
 	s.checks.Trial.IsActive.Store(s.machine.IsOnProbation())
 	s.publishUnresolvedBatches()
-	if s.downloadingBlock != 0 || !s.machine.IsFinalizing() {
-		s.catchUp.setSealerBlock(s.downloadingBlock)
+	if s.accounts.GetFinal() != previousFinal {
+		// The embedded gateway may have got the seal earlier in this step, and now waits for it to be executed.
+		s.follower.Loop.Notify()
 	}
 	s.flusher.FlushOutbox(s.outbox, now, s.Clock.Now())
 	if now-s.statusAt >= shell.StatusPeriod {
@@ -309,11 +310,19 @@ func (s *sealer) sendPromptly(to wire.Address, message wire.Message) {
 }
 
 func (s *sealer) downloadBlock(ctx context.Context, number uint64) (*chain.Block, error) {
-	// The embedded gateway may have stored it, or it may follow a corrupt block. The peers may lack it.
+	// The block may follow a corrupt one, and the peers may lack it.
 	if encoded, err := s.archive.ReadEncodedBlock(number); err == nil {
 		return chain.DecodeBlock(encoded)
 	}
-	block, err := s.downloads.GetBlock(ctx, number)
+	return s.restartIfPruned(s.downloads.GetBlock(ctx, number))
+}
+
+// readArchivedBlock serves an embedded gateway that has missed a block of its sealer.
+func (s *sealer) readArchivedBlock(ctx context.Context, number uint64) (*chain.Block, error) {
+	return s.restartIfPruned(s.archive.GetBlock(ctx, number))
+}
+
+func (s *sealer) restartIfPruned(block *chain.Block, err error) (*chain.Block, error) {
 	if errors.Is(err, chainview.ErrPruned) {
 		s.RequestRestart(shell.ErrNeedsSnapshot)
 	}
@@ -322,13 +331,9 @@ func (s *sealer) downloadBlock(ctx context.Context, number uint64) (*chain.Block
 
 // RequestBlock implements producer.Environment.
 func (s *sealer) RequestBlock(number uint64) {
-	s.downloadingBlock = number
 	go func() {
 		block := s.TryDownloadBlock(s.downloadBlock, number)
-		s.loop.Schedule(func(now monotime.Time) {
-			s.machine.HandleBlock(now, block)
-			s.downloadingBlock = 0
-		})
+		s.loop.Schedule(func(now monotime.Time) { s.machine.HandleBlock(now, block) })
 	}()
 }
 

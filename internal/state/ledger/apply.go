@@ -40,6 +40,9 @@ func (l *Ledger) processEntry(entry *chain.Entry, processPayment func(*chain.Pay
 	previousCheckpoint := l.checkpoint
 	start := l.Checkpoint()
 	payments := entry.Payments()
+	if l.omitsAccounts {
+		payments = nil
+	}
 	for index := range payments {
 		if index%PrefetchPaymentCount == 0 {
 			next := make([]*chain.Payment, 0, PrefetchPaymentCount)

@@ -64,7 +64,9 @@ type Ledger struct {
 	fees        blockFees
 	// isReplaying is set while a Replayer changes accounts without undo records.
 	isReplaying bool
-	isClosed    bool
+	// omitsAccounts is set by CloneWithoutAccounts.
+	omitsAccounts bool
+	isClosed      bool
 
 	// reader and sharedJournalEnd are nil until Share.
 	reader           *Reader
@@ -109,15 +111,27 @@ func (l *Ledger) Fund(address common.Address, balance *uint256.Int) error {
 func (l *Ledger) Clone() *Ledger {
 	defer runtime.KeepAlive(l)
 	return &Ledger{
-		genesis:     l.genesis,
-		accounts:    l.accounts.clone(),
-		notices:     l.notices.clone(),
-		journal:     undoJournal{l.journal.clone()},
-		checkpoint:  l.checkpoint,
-		totalSupply: l.totalSupply,
-		fees:        l.fees,
-		isClosed:    l.isClosed,
+		genesis:       l.genesis,
+		accounts:      l.accounts.clone(),
+		notices:       l.notices.clone(),
+		journal:       undoJournal{l.journal.clone()},
+		checkpoint:    l.checkpoint,
+		totalSupply:   l.totalSupply,
+		fees:          l.fees,
+		omitsAccounts: l.omitsAccounts,
+		isClosed:      l.isClosed,
 	}
+}
+
+// CloneWithoutAccounts returns a ledger with the notices and the configuration changes of the newest state. It has no
+// account, and its ApplyEntry skips payments.
+func (l *Ledger) CloneWithoutAccounts() *Ledger {
+	clone := New(l.genesis)
+	clone.omitsAccounts = true
+	clone.notices = l.notices.clone()
+	clone.journal.start, clone.journal.end = l.journal.end, l.journal.end
+	clone.checkpoint = Version(l.journal.end)
+	return clone
 }
 
 // Close frees the tables at once. No version is readable afterwards, and the ledger must not be changed.

@@ -11,7 +11,7 @@ import (
 )
 
 // The model of the archive keeps only a height per producer. Its blocks are those of the one final
-// chain, which Append checks.
+// chain, which ArchiveBlocks checks.
 
 const (
 	// archiveFailureDuration is the time that a request takes when no producer can answer it.
@@ -19,18 +19,25 @@ const (
 	maxArchiveLag          = 300 * time.Millisecond
 )
 
-// archiveBlock stores a final block of a producer.
-func (f *follower) archiveBlock(block *chain.Block) {
-	n, c := f.node, f.node.cluster
-	if f.appendedHeight++; block.Number() != f.appendedHeight {
-		c.fail(CheckFinality, "%s archived block %d, expected %d", n, block.Number(), f.appendedHeight)
+// ArchiveBlocks implements producer.Environment.
+func (s *sealer) ArchiveBlocks(blocks []*chain.Block) {
+	for _, block := range blocks {
+		s.archiveBlock(block)
+	}
+}
+
+func (s *sealer) archiveBlock(block *chain.Block) {
+	n, c, process := s.node, s.cluster, s.linkProcess
+	s.appendedHeight++
+	if block.Number() != s.appendedHeight {
+		c.fail(CheckFinality, "%s archived block %d, expected %d", n, block.Number(), s.appendedHeight)
 	}
 	c.recordFinal(n, block.SealEntry().Position())
 	var finish func()
 	finish = func() {
-		if (n.disk.hangCount > 0 || n.disk.maxQueuedBlockCount > 0) && !f.process.isStopped {
+		if (n.disk.hangCount > 0 || n.disk.maxQueuedBlockCount > 0) && !process.isStopped {
 			c.runAfter(maxArchiveLag, finish)
-		} else if !f.process.isStopped {
+		} else if !process.isStopped {
 			n.disk.archivedHeight = max(n.disk.archivedHeight, block.Number())
 		}
 	}
@@ -53,7 +60,7 @@ func (c *cluster) findArchive(client *node, number uint64) (*node, time.Duration
 	first := c.random.IntN(chain.ProducerCount)
 	for offset := range chain.ProducerCount {
 		server := c.nodes[(first+offset)%chain.ProducerCount]
-		if duration, isReachable := c.getRoundTrip(client, server); isReachable && server != client && server.follower.getFinalHeight() >= number {
+		if duration, isReachable := c.getRoundTrip(client, server); isReachable && server != client && server.sealer.appendedHeight >= number {
 			return server, duration
 		}
 	}

@@ -17,8 +17,9 @@ type proofArchiver struct {
 
 // Append implements replica.Archiver.
 func (a *proofArchiver) Append(block *chain.Block) {
-	if a.follower.node.id.Role == wire.RoleProducer {
-		a.follower.archiveBlock(block)
+	n := a.follower.node
+	if n.id.Role == wire.RoleProducer && block.Number() > n.sealer.appendedHeight {
+		n.cluster.fail(CheckFinality, "%s shows block %d as final before its archive has it", n, block.Number())
 	}
 }
 

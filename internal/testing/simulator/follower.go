@@ -8,6 +8,7 @@ import (
 
 	"github.com/zamora-pay/zanzibar/internal/base/monotime"
 	"github.com/zamora-pay/zanzibar/internal/gateway"
+	"github.com/zamora-pay/zanzibar/internal/gateway/replica"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
@@ -30,8 +31,6 @@ type follower struct {
 	statusLookups []*statusLookup
 	// brokerSentAt holds the send time of each broker's newest report that has arrived.
 	brokerSentAt [brokerCount]time.Duration
-	// appendedHeight is the newest block that a producer has passed to its archive.
-	appendedHeight uint64
 	// preconfirmedAt is the start of the newest call that ended with a preconfirmation.
 	preconfirmedAt time.Duration
 	// promises holds the preconfirmations that this process gave and has not yet shown as honored or void.
@@ -49,16 +48,17 @@ func (n *node) startGateway() {
 			n.linkProcess.post(duration, download)
 			return
 		}
-		state, final := c.buildLedger(source.follower.getFinalHeight())
-		n.linkProcess.post(duration, func(monotime.Time) { n.startFollower(state, final) })
+		state, final := c.buildLedger(source.sealer.appendedHeight)
+		n.linkProcess.post(duration, func(monotime.Time) { n.startFollower(state, final, nil) })
 	}
 	download(0)
 }
 
-func (n *node) startFollower(state *ledger.Ledger, final *chain.Entry) {
-	c, f := n.cluster, &follower{node: n, appendedHeight: final.Block}
+func (n *node) startFollower(state *ledger.Ledger, final *chain.Entry, accounts replica.AccountReader) {
+	c, f := n.cluster, &follower{node: n}
 	options := gateway.Options{Genesis: c.genesis, ID: n.id, Environment: f, Logger: n.logger, Ledger: state, Final: final, Limits: c.limits}
 	f.proofs = proofArchiver{follower: f, archived: map[uint64]chain.BlockCertificates{}}
+	options.Accounts = accounts
 	options.Archiver = &f.proofs
 	f.machine = gateway.New(options)
 	f.view, f.process, n.follower = f.machine.Replica().View(), n.addProcess(f.handleMessage, f.step), f
@@ -77,6 +77,7 @@ func (f *follower) step(now monotime.Time) monotime.Time {
 	c, wakeAt := f.node.cluster, f.machine.Step(now)
 	if view := f.machine.Replica().View(); view != f.view {
 		c.checkView(f, view)
+		c.checkAccounts(f, view)
 		f.view = view
 		c.checkPromises(f)
 		c.checkProofs(f)
@@ -99,8 +100,16 @@ func (f *follower) Send(to wire.Address, message wire.Message) {
 // RequestBlock implements gateway.Environment.
 func (f *follower) RequestBlock(number uint64) {
 	n, c := f.node, f.node.cluster
-	if source, duration := c.findArchive(n, number); source != nil && n.id.Role == wire.RoleGateway && c.drawPercent(gatewaySnapshotPercent) {
-		state, final := c.buildLedger(source.follower.getFinalHeight())
+	if n.id.Role == wire.RoleProducer {
+		if number > n.sealer.appendedHeight {
+			c.fail(CheckFinality, "%s asks its archive for block %d, which has only %d", n, number, n.sealer.appendedHeight)
+			return
+		}
+		f.process.post(c.fsyncDuration, func(now monotime.Time) { f.machine.HandleBlock(now, c.history.blocks[number]) })
+		return
+	}
+	if source, duration := c.findArchive(n, number); source != nil && c.drawPercent(gatewaySnapshotPercent) {
+		state, final := c.buildLedger(source.sealer.appendedHeight)
 		f.process.post(duration, func(now monotime.Time) {
 			c.trace("%s installs the snapshot of block %d", n, final.Block)
 			f.machine.InstallSnapshot(now, state, final)

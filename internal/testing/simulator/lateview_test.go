@@ -60,8 +60,8 @@ func TestKnownIssueNoViewShowsASealOfAFinalHeight(t *testing.T) {
 	knownbug.ExpectFailure(t, "promise-11", func() error { return s.findViolation(2*time.Second, noNewView) })
 }
 
-// interruptCatchUp stops the peers of a solo leader that is several final blocks behind. Its embedded gateway has then downloaded
-// the first of them. Its sealer has heard of them later, over a slower link, and still waits for that block.
+// interruptCatchUp stops the peers of a solo leader that is several final blocks behind. It has heard of them from
+// its embedded gateway, has downloaded the first of them, and still waits for the next.
 func (s scenario) interruptCatchUp(solo *node, healIsolation func()) {
 	s.t.Helper()
 	s.applyToEach(s.gateways|s.brokers, (*node).stop)
@@ -71,17 +71,17 @@ func (s scenario) interruptCatchUp(solo *node, healIsolation func()) {
 	dropMessagesOfType[*wire.PeerStatus](s, s.producers, solo.toSet())
 	healLoss := dropMessagesOfType[*wire.Heartbeat](s, s.producers, solo.toSet())
 	healIsolation()
-	s.waitUntil("the embedded gateway hears of the final blocks", time.Second, func() bool { return solo.follower.machine.Replica().KnownFinal().Block > height })
+	s.waitUntil("the sealer requests a block", time.Second, func() bool { return solo.sealer.downloadedHeight > height })
 	s.addLinkFault("delay", linkFault{from: solo.toSet(), to: s.producers, delay: 2 * time.Second})
 	healLoss()
-	s.waitUntil("the embedded gateway downloads a block", time.Second, func() bool { return solo.follower.getFinalHeight() > height })
+	s.waitUntil("the embedded gateway shows that block", time.Second, func() bool { return solo.follower.getFinalHeight() > height })
 	s.applyToEach(s.producers&^solo.toSet(), (*node).stop)
 	if s.advance(300 * millisecond); solo.follower.getFinalHeight() == s.history.getFinalHeight() {
 		s.t.Fatalf("%s has all %d final blocks, expected fewer", solo, s.history.getFinalHeight())
 	}
 }
 
-func TestSealerThatKnowsOfLaterFinalBlocksTakesThoseOfItsGateway(t *testing.T) {
+func TestSealerThatKnowsOfLaterFinalBlocksTakesThoseThatItDownloaded(t *testing.T) {
 	t.Parallel()
 	s := newViewScenario(t)
 	_, _, solo := s.listByRole()

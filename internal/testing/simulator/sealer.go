@@ -11,6 +11,7 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 	"github.com/zamora-pay/zanzibar/internal/state/commitment"
+	"github.com/zamora-pay/zanzibar/internal/state/execution"
 	"github.com/zamora-pay/zanzibar/internal/state/ledger"
 	"github.com/zamora-pay/zanzibar/internal/testing/chainfixture"
 )
@@ -28,6 +29,13 @@ type sealer struct {
 	machine   *producer.Machine
 	processor *processor
 	state     *ledger.Ledger
+	accounts  *execution.Reader
+	// startResubmit is the call of Resubmit that producer.New made, before the embedded gateway existed, or nil.
+	startResubmit func()
+	// appendedHeight is the newest block that the producer has passed to its archive.
+	appendedHeight uint64
+	// downloadedHeight is the greatest block that a download has brought, or is bringing.
+	downloadedHeight uint64
 	// dutySince is the time from which promise 1 holds this producer to seal, or 0 if it does not.
 	dutySince time.Duration
 	// heldHeight is the greatest height of a seal that this process has loaded, published or stored.
@@ -45,15 +53,14 @@ type sealer struct {
 func (n *node) startProducer() {
 	c, d := n.cluster, &n.disk
 	if source, _ := c.findArchive(n, d.archivedHeight+1); source != nil && c.drawPercent(snapshotPercent) {
-		d.archivedHeight = source.follower.getFinalHeight()
+		d.archivedHeight = source.sealer.appendedHeight
 		c.trace("%s downloads the snapshot of block %d", n, d.archivedHeight)
 	}
 	state, final := c.buildLedger(d.archivedHeight)
-	s := &sealer{node: n, state: state, isNewChain: d.isInitialized || d.state != nil && d.decodeState().Promised == 0}
+	s := &sealer{node: n, state: state, appendedHeight: final.Block, isNewChain: d.isInitialized || d.state != nil && d.decodeState().Promised == 0}
 	s.recordHeldHeight(max(final.Block, chain.GetGreatestHeight(d.entries)))
 	s.votedBlocks = map[chain.BlockSummary]bool{}
 	n.sealer, s.processor = s, &processor{Builder: commitment.NewBuilder(), sealer: s}
-	n.startFollower(state.Clone(), final)
 	n.beginVoteRecord()
 	var err error
 	s.machine, err = producer.New(n.readClock(), producer.Options{
@@ -64,6 +71,11 @@ func (n *node) startProducer() {
 	})
 	if err != nil {
 		panic(err)
+	}
+	s.accounts = s.machine.Share()
+	n.startFollower(state.CloneWithoutAccounts(), final, s.accounts)
+	if s.startResubmit != nil {
+		s.startResubmit()
 	}
 	n.linkProcess = n.addProcess(s.handleMessage, s.step)
 }
@@ -129,8 +141,11 @@ func (s *sealer) RequestBlock(number uint64) {
 	c := s.cluster
 	block, duration := c.downloadBlock(s.node, number)
 	if number <= s.disk.archivedHeight {
-		// The embedded gateway has stored it.
+		// It follows a corrupt block.
 		block, duration = c.history.blocks[number], c.fsyncDuration
+	}
+	if block != nil {
+		s.downloadedHeight = max(s.downloadedHeight, number)
 	}
 	s.linkProcess.post(duration, func(now monotime.Time) { s.machine.HandleBlock(now, block) })
 }
@@ -144,6 +159,10 @@ func (s *sealer) RequestArchivedBlock(number uint64) {
 // Resubmit implements producer.Environment.
 func (s *sealer) Resubmit(batches []*chain.Entry, firstBlock uint64) {
 	f := s.follower
+	if f == nil {
+		s.startResubmit = func() { s.Resubmit(batches, firstBlock) }
+		return
+	}
 	f.process.post(localDelay, func(monotime.Time) { f.machine.Resubmit(batches, firstBlock) })
 }
 
@@ -166,7 +185,7 @@ func (s *sealer) GetArchivedHeight() uint64 { return s.disk.archivedHeight }
 
 // IsArchiveFull implements producer.Environment.
 func (s *sealer) IsArchiveFull() bool {
-	return s.disk.maxQueuedBlockCount > 0 && s.follower.appendedHeight >= s.disk.archivedHeight+s.disk.maxQueuedBlockCount
+	return s.disk.maxQueuedBlockCount > 0 && s.appendedHeight >= s.disk.archivedHeight+s.disk.maxQueuedBlockCount
 }
 
 // IsVerifierOverloaded implements producer.Environment. Signature checks cost no time.

@@ -1,0 +1,115 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
+	"github.com/zamora-pay/zanzibar/internal/state/ledger"
+)
+
+// AccountReader is a chain that something else executes, from which a replica without accounts reads them.
+// Its methods are safe for concurrent use, and never delay that executor. *execution.Reader implements it.
+//
+// Such a replica never passes its reader. It applies a batch only once the reader contains it, and shows a block as final
+// only once the reader does. So a read fails only if the executor has left the view's fork, or the view lags beyond Retain's limit.
+type AccountReader interface {
+	// GetAccount returns the state of address after the entry at position, or false if the reader does not contain that.
+	GetAccount(address common.Address, after chain.Position) (ledger.Account, bool)
+	Contains(position chain.Position) bool
+	GetFinal() *chain.Entry
+	// Retain asks for the states from the entry with that sequence number on. It replaces the previous request.
+	Retain(sequence uint64)
+}
+
+// GetAccount returns the state of address after the entry at position.
+func (r *Replica) GetAccount(address common.Address, after chain.Position) (chainview.Account, error) {
+	if account, isReadable := r.readAccount(address, after); isReadable {
+		return chainview.Account(account), nil
+	}
+	if after.Block > r.chain.Final().Block {
+		return chainview.Account{}, fmt.Errorf("%w: block %d was reorganized during the read", chainview.ErrUnavailable, after.Block)
+	}
+	return chainview.Account{}, fmt.Errorf("%w: the state of block %d is no longer held", chainview.ErrPruned, after.Block)
+}
+
+func (r *Replica) readAccount(address common.Address, after chain.Position) (ledger.Account, bool) {
+	version, isHeld := r.chain.GetVersion(after)
+	if !isHeld {
+		return ledger.Account{}, false
+	}
+	if r.accounts == nil {
+		return r.chain.Ledger().GetAccount(address, version)
+	}
+	// Only a batch changes accounts. The reader may lack the other entries, such as those of an empty solo block.
+	final, tail := r.chain.Final(), r.chain.Tail()
+	for after.Sequence > final.Sequence {
+		index := after.Sequence - final.Sequence - 1
+		account, isReadable := r.accounts.GetAccount(address, after)
+		if isReadable || tail[index].Kind == chain.KindBatch {
+			return account, isReadable
+		}
+		after = final.Position()
+		if index > 0 {
+			after = tail[index-1].Position()
+		}
+	}
+	return r.accounts.GetAccount(address, after)
+}
+
+// GetReachableFinalHeight returns the final height up to which downloaded blocks can advance the view.
+func (r *Replica) GetReachableFinalHeight() uint64 {
+	if r.accounts == nil {
+		return r.known.Final.Block
+	}
+	return r.accounts.GetFinal().Block
+}
+
+// GetNewestFinal returns the newest position that is known to be final: one that a producer has named, or a committed seal.
+func (r *Replica) GetNewestFinal() chain.Position {
+	if r.awaitedFinal != nil && r.awaitedFinal.Block > r.known.Final.Block {
+		return r.awaitedFinal.Position()
+	}
+	return r.known.Final
+}
+
+// observeExecutedFinal returns the final seal of the AccountReader if the tree has it, and the greatest height that the view
+// may show as final.
+func (r *Replica) observeExecutedFinal() (seal *chain.Entry, maxHeight uint64) {
+	if r.accounts == nil {
+		return nil, chain.NewestBlock
+	}
+	final := r.accounts.GetFinal()
+	r.known.Observe(chain.Position{}, final.Position())
+	return r.tree.Get(final.Hash), final.Block
+}
+
+// limitToExecuted returns target if the AccountReader has its accounts. Otherwise it returns the head, or the newest
+// entry between the head and target that the reader has, and at which a view may end.
+func (r *Replica) limitToExecuted(target *chain.Entry) *chain.Entry {
+	head := r.chain.Head()
+	if r.accounts == nil || target == head {
+		return target
+	}
+	ancestor := r.tree.FindCommonAncestor(head, target)
+	path := r.tree.GetPath(ancestor.Sequence, target)
+	executedCount := slices.IndexFunc(path, func(entry *chain.Entry) bool {
+		return entry.Kind == chain.KindBatch && !r.accounts.Contains(entry.Position())
+	})
+	if executedCount < 0 {
+		return target
+	}
+	// A view that left its fork for only a part of another could lose payments without showing the void mark.
+	if ancestor != head {
+		return head
+	}
+	for _, entry := range slices.Backward(path[:executedCount]) {
+		if entry.Kind == chain.KindSeal || r.IsCommitted(entry.Position()) {
+			return entry
+		}
+	}
+	return head
+}

@@ -25,3 +25,4 @@ So a broker that the operator could not reach needs no step of its own, and cann
 
 **Tests.** `broker/fence_test.go`, `linkauth/generation_test.go`, and in the simulator `TestFencedGenerationGetsNoPreconfirmationAlsoAfterAWipe` and `TestBrokersDropAKeyChangeThatTheChainLacks`.
 Every simulated ack is also checked against the fence on its broker's disk.
+1,600 seeds of the loss of two producers gave no violation, before the planner's fix of security-105. In 1,465 the plan lost nothing and the chain went on; the others had lost, with the brokers, what no surviving disk held.

@@ -26,13 +26,21 @@ window of solo traffic the brokers have pruned those blocks. An abandoned solo c
 A second path to the same loss showed while writing this. Each append of an entry that the broker already held caused an empty record, which counted toward the retention,
 so a gateway could evict the window by replays. Only the first ack of a process now needs a write.
 
+A third was the restart itself. It counts a page for each stored entry, although one write may have held many, and so trimmed a part of the window. The disk is now trimmed only once
+a quorum leader is heard, or half of the retention has been written (`TestRestartTrimsNothingUntilAQuorumLeaderIsHeard`).
+
 The producer's own store needed no change. It trims only below its archive, and a solo chain finalizes nothing.
 
 **Tests.** `broker/solo_test.go`, of which four tests fail with one budget. `TestSurvivorThatStartsAfterAPowerLossDoesNothingIrreversible` runs the survivor beside 0 to 5 brokers and 0 to 3 gateways,
 and once for 20 minutes. `TestRecoveryKeepsTheFinalBlocksAfterALongSoloChain` checks the plan, and is a case of `TestMutations`.
 Its first version passed the mutation with every block kept, because the survivor had copied the blocks to its own disk before the eviction. It now drops the survivor's fetches.
 
-REALRUN
+On real processes, one run each on four busy cores: 1,000 payments/s with 4,000-byte memos, two producers killed after 25 s, and all brokers restarted 35 s later. The disk of one broker, with the default retention:
+
+| Version | Quorum entries at the kill | 73 s later | Solo entries then | Directory | Resident memory |
+| --- | --- | --- | --- | --- | --- |
+| 872b478 | 67 MB, blocks 10 to 26 | None, already after 35 s | 70 MB | 145 MiB | 157 MiB |
+| Fixed | 64 MB, blocks 11 to 26 | The same blocks | 31 MB | 161 MiB | 253 MiB |
 
 **Cost.** A broker's memory can reach twice `retention_bytes`, and its disk grows by up to half. A solo leader beyond the budget gets no acks, and resends as with the log down.
 If the brokers restart during a solo chain that is longer than the stored part, and a quorum then adopts it, their disks have a gap there until the window has passed it.

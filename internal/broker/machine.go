@@ -115,6 +115,8 @@ type Machine struct {
 	needsStateWrite bool
 	// hasWritten is set once a write of this process is durable.
 	hasWritten bool
+	// hasHeardQuorumLeader is set once this process has received a heartbeat with Live.
+	hasHeardQuorumLeader bool
 	// isRecovering is set until the broker has caught up from the others. It signs no ack and no view meanwhile.
 	isRecovering bool
 	// lacksKey is set if the last signature failed.
@@ -140,6 +142,10 @@ func New(options Options) *Machine {
 	}
 	hasPeers := len(options.Genesis.BrokerKeys) > 1
 	m.state.IsFenceUnknown = hasPeers && (m.state.IsFenceUnknown || options.IsDiskLost)
+	if m.state.IsFenceUnknown {
+		m.Logger.Info("the disk is new or damaged; acks wait for enough brokers that have their disks, or for all",
+			"required_broker_count", len(m.Genesis.BrokerKeys)-m.Genesis.BrokerQuorum()+1)
+	}
 	m.peersHeardAt = make([]monotime.Time, len(options.Genesis.BrokerKeys))
 	m.repair.reportedTips = make([]*chain.Position, len(options.Genesis.BrokerKeys))
 	for _, entry := range options.Entries {
@@ -270,6 +276,7 @@ func (m *Machine) handleHeartbeat(now monotime.Time, heartbeat *wire.Heartbeat) 
 	if source.recordHeartbeat(now, heartbeat) {
 		source.heartbeatSentAt = m.dateHeartbeat(now, heartbeat)
 		m.flushStream(now, heartbeat)
+		m.hasHeardQuorumLeader = m.hasHeardQuorumLeader || heartbeat.Live
 		m.recordFinality(heartbeat.FinalityCertificates)
 		if m.tree.Get(heartbeat.Tip.Hash) == nil {
 			m.repair.add(now+m.Genesis.Scale(gapDelay), heartbeat.Tip)

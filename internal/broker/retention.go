@@ -25,6 +25,8 @@ type diskUsage struct {
 	pageBytes  int
 	byBlock    map[uint64]int
 	totalBytes int
+	// writtenBytes is the size of the retained records that this process has written. It never decreases.
+	writtenBytes int
 	// pendingBytes is the size of the entries that wait for the next write, which counts toward block.
 	pendingBytes int
 	block        uint64
@@ -60,6 +62,7 @@ func (d *diskUsage) countRecord(block uint64, entryBytes int) {
 func (d *diskUsage) addRecord() {
 	if d.pendingBytes > 0 {
 		d.countRecord(d.block, d.pendingBytes)
+		d.writtenBytes += max(d.pendingBytes, d.estimateRecordBytes(d.pendingBytes))
 	}
 	d.pendingBytes = 0
 }
@@ -89,6 +92,13 @@ func (m *Machine) listRetainedBlocks() []uint64 {
 	})
 }
 
+// mayTrim reports whether the chain has gone on since the start. A start can overestimate the stored records, and
+// after the loss of two producers they may be the only copy of final blocks. So the disk keeps them until a quorum
+// leader is heard, or until appends without one have written half of the retention.
+func (m *Machine) mayTrim() bool {
+	return m.hasHeardQuorumLeader || m.diskUsage.writtenBytes > m.RetentionBytes/2
+}
+
 // prune drops the oldest blocks beyond the retention. It spares the blocks that any leader is appending to,
 // up to twice the retention or maxSparedBlockCount blocks, whichever is more.
 func (m *Machine) prune(now monotime.Time) {
@@ -107,6 +117,8 @@ func (m *Machine) prune(now monotime.Time) {
 		m.tree.Prune(m.retainedFrom)
 		m.forgetSoloEntries(m.retainedFrom)
 		m.diskUsage.trim(m.retainedFrom)
-		m.Environment.Trim(m.retainedFrom)
+		if m.mayTrim() {
+			m.Environment.Trim(m.retainedFrom)
+		}
 	}
 }

@@ -150,3 +150,33 @@ func TestReplayedAppendsAreAcknowledgedWithoutAWrite(t *testing.T) {
 	}
 	require.Len(t, b.listAcked(), len(quorumEntries))
 }
+
+// One write holds all the quorum entries, but a start counts a record for each.
+func TestRestartTrimsNothingUntilAQuorumLeaderIsHeard(t *testing.T) {
+	b, _ := newRecoveredBroker(0)
+	b.RetentionBytes = 4 * testRetentionBytes
+	b.PageBytes = testPageBytes
+	b.isTrimming = true
+	branch := chainfixture.NewNetwork(1).NewBranch()
+	branch.Seal()
+	for range 25 {
+		for range 9 {
+			b.receiveEntries(honestGateway, branch.AddNotices(chain.Notice{}))
+		}
+		b.receiveEntries(honestGateway, branch.Seal())
+	}
+	b.stepAndWrite()
+	quorumEntries := slices.Clone(b.written)
+	require.Equal(t, 250, len(quorumEntries))
+
+	b.restart(t, false)
+	b.receiveReports(chain.Position{}, 3)
+	b.receiveEntry(branch.OpenSoloEpoch())
+	b.receiveSeals(branch, 10)
+	require.Equal(t, quorumEntries[0].Position(), b.written[0].Position())
+
+	b.HandleMessage(b.now, honestGateway, &wire.Heartbeat{Live: true})
+	b.receiveEntry(branch.OpenQuorumEpoch())
+	b.receiveSeals(branch, 1)
+	require.Greater(t, b.written[0].Block, quorumEntries[0].Block)
+}

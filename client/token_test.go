@@ -26,7 +26,8 @@ func startHTTPServer(t *testing.T, handler http.HandlerFunc) string {
 
 // answerWithCredentials returns what the request has carried.
 func answerWithCredentials(writer http.ResponseWriter, request *http.Request) {
-	fmt.Fprintf(writer, `{"jsonrpc":"2.0","id":1,"result":%q}`, request.Header.Get("Authorization")+"?"+request.URL.RawQuery)
+	credentials := request.Header.Get("Authorization") + "?" + request.URL.RawQuery
+	fmt.Fprintf(writer, `{"jsonrpc":"2.0","id":1,"result":%q}`, credentials)
 }
 
 func refuseWithStatus401(writer http.ResponseWriter, _ *http.Request) {

@@ -13,4 +13,4 @@
 ## HTTP status 401 was retried until the timeout
 
 The SDKs took it for a failure of one gateway. A call or a stream now ends once every gateway has refused it, and one has refused a renewed token. One refusal is not enough, because a gateway may only lack a new key. A browser hides the status of a handshake, so there an HTTP request finds it.
-The tests are `TestStatus401EndsACall` and the last one of `typescript/test/follow.test.ts`.
+The tests are `TestStatus401EndsACall` and the last two of `typescript/test/follow.test.ts`.

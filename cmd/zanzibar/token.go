@@ -26,8 +26,9 @@ func newTokenCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "token (--address ADDRESS... | --operator)",
 		Short: "Print a token for reading a private chain",
-		Long: "Print a JSON Web Token, signed with the directory's token.key. Send it as \"Authorization: Bearer TOKEN\",\n" +
-			"or as the query parameter \"token\". docs/access.md says how a login service issues the same tokens.",
+		Long: "Print a JSON Web Token, signed with the directory's token.key. Send it as\n" +
+			"\"Authorization: Bearer TOKEN\", or as the query parameter \"token\".\n" +
+			"docs/access.md says how a login service issues the same tokens.",
 		Example: "  zanzibar token --address 0x... --expires 15m\n  zanzibar token --dir cluster --operator",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {

@@ -70,11 +70,11 @@ func (c *cluster) testSDKRenewsToken(t *testing.T) {
 		issuedCount.Add(1)
 		return c.issueAddressToken(time.Second, payer), nil
 	})
-	purse, err := chain.NewWallet(ctx, allocation.DeriveDevnetKey(wallet), client.WalletOptions{ChainID: c.ReadGenesis().ChainID})
+	paying, err := chain.NewWallet(ctx, allocation.DeriveDevnetKey(wallet), client.WalletOptions{})
 	require.NoError(t, err)
-	defer purse.Close()
+	defer paying.Close()
 	pay := func() common.Hash {
-		payment, err := purse.Submit(ctx, client.Transfer{To: stranger, Value: common.Big1})
+		payment, err := paying.Submit(ctx, client.Transfer{To: stranger, Value: common.Big1})
 		require.NoError(t, err)
 		return payment.Transaction.Hash()
 	}

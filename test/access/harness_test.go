@@ -57,7 +57,8 @@ func TestPrivateCluster(t *testing.T) {
 	})
 	network.WaitUntilPreconfirming()
 	c := &cluster{
-		Devnet: network, gatewayURL: network.GetNode("gateway-0").RPCURL, producerURL: network.GetNode("producer-0").RPCURL,
+		Devnet: network, gatewayURL: network.GetNode("gateway-0").RPCURL,
+		producerURL:   network.GetNode("producer-0").RPCURL,
 		operatorToken: network.IssueToken(access.Scope{IsOperator: true}, time.Hour),
 	}
 	c.payment = c.signPayment(senderWallet, 0, common.Big1)
@@ -114,7 +115,8 @@ func (c *cluster) payAndWait(t *testing.T, payment *types.Transaction) (receipt 
 		waitUntil(t, func() bool {
 			receipt = postCall(t, url, c.operatorToken, "eth_getTransactionReceipt", payment.Hash()).Get("result")
 			// For a moment after its acceptance, a repeat of the payment gets error -32002.
-			return receipt.IsObject() && !postCall(t, url, "", "eth_sendRawTransaction", encodePayment(payment)).isDenied()
+			return receipt.IsObject() &&
+				!postCall(t, url, "", "eth_sendRawTransaction", encodePayment(payment)).isDenied()
 		})
 	}
 	return receipt

@@ -96,6 +96,7 @@ func (c *cluster) listCalls() []listedCall {
 
 func listSubscriptions() []listedCall {
 	const ethereum, zanzibar = "eth_subscribe", "zanzibar_subscribe"
+	binary := map[string]any{"encoding": "protobuf"}
 	filter := func(addresses ...any) any { return map[string]any{"addresses": addresses, "fromBlock": 1} }
 	return []listedCall{
 		{method: ethereum, rule: access.RulePublic, params: []any{"newHeads"}},
@@ -103,7 +104,7 @@ func listSubscriptions() []listedCall {
 		{method: zanzibar, rule: access.RuleAddress, params: []any{"payments", filter(sender)}},
 		{method: zanzibar, rule: access.RuleOperator, params: []any{"payments", filter(sender, stranger)}},
 		{method: zanzibar, rule: access.RuleOperator, params: []any{"sequence"}},
-		{method: zanzibar, rule: access.RuleOperator, params: []any{"sequence", map[string]any{"encoding": "protobuf"}}},
+		{method: zanzibar, rule: access.RuleOperator, params: []any{"sequence", binary}},
 	}
 }
 
@@ -133,9 +134,10 @@ func (c *cluster) testEveryMethodIsListed(t *testing.T) {
 	// The refusal of an unknown name lists the known ones.
 	operator := dialSocket(t, c.gatewayURL, c.operatorToken)
 	for suffix, answer := range map[string]response{
-		"expected newHeads or logs":                     operator.call("eth_subscribe", "unlisted"),
-		`expected "sequence" or "payments"`:             operator.call("zanzibar_subscribe", "unlisted"),
-		`expected "json", or "protobuf" for "sequence"`: operator.call("zanzibar_subscribe", "sequence", map[string]any{"encoding": "unlisted"}),
+		"expected newHeads or logs":         operator.call("eth_subscribe", "unlisted"),
+		`expected "sequence" or "payments"`: operator.call("zanzibar_subscribe", "unlisted"),
+		`expected "json", or "protobuf" for "sequence"`: operator.call("zanzibar_subscribe", "sequence",
+			map[string]any{"encoding": "unlisted"}),
 	} {
 		assert.True(t, strings.HasSuffix(answer.Get("error.message").Str, suffix), answer.Raw)
 	}
@@ -198,11 +200,14 @@ func (c *cluster) testMethodRules(t *testing.T) {
 		case strings.HasPrefix(call.method, "eth_send"):
 			expected = []int{http.StatusUnauthorized, jsonrpc.CodeOutcomeUnknown}
 		}
-		assert.Equal(t, expected, []int{expired.status, expired.getErrorCode()}, "%s with an expired token", call.method)
+		assert.Equal(t, expected, []int{expired.status, expired.getErrorCode()},
+			"%s with an expired token", call.method)
 		assertNoSecret(t, expired.Raw, call.method)
 	}
 	receiverToken := c.issueAddressToken(time.Hour, stranger, receiver)
-	for _, method := range []string{"eth_getTransactionReceipt", "eth_getRawTransactionByHash", "zanzibar_getPaymentProof"} {
+	for _, method := range []string{
+		"eth_getTransactionReceipt", "eth_getRawTransactionByHash", "zanzibar_getPaymentProof",
+	} {
 		answer := postCall(t, c.gatewayURL, receiverToken, method, c.payment.Hash())
 		assert.NotNil(t, answer.Get("result").Value(), "%s by the receiver: %s", method, answer.Raw)
 	}
@@ -267,7 +272,8 @@ func listRegisteredRoutes(t *testing.T) (routes []string) {
 func (c *cluster) testMetricsPort(t *testing.T) {
 	assert.ElementsMatch(t, slices.Collect(maps.Keys(metricsRoutes)), listRegisteredRoutes(t))
 	deniedTokens := []string{
-		"", "invalid", c.issueAddressToken(time.Hour, sender), c.IssueToken(access.Scope{IsOperator: true}, -time.Minute),
+		"", "invalid", c.issueAddressToken(time.Hour, sender),
+		c.IssueToken(access.Scope{IsOperator: true}, -time.Minute),
 	}
 	placeholders := strings.NewReplacer("HASH", c.payment.Hash().Hex(), "ADDRESS", sender.Hex())
 	for _, name := range []string{"gateway-0", "producer-0", "broker-0"} {

@@ -114,7 +114,8 @@ func (c *cluster) testExpiryOnWebSocket(t *testing.T) {
 	assert.Equal(t, expected, reader.waitForClose())
 	assert.WithinRange(t, time.Now(), access.ReadExpiry(token), access.ReadExpiry(token).Add(2*time.Second))
 	assert.Equal(t, jsonrpc.CodeUnauthorized, wallet.call("eth_getBalance", sender, "latest").getErrorCode())
-	assert.Equal(t, jsonrpc.CodeOutcomeUnknown, wallet.call("eth_getTransactionReceipt", c.payment.Hash()).getErrorCode())
+	poll := wallet.call("eth_getTransactionReceipt", c.payment.Hash())
+	assert.Equal(t, jsonrpc.CodeOutcomeUnknown, poll.getErrorCode())
 	assert.Zero(t, wallet.call("eth_sendRawTransaction", encodePayment(c.payment)).getErrorCode())
 }
 
@@ -125,7 +126,8 @@ func (c *cluster) testOrigins(t *testing.T) {
 		header := http.Header{"Origin": {origin}}
 		for _, method := range []string{http.MethodOptions, http.MethodPost} {
 			answer := sendRequest(t, method, c.gatewayURL, header, nil)
-			assert.Equal(t, isAllowed, answer.header.Get("Access-Control-Allow-Origin") != "", "%s from %s", method, origin)
+			assert.Equal(t, isAllowed, answer.header.Get("Access-Control-Allow-Origin") != "",
+				"%s from %s", method, origin)
 		}
 		_, status := tryDial(t, c.gatewayURL, "", header)
 		assert.Equal(t, isAllowed, status != http.StatusForbidden, origin)

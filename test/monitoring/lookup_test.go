@@ -18,7 +18,9 @@ import (
 
 func TestLookupsOnAPrivateChain(t *testing.T) {
 	tab := &page{t, browsertest.OpenTab(t)}
-	cluster := devnettest.Start(t, devnettest.Options{GatewayCount: 2, BrokerCount: 3, Arguments: []string{"--private"}})
+	cluster := devnettest.Start(t, devnettest.Options{
+		GatewayCount: 2, BrokerCount: 3, Arguments: []string{"--private"},
+	})
 	payer, receiver := allocation.DeriveDevnetAddress(0).Hex(), allocation.DeriveDevnetAddress(1).Hex()
 	firstHash, secondHash := sendPayment(t, cluster, "gateway-0"), sendPayment(t, cluster, "gateway-1")
 	// A broker has no keys, and passes the token on.

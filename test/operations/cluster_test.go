@@ -72,7 +72,7 @@ func createClusterWith(t *testing.T, executable string, genesisLines ...string) 
 	}
 	devnettest.RemoveVoteNotesAtCleanup(t, filepath.Join(c.directory, "cluster"))
 	t.Cleanup(c.tearDown)
-	topology := "read_access = 'public'\n[genesis]\nchain_id = 7701\n" + strings.Join(genesisLines, "\n") + "\n"
+	topology := "[genesis]\nchain_id = 7701\n" + strings.Join(genesisLines, "\n") + "\n"
 	for _, names := range [][]string{producers, brokers, gateways} {
 		for _, name := range names {
 			port := c.allocatePorts()
@@ -86,6 +86,10 @@ func createClusterWith(t *testing.T, executable string, genesisLines ...string) 
 	c.writeFile("funding.key", hexutil.Encode(crypto.FromECDSA(key)))
 	c.writeFile("balances.csv", fmt.Sprintf("address,balance\n%s,1%s\n", crypto.PubkeyToAddress(key.PublicKey), strings.Repeat("0", 30)))
 	c.runCommand("init", "--topology", "topology.toml", "--alloc", "balances.csv")
+	// An earlier release has no such command.
+	if executable != os.Getenv(previousExecutableVariable) {
+		c.runCommand("init", "set-access", "public")
+	}
 	c.reloadTopology()
 	return c
 }

@@ -105,6 +105,7 @@ func TestUpgradeAcrossMessageVersionsKeepsEveryConfirmedPayment(t *testing.T) {
 	c := createClusterWith(t, buildPreviousExecutable(t))
 	c.startAllNodes()
 	c.executable = devnettest.BuildExecutable(t)
+	c.runCommand("init", "set-access", "public")
 	names := slices.Concat(producers, brokers, gateways)
 	var nodeList strings.Builder
 	for _, name := range names {

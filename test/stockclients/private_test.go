@@ -71,7 +71,8 @@ func (c *cluster) testLoginService(t *testing.T) {
 	require.NoError(t, os.Rename(path+".new", path))
 	for _, login := range issued {
 		customer := dialEndpoint(t, c.rpcURL+"/wallet?token="+login.Get("token").Str)
-		customer.waitUntil(func(_ gjson.Result, err error) bool { return err == nil }, "eth_getBalance", address, "latest")
+		customer.waitUntil(func(_ gjson.Result, err error) bool { return err == nil },
+			"eth_getBalance", address, "latest")
 		customer.requireRefusal(4100, "does not cover", "eth_getBalance", common.Address{1}, "latest")
 	}
 }
@@ -104,7 +105,9 @@ type paymentCase struct {
 }
 
 // newPaymentCase passes selectToken the number of the request, counted from 0 for the send, and -1 before it.
-func (c *cluster) newPaymentCase(t *testing.T, client, path string, wallet uint64, selectToken func(int) string) *paymentCase {
+func (c *cluster) newPaymentCase(
+	t *testing.T, client, path string, wallet uint64, selectToken func(int) string,
+) *paymentCase {
 	p := &paymentCase{Client: client, PrivateKey: c.formatPrivateKey(wallet), name: client + " at " + path}
 	p.mu.laterCount = -1
 	heights := dialEndpoint(t, c.rpcURL)
@@ -122,7 +125,7 @@ func (c *cluster) newPaymentCase(t *testing.T, client, path string, wallet uint6
 		}
 		p.mu.hasScannedBlock = p.mu.hasScannedBlock || bytes.Contains(body, []byte(",true]"))
 		url := c.rpcURL + path + "?token=" + selectToken(p.mu.laterCount)
-		response, err := http.Post(url, "application/json", bytes.NewReader(body)) //nolint:noctx // The gateway bounds its wait.
+		response, err := http.Post(url, "application/json", bytes.NewReader(body))
 		if !assert.NoError(t, err) {
 			return
 		}
@@ -190,7 +193,8 @@ func (c *cluster) fillBlocks(ctx context.Context, t *testing.T) {
 		var batch []rpc.BatchElem
 		for range paymentCount {
 			raw := c.signPayment(wallet, nonce, addMemo).raw
-			batch = append(batch, rpc.BatchElem{Method: "eth_sendRawTransaction", Args: []any{raw}, Result: new(hexutil.Bytes)})
+			batch = append(batch,
+				rpc.BatchElem{Method: "eth_sendRawTransaction", Args: []any{raw}, Result: new(hexutil.Bytes)})
 			nonce++
 		}
 		waitForNextBlock(node)
@@ -212,7 +216,8 @@ func (c *cluster) testPaymentsAfterLargeBlocks(t *testing.T) {
 	var cases []*paymentCase
 	for _, client := range scriptClients {
 		// An operator reads what anyone does on a public chain.
-		cases = append(cases, c.newPaymentCase(t, client, "/wallet", c.takeWallet(), func(int) string { return operatorToken }))
+		cases = append(cases,
+			c.newPaymentCase(t, client, "/wallet", c.takeWallet(), func(int) string { return operatorToken }))
 		wallet := c.takeWallet()
 		token := c.issueWalletToken(wallet, time.Hour)
 		cases = append(cases, c.newPaymentCase(t, client, "/", wallet, func(int) string { return token }))
@@ -222,7 +227,9 @@ func (c *cluster) testPaymentsAfterLargeBlocks(t *testing.T) {
 	for _, client := range scriptClients {
 		wallet := c.takeWallet()
 		url := c.wsURL + "/wallet?token=" + c.issueWalletToken(wallet, time.Hour)
-		cases = append(cases, &paymentCase{Client: client, URL: url, PrivateKey: c.formatPrivateKey(wallet), name: client + " on a WebSocket"})
+		cases = append(cases, &paymentCase{
+			Client: client, URL: url, PrivateKey: c.formatPrivateKey(wallet), name: client + " on a WebSocket",
+		})
 	}
 	for index, outcome := range runPaymentCases(t, cases) {
 		assert.Equal(t, "success", outcome.Str, cases[index].name)
@@ -230,7 +237,8 @@ func (c *cluster) testPaymentsAfterLargeBlocks(t *testing.T) {
 	scanCount := 0
 	for _, measured := range cases[:measuredCount] {
 		measured.mu.Lock()
-		t.Logf("%s: %d bytes, looked for a replacement: %t", measured.name, measured.mu.responseBytes, measured.mu.hasScannedBlock)
+		t.Logf("%s: %d bytes, looked for a replacement: %t",
+			measured.name, measured.mu.responseBytes, measured.mu.hasScannedBlock)
 		assert.Less(t, measured.mu.responseBytes, maxWalletBytes, measured.name)
 		if measured.mu.hasScannedBlock {
 			scanCount++

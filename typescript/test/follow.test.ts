@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
 import { once } from "node:events";
-import type { IncomingMessage } from "node:http";
+import { createServer, type IncomingMessage } from "node:http";
 import type { AddressInfo } from "node:net";
 import { test, type TestContext } from "node:test";
 import { promisify } from "node:util";
@@ -9,8 +9,9 @@ import { promisify } from "node:util";
 import { numberToHex, zeroAddress, zeroHash } from "viem";
 import { type WebSocket, WebSocketServer } from "ws";
 
-import { maxQueuedMessageCount } from "../src/connection.js";
+import { HandshakeError, maxQueuedMessageCount } from "../src/connection.js";
 import { type FollowOptions, followPayments } from "../src/index.js";
+import { isUnauthorized } from "../src/token.js";
 
 const addresses = [zeroAddress];
 
@@ -231,4 +232,14 @@ test("each connection gets a new token, and a lasting refusal ends the stream", 
   await assert.rejects(followPayments({ urls: [uncovered], addresses, signal }).next(), { name: "UnauthorizedError" });
   const accepting = await startGateway(context, (subscription) => sendPayments(subscription, 1));
   await checkPayments({ urls: [refusing, uncovered, accepting], token: "static" }, 1);
+});
+
+test("a handshake that fails without a reason, as in a browser, is repeated over HTTP", async (context) => {
+  const server = createServer(({ url }, response) => response.writeHead(url === "/?token=bad" ? 401 : 503).end());
+  context.after(() => server.close());
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  const url = `ws://127.0.0.1:${(server.address() as AddressInfo).port}/?token=`;
+  const failure = new HandshakeError("the connection failed");
+  assert.equal(await isUnauthorized(failure, `${url}bad`, undefined), true);
+  assert.equal(await isUnauthorized(failure, `${url}good`, undefined), false);
 });

@@ -32,7 +32,8 @@ func (c *claims) validateScope() error {
 	case c.IsOperator == (len(c.Addresses) > 0):
 		return errors.New(`expected either the claim "addresses" or the claim "operator": true`)
 	case len(c.Addresses) > MaxAddressCount:
-		return fmt.Errorf(`the claim "addresses" has %d elements, expected at most %d`, len(c.Addresses), MaxAddressCount)
+		return fmt.Errorf(`the claim "addresses" has %d elements, expected at most %d`,
+			len(c.Addresses), MaxAddressCount)
 	}
 	return nil
 }

@@ -17,8 +17,8 @@ type Origins []string
 func (o Origins) Validate() error {
 	for index, origin := range o {
 		if origin != AnyOrigin && !isSerializedOrigin(origin) {
-			return fmt.Errorf(`field allowed_origins[%d] is %q, expected "*" or an origin such as "https://pay.example.com": `+
-				"in lower case, without a path, a wildcard or the scheme's default port", index, origin)
+			return fmt.Errorf(`field allowed_origins[%d] is %q, expected "*" or an origin such as `+
+				`"https://pay.example.com": in lower case, without a path, a wildcard or a default port`, index, origin)
 		}
 	}
 	return nil

@@ -180,7 +180,8 @@ func TestRemovedKeyEndsItsGrants(t *testing.T) {
 }
 
 func TestOrigins(t *testing.T) {
-	assert.NoError(t, Origins{"*", "https://pay.example.com", "http://localhost:3000", "capacitor://localhost"}.Validate())
+	valid := Origins{"*", "https://pay.example.com", "http://localhost:3000", "capacitor://localhost"}
+	assert.NoError(t, valid.Validate())
 	for _, origin := range []string{
 		"", "null", "pay.example.com", "https://pay.example.com/", "https://Pay.example.com", "https://*.example.com",
 		"https://pay.example.com:443",
@@ -193,7 +194,8 @@ func FuzzVerify(f *testing.F) {
 	issuer := newTestIssuer(f)
 	verifier := newTestVerifier(f, newTestIssuer(f).EncodePublicKey())
 	f.Add(signClaims(f, issuer.method, issuer.key, nil))
-	f.Add(signClaims(f, jwt.SigningMethodNone, jwt.UnsafeAllowNoneSignatureType, jwt.MapClaims{"addresses": []any{nil}}))
+	f.Add(signClaims(f, jwt.SigningMethodNone, jwt.UnsafeAllowNoneSignatureType,
+		jwt.MapClaims{"addresses": []any{nil}}))
 	f.Fuzz(func(t *testing.T, token string) {
 		_, err := verifier.Verify(token, time.Now())
 		require.ErrorIs(t, err, ErrInvalidToken)

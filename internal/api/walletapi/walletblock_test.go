@@ -33,9 +33,12 @@ func TestWalletBlockIsBuiltFromTheSealAlone(t *testing.T) {
 }
 
 func TestReasonOfARejectionNeedsAToken(t *testing.T) {
-	for grant, expected := range map[*access.Grant]string{nil: `"reason":null`, access.Unrestricted: `"reason":"nonce too low"`} {
+	for grant, expected := range map[*access.Grant]string{
+		nil: `"reason":null`, access.Unrestricted: `"reason":"nonce too low"`,
+	} {
 		record := &chainview.PaymentRecord{
-			Status: chainview.StatusRejected, Reason: "nonce too low", Unplaced: &chain.Payment{Sender: common.Address{1}},
+			Status: chainview.StatusRejected, Reason: "nonce too low",
+			Unplaced: &chain.Payment{Sender: common.Address{1}},
 		}
 		redactReason(grant, record)
 		assert.Contains(t, string(appendStatus(nil, record, 0)), expected)

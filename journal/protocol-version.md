@@ -41,3 +41,9 @@ Three simulator tests compared a block's date with the time of its seal. They no
 | Index merges at 64 MiB/s | About 300,000 payments/s |
 
 Each of these refuses or slows, and none loses data. They belong to the work on throughput.
+
+## An older program on a newer chain
+
+A build with a pretended version 3 activated it under 300 payments/s, with all checks of `bench` passing. Three nodes were then started with the normal build.
+The gateway and the broker stopped with the intended error. The producer logged its stored blocks as corrupt, and then panicked: the first design checked only messages and downloads.
+It now refuses to start, before it opens the history, if its stored changes name a version that it lacks.

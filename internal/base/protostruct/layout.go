@@ -104,7 +104,8 @@ func buildLayout(structType reflect.Type) *layout {
 		}
 		number, err := strconv.ParseUint(options[0], 10, 8)
 		if err != nil || number == 0 {
-			panic(fmt.Sprintf("field %s.%s has the proto tag %q, expected 1 to 255 or -", structType, declared.Name, options))
+			panic(fmt.Sprintf("field %s.%s has the proto tag %q, expected 1 to 255 or -", structType, declared.Name,
+				options))
 		}
 		added := &field{name: declared.Name, index: declared.Index[0], number: protowire.Number(number)}
 		added.setType(declared.Type)

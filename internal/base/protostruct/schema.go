@@ -27,7 +27,8 @@ func FormatSchema(structTypes []reflect.Type) string {
 				pending = append(pending, f.message)
 			}
 			name := strings.ToLower(wordBoundary.ReplaceAllString(f.name, "${1}${3}_${2}${4}"))
-			fmt.Fprintf(&schema, "  %s %s = %d;%s\n", f.formatType(homePackage), name, f.number, f.formatComment(homePackage))
+			fmt.Fprintf(&schema, "  %s %s = %d;%s\n", f.formatType(homePackage), name, f.number,
+				f.formatComment(homePackage))
 		}
 		schema.WriteString("}\n")
 	}

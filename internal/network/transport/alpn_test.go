@@ -19,7 +19,8 @@ func (c *cluster) startRelease(node wire.NodeID, version int) *testNode {
 func TestLinkHasTheNewestSharedVersion(t *testing.T) {
 	t.Parallel()
 	cluster := newCluster(t)
-	for _, test := range []struct{ dialer, target, expected int }{{20, 20, 20}, {20, 19, 19}, {19, 20, 19}, {21, 19, 0}} {
+	for _, test := range []struct{ dialer, target, expected int }{{20, 20, 20}, {20, 19, 19}, {19, 20, 19},
+		{21, 19, 0}} {
 		gateway := cluster.startRelease(wire.Gateway(0), test.dialer)
 		broker := cluster.startRelease(wire.Broker(0), test.target)
 		require.Equal(t, test.expected != 0, dialAndJudge(gateway, broker, broker.on(wire.LaneLog)), test)

@@ -151,6 +151,10 @@ func (s *sealer) restore() error {
 		return err
 	}
 	s.WatchKeys(directory.ConfigChangesPath())
+	// The archive would take the blocks of a later release for corrupt ones.
+	if err := s.Keys.Final.GetSchedule().CheckProtocolSupport(); err != nil {
+		return err
+	}
 	s.archive, err = archive.Open(archive.Options{
 		Directory: directory.ArchivePath(), Genesis: s.Genesis, GenesisAccountsFile: s.GenesisAccountsFile,
 		RetentionBlocks: s.RetentionBlocks, Logger: s.Logger, Remote: s.remote, NeedsSnapshot: s.NeedsSnapshot,

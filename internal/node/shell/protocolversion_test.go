@@ -11,7 +11,8 @@ import (
 
 func TestEntryOfAnUnsupportedVersionStopsTheNode(t *testing.T) {
 	newOpen := func(version chain.ProtocolVersion) *chain.Entry {
-		return chain.NewOpen(chain.EntryHeader{Kind: chain.KindOpen, Block: 70, ProtocolVersion: version}, chain.NullSigner{})
+		return chain.NewOpen(chain.EntryHeader{Kind: chain.KindOpen, Block: 70, ProtocolVersion: version},
+			chain.NullSigner{})
 	}
 	supported, later := newOpen(chain.MaxProtocolVersion), newOpen(chain.MaxProtocolVersion+1)
 	p := &Process{restarts: make(chan error, 1)}

@@ -118,7 +118,8 @@ func setHashes(payments []Payment) {
 type batchRecord struct {
 	sender *common.Address
 	raw    []byte
-	// effects is nil for a plain transfer. Otherwise fields is unset, so that a reader need not know the payment's type.
+	// effects is nil for a plain transfer. Otherwise fields is unset, so that a reader need not know the payment's
+	// type.
 	effects *effects.Effects
 	fields  transactionFields
 }

@@ -23,7 +23,8 @@ func newSplitPayment() *Payment {
 	return &Payment{Raw: raw, Hash: ComputeKeccak(raw), Sender: testSender, Effects: &effects.Effects{
 		Sender: testSender, NextNonce: 8, FeePayer: common.Address{9}, GasUsed: 63_000,
 		Transfers: []effects.Transfer{
-			{From: testSender, To: common.Address{1}, Value: *uint256.NewInt(5), Memo: effects.Span{Offset: 22, Length: 4}},
+			{From: testSender, To: common.Address{1}, Value: *uint256.NewInt(5),
+				Memo: effects.Span{Offset: 22, Length: 4}},
 			{From: testSender, To: common.Address{2}, Asset: common.Address{0x20, 0xc0}, Value: *uint256.NewInt(6)},
 			{From: testSender, To: common.Address{2}, Asset: common.Address{0x20, 0xc0}, Value: *uint256.NewInt(6)},
 		},
@@ -48,9 +49,12 @@ func newSectionedBlock(t testing.TB) *testBlock {
 	}
 	add(NewOpen(newHeader(KindOpen), NullSigner{}))
 	add(NewBatch(newHeader(KindBatch), block.payments, new(Accumulator), NullSigner{}))
-	add(NewNoticeEntry(newHeader(KindNotice), []Notice{{Hash: common.Hash{1}, Rejection: "nonce too low"}}, NullSigner{}))
-	add(NewConfigChangeEntry(newHeader(KindNotice), schedule.NewChange(20, SettingBaseFee, 0, EncodeInteger(3)), NullSigner{}))
-	add(NewSeal(newHeader(KindSeal), &SealParameters{Genesis: block.genesis, Parent: root.Seal(), UnixTime: 9000}, NullSigner{}))
+	add(NewNoticeEntry(newHeader(KindNotice), []Notice{{Hash: common.Hash{1}, Rejection: "nonce too low"}},
+		NullSigner{}))
+	add(NewConfigChangeEntry(newHeader(KindNotice), schedule.NewChange(20, SettingBaseFee, 0, EncodeInteger(3)),
+		NullSigner{}))
+	add(NewSeal(newHeader(KindSeal), &SealParameters{Genesis: block.genesis, Parent: root.Seal(), UnixTime: 9000},
+		NullSigner{}))
 	return block
 }
 
@@ -109,11 +113,14 @@ func TestLeafOfAPaymentWithEffects(t *testing.T) {
 	var leaves []common.Hash
 	for index, transfer := range payment.Effects.Transfers {
 		memo := map[int]string{0: "memo"}[index]
-		leaves = append(leaves, hashAll([]byte("zanzibar transfer"), hashAll(seed[:], []byte{0, 0, 0, byte(index)}).Bytes(),
-			transfer.From[:], transfer.To[:], transfer.Asset[:], transfer.Value.PaddedBytes(32), hashAll([]byte(memo)).Bytes()))
+		leaves = append(leaves, hashAll([]byte("zanzibar transfer"),
+			hashAll(seed[:], []byte{0, 0, 0, byte(index)}).Bytes(),
+			transfer.From[:], transfer.To[:], transfer.Asset[:], transfer.Value.PaddedBytes(32),
+			hashAll([]byte(memo)).Bytes()))
 	}
 	require.NotEqual(t, leaves[1], leaves[2], "equal transfers have different salts")
-	expected := hashAll([]byte("zanzibar payment"), payment.Hash[:], []byte{0, 0, 0, 3}, computeReferenceRoot(leaves).Bytes())
+	expected := hashAll([]byte("zanzibar payment"), payment.Hash[:], []byte{0, 0, 0, 3},
+		computeReferenceRoot(leaves).Bytes())
 	require.Equal(t, expected, payment.ComputeLeaf())
 }
 
@@ -138,7 +145,8 @@ func TestMalformedSectionedEntryIsRefused(t *testing.T) {
 		return slices.Replace(slices.Clone(entry.Encoded), offset, offset+1, value)
 	}
 	addSection := func(entry *Entry, section sectionType) []byte {
-		return slices.Insert(slices.Clone(entry.Encoded), len(entry.Encoded)-len(Signature{}), byte(section), 0, 0, 0, 0)
+		bodyEnd := len(entry.Encoded) - len(Signature{})
+		return slices.Insert(slices.Clone(entry.Encoded), bodyEnd, byte(section), 0, 0, 0, 0)
 	}
 	effectsOffset := sectionedHeaderBytes + sectionHeaderBytes + GetBatchRecordBytes(block.payments[0]) +
 		batchRecordOverheadBytes + len(block.payments[1].Raw)
@@ -181,7 +189,8 @@ func TestStatementsBindTheSignerAndTheMembers(t *testing.T) {
 		prefix.Members, summary.Members = members, members
 		ack := &BrokerAck{Broker: 4, Prefix: prefix, Signature: broker.Sign(DomainBrokerAck, 1, prefix.Statement(4))}
 		require.Equal(t, isValid, verifier.VerifyBrokerAck(ack))
-		require.Equal(t, isValid, verifier.VerifyPromise(prefix, producer.Sign(DomainCertificate, 1, prefix.Statement(0))))
+		require.Equal(t, isValid, verifier.VerifyPromise(prefix,
+			producer.Sign(DomainCertificate, 1, prefix.Statement(0))))
 		require.Equal(t, isValid, verifier.VerifyFinality(summary, SignFinality(summary, 0, producer)))
 		require.False(t, verifier.VerifyPromise(prefix, producer.Sign(DomainCertificate, 1, prefix.Statement(1))))
 	}

@@ -14,8 +14,8 @@ const (
 	// ProtocolVersion1 writes configChangeEntryFormat for the record of a ConfigChange, and otherwise plainEntryFormat.
 	plainEntryFormat        = 1
 	configChangeEntryFormat = 2
-	// sectionedEntryFormat has a longer header, and a body of sections. Later protocol versions keep that header, so that
-	// a node can tell an entry that it does not support from a malformed one.
+	// sectionedEntryFormat has a longer header, and a body of sections. Later protocol versions keep that header, so
+	// that a node can tell an entry that it does not support from a malformed one.
 	sectionedEntryFormat = 3
 
 	plainHeaderBytes     = 112

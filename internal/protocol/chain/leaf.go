@@ -48,8 +48,8 @@ func (p *Payment) ListSaltedTransfers() []SaltedTransfer {
 	return transfers
 }
 
-// ComputePaymentLeaf returns the leaf of a payment that has Effects. transfersRoot is the Accumulator root of the leaves
-// of its transferCount transfers. The count fixes the depth of each.
+// ComputePaymentLeaf returns the leaf of a payment that has Effects. transfersRoot is the Accumulator root of the
+// leaves of its transferCount transfers. The count fixes the depth of each.
 func ComputePaymentLeaf(hash common.Hash, transferCount uint32, transfersRoot common.Hash) common.Hash {
 	count := binary.BigEndian.AppendUint32(nil, transferCount)
 	return sha256.Sum256(slices.Concat([]byte(paymentLeafTag), hash[:], count, transfersRoot[:]))

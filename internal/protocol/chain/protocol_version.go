@@ -28,7 +28,8 @@ var ErrUnsupportedProtocolVersion = errors.New("unsupported protocol version")
 // CheckSupport returns an error unless this release supports v, the version of block.
 func (v ProtocolVersion) CheckSupport(block uint64) error {
 	if v < MinProtocolVersion || v > MaxProtocolVersion {
-		return fmt.Errorf("%w: block %d has version %d, and this program supports %d to %d; install a release that supports it",
+		return fmt.Errorf("%w: block %d has version %d, and this program supports %d to %d; "+
+			"install a release that supports it",
 			ErrUnsupportedProtocolVersion, block, v, MinProtocolVersion, MaxProtocolVersion)
 	}
 	return nil
@@ -38,6 +39,17 @@ func (v ProtocolVersion) CheckSupport(block uint64) error {
 func (s Schedule) GetProtocolVersion(block uint64) ProtocolVersion {
 	initial := max(s.Genesis.ProtocolVersion, ProtocolVersion1)
 	return ProtocolVersion(s.getInteger(SettingProtocolVersion, block, uint64(initial)))
+}
+
+// CheckProtocolSupport returns an error unless this release supports every past and future block of s.
+func (s Schedule) CheckProtocolSupport() error {
+	for index := range s.Changes {
+		height := uint64(s.Changes[index].Height)
+		if err := s.GetProtocolVersion(height).CheckSupport(height); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // GetProtocolVersion returns the version that the entry was written for.

@@ -64,7 +64,8 @@ func validateUnknownSetting(change *ConfigChange) error {
 		return fmt.Errorf("setting %.40q is unknown, and concerns the signers; upgrade this program", name)
 	}
 	if len(name) == 0 || len(name) > maxSettingNameBytes || len(change.Value) > maxSettingValueBytes {
-		return fmt.Errorf("setting %.40q has a value of %d bytes, expected a name of 1 to %d bytes and a value of at most %d",
+		return fmt.Errorf("setting %.40q has a value of %d bytes, "+
+			"expected a name of 1 to %d bytes and a value of at most %d",
 			name, len(change.Value), maxSettingNameBytes, maxSettingValueBytes)
 	}
 	return nil
@@ -109,7 +110,8 @@ func (s Schedule) validateInteger(change *ConfigChange, setting integerSetting) 
 	// A change at or before the height of a pending one cancels it, but the version of consecutive blocks never falls.
 	previousBlock := max(uint64(change.Height), 1) - 1
 	if previous := s.GetProtocolVersion(previousBlock); ProtocolVersion(value) < previous {
-		return fmt.Errorf("the protocol version is %d, expected at least %d, that of block %d", value, previous, previousBlock)
+		return fmt.Errorf("the protocol version is %d, expected at least %d, that of block %d", value, previous,
+			previousBlock)
 	}
 	return nil
 }

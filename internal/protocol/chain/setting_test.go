@@ -43,7 +43,8 @@ func TestLimitsChangeFromProtocolVersion2On(t *testing.T) {
 	require.Equal(t, genesis.BlockGasLimit, schedule.GetGreatestBlockGasLimit())
 
 	for setting, value := range map[Setting]uint64{
-		SettingBlockGasLimit: MinBlockGasLimit - 1, SettingBlockByteLimit: MaxBlockByteLimit + 1, SettingProtocolVersion: 0,
+		SettingBlockGasLimit: MinBlockGasLimit - 1, SettingBlockByteLimit: MaxBlockByteLimit + 1,
+		SettingProtocolVersion: 0,
 	} {
 		_, err = extendSchedule(schedule, 50, setting, EncodeInteger(value))
 		require.ErrorIs(t, err, ErrInvalidConfigChange, setting)
@@ -58,9 +59,14 @@ func TestVerifiersAcceptALaterSettingUnlessItConcernsSigners(t *testing.T) {
 	require.ErrorContains(t, initial.CheckRecord(change, 1), "is unknown", "no node records it")
 	require.ErrorContains(t, initial.ValidateProposal(change), "is unknown")
 
-	_, err = extendSchedule(initial, 20, SettingProtocolVersion, EncodeInteger(uint64(MaxProtocolVersion)+1))
+	later, err := extendSchedule(initial, 20, SettingProtocolVersion, EncodeInteger(uint64(MaxProtocolVersion)+1))
 	require.NoError(t, err)
-	for _, setting := range []Setting{"producerSet", "brokerSet", "", Setting(strings.Repeat("x", maxSettingNameBytes+1))} {
+	require.ErrorIs(t, later.CheckProtocolSupport(), ErrUnsupportedProtocolVersion, "no producer starts with it")
+	cancelled, err := extendSchedule(later, 20, SettingProtocolVersion, EncodeInteger(uint64(MaxProtocolVersion)))
+	require.NoError(t, err)
+	require.NoError(t, cancelled.CheckProtocolSupport())
+	for _, setting := range []Setting{"producerSet", "brokerSet", "",
+		Setting(strings.Repeat("x", maxSettingNameBytes+1))} {
 		_, err = extendSchedule(initial, 20, setting, []byte{1})
 		require.ErrorIs(t, err, ErrInvalidConfigChange, setting)
 	}

@@ -15,8 +15,10 @@ func BenchmarkCodec(b *testing.B) {
 	submission := Submission{Raw: make([]byte, 115), Sender: common.Address{1}, MaxWait: 2_000_000, AttemptID: 1 << 20}
 	payments := slices.Repeat([]*chain.Payment{{Raw: submission.Raw}}, 2000)
 	header := chain.NewChildHeader(seal, chain.KindBatch)
-	ack := chain.BrokerAck{Broker: 1, Prefix: chain.Prefix{Position: position, PaymentsRoot: seal.Hash}, Signature: chain.Signature{1}}
-	certificate := &chain.Certificate{Prefix: ack.Prefix, Acks: []chain.BrokerAck{ack, ack, ack}, Signature: ack.Signature}
+	ack := chain.BrokerAck{Broker: 1, Prefix: chain.Prefix{Position: position, PaymentsRoot: seal.Hash},
+		Signature: chain.Signature{1}}
+	certificate := &chain.Certificate{Prefix: ack.Prefix, Acks: []chain.BrokerAck{ack, ack, ack},
+		Signature: ack.Signature}
 	for _, sample := range []struct {
 		name    string
 		message Message

@@ -176,14 +176,17 @@ func TestDecodeErrors(t *testing.T) {
 		encoded  []byte
 		expected error
 	}{
-		"later type":              {[]byte{byte(len(messageTypes))}, ErrUnknownMessage},
-		"later statement version": {replaceStatement(new(Heartbeat), []byte{protostruct.StatementVersion + 1}), ErrUnknownMessage},
-		"no type":                 {nil, ErrMalformedMessage},
-		"no statement":            {heartbeat[:1], ErrMalformedMessage},
-		"two statements":          {slices.Concat(heartbeat, AppendEncoding(nil, new(Heartbeat))[1:]), ErrMalformedMessage},
-		"no entry":                {AppendEncoding(nil, new(Append)), ErrMalformedMessage},
-		"no heartbeat in a view":  {AppendEncoding(nil, &LogView{Heartbeats: []AgedHeartbeat{{}}}), ErrMalformedMessage},
-		"list of empty elements":  {append(AppendEncoding(nil, new(Refusals)), emptyRefusals...), ErrMalformedMessage},
+		"later type": {[]byte{byte(len(messageTypes))}, ErrUnknownMessage},
+		"later statement version": {replaceStatement(new(Heartbeat), []byte{protostruct.StatementVersion + 1}),
+			ErrUnknownMessage},
+		"no type":      {nil, ErrMalformedMessage},
+		"no statement": {heartbeat[:1], ErrMalformedMessage},
+		"two statements": {slices.Concat(heartbeat, AppendEncoding(nil, new(Heartbeat))[1:]),
+			ErrMalformedMessage},
+		"no entry": {AppendEncoding(nil, new(Append)), ErrMalformedMessage},
+		"no heartbeat in a view": {AppendEncoding(nil, &LogView{Heartbeats: []AgedHeartbeat{{}}}),
+			ErrMalformedMessage},
+		"list of empty elements": {append(AppendEncoding(nil, new(Refusals)), emptyRefusals...), ErrMalformedMessage},
 	} {
 		_, err := Decode(test.encoded)
 		require.ErrorIs(t, err, test.expected, name)

@@ -111,7 +111,8 @@ func (s scenario) strandSurvivorWithoutLog() (startAll func()) {
 	survivor, _, startProducers := s.strandSurvivor(s.gateways)
 	heal := s.cut(survivor.toSet(), s.gateways, false)
 	startBrokers := s.applyToEach(s.brokers, (*node).stop)
-	s.waitUntil("the survivor goes solo", time.Second, func() bool { return survivor.getProducerStatus().Role == rotation.RoleSolo })
+	s.waitUntil("the survivor goes solo", time.Second,
+		func() bool { return survivor.getProducerStatus().Role == rotation.RoleSolo })
 	heal()
 	return func() {
 		startProducers()
@@ -160,7 +161,8 @@ func TestLeaderRecordsNoActivationThatAProducerLacks(t *testing.T) {
 	start()
 	s.advance(2 * time.Second)
 	require.Len(t, s.history.finalState.GetSchedule().Changes, 1)
-	s.recordChange(s.drawNode(s.gateways), s.draftIntegerChange(chain.SettingProtocolVersion, uint64(chain.ProtocolVersion2)))
+	s.recordChange(s.drawNode(s.gateways), s.draftIntegerChange(chain.SettingProtocolVersion,
+		uint64(chain.ProtocolVersion2)))
 	s.end()
 }
 
@@ -203,7 +205,9 @@ func TestHeartbeatOfALaterReleaseSurvivesGatewaysAndBrokers(t *testing.T) {
 	t.Parallel()
 	s := newSignedScenario(t, 1, chain.MaxProtocolVersion)
 	laterField := protowire.AppendString(protowire.AppendTag(nil, 200, protowire.BytesType), "from a later release")
-	hasLaterField := func(aged wire.AgedHeartbeat) bool { return bytes.Contains(aged.Heartbeat.Statement(), laterField) }
+	hasLaterField := func(aged wire.AgedHeartbeat) bool {
+		return bytes.Contains(aged.Heartbeat.Statement(), laterField)
+	}
 	relayedCount := 0
 	s.network.rewriteMessage = func(sender *node, message wire.Message) wire.Message {
 		heartbeat, isHeartbeat := message.(*wire.Heartbeat)
@@ -240,7 +244,8 @@ func (s scenario) extendHeartbeat(heartbeat *wire.Heartbeat, field []byte) *wire
 	decoded, err := wire.Decode(protowire.AppendBytes(protowire.AppendTag(typeByte, 1, protowire.BytesType), statement))
 	require.NoError(s.t, err)
 	extended, block := decoded.(*wire.Heartbeat), heartbeat.Tip.Block
-	extended.TLSSignature = chainfixture.TLSKeys{Node: wire.Producer(heartbeat.Producer)}.SignStatement(extended.GetTLSStatement())
+	tlsKeys := chainfixture.TLSKeys{Node: wire.Producer(heartbeat.Producer)}
+	extended.TLSSignature = tlsKeys.SignStatement(extended.GetTLSStatement())
 	key := s.history.finalState.GetSchedule().GetKey(chain.SettingProducerKey, heartbeat.Producer, block)
 	extended.Signature = s.signingKeys[key].Sign(chain.DomainHeartbeat, block, extended.Statement())
 	return extended

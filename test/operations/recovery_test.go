@@ -1,7 +1,9 @@
 package operations
 
 import (
+	"context"
 	"fmt"
+	"math/big"
 	"os"
 	"path/filepath"
 	"slices"
@@ -10,11 +12,17 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/rpc"
 	"github.com/stretchr/testify/require"
 
+	"github.com/zamora-pay/zanzibar/client"
 	"github.com/zamora-pay/zanzibar/internal/node/config"
 	"github.com/zamora-pay/zanzibar/internal/node/monitoring"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/state/allocation"
 	"github.com/zamora-pay/zanzibar/internal/storage/entrystore"
 	"github.com/zamora-pay/zanzibar/internal/storage/evidencefile"
 	"github.com/zamora-pay/zanzibar/internal/tools/checker"
@@ -25,10 +33,30 @@ func startWithLaggingSurvivor(t *testing.T) (*cluster, *observer) {
 	c := createCluster(t, recoveryInterval)
 	c.startAllNodes()
 	o := c.newObserver()
+	_, err := o.wallet.Pay(t.Context(), client.Transfer{To: allocation.DeriveDevnetAddress(0), Value: big.NewInt(1e18)})
+	require.NoError(t, err)
 	o.payUntilFinal(2)
 	c.publishChanges()
 	c.killNode(survivor)
 	return c, o
+}
+
+// payProvisionally returns the hash of a payment that only the solo chain of the survivor holds.
+func (c *cluster) payProvisionally() common.Hash {
+	chainID := new(big.Int).SetUint64(c.topology.Genesis.ChainID)
+	payment := types.MustSignNewTx(allocation.DeriveDevnetKey(0), types.LatestSignerForChainID(chainID), &types.DynamicFeeTx{
+		ChainID: chainID, To: &common.Address{1}, Value: big.NewInt(1), Gas: chain.ComputeGasUsed(nil, 0, 0),
+		GasFeeCap: new(big.Int).SetUint64(c.topology.Genesis.BaseFee),
+	})
+	raw, err := payment.MarshalBinary()
+	require.NoError(c.t, err)
+	provisional, err := rpc.DialOptions(c.t.Context(), c.getRPCURL(survivor)+"/provisional", rpc.WithHTTPClient(httpClient))
+	require.NoError(c.t, err)
+	defer provisional.Close()
+	var receipt struct{ Confirmation string }
+	require.NoError(c.t, provisional.Call(&receipt, "eth_sendRawTransactionSync", hexutil.Bytes(raw)))
+	require.Equal(c.t, "provisional", receipt.Confirmation)
+	return payment.Hash()
 }
 
 // waitForSoloBlocks waits until a producer has sealed blockCount blocks that are not final, and returns the last.
@@ -60,6 +88,7 @@ func TestRecoverKeepsWhatOnlyTheBrokersHold(t *testing.T) {
 	require.NoError(t, os.Rename(c.getDataPath("producer-0"), oldDisk))
 	c.startNode(survivor)
 	c.waitForSoloBlocks(survivor, 10)
+	abandonedPayment := c.payProvisionally()
 	c.startStoppedNodes()
 	c.requireRefusal("stop producer-2 first", formatStepCommand("fence", survivor, "--lost", strings.Join(lostProducers, ","))...)
 	c.waitForSoloBlocks("producer-0", 10)
@@ -81,6 +110,11 @@ func TestRecoverKeepsWhatOnlyTheBrokersHold(t *testing.T) {
 	o.requireFinalBlocksKept(output)
 	o.requireOutcome(output)
 	c.auditProducers()
+	require.Regexp(t, `Provisional blocks abandoned: [1-9]`, output)
+	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
+	defer cancel()
+	_, err := o.client.WaitForFinal(ctx, abandonedPayment)
+	require.NoError(t, err, "the survivor must submit its abandoned payment again")
 
 	c.stopNode("producer-0")
 	c.requireRefusal("already in use: the producer has promised", formatStepCommand("apply", "producer-0")...)

@@ -70,13 +70,17 @@ func AddSnapshot(directory, path string, genesis *chain.Genesis) (chain.Position
 	if _, err := source.Seek(0, io.SeekStart); err != nil {
 		return chain.Position{}, err
 	}
-	return seal.Position(), diskio.WriteFile(GetSnapshotPath(directory, seal.Position()), func(copied io.Writer) error {
+	err = diskio.WriteFile(GetSnapshotPath(directory, seal.Position()), func(copied io.Writer) error {
 		if err := ledger.VerifySnapshot(io.TeeReader(source, copied), genesis); err != nil {
 			return err
 		}
 		_, err := io.Copy(copied, source)
 		return err
 	})
+	if err != nil {
+		return chain.Position{}, err
+	}
+	return seal.Position(), nil
 }
 
 // ListNames returns the names of the evidence files in directory, in order.

@@ -71,7 +71,7 @@ At 1555334, 34,020 ordinary seeds from 8,010,000 on passed. On 3,000 other seeds
 | Cause | Fix | Test |
 | --- | --- | --- |
 | Seed 9018671: restarted peers held a final block only in their archives. The producer fetched in vain for 200 ms before it asked an archive, and was cut off by then. | An empty answer of a peer starts the download at once. | `TestFinalBlockThatPeersHoldOnlyInArchivesIsDownloadedAtOnce` |
-| The sealer fetched the final blocks of its embedded gateway, but kept only the newest final position that it had heard of. If that was a later one, they never became final, and it sealed on a chain that no view could take. | A head that lacks the gateway's final seal moves to it, unless that seal is of an earlier generation. | `TestSealerThatKnowsOfLaterFinalBlocksTakesThoseOfItsGateway` |
+| The sealer fetched the final blocks of its embedded gateway, but kept only the newest final position that it had heard of. If that was a later one, they never became final, and it sealed on a chain that no view could take. | A head that lacks the gateway's final seal moves to it, unless that seal is of an earlier generation. | `TestSealerThatKnowsOfLaterFinalBlocksTakesThoseThatItDownloaded` |
 
 **Cost.** A download that a later fetch would have made unnecessary. No message changed. With these fixes, the 4,000 seeds from 13,000,000 on passed.
 

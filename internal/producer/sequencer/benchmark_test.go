@@ -16,6 +16,7 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 	"github.com/zamora-pay/zanzibar/internal/state/commitment"
+	"github.com/zamora-pay/zanzibar/internal/state/entrytree"
 	"github.com/zamora-pay/zanzibar/internal/state/execution"
 	"github.com/zamora-pay/zanzibar/internal/state/ledger"
 	"github.com/zamora-pay/zanzibar/internal/testing/chainfixture"
@@ -56,6 +57,8 @@ func BenchmarkLeader(b *testing.B) {
 		require.NoError(b, accounts.Fund(makeAddress(index), &uint256.Int{0, 1 << 20}))
 	}
 	s := New(network.Genesis, 0, network.Producers[0], execution.NewChain(accounts, network.Genesis.BuildSeal()), roots, getFixedUnixTime)
+	// The embedded gateway reads the same ledger, and needs the states of the final blocks of its window.
+	reader, seals := s.chain.Share(), []*chain.Entry{s.chain.Final()}
 	s.Open(3, false, nil)
 	zipf := rand.NewZipf(random, 1.1, 1, benchmarkAccountCount-1)
 	drawZipf := func() uint64 { return zipf.Uint64() * 1_000_003 % benchmarkAccountCount }
@@ -86,6 +89,8 @@ func BenchmarkLeader(b *testing.B) {
 					require.Equal(b, batchLength, len(sequenced))
 				}
 				seal := s.Seal(s.chain.Head().Position())
+				seals = append(seals, seal)
+				reader.Retain(seals[max(0, len(seals)-1-entrytree.RetainedFinalBlockCount)].Sequence)
 				s.chain.Finalize(seal)
 				s.chain.Release(seal.Sequence)
 			}

@@ -29,10 +29,10 @@ func GetLastBlock(end chain.Slot) uint64 {
 	return end.Block
 }
 
-// PathPrefix starts the path of every request of version 4. A request is a POST to PathPrefix and a
+// PathPrefix starts the path of every request of version 5. A request is a POST to PathPrefix and a
 // method, with the RLP of a query as its body. The answer is RLP, except for a snapshot. Status 204
 // means that the object does not exist, 410 that it is pruned, and 503 that this producer cannot answer now.
-const PathPrefix = "/archive/v4/"
+const PathPrefix = "/archive/v5/"
 
 // The methods, with the type of their answer.
 const (

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/zamora-pay/zanzibar/internal/base/invariant"
 	"github.com/zamora-pay/zanzibar/internal/base/monotime"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
@@ -99,6 +100,7 @@ func (m *Machine) startWrite(now monotime.Time) {
 	}
 	hasNewData := m.queue.HasPending() || m.needsStateWrite
 	isNeeded := hasNewData
+	m.requiredDurableCount = m.queue.CountAdded()
 	for index := range m.Genesis.Members().All() {
 		source := &m.authors[index]
 		source.writing, source.unacked = source.unacked, source.writing[:0]
@@ -138,6 +140,12 @@ func (m *Machine) sendAcks(now monotime.Time) {
 }
 
 func (m *Machine) sendAck(now monotime.Time, source *author, entry *chain.Entry) {
+	isDurable := m.hasWritten && m.queue.CountDurable() >= m.requiredDurableCount
+	if !isDurable || m.isRecovering || m.isFenced(entry) {
+		invariant.Fail("broker %d acknowledges %s with %d of %d entries on disk; has written %t, recovering %t, fenced %t",
+			m.Index, entry.Position(), m.queue.CountDurable(), m.requiredDurableCount,
+			m.hasWritten, m.isRecovering, m.isFenced(entry))
+	}
 	prefix := entry.Prefix()
 	ack := chain.BrokerAck{Broker: m.Index, Prefix: prefix}
 	if !m.trySign(&ack.Signature, chain.DomainBrokerAck, entry.Block, prefix.Statement(m.Index)) {

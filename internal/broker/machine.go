@@ -97,15 +97,17 @@ func (l *leases) send(now monotime.Time, sender wire.Sender, message wire.Messag
 // Machine is one broker. The owner passes in all pending input, and then calls Step.
 type Machine struct {
 	Options
-	tree        *entrytree.Tree
-	queue       *groupcommit.Queue
-	stream      stream
-	authors     [membership.IndexLimit]author
-	repair      repair
-	loading     loading
-	fence       fence
-	solo        soloEntries
-	fetchBudget entrytree.FetchBudget
+	tree    *entrytree.Tree
+	queue   *groupcommit.Queue
+	stream  stream
+	authors [membership.IndexLimit]author
+	// requiredDurableCount is the number of entries that were queued before the acks in author.writing were requested.
+	requiredDurableCount uint64
+	repair               repair
+	loading              loading
+	fence                fence
+	solo                 soloEntries
+	fetchBudget          entrytree.FetchBudget
 	// readCounts has the number of each link's LogRead messages in this step.
 	readCounts map[wire.Address]int
 	diskUsage  diskUsage

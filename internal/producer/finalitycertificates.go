@@ -36,7 +36,7 @@ func (f *finalityCertifier) recordVotes(sender uint8, votes []wire.FinalityVote)
 func (m *Machine) certifyFinalBlocks() {
 	f := &m.finalityCertifier
 	final := m.tree.Get(m.rotation.KnownFinal().Hash)
-	if final == nil || final == f.final && !f.hasNewVotes {
+	if final == nil || final.Kind != chain.KindSeal || (final == f.final && !f.hasNewVotes) {
 		return
 	}
 	f.final = final
@@ -93,8 +93,9 @@ func (m *Machine) receiveFinalityCertificates(certificates []chain.FinalityCerti
 
 // listFinalityCertificates returns the certificates of the newest of the blocks from first to last, at most maxCount.
 func (m *Machine) listFinalityCertificates(first, last, maxCount uint64) (certificates []chain.FinalityCertificate) {
-	for number := max(first, last+1-min(last, maxCount)); number <= last; number++ {
-		if certificate, isHeld := m.tree.GetFinalityCertificate(number); isHeld {
+	// The loop counts the previous block, because last may be the greatest integer.
+	for previous := max(max(first, 1)-1, last-min(last, maxCount)); previous < last; previous++ {
+		if certificate, isHeld := m.tree.GetFinalityCertificate(previous + 1); isHeld {
 			certificates = append(certificates, certificate)
 		}
 	}

@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/zamora-pay/zanzibar/internal/base/invariant"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/membership"
 )
 
 // maxWaitingAckCount bounds the acks of one broker that wait for their entry to be committed.
@@ -70,7 +72,7 @@ func (b *blockAcks) record(ack *chain.BrokerAck) {
 // payments of the chain of committed, and reports whether it issued any.
 func (c *Client) Certify(committed *chain.Entry) bool {
 	a := &c.acks
-	if committed.Producer == c.Index {
+	if !committed.Solo && c.Genesis.Members().GetEpochOwner(committed.Epoch) == c.Index {
 		a.ownCommitted = committed.Position()
 	}
 	for broker := range a.waiting {
@@ -126,11 +128,32 @@ func (c *Client) certifyBlock(block *blockAcks, committed *chain.Entry) bool {
 	if prefix.Position.Count == 0 || block.certificate != nil && prefix.Position.Count <= block.certificate.Prefix.Position.Count {
 		return false
 	}
+	c.checkCertifiable(prefix, block.acks[:quorum], committed)
 	block.certificate = &chain.Certificate{
 		Prefix: prefix, Acks: slices.Clone(block.acks[:quorum]),
 		Signature: c.Signer.Sign(chain.DomainCertificate, prefix.Position.Block, prefix.Statement(c.Index)),
 	}
 	return true
+}
+
+// checkCertifiable panics unless prefix is committed in an epoch of this producer, and acks show it to be on the disks
+// of a majority of the brokers.
+func (c *Client) checkCertifiable(prefix chain.Prefix, acks []chain.BrokerAck, committed *chain.Entry) {
+	position := prefix.Position
+	var holders membership.Set
+	for _, ack := range acks {
+		acked := c.Tree.Get(ack.Prefix.Position.Hash)
+		if acked != nil && acked.Block == position.Block && c.Tree.Contains(acked, position) {
+			holders = holders.With(ack.Broker)
+		}
+	}
+	entry := c.Tree.Get(position.Hash)
+	isCommitted := entry != nil && !entry.Solo && entry.Prefix() == prefix && c.Tree.Contains(committed, position)
+	isOwnEpoch := position.Epoch == c.acks.ownCommitted.Epoch && c.Genesis.Members().GetEpochOwner(position.Epoch) == c.Index
+	if !isCommitted || !isOwnEpoch || holders.Len() < c.Genesis.BrokerQuorum() {
+		invariant.Fail("producer %d certifies %s, which the brokers %s of %d hold; %s is committed, and %s in its own epoch",
+			c.Index, position, holders, len(c.Genesis.BrokerKeys), committed.Position(), c.acks.ownCommitted)
+	}
 }
 
 // GetCertificates returns this producer's newest certificate of block and of the block before it. The result is immutable.

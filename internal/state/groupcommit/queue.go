@@ -29,6 +29,7 @@ type Queue struct {
 	isWriting    bool
 	startedAt    monotime.Time
 	lastLatency  time.Duration
+	durableCount uint64
 }
 
 // NewQueue returns an empty queue.
@@ -42,6 +43,12 @@ func (q *Queue) Add(entry *chain.Entry) {
 
 // HasPending reports whether entries wait for the next write.
 func (q *Queue) HasPending() bool { return len(q.pending) > 0 }
+
+// CountAdded returns the number of entries that were ever added.
+func (q *Queue) CountAdded() uint64 { return q.durableCount + uint64(len(q.writing)+len(q.pending)) }
+
+// CountDurable returns how many of those, from the first on, are on disk.
+func (q *Queue) CountDurable() uint64 { return q.durableCount }
 
 // IsFull reports whether the owner must stop taking entries from the network.
 func (q *Queue) IsFull() bool { return q.pendingBytes >= maxPendingBytes }
@@ -66,6 +73,7 @@ func (q *Queue) StartWrite(now monotime.Time, state []byte) {
 // FinishWrite records that the write in progress is durable, and returns its entries.
 func (q *Queue) FinishWrite(now monotime.Time) (written []*chain.Entry) {
 	written, q.writing, q.isWriting, q.lastLatency = q.writing, nil, false, now-q.startedAt
+	q.durableCount += uint64(len(written))
 	return written
 }
 

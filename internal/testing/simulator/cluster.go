@@ -55,6 +55,8 @@ type settings struct {
 	forbidsHeightExemptions bool
 	// allowsWithdrawnBlocks exempts from the check of views a published block whose producer has stopped, or follows another chain.
 	allowsWithdrawnBlocks bool
+	// hasLyingNodes disables every check but CheckPanic, because no promise holds while producers or brokers lie.
+	hasLyingNodes bool
 	// maxSealGap and allowsVoids state what the faults of the run may cost.
 	maxSealGap  time.Duration
 	allowsVoids bool
@@ -163,7 +165,7 @@ func (c *cluster) monitor() {
 
 // fail records the first violation, which ends the run.
 func (c *cluster) fail(check Check, format string, arguments ...any) {
-	if c.violation == nil {
+	if c.violation == nil && (check == CheckPanic || !c.hasLyingNodes) {
 		c.violation = &Violation{Check: check, At: c.now, Detail: fmt.Sprintf(format, arguments...)}
 		c.trace("VIOLATION %v", c.violation)
 	}

@@ -27,6 +27,8 @@ var trustUnprovenDisk = patch{"producer/rotation/recovery/recovery.go", "r.isDis
 var disableAssertions = patch{"base/invariant/invariant.go", "panic(Violation(", "_ = (Violation("}
 
 var (
+	ackBeforeFsync = patch{"broker/ack.go", "		isNeeded = isNeeded || len(source.writing) > 0\n",
+		"		isNeeded = isNeeded || len(source.writing) > 0\n		for _, entry := range source.writing {\n			m.sendAck(now, source, entry)\n		}\n"}
 	ignorePromise      = patch{"producer/rotation/acceptor/acceptor.go", " && entry.Epoch >= a.current.Promised", ""}
 	certifyWithTwoAcks = patch{"producer/logclient/certifier.go", "quorum := c.Genesis.BrokerQuorum()", "quorum := 2"}
 )
@@ -35,6 +37,16 @@ var (
 var disableHeightDeadline = patch{"producer/rotation/step.go", "if m.mustSealNewHeight(now) {", "if false {"}
 
 var mutations = []mutation{
+	{
+		name:    "an assertion stops a broker that acknowledges before its fsync",
+		patches: []patch{ackBeforeFsync},
+		test:    "TestPromiseFencesTheOldLeader", check: CheckPanic,
+	},
+	{
+		name:    "an assertion stops a leader that certifies with two acks",
+		patches: []patch{certifyWithTwoAcks},
+		test:    "TestPromiseFencesTheOldLeader", check: CheckPanic,
+	},
 	{
 		name:    "an assertion stops a producer that ignores its promise",
 		patches: []patch{ignorePromise},
@@ -87,10 +99,9 @@ var mutations = []mutation{
 		test:    "TestPoisonBurst", check: CheckBounds,
 	},
 	{
-		name: "a broker acknowledges before its fsync",
-		patches: []patch{{"broker/ack.go", "		isNeeded = isNeeded || len(source.writing) > 0\n",
-			"		isNeeded = isNeeded || len(source.writing) > 0\n		for _, entry := range source.writing {\n			m.sendAck(now, source, entry)\n		}\n"}},
-		test: "TestRandomSeeds", check: CheckDurability,
+		name:    "a broker acknowledges before its fsync",
+		patches: []patch{ackBeforeFsync},
+		test:    "TestRandomSeeds", check: CheckDurability,
 	},
 	{
 		name:    "solo entries count toward a broker's retention",

@@ -8,19 +8,8 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 )
 
-// lostBlockIntervalCount is how long the first leader of a generation tries to get a final block of the previous one.
-const lostBlockIntervalCount = 2
-
 // getKnownEpoch returns the greatest epoch of an entry that the producer holds or knows to be committed.
 func (m *Machine) getKnownEpoch() uint64 { return max(m.known.Committed.Epoch, m.tree.Best().Epoch) }
-
-func (m *Machine) answerProposals(now monotime.Time) {
-	promised := m.election.AnswerProposals(now, func(epoch uint64) bool {
-		isAwaitingLostBlock := chain.GetGeneration(epoch) > m.known.GetGeneration() && m.isAwaitingFinal(now, epoch, m.acceptor.Accepted())
-		return !m.isCopying(now) && !isAwaitingLostBlock
-	})
-	m.enterGeneration(promised)
-}
 
 // deferToBetterLeader makes a producer without a live leader step back for a solo leader, or for a faster disk.
 func (m *Machine) deferToBetterLeader(now monotime.Time) {
@@ -80,7 +69,8 @@ func (m *Machine) openSolo(now monotime.Time, reason string) Action {
 }
 
 // tryOpen returns the open of the proposed epoch once a quorum has promised it and the tree holds the greatest of its
-// accepted tips. It returns no action and true while the owner executes the parent.
+// accepted tips and every block that is known to be final.
+// It returns no action and true while the owner executes the parent.
 func (m *Machine) tryOpen(now monotime.Time) (action Action, isElected bool) {
 	proposal := m.election.Proposal()
 	// oldLeader has handed over, and its last entries have not arrived.
@@ -93,7 +83,7 @@ func (m *Machine) tryOpen(now monotime.Time) (action Action, isElected bool) {
 	}
 	promises, hasQuorum := m.election.CollectPromises(now, func(best chain.Position) bool {
 		isHeld := best == m.acceptor.Accepted() || !m.tree.Lacks(best)
-		return isHeld && !m.isAwaitingFinal(now, proposal.Epoch, best)
+		return isHeld && m.known.Final.Block <= m.tree.Final().Block
 	})
 	if !hasQuorum {
 		return Action{}, false
@@ -150,12 +140,4 @@ func (m *Machine) findContestedBlock(now monotime.Time) uint64 {
 		return m.lastSeal.Block + 1
 	}
 	return 0
-}
-
-// isAwaitingFinal reports whether the open of epoch must wait for a final block. In a new generation, an operator
-// has accepted that the block may be lost. The wait then ends once no node supplies quorum entries, if the tree holds best.
-func (m *Machine) isAwaitingFinal(now monotime.Time, epoch uint64, best chain.Position) bool {
-	isLost := chain.GetGeneration(epoch) > m.known.GetGeneration() && m.IsBehind() && !m.tree.Lacks(best) &&
-		now-m.quorumEntryAt > lostBlockIntervalCount*m.timeouts.Interval
-	return m.known.Final.Block > m.tree.Final().Block && !isLost
 }

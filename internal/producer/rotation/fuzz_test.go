@@ -24,7 +24,9 @@ func (c *testCluster) drawInteger(plausible uint64) uint64 {
 	return values[c.random.IntN(len(values))]
 }
 
-func (c *testCluster) drawProducer() *testProducer { return c.producers[c.random.IntN(len(c.producers))] }
+func (c *testCluster) drawProducer() *testProducer {
+	return c.producers[c.random.IntN(len(c.producers))]
+}
 
 func (c *testCluster) corruptField(field reflect.Value) {
 	position, isPosition := field.Addr().Interface().(*chain.Position)

@@ -135,9 +135,6 @@ func (m *Machine) IsBehind() bool { return m.tree.Lacks(m.known.Final) }
 // HandleCheckProgress counts an entry of block that waits for its authentication as a delivery by the log.
 func (m *Machine) HandleCheckProgress(now monotime.Time, block uint64) {
 	m.catchUp.RecordUnauthenticatedEntry(now, block)
-	if block > m.tree.Final().Block {
-		m.quorumEntryAt = now
-	}
 }
 
 func (m *Machine) isCopying(now monotime.Time) bool {

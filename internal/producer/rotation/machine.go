@@ -143,8 +143,6 @@ type Machine struct {
 	downloadedFinal *chain.Entry
 	// contestedBlock is the greatest result of findContestedBlock.
 	contestedBlock uint64
-	// quorumEntryAt is when a quorum entry of another producer last arrived, or the time of the start.
-	quorumEntryAt monotime.Time
 	// yieldedAt is when the gate last returned gate.Yield.
 	yieldedAt     monotime.Time
 	steppedAt     monotime.Time
@@ -159,7 +157,7 @@ func New(now monotime.Time, options Options) *Machine {
 	m := &Machine{
 		genesis: options.Genesis, members: members, timeouts: timeouts, index: options.Index,
 		tree: options.Tree, ledger: options.Ledger, random: options.Random, logger: options.Logger,
-		incarnation: options.Random.Uint64(), steppedAt: now, quorumEntryAt: now,
+		incarnation: options.Random.Uint64(), steppedAt: now,
 
 		acceptor: acceptor.New(options.State),
 		commits:  leadership.NewCommits(members, options.Index),
@@ -185,10 +183,8 @@ func New(now monotime.Time, options Options) *Machine {
 func (m *Machine) restoreChain(now monotime.Time, options *Options) {
 	m.known.Final = m.tree.Final().Position()
 	m.known.Observe(chain.Position{}, options.StoredFinal)
-	if !options.State.Cleared {
-		// What earlier generations finalized beyond this producer's disk is either in the present one, or given up.
-		m.known.EnterGeneration(options.State.Promised, m.known.Final)
-	}
+	// What earlier generations finalized beyond this producer's disk is either in the present one, or given up.
+	m.known.EnterGeneration(options.State.Promised, m.known.Final)
 	for _, entry := range options.Entries {
 		m.soloTips.Record(entry)
 	}

@@ -75,7 +75,7 @@ func (m *Machine) Step(now monotime.Time, diskLatency time.Duration, evidence *L
 		m.stepRecovery(now)
 	}
 	if m.IsVoter() && !m.startup.isListening(now) {
-		m.answerProposals(now)
+		m.enterGeneration(m.election.AnswerProposals(now, m.isCopying(now)))
 	}
 	if m.Role() == RoleLeader {
 		action := m.stepLeader(now, evidence)

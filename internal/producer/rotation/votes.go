@@ -11,9 +11,6 @@ import (
 // HandleReceivedEntry records an entry from the network that was connected in the tree and queued for the disk.
 func (m *Machine) HandleReceivedEntry(now monotime.Time, entry *chain.Entry) {
 	m.catchUp.RecordEntry(now)
-	if !entry.Solo {
-		m.quorumEntryAt = now
-	}
 	if entry.Kind == chain.KindSeal {
 		m.pacer.RecordHeight(entry.Block, now)
 	}

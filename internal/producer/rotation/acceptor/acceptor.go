@@ -96,7 +96,6 @@ func (a *Acceptor) StartVoting(adopted Votes) {
 	a.RaisePromised(adopted.Promised)
 	a.current.Accepted = chain.MaxPosition(a.current.Accepted, adopted.Accepted)
 	a.current.NeedsRecovery = false
-	a.current.Cleared = false
 	a.current.IsVoter = true
 }
 
@@ -109,10 +108,8 @@ func (a *Acceptor) StopVoting() {
 	a.current.OwnTip = chain.Position{}
 }
 
-// SetRecoveryFlag records that the disk lacks a vote, unless an operator has accepted the loss.
-func (a *Acceptor) SetRecoveryFlag() {
-	a.current.NeedsRecovery = a.current.NeedsRecovery || !a.current.Cleared
-}
+// SetRecoveryFlag records that the disk lacks a vote.
+func (a *Acceptor) SetRecoveryFlag() { a.current.NeedsRecovery = true }
 
 // RaiseDiskVersion records a version of the disk of producer, and reports whether it is greater than the known one.
 func (a *Acceptor) RaiseDiskVersion(producer uint8, version uint64) bool {

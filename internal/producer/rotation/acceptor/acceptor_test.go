@@ -106,6 +106,7 @@ func TestStoredStatesOfAllFormatsDecode(t *testing.T) {
 		expected State
 	}{
 		{[]any{uint64(7), tip, true}, State{Promised: 7, Accepted: tip, NeedsRecovery: true}},
+		{[]any{uint64(7), tip, false, true}, State{Promised: 7, Accepted: tip, NeedsRecovery: true}},
 		{[]any{uint64(7), tip, false, false, [3]uint64{1, 0, 3}}, State{Promised: 7, Accepted: tip, DiskVersions: DiskVersions{1, 0, 3}}},
 		{[]any{uint64(7), tip, false, false, []uint64{4: 5}}, State{Promised: 7, Accepted: tip, DiskVersions: DiskVersions{4: 5}}},
 	} {

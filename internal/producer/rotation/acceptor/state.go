@@ -22,8 +22,6 @@ type State struct {
 	// NeedsRecovery is the recovery flag. It is set on a disk that is empty, restored, damaged or shown to be old,
 	// until its recovery ends.
 	NeedsRecovery bool
-	// Cleared is set from an operator's removal of the flag until the recovery ends.
-	Cleared bool
 	// DiskVersions holds the version of this disk, and the greatest known one of each peer.
 	DiskVersions DiskVersions
 }
@@ -54,7 +52,8 @@ type stateRecord struct {
 	Promised      uint64
 	Accepted      chain.Position
 	NeedsRecovery bool
-	Cleared       bool `rlp:"optional"`
+	// WasFlagCleared was set by earlier releases while an operator had removed the flag. Such a disk gets it back.
+	WasFlagCleared bool `rlp:"optional"`
 	// DiskVersions may omit zeros at its end.
 	DiskVersions []uint64 `rlp:"optional"`
 }
@@ -66,8 +65,7 @@ func (s State) EncodeRLP(writer io.Writer) error {
 		versions = versions[:len(versions)-1]
 	}
 	return rlp.Encode(writer, &stateRecord{
-		Promised: s.Promised, Accepted: s.Accepted, NeedsRecovery: s.NeedsRecovery, Cleared: s.Cleared,
-		DiskVersions: versions,
+		Promised: s.Promised, Accepted: s.Accepted, NeedsRecovery: s.NeedsRecovery, DiskVersions: versions,
 	})
 }
 
@@ -80,7 +78,8 @@ func (s *State) DecodeRLP(stream *rlp.Stream) error {
 	if len(record.DiskVersions) > len(s.DiskVersions) {
 		return fmt.Errorf("it has %d disk versions, expected at most %d", len(record.DiskVersions), len(s.DiskVersions))
 	}
-	*s = State{Promised: record.Promised, Accepted: record.Accepted, NeedsRecovery: record.NeedsRecovery, Cleared: record.Cleared}
+	*s = State{Promised: record.Promised, Accepted: record.Accepted, NeedsRecovery: record.NeedsRecovery}
+	s.NeedsRecovery = s.NeedsRecovery || record.WasFlagCleared
 	copy(s.DiskVersions[:], record.DiskVersions)
 	return nil
 }

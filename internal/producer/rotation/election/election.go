@@ -178,9 +178,10 @@ func (e *Election) HandOver(now monotime.Time, successor uint8, knownEpoch uint6
 	return e.handover
 }
 
-// AnswerProposals joins a handover, or promises the highest proposal if nothing stands in its way and mayPromise
-// agrees. The producer must be a voter. It returns the epoch that it has promised to another producer, or 0.
-func (e *Election) AnswerProposals(now monotime.Time, mayPromise func(epoch uint64) bool) (promised uint64) {
+// AnswerProposals joins a handover, or promises the highest proposal if nothing stands in its way. isCopying says
+// that the producer still receives a chain which the next epoch should build on. The producer must be a voter.
+// It returns the epoch that it has promised to another producer, or 0.
+func (e *Election) AnswerProposals(now monotime.Time, isCopying bool) (promised uint64) {
 	oldLeader := e.peers.Find(func(p *tracker.Peer) bool {
 		return e.peers.IsReachable(now, p) && p.Status.Handover > e.acceptor.Promised()
 	})
@@ -198,7 +199,7 @@ func (e *Election) AnswerProposals(now monotime.Time, mayPromise func(epoch uint
 	}
 	hasLeader := e.role == RoleLeader || e.FindLiveLeader(now) != nil
 	hasCandidate := e.FindCandidate(now) != nil || e.isAboutToOpen(now)
-	if hasLeader || hasCandidate || !mayPromise(epoch) {
+	if hasLeader || hasCandidate || isCopying {
 		return 0
 	}
 	e.promise(now, epoch)

@@ -49,7 +49,7 @@ func (e testElection) receiveLeader(peer uint8) {
 }
 
 func (e testElection) answerProposals() uint64 {
-	return e.AnswerProposals(e.Now, func(uint64) bool { return true })
+	return e.AnswerProposals(e.Now, false)
 }
 
 // collectPromises gives the own promise the time for one write. The tree holds the tips up to heldSequence.

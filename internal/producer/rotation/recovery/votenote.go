@@ -24,7 +24,7 @@ type VoteNote struct {
 
 func (r *Recovery) compareWithNote() {
 	note, stored := r.options.VoteNote, r.options.Acceptor.Durable()
-	if note == nil || stored.NeedsRecovery || stored.Cleared {
+	if note == nil || stored.NeedsRecovery {
 		return
 	}
 	votes := stored.GetVotes()
@@ -63,7 +63,7 @@ func (r *Recovery) checkConfirmable() error {
 	switch current := r.options.Acceptor.Current(); {
 	case current.IsVoter:
 		return ErrAlreadyVoter
-	case current.NeedsRecovery || current.Cleared:
+	case current.NeedsRecovery:
 		return ErrFlaggedDisk
 	case current.Promised == 0 || current.IsAtGenerationStart():
 		return ErrNeverVoted

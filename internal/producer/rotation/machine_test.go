@@ -1,0 +1,132 @@
+package rotation
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
+)
+
+// newRunningCluster returns three producers in block 2, which producer 0 leads.
+func newRunningCluster() *testCluster {
+	c := newTestCluster(3, 1)
+	c.run(1500 * time.Millisecond)
+	return c
+}
+
+// receiveSoloChain gives p a solo open of producer 1 and sealCount seals, and returns their tip.
+func (p *testProducer) receiveSoloChain(sealCount int) *chain.Entry {
+	tip := newOpen(p.Head(), 1, p.Head().Epoch, true)
+	p.receive(tip)
+	for range sealCount {
+		tip = p.newSeal(tip, startUnixTime)
+		p.receive(tip)
+	}
+	return tip
+}
+
+func TestRecentAckConfirmsNoBarrier(t *testing.T) {
+	c := newRunningCluster()
+	leader := c.producers[0]
+	round := leader.RequestBarrier()
+	require.True(t, leader.IsLive(c.now))
+	require.False(t, leader.IsConfirmed(c.now, round))
+	c.run(3 * tickDuration)
+	require.True(t, leader.IsConfirmed(c.now, round))
+}
+
+func TestEchoWithALaterPromiseConfirmsNoBarrier(t *testing.T) {
+	c := newRunningCluster()
+	leader := c.producers[0]
+	c.corruptStatus = func(status *wire.PeerStatus) {
+		if status.LeadingEpoch == 0 {
+			status.Promised++
+		}
+	}
+	round := leader.RequestBarrier()
+	c.run(3 * tickDuration)
+	require.True(t, leader.IsLive(c.now))
+	require.False(t, leader.IsConfirmed(c.now, round))
+}
+
+// With five members, producer 1 can acknowledge, lose its disk, and recover without an answer of the leader.
+func TestAckOfADiskThatWasReplacedSinceCommitsNothing(t *testing.T) {
+	c := newTestCluster(5, 1)
+	c.run(1500 * time.Millisecond)
+	leader := c.producers[0]
+	for _, p := range c.producers[2:] {
+		p.isDiskHung = true
+	}
+	c.run(600 * time.Millisecond)
+	require.EqualValues(t, 2, leader.GetSealedHeight())
+
+	c.producers[1].Machine = nil
+	c.corruptStatus = func(status *wire.PeerStatus) { status.DiskVersions[1] = 9 }
+	c.producers[2].isDiskHung = false
+	c.run(10 * tickDuration)
+	require.EqualValues(t, 1, leader.KnownFinal().Block)
+	c.producers[3].isDiskHung = false
+	c.run(10 * tickDuration)
+	require.EqualValues(t, 2, leader.KnownFinal().Block)
+}
+
+func TestFollowerKeepsASoloChainUntilItHasTheLeadersOpen(t *testing.T) {
+	c := newRunningCluster()
+	p := c.producers[2]
+	open := newOpen(p.Head(), 1, 7, false)
+	solo := p.receiveSoloChain(3)
+	p.HandleStatus(c.now, 1, &wire.PeerStatus{Clock: uint64(c.now), Leader: 1, LeadingEpoch: open.Epoch})
+	p.followHead(c.now, true)
+	require.Equal(t, solo.Position(), p.Head().Position())
+	p.receive(open)
+	p.followHead(c.now, true)
+	require.Equal(t, open.Position(), p.Head().Position())
+}
+
+type statusRecorder struct{ last *wire.PeerStatus }
+
+func (r *statusRecorder) Send(_ wire.Address, message wire.Message) {
+	r.last = message.(*wire.PeerStatus)
+}
+
+func TestStatusOmitsAnAbandonedSoloTip(t *testing.T) {
+	c := newTestCluster(3, 1)
+	p := c.producers[0]
+	p.HandleDurable(Checkpoint{Solo: chain.Position{Block: 4, Sequence: 31, Hash: [32]byte{9}}})
+	var recorder statusRecorder
+	p.SendStatuses(c.now, &recorder)
+	require.Zero(t, recorder.last.Solo)
+}
+
+// The new generation opens without the block, so it would fork the producers if it became final on one of them.
+func TestLostBlockDoesNotBecomeFinalInANewGeneration(t *testing.T) {
+	epoch := chain.GetNextGenerationEpoch(0, 0)
+	for name, enterGeneration := range map[string]func(*testCluster){
+		"the disk begins it": func(c *testCluster) {
+			c.producers[2].state.Promised = epoch
+			c.producers[2].start()
+		},
+		"the producer promises one of its epochs": func(c *testCluster) {
+			handover := c.genesis.Members().GetNextEpoch(1, epoch)
+			c.producers[2].HandleStatus(c.now, 0, &wire.PeerStatus{Clock: uint64(c.now), Handover: handover})
+			c.producers[2].step(c.now)
+		},
+	} {
+		c := newRunningCluster()
+		enterGeneration(c)
+		p := c.producers[2]
+		lost := p.receiveSoloChain(2).Position()
+		p.ObservePositions(lost, lost)
+		p.ObserveGatewayFinal(lost)
+		require.Nil(t, p.GetNewFinal(), name)
+	}
+}
+
+func TestFinalizationOfASealThatIsNotKnownToBeFinalPanics(t *testing.T) {
+	p := newRunningCluster().producers[2]
+	seal := p.receiveSoloChain(1)
+	require.Panics(t, func() { p.CheckFinalizable(seal) })
+}

@@ -220,7 +220,7 @@ func (r *Replica) advanceFinal(finalSeal *chain.Entry, update *Update) {
 	committedSeal := r.tree.GetLastSeal(r.getCommitted())
 	for _, seal := range [...]*chain.Entry{finalSeal, executedSeal, r.tree.Get(r.known.Final.Hash), committedSeal} {
 		switch {
-		case seal == nil || !r.isAfterFinal(seal) || update.IsPartial:
+		case seal == nil || seal.Kind != chain.KindSeal || !r.isAfterFinal(seal) || update.IsPartial:
 		case seal.Block <= maxHeight:
 			if !r.chain.Contains(seal.Position()) {
 				seal = r.moveToward(seal, update)

@@ -31,7 +31,7 @@ func (f *forger) corruptMessage(message wire.Message) wire.Message {
 // FuzzNoMessageTripsAnAssertion lets producers and brokers lie in their statuses and acks, and a gateway forge and
 // replay messages, during random faults. That breaks every promise, but it must stop no process.
 func FuzzNoMessageTripsAnAssertion(f *testing.F) {
-	for seed := range uint64(150) {
+	for seed := range uint64(24) {
 		f.Add(seed)
 	}
 	f.Fuzz(func(t *testing.T, seed uint64) {

@@ -4,7 +4,9 @@ import (
 	"crypto/ed25519"
 	"crypto/x509"
 	"encoding/binary"
+	"encoding/json"
 	"encoding/pem"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -35,11 +37,13 @@ func (c *devnetCluster) checkReplacedKey(t *testing.T, p payment) {
 	original := callMethod(t, url, record.MethodPaymentProof, p.hash).Get("result")
 	require.True(t, original.Get("configChanges").Exists(), "the proof has no configChanges: %s", original)
 	genesisHash := record.ParseHash(callMethod(t, url, "eth_getBlockByNumber", "0x0", false), "result.hash")
-	const finalityTag = 7
-	message := slices.Concat(genesisHash[:], []byte{finalityTag}, binary.BigEndian.AppendUint64(nil, record.ParseQuantity(original, "blockNumber")),
+	const finalityTag, statementVersion = 7, 2
+	block := slices.Concat(binary.BigEndian.AppendUint64(nil, record.ParseQuantity(original, "blockNumber")),
 		record.ParseHash(original, "blockHash").Bytes(), binary.BigEndian.AppendUint32(nil, uint32(record.ParseQuantity(original, "transactionCount"))))
+	members := binary.BigEndian.AppendUint16(nil, uint16(record.ParseQuantity(original, "members")))
 	var signatures []any
 	for producer := range uint64(2) {
+		message := slices.Concat(genesisHash[:], []byte{finalityTag, statementVersion}, members, []byte{byte(producer)}, block)
 		signature := ed25519.Sign(c.readGenesisKey(t, fmt.Sprint("producer-", producer)), message)
 		signatures = append(signatures, map[string]any{"producer": hexutil.Uint64(producer), "signature": hexutil.Bytes(signature)})
 	}
@@ -49,8 +53,16 @@ func (c *devnetCluster) checkReplacedKey(t *testing.T, p payment) {
 	require.NoError(t, c.requireRefusal(answer, p.hash), "the proof has the change and the replaced key")
 
 	delete(proof, "configChanges")
-	proof["version"] = "0x1"
-	require.ErrorIs(t, c.requireRefusal(answer, p.hash), errAccepted)
+	require.NoError(t, c.requireRefusal(answer, p.hash), "the proof omits the change, and no option is given")
+	offlineDirectory := t.TempDir()
+	genesisPath, proofPath := filepath.Join(offlineDirectory, "genesis.json"), filepath.Join(offlineDirectory, "proof.json")
+	genesisJSON, err := os.ReadFile(filepath.Join(c.directory, "genesis.json"))
+	require.NoError(t, err)
+	proofJSON, err := json.Marshal(proof)
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(os.WriteFile(genesisPath, genesisJSON, 0o644), os.WriteFile(proofPath, proofJSON, 0o644)))
+	require.Contains(t, c.requireZanzibar(t, "verify", proofPath, "--genesis", genesisPath), "no list of changes was found")
+	require.NoError(t, c.requireRefusal(answer, p.hash, "--genesis", genesisPath), "only the node has the change")
 	changesPath := filepath.Join(c.parentDirectory, "changes.json")
 	require.NoError(t, os.WriteFile(changesPath, []byte(c.requireZanzibar(t, "change", "list", "--json")), 0o644))
 	require.NoError(t, c.requireRefusal(answer, p.hash, "--changes", changesPath), "the proof omits the change")

@@ -313,9 +313,10 @@ func TestRecoverKeepsTheSoloChainOfAPrunedSurvivor(t *testing.T) {
 	for _, name := range producers {
 		c.writeFile(getConfigurationPath(name), strings.TrimPrefix(c.readFile(getConfigurationPath(name)), "retention_blocks = 5"))
 	}
-	stoppedAt := time.Now()
-	output := c.recoverChain(lostProducers)
-	startedAt := time.Now()
+	c.collectNodes(gateways...)
+	stop := measureStep(func() { c.fenceNodes(lostProducers) })
+	output := c.runCommand(formatPlanCommand(lostProducers)...)
+	start := measureStep(c.applyPlan)
 	require.Contains(t, output, fullGuarantee)
 	require.Contains(t, output, "Solo chain kept")
 	for _, name := range producers {
@@ -329,22 +330,37 @@ func TestRecoverKeepsTheSoloChainOfAPrunedSurvivor(t *testing.T) {
 	c.stopNode(survivor)
 	c.requirePrunedAnswers("producer-0", pruned)
 	load.waitForConfirmations(gateways...)
-	load.finishAfterFullStop(stoppedAt, startedAt)
+	load.finishAfterFullStop(stop, start)
 }
 
-// finishAfterFullStop is finish for a run in which all producers were stopped between two times, which the load itself
-// cannot know. Only the gap between blocks depends on that.
-func (l *load) finishAfterFullStop(stoppedAt, startedAt time.Time) {
+// timeSpan is the time that one step of a procedure took.
+type timeSpan struct{ beganAt, endedAt time.Time }
+
+func measureStep(step func()) timeSpan {
+	beganAt := time.Now()
+	step()
+	return timeSpan{beganAt, time.Now()}
+}
+
+// finishAfterFullStop is finish for a run in which all producers and brokers were stopped and started again. The load
+// cannot know of that, so this adds it to the history as two faults.
+func (l *load) finishAfterFullStop(stop, start timeSpan) {
 	l.t.Helper()
 	l.waitForFinalBlocks(l.targets[0], 2)
 	_ = l.signalProcess("bench", os.Interrupt) // It reports that gap.
 	history, err := checker.ReadFile(filepath.Join(l.directory, "bench.history"))
 	require.NoError(l.t, err)
-	stop, start := stoppedAt.Sub(history.Origin), startedAt.Sub(history.Origin)
-	history.Faults = []checker.Fault{
-		{BeganAt: stop, InForceAt: stop, Action: "stop", From: producers},
-		{BeganAt: start, InForceAt: start, Action: "start", From: producers},
+	for _, name := range brokers {
+		history.Nodes = append(history.Nodes, checker.Node{Name: name, Role: checker.RoleBroker})
 	}
+	addFault := func(action string, span timeSpan) {
+		history.Faults = append(history.Faults, checker.Fault{
+			BeganAt: span.beganAt.Sub(history.Origin), InForceAt: span.endedAt.Sub(history.Origin), Action: action,
+			From: slices.Concat(producers, brokers),
+		})
+	}
+	addFault("stop", stop)
+	addFault("start", start)
 	require.NoError(l.t, checker.WriteFile(filepath.Join(l.directory, "stopped.history"), history))
 	l.t.Log(l.runCommand("check", "stopped.history"))
 }

@@ -16,3 +16,9 @@
 The contract requires the last two rows. So the audit still excuses a null receipt of a final payment from a node that has no quorum and lacks the block.
 
 **Tests.** `TestResolveStatus`, and the solo columns of `test/stockclients`. `TestSoloSideKnowsThatAPaymentIsFinal` in the simulator shows what remains, as an expected failure.
+
+## The mark
+
+A gateway that is cut off together with one producer serves a frozen `eth_blockNumber`, and nothing said so. Every result that depends on the view now has `"stale": true` unless a quorum vouches for that view. Constants have no mark.
+A read that began without a quorum and ended with one runs again, because its result may be from either view. viem, ethers and ethclient ignore the member, and a balancer [tries another gateway](client-49-cached-height-behind-a-balancer.md) on it.
+The answers themselves stay as in the table, so the expected failure stays too. `TestEveryResultOfAViewWithoutAQuorumIsMarkedStale` and `TestBalancers` test the mark.

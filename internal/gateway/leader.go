@@ -53,7 +53,7 @@ func (u *upstream) setViewLeader(now monotime.Time, heartbeat *wire.Heartbeat) {
 		return
 	}
 	if heartbeat.Takeover != current.takeover || current.producer == wire.NoProducer {
-		u.observeTakeover(now)
+		current.lastTakeover = takeoverState{seenAt: now}
 	}
 	if heartbeat.Takeover != current.takeover {
 		u.owner.handleTakeover(heartbeat.Producer, current.producer == heartbeat.Producer && heartbeat.Incarnation != current.incarnation)

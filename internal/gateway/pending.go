@@ -31,17 +31,13 @@ func (p Proofs) HoldsAcceptedPayments(arrivedAt monotime.Time) bool {
 	return p.Pending.HasSoloSeal || p.Pending.LeaderCoveredAt >= arrivedAt
 }
 
-// takeoverState follows the producers' reports after the newest takeover.
+// takeoverState follows the producers' periodic reports after the newest takeover. A takeover prompts no probe, because
+// the answers of two leaders can each look like one.
 type takeoverState struct {
 	seenAt    monotime.Time
 	isSettled bool
 	// isPermanent is set once isSettled has held on the new leader's chain, which only grows until the next takeover.
 	isPermanent bool
-}
-
-func (u *upstream) observeTakeover(now monotime.Time) {
-	u.viewLeader.lastTakeover = takeoverState{seenAt: now}
-	u.reportsRequestedAt = max(u.reportsRequestedAt, now)
 }
 
 // settleTakeover needs the reports of a member of every quorum, which covers each accepted payment, or else of all

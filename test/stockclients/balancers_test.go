@@ -180,7 +180,8 @@ func (c *cluster) testBalancersWithOneProducerLeft(t *testing.T, balancers map[s
 		require.True(t, postCall(t, balancerURL, "eth_blockNumber").Get("stale").Bool(), name)
 		dialEndpoint(t, balancerURL+"/provisional").call("eth_getBalance", c.genesis.FeeAccount, "latest")
 		payment := c.signPayment(c.takeWallet(), 0, nil)
-		dialEndpoint(t, balancerURL).requireRefusal(jsonrpc.CodeOutcomeUnknown, "/provisional", send, payment.raw)
+		data := dialEndpoint(t, balancerURL).requireRefusal(jsonrpc.CodeOutcomeUnknown, "/provisional", send, payment.raw)
+		require.Equal(t, payment.hash.Hex(), data, name)
 	}
 }
 

@@ -50,6 +50,7 @@ func TestStockClients(t *testing.T) {
 	t.Run("healthy", func(t *testing.T) { cluster.runClients(t, false, func() {}) })
 	t.Run("separate purchases", cluster.testSeparatePurchases)
 	t.Run("copies at all gateways", cluster.testCopiesAtAllGateways)
+	t.Run("starting gateway", cluster.testStartingGateway)
 	t.Run("log down", func(t *testing.T) {
 		cluster.stopLog(t)
 		defer cluster.startNodes("brokers")

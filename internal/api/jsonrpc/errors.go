@@ -35,6 +35,8 @@ type Error struct {
 	Code    int    `json:"code"`
 	Message string `json:"message"`
 	Data    any    `json:"data,omitempty"`
+	// DataIfRetried replaces Data if the refusal of a payment becomes CodeOutcomeUnknown behind a balancer.
+	DataIfRetried any `json:"-"`
 }
 
 func (e *Error) Error() string { return e.Message }

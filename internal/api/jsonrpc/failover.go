@@ -113,8 +113,12 @@ func (c *Call) applyFailover(failure *Error) *Error {
 	c.needsFailover = mayImprove && session.isBelowRequiredLevel()
 	decidesPayment := c.method != nil && (c.method.class == classPayment || c.method.isBesidePayments)
 	if isRefusal && session.proxy.isRetrying && decidesPayment {
+		data := failure.DataIfRetried
+		if data == nil {
+			data = failure.Data
+		}
 		return &Error{
-			Code: CodeOutcomeUnknown, Data: failure.Data,
+			Code: CodeOutcomeUnknown, Data: data,
 			Message: failure.Message + "; the load balancer may have given a payment to another node, so send the same bytes again",
 		}
 	}

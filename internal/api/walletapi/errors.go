@@ -64,7 +64,7 @@ func convertSubmitError(err error, hash common.Hash) error {
 	case errors.Is(err, chainview.ErrNotConfirmed):
 		return &jsonrpc.Error{Code: jsonrpc.CodeNotConfirmed, Message: err.Error(), Data: hash.Hex()}
 	case errors.Is(err, chainview.ErrUnavailable) && !errors.Is(err, chainview.ErrOutcomeUnknown):
-		return &jsonrpc.Error{Code: jsonrpc.CodeUnavailable, Message: err.Error()}
+		return &jsonrpc.Error{Code: jsonrpc.CodeUnavailable, Message: err.Error(), DataIfRetried: hash.Hex()}
 	}
 	return &jsonrpc.Error{Code: jsonrpc.CodeOutcomeUnknown, Message: err.Error(), Data: hash.Hex()}
 }

@@ -44,3 +44,16 @@ On real processes, one run each on four busy cores: 1,000 payments/s with 4,000-
 
 **Cost.** A broker's memory can reach twice `retention_bytes`, and its disk grows by up to half. A solo leader beyond the budget gets no acks, and resends as with the log down.
 If the brokers restart during a solo chain that is longer than the stored part, and a quorum then adopts it, their disks have a gap there until the window has passed it.
+
+## A certificate that a recovery could not honor
+
+**Found by** the model checker of the recovery's design, in seven steps.
+
+A batch of epoch 1 is on one producer's disk and on a majority of the brokers. Epoch 2 opens without it and dies. Epoch 4 builds on the batch and commits it, and its author then turned the old acks into a certificate.
+Those brokers may hold the open of epoch 2, which outranks the batch, and nothing of epoch 4. A recovery that selects the greatest entry would drop the preconfirmed payment.
+
+**Fix** (`logclient/certifier.go`). An ack counts only for an entry that its author has committed in the entry's own epoch, and only while that is the author's newest such epoch.
+Comparing with the epoch of the newest committed entry would be simpler, but would drop the late acks of the last batch before each handover.
+In the new epoch, the acks of the open certify the earlier batches of its block.
+
+**Tests.** `TestAckOfAnEntryThatOnlyALaterEpochCommitsIsNotCertified` and `TestAcksOfTwoEpochsFormNoCertificate` failed before.

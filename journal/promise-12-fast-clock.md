@@ -14,14 +14,24 @@ A producer that starts alone had only its own clock, and cannot tell a fast one 
 
 **Tests.** `TestOneWrongWallClockDatesNoBlock`, `TestFastClockOfAProducerThatStartsAloneDatesNoLaterBlock`, and `TestPaymentsAfterALongOutageHaveTheirDate` for a clock that is right.
 
-**Cost.** One more field in a status and in a log view. After a real outage, a lone producer without the log backdates its blocks until it sequences a payment. A clock that is up to 10 minutes fast is still believed there, and timestamps then stand still for that long.
+**Cost.** One more field in a status and in a log view. After a real outage, a lone producer without the log backdates its blocks until it sequences a payment.
 
-**What remains.** Once that producer sequences a payment, which only a client of its own `/provisional` or a resubmission can cause, it uses its own clock. `TestKnownIssueFastClockDatesPaymentsWithoutTheLog` is expected to fail.
-Its inputs are the same as after a real outage, so no rule dates that payment correctly in both runs. The alternatives are worse:
+**What remained.** Once that producer sequenced a payment, it used its own clock, and the date stayed in all later blocks.
+Its inputs are the same as after a real outage, so no rule of its own dates that payment correctly in both runs:
 
 - Backdating the payment gives it a wrong date after every real outage, to guard against a rarer fault.
 - Refusing it breaks the promise that a lone producer takes payments with the log down.
-- Abandoning future-dated solo blocks when a peer returns makes finality depend on clocks.
-- Letting a gateway's clock choose between the producer's clock and the chain's time would be safe, but needs a new field in the probes, and does not help a producer that reaches no gateway. It was not built.
+- A gateway's clock needs a new field in the probes, and does not help a producer that reaches no gateway.
 
-The dates of a chain that is already in the future stay.
+This entry also rejected abandoning such blocks, because finality would depend on clocks. That was wrong. No solo entry is committed, so ignoring a solo tip is always safe.
+
+**Second fix** (`rotation/wallclock`, `rotation/forkchoice`). A producer that knows a second clock ignores a solo tip that is dated over 30 s after both the agreed time and the quorum chain. Its payments are submitted again.
+
+- The date includes that of the tip's open block, which the block's first entry fixes and a successor keeps.
+- The filter applies wherever a parent is chosen, not only at the open. A follower would otherwise move its head back to the solo tip after each attempt to open, and never finish executing the parent.
+- The plain lower median of two clocks would let one late clock abandon every solo chain. The rule that the chain can show a clock to be late applies here too (`TestLateClockOfAPeerAbandonsNoSoloChain`).
+
+`TestSoloChainWithADateInTheFutureIsAbandoned` replaces the expected failure. Without the filter it fails for a lead of 40 days and of 45 s.
+
+**Limits.** A lead of up to 30 s stays, as do the dates of a chain that is already in the future.
+After a real outage, a peer whose clock has stood still since the last block makes the first quorum of two abandon correctly dated solo blocks. They were only provisional.

@@ -149,9 +149,10 @@ func (c *Client) checkCertifiable(prefix chain.Prefix, acks []chain.BrokerAck, c
 	}
 	entry := c.Tree.Get(position.Hash)
 	isCommitted := entry != nil && !entry.Solo && entry.Prefix() == prefix && c.Tree.Contains(committed, position)
-	isOwnEpoch := position.Epoch == c.acks.ownCommitted.Epoch && c.Genesis.Members().GetEpochOwner(position.Epoch) == c.Index
+	owner := c.Genesis.Members().GetEpochOwner(position.Epoch)
+	isOwnEpoch := owner == c.Index && position.Epoch == c.acks.ownCommitted.Epoch
 	if !isCommitted || !isOwnEpoch || holders.Len() < c.Genesis.BrokerQuorum() {
-		invariant.Fail("producer %d certifies %s, which the brokers %s of %d hold; %s is committed, and %s in its own epoch",
+		invariant.Fail("producer %d certifies %s, held by the brokers %s of %d; committed %s, in its own epoch %s",
 			c.Index, position, holders, len(c.Genesis.BrokerKeys), committed.Position(), c.acks.ownCommitted)
 	}
 }

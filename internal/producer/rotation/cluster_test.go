@@ -188,7 +188,9 @@ func (p *testProducer) Send(to wire.Address, message wire.Message) {
 	if p.cluster.corruptStatus != nil {
 		p.cluster.corruptStatus(&status)
 	}
-	p.deliver(uint8(to.Node.Index), func(receiver *testProducer) { receiver.HandleStatus(p.cluster.now, p.index, &status) })
+	p.deliver(uint8(to.Node.Index), func(receiver *testProducer) {
+		receiver.HandleStatus(p.cluster.now, p.index, &status)
+	})
 }
 
 func (p *testProducer) deliver(peer uint8, handle func(receiver *testProducer)) {

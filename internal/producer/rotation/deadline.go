@@ -14,7 +14,7 @@ func (m *Machine) GetDeadline() monotime.Time { return m.watchdog.GetDeadline() 
 
 // ExportProof returns the watchdog's newest proof on the clocks of the other nodes, for a heartbeat. That may reach a
 // peer which cannot get the seal, so it carries no proof until the gateways can serve the block.
-func (m *Machine) ExportProof(now monotime.Time, listBrokerClocks func(provenAt monotime.Time) []uint64) wire.SealProof {
+func (m *Machine) ExportProof(now monotime.Time, listBrokerClocks func(monotime.Time) []uint64) wire.SealProof {
 	if m.HasUnshownSeal(now, m.lastSeal.Block) {
 		return wire.SealProof{}
 	}
@@ -42,7 +42,7 @@ func (m *Machine) recordProof(now monotime.Time, proof watchdog.Proof) {
 func (m *Machine) isUp() bool { return m.hasChain() && !m.startup.isNewChain && !m.isResigned }
 
 // hasChain reports whether the producer may seal alone. A disk that was known to be lost at the start first needs a
-// chain from somebody. Learning of a loss later changes nothing, or it would restart the watchdog of a running producer.
+// chain from somebody. Learning of a loss later changes nothing, or it would restart the watchdog while it runs.
 func (m *Machine) hasChain() bool {
 	if m.head.Sequence > 0 {
 		return true

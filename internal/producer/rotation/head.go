@@ -35,7 +35,9 @@ func (m *Machine) isSoloChainPreferred(now monotime.Time, producer uint8) bool {
 // leader's open, that may be the solo chain on which the leader built: leaving it would mean executing all of it again.
 func (m *Machine) followHead(now monotime.Time, hasLiveLeader bool) {
 	best := m.tree.Best()
-	leadsLaterEpoch := func(p *tracker.Peer) bool { return m.peers.IsReachable(now, p) && p.Status.LeadingEpoch > best.Epoch }
+	leadsLaterEpoch := func(p *tracker.Peer) bool {
+		return m.peers.IsReachable(now, p) && p.Status.LeadingEpoch > best.Epoch
+	}
 	if !hasLiveLeader || m.peers.HasAny(leadsLaterEpoch) {
 		m.setHead(now, m.selectParent(now, best))
 		return
@@ -72,8 +74,11 @@ func (m *Machine) ObserveFinalSeal(seal *chain.Entry) {
 func (m *Machine) ObserveGatewayFinal(final chain.Position) {
 	m.ObservePositions(chain.Position{}, final)
 	seal := m.tree.Get(final.Hash)
+	if !m.isNewSeal(seal) || m.tree.Contains(m.head, final) {
+		return
+	}
 	// A final block of an earlier generation may be lost, and so conflict with a vote in the newest one.
-	if m.isNewSeal(seal) && !m.tree.Contains(m.head, final) && chain.GetGeneration(seal.Epoch) == m.known.GetGeneration() {
+	if chain.GetGeneration(seal.Epoch) == m.known.GetGeneration() {
 		m.ObserveFinalSeal(seal)
 	}
 }

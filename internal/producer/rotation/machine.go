@@ -136,7 +136,7 @@ type Machine struct {
 
 	// head is the tip that the producer writes or follows, and lastSeal the newest seal in its chain.
 	head, lastSeal *chain.Entry
-	// lastSealDeadline is the watchdog's deadline just before this producer wrote lastSeal, or 0 if it adopted that seal.
+	// lastSealDeadline is the watchdog's deadline just before this producer wrote lastSeal, or 0 if it adopted it.
 	lastSealDeadline monotime.Time
 	known            chain.KnownPositions
 	// downloadedFinal is the seal of the newest block that came from an archive or the embedded gateway, or nil.

@@ -92,7 +92,9 @@ func (m *Machine) GetMissing(now monotime.Time, index uint8) (chain.Position, bo
 	if !m.peers.IsReachable(now, p) || m.hasRecentQuorumAck(now) {
 		return chain.Position{}, false
 	}
-	isMissing := func(position chain.Position) bool { return m.tree.Lacks(position) && position != m.acceptor.Accepted() }
+	isMissing := func(position chain.Position) bool {
+		return m.tree.Lacks(position) && position != m.acceptor.Accepted()
+	}
 	if leader := m.election.FindLiveLeader(now); leader != nil {
 		return p.Status.Head, leader == p && isMissing(p.Status.Head)
 	}

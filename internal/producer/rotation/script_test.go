@@ -78,7 +78,8 @@ func (c *testCluster) describe() string {
 			continue
 		}
 		final := p.entries.Final()
-		fmt.Fprintf(&output, "%d: %s promised=%d sealed=%d final=%d", p.index, p.Role(), p.State().Promised, p.GetSealedHeight(), final.Block)
+		fmt.Fprintf(&output, "%d: %s promised=%d sealed=%d final=%d",
+			p.index, p.Role(), p.State().Promised, p.GetSealedHeight(), final.Block)
 		if !p.IsVoter() {
 			output.WriteString(" recovering")
 		}

@@ -22,9 +22,9 @@ type startup struct {
 	hadRecoveryFlag bool
 }
 
-func newStartup(now monotime.Time, timeouts *timing.Timeouts, loadDuration time.Duration, hasRecoveryFlag bool) startup {
+func newStartup(now monotime.Time, timeouts *timing.Timeouts, loadDuration time.Duration, isFlagged bool) startup {
 	return startup{
-		timeouts: timeouts, startedAt: now - loadDuration, hadRecoveryFlag: hasRecoveryFlag,
+		timeouts: timeouts, startedAt: now - loadDuration, hadRecoveryFlag: isFlagged,
 		listenUntil: now + max(timeouts.Interval-loadDuration, timeouts.MinListenDuration),
 	}
 }

@@ -161,7 +161,8 @@ func (m *Machine) updateStartup(now monotime.Time) {
 func (m *Machine) observeGreatestHeights() {
 	for _, p := range m.peers.List() {
 		if p.Status != nil {
-			m.pacer.RecordHeight(p.Status.GreatestHeight, p.GetStatusTime()-monotime.FromMicroseconds(p.Status.GreatestAge))
+			sealedAt := p.GetStatusTime() - monotime.FromMicroseconds(p.Status.GreatestAge)
+			m.pacer.RecordHeight(p.Status.GreatestHeight, sealedAt)
 		}
 	}
 }

@@ -23,7 +23,7 @@ type Checkpoint struct {
 	Ack     chain.Position
 	// OwnTip is the newest entry of the quorum epoch that this incarnation opened last.
 	OwnTip chain.Position
-	// Head is the tip that the producer writes or follows. Solo is the same if that is solo and not final, or else zero.
+	// Head is the tip that the producer writes or follows. Solo is the same if that is solo and not final, or zero.
 	Head, Solo chain.Position
 }
 
@@ -122,7 +122,8 @@ func (a *Acceptor) RaiseDiskVersion(producer uint8, version uint64) bool {
 
 // NeedsWrite reports whether a vote or a change of State waits for the disk.
 func (a *Acceptor) NeedsWrite() bool {
-	return a.current.Ack != a.durable.Ack || a.current.Promise != a.durable.Promise || a.current.State != a.durable.State
+	return a.current.Ack != a.durable.Ack || a.current.Promise != a.durable.Promise ||
+		a.current.State != a.durable.State
 }
 
 // TakeCheckpoint returns the checkpoint for a write that includes every entry handled so far.
@@ -153,7 +154,8 @@ func (a *Acceptor) GetDurableVotes() (promise uint64, ack chain.Position) {
 	}
 	durable := &a.durable
 	if durable.Promise > durable.Promised || durable.Ack.Outranks(durable.Accepted) {
-		invariant.Fail("promise %d and ack %s exceed the votes %v on disk", durable.Promise, durable.Ack, durable.GetVotes())
+		invariant.Fail("promise %d and ack %s exceed the votes %v on disk",
+			durable.Promise, durable.Ack, durable.GetVotes())
 	}
 	return durable.Promise, durable.Ack
 }

@@ -76,10 +76,15 @@ func TestAdoptedAndWithdrawnVotesAreNotSent(t *testing.T) {
 func TestCallsThatBreakAnInvariantPanic(t *testing.T) {
 	for expected, breakInvariant := range map[string]func(*Acceptor){
 		"promise of epoch 3 with promised 4, voter true":  func(a *Acceptor) { a.Promise(3) },
-		"promise of epoch 5 with promised 4, voter false": func(a *Acceptor) { a.StopVoting(); a.Promise(5) },
+		"promise of epoch 5 with promised 4, voter false": func(*Acceptor) { New(State{Promised: 4}).Promise(5) },
 		"acceptance of block 0 count 0 (epoch 3,":         func(a *Acceptor) { a.Accept(newEntry(3, 1)) },
-		"with promised 0 on disk":                         func(a *Acceptor) { a.RecordOwnTip(newEntry(4, 1).Position()) },
-		"are not between the durable votes":               func(a *Acceptor) { write(a); a.HandleDurable(&Checkpoint{}) },
+		"with promised 0 on disk": func(a *Acceptor) {
+			a.RecordOwnTip(newEntry(4, 1).Position())
+		},
+		"are not between the durable votes": func(a *Acceptor) {
+			write(a)
+			a.HandleDurable(&Checkpoint{})
+		},
 	} {
 		t.Run(expected, func(t *testing.T) {
 			a := newVoter()
@@ -107,8 +112,14 @@ func TestStoredStatesOfAllFormatsDecode(t *testing.T) {
 	}{
 		{[]any{uint64(7), tip, true}, State{Promised: 7, Accepted: tip, NeedsRecovery: true}},
 		{[]any{uint64(7), tip, false, true}, State{Promised: 7, Accepted: tip, NeedsRecovery: true}},
-		{[]any{uint64(7), tip, false, false, [3]uint64{1, 0, 3}}, State{Promised: 7, Accepted: tip, DiskVersions: DiskVersions{1, 0, 3}}},
-		{[]any{uint64(7), tip, false, false, []uint64{4: 5}}, State{Promised: 7, Accepted: tip, DiskVersions: DiskVersions{4: 5}}},
+		{
+			[]any{uint64(7), tip, false, false, [3]uint64{1, 0, 3}},
+			State{Promised: 7, Accepted: tip, DiskVersions: DiskVersions{1, 0, 3}},
+		},
+		{
+			[]any{uint64(7), tip, false, false, []uint64{4: 5}},
+			State{Promised: 7, Accepted: tip, DiskVersions: DiskVersions{4: 5}},
+		},
 	} {
 		var decoded, rewritten State
 		require.NoError(t, rlp.DecodeBytes(chain.MustEncodeRLP(test.fields), &decoded))

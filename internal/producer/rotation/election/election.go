@@ -276,7 +276,8 @@ func (e *Election) Lead(promises Promises, drawTakeover func() uint64) {
 	isPromised := current.IsVoter && current.Promised == epoch && durable.Promised == epoch
 	hasQuorum := e.members.HasQuorum(promises.Voters) && !current.Accepted.Outranks(promises.Best)
 	if !isOwnEpoch || !isPromised || !hasQuorum {
-		invariant.Fail("producer %d opens epoch %d on %s, promised by %s of %s; voter %t, votes %v, on disk %v, own tip %s",
+		invariant.Fail("producer %d opens epoch %d on %s, promised by %s of %s; "+
+			"voter %t, votes %v, on disk %v, own tip %s",
 			e.self, epoch, promises.Best, promises.Voters, e.members,
 			current.IsVoter, current.GetVotes(), durable.GetVotes(), current.OwnTip)
 	}

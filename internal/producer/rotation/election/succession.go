@@ -31,7 +31,9 @@ type Succession struct {
 
 // NewSuccession returns the succession of a producer that starts at now.
 func NewSuccession(now monotime.Time, peers *tracker.Tracker, timeouts *timing.Timeouts) Succession {
-	return Succession{peers: peers, timeouts: timeouts, reachedAt: now, relayedAtByGateway: map[wire.NodeID]monotime.Time{}}
+	return Succession{
+		peers: peers, timeouts: timeouts, reachedAt: now, relayedAtByGateway: map[wire.NodeID]monotime.Time{},
+	}
 }
 
 // ObserveProbe records a probe from sender, which is a gateway, a peer that relays it, or an embedded gateway.

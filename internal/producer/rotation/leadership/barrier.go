@@ -60,7 +60,8 @@ func (b *Barrier) RecordEcho(peer uint8, round uint64) {
 	}
 	b.rounds[peer] = round
 	getRound := func(member uint8) uint64 { return b.rounds[member] }
-	b.confirmedRound = max(b.confirmedRound, membership.GetCommittedPosition(b.members, b.leader, getRound, cmp.Compare))
+	echoedRound := membership.GetCommittedPosition(b.members, b.leader, getRound, cmp.Compare)
+	b.confirmedRound = max(b.confirmedRound, echoedRound)
 }
 
 // Forget drops the echo of a peer that has a newer disk.

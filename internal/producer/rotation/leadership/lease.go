@@ -13,8 +13,8 @@ type Lease struct {
 	members membership.Configuration
 	leader  uint8
 	// ackedAt advances with each status of a voter that follows the leader. That includes statuses which were queued
-	// during a pause, and those of a peer that has stopped receiving. heardAt advances only when a voter reports a newly
-	// received status of the leader, and leaves out the time for which the report was queued.
+	// during a pause, and those of a peer that has stopped receiving. heardAt advances only when a voter reports a
+	// newly received status of the leader, and leaves out the time for which the report was queued.
 	ackedAt, heardAt quorumTime
 }
 

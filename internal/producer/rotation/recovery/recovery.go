@@ -64,7 +64,7 @@ type Recovery struct {
 	// answerDeadline ends the wait for the last answers, which may expose a rollback. A slow load does not shorten it.
 	// An answer that is lost again, as when its peer restarts, is awaited for as long.
 	answerDeadline monotime.Time
-	// isAnswerOverdue is set while a peer has not answered by that deadline, or has not stored the disk version in time.
+	// isAnswerOverdue is set while a peer has not answered by that deadline, or is late in storing the disk version.
 	isAnswerOverdue bool
 	version         diskVersion
 	// target is a past value of the answers, kept so that catching up does not chase a moving tip. It may be nil.

@@ -27,7 +27,7 @@ type Timeouts struct {
 	PeerAckTimeout time.Duration
 	// StepDownGrace is how long after the takeover timeout a leader without the acks of a quorum keeps its role.
 	StepDownGrace time.Duration
-	// LeaseGrace is how long after the takeover timeout a leader that no quorum has heard may still write a quorum seal.
+	// LeaseGrace is how long after the takeover timeout a leader that no quorum has heard may write a quorum seal.
 	LeaseGrace time.Duration
 	// MaxStepDownDelay is how long after a takeover a leader that is cut off may still write a quorum seal, without the
 	// transit of its last ack. It exceeds LeaseGrace plus MaxBackoff.
@@ -72,7 +72,9 @@ type Timeouts struct {
 
 // New returns the timeouts for the chain's interval.
 func New(genesis *chain.Genesis) *Timeouts {
-	scale := func(milliseconds time.Duration) time.Duration { return genesis.Scale(milliseconds * time.Millisecond) }
+	scale := func(milliseconds int) time.Duration {
+		return genesis.Scale(time.Duration(milliseconds) * time.Millisecond)
+	}
 	return &Timeouts{
 		Interval: genesis.Interval(),
 

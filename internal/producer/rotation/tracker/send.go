@@ -35,7 +35,8 @@ func (t *Tracker) SendStatus(now monotime.Time, p *Peer, status *wire.PeerStatus
 func (t *Tracker) isUrgentChange(p *Peer, status *wire.PeerStatus) bool {
 	last := p.lastSent
 	isAckForPeer := status.Ack != last.Ack && t.members.GetEpochOwner(status.Ack.Epoch) == p.Index
-	return isAckForPeer || hasElectionChange(last, status) || hasProgressChange(last, status) || hasLinkChange(last, status)
+	return isAckForPeer || hasElectionChange(last, status) ||
+		hasProgressChange(last, status) || hasLinkChange(last, status)
 }
 
 func hasElectionChange(last, next *wire.PeerStatus) bool {

@@ -22,8 +22,8 @@ type PendingEvidence struct {
 	LeaderCoveredAt monotime.Time
 }
 
-// HoldsAcceptedPayments reports whether the view is the pending state for a request that arrived at arrivedAt, and whose
-// barrier is met. Without a quorum, that covers only the payments that the leader has.
+// HoldsAcceptedPayments reports whether the view is the pending state for a request that arrived at arrivedAt, and
+// whose barrier is met. Without a quorum, that covers only the payments that the leader has.
 func (p Proofs) HoldsAcceptedPayments(arrivedAt monotime.Time) bool {
 	if p.FinalBarrier >= arrivedAt {
 		return p.Pending.IsTakeoverSettled
@@ -48,7 +48,9 @@ func (u *upstream) settleTakeover(now monotime.Time) {
 		return
 	}
 	members, evidence := u.genesis.Members(), u.getHolderEvidence()
-	covered := members.Members().Filter(func(producer uint8) bool { return evidence[producer].CoveredAt >= takeover.seenAt })
+	covered := members.Members().Filter(func(producer uint8) bool {
+		return evidence[producer].CoveredAt >= takeover.seenAt
+	})
 	reachable := members.Members().Filter(func(producer uint8) bool { return u.isReachable(now, producer) })
 	coversEveryQuorum := members.IntersectsEveryQuorum(covered)
 	takeover.isSettled = coversEveryQuorum || covered.ContainsAll(reachable)

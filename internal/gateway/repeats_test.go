@@ -25,7 +25,9 @@ func TestArrivalLogDatesSlotsAcrossARevertAndStaysBounded(t *testing.T) {
 	record(time.Second+arrivalResolution/2, 5, 3)
 	record(2*time.Second, 6, 1)
 	require.Equal(t, []time.Duration{0, 0, time.Second, time.Second, 2 * time.Second, time.Hour},
-		[]time.Duration{getArrival(1, 9), getArrival(5, 0), getArrival(5, 1), getArrival(5, 2), getArrival(6, 0), getArrival(6, 1)})
+		[]time.Duration{
+			getArrival(1, 9), getArrival(5, 0), getArrival(5, 1), getArrival(5, 2), getArrival(6, 0), getArrival(6, 1),
+		})
 
 	log.forgetFrom(chain.Slot{Block: 5, Index: 2})
 	record(3*time.Second, 6, 1)

@@ -44,7 +44,8 @@ func (c *cluster) writeBalancerConfig(t *testing.T, name string, port int) (path
 		metrics, err := url.Parse(gateway.MetricsURL)
 		require.NoError(t, err)
 		example, actual := fmt.Sprintf("10.0.2.%d:8545", index+1), strings.TrimPrefix(gateway.RPCURL, "http://")
-		replacements = append(replacements, example+" check port 7601", actual+" check port "+metrics.Port(), example, actual)
+		replacements = append(replacements, example+" check port 7601", actual+" check port "+metrics.Port())
+		replacements = append(replacements, example, actual)
 	}
 	replaced := strings.NewReplacer(replacements...).Replace(string(contents))
 	require.NotRegexp(t, `10\.0\.|\b8545\b`, replaced)
@@ -163,8 +164,10 @@ func (c *cluster) testStaleGateway(t *testing.T, balancers map[string]string) {
 	for name, balancerURL := range balancers {
 		for range 4 * balancedGatewayCount {
 			response := postCall(t, balancerURL, "eth_blockNumber")
-			require.True(t, response.Get("result").Exists() && !response.Get("stale").Exists(), "%s: %s", name, response.Raw)
-			dialEndpoint(t, "ws"+strings.TrimPrefix(balancerURL, "http")).call("eth_getBalance", c.genesis.FeeAccount, "latest")
+			isFresh := response.Get("result").Exists() && !response.Get("stale").Exists()
+			require.True(t, isFresh, "%s: %s", name, response.Raw)
+			socket := dialEndpoint(t, "ws"+strings.TrimPrefix(balancerURL, "http"))
+			socket.call("eth_getBalance", c.genesis.FeeAccount, "latest")
 		}
 	}
 }
@@ -180,7 +183,8 @@ func (c *cluster) testBalancersWithOneProducerLeft(t *testing.T, balancers map[s
 		require.True(t, postCall(t, balancerURL, "eth_blockNumber").Get("stale").Bool(), name)
 		dialEndpoint(t, balancerURL+"/provisional").call("eth_getBalance", c.genesis.FeeAccount, "latest")
 		payment := c.signPayment(c.takeWallet(), 0, nil)
-		data := dialEndpoint(t, balancerURL).requireRefusal(jsonrpc.CodeOutcomeUnknown, "/provisional", send, payment.raw)
+		balancer := dialEndpoint(t, balancerURL)
+		data := balancer.requireRefusal(jsonrpc.CodeOutcomeUnknown, "/provisional", send, payment.raw)
 		require.Equal(t, payment.hash.Hex(), data, name)
 	}
 }

@@ -20,7 +20,8 @@ func runNode(t *testing.T, arguments ...string) string {
 }
 
 func (c *cluster) testSeparatePurchases(t *testing.T) {
-	t.Log(runNode(t, "build/purchases.js", c.rpcURL, c.formatPrivateKey(c.takeWallet()), c.formatPrivateKey(c.takeWallet())))
+	ethersKey, viemKey := c.formatPrivateKey(c.takeWallet()), c.formatPrivateKey(c.takeWallet())
+	t.Log(runNode(t, "build/purchases.js", c.rpcURL, ethersKey, viemKey))
 }
 
 // testCopiesAtAllGateways sends each payment to all nodes at the same moment.

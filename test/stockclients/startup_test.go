@@ -37,5 +37,6 @@ func (c *cluster) testStartingGateway(t *testing.T) {
 	c.Fault("kill", name)
 	c.Fault("cut", name, "producers,brokers")
 	c.Fault("start", name)
-	dialEndpoint(t, c.GetNode(name).RPCURL).requireRefusal(jsonrpc.CodeUnavailable, "try another node", "eth_blockNumber")
+	gateway = dialEndpoint(t, c.GetNode(name).RPCURL)
+	gateway.requireRefusal(jsonrpc.CodeUnavailable, "try another node", "eth_blockNumber")
 }

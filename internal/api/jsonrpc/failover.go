@@ -119,7 +119,8 @@ func (c *Call) applyFailover(failure *Error) *Error {
 		}
 		return &Error{
 			Code: CodeOutcomeUnknown, Data: data,
-			Message: failure.Message + "; the load balancer may have given a payment to another node, so send the same bytes again",
+			Message: failure.Message + "; the load balancer may have given a payment to another node, " +
+				"so send the same bytes again",
 		}
 	}
 	return failure

@@ -14,8 +14,8 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/network/connlimit"
 )
 
-// hasHeaderToken reports whether any line of a header lists token. It reads the raw lines, because the HTTP server keeps
-// only one of several Connection lines.
+// hasHeaderToken reports whether any line of a header lists token. It reads the raw lines, because the HTTP server
+// keeps only one of several Connection lines.
 func hasHeaderToken(header *fasthttp.RequestHeader, name, token string) bool {
 	for lineName, value := range header.AllInOrder() {
 		if !bytes.EqualFold(lineName, []byte(name)) {
@@ -30,7 +30,7 @@ func hasHeaderToken(header *fasthttp.RequestHeader, name, token string) bool {
 	return false
 }
 
-// normalizeHandshake returns the request in the one form that ws.Upgrader accepts. That still checks the key and the versions.
+// normalizeHandshake returns the request in the one form that ws.Upgrader accepts. That checks the rest.
 func normalizeHandshake(header *fasthttp.RequestHeader) []byte {
 	handshake := fmt.Appendf(nil, "GET / %s\r\nHost: node\r\nUpgrade: websocket\r\n", header.Protocol())
 	if hasHeaderToken(header, fasthttp.HeaderConnection, "upgrade") {

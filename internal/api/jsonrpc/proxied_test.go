@@ -15,8 +15,14 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+type rawResponse struct {
+	StatusCode int
+	Header     http.Header
+	Body       string
+}
+
 // sendRaw writes request with CRLF line ends, then suffix, and reads the first response that is not "100 Continue".
-func (s *testServer) sendRaw(t *testing.T, request string, suffix []byte) (*http.Response, *bufio.ReadWriter) {
+func (s *testServer) sendRaw(t *testing.T, request string, suffix []byte) (rawResponse, *bufio.ReadWriter) {
 	connection, err := net.Dial("tcp", s.address)
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = connection.Close() })
@@ -27,18 +33,23 @@ func (s *testServer) sendRaw(t *testing.T, request string, suffix []byte) (*http
 	for {
 		response, err := http.ReadResponse(reader, nil)
 		require.NoError(t, err)
+		contents, _ := io.ReadAll(response.Body) // A refusal may end in a reset.
+		_ = response.Body.Close()
 		if response.StatusCode != http.StatusContinue {
-			return response, bufio.NewReadWriter(reader, bufio.NewWriter(connection))
+			result := rawResponse{StatusCode: response.StatusCode, Header: response.Header, Body: string(contents)}
+			return result, bufio.NewReadWriter(reader, bufio.NewWriter(connection))
 		}
 	}
 }
 
-var largeHeaders = "Cookie: session=" + strings.Repeat("c", 30<<10) + "\nAuthorization: Bearer " + strings.Repeat("t", 30<<10) + "\n"
+var largeHeaders = "Cookie: session=" + strings.Repeat("c", 30<<10) + "\n" +
+	"Authorization: Bearer " + strings.Repeat("t", 30<<10) + "\n"
 
 func TestRequestsInTheFormsThatProxiesSend(t *testing.T) {
 	server := startTestServer(t, nil)
 	call := buildRequest("1", "echo", "7")
 	body := fmt.Sprintf("Content-Length: %d\n\n%s", len(call), call)
+	chunks := fmt.Sprintf("%x;a=b\n%s\n0\nX-Sum: 1\n\n", len(call), call)
 	for name, request := range map[string]string{
 		"large headers":   "POST / HTTP/1.1\nHost: node\n" + largeHeaders + body,
 		"many headers":    "POST / HTTP/1.1\nHost: node\n" + strings.Repeat("X-Trace: 1\n", 1000) + body,
@@ -50,19 +61,16 @@ func TestRequestsInTheFormsThatProxiesSend(t *testing.T) {
 		"underscore":      "POST / HTTP/1.1\nHost: upstream_name\nX_Request_Id: 1\nX-Empty:\n" + body,
 		"offer of h2c":    "POST / HTTP/1.1\nHost: node\nConnection: Upgrade, HTTP2-Settings\nUpgrade: h2c\n" + body,
 		"expectation":     "POST / HTTP/1.1\nHost: node\nExpect: 100-continue\n" + body,
-		"chunks":          fmt.Sprintf("POST / HTTP/1.1\nHost: node\nTransfer-Encoding: Chunked\n\n%x;a=b\n%s\n0\nX-Sum: 1\n\n", len(call), call),
+		"chunks":          "POST / HTTP/1.1\nHost: node\nTransfer-Encoding: Chunked\n\n" + chunks,
 	} {
 		t.Run(name, func(t *testing.T) {
 			response, _ := server.sendRaw(t, request, nil)
-			contents, err := io.ReadAll(response.Body)
-			require.NoError(t, err)
-			require.Contains(t, string(contents), `"result":7`)
+			require.Contains(t, response.Body, `"result":7`)
 		})
 	}
 	response, _ := server.sendRaw(t, "POST / HTTP/1.1\nHost: node\nCookie: "+strings.Repeat("c", 64<<10-30), nil)
-	contents, _ := io.ReadAll(response.Body)
 	require.Equal(t, http.StatusRequestHeaderFieldsTooLarge, response.StatusCode)
-	require.Contains(t, string(contents), "max_header_bytes is 65536")
+	require.Contains(t, response.Body, "max_header_bytes is 65536")
 }
 
 func TestValidFormsOfTheWebSocketHandshake(t *testing.T) {

@@ -113,7 +113,7 @@ func newInvalidInputError(format string, arguments ...any) error {
 	return jsonrpc.Errorf(jsonrpc.CodeInvalidInput, format, arguments...)
 }
 
-// estimateGas returns the exact gas of a transfer. As in go-ethereum, the fee counts only if a fee cap above 0 is given.
+// estimateGas returns the exact gas of a transfer. As in go-ethereum, the fee counts only with a fee cap above 0.
 func (a *api) estimateGas(call *jsonrpc.Call) ([]byte, error) {
 	arguments, err := parseCallParams(call)
 	if err != nil {
@@ -143,18 +143,21 @@ func (a *api) estimateGas(call *jsonrpc.Call) ([]byte, error) {
 	return appendQuantity(nil, "", gas), err
 }
 
-// checkTransfer returns the gas of a transfer, or the error that its send would get whatever the sender's account holds.
+// checkTransfer returns the gas of a transfer, or the error that its send would get from any account.
 func (a *api) checkTransfer(arguments *callArguments) (gas uint64, err error) {
 	feeCap, tip, baseFee := arguments.getFeeCap(), arguments.MaxPriorityFeePerGas.ToInt(), a.getOpenBaseFee()
 	switch {
 	case arguments.To == nil && len(arguments.Input) > 0:
 		err = errNoRecipient
 	case bool(arguments.AuthorizationList || arguments.BlobVersionedHashes):
-		err = newInvalidInputError("%v: the transaction has authorizationList or blobVersionedHashes", types.ErrTxTypeNotSupported)
+		err = newInvalidInputError("%v: the transaction has authorizationList or blobVersionedHashes",
+			types.ErrTxTypeNotSupported)
 	case len(arguments.Input) > chain.MaxPaymentBytes:
-		err = newInvalidInputError("%v: input of %d bytes, limit %d", chain.ErrOversizedData, len(arguments.Input), chain.MaxPaymentBytes)
+		err = newInvalidInputError("%v: input of %d bytes, limit %d",
+			chain.ErrOversizedData, len(arguments.Input), chain.MaxPaymentBytes)
 	case feeCap != nil && tip != nil && tip.Cmp(feeCap) > 0:
-		err = newInvalidInputError("%v: maxPriorityFeePerGas: %v, maxFeePerGas: %v", chain.ErrTipAboveFeeCap, tip, feeCap)
+		err = newInvalidInputError("%v: maxPriorityFeePerGas: %v, maxFeePerGas: %v",
+			chain.ErrTipAboveFeeCap, tip, feeCap)
 	case feeCap != nil && feeCap.IsUint64() && feeCap.Uint64() < baseFee && a.backend.GetFreshness().Final:
 		err = newInvalidInputError("%v", chain.NewFeeCapError(feeCap.Uint64(), baseFee))
 	}
@@ -177,14 +180,16 @@ func checkFunds(sender common.Address, balance *uint256.Int, cost *big.Int) erro
 	if balance.CmpBig(cost) >= 0 {
 		return nil
 	}
-	return newInvalidInputError("%v: address %s have %s want %v", ledger.ErrInsufficientFunds, sender, balance.Dec(), cost)
+	return newInvalidInputError("%v: address %s have %s want %v",
+		ledger.ErrInsufficientFunds, sender, balance.Dec(), cost)
 }
 
 // findInsufficientBalance returns the pending balance of sender if a barrier proves that it is below cost. An estimate
 // is never refused for a stale view, so without a prompt proof it returns nil. Its only error is jsonrpc.ErrNextStage.
 func (a *api) findInsufficientBalance(call *jsonrpc.Call, sender common.Address, cost *big.Int) (*uint256.Int, error) {
 	readInsufficientBalance := func(view *chainview.View) *uint256.Int {
-		if account, err := a.backend.GetAccount(sender, view.Head().Position()); err == nil && account.Balance.CmpBig(cost) < 0 {
+		account, err := a.backend.GetAccount(sender, view.Head().Position())
+		if err == nil && account.Balance.CmpBig(cost) < 0 {
 			return &account.Balance
 		}
 		return nil

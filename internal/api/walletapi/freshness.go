@@ -22,7 +22,7 @@ func (a *api) withStaleMark(read jsonrpc.Handler) jsonrpc.Handler {
 			return nil, err
 		}
 		if !wasFresh && a.backend.GetFreshness().Final {
-			// The result may be from the view before the quorum returned, or from the one for which the read has waited.
+			// The result may be from the view before the quorum returned, or from the one that the read waited for.
 			call.ReleaseComputeSlot()
 			result, err = read(call)
 		}

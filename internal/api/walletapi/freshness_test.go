@@ -54,7 +54,8 @@ func TestEveryResultOfAViewWithoutAQuorumIsMarkedStale(t *testing.T) {
 	for _, freshness := range []chainview.Freshness{chainfixture.Fresh, soloFreshness} {
 		node.SetFreshness(freshness)
 		for method, params := range calls {
-			_, response := node.post("/provisional", "["+formatCall(method, params)+","+formatCall("eth_chainId", "")+"]")
+			batch := "[" + formatCall(method, params) + "," + formatCall("eth_chainId", "") + "]"
+			_, response := node.post("/provisional", batch)
 			require.True(t, response.Get("0.result").Exists(), response.Raw)
 			require.Equal(t, !freshness.Final, response.Get("0.stale").Bool(), method)
 			require.False(t, response.Get("1.stale").Exists())
@@ -66,7 +67,8 @@ func TestEveryResultOfAViewWithoutAQuorumIsMarkedStale(t *testing.T) {
 
 func TestOnlyAProxyGetsStatus503FromANodeThatCannotServe(t *testing.T) {
 	const direct, proxied = "Accept: */*", "X-Forwarded-For: 192.0.2.1"
-	const onStale, onCutOff, never = "Zanzibar-Failover: stale", "Zanzibar-Failover: cut-off", "Zanzibar-Failover: never"
+	const failover = "Zanzibar-Failover: "
+	const onStale, onCutOff, never = failover + "stale", failover + "cut-off", failover + "never"
 	node := startTestNode(t)
 	send := formatCall(methodSend, fmt.Sprintf(`"%#x"`, node.addPayment().Raw))
 	balance, height := formatCall("eth_getBalance", `"`+sender.Hex()+`"`), formatCall("eth_blockNumber", "")
@@ -103,7 +105,8 @@ func TestOnlyAProxyGetsStatus503FromANodeThatCannotServe(t *testing.T) {
 			node.answerNextSubmission(chainview.PaymentRecord{}, test.sendError)
 		}
 		status, response := node.post(test.path, test.body, test.header)
-		require.Equal(t, []int{test.status, test.code}, []int{status, int(response.Get("error.code").Int())}, "case %d: %s", index, response.Raw)
+		code := int(response.Get("error.code").Int())
+		require.Equal(t, []int{test.status, test.code}, []int{status, code}, "case %d: %s", index, response.Raw)
 	}
 }
 

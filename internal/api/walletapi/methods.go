@@ -52,7 +52,8 @@ func (a *api) registerMethods(server *jsonrpc.Server, version string) {
 	}
 	// ethers reads this nonce after a null receipt. Before it signs, it reads the pending one.
 	server.SetParamRule("eth_getTransactionCount", 1, "latest", access.RuleAddressPoll)
-	server.HandleBesidePayments("eth_blockNumber", access.RulePublicPoll, withReadErrors(a.withStaleMark(a.getBlockNumber)))
+	server.HandleBesidePayments("eth_blockNumber", access.RulePublicPoll,
+		withReadErrors(a.withStaleMark(a.getBlockNumber)))
 	for name, method := range map[string]method{
 		"eth_fillTransaction":                     {access.RuleAddress, a.fillTransaction},
 		"eth_feeHistory":                          {access.RulePublic, a.getFeeHistory},

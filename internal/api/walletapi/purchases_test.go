@@ -32,7 +32,8 @@ func TestRepeatIsNoPlainSuccessWhileItMayBeAnotherPurchase(t *testing.T) {
 	node := startTestNode(t)
 	payment := node.addPayment()
 	raw := hexutil.Bytes(payment.Raw)
-	record := chainview.PaymentRecord{Status: chainview.StatusPreconfirmed, Payment: payment, Slot: chain.Slot{Block: 1}}
+	record := chainview.PaymentRecord{Status: chainview.StatusPreconfirmed, Payment: payment}
+	record.Slot = chain.Slot{Block: 1}
 	_, receipt, err := node.send(node.defaultClient, record, nil, methodSendSync, raw)
 	require.NoError(t, err)
 	require.False(t, receipt.Get("duplicate").Exists())
@@ -75,20 +76,24 @@ func buildTransfer(keysAndValues ...any) map[string]any {
 
 func TestEstimateAndFillRefuseWhatTheSendWouldRefuse(t *testing.T) {
 	node, baseFee := startFundedNode(t)
+	requireRefusal := func(message, method string, keysAndValues ...any) {
+		t.Helper()
+		node.requireCallError(jsonrpc.CodeInvalidInput, message, method, buildTransfer(keysAndValues...))
+	}
 	for _, method := range []string{"eth_estimateGas", "eth_fillTransaction"} {
 		for _, key := range []string{"gasPrice", "maxFeePerGas"} {
 			// Only the base fee is charged.
 			node.call(method, buildTransfer("value", "0x5", key, 3*baseFee))
-			node.requireCallError(jsonrpc.CodeInvalidInput, "insufficient funds", method, buildTransfer("value", "0x6", key, baseFee))
-			node.requireCallError(jsonrpc.CodeInvalidInput, "insufficient funds", method, buildTransfer("data", "0x01", key, baseFee))
-			node.requireCallError(jsonrpc.CodeInvalidInput, "less than block base fee", method, buildTransfer(key, baseFee-1))
+			requireRefusal("insufficient funds", method, "value", "0x6", key, baseFee)
+			requireRefusal("insufficient funds", method, "data", "0x01", key, baseFee)
+			requireRefusal("less than block base fee", method, key, baseFee-1)
 		}
 		transfer := buildTransfer("maxFeePerGas", baseFee, "maxPriorityFeePerGas", baseFee+1)
 		node.requireCallError(jsonrpc.CodeInvalidInput, "higher than max fee per gas", method, transfer)
 	}
 	node.call("eth_estimateGas", buildTransfer("value", "0x6"))
 	node.call("eth_estimateGas", buildTransfer("value", "0x6", "gasPrice", "0x0"))
-	node.requireCallError(jsonrpc.CodeInvalidInput, "insufficient funds", "eth_fillTransaction", buildTransfer("value", "0x6"))
+	requireRefusal("insufficient funds", "eth_fillTransaction", "value", "0x6")
 }
 
 func TestFillReturnsATransactionThatOnlyLacksItsSignature(t *testing.T) {
@@ -115,7 +120,8 @@ func TestFillReturnsATransactionThatOnlyLacksItsSignature(t *testing.T) {
 	require.NotEqual(t, fill("type", "0x0").Hash(), fill("type", "0x0").Hash())
 
 	given := fill("nonce", "0x9", "gas", "0x6000", "maxFeePerGas", baseFee)
-	require.Equal(t, []uint64{9, 0x6000, uint64(baseFee)}, []uint64{given.Nonce(), given.Gas(), given.GasFeeCap().Uint64()})
+	require.Equal(t, []uint64{9, 0x6000, uint64(baseFee)},
+		[]uint64{given.Nonce(), given.Gas(), given.GasFeeCap().Uint64()})
 	require.NotEqualValues(t, filledTipMarker, given.GasTipCap().Uint64()&tipMarkerMask)
 	require.EqualValues(t, types.LegacyTxType, fill("gasPrice", baseFee).Type())
 	require.EqualValues(t, types.AccessListTxType, fill("gasPrice", baseFee, "accessList", []any{}).Type())

@@ -19,8 +19,8 @@ const (
 	acceptTimeout      = 8 * time.Second
 	defaultSyncTimeout = 5 * time.Second
 	maxSyncTimeout     = 30 * time.Second
-	// repeatWindow is how long after a payment the same bytes may be another purchase. ethers signs with a nonce and fees
-	// that it has cached for up to 250 ms, and the rest is slack. It is a client's time, so it does not scale.
+	// repeatWindow is how long after a payment the same bytes may be another purchase. ethers signs with a nonce and
+	// fees that it has cached for up to 250 ms, and the rest is slack. It is a client's time, so it does not scale.
 	repeatWindow = time.Second
 )
 
@@ -126,7 +126,7 @@ func (s *sendCall) finish(record chainview.PaymentRecord, err error) {
 	}
 }
 
-// mayBeSeparatePurchase reports whether a client may have signed the bytes of an earlier payment again, instead of resending them.
+// mayBeSeparatePurchase reports whether a client may have signed an earlier payment's bytes anew, not resent them.
 func (s *sendCall) mayBeSeparatePurchase(record *chainview.PaymentRecord) bool {
 	if !record.IsRepeat || hasFilledTip(s.submission.Payment) {
 		return false

@@ -20,7 +20,8 @@ func (b *backend) waitUntilServing(ctx context.Context, hasProducerLink func() b
 		if hasProducerLink() && (!f.isRunning.Load() || freshness.Behind) {
 			loadingAt = now
 		}
-		if freshness.Provisional && !freshness.Behind || now-loadingAt >= f.Genesis.Scale(chainview.BriefOutageDuration) {
+		isServing := freshness.Provisional && !freshness.Behind
+		if isServing || now-loadingAt >= f.Genesis.Scale(chainview.BriefOutageDuration) {
 			return true
 		}
 		if ctxtime.Sleep(ctx, startupPollPeriod) != nil {

@@ -25,7 +25,10 @@ function createPayer(key: Hex, index: number): Pay {
     (to) => wallet.sendTransaction({ to, value: 1n }),
     (to) => client.sendTransaction({ chain: null, to, value: 1n }),
     async (to) => (await wallet.sendTransaction({ to, value: 1n })).wait(),
-    async (to) => client.waitForTransactionReceipt({ hash: await client.sendTransaction({ chain: null, to, value: 1n }) }),
+    async (to) => {
+      const hash = await client.sendTransaction({ chain: null, to, value: 1n });
+      return client.waitForTransactionReceipt({ hash });
+    },
   ];
   return payers[index % payers.length];
 }

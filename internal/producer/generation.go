@@ -30,7 +30,7 @@ func (s *Stored) Summarize() (StoredSummary, error) {
 
 // BuildRecoveredState returns the state record with which a stopped producer joins a new generation, after a loss of
 // most disks. accepted is the tip that the generation keeps, or the zero position if this producer does not hold it.
-// final is the newest final seal, without which the producer does not vote. Both may be lower than the stored ones.
+// final is the newest final seal, which the caller must store on this disk. Both may be lower than the stored ones.
 //
 // The record has no recovery flag, and promises the first epoch of generation, so no evidence of an earlier vote sets
 // the flag again. The producer votes only after all others have answered it, and adopts the greatest of their tips.

@@ -44,13 +44,8 @@ func (m *Machine) isUp() bool { return m.hasChain() && !m.startup.isNewChain && 
 // hasChain reports whether the producer may seal alone. A disk that was known to be lost at the start first needs a
 // chain from somebody. Learning of a loss later changes nothing, or it would restart the watchdog while it runs.
 func (m *Machine) hasChain() bool {
-	if m.head.Sequence > 0 {
-		return true
-	}
-	current := m.acceptor.Current()
-	isLost := m.startup.hadRecoveryFlag && current.NeedsRecovery
-	isNewInGeneration := current.IsAtGenerationStart() && m.IsBehind()
-	return !isLost && !isNewInGeneration
+	isLost := m.startup.hadRecoveryFlag && m.acceptor.Current().NeedsRecovery
+	return !isLost || m.head.Sequence > 0
 }
 
 // mustSealNewHeight reports whether this follower seals past the greatest height, because all recent seals have

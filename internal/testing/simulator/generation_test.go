@@ -11,8 +11,8 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 )
 
-// beginGenerationAfterTwoLosses stops all producers, wipes two, and gives each the state record of a new generation.
-// The survivor has finalized all that was committed. No producer runs afterwards.
+// beginGenerationAfterTwoLosses stops all producers, wipes two, and gives each the final blocks and the state
+// record of a new generation. The survivor has finalized all that was committed.
 func beginGenerationAfterTwoLosses(s scenario) (survivor, second, third *node, generation uint64) {
 	s.t.Helper()
 	survivor, second, third = s.listByRole()
@@ -35,6 +35,7 @@ func beginGenerationAfterTwoLosses(s scenario) (survivor, second, third *node, g
 		state, err := (&producer.Stored{State: n.disk.state}).BuildRecoveredState(generation, accepted, status.Final)
 		require.NoError(s.t, err)
 		n.disk.state, n.disk.needsRecovery, n.disk.isLost = state, false, false
+		n.disk.archivedHeight = status.Final.Block
 	}
 	s.clients.isStopped = false
 	return survivor, second, third, generation

@@ -18,14 +18,14 @@ A wrong guess: the first version computed N − Q + 1 literally, which is 0 for 
 
 ## The parts
 
-`acceptor`, `recovery`, `election`, `leadership`, `forkchoice`, `tracker`, `catchup`, `wallclock` and `timing` are packages, because a file is no boundary. None imports the machine.
-The machine keeps what combines them with the tree, the ledger and the pacer: the head, the actions at a deadline, and the owner's queries. It still has 110 methods, most of them a few lines.
+`acceptor`, `recovery`, `election`, `leadership`, `finality`, `forkchoice`, `tracker`, `catchup`, `wallclock` and `timing` are packages, because a file is no boundary. None imports the machine.
+The machine keeps what combines them with the tree, the ledger and the pacer: the head, the actions at a deadline, and the owner's queries. It still has 108 methods, of which 57 are the owner's interface.
 A type for the deadline was not built. Its state is in `watchdog` and `pacer` already, and what remains reads six other parts.
 
 The condition for voting had 17 terms, and its last raised the disk version. It is now three named clauses without an effect, and the version is taken in a statement of its own.
 `SoloTimeout` became `PromiseTimeout`, `StepDownGrace`, `LeaseGrace`, `HandoverTimeout` and `YieldDuration`. Two of its six uses were the same wait, seen from both sides of a handover.
 
-**Behaviour.** `simulate` prints a digest of the time and order of all events. It was equal before and after the split (800 seeds), and before and after the same change in the gateways and brokers (400 seeds).
+**Behaviour.** `simulate` prints a digest of the time and order of all events. It was equal before and after the split (800 seeds, and 300 for `finality`), and before and after the same change in the gateways and brokers (400 seeds).
 One rule is new, and changed no event in those seeds: a vote counts only while no newer disk of its sender is known.
 
 ## Assertions

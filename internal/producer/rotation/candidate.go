@@ -9,7 +9,9 @@ import (
 )
 
 // getKnownEpoch returns the greatest epoch of an entry that the producer holds or knows to be committed.
-func (m *Machine) getKnownEpoch() uint64 { return max(m.known.Committed.Epoch, m.tree.Best().Epoch) }
+func (m *Machine) getKnownEpoch() uint64 {
+	return max(m.finality.Committed().Epoch, m.tree.Best().Epoch)
+}
 
 // deferToBetterLeader makes a producer without a live leader step back for a solo leader, or for a faster disk.
 func (m *Machine) deferToBetterLeader(now monotime.Time) {
@@ -83,7 +85,7 @@ func (m *Machine) tryOpen(now monotime.Time) (action Action, isElected bool) {
 	}
 	promises, hasQuorum := m.election.CollectPromises(now, func(best chain.Position) bool {
 		isHeld := best == m.acceptor.Accepted() || !m.tree.Lacks(best)
-		return isHeld && m.known.Final.Block <= m.tree.Final().Block
+		return isHeld && m.finality.Final().Block <= m.tree.Final().Block
 	})
 	if !hasQuorum {
 		return Action{}, false

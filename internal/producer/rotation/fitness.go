@@ -27,8 +27,8 @@ func (l *replicationLag) measure(now monotime.Time, committed, stored chain.Posi
 // The owner calls it before Step.
 func (m *Machine) ObserveDelay(now monotime.Time, delay time.Duration) {
 	observation := fitness.Observation{Delay: delay, IsLeading: m.Role() != RoleFollower}
-	lag := m.lag.measure(now, m.known.Committed, m.acceptor.Durable().Accepted)
-	if leader := m.peers.Get(m.members.GetEpochOwner(m.known.Committed.Epoch)); leader != nil && m.IsVoter() {
+	lag := m.lag.measure(now, m.finality.Committed(), m.acceptor.Durable().Accepted)
+	if leader := m.peers.Get(m.members.GetEpochOwner(m.finality.Committed().Epoch)); leader != nil && m.IsVoter() {
 		// Another follower may report a commit before the entry has crossed a slow link, which the succession judges.
 		observation.Delay = max(delay, lag-m.peers.Detector.EstimateTransit(&leader.Link))
 	}

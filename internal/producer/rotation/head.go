@@ -1,7 +1,6 @@
 package rotation
 
 import (
-	"github.com/zamora-pay/zanzibar/internal/base/invariant"
 	"github.com/zamora-pay/zanzibar/internal/base/monotime"
 	"github.com/zamora-pay/zanzibar/internal/producer/rotation/forkchoice"
 	"github.com/zamora-pay/zanzibar/internal/producer/rotation/tracker"
@@ -48,7 +47,7 @@ func (m *Machine) followHead(now monotime.Time, hasLiveLeader bool) {
 		m.setHead(now, best)
 	}
 	// A working quorum has issued preconfirmations, which an older solo chain must not void.
-	committed := m.tree.Get(m.known.Committed.Hash)
+	committed := m.tree.Get(m.finality.Committed().Hash)
 	if committed != nil && committed.Epoch == best.Epoch && committed.Count > 0 {
 		m.soloTips.DropLacking(committed.Position())
 	}
@@ -56,7 +55,7 @@ func (m *Machine) followHead(now monotime.Time, hasLiveLeader bool) {
 
 // ObservePositions records a committed and a final position that a producer has vouched for.
 func (m *Machine) ObservePositions(committed, final chain.Position) {
-	m.known.Observe(committed, final)
+	m.finality.Observe(committed, final)
 	// An entry commits only once it is on the disk of its epoch's owner.
 	if !m.IsVoter() && !committed.IsZero() && m.members.GetEpochOwner(committed.Epoch) == m.index {
 		m.recovery.ObserveSentVotes(Votes{Accepted: committed})
@@ -64,45 +63,15 @@ func (m *Machine) ObservePositions(committed, final chain.Position) {
 }
 
 // ObserveFinalSeal records a seal of the tree that came from an archive, which holds only final blocks.
-func (m *Machine) ObserveFinalSeal(seal *chain.Entry) {
-	m.downloadedFinal = seal
-	m.ObservePositions(chain.Position{}, seal.Position())
-}
+func (m *Machine) ObserveFinalSeal(seal *chain.Entry) { m.finality.ObserveArchivedSeal(seal) }
 
-// ObserveGatewayFinal records the final seal of the embedded gateway, which shows no chain without it. A head that
-// lacks that seal moves to it, even if KnownFinal is a later one that no node in reach supplies.
+// ObserveGatewayFinal records the final seal of the embedded gateway. A head that lacks that seal moves to it.
 func (m *Machine) ObserveGatewayFinal(final chain.Position) {
-	m.ObservePositions(chain.Position{}, final)
-	seal := m.tree.Get(final.Hash)
-	if !m.isNewSeal(seal) || m.tree.Contains(m.head, final) {
-		return
-	}
-	// A final block of an earlier generation may be lost, and so conflict with a vote in the newest one.
-	if chain.GetGeneration(seal.Epoch) == m.known.GetGeneration() {
-		m.ObserveFinalSeal(seal)
-	}
+	m.finality.ObserveShownFinal(final, m.head)
 }
 
 // GetNewFinal returns the newest final seal that the tree holds and has not finalized, or nil.
-func (m *Machine) GetNewFinal() *chain.Entry {
-	if committed := m.tree.Get(m.known.Committed.Hash); committed != nil {
-		if seal := m.tree.GetLastSeal(committed); seal != nil {
-			m.ObservePositions(m.known.Committed, seal.Position())
-		}
-	}
-	if seal := m.tree.Get(m.known.Final.Hash); m.isNewSeal(seal) {
-		return seal
-	}
-	if m.isNewSeal(m.downloadedFinal) && m.tree.Get(m.downloadedFinal.Hash) != nil {
-		return m.downloadedFinal
-	}
-	return nil
-}
-
-// isNewSeal reports whether entry, which may be nil, seals a block after the final one.
-func (m *Machine) isNewSeal(entry *chain.Entry) bool {
-	return entry != nil && entry.Kind == chain.KindSeal && entry.Block > m.tree.Final().Block
-}
+func (m *Machine) GetNewFinal() *chain.Entry { return m.finality.FindNewFinal() }
 
 // FollowFinal must precede a move of the owner's ledger toward seal, a final seal of the tree that it has not applied.
 func (m *Machine) FollowFinal(now monotime.Time, seal *chain.Entry) {
@@ -112,18 +81,8 @@ func (m *Machine) FollowFinal(now monotime.Time, seal *chain.Entry) {
 	}
 }
 
-// CheckFinalizable must precede each Tree.Finalize. It panics unless seal extends the final chain, and is in the chain
-// of a seal that is known to be final.
-func (m *Machine) CheckFinalizable(seal *chain.Entry) {
-	isKnownFinal := false
-	for _, final := range [...]*chain.Entry{m.tree.Get(m.known.Final.Hash), m.downloadedFinal} {
-		isKnownFinal = isKnownFinal || (final != nil && m.tree.Contains(final, seal.Position()))
-	}
-	if !isKnownFinal || !m.isNewSeal(seal) || !m.tree.Contains(seal, m.tree.Final().Position()) {
-		invariant.Fail("producer %d finalizes %s of kind %v after %s, and knows %s to be final",
-			m.index, seal.Position(), seal.Kind, m.tree.Final().Position(), m.known.Final)
-	}
-}
+// CheckFinalizable must precede each Tree.Finalize. It panics unless seal may be finalized.
+func (m *Machine) CheckFinalizable(seal *chain.Entry) { m.finality.CheckFinalizable(seal) }
 
 // HandleFinalized must follow each Tree.Finalize.
 func (m *Machine) HandleFinalized(now monotime.Time) {
@@ -135,7 +94,7 @@ func (m *Machine) HandleFinalized(now monotime.Time) {
 
 // IsBehind reports whether the producer knows of a final block that it lacks.
 // Nothing that it sequences can then become final.
-func (m *Machine) IsBehind() bool { return m.tree.Lacks(m.known.Final) }
+func (m *Machine) IsBehind() bool { return m.finality.IsBehind() }
 
 // HandleCheckProgress counts an entry of block that waits for its authentication as a delivery by the log.
 func (m *Machine) HandleCheckProgress(now monotime.Time, block uint64) {
@@ -143,7 +102,7 @@ func (m *Machine) HandleCheckProgress(now monotime.Time, block uint64) {
 }
 
 func (m *Machine) isCopying(now monotime.Time) bool {
-	return m.catchUp.IsCopying(now, m.head.Block, m.known.Final)
+	return m.catchUp.IsCopying(now, m.head.Block, m.finality.Final())
 }
 
 // ObserveWallClocks records this producer's wall clock and that of the log, which may be 0, in Unix seconds.

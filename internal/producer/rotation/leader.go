@@ -55,7 +55,7 @@ func (m *Machine) isLeaseExpired(now monotime.Time) bool {
 
 // IsLive reports whether this producer is a quorum leader with a committed open and the recent acks of a quorum.
 func (m *Machine) IsLive(now monotime.Time) bool {
-	return m.hasRecentQuorumAck(now) && m.known.Committed.Epoch == m.acceptor.Promised()
+	return m.hasRecentQuorumAck(now) && m.finality.Committed().Epoch == m.acceptor.Promised()
 }
 
 // RequestBarrier returns the round that IsConfirmed needs for a request that has just arrived.
@@ -103,7 +103,7 @@ func (m *Machine) handOverAtTurnEnd(now monotime.Time) {
 }
 
 func (m *Machine) handOver(now monotime.Time, successor *tracker.Peer, reason string) {
-	m.enterGeneration(m.election.HandOver(now, successor.Index, m.getKnownEpoch(), reason))
+	m.finality.RecordVote(m.election.HandOver(now, successor.Index, m.getKnownEpoch(), reason))
 }
 
 func (m *Machine) getLeaderTip() election.Tip {

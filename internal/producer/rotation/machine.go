@@ -5,13 +5,14 @@
 // A producer that reaches no quorum leads a solo epoch, which changes neither its promise nor its accepted tip, and
 // whose blocks become final when a later quorum epoch builds on them.
 //
-// Machine connects parts that each hold their own state and are tested alone. Safety rests on the first five, and
+// Machine connects parts that each hold their own state and are tested alone. Safety rests on the first six, and
 // depends on no clock and not on the log:
 //
 //	acceptor    the votes, and which of them are on disk
 //	recovery    when a starting producer may vote
 //	election    who proposes, who is promised, and who succeeds a leader
 //	leadership  what a quorum has committed, confirmed and heard
+//	finality    which seal may be finalized
 //	forkchoice  the chain that a new epoch builds on
 //	tracker     each peer's status, and whether its votes count
 //	catchup     whether entries are still arriving
@@ -34,6 +35,7 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/producer/rotation/acceptor"
 	"github.com/zamora-pay/zanzibar/internal/producer/rotation/catchup"
 	"github.com/zamora-pay/zanzibar/internal/producer/rotation/election"
+	"github.com/zamora-pay/zanzibar/internal/producer/rotation/finality"
 	"github.com/zamora-pay/zanzibar/internal/producer/rotation/forkchoice"
 	"github.com/zamora-pay/zanzibar/internal/producer/rotation/leadership"
 	"github.com/zamora-pay/zanzibar/internal/producer/rotation/recovery"
@@ -125,6 +127,7 @@ type Machine struct {
 	commits    leadership.Commits
 	barrier    leadership.Barrier
 	lease      leadership.Lease
+	finality   finality.Tracker
 	soloTips   forkchoice.SoloTips
 	catchUp    catchup.Monitor
 	clocks     wallclock.Clocks
@@ -138,9 +141,6 @@ type Machine struct {
 	head, lastSeal *chain.Entry
 	// lastSealDeadline is the watchdog's deadline just before this producer wrote lastSeal, or 0 if it adopted it.
 	lastSealDeadline monotime.Time
-	known            chain.KnownPositions
-	// downloadedFinal is the seal of the newest block that came from an archive or the embedded gateway, or nil.
-	downloadedFinal *chain.Entry
 	// contestedBlock is the greatest result of findContestedBlock.
 	contestedBlock uint64
 	// yieldedAt is when the gate last returned gate.Yield.
@@ -163,6 +163,7 @@ func New(now monotime.Time, options Options) *Machine {
 		commits:  leadership.NewCommits(members, options.Index),
 		barrier:  leadership.NewBarrier(members, options.Index),
 		lease:    leadership.NewLease(members, options.Index),
+		finality: finality.New(options.Tree, options.StoredFinal, options.State.Promised),
 		soloTips: forkchoice.NewSoloTips(options.Tree),
 		watchdog: watchdog.New(now, options.Genesis, members.GetRank(options.Index)),
 		fitness:  fitness.New(now, timeouts.Interval),
@@ -181,10 +182,6 @@ func New(now monotime.Time, options Options) *Machine {
 }
 
 func (m *Machine) restoreChain(now monotime.Time, options *Options) {
-	m.known.Final = m.tree.Final().Position()
-	m.known.Observe(chain.Position{}, options.StoredFinal)
-	// What earlier generations finalized beyond this producer's disk is either in the present one, or given up.
-	m.known.EnterGeneration(options.State.Promised, m.known.Final)
 	for _, entry := range options.Entries {
 		m.soloTips.Record(entry)
 	}

@@ -124,9 +124,3 @@ func TestLostBlockDoesNotBecomeFinalInANewGeneration(t *testing.T) {
 		require.Nil(t, p.GetNewFinal(), name)
 	}
 }
-
-func TestFinalizationOfASealThatIsNotKnownToBeFinalPanics(t *testing.T) {
-	p := newRunningCluster().producers[2]
-	seal := p.receiveSoloChain(1)
-	require.Panics(t, func() { p.CheckFinalizable(seal) })
-}

@@ -17,10 +17,10 @@ func (m *Machine) Role() Role { return m.election.Role() }
 func (m *Machine) Head() *chain.Entry { return m.head }
 
 // Committed returns the newest position known to be committed.
-func (m *Machine) Committed() chain.Position { return m.known.Committed }
+func (m *Machine) Committed() chain.Position { return m.finality.Committed() }
 
 // KnownFinal returns the newest seal known to be final, which the tree may lack.
-func (m *Machine) KnownFinal() chain.Position { return m.known.Final }
+func (m *Machine) KnownFinal() chain.Position { return m.finality.Final() }
 
 // Incarnation returns the random number of this start.
 func (m *Machine) Incarnation() uint64 { return m.incarnation }

@@ -140,8 +140,8 @@ func (m *Machine) fillElection(now monotime.Time, status *wire.PeerStatus) {
 
 func (m *Machine) fillProgress(now monotime.Time, status *wire.PeerStatus) {
 	status.Head = m.head.Position()
-	status.Committed = m.known.Committed
-	status.Final = m.known.Final
+	status.Committed = m.finality.Committed()
+	status.Final = m.finality.Final()
 	status.HeadSeal = m.lastSeal.Position()
 	status.SealAge = monotime.ToMicroseconds(m.GetSealAge(now))
 	status.IsSealTimed = m.pacer.IsTimed()
@@ -161,8 +161,8 @@ func (m *Machine) FillHeartbeat(now monotime.Time, heartbeat *wire.Heartbeat) {
 	heartbeat.Takeover = m.election.Takeover()
 	heartbeat.Tip = m.head.Position()
 	heartbeat.TipIsSeal = m.head.Kind == chain.KindSeal
-	heartbeat.Committed = m.known.Committed
-	heartbeat.Final = m.known.Final
+	heartbeat.Committed = m.finality.Committed()
+	heartbeat.Final = m.finality.Final()
 	sealed, unstoredCount := m.getShownSeal(now)
 	heartbeat.Sealed = sealed.Position()
 	heartbeat.UnstoredCount = unstoredCount

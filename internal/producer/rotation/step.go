@@ -75,7 +75,7 @@ func (m *Machine) Step(now monotime.Time, diskLatency time.Duration, evidence *L
 		m.stepRecovery(now)
 	}
 	if m.IsVoter() && !m.startup.isListening(now) {
-		m.enterGeneration(m.election.AnswerProposals(now, m.isCopying(now)))
+		m.finality.RecordVote(m.election.AnswerProposals(now, m.isCopying(now)))
 	}
 	if m.Role() == RoleLeader {
 		action := m.stepLeader(now, evidence)
@@ -152,7 +152,7 @@ func (m *Machine) updateStartup(now monotime.Time) {
 	if m.startup.isNewChain {
 		// The first block is timed from the end of the wait.
 		m.pacer.SetAssumedTime(now)
-		m.startup.updateNewChain(now, m.tree.Best().Sequence > 0 || m.head.Sequence > 0 || m.known.Final.Block > 0)
+		m.startup.updateNewChain(now, m.tree.Best().Sequence > 0 || m.head.Sequence > 0 || m.finality.Final().Block > 0)
 	}
 }
 

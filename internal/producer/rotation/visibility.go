@@ -35,7 +35,7 @@ func (m *Machine) HasLeaderlessSeal(now monotime.Time) bool {
 
 // GetProvisionalSeal returns the newest seal to show to clients if it is not final, or else the zero position.
 func (m *Machine) GetProvisionalSeal(now monotime.Time) chain.Position {
-	if seal, _ := m.getShownSeal(now); seal.Block > m.known.Final.Block {
+	if seal, _ := m.getShownSeal(now); seal.Block > m.finality.Final().Block {
 		return seal.Position()
 	}
 	return chain.Position{}

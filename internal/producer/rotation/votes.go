@@ -48,18 +48,12 @@ func (m *Machine) accept(entry *chain.Entry) {
 	}
 	m.election.LeaveEpochsBelow(m.steppedAt, entry.Epoch)
 	m.acceptor.Accept(entry)
-	m.enterGeneration(entry.Epoch)
-}
-
-// enterGeneration must follow each vote. A new generation may have opened without a lost final block of an earlier
-// one, so no such block may become final here from now on.
-func (m *Machine) enterGeneration(votedEpoch uint64) {
-	m.known.EnterGeneration(votedEpoch, m.tree.Final().Position())
+	m.finality.RecordVote(entry.Epoch)
 }
 
 // updateCommitted applies the commit rule to the epoch that this producer opened last.
 func (m *Machine) updateCommitted() {
-	m.known.Observe(m.commits.FindCommitted(m.acceptor.Durable().OwnTip), chain.Position{})
+	m.finality.Observe(m.commits.FindCommitted(m.acceptor.Durable().OwnTip), chain.Position{})
 }
 
 // NeedsWrite reports whether a vote or a change of State waits for the disk.

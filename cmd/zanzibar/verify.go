@@ -21,6 +21,7 @@ import (
 	"github.com/zamora-pay/zanzibar/client"
 	"github.com/zamora-pay/zanzibar/internal/base/strictjson"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/membership"
 	"github.com/zamora-pay/zanzibar/internal/protocol/proof"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 	"github.com/zamora-pay/zanzibar/internal/tools/audit"
@@ -155,7 +156,12 @@ func printValidProof(output io.Writer, paymentProof *proof.PaymentProof) {
 			signers = append(signers, wire.Producer(uint8(signature.Producer)).String())
 		}
 	} else {
-		signers = append(signers, wire.Producer(chain.GetEpochOwner(uint64(paymentProof.Preconfirmation.Promise.Epoch))).String())
+		// A proof that names no producer is of a chain with three.
+		producer := membership.MustNew(3).GetEpochOwner(uint64(paymentProof.Preconfirmation.Promise.Epoch))
+		if named := paymentProof.Preconfirmation.Producer; named.IsSet {
+			producer = uint8(named.Index)
+		}
+		signers = append(signers, wire.Producer(producer).String())
 		for _, ack := range paymentProof.Preconfirmation.BrokerAcks {
 			signers = append(signers, wire.Broker(uint8(ack.Broker)).String())
 		}

@@ -10,4 +10,6 @@
 **Wrong guess.** That was not all. With only this, 1 of 2,422 payments in 12 restarts still failed, with "the node is shutting down": an HTTP request that was on its way when the stop began.
 Such a request is now served. It is the last of its connection, so the stop still ends. No payment then failed in 30 restarts.
 
+The first version also opened the port at the leader's first answer, one round trip before a quorum vouches for the view. The test showed that over links of 40 ms.
+
 **Tests.** `TestStockClients/starting_gateway` and `TestShutdownServesAnHTTPRequestThatIsStillArriving`, which both failed before.

@@ -20,7 +20,9 @@ func (b *backend) waitUntilServing(ctx context.Context, hasProducerLink func() b
 		if hasProducerLink() && (!f.isRunning.Load() || freshness.Behind) {
 			loadingAt = now
 		}
-		isServing := freshness.Provisional && !freshness.Behind
+		// A quorum leader's first answer proves no more than a solo leader's, until its barrier follows.
+		proofs, _ := f.proofs.Get()
+		isServing := freshness.Final || freshness.Provisional && proofs.Pending.HasSoloSeal && !freshness.Behind
 		if isServing || now-loadingAt >= f.Genesis.Scale(chainview.BriefOutageDuration) {
 			return true
 		}

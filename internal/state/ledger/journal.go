@@ -211,6 +211,9 @@ func (l *Ledger) GetChanges(from, to Version) []Change {
 	}
 	changes := make([]Change, 0, to-from)
 	for position := uint64(from); position < uint64(to); position++ {
+		if (position-uint64(from))%prefetchCount == 0 {
+			l.loadJournaledRecords(position, min(position+prefetchCount, uint64(to)))
+		}
 		undo := l.journal.getElement(position)
 		if _, isRepeat := undo.findLinkTarget(0, position, uint64(from)); isRepeat || undo.subject == noticeSubject {
 			continue

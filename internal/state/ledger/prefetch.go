@@ -56,6 +56,18 @@ func (l *Ledger) loadNewestUndos(hints []accountHints) (sum uint32) {
 	return sum
 }
 
+// loadJournaledRecords loads the accounts of the undo records from first up to end.
+//
+//go:noinline
+func (l *Ledger) loadJournaledRecords(first, end uint64) (sum uint32) {
+	for position := first; position < end; position++ {
+		if undo := l.journal.getElement(position); undo.subject != noticeSubject {
+			sum += l.accounts.getRecord(undo.getAccountIndex()).newestUndo
+		}
+	}
+	return sum
+}
+
 // accountHints holds the likely indexes of the sender and the receiver of a payment. Any value is safe.
 type accountHints struct {
 	sender, receiver uint32

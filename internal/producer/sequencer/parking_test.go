@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/base/monotime"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
+	"github.com/zamora-pay/zanzibar/internal/testing/knownbug"
 )
 
 func newParkedRequest(origin wire.NodeID, sender byte, nonce uint64, raw []byte) *Request {
@@ -62,33 +64,51 @@ func (l *leader) signTransfer(nonce uint64) *chain.Payment {
 	return l.network.SignPayment(0, nonce, common.Address{1}, 1, nil)
 }
 
+// countExecutedRetries returns how many of one sender's payments execute in duration, if each is sent again alone after
+// a random backoff.
+func countExecutedRetries(seed uint64, paymentCount int, timeout, maxBackoff, duration time.Duration) (executedCount int) {
+	const stepDuration = 20 * time.Millisecond
+	l, random := newLeader(), rand.New(rand.NewPCG(seed, 0))
+	start, sendsByTime := l.now, map[monotime.Time][]*chain.Payment{}
+	scheduleSend := func(payment *chain.Payment, maxDelay time.Duration) {
+		sendAt := l.now + (1+time.Duration(random.Int64N(int64(maxDelay/stepDuration))))*stepDuration
+		sendsByTime[sendAt] = append(sendsByTime[sendAt], payment)
+	}
+	for nonce := range uint64(paymentCount) {
+		scheduleSend(l.signTransfer(nonce), timeout+maxBackoff)
+	}
+	for ; l.now < start+duration; l.now += stepDuration {
+		for _, payment := range sendsByTime[l.now] {
+			l.submitWithTimeout(payment, timeout, false)
+		}
+		for isBusy := true; isBusy; isBusy = l.CountQueued() > 0 {
+			executedCount += len(l.cutHashes())
+		}
+		for _, refused := range l.TakeRefused(l.now) {
+			scheduleSend(refused.Request.Payment, maxBackoff)
+		}
+	}
+	return executedCount
+}
+
 // The first calls are spread over more than one timeout, as after an overload, so the backlog is never complete by itself.
 func TestBacklogOfIndependentRetriesDrains(t *testing.T) {
-	const paymentCount, timeout, maxBackoff, stepDuration = 500, 4800 * time.Millisecond, 4 * time.Second, 20 * time.Millisecond
+	const paymentCount, timeout, maxBackoff = 500, 4800 * time.Millisecond, 4 * time.Second
 	for seed := range uint64(5) {
-		l, random := newLeader(), rand.New(rand.NewPCG(seed, 0))
-		start, sendsByTime := l.now, map[monotime.Time][]*chain.Payment{}
-		scheduleSend := func(payment *chain.Payment, maxDelay time.Duration) {
-			sendAt := l.now + (1+time.Duration(random.Int64N(int64(maxDelay/stepDuration))))*stepDuration
-			sendsByTime[sendAt] = append(sendsByTime[sendAt], payment)
-		}
-		for nonce := range uint64(paymentCount) {
-			scheduleSend(l.signTransfer(nonce), timeout+maxBackoff)
-		}
-		executedCount := 0
-		for ; l.now < start+maxBackoff+3*timeout; l.now += stepDuration {
-			for _, payment := range sendsByTime[l.now] {
-				l.submitWithTimeout(payment, timeout, false)
-			}
-			for isBusy := true; isBusy; isBusy = l.CountQueued() > 0 {
-				executedCount += len(l.cutHashes())
-			}
-			for _, refused := range l.TakeRefused(l.now) {
-				scheduleSend(refused.Request.Payment, maxBackoff)
-			}
-		}
-		require.Equal(t, paymentCount, executedCount, "seed %d", seed)
+		require.Equal(t, paymentCount, countExecutedRetries(seed, paymentCount, timeout, maxBackoff, maxBackoff+3*timeout), "seed %d", seed)
 	}
+}
+
+func TestBacklogDrainsWithABackoffAboveTheTimeout(t *testing.T) {
+	const paymentCount = 500
+	executedCount := countExecutedRetries(0, paymentCount, time.Second, 1500*time.Millisecond, 30*time.Second)
+	require.Positive(t, executedCount)
+	knownbug.ExpectFailure(t, "promise-43", func() error {
+		if executedCount < paymentCount {
+			return fmt.Errorf("%d of %d payments executed in 30 s", executedCount, paymentCount)
+		}
+		return nil
+	})
 }
 
 func TestTimeoutEvictsOnlyTheClientPaymentsOfAStalledQueue(t *testing.T) {

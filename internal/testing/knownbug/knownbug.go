@@ -1,4 +1,5 @@
-// Package knownbug marks a test as expected to fail because of a bug in the README's known issues.
+// Package knownbug marks a test as expected to fail because of a bug in docs/known-issues.md, or a limit of the
+// fault model in docs/guarantees.md.
 package knownbug
 
 // Reporter is the part of testing.TB that ExpectFailure uses.
@@ -16,5 +17,5 @@ func ExpectFailure(t Reporter, bugID string, check func() error) {
 		t.Logf("expected failure, known issue %s: %v", bugID, err)
 		return
 	}
-	t.Errorf("known issue %s did not occur: make this a regular test, and remove the issue from README.md", bugID)
+	t.Errorf("known issue %s did not occur: make this a regular test, and remove the issue from the docs", bugID)
 }

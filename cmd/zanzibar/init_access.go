@@ -28,18 +28,23 @@ func newSetAccessCommand(directory *string) *cobra.Command {
 			}
 			topology := deployment.Topology
 			topology.ReadAccess = access.Mode(arguments[0])
-			if command.Flags().Changed("origin") {
+			replacesOrigins := command.Flags().Changed("origin")
+			if replacesOrigins {
 				topology.AllowedOrigins = slices.Clone(origins)
 			}
-			if err := deployment.SetAccess(); err != nil {
+			keptFields, err := deployment.SetAccess(replacesOrigins)
+			if err != nil {
 				return err
 			}
 			fmt.Fprintf(command.OutOrStdout(), "The bundles now have read_access %q and allowed_origins %q.\n",
 				topology.ReadAccess, topology.AllowedOrigins)
+			for _, description := range keptFields {
+				fmt.Fprintf(command.OutOrStdout(), "But %s.\n", description)
+			}
 			return nil
 		},
 	}
 	command.Flags().StringSliceVar(&origins, "origin", nil,
-		"web `origin` whose pages may call the nodes, or * (repeatable; default: as in the topology)")
+		"web `origin` whose pages may call the nodes, or * (repeatable; default: the bundle's, or the topology's)")
 	return command
 }

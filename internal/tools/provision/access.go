@@ -1,16 +1,17 @@
 package provision
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 
 	"github.com/pelletier/go-toml/v2"
+	"github.com/pelletier/go-toml/v2/unstable"
 
 	"github.com/zamora-pay/zanzibar/internal/api/access"
 	"github.com/zamora-pay/zanzibar/internal/base/diskio"
@@ -25,9 +26,14 @@ const (
 	TokenKeysName = "token-keys.pem"
 )
 
-// accessFieldPattern matches the definitions of the fields that SetAccess writes. An array may span lines.
-var accessFieldPattern = regexp.MustCompile(
-	`(?m)^[ \t]*(read_access|token_keys_file)[ \t]*=.*\n?|^[ \t]*allowed_origins[ \t]*=(?s:.*?)\][ \t\r]*(#.*)?$\n?`)
+// accessFields are the fields of a node's configuration that SetAccess writes.
+type accessFields struct {
+	ReadAccess     access.Mode    `toml:"read_access"`
+	TokenKeysFile  string         `toml:"token_keys_file"`
+	AllowedOrigins access.Origins `toml:"allowed_origins,omitzero"`
+}
+
+var accessFieldNames = []string{"read_access", "token_keys_file", "allowed_origins"}
 
 // OpenTokenIssuer returns the issuer of the cluster in directory. The error is fs.ErrNotExist if it has no key.
 func OpenTokenIssuer(directory string) (*access.Issuer, error) {
@@ -88,52 +94,100 @@ func (c *Cluster) copyTokenKeys(bundle string) error {
 }
 
 // SetAccess writes the topology's ReadAccess and AllowedOrigins, and the cluster's public keys, into the bundles of
-// the gateways and producers. It edits the text of each configuration, which keeps the operator's fields and comments.
-func (d *Deployment) SetAccess() error {
+// the gateways and producers. It edits the text of each configuration, which keeps the operator's fields and comments,
+// and changes none unless all are valid. A bundle keeps its own token_keys_file, and its own allowed_origins unless
+// replacesOrigins is set. keptFields describes each such field.
+func (d *Deployment) SetAccess(replacesOrigins bool) (keptFields []string, _ error) {
 	if err := d.Topology.Validate(); err != nil {
-		return err
+		return nil, err
 	}
-	if err := d.EnsureTokenKeys(); err != nil {
-		return err
-	}
-	fields, err := toml.Marshal(struct {
-		ReadAccess     access.Mode    `toml:"read_access"`
-		TokenKeysFile  string         `toml:"token_keys_file"`
-		AllowedOrigins access.Origins `toml:"allowed_origins,omitempty"`
-	}{d.Topology.ReadAccess, TokenKeysName, d.Topology.AllowedOrigins})
-	if err != nil {
-		return err
-	}
+	configurations := map[string][]byte{}
 	for _, node := range d.Topology.ListNodes() {
 		if !node.Role.ServesWallets() {
 			continue
 		}
 		bundle := GetBundlePath(d.Directory, node)
+		path := filepath.Join(bundle, ConfigurationName)
+		remainder, own, err := cutAccessFields(path)
+		if err != nil {
+			return nil, fmt.Errorf("no bundle was changed, because %s is invalid: %w", path, err)
+		}
+		fields := accessFields{d.Topology.ReadAccess, TokenKeysName, d.Topology.AllowedOrigins}
+		if own.TokenKeysFile != "" && own.TokenKeysFile != TokenKeysName {
+			fields.TokenKeysFile = own.TokenKeysFile
+			keptFields = append(keptFields, fmt.Sprintf("%s keeps its token_keys_file %q", node, own.TokenKeysFile))
+		}
+		if !replacesOrigins && own.AllowedOrigins != nil && !slices.Equal(own.AllowedOrigins, fields.AllowedOrigins) {
+			fields.AllowedOrigins = own.AllowedOrigins
+			keptFields = append(keptFields, fmt.Sprintf("%s keeps its allowed_origins %q", node, own.AllowedOrigins))
+		}
+		encoded, err := toml.Marshal(fields)
+		if err != nil {
+			return nil, err
+		}
+		// No table has begun at the start of the file.
+		configurations[bundle] = slices.Concat(encoded, remainder)
+	}
+	return keptFields, d.writeAccess(configurations)
+}
+
+// writeAccess takes the new configuration of each bundle by the bundle's path.
+func (d *Deployment) writeAccess(configurations map[string][]byte) error {
+	if err := d.EnsureTokenKeys(); err != nil {
+		return err
+	}
+	for bundle, contents := range configurations {
 		if err := d.copyTokenKeys(bundle); err != nil {
 			return err
 		}
-		if err := replaceAccessFields(filepath.Join(bundle, ConfigurationName), fields); err != nil {
-			return fmt.Errorf("%s: %w", node, err)
+		if err := writeContents(filepath.Join(bundle, ConfigurationName), contents); err != nil {
+			return err
 		}
 	}
 	return writeTOML(filepath.Join(d.Directory, TopologyName), d.Topology)
 }
 
-// replaceAccessFields puts fields at the start of the file, where no table has begun.
-func replaceAccessFields(path string, fields []byte) error {
+// cutAccessFields returns the configuration at path without the lines of accessFieldNames, and their values. It also
+// removes such a line from a table, where it lands if it is appended to the file.
+func cutAccessFields(path string) (remainder []byte, fields accessFields, _ error) {
 	contents, err := os.ReadFile(path)
 	if err != nil {
-		return err
+		return nil, fields, err
 	}
 	contents, err = config.ConvertToUTF8(contents)
 	if err != nil {
-		return err
+		return nil, fields, err
 	}
-	contents = slices.Concat(fields, accessFieldPattern.ReplaceAll(contents, nil))
-	if err := config.DecodeTOML(contents, new(config.File)); err != nil {
-		return fmt.Errorf("%s is unchanged, because the result would be invalid: %w", path, err)
+	var parser unstable.Parser
+	// blanked is remainder with the line numbers of contents, for the errors.
+	var blanked []byte
+	offset := 0
+	for parser.Reset(contents); parser.NextExpression(); {
+		expression := parser.Expression()
+		if !isAccessField(expression) {
+			continue
+		}
+		start, end := int(expression.Raw.Offset), int(expression.Raw.Offset+expression.Raw.Length)
+		_, rest, _ := bytes.Cut(contents[end:], []byte("\n"))
+		end = len(contents) - len(rest)
+		lineBreaks := bytes.Repeat([]byte("\n"), bytes.Count(contents[start:end], []byte("\n")))
+		remainder = append(remainder, contents[offset:start]...)
+		blanked = slices.Concat(blanked, contents[offset:start], lineBreaks)
+		offset = end
 	}
-	return writeContents(path, contents)
+	if err := config.DecodeTOML(append(blanked, contents[offset:]...), new(config.File)); err != nil {
+		return nil, fields, err
+	}
+	err = toml.Unmarshal(contents, &fields)
+	return append(remainder, contents[offset:]...), fields, err
+}
+
+func isAccessField(expression *unstable.Node) bool {
+	if expression.Kind != unstable.KeyValue {
+		return false
+	}
+	key := expression.Key()
+	return key.Next() && slices.Contains(accessFieldNames, string(key.Node().Data))
 }
 
 func writeContents(path string, contents []byte) error {

@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"testing"
 	"time"
 
@@ -51,7 +52,8 @@ func TestDeploymentOfAnEarlierReleaseMustChoose(t *testing.T) {
 		deployment, err := provision.OpenDeployment(directory)
 		require.NoError(t, err)
 		deployment.Topology.ReadAccess, deployment.Topology.AllowedOrigins = mode, origins
-		require.NoError(t, deployment.SetAccess())
+		_, err = deployment.SetAccess(true)
+		require.NoError(t, err)
 		loaded, err := config.Load(path)
 		require.NoError(t, err)
 		assert.Equal(t, access.Origins(origins), loaded.AllowedOrigins)
@@ -67,4 +69,58 @@ func TestDeploymentOfAnEarlierReleaseMustChoose(t *testing.T) {
 	contents, err = os.ReadFile(path)
 	require.NoError(t, err)
 	assert.Contains(t, string(contents), "# The operator's comment\n")
+}
+
+// editGateway returns a private deployment, after edit has changed the configuration of its gateway-0.
+func editGateway(t *testing.T, edit func(contents string) string) (deployment *provision.Deployment, path string) {
+	deployment, err := provision.CreateDeployment(t.Context(), t.TempDir(), parseValidTopology(t), openingBalances)
+	require.NoError(t, err)
+	path = getConfigurationPath(deployment.Directory, wire.Gateway(0))
+	contents, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(path, []byte(edit(string(contents))), 0o600))
+	return deployment, path
+}
+
+func TestSetAccessEditsAnyValidTOML(t *testing.T) {
+	const origins = "allowed_origins = [ # web [production]\r\n  'https://a.example', # [old]\n] # shop\n"
+	deployment, path := editGateway(t, func(contents string) string {
+		return origins + strings.Replace(contents, "read_access", `"read_access"`, 1)
+	})
+	deployment.Topology.ReadAccess = access.ModePublic
+	_, err := deployment.SetAccess(true)
+	require.NoError(t, err)
+	loaded, err := config.Load(path)
+	require.NoError(t, err)
+	assert.Nil(t, loaded.TokenVerifier)
+	assert.Empty(t, loaded.AllowedOrigins)
+}
+
+func TestFailedSetAccessChangesNoBundle(t *testing.T) {
+	deployment, _ := editGateway(t, func(contents string) string { return "misspelled = 1\n" + contents })
+	deployment.Topology.ReadAccess = access.ModePublic
+	_, err := deployment.SetAccess(true)
+	require.ErrorContains(t, err, "line 1: unknown field misspelled")
+	loaded, err := config.Load(getConfigurationPath(deployment.Directory, wire.Producer(0)))
+	require.NoError(t, err)
+	assert.NotNil(t, loaded.TokenVerifier)
+}
+
+func TestKeyRotationKeepsTheFieldsOfABundle(t *testing.T) {
+	deployment, path := editGateway(t, func(contents string) string {
+		return "allowed_origins = ['https://a.example']\n" +
+			strings.Replace(contents, provision.TokenKeysName, "/etc/login.pem", 1)
+	})
+	keptFields, err := deployment.SetAccess(false)
+	require.NoError(t, err)
+	assert.Equal(t, []string{
+		`gateway-0 keeps its token_keys_file "/etc/login.pem"`,
+		`gateway-0 keeps its allowed_origins ["https://a.example"]`,
+	}, keptFields)
+	contents, err := os.ReadFile(path)
+	require.NoError(t, err)
+	var file config.File
+	require.NoError(t, config.DecodeTOML(contents, &file))
+	assert.Equal(t, "/etc/login.pem", file.TokenKeysFile)
+	assert.Equal(t, access.Origins{"https://a.example"}, file.AllowedOrigins)
 }

@@ -43,6 +43,9 @@ func (c *Call) Method() string { return c.request.method }
 // IsProvisional reports whether the call arrived at the path /provisional.
 func (c *Call) IsProvisional() bool { return c.exchange.session.path == pathProvisional }
 
+// IsOnWebSocket reports whether the call arrived on a WebSocket.
+func (c *Call) IsOnWebSocket() bool { return c.exchange.session.conn != nil }
+
 // ListsTransactions reports whether the caller gets blocks with their transactions.
 func (c *Call) ListsTransactions() bool {
 	return c.exchange.session.path != pathWallet && c.exchange.grant.IsOperator()

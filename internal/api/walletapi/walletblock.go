@@ -16,8 +16,9 @@ import (
 // the payment as failed if that response exceeds its limit. A caller that gets blocks without transactions is safe.
 // Any other gets no null receipt for a held payment while a recent block is that large.
 const (
-	// maxStockResponseBytes is viem's default limit.
-	maxStockResponseBytes = 10 << 20
+	// maxHTTPResponseBytes is viem's default limit, and maxWebSocketMessageBytes that of its library in Node.js.
+	maxHTTPResponseBytes     = 10 << 20
+	maxWebSocketMessageBytes = 100 << 20
 	// scannedBlockCount covers the age of the height that viem has polled and cached.
 	scannedBlockCount = 16
 	// minGasPerJSONByte is that of a zero byte of calldata, which takes two digits.
@@ -50,16 +51,20 @@ func (a *api) getWalletBlock(call *jsonrpc.Call, selector blockSelector) ([]byte
 	return append(buffer, `,"uncles":[],"transactions":[]}`...), nil
 }
 
-// mayScanOversizedBlock reports whether a null receipt could make viem download more than maxStockResponseBytes.
+// mayScanOversizedBlock reports whether a null receipt could make viem download more than its transport reads.
 func (a *api) mayScanOversizedBlock(call *jsonrpc.Call) bool {
 	if !call.ListsTransactions() {
 		return false
+	}
+	maxBytes := uint64(maxHTTPResponseBytes)
+	if call.IsOnWebSocket() {
+		maxBytes = maxWebSocketMessageBytes
 	}
 	view := a.getHeldView()
 	latest := getLatestSeal(view, call.IsProvisional()).Block
 	for age := range min(latest, scannedBlockCount) {
 		seal := getHeldSeal(view, latest-age)
-		if seal != nil && estimateFullBlockBytes(seal) > maxStockResponseBytes {
+		if seal != nil && estimateFullBlockBytes(seal) > maxBytes {
 			return true
 		}
 	}

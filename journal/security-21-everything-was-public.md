@@ -10,7 +10,7 @@
 | --- | --- | --- |
 | Where do the rules live? | A filter in front of the handlers would have to parse every parameter a second time, and cannot know a payment's parties before the lookup. Checks in the handlers alone leak when one is forgotten. | Both. Registration takes a rule, whose zero value is "operator". The handler of an address rule calls `Authorize`, and the server withholds a result for which it has not. |
 | What binds a token to a chain? | The chain ID is shared by all devnets, and often by staging and production. | `aud` is the genesis hash. |
-| How is the key found? | `kid` needs the login service and the nodes to agree on names. | Every key of the token's algorithm is tried, with at most 8 keys. Those checks share half of the cores. |
+| How is the key found? | `kid` needs the login service and the nodes to agree on names. | Every key is tried, with at most 8 keys. Those checks share half of the cores. |
 | The cache's key | A SHA-256 of the token would, by my estimate, exceed the 2 µs alone for a token of 100 addresses. | The token's text, in a cache that is bounded in bytes: 1.0 µs among 50,000 tokens, 1.7 µs with 100 addresses, and 136 µs for a first ES256 check. |
 | The sender of a refused payment | A gateway does not recover senders. Carrying the sender through the state machine touches every path that refuses. | It is recovered off the event loop, only for a refusal to an address token. Others get the text before the first colon, which is what stock clients match. |
 | A WebSocket whose token expires | Closing it makes viem reconnect with the same URL, get status 401, and report a payment as failed. | It stays, without rights. Only one with a private subscription is closed, because a reader must learn that its stream has ended. |

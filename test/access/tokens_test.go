@@ -74,12 +74,12 @@ func (c *cluster) testBadTokens(t *testing.T) {
 	require.NoError(t, err)
 	poll := buildCall("eth_getTransactionReceipt", c.payment.Hash())
 	for _, token := range []string{forged, "garbage", c.operatorToken + "A"} {
-		for _, answer := range []response{
-			sendRequest(t, http.MethodPost, c.gatewayURL, newBearerHeader(token), poll),
-			postCall(t, c.gatewayURL+"/wallet?token="+token, "", "eth_blockNumber"),
+		for expectedCode, answer := range map[int]response{
+			jsonrpc.CodeOutcomeUnknown: sendRequest(t, http.MethodPost, c.gatewayURL, newBearerHeader(token), poll),
+			jsonrpc.CodeUnauthorized:   postCall(t, c.gatewayURL+"/wallet?token="+token, "", "eth_gasPrice"),
 		} {
 			assert.Equal(t, http.StatusUnauthorized, answer.status)
-			assert.Equal(t, jsonrpc.CodeUnauthorized, answer.getErrorCode())
+			assert.Equal(t, expectedCode, answer.getErrorCode())
 			assert.Contains(t, answer.header.Get("WWW-Authenticate"), "Bearer")
 			assert.NotContains(t, answer.Raw, token)
 		}

@@ -21,10 +21,24 @@ type claims struct {
 	IsOperator bool                   `json:"operator,omitempty"`
 }
 
-// UnmarshalJSON matches names exactly. The standard decoder would take a login service's claim "Operator" for ours.
+// UnmarshalJSON reads only the claims that a node uses, so that a numeric "sub" is no error. It matches names exactly:
+// the standard decoder would take a login service's claim "Operator" for ours.
 func (c *claims) UnmarshalJSON(encoded []byte) error {
-	type plainClaims claims
-	return json.Unmarshal(encoded, (*plainClaims)(c))
+	var used struct {
+		Audience   jwt.ClaimStrings       `json:"aud"`
+		ExpiresAt  *jwt.NumericDate       `json:"exp"`
+		NotBefore  *jwt.NumericDate       `json:"nbf"`
+		Addresses  []chain.CheckedAddress `json:"addresses"`
+		IsOperator bool                   `json:"operator"`
+	}
+	err := json.Unmarshal(encoded, &used)
+	*c = claims{
+		RegisteredClaims: jwt.RegisteredClaims{
+			Audience: used.Audience, ExpiresAt: used.ExpiresAt, NotBefore: used.NotBefore,
+		},
+		Addresses: used.Addresses, IsOperator: used.IsOperator,
+	}
+	return err
 }
 
 func (c *claims) validateScope() error {
@@ -40,7 +54,7 @@ func (c *claims) validateScope() error {
 
 // ReadExpiry returns the expiry that token claims, without verifying it, or the zero time.
 func ReadExpiry(token string) time.Time {
-	var parsed jwt.RegisteredClaims
+	var parsed claims
 	_, _, err := jwt.NewParser().ParseUnverified(token, &parsed)
 	if err != nil || parsed.ExpiresAt == nil {
 		return time.Time{}

@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	// maxKeyCount bounds the signature checks of one token, which is tried with every key of its algorithm.
+	// maxKeyCount bounds the signature checks of one token, which is tried with every key.
 	maxKeyCount = 8
 	minRSABits  = 2048
 	maxRSABits  = 4096

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"os"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 	"unsafe"
@@ -122,17 +123,25 @@ func (v *Verifier) Verify(token string, now time.Time) (*Grant, error) {
 	return grant, nil
 }
 
+// verifySignature parses the token only once a key has verified it, so that a forger cannot choose the cost.
 func (v *Verifier) verifySignature(token string) (*claims, *verificationKey, error) {
+	parser := jwt.NewParser(jwt.WithStrictDecoding())
+	dotIndex := strings.LastIndexByte(token, '.')
+	signature, err := parser.DecodeSegment(token[dotIndex+1:])
+	if dotIndex < 0 || err != nil {
+		return nil, nil, errors.New("expected a JWT")
+	}
 	for _, key := range *v.keys.Load() {
+		if key.method.Verify(token[:dotIndex], signature, key.public) != nil {
+			continue
+		}
 		parsed := new(claims)
-		_, err := jwt.ParseWithClaims(token, parsed, func(*jwt.Token) (any, error) { return key.public, nil },
-			jwt.WithValidMethods([]string{key.method.Alg()}), jwt.WithStrictDecoding(), jwt.WithoutClaimsValidation())
-		if err == nil {
-			return parsed, key, nil
+		envelope, _, err := parser.ParseUnverified(token, parsed)
+		if err != nil || envelope.Method != key.method {
+			return nil, nil, errors.New(
+				`expected a JWT with its key's "alg", whose claims have the right types, with valid "addresses"`)
 		}
-		if errors.Is(err, jwt.ErrTokenMalformed) {
-			return nil, nil, errors.New(`expected a JWT whose claims have the right types, with valid "addresses"`)
-		}
+		return parsed, key, nil
 	}
 	return nil, nil, errors.New("none of this node's keys has signed it with ES256, EdDSA or RS256")
 }

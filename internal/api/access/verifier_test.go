@@ -68,6 +68,7 @@ func TestClaims(t *testing.T) {
 		expectedError string
 	}{
 		{jwt.MapClaims{"sub": "17", "iss": "login", "iat": now.Unix() + 30, "nbf": now.Unix() + 30}, ""},
+		{jwt.MapClaims{"sub": 17, "jti": 4, "iat": "2027-01-01", "iss": map[string]any{"name": "login"}}, ""},
 		{jwt.MapClaims{"aud": []string{"other", genesisHash.Hex()}, "operator": false}, ""},
 		{jwt.MapClaims{"addresses": []string{customer.Hex()}}, ""},
 		{jwt.MapClaims{"exp": nil}, `"exp" is missing`},
@@ -96,6 +97,36 @@ func TestClaims(t *testing.T) {
 		assert.NoError(t, grant.CheckValidity(now))
 		assert.ErrorIs(t, grant.CheckValidity(now.Add(time.Hour+time.Minute)), ErrExpiredToken)
 	}
+}
+
+func TestExpiryIsReadBesideOtherClaims(t *testing.T) {
+	issuer := newTestIssuer(t)
+	token := signClaims(t, issuer.method, issuer.key, jwt.MapClaims{"exp": 1_800_000_000, "sub": 17})
+	assert.Equal(t, int64(1_800_000_000), ReadExpiry(token).Unix())
+}
+
+func TestClaimsOfAForgedTokenAreNotParsed(t *testing.T) {
+	verifier, forger := newTestVerifier(t, newTestIssuer(t).EncodePublicKey()), newTestIssuer(t)
+	countAllocations := func(addressCount int) float64 {
+		addresses := slices.Repeat([]any{customer.Hex()}, addressCount)
+		token := signClaims(t, forger.method, forger.key, jwt.MapClaims{"addresses": addresses})
+		return testing.AllocsPerRun(10, func() {
+			_, err := verifier.Verify(token, time.Now())
+			require.ErrorIs(t, err, ErrInvalidToken)
+		})
+	}
+	assert.Less(t, countAllocations(1000), 2*countAllocations(1))
+}
+
+func TestHeaderMustNameTheAlgorithmOfTheKey(t *testing.T) {
+	issuer := newTestIssuer(t)
+	token := jwt.NewWithClaims(issuer.method,
+		jwt.MapClaims{"aud": genesisHash.Hex(), "exp": time.Now().Unix() + 3600, "operator": true})
+	token.Header["alg"] = jwt.SigningMethodHS256.Alg()
+	signed, err := token.SignedString(issuer.key)
+	require.NoError(t, err)
+	_, err = newTestVerifier(t, issuer.EncodePublicKey()).Verify(signed, time.Now())
+	assert.ErrorIs(t, err, ErrInvalidToken)
 }
 
 func TestEachKeyHasOneAlgorithm(t *testing.T) {

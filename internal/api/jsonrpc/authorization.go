@@ -25,14 +25,15 @@ import (
 //  4. The handler of an access.RuleAddress calls Authorize or AuthorizeAll. If it does not, checkResult withholds
 //     its result.
 
+const pollAdvice = "a payment that was sent may execute, so sign no second one, and ask again with a new token"
+
 var (
 	errNeedsOperator  = Errorf(CodeUnauthorized, "unauthorized: this call needs an operator token")
 	errNeedsToken     = Errorf(CodeUnauthorized, "unauthorized: this call needs a token")
 	errOtherAddress   = Errorf(CodeUnauthorized, "unauthorized: the token does not cover the address of this call")
 	errPollNeedsToken = &Error{
 		Code: CodeOutcomeUnknown, Data: map[string]bool{"needsToken": true},
-		Message: "outcome unknown: this call needs a token that has not expired; a payment that was sent may " +
-			"execute, so sign no second one, and ask again with a new token",
+		Message: "outcome unknown: this call needs a token that has not expired; " + pollAdvice,
 	}
 )
 
@@ -81,10 +82,21 @@ func (s *session) authenticate(request *fasthttp.RequestCtx) {
 	}
 	s.grant = verifier.FindCached(token)
 	if s.grant == nil {
-		// The slots keep a flood of bad signatures off the cores that payments need.
-		s.server.tokenSlots <- struct{}{}
-		defer func() { <-s.server.tokenSlots }()
+		defer s.acquireTokenSlot()()
 		s.grant, s.tokenError = verifier.Verify(string(token), time.Now())
+	}
+}
+
+// acquireTokenSlot keeps a flood of bad signatures off the cores that payments need. A client has at most as many
+// checks in the shared queue as there are slots, so its flood waits behind itself.
+func (s *session) acquireTokenSlot() (release func()) {
+	slots, rates := s.server.tokenSlots, s.rates
+	rates.tokenQueueOnce.Do(func() { rates.tokenQueue = make(chan struct{}, cap(slots)) })
+	rates.tokenQueue <- struct{}{}
+	slots <- struct{}{}
+	return func() {
+		<-slots
+		<-rates.tokenQueue
 	}
 }
 
@@ -129,9 +141,15 @@ func (c *Call) checkRule(method *method) *Error {
 	case c.exchange.isUnauthorized && method.class == classPayment:
 		return Errorf(CodeOutcomeUnknown, "outcome unknown: %v, so this call has sent nothing, but an earlier "+
 			"one may have: send the same bytes again with a new token", tokenError)
+	case c.exchange.isUnauthorized && c.rule.IsPoll():
+		// The token's key may have been removed during the wait, or may not have reached this node yet.
+		return &Error{
+			Code: CodeOutcomeUnknown, Data: errPollNeedsToken.Data,
+			Message: fmt.Sprintf("outcome unknown: %v; %s", tokenError, pollAdvice),
+		}
 	case c.rule.Admits(grant) && !c.exchange.isUnauthorized:
 		return nil
-	case c.rule.IsPoll() && !c.exchange.isUnauthorized:
+	case c.rule.IsPoll():
 		return errPollNeedsToken
 	case tokenError != nil:
 		return Errorf(CodeUnauthorized, "unauthorized: %v", tokenError)

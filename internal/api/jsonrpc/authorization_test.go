@@ -2,24 +2,30 @@ package jsonrpc
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"log/slog"
 	"net"
+	"net/http"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"github.com/tidwall/gjson"
+	"github.com/valyala/fasthttp"
 
 	"github.com/zamora-pay/zanzibar/internal/api/access"
 )
 
-func TestMethodsAreDeniedByDefault(t *testing.T) {
+func newTestKeys(t *testing.T) (*access.Issuer, *access.Verifier) {
 	key, err := access.GenerateKey()
 	require.NoError(t, err)
 	issuer, err := access.NewIssuer(key, common.Hash{})
@@ -28,7 +34,11 @@ func TestMethodsAreDeniedByDefault(t *testing.T) {
 	require.NoError(t, os.WriteFile(path, issuer.EncodePublicKey(), 0o600))
 	verifier, err := access.NewVerifier(path, common.Hash{})
 	require.NoError(t, err)
+	return issuer, verifier
+}
 
+func TestMethodsAreDeniedByDefault(t *testing.T) {
+	issuer, verifier := newTestKeys(t)
 	server := &testServer{Server: NewServer(Options{Verifier: verifier})}
 	disclose := func(*Call) ([]byte, error) { return []byte(`"secret"`), nil }
 	var unsetRule access.Rule
@@ -48,6 +58,61 @@ func TestMethodsAreDeniedByDefault(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestPollWithAnInvalidTokenLeavesTheOutcomeOpen(t *testing.T) {
+	_, verifier := newTestKeys(t)
+	retiredIssuer, _ := newTestKeys(t)
+	token, err := retiredIssuer.IssueToken(access.Scope{IsOperator: true}, time.Now().Add(time.Hour))
+	require.NoError(t, err)
+	server := NewServer(Options{Verifier: verifier})
+	expectedCodes := map[access.Rule]int{
+		access.RuleAddressPoll: CodeOutcomeUnknown, access.RulePublicPoll: CodeOutcomeUnknown,
+		access.RuleAddress: CodeUnauthorized, access.RulePublic: CodeUnauthorized,
+	}
+	for rule := range expectedCodes {
+		server.HandleInline(rule.String(), rule, func(*Call) ([]byte, error) { return nil, nil })
+	}
+	url := "http://" + serveOnLoopback(t, server) + "/?token=" + token
+	for rule, expectedCode := range expectedCodes {
+		response, err := http.Post(url, "application/json", strings.NewReader(buildRequest("1", rule.String(), "")))
+		require.NoError(t, err)
+		body, err := io.ReadAll(response.Body)
+		require.NoError(t, errors.Join(err, response.Body.Close()))
+		assert.Equal(t, http.StatusUnauthorized, response.StatusCode, rule)
+		requireError(t, gjson.ParseBytes(body), expectedCode, "the token is invalid")
+	}
+}
+
+func TestTokenCheckPassesTheFloodOfAnotherClient(t *testing.T) {
+	const floodCount = 100
+	_, verifier := newTestKeys(t)
+	server := NewServer(Options{Verifier: verifier})
+	synctest.Test(t, func(t *testing.T) {
+		server.tokenSlots = make(chan struct{}, 1)
+		var checkedCount atomic.Int64
+		checkToken := func(client string) {
+			var request fasthttp.RequestCtx
+			request.Request.Header.Set(fasthttp.HeaderAuthorization, "Bearer invalid")
+			session := &session{server: server, rates: server.clients.getRates(netip.MustParseAddr(client))}
+			session.authenticate(&request)
+			checkedCount.Add(1)
+		}
+		server.tokenSlots <- struct{}{}
+		for range floodCount {
+			go checkToken("10.0.0.1")
+		}
+		synctest.Wait()
+		go checkToken("10.0.0.2")
+		synctest.Wait()
+		// This goroutine queues for the slot behind the other client, and then stops the flood by holding it.
+		go func() { server.tokenSlots <- struct{}{} }()
+		synctest.Wait()
+		<-server.tokenSlots
+		synctest.Wait()
+		assert.Equal(t, int64(2), checkedCount.Load())
+		<-server.tokenSlots
+	})
 }
 
 func TestMalformedRequestIsLoggedWithoutItsToken(t *testing.T) {

@@ -16,6 +16,9 @@ type clientRates struct {
 	limiters [classCount]*rate.Limiter
 	// newestTime is the greatest time that the limiters have got. A limiter credits an interval again after an earlier time.
 	newestTime time.Time
+	// tokenQueue counts the client's token checks that hold or wait for one of Server.tokenSlots.
+	tokenQueue     chan struct{}
+	tokenQueueOnce sync.Once
 }
 
 func (r *clientRates) allowCall(class class, arrivalTime time.Time) bool {

@@ -28,12 +28,21 @@ The condition for voting had 17 terms, and its last raised the disk version. It 
 **Behaviour.** `simulate` prints a digest of the time and order of all events. It was equal before and after the split (800 seeds, and 300 for `finality`), and before and after the same change in the gateways and brokers (400 seeds).
 One rule is new, and changed no event in those seeds: a vote counts only while no newer disk of its sender is known.
 
+**Cost.** CPU seconds of 40 seeds on one worker of a busy machine, three runs each, side by side:
+
+| Step | Before | After |
+| --- | --- | --- |
+| The split | 10.0, 10.0, 9.3 | 10.1, 9.9, 9.3 |
+| Gateways and brokers | 9.8, 9.7, 9.0 | 10.2, 10.1, 9.3 |
+
+A gateway's freshness snapshot grew by about 300 bytes, and building it takes 3% of a simulation. The effect on real processes was not measured.
+
 ## Assertions
 
 A producer checks its own state before a vote, an open, a commit, a finalization and a certificate, and a broker before an ack. Each check uses only local state.
 Where a message could have made one fail, the input is now dropped: an ack whose prefix is not the entry's, a final position that names no seal, an extension that lacks the best tip, and an epoch that would wrap around.
 
-Two fuzzers let nodes lie. Neither tripped an assertion, in 3,000 and 1,500 seeds. The one in the simulator found [three other ways to stop a node](crash-120-wrong-final-position.md).
+Two fuzzers let nodes lie. Neither tripped an assertion, in 3,000 and 1,500 seeds. Three of the latter ended early, because the lies forked the final chain and the model of the archive holds only one. The one in the simulator found [three other ways to stop a node](crash-120-wrong-final-position.md).
 `TestMutations` turns the assertions off for its other cases, which would otherwise all end in a panic and no longer test the simulator's checks.
 
 ## What is left for five producers
@@ -50,7 +59,7 @@ These are in general form but ran only with three: holders and denials, the end 
 | The choice among three or more solo tips | `compareSoloTips` is cyclic for the heights h, h + 1, h + 2, and a candidate does not wait for the solo tips of all its promisers. |
 | The takeover order | It does not skip producers that were already down, and it compares fitness with one rival only. |
 | Bounds that assume three | `getEarliestSealTime` needs every peer and adds all round trips. A gateway is overloaded only if all followers are. `maxFetchesPerStep` is 6. |
-| Creating a chain | `chain.ProducerCount` bounds the genesis, the topology and the devnet, and sizes the fixtures. |
+| Creating a chain | `chain.ProducerCount` bounds the genesis, the topology and the devnet, and sizes the fixtures. `FinalityQuorum`, `GetEpochOwner` and `Genesis.GetTurnOwner` in `chain` assume three, and only tests and fixtures call them. |
 | Formats and verifiers | The history's finality slots, and the TypeScript and audit verifiers, were not reviewed. |
 | Operations | The alert `ZanzibarProducerQuorumAtRisk`, and messages that say "both" or "two". |
 | The simulator and `zanzibar check` | They keep their own arithmetic for three, and have no partition into three parts. |

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"os"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -22,10 +23,14 @@ const (
 	TokenVariable = "ZANZIBAR_TOKEN"
 	// maxRefusalBytes bounds what an error quotes of the body of status 401.
 	maxRefusalBytes = 300
+	// renewalTimeout bounds one call of a TokenSource.
+	renewalTimeout = 30 * time.Second
+	// maxOptionalTokenWait is how long after the start of a renewal a request that needs no token waits for it.
+	maxOptionalTokenWait = 250 * time.Millisecond
 )
 
 // TokenSource returns a token for a private chain. A Client calls it before its first request, once three quarters of
-// the token's lifetime have passed, and after a refusal. Its calls do not overlap.
+// the token's lifetime have passed, and after a refusal. Its calls do not overlap, and ctx ends after 30 s.
 type TokenSource = func(ctx context.Context) (string, error)
 
 // StaticToken returns a source that cannot renew token.
@@ -58,8 +63,20 @@ func FindTokenSource(path string) (TokenSource, error) {
 type tokenCache struct {
 	source  TokenSource
 	current atomic.Pointer[cachedToken]
-	// renewalSlot is held by the one request that calls source.
-	renewalSlot chan struct{}
+	mu      struct {
+		sync.Mutex
+		// renewal is the call of source that is in progress, or nil.
+		renewal *tokenRenewal
+	}
+}
+
+// tokenRenewal is one call of a source. It outlives the request that starts it, which may have less time than it takes.
+type tokenRenewal struct {
+	startedAt time.Time
+	// done is closed once token or err is set.
+	done  chan struct{}
+	token *cachedToken
+	err   error
 }
 
 type cachedToken struct {
@@ -74,37 +91,58 @@ func (t *cachedToken) isUsableUntil(deadline time.Time) bool {
 	return !t.isRefused.Load() && (deadline.IsZero() || time.Now().Before(deadline))
 }
 
-func newTokenCache(source TokenSource) *tokenCache {
-	return &tokenCache{source: source, renewalSlot: make(chan struct{}, 1)}
-}
+func newTokenCache(source TokenSource) *tokenCache { return &tokenCache{source: source} }
 
 // getToken keeps to a token that is due for renewal, while that fails or is in progress, until the token expires.
-func (c *tokenCache) getToken(ctx context.Context) (*cachedToken, error) {
+func (c *tokenCache) getToken(ctx context.Context, isOptional bool) (*cachedToken, error) {
 	known := c.current.Load()
 	if known != nil && known.isUsableUntil(known.renewAt) {
 		return known, nil
 	}
-	isValid := known != nil && known.isUsableUntil(known.expiresAt)
-	if isValid && len(c.renewalSlot) > 0 {
-		return known, nil
+	renewal := c.joinRenewal(ctx, known)
+	if renewal == nil || known != nil && known.isUsableUntil(known.expiresAt) {
+		return c.current.Load(), nil
 	}
-	renewed, err := c.renewToken(ctx, known)
-	if err != nil && isValid {
-		return known, nil
+	if isOptional {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithDeadline(ctx, renewal.startedAt.Add(maxOptionalTokenWait))
+		defer cancel()
 	}
-	return renewed, err
+	select {
+	case <-renewal.done:
+		return renewal.token, renewal.err
+	case <-ctx.Done():
+		return nil, fmt.Errorf("get a token: %w", context.Cause(ctx))
+	}
 }
 
-func (c *tokenCache) renewToken(ctx context.Context, known *cachedToken) (*cachedToken, error) {
-	select {
-	case c.renewalSlot <- struct{}{}:
-		defer func() { <-c.renewalSlot }()
-	case <-ctx.Done():
-		return nil, context.Cause(ctx)
+// joinRenewal returns the renewal in progress, or a new one. It returns nil if known has been replaced already.
+func (c *tokenCache) joinRenewal(ctx context.Context, known *cachedToken) *tokenRenewal {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.current.Load() != known {
+		return nil
 	}
-	if current := c.current.Load(); current != known {
-		return current, nil
+	if c.mu.renewal == nil {
+		renewal := &tokenRenewal{startedAt: time.Now(), done: make(chan struct{})}
+		c.mu.renewal = renewal
+		go func() {
+			renewal.token, renewal.err = c.fetchToken(context.WithoutCancel(ctx), known)
+			c.mu.Lock()
+			defer c.mu.Unlock()
+			if renewal.err == nil {
+				c.current.Store(renewal.token)
+			}
+			c.mu.renewal = nil
+			close(renewal.done)
+		}()
 	}
+	return c.mu.renewal
+}
+
+func (c *tokenCache) fetchToken(ctx context.Context, known *cachedToken) (*cachedToken, error) {
+	ctx, cancel := context.WithTimeout(ctx, renewalTimeout)
+	defer cancel()
 	text, err := c.source(ctx)
 	if err != nil {
 		return nil, fmt.Errorf("get a token: %w", err)
@@ -114,7 +152,6 @@ func (c *tokenCache) renewToken(ctx context.Context, known *cachedToken) (*cache
 		renewed.renewAt = renewed.expiresAt.Add(-time.Until(renewed.expiresAt) / 4)
 	}
 	renewed.isRefused.Store(known != nil && known.text == text && known.isRefused.Load())
-	c.current.Store(renewed)
 	return renewed, nil
 }
 
@@ -175,8 +212,8 @@ func (t tokenTransport) selectToken(request *http.Request) (*cachedToken, error)
 	if t.tokens == nil || request.URL.Host != t.host {
 		return nil, nil
 	}
-	token, err := t.tokens.getToken(request.Context())
 	isOptional := request.Context().Value(optionalTokenKey{}) != nil
+	token, err := t.tokens.getToken(request.Context(), isOptional)
 	if isOptional && (err != nil || token.isRefused.Load()) {
 		return nil, nil
 	}

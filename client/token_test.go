@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zamora-pay/zanzibar/client"
+	"github.com/zamora-pay/zanzibar/internal/base/ctxtime"
 )
 
 func startHTTPServer(t *testing.T, handler http.HandlerFunc) string {
@@ -68,4 +69,38 @@ func TestTokenReachesOnlyItsGateways(t *testing.T) {
 		require.NoError(t, chain.Call(t.Context(), &credentials, "echo"))
 		assert.Equal(t, expected, credentials)
 	}
+}
+
+func TestSendPassesALoginServiceThatHangs(t *testing.T) {
+	hasSent := make(chan struct{})
+	gateway := startHTTPServer(t, refuseWithStatus401)
+	chain, err := client.New([]string{gateway}, client.Options{Token: func(ctx context.Context) (string, error) {
+		select {
+		case <-ctx.Done():
+		case <-hasSent:
+		}
+		return "", errors.New("no answer")
+	}})
+	require.NoError(t, err)
+	defer close(hasSent)
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+	defer cancel()
+	_, err = chain.SendAndWait(ctx, types.NewTx(&types.LegacyTx{}))
+	assert.ErrorContains(t, err, "the proxy needs a login", "expected the gateway's answer")
+}
+
+func TestLoginServiceMayTakeLongerThanAnAttempt(t *testing.T) {
+	const attemptTimeout = 200 * time.Millisecond
+	chain, err := client.New([]string{startHTTPServer(t, answerWithCredentials)}, client.Options{
+		AttemptTimeout: attemptTimeout,
+		Token: func(ctx context.Context) (string, error) {
+			return "slow", ctxtime.Sleep(ctx, 2*attemptTimeout)
+		},
+	})
+	require.NoError(t, err)
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+	defer cancel()
+	var credentials string
+	require.NoError(t, chain.Call(ctx, &credentials, "echo"))
+	assert.Equal(t, "Bearer slow?", credentials)
 }

@@ -3,6 +3,7 @@ package replica
 import (
 	"maps"
 	"slices"
+	"sort"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -37,6 +38,9 @@ func newPaymentIndex() paymentIndex {
 }
 
 func (p *paymentIndex) add(tree *entrytree.Tree, applied []*chain.Entry) {
+	// A long solo chain has a mark in every block, so the path is found once for all of them.
+	var displaced []*chain.Entry
+	hasDisplaced := false
 	for _, entry := range applied {
 		payments := entry.Payments()
 		p.slots.prefetchGroups(payments)
@@ -45,20 +49,32 @@ func (p *paymentIndex) add(tree *entrytree.Tree, applied []*chain.Entry) {
 		}
 		if entry.Kind == chain.KindSeal {
 			if mark, isMarked := chain.GetVoidMark(entry.Seal().Header); isMarked {
-				p.addVoids(tree, entry, mark)
+				if !hasDisplaced {
+					displaced, hasDisplaced = listDisplacedEntries(tree, applied[len(applied)-1]), true
+				}
+				p.addVoids(displaced, entry, mark)
 			}
 		}
 	}
 }
 
-// addVoids records the payments of the quorum chain at or after mark that the chain of seal lacks.
+// listDisplacedEntries returns the entries of the quorum chain that conflict with the chain of tip.
+func listDisplacedEntries(tree *entrytree.Tree, tip *chain.Entry) []*chain.Entry {
+	fork := tree.FindCommonAncestor(tip, tree.Best())
+	if fork == tip {
+		return nil
+	}
+	return tree.GetPath(fork.Sequence, tree.Best())
+}
+
+// addVoids records the payments of displaced at or after mark, which seal carries.
 // They include solo batches, which a quorum epoch in the same block may have preconfirmed.
 // If the chains diverge before the solo open, mark.Index can lie inside a batch.
-func (p *paymentIndex) addVoids(tree *entrytree.Tree, seal *chain.Entry, mark chain.VoidMark) {
-	best := tree.Best()
-	for _, entry := range tree.GetPath(tree.FindCommonAncestor(seal, best).Sequence, best) {
+func (p *paymentIndex) addVoids(displaced []*chain.Entry, seal *chain.Entry, mark chain.VoidMark) {
+	first := sort.Search(len(displaced), func(index int) bool { return displaced[index].Block >= mark.Block })
+	for _, entry := range displaced[first:] {
 		if entry.Block != mark.Block {
-			continue
+			break
 		}
 		for index, payment := range chain.IteratePayments([]*chain.Entry{entry}) {
 			key, void := getKey(&payment.Hash), localVoid{chain.Slot{Block: entry.Block, Index: index}, seal.Position()}

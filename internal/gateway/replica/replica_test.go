@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"runtime"
 	"slices"
 	"testing"
 
@@ -97,4 +98,26 @@ func TestEntryOfALaterGenerationIsNotAppliedByItsBlockNumber(t *testing.T) {
 	r := New(network.CloneAccounts(), lost.Seal(), DefaultLimits, nil)
 	require.True(t, r.HasApplied(lost.Blocks[2].SealEntry().Position()))
 	require.False(t, r.HasApplied(current.OpenEpoch(chain.GetNextGenerationEpoch(1, 0)+1).Position()))
+}
+
+// Each block of a solo chain has a void mark. A recovery from lost producers makes many of them final at once.
+func TestLongSoloChainBecomesFinalInLinearWork(t *testing.T) {
+	const blockCount, maxBytesPerBlock = 3000, 4096
+	network := chainfixture.NewNetwork(1)
+	branch := network.NewBranch()
+	branch.OpenSoloEpoch()
+	branch.SealUntil(blockCount + 1)
+	open := branch.OpenQuorumEpoch()
+	r := New(network.CloneAccounts(), branch.Entries[0], DefaultLimits, nil)
+	for _, entry := range branch.Entries {
+		r.Tree().Insert(entry)
+	}
+	r.ObservePositions(open.Position(), chain.Position{})
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	for r.Advance(nil).IsPartial {
+	}
+	runtime.ReadMemStats(&after)
+	require.EqualValues(t, blockCount, r.View().Final.Block)
+	require.Less(t, after.TotalAlloc-before.TotalAlloc, uint64(blockCount*maxBytesPerBlock))
 }

@@ -199,14 +199,25 @@ func (t *Tree) remove(entry *chain.Entry) {
 	t.byteCount -= entry.EstimateMemory()
 }
 
+func (t *Tree) removeBlock(block uint64) {
+	for _, entry := range t.blocks[block] {
+		t.remove(entry)
+	}
+	delete(t.blocks, block)
+}
+
 // Prune removes the blocks below belowBlock. In a rooted tree, belowBlock is at most Final().Block.
 func (t *Tree) Prune(belowBlock uint64) {
-	for block, entries := range t.blocks {
-		if block < belowBlock {
-			for _, entry := range entries {
-				t.remove(entry)
+	if t.final != nil {
+		// The final blocks are consecutive, so this need not visit a long provisional chain.
+		for block := belowBlock; block > 0 && t.blocks[block-1] != nil; block-- {
+			t.removeBlock(block - 1)
+		}
+	} else {
+		for block := range t.blocks {
+			if block < belowBlock {
+				t.removeBlock(block)
 			}
-			delete(t.blocks, block)
 		}
 	}
 	if t.best != nil && t.best.Block < belowBlock {

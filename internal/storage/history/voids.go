@@ -3,6 +3,7 @@ package history
 import (
 	"cmp"
 	"slices"
+	"sort"
 
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 )
@@ -32,16 +33,21 @@ func compareMarkToBlock(mark chain.VoidMark, number uint64) int {
 // Merge returns the union of s and other.
 func (s VoidSet) Merge(other VoidSet) VoidSet {
 	marks := slices.Concat(s.Marks, other.Marks)
-	slices.SortFunc(marks, func(a, b chain.VoidMark) int { return compareMarkToBlock(a, b.Block) })
-	return VoidSet{buildCoverage(slices.Concat(s.Coverage, other.Coverage)), slices.Compact(marks)}
+	// Each new final block is merged in, so the usual case must not sort all earlier marks.
+	if len(s.Marks) > 0 && len(other.Marks) > 0 && other.Marks[0].Block <= s.Marks[len(s.Marks)-1].Block {
+		slices.SortFunc(marks, func(a, b chain.VoidMark) int { return compareMarkToBlock(a, b.Block) })
+		marks = slices.Compact(marks)
+	}
+	return VoidSet{buildCoverage(slices.Concat(s.Coverage, other.Coverage)), marks}
 }
 
 // Select returns the part of s that lies in blocks.
 func (s VoidSet) Select(blocks Range) (selected VoidSet) {
 	selected.Coverage = s.Coverage.Intersect(Coverage{blocks})
 	start, _ := slices.BinarySearchFunc(s.Marks, blocks.First, compareMarkToBlock)
-	for ; start < len(s.Marks) && s.Marks[start].Block <= blocks.Last; start++ {
-		selected.Marks = append(selected.Marks, s.Marks[start])
+	end := sort.Search(len(s.Marks), func(index int) bool { return s.Marks[index].Block > blocks.Last })
+	if start < end {
+		selected.Marks = s.Marks[start:end:end]
 	}
 	return selected
 }

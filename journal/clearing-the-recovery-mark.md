@@ -28,3 +28,5 @@ That same freedom restores a chain whose three producers are all lost: there, tw
 A later fix made a producer mark its own disk when anybody shows it a vote that the disk lacks. The survivor always shows that to a cleared replacement,
 so the procedure worked only if the other replacement saw it unmarked first. `TestTwoProducersLostForGood` failed once that way, with finality stopped for good.
 The state record now has a `Cleared` flag. Such a disk still needs both answers, but does not mark itself again. `TestClearedRecoveryFlagSurvivesEvidenceOfLostVotes` forces the order.
+
+[`zanzibar recover`](recovery-command.md) has since replaced the command and the flag.

@@ -136,7 +136,7 @@ func (m *Machine) HandleMessage(now monotime.Time, from wire.Address, message wi
 			m.tracker.handleRefusal(now, &message.Refusals[index])
 		}
 		for _, hash := range message.Sequenced {
-			m.tracker.handleSequenced(hash)
+			m.tracker.handleSequenced(message.Leader, hash)
 		}
 		for _, hash := range message.Dequeued {
 			m.tracker.handleDequeued(now, hash)

@@ -94,9 +94,7 @@ type payment struct {
 	isAccepted bool
 	// wasStored is set once the view has held it at a committed slot, which is on two disks. Only then is a client told "accepted".
 	wasStored bool
-	// expectsConfirmation is set if a copy was sent whose sequencing the leader confirms, and isSequencedFromHere once
-	// it has. hasSucceeded is set once a call has succeeded. See repeats.go.
-	expectsConfirmation, isSequencedFromHere, hasSucceeded bool
+	origin    originEvidence
 	// isAbandoned is set if it came from the producer's disk rather than from a client.
 	isAbandoned bool
 	// uncertainLookupCount is the number of consecutive lookups that could not rule out that a pruned block holds it.
@@ -376,6 +374,7 @@ func (t *tracker) enterChain(now monotime.Time, p *payment, slot chain.Slot) {
 	if p.isAccepted {
 		t.abandoned.undecidedAt = now
 		t.recordReentry(now, p)
+		p.origin.hasMoved = true
 	}
 	p.slot, p.isAccepted, p.wasStored = slot, true, p.wasStored || t.replica.IsAccepted(slot)
 	t.setStage(now, p, stageInChain)

@@ -81,7 +81,7 @@ func (r *router) sendQueued(now monotime.Time) {
 			p.forwardedAt = cmp.Or(p.forwardedAt, now)
 			submission := wire.Submission{Raw: p.Raw, MaxWait: monotime.ToMicroseconds(p.parkUntil - now), RejectIf: p.rejectIf, AttemptID: p.getAttemptID()}
 			submission.NeedsAcceptance = len(p.waiters) > 0 && p.waiters[0].Goal == chainview.GoalAccepted
-			p.expectsConfirmation = submission.NeedsAcceptance
+			p.origin.recordCopy(leader, submission.NeedsAcceptance)
 			submission.IsResubmitted = p.isAccepted
 			if isAbandoned = p.isAbandoned; isAbandoned {
 				submission.Sender = p.Sender

@@ -142,6 +142,7 @@ func TestBalancers(t *testing.T) {
 		c.Fault("heal")
 		c.WaitUntilPreconfirming()
 	})
+	t.Run("paused gateway", func(t *testing.T) { c.testPausedGateway(t, balancers) })
 	t.Run("a gateway is cut off with one producer", func(t *testing.T) { c.testStaleGateway(t, balancers) })
 	t.Run("one producer left", func(t *testing.T) { c.testBalancersWithOneProducerLeft(t, balancers) })
 }

@@ -120,3 +120,15 @@ func TestTimeInABalancerDoesNotAgeARepeat(t *testing.T) {
 		require.Equal(t, isKnown, strings.HasPrefix(response.Get("error.message").Str, "already known"), delay)
 	}
 }
+
+func TestTimeInABalancerCountsTowardALongSyncTimeout(t *testing.T) {
+	const second = time.Second
+	for _, test := range []struct{ timeout, proxyDelay, expected time.Duration }{
+		{30 * second, 0, 30 * second},
+		{30 * second, 17 * second, 13 * second},
+		{30 * second, time.Minute, defaultSyncTimeout},
+		{second, time.Minute, second},
+	} {
+		require.Equal(t, test.expected, deductProxyDelay(test.timeout, test.proxyDelay), "%+v", test)
+	}
+}

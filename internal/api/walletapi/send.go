@@ -62,7 +62,8 @@ func (s *sendCall) parse() (err error) {
 		s.submission.Goal, s.submission.Timeout = chainview.GoalAccepted, acceptTimeout
 	} else {
 		err = s.call.ParseParams(1, &transaction, &timeout)
-		s.submission.Goal, s.submission.Timeout = chainview.GoalConfirmed, parseSyncTimeout(timeout)
+		s.submission.Goal = chainview.GoalConfirmed
+		s.submission.Timeout = deductProxyDelay(parseSyncTimeout(timeout), s.call.ProxyDelay())
 		if s.call.IsProvisional() {
 			s.submission.Goal = chainview.GoalSealed
 		}
@@ -90,6 +91,12 @@ func parseSyncTimeout(value gjson.Result) time.Duration {
 		return defaultSyncTimeout
 	}
 	return time.Duration(min(milliseconds, uint64(maxSyncTimeout.Milliseconds()))) * time.Millisecond
+}
+
+// deductProxyDelay lets a long wait end although a balancer moves the call to another node every few seconds.
+// It leaves defaultSyncTimeout, because the delay rests on the balancer's clock.
+func deductProxyDelay(timeout, proxyDelay time.Duration) time.Duration {
+	return max(timeout-proxyDelay, min(timeout, defaultSyncTimeout))
 }
 
 func (s *sendCall) finish(record chainview.PaymentRecord, err error) {

@@ -37,7 +37,7 @@ func TestFenceOutlastsRestartsAndNeverDecreases(t *testing.T) {
 	b, _ := newTestBroker(0)
 	for _, generation := range []uint64{testGeneration, testGeneration - 1} {
 		var err error
-		b.record, err = RaiseFence(b.record, generation)
+		b.record, err = RaiseFence(b.record, false, generation)
 		require.NoError(t, err)
 		b.restart(t, false)
 		b.receiveReports(chain.Position{}, 3)
@@ -91,6 +91,27 @@ func TestBrokersThatAllLostTheirDisksRecoverOnceAllHaveAnswered(t *testing.T) {
 	require.False(t, b.isRecovering)
 }
 
+func TestLostDiskMayLackAckedEntriesUntilItHoldsANewTipOfAQuorumLeader(t *testing.T) {
+	b, blocks := newTestBroker(1)
+	b.restart(t, true)
+	b.receiveReports(chain.Position{}, 4)
+	b.receiveEntries(honestGateway, blocks[0][:2]...)
+	b.stepAndWrite()
+	held, missing, clocks := blocks[0][1].Position(), blocks[0][2].Position(), []uint64{uint64(b.now)}
+	heartbeats := []*wire.Heartbeat{
+		{Counter: 1, Tip: held, Live: true},
+		{Counter: 2, Tip: held, Solo: true, BrokerClocks: clocks},
+		{Counter: 3, Tip: missing, Live: true, BrokerClocks: clocks},
+		{Counter: 4, Tip: held, Live: true, BrokerClocks: clocks},
+	}
+	for index, heartbeat := range heartbeats {
+		b.HandleMessage(b.now, honestGateway, heartbeat)
+		b.stepAndWrite()
+		b.restart(t, false)
+		require.Equal(t, index < len(heartbeats)-1, b.state.MayLackAckedEntries, "heartbeat %d", index)
+	}
+}
+
 func TestStateOfEveryVersionOpens(t *testing.T) {
 	tip := common.Hash{1}
 	version1, version2 := slices.Concat([]byte{1}, tip[:]), slices.Concat([]byte{2}, tip[:], []byte{17, 0xc0})
@@ -99,7 +120,7 @@ func TestStateOfEveryVersionOpens(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, State{Tip: tip}, state)
 	}
-	_, err := RaiseFence(slices.Concat([]byte{StateFormatVersion + 1}, tip[:]), testGeneration)
+	_, err := RaiseFence(slices.Concat([]byte{StateFormatVersion + 1}, tip[:]), false, testGeneration)
 	require.ErrorContains(t, err, "format version")
 }
 

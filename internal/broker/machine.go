@@ -144,6 +144,7 @@ func New(options Options) *Machine {
 	}
 	hasPeers := len(options.Genesis.BrokerKeys) > 1
 	m.state.IsFenceUnknown = hasPeers && (m.state.IsFenceUnknown || options.IsDiskLost)
+	m.state.MayLackAckedEntries = m.state.MayLackAckedEntries || options.IsDiskLost
 	if m.state.IsFenceUnknown {
 		m.Logger.Info("the disk is new or damaged; acks wait for enough brokers that have their disks, or for all",
 			"required_broker_count", len(m.Genesis.BrokerKeys)-m.Genesis.BrokerQuorum()+1)
@@ -282,6 +283,9 @@ func (m *Machine) handleHeartbeat(now monotime.Time, heartbeat *wire.Heartbeat) 
 		m.recordFinality(heartbeat.FinalityCertificates)
 		if m.tree.Get(heartbeat.Tip.Hash) == nil {
 			m.repair.add(now+m.Genesis.Scale(gapDelay), heartbeat.Tip)
+		} else if m.state.MayLackAckedEntries && heartbeat.Live && source.heartbeatSentAt != 0 {
+			m.state.MayLackAckedEntries = false
+			m.needsStateWrite = true
 		}
 	}
 }

@@ -25,6 +25,9 @@ type State struct {
 	FenceGeneration uint64
 	// IsFenceUnknown is set from the loss of the disk until the other brokers have supplied FenceGeneration.
 	IsFenceUnknown bool
+	// MayLackAckedEntries is set from the loss of the disk until the broker holds a newer tip of a quorum leader, which
+	// descends from every preconfirmed entry. Its peers cannot clear it, because all holders of an entry may be lost.
+	MayLackAckedEntries bool
 	// Finality is the complete certificate of the newest final block that the broker knows, or nil. It is not verified.
 	Finality *chain.FinalityCertificate `rlp:"nil"`
 }
@@ -53,12 +56,14 @@ func DecodeState(record []byte) (State, error) {
 }
 
 // RaiseFence returns record, the state of a stopped broker or nil, with a FenceGeneration of at least generation.
-func RaiseFence(record []byte, generation uint64) ([]byte, error) {
+// isDiskLost is set if the entry store is empty or damaged, which it no longer shows after the write of the result.
+func RaiseFence(record []byte, isDiskLost bool, generation uint64) ([]byte, error) {
 	state, err := DecodeState(record)
 	if err != nil {
 		return nil, err
 	}
 	state.FenceGeneration = max(state.FenceGeneration, generation)
 	state.IsFenceUnknown = false
+	state.MayLackAckedEntries = state.MayLackAckedEntries || isDiskLost
 	return state.encode(), nil
 }

@@ -79,13 +79,12 @@ func Start(p *shell.Process) error {
 		return errors.Join(err, store.Close())
 	}
 	isInitialized := directory.IsInitialized()
-	isEmpty := contents.State == nil && len(contents.Entries) == 0
 	outbox, disk := mesh.NewOutbox(), eventloop.NewDiskWriter(store)
 	machine = broker.New(broker.Options{
 		Genesis: p.Genesis, Index: uint8(p.ID.Index), Signer: p.NewSigner(), Keys: p.Keys.Final, Environment: brokerEnvironment{outbox, disk, p.Credentials}, Logger: p.Logger,
 		RecordByteLimit: int(p.RecordByteLimit), RetentionBytes: int(p.RetentionBytes), PageBytes: diskio.PageBytes,
 		Entries: contents.Entries, State: state, IsPartial: contents.IsPartial,
-		IsDiskLost:       contents.IsDamaged || isEmpty && !isInitialized,
+		IsDiskLost:       contents.IsDamaged || isEmpty(contents) && !isInitialized,
 		AreKeysConfirmed: p.Keys.IsConfirmed, GetInstalledChanges: p.Keys.GetInstalledChanges,
 	})
 	handleWritten := eventloop.Event(machine.HandleWritten)
@@ -125,6 +124,10 @@ func Start(p *shell.Process) error {
 		})
 	})
 	return nil
+}
+
+func isEmpty(contents *entrystore.Contents) bool {
+	return contents.State == nil && len(contents.Entries) == 0
 }
 
 // publishBrokerStatus gives status to the monitor, and logs a change of status.Impairment.

@@ -18,7 +18,7 @@ func Fence(directory *datadir.Directory, generation uint64, logger *slog.Logger)
 	if err != nil {
 		return err
 	}
-	state, err := broker.RaiseFence(contents.State, generation)
+	state, err := broker.RaiseFence(contents.State, contents.IsDamaged || isEmpty(contents), generation)
 	if err == nil {
 		err = store.Write(nil, state)
 	}

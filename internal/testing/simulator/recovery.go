@@ -96,7 +96,8 @@ func (n *node) readBrokerDisk() *planner.Source {
 	d := &n.disk
 	state := n.readBrokerState()
 	source := &planner.Source{
-		IsIntact: d.state != nil && !d.needsRecovery, Store: &planner.MemoryStore{Entries: slices.Clone(d.entries)},
+		IsIntact: d.state != nil && !d.needsRecovery && !state.MayLackAckedEntries,
+		Store:    &planner.MemoryStore{Entries: slices.Clone(d.entries)},
 	}
 	if n.keys != nil {
 		source.Changes, _ = n.keys.GetInstalledChanges()
@@ -139,7 +140,7 @@ func (n *node) fenceBroker(generation uint64) {
 	n.crash()
 	n.cluster.trace("%s is fenced at generation %d", n, generation)
 	d := &n.disk
-	d.state = must(broker.RaiseFence(d.state, generation))
+	d.state = must(broker.RaiseFence(d.state, d.needsRecovery || d.state == nil, generation))
 	d.isInitialized = false
 	d.needsRecovery = false
 	// The operator discards the copies of a disk from before its fence.

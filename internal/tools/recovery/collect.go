@@ -256,7 +256,8 @@ func (c *collector) addBroker(directory *datadir.Directory) error {
 	if err != nil {
 		return err
 	}
-	c.Summary.Fence, c.IsIntact = state.FenceGeneration, !contents.IsDamaged && c.EntryCount > 0
+	c.Summary.Fence = state.FenceGeneration
+	c.IsIntact = !contents.IsDamaged && !state.MayLackAckedEntries && c.EntryCount > 0
 	if state.Finality != nil {
 		c.writer.AddFinalityCertificate(*state.Finality)
 	}

@@ -55,7 +55,7 @@ func (e Evidence) Fence(
 	}
 	defer func() { err = errors.Join(err, directory.Close()) }()
 	if node.ID.Role == wire.RoleBroker {
-		if err := e.fenceBroker(ctx, node, directory, unixTime); err != nil {
+		if err := e.fenceBroker(directory, unixTime); err != nil {
 			return nil, fmt.Errorf("fence %s: %w", node.ID, err)
 		}
 	}
@@ -75,7 +75,6 @@ func selectGeneration(greatestEpoch, unixTime uint64) uint64 {
 // brokerDisk describes the entry store of a stopped broker.
 type brokerDisk struct {
 	fence, greatestEpoch uint64
-	isDamaged            bool
 }
 
 func (e Evidence) inspectBroker(directory *datadir.Directory) (disk brokerDisk, _ error) {
@@ -86,27 +85,15 @@ func (e Evidence) inspectBroker(directory *datadir.Directory) (disk brokerDisk, 
 		return disk, err
 	}
 	state, err := broker.DecodeState(contents.State)
-	disk.fence, disk.isDamaged = state.FenceGeneration, contents.IsDamaged
+	disk.fence = state.FenceGeneration
 	return disk, err
 }
 
-func (e Evidence) fenceBroker(ctx context.Context, node *config.Node, directory *datadir.Directory, now uint64) error {
+func (e Evidence) fenceBroker(directory *datadir.Directory, now uint64) error {
 	disk, err := e.inspectBroker(directory)
 	if err != nil || disk.fence > chain.GetGeneration(disk.greatestEpoch) {
 		// An unused fence stays. Raising it could pass the generation of a plan that exists already.
 		return err
 	}
-	generation := selectGeneration(disk.greatestEpoch, now)
-	if disk.isDamaged {
-		// The write of the fence repairs the store, after which nothing shows that it may lack an acknowledged entry.
-		_, err := e.collect(ctx, node.Genesis, node.ID.String(), func(c *collector) error {
-			err := c.addNode(node, directory)
-			c.Summary.Fence = generation
-			return err
-		})
-		if err != nil {
-			return err
-		}
-	}
-	return brokernode.Fence(directory, generation, e.Logger)
+	return brokernode.Fence(directory, selectGeneration(disk.greatestEpoch, now), e.Logger)
 }

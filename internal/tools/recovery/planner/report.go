@@ -131,7 +131,7 @@ func (r *Report) String() string {
 	}
 	if r.KeepsPreconfirmations {
 		addLine("Guarantee: every preconfirmation is kept.")
-		addLine("A block after %d is lost if it became final while the log was down.", r.KeptBlock)
+		addLine("A block after %d is lost if it became final before a surviving node had its seal.", r.KeptBlock)
 	} else {
 		addLine("Guarantee: none after block %d. Later preconfirmations and final blocks may be lost.", r.KeptBlock)
 		addLine("Fenced brokers whose original disk reaches back to the root: %d.", r.WitnessCount)

@@ -220,18 +220,22 @@ send_evidence() {
 apply_plan() {
 	local name suffix started=()
 	[[ -e evidence/plan.json ]] || { echo "there is no evidence/plan.json: run zanzibar recover plan" >&2; return 1; }
-	for name in $(list_nodes producer); do
-		send_evidence "$name" . && run_recover_step "$name" apply || return
-	done
+	# A producer that has started refuses the plan, so a repeated run skips this once all have it.
+	if ! cmp -s evidence/plan.json evidence/applied.json; then
+		for name in $(list_nodes producer); do
+			send_evidence "$name" . && run_recover_step "$name" apply || return
+		done
+		cp evidence/plan.json evidence/applied.json || return
+	fi
 	for name in $(list_nodes broker); do
-		if send_evidence "$name" plan.json && run_recover_step "$name" apply; then started+=("$name"); else echo "$name has no plan" >&2; fi
+		if send_evidence "$name" plan.json && run_recover_step "$name" apply; then started+=("$name"); else echo "$name did not take the plan, and is not started" >&2; fi
 	done
 	for name in "${started[@]}" $(list_nodes producer); do start_node "$name" || return; done
-	for name in $(list_nodes producer); do wait_until_ready "$name" || return; done
 	# The next recovery must not take these files for its own.
 	suffix=$(date +%s)
 	for name in $(list_nodes); do
 		run_on_node "$name" "sudo -u zanzibar sh -c 'cd /var/lib/zanzibar/$name && if [ -e evidence ]; then mv evidence evidence.$suffix; fi'" </dev/null
 	done
-	mv evidence "evidence.$suffix"
+	mv evidence "evidence.$suffix" || return
+	for name in $(list_nodes producer); do wait_until_ready "$name" || return; done
 }

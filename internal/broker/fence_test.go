@@ -37,7 +37,7 @@ func TestFenceOutlastsRestartsAndNeverDecreases(t *testing.T) {
 	b, _ := newTestBroker(0)
 	for _, generation := range []uint64{testGeneration, testGeneration - 1} {
 		var err error
-		b.record, err = RaiseFence(b.record, false, generation)
+		b.record, err = RaiseFence(b.record, false, FenceRequest{Generation: generation})
 		require.NoError(t, err)
 		b.restart(t, false)
 		b.receiveReports(chain.Position{}, 3)
@@ -91,6 +91,16 @@ func TestBrokersThatAllLostTheirDisksRecoverOnceAllHaveAnswered(t *testing.T) {
 	require.False(t, b.isRecovering)
 }
 
+func TestOnlyAPlanTellsALostDiskItsFence(t *testing.T) {
+	for _, isPlanned := range []bool{false, true} {
+		record, err := RaiseFence(nil, true, FenceRequest{Generation: 1, IsPlanned: isPlanned})
+		require.NoError(t, err)
+		state, err := DecodeState(record)
+		require.NoError(t, err)
+		require.Equal(t, State{FenceGeneration: 1, IsFenceUnknown: !isPlanned, MayLackAckedEntries: true}, state)
+	}
+}
+
 func TestLostDiskMayLackAckedEntriesUntilItHoldsANewTipOfAQuorumLeader(t *testing.T) {
 	b, blocks := newTestBroker(1)
 	b.restart(t, true)
@@ -120,7 +130,7 @@ func TestStateOfEveryVersionOpens(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, State{Tip: tip}, state)
 	}
-	_, err := RaiseFence(slices.Concat([]byte{StateFormatVersion + 1}, tip[:]), false, testGeneration)
+	_, err := RaiseFence(slices.Concat([]byte{StateFormatVersion + 1}, tip[:]), false, FenceRequest{})
 	require.ErrorContains(t, err, "format version")
 }
 

@@ -55,15 +55,22 @@ func DecodeState(record []byte) (State, error) {
 	return state, nil
 }
 
-// RaiseFence returns record, the state of a stopped broker or nil, with a FenceGeneration of at least generation.
+// FenceRequest is an operator's fence.
+type FenceRequest struct {
+	Generation uint64
+	// IsPlanned is set if a plan continues the chain in Generation, so that no broker has a greater fence.
+	IsPlanned bool
+}
+
+// RaiseFence returns record, the state of a stopped broker or nil, with at least the fence of request.
 // isDiskLost is set if the entry store is empty or damaged, which it no longer shows after the write of the result.
-func RaiseFence(record []byte, isDiskLost bool, generation uint64) ([]byte, error) {
+func RaiseFence(record []byte, isDiskLost bool, request FenceRequest) ([]byte, error) {
 	state, err := DecodeState(record)
 	if err != nil {
 		return nil, err
 	}
-	state.FenceGeneration = max(state.FenceGeneration, generation)
-	state.IsFenceUnknown = false
+	state.FenceGeneration = max(state.FenceGeneration, request.Generation)
+	state.IsFenceUnknown = (state.IsFenceUnknown || isDiskLost) && !request.IsPlanned
 	state.MayLackAckedEntries = state.MayLackAckedEntries || isDiskLost
 	return state.encode(), nil
 }

@@ -140,3 +140,25 @@ zanzibar() {
 	}
 	require.Equal(t, 3, blockCount)
 }
+
+// A producer that runs refuses the plan, so a second run must only finish the starts.
+func TestApplyPlanCanBeRepeatedAfterAProducerHasStarted(t *testing.T) {
+	const stubs = `
+run_on_node() { :; }
+send_evidence() { :; }
+run_recover_step() { [[ ! -e $1.started ]]; }
+start_node() { [[ $1 != "$UNREACHABLE" ]] && touch "$1.started"; }
+wait_until_ready() { [[ $1 != "$UNREADY" ]]; }
+`
+	directory := t.TempDir()
+	writeFiles(t, directory, map[string]string{
+		"nodes.txt": "producer-0 host\nproducer-1 host\nbroker-0 host\n", "evidence/plan.json": "{}",
+	})
+	output, err := runDeployScript(t, directory, "UNREACHABLE=producer-1"+stubs+"apply_plan")
+	require.Error(t, err, output)
+	require.FileExists(t, filepath.Join(directory, "producer-0.started"))
+	output, err = runDeployScript(t, directory, "UNREADY=producer-1"+stubs+"apply_plan")
+	require.Error(t, err, output)
+	require.FileExists(t, filepath.Join(directory, "producer-1.started"))
+	require.NoDirExists(t, filepath.Join(directory, "evidence"), "the next recovery must not find this plan")
+}

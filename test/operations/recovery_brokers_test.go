@@ -1,8 +1,10 @@
 package operations
 
 import (
+	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -47,4 +49,43 @@ func (c *cluster) waitForStoredChanges(changeCount int, names ...string) {
 			return len(changes) == changeCount
 		}, waitTimeout, pollPeriod, "%s must store %d changes", name, changeCount)
 	}
+}
+
+// Only brokers 3 and 4 outlive a change of a producer's key. Broker 3 is fenced too late for the plan, and must drop
+// that change. Broker 4 stays down until a second recovery collects it.
+func TestSecondRecoveryIgnoresTheKeyChangeThatTheFirstGaveUp(t *testing.T) {
+	c, _ := startWithLaggingSurvivor(t)
+	height := c.getFinalHeight("gateway-0") + 2*chain.MinNoticeBlockCount
+	c.replaceKey("producer-0", height)
+	// The change is never published.
+	require.NoError(t, os.Remove(filepath.Join(c.directory, "cluster", "changes.json")))
+	c.waitForStoredChanges(1, brokers...)
+	c.losePower(slices.Concat(lostProducers, brokers[:3], gateways)...)
+	lost := slices.Concat(lostProducers, brokers, gateways)
+	c.fenceNodes(lost, brokers[3:]...)
+	c.runCommand(formatPlanCommand(lost)...)
+	for _, name := range slices.Concat(producers, brokers[:3]) {
+		c.runCommand(formatStepCommand("apply", name)...)
+	}
+	for _, name := range slices.Concat(producers, brokers[:3], gateways) {
+		c.startNode(name)
+	}
+	c.waitUntilFinal(height)
+	c.runCommand(formatStepCommand("fence", "broker-3", "--lost", strings.Join(lost, ","))...)
+	c.startNode("broker-3")
+	c.waitForStoredChanges(0, "broker-3")
+	c.waitUntilReady("broker-3")
+
+	c.killNode(survivor)
+	o := c.newObserver()
+	o.payUntilFinal(2)
+	o.payUntilPreconfirmed()
+	c.losePower(lostProducers...)
+	require.NoError(t, os.RemoveAll(filepath.Join(c.directory, evidenceDirectory)))
+	output := c.recoverChain(lostProducers)
+	require.Contains(t, output, fullGuarantee)
+	o.requireFinalBlocksKept(output)
+	o.requireOutcome(output)
+	c.waitForStoredChanges(0, brokers...)
+	c.auditProducers()
 }

@@ -12,13 +12,13 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/storage/entrystore"
 )
 
-// Fence durably makes the stopped broker of directory acknowledge no entry of a generation below generation.
-func Fence(directory *datadir.Directory, generation uint64, logger *slog.Logger) error {
+// Fence durably makes the stopped broker of directory acknowledge no entry of a generation below that of request.
+func Fence(directory *datadir.Directory, request broker.FenceRequest, logger *slog.Logger) error {
 	store, contents, err := entrystore.Open(directory.EntriesPath(), entrystore.Options{Logger: logger})
 	if err != nil {
 		return err
 	}
-	state, err := broker.RaiseFence(contents.State, contents.IsDamaged || isEmpty(contents), generation)
+	state, err := broker.RaiseFence(contents.State, contents.IsDamaged || isEmpty(contents), request)
 	if err == nil {
 		err = store.Write(nil, state)
 	}

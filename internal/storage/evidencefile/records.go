@@ -46,6 +46,7 @@ type Summary struct {
 	// Source is the name of a node, or BackupSource.
 	Source      string               `json:"source"`
 	Fence       uint64               `json:"fence"`
+	FencedAt    uint64               `json:"fencedAt"`
 	IsIntact    bool                 `json:"isIntact"`
 	Promised    uint64               `json:"promised"`
 	Accepted    chain.Position       `json:"accepted"`

@@ -140,7 +140,8 @@ func (n *node) fenceBroker(generation uint64) {
 	n.crash()
 	n.cluster.trace("%s is fenced at generation %d", n, generation)
 	d := &n.disk
-	d.state = must(broker.RaiseFence(d.state, d.needsRecovery || d.state == nil, generation))
+	request := broker.FenceRequest{Generation: generation, IsPlanned: true}
+	d.state = must(broker.RaiseFence(d.state, d.needsRecovery || d.state == nil, request))
 	d.isInitialized = false
 	d.needsRecovery = false
 	// The operator discards the copies of a disk from before its fence.

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/zamora-pay/zanzibar/internal/base/diskio"
+	"github.com/zamora-pay/zanzibar/internal/broker"
 	"github.com/zamora-pay/zanzibar/internal/network/transport"
 	"github.com/zamora-pay/zanzibar/internal/node/brokernode"
 	"github.com/zamora-pay/zanzibar/internal/node/config"
@@ -85,7 +86,8 @@ func (e Evidence) applyToBroker(node *config.Node, directory *datadir.Directory,
 		return fmt.Errorf("its fence is generation %d, and the plan has only %d; add its evidence and plan again",
 			disk.fence, report.Generation)
 	}
-	if err := brokernode.Fence(directory, report.Generation, e.Logger); err != nil {
+	request := broker.FenceRequest{Generation: report.Generation, IsPlanned: true}
+	if err := brokernode.Fence(directory, request, e.Logger); err != nil {
 		return err
 	}
 	return brokernode.InstallChanges(directory, report.Changes, report.Generation)

@@ -42,7 +42,7 @@ func CheckLost(genesis *chain.Genesis, lost []wire.NodeID) error {
 // Fence collects a stopped producer or broker for the last time. A broker first stores a new generation, below which
 // it acknowledges nothing from then on. lost must leave no quorum of producers, because only a recovery ends a fence.
 //
-// Nodes on different machines may choose different generations. The plan takes the greatest.
+// The plan's generation is the greatest fence or unixTime of any node.
 func (e Evidence) Fence(
 	ctx context.Context, node *config.Node, lost []wire.NodeID, unixTime uint64,
 ) (_ *Collection, err error) {
@@ -55,12 +55,13 @@ func (e Evidence) Fence(
 	}
 	defer func() { err = errors.Join(err, directory.Close()) }()
 	if node.ID.Role == wire.RoleBroker {
-		if err := e.fenceBroker(directory, unixTime); err != nil {
+		if err := e.fenceBroker(directory); err != nil {
 			return nil, fmt.Errorf("fence %s: %w", node.ID, err)
 		}
 	}
 	return e.collect(ctx, node.Genesis, node.ID.String(), func(c *collector) error {
 		err := c.addNode(node, directory)
+		c.FencedAt = unixTime
 		if node.ID.Role == wire.RoleProducer {
 			c.Summary.Fence = selectGeneration(max(c.greatestEpoch, c.Promised, c.Final.Epoch), unixTime)
 		}
@@ -89,11 +90,13 @@ func (e Evidence) inspectBroker(directory *datadir.Directory) (disk brokerDisk, 
 	return disk, err
 }
 
-func (e Evidence) fenceBroker(directory *datadir.Directory, now uint64) error {
+// fenceBroker ends the newest generation of the broker's entries. The fence does not follow the clock, because it
+// spreads to all brokers: one that is stored after the plan, or by a fast clock, must not pass the plan's generation.
+func (e Evidence) fenceBroker(directory *datadir.Directory) error {
 	disk, err := e.inspectBroker(directory)
-	if err != nil || disk.fence > chain.GetGeneration(disk.greatestEpoch) {
-		// An unused fence stays. Raising it could pass the generation of a plan that exists already.
+	if err != nil {
 		return err
 	}
-	return brokernode.Fence(directory, selectGeneration(disk.greatestEpoch, now), e.Logger)
+	request := broker.FenceRequest{Generation: chain.GetGeneration(disk.greatestEpoch) + 1}
+	return brokernode.Fence(directory, request, e.Logger)
 }

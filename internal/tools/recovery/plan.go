@@ -122,6 +122,7 @@ func (e Evidence) usePlan(genesis *chain.Genesis, file *planFile, use func(*plan
 			Fence: opened.Fence, IsIntact: opened.IsIntact, Promised: opened.Promised, Accepted: opened.Accepted,
 			Final: opened.Final, Snapshot: opened.Snapshot, Changes: opened.Changes, Certificates: opened.Certificates,
 			FinalityCertificates: opened.FinalityCertificates, OldestBlock: opened.OldestBlock, Store: opened,
+			FencedAt: opened.FencedAt,
 		}
 		if opened.Source != evidencefile.BackupSource {
 			if source.Node, err = wire.ParseNodeID(opened.Source); err != nil || source.Node.Role == wire.RoleVerifier {

@@ -152,3 +152,14 @@ func TestApplyTakesOnlyThePlanThatTheEvidenceGives(t *testing.T) {
 	require.ErrorIs(t, err, planner.ErrSilentNode)
 	require.NoFileExists(t, path, "a refusal must not leave the earlier plan")
 }
+
+// Brokers copy the greatest fence from each other, so one above the plan would end all preconfirmations.
+func TestBrokerThatIsFencedAfterThePlanDoesNotPassIt(t *testing.T) {
+	d := createDisks(t)
+	report := d.fenceAndPlan()
+	d.nodes["broker-3"] = &config.Node{ID: wire.Broker(3), Genesis: d.network.Genesis, DataDirectory: t.TempDir()}
+	d.writeEntries("broker-3", d.branch.Entries[1:]...)
+	require.LessOrEqual(t, d.fence("broker-3", testTime+1000), report.Generation)
+	_, err := d.evidence.Apply(t.Context(), d.nodes["broker-3"], testTime)
+	require.NoError(t, err)
+}

@@ -20,8 +20,8 @@ const (
 	maxLagSeconds = 60
 	// maxUnconfirmedOutageSeconds is the longest outage that a producer infers from its own clock alone.
 	maxUnconfirmedOutageSeconds = 600
-	// maxSoloLeadSeconds is how far a solo chain may be dated after the agreed time.
-	maxSoloLeadSeconds = 30
+	// MaxSoloLeadSeconds is how far a solo chain may be dated after the agreed time.
+	MaxSoloLeadSeconds = 30
 )
 
 // reading is a Unix time, which continues on the local monotonic clock from takenAt.
@@ -85,7 +85,7 @@ func (c *Clocks) GetMaxSoloTime(now monotime.Time, quorumTime uint64) uint64 {
 	if clockCount == 1 {
 		return math.MaxUint64
 	}
-	return max(agreedTime, quorumTime) + maxSoloLeadSeconds
+	return max(agreedTime, quorumTime) + MaxSoloLeadSeconds
 }
 
 func (c *Clocks) getAgreedTime(now monotime.Time, chainTime uint64) (agreedTime uint64, clockCount int) {

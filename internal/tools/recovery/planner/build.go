@@ -30,6 +30,8 @@ type Plan struct {
 	lastSeal    *chain.Entry
 	openEntries []*chain.Entry
 	openRoots   chain.Roots
+	// recordBlocks holds the block that records each restored change.
+	recordBlocks []uint64
 }
 
 // Build returns the plan for in, or the reason why there must be none. The result depends on nothing else.
@@ -108,8 +110,10 @@ func (p *Plan) selectChain() {
 		}
 	}
 	tip := p.best
+	// The election would ignore a misdated solo chain, and with it the void marks and changes that the plan adds.
+	maxSoloTime := p.input.getMaxSoloTime(p.best.timestamp)
 	for _, v := range g.listUsableDescendants(p.best) {
-		if v.isSolo && v.getNextBlock() >= tip.getNextBlock() {
+		if v.isSolo && v.timestamp <= maxSoloTime && v.getNextBlock() >= tip.getNextBlock() {
 			tip = v
 		}
 	}

@@ -2,6 +2,7 @@ package planner
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -32,15 +33,36 @@ func (p *Plan) decide() (err error) {
 	if err := p.checkLosses(); err != nil {
 		return err
 	}
-	recorded := tip.keys.GetSchedule().Changes
-	p.Changes = recorded
-	if required := p.graph.required.Changes; len(required) > len(recorded) {
-		p.Changes = slices.Concat(recorded, required[len(recorded):])
-		p.RestoredChangeCount = len(required) - len(recorded)
+	if err := p.scheduleLostChanges(); err != nil {
+		return err
 	}
 	p.describeEntries()
 	p.describeCertificates()
 	p.describeSources(usedGeneration)
+	return nil
+}
+
+// scheduleLostChanges sets Changes, and gives each required change that the tip lacks the first block that may record
+// it. A setting may have to wait for the protocol version that an earlier change activates.
+func (p *Plan) scheduleLostChanges() error {
+	tip, required := p.path.getTip(), p.graph.required.Changes
+	schedule, block := tip.keys.GetSchedule(), tip.getNextBlock()
+	p.Changes, p.recordBlocks = schedule.Changes, nil
+	for index := len(schedule.Changes); index < len(required); index++ {
+		change := &required[index]
+		for schedule.CheckRecord(change, block) != nil {
+			if block++; change.CheckNotice(block) != nil {
+				return fmt.Errorf("%w: no block may record this change: %s", ErrChangeList, change)
+			}
+			if block > tip.position.Block+maxVoidBlockCount {
+				p.DeferredChangeCount = len(required) - index
+				return nil
+			}
+		}
+		schedule.Changes = required[:index+1]
+		p.Changes, p.recordBlocks = schedule.Changes, append(p.recordBlocks, block)
+		p.RestoredChangeCount++
+	}
 	return nil
 }
 
@@ -73,6 +95,10 @@ func (p *Plan) checkLosses() error {
 		case !v.isSigned || v.isSolo || !p.isBeyondBest(v.position):
 		case v.isTrusted && (v.isFirstHand || v.position.Block > p.Final.Block):
 			trusted = selectHigher(trusted, v)
+			// The later entries may not even connect under a wrong list, and would be reported as a gap.
+			if reason == nil && errors.Is(v.defect, ErrChangeList) {
+				reason = v.defect
+			}
 		case !v.isTrusted && v.kind == chain.KindSeal && v.defect == nil && v.position.Block > p.Final.Block:
 			uncertified = selectHigher(uncertified, v)
 		}
@@ -115,7 +141,9 @@ func (p *Plan) checkLosses() error {
 		return nil
 	}
 	remedy := "collect more evidence"
-	if p.Losses[0].IsUnproven {
+	if errors.Is(reason, ErrChangeList) {
+		remedy = "give the list that was published last"
+	} else if p.Losses[0].IsUnproven {
 		remedy = "collect more evidence, name a gateway that is not compromised in --trust"
 	}
 	return fmt.Errorf("%w: %s, and the recovered chain ends after block %d; %s, or give --accept-loss-after %d",
@@ -142,6 +170,9 @@ func (p *Plan) describeEntries() {
 	if tip.isSolo && tip.kind == chain.KindSeal && tip != p.best && p.RestoredChangeCount == 0 {
 		// The solo chain has voided whatever followed best.
 		greatest = tip.position.Block
+	}
+	for _, block := range p.recordBlocks {
+		greatest = max(greatest, block)
 	}
 	for _, loss := range p.Losses {
 		greatest = max(greatest, loss.Position.Block)

@@ -160,9 +160,7 @@ func (p *Plan) buildVoidBlocks(target Producer) []*chain.Entry {
 	open := newHeader(chain.KindOpen)
 	open.Solo, open.Producer = true, target.Index
 	add(chain.NewOpen(open, target.Signer))
-	for _, change := range p.Changes[len(p.Changes)-p.RestoredChangeCount:] {
-		add(chain.NewConfigChangeEntry(newHeader(chain.KindNotice), &change, target.Signer))
-	}
+	restored, recordedCount := p.Changes[len(p.Changes)-p.RestoredChangeCount:], 0
 	builder := commitment.NewBuilder()
 	builder.Reset(&p.openRoots.State)
 	emptyRoots := builder.Finish()
@@ -171,6 +169,13 @@ func (p *Plan) buildVoidBlocks(target Producer) []*chain.Entry {
 		UnixTime: target.UnixTime,
 	}
 	for tip.Kind != chain.KindSeal || tip.Block < p.Height {
+		for ; recordedCount < len(restored); recordedCount++ {
+			header := newHeader(chain.KindNotice)
+			if header.Block < p.recordBlocks[recordedCount] {
+				break
+			}
+			add(chain.NewConfigChangeEntry(header, &restored[recordedCount], target.Signer))
+		}
 		parameters.VoidIndex = chain.FindVoidIndex(block, true)
 		add(chain.NewSeal(newHeader(chain.KindSeal), parameters, target.Signer))
 		parameters.Parent, parameters.Roots = tip.Seal(), emptyRoots

@@ -44,6 +44,8 @@ type vertex struct {
 	// parent and keys are set once the entry is connected. keys has the changes that its chain has recorded.
 	parent *vertex
 	keys   *chain.Verifier
+	// timestamp is the newest block timestamp that the chain of a usable entry has fixed.
+	timestamp uint64
 	// defect says why the entry or an ancestor may not be part of the result, although it is connected.
 	defect error
 	// summary and hasVoidMark are set for a connected seal.
@@ -85,6 +87,8 @@ type graph struct {
 	requiredKeys *chain.Verifier
 	// usedGeneration is the greatest generation in which a producer or a broker has stored a vote or an entry.
 	usedGeneration uint64
+	// generations holds the same for each source. It omits the gateways, which keep the changes of a replaced chain.
+	generations map[*Source]uint64
 	// oldestBlocks holds the least block of the quorum entries of each source that has any.
 	oldestBlocks map[*Source]uint64
 }
@@ -99,10 +103,19 @@ func newVerifier(schedule chain.Schedule) (*chain.Verifier, error) {
 
 // buildGraph indexes and connects the entries after baseSeal, whose chain has recorded baseSchedule.
 func buildGraph(in *Input, baseSeal *chain.Entry, baseSchedule chain.Schedule) (*graph, error) {
-	g := &graph{vertices: map[common.Hash]*vertex{}, oldestBlocks: map[*Source]uint64{}}
+	g := &graph{
+		vertices: map[common.Hash]*vertex{}, oldestBlocks: map[*Source]uint64{}, generations: map[*Source]uint64{},
+	}
 	g.base = &vertex{position: baseSeal.Position(), kind: chain.KindSeal, isTrusted: true, isSigned: true}
+	g.base.timestamp = baseSeal.Seal().Header.Time
+	for _, source := range in.Sources {
+		if err := g.addSource(source, in.isTrusted(source)); err != nil {
+			return nil, fmt.Errorf("read the evidence of %s: %w", source.GetName(), err)
+		}
+	}
+	isCurrent := func(source *Source) bool { return g.generations[source] == g.usedGeneration }
 	var err error
-	if g.required, err = in.buildRequiredSchedule(); err != nil {
+	if g.required, err = in.buildRequiredSchedule(isCurrent); err != nil {
 		return nil, err
 	}
 	if baseSchedule.StartsWith(g.required.Changes) {
@@ -116,11 +129,6 @@ func buildGraph(in *Input, baseSeal *chain.Entry, baseSchedule chain.Schedule) (
 	}
 	if err := g.checkChanges(g.base); err != nil {
 		return nil, err
-	}
-	for _, source := range in.Sources {
-		if err := g.addSource(source, in.isTrusted(source)); err != nil {
-			return nil, fmt.Errorf("read the evidence of %s: %w", source.GetName(), err)
-		}
 	}
 	g.ordered = slices.SortedFunc(maps.Values(g.vertices), func(a, b *vertex) int {
 		return cmp.Or(cmp.Compare(a.position.Sequence, b.position.Sequence), a.position.Hash.Cmp(b.position.Hash))
@@ -166,7 +174,8 @@ func (g *graph) addSource(source *Source, isTrusted bool) error {
 		return nil
 	})
 	if !source.isGateway() {
-		g.usedGeneration = max(g.usedGeneration, chain.GetGeneration(greatestEpoch))
+		g.generations[source] = chain.GetGeneration(greatestEpoch)
+		g.usedGeneration = max(g.usedGeneration, g.generations[source])
 	}
 	return err
 }
@@ -209,7 +218,9 @@ func (g *graph) connect(v *vertex) error {
 		v.defect = fmt.Errorf("%w: %w", ErrInvalidChain, entry.DecodeBody())
 		return nil
 	}
+	v.timestamp = max(parent.timestamp, entry.Timestamp)
 	if v.kind == chain.KindSeal {
+		v.timestamp = max(v.timestamp, entry.Seal().Header.Time)
 		v.summary = new(chain.SummarizeBlock(entry))
 		_, v.hasVoidMark = chain.GetVoidMark(entry.Seal().Header)
 	}

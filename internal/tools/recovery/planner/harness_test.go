@@ -25,7 +25,10 @@ type scenario struct {
 }
 
 func newScenario(t *testing.T) (*scenario, *chainfixture.Branch) {
-	network := chainfixture.NewNetwork(1)
+	return newScenarioOn(t, chainfixture.NewNetwork(1))
+}
+
+func newScenarioOn(t *testing.T, network *chainfixture.Network) (*scenario, *chainfixture.Branch) {
 	s := &scenario{T: t, network: network, Input: &Input{
 		Genesis: network.Genesis, Gateways: []wire.NodeID{wire.Gateway(0)},
 		Lost: []wire.NodeID{wire.Producer(1), wire.Producer(2)},

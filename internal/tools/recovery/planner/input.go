@@ -7,7 +7,8 @@
 //     or if the operator trusts one of those gateways. certificates.go has the exceptions.
 //  4. Best is the connected quorum entry of greatest rank. Every quorum entry that was sent contains each seal that
 //     was committed at a lower rank, so best needs no proof that it was committed itself.
-//  5. A solo chain is kept only if it contains best. The result is executed and checked as in an audit.
+//  5. A solo chain is kept only if it contains best, and while it is not dated in the future.
+//     The result is executed and checked as in an audit.
 //  6. If valid evidence names something that the result lacks, the operator must accept its loss.
 //
 // The package has no clock, socket or file. It holds a fixed-size record for each entry after the base, and reads the
@@ -58,6 +59,8 @@ type Source struct {
 	Node wire.NodeID
 	// Fence is the generation with which the node was fenced before this collection, or 0.
 	Fence uint64
+	// FencedAt is the node's wall clock, in Unix seconds, if the step that fenced it made this collection, or 0.
+	FencedAt uint64
 	// IsIntact is set for a producer's or a broker's disk that is neither empty nor damaged, and has no recovery flag.
 	IsIntact bool
 	// Promised and Accepted are a producer's votes.

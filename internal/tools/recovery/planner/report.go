@@ -27,9 +27,11 @@ type Report struct {
 	Height uint64 `json:"height"`
 	// IsHeightLimited is set if evidence names a block above Height.
 	IsHeightLimited bool `json:"isHeightLimited"`
-	// Changes is the new change list. The first of those blocks records its last RestoredChangeCount elements again.
+	// Changes is the new change list. Those blocks record its last RestoredChangeCount elements again.
 	Changes             []chain.ConfigChange `json:"changes"`
 	RestoredChangeCount int                  `json:"restoredChangeCount"`
+	// DeferredChangeCount counts the further changes of the published list, which only a block above Height may record.
+	DeferredChangeCount int `json:"deferredChangeCount"`
 	// AbandonedBlockCount counts the provisional blocks that are not kept.
 	AbandonedBlockCount int `json:"abandonedBlockCount"`
 	// ForgedEntryCount counts the entries without a valid signature.
@@ -112,6 +114,9 @@ func (r *Report) String() string {
 	}
 	for _, change := range r.Changes[len(r.Changes)-r.RestoredChangeCount:] {
 		addLine("  Change recorded again: %s", &change)
+	}
+	if r.DeferredChangeCount > 0 {
+		addLine("  Changes to submit again once their protocol version is active: %d", r.DeferredChangeCount)
 	}
 	if r.ForgedEntryCount > 0 {
 		addLine("  Entries ignored for an invalid signature or a retired key: %d", r.ForgedEntryCount)

@@ -2,9 +2,12 @@ package planner
 
 import (
 	"fmt"
+	"maps"
+	"math"
 	"slices"
 	"strings"
 
+	"github.com/zamora-pay/zanzibar/internal/producer/rotation/wallclock"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/membership"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
@@ -78,7 +81,8 @@ func (in *Input) checkNodes() error {
 	return fmt.Errorf("%w: start producers %s and replace the others, which loses nothing", ErrQuorumReadable, survivors)
 }
 
-// selectGeneration returns the greatest fence. Each surviving producer needs a fence above usedGeneration, which shows
+// selectGeneration returns the greatest fence, or the latest time of one if that is greater: the lost disks may have
+// reached a generation that no source has seen. Each surviving producer needs a fence above usedGeneration, which shows
 // that it was stopped when it was collected.
 func (in *Input) selectGeneration(usedGeneration uint64) (uint64, error) {
 	for index := range in.Genesis.Members().Members().All() {
@@ -90,7 +94,7 @@ func (in *Input) selectGeneration(usedGeneration uint64) (uint64, error) {
 	var generation uint64
 	for _, source := range in.Sources {
 		if !source.isGateway() {
-			generation = max(generation, source.Fence)
+			generation = max(generation, source.Fence, source.FencedAt)
 		}
 	}
 	if generation <= usedGeneration {
@@ -98,6 +102,22 @@ func (in *Input) selectGeneration(usedGeneration uint64) (uint64, error) {
 			ErrNotFenced, usedGeneration)
 	}
 	return generation, nil
+}
+
+// getMaxSoloTime returns the latest date of a solo chain on a quorum chain of quorumTime that the first election of the
+// new generation accepts. Like that election, it needs two producers' clocks, and takes their lower median.
+func (in *Input) getMaxSoloTime(quorumTime uint64) uint64 {
+	clocks := map[wire.NodeID]uint64{}
+	for _, source := range in.Sources {
+		if source.Node.Role == wire.RoleProducer && source.FencedAt > 0 {
+			clocks[source.Node] = max(clocks[source.Node], source.FencedAt)
+		}
+	}
+	if len(clocks) < 2 {
+		return math.MaxUint64
+	}
+	times := slices.Sorted(maps.Values(clocks))
+	return max(times[(len(times)-1)/2], quorumTime) + wallclock.MaxSoloLeadSeconds
 }
 
 // findBase returns the source with the newest snapshot. Among equals it prefers a producer, which has the history.
@@ -120,13 +140,15 @@ func (in *Input) findBase() (*Source, error) {
 
 // buildRequiredSchedule returns the published list, with the later changes that a trusted source holds as final.
 // A change that became final just before the failure may never have been published.
-func (in *Input) buildRequiredSchedule() (chain.Schedule, error) {
+//
+// isCurrent excludes the sources that may have missed an earlier recovery, and so hold a change that it has given up.
+func (in *Input) buildRequiredSchedule(isCurrent func(*Source) bool) (chain.Schedule, error) {
 	required, err := chain.Schedule{Genesis: in.Genesis}.Merge(in.Changes)
 	if err != nil {
 		return required, fmt.Errorf("%w: %w", ErrChangeList, err)
 	}
 	for _, source := range in.Sources {
-		if !in.isTrusted(source) {
+		if !in.isTrusted(source) || !isCurrent(source) {
 			continue
 		}
 		held, err := chain.Schedule{Genesis: in.Genesis}.Merge(source.Changes)

@@ -39,8 +39,10 @@ func TestProducerBehindAKeyChangeStoresNoSignatureOfTheRetiredKey(t *testing.T) 
 			victim.crash()
 			firstBlock := victim.disk.archivedHeight + 1
 			s.replaceKey(chain.SettingProducerKey, 0)
-			changeHeight := s.waitForChanges()
-			s.waitForFinalHeight(changeHeight + 3*s.turnLength)
+			s.waitForFinalHeight(s.waitForChanges() + 3*s.turnLength)
+			// The operator's earlier change may have the greater height.
+			changes := s.history.finalState.GetSchedule().Changes
+			changeHeight := uint64(changes[len(changes)-1].Height)
 
 			var results []wire.Message
 			var tip *chain.Entry

@@ -3,6 +3,7 @@ package keyfile
 
 import (
 	"bytes"
+	"crypto"
 	"crypto/ed25519"
 	"crypto/tls"
 	"crypto/x509"
@@ -44,6 +45,33 @@ func ReadCertificate(certificatePath, keyPath string) (*tls.Certificate, error) 
 		return nil, fmt.Errorf("certificate %s with key %s: %w", certificatePath, keyPath, err)
 	}
 	return &certificate, nil
+}
+
+// ReadSigner reads the key of a TLS certificate without the certificate. It may be in PKCS #8, PKCS #1 or SEC 1 form.
+func ReadSigner(path string) (crypto.Signer, error) {
+	contents, err := Read(path)
+	if err != nil {
+		return nil, err
+	}
+	for block, rest := pem.Decode(contents); block != nil; block, rest = pem.Decode(rest) {
+		var key any
+		switch block.Type {
+		case pemType:
+			key, err = x509.ParsePKCS8PrivateKey(block.Bytes)
+		case "RSA " + pemType:
+			key, err = x509.ParsePKCS1PrivateKey(block.Bytes)
+		case "EC " + pemType:
+			key, err = x509.ParseECPrivateKey(block.Bytes)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("key file %s: %w", path, err)
+		}
+		signer, isSigner := key.(crypto.Signer)
+		if isSigner {
+			return signer, nil
+		}
+	}
+	return nil, fmt.Errorf("key file %s holds no private key in PEM form that can sign", path)
 }
 
 // Block is one key of a key file, with its PEM headers.

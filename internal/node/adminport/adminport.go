@@ -2,12 +2,15 @@
 //
 // The port is TLS, and each end must prove that it holds the node's own cluster key. So the port serves exactly the
 // users who can read that key file, and a process that has taken the port of a stopped node cannot pose as the node.
-// Only the key is compared: a backup must work after the certificate has expired.
+// Only the key is read: a backup must work with an expired or damaged certificate.
 package adminport
 
 import (
 	"bytes"
+	"crypto/rand"
 	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
 	"fmt"
 	"net/http"
 
@@ -15,7 +18,7 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/network/transport"
 )
 
-// NewServerConfig returns the TLS configuration of the port. Each handshake reads files again.
+// NewServerConfig returns the TLS configuration of the port. Each handshake reads the key again.
 func NewServerConfig(files transport.CredentialFiles) *tls.Config {
 	return &tls.Config{
 		MinVersion:         tls.VersionTLS13,
@@ -34,7 +37,7 @@ func NewClient(files transport.CredentialFiles) (*http.Client, error) {
 
 // loadConfig returns a configuration that suits either end.
 func loadConfig(files transport.CredentialFiles) (*tls.Config, error) {
-	own, err := keyfile.ReadCertificate(files.Certificate, files.Key)
+	own, err := createCertificate(files.Key)
 	if err != nil {
 		return nil, err
 	}
@@ -52,4 +55,19 @@ func loadConfig(files transport.CredentialFiles) (*tls.Config, error) {
 		VerifyConnection:       verifyPeerKey,
 		SessionTicketsDisabled: true,
 	}, nil
+}
+
+// createCertificate returns a self-signed certificate for the key at keyPath, because TLS cannot present a bare key.
+func createCertificate(keyPath string) (*tls.Certificate, error) {
+	key, err := keyfile.ReadSigner(keyPath)
+	if err != nil {
+		return nil, err
+	}
+	template := &x509.Certificate{Subject: pkix.Name{CommonName: "admin port"}}
+	encoded, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
+	if err != nil {
+		return nil, fmt.Errorf("key file %s: %w", keyPath, err)
+	}
+	leaf, err := x509.ParseCertificate(encoded)
+	return &tls.Certificate{Certificate: [][]byte{encoded}, PrivateKey: key, Leaf: leaf}, err
 }

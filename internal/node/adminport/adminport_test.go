@@ -1,9 +1,16 @@
 package adminport_test
 
 import (
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/rsa"
 	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"path/filepath"
 	"testing"
 	"time"
@@ -63,4 +70,26 @@ func TestBothEndsMustHoldTheKeyOfTheNode(t *testing.T) {
 	_, err = authority.Renew(bundle, wire.Producer(0), -time.Minute)
 	require.NoError(t, err)
 	require.NoError(t, sendRequest(newClient(ownFiles), url))
+}
+
+func TestPortNeedsOnlyTheKeyInAnyFormThatLinksAccept(t *testing.T) {
+	ecdsaKey, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	require.NoError(t, err)
+	rsaKey, err := rsa.GenerateKey(rand.Reader, 2048)
+	require.NoError(t, err)
+	sec1, err := x509.MarshalECPrivateKey(ecdsaKey)
+	require.NoError(t, err)
+	pkcs8, err := x509.MarshalPKCS8PrivateKey(ecdsaKey)
+	require.NoError(t, err)
+	for pemType, encoded := range map[string][]byte{
+		"PRIVATE KEY": pkcs8, "EC PRIVATE KEY": sec1, "RSA PRIVATE KEY": x509.MarshalPKCS1PrivateKey(rsaKey),
+	} {
+		files := transport.CredentialFiles{Certificate: "missing.crt", Key: filepath.Join(t.TempDir(), "node.key")}
+		contents := pem.EncodeToMemory(&pem.Block{Type: "EC PARAMETERS"})
+		contents = append(contents, pem.EncodeToMemory(&pem.Block{Type: pemType, Bytes: encoded})...)
+		require.NoError(t, os.WriteFile(files.Key, contents, 0o600))
+		client, err := adminport.NewClient(files)
+		require.NoError(t, err, pemType)
+		require.NoError(t, sendRequest(client, startServer(t, adminport.NewServerConfig(files))), pemType)
+	}
 }

@@ -20,9 +20,11 @@ func newDevnetRecoverCommand(directory *string) *cobra.Command {
 		Use:   "recover --lost NODE,...",
 		Short: "Run all steps of \"zanzibar recover\" on a running devnet",
 		Long: "Collect all nodes, stop and fence the producers and the brokers, plan, apply, and start them again.\n" +
-			"Each run has a new evidence directory in the devnet's. To use a backup, restore it on a wiped producer first.",
-		Example: "  zanzibar devnet fault wipe producer-0,producer-1\n  zanzibar devnet recover --lost producer-0,producer-1",
-		Args:    cobra.NoArgs,
+			"Each run has a new evidence directory in the devnet's.\n" +
+			"To use a backup, restore it on a wiped producer first.",
+		Example: "  zanzibar devnet fault wipe producer-0,producer-1\n" +
+			"  zanzibar devnet recover --lost producer-0,producer-1",
+		Args: cobra.NoArgs,
 	}
 	flags := addPlanFlags(command)
 	cobra.CheckErr(command.MarkFlagRequired("lost"))

@@ -70,38 +70,40 @@ func newCollectCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "collect --config FILE EVIDENCE",
 		Short: "Copy a node's newest entries and certificates into a directory",
-		Long: "Add the newest entries, certificates and configuration changes of a producer, a broker or a gateway to\n" +
+		Long: "Add the newest entries, certificates and changes of a producer, a broker or a gateway to\n" +
 			"the directory EVIDENCE. Run it on the node's machine. The node may run, and is not changed. A running\n" +
 			"gateway also supplies its memory. Directories are merged by copying their files.",
 	}
 	backupPath := command.Flags().String("backup", "", "collect this backup `file` instead of the node")
-	return withNodeAndEvidence(command, config.LoadWithoutKeys, func(node *config.Node, evidence recovery.Evidence) error {
-		if *backupPath != "" {
-			collection, err := evidence.CollectBackup(command.Context(), node.Genesis, *backupPath)
+	return withNodeAndEvidence(command, config.LoadWithoutKeys,
+		func(node *config.Node, evidence recovery.Evidence) error {
+			if *backupPath != "" {
+				collection, err := evidence.CollectBackup(command.Context(), node.Genesis, *backupPath)
+				return printCollection(command, collection, err)
+			}
+			collection, err := evidence.CollectNode(command.Context(), node)
 			return printCollection(command, collection, err)
-		}
-		collection, err := evidence.CollectNode(command.Context(), node)
-		return printCollection(command, collection, err)
-	})
+		})
 }
 
 func newFenceCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "fence --config FILE --lost NODE,... EVIDENCE",
 		Short: "End the old generation on a stopped producer or broker, and collect it",
-		Long: "Collect a stopped producer or broker into the directory EVIDENCE. A broker first stores a fence: from then\n" +
-			"on it acknowledges nothing until a plan has been applied to the producers.",
+		Long: "Collect a stopped producer or broker into the directory EVIDENCE. A broker first stores a fence:\n" +
+			"from then on it acknowledges nothing until a plan has been applied to the producers.",
 	}
 	lostNames := command.Flags().StringSlice("lost", nil, lostFlagUsage+" (required)")
 	cobra.CheckErr(command.MarkFlagRequired("lost"))
-	return withNodeAndEvidence(command, config.LoadWithoutKeys, func(node *config.Node, evidence recovery.Evidence) error {
-		lost, err := recovery.ParseNodes(*lostNames)
-		if err != nil {
-			return err
-		}
-		collection, err := evidence.Fence(command.Context(), node, lost, shell.ReadUnixTime())
-		return printCollection(command, collection, err)
-	})
+	return withNodeAndEvidence(command, config.LoadWithoutKeys,
+		func(node *config.Node, evidence recovery.Evidence) error {
+			lost, err := recovery.ParseNodes(*lostNames)
+			if err != nil {
+				return err
+			}
+			collection, err := evidence.Fence(command.Context(), node, lost, shell.ReadUnixTime())
+			return printCollection(command, collection, err)
+		})
 }
 
 // planFlags are the operator's inputs of a plan.
@@ -113,7 +115,7 @@ type planFlags struct {
 
 func addPlanFlags(command *cobra.Command) *planFlags {
 	p, flags := new(planFlags), command.Flags()
-	flags.StringVar(&p.changesPath, "changes", "", "the published `file` of configuration changes, which is [] without any")
+	flags.StringVar(&p.changesPath, "changes", "", "the published `file` of configuration changes, or one with []")
 	flags.StringSliceVar(&p.statement.Lost, "lost", nil, lostFlagUsage)
 	flags.StringSliceVar(&p.statement.Trusted, "trust", nil, "the `gateways` whose entries count without a certificate")
 	flags.Uint64Var(&p.acceptLossAfter, "accept-loss-after", 0, "give up what the evidence names after this `block`")
@@ -150,8 +152,9 @@ func newPlanCommand() *cobra.Command {
 		Use:   "plan --changes FILE --lost NODE,... EVIDENCE",
 		Short: "Select the chain that continues, and print its guarantee",
 		Long: "Verify and execute the merged evidence of all nodes, select the chain that continues, and write\n" +
-			"EVIDENCE/" + recovery.PlanName + ". It changes no node. It refuses if a node is neither collected nor lost, if a\n" +
-			"majority of the producers has its disks, or if the evidence names something that the chain would lack.",
+			"EVIDENCE/" + recovery.PlanName + ". It changes no node.\n\n" +
+			"It refuses if a node is neither collected nor lost, if a majority of the producers has its disks,\n" +
+			"or if the evidence names something that the chain would lack.",
 		Args: cobra.ExactArgs(1),
 	}
 	directory := command.Flags().String("dir", "cluster", "the `directory` that \"zanzibar init\" wrote")
@@ -171,8 +174,9 @@ func newApplyCommand() *cobra.Command {
 		Use:   "apply --config FILE EVIDENCE",
 		Short: "Write the planned chain to a stopped producer or broker",
 		Long: "Write the plan in the directory EVIDENCE to a stopped producer or broker, whose disk may be empty.\n" +
-			"A producer needs the whole directory, and a broker only " + recovery.PlanName + ". Start the producers once\n" +
-			"all have the plan. A producer's earlier entries stay in its data directory, in entries.before-*.",
+			"A producer needs the whole directory, and a broker only " + recovery.PlanName + ".\n" +
+			"Start the producers once all have the plan.\n" +
+			"A producer's earlier entries stay in its data directory, in entries.before-*.",
 	}
 	return withNodeAndEvidence(command, config.Load, func(node *config.Node, evidence recovery.Evidence) error {
 		report, err := evidence.Apply(command.Context(), node, shell.ReadUnixTime())

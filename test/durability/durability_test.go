@@ -239,8 +239,10 @@ func (s *scenario) restartChain() {
 	for _, name := range producers {
 		height = s.restoreBackup(name, usedPath)
 	}
+	// The gateways' disks hold later blocks without a certificate, which this run gives up.
 	lost := "producer-0,producer-1,producer-2"
-	s.runCommand("devnet", "recover", "--dir", s.Directory, "--lost", lost, "--changes", publishedPath)
+	s.runCommand("devnet", "recover", "--dir", s.Directory, "--lost", lost, "--changes", publishedPath,
+		"--accept-loss-after", fmt.Sprint(height))
 	s.Fault("start", "gateways")
 	s.waitUntilHealthy()
 	require.Equal(s.t, publishedChanges, s.listChanges())

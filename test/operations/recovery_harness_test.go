@@ -32,7 +32,8 @@ func formatStepCommand(step, name string, flags ...string) []string {
 }
 
 func formatPlanCommand(lost []string, flags ...string) []string {
-	command := []string{"recover", "plan", evidenceDirectory, "--changes", "changes.json", "--lost", strings.Join(lost, ",")}
+	command := []string{"recover", "plan", evidenceDirectory, "--changes", "changes.json", "--lost",
+		strings.Join(lost, ",")}
 	return append(command, flags...)
 }
 
@@ -139,7 +140,8 @@ func (o *observer) payUntilPreconfirmed() *observedPayment {
 		require.NoError(o.t, err)
 		path := fmt.Sprintf("preconfirmation-%s.json", receipt.Hash)
 		o.writeProof(path, proof)
-		o.payments = append(o.payments, observedPayment{hash: receipt.Hash, position: receipt.Position, preconfirmationPath: path})
+		o.payments = append(o.payments,
+			observedPayment{hash: receipt.Hash, position: receipt.Position, preconfirmationPath: path})
 		return &o.payments[len(o.payments)-1]
 	}
 }
@@ -161,7 +163,8 @@ func (o *observer) payUntilFinal(blockCount int) {
 func (o *observer) requireOutcome(planOutput string) {
 	o.t.Helper()
 	o.t.Log(planOutput)
-	keptBlock, voidHeight := o.parsePlan(planOutput, `Blocks gained: \d+, up to block (\d+)`), o.parsePlan(planOutput, `Void marks: blocks \d+ to (\d+)`)
+	keptBlock, voidHeight := o.parsePlan(planOutput, `Blocks gained: \d+, up to block (\d+)`), o.parsePlan(planOutput,
+		`Void marks: blocks \d+ to (\d+)`)
 	for _, name := range slices.Concat(producers, gateways[:1]) {
 		o.waitUntilReady(name)
 	}

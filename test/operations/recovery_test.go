@@ -44,13 +44,15 @@ func startWithLaggingSurvivor(t *testing.T) (*cluster, *observer) {
 // payProvisionally returns the hash of a payment that only the solo chain of the survivor holds.
 func (c *cluster) payProvisionally() common.Hash {
 	chainID := new(big.Int).SetUint64(c.topology.Genesis.ChainID)
-	payment := types.MustSignNewTx(allocation.DeriveDevnetKey(0), types.LatestSignerForChainID(chainID), &types.DynamicFeeTx{
-		ChainID: chainID, To: &common.Address{1}, Value: big.NewInt(1), Gas: chain.ComputeGasUsed(nil, 0, 0),
-		GasFeeCap: new(big.Int).SetUint64(c.topology.Genesis.BaseFee),
-	})
+	payment := types.MustSignNewTx(allocation.DeriveDevnetKey(0), types.LatestSignerForChainID(chainID),
+		&types.DynamicFeeTx{
+			ChainID: chainID, To: &common.Address{1}, Value: big.NewInt(1), Gas: chain.ComputeGasUsed(nil, 0, 0),
+			GasFeeCap: new(big.Int).SetUint64(c.topology.Genesis.BaseFee),
+		})
 	raw, err := payment.MarshalBinary()
 	require.NoError(c.t, err)
-	provisional, err := rpc.DialOptions(c.t.Context(), c.getRPCURL(survivor)+"/provisional", rpc.WithHTTPClient(httpClient))
+	provisional, err := rpc.DialOptions(c.t.Context(), c.getRPCURL(survivor)+"/provisional",
+		rpc.WithHTTPClient(httpClient))
 	require.NoError(c.t, err)
 	defer provisional.Close()
 	var receipt struct{ Confirmation string }
@@ -80,7 +82,8 @@ func TestRecoverKeepsWhatOnlyTheBrokersHold(t *testing.T) {
 	c.collectNodes(gateways...)
 	c.requireRefusal("producer-1 (its disk is empty", formatPlanCommand([]string{"producer-0"})...)
 	c.requireRefusal("majority of the producers has its disks", formatPlanCommand([]string{"producer-1"})...)
-	c.requireRefusal("majority of the producers has its disks", formatStepCommand("fence", "broker-0", "--lost", "producer-1")...)
+	c.requireRefusal("majority of the producers has its disks",
+		formatStepCommand("fence", "broker-0", "--lost", "producer-1")...)
 	c.requireRefusal("stop producer-2 and fence it", plan...)
 	c.requireRefusal("recover plan", formatStepCommand("apply", survivor)...)
 
@@ -90,7 +93,8 @@ func TestRecoverKeepsWhatOnlyTheBrokersHold(t *testing.T) {
 	c.waitForSoloBlocks(survivor, 10)
 	abandonedPayment := c.payProvisionally()
 	c.startStoppedNodes()
-	c.requireRefusal("stop producer-2 first", formatStepCommand("fence", survivor, "--lost", strings.Join(lostProducers, ","))...)
+	c.requireRefusal("stop producer-2 first",
+		formatStepCommand("fence", survivor, "--lost", strings.Join(lostProducers, ","))...)
 	c.waitForSoloBlocks("producer-0", 10)
 	c.collectNodes(gateways...)
 	// Every step is repeated, and two brokers are lost too.
@@ -187,7 +191,8 @@ func (c *cluster) addForgedEvidence(thief *config.Node) {
 	_, err = evidencefile.Create(directory, func(writer *evidencefile.Writer) (*evidencefile.Summary, error) {
 		for _, entry := range contents.Entries {
 			signature := retired.Sign(chain.DomainEntry, entry.Block, entry.Hash[:])
-			resigned, err := chain.DecodeEntry(slices.Concat(entry.Encoded[:len(entry.Encoded)-len(signature)], signature[:]))
+			resigned, err := chain.DecodeEntry(slices.Concat(entry.Encoded[:len(entry.Encoded)-len(signature)],
+				signature[:]))
 			require.NoError(c.t, err)
 			writer.AddEntry(resigned)
 			if entry.Block+2 >= newest.Block {
@@ -202,7 +207,8 @@ func (c *cluster) addForgedEvidence(thief *config.Node) {
 	require.NoError(c.t, err)
 }
 
-// Only the gateways' memory holds the newest blocks, and one of the lost producers is revoked before the survivor starts.
+// Only the gateways' memory holds the newest blocks, and one of the lost producers is revoked before the survivor
+// starts.
 func TestRecoverKeepsWhatOnlyTheGatewaysHold(t *testing.T) {
 	c, o := startWithLaggingSurvivor(t)
 	o.payUntilFinal(8)
@@ -223,8 +229,9 @@ func TestRecoverKeepsWhatOnlyTheGatewaysHold(t *testing.T) {
 	require.Contains(t, output, "Guarantee: none after block")
 	o.requireFinalBlocksKept(output)
 	o.requireOutcome(output)
-	require.Contains(t, c.runCommand("verify", "--dir", "cluster", "--url", c.getRPCURL("gateway-0"), "--changes", "changes.json",
-		"--outcome", preconfirmed.preconfirmationPath), "outcome: honored")
+	require.Contains(t,
+		c.runCommand("verify", "--dir", "cluster", "--url", c.getRPCURL("gateway-0"), "--changes", "changes.json",
+			"--outcome", preconfirmed.preconfirmationPath), "outcome: honored")
 	c.auditProducers()
 }
 
@@ -253,7 +260,8 @@ func TestRecoverAcrossAGapNeedsAnAcceptedLoss(t *testing.T) {
 	require.Error(t, err)
 	require.Contains(t, string(refusal), "evidence names entries that the recovered chain lacks")
 	keptBlock := c.parsePlan(string(refusal), `--accept-loss-after (\d+)`)
-	c.requireRefusal("recovered chain lacks", formatPlanCommand(lost, "--accept-loss-after", fmt.Sprint(keptBlock+1))...)
+	c.requireRefusal("recovered chain lacks",
+		formatPlanCommand(lost, "--accept-loss-after", fmt.Sprint(keptBlock+1))...)
 	output := c.runCommand(formatPlanCommand(lost, "--accept-loss-after", fmt.Sprint(keptBlock))...)
 	require.Contains(t, output, fmt.Sprint("Guarantee: none after block ", keptBlock))
 	require.Contains(t, output, "Certificate not honored")
@@ -264,7 +272,8 @@ func TestRecoverAcrossAGapNeedsAnAcceptedLoss(t *testing.T) {
 			hash, err := c.fetchBlockHash(gateway, "", lostPayment.position.BlockNumber)
 			var answer struct{ Status string }
 			return err == nil && hash != lostPayment.blockHash &&
-				c.dialNode(gateway).Call(&answer, "zanzibar_getTransactionStatus", lostPayment.hash) == nil && answer.Status == "unknown"
+				c.dialNode(gateway).Call(&answer, "zanzibar_getTransactionStatus", lostPayment.hash) == nil &&
+				answer.Status == "unknown"
 		}, waitTimeout, pollPeriod, "%s must forget the lost payment", gateway)
 		height := lostPayment.position.BlockNumber
 		require.Equal(t, c.getBlockHash(survivor, "", height), c.getBlockHash(gateway, "", height), gateway)
@@ -311,7 +320,8 @@ func TestRecoverKeepsTheSoloChainOfAPrunedSurvivor(t *testing.T) {
 	soloHeight := c.waitForSoloBlocks(survivor, 3)
 	provisionalHash := c.getBlockHash(survivor, "/provisional", soloHeight)
 	for _, name := range producers {
-		c.writeFile(getConfigurationPath(name), strings.TrimPrefix(c.readFile(getConfigurationPath(name)), "retention_blocks = 5"))
+		c.writeFile(getConfigurationPath(name),
+			strings.TrimPrefix(c.readFile(getConfigurationPath(name)), "retention_blocks = 5"))
 	}
 	c.collectNodes(gateways...)
 	stop := measureStep(func() { c.fenceNodes(lostProducers) })
@@ -323,7 +333,8 @@ func TestRecoverKeepsTheSoloChainOfAPrunedSurvivor(t *testing.T) {
 		c.waitUntilReady(name)
 		c.waitForFinalBlocks(name, 1)
 		require.Equal(t, provisionalHash, c.getBlockHash(name, "", soloHeight), name)
-		require.Eventually(t, func() bool { return c.getMetric(name, "zanzibar_producer_missing_blocks") == 0 }, waitTimeout, pollPeriod)
+		require.Eventually(t, func() bool { return c.getMetric(name, "zanzibar_producer_missing_blocks") == 0 },
+			waitTimeout, pollPeriod)
 	}
 
 	// The replacements alone now hold the chain and its pruned index.

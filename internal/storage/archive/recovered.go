@@ -59,8 +59,10 @@ func (s *Store) ImportRecovered(ctx context.Context, recovered RecoveredChain) e
 	if err != nil {
 		return err
 	}
-	return errors.Join(
-		writer.Finish(ctx), s.certificates.Write(recovered.Certificates), s.finality.Write(recovered.FinalityCertificates))
+	if err := writer.Finish(ctx); err != nil {
+		return err
+	}
+	return errors.Join(s.certificates.Write(recovered.Certificates), s.finality.Write(recovered.FinalityCertificates))
 }
 
 // InspectNewestSeal returns the newest readable seal of the archive in directory, or the zero position. It changes

@@ -64,22 +64,22 @@ func TestChangedFileIsRefused(t *testing.T) {
 	require.ErrorContains(t, err, "genesis hash")
 	contents, err := os.ReadFile(filepath.Join(directory, name))
 	require.NoError(t, err)
-	requireRefusal := func(name string, changed []byte) error {
+	requireRefusal := func(name string, changed []byte, expectedText string) {
 		require.NoError(t, os.WriteFile(filepath.Join(directory, name), changed, 0o600))
 		_, err := Open(directory, name, network.Genesis)
 		require.ErrorIs(t, err, ErrInvalid)
-		return err
+		require.ErrorContains(t, err, expectedText)
 	}
-	requireRefusal(strings.Replace(name, "gateway", "broker", 1), contents)
-	requireRefusal(name, append(slices.Clone(contents), 0))
+	requireRefusal(strings.Replace(name, "gateway", "broker", 1), contents, "do not match the name")
+	requireRefusal(name, append(slices.Clone(contents), 0), "does not end after")
 	for offset := 0; offset < len(contents); offset += 7 {
-		requireRefusal(name, contents[:offset])
+		requireRefusal(name, contents[:offset], name)
 		flipped := slices.Clone(contents)
 		flipped[offset] ^= 0x10
-		requireRefusal(name, flipped)
+		requireRefusal(name, flipped, name)
 	}
 	contents[len(magic)]++
-	require.ErrorContains(t, requireRefusal(name, contents), "format version 2, expected 1")
+	requireRefusal(name, contents, "format version 2, expected 1")
 }
 
 func TestOnlyAWholeSnapshotIsCopied(t *testing.T) {

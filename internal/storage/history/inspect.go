@@ -24,7 +24,8 @@ func InspectBlocks(directory string, logger *slog.Logger) (*Blocks, error) {
 		var first uint64
 		if numbers, isFinished := parseRangeName(name, finishedSuffix); isFinished {
 			blocks.insertFile(&blockFile{blocks: numbers, name: name})
-		} else if _, err := fmt.Sscanf(name, "%d", &first); err == nil && filepath.Ext(name) == filepath.Ext(activeNameFormat) {
+		} else if _, err := fmt.Sscanf(name, "%d", &first); err == nil &&
+			filepath.Ext(name) == filepath.Ext(activeNameFormat) {
 			if err := blocks.inspectActiveFile(name, first); err != nil && !errors.Is(err, fs.ErrNotExist) {
 				return nil, fmt.Errorf("read block file %s: %w", name, err)
 			}

@@ -16,7 +16,7 @@ from timers and from what gateways relayed, and `clear-recovery-mark` saw one di
 | Which blocks does the plan call final? | All of best, or only proven ones | Only proven ones. Two different plans, or a lost disk that returns early, then cause an ordinary election and no conflict between final blocks. |
 | Who seals the void blocks? | A running survivor, or each producer offline | Each producer, offline. No election can then run before they exist, and no timer is involved. The price is one fork for each producer. |
 | A published change that the chain lost | Gateways submit it again, or the void blocks record it | The void blocks. Otherwise they would pass its height and revive the retired key. An entry whose chain can no longer record the change is unusable, which also enforces the retirement. |
-| One generation for all machines? | Agree first, or take the greatest | The greatest fence. A broker keeps an unused fence, because a repeated `fence` would otherwise pass the plan and end all preconfirmations. |
+| One generation for all machines? | Agree first, or take the greatest | The greatest, chosen by the plan. A broker's fence first followed its clock, and one that was fenced after the plan then ended all preconfirmations. It now ends only the generation of its own entries. |
 | A fence by mistake | An `unfence` step, or a guard | `fence` needs a `--lost` that leaves no quorum. Brokers copy the greatest fence from each other, so undoing one safely would need all of them. |
 | Uncertified seals that only gateways hold | Ignore and print, or refuse | Refuse until `--trust` or `--accept-loss-after`. A client may have seen them as final. |
 | How does `apply` trust the plan? | Ship the chain, or compute it again | Compute it again from the evidence and compare. The plan file stays small, and a damaged copy writes nothing. |
@@ -26,7 +26,7 @@ from timers and from what gateways relayed, and `clear-recovery-mark` saw one di
 - **Certificates were not enough.** See [security-105](security-105-plan-takes-a-fork-of-retired-keys.md).
 - **Two empty archives waited for each other.** A block counts as pruned only once every peer says so, and each replacement answered "not here yet". They never copied the pruned index. The plan now carries the oldest retained block.
 - **I assumed that void blocks are cheap.** A backup of a day ago needs 86,400. See [crash-110](crash-110-long-solo-chain-stalls-a-gateway.md).
-- **The fence erased evidence of damage.** Its write repairs the entry store, after which the broker counted toward the guarantee. A damaged broker is now collected first.
+- **The fence erased evidence of damage.** Its write repairs the entry store, after which the broker counted toward the guarantee. `TestDamagedBrokerStaysOutOfTheGuarantee` covers it.
 
 ## Cost
 

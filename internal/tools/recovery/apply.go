@@ -140,7 +140,8 @@ func (e Evidence) applyToProducer(
 // newSigner fails unless the producer can sign the blocks that it must start with.
 func newSigner(node *config.Node, plan *planner.Plan) (chain.Signer, error) {
 	schedule := chain.Schedule{Genesis: node.Genesis, Changes: plan.Changes}
-	if block, isMissing := node.Keyring.FindMissingKey(schedule, plan.Final.Block+1); isMissing && block <= plan.Height+1 {
+	if block, isMissing := node.Keyring.FindMissingKey(schedule, plan.Final.Block+1); isMissing &&
+		block <= plan.Height+1 {
 		return nil, fmt.Errorf("%s lacks key %s, with which %s signs block %d",
 			node.Keyring.Path, keyring.GetKey(schedule, node.ID, block), node.ID, block)
 	}

@@ -89,10 +89,11 @@ func (e Evidence) collect(
 ) (_ *Collection, err error) {
 	c := &collector{Evidence: e, Collection: new(Collection), ctx: ctx, genesis: genesis}
 	c.GenesisHash, c.Source = genesis.ComputeHash(), source
-	c.FileName, err = evidencefile.Create(e.Directory, func(writer *evidencefile.Writer) (*evidencefile.Summary, error) {
-		c.writer = writer
-		return &c.Summary, errors.Join(fill(c), ctx.Err())
-	})
+	c.FileName, err = evidencefile.Create(e.Directory,
+		func(writer *evidencefile.Writer) (*evidencefile.Summary, error) {
+			c.writer = writer
+			return &c.Summary, errors.Join(fill(c), ctx.Err())
+		})
 	if err != nil {
 		return nil, fmt.Errorf("collect %s: %w", source, err)
 	}
@@ -105,7 +106,8 @@ func (e Evidence) CollectNode(ctx context.Context, node *config.Node) (*Collecti
 	if err != nil {
 		return nil, err
 	}
-	return e.collect(ctx, node.Genesis, node.ID.String(), func(c *collector) error { return c.addNode(node, directory) })
+	return e.collect(ctx, node.Genesis, node.ID.String(),
+		func(c *collector) error { return c.addNode(node, directory) })
 }
 
 // CollectBackup copies the newest state of the backup at path.

@@ -31,7 +31,10 @@ func openStoppedNode(node *config.Node) (*datadir.Directory, error) {
 // CheckLost fails if the producers that are not in lost form a quorum.
 func CheckLost(genesis *chain.Genesis, lost []wire.NodeID) error {
 	members := genesis.Members()
-	survivors := members.Members().Filter(func(index uint8) bool { return !slices.Contains(lost, wire.Producer(index)) })
+	survivors := members.Members().Filter(func(index uint8) bool {
+		return !slices.Contains(lost,
+			wire.Producer(index))
+	})
 	if members.HasQuorum(survivors) {
 		return fmt.Errorf("%w: --lost leaves producers %s; start those and replace the others, which loses nothing",
 			planner.ErrQuorumReadable, survivors)

@@ -67,7 +67,8 @@ func (e Evidence) WritePlan(genesis *chain.Genesis, statement Statement) (*plann
 		return nil, err
 	}
 	file := &planFile{
-		FormatVersion: PlanFormatVersion, GenesisHash: genesis.ComputeHash(), EvidenceFiles: names, Statement: statement,
+		FormatVersion: PlanFormatVersion, GenesisHash: genesis.ComputeHash(), EvidenceFiles: names,
+		Statement: statement,
 	}
 	err = e.usePlan(genesis, file, func(plan *planner.Plan) error {
 		file.Report = plan.Report
@@ -126,7 +127,8 @@ func (e Evidence) usePlan(genesis *chain.Genesis, file *planFile, use func(*plan
 		}
 		if opened.Source != evidencefile.BackupSource {
 			if source.Node, err = wire.ParseNodeID(opened.Source); err != nil || source.Node.Role == wire.RoleVerifier {
-				return fmt.Errorf("%s is from %q, expected a producer, a broker, a gateway or a backup", name, opened.Source)
+				return fmt.Errorf("%s is from %q, expected a producer, a broker, a gateway or a backup", name,
+					opened.Source)
 			}
 		}
 		input.Sources = append(input.Sources, source)

@@ -120,7 +120,8 @@ func (p *Plan) selectChain() {
 	p.path = buildPath(tip)
 }
 
-// execute checks path as an audit does, and sets lastSeal, openEntries and openRoots. accounts is the state of the base.
+// execute checks path as an audit does, and sets lastSeal, openEntries and openRoots. accounts is the state of the
+// base.
 func (p *Plan) execute(accounts *ledger.Ledger) error {
 	auditor, err := audit.NewAuditorAt(p.input.Genesis, accounts, p.baseSeal)
 	if err != nil {

@@ -56,7 +56,8 @@ func verifyCertificates(g *graph, in *Input) *certificateSet {
 		preconfirmations: slices.SortedFunc(maps.Values(byPrefix), func(a, b *chain.Certificate) int {
 			first, second := a.Prefix.Position, b.Prefix.Position
 			return cmp.Or(
-				cmp.Compare(first.Block, second.Block), cmp.Compare(first.Count, second.Count), first.Hash.Cmp(second.Hash))
+				cmp.Compare(first.Block, second.Block), cmp.Compare(first.Count,
+					second.Count), first.Hash.Cmp(second.Hash))
 		}),
 		finality: slices.SortedFunc(maps.Values(byBlock), func(a, b chain.FinalityCertificate) int {
 			return cmp.Or(cmp.Compare(a.Block.Number, b.Block.Number), a.Block.Hash.Cmp(b.Block.Hash))

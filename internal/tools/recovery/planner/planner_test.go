@@ -42,7 +42,10 @@ func TestGuaranteeNeedsAMajorityOfFencedOriginalBrokers(t *testing.T) {
 		"damaged":    func(_ *scenario, broker *Source) { broker.IsIntact = false },
 		"replaced":   func(s *scenario, broker *Source) { s.Lost = append(s.Lost, broker.Node) },
 		"empty":      func(_ *scenario, broker *Source) { broker.Store = new(MemoryStore) },
-		"pruned":     func(_ *scenario, broker *Source) { broker.Store = &MemoryStore{Entries: getEntries(broker)[7:]} },
+		"pruned": func(_ *scenario,
+			broker *Source) {
+			broker.Store = &MemoryStore{Entries: getEntries(broker)[7:]}
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s, branch := newLaggingScenario(t)
@@ -229,7 +232,8 @@ func TestSoloChainIsKeptOnlyIfItContainsBest(t *testing.T) {
 	disk, err := plan.BuildProducerDisk(s.describeProducer(0, getEntries(s.survivor)))
 	require.NoError(t, err)
 	for _, entry := range early.Entries[s.survivor.Final.Sequence+1:] {
-		isStored := slices.ContainsFunc(disk.Entries, func(stored *chain.Entry) bool { return stored.Hash == entry.Hash })
+		isStored := slices.ContainsFunc(disk.Entries,
+			func(stored *chain.Entry) bool { return stored.Hash == entry.Hash })
 		require.Equal(t, entry.Kind == chain.KindBatch, isStored, "only its payments stay, for resubmission")
 	}
 
@@ -310,6 +314,20 @@ func TestFinalityCertificateVouchesForNoOtherEntriesOfItsBlock(t *testing.T) {
 	require.Equal(t, chain.SummarizeBlock(seal), chain.SummarizeBlock(addBlocks(fork, 1)))
 	addEntries(branch.Entries[1:], s.brokers...)
 	addEntries(fork.Entries[1:], s.gateway)
-	s.gateway.FinalityCertificates = []chain.FinalityCertificate{s.network.SignFinality(chain.SummarizeBlock(seal), 1, 2)}
+	s.gateway.FinalityCertificates = []chain.FinalityCertificate{s.network.SignFinality(chain.SummarizeBlock(seal), 1,
+		2)}
 	require.Equal(t, branch.Head().Position(), s.requirePlan().Best)
+}
+
+func TestTwoOfFiveProducersAreNoQuorum(t *testing.T) {
+	s, _ := newScenario(t)
+	genesis := *s.Genesis
+	genesis.ProducerKeys = append(slices.Clone(genesis.ProducerKeys), chain.PublicKey{3}, chain.PublicKey{4})
+	s.Genesis = &genesis
+	s.addSource(wire.Producer(3))
+	require.ErrorContains(t, s.checkNodes(), "producer-4")
+	fifth := s.addSource(wire.Producer(4))
+	require.ErrorIs(t, s.checkNodes(), ErrQuorumReadable)
+	s.Lost = append(s.Lost, fifth.Node)
+	require.NoError(t, s.checkNodes())
 }

@@ -74,7 +74,8 @@ func TestRandomHistoriesKeepWhatThePlanGuarantees(t *testing.T) {
 			blocks := s.auditDisk(plan, uint8(random.IntN(len(s.network.Producers))))
 			isKept := func(entry *chain.Entry) bool {
 				return entry.Block < uint64(len(blocks)) &&
-					slices.ContainsFunc(blocks[entry.Block].Entries, func(kept *chain.Entry) bool { return kept.Hash == entry.Hash })
+					slices.ContainsFunc(blocks[entry.Block].Entries,
+						func(kept *chain.Entry) bool { return kept.Hash == entry.Hash })
 			}
 			require.Equal(t, len(s.Lost)-2 < s.Genesis.BrokerQuorum(), plan.KeepsPreconfirmations)
 			if plan.KeepsPreconfirmations {
@@ -85,7 +86,8 @@ func TestRandomHistoriesKeepWhatThePlanGuarantees(t *testing.T) {
 			}
 			for _, source := range s.Sources {
 				for _, entry := range getEntries(source) {
-					isCommitted := entry.Sequence <= run.committed.Sequence && run.final.Entries[entry.Sequence] == entry
+					isCommitted := entry.Sequence <= run.committed.Sequence &&
+						run.final.Entries[entry.Sequence] == entry
 					require.True(t, !isCommitted || isKept(entry), "committed %s", entry.Position())
 					require.LessOrEqual(t, entry.Block, plan.Height)
 				}

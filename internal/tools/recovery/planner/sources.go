@@ -75,10 +75,12 @@ func (in *Input) checkNodes() error {
 	for _, source := range in.Sources {
 		if source.Node.Role == wire.RoleBroker && source.Fence > chain.GetGeneration(greatestEpoch) {
 			return fmt.Errorf("%w, but %s is fenced already, and only a plan ends that; "+
-				"name the same producers in --lost as for the fence: their evidence still counts", ErrQuorumReadable, source.Node)
+				"name the same producers in --lost as for the fence: their evidence still counts",
+				ErrQuorumReadable, source.Node)
 		}
 	}
-	return fmt.Errorf("%w: start producers %s and replace the others, which loses nothing", ErrQuorumReadable, survivors)
+	return fmt.Errorf("%w: start producers %s and replace the others, which loses nothing", ErrQuorumReadable,
+		survivors)
 }
 
 // selectGeneration returns the greatest fence, or the latest time of one if that is greater: the lost disks may have

@@ -14,7 +14,8 @@ const maxStoredCertificateCount = 4
 // certificates holds what this producer has issued as a leader. A certificate is published only once the state record
 // holds it, so a crash of all nodes loses the proof of no preconfirmation that a client has received.
 type certificates struct {
-	// stored is the list of the next state record: the newest certificate of each block and epoch, until the archive has it on disk.
+	// stored is the list of the next state record: the newest certificate of each block and epoch, until the archive has
+	// it on disk.
 	stored []*chain.Certificate
 	// needsWrite is set from the issue of a certificate until its write starts.
 	needsWrite bool
@@ -26,7 +27,8 @@ type certificates struct {
 	isBroadcastOwed bool
 
 	// The archive gets blocks from the sealer and certificates from the embedded gateway, and writes them in the order of
-	// their arrival. It had the certificates up to queuedHeight before block queuedBefore, and has those up to archivedHeight on disk.
+	// their arrival. It had the certificates up to queuedHeight before block queuedBefore, and has those up to
+	// archivedHeight on disk.
 	queuedHeight, queuedBefore, archivedHeight uint64
 }
 

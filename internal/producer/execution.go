@@ -99,5 +99,6 @@ func (m *Machine) pruneArchived() {
 // GetTip returns the quorum entry of highest rank after the final seal, or else that seal.
 func (m *Machine) GetTip() chain.Position { return m.tree.Best().Position() }
 
-// Share returns the reader of the producer's only ledger, for the embedded gateway and for snapshots. Call it before the first Step.
+// Share returns the reader of the producer's only ledger, for the embedded gateway and for snapshots. Call it before
+// the first Step.
 func (m *Machine) Share() *execution.Reader { return m.chain.Share() }

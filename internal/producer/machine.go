@@ -49,7 +49,8 @@ type Environment interface {
 	RequestArchivedBlock(number uint64)
 	// PublishBlock serves this producer's newest block to its clients, without the embedded gateway. nil withdraws it.
 	PublishBlock(block *chain.Block)
-	// ArchiveBlocks passes the next final blocks to the archive, before the machine's execution.Reader shows them as final.
+	// ArchiveBlocks passes the next final blocks to the archive, before the machine's execution.Reader shows them as
+	// final.
 	ArchiveBlocks(blocks []*chain.Block)
 	// GetShownFinalHeight returns the final height in the view of the embedded gateway, which has passed the
 	// certificates up to it to the archive.

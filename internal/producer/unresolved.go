@@ -87,7 +87,8 @@ func (m *Machine) advanceUnresolvedTip(batch *chain.Entry) {
 // describeStoredBatches summarizes GetUnresolvedBatches. It depends on no timer and on no belief about the leader.
 func (m *Machine) describeStoredBatches() wire.StoredBatches {
 	// The embedded gateway resolves the abandoned batches, and its view may be ahead of the sealer.
-	stored := wire.StoredBatches{ResolvedHeight: max(m.rotation.KnownFinal().Block, m.tree.Final().Block), MayLackBatches: m.MayLackBatches()}
+	finalHeight := max(m.rotation.KnownFinal().Block, m.tree.Final().Block)
+	stored := wire.StoredBatches{ResolvedHeight: finalHeight, MayLackBatches: m.MayLackBatches()}
 	if tip := m.storage.unresolvedTip; tip != nil {
 		stored.Tip, stored.IsForked = tip.Position(), m.storage.hasForkedBatches || tip.Solo
 	}

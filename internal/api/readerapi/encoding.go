@@ -90,14 +90,17 @@ func (jsonEncoding) encodeHeartbeat(current snapshot, checkpoint string) []byte 
 func (jsonEncoding) encodePayment(
 	payment *paymentSummary, filter addressFilter, slot chain.Slot, status string, blockTime uint64, cursor string,
 ) []byte {
-	object := newJSONEvent("payment", 160+2*len(payment.memo)).addBytes("hash", payment.hash[:]).addBytes("from", payment.sender[:])
+	object := newJSONEvent("payment", 160+2*len(payment.memo)).addBytes("hash", payment.hash[:]).
+		addBytes("from", payment.sender[:])
 	if explicit := payment.explicit; explicit != nil {
 		object = object.addBytes("feePayer", explicit.Effects.FeePayer[:]).addKey("transfers")
 		object = explicit.Effects.AppendTransfersJSON(object, explicit.Raw, filter.contains)
 	} else {
-		object = object.addBytes("to", payment.receiver[:]).addString("value", payment.value.Hex()).addBytes("memo", payment.memo)
+		object = object.addBytes("to", payment.receiver[:]).addString("value", payment.value.Hex()).
+			addBytes("memo", payment.memo)
 	}
-	object = object.addString("status", status).addQuantity("blockNumber", slot.Block).addQuantity("transactionIndex", uint64(slot.Index))
+	object = object.addString("status", status).addQuantity("blockNumber", slot.Block).
+		addQuantity("transactionIndex", uint64(slot.Index))
 	if status == string(confirmationFinal) {
 		object = object.addQuantity("blockTimestamp", blockTime)
 	}

@@ -14,7 +14,8 @@ type event struct {
 	after position
 	// payment selects the subscribers by its addresses. An event without one is for all of them.
 	payment *paymentSummary
-	// encodeFor, unless it is nil, returns the payload for one of several subscribers, who must not see each other's transfers.
+	// encodeFor, unless it is nil, returns the payload for one of several subscribers, who must not see each other's
+	// transfers.
 	encodeFor func(addressSet) []byte
 }
 

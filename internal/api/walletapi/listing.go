@@ -143,7 +143,8 @@ func appendListedPayment(buffer []byte, address common.Address, record *chainvie
 	return append(buffer, '}')
 }
 
-// appendListedTransfers appends the fields of a plain transfer, or else the array of the transfers that address may see.
+// appendListedTransfers appends the fields of a plain transfer, or else the array of the transfers that address may
+// see.
 func appendListedTransfers(buffer []byte, address common.Address, payment *chain.Payment) []byte {
 	if explicit := payment.Effects; explicit != nil {
 		buffer = appendData(buffer, `,"feePayer":`, explicit.FeePayer[:])

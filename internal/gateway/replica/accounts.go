@@ -14,8 +14,9 @@ import (
 // AccountReader is a chain that something else executes, from which a replica without accounts reads them.
 // Its methods are safe for concurrent use, and never delay that executor. *execution.Reader implements it.
 //
-// Such a replica never passes its reader. It applies a batch only once the reader contains it, and shows a block as final
-// only once the reader does. So a read fails only if the executor has left the view's fork, or the view lags beyond Retain's limit.
+// Such a replica never passes its reader. It applies a batch only once the reader contains it, and shows a block as
+// final only once the reader does. So a read fails only if the executor has left the view's fork, or the view lags
+// beyond Retain's limit.
 type AccountReader interface {
 	// GetAccount returns the state of address after the entry at position, or false if the reader does not contain that.
 	GetAccount(address common.Address, after chain.Position) (ledger.Account, bool)
@@ -31,7 +32,8 @@ func (r *Replica) GetAccount(address common.Address, after chain.Position) (chai
 		return chainview.Account(account), nil
 	}
 	if after.Block > r.chain.Final().Block {
-		return chainview.Account{}, fmt.Errorf("%w: block %d was reorganized during the read", chainview.ErrUnavailable, after.Block)
+		return chainview.Account{}, fmt.Errorf("%w: block %d was reorganized during the read",
+			chainview.ErrUnavailable, after.Block)
 	}
 	return chainview.Account{}, fmt.Errorf("%w: the state of block %d is no longer held", chainview.ErrPruned, after.Block)
 }
@@ -68,7 +70,8 @@ func (r *Replica) GetReachableFinalHeight() uint64 {
 	return r.accounts.GetFinal().Block
 }
 
-// GetNewestFinal returns the newest position that is known to be final: one that a producer has named, or a committed seal.
+// GetNewestFinal returns the newest position that is known to be final: one that a producer has named, or a committed
+// seal.
 func (r *Replica) GetNewestFinal() chain.Position {
 	if r.awaitedFinal != nil && r.awaitedFinal.Block > r.known.Final.Block {
 		return r.awaitedFinal.Position()
@@ -76,8 +79,8 @@ func (r *Replica) GetNewestFinal() chain.Position {
 	return r.known.Final
 }
 
-// observeExecutedFinal returns the final seal of the AccountReader if the tree has it, and the greatest height that the view
-// may show as final.
+// observeExecutedFinal returns the final seal of the AccountReader if the tree has it, and the greatest height that the
+// view may show as final.
 func (r *Replica) observeExecutedFinal() (seal *chain.Entry, maxHeight uint64) {
 	if r.accounts == nil {
 		return nil, chain.NewestBlock

@@ -104,7 +104,8 @@ func New(state *ledger.Ledger, final *chain.Entry, limits Limits, archiver Archi
 	}
 }
 
-// NewWithAccountReader is New for a state without accounts. accounts has the same final seal, and has not begun to advance.
+// NewWithAccountReader is New for a state without accounts. accounts has the same final seal, and has not begun to
+// advance.
 func NewWithAccountReader(state *ledger.Ledger, accounts AccountReader, limits Limits, archiver Archiver) *Replica {
 	r := New(state, accounts.GetFinal(), limits, archiver)
 	r.accounts = accounts

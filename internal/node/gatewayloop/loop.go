@@ -94,14 +94,17 @@ func New(p *shell.Process) *Loop {
 }
 
 // Initialize creates the machine. The arguments are described at gateway.Options.
-func (f *Loop) Initialize(state *ledger.Ledger, final *chain.Entry, accounts replica.AccountReader, archiver replica.Archiver) {
+func (f *Loop) Initialize(
+	state *ledger.Ledger, final *chain.Entry, accounts replica.AccountReader, archiver replica.Archiver,
+) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.Keys.Final.SetChanges(state.GetSchedule().Changes)
 	f.Machine = gateway.New(gateway.Options{
 		Genesis: f.Genesis, ID: f.ID, Environment: f, Logger: f.Logger,
 		Verifiers: slices.Collect(maps.Keys(f.Verifiers)),
-		Ledger:    state, Final: final, Accounts: accounts, Limits: replica.DefaultLimits, Archiver: voidRecorder{archiver, f.voids},
+		Ledger:    state, Final: final, Accounts: accounts, Limits: replica.DefaultLimits,
+		Archiver: voidRecorder{archiver, f.voids},
 	})
 	f.View.Publish(f.Machine.Replica().View())
 	f.isRunning.Store(true)

@@ -65,7 +65,8 @@ func (g *gatewayState) runFollower(archiver replica.Archiver) {
 	f.Run()
 }
 
-// stateRecorder is an archiver that also records the key changes of each final block, and stores it on a gateway's disk.
+// stateRecorder is an archiver that also records the key changes of each final block, and stores it on a gateway's
+// disk.
 type stateRecorder struct {
 	replica.Archiver
 	process *shell.Process

@@ -14,9 +14,10 @@ import (
 
 // finalBlockQueue passes the sealer's final blocks to the archive, whose own queue has a lock that readers take.
 //
-// It is a linked list, to which the sealer appends with one atomic store. Any other goroutine may flush it. The sealer adds a
-// block before its execution.Reader shows it as final. So whoever has seen a final block there finds it in the archive after
-// a flush. The list needs no bound of its own, because the sealer keeps and counts these blocks until they are on disk.
+// It is a linked list, to which the sealer appends with one atomic store. Any other goroutine may flush it. The sealer
+// adds a block before its execution.Reader shows it as final. So whoever has seen a final block there finds it in the
+// archive after a flush. The list needs no bound of its own, because the sealer keeps and counts these blocks until
+// they are on disk.
 type finalBlockQueue struct {
 	store func(*chain.Block)
 	// newest is only for the sealer.
@@ -102,8 +103,8 @@ type snapshotSource struct {
 	finalBlocks *finalBlockQueue
 }
 
-// WriteSnapshot writes nothing before the archive has the snapshot's block. A stored snapshot raises the archive's durable
-// height unless it has an earlier block to write, and the sealer would then delete its only copy of that block.
+// WriteSnapshot writes nothing before the archive has the snapshot's block. A stored snapshot raises the archive's
+// durable height unless it has an earlier block to write, and the sealer would then delete its only copy of that block.
 func (s snapshotSource) WriteSnapshot(writer io.Writer) (*chain.Entry, error) {
 	flush := sync.OnceFunc(s.finalBlocks.flush)
 	return s.accounts.WriteSnapshot(diskio.WriterFunc(func(data []byte) (int, error) {

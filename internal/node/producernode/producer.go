@@ -128,7 +128,8 @@ func Start(p *shell.Process) error {
 	s.serveArchiveAdmin(s.archive, snapshots)
 	p.Monitor.Admin.HandleFunc("POST "+ConfirmDiskPath, s.serveConfirmDisk)
 	p.Drains, p.AfterDrains = append(p.Drains, s.resign), s.follower.ArchiveTailCertificates
-	if err := p.ServeMesh(s.mesh, archiveserver.AddUnresolvedHandler(archiveserver.NewHandler(s.archive, snapshots), s.FindUnresolvedPayment)); err != nil {
+	handler := archiveserver.AddUnresolvedHandler(archiveserver.NewHandler(s.archive, snapshots), s.FindUnresolvedPayment)
+	if err := p.ServeMesh(s.mesh, handler); err != nil {
 		return err
 	}
 	shell.DialAll(s.mesh, wire.RoleProducer, p.Producers, wire.LanePeer)

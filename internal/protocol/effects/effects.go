@@ -1,7 +1,8 @@
 // Package effects describes what an executed payment did, in terms that do not depend on its type. The leader computes
 // effects. Replicas, the history and the readers' streams consume them, and need no rule of any payment type.
 //
-// The effects of a plain transfer follow from its record in a batch, so they are never encoded. See docs/formats/ledger.md.
+// The effects of a plain transfer follow from its record in a batch, so they are never encoded. See
+// docs/formats/ledger.md.
 package effects
 
 import (
@@ -57,8 +58,8 @@ type Event struct {
 	Data    []byte
 }
 
-// SetPlainTransfer makes e the effects of a payment that uses the account nonce of its sender, who pays the fee. It returns
-// the one transfer, in which the caller sets To, Value and Memo. It reuses the memory of e.Transfers.
+// SetPlainTransfer makes e the effects of a payment that uses the account nonce of its sender, who pays the fee. It
+// returns the one transfer, in which the caller sets To, Value and Memo. It reuses the memory of e.Transfers.
 func (e *Effects) SetPlainTransfer(sender *common.Address, nonce, gasUsed uint64) *Transfer {
 	e.Sender = *sender
 	e.NextNonce = nonce + 1
@@ -71,8 +72,8 @@ func (e *Effects) SetPlainTransfer(sender *common.Address, nonce, gasUsed uint64
 	return &e.Transfers[0]
 }
 
-// selectTransfers yields, with their indexes, the transfers that a reader of the addresses for which isOwn is true may see:
-// all if the sender is one of them, and otherwise those from or to one.
+// selectTransfers yields, with their indexes, the transfers that a reader of the addresses for which isOwn is true may
+// see: all if the sender is one of them, and otherwise those from or to one.
 func (e *Effects) selectTransfers(isOwn func(common.Address) bool) iter.Seq2[int, *Transfer] {
 	return func(yield func(int, *Transfer) bool) {
 		isSender := isOwn(e.Sender)

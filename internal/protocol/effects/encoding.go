@@ -18,7 +18,8 @@ const maxTopicCount = 4
 // ErrMalformed reports bytes that are not valid effects.
 var ErrMalformed = errors.New("malformed effects")
 
-// encodedEffects is the RLP form of Effects. An address that equals the sender is empty, and empty fields at the end are omitted.
+// encodedEffects is the RLP form of Effects. An address that equals the sender is empty, and empty fields at the end
+// are omitted.
 type encodedEffects struct {
 	GasUsed   uint64
 	NextNonce uint64
@@ -60,7 +61,8 @@ func omitEmpty[Element any](list []Element) []Element {
 	return list
 }
 
-// Encode returns the encoding of e without Sender, which the record of the payment states. Equal effects have equal encodings.
+// Encode returns the encoding of e without Sender, which the record of the payment states. Equal effects have equal
+// encodings.
 func (e *Effects) Encode() []byte {
 	encoded := encodedEffects{
 		GasUsed:   e.GasUsed,

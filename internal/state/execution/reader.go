@@ -50,7 +50,8 @@ type publishedChain struct {
 	revertCount uint64
 }
 
-// Share returns the Reader of the chain, which is valid until the matching Unshare. Meanwhile payments apply more slowly.
+// Share returns the Reader of the chain, which is valid until the matching Unshare. Meanwhile payments apply more
+// slowly.
 func (c *Chain) Share() *Reader {
 	c.shareCount++
 	if c.reader == nil {
@@ -132,10 +133,11 @@ func (r *Reader) GetAccount(address common.Address, after chain.Position) (ledge
 // It replaces the previous request.
 func (r *Reader) Retain(sequence uint64) { r.retainedFloor.Store(sequence) }
 
-// WriteSnapshot writes the state after the final seal, and returns that seal. It fails with ledger.ErrVersionUnavailable
-// if writer is so slow that the chain exceeds its limits.
+// WriteSnapshot writes the state after the final seal, and returns that seal. It fails with
+// ledger.ErrVersionUnavailable if writer is so slow that the chain exceeds its limits.
 func (r *Reader) WriteSnapshot(writer io.Writer) (*chain.Entry, error) {
-	// The floor is set before the seal is chosen. Release does the opposite, so it either sees the floor or keeps the seal.
+	// The floor is set before the seal is chosen. Release does the opposite, so it either sees the floor or keeps the
+	// seal.
 	floor := r.GetFinal().Sequence
 	r.updateSnapshotFloor(func(sequences []uint64) []uint64 { return append(sequences, floor) })
 	defer r.updateSnapshotFloor(func(sequences []uint64) []uint64 {

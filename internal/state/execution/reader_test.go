@@ -27,8 +27,8 @@ const (
 	scriptReceiverCount = 600
 )
 
-// script is a sequence of heads for a Chain, in which each block follows an abandoned fork. Its payments create accounts,
-// so that the tables grow, and that reverts free records which other addresses then take.
+// script is a sequence of heads for a Chain, in which each block follows an abandoned fork. Its payments create
+// accounts, so that the tables grow, and that reverts free records which other addresses then take.
 type script struct {
 	network *chainfixture.Network
 	heads   []*chain.Entry

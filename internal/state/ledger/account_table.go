@@ -44,7 +44,8 @@ type accountTable struct {
 	touchedSlotCount int
 	movedCount       uint32
 
-	// isShared is set if a Reader may load from pages and index. hasMoved is set when either has been replaced or extended.
+	// isShared is set if a Reader may load from pages and index. hasMoved is set when either has been replaced or
+	// extended.
 	isShared, hasMoved bool
 }
 

@@ -96,7 +96,8 @@ func (l *Ledger) applyEffects(applied *effects.Effects, hints accountHints) erro
 	for index := range applied.Transfers {
 		transfer := &applied.Transfers[index]
 		if !isSameAddress(&transfer.Asset, &common.Address{}) {
-			return fmt.Errorf("%w: asset %s, and this version stores only the native one", ErrInapplicableEffects, transfer.Asset)
+			return fmt.Errorf("%w: asset %s, and this version stores only the native one",
+				ErrInapplicableEffects, transfer.Asset)
 		}
 		if err := l.debitAccount(&sender, &transfer.From, &transfer.Value); err != nil {
 			return err

@@ -37,7 +37,8 @@ func (l *Ledger) GetScheduleAt(at Version) chain.Schedule {
 	return schedule
 }
 
-// SelectBlock makes Check and Execute use the fee of the block with that number. ApplyEntry selects the block of its entry.
+// SelectBlock makes Check and Execute use the fee of the block with that number. ApplyEntry selects the block of its
+// entry.
 func (l *Ledger) SelectBlock(number uint64) {
 	schedule := l.GetSchedule()
 	l.setFeeTerms(schedule.GetBaseFee(number), schedule.GetFeeAccount(number))

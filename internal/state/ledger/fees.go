@@ -13,8 +13,8 @@ const noAccountIndex = math.MaxUint32
 
 // blockFees holds the fee terms of the selected block, and the fees of the open group of changes.
 //
-// The fee account is credited once for each group, or earlier if a payment reads or changes it. So every result, and the
-// order in which accounts are created, equals that of a credit after each payment.
+// The fee account is credited once for each group, or earlier if a payment reads or changes it. So every result, and
+// the order in which accounts are created, equals that of a credit after each payment.
 type blockFees struct {
 	baseFee uint64
 	account common.Address

@@ -84,7 +84,8 @@ func (p *prefetchedHints) takeHints() accountHints {
 	return p.hints[(p.takenCount-1)%PrefetchPaymentCount]
 }
 
-// Prefetch loads what the next calls of Execute will read, for at most PrefetchPaymentCount payments, into the CPU's cache.
+// Prefetch loads what the next calls of Execute will read, for at most PrefetchPaymentCount payments, into the CPU's
+// cache.
 func (l *Ledger) Prefetch(payments []*chain.Payment) {
 	defer runtime.KeepAlive(l)
 	if l.accounts.count < recordsPerPage {

@@ -69,7 +69,8 @@ func (l *Ledger) describeTables(journalEnd *atomic.Uint64) *sharedTables {
 	}
 }
 
-// publishTables must follow each change of the journal's chunks, and precede a checkpoint after the accounts have moved.
+// publishTables must follow each change of the journal's chunks, and precede a checkpoint after the accounts have
+// moved.
 func (l *Ledger) publishTables() {
 	l.accounts.hasMoved = false
 	if l.reader != nil {
@@ -172,7 +173,8 @@ func (a *Account) storeShared(value *Account) {
 	}
 }
 
-// initializeShared makes the record that of a zero account. After a revert, a reader may still load its former contents.
+// initializeShared makes the record that of a zero account. After a revert, a reader may still load its former
+// contents.
 func (a *accountRecord) initializeShared(address *common.Address) {
 	initial := accountRecord{address: *address}
 	a.storeShared(&initial.Account)

@@ -62,7 +62,8 @@ func NewForkedChain(t testing.TB, height, forkBlock int) *Chain {
 	return built
 }
 
-// NewChainWithSplits returns a chain in which each block has a sponsored payment with several transfers, and a plain one.
+// NewChainWithSplits returns a chain in which each block has a sponsored payment with several transfers, and a plain
+// one.
 func NewChainWithSplits(t testing.TB, height uint64) *Chain {
 	built := newEmptyChain(t)
 	built.Network.Genesis.SetProtocolVersion(chain.ProtocolVersion2)

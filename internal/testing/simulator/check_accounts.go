@@ -5,8 +5,8 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
 )
 
-// checkAccounts compares a nonce that a new view serves, at its head and at its final seal, with the entries of that chain.
-// An embedded gateway reads it from the sealer's ledger, which may be ahead of the view or on another fork.
+// checkAccounts compares a nonce that a new view serves, at its head and at its final seal, with the entries of that
+// chain. An embedded gateway reads it from the sealer's ledger, which may be ahead of the view or on another fork.
 func (c *cluster) checkAccounts(f *follower, view *chainview.View) {
 	for _, entry := range []*chain.Entry{view.Head(), view.Final} {
 		batch := c.history.entries[entry.Hash]

@@ -131,7 +131,8 @@ func TestSealingAHeightAgainDoesNotPostponeTheNext(t *testing.T) {
 	}
 }
 
-// Only the client links of the survivor work, so its sealer hears of final blocks only from its embedded gateway, and downloads them.
+// Only the client links of the survivor work, so its sealer hears of final blocks only from its embedded gateway, and
+// downloads them.
 func TestSealerHearsOfFinalBlocksFromItsEmbeddedGateway(t *testing.T) {
 	t.Parallel()
 	s := newScenario(t, 1, func(parameters *settings) { parameters.allowsVoids, parameters.turnLength = true, 1000 })

@@ -55,7 +55,9 @@ func listPaymentMovements(address common.Address, payment *client.Payment) (move
 		feePayer = payment.From
 	}
 	addMovement := func(kind string, counterparty common.Address) *movement {
-		added := &movement{kind: kind, blockNumber: payment.BlockNumber, time: payment.Time, payment: payment, counterparty: counterparty}
+		added := &movement{
+			kind: kind, blockNumber: payment.BlockNumber, time: payment.Time, payment: payment, counterparty: counterparty,
+		}
 		movements = append(movements, added)
 		return added
 	}

@@ -35,6 +35,6 @@ A proxy replaced the token by an expired one, or removed it, at each of the firs
 
 ## What remains visible
 
-The load, from headers. One bit of a refusal, to whoever holds the signed bytes. A neighbour's hash in a proof. A rejection notice has no sender, so the `reason` of a status reaches an address token only while the node still holds the payment.
+The load, from headers. One bit of a refusal, to whoever holds the signed bytes. A neighbour's hash in a proof.
 
 **Tests.** `test/access` calls every method, subscription and route with each kind of token, at each path, on a gateway and a producer. `TestStockClientsOnAPrivateChain` has the 32 cases, and tokens from `jose`.

@@ -34,9 +34,7 @@ func (c *callArguments) authorize(call *jsonrpc.Call) error {
 // caller whose token covers the sender, because a payment's receiver holds its signed bytes too.
 func (s *sendCall) finishWithRefusal(refusal *jsonrpc.Error) {
 	grant := s.call.Grant()
-	// The text that stock clients match precedes the first colon.
-	reason, _, _ := strings.Cut(refusal.Message, ":")
-	redacted := &jsonrpc.Error{Code: refusal.Code, Message: reason}
+	redacted := &jsonrpc.Error{Code: refusal.Code, Message: redactRefusal(refusal.Message)}
 	switch {
 	case grant.IsOperator():
 		s.call.Finish(nil, refusal)
@@ -54,6 +52,16 @@ func (s *sendCall) finishWithRefusal(refusal *jsonrpc.Error) {
 			s.call.Finish(nil, answer)
 		}()
 	}
+}
+
+// redactRefusal keeps the text that stock clients match, which precedes the first colon. A refusal for the fee
+// cap stays whole: it names no account, and the SDKs read the base fee and the finality from it.
+func redactRefusal(message string) string {
+	reason, _, _ := strings.Cut(message, ":")
+	if reason == chain.ErrFeeCapTooLow.Error() {
+		return message
+	}
+	return reason
 }
 
 func (s *sendCall) coversSender(payment *chain.Payment) bool {

@@ -30,6 +30,7 @@ func TestChainOfEachReleaseOpensWhole(t *testing.T) {
 			cluster, recorded := startFixture(t, path)
 			gateway := newClient(t, cluster.ListRPCURLs("gateway")...)
 			checkAnswers(t, cluster, recorded.AtEnd)
+			checkVersionsAreRaised(t, cluster)
 			proofPaths, err := filepath.Glob(filepath.Join(cluster.Directory, proofsName, "*.json"))
 			require.NoError(t, err)
 			require.GreaterOrEqual(t, len(proofPaths), len(recorded.AtEnd.Preconfirmed))

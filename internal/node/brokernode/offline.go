@@ -14,6 +14,9 @@ import (
 
 // Fence durably makes the stopped broker of directory acknowledge no entry of a generation below that of request.
 func Fence(directory *datadir.Directory, request broker.FenceRequest, logger *slog.Logger) error {
+	if err := directory.RaiseVersion(); err != nil {
+		return err
+	}
 	store, contents, err := entrystore.Open(directory.EntriesPath(), entrystore.Options{Logger: logger})
 	if err != nil {
 		return err

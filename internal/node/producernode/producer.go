@@ -148,9 +148,6 @@ func (s *sealer) restore() error {
 	if err != nil {
 		return err
 	}
-	if err := s.RaiseDirectoryVersion(directory.RaiseVersion); err != nil {
-		return err
-	}
 	s.WatchKeys(directory.ConfigChangesPath())
 	// The archive would take the blocks of a later release for corrupt ones.
 	if err := s.Keys.Final.GetSchedule().CheckProtocolSupport(); err != nil {

@@ -55,20 +55,23 @@ func (p *Process) Listen(field, address string) (net.Listener, error) {
 	})
 }
 
+// OpenDataDirectory locks the data directory, and raises its version so that the node may write it.
 func (p *Process) OpenDataDirectory() (*datadir.Directory, error) {
 	directory, err := acquireResource(p, datadir.ErrInUse, func() (*datadir.Directory, error) {
 		return OpenWhenDiskHasSpace(p, func() (*datadir.Directory, error) {
 			return datadir.Open(p.DataDirectory, p.ID, p.Genesis.ComputeHash())
 		})
 	})
-	if err == nil {
-		p.Closers = append(p.Closers, directory.Close)
+	if err != nil {
+		return nil, err
 	}
-	return directory, err
+	p.Closers = append(p.Closers, directory.Close)
+	return directory, p.raiseDirectoryVersion(directory.RaiseVersion)
 }
 
-// RaiseDirectoryVersion calls raise. On a full disk, which must not keep an upgraded producer from starting, it goes on in the background.
-func (p *Process) RaiseDirectoryVersion(raise func() error) error {
+// raiseDirectoryVersion calls raise. A full disk must not keep an upgraded node from starting, so it then retries in
+// the background.
+func (p *Process) raiseDirectoryVersion(raise func() error) error {
 	if err := raise(); !diskio.IsDiskFull(err) {
 		return err
 	}

@@ -60,7 +60,7 @@ func TestDirectoryVersionIsRaisedOnceTheDiskHasSpace(t *testing.T) {
 	p := newStartingProcess(t, t.Context(), func() {})
 	p.Tasks = new(errgroup.Group)
 	attemptCount := 0
-	require.NoError(t, p.RaiseDirectoryVersion(func() error {
+	require.NoError(t, p.raiseDirectoryVersion(func() error {
 		if attemptCount++; attemptCount < 3 {
 			return syscall.ENOSPC
 		}

@@ -16,12 +16,14 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 )
 
-// SnapshotFormatVersion is the version of the format in docs/formats/ledger.md. A snapshot without
-// configuration changes is written as unchangedSnapshotVersion, which is otherwise the same.
-const SnapshotFormatVersion = 2
+// SnapshotFormatVersion is the version of the format in docs/formats/ledger.md. A snapshot of a block of
+// chain.ProtocolVersion1 is written as changedSnapshotVersion, or without configuration changes as
+// unchangedSnapshotVersion. All have the same layout.
+const SnapshotFormatVersion = 3
 
 const (
 	unchangedSnapshotVersion = 1
+	changedSnapshotVersion   = 2
 	snapshotMagic            = "ZNZBSNAP"
 	// EncodedAccountBytes is the size of the result of AppendAccount.
 	EncodedAccountBytes = common.AddressLength + 8 + 32
@@ -126,8 +128,10 @@ func (s *Snapshot) writeHeader(frames *frameWriter) error {
 	header := s.header
 	header.GenesisHash = s.genesis.ComputeHash()
 	version := uint32(unchangedSnapshotVersion)
-	if len(header.ConfigChanges) > 0 {
+	if header.Seal.GetProtocolVersion() > chain.ProtocolVersion1 {
 		version = SnapshotFormatVersion
+	} else if len(header.ConfigChanges) > 0 {
+		version = changedSnapshotVersion
 	}
 	if _, err := frames.writer.Write(binary.LittleEndian.AppendUint32([]byte(snapshotMagic), version)); err != nil {
 		return err

@@ -100,7 +100,7 @@ func TestReadSnapshotRefusesOtherChainAndFormat(t *testing.T) {
 	require.ErrorIs(t, err, ErrIncompatibleSnapshot)
 	file[len(snapshotMagic)] = SnapshotFormatVersion + 1
 	_, _, err = ReadSnapshot(bytes.NewReader(file), ledger.genesis)
-	require.ErrorContains(t, err, "incompatible snapshot: format version 3, expected 1 to 2")
+	require.ErrorContains(t, err, "incompatible snapshot: format version 4, expected 1 to 3")
 }
 
 // FuzzReadSnapshot frames its inputs with valid checksums, so that they reach the parsers.

@@ -17,11 +17,13 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 )
 
-// FormatVersion is the version of the directory layout.
-const FormatVersion = 1
-
-// producerFormatVersion makes the releases that read only version 1 refuse a producer's directory. They would delete its index files as corrupt.
-const producerFormatVersion = 2
+const (
+	// FormatVersion covers every file of a directory, and rises with the format of any. An earlier release then refuses
+	// the directory, instead of deleting or rewriting as corrupt the files that it cannot decode.
+	FormatVersion = 3
+	// unusedFormatVersion is that of a directory without data, which every release can use.
+	unusedFormatVersion = 1
+)
 
 const (
 	identityName    = "identity.json"
@@ -61,9 +63,6 @@ type Directory struct {
 func Open(path string, node wire.NodeID, genesisHash common.Hash) (*Directory, error) {
 	directory := &Directory{path: path, lock: flock.New(filepath.Join(path, lockName))}
 	expected := identity{FormatVersion, node.String(), genesisHash}
-	if node.Role == wire.RoleProducer {
-		expected.FormatVersion = producerFormatVersion
-	}
 	if err := directory.open(expected); err != nil {
 		return nil, errors.Join(fmt.Errorf("data directory %s: %w", path, err), directory.Close())
 	}
@@ -102,9 +101,9 @@ func (d *Directory) open(expected identity) error {
 		if err := d.Invalidate(); err != nil {
 			return err
 		}
-		if d.CheckEmpty() == nil && expected.FormatVersion > FormatVersion {
+		if d.CheckEmpty() == nil {
 			d.raisedIdentity = &expected
-			return d.writeIdentity(identity{FormatVersion, expected.Node, expected.GenesisHash})
+			return d.writeIdentity(identity{unusedFormatVersion, expected.Node, expected.GenesisHash})
 		}
 		return d.writeIdentity(expected)
 	} else if err != nil {
@@ -117,8 +116,9 @@ func (d *Directory) checkIdentity(contents []byte, expected identity) error {
 	var actual identity
 	err := json.Unmarshal(contents, &actual)
 	switch {
-	case actual.FormatVersion > producerFormatVersion:
-		return fmt.Errorf("%w: version %d, this program reads up to version %d", ErrNewerFormat, actual.FormatVersion, producerFormatVersion)
+	case actual.FormatVersion > FormatVersion:
+		return fmt.Errorf("%w: version %d, this program reads up to version %d",
+			ErrNewerFormat, actual.FormatVersion, FormatVersion)
 	case err != nil:
 		return fmt.Errorf("%s is corrupt; delete it if the directory belongs to %s: %w", identityName, expected.Node, err)
 	case actual.GenesisHash != expected.GenesisHash:
@@ -135,7 +135,7 @@ func (d *Directory) writeIdentity(written identity) error {
 	return diskio.WriteFile(filepath.Join(d.path, identityName), func(writer io.Writer) error { return json.NewEncoder(writer).Encode(written) })
 }
 
-// RaiseVersion makes earlier releases refuse a producer's directory. Call it before the archive is written.
+// RaiseVersion makes earlier releases refuse the directory. Call it before any other write.
 func (d *Directory) RaiseVersion() error {
 	if d.raisedIdentity == nil {
 		return nil

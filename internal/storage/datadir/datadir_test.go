@@ -64,7 +64,7 @@ func TestOpenRefuses(t *testing.T) {
 	require.ErrorIs(t, err, ErrOtherChain)
 
 	identityPath := filepath.Join(path, identityName)
-	require.NoError(t, os.WriteFile(identityPath, []byte(`{"formatVersion": 3, "node": 7}`), 0o600))
+	require.NoError(t, os.WriteFile(identityPath, []byte(`{"formatVersion": 4, "node": 7}`), 0o600))
 	_, err = Open(path, node, genesisHash)
 	require.ErrorIs(t, err, ErrNewerFormat)
 
@@ -73,12 +73,12 @@ func TestOpenRefuses(t *testing.T) {
 	require.ErrorContains(t, err, "identity.json is corrupt")
 }
 
-func TestDirectoryOfAnUpgradedProducerHasAVersionThatEarlierReleasesRefuse(t *testing.T) {
-	for upgraded, expected := range map[wire.NodeID]string{node: `"formatVersion":2`, wire.Broker(1): `"formatVersion":1`} {
+func TestDirectoryOfAnUpgradedNodeHasAVersionThatEarlierReleasesRefuse(t *testing.T) {
+	for upgraded, releasedVersion := range map[wire.NodeID]uint64{node: 2, wire.Broker(1): 1, wire.Gateway(1): 1} {
 		path := t.TempDir()
 		require.NoError(t, Initialize(path, upgraded, genesisHash))
 		identityPath := filepath.Join(path, identityName)
-		released, err := json.Marshal(identity{1, upgraded.String(), genesisHash})
+		released, err := json.Marshal(identity{releasedVersion, upgraded.String(), genesisHash})
 		require.NoError(t, err)
 		require.NoError(t, os.WriteFile(identityPath, released, 0o600))
 		directory, err := Open(path, upgraded, genesisHash)
@@ -91,7 +91,7 @@ func TestDirectoryOfAnUpgradedProducerHasAVersionThatEarlierReleasesRefuse(t *te
 		require.NoError(t, directory.Close())
 		contents, err = os.ReadFile(identityPath)
 		require.NoError(t, err)
-		require.Contains(t, string(contents), expected)
+		require.Contains(t, string(contents), `"formatVersion":3`)
 	}
 }
 
@@ -108,7 +108,7 @@ func TestOpenLeavesAnEmptyDirectoryToEarlierReleases(t *testing.T) {
 	require.NoError(t, err)
 	requireVersion("1")
 	require.NoError(t, directory.RaiseVersion())
-	requireVersion("2")
+	requireVersion("3")
 	require.NoError(t, os.Mkdir(directory.ArchivePath(), 0o700))
 	require.NoError(t, directory.Close())
 
@@ -116,6 +116,6 @@ func TestOpenLeavesAnEmptyDirectoryToEarlierReleases(t *testing.T) {
 	require.NoError(t, os.Remove(identityPath))
 	directory, err = Open(path, node, genesisHash)
 	require.NoError(t, err)
-	requireVersion("2")
+	requireVersion("3")
 	require.NoError(t, directory.Close())
 }

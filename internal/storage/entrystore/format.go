@@ -10,8 +10,9 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 )
 
-// FormatVersion is the version of the segment format.
-const FormatVersion = 1
+// FormatVersion is the version of the segment format. Version 1 has the same layout, and its releases read only the
+// entry formats 1 and 2.
+const FormatVersion = 2
 
 const (
 	segmentMagic       = "ZNZENTRY"

@@ -97,7 +97,8 @@ func readBlockRecord(file io.ReaderAt, fileBytes, offset int64, number uint64) (
 		entryCount: binary.BigEndian.Uint32(header[52:]), bodyBytes: binary.BigEndian.Uint32(header[56:]),
 		directoryChecksum: binary.BigEndian.Uint32(header[60:]), bodyChecksum: binary.BigEndian.Uint32(header[64:]),
 	}
-	if !isHeaderIntact(&header) || header[3] != FormatVersion || record.number != number || record.entryCount == 0 || record.getEnd() > fileBytes {
+	if !isHeaderIntact(&header) || !isReadableVersion(uint16(header[3])) ||
+		record.number != number || record.entryCount == 0 || record.getEnd() > fileBytes {
 		return nil, fmt.Errorf("%w: no record of block %d at offset %d", errCorrupt, number, offset)
 	}
 	return record, nil

@@ -109,7 +109,7 @@ func TestActiveFileOfANewerFormatIsKept(t *testing.T) {
 	binary.BigEndian.PutUint32(contents[blockHeaderBytes-4:], diskio.ComputeChecksum(contents[:blockHeaderBytes-4]))
 	require.NoError(t, os.WriteFile(path, contents, diskio.FileMode))
 	_, err = OpenBlocks(directory, newVerifier(t), discardLogger)
-	require.ErrorContains(t, err, "format version 2")
+	require.ErrorContains(t, err, "format version 3")
 	require.FileExists(t, path)
 }
 

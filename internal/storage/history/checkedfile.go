@@ -27,7 +27,8 @@ func readCheckedFile[Value any](path string) (zero Value, _ error) {
 	}
 	var value Value
 	if len(contents) < checkedHeaderBytes || !hasValidChecksum(contents) ||
-		binary.BigEndian.Uint16(contents[4:]) != FormatVersion || rlp.DecodeBytes(contents[checkedHeaderBytes:], &value) != nil {
+		!isReadableVersion(binary.BigEndian.Uint16(contents[4:])) ||
+		rlp.DecodeBytes(contents[checkedHeaderBytes:], &value) != nil {
 		return zero, fmt.Errorf("%s: %w", path, errCorrupt)
 	}
 	return value, nil

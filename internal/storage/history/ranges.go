@@ -11,8 +11,11 @@ import (
 	"sort"
 )
 
-// FormatVersion is the version of the block and certificate files.
-const FormatVersion = 1
+// FormatVersion is the version of block records, slots and checked files. Version 1 has the same layouts, but only
+// the entries and certificates of chain.ProtocolVersion1.
+const FormatVersion = 2
+
+func isReadableVersion(version uint16) bool { return version >= 1 && version <= FormatVersion }
 
 var (
 	// ErrMissing reports that the answer needs data that is not stored, or was corrupt.

@@ -72,6 +72,6 @@ func encodeSlot(encoded []byte, slotBytes int) []byte {
 // decodeSlot decodes slot into value, and reports false if slot is empty or corrupt.
 func decodeSlot(slot []byte, value any) bool {
 	end := certificateHeaderBytes + int(binary.BigEndian.Uint16(slot[6:]))
-	return hasValidChecksum(slot) && binary.BigEndian.Uint16(slot[4:]) == FormatVersion &&
+	return hasValidChecksum(slot) && isReadableVersion(binary.BigEndian.Uint16(slot[4:])) &&
 		end <= len(slot) && rlp.DecodeBytes(slot[certificateHeaderBytes:end], value) == nil
 }

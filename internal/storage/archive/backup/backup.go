@@ -15,8 +15,9 @@ import (
 )
 
 // FormatVersion is the version of the backup stream: a tar of the manifest, the files, and a checksum.
-// Version 1 has no index files, and version 2 no finality files.
-const FormatVersion = 3
+// Version 1 has no index files, and version 2 no finality files. Up to version 3, the block, certificate and finality
+// files have version 1.
+const FormatVersion = 4
 
 const (
 	manifestName     = "manifest.json"

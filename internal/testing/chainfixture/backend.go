@@ -12,7 +12,7 @@ import (
 )
 
 // Fresh is the freshness of a gateway in a healthy cluster.
-var Fresh = chainview.Freshness{Final: true, Provisional: true, Preconfirming: true}
+var Fresh = chainview.Freshness{Final: true, Provisional: true, Preconfirming: true, Recent: true}
 
 // Backend holds the part of chainview.Backend that the reader API uses. Its other methods panic.
 type Backend struct {

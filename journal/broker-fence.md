@@ -16,6 +16,12 @@ A new chain's brokers are initialized like its producers, so three of five still
 **Cost.** This reverses a part of [crash-19](crash-19-three-brokers-after-restart.md): with one disk lost and two brokers down, preconfirmations wait for a fourth broker.
 That is three faulty brokers of five. In containers, whose brokers start on empty volumes, the first start needs all of them.
 
+A model that reviewed this found no safe way around that cost. A wiped broker that hears two intact, unfenced peers has the same inputs whether or not the two silent ones hold a fence,
+so it cannot tell that the chain has had no recovery. Producers and gateways cannot refuse in its place, because those that are cut off with it have not heard of the fence either.
+On real processes, preconfirmations went on after a full restart with three brokers, after a wipe with one broker down, and after two wipes at once. They paused only after a wipe with two down.
+
+The value of the fence is explained in [crash-106](crash-106-late-fence-passes-the-plan.md).
+
 **Limit.** A disk that is silently rolled back to before its fence looks intact. It takes the fence from the first peer that has it, but can ack meanwhile beside the two brokers that missed it.
 Requiring three peers at every start would bring back all of crash-19. The revocation of the lost producers' TLS keys covers that case.
 

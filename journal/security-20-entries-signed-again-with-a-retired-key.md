@@ -20,4 +20,7 @@ Without the rule about the parent, a gateway sends the record last.
 **Test.** `TestProducerBehindAKeyChangeStoresNoSignatureOfTheRetiredKey` in the simulator. Two of its cases fail without the first rule, and the third without the second.
 Its first version passed without either, because the victim downloaded the genuine blocks from its peers' archives. The finder's script reports the bug as absent.
 
+With seeds 1 to 20, 7 failed the test's check of progress, and none its check of the signatures. The test was wrong twice. It could crash the victim before the operator's change was final there,
+so the gateways' digest confirmed nothing and the victim rightly believed no entry. And it signed with the key of the genesis, which that change may have replaced. Seeds 1 to 30 now pass, and both rules are still needed.
+
 **Cost.** A producer that is behind a key change, and gets no announcement of it, reads the log only up to that change.

@@ -34,9 +34,17 @@ func TestProducerBehindAKeyChangeStoresNoSignatureOfTheRetiredKey(t *testing.T) 
 			s := newScenario(t, 1, func(parameters *settings) {
 				parameters.changeCount, parameters.paymentPeriod, parameters.allowsVoids = 1, time.Second, true
 			})
-			victim, retired := s.nodes[2], s.signingKeys[s.genesis.ProducerKeys[0]]
+			victim := s.nodes[2]
 			s.waitForChanges()
+			// The probes have the digest of the victim's ledger, which confirms its keys only if all of them are final.
+			recordHeight := s.history.getFinalHeight()
+			s.waitUntil("the victim has archived the operator's change", time.Second, func() bool {
+				return victim.disk.archivedHeight >= recordHeight
+			})
 			victim.crash()
+			// The operator's change may have replaced the key of the genesis.
+			schedule := s.history.finalState.GetSchedule()
+			retired := s.signingKeys[schedule.GetKey(chain.SettingProducerKey, 0, chain.NewestBlock)]
 			firstBlock := victim.disk.archivedHeight + 1
 			s.replaceKey(chain.SettingProducerKey, 0)
 			s.waitForFinalHeight(s.waitForChanges() + 3*s.turnLength)
@@ -49,7 +57,7 @@ func TestProducerBehindAKeyChangeStoresNoSignatureOfTheRetiredKey(t *testing.T) 
 			for _, block := range s.history.blocks[firstBlock:] {
 				result := &wire.FetchResult{Entries: slices.Clone(block.Entries)}
 				for index, entry := range result.Entries {
-					if entry.Producer == 0 {
+					if entry.Producer == 0 && entry.Block >= changeHeight {
 						result.Entries[index] = replaceSignature(t, entry, retired)
 					}
 				}

@@ -38,6 +38,8 @@ type manifest struct {
 	AtBackup, AtEnd checkpoint
 	// Streams maps the name of a subscription to the events that a live reader received.
 	Streams map[string][]streamEvent
+	// PrunedPayments has the positions that the release gave to payments whose blocks it has deleted since.
+	PrunedPayments map[common.Hash]client.Position
 }
 
 // checkpoint holds answers that stay true until the next payment.

@@ -50,8 +50,12 @@ func TestRecordFixture(t *testing.T) {
 	hashes = append(hashes, payMerchant(t, connection, 4)...)
 	recorded.AtEnd = recordCheckpoint(t, cluster, connection, hashes)
 	recorded.Streams = stopStreams()
-	cluster.Kill()
+	storeFixture(t, cluster, recorded, "testdata")
+}
 
+// storeFixture kills cluster, and writes its files and recorded as an archive in outputDirectory.
+func storeFixture(t *testing.T, cluster *devnettest.Devnet, recorded manifest, outputDirectory string) {
+	cluster.Kill()
 	writeJSON(t, filepath.Join(cluster.Directory, manifestName), recorded)
 	// Certificates expire, so the test issues its own. The segments are preallocated, and holes keep them small.
 	command := exec.Command("bash", "-ec", `find . -name '*.segment' -exec fallocate --dig-holes {} \;
@@ -59,7 +63,7 @@ func TestRecordFixture(t *testing.T) {
 	command.Dir, command.Stderr = cluster.Directory, os.Stderr
 	archive, err := command.Output()
 	require.NoError(t, err)
-	require.NoError(t, os.WriteFile(filepath.Join("testdata", *recordedRelease+".tar.gz"), archive, 0o644))
+	require.NoError(t, os.WriteFile(filepath.Join(outputDirectory, *recordedRelease+".tar.gz"), archive, 0o644))
 }
 
 func writeJSON(t *testing.T, path string, value any) {

@@ -2,6 +2,8 @@
 package proof
 
 import (
+	"bytes"
+	"cmp"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/binary"
@@ -111,6 +113,14 @@ type claim struct {
 	Members                                hexutil.Uint64
 	TransactionHash                        common.Hash
 	ConfigChanges                          []record.Change
+	Transfers                              *transfers
+}
+
+// decodeProof refuses an unknown field, as merchants' verifiers do.
+func decodeProof(document []byte, target any) error {
+	decoder := json.NewDecoder(bytes.NewReader(document))
+	decoder.DisallowUnknownFields()
+	return decoder.Decode(target)
 }
 
 // getStatementStart returns the bytes that precede each statement of signer.
@@ -141,7 +151,7 @@ func (v Verifier) VerifyPreconfirmation(document []byte) error {
 		BrokerAcks []statement
 		Paths      []path
 	}
-	if err := json.Unmarshal(document, &p); err != nil {
+	if err := decodeProof(document, &p); err != nil {
 		return err
 	} else if 2*len(p.BrokerAcks) <= len(v.Genesis.BrokerKeys) {
 		return fmt.Errorf("%d acks, expected a majority of %d", len(p.BrokerAcks), len(v.Genesis.BrokerKeys))
@@ -150,8 +160,16 @@ func (v Verifier) VerifyPreconfirmation(document []byte) error {
 	if err != nil {
 		return err
 	}
-	if p.Members != 0 && (p.Producer == nil || *p.Producer != p.Promise.Epoch%3) {
-		return fmt.Errorf("the proof does not name the owner of epoch %d as its producer", p.Promise.Epoch)
+	if (p.Members != 0) != (p.Producer != nil) || p.Producer != nil && *p.Producer != p.Promise.Epoch%3 {
+		return fmt.Errorf("expected the owner of epoch %d as the producer, exactly in version 3", p.Promise.Epoch)
+	}
+	compareCounts := func(a, b path) int { return cmp.Compare(a.TransactionCount, b.TransactionCount) }
+	if !slices.IsSortedFunc(p.Paths, compareCounts) {
+		return errors.New("the transaction counts of paths do not ascend")
+	}
+	leaf, err := p.computeLeaf()
+	if err != nil {
+		return err
 	}
 	isPathUsed := make([]bool, len(p.Paths))
 	verifyStatement := func(s statement, keys []hexutil.Bytes, signer hexutil.Uint64, tag byte) error {
@@ -160,7 +178,7 @@ func (v Verifier) VerifyPreconfirmation(document []byte) error {
 			return fmt.Errorf("no path has the transactionCount %d", s.TransactionCount)
 		}
 		isPathUsed[index] = true
-		root, err := foldPath(p.TransactionHash, uint64(p.TransactionIndex), uint64(s.TransactionCount), p.Paths[index].Siblings)
+		root, err := foldPath(leaf, uint64(p.TransactionIndex), uint64(s.TransactionCount), p.Paths[index].Siblings)
 		return errors.Join(err, v.verifySignature(keys, uint64(signer), s.Signature, tag,
 			p.getStatementStart(signer), s.EntryHash, s.Epoch, s.Sequence, p.BlockNumber, uint32(s.TransactionCount), root))
 	}
@@ -182,17 +200,24 @@ func (v Verifier) VerifyFinality(document []byte) error {
 	var p struct {
 		claim
 		path
+		Type       string
 		BlockHash  common.Hash
 		Header     hexutil.Bytes
 		Signatures []record.Signature
 	}
 	var header types.Header
-	if err := json.Unmarshal(document, &p); err != nil {
+	if err := decodeProof(document, &p); err != nil {
 		return err
 	} else if err := rlp.DecodeBytes(p.Header, &header); err != nil {
 		return err
+	} else if p.Type != "finality" {
+		return fmt.Errorf("type is %q, expected finality", p.Type)
 	}
-	root, err := foldPath(p.TransactionHash, uint64(p.TransactionIndex), uint64(p.TransactionCount), p.Siblings)
+	leaf, err := p.computeLeaf()
+	if err != nil {
+		return err
+	}
+	root, err := foldPath(leaf, uint64(p.TransactionIndex), uint64(p.TransactionCount), p.Siblings)
 	blockKeys, claimError := v.verifyClaim(p.claim)
 	if err := errors.Join(err, claimError); err != nil {
 		return err

@@ -18,16 +18,25 @@ func (p *Process) StopIfUnsupported(err error) bool {
 }
 
 // AdmitProtocolVersion reports whether this release supports the entries of message, and otherwise stops the node.
-// The caller has authenticated message, so a gateway cannot cause a stop.
+// The caller has authenticated message, so a gateway cannot cause a stop. Neither can an entry that a retired key may
+// have signed.
 func (p *Process) AdmitProtocolVersion(message wire.Message) bool {
 	var newest *chain.Entry
+	var isUnconfirmed bool
 	switch message := message.(type) {
 	case *wire.Append:
-		newest = message.Entry
+		newest, isUnconfirmed = message.Entry, message.IsUnconfirmed
 	case *wire.FetchResult:
 		if count := len(message.Entries); count > 0 {
-			newest = message.Entries[count-1]
+			newest, isUnconfirmed = message.Entries[count-1], message.IsUnconfirmed
 		}
 	}
-	return newest == nil || !p.StopIfUnsupported(newest.GetProtocolVersion().CheckSupport(newest.Block))
+	if newest == nil {
+		return true
+	}
+	err := newest.GetProtocolVersion().CheckSupport(newest.Block)
+	if !isUnconfirmed {
+		p.StopIfUnsupported(err)
+	}
+	return err == nil
 }

@@ -27,3 +27,16 @@ func TestEntryOfAnUnsupportedVersionStopsTheNode(t *testing.T) {
 		require.ErrorContains(t, <-p.restarts, "unsupported protocol version: block 70 has version")
 	}
 }
+
+func TestUnconfirmedEntryOfAnUnsupportedVersionIsDropped(t *testing.T) {
+	header := chain.EntryHeader{Kind: chain.KindOpen, ProtocolVersion: chain.MaxProtocolVersion + 1}
+	later := chain.NewOpen(header, chain.NullSigner{})
+	p := &Process{restarts: make(chan error, 1)}
+	for _, message := range []wire.Message{
+		&wire.Append{Entry: later, IsUnconfirmed: true},
+		&wire.FetchResult{Entries: []*chain.Entry{later}, IsUnconfirmed: true},
+	} {
+		require.False(t, p.AdmitProtocolVersion(message))
+		require.Empty(t, p.restarts, "%T", message)
+	}
+}

@@ -27,7 +27,7 @@ and expiring ones judged by an old clock. So a leader adds no batch to a block t
 The first bound was 30 s. The existing test of dates after a restart demands about 3 s, so it is now 1.5 intervals and 2 s.
 A forward step of the majority's clocks therefore delays payments once, by up to an interval.
 
-Three simulator tests compared a block's date with the time of its seal. They now compare it with the first entry's, and each new batch's with a bound of 4 s.
+Three simulator tests compared a block's date with the time of its seal. They now compare it with the first entry's, and each new batch's with a bound of 3 s.
 
 ## The default limits
 

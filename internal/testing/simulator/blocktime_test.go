@@ -37,8 +37,8 @@ func TestOneWrongWallClockDatesNoBlock(t *testing.T) {
 
 const (
 	fortyDays = 40 * 24 * time.Hour
-	// maxPaymentDateLag is the greatest age of a block that takes payments, and the rounding of the clock.
-	maxPaymentDateLag = 4 * time.Second
+	// maxPaymentDateLag bounds the time from a block's timestamp to each of its batches.
+	maxPaymentDateLag = 3 * time.Second
 )
 
 // loneStart describes a producer that restarts while its peers are down, with a wall clock that is ahead of the last block.

@@ -291,15 +291,23 @@ func TestWallClockStep(t *testing.T) {
 		s := newScenario(t, 1, limitToLogFaults)
 		leader := s.findLeader()
 		leader.wallClockOffset = step
+		steppedAt := s.now
 		s.advance(time.Second)
 		s.maxSealGap = singleLossSealGap
 		start := leader.stop()
 		s.advance(3 * time.Second)
 		start()
 		s.end()
-		seal := s.history.blocks[2].SealEntry().Seal()
-		if writtenAt := s.history.entries[s.history.blocks[2].Entries[0].Hash].writtenAt; (time.Duration(seal.Header.Time)*time.Second - simulatedEpoch - writtenAt).Abs() > time.Second {
-			t.Errorf("block 2 has timestamp %d after a step of %s", seal.Header.Time, step)
+		isStepUsed := false
+		for _, block := range s.history.blocks[2:] {
+			first, timestamp := s.history.entries[block.Entries[0].Hash], block.SealEntry().Seal().Header.Time
+			isStepUsed = isStepUsed || first.writtenAt > steppedAt && uint16(first.Producer) == leader.id.Index
+			if lead := time.Duration(timestamp)*time.Second - simulatedEpoch - first.writtenAt; lead.Abs() > time.Second {
+				t.Errorf("block %d is dated %s ahead after a step of %s", block.Number(), lead, step)
+			}
+		}
+		if !isStepUsed {
+			t.Errorf("the leader dated no block after a step of %s", step)
 		}
 	}
 }

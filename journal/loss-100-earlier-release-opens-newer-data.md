@@ -7,7 +7,7 @@ So 872b478 accepted both. It treats a block, a slot or a snapshot that it cannot
 
 **Cause.** Each new format names itself, which looked sufficient. That helps only a reader that knows the format. And only a producer ever raised its directory's version.
 
-**Fix.** Every role has directory version 3, and `OpenDataDirectory` raises it, so no role can omit that. So does the fence of a stopped broker. A backup has version 4.
+**Fix.** Every role has directory version 3, and `OpenDataDirectory` raises it, so no role can omit that. So does the fence of a stopped broker. A backup has version 4, and a history file of `bench` version 3.
 Block records, slots, checked files and segments have version 2, and a snapshot of a block of protocol version 2 has version 3. Those also stop 872b478 on a producer or a broker whose `identity.json` was deleted.
 
 | When to raise the directory's version | Verdict |

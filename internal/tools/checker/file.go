@@ -18,8 +18,9 @@ import (
 // values: History values whose long slices are concatenated, so that no value is large. A payment
 // that is final at its Slot is stored with a zero Hash, because its block holds the hash.
 const (
-	// FormatVersion is the version of the history file.
-	FormatVersion     = 2
+	// FormatVersion is the version of the history file. Version 3 adds the protocol version of the genesis and the
+	// members of a proof, which gob would drop for an earlier reader.
+	FormatVersion     = 3
 	headerFormat      = "zanzibar-history %04d\n"
 	recordsPerSegment = 1 << 16
 )

@@ -64,7 +64,12 @@ func (f *verifyFlags) loadVerifier(
 
 // publishChanges keeps verified changes for later offline checks. A read-only directory does not fail the command.
 func publishChanges(path string, changes []client.ConfigChange, warnings io.Writer) {
-	if err := changefile.Write(path, changes); err != nil {
+	err := changefile.Write(path, changes)
+	if err == nil {
+		// The list is public, and the proof verifier of another user fails on one that it cannot read.
+		err = os.Chmod(path, 0o644) //nolint:gosec // See above.
+	}
+	if err != nil {
 		fmt.Fprintf(warnings, "Warning: offline checks will lack the newest configuration changes: %v\n", err)
 	}
 }

@@ -78,4 +78,9 @@ func TestVerifyTakesTheChangesBesideTheGenesisAndRemembersThoseOfTheNodes(t *tes
 	output, err = runVerify("genuine.json")
 	require.NoError(t, err)
 	assert.Contains(t, output, "changes.json")
+
+	t.Log("The proof verifiers of other users need to read the list.")
+	info, err := os.Stat("changes.json")
+	require.NoError(t, err)
+	assert.Equal(t, os.FileMode(0o644), info.Mode().Perm())
 }

@@ -112,7 +112,7 @@ func (f *blockFetcher) fetchFirstBlock(ctx context.Context) error {
 		block, err := f.fetchBlock(ctx, f.cluster.Nodes[slices.Index(f.clients.final, client)].RPCURL, "eth_getBlockByNumber", "latest")
 		if err == nil {
 			f.addBlock(block, includedFinally)
-			f.heads.recordHead(f.sendNodes[0], block.Number, block.Hash, true)
+			f.heads.recordFetchedBlock(f.sendNodes[0], block)
 		}
 		return err
 	})
@@ -209,7 +209,7 @@ func (f *blockFetcher) followReceipts(ctx context.Context) {
 		if err != nil {
 			continue
 		}
-		f.heads.recordHead(node, block.Number, block.Hash, true)
+		f.heads.recordFetchedBlock(node, block)
 		var receipts []struct {
 			TransactionHash               common.Hash
 			BlockNumber, TransactionIndex hexutil.Uint64

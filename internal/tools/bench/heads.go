@@ -1,16 +1,12 @@
 package bench
 
 import (
-	"context"
 	"math/rand/v2"
 	"sync"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/tidwall/gjson"
 
-	"github.com/zamora-pay/zanzibar/internal/base/ctxtime"
-	"github.com/zamora-pay/zanzibar/internal/tools/bench/pipeline"
 	"github.com/zamora-pay/zanzibar/internal/tools/checker"
 )
 
@@ -38,34 +34,27 @@ func newHeadWatcher(r *run) *headWatcher {
 	return w
 }
 
-// watchNode follows newHeads on one path of one node until ctx ends.
-func (w *headWatcher) watchNode(ctx context.Context, node uint8, path string) {
-	heads := subscriptions{url: w.cluster.Nodes[node].WebSocketURL + path, method: "eth_subscribe", params: [][]any{{"newHeads"}}}
-	heads.handleEvent = func(_ int, header gjson.Result) {
-		if number, hasNumber := pipeline.GetQuantity(header.Get("number")); hasNumber {
-			w.recordHead(node, number, common.HexToHash(header.Get("hash").Str), path == "")
-		}
+func (w *headWatcher) recordHead(node uint8, head checker.Head) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	index, isKnown := w.mu.indexesByHash[head.Hash]
+	if !isKnown {
+		index = len(w.mu.heads)
+		w.mu.indexesByHash[head.Hash] = index
+		w.mu.heads = append(w.mu.heads, head)
+		w.mu.announcers = append(w.mu.announcers, node)
 	}
-	for isRunning := true; isRunning; isRunning = ctxtime.Sleep(ctx, pipeline.ReconnectDelay) == nil {
-		_ = heads.follow(ctx)
+	w.mu.sealedHeight = max(w.mu.sealedHeight, head.Number)
+	if head.IsFinal {
+		w.mu.heads[index].IsFinal = true
+		w.mu.finalHeights[node] = head.Number
+		w.mu.finalHeight = max(w.mu.finalHeight, head.Number)
 	}
 }
 
-func (w *headWatcher) recordHead(node uint8, number uint64, hash common.Hash, isFinal bool) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	index, isKnown := w.mu.indexesByHash[hash]
-	if !isKnown {
-		index = len(w.mu.heads)
-		w.mu.indexesByHash[hash] = index
-		w.mu.heads = append(w.mu.heads, checker.Head{Number: number, Hash: hash, SeenAt: w.getTime()})
-		w.mu.announcers = append(w.mu.announcers, node)
-	}
-	w.mu.sealedHeight = max(w.mu.sealedHeight, number)
-	if isFinal {
-		w.mu.heads[index].IsFinal = true
-		w.mu.finalHeights[node], w.mu.finalHeight = number, max(w.mu.finalHeight, number)
-	}
+// recordFetchedBlock records a final block that this process has just fetched from node.
+func (w *headWatcher) recordFetchedBlock(node uint8, block checker.Block) {
+	w.recordHead(node, checker.Head{Number: block.Number, Hash: block.Hash, SeenAt: w.getTime(), IsFinal: true})
 }
 
 func (w *headWatcher) getHeights() (sealedHeight, finalHeight uint64) {

@@ -71,6 +71,7 @@ type run struct {
 
 	generator *generator
 	heads     *headWatcher
+	voids     voidSightings
 	blocks    *blockFetcher
 	readers   []*reader
 	merchants []*merchant
@@ -188,6 +189,11 @@ func (r *run) execute(ctx context.Context) (*checker.History, error) {
 	// ballast is never touched, and postpones it. See journal/reader-scale.md.
 	defer runtime.KeepAlive(make([]byte, min(r.workload.getStreamCount()*ballastBytesPerStream, maxBallastBytes)))
 	runtime.GC()
+	observer, err := startObserver()
+	if err != nil {
+		return nil, fmt.Errorf("start the process that times the blocks: %w", err)
+	}
+	defer func() { _ = observer.stop() }()
 	if err := r.setOrigin(ctx); err != nil {
 		return nil, err
 	}
@@ -196,14 +202,24 @@ func (r *run) execute(ctx context.Context) (*checker.History, error) {
 	}
 	firstBlock := r.blocks.getFetchedHeight()
 
-	// Observation outlives ctx, so that an interrupted run is still checked.
+	// Observation outlives ctx, so that an interrupted run is still checked. If the observer fails, the run ends.
 	auditContext := context.WithoutCancel(ctx)
+	observedContext, endObservation := context.WithCancel(auditContext)
+	defer endObservation()
+	ctx, endRun := context.WithCancel(ctx)
+	defer endRun()
+	context.AfterFunc(observedContext, endRun)
+	if r.history.Genesis != nil {
+		if err := r.startObserving(observer, endObservation); err != nil {
+			return nil, err
+		}
+	}
 	loadContext, endLoad := context.WithCancel(ctx)
 	defer endLoad()
 	observers, pollers := newTaskGroup(auditContext), newTaskGroup(auditContext)
-	voids, proofs := &voidWatcher{run: r}, &proofCollector{run: r}
+	proofs := &proofCollector{run: r}
 	outcomes := &outcomeAuditor{run: r, statuses: map[common.Hash]checker.Status{}}
-	r.startChainObservers(observers, voids)
+	r.startBlockFetchers(observers)
 	r.startStreams(observers, loadContext, firstBlock+1)
 	pollers.start(proofs.collect)
 	pollers.start(outcomes.watch)
@@ -237,37 +253,35 @@ func (r *run) execute(ctx context.Context) (*checker.History, error) {
 		// The open block may hold payments whose outcome the client does not know.
 		sealedHeight++
 	}
-	outcomes.waitForOutcomes(auditContext, sealedHeight)
-	r.waitForStreams(auditContext, r.blocks.getFetchedHeight())
+	outcomes.waitForOutcomes(observedContext, sealedHeight)
+	r.waitForStreams(observedContext, r.blocks.getFetchedHeight())
 	r.history.End = r.getTime()
 	observers.stop()
+	if err := observer.stop(); err != nil {
+		return nil, err
+	}
 	closeConnections(reads.connections)
 	if response := reads.firstError.Load(); response != nil {
 		r.logf("the first refused read: %s", *response)
 	}
 	if r.history.Genesis != nil {
-		if err := voids.fetchFinalVoids(auditContext, firstBlock); err != nil {
+		if err := r.fetchFinalVoids(auditContext, firstBlock); err != nil {
 			r.logf("fetch the void marks: %v", err)
 		}
-		r.history.Voids, r.history.Proofs = voids.mu.voids, proofs.fetchMissing(auditContext)
+		r.history.Voids, r.history.Proofs = r.voids, proofs.fetchMissing(auditContext)
 		r.history.Statuses = outcomes.finish(auditContext)
 	}
 	r.collectHistory()
 	return r.history, scriptErr
 }
 
-func (r *run) startChainObservers(observers *taskGroup, voids *voidWatcher) {
+func (r *run) startBlockFetchers(observers *taskGroup) {
 	if r.history.Genesis == nil {
 		observers.start(r.blocks.followReceipts)
 		return
 	}
 	observers.start(r.blocks.followFinalBlocks)
 	observers.start(r.blocks.followProvisionalBlocks)
-	for _, node := range r.clients.servingNodes {
-		observers.start(func(ctx context.Context) { r.heads.watchNode(ctx, node, "") })
-		observers.start(func(ctx context.Context) { r.heads.watchNode(ctx, node, provisionalPath) })
-		observers.start(func(ctx context.Context) { voids.watchNode(ctx, node) })
-	}
 }
 
 func (r *run) startStreams(observers *taskGroup, loadContext context.Context, firstBlock uint64) {
@@ -306,7 +320,9 @@ func (r *run) waitForStreams(ctx context.Context, height uint64) {
 			r.logf("after %s, some readers or merchants have not received block %d", catchUpTimeout, height)
 			return
 		}
-		_ = ctxtime.Sleep(ctx, pipeline.ReconnectDelay)
+		if ctxtime.Sleep(ctx, pipeline.ReconnectDelay) != nil {
+			return
+		}
 	}
 }
 

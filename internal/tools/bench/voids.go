@@ -3,70 +3,62 @@ package bench
 import (
 	"context"
 	"slices"
-	"sync"
-	"time"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/rpc"
 
-	"github.com/zamora-pay/zanzibar/internal/base/ctxtime"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/tools/checker"
 )
 
-const (
-	voidPollInterval = 250 * time.Millisecond
-	// voidLookbackBlocks is how far behind the final height a poll starts.
-	voidLookbackBlocks = 4
-	maxVoidRangeBlocks = 10_000
-)
+const maxVoidRangeBlocks = 10_000
 
-// voidWatcher records when each void mark first became visible.
-type voidWatcher struct {
-	*run
-	mu struct {
-		sync.Mutex
-		voids []checker.Void
-	}
-}
+// voidSightings holds the first sighting of each void mark. One goroutine at a time uses it.
+type voidSightings []checker.Void
 
-// watchNode polls one node until ctx ends.
-func (w *voidWatcher) watchNode(ctx context.Context, node uint8) {
-	for ctxtime.Sleep(ctx, voidPollInterval) == nil {
-		_, finalHeight := w.heads.getHeights()
-		_ = w.fetchVoids(ctx, w.clients.final[node], finalHeight-min(finalHeight, voidLookbackBlocks))
+func (s *voidSightings) recordVoid(seen checker.Void) {
+	index := slices.IndexFunc(*s, func(void checker.Void) bool { return void.Mark == seen.Mark })
+	if index < 0 {
+		*s = append(*s, seen)
+	} else if seen.IsFinal {
+		(*s)[index].IsFinal = true
 	}
 }
 
 // fetchFinalVoids asks for the marks of all blocks from firstBlock on, to learn which became final.
-func (w *voidWatcher) fetchFinalVoids(ctx context.Context, firstBlock uint64) error {
-	for ; firstBlock <= w.blocks.getFetchedHeight(); firstBlock += maxVoidRangeBlocks {
-		nodes := append([]uint8{w.heads.pickCurrentNode()}, w.clients.servingNodes...)
-		if err := w.clients.callWithFailover(ctx, nodes, 0, func(client *rpc.Client) error { return w.fetchVoids(ctx, client, firstBlock) }); err != nil {
+func (r *run) fetchFinalVoids(ctx context.Context, firstBlock uint64) error {
+	for ; firstBlock <= r.blocks.getFetchedHeight(); firstBlock += maxVoidRangeBlocks {
+		nodes := append([]uint8{r.heads.pickCurrentNode()}, r.clients.servingNodes...)
+		err := r.clients.callWithFailover(ctx, nodes, 0, func(client *rpc.Client) error {
+			voids, err := fetchVoids(ctx, client, firstBlock)
+			for _, void := range voids {
+				void.SeenAt = r.getTime()
+				r.voids.recordVoid(void)
+			}
+			return err
+		})
+		if err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (w *voidWatcher) fetchVoids(ctx context.Context, client *rpc.Client, firstBlock uint64) error {
+// fetchVoids returns the marks of maxVoidRangeBlocks blocks from firstBlock on, without SeenAt.
+func fetchVoids(ctx context.Context, client *rpc.Client, firstBlock uint64) ([]checker.Void, error) {
 	var marks []struct {
 		BlockNumber, FirstIndex hexutil.Uint64
 		Final                   bool
 	}
-	err := client.CallContext(ctx, &marks, "zanzibar_getVoids", hexutil.Uint64(firstBlock), hexutil.Uint64(firstBlock+maxVoidRangeBlocks-1))
+	lastBlock := firstBlock + maxVoidRangeBlocks - 1
+	err := client.CallContext(ctx, &marks, "zanzibar_getVoids", hexutil.Uint64(firstBlock), hexutil.Uint64(lastBlock))
 	if err != nil {
-		return err
+		return nil, err
 	}
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	for _, mark := range marks {
-		slot := chain.VoidMark{Block: uint64(mark.BlockNumber), Index: uint32(mark.FirstIndex)}
-		if index := slices.IndexFunc(w.mu.voids, func(void checker.Void) bool { return void.Mark == slot }); index >= 0 {
-			w.mu.voids[index].IsFinal = w.mu.voids[index].IsFinal || mark.Final
-		} else {
-			w.mu.voids = append(w.mu.voids, checker.Void{Mark: slot, SeenAt: w.getTime(), IsFinal: mark.Final})
-		}
+	voids := make([]checker.Void, len(marks))
+	for index, mark := range marks {
+		voids[index].Mark = chain.VoidMark{Block: uint64(mark.BlockNumber), Index: uint32(mark.FirstIndex)}
+		voids[index].IsFinal = mark.Final
 	}
-	return nil
+	return voids, nil
 }

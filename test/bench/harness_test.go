@@ -26,8 +26,10 @@ func TestBench(t *testing.T) {
 		GatewayCount: 2, BrokerCount: 3, Arguments: []string{"--private"},
 	})}
 	c.WaitUntilPreconfirming()
+	t.Run("uniform", c.testUniformTraffic)
 	t.Run("stopped generator", c.testStoppedGenerator)
 	t.Run("stopped producers", c.testStoppedProducers)
+	// These leave payments in flight, so a later run would fetch nonces that are about to be used.
 	t.Run("killed observer", c.testKilledObserver)
 	t.Run("killed generator", c.testKilledGenerator)
 }

@@ -44,7 +44,7 @@ type generator struct {
 		// dueCount is the number of payments whose time has come. openCount of them await an answer or a resend.
 		dueCount, openCount int
 		backlog             *backlog
-		// failoverCounts holds, per wallet, how many endpoints its payments are moved from the planned one.
+		// failoverCounts holds, per account, how many endpoints its payments are moved from the planned one.
 		failoverCounts []uint8
 		// proofSample holds sampled confirmed payments until they are taken. Each outcome is sampled apart, because few are final.
 		proofSample  []uint32
@@ -73,7 +73,7 @@ func newGenerator(r *run) *generator {
 		g.callPrefix, g.callSuffix = `"method":"eth_sendRawTransaction","params":["0x`, `"]`
 	}
 	g.mu.backlog = newBacklog(r.workload.Rate, r.workload.ResendBudget)
-	g.mu.failoverCounts = make([]uint8, r.workload.WalletCount)
+	g.mu.failoverCounts = make([]uint8, len(r.plan.wallets))
 	g.mu.interval = newIntervalStatistics()
 	path := ""
 	if r.workload.UsesProvisional {
@@ -143,7 +143,8 @@ func (g *generator) sendPayments(loadContext context.Context, onLoadEnd func()) 
 }
 
 func (g *generator) findEndpoint(index uint32) int {
-	return (int(g.plan.transfers[index].endpoint) + int(g.mu.failoverCounts[g.plan.payments[index].Sender])) % len(g.sendNodes)
+	transfer := &g.plan.transfers[index]
+	return (int(transfer.endpoint) + int(g.mu.failoverCounts[transfer.sender])) % len(g.sendNodes)
 }
 
 // startAttempt returns the index of the connection for the next attempt of a payment. It needs g.mu.
@@ -219,7 +220,7 @@ func (g *generator) finishAttempt(now time.Duration, index uint32, outcome check
 	}
 	g.mu.interval.failedCount++
 	if outcome != checker.OutcomeNonceGap && g.sendNodes[g.findEndpoint(index)] == payment.AnsweringNode {
-		failoverCount := &g.mu.failoverCounts[payment.Sender]
+		failoverCount := &g.mu.failoverCounts[g.plan.transfers[index].sender]
 		*failoverCount = uint8((int(*failoverCount) + 1) % len(g.sendNodes))
 	}
 	if backoff := g.workload.ResendBackoff; backoff > 0 {

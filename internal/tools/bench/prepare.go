@@ -57,12 +57,7 @@ func (r *run) prepare(ctx context.Context) error {
 	if r.addresses, err = r.plan.deriveAddresses(ctx, keyring); err != nil {
 		return err
 	}
-	var senders []uint32
-	for wallet, count := range r.plan.sendCounts {
-		if count > 0 {
-			senders = append(senders, uint32(wallet))
-		}
-	}
+	senders := r.plan.listSenders()
 	if r.options.FundingKey != nil {
 		if err := r.fundSenders(ctx, terms, senders); err != nil {
 			return fmt.Errorf("fund the senders: %w", err)
@@ -138,18 +133,20 @@ func (r *run) resolveWalletCount(ctx context.Context) error {
 }
 
 func (r *run) fetchNonces(ctx context.Context, senders []uint32) ([]uint32, error) {
-	firstNonces := make([]uint32, r.workload.WalletCount)
+	firstNonces := make([]uint32, len(r.plan.wallets))
 	return firstNonces, runInChunks(ctx, len(senders), lookupBatchSize, len(r.sendNodes), func(start, end int) error {
 		nonces := make([]hexutil.Uint64, end-start)
 		batch := make([]rpc.BatchElem, end-start)
-		for index, wallet := range senders[start:end] {
-			batch[index] = rpc.BatchElem{Method: "eth_getTransactionCount", Args: []any{r.addresses[wallet], "latest"}, Result: &nonces[index]}
+		for index, account := range senders[start:end] {
+			batch[index] = rpc.BatchElem{
+				Method: "eth_getTransactionCount", Args: []any{r.addresses[account], "latest"}, Result: &nonces[index],
+			}
 		}
 		err := r.clients.callWithFailover(ctx, r.sendNodes, start/lookupBatchSize, func(client *rpc.Client) error {
 			return callBatch(ctx, client, batch)
 		})
-		for index, wallet := range senders[start:end] {
-			firstNonces[wallet] = uint32(nonces[index])
+		for index, account := range senders[start:end] {
+			firstNonces[account] = uint32(nonces[index])
 		}
 		return err
 	})
@@ -158,9 +155,9 @@ func (r *run) fetchNonces(ctx context.Context, senders []uint32) ([]uint32, erro
 // fundSenders pays each sender the most that its payments can cost, and waits until that is in a block.
 func (r *run) fundSenders(ctx context.Context, terms *feeTerms, senders []uint32) error {
 	const sealTimeout, pollInterval = time.Minute, 100 * time.Millisecond
-	gasLimits := make([]uint64, r.workload.WalletCount)
+	gasLimits := make([]uint64, len(r.plan.wallets))
 	for index := range r.plan.payments {
-		gasLimits[r.plan.payments[index].Sender] += getGasLimit(r.plan.transfers[index].memoBytes)
+		gasLimits[r.plan.transfers[index].sender] += getGasLimit(r.plan.transfers[index].memoBytes)
 	}
 	client := ethclient.NewClient(r.clients.final[r.sendNodes[0]])
 	funder := crypto.PubkeyToAddress(r.options.FundingKey.PublicKey)
@@ -169,12 +166,12 @@ func (r *run) fundSenders(ctx context.Context, terms *feeTerms, senders []uint32
 		return err
 	}
 	r.logf("funding %d senders from %s", len(senders), funder)
-	for wallets := range slices.Chunk(senders, lookupBatchSize) {
-		batch := make([]rpc.BatchElem, len(wallets))
-		for index, wallet := range wallets {
-			amount := new(big.Int).Mul(new(big.Int).SetUint64(gasLimits[wallet]), terms.feeCap)
-			amount.Add(amount, big.NewInt(maxTransferValue*int64(r.plan.sendCounts[wallet])))
-			signed, err := terms.signTransfer(r.options.FundingKey, nonce, r.addresses[wallet], amount, nil)
+	for accounts := range slices.Chunk(senders, lookupBatchSize) {
+		batch := make([]rpc.BatchElem, len(accounts))
+		for index, account := range accounts {
+			amount := new(big.Int).Mul(new(big.Int).SetUint64(gasLimits[account]), terms.feeCap)
+			amount.Add(amount, big.NewInt(maxTransferValue*int64(r.plan.sendCounts[account])))
+			signed, err := terms.signTransfer(r.options.FundingKey, nonce, r.addresses[account], amount, nil)
 			if err != nil {
 				return err
 			}

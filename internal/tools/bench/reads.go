@@ -82,7 +82,7 @@ func (r *run) planReads() []checker.Read {
 // Only the handler of its one result writes to a read, so reads need no lock.
 type readGenerator struct {
 	*clock
-	payments    []checker.Payment
+	plan        *plan
 	addresses   []common.Address
 	reads       []checker.Read
 	connections []pipeline.Connection
@@ -90,7 +90,7 @@ type readGenerator struct {
 }
 
 func newReadGenerator(r *run) *readGenerator {
-	g := &readGenerator{clock: &r.clock, payments: r.plan.payments, addresses: r.addresses}
+	g := &readGenerator{clock: &r.clock, plan: r.plan, addresses: r.addresses}
 	if g.reads = r.planReads(); len(g.reads) == 0 {
 		return g
 	}
@@ -128,9 +128,9 @@ func (g *readGenerator) sendReads(ctx context.Context, coalesceInterval time.Dur
 // AppendCall implements pipeline.Handler.
 func (g *readGenerator) AppendCall(buffer []byte, index uint32) []byte {
 	read := &g.reads[index]
-	argument := g.payments[read.Payment].Hash[:]
+	argument := g.plan.payments[read.Payment].Hash[:]
 	if read.Kind == checker.ReadBalance || read.Kind == checker.ReadPendingNonce {
-		argument = g.addresses[g.payments[read.Payment].Sender][:]
+		argument = g.addresses[g.plan.transfers[read.Payment].sender][:]
 	}
 	return append(hex.AppendEncode(append(buffer, readCalls[read.Kind][0]...), argument), readCalls[read.Kind][1]...)
 }

@@ -66,7 +66,8 @@ type run struct {
 	// sendNodes and readNodes index cluster.Nodes.
 	sendNodes, readNodes []uint8
 
-	plan      *plan
+	plan *plan
+	// addresses is indexed by account.
 	addresses []common.Address
 
 	generator *generator
@@ -300,10 +301,10 @@ func (r *run) startStreams(observers *taskGroup, loadContext context.Context, fi
 		r.readers = append(r.readers, reader)
 		observers.start(func(ctx context.Context) { reader.followSequence(ctx, loadContext, getURLs(index), r.token) })
 	}
-	for index, wallets := range r.plan.merchantWallets {
+	for index, accounts := range r.plan.merchantAccounts {
 		var addresses []common.Address
-		for _, wallet := range wallets {
-			addresses = append(addresses, r.addresses[wallet])
+		for _, account := range accounts {
+			addresses = append(addresses, r.addresses[account])
 		}
 		merchant := newMerchant(&r.clock, addresses, r.workload.SubscriptionsPerMerchant, firstBlock)
 		r.merchants = append(r.merchants, merchant)

@@ -62,30 +62,14 @@ func runInChunks(ctx context.Context, count, chunkSize, workerCount int, process
 	return ctx.Err()
 }
 
-// deriveAddresses returns the address of every wallet that the plan names, by wallet index.
+// deriveAddresses returns the address of every account.
 func (p *plan) deriveAddresses(ctx context.Context, keyring *allocation.DevnetKeyring) ([]common.Address, error) {
-	isUsed := make([]bool, len(p.sendCounts))
-	for index := range p.payments {
-		isUsed[p.payments[index].Sender], isUsed[p.transfers[index].receiver] = true, true
-	}
-	for _, wallets := range p.merchantWallets {
-		for _, wallet := range wallets {
-			isUsed[wallet] = true
-		}
-	}
-	var wallets []uint32
-	for wallet := range isUsed {
-		if isUsed[wallet] {
-			wallets = append(wallets, uint32(wallet))
-		}
-	}
-	addresses := make([]common.Address, len(isUsed))
-	return addresses, runInChunks(ctx, len(wallets), signingChunkSize, runtime.GOMAXPROCS(0), func(start, end int) error {
-		for offset, address := range keyring.DeriveAddresses(wallets[start:end]) {
-			addresses[wallets[start+offset]] = address
-		}
+	addresses := make([]common.Address, len(p.wallets))
+	err := runInChunks(ctx, len(p.wallets), signingChunkSize, runtime.GOMAXPROCS(0), func(start, end int) error {
+		copy(addresses[start:end], keyring.DeriveAddresses(p.wallets[start:end]))
 		return nil
 	})
+	return addresses, err
 }
 
 // appendTransfer appends the bytes of signTransfer without allocating, or the bytes to sign if signature is nil.
@@ -143,7 +127,7 @@ func (p *plan) sign(
 		}
 		senders, digests := make([]uint32, len(payments)), make([]common.Hash, len(payments))
 		for offset := range payments {
-			payments[offset].Nonce += firstNonces[payments[offset].Sender]
+			payments[offset].Nonce += firstNonces[transfers[offset].sender]
 			senders[offset], digests[offset] = payments[offset].Sender, encode(offset, nil)
 		}
 		signatures := keyring.Sign(senders, digests)

@@ -21,7 +21,8 @@ func buildSignedPlan(tb testing.TB, paymentCount, memoBytes int) *plan {
 	signed, keyring := buildPlan(workload, []uint8{0}), allocation.NewDevnetKeyring(paymentCount)
 	addresses, err := signed.deriveAddresses(tb.Context(), keyring)
 	require.NoError(tb, err)
-	require.NoError(tb, signed.sign(tb.Context(), keyring, testTerms, addresses, make([]uint32, workload.WalletCount), func(int) {}))
+	firstNonces := make([]uint32, len(signed.wallets))
+	require.NoError(tb, signed.sign(tb.Context(), keyring, testTerms, addresses, firstNonces, func(int) {}))
 	return signed
 }
 
@@ -34,7 +35,8 @@ func TestGoEthereumRecoversTheSendersOfAPlan(t *testing.T) {
 			sender, err := types.Sender(types.NewLondonSigner(testTerms.chainID), &transaction)
 			require.NoError(t, err)
 			require.Equal(t, allocation.DeriveDevnetAddress(uint64(payment.Sender)), sender)
-			require.Equal(t, allocation.DeriveDevnetAddress(uint64(signed.transfers[index].receiver)), *transaction.To())
+			receiver := signed.wallets[signed.transfers[index].receiver]
+			require.Equal(t, allocation.DeriveDevnetAddress(uint64(receiver)), *transaction.To())
 			require.Equal(t, payment.Hash, transaction.Hash())
 			require.Len(t, transaction.Data(), memoBytes)
 			if signed.transfers[index].isDuplicate {

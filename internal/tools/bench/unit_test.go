@@ -3,6 +3,8 @@ package bench
 import (
 	"errors"
 	"fmt"
+	"math"
+	"runtime"
 	"slices"
 	"testing"
 	"time"
@@ -34,11 +36,48 @@ func TestPlanIsSkewedRepeatableAndSharded(t *testing.T) {
 	}
 	assert.Greater(t, len(nextNonces), 3000)
 	assert.Greater(t, slices.Max(schedule.sendCounts), uint32(3000))
-	assert.True(t, slices.ContainsFunc(schedule.transfers, func(transfer transfer) bool { return transfer.receiver >= 75_000 }))
+	assert.True(t, slices.ContainsFunc(schedule.transfers, func(transfer transfer) bool {
+		return schedule.wallets[transfer.receiver] >= 75_000
+	}))
 
 	assert.True(t, slices.Equal(schedule.payments, buildPlan(workload, endpoints).payments))
 	workload.Seed++
 	assert.False(t, slices.Equal(schedule.payments, buildPlan(workload, endpoints).payments))
+}
+
+func TestUniformPlanCostsNothingForUnusedWallets(t *testing.T) {
+	const bucketCount, maxBytesPerPayment = 10, 500
+	workload := NewWorkload()
+	workload.Seed = 1
+	workload.ZipfExponent = 0
+	workload.WalletCount = 100_000_000
+	workload.Duration = 10 * time.Second
+	require.NoError(t, workload.Validate())
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	schedule := buildPlan(workload, []uint8{0})
+	runtime.ReadMemStats(&after)
+	assert.Less(t, after.TotalAlloc-before.TotalAlloc, uint64(maxBytesPerPayment*len(schedule.payments)))
+
+	var senderCounts, receiverCounts [bucketCount]int
+	bucketSize := uint32(workload.WalletCount / bucketCount)
+	for index, transfer := range schedule.transfers {
+		require.Equal(t, schedule.payments[index].Sender, schedule.wallets[transfer.sender])
+		senderCounts[schedule.wallets[transfer.sender]/bucketSize]++
+		receiverCounts[schedule.wallets[transfer.receiver]/bucketSize]++
+	}
+	for _, count := range slices.Concat(senderCounts[:], receiverCounts[:]) {
+		assert.InEpsilon(t, len(schedule.payments)/bucketCount, count, 0.1)
+	}
+	assert.InEpsilon(t, 2*len(schedule.payments), len(schedule.wallets), 0.001, "few wallets occur twice")
+}
+
+func TestZipfExponentIsZeroOrAboveOne(t *testing.T) {
+	workload := NewWorkload()
+	for _, exponent := range []float64{-1, 0.5, 1, 11, math.NaN()} {
+		workload.ZipfExponent = exponent
+		assert.ErrorContains(t, workload.Validate(), "--zipf", exponent)
+	}
 }
 
 func TestBacklogReleasesInNonceOrderAfterTheDelay(t *testing.T) {

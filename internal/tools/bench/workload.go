@@ -10,7 +10,9 @@ import (
 )
 
 const (
-	maxBatchSize = 1000
+	maxBatchSize    = 1000
+	minZipfExponent = 1.0001
+	maxZipfExponent = 10.0
 	// maxMemoBytes leaves room for the other fields in a transaction of 128 KiB.
 	maxMemoBytes = 127 << 10
 	// rampUpStartFactor keeps the first interval between arrivals finite.
@@ -89,7 +91,8 @@ func (w *Workload) RegisterFlags(flags *pflag.FlagSet) {
 	flags.IntVar(&w.WalletCount, "wallets", 0, "number of devnet wallets to use (default: all that are funded)")
 	flags.IntVar(&w.ShardIndex, "shard", 0, "index of this process among --shards; each sends from its own wallets")
 	flags.IntVar(&w.ShardCount, "shards", 1, "number of bench processes in the run")
-	flags.Float64Var(&w.ZipfExponent, "zipf", 1.1, "exponent of the Zipf distribution of senders and receivers, above 1")
+	flags.Float64Var(&w.ZipfExponent, "zipf", 1.1,
+		"exponent of the Zipf distribution of senders and receivers, above 1; 0 is uniform")
 	flags.Float64Var(&w.HotSenderShare, "hot-sender", 0, "share of the payments from one sender, spread over all endpoints")
 	flags.Float64Var(&w.HotReceiverShare, "hot-receiver", 0, "share of the payments to one receiver")
 	flags.Float64Var(&w.DuplicateShare, "duplicates", 0, "share of the payments that are also sent to a second endpoint")
@@ -142,7 +145,6 @@ func (w *Workload) Validate() error {
 		{"wallets", float64(w.WalletCount), 0, math.MaxInt32},
 		{"shards", float64(w.ShardCount), 1, 1000},
 		{"shard", float64(w.ShardIndex), 0, float64(w.ShardCount - 1)},
-		{"zipf", w.ZipfExponent, 1.0001, 10},
 		{"hot-sender", w.HotSenderShare, 0, 1},
 		{"hot-receiver", w.HotReceiverShare, 0, 1},
 		{"duplicates", w.DuplicateShare, 0, 1},
@@ -174,6 +176,11 @@ func (w *Workload) Validate() error {
 		if !(flag.minimum <= flag.value && flag.value <= flag.maximum) {
 			return fmt.Errorf("--%s is %.10g, expected %.10g to %.10g", flag.name, flag.value, flag.minimum, flag.maximum)
 		}
+	}
+	isZipf := minZipfExponent <= w.ZipfExponent && w.ZipfExponent <= maxZipfExponent
+	if !isZipf && w.ZipfExponent != 0 {
+		return fmt.Errorf("--zipf is %.10g, expected 0 for uniform traffic, or %g to %g",
+			w.ZipfExponent, minZipfExponent, maxZipfExponent)
 	}
 	if w.Transport != "websocket" && w.Transport != "http" {
 		return fmt.Errorf("--transport is %q, expected websocket or http", w.Transport)

@@ -1,11 +1,13 @@
 package simulator
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
+	"github.com/zamora-pay/zanzibar/internal/testing/knownbug"
 )
 
 // leaderLosses holds the ways in which a leader stops answering. Each function returns the end of its fault.
@@ -90,4 +92,56 @@ func TestSingleCallIsNoRepeatAcrossATakeover(t *testing.T) {
 			s.endWithLoad()
 		}
 	}
+}
+
+// The gateway's only copy enters a batch that is abandoned, and the producer that holds the batch submits it again.
+func TestKnownIssueSingleCallIsARepeatAfterAPartition(t *testing.T) {
+	t.Parallel()
+	s := newQuietScenario(t)
+	leader, gateway := s.findLeader(), s.drawNode(s.gateways)
+	peers := s.producers &^ leader.toSet()
+	healProducer := s.cut(leader.toSet(), peers|s.gateways&^gateway.toSet(), false)
+	healGateway := s.cut(gateway.toSet(), peers|s.brokers, false)
+	p := s.sendCopies(0, []*node{gateway})
+	s.advance(10 * millisecond)
+	healLink := s.cut(gateway.toSet(), leader.toSet(), false)
+	s.advance(2 * time.Second)
+	healProducer()
+	s.waitUntil("the payment is final", 5*time.Second, p.isFinal)
+	healLink()
+	healGateway()
+	originalCount := s.countOriginals(p)
+	knownbug.ExpectFailure(t, "client-140", func() error {
+		if originalCount != 1 {
+			return fmt.Errorf("the only call, at %s, is a repeat", gateway)
+		}
+		return nil
+	})
+	s.endWithLoad()
+}
+
+// The leader confirms no copy of eth_sendRawTransactionSync, so its entry can overtake its refusal.
+func TestKnownIssueLaggingGatewayMarksNoRepeatBesideASyncCall(t *testing.T) {
+	t.Parallel()
+	s := newQuietScenario(t)
+	gateways := s.listGateways()
+	current, lagging := gateways[0], gateways[1]
+	heal := s.addLinkFault("delay", linkFault{from: s.producers | s.brokers, to: lagging.toSet(), delay: 30 * millisecond})
+	s.advance(time.Second)
+	p := s.sendCopies(0, []*node{current})
+	s.advance(15 * millisecond)
+	if first := p.calls[0]; first.endedAt == 0 {
+		t.Fatalf("the call at %s has not ended after 15 ms", current)
+	}
+	s.callOnce(lagging, chainview.GoalConfirmed, 5*time.Second, p)
+	s.callOnce(lagging, chainview.GoalAccepted, 8*time.Second, p)
+	originalCount := s.countOriginals(p)
+	knownbug.ExpectFailure(t, "client-141", func() error {
+		if originalCount != 1 {
+			return fmt.Errorf("%d of 3 calls are no repeat, expected 1", originalCount)
+		}
+		return nil
+	})
+	heal()
+	s.endWithLoad()
 }

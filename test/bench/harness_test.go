@@ -27,6 +27,9 @@ func TestBench(t *testing.T) {
 	})}
 	c.WaitUntilPreconfirming()
 	t.Run("uniform", c.testUniformTraffic)
+	t.Run("wallet calls", c.testWalletCalls)
+	t.Run("wallet calls at a faulty gateway", c.testWalletCallsAtFaultyGateway)
+	t.Run("wallet calls without the token key", c.testWalletCallsWithoutKey)
 	t.Run("stopped generator", c.testStoppedGenerator)
 	t.Run("stopped producers", c.testStoppedProducers)
 	// These leave payments in flight, so a later run would fetch nonces that are about to be used.

@@ -65,7 +65,7 @@ func newIntervalStatistics() intervalStatistics {
 	return intervalStatistics{latencies: hdrhistogram.New(1, time.Hour.Microseconds(), 2)}
 }
 
-func newGenerator(r *run) *generator {
+func newGenerator(r *run) (*generator, error) {
 	g := &generator{clock: &r.clock, plan: r.plan, workload: r.workload, sendNodes: r.sendNodes, isPlain: r.history.Genesis == nil}
 	g.callPrefix = `"method":"eth_sendRawTransactionSync","params":["0x`
 	g.callSuffix = fmt.Sprintf(`",%d]`, r.workload.ConfirmationWait.Milliseconds())
@@ -75,6 +75,11 @@ func newGenerator(r *run) *generator {
 	g.mu.backlog = newBacklog(r.workload.Rate, r.workload.ResendBudget)
 	g.mu.failoverCounts = make([]uint8, len(r.plan.wallets))
 	g.mu.interval = newIntervalStatistics()
+	if r.wallets != nil {
+		var err error
+		g.connections, err = r.wallets.openConnections()
+		return g, err
+	}
 	path := ""
 	if r.workload.UsesProvisional {
 		path = provisionalPath
@@ -83,7 +88,7 @@ func newGenerator(r *run) *generator {
 	if r.workload.BurstCount > 0 {
 		g.connections = append(g.connections, r.connect(r.sendNodes, path, pipeline.Options{Handler: g, BatchSize: 1})...)
 	}
-	return g
+	return g, nil
 }
 
 // sendPayments sends on schedule until the plan or loadContext ends, and then resends until every
@@ -176,8 +181,13 @@ func (g *generator) AppendCall(buffer []byte, index uint32) []byte {
 
 // HandleResponse implements pipeline.Handler.
 func (g *generator) HandleResponse(index uint32, response gjson.Result) {
-	now := g.getTime()
 	outcome, slot := classifySyncAnswer(response)
+	g.recordAnswer(index, response, outcome, slot)
+}
+
+// recordAnswer takes the results of classifySyncAnswer for response.
+func (g *generator) recordAnswer(index uint32, response gjson.Result, outcome checker.Outcome, slot chain.Slot) {
+	now := g.getTime()
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	payment := &g.plan.payments[index]
@@ -252,6 +262,30 @@ func (g *generator) recordReceipt(index uint32, slot chain.Slot) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.recordOutcome(g.getTime(), index, checker.OutcomeFinal, slot)
+}
+
+// recordFirstSend sets FirstSendDelay for a payment whose first attempt ended with a refused fill.
+func (g *generator) recordFirstSend(index uint32) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	payment := &g.plan.payments[index]
+	payment.FirstSendDelay = checker.ToMicroseconds(g.getTime() - payment.ScheduledAt)
+}
+
+// recordRefusedFill ends an attempt before its send. The time of the refusal counts from sendDelay.
+func (g *generator) recordRefusedFill(index uint32, sendDelay checker.Microseconds) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.plan.payments[index].LastSendDelay = sendDelay
+	g.finishAttempt(g.getTime(), index, checker.OutcomeRefused, chain.Slot{})
+}
+
+// recordRefusedProof makes a confirmed payment a miss, so that a node cannot improve the latency by shedding proofs.
+func (g *generator) recordRefusedProof(index uint32) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.plan.payments[index].Flags |= checker.FlagFailed
+	g.mu.interval.failedCount++
 }
 
 func (g *generator) getPayment(index uint32) checker.Payment {

@@ -41,6 +41,12 @@ func (r *run) prepare(ctx context.Context) error {
 	if r.history.Genesis == nil && r.workload.ReaderCount+r.workload.StallingReaderCount+r.workload.MerchantCount > 0 {
 		return errors.New("--readers and --merchants need a Zanzibar endpoint")
 	}
+	if r.history.Genesis == nil && r.workload.HasWalletCalls {
+		return errors.New("--wallet-calls needs a Zanzibar endpoint")
+	}
+	if r.workload.HasWalletCalls && r.token != "" && r.cluster.issuer == nil {
+		return errors.New("--wallet-calls issues a token for each sender: pass --dir with the chain's token.key")
+	}
 	if err := r.resolveWalletCount(ctx); err != nil {
 		return err
 	}
@@ -66,6 +72,16 @@ func (r *run) prepare(ctx context.Context) error {
 	firstNonces, err := r.fetchNonces(ctx, senders)
 	if err != nil {
 		return fmt.Errorf("fetch the senders' nonces: %w", err)
+	}
+	if r.workload.HasWalletCalls {
+		tokens, err := r.issueSenderTokens(ctx, senders)
+		if err != nil {
+			return fmt.Errorf("issue the senders' tokens: %w", err)
+		}
+		r.wallets, err = newWalletDriver(r, tokens)
+		if err != nil {
+			return err
+		}
 	}
 	var signedCount atomic.Int64
 	progress := rate.Sometimes{Interval: 2 * time.Second}

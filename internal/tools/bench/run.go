@@ -71,6 +71,8 @@ type run struct {
 	addresses []common.Address
 
 	generator *generator
+	// wallets is nil without Workload.HasWalletCalls.
+	wallets   *walletDriver
 	heads     *headWatcher
 	voids     voidSightings
 	blocks    *blockFetcher
@@ -93,7 +95,7 @@ func Run(ctx context.Context, cluster *Cluster, workload Workload, options Optio
 	}
 	r := &run{cluster: cluster, workload: &workload, options: options, history: &checker.History{Seed: workload.Seed}}
 	var err error
-	r.token, err = cluster.fetchToken(ctx, time.Now().Add(max(0, time.Until(options.StartAt))+workload.Duration))
+	r.token, err = cluster.fetchToken(ctx, r.estimateLoadEnd())
 	if err != nil {
 		return nil, err
 	}
@@ -183,7 +185,11 @@ func (r *run) setOrigin(ctx context.Context) error {
 
 // execute runs the load, and then observes until every payment has an outcome.
 func (r *run) execute(ctx context.Context) (*checker.History, error) {
-	r.generator = newGenerator(r)
+	var err error
+	r.generator, err = newGenerator(r)
+	if err != nil {
+		return nil, err
+	}
 	reads := newReadGenerator(r)
 	defer closeConnections(slices.Concat(r.generator.connections, reads.connections))
 	// A collection beside thousands of busy streams stops the sends for tens of milliseconds. The
@@ -333,6 +339,9 @@ func (r *run) collectHistory() {
 	history.Payments = r.plan.payments[:r.generator.mu.dueCount]
 	history.Reads = slices.DeleteFunc(history.Reads, func(read checker.Read) bool { return int(read.Payment) >= len(history.Payments) })
 	history.Heads, history.Blocks, history.ProvisionalBlocks = r.heads.mu.heads, r.blocks.mu.final, r.blocks.mu.provisional
+	if r.wallets != nil {
+		r.wallets.collectCalls()
+	}
 	for _, reader := range r.readers {
 		history.Readers = append(history.Readers, reader.record)
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"runtime"
 	"time"
 
 	"github.com/ethereum/go-ethereum/rpc"
@@ -40,6 +41,33 @@ func (c *Cluster) fetchToken(ctx context.Context, loadEnd time.Time) (string, er
 			expiresAt.Format(time.RFC3339), neededUntil.Format(time.RFC3339))
 	}
 	return token, nil
+}
+
+// issueSenderTokens returns an address token for each account in senders, by account, or nil on a public chain.
+func (r *run) issueSenderTokens(ctx context.Context, senders []uint32) ([]string, error) {
+	if r.cluster.issuer == nil {
+		return nil, nil
+	}
+	r.logf("issuing tokens for %d senders", len(senders))
+	expiresAt := r.estimateLoadEnd().Add(issuedTokenMargin)
+	tokens := make([]string, len(r.addresses))
+	err := runInChunks(ctx, len(senders), signingChunkSize, runtime.GOMAXPROCS(0), func(start, end int) error {
+		for _, account := range senders[start:end] {
+			scope := access.Scope{Addresses: r.addresses[account : account+1]}
+			token, err := r.cluster.issuer.IssueToken(scope, expiresAt)
+			if err != nil {
+				return err
+			}
+			tokens[account] = token
+		}
+		return nil
+	})
+	return tokens, err
+}
+
+// estimateLoadEnd leaves out the time for signing.
+func (r *run) estimateLoadEnd() time.Time {
+	return time.Now().Add(max(0, time.Until(r.options.StartAt)) + r.workload.Duration)
 }
 
 // UseTokenKey makes each run without a Token issue an operator token with the key in a cluster directory.

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"strings"
@@ -48,6 +49,7 @@ type Workload struct {
 	SendTo           string
 	Transport        string
 	UsesProvisional  bool
+	HasWalletCalls   bool
 	BatchSize        int
 	CoalesceInterval time.Duration
 	// IsSpinning cuts the scheduling lag, because no thread has to wake. It is off because it takes a
@@ -105,6 +107,8 @@ func (w *Workload) RegisterFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&w.SendTo, "send-to", "gateways", "nodes that get payments, such as gateway-0..5,producers")
 	flags.StringVar(&w.Transport, "transport", "websocket", "websocket or http")
 	flags.BoolVar(&w.UsesProvisional, "provisional", false, "send to the path /provisional")
+	flags.BoolVar(&w.HasWalletCalls, "wallet-calls", false,
+		"pay as viem does, over HTTP at /wallet with a token for each sender: fill, send, then fetch the proof")
 	flags.IntVar(&w.BatchSize, "batch", 1, "payments in one JSON-RPC batch, which share a scheduled time")
 	flags.DurationVar(&w.CoalesceInterval, "coalesce", 0, "least time between writes, counted in the latency (default: 1ms above 10,000 calls/s)")
 	flags.BoolVar(&w.IsSpinning, "spin", false, "busy-wait between sends: less scheduling lag, at the cost of one core")
@@ -189,7 +193,23 @@ func (w *Workload) Validate() error {
 		return fmt.Errorf("--reader-protocol is %q, expected json or binary", w.ReaderProtocol)
 	}
 	_, err := parseReadKinds(w.ReadKinds)
-	return err
+	return cmp.Or(err, w.validateWalletCalls())
+}
+
+// validateWalletCalls refuses traffic that a stock wallet does not send.
+func (w *Workload) validateWalletCalls() error {
+	for _, flag := range []struct {
+		name  string
+		isSet bool
+	}{
+		{"batch", w.BatchSize > 1}, {"provisional", w.UsesProvisional}, {"burst", w.BurstCount > 0},
+		{"duplicates", w.DuplicateShare > 0}, {"conflicts", w.ConflictShare > 0}, {"unfunded", w.UnfundedShare > 0},
+	} {
+		if w.HasWalletCalls && flag.isSet {
+			return fmt.Errorf("--wallet-calls excludes --%s, because a stock wallet sends no such traffic", flag.name)
+		}
+	}
+	return nil
 }
 
 func (w *Workload) getStreamCount() int {

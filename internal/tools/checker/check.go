@@ -154,6 +154,9 @@ func Check(history *History) *Result {
 	if len(history.Reads) > 0 {
 		result.Verdicts = append(result.Verdicts, e.checkReads())
 	}
+	if len(history.WalletCalls) > 0 {
+		result.Verdicts = append(result.Verdicts, e.checkWalletCalls())
+	}
 	if len(history.Readers) > 0 {
 		result.Verdicts = append(result.Verdicts, e.checkReaders())
 	}

@@ -19,8 +19,8 @@ import (
 // that is final at its Slot is stored with a zero Hash, because its block holds the hash.
 const (
 	// FormatVersion is the version of the history file. Version 3 adds the protocol version of the genesis and the
-	// members of a proof, which gob would drop for an earlier reader.
-	FormatVersion     = 3
+	// members of a proof, which gob would drop for an earlier reader. Version 4 adds WalletCalls.
+	FormatVersion     = 4
 	headerFormat      = "zanzibar-history %04d\n"
 	recordsPerSegment = 1 << 16
 )
@@ -36,12 +36,16 @@ func Encode(writer io.Writer, history *History) error {
 	}
 	first := *history
 	first.Payments, first.Reads, first.Blocks = nil, nil, nil
+	first.WalletCalls = nil
 	segments := []*History{&first}
 	for payments := range slices.Chunk(history.Payments, recordsPerSegment) {
 		segments = append(segments, &History{Payments: payments})
 	}
 	for reads := range slices.Chunk(history.Reads, recordsPerSegment) {
 		segments = append(segments, &History{Reads: reads})
+	}
+	for calls := range slices.Chunk(history.WalletCalls, recordsPerSegment) {
+		segments = append(segments, &History{WalletCalls: calls})
 	}
 	for blocks := range slices.Chunk(history.Blocks, 1) {
 		segments = append(segments, &History{Blocks: blocks})
@@ -97,6 +101,7 @@ func Decode(reader io.Reader) (*History, error) {
 		}
 		history.Payments = append(history.Payments, segment.Payments...)
 		history.Reads = append(history.Reads, segment.Reads...)
+		history.WalletCalls = append(history.WalletCalls, segment.WalletCalls...)
 		history.Blocks = append(history.Blocks, segment.Blocks...)
 	}
 }
@@ -121,6 +126,11 @@ func (h *History) validate() error {
 	for index, read := range h.Reads {
 		if int(read.Payment) >= len(h.Payments) || int(read.Node) >= len(h.Nodes) {
 			return fmt.Errorf("read %d has a payment or node out of range", index)
+		}
+	}
+	for index, calls := range h.WalletCalls {
+		if int(calls.Payment) >= len(h.Payments) {
+			return fmt.Errorf("wallet calls %d name payment %d of %d", index, calls.Payment, len(h.Payments))
 		}
 	}
 	for index, proof := range h.Proofs {

@@ -46,8 +46,8 @@ func TestDamagedFileIsRefused(t *testing.T) {
 	corrupted[len(corrupted)/2]++
 	_, err := Decode(bytes.NewReader(corrupted))
 	require.ErrorContains(t, err, "corrupt")
-	_, err = Decode(bytes.NewReader(bytes.Replace(encoded, []byte("0003"), []byte("0004"), 1)))
-	require.ErrorContains(t, err, "format version is 4, expected 1 to 3")
+	_, err = Decode(bytes.NewReader(bytes.Replace(encoded, []byte("0004"), []byte("0005"), 1)))
+	require.ErrorContains(t, err, "format version is 5, expected 1 to 4")
 
 	history := buildHistory(t)
 	history.Payments[3].AnsweringNode = 200

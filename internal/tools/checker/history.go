@@ -30,6 +30,8 @@ type History struct {
 	// Proofs is a sample of the confirmed payments.
 	Proofs []Proof
 	Reads  []Read
+	// WalletCalls has an element for each payment of a run with --wallet-calls. It is new in format version 4.
+	WalletCalls []WalletCalls
 
 	// Blocks is the final chain from before the load until End, in order.
 	Blocks []Block

@@ -31,6 +31,10 @@ func (h *History) Merge(other *History) error {
 		read.Payment += uint32(paymentOffset)
 		h.Reads = append(h.Reads, read)
 	}
+	for _, calls := range other.WalletCalls {
+		calls.Payment += uint32(paymentOffset)
+		h.WalletCalls = append(h.WalletCalls, calls)
+	}
 	for _, proof := range other.Proofs {
 		proof.Payment += paymentOffset
 		h.Proofs = append(h.Proofs, proof)

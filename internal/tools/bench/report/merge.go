@@ -44,9 +44,11 @@ func readFile(path string) (*Report, error) {
 	if err := json.Unmarshal(encoded, report); err != nil {
 		return nil, fmt.Errorf("not a report: %w", err)
 	}
-	if report.FormatVersion != FormatVersion {
-		return nil, fmt.Errorf("report format version is %d, expected %d: only that has histograms", report.FormatVersion, FormatVersion)
+	if report.FormatVersion < minMergeableVersion || report.FormatVersion > FormatVersion {
+		return nil, fmt.Errorf("report format version is %d, expected %d to %d: earlier ones have no histograms",
+			report.FormatVersion, minMergeableVersion, FormatVersion)
 	}
+	report.FormatVersion = FormatVersion
 	if report.OutcomeCounts == nil || report.Blocks.FinalHashes == nil {
 		return nil, errors.New("not a report: outcomeCounts or finalHashes is null")
 	}

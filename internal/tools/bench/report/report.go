@@ -11,8 +11,12 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/tools/checker"
 )
 
-// FormatVersion is the version of the JSON form of a Report.
-const FormatVersion = 2
+const (
+	// FormatVersion is the version of the JSON form of a Report.
+	FormatVersion = 3
+	// minMergeableVersion is the first version with histograms.
+	minMergeableVersion = 2
+)
 
 // Report holds everything that is printed about a run. Optional parts are nil if the run has no such traffic.
 type Report struct {
@@ -38,10 +42,15 @@ type Report struct {
 	// Both are nil if no call was refused.
 	AdmittedLatency *Latency `json:"admittedLatency,omitempty"`
 	RefusalLatency  *Latency `json:"refusalLatency,omitempty"`
-	// SchedulingLag is the generator's own delay from the scheduled send to the write.
+	// SchedulingLag is the generator's own delay from the scheduled send to the write, which is that of the fill
+	// with --wallet-calls.
 	SchedulingLag  Latency  `json:"schedulingLag"`
 	ReadLatency    *Latency `json:"readLatency,omitempty"`
 	OldReadLatency *Latency `json:"oldReadLatency,omitempty"`
+	// FillLatency runs from the scheduled time to a wallet's filled transaction, and ProofLatency from the
+	// confirmation to its proof.
+	FillLatency  *Latency `json:"fillLatency,omitempty"`
+	ProofLatency *Latency `json:"proofLatency,omitempty"`
 	// MerchantLag runs from the payer's preconfirmation to the merchant's first event. Earlier counts as 0.
 	MerchantLag            *Latency `json:"merchantLag,omitempty"`
 	MerchantReconnectCount int      `json:"merchantReconnectCount"`
@@ -124,9 +133,11 @@ func Build(history *checker.History) *Report {
 		Findings: history.Findings, Verdicts: result.Verdicts,
 	}
 	report.addPayments(history)
+	report.addSchedulingLag(history)
 	report.addRefusals(history)
 	report.addSeconds(history)
 	report.addReads(history)
+	report.addWalletCalls(history)
 	report.addReaders(history)
 	report.addMerchants(history)
 	for _, fault := range history.Faults {
@@ -170,7 +181,7 @@ func summarizeIfUsed(latencies *distribution) *Latency {
 }
 
 func (r *Report) addPayments(history *checker.History) {
-	small, large, hotSender, lag := newDistribution(), newDistribution(), newDistribution(), newDistribution()
+	small, large, hotSender := newDistribution(), newDistribution(), newDistribution()
 	var outcomeCounts [checker.OutcomeCount]int
 	confirmedCount := 0
 	for index := range history.Payments {
@@ -191,9 +202,6 @@ func (r *Report) addPayments(history *checker.History) {
 		if payment.Flags&checker.FlagHotSender != 0 {
 			hotSender.addPayment(payment)
 		}
-		if payment.Flags&(checker.FlagHeld|checker.FlagFailed) == 0 {
-			lag.add(payment.FirstSendDelay.Duration())
-		}
 	}
 	r.OutcomeCounts = map[string]int{}
 	for outcome, count := range outcomeCounts {
@@ -202,8 +210,43 @@ func (r *Report) addPayments(history *checker.History) {
 	if r.DurationSeconds > 0 {
 		r.OfferedRate, r.Goodput = float64(r.PaymentCount)/r.DurationSeconds, float64(confirmedCount)/r.DurationSeconds
 	}
-	r.Latency, r.SchedulingLag = small.summarizeWithHistogram(), lag.summarizeWithHistogram()
+	r.Latency = small.summarizeWithHistogram()
 	r.LargeLatency, r.HotSenderLatency = summarizeIfUsed(large), summarizeIfUsed(hotSender)
+}
+
+func (r *Report) addSchedulingLag(history *checker.History) {
+	delays := make([]checker.Microseconds, len(history.Payments))
+	for index := range history.Payments {
+		delays[index] = history.Payments[index].FirstSendDelay
+	}
+	for _, calls := range history.WalletCalls {
+		delays[calls.Payment] = calls.FillSendDelay
+	}
+	lag := newDistribution()
+	for index, delay := range delays {
+		if history.Payments[index].Flags&(checker.FlagLarge|checker.FlagHeld|checker.FlagFailed) == 0 {
+			lag.add(delay.Duration())
+		}
+	}
+	r.SchedulingLag = lag.summarizeWithHistogram()
+}
+
+func (r *Report) addWalletCalls(history *checker.History) {
+	fills, proofs := newDistribution(), newDistribution()
+	for _, calls := range history.WalletCalls {
+		if calls.IsFilled() && !calls.WasFillRefused {
+			fills.add(calls.FillLatency.Duration())
+		} else {
+			fills.addMiss()
+		}
+		if calls.Proof >= checker.WalletAnswered {
+			proofs.add(calls.ProofLatency.Duration() - history.Payments[calls.Payment].Latency.Duration())
+		} else if calls.Proof != checker.WalletNotRequested {
+			proofs.addMiss()
+		}
+	}
+	r.FillLatency = summarizeIfUsed(fills)
+	r.ProofLatency = summarizeIfUsed(proofs)
 }
 
 // addSeconds covers the whole seconds of the load. A merged history is not in order of time, so it

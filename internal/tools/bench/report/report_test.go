@@ -91,6 +91,25 @@ func TestMergedReportsEqualTheReportOfMergedHistories(t *testing.T) {
 	assert.Equal(t, expected.Goodput, merged.Goodput)
 }
 
+func TestReportOfVersion2IsMerged(t *testing.T) {
+	for version, isAccepted := range map[int]bool{1: false, 2: true, FormatVersion: true, FormatVersion + 1: false} {
+		summary := Build(buildHistory(1))
+		summary.FormatVersion = version
+		encoded, err := json.Marshal(summary)
+		require.NoError(t, err)
+		path := filepath.Join(t.TempDir(), "report.json")
+		require.NoError(t, os.WriteFile(path, encoded, 0o600))
+		merged, err := MergeFiles([]string{path, writeReport(t, buildHistory(0))})
+		if !isAccepted {
+			assert.ErrorContains(t, err, "format version")
+			continue
+		}
+		require.NoError(t, err)
+		assert.Equal(t, FormatVersion, merged.FormatVersion)
+		assert.Equal(t, 2000, merged.PaymentCount)
+	}
+}
+
 func TestMergeKeepsViolationsAndComparesChains(t *testing.T) {
 	first, second, late := buildHistory(0), buildHistory(1), buildHistory(2)
 	first.Blocks, second.Blocks = []checker.Block{{Number: 7, Hash: common.Hash{1}}}, []checker.Block{{Number: 7, Hash: common.Hash{2}}}

@@ -25,6 +25,7 @@ func (r *Report) listOptionalLatencies() []optionalLatency {
 	return []optionalLatency{
 		{"large payments", &r.LargeLatency}, {"hot sender", &r.HotSenderLatency}, {"reads", &r.ReadLatency},
 		{"old reads", &r.OldReadLatency}, {"merchant after payer", &r.MerchantLag}, {"reader after seal", &r.ReaderLag},
+		{"wallet fills", &r.FillLatency}, {"proof after confirmation", &r.ProofLatency},
 		{"admitted calls", &r.AdmittedLatency}, {"refused calls", &r.RefusalLatency},
 	}
 }

@@ -1,0 +1,173 @@
+package bench
+
+import (
+	"encoding/hex"
+	"strings"
+	"sync/atomic"
+	"syscall"
+
+	"github.com/tidwall/gjson"
+	"golang.org/x/time/rate"
+
+	"github.com/zamora-pay/zanzibar/internal/protocol/proof"
+	"github.com/zamora-pay/zanzibar/internal/tools/bench/pipeline"
+	"github.com/zamora-pay/zanzibar/internal/tools/checker"
+)
+
+const (
+	walletPath = "/wallet"
+	// maxNodeSessionCount bounds the payments in progress at one node. A further one waits while its latency runs.
+	maxNodeSessionCount = 4096
+	// The sessions of all nodes may use the limit of open files divided by sessionFileDivisor.
+	sessionFileDivisor = 2
+)
+
+// walletDriver makes the calls of --wallet-calls. For each payment these are the two of viem's sendTransactionSync,
+// eth_fillTransaction and eth_sendRawTransactionSync, and then zanzibar_getPaymentProof. A resend repeats the fill
+// only until that has an answer.
+type walletDriver struct {
+	*run
+	// tokens is indexed by account. It is nil if the run has no token.
+	tokens []string
+	// calls is indexed by payment. It needs no lock, because a payment has one session at a time, and a session no
+	// longer uses the element once it has reported an attempt that is repeated.
+	calls    []checker.WalletCalls
+	verifier *proof.Verifier
+	// verificationLimiter selects the proofs whose signatures are verified. It is nil if all are.
+	verificationLimiter *rate.Limiter
+
+	firstRefusal, firstWrongAnswer atomic.Pointer[string]
+}
+
+func newWalletDriver(r *run, tokens []string) (*walletDriver, error) {
+	verifier, err := proof.NewVerifier(r.history.Genesis)
+	if err != nil {
+		return nil, err
+	}
+	d := &walletDriver{run: r, tokens: tokens, verifier: verifier}
+	d.calls = make([]checker.WalletCalls, len(r.plan.payments))
+	for index := range d.calls {
+		d.calls[index].Payment = uint32(index)
+	}
+	if proofRate := r.workload.ProofRate; proofRate < r.workload.Rate {
+		d.verificationLimiter = rate.NewLimiter(rate.Limit(proofRate), 1)
+	}
+	return d, nil
+}
+
+// openConnections returns one connection for each node that gets payments.
+func (d *walletDriver) openConnections() ([]pipeline.Connection, error) {
+	var fileLimit syscall.Rlimit
+	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &fileLimit); err != nil {
+		return nil, err
+	}
+	sessionCount := max(1, min(maxNodeSessionCount, fileLimit.Cur/sessionFileDivisor/uint64(len(d.sendNodes))))
+	var connections []pipeline.Connection
+	for _, node := range d.sendNodes {
+		connection, err := pipeline.NewSessions(pipeline.SessionOptions{
+			URL: d.cluster.Nodes[node].RPCURL + walletPath, Handler: d,
+			Timeout: d.workload.ConfirmationWait + answerSlack, MaxSessionCount: int(sessionCount),
+		})
+		if err != nil {
+			return nil, err
+		}
+		connections = append(connections, connection)
+	}
+	return connections, nil
+}
+
+// RunSession implements pipeline.SessionHandler.
+func (d *walletDriver) RunSession(index uint32, session *pipeline.Session) {
+	calls := &d.calls[index]
+	if d.tokens != nil {
+		session.SetToken(d.tokens[d.plan.transfers[index].sender])
+	}
+	var filled filledTransaction
+	if !calls.IsFilled() {
+		filled = d.fillPayment(index, session)
+		if !calls.IsFilled() {
+			d.generator.recordRefusedFill(index, calls.FillSendDelay)
+			return
+		}
+		if calls.WasFillRefused {
+			d.generator.recordFirstSend(index)
+		}
+	}
+	response := session.Call(func(buffer []byte) []byte { return d.generator.AppendCall(buffer, index) })
+	outcome, slot := classifySyncAnswer(response)
+	if outcome.IsConfirmed() && filled.isRight && !filled.coversPrice(response) {
+		calls.Fill = d.noteAnswer(checker.WalletWrong, response)
+	}
+	d.generator.recordAnswer(index, response, outcome, slot)
+	if outcome.IsConfirmed() {
+		d.fetchProof(index, session)
+	}
+}
+
+// CancelSession implements pipeline.SessionHandler. An earlier attempt may have sent the payment.
+func (d *walletDriver) CancelSession(index uint32) { d.generator.HandleFailure(index, true) }
+
+func (d *walletDriver) getDelay(index uint32) checker.Microseconds {
+	return checker.ToMicroseconds(d.getTime() - d.plan.payments[index].ScheduledAt)
+}
+
+func (d *walletDriver) fillPayment(index uint32, session *pipeline.Session) filledTransaction {
+	calls, transfer := &d.calls[index], &d.plan.transfers[index]
+	request := fillRequest{
+		chainID: d.history.Genesis.ChainID, from: d.addresses[transfer.sender], to: d.addresses[transfer.receiver],
+		value: uint64(transfer.value), memo: buildMemo(&d.plan.payments[index], transfer),
+	}
+	calls.FillSendDelay = d.getDelay(index)
+	response := session.Call(request.appendCall)
+	calls.FillLatency = d.getDelay(index)
+	filled, answer := request.parseResponse(response)
+	calls.Fill = d.noteAnswer(answer, response)
+	calls.Nonce = filled.nonce
+	if answer == checker.WalletRefused {
+		calls.WasFillRefused = true
+	}
+	return filled
+}
+
+func (d *walletDriver) fetchProof(index uint32, session *pipeline.Session) {
+	calls, hash := &d.calls[index], d.plan.payments[index].Hash
+	response := session.Call(func(buffer []byte) []byte {
+		buffer = append(buffer, `"method":"zanzibar_getPaymentProof","params":["0x`...)
+		return append(hex.AppendEncode(buffer, hash[:]), `"]`...)
+	})
+	calls.ProofLatency = d.getDelay(index)
+	var answer checker.WalletAnswer
+	calls.ProofSlot, answer = parseProofResponse(response, hash)
+	if answer == checker.WalletAnswered && (d.verificationLimiter == nil || d.verificationLimiter.Allow()) {
+		answer = verifyProofResponse(d.verifier, response)
+	}
+	calls.Proof = d.noteAnswer(answer, response)
+	if answer == checker.WalletRefused {
+		d.generator.recordRefusedProof(index)
+	}
+}
+
+// noteAnswer keeps the first refusal and the first wrong answer for the log, and returns answer.
+func (d *walletDriver) noteAnswer(answer checker.WalletAnswer, response gjson.Result) checker.WalletAnswer {
+	first := &d.firstRefusal
+	if answer == checker.WalletWrong {
+		first = &d.firstWrongAnswer
+	} else if answer != checker.WalletRefused {
+		return answer
+	}
+	if response.Exists() && first.Load() == nil {
+		first.Store(new(strings.Clone(response.Raw)))
+	}
+	return answer
+}
+
+// collectCalls adds the calls of the payments in the history to it. All sessions must have ended.
+func (d *walletDriver) collectCalls() {
+	d.history.WalletCalls = d.calls[:len(d.history.Payments)]
+	if response := d.firstRefusal.Load(); response != nil {
+		d.logf("the first refused fill or proof: %s", *response)
+	}
+	if response := d.firstWrongAnswer.Load(); response != nil {
+		d.logf("the first wrong fill or proof: %s", *response)
+	}
+}

@@ -41,8 +41,10 @@ type originEvidence struct {
 	// hasSucceeded is set once a call has succeeded.
 	hasSucceeded bool
 	// hasMoved is set if the payment has lost a slot. Any node may have submitted it again.
-	hasMoved    bool
-	confirmedBy membership.Set
+	hasMoved bool
+	// mayHaveWonSlot is set if a copy that the leader does not confirm had no refusal when the payment lost its slot.
+	mayHaveWonSlot bool
+	confirmedBy    membership.Set
 	// copyCounts holds the number of copies that were sent to each leader.
 	copyCounts [membership.IndexLimit]uint8
 }
@@ -53,6 +55,11 @@ func (e *originEvidence) recordCopy(leader uint8, expectsConfirmation bool) {
 	if leader != wire.NoProducer && e.copyCounts[leader] < math.MaxUint8 {
 		e.copyCounts[leader]++
 	}
+}
+
+// recordDisplacement takes the number of copies without a refusal at the loss of a slot.
+func (e *originEvidence) recordDisplacement(unansweredCount int) {
+	e.mayHaveWonSlot = e.mayHaveWonSlot || !e.expectsConfirmation && unansweredCount > 0
 }
 
 // isConfirmedBy takes wire.NoProducer as sequencer for any producer.
@@ -152,7 +159,8 @@ func (t *tracker) findSequencer(p *payment) uint8 {
 // mayBeFromHere reports whether the chain may hold p because of a copy that this gateway has sent.
 func (t *tracker) mayBeFromHere(p *payment) bool {
 	sequencer := t.findSequencer(p)
-	return p.origin.isConfirmedBy(sequencer) || p.unansweredCount > p.origin.countCopiesToOthers(sequencer)
+	return p.origin.mayHaveWonSlot || p.origin.isConfirmedBy(sequencer) ||
+		p.unansweredCount > p.origin.countCopiesToOthers(sequencer)
 }
 
 // completeSuccess ends a call whose payment has reached its goal.

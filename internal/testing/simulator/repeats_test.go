@@ -145,3 +145,27 @@ func TestKnownIssueLaggingGatewayMarksNoRepeatBesideASyncCall(t *testing.T) {
 	heal()
 	s.endWithLoad()
 }
+
+// The gateway sees its payment lose a slot, and the producer that holds the batch submits it again first.
+func TestSingleCallIsNoRepeatAfterItsPaymentHasLostASlot(t *testing.T) {
+	t.Parallel()
+	for _, goal := range []chainview.Goal{chainview.GoalAccepted, chainview.GoalConfirmed} {
+		s := newQuietScenario(t)
+		leader, gateway := s.findLeader(), s.drawNode(s.gateways)
+		peers := s.producers &^ leader.toSet()
+		healProducer := s.cut(leader.toSet(), peers|s.gateways&^gateway.toSet(), false)
+		healGateway := s.cut(gateway.toSet(), peers|s.brokers, false)
+		p := s.newTransfer(s.clients.wallets[0], 0)
+		s.callOnce(gateway, goal, 8*time.Second, p)
+		s.advance(3 * time.Second)
+		healLink := s.cut(gateway.toSet(), leader.toSet(), false)
+		healProducer()
+		s.waitUntil("the payment is final", 4*time.Second, p.isFinal)
+		healLink()
+		healGateway()
+		if s.countOriginals(p) != 1 {
+			t.Errorf("the only call, with goal %d, is a repeat", goal)
+		}
+		s.endWithLoad()
+	}
+}

@@ -33,12 +33,20 @@ func defineDecimalFlag(name string, value uint64, usage string) *uint64 {
 func main() {
 	var tracer simulator.Tracer
 	firstSeed := defineDecimalFlag("seed", 1, "the first seed")
+	producerCount := flag.Int("producers", 0, "3 or 5: require seeds of that many producers, and start at the first one")
 	seedCount := defineDecimalFlag("count", 1000, "the number of seeds")
 	workerCount := defineDecimalFlag("workers", uint64(runtime.GOMAXPROCS(0)), "the number of parallel runs")
 	isTraced := flag.Bool("trace", false, "run only the first seed, and print its trace")
 	flag.DurationVar(&tracer.MessagesFrom, "messages-from", 0, "with -trace, the virtual time from which to print every message")
 	flag.DurationVar(&tracer.MessagesUntil, "messages-until", 0, "with -trace, the virtual time until which to print every message")
 	flag.Parse()
+
+	if *producerCount != 0 {
+		if err := selectProducerCount(*producerCount, firstSeed); err != nil {
+			fmt.Fprintln(os.Stderr, err)
+			os.Exit(2)
+		}
+	}
 
 	var isClean bool
 	if *isTraced {
@@ -49,6 +57,23 @@ func main() {
 	if !isClean {
 		os.Exit(1)
 	}
+}
+
+// selectProducerCount moves firstSeed to the range of producerCount, unless the option -seed has set it.
+func selectProducerCount(producerCount int, firstSeed *uint64) error {
+	if producerCount != 3 && producerCount != 5 {
+		return fmt.Errorf("-producers is %d, expected 3 or 5", producerCount)
+	}
+	isSeedSet := false
+	flag.Visit(func(option *flag.Flag) { isSeedSet = isSeedSet || option.Name == "seed" })
+	if !isSeedSet && producerCount == 5 {
+		*firstSeed = simulator.FirstFiveProducerSeed
+	}
+	if actual := simulator.GetProducerCount(*firstSeed); actual != producerCount {
+		return fmt.Errorf("seed %d has %d producers, but -producers is %d; the seeds from %d on have 5",
+			*firstSeed, actual, producerCount, uint64(simulator.FirstFiveProducerSeed))
+	}
+	return nil
 }
 
 func traceSeed(seed uint64, tracer simulator.Tracer) bool {

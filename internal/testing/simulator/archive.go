@@ -57,9 +57,9 @@ func (n *node) stallArchive(maxQueuedBlockCount uint64) (heal func()) {
 
 // findArchive returns another producer in reach of client that has the block, or nil, and the duration of the request.
 func (c *cluster) findArchive(client *node, number uint64) (*node, time.Duration) {
-	first := c.random.IntN(chain.ProducerCount)
-	for offset := range chain.ProducerCount {
-		server := c.nodes[(first+offset)%chain.ProducerCount]
+	first := c.random.IntN(c.producerCount)
+	for offset := range c.producerCount {
+		server := c.nodes[(first+offset)%c.producerCount]
 		if duration, isReachable := c.getRoundTrip(client, server); isReachable && server != client && server.sealer.appendedHeight >= number {
 			return server, duration
 		}

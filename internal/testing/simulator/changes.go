@@ -2,6 +2,7 @@ package simulator
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/zamora-pay/zanzibar/internal/base/monotime"
@@ -32,7 +33,7 @@ func (o *operator) draftChange(approverCount int) *chain.ConfigChange {
 	seed, key := o.drawKey()
 	o.signingKeys[key] = chain.NewSigner(o.genesis, seed)
 	change := drawElement(o.random,
-		schedule.NewChange(height, chain.SettingProducerKey, uint8(o.random.IntN(chain.ProducerCount)), key[:]),
+		schedule.NewChange(height, chain.SettingProducerKey, uint8(o.random.IntN(o.producerCount)), key[:]),
 		schedule.NewChange(height, chain.SettingBrokerKey, uint8(o.random.IntN(brokerCount)), key[:]),
 		schedule.NewChange(height, chain.SettingBaseFee, 0, chain.EncodeInteger(drawElement(o.random, o.genesis.BaseFee/2, o.genesis.BaseFee*2))),
 		schedule.NewChange(height, chain.SettingFeeAccount, 0, o.newWallet().address[:]),
@@ -52,12 +53,17 @@ func (o *operator) approve(change *chain.ConfigChange, approverCount int) {
 	}
 }
 
-// draftUnauthorizedChange returns a change that one producer's key has signed, alone or also in the name of another.
+// draftUnauthorizedChange returns a change with one approval less than a quorum. In half of the cases, the key of the
+// first approver also signs in the name of a producer that has not approved.
 func (o *operator) draftUnauthorizedChange() *chain.ConfigChange {
-	change := o.draftChange(1)
+	change := o.draftChange(o.getQuorumSize() - 1)
 	if producer := uint8(change.Approvals[0].Producer); o.drawPercent(50) {
 		key := o.history.finalState.GetSchedule().GetKey(chain.SettingProducerKey, producer, chain.NewestBlock)
-		change.Approve((producer+1)%chain.ProducerCount, o.signingKeys[key])
+		hasApproved := func(approval chain.Approval) bool { return uint8(approval.Producer) == producer }
+		for slices.ContainsFunc(change.Approvals, hasApproved) {
+			producer = (producer + 1) % uint8(o.producerCount)
+		}
+		change.Approve(producer, o.signingKeys[key])
 	}
 	return change
 }
@@ -69,9 +75,9 @@ func (o *operator) submitChanges() {
 	}
 	o.runAfter(o.drawDuration(0, 2*changeSubmitPeriod), o.submitChanges)
 	if o.pending == nil || o.pending.PreviousHash != schedule.ComputeHeadHash() || o.pending.CheckNotice(o.history.sealedHeight+1) != nil {
-		o.pending = o.draftChange(chain.FinalityQuorum)
+		o.pending = o.draftChange(o.getQuorumSize())
 		o.configuration.isApproved[o.pending.ComputeHash()] = true
-		o.trace("two producers approve: %s", o.pending)
+		o.trace("a quorum approves: %s", o.pending)
 	}
 	for _, change := range []*chain.ConfigChange{o.pending, o.draftUnauthorizedChange()} {
 		if n := o.drawNode(o.producers | o.gateways); n.incarnation != nil && n.follower != nil {

@@ -69,7 +69,7 @@ func (s *sealer) recordHeldHeight(height uint64) {
 // updateHeightExemption returns the last time at which the producer could not extend the greatest height, or 0. It lacks that height, or has
 // left it for a shorter chain whose leader it cannot inform: a link to a peer is faulty, or a peer has just stopped.
 // Or it follows, and a new height takes a second solo seal on a chain that may lack committed entries.
-// See journal/promise-11-greatest-height.md. The loss of one producer must cause none of these.
+// See journal/promise-11-greatest-height.md. The loss of a minority must cause none of these.
 func (s *sealer) updateHeightExemption() time.Duration {
 	c := s.cluster
 	if c.forbidsHeightExemptions || c.maxSealGap < promisedSealGap {
@@ -85,7 +85,7 @@ func (s *sealer) updateHeightExemption() time.Duration {
 	}
 	isHindered = isHindered || wereRunning&^s.runningPeers != 0
 	if s.heldHeight < c.history.sealedHeight || isHindered && s.isFollowingShorterChain() ||
-		(isHindered || s.lacksSecondVoter()) && !s.hasSoundVoter() && s.needsSecondSoloSeal() {
+		(isHindered || s.lacksVoters()) && !s.hasSoundQuorum() && s.needsSecondSoloSeal() {
 		s.heightExemptAt = c.now
 	}
 	return s.heightExemptAt
@@ -97,27 +97,35 @@ func (s *sealer) isFollowingShorterChain() bool {
 	return status.Role == rotation.RoleFollower && head != nil && (head.Block < s.heldHeight || head.Block == s.heldHeight && head.Kind != chain.KindSeal)
 }
 
-// lacksSecondVoter reports whether exactly one peer runs and has a sound link to this producer, and one of the two cannot vote.
-func (s *sealer) lacksSecondVoter() bool {
+// lacksVoters reports whether some peers, but not all, run and have a sound link to this producer, and it is not one of
+// a quorum of voters among them.
+func (s *sealer) lacksVoters() bool {
 	c := s.cluster
-	heardCount, areAllVoters := 0, s.votes.isVoter
+	var heardCount, voterCount int
 	for peer := range c.iterate(s.runningPeers) {
-		if !c.isLinkImpaired(peer, s.node) {
-			heardCount, areAllVoters = heardCount+1, areAllVoters && peer.votes.isVoter
+		if c.isLinkImpaired(peer, s.node) {
+			continue
+		}
+		heardCount++
+		if peer.votes.isVoter {
+			voterCount++
 		}
 	}
-	return heardCount == 1 && !areAllVoters
+	isInQuorum := s.votes.isVoter && 1+voterCount >= c.getQuorumSize()
+	return heardCount > 0 && heardCount < c.producerCount-1 && !isInQuorum
 }
 
-// hasSoundVoter reports whether this producer and a running peer can both vote, and have sound links in both directions.
-func (s *sealer) hasSoundVoter() bool {
+// hasSoundQuorum reports whether this producer is a voter, and forms a quorum with the running voters to which it has
+// sound links in both directions.
+func (s *sealer) hasSoundQuorum() bool {
 	c := s.cluster
+	voterCount := 1
 	for peer := range c.iterate(s.runningPeers) {
-		if peer != s.node && s.votes.isVoter && peer.votes.isVoter && !c.isLinkImpaired(peer, s.node) && !c.isLinkImpaired(s.node, peer) {
-			return true
+		if peer.votes.isVoter && !c.isLinkImpaired(peer, s.node) && !c.isLinkImpaired(s.node, peer) {
+			voterCount++
 		}
 	}
-	return false
+	return s.votes.isVoter && voterCount >= c.getQuorumSize()
 }
 
 // isLinkImpaired reports whether a fault covers the link from one producer to another, or still delays its messages.

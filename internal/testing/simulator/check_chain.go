@@ -7,10 +7,10 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/state/commitment"
 )
 
-// checkCommit requires that a newly committed entry is on two disks and extends the final chain.
+// checkCommit requires that a newly committed entry is on the disks of a quorum and extends the final chain.
 func (c *cluster) checkCommit(claimant *node, committed chain.Position) {
 	h := &c.history
-	if holders := h.entries[committed.Hash].durableOn & c.producers; holders.count() < 2 {
+	if holders := h.entries[committed.Hash].durableOn & c.producers; holders.count() < c.getQuorumSize() {
 		c.fail(CheckFinality, "%s calls %s committed, which is on disk only at [%s]", claimant, committed, c.formatSet(holders))
 	}
 	if final := h.blocks[h.getFinalHeight()].SealEntry().Position(); !h.isAncestor(final, committed) {
@@ -41,14 +41,15 @@ func (c *cluster) checkCertificate(issuer *node, certificate *chain.Certificate)
 	var signers nodeSet
 	for _, ack := range certificate.Acks {
 		if acked := ack.Prefix.Position; acked.Block == position.Block && h.isAncestor(position, acked) {
-			signers |= c.nodes[chain.ProducerCount+int(ack.Broker)].toSet()
+			signers |= c.nodes[c.producerCount+int(ack.Broker)].toSet()
 		}
 	}
 	if signers.count() < c.genesis.BrokerQuorum() || h.entries[position.Hash].Solo {
 		c.fail(CheckDurability, "%s certified %s with the acks of [%s]", issuer, formatEntry(h.entries[position.Hash].Entry), c.formatSet(signers))
 	}
 	for record := h.entries[position.Hash]; record.Block == position.Block && !record.isCertified; record = record.parent {
-		if (record.durableOn&c.brokers).count() < c.genesis.BrokerQuorum() || (record.durableOn&c.producers).count() < 2 {
+		isOnBrokerQuorum := (record.durableOn & c.brokers).count() >= c.genesis.BrokerQuorum()
+		if !isOnBrokerQuorum || (record.durableOn&c.producers).count() < c.getQuorumSize() {
 			c.fail(CheckDurability, "%s certified %s, but %s is on disk only at [%s]", issuer, position, record.Position(), c.formatSet(record.durableOn))
 		}
 		if record.isCertified = true; record.Kind == chain.KindBatch {
@@ -68,7 +69,7 @@ func (c *cluster) checkFinalityCertificates(sender *node, certificates []chain.F
 		}
 		if block.Number > h.getFinalHeight() || chain.SummarizeBlock(h.blocks[block.Number].SealEntry()) != block {
 			c.fail(CheckFinality, "%s sent a finality certificate of a block %d that is not final", sender, block.Number)
-		} else if len(certificate.Signatures) != c.genesis.Members().QuorumSize() {
+		} else if len(certificate.Signatures) != c.getQuorumSize() {
 			c.fail(CheckFinality, "%s sent %d finality signatures of block %d", sender, len(certificate.Signatures), block.Number)
 		}
 	}
@@ -118,7 +119,8 @@ func (c *cluster) checkVoid(batch *entryRecord, block *chain.Block, slot chain.S
 	case !isMarked || mark.Index > slot.Index:
 		c.fail(CheckPosition, "the preconfirmed %s is not in the final chain, and no void mark covers %v", formatEntry(batch.Entry), slot)
 	case !c.allowsVoids:
-		c.fail(CheckPosition, "the preconfirmed %s is void, although at most one producer failed", formatEntry(batch.Entry))
+		c.fail(CheckPosition, "the preconfirmed %s is void, although at most %d producers failed",
+			formatEntry(batch.Entry), c.getMaxFailureCount())
 	case batch.durableOn.contains(author) && batch.durableAt[author.index] < open.writtenAt && author.disk.lostAt < batch.durableAt[author.index]:
 		c.fail(CheckPosition, "%s voided %s with %s, although it held the batch", author, batch.Position(), formatEntry(open.Entry))
 	}

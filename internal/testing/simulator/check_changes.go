@@ -12,7 +12,7 @@ import (
 
 // configurationRecord is the ground truth about the configuration changes of a run.
 type configurationRecord struct {
-	// isApproved holds the hashes of the changes that two producers have approved.
+	// isApproved holds the hashes of the changes that a quorum has approved.
 	isApproved map[common.Hash]bool
 	// verifier is that of an auditor, which has the genesis and the changes of the final blocks.
 	verifier      *chain.Verifier
@@ -35,7 +35,7 @@ func (c *cluster) checkBlockConfiguration(block *chain.Block) {
 	record.verifier.SetChanges(state.GetSchedule().Changes)
 	for _, entry := range block.Entries {
 		if change := entry.ConfigChange(); change != nil && !record.isApproved[change.ComputeHash()] {
-			c.fail(CheckConfiguration, "block %d records a change that only one key approved: %s", entry.Block, change)
+			c.fail(CheckConfiguration, "block %d records a change that no quorum approved: %s", entry.Block, change)
 		}
 		if !record.verifier.VerifyEntry(entry) {
 			c.fail(CheckConfiguration, "the final %s is not signed with the key of its block", formatEntry(entry))

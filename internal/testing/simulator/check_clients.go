@@ -51,8 +51,8 @@ func (c *cluster) checkAnswer(f *follower, finished *call) {
 	if finished.err == nil && record.Status == chainview.StatusRejected {
 		c.fail(CheckAnswer, "%s accepted payment %s, which it knows to be rejected", f.node, p)
 	}
-	if finished.isAccepted() && !c.isOnTwoDisks(p) {
-		c.fail(CheckOutcome, "%s accepted payment %s, which is not on two disks", f.node, p)
+	if finished.isAccepted() && !c.isOnQuorumDisks(p) {
+		c.fail(CheckOutcome, "%s accepted payment %s, which is not on the disks of a quorum", f.node, p)
 	}
 	if finished.hasProvisionalReceipt() && !slices.ContainsFunc(p.batches, c.hasDurableSeal) {
 		c.fail(CheckOutcome, "%s gave a provisional receipt for payment %s, which is in no durable seal", f.node, p)
@@ -60,13 +60,13 @@ func (c *cluster) checkAnswer(f *follower, finished *call) {
 	c.checkRecord(f, p, record)
 }
 
-// isOnTwoDisks reports whether two producers have stored p.
-func (c *cluster) isOnTwoDisks(p *payment) bool {
+// isOnQuorumDisks reports whether a quorum of the producers has stored p.
+func (c *cluster) isOnQuorumDisks(p *payment) bool {
 	var holders nodeSet
 	for _, batch := range p.batches {
 		holders |= batch.durableOn & c.producers
 	}
-	return holders.count() >= 2
+	return holders.count() >= c.getQuorumSize()
 }
 
 // hasDurableSeal reports whether a producer has stored a seal after batch.

@@ -41,8 +41,8 @@ func (c *cluster) findStatusViolation(l *statusLookup, record *chainview.Payment
 		return "it lists no voided slot"
 	case status == chainview.StatusProvisional && !c.isSealedAt(p, record):
 		return "no seal with that hash holds it there"
-	case status == chainview.StatusAccepted && !c.isOnTwoDisks(p):
-		return "two producers have never stored it"
+	case status == chainview.StatusAccepted && !c.isOnQuorumDisks(p):
+		return "no quorum of the producers has stored it"
 	case !isAbsent:
 	case !record.HasQuorum:
 		return "no quorum vouches for that"

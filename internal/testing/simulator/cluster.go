@@ -15,7 +15,9 @@ import (
 )
 
 const (
-	brokerCount = 5
+	defaultProducerCount = 3
+	maxProducerCount     = 5
+	brokerCount          = 5
 	// monitorPeriod is the time between the checks that no message triggers.
 	monitorPeriod = 50 * time.Millisecond
 	// maxEventsPerMonitorPeriod is far above what any workload causes. More means a message loop.
@@ -26,8 +28,10 @@ const (
 
 // settings are the parameters of a cluster that hold for a whole run.
 type settings struct {
-	gatewayCount int
-	turnLength   uint64
+	// producerCount is 3 or 5. newCluster replaces 0 with defaultProducerCount.
+	producerCount int
+	gatewayCount  int
+	turnLength    uint64
 	// blockByteLimit replaces the default of the genesis, unless it is 0.
 	blockByteLimit uint64
 	// protocolVersion is that of the genesis, or 0 for the newest.
@@ -62,6 +66,13 @@ type settings struct {
 	allowsVoids bool
 }
 
+// getQuorumSize returns the least majority of the producers. The checks do not ask package membership, whose mistakes
+// they must find.
+func (s *settings) getQuorumSize() int { return (s.producerCount + 1) / 2 }
+
+// getMaxFailureCount returns the number of producers that may be down, or have a lost disk, while a quorum remains.
+func (s *settings) getMaxFailureCount() int { return s.producerCount - s.getQuorumSize() }
+
 // cluster is one simulation.
 type cluster struct {
 	scheduler
@@ -92,10 +103,12 @@ type cluster struct {
 // newCluster returns a cluster whose nodes and clients have started.
 func newCluster(random *rand.Rand, parameters settings, tracer Tracer) *cluster {
 	c := &cluster{scheduler: scheduler{random: random}, settings: parameters, tracer: tracer, genesis: chain.NewDefaultGenesis()}
+	c.producerCount = cmp.Or(c.producerCount, defaultProducerCount)
 	c.genesis.TurnLength, c.genesis.RecordByteLimit = c.turnLength, chain.MinRecordByteLimit
 	c.genesis.SetProtocolVersion(cmp.Or(c.protocolVersion, chain.MaxProtocolVersion))
 	c.genesis.BlockByteLimit = cmp.Or(c.blockByteLimit, c.genesis.BlockByteLimit)
-	c.genesis.ProducerKeys, c.genesis.BrokerKeys = make([]chain.PublicKey, chain.ProducerCount), make([]chain.PublicKey, brokerCount)
+	c.genesis.ProducerKeys = make([]chain.PublicKey, c.producerCount)
+	c.genesis.BrokerKeys = make([]chain.PublicKey, brokerCount)
 	c.revokedNodes = map[wire.NodeID]bool{}
 	state := c.createWallets()
 	if c.changeCount > 0 || c.hasRealSignatures {
@@ -103,7 +116,7 @@ func newCluster(random *rand.Rand, parameters settings, tracer Tracer) *cluster 
 		c.startChanges()
 	}
 	c.initializeHistory(state)
-	c.producers = c.addNodes(wire.RoleProducer, chain.ProducerCount)
+	c.producers = c.addNodes(wire.RoleProducer, c.producerCount)
 	c.brokers = c.addNodes(wire.RoleBroker, brokerCount)
 	c.gateways = c.addNodes(wire.RoleGateway, c.gatewayCount)
 	for _, n := range c.nodes {
@@ -128,7 +141,8 @@ func (c *cluster) addNodes(role wire.Role, count int) (added nodeSet) {
 }
 
 func (c *cluster) getNode(id wire.NodeID) *node {
-	return c.nodes[[...]int{wire.RoleBroker: chain.ProducerCount, wire.RoleGateway: chain.ProducerCount + brokerCount}[id.Role]+int(id.Index)]
+	firstIndexes := [...]int{wire.RoleBroker: c.producerCount, wire.RoleGateway: c.producerCount + brokerCount}
+	return c.nodes[firstIndexes[id.Role]+int(id.Index)]
 }
 
 // runFor runs the events of the next duration, unless there is a violation.

@@ -40,7 +40,7 @@ type disk struct {
 	// maxQueuedBlockCount is 0 unless the archive alone is stalled. The archive is then full at that many unwritten blocks.
 	maxQueuedBlockCount uint64
 	// isLost is set from a wipe or a rollback of a producer until its recovery is durable and the disk is not
-	// behind an ack that it has sent. Before that, another start needs the answers of both peers again.
+	// behind an ack that it has sent. Before that, another start needs a whole recovery again.
 	isLost bool
 	// lostAt is the time of the last wipe or rollback, or 0.
 	lostAt time.Duration

@@ -53,8 +53,8 @@ var producerLosses = []fault{
 
 // The other faults of the producers.
 var producerFaults = []fault{
-	func(c *cluster) func() { return c.applyToEach(c.drawSubset(c.producers, 2), (*node).stopOrReboot) },
-	func(c *cluster) func() { return c.applyToEach(c.drawSubset(c.producers, 2), (*node).pauseOrSuspend) },
+	func(c *cluster) func() { return c.applyToEach(c.drawQuorum(), (*node).stopOrReboot) },
+	func(c *cluster) func() { return c.applyToEach(c.drawQuorum(), (*node).pauseOrSuspend) },
 	func(c *cluster) func() {
 		return c.applyToEach(drawElement(c.random, c.producers, c.producers|c.brokers|c.gateways), (*node).stopOrReboot)
 	},
@@ -78,10 +78,10 @@ var producerFaults = []fault{
 	},
 }
 
-// strandProducer lets one producer fall behind, and then stops the other two, which leads to voids.
+// strandProducer lets a minority fall behind, and then stops the other producers, which leads to voids.
 func (c *cluster) strandProducer() (heal func()) {
-	survivor := c.drawSubset(c.producers, 1)
-	healPeers, healLog, healNodes := c.cut(survivor, c.producers, c.drawPercent(30)), func() {}, func() {}
+	survivor := c.drawMinority()
+	healPeers, healLog, healNodes := c.cut(survivor, c.producers&^survivor, c.drawPercent(30)), func() {}, func() {}
 	if c.drawPercent(80) {
 		healLog = c.cut(survivor, c.gateways, false)
 	}
@@ -130,6 +130,17 @@ func (c *cluster) drawSome(set nodeSet) nodeSet {
 	return c.drawSubset(set, 1+c.random.IntN(set.count()))
 }
 
+func (c *cluster) drawQuorum() nodeSet { return c.drawSubset(c.producers, c.getQuorumSize()) }
+
+// drawMinority returns at least one producer, and fewer than a quorum.
+func (c *cluster) drawMinority() nodeSet {
+	size := c.getMaxFailureCount()
+	if size > 1 {
+		size = 1 + c.random.IntN(size)
+	}
+	return c.drawSubset(c.producers, size)
+}
+
 // drawProducer prefers the leader.
 func (c *cluster) drawProducer() *node {
 	if leader := c.findLeader(); leader != nil && c.drawPercent(50) {
@@ -143,11 +154,7 @@ func (c *cluster) applyToEach(set nodeSet, inject func(*node) func()) (heal func
 	for n := range c.iterate(set) {
 		heals = append(heals, inject(n))
 	}
-	return func() {
-		for _, heal := range heals {
-			heal()
-		}
-	}
+	return combineHeals(heals...)
 }
 
 // stop crashes the node. The result starts it.
@@ -174,13 +181,17 @@ func (n *node) stopGracefully() (start func()) {
 }
 
 // loseDisk crashes the node and wipes, restores or rolls back its disk. Finality needs an operator after
-// the loss of two producers' disks, so a producer keeps its disk while another has not recovered.
+// the loss of a quorum's disks, so a producer keeps its disk while getMaxFailureCount others have not recovered.
 func (n *node) loseDisk() (start func()) {
 	c := n.cluster
-	for other := range c.iterate(c.producers) {
-		if other.disk.isLost && other != n && c.producers.contains(n) {
-			return n.stop()
+	lostCount := 0
+	for other := range c.iterate(c.producers &^ n.toSet()) {
+		if other.disk.isLost {
+			lostCount++
 		}
+	}
+	if c.producers.contains(n) && lostCount >= c.getMaxFailureCount() {
+		return n.stop()
 	}
 	if c.drawPercent(40) {
 		n.wipe()
@@ -275,7 +286,7 @@ func (p *faultPlan) countLosses(lossCount int, faults ...fault) (counted []fault
 	for _, begin := range faults {
 		counted = append(counted, func(c *cluster) func() {
 			p.lossCount += lossCount
-			if p.lossCount > 1 {
+			if p.lossCount > c.getMaxFailureCount() {
 				c.forbidsHeightExemptions, c.allowsWithdrawnBlocks = false, true
 			}
 			return begin(c)

@@ -18,7 +18,7 @@ type entryRecord struct {
 	writtenAt time.Duration
 	// durableOn holds the nodes that have completed a write of the entry, and durableAt the first time for each producer.
 	durableOn nodeSet
-	durableAt [chain.ProducerCount]time.Duration
+	durableAt [maxProducerCount]time.Duration
 	// isCertified is set once a certificate covers the entry.
 	isCertified bool
 	// shown is about a block that a sealer or a view serves, and applied about views alone.
@@ -236,7 +236,7 @@ func (c *cluster) recordFinal(claimant *node, seal chain.Position) {
 		c.fail(CheckFinality, "%s calls %s final, which does not extend the final %s", claimant, seal, last.Position())
 		return
 	}
-	if holders := h.entries[seal.Hash].durableOn & c.producers; holders.count() < 2 {
+	if holders := h.entries[seal.Hash].durableOn & c.producers; holders.count() < c.getQuorumSize() {
 		c.fail(CheckFinality, "%s calls %s final, which is on disk only at [%s]", claimant, seal, c.formatSet(holders))
 	}
 	for index, entry := range path {

@@ -7,7 +7,6 @@ import (
 
 	"github.com/zamora-pay/zanzibar/internal/base/monotime"
 	"github.com/zamora-pay/zanzibar/internal/broker"
-	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 )
 
@@ -63,7 +62,7 @@ func (n *node) refuseRecords(byteLimit int) (heal func()) {
 
 // replayWindow holds the last answers that a gateway relayed, indexed by producer and broker.
 type replayWindow struct {
-	views, acks [chain.ProducerCount][brokerCount]wire.Message
+	views, acks [maxProducerCount][brokerCount]wire.Message
 }
 
 // relay passes on a message of wire.LaneLog. A frozen gateway answers at once from its window instead.

@@ -46,7 +46,7 @@ type sealer struct {
 	runningPeers nodeSet
 	// votedBlocks holds the blocks of which a peer has sent its finality signature.
 	votedBlocks map[chain.BlockSummary]bool
-	// isNewChain is set on a first start, which waits for both peers.
+	// isNewChain is set on a first start, which waits for all peers.
 	isNewChain, isResigned bool
 }
 

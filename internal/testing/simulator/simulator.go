@@ -51,7 +51,7 @@ type Violation struct {
 func (v *Violation) Error() string { return fmt.Sprintf("[%s] at %s: %s", v.Check, v.At, v.Detail) }
 
 const (
-	// logFaultSealGap bounds the seal gap when only the log fails, and singleLossSealGap when one producer does too.
+	// logFaultSealGap bounds the seal gap when only the log fails, and singleLossSealGap when a minority of the producers does too.
 	logFaultSealGap   = 1050 * time.Millisecond
 	singleLossSealGap = 1300 * time.Millisecond
 	// recoveryTimeout bounds the time from the last fault to finality and preconfirmations at every node.
@@ -84,11 +84,13 @@ type Result struct {
 // Run runs the random faults and workload of seed.
 func Run(seed uint64, tracer Tracer) Result {
 	random := rand.New(rand.NewPCG(seed, 0x5eed))
-	if seed >= FirstRecoverySeed {
+	producerCount := GetProducerCount(seed)
+	if seed >= FirstRecoverySeed && producerCount == defaultProducerCount {
 		return runDisaster(random, tracer).buildResult(seed)
 	}
 	parameters := settings{
-		gatewayCount: drawElement(random, 2, 3, 3), turnLength: drawElement[uint64](random, 1, 1, 2, 4),
+		producerCount: producerCount,
+		gatewayCount:  drawElement(random, 2, 3, 3), turnLength: drawElement[uint64](random, 1, 1, 2, 4),
 		limits:          replica.Limits{WindowBytes: drawElement(random, 1, replica.DefaultLimits.WindowBytes), StepPaymentCount: drawElement(random, 1, 1, 100)},
 		linkDelay:       drawElement(random, 50*time.Microsecond, 250*time.Microsecond, 2*time.Millisecond),
 		fsyncDuration:   drawElement(random, 100*time.Microsecond, time.Millisecond, 4*time.Millisecond),
@@ -109,10 +111,10 @@ func Run(seed uint64, tracer Tracer) Result {
 		mix.lossCount, mix.producerFaultCount = 1, 0
 		parameters.maxSealGap, parameters.allowsVoids = singleLossSealGap, false
 	}
-	if seed >= FirstChangeSeed {
+	if seed >= FirstChangeSeed && seed < FirstFiveProducerSeed || seed >= FirstFiveProducerChangeSeed {
 		parameters.changeCount = 2 + random.IntN(5)
 	}
-	if seed >= FirstActivationSeed {
+	if seed >= FirstActivationSeed && seed < FirstFiveProducerSeed {
 		parameters.protocolVersion, parameters.activatesVersion = chain.MaxProtocolVersion-1, true
 	}
 	c := newCluster(random, parameters, tracer)
@@ -130,7 +132,7 @@ func Run(seed uint64, tracer Tracer) Result {
 	}
 	if c.violation == nil {
 		if seed%8 >= 5 {
-			c.requireQuorumOfTwo()
+			c.requireSmallestQuorum()
 		}
 		c.waitForFinalHeight(lastChangeHeight)
 		c.finish()
@@ -159,18 +161,24 @@ func (c *cluster) runFaults(mix faultMix) {
 	plan, window := faultPlan{cluster: c}, drawElement(c.random, time.Second, 3*time.Second, 5*time.Second)
 	if mix.strandsProducer {
 		c.runAfter(c.drawDuration(0, window), func() {
-			plan.inject(plan.countLosses(2, (*cluster).strandProducer)[0], c.drawDuration(2*time.Second, 4*time.Second))
+			plan.inject(plan.countLosses(c.getQuorumSize(), (*cluster).strandProducer)[0], c.drawDuration(2*time.Second, 4*time.Second))
 		})
 		window, mix.lossCount, mix.producerFaultCount = window+2*time.Second, mix.lossCount/2, mix.producerFaultCount/2
 	}
 	for range mix.logFaultCount {
 		plan.schedule(window, logFaults)
 	}
+	losses := plan.countLosses(1, producerLosses...)
+	others := plan.countLosses(c.getQuorumSize(), producerFaults...)
+	if c.getMaxFailureCount() > 1 {
+		losses = append(losses, plan.countLosses(2, doubleLosses...)...)
+		others = append(others, plan.countLosses(c.getQuorumSize(), quorumLosses...)...)
+	}
 	for range mix.lossCount {
-		plan.schedule(window, plan.countLosses(1, producerLosses...))
+		plan.schedule(window, losses)
 	}
 	for range mix.producerFaultCount {
-		plan.schedule(window, plan.countLosses(2, producerFaults...))
+		plan.schedule(window, others)
 	}
 	c.runFor(window + c.drawDuration(500*time.Millisecond, 3500*time.Millisecond))
 	if c.violation == nil {
@@ -178,25 +186,35 @@ func (c *cluster) runFaults(mix faultMix) {
 	}
 }
 
-// requireQuorumOfTwo stops one producer as the faults end, and demands that the other two finalize a block
-// which every node then shows. A lost disk needs both peers for its recovery, so its producer is the one to stop.
-// An operator confirms the disks of the other two, which may have rebooted.
-func (c *cluster) requireQuorumOfTwo() {
-	stopped, healedAt := c.drawNode(c.producers), c.now
+// requireSmallestQuorum stops getMaxFailureCount producers as the faults end, and demands that the others finalize a
+// block which every node then shows. A lost disk needs a quorum of peers for its recovery, so its producer is among
+// those that stop. An operator confirms the disks of the others, which may have rebooted.
+func (c *cluster) requireSmallestQuorum() {
+	healedAt := c.now
+	stopped := c.drawSubset(c.producers, c.getMaxFailureCount())
+	var lost nodeSet
 	for n := range c.iterate(c.producers) {
 		if n.disk.isLost || n.disk.decodeState().NeedsRecovery {
-			stopped = n
+			lost |= n.toSet()
 		}
 	}
-	start := stopped.stop()
+	stopped |= lost
+	for _, spared := range []nodeSet{stopped &^ lost, lost} {
+		for n := range c.iterate(spared) {
+			if stopped.count() > c.getMaxFailureCount() {
+				stopped &^= n.toSet()
+			}
+		}
+	}
+	start := c.applyToEach(stopped, (*node).stop)
 	c.require(CheckProgress, recoveryTimeout, func() string {
 		// A graceful stop may end the process that got an earlier confirmation.
-		for n := range c.iterate(c.producers &^ stopped.toSet()) {
+		for n := range c.iterate(c.producers &^ stopped) {
 			n.confirmDisk()
 		}
-		for n := range c.iterate((c.producers | c.gateways) &^ stopped.toSet()) {
+		for n := range c.iterate((c.producers | c.gateways) &^ stopped) {
 			if n.incarnation == nil || n.follower == nil || c.history.finalAt[n.follower.getFinalHeight()] < healedAt {
-				return fmt.Sprintf("%s has no new final block while only %s is down", n, stopped)
+				return fmt.Sprintf("%s has no new final block while only [%s] are down", n, c.formatSet(stopped))
 			}
 		}
 		return ""

@@ -56,7 +56,8 @@ func (m *Machine) isSoloDue(now monotime.Time) bool {
 		now-m.election.GetLeaderSeenTime() >= m.timeouts.TakeoverTimeout
 	// A slow load has left no time for the timeouts of an election.
 	isFirstSealLate := now-m.startup.startedAt >= m.timeouts.MaxFirstSealDelay &&
-		!m.peers.HasQuorum(func(p *tracker.Peer) bool { return p.Status != nil })
+		!m.peers.HasQuorum(func(p *tracker.Peer) bool { return p.Status != nil }) &&
+		m.election.FindSoloLeader(now) == nil
 	if !isTimedOut && !isSealLate && !isFirstSealLate {
 		return false
 	}
@@ -87,7 +88,7 @@ func (m *Machine) tryOpen(now monotime.Time) (action Action, isElected bool) {
 		isHeld := best == m.acceptor.Accepted() || !m.tree.Lacks(best)
 		return isHeld && m.finality.Final().Block <= m.tree.Final().Block
 	})
-	if !hasQuorum {
+	if !hasQuorum || m.isFetchingSoloTips(now) {
 		return Action{}, false
 	}
 	parent, best := m.selectOpenParent(now, promises)
@@ -107,6 +108,19 @@ func (m *Machine) tryOpen(now monotime.Time) (action Action, isElected bool) {
 		Kind: ActionOpen, Parent: parent, Epoch: proposal.Epoch, ContestedBlock: m.contestedBlock,
 		Voided: m.tree.GetPath(m.tree.FindCommonAncestor(parent, best).Sequence, best),
 	}, true
+}
+
+// isFetchingSoloTips reports whether a candidate still waits for the solo tip of a peer that has promised its proposal.
+// Several minorities may each have one, and the open would abandon those that the tree lacks. Of three members, the one
+// promiser's tip is fetched before the proposal.
+func (m *Machine) isFetchingSoloTips(now monotime.Time) bool {
+	proposal := m.election.Proposal()
+	if !m.members.ToleratesSeveralFailures() || proposal.IsHandover || now-proposal.At >= m.timeouts.CopyTimeout {
+		return false
+	}
+	return m.peers.HasAny(func(p *tracker.Peer) bool {
+		return m.peers.IsResponsiveVoter(now, p) && p.Status.Promise == proposal.Epoch && m.tree.Lacks(p.Status.Solo)
+	})
 }
 
 // selectOpenParent returns the parent of a quorum open, and the entry of the greatest accepted tip in promises.

@@ -4,7 +4,6 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/base/monotime"
 	"github.com/zamora-pay/zanzibar/internal/producer/gate"
 	"github.com/zamora-pay/zanzibar/internal/producer/rotation/election"
-	"github.com/zamora-pay/zanzibar/internal/producer/rotation/tracker"
 )
 
 // stepLeader is the step of a quorum leader.
@@ -14,7 +13,9 @@ func (m *Machine) stepLeader(now monotime.Time, evidence *LogEvidence) Action {
 	successor, reason := m.succession.SelectEarly(now, m.getLeaderTip(), m.isResigned, m.fitness.IsFit())
 	switch {
 	case successor != nil:
-		m.handOver(now, successor, reason)
+		m.handOver(now, successor.Index, reason)
+	case m.IsLive(now) && m.election.HasLockedOutFollower(now):
+		m.handOver(now, m.index, "a follower has promised a greater epoch")
 	case now-m.lease.GetAckTime() > m.peers.Detector.GetTimeout()+m.timeouts.StepDownGrace:
 		m.election.StepDownAfterSilence("no peer ack")
 	case !m.hasUncommittedSeal() || m.CanPipelineSeal(now):
@@ -98,12 +99,12 @@ func (m *Machine) handOverAtTurnEnd(now monotime.Time) {
 		return
 	}
 	if successor := m.succession.FindAtTurnEnd(now, m.getLeaderTip(), m.getNextTurnOwner()); successor != nil {
-		m.handOver(now, successor, "the turn ended")
+		m.handOver(now, successor.Index, "the turn ended")
 	}
 }
 
-func (m *Machine) handOver(now monotime.Time, successor *tracker.Peer, reason string) {
-	m.finality.RecordVote(m.election.HandOver(now, successor.Index, m.getKnownEpoch(), reason))
+func (m *Machine) handOver(now monotime.Time, successor uint8, reason string) {
+	m.finality.RecordVote(m.election.HandOver(now, successor, m.getKnownEpoch(), reason))
 }
 
 func (m *Machine) getLeaderTip() election.Tip {

@@ -124,3 +124,47 @@ func TestLostBlockDoesNotBecomeFinalInANewGeneration(t *testing.T) {
 		require.Nil(t, p.GetNewFinal(), name)
 	}
 }
+
+func TestLeaderUnlocksAFollowerWithAGreaterPromise(t *testing.T) {
+	c := newTestCluster(5, 1)
+	c.run(1500 * time.Millisecond)
+	leader, follower := c.producers[0], c.producers[3]
+	follower.acceptor.Promise(12)
+	c.run(10 * tickDuration)
+	require.True(t, leader.IsLive(c.now))
+	require.EqualValues(t, 15, follower.State().Accepted.Epoch)
+}
+
+func TestCandidateWaitsForTheSoloTipOfAPromiserUntilATimeout(t *testing.T) {
+	c := newTestCluster(5, 1)
+	c.run(1100 * time.Millisecond)
+	c.producers[0].Machine = nil
+	c.corruptStatus = func(status *wire.PeerStatus) {
+		if status.Promise == 6 {
+			status.Solo = chain.Position{Block: 2, Sequence: 9, Hash: [32]byte{9}}
+		}
+	}
+	candidate := c.producers[1]
+	c.run(candidate.timeouts.TakeoverTimeout + candidate.timeouts.CopyTimeout/2)
+	require.EqualValues(t, 6, candidate.State().Promised)
+	require.Equal(t, RoleFollower, candidate.Role())
+	c.run(candidate.timeouts.CopyTimeout)
+	require.Equal(t, RoleLeader, candidate.Role())
+}
+
+// Both have missed the time of their first seal, so neither waits for a takeover timeout.
+func TestMinorityThatStartsLateHasOneSoloLeader(t *testing.T) {
+	c := newTestCluster(5, 1)
+	c.run(1500 * time.Millisecond)
+	for _, p := range c.producers {
+		p.Machine = nil
+	}
+	minority := c.producers[:2]
+	for _, p := range minority {
+		p.start()
+		p.startup.startedAt -= time.Second
+	}
+	c.run(1500 * time.Millisecond)
+	require.ElementsMatch(t, []Role{RoleSolo, RoleFollower}, []Role{minority[0].Role(), minority[1].Role()})
+	require.Less(t, minority[0].Head().Sequence, uint64(10), "the two have taken turns to open solo epochs")
+}

@@ -40,13 +40,21 @@ func (m *Machine) HandleStatus(now monotime.Time, sender uint8, status *wire.Pee
 	}
 }
 
-// mergeDiskVersions drops the held votes of each peer of which status shows a newer disk. That disk has recovered, or
-// is about to, and with more than three members it may do so without asking this producer.
+// mergeDiskVersions drops the held votes and the recovery answer of each peer of which status shows a newer disk. That
+// disk has recovered, or is about to, and with more than three members it may do so without asking this producer.
 func (m *Machine) mergeDiskVersions(status *wire.PeerStatus) {
 	for _, p := range m.peers.List() {
-		if m.acceptor.RaiseDiskVersion(p.Index, status.DiskVersions[p.Index]) {
-			m.commits.Forget(p.Index)
-			m.barrier.Forget(p.Index)
+		version := status.DiskVersions[p.Index]
+		if !m.acceptor.RaiseDiskVersion(p.Index, version) {
+			continue
+		}
+		m.commits.Forget(p.Index)
+		m.barrier.Forget(p.Index)
+		// An answer of the earlier disk may also be in transit.
+		isAnswerOutdated := p.Status != nil && p.Status.DiskVersions[p.Index] < version
+		if isAnswerOutdated && !m.IsVoter() && m.members.ToleratesSeveralFailures() {
+			// The newer disk may have forgotten this producer's version, and voted beside an earlier disk of it.
+			m.peers.DiscardAnswer(p)
 		}
 	}
 }

@@ -97,7 +97,8 @@ func (m *Machine) stepRecovery(now monotime.Time) {
 			answers = append(answers, recovery.Answer{
 				Peer: p.Index, ArrivedAt: p.Link.GetLastArrival(),
 				Promised: max(p.Status.HighestEpoch, p.Status.SeenPromise), Accepted: p.Status.Accepted,
-				NeedsRecovery: p.Status.NeedsRecovery, StoredDiskVersion: p.Status.StoredDiskVersion,
+				NeedsRecovery: p.Status.NeedsRecovery, IsProven: p.HasDurableVote(),
+				StoredDiskVersion: p.Status.StoredDiskVersion,
 			})
 		}
 	}

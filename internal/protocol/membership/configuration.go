@@ -93,6 +93,10 @@ func (c Configuration) BlockingSize() int { return c.ToleratedFailureCount() + 1
 // ToleratedFailureCount returns f = N - Q, the number of members that may be down, or have a lost disk, at one time.
 func (c Configuration) ToleratedFailureCount() int { return c.Size() / 2 }
 
+// ToleratesSeveralFailures reports whether f exceeds 1. Only then can two members be in touch without a quorum, and
+// can a recovery end without the answer of every peer, or overlap with the loss of another disk.
+func (c Configuration) ToleratesSeveralFailures() bool { return c.ToleratedFailureCount() > 1 }
+
 // HasQuorum reports whether producers includes a quorum.
 func (c Configuration) HasQuorum(producers Set) bool {
 	return c.countMembers(producers) >= c.QuorumSize()

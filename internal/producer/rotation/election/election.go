@@ -1,6 +1,6 @@
 // Package election decides which producer tries to lead, and whom a producer promises to follow.
 //
-//  1. A producer that hears no live leader until its takeover time proposes its next epoch.
+//  1. A producer that hears no live leader until its takeover time proposes its next epoch, if the pre-vote passes.
 //  2. A voter promises the highest proposal, unless a live leader or another candidate stands in its way.
 //  3. With the promises of a quorum the candidate promises the epoch itself, and opens it once that is on disk.
 //
@@ -10,7 +10,6 @@ package election
 
 import (
 	"math"
-	"time"
 
 	"github.com/zamora-pay/zanzibar/internal/base/invariant"
 	"github.com/zamora-pay/zanzibar/internal/base/monotime"
@@ -153,9 +152,26 @@ func (e *Election) getNextEpoch(producer uint8, knownEpoch uint64) uint64 {
 // Propose asks for promises, for a new epoch if the current proposal can no longer get them.
 // knownEpoch is the greatest epoch of an entry that the producer holds or knows to be committed.
 func (e *Election) Propose(now monotime.Time, knownEpoch uint64) {
-	if e.proposal.Epoch == 0 || e.isProposalObsolete(now) {
+	if (e.proposal.Epoch == 0 || e.isProposalObsolete(now)) && e.passesPreVote(now) {
 		e.proposal = Proposal{Epoch: e.getNextEpoch(e.self, knownEpoch), At: now}
 	}
+}
+
+// passesPreVote reports whether a quorum in reach knows no leader. Otherwise the proposal would collect the promises of
+// a minority, which could then accept nothing in the running epoch. Of three members, one promise completes a quorum.
+func (e *Election) passesPreVote(now monotime.Time) bool {
+	return !e.members.ToleratesSeveralFailures() || e.peers.HasQuorum(func(p *tracker.Peer) bool {
+		return e.peers.IsResponsiveVoter(now, p) && p.Status.Leader == wire.NoProducer
+	})
+}
+
+// HasLockedOutFollower reports whether a voter follows this leader, but has promised a greater epoch that has not
+// begun. It accepts nothing until the leader hands over. Of three members, such a promise has completed a quorum.
+func (e *Election) HasLockedOutFollower(now monotime.Time) bool {
+	return e.members.ToleratesSeveralFailures() && e.peers.HasAny(func(p *tracker.Peer) bool {
+		isFollowing := e.peers.IsResponsiveVoter(now, p) && p.Status.Leader == e.self
+		return isFollowing && p.Status.Promised > e.acceptor.Promised()
+	})
 }
 
 // isProposalObsolete reports whether a voter in reach is past the proposal, or no quorum in reach can grant it.
@@ -167,13 +183,17 @@ func (e *Election) isProposalObsolete(now monotime.Time) bool {
 }
 
 // HandOver ends this leader's epoch, and promises and returns the next one of successor. It returns 0 if none is left.
-// knownEpoch is described at Propose.
+// successor may be this producer. knownEpoch is described at Propose.
 func (e *Election) HandOver(now monotime.Time, successor uint8, knownEpoch uint64, reason string) (promised uint64) {
 	e.StepDown(reason)
 	e.leaderSeenAt = now
 	e.handover = e.getNextEpoch(successor, knownEpoch)
-	if e.handover != 0 {
-		e.promise(now, e.handover)
+	if e.handover == 0 {
+		return 0
+	}
+	e.promise(now, e.handover)
+	if successor == e.self {
+		e.proposal = Proposal{Epoch: e.handover, At: now, IsHandover: true}
 	}
 	return e.handover
 }
@@ -296,41 +316,4 @@ func (e *Election) LeadSolo(takeover uint64, reason string) {
 	e.takeover = takeover
 	e.lastLeader = e.self
 	e.setRole(RoleSolo, reason)
-}
-
-// GetTakeoverTime returns when this producer stops waiting for another to lead. turnOwner owns the turn of the open
-// block, and isFit is this producer's fitness to lead.
-func (e *Election) GetTakeoverTime(now monotime.Time, turnOwner uint8, isFit bool) monotime.Time {
-	stagger := time.Duration(e.getTakeoverRank(now, turnOwner, isFit)) * e.timeouts.TakeoverStagger
-	return e.leaderSeenAt + e.peers.Detector.GetTimeout() + stagger
-}
-
-// getTakeoverRank returns the number of producers that have the right to replace the leader before this one.
-// The order starts at turnOwner. A fit producer precedes an unfit one, and the last leader comes last.
-func (e *Election) getTakeoverRank(now monotime.Time, turnOwner uint8, isFit bool) int {
-	if e.lastLeader == e.self {
-		return e.members.Size() - 1
-	}
-	rival := e.peers.Find(func(p *tracker.Peer) bool {
-		return p.Index != e.lastLeader && e.peers.IsResponsiveVoter(now, p) && !p.Status.Resigned
-	})
-	switch {
-	case rival != nil && isFit && rival.Status.Unfit:
-		return 0
-	case rival != nil && !isFit && !rival.Status.Unfit:
-		return 1
-	}
-	rank := 0
-	for producer := range e.members.Members().AllFrom(turnOwner) {
-		if producer == e.self {
-			break
-		}
-		// A peer that sends but does not receive can collect no promise.
-		p := e.peers.Get(producer)
-		isSendOnly := e.peers.IsReachable(now, p) && !p.Status.HearsReceiver
-		if producer != e.lastLeader && !isSendOnly {
-			rank++
-		}
-	}
-	return rank
 }

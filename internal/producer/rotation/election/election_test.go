@@ -62,6 +62,8 @@ func (e testElection) collectPromises(heldSequence uint64) (Promises, bool) {
 
 func TestCandidatePromisesItsEpochOnlyAfterAQuorumAndOpensOnlyAfterItsWrite(t *testing.T) {
 	e := newTestElection(5)
+	e.Answer(1, nil)
+	e.Answer(4, nil)
 	e.Propose(e.Now, 7)
 	require.EqualValues(t, 10, e.Proposal().Epoch)
 	e.receivePromise(1, 8)
@@ -105,6 +107,8 @@ func TestPromiseOfAReplacedDiskDoesNotCount(t *testing.T) {
 
 func TestOpenWithoutAQuorumPanics(t *testing.T) {
 	e := newTestElection(5)
+	e.Answer(1, nil)
+	e.Answer(2, nil)
 	e.Propose(e.Now, 0)
 	e.LeaveEpochsBelow(e.Now, e.Proposal().Epoch)
 	e.write()
@@ -161,19 +165,64 @@ func TestGreatestEpochDoesNotWrapAround(t *testing.T) {
 	require.Zero(t, e.HandOver(e.Now, 1, 0, "test"))
 }
 
-func TestTakeoverOrder(t *testing.T) {
+func TestPreVoteNeedsAQuorumWithoutALeader(t *testing.T) {
 	e := newTestElection(5)
+	e.Answer(1, nil)
+	e.Propose(e.Now, 0)
+	require.Zero(t, e.Proposal().Epoch, "two producers are a minority")
+	e.Answer(2, func(status *wire.PeerStatus) { status.Leader = 3 })
+	e.Answer(4, func(status *wire.PeerStatus) { status.Voter = false })
+	e.Propose(e.Now, 0)
+	require.Zero(t, e.Proposal().Epoch, "producer 2 hears a leader, and producer 4 cannot vote")
+	e.Answer(2, nil)
+	e.Propose(e.Now, 0)
+	require.EqualValues(t, 5, e.Proposal().Epoch)
+}
+
+func TestLeaderHandsOverToItselfAboveAFollowersPromise(t *testing.T) {
+	e := newTestElection(5)
+	e.Answer(1, func(status *wire.PeerStatus) { status.Promised = 12 })
+	require.False(t, e.HasLockedOutFollower(e.Now), "producer 1 may be electing another leader")
+	e.Answer(1, func(status *wire.PeerStatus) {
+		status.Promised = 12
+		status.Leader = 0
+	})
+	require.True(t, e.HasLockedOutFollower(e.Now))
+	require.EqualValues(t, 15, e.HandOver(e.Now, 0, 0, "test"))
+	require.Equal(t, Proposal{Epoch: 15, At: e.Now, IsHandover: true}, e.Proposal())
+	require.False(t, e.HasLockedOutFollower(e.Now))
+}
+
+func TestTakeoverOrderOfThree(t *testing.T) {
+	e := newTestElection(3)
 	require.Equal(t, 0, e.getTakeoverRank(e.Now, 0, true))
-	require.Equal(t, 3, e.getTakeoverRank(e.Now, 2, true))
-	e.receiveLeader(2)
+	require.Equal(t, 2, e.getTakeoverRank(e.Now, 1, true))
+	e.receiveLeader(1)
 	require.True(t, e.FollowLiveLeader(e.Now))
-	require.Equal(t, 2, e.getTakeoverRank(e.Now, 2, true), "the last leader is skipped")
-	e.Answer(3, func(status *wire.PeerStatus) { status.HearsReceiver = false })
-	require.Equal(t, 1, e.getTakeoverRank(e.Now, 2, true), "a peer that does not receive is skipped")
-	e.Answer(4, func(status *wire.PeerStatus) { status.Unfit = true })
-	require.Equal(t, 0, e.getTakeoverRank(e.Now, 2, true), "a fit producer precedes an unfit one")
+	require.Equal(t, 1, e.getTakeoverRank(e.Now, 1, true), "the last leader is skipped")
+	e.Answer(2, func(status *wire.PeerStatus) { status.HearsReceiver = false })
+	require.Equal(t, 0, e.getTakeoverRank(e.Now, 1, true), "a peer that does not receive is skipped")
+	e.Answer(2, func(status *wire.PeerStatus) { status.Unfit = true })
+	require.Equal(t, 0, e.getTakeoverRank(e.Now, 1, true), "a fit producer precedes an unfit one")
 	e.LeadSolo(1, "test")
-	require.Equal(t, 4, e.getTakeoverRank(e.Now, 0, true), "the last leader comes last")
+	require.Equal(t, 2, e.getTakeoverRank(e.Now, 0, true), "the last leader comes last")
+}
+
+func TestTakeoverOrderOfFive(t *testing.T) {
+	e := newTestElection(5)
+	e.receiveLeader(1)
+	require.True(t, e.FollowLiveLeader(e.Now))
+	e.Answer(3, nil)
+	e.Answer(4, nil)
+	require.Equal(t, 0, e.getTakeoverRank(e.Now, 0, true))
+	require.Equal(t, 2, e.getTakeoverRank(e.Now, 1, true), "the last leader, and 2, which is down, are skipped")
+	e.Answer(2, func(status *wire.PeerStatus) { status.HearsReceiver = false })
+	require.Equal(t, 2, e.getTakeoverRank(e.Now, 1, true), "a peer that does not receive is skipped")
+	e.Answer(4, func(status *wire.PeerStatus) { status.Unfit = true })
+	require.Equal(t, 1, e.getTakeoverRank(e.Now, 1, true), "a fit producer precedes only the unfit rival")
+	require.Equal(t, 1, e.getTakeoverRank(e.Now, 0, false), "an unfit producer follows the fit rival")
+	e.LeadSolo(1, "test")
+	require.Equal(t, 3, e.getTakeoverRank(e.Now, 0, true), "the last leader comes last")
 }
 
 func TestSuccession(t *testing.T) {

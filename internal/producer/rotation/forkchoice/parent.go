@@ -3,6 +3,7 @@ package forkchoice
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/state/entrytree"
@@ -16,18 +17,24 @@ import (
 //     mark that covers every batch of best that it lacks;
 //  3. best.
 func SelectParent(tree *entrytree.Tree, best *chain.Entry, soloTips []*chain.Entry) *chain.Entry {
-	parent, parentShared := best, uint64(0)
+	var candidates []*chain.Entry
+	var maxShared uint64
 	for _, tip := range soloTips {
 		// A tip under rule 1 shares all of best, so comparing the shared lengths also orders the rules.
 		fork := tree.FindCommonAncestor(tip, best)
-		if fork != best && !isRuleTwoTip(tree, tip, best, fork) {
+		if fork.Sequence < maxShared || (fork != best && !isRuleTwoTip(tree, tip, best, fork)) {
 			continue
 		}
-		if parent == best || cmp.Or(cmp.Compare(fork.Sequence, parentShared), compareSoloTips(tree, tip, parent)) > 0 {
-			parent, parentShared = tip, fork.Sequence
+		if fork.Sequence > maxShared {
+			candidates = candidates[:0]
+			maxShared = fork.Sequence
 		}
+		candidates = append(candidates, tip)
 	}
-	return parent
+	if len(candidates) == 0 {
+		return best
+	}
+	return selectSoloTip(tree, candidates)
 }
 
 func isRuleTwoTip(tree *entrytree.Tree, tip, best, fork *chain.Entry) bool {
@@ -46,19 +53,25 @@ func isRuleTwoTip(tree *entrytree.Tree, tip, best, fork *chain.Entry) bool {
 	return true
 }
 
-// compareSoloTips returns a positive value if first is the better tip. Two producers that seal side
-// by side take turns to be one block ahead, so a lead of one block does not count: otherwise each
-// could yield to the other.
-func compareSoloTips(tree *entrytree.Tree, first, second *chain.Entry) int {
-	fork := tree.FindCommonAncestor(first, second)
-	firstHeight, secondHeight := tree.GetLastSeal(first).Block, tree.GetLastSeal(second).Block
-	switch {
-	case fork == first || fork == second:
-		return cmp.Compare(first.Sequence, second.Sequence)
-	case max(firstHeight, secondHeight)-min(firstHeight, secondHeight) > 1,
-		min(firstHeight, secondHeight) == tree.GetLastSeal(fork).Block && firstHeight != secondHeight:
-		return cmp.Compare(firstHeight, secondHeight)
-	default:
-		return cmp.Or(cmp.Compare(second.Producer, first.Producer), cmp.Compare(first.Sequence, second.Sequence))
+// selectSoloTip returns the tip of the lowest producer among those that are behind no other. The two criteria cannot be
+// one comparison, which would be cyclic for the heights h, h + 1 and h + 2, so that the order of tips would decide.
+func selectSoloTip(tree *entrytree.Tree, tips []*chain.Entry) *chain.Entry {
+	leading := slices.DeleteFunc(slices.Clone(tips), func(tip *chain.Entry) bool {
+		return slices.ContainsFunc(tips, func(other *chain.Entry) bool { return isBehind(tree, tip, other) })
+	})
+	return slices.MinFunc(leading, func(first, second *chain.Entry) int {
+		return cmp.Or(cmp.Compare(first.Producer, second.Producer), cmp.Compare(second.Sequence, first.Sequence))
+	})
+}
+
+// isBehind reports whether other extends tip, or has clearly more seals. Two producers that seal side by side take
+// turns to be one block ahead, so a lead of one block does not count: otherwise each could yield to the other.
+func isBehind(tree *entrytree.Tree, tip, other *chain.Entry) bool {
+	fork := tree.FindCommonAncestor(tip, other)
+	if fork == tip || fork == other {
+		return tip.Sequence < other.Sequence
 	}
+	height, otherHeight := tree.GetLastSeal(tip).Block, tree.GetLastSeal(other).Block
+	hasOwnSeal := height > tree.GetLastSeal(fork).Block
+	return otherHeight > height+1 || (otherHeight > height && !hasOwnSeal)
 }

@@ -54,6 +54,8 @@ func TestSelectParent(t *testing.T) {
 		{"a lead of two blocks wins", "ob", []branch{{2, "Os"}, {2, "Osss"}}, 1},
 		{"a lead of one block does not", "ob", []branch{{2, "Oss"}, {2, "Osss"}}, 0},
 		{"a first seal beats none", "ob", []branch{{2, "Ob"}, {2, "Os"}}, 1},
+		{"heights h to h + 2", "ob", []branch{{2, "Oss"}, {2, "Osss"}, {2, "Ossss"}}, 1},
+		{"a tip without a seal beside two with one", "ob", []branch{{2, "Ob"}, {2, "Os"}, {2, "Oss"}}, 1},
 	} {
 		tree := entrytree.NewRooted(chain.NewDefaultGenesis().BuildSeal())
 		quorumTip := extendChain(tree, tree.Final(), 0, test.quorum)
@@ -65,11 +67,17 @@ func TestSelectParent(t *testing.T) {
 		if test.expected != best {
 			expected = tips[test.expected]
 		}
-		for range 2 {
+		// The rotations of the list and of its reverse are all orders of up to three tips.
+		for round := range 2 * max(1, len(tips)) {
 			if parent := SelectParent(tree, quorumTip, tips); parent != expected {
 				t.Errorf("%s: the parent is %s, expected %s", test.name, parent.Position(), expected.Position())
 			}
-			slices.Reverse(tips)
+			if len(tips) > 0 {
+				tips = append(tips[1:], tips[0])
+			}
+			if round == len(tips)-1 {
+				slices.Reverse(tips)
+			}
 		}
 	}
 }

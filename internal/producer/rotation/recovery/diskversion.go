@@ -1,17 +1,18 @@
 package recovery
 
 import (
+	"slices"
+
 	"github.com/zamora-pay/zanzibar/internal/base/monotime"
-	"github.com/zamora-pay/zanzibar/internal/protocol/membership"
 )
 
 // diskVersion is the progress of a recovery toward a version for its disk.
 //
-// A vote note cannot show that another machine has voted for the same producer since. That machine had no note, so all
-// peers answered its recovery. The disk version turns those answers into evidence that any peer can give alone:
+// A vote note cannot show that another machine has voted for the same producer since. That machine had no note, so a
+// quorum of peers answered its recovery. The disk version turns those answers into evidence that each can give alone:
 //
 //  1. A recovery whose disk is not known to be current takes a version above every one that the peers know.
-//  2. It ends only after all peers have stored that version.
+//  2. It ends only on the answers of peers that have stored that version.
 //  3. A producer that is shown a version above its own has been replaced. It stops voting, and recovers as an old disk.
 type diskVersion struct {
 	// isTaken is set once this recovery has raised the version, at takenAt.
@@ -44,7 +45,7 @@ func (r *Recovery) ObserveOwnVersion(version uint64) (hasStoppedVoting bool) {
 	return true
 }
 
-// needsNewVersion takes the greatest epoch in the answers of all peers.
+// needsNewVersion takes the greatest epoch in the answers.
 func (r *Recovery) needsNewVersion(promised uint64) bool {
 	current := r.options.Acceptor.Current()
 	isKnownCurrent := r.isDiskCurrent && !r.hasLostVote
@@ -65,14 +66,16 @@ func (r *Recovery) takeNewVersion(now monotime.Time, promised uint64) {
 	r.version.takenAt = now
 }
 
+// selectAnswersWithOwnVersion returns the answers that were given after the peer stored the version of this disk.
+// Each later vote of such a peer carries that version, so no collector counts it with a vote of an earlier disk.
+func (r *Recovery) selectAnswersWithOwnVersion(answers []Answer) []Answer {
+	return slices.DeleteFunc(slices.Clone(answers), func(answer Answer) bool {
+		return answer.StoredDiskVersion != r.getOwnVersion()
+	})
+}
+
 func (r *Recovery) isVersionStoredByAll(answers []Answer) bool {
-	holders := membership.NewSet(r.options.Index)
-	for _, answer := range answers {
-		if answer.StoredDiskVersion == r.getOwnVersion() {
-			holders = holders.With(answer.Peer)
-		}
-	}
-	return r.options.Members.HasAll(holders)
+	return len(r.selectAnswersWithOwnVersion(answers)) == r.options.Members.Size()-1
 }
 
 // isVersionOverdue reports whether a peer has not stored the new version in time. It then counts as silent,

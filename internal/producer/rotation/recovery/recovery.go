@@ -4,7 +4,8 @@
 // from this producer. One peer, or the log, can expose a rollback, but never rule one out. The steps:
 //
 //  1. The producer collects answers, which are statuses that echo the token of this start.
-//  2. With enough answers, a disk that is not known to be current takes a new version, which all peers must store.
+//  2. With enough answers, a disk that is not known to be current takes a new version. From then on only the
+//     answers of peers that have stored it count, and those must be enough again.
 //  3. The producer copies the greatest accepted tip in the answers, and adopts it with their greatest promise.
 package recovery
 
@@ -50,6 +51,9 @@ type Answer struct {
 	Promised      uint64
 	Accepted      chain.Position
 	NeedsRecovery bool
+	// IsProven is set if the peer's own recovery has ended, and its result is on disk. A disk without the recovery flag
+	// may still be old.
+	IsProven bool
 	// StoredDiskVersion is the version of this producer on the peer's disk.
 	StoredDiskVersion uint64
 }
@@ -100,9 +104,9 @@ func (r *Recovery) recordLostVote() {
 type tally struct {
 	// greatest holds the greatest promise and tip.
 	greatest acceptor.Votes
-	// answered includes this producer. flagged holds the peers in it whose disk has the recovery flag.
-	answered, flagged membership.Set
-	oldestArrival     monotime.Time
+	// answered includes this producer. flagged and proven hold the peers in it with NeedsRecovery and with IsProven.
+	answered, flagged, proven membership.Set
+	oldestArrival             monotime.Time
 }
 
 func (r *Recovery) tallyAnswers(now monotime.Time, answers []Answer) tally {
@@ -116,6 +120,8 @@ func (r *Recovery) tallyAnswers(now monotime.Time, answers []Answer) tally {
 		t.answered = t.answered.With(answer.Peer)
 		if answer.NeedsRecovery {
 			t.flagged = t.flagged.With(answer.Peer)
+		} else if answer.IsProven {
+			t.proven = t.proven.With(answer.Peer)
 		}
 		t.greatest.Accepted = chain.MaxPosition(t.greatest.Accepted, answer.Accepted)
 		t.oldestArrival = min(t.oldestArrival, answer.ArrivedAt)
@@ -135,9 +141,10 @@ func (r *Recovery) Step(now monotime.Time, answers []Answer, isListening bool) (
 	r.isAnswerOverdue = isPeerSilent || r.isVersionOverdue(now, answers)
 
 	isReady := r.hasEnoughAnswers(&t, isListening) && r.options.Tree.Final().Block >= r.options.RequiredFinalBlock
-	if isReady && hasAllAnswers && r.needsNewVersion(t.greatest.Promised) {
+	if isReady && r.needsNewVersion(t.greatest.Promised) {
 		r.takeNewVersion(now, t.greatest.Promised)
-		isReady = r.isVersionStoredByAll(answers)
+		fenced := r.tallyAnswers(now, r.selectAnswersWithOwnVersion(answers))
+		isReady = r.hasEnoughAnswers(&fenced, isListening)
 	}
 	if !isReady {
 		r.target = nil
@@ -152,16 +159,19 @@ func (r *Recovery) hasEnoughAnswers(t *tally, isListening bool) bool {
 	members := r.options.Members
 	hasAllAnswers := members.HasAll(t.answered)
 	// Every quorum has a peer whose disk is intact, even if this one is not.
-	isCoveredByPeers := hasAllAnswers && members.ToleratesFailureOf(t.flagged.With(r.options.Index))
+	isCoveredByAll := hasAllAnswers && members.ToleratesFailureOf(t.flagged.With(r.options.Index))
+	// Every quorum has one of these peers, whose disks are known to be current.
+	isCoveredByProven := members.IntersectsEveryQuorum(t.proven)
 
 	// Nobody who could be heard has shown that this disk is old.
 	isUnchallenged := !r.options.Acceptor.Current().NeedsRecovery && !r.hasLostVote && !isListening
-	// Every peer had the chance to show that. This lets a survivor vote beside too many flagged disks.
-	isUnchallengedByAll := isUnchallenged && hasAllAnswers
+	// Every peer had the chance to show that. One of three producers also votes as the survivor of two flagged disks.
+	isVerifiable := r.isDiskCurrent || members.ToleratesFailureOf(t.flagged) || !members.ToleratesSeveralFailures()
+	isUnchallengedByAll := isUnchallenged && hasAllAnswers && isVerifiable
 	// The disk is known to be current. The answers of a quorum would show that another machine has replaced this one.
 	isCurrentAndNotReplaced := isUnchallenged && r.isDiskCurrent && r.isAnswerOverdue && members.HasQuorum(t.answered)
 
-	return isCoveredByPeers || isUnchallengedByAll || isCurrentAndNotReplaced
+	return isCoveredByAll || isCoveredByProven || isUnchallengedByAll || isCurrentAndNotReplaced
 }
 
 func (r *Recovery) updateTarget(now monotime.Time, greatest acceptor.Votes) {

@@ -40,14 +40,14 @@ func newRecovery(memberCount int, state acceptor.State, note *VoteNote) *Recover
 	})
 }
 
-// listAnswers takes one letter per peer: u for an unflagged answer, f for a flagged one, - for silence.
+// listAnswers takes one letter per peer: p for a proven disk, u for an unflagged one, f for a flagged one, - for silence.
 // Each answering peer has stored the version that r has now.
 func listAnswers(r *Recovery, now monotime.Time, letters string) (answers []Answer) {
 	for offset, letter := range letters {
 		if letter != '-' {
 			answers = append(answers, Answer{
 				Peer: uint8(offset + 1), ArrivedAt: now, Promised: 4, NeedsRecovery: letter == 'f',
-				StoredDiskVersion: r.getOwnVersion(),
+				IsProven: letter == 'p', StoredDiskVersion: r.getOwnVersion(),
 			})
 		}
 	}
@@ -76,7 +76,15 @@ func TestAnswersThatEndARecovery(t *testing.T) {
 		{"two wiped disks of three", wipedState, nil, "uf", false},
 		{"two wiped disks of five", wipedState, nil, "uufu", true},
 		{"three wiped disks of five", wipedState, nil, "ufuf", false},
-		{"a wiped disk with three answers of four", wipedState, nil, "uuu-", false},
+		{"a wiped disk with three unproven answers of four", wipedState, nil, "uuu-", false},
+		{"a wiped disk with three proven answers of four", wipedState, nil, "pp-p", true},
+		{"a wiped disk with two proven answers of four", wipedState, nil, "pp--", false},
+		{"a wiped disk with two proven answers and an unproven one", wipedState, nil, "ppu-", false},
+		{"a wiped disk with one proven answer of two", wipedState, nil, "p-", false},
+		{"a rebooted disk with three proven answers of four", intactState, nil, "-ppp", true},
+		{"a rebooted disk with two proven answers of four", intactState, nil, "--pp", false},
+		{"a rebooted disk beside two wiped disks of five", intactState, nil, "ffuu", true},
+		{"a rebooted disk beside three wiped disks of five", intactState, nil, "fffp", false},
 		{"a rebooted disk with all answers", intactState, nil, "uu", true},
 		{"a rebooted disk with one answer", intactState, nil, "u-", false},
 		{"a survivor beside two wiped disks", intactState, nil, "ff", true},
@@ -128,6 +136,22 @@ func TestNewVersionIsTakenOnlyWithEnoughAnswersAndMustBeStoredByAll(t *testing.T
 	_, isDone := r.Step(overdue, answers, false)
 	require.False(t, isDone)
 	require.True(t, runRecovery(r, overdue, "uu"))
+}
+
+func TestOnlyProvenPeersThatStoredTheNewVersionCount(t *testing.T) {
+	r := newRecovery(5, acceptor.State{NeedsRecovery: true}, nil)
+	r.ObserveOwnVersion(20)
+	answers := listAnswers(r, overdue, "pppu")
+	r.Step(overdue, answers[:3], false)
+	require.EqualValues(t, 21, r.getOwnVersion())
+	for _, index := range []int{0, 1, 3} {
+		answers[index].StoredDiskVersion = 21
+	}
+	_, isDone := r.Step(overdue, answers, false)
+	require.False(t, isDone, "one of the three peers with the version is not proven")
+	answers[2].StoredDiskVersion = 21
+	_, isDone = r.Step(overdue, answers[:3], false)
+	require.True(t, isDone)
 }
 
 // All peers may be freshly restored, and report no epoch.

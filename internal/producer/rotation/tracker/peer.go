@@ -41,6 +41,12 @@ func (p *Peer) HasAnswered() bool { return p.Status != nil && p.Status.EchoToken
 // IsVoter reports whether the peer has answered as a voter.
 func (p *Peer) IsVoter() bool { return p.HasAnswered() && p.Status.Voter }
 
+// HasDurableVote reports whether the peer is a voter that has voted in this incarnation. Status.Voter alone does not
+// show that the result of its recovery is on its disk, and so in Status.Accepted.
+func (p *Peer) HasDurableVote() bool {
+	return p.IsVoter() && (p.Status.Promise != 0 || !p.Status.Ack.IsZero())
+}
+
 // HasValidVotes reports whether the votes in the peer's status count toward a quorum. They do not if they come from a
 // disk that has been replaced since. knownDiskVersion is the greatest version of the peer that anybody has shown.
 func (p *Peer) HasValidVotes(knownDiskVersion uint64) bool {

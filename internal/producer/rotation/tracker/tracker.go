@@ -139,6 +139,9 @@ func (t *Tracker) resetPeer(now monotime.Time, p *Peer, status *wire.PeerStatus)
 	p.provenClock = 0
 }
 
+// DiscardAnswer replaces the token of p, whose status then counts as no answer until it echoes the new one.
+func (t *Tracker) DiscardAnswer(p *Peer) { p.token = t.random.Uint64() }
+
 // measureStatus updates the link with a status that is newer than that of p, and reports whether it is recent.
 func (t *Tracker) measureStatus(now monotime.Time, p *Peer, status *wire.PeerStatus) bool {
 	peerClock := monotime.Time(status.Clock)

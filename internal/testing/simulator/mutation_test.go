@@ -134,6 +134,18 @@ var mutations = []mutation{
 		test:    "TestUnwitnessedRollbackDoesNotVote/rolled_back_and_rebooted", check: CheckRecovery,
 	},
 	{
+		name:    "two of five disks commit an entry",
+		patches: []patch{{"protocol/membership/configuration.go", "c.QuorumSize()-1, getPosition", "1, getPosition"}},
+		test:    "TestRandomSeedsOfFiveProducers", check: CheckFinality,
+	},
+	{
+		name: "two answers of four end a recovery",
+		patches: []patch{
+			{"producer/rotation/recovery/recovery.go", "members.IntersectsEveryQuorum(t.proven)", "t.proven.Len() >= 2"},
+		},
+		test: "TestRandomSeedsOfFiveProducers", check: CheckRecovery,
+	},
+	{
 		name:    "a solo seal has no void mark",
 		patches: []patch{{"producer/sequencer/block.go", "FindVoidIndex(entries, header.Solo)", "FindVoidIndex(entries[:0], false)"}},
 		test:    "TestVoidNoticesOutliveTheirLeader", check: CheckPosition,

@@ -31,3 +31,8 @@ If it dies, the run ends with that error and judges nothing. No limit of the che
 
 In `test/bench`, a generator that is stopped for 2 s must pass promise 1, which it failed before. Producers that are stopped for 2 s without a recorded fault must fail it.
 The times of answers to payments and reads are still the generator's own, as latency in open loop requires.
+
+## After the fix
+
+The same load, three alternating runs each, on a host that made the vCPUs wait for up to 665 s in a round. 4820c81 reported worst gaps of 1.068, 1.091 and 1.052 s, at a scheduling lag of 2.3 to 2.7 s.
+872b478 reported 1.339, 1.094 and 1.060 s, so its stall stayed below the limit this time.

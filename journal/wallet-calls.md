@@ -29,3 +29,14 @@ Against a server that replays recorded responses, with the generator on 2 cores 
 which saturated the 2 cores. Validating and searching JSON took 15%. 50,000/s was not run, and by these figures needs 4 cores. A token takes 71 µs to issue, and has 330 bytes.
 
 At 300 payments/s the check passed in the scenarios `leader-kill`, `leader-cut`, `leader-pause`, `two-producers-lost`, `frozen-tail`, `log-outage`, `restart-all` and `survivor-voids` (136 voided).
+
+## The first measurement
+
+4820c81 on one machine of 32 vCPUs (AMD EPYC), a private default devnet, 15 s from a cold start, three runs. The host withheld much CPU time in the first two. No check failed.
+
+| Offered/s | Confirmed/s | p50, ms | p99, ms | Gateways, cores | Generator, cores |
+| --- | --- | --- | --- | --- | --- |
+| 20,000 | all | 19, 26, 16 | 71, 62, 27 | 11.3, 11.2, 10.9 | 5.1, 4.8, 5.3 |
+| 50,000 | 33,309, 36,167, 43,476 | 2,140, 1,535, 175 | miss, 11,444, 7,201 | 13.6, 14.6, 15.3 | 5.4, 5.8, 6.1 |
+
+The target of 50,000/s is not met. The estimate of 4 cores for the generator was wrong: it takes 5 at 20,000/s. At 50,000/s nearly all of the latency was the generator's scheduling lag. Whether the generator or the gateways held it back is not known; neither was profiled.

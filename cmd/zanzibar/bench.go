@@ -78,8 +78,13 @@ func newBenchCommand() *cobra.Command {
 	options.outputs.registerFlags(flags)
 	flags.BoolVar(&options.isQuiet, "quiet", false, "print no progress")
 	options.workload.RegisterFlags(flags)
-	flags.StringVar(&options.startAt, "start-at", "", "start of the load, in Unix seconds or RFC 3339, the same for all --shards")
-	flags.StringVar(&options.fundingKeyPath, "funding-key-file", "", "hex private key that first funds the senders, whose keys are then derived from it")
+	flags.StringVar(
+		&options.startAt, "start-at", "", "start of the load, in Unix seconds or RFC 3339, the same for all --shards",
+	)
+	flags.StringVar(
+		&options.fundingKeyPath, "funding-key-file", "",
+		"hex private key that first funds the senders, whose keys are then derived from it",
+	)
 	for _, pair := range [][2]string{{"scenario", "ramp"}, {"scenario", "gateway"}, {"scenario", "producer"}, {"scenario", "duration"}, {"ramp", "start-at"}} {
 		command.MarkFlagsMutuallyExclusive(pair[:]...)
 	}

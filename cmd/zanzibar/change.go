@@ -168,7 +168,10 @@ var integerFlags = []struct {
 }{
 	{"base-fee", chain.SettingBaseFee, "new price of one unit of gas, in the chain's smallest `units`"},
 	{"block-gas-limit", chain.SettingBlockGasLimit, "new limit of the `gas` of a block; a plain transfer uses 21000"},
-	{"block-byte-limit", chain.SettingBlockByteLimit, "new limit of the `bytes` of a block; a plain transfer has about 140"},
+	{
+		"block-byte-limit", chain.SettingBlockByteLimit,
+		"new limit of the `bytes` of a block; a plain transfer has about 140",
+	},
 	{"protocol-version", chain.SettingProtocolVersion, "protocol `version` to activate; nodes cannot go back afterwards"},
 }
 
@@ -291,7 +294,10 @@ func (f *changeFlags) newApproveCommand() *cobra.Command {
 			if err := changefile.Write(arguments[0], proposal.ListChanges()); err != nil {
 				return err
 			}
-			fmt.Fprintf(command.OutOrStdout(), "%s approves: %s.\n%s has %d of %d approvals.\n", node, proposal.Change, arguments[0], len(proposal.Change.Approvals), quorumSize)
+			fmt.Fprintf(
+				command.OutOrStdout(), "%s approves: %s.\n%s has %d of %d approvals.\n", node, proposal.Change, arguments[0],
+				len(proposal.Change.Approvals), quorumSize,
+			)
 			return nil
 		}),
 	})

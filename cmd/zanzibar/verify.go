@@ -70,10 +70,20 @@ func newVerifyCommand() *cobra.Command {
 	}
 	flags.target.addFlags(command)
 	command.Flags().StringVar(&flags.genesisPath, "genesis", "", "genesis `file` (default: the one in --dir)")
-	command.Flags().StringVar(&flags.changesPath, "changes", "", "`file` from \"zanzibar change list --json\", in addition to changes.json beside the genesis")
-	command.Flags().BoolVar(&flags.needsOutcome, "outcome", false, "also ask a node whether the position in FILE was honored or voided")
-	command.Flags().StringVar(&flags.accountsPath, "accounts", "", "`file` of opening balances, for an audit (default: that of producer-0 in --dir)")
-	command.Flags().Uint64Var(&flags.lastBlock, "to-block", 0, "`number` of the last block to audit (default: the newest final block)")
+	command.Flags().StringVar(
+		&flags.changesPath, "changes", "",
+		"`file` from \"zanzibar change list --json\", in addition to changes.json beside the genesis",
+	)
+	command.Flags().BoolVar(
+		&flags.needsOutcome, "outcome", false, "also ask a node whether the position in FILE was honored or voided",
+	)
+	command.Flags().StringVar(
+		&flags.accountsPath, "accounts", "",
+		"`file` of opening balances, for an audit (default: that of producer-0 in --dir)",
+	)
+	command.Flags().Uint64Var(
+		&flags.lastBlock, "to-block", 0, "`number` of the last block to audit (default: the newest final block)",
+	)
 	command.Flags().DurationVar(&flags.timeout, "timeout", 30*time.Second, "time limit of each question to the cluster")
 	return command
 }

@@ -25,11 +25,17 @@ const maxPrintedPayouts = 20
 
 var (
 	gatewayURLs = flag.String("url", "http://127.0.0.1:8545", "comma-separated gateway URLs")
-	inputPath   = flag.String("file", "examples/payroll/salaries.csv", "CSV file with the columns address, amount and optionally memo")
+	inputPath   = flag.String(
+		"file", "examples/payroll/salaries.csv", "CSV file with the columns address, amount and optionally memo",
+	)
 	tokenPath   = flag.String("token-file", "", "file with a token for a private chain (default: $ZANZIBAR_TOKEN)")
-	journalPath = flag.String("journal", "", "journal of this payroll; a new one pays everyone again (default: FILE.CHAIN.journal)")
-	chainID     = flag.Uint64("chain-id", 0, "chainId of the genesis file, which PAYROLL_KEY signs for (default: the devnet's)")
-	timeout     = flag.Duration("timeout", 10*time.Minute, "time limit of the run")
+	journalPath = flag.String(
+		"journal", "", "journal of this payroll; a new one pays everyone again (default: FILE.CHAIN.journal)",
+	)
+	chainID = flag.Uint64(
+		"chain-id", 0, "chainId of the genesis file, which PAYROLL_KEY signs for (default: the devnet's)",
+	)
+	timeout = flag.Duration("timeout", 10*time.Minute, "time limit of the run")
 )
 
 func main() {

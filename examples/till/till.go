@@ -126,7 +126,9 @@ func (t *till) handleSale(ctx context.Context, reported sale) (isDone bool, err 
 	if !isRecorded(releasedPath) {
 		line := fmt.Sprintf("%s: %s of %s is verified; release the goods", proven.Status, proven.Hash, proven.Value)
 		if proven.Value.Cmp(t.price) < 0 {
-			line = fmt.Sprintf("underpaid: %s of %s is below the price of %s; keep the goods", proven.Hash, proven.Value, t.price)
+			line = fmt.Sprintf(
+				"underpaid: %s of %s is below the price of %s; keep the goods", proven.Hash, proven.Value, t.price,
+			)
 		}
 		if err := t.reportOnce(releasedPath, line, proven, "released"); err != nil {
 			return false, err

@@ -1,4 +1,5 @@
-// Command phasetrace prints where the time of a payment goes. journal/where-the-time-goes.md has the method and the results.
+// Command phasetrace prints where the time of a payment goes.
+// journal/where-the-time-goes.md has the method and the results.
 //
 // It reads the files that the nodes of a build with 872b478.patch write. Every duration is the difference of two
 // readings of one machine's clock, so the clocks need not agree.
@@ -73,7 +74,9 @@ func readTrace(path string) (*nodeTrace, error) {
 // findTime returns when the node's phase first reached the position of cut, or 0.
 func (t *nodeTrace) findTime(phase string, cut event) time.Duration {
 	events := t.positions[phase]
-	start, _ := slices.BinarySearchFunc(events, cut.at, func(e event, at time.Duration) int { return cmp.Compare(e.at, at) })
+	start, _ := slices.BinarySearchFunc(
+		events, cut.at, func(e event, at time.Duration) int { return cmp.Compare(e.at, at) },
+	)
 	for _, candidate := range events[start:] {
 		if candidate.block > cut.block || (candidate.block == cut.block && candidate.count >= cut.count) {
 			return candidate.at

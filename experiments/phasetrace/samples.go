@@ -122,7 +122,8 @@ func printSlowestNodes(samples []sample) {
 	fmt.Println()
 }
 
-// printLoops prints the share of the time that each event loop spent in its steps, over the window and in its busiest second.
+// printLoops prints the share of the time that each event loop spent in its steps,
+// over the window and in its busiest second.
 func printLoops(traces []*nodeTrace, window [2]time.Duration) {
 	fmt.Print("\nBusy loops:")
 	for _, trace := range traces {

@@ -98,7 +98,12 @@ func New(options Options) *Machine {
 	m.upstream = newUpstream(node, m)
 	m.stream = &stream{localNode: node, upstream: m.upstream, catchUp: entrytree.CatchUp{Source: options.Environment}}
 	m.tracker = newTracker(node, m.upstream)
-	m.router = &router{localNode: node, upstream: m.upstream, tracker: m.tracker, routes: newRouteTable(options.Genesis.Members(), options.Verifiers)}
+	m.router = &router{
+		localNode: node,
+		upstream:  m.upstream,
+		tracker:   m.tracker,
+		routes:    newRouteTable(options.Genesis.Members(), options.Verifiers),
+	}
 	m.admission = &admissionControl{localNode: node, upstream: m.upstream, routes: &m.router.routes}
 	return m
 }

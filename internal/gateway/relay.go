@@ -24,7 +24,12 @@ type Relay struct {
 
 // NewRelay returns the relay of one gateway.
 func NewRelay(genesis *chain.Genesis, sender wire.Sender) *Relay {
-	r := &Relay{sender: sender, members: genesis.Members(), brokerCount: len(genesis.BrokerKeys), brokerQuorum: genesis.BrokerQuorum()}
+	r := &Relay{
+		sender:       sender,
+		members:      genesis.Members(),
+		brokerCount:  len(genesis.BrokerKeys),
+		brokerQuorum: genesis.BrokerQuorum(),
+	}
 	for producer := range r.mu.acks {
 		r.mu.acks[producer].newest = make([]chain.Position, r.brokerCount)
 	}

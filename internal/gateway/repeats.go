@@ -23,7 +23,8 @@ import (
 //   - A lost leader answers no copy. If another producer has sequenced the payment, those copies do not count.
 //
 // A gateway that gets neither answer from the producer that has sequenced the payment within originTimeout takes its
-// call for the first, so that a takeover fails no call. Only the copies of calls that wait for acceptance are confirmed.
+// call for the first, so that a takeover fails no call.
+// Only the copies of calls that wait for acceptance are confirmed.
 
 const (
 	// originTimeout bounds the wait of a sequenced payment for the leader's answer. It scales with the interval.

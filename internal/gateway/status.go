@@ -196,7 +196,8 @@ func (q *StatusQuery) RecordHistory(final *chainview.PaymentRecord, err error) {
 // ResolveStatus returns the next step of query, and with StepDone the answer. It has no side effects.
 //
 // The outcomes final and rejected are permanent, so they need no fresh view. Every other status needs a barrier.
-// StatusUnknown needs the barrier of a quorum leader, and negative answers from the history and from a member of every quorum.
+// StatusUnknown needs the barrier of a quorum leader,
+// and negative answers from the history and from a member of every quorum.
 func ResolveStatus(query *StatusQuery) (StatusStep, chainview.PaymentRecord, error) {
 	local := &query.Local
 	record, isRejected := local.Record, local.Record.Status == chainview.StatusRejected

@@ -8,7 +8,8 @@ import (
 )
 
 // While no quorum leader confirms a producer's keys, a retired key may have signed the entries that gateways relay. Unless a broker has
-// signed them, those wait in the tree's quarantine. Every heartbeat that reaches the machine is authentic, because linkauth then requires its TLS signature.
+// signed them, those wait in the tree's quarantine. Every heartbeat that reaches the machine is authentic,
+// because linkauth then requires its TLS signature.
 
 func (m *Machine) observeRelayedHeartbeat(now monotime.Time, heartbeat *wire.Heartbeat) {
 	m.receiveFinalityCertificates(heartbeat.FinalityCertificates)

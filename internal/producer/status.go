@@ -11,7 +11,8 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/state/execution"
 )
 
-// impairmentTimeout is the time without a quorum in reach, or the duration of one write, from which a producer counts toward no
+// impairmentTimeout is the time without a quorum in reach, or the duration of one write,
+// from which a producer counts toward no
 // quorum. It scales with the interval.
 const impairmentTimeout = 3 * time.Second
 

@@ -41,7 +41,9 @@ func (v *paymentVisitor) isSelected(payment *chain.Payment) bool {
 }
 
 // emitPayment uses blockTime only for a final payment.
-func (v *paymentVisitor) emitPayment(payment *paymentSummary, slot chain.Slot, status string, blockTime uint64, after position) error {
+func (v *paymentVisitor) emitPayment(
+	payment *paymentSummary, slot chain.Slot, status string, blockTime uint64, after position,
+) error {
 	cursor := v.cursors.formatCursor(after)
 	next := event{after: after, payment: payment}
 	next.payload = jsonEncoding{}.encodePayment(payment, v.filter, slot, status, blockTime, cursor)
@@ -139,8 +141,13 @@ func (v *paymentVisitor) emitFinalPayments(from position, entries []*chain.Entry
 	return nil
 }
 
-func (v *paymentVisitor) emitFinalPayment(from position, seal entryID, blockTime uint64, payment *paymentSummary, index uint32) error {
-	return v.emitPayment(payment, chain.Slot{Block: from.Block, Index: index}, string(confirmationFinal), blockTime, from.withFinalCount(seal, index+1))
+func (v *paymentVisitor) emitFinalPayment(
+	from position, seal entryID, blockTime uint64, payment *paymentSummary, index uint32,
+) error {
+	return v.emitPayment(
+		payment, chain.Slot{Block: from.Block, Index: index}, string(confirmationFinal), blockTime,
+		from.withFinalCount(seal, index+1),
+	)
 }
 
 func (v *paymentVisitor) visitTail(from position, entries []*chain.Entry, grade confirmation) error {

@@ -33,7 +33,11 @@ func getPostingKey(address common.Address) uint64 {
 
 func newTransferIndex(block *chain.Block) *transferIndex {
 	count := int(block.SealEntry().Count)
-	result := &transferIndex{seal: getSealID(block.Entries), payments: make([]paymentSummary, 0, count), postings: make([]posting, 0, 2*count)}
+	result := &transferIndex{
+		seal:     getSealID(block.Entries),
+		payments: make([]paymentSummary, 0, count),
+		postings: make([]posting, 0, 2*count),
+	}
 	result.blockTime = block.SealEntry().Seal().Header.Time
 	for index, payment := range block.Payments() {
 		result.payments = append(result.payments, *summarizePayment(payment))

@@ -129,7 +129,9 @@ func (a *api) listRange(ctx context.Context, query *listingQuery, start, end cha
 }
 
 // appendListedPayment starts with the fields of a payment event of the reader API.
-func appendListedPayment(buffer []byte, address common.Address, record *chainview.PaymentRecord, baseFee uint64) []byte {
+func appendListedPayment(
+	buffer []byte, address common.Address, record *chainview.PaymentRecord, baseFee uint64,
+) []byte {
 	payment := record.Payment
 	fee := uint256.NewInt(payment.GasUsed)
 	buffer = appendData(buffer, `{"hash":`, payment.Hash[:])

@@ -161,7 +161,8 @@ func (r *Replica) SetProvisional(producer uint8, seal chain.Position) {
 // IsStored reports whether the payment at a slot of the view is known to be on the disk of at least one producer.
 func (r *Replica) IsStored(slot chain.Slot) bool { return slot.Block <= r.viewStoredHeight }
 
-// IsAccepted reports whether the payment at a slot of the view is known to be committed, and so on the disks of a quorum.
+// IsAccepted reports whether the payment at a slot of the view is known to be committed,
+// and so on the disks of a quorum.
 func (r *Replica) IsAccepted(slot chain.Slot) bool { return slot.Compare(r.getAcceptedEnd()) < 0 }
 
 // getAcceptedEnd returns the slot after the last accepted payment of the view.

@@ -56,7 +56,8 @@ type keyMaterial struct {
 	certificate tls.Certificate
 }
 
-// verifyCertificate returns an error unless an authority has issued certificate to node, it is valid at validAt, and it is not revoked.
+// verifyCertificate returns an error unless an authority has issued certificate to node, it is valid at validAt,
+// and it is not revoked.
 func (m *keyMaterial) verifyCertificate(certificate *x509.Certificate, node wire.NodeID, validAt time.Time) error {
 	if _, err := certificate.Verify(x509.VerifyOptions{Roots: m.authorities, DNSName: node.String(), CurrentTime: validAt}); err != nil {
 		return err

@@ -81,11 +81,21 @@ func Start(p *shell.Process) error {
 	isInitialized := directory.IsInitialized()
 	outbox, disk := mesh.NewOutbox(), eventloop.NewDiskWriter(store)
 	machine = broker.New(broker.Options{
-		Genesis: p.Genesis, Index: uint8(p.ID.Index), Signer: p.NewSigner(), Keys: p.Keys.Final, Environment: brokerEnvironment{outbox, disk, p.Credentials}, Logger: p.Logger,
-		RecordByteLimit: int(p.RecordByteLimit), RetentionBytes: int(p.RetentionBytes), PageBytes: diskio.PageBytes,
-		Entries: contents.Entries, State: state, IsPartial: contents.IsPartial,
-		IsDiskLost:       contents.IsDamaged || isEmpty(contents) && !isInitialized,
-		AreKeysConfirmed: p.Keys.IsConfirmed, GetInstalledChanges: p.Keys.GetInstalledChanges,
+		Genesis:             p.Genesis,
+		Index:               uint8(p.ID.Index),
+		Signer:              p.NewSigner(),
+		Keys:                p.Keys.Final,
+		Environment:         brokerEnvironment{outbox, disk, p.Credentials},
+		Logger:              p.Logger,
+		RecordByteLimit:     int(p.RecordByteLimit),
+		RetentionBytes:      int(p.RetentionBytes),
+		PageBytes:           diskio.PageBytes,
+		Entries:             contents.Entries,
+		State:               state,
+		IsPartial:           contents.IsPartial,
+		IsDiskLost:          contents.IsDamaged || isEmpty(contents) && !isInitialized,
+		AreKeysConfirmed:    p.Keys.IsConfirmed,
+		GetInstalledChanges: p.Keys.GetInstalledChanges,
 	})
 	handleWritten := eventloop.Event(machine.HandleWritten)
 	p.Tasks.Go(func() error {

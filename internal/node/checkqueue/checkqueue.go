@@ -64,11 +64,13 @@ type Options struct {
 	Send func(wire.Address, wire.Message)
 	// Deliver takes the checked payments of one Submit, and reports false if it has no room for them.
 	Deliver func(from wire.Address, submit *wire.Submit) bool
-	// OnWorkerDelivery follows a call of deliver on a worker. It runs at the worker's priority, so it must hand any work to another goroutine.
+	// OnWorkerDelivery follows a call of deliver on a worker. It runs at the worker's priority,
+	// so it must hand any work to another goroutine.
 	OnWorkerDelivery func()
 }
 
-// Queue decodes submitted payments and recovers their senders on a pool of workers. A producer and a verifier each have one.
+// Queue decodes submitted payments and recovers their senders on a pool of workers.
+// A producer and a verifier each have one.
 type Queue struct {
 	Options
 	senderKeys                 senderkey.Cache
@@ -157,7 +159,8 @@ func (q *Queue) Add(from wire.Address, submit *wire.Submit) {
 	q.mu.Lock()
 	isIdle := q.mu.jobs.isEmpty()
 	// A route probe always waits for a worker, so that it shows whether the workers get CPU time.
-	if isIdle && submit.RouteProbe == nil && job.byteCount <= maxInlineVerifyBytes && from.Node != q.Self && !q.mu.backlog.isRecentlyOverloaded(job.queuedAt) {
+	if isIdle && submit.RouteProbe == nil && job.byteCount <= maxInlineVerifyBytes && from.Node != q.Self &&
+		!q.mu.backlog.isRecentlyOverloaded(job.queuedAt) {
 		q.mu.Unlock()
 		q.verifyInline(job)
 		return
@@ -263,7 +266,8 @@ func (q *Queue) recordProgress(job *verifyJob, isLast bool) (probes []*verifyJob
 	return probes
 }
 
-// GetStallDuration returns for how long the oldest unfinished job has made no progress. A long queue does not raise it; workers without CPU time do.
+// GetStallDuration returns for how long the oldest unfinished job has made no progress.
+// A long queue does not raise it; workers without CPU time do.
 func (q *Queue) GetStallDuration(now time.Time) time.Duration {
 	if advancedAt := q.advancedAt.Load(); advancedAt != nil {
 		return now.Sub(*advancedAt)
@@ -324,7 +328,9 @@ func (q *Queue) checkPayments(from wire.NodeID, submissions []wire.Submission, e
 		}
 		check := senderkey.Check{LikelySender: submission.LikelySender}
 		submission.LikelySender = common.Address{}
-		if submission.Payment, errs[index] = chain.ParseSignedPayment(q.Genesis, submission.Raw, &check.Signature); errs[index] == nil {
+		if submission.Payment, errs[index] = chain.ParseSignedPayment(
+			q.Genesis, submission.Raw, &check.Signature,
+		); errs[index] == nil {
 			check.Nonce = submission.Payment.Nonce
 			checks = append(slices.Grow(checks, len(submissions)-index), check)
 		}

@@ -57,8 +57,14 @@ func (b *backend) prepareServer() (serve func(net.Listener) error) {
 	p := b.follower.Process
 	portCapacity := connlimit.GetBudget().RPCCount
 	server := jsonrpc.NewServer(jsonrpc.Options{
-		Limits: p.RPCLimits, Logger: p.Logger, Registerer: p.Registry, TLS: p.RPCTLS, TrustedProxies: p.TrustedProxies, PortCapacity: portCapacity,
-		Verifier: p.TokenVerifier, AllowedOrigins: p.AllowedOrigins,
+		Limits:         p.RPCLimits,
+		Logger:         p.Logger,
+		Registerer:     p.Registry,
+		TLS:            p.RPCTLS,
+		TrustedProxies: p.TrustedProxies,
+		PortCapacity:   portCapacity,
+		Verifier:       p.TokenVerifier,
+		AllowedOrigins: p.AllowedOrigins,
 	})
 	walletapi.Register(server, b, walletapi.Options{Version: shell.GetVersion(), BlockCacheBytes: p.BlockCacheBytes})
 	if p.ID.Role == wire.RoleGateway {
@@ -76,6 +82,7 @@ func (b *backend) prepareServer() (serve func(net.Listener) error) {
 	}
 }
 
-// paymentDrainTimeout is the part of drainTimeout after which the sends that still wait are answered with what is known.
+// paymentDrainTimeout is the part of drainTimeout after which the sends that still wait are answered
+// with what is known.
 // The API server cancels the remaining reads at the same time.
 const paymentDrainTimeout = 2500 * time.Millisecond

@@ -26,8 +26,10 @@ const maxPairingGap = 250 * time.Millisecond
 
 var errHeightUnknown = fmt.Errorf("the node has lost the producers and cannot tell the height; for a payment that was sent beside this call: %w", chainview.ErrOutcomeUnknown)
 
-var errPendingIncomplete = fmt.Errorf("%w: the pending state may lack accepted payments that are not in a block yet; try again",
-	chainview.ErrUnavailable)
+var errPendingIncomplete = fmt.Errorf(
+	"%w: the pending state may lack accepted payments that are not in a block yet; try again",
+	chainview.ErrUnavailable,
+)
 
 func (b *backend) WaitForView(ctx context.Context, consistency chainview.Consistency) (*chainview.View, error) {
 	if freshness := b.GetFreshness(); consistency.AllowsNoQuorum && freshness.Provisional && !freshness.Final && !b.isSoloViewNew() && !b.lacksFinalBlocks() {

@@ -28,7 +28,8 @@ import (
 
 const (
 	submissionMailboxBytes = 128 << 20
-	// maxInlineCompletionCount is the number of answers whose encoding costs the loop about as much as waking another thread.
+	// maxInlineCompletionCount is the number of answers whose encoding costs the loop about as much as
+	// waking another thread.
 	maxInlineCompletionCount = 32
 	lookupTimeout            = 2 * time.Second
 	// maxInlineStepBytes is about 200 transfers, whose execution takes several times as long as the wake-up of a thread.
@@ -85,8 +86,11 @@ func New(p *shell.Process) *Loop {
 	loop := eventloop.New(p.Clock, p.Logger.With("loop", "gateway"))
 	f := &Loop{
 		NewerGeneration: make(chan chain.KnownPositions, 1),
-		Process:         p, voids: newVoidCache(), Loop: loop, Messages: eventloop.NewMailbox[eventloop.Envelope](loop, eventloop.MessageMailboxBytes),
-		submissions: eventloop.NewMailbox[[]*chainview.Submission](loop, submissionMailboxBytes),
+		Process:         p,
+		voids:           newVoidCache(),
+		Loop:            loop,
+		Messages:        eventloop.NewMailbox[eventloop.Envelope](loop, eventloop.MessageMailboxBytes),
+		submissions:     eventloop.NewMailbox[[]*chainview.Submission](loop, submissionMailboxBytes),
 	}
 	f.View.Publish(&chainview.View{Final: p.Genesis.BuildSeal(), IsPlaceholder: true})
 	f.proofs.Publish(gateway.Proofs{})
@@ -142,7 +146,8 @@ func (f *Loop) endCalls() {
 	}
 }
 
-// ArchiveTailCertificates queues the certificates of the blocks that are not final for the disk, as every other node may be stopping too.
+// ArchiveTailCertificates queues the certificates of the blocks that are not final for the disk,
+// as every other node may be stopping too.
 func (f *Loop) ArchiveTailCertificates() {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
@@ -244,7 +249,9 @@ func (f *Loop) RequestFinalBlock(number uint64) {
 func (f *Loop) GetOldestHeight() uint64 { return f.Local.GetOldestHeight() }
 
 // findFinalPayment searches the history up to height through. It returns nil if the payment is not there.
-func (f *Loop) findFinalPayment(ctx context.Context, hash common.Hash, through uint64) (*chainview.PaymentRecord, error) {
+func (f *Loop) findFinalPayment(
+	ctx context.Context, hash common.Hash, through uint64,
+) (*chainview.PaymentRecord, error) {
 	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
 	defer cancel()
 	location, err := f.History.FindPayment(ctx, hash, through)
@@ -256,7 +263,11 @@ func (f *Loop) findFinalPayment(ctx context.Context, hash common.Hash, through u
 
 func newFinalRecord(location *archiveapi.PaymentLocation) chainview.PaymentRecord {
 	return chainview.PaymentRecord{
-		Status: chainview.StatusFinal, Payment: location.Payment, Slot: location.Slot, BlockHash: location.BlockHash, BlockTime: location.BlockTime,
+		Status:    chainview.StatusFinal,
+		Payment:   location.Payment,
+		Slot:      location.Slot,
+		BlockHash: location.BlockHash,
+		BlockTime: location.BlockTime,
 	}
 }
 

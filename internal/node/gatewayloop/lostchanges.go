@@ -25,7 +25,8 @@ const (
 
 var errChangesUnchecked = errors.New("the node has not compared its stored configuration changes with the chain's yet")
 
-// WatchLostChanges keeps the final changes in the file at path. The node is not ready while the chain uses a key that they retire.
+// WatchLostChanges keeps the final changes in the file at path.
+// The node is not ready while the chain uses a key that they retire.
 func (b *backend) WatchLostChanges(path string) {
 	f := b.follower
 	stored := chain.Schedule{Genesis: f.Genesis}
@@ -71,7 +72,10 @@ func (b *backend) WatchLostChanges(path string) {
 					continue
 				}
 				lossLog.Do(func() {
-					f.Logger.Warn("the chain lacks configuration changes that were final; publish its list again", "lost_last_change", &stored.Changes[len(stored.Changes)-1])
+					f.Logger.Warn(
+						"the chain lacks configuration changes that were final; publish its list again", "lost_last_change",
+						&stored.Changes[len(stored.Changes)-1],
+					)
 				})
 			}
 			f.Monitor.RetiredKeyError.Store(nil)

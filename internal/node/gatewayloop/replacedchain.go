@@ -14,10 +14,12 @@ import (
 )
 
 const (
-	// FinalConfirmationTimeout bounds the wait for a producer to show a gateway's final block. Its archive may be just behind it.
+	// FinalConfirmationTimeout bounds the wait for a producer to show a gateway's final block.
+	// Its archive may be just behind it.
 	FinalConfirmationTimeout = 2 * time.Second
 	FinalComparisonInterval  = 50 * time.Millisecond
-	// ChainCheckPeriod is the time between a producer's comparisons with its peers. One without a quorum announces no generation.
+	// ChainCheckPeriod is the time between a producer's comparisons with its peers.
+	// One without a quorum announces no generation.
 	ChainCheckPeriod = time.Second
 )
 

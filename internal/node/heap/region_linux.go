@@ -47,7 +47,8 @@ func Reserve() Region { return reserve(memlimit.FromCgroup) }
 func reserve(getContainerLimit memlimit.Provider) Region {
 	limitBytes, err := getContainerLimit()
 	// The root control group has no file for its limit.
-	isUnlimited := errors.Is(err, memlimit.ErrNoLimit) || errors.Is(err, memlimit.ErrNoCgroup) || errors.Is(err, fs.ErrNotExist)
+	isUnlimited := errors.Is(err, memlimit.ErrNoLimit) || errors.Is(err, memlimit.ErrNoCgroup) ||
+		errors.Is(err, fs.ErrNotExist)
 	if err != nil && !isUnlimited {
 		return Region{err: fmt.Errorf("read the memory limit of the control group: %w", err)}
 	}

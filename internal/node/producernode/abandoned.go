@@ -22,7 +22,9 @@ func (s *sealer) Resubmit(batches []*chain.Entry, firstBlock uint64) {
 		checked := slices.Clone(batches)
 		for index, batch := range checked {
 			if hasForgedSender(s.Keys.Links, batch) {
-				s.Logger.Error("dropped an abandoned batch with a forged sender", "batch", batch.Position(), "producer", batch.Producer)
+				s.Logger.Error(
+					"dropped an abandoned batch with a forged sender", "batch", batch.Position(), "producer", batch.Producer,
+				)
 				// An entry without payments keeps the count of the batches.
 				checked[index] = chain.NewOpen(chain.NewChildHeader(batch, chain.KindOpen), chain.NullSigner{})
 			}
@@ -46,7 +48,9 @@ func (s *sealer) RequestArchivedBlock(number uint64) {
 		if err != nil {
 			block = nil
 		}
-		s.loop.Schedule(func(monotime.Time) { s.machine.HandleArchivedBlock(number, block, errors.Is(err, chainview.ErrPruned)) })
+		s.loop.Schedule(
+			func(monotime.Time) { s.machine.HandleArchivedBlock(number, block, errors.Is(err, chainview.ErrPruned)) },
+		)
 	}()
 }
 

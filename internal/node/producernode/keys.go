@@ -34,10 +34,18 @@ func (m missingKeySigner) Sign(domain chain.Domain, block uint64, statement []by
 	return signature
 }
 
-// newLedgerSigner returns the signer of the sealer whose ledger is state, after the seal final. Only its event loop may use the signer.
+// newLedgerSigner returns the signer of the sealer whose ledger is state, after the seal final.
+// Only its event loop may use the signer.
 func (s *sealer) newLedgerSigner(state *ledger.Ledger, final *chain.Entry) (chain.Signer, error) {
 	changes := state.GetSchedule().Changes
-	s.Keys.FollowLedger(linkauth.LedgerState{Changes: changes, FinalCount: len(changes), FinalBlock: final.Block, Generation: chain.GetGeneration(final.Epoch)})
+	s.Keys.FollowLedger(
+		linkauth.LedgerState{
+			Changes:    changes,
+			FinalCount: len(changes),
+			FinalBlock: final.Block,
+			Generation: chain.GetGeneration(final.Epoch),
+		},
+	)
 	signer := s.NewSigner()
 	signer.GetSchedule = state.GetSchedule
 	signer.Fallback = missingKeySigner{s.Keyring, *signer}
@@ -56,7 +64,12 @@ func (s *sealer) stepUntilKeyIsMissing() (wakeAt monotime.Time) {
 		case nil:
 		case missingKeyPanic:
 			s.lacksKey = true
-			err := s.explainMissingKey(fmt.Errorf("field signing_key_file: %s lacks the key with which %s signs block %d", s.Keyring.Path, s.ID, cause.block), cause.block)
+			err := s.explainMissingKey(
+				fmt.Errorf(
+					"field signing_key_file: %s lacks the key with which %s signs block %d", s.Keyring.Path, s.ID, cause.block,
+				),
+				cause.block,
+			)
 			s.Tasks.Go(func() error { return err })
 		default:
 			panic(cause)
@@ -68,7 +81,8 @@ func (s *sealer) stepUntilKeyIsMissing() (wakeAt monotime.Time) {
 	return s.step()
 }
 
-// explainMissingKey adds errNeedsSnapshot to err if the chain has passed block. The restart skips the blocks that are final already.
+// explainMissingKey adds errNeedsSnapshot to err if the chain has passed block.
+// The restart skips the blocks that are final already.
 func (s *sealer) explainMissingKey(err error, block uint64) error {
 	if status := s.Monitor.Gateway.Load(); status != nil && status.KnownFinalHeight >= block {
 		return fmt.Errorf("%w: %w", shell.ErrNeedsSnapshot, err)
@@ -96,7 +110,9 @@ func (s *sealer) admitMessage(from wire.Address, message wire.Message) wire.Mess
 func (s *sealer) stopBeforeMissingKey() error {
 	for ctxtime.Sleep(s.Context, s.Genesis.Scale(shell.KeyCheckPeriod)) == nil {
 		if status := s.Monitor.Producer.Load(); status != nil {
-			if err := s.CheckKeys(s.Keys.Final.GetSchedule(), status.SealedHeight+1, status.SealedHeight+shell.StopMarginBlockCount); err != nil {
+			if err := s.CheckKeys(
+				s.Keys.Final.GetSchedule(), status.SealedHeight+1, status.SealedHeight+shell.StopMarginBlockCount,
+			); err != nil {
 				s.Drain()
 				return s.explainMissingKey(err, status.SealedHeight+shell.StopMarginBlockCount)
 			}

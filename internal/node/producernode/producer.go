@@ -89,9 +89,17 @@ type sealer struct {
 func Start(p *shell.Process) error {
 	loop := eventloop.New(p.Clock, p.Logger.With("loop", "sealer"))
 	s := &sealer{
-		Process: p, follower: gatewayloop.New(p), loop: loop,
-		peers: eventloop.NewMailbox[eventloop.Envelope](loop, eventloop.MessageMailboxBytes), log: eventloop.NewMailbox[eventloop.Envelope](loop, controlMailboxBytes),
-		control: eventloop.NewMailbox[eventloop.Envelope](loop, controlMailboxBytes), submitted: eventloop.NewMailbox[eventloop.Envelope](loop, paymentMailboxBytes),
+		Process:  p,
+		follower: gatewayloop.New(p),
+		loop:     loop,
+		peers: eventloop.NewMailbox[eventloop.Envelope](
+			loop, eventloop.MessageMailboxBytes,
+		),
+		log: eventloop.NewMailbox[eventloop.Envelope](loop, controlMailboxBytes),
+		control: eventloop.NewMailbox[eventloop.Envelope](
+			loop, controlMailboxBytes,
+		),
+		submitted: eventloop.NewMailbox[eventloop.Envelope](loop, paymentMailboxBytes),
 	}
 	s.PublishBlock(nil)
 	s.authenticator = linkauth.New(p.ID.Role, p.Keys.Links)
@@ -192,8 +200,18 @@ func (s *sealer) restore() error {
 	var seed [32]byte
 	cryptorand.Read(seed[:])
 	s.machine, err = producer.New(s.Clock.Now(), producer.Options{
-		Genesis: s.Genesis, Index: uint8(s.ID.Index), Signer: signer, Environment: s, Roots: roots,
-		Random: rand.New(rand.NewChaCha8(seed)), Logger: s.Logger, Ledger: state, Final: final, LoadDuration: time.Since(s.Clock.Start),
+		Genesis:     s.Genesis,
+		Index:       uint8(s.ID.Index),
+		Signer:      signer,
+		Environment: s,
+		Roots:       roots,
+		Random: rand.New(
+			rand.NewChaCha8(seed),
+		),
+		Logger:           s.Logger,
+		Ledger:           state,
+		Final:            final,
+		LoadDuration:     time.Since(s.Clock.Start),
 		StepPaymentCount: execution.DefaultStepPaymentCount,
 		Stored:           stored,
 	})
@@ -203,7 +221,10 @@ func (s *sealer) restore() error {
 	s.accounts = s.machine.Share()
 	s.finalBlocks = newFinalBlockQueue(s.storeFinalBlock)
 	s.follower.Initialize(state.CloneWithoutAccounts(), final, s.accounts, gatewayArchiver{s.archive, s.finalBlocks})
-	s.Logger.Info("state restored", "height", final.Block, "stored_entry_count", len(contents.Entries), "is_damaged", contents.IsDamaged)
+	s.Logger.Info(
+		"state restored", "height", final.Block, "stored_entry_count", len(contents.Entries), "is_damaged",
+		contents.IsDamaged,
+	)
 	return nil
 }
 
@@ -249,7 +270,9 @@ func (s *sealer) receive(from wire.Address, message wire.Message) {
 
 func (s *sealer) step() monotime.Time {
 	finished := s.loop.Events.Take()
-	received := [...][]eventloop.Envelope{s.peers.Take(), s.log.Take(), s.control.Take(), s.submitted.TakeUpTo(paymentBytesPerStep)}
+	received := [...][]eventloop.Envelope{
+		s.peers.Take(), s.log.Take(), s.control.Take(), s.submitted.TakeUpTo(paymentBytesPerStep),
+	}
 	now := s.Clock.Now()
 	for _, handle := range finished {
 		handle(now)
@@ -283,7 +306,8 @@ func (s *sealer) resign(ctx context.Context) {
 	s.loop.Schedule(func(monotime.Time) { s.machine.Resign() })
 	for startedAt := time.Now(); ctx.Err() == nil && time.Since(startedAt) < s.Genesis.Scale(resignTimeout); {
 		time.Sleep(s.Genesis.Scale(resignLinger))
-		if status := s.Monitor.Producer.Load(); status == nil || status.Role == rotation.RoleFollower && status.Leader != uint8(s.ID.Index) {
+		if status := s.Monitor.Producer.Load(); status == nil ||
+			status.Role == rotation.RoleFollower && status.Leader != uint8(s.ID.Index) {
 			return
 		}
 	}

@@ -36,7 +36,9 @@ func (s *sealer) confirmChain() error {
 	if err != nil {
 		return err
 	}
-	mesh := transport.NewMesh(transport.Options{Credentials: s.Credentials, Logger: s.Logger, IsAllowed: s.IsAllowed, RefusesLinks: true})
+	mesh := transport.NewMesh(
+		transport.Options{Credentials: s.Credentials, Logger: s.Logger, IsAllowed: s.IsAllowed, RefusesLinks: true},
+	)
 	var serving errgroup.Group
 	serving.Go(func() error { return mesh.Serve(listener, archiveserver.NewComparisonHandler(s.archive)) })
 	err = s.archive.ConfirmChain(s.Stopping)

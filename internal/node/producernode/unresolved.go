@@ -9,7 +9,8 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
 )
 
-// publishUnresolvedBatches stores the list first, so that a reader who sees it declared complete also sees the complete list.
+// publishUnresolvedBatches stores the list first,
+// so that a reader who sees it declared complete also sees the complete list.
 func (s *sealer) publishUnresolvedBatches() {
 	s.unresolvedBatches.Store(s.machine.GetUnresolvedBatches())
 	s.mayLackBatches.Store(s.machine.MayLackBatches())
@@ -18,7 +19,10 @@ func (s *sealer) publishUnresolvedBatches() {
 // FindUnresolvedPayment takes no lock that the event loop takes.
 func (s *sealer) FindUnresolvedPayment(hash common.Hash) chainview.HolderAnswer {
 	mayLackBatches := s.mayLackBatches.Load()
-	return chainview.HolderAnswer{Payment: s.unresolvedIndex.FindPayment(s.unresolvedBatches.Load(), hash), MayLackBatches: mayLackBatches}
+	return chainview.HolderAnswer{
+		Payment:        s.unresolvedIndex.FindPayment(s.unresolvedBatches.Load(), hash),
+		MayLackBatches: mayLackBatches,
+	}
 }
 
 // releaseUnresolvedIndex runs until the process stops. Without it the last search would retain its batches.

@@ -20,7 +20,9 @@ const (
 )
 
 // acquireResource calls tryAcquire until it returns anything other than inUseError, acquireTimeout has passed, or the node stops.
-func acquireResource[Resource any](p *Process, inUseError error, tryAcquire func() (Resource, error)) (Resource, error) {
+func acquireResource[Resource any](
+	p *Process, inUseError error, tryAcquire func() (Resource, error),
+) (Resource, error) {
 	deadline := time.Now().Add(acquireTimeout)
 	for attempt := 0; ; attempt++ {
 		resource, err := tryAcquire()

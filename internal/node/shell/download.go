@@ -11,7 +11,9 @@ import (
 const BlockDownloadTimeout = 30 * time.Second
 
 // TryDownloadBlock returns nil on failure, after which the state machine asks again.
-func (p *Process) TryDownloadBlock(download func(context.Context, uint64) (*chain.Block, error), number uint64) *chain.Block {
+func (p *Process) TryDownloadBlock(
+	download func(context.Context, uint64) (*chain.Block, error), number uint64,
+) *chain.Block {
 	ctx, cancel := context.WithTimeout(p.Context, BlockDownloadTimeout)
 	defer cancel()
 	block, err := download(ctx, number)

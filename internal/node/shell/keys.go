@@ -17,7 +17,8 @@ import (
 )
 
 const (
-	// KeyCheckPeriod is the time between two checks that the node has the keys of the coming blocks. It scales with the interval.
+	// KeyCheckPeriod is the time between two checks that the node has the keys of the coming blocks.
+	// It scales with the interval.
 	KeyCheckPeriod = 500 * time.Millisecond
 	// StopMarginBlockCount is how many blocks before the first that it cannot sign a producer stops.
 	StopMarginBlockCount  = 3
@@ -32,7 +33,13 @@ func (p *Process) InitializeKeys() (err error) {
 // NewSigner returns a signer for the final chain. Its signature for a block whose key it lacks is zero.
 func (p *Process) NewSigner() *chain.ScheduledSigner {
 	return &chain.ScheduledSigner{
-		Setting: keyring.GetSetting(p.ID), Index: uint8(p.ID.Index), Keyring: p.Keyring, GetSchedule: p.Keys.Final.GetSchedule, Fallback: chain.NullSigner{},
+		Setting: keyring.GetSetting(
+			p.ID,
+		),
+		Index:       uint8(p.ID.Index),
+		Keyring:     p.Keyring,
+		GetSchedule: p.Keys.Final.GetSchedule,
+		Fallback:    chain.NullSigner{},
 	}
 }
 
@@ -48,7 +55,8 @@ func (p *Process) LearnKeyChanges(from wire.Address, message wire.Message) bool 
 }
 
 // WatchKeys loads the stored changes from path. It then stores new ones, and loads the keys that they need.
-// The file makes a broker refuse a retired key from its start, and lets a producer check its archive before it has a ledger.
+// The file makes a broker refuse a retired key from its start,
+// and lets a producer check its archive before it has a ledger.
 func (p *Process) WatchKeys(path string) {
 	if err := LoadConfigChanges(path, p.Keys); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		p.Logger.Warn("ignored the stored configuration changes, which the node learns again", "path", path, "error", err)
@@ -113,7 +121,8 @@ func LoadConfigChanges(path string, keys *linkauth.KeyState) error {
 	return err
 }
 
-// getChainHeight returns the newest block that the producer or the broker has reported, or chain.NewestBlock-1 before its first report.
+// getChainHeight returns the newest block that the producer or the broker has reported,
+// or chain.NewestBlock-1 before its first report.
 func (p *Process) getChainHeight() uint64 {
 	if status := p.Monitor.Producer.Load(); status != nil {
 		return status.SealedHeight

@@ -127,7 +127,9 @@ func (p *Process) MonitorBackend(source ChainSource) {
 
 func (p *Process) startMonitor() error {
 	m := &Monitor{Admin: http.NewServeMux()}
-	m.Observer = monitoring.New(monitoring.Options{Node: p.ID, Genesis: p.Genesis, Version: GetVersion(), Logger: p.Logger, CheckReady: m.checkReady})
+	m.Observer = monitoring.New(
+		monitoring.Options{Node: p.ID, Genesis: p.Genesis, Version: GetVersion(), Logger: p.Logger, CheckReady: m.checkReady},
+	)
 	m.Producer, m.Broker, m.Gateway = &m.Observer.Producer, &m.Observer.Broker, &m.Observer.Gateway
 	p.Monitor = m
 	p.RunTask(func() { m.Observer.Run(p.Context) })
@@ -137,8 +139,12 @@ func (p *Process) startMonitor() error {
 
 	public := http.NewServeMux()
 	statuspage.Register(public, statuspage.Options{
-		Node: p.ID, Genesis: p.Genesis, Endpoints: p.StatusEndpoints, BuildReport: m.Observer.BuildReport, GetBackend: m.getBackend,
-		Verifier: p.TokenVerifier,
+		Node:        p.ID,
+		Genesis:     p.Genesis,
+		Endpoints:   p.StatusEndpoints,
+		BuildReport: m.Observer.BuildReport,
+		GetBackend:  m.getBackend,
+		Verifier:    p.TokenVerifier,
 	})
 	public.Handle("GET /metrics", promhttp.HandlerFor(p.Registry, promhttp.HandlerOpts{}))
 	public.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) { _, _ = fmt.Fprintln(writer, "ok") })

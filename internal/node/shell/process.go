@@ -40,7 +40,8 @@ type Process struct {
 	Keys     *linkauth.KeyState
 	// NeedsSnapshot is set if the node has restarted to download one.
 	NeedsSnapshot bool
-	// StoredFinalHeight is the final height in a producer's entry store at its start, which its restored state may be short of.
+	// StoredFinalHeight is the final height in a producer's entry store at its start,
+	// which its restored state may be short of.
 	StoredFinalHeight uint64
 	// restarts holds the first argument of requestRestart.
 	restarts chan error
@@ -67,11 +68,20 @@ func Run(ctx context.Context, configuration *config.Node, logger *slog.Logger, s
 }
 
 func runProcess(
-	ctx context.Context, configuration *config.Node, logger *slog.Logger, needsSnapshot bool, startRole func(*Process) error,
+	ctx context.Context, configuration *config.Node, logger *slog.Logger, needsSnapshot bool,
+	startRole func(*Process) error,
 ) error {
 	running, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancel()
-	p := &Process{Node: configuration, Logger: logger, Clock: eventloop.NewClock(), Registry: prometheus.NewRegistry(), Stopping: ctx, NeedsSnapshot: needsSnapshot, restarts: make(chan error, 1)}
+	p := &Process{
+		Node:          configuration,
+		Logger:        logger,
+		Clock:         eventloop.NewClock(),
+		Registry:      prometheus.NewRegistry(),
+		Stopping:      ctx,
+		NeedsSnapshot: needsSnapshot,
+		restarts:      make(chan error, 1),
+	}
 	p.Tasks, p.Context = errgroup.WithContext(running)
 
 	err := p.start(startRole)
@@ -96,7 +106,8 @@ func runProcess(
 	return err
 }
 
-// reserveHeap runs once, although Run may start a node again. A second reservation would lie past the heap that is in use.
+// reserveHeap runs once, although Run may start a node again.
+// A second reservation would lie past the heap that is in use.
 var reserveHeap = sync.OnceValue(heap.Reserve)
 
 func (p *Process) start(startRole func(*Process) error) error {
@@ -160,7 +171,9 @@ func (p *Process) RequestRestart(cause error) {
 func (p *Process) RunTask(task func()) { p.Tasks.Go(func() error { task(); return nil }) }
 
 // NewMesh returns a mesh that is closed with the process. Only the mesh with a registerer is monitored.
-func (p *Process) NewMesh(registerer prometheus.Registerer, handler func(wire.Address, wire.Message), onIdle func(wire.Address)) *transport.Mesh {
+func (p *Process) NewMesh(
+	registerer prometheus.Registerer, handler func(wire.Address, wire.Message), onIdle func(wire.Address),
+) *transport.Mesh {
 	mesh := transport.NewMesh(transport.Options{
 		Handler: func(from wire.Address, message wire.Message) {
 			if from.Node.Role == wire.RoleGateway || p.AdmitProtocolVersion(message) {

@@ -17,7 +17,8 @@ func Start(p *shell.Process) error {
 	mesh = p.NewMesh(p.Registry, func(from wire.Address, message wire.Message) {
 		switch message := message.(type) {
 		case *wire.Submit:
-			if from.Node.Role == wire.RoleGateway && p.Genesis.Members().Contains(message.NextHop) && wire.EstimateBytes(message) <= wire.MaxSubmitBytes {
+			if from.Node.Role == wire.RoleGateway && p.Genesis.Members().Contains(message.NextHop) &&
+				wire.EstimateBytes(message) <= wire.MaxSubmitBytes {
 				message.Origin, message.ForwardCount = from.Node, 0
 				checks.Add(from, message)
 			}

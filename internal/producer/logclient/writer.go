@@ -72,7 +72,8 @@ func (c *Client) SendHeartbeat(now monotime.Time, heartbeat *wire.Heartbeat) {
 // HandleAck records a broker's ack whose signature is valid, and the gateway that delivered it.
 func (c *Client) HandleAck(from wire.NodeID, ack *chain.BrokerAck) {
 	entry := c.Tree.Get(ack.Prefix.Position.Hash)
-	if entry == nil || entry.Prefix() != ack.Prefix || entry.Producer != c.Index || int(ack.Broker) >= len(c.writer.acked) {
+	if entry == nil || entry.Prefix() != ack.Prefix || entry.Producer != c.Index ||
+		int(ack.Broker) >= len(c.writer.acked) {
 		return
 	}
 	previous := c.Tree.Get(c.writer.acked[ack.Broker].Hash)

@@ -38,7 +38,8 @@ const (
 type PublicKey = common.Hash
 
 // Genesis holds the initial parameters of a chain. The hash of block 0 commits to all of them.
-// A ConfigChange can replace the fee, the block limits, the protocol version and the keys, so read those through a Schedule.
+// A ConfigChange can replace the fee, the block limits, the protocol version and the keys,
+// so read those through a Schedule.
 type Genesis struct {
 	FormatVersion uint64 `json:"formatVersion"`
 	ChainID       uint64 `json:"chainId"`

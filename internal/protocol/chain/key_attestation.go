@@ -41,7 +41,8 @@ func (a *KeyAttestation) Statement() []byte { return protostruct.AppendStatement
 func (s Schedule) VerifyAttestation(attestation *KeyAttestation, keyBlock uint64) bool {
 	key := s.GetKey(SettingProducerKey, attestation.Producer, keyBlock)
 	message := buildSignedMessage(s.Genesis.ComputeHash(), DomainKeyAttestation, attestation.Statement())
-	return s.GetMembers(keyBlock).Contains(attestation.Producer) && ed25519.Verify(key[:], message, attestation.Signature[:])
+	return s.GetMembers(keyBlock).Contains(attestation.Producer) &&
+		ed25519.Verify(key[:], message, attestation.Signature[:])
 }
 
 // SelectKeyChanges returns s without the changes after the last one that replaces a key.

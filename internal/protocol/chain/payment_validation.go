@@ -31,7 +31,8 @@ func ParsePayment(genesis *Genesis, raw []byte) (*Payment, error) {
 }
 
 // ParseNewPayment is ParsePayment for a client's submission. It also refuses a payment whose gas limit exceeds
-// blockGasLimit, or whose greatest cost does not fit 256 bits, which Ethereum's tools cannot process. Those are no rules
+// blockGasLimit, or whose greatest cost does not fit 256 bits, which Ethereum's tools cannot process.
+// Those are no rules
 // of the chain, whose blocks may hold such a payment.
 func ParseNewPayment(genesis *Genesis, blockGasLimit uint64, raw []byte) (*Payment, error) {
 	var fields transactionFields

@@ -64,7 +64,8 @@ type PaymentRecord struct {
 	Voided []chain.Slot
 	// FinalHeight is the final height of the view that the record was read from. GetPayment sets it.
 	FinalHeight uint64
-	// HasQuorum is set by GetPayment and Submit if a live quorum leader vouches for that view. Otherwise a majority elsewhere may know more.
+	// HasQuorum is set by GetPayment and Submit if a live quorum leader vouches for that view.
+	// Otherwise a majority elsewhere may know more.
 	HasQuorum bool
 	// IsNewSoloView is set by GetPayment if the view lost its quorum only just now, so a quorum leader may be about to answer.
 	IsNewSoloView bool

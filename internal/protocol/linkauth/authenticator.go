@@ -68,7 +68,11 @@ func (a *Authenticator) Authenticate(from wire.Address, message wire.Message) bo
 		return isProducer && isLog && a.verify(a.verifier.VerifyBroker, message.Broker, chain.DomainAppendRefusal, message.Position.Block, message.Statement(), message.Signature)
 	case *wire.AppendAck:
 		ack := &message.Ack
-		return isProducer && isLog && a.verify(a.verifier.VerifyBroker, ack.Broker, chain.DomainBrokerAck, ack.Prefix.Position.Block, ack.Statement(), ack.Signature)
+		return isProducer && isLog &&
+			a.verify(
+				a.verifier.VerifyBroker, ack.Broker, chain.DomainBrokerAck, ack.Prefix.Position.Block, ack.Statement(),
+				ack.Signature,
+			)
 	case *wire.LogView:
 		return isProducer && isLog && a.verify(a.verifier.VerifyBroker, message.Broker, chain.DomainLogView, a.verifier.GetLiveBlock(message.GetKeyBlock()), message.Statement(), message.Signature)
 	case *wire.FetchResult:
@@ -115,13 +119,18 @@ func (a *Authenticator) IsForged(certificate *chain.Certificate) bool {
 	for index, ack := range certificate.Acks {
 		isRepeated := slices.ContainsFunc(certificate.Acks[:index], func(other chain.BrokerAck) bool { return other.Broker == ack.Broker })
 		if acked := ack.Prefix.Position; isRepeated || acked.Block != promised.Block || acked.Sequence < promised.Sequence ||
-			!a.verify(a.verifier.VerifyBroker, ack.Broker, chain.DomainBrokerAck, ack.Prefix.Position.Block, ack.Statement(), ack.Signature) {
+			!a.verify(
+				a.verifier.VerifyBroker, ack.Broker, chain.DomainBrokerAck, ack.Prefix.Position.Block, ack.Statement(),
+				ack.Signature,
+			) {
 			return true
 		}
 	}
 	owner := a.verifier.GetMembers(promised.Block).GetEpochOwner(promised.Epoch)
 	statement := certificate.Prefix.Statement(owner)
-	return !a.verify(a.verifier.VerifyProducer, owner, chain.DomainCertificate, promised.Block, statement, certificate.Signature)
+	return !a.verify(
+		a.verifier.VerifyProducer, owner, chain.DomainCertificate, promised.Block, statement, certificate.Signature,
+	)
 }
 
 type verifyFunction func(index uint8, domain chain.Domain, block uint64, statement []byte, signature chain.Signature) bool

@@ -70,7 +70,9 @@ type LedgerState struct {
 }
 
 // NewKeyState returns the state of a node that knows no change. Only a producer needs keyring.
-func NewKeyState(genesis *chain.Genesis, node wire.NodeID, keyring chain.Keyring, tls TLSKeys) (_ *KeyState, err error) {
+func NewKeyState(
+	genesis *chain.Genesis, node wire.NodeID, keyring chain.Keyring, tls TLSKeys,
+) (_ *KeyState, err error) {
 	state := &KeyState{node: node, genesis: genesis, keyring: keyring, tls: tls}
 	for _, verifier := range []**chain.Verifier{&state.Final, &state.Links, &state.known} {
 		if *verifier, err = chain.NewVerifier(genesis); err != nil {
@@ -111,7 +113,9 @@ func (s *KeyState) LearnAnnouncement(now monotime.Time, announcement *wire.KeyCh
 
 // filterAttestations removes the attestations that lack a valid TLS signature, which two retired keys may have made.
 func (s *KeyState) filterAttestations(announcement wire.KeyChanges) *wire.KeyChanges {
-	attestations := slices.Clone(announcement.Attestations[:min(len(announcement.Attestations), s.genesis.Members().Size())])
+	attestations := slices.Clone(
+		announcement.Attestations[:min(len(announcement.Attestations), s.genesis.Members().Size())],
+	)
 	announcement.Attestations = slices.DeleteFunc(attestations, func(attestation wire.KeyAttestation) bool {
 		return !s.tls.VerifyStatement(wire.Producer(attestation.Producer), attestation.GetTLSStatement(), attestation.TLSSignature)
 	})
@@ -139,7 +143,8 @@ func (s *KeyState) verifyAttestations(keys chain.Schedule, announcement *wire.Ke
 	headHash := chain.Schedule{Genesis: keys.Genesis, Changes: announcement.Changes}.ComputeHeadHash()
 	byProducer := map[uint8]chain.AttestedBlock{}
 	for _, attestation := range announcement.Attestations[:min(len(announcement.Attestations), s.genesis.Members().Size())] {
-		if attestation.HeadHash == headHash && keys.VerifyAttestation(&attestation.KeyAttestation, s.known.GetLiveBlock(attestation.Block)) {
+		if attestation.HeadHash == headHash &&
+			keys.VerifyAttestation(&attestation.KeyAttestation, s.known.GetLiveBlock(attestation.Block)) {
 			byProducer[attestation.Producer] = attestation.AttestedBlock
 		}
 	}

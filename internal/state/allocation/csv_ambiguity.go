@@ -29,7 +29,8 @@ const digits = "0123456789"
 func (t *csvTable) checkForSplitNumber(cells []string) error {
 	nextColumn := t.amountColumn + 1
 	// A shift that moves the address makes that cell invalid.
-	if t.addressColumn > t.amountColumn || nextColumn >= len(cells) || !leadingNumberPattern.MatchString(cells[nextColumn]) {
+	if t.addressColumn > t.amountColumn || nextColumn >= len(cells) ||
+		!leadingNumberPattern.MatchString(cells[nextColumn]) {
 		return nil
 	}
 	for column := t.addressColumn + 2; column <= nextColumn; column++ {

@@ -107,7 +107,8 @@ func (l *Ledger) WriteSnapshot(writer io.Writer, seal *chain.Entry, at Version) 
 	return reader.WriteSnapshot(writer, l.PrepareSnapshot(seal, at))
 }
 
-// WriteSnapshot writes a snapshot of the reader's ledger. Until it returns, the ledger's writer must not revert below the
+// WriteSnapshot writes a snapshot of the reader's ledger. Until it returns,
+// the ledger's writer must not revert below the
 // snapshot's version. If it releases that version, the result is ErrVersionUnavailable.
 func (r *Reader) WriteSnapshot(writer io.Writer, snapshot *Snapshot) error {
 	frames := &frameWriter{writer: writer}

@@ -124,7 +124,10 @@ func (s *Store) checkAbsence(coverage, totalCoverage history.Coverage, through u
 	} else if s.blocks.GetCoverage().Covers(gap.First, gap.Last) {
 		return fmt.Errorf("%w: blocks %d to %d are not indexed yet", chainview.ErrUnavailable, gap.First, gap.Last)
 	}
-	return fmt.Errorf("%w: no retained block holds it, and blocks %d to %d were pruned without a verified index%s", prunedError, gap.First, gap.Last, advice)
+	return fmt.Errorf(
+		"%w: no retained block holds it, and blocks %d to %d were pruned without a verified index%s", prunedError,
+		gap.First, gap.Last, advice,
+	)
 }
 
 // FindLocalPayment returns nil only if no block up to through, retained or pruned, holds the payment.

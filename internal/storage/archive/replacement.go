@@ -95,7 +95,8 @@ func (s *Store) countMissingBlocks(excluded history.Coverage) uint64 {
 // copyProofs is the task that ends a pending proofCopy. It begins once the backfill has ended.
 func (s *Store) copyProofs(ctx context.Context) error {
 	progress, height := &s.proofCopy, s.state.Height.Load()
-	if !progress.isPending.Load() || !s.getSettledCoverage().Merge(*s.unoffered.Load()).Covers(s.getBackfillFloor(), height) {
+	if !progress.isPending.Load() ||
+		!s.getSettledCoverage().Merge(*s.unoffered.Load()).Covers(s.getBackfillFloor(), height) {
 		return nil
 	}
 	progress.mu.Lock()

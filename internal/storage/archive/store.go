@@ -143,7 +143,9 @@ func Open(options Options) (*Store, error) {
 		return nil, err
 	}
 	store.authenticator, store.verifier = linkauth.New(wire.RoleProducer, verifier), verifier
-	store.finalityVotes = lru.NewCache[finalityVoteKey, chain.Signature](options.Genesis.Members().QuorumSize() * keptFinalityBlockCount)
+	store.finalityVotes = lru.NewCache[finalityVoteKey, chain.Signature](
+		options.Genesis.Members().QuorumSize() * keptFinalityBlockCount,
+	)
 	if options.Remote != nil {
 		store.uploader = certupload.NewUploader(options.Remote, options.Genesis.Members())
 		if options.Signer != nil {

@@ -86,7 +86,9 @@ func (n *Network) SignPayment(sender, nonce uint64, receiver common.Address, val
 func (n *Network) Certify(promised *chain.Entry, acknowledged ...*chain.Entry) *chain.Certificate {
 	certificate := &chain.Certificate{Prefix: promised.Prefix()}
 	owner := n.Genesis.Members().GetEpochOwner(promised.Epoch)
-	certificate.Signature = n.Producers[owner].Sign(chain.DomainCertificate, promised.Block, promised.Prefix().Statement(owner))
+	certificate.Signature = n.Producers[owner].Sign(
+		chain.DomainCertificate, promised.Block, promised.Prefix().Statement(owner),
+	)
 	for broker, entry := range acknowledged {
 		certificate.Acks = append(certificate.Acks, chain.BrokerAck{
 			Broker: uint8(broker), Prefix: entry.Prefix(),

@@ -23,6 +23,7 @@ func (k TLSKeys) SignStatement(statement []byte) wire.TLSSignature {
 // VerifyStatement implements linkauth.TLSKeys.
 func (k TLSKeys) VerifyStatement(signer wire.NodeID, statement []byte, signature wire.TLSSignature) bool {
 	expected := TLSKeys{Node: signer}.SignStatement(statement)
-	isEqual := bytes.Equal(signature.Certificate, expected.Certificate) && bytes.Equal(signature.Signature, expected.Signature)
+	isEqual := bytes.Equal(signature.Certificate, expected.Certificate) &&
+		bytes.Equal(signature.Signature, expected.Signature)
 	return isEqual && !k.Revoked[signer]
 }

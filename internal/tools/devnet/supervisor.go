@@ -295,8 +295,12 @@ func (s *supervisor) reportExit(process *nodeProcess, exitStatus string) {
 
 func (s *supervisor) buildManifest() *Manifest {
 	manifest := &Manifest{
-		ChainID: s.cluster.Genesis.ChainID, GenesisFile: filepath.Join(s.directory, provision.GenesisName),
-		WalletCount: s.settings.WalletCount, IsPrivate: s.settings.IsPrivate, HasLinkFaults: s.options.HasLinkFaults, SupervisorPID: os.Getpid(),
+		ChainID:       s.cluster.Genesis.ChainID,
+		GenesisFile:   filepath.Join(s.directory, provision.GenesisName),
+		WalletCount:   s.settings.WalletCount,
+		IsPrivate:     s.settings.IsPrivate,
+		HasLinkFaults: s.options.HasLinkFaults,
+		SupervisorPID: os.Getpid(),
 	}
 	for _, process := range s.processes {
 		manifest.Nodes = append(manifest.Nodes, process.describe())

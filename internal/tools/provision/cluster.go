@@ -112,7 +112,9 @@ func OpenCluster(directory string) (*Cluster, error) {
 	return &Cluster{Directory: directory, Genesis: genesis, authority: authority}, nil
 }
 
-var clusterEntryNames = []string{GenesisName, authorityName, bundlesName, feeAccountKeyName, TokenKeyName, TokenKeysName}
+var clusterEntryNames = []string{
+	GenesisName, authorityName, bundlesName, feeAccountKeyName, TokenKeyName, TokenKeysName,
+}
 
 // CheckAbsent returns an error if directory holds anything that CreateCluster would write.
 func CheckAbsent(directory string) error {

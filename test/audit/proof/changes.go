@@ -34,7 +34,12 @@ func (v Verifier) VerifyChanges(changes []record.Change) error {
 	for index, change := range changes {
 		fields, err := rlp.EncodeToBytes([]any{change.Version, change.PreviousHash, change.Height, change.Setting, change.Index, change.Value})
 		hash := sha256.Sum256(fields)
-		err = errors.Join(err, v.verifyProducerSignatures(GetKeys(v.Genesis, changes[:index], math.MaxUint64), claim{}, change.Approvals, approvalTag, hash))
+		err = errors.Join(
+			err,
+			v.verifyProducerSignatures(
+				GetKeys(v.Genesis, changes[:index], math.MaxUint64), claim{}, change.Approvals, approvalTag, hash,
+			),
+		)
 		if err != nil {
 			return fmt.Errorf("change %d: %w", index, err)
 		} else if change.Version != 1 || change.PreviousHash != previousHash {

@@ -97,7 +97,9 @@ func (v Verifier) verifySignature(keys []hexutil.Bytes, signer uint64, signature
 	return nil
 }
 
-func (v Verifier) verifyProducerSignatures(keys Keys, c claim, signatures []record.Signature, tag byte, fields ...any) (err error) {
+func (v Verifier) verifyProducerSignatures(
+	keys Keys, c claim, signatures []record.Signature, tag byte, fields ...any,
+) (err error) {
 	if len(signatures) != producerSignerCount || signatures[0].Producer >= signatures[1].Producer {
 		return fmt.Errorf("expected the signatures of %d distinct producers in ascending order", producerSignerCount)
 	}
@@ -224,5 +226,7 @@ func (v Verifier) VerifyFinality(document []byte) error {
 	} else if root != header.MixDigest || crypto.Keccak256Hash(p.Header) != p.BlockHash || header.Number.Uint64() != uint64(p.BlockNumber) {
 		return errors.New("the path, header, blockHash and blockNumber do not agree")
 	}
-	return v.verifyProducerSignatures(blockKeys, p.claim, p.Signatures, finalityTag, p.BlockNumber, p.BlockHash, uint32(p.TransactionCount))
+	return v.verifyProducerSignatures(
+		blockKeys, p.claim, p.Signatures, finalityTag, p.BlockNumber, p.BlockHash, uint32(p.TransactionCount),
+	)
 }

@@ -19,7 +19,9 @@ const progressSaveInterval = time.Second
 
 // countUnderReplicated returns the number of blocks up to last, outside unavailable, that fewer than minCopyCount of
 // inventories hold. It leaves out the blocks that too few of them are configured to retain.
-func countUnderReplicated(inventories []*archiveapi.Inventory, minCopyCount int, unavailable history.Coverage, last uint64) uint64 {
+func countUnderReplicated(
+	inventories []*archiveapi.Inventory, minCopyCount int, unavailable history.Coverage, last uint64,
+) uint64 {
 	var floors []uint64
 	// copies[n] covers the blocks with more than n copies.
 	copies := make([]history.Coverage, minCopyCount)
@@ -40,7 +42,8 @@ type Status struct {
 	Age time.Duration
 	// CorruptFileCount counts the files in which scrubs have found new damage since Open.
 	CorruptFileCount uint64
-	// UnderReplicatedBlockCount is the number of retained blocks of which the producers in reach that hold a good copy form no quorum.
+	// UnderReplicatedBlockCount is the number of retained blocks of which the producers in reach that
+	// hold a good copy form no quorum.
 	UnderReplicatedBlockCount uint64
 }
 
@@ -150,7 +153,8 @@ func (s *Scrubber) saveProgress() {
 // RecordInventories counts the blocks up to last, outside unavailable, that no quorum of members holds.
 // lostCount is the number of blocks whose last copy is gone, even if only one producer is configured to retain them.
 func (s *Scrubber) RecordInventories(
-	members membership.Configuration, inventories []*archiveapi.Inventory, unavailable history.Coverage, last, lostCount uint64,
+	members membership.Configuration, inventories []*archiveapi.Inventory, unavailable history.Coverage,
+	last, lostCount uint64,
 ) {
 	s.underReplicatedCount.Store(lostCount + countUnderReplicated(inventories, members.QuorumSize(), unavailable, last))
 }

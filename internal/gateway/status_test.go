@@ -12,6 +12,7 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
 	"github.com/zamora-pay/zanzibar/internal/protocol/membership"
+	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 )
 
 func TestResolveStatus(t *testing.T) {
@@ -102,5 +103,42 @@ func TestResolveStatus(t *testing.T) {
 				require.Equal(t, test.expectsContent, record.Unplaced != nil)
 			}
 		})
+	}
+}
+
+func TestThreeOfFiveProducersDecideAcceptedAndUnknown(t *testing.T) {
+	const undecided = chainview.Status("undecided")
+	// One letter per producer: h holds the payment, d denies it, m may lack batches, - is silent.
+	for answers, expected := range map[string]chainview.Status{
+		"hhh--": chainview.StatusAccepted,
+		"hh---": undecided,
+		"hhddd": undecided,
+		"ddd--": chainview.StatusUnknown,
+		"dd---": undecided,
+		"ddmm-": undecided,
+	} {
+		local := LocalStatus{IsComplete: true, Record: chainview.PaymentRecord{Status: chainview.StatusUnknown}}
+		local.Proofs.Members = membership.MustNew(5)
+		local.Proofs.FinalBarrier = 1
+		query := &StatusQuery{Detail: chainview.DetailStatus, BarrierAt: 1}
+		query.RecordReports(local)
+		for producer, letter := range answers {
+			answer := chainview.HolderAnswer{MayLackBatches: letter == 'm'}
+			if letter == 'h' {
+				answer.Payment = new(chain.Payment)
+			}
+			if letter != '-' {
+				query.RecordHolder(wire.Producer(uint8(producer)), answer)
+			}
+		}
+		query.RecordProducers(1)
+		query.RecordBarrier(local, nil)
+		step, record, err := ResolveStatus(query)
+		if errors.Is(err, errUndecided) {
+			record.Status = undecided
+		}
+		if step != StepDone || record.Status != expected || (err != nil) != (expected == undecided) {
+			t.Errorf("%s: step %d, status %s, error %v, expected %s", answers, step, record.Status, err, expected)
+		}
 	}
 }

@@ -168,3 +168,15 @@ func TestMinorityThatStartsLateHasOneSoloLeader(t *testing.T) {
 	require.ElementsMatch(t, []Role{RoleSolo, RoleFollower}, []Role{minority[0].Role(), minority[1].Role()})
 	require.Less(t, minority[0].Head().Sequence, uint64(10), "the two have taken turns to open solo epochs")
 }
+
+func TestOnlyAQuorumOfVotersHoldsAllCommittedEntries(t *testing.T) {
+	for expected, group := range map[bool][]uint8{false: {3, 4}, true: {2, 3, 4}} {
+		c := newTestCluster(5, 1)
+		c.run(1100 * time.Millisecond)
+		c.connect(group)
+		// No producer can open an epoch, so none knows a leader.
+		c.corruptStatus = func(status *wire.PeerStatus) { status.Proposal = 0 }
+		c.run(500 * time.Millisecond)
+		require.Equal(t, expected, c.producers[4].holdsAllCommitted(c.now), "producers %v", group)
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"runtime"
 	"testing"
+	"time"
 )
 
 // runFiveProducerSeeds stops at the first violation.
@@ -35,4 +36,32 @@ func TestRandomSeedsOfFiveProducers(t *testing.T) {
 func TestConfigurationChangesOfFiveProducers(t *testing.T) {
 	t.Parallel()
 	runFiveProducerSeeds(t, FirstFiveProducerChangeSeed, 8)
+}
+
+func TestLossOfTheLeaderAndItsSuccessorVoidsNothingAndNeedsNoOperator(t *testing.T) {
+	t.Parallel()
+	figures := newWorst(t)
+	for name, lose := range map[string]func(c *cluster, pair nodeSet) (heal func()){
+		"killed": func(c *cluster, pair nodeSet) func() { return c.applyToEach(pair, (*node).stop) },
+		"paused": func(c *cluster, pair nodeSet) func() { return c.applyToEach(pair, (*node).pause) },
+		"cut":    func(c *cluster, pair nodeSet) func() { return c.partition(pair) },
+		"wiped": func(c *cluster, pair nodeSet) func() {
+			return c.applyToEach(pair, func(n *node) func() {
+				n.wipe()
+				n.voteNote = nil
+				return n.start
+			})
+		},
+	} {
+		s := newScenario(t, 1, func(parameters *settings) {
+			parameters.producerCount = 5
+			parameters.maxSealGap = singleLossSealGap
+		})
+		leader := s.findLeader()
+		heal := lose(s.cluster, leader.toSet()|s.nodes[(leader.index+1)%s.producerCount].toSet())
+		figures.record(name, s.waitForPreconfirmation(500*millisecond))
+		s.advance(2 * time.Second)
+		heal()
+		s.end()
+	}
 }

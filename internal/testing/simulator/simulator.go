@@ -110,6 +110,12 @@ func Run(seed uint64, tracer Tracer) Result {
 	case 1:
 		mix.lossCount, mix.producerFaultCount = 1, 0
 		parameters.maxSealGap, parameters.allowsVoids = singleLossSealGap, false
+		if producerCount > defaultProducerCount && seed/16%2 == 1 {
+			// The second loss may hit the takeover after the first, which delays a seal but must void nothing.
+			mix.lossCount = 2
+			mix.excludesDoubleLosses = true
+			parameters.maxSealGap = promisedSealGap
+		}
 	}
 	if seed >= FirstChangeSeed && seed < FirstFiveProducerSeed || seed >= FirstFiveProducerChangeSeed {
 		parameters.changeCount = 2 + random.IntN(5)
@@ -154,6 +160,8 @@ func (c *cluster) buildResult(seed uint64) Result {
 type faultMix struct {
 	logFaultCount, lossCount, producerFaultCount int
 	strandsProducer                              bool
+	// excludesDoubleLosses limits each of the lossCount faults to one of five producers.
+	excludesDoubleLosses bool
 }
 
 // runFaults injects random faults for a few seconds, and heals them.
@@ -170,8 +178,10 @@ func (c *cluster) runFaults(mix faultMix) {
 	}
 	losses := plan.countLosses(1, producerLosses...)
 	others := plan.countLosses(c.getQuorumSize(), producerFaults...)
-	if c.getMaxFailureCount() > 1 {
+	if c.getMaxFailureCount() > 1 && !mix.excludesDoubleLosses {
 		losses = append(losses, plan.countLosses(2, doubleLosses...)...)
+	}
+	if c.getMaxFailureCount() > 1 {
 		others = append(others, plan.countLosses(c.getQuorumSize(), quorumLosses...)...)
 	}
 	for range mix.lossCount {

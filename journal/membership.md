@@ -45,21 +45,63 @@ Where a message could have made one fail, the input is now dropped: an ack whose
 Two fuzzers let nodes lie. Neither tripped an assertion, in 3,000 and 1,500 seeds. Three of the latter ended early, because the lies forked the final chain and the model of the archive holds only one. The one in the simulator found [three other ways to stop a node](crash-120-wrong-final-position.md).
 `TestMutations` turns the assertions off for its other cases, which would otherwise all end in a panic and no longer test the simulator's checks.
 
-## What is left for five producers
+## Five producers in the simulator
 
-The genesis allows only three. With five, these are written in general form and have unit tests: the commit, the promises, the barrier, the lease, the validity of votes, the thresholds of a recovery, and the lower median of the clocks.
-These are in general form but ran only with three: holders and denials, the end of `MayLackBatches`, attestations, the archive's copies and the status page's quorum.
+The genesis allows only three. The simulator builds its own, and seeds from 4,000,000,000 on have five. Its checks compute their quorum themselves, so that a mistake in `membership` cannot hide.
+The faults add two losses at once (often the leader and its successor), two lost disks, partitions into two and three parts with or without the log, and a disk that is lost and then reaches only the two producers that lack its entries.
 
-| Left | Today |
+**Three must not change.** Each step kept the digests of 400 ordinary seeds, 4 with changes, 2 with an activation and 6 with a recovery. The rules marked "f > 1" would change events or behaviour of three, so they apply only if `ToleratesSeveralFailures`.
+
+| Rule | How | Applies |
+| --- | --- | --- |
+| A recovery ends on Q proven answers | A peer is proven once its status carries a vote of this incarnation. The answers must suffice twice: to take a disk version, and again among the peers that have stored it. | Always. With three it implies the old rule. |
+| An answer of a disk that was replaced since is dropped | The token of that peer is replaced, so that it answers again. | f > 1 |
+| A rebooted survivor beside more than f flagged disks does not vote | `isVerifiable` | f > 1. One of three still votes. |
+| Pre-vote | A producer proposes only while a quorum in reach reports no leader. | f > 1 |
+| A follower with a greater promise is unlocked | A live leader hands over to itself. | f > 1 |
+| A candidate waits for the solo tips of its promisers | For at most `CopyTimeout` from the proposal, and not in a handover. | f > 1 |
+| The takeover order counts only responsive voters | It compares fitness with each. | f > 1 |
+| The choice among solo tips | Drop each tip that is behind another, then take the lowest producer. | Always. It differs from the old comparison only where that was cyclic, which takes three tips, and their order of arrival decided. |
+| A minority has one solo leader | A producer whose first seal is late defers to a solo leader that it hears. | Always. Of three, such a producer has heard nobody. |
+
+Options that were rejected:
+
+| Option | Why not |
 | --- | --- |
-| A recovery that ends with Q answers of proven peers | It needs all answers unless the disk is current, and all peers store its version. That is safe, but a wiped producer waits for a second one that is down. Statuses do not say whether a disk is proven, and `NeedsRecovery == false` does not mean that. |
-| Dropping an answer when another shows a newer disk of its sender | Not done. With three it would keep a survivor from voting beside two flagged disks. With five it is needed for safety, also when all have answered. |
-| A survivor beside more than f flagged disks | It votes (`isUnchallengedByAll`). The model's rule forbids that, so remove it or prove it for five. |
-| A pre-vote, and a leader that hands over when it sees a greater promise | None. In `rotation/testdata/partition`, a member of the minority promises epoch 10 and cannot vote in the running epoch 7. |
-| The choice among three or more solo tips | `compareSoloTips` is cyclic for the heights h, h + 1, h + 2, and a candidate does not wait for the solo tips of all its promisers. |
-| The takeover order | It does not skip producers that were already down, and it compares fitness with one rival only. |
-| Bounds that assume three | `getEarliestSealTime` needs every peer and adds all round trips. A gateway is overloaded only if all followers are. `maxFetchesPerStep` is 6. |
-| Creating a chain | `chain.ProducerCount` bounds the genesis, the topology and the devnet, and sizes the fixtures. `FinalityQuorum`, `GetEpochOwner` and `Genesis.GetTurnOwner` in `chain` assume three, and only tests and fixtures call them. |
-| Formats and verifiers | The history's finality slots, and the TypeScript and audit verifiers, were not reviewed. |
-| Operations | The alert `ZanzibarProducerQuorumAtRisk`, and messages that say "both" or "two". |
-| The simulator and `zanzibar check` | They keep their own arithmetic for three, and have no partition into three parts. |
+| `Voter` means proven | It is set before the recovery's write, while `Accepted` is still that of the old disk. |
+| A field "proven" in the status | It would also count a peer that matches its note and has not voted yet. But Q such peers elect a leader and vote, so the format need not change. |
+| Dropping each answer whose sender's version is below the known one | A wiped disk has version 0 until it has enough answers. Two of them that need all answers would wait for each other. |
+| Dropping only an answer that has arrived | The first version did that. The answer of the earlier disk may still be in transit. |
+
+**What failed.** With the old rules, 4 of the first 400 seeds (4000000018, 4000000267, 4000000270, 4000000391) opened more than 12 epochs in 50 ms. In the two that were traced, two producers of a minority yielded to each other's solo chain,
+and each reopened at once on the other's tip, because its first seal was late and it had heard no quorum. None of the 400 showed a loss of safety.
+
+**Results.** 22,191 seeds without changes and 169 with changes ran with the new rules, and none failed. The worst seal gap was 1.416 s.
+
+| First seed | Seeds | Code |
+| --- | --- | --- |
+| 4,000,000,000 | 2,000 | Before answers in transit were dropped |
+| 4,000,010,000; 4,000,100,000; 5,000,000,000 | 7,458; 6,099; 16 | The final rules |
+| 4,001,000,000; 5,000,001,000 | 6,634; 153 | The same, and half of the seeds without voids lose two producers at different times |
+
+Five producers should pass 200,000 fresh seeds before they are offered, so most of that run is left.
+
+A commit quorum of two fails within the first 200 ms of a seed, and a recovery on two answers failed 17 of 600 seeds. Both are in `TestMutations`.
+`rotation/counterexample_test.go` has five traces of the model checker: one ack, two answers, the ack of a lost disk, an unproven answer, and the answer of a replaced disk. `TestSignaturesOfAQuorumCertifyOnlyAFinalSeal` covers the two about signatures.
+Each failed with its rule removed. `TestAckOfAnEntryThatOnlyALaterEpochCommitsIsNotCertified` already covered the eighth.
+When the leader and its successor are killed, paused, cut off or wiped in the middle of a block, preconfirmations are back after 161 ms of virtual time.
+
+## What is left for five producers on real processes
+
+| Part | Left |
+| --- | --- |
+| Creating a chain | `chain.ProducerCount` bounds `Genesis.Validate`, the topology of `init` and the devnet, and sizes `chainfixture`. `FinalityQuorum`, `GetEpochOwner` and `Genesis.GetTurnOwner` in `chain` assume three, and only tests and fixtures call them. A topology has no sites. |
+| Storage slots | A finality slot holds 248 bytes. By calculation, a certificate with three signatures takes 248 to 255, and `encodeSlot` cuts off the rest without an error. It needs a larger slot and a new format version. |
+| The archive | Its finality votes, the scrubber's copies and the client's threshold use `membership`, but ran only with three. The simulator has a model of the archive. |
+| Proofs | `protocol/proof` uses `membership`, but has no test or published vector with five. `cmd/zanzibar/verify.go` names the signer with `MustNew(3)`. A follower gets the third finality signature from another follower or in a certificate, so it may show a block as final before it can prove that. |
+| The TypeScript verifier | `producerCount` and `producerQuorum` are constants. |
+| Checkers | `test/audit/proof` takes the epoch modulo 3, and needs two signatures and two approvals. The fault schedules and expectations of the audit rig, the bench scenarios and `zanzibar check` were not reviewed. |
+| `zanzibar recover` | It asks `membership` whether a quorum survives, but neither its tests nor the simulator's disasters have five producers. |
+| The status page and operations | The diagnoses and `ErrFlaggedDisk` say "both", "two" or "all other producers". `ZanzibarProducerQuorumAtRisk` fires below three voters. The deployment functions were not reviewed. |
+| Load | A gateway is overloaded only if the leader or all four followers are. `maxFetchesPerStep` is 6, for five relayed requests. `getEarliestSealTime` needs every peer and adds all round trips, which is safe and costs barriers. No rate was measured. |
+| Not simulated | A replaced machine that still runs, the activation of a protocol version, and seven producers. The scripted scenarios have three producers, apart from one. |

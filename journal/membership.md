@@ -76,13 +76,13 @@ Options that were rejected:
 **What failed.** With the old rules, 4 of the first 400 seeds (4000000018, 4000000267, 4000000270, 4000000391) opened more than 12 epochs in 50 ms. In the two that were traced, two producers of a minority yielded to each other's solo chain,
 and each reopened at once on the other's tip, because its first seal was late and it had heard no quorum. None of the 400 showed a loss of safety.
 
-**Results.** 22,191 seeds without changes and 169 with changes ran with the new rules, and none failed. The worst seal gap was 1.416 s.
+**Results.** 25,468 seeds without changes and 169 with changes ran with the new rules, and none failed. The worst seal gap was 1.416 s.
 
 | First seed | Seeds | Code |
 | --- | --- | --- |
 | 4,000,000,000 | 2,000 | Before answers in transit were dropped |
 | 4,000,010,000; 4,000,100,000; 5,000,000,000 | 7,458; 6,099; 16 | The final rules |
-| 4,001,000,000; 5,000,001,000 | 6,634; 153 | The same, and half of the seeds without voids lose two producers at different times |
+| 4,001,000,000; 4,002,000,000; 5,000,001,000 | 6,634; 3,277; 153 | The same, and half of the seeds without voids lose two producers at different times |
 
 Five producers should pass 200,000 fresh seeds before they are offered, so most of that run is left.
 

@@ -8,6 +8,9 @@ the gateway sees what it would see if another gateway's copy had won.
 
 **Effect.** The call gets -32002, and the payment executes once. viem shows that as `NonceTooLowError` unless `eth_fillTransaction` chose the fees.
 
+On 20 nodes under overlapping faults it hit 126, 380 and 153 calls in three runs of about 200 s, all during or just after a producer's fault. The first two had 175,000 and 209,000 successes of that method.
+Only one case was traced. The simulator also shows it when no confirmation has reached the gateway.
+
 ## Options
 
 Neither was built.

@@ -92,10 +92,17 @@ func TestRecoverKeepsWhatOnlyTheBrokersHold(t *testing.T) {
 	c.startNode(survivor)
 	c.waitForSoloBlocks(survivor, 10)
 	abandonedPayment := c.payProvisionally()
+	// A replacement that reads the log first keeps the lost blocks instead, which outrank the survivor's fork.
+	for _, name := range lostProducers {
+		c.startNode(name)
+	}
+	soloHeight := c.waitForSoloBlocks("producer-0", 10)
 	c.startStoppedNodes()
 	c.requireRefusal("stop producer-2 first",
 		formatStepCommand("fence", survivor, "--lost", strings.Join(lostProducers, ","))...)
-	c.waitForSoloBlocks("producer-0", 10)
+	c.waitForReport("gateway-0", "following the solo chain", func(report *monitoring.Report) bool {
+		return report.Gateway.SealedHeight > soloHeight
+	})
 	c.collectNodes(gateways...)
 	// Every step is repeated, and two brokers are lost too.
 	lost := slices.Concat(lostProducers, brokers[:2])

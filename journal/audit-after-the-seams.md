@@ -5,10 +5,10 @@ No run showed a lost final block, a payment that executed twice, a preconfirmati
 
 | ID | State | Bug |
 | --- | --- | --- |
-| [client-140](client-140-only-call-is-a-repeat.md) | open | The only call for a payment gets `already known`. |
-| [client-141](client-141-lagging-node-marks-no-repeat.md) | open | A node that lags omits `duplicate`. |
-| [client-142](client-142-displaced-call-is-a-duplicate.md) | fixed | The only call for a displaced payment got `duplicate`. |
-| [api-140](api-140-stale-mark-begins-late.md) | open | `stale` begins late. |
+| [client-85](client-85-only-call-is-a-repeat.md) | open | The only call for a payment gets `already known`. |
+| [client-86](client-86-lagging-node-marks-no-repeat.md) | open | A node that lags omits `duplicate`. |
+| [client-87](client-87-displaced-call-is-a-duplicate.md) | fixed | The only call for a displaced payment got `duplicate`. |
+| [api-34](api-34-stale-mark-begins-late.md) | open | `stale` begins late. |
 
 ## Promises checked
 
@@ -41,7 +41,7 @@ The machine was shared, with a load average of up to 87 on 32 vCPUs, so the runs
 | 14 | 253de17 | 20; 24 | Voids | 180 s | 126 | 595,636 / 407,002 / 197 | 3,386 |
 | 15 | 253de17 | 14; 24 | Voids, and polls of every payment with a rival | 55 s | 30 | 151,497 / 112,982 / 11 | 129 |
 
-The 20-node runs had 2,000,000 wallets, and offered over 3,000 payments/s on average. Many payments are invalid on purpose, or are refused during a fault. 253de17 has the fix of client-142.
+The 20-node runs had 2,000,000 wallets, and offered over 3,000 payments/s on average. Many payments are invalid on purpose, or are refused during a fault. 253de17 has the fix of client-87.
 
 ## Other reports of the checker
 
@@ -49,7 +49,7 @@ The 20-node runs had 2,000,000 wallets, and offered over 3,000 payments/s on ave
 | --- | --- | --- |
 | An outcome was seen after 30 s (43), or never (3) | 11, 12, 14 | The seven that were traced had a rival for their nonce, and no client read their status in time. So the record does not decide them. All 175,191 status reads with a quorum over 30 s after an acceptance showed an outcome, and seed 15, which polled such payments, had no report. |
 | An outcome took over 30 s (72) | 13 | A recovery took 35 s, during which nothing can be final. The others took 19 and 20 s. Where that time went was not measured. |
-| `pending` at `/provisional` matched no final state, without `stale` (3) | 12, 14 | Each began within 220 ms of a partition, as in api-140. Seed 15 had two more, whose record was not kept. |
+| `pending` at `/provisional` matched no final state, without `stale` (3) | 12, 14 | Each began within 220 ms of a partition, as in api-34. Seed 15 had two more, whose record was not kept. |
 | `preconfirmed` events arrived over 400 ms after a cut (15) | 12 | The subscribers lagged: the gateway had that block as final by the cut, so it wrote those events earlier. |
 | A send took over 1.5 s while later ones passed it (112) | 11, 14 | The one that was traced began just after a pause of two producers, with one producer cut off. No document bounds this. Cause not confirmed. |
 | Two calls got the hash within 1 s (201) | 11, 12, 14 | Each was during a producer's fault or within 3 s of it. The manual allows it if a leader is lost; the checker does not confirm that one was. |

@@ -20,7 +20,7 @@ A model that reviewed this found no safe way around that cost. A wiped broker th
 so it cannot tell that the chain has had no recovery. Producers and gateways cannot refuse in its place, because those that are cut off with it have not heard of the fence either.
 On real processes, preconfirmations went on after a full restart with three brokers, after a wipe with one broker down, and after two wipes at once. They paused only after a wipe with two down.
 
-The value of the fence is explained in [crash-106](crash-106-late-fence-passes-the-plan.md).
+The value of the fence is explained in [crash-37](crash-37-late-fence-passes-the-plan.md).
 
 **Limit.** A disk that is silently rolled back to before its fence looks intact. It takes the fence from the first peer that has it, but can ack meanwhile beside the two brokers that missed it.
 Requiring three peers at every start would bring back all of crash-19. The revocation of the lost producers' TLS keys covers that case.
@@ -31,4 +31,4 @@ So a broker that the operator could not reach needs no step of its own, and cann
 
 **Tests.** `broker/fence_test.go`, `linkauth/generation_test.go`, and in the simulator `TestFencedGenerationGetsNoPreconfirmationAlsoAfterAWipe` and `TestBrokersDropAKeyChangeThatTheChainLacks`.
 Every simulated ack is also checked against the fence on its broker's disk.
-1,600 seeds of the loss of two producers gave no violation, before the planner's fix of security-105. In 1,465 the plan lost nothing and the chain went on; the others had lost, with the brokers, what no surviving disk held.
+1,600 seeds of the loss of two producers gave no violation, before the planner's fix of security-26. In 1,465 the plan lost nothing and the chain went on; the others had lost, with the brokers, what no surviving disk held.

@@ -1,6 +1,6 @@
 # Bugs
 
-Every bug found since d2651fa. An open one is also in the [known issues](../docs/known-issues.md); its entry says which part is fixed. A new bug gets the next number of its group.
+Every bug found since d2651fa. An open one is also in the [known issues](../docs/known-issues.md), and a limit in the [fault model](../docs/guarantees.md#fault-model); its entry says which part is fixed. A new bug gets the next number of its group.
 
 | ID | State | Entry |
 | --- | --- | --- |
@@ -13,7 +13,7 @@ Every bug found since d2651fa. An open one is also in the [known issues](../docs
 | loss-7 | fixed | [`wait_for_history` returned before the history was copied](loss-7-wait-for-history.md) |
 | loss-8 | fixed | [an abandoned payment was dropped without a rejection](loss-8-pruned-rival.md) |
 | loss-9 | fixed | [an accepted payment was lost with one disk](loss-9-accepted-on-two-disks.md) |
-| loss-10 | **open** | [a rolled-back disk votes after one answer](loss-10-unwitnessed-rollback.md) |
+| loss-10 | limit | [a rolled-back disk votes after one answer](loss-10-unwitnessed-rollback.md) |
 | loss-11 | fixed | [a corrupt last record passes as a torn write](loss-11-corrupt-last-record.md) |
 | loss-12 | fixed | [salvage stored an abandoned block as final](loss-12-salvage-memo.md) |
 | loss-13 | fixed | [three operator mistakes lose final blocks](loss-13-operator-mistakes.md) |
@@ -23,7 +23,7 @@ Every bug found since d2651fa. An open one is also in the [known issues](../docs
 | loss-17 | fixed | [a restore undid key changes](loss-17-restore-undoes-key-changes.md) |
 | loss-18 | fixed | [restore printed a height below the restored chain's](loss-18-restore-height.md) |
 | loss-19 | fixed | [a gateway reported a lost payment as final after "Two producers lost for good"](loss-19-gateway-keeps-lost-chain.md) |
-| loss-20 | **open** | [a data directory kept the surplus of an earlier restore](loss-20-surplus-in-a-data-directory.md) |
+| loss-20 | fixed | [a data directory kept the surplus of an earlier restore](loss-20-surplus-in-a-data-directory.md) |
 | loss-21 | **open** | [a lost oldest block file counted as pruned, and backups omitted it](loss-21-lost-file-counts-as-pruned.md) |
 | loss-22 | fixed | [a restore lost the finality proofs of blocks that the peers had pruned](loss-22-backup-lacks-finality.md) |
 | loss-23 | fixed | [two disks that are known to be old vote unattended](loss-23-known-old-disks.md) |
@@ -40,16 +40,22 @@ Every bug found since d2651fa. An open one is also in the [known issues](../docs
 | loss-34 | fixed | [a new disk skipped the blocks between a peer's two gaps](loss-34-backfill-skips-blocks-between-gaps.md) |
 | loss-35 | fixed | [after an upgrade, `wait_for_history` did not cover the proofs that an earlier replacement lacked](loss-35-upgrade-skips-the-proof-copy.md) |
 | loss-36 | fixed | [revoking the TLS keys of two lost producers loses final blocks](loss-36-revocation-loses-final-blocks.md) |
-| loss-37 | **open** | [the survivor reads nothing from a minority of restarted brokers](loss-37-minority-of-restarted-brokers.md) |
+| loss-37 | fixed | [the survivor reads nothing from a minority of restarted brokers](loss-37-minority-of-restarted-brokers.md) |
 | loss-38 | fixed | [the runbook's advice for a lost only copy dropped the newer blocks](loss-38-runbook-restore-drops-newer-blocks.md) |
 | loss-39 | fixed | [with one silent peer, the backfill copied nothing until the blocks had expired](loss-39-silent-peer-stops-the-backfill.md) |
 | loss-40 | fixed | [a backup omitted the index of a lost block](loss-40-backup-lacks-the-index-of-a-lost-block.md) |
 | loss-41 | fixed | [the backup that found a lost block still omitted its index](loss-41-first-backup-lacks-the-index.md) |
 | loss-42 | fixed | [with a silent peer, offered blocks expired during the copy](loss-42-blocks-expire-during-the-copy.md) |
 | loss-43 | fixed | [with a retention, a slow backup lacked proofs or retained blocks](loss-43-retention-empties-a-running-backup.md) |
-| loss-44 | **open** | [after an early revocation, the survivor ignores the gateways' blocks](loss-44-revoked-producers-and-replaced-brokers.md) |
-| loss-45 | **open** | [a survivor that is behind a key change reads nothing from restarted brokers](loss-45-survivor-behind-a-key-change.md) |
+| loss-44 | fixed | [after an early revocation, the survivor ignores the gateways' blocks](loss-44-revoked-producers-and-replaced-brokers.md) |
+| loss-45 | fixed | [a survivor that is behind a key change reads nothing from restarted brokers](loss-45-survivor-behind-a-key-change.md) |
 | loss-46 | fixed | [a slow backup omitted a corrupt block that expired meanwhile](loss-46-slow-backup-omits-a-corrupt-block.md) |
+| loss-47 | fixed | [a survivor that missed a change of all brokers' keys loses final blocks](loss-47-survivor-behind-all-broker-keys.md) |
+| loss-48 | fixed | [a replaced producer was ready before it had the history](loss-48-ready-without-history.md) |
+| loss-49 | fixed | [a survivor's solo entries evicted the blocks that a recovery needs](loss-49-solo-entries-evict-evidence.md) |
+| loss-50 | fixed | [an earlier release opened data that it could not decode](loss-50-earlier-release-opens-newer-data.md) |
+| loss-51 | fixed | [a recovery guaranteed every preconfirmation from brokers that had lost their disks](loss-51-guarantee-from-refilled-brokers.md) |
+| loss-52 | fixed | [a second recovery required a change that the first had given up](loss-52-plan-requires-a-lost-change.md) |
 | security-1 | fixed | [one request ends any node](security-1-announced-length.md) |
 | security-2 | fixed | [retired producer keys and one gateway could spend from any account](security-2-retired-keys.md) |
 | security-3 | fixed | [brokers believed a key change that was never recorded](security-3-unrecorded-key-change.md) |
@@ -67,8 +73,16 @@ Every bug found since d2651fa. An open one is also in the [known issues](../docs
 | security-15 | fixed | [one client fills the port with HTTP connections](security-15-one-client-fills-the-port.md) |
 | security-16 | fixed | [brokers that have all missed a key change confirm the retired key](security-16-brokers-confirm-a-retired-key.md) |
 | security-17 | fixed | [one gateway's reads of the log stopped preconfirmations](security-17-log-read-flood.md) |
-| security-18 | **open** | [the survivor of two lost disks trusts two gateways](security-18-survivor-trusts-two-gateways.md) |
+| security-18 | fixed | [the survivor of two lost disks trusts two gateways](security-18-survivor-trusts-two-gateways.md) |
 | security-19 | fixed | [a second key change by the runbook submitted the first one](security-19-second-key-change-submits-the-first.md) |
+| security-20 | fixed | [a producer stored entries that a gateway had signed again with a retired key](security-20-entries-signed-again-with-a-retired-key.md) |
+| security-21 | fixed | [anyone could read every payment](security-21-everything-was-public.md) |
+| security-22 | fixed | [proof verifiers accepted retired keys, and wallets signed for any chain](security-22-retired-keys-and-chain-id.md) |
+| security-23 | fixed | [any local user could call the admin port](security-23-admin-port.md) |
+| security-24 | fixed | [three unsafe defaults of a deployment](security-24-unsafe-defaults.md) |
+| security-25 | fixed | [an entry of a retired key could stop a broker](security-25-retired-key-stops-a-broker.md) |
+| security-26 | fixed | [the recovery's plan took a fork that retired keys had certified](security-26-plan-takes-a-fork-of-retired-keys.md) |
+| security-27 | fixed | [a flood of invalid tokens delayed every payment with a new token](security-27-invalid-tokens-delay-new-ones.md) |
 | crash-1 | fixed | [one batch of proofs takes a producer past 4 GiB](crash-1-block-loads.md) |
 | crash-2 | fixed | [pings queue pongs without a bound](crash-2-pong-queue.md) |
 | crash-3 | fixed | [a parameter is decoded at any size](crash-3-large-parameters.md) |
@@ -103,6 +117,12 @@ Every bug found since d2651fa. An open one is also in the [known issues](../docs
 | crash-32 | **open** | [floods of large messages or refused payments stall a node](crash-32-large-messages-and-refused-payments.md) |
 | crash-33 | fixed | [a stalled backup kept a full disk full](crash-33-stalled-backup-keeps-the-disk-full.md) |
 | crash-34 | fixed | [a flood of reads held every parse slot, and longer payments starved](crash-34-parse-slot-waits-for-read-turns.md) |
+| crash-35 | fixed | [a bad sector ended a node at its start](crash-35-errors-of-a-bad-sector.md) |
+| crash-36 | **open** | [a lookup by hash searches every index file](crash-36-lookups-grow-with-the-history.md) |
+| crash-37 | fixed | [a broker that was fenced after the plan ended all preconfirmations](crash-37-late-fence-passes-the-plan.md) |
+| crash-38 | fixed | [every producer crashed on the blocks that a plan had written](crash-38-restored-change-precedes-its-version.md) |
+| crash-39 | fixed | [a long solo chain stalls a gateway when it becomes final](crash-39-long-solo-chain-stalls-a-gateway.md) |
+| crash-40 | fixed | [a wrong final position stopped or hung a node](crash-40-wrong-final-position.md) |
 | promise-1 | fixed | [`unknown` for an accepted payment](promise-1-unknown-from-silence.md) |
 | promise-2 | fixed | [a resend of an accepted payment got -32000](promise-2-resend-refused-as-invalid.md) |
 | promise-3 | fixed | [a null transaction for an accepted payment](promise-3-null-transaction.md) |
@@ -111,10 +131,10 @@ Every bug found since d2651fa. An open one is also in the [known issues](../docs
 | promise-6 | fixed | [a survivor that is n blocks behind voids n seconds late](promise-6-void-past-the-head.md) |
 | promise-7 | fixed | [a producer that was far behind accepted a double spend](promise-7-far-behind-producer.md) |
 | promise-8 | fixed | [an outcome took over 30 s although a quorum ran](promise-8-outcome-after-30-s.md) |
-| promise-9 | **open** | [the solo side's answers after another node said `final`](promise-9-answers-of-the-solo-side.md) |
+| promise-9 | limit | [the solo side's answers after another node said `final`](promise-9-answers-of-the-solo-side.md) |
 | promise-10 | fixed | [`eth_blockNumber` went back between two gateways](promise-10-height-goes-back.md) |
-| promise-11 | **open** | [the greatest height, and the views, stood still](promise-11-greatest-height.md) |
-| promise-12 | **open** | [one fast clock dates all later blocks](promise-12-fast-clock.md) |
+| promise-11 | limit | [the greatest height, and the views, stood still](promise-11-greatest-height.md) |
+| promise-12 | fixed | [one fast clock dates all later blocks](promise-12-fast-clock.md) |
 | promise-13 | fixed | [answers that came late](promise-13-slow-answers.md) |
 | promise-14 | fixed | [a burst of large payments got small ones refused](promise-14-large-burst-refuses-small.md) |
 | promise-15 | fixed | [one broker without its key delayed preconfirmations](promise-15-unsigned-acks.md) |
@@ -144,6 +164,10 @@ Every bug found since d2651fa. An open one is also in the [known issues](../docs
 | promise-39 | fixed | [with one producer down, a slow handover refused reads](promise-39-handover-during-a-barrier.md) |
 | promise-40 | fixed | [a replaced producer sends the vote of a write in progress](promise-40-vote-of-a-replaced-producer.md) |
 | promise-41 | fixed | [`latest` went back between gateways after a follower's brief cut](promise-41-height-goes-back-after-a-follower-seal.md) |
+| promise-42 | **open** | [a producer with slow links keeps its turns](promise-42-slow-producer-keeps-its-turns.md) |
+| promise-43 | **open** | [a pipelined sender starves after an outage or a burst](promise-43-pipelined-sender-starves.md) |
+| promise-44 | fixed | [the bench blamed the cluster for its own stall](promise-44-stalled-observer.md) |
+| promise-45 | fixed | [a plan built its void marks on a solo chain that the election ignores](promise-45-plan-keeps-a-misdated-solo-chain.md) |
 | api-1 | fixed | [a final receipt has the wrong fee](api-1-fee-of-solo-fork.md) |
 | api-2 | fixed | [-32005 for good after the retention was raised or removed](api-2-retention-removed.md) |
 | api-3 | fixed | [a loading gateway quotes the genesis fee](api-3-fee-while-loading.md) |
@@ -156,7 +180,7 @@ Every bug found since d2651fa. An open one is also in the [known issues](../docs
 | api-10 | fixed | [sends answered 1.5 s after their timeout](api-10-send-timeout.md) |
 | api-11 | fixed | [a resend ended with the timeout of the first call](api-11-joined-call.md) |
 | api-12 | fixed | [a response that is read at 20 KB/s is closed](api-12-slow-response.md) |
-| api-13 | **open** | [some cursors resumed silently on a restored chain](api-13-cursors-after-restore.md) |
+| api-13 | fixed | [some cursors resumed silently on a restored chain](api-13-cursors-after-restore.md) |
 | api-14 | **open** | [a merchant that resumes on another gateway misses a payment's `void` event](api-14-void-after-resume.md) |
 | api-15 | fixed | [`zanzibar_getVoids` was refused under faults](api-15-voids-refused.md) |
 | api-16 | fixed | [sends got no answer when their node stopped](api-16-sends-unanswered-at-a-stop.md) |
@@ -172,6 +196,12 @@ Every bug found since d2651fa. An open one is also in the [known issues](../docs
 | api-26 | fixed | [a read that named a pruned block got -32005 while a producer was down](api-26-pruned-condition-with-a-producer-down.md) |
 | api-27 | fixed | [`newHeads` on a lagging survivor sent old headers](api-27-old-heads-on-a-lagging-survivor.md) |
 | api-28 | fixed | [options beside `requireFinalBlock` are dropped](api-28-condition-drops-options.md) |
+| api-29 | fixed | [`pending` omitted accepted payments](api-29-pending-omits-accepted-payments.md) |
+| api-30 | fixed | [an estimate approved a transfer that could not pay its fee](api-30-estimate-ignores-the-fee.md) |
+| api-31 | fixed | [stock clients did not read their own writes](api-31-stock-clients-read-latest.md) |
+| api-32 | fixed | [ordinary HTTP from proxies was refused](api-32-http-from-proxies.md) |
+| api-33 | **open** | [a sender's token gets no reason of a rejection](api-33-sender-gets-no-reason.md) |
+| api-34 | **open** | [the stale mark begins late](api-34-stale-mark-begins-late.md) |
 | client-1 | fixed | [payouts were paid up to five times behind a balancer](client-1-payouts-frozen-gateway.md) |
 | client-2 | fixed | [a client that outlived a restore reported a lost payout as paid](client-2-cache-after-restore.md) |
 | client-3 | fixed | [the till skipped a paid sale for good](client-3-till-skips-sale.md) |
@@ -220,7 +250,7 @@ Every bug found since d2651fa. An open one is also in the [known issues](../docs
 | client-46 | fixed | [under a read limit, ethers threw -32005 for payments that executed](client-46-height-under-the-read-limit.md) |
 | client-47 | fixed | [the wallet example reported "not taken" for a payment that executed](client-47-wallet-example-hides-a-send.md) |
 | client-48 | fixed | [the payroll example took a key with a line end for another key](client-48-key-with-whitespace.md) |
-| client-49 | **open** | [behind a balancer, ethers throws -32005 for a payment that executes](client-49-cached-height-behind-a-balancer.md) |
+| client-49 | fixed | [behind a balancer, ethers throws -32005 for a payment that executes](client-49-cached-height-behind-a-balancer.md) |
 | client-50 | fixed | [under `max_waiting_payments`, ethers threw -32005 for payments that executed](client-50-height-under-the-payment-limit.md) |
 | client-51 | fixed | [after a restore, a journal of version 1 or 2 and its backup still both paid a row](client-51-earlier-journal-after-a-restore.md) |
 | client-52 | fixed | [`verify --outcome` passed a finality proof that a restore had lost](client-52-lost-finality-proof.md) |
@@ -242,6 +272,23 @@ Every bug found since d2651fa. An open one is also in the [known issues](../docs
 | client-68 | fixed | [an older copy of a journal listed paid salaries as not final](client-68-paid-salaries-read-as-not-final.md) |
 | client-69 | fixed | [the till of the TypeScript page lost sales when its output failed](client-69-documented-till-loses-sales-with-its-output.md) |
 | client-70 | fixed | [a payer who followed "pay it with a new journal" could pay twice](client-70-advice-of-a-new-journal-pays-twice.md) |
+| client-71 | fixed | [separate purchases got a success each, and one was paid](client-71-separate-purchases-collapse.md) |
+| client-72 | fixed | [the advice of an older journal paid twice](client-72-pruned-reservation.md) |
+| client-73 | fixed | [the CSV reader guessed from the look of a cell](client-73-csv-readings.md) |
+| client-74 | fixed | [viem threw for a payment that became final](client-74-viem-downloads-blocks.md) |
+| client-75 | fixed | [valid CSV files from spreadsheets were refused](client-73-csv-readings.md) |
+| client-76 | fixed | [the payroll dropped memos, and the tills sold for 0](client-76-examples.md) |
+| client-77 | fixed | [a token with a numeric "sub" was refused](client-77-numeric-subject-refused.md) |
+| client-78 | fixed | [a wait failed plainly when the token's key was removed](client-78-poll-with-a-removed-key.md) |
+| client-79 | fixed | [after a large block, a stall ended waits on a WebSocket](client-79-websocket-wait-ends-after-a-large-block.md) |
+| client-80 | fixed | [a login service that hung stopped the Go SDK's payments](client-80-login-service-that-hangs.md) |
+| client-81 | fixed | [a redacted refusal lost the base fee](client-81-redacted-fee-refusal.md) |
+| client-82 | fixed | [equal purchases that waited for a takeover all succeeded](client-82-copies-during-a-takeover.md) |
+| client-83 | fixed | [a paused gateway behind a balancer made viem pay twice](client-83-paused-gateway-behind-a-balancer.md) |
+| client-84 | fixed | [one user's `verify` broke the proof verifiers of the others](client-84-unreadable-list-of-changes.md) |
+| client-85 | **open** | [the only call for a payment got `already known`](client-85-only-call-is-a-repeat.md) |
+| client-86 | **open** | [a node that lags marks no repeat of `eth_sendRawTransactionSync`](client-86-lagging-node-marks-no-repeat.md) |
+| client-87 | fixed | [the only `eth_sendRawTransactionSync` for a payment got `duplicate`](client-87-displaced-call-is-a-duplicate.md) |
 | ops-1 | fixed | [a broker without its key showed as healthy](ops-1-broker-without-key-is-healthy.md) |
 | ops-2 | fixed | [nodes that were cut off counted toward their quorum](ops-2-cut-off-nodes-count.md) |
 | ops-3 | fixed | [a deleted directory of the archive was never created again](ops-3-deleted-directory.md) |
@@ -273,12 +320,21 @@ Every bug found since d2651fa. An open one is also in the [known issues](../docs
 | ops-28 | fixed | [the upgrade step that revokes a removed gateway ran with the old program](ops-28-upgrade-step-runs-the-old-program.md) |
 | ops-29 | fixed | [`install_file` synced nothing](ops-29-install-file-syncs-nothing.md) |
 | ops-30 | fixed | ["Two producers lost for good" waited for blocks that no node could supply](ops-30-step-waits-for-blocks-that-nobody-supplies.md) |
+| ops-31 | fixed | [a rolling restart failed payments behind a balancer](ops-31-restart-behind-a-balancer.md) |
+| ops-32 | fixed | [a failed renewal of a certificate was silent](ops-32-discarded-errors.md) |
+| ops-33 | fixed | [five faults of the status page](ops-33-status-page.md) |
+| ops-34 | fixed | [false statements in the manual](ops-34-false-statements.md) |
+| ops-35 | fixed | [set-access lost a bundle's fields, or stopped halfway](ops-35-set-access-loses-edits.md) |
+| ops-36 | fixed | [a backup failed if the node's certificate was damaged](ops-36-backup-needs-the-certificate.md) |
 | test-1 | fixed | [the simulator's limits for views and heights were loosened](test-1-limit-of-views.md) |
 | test-2 | fixed | [the simulator excused rollbacks and lost disks](test-2-simulator-excuses-lost-disks.md) |
 | test-3 | fixed | [the checks of promises 3 and 4 looked only at the final chain](test-3-checks-of-promises-3-and-4.md) |
-| test-4 | **open** | [the audit and the simulator excused wrong answers](test-4-excuses-of-the-audit.md) |
+| test-4 | limit | [the audit and the simulator excused wrong answers](test-4-excuses-of-the-audit.md) |
 | test-5 | fixed | [the fault tests were shorter than the requirements](test-5-full-size-failures.md) |
 | test-6 | fixed | [no fault test combined the features](test-6-mixed-faults.md) |
 | test-6 | fixed | [no fault test combined the storage features](test-6-mixed-storage-faults.md) |
 | test-7 | fixed | [tests that failed now and then](test-7-unsteady-tests.md) |
 | test-8 | fixed | [`scripts/test` failed for a user other than root](test-8-remount-needs-root.md) |
+| test-9 | fixed | [the audit rig's proof verifier disagreed with the specification](test-9-audit-ignores-proof-fields.md) |
+| test-10 | fixed | [the test of a clock step checked a block from before the step](test-10-clock-step-test-checked-nothing.md) |
+| test-11 | fixed | [a recovery test raced its own setup](test-11-replacement-races-the-log.md) |

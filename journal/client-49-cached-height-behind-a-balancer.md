@@ -45,5 +45,5 @@ Three more things were needed:
 Of 305 and 213 invoices, none was paid twice, none had a failure, and none an open outcome. Before the fix, payers behind HAProxy got six kinds of failure, though none paid twice in that run, and an unhandled refusal ended the
 process behind nginx. It replaces the expected failure `TestHeightIsNotRefusedBesideASendToAnotherNode`, which asked a node alone for what it cannot do.
 
-**What remains.** A balancer that does not retry still has the bug, so the manual requires one that does. A gateway that hangs was [client-136](client-136-paused-gateway-behind-a-balancer.md).
+**What remains.** A balancer that does not retry still has the bug, so the manual requires one that does. A gateway that hangs was [client-83](client-83-paused-gateway-behind-a-balancer.md).
 If no gateway reaches a producer, a poll for a receipt gets -32005, as it does on a direct connection.

@@ -43,7 +43,7 @@ None of these was built.
 
 - Equal bytes more than 1 s apart are a resend. A program that sets its own fees, and reuses a nonce, gets two successes.
 - So does one that answers `already known` for a second purchase by resending it until it succeeds. The message says not to.
-- Two copies at two nodes can both succeed if a leader or its link is lost just as it sequences one. The rest of a takeover was [client-135](client-135-copies-during-a-takeover.md).
+- Two copies at two nodes can both succeed if a leader or its link is lost just as it sequences one. The rest of a takeover was [client-82](client-82-copies-during-a-takeover.md).
 - Two simultaneous copies of `eth_sendRawTransactionSync` at two nodes can both lack `duplicate`.
 - With fees of its own, viem shows a proxy's retry as `NonceTooLowError`, with -32002 as its cause.
 - With a base fee of 0, which no chain can have yet, ethers signs with `eth_gasPrice`. Only the second rule would cover it.

@@ -23,9 +23,9 @@ from timers and from what gateways relayed, and `clear-recovery-mark` saw one di
 
 ## What failed
 
-- **Certificates were not enough.** See [security-105](security-105-plan-takes-a-fork-of-retired-keys.md).
+- **Certificates were not enough.** See [security-26](security-26-plan-takes-a-fork-of-retired-keys.md).
 - **Two empty archives waited for each other.** A block counts as pruned only once every peer says so, and each replacement answered "not here yet". They never copied the pruned index. The plan now carries the oldest retained block.
-- **I assumed that void blocks are cheap.** A backup of a day ago needs 86,400. See [crash-110](crash-110-long-solo-chain-stalls-a-gateway.md).
+- **I assumed that void blocks are cheap.** A backup of a day ago needs 86,400. See [crash-39](crash-39-long-solo-chain-stalls-a-gateway.md).
 - **The fence erased evidence of damage.** Its write repairs the entry store, after which the broker counted toward the guarantee. `TestDamagedBrokerStaysOutOfTheGuarantee` covers it.
 
 ## Cost

@@ -15,4 +15,4 @@ Only the operator can tell the runs apart, so the procedure says to stop the gat
 ## Closed by the offline recovery
 
 The argument above holds only for a running survivor that must take the blocks. It need not: `zanzibar recover` does, with the published list of changes. The exemption is deleted, and the test is a regular one.
-`TestNeitherTheSurvivorNorTheRecoveryTakesABlockOfRetiredKeys` in the simulator gives the forged chain to both, and found [security-105](security-105-plan-takes-a-fork-of-retired-keys.md).
+`TestNeitherTheSurvivorNorTheRecoveryTakesABlockOfRetiredKeys` in the simulator gives the forged chain to both, and found [security-26](security-26-plan-takes-a-fork-of-retired-keys.md).

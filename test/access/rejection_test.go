@@ -43,7 +43,7 @@ func TestReasonOfARejection(t *testing.T) {
 	require.Equal(t, "nonce too low", waitForReason(c.IssueToken(access.Scope{IsOperator: true}, time.Hour)))
 	assert.Empty(t, waitForReason(""))
 	assert.Empty(t, waitForReason(c.issueAddressToken(time.Hour, stranger)))
-	knownbug.ExpectFailure(t, "api-125", func() error {
+	knownbug.ExpectFailure(t, "api-33", func() error {
 		if reason := waitForReason(c.issueAddressToken(time.Hour, sender)); reason != "nonce too low" {
 			return fmt.Errorf("the sender's token gets the reason %q", reason)
 		}

@@ -111,7 +111,7 @@ func TestKnownIssueSingleCallIsARepeatAfterAPartition(t *testing.T) {
 	healLink()
 	healGateway()
 	originalCount := s.countOriginals(p)
-	knownbug.ExpectFailure(t, "client-140", func() error {
+	knownbug.ExpectFailure(t, "client-85", func() error {
 		if originalCount != 1 {
 			return fmt.Errorf("the only call, at %s, is a repeat", gateway)
 		}
@@ -136,7 +136,7 @@ func TestKnownIssueLaggingGatewayMarksNoRepeatBesideASyncCall(t *testing.T) {
 	s.callOnce(lagging, chainview.GoalConfirmed, 5*time.Second, p)
 	s.callOnce(lagging, chainview.GoalAccepted, 8*time.Second, p)
 	originalCount := s.countOriginals(p)
-	knownbug.ExpectFailure(t, "client-141", func() error {
+	knownbug.ExpectFailure(t, "client-86", func() error {
 		if originalCount != 1 {
 			return fmt.Errorf("%d of 3 calls are no repeat, expected 1", originalCount)
 		}

@@ -23,7 +23,7 @@ func TestKnownIssueStaleMarkBeginsLate(t *testing.T) {
 			t.Fatalf("%s marks no result as stale %s after the loss of the quorum", gateway, delay)
 		}
 	}
-	knownbug.ExpectFailure(t, "api-140", func() error {
+	knownbug.ExpectFailure(t, "api-34", func() error {
 		if delay > freshnessBound {
 			return fmt.Errorf("%s marks results as stale only %s after the loss of the quorum", gateway, delay)
 		}

@@ -1,4 +1,4 @@
-# client-142: the only `eth_sendRawTransactionSync` for a payment got `duplicate`
+# client-87: the only `eth_sendRawTransactionSync` for a payment got `duplicate`
 
 **Found by** a model's [audit](audit-after-the-seams.md), twice in one run. The mark is new, so no release has it. A program that trusts it takes a paid purchase for an unpaid one.
 
@@ -12,6 +12,6 @@ If a producer then submitted the abandoned batch first, nothing showed that the 
 | `eth_sendRawTransactionSync` | 47,837 | 13 | 1 |
 | `eth_sendRawTransaction` | 5,015 | 6 | 6 |
 
-The others stay open as [client-140](client-140-only-call-is-a-repeat.md). The one call in the first row was not traced.
+The others stay open as [client-85](client-85-only-call-is-a-repeat.md). The one call in the first row was not traced.
 
 **Test.** `TestSingleCallIsNoRepeatAfterItsPaymentHasLostASlot` failed before the fix.

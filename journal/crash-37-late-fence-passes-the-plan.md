@@ -1,4 +1,4 @@
-# crash-106: a broker that was fenced after the plan ended all preconfirmations
+# crash-37: a broker that was fenced after the plan ended all preconfirmations
 
 **Found by** a model testing `zanzibar recover`. It was never released.
 

@@ -1,4 +1,4 @@
-# test-102: a recovery test raced its own setup
+# test-11: a recovery test raced its own setup
 
 **Found by** a run of `test/operations` on eight busy cores. `TestRecoverKeepsWhatOnlyTheBrokersHold` waited a minute for an empty replacement to show the survivor's solo chain. The setup alone then failed in three of six runs.
 

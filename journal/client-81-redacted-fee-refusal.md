@@ -1,4 +1,4 @@
-# client-129: a redacted refusal lost the base fee
+# client-81: a redacted refusal lost the base fee
 
 **Found by** a model that read the code of access control. No release had it.
 

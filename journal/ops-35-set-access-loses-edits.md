@@ -1,4 +1,4 @@
-# ops-125: set-access lost a bundle's fields, or stopped halfway
+# ops-35: set-access lost a bundle's fields, or stopped halfway
 
 **Found by** a model that edited `node.toml` as operators do. No release had it.
 

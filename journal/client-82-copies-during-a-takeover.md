@@ -1,4 +1,4 @@
-# client-135: equal purchases that waited for a takeover all succeeded
+# client-82: equal purchases that waited for a takeover all succeeded
 
 **Found by** a model testing the fix of [client-71](client-71-separate-purchases-collapse.md).
 

@@ -1,4 +1,4 @@
-# test-100: the audit rig's proof verifier disagreed with the specification
+# test-9: the audit rig's proof verifier disagreed with the specification
 
 **Found by** a model that ran the published test vectors through it, which nothing did.
 

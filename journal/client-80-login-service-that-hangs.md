@@ -1,4 +1,4 @@
-# client-128: a login service that hung stopped the Go SDK's payments
+# client-80: a login service that hung stopped the Go SDK's payments
 
 **Found by** a model that tested access control. No release had it.
 

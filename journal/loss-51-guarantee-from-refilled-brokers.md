@@ -1,4 +1,4 @@
-# loss-106: a recovery guaranteed every preconfirmation from brokers that had lost their disks
+# loss-51: a recovery guaranteed every preconfirmation from brokers that had lost their disks
 
 **Found by** a model testing `zanzibar recover`, on real processes. It was never released.
 

@@ -1,4 +1,4 @@
-# client-141: a node that lags marks no repeat of `eth_sendRawTransactionSync`
+# client-86: a node that lags marks no repeat of `eth_sendRawTransactionSync`
 
 **Found by** a model's [audit](audit-after-the-seams.md). It is open. The mark is new, so no release has it.
 

@@ -1,4 +1,4 @@
-# security-125: a flood of invalid tokens delayed every payment with a new token
+# security-27: a flood of invalid tokens delayed every payment with a new token
 
 **Found by** a model that tested access control. No release had it.
 

@@ -1,4 +1,4 @@
-# loss-100: an earlier release opened data that it could not decode
+# loss-50: an earlier release opened data that it could not decode
 
 **Found by** a model that compared every stored format with 872b478. No release had the bug.
 

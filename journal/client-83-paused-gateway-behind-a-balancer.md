@@ -1,4 +1,4 @@
-# client-136: a paused gateway behind a balancer made viem pay twice
+# client-83: a paused gateway behind a balancer made viem pay twice
 
 **Found by** a model testing the fix of [client-49](client-49-cached-height-behind-a-balancer.md).
 

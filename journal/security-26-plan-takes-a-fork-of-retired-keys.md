@@ -1,4 +1,4 @@
-# security-105: the recovery's plan took a fork that retired keys had certified
+# security-26: the recovery's plan took a fork that retired keys had certified
 
 **Found by** the simulator, in the rewritten test of [security-18](security-18-survivor-trusts-two-gateways.md). No release had it.
 

@@ -1,4 +1,4 @@
-# promise-106: a plan built its void marks on a solo chain that the election ignores
+# promise-45: a plan built its void marks on a solo chain that the election ignores
 
 **Found by** a model reading the planner beside the fix of [promise-12](promise-12-fast-clock.md). It was never released, and was shown only in a unit test.
 

@@ -1,4 +1,4 @@
-# api-140: the stale mark begins late
+# api-34: the stale mark begins late
 
 **Found by** a model's [audit](audit-after-the-seams.md). It is open. The mark is new, so no release has it.
 

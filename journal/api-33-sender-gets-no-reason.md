@@ -1,4 +1,4 @@
-# api-125: a sender's token gets no reason of a rejection
+# api-33: a sender's token gets no reason of a rejection
 
 **Found by** a model that tested access control. **Open.**
 

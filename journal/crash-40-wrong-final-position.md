@@ -1,4 +1,4 @@
-# crash-120: a wrong final position stopped or hung a node
+# crash-40: a wrong final position stopped or hung a node
 
 **Found by** `FuzzNoMessageTripsAnAssertion`, which corrupts fields of the producers' statuses. Producers are assumed not to lie, so this needs a bug or faulty memory in one. It would then have spread to the other nodes.
 

@@ -1,4 +1,4 @@
-# client-126: a wait failed plainly when the token's key was removed
+# client-78: a wait failed plainly when the token's key was removed
 
 **Found by** a model that tested access control. No release had it.
 

@@ -1,4 +1,4 @@
-# ops-135: a backup failed if the node's certificate was damaged
+# ops-36: a backup failed if the node's certificate was damaged
 
 **Found by** `TestBackupOfAProducerWithoutAQuorumNeedsForce`, after the fix of [security-23](security-23-admin-port.md). No release has it.
 

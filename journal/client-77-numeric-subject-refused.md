@@ -1,4 +1,4 @@
-# client-125: a token with a numeric "sub" was refused
+# client-77: a token with a numeric "sub" was refused
 
 **Found by** a model that tested access control. No release had it.
 

@@ -1,4 +1,4 @@
-# client-127: after a large block, a stall ended waits on a WebSocket
+# client-79: after a large block, a stall ended waits on a WebSocket
 
 **Found by** a model that paused two producers after a block of 11 MiB of JSON. No release had it.
 

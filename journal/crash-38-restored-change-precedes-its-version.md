@@ -1,4 +1,4 @@
-# crash-107: every producer crashed on the blocks that a plan had written
+# crash-38: every producer crashed on the blocks that a plan had written
 
 **Found by** a model testing `zanzibar recover`, on real processes with a chain of 872b478. It was never released.
 

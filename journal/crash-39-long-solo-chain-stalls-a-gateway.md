@@ -1,4 +1,4 @@
-# crash-110: a long solo chain stalls a gateway when it becomes final
+# crash-39: a long solo chain stalls a gateway when it becomes final
 
 **Found by** a recovery that wrote 86,400 void blocks, as after a backup of a day ago. By the code, 872b478 does the same after a long solo period.
 

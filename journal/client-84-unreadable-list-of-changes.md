@@ -1,4 +1,4 @@
-# client-137: one user's `verify` broke the proof verifiers of the others
+# client-84: one user's `verify` broke the proof verifiers of the others
 
 **Found by** a model testing the fix of [security-22](security-22-retired-keys-and-chain-id.md). No release has it.
 

@@ -1,4 +1,4 @@
-# test-101: the test of a clock step checked a block from before the step
+# test-10: the test of a clock step checked a block from before the step
 
 **Found by** a model that reviewed the tests that protocol version 2 had changed. It made every producer date blocks by its own clock alone, and `TestWallClockStep` still passed.
 

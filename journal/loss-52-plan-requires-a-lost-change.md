@@ -1,4 +1,4 @@
-# loss-107: a second recovery required a change that the first had given up
+# loss-52: a second recovery required a change that the first had given up
 
 **Found by** a model testing `zanzibar recover`, on real processes. It was never released.
 

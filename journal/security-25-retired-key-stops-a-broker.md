@@ -1,4 +1,4 @@
-# security-100: an entry of a retired key could stop a broker
+# security-25: an entry of a retired key could stop a broker
 
 **Found by** a model that read the code. No release had the bug.
 

@@ -15,3 +15,7 @@ The fsync was not measured again; it was 0.40 to 0.45 ms on such machines. The h
 | | 4820c81 | 19, 25, 19 | 100, 135, 98 | 20.7, 21.1, 21.0 |
 
 In an earlier series against ec106dd, 15 s each, the three producers held 912 to 937 MiB at 3,000/s instead of 1,336 to 1,416. At 100,000/s the twelve gateways held 10,800 MiB instead of 10,050, probably because `Payment` has grown.
+
+## Seeds
+
+253de17 passed 30,000 fresh seeds of three producers, from 700,000,000 on, with no violation and a worst seal gap of 1.384 s.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/zamora-pay/zanzibar/internal/protocol/membership"
 	"github.com/zamora-pay/zanzibar/internal/tools/devnet"
 )
 
@@ -29,7 +30,10 @@ func newDevnetCommand() *cobra.Command {
 
 func newDevnetUpCommand(directory *string) *cobra.Command {
 	var isPrivate bool
-	options := &devnet.Options{WalletCount: new(int), BrokerCount: new(int), GatewayCount: new(int), VerifierCount: new(int), BasePort: new(int)}
+	options := &devnet.Options{
+		WalletCount: new(int), ProducerCount: new(int), BrokerCount: new(int), GatewayCount: new(int),
+		VerifierCount: new(int), BasePort: new(int),
+	}
 	command := &cobra.Command{
 		Use:   "up",
 		Short: "Start 3 producers, 5 brokers and 12 gateways, and stay in the foreground",
@@ -42,7 +46,7 @@ func newDevnetUpCommand(directory *string) *cobra.Command {
 		RunE: func(command *cobra.Command, _ []string) (err error) {
 			for name, value := range map[string]**int{
 				"wallets": &options.WalletCount, "brokers": &options.BrokerCount, "gateways": &options.GatewayCount,
-				"verifiers": &options.VerifierCount, "base-port": &options.BasePort,
+				"producers": &options.ProducerCount, "verifiers": &options.VerifierCount, "base-port": &options.BasePort,
 			} {
 				if !command.Flags().Changed(name) {
 					*value = nil
@@ -66,6 +70,7 @@ func newDevnetUpCommand(directory *string) *cobra.Command {
 	flags.IntVar(options.WalletCount, "wallets", devnet.DefaultWalletCount, "fund the wallets 0 to `N`-1")
 	flags.StringVar(&options.BalancesFile, "alloc", "", "also fund the rows of a CSV `file` with the header address,balance")
 	flags.IntVar(options.BasePort, "base-port", devnet.DefaultBasePort, "use ports `P` to P+999; gateway-0 serves JSON-RPC on P")
+	flags.IntVar(options.ProducerCount, "producers", membership.DefaultSize, "run `N` producers: 3, or 5 to survive the loss of two")
 	flags.IntVar(options.GatewayCount, "gateways", devnet.DefaultGatewayCount, "run `N` gateways")
 	flags.IntVar(options.VerifierCount, "verifiers", 0, "run `N` verifiers, which check signatures for the producers under heavy load")
 	flags.IntVar(options.BrokerCount, "brokers", devnet.DefaultBrokerCount, "run `N` brokers")

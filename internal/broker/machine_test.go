@@ -10,6 +10,7 @@ import (
 
 	"github.com/zamora-pay/zanzibar/internal/base/monotime"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/membership"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 	"github.com/zamora-pay/zanzibar/internal/testing/chainfixture"
 )
@@ -65,8 +66,8 @@ func newTestBroker(blockCount int) (*testBroker, [][]*chain.Entry) {
 	// The branch starts inside block 1, which is left out.
 	branch.Seal()
 	for index := range blocks {
-		epoch := uint64(index+1) * 2 * chain.ProducerCount
-		blocks[index] = []*chain.Entry{branch.OpenEpoch(epoch), branch.OpenEpoch(epoch + chain.ProducerCount), branch.Seal()}
+		epoch := uint64(index+1) * 2 * membership.DefaultSize
+		blocks[index] = []*chain.Entry{branch.OpenEpoch(epoch), branch.OpenEpoch(epoch + membership.DefaultSize), branch.Seal()}
 	}
 	return b, blocks
 }

@@ -13,20 +13,21 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/base/monotime"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
+	"github.com/zamora-pay/zanzibar/internal/protocol/membership"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 	"github.com/zamora-pay/zanzibar/internal/state/ledger"
 	"github.com/zamora-pay/zanzibar/internal/testing/knownbug"
 )
 
 // newProbedMachine returns a gateway that has a report of each producer, with producer 0 as the leader.
-func newProbedMachine(isOverloaded [chain.ProducerCount]bool) *Machine {
+func newProbedMachine(isOverloaded [membership.DefaultSize]bool) *Machine {
 	genesis, now := chain.NewDefaultGenesis(), monotime.Origin
-	genesis.ProducerKeys = make([]chain.PublicKey, chain.ProducerCount)
+	genesis.ProducerKeys = make([]chain.PublicKey, membership.DefaultSize)
 	machine := New(Options{
 		Genesis: genesis, ID: wire.Gateway(0), Environment: new(leaderInbox), Logger: slog.New(slog.DiscardHandler),
 		Ledger: ledger.New(genesis), Final: genesis.BuildSeal(),
 	})
-	for index := range uint8(chain.ProducerCount) {
+	for index := range uint8(membership.DefaultSize) {
 		report := &wire.ProducerReport{Nonce: uint64(now), Producer: index, Overloaded: isOverloaded[index]}
 		machine.HandleMessage(now, getClientAddress(wire.Producer(index)), report)
 	}
@@ -35,7 +36,7 @@ func newProbedMachine(isOverloaded [chain.ProducerCount]bool) *Machine {
 
 func TestOverloadIsRefusedAtTheGateway(t *testing.T) {
 	for name, test := range map[string]struct {
-		isOverloaded [chain.ProducerCount]bool
+		isOverloaded [membership.DefaultSize]bool
 		reportAge    time.Duration
 		isRefused    bool
 	}{

@@ -13,6 +13,7 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/gateway/replica"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
+	"github.com/zamora-pay/zanzibar/internal/protocol/membership"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 	"github.com/zamora-pay/zanzibar/internal/testing/chainfixture"
 )
@@ -165,7 +166,7 @@ func TestRouterAvoidsTheRouteOfALeaderThatWasLost(t *testing.T) {
 		deliverReport(u, now, buildLeaderReport(u, 0, 1, 1))
 		require.True(t, r.activateRoutes(now, 0, 0))
 		r.routes.startRound(now)
-		for checker := range uint8(chain.ProducerCount) {
+		for checker := range uint8(membership.DefaultSize) {
 			r.routes.observeAnswer(now, &wire.RouteProbe{Checker: wire.Producer(checker), Round: r.routes.round})
 		}
 

@@ -11,6 +11,7 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/base/monotime"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
+	"github.com/zamora-pay/zanzibar/internal/protocol/membership"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 	"github.com/zamora-pay/zanzibar/internal/state/ledger"
 )
@@ -18,7 +19,7 @@ import (
 // The rejection became final since the last scan, so the gateway still tracks the payment as accepted.
 func TestRejectedPaymentIsNotAcceptedAgain(t *testing.T) {
 	genesis, content := chain.NewDefaultGenesis(), &chain.Payment{Raw: []byte{0}, Hash: common.Hash{1}}
-	genesis.ProducerKeys = make([]chain.PublicKey, chain.ProducerCount)
+	genesis.ProducerKeys = make([]chain.PublicKey, membership.DefaultSize)
 	state := ledger.New(genesis)
 	state.ApplyNotice(chain.Notice{Hash: content.Hash, Rejection: "nonce too low"})
 	machine := New(Options{

@@ -15,6 +15,7 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/gateway/replica"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
+	"github.com/zamora-pay/zanzibar/internal/protocol/membership"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 	"github.com/zamora-pay/zanzibar/internal/state/execution"
 	"github.com/zamora-pay/zanzibar/internal/state/ledger"
@@ -50,7 +51,7 @@ func answerProbe(machine *Machine, now monotime.Time, probe *wire.Probe, final *
 // second, or has stopped tracking both.
 func measureRejectDelay(t *testing.T, id wire.NodeID, predecessorCode wire.RefusalCode) time.Duration {
 	genesis, inbox, leader := chain.NewDefaultGenesis(), new(leaderInbox), getClientAddress(wire.Producer(0))
-	genesis.ProducerKeys = make([]chain.PublicKey, chain.ProducerCount)
+	genesis.ProducerKeys = make([]chain.PublicKey, membership.DefaultSize)
 	final := genesis.BuildSeal()
 	machine := New(Options{
 		Genesis: genesis, ID: id, Environment: inbox, Logger: slog.New(slog.DiscardHandler), Ledger: ledger.New(genesis), Final: final,
@@ -284,7 +285,7 @@ func TestPaymentIsSentAgainWhenItsLinkIsReplaced(t *testing.T) {
 	r.Resubmit([]*chain.Entry{unanswered}, 1)
 	r.advance(100 * time.Millisecond)
 	checker := r.tracker.active[0].checker
-	r.HandleLinkUp(wire.Producer(uint8(checker.Index+1) % chain.ProducerCount))
+	r.HandleLinkUp(wire.Producer(uint8(checker.Index+1) % membership.DefaultSize))
 	r.advance(20 * time.Millisecond)
 	require.Len(t, r.listSubmissions(), 1, "another link was replaced")
 	r.HandleLinkUp(checker)

@@ -15,6 +15,7 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/network/transport"
 	"github.com/zamora-pay/zanzibar/internal/node/config"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/membership"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 	"github.com/zamora-pay/zanzibar/internal/state/allocation"
 	"github.com/zamora-pay/zanzibar/internal/tools/bench"
@@ -60,7 +61,7 @@ func startFaultyGateway(t *testing.T, cluster *devnettest.Devnet, name string) *
 }
 
 func (g *faultyGateway) sendToProducers(lane wire.Lane, message wire.Message) {
-	for index := range uint8(chain.ProducerCount) {
+	for index := range uint8(membership.DefaultSize) {
 		g.mesh.Send(wire.Address{Node: wire.Producer(index), Lane: lane}, message)
 	}
 }

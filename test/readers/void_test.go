@@ -55,7 +55,8 @@ func testVoid(t *testing.T, abandonAttempt func()) {
 	genesis := cluster.ReadGenesis()
 	cluster.Fault("kill", "gateway-2")
 	height := uint64(getHeights(t, connection).FinalHeight) + 1
-	for genesis.GetTurnOwner(height) == 2 || genesis.GetTurnOwner(height+1) != genesis.GetTurnOwner(height) {
+	getTurnOwner := func(block uint64) uint8 { return genesis.Members().GetTurnOwner(block, genesis.TurnLength) }
+	for getTurnOwner(height) == 2 || getTurnOwner(height+1) != getTurnOwner(height) {
 		height++
 	}
 	sequence.waitForEvent(t, matchSeal(height))

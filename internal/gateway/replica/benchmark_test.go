@@ -70,7 +70,7 @@ func BenchmarkFollowChain(b *testing.B) {
 		require.Equal(b, entry.Hash, r.View().Head().Hash)
 	}
 	open := chain.NewChildHeader(head, chain.KindOpen)
-	open.Epoch, open.Producer = 1, chain.GetEpochOwner(1)
+	open.Epoch, open.Producer = 1, 1
 	follow(chain.NewOpen(open, chain.NullSigner{}))
 
 	// A replica checks no signature, so any values serve.

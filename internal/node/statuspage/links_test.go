@@ -12,6 +12,7 @@ import (
 
 	"github.com/zamora-pay/zanzibar/internal/node/monitoring"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/membership"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 )
 
@@ -56,7 +57,7 @@ func (n testNodes) cutOneWay(senderPrefix, receiverPrefix string) {
 
 func (n testNodes) buildCluster() *Cluster {
 	genesis := chain.NewDefaultGenesis()
-	genesis.ProducerKeys = make([]chain.PublicKey, chain.ProducerCount)
+	genesis.ProducerKeys = make([]chain.PublicKey, membership.DefaultSize)
 	genesis.BrokerKeys = make([]chain.PublicKey, 5)
 	return buildCluster(genesis, n, time.Now())
 }

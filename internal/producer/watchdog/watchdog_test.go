@@ -9,6 +9,7 @@ import (
 
 	"github.com/zamora-pay/zanzibar/internal/base/monotime"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/membership"
 )
 
 const start = monotime.Origin
@@ -46,7 +47,7 @@ func TestSecondSealOfAHeightCountsOnlyAtTheDeadline(t *testing.T) {
 
 func TestDeadlineNeverFallsAndStaysWithinThePromise(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
-	for index := range uint8(chain.ProducerCount) {
+	for index := range uint8(membership.DefaultSize) {
 		w, now, provenAt := New(start, chain.NewDefaultGenesis(), int(index)), start, start
 		for range 10_000 {
 			now += time.Duration(random.Int64N(int64(time.Second)))

@@ -11,6 +11,8 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/rlp"
 	"github.com/stretchr/testify/require"
+
+	"github.com/zamora-pay/zanzibar/internal/protocol/membership"
 )
 
 // testBlock is block 1: an open, a batch of two payments, a notice, a batch of three, and the seal.
@@ -122,7 +124,7 @@ func TestMalformedEntryIsRefused(t *testing.T) {
 		"format version":   setByte(open, 0, 2),
 		"kind 0":           setByte(open, 1, 0),
 		"kind 5":           setByte(open, 1, 5),
-		"producer":         setByte(open, 2, ProducerCount),
+		"producer":         setByte(open, 2, membership.DefaultSize),
 		"solo":             setByte(open, 3, 2),
 		"open with count":  setCount(open, 1),
 		"empty batch":      setCount(batch, 0),

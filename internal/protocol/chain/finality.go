@@ -10,9 +10,6 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/protocol/membership"
 )
 
-// FinalityQuorum is the number of signatures in a complete FinalityCertificate.
-const FinalityQuorum = ProducerCount/2 + 1
-
 // BlockSummary is what a producer signs to state that a block is final. The block header has the Merkle root
 // of the payments but not their number, which a verifier needs to fix the depth of each leaf.
 type BlockSummary struct {

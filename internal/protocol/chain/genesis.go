@@ -121,13 +121,19 @@ func (g *Genesis) Validate() error {
 		{"blockGasLimit", g.BlockGasLimit, MinBlockGasLimit, maxExactJSONInteger},
 		{"blockByteLimit", g.BlockByteLimit, MinRecordByteLimit, MaxBlockByteLimit},
 		{"recordByteLimit", g.RecordByteLimit, MinRecordByteLimit, MaxRecordByteLimit},
-		{"producerKeys (length)", uint64(len(g.ProducerKeys)), ProducerCount, ProducerCount},
 		{"brokerKeys (length)", uint64(len(g.BrokerKeys)), 1, MaxBrokerCount},
 		{"state (length)", uint64(len(g.State)), LatticeBytes, LatticeBytes},
 	} {
 		if field.value < field.minimum || field.value > field.maximum {
 			return fmt.Errorf("genesis field %s is %d, expected %d to %d", field.name, field.value, field.minimum, field.maximum)
 		}
+	}
+	if err := membership.CheckOfferedSize(len(g.ProducerKeys)); err != nil {
+		return fmt.Errorf("genesis field producerKeys (length) %w", err)
+	}
+	if g.FormatVersion == firstGenesisFormatVersion && g.Members() != version1Members {
+		return fmt.Errorf("genesis field producerKeys (length) is %d, expected %d with formatVersion %d",
+			len(g.ProducerKeys), version1Members.Size(), g.FormatVersion)
 	}
 	if g.TotalSupply == nil {
 		return fmt.Errorf("genesis field totalSupply is missing")
@@ -150,11 +156,6 @@ func (g *Genesis) Members() membership.Configuration { return membership.MustNew
 
 // BrokerQuorum returns the number of brokers that form a majority.
 func (g *Genesis) BrokerQuorum() int { return len(g.BrokerKeys)/2 + 1 }
-
-// GetTurnOwner returns the index of the producer whose turn includes block.
-func (g *Genesis) GetTurnOwner(block uint64) uint8 {
-	return uint8(block / g.TurnLength % ProducerCount)
-}
 
 // BuildSeal returns the seal entry of block 0, the root of the stream.
 func (g *Genesis) BuildSeal() *Entry {

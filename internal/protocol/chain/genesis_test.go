@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/zamora-pay/zanzibar/internal/protocol/membership"
 )
 
 func getProducerSeed(index byte) [ed25519.SeedSize]byte { return [ed25519.SeedSize]byte{'p', index} }
@@ -20,7 +22,7 @@ func derivePublicKey(seed [ed25519.SeedSize]byte) PublicKey {
 func newTestGenesis() *Genesis {
 	genesis := NewDefaultGenesis()
 	genesis.SetProtocolVersion(ProtocolVersion1)
-	for index := range byte(ProducerCount) {
+	for index := range byte(membership.DefaultSize) {
 		genesis.ProducerKeys = append(genesis.ProducerKeys, derivePublicKey(getProducerSeed(index)))
 	}
 	for index := range byte(5) {
@@ -100,6 +102,17 @@ func TestGenesisSchedule(t *testing.T) {
 	require.Equal(t, 25*time.Millisecond, genesis.Scale(100*time.Millisecond))
 	require.Equal(t, 3, genesis.BrokerQuorum())
 	for block, expected := range []uint8{0, 0, 1, 1, 2, 2, 0} {
-		require.Equal(t, expected, genesis.GetTurnOwner(uint64(block)))
+		require.Equal(t, expected, genesis.Members().GetTurnOwner(uint64(block), genesis.TurnLength))
+	}
+}
+
+func TestGenesisHasThreeOrFiveProducers(t *testing.T) {
+	genesis := newTestGenesis()
+	for count := range 9 {
+		genesis.ProducerKeys = make([]PublicKey, count)
+		genesis.SetProtocolVersion(MaxProtocolVersion)
+		require.Equal(t, count == 3 || count == 5, genesis.Validate() == nil, "%d producers", count)
+		genesis.SetProtocolVersion(ProtocolVersion1)
+		require.Equal(t, count == 3, genesis.Validate() == nil, "%d producers in the first format", count)
 	}
 }

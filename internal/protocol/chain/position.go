@@ -10,9 +10,6 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 )
 
-// ProducerCount is the number of producers in the rotation.
-const ProducerCount = 3
-
 // Position identifies an entry and locates it in the stream. The zero value means "none".
 type Position struct {
 	Hash common.Hash `proto:"1"`
@@ -68,6 +65,3 @@ type Slot struct {
 func (s Slot) Compare(other Slot) int {
 	return cmp.Or(cmp.Compare(s.Block, other.Block), cmp.Compare(s.Index, other.Index))
 }
-
-// GetEpochOwner returns the index of the producer that may lead a quorum epoch.
-func GetEpochOwner(epoch uint64) uint8 { return uint8(epoch % ProducerCount) }

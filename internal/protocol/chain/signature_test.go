@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/zamora-pay/zanzibar/internal/protocol/membership"
 )
 
 func mustCreateVerifier(t *testing.T, genesis *Genesis) *Verifier {
@@ -24,7 +26,7 @@ func TestSignatureBindsChainKeyDomainAndStatement(t *testing.T) {
 
 	require.False(t, mustCreateVerifier(t, otherGenesis).VerifyProducer(1, DomainHeartbeat, 0, statement, signature))
 	require.False(t, verifier.VerifyProducer(0, DomainHeartbeat, 0, statement, signature))
-	require.False(t, verifier.VerifyProducer(ProducerCount, DomainHeartbeat, 0, statement, signature))
+	require.False(t, verifier.VerifyProducer(membership.DefaultSize, DomainHeartbeat, 0, statement, signature))
 	require.False(t, verifier.VerifyBroker(1, DomainHeartbeat, 0, statement, signature))
 	require.False(t, verifier.VerifyProducer(1, DomainEntry, 0, statement, signature))
 	require.False(t, verifier.VerifyProducer(1, DomainHeartbeat, 0, statement[1:], signature))
@@ -53,7 +55,7 @@ func TestAckAndPromiseCoverEveryPrefixField(t *testing.T) {
 	require.False(t, verifier.VerifyPromise(prefix, NewSigner(block.genesis, getProducerSeed(2)).Sign(DomainCertificate, 0, prefix.Statement(2))))
 	for field, modify := range map[string]func(*Prefix){
 		"Hash":         func(p *Prefix) { p.Position.Hash[0]++ },
-		"Epoch":        func(p *Prefix) { p.Position.Epoch += ProducerCount },
+		"Epoch":        func(p *Prefix) { p.Position.Epoch += membership.DefaultSize },
 		"Sequence":     func(p *Prefix) { p.Position.Sequence++ },
 		"Block":        func(p *Prefix) { p.Position.Block++ },
 		"Count":        func(p *Prefix) { p.Position.Count++ },

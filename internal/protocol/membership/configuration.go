@@ -18,6 +18,20 @@ const (
 	MaxSize = 7
 )
 
+// The sizes that a genesis may have. MaxSize has not been simulated.
+const (
+	DefaultSize = 3
+	LargeSize   = 5
+)
+
+// CheckOfferedSize returns an error unless a genesis may have size producers. Its text follows the name of the value.
+func CheckOfferedSize(size int) error {
+	if size != DefaultSize && size != LargeSize {
+		return fmt.Errorf("is %d, expected %d or %d", size, DefaultSize, LargeSize)
+	}
+	return nil
+}
+
 // ErrInvalidMembers is returned for a set of members that no chain may have.
 var ErrInvalidMembers = errors.New("invalid set of producers")
 

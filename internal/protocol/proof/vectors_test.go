@@ -198,7 +198,7 @@ func (c *vectorChain) listPreconfirmationChanges(otherChain *vectorChain) map[st
 			p.Promise.Signature = new(c.network.Producers[0].Sign(chain.DomainCertificate, 0, promised.Statement(0)))[:]
 		},
 		"promise in the domain of an ack": func(p *proof.Preconfirmation) {
-			p.Promise.Signature = new(c.network.Producers[chain.GetEpochOwner(promised.Position.Epoch)].Sign(chain.DomainBrokerAck, 0, promised.Statement(chain.GetEpochOwner(promised.Position.Epoch))))[:]
+			p.Promise.Signature = new(c.network.Producers[c.network.Genesis.Members().GetEpochOwner(promised.Position.Epoch)].Sign(chain.DomainBrokerAck, 0, promised.Statement(c.network.Genesis.Members().GetEpochOwner(promised.Position.Epoch))))[:]
 		},
 		"inner node as the transaction": func(p *proof.Preconfirmation) {
 			p.TransactionHash = chain.HashChildren(p.Paths[0].Siblings[0], p.TransactionHash)

@@ -2,6 +2,7 @@ package entrytree
 
 import (
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/membership"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 )
 
@@ -14,7 +15,7 @@ const (
 	// maxFetchEntryCount bounds the work of answering one Fetch.
 	maxFetchEntryCount = 4096
 	// maxFetchesPerStep is the budget of one link. A gateway's log link relays one request of each producer.
-	maxFetchesPerStep = 2 * chain.ProducerCount
+	maxFetchesPerStep = 2 * membership.LargeSize
 )
 
 // AnswerFetch returns the result for request.

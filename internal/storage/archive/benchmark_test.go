@@ -27,6 +27,7 @@ import (
 
 	"github.com/zamora-pay/zanzibar/internal/base/diskio"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/membership"
 	"github.com/zamora-pay/zanzibar/internal/state/ledger"
 	"github.com/zamora-pay/zanzibar/internal/storage/archive/archiveapi"
 	"github.com/zamora-pay/zanzibar/internal/storage/archive/archiveclient"
@@ -59,7 +60,7 @@ func getSyntheticAddress(index uint64) common.Address {
 
 func newSyntheticChain(b *testing.B) *syntheticChain {
 	genesis, random := chain.NewDefaultGenesis(), rand.New(rand.NewPCG(1, 0))
-	genesis.ProducerKeys = make([]chain.PublicKey, chain.ProducerCount)
+	genesis.ProducerKeys = make([]chain.PublicKey, membership.DefaultSize)
 	built := &syntheticChain{
 		genesis: genesis, accounts: ledger.New(genesis), head: genesis.BuildSeal(),
 		random: random, wallets: rand.NewZipf(random, 1.01, 10, benchmarkAccountCount-1), nonces: make([]uint64, benchmarkAccountCount),
@@ -223,7 +224,7 @@ func BenchmarkRejoin(b *testing.B) {
 	require.NoError(b, store.reindex(b.Context()))
 
 	var endpoints []archiveapi.Endpoint
-	for range chain.ProducerCount {
+	for range membership.DefaultSize {
 		server := httptest.NewTLSServer(archiveserver.NewHandler(store, synthetic))
 		defer server.Close()
 		server.Client().Transport.(*http.Transport).MaxIdleConnsPerHost = archiveclient.ClientLookupLimits.MaxConcurrent * gatewayCount

@@ -175,8 +175,8 @@ func (c *Certificates) writeSlot(certificate *chain.Certificate, changedPaths ma
 	} else {
 		fileIndex = 1 - fileIndex
 	}
-	encoded := chain.MustEncodeRLP(certificate)
-	if certificateHeaderBytes+len(encoded) > c.slotBytes {
+	slot, err := encodeSlot(chain.MustEncodeRLP(certificate), c.slotBytes)
+	if err != nil {
 		return fmt.Errorf("certificate of block %d has %d acks, more than there are brokers", number, len(certificate.Acks))
 	}
 	path, offset := c.locateSlot(number, slotSuffixes[fileIndex])
@@ -191,7 +191,7 @@ func (c *Certificates) writeSlot(certificate *chain.Certificate, changedPaths ma
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	_, err = file.WriteAt(encodeSlot(encoded, c.slotBytes), offset)
+	_, err = file.WriteAt(slot, offset)
 	return err
 }
 

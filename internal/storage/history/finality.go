@@ -2,6 +2,7 @@ package history
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"sync"
 
@@ -15,7 +16,7 @@ const (
 	finalitySlotBytes = 256
 )
 
-// FinalityFiles holds the finality certificate of each block. Two producers can sign a block again, so a slot that
+// FinalityFiles holds the finality certificate of each block. A quorum can sign a block again, so a slot that
 // is torn or corrupt just counts as empty. It is safe for concurrent use.
 type FinalityFiles struct {
 	directory string
@@ -41,8 +42,8 @@ func (f *FinalityFiles) Read(blocks Range) []chain.FinalityCertificate {
 			_ = file.Close()
 		}
 		for ; len(slots) > 0; slots, number = slots[finalitySlotBytes:], number+1 {
-			var certificate chain.FinalityCertificate
-			if !decodeSlot(slots[:finalitySlotBytes], &certificate) || certificate.Block.Number != number {
+			certificate, isValid := decodeFinalitySlot(slots[:finalitySlotBytes])
+			if !isValid || certificate.Block.Number != number {
 				certificate = chain.FinalityCertificate{}
 			}
 			certificates = append(certificates, certificate)
@@ -78,7 +79,11 @@ func (f *FinalityFiles) writeFile(certificates []chain.FinalityCertificate) erro
 	defer file.Close()
 	for _, certificate := range certificates {
 		_, offset := locateSlot(f.directory, certificate.Block.Number, finalitySuffix, finalitySlotBytes)
-		if _, err := file.WriteAt(encodeSlot(chain.MustEncodeRLP(&certificate), finalitySlotBytes), offset); err != nil {
+		slot, err := encodeFinalitySlot(certificate)
+		if err != nil {
+			return fmt.Errorf("finality certificate of block %d: %w", certificate.Block.Number, err)
+		}
+		if _, err := file.WriteAt(slot, offset); err != nil {
 			return err
 		}
 	}

@@ -3,6 +3,7 @@ package history
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -59,14 +60,17 @@ func openSlotFile(path string, syncPath func(string) error) (*os.File, error) {
 	return file, nil
 }
 
-// encodeSlot returns the slot that holds encoded, which must fit.
-func encodeSlot(encoded []byte, slotBytes int) []byte {
+// encodeSlot returns the slot that holds encoded, or an error if encoded does not fit.
+func encodeSlot(encoded []byte, slotBytes int) ([]byte, error) {
+	if len(encoded) > slotBytes-certificateHeaderBytes {
+		return nil, fmt.Errorf("the value has %d bytes, but a slot holds %d", len(encoded), slotBytes-certificateHeaderBytes)
+	}
 	slot := make([]byte, slotBytes)
 	binary.BigEndian.PutUint16(slot[4:], FormatVersion)
 	binary.BigEndian.PutUint16(slot[6:], uint16(len(encoded)))
 	copy(slot[certificateHeaderBytes:], encoded)
 	binary.BigEndian.PutUint32(slot, diskio.ComputeChecksum(slot[4:]))
-	return slot
+	return slot, nil
 }
 
 // decodeSlot decodes slot into value, and reports false if slot is empty or corrupt.

@@ -76,14 +76,14 @@ func (b *Branch) OpenQuorumEpoch() *chain.Entry { return b.OpenEpoch(b.Head().Ep
 func (b *Branch) OpenEpoch(epoch uint64) *chain.Entry {
 	header := b.newHeader(chain.KindOpen)
 	header.Epoch = epoch
-	header.Solo, header.Producer = false, chain.GetEpochOwner(header.Epoch)
+	header.Solo, header.Producer = false, b.network.Genesis.Members().GetEpochOwner(header.Epoch)
 	return b.append(chain.NewOpen(header, b.network.Producers[header.Producer]))
 }
 
 // OpenSoloEpoch appends a solo open entry of the next producer.
 func (b *Branch) OpenSoloEpoch() *chain.Entry {
 	header := b.newHeader(chain.KindOpen)
-	header.Solo, header.Producer = true, (header.Producer+1)%chain.ProducerCount
+	header.Solo, header.Producer = true, (header.Producer+1)%uint8(len(b.network.Producers))
 	return b.append(chain.NewOpen(header, b.network.Producers[header.Producer]))
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/membership"
 	"github.com/zamora-pay/zanzibar/internal/state/allocation"
 	"github.com/zamora-pay/zanzibar/internal/state/ledger"
 )
@@ -39,30 +40,38 @@ func must[Value any](value Value, err error) Value {
 }
 
 // NewNetwork returns a network whose keys derive from seed.
-func NewNetwork(seed byte) *Network { return newNetwork(seed, chain.NewDefaultGenesis()) }
+func NewNetwork(seed byte) *Network { return NewNetworkOfSize(seed, membership.DefaultSize) }
+
+// NewNetworkOfSize is NewNetwork with producerCount producers.
+func NewNetworkOfSize(seed byte, producerCount int) *Network {
+	return newNetwork(seed, chain.NewDefaultGenesis(), producerCount)
+}
 
 // NewVersion1Network is NewNetwork with the default genesis of the releases that had only chain.ProtocolVersion1.
 func NewVersion1Network(seed byte) *Network {
 	genesis := chain.NewDefaultGenesis()
 	genesis.SetProtocolVersion(chain.ProtocolVersion1)
 	genesis.BlockGasLimit, genesis.BlockByteLimit = 10_000_000_000, 64<<20
-	return newNetwork(seed, genesis)
+	return newNetwork(seed, genesis, membership.DefaultSize)
 }
 
-func newNetwork(seed byte, genesis *chain.Genesis) *Network {
-	network := &Network{Genesis: genesis, Approvers: []uint8{0, 2}, accounts: must(allocation.Build(genesis, WalletCount, nil, func(int, int) {}))}
+func newNetwork(seed byte, genesis *chain.Genesis, producerCount int) *Network {
+	network := &Network{Genesis: genesis, accounts: must(allocation.Build(genesis, WalletCount, nil, func(int, int) {}))}
+	for producer := 0; producer < producerCount; producer += 2 {
+		network.Approvers = append(network.Approvers, uint8(producer))
+	}
 	var seeds [][ed25519.SeedSize]byte
 	var keys []chain.PublicKey
-	for index := range byte(chain.ProducerCount + brokerCount) {
+	for index := range byte(producerCount + brokerCount) {
 		seeds = append(seeds, [ed25519.SeedSize]byte{seed, index})
 		keys = append(keys, chain.PublicKey(ed25519.NewKeyFromSeed(seeds[index][:]).Public().(ed25519.PublicKey)))
 	}
-	genesis.ProducerKeys, genesis.BrokerKeys = keys[:chain.ProducerCount], keys[chain.ProducerCount:]
+	genesis.ProducerKeys, genesis.BrokerKeys = keys[:producerCount], keys[producerCount:]
 	var signers []chain.Signer
 	for _, keySeed := range seeds {
 		signers = append(signers, chain.NewSigner(genesis, keySeed))
 	}
-	network.Producers, network.Brokers = signers[:chain.ProducerCount], signers[chain.ProducerCount:]
+	network.Producers, network.Brokers = signers[:producerCount], signers[producerCount:]
 	return network
 }
 

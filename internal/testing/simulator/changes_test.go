@@ -11,6 +11,7 @@ import (
 
 	"github.com/zamora-pay/zanzibar/internal/base/monotime"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/membership"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 )
 
@@ -86,9 +87,9 @@ func TestRetiredKeyMisleadsNoProducerThatMissedItsChange(t *testing.T) {
 func (s scenario) replaceKey(setting chain.Setting, index uint8) {
 	s.t.Helper()
 	o := operator{cluster: s.cluster}
-	change := o.draftChange(chain.FinalityQuorum)
+	change := o.draftChange(s.getQuorumSize())
 	for change.Setting != setting || uint8(change.Index) != index {
-		change = o.draftChange(chain.FinalityQuorum)
+		change = o.draftChange(s.getQuorumSize())
 	}
 	s.recordChange(s.findLeader(), change)
 }
@@ -100,7 +101,7 @@ func (s scenario) replaceKeyAt(setting chain.Setting, index uint8, height uint64
 	seed, key := s.drawKey()
 	s.signingKeys[key] = chain.NewSigner(s.genesis, seed)
 	change := schedule.NewChange(height, setting, index, key[:])
-	for producer := range uint8(chain.FinalityQuorum) {
+	for producer := range uint8(s.getQuorumSize()) {
 		change.Approve(producer, s.signingKeys[schedule.GetKey(chain.SettingProducerKey, producer, chain.NewestBlock)])
 	}
 	s.recordChange(s.drawNode(s.gateways), change)
@@ -126,7 +127,7 @@ func TestKeysChangeDuringABurstOfHeights(t *testing.T) {
 	_, heal := s.buildLongerAbandonedChain(30 * time.Second)
 	s.waitForPreconfirmation(5 * time.Second)
 	height := s.history.getFinalHeight() + 2*chain.MinNoticeBlockCount
-	for index := range uint8(chain.ProducerCount) {
+	for index := range uint8(membership.DefaultSize) {
 		s.replaceKeyAt(chain.SettingProducerKey, index, height)
 	}
 	s.replaceKeyAt(chain.SettingBrokerKey, 0, height)

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/membership"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 )
 
@@ -79,7 +80,7 @@ func TestNoBrokerQuarantinesAnEntryDuringKeyChangesAndATakeover(t *testing.T) {
 		}})
 	}
 	s.waitForChanges()
-	for index := range uint8(chain.ProducerCount) {
+	for index := range uint8(membership.DefaultSize) {
 		s.replaceKey(chain.SettingProducerKey, index)
 		s.replaceKey(chain.SettingBrokerKey, index)
 	}

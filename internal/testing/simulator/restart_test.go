@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/membership"
 	"github.com/zamora-pay/zanzibar/internal/testing/knownbug"
 )
 
@@ -20,7 +20,7 @@ func TestProducerReturnsBeforeItsTurn(t *testing.T) {
 		for seed, lead := range listMilliseconds(1, 3, 10, 30, 100, 400) {
 			t.Run(fmt.Sprintf("%s/%s", name, lead), func(t *testing.T) {
 				s := newScenario(t, uint64(seed), func(parameters *settings) { parameters.maxSealGap, parameters.turnLength = logFaultSealGap, 1 })
-				next := s.nodes[s.genesis.GetTurnOwner(7)]
+				next := s.nodes[s.genesis.Members().GetTurnOwner(7, s.genesis.TurnLength)]
 				s.waitUntil("block 4 is final", 3*time.Second, func() bool { return s.history.getFinalHeight() == 4 })
 				s.advance(500 * millisecond)
 				if s.findLeader() == next {
@@ -165,7 +165,7 @@ func TestProducerWithAStalledDiskIsImpaired(t *testing.T) {
 // measureLoneStart returns an error unless each producer, started alone with that loading time, seals within promisedSealGap of its process's start.
 func measureLoneStart(t *testing.T, loadDuration time.Duration) error {
 	t.Helper()
-	for index := range chain.ProducerCount {
+	for index := range membership.DefaultSize {
 		s := newScenario(t, 1, func(parameters *settings) { parameters.allowsVoids, parameters.loadDuration = true, loadDuration })
 		s.applyToEach(s.producers, (*node).stop)
 		s.advance(time.Second)

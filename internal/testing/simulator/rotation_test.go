@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/zamora-pay/zanzibar/internal/producer/rotation"
-	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/membership"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 )
 
@@ -15,7 +15,7 @@ import (
 // listByRole returns the leader, its successor and the third producer.
 func (s scenario) listByRole() (leader, second, third *node) {
 	leader = s.findLeader()
-	return leader, s.nodes[(leader.index+1)%chain.ProducerCount], s.nodes[(leader.index+2)%chain.ProducerCount]
+	return leader, s.nodes[(leader.index+1)%membership.DefaultSize], s.nodes[(leader.index+2)%membership.DefaultSize]
 }
 
 // isolate cuts a producer from every other node.

@@ -9,6 +9,7 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/producer/rotation"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
+	"github.com/zamora-pay/zanzibar/internal/protocol/membership"
 )
 
 // getSealedHead returns the newest seal that the node's gateway shows.
@@ -132,7 +133,7 @@ func TestSurvivorDoesNotSealEarlyAfterAnUntimedSeal(t *testing.T) {
 		height := survivor.getSealedHead().Block
 		s.cut(survivor.toSet(), s.producers, true)
 		s.advance(100 * millisecond)
-		for _, other := range s.nodes[:chain.ProducerCount] {
+		for _, other := range s.nodes[:membership.DefaultSize] {
 			if other != survivor {
 				other.stop()
 			}

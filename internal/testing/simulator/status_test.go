@@ -13,6 +13,7 @@ import (
 	gatewaymachine "github.com/zamora-pay/zanzibar/internal/gateway"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
+	"github.com/zamora-pay/zanzibar/internal/protocol/membership"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 )
 
@@ -183,7 +184,7 @@ func TestSuspendedGatewayCountsNoEarlierReport(t *testing.T) {
 	resumedAt := gateway.readClock()
 	s.advance(40 * millisecond)
 	query := gatewaymachine.StatusQuery{BarrierAt: resumedAt, Local: gateway.follower.machine.GetLocalStatus(gateway.readClock(), common.Hash{})}
-	if holders := query.ListHolders(); len(holders) != chain.ProducerCount {
+	if holders := query.ListHolders(); len(holders) != membership.DefaultSize {
 		t.Errorf("%s would query %v, expected every producer", gateway, holders)
 	}
 	healReports()

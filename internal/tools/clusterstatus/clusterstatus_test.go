@@ -14,6 +14,7 @@ import (
 
 	"github.com/zamora-pay/zanzibar/internal/node/monitoring"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/membership"
 	"github.com/zamora-pay/zanzibar/internal/tools/clusterstatus"
 	"github.com/zamora-pay/zanzibar/internal/tools/endpoints"
 )
@@ -48,7 +49,7 @@ func newReportingNode(t *testing.T, report monitoring.Report) endpoints.Node {
 
 func formatTable(t *testing.T, nodes ...endpoints.Node) string {
 	genesis := chain.NewDefaultGenesis()
-	genesis.ProducerKeys = make([]chain.PublicKey, chain.ProducerCount)
+	genesis.ProducerKeys = make([]chain.PublicKey, membership.DefaultSize)
 	genesis.BrokerKeys = make([]chain.PublicKey, 1)
 	var output strings.Builder
 	require.NoError(t, clusterstatus.WriteTable(&output, clusterstatus.Collect(t.Context(), genesis, nodes)))

@@ -9,7 +9,6 @@ import (
 	"strconv"
 
 	"github.com/zamora-pay/zanzibar/internal/node/config"
-	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 	"github.com/zamora-pay/zanzibar/internal/tools/provision"
 )
@@ -32,7 +31,7 @@ type layout struct {
 
 func newLayout(chosen settings, hasLinkFaults bool) (*layout, error) {
 	topology := provision.NewDefaultTopology()
-	topology.Producers = make([]provision.Machine, chain.ProducerCount)
+	topology.Producers = make([]provision.Machine, chosen.ProducerCount)
 	topology.Brokers = make([]provision.Machine, chosen.BrokerCount)
 	topology.Gateways = make([]provision.Machine, chosen.GatewayCount)
 	topology.Verifiers = make([]provision.Machine, chosen.VerifierCount)

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/membership"
 	"github.com/zamora-pay/zanzibar/internal/state/allocation"
 	"github.com/zamora-pay/zanzibar/internal/tools/provision"
 )
@@ -29,6 +30,7 @@ type settings struct {
 	WalletCount int `json:"wallets"`
 	// BalancesDigest identifies the rows of the --alloc file. It is empty without one.
 	BalancesDigest string `json:"allocDigest"`
+	ProducerCount  int    `json:"producers"`
 	BrokerCount    int    `json:"brokers"`
 	GatewayCount   int    `json:"gateways"`
 	VerifierCount  int    `json:"verifiers,omitempty"`
@@ -49,7 +51,8 @@ func digestBalances(rows []allocation.Row) string {
 // readSavedSettings returns the settings of the chain in directory, or nil if it has no chain yet.
 // It removes what an interrupted creation left behind, and refuses a cluster that is not a devnet's.
 func readSavedSettings(directory string) (*settings, error) {
-	saved := new(settings)
+	// Earlier releases saved no number of producers.
+	saved := &settings{ProducerCount: membership.DefaultSize}
 	if err := readJSON(filepath.Join(directory, settingsName), saved); errors.Is(err, fs.ErrNotExist) {
 		return nil, provision.CheckAbsent(directory)
 	} else if err != nil {
@@ -67,7 +70,15 @@ func readSavedSettings(directory string) (*settings, error) {
 
 // resolveSettings merges options over saved, or over the defaults if saved is nil.
 func resolveSettings(options *Options, saved *settings, rows []allocation.Row) (settings, error) {
-	chosen := settings{WalletCount: DefaultWalletCount, BrokerCount: DefaultBrokerCount, GatewayCount: DefaultGatewayCount, BasePort: DefaultBasePort}
+	chosen := settings{
+		WalletCount: DefaultWalletCount, ProducerCount: membership.DefaultSize, BrokerCount: DefaultBrokerCount,
+		GatewayCount: DefaultGatewayCount, BasePort: DefaultBasePort,
+	}
+	if options.ProducerCount != nil {
+		if err := membership.CheckOfferedSize(*options.ProducerCount); err != nil {
+			return chosen, fmt.Errorf("--producers %w", err)
+		}
+	}
 	if saved != nil {
 		chosen = *saved
 	}
@@ -78,6 +89,7 @@ func resolveSettings(options *Options, saved *settings, rows []allocation.Row) (
 		isInGenesis      bool
 	}{
 		{"--wallets", options.WalletCount, &chosen.WalletCount, 0, maxWalletCount, true},
+		{"--producers", options.ProducerCount, &chosen.ProducerCount, membership.DefaultSize, membership.LargeSize, true},
 		{"--brokers", options.BrokerCount, &chosen.BrokerCount, 1, chain.MaxBrokerCount, true},
 		{"--gateways", options.GatewayCount, &chosen.GatewayCount, 1, PortCount, false},
 		{"--verifiers", options.VerifierCount, &chosen.VerifierCount, 0, PortCount, false},

@@ -37,6 +37,7 @@ type Options struct {
 	// CommandName is how the user calls that program, for the suggested commands.
 	CommandName   string
 	WalletCount   *int
+	ProducerCount *int
 	BrokerCount   *int
 	GatewayCount  *int
 	VerifierCount *int

@@ -307,7 +307,7 @@ func TestTopologyErrorsNameTheField(t *testing.T) {
 		{"metrics = 7101, ", "", "ports.metrics of producer-0 and ports.metrics of broker-0 both use 10.0.0.1:7601"},
 		{`"10.0.2.1"`, `"10.0.2.1:8545"`, "gateway-0: field host"},
 		{"[[broker]]", "[[broker]]\nremoved = true", "field removed applies only to a gateway"},
-		{"[[gateway]]", "[[producer]]", "4 [[producer]] tables"},
+		{"[[gateway]]", "[[producer]]", "[[producer]] tables is 4, expected 3 or 5"},
 		{"[ports]\ncluster = 7000", "[service]\ndirectory = \"a b\"", "field service.directory"},
 	} {
 		_, err := provision.ParseTopology([]byte(strings.Replace(validTopology, test.old, test.new, 1)))

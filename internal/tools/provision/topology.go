@@ -17,6 +17,7 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/network/clusterca"
 	"github.com/zamora-pay/zanzibar/internal/node/config"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/membership"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 )
 
@@ -132,9 +133,10 @@ func ParseTopology(contents []byte) (*Topology, error) {
 
 // Validate returns an error that names the first invalid field.
 func (t *Topology) Validate() error {
+	if err := membership.CheckOfferedSize(len(t.Producers)); err != nil {
+		return fmt.Errorf("the number of [[producer]] tables %w", err)
+	}
 	switch {
-	case len(t.Producers) != chain.ProducerCount:
-		return fmt.Errorf("there are %d [[producer]] tables, expected %d", len(t.Producers), chain.ProducerCount)
 	case len(t.Brokers) < 1 || len(t.Brokers) > chain.MaxBrokerCount:
 		return fmt.Errorf("there are %d [[broker]] tables, expected 1 to %d", len(t.Brokers), chain.MaxBrokerCount)
 	case len(t.Gateways) < 1 || len(t.Gateways) > math.MaxUint16:

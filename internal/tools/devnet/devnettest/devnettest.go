@@ -21,6 +21,7 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/api/access"
 	"github.com/zamora-pay/zanzibar/internal/node/config"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/membership"
 	"github.com/zamora-pay/zanzibar/internal/tools/devnet"
 	"github.com/zamora-pay/zanzibar/internal/tools/provision"
 )
@@ -36,11 +37,12 @@ const (
 	producerLogTailLineCount = 400
 )
 
-// Options configure a devnet. Zero values mean 10,000 wallets, 5 brokers and 12 gateways.
+// Options configure a devnet. Zero values mean 10,000 wallets, 3 producers, 5 brokers and 12 gateways.
 type Options struct {
-	WalletCount  int
-	BrokerCount  int
-	GatewayCount int
+	WalletCount   int
+	ProducerCount int
+	BrokerCount   int
+	GatewayCount  int
 	// HasLinkFaults enables cut, delay, loss and freeze.
 	HasLinkFaults bool
 	// HasRaceDetector builds the nodes with -race even if the test is built without it.
@@ -73,6 +75,7 @@ func Start(t testing.TB, options Options) *Devnet {
 	d.arguments = append([]string{
 		"devnet", "up", "--dir", d.Directory, "--base-port", strconv.Itoa(d.BasePort),
 		"--wallets", strconv.Itoa(cmp.Or(options.WalletCount, DefaultWalletCount)),
+		"--producers", strconv.Itoa(cmp.Or(options.ProducerCount, membership.DefaultSize)),
 		"--brokers", strconv.Itoa(cmp.Or(options.BrokerCount, devnet.DefaultBrokerCount)),
 		"--gateways", strconv.Itoa(cmp.Or(options.GatewayCount, devnet.DefaultGatewayCount)),
 		"--faults=" + strconv.FormatBool(options.HasLinkFaults),

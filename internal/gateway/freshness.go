@@ -24,6 +24,9 @@ const (
 type Proofs struct {
 	// These are the expiries of the fields of chainview.Freshness.
 	FinalUntil, ProvisionalUntil, PreconfirmingUntil, DelegatingUntil, RecentUntil monotime.Time
+	// QuorumUntil is freshnessBound after the time for which the leader had the proof of a quorum. FinalUntil counts from
+	// the leader's answer instead, so it adds the time that the leader needs to notice a loss.
+	QuorumUntil monotime.Time
 	// ForwardingUntil is the time up to which the node may forward a payment that needs a quorum, or holds it for a handover, as far as it knows now.
 	ForwardingUntil monotime.Time
 	// FollowingUntil is freshnessBound after the view last caught up with a leader's answer, however late that answer was.
@@ -45,6 +48,7 @@ func (p Proofs) Evaluate(now monotime.Time) chainview.Freshness {
 	return chainview.Freshness{
 		Final: now <= p.FinalUntil, Provisional: now <= p.ProvisionalUntil, Preconfirming: now <= p.PreconfirmingUntil, Delegating: now <= p.DelegatingUntil,
 		Recent: now <= p.RecentUntil, Behind: p.IsViewBehind && now > p.FinalUntil,
+		QuorumLapsed: now > p.QuorumUntil && now <= p.FinalUntil,
 	}
 }
 
@@ -81,6 +85,8 @@ type proof struct {
 	nextSealAt  monotime.Time
 	isLive      bool
 	isBarrier   bool
+	// quorumAt is a time at which a quorum followed the leader. It is valid if isLive is set.
+	quorumAt monotime.Time
 }
 
 // GetProofs returns the proofs after the last Step.
@@ -99,6 +105,9 @@ func (u *upstream) getProofs() Proofs {
 	proofs.Holders = u.getHolderEvidence()
 	proofs.IsViewBehind = u.isViewBehind()
 	proofs.Pending = u.getPendingEvidence(proofs.Holders[:])
+	if u.viewLeader.isLive {
+		proofs.QuorumUntil = u.quorumAt + u.genesis.Scale(freshnessBound)
+	}
 	if u.viewLeader.isPreconfirming {
 		proofs.PreconfirmingUntil = min(proofs.FinalUntil, u.getBrokerQuorumExpiry(proofs.FinalUntil))
 	}
@@ -188,7 +197,10 @@ func (u *upstream) applyProofs(now monotime.Time) {
 		return true
 	})
 	u.settleTakeover(now)
-	if freshness := u.getProofs().Evaluate(now); freshness != u.freshness {
+	freshness := u.getProofs().Evaluate(now)
+	// Between distant sites this changes with every probe.
+	freshness.QuorumLapsed = false
+	if freshness != u.freshness {
 		u.freshness = freshness
 		u.logger.Info("freshness changed", "final", freshness.Final, "provisional", freshness.Provisional, "preconfirming", freshness.Preconfirming,
 			"delegating", freshness.Delegating, "leader_progress_age", u.anyLeader.GetProgressAge(now), "leader_preconfirming", u.viewLeader.isPreconfirming)
@@ -208,6 +220,7 @@ func (u *upstream) observeLiveLeader(now monotime.Time, answer *proof) {
 	}
 	if answer.isBarrier || answer.sentAt <= u.liveLeader.GetExpiry()+bound || u.finalBarrier >= u.liveClaimsSince {
 		u.liveLeader.Observe(now, answer.sentAt)
+		u.quorumAt = max(u.quorumAt, answer.quorumAt)
 	} else {
 		u.requestBarrier(answer.sentAt)
 	}

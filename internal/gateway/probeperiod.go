@@ -16,6 +16,9 @@ const (
 	relaxedProbePeriod = 100 * time.Millisecond
 	// maxPromptRoundTrip is the greatest round trip of a link with relaxedProbePeriod.
 	maxPromptRoundTrip = 40 * time.Millisecond
+	// maxRelaxedQuorumAge is the greatest age of a quorum's proof that outlasts relaxedProbePeriod and a round trip. The
+	// next answer's age may be greater by the period of the producers' statuses.
+	maxRelaxedQuorumAge = freshnessBound - relaxedProbePeriod - maxPromptRoundTrip - leaderProbePeriod
 )
 
 // probeTimer schedules the periodic probes of one link.
@@ -60,7 +63,8 @@ func (u *upstream) getProducerProbePeriod(now monotime.Time, index, nextHop uint
 		period = leaderProbePeriod
 	}
 	isInUse := u.owner.hasUnansweredPayments(index) || link.isOverloaded || index == nextHop && !u.owner.isIdle()
-	if hasPromptLeader && link.isPrompt() && link.leader == nextHop && !isInUse {
+	needsRenewal := index == nextHop && u.quorumAge > u.genesis.Scale(maxRelaxedQuorumAge)
+	if hasPromptLeader && link.isPrompt() && link.leader == nextHop && !isInUse && !needsRenewal {
 		extension = relaxedProbePeriod - period
 	}
 	return u.genesis.Scale(period + extension), u.genesis.Scale(extension)

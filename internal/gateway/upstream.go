@@ -100,6 +100,10 @@ type upstream struct {
 	// liveClaims sees the unconfirmed answers of live leaders. They have been prompt and without a gap since liveClaimsSince.
 	liveClaims      breaker.Breaker
 	liveClaimsSince monotime.Time
+	// quorumAt is the greatest proof.quorumAt of the proofs that liveLeader has seen.
+	quorumAt monotime.Time
+	// quorumAge is wire.Heartbeat.QuorumAge of the newest answer of a live leader.
+	quorumAge time.Duration
 	// provenUntil is the greatest expiry that anyLeader has had. A late proof resets that expiry.
 	provenUntil monotime.Time
 	// followingUntil is Proofs.FollowingUntil. It proves no freshness.
@@ -283,6 +287,11 @@ func (u *upstream) handleProducerReport(now monotime.Time, from wire.Address, re
 		if bound := u.genesis.Scale(freshnessBound); now-u.liveProbedAt >= bound && !u.viewLeader.isLive && now-u.viewLeader.seenAt < bound {
 			// The leader may have stopped since, and the solo leader answers promptly.
 			return
+		}
+		u.quorumAge = monotime.FromMicroseconds(heartbeat.QuorumAge)
+		answer.quorumAt = sentAt
+		if !report.Confirmed {
+			answer.quorumAt -= u.quorumAge
 		}
 		answer.finalHeight = heartbeat.Final.Block
 		if heartbeat.Committed.Sequence > answer.position.Sequence {

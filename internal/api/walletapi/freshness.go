@@ -16,17 +16,17 @@ func (a *api) getServiceLevel() jsonrpc.ServiceLevel {
 // withStaleMark returns a read that marks its result as stale unless a quorum vouches for the view that it came from.
 func (a *api) withStaleMark(read jsonrpc.Handler) jsonrpc.Handler {
 	return func(call *jsonrpc.Call) ([]byte, error) {
-		wasFresh := a.backend.GetFreshness().Final
+		wasFresh := a.backend.GetFreshness().HasQuorumProof()
 		result, err := read(call)
 		if err != nil {
 			return nil, err
 		}
-		if !wasFresh && a.backend.GetFreshness().Final {
+		if !wasFresh && a.backend.GetFreshness().HasQuorumProof() {
 			// The result may be from the view before the quorum returned, or from the one that the read waited for.
 			call.ReleaseComputeSlot()
 			result, err = read(call)
 		}
-		if !a.backend.GetFreshness().Final {
+		if !a.backend.GetFreshness().HasQuorumProof() {
 			call.MarkStale()
 		}
 		return result, err

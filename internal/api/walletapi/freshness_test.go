@@ -51,13 +51,15 @@ func TestEveryResultOfAViewWithoutAQuorumIsMarkedStale(t *testing.T) {
 		"eth_getTransactionReceipt": hash, "zanzibar_getTransactionStatus": hash, "zanzibar_getStatus": "",
 		"zanzibar_getVoids": `"0x0","0x1"`,
 	}
-	for _, freshness := range []chainview.Freshness{chainfixture.Fresh, soloFreshness} {
+	lapsed := chainfixture.Fresh
+	lapsed.QuorumLapsed = true
+	for _, freshness := range []chainview.Freshness{chainfixture.Fresh, lapsed, soloFreshness} {
 		node.SetFreshness(freshness)
 		for method, params := range calls {
 			batch := "[" + formatCall(method, params) + "," + formatCall("eth_chainId", "") + "]"
 			_, response := node.post("/provisional", batch)
 			require.True(t, response.Get("0.result").Exists(), response.Raw)
-			require.Equal(t, !freshness.Final, response.Get("0.stale").Bool(), method)
+			require.Equal(t, freshness != chainfixture.Fresh, response.Get("0.stale").Bool(), method)
 			require.False(t, response.Get("1.stale").Exists())
 		}
 	}

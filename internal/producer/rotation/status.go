@@ -71,6 +71,7 @@ func (m *Machine) countVotes(now monotime.Time, p *tracker.Peer) {
 	}
 	if m.Role() == RoleLeader && status.HearsReceiver && status.Promised <= current.Promised {
 		m.lease.RecordAck(now, p.Index, p.GetEchoTime())
+		m.lease.RecordEcho(p.Index, min(now, monotime.Time(status.EchoClock)))
 		m.barrier.RecordEcho(p.Index, status.EchoBarrierRound)
 	}
 }
@@ -165,6 +166,9 @@ func (m *Machine) FillHeartbeat(now monotime.Time, heartbeat *wire.Heartbeat) {
 	heartbeat.Incarnation = m.incarnation
 	heartbeat.Epoch = m.acceptor.Current().OwnTip.Epoch
 	heartbeat.Live = m.IsLive(now)
+	if heartbeat.Live {
+		heartbeat.QuorumAge = monotime.ToMicroseconds(now - m.lease.GetProvenTime())
+	}
 	heartbeat.Solo = m.Role() != RoleFollower && !heartbeat.Live
 	heartbeat.Takeover = m.election.Takeover()
 	heartbeat.Tip = m.head.Position()

@@ -119,7 +119,13 @@ type Freshness struct {
 	Recent bool
 	// Behind is set if Final is not, and the view is known to lack more than a few final blocks.
 	Behind bool
+	// QuorumLapsed is set if Final rests only on the leader's belief: the quorum's own proof has expired, or the leader
+	// has since reported that it has no quorum.
+	QuorumLapsed bool
 }
+
+// HasQuorumProof reports whether a quorum has vouched for the view within the freshness bound.
+func (f Freshness) HasQuorumProof() bool { return f.Final && !f.QuorumLapsed }
 
 // IsAccepting reports whether the node takes payments on at least one path.
 func (f Freshness) IsAccepting() bool { return f.Provisional || f.Delegating }

@@ -85,6 +85,8 @@ type Heartbeat struct {
 	// FinalityCertificates holds complete certificates of the newest final blocks, ascending, at most
 	// MaxFinalityVoteCount. It is set only in a signed heartbeat.
 	FinalityCertificates []chain.FinalityCertificate `proto:"23"`
+	// QuorumAge is set with Live. It is the time since a quorum is proven to have followed the sender.
+	QuorumAge Microseconds `proto:"24"`
 }
 
 // SealProof holds clock readings of other nodes that happened before a seal of block Height was published. An unknown one is 0.

@@ -35,7 +35,12 @@ func (m *Machine) handleSubmit(now monotime.Time, from wire.Address, submit *wir
 	requests := make([]sequencer.Request, len(submit.Payments))
 	for index := range requests {
 		requests[index] = sequencer.Request{
-			Submission: submit.Payments[index], Origin: origin, ReplyTo: from, ForwardCount: submit.ForwardCount, ArrivedAt: now,
+			Submission: submit.Payments[index], Origin: origin, Incarnation: submit.Incarnation, ReplyTo: from,
+			ForwardCount: submit.ForwardCount, ArrivedAt: now,
+		}
+		requests[index].Payment.Origin = origin.NewOrigin(submit.Incarnation)
+		if requests[index].FirstOrigin != nil {
+			requests[index].Payment.Origin = *requests[index].FirstOrigin
 		}
 		if from.Node.Role != wire.RoleProducer {
 			// A rejection is permanent, and the leader cannot check that the payment was ever abandoned.

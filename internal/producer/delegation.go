@@ -41,7 +41,8 @@ func (m *Machine) delegateRequests(now monotime.Time) {
 	for _, request := range m.sequencer.TakeByOrigin(origin, maxForwardBytesPerStep) {
 		// A gateway cannot ask for a rejection. The embedded gateway repeats the request until a leader gets it.
 		if request.RejectIf == 0 {
-			submit.Payments = append(submit.Payments, wire.Submission{Raw: request.Raw})
+			submission := wire.Submission{Raw: request.Raw, FirstOrigin: new(request.Payment.Origin)}
+			submit.Payments = append(submit.Payments, submission)
 		}
 	}
 	if len(submit.Payments) > 0 {

@@ -53,10 +53,14 @@ func (m *Machine) forwardRequests(now monotime.Time) {
 			continue
 		}
 		index := slices.IndexFunc(pending, func(p pendingSubmit) bool {
-			return p.submit.Origin == request.Origin && p.submit.ForwardCount == request.ForwardCount+1 && p.byteCount < maxForwardBytes
+			return p.submit.Origin == request.Origin && p.submit.Incarnation == request.Incarnation &&
+				p.submit.ForwardCount == request.ForwardCount+1 && p.byteCount < maxForwardBytes
 		})
 		if index < 0 {
-			index, pending = len(pending), append(pending, pendingSubmit{submit: &wire.Submit{Origin: request.Origin, ForwardCount: request.ForwardCount + 1}})
+			index = len(pending)
+			pending = append(pending, pendingSubmit{submit: &wire.Submit{
+				Origin: request.Origin, Incarnation: request.Incarnation, ForwardCount: request.ForwardCount + 1,
+			}})
 		}
 		p, submission := &pending[index], request.Submission
 		submission.MaxWait = monotime.ToMicroseconds(request.GetDeadline() - now)

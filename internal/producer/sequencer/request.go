@@ -19,8 +19,9 @@ const (
 // Request is a payment with a recovered sender on its way to the leader.
 type Request struct {
 	wire.Submission
-	// Origin took the payment from a client, and ReplyTo is the link that the request arrived on.
+	// Incarnation of Origin took the payment from a client, and ReplyTo is the link that the request arrived on.
 	Origin       wire.NodeID
+	Incarnation  uint32
 	ReplyTo      wire.Address
 	ForwardCount uint8
 	ArrivedAt    monotime.Time

@@ -244,7 +244,7 @@ func (s *Sequencer) CutBatch(now monotime.Time) (*chain.Entry, []*Request) {
 	schedule := s.chain.Ledger().GetSchedule()
 	blockByteLimit, blockGasLimit := schedule.GetBlockByteLimit(header.Block), schedule.GetBlockGasLimit(header.Block)
 	s.chain.Ledger().SelectBlock(header.Block)
-	batchBytes, gasUsed := chain.EntryOverheadBytes, header.GasUsed
+	batchBytes, gasUsed := chain.BatchOverheadBytes, header.GasUsed
 	fits := func(request *Request) bool {
 		if request.isLarge() && s.isLargeHeld {
 			return false
@@ -255,7 +255,7 @@ func (s *Sequencer) CutBatch(now monotime.Time) (*chain.Entry, []*Request) {
 			// Half of each block stays free for small payments.
 			byteLimit, gasLimit = byteLimit/2, gasLimit/2
 		}
-		return uint64(batchBytes+recordBytes) <= s.genesis.RecordByteLimit &&
+		return uint64(batchBytes+recordBytes+chain.RunBytes) <= s.genesis.RecordByteLimit &&
 			uint64(s.block.byteCount+recordBytes) <= byteLimit && gasUsed+request.Payment.GasUsed <= gasLimit
 	}
 	clear(s.sequenced)
@@ -276,6 +276,9 @@ func (s *Sequencer) CutBatch(now monotime.Time) (*chain.Entry, []*Request) {
 		if s.execute(now, request) {
 			recordBytes := chain.GetBatchRecordBytes(request.Payment)
 			batchBytes, s.block.byteCount, gasUsed = batchBytes+recordBytes, s.block.byteCount+recordBytes, gasUsed+request.Payment.GasUsed
+			if len(s.payments) == 0 || s.payments[len(s.payments)-1].Origin != request.Payment.Origin {
+				batchBytes += chain.RunBytes
+			}
 			s.sequenced, s.payments = append(s.sequenced, request), append(s.payments, request.Payment)
 		}
 	}

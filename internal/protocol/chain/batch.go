@@ -41,6 +41,7 @@ func NewBatch(header EntryHeader, payments []*Payment, accumulator *Accumulator,
 		if payment.Effects != nil {
 			copies[index].setRecordedEffects(payment.Raw, payment.Effects)
 			copies[index].Hash = payment.Hash
+			copies[index].Origin = payment.Origin
 		}
 		header.GasUsed += copies[index].GasUsed
 		copies[index].CumulativeGasUsed = header.GasUsed
@@ -48,7 +49,8 @@ func NewBatch(header EntryHeader, payments []*Payment, accumulator *Accumulator,
 	header.Count += uint32(len(payments))
 	header.PaymentsRoot = accumulator.Root()
 
-	buffer := beginEntry(&header, sectionPayments, bodyBytes)
+	origins := encodeRuns(payments)
+	buffer := beginBatch(&header, bodyBytes, len(origins))
 	for index, payment := range payments {
 		length := uint32(len(payment.Raw))
 		if payment.Effects != nil {
@@ -61,6 +63,9 @@ func NewBatch(header EntryHeader, payments []*Payment, accumulator *Accumulator,
 		if payment.Effects != nil {
 			buffer = appendEffects(buffer, &header, payment.Effects)
 		}
+	}
+	if len(origins) > 0 {
+		buffer = append(appendSectionHeader(buffer, sectionOrigins, len(origins)), origins...)
 	}
 	entry := finishEntry(header, buffer, signer)
 	entry.decodeOnce.Do(func() { entry.payments = copies })
@@ -75,27 +80,40 @@ func appendEffects(buffer []byte, header *EntryHeader, recorded *effects.Effects
 	return append(binary.BigEndian.AppendUint32(buffer, uint32(len(encoded))), encoded...)
 }
 
-func decodeBatch(header *EntryHeader, body []byte) ([]Payment, error) {
-	payments := make([]Payment, header.Count-header.FirstIndex)
-	for index := range payments {
-		var record batchRecord
-		rest, err := record.decode(header, body)
+func (e *Entry) decodeBatch() ([]Payment, error) {
+	payments := make([]Payment, e.Count-e.FirstIndex)
+	for run := range e.Runs() {
+		err := decodeRecords(&e.EntryHeader, run, payments[run.FirstIndex-e.FirstIndex:][:run.Count])
 		if err != nil {
-			return nil, fmt.Errorf("record %d: %w", index, err)
+			return nil, err
 		}
-		record.fillPayment(&payments[index])
-		body = rest
-	}
-	if len(body) != 0 {
-		return nil, fmt.Errorf("%d bytes follow the last record", len(body))
 	}
 	setHashes(payments)
-	gasUsed := header.GasUsed
+	gasUsed := e.GasUsed
 	for index := len(payments) - 1; index >= 0; index-- {
 		payments[index].CumulativeGasUsed = gasUsed
 		gasUsed -= payments[index].GasUsed
 	}
 	return payments, nil
+}
+
+// decodeRecords fills payments, one for each record of run, but for Hash and CumulativeGasUsed.
+func decodeRecords(header *EntryHeader, run Run, payments []Payment) error {
+	records := run.Records
+	for index := range payments {
+		var record batchRecord
+		rest, err := record.decode(header, records)
+		if err != nil {
+			return fmt.Errorf("payment %d: %w", int(run.FirstIndex)+index, err)
+		}
+		record.fillPayment(&payments[index])
+		payments[index].Origin = run.Origin
+		records = rest
+	}
+	if len(records) != 0 {
+		return fmt.Errorf("%d bytes follow the last record of a run", len(records))
+	}
+	return nil
 }
 
 // setHashes hashes the payments several at a time.

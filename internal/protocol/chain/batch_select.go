@@ -37,6 +37,12 @@ func SelectPayments(encoded []byte, indexes []uint32) ([]Payment, error) {
 	if len(selected) < len(indexes) {
 		return nil, fmt.Errorf("index is %d, expected ascending indexes from %d to below %d", indexes[len(selected)], entry.FirstIndex, entry.Count)
 	}
+	next := 0
+	for run := range entry.Runs() {
+		for ; next < len(selected) && indexes[next] < run.FirstIndex+run.Count; next++ {
+			selected[next].Origin = run.Origin
+		}
+	}
 	for index := range selected {
 		selected[index].CumulativeGasUsed += entry.GasUsed - gasUsed
 	}

@@ -30,6 +30,8 @@ const (
 const (
 	// EntryOverheadBytes bounds the encoded size of an entry without the content of its section.
 	EntryOverheadBytes = sectionedHeaderBytes + sectionHeaderBytes + len(Signature{})
+	// BatchOverheadBytes bounds the encoded size of a batch without its records and its runs.
+	BatchOverheadBytes = EntryOverheadBytes + sectionHeaderBytes
 	// entryMemoryBytes and paymentMemoryBytes estimate the decoded structures and their index records.
 	entryMemoryBytes   = 450
 	paymentMemoryBytes = 220

@@ -152,7 +152,7 @@ func TestMalformedSectionedEntryIsRefused(t *testing.T) {
 		batchRecordOverheadBytes + len(block.payments[1].Raw)
 	for name, encoded := range map[string][]byte{
 		"truncated":               open.Encoded[:len(open.Encoded)-1],
-		"later format":            setByte(open, 0, sectionedEntryFormat+1),
+		"later format":            setByte(open, 0, originEntryFormat+1),
 		"producer is no member":   setByte(open, 2, 3),
 		"protocol version 1":      setByte(open, 121, 1),
 		"no members":              setByte(open, 123, 0),

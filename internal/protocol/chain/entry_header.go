@@ -17,6 +17,8 @@ const (
 	// sectionedEntryFormat has a longer header, and a body of sections. Later protocol versions keep that header, so
 	// that a node can tell an entry that it does not support from a malformed one.
 	sectionedEntryFormat = 3
+	// originEntryFormat is a batch of ProtocolVersion1 that records origins: the short header, and a body of sections.
+	originEntryFormat = 4
 
 	plainHeaderBytes     = 112
 	sectionedHeaderBytes = 124
@@ -146,8 +148,9 @@ func (h *EntryHeader) decode(encoded []byte) error {
 			return fmt.Errorf("protocol version %d and members %#x in format %d", h.ProtocolVersion, h.Members, format)
 		}
 	case format == plainEntryFormat, format == configChangeEntryFormat && h.Kind == KindNotice:
+	case format == originEntryFormat && h.Kind == KindBatch:
 	default:
-		return fmt.Errorf("format version %d, expected %d to %d", format, plainEntryFormat, sectionedEntryFormat)
+		return fmt.Errorf("format %d of kind %d, expected %d to %d", format, h.Kind, plainEntryFormat, originEntryFormat)
 	}
 	isCountValid := h.Count == h.FirstIndex
 	if h.Kind == KindBatch {

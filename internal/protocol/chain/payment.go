@@ -32,6 +32,8 @@ type Payment struct {
 	FeeCap uint64
 	// CumulativeGasUsed is set only on the payments of a batch.
 	CumulativeGasUsed uint64
+	// Origin is set by the producer that admits the payment, or from the batch that holds it.
+	Origin Origin
 	// Effects is nil for a plain transfer, whose effects follow from the other fields. See GetEffects and Transfers.
 	// A payment of a batch that has Effects has no To, Value or Memo, and its Nonce and GasUsed follow from them.
 	Effects *effects.Effects `rlp:"nil"`

@@ -222,7 +222,7 @@ func TestLargestPaymentFitsSmallestLimits(t *testing.T) {
 	}))
 	require.NoError(t, err)
 	requireReferenceBehavior(t, payment.Raw)
-	require.Less(t, EntryOverheadBytes+GetBatchRecordBytes(payment), MinRecordByteLimit)
+	require.Less(t, BatchOverheadBytes+RunBytes+GetBatchRecordBytes(payment), MinRecordByteLimit)
 }
 
 func BenchmarkDecode(b *testing.B) {

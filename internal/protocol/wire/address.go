@@ -9,6 +9,8 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
+
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 )
 
 // Role is the kind of a node.
@@ -52,6 +54,11 @@ func Gateway(index uint16) NodeID { return NodeID{Role: RoleGateway, Index: inde
 
 // Verifier returns the ID of the verifier with that index.
 func Verifier(index uint16) NodeID { return NodeID{Role: RoleVerifier, Index: index} }
+
+// NewOrigin returns the origin of the payments that this incarnation of the node takes from its clients.
+func (n NodeID) NewOrigin(incarnation uint32) chain.Origin {
+	return chain.Origin{Role: uint8(n.Role), Index: n.Index, Incarnation: incarnation}
+}
 
 func (n NodeID) String() string { return n.Role.String() + "-" + strconv.Itoa(int(n.Index)) }
 

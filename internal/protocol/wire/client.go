@@ -146,6 +146,8 @@ type Submit struct {
 	NextHop uint8 `proto:"4"`
 	// RouteProbe is set in a Submit without payments. It waits in the queues in which payments wait, and the leader returns it to Origin.
 	RouteProbe *RouteProbe `proto:"5,optional"`
+	// Incarnation is that of Origin. A batch records both as the chain.Origin of the payments.
+	Incarnation uint32 `proto:"6"`
 }
 
 // RouteProbe measures the progress of one of a gateway's routes to the leader.
@@ -179,6 +181,9 @@ type Submission struct {
 	MergedCount uint32 `proto:"8"`
 	// IsResubmitted is set if a chain has held the payment. Its origin, not a client, then sends it again after a refusal.
 	IsResubmitted bool `proto:"9"`
+	// FirstOrigin is recorded in place of the Submit's origin. It is set for a payment that a chain has held, or that a
+	// producer has delegated. A gateway is believed: a false value gives a call a success that it could fake itself.
+	FirstOrigin *chain.Origin `proto:"10,optional"`
 	// Payment is the decoded form. A producer sets it before its state machine sees the message.
 	Payment *chain.Payment `proto:"-"`
 }

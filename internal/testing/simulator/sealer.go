@@ -104,7 +104,7 @@ func (c *cluster) verifySubmit(submit *wire.Submit) *wire.Submit {
 	verified.Payments = slices.Clone(submit.Payments)
 	for index := range verified.Payments {
 		submission := &verified.Payments[index]
-		submission.Payment = c.clients.byHash[chain.ComputeKeccak(submission.Raw)].Payment
+		submission.Payment = new(*c.clients.byHash[chain.ComputeKeccak(submission.Raw)].Payment)
 		submission.Sender = submission.Payment.Sender
 	}
 	return &verified

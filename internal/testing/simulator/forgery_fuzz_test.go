@@ -112,7 +112,7 @@ func (f *forger) sendForgery(receiver *node) {
 	if view, isView := message.(*wire.LogView); isView {
 		view.Heartbeats = nil // A nil heartbeat has no encoding.
 	}
-	if f.authenticators[receiver.id.Role].Authenticate(wire.Address{Node: f.gateway.id, Lane: lane}, message) {
+	if f.authenticators[receiver.id.Role].Admit(wire.Address{Node: f.gateway.id, Lane: lane}, message) {
 		f.send(f.gateway, true, wire.Address{Node: receiver.id, Lane: lane}, message)
 	}
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/zamora-pay/zanzibar/internal/protocol/membership"
 	"github.com/zamora-pay/zanzibar/internal/tools/bench"
 	"github.com/zamora-pay/zanzibar/internal/tools/bench/report"
 	"github.com/zamora-pay/zanzibar/internal/tools/bench/scenario"
@@ -42,6 +43,7 @@ var (
 	isSmallMachine = runtime.NumCPU() < cpusPerDevnet
 	runsAll        = flag.Bool("all-scenarios", !isSmallMachine, "run every scenario, not only the essential ones")
 	runsInFull     = flag.Bool("full-outages", false, "do not shorten long outages")
+	producerCount  = flag.Int("producers", membership.DefaultSize, "number of producers in the scenarios that name none")
 	devnetSlots    = make(chan struct{}, max(1, runtime.NumCPU()/cpusPerSlot))
 )
 
@@ -49,6 +51,7 @@ var (
 var essentialScenarios = []string{
 	"frozen-tail", "poison-record", "catch-up-herd", "leader-kill", "leader-pause", "leader-cut",
 	"two-producers-lost", "two-producers-lost-log-down", "survivor-voids", "restart-all", "producer-wipe", "broker-wipes",
+	"five-two-lost",
 }
 
 // maxOutages keeps the frozen tail and the partition before the catch-up herd at their full length, and two outages above the 30 s of promise 4.
@@ -96,6 +99,11 @@ func runScenario(t *testing.T, cluster *devnettest.Devnet, selected *scenario.Sc
 	require.NoError(t, err)
 	if maxVoidCount := selected.Targets.VoidCount; maxVoidCount != nil {
 		assert.LessOrEqual(t, summary.VoidedCount, *maxVoidCount, "voided preconfirmations")
+	}
+	for _, finding := range summary.Findings {
+		if finding.Name == scenario.LongestPauseName {
+			assert.True(t, finding.IsMet, "preconfirmations paused for %s, limit %s", finding.Measured, finding.Target)
+		}
 	}
 	return summary
 }
@@ -145,7 +153,10 @@ func testScenario(t *testing.T, selected *scenario.Scenario) {
 		// Its drain timeout includes the time that the bench needs to resend the payments of the full outage.
 		workload.DrainTimeout -= (fullOutage - selected.Outage.Duration) / 2
 	}
-	cluster := devnettest.Start(t, devnettest.Options{WalletCount: walletCount, HasLinkFaults: selected.NeedsLinkFaults()})
+	cluster := devnettest.Start(t, devnettest.Options{
+		WalletCount: walletCount, ProducerCount: cmp.Or(selected.ProducerCount, *producerCount),
+		HasLinkFaults: selected.NeedsLinkFaults(),
+	})
 	summary := runScenario(t, cluster, selected, workload)
 	require.NoError(t, summary.Judge())
 	assert.Zero(t, summary.StrandedCount, "a healthy cluster must take every resent payment")

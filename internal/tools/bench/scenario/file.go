@@ -15,6 +15,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/zamora-pay/zanzibar/internal/node/config"
+	"github.com/zamora-pay/zanzibar/internal/protocol/membership"
 
 	"github.com/zamora-pay/zanzibar/internal/tools/devnet"
 )
@@ -39,6 +40,8 @@ func (d *Duration) UnmarshalText(text []byte) (err error) {
 type Scenario struct {
 	Name        string `toml:"-"`
 	Description string `toml:"description"`
+	// ProducerCount, unless it is 0, is the only number of producers with which the steps have their effects.
+	ProducerCount int `toml:"producers"`
 	// Outage is the length of the scenario's long fault, which a caller may change.
 	Outage Duration `toml:"outage"`
 	// Repeats makes the steps run again and again until Outage has passed.
@@ -111,6 +114,11 @@ func Parse(contents []byte) (*Scenario, error) {
 	if len(scenario.Steps) == 0 {
 		return nil, errors.New("there is no [[step]]")
 	}
+	if scenario.ProducerCount != 0 {
+		if err := membership.CheckOfferedSize(scenario.ProducerCount); err != nil {
+			return nil, fmt.Errorf("producers %w", err)
+		}
+	}
 	for index, step := range scenario.Steps {
 		if err := step.validate(); err != nil {
 			return nil, fmt.Errorf("step %d: %w", index+1, err)
@@ -120,7 +128,7 @@ func Parse(contents []byte) (*Scenario, error) {
 }
 
 // addedSelectors matches the selectors that a scenario has and "zanzibar devnet fault" has not.
-var addedSelectors = regexp.MustCompile(`last-leader|successor|predecessor|[a-z]+-\d+\.\.\d+`)
+var addedSelectors = regexp.MustCompile(`last-leader|(second-)?(successor|predecessor)|[a-z]+-\d+\.\.\d+`)
 
 func (s *Step) validate() error {
 	for _, name := range s.Expect {

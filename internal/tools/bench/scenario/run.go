@@ -39,6 +39,10 @@ func (s *Scenario) Run(ctx context.Context, directory string, workload bench.Wor
 	if s.NeedsLinkFaults() && !manifest.HasLinkFaults {
 		return nil, nil, fmt.Errorf("scenario %s changes links: start the devnet with --faults", s.Name)
 	}
+	if count := len(manifest.ListNodes(checker.RoleProducer)); s.ProducerCount != 0 && s.ProducerCount != count {
+		return nil, nil, fmt.Errorf("scenario %s needs %d producers, but the devnet has %d: create one with --producers %[2]d",
+			s.Name, s.ProducerCount, count)
+	}
 	cluster, err := bench.LoadDevnet(directory)
 	if err != nil {
 		return nil, nil, err
@@ -260,7 +264,9 @@ func (r *runner) trackFault(fault *checker.Fault) {
 }
 
 // rotationOffsets places producers relative to the one that "leader" last named.
-var rotationOffsets = map[string]int{"leader": 0, "last-leader": 0, "successor": 1, "predecessor": -1}
+var rotationOffsets = map[string]int{
+	"leader": 0, "last-leader": 0, "successor": 1, "predecessor": -1, "second-successor": 2, "second-predecessor": -2,
+}
 
 func formatProducerName(index uint8) string { return wire.Producer(index).String() }
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"flag"
 	"fmt"
 	"io"
 	"net"
@@ -38,6 +39,8 @@ const (
 	maxChangeAttempts  = 8
 	answerTimeout      = time.Minute
 )
+
+var producerCount = flag.Int("producers", 3, "number of producers of the audited devnet")
 
 func readCommandOutput(ctx context.Context, arguments ...string) (string, error) {
 	command := exec.CommandContext(ctx, arguments[0], arguments[1:]...)
@@ -88,7 +91,8 @@ func startDevnet(t *testing.T) *devnetCluster {
 	})
 	c := &devnetCluster{ctx: t.Context(), parentDirectory: parent, directory: filepath.Join(parent, "devnet"), executable: filepath.Join(parent, "zanzibar"), urls: map[string]string{}}
 	require.NoError(t, runCommand(c.ctx, "go", "build", "-o", parent, "./cmd/audit", "../../cmd/zanzibar"))
-	command := exec.Command(c.executable, "devnet", "up", "--dir", c.directory, "--wallets", walletCount, "--gateways", "3", "--faults", "--base-port", strconv.Itoa(reserveBasePort(t)))
+	command := exec.Command(c.executable, "devnet", "up", "--dir", c.directory, "--wallets", walletCount, "--gateways", "3",
+		"--producers", strconv.Itoa(*producerCount), "--faults", "--base-port", strconv.Itoa(reserveBasePort(t)))
 	command.Stderr = t.Output()
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM}
 	require.NoError(t, command.Start())
@@ -129,9 +133,11 @@ func (c *devnetCluster) changeKey(node string) error {
 	var errs []error
 	for attempt := range maxChangeAttempts {
 		path := filepath.Join(c.parentDirectory, fmt.Sprintf("change-%s-%d.json", node, attempt))
-		for _, arguments := range [][]string{
-			{"propose", path, "--node", node, "--public-key", key, "--notice", changeNoticeBlocks}, {"approve", path, "producer-0"}, {"approve", path, "producer-2"}, {"submit", path},
-		} {
+		commands := [][]string{{"propose", path, "--node", node, "--public-key", key, "--notice", changeNoticeBlocks}}
+		for producer := 0; producer < *producerCount; producer += 2 {
+			commands = append(commands, []string{"approve", path, fmt.Sprint("producer-", producer)})
+		}
+		for _, arguments := range append(commands, []string{"submit", path}) {
 			_, err := c.runZanzibar(append([]string{"change"}, arguments...)...)
 			errs = append(errs, err)
 		}

@@ -1,4 +1,5 @@
-// Configuration changes: the hash-linked list by which two producers replace a key or another setting. docs/verification.md specifies it.
+// Configuration changes: the hash-linked list by which a majority of the producers replace a key or another setting.
+// docs/verification.md specifies it.
 import { ed25519 } from "@noble/curves/ed25519";
 import { type Client, type Hash, sha256, size, stringToHex, toRlp } from "viem";
 
@@ -7,7 +8,7 @@ import {
   decodeUint32, decodeUint64,
 } from "./decode.js";
 import { encodeInteger, type Genesis, type SigningKeys } from "./genesis.js";
-import { checkAscending, decodeSignature, isSignedBy, producerQuorum } from "./signature.js";
+import { checkProducerMajority, decodeProducerSignatures, isSignedBy } from "./signature.js";
 
 const maxChangeCount = 1024;
 const changeSampleCount = 3;
@@ -49,7 +50,7 @@ const decodeChangeFields = createStrictObjectDecoder({
   setting: decodeString,
   index: decodeUint32,
   value: createBytesDecoder(),
-  approvals: createArrayDecoder(createStrictObjectDecoder({ producer: decodeUint32, signature: decodeSignature }), producerQuorum, producerQuorum),
+  approvals: decodeProducerSignatures,
 });
 
 type Change = ReturnType<typeof decodeChangeFields> & { hash: Hash; json: string };
@@ -124,8 +125,8 @@ function checkChange(genesis: Genesis, earlier: readonly Change[], change: Chang
   const headHash = earlier.at(-1)?.hash ?? genesis.hash;
   if (change.previousHash !== headHash) throw new Error(`previousHash of change ${earlier.length} is ${change.previousHash}, expected ${headHash}`);
   checkValue(genesis, earlier, change);
-  checkAscending("the producers of approvals", change.approvals.map(({ producer }) => producer));
-  if (!isApproved(genesis, earlier, change)) throw new Error(`the current keys of two producers did not approve change ${earlier.length}`);
+  checkProducerMajority(genesis, "approvals", change.approvals);
+  if (!isApproved(genesis, earlier, change)) throw new Error(`the current keys of its approvers did not approve change ${earlier.length}`);
 }
 
 function mergeChanges(genesis: Genesis, known: readonly Change[], offered: readonly Change[]): readonly Change[] {

@@ -5,7 +5,9 @@ import {
   createArrayDecoder, createBytesDecoder, createLiteralDecoder, createStrictObjectDecoder, decodeAddress, decodeHash, type Decoder, failDecoding,
 } from "./decode.js";
 
-export const producerCount = 3;
+/** The number of producers of the first genesis format, and of a proof that names no members. */
+export const minProducerCount = 3;
+export const maxProducerCount = 5;
 export const maxBrokerCount = 15;
 const latticeByteCount = 2048;
 const bloomByteCount = 256;
@@ -42,7 +44,7 @@ const decodeGenesis = createStrictObjectDecoder({
   blockGasLimit: decodeInteger,
   blockByteLimit: decodeInteger,
   recordByteLimit: decodeInteger,
-  producerKeys: createArrayDecoder(decodeHash, producerCount, producerCount),
+  producerKeys: createArrayDecoder(decodeHash, minProducerCount, maxProducerCount),
   brokerKeys: createArrayDecoder(decodeHash, 1, maxBrokerCount),
   totalSupply: decodeAmount,
   state: createBytesDecoder(latticeByteCount),
@@ -92,6 +94,10 @@ export function parseGenesis(contents: string | object): Genesis {
   const file = decodeGenesis(typeof contents === "string" ? JSON.parse(contents) : contents, "genesis");
   if ((file.formatVersion === 1) !== (file.protocolVersion === undefined)) {
     failDecoding(file.protocolVersion, "genesis.protocolVersion", "a value in formatVersion 2, and none in formatVersion 1");
+  }
+  const producerCounts = file.formatVersion === 1 ? [minProducerCount] : [minProducerCount, maxProducerCount];
+  if (!producerCounts.includes(file.producerKeys.length)) {
+    failDecoding(file.producerKeys.length, "genesis.producerKeys.length", producerCounts.join(" or "));
   }
   return { chainId: file.chainId, hash: computeGenesisHash(file), initialKeys: { producers: file.producerKeys, brokers: file.brokerKeys } };
 }

@@ -6,9 +6,11 @@ import {
   createArrayDecoder, createBytesDecoder, createLiteralDecoder, createOptionalDecoder, createStrictObjectDecoder, decodeHash, decodeUint32,
   decodeUint64, isRecord,
 } from "./decode.js";
-import { type Genesis, maxBrokerCount, producerCount } from "./genesis.js";
+import { type Genesis, maxBrokerCount, minProducerCount } from "./genesis.js";
 import { decodeSiblings, foldPath } from "./merkle.js";
-import { checkAscending, decodeSignature, type Domain, isSignedBy, producerQuorum } from "./signature.js";
+import {
+  checkAscending, checkProducerMajority, decodeProducerSignatures, decodeSignature, type Domain, isSignedBy,
+} from "./signature.js";
 import { computeLeaf, decodeTransfers, listProvenTransfers, type ProvenTransfer } from "./transfers.js";
 
 const mixHashFieldIndex = 13;
@@ -56,7 +58,7 @@ const decodeFinality = createStrictObjectDecoder({
   blockHash: decodeHash,
   header: createBytesDecoder(),
   ...pathFields,
-  signatures: createArrayDecoder(createStrictObjectDecoder({ producer: decodeUint32, signature: decodeSignature }), producerQuorum, producerQuorum),
+  signatures: decodeProducerSignatures,
 });
 
 type Preconfirmation = ReturnType<typeof decodePreconfirmation>;
@@ -98,7 +100,7 @@ function checkPreconfirmation(genesis: Genesis, proof: Preconfirmation): void {
     return encodePacked(["bytes32", "uint64", "uint64", "uint64", "uint32", "bytes32"], [entryHash, epoch, sequence, blockNumber, transactionCount, root]);
   };
 
-  const owner = Number(promise.epoch % BigInt(producerCount));
+  const owner = Number(promise.epoch % BigInt(genesis.initialKeys.producers.length));
   const expectedProducer = proof.members === undefined ? undefined : owner;
   if (proof.producer !== expectedProducer) throw new Error(`producer is ${proof.producer}, expected ${expectedProducer} in version ${proof.version}`);
   checkSignature(genesis, proof, { role: "producer", signerIndex: owner, domain: "promise", statement: encodeStatement(promise), signature: promise.signature });
@@ -111,24 +113,25 @@ function checkFinality(genesis: Genesis, proof: Finality): void {
   const { blockNumber, blockHash, transactionCount, signatures } = proof;
   const root = foldPath(computeLeaf(proof.transactionHash, proof.transfers), proof.transactionIndex, transactionCount, proof.siblings);
   if (keccak256(proof.header) !== blockHash) throw new Error("blockHash is not the hash of header");
-  checkAscending("the producers of signatures", signatures.map(({ producer }) => producer));
+  checkProducerMajority(genesis, "signatures", signatures);
   const statement = encodePacked(["uint64", "bytes32", "uint32"], [blockNumber, blockHash, transactionCount]);
   for (const { producer, signature } of signatures) {
     checkSignature(genesis, proof, { role: "producer", signerIndex: producer, domain: "finality", statement, signature });
   }
-  // The header is parsed last, once two producers are known to have signed it.
+  // The header is parsed last, once a majority is known to have signed it.
   const mixHash = fromRlp(proof.header)[mixHashFieldIndex];
   if (mixHash !== root) throw new Error(`the path leads to ${root}, expected the header's mixHash ${mixHash}`);
 }
 
 /** A proof has version 3 if it names its members. Otherwise it has version 2 exactly if it carries changes. */
-function checkVersion({ version, members, transfers, configChanges }: Preconfirmation | Finality): void {
+function checkVersion(genesis: Genesis, { version, members, transfers, configChanges }: Preconfirmation | Finality): void {
   const versionWithoutMembers = configChanges === undefined ? "0x1" : "0x2";
   const expected = members === undefined ? versionWithoutMembers : "0x3";
   if (version !== expected) throw new Error(`version is ${version}, expected ${expected} for its members and configChanges`);
   if (transfers && members === undefined) throw new Error(`version is ${version} with transfers, expected 0x3`);
-  const allProducers = 2 ** producerCount - 1;
-  if (members !== undefined && members !== allProducers) throw new Error(`members is ${members}, expected ${allProducers}`);
+  const allProducers = 2 ** genesis.initialKeys.producers.length - 1;
+  const namedProducers = members ?? 2 ** minProducerCount - 1;
+  if (namedProducers !== allProducers) throw new Error(`members is ${members}, expected ${allProducers}`);
 }
 
 function learnProofChanges(genesis: Genesis, { configChanges }: Preconfirmation | Finality): void {
@@ -149,7 +152,7 @@ export function verifyProof(genesis: Genesis, proof: unknown, expectedHash: Hash
     const value: unknown = typeof proof === "string" ? JSON.parse(proof) : proof;
     const decoded = isRecord(value) && "type" in value ? decodeFinality(value, "proof") : decodePreconfirmation(value, "proof");
     if (decoded.transactionHash !== hash) throw new Error(`it is for payment ${decoded.transactionHash}, expected ${hash}`);
-    checkVersion(decoded);
+    checkVersion(genesis, decoded);
     learnProofChanges(genesis, decoded);
     if ("type" in decoded) checkFinality(genesis, decoded);
     else checkPreconfirmation(genesis, decoded);

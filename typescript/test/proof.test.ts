@@ -37,6 +37,14 @@ test("the published vectors get their verdicts", async () => {
   assert.ok((await checkVectors(file)) > 40);
 });
 
+test("the published vectors of five producers get their verdicts", async () => {
+  const path = new URL("../../../docs/formats/proof-vectors-five.json", import.meta.url);
+  const fiveProducerFile: VectorFile = JSON.parse(readFileSync(path, "utf8"));
+  assert.ok((await checkVectors(fiveProducerFile)) > 15);
+  const producerKeys = (fiveProducerFile.genesis.producerKeys as string[]).slice(1);
+  assert.throws(() => parseGenesis({ ...fiveProducerFile.genesis, producerKeys }), /expected 3 or 5/);
+});
+
 test("changing any field of a proof fails", () => {
   for (const name of ["preconfirmation: two paths", "finality: an inner payment", "preconfirmation: version 3", "finality: version 3"]) {
     const vector = file.valid.find((candidate) => candidate.name === name);

@@ -24,7 +24,7 @@ import (
 
 const vectorsPath = "../../../docs/formats/proof-vectors.json"
 
-var updateVectors = flag.Bool("update-vectors", false, "write "+vectorsPath+" before checking it")
+var updateVectors = flag.Bool("update-vectors", false, "write the published vectors before checking them")
 
 // vectorFile is the published file. The TypeScript package's tests read it too.
 type vectorFile struct {
@@ -56,12 +56,16 @@ type provenPayment struct {
 }
 
 func TestPublishedVectors(t *testing.T) {
+	require.NotEmpty(t, checkVectorFile(t, vectorsPath, buildVectors).Transfers)
+}
+
+func checkVectorFile(t *testing.T, path string, build func(*testing.T) vectorFile) vectorFile {
 	if *updateVectors {
-		contents, err := json.MarshalIndent(buildVectors(t), "", " ")
+		contents, err := json.MarshalIndent(build(t), "", " ")
 		require.NoError(t, err)
-		require.NoError(t, os.WriteFile(vectorsPath, append(contents, '\n'), 0o644))
+		require.NoError(t, os.WriteFile(path, append(contents, '\n'), 0o644))
 	}
-	contents, err := os.ReadFile(vectorsPath)
+	contents, err := os.ReadFile(path)
 	require.NoError(t, err)
 	var file vectorFile
 	require.NoError(t, json.Unmarshal(contents, &file))
@@ -80,7 +84,6 @@ func TestPublishedVectors(t *testing.T) {
 		assert.Equal(t, proof.Claim{TransactionHash: expected.Hash, BlockNumber: expected.BlockNumber, TransactionIndex: expected.TransactionIndex}, parsed.GetClaim(), valid.Name)
 		assert.Equal(t, expected.Status == "final", parsed.Finality != nil, valid.Name)
 	}
-	require.NotEmpty(t, file.Transfers)
 	for _, valid := range file.Transfers {
 		parsed, err := proof.ParsePaymentProof(valid.Proof)
 		require.NoError(t, err, valid.Name)
@@ -95,6 +98,7 @@ func TestPublishedVectors(t *testing.T) {
 		assert.ErrorIs(t, err, proof.ErrInvalid, invalid.Name)
 	}
 	checkScenarios(t, genesis, file.Scenarios)
+	return file
 }
 
 // vectorChain has block 1 with one payment, and block 2 with batches of 3, 4 and 6.

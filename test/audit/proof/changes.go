@@ -28,7 +28,7 @@ func GetKeys(genesis record.Genesis, changes []record.Change, block uint64) Keys
 	return keys
 }
 
-// VerifyChanges returns nil if each change names the previous one, and the newest keys of two producers approved it.
+// VerifyChanges returns nil if each change names the previous one, and the newest keys of a majority approved it.
 func (v Verifier) VerifyChanges(changes []record.Change) error {
 	previousHash := v.GenesisHash
 	for index, change := range changes {
@@ -58,6 +58,8 @@ func (v Verifier) verifyClaim(c claim) (Keys, error) {
 		if allProducers := hexutil.Uint64(1)<<len(v.Genesis.ProducerKeys) - 1; c.Members != allProducers {
 			return Keys{}, fmt.Errorf("members is %s, expected %s", c.Members, allProducers)
 		}
+	} else if len(v.Genesis.ProducerKeys) != unnamedMemberCount {
+		return Keys{}, fmt.Errorf("members is missing on a chain of %d producers", len(v.Genesis.ProducerKeys))
 	}
 	if c.Version != hexutil.Uint64(expected) {
 		return Keys{}, fmt.Errorf("version %d with %d configChanges, expected version %d", c.Version, len(c.ConfigChanges), expected)

@@ -32,9 +32,10 @@ const (
 )
 
 const (
-	producerSignerCount = 2
 	// statementVersion starts each statement in a proof of version 3.
 	statementVersion = 2
+	// unnamedMemberCount is the number of producers of a proof without members.
+	unnamedMemberCount = 3
 )
 
 func hashChildren(left, right common.Hash) common.Hash {
@@ -100,10 +101,13 @@ func (v Verifier) verifySignature(keys []hexutil.Bytes, signer uint64, signature
 func (v Verifier) verifyProducerSignatures(
 	keys Keys, c claim, signatures []record.Signature, tag byte, fields ...any,
 ) (err error) {
-	if len(signatures) != producerSignerCount || signatures[0].Producer >= signatures[1].Producer {
-		return fmt.Errorf("expected the signatures of %d distinct producers in ascending order", producerSignerCount)
+	if majority := len(keys.Producers)/2 + 1; len(signatures) != majority {
+		return fmt.Errorf("%d signatures of producers, expected %d", len(signatures), majority)
 	}
-	for _, s := range signatures {
+	for index, s := range signatures {
+		if index > 0 && s.Producer <= signatures[index-1].Producer {
+			return errors.New("the producers are not distinct and ascending")
+		}
 		statement := append([]any{c.getStatementStart(s.Producer)}, fields...)
 		err = errors.Join(err, v.verifySignature(keys.Producers, uint64(s.Producer), s.Signature, tag, statement...))
 	}
@@ -162,7 +166,8 @@ func (v Verifier) VerifyPreconfirmation(document []byte) error {
 	if err != nil {
 		return err
 	}
-	if (p.Members != 0) != (p.Producer != nil) || p.Producer != nil && *p.Producer != p.Promise.Epoch%3 {
+	owner := p.Promise.Epoch % hexutil.Uint64(len(blockKeys.Producers))
+	if (p.Members != 0) != (p.Producer != nil) || p.Producer != nil && *p.Producer != owner {
 		return fmt.Errorf("expected the owner of epoch %d as the producer, exactly in version 3", p.Promise.Epoch)
 	}
 	compareCounts := func(a, b path) int { return cmp.Compare(a.TransactionCount, b.TransactionCount) }
@@ -184,7 +189,7 @@ func (v Verifier) VerifyPreconfirmation(document []byte) error {
 		return errors.Join(err, v.verifySignature(keys, uint64(signer), s.Signature, tag,
 			p.getStatementStart(signer), s.EntryHash, s.Epoch, s.Sequence, p.BlockNumber, uint32(s.TransactionCount), root))
 	}
-	err = verifyStatement(p.Promise, blockKeys.Producers, p.Promise.Epoch%3, promiseTag)
+	err = verifyStatement(p.Promise, blockKeys.Producers, owner, promiseTag)
 	for index, ack := range p.BrokerAcks {
 		if index > 0 && ack.Broker <= p.BrokerAcks[index-1].Broker {
 			return errors.New("the brokers are not distinct and ascending")
@@ -197,7 +202,7 @@ func (v Verifier) VerifyPreconfirmation(document []byte) error {
 	return err
 }
 
-// VerifyFinality returns nil if two producers signed that a block with the position in the JSON document is final.
+// VerifyFinality returns nil if a majority signed that a block with the position in the JSON document is final.
 func (v Verifier) VerifyFinality(document []byte) error {
 	var p struct {
 		claim

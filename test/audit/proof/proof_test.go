@@ -25,14 +25,20 @@ func (v Verifier) verifyVector(t *testing.T, current vector) error {
 
 // The audit must not pass a proof that a merchant's verifier refuses.
 func TestPublishedVectorsGetTheirVerdicts(t *testing.T) {
-	contents, err := os.ReadFile("../../../docs/formats/proof-vectors.json")
+	for _, name := range []string{"proof-vectors.json", "proof-vectors-five.json"} {
+		t.Run(name, func(t *testing.T) { checkVectorFile(t, "../../../docs/formats/"+name) })
+	}
+}
+
+func checkVectorFile(t *testing.T, path string) {
+	contents, err := os.ReadFile(path)
 	require.NoError(t, err)
 	var file struct {
 		Verifier
 		Valid, Transfers, Invalid []vector
 	}
 	require.NoError(t, json.Unmarshal(contents, &file))
-	require.NotEmpty(t, file.Transfers)
+	require.NotEmpty(t, file.Valid)
 	for _, valid := range append(file.Valid, file.Transfers...) {
 		assert.NoError(t, file.verifyVector(t, valid), valid.Name)
 	}

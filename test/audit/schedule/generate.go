@@ -120,13 +120,27 @@ func (g *generator) drawNodes(names []string) []string {
 	return selected
 }
 
-func (g *generator) drawProducerLoss() []Fault {
-	return []Fault{{Kind: drawOne(g, Wipe, Replace, OldDisk), Nodes: []string{drawOne(g, g.producers...)}, EndMilliseconds: g.drawBetween(500, 3000)}}
+// drawMinority returns one producer, or of five mostly two, and the other producers.
+func (g *generator) drawMinority() (minority, majority []string) {
+	count := len(g.producers) / 2
+	if count > 1 {
+		count = drawOne(g, 1, count, count)
+	}
+	return g.drawSubset(g.producers, count)
 }
 
-// drawSoloLoss erases the disk of a producer that has sealed alone, before any other node has heard of those blocks.
+func (g *generator) drawProducerLoss() []Fault {
+	kind := drawOne(g, Wipe, Replace, OldDisk)
+	nodes := []string{drawOne(g, g.producers...)}
+	if len(g.producers)/2 > 1 {
+		nodes, _ = g.drawMinority()
+	}
+	return []Fault{{Kind: kind, Nodes: nodes, EndMilliseconds: g.drawBetween(500, 3000)}}
+}
+
+// drawSoloLoss erases the disks of a minority that has sealed alone, before any other node has heard of those blocks.
 func (g *generator) drawSoloLoss() []Fault {
-	solo, peers := g.drawSubset(g.producers, 1)
+	solo, peers := g.drawMinority()
 	return []Fault{
 		{Kind: Cut, Nodes: solo, Peers: slices.Concat(peers, g.gateways), EndMilliseconds: 5000},
 		{Kind: Wipe, Nodes: solo, StartMilliseconds: 4000, EndMilliseconds: 6000},
@@ -137,10 +151,10 @@ func (g *generator) drawCorruption() []Fault {
 	return []Fault{{Kind: CorruptDisk, Nodes: []string{drawOne(g, g.producers...)}, EndMilliseconds: 1000}}
 }
 
-// drawVoid isolates a producer and kills its peers just after they have preconfirmed payments that it lacks. They stay
+// drawVoid isolates a minority and kills the others just after they have preconfirmed payments that it lacks. They stay
 // down for longer than a void may take. There is no void if the survivor was the leader, or a seal came in between.
 func (g *generator) drawVoid() []Fault {
-	survivor, peers := g.drawSubset(g.producers, 1)
+	survivor, peers := g.drawMinority()
 	killAt := g.drawBetween(100, 300)
 	return []Fault{
 		{Kind: Cut, Nodes: survivor, Peers: slices.Concat(peers, g.gateways), EndMilliseconds: 6000},
@@ -163,7 +177,7 @@ func (g *generator) drawRandomFault() []Fault {
 	case fault.Kind == Freeze:
 		fault.Nodes, fault.Peers = drawOne(g, g.drawNodes(g.gateways), g.gateways), slices.Concat(g.producers, g.brokers)
 	case fault.Kind.IsLinkFault():
-		first, others := g.drawSubset(g.producers, 1)
+		first, others := g.drawMinority()
 		sides := drawOne(g,
 			[2][]string{first, others}, [2][]string{first, others[:1]}, [2][]string{first, slices.Concat(others, g.gateways)},
 			[2][]string{g.drawNodes(g.gateways), g.producers}, [2][]string{g.drawNodes(g.gateways), g.brokers}, [2][]string{g.gateways, g.drawNodes(g.brokers)})

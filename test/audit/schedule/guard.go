@@ -53,8 +53,10 @@ func validateAddition(cluster record.Cluster, earlierFaults []Fault, fault Fault
 		return errors.New("every fault needs nodes, and only a link fault has peers")
 	case fault.StartMilliseconds < 0 || fault.EndMilliseconds <= fault.StartMilliseconds || fault.EndMilliseconds > (duration-endMargin).Milliseconds():
 		return fmt.Errorf("it must start before it ends, and end %v before the load does", endMargin)
-	case isLossOf(fault, slices.Concat(producers, brokers)) && len(fault.Nodes) > 1:
-		return errors.New("producers and brokers may lose only one disk at a time")
+	case isLossOf(fault, brokers) && len(fault.Nodes) > 1:
+		return errors.New("brokers may lose only one disk at a time")
+	case isLossOf(fault, producers) && len(fault.Nodes) > len(producers)/2:
+		return errors.New("only a minority of the producers may lose a disk at a time")
 	}
 	for _, other := range earlierFaults {
 		if reason := findConflict(producers, brokers, fault, other) + findConflict(producers, brokers, other, fault); reason != "" {
@@ -76,7 +78,7 @@ func findConflict(producers, brokers []string, fault, other Fault) string {
 	case fault.ID == other.ID:
 		return "the IDs are equal. "
 	case isLossOf(fault, producers) && disturbsProducers && !isolatesOnlyTheLoss && fault.overlaps(other, producerQuietMargin):
-		// The recovery needs both peers, and no block is final without them.
+		// The recovery needs a majority of the producers beside the lost ones, and no block is final without them.
 		return fmt.Sprintf("a producer loses its disk within %v of another fault on producers. ", producerQuietMargin)
 	case isLossOf(fault, producers) && isLossOf(other, producers) && fault.Kind == CorruptDisk && other.Kind == CorruptDisk && fault.Nodes[0] != other.Nodes[0]:
 		// Corruption is latent. With two corrupt histories, the loss of the third disk can remove the last copy of a block.

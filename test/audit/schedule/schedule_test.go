@@ -51,7 +51,8 @@ func TestGuardValidatesSchedules(t *testing.T) {
 		"all nodes lose power":            {[]Fault{newFault(PowerLoss, "p0,p1,p2,b0,b1,b2,b3,b4", 1, 2)}, ""},
 		"a wipe during a log outage":      {[]Fault{wipe, newFault(Kill, "b0,b1,b2", 49, 55)}, ""},
 		"two wipes far apart":             {[]Fault{wipe, newFault(Replace, "p1", 63, 64)}, ""},
-		"two disks in one fault":          {[]Fault{newFault(Wipe, "p0,p1", 1, 2)}, "one disk at a time"},
+		"two disks in one fault":          {[]Fault{newFault(Wipe, "p0,p1", 1, 2)}, "only a minority"},
+		"two brokers in one fault":        {[]Fault{newFault(Wipe, "b0,b1", 1, 2)}, "one disk at a time"},
 		"two disks 0.18 s apart":          {[]Fault{wipe, newFault(OldDisk, "p1", 50.18, 53)}, "loses its disk within"},
 		"a wipe after a solo period":      {[]Fault{newFault(Cut, "p0>p1,p2", 30, 51), wipe}, ""},
 		"a wipe while a peer is cut off":  {[]Fault{newFault(Cut, "p1>p0,p2", 30, 43), wipe}, "loses its disk within"},
@@ -170,4 +171,20 @@ func TestGenerateDrawsAroundFixedFaults(t *testing.T) {
 	assert.Subset(t, faults, fixedFaults)
 	assert.Greater(t, len(faults), len(fixedFaults))
 	assert.NoError(t, Validate(newCluster(), faults, options.Duration))
+}
+
+func TestFiveProducersLoseAtMostTwoDisks(t *testing.T) {
+	cluster := newCluster()
+	for _, name := range []string{"p3", "p4"} {
+		cluster.Nodes = append(cluster.Nodes, record.Node{Name: name, Role: record.Producer})
+	}
+	assert.ErrorContains(t, Validate(cluster, numberFaults(newFault(Wipe, "p0,p1,p4", 1, 2)), time.Minute), "minority")
+	options := Options{Seed: 1, Duration: 15 * time.Minute, MeanGap: 5 * time.Second, Kinds: DevnetKinds}
+	faults := Generate(cluster, options)
+	require.NoError(t, Validate(cluster, faults, options.Duration))
+	for _, kind := range []Kind{Wipe, Cut} {
+		assert.True(t, slices.ContainsFunc(faults, func(fault Fault) bool {
+			return fault.Kind == kind && len(fault.Nodes) == 2 && intersects(fault.Nodes, cluster.ListNames(record.Producer))
+		}), "no %s of two producers", kind)
+	}
 }

@@ -103,11 +103,11 @@ groups:
         annotations:
           summary: "The {{ $labels.loop }} event loop of {{ $labels.instance }} does not run."
       - alert: ZanzibarProducerQuorumAtRisk
-        expr: (sum(zanzibar_producer_voter) or vector(0)) < 3
+        expr: (sum(zanzibar_producer_voter) or vector(0)) <= (max(zanzibar_producer_quorum) or vector(2))
         for: 2m
         labels: { severity: critical }
         annotations:
-          summary: "Fewer than three producers can vote."
+          summary: "No producer can fail without stopping payments."
       - alert: ZanzibarProducerNeedsRecovery
         expr: zanzibar_producer_needs_recovery == 1
         for: 2m
@@ -119,7 +119,7 @@ groups:
         for: 30s
         labels: { severity: critical }
         annotations:
-          summary: "{{ $labels.instance }} does not vote until both other producers answer or an operator runs zanzibar confirm-disk."
+          summary: "{{ $labels.instance }} does not vote until more producers answer or an operator runs zanzibar confirm-disk."
       - alert: ZanzibarBrokerQuorumAtRisk
         expr: (sum(1 - zanzibar_broker_recovering) or vector(0)) <= max(zanzibar_broker_quorum)
         for: 1m

@@ -205,7 +205,22 @@ tests:
         eval_time: 6m
         exp_alerts:
           - exp_labels: { severity: critical }
-            exp_annotations: { summary: "Fewer than three producers can vote." }
+            exp_annotations: { summary: "No producer can fail without stopping payments." }
+  # Of five producers, four voters have a margin and three have none.
+  - interval: 5s
+    input_series:
+      - { series: 'zanzibar_producer_quorum{instance="a"}', values: 3x95 }
+      - { series: 'zanzibar_producer_voter{instance="a"}', values: 1x95 }
+      - { series: 'zanzibar_producer_voter{instance="b"}', values: 1x95 }
+      - { series: 'zanzibar_producer_voter{instance="c"}', values: 1x95 }
+      - { series: 'zanzibar_producer_voter{instance="d"}', values: 1x35 0x59 }
+    alert_rule_test:
+      - { alertname: ZanzibarProducerQuorumAtRisk, eval_time: 175s }
+      - alertname: ZanzibarProducerQuorumAtRisk
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations: { summary: "No producer can fail without stopping payments." }
   - interval: 5s
     input_series:
       - { series: 'zanzibar_producer_needs_recovery{instance="a"}', values: 0x23 1x71 }
@@ -225,7 +240,7 @@ tests:
         eval_time: 3m
         exp_alerts:
           - exp_labels: { severity: critical, instance: a }
-            exp_annotations: { summary: "a does not vote until both other producers answer or an operator runs zanzibar confirm-disk." }
+            exp_annotations: { summary: "a does not vote until more producers answer or an operator runs zanzibar confirm-disk." }
   # A recovering broker does not count.
   - interval: 5s
     input_series:

@@ -85,7 +85,7 @@ func newRestoreCommand() *cobra.Command {
 		Use:   "restore --config FILE BACKUP",
 		Short: "Fill a stopped producer's empty data directory from a backup",
 		Long: "Fill a stopped producer's empty data directory from the file BACKUP, after checking its chain and\n" +
-			"checksum. The disk gets the recovery flag: the producer catches up from both peers before it votes.",
+			"checksum. The disk gets the recovery flag: the producer catches up from its peers before it votes.",
 		Example: "  zanzibar restore --config /var/lib/zanzibar/producer-0/node.toml chain.backup",
 		Args:    cobra.ExactArgs(1),
 	}

@@ -48,7 +48,7 @@ func newChangeCommand() *cobra.Command {
 		Short: "Replace a signing key, the fee, a block limit or the protocol version",
 		Long: "Replace a producer's or a broker's signing key, the base fee, the fee account, a block limit\n" +
 			"or the protocol version, from a stated block on.\n" +
-			"A change is recorded on the chain, and needs the approval of two producers.",
+			"A change is recorded on the chain, and needs the approval of a majority of the producers.",
 		Example: "  zanzibar change propose fee.json --base-fee 2000000000 &&\n" +
 			"    zanzibar change approve fee.json producer-0 &&\n" +
 			"    zanzibar change approve fee.json producer-2 &&\n" +
@@ -209,7 +209,7 @@ func (f *changeFlags) newProposeCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "propose FILE (--base-fee UNITS | --fee-account ADDRESS | --node NODE --public-key KEY |\n" +
 			"    --block-gas-limit GAS | --block-byte-limit BYTES | --protocol-version VERSION)",
-		Short: "Write a new FILE with a change for two producers to approve",
+		Short: "Write a new FILE with a change for the producers to approve",
 		Args:  cobra.ExactArgs(1),
 		RunE: f.withGenesis(func(command *cobra.Command, genesis *chain.Genesis, arguments []string) error {
 			for _, flag := range integerFlags {
@@ -239,8 +239,10 @@ func (f *changeFlags) newProposeCommand() *cobra.Command {
 				if err := changefile.Write(path, append(slices.Clone(schedule.Changes), *change)); err != nil {
 					return err
 				}
-				fmt.Fprintf(command.OutOrStdout(), "Wrote %s: %s.\nThe chain is at block %d. Two producers must approve the file, and it must be submitted by block %d.\n",
-					path, change, uint64(finalHeight), uint64(change.Height)-chain.MinNoticeBlockCount)
+				fmt.Fprintf(command.OutOrStdout(), "Wrote %s: %s.\nThe chain is at block %d. "+
+					"%d producers must approve the file, and it must be submitted by block %d.\n",
+					path, change, uint64(finalHeight), schedule.GetMembers(chain.NewestBlock).QuorumSize(),
+					uint64(change.Height)-chain.MinNoticeBlockCount)
 				return nil
 			})
 		}),

@@ -21,10 +21,11 @@ func init() { registerCommand(newConfirmDiskCommand) }
 func newConfirmDiskCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "confirm-disk --config FILE",
-		Short: "Let a rebooted producer vote while another producer is down",
-		Long: "After a reboot a producer cannot tell its disk from an older copy, so it votes only once both other\n" +
-			"producers have answered. If one of them will stay down, this command lets the other's answer suffice,\n" +
-			"for this start. Run it on the running producer's machine, as its user.\n\n" +
+		Short: "Let a rebooted producer vote while other producers are down",
+		Long: "After a reboot a producer cannot tell its disk from an older copy, so it waits for more answers\n" +
+			"than a quorum needs: from both peers among three producers, and among five from all peers or from three\n" +
+			"that vote. This command lets a majority, with this producer, suffice for this start.\n" +
+			"Run it on the running producer's machine, as its user.\n\n" +
 			"Use it only if the disk is the one that the producer last ran on, and was not copied, rolled back or\n" +
 			"repaired since. With an older disk, final blocks can be replaced.",
 		Args: cobra.NoArgs,
@@ -33,7 +34,8 @@ func newConfirmDiskCommand() *cobra.Command {
 		if err := confirmDisk(configuration); err != nil {
 			return fmt.Errorf("%s: %w", configuration.ID, err)
 		}
-		fmt.Fprintf(command.OutOrStdout(), "Confirmed the disk of %s. It votes once one other producer has answered.\n", configuration.ID)
+		fmt.Fprintf(command.OutOrStdout(), "Confirmed the disk of %s. It votes once it reaches a majority.\n",
+			configuration.ID)
 		return nil
 	})
 }

@@ -17,7 +17,7 @@ func newPrepareFirstStartCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "prepare-first-start --config FILE",
 		Short: "Prepare a producer's empty volume for the first start of a new chain",
-		Long: "Record in an empty data directory that its producer has never voted. Run it once for each of the three\n" +
+		Long: "Record in an empty data directory that its producer has never voted. Run it once for each of the\n" +
 			"producers, before any of them starts, and within 24 hours of \"zanzibar init\".\n\n" +
 			"Never use it for a lost disk: start the producer on the empty volume, and it recovers from its peers.",
 		Args: cobra.NoArgs,
@@ -30,7 +30,7 @@ func newPrepareFirstStartCommand() *cobra.Command {
 		if err := provision.PrepareFirstStart(command.Context(), configuration, time.Now()); err != nil {
 			return fmt.Errorf("%s: %w", configuration.ID, err)
 		}
-		fmt.Fprintf(command.OutOrStdout(), "Prepared %s for the first start of %s. Prepare all three producers before you start any.\n",
+		fmt.Fprintf(command.OutOrStdout(), "Prepared %s for the first start of %s. Prepare all producers before you start any.\n",
 			configuration.DataDirectory, configuration.ID)
 		return nil
 	})

@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"path/filepath"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -21,8 +22,8 @@ func newInitCommand() *cobra.Command {
 		Short: "Write the genesis and one bundle per node for real machines",
 		Long: "Write the genesis of a new chain, a certificate authority, and one bundle per node with its\n" +
 			"configuration, keys, certificate, systemd unit and first data directory.\n\n" +
-			"The topology file lists three [[producer]] tables, usually five [[broker]] tables and any number\n" +
-			"of [[gateway]] and [[verifier]] tables, each with a host:\n\n" +
+			"The topology file lists 3 or 5 [[producer]] tables, usually 5 [[broker]] tables and any number\n" +
+			"of [[gateway]] and [[verifier]] tables, each with a host and optionally a site:\n\n" +
 			"  [[producer]]\n  host = \"10.0.0.1\"\n\n" +
 			"docs/configuration.md describes the optional fields.",
 		Example: "  zanzibar init --topology topology.toml --alloc balances.csv --dir cluster",
@@ -53,6 +54,7 @@ func newInitCommand() *cobra.Command {
 			for _, node := range topology.ListNodes() {
 				fmt.Fprintf(output, "  %-32s for %s\n", provision.GetBundlePath(directory, node), topology.GetMachine(node).Host)
 			}
+			fmt.Fprintf(output, "\n%s\n", strings.Join(topology.DescribePlacement(), "\n"))
 			fmt.Fprintf(output, "\nCopy each bundle into %s on its machine, owned by the user %s, and enable its unit.\n"+
 				"Use a bundle's data directory for the first start only: leave it out when you replace a machine.\n"+
 				"Keep %s off the machines. Only the subcommands of \"init\" need it.\n",
@@ -110,6 +112,7 @@ func newAddNodeCommand(role wire.Role, directory *string) *cobra.Command {
 	}
 	flags := command.Flags()
 	flags.StringVar(&machine.Host, "host", "", "name or IP `address` of the node's machine (required)")
+	flags.StringVar(&machine.Site, "site", "", "`name` of the machine's site (required if the topology names sites)")
 	flags.StringVar(&machine.ListenHost, "listen-host", "", "`address` to bind (default all interfaces)")
 	if role.ServesWallets() {
 		flags.Uint16Var(&machine.Ports.RPC, "rpc-port", 0, "`port` of the public API (default from the topology)")

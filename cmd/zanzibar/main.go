@@ -26,7 +26,7 @@ func newRootCommand() *cobra.Command {
 	root := &cobra.Command{
 		Use:   "zanzibar",
 		Short: "A payments chain with durable preconfirmations",
-		Long: "Zanzibar is a payments chain: three producers seal one block per second, and wallets get a\n" +
+		Long: "Zanzibar is a payments chain: 3 or 5 producers seal one block per second, and wallets get a\n" +
 			"preconfirmation as soon as a payment is stored by a majority of the brokers.",
 		Example:       "  zanzibar devnet up    # start a local cluster with funded wallets",
 		Version:       shell.GetVersion(),

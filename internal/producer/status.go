@@ -71,7 +71,7 @@ func (m *Machine) observePeers(now monotime.Time) {
 func (m *Machine) describeImpairment(now monotime.Time) string {
 	switch timeout := m.genesis.Scale(impairmentTimeout); {
 	case now-m.quorumConnectedAt > timeout:
-		return "it reaches no other producer"
+		return "it reaches no majority of the producers"
 	case m.storage.queue.IsWriting() && now-m.storage.queue.GetWriteStartTime() > timeout:
 		return "its disk is full or does not respond"
 	case m.isArchiveFull():

@@ -61,8 +61,8 @@ func signTwin(t *testing.T, p payment) payment {
 // checkPrunedHistory sets a retention that excludes p, a payment of devnet wallet 0. No node may then deny p, also after a
 // producer has lost its disk. Every answer must deny a twin that was never sent, which shows that the check can fail.
 func (c *devnetCluster) checkPrunedHistory(t *testing.T, p payment) {
-	for _, name := range []string{"producer-0", "producer-1", "producer-2"} {
-		path := filepath.Join(c.directory, "nodes", name, "node.toml")
+	for index := range *producerCount {
+		path := filepath.Join(c.directory, "nodes", fmt.Sprint("producer-", index), "node.toml")
 		configuration, err := os.ReadFile(path)
 		require.NoError(t, err)
 		require.NoError(t, os.WriteFile(path, slices.Concat(fmt.Appendln(nil, "retention_blocks =", retentionBlocks), configuration), 0o600))

@@ -42,7 +42,7 @@ func (c *devnetCluster) checkReplacedKey(t *testing.T, p payment) {
 		record.ParseHash(original, "blockHash").Bytes(), binary.BigEndian.AppendUint32(nil, uint32(record.ParseQuantity(original, "transactionCount"))))
 	members := binary.BigEndian.AppendUint16(nil, uint16(record.ParseQuantity(original, "members")))
 	var signatures []any
-	for producer := range uint64(2) {
+	for producer := range uint64(*producerCount/2 + 1) {
 		message := slices.Concat(genesisHash[:], []byte{finalityTag, statementVersion}, members, []byte{byte(producer)}, block)
 		signature := ed25519.Sign(c.readGenesisKey(t, fmt.Sprint("producer-", producer)), message)
 		signatures = append(signatures, map[string]any{"producer": hexutil.Uint64(producer), "signature": hexutil.Bytes(signature)})

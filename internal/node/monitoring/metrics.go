@@ -43,6 +43,7 @@ func (m *Monitor) Collect(metrics chan<- prometheus.Metric) {
 	w.writeGauge("node_info", "The node's name, role and version.", 1, "name", report.Name, "role", m.options.Node.Role.String(), "version", report.Version)
 	w.writeFlag("ready", "1 while /readyz succeeds.", report.NotReadyReason == "")
 	w.writeGauge("block_interval_seconds", "The block interval of the genesis.", genesis.Interval().Seconds())
+	w.writeGauge("producer_quorum", "The number of producers that a commit needs.", float64(genesis.Members().QuorumSize()))
 	w.writeGauge("broker_quorum", "The number of brokers that a preconfirmation needs.", float64(genesis.BrokerQuorum()))
 	for loop, age := range report.LoopAges {
 		w.writeGauge("event_loop_age_seconds", "Time since an event loop published its status.", age, "loop", loop)
@@ -78,7 +79,7 @@ func (w sampleWriter) writeProducer(report *ProducerReport) {
 	for _, role := range []rotation.Role{rotation.RoleFollower, rotation.RoleLeader, rotation.RoleSolo} {
 		w.writeFlag("producer_role", "1 for the producer's current role.", status.Role == role, "role", role.String())
 	}
-	w.writeFlag("producer_voter", "1 while the producer can vote: it has finished recovery, reaches a peer and can write.", report.IsVoter && report.Impairment == "")
+	w.writeFlag("producer_voter", "1 while the producer can vote: it has finished recovery, reaches a majority and can write.", report.IsVoter && report.Impairment == "")
 	w.writeFlag("producer_needs_recovery", "1 while the disk has the recovery flag.", report.NeedsRecovery)
 	w.writeFlag("producer_needs_disk_confirmation", "1 while the producer waits for a peer's answer that zanzibar confirm-disk can replace.", report.NeedsDiskConfirmation)
 	w.writeGauge("producer_epoch", "The promised epoch, within its generation. Each handover and takeover raises it.", float64(report.Epoch))

@@ -16,7 +16,7 @@ func registerScrubMetrics(registerer prometheus.Registerer, store *archive.Store
 			Name: "zanzibar_producer_scrub_corrupt_files_total", Help: "Files of the history in which a scrub or a read found new damage.",
 		}, func() float64 { return float64(store.GetScrubStatus().CorruptFileCount) }),
 		prometheus.NewGaugeFunc(prometheus.GaugeOpts{
-			Name: "zanzibar_producer_under_replicated_blocks", Help: "Retained blocks of which the producers in reach hold fewer than two good copies.",
+			Name: "zanzibar_producer_under_replicated_blocks", Help: "Retained blocks of which no majority of the producers has shown a good copy.",
 		}, func() float64 { return float64(store.GetScrubStatus().UnderReplicatedBlockCount) }),
 	)
 }

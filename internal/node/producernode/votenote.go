@@ -60,7 +60,7 @@ func (s *sealer) openVoteNote() *rotation.VoteNote {
 }
 
 func (s *sealer) logVoteNoteFailure(err error) {
-	s.Logger.Warn("cannot keep the vote note: the next start needs the answers of both other producers", "error", err)
+	s.Logger.Warn("cannot keep the vote note: the next start needs the answers of more producers", "error", err)
 }
 
 // StoreVoteNote implements producer.Environment.

@@ -73,7 +73,8 @@ func (m *Monitor) checkReady() error {
 	case m.VerifierMesh.Load() != nil:
 		return checkProducerLinks(m.VerifierMesh.Load())
 	case producerStatus != nil && producerStatus.NeedsDiskConfirmation:
-		return errors.New("the producer cannot prove that its disk is current, and votes once both other producers have answered: start them, or see zanzibar confirm-disk --help")
+		return errors.New("the producer cannot prove that its disk is current, and votes once more producers have " +
+			"answered: start them, or see zanzibar confirm-disk --help")
 	case backend != nil && !backend.GetFreshness().Final:
 		return backend.DescribeStaleView()
 	case backend == nil && (brokerStatus == nil || brokerStatus.IsRecovering):

@@ -29,6 +29,9 @@ const (
 	stateStalled  = "stalled"
 )
 
+// stateBackfilling is that of a producer that votes, and lacks older blocks.
+const stateBackfilling = "backfilling"
+
 // stateNotReady is that of a node that fails /readyz and is otherwise healthy.
 const stateNotReady = "not ready"
 
@@ -71,6 +74,9 @@ func (c *Cluster) diagnose() {
 	c.Findings = c.listFindings()
 	c.Severity, c.Summary = c.summarize(leader != nil && leader.Report.Producer.Role == rotation.RoleSolo.String())
 }
+
+// IsWorking reports whether the node does its part in a preconfirmation: it votes, acks or relays.
+func (n *Node) IsWorking() bool { return n.Severity == SeverityOK || n.State == stateBackfilling }
 
 // findLeader returns the producer that seals, or nil. One with a quorum outranks a solo producer of any epoch.
 func (c *Cluster) findLeader() *Node {
@@ -152,14 +158,16 @@ func diagnoseProducer(report *monitoring.Report) Diagnosis {
 	case producer == nil:
 		return starting
 	case producer.NeedsDiskConfirmation:
-		return Diagnosis{SeverityCritical, "unconfirmed disk", "Does not vote until both other producers have answered, or an operator runs zanzibar confirm-disk."}
+		return Diagnosis{SeverityCritical, "unconfirmed disk",
+			"Does not vote until more producers have answered, or an operator runs zanzibar confirm-disk."}
 	case producer.Role == rotation.RoleSolo.String() && (producer.NeedsRecovery || !producer.IsVoter):
 		return Diagnosis{SeverityCritical, "solo, cannot vote",
 			"Seals provisional blocks. Its disk may lack votes, so it counts toward no quorum until it has recovered."}
 	case producer.Role == rotation.RoleSolo.String():
 		return Diagnosis{SeverityCritical, "solo", "Seals provisional blocks without a quorum."}
 	case producer.NeedsRecovery:
-		return Diagnosis{SeverityWarning, "needs recovery", "Does not vote until two producers without a recovery flag have answered."}
+		return Diagnosis{SeverityWarning, "needs recovery",
+			"Does not vote until a majority of the producers, not counting itself, have answered with intact disks."}
 	case !producer.IsVoter:
 		return Diagnosis{SeverityWarning, "recovering", "Does not vote until it has caught up."}
 	case report.Gateway != nil && !report.Gateway.IsProvisionalFresh:
@@ -167,7 +175,7 @@ func diagnoseProducer(report *monitoring.Report) Diagnosis {
 	case producer.Impairment != "":
 		return Diagnosis{SeverityWarning, "impaired", "Cannot vote: " + producer.Impairment + "."}
 	case producer.MissingBlockCount > 0:
-		return Diagnosis{SeverityWarning, "backfilling", fmt.Sprintf("Lacks %d older blocks, so keep its peers' disks.", producer.MissingBlockCount)}
+		return Diagnosis{SeverityWarning, stateBackfilling, fmt.Sprintf("Lacks %d older blocks, so keep its peers' disks.", producer.MissingBlockCount)}
 	default:
 		return Diagnosis{SeverityOK, producer.Role, ""}
 	}

@@ -17,7 +17,9 @@ import (
 
 	"github.com/zamora-pay/zanzibar/internal/node/statuspage"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 	"github.com/zamora-pay/zanzibar/internal/tools/endpoints"
+	"github.com/zamora-pay/zanzibar/internal/tools/placement"
 )
 
 // probeTimeout outlasts the wait for a report, and then the 500 ms for which a stale node holds a read.
@@ -49,6 +51,8 @@ type NodeStatus struct {
 	MaxProtocolVersion chain.ProtocolVersion `json:"maxProtocolVersion,omitempty"`
 	// Chain is nil for a broker, and for a node that did not answer.
 	Chain *ChainStatus `json:"chain,omitempty"`
+	// isWorking is set if the metrics port shows that the node does its part in a preconfirmation.
+	isWorking bool
 }
 
 // ChainStatus is the result of zanzibar_getStatus.
@@ -65,6 +69,8 @@ type ChainStatus struct {
 // Status is the state of a cluster.
 type Status struct {
 	Nodes []NodeStatus `json:"nodes"`
+	// Placement says which further failures the cluster survives. It is empty unless Nodes has every producer and broker.
+	Placement []string `json:"placement,omitempty"`
 	// Cluster is the data of the status page. It is nil unless a metrics port answered.
 	Cluster *statuspage.Cluster `json:"-"`
 }
@@ -107,13 +113,39 @@ func Collect(ctx context.Context, genesis *chain.Genesis, nodes []endpoints.Node
 		}
 	}
 	probes.Wait()
+	if genesis != nil {
+		status.Placement = describePlacement(genesis, status.Nodes)
+	}
 	return status
+}
+
+func describePlacement(genesis *chain.Genesis, statuses []NodeStatus) []string {
+	var nodes []placement.Node
+	signerCount := 0
+	for _, status := range statuses {
+		id, idError := wire.ParseNodeID(status.Name)
+		address, addressError := url.Parse(status.MetricsURL)
+		if idError != nil || addressError != nil {
+			return nil
+		}
+		if id.Role.HasSigningKey() {
+			signerCount++
+		}
+		nodes = append(nodes, placement.Node{
+			Role: id.Role, Site: status.Site, Host: address.Hostname(), IsDown: !status.isWorking,
+		})
+	}
+	if signerCount != len(genesis.ProducerKeys)+len(genesis.BrokerKeys) {
+		return nil
+	}
+	return placement.Describe(nodes)
 }
 
 func (s *NodeStatus) setFromReport(node *statuspage.Node) {
 	report := node.Report
 	s.State, s.Health, s.Detail = StateReady, node.State, cmp.Or(node.Evidence, report.NotReadyReason)
 	s.Version = report.Version
+	s.isWorking = node.IsWorking()
 	s.MinProtocolVersion, s.MaxProtocolVersion = report.MinProtocolVersion, report.MaxProtocolVersion
 	if report.NotReadyReason != "" {
 		s.State = StateNotReady

@@ -106,3 +106,24 @@ Starting: gateway-1
 		newReportingNode(t, monitoring.Report{Name: "gateway-1", NotReadyReason: "the node is catching up"}),
 	))
 }
+
+func TestTableSaysWhichFurtherFailuresTheClusterSurvives(t *testing.T) {
+	fresh := &monitoring.GatewayReport{IsPreconfirming: true, IsFinalFresh: true, IsProvisionalFresh: true}
+	nodes := []endpoints.Node{
+		newReportingNode(t, monitoring.Report{Name: "broker-0", Broker: &monitoring.BrokerReport{}}),
+		newReportingNode(t, monitoring.Report{Name: "gateway-0", Gateway: fresh}),
+	}
+	for index, impairment := range []string{"", "", "its disk is full"} {
+		report := &monitoring.ProducerReport{Role: "follower", IsVoter: true, Impairment: impairment}
+		name := fmt.Sprint("producer-", index)
+		nodes = append(nodes, newReportingNode(t, monitoring.Report{Name: name, Producer: report, Gateway: fresh}))
+	}
+	for index, site := range []string{"a", "a", "a", "a", "b"} {
+		nodes[index].Site = site
+	}
+	assert.Contains(t, formatTable(t, nodes...), `
+Preconfirmations survive the loss of 0 of 2 working producers and 0 of 1 working brokers.
+If site a is lost, the chain stops, because no producer remains.
+If site b is lost, preconfirmations continue.
+`)
+}

@@ -37,6 +37,7 @@ func WriteTable(output io.Writer, cluster Status) error {
 	if cluster.Cluster != nil {
 		lines = append(lines, describeCluster(cluster.Cluster)...)
 	}
+	lines = append(lines, cluster.Placement...)
 	_, err := fmt.Fprintf(output, "\n%s\n", strings.Join(lines, "\n"))
 	return err
 }

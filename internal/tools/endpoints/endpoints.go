@@ -20,6 +20,7 @@ import (
 type Node struct {
 	Name       string `json:"name"`
 	Role       string `json:"role"`
+	Site       string `json:"site,omitempty"`
 	RPCURL     string `json:"rpcUrl,omitempty"`
 	MetricsURL string `json:"metricsUrl,omitempty"`
 }
@@ -54,6 +55,7 @@ func loadTopology(directory string) ([]Node, error) {
 			return scheme + "://" + net.JoinHostPort(machine.Host, strconv.Itoa(int(port)))
 		}
 		node := Node{Name: id.String(), Role: id.Role.String(), MetricsURL: formatURL("http", machine.Ports.Metrics) + "/metrics"}
+		node.Site = machine.Site
 		if id.Role.ServesWallets() {
 			file, err := readConfiguration(filepath.Join(provision.GetBundlePath(directory, id), provision.ConfigurationName))
 			if err != nil {

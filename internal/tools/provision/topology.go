@@ -95,6 +95,8 @@ type Ports struct {
 type Machine struct {
 	// Host is the name or IP address at which the other nodes reach the machine.
 	Host string `toml:"host"`
+	// Site names the machines that can fail together. All machines have one, or none has.
+	Site string `toml:"site,omitempty"`
 	// ListenHost is the address to bind. If it is empty, the node listens on all interfaces, except that a
 	// producer serves its API on loopback.
 	ListenHost string `toml:"listen_host,omitempty"`
@@ -163,7 +165,7 @@ func (t *Topology) Validate() error {
 	if _, err := jsonrpc.ParseTrustedProxies(t.TrustedProxies); err != nil {
 		return err
 	}
-	return cmp.Or(t.getReadAccess().Validate(), t.AllowedOrigins.Validate(), t.validateMachines())
+	return cmp.Or(t.getReadAccess().Validate(), t.AllowedOrigins.Validate(), t.validateMachines(), t.validateSites())
 }
 
 func (t *Topology) getReadAccess() access.Mode { return cmp.Or(t.ReadAccess, access.ModePrivate) }

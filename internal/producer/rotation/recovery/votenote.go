@@ -10,8 +10,8 @@ import (
 var (
 	ErrAlreadyVoter = errors.New("the producer already votes")
 	ErrFlaggedDisk  = errors.New(
-		"the disk was empty, restored, damaged or shown to be old, so it needs the answers of all other producers")
-	ErrNeverVoted = errors.New("the disk holds no vote, so it needs the answers of all other producers")
+		"the disk was empty, restored, damaged or shown to be old, so only other producers can vouch for it")
+	ErrNeverVoted = errors.New("the disk holds no vote, so only other producers can vouch for it")
 )
 
 // VoteNote is what a voter keeps outside its disk, in memory that outlives the process. It is stored before each write

@@ -234,5 +234,6 @@ func (q *abandonedQueue) trackAbandoned(now monotime.Time, content *chain.Paymen
 	if p.stage == stageInChain {
 		return nil
 	}
+	p.knownOrigin = content.Origin
 	return p
 }

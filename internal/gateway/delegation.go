@@ -48,7 +48,10 @@ func (u *upstream) isFollowingLeader(now monotime.Time) bool {
 func (m *Machine) handleDelegated(now monotime.Time, submit *wire.Submit) {
 	for _, submission := range submit.Payments {
 		if content, err := chain.ParsePayment(m.genesis, submission.Raw); err == nil {
-			m.Submit(now, &chainview.Submission{Payment: content, Goal: chainview.GoalAccepted, Timeout: wire.MaxWait, Done: ignoreOutcome})
+			m.Submit(now, &chainview.Submission{
+				Payment: content, Goal: chainview.GoalAccepted, Timeout: wire.MaxWait,
+				DelegatedOrigin: submission.FirstOrigin, Done: ignoreOutcome,
+			})
 		}
 	}
 }

@@ -43,7 +43,9 @@ type Environment interface {
 type Options struct {
 	Genesis *chain.Genesis
 	// ID is a gateway, or the producer that embeds the machine. An embedded machine has no link to the brokers.
-	ID          wire.NodeID
+	ID wire.NodeID
+	// Incarnation is drawn at random at each start of the process.
+	Incarnation uint32
 	Environment Environment
 	Logger      *slog.Logger
 	// Ledger is the state after the seal Final.
@@ -62,6 +64,7 @@ type Options struct {
 type localNode struct {
 	genesis     *chain.Genesis
 	id          wire.NodeID
+	origin      chain.Origin
 	environment Environment
 	logger      *slog.Logger
 	replica     *replica.Replica
@@ -88,6 +91,7 @@ type Machine struct {
 func New(options Options) *Machine {
 	m := &Machine{archiver: options.Archiver, limits: options.Limits, localNode: localNode{
 		genesis: options.Genesis, id: options.ID, environment: options.Environment, logger: options.Logger,
+		origin: options.ID.NewOrigin(options.Incarnation),
 	}}
 	if options.Accounts != nil {
 		m.replica = replica.NewWithAccountReader(options.Ledger, options.Accounts, options.Limits, options.Archiver)
@@ -139,9 +143,6 @@ func (m *Machine) HandleMessage(now monotime.Time, from wire.Address, message wi
 	case *wire.Refusals:
 		for index := range message.Refusals {
 			m.tracker.handleRefusal(now, &message.Refusals[index])
-		}
-		for _, hash := range message.Sequenced {
-			m.tracker.handleSequenced(message.Leader, hash)
 		}
 		for _, hash := range message.Dequeued {
 			m.tracker.handleDequeued(now, hash)

@@ -94,7 +94,12 @@ type payment struct {
 	isAccepted bool
 	// wasStored is set once the view has held it at a committed slot, which is on two disks. Only then is a client told "accepted".
 	wasStored bool
-	origin    originEvidence
+	// knownOrigin is that of the payment's newest slot, of its abandoned batch or of the producer that delegated it.
+	knownOrigin chain.Origin
+	// hasOriginal is set once no further call can be the original.
+	hasOriginal bool
+	// finalHeightAtStart is that of the view when the tracking began.
+	finalHeightAtStart uint64
 	// isAbandoned is set if it came from the producer's disk rather than from a client.
 	isAbandoned bool
 	// uncertainLookupCount is the number of consecutive lookups that could not rule out that a pruned block holds it.
@@ -243,6 +248,9 @@ func (t *tracker) getOutsideBytes(isLarge bool) *int {
 func (t *tracker) addCall(now monotime.Time, p *payment, submission *chainview.Submission) {
 	if p == nil {
 		p = &payment{Payment: submission.Payment, stage: stageDone}
+		if submission.DelegatedOrigin != nil {
+			p.knownOrigin = *submission.DelegatedOrigin
+		}
 		if t.trackPayment(now, p, stageQueued); p.stage < stageInChain {
 			t.dependencies.add(p)
 		}
@@ -262,8 +270,10 @@ func (t *tracker) addCall(now monotime.Time, p *payment, submission *chainview.S
 func (t *tracker) trackPayment(now monotime.Time, p *payment, first stage) {
 	t.byHash[p.Hash], p.byteCount, p.bucket = p, len(p.Raw)+wire.TrackedExtraBytes, getBucket(&p.Hash)
 	p.isLarge = wire.IsLargePayment(p.Raw)
+	p.finalHeightAtStart = t.replica.View().Final.Block
 	t.assignOrder(p)
 	if slot, isFound := t.replica.FindSlot(p.Hash); isFound {
+		p.knownOrigin = chain.FindPayment(t.replica.View().GetEntries(slot.Block), slot).Origin
 		t.enterChain(now, p, slot)
 	} else {
 		t.setStage(now, p, first)
@@ -374,7 +384,6 @@ func (t *tracker) enterChain(now monotime.Time, p *payment, slot chain.Slot) {
 	if p.isAccepted {
 		t.abandoned.undecidedAt = now
 		t.recordReentry(now, p)
-		p.origin.hasMoved = true
 	}
 	p.slot, p.isAccepted, p.wasStored = slot, true, p.wasStored || t.replica.IsAccepted(slot)
 	t.setStage(now, p, stageInChain)
@@ -407,6 +416,7 @@ func (t *tracker) trackUpdate(now monotime.Time, update *replica.Update) {
 				p.run.sender = applied.Sender
 			}
 			if slot, isFound := t.replica.FindSlot(p.Hash); isFound {
+				p.knownOrigin = applied.Origin
 				t.enterChain(now, p, slot)
 			}
 		}
@@ -453,8 +463,7 @@ func (t *tracker) confirmCalls(now monotime.Time) {
 			p.wasStored = p.wasStored || t.replica.IsAccepted(p.slot)
 			status := t.replica.GetStatusAt(p.slot, isPreconfirming)
 			p.waiters = slices.DeleteFunc(p.waiters, func(w waiter) bool {
-				isWaitingForOrigin := w.Goal == chainview.GoalAccepted && t.isOriginPending(now, p)
-				if isWaitingForOrigin || !t.isGoalReached(p, w.Goal, status) {
+				if !t.isGoalReached(p, w.Goal, status) {
 					return false
 				}
 				if record, _ := t.replica.GetPayment(p.Hash, isPreconfirming); record.Payment != nil {

@@ -18,15 +18,7 @@ var errProvisionalRefusal = fmt.Errorf("%w: the payment does not fit the chain o
 
 func (t *tracker) handleRefusal(now monotime.Time, refusal *wire.Refusal) {
 	p := t.byHash[refusal.Hash]
-	if p == nil {
-		return
-	}
-	if p.stage >= stageInChain {
-		// The count tells whether the chain has the payment from another gateway.
-		if refusal.AttemptID == p.getAttemptID() {
-			p.unansweredCount = max(p.unansweredCount-1-int(refusal.MergedCount), 0)
-			t.isConfirmDue = t.isConfirmDue || len(p.waiters) > 0
-		}
+	if p == nil || p.stage >= stageInChain {
 		return
 	}
 	if p.isAccepted || refusal.AttemptID == p.getAttemptID() {

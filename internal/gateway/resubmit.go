@@ -53,7 +53,6 @@ func (t *tracker) displaceFrom(now monotime.Time, first chain.Slot) {
 	displaced := make([]*payment, 0, len(t.awaitingFinality)+len(t.displaced))
 	t.awaitingFinality = slices.DeleteFunc(t.awaitingFinality, func(p *payment) bool {
 		if p.stage == stageInChain && p.slot.Compare(first) >= 0 {
-			p.origin.recordDisplacement(p.unansweredCount)
 			p.unansweredCount, p.firstRefusedAt, p.rejectIf, p.isAwaitingFinality = 0, 0, 0, false
 			t.setStage(now, p, stageDisplaced)
 			displaced = append(displaced, p)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/zamora-pay/zanzibar/internal/base/monotime"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 )
@@ -61,6 +62,7 @@ func (r *router) sendQueued(now monotime.Time) {
 	}
 	for sentBytes := 0; len(t.queued) > 0 && sentBytes < maxSendBytesPerStep; {
 		submit, byteCount := &wire.Submit{Origin: r.id, Payments: make([]wire.Submission, 0, min(len(t.queued), 1024))}, 0
+		submit.Incarnation = r.origin.Incarnation
 		var isAbandoned bool
 		checker, chosen := wire.Producer(nextHop), (*route)(nil)
 		if isRouted {
@@ -81,7 +83,9 @@ func (r *router) sendQueued(now monotime.Time) {
 			p.forwardedAt = cmp.Or(p.forwardedAt, now)
 			submission := wire.Submission{Raw: p.Raw, MaxWait: monotime.ToMicroseconds(p.parkUntil - now), RejectIf: p.rejectIf, AttemptID: p.getAttemptID()}
 			submission.NeedsAcceptance = len(p.waiters) > 0 && p.waiters[0].Goal == chainview.GoalAccepted
-			p.origin.recordCopy(leader, submission.NeedsAcceptance)
+			if p.knownOrigin != (chain.Origin{}) {
+				submission.FirstOrigin = new(p.knownOrigin)
+			}
 			submission.IsResubmitted = p.isAccepted
 			if isAbandoned = p.isAbandoned; isAbandoned {
 				submission.Sender = p.Sender

@@ -31,7 +31,7 @@ func (m *Machine) EndCalls(now monotime.Time) {
 func (t *tracker) expireWaiters(now monotime.Time, p *payment) {
 	t.endCalls(now, p, func(w waiter) bool {
 		if p.wasStored {
-			return now >= w.getDeadline() || w.Goal == chainview.GoalAccepted && !t.isOriginPending(now, p)
+			return now >= w.getDeadline() || w.Goal == chainview.GoalAccepted
 		}
 		waitingSince := max(w.startedAt, p.changedAt, t.upstream.handoverSeenAt)
 		if p.stage == stageBuffered {

@@ -109,9 +109,6 @@ func (m *Machine) cutEntries(now monotime.Time) {
 				origin = m.clients.get(request.Origin)
 			}
 			origin.await(batch.Sequence, request.NeedsAcceptance)
-			if request.NeedsAcceptance {
-				m.sequenced = append(m.sequenced, request)
-			}
 		}
 		m.emitEntry(now, batch)
 	}
@@ -121,7 +118,7 @@ func (m *Machine) cutEntries(now monotime.Time) {
 }
 
 func countAnswers(message *wire.Refusals) int {
-	return len(message.Refusals) + len(message.Sequenced) + len(message.Dequeued) + len(message.Parked)
+	return len(message.Refusals) + len(message.Dequeued) + len(message.Parked)
 }
 
 func (m *Machine) sendRefusals(now monotime.Time) {
@@ -142,12 +139,6 @@ func (m *Machine) sendRefusals(now monotime.Time) {
 		}
 		return message
 	}
-	// These go first, because a refusal may answer a later copy of the same payment.
-	for _, request := range m.sequenced {
-		message := getMessage(request)
-		message.Sequenced = append(message.Sequenced, request.Payment.Hash)
-	}
-	m.sequenced = nil
 	for _, item := range refused {
 		message := getMessage(item.Request)
 		message.Refusals = append(message.Refusals, item.Refusal)

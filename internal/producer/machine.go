@@ -130,8 +130,6 @@ type Machine struct {
 	publishedSeal *chain.Entry
 	// cutAt is when the last batch was cut.
 	cutAt monotime.Time
-	// sequenced holds the requests whose sequencing sendRefusals has yet to confirm.
-	sequenced []*sequencer.Request
 	// peerMaxVersions holds the MaxProtocolVersion of each peer's newest status, or 0.
 	peerMaxVersions [membership.IndexLimit]chain.ProtocolVersion
 	// stepTime is the argument of the current Step.

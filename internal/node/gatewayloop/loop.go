@@ -5,6 +5,7 @@ import (
 	"context"
 	"io"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -105,7 +106,7 @@ func (f *Loop) Initialize(
 	defer f.mutex.Unlock()
 	f.Keys.Final.SetChanges(state.GetSchedule().Changes)
 	f.Machine = gateway.New(gateway.Options{
-		Genesis: f.Genesis, ID: f.ID, Environment: f, Logger: f.Logger,
+		Genesis: f.Genesis, ID: f.ID, Incarnation: rand.Uint32(), Environment: f, Logger: f.Logger,
 		Verifiers: slices.Collect(maps.Keys(f.Verifiers)),
 		Ledger:    state, Final: final, Accounts: accounts, Limits: replica.DefaultLimits,
 		Archiver: voidRecorder{archiver, f.voids},

@@ -96,6 +96,8 @@ type Submission struct {
 	Timeout time.Duration
 	// AllowsSolo lets the node forward the payment while it hears no leader with a quorum. It does not change the Goal.
 	AllowsSolo bool
+	// DelegatedOrigin is set if the client has called a producer that cannot reach the leader. It is that producer's.
+	DelegatedOrigin *chain.Origin
 	// ResponseIndex is equal in consecutive arguments of one Submit whose outcomes reach the client together.
 	ResponseIndex int
 	// Done is called exactly once, possibly before Submit returns and possibly on the node's event

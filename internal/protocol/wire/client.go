@@ -268,8 +268,6 @@ type Refusals struct {
 	// Parked holds payments that wait at the producer Leader for an earlier nonce. It repeats them every second.
 	Parked []ParkedPayment `proto:"4"`
 	Leader uint8           `proto:"5"`
-	// Sequenced holds the payments with NeedsAcceptance whose copy from Origin the leader has put into a batch.
-	Sequenced []common.Hash `proto:"6"`
 }
 
 // ParkedPayment is an element of Refusals.Parked.

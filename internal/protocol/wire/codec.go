@@ -123,7 +123,7 @@ func EstimateBytes(message Message) int {
 	case *VoidNotices:
 		byteCount += len(message.Notices) * noticeBytes
 	case *Refusals:
-		byteCount += (len(message.Dequeued) + len(message.Sequenced)) * hashFieldBytes
+		byteCount += len(message.Dequeued) * hashFieldBytes
 		byteCount += len(message.Parked) * parkedPaymentBytes
 		for index := range message.Refusals {
 			byteCount += len(message.Refusals[index].Message) + refusalOverheadBytes

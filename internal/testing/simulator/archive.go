@@ -88,7 +88,10 @@ func (c *cluster) findFinalPayment(client *node, hash common.Hash, through uint6
 		return nil, duration, nil
 	}
 	seal := c.history.blocks[p.finalSlot.Block].SealEntry().Seal()
-	return &chainview.PaymentRecord{Status: chainview.StatusFinal, Payment: p.Payment, Slot: p.finalSlot, BlockHash: seal.BlockHash}, duration, nil
+	content := chain.FindPayment(c.history.blocks[p.finalSlot.Block].Entries, p.finalSlot)
+	return &chainview.PaymentRecord{
+		Status: chainview.StatusFinal, Payment: content, Slot: p.finalSlot, BlockHash: seal.BlockHash,
+	}, duration, nil
 }
 
 // buildLedger returns the state after the final block height, and the seal of that block.

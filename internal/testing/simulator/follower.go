@@ -58,6 +58,8 @@ func (n *node) startFollower(state *ledger.Ledger, final *chain.Entry, accounts 
 	c, f := n.cluster, &follower{node: n}
 	options := gateway.Options{Genesis: c.genesis, ID: n.id, Environment: f, Logger: n.logger, Ledger: state, Final: final, Limits: c.limits}
 	f.proofs = proofArchiver{follower: f, archived: map[uint64]chain.BlockCertificates{}}
+	// The clock is random already. Another draw would change the run of every seed.
+	options.Incarnation = uint32(n.clockOrigin)
 	options.Accounts = accounts
 	options.Archiver = &f.proofs
 	f.machine = gateway.New(options)

@@ -1,13 +1,11 @@
 package simulator
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
-	"github.com/zamora-pay/zanzibar/internal/testing/knownbug"
 )
 
 // leaderLosses holds the ways in which a leader stops answering. Each function returns the end of its fault.
@@ -95,7 +93,7 @@ func TestSingleCallIsNoRepeatAcrossATakeover(t *testing.T) {
 }
 
 // The gateway's only copy enters a batch that is abandoned, and the producer that holds the batch submits it again.
-func TestKnownIssueSingleCallIsARepeatAfterAPartition(t *testing.T) {
+func TestSingleCallIsNoRepeatAfterAPartition(t *testing.T) {
 	t.Parallel()
 	s := newQuietScenario(t)
 	leader, gateway := s.findLeader(), s.drawNode(s.gateways)
@@ -110,18 +108,14 @@ func TestKnownIssueSingleCallIsARepeatAfterAPartition(t *testing.T) {
 	s.waitUntil("the payment is final", 5*time.Second, p.isFinal)
 	healLink()
 	healGateway()
-	originalCount := s.countOriginals(p)
-	knownbug.ExpectFailure(t, "client-85", func() error {
-		if originalCount != 1 {
-			return fmt.Errorf("the only call, at %s, is a repeat", gateway)
-		}
-		return nil
-	})
+	if s.countOriginals(p) != 1 {
+		t.Errorf("the only call, at %s, is a repeat", gateway)
+	}
 	s.endWithLoad()
 }
 
-// The leader confirms no copy of eth_sendRawTransactionSync, so its entry can overtake its refusal.
-func TestKnownIssueLaggingGatewayMarksNoRepeatBesideASyncCall(t *testing.T) {
+// The first copy's entry reaches the lagging gateway before the refusal of its own copy.
+func TestLaggingGatewayMarksTheRepeatsBesideASyncCall(t *testing.T) {
 	t.Parallel()
 	s := newQuietScenario(t)
 	gateways := s.listGateways()
@@ -135,13 +129,9 @@ func TestKnownIssueLaggingGatewayMarksNoRepeatBesideASyncCall(t *testing.T) {
 	}
 	s.callOnce(lagging, chainview.GoalConfirmed, 5*time.Second, p)
 	s.callOnce(lagging, chainview.GoalAccepted, 8*time.Second, p)
-	originalCount := s.countOriginals(p)
-	knownbug.ExpectFailure(t, "client-86", func() error {
-		if originalCount != 1 {
-			return fmt.Errorf("%d of 3 calls are no repeat, expected 1", originalCount)
-		}
-		return nil
-	})
+	if originalCount := s.countOriginals(p); originalCount != 1 {
+		t.Errorf("%d of 3 calls are no repeat, expected 1", originalCount)
+	}
 	heal()
 	s.endWithLoad()
 }

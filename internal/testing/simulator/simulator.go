@@ -32,6 +32,7 @@ const (
 	CheckRecovery        Check = "I8 recovery"
 	CheckBounds          Check = "I9 bounds"
 	CheckAnswer          Check = "wrong answer"
+	CheckRepeat          Check = "wrong repeat mark"
 	CheckStatus          Check = "wrong status"
 	CheckProof           Check = "lost proof"
 	CheckLinearizability Check = "linearizability"

@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"crypto/ecdsa"
 	"errors"
 	"fmt"
 	"math/big"
@@ -12,7 +11,6 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
-	"github.com/ethereum/go-ethereum/crypto"
 
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 )
@@ -59,13 +57,19 @@ type PayoutResult struct {
 	Err error
 }
 
-// RunPayouts pays each payout from key exactly once, however often the program is killed and
+// RunPayouts pays each payout from the account of signer exactly once, however often the program is killed and
 // calls it again with the same journalPath. It returns nil once all payments are final.
 //
 // A later call may reorder and add payouts. If it changes or omits one, it fails with
 // ErrJournalMismatch. The results are in the order of payouts, and nil after an error that precedes
 // any payment of this call, except for an ErrJournalOutdated that pruning has caused.
-func (c *Client) RunPayouts(ctx context.Context, key *ecdsa.PrivateKey, journalPath string, payouts []Payout, options PayoutOptions) ([]PayoutResult, error) {
+func (c *Client) RunPayouts(
+	ctx context.Context, signer Signer, journalPath string, payouts []Payout, options PayoutOptions,
+) ([]PayoutResult, error) {
+	key, err := newSecp256k1Key(signer)
+	if err != nil {
+		return nil, err
+	}
 	file, err := lockJournal(journalPath)
 	if err != nil {
 		return nil, err
@@ -85,7 +89,7 @@ func (c *Client) RunPayouts(ctx context.Context, key *ecdsa.PrivateKey, journalP
 	if err != nil {
 		return nil, err
 	}
-	run := &payoutRun{client: c, key: key, payer: crypto.PubkeyToAddress(key.PublicKey), genesis: genesis, file: file}
+	run := &payoutRun{client: c, key: key, payer: key.address, genesis: genesis, file: file}
 	if err := run.loadPayouts(payouts, stored); err != nil {
 		return nil, err
 	}

@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"crypto/ecdsa"
 	"errors"
 	"fmt"
 	"math/big"
@@ -44,7 +43,7 @@ const (
 // from before a raise of the base fee, which no operator could make valid again.
 type payoutRun struct {
 	client  *Client
-	key     *ecdsa.PrivateKey
+	key     *accountKey
 	payer   common.Address
 	genesis *chain.Genesis
 	file    *journalFile

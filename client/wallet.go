@@ -3,7 +3,6 @@ package client
 import (
 	"cmp"
 	"context"
-	"crypto/ecdsa"
 	"fmt"
 	"math/big"
 	"math/rand/v2"
@@ -12,7 +11,6 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
-	"github.com/ethereum/go-ethereum/crypto"
 
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 )
@@ -44,16 +42,26 @@ func (t Transfer) validate() error {
 	return nil
 }
 
-func signTransfer(key *ecdsa.PrivateKey, genesis *chain.Genesis, gasPrice, nonce uint64, transfer Transfer) (*types.Transaction, error) {
+func signTransfer(
+	key *accountKey, genesis *chain.Genesis, gasPrice, nonce uint64, transfer Transfer,
+) (*types.Transaction, error) {
 	return signWithFees(key, genesis, new(big.Int), new(big.Int).SetUint64(gasPrice+rand.Uint64N(feeCapSpread)), nonce, transfer)
 }
 
-func signWithFees(key *ecdsa.PrivateKey, genesis *chain.Genesis, tip, feeCap *big.Int, nonce uint64, transfer Transfer) (*types.Transaction, error) {
+func signWithFees(
+	key *accountKey, genesis *chain.Genesis, tip, feeCap *big.Int, nonce uint64, transfer Transfer,
+) (*types.Transaction, error) {
 	chainID := new(big.Int).SetUint64(genesis.ChainID)
-	return types.SignNewTx(key, types.LatestSignerForChainID(chainID), &types.DynamicFeeTx{
+	unsigned := types.NewTx(&types.DynamicFeeTx{
 		ChainID: chainID, Nonce: nonce, To: &transfer.To, Value: transfer.Value, Data: transfer.Memo,
 		Gas: chain.ComputeGasUsed(transfer.Memo, 0, 0), GasTipCap: tip, GasFeeCap: feeCap,
 	})
+	scheme := types.LatestSignerForChainID(chainID)
+	signature, err := key.signRecoverable(scheme.Hash(unsigned))
+	if err != nil {
+		return nil, err
+	}
+	return unsigned.WithSignature(scheme, signature)
 }
 
 // WalletOptions configures a Wallet. The zero value of each field selects its default.
@@ -73,7 +81,7 @@ type WalletOptions struct {
 // earlier attempt had no outcome.
 type Wallet struct {
 	client  *Client
-	key     *ecdsa.PrivateKey
+	key     *accountKey
 	address common.Address
 	genesis *chain.Genesis
 	// slots holds one token for each payment in flight.
@@ -125,8 +133,12 @@ type PendingPayment struct {
 	foreignGapTime time.Time
 }
 
-// NewWallet returns a Wallet for key. Close it when it is no longer needed.
-func (c *Client) NewWallet(ctx context.Context, key *ecdsa.PrivateKey, options WalletOptions) (*Wallet, error) {
+// NewWallet returns a Wallet for a secp256k1 key. Close it when it is no longer needed.
+func (c *Client) NewWallet(ctx context.Context, signer Signer, options WalletOptions) (*Wallet, error) {
+	key, err := newSecp256k1Key(signer)
+	if err != nil {
+		return nil, err
+	}
 	genesis, err := c.getGenesisForSigning(ctx, options.ChainID)
 	if err != nil {
 		return nil, err
@@ -135,7 +147,7 @@ func (c *Client) NewWallet(ctx context.Context, key *ecdsa.PrivateKey, options W
 		options.MaxInFlight = defaultMaxInFlight
 	}
 	w := &Wallet{
-		client: c, key: key, address: crypto.PubkeyToAddress(key.PublicKey), genesis: genesis,
+		client: c, key: key, address: key.address, genesis: genesis,
 		slots: make(chan struct{}, options.MaxInFlight), wakeSender: make(chan struct{}, 1),
 	}
 	w.mu.inFlight = map[uint64]struct{}{}
@@ -187,7 +199,14 @@ func (w *Wallet) Submit(ctx context.Context, transfer Transfer) (*PendingPayment
 		return nil, err
 	}
 	payment := &PendingPayment{wallet: w, done: make(chan struct{})}
-	if payment.Transaction, err = w.sign(gasPrice, nonce, transfer); err != nil {
+	payment.Transaction, err = signTransfer(w.key, w.genesis, gasPrice, nonce, transfer)
+	if err != nil {
+		err = fmt.Errorf("sign nonce %d: %w", nonce, err)
+		if !w.releaseNonce(nonce) {
+			// The later payments would wait for this nonce.
+			w.stop(err)
+		}
+		<-w.slots
 		return nil, err
 	}
 	w.enqueue(payment)

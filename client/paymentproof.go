@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/big"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/holiman/uint256"
 
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/proof"
@@ -76,7 +78,8 @@ func (c *Client) GetPaymentProof(ctx context.Context, hash common.Hash) (*Paymen
 
 // ProvePayment fetches a preconfirmed or final payment and its proof, and checks both. Unlike an event or a receipt,
 // the result needs no trust in the gateway: its fields come from the signed transaction whose hash the proof
-// names. Its Status is StatusFinal for a FinalityProof, and otherwise StatusPreconfirmed.
+// names. Its Status is StatusFinal for a FinalityProof, and otherwise StatusPreconfirmed. A payment that is not a plain
+// transfer has only the Transfers that the proof discloses, and neither From nor FeePayer.
 // It keeps the configuration changes of verifier current: see RefreshConfigChanges.
 func (c *Client) ProvePayment(ctx context.Context, verifier *Verifier, hash common.Hash) (*Payment, *PaymentProof, error) {
 	return c.fetchProvenPayment(ctx, verifier, hash, c.GetPaymentProof)
@@ -100,6 +103,9 @@ func (c *Client) fetchProvenPayment(
 		if err := verifier.VerifyPaymentProof(paymentProof, hash); err != nil {
 			c.leaveGateway(err)
 			return nil, nil, err
+		}
+		if paymentProof.GetTransfers() != nil {
+			return describeProvenTransfers(paymentProof), paymentProof, nil
 		}
 		missing := fmt.Errorf("the gateway did not send the transaction with hash %s", hash)
 		for range maxTransactionAttempts {
@@ -125,19 +131,43 @@ func (c *Client) fetchProvenPayment(
 
 // decodeProvenPayment takes a verified proof and the transaction that it names.
 func decodeProvenPayment(verifier *Verifier, paymentProof *PaymentProof, raw []byte) (*Payment, error) {
-	claim, status := paymentProof.GetClaim(), StatusPreconfirmed
+	payment := describeProvenPosition(paymentProof)
 	signed, err := chain.ParsePayment(verifier.genesis, raw)
 	if err == nil {
 		err = signed.RecoverSender(verifier.genesis.ChainID)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("transaction %s: %w", claim.TransactionHash, err)
+		return nil, fmt.Errorf("transaction %s: %w", payment.Hash, err)
+	}
+	payment.From = signed.Sender
+	payment.To = signed.To
+	payment.Value = signed.Value.ToBig()
+	payment.Memo = append([]byte(nil), signed.GetMemo()...)
+	return payment, nil
+}
+
+// describeProvenTransfers takes a verified proof that has transfers. Such a proof does not show who signed.
+func describeProvenTransfers(paymentProof *PaymentProof) *Payment {
+	payment := describeProvenPosition(paymentProof)
+	payment.Value = new(big.Int)
+	payment.Transfers = []PaymentTransfer{}
+	for _, transfer := range paymentProof.GetTransfers().Disclosed {
+		payment.Transfers = append(payment.Transfers, PaymentTransfer{
+			Index: uint64(transfer.Index), From: transfer.From, To: transfer.To, Asset: transfer.Asset,
+			Value: (*uint256.Int)(transfer.Value).ToBig(), Memo: transfer.Memo,
+		})
+	}
+	return payment
+}
+
+func describeProvenPosition(paymentProof *PaymentProof) *Payment {
+	claim := paymentProof.GetClaim()
+	payment := &Payment{
+		Hash: claim.TransactionHash, Status: StatusPreconfirmed,
+		Position: positionJSON{claim.BlockNumber, claim.TransactionIndex}.convert(),
 	}
 	if paymentProof.Finality != nil {
-		status = StatusFinal
+		payment.Status = StatusFinal
 	}
-	return &Payment{
-		Hash: claim.TransactionHash, From: signed.Sender, To: signed.To, Value: signed.Value.ToBig(), Status: status,
-		Position: positionJSON{claim.BlockNumber, claim.TransactionIndex}.convert(), Memo: append([]byte(nil), signed.GetMemo()...),
-	}, nil
+	return payment
 }

@@ -66,11 +66,37 @@ type Payment struct {
 	// Fee is what the sender paid beside Value. Only a listing sets it.
 	Fee *big.Int
 	// Transfers is nil in a plain transfer. Otherwise it replaces To, Value and Memo, and holds the transfers that the
-	// listed or followed addresses may see. No payment type of this version has several transfers.
+	// listed or followed addresses may see. ListTransfers reads both forms.
 	Transfers []PaymentTransfer
 	// FeePayer is set with Transfers, and paid the fee in place of From.
 	FeePayer common.Address
 }
+
+// ListTransfers returns Transfers, or the one transfer of a plain payment.
+func (p *Payment) ListTransfers() []PaymentTransfer {
+	if p.Transfers != nil {
+		return p.Transfers
+	}
+	return []PaymentTransfer{{From: p.From, To: p.To, Value: p.Value, Memo: p.Memo}}
+}
+
+// ComputeReceived returns what the payment has paid to receiver in asset, less what it has taken from receiver.
+// The fee does not count.
+func (p *Payment) ComputeReceived(receiver, asset common.Address) *big.Int {
+	received := new(big.Int)
+	for _, transfer := range p.ListTransfers() {
+		if transfer.Asset == asset && transfer.To == receiver {
+			received.Add(received, transfer.Value)
+		}
+		if transfer.Asset == asset && transfer.From == receiver {
+			received.Sub(received, transfer.Value)
+		}
+	}
+	return received
+}
+
+// NativeAsset stands for the chain's own asset where the address of an asset is expected. It is the zero address.
+var NativeAsset common.Address
 
 // PaymentTransfer is one of several transfers of a payment.
 type PaymentTransfer struct {

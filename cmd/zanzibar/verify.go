@@ -14,6 +14,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/holiman/uint256"
 	"github.com/spf13/cobra"
 	"github.com/tidwall/gjson"
 	"golang.org/x/time/rate"
@@ -178,6 +179,13 @@ func printValidProof(output io.Writer, paymentProof *proof.PaymentProof) {
 	}
 	fmt.Fprintf(output, "valid: %s %s block %d, index %d\nsigned by: %s\n",
 		claim.TransactionHash, predicate, claim.BlockNumber, claim.TransactionIndex, strings.Join(signers, ", "))
+	if transfers := paymentProof.GetTransfers(); transfers != nil {
+		for _, transfer := range transfers.Disclosed {
+			fmt.Fprintf(output, "transfer %d of %d: %s of asset %s from %s to %s, memo %q\n", transfer.Index+1,
+				transfers.Count, (*uint256.Int)(transfer.Value).Dec(), transfer.Asset, transfer.From, transfer.To,
+				[]byte(transfer.Memo))
+		}
+	}
 }
 
 // readProof also accepts the whole response of zanzibar_getPaymentProof or zanzibar_getPreconfirmation.

@@ -79,7 +79,7 @@ func (t *till) handleEvent(ctx context.Context, event client.Event) (isComplete 
 	switch payment := event.Payment; {
 	case event.Void != nil:
 		_, err = fmt.Fprintf(t.output, "void: recheck the sales from block %d, index %d on\n", event.Void.BlockNumber, event.Void.TransactionIndex)
-	case payment == nil || payment.To != t.merchant:
+	case payment == nil || !t.isSale(payment):
 	case payment.Status == client.StatusVoid:
 		_, err = fmt.Fprintf(t.output, "void: %s will be sequenced again or rejected; do not ask for a second payment\n", payment.Hash)
 	default:
@@ -101,6 +101,13 @@ func (t *till) handleEvent(ctx context.Context, event client.Event) (isComplete 
 	return len(t.unproven) == 0, nil
 }
 
+// isSale reports whether payment has a transfer of the native asset to the merchant.
+func (t *till) isSale(payment *client.Payment) bool {
+	return slices.ContainsFunc(payment.ListTransfers(), func(transfer client.PaymentTransfer) bool {
+		return transfer.To == t.merchant && transfer.Asset == client.NativeAsset
+	})
+}
+
 func (t *till) handleSale(ctx context.Context, reported sale) (isDone bool, err error) {
 	releasedPath := filepath.Join(t.salesDirectory, reported.hash.Hex())
 	bookedPath := releasedPath + ".booked"
@@ -119,10 +126,12 @@ func (t *till) handleSale(ctx context.Context, reported sale) (isDone bool, err 
 		// A payment that was voided gets another event if it is sequenced again.
 		return errors.Is(proofError, client.ErrNoProof) && !reported.isReportedFinal, ctx.Err()
 	}
-	if proven.To != t.merchant {
-		fmt.Fprintf(t.output, "unproven: %s; keep the goods (it pays %s)\n", reported.hash, proven.To)
+	if !t.isSale(proven) {
+		fmt.Fprintf(t.output, "unproven: %s; keep the goods (it pays another address)\n", reported.hash)
 		return true, nil
 	}
+	// A split has no Value of its own.
+	proven.Value = proven.ComputeReceived(t.merchant, client.NativeAsset)
 	if !isRecorded(releasedPath) {
 		line := fmt.Sprintf("%s: %s of %s is verified; release the goods", proven.Status, proven.Hash, proven.Value)
 		if proven.Value.Cmp(t.price) < 0 {

@@ -1,4 +1,7 @@
-import { type Chain, defineChain, defineTransactionReceipt } from "viem";
+import { type Address, type Chain, defineChain, defineTransactionReceipt, getAddress } from "viem";
+
+import { envelopeConfig } from "./envelope.js";
+import { decodeListedTransfers, type Transfer } from "./transfers.js";
 
 export type ZanzibarChainOptions = {
   /** The chain ID, which the operator publishes. */
@@ -16,21 +19,31 @@ export type ReceiptExtension = {
   confirmation: "preconfirmed" | "provisional" | "final";
   /** Is set if an earlier call had the same bytes, which are paid once. */
   duplicate?: true;
+  /** These two are absent for a plain transfer. transfers has those that the caller may read. */
+  feePayer?: Address;
+  transfers?: Transfer[];
 };
+
+function formatReceiptExtension({ confirmation, duplicate, feePayer, transfers }: ReceiptExtension): ReceiptExtension {
+  return {
+    confirmation,
+    ...(duplicate && { duplicate }),
+    ...(feePayer && { feePayer: getAddress(feePayer) }),
+    ...(transfers && { transfers: decodeListedTransfers(transfers, "receipt.transfers") }),
+  };
+}
 
 const formatters = {
-  transactionReceipt: defineTransactionReceipt({
-    format: ({ confirmation, duplicate }: ReceiptExtension): ReceiptExtension =>
-      duplicate ? { confirmation, duplicate } : { confirmation },
-  }),
+  ...envelopeConfig.formatters,
+  transactionReceipt: defineTransactionReceipt({ format: formatReceiptExtension }),
 };
 
-export type ZanzibarChain = Chain<typeof formatters> & { formatters: typeof formatters };
+export type ZanzibarChain = Omit<Chain, "formatters"> & { formatters: typeof formatters };
 
 const blockIntervalMilliseconds = 1000;
 const receiptPollMilliseconds = 250;
 
-/** Returns a viem chain whose clients read the pending state, and download no payments of other people. */
+/** Returns a viem chain whose clients sign envelopes, read the pending state, and download no payments of others. */
 export function defineZanzibarChain(options: ZanzibarChainOptions): ZanzibarChain {
   const url = new URL(options.url);
   if (url.protocol !== "http:" && url.protocol !== "https:") {
@@ -48,6 +61,7 @@ export function defineZanzibarChain(options: ZanzibarChainOptions): ZanzibarChai
     experimental_preconfirmationTime: receiptPollMilliseconds,
     // viem would search full blocks for another payment with the same nonce, and return that one's receipt.
     supportsTransactionReplacementDetection: false,
+    ...envelopeConfig,
     formatters,
   });
 }

@@ -1,5 +1,5 @@
 // Decoders of untrusted JSON values. Each returns a typed value, or throws an error that names the field.
-import type { Hex } from "viem";
+import { type Address, getAddress, type Hex } from "viem";
 
 export type Decoder<Value> = (value: unknown, field: string) => Value;
 
@@ -41,6 +41,9 @@ export function createQuantityDecoder(bitCount: number): Decoder<bigint> {
 
 export const decodeHash = createBytesDecoder(32);
 export const decodeAddress = createBytesDecoder(20);
+export const decodeChecksumAddress: Decoder<Address> = (value, field) => getAddress(decodeAddress(value, field));
+/** An absent memo is empty. */
+export const decodeMemo: Decoder<Hex> = (value, field) => createBytesDecoder()(value ?? "0x", field);
 export const decodeUint64 = createQuantityDecoder(64);
 const decodeBigUint32 = createQuantityDecoder(32);
 export const decodeUint32: Decoder<number> = (value, field) => Number(decodeBigUint32(value, field));

@@ -1,25 +1,24 @@
 // The events of the payments subscription. docs/reader-api.md specifies them.
-import { type Address, getAddress, type Hash, type Hex } from "viem";
+import type { Address, Hash } from "viem";
 
 import {
-  createBytesDecoder, createLiteralDecoder, createObjectDecoder, createQuantityDecoder, decodeAddress, decodeBoolean, decodeHash, type Decoder, decodeString, decodeUint32,
-  decodeUint64, isRecord,
+  createLiteralDecoder, createObjectDecoder, createQuantityDecoder, decodeBoolean, decodeChecksumAddress, decodeHash,
+  decodeMemo, decodeString, decodeUint32, decodeUint64, isRecord,
 } from "./decode.js";
+import { decodeListedTransfers, describePlainTransfer, describeTransfers, type PaymentContent } from "./transfers.js";
 
 /** A payment has a new status. The event is unsigned: call provePayment before you deliver. */
-export interface PaymentEvent {
+export interface PaymentEvent extends PaymentContent {
   type: "payment";
   cursor: string;
   hash: Hash;
   from: Address;
-  to: Address;
-  value: bigint;
+  /** Paid the fee. It is from, unless the payment has a sponsor. */
+  feePayer: Address;
   /** "provisional" appears only if the URL has the path /provisional. */
   status: "preconfirmed" | "provisional" | "void" | "final";
   blockNumber: bigint;
   transactionIndex: number;
-  /** The payment's calldata. It is the payer's text, so escape it wherever it is shown. */
-  memo: Hex;
   /** The time of the payment's block, in seconds since 1970. Only a final event has it. */
   blockTimestamp?: bigint;
 }
@@ -44,12 +43,12 @@ export interface HeartbeatEvent {
 
 export type PaymentsEvent = PaymentEvent | VoidEvent | HeartbeatEvent;
 
-const decodeChecksumAddress: Decoder<Address> = (value, field) => getAddress(decodeAddress(value, field));
-
 const decodePayment = createObjectDecoder({
-  cursor: decodeString, hash: decodeHash, from: decodeChecksumAddress, to: decodeChecksumAddress, value: createQuantityDecoder(256),
+  cursor: decodeString, hash: decodeHash, from: decodeChecksumAddress,
   status: createLiteralDecoder("preconfirmed", "provisional", "void", "final"), blockNumber: decodeUint64, transactionIndex: decodeUint32,
-  memo: (value, field) => createBytesDecoder()(value ?? "0x", field),
+});
+const decodePlainTransfer = createObjectDecoder({
+  from: decodeChecksumAddress, to: decodeChecksumAddress, value: createQuantityDecoder(256), memo: decodeMemo,
 });
 const decodeVoid = createObjectDecoder({ cursor: decodeString, blockNumber: decodeUint64, firstIndex: decodeUint32 });
 const decodeHeartbeat = createObjectDecoder({ preconfirming: decodeBoolean, sealedHeight: decodeUint64, finalHeight: decodeUint64 });
@@ -62,6 +61,10 @@ export function decodeEvent(notification: unknown, previousCursor: string | unde
     case "payment":
       return {
         type: event.type, ...decodePayment(event, "event"),
+        feePayer: decodeChecksumAddress(event.feePayer ?? event.from, "event.feePayer"),
+        ...(event.transfers === undefined
+          ? describePlainTransfer(decodePlainTransfer(event, "event"))
+          : describeTransfers(decodeListedTransfers(event.transfers, "event.transfers"))),
         ...(event.blockTimestamp == null ? {} : { blockTimestamp: decodeUint64(event.blockTimestamp, "event.blockTimestamp") }),
       };
     case "void":

@@ -7,11 +7,12 @@ export { NoProofError, type ProvenPayment, provePayment, verifyPayment } from ".
 export { InvalidProofError, type ProvenPosition, verifyProof } from "./proof.js";
 export {
   OutcomeUnknownError,
+  type PaymentCall,
   type PaymentReceipt,
   type PaymentRequest,
   type SendOptions,
   sendPayment,
   sendSignedPayment,
 } from "./send.js";
-export type { ProvenTransfer } from "./transfers.js";
+export { computeReceived, type PaymentContent, type Transfer } from "./transfers.js";
 export { type TokenSource, UnauthorizedError } from "./token.js";

@@ -1,12 +1,14 @@
-// Joins a proof with the signed transaction that it names. A proof alone shows neither receiver nor amount.
+// Joins a proof with the signed transaction that it names. The proof of a plain transfer shows neither receiver nor amount.
 import {
   type Address, type Client, getAddress, type Hash, type Hex, isHex, keccak256, parseTransaction, recoverTransactionAddress, type TransactionSerialized,
+  zeroAddress,
 } from "viem";
 
 import { refreshConfigChanges } from "./changes.js";
-import { createObjectDecoder, decodeBoolean, decodeString, decodeUint64 } from "./decode.js";
+import { createObjectDecoder, decodeBoolean, decodeHash, decodeString, decodeUint64, isRecord } from "./decode.js";
 import type { Genesis } from "./genesis.js";
 import { InvalidProofError, type ProvenPosition, verifyProof } from "./proof.js";
+import { describePlainTransfer, describeTransfers, type PaymentContent } from "./transfers.js";
 
 const retryDelayMilliseconds = 100;
 /** The first statuses only set the height to exceed: they may come from gateways that froze at different heights. */
@@ -20,12 +22,10 @@ export class NoProofError extends Error {
 }
 
 /** A payment whose every field is proven. Addresses have their EIP-55 checksums. */
-export interface ProvenPayment extends ProvenPosition {
+export interface ProvenPayment extends Omit<ProvenPosition, "transfers">, PaymentContent {
+  /** The zero address, unless the payment is a plain transfer. Each of transfers has its own. */
   from: Address;
-  to: Address;
-  value: bigint;
-  memo: Hex;
-  /** The inputs of verifyPayment. Store both to show the payment to others later. */
+  /** The inputs of verifyPayment. Store both. rawTransaction is "0x" if the proof itself has the transfers. */
   proof: unknown;
   rawTransaction: Hex;
 }
@@ -33,14 +33,28 @@ export interface ProvenPayment extends ProvenPosition {
 /** Verifies, offline, that proof proves the signed transaction rawTransaction. Throws InvalidProofError otherwise. */
 export async function verifyPayment(genesis: Genesis, proof: unknown, rawTransaction: Hex): Promise<ProvenPayment> {
   if (!isHex(rawTransaction) || rawTransaction.length % 2 !== 0) throw new InvalidProofError("rawTransaction is not whole bytes in hex");
-  const position = verifyProof(genesis, proof, keccak256(rawTransaction));
+  const hash = rawTransaction === "0x" ? readClaimedHash(proof) : keccak256(rawTransaction);
+  const { transfers, ...position } = verifyProof(genesis, proof, hash);
+  if (transfers) return { ...position, ...describeTransfers(transfers), from: zeroAddress, proof, rawTransaction };
+  if (rawTransaction === "0x") throw new InvalidProofError("the proof of a plain transfer needs its rawTransaction");
   const { chainId, to, value = 0n, data = "0x" } = parseTransaction(rawTransaction);
   if (chainId !== genesis.chainId || !to) {
     throw new InvalidProofError(`transaction ${position.hash} has chainId ${chainId} and receiver ${to}, expected a transfer on chain ${genesis.chainId}`);
   }
   const from = await recoverTransactionAddress({ serializedTransaction: rawTransaction as TransactionSerialized });
-  return { ...position, from, to: getAddress(to), value, memo: data, proof, rawTransaction };
+  const content = describePlainTransfer({ from, to: getAddress(to), value, memo: data });
+  return { ...position, ...content, from, proof, rawTransaction };
 }
+
+function readClaimedHash(proof: unknown): Hash {
+  try {
+    return decodeClaim(typeof proof === "string" ? JSON.parse(proof) : proof, "proof").transactionHash;
+  } catch (cause) {
+    throw new InvalidProofError(`invalid proof: ${cause instanceof Error ? cause.message : String(cause)}`, { cause });
+  }
+}
+
+const decodeClaim = createObjectDecoder({ transactionHash: decodeHash });
 
 type ProofMethod = {
   Method: "zanzibar_getPaymentProof" | "eth_getRawTransactionByHash" | "zanzibar_getTransactionStatus";
@@ -66,6 +80,12 @@ export async function provePayment(client: Pick<Client, "request">, genesis: Gen
   for (; performance.now() - startTime < proofTimeoutMilliseconds; await new Promise((resolve) => setTimeout(resolve, retryDelayMilliseconds))) {
     // The proof comes first, because a node may wait for the payment to be confirmed before it answers.
     proof ??= await request("zanzibar_getPaymentProof");
+    if (isRecord(proof) && proof.transfers !== undefined) {
+      await refreshConfigChanges(client, genesis);
+      const payment = await verifyPayment(genesis, proof, "0x");
+      if (payment.hash === hash.toLowerCase()) return payment;
+      throw new InvalidProofError(`the node sent the proof of ${payment.hash}, expected ${hash}`);
+    }
     const [rawTransaction] = proof === null
       ? [null]
       : await Promise.all([request("eth_getRawTransactionByHash"), refreshConfigChanges(client, genesis)]);

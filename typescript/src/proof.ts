@@ -11,7 +11,7 @@ import { decodeSiblings, foldPath } from "./merkle.js";
 import {
   checkAscending, checkProducerMajority, decodeProducerSignatures, decodeSignature, type Domain, isSignedBy,
 } from "./signature.js";
-import { computeLeaf, decodeTransfers, listProvenTransfers, type ProvenTransfer } from "./transfers.js";
+import { computeLeaf, decodeTransfers, listProvenTransfers, type Transfer } from "./transfers.js";
 
 const mixHashFieldIndex = 13;
 /** The first byte of each statement in a proof of version 3. */
@@ -32,7 +32,7 @@ export interface ProvenPosition {
   /** The number of configuration changes that the check knew. A key that a later change has replaced still passes. */
   configChangeCount: number;
   /** The transfers that the proof discloses. It is absent for a plain transfer, whose signed transaction has them. */
-  transfers?: ProvenTransfer[];
+  transfers?: Transfer[];
 }
 
 const claimFields = {

@@ -17,14 +17,20 @@ export type PaymentReceipt = TransactionReceipt & ReceiptExtension;
 
 export type SendOptions = {
   /** How long to repeat the payment while its outcome is open. The default is 60 s. */
-  timeoutMilliseconds?: number;
+  timeoutMilliseconds?: number | undefined;
 };
 
-export type PaymentRequest = SendOptions & {
-  to: Address;
-  value: bigint;
-  /** The memo. */
-  data?: Hex;
+/** A transfer of the native asset with the memo data, or a call of the address to. */
+export type PaymentCall = { to: Address; value?: bigint | undefined; data?: Hex | undefined };
+
+export type PaymentRequest = SendOptions & (PaymentCall | { calls: readonly PaymentCall[] }) & {
+  /** The payment executes only in a block with validAfter <= timestamp < validBefore, in seconds since 1970. */
+  validAfter?: number;
+  validBefore?: number;
+  /** A nonce sequence of its own, or "expiring" for no order at all. */
+  nonceKey?: bigint | "expiring";
+  /** Signs too, and pays the fee. */
+  feePayer?: LocalAccount;
   /** Is awaited before the first send. Store the bytes here, and give them to sendSignedPayment after a crash. */
   onSigned?: (serializedTransaction: Hex) => unknown;
 };
@@ -45,20 +51,24 @@ export class OutcomeUnknownError extends Error {
 
 const defaultTimeoutMilliseconds = 60_000;
 const retryDelayMilliseconds = 250;
+const envelopeFields = ["calls", "validAfter", "validBefore", "nonceKey", "feePayer"];
 const codeInvalid = -32000;
 const codeNonceGap = 6;
 
 /** Fills a payment, signs it once and calls sendSignedPayment, which takes two round trips in all. */
 export async function sendPayment(
   client: Client<Transport, Chain, LocalAccount>,
-  { to, value, data, onSigned, ...options }: PaymentRequest,
+  { onSigned, timeoutMilliseconds, ...payment }: PaymentRequest,
 ): Promise<PaymentReceipt> {
   const { account, chain } = client;
-  const request = await prepareTransactionRequest(client, { to, value, data, nonceManager: account.nonceManager });
+  if (chain.serializers?.transaction === undefined && envelopeFields.some((name) => name in payment)) {
+    throw new TypeError("the client's chain would drop calls, validBefore and the like: use defineZanzibarChain");
+  }
+  const request = await prepareTransactionRequest(client, { ...payment, nonceManager: account.nonceManager });
   const serializer = chain.serializers?.transaction;
   const serializedTransaction = await account.signTransaction(request as TransactionSerializable, { serializer });
   await onSigned?.(serializedTransaction);
-  return repeatSend(client, serializedTransaction, options, false);
+  return repeatSend(client, serializedTransaction, { timeoutMilliseconds }, false);
 }
 
 /**

@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { createWalletClient, type Hex, http } from "viem";
+import { createWalletClient, type Hex, http, pad } from "viem";
 import { generatePrivateKey, privateKeyToAccount } from "viem/accounts";
 import { defineZanzibarChain, OutcomeUnknownError, sendPayment, sendSignedPayment } from "../src/index.js";
 
@@ -18,6 +18,7 @@ function createWallet(...answers: object[]) {
   const fetchFn: typeof fetch = async (_url, request) => {
     const { method, params } = JSON.parse(request!.body as string);
     if (method === "eth_fillTransaction") return Response.json({ result: { raw: "0x", tx } });
+    if (method === "eth_call") return Response.json({ result: pad("0x0") });
     sent.push(params[0]);
     return Response.json(answers[Math.min(sent.length, answers.length) - 1]);
   };
@@ -45,6 +46,16 @@ test("a payment is signed once, stored first, and repeated while a copy may exec
 test("viem's own receipts have the type of the added fields", async () => {
   const paid = await createWallet(receipt).wallet.sendTransactionSync({ to, value: 1n });
   assert.equal(paid.confirmation satisfies string, "preconfirmed");
+});
+
+test("only the fields of an envelope select its type, and a chain that would drop them is refused", async () => {
+  const { sent, wallet } = createWallet(receipt);
+  await Promise.all([sendPayment(wallet, { to, value: 1n }), sendPayment(wallet, { to, value: 2n })]);
+  await sendPayment(wallet, { to, value: 1n, validBefore: 2_000_000_000 });
+  await wallet.sendTransactionSync({ calls: [{ to, value: 1n }], nonceKey: 5n });
+  assert.deepEqual(sent.map((bytes) => bytes.slice(0, 4)), ["0x02", "0x02", "0x76", "0x76"]);
+  const plainWallet = createWalletClient({ account: wallet.account, chain: { ...chain, serializers: undefined }, transport: http() });
+  await assert.rejects(sendPayment(plainWallet, { to, value: 1n, validBefore: 1 }), /use defineZanzibarChain/);
 });
 
 test("only a verdict that no copy can overturn declines a payment", async () => {

@@ -1,7 +1,10 @@
 // Checks the published test vectors. It uses nothing of Node, so a browser runs it too.
-import { getAddress, type Hash, type Hex, zeroHash } from "viem";
+import { getAddress, type Hash, type Hex, stringToHex, zeroHash } from "viem";
 
-import { InvalidConfigChangeError, InvalidProofError, learnConfigChanges, parseGenesis, verifyPayment, verifyProof } from "../src/index.js";
+import {
+  computeReceived, InvalidConfigChangeError, InvalidProofError, learnConfigChanges, parseGenesis, verifyPayment,
+  verifyProof,
+} from "../src/index.js";
 
 export interface VectorFile {
   genesis: Record<string, unknown>;
@@ -54,9 +57,12 @@ export async function checkVectors(file: VectorFile): Promise<number> {
   for (const { name, proof } of file.transfers) {
     const { transfers = [] } = verifyProof(genesis, proof, proof.transactionHash);
     const { disclosed = [] } = proof.transfers;
+    const payment = await verifyPayment(genesis, JSON.stringify(proof), "0x");
+    checkFields(name, payment, { hash: proof.transactionHash, value: 0n });
     checkFields(name, transfers, { length: disclosed.length });
     for (const [index, { to, value }] of disclosed.entries()) {
-      checkFields(name, transfers[index] ?? {}, { to: getAddress(to), value: BigInt(value) });
+      checkFields(name, transfers[index] ?? {}, { to: getAddress(to), value: BigInt(value), memo: stringToHex("order 7") });
+      checkFields(name, { received: computeReceived(payment, to) }, { received: BigInt(value) });
     }
   }
   for (const { name, proof } of file.invalid) {

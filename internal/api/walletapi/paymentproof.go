@@ -52,7 +52,7 @@ func (a *api) getPaymentProof(call *jsonrpc.Call) ([]byte, error) {
 }
 
 // encodeFinalPaymentProof returns the finality proof, or the preconfirmation if two producers' signatures are out of reach.
-func (a *api) encodeFinalPaymentProof(call *jsonrpc.Call, record *chainview.PaymentRecord) ([]byte, error) {
+func (a *api) encodeFinalPaymentProof(call *jsonrpc.Call, record *locatedPayment) ([]byte, error) {
 	finality, err := a.buildFinalityProof(call, record)
 	if err == nil {
 		return marshalInComputeSlot(call, finality)
@@ -65,8 +65,8 @@ func (a *api) encodeFinalPaymentProof(call *jsonrpc.Call, record *chainview.Paym
 	return nil, err
 }
 
-func (a *api) buildFinalityProof(call *jsonrpc.Call, record *chainview.PaymentRecord) (*proof.Finality, error) {
-	schedule, err := a.getSchedule(record)
+func (a *api) buildFinalityProof(call *jsonrpc.Call, record *locatedPayment) (*proof.Finality, error) {
+	schedule, err := a.getSchedule(&record.PaymentRecord)
 	if err != nil {
 		return nil, err
 	}
@@ -83,10 +83,12 @@ func (a *api) buildFinalityProof(call *jsonrpc.Call, record *chainview.PaymentRe
 	finality, err := a.proofs.BuildFinality(seal, certificate.Signatures, record.Slot.Index, func() ([]*chain.Entry, error) {
 		return load.getFinalEntries(call.Context(), seal.Block)
 	})
-	if errors.Is(err, proof.ErrNotCovered) || err == nil && finality.TransactionHash != record.Payment.Hash {
+	if errors.Is(err, proof.ErrNotCovered) || err == nil && finality.TransactionHash != record.leaf {
 		return nil, fmt.Errorf("%w: block %d of the history does not hold the payment at index %d", chainview.ErrUnavailable, seal.Block, record.Slot.Index)
 	}
 	if err == nil {
+		finality.TransactionHash = record.Payment.Hash
+		finality.Transfers = record.transfers
 		finality.AttachConfigChanges(schedule)
 	}
 	return finality, err

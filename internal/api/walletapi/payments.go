@@ -98,6 +98,9 @@ func (a *api) getRawTransaction(call *jsonrpc.Call) ([]byte, error) {
 	if err != nil || record.Payment == nil {
 		return nil, err
 	}
+	if !newVisibility(call.Grant(), record.Payment).showsAll {
+		return nil, call.Authorize(record.Payment.Sender)
+	}
 	return appendData(nil, "", record.Payment.Raw), nil
 }
 

@@ -43,25 +43,40 @@ func (a *api) getPreconfirmation(call *jsonrpc.Call) ([]byte, error) {
 	}
 }
 
-// locatePayment returns a record whose payment has only its hash, so that a call which waits for a proof holds no memo.
-func (a *api) locatePayment(call *jsonrpc.Call, hash common.Hash) (chainview.PaymentRecord, error) {
+// locatedPayment is what a proof needs of a payment. Payment has only its hash, so that a call which waits for a proof
+// holds no signed bytes.
+type locatedPayment struct {
+	chainview.PaymentRecord
+	// leaf is what the block commits to.
+	leaf common.Hash
+	// transfers discloses those that the caller may read. It is nil for a plain transfer.
+	transfers *proof.Transfers
+}
+
+func (a *api) locatePayment(call *jsonrpc.Call, hash common.Hash) (locatedPayment, error) {
 	record, err := a.getProvenPayment(call, hash, chainview.StatusUnknown, chainview.StatusAccepted, chainview.StatusVoid, chainview.StatusProvisional)
 	if err := authorizePayment(call, record.Payment); err != nil {
-		return chainview.PaymentRecord{}, err
+		return locatedPayment{}, err
 	}
-	if record.Payment != nil {
-		record.Payment = &chain.Payment{Hash: record.Payment.Hash}
+	located := locatedPayment{PaymentRecord: record}
+	if payment := record.Payment; payment != nil {
+		visibility := newVisibility(call.Grant(), payment)
+		located.Payment = &chain.Payment{Hash: payment.Hash}
+		located.leaf = payment.ComputeLeaf()
+		located.transfers = proof.DescribeTransfers(payment, func(transfer *chain.SaltedTransfer) bool {
+			return visibility.showsTransfer(transfer.From, transfer.To)
+		})
 	}
-	return record, err
+	return located, err
 }
 
 // buildProof returns neither a proof nor an error only if no certificate is known to cover the payment.
-func (a *api) buildProof(call *jsonrpc.Call, record *chainview.PaymentRecord) (*proof.Preconfirmation, error) {
+func (a *api) buildProof(call *jsonrpc.Call, record *locatedPayment) (*proof.Preconfirmation, error) {
 	if finalHeight := a.getHeldView().Final.Block; record.Status == chainview.StatusFinal && record.Slot.Block > finalHeight {
 		// A peer's history supplied the record.
 		return nil, fmt.Errorf("%w: the payment is in block %d, and this node is at block %d", chainview.ErrUnavailable, record.Slot.Block, finalHeight)
 	}
-	found, err := a.backend.FindCertificate(call.Context(), record.Slot, record.Payment.Hash)
+	found, err := a.backend.FindCertificate(call.Context(), record.Slot, record.leaf)
 	var preconfirmation *proof.Preconfirmation
 	switch {
 	case err != nil || found.IsEmpty() && record.Status != chainview.StatusPreconfirmed:
@@ -82,13 +97,15 @@ func (a *api) buildProof(call *jsonrpc.Call, record *chainview.PaymentRecord) (*
 			return nil, loadError
 		}
 	}
-	if err == nil && preconfirmation.TransactionHash != record.Payment.Hash {
+	if err == nil && preconfirmation.TransactionHash != record.leaf {
 		// The payment's entry was abandoned after its record was read.
 		err = proof.ErrNotCovered
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%w: the proof is not complete on this node yet: %w", chainview.ErrUnavailable, err)
 	}
+	preconfirmation.TransactionHash = record.Payment.Hash
+	preconfirmation.Transfers = record.transfers
 	preconfirmation.AttachConfigChanges(a.getHeldView().GetSchedule(a.genesis))
 	return preconfirmation, nil
 }

@@ -1,7 +1,10 @@
 package walletapi
 
 import (
+	"slices"
 	"strings"
+
+	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/zamora-pay/zanzibar/internal/api/access"
 	"github.com/zamora-pay/zanzibar/internal/api/jsonrpc"
@@ -10,16 +13,35 @@ import (
 )
 
 // authorizePayment returns an error unless the caller is a party to payment. A nil payment discloses nothing.
-// It does not use Parties: the receiver of one of several transfers may not see the others.
+// What the answer may show of several transfers is up to visibility.
 func authorizePayment(call *jsonrpc.Call, payment *chain.Payment) error {
 	if payment == nil {
 		return nil
 	}
 	if payment.Effects != nil {
-		// The signed bytes would show a receiver the transfers of the others.
-		return call.Authorize(payment.Sender)
+		return call.Authorize(slices.Collect(payment.Parties())...)
 	}
 	return call.Authorize(payment.Sender, payment.To)
+}
+
+// visibility says what a party may read of one payment.
+type visibility struct {
+	grant *access.Grant
+	// showsAll is set if the caller may read the signed bytes. Those of a payment with explicit effects would show a
+	// receiver the transfers of the others, and their salts.
+	showsAll bool
+}
+
+func newVisibility(grant *access.Grant, payment *chain.Payment) visibility {
+	return visibility{grant: grant, showsAll: payment.Effects == nil || grant.Covers(payment.Sender)}
+}
+
+func (v visibility) showsAddress(address common.Address) bool {
+	return v.showsAll || v.grant.Covers(address)
+}
+
+func (v visibility) showsTransfer(from, to common.Address) bool {
+	return v.showsAddress(from) || v.showsAddress(to)
 }
 
 // authorize returns an error unless the caller may read the account that the arguments name, if they name one.

@@ -11,12 +11,35 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/testing/chainfixture"
 )
 
-func TestListingShowsEachPartyItsOwnTransfers(t *testing.T) {
+func startVersion2Node(t *testing.T) *testNode {
 	node := newTestNode(t)
 	node.network.Genesis.SetProtocolVersion(chain.ProtocolVersion2)
 	node.branch = node.network.NewBranch()
 	node.Backend = chainfixture.NewBackend(node.branch)
 	node.serve(node)
+	return node
+}
+
+func TestBothProofsDiscloseTheTransfersOfASplit(t *testing.T) {
+	node := startVersion2Node(t)
+	node.addPayment()
+	batch := node.branch.AddSplit(0, 1,
+		chainfixture.Transfer{Sender: 0, Receiver: 2, Value: 80, Memo: []byte("order 7")},
+		chainfixture.Transfer{Sender: 0, Receiver: 3, Value: 7})
+	node.certificates.Store(&chain.BlockCertificates{Block: 1, Attached: node.network.Certify(batch, batch, batch, batch)})
+	preconfirmation := node.requirePaymentProof(&batch.Payments()[0], 1)
+	require.NotNil(t, preconfirmation.Preconfirmation)
+	node.branch.Seal()
+	finality := node.requirePaymentProof(&batch.Payments()[0], 1)
+	require.NotNil(t, finality.Finality)
+
+	require.Equal(t, preconfirmation.GetTransfers(), finality.GetTransfers())
+	require.Len(t, finality.GetTransfers().Disclosed, 2)
+	require.EqualValues(t, "order 7", finality.GetTransfers().Disclosed[0].Memo)
+}
+
+func TestListingShowsEachPartyItsOwnTransfers(t *testing.T) {
+	node := startVersion2Node(t)
 	const sender, feePayer, seller, courier = 0, 1, 2, 3
 	node.branch.AddSplit(sender, feePayer,
 		chainfixture.Transfer{Sender: sender, Receiver: seller, Value: 80, Memo: []byte{0xab}},

@@ -1,9 +1,11 @@
 package proof
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -30,8 +32,8 @@ type DisclosedTransfer struct {
 	// Asset is the zero address for the native asset.
 	Asset common.Address `json:"asset"`
 	Value *hexutil.U256  `json:"value"`
-	// MemoHash is the SHA-256 of the memo, which may be empty.
-	MemoHash common.Hash   `json:"memoHash"`
+	// Memo is nil if it is empty.
+	Memo     hexutil.Bytes `json:"memo,omitempty"`
 	Siblings []common.Hash `json:"siblings"`
 }
 
@@ -55,12 +57,24 @@ func DescribeTransfers(payment *chain.Payment, isDisclosed func(*chain.SaltedTra
 		if isDisclosed(&transfer) {
 			transfers.Disclosed = append(transfers.Disclosed, DisclosedTransfer{
 				Index: hexutil.Uint64(index), Salt: transfer.Salt, From: transfer.From, To: transfer.To,
-				Asset: transfer.Asset, Value: (*hexutil.U256)(&transfer.Value), MemoHash: transfer.MemoHash,
+				Asset: transfer.Asset, Value: (*hexutil.U256)(&transfer.Value),
+				Memo:     slices.Clone(payment.Effects.Transfers[index].Memo.GetBytes(payment.Raw)),
 				Siblings: leaves.buildPath(uint32(index), count),
 			})
 		}
 	}
 	return transfers
+}
+
+// GetTransfers returns the Transfers field of the proof that p holds, whether or not p is valid.
+func (p *PaymentProof) GetTransfers() *Transfers {
+	switch {
+	case p.Finality != nil:
+		return p.Finality.Transfers
+	case p.Preconfirmation != nil:
+		return p.Preconfirmation.Transfers
+	}
+	return nil
 }
 
 // computeLeaf returns the leaf of the payment with hash in its block, after it has checked each disclosed transfer.
@@ -92,7 +106,8 @@ func (d *DisclosedTransfer) verify(transfers *Transfers, minIndex hexutil.Uint64
 		return errors.New("value is missing")
 	}
 	salted := chain.SaltedTransfer{
-		Salt: d.Salt, From: d.From, To: d.To, Asset: d.Asset, Value: uint256.Int(*d.Value), MemoHash: d.MemoHash,
+		Salt: d.Salt, From: d.From, To: d.To, Asset: d.Asset, Value: uint256.Int(*d.Value),
+		MemoHash: sha256.Sum256(d.Memo),
 	}
 	root, isDepthValid := foldPath(salted.ComputeLeaf(), uint32(d.Index), 0, uint32(transfers.Count), d.Siblings)
 	if !isDepthValid || root != transfers.Root {

@@ -86,6 +86,8 @@ func (c *vectorChain) listInvalidVectorsOfVersion3() []vector {
 		"other receiver":           func(f *proof.Finality) { f.Transfers.Disclosed[0].To[0]++ },
 		"other asset":              func(f *proof.Finality) { f.Transfers.Disclosed[0].Asset[0]++ },
 		"other value":              func(f *proof.Finality) { f.Transfers.Disclosed[0].Value = &hexutil.U256{11} },
+		"other memo":               func(f *proof.Finality) { f.Transfers.Disclosed[0].Memo[0]++ },
+		"no memo":                  func(f *proof.Finality) { f.Transfers.Disclosed[0].Memo = nil },
 		"no value":                 func(f *proof.Finality) { f.Transfers.Disclosed[0].Value = nil },
 		"other transfer index":     func(f *proof.Finality) { f.Transfers.Disclosed[0].Index++ },
 		"one transfer twice":       func(f *proof.Finality) { f.Transfers.Disclosed[1] = f.Transfers.Disclosed[0] },

@@ -49,9 +49,8 @@ type movement struct {
 // listPaymentMovements returns a movement for each transfer of the native asset from or to address. The first bears the
 // fee if address paid it. Without such a transfer, the fee has a movement of its own.
 func listPaymentMovements(address common.Address, payment *client.Payment) (movements []*movement) {
-	transfers, feePayer := payment.Transfers, payment.FeePayer
-	if transfers == nil {
-		transfers = []client.PaymentTransfer{{From: payment.From, To: payment.To, Value: payment.Value, Memo: payment.Memo}}
+	feePayer := payment.FeePayer
+	if payment.Transfers == nil {
 		feePayer = payment.From
 	}
 	addMovement := func(kind string, counterparty common.Address) *movement {
@@ -61,7 +60,7 @@ func listPaymentMovements(address common.Address, payment *client.Payment) (move
 		movements = append(movements, added)
 		return added
 	}
-	for _, transfer := range transfers {
+	for _, transfer := range payment.ListTransfers() {
 		if transfer.Asset == (common.Address{}) && (transfer.From == address || transfer.To == address) {
 			addMovement(kindSelf, address).setTransfer(address, &transfer)
 		}

@@ -20,7 +20,8 @@ type transfers struct {
 
 type disclosedTransfer struct {
 	Index           hexutil.Uint64
-	Salt, MemoHash  common.Hash
+	Salt            common.Hash
+	Memo            hexutil.Bytes
 	From, To, Asset common.Address
 	Value           *hexutil.Big
 	Siblings        []common.Hash
@@ -40,8 +41,9 @@ func (c claim) computeLeaf() (common.Hash, error) {
 			return common.Hash{}, fmt.Errorf("transfer %d has no value, or its index does not ascend", d.Index)
 		}
 		value := common.BigToHash(d.Value.ToInt())
+		memoHash := sha256.Sum256(d.Memo)
 		leaf := sha256.Sum256(slices.Concat(
-			[]byte("zanzibar transfer"), d.Salt[:], d.From[:], d.To[:], d.Asset[:], value[:], d.MemoHash[:]))
+			[]byte("zanzibar transfer"), d.Salt[:], d.From[:], d.To[:], d.Asset[:], value[:], memoHash[:]))
 		root, err := foldPath(leaf, uint64(d.Index), uint64(all.Count), d.Siblings)
 		if err != nil || root != all.Root {
 			return common.Hash{}, fmt.Errorf("the path of transfer %d does not lead to the root %s", d.Index, all.Root)

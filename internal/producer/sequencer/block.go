@@ -96,9 +96,9 @@ func (s *Sequencer) accumulate(paymentCount int) {
 			continue
 		}
 		paymentCount -= int(entry.Count - entry.FirstIndex)
-		for _, payment := range chain.IteratePayments([]*chain.Entry{entry}) {
-			s.block.accumulator.Add(payment.ComputeLeaf())
-			s.block.byteCount += chain.GetBatchRecordBytes(payment)
+		s.block.accumulator.AddPayments(entry.Payments())
+		for run := range entry.Runs() {
+			s.block.byteCount += len(run.Records)
 		}
 		s.roots.Add(entry, s.chain.GetChanges(entry))
 	}

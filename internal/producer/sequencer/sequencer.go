@@ -244,7 +244,7 @@ func (s *Sequencer) CutBatch(now monotime.Time) (*chain.Entry, []*Request) {
 	schedule := s.chain.Ledger().GetSchedule()
 	blockByteLimit, blockGasLimit := schedule.GetBlockByteLimit(header.Block), schedule.GetBlockGasLimit(header.Block)
 	s.chain.Ledger().SelectBlock(header.Block)
-	batchBytes, gasUsed := chain.BatchOverheadBytes, header.GasUsed
+	batchBytes, gasUsed := chain.BatchOverheadBytes+chain.BoundSubtreeRootBytes(MaxBatchRequestCount), header.GasUsed
 	fits := func(request *Request) bool {
 		if request.isLarge() && s.isLargeHeld {
 			return false

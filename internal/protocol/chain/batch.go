@@ -36,7 +36,6 @@ func NewBatch(header EntryHeader, payments []*Payment, accumulator *Accumulator,
 	bodyBytes := 0
 	for index, payment := range payments {
 		bodyBytes += GetBatchRecordBytes(payment)
-		accumulator.Add(payment.ComputeLeaf())
 		copies[index] = *payment
 		if payment.Effects != nil {
 			copies[index].setRecordedEffects(payment.Raw, payment.Effects)
@@ -46,11 +45,12 @@ func NewBatch(header EntryHeader, payments []*Payment, accumulator *Accumulator,
 		header.GasUsed += copies[index].GasUsed
 		copies[index].CumulativeGasUsed = header.GasUsed
 	}
+	subtreeRoots := accumulator.AddPayments(copies)
 	header.Count += uint32(len(payments))
 	header.PaymentsRoot = accumulator.Root()
 
 	origins := encodeRuns(payments)
-	buffer := beginBatch(&header, bodyBytes, len(origins))
+	buffer := beginBatch(&header, bodyBytes, len(origins)+len(subtreeRoots))
 	for index, payment := range payments {
 		length := uint32(len(payment.Raw))
 		if payment.Effects != nil {
@@ -64,9 +64,8 @@ func NewBatch(header EntryHeader, payments []*Payment, accumulator *Accumulator,
 			buffer = appendEffects(buffer, &header, payment.Effects)
 		}
 	}
-	if len(origins) > 0 {
-		buffer = append(appendSectionHeader(buffer, sectionOrigins, len(origins)), origins...)
-	}
+	buffer = appendOptionalSection(buffer, sectionOrigins, origins)
+	buffer = appendOptionalSection(buffer, sectionSubtreeRoots, subtreeRoots)
 	entry := finishEntry(header, buffer, signer)
 	entry.decodeOnce.Do(func() { entry.payments = copies })
 	return entry

@@ -2,7 +2,6 @@ package chain
 
 import (
 	"bytes"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -30,8 +29,8 @@ const (
 const (
 	// EntryOverheadBytes bounds the encoded size of an entry without the content of its section.
 	EntryOverheadBytes = sectionedHeaderBytes + sectionHeaderBytes + len(Signature{})
-	// BatchOverheadBytes bounds the encoded size of a batch without its records and its runs.
-	BatchOverheadBytes = EntryOverheadBytes + sectionHeaderBytes
+	// BatchOverheadBytes bounds the encoded size of a batch without its records, runs and subtree roots.
+	BatchOverheadBytes = EntryOverheadBytes + 2*sectionHeaderBytes
 	// entryMemoryBytes and paymentMemoryBytes estimate the decoded structures and their index records.
 	entryMemoryBytes   = 450
 	paymentMemoryBytes = 220
@@ -42,7 +41,7 @@ var ErrMalformedEntry = errors.New("malformed entry")
 
 // Entry is one immutable, signed element of the stream. It is safe for concurrent use.
 //
-// The encoding is header, body, signature. Hash is the SHA-256 of header and body.
+// The encoding is header, body, signature. Hash is that of header and body.
 type Entry struct {
 	EntryHeader
 	Hash common.Hash
@@ -66,7 +65,7 @@ func NewOpen(header EntryHeader, signer Signer) *Entry {
 
 // finishEntry hashes and signs the encoded header and body in unsigned.
 func finishEntry(header EntryHeader, unsigned []byte, signer Signer) *Entry {
-	entry := &Entry{EntryHeader: header, Hash: sha256.Sum256(unsigned)}
+	entry := &Entry{EntryHeader: header, Hash: computeEntryHash(unsigned)}
 	signature := signer.Sign(DomainEntry, header.Block, entry.Hash[:])
 	entry.Encoded = append(unsigned, signature[:]...)
 	return entry
@@ -86,7 +85,7 @@ func (e *Entry) decode(encoded []byte) error {
 	if err := e.decodeHeader(encoded); err != nil {
 		return err
 	}
-	e.Hash = sha256.Sum256(encoded[:len(encoded)-len(Signature{})])
+	e.Hash = computeEntryHash(encoded[:len(encoded)-len(Signature{})])
 	return nil
 }
 

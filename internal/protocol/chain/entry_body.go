@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/rlp"
 )
 
@@ -19,8 +20,9 @@ const (
 	sectionNotices
 	sectionConfigChange
 	sectionSeal
-	// sectionOrigins may follow sectionPayments.
+	// sectionOrigins and sectionSubtreeRoots may follow sectionPayments.
 	sectionOrigins
+	sectionSubtreeRoots
 )
 
 const sectionHeaderBytes = 5
@@ -44,17 +46,26 @@ func beginEntry(header *EntryHeader, section sectionType, contentBytes int) []by
 	return appendSectionHeader(header.appendEncoding(buffer, sectionedEntryFormat), section, contentBytes)
 }
 
-// beginBatch is beginEntry for a batch with recordBytes of payments, and with room for originBytes of runs.
-func beginBatch(header *EntryHeader, recordBytes, originBytes int) []byte {
-	if originBytes == 0 {
+// beginBatch is beginEntry for a batch with recordBytes of payments, and with room for optional sections
+// of optionalBytes.
+func beginBatch(header *EntryHeader, recordBytes, optionalBytes int) []byte {
+	if optionalBytes == 0 {
 		return beginEntry(header, sectionPayments, recordBytes)
 	}
 	var format byte = originEntryFormat
 	if header.hasSections() {
 		format = sectionedEntryFormat
 	}
-	buffer := make([]byte, 0, BatchOverheadBytes+recordBytes+originBytes)
+	buffer := make([]byte, 0, BatchOverheadBytes+recordBytes+optionalBytes)
 	return appendSectionHeader(header.appendEncoding(buffer, format), sectionPayments, recordBytes)
+}
+
+// appendOptionalSection appends a section unless content is empty.
+func appendOptionalSection(buffer []byte, section sectionType, content []byte) []byte {
+	if len(content) == 0 {
+		return buffer
+	}
+	return append(appendSectionHeader(buffer, section, len(content)), content...)
 }
 
 func appendSectionHeader(buffer []byte, section sectionType, contentBytes int) []byte {
@@ -72,8 +83,8 @@ type entryBody struct {
 	// section is the type of the first section, and content its content.
 	section sectionType
 	content []byte
-	// origins is the checked content of sectionOrigins, if the entry has that.
-	origins []byte
+	// origins and subtreeRoots are the checked contents of the optional sections.
+	origins, subtreeRoots []byte
 }
 
 // getSection returns the first section of the entry.
@@ -104,21 +115,33 @@ func (e *Entry) getBody() (entryBody, error) {
 	if section == sectionNone || !isExpected {
 		return entryBody{}, fmt.Errorf("a section of type %d, expected type %d", section, expected)
 	}
-	if len(rest) == 0 {
-		return entryBody{section: section, content: content}, nil
+	body := entryBody{section: section, content: content}
+	for len(rest) > 0 {
+		previous := section
+		section, content, rest, err = splitSection(rest)
+		if err != nil {
+			return entryBody{}, err
+		}
+		err = body.setOptionalSection(&e.EntryHeader, previous, section, content)
+		if err != nil {
+			return entryBody{}, err
+		}
 	}
-	next, origins, rest, err := splitSection(rest)
-	if err != nil {
-		return entryBody{}, err
+	return body, nil
+}
+
+func (b *entryBody) setOptionalSection(header *EntryHeader, previous, section sectionType, content []byte) error {
+	isInOrder := b.section == sectionPayments && section > previous
+	switch {
+	case isInOrder && section == sectionOrigins:
+		b.origins = content
+		return checkRuns(content, header.Count-header.FirstIndex, len(b.content))
+	case isInOrder && section == sectionSubtreeRoots && len(content) == header.countSubtreeRoots()*common.HashLength:
+		b.subtreeRoots = content
+		return nil
+	default:
+		return fmt.Errorf("a section of type %d with %d bytes follows type %d", section, len(content), previous)
 	}
-	if section != sectionPayments || next != sectionOrigins || len(rest) > 0 {
-		return entryBody{}, fmt.Errorf("a section of type %d and %d bytes follow type %d", next, len(rest), section)
-	}
-	err = checkRuns(origins, e.Count-e.FirstIndex, len(content))
-	if err != nil {
-		return entryBody{}, err
-	}
-	return entryBody{section: section, content: content, origins: origins}, nil
 }
 
 // splitSection returns the first section of encoded, and the bytes after it.

@@ -17,7 +17,7 @@ const (
 	// sectionedEntryFormat has a longer header, and a body of sections. Later protocol versions keep that header, so
 	// that a node can tell an entry that it does not support from a malformed one.
 	sectionedEntryFormat = 3
-	// originEntryFormat is a batch of ProtocolVersion1 that records origins: the short header, and a body of sections.
+	// originEntryFormat is a batch of ProtocolVersion1 with optional sections. It has the short header.
 	originEntryFormat = 4
 
 	plainHeaderBytes     = 112

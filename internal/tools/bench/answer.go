@@ -3,7 +3,7 @@ package bench
 import (
 	"strings"
 
-	"github.com/tidwall/gjson"
+	"github.com/valyala/fastjson"
 
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/tools/bench/pipeline"
@@ -21,18 +21,18 @@ const (
 )
 
 // parseSlot reads the position in a receipt, a status or a payment event.
-func parseSlot(value gjson.Result) (chain.Slot, bool) {
+func parseSlot(value *fastjson.Value) (chain.Slot, bool) {
 	block, hasBlock := pipeline.GetQuantity(value.Get("blockNumber"))
 	index, hasIndex := pipeline.GetQuantity(value.Get("transactionIndex"))
 	return chain.Slot{Block: block, Index: uint32(index)}, hasBlock && hasIndex
 }
 
 // classifySyncAnswer interprets a response to eth_sendRawTransactionSync.
-func classifySyncAnswer(response gjson.Result) (checker.Outcome, chain.Slot) {
-	if receipt := response.Get("result"); receipt.Exists() {
+func classifySyncAnswer(response *fastjson.Value) (checker.Outcome, chain.Slot) {
+	if receipt := response.Get("result"); receipt != nil {
 		slot, hasSlot := parseSlot(receipt)
 		if hasSlot {
-			switch receipt.Get("confirmation").Str {
+			switch pipeline.GetText(receipt, "confirmation") {
 			case "preconfirmed":
 				return checker.OutcomePreconfirmed, slot
 			case "final":
@@ -44,7 +44,7 @@ func classifySyncAnswer(response gjson.Result) (checker.Outcome, chain.Slot) {
 		// A malformed receipt is a wrong answer, as a validation error for a valid payment is.
 		return checker.OutcomeInvalid, chain.Slot{}
 	}
-	switch response.Get("error.code").Int() {
+	switch response.GetInt("error", "code") {
 	case codeNotConfirmed:
 		return checker.OutcomeAccepted, chain.Slot{}
 	case codeNonceGap:
@@ -59,11 +59,11 @@ func classifySyncAnswer(response gjson.Result) (checker.Outcome, chain.Slot) {
 }
 
 // classifyPlainAnswer interprets the response of a plain Ethereum node to eth_sendRawTransaction.
-func classifyPlainAnswer(response gjson.Result, isResend bool) checker.Outcome {
-	message := response.Get("error.message").Str
+func classifyPlainAnswer(response *fastjson.Value, isResend bool) checker.Outcome {
+	message := pipeline.GetText(response, "error", "message")
 	mentions := func(text string) bool { return strings.Contains(message, text) }
 	switch {
-	case response.Get("result").Type == gjson.String, mentions("already known"), isResend && mentions("nonce too low"):
+	case response.GetStringBytes("result") != nil, mentions("already known"), isResend && mentions("nonce too low"):
 		return checker.OutcomeAccepted
 	case mentions("nonce too low"), mentions("insufficient funds"), mentions("oversized data"), mentions("replacement transaction"):
 		return checker.OutcomeInvalid

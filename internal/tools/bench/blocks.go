@@ -14,8 +14,8 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/rpc"
-	"github.com/tidwall/gjson"
 	"github.com/valyala/fasthttp"
+	"github.com/valyala/fastjson"
 
 	"github.com/zamora-pay/zanzibar/internal/base/ctxtime"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
@@ -44,6 +44,7 @@ type blockFetcher struct {
 	*run
 	// indexesByHash maps the first 8 bytes of a hash to its first payment. A collision costs a status lookup.
 	indexesByHash map[uint64]uint32
+	parsers       fastjson.ParserPool
 
 	mu struct {
 		sync.Mutex
@@ -76,28 +77,25 @@ func (f *blockFetcher) fetchBlock(ctx context.Context, url, method string, ident
 	if err := f.clients.postCall(ctx, url, response.BodyWriter(), method, identifier, false); err != nil {
 		return checker.Block{}, err
 	}
-	result := pipeline.ParseJSON(response.Body()).Get("result")
+	parser := f.parsers.Get()
+	defer f.parsers.Put(parser)
+	result := pipeline.ParseJSON(parser, response.Body()).Get("result")
 	number, hasNumber := pipeline.GetQuantity(result.Get("number"))
 	if !hasNumber {
 		return checker.Block{}, fmt.Errorf("%s(%v) returned no block: %.300s", method, identifier, response.Body())
 	}
-	transactions := result.Get("transactions")
-	const encodedHashBytes = len(`"0x",`) + 2*common.HashLength
-	block := checker.Block{Number: number, Payments: make([]common.Hash, 0, len(transactions.Raw)/encodedHashBytes), FetchedAt: f.getTime()}
+	transactions := result.GetArray("transactions")
+	block := checker.Block{Number: number, Payments: make([]common.Hash, len(transactions)), FetchedAt: f.getTime()}
 	err := errors.Join(decodeHash(&block.Hash, result.Get("hash")), decodeHash(&block.ParentHash, result.Get("parentHash")))
-	if err == nil && transactions.IsArray() {
-		transactions.ForEach(func(_, hash gjson.Result) bool {
-			block.Payments = append(block.Payments, common.Hash{})
-			err = decodeHash(&block.Payments[len(block.Payments)-1], hash)
-			return err == nil
-		})
+	for index := 0; err == nil && index < len(transactions); index++ {
+		err = decodeHash(&block.Payments[index], transactions[index])
 	}
 	return block, err
 }
 
 // decodeHash is hash.UnmarshalText, which reads each digit twice and branches on it.
-func decodeHash(hash *common.Hash, value gjson.Result) error {
-	text := pipeline.GetStringBytes(value)
+func decodeHash(hash *common.Hash, value *fastjson.Value) error {
+	text := value.GetStringBytes()
 	digits, hasPrefix := bytes.CutPrefix(text, []byte("0x"))
 	if !hasPrefix || len(digits) != hex.EncodedLen(len(hash)) {
 		return fmt.Errorf("%q is not a hash", text)

@@ -4,14 +4,15 @@ import (
 	"context"
 	"encoding/hex"
 	"fmt"
+	"iter"
 	"math"
 	"math/rand/v2"
 	"sort"
-	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/HdrHistogram/hdrhistogram-go"
-	"github.com/tidwall/gjson"
+	"github.com/valyala/fastjson"
 
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/tools/bench/pipeline"
@@ -23,6 +24,8 @@ const (
 	answerSlack = time.Second
 	// backlogInterval is how often due resends are released.
 	backlogInterval = 5 * time.Millisecond
+	// answerGroupLength bounds the answers that share one acquisition of the lock.
+	answerGroupLength = 64
 )
 
 // generator sends the payments of a plan on schedule, resends those that fail, and records the answers.
@@ -50,9 +53,16 @@ type generator struct {
 		proofSample  []uint32
 		lastSampleAt [checker.OutcomeCount]time.Duration
 		interval     intervalStatistics
-		// firstInvalidAnswer is the first validation error for a payment that should be valid.
-		firstInvalidAnswer string
 	}
+	// firstInvalidAnswer is the first validation error for a payment that should be valid.
+	firstInvalidAnswer atomic.Pointer[string]
+}
+
+// answer is the result of one attempt of the payment with that index.
+type answer struct {
+	index   uint32
+	outcome checker.Outcome
+	slot    chain.Slot
 }
 
 // intervalStatistics counts the answers since the last progress line.
@@ -163,41 +173,65 @@ func (g *generator) startAttempt(index uint32) int {
 	return endpoint
 }
 
+// RecordSends implements pipeline.Handler.
+func (g *generator) RecordSends(indexes []uint32) {
+	now := g.getTime()
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for _, index := range indexes {
+		payment := &g.plan.payments[index]
+		delay := checker.ToMicroseconds(now - payment.ScheduledAt)
+		if payment.AttemptCount == 1 {
+			payment.FirstSendDelay = delay
+		}
+		if !payment.Outcome.IsAccepted() {
+			payment.LastSendDelay = delay
+		}
+	}
+}
+
 // AppendCall implements pipeline.Handler.
 func (g *generator) AppendCall(buffer []byte, index uint32) []byte {
-	payment := &g.plan.payments[index]
-	delay := checker.ToMicroseconds(g.getTime() - payment.ScheduledAt)
-	g.mu.Lock()
-	if payment.AttemptCount == 1 {
-		payment.FirstSendDelay = delay
-	}
-	if !payment.Outcome.IsAccepted() {
-		payment.LastSendDelay = delay
-	}
-	g.mu.Unlock()
 	buffer = hex.AppendEncode(append(buffer, g.callPrefix...), g.plan.getSigned(index))
 	return append(buffer, g.callSuffix...)
 }
 
-// HandleResponse implements pipeline.Handler.
-func (g *generator) HandleResponse(index uint32, response gjson.Result) {
-	outcome, slot := classifySyncAnswer(response)
-	g.recordAnswer(index, response, outcome, slot)
+// HandleResponses implements pipeline.Handler.
+func (g *generator) HandleResponses(responses iter.Seq2[uint32, *fastjson.Value]) {
+	answers := make([]answer, 0, answerGroupLength)
+	for index, response := range responses {
+		answers = append(answers, g.parseAnswer(index, response))
+		if len(answers) == answerGroupLength {
+			g.recordAnswers(answers...)
+			answers = answers[:0]
+		}
+	}
+	g.recordAnswers(answers...)
 }
 
-// recordAnswer takes the results of classifySyncAnswer for response.
-func (g *generator) recordAnswer(index uint32, response gjson.Result, outcome checker.Outcome, slot chain.Slot) {
+// parseAnswer interprets the response to the payment with that index. A nil response is no answer.
+func (g *generator) parseAnswer(index uint32, response *fastjson.Value) answer {
+	parsed := answer{index: index}
+	if g.isPlain {
+		parsed.outcome = classifyPlainAnswer(response, g.getPayment(index).AttemptCount > 1)
+	} else {
+		parsed.outcome, parsed.slot = classifySyncAnswer(response)
+	}
+	const mayBeInvalid = checker.FlagOversized | checker.FlagUnfunded | checker.FlagConflict
+	if parsed.outcome == checker.OutcomeInvalid && g.getPayment(index).Flags&mayBeInvalid == 0 {
+		g.firstInvalidAnswer.CompareAndSwap(nil, new(response.String()))
+	}
+	return parsed
+}
+
+// recordAnswers dates answers by the time of this call, which is after each of them was read.
+func (g *generator) recordAnswers(answers ...answer) {
 	now := g.getTime()
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	payment := &g.plan.payments[index]
-	if g.isPlain {
-		outcome, slot = classifyPlainAnswer(response, payment.AttemptCount > 1), chain.Slot{}
+	for _, parsed := range answers {
+		g.finishAttempt(now, parsed.index, parsed.outcome, parsed.slot)
 	}
-	if outcome == checker.OutcomeInvalid && payment.Flags&(checker.FlagOversized|checker.FlagUnfunded|checker.FlagConflict) == 0 && g.mu.firstInvalidAnswer == "" {
-		g.mu.firstInvalidAnswer = strings.Clone(response.Raw)
-	}
-	g.finishAttempt(now, index, outcome, slot)
 }
 
 // HandleFailure implements pipeline.Handler.

@@ -7,7 +7,7 @@ import (
 	"unique"
 
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/tidwall/gjson"
+	"github.com/valyala/fastjson"
 
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/tools/bench/pipeline"
@@ -72,31 +72,31 @@ func (m *merchant) hasReceived(height uint64) bool {
 	return true
 }
 
-func (m *merchant) handleEvent(index int, event gjson.Result) {
+func (m *merchant) handleEvent(index int, event *fastjson.Value) {
 	filter := &m.filters[index]
 	// A payment between two subscriptions of one merchant has an event in each. That of the receiver is recorded.
 	if slot, isPayment := parseSlot(event); isPayment && (len(m.filters) == 1 || filter.containsReceiver(event)) {
-		received := checker.MerchantEvent{ReceivedAt: m.getTime(), Slot: slot, Status: unique.Make(event.Get("status").Str).Value()}
+		received := checker.MerchantEvent{ReceivedAt: m.getTime(), Slot: slot, Status: unique.Make(pipeline.GetText(event, "status")).Value()}
 		// The checker reports an event with a wrong hash.
 		_ = decodeHash(&received.Hash, event.Get("hash"))
 		m.record.Events = append(m.record.Events, received)
 	}
-	if m.hasResumed && event.Get("type").Str == checker.StatusVoid {
+	if m.hasResumed && pipeline.GetText(event, "type") == checker.StatusVoid {
 		block, _ := pipeline.GetQuantity(event.Get("blockNumber"))
 		firstIndex, _ := pipeline.GetQuantity(event.Get("firstIndex"))
 		m.record.Events = append(m.record.Events, checker.MerchantEvent{
 			ReceivedAt: m.getTime(), Slot: chain.Slot{Block: block, Index: uint32(firstIndex)}, Status: checker.StatusVoid,
 		})
 	}
-	filter.position.advance(pipeline.GetStringBytes(event.Get("cursor")))
+	filter.position.advance(event.GetStringBytes("cursor"))
 	// A heartbeat has a checkpoint only when the subscription has caught up.
-	if checkpoint := pipeline.GetStringBytes(event.Get("checkpoint")); len(checkpoint) > 0 {
+	if checkpoint := event.GetStringBytes("checkpoint"); len(checkpoint) > 0 {
 		height, _ := pipeline.GetQuantity(event.Get("finalHeight"))
 		filter.finalHeight.Store(height)
 		filter.position.advance(checkpoint)
 	}
 }
 
-func (f *addressFilter) containsReceiver(event gjson.Result) bool {
-	return slices.Contains(f.addresses, common.HexToAddress(event.Get("to").Str))
+func (f *addressFilter) containsReceiver(event *fastjson.Value) bool {
+	return slices.Contains(f.addresses, common.HexToAddress(pipeline.GetText(event, "to")))
 }

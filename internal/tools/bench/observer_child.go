@@ -12,7 +12,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/rpc"
-	"github.com/tidwall/gjson"
+	"github.com/valyala/fastjson"
 
 	"github.com/zamora-pay/zanzibar/internal/base/ctxtime"
 	"github.com/zamora-pay/zanzibar/internal/tools/bench/pipeline"
@@ -122,9 +122,9 @@ func (o *observer) addSighting(seen sighting) {
 // watchHeads follows newHeads at url until ctx ends.
 func (o *observer) watchHeads(ctx context.Context, node uint8, url string, isFinal bool) {
 	heads := subscriptions{url: url, method: "eth_subscribe", params: [][]any{{"newHeads"}}}
-	heads.handleEvent = func(_ int, header gjson.Result) {
+	heads.handleEvent = func(_ int, header *fastjson.Value) {
 		if number, hasNumber := pipeline.GetQuantity(header.Get("number")); hasNumber {
-			head := &checker.Head{Number: number, Hash: common.HexToHash(header.Get("hash").Str), IsFinal: isFinal}
+			head := &checker.Head{Number: number, Hash: common.HexToHash(pipeline.GetText(header, "hash")), IsFinal: isFinal}
 			o.addSighting(sighting{Node: node, Head: head})
 		}
 	}

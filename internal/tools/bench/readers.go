@@ -13,7 +13,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/crypto"
-	"github.com/tidwall/gjson"
+	"github.com/valyala/fastjson"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
@@ -129,24 +129,24 @@ func (r *reader) handleRawMessage(message []byte, isBinary bool) (isHandled bool
 	return false, nil
 }
 
-func (r *reader) handleJSONEvent(_ int, event gjson.Result) {
+func (r *reader) handleJSONEvent(_ int, event *fastjson.Value) {
 	r.isConnected.Store(true)
 	block, _ := pipeline.GetQuantity(event.Get("blockNumber"))
 	index, _ := pipeline.GetQuantity(event.Get("firstIndex"))
-	switch event.Get("type").Str {
+	switch pipeline.GetText(event, "type") {
 	case "batch":
 		var texts [][]byte
-		for _, transaction := range event.Get("transactions").ForEach {
-			texts = append(texts, pipeline.GetStringBytes(transaction))
+		for _, transaction := range event.GetArray("transactions") {
+			texts = append(texts, transaction.GetStringBytes())
 		}
-		r.addBatch(r.decodeBatch(chain.Slot{Block: block, Index: uint32(index)}, texts, pipeline.GetStringBytes(event.Get("cursor"))))
+		r.addBatch(r.decodeBatch(chain.Slot{Block: block, Index: uint32(index)}, texts, event.GetStringBytes("cursor")))
 	case "seal":
 		count, _ := pipeline.GetQuantity(event.Get("transactionCount"))
-		r.addSeal(chain.Slot{Block: block, Index: uint32(count)}, common.HexToHash(event.Get("blockHash").Str))
+		r.addSeal(chain.Slot{Block: block, Index: uint32(count)}, common.HexToHash(pipeline.GetText(event, "blockHash")))
 	case "void":
 		r.discardFrom(chain.Slot{Block: block, Index: uint32(index)})
 	}
-	r.position.advance(pipeline.GetStringBytes(event.Get("cursor")))
+	r.position.advance(event.GetStringBytes("cursor"))
 }
 
 func (r *reader) handleBinaryEvent(message []byte) error {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/hex"
 	"fmt"
+	"iter"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -12,7 +13,7 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/tidwall/gjson"
+	"github.com/valyala/fastjson"
 
 	"github.com/zamora-pay/zanzibar/internal/tools/bench/pipeline"
 	"github.com/zamora-pay/zanzibar/internal/tools/checker"
@@ -135,28 +136,33 @@ func (g *readGenerator) AppendCall(buffer []byte, index uint32) []byte {
 	return append(hex.AppendEncode(append(buffer, readCalls[read.Kind][0]...), argument), readCalls[read.Kind][1]...)
 }
 
-// HandleResponse implements pipeline.Handler.
-func (g *readGenerator) HandleResponse(index uint32, response gjson.Result) {
-	read := &g.reads[index]
-	read.Latency = checker.ToMicroseconds(g.getTime() - read.ScheduledAt)
-	if result := response.Get("result"); result.Exists() {
-		recordReadResult(read, result)
-	} else if g.firstError.Load() == nil {
-		g.firstError.Store(new(strings.Clone(response.Raw)))
+// RecordSends implements pipeline.Handler. The latency of a read counts from its scheduled time.
+func (g *readGenerator) RecordSends([]uint32) {}
+
+// HandleResponses implements pipeline.Handler.
+func (g *readGenerator) HandleResponses(responses iter.Seq2[uint32, *fastjson.Value]) {
+	for index, response := range responses {
+		read := &g.reads[index]
+		read.Latency = checker.ToMicroseconds(g.getTime() - read.ScheduledAt)
+		if result := response.Get("result"); result != nil {
+			recordReadResult(read, result)
+		} else if g.firstError.Load() == nil {
+			g.firstError.Store(new(response.String()))
+		}
 	}
 }
 
 // HandleFailure implements pipeline.Handler. The zero result of a read is ReadFailed.
 func (g *readGenerator) HandleFailure(uint32, bool) {}
 
-func recordReadResult(read *checker.Read, result gjson.Result) {
+func recordReadResult(read *checker.Read, result *fastjson.Value) {
 	read.Slot, _ = parseSlot(result)
 	quantity, isSmallQuantity := pipeline.GetQuantity(result)
-	status := result.Get("status").Str
+	status := pipeline.GetText(result, "status")
 	switch {
 	case read.Kind == checker.ReadPendingNonce:
 		read.Result, read.Nonce = checker.ReadPresent, uint32(quantity)
-	case result.Type == gjson.Null, status == checker.StatusUnknown, isSmallQuantity && quantity == 0:
+	case pipeline.IsNull(result), status == checker.StatusUnknown, isSmallQuantity && quantity == 0:
 		read.Result = checker.ReadAbsent
 	case read.Kind == checker.ReadReceipt, status == checker.StatusFinal:
 		read.Result = checker.ReadFinal

@@ -351,8 +351,8 @@ func (r *run) collectHistory() {
 	if index := slices.IndexFunc(r.merchants, func(merchant *merchant) bool { return merchant.lastError != nil }); index >= 0 {
 		r.logf("merchant %d lost its connection: %v", index, r.merchants[index].lastError)
 	}
-	if answer := r.generator.mu.firstInvalidAnswer; answer != "" {
-		r.logf("the first validation error for a valid payment: %s", answer)
+	if answer := r.generator.firstInvalidAnswer.Load(); answer != nil {
+		r.logf("the first validation error for a valid payment: %s", *answer)
 	}
 	isEvidenceMissing := r.blocks.getFetchedHeight()+1 < r.heads.mu.finalHeight ||
 		slices.ContainsFunc(history.Proofs, r.isProofMissing)

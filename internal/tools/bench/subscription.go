@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
-	"github.com/tidwall/gjson"
+	"github.com/valyala/fastjson"
 
 	"github.com/zamora-pay/zanzibar/internal/base/ctxtime"
 	"github.com/zamora-pay/zanzibar/internal/tools/bench/pipeline"
@@ -31,13 +31,14 @@ type subscriptions struct {
 	// timeout ends a silent connection. Zero means none.
 	timeout time.Duration
 	// handleEvent gets the index of the subscription. An event is valid only until its handler returns.
-	handleEvent func(index int, event gjson.Result)
+	handleEvent func(index int, event *fastjson.Value)
 	// handleRaw, if set, sees each message first, and reports whether it has handled it.
 	handleRaw func(message []byte, isBinary bool) (bool, error)
 	// aroundRead is pipeline.Receiver.AroundRead.
 	aroundRead func(byteCount int, handleMessages func())
 	// indexes maps the ids of the current connection's subscriptions to their indexes.
 	indexes map[string]int
+	parser  fastjson.Parser
 }
 
 // follow delivers events until the connection ends, and returns why it did.
@@ -68,16 +69,17 @@ func (s *subscriptions) handleMessage(encoded []byte, isBinary bool) error {
 			return err
 		}
 	}
-	message := pipeline.ParseJSON(encoded)
+	message := pipeline.ParseJSON(&s.parser, encoded)
 	params := message.Get("params")
-	if index, isKnown := s.indexes[params.Get("subscription").Str]; isKnown {
+	if index, isKnown := s.indexes[pipeline.GetText(params, "subscription")]; isKnown {
 		s.handleEvent(index, params.Get("result"))
 		return nil
 	}
-	if message.Get("error.code").Int() == codeCursorExpired {
+	if message.GetInt("error", "code") == codeCursorExpired {
 		return errCursorExpired
 	}
-	id, index := pipeline.GetStringBytes(message.Get("result")), int(message.Get("id").Int())
+	id := message.GetStringBytes("result")
+	index := message.GetInt("id")
 	if len(id) == 0 || index < 0 || index >= len(s.params) {
 		return fmt.Errorf("%s: %s", s.method, encoded)
 	}

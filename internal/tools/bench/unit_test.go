@@ -12,9 +12,10 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-	"github.com/tidwall/gjson"
+	"github.com/valyala/fastjson"
 
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/tools/bench/pipeline"
 	"github.com/zamora-pay/zanzibar/internal/tools/checker"
 )
 
@@ -121,7 +122,7 @@ func TestClassifySyncAnswer(t *testing.T) {
 		`{"error":{"code":-32002}}`: checker.OutcomeUnanswered,
 		`{"error":{"code":-32005}}`: checker.OutcomeRefused,
 	} {
-		outcome, slot := classifySyncAnswer(gjson.Parse(response))
+		outcome, slot := classifySyncAnswer(parseJSON(response))
 		assert.Equal(t, expected, outcome, response)
 		assert.Equal(t, outcome >= checker.OutcomeProvisional, slot == chain.Slot{Block: 5, Index: 31}, response)
 	}
@@ -135,7 +136,7 @@ func readEvents(events ...string) checker.Reader {
 	reader := newReader(&clock{time.Now()}, new(batchCache), 5)
 	reader.record.HasHashDigests = true
 	for _, event := range events {
-		reader.handleJSONEvent(0, gjson.Parse(event))
+		reader.handleJSONEvent(0, parseJSON(event))
 	}
 	return reader.record
 }
@@ -189,11 +190,15 @@ func FuzzServerMessages(f *testing.F) {
 	f.Fuzz(func(t *testing.T, message string) {
 		reader := newReader(&clock{time.Now()}, new(batchCache), 5)
 		_, _ = reader.handleRawMessage([]byte(message), true)
-		value := gjson.Parse(message)
+		value := parseJSON(message)
 		reader.handleJSONEvent(0, value)
 		newMerchant(reader.clock, []common.Address{{1}, {2}}, 2, 5).handleEvent(0, value)
 		recordReadResult(new(checker.Read), value)
 		outcome, _ := classifySyncAnswer(value)
-		require.True(t, !outcome.IsConfirmed() || value.Get("result").Get("blockNumber").Exists())
+		require.True(t, !outcome.IsConfirmed() || value.Get("result").Get("blockNumber") != nil)
 	})
+}
+
+func parseJSON(text string) *fastjson.Value {
+	return pipeline.ParseJSON(new(fastjson.Parser), []byte(text))
 }

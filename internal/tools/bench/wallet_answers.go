@@ -1,13 +1,14 @@
 package bench
 
 import (
+	"bytes"
 	"encoding/hex"
 	"math"
 	"strconv"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
-	"github.com/tidwall/gjson"
+	"github.com/valyala/fastjson"
 
 	"github.com/zamora-pay/zanzibar/internal/api/jsonrpc"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
@@ -45,17 +46,17 @@ func (r *fillRequest) appendCall(buffer []byte) []byte {
 }
 
 // parseResponse checks the fields that viem signs. The checker judges the nonce.
-func (r *fillRequest) parseResponse(response gjson.Result) (filledTransaction, checker.WalletAnswer) {
+func (r *fillRequest) parseResponse(response *fastjson.Value) (filledTransaction, checker.WalletAnswer) {
 	result := response.Get("result")
-	if !result.Exists() {
+	if result == nil {
 		return filledTransaction{}, classifyWalletError(response)
 	}
 	const checkedFieldCount = 9
 	var nonce, feeCap, tip uint64
 	rightFieldCount := 0
-	result.Get("tx").ForEach(func(name, value gjson.Result) bool {
+	result.GetObject("tx").Visit(func(name []byte, value *fastjson.Value) {
 		isRight := false
-		switch name.Str {
+		switch string(name) {
 		case "nonce":
 			nonce, isRight = pipeline.GetQuantity(value)
 		case "maxFeePerGas":
@@ -78,7 +79,6 @@ func (r *fillRequest) parseResponse(response gjson.Result) (filledTransaction, c
 		if isRight {
 			rightFieldCount++
 		}
-		return true
 	})
 	if rightFieldCount != checkedFieldCount || tip > feeCap || nonce > math.MaxUint32 {
 		return filledTransaction{}, checker.WalletWrong
@@ -87,25 +87,25 @@ func (r *fillRequest) parseResponse(response gjson.Result) (filledTransaction, c
 }
 
 // coversPrice reports whether the filled fee cap would have paid the price in the response to the send.
-func (f filledTransaction) coversPrice(response gjson.Result) bool {
-	price, hasPrice := pipeline.GetQuantity(response.Get("result.effectiveGasPrice"))
+func (f filledTransaction) coversPrice(response *fastjson.Value) bool {
+	price, hasPrice := pipeline.GetQuantity(response.Get("result", "effectiveGasPrice"))
 	return hasPrice && price <= f.feeCap
 }
 
-func isQuantity(value gjson.Result, expected uint64) bool {
+func isQuantity(value *fastjson.Value, expected uint64) bool {
 	quantity, isValid := pipeline.GetQuantity(value)
 	return isValid && quantity == expected
 }
 
 // isHexData reports whether value is expected in lower-case hex.
-func isHexData(value gjson.Result, expected []byte) bool {
+func isHexData(value *fastjson.Value, expected []byte) bool {
 	encoded := make([]byte, 0, len("0x")+2*common.HashLength)
-	return value.Str == string(hex.AppendEncode(append(encoded, "0x"...), expected))
+	return bytes.Equal(value.GetStringBytes(), hex.AppendEncode(append(encoded, "0x"...), expected))
 }
 
 // classifyWalletError interprets a response without a result, or a missing one. The call was valid and had a token.
-func classifyWalletError(response gjson.Result) checker.WalletAnswer {
-	switch response.Get("error.code").Int() {
+func classifyWalletError(response *fastjson.Value) checker.WalletAnswer {
+	switch response.GetInt("error", "code") {
 	case jsonrpc.CodeInvalidInput, jsonrpc.CodeInvalidParams, jsonrpc.CodeMethodNotFound, jsonrpc.CodeUnauthorized:
 		return checker.WalletWrong
 	}
@@ -113,12 +113,12 @@ func classifyWalletError(response gjson.Result) checker.WalletAnswer {
 }
 
 // parseProofResponse returns the position that the proof of the payment hash states.
-func parseProofResponse(response gjson.Result, hash common.Hash) (chain.Slot, checker.WalletAnswer) {
+func parseProofResponse(response *fastjson.Value, hash common.Hash) (chain.Slot, checker.WalletAnswer) {
 	result := response.Get("result")
-	if !result.Exists() {
+	if result == nil {
 		return chain.Slot{}, classifyWalletError(response)
 	}
-	if result.Type == gjson.Null {
+	if pipeline.IsNull(result) {
 		return chain.Slot{}, checker.WalletNull
 	}
 	slot, hasSlot := parseSlot(result)
@@ -128,8 +128,8 @@ func parseProofResponse(response gjson.Result, hash common.Hash) (chain.Slot, ch
 	return slot, checker.WalletAnswered
 }
 
-func verifyProofResponse(verifier *proof.Verifier, response gjson.Result) checker.WalletAnswer {
-	parsed, err := proof.ParsePaymentProof([]byte(response.Get("result").Raw))
+func verifyProofResponse(verifier *proof.Verifier, response *fastjson.Value) checker.WalletAnswer {
+	parsed, err := proof.ParsePaymentProof(response.Get("result").MarshalTo(nil))
 	if err != nil || verifier.VerifyPaymentProof(parsed) != nil {
 		return checker.WalletWrong
 	}

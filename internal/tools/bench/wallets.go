@@ -2,11 +2,10 @@ package bench
 
 import (
 	"encoding/hex"
-	"strings"
 	"sync/atomic"
 	"syscall"
 
-	"github.com/tidwall/gjson"
+	"github.com/valyala/fastjson"
 	"golang.org/x/time/rate"
 
 	"github.com/zamora-pay/zanzibar/internal/protocol/proof"
@@ -93,13 +92,14 @@ func (d *walletDriver) RunSession(index uint32, session *pipeline.Session) {
 			d.generator.recordFirstSend(index)
 		}
 	}
+	d.generator.RecordSends([]uint32{index})
 	response := session.Call(func(buffer []byte) []byte { return d.generator.AppendCall(buffer, index) })
-	outcome, slot := classifySyncAnswer(response)
-	if outcome.IsConfirmed() && filled.isRight && !filled.coversPrice(response) {
+	parsed := d.generator.parseAnswer(index, response)
+	if parsed.outcome.IsConfirmed() && filled.isRight && !filled.coversPrice(response) {
 		calls.Fill = d.noteAnswer(checker.WalletWrong, response)
 	}
-	d.generator.recordAnswer(index, response, outcome, slot)
-	if outcome.IsConfirmed() {
+	d.generator.recordAnswers(parsed)
+	if parsed.outcome.IsConfirmed() {
 		d.fetchProof(index, session)
 	}
 }
@@ -148,15 +148,15 @@ func (d *walletDriver) fetchProof(index uint32, session *pipeline.Session) {
 }
 
 // noteAnswer keeps the first refusal and the first wrong answer for the log, and returns answer.
-func (d *walletDriver) noteAnswer(answer checker.WalletAnswer, response gjson.Result) checker.WalletAnswer {
+func (d *walletDriver) noteAnswer(answer checker.WalletAnswer, response *fastjson.Value) checker.WalletAnswer {
 	first := &d.firstRefusal
 	if answer == checker.WalletWrong {
 		first = &d.firstWrongAnswer
 	} else if answer != checker.WalletRefused {
 		return answer
 	}
-	if response.Exists() && first.Load() == nil {
-		first.Store(new(strings.Clone(response.Raw)))
+	if response != nil && first.Load() == nil {
+		first.Store(new(response.String()))
 	}
 	return answer
 }

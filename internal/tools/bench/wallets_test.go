@@ -7,7 +7,6 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-	"github.com/tidwall/gjson"
 
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/proof"
@@ -32,17 +31,17 @@ var viemFillRequest = fillRequest{
 
 func TestFillIsThatOfViemAndEachFieldIsChecked(t *testing.T) {
 	assert.Equal(t, viemFillCall, string(viemFillRequest.appendCall(nil)))
-	filled, answer := viemFillRequest.parseResponse(gjson.Parse(viemFillResponse))
+	filled, answer := viemFillRequest.parseResponse(parseJSON(viemFillResponse))
 	require.Equal(t, checker.WalletAnswered, answer)
 	assert.EqualValues(t, 1, filled.nonce)
-	assert.True(t, filled.coversPrice(gjson.Parse(`{"result":{"effectiveGasPrice":"0x786b96be"}}`)))
-	assert.False(t, filled.coversPrice(gjson.Parse(`{"result":{"effectiveGasPrice":"0x786b96bf"}}`)))
+	assert.True(t, filled.coversPrice(parseJSON(`{"result":{"effectiveGasPrice":"0x786b96be"}}`)))
+	assert.False(t, filled.coversPrice(parseJSON(`{"result":{"effectiveGasPrice":"0x786b96bf"}}`)))
 
 	for right, wrong := range map[string]string{
 		`"0x4d2"`: `"0x1"`, `"0x5230"`: `"0x5208"`, `"0x01"`: `"0x"`, `"0x786b96be"`: `"0x1"`, `"0xf8d3cb7"`: `null`,
 		`"nonce":"0x1",`: ``, `"0x1"`: `"0x100000001"`, `0001"`: `0002"`, `"0x2"`: `"0x0"`, `"0x5"`: `"0x6"`,
 	} {
-		_, answer := viemFillRequest.parseResponse(gjson.Parse(strings.Replace(viemFillResponse, right, wrong, 1)))
+		_, answer := viemFillRequest.parseResponse(parseJSON(strings.Replace(viemFillResponse, right, wrong, 1)))
 		assert.Equal(t, checker.WalletWrong, answer, right)
 	}
 	for response, expected := range map[string]checker.WalletAnswer{
@@ -50,21 +49,21 @@ func TestFillIsThatOfViemAndEachFieldIsChecked(t *testing.T) {
 		`{"error":{"code":-32000}}`: checker.WalletWrong, `{"error":{"code":4100}}`: checker.WalletWrong,
 		`{"result":null}`: checker.WalletWrong,
 	} {
-		_, answer := viemFillRequest.parseResponse(gjson.Parse(response))
+		_, answer := viemFillRequest.parseResponse(parseJSON(response))
 		assert.Equal(t, expected, answer, response)
 	}
 }
 
 func TestProofResponseMustNameThePaymentAndVerify(t *testing.T) {
 	hash := common.Hash{1}
-	unsigned := gjson.Parse(
+	unsigned := parseJSON(
 		`{"result":{"transactionHash":"` + hash.Hex() + `","blockNumber":"0x5","transactionIndex":"0x2"}}`)
 	slot, answer := parseProofResponse(unsigned, hash)
 	assert.Equal(t, checker.WalletAnswered, answer)
 	assert.Equal(t, chain.Slot{Block: 5, Index: 2}, slot)
 	_, answer = parseProofResponse(unsigned, common.Hash{2})
 	assert.Equal(t, checker.WalletWrong, answer)
-	_, answer = parseProofResponse(gjson.Parse(`{"result":null}`), hash)
+	_, answer = parseProofResponse(parseJSON(`{"result":null}`), hash)
 	assert.Equal(t, checker.WalletNull, answer)
 	verifier, err := proof.NewVerifier(chainfixture.NewNetwork(1).Genesis)
 	require.NoError(t, err)
@@ -82,10 +81,10 @@ func TestWalletCallsExcludeOtherTraffic(t *testing.T) {
 func FuzzWalletResponses(f *testing.F) {
 	f.Add(viemFillResponse)
 	f.Fuzz(func(t *testing.T, message string) {
-		response := gjson.Parse(message)
+		response := parseJSON(message)
 		filled, answer := viemFillRequest.parseResponse(response)
 		require.Equal(t, answer == checker.WalletAnswered, filled.isRight)
 		_, answer = parseProofResponse(response, common.Hash{1})
-		require.True(t, answer != checker.WalletAnswered || response.Get("result.transactionHash").Exists())
+		require.True(t, answer != checker.WalletAnswered || response.Get("result", "transactionHash") != nil)
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"github.com/valyala/fasthttp"
+	"github.com/valyala/fastjson"
 )
 
 const (
@@ -14,6 +15,8 @@ const (
 	maxHTTPConnections = 1024
 	maxQueuedRequests  = 1 << 14
 )
+
+var parsers fastjson.ParserPool
 
 type httpConnection struct {
 	Options
@@ -73,18 +76,24 @@ func (c *httpConnection) post(ids []uint32) {
 	}
 	request.Header.SetMethod(fasthttp.MethodPost)
 	request.Header.SetContentType("application/json")
+	c.Handler.RecordSends(ids)
 	request.SwapBody(c.appendMessage(request.SwapBody(nil)[:0], ids))
 	if err := c.client.DoTimeout(request, response, c.Timeout); err != nil {
 		c.failCalls(ids, !errors.Is(err, fasthttp.ErrNoFreeConns))
 		return
 	}
-	c.dispatchResponses(response.Body(), func(id uint32) bool {
+	parser := parsers.Get()
+	defer parsers.Put(parser)
+	claimCall := func(id uint32) bool {
 		index := slices.Index(ids, id)
 		if index >= 0 {
 			ids[index] = ids[0]
 			ids = ids[1:]
 		}
 		return index >= 0
+	}
+	c.Handler.HandleResponses(func(yield func(uint32, *fastjson.Value) bool) {
+		yieldResponses(ParseJSON(parser, response.Body()), claimCall, yield)
 	})
 	c.failCalls(ids, true)
 }

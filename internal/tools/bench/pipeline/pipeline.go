@@ -3,20 +3,24 @@
 package pipeline
 
 import (
+	"iter"
+	"math"
 	"slices"
 	"strconv"
 	"time"
 
-	"github.com/tidwall/gjson"
+	"github.com/valyala/fastjson"
 )
 
 // Handler encodes calls and receives their results. Each call that is passed to Send ends in exactly
-// one HandleResponse or HandleFailure. The methods are called concurrently.
+// one response or HandleFailure. The methods are called concurrently.
 type Handler interface {
-	// AppendCall appends the members "method" and "params" of a call, just before it is written.
+	// RecordSends is called just before the calls are encoded and written.
+	RecordSends(ids []uint32)
+	// AppendCall appends the members "method" and "params" of a call.
 	AppendCall(buffer []byte, id uint32) []byte
-	// HandleResponse receives the response object, which is valid only until it returns.
-	HandleResponse(id uint32, response gjson.Result)
+	// HandleResponses must iterate once over all responses of one read. Each is valid only during its iteration.
+	HandleResponses(responses iter.Seq2[uint32, *fastjson.Value])
 	// HandleFailure reports a call with no response. If mayBeSent is false, the server never got it.
 	HandleFailure(id uint32, mayBeSent bool)
 }
@@ -61,18 +65,21 @@ func (o *Options) appendMessage(buffer []byte, ids []uint32) []byte {
 	return buffer
 }
 
-// dispatchResponses hands each response in message to the Handler, if claim returns true for its id.
-func (o *Options) dispatchResponses(message []byte, claim func(id uint32) bool) {
-	dispatch := func(_, response gjson.Result) bool {
-		if id, err := strconv.ParseUint(response.Get("id").Raw, 10, 32); err == nil && claim(uint32(id)) {
-			o.Handler.HandleResponse(uint32(id), response)
-		}
-		return true
+// yieldResponses yields each response in message, which may be nil, if claim returns true for its id.
+func yieldResponses(message *fastjson.Value, claim func(id uint32) bool, yield func(uint32, *fastjson.Value) bool) {
+	responses := message.GetArray()
+	if responses == nil {
+		responses = []*fastjson.Value{message}
 	}
-	if root := ParseJSON(message); root.IsArray() {
-		root.ForEach(dispatch)
-	} else {
-		dispatch(gjson.Result{}, root)
+	for _, response := range responses {
+		member := response.Get("id")
+		if member == nil {
+			continue
+		}
+		id, err := member.Uint64()
+		if err == nil && id <= math.MaxUint32 && claim(uint32(id)) {
+			yield(uint32(id), response)
+		}
 	}
 }
 

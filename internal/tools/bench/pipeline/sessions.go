@@ -5,8 +5,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tidwall/gjson"
 	"github.com/valyala/fasthttp"
+	"github.com/valyala/fastjson"
 )
 
 // SessionHandler makes the calls of sessions. Each id that is passed to Send ends in exactly one call of its methods.
@@ -33,6 +33,7 @@ type Session struct {
 	request  fasthttp.Request
 	response fasthttp.Response
 	buffer   []byte
+	parser   fastjson.Parser
 }
 
 type sessionPool struct {
@@ -123,13 +124,13 @@ func (s *Session) SetToken(token string) {
 }
 
 // Call sends the members "method" and "params" that appendCall appends. The response is valid until the next call.
-// It does not exist if the request failed, or if the answer is not JSON.
-func (s *Session) Call(appendCall func(buffer []byte) []byte) gjson.Result {
+// It is nil if the request failed, or if the answer is not JSON.
+func (s *Session) Call(appendCall func(buffer []byte) []byte) *fastjson.Value {
 	s.buffer = append(s.buffer[:0], `{"jsonrpc":"2.0","id":1,`...)
 	s.buffer = append(appendCall(s.buffer), '}')
 	s.request.SetBodyRaw(s.buffer)
 	if s.pool.client.DoTimeout(&s.request, &s.response, s.pool.Timeout) != nil {
-		return gjson.Result{}
+		return nil
 	}
-	return ParseJSON(s.response.Body())
+	return ParseJSON(&s.parser, s.response.Body())
 }

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/valyala/fastjson"
 )
 
 const timeoutScanInterval = 100 * time.Millisecond
@@ -91,10 +93,7 @@ func (c *webSocketConnection) serve(ctx context.Context, socket *Socket) {
 			}
 		}
 	})
-	_ = socket.ReadMessages(Receiver{HandleMessage: func(message []byte, _ bool) error {
-		c.dispatchResponses(message, c.claimCall)
-		return nil
-	}})
+	c.readResponses(socket)
 	c.mu.Lock()
 	c.mu.isConnected, c.mu.queue = false, nil
 	c.mu.Unlock()
@@ -102,6 +101,24 @@ func (c *webSocketConnection) serve(ctx context.Context, socket *Socket) {
 	socket.Close()
 	loops.Wait()
 	c.failCallsOlderThan(0)
+}
+
+// readResponses returns when socket has failed.
+func (c *webSocketConnection) readResponses(socket *Socket) {
+	var parser fastjson.Parser
+	var yieldResponse func(uint32, *fastjson.Value) bool
+	_ = socket.ReadMessages(Receiver{
+		AroundRead: func(_ int, handleMessages func()) {
+			c.Handler.HandleResponses(func(yield func(uint32, *fastjson.Value) bool) {
+				yieldResponse = yield
+				handleMessages()
+			})
+		},
+		HandleMessage: func(message []byte, _ bool) error {
+			yieldResponses(ParseJSON(&parser, message), c.claimCall, yieldResponse)
+			return nil
+		},
+	})
 }
 
 func (c *webSocketConnection) writeCalls(ctx context.Context, socket *Socket) {
@@ -119,6 +136,7 @@ func (c *webSocketConnection) writeCalls(ctx context.Context, socket *Socket) {
 		if len(ids) == 0 {
 			continue
 		}
+		c.Handler.RecordSends(ids)
 		frames = frames[:0]
 		for batch := range slices.Chunk(ids, c.BatchSize) {
 			message = c.appendMessage(message[:0], batch)

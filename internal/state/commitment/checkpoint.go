@@ -9,7 +9,7 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 )
 
-// checkpoint is the state of a Builder within a block. Its RLP has about 10 KB, with four values of the tries.
+// checkpoint is the state of a Builder within a block. Its RLP has about 14 KB, with four values of the tries.
 type checkpoint struct {
 	Transactions, Receipts trieState
 	// State holds lattices whose sum is that of the accounts.

@@ -146,8 +146,12 @@ func TestIncrementalRootsMatchReference(t *testing.T) {
 	builders := []rootBuilder{NewBuilder(), pipeline}
 	parent := ComputeLattice(c.accounts)
 	// The counts straddle the changes in the length and order of the trie keys.
-	for _, paymentCount := range []int{0, 1, 2, 16, 17, 0, 127, 128, 129, 130, 255, 256, 257, 3000} {
-		jobs := c.executeBlock(t, paymentCount, 1+paymentCount/20)
+	for _, paymentCount := range []int{0, 1, 2, 16, 17, 0, 127, 128, 129, 130, 255, 256, 257, 3000, 12_000} {
+		maxBatchLength := 1 + paymentCount/20
+		if paymentCount > maxLeafTaskCount*minLeavesPerTask {
+			maxBatchLength = paymentCount / 2
+		}
+		jobs := c.executeBlock(t, paymentCount, maxBatchLength)
 		expected := computeReferenceRoots(t, jobs, c.accounts)
 		for _, builder := range builders {
 			addBlock(builder, &parent, jobs)

@@ -21,7 +21,7 @@ const (
 // whole is S0 + S1<<16 + S2<<32 + S3<<48, and even is S0 + S2<<32, both modulo 2^64. While each sum fits in
 // 32 signed bits, reduce can recover the low 16 bits of all four from these two.
 type laneSum struct {
-	words          [wordCount]struct{ whole, even uint64 }
+	whole, even    [wordCount]uint64
 	unreducedCount int
 }
 
@@ -31,19 +31,24 @@ func (s *laneSum) addDifference(added, removed *chain.Lattice) {
 		s.reduce()
 	}
 	s.unreducedCount++
+	s.addWords(added, removed)
+}
+
+func (s *laneSum) addWordsPortably(added, removed *chain.Lattice) {
 	for index := range wordCount {
-		plus, minus := binary.LittleEndian.Uint64(added[8*index:8*index+8]), binary.LittleEndian.Uint64(removed[8*index:8*index+8])
-		s.words[index].whole += plus - minus
-		s.words[index].even += plus&evenLaneMask - minus&evenLaneMask
+		plus := binary.LittleEndian.Uint64(added[8*index : 8*index+8])
+		minus := binary.LittleEndian.Uint64(removed[8*index : 8*index+8])
+		s.whole[index] += plus - minus
+		s.even[index] += plus&evenLaneMask - minus&evenLaneMask
 	}
 }
 
 // reduce replaces the sum of each lane with its low 16 bits.
 func (s *laneSum) reduce() {
-	for index := range s.words {
-		word := &s.words[index]
-		word.even, word.whole = reduceLanePair(word.even), reduceLanePair((word.whole-word.even)>>16)<<16
-		word.whole |= word.even
+	for index := range wordCount {
+		odd := reduceLanePair((s.whole[index] - s.even[index]) >> 16)
+		s.even[index] = reduceLanePair(s.even[index])
+		s.whole[index] = odd<<16 | s.even[index]
 	}
 	s.unreducedCount = 1
 }
@@ -57,8 +62,8 @@ func reduceLanePair(pair uint64) uint64 {
 // computeLattice returns the sum.
 func (s *laneSum) computeLattice() (lattice chain.Lattice) {
 	s.reduce()
-	for index := range s.words {
-		binary.LittleEndian.PutUint64(lattice[8*index:], s.words[index].whole)
+	for index := range wordCount {
+		binary.LittleEndian.PutUint64(lattice[8*index:], s.whole[index])
 	}
 	return lattice
 }

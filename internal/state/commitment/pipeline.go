@@ -41,6 +41,8 @@ func (p *Pipeline) Restore(encoded []byte) error {
 func (p *Pipeline) load(saved *checkpoint) {
 	p.dropBacklogs()
 	p.builder = NewBuilder()
+	p.builder.transactions.isParallel = true
+	p.builder.receipts.isParallel = true
 	p.builder.load(saved)
 	for index, part := range p.builder.parts {
 		p.stages[index] = &stage{part: part}

@@ -1,24 +1,30 @@
 package commitment
 
 import (
+	"encoding/binary"
+
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/state/ledger"
 )
 
-// stateShardCount is the number of stateBuilders of a block. With senders and receivers that never repeat,
-// one goroutine would hash only about 400,000 payments per second.
-const stateShardCount = 2
+const (
+	// stateShardCount is the number of stateBuilders of a block. With senders and receivers that never repeat,
+	// one goroutine would hash only about 400,000 payments per second.
+	stateShardCount = 4
+	// deferredChangeCount bounds the work of one shard that is left for computeLattice, about 1 µs for each change.
+	deferredChangeCount = 256
+)
 
-// stateBuilder updates a lattice hash with the changes of the accounts whose last address byte modulo stateShardCount is shard.
+// stateBuilder updates a lattice hash with the changes of the accounts whose last address byte modulo stateShardCount
+// is shard.
 type stateBuilder struct {
 	shard byte
 	sum   accountSum
-	// deferred is a direct-mapped cache, indexed by the last address byte, of changes that are not hashed yet.
-	// Consecutive changes of a hot account merge there. A collision costs only the merge, and the size
-	// bounds the work that is left for computeLattice.
-	deferred [256 / stateShardCount]ledger.Change
+	// deferred is a direct-mapped cache of changes that are not hashed yet. Consecutive changes of a hot account merge
+	// there. A collision costs only the merge.
+	deferred [deferredChangeCount]ledger.Change
 }
 
 func (b *stateBuilder) reset(parent *chain.Lattice) {
@@ -30,11 +36,11 @@ func (b *stateBuilder) reset(parent *chain.Lattice) {
 func (b *stateBuilder) addEntry(_ *chain.Entry, changes []ledger.Change) {
 	for index := range changes {
 		change := &changes[index]
-		lastByte := change.Address[common.AddressLength-1]
-		if lastByte%stateShardCount != b.shard {
+		suffix := binary.BigEndian.Uint16(change.Address[common.AddressLength-2:])
+		if byte(suffix)%stateShardCount != b.shard {
 			continue
 		}
-		deferred := &b.deferred[lastByte/stateShardCount]
+		deferred := &b.deferred[suffix/stateShardCount%deferredChangeCount]
 		if deferred.Address == change.Address && deferred.After == change.Before {
 			deferred.After = change.After
 		} else {

@@ -2,6 +2,7 @@ package commitment
 
 import (
 	"slices"
+	"sync"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
@@ -19,6 +20,10 @@ const (
 	trieLevelCount = 32 / nibbleBits
 	// maxPendingNodeBytes keeps the encoded nodes that wait for their hashes in the L1 cache.
 	maxPendingNodeBytes = 16 << 10
+	// maxLeafTaskCount goroutines hash the leaves of one batch, each at least minLeavesPerTask. One would hash only
+	// about 800,000 receipts per second.
+	maxLeafTaskCount = 4
+	minLeavesPerTask = 768
 )
 
 // trieState is all that the root of an index trie still depends on. An index trie is the Patricia trie that
@@ -58,9 +63,9 @@ func (s *trieState) clone() trieState {
 type trieBuilder struct {
 	trieState
 	appendValue func([]byte, *chain.Payment) []byte
-	// pending holds the encoded nodes that wait for their hashes. They are parts of buffer.
-	pending [][]byte
-	buffer  []byte
+	// isParallel permits goroutines, which end before addEntry returns.
+	isParallel bool
+	hashers    [maxLeafTaskCount]nodeHasher
 }
 
 func appendTransaction(buffer []byte, payment *chain.Payment) []byte {
@@ -82,36 +87,74 @@ func appendReceipt(buffer []byte, payment *chain.Payment) []byte {
 
 func (b *trieBuilder) addEntry(batch *chain.Entry, _ []ledger.Change) {
 	payments := batch.Payments()
-	for index := range payments {
-		b.Last = b.appendValue(b.Last[:0], &payments[index])
-		if b.Count++; b.Count == 1 {
-			b.First = slices.Clone(b.Last)
-		} else {
-			b.queueNode(0, appendShortNode(b.buffer, emptyLeafPath, b.Last))
-		}
+	if len(payments) == 0 {
+		return
 	}
-	b.hashPending(0)
+	leaves := payments
+	if b.Count == 0 {
+		b.First = b.appendValue(nil, &payments[0])
+		leaves = payments[1:]
+	}
+	b.Last = b.appendValue(b.Last[:0], &payments[len(payments)-1])
+	b.Count += uint32(len(payments))
+	b.hashLeaves(leaves, b.extendLevel(0, len(leaves)))
 	for level := 0; len(b.Levels[level]) >= 2*branchWidth-1; level++ {
 		children := b.Levels[level][branchWidth-1:]
-		for ; len(children) >= branchWidth; children = children[branchWidth:] {
-			b.queueNode(level+1, appendBranchNode(b.buffer, (*[branchWidth]common.Hash)(children)))
+		parents := b.extendLevel(level+1, len(children)/branchWidth)
+		b.hashers[0].hashNodes(parents, func(buffer []byte, index int) []byte {
+			return appendBranchNode(buffer, (*[branchWidth]common.Hash)(children[index*branchWidth:]))
+		})
+		b.Levels[level] = append(b.Levels[level][:branchWidth-1], children[len(parents)*branchWidth:]...)
+	}
+}
+
+// extendLevel appends count hashes to a level, and returns them.
+func (b *trieBuilder) extendLevel(level, count int) []common.Hash {
+	b.Levels[level] = append(b.Levels[level], make([]common.Hash, count)...)
+	return b.Levels[level][len(b.Levels[level])-count:]
+}
+
+func (b *trieBuilder) hashLeaves(payments []chain.Payment, hashes []common.Hash) {
+	taskCount := 1
+	if b.isParallel {
+		taskCount = min(max(len(payments)/minLeavesPerTask, 1), maxLeafTaskCount)
+	}
+	runTask := func(task int) {
+		hasher, first, end := &b.hashers[task], len(payments)*task/taskCount, len(payments)*(task+1)/taskCount
+		value := hasher.value
+		hasher.hashNodes(hashes[first:end], func(buffer []byte, index int) []byte {
+			value = b.appendValue(value[:0], &payments[first+index])
+			return appendShortNode(buffer, emptyLeafPath, value)
+		})
+		hasher.value = value
+	}
+	var tasks sync.WaitGroup
+	for task := 1; task < taskCount; task++ {
+		tasks.Go(func() { runTask(task) })
+	}
+	runTask(0)
+	tasks.Wait()
+}
+
+// nodeHasher is the scratch memory of one goroutine.
+type nodeHasher struct {
+	// nodes holds the encoded nodes that wait for their hashes. They are parts of buffer.
+	nodes         [][]byte
+	buffer, value []byte
+}
+
+// hashNodes sets each of hashes to the hash of the node that appendNode encodes for its index.
+func (h *nodeHasher) hashNodes(hashes []common.Hash, appendNode func(buffer []byte, index int) []byte) {
+	nodes, buffer := h.nodes, h.buffer
+	for index := range hashes {
+		start := len(buffer)
+		buffer = appendNode(buffer, index)
+		nodes = append(nodes, buffer[start:])
+		isFull := len(buffer) >= maxPendingNodeBytes && len(nodes)%chain.KeccakWayCount == 0
+		if isFull || index == len(hashes)-1 {
+			chain.ComputeKeccaks(nodes, hashes[index+1-len(nodes):])
+			nodes, buffer = nodes[:0], buffer[:0]
 		}
-		b.hashPending(level + 1)
-		b.Levels[level] = append(b.Levels[level][:branchWidth-1], children...)
 	}
-}
-
-// queueNode takes extended, which is buffer followed by the next node of level.
-func (b *trieBuilder) queueNode(level int, extended []byte) {
-	b.pending, b.buffer = append(b.pending, extended[len(b.buffer):]), extended
-	if len(b.buffer) >= maxPendingNodeBytes && len(b.pending)%chain.KeccakWayCount == 0 {
-		b.hashPending(level)
-	}
-}
-
-func (b *trieBuilder) hashPending(level int) {
-	hashedCount := len(b.Levels[level])
-	b.Levels[level] = append(b.Levels[level], make([]common.Hash, len(b.pending))...)
-	chain.ComputeKeccaks(b.pending, b.Levels[level][hashedCount:])
-	b.pending, b.buffer = b.pending[:0], b.buffer[:0]
+	h.nodes, h.buffer = nodes, buffer
 }

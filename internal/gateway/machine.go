@@ -209,7 +209,7 @@ type Status struct {
 	// LeaderProgressAge and BrokerProgressAges are the ages of the newest proofs, from the time of the probe.
 	LeaderProgressAge  time.Duration
 	BrokerProgressAges []time.Duration
-	// TrackedCount is the number of payments that are not yet final or refused.
+	// TrackedCount is the number of payments that are not yet released, final or refused.
 	TrackedCount int
 	Routes       []RouteStatus
 }

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"cmp"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -10,7 +9,6 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/zamora-pay/zanzibar/internal/base/monotime"
-	"github.com/zamora-pay/zanzibar/internal/gateway/replica"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
 	"github.com/zamora-pay/zanzibar/internal/protocol/membership"
@@ -22,10 +20,8 @@ const (
 	// Payments that are parked at the leader leave 64 MiB of it to the others.
 	maxUnsequencedBytes = 64<<20 + wire.MaxParkedBytesPerOrigin
 	// maxWaiterCount bounds the calls that wait for one payment.
-	maxWaiterCount = 1024
-	// maxForgottenPerStep bounds the work of a step in which a long provisional chain becomes final.
-	maxForgottenPerStep = 8192
-	outsideBucketCount  = 8192
+	maxWaiterCount     = 1024
+	outsideBucketCount = 8192
 	// verdictDelay is the time that a call reserves for the leader's refusal and its confirmation.
 	verdictDelay = 200 * time.Millisecond
 	// minVerdictTimeout lets a call with a shorter timeout still end with a verdict instead of "outcome unknown".
@@ -53,7 +49,7 @@ const (
 	stageRetry
 	// stageDisplaced is an accepted payment that the view has lost, and waits for its turn to be sent again.
 	stageDisplaced
-	// stageInChain waits for finality.
+	// stageInChain waits for the goals of its calls, and then for finality unless a revert can recover it (inchain.go).
 	stageInChain
 	stageDone
 )
@@ -75,12 +71,17 @@ func (w waiter) getParkingDeadline() monotime.Time {
 	return min(w.getDeadline(), w.getVerdictDeadline()-verdictDelay, w.startedAt+wire.MaxActiveWait)
 }
 
-// payment is a payment that this gateway has taken. It stays tracked until it is final or refused.
+// payment is a payment that this gateway has taken. It stays tracked until it is released, final or refused.
 type payment struct {
 	*chain.Payment
 	waiters []waiter
-	stage   stage
-	slot    chain.Slot
+	// firstWaiter is the storage of waiters until a second call joins.
+	firstWaiter [1]waiter
+	stage       stage
+	slot        chain.Slot
+	// batch holds sequenced at slot. Both are nil before stageInChain, and if the view held the payment before its call.
+	batch     *chain.Entry
+	sequenced *chain.Payment
 	// byteCount is the estimated memory of the payment. Reading Raw instead would double the cache misses of a revert.
 	byteCount int
 	// order ascends with the arrival of the clients' payments, and with the former slots of abandoned ones.
@@ -167,7 +168,7 @@ type Counters struct {
 //
 //  1. addCall starts a payment at stageQueued, and the router moves it to stageSent. A large one first waits in stageBuffered (large.go).
 //  2. trackUpdate moves it to stageInChain when the replica applies it, and to stageDisplaced when the replica reverts it.
-//  3. confirmCalls completes each call whose goal is reached, and forgetFinalPayments ends the tracking.
+//  3. confirmCalls completes each call whose goal is reached, and retire or forgetFinalPayments ends the tracking.
 //  4. A refusal becomes an outcome only once the view confirms it (refusal.go). An accepted payment is sent again (resubmit.go).
 //
 // Invariants: every call completes exactly once. Only changeStage changes the stage of a tracked payment, which keeps the counts exact.
@@ -181,8 +182,10 @@ type tracker struct {
 	active []*payment
 	// queued, refused, lookups and displaced hold the payments of those stages.
 	queued, refused, lookups, displaced []*payment
-	// awaitingFinality holds the payments of stageInChain, and confirming those that have waiters.
+	// confirming holds the payments of stageInChain that have waiters, and awaitingFinality the others.
 	awaitingFinality, confirming []*payment
+	// released holds the batches after the final block that have payments which retire has stopped tracking.
+	released []releasedBatch
 	// outsideCount is the number of payments before stageInChain. outsideBytes is the memory of the clients' small ones
 	// among them, and outsideLargeBytes that of their large ones.
 	outsideCount, outsideBytes, outsideLargeBytes int
@@ -251,12 +254,15 @@ func (t *tracker) addCall(now monotime.Time, p *payment, submission *chainview.S
 		if submission.DelegatedOrigin != nil {
 			p.knownOrigin = *submission.DelegatedOrigin
 		}
-		if t.trackPayment(now, p, stageQueued); p.stage < stageInChain {
+		p.waiters = p.firstWaiter[:0]
+		t.trackPayment(now, p, stageQueued)
+		if p.stage < stageInChain {
 			t.dependencies.add(p)
 		}
 	}
 	call := waiter{submission, now}
-	p.parkUntil, p.waiters = max(p.parkUntil, call.getParkingDeadline()), append(p.waiters, call)
+	p.parkUntil = max(p.parkUntil, call.getParkingDeadline())
+	p.waiters = append(p.waiters, call)
 	t.activateTimers(p)
 	if p.stage == stageInChain {
 		t.awaitConfirmation(p)
@@ -268,16 +274,25 @@ func (t *tracker) addCall(now monotime.Time, p *payment, submission *chainview.S
 
 // trackPayment adds a new payment, at stage first unless the view holds it.
 func (t *tracker) trackPayment(now monotime.Time, p *payment, first stage) {
-	t.byHash[p.Hash], p.byteCount, p.bucket = p, len(p.Raw)+wire.TrackedExtraBytes, getBucket(&p.Hash)
-	p.isLarge = wire.IsLargePayment(p.Raw)
+	t.insertPayment(p)
 	p.finalHeightAtStart = t.replica.View().Final.Block
 	t.assignOrder(p)
 	if slot, isFound := t.replica.FindSlot(p.Hash); isFound {
 		p.knownOrigin = chain.FindPayment(t.replica.View().GetEntries(slot.Block), slot).Origin
+		// The original call may have ended, and its payment been released.
+		p.hasOriginal = true
 		t.enterChain(now, p, slot)
 	} else {
 		t.setStage(now, p, first)
 	}
+}
+
+// insertPayment adds a payment of stageDone to byHash.
+func (t *tracker) insertPayment(p *payment) {
+	t.byHash[p.Hash] = p
+	p.byteCount = len(p.Raw) + wire.TrackedExtraBytes
+	p.bucket = getBucket(&p.Hash)
+	p.isLarge = wire.IsLargePayment(p.Raw)
 }
 
 // assignOrder makes p, which must not be in stageBuffered, the newest payment.
@@ -294,12 +309,6 @@ func getBucket(hash *common.Hash) uint16 {
 func (t *tracker) activateTimers(p *payment) {
 	if !p.isActive {
 		p.isActive, t.active = true, append(t.active, p)
-	}
-}
-
-func (t *tracker) awaitConfirmation(p *payment) {
-	if t.isConfirmDue = true; !p.isConfirming {
-		p.isConfirming, t.confirming = true, append(t.confirming, p)
 	}
 }
 
@@ -363,10 +372,6 @@ func (t *tracker) changeStage(now monotime.Time, p *payment, next stage) {
 		} else {
 			t.lookups = append(t.lookups, p)
 		}
-	case stageInChain:
-		if !p.isAwaitingFinality {
-			p.isAwaitingFinality, t.awaitingFinality = true, append(t.awaitingFinality, p)
-		}
 	case stageDone:
 		delete(t.byHash, p.Hash)
 		if p.isAbandoned {
@@ -376,114 +381,8 @@ func (t *tracker) changeStage(now monotime.Time, p *payment, next stage) {
 		t.sentCounts[p.nextHop]++
 	case stageRetry:
 		t.activateTimers(p)
-	case stageDisplaced:
+	case stageDisplaced, stageInChain:
 	}
-}
-
-func (t *tracker) enterChain(now monotime.Time, p *payment, slot chain.Slot) {
-	if p.isAccepted {
-		t.abandoned.undecidedAt = now
-		t.recordReentry(now, p)
-	}
-	p.slot, p.isAccepted, p.wasStored = slot, true, p.wasStored || t.replica.IsAccepted(slot)
-	t.setStage(now, p, stageInChain)
-	if len(p.waiters) > 0 {
-		t.awaitConfirmation(p)
-	}
-}
-
-// trackUpdate moves the payments that an update of the replica reverted, applied or finalized.
-func (t *tracker) trackUpdate(now monotime.Time, update *replica.Update) {
-	if len(update.Reverted) > 0 {
-		// The update may hold several reverts. Each removes a suffix of the chain.
-		first := slices.MinFunc(update.Reverted, func(left, right *chain.Entry) int {
-			return cmp.Or(cmp.Compare(left.Block, right.Block), cmp.Compare(left.FirstIndex, right.FirstIndex))
-		})
-		firstSlot := chain.Slot{Block: first.Block, Index: first.FirstIndex}
-		t.displaceFrom(now, firstSlot)
-		t.arrivals.forgetFrom(firstSlot)
-	}
-	t.arrivals.recordHead(now, t.replica.View().Head())
-	for _, applied := range chain.IteratePayments(update.Applied) {
-		if t.outsideCount == 0 {
-			break
-		}
-		if t.outsideBuckets[getBucket(&applied.Hash)] == 0 {
-			continue
-		}
-		if p := t.byHash[applied.Hash]; p != nil && p.stage != stageInChain {
-			if p.run != nil {
-				p.run.sender = applied.Sender
-			}
-			if slot, isFound := t.replica.FindSlot(p.Hash); isFound {
-				p.knownOrigin = applied.Origin
-				t.enterChain(now, p, slot)
-			}
-		}
-	}
-	// With the log down, thousands of calls may wait for the next seal, and a commit alone ends none of them.
-	hasNewSeal := len(update.Finalized) > 0 || t.replica.View().SealedLength > 0
-	t.isConfirmDue = t.isConfirmDue || t.wasPreconfirming || hasNewSeal
-	if len(update.Finalized) > 0 {
-		t.confirmCalls(now)
-		t.isForgetDue = true
-		t.refused, t.refusedUntilFinal = append(t.refused, t.refusedUntilFinal...), nil
-	}
-}
-
-// forgetFinalPayments forgets the payments that are final.
-func (t *tracker) forgetFinalPayments(now monotime.Time) {
-	finalHeight, forgottenCount := t.replica.View().Final.Block, 0
-	if !t.isForgetDue {
-		return
-	}
-	t.awaitingFinality = slices.DeleteFunc(t.awaitingFinality, func(p *payment) bool {
-		if forgottenCount == maxForgottenPerStep {
-			return false
-		}
-		if p.stage == stageInChain && p.slot.Block <= finalHeight && len(p.waiters) == 0 {
-			t.setStage(now, p, stageDone)
-			forgottenCount++
-		}
-		p.isAwaitingFinality = p.stage == stageInChain
-		return !p.isAwaitingFinality
-	})
-	t.isForgetDue = forgottenCount == maxForgottenPerStep
-}
-
-// confirmCalls completes the calls whose payment is in the chain and has reached their goal.
-func (t *tracker) confirmCalls(now monotime.Time) {
-	isPreconfirming := t.upstream.getProofs().Evaluate(now).Preconfirming
-	if !t.isConfirmDue && isPreconfirming == t.wasPreconfirming {
-		return
-	}
-	t.isConfirmDue, t.wasPreconfirming = false, isPreconfirming
-	t.confirming = slices.DeleteFunc(t.confirming, func(p *payment) bool {
-		if p.stage == stageInChain {
-			p.wasStored = p.wasStored || t.replica.IsAccepted(p.slot)
-			status := t.replica.GetStatusAt(p.slot, isPreconfirming)
-			p.waiters = slices.DeleteFunc(p.waiters, func(w waiter) bool {
-				if !t.isGoalReached(p, w.Goal, status) {
-					return false
-				}
-				if record, _ := t.replica.GetPayment(p.Hash, isPreconfirming); record.Payment != nil {
-					t.completeSuccess(now, p, w, record)
-				} else {
-					// The block has left the window already.
-					t.completeCall(w.Submission, record, chainview.ErrOutcomeUnknown)
-				}
-				return true
-			})
-		}
-		p.isConfirming = p.stage == stageInChain && len(p.waiters) > 0
-		return !p.isConfirming
-	})
-}
-
-// isGoalReached judges a payment of stageInChain with that status.
-func (t *tracker) isGoalReached(p *payment, goal chainview.Goal, status chainview.Status) bool {
-	return goal == chainview.GoalAccepted && p.wasStored || status == chainview.StatusPreconfirmed || status == chainview.StatusFinal ||
-		goal == chainview.GoalSealed && status == chainview.StatusProvisional && t.replica.IsStored(p.slot)
 }
 
 // finishPayment gives all waiters one outcome, and forgets the payment.
@@ -528,7 +427,9 @@ func (t *tracker) scanTimers(now monotime.Time) {
 	for limit := min(scan.endIndex, scan.nextIndex+maxScannedPerStep); scan.nextIndex < limit; scan.nextIndex++ {
 		p := t.active[scan.nextIndex]
 		t.active[scan.nextIndex] = nil
-		t.runTimers(now, p)
+		if p.stage < stageInChain || len(p.waiters) > 0 {
+			t.runTimers(now, p)
+		}
 		if p.isActive = p.stage < stageInChain || len(p.waiters) > 0; p.isActive {
 			t.active[scan.keptCount] = p
 			scan.keptCount++

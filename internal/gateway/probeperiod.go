@@ -84,5 +84,6 @@ func (u *upstream) getLeaderSilence(now monotime.Time) time.Duration {
 
 // hasPendingWork reports whether any payment or abandoned batch is not yet final or refused.
 func (t *tracker) hasPendingWork() bool {
-	return len(t.byHash) > 0 || len(t.active) > 0 || len(t.abandoned.unclassified) > 0 || len(t.abandoned.openCounts) > 0
+	return len(t.byHash) > 0 || len(t.active) > 0 || len(t.released) > 0 ||
+		len(t.abandoned.unclassified) > 0 || len(t.abandoned.openCounts) > 0
 }

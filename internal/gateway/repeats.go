@@ -70,7 +70,8 @@ func (l *arrivalLog) getArrivalTime(now monotime.Time, slot chain.Slot) monotime
 func (t *tracker) completeSuccess(now monotime.Time, p *payment, w waiter, record chainview.PaymentRecord) {
 	if record.Payment != nil {
 		p.knownOrigin = record.Payment.Origin
-		// An earlier tracking of the payment, which has had the original call, ends only once the payment is final.
+		// An earlier tracking of the payment, which has had the original call, ends only while the view holds it
+		// or once it is final.
 		p.hasOriginal = p.hasOriginal || record.Slot.Block <= p.finalHeightAtStart
 	}
 	record.IsRepeat = p.hasOriginal || p.knownOrigin != t.origin || w.DelegatedOrigin != nil

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"slices"
 	"time"
 
 	"github.com/zamora-pay/zanzibar/internal/base/monotime"
@@ -46,22 +45,6 @@ func (t *tracker) recordReentry(now monotime.Time, p *payment) {
 
 // requeueDisplaced sends again every payment that was in the chain of a replaced replica.
 func (t *tracker) requeueDisplaced(now monotime.Time) { t.displaceFrom(now, chain.Slot{}) }
-
-// displaceFrom takes the payments at or after first out of the chain. It makes no table lookup, as there
-// may be hundreds of thousands of them.
-func (t *tracker) displaceFrom(now monotime.Time, first chain.Slot) {
-	displaced := make([]*payment, 0, len(t.awaitingFinality)+len(t.displaced))
-	t.awaitingFinality = slices.DeleteFunc(t.awaitingFinality, func(p *payment) bool {
-		if p.stage == stageInChain && p.slot.Compare(first) >= 0 {
-			p.unansweredCount, p.firstRefusedAt, p.rejectIf, p.isAwaitingFinality = 0, 0, 0, false
-			t.setStage(now, p, stageDisplaced)
-			displaced = append(displaced, p)
-		}
-		return !p.isAwaitingFinality
-	})
-	// Those that still wait came later in the chain.
-	t.displaced = append(displaced, t.displaced...)
-}
 
 // stepDisplaced queues the next displaced payments, in the order of their former slots.
 func (t *tracker) stepDisplaced(now monotime.Time) {

@@ -159,6 +159,8 @@ func (t *tracker) handleLookup(now monotime.Time, hash common.Hash, record *chai
 
 func (c *Counters) count(status chainview.Status, err error) {
 	switch {
+	case err == nil && status == chainview.StatusPreconfirmed:
+		c.PreconfirmedCount++
 	case errors.Is(err, chainview.ErrUnavailable):
 		c.UnavailableCount++
 	case errors.Is(err, chainview.ErrOutcomeUnknown):
@@ -167,8 +169,6 @@ func (c *Counters) count(status chainview.Status, err error) {
 		c.UnconfirmedCount++
 	case err != nil:
 		c.InvalidCount++
-	case status == chainview.StatusPreconfirmed:
-		c.PreconfirmedCount++
 	case status == chainview.StatusFinal:
 		c.FinalCount++
 	case status == chainview.StatusProvisional:

@@ -127,7 +127,7 @@ func (w sampleWriter) writeGateway(report *GatewayReport) {
 		w.writeCounter("route_payments_total", "Payments sent under heavy load, by the node that checks their signatures.", route.PaymentCount, "checker", route.Checker.String())
 		w.writeCounter("route_failures_total", "Times that the payments sent to a checker were sent again because it fell behind.", route.FailureCount, "checker", route.Checker.String())
 	}
-	w.writeGauge("tracked_payments", "Payments that this node has taken and that are not yet final or refused.", float64(status.TrackedCount))
+	w.writeGauge("tracked_payments", "Payments that this node has taken and still follows one by one.", float64(status.TrackedCount))
 	w.writeCounter("resubmitted_payments_total", "Payments submitted again after their batch was abandoned.", status.ResubmittedCount)
 	for outcome, count := range map[string]uint64{
 		"accepted": status.AcceptedCount, "preconfirmed": status.PreconfirmedCount, "final": status.FinalCount, "provisional": status.ProvisionalCount,

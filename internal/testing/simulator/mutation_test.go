@@ -38,6 +38,11 @@ var disableHeightDeadline = patch{"producer/rotation/step.go", "if m.mustSealNew
 
 var mutations = []mutation{
 	{
+		name:    "a gateway takes another gateway's copy for its own",
+		patches: []patch{{"gateway/repeats.go", " || p.knownOrigin != t.origin", ""}},
+		test:    "TestLaggingGatewayMarksTheRepeatsBesideASyncCall", check: CheckRepeat,
+	},
+	{
 		name:    "an assertion stops a broker that acknowledges before its fsync",
 		patches: []patch{ackBeforeFsync},
 		test:    "TestPromiseFencesTheOldLeader", check: CheckPanic,

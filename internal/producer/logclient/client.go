@@ -35,6 +35,8 @@ const (
 	followPeriod             = 25 * time.Millisecond
 	unansweredPeriod         = 150 * time.Millisecond
 	followerUnansweredPeriod = 600 * time.Millisecond
+	// silentPeriod replaces all of these while nothing arrives from the gateway.
+	silentPeriod = time.Second
 	// surveyPeriod is the time between searches for a nearer gateway, each of which lasts surveyDuration.
 	surveyPeriod   = 10 * time.Second
 	surveyDuration = 200 * time.Millisecond
@@ -60,6 +62,10 @@ type gateway struct {
 	reads         [maxPendingReadCount]pendingRead
 	readCount     int
 	readAt        monotime.Time
+}
+
+func (g *gateway) getLastContactTime() monotime.Time {
+	return max(g.heardAt, g.breaker.GetProgressTime())
 }
 
 // Options are the inputs of New.
@@ -122,7 +128,7 @@ func (c *Client) findGateway(node wire.NodeID) *gateway {
 // Step advances the client. tip is the producer's own tip if it leads, and otherwise nil. needsLog
 // makes the client read the log often and fetch what the tree lacks.
 func (c *Client) Step(now monotime.Time, tip *chain.Entry, needsLog bool) {
-	c.gateways = slices.DeleteFunc(c.gateways, func(g *gateway) bool { return now-max(g.heardAt, g.breaker.GetProgressTime()) > gatewayExpiry })
+	c.gateways = slices.DeleteFunc(c.gateways, func(g *gateway) bool { return now-g.getLastContactTime() > gatewayExpiry })
 	c.trackAcks(now, tip)
 	isSearching := c.selectGateways(now)
 	// A route that has become much longer must not stay in use until the next periodic survey.
@@ -132,6 +138,10 @@ func (c *Client) Step(now monotime.Time, tip *chain.Entry, needsLog bool) {
 	for _, g := range c.gateways {
 		period := readPeriod
 		switch {
+		case now-g.getLastContactTime() > c.Genesis.Scale(progressBound):
+			// A gateway probes each producer several times in that time, so its link is stalled. The reads would queue
+			// there, and every broker would sign them all at once when it resumes.
+			period = silentPeriod
 		case g.isActive && needsLog:
 			period = followPeriod
 		case g.isActive:

@@ -65,6 +65,9 @@ func newTestLog() *testLog {
 func (l *testLog) advance(duration time.Duration) {
 	for end := l.now + duration; l.now < end; l.now += time.Millisecond {
 		l.reads = slices.DeleteFunc(l.reads, l.tryAnswerRead)
+		for gateway := range l.roundTrips {
+			l.ObserveGateway(l.now, gateway) // Its probe arrives.
+		}
 		l.Step(l.now, l.branch.Head(), l.needsLog)
 	}
 }

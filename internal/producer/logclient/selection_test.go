@@ -50,3 +50,17 @@ func TestLongerRouteStartsASurvey(t *testing.T) {
 	l.advance(surveyPeriod / 4)
 	require.Equal(t, surveyAt, l.surveyAt, "a route that stays long starts no further survey")
 }
+
+func TestReadsDoNotQueueOnTheLinksOfSilentGateways(t *testing.T) {
+	l := newTestLog()
+	l.needsLog = true
+	clear(l.roundTrips)
+	l.advance(progressBound)
+	earlierCount := l.findGateway(wire.Gateway(0)).readCount
+	l.advance(10 * silentPeriod)
+	require.LessOrEqual(t, l.findGateway(wire.Gateway(0)).readCount-earlierCount, 10)
+	l.advance(silentPeriod / 2)
+	l.roundTrips[wire.Gateway(0)] = time.Millisecond
+	l.advance(2 * followPeriod)
+	require.True(t, l.hasClosedGateway(l.now), "the first probe after the silence restores the reads")
+}

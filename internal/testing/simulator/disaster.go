@@ -12,17 +12,20 @@ import (
 // FirstRecoverySeed is the least seed whose run loses two producers for good, and recovers with the real planner.
 const FirstRecoverySeed = 3_000_000_000
 
-// disaster is the loss of two producers, and of any number of brokers.
+// disaster is the loss of a majority of the producers, and of any number of brokers.
 type disaster struct {
 	*cluster
-	survivor *node
 	lost     nodeSet
 	evidence *survivingEvidence
 }
 
 // loseProducers destroys the disks of every producer but survivor, and those of lostBrokers.
 func (c *cluster) loseProducers(survivor *node, lostBrokers nodeSet) *disaster {
-	d := &disaster{cluster: c, survivor: survivor, lost: c.producers&^survivor.toSet() | lostBrokers}
+	return c.loseNodes(c.producers&^survivor.toSet() | lostBrokers)
+}
+
+func (c *cluster) loseNodes(lost nodeSet) *disaster {
+	d := &disaster{cluster: c, lost: lost}
 	for n := range c.iterate(d.lost) {
 		n.wipe()
 		n.voteNote = nil
@@ -51,9 +54,10 @@ func (d *disaster) planRecovery() (*recovery, *planner.Plan, error) {
 	return r, plan, err
 }
 
-func drawDisasterSettings(random *rand.Rand) settings {
+func drawDisasterSettings(random *rand.Rand, producerCount int) settings {
 	return settings{
-		gatewayCount: drawElement(random, 2, 3), turnLength: drawElement[uint64](random, 1, 2, 4),
+		producerCount: producerCount,
+		gatewayCount:  drawElement(random, 2, 3), turnLength: drawElement[uint64](random, 1, 2, 4),
 		limits:          replica.DefaultLimits,
 		linkDelay:       drawElement(random, 250*time.Microsecond, 2*time.Millisecond),
 		fsyncDuration:   drawElement(random, time.Millisecond, 4*time.Millisecond),
@@ -63,19 +67,25 @@ func drawDisasterSettings(random *rand.Rand) settings {
 	}
 }
 
-// injectDisaster lets a producer fall behind under faults of the log, and then loses the other two, perhaps in a power
+// injectDisaster lets a minority fall behind under faults of the log, and then loses the others, perhaps in a power
 // loss. Any subset of the nodes then runs under more faults, the empty replacements among them.
 func (c *cluster) injectDisaster() *disaster {
-	survivor, before := c.drawNode(c.producers), faultPlan{cluster: c}
+	before := faultPlan{cluster: c}
+	survivors := c.drawNode(c.producers).toSet()
+	lagging := survivors
+	if c.getMaxFailureCount() > 1 && c.drawPercent(75) {
+		survivors |= c.drawNode(c.producers &^ survivors).toSet()
+		lagging = drawElement(c.random, lagging, survivors, survivors)
+	}
 	window := c.drawMilliseconds(300, 2000, 6000)
 	for range c.random.IntN(3) {
 		before.schedule(window, logFaults)
 	}
 	c.runAfter(c.drawDuration(0, window), func() {
 		before.inject(drawElement[fault](c.random,
-			func(*cluster) func() { return survivor.stop() },
-			func(*cluster) func() { return c.cut(survivor.toSet(), c.producers, false) },
-			func(*cluster) func() { return c.cut(survivor.toSet(), c.producers|c.gateways, false) },
+			func(*cluster) func() { return c.applyToEach(lagging, (*node).stop) },
+			func(*cluster) func() { return c.cut(lagging, c.producers, false) },
+			func(*cluster) func() { return c.cut(lagging, c.producers|c.gateways, false) },
 			func(*cluster) func() { return c.impairLinks(c.producers, c.producers) },
 		), time.Hour)
 	})
@@ -88,13 +98,13 @@ func (c *cluster) injectDisaster() *disaster {
 	everyNode := c.producers | c.brokers | c.gateways
 	stopped := drawElement(c.random, everyNode, everyNode, c.drawSome(everyNode), 0)
 	c.applyToEach(stopped, (*node).stopOrReboot)
-	d := c.loseProducers(survivor, c.drawSubset(c.brokers, drawElement(c.random, 0, 0, 0, 2, 3, 5)))
+	d := c.loseNodes(c.producers&^survivors | c.drawSubset(c.brokers, drawElement(c.random, 0, 0, 0, 2, 3, 5)))
 	if c.drawPercent(30) {
 		c.revokeTLSKeys(c.drawSome(d.lost & c.producers))
 	}
 
 	after, duration := faultPlan{cluster: c}, c.drawMilliseconds(100, 3000, 8000)
-	for n := range c.iterate(c.drawSome(everyNode) | survivor.toSet()) {
+	for n := range c.iterate(c.drawSome(everyNode) | survivors) {
 		c.runAfter(c.drawDuration(0, duration), n.start)
 	}
 	for range c.random.IntN(3) {
@@ -109,8 +119,8 @@ func (c *cluster) injectDisaster() *disaster {
 }
 
 // runDisaster ends early if the plan loses what no surviving disk held, because the ground truth has one final chain.
-func runDisaster(random *rand.Rand, tracer Tracer) *cluster {
-	c := newCluster(random, drawDisasterSettings(random), tracer)
+func runDisaster(random *rand.Rand, producerCount int, tracer Tracer) *cluster {
+	c := newCluster(random, drawDisasterSettings(random, producerCount), tracer)
 	c.trace("settings %+v", c.settings)
 	c.runFor(c.drawDuration(1500*time.Millisecond, 3*time.Second))
 	if c.drawPercent(30) {

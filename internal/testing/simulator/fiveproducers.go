@@ -10,6 +10,8 @@ const (
 	FirstFiveProducerSeed = 4_000_000_000
 	// FirstFiveProducerChangeSeed is the least such seed whose run has configuration changes and real signatures.
 	FirstFiveProducerChangeSeed = 5_000_000_000
+	// FirstFiveProducerRecoverySeed is the least such seed whose run loses a majority of the producers for good.
+	FirstFiveProducerRecoverySeed = 6_000_000_000
 )
 
 // GetProducerCount returns the number of producers in the run of seed.

@@ -5,6 +5,8 @@ import (
 	"runtime"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 )
 
 // runFiveProducerSeeds stops at the first violation.
@@ -64,4 +66,9 @@ func TestLossOfTheLeaderAndItsSuccessorVoidsNothingAndNeedsNoOperator(t *testing
 		heal()
 		s.end()
 	}
+}
+
+func TestFiveProducersRecoverFromALostMajority(t *testing.T) {
+	t.Parallel()
+	require.Positive(t, runFiveProducerSeeds(t, FirstFiveProducerRecoverySeed, 12).Recoveries)
 }

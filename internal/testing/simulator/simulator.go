@@ -67,7 +67,7 @@ type Counts struct {
 	VirtualTime                                             time.Duration
 	Events, FinalBlocks, Payments, Reads, Statuses          int
 	QuorumEpochs, SoloEpochs, Voids, Rejections, OldAnswers int
-	// Recoveries counts the plans for two lost producers that lost nothing, and from which the chain continued.
+	// Recoveries counts the plans for a lost majority that lost nothing, and from which the chain continued.
 	Recoveries int
 }
 
@@ -86,8 +86,8 @@ type Result struct {
 func Run(seed uint64, tracer Tracer) Result {
 	random := rand.New(rand.NewPCG(seed, 0x5eed))
 	producerCount := GetProducerCount(seed)
-	if seed >= FirstRecoverySeed && producerCount == defaultProducerCount {
-		return runDisaster(random, tracer).buildResult(seed)
+	if seed >= FirstRecoverySeed && seed < FirstFiveProducerSeed || seed >= FirstFiveProducerRecoverySeed {
+		return runDisaster(random, producerCount, tracer).buildResult(seed)
 	}
 	parameters := settings{
 		producerCount: producerCount,

@@ -122,20 +122,29 @@ install_node() {
 # start_node NAME also enables the unit.
 start_node() { run_on_node "$1" "sudo systemctl enable --now zanzibar-$1" </dev/null; }
 
+# check_other_producers NAME fails if NAME is a producer without which no majority of the producers is ready.
+check_other_producers() {
+	local other ready_count=0
+	[[ $1 == producer-* ]] || return 0
+	for other in $(list_nodes producer); do
+		if [[ $other != "$1" ]] && wait_until_ready "$other" 10 >/dev/null; then ready_count=$((ready_count + 1)); fi
+	done
+	((ready_count * 2 > $(list_nodes producer | wc -l))) ||
+		{ echo "$1 is not restarted: only $ready_count other producers are ready" >&2; return 1; }
+}
+
+# restart_staged_node NAME installs the staged program and the workstation's node.toml, and restarts the node.
+restart_staged_node() {
+	check_other_producers "$1" && install_staged_program "$1" && install_configuration "$1" &&
+		run_on_node "$1" "sudo systemctl restart zanzibar-$1" </dev/null && wait_until_ready "$1"
+}
+
 # restart_nodes NAME... gives each node the workstation's program and node.toml, and restarts it. It stops at the
-# first failure, and restarts a producer only while the other two are ready.
+# first failure, and restarts a producer only while a majority is ready without it.
 restart_nodes() {
-	local name other
+	local name
 	for name in "$@"; do
-		# The copy can take long, so the check of the other producers comes after it.
-		check_configuration "$name" && stage_program "$name" || return
-		for other in $(list_nodes producer); do
-			if [[ $name == producer-* && $other != "$name" ]]; then
-				wait_until_ready "$other" 10 >/dev/null || return
-			fi
-		done
-		install_staged_program "$name" && install_configuration "$name" &&
-			run_on_node "$name" "sudo systemctl restart zanzibar-$name" </dev/null && wait_until_ready "$name" || return
+		check_configuration "$name" && stage_program "$name" && restart_staged_node "$name" || return
 	done
 }
 
@@ -150,16 +159,31 @@ run_systemctl() {
 	return $status
 }
 
-# upgrade_nodes gives every node the workstation's program and node.toml, stops them all and starts them again. Unlike
-# restart_nodes, it works when the message format changes. It changes nothing unless the program runs on every machine,
-# and from then on it continues after a failure, so that the chain is not left stopped. It is safe to repeat.
+# upgrade_nodes [--full-stop] gives every node the workstation's program and node.toml, one node at a time. It changes
+# nothing unless the program runs on every machine and can join the cluster. It stops at the first failure, and is safe
+# to repeat. With the earlier program it goes back, until a later protocol version is activated.
 upgrade_nodes() {
-	local name role interval_milliseconds status=0
-	interval_milliseconds=$(grep -o '"blockIntervalMilliseconds": *[0-9]*' cluster/genesis.json) || { echo "cluster/genesis.json has no block interval" >&2; return 1; }
+	local name role
+	[[ $# == 0 || $* == --full-stop ]] || { echo "usage: upgrade_nodes [--full-stop]" >&2; return 2; }
 	for name in $(list_nodes); do
 		check_configuration "$name" || return
 		stage_program "$name" || { echo "$name cannot run the new program; no node was changed" >&2; return 1; }
 	done
+	if [[ $# == 1 ]]; then
+		restart_all_staged_nodes
+		return
+	fi
+	./zanzibar check-upgrade --dir cluster || { echo "no node was changed" >&2; return 1; }
+	for role in verifier gateway broker producer; do
+		for name in $(list_nodes "$role"); do restart_staged_node "$name" || return; done
+	done
+}
+
+# restart_all_staged_nodes installs the staged programs, stops all nodes and starts them again. It continues after a
+# failure, so that the chain is not left stopped.
+restart_all_staged_nodes() {
+	local name role interval_milliseconds status=0
+	interval_milliseconds=$(grep -o '"blockIntervalMilliseconds": *[0-9]*' cluster/genesis.json) || { echo "cluster/genesis.json has no block interval" >&2; return 1; }
 	for name in $(list_nodes); do
 		{ install_staged_program "$name" && install_configuration "$name"; } || { echo "$name: the installation failed" >&2; status=1; }
 	done

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"path/filepath"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -83,6 +84,7 @@ func newDevnetUpCommand(directory *string) *cobra.Command {
 
 func newDevnetFaultCommand(directory *string) *cobra.Command {
 	var isOneWay bool
+	var program string
 	command := &cobra.Command{
 		Use:   "fault ACTION ...",
 		Short: "Apply a fault to a running devnet, and return when it is in force",
@@ -94,6 +96,7 @@ func newDevnetFaultCommand(directory *string) *cobra.Command {
   throttle NODES PERCENT       let them run for only that share of every 100 ms
   resume NODES                 SIGCONT; also ends a throttle
   start NODES                  start again; the devnet restarts nothing by itself
+  start --program PATH NODES   the same with another build, which they keep until the devnet stops
   wipe NODES                   kill, and erase the data
   renew NODES SECONDS          issue certificates that expire after that time
 
@@ -124,6 +127,13 @@ NODES, FROM and TO are comma-separated node names, or producers, brokers, gatewa
 			if isOneWay {
 				arguments = append(arguments, devnet.OneWayFlag)
 			}
+			if program != "" {
+				path, err := filepath.Abs(program)
+				if err != nil {
+					return err
+				}
+				arguments = append(arguments, devnet.ProgramFlag, path)
+			}
 			result, err := devnet.ApplyFault(command.Context(), *directory, arguments...)
 			if err == nil {
 				fmt.Fprintf(command.OutOrStdout(), "%s: %s\n", arguments[0], result)
@@ -131,6 +141,7 @@ NODES, FROM and TO are comma-separated node names, or producers, brokers, gatewa
 			return err
 		},
 	}
+	command.Flags().StringVar(&program, "program", "", "`path` of the build that start runs")
 	command.Flags().BoolVar(&isOneWay, "one-way", false, "cut only what FROM sends to TO")
 	return command
 }

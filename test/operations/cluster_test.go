@@ -53,6 +53,7 @@ type cluster struct {
 	directory string
 	nextPort  int
 	topology  *provision.Topology
+	producers []string
 	processes map[string]*exec.Cmd
 }
 
@@ -63,6 +64,11 @@ func createCluster(t *testing.T, genesisLines ...string) *cluster {
 
 // createClusterWith is createCluster with the program at the path executable.
 func createClusterWith(t *testing.T, executable string, genesisLines ...string) *cluster {
+	return createClusterOfSize(t, executable, len(producers), genesisLines...)
+}
+
+// createClusterOfSize is createClusterWith for producerCount producers.
+func createClusterOfSize(t *testing.T, executable string, producerCount int, genesisLines ...string) *cluster {
 	t.Parallel()
 	clusterSlots <- struct{}{}
 	t.Cleanup(func() { <-clusterSlots })
@@ -70,10 +76,13 @@ func createClusterWith(t *testing.T, executable string, genesisLines ...string) 
 		t: t, executable: executable, directory: t.TempDir(),
 		nextPort: devnettest.ReservePortRange(t), processes: map[string]*exec.Cmd{},
 	}
+	for index := range producerCount {
+		c.producers = append(c.producers, fmt.Sprint("producer-", index))
+	}
 	devnettest.RemoveVoteNotesAtCleanup(t, filepath.Join(c.directory, "cluster"))
 	t.Cleanup(c.tearDown)
 	topology := "[genesis]\nchain_id = 7701\n" + strings.Join(genesisLines, "\n") + "\n"
-	for _, names := range [][]string{producers, brokers, gateways} {
+	for _, names := range [][]string{c.producers, brokers, gateways} {
 		for _, name := range names {
 			port := c.allocatePorts()
 			topology += fmt.Sprintf("[[%s]]\nhost = '127.0.0.1'\nlisten_host = '127.0.0.1'\nports = { cluster = %d, rpc = %d, metrics = %d, admin = %d }\n",

@@ -162,3 +162,15 @@ wait_until_ready() { [[ $1 != "$UNREADY" ]]; }
 	require.FileExists(t, filepath.Join(directory, "producer-1.started"))
 	require.NoDirExists(t, filepath.Join(directory, "evidence"), "the next recovery must not find this plan")
 }
+
+func TestOneOfFiveProducersIsRestartedOnlyWhileThreeOthersAreReady(t *testing.T) {
+	directory := t.TempDir()
+	writeFiles(t, directory, map[string]string{
+		"nodes.txt": "producer-0 a\nproducer-1 b\nproducer-2 c\nproducer-3 d\nproducer-4 e\n",
+	})
+	for unready, isAllowed := range map[string]bool{"producer-[04]": true, "producer-[34]": false} {
+		output, err := runDeployScript(t, directory,
+			"wait_until_ready() { [[ $1 != "+unready+" ]]; }; check_other_producers producer-0")
+		require.Equal(t, isAllowed, err == nil, output)
+	}
+}

@@ -30,8 +30,10 @@ func (c *cluster) recordChange(path string, height uint64, flags ...string) {
 	c.t.Helper()
 	c.runCommand(append([]string{"change", "propose", path, "--dir", "cluster", "--height", fmt.Sprint(height)}, flags...)...)
 	c.runCommand("change", "approve", path, "producer-0", "--dir", "cluster")
-	c.requireRefusal("it has 1 approvals", "change", "submit", path, "--dir", "cluster")
-	c.runCommand("change", "approve", path, "producer-2", "--dir", "cluster")
+	for index := 2; index < len(c.producers); index += 2 {
+		c.requireRefusal(fmt.Sprintf("it has %d approvals", index/2), "change", "submit", path, "--dir", "cluster")
+		c.runCommand("change", "approve", path, c.producers[index], "--dir", "cluster")
+	}
 	c.runCommand("change", "submit", path, "--dir", "cluster", "--url", c.getRPCURL("gateway-0"))
 }
 

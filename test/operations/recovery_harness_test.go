@@ -47,7 +47,7 @@ func (c *cluster) collectNodes(names ...string) {
 // fenceNodes stops and fences the producers and the brokers, without those in absent.
 func (c *cluster) fenceNodes(lost []string, absent ...string) {
 	c.t.Helper()
-	for _, name := range slices.Concat(producers, brokers) {
+	for _, name := range slices.Concat(c.producers, brokers) {
 		if slices.Contains(absent, name) {
 			continue
 		}
@@ -61,7 +61,7 @@ func (c *cluster) fenceNodes(lost []string, absent ...string) {
 // applyPlan applies the plan to the stopped producers and brokers, and then starts every stopped node.
 func (c *cluster) applyPlan() {
 	c.t.Helper()
-	for _, name := range slices.Concat(producers, brokers) {
+	for _, name := range slices.Concat(c.producers, brokers) {
 		if c.processes[name] == nil {
 			c.runCommand(formatStepCommand("apply", name)...)
 		}
@@ -70,7 +70,7 @@ func (c *cluster) applyPlan() {
 }
 
 func (c *cluster) startStoppedNodes() {
-	for _, name := range slices.Concat(producers, brokers, gateways) {
+	for _, name := range slices.Concat(c.producers, brokers, gateways) {
 		if c.processes[name] == nil {
 			c.startNode(name)
 		}
@@ -80,7 +80,7 @@ func (c *cluster) startStoppedNodes() {
 // recoverChain runs the whole procedure, and returns the output of the plan.
 func (c *cluster) recoverChain(lost []string, planFlags ...string) string {
 	c.t.Helper()
-	c.collectNodes(slices.Concat(gateways, brokers, producers)...)
+	c.collectNodes(slices.Concat(gateways, brokers, c.producers)...)
 	c.fenceNodes(lost)
 	output := c.runCommand(formatPlanCommand(lost, planFlags...)...)
 	c.applyPlan()
@@ -165,7 +165,7 @@ func (o *observer) requireOutcome(planOutput string) {
 	o.t.Log(planOutput)
 	keptBlock, voidHeight := o.parsePlan(planOutput, `Blocks gained: \d+, up to block (\d+)`), o.parsePlan(planOutput,
 		`Void marks: blocks \d+ to (\d+)`)
-	for _, name := range slices.Concat(producers, gateways[:1]) {
+	for _, name := range slices.Concat(o.producers, gateways[:1]) {
 		o.waitUntilReady(name)
 	}
 	o.waitForFinalBlocks(producers[0], 2)
@@ -178,7 +178,7 @@ func (o *observer) requireOutcome(planOutput string) {
 			continue
 		}
 		require.Contains(o.t, outcome, "outcome: honored")
-		for _, name := range slices.Concat(producers, gateways[:1]) {
+		for _, name := range slices.Concat(o.producers, gateways[:1]) {
 			o.requireFinalPayments(name, map[common.Hash]client.Position{payment.hash: payment.position}, false)
 			if payment.blockHash != "" {
 				require.Equal(o.t, payment.blockHash, o.getBlockHash(name, "", payment.position.BlockNumber), name)
@@ -213,7 +213,7 @@ func (c *cluster) parsePlan(planOutput, pattern string) uint64 {
 // auditProducers replays the history of each producer from the genesis.
 func (c *cluster) auditProducers() {
 	c.t.Helper()
-	for _, name := range producers {
+	for _, name := range c.producers {
 		require.Eventually(c.t, func() bool { return c.getMetric(name, "zanzibar_producer_missing_blocks") == 0 },
 			waitTimeout, pollPeriod, "%s must copy the history", name)
 		c.runCommand("verify", "--dir", "cluster", "--url", c.getRPCURL(name), "--changes", "changes.json")

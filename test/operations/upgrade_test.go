@@ -24,6 +24,8 @@ import (
 
 	"github.com/zamora-pay/zanzibar/client"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
+	"github.com/zamora-pay/zanzibar/internal/tools/bench/report"
+	"github.com/zamora-pay/zanzibar/internal/tools/checker"
 	"github.com/zamora-pay/zanzibar/internal/tools/devnet/devnettest"
 )
 
@@ -45,16 +47,23 @@ func buildPreviousExecutable(t *testing.T) string {
 	if path := os.Getenv(previousExecutableVariable); path != "" {
 		return path
 	}
+	return buildWithMessageVersions(t, wire.MinFormatVersion-1, wire.MinFormatVersion-1)
+}
+
+// buildWithMessageVersions returns this program with another range of message versions.
+func buildWithMessageVersions(t *testing.T, minVersion, maxVersion int) string {
 	sourcePath, err := filepath.Abs("../../internal/protocol/wire/codec.go")
 	require.NoError(t, err)
 	source, err := os.ReadFile(sourcePath)
 	require.NoError(t, err)
-	// It also matches MinFormatVersion, so the two programs share no version.
-	declaration := regexp.MustCompile(`FormatVersion += \d+`)
-	require.Len(t, declaration.FindAll(source, -1), 2)
+	for name, version := range map[string]int{"MinFormatVersion": minVersion, "FormatVersion": maxVersion} {
+		declaration := regexp.MustCompile(`\b` + name + ` += \d+`)
+		require.Len(t, declaration.FindAll(source, -1), 1)
+		source = declaration.ReplaceAll(source, fmt.Append(nil, name, " = ", version))
+	}
 	directory := t.TempDir()
 	patchedPath, overlayPath, executable := filepath.Join(directory, "patched.go"), filepath.Join(directory, "overlay.json"), filepath.Join(directory, "zanzibar")
-	require.NoError(t, os.WriteFile(patchedPath, declaration.ReplaceAll(source, fmt.Append(nil, "FormatVersion = ", wire.MinFormatVersion-1)), 0o600))
+	require.NoError(t, os.WriteFile(patchedPath, source, 0o600))
 	overlay, err := json.Marshal(map[string]any{"Replace": map[string]string{sourcePath: patchedPath}})
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(overlayPath, overlay, 0o600))
@@ -67,13 +76,22 @@ func buildPreviousExecutable(t *testing.T) string {
 func (c *cluster) serveMachines(mutex *sync.Mutex) string {
 	mux := http.NewServeMux()
 	var gatewaysStoppedAt time.Time
-	mux.HandleFunc("POST /start/{name}", func(_ http.ResponseWriter, request *http.Request) {
-		mutex.Lock()
-		defer mutex.Unlock()
-		name, workstationExecutable := request.PathValue("name"), c.executable
+	startInstalledProgram := func(name string) {
+		workstationExecutable := c.executable
 		c.executable = filepath.Join(c.directory, "machines", name, "zanzibar")
 		c.startNode(name)
 		c.executable = workstationExecutable
+	}
+	mux.HandleFunc("POST /start/{name}", func(_ http.ResponseWriter, request *http.Request) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		startInstalledProgram(request.PathValue("name"))
+	})
+	mux.HandleFunc("POST /restart/{name}", func(_ http.ResponseWriter, request *http.Request) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		assert.NoError(c.t, c.signalProcess(request.PathValue("name"), syscall.SIGTERM))
+		startInstalledProgram(request.PathValue("name"))
 	})
 	mux.HandleFunc("POST /stop/{name}", func(_ http.ResponseWriter, request *http.Request) {
 		mutex.Lock()
@@ -101,32 +119,79 @@ func (c *cluster) serveMachines(mutex *sync.Mutex) string {
 	return server.URL
 }
 
-func TestUpgradeAcrossMessageVersionsKeepsEveryConfirmedPayment(t *testing.T) {
-	c := createClusterWith(t, buildPreviousExecutable(t))
-	c.startAllNodes()
-	c.executable = devnettest.BuildExecutable(t)
-	c.runCommand("init", "set-access", "public")
-	names := slices.Concat(producers, brokers, gateways)
+// prepareUpgrade returns a function that runs upgrade_nodes with the workstation's ./zanzibar.
+func (c *cluster) prepareUpgrade() func(arguments string) (string, error) {
 	var nodeList strings.Builder
-	for _, name := range names {
-		require.NoError(t, os.MkdirAll(filepath.Join(c.directory, "machines", name), 0o700))
+	for _, name := range slices.Concat(c.producers, brokers, gateways) {
+		require.NoError(c.t, os.MkdirAll(filepath.Join(c.directory, "machines", name), 0o700))
 		fmt.Fprintln(&nodeList, name, name)
 	}
 	c.writeFile("nodes.txt", nodeList.String())
 	var mutex sync.Mutex
 	mutex.Lock()
 	serviceURL := c.serveMachines(&mutex)
-	runUpgrade := func() (string, error) {
+	return func(arguments string) (string, error) {
 		mutex.Unlock()
 		defer mutex.Lock()
-		return runDeployScript(t, c.directory, "SERVICE_URL="+serviceURL+machineStubs+"upgrade_nodes")
+		return runDeployScript(c.t, c.directory, "SERVICE_URL="+serviceURL+machineStubs+"upgrade_nodes "+arguments)
 	}
+}
+
+func (c *cluster) setWorkstationProgram(executable string) {
+	path := filepath.Join(c.directory, "zanzibar")
+	require.NoError(c.t, os.RemoveAll(path))
+	require.NoError(c.t, os.Symlink(executable, path))
+}
+
+func TestRollingUpgradeAndItsRollbackInterruptNoPayment(t *testing.T) {
+	const maxPause = 300 * time.Millisecond
+	later := buildWithMessageVersions(t, wire.MinFormatVersion, wire.FormatVersion+1)
+	c, load := startClusterUnderLoad(t)
+	runUpgrade := c.prepareUpgrade()
+	for _, release := range []struct {
+		executable     string
+		messageVersion int
+	}{{later, wire.FormatVersion + 1}, {c.executable, wire.FormatVersion}} {
+		c.setWorkstationProgram(release.executable)
+		output, err := runUpgrade("")
+		require.NoError(t, err, output)
+		for _, node := range c.topology.ListNodes() {
+			nodeReport, err := c.fetchReport(node.String())
+			require.NoError(t, err)
+			require.Equal(t, release.messageVersion, nodeReport.LinkVersions.MaxMessages, node)
+		}
+	}
+	load.finish()
+
+	history, err := checker.ReadFile(filepath.Join(c.directory, "bench.history"))
+	require.NoError(t, err)
+	pause := report.MeasureLongestPause(history)
+	t.Log("longest pause of preconfirmations:", pause)
+	assert.LessOrEqual(t, pause, report.ToMilliseconds(maxPause))
+	assert.Zero(t, checker.Check(history).VoidedCount)
+	// The bench retries at another gateway, as a load balancer does.
+	for _, payment := range history.Payments {
+		require.True(t, payment.Outcome.IsConfirmed(), "payment %s is %s", payment.Hash, payment.Outcome)
+	}
+}
+
+func TestUpgradeAcrossMessageVersionsKeepsEveryConfirmedPayment(t *testing.T) {
+	c := createClusterWith(t, buildPreviousExecutable(t))
+	c.startAllNodes()
+	c.executable = devnettest.BuildExecutable(t)
+	c.runCommand("init", "set-access", "public")
+	runUpgrade := c.prepareUpgrade()
+	nodeCount := len(c.processes)
 
 	c.writeFile("zanzibar", "a program for another platform")
-	output, err := runUpgrade()
+	output, err := runUpgrade("--full-stop")
 	require.Error(t, err)
 	require.Contains(t, output, "no node was changed")
-	require.Len(t, c.processes, len(names))
+	c.setWorkstationProgram(c.executable)
+	output, err = runUpgrade("")
+	require.Error(t, err)
+	require.Contains(t, output, "run upgrade_nodes --full-stop\nno node was changed")
+	require.Len(t, c.processes, nodeCount)
 
 	customer := c.newPayer()
 	customer.payAndProve()
@@ -147,9 +212,7 @@ func TestUpgradeAcrossMessageVersionsKeepsEveryConfirmedPayment(t *testing.T) {
 			receipts = append(receipts, receipt)
 		}
 	})
-	require.NoError(t, os.Remove(filepath.Join(c.directory, "zanzibar")))
-	require.NoError(t, os.Symlink(c.executable, filepath.Join(c.directory, "zanzibar")))
-	output, err = runUpgrade()
+	output, err = runUpgrade("--full-stop")
 	close(isUpgraded)
 	require.NoError(t, err, output)
 	paying.Wait()

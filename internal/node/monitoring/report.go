@@ -19,6 +19,7 @@ type Report struct {
 	// MinProtocolVersion and MaxProtocolVersion bound the versions that the node supports.
 	MinProtocolVersion chain.ProtocolVersion `json:"minProtocolVersion"`
 	MaxProtocolVersion chain.ProtocolVersion `json:"maxProtocolVersion"`
+	LinkVersions       LinkVersions          `json:"linkVersions"`
 	// NotReadyReason is empty if /readyz succeeds.
 	NotReadyReason string             `json:"notReadyReason,omitempty"`
 	LoopAges       map[string]float64 `json:"loopAges"`
@@ -111,6 +112,7 @@ func (m *Monitor) BuildReport() *Report {
 	report := &Report{
 		Name: m.options.Node.String(), Version: m.options.Version, LoopAges: map[string]float64{},
 		MinProtocolVersion: chain.MinProtocolVersion, MaxProtocolVersion: chain.MaxProtocolVersion,
+		LinkVersions: GetLinkVersions(),
 	}
 	if err := m.options.CheckReady(); err != nil {
 		report.NotReadyReason = err.Error()

@@ -15,6 +15,7 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/rpc"
 
+	"github.com/zamora-pay/zanzibar/internal/node/monitoring"
 	"github.com/zamora-pay/zanzibar/internal/node/statuspage"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
@@ -52,7 +53,8 @@ type NodeStatus struct {
 	// Chain is nil for a broker, and for a node that did not answer.
 	Chain *ChainStatus `json:"chain,omitempty"`
 	// isWorking is set if the metrics port shows that the node does its part in a preconfirmation.
-	isWorking bool
+	isWorking    bool
+	linkVersions monitoring.LinkVersions
 }
 
 // ChainStatus is the result of zanzibar_getStatus.
@@ -145,6 +147,7 @@ func (s *NodeStatus) setFromReport(node *statuspage.Node) {
 	report := node.Report
 	s.State, s.Health, s.Detail = StateReady, node.State, cmp.Or(node.Evidence, report.NotReadyReason)
 	s.Version = report.Version
+	s.linkVersions = report.LinkVersions
 	s.isWorking = node.IsWorking()
 	s.MinProtocolVersion, s.MaxProtocolVersion = report.MinProtocolVersion, report.MaxProtocolVersion
 	if report.NotReadyReason != "" {

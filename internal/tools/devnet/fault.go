@@ -3,6 +3,7 @@ package devnet
 import (
 	"fmt"
 	"maps"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -12,6 +13,9 @@ import (
 
 // OneWayFlag is the argument that limits a cut to the direction from FROM to TO.
 const OneWayFlag = "--one-way"
+
+// ProgramFlag precedes the absolute path of the program with which a start runs the nodes.
+const ProgramFlag = "--program"
 
 // RenewAction replaces certificates. It changes neither a process nor a link.
 const RenewAction = "renew"
@@ -35,7 +39,7 @@ type faultSyntax struct {
 
 var faultSyntaxes = map[string]faultSyntax{
 	"stop": {"NODES", 1, 0}, "kill": {"NODES", 1, 0}, "pause": {"NODES", 1, 0}, "resume": {"NODES", 1, 0},
-	"start": {"NODES", 1, 0}, "wipe": {"NODES", 1, 0}, "freeze": {"GATEWAYS", 1, 0},
+	"start": {"[--program PATH] NODES", 1, 0}, "wipe": {"NODES", 1, 0}, "freeze": {"GATEWAYS", 1, 0},
 	"cut": {"[--one-way] FROM TO", 2, 0}, "heal": {"[FROM TO]", 2, 0},
 	"delay": {"FROM TO MILLISECONDS", 2, maxDelayMilliseconds}, "loss": {"FROM TO PERCENT", 2, 100},
 	RenewAction: {"NODES SECONDS", 1, maxValiditySeconds}, ThrottleAction: {"NODES PERCENT", 1, 100},
@@ -55,6 +59,8 @@ type Fault struct {
 	// Selectors holds NODES, or FROM and TO. Each is a list of node names, plural roles and "leader".
 	Selectors [][]string
 	IsOneWay  bool
+	// Program, unless it is empty, replaces the program of the started nodes until the devnet stops.
+	Program string
 	// Amount is the milliseconds of a delay, the percent of a loss or a throttle, or the seconds for which a certificate is valid.
 	Amount float64
 }
@@ -63,6 +69,13 @@ type Fault struct {
 func ParseFault(arguments []string) (*Fault, error) {
 	fault := &Fault{IsOneWay: slices.Contains(arguments, OneWayFlag)}
 	arguments = slices.DeleteFunc(slices.Clone(arguments), func(argument string) bool { return argument == OneWayFlag })
+	if index := slices.Index(arguments, ProgramFlag); index >= 0 {
+		if index+1 == len(arguments) || !filepath.IsAbs(arguments[index+1]) {
+			return nil, fmt.Errorf("%s needs an absolute path", ProgramFlag)
+		}
+		fault.Program = arguments[index+1]
+		arguments = slices.Delete(arguments, index, index+2)
+	}
 	if len(arguments) > 0 {
 		fault.Action, arguments = arguments[0], arguments[1:]
 	}
@@ -77,7 +90,8 @@ func ParseFault(arguments []string) (*Fault, error) {
 	if syntax.maxAmount > 0 {
 		expectedCount++
 	}
-	if len(arguments) != expectedCount || fault.IsOneWay && fault.Action != "cut" {
+	hasOtherFlag := fault.IsOneWay && fault.Action != "cut" || fault.Program != "" && fault.Action != "start"
+	if len(arguments) != expectedCount || hasOtherFlag {
 		return nil, fmt.Errorf("usage: %s %s", fault.Action, syntax.usage)
 	}
 	for _, argument := range arguments[:syntax.selectorCount] {

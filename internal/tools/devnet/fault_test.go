@@ -27,6 +27,8 @@ func TestParseFault(t *testing.T) {
 		"kill --one-way leader":        "usage: kill NODES",
 		"heal gateways":                "usage: heal [FROM TO]",
 		"kill gateway-01":              `"gateway-01" is neither`,
+		"kill --program /a gateways":   "usage: kill",
+		"start gateways --program":     "needs an absolute path",
 		"kill gateways,":               `"" is neither`,
 		"delay brokers gateways 50ms":  `"50ms", expected a number`,
 		"loss brokers gateways 100.01": "from 0 to 100",
@@ -51,7 +53,7 @@ func FuzzParseFault(f *testing.F) {
 
 func TestLayoutOf48GatewaysWithLinkFaultsFitsThePortRange(t *testing.T) {
 	const basePort = 5000
-	layout, err := newLayout(settings{BrokerCount: 7, GatewayCount: 48, BasePort: basePort}, true)
+	layout, err := newLayout(settings{ProducerCount: 5, BrokerCount: 7, GatewayCount: 48, BasePort: basePort}, true)
 	require.NoError(t, err)
 	require.NoError(t, layout.topology.Validate())
 	ports := slices.Concat(layout.nodePorts, []int{layout.controlPort}, slices.Sorted(maps.Values(layout.proxyPorts)))

@@ -30,6 +30,8 @@ type FaultResult struct {
 func (s *supervisor) applyFault(ctx context.Context, fault *Fault) (*FaultResult, error) {
 	action, isProcessAction := processActions[fault.Action]
 	switch fault.Action {
+	case "start":
+		action = func(process *nodeProcess) error { return process.startProgram(fault.Program) }
 	case ThrottleAction:
 		action, isProcessAction = func(process *nodeProcess) error { return process.throttle(fault.Amount) }, true
 	case RenewAction:

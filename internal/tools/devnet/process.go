@@ -2,6 +2,7 @@ package devnet
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -55,7 +56,8 @@ type nodeProcess struct {
 	id wire.NodeID
 	// description has no PID and State.
 	description Node
-	executable  string
+	// executable is guarded by actionMu.
+	executable string
 	// threadCount is the node's GOMAXPROCS, unless the environment sets one.
 	threadCount int
 	// onUnexpectedExit is called when the process ends without the supervisor's doing.
@@ -82,10 +84,17 @@ func (p *nodeProcess) describe() Node {
 	return node
 }
 
-func (p *nodeProcess) start() error {
+func (p *nodeProcess) start() error { return p.startProgram("") }
+
+// startProgram starts the node with executable, which later starts use too, or with its last program if that is empty.
+func (p *nodeProcess) startProgram(executable string) error {
 	p.actionMu.Lock()
 	defer p.actionMu.Unlock()
+	executable = cmp.Or(executable, p.executable)
 	if current := p.current.Load(); current != nil && !current.hasExited() {
+		if executable != p.executable {
+			return fmt.Errorf("%s still runs %s; stop it first", p.id, p.executable)
+		}
 		return nil
 	}
 	logFile, err := os.OpenFile(p.description.LogFile, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
@@ -93,7 +102,7 @@ func (p *nodeProcess) start() error {
 		return err
 	}
 	defer logFile.Close()
-	command := exec.Command(p.executable, p.description.Role, "--config", p.description.ConfigFile)
+	command := exec.Command(executable, p.description.Role, "--config", p.description.ConfigFile)
 	command.Stdout, command.Stderr, command.SysProcAttr = logFile, logFile, NewProcessAttributes()
 	command.Env = append([]string{"GOMAXPROCS=" + strconv.Itoa(p.threadCount)}, os.Environ()...)
 	started := make(chan error)
@@ -116,7 +125,11 @@ func (p *nodeProcess) start() error {
 			p.onUnexpectedExit(p, run.exitStatus)
 		}
 	}()
-	return <-started
+	if err := <-started; err != nil {
+		return err
+	}
+	p.executable = executable
+	return nil
 }
 
 // terminate sends SIGTERM or SIGKILL and waits for the exit.

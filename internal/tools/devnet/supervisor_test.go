@@ -240,3 +240,33 @@ func TestInterruptedCreationIsRepeatedButAnotherClusterIsRefused(t *testing.T) {
 	require.NoError(t, devnet.Run(cancelled, &interrupted))
 	require.Equal(t, 10, startDevnet(t, options).readManifest().WalletCount)
 }
+
+func TestNodeKeepsTheProgramThatItWasStartedWith(t *testing.T) {
+	options := newOptions(t)
+	d := startDevnet(t, options)
+	program := filepath.Join(t.TempDir(), "other-build")
+	script := fmt.Sprintf("#!/bin/sh\necho 'the other build runs'\nexec '%s' \"$@\"\n", options.Executable)
+	require.NoError(t, os.WriteFile(program, []byte(script), 0o700))
+	d.requireFaultError("start --program "+program+" gateway-0", "stop it first")
+	d.applyFault("kill gateway-0")
+	d.requireFaultError("start --program "+program+".missing gateway-0", "no such file")
+	d.applyFault("start --program " + program + " gateway-0")
+	d.applyFault("kill gateways")
+	d.applyFault("start gateways")
+	for name, expectedCount := range map[string]int{"gateway-0": 2, "gateway-1": 0} {
+		log := devnet.ReadLogTail(d.getNode(name).LogFile, 100)
+		require.Equal(t, expectedCount, strings.Count(log, "the other build runs"), name)
+	}
+}
+
+func TestNumberOfProducersIsFixedByTheGenesis(t *testing.T) {
+	options := newOptions(t)
+	options.ProducerCount = new(4)
+	require.ErrorContains(t, devnet.Run(t.Context(), &options), "--producers is 4, expected 3 or 5")
+	options.ProducerCount = new(5)
+	startDevnet(t, options).stop()
+	options.ProducerCount = new(3)
+	require.ErrorContains(t, devnet.Run(t.Context(), &options), "was created with 5")
+	options.ProducerCount = nil
+	require.Len(t, startDevnet(t, options).readManifest().ListNodes("producer"), 5)
+}

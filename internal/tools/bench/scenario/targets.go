@@ -68,7 +68,7 @@ func (t *Targets) evaluate(history *checker.History, summary *report.Report, mea
 		}
 	}
 	addTime("Worst block gap", t.WorstGap, func() report.Milliseconds { return summary.Blocks.WorstGap })
-	addTime(LongestPauseName, t.LongestPause, func() report.Milliseconds { return measureLongestPause(history) })
+	addTime(LongestPauseName, t.LongestPause, func() report.Milliseconds { return report.MeasureLongestPause(history) })
 	addTime("p99 of small payments", t.P99, func() report.Milliseconds { return summary.Latency.P99 })
 	addTime("p99 on the other gateways", t.P99OtherGateways, func() report.Milliseconds { return measureUnaffectedP99(history) })
 	addTime("Preconfirmations back", t.PreconfirmationsBack, measureWorst(measurePreconfirmationPause))
@@ -125,24 +125,6 @@ func measurePreconfirmationPause(history *checker.History, fault checker.Fault) 
 		}
 	}
 	return pause
-}
-
-// measureLongestPause returns the longest time between two preconfirmations, or from the last to the end of the load.
-func measureLongestPause(history *checker.History) report.Milliseconds {
-	times := []time.Duration{history.Duration}
-	for index := range history.Payments {
-		payment := &history.Payments[index]
-		if payment.Outcome == checker.OutcomePreconfirmed && payment.AnsweredAt() < history.Duration {
-			times = append(times, payment.AnsweredAt())
-		}
-	}
-	slices.Sort(times)
-	var previous, longest time.Duration
-	for _, answeredAt := range times {
-		longest = max(longest, answeredAt-previous)
-		previous = answeredAt
-	}
-	return report.ToMilliseconds(longest)
 }
 
 func measureWorstSecond(history *checker.History, fault checker.Fault) (worst report.Milliseconds) {

@@ -54,3 +54,39 @@ Memory was not measured. Its bounds are 16 MiB of items plus one block's, 32 KiB
 - The first version treated everything below the peers' retention as pruned once one gap could not be filled, which hid a full archive because of
   one bad block. Only the gap counts as pruned now.
 - The handler's budget is a duty cycle on measured work time, not a request count, because a miss and a page of 128 payments differ greatly in cost.
+
+## Lookups that do not grow
+
+A year at 3,000 payments/s has 6 TB of items, and a lookup may read 20 pages.
+
+| Option | Verdict |
+| --- | --- |
+| A filter per file | 2 bytes per item is 750 GB of memory. On disk, it is still one read per file. |
+| Pages addressed by hash | One read per file, but a busy address has millions of items under one key. |
+| Shards by key | Smaller merges and smaller losses, but no fewer files per lookup, and a coverage per shard. Not built. |
+| **Few files, each a B-tree** | Chosen. Two reads per file, or one with cached fence pages. |
+
+Few files mean large ones, and one bad sector would discard a year. So each MiB has a parity page (0.4%).
+
+The merge policy was tuned with `growthModel`, which runs the real `chooseMerge` and gives each merge its duration. The figures are the worst pages per lookup, and how often merges rewrite an item.
+
+| Policy | A year at 3,000/s | A day at 500,000/s |
+| --- | --- | --- |
+| Two lanes, at 13 and 16 pages, 64 MiB/s | over 20 pages | merges fall behind |
+| Four lanes, 128 MiB/s; the load adds up to 24 pages to each lane alike | 17 pages, 17.4 times | 58 pages, 11.7 times |
+| **The load widens the distance between the lanes** | 17 pages, 17.4 times | 67 pages, 5.8 times |
+
+The first guess ignored that the merge of a year takes a day, in which a thousand new files arrive. The second gave all the extra pages to the first lane, whose inputs still count while it runs, so the other lanes rewrote the same items.
+With a week retained, the worst is 17 pages over both indexes. A month at 50,000/s has 32 pages, and 13 rewrites.
+
+Single runs on four cores of a busy shared machine:
+
+| | Before | After |
+| --- | --- | --- |
+| Store, sync and index blocks of 100,000 (the sort now overlaps the write) | 464,000/s | 976,000/s |
+| CPU per payment for that | 1.05 µs | 0.97 µs |
+| Lookup of an absent hash | 48 µs | 23 µs |
+| Lookups that one handler serves over TLS (its budget rose from 0.5 to 1.5 cores) | 3,500/s | 10,600/s |
+| Merge per payment, without I/O: a heap of 8 inputs, and a radix sort of batches from 14 | 101 ns | 82 ns |
+
+A radix sort from the most significant bits was no faster for a whole block than the three passes from the least (162 against 158 ns). It stays because the merge uses it too.

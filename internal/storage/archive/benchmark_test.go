@@ -34,6 +34,7 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/storage/archive/archiveserver"
 	"github.com/zamora-pay/zanzibar/internal/storage/archive/statefiles"
 	"github.com/zamora-pay/zanzibar/internal/storage/datadir"
+	"github.com/zamora-pay/zanzibar/internal/storage/history"
 )
 
 // The benchmarks run with -benchtime 1x. journal/history-index.md has the results.
@@ -191,7 +192,7 @@ func BenchmarkPeakRate(b *testing.B) {
 		})
 		b.ReportMetric(wallSeconds*1e6/lookupCount, "µs/"+name)
 	}
-	_, cpuSeconds = measure(func() { require.NoError(b, store.compact(b.Context())) })
+	_, cpuSeconds = measure(func() { require.NoError(b, store.mergeIndexFiles(b.Context(), history.MergeLane{})) })
 	b.ReportMetric(cpuSeconds*1e6/blockCount/paymentsPerBlock, "merge-cpu-µs/payment")
 	for _, name := range []string{datadir.BlocksName, datadir.IndexName} {
 		b.ReportMetric(getDirectoryBytes(b, store.getPath(name))/blockCount/paymentsPerBlock, name+"-B/payment")

@@ -185,7 +185,7 @@ func (s *Store) ReadPaymentPage(address common.Address, from chain.Slot, through
 			return nil, err
 		}
 		for _, location := range locations {
-			if location.Payment.HasParty(address) {
+			if history.IsIndexedUnder(location.Payment, address) {
 				page.Locations = append(page.Locations, location)
 				byteCount += len(location.Payment.Raw)
 			}

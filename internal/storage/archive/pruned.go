@@ -18,28 +18,41 @@ import (
 // is on disk, and that index moves to the pruned index instead of being deleted. A producer that lacks a part of
 // it copies that from a peer. Where none has it, an absence is never reported. See journal/pruned-history.md.
 
-// compact applies the retention and merges index files. Blocks that a kept snapshot needs for its replay
-// stay on disk, even when they are no longer served.
-func (s *Store) compact(ctx context.Context) error {
+// prune applies the retention.
+func (s *Store) prune(ctx context.Context) error {
 	if err := s.removeForeignIndex(ctx); err != nil {
 		return err
 	}
-	for {
-		pruneErr := errors.Join(s.pruneFiles(ctx), s.recordDeletedFloor())
-		isMoreDue, err := s.index.Compact(ctx)
-		isMorePrunedDue, prunedErr := s.prunedIndex.Compact(ctx)
-		if err = errors.Join(pruneErr, err, prunedErr); err != nil || !isMoreDue && !isMorePrunedDue {
+	return errors.Join(s.pruneFiles(ctx), s.recordDeletedFloor())
+}
+
+// getDeletionFloor returns the oldest block that stays on disk. A kept snapshot may need blocks for its replay that
+// are no longer served.
+func (s *Store) getDeletionFloor() uint64 {
+	return min(s.getRetentionFloor(), s.state.GetFallbackHeight()+1)
+}
+
+func (s *Store) getCompactor() history.Compactor {
+	return history.Compactor{Main: s.index, Pruned: s.prunedIndex}
+}
+
+// CountLookupPages returns the number of index pages that a lookup of an absent hash reads.
+func (s *Store) CountLookupPages() int { return s.getCompactor().CountSearchedPages() }
+
+func (s *Store) mergeIndexFiles(ctx context.Context, lane history.MergeLane) error {
+	for !s.surplusRepair.isPending.Load() || s.surplusRepair.isIndexCompared.Load() {
+		if isMoreDue, err := s.getCompactor().Compact(ctx, lane, s.getDeletionFloor()); err != nil || !isMoreDue {
 			return err
 		}
 	}
+	return nil
 }
 
 func (s *Store) pruneFiles(ctx context.Context) error {
-	floor := s.getRetentionFloor()
-	if floor == 1 {
+	if s.getRetentionFloor() == 1 {
 		return nil
 	}
-	deletionFloor := min(floor, s.state.GetFallbackHeight()+1)
+	deletionFloor := s.getDeletionFloor()
 	// Blocks are deleted even if this fails, which frees a full disk.
 	err := s.prunedIndex.TakeRuns(ctx, s.index, deletionFloor)
 	indexed := s.index.GetDurableCoverage().Merge(s.prunedIndex.GetCoverage())
@@ -62,8 +75,7 @@ func (s *Store) lookUpIndexes(key history.Key) (slots []chain.Slot, main, both h
 	if err != nil {
 		return nil, nil, nil, err
 	}
-	both, err = s.omitUnverifiableBlocks(main.Merge(pruned))
-	return append(slots, prunedSlots...), main, both, err
+	return append(slots, prunedSlots...), main, s.omitUnverifiableBlocks(main.Merge(pruned)), nil
 }
 
 // checkPrunedMatch returns nil if an index shows that the payment at slot, whose block is pruned, shares only its key with hash.
@@ -105,11 +117,7 @@ func (s *Store) checkNoPrunedPayment(address common.Address, from chain.Slot, la
 	}
 	reason := fmt.Sprintf("%s has payments in blocks that are no longer retained", address)
 	if len(slots)+len(prunedSlots) == 0 {
-		indexed, err := s.omitUnverifiableBlocks(main.Merge(pruned))
-		if err != nil {
-			return err
-		}
-		gap, hasGap := indexed.FindGap(from.Block, end)
+		gap, hasGap := s.omitUnverifiableBlocks(main.Merge(pruned)).FindGap(from.Block, end)
 		if !hasGap {
 			return nil
 		}
@@ -145,4 +153,19 @@ func (s *Store) copyPrunedIndex(ctx context.Context) (failures error) {
 		}
 	}
 	return failures
+}
+
+// omitUnverifiableBlocks returns indexed without the pruned blocks whose index may be that of a replaced chain.
+// Nothing records whether a release with index format 1 has restored the chain, and a comparison needs the block.
+func (s *Store) omitUnverifiableBlocks(indexed history.Coverage) history.Coverage {
+	if s.options.WasNeverRestored {
+		return indexed
+	}
+	// A run moves from the main index to the pruned one, so this order misses none.
+	height := s.index.GetUnverifiedHeight()
+	height = min(max(height, s.prunedIndex.GetUnverifiedHeight()), s.GetCompleteFloor()-1)
+	if height == 0 {
+		return indexed
+	}
+	return indexed.Subtract(history.Coverage{{First: 1, Last: height}}.Subtract(s.blocks.GetCoverage()))
 }

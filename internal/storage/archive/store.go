@@ -29,6 +29,7 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/storage/archive/statefiles"
 	"github.com/zamora-pay/zanzibar/internal/storage/datadir"
 	"github.com/zamora-pay/zanzibar/internal/storage/history"
+	"github.com/zamora-pay/zanzibar/internal/storage/migration"
 )
 
 // maxCommitBlocks bounds the blocks of one sync, so that a backlog frees its memory as it drains.
@@ -73,6 +74,7 @@ type Store struct {
 	finality     *history.FinalityFiles
 	index        *history.Index
 	prunedIndex  history.PrunedIndex
+	load         *history.Load
 	scrubber     *scrub.Scrubber
 	// rewriteMutex keeps a backup from missing the blocks that a rewrite moves between files.
 	rewriteMutex sync.RWMutex
@@ -131,7 +133,7 @@ func Open(options Options) (*Store, error) {
 	options.scrubPause = cmp.Or(options.scrubPause, defaultScrubPause)
 	options.inventoryPeriod = cmp.Or(options.inventoryPeriod, defaultInventoryPeriod)
 	options.Logger = cmp.Or(options.Logger, slog.Default())
-	store := &Store{options: options, genesisSeal: options.Genesis.BuildSeal()}
+	store := &Store{options: options, genesisSeal: options.Genesis.BuildSeal(), load: history.NewLoad()}
 	store.mu.certificates = map[uint64]chain.BlockCertificates{}
 	store.queueSummary.Store(new(queueSummary))
 	store.lostIndex.Store(new(history.Coverage))
@@ -165,6 +167,9 @@ func Open(options Options) (*Store, error) {
 }
 
 func (s *Store) openFiles(options Options, verifier *chain.Verifier) (err error) {
+	if err := migration.MigrateArchive(options.Directory, options.Logger); err != nil {
+		return err
+	}
 	s.state, err = statefiles.Open(statefiles.Options{
 		Directory: options.Directory, Genesis: options.Genesis, GenesisAccountsFile: options.GenesisAccountsFile, Logger: options.Logger,
 		Remote: options.Remote, Verifier: verifier, CheckSnapshot: s.checkSnapshot, NeedsSnapshot: options.NeedsSnapshot, HandleDownload: s.copyVoidsBeforeSnapshot,
@@ -180,10 +185,10 @@ func (s *Store) openFiles(options Options, verifier *chain.Verifier) (err error)
 	if s.finality, err = history.OpenFinalityFiles(s.getPath(datadir.FinalityName)); err != nil {
 		return err
 	}
-	if s.prunedIndex, err = history.OpenPrunedIndex(s.getPath(datadir.PrunedIndexName), s.options.Logger); err != nil {
+	if s.prunedIndex, err = history.OpenPrunedIndex(s.getPath(datadir.PrunedIndexName), s.load, s.options.Logger); err != nil {
 		return err
 	}
-	s.index, err = history.OpenIndex(s.getPath(datadir.IndexName), s.options.Logger)
+	s.index, err = history.OpenIndex(s.getPath(datadir.IndexName), s.load, s.options.Logger)
 	return err
 }
 
@@ -249,7 +254,7 @@ func (s *Store) Run(ctx context.Context, source archiveapi.SnapshotSource) error
 	}
 	for name, task := range map[string]func(context.Context) error{
 		"snapshot":     func(ctx context.Context) error { return s.state.SaveSnapshotIfDue(ctx, source) },
-		"compact":      s.compact,
+		"prune":        s.prune,
 		"reindex":      s.reindex,
 		"backfill":     s.backfill,
 		"pruned index": s.copyPrunedIndex,
@@ -262,6 +267,12 @@ func (s *Store) Run(ctx context.Context, source archiveapi.SnapshotSource) error
 	} {
 		group.Go(func() error {
 			s.state.RepeatTask(groupCtx, name, task)
+			return nil
+		})
+	}
+	for _, lane := range history.MergeLanes {
+		group.Go(func() error {
+			s.state.RepeatTask(groupCtx, "merge", func(ctx context.Context) error { return s.mergeIndexFiles(ctx, lane) })
 			return nil
 		})
 	}
@@ -353,8 +364,16 @@ func (s *Store) flushIndex(ctx context.Context, requests <-chan struct{}) error 
 	}
 }
 
-// storeBlocks makes blocks durable and indexes them in memory.
+// storeBlocks makes blocks durable and indexes them in memory. The items are sorted while the disk works.
 func (s *Store) storeBlocks(ctx context.Context, writer *history.BlockWriter, blocks []*chain.Block) error {
+	var publishers []func()
+	var indexing sync.WaitGroup
+	defer indexing.Wait()
+	indexing.Go(func() {
+		for _, block := range blocks {
+			publishers = append(publishers, s.index.Prepare(block))
+		}
+	})
 	for _, block := range blocks {
 		if s.blocks.GetCoverage().Covers(block.Number(), block.Number()) {
 			continue
@@ -366,8 +385,9 @@ func (s *Store) storeBlocks(ctx context.Context, writer *history.BlockWriter, bl
 	if err := writer.Commit(); err != nil {
 		return err
 	}
-	for _, block := range blocks {
-		s.index.Add(block)
+	indexing.Wait()
+	for _, publish := range publishers {
+		publish()
 	}
 	return nil
 }

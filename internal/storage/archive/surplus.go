@@ -90,22 +90,6 @@ func (s *Store) truncateSurplusCertificates(stored StoredEntries) {
 	s.recordSurplusFailure(s.certificates.Truncate(last))
 }
 
-// omitUnverifiableBlocks returns indexed without the pruned blocks whose index may be a surplus. The check needs the
-// block, and nothing records whether a release with index format 1 has restored the chain.
-func (s *Store) omitUnverifiableBlocks(indexed history.Coverage) (history.Coverage, error) {
-	if s.options.WasNeverRestored {
-		return indexed, nil
-	}
-	// A run moves from the main index to the pruned one, so this order misses none.
-	mainHeight, mainError := s.index.GetEarlierFormatHeight()
-	prunedHeight, prunedError := s.prunedIndex.GetEarlierFormatHeight()
-	height := min(max(mainHeight, prunedHeight), s.GetCompleteFloor()-1)
-	if err := errors.Join(mainError, prunedError); err != nil || height == 0 {
-		return indexed, err
-	}
-	return indexed.Subtract(history.Coverage{{First: 1, Last: height}}.Subtract(s.blocks.GetCoverage())), nil
-}
-
 // compareStoredBlocks calls compare with each stored block. It returns only the error of ctx.
 func (s *Store) compareStoredBlocks(ctx context.Context, compare func(number uint64) error) error {
 	pace, start := diskio.NewPacer(scrubBytesPerSecond, sweepDutyCycle), time.Now()

@@ -190,7 +190,7 @@ func TestAbsenceIsReportedUnlessAnEarlierIndexMayHaveASurplus(t *testing.T) {
 
 // convertIndexToVersion1 rewrites the index files of a stopped archive without the items that version 2 has added.
 func convertIndexToVersion1(t *testing.T, directory string) {
-	const pageHeaderBytes, itemBytes, footerBytes = 16, 16, 44
+	const pageHeaderBytes, itemBytes, footerBytes, currentFooterBytes = 16, 16, 44, 56
 	const itemsPerPage = (diskio.PageBytes - pageHeaderBytes) / itemBytes
 	paths, err := filepath.Glob(filepath.Join(directory, "*index", "*.index"))
 	require.NoError(t, err)
@@ -199,7 +199,9 @@ func convertIndexToVersion1(t *testing.T, directory string) {
 		contents, err := os.ReadFile(path)
 		require.NoError(t, err)
 		var items, converted []byte
-		for page := range slices.Chunk(contents[:len(contents)-footerBytes], diskio.PageBytes) {
+		// The file has one group, which ends with its fence page.
+		leafBytes := len(contents)/diskio.PageBytes*diskio.PageBytes - diskio.PageBytes
+		for page := range slices.Chunk(contents[:leafBytes], diskio.PageBytes) {
 			for item := range slices.Chunk(page[pageHeaderBytes:][:binary.BigEndian.Uint32(page[4:])*itemBytes], itemBytes) {
 				if history.Key(binary.BigEndian.Uint64(item)) <= history.VoidKey {
 					items = append(items, item...)
@@ -214,7 +216,7 @@ func convertIndexToVersion1(t *testing.T, directory string) {
 			binary.BigEndian.PutUint32(page, diskio.ComputeChecksum(page[4:]))
 			converted = append(converted, page...)
 		}
-		footer := contents[len(contents)-footerBytes:]
+		footer := contents[len(contents)-currentFooterBytes:][:footerBytes]
 		binary.BigEndian.PutUint64(footer[8:], 1)
 		binary.BigEndian.PutUint64(footer[32:], uint64(len(items)/itemBytes))
 		binary.BigEndian.PutUint32(footer[40:], diskio.ComputeChecksum(footer[:40]))

@@ -33,9 +33,9 @@ func BenchmarkIndexing(b *testing.B) {
 		b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*paymentCount), "ns/payment")
 	})
 	b.Run("merge", func(b *testing.B) {
-		inputs := make([]*run, mergeGrowth)
+		inputs := make([]*run, MergeLanes[0].idlePageCount+1)
 		for index := range inputs {
-			inputs[index] = &run{items: sortItems(drawBlockItems(uint64(index), paymentCount))}
+			inputs[index] = &run{items: sortItems(drawBlockItems(uint64(index), paymentCount)), itemCount: 3 * paymentCount}
 		}
 		for b.Loop() {
 			require.NoError(b, mergeRuns(io.Discard, inputs, Range{}))

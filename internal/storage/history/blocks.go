@@ -76,7 +76,7 @@ func OpenBlocks(directory string, verifier *chain.Verifier, logger *slog.Logger)
 	}
 	blocks := &Blocks{directory: directory, logger: logger, syncData: diskio.SyncData}
 	for _, name := range names {
-		if numbers, isFinished := parseRangeName(name, finishedSuffix); isFinished {
+		if numbers, isFinished := ParseRangeName(name, finishedSuffix); isFinished {
 			blocks.insertFile(&blockFile{blocks: numbers, name: name})
 		}
 	}

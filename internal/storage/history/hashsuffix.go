@@ -5,7 +5,6 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
-	"github.com/zamora-pay/zanzibar/internal/base/diskio"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 )
 
@@ -34,19 +33,11 @@ func (x *Index) searchSuffix(hash common.Hash, slot chain.Slot) (bool, error) {
 		if !current.blocks.Contains(slot.Block) {
 			continue
 		}
-		if hasSuffixes, err := current.contains(item{hasSuffixesKey, packSlot(chain.Slot{Block: slot.Block})}); err != nil || !hasSuffixes {
+		isMatch, err := current.contains(item{getSuffixKey(hash), packSlot(slot)})
+		if isMatch || err != nil {
 			return false, err
 		}
-		isMatch, err := current.contains(item{getSuffixKey(hash), packSlot(slot)})
-		return err == nil && !isMatch, err
+		return current.contains(item{hasSuffixesKey, packSlot(chain.Slot{Block: slot.Block})})
 	}
 	return false, nil
-}
-
-func (r *run) contains(expected item) (isFound bool, _ error) {
-	err := r.scan(expected, make(page, diskio.PageBytes), func(next item) bool {
-		isFound = next == expected
-		return false
-	})
-	return isFound, err
 }

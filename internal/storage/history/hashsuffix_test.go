@@ -1,10 +1,8 @@
 package history
 
 import (
-	"bytes"
 	"errors"
 	"log/slog"
-	"os"
 	"slices"
 	"testing"
 
@@ -18,10 +16,10 @@ import (
 func TestOtherHashIsExcludedFromABlockThatAnEarlierReleaseIndexed(t *testing.T) {
 	t.Parallel()
 	blocks := buildBlocks(2)
-	index, err := OpenIndex(t.TempDir(), slog.Default())
+	index, err := OpenIndex(t.TempDir(), NewLoad(), slog.Default())
 	require.NoError(t, err)
 	defer index.Close()
-	pruned, err := OpenPrunedIndex(t.TempDir(), slog.Default())
+	pruned, err := OpenPrunedIndex(t.TempDir(), NewLoad(), slog.Default())
 	require.NoError(t, err)
 	defer pruned.Close()
 	index.addRun(1, slices.DeleteFunc(buildItems(blocks[1]), func(next item) bool { return next.key > VoidKey }))
@@ -49,32 +47,4 @@ func TestOtherHashIsExcludedFromABlockThatAnEarlierReleaseIndexed(t *testing.T) 
 		}
 		return nil
 	})
-}
-
-func TestIndexFileOfVersion1IsReadAndPassesTheScrub(t *testing.T) {
-	t.Parallel()
-	directory, block := t.TempDir(), buildBlocks(1)[1]
-	index, err := OpenIndex(directory, slog.Default())
-	require.NoError(t, err)
-	items := slices.DeleteFunc(buildItems(block), func(next item) bool { return next.key > VoidKey })
-	index.addRun(1, items)
-	pruned, err := OpenPrunedIndex(t.TempDir(), slog.Default())
-	require.NoError(t, err)
-	require.NoError(t, pruned.TakeRuns(t.Context(), index, 2))
-	written := pruned.listRuns()[0]
-	path := pruned.getPath(written.blocks)
-	require.NoError(t, errors.Join(index.Close(), pruned.Close()))
-
-	contents, err := os.ReadFile(path)
-	require.NoError(t, err)
-	contents, hasCurrentFooter := bytes.CutSuffix(contents, encodeFooterOfVersion(2, written.blocks, written.itemCount))
-	require.True(t, hasCurrentFooter)
-	contents = append(contents, encodeFooterOfVersion(1, written.blocks, written.itemCount)...)
-	require.NoError(t, os.WriteFile(path, contents, 0o600))
-	reopened, err := openRun(path, written.blocks)
-	require.NoError(t, err)
-	defer reopened.file.Close()
-	var copied bytes.Buffer
-	require.NoError(t, reopened.copyVerified(&copied, reopened.file))
-	require.Equal(t, contents, copied.Bytes())
 }

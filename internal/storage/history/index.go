@@ -7,11 +7,12 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"path/filepath"
+	"os"
 	"slices"
 	"sort"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/time/rate"
 
@@ -23,9 +24,6 @@ const (
 	// maxMemoryItems and maxMemoryRuns bound the adjacent runs in memory, which a restart has to rebuild.
 	maxMemoryItems = 1 << 20
 	maxMemoryRuns  = 128
-	// Write rates. Flushes keep up with 1,000,000 payments per second, and merges with 300,000.
-	flushBytesPerSecond = 64 << 20
-	mergeBytesPerSecond = 64 << 20
 )
 
 // Index maps keys to slots. It is safe for concurrent use.
@@ -37,8 +35,7 @@ const (
 type Index struct {
 	directory     string
 	logger        *slog.Logger
-	flushLimiter  *rate.Limiter
-	mergeLimiter  *rate.Limiter
+	load          *Load
 	maxMemoryRuns int
 	// isCondensed is set for a PrunedIndex.
 	isCondensed      bool
@@ -46,6 +43,8 @@ type Index struct {
 	damagedFileCount atomic.Uint64
 	// flushMutex lets one caller at a time flush.
 	flushMutex sync.Mutex
+	// replaceMutex lets one new file at a time replace runs.
+	replaceMutex sync.Mutex
 	// mu is held for reading during a lookup, so that no file is closed under it.
 	mu struct {
 		sync.RWMutex
@@ -55,28 +54,25 @@ type Index struct {
 }
 
 // OpenIndex opens the index files in directory. It deletes those that are corrupt or superseded.
-func OpenIndex(directory string, logger *slog.Logger) (*Index, error) {
+func OpenIndex(directory string, load *Load, logger *slog.Logger) (*Index, error) {
 	names, err := diskio.PrepareDirectory(directory)
 	if err != nil {
 		return nil, err
 	}
 	var ranges []Range
 	for _, name := range names {
-		if blocks, isValid := parseRangeName(name, runSuffix); isValid {
+		if blocks, isValid := ParseRangeName(name, runSuffix); isValid {
 			ranges = append(ranges, blocks)
 		}
 	}
 	slices.SortFunc(ranges, func(a, b Range) int { return cmp.Or(cmp.Compare(a.First, b.First), cmp.Compare(b.Last, a.Last)) })
-	index := &Index{
-		directory: directory, logger: logger, maxMemoryRuns: maxMemoryRuns,
-		flushLimiter: diskio.NewByteLimiter(flushBytesPerSecond), mergeLimiter: diskio.NewByteLimiter(mergeBytesPerSecond),
-	}
+	index := &Index{directory: directory, logger: logger, load: load, maxMemoryRuns: maxMemoryRuns}
 	var obsoleteNames []string
 	for _, blocks := range ranges {
 		name := blocks.formatName(runSuffix)
 		if count := len(index.mu.runs); count > 0 && blocks.First <= index.mu.runs[count-1].blocks.Last {
 			obsoleteNames = append(obsoleteNames, name)
-		} else if opened, err := openRun(filepath.Join(directory, name), blocks); errors.Is(err, errCorrupt) {
+		} else if opened, err := index.openFile(blocks); errors.Is(err, errCorrupt) {
 			logger.Error("index file is corrupt; its blocks will be indexed again", "error", err)
 			index.damagedFileCount.Add(1)
 			obsoleteNames = append(obsoleteNames, name)
@@ -102,11 +98,31 @@ func (x *Index) rebuildCoverage() {
 func (x *Index) GetCoverage() Coverage { return *x.coverage.Load() }
 
 // Add indexes block in memory, unless it is indexed already. Call Flush after it.
-func (x *Index) Add(block *chain.Block) {
+func (x *Index) Add(block *chain.Block) { x.Prepare(block)() }
+
+// Prepare does the work of Add, and returns the function that makes the result visible.
+func (x *Index) Prepare(block *chain.Block) (publish func()) {
 	number := block.Number()
-	if !x.GetCoverage().Covers(number, number) {
-		x.addRun(number, buildItems(block))
+	if x.GetCoverage().Covers(number, number) {
+		return func() {}
 	}
+	items := buildItems(block)
+	blockBytes := 0
+	for _, entry := range block.Entries {
+		blockBytes += len(entry.Encoded)
+	}
+	x.load.recordBlock(time.Now(), blockBytes, len(items)*itemBytes)
+	return func() { x.addRun(number, items) }
+}
+
+// GetUnverifiedHeight returns the last block whose items may be those of a replaced chain, or 0.
+func (x *Index) GetUnverifiedHeight() (height uint64) {
+	x.mu.RLock()
+	defer x.mu.RUnlock()
+	for _, current := range x.mu.runs {
+		height = max(height, current.unverifiedHeight)
+	}
+	return height
 }
 
 func (x *Index) addRun(number uint64, items []item) {
@@ -130,7 +146,7 @@ func (x *Index) Flush(ctx context.Context) error {
 	x.flushMutex.Lock()
 	defer x.flushMutex.Unlock()
 	for inputs := x.chooseFlush(); inputs != nil; inputs = x.chooseFlush() {
-		err := diskio.RetryWhileFull(ctx, x.logger, func() error { return x.replaceRuns(ctx, inputs, x.flushLimiter) })
+		err := diskio.RetryWhileFull(ctx, x.logger, func() error { return x.replaceRuns(ctx, inputs, x.load.flushLimiter) })
 		if err != nil {
 			return fmt.Errorf("flush the index: %w", err)
 		}
@@ -147,7 +163,7 @@ func (x *Index) FlushAll(ctx context.Context) error {
 		if inputs == nil {
 			return nil
 		}
-		if err := x.replaceRuns(ctx, inputs, x.flushLimiter); err != nil {
+		if err := x.replaceRuns(ctx, inputs, x.load.flushLimiter); err != nil {
 			return fmt.Errorf("flush the index: %w", err)
 		}
 		runs = runs[slices.Index(runs, inputs[0])+len(inputs):]
@@ -174,20 +190,6 @@ func (x *Index) chooseFlush() []*run {
 	return nil
 }
 
-// Compact does at most one merge. It reports whether more may be due. A merge that meets a full disk is
-// given up, which frees its space. One caller at a time.
-func (x *Index) Compact(ctx context.Context) (bool, error) {
-	inputs := chooseMerge(x.listRuns())
-	if len(inputs) == 0 {
-		return false, nil
-	}
-	err := x.replaceRuns(ctx, inputs, x.mergeLimiter)
-	if corrupt, isCorrupt := errors.AsType[*runError](err); isCorrupt {
-		return true, x.dropCorruptRun(corrupt)
-	}
-	return err == nil, err
-}
-
 // replaceRuns replaces adjacent runs with one file.
 func (x *Index) replaceRuns(ctx context.Context, inputs []*run, limiter *rate.Limiter) error {
 	blocks := Range{inputs[0].blocks.First, inputs[len(inputs)-1].blocks.Last}
@@ -205,7 +207,15 @@ func (x *Index) writeRun(ctx context.Context, blocks Range, limiter *rate.Limite
 	if err != nil {
 		return err
 	}
-	// A run that replaced a corrupt input during the merge is superseded too.
+	x.replaceMutex.Lock()
+	defer x.replaceMutex.Unlock()
+	// If a corrupt input is dropped during a merge and indexed again, two files are written for its blocks.
+	isSuperseded := slices.ContainsFunc(x.listRuns(), func(other *run) bool {
+		return blocks.overlapsRun(other) && !(blocks.Contains(other.blocks.First) && blocks.Contains(other.blocks.Last))
+	})
+	if isSuperseded {
+		return errors.Join(merged.file.Close(), removeFiles(x.directory, []string{blocks.formatName(runSuffix)}))
+	}
 	return x.removeRuns(blocks.overlapsRun, merged)
 }
 
@@ -215,7 +225,40 @@ func (x *Index) createRun(ctx context.Context, blocks Range, limiter *rate.Limit
 	if err := diskio.WriteFile(path, func(output io.Writer) error { return write(diskio.LimitWriter(ctx, output, limiter)) }); err != nil {
 		return nil, err
 	}
-	return openRun(path, blocks)
+	return x.openFile(blocks)
+}
+
+func (x *Index) openFile(blocks Range) (*run, error) {
+	opened, err := openRun(x.getPath(blocks), blocks)
+	if err != nil {
+		return nil, err
+	}
+	opened.repairPage = func(contents []byte, offset int64) {
+		x.damagedFileCount.Add(1)
+		// After a failure, the next read rebuilds the page again.
+		err := x.overwritePage(opened, contents, offset)
+		x.logger.Error("rebuilt a corrupt index page", "path", opened.file.Name(), "offset", offset, "write_error", err)
+	}
+	return opened, nil
+}
+
+func (x *Index) overwritePage(target *run, contents []byte, offset int64) error {
+	file, err := os.OpenFile(x.getPath(target.blocks), os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	current, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	// The path may name a newer file of the same blocks.
+	original, err := target.file.(*os.File).Stat()
+	if err != nil || !os.SameFile(current, original) {
+		return err
+	}
+	_, err = file.WriteAt(contents, offset)
+	return errors.Join(err, file.Sync())
 }
 
 func (r Range) overlapsRun(other *run) bool {
@@ -282,12 +325,11 @@ func (x *Index) searchRuns(start item, last uint64, limit int) ([]chain.Slot, Co
 		}
 		return isMatch
 	}
-	buffer := make(page, diskio.PageBytes)
 	x.mu.RLock()
 	defer x.mu.RUnlock()
 	for _, current := range x.mu.runs {
 		if current.blocks.Last >= start.getSlot().Block && current.blocks.First <= last && len(slots) < limit {
-			if err := current.scan(start, buffer, visit); err != nil {
+			if err := current.scan(start, visit); err != nil {
 				return nil, nil, err
 			}
 		}

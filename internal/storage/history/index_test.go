@@ -9,14 +9,16 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/stretchr/testify/require"
 
 	"github.com/zamora-pay/zanzibar/internal/base/diskio"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/effects"
 )
 
 func openIndex(t testing.TB, directory string) *Index {
-	index, err := OpenIndex(directory, discardLogger)
+	index, err := OpenIndex(directory, NewLoad(), discardLogger)
 	require.NoError(t, err)
 	index.maxMemoryRuns = 2
 	t.Cleanup(func() { require.NoError(t, index.Close()) })
@@ -44,9 +46,10 @@ func addBlocks(t testing.TB, index *Index, first, last uint64) {
 }
 
 func compactFully(t testing.TB, index *Index) {
+	compactor := Compactor{index, openPrunedIndex(t)}
 	for isMoreDue := true; isMoreDue; {
 		var err error
-		isMoreDue, err = index.Compact(t.Context())
+		isMoreDue, err = compactor.Compact(t.Context(), MergeLanes[0], 0)
 		require.NoError(t, err)
 	}
 }
@@ -104,7 +107,7 @@ func TestMergesBoundTheFileCount(t *testing.T) {
 		compactFully(t, index)
 	}
 	require.Equal(t, Coverage{{1, 600}}, index.GetCoverage())
-	require.Less(t, len(listFiles(t, directory)), 4*mergeGrowth)
+	require.LessOrEqual(t, len(listFiles(t, directory)), MergeLanes[0].idlePageCount)
 }
 
 func TestCrashAfterAMergeLeavesNoDuplicates(t *testing.T) {
@@ -155,7 +158,7 @@ func TestCorruptIndexFileBecomesAGap(t *testing.T) {
 func FuzzRunFile(f *testing.F) {
 	blocks, items := Range{1, 1}, buildRandomItems(1)
 	var valid bytes.Buffer
-	require.NoError(f, mergeRuns(&valid, []*run{{items: items}}, blocks))
+	require.NoError(f, mergeRuns(&valid, []*run{{items: items, itemCount: int64(len(items))}}, blocks))
 	f.Add(valid.Bytes(), uint64(0))
 	path := filepath.Join(f.TempDir(), "run")
 	f.Fuzz(func(t *testing.T, data []byte, key uint64) {
@@ -166,9 +169,47 @@ func FuzzRunFile(f *testing.F) {
 			return
 		}
 		defer opened.file.Close()
-		_ = opened.scan(item{key: Key(key)}, make(page, diskio.PageBytes), func(next item) bool {
+		_ = opened.scan(item{key: Key(key)}, func(next item) bool {
 			require.Contains(t, items, next)
 			return next.key == Key(key)
 		})
 	})
+}
+
+func TestMergeOfLargeFilesKeepsEveryItem(t *testing.T) {
+	index := openIndex(t, t.TempDir())
+	var expected, actual []item
+	// The sizes are around those of a page and of a group.
+	for number, itemCount := range []int{itemsPerGroup, 1, itemsPerGroup - 1, itemsPerPage, 2*itemsPerGroup + 1} {
+		items := sortItems(drawBlockItems(uint64(number+1), itemCount))
+		items = slices.Compact(items)[:itemCount]
+		expected = append(expected, items...)
+		index.addRun(uint64(number+1), items)
+		require.NoError(t, index.FlushAll(t.Context()))
+	}
+	_, err := index.mergeFiles(t.Context(), index.listRuns())
+	require.NoError(t, err)
+	require.Len(t, index.listRuns(), 1)
+	slices.SortFunc(expected, compareItems)
+	collect := func(next item) bool {
+		actual = append(actual, next)
+		return true
+	}
+	require.NoError(t, index.listRuns()[0].scan(item{}, collect))
+	require.True(t, slices.Equal(expected, actual))
+	actual = nil
+	require.NoError(t, index.listRuns()[0].scanBackward(item{math.MaxUint64, math.MaxUint64}, collect))
+	slices.Reverse(actual)
+	require.True(t, slices.Equal(expected, actual))
+}
+
+func TestAssetsAndEventAddressesAreIndexed(t *testing.T) {
+	payment := &chain.Payment{Sender: common.Address{1}, Effects: &effects.Effects{
+		FeePayer:  common.Address{2},
+		Transfers: []effects.Transfer{{From: common.Address{1}, To: common.Address{3}, Asset: common.Address{4}}},
+		Events:    []effects.Event{{Address: common.Address{5}}},
+	}}
+	for first := range byte(7) {
+		require.Equal(t, first >= 1 && first <= 5, IsIndexedUnder(payment, common.Address{first}), first)
+	}
 }

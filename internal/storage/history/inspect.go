@@ -22,7 +22,7 @@ func InspectBlocks(directory string, logger *slog.Logger) (*Blocks, error) {
 	for _, entry := range entries {
 		name := entry.Name()
 		var first uint64
-		if numbers, isFinished := parseRangeName(name, finishedSuffix); isFinished {
+		if numbers, isFinished := ParseRangeName(name, finishedSuffix); isFinished {
 			blocks.insertFile(&blockFile{blocks: numbers, name: name})
 		} else if _, err := fmt.Sscanf(name, "%d", &first); err == nil &&
 			filepath.Ext(name) == filepath.Ext(activeNameFormat) {

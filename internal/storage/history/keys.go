@@ -3,8 +3,10 @@ package history
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"iter"
 	"math/bits"
 	"slices"
+	"sync"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -38,8 +40,8 @@ func GetAddressKey(address common.Address) Key {
 	return addressKind | Key(binary.BigEndian.Uint64(hash[:])>>2)
 }
 
-// addressKeyCache is a direct-mapped cache of GetAddressKey, which spares the hash for the busy addresses of a block.
-type addressKeyCache [1 << 12]struct {
+// addressKeyCache is a direct-mapped cache of GetAddressKey, which spares the hash for busy addresses.
+type addressKeyCache [1 << 14]struct {
 	address common.Address
 	// key is 0 in an empty slot, which is no key of addressKind.
 	key Key
@@ -88,24 +90,76 @@ func compareItems(a, b item) int {
 	return 1
 }
 
+// itemBuilder holds the memory that buildItems reuses.
+type itemBuilder struct {
+	addressKeys addressKeyCache
+	sorter      itemSorter
+	unsorted    []item
+}
+
+var itemBuilders = sync.Pool{New: func() any { return new(itemBuilder) }}
+
+// itemsPerTransfer is the number of items of a plain transfer.
+const itemsPerTransfer = 4
+
 // buildItems returns the items of block, in order.
 func buildItems(block *chain.Block) []item {
+	builder := itemBuilders.Get().(*itemBuilder)
+	defer itemBuilders.Put(builder)
 	seal := block.SealEntry()
-	items := make([]item, 0, 4*int(seal.Count)+3)
-	items = append(items, item{GetBlockKey(seal.Seal().BlockHash), packSlot(chain.Slot{Block: seal.Block})})
+	blockSlot := packSlot(chain.Slot{Block: seal.Block})
+	items := slices.Grow(builder.unsorted[:0], itemsPerTransfer*(int(seal.Count)+1))
+	items = append(items, item{GetBlockKey(seal.Seal().BlockHash), blockSlot})
 	if mark, isMarked := chain.GetVoidMark(seal.Seal().Header); isMarked {
 		items = append(items, item{VoidKey, packSlot(mark)})
 	}
 	if seal.Count > 0 {
-		items = append(items, item{hasSuffixesKey, packSlot(chain.Slot{Block: seal.Block})})
+		items = append(items, item{hasSuffixesKey, blockSlot})
 	}
-	addressKeys := new(addressKeyCache)
 	for index, payment := range block.Payments() {
 		slot := packSlot(chain.Slot{Block: seal.Block, Index: index})
 		items = append(items, item{GetPaymentKey(payment.Hash), slot}, item{getSuffixKey(payment.Hash), slot})
-		for party := range payment.Parties() {
-			items = append(items, item{addressKeys.getKey(&party), slot})
+		for address := range listIndexedAddresses(payment) {
+			items = append(items, item{builder.addressKeys.getKey(&address), slot})
 		}
 	}
-	return slices.Compact(sortItems(items))
+	builder.unsorted = items
+	sorted := make([]item, len(items))
+	builder.sorter.sortInto(sorted, items)
+	return slices.Compact(sorted)
+}
+
+// listIndexedAddresses yields the parties of payment, its assets, and the addresses of its events. Some may repeat.
+func listIndexedAddresses(payment *chain.Payment) iter.Seq[common.Address] {
+	return func(yield func(common.Address) bool) {
+		for party := range payment.Parties() {
+			if !yield(party) {
+				return
+			}
+		}
+		if payment.Effects == nil {
+			return
+		}
+		for index := range payment.Effects.Transfers {
+			asset := payment.Effects.Transfers[index].Asset
+			if asset != (common.Address{}) && !yield(asset) {
+				return
+			}
+		}
+		for index := range payment.Effects.Events {
+			if !yield(payment.Effects.Events[index].Address) {
+				return
+			}
+		}
+	}
+}
+
+// IsIndexedUnder reports whether the listing of address includes payment.
+func IsIndexedUnder(payment *chain.Payment, address common.Address) bool {
+	for indexed := range listIndexedAddresses(payment) {
+		if indexed == address {
+			return true
+		}
+	}
+	return false
 }

@@ -3,133 +3,116 @@ package history
 import (
 	"io"
 	"slices"
-
-	"github.com/zamora-pay/zanzibar/internal/base/diskio"
 )
 
-const (
-	// mergeGrowth is the least ratio of the output of a merge to its largest input. It bounds how often
-	// an item is rewritten: once per factor of mergeGrowth in the size of its run.
-	mergeGrowth = 8
-	// maxMergeInputs bounds the read buffers of a merge.
-	maxMergeInputs = 64
-	// maxRunItems bounds a file at 8 GiB, and so the free space that a merge needs.
-	maxRunItems = 1 << 29
-)
-
-// chooseMerge returns the adjacent file runs that are cheapest to merge, or nil if none are worth it.
-func chooseMerge(runs []*run) []*run {
-	var chosen []*run
-	chosenCount := int64(maxRunItems)
-	for first := range runs {
-		var total, largest int64
-		for last := first; last < min(len(runs), first+maxMergeInputs) && runs[last].file != nil; last++ {
-			if last > first && runs[last].blocks.First != runs[last-1].blocks.Last+1 {
-				break
-			}
-			total, largest = total+runs[last].itemCount, max(largest, runs[last].itemCount)
-			if last > first && total >= mergeGrowth*largest && total < chosenCount {
-				chosen, chosenCount = runs[first:last+1], total
-			}
-		}
-	}
-	return chosen
-}
+// cursorPageCount is the number of leaves that a cursor decodes at a time, so that a batch fits the CPU's cache.
+const cursorPageCount = 8
 
 // cursor reads a run from start to end.
 type cursor struct {
 	run *run
 	// items are read and not yet merged.
-	items    []item
-	nextPage int64
-	decoded  []item
+	items []item
+	// readCount is the number of items that have entered items.
+	readCount int64
+	group     []byte
+	decoded   []item
 }
 
 // refill reads more items if none are left. At the end of the run, items stays empty.
-func (c *cursor) refill(buffer []byte) error {
-	if len(c.items) > 0 || c.run.file == nil {
+func (c *cursor) refill() error {
+	if len(c.items) > 0 || c.readCount == c.run.itemCount {
 		return nil
 	}
-	pageCount := min(mergeReadPages, c.run.getPageCount()-c.nextPage)
-	buffer = buffer[:pageCount*diskio.PageBytes]
-	if err := c.run.readPages(buffer, c.nextPage); err != nil {
-		return err
+	if c.run.file == nil {
+		c.items = c.run.items[c.readCount:min(c.run.itemCount, c.readCount+cursorPageCount*itemsPerPage)]
+		c.readCount += int64(len(c.items))
+		return nil
 	}
-	c.decoded = c.decoded[:0]
-	for ; len(buffer) > 0; buffer = buffer[diskio.PageBytes:] {
-		for index := range page(buffer).getCount() {
-			c.decoded = append(c.decoded, page(buffer).getItem(index))
+	groupIndex := c.readCount / itemsPerGroup
+	firstLeaf := c.readCount % itemsPerGroup / itemsPerPage
+	if firstLeaf == 0 {
+		if c.group == nil {
+			c.group = make([]byte, min(groupBytes, c.run.getDirectoryOffset()))
+		}
+		if _, err := c.run.readGroup(c.run.file, c.group, groupIndex); err != nil {
+			return err
 		}
 	}
-	c.items, c.nextPage = c.decoded, c.nextPage+pageCount
+	decoded := c.decoded[:0]
+	for leafIndex := firstLeaf; leafIndex < min(firstLeaf+cursorPageCount, c.run.countLeaves(groupIndex)); leafIndex++ {
+		leaf := getPage(c.group, leafIndex)
+		for index := range leaf.getCount() {
+			decoded = append(decoded, leaf.getItem(index))
+		}
+	}
+	c.decoded = decoded
+	c.items = decoded
+	c.readCount += int64(len(decoded))
 	return nil
-}
-
-// cursorHeap is a binary heap of cursors, each with a copy of its next item. The interface calls of
-// container/heap would be most of a merge.
-type cursorHeap []heapElement
-
-type heapElement struct {
-	next   item
-	cursor *cursor
-}
-
-// replaceLeast replaces element 0 of a heap that is not empty.
-func (h cursorHeap) replaceLeast(added heapElement) {
-	index := 0
-	for child := 1; child < len(h); child = 2*index + 1 {
-		if child+1 < len(h) {
-			child += int(h[child+1].next.computeBorrow(h[child].next))
-		}
-		if !h[child].next.isBefore(added.next) {
-			break
-		}
-		h[index], index = h[child], child
-	}
-	h[index] = added
 }
 
 // mergeRuns writes the run file of blocks, with the items of inputs.
 func mergeRuns(output io.Writer, inputs []*run, blocks Range) error {
-	writer := &runWriter{output: output}
+	writer := newRunWriter(output, blocks, inputs)
 	if err := mergeItems(inputs, writer.add); err != nil {
 		return err
 	}
-	return writer.finish(blocks)
+	return writer.finish()
 }
 
-// mergeItems calls visit with the items of inputs, in order.
-func mergeItems(inputs []*run, visit func(item) error) error {
-	buffer := make([]byte, mergeReadPages*diskio.PageBytes)
-	var cursors cursorHeap
+// mergeItems calls visit with the items of inputs, in order and in batches, which visit must not keep or modify.
+//
+// A batch is all items up to the least of the cursors' last items, and is sorted by radix. Unlike that of a heap, the
+// cost per item does not grow with the number of inputs.
+func mergeItems(inputs []*run, visit func([]item) error) error {
+	var cursors []*cursor
 	for _, input := range inputs {
-		next := &cursor{run: input, items: input.items}
-		if err := next.refill(buffer); err != nil {
-			return err
-		}
-		if len(next.items) > 0 {
-			cursors = append(cursors, heapElement{next.items[0], next})
-		}
+		cursors = append(cursors, &cursor{run: input})
 	}
-	slices.SortFunc(cursors, func(a, b heapElement) int { return compareItems(a.next, b.next) })
-	for len(cursors) > 0 {
-		least := cursors[0].cursor
-		if err := visit(least.items[0]); err != nil {
-			return err
-		}
-		if least.items = least.items[1:]; len(least.items) == 0 {
-			if err := least.refill(buffer); err != nil {
+	var sorter itemSorter
+	var unsorted, sorted []item
+	for {
+		for _, input := range cursors {
+			if err := input.refill(); err != nil {
 				return err
 			}
 		}
-		if len(least.items) > 0 {
-			cursors.replaceLeast(heapElement{least.items[0], least})
-		} else {
-			last := cursors[len(cursors)-1]
-			if cursors = cursors[:len(cursors)-1]; len(cursors) > 0 {
-				cursors.replaceLeast(last)
+		cursors = slices.DeleteFunc(cursors, func(input *cursor) bool { return len(input.items) == 0 })
+		switch len(cursors) {
+		case 0:
+			return nil
+		case 1:
+			if err := visit(cursors[0].items); err != nil {
+				return err
 			}
+			cursors[0].items = nil
+			continue
+		}
+		unsorted = takeBatch(unsorted[:0], cursors)
+		sorted = slices.Grow(sorted[:0], len(unsorted))[:len(unsorted)]
+		sorter.sortInto(sorted, unsorted)
+		if err := visit(sorted); err != nil {
+			return err
 		}
 	}
-	return nil
+}
+
+// takeBatch moves to batch the items of cursors that no unread item precedes.
+func takeBatch(batch []item, cursors []*cursor) []item {
+	bound := cursors[0].items[len(cursors[0].items)-1]
+	for _, input := range cursors[1:] {
+		if last := input.items[len(input.items)-1]; last.isBefore(bound) {
+			bound = last
+		}
+	}
+	for _, input := range cursors {
+		count := searchItems(input.items, bound)
+		for count < len(input.items) && input.items[count] == bound {
+			count++
+		}
+		batch = append(batch, input.items[:count]...)
+		input.items = input.items[count:]
+	}
+	return batch
 }

@@ -26,8 +26,8 @@ const maxTransferHeaderBytes = 32
 type PrunedIndex struct{ *Index }
 
 // OpenPrunedIndex is OpenIndex for condensed files.
-func OpenPrunedIndex(directory string, logger *slog.Logger) (PrunedIndex, error) {
-	index, err := OpenIndex(directory, logger)
+func OpenPrunedIndex(directory string, load *Load, logger *slog.Logger) (PrunedIndex, error) {
+	index, err := OpenIndex(directory, load, logger)
 	if err == nil {
 		index.isCondensed = true
 	}
@@ -40,48 +40,42 @@ type condenser struct {
 	blocks Range
 	// isInputCondensed means that the slot of an address may stand for earlier slots too.
 	isInputCondensed bool
-	// pending is the last item so far of an address. Its key is 0 if there is none.
-	pending item
+	// kept holds the items that are not written yet. A later item of the same address may replace the last.
+	kept []item
 }
 
-func (c *condenser) add(next item) error {
-	kind := next.key & VoidKey
-	if kind == addressKind && c.isInputCondensed {
-		next.slot = min(next.slot, packSlot(chain.Slot{Block: c.blocks.Last + 1})-1)
-	}
-	if next.key == VoidKey || !c.blocks.Contains(next.getSlot().Block) {
-		return nil
-	}
-	if next.key != c.pending.key {
-		if err := c.flush(); err != nil {
-			return err
+func (c *condenser) add(items []item) error {
+	lastSlot := packSlot(chain.Slot{Block: c.blocks.Last + 1}) - 1
+	for _, next := range items {
+		isAddress := next.key&VoidKey == addressKind
+		if isAddress && c.isInputCondensed {
+			next.slot = min(next.slot, lastSlot)
+		}
+		switch {
+		case next.key == VoidKey || !c.blocks.Contains(next.getSlot().Block):
+		case isAddress && len(c.kept) > 0 && c.kept[len(c.kept)-1].key == next.key:
+			c.kept[len(c.kept)-1] = next
+		default:
+			c.kept = append(c.kept, next)
 		}
 	}
-	if kind != addressKind {
-		return c.writer.add(next)
-	}
-	c.pending = next
-	return nil
-}
-
-func (c *condenser) flush() error {
-	pending := c.pending
-	if c.pending = (item{}); pending.key == 0 {
-		return nil
-	}
-	return c.writer.add(pending)
+	settledCount := max(0, len(c.kept)-1)
+	err := c.writer.add(c.kept[:settledCount])
+	c.kept = append(c.kept[:0], c.kept[settledCount:]...)
+	return err
 }
 
 // condenseRuns is mergeRuns for a PrunedIndex.
 func condenseRuns(output io.Writer, inputs []*run, blocks Range, isInputCondensed bool) error {
-	filter := &condenser{writer: &runWriter{output: output}, blocks: blocks, isInputCondensed: isInputCondensed}
+	writer := newRunWriter(output, blocks, inputs)
+	filter := &condenser{writer: writer, blocks: blocks, isInputCondensed: isInputCondensed}
 	if err := mergeItems(inputs, filter.add); err != nil {
 		return err
 	}
-	if err := filter.flush(); err != nil {
+	if err := writer.add(filter.kept); err != nil {
 		return err
 	}
-	return filter.writer.finish(blocks)
+	return writer.finish()
 }
 
 // addRuns durably adds those blocks of inputs that p lacks.
@@ -89,7 +83,7 @@ func (p PrunedIndex) addRuns(ctx context.Context, inputs []*run, blocks Range, i
 	p.flushMutex.Lock()
 	defer p.flushMutex.Unlock()
 	for gap, hasGap := p.GetCoverage().FindGap(blocks.First, blocks.Last); hasGap; gap, hasGap = p.GetCoverage().FindGap(gap.Last+1, blocks.Last) {
-		err := p.writeRun(ctx, gap, p.flushLimiter, func(output io.Writer) error { return condenseRuns(output, inputs, gap, isInputCondensed) })
+		err := p.writeRun(ctx, gap, p.load.flushLimiter, func(output io.Writer) error { return condenseRuns(output, inputs, gap, isInputCondensed) })
 		if err != nil {
 			return err
 		}
@@ -110,24 +104,34 @@ func selectAdjacent(runs []*run, matches func(*run) bool) ([]*run, Range) {
 	return runs[first:end], Range{runs[first].blocks.First, runs[end-1].blocks.Last}
 }
 
-// TakeRuns moves the runs of source that end below floor to p. A block enters the coverage of p before it
-// leaves that of source, so a lookup searches source first. It must not run concurrently with source.Compact.
+// TakeRuns moves the runs of source that end below floor to p, but for those that are being merged. A block enters the
+// coverage of p before it leaves that of source, so a lookup searches source first.
 func (p PrunedIndex) TakeRuns(ctx context.Context, source *Index, floor uint64) error {
+	isDue := func(current *run) bool { return current.blocks.Last < floor && !current.isClaimed.Load() }
 	for {
-		inputs, blocks := selectAdjacent(source.listRuns(), func(current *run) bool { return current.blocks.Last < floor })
+		inputs, blocks := selectAdjacent(source.listRuns(), isDue)
 		if inputs == nil {
 			return nil
 		}
-		err := p.addRuns(ctx, inputs, blocks, false)
-		if corrupt, isCorrupt := errors.AsType[*runError](err); isCorrupt {
-			return errors.Join(err, source.dropCorruptRun(corrupt))
-		} else if err != nil {
-			return err
-		}
-		if err := source.removeRuns(func(current *run) bool { return slices.Contains(inputs, current) }); err != nil {
+		if err := p.moveRuns(ctx, source, inputs, blocks); err != nil {
 			return err
 		}
 	}
+}
+
+func (p PrunedIndex) moveRuns(ctx context.Context, source *Index, inputs []*run, blocks Range) error {
+	release, isClaimed := source.claimRuns(inputs)
+	if !isClaimed {
+		return nil
+	}
+	defer release()
+	err := p.addRuns(ctx, inputs, blocks, false)
+	if corrupt, isCorrupt := errors.AsType[*runError](err); isCorrupt {
+		return errors.Join(err, source.dropCorruptRun(corrupt))
+	} else if err != nil {
+		return err
+	}
+	return source.removeRuns(func(current *run) bool { return slices.Contains(inputs, current) })
 }
 
 // GetDurableCoverage returns the blocks that are indexed in files.

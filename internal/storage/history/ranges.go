@@ -33,7 +33,8 @@ func (r Range) formatName(suffix string) string {
 	return fmt.Sprintf("%012d-%012d%s", r.First, r.Last, suffix)
 }
 
-func parseRangeName(name, suffix string) (Range, bool) {
+// ParseRangeName returns the blocks of the file name, if it has suffix.
+func ParseRangeName(name, suffix string) (Range, bool) {
 	var blocks Range
 	_, err := fmt.Sscanf(name, "%d-%d", &blocks.First, &blocks.Last)
 	return blocks, err == nil && blocks.First <= blocks.Last && name == blocks.formatName(suffix)

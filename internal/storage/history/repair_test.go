@@ -138,7 +138,7 @@ func TestScrubFindsCorruptionAtEveryOffset(t *testing.T) {
 }
 
 func openPrunedIndex(t testing.TB) PrunedIndex {
-	index, err := OpenPrunedIndex(t.TempDir(), discardLogger)
+	index, err := OpenPrunedIndex(t.TempDir(), NewLoad(), discardLogger)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, index.Close()) })
 	return index

@@ -2,9 +2,7 @@ package history
 
 import (
 	"slices"
-	"sort"
 
-	"github.com/zamora-pay/zanzibar/internal/base/diskio"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 )
 
@@ -35,28 +33,4 @@ func (x *Index) searchRunsBackward(end item, first uint64, limit int) (slots []c
 		}
 	}
 	return slots, x.GetCoverage(), nil
-}
-
-// scanBackward calls visit with the items before end, last first, until it returns false.
-func (r *run) scanBackward(end item, visit func(item) bool) error {
-	visitItems := func(count int, getItem func(int) item) (isStopped bool) {
-		for index := sort.Search(count, func(index int) bool { return !getItem(index).isBefore(end) }) - 1; index >= 0; index-- {
-			if !visit(getItem(index)) {
-				return true
-			}
-		}
-		return false
-	}
-	if r.file == nil {
-		visitItems(len(r.items), func(index int) item { return r.items[index] })
-		return nil
-	}
-	buffer := make(page, diskio.PageBytes)
-	pageIndex, err := r.findPage(end, buffer)
-	for pageIndex = min(pageIndex, r.getPageCount()-1); err == nil && pageIndex >= 0; pageIndex-- {
-		if err = r.readPages(buffer, pageIndex); err == nil && visitItems(buffer.getCount(), buffer.getItem) {
-			break
-		}
-	}
-	return err
 }

@@ -1,44 +1,66 @@
 package history
 
 import (
+	"bytes"
+	"crypto/subtle"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"os"
-	"slices"
-	"sort"
 	"sync/atomic"
 
 	"github.com/zamora-pay/zanzibar/internal/base/diskio"
 )
 
-// A run file is pages of items and then a footer page. A page is: checksum, item count, page index, items.
+// A run file is a static B-tree of three levels: groups of pages, a directory and a footer.
+//
+//   - A leaf page holds items. A page is: checksum, item count, page index, items.
+//   - A group is up to leavesPerGroup leaves, and a fence page with the last item of each. A full group ends with the
+//     XOR of its pages, so that one bad sector does not discard a file that holds a year.
+//   - The directory has the last item of each group. It stays in memory, at 16 bytes per MiB of the file.
+//
+// So a search reads two pages of a file of any size, and one if the fence page is cached.
 const (
-	// runFormatVersion 1 had no items for the ends of payment hashes, and is still read.
-	runFormatVersion = 2
+	// RunFormatVersion is the only version that is read. Package migration converts the earlier ones.
+	RunFormatVersion = 3
 	runSuffix        = ".index"
 	runMagic         = "ZNZINDEX"
+	runFooterBytes   = 56
 	pageHeaderBytes  = 16
 	itemBytes        = 16
 	itemsPerPage     = (diskio.PageBytes - pageHeaderBytes) / itemBytes
-	// maxPivotCount bounds the memory of a run at 32 KiB.
-	maxPivotCount = 4096
-	// mergeReadPages is the number of pages that a merge reads at a time from each input.
-	mergeReadPages = 32
+	pagesPerGroup    = 256
+	leavesPerGroup   = pagesPerGroup - 2
+	itemsPerGroup    = leavesPerGroup * itemsPerPage
+	groupBytes       = pagesPerGroup * diskio.PageBytes
+	// maxCachedGroupCount is the size of the largest file whose fence pages are cached: 16 MiB for 4 GiB.
+	maxCachedGroupCount = 4096
 )
+
+// runFile is the storage of a run.
+type runFile interface {
+	io.ReaderAt
+	io.Closer
+	Name() string
+}
 
 // run holds the items of a range of blocks, in order. It is immutable, and either in memory or in a file.
 type run struct {
 	blocks    Range
 	itemCount int64
-	items     []item
-	file      *os.File
-	// pivots caches the last key of the pages that the first steps of a binary search visit, in heap order.
-	// Zero means not read yet.
-	pivots []atomic.Uint64
-	// earlierFormatHeight caches computeEarlierFormatHeight.
-	earlierFormatHeight atomic.Pointer[uint64]
+	// unverifiedHeight is the last of blocks whose items may be those of a replaced chain, or 0.
+	unverifiedHeight uint64
+	items            []item
+	file             runFile
+	// directory has the last item of each group.
+	directory []item
+	// fencePages is nil unless the file has at most maxCachedGroupCount groups.
+	fencePages []atomic.Pointer[page]
+	// repairPage stores a page that was rebuilt from its group. It may be nil.
+	repairPage func(contents []byte, offset int64)
+	// isClaimed is set while a merge or a move reads the run in order to remove it.
+	isClaimed atomic.Bool
 }
 
 // runError reports a run whose file is unreadable.
@@ -51,24 +73,70 @@ func (e *runError) Error() string {
 	return fmt.Sprintf("index file %s: %s", e.run.file.Name(), e.cause)
 }
 
-func (r *run) getPageCount() int64 { return (r.itemCount + itemsPerPage - 1) / itemsPerPage }
+func (r *run) getLeafCount() int64 { return (r.itemCount + itemsPerPage - 1) / itemsPerPage }
 
-func encodeFooter(blocks Range, itemCount int64) []byte {
-	return encodeFooterOfVersion(runFormatVersion, blocks, itemCount)
+func (r *run) getGroupCount() int64 { return (r.itemCount + itemsPerGroup - 1) / itemsPerGroup }
+
+func (r *run) countLeaves(groupIndex int64) int64 {
+	return min(leavesPerGroup, r.getLeafCount()-groupIndex*leavesPerGroup)
 }
 
-// isFooterValid reports whether footer is that of r in a version that this program reads.
-func (r *run) isFooterValid(footer []byte) bool {
-	version := binary.BigEndian.Uint64(footer[len(runMagic):])
-	return version >= 1 && version <= runFormatVersion && slices.Equal(footer, encodeFooterOfVersion(version, r.blocks, r.itemCount))
+// countGroupPages includes the fence page, and the parity page of a full group.
+func (r *run) countGroupPages(groupIndex int64) int64 {
+	leafCount := r.countLeaves(groupIndex)
+	if leafCount == leavesPerGroup {
+		return pagesPerGroup
+	}
+	return leafCount + 1
 }
 
-func encodeFooterOfVersion(version uint64, blocks Range, itemCount int64) []byte {
-	footer := binary.BigEndian.AppendUint64([]byte(runMagic), version)
-	footer = binary.BigEndian.AppendUint64(footer, blocks.First)
-	footer = binary.BigEndian.AppendUint64(footer, blocks.Last)
-	footer = binary.BigEndian.AppendUint64(footer, uint64(itemCount))
-	return binary.BigEndian.AppendUint32(footer, diskio.ComputeChecksum(footer))
+func (r *run) getDirectoryOffset() int64 {
+	lastGroup := r.getGroupCount() - 1
+	if lastGroup < 0 {
+		return 0
+	}
+	return lastGroup*groupBytes + r.countGroupPages(lastGroup)*diskio.PageBytes
+}
+
+func (r *run) getFileBytes() int64 {
+	return r.getDirectoryOffset() + r.getGroupCount()*itemBytes + runFooterBytes
+}
+
+// countSearchedPages returns the number of pages that a search reads once the cache is warm.
+func (r *run) countSearchedPages() int {
+	switch {
+	case r.file == nil:
+		return 0
+	case r.getGroupCount() <= maxCachedGroupCount:
+		return 1
+	default:
+		return 2
+	}
+}
+
+func putItem(encoded []byte, value item) {
+	binary.BigEndian.PutUint64(encoded[8:], value.slot)
+	binary.BigEndian.PutUint64(encoded, uint64(value.key))
+}
+
+func decodeItem(encoded []byte) item {
+	return item{slot: binary.BigEndian.Uint64(encoded[8:]), key: Key(binary.BigEndian.Uint64(encoded))}
+}
+
+// encodeTrailer returns the directory and the footer.
+func (r *run) encodeTrailer() []byte {
+	directory := make([]byte, len(r.directory)*itemBytes, len(r.directory)*itemBytes+runFooterBytes)
+	for index, last := range r.directory {
+		putItem(directory[index*itemBytes:], last)
+	}
+	footer := binary.BigEndian.AppendUint64([]byte(runMagic), RunFormatVersion)
+	footer = binary.BigEndian.AppendUint64(footer, r.blocks.First)
+	footer = binary.BigEndian.AppendUint64(footer, r.blocks.Last)
+	footer = binary.BigEndian.AppendUint64(footer, uint64(r.itemCount))
+	footer = binary.BigEndian.AppendUint64(footer, r.unverifiedHeight)
+	footer = binary.BigEndian.AppendUint32(footer, diskio.ComputeChecksum(directory))
+	footer = binary.BigEndian.AppendUint32(footer, diskio.ComputeChecksum(footer))
+	return append(directory, footer...)
 }
 
 func openRun(path string, blocks Range) (*run, error) {
@@ -76,27 +144,47 @@ func openRun(path string, blocks Range) (*run, error) {
 	if err != nil {
 		return nil, err
 	}
-	opened := &run{blocks: blocks, file: file}
-	if err := opened.readFooter(); err != nil {
-		return nil, errors.Join(fmt.Errorf("index file %s: %w", path, err), file.Close())
+	info, err := file.Stat()
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
 	}
-	opened.pivots = make([]atomic.Uint64, min(2*opened.getPageCount(), maxPivotCount))
-	return opened, nil
+	return loadRun(file, info.Size(), blocks)
 }
 
-func (r *run) readFooter() error {
-	info, err := r.file.Stat()
-	if err != nil {
-		return err
+// loadRun reads the trailer of file, which it closes on failure.
+func loadRun(file runFile, fileBytes int64, blocks Range) (*run, error) {
+	loaded := &run{blocks: blocks, file: file}
+	if err := loaded.readTrailer(fileBytes); err != nil {
+		return nil, errors.Join(fmt.Errorf("index file %s: %w", file.Name(), err), file.Close())
 	}
-	footer := encodeFooter(r.blocks, 0)
-	footerOffset := info.Size() - int64(len(footer))
-	if err := readAt(r.file, footer, footerOffset); err != nil {
+	if loaded.getGroupCount() <= maxCachedGroupCount {
+		loaded.fencePages = make([]atomic.Pointer[page], loaded.getGroupCount())
+	}
+	return loaded, nil
+}
+
+func (r *run) readTrailer(fileBytes int64) error {
+	errMismatch := fmt.Errorf("%w: the trailer does not match the name, the size or version %d",
+		errCorrupt, RunFormatVersion)
+	var footer [runFooterBytes]byte
+	if err := readAt(r.file, footer[:], fileBytes-runFooterBytes); err != nil {
 		return err
 	}
 	r.itemCount = int64(binary.BigEndian.Uint64(footer[32:]))
-	if r.itemCount < 0 || r.itemCount > info.Size() || !r.isFooterValid(footer) || footerOffset != r.getPageCount()*diskio.PageBytes {
-		return fmt.Errorf("%w: footer does not match the name, the size or a version up to %d", errCorrupt, runFormatVersion)
+	r.unverifiedHeight = binary.BigEndian.Uint64(footer[40:])
+	if r.itemCount < 0 || r.itemCount > fileBytes || r.getFileBytes() != fileBytes {
+		return errMismatch
+	}
+	trailer := make([]byte, fileBytes-r.getDirectoryOffset())
+	if err := readAt(r.file, trailer, r.getDirectoryOffset()); err != nil {
+		return err
+	}
+	r.directory = make([]item, r.getGroupCount())
+	for index := range r.directory {
+		r.directory[index] = decodeItem(trailer[index*itemBytes:])
+	}
+	if !bytes.Equal(trailer, r.encodeTrailer()) {
+		return errMismatch
 	}
 	return nil
 }
@@ -106,111 +194,108 @@ type page []byte
 
 func (p page) getCount() int { return int(binary.BigEndian.Uint32(p[4:])) }
 
-func (p page) getItem(index int) item {
-	encoded := p[pageHeaderBytes+index*itemBytes:]
-	return item{Key(binary.BigEndian.Uint64(encoded)), binary.BigEndian.Uint64(encoded[8:])}
+func (p page) getItem(index int) item { return decodeItem(p[pageHeaderBytes+index*itemBytes:]) }
+
+func getPage(group []byte, pageIndex int64) page {
+	return group[pageIndex*diskio.PageBytes:][:diskio.PageBytes]
 }
 
-// readPages fills buffer with the pages from firstIndex on, and checks them.
-func (r *run) readPages(buffer []byte, firstIndex int64) error {
-	return r.readPagesFrom(r.file, buffer, firstIndex)
-}
-
-func (r *run) readPagesFrom(file io.ReaderAt, buffer []byte, firstIndex int64) error {
-	if err := readAt(file, buffer, firstIndex*diskio.PageBytes); err != nil {
-		return &runError{r, err}
+// isPageIntact checks the leaf or the fence page at pageIndex of a group.
+func (r *run) isPageIntact(contents page, groupIndex, pageIndex int64) bool {
+	expectedCount := r.countLeaves(groupIndex)
+	if pageIndex < expectedCount {
+		expectedCount = min(itemsPerPage, r.itemCount-groupIndex*itemsPerGroup-pageIndex*itemsPerPage)
 	}
-	for index := firstIndex; len(buffer) > 0; index, buffer = index+1, buffer[diskio.PageBytes:] {
-		if binary.BigEndian.Uint32(buffer) != diskio.ComputeChecksum(buffer[4:diskio.PageBytes]) || binary.BigEndian.Uint64(buffer[8:]) != uint64(index) ||
-			int64(page(buffer).getCount()) != min(itemsPerPage, r.itemCount-index*itemsPerPage) {
-			return &runError{r, fmt.Errorf("%w: page %d", errCorrupt, index)}
-		}
-	}
-	return nil
+	return hasValidChecksum(contents) && int64(contents.getCount()) == expectedCount &&
+		binary.BigEndian.Uint64(contents[8:]) == uint64(groupIndex*pagesPerGroup+pageIndex)
 }
 
-// findPage returns the index of the first page whose last item is not before start, or the page count.
-func (r *run) findPage(start item, buffer page) (int64, error) {
-	low, high := int64(0), r.getPageCount()
-	for node := 1; low < high; {
-		middle := (low + high) / 2
-		var last item
-		if node < len(r.pivots) {
-			last.key = Key(r.pivots[node].Load())
-		}
-		if last.key == 0 || last.key == start.key {
-			if err := r.readPages(buffer, middle); err != nil {
-				return 0, err
-			}
-			if last = buffer.getItem(buffer.getCount() - 1); node < len(r.pivots) {
-				r.pivots[node].Store(uint64(last.key))
-			}
-		}
-		if last.isBefore(start) {
-			low, node = middle+1, 2*node+1
-		} else {
-			high, node = middle, 2*node
-		}
-	}
-	return low, nil
-}
-
-// scan calls visit with the items from start on, until it returns false. buffer has the size of a page.
-func (r *run) scan(start item, buffer page, visit func(item) bool) error {
-	if r.file == nil {
-		index, _ := slices.BinarySearchFunc(r.items, start, compareItems)
-		for index < len(r.items) && visit(r.items[index]) {
-			index++
-		}
+// readPage fills buffer with a checked page.
+func (r *run) readPage(buffer page, groupIndex, pageIndex int64) error {
+	err := readAt(r.file, buffer, groupIndex*groupBytes+pageIndex*diskio.PageBytes)
+	if err == nil && r.isPageIntact(buffer, groupIndex, pageIndex) {
 		return nil
 	}
-	pageIndex, err := r.findPage(start, buffer)
-	for ; err == nil && pageIndex < r.getPageCount(); pageIndex++ {
-		if err := r.readPages(buffer, pageIndex); err != nil {
+	group, err := r.readGroup(r.file, make([]byte, groupBytes), groupIndex)
+	if err == nil {
+		copy(buffer, getPage(group, pageIndex))
+	}
+	return err
+}
+
+// readGroup returns the pages of a group in buffer, with its leaves and its fence page checked. It rebuilds a single
+// corrupt page of a full group.
+func (r *run) readGroup(file io.ReaderAt, buffer []byte, groupIndex int64) ([]byte, error) {
+	start := groupIndex * groupBytes
+	group := buffer[:r.countGroupPages(groupIndex)*diskio.PageBytes]
+	if err := readAt(file, group, start); err != nil {
+		copy(group, readLeniently(file, start, start+int64(len(group))))
+	}
+	corruptIndex := int64(-1)
+	for pageIndex := range r.countLeaves(groupIndex) + 1 {
+		if r.isPageIntact(getPage(group, pageIndex), groupIndex, pageIndex) {
+			continue
+		}
+		if corruptIndex >= 0 || len(group) < groupBytes {
+			return nil, r.reportCorruptPage(groupIndex, pageIndex)
+		}
+		corruptIndex = pageIndex
+	}
+	if corruptIndex >= 0 {
+		rebuilt := page(computeParity(group, corruptIndex))
+		if !r.isPageIntact(rebuilt, groupIndex, corruptIndex) {
+			return nil, r.reportCorruptPage(groupIndex, corruptIndex)
+		}
+		r.replacePage(group, groupIndex, corruptIndex, rebuilt)
+	}
+	return group, nil
+}
+
+func (r *run) reportCorruptPage(groupIndex, pageIndex int64) error {
+	return &runError{r, fmt.Errorf("%w: page %d", errCorrupt, groupIndex*pagesPerGroup+pageIndex)}
+}
+
+func (r *run) replacePage(group []byte, groupIndex, pageIndex int64, contents []byte) {
+	copy(getPage(group, pageIndex), contents)
+	if r.repairPage != nil {
+		r.repairPage(contents, groupIndex*groupBytes+pageIndex*diskio.PageBytes)
+	}
+}
+
+// computeParity returns the XOR of the pages of a full group, without the one at excludedIndex.
+func computeParity(group []byte, excludedIndex int64) []byte {
+	parity := make([]byte, diskio.PageBytes)
+	for pageIndex := range int64(pagesPerGroup) {
+		if pageIndex != excludedIndex {
+			subtle.XORBytes(parity, parity, getPage(group, pageIndex))
+		}
+	}
+	return parity
+}
+
+// copyVerified checks every byte of the copy of r in file, and writes them to output.
+func (r *run) copyVerified(output io.Writer, file io.ReaderAt) error {
+	buffer := make([]byte, min(groupBytes, r.getDirectoryOffset()))
+	for groupIndex := range r.getGroupCount() {
+		group, err := r.readGroup(file, buffer, groupIndex)
+		if err != nil {
 			return err
 		}
-		index := sort.Search(buffer.getCount(), func(index int) bool { return !buffer.getItem(index).isBefore(start) })
-		for ; index < buffer.getCount(); index++ {
-			if !visit(buffer.getItem(index)) {
-				return nil
+		if len(group) == groupBytes {
+			parity := computeParity(group, pagesPerGroup-1)
+			if !bytes.Equal(parity, getPage(group, pagesPerGroup-1)) {
+				r.replacePage(group, groupIndex, pagesPerGroup-1, parity)
 			}
 		}
-	}
-	return err
-}
-
-// runWriter encodes items, which arrive in order, as a run file.
-type runWriter struct {
-	output    io.Writer
-	page      [diskio.PageBytes]byte
-	itemCount int64
-}
-
-func (w *runWriter) add(next item) error {
-	encoded := w.page[pageHeaderBytes+w.itemCount%itemsPerPage*itemBytes:]
-	binary.BigEndian.PutUint64(encoded, uint64(next.key))
-	binary.BigEndian.PutUint64(encoded[8:], next.slot)
-	if w.itemCount++; w.itemCount%itemsPerPage == 0 {
-		return w.writePage(itemsPerPage)
-	}
-	return nil
-}
-
-func (w *runWriter) writePage(count int64) error {
-	clear(w.page[pageHeaderBytes+count*itemBytes:])
-	binary.BigEndian.PutUint32(w.page[4:], uint32(count))
-	binary.BigEndian.PutUint64(w.page[8:], uint64((w.itemCount-1)/itemsPerPage))
-	binary.BigEndian.PutUint32(w.page[:], diskio.ComputeChecksum(w.page[4:]))
-	_, err := w.output.Write(w.page[:])
-	return err
-}
-
-func (w *runWriter) finish(blocks Range) error {
-	if count := w.itemCount % itemsPerPage; count != 0 {
-		if err := w.writePage(count); err != nil {
+		if _, err := output.Write(group); err != nil {
 			return err
 		}
 	}
-	_, err := w.output.Write(encodeFooter(blocks, w.itemCount))
+	expected := r.encodeTrailer()
+	stored := make([]byte, len(expected))
+	if readAt(file, stored, r.getDirectoryOffset()) != nil || !bytes.Equal(stored, expected) {
+		return &runError{r, fmt.Errorf("%w: trailer", errCorrupt)}
+	}
+	_, err := output.Write(expected)
 	return err
 }

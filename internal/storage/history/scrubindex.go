@@ -3,7 +3,6 @@ package history
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"io/fs"
 	"path/filepath"
@@ -11,26 +10,6 @@ import (
 
 	"github.com/zamora-pay/zanzibar/internal/base/diskio"
 )
-
-// copyVerified checks every page and the footer of the copy of r in file, and writes them to output.
-func (r *run) copyVerified(output io.Writer, file io.ReaderAt) error {
-	buffer := make([]byte, mergeReadPages*diskio.PageBytes)
-	for index := int64(0); index < r.getPageCount(); index += mergeReadPages {
-		pages := buffer[:min(mergeReadPages, r.getPageCount()-index)*diskio.PageBytes]
-		if err := r.readPagesFrom(file, pages, index); err != nil {
-			return err
-		}
-		if _, err := output.Write(pages); err != nil {
-			return err
-		}
-	}
-	footer := encodeFooter(r.blocks, r.itemCount)
-	if readAt(file, footer, r.getPageCount()*diskio.PageBytes) != nil || !r.isFooterValid(footer) {
-		return &runError{r, fmt.Errorf("%w: footer", errCorrupt)}
-	}
-	_, err := output.Write(footer)
-	return err
-}
 
 func (x *Index) listRuns() []*run {
 	x.mu.RLock()

@@ -36,7 +36,7 @@ func listMatchingFiles(directory string, suffixes []string, matches func(Range) 
 	var names []string
 	for _, entry := range entries {
 		for _, suffix := range suffixes {
-			if blocks, isValid := parseRangeName(entry.Name(), suffix); isValid && matches(blocks) {
+			if blocks, isValid := ParseRangeName(entry.Name(), suffix); isValid && matches(blocks) {
 				names = append(names, entry.Name())
 			}
 		}

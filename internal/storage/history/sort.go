@@ -1,54 +1,93 @@
 package history
 
-import "slices"
-
-const (
-	radixBits      = 11
-	radixPassCount = 3
-	// unsortedKeyBits is the number of low bits of a key that the radix passes ignore.
-	unsortedKeyBits = 64 - radixPassCount*radixBits
+import (
+	"math/bits"
+	"slices"
 )
 
-func getDigit(key Key, pass int) int {
-	return int(key>>(unsortedKeyBits+pass*radixBits)) & (1<<radixBits - 1)
+const (
+	// maxBucketBits keeps the counts and the write positions of one pass in the CPU's cache.
+	maxBucketBits = 12
+	// maxInsertionCount is the largest bucket that is left to an insertion sort.
+	maxInsertionCount = 24
+)
+
+// itemSorter is a radix sort from the most significant bits. Keys are hashes, so two passes leave about one item in
+// each bucket. Each pass removes at least four bits from the range of the keys, which bounds the cost of chosen keys.
+type itemSorter struct {
+	// offsets is a stack with the bucket offsets of each pass in progress.
+	offsets []uint32
 }
 
-// sortItems returns items in order. It overwrites its argument.
-//
-// A stable radix sort orders the high bits of the keys, and a comparison sort each group that shares them. Keys are hashes,
-// and a block's items come in slot order, so nearly every group is sorted already. Chosen keys cost at most O(n log n).
-func sortItems(items []item) []item {
-	var offsets [radixPassCount][1 << radixBits]uint32
-	for _, next := range items {
-		for pass := range offsets {
-			offsets[pass][getDigit(next.key, pass)]++
-		}
+// sortInto writes the items of source to destination in order, and overwrites source. Both have the same length.
+// It is fastest if the items of each key come in slot order.
+func (s *itemSorter) sortInto(destination, source []item) {
+	if len(source) <= maxInsertionCount {
+		copy(destination, source)
+		sortByInsertion(destination)
+		return
 	}
-	moved := make([]item, len(items))
-	for pass := range offsets {
-		passOffsets, total := &offsets[pass], uint32(0)
-		for digit, count := range passOffsets {
-			passOffsets[digit], total = total, total+count
-		}
-		for _, next := range items {
-			offset := &passOffsets[getDigit(next.key, pass)]
-			moved[*offset] = next
-			*offset++
-		}
-		items, moved = moved, items
+	least, greatest := source[0].key, source[0].key
+	for index := range source {
+		least = min(least, source[index].key)
+		greatest = max(greatest, source[index].key)
 	}
-	for index := 1; index < len(items); index++ {
-		if !items[index].isBefore(items[index-1]) {
-			continue
+	if least == greatest {
+		copy(destination, source)
+		if !slices.IsSortedFunc(destination, compareItems) {
+			slices.SortFunc(destination, compareItems)
 		}
-		start, highBits := index, items[index].key>>unsortedKeyBits
-		for start > 0 && items[start-1].key>>unsortedKeyBits == highBits {
-			start--
-		}
-		for index < len(items) && items[index].key>>unsortedKeyBits == highBits {
-			index++
-		}
-		slices.SortFunc(items[start:index], compareItems)
+		return
 	}
-	return items
+	bucketBits := min(maxBucketBits, bits.Len(uint(len(source)))+1)
+	shift := uint(max(0, bits.Len64(uint64(greatest-least))-bucketBits)) % 64
+	stackLength := len(s.offsets)
+	s.offsets = append(s.offsets, make([]uint32, (greatest-least)>>shift+1)...)
+	offsets := s.offsets[stackLength:]
+	hasLargeBucket := distributeItems(destination, source, offsets, least, shift)
+
+	// The items before sortedEnd are in order.
+	var start, sortedEnd uint32
+	for index := 0; hasLargeBucket && index < len(offsets); index++ {
+		end := offsets[index]
+		if end-start > maxInsertionCount {
+			sortByInsertion(destination[sortedEnd:start])
+			bucket := destination[start:end]
+			s.sortInto(bucket, source[:copy(source, bucket)])
+			sortedEnd = end
+		}
+		start = end
+	}
+	sortByInsertion(destination[sortedEnd:])
+	s.offsets = s.offsets[:stackLength]
+}
+
+// distributeItems is one stable pass. offsets starts as zeros, and ends with the end of each bucket.
+func distributeItems(destination, source []item, offsets []uint32, least Key, shift uint) (hasLargeBucket bool) {
+	for index := range source {
+		offsets[(source[index].key-least)>>shift]++
+	}
+	var total, largest uint32
+	for index, count := range offsets {
+		offsets[index] = total
+		total += count
+		largest = max(largest, count)
+	}
+	for _, next := range source {
+		offset := &offsets[(next.key-least)>>shift]
+		destination[*offset] = next
+		*offset++
+	}
+	return largest > maxInsertionCount
+}
+
+func sortByInsertion(items []item) {
+	for end := 1; end < len(items); end++ {
+		next := items[end]
+		index := end
+		for ; index > 0 && next.isBefore(items[index-1]); index-- {
+			items[index] = items[index-1]
+		}
+		items[index] = next
+	}
 }

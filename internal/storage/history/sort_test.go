@@ -20,3 +20,9 @@ func TestSortItemsMatchesComparisonSort(t *testing.T) {
 	items := drawBlockItems(1, 20_000)
 	require.Equal(t, slices.SortedFunc(slices.Values(items), compareItems), sortItems(items))
 }
+
+func sortItems(items []item) []item {
+	sorted := make([]item, len(items))
+	new(itemSorter).sortInto(sorted, items)
+	return sorted
+}

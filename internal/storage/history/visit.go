@@ -83,9 +83,11 @@ func (x *Index) VisitFiles(floor, last uint64, visit FileVisitor) (err error) {
 	x.mu.RLock()
 	for _, current := range x.mu.runs {
 		if current.file != nil && current.blocks.First < floor && current.blocks.First <= last && err == nil {
-			reopened := &run{blocks: current.blocks, itemCount: current.itemCount}
-			reopened.file, err = os.Open(x.getPath(current.blocks))
-			runs = append(runs, reopened)
+			var reopened *run
+			reopened, err = x.openFile(current.blocks)
+			if err == nil {
+				runs = append(runs, reopened)
+			}
 		}
 	}
 	x.mu.RUnlock()
@@ -100,8 +102,9 @@ func (x *Index) VisitFiles(floor, last uint64, visit FileVisitor) (err error) {
 
 func (x *Index) visitRun(input *run, last uint64, visit FileVisitor) error {
 	if input.blocks.Last <= last {
-		byteCount := input.getPageCount()*diskio.PageBytes + int64(len(encodeFooter(input.blocks, input.itemCount)))
-		return visit(input.blocks.formatName(runSuffix), byteCount, func(output io.Writer) error { return input.copyVerified(output, input.file) })
+		return visit(input.blocks.formatName(runSuffix), input.getFileBytes(), func(output io.Writer) error {
+			return input.copyVerified(output, input.file)
+		})
 	}
 	var byteCount int64
 	blocks := Range{input.blocks.First, last}
@@ -121,17 +124,18 @@ func (x *Index) writePart(output io.Writer, input *run, blocks Range) error {
 	if x.isCondensed {
 		return condenseRuns(output, []*run{input}, blocks, true)
 	}
-	writer := &runWriter{output: output}
-	err := mergeItems([]*run{input}, func(next item) error {
-		if !blocks.Contains(next.getSlot().Block) {
-			return nil
-		}
-		return writer.add(next)
+	writer := newRunWriter(output, blocks, []*run{input})
+	var kept []item
+	err := mergeItems([]*run{input}, func(items []item) error {
+		kept = slices.DeleteFunc(append(kept[:0], items...), func(next item) bool {
+			return !blocks.Contains(next.getSlot().Block)
+		})
+		return writer.add(kept)
 	})
 	if err != nil {
 		return err
 	}
-	return writer.finish(blocks)
+	return writer.finish()
 }
 
 // VisitFiles calls visit with each file, without the certificates of the blocks after last.

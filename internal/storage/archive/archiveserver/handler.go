@@ -21,8 +21,10 @@ import (
 
 // Lookups, blocks and snapshots have separate budgets, so that none starves the others.
 var (
-	// lookupLimits allows half a core.
-	lookupLimits   = admission.Limits{MaxConcurrent: 2, MaxQueued: 512, QueueTimeout: 200 * time.Millisecond, DutyCycle: 0.25}
+	// lookupLimits allows one and a half cores, which is 10,000 lookups a second from the page cache.
+	lookupLimits = admission.Limits{
+		MaxConcurrent: 4, MaxQueued: 512, QueueTimeout: 200 * time.Millisecond, DutyCycle: 0.375,
+	}
 	blockLimits    = admission.Limits{MaxConcurrent: 8, MaxQueued: 256, QueueTimeout: time.Second, DutyCycle: 0.125}
 	snapshotLimits = admission.Limits{MaxConcurrent: 4, MaxQueued: 64, QueueTimeout: 3 * time.Second}
 )

@@ -18,6 +18,7 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 	"github.com/zamora-pay/zanzibar/internal/storage/datadir"
 	"github.com/zamora-pay/zanzibar/internal/storage/history"
+	"github.com/zamora-pay/zanzibar/internal/storage/migration"
 )
 
 // Summary describes a restored archive.
@@ -77,6 +78,9 @@ func extractFile(name string, contents io.Reader, target string) error {
 // Earlier releases copied the blocks, the index and the certificates of a growing chain one after the other.
 func truncateArchive(ctx context.Context, directory string, snapshotHeight uint64, genesis *chain.Genesis) (summary Summary, _ error) {
 	logger := slog.New(slog.DiscardHandler)
+	if err := migration.MigrateArchive(directory, logger); err != nil {
+		return summary, err
+	}
 	verifier, err := chain.NewVerifier(genesis)
 	if err != nil {
 		return summary, err
@@ -96,12 +100,12 @@ func truncateArchive(ctx context.Context, directory string, snapshotHeight uint6
 	if err := blocks.Truncate(summary.Height); err != nil {
 		return summary, err
 	}
-	index, err := history.OpenIndex(filepath.Join(directory, datadir.IndexName), logger)
+	index, err := history.OpenIndex(filepath.Join(directory, datadir.IndexName), history.NewLoad(), logger)
 	if err != nil {
 		return summary, err
 	}
 	defer index.Close()
-	prunedIndex, err := history.OpenPrunedIndex(filepath.Join(directory, datadir.PrunedIndexName), logger)
+	prunedIndex, err := history.OpenPrunedIndex(filepath.Join(directory, datadir.PrunedIndexName), history.NewLoad(), logger)
 	if err != nil {
 		return summary, err
 	}

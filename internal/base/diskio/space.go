@@ -1,0 +1,16 @@
+package diskio
+
+import (
+	"io/fs"
+
+	"golang.org/x/sys/unix"
+)
+
+// GetFreeBytes returns the space that an unprivileged process may still use on the file system of path.
+func GetFreeBytes(path string) (int64, error) {
+	var status unix.Statfs_t
+	if err := unix.Statfs(path, &status); err != nil {
+		return 0, &fs.PathError{Op: "statfs", Path: path, Err: err}
+	}
+	return int64(status.Bavail * uint64(status.Bsize)), nil
+}

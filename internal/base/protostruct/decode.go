@@ -23,13 +23,21 @@ var (
 	errAllocationLimit = fmt.Errorf("the decoded value exceeds %d times the size of the input", maxExpansionFactor)
 )
 
-type decoder struct{ remainingAllocationBytes int }
+// maxArenaBytes bounds the allocation that short byte slices share, and so the memory that one of them retains.
+const maxArenaBytes = 8 << 10
+
+type decoder struct {
+	remainingAllocationBytes int
+	// arena is the free memory for byte slices, which can take at most uncopiedBytes more.
+	arena         []byte
+	uncopiedBytes int
+}
 
 // Decode fills the zero struct to which message points. The result holds no reference to encoded, unless an
 // UnmarshalBinary method keeps one.
 func Decode(encoded []byte, message any) error {
 	value := reflect.ValueOf(message).Elem()
-	d := decoder{remainingAllocationBytes: baseAllocationBytes + maxExpansionFactor*len(encoded)}
+	d := decoder{remainingAllocationBytes: baseAllocationBytes + maxExpansionFactor*len(encoded), uncopiedBytes: len(encoded)}
 	return d.decodeFields(encoded, getLayout(value.Type()), value)
 }
 
@@ -69,8 +77,8 @@ func (d *decoder) decodeFields(encoded []byte, l *layout, parent reflect.Value) 
 }
 
 func (l *layout) checkRequired(parent reflect.Value) error {
-	for _, f := range l.fields {
-		if (f.isRequired || f.kind == kindStatement) && parent.Field(f.index).IsZero() {
+	for _, f := range l.required {
+		if parent.Field(f.index).IsZero() {
 			return fmt.Errorf("field %s of %s is missing", f.name, l.name)
 		}
 	}
@@ -169,7 +177,7 @@ func (d *decoder) decodeContent(content []byte, f *field, value reflect.Value) e
 	case kindString:
 		value.SetString(string(content))
 	case kindBytes:
-		value.SetBytes(bytes.Clone(content))
+		value.SetBytes(d.cloneBytes(content))
 	case kindByteArray:
 		if len(content) != value.Len() {
 			return fmt.Errorf("value has %d bytes, expected %d", len(content), value.Len())
@@ -184,6 +192,18 @@ func (d *decoder) decodeContent(content []byte, f *field, value reflect.Value) e
 		return d.decodeFields(content, f.message, value)
 	}
 	return nil
+}
+
+// cloneBytes returns a copy of content with no spare capacity.
+func (d *decoder) cloneBytes(content []byte) []byte {
+	if d.arena == nil || len(content) > len(d.arena) {
+		d.arena = make([]byte, max(len(content), min(d.uncopiedBytes, maxArenaBytes)))
+	}
+	clone := d.arena[:len(content):len(content)]
+	copy(clone, content)
+	d.arena = d.arena[len(content):]
+	d.uncopiedBytes -= len(content)
+	return clone
 }
 
 func (d *decoder) decodePacked(content []byte, list reflect.Value) error {

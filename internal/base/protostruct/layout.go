@@ -70,6 +70,8 @@ type layout struct {
 	packagePath string
 	fields      []*field
 	byNumber    []*field
+	// required holds the fields that an encoding must have.
+	required []*field
 }
 
 type binaryCodec interface {
@@ -133,6 +135,9 @@ func (l *layout) addField(added *field) {
 	}
 	l.byNumber[added.number] = added
 	l.fields = append(l.fields, added)
+	if added.isRequired || added.kind == kindStatement {
+		l.required = append(l.required, added)
+	}
 }
 
 func isUint(valueType reflect.Type) bool {

@@ -100,7 +100,7 @@ var mutations = []mutation{
 	},
 	{
 		name:    "batches are capped by count only",
-		patches: []patch{{"producer/sequencer/sequencer.go", "uint64(batchBytes+recordBytes) <= s.genesis.RecordByteLimit", "len(s.payments) < 64"}},
+		patches: []patch{{"producer/sequencer/sequencer.go", "uint64(batchBytes+recordBytes+chain.RunBytes) <= s.genesis.RecordByteLimit", "len(s.payments) < 64"}},
 		test:    "TestPoisonBurst", check: CheckBounds,
 	},
 	{

@@ -74,21 +74,23 @@ func holdsEntry(view *chainview.View, entry *chain.Entry) bool {
 
 // trackBatch moves the tracked payments of a batch of the view to stageInChain.
 func (t *tracker) trackBatch(now monotime.Time, batch *chain.Entry) {
-	payments := batch.Payments()
-	for offset := range payments {
-		sequenced := &payments[offset]
-		if t.outsideBuckets[getBucket(&sequenced.Hash)] == 0 {
+	records := batch.Records()
+	hashes := records.Hashes()
+	for row := range hashes {
+		if t.outsideBuckets[getBucket(&hashes[row])] == 0 {
 			continue
 		}
-		p := t.byHash[sequenced.Hash]
+		p := t.byHash[hashes[row]]
 		if p == nil || p.stage == stageInChain {
 			continue
 		}
+		sequenced := new(chain.Payment)
+		records.Decode(row, sequenced)
 		if p.run != nil {
 			p.run.sender = sequenced.Sender
 		}
 		p.batch, p.sequenced, p.knownOrigin = batch, sequenced, sequenced.Origin
-		t.enterChain(now, p, chain.Slot{Block: batch.Block, Index: batch.FirstIndex + uint32(offset)})
+		t.enterChain(now, p, chain.Slot{Block: batch.Block, Index: records.GetIndex(row)})
 	}
 }
 

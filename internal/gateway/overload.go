@@ -2,7 +2,10 @@ package gateway
 
 import (
 	"fmt"
+	"slices"
 	"time"
+
+	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/zamora-pay/zanzibar/internal/base/monotime"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
@@ -50,11 +53,23 @@ type admissionControl struct {
 
 // Submit takes clients' payments.
 func (m *Machine) Submit(now monotime.Time, submissions ...*chainview.Submission) {
+	m.prefetchSlots(submissions)
 	for first, end := 0, 1; first < len(submissions); end++ {
 		if end == len(submissions) || submissions[end].ResponseIndex != submissions[first].ResponseIndex {
 			m.submitGroup(now, submissions[first:end])
 			first = end
 		}
+	}
+}
+
+// prefetchSlots overlaps the cache misses with which the view is searched for submissions.
+func (m *Machine) prefetchSlots(submissions []*chainview.Submission) {
+	var hashes [32]common.Hash
+	for chunk := range slices.Chunk(submissions, len(hashes)) {
+		for index, submission := range chunk {
+			hashes[index] = submission.Payment.Hash
+		}
+		m.replica.PrefetchSlots(hashes[:len(chunk)])
 	}
 }
 

@@ -6,12 +6,12 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/zamora-pay/zanzibar/internal/base/hashindex"
-	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 )
 
 const (
-	// A generation has 16 bits per hash, which gives about 0.1% of false positives. It takes 4 MiB.
-	generationBucketCount = 1 << 16
+	// A generation has 16 bits per hash, which gives about 0.1% of false positives.
+	generationBytes       = 4 << 20
+	generationBucketCount = generationBytes / 64
 	generationHashCount   = 2 << 20
 	prefetchCount         = 64
 )
@@ -27,7 +27,7 @@ type hashFilter struct {
 	capacity           int
 	maxGenerationCount int
 	hasEvicted         bool
-	// prefetched keeps the compiler from removing the loads of addPayments.
+	// prefetched keeps the compiler from removing the loads of addHashes.
 	prefetched uint64
 }
 
@@ -57,19 +57,19 @@ func (f *hashFilter) add(hash *common.Hash) {
 	f.newestCount++
 }
 
-// addPayments loads the buckets of some payments before it changes them, so that their cache misses overlap.
-func (f *hashFilter) addPayments(payments []chain.Payment) {
-	for chunk := range slices.Chunk(payments, prefetchCount) {
+// addHashes loads the buckets of some hashes before it changes them, so that their cache misses overlap.
+func (f *hashFilter) addHashes(hashes []common.Hash) {
+	for chunk := range slices.Chunk(hashes, prefetchCount) {
 		if count := len(f.generations); count > 0 {
 			var loaded uint64
 			for index := range chunk {
-				bucketIndex, _ := locateBits(&chunk[index].Hash)
+				bucketIndex, _ := locateBits(&chunk[index])
 				loaded |= f.generations[count-1][bucketIndex][0]
 			}
 			f.prefetched = loaded
 		}
 		for index := range chunk {
-			f.add(&chunk[index].Hash)
+			f.add(&chunk[index])
 		}
 	}
 }

@@ -1,7 +1,7 @@
 // Package lookupguard keeps lookups of payments by hash away from the producers, whose capacity for them is
 // small and does not grow with the number of gateways. See journal/reader-scale.md.
 //
-// A payment that has left the gateway's window is still in a compact cache for some minutes, and in a
+// A payment that has left the gateway's window is still in the replica's cache for some minutes, and in a
 // filter for much longer. The filter tells a hash that was never final from an old one, so polls of
 // unknown hashes take no capacity from reads of old receipts. What must go to a producer takes turns by connection.
 package lookupguard
@@ -37,7 +37,6 @@ type Guard struct {
 
 	mu struct {
 		sync.RWMutex
-		cache  paymentCache
 		filter hashFilter
 		// height is the newest block that was added. hasGap is set if an older one was not.
 		height uint64
@@ -45,16 +44,13 @@ type Guard struct {
 	}
 }
 
-// UnitBytes is the memory of one segment of the cache and one generation of the filter.
-const UnitBytes = 16 << 20
-
-// MinBytes is the least size of a guard, because it evicts a whole unit at a time.
-const MinBytes = 2 * UnitBytes
+// MinBytes is the least size of a guard, because it evicts a whole generation at a time.
+const MinBytes = 2 * generationBytes
 
 // New returns an empty guard, which allocates up to about maxBytes as payments arrive. maxBytes is at least MinBytes.
 func New(maxBytes int) *Guard {
 	guard := &Guard{queue: NewQueue("history lookups", lookupSlotCount, laneSlotCount)}
-	guard.mu.cache, guard.mu.filter = newPaymentCache(maxBytes/UnitBytes), newHashFilter(maxBytes/UnitBytes)
+	guard.mu.filter = newHashFilter(maxBytes / generationBytes)
 	return guard
 }
 
@@ -92,26 +88,16 @@ func (g *Guard) addNewBlocks(ctx context.Context, source Source) {
 }
 
 func (g *Guard) addBlock(block *chain.Block) {
-	seal := block.SealEntry().Seal()
 	for _, entry := range block.Entries {
+		hashes := entry.Records().Hashes()
 		g.mu.Lock()
-		g.mu.filter.addPayments(entry.Payments())
-		for index, payment := range chain.IteratePayments([]*chain.Entry{entry}) {
-			g.mu.cache.add(payment, chain.Slot{Block: entry.Block, Index: index}, seal)
-		}
+		g.mu.filter.addHashes(hashes)
 		g.mu.Unlock()
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.mu.hasGap = g.mu.hasGap || block.Number() != g.mu.height+1
 	g.mu.height = block.Number()
-}
-
-// GetCachedPayment returns the record of a final payment, or nil if the cache does not hold it.
-func (g *Guard) GetCachedPayment(hash common.Hash) *chainview.PaymentRecord {
-	g.mu.RLock()
-	defer g.mu.RUnlock()
-	return g.mu.cache.get(hash)
 }
 
 // Presence is what the filter knows about a hash.

@@ -52,44 +52,21 @@ func buildHash(number int) (hash common.Hash) {
 	return hash
 }
 
-func TestCacheReturnsTheNewestPaymentsUnchanged(t *testing.T) {
-	source, guard := newSource(10), New(4*UnitBytes)
-	guard.mu.cache.capacity = 3
-	guard.addNewBlocks(t.Context(), source)
-	// 40 payments fill 13 segments and start another, of which 4 remain.
-	const evictedCount = 10 * 3
-	number := 0
-	for _, block := range source.branch.Blocks[1:] {
-		for index, payment := range block.Payments() {
-			var expected *chainview.PaymentRecord
-			if seal := block.SealEntry().Seal(); number >= evictedCount {
-				expected = &chainview.PaymentRecord{
-					Status: chainview.StatusFinal, Payment: payment, Slot: chain.Slot{Block: block.Number(), Index: index},
-					BlockHash: seal.BlockHash, BlockTime: seal.Header.Time,
-				}
-			}
-			require.Equal(t, expected, guard.GetCachedPayment(payment.Hash), "payment %d", number)
-			require.Equal(t, Likely, guard.GetPresence(payment.Hash, 10))
-			sameKey := payment.Hash
-			sameKey[common.HashLength-1]++
-			require.Nil(t, guard.GetCachedPayment(sameKey))
-			number++
-		}
-	}
-}
-
 func TestAbsenceNeedsEveryBlock(t *testing.T) {
-	source, guard := newSource(5), New(8*UnitBytes)
+	source, guard := newSource(5), New(8*generationBytes)
 	require.Equal(t, Unlikely, guard.GetPresence(buildHash(1), 1), "nothing was added")
 	guard.addNewBlocks(t.Context(), source)
+	for _, payment := range source.branch.Blocks[1].Payments() {
+		require.Equal(t, Likely, guard.GetPresence(payment.Hash, 5))
+	}
 	require.Equal(t, Absent, guard.GetPresence(buildHash(1), 5))
 	require.Equal(t, Unlikely, guard.GetPresence(buildHash(1), 6), "block 6 was not added")
 
-	source.isPruned, guard = true, New(8*UnitBytes)
+	source.isPruned, guard = true, New(8*generationBytes)
 	guard.addNewBlocks(t.Context(), source)
 	require.Equal(t, Unlikely, guard.GetPresence(buildHash(1), 5), "blocks 1 to 3 are missing")
 
-	source.isPruned, guard = false, New(8*UnitBytes)
+	source.isPruned, guard = false, New(8*generationBytes)
 	guard.mu.filter.capacity = 2
 	guard.addNewBlocks(t.Context(), source)
 	evicted := chain.FindPayment(source.branch.Blocks[1].Entries, chain.Slot{Block: 1})
@@ -114,7 +91,7 @@ func TestFullGenerationHasNoFalseNegativeAndFewFalsePositives(t *testing.T) {
 
 func TestFloodWaitsBehindItself(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		guard, releases := New(8*UnitBytes), make(chan func(), 2*maxLaneLength)
+		guard, releases := New(8*generationBytes), make(chan func(), 2*maxLaneLength)
 		errs := make(chan error, 2*maxLaneLength)
 		startLookups := func(count int, connectionID uint64, presence Presence) {
 			for range count {

@@ -1,8 +1,7 @@
-// Package hashindex finds the position of a payment hash in an array that its caller keeps.
+// Package hashindex finds a payment hash in a sequence that grows at one end and expires at the other.
 //
-// Every node indexes every payment, and a Go map costs a cache miss for each. An Index takes 6 bytes
-// per element, so the one that is being filled stays in the processor's cache, and a search for an absent
-// hash reads only a third of that. See journal/gateway-cost.md.
+// Every node indexes every payment. An insertion and a search each read one cache line, and expiry reads none: a cell
+// holds the ordinal of its element, and is free once that has expired. See journal/cheap-replicas.md.
 package hashindex
 
 import (
@@ -10,18 +9,26 @@ import (
 	"iter"
 	"math/bits"
 	"math/rand/v2"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
 )
 
 const (
-	// MaxCapacity is the greatest capacity of an Index.
-	MaxCapacity = 1 << 16
+	cellCount = 7
+	// elementsPerBucket is the greatest mean load. About one bucket in twenty then overflows.
+	elementsPerBucket = 4
+	minBucketCount    = 16
+	// A cell is an ordinal above tagBits of the key. The 48 bits last for nine years at a million elements a second.
+	tagBits = 16
+	// prefetchCount is the number of cache misses that overlap.
+	prefetchCount = 32
 
-	groupSize = 8
-	lowBits   = 0x0101010101010101
-	highBits  = 0x8080808080808080
+	// ElementBytes is the usual memory of an element.
+	ElementBytes = 24
 )
 
-// seeds keep a sender from choosing hashes that share a group. They affect no result.
+// seeds keep a sender from choosing hashes that share a bucket. They affect no result.
 var seeds = [2]uint64{rand.Uint64(), rand.Uint64() | 1}
 
 // Key is the scrambled start of a hash. Different hashes may have the same Key.
@@ -34,77 +41,138 @@ func NewKey(hash []byte) Key {
 	return Key(high ^ low)
 }
 
-// getTag is never zero, which marks a free cell.
-func (k Key) getTag() uint64 { return max(uint64(k)>>56, 1) }
+// bucket is one cache line.
+type bucket struct {
+	// cells descend by ordinal.
+	cells [cellCount]uint64
+	// overflowOrdinal is the newest element that found this bucket full, and went on to the next.
+	overflowOrdinal uint64
+}
 
-// Index is an open-addressing table of fixed capacity, without removal. The elements get the
-// positions 0, 1, 2... in the order of Add.
+// table holds the elements from firstOrdinal up to that of the next table.
+type table struct {
+	buckets      []bucket
+	firstOrdinal uint64
+}
+
+func (t *table) getBucketIndex(key Key) int {
+	index, _ := bits.Mul64(uint64(key), uint64(len(t.buckets)))
+	return int(index)
+}
+
+func (t *table) getNextIndex(index int) int {
+	if index+1 == len(t.buckets) {
+		return 0
+	}
+	return index + 1
+}
+
+// Index gives its elements consecutive ordinals from 1. The zero value is empty.
+//
+// It grows without a pause: a full table stays until its elements expire, and a larger one takes the new ones. At a
+// steady rate there is one table.
 type Index struct {
-	// tags holds one byte per cell, and positions[8*group+cell] that cell's element. A group fills from its low byte, and
-	// overflows into the next. At most half of all cells are used, so every search reaches a group with a free cell.
-	tags      []uint64
-	positions []uint16
-
-	count, capacity int
+	tables []table
+	// The elements with ordinals above expiredCount, up to addedCount, are live.
+	expiredCount, addedCount uint64
 }
 
-// New returns an empty Index. It limits capacity to the range from 1 to MaxCapacity.
-func New(capacity int) *Index {
-	capacity = min(max(capacity, 1), MaxCapacity)
-	groupCount := 1 << bits.Len(uint(2*capacity-1)/groupSize)
-	return &Index{tags: make([]uint64, groupCount), positions: make([]uint16, groupCount*groupSize), capacity: capacity}
-}
+// GetNextOrdinal returns the ordinal of the next element.
+func (x *Index) GetNextOrdinal() uint64 { return x.addedCount + 1 }
 
-// IsFull reports whether the Index has reached its capacity.
-func (x *Index) IsFull() bool { return x.count == x.capacity }
-
-// Clear removes all elements.
-func (x *Index) Clear() {
-	clear(x.tags)
-	x.count = 0
-}
-
-// Add appends an element. The Index must not be full.
-func (x *Index) Add(key Key) {
-	if x.IsFull() {
-		panic("hashindex: Add on a full Index")
+// Add appends an element for each of hashes.
+func (x *Index) Add(hashes []common.Hash) {
+	var keys [prefetchCount]Key
+	for chunk := range slices.Chunk(hashes, prefetchCount) {
+		newest := x.reserve(len(chunk))
+		for offset := range chunk {
+			keys[offset] = NewKey(chunk[offset][:])
+		}
+		newest.loadBuckets(keys[:len(chunk)])
+		for _, key := range keys[:len(chunk)] {
+			x.addedCount++
+			newest.insert(key, x.addedCount, x.expiredCount)
+		}
 	}
-	mask := uint64(len(x.tags) - 1)
-	group := uint64(key) & mask
-	for x.tags[group]>>56 != 0 {
-		group = (group + 1) & mask
+}
+
+// reserve returns the newest table, with room for count elements.
+func (x *Index) reserve(count int) *table {
+	if len(x.tables) > 0 {
+		newest := &x.tables[len(x.tables)-1]
+		liveCount := int(x.addedCount - max(x.expiredCount, newest.firstOrdinal-1))
+		if liveCount+count <= elementsPerBucket*len(newest.buckets) {
+			return newest
+		}
 	}
-	cell := uint64(bits.Len64(x.tags[group])+7) / 8
-	x.tags[group] |= key.getTag() << (8 * cell)
-	x.positions[group*groupSize+cell] = uint16(x.count)
-	x.count++
+	capacity := 2 * (int(x.addedCount-x.expiredCount) + count)
+	buckets := make([]bucket, max(minBucketCount, capacity/elementsPerBucket))
+	x.tables = append(x.tables, table{buckets: buckets, firstOrdinal: x.GetNextOrdinal()})
+	return &x.tables[len(x.tables)-1]
 }
 
-// LoadTags reads the word at which a search for key begins. A loop of such calls has no branch on
-// the data, so its cache misses overlap. The caller must use the result, or the compiler removes the read.
-func (x *Index) LoadTags(key Key) uint64 { return x.tags[uint64(key)&uint64(len(x.tags)-1)] }
-
-// LoadGroup is LoadTags for all that Add accesses.
-func (x *Index) LoadGroup(key Key) uint64 {
-	return x.LoadTags(key) + uint64(x.positions[uint64(key)&uint64(len(x.tags)-1)*groupSize])
+func (t *table) insert(key Key, ordinal, expiredCount uint64) {
+	index := t.getBucketIndex(key)
+	for t.buckets[index].cells[cellCount-1]>>tagBits > expiredCount {
+		t.buckets[index].overflowOrdinal = ordinal
+		index = t.getNextIndex(index)
+	}
+	c := &t.buckets[index].cells
+	// copy would call the runtime.
+	c[6], c[5], c[4], c[3], c[2], c[1] = c[5], c[4], c[3], c[2], c[1], c[0]
+	c[0] = ordinal<<tagBits | uint64(uint16(key))
 }
 
-// IterateCandidates yields the position of each element with key, and of about one other in 50
-// searches. The caller must compare the hash at that position.
-func (x *Index) IterateCandidates(key Key) iter.Seq[int] {
-	return func(yield func(int) bool) {
-		mask := uint64(len(x.tags) - 1)
-		for group := uint64(key) & mask; ; group = (group + 1) & mask {
-			tags := x.tags[group]
-			// This sets the high bit of exactly the bytes that equal the tag.
-			differences := tags ^ key.getTag()*lowBits
-			for matches := ^(differences&^highBits + ^uint64(highBits) | differences) & highBits; matches != 0; matches &= matches - 1 {
-				if !yield(int(x.positions[group*groupSize+uint64(bits.TrailingZeros64(matches))/8])) {
-					return
+// loadBuckets has no branch on the data, so its cache misses overlap. Its result keeps the compiler from removing it.
+//
+//go:noinline
+func (t *table) loadBuckets(keys []Key) (sum uint64) {
+	for _, key := range keys {
+		sum += t.buckets[t.getBucketIndex(key)].overflowOrdinal
+	}
+	return sum
+}
+
+// Prefetch loads what IterateCandidates will read for each of hashes into the processor's cache.
+func (x *Index) Prefetch(hashes []common.Hash) {
+	var keys [prefetchCount]Key
+	for chunk := range slices.Chunk(hashes, prefetchCount) {
+		for offset := range chunk {
+			keys[offset] = NewKey(chunk[offset][:])
+		}
+		for index := range x.tables {
+			x.tables[index].loadBuckets(keys[:len(chunk)])
+		}
+	}
+}
+
+// ExpireBefore removes the elements below ordinal, which is at most GetNextOrdinal.
+func (x *Index) ExpireBefore(ordinal uint64) {
+	x.expiredCount = max(x.expiredCount, ordinal-1)
+	for len(x.tables) > 1 && x.tables[1].firstOrdinal <= ordinal {
+		x.tables = slices.Delete(x.tables, 0, 1)
+	}
+}
+
+// IterateCandidates yields, in no particular order, the ordinal of each element with hash, and of another element in
+// about one of 10,000 searches. The caller must compare the hashes.
+func (x *Index) IterateCandidates(hash *common.Hash) iter.Seq[uint64] {
+	return func(yield func(uint64) bool) {
+		key := NewKey(hash[:])
+		for tableIndex := range x.tables {
+			t := &x.tables[tableIndex]
+			index := t.getBucketIndex(key)
+			for range t.buckets {
+				searched := &t.buckets[index]
+				for _, cell := range &searched.cells {
+					if uint16(cell) == uint16(key) && cell>>tagBits > x.expiredCount && !yield(cell>>tagBits) {
+						return
+					}
 				}
-			}
-			if tags>>56 == 0 {
-				return
+				if searched.overflowOrdinal <= x.expiredCount {
+					break
+				}
+				index = t.getNextIndex(index)
 			}
 		}
 	}

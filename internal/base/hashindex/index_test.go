@@ -1,45 +1,87 @@
 package hashindex
 
 import (
+	"encoding/binary"
 	"math/rand/v2"
 	"slices"
 	"testing"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/stretchr/testify/require"
 )
 
-func TestEveryElementIsACandidateOfItsKey(t *testing.T) {
-	random := rand.New(rand.NewPCG(1, 2))
-	for _, capacity := range []int{1, 4, 5, 100, MaxCapacity} {
-		index := New(capacity)
-		// The second mask puts all keys into the last group, from which they wrap around.
-		for _, sharedBits := range []Key{0, 1<<32 - 1} {
-			var keys []Key
-			for index.Clear(); !index.IsFull() && (sharedBits == 0 || len(keys) < 500); {
-				keys = append(keys, Key(random.Uint64())|sharedBits)
-				index.Add(keys[len(keys)-1])
+func buildHash(number uint64) (hash common.Hash) {
+	binary.LittleEndian.PutUint64(hash[:], number)
+	return hash
+}
+
+func TestIndexMatchesAList(t *testing.T) {
+	for seed := range uint64(40) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		// Few distinct hashes make long overflow chains.
+		distinctCount := uint64(5) << (seed % 12)
+		var index Index
+		list, firstOrdinal := []common.Hash{{}}, 1
+		for range 300 {
+			for range random.IntN(70) {
+				list = append(list, buildHash(random.Uint64N(distinctCount)))
 			}
-			for position, key := range keys {
-				candidates := slices.Collect(index.IterateCandidates(key))
-				require.Contains(t, candidates, position)
-				require.Less(t, slices.Max(candidates), len(keys))
+			index.Add(list[index.GetNextOrdinal():])
+			if random.IntN(8) == 0 {
+				firstOrdinal += random.IntN(len(list) - firstOrdinal + 1)
+				index.ExpireBefore(uint64(firstOrdinal))
 			}
+			hash := buildHash(random.Uint64N(distinctCount))
+			var expected []uint64
+			for ordinal := firstOrdinal; ordinal < len(list); ordinal++ {
+				if list[ordinal] == hash {
+					expected = append(expected, uint64(ordinal))
+				}
+			}
+			var found []uint64
+			for ordinal := range index.IterateCandidates(&hash) {
+				require.GreaterOrEqual(t, ordinal, uint64(firstOrdinal), "seed %d", seed)
+				if list[ordinal] == hash {
+					found = append(found, ordinal)
+				}
+			}
+			slices.Sort(found)
+			require.Equal(t, expected, found, "seed %d", seed)
 		}
 	}
 }
 
-func TestAbsentKeysHaveFewCandidates(t *testing.T) {
-	random, index := rand.New(rand.NewPCG(3, 4)), New(MaxCapacity)
-	for !index.IsFull() {
-		index.Add(Key(random.Uint64()))
-	}
-	require.Panics(t, func() { index.Add(1) })
-	const searchCount = 100_000
-	candidateCount := 0
-	for range searchCount {
-		for range index.IterateCandidates(Key(random.Uint64())) {
-			candidateCount++
+func TestSteadyRateNeedsOneTable(t *testing.T) {
+	const liveCount, batchLength = 10_000, 100
+	var index Index
+	hashes := make([]common.Hash, batchLength)
+	for range 4 * liveCount / batchLength {
+		for offset := range hashes {
+			hashes[offset] = buildHash(index.GetNextOrdinal() + uint64(offset))
 		}
+		index.Add(hashes)
+		index.ExpireBefore(max(index.GetNextOrdinal(), liveCount+1) - liveCount)
 	}
-	require.Less(t, candidateCount, searchCount/50)
+	require.Len(t, index.tables, 1)
+	require.LessOrEqual(t, len(index.tables[0].buckets)*elementsPerBucket, 2*(liveCount+2*batchLength))
+}
+
+// BenchmarkIndex is the work of one of twelve gateways at 400,000 payments a second. It indexes every payment, and
+// searches for a twelfth of them before they arrive.
+func BenchmarkIndex(b *testing.B) {
+	const liveCount, batchLength, gatewayCount = 2_000_000, 1200, 12
+	var index Index
+	hashes := make([]common.Hash, batchLength)
+	for b.Loop() {
+		for offset := range hashes {
+			hashes[offset] = buildHash(index.GetNextOrdinal() + uint64(offset))
+		}
+		for offset := range batchLength / gatewayCount {
+			for range index.IterateCandidates(&hashes[offset]) {
+			}
+		}
+		index.Add(hashes)
+		index.ExpireBefore(max(index.GetNextOrdinal(), liveCount+1) - liveCount)
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N*batchLength), "ns/payment")
 }

@@ -20,25 +20,6 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/testing/chainfixture"
 )
 
-// BenchmarkSlotTable is the work of one of twelve gateways at 400,000 payments a block. It
-// indexes every payment, and searches for a twelfth of them before they arrive.
-func BenchmarkSlotTable(b *testing.B) {
-	const blockLength, gatewayCount, windowLength = 400_000, 12, 4
-	var table slotTable
-	var key paymentKey
-	for count := 0; b.Loop(); count++ {
-		slot := chain.Slot{Block: uint64(windowLength + count/blockLength), Index: uint32(count % blockLength)}
-		binary.LittleEndian.PutUint64(key[:], rand.Uint64())
-		if slot.Index == 0 {
-			table.expire(slot.Block-windowLength, slot.Block-1)
-		}
-		if count%gatewayCount == 0 {
-			table.get(key)
-		}
-		table.put(key, slot)
-	}
-}
-
 // BenchmarkFollowChain times the two stages of a gateway's stream, each of which is one goroutine: the decoding
 // of a batch, and its execution and indexing. One iteration is a block of 400,000 payments among 20 million wallets.
 func BenchmarkFollowChain(b *testing.B) {
@@ -61,7 +42,7 @@ func BenchmarkFollowChain(b *testing.B) {
 	follow := func(entry *chain.Entry) {
 		startedAt := time.Now()
 		received, err := chain.DecodeEntry(bytes.Clone(entry.Encoded))
-		require.NoError(b, errors.Join(err, received.DecodeBody()))
+		require.NoError(b, errors.Join(err, received.ScanBody()))
 		decodedAt := time.Now()
 		r.Tree().Insert(received)
 		r.ObservePositions(received.Position(), chain.Position{})

@@ -15,6 +15,9 @@ import (
 // then the producers have sequenced it again or written a notice.
 const displacedBlockCount = 64
 
+// maxCachedBlockCount bounds the cache of a quiet chain.
+const maxCachedBlockCount = 1 << 16
+
 // paymentKey is the first half of a payment hash. A collision would take about 2^64 signed payments.
 type paymentKey [16]byte
 
@@ -42,11 +45,7 @@ func (p *paymentIndex) add(tree *entrytree.Tree, applied []*chain.Entry) {
 	var displaced []*chain.Entry
 	hasDisplaced := false
 	for _, entry := range applied {
-		payments := entry.Payments()
-		p.slots.prefetchGroups(payments)
-		for offset := range payments {
-			p.slots.put(getKey(&payments[offset].Hash), chain.Slot{Block: entry.Block, Index: entry.FirstIndex + uint32(offset)})
-		}
+		p.slots.add(entry)
 		if entry.Kind == chain.KindSeal {
 			if mark, isMarked := chain.GetVoidMark(entry.Seal().Header); isMarked {
 				if !hasDisplaced {
@@ -85,8 +84,8 @@ func (p *paymentIndex) addVoids(displaced []*chain.Entry, seal *chain.Entry, mar
 	}
 }
 
-func (p *paymentIndex) expire(firstBlock, finalHeight uint64) {
-	p.slots.expire(firstBlock, finalHeight)
+func (p *paymentIndex) expire(finalHeight uint64) {
+	p.slots.expireDisplaced(finalHeight)
 	maps.DeleteFunc(p.voids, func(_ paymentKey, voids []localVoid) bool {
 		return voids[len(voids)-1].seal.Block+displacedBlockCount < finalHeight
 	})

@@ -14,12 +14,31 @@ func (r *Replica) GetUnindexedHeight() uint64 { return r.chain.Final().Block - u
 
 // FindSlot returns the slot of a payment of the window or the tail.
 func (r *Replica) FindSlot(hash common.Hash) (chain.Slot, bool) {
-	return r.index.slots.get(getKey(&hash))
+	return r.index.slots.get(&hash)
+}
+
+// PrefetchSlots makes the next calls of FindSlot for hashes cheaper.
+func (r *Replica) PrefetchSlots(hashes []common.Hash) { r.index.slots.applied.index.Prefetch(hashes) }
+
+// GetCachedPayment returns the record of a payment of the newest blocks before the window, or nil.
+func (r *Replica) GetCachedPayment(hash common.Hash) *chainview.PaymentRecord {
+	slots := &r.index.slots
+	batch, row := slots.applied.find(&hash)
+	if batch == nil || batch.height >= slots.firstBlock {
+		return nil
+	}
+	block := &slots.cachedBlocks[batch.height-slots.cachedBlocks[0].number]
+	record := &chainview.PaymentRecord{
+		Status: chainview.StatusFinal, Payment: new(chain.Payment), Slot: batch.getSlot(row),
+		BlockHash: block.hash, BlockTime: block.time,
+	}
+	batch.records.Decode(row, record.Payment)
+	return record
 }
 
 // WasAccepted reports whether the view held a payment as accepted, and has lost it since.
 func (r *Replica) WasAccepted(hash common.Hash) bool {
-	_, isDisplaced := r.index.slots.getRevertedHeight(getKey(&hash))
+	_, isDisplaced := r.index.slots.getRevertedHeight(&hash)
 	return isDisplaced
 }
 
@@ -56,11 +75,11 @@ func (r *Replica) GetPayment(hash common.Hash, isPreconfirming bool) (record cha
 	record.Status = chainview.StatusUnknown
 	if slot, isFound := r.FindSlot(hash); isFound {
 		entries := r.view.GetEntries(slot.Block)
-		if payment := chain.FindPayment(entries, slot); payment.Hash == hash {
-			record.Payment, record.Slot, record.Status = payment, slot, r.GetStatusAt(slot, isPreconfirming)
-			if seal := entries[len(entries)-1].Seal(); seal != nil {
-				record.BlockHash, record.BlockTime = seal.BlockHash, seal.Header.Time
-			}
+		record.Payment = chain.FindPayment(entries, slot)
+		record.Slot = slot
+		record.Status = r.GetStatusAt(slot, isPreconfirming)
+		if seal := entries[len(entries)-1].Seal(); seal != nil {
+			record.BlockHash, record.BlockTime = seal.BlockHash, seal.Header.Time
 		}
 	}
 	record.Voided = r.listVoidedSlots(hash, record.Slot)
@@ -71,7 +90,7 @@ func (r *Replica) GetPayment(hash common.Hash, isPreconfirming bool) (record cha
 		record.Status = chainview.StatusRejected
 		return record, true
 	}
-	revertedHeight, isDisplaced := r.index.slots.getRevertedHeight(getKey(&hash))
+	revertedHeight, isDisplaced := r.index.slots.getRevertedHeight(&hash)
 	if len(record.Voided) > 0 {
 		record.Status = chainview.StatusVoid
 	} else if isDisplaced {

@@ -51,6 +51,8 @@ type Update struct {
 type Limits struct {
 	// WindowBytes bounds the estimated memory of the recent final blocks.
 	WindowBytes int
+	// CacheBytes bounds the batches before the window that GetCachedPayment searches.
+	CacheBytes int
 	// StepPaymentCount is the argument of execution.Chain.FindStop.
 	StepPaymentCount int
 }
@@ -208,7 +210,7 @@ func (r *Replica) Advance(finalSeal *chain.Entry) Update {
 	// A commit that only extends the view says nothing new about the payments that the view held.
 	update.IsStoredChanged = update.IsStoredChanged || isAcceptedChanged && r.acceptedEntry != r.view.Head()
 	r.acceptedEntry = accepted
-	r.index.slots.markStored(r.getAcceptedEnd())
+	r.index.slots.markAccepted(r.getAcceptedEnd())
 	if isCertified := r.certificates.promote(); isCertified || isAcceptedChanged || len(update.Reverted)+len(update.Applied)+len(update.Finalized) > 0 {
 		update.IsChanged = true
 		r.view = r.buildView()
@@ -326,9 +328,10 @@ func (r *Replica) finalize(seal *chain.Entry, update *Update) {
 	for ; len(window) > maxWindowBlockCount || len(window) > entrytree.RetainedFinalBlockCount && r.windowBytes > r.limits.WindowBytes; window = window[1:] {
 		r.windowBytes -= window[0].EstimateMemory()
 		r.certificates.expire(window[0].Number())
+		r.index.slots.cache(window[0].SealEntry(), r.limits.CacheBytes)
 	}
 	r.window = slices.Clone(window)
-	r.index.expire(r.window[0].Number(), seal.Block)
+	r.index.expire(seal.Block)
 	oldest := r.window[max(0, len(r.window)-chainview.MaxStateBlockCount)].Entries[0].Sequence - 1
 	r.chain.Release(oldest)
 	if r.accounts != nil {

@@ -1,155 +1,173 @@
 package replica
 
 import (
-	"iter"
-	"slices"
+	"sort"
+
+	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/zamora-pay/zanzibar/internal/base/hashindex"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 )
 
-// Each generation of a slotTable that fills is followed by a larger one, up to hashindex.MaxCapacity.
-const (
-	minGenerationCapacity  = 64
-	generationGrowthFactor = 4
-)
-
-// recentGenerationCount is the number of generations that hold nearly all payments which a search finds. The other searches visit them all.
-const recentGenerationCount = 2
-
-type slotRecord struct {
-	key  paymentKey
-	slot chain.Slot
+// indexedBatch is one batch of a batchList.
+type indexedBatch struct {
+	records *chain.RecordTable
+	// firstOrdinal is that of the first row in the list's index.
+	firstOrdinal uint64
+	// height is what the batch expires by: its block, or the final height at its revert.
+	height uint64
 }
 
-// slotGeneration holds payments that were applied one after the other.
-type slotGeneration struct {
-	index   *hashindex.Index
-	records []slotRecord
-	// end follows the last slot that is still applied. The payments from there on are reverted.
-	end chain.Slot
-	// storedEnd follows the last slot that was known to be on two disks while it was applied.
-	storedEnd chain.Slot
-	// revertedHeight is the final height at the first revert, if isReverted is set.
-	revertedHeight uint64
-	isReverted     bool
+func (b *indexedBatch) getSlot(row int) chain.Slot {
+	return chain.Slot{Block: b.records.Block(), Index: b.records.GetIndex(row)}
 }
 
-// slotTable maps payments to their slots. It reverts and expires whole generations, because doing so
-// payment by payment would stop the node for tens of milliseconds per large block.
+func (b *indexedBatch) estimateMemory() int {
+	return b.records.EstimateMemory() + b.records.Len()*hashindex.ElementBytes
+}
+
+// batchList finds payments by hash in a queue of batches. It removes whole batches, without work for each payment.
+type batchList struct {
+	index hashindex.Index
+	// batches ascend by firstOrdinal and by height. None is empty.
+	batches []indexedBatch
+}
+
+func (l *batchList) add(records *chain.RecordTable, height uint64) {
+	if records.Len() == 0 {
+		return
+	}
+	l.batches = append(l.batches, indexedBatch{records: records, firstOrdinal: l.index.GetNextOrdinal(), height: height})
+	l.index.Add(records.Hashes())
+}
+
+// find returns the newest batch that has the payment with hash, or nil, and its row there.
+func (l *batchList) find(hash *common.Hash) (found *indexedBatch, foundRow int) {
+	for ordinal := range l.index.IterateCandidates(hash) {
+		next := sort.Search(len(l.batches), func(index int) bool { return l.batches[index].firstOrdinal > ordinal })
+		if next == 0 {
+			continue
+		}
+		batch := &l.batches[next-1]
+		// An ordinal past the batch belongs to one that removeFrom has removed.
+		row := int(ordinal - batch.firstOrdinal)
+		isMatch := row < batch.records.Len() && batch.records.Hashes()[row] == *hash
+		if isMatch && (found == nil || batch.firstOrdinal > found.firstOrdinal) {
+			found, foundRow = batch, row
+		}
+	}
+	return found, foundRow
+}
+
+// countBelow returns the number of batches whose height is below height.
+func (l *batchList) countBelow(height uint64) int {
+	return sort.Search(len(l.batches), func(index int) bool { return l.batches[index].height >= height })
+}
+
+func (l *batchList) removeOldest(count int) {
+	clear(l.batches[:count])
+	l.batches = l.batches[count:]
+	if len(l.batches) > 0 {
+		l.index.ExpireBefore(l.batches[0].firstOrdinal)
+	} else {
+		l.index.ExpireBefore(l.index.GetNextOrdinal())
+	}
+}
+
+// removeFrom removes the batches from the one with that index on.
+func (l *batchList) removeFrom(index int) {
+	clear(l.batches[index:])
+	l.batches = l.batches[:index]
+}
+
+// cachedBlock is a final block that has left the window, and of which slotTable.applied still has batches.
+type cachedBlock struct {
+	number, time uint64
+	hash         common.Hash
+}
+
+// slotTable finds the payments of the view, those of the newest blocks before it, and those that it has lost.
 type slotTable struct {
-	generations []slotGeneration
-	// firstBlock is the least block number that has not expired.
+	// applied holds the batches of the view, after cachedCount of earlier blocks, which take cachedBytes.
+	applied                  batchList
+	cachedCount, cachedBytes int
+	// cachedBlocks is consecutive, and ends before firstBlock.
+	cachedBlocks []cachedBlock
+	// firstBlock is the first block of the view.
 	firstBlock uint64
+	// displaced holds the reverted batches that had been accepted. The others may be lost with one disk.
+	displaced batchList
+	// acceptedEnd follows the last applied slot that has been known to be accepted.
+	acceptedEnd chain.Slot
 }
 
-// put records a payment at the slot after all those that are applied.
-func (t *slotTable) put(key paymentKey, slot chain.Slot) {
-	if count := len(t.generations); count == 0 || t.generations[count-1].isReverted {
-		t.addGeneration(minGenerationCapacity)
-	} else if newest := &t.generations[count-1]; newest.index.IsFull() {
-		t.addGeneration(min(generationGrowthFactor*len(newest.records), hashindex.MaxCapacity))
-	}
-	newest := &t.generations[len(t.generations)-1]
-	newest.index.Add(hashindex.NewKey(key[:]))
-	newest.records, newest.end = append(newest.records, slotRecord{key, slot}), chain.Slot{Block: slot.Block, Index: slot.Index + 1}
-}
+// add records the entry that follows all those that are applied.
+func (t *slotTable) add(entry *chain.Entry) { t.applied.add(entry.Records(), entry.Block) }
 
-func (t *slotTable) addGeneration(capacity int) {
-	t.generations = append(t.generations, slotGeneration{index: hashindex.New(capacity), records: make([]slotRecord, 0, capacity)})
-}
-
-// markStored records that the applied payments before acceptedEnd are on the disks of two producers.
-func (t *slotTable) markStored(acceptedEnd chain.Slot) {
-	for index := range t.generations {
-		generation := &t.generations[index]
-		storedEnd := generation.end
-		if storedEnd.Compare(acceptedEnd) > 0 {
-			storedEnd = acceptedEnd
-		}
-		if storedEnd.Compare(generation.storedEnd) > 0 {
-			generation.storedEnd = storedEnd
-		}
+// markAccepted records that the applied payments before end are on the disks of a quorum.
+func (t *slotTable) markAccepted(end chain.Slot) {
+	if end.Compare(t.acceptedEnd) > 0 {
+		t.acceptedEnd = end
 	}
 }
 
-// iterateSlots yields each slot at which key was put, with its generation, newest first.
-func (t *slotTable) iterateSlots(key paymentKey) iter.Seq2[*slotGeneration, chain.Slot] {
-	return func(yield func(*slotGeneration, chain.Slot) bool) {
-		indexKey := hashindex.NewKey(key[:])
-		for index := len(t.generations) - 1; index >= 0; index-- {
-			generation := &t.generations[index]
-			if index == len(t.generations)-1-recentGenerationCount {
-				prefetchTags(t.generations[:index+1], indexKey)
-			}
-			for position := range generation.index.IterateCandidates(indexKey) {
-				if record := &generation.records[position]; record.key == key && !yield(generation, record.slot) {
-					return
-				}
-			}
-		}
-	}
-}
-
-//go:noinline
-func prefetchTags(generations []slotGeneration, key hashindex.Key) (sum uint64) {
-	for index := range generations {
-		sum += generations[index].index.LoadTags(key)
-	}
-	return sum
-}
-
-// prefetchGroups overlaps the cache misses of the next calls of put, for payments.
-//
-//go:noinline
-func (t *slotTable) prefetchGroups(payments []chain.Payment) (sum uint64) {
-	if len(t.generations) == 0 {
-		return 0
-	}
-	newest := t.generations[len(t.generations)-1].index
-	for index := range payments {
-		sum += newest.LoadGroup(hashindex.NewKey(payments[index].Hash[:]))
-	}
-	return sum
-}
-
-// get returns the slot of a payment that is applied and has not expired.
-func (t *slotTable) get(key paymentKey) (chain.Slot, bool) {
-	for generation, slot := range t.iterateSlots(key) {
-		return slot, slot.Compare(generation.end) < 0 && slot.Block >= t.firstBlock
-	}
-	return chain.Slot{}, false
-}
-
-// getRevertedHeight returns a final height at or before the revert of a payment that is not applied again in an unexpired block.
-// It ignores slots that were not accepted, because their payments may be lost with one disk.
-func (t *slotTable) getRevertedHeight(key paymentKey) (uint64, bool) {
-	for generation, slot := range t.iterateSlots(key) {
-		if slot.Compare(generation.end) < 0 {
-			break
-		}
-		if slot.Compare(generation.storedEnd) < 0 {
-			return generation.revertedHeight, true
-		}
-	}
-	return 0, false
-}
-
-// revert marks the payments from first on as reverted at finalHeight.
+// revert removes the batches from the slot first on, at finalHeight.
 func (t *slotTable) revert(first chain.Slot, finalHeight uint64) {
-	for index := range t.generations {
-		if generation := &t.generations[index]; first.Compare(generation.end) < 0 {
-			if generation.end = first; !generation.isReverted {
-				generation.isReverted, generation.revertedHeight = true, finalHeight
-			}
+	batches := t.applied.batches
+	keptCount := sort.Search(len(batches), func(index int) bool { return batches[index].getSlot(0).Compare(first) >= 0 })
+	for _, batch := range batches[keptCount:] {
+		if batch.getSlot(0).Compare(t.acceptedEnd) < 0 {
+			t.displaced.add(batch.records, finalHeight)
 		}
+	}
+	t.applied.removeFrom(keptCount)
+	if first.Compare(t.acceptedEnd) < 0 {
+		t.acceptedEnd = first
 	}
 }
 
-// expire forgets the payments of the blocks below firstBlock, and those that were reverted displacedBlockCount blocks ago.
-func (t *slotTable) expire(firstBlock, finalHeight uint64) {
-	t.firstBlock = firstBlock
-	t.generations = slices.DeleteFunc(t.generations, func(generation slotGeneration) bool {
-		return generation.end.Block < firstBlock && (!generation.isReverted || generation.revertedHeight+displacedBlockCount < finalHeight)
-	})
+// get returns the slot of a payment of the view.
+func (t *slotTable) get(hash *common.Hash) (chain.Slot, bool) {
+	batch, row := t.applied.find(hash)
+	if batch == nil || batch.height < t.firstBlock {
+		return chain.Slot{}, false
+	}
+	return batch.getSlot(row), true
+}
+
+// getRevertedHeight returns the final height at the revert of an accepted payment that is not applied again.
+func (t *slotTable) getRevertedHeight(hash *common.Hash) (uint64, bool) {
+	reverted, _ := t.displaced.find(hash)
+	if reverted == nil {
+		return 0, false
+	}
+	if applied, _ := t.applied.find(hash); applied != nil {
+		return 0, false
+	}
+	return reverted.height, true
+}
+
+// cache moves the first block of the view, which ends with seal, to the cache, and limits that to maxBytes.
+func (t *slotTable) cache(seal *chain.Entry, maxBytes int) {
+	t.firstBlock = seal.Block + 1
+	t.cachedBlocks = append(t.cachedBlocks,
+		cachedBlock{number: seal.Block, time: seal.Seal().Header.Time, hash: seal.Seal().BlockHash})
+	batches := t.applied.batches
+	for ; t.cachedCount < len(batches) && batches[t.cachedCount].height < t.firstBlock; t.cachedCount++ {
+		t.cachedBytes += batches[t.cachedCount].estimateMemory()
+	}
+	evictedCount := 0
+	for evictedCount < t.cachedCount && (t.cachedBytes > maxBytes ||
+		batches[evictedCount].height+maxCachedBlockCount < t.firstBlock) {
+		t.cachedBytes -= batches[evictedCount].estimateMemory()
+		evictedCount++
+	}
+	t.cachedCount -= evictedCount
+	t.applied.removeOldest(evictedCount)
+	t.cachedBlocks = t.cachedBlocks[max(0, len(t.cachedBlocks)-maxCachedBlockCount):]
+}
+
+// expireDisplaced forgets the payments that were reverted more than displacedBlockCount blocks before finalHeight.
+func (t *slotTable) expireDisplaced(finalHeight uint64) {
+	t.displaced.removeOldest(t.displaced.countBelow(finalHeight - min(finalHeight, displacedBlockCount)))
 }

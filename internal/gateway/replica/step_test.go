@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"math"
-	"math/rand/v2"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -96,42 +94,6 @@ func TestVoidedPaymentMayBeFinalBeforeTheWindow(t *testing.T) {
 	record, isComplete := r.GetPayment(hash, false)
 	require.Equal(t, chainview.StatusVoid, record.Status)
 	require.False(t, isComplete)
-}
-
-func TestSlotTableMatchesAList(t *testing.T) {
-	const keyCount, slotsPerBlock = 200, 5
-	getSlot := func(position int) chain.Slot {
-		return chain.Slot{Block: uint64(position / slotsPerBlock), Index: uint32(position % slotsPerBlock)}
-	}
-	for seed := range uint64(50) {
-		random := rand.New(rand.NewPCG(seed, 0))
-		var table slotTable
-		var applied []byte
-		positions, wasApplied := map[byte]int{}, map[byte]bool{}
-		for range 300 {
-			if key := byte(random.IntN(keyCount)); random.IntN(10) == 0 {
-				keptCount := max(0, len(applied)-random.IntN(20))
-				table.revert(getSlot(keptCount), 0)
-				for _, reverted := range applied[keptCount:] {
-					delete(positions, reverted)
-				}
-				applied = applied[:keptCount]
-			} else if _, isApplied := positions[key]; !isApplied {
-				table.put(paymentKey{key}, getSlot(len(applied)))
-				table.markStored(chain.Slot{Block: math.MaxUint64})
-				positions[key], wasApplied[key], applied = len(applied), true, append(applied, key)
-			}
-			key := byte(random.IntN(keyCount))
-			position, isApplied := positions[key]
-			slot, isFound := table.get(paymentKey{key})
-			_, isReverted := table.getRevertedHeight(paymentKey{key})
-			require.Equal(t, isApplied, isFound, "seed %d", seed)
-			require.Equal(t, wasApplied[key] && !isApplied, isReverted, "seed %d", seed)
-			if isApplied {
-				require.Equal(t, getSlot(position), slot, "seed %d", seed)
-			}
-		}
-	}
 }
 
 // A payment of a solo block may be lost with one disk, so neither its seal nor its revert may promise an outcome.

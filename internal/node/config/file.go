@@ -17,6 +17,8 @@ const (
 	DefaultAdminListen       = "127.0.0.1:0"
 	DefaultRetentionBytes    = 64 << 20
 	DefaultPaymentCacheBytes = 128 << 20
+	// MinPaymentCacheBytes leaves a quarter to the filter of older payments.
+	MinPaymentCacheBytes = 4 * lookupguard.MinBytes
 )
 
 // File is the TOML form of a node's configuration. Node describes the fields. Relative paths are
@@ -181,8 +183,8 @@ func (f *File) validateAddresses(wire.Role) error {
 }
 
 func (f *File) validateLimits(wire.Role) error {
-	if f.PaymentCacheBytes != 0 && f.PaymentCacheBytes < lookupguard.MinBytes {
-		return fmt.Errorf("field payment_cache_bytes is %d, expected at least %d", f.PaymentCacheBytes, lookupguard.MinBytes)
+	if f.PaymentCacheBytes != 0 && f.PaymentCacheBytes < MinPaymentCacheBytes {
+		return fmt.Errorf("field payment_cache_bytes is %d, expected at least %d", f.PaymentCacheBytes, MinPaymentCacheBytes)
 	}
 	if err := f.RPCLimits.Validate(); err != nil {
 		return fmt.Errorf("table rpc_limits: %w", err)

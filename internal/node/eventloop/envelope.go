@@ -15,9 +15,20 @@ type Envelope struct {
 func DecodeBodies(message wire.Message) bool {
 	switch message := message.(type) {
 	case *wire.Append:
-		return message.Entry.DecodeBody() == nil
+		return message.Entry.DecodeBody() == nil && message.Entry.ScanBody() == nil
 	case *wire.FetchResult:
 		return chain.DecodeBodies(message.Entries) == nil
+	}
+	return true
+}
+
+// ScanBodies is DecodeBodies for a receiver that needs only the chain.RecordTable of a batch.
+func ScanBodies(message wire.Message) bool {
+	switch message := message.(type) {
+	case *wire.Append:
+		return message.Entry.ScanBody() == nil
+	case *wire.FetchResult:
+		return chain.ScanBodies(message.Entries) == nil
 	}
 	return true
 }

@@ -105,19 +105,26 @@ func (f *Loop) Initialize(
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.Keys.Final.SetChanges(state.GetSchedule().Changes)
+	limits := replica.DefaultLimits
+	if f.ID.Role == wire.RoleGateway {
+		limits.CacheBytes = int(f.PaymentCacheBytes - f.getFilterBytes())
+	}
 	f.Machine = gateway.New(gateway.Options{
 		Genesis: f.Genesis, ID: f.ID, Incarnation: rand.Uint32(), Environment: f, Logger: f.Logger,
 		Verifiers: slices.Collect(maps.Keys(f.Verifiers)),
-		Ledger:    state, Final: final, Accounts: accounts, Limits: replica.DefaultLimits,
+		Ledger:    state, Final: final, Accounts: accounts, Limits: limits,
 		Archiver: voidRecorder{archiver, f.voids},
 	})
 	f.View.Publish(f.Machine.Replica().View())
 	f.isRunning.Store(true)
 }
 
+// getFilterBytes returns the part of PaymentCacheBytes that belongs to the filter of older payments.
+func (f *Loop) getFilterBytes() uint64 { return f.PaymentCacheBytes / 4 }
+
 // Receive queues a message from a link.
 func (f *Loop) Receive(from wire.Address, message wire.Message) {
-	if f.isRunning.Load() && eventloop.DecodeBodies(message) {
+	if f.isRunning.Load() && eventloop.ScanBodies(message) {
 		byteCount := wire.EstimateBytes(message)
 		f.Messages.Put(f.Context, eventloop.Envelope{From: from, Message: message}, byteCount)
 		f.receivedBytes.Add(int64(byteCount))

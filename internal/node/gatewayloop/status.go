@@ -32,7 +32,10 @@ func (b *backend) GetPayment(ctx context.Context, hash common.Hash) (chainview.P
 		return chainview.PaymentRecord{}, err
 	}
 	if !query.Local.IsComplete {
-		if final := b.lookups.GetCachedPayment(hash); final != nil {
+		var final *chainview.PaymentRecord
+		// The node is running, so the read cannot fail.
+		_ = b.readReplica(func(r *replica.Replica) { final = r.GetCachedPayment(hash) })
+		if final != nil {
 			query.RecordHistory(final, nil)
 		}
 	}

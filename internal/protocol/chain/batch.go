@@ -68,6 +68,7 @@ func NewBatch(header EntryHeader, payments []*Payment, accumulator *Accumulator,
 	buffer = appendOptionalSection(buffer, sectionSubtreeRoots, subtreeRoots)
 	entry := finishEntry(header, buffer, signer)
 	entry.decodeOnce.Do(func() { entry.payments = copies })
+	entry.hasPayments.Store(true)
 	return entry
 }
 

@@ -100,7 +100,17 @@ func FindPayment(entries []*Entry, slot Slot) *Payment {
 	if index == len(entries) || entries[index].Block != slot.Block || entries[index].FirstIndex > slot.Index {
 		return nil
 	}
-	return &entries[index].Payments()[slot.Index-entries[index].FirstIndex]
+	entry := entries[index]
+	if entry.hasPayments.Load() {
+		return &entry.payments[slot.Index-entry.FirstIndex]
+	}
+	row, isHeld := entry.Records().FindRow(slot.Index)
+	if !isHeld {
+		return nil
+	}
+	payment := new(Payment)
+	entry.Records().Decode(row, payment)
+	return payment
 }
 
 // GetGreatestHeight returns the greatest block number of a seal in entries, which may be of several chains, or 0.

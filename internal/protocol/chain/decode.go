@@ -11,7 +11,12 @@ const decodeTaskBytes = 128 << 10
 
 // DecodeBodies calls DecodeBody on all entries, on several cores if they are large. Parsing and hashing
 // the payments costs several times as much as executing them, so it sets the speed of a catch-up.
-func DecodeBodies(entries []*Entry) error {
+func DecodeBodies(entries []*Entry) error { return processEntries(entries, (*Entry).DecodeBody) }
+
+// ScanBodies is DecodeBodies with ScanBody.
+func ScanBodies(entries []*Entry) error { return processEntries(entries, (*Entry).ScanBody) }
+
+func processEntries(entries []*Entry, process func(*Entry) error) error {
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for len(entries) > 0 {
@@ -23,7 +28,7 @@ func DecodeBodies(entries []*Entry) error {
 		entries = entries[count:]
 		group.Go(func() error {
 			for _, entry := range task {
-				if err := entry.DecodeBody(); err != nil {
+				if err := process(entry); err != nil {
 					return err
 				}
 			}

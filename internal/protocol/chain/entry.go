@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"sync"
+	"sync/atomic"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/rlp"
@@ -56,6 +57,12 @@ type Entry struct {
 	notices      []Notice
 	configChange *ConfigChange
 	seal         *Seal
+	// hasPayments is set once payments is.
+	hasPayments atomic.Bool
+
+	scanOnce  sync.Once
+	scanError error
+	records   *RecordTable
 }
 
 // NewOpen returns a signed open entry.
@@ -142,6 +149,7 @@ func (e *Entry) DecodeBody() error {
 		if err := e.decodeSection(); err != nil {
 			e.decodeError = fmt.Errorf("%w: body of %s: %w", ErrMalformedEntry, e.Position(), err)
 		}
+		e.hasPayments.Store(e.payments != nil)
 	})
 	return e.decodeError
 }
@@ -154,12 +162,18 @@ func (e *Entry) Payments() []Payment {
 
 // Notices returns the records of a notice entry.
 func (e *Entry) Notices() []Notice {
+	if e.Kind != KindNotice {
+		return nil
+	}
 	_ = e.DecodeBody()
 	return e.notices
 }
 
 // Seal returns the body of a seal entry, and nil for other kinds.
 func (e *Entry) Seal() *Seal {
+	if e.Kind != KindSeal {
+		return nil
+	}
 	_ = e.DecodeBody()
 	return e.seal
 }

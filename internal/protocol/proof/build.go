@@ -23,7 +23,7 @@ var (
 	ErrEntriesMissing = errors.New("the certificate is ahead of the entries")
 )
 
-// maxCachedBlocks bounds a Cache. A tree takes 64 bytes per payment.
+// maxCachedBlocks bounds a Cache. A tree takes 33 to 65 bytes per payment.
 const maxCachedBlocks = 8
 
 // Build returns the proof for the payment at index. entries are the entries of one block so far,
@@ -131,7 +131,7 @@ func assemble(payments *tree, certificate *chain.Certificate, index uint32) (*Pr
 	preconfirmation := &Preconfirmation{
 		Version:          selectVersion(members, nil),
 		Members:          members,
-		TransactionHash:  payments.levels[0][index],
+		TransactionHash:  payments.leaves[index],
 		BlockNumber:      hexutil.Uint64(certificate.Prefix.Position.Block),
 		TransactionIndex: hexutil.Uint64(index),
 		Promise:          newStatement(certificate.Prefix, certificate.Signature),

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -19,7 +20,9 @@ import (
 
 var network = chainfixture.NewVersion1Network(1)
 
-// buildBlock returns an open entry and one batch per element of batchSizes. The payments are hashes only.
+var unsignedTransfer = chain.MustEncodeRLP([]any{"", "", "", common.Address{}, "", "", "", "", ""})
+
+// buildBlock returns an open entry and one batch per element of batchSizes. The payments differ only in Hash.
 func buildBlock(salt byte, batchSizes ...int) []*chain.Entry {
 	entries := []*chain.Entry{network.NewBranch().Head()}
 	var accumulator chain.Accumulator
@@ -27,7 +30,7 @@ func buildBlock(salt byte, batchSizes ...int) []*chain.Entry {
 		parent := entries[len(entries)-1]
 		payments := make([]*chain.Payment, size)
 		for offset := range payments {
-			payments[offset] = new(chain.Payment)
+			payments[offset] = &chain.Payment{Raw: unsignedTransfer}
 			payments[offset].Hash[31] = salt
 			binary.BigEndian.PutUint32(payments[offset].Hash[:], parent.Count+uint32(offset))
 		}

@@ -3,36 +3,67 @@ package proof
 import (
 	"math/bits"
 	"slices"
+	"sort"
 
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 )
 
-// tree has the shape of chain.Accumulator but keeps every full subtree, so that it gives the root
-// of any prefix, and any path in that prefix, with a logarithmic number of hashes.
+// subtreeLevel is the height of a subtree of chain.SubtreeLeafCount leaves.
+var subtreeLevel = bits.TrailingZeros32(chain.SubtreeLeafCount)
+
+// tree has the shape of chain.Accumulator, and gives the root of any prefix, and any path in that prefix, with few hashes.
+// Batches supply the roots of their subtrees, so the nodes below those are hashed only for the paths that need them.
 type tree struct {
-	// levels[level][index] is the root of the leaves from index<<level up to (index+1)<<level.
+	leaves []common.Hash
+	// levels[level][index] is the root of the subtrees from index<<level up to (index+1)<<level.
 	levels [32][]common.Hash
+	// innerNodes holds the nodes that have been computed inside a subtree, by the subtree's number.
+	innerNodes map[uint32]*subtreeNodes
 }
 
-func (t *tree) getLeafCount() uint32 { return uint32(len(t.levels[0])) }
+// subtreeNodes is in the order of a binary heap: the children of node n are 2n and 2n+1. An unknown node is zero.
+type subtreeNodes [chain.SubtreeLeafCount]common.Hash
+
+func (t *tree) getLeafCount() uint32 { return uint32(len(t.leaves)) }
 
 // clear removes the leaves and keeps the memory.
 func (t *tree) clear() {
+	t.leaves = t.leaves[:0]
 	for level := range t.levels {
 		t.levels[level] = t.levels[level][:0]
 	}
+	clear(t.innerNodes)
 }
 
-func (t *tree) addLeaf(node common.Hash) {
+func (t *tree) addLeaf(leaf common.Hash) {
+	t.leaves = append(t.leaves, leaf)
+	t.completeSubtrees(nil)
+}
+
+// completeSubtrees adds the roots of the subtrees that the newest leaves have completed. It computes them if roots is nil.
+func (t *tree) completeSubtrees(roots []common.Hash) {
+	for _, root := range roots {
+		t.addSubtree(root)
+	}
+	for len(t.levels[0]) < len(t.leaves)/chain.SubtreeLeafCount {
+		t.addSubtree(computeSubtreeRoot(t.leaves[len(t.levels[0])*chain.SubtreeLeafCount:][:chain.SubtreeLeafCount]))
+	}
+}
+
+// computeSubtreeRoot takes a power of two of nodes.
+func computeSubtreeRoot(nodes []common.Hash) common.Hash {
+	for buffer := make([]common.Hash, len(nodes)); len(nodes) > 1; buffer = buffer[len(nodes):] {
+		chain.HashPairs(buffer, nodes)
+		nodes = buffer[:len(nodes)/2]
+	}
+	return nodes[0]
+}
+
+func (t *tree) addSubtree(node common.Hash) {
 	for level := 0; ; level++ {
-		nodes := t.levels[level]
-		if len(nodes) == cap(nodes) {
-			// append alone grows a long slice by a quarter, and so would copy each node five times.
-			nodes = slices.Grow(nodes, len(nodes))
-		}
-		nodes = append(nodes, node)
+		nodes := append(t.levels[level], node)
 		t.levels[level] = nodes
 		if len(nodes)%2 == 1 {
 			return
@@ -41,29 +72,21 @@ func (t *tree) addLeaf(node common.Hash) {
 	}
 }
 
-// extend adds the payments of entries that lie beyond the leaves of t.
-func (t *tree) extend(entries []*chain.Entry) {
-	first, _ := slices.BinarySearchFunc(entries, t.getLeafCount(), func(entry *chain.Entry, leafCount uint32) int {
-		return int(entry.Count) - int(leafCount) - 1
-	})
-	if first < len(entries) && t.getLeafCount() == 0 {
-		for level, count := 0, int(entries[len(entries)-1].Count); count > 0; level, count = level+1, count/2 {
-			t.levels[level] = slices.Grow(t.levels[level], count)
-		}
-	}
-	for index, payment := range chain.IteratePayments(entries[first:]) {
-		if index == t.getLeafCount() {
-			t.addLeaf(payment.ComputeLeaf())
-		}
-	}
-}
-
 // update makes t hold the payments of entries, which end at prefix.
 func (t *tree) update(entries []*chain.Entry, prefix chain.Prefix) {
-	if t.extend(entries); !t.hasPrefix(prefix) {
-		// The leaves belong to entries that were abandoned.
+	if t.hasPrefix(prefix) {
+		return
+	}
+	keptCount := sort.Search(len(entries), func(index int) bool { return entries[index].Count > t.getLeafCount() })
+	if keptCount == 0 || entries[keptCount-1].Count != t.getLeafCount() || !t.hasPrefix(entries[keptCount-1].Prefix()) {
+		// Any leaves belong to entries that were abandoned. A new entry's subtree root would hide them from hasPrefix.
 		t.clear()
-		t.extend(entries)
+		keptCount = 0
+	}
+	t.leaves = slices.Grow(t.leaves, int(prefix.Position.Count-t.getLeafCount()))
+	for _, entry := range entries[keptCount:] {
+		t.leaves = entry.Records().AppendLeaves(t.leaves)
+		t.completeSubtrees(entry.GetSubtreeRoots())
 	}
 }
 
@@ -75,12 +98,39 @@ func (t *tree) hasPrefix(prefix chain.Prefix) bool {
 
 // computeRoot returns the root of the subtree with the leaves from start up to end.
 func (t *tree) computeRoot(start, end uint32) common.Hash {
-	if bits.OnesCount32(end-start) == 1 {
-		level := bits.TrailingZeros32(end - start)
-		return t.levels[level][start>>level]
+	leafCount := end - start
+	if leafCount == 1 {
+		return t.leaves[start]
 	}
+	if bits.OnesCount32(leafCount) != 1 {
+		return t.hashHalves(start, end)
+	}
+	if level := bits.TrailingZeros32(leafCount); level >= subtreeLevel {
+		return t.levels[level-subtreeLevel][start>>level]
+	}
+	node := &t.getInnerNodes(start)[(chain.SubtreeLeafCount+start%chain.SubtreeLeafCount)/leafCount]
+	if *node == (common.Hash{}) {
+		*node = t.hashHalves(start, end)
+	}
+	return *node
+}
+
+func (t *tree) hashHalves(start, end uint32) common.Hash {
 	middle := findSplit(start, end)
 	return chain.HashChildren(t.computeRoot(start, middle), t.computeRoot(middle, end))
+}
+
+// getInnerNodes returns those of the subtree that has the leaf with that index.
+func (t *tree) getInnerNodes(index uint32) *subtreeNodes {
+	nodes := t.innerNodes[index/chain.SubtreeLeafCount]
+	if nodes == nil {
+		if t.innerNodes == nil {
+			t.innerNodes = map[uint32]*subtreeNodes{}
+		}
+		nodes = new(subtreeNodes)
+		t.innerNodes[index/chain.SubtreeLeafCount] = nodes
+	}
+	return nodes
 }
 
 // buildPath returns the siblings of leaf index among the first count leaves, from the leaf upwards.

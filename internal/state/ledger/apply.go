@@ -20,11 +20,10 @@ var ErrInapplicableEffects = errors.New("effects do not apply to the ledger")
 // ApplyEntry applies the effects or the notices of an entry of any kind, and returns the checkpoint after them.
 // It runs no rule: see ExecuteEntry. On error nothing has changed.
 func (l *Ledger) ApplyEntry(entry *chain.Entry) (Version, error) {
-	return l.processEntry(entry, l.applyPayment)
-}
-
-func (l *Ledger) applyPayment(payment *chain.Payment) error {
-	return l.applyEffects(payment.GetEffects(&l.effectsBuffer), l.prefetched.takeHints())
+	if entry.Kind == chain.KindBatch {
+		return l.applyBatch(entry)
+	}
+	return l.processEntry(entry, nil)
 }
 
 // processEntry is ApplyEntry with processPayment as the step for each payment.

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"math"
+	"math/big"
 	"testing"
 	"unsafe"
 
@@ -32,7 +33,16 @@ func makePayment(sender, to, nonce, value uint64) *chain.Payment {
 	return &chain.Payment{Sender: makeAddress(sender), To: makeAddress(to), Nonce: nonce, Value: *uint256.NewInt(value), GasUsed: 21000, FeeCap: math.MaxUint64}
 }
 
+// makeBatch gives each plain transfer the transaction, from which ApplyEntry reads its effects.
 func makeBatch(payments ...*chain.Payment) *chain.Entry {
+	for _, payment := range payments {
+		if payment.Effects == nil || payment.Raw == nil {
+			signature := new(big.Int).Lsh(big.NewInt(1), 255)
+			payment.Raw = chain.MustEncodeRLP([]any{
+				payment.Nonce, payment.FeeCap, payment.GasUsed, payment.To, &payment.Value, "", uint64(1), signature, signature,
+			})
+		}
+	}
 	header := chain.EntryHeader{Kind: chain.KindBatch, Block: 1, ProtocolVersion: chain.ProtocolVersion2}
 	return chain.NewBatch(header, payments, new(chain.Accumulator), chain.NullSigner{})
 }

@@ -95,8 +95,12 @@ func (l *Ledger) Prefetch(payments []*chain.Payment) {
 	for _, payment := range payments {
 		hashes = append(hashes, hashAddress(&payment.Sender), hashAddress(&payment.To))
 	}
-	hints := l.prefetched.hints[:len(payments)]
 	l.prefetched.takenCount = 0
+	l.loadAccounts(hashes, l.prefetched.hints[:len(payments)])
+}
+
+// loadAccounts is findHints, and loads all that a change of those accounts reads.
+func (l *Ledger) loadAccounts(hashes []uint64, hints []accountHints) {
 	l.accounts.findHints(hashes, hints)
 	l.accounts.loadRecords(hints)
 	l.loadNewestUndos(hints)

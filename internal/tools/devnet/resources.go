@@ -3,7 +3,6 @@ package devnet
 import (
 	"runtime"
 
-	"github.com/zamora-pay/zanzibar/internal/api/lookupguard"
 	"github.com/zamora-pay/zanzibar/internal/node/config"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 )
@@ -43,7 +42,7 @@ func limitCaches(file *config.File, role wire.Role, gatewayCount int) {
 		file.BlockCacheBytes = blockCacheBytes
 	}
 	if role == wire.RoleGateway {
-		file.PaymentCacheBytes = uint64(max(lookupguard.MinBytes, min(totalPaymentCacheBytes/gatewayCount, config.DefaultPaymentCacheBytes)))
+		file.PaymentCacheBytes = uint64(max(config.MinPaymentCacheBytes, min(totalPaymentCacheBytes/gatewayCount, config.DefaultPaymentCacheBytes)))
 	}
 }
 

@@ -1,0 +1,252 @@
+package chain
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"sort"
+	"unsafe"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/params"
+
+	"github.com/zamora-pay/zanzibar/internal/protocol/effects"
+)
+
+// RecordTable locates and hashes the payments of a batch, and decodes one only on demand. A replica needs no more for
+// the payments of other nodes. It is immutable, and holds no pointer per payment. It does not retain its Entry.
+//
+// Its methods take a row, from 0 up to Len.
+type RecordTable struct {
+	header EntryHeader
+	// encoded holds the records, at the offsets of rows.
+	encoded []byte
+	hashes  []common.Hash
+	rows    []recordRow
+	runs    []tableRun
+	// effectRows lists the rows whose payments have Effects.
+	effectRows []int
+}
+
+type recordRow struct {
+	cumulativeGasUsed uint64
+	// nonce is set with receiverOffset.
+	nonce  uint64
+	offset uint32
+	// receiverOffset is the position of the receiver in the record of a bare transfer, and otherwise 0.
+	receiverOffset uint16
+	// valueBytes is the length of the value, which ends at valueEnd in the record.
+	valueBytes, valueEnd uint8
+}
+
+type tableRun struct {
+	origin     Origin
+	firstIndex uint32
+	firstRow   int
+}
+
+// emptyRecordTable belongs to every entry that is not a valid batch.
+var emptyRecordTable RecordTable
+
+// ScanBody is DecodeBody, except that for a batch it prepares only Records.
+func (e *Entry) ScanBody() error {
+	if e.Kind != KindBatch {
+		return e.DecodeBody()
+	}
+	e.scanOnce.Do(func() {
+		table, err := e.buildRecordTable()
+		if err != nil {
+			e.scanError = fmt.Errorf("%w: body of %s: %w", ErrMalformedEntry, e.Position(), err)
+			return
+		}
+		e.records = table
+	})
+	return e.scanError
+}
+
+// Records returns the table of a batch. It is empty for any other entry, and if ScanBody fails.
+func (e *Entry) Records() *RecordTable {
+	if e.Kind != KindBatch || e.ScanBody() != nil {
+		return &emptyRecordTable
+	}
+	return e.records
+}
+
+func (e *Entry) buildRecordTable() (*RecordTable, error) {
+	table, err := e.locateRecords()
+	if err != nil {
+		return nil, err
+	}
+	table.hashes = make([]common.Hash, len(table.rows))
+	if e.hasPayments.Load() {
+		for row := range table.hashes {
+			table.hashes[row] = e.payments[row].Hash
+		}
+	} else {
+		table.computeHashes()
+	}
+	return table, nil
+}
+
+// locateRecords returns the table of a batch without its hashes.
+func (e *Entry) locateRecords() (*RecordTable, error) {
+	body, err := e.getBody()
+	if err != nil {
+		return nil, err
+	}
+	count := int(e.Count - e.FirstIndex)
+	if count > len(body.content)/batchRecordOverheadBytes {
+		return nil, fmt.Errorf("%d bytes cannot hold %d records", len(body.content), count)
+	}
+	table := &RecordTable{header: e.EntryHeader, encoded: body.content, rows: make([]recordRow, 0, count)}
+	table.runs = make([]tableRun, 0, max(1, len(body.origins)/RunBytes))
+	offset, gasUsed := 0, uint64(0)
+	for run := range e.Runs() {
+		gasUsed, err = table.addRun(run, offset, gasUsed)
+		if err != nil {
+			return nil, err
+		}
+		offset += len(run.Records)
+	}
+	// The header has the block's gas after the batch, not before it.
+	for row := range table.rows {
+		table.rows[row].cumulativeGasUsed += e.GasUsed - gasUsed
+	}
+	return table, nil
+}
+
+// addRun appends the rows of run, whose records begin at offset. It returns gasUsed plus their gas.
+func (t *RecordTable) addRun(run Run, offset int, gasUsed uint64) (uint64, error) {
+	t.runs = append(t.runs, tableRun{origin: run.Origin, firstIndex: run.FirstIndex, firstRow: len(t.rows)})
+	records, end := run.Records, offset+len(run.Records)
+	for number := range run.Count {
+		t.rows = append(t.rows, recordRow{offset: uint32(end - len(records))})
+		row := &t.rows[len(t.rows)-1]
+		if recordBytes := row.locateBareTransfer(records); recordBytes > 0 {
+			gasUsed += params.TxGas
+			records = records[recordBytes:]
+		} else {
+			var record batchRecord
+			rest, err := record.decode(&t.header, records)
+			if err != nil {
+				return 0, fmt.Errorf("payment %d: %w", run.FirstIndex+number, err)
+			}
+			if record.effects != nil {
+				t.effectRows = append(t.effectRows, len(t.rows)-1)
+			}
+			gasUsed += record.getGasUsed()
+			records = rest
+		}
+		row.cumulativeGasUsed = gasUsed
+	}
+	if len(records) != 0 {
+		return 0, fmt.Errorf("%d bytes follow the last record of a run", len(records))
+	}
+	return gasUsed, nil
+}
+
+func (t *RecordTable) computeHashes() {
+	const chunkLength = 64
+	var messages [chunkLength][]byte
+	for first := 0; first < len(t.rows); first += chunkLength {
+		count := min(chunkLength, len(t.rows)-first)
+		for index := range count {
+			messages[index] = t.GetRaw(first + index)
+		}
+		ComputeKeccaks(messages[:count], t.hashes[first:])
+	}
+}
+
+// Len returns the number of rows.
+func (t *RecordTable) Len() int { return len(t.rows) }
+
+// Block returns the number of the batch's block.
+func (t *RecordTable) Block() uint64 { return t.header.Block }
+
+// Hashes returns the hash of each row's payment. The caller must not modify them.
+func (t *RecordTable) Hashes() []common.Hash { return t.hashes }
+
+// ListEffectRows returns the rows whose payments have Effects. The caller must not modify them.
+func (t *RecordTable) ListEffectRows() []int { return t.effectRows }
+
+// EstimateMemory returns the approximate number of bytes that the table retains.
+func (t *RecordTable) EstimateMemory() int {
+	const rowBytes = common.HashLength + int(unsafe.Sizeof(recordRow{}))
+	return int(unsafe.Sizeof(*t)) + BatchOverheadBytes + len(t.encoded) + len(t.rows)*rowBytes +
+		len(t.runs)*(RunBytes+int(unsafe.Sizeof(tableRun{})))
+}
+
+func (t *RecordTable) findRun(row int) *tableRun {
+	return &t.runs[sort.Search(len(t.runs), func(index int) bool { return t.runs[index].firstRow > row })-1]
+}
+
+// GetIndex returns the index of a row's payment in its block.
+func (t *RecordTable) GetIndex(row int) uint32 {
+	run := t.findRun(row)
+	return run.firstIndex + uint32(row-run.firstRow)
+}
+
+// FindRow returns the row of the payment with that index in its block, if the table has it.
+func (t *RecordTable) FindRow(index uint32) (int, bool) {
+	next := sort.Search(len(t.runs), func(number int) bool { return t.runs[number].firstIndex > index })
+	if next == 0 {
+		return 0, false
+	}
+	row := t.runs[next-1].firstRow + int(index-t.runs[next-1].firstIndex)
+	return row, row < len(t.rows) && (next == len(t.runs) || row < t.runs[next].firstRow)
+}
+
+// GetRaw returns the signed transaction of a row.
+func (t *RecordTable) GetRaw(row int) []byte {
+	record := t.encoded[t.rows[row].offset:]
+	length := binary.BigEndian.Uint32(record[common.AddressLength:]) &^ hasEffectsFlag
+	return slices.Clip(record[batchRecordOverheadBytes:][:length])
+}
+
+// GetParties returns the sender of a row's payment, and its receiver if it is a bare transfer, or else the sender again.
+func (t *RecordTable) GetParties(row int) (sender, receiver *common.Address) {
+	location := &t.rows[row]
+	record := t.encoded[location.offset:]
+	return (*common.Address)(record), (*common.Address)(record[location.receiverOffset:])
+}
+
+// GetEffects is Payment.GetEffects for a row.
+func (t *RecordTable) GetEffects(row int, buffer *effects.Effects) *effects.Effects {
+	location := &t.rows[row]
+	if location.receiverOffset == 0 {
+		var payment Payment
+		t.Decode(row, &payment)
+		return payment.GetEffects(buffer)
+	}
+	record := t.encoded[location.offset:]
+	transfer := buffer.SetPlainTransfer((*common.Address)(record), location.nonce, params.TxGas)
+	transfer.To = common.Address(record[location.receiverOffset:])
+	transfer.Value.SetBytes(record[location.valueEnd-location.valueBytes : location.valueEnd])
+	return buffer
+}
+
+// Decode sets payment to that of a row, as Entry.Payments has it. It panics if a producer has signed a batch with a
+// transaction that it could not have executed: see locateBareTransfer.
+func (t *RecordTable) Decode(row int, payment *Payment) {
+	var record batchRecord
+	_, err := record.decode(&t.header, t.encoded[t.rows[row].offset:])
+	if err != nil {
+		panic(fmt.Errorf("%w: payment %d of block %d: %w", ErrMalformedEntry, t.GetIndex(row), t.header.Block, err))
+	}
+	record.fillPayment(payment)
+	payment.Hash = t.hashes[row]
+	payment.CumulativeGasUsed = t.rows[row].cumulativeGasUsed
+	payment.Origin = t.findRun(row).origin
+}
+
+// AppendLeaves appends Payment.ComputeLeaf of each row.
+func (t *RecordTable) AppendLeaves(leaves []common.Hash) []common.Hash {
+	first := len(leaves)
+	leaves = append(leaves, t.hashes...)
+	for _, row := range t.effectRows {
+		var payment Payment
+		t.Decode(row, &payment)
+		leaves[first+row] = payment.ComputeLeaf()
+	}
+	return leaves
+}

@@ -1,0 +1,73 @@
+package chain
+
+import (
+	"encoding/binary"
+	"slices"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/stretchr/testify/require"
+
+	"github.com/zamora-pay/zanzibar/internal/protocol/effects"
+)
+
+// requireTableMatchesPayments compares the table of a received copy of batch with its decoded payments.
+func requireTableMatchesPayments(t *testing.T, batch *Entry) {
+	received, err := DecodeEntry(batch.Encoded)
+	require.NoError(t, err)
+	require.NoError(t, received.ScanBody())
+	table := received.Records()
+	require.Len(t, batch.Payments(), table.Len())
+	require.Equal(t, table.Hashes(), batch.Records().Hashes())
+	leaves := table.AppendLeaves(nil)
+	for row, expected := range batch.Payments() {
+		index := batch.FirstIndex + uint32(row)
+		require.Equal(t, &expected, FindPayment([]*Entry{received}, Slot{Block: batch.Block, Index: index}))
+		require.Equal(t, index, table.GetIndex(row))
+		require.Equal(t, expected.ComputeLeaf(), leaves[row])
+		require.Equal(t, expected.GetEffects(new(effects.Effects)), table.GetEffects(row, new(effects.Effects)))
+	}
+	require.False(t, received.hasPayments.Load(), "the table has decoded the whole batch")
+}
+
+func newBatchOfAllTypes(t *testing.T) *Entry {
+	payments := []*Payment{newSplitPayment()}
+	for number, raw := range generateTransactions(t, 200) {
+		payment := new(Payment)
+		if payment.Decode(raw) == nil {
+			payment.Sender = common.Address{byte(number)}
+			payment.Origin = Origin{Role: 1, Index: uint16(number / 7 % 3), Incarnation: 5}
+			payments = append(payments, payment)
+		}
+	}
+	payments = append(payments, newTestBlock(t).payments...)
+	header := EntryHeader{
+		Kind: KindBatch, Block: 3, ProtocolVersion: ProtocolVersion2, Members: 0b111, GasUsed: 1 << 20,
+	}
+	return NewBatch(header, payments, new(Accumulator), NullSigner{})
+}
+
+func TestRecordTableMatchesTheDecodedPayments(t *testing.T) {
+	batch := newBatchOfAllTypes(t)
+	requireTableMatchesPayments(t, batch)
+	rows := batch.Records().rows
+	require.True(t, slices.ContainsFunc(rows, func(row recordRow) bool { return row.receiverOffset != 0 }))
+}
+
+func FuzzBareTransferMatchesTheDecoder(f *testing.F) {
+	for _, raw := range generateTransactions(f, 12) {
+		f.Add(raw)
+	}
+	for _, payment := range newTestBlock(f).payments {
+		f.Add(payment.Raw)
+	}
+	f.Fuzz(func(t *testing.T, raw []byte) {
+		var row recordRow
+		row.locateBareTransfer(append(binary.BigEndian.AppendUint32(testSender[:], uint32(len(raw))), raw...))
+		payment := new(Payment)
+		if payment.Decode(raw) == nil {
+			header := EntryHeader{Kind: KindBatch}
+			requireTableMatchesPayments(t, NewBatch(header, []*Payment{payment}, new(Accumulator), NullSigner{}))
+		}
+	})
+}

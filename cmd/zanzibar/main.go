@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/zamora-pay/zanzibar/internal/node/shell"
+	"github.com/zamora-pay/zanzibar/internal/protocol/ecrecover"
 )
 
 var commandConstructors []func() *cobra.Command
@@ -29,7 +30,7 @@ func newRootCommand() *cobra.Command {
 		Long: "Zanzibar is a payments chain: 3 or 5 producers seal one block per second, and wallets get a\n" +
 			"preconfirmation as soon as a payment is stored by a majority of the brokers.",
 		Example:       "  zanzibar devnet up    # start a local cluster with funded wallets",
-		Version:       shell.GetVersion(),
+		Version:       shell.GetVersion() + "\nsender recovery: " + ecrecover.GetImplementationName(),
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}

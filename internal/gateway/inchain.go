@@ -86,9 +86,6 @@ func (t *tracker) trackBatch(now monotime.Time, batch *chain.Entry) {
 		}
 		sequenced := new(chain.Payment)
 		records.Decode(row, sequenced)
-		if p.run != nil {
-			p.run.sender = sequenced.Sender
-		}
 		p.batch, p.sequenced, p.knownOrigin = batch, sequenced, sequenced.Origin
 		t.enterChain(now, p, chain.Slot{Block: batch.Block, Index: records.GetIndex(row)})
 	}

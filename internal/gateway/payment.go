@@ -127,8 +127,6 @@ type payment struct {
 	// unansweredCount is the number of sent copies without a refusal. Any of them may still be sequenced.
 	unansweredCount int
 	leader, nextHop uint8
-	// run is set once the payment has been sent, unless its nonce is low.
-	run *nonceRun
 	// checker is the node to which the newest copy was sent.
 	checker wire.NodeID
 	refusal *wire.Refusal

@@ -23,7 +23,6 @@ type router struct {
 	upstream *upstream
 	tracker  *tracker
 	routes   routeTable
-	guesser  senderGuesser
 	// leader is the newest leader of the routes. previousLeader preceded it, and is checked for silence until previousLeaderUntil.
 	leader, previousLeader uint8
 	previousLeaderUntil    monotime.Time
@@ -89,8 +88,6 @@ func (r *router) sendQueued(now monotime.Time) {
 			submission.IsResubmitted = p.isAccepted
 			if isAbandoned = p.isAbandoned; isAbandoned {
 				submission.Sender = p.Sender
-			} else {
-				submission.LikelySender = r.guesser.guessSender(p)
 			}
 			submit.Payments, byteCount = append(submit.Payments, submission), byteCount+len(p.Raw)
 			p.leader, p.nextHop, p.checker = leader, submit.NextHop, checker

@@ -16,17 +16,19 @@ import (
 
 	"github.com/zamora-pay/zanzibar/internal/base/monotime"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
-	"github.com/zamora-pay/zanzibar/internal/protocol/senderkey"
+	"github.com/zamora-pay/zanzibar/internal/protocol/ecrecover"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 )
 
 const (
-	// verifyChunkCount is the number of payments that one worker takes at a time.
-	verifyChunkCount = 16
-	// queuedCountPerWorker is the backlog, about 1 ms of work, that justifies one more worker. Waking a locked thread costs as much as a check.
-	queuedCountPerWorker = 32
-	// maxInlineVerifyBytes is the estimated size of a Submit of about four transfers.
-	maxInlineVerifyBytes = 1200
+	// batchCount is the number of payments that a worker takes at a time, from as many Submits as are queued.
+	// It never waits for more, so batches fill only as the load rises.
+	batchCount = ecrecover.BatchCount
+	// queuedCountPerWorker is the backlog, about 1 ms of work, that justifies one more worker. Waking a locked thread
+	// costs as much as several checks, and fewer workers get fuller batches.
+	queuedCountPerWorker = 3 * batchCount
+	// maxInlineVerifyBytes is the estimated size of a Submit of about eight transfers, which share one vector.
+	maxInlineVerifyBytes = 1900
 	// Gateways stop sending to an overloaded producer. These two bound the queue if one does not.
 	maxVerifyDelay      = 2 * time.Second
 	maxVerifyQueueBytes = 64 << 20
@@ -73,9 +75,8 @@ type Options struct {
 // A producer and a verifier each have one.
 type Queue struct {
 	Options
-	senderKeys                 senderkey.Cache
-	checkedCount, guessedCount prometheus.Counter
-	Trial                      checkTrial
+	checkedCount prometheus.Counter
+	Trial        checkTrial
 	// advancedAt is when the oldest unfinished job last made progress or became the oldest, or nil if there is none.
 	// It is read without the lock, which a preempted worker may hold.
 	advancedAt atomic.Pointer[time.Time]
@@ -109,11 +110,6 @@ func New(options Options) *Queue {
 	q.mu.jobs = newJobQueue(cap(q.wake))
 	metrics := promauto.With(options.Registerer)
 	q.checkedCount = metrics.NewCounter(prometheus.CounterOpts{Name: "zanzibar_signature_checks_total", Help: "Payments whose signature this node has checked."})
-	q.guessedCount = metrics.NewCounter(prometheus.CounterOpts{
-		Name: "zanzibar_signature_guessed_checks_total", Help: "Signature checks that confirmed a frequent sender, and needed no recovery.",
-	})
-	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "zanzibar_signature_key_tables", Help: "Frequent senders whose key has a table of 148 KiB."},
-		func() float64 { return float64(q.senderKeys.CountTables()) })
 	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "zanzibar_signature_queue_payments", Help: "Payments that wait for their signature check."}, func() float64 {
 		q.mu.Lock()
 		defer q.mu.Unlock()
@@ -124,6 +120,7 @@ func New(options Options) *Queue {
 
 // Run runs the workers until ctx ends.
 func (q *Queue) Run(ctx context.Context) {
+	ecrecover.Prepare()
 	var workers sync.WaitGroup
 	for range cap(q.wake) {
 		workers.Go(func() {
@@ -204,41 +201,50 @@ func (q *Queue) IsOverloaded(now time.Time, source wire.NodeID) bool {
 	return q.mu.backlog.isOverloaded(now) && q.mu.jobs.countAhead(source) > q.mu.backlog.capacity
 }
 
-// workOnce checks one chunk, and reports whether there was one.
+// workOnce checks one batch, and reports whether there was one.
 func (q *Queue) workOnce() bool {
-	job, start, end := q.takeChunk()
-	if job != nil {
-		q.finishChunk(job, start, end)
+	batch := q.takeBatch(make([]chunk, 0, batchCount))
+	if len(batch) > 0 {
+		q.finishBatch(batch)
 	}
-	return job != nil
+	return len(batch) > 0
 }
 
-// takeChunk returns the next range of payments for a worker, or a nil job if the worker must go idle.
-func (q *Queue) takeChunk() (job *verifyJob, start, end int) {
+// takeBatch appends the next chunks for a worker to the empty batch. If there are none, the worker must go idle.
+func (q *Queue) takeBatch(batch []chunk) []chunk {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if q.mu.jobs.isEmpty() {
+	for freeCount := batchCount; freeCount > 0 && len(batch) < batchCount && !q.mu.jobs.isEmpty(); {
+		next := q.mu.jobs.takeChunk(freeCount)
+		freeCount -= next.countPayments()
+		q.mu.backlog.serve(next.countPayments())
+		if next.end == len(next.job.errors) {
+			q.mu.started = append(q.mu.started, next.job)
+		}
+		batch = append(batch, next)
+	}
+	if len(batch) == 0 {
 		q.mu.activeCount--
-		return nil, 0, 0
 	}
-	job, start, end = q.mu.jobs.takeChunk()
-	if q.mu.backlog.serve(end - start); end == len(job.errors) {
-		q.mu.started = append(q.mu.started, job)
-	}
-	return job, start, end
+	return batch
 }
 
-// finishChunk checks a result of takeChunk. It delivers a route probe only after all earlier jobs: a probe that
-// overtook the chunk of a preempted worker would report progress on a route whose payments wait.
-func (q *Queue) finishChunk(job *verifyJob, start, end int) {
-	isLast := q.verifyChunk(job, start, end)
-	if isLast && !job.isProbe {
-		q.deliverJob(job)
+// finishBatch checks a result of takeBatch. It delivers a route probe only after all earlier jobs: a probe that
+// overtook the batch of a preempted worker would report progress on a route whose payments wait.
+func (q *Queue) finishBatch(batch []chunk) {
+	q.checkChunks(batch)
+	hasFinishedJob := false
+	for _, checked := range batch {
+		isLast := checked.job.remainingCount.Add(-int64(checked.countPayments())) == 0
+		if isLast && !checked.job.isProbe {
+			q.deliverJob(checked.job)
+		}
+		for _, probe := range q.recordProgress(checked.job, isLast) {
+			q.deliverJob(probe)
+		}
+		hasFinishedJob = hasFinishedJob || isLast
 	}
-	for _, probe := range q.recordProgress(job, isLast) {
-		q.deliverJob(probe)
-	}
-	if isLast {
+	if hasFinishedJob {
 		q.OnWorkerDelivery()
 	}
 }
@@ -277,18 +283,8 @@ func (q *Queue) GetStallDuration(now time.Time) time.Duration {
 
 // verifyInline checks and delivers a whole job on the caller's goroutine.
 func (q *Queue) verifyInline(job *verifyJob) {
-	q.verifyChunk(job, 0, len(job.errors))
+	q.checkChunks([]chunk{{job: job, end: len(job.errors)}})
 	q.deliverJob(job)
-}
-
-// verifyChunk checks some payments of job, and reports whether they were its last.
-func (q *Queue) verifyChunk(job *verifyJob, start, end int) bool {
-	if job.isTrial {
-		runTrialChecks(end - start)
-	} else {
-		q.checkPayments(job.from.Node, job.submit.Payments[start:end], job.errors[start:end])
-	}
-	return job.remainingCount.Add(int64(start-end)) == 0
 }
 
 // deliverJob passes on the valid payments of a checked job, and refuses the others.
@@ -308,43 +304,6 @@ func (q *Queue) deliverJob(job *verifyJob) {
 	q.sendRefusals(job, refusals)
 	if job.submit.Payments = valid; (len(valid) > 0 || job.submit.RouteProbe != nil) && !q.Deliver(job.from, job.submit) {
 		q.refuseOverload(job, valid)
-	}
-}
-
-// checkPayments sets the Payment and the Sender of each submission, or the element of errs with its index.
-func (q *Queue) checkPayments(from wire.NodeID, submissions []wire.Submission, errs []error) {
-	var checks []senderkey.Check
-	for index := range submissions {
-		submission := &submissions[index]
-		// Only a producer or a verifier is trusted with the sender, or a gateway could spend anybody's money.
-		if !from.Role.ChecksSignatures() {
-			submission.Sender = common.Address{}
-		}
-		if !lacksSender(*submission) {
-			if submission.Payment, errs[index] = chain.ParsePayment(q.Genesis, submission.Raw); errs[index] == nil {
-				submission.Payment.Sender = submission.Sender
-			}
-			continue
-		}
-		check := senderkey.Check{LikelySender: submission.LikelySender}
-		submission.LikelySender = common.Address{}
-		if submission.Payment, errs[index] = chain.ParseSignedPayment(
-			q.Genesis, submission.Raw, &check.Signature,
-		); errs[index] == nil {
-			check.Nonce = submission.Payment.Nonce
-			checks = append(slices.Grow(checks, len(submissions)-index), check)
-		}
-	}
-	if len(checks) == 0 {
-		return
-	}
-	q.checkedCount.Add(float64(len(checks)))
-	q.guessedCount.Add(float64(q.senderKeys.FindSenders(checks)))
-	for index := range submissions {
-		if submission := &submissions[index]; errs[index] == nil && lacksSender(*submission) {
-			submission.Sender, submission.Payment.Sender, errs[index] = checks[0].Sender, checks[0].Sender, checks[0].Error
-			checks = checks[1:]
-		}
 	}
 }
 

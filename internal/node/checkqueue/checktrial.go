@@ -9,10 +9,10 @@ import (
 
 const (
 	// A trial does the work of trialCheckCount signature checks per trialPeriod, which is about half of a core.
-	trialCheckCount = 256
+	trialCheckCount = 1024
 	trialPeriod     = 25 * time.Millisecond
-	// trialCheckBytes takes about as long to hash as one sender takes to recover.
-	trialCheckBytes = 16 << 10
+	// trialCheckBytes takes about as long to hash as one sender takes to recover in vector lanes.
+	trialCheckBytes = 4 << 10
 )
 
 var trialInput [trialCheckBytes]byte

@@ -7,7 +7,7 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 )
 
-// dominantCountPerWorker is the backlog of one source, about 25 ms of work, from which it may be separated.
+// dominantCountPerWorker is the backlog of one source, 5 to 25 ms of work, from which it may be separated.
 const dominantCountPerWorker = 512
 
 // jobQueue holds the jobs of a checkQueue that have unassigned payments.
@@ -64,14 +64,14 @@ func (q *jobQueue) add(job *verifyJob) {
 	}
 }
 
-// takeChunk assigns the next range of payments. The queue is not empty.
-func (q *jobQueue) takeChunk() (job *verifyJob, start, end int) {
+// takeChunk assigns the next payments of one job, up to maxCount. The queue is not empty.
+func (q *jobQueue) takeChunk(maxCount int) chunk {
 	list, direction := &q.shared, -1
 	if len(q.shared.jobs) == 0 || len(q.separate.jobs) > 0 && q.separateLead < 0 {
 		list, direction = &q.separate, 1
 	}
-	job = list.jobs[0]
-	start, end = job.nextIndex, min(job.nextIndex+verifyChunkCount, len(job.errors))
+	job := list.jobs[0]
+	start, end := job.nextIndex, min(job.nextIndex+maxCount, len(job.errors))
 	if len(q.shared.jobs) > 0 && len(q.separate.jobs) > 0 {
 		q.separateLead += direction * (end - start)
 	}
@@ -80,7 +80,7 @@ func (q *jobQueue) takeChunk() (job *verifyJob, start, end int) {
 	if job.nextIndex = end; end == len(job.errors) {
 		list.jobs[0], list.jobs, list.byteCount = nil, list.jobs[1:], list.byteCount-job.byteCount
 	}
-	return job, start, end
+	return chunk{job, start, end}
 }
 
 // countAhead returns the number of payments that would be checked before a new one of source.

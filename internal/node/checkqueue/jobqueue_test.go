@@ -28,15 +28,14 @@ func TestFloodOfOneGatewayDelaysNoOther(t *testing.T) {
 	for range 100 {
 		addSubmit(0, 6000)
 	}
-	honest := addSubmit(1, 2*verifyChunkCount)
+	honest := addSubmit(1, 2*batchCount)
 	queue.mu.backlog.measuredAt, queue.mu.backlog.capacity = time.Now().Add(time.Hour), 1500
 	require.True(t, queue.IsOverloaded(time.Now(), wire.Gateway(0)))
 	require.False(t, queue.IsOverloaded(time.Now(), wire.Gateway(1)))
 
 	var chunks []*wire.Submit
 	for range 4 {
-		job, _, _ := queue.takeChunk()
-		chunks = append(chunks, job.submit)
+		chunks = append(chunks, queue.takeBatch(nil)[0].job.submit)
 	}
 	require.Len(t, slices.DeleteFunc(chunks, func(submit *wire.Submit) bool { return submit != honest }), 2)
 }
@@ -45,10 +44,16 @@ func TestEvenLoadIsCheckedInOrderOfArrival(t *testing.T) {
 	queue, addSubmit := newQueueWithoutWorkers()
 	var submits []*wire.Submit
 	for index := range 6000 {
-		submits = append(submits, addSubmit(uint16(index%3), 1+index%verifyChunkCount))
+		submits = append(submits, addSubmit(uint16(index%3), 1+index%batchCount))
 	}
-	for index, submit := range submits {
-		job, _, _ := queue.takeChunk()
-		require.Same(t, submit, job.submit, "job %d", index)
+	var batches []*wire.Submit
+	for !queue.mu.jobs.isEmpty() {
+		paymentCount := 0
+		for _, chunk := range queue.takeBatch(nil) {
+			batches = append(batches, chunk.job.submit)
+			paymentCount += chunk.countPayments()
+		}
+		require.True(t, paymentCount == batchCount || queue.mu.jobs.isEmpty(), "a batch has %d payments", paymentCount)
 	}
+	require.True(t, slices.Equal(submits, slices.Compact(batches)))
 }

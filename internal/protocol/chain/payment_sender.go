@@ -8,6 +8,8 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/ethereum/go-ethereum/rlp"
 	"github.com/holiman/uint256"
+
+	"github.com/zamora-pay/zanzibar/internal/protocol/ecrecover"
 )
 
 const (
@@ -15,6 +17,8 @@ const (
 	// and unprotectedVOffset + recovery ID without it.
 	protectedVOffset   = 35
 	unprotectedVOffset = 27
+	// usualPreimageBytes exceeds the unsigned size of a transfer with a short memo.
+	usualPreimageBytes = 256
 )
 
 var (
@@ -24,59 +28,41 @@ var (
 	errInvalidSignature = fmt.Errorf("%w: %w", ErrInvalidSender, types.ErrInvalidSig)
 )
 
-// SenderKey is a sender's public key: its x and y coordinates.
-type SenderKey [2 * maxIntegerBytes]byte
-
-// SenderSignature is what the recovery of a payment's sender needs. Its r and s are below the order of the curve.
-type SenderSignature struct {
-	Digest common.Hash
-	// Bytes holds r, s and the recovery ID.
-	Bytes [crypto.SignatureLength]byte
-}
-
-// RecoverKey returns the public key and the address of the signer.
-func (s *SenderSignature) RecoverKey() (SenderKey, common.Address, error) {
-	encoded, err := crypto.Ecrecover(s.Digest[:], s.Bytes[:])
-	if err != nil {
-		return SenderKey{}, common.Address{}, fmt.Errorf("%w: %w", ErrInvalidSender, err)
-	}
-	keyHash := ComputeKeccak(encoded[1:])
-	return SenderKey(encoded[1:]), common.BytesToAddress(keyHash[:]), nil
-}
-
-// RecoverSender sets p.Sender from the signature in p.Raw, which must be for chainID.
+// RecoverSender sets p.Sender from the signature in p.Raw, which must be for chainID. It uses libsecp256k1 and never
+// the vector lanes of CheckPayments, so an audit is independent of those.
 func (p *Payment) RecoverSender(chainID uint64) error {
 	var fields transactionFields
-	var signature SenderSignature
-	err := fields.decode(p.Raw)
-	if err == nil {
-		err = fields.extractSignature(chainID, &signature)
+	if err := fields.decode(p.Raw); err != nil {
+		return err
 	}
-	if err == nil {
-		_, p.Sender, err = signature.RecoverKey()
+	var request ecrecover.Request
+	err := fields.extractSignature(chainID, &request)
+	if err != nil {
+		return err
 	}
+	request.Digest = ComputeKeccak(fields.appendSigningPreimage(make([]byte, 0, usualPreimageBytes), chainID))
+	request.RecoverWithLibrary()
+	p.Sender, err = getSigner(&request)
 	return err
 }
 
-// ParseSignedPayment is ParsePayment for a caller that recovers the sender next. It also sets signature.
-func ParseSignedPayment(genesis *Genesis, raw []byte, signature *SenderSignature) (*Payment, error) {
-	var fields transactionFields
-	payment, err := fields.parsePayment(genesis, raw)
-	if err != nil {
-		return nil, err
+// getSigner returns the result of a recovery.
+func getSigner(request *ecrecover.Request) (common.Address, error) {
+	if request.Error != nil {
+		return common.Address{}, fmt.Errorf("%w: %w", ErrInvalidSender, request.Error)
 	}
-	return payment, fields.extractSignature(genesis.ChainID, signature)
+	return request.Address, nil
 }
 
-func (f *transactionFields) extractSignature(chainID uint64, signature *SenderSignature) error {
+// extractSignature sets the Signature of a zero request.
+func (f *transactionFields) extractSignature(chainID uint64, request *ecrecover.Request) error {
 	recoveryID, err := f.checkSignature(chainID)
 	if err != nil {
 		return err
 	}
-	*signature = SenderSignature{Digest: f.computeSigningHash(chainID)}
-	copy(signature.Bytes[maxIntegerBytes-len(f.r):], f.r)
-	copy(signature.Bytes[2*maxIntegerBytes-len(f.s):], f.s)
-	signature.Bytes[crypto.RecoveryIDOffset] = recoveryID
+	copy(request.Signature[maxIntegerBytes-len(f.r):], f.r)
+	copy(request.Signature[2*maxIntegerBytes-len(f.s):], f.s)
+	request.Signature[crypto.RecoveryIDOffset] = recoveryID
 	return nil
 }
 
@@ -107,13 +93,14 @@ func (f *transactionFields) checkSignature(chainID uint64) (recoveryID byte, err
 	return byte(v.Uint64()), nil
 }
 
-// computeSigningHash hashes the unsigned transaction without copying its fields.
-func (f *transactionFields) computeSigningHash(chainID uint64) common.Hash {
-	prefix, suffix := make([]byte, 0, 16), make([]byte, 0, 16)
+// appendSigningPreimage appends the unsigned transaction, whose hash the sender signs.
+func (f *transactionFields) appendSigningPreimage(buffer []byte, chainID uint64) []byte {
+	suffix := make([]byte, 0, 16)
 	if f.transactionType == types.LegacyTxType {
 		suffix = append(rlp.AppendUint64(suffix, chainID), rlp.EmptyString[0], rlp.EmptyString[0])
 	} else {
-		prefix = append(prefix, f.transactionType)
+		buffer = append(buffer, f.transactionType)
 	}
-	return ComputeKeccak(AppendListHeader(prefix, len(f.unsigned)+len(suffix)), f.unsigned, suffix)
+	buffer = AppendListHeader(buffer, len(f.unsigned)+len(suffix))
+	return append(append(buffer, f.unsigned...), suffix...)
 }

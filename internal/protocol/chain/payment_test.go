@@ -106,6 +106,7 @@ func requireReferenceBehavior(t *testing.T, raw []byte) {
 	var payment Payment
 	genesis, expected := NewDefaultGenesis(), decodeReference(raw)
 	parsed, parseErr := ParsePayment(genesis, raw)
+	requireSameResultInBatch(t, genesis, raw)
 	if err := payment.Decode(raw); expected == nil {
 		require.Error(t, err, "%x", raw)
 		require.Error(t, parseErr, "%x", raw)

@@ -52,27 +52,31 @@ func ParseNewPayment(genesis *Genesis, blockGasLimit uint64, raw []byte) (*Payme
 }
 
 func (f *transactionFields) parsePayment(genesis *Genesis, raw []byte) (*Payment, error) {
-	if len(raw) > MaxPaymentBytes {
-		return nil, fmt.Errorf("%w: transaction size %d, limit %d", ErrOversizedData, len(raw), MaxPaymentBytes)
-	}
-	if err := f.decode(raw); err != nil {
-		return nil, err
-	}
-	if _, err := f.checkSignature(genesis.ChainID); err != nil {
-		return nil, err
-	}
-	if f.nonce == math.MaxUint64 {
-		return nil, fmt.Errorf("%w: nonce %d", ErrNonceMax, f.nonce)
-	}
-	if err := f.checkGasLimit(); err != nil {
-		return nil, err
-	}
-	if err := f.checkTipCap(); err != nil {
+	if err := f.decodeAndCheck(genesis, raw); err != nil {
 		return nil, err
 	}
 	payment := new(Payment)
 	payment.setFields(raw, f)
 	return payment, nil
+}
+
+func (f *transactionFields) decodeAndCheck(genesis *Genesis, raw []byte) error {
+	if len(raw) > MaxPaymentBytes {
+		return fmt.Errorf("%w: transaction size %d, limit %d", ErrOversizedData, len(raw), MaxPaymentBytes)
+	}
+	if err := f.decode(raw); err != nil {
+		return err
+	}
+	if _, err := f.checkSignature(genesis.ChainID); err != nil {
+		return err
+	}
+	if f.nonce == math.MaxUint64 {
+		return fmt.Errorf("%w: nonce %d", ErrNonceMax, f.nonce)
+	}
+	if err := f.checkGasLimit(); err != nil {
+		return err
+	}
+	return f.checkTipCap()
 }
 
 func (f *transactionFields) checkGasLimit() error {

@@ -175,8 +175,6 @@ type Submission struct {
 	RejectIf RefusalCode `proto:"5"`
 	// AttemptID is returned in a Refusal. The origin gives one value to all copies that it sends for the same calls.
 	AttemptID uint32 `proto:"6"`
-	// LikelySender is a gateway's guess, or zero. A right one makes the signature check cheaper.
-	LikelySender common.Address `proto:"7"`
 	// MergedCount is the number of further copies from the same origin that a leader has merged into this one.
 	MergedCount uint32 `proto:"8"`
 	// IsResubmitted is set if a chain has held the payment. Its origin, not a client, then sends it again after a refusal.

@@ -97,8 +97,11 @@ func (e *exchange) finishCall(mode flushMode) {
 	}
 }
 
-// release returns the byte budgets once the response is written or dropped.
+// release returns the byte budgets and the result buffers once the response is written or dropped.
 func (e *exchange) release() {
+	for index := range e.calls {
+		e.calls[index].releaseResultBuffer()
+	}
 	if e.largeRequestBytes > 0 {
 		e.session.release(e.session.server.requestBytes, e.largeRequestBytes)
 	}

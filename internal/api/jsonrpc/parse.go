@@ -28,6 +28,17 @@ type request struct {
 
 // splitMessage validates a message and returns the JSON text of each request in it.
 func splitMessage(message string, limits *Limits, elements []string) (_ []string, isBatch bool, _ *Error) {
+	if limits.MaxNestingDepth >= plainDepth {
+		batch, isPlain := splitPlainBatch(message, limits.MaxBatchCalls, elements)
+		if isPlain {
+			return batch, true, nil
+		}
+	}
+	return splitAnyMessage(message, limits, elements)
+}
+
+// splitAnyMessage is splitMessage without the fast path of plain requests.
+func splitAnyMessage(message string, limits *Limits, elements []string) (_ []string, isBatch bool, _ *Error) {
 	if exceedsDepth(message, limits.MaxNestingDepth) {
 		return nil, false, Errorf(CodeInvalidRequest, "request is nested deeper than max_nesting_depth %d", limits.MaxNestingDepth)
 	}
@@ -56,6 +67,15 @@ func splitMessage(message string, limits *Limits, elements []string) (_ []string
 
 // parseRequest parses one element of a valid message.
 func parseRequest(element string) request {
+	parsed, isPlain := parsePlainMessage(element)
+	if isPlain {
+		return parsed
+	}
+	return parseAnyRequest(element)
+}
+
+// parseAnyRequest is parseRequest without the fast path of plain requests.
+func parseAnyRequest(element string) request {
 	var version, id, method, params gjson.Result
 	if element[0] == '{' {
 		for key, rest := cutValue(element[1:]); key != ""; key, rest = cutValue(rest) {

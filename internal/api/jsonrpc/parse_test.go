@@ -97,19 +97,16 @@ func FuzzCutValue(f *testing.F) {
 }
 
 func BenchmarkParsePaymentRequest(b *testing.B) {
-	limits := DefaultLimits()
 	// The digits are random, because a parser's branches on them are what costs.
 	messages := make([]string, 4096)
 	for index := range messages {
 		transaction := make([]byte, 115)
 		_, _ = rand.Read(transaction)
-		messages[index] = buildRequest("123456", "eth_sendRawTransactionSync", `["0x`+hex.EncodeToString(transaction)+`",5000]`)
+		messages[index] = buildRequest("123456", "eth_sendRawTransactionSync", `"0x`+hex.EncodeToString(transaction)+`",5000`)
 	}
 	for count := 0; b.Loop(); count++ {
-		var storage [1]string
 		var transaction, timeout gjson.Result
-		elements, _, _ := splitMessage(messages[count%len(messages)], &limits, storage[:0])
-		call := Call{request: parseRequest(elements[0])}
+		call := Call{request: parseRequest(messages[count%len(messages)])}
 		if err := call.ParseParams(1, &transaction, &timeout); err != nil {
 			b.Fatal(err)
 		}

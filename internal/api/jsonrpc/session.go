@@ -65,8 +65,7 @@ func (s *session) containPanic(closeConnection func()) {
 // receiveMessage reads one message from reader and starts its calls. lengthHint is the length that the
 // client announced, or negative. If a limit refuses the message, the refusal is its response.
 func (s *session) receiveMessage(reader io.Reader, lengthHint int64) (*exchange, error) {
-	exchange := &exchange{session: s}
-	exchange.calls = exchange.single[:]
+	exchange := s.newExchange()
 	message, err := exchange.readMessage(reader, lengthHint)
 	if err != nil {
 		exchange.release()
@@ -82,18 +81,29 @@ func (s *session) receiveMessage(reader io.Reader, lengthHint int64) (*exchange,
 		exchange.refuse(refusal)
 		return exchange, nil
 	}
-	if exchange.arrivalTime = s.readAt; s.conn == nil {
+	s.startMessage(exchange, message)
+	return exchange, nil
+}
+
+func (s *session) newExchange() *exchange {
+	exchange := &exchange{session: s}
+	exchange.calls = exchange.single[:]
+	return exchange
+}
+
+// startMessage starts the calls of message, to which nothing may write from here on.
+func (s *session) startMessage(exchange *exchange, message []byte) {
+	exchange.arrivalTime = s.readAt
+	if s.conn == nil {
 		exchange.arrivalTime = time.Now()
 	}
 	exchange.messageBytes = cap(message)
-	// Nothing writes to message from here on.
 	s.addInputCost(len(message))
 	s.dispatchMessage(exchange, unsafe.String(unsafe.SliceData(message), len(message)))
 	if s.hasParseSlot {
 		s.flushPayments()
 		s.releaseParseSlot()
 	}
-	return exchange, nil
 }
 
 // readMessage grows its buffer as bytes arrive, so an announced length alone takes nothing from the budget.
@@ -155,36 +165,55 @@ func (e *exchange) refuse(err *Error) {
 	e.single[0].Finish(nil, err)
 }
 
-func (s *session) dispatchMessage(exchange *exchange, message string) {
-	var storage [1]string
+// parseCalls sets e.calls to the requests of message, or returns the refusal of the whole message.
+func (e *exchange) parseCalls(message string) *Error {
+	limits := &e.session.server.options.Limits
 	// MaxBatchCalls is the upper bound of the call count until the message is split.
-	s.acquireParseSlot(len(message), s.server.options.Limits.MaxBatchCalls)
-	elements, isBatch, err := splitMessage(message, &s.server.options.Limits, storage[:0])
-	if err != nil {
-		exchange.refuse(err)
-		return
+	e.session.acquireParseSlot(len(message), limits.MaxBatchCalls)
+	parsed, isPlain := parsePlainMessage(message)
+	if isPlain && limits.MaxNestingDepth >= plainDepth {
+		e.session.acquireParseSlot(len(message), 1)
+		e.single[0].request = parsed
+		return e.acquireRequestBytes(1, false)
 	}
-	s.acquireParseSlot(len(message), len(elements))
-	if refusal := exchange.acquireRequestBytes(len(elements), isBatch); refusal != nil {
+	var storage [1]string
+	elements, isBatch, refusal := splitMessage(message, limits, storage[:0])
+	if refusal != nil {
+		return refusal
+	}
+	e.session.acquireParseSlot(len(message), len(elements))
+	refusal = e.acquireRequestBytes(len(elements), isBatch)
+	if refusal != nil {
+		return refusal
+	}
+	if isBatch {
+		e.isBatch, e.calls = true, make([]Call, len(elements))
+	}
+	for index, element := range elements {
+		e.calls[index].request = parseRequest(element)
+	}
+	return nil
+}
+
+func (s *session) dispatchMessage(exchange *exchange, message string) {
+	refusal := exchange.parseCalls(message)
+	if refusal != nil {
 		exchange.refuse(refusal)
 		return
 	}
-	if exchange.isBatch = isBatch; isBatch {
-		exchange.calls = make([]Call, len(elements))
-	}
-	exchange.unfinishedCount.Store(int32(len(elements)))
+	exchange.unfinishedCount.Store(int32(len(exchange.calls)))
 	hasPayment := false
-	for index, element := range elements {
+	for index := range exchange.calls {
 		call := &exchange.calls[index]
-		call.request, call.exchange = parseRequest(element), exchange
-		if isBatch && !hasPayment {
+		call.exchange = exchange
+		if exchange.isBatch && !hasPayment {
 			method := s.server.methods[call.request.method]
 			hasPayment = method != nil && method.class == classPayment
 		}
 	}
 	exchange.selectGrant()
 	hasUnpairedPayment := hasPayment
-	for index := range elements {
+	for index := range exchange.calls {
 		call := &exchange.calls[index]
 		method, err := s.admitCall(call, hasUnpairedPayment)
 		hasUnpairedPayment = hasUnpairedPayment && (err != nil || !method.isBesidePayments)
@@ -205,7 +234,7 @@ func (s *session) dispatchMessage(exchange *exchange, message string) {
 			call.finish(nil, err, flushByCaller)
 		case method.class == classPayment:
 			s.payments, s.hasSentPayment = append(s.payments, call), true
-		case s.conn == nil && !isBatch:
+		case s.conn == nil && !exchange.isBatch:
 			s.releaseParseSlot() // The handler may block.
 			call.runStage(StageAlone)
 		case method.firstStage == StageAlone:

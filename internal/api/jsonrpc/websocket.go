@@ -17,7 +17,8 @@ import (
 )
 
 const (
-	readBufferBytes = 16 << 10
+	// readBufferBytes must not exceed largeMessageBytes, because a buffered message takes nothing from that budget.
+	readBufferBytes = largeMessageBytes
 	// closeTimeout bounds the sending of the last frames and the wait for the client's close frame.
 	closeTimeout = time.Second
 )
@@ -84,10 +85,8 @@ func (f *frameSource) Read(buffer []byte) (int, error) {
 
 func (s *session) readFrames(socket net.Conn, received []byte) error {
 	source := &frameSource{session: s, socket: socket, received: received}
-	reader := &wsutil.Reader{
-		Source: bufio.NewReaderSize(source, readBufferBytes), State: ws.StateServerSide,
-		OnIntermediate: s.handleControlFrame,
-	}
+	buffered := bufio.NewReaderSize(source, readBufferBytes)
+	reader := &wsutil.Reader{Source: buffered, State: ws.StateServerSide, OnIntermediate: s.handleControlFrame}
 	for {
 		maxQueueBytes := s.server.options.Limits.MaxConnectionQueueBytes
 		if s.isOverLimit(s.server.responseBytes) {
@@ -98,27 +97,51 @@ func (s *session) readFrames(socket net.Conn, received []byte) error {
 			_ = s.conn.WaitForDrain(s.conn.ctx, maxQueueBytes) // A closed connection is handled below.
 		}
 		source.messageDeadline = time.Time{}
-		header, err := reader.NextFrame()
-		if err != nil {
-			return err
-		}
-		source.messageDeadline = time.Now().Add(s.server.getTimeout())
-		switch {
-		case header.OpCode.IsControl():
-			err = s.handleControlFrame(header, reader)
-		case s.conn.ctx.Err() != nil:
-			// Unread bytes would reset the connection before the client has read the close frame.
-			err = s.discardMessage(&messageReader{reader: reader})
-		case header.Fin:
-			_, err = s.receiveMessage(&messageReader{reader: reader}, header.Length)
-		default:
-			_, err = s.receiveMessage(&messageReader{reader: reader}, -1)
+		_, err := buffered.Peek(1)
+		if err == nil && !s.receiveBufferedMessage(buffered) {
+			err = s.receiveFrame(source, reader)
 		}
 		if err != nil {
 			return err
 		}
 		s.paceInput(minInputCostBytes)
 	}
+}
+
+// receiveBufferedMessage starts the next message if it is one frame that buffered holds whole, and reports whether it did.
+// That is the common case, which needs no deadline, no budget and no chain of readers.
+func (s *session) receiveBufferedMessage(buffered *bufio.Reader) bool {
+	received, _ := buffered.Peek(buffered.Buffered()) // It reads nothing.
+	payload, mask, frameBytes := cutDataFrame(received)
+	if frameBytes == 0 || len(payload) > s.server.options.Limits.MaxRequestBytes || s.conn.ctx.Err() != nil {
+		return false
+	}
+	message := bytes.Clone(payload)
+	ws.Cipher(message, mask, 0)
+	_, _ = buffered.Discard(frameBytes)
+	s.startMessage(s.newExchange(), message)
+	return true
+}
+
+// receiveFrame reads the next control frame or message.
+func (s *session) receiveFrame(source *frameSource, reader *wsutil.Reader) error {
+	header, err := reader.NextFrame()
+	if err != nil {
+		return err
+	}
+	source.messageDeadline = time.Now().Add(s.server.getTimeout())
+	switch {
+	case header.OpCode.IsControl():
+		err = s.handleControlFrame(header, reader)
+	case s.conn.ctx.Err() != nil:
+		// Unread bytes would reset the connection before the client has read the close frame.
+		err = s.discardMessage(&messageReader{reader: reader})
+	case header.Fin:
+		_, err = s.receiveMessage(&messageReader{reader: reader}, header.Length)
+	default:
+		_, err = s.receiveMessage(&messageReader{reader: reader}, -1)
+	}
+	return err
 }
 
 // messageReader repeats io.EOF at the end of a message, where wsutil.Reader reports a usage error.

@@ -67,32 +67,6 @@ func (b *backend) GetStatus() chainview.NodeStatus {
 	return status
 }
 
-func (b *backend) Submit(submissions ...*chainview.Submission) {
-	f := b.follower
-	b.submittedAt.Store(int64(f.Clock.Now()))
-	admitted, byteCount := make([]*chainview.Submission, 0, len(submissions)), 0
-	tryPut := f.submissions.TryPut
-	for _, submission := range submissions {
-		if !f.isRunning.Load() {
-			submission.Done(chainview.PaymentRecord{}, ErrLoading)
-		} else if err := b.filter.check(submission.Payment); err != nil {
-			submission.Done(chainview.PaymentRecord{}, err)
-		} else {
-			f.Monitor.Observer.TimeSubmission(submission)
-			admitted, byteCount = append(admitted, submission), byteCount+len(submission.Payment.Raw)
-			if wire.IsLargePayment(submission.Payment.Raw) {
-				tryPut = f.submissions.TryPutLowPriority
-			}
-		}
-	}
-	if len(admitted) > 0 && !tryPut(admitted, byteCount) {
-		for _, submission := range admitted {
-			submission.Done(chainview.PaymentRecord{}, fmt.Errorf("%w: the node's submission queue is full", chainview.ErrUnavailable))
-		}
-	}
-	f.Loop.Poll()
-}
-
 // isUnfunded reports whether a fresh view shows that address has neither a balance nor a history.
 func (b *backend) isUnfunded(address common.Address) bool {
 	isFresh := b.GetFreshness().Provisional

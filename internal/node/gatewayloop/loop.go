@@ -29,10 +29,7 @@ import (
 
 const (
 	submissionMailboxBytes = 128 << 20
-	// maxInlineCompletionCount is the number of answers whose encoding costs the loop about as much as
-	// waking another thread.
-	maxInlineCompletionCount = 32
-	lookupTimeout            = 2 * time.Second
+	lookupTimeout          = 2 * time.Second
 	// maxInlineStepBytes is about 200 transfers, whose execution takes several times as long as the wake-up of a thread.
 	maxInlineStepBytes = 32 << 10
 )
@@ -191,25 +188,13 @@ func (f *Loop) step() monotime.Time {
 	f.mutex.Unlock()
 	f.flusher.FlushOutbox(f.Outbox, now, f.Clock.Now())
 
-	completions := f.Machine.TakeCompletions()
-	if len(completions) > maxInlineCompletionCount {
-		go runCompletions(slices.Clone(completions))
-	} else {
-		runCompletions(completions)
-	}
-	clear(completions)
+	f.startCompletions(f.Machine.TakeCompletions())
 	f.ResubmittedCount.Store(f.Machine.GetResubmittedCount())
 	if now-f.statusAt >= shell.StatusPeriod {
 		f.statusAt = now
 		f.Monitor.Gateway.Store(new(f.Machine.GetStatus(now)))
 	}
 	return wakeAt
-}
-
-func runCompletions(completions []gateway.Completion) {
-	for index := range completions {
-		completions[index].Submission.Done(completions[index].Record, completions[index].Error)
-	}
 }
 
 func (f *Loop) GetLeader() (wire.NodeID, bool) {

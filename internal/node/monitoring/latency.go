@@ -8,6 +8,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/zamora-pay/zanzibar/internal/base/monotime"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
 )
 
@@ -60,17 +61,10 @@ type latencyRecorder struct {
 	}
 }
 
-// TimeSubmission makes a call that waits for a confirmation record its latency, if it gets one.
-func (m *Monitor) TimeSubmission(submission *chainview.Submission) {
-	if submission.Goal == chainview.GoalAccepted {
-		return
-	}
-	startedAt, done := time.Since(clockOrigin), submission.Done
-	submission.Done = func(record chainview.PaymentRecord, err error) {
-		if err == nil {
-			m.latencies.observe(time.Since(clockOrigin) - startedAt)
-		}
-		done(record, err)
+// ObserveSubmission records the latency of a call that has ended with err, if it has waited for a confirmation and got one.
+func (m *Monitor) ObserveSubmission(submission *chainview.Submission, now monotime.Time, err error) {
+	if err == nil && submission.Goal != chainview.GoalAccepted {
+		m.latencies.observe(now - submission.SubmittedAt)
 	}
 }
 

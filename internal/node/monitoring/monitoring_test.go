@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
-	"github.com/stretchr/testify/require"
 
 	"github.com/zamora-pay/zanzibar/internal/broker"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
@@ -68,25 +67,19 @@ func TestWorstGapSkipsTheStartAndExpires(t *testing.T) {
 }
 
 func TestLatencyCountsOnlyConfirmations(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		monitor, doneCount := newTestMonitor(new(bytes.Buffer)), 0
-		call := func(goal chainview.Goal, latency time.Duration, err error) {
-			submission := &chainview.Submission{Goal: goal, Done: func(chainview.PaymentRecord, error) { doneCount++ }}
-			monitor.TimeSubmission(submission)
-			time.Sleep(latency)
-			submission.Done(chainview.PaymentRecord{}, err)
-		}
-		call(chainview.GoalConfirmed, 4*time.Millisecond, nil)
-		call(chainview.GoalConfirmed, time.Second, chainview.ErrUnavailable)
-		call(chainview.GoalAccepted, time.Second, nil)
-		monitor.latencies.finishSecond()
-		monitor.latencies.finishSecond()
-		seconds, _ := monitor.latencies.getRecentSeconds()
-		require.Equal(t, 3, doneCount)
-		assert.Zero(t, seconds[0].Sum())
-		assert.EqualValues(t, 1, seconds[1].Sum())
-		assert.InDelta(t, 0.004, seconds[1].EstimateQuantile(0.5), 1e-9)
-	})
+	monitor := newTestMonitor(new(bytes.Buffer))
+	call := func(goal chainview.Goal, latency time.Duration, err error) {
+		monitor.ObserveSubmission(&chainview.Submission{Goal: goal, SubmittedAt: time.Hour}, time.Hour+latency, err)
+	}
+	call(chainview.GoalConfirmed, 4*time.Millisecond, nil)
+	call(chainview.GoalConfirmed, time.Second, chainview.ErrUnavailable)
+	call(chainview.GoalAccepted, time.Second, nil)
+	monitor.latencies.finishSecond()
+	monitor.latencies.finishSecond()
+	seconds, _ := monitor.latencies.getRecentSeconds()
+	assert.Zero(t, seconds[0].Sum())
+	assert.EqualValues(t, 1, seconds[1].Sum())
+	assert.InDelta(t, 0.004, seconds[1].EstimateQuantile(0.5), 1e-9)
 }
 
 // branchVoids reads the void marks of a branch.

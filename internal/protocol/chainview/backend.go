@@ -8,6 +8,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/holiman/uint256"
 
+	"github.com/zamora-pay/zanzibar/internal/base/monotime"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 )
 
@@ -100,6 +101,8 @@ type Submission struct {
 	DelegatedOrigin *chain.Origin
 	// ResponseIndex is equal in consecutive arguments of one Submit whose outcomes reach the client together.
 	ResponseIndex int
+	// SubmittedAt is set by the Backend.
+	SubmittedAt monotime.Time
 	// Done is called exactly once, possibly before Submit returns and possibly on the node's event
 	// loop. It must neither block nor call the Backend. The error is an *InvalidPaymentError, or wraps
 	// ErrUnavailable, ErrOutcomeUnknown or ErrNotConfirmed.

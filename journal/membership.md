@@ -47,7 +47,7 @@ Two fuzzers let nodes lie. Neither tripped an assertion, in 3,000 and 1,500 seed
 
 ## Five producers in the simulator
 
-The genesis allows only three. The simulator builds its own, and seeds from 4,000,000,000 on have five. Its checks compute their quorum themselves, so that a mistake in `membership` cannot hide.
+Seeds from 4,000,000,000 on have five. Its checks compute their quorum themselves, so that a mistake in `membership` cannot hide.
 The faults add two losses at once (often the leader and its successor), two lost disks, partitions into two and three parts with or without the log, and a disk that is lost and then reaches only the two producers that lack its entries.
 
 **Three must not change.** Each step kept the digests of 400 ordinary seeds, 4 with changes, 2 with an activation and 6 with a recovery. The rules marked "f > 1" would change events or behaviour of three, so they apply only if `ToleratesSeveralFailures`.
@@ -91,17 +91,4 @@ A commit quorum of two fails within the first 200 ms of a seed, and a recovery o
 Each failed with its rule removed. `TestAckOfAnEntryThatOnlyALaterEpochCommitsIsNotCertified` already covered the eighth.
 When the leader and its successor are killed, paused, cut off or wiped in the middle of a block, preconfirmations are back after 161 ms of virtual time.
 
-## What is left for five producers on real processes
-
-| Part | Left |
-| --- | --- |
-| Creating a chain | `chain.ProducerCount` bounds `Genesis.Validate`, the topology of `init` and the devnet, and sizes `chainfixture`. `FinalityQuorum`, `GetEpochOwner` and `Genesis.GetTurnOwner` in `chain` assume three, and only tests and fixtures call them. A topology has no sites. |
-| Storage slots | A finality slot holds 248 bytes. By calculation, a certificate with three signatures takes 248 to 255, and `encodeSlot` cuts off the rest without an error. It needs a larger slot and a new format version. |
-| The archive | Its finality votes, the scrubber's copies and the client's threshold use `membership`, but ran only with three. The simulator has a model of the archive. |
-| Proofs | `protocol/proof` uses `membership`, but has no test or published vector with five. `cmd/zanzibar/verify.go` names the signer with `MustNew(3)`. A follower gets the third finality signature from another follower or in a certificate, so it may show a block as final before it can prove that. |
-| The TypeScript verifier | `producerCount` and `producerQuorum` are constants. |
-| Checkers | `test/audit/proof` takes the epoch modulo 3, and needs two signatures and two approvals. The fault schedules and expectations of the audit rig, the bench scenarios and `zanzibar check` were not reviewed. |
-| `zanzibar recover` | It asks `membership` whether a quorum survives, but neither its tests nor the simulator's disasters have five producers. |
-| The status page and operations | The diagnoses and `ErrFlaggedDisk` say "both", "two" or "all other producers". `ZanzibarProducerQuorumAtRisk` fires below three voters. The deployment functions were not reviewed. |
-| Load | A gateway is overloaded only if the leader or all four followers are. `maxFetchesPerStep` is 6, for five relayed requests. `getEarliestSealTime` needs every peer and adds all round trips, which is safe and costs barriers. No rate was measured. |
-| Not simulated | A replaced machine that still runs, the activation of a protocol version, and seven producers. The scripted scenarios have three producers, apart from one. |
+The work on real processes is in [five-producers.md](five-producers.md).

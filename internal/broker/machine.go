@@ -27,7 +27,8 @@ const (
 	maxClockReadingAge = 250 * time.Millisecond
 )
 
-// maxReadsPerStep bounds the signatures that one link's LogRead messages add to a step. Three producers send at most 120 in one block interval.
+// maxReadsPerStep bounds the signatures that one link's LogRead messages add to a step.
+// A producer sends at most 40 in one block interval.
 const maxReadsPerStep = 24
 
 // Environment is the rest of the broker's process. No method blocks.

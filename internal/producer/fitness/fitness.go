@@ -34,8 +34,8 @@ const (
 // Monitor holds one producer's verdict on itself.
 //
 //  1. The owner reports the age of its oldest unfinished work. The monitor keeps a time-weighted mean of that delay.
-//  2. A producer that is slow becomes unfit. The reference is the delay of the slowest peer, so a load or a disk that
-//     slows two or three producers alike makes none unfit.
+//  2. A producer that is slow becomes unfit. The reference is the delay of a quorum of its peers, so a load or a disk
+//     that slows a majority alike makes none unfit.
 //  3. A leader has more work than a follower. So a producer goes on reporting the delay of its last turn, and a
 //     successor that is just as slow under the same load keeps the lead.
 //  4. An unfit producer is fit again after a probation, which elapses only while its delay is under half of the limit.
@@ -54,7 +54,7 @@ type Monitor struct {
 type Observation struct {
 	// Delay is the age of the oldest work that was unfinished just before the step.
 	Delay time.Duration
-	// Reference is the greatest GetReportedDelay of the peers in reach. It counts only if HasReference is set.
+	// Reference is the greatest GetReportedDelay in the fastest quorum of peers. It counts only if HasReference is set.
 	Reference    time.Duration
 	HasReference bool
 	IsLeading    bool

@@ -72,3 +72,19 @@ func TestFiveProducersRecoverFromALostMajority(t *testing.T) {
 	t.Parallel()
 	require.Positive(t, runFiveProducerSeeds(t, FirstFiveProducerRecoverySeed, 12).Recoveries)
 }
+
+func TestTwoSlowProducersOfFiveBothLoseTheirTurns(t *testing.T) {
+	t.Parallel()
+	s := newScenario(t, 1, func(parameters *settings) { parameters.producerCount = 5 })
+	leader := s.findLeader()
+	slow := leader.toSet() | s.nodes[(leader.index+1)%s.producerCount].toSet()
+	heal := s.applyToEach(slow, func(n *node) func() { return n.slowDisk(80 * millisecond) })
+	s.advance(time.Second)
+	for range 2 * 5 * s.turnLength {
+		s.advance(500 * millisecond)
+		current := s.cluster.findLeader()
+		require.False(t, current != nil && slow.contains(current), "%s leads with a slow disk", current)
+	}
+	heal()
+	s.end()
+}

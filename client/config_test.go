@@ -33,7 +33,7 @@ func (c *fakeCluster) changeBaseFee(t *testing.T, baseFee uint64) {
 	defer c.mutex.Unlock()
 	_, err := c.accounts.ApplyEntry(entry)
 	require.NoError(t, err)
-	c.accounts.SelectBlock(height)
+	c.accounts.SelectBlock(&chain.EntryHeader{Block: height})
 }
 
 func TestWalletThatMissedAFeeRaiseIsRefusedAtMostOnce(t *testing.T) {

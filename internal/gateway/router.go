@@ -88,6 +88,7 @@ func (r *router) sendQueued(now monotime.Time) {
 			submission.IsResubmitted = p.isAccepted
 			if isAbandoned = p.isAbandoned; isAbandoned {
 				submission.Sender = p.Sender
+				submission.FeePayer = p.GetFeePayer()
 			}
 			submit.Payments, byteCount = append(submit.Payments, submission), byteCount+len(p.Raw)
 			p.leader, p.nextHop, p.checker = leader, submit.NextHop, checker

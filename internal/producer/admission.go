@@ -1,6 +1,8 @@
 package producer
 
 import (
+	"github.com/ethereum/go-ethereum/common"
+
 	"github.com/zamora-pay/zanzibar/internal/base/monotime"
 	"github.com/zamora-pay/zanzibar/internal/producer/rotation"
 	"github.com/zamora-pay/zanzibar/internal/producer/sequencer"
@@ -45,6 +47,7 @@ func (m *Machine) handleSubmit(now monotime.Time, from wire.Address, submit *wir
 		if from.Node.Role != wire.RoleProducer {
 			// A rejection is permanent, and the leader cannot check that the payment was ever abandoned.
 			requests[index].RejectIf, requests[index].MergedCount = 0, 0
+			requests[index].ExecutedHash = common.Hash{}
 		}
 		if overloadReason != "" {
 			m.sequencer.RefuseUnavailable(&requests[index], overloadReason)

@@ -1,5 +1,5 @@
 // The genesis file: the chain's identity and its signing keys.
-import { type Hash, type Hex, keccak256, pad, sha256, toBytes, toHex, toRlp, zeroHash } from "viem";
+import { type Hash, type Hex, keccak256, pad, sha256, toBytes, toHex, toRlp, zeroAddress, zeroHash } from "viem";
 
 import {
   createArrayDecoder, createBytesDecoder, createLiteralDecoder, createStrictObjectDecoder, decodeAddress, decodeHash, type Decoder, failDecoding,
@@ -49,11 +49,27 @@ const decodeGenesis = createStrictObjectDecoder({
   totalSupply: decodeAmount,
   state: createBytesDecoder(latticeByteCount),
   protocolVersion: (value, field) => (value === undefined ? undefined : decodeInteger(value, field)),
+  authority: (value, field) => (value === undefined ? zeroAddress : decodeAddress(value, field)),
+  exactBlooms: (value, field) =>
+    value === undefined || typeof value === "boolean" ? value === true : failDecoding(value, field, "true or false"),
+  minimumBalance: (value, field) => (value === undefined ? undefined : decodeAmount(value, field)),
 });
 
 /** Returns the RLP content of an integer: big-endian, and empty for 0. */
 export function encodeInteger(value: number | bigint): Hex {
   return BigInt(value) === 0n ? "0x" : toHex(toBytes(value));
+}
+
+/** Returns the RLP content of the optional fields, up to the last one that is set. */
+function encodeOptionalFields(file: ReturnType<typeof decodeGenesis>): Hex[] {
+  const fields = [
+    encodeInteger(file.protocolVersion ?? 0), file.authority, encodeInteger(Number(file.exactBlooms)),
+    encodeInteger(file.minimumBalance ?? 0),
+  ];
+  while (fields.at(-1) === "0x" || fields.at(-1) === zeroAddress) {
+    fields.pop();
+  }
+  return fields;
 }
 
 function computeGenesisHash(file: ReturnType<typeof decodeGenesis>): Hash {
@@ -62,7 +78,7 @@ function computeGenesisHash(file: ReturnType<typeof decodeGenesis>): Hash {
     file.feeAccount,
     ...[file.blockGasLimit, file.blockByteLimit, file.recordByteLimit].map(encodeInteger),
     file.producerKeys, file.brokerKeys, encodeInteger(file.totalSupply), file.state,
-    ...(file.protocolVersion === undefined ? [] : [encodeInteger(file.protocolVersion)]),
+    ...encodeOptionalFields(file),
   ]));
   const emptyTrieRoot = keccak256(toRlp("0x"));
   const header = {

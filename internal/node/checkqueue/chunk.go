@@ -33,7 +33,7 @@ func (c chunk) appendChecks(checks []chain.PaymentCheck) []chain.PaymentCheck {
 		if c.job.from.Node.Role.ChecksSignatures() {
 			payments[0].Sender = submissions[index].Sender
 		}
-		checks = append(checks, chain.PaymentCheck{Payment: &payments[0]})
+		checks = append(checks, chain.PaymentCheck{Payment: &payments[0], FeePayer: submissions[index].FeePayer})
 		payments = payments[1:]
 	}
 	return checks
@@ -63,6 +63,9 @@ func (q *Queue) checkChunks(chunks []chunk) {
 			}
 			submission.Payment = check.Payment
 			submission.Sender = check.Payment.Sender
+			if check.Payment.Envelope != nil {
+				submission.FeePayer = check.Payment.GetFeePayer()
+			}
 			c.job.errors[c.start+index] = check.Error
 		}
 		checks = checks[len(submissions):]

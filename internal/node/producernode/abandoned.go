@@ -9,6 +9,7 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/node/shell"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
+	"github.com/zamora-pay/zanzibar/internal/protocol/rule"
 )
 
 // Resubmit implements producer.Environment. It keeps the order of its calls.
@@ -62,7 +63,6 @@ func hasForgedSender(verifier *chain.Verifier, batch *chain.Entry) bool {
 		return false
 	}
 	return slices.ContainsFunc(batch.Payments(), func(payment chain.Payment) bool {
-		stated := payment.Sender
-		return payment.RecoverSender(schedule.Genesis.ChainID) != nil || payment.Sender != stated
+		return !rule.IsExpiry(&payment) && payment.CheckSigners(schedule.Genesis.ChainID) != nil
 	})
 }

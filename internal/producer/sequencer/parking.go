@@ -38,6 +38,7 @@ const (
 
 // parking holds the requests that are ahead of their nonce or of the money that funds them.
 type parking struct {
+	// bySender is keyed by chain.Payment.GetNonceOwner, so each nonce key of an account counts as a sender.
 	bySender     map[common.Address]parkedSender
 	small, large parkingUsage
 	// unfundedCount counts the requests that lack funds.
@@ -96,7 +97,8 @@ func (s parkedSender) isStalled(now monotime.Time) bool {
 // add parks request. At a bound it removes and returns the sender's request with the highest nonce, which may be request:
 // a full table that refused lower nonces could never execute what it holds.
 func (p *parking) add(request *Request) (evicted *Request) {
-	parked := p.bySender[request.Sender]
+	owner := request.Payment.GetNonceOwner()
+	parked := p.bySender[owner]
 	requests := parked.requests
 	index := sort.Search(len(requests), func(index int) bool { return requests[index].Payment.Nonce > request.Payment.Nonce })
 	if merged := mergeCopy(requests[:index], request); merged != nil {
@@ -117,7 +119,7 @@ func (p *parking) add(request *Request) (evicted *Request) {
 		p.nextDeadline = deadline
 	}
 	parked.requests = slices.Insert(requests, index, request)
-	p.bySender[request.Sender] = parked
+	p.bySender[owner] = parked
 	p.account(request, 1)
 	p.unreported = append(p.unreported, request)
 	return evicted
@@ -303,7 +305,9 @@ func (p *parking) resumeMatching(now monotime.Time, destination *inbox, matches 
 			groups = append(groups, matched)
 		}
 	}
-	slices.SortFunc(groups, func(first, second []*Request) int { return first[0].Sender.Cmp(second[0].Sender) })
+	slices.SortFunc(groups, func(first, second []*Request) int {
+		return first[0].Payment.GetNonceOwner().Cmp(second[0].Payment.GetNonceOwner())
+	})
 	for _, request := range slices.Concat(groups...) {
 		p.resume(now, request, destination)
 	}

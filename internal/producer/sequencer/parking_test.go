@@ -16,7 +16,8 @@ import (
 )
 
 func newParkedRequest(origin wire.NodeID, sender byte, nonce uint64, raw []byte) *Request {
-	return &Request{Origin: origin, Submission: wire.Submission{Raw: raw, Sender: common.Address{sender}, Payment: &chain.Payment{Nonce: nonce}}}
+	payment := &chain.Payment{Sender: common.Address{sender}, Nonce: nonce}
+	return &Request{Origin: origin, Submission: wire.Submission{Raw: raw, Sender: payment.Sender, Payment: payment}}
 }
 
 func TestParkedPaymentsOfOneOriginAndSizeLeaveRoomForOthers(t *testing.T) {

@@ -4,7 +4,6 @@
 package sequencer
 
 import (
-	"errors"
 	"slices"
 	"time"
 
@@ -28,6 +27,8 @@ const (
 	expiryPeriod = 20 * time.Millisecond
 	// MaxBatchRequestCount bounds the work of one CutBatch, which a seal may have to wait for. Each request may have its own origin.
 	MaxBatchRequestCount = wire.MaxOriginCount
+	// maxBatchCallCount bounds that work for envelopes, whose calls run even if the last one then fails.
+	maxBatchCallCount = 16384
 	// maxRootBacklogCount bounds the payments whose hashing, about 1.5 µs each, a seal may have to wait for.
 	maxRootBacklogCount = 16384
 	// overloadRequestCount is the number of queued small payments from which a leader is overloaded.
@@ -243,13 +244,13 @@ func (s *Sequencer) CutBatch(now monotime.Time) (*chain.Entry, []*Request) {
 	}
 	schedule := s.chain.Ledger().GetSchedule()
 	blockByteLimit, blockGasLimit := schedule.GetBlockByteLimit(header.Block), schedule.GetBlockGasLimit(header.Block)
-	s.chain.Ledger().SelectBlock(header.Block)
+	s.chain.Ledger().SelectBlock(&header)
 	batchBytes, gasUsed := chain.BatchOverheadBytes+chain.BoundSubtreeRootBytes(MaxBatchRequestCount), header.GasUsed
 	fits := func(request *Request) bool {
 		if request.isLarge() && s.isLargeHeld {
 			return false
 		}
-		recordBytes := chain.GetBatchRecordBytes(request.Payment)
+		recordBytes := s.chain.Ledger().BoundRecordBytes(request.Payment)
 		byteLimit, gasLimit := blockByteLimit, blockGasLimit
 		if request.isLarge() && s.block.byteCount > 0 {
 			// Half of each block stays free for small payments.
@@ -260,16 +261,24 @@ func (s *Sequencer) CutBatch(now monotime.Time) (*chain.Entry, []*Request) {
 	}
 	clear(s.sequenced)
 	clear(s.payments)
-	s.sequenced, s.payments = s.sequenced[:0], s.payments[:0]
+	s.sequenced = s.sequenced[:0]
+	var expiryBytes, callCount int
+	s.payments, expiryBytes = s.expireHolds(&header, blockByteLimit, s.payments[:0])
+	s.block.byteCount += expiryBytes
+	batchBytes += expiryBytes + min(len(s.payments), 1)*chain.RunBytes
 	firstRefusal := len(s.refused)
 	for takenCount := range MaxBatchRequestCount {
 		if takenCount%ledger.PrefetchPaymentCount == 0 {
 			s.prefetchAccounts()
 		}
+		if callCount >= maxBatchCallCount {
+			break
+		}
 		request := s.inbox.take(now, fits)
 		if request == nil {
 			break
 		}
+		callCount += request.Payment.CountCalls()
 		if request.isLarge() && request.resumedAt == 0 {
 			s.dequeued = append(s.dequeued, request)
 		}
@@ -316,7 +325,7 @@ func (s *Sequencer) execute(now monotime.Time, request *Request) bool {
 	if err == nil {
 		s.inbox.charge(now, request)
 		if len(s.parking.bySender) > 0 {
-			s.parking.resumeSuccessors(now, payment.Sender, payment.Nonce, &s.inbox)
+			s.parking.resumeSuccessors(now, payment.GetNonceOwner(), payment.Nonce, &s.inbox)
 		}
 		if s.parking.unfundedCount > 0 {
 			for _, transfer := range payment.Transfers() {
@@ -331,31 +340,15 @@ func (s *Sequencer) execute(now monotime.Time, request *Request) bool {
 		return false
 	}
 	request.lacksFunds = code == wire.RefusalInsufficientFunds
-	if (code == wire.RefusalNonceTooHigh || request.lacksFunds) && now < request.getParkingDeadline(s.parking.bySender[request.Sender].activeAt) {
+	if (code == wire.RefusalNonceTooHigh || request.lacksFunds) && now < request.getParkingDeadline(s.parking.bySender[payment.GetNonceOwner()].activeAt) {
 		request.isUnknownSender = cause.ExpectedNonce == 0 && cause.Balance.IsZero()
 		if evicted := s.parking.add(request); evicted != nil {
 			s.refuseEvicted(evicted, "too many payments wait for an earlier nonce or for funds")
 		}
 		return false
 	}
-	s.refuse(request, wire.Refusal{Code: code, Message: err.Error(), ExpectedNonce: cause.ExpectedNonce, Sender: payment.Sender, Balance: cause.Balance})
+	s.refuse(request, newRefusal(payment, cause, code))
 	return false
-}
-
-func classifyRefusal(err error) (*ledger.RefusalError, wire.RefusalCode) {
-	cause, _ := errors.AsType[*ledger.RefusalError](err)
-	switch {
-	case errors.Is(err, ledger.ErrNonceTooLow):
-		return cause, wire.RefusalNonceTooLow
-	case errors.Is(err, ledger.ErrNonceTooHigh):
-		return cause, wire.RefusalNonceTooHigh
-	case errors.Is(err, ledger.ErrInsufficientFunds):
-		return cause, wire.RefusalInsufficientFunds
-	case errors.Is(err, chain.ErrFeeCapTooLow):
-		return cause, wire.RefusalFeeCapTooLow
-	default:
-		return cause, wire.RefusalRejected
-	}
 }
 
 // CutNotices returns the next entry of a proposed change or of pending voids and rejections, or nil.
@@ -363,7 +356,8 @@ func (s *Sequencer) CutNotices() *chain.Entry {
 	if entry := s.cutConfigChange(); entry != nil {
 		return entry
 	}
-	s.chain.Ledger().SelectBlock(s.newHeader(chain.KindNotice).Block)
+	header := s.newHeader(chain.KindNotice)
+	s.chain.Ledger().SelectBlock(&header)
 	s.queueFinalVoids()
 	voidCount := min(len(s.voids), chain.MaxNoticesPerEntry)
 	notices := s.voids[:voidCount:voidCount]
@@ -372,7 +366,7 @@ func (s *Sequencer) CutNotices() *chain.Entry {
 		// Later payments of the batch may have changed the verdict, or may include this very payment.
 		request := s.rejections[0]
 		if cause, code := classifyRefusal(s.chain.Ledger().Check(request.Payment)); cause != nil && code == request.RejectIf {
-			notices = append(notices, chain.Notice{Hash: request.Payment.Hash, Rejection: cause.Reason.Error()})
+			notices = append(notices, newRejection(request, cause, &header))
 		} else {
 			s.inbox.resume(request)
 		}
@@ -383,7 +377,7 @@ func (s *Sequencer) CutNotices() *chain.Entry {
 	for _, notice := range notices {
 		s.chain.Ledger().ApplyNotice(notice)
 	}
-	entry := chain.NewNoticeEntry(s.newHeader(chain.KindNotice), notices, s.signer)
+	entry := chain.NewNoticeEntry(header, notices, s.signer)
 	s.chain.Extend(entry)
 	return entry
 }

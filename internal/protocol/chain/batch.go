@@ -18,12 +18,15 @@ const (
 	recordLengthBytes        = 4
 	batchRecordOverheadBytes = common.AddressLength + recordLengthBytes
 	hasEffectsFlag           = 1 << 31
+
+	// MaxBatchRecordOverheadBytes is the size of a record without its transaction and its effects.
+	MaxBatchRecordOverheadBytes = batchRecordOverheadBytes + recordLengthBytes
 )
 
 // GetBatchRecordBytes returns the number of bytes that payment adds to an encoded batch.
 func GetBatchRecordBytes(payment *Payment) int {
 	if payment.Effects != nil {
-		return batchRecordOverheadBytes + len(payment.Raw) + recordLengthBytes + len(payment.Effects.Encode())
+		return batchRecordOverheadBytes + len(payment.Raw) + recordLengthBytes + payment.Effects.CountEncodedBytes()
 	}
 	return batchRecordOverheadBytes + len(payment.Raw)
 }
@@ -76,8 +79,10 @@ func appendEffects(buffer []byte, header *EntryHeader, recorded *effects.Effects
 	if !header.hasSections() {
 		panic(fmt.Sprintf("block %d has protocol version 1, whose entries cannot hold effects", header.Block))
 	}
-	encoded := recorded.Encode()
-	return append(binary.BigEndian.AppendUint32(buffer, uint32(len(encoded))), encoded...)
+	start := len(buffer) + recordLengthBytes
+	buffer = recorded.AppendEncoding(binary.BigEndian.AppendUint32(buffer, 0))
+	binary.BigEndian.PutUint32(buffer[start-recordLengthBytes:], uint32(len(buffer)-start))
+	return buffer
 }
 
 func (e *Entry) decodeBatch() ([]Payment, error) {

@@ -6,6 +6,8 @@ import (
 	"iter"
 	"slices"
 	"sort"
+
+	"github.com/zamora-pay/zanzibar/internal/base/rlplist"
 )
 
 // Block is the run of entries from the one after the previous seal through its own seal. It is immutable.
@@ -28,21 +30,21 @@ func DecodeBlock(encoded []byte) (*Block, error) {
 // SplitBlock parses the RLP encoding of a Block and checks the hash links. It decodes only the body of the seal. The
 // batches keep references to encoded. The other entries do not, because a seal outlives its block.
 func SplitBlock(encoded []byte) (*Block, error) {
-	outer := listReader{elements: encoded}
-	fields := outer.readList()
-	entries := fields.readList()
+	outer := rlplist.NewReader(encoded)
+	fields := outer.ReadList()
+	entries := fields.ReadList()
 	block := new(Block)
-	for entries.hasMore() {
-		encodedEntry := slices.Clip(entries.readString())
+	for entries.HasMore() {
+		encodedEntry := slices.Clip(entries.ReadString())
 		entry, err := DecodeEntry(encodedEntry)
-		if entries.recordError(err); err == nil {
+		if entries.RecordError(err); err == nil {
 			if entry.Kind != KindBatch {
 				entry.Encoded = slices.Clone(encodedEntry)
 			}
 			block.Entries = append(block.Entries, entry)
 		}
 	}
-	if err := cmp.Or(outer.checkEnd(), fields.checkEnd(), entries.checkEnd()); err != nil {
+	if err := cmp.Or(outer.CheckEnd(), fields.CheckEnd(), entries.CheckEnd()); err != nil {
 		return nil, fmt.Errorf("decode block: %w", err)
 	}
 	if len(block.Entries) == 0 || block.Entries[0].Offset != 0 || block.SealEntry().Kind != KindSeal {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/holiman/uint256"
 )
 
 const (
@@ -86,6 +87,10 @@ func (c *ConfigChange) String() string {
 	switch c.Setting {
 	case SettingFeeAccount:
 		subject, value = "the fee account", common.BytesToAddress(c.Value).Hex()
+	case SettingAuthority:
+		subject, value = "the authority", common.BytesToAddress(c.Value).Hex()
+	case SettingMinimumBalance:
+		subject, value = "the minimum balance", new(uint256.Int).SetBytes(c.Value).Dec()
 	case SettingProducerKey:
 		subject = fmt.Sprintf("the signing key of producer-%d", c.Index)
 	case SettingBrokerKey:

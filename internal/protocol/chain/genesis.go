@@ -64,6 +64,12 @@ type Genesis struct {
 	State hexutil.Bytes `json:"state"`
 	// ProtocolVersion is 0 in the first format, whose chains start at ProtocolVersion1.
 	ProtocolVersion ProtocolVersion `json:"protocolVersion,omitempty" rlp:"optional"`
+	// Authority may freeze accounts and create assets. It is zero if the chain has none.
+	Authority common.Address `json:"authority,omitzero" rlp:"optional"`
+	// HasExactBlooms is described at SettingExactBlooms.
+	HasExactBlooms bool `json:"exactBlooms,omitempty" rlp:"optional"`
+	// MinimumBalance is described at SettingMinimumBalance. It is nil or at least 1.
+	MinimumBalance *uint256.Int `json:"minimumBalance,omitempty" rlp:"optional"`
 }
 
 // NewDefaultGenesis returns the default parameters, with no keys and no accounts.
@@ -117,7 +123,7 @@ func (g *Genesis) Validate() error {
 		{"chainId", g.ChainID, 1, maxExactJSONInteger},
 		{"blockIntervalMilliseconds", g.BlockIntervalMilliseconds, 100, 10_000},
 		{"turnLength", g.TurnLength, 1, maxExactJSONInteger},
-		{"baseFee", g.BaseFee, 1, maxExactJSONInteger},
+		{"baseFee", g.BaseFee, 0, maxExactJSONInteger},
 		{"blockGasLimit", g.BlockGasLimit, MinBlockGasLimit, maxExactJSONInteger},
 		{"blockByteLimit", g.BlockByteLimit, MinRecordByteLimit, MaxBlockByteLimit},
 		{"recordByteLimit", g.RecordByteLimit, MinRecordByteLimit, MaxRecordByteLimit},
@@ -138,7 +144,7 @@ func (g *Genesis) Validate() error {
 	if g.TotalSupply == nil {
 		return fmt.Errorf("genesis field totalSupply is missing")
 	}
-	return nil
+	return g.validatePaymentFields()
 }
 
 // Interval returns the target time between seals.

@@ -15,6 +15,9 @@ type Notice struct {
 	Rejection string `proto:"2"`
 	// Voided is the slot that a void mark cancelled. It is zero in a rejection.
 	Voided Slot `proto:"3"`
+	// Sender is that of a rejected payment, which may read Rejection on a private node. It is zero in a void notice, and
+	// in a block of ProtocolVersion1.
+	Sender common.Address `proto:"4" rlp:"optional"`
 }
 
 // NewNoticeEntry returns a signed entry of at most MaxNoticesPerEntry notices.

@@ -10,6 +10,7 @@ import (
 	"github.com/holiman/uint256"
 
 	"github.com/zamora-pay/zanzibar/internal/protocol/effects"
+	"github.com/zamora-pay/zanzibar/internal/protocol/envelope"
 )
 
 // MaxPaymentBytes bounds one signed transaction.
@@ -37,11 +38,16 @@ type Payment struct {
 	// Effects is nil for a plain transfer, whose effects follow from the other fields. See GetEffects and Transfers.
 	// A payment of a batch that has Effects has no To, Value or Memo, and its Nonce and GasUsed follow from them.
 	Effects *effects.Effects `rlp:"nil"`
+	// Envelope is set on a decoded transaction of type 0x76, but not on a payment of a batch. See GetEnvelope.
+	Envelope *SignedEnvelope `rlp:"-"`
 }
 
 // Decode fills p from a signed transaction and keeps a reference to raw. It checks only the
-// encoding, does not recover the sender, and allocates nothing unless it fails.
+// encoding, does not recover the sender, and for types 0 to 2 allocates nothing unless it fails.
 func (p *Payment) Decode(raw []byte) error {
+	if envelope.IsEnvelope(raw) {
+		return p.decodeEnvelope(raw)
+	}
 	var fields transactionFields
 	if err := fields.decode(raw); err != nil {
 		return err
@@ -94,11 +100,24 @@ func ComputeGasUsed(calldata []byte, accessAddressCount, accessKeyCount int) uin
 }
 
 func computeGasBounds(calldata []byte, accessAddressCount, accessKeyCount int) (intrinsic, floor uint64) {
-	var zeroCount uint64
+	var counts calldataCounts
+	counts.add(calldata)
+	return counts.computeGasBounds(accessAddressCount, accessKeyCount)
+}
+
+// calldataCounts counts the bytes of calldata, which Ethereum prices by whether they are zero.
+type calldataCounts struct{ zeroCount, nonZeroCount uint64 }
+
+func (c *calldataCounts) add(calldata []byte) {
 	if len(calldata) > 0 {
-		zeroCount = uint64(bytes.Count(calldata, []byte{0}))
+		zeroCount := bytes.Count(calldata, []byte{0})
+		c.zeroCount += uint64(zeroCount)
+		c.nonZeroCount += uint64(len(calldata) - zeroCount)
 	}
-	nonZeroCount := uint64(len(calldata)) - zeroCount
+}
+
+func (c *calldataCounts) computeGasBounds(accessAddressCount, accessKeyCount int) (intrinsic, floor uint64) {
+	zeroCount, nonZeroCount := c.zeroCount, c.nonZeroCount
 	intrinsic = params.TxGas + zeroCount*params.TxDataZeroGas + nonZeroCount*params.TxDataNonZeroGasEIP2028 +
 		uint64(accessAddressCount)*params.TxAccessListAddressGas + uint64(accessKeyCount)*params.TxAccessListStorageKeyGas
 	floor = params.TxGas + (zeroCount+nonZeroCount*params.TxTokenPerNonZeroByte)*params.TxCostFloorPerToken

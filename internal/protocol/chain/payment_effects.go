@@ -34,7 +34,8 @@ func (p *Payment) Transfers() iter.Seq2[int, effects.Transfer] {
 	}
 }
 
-// Parties yields the sender, the fee payer and both sides of each transfer. An address may repeat.
+// Parties yields the sender, the fee payer, both sides of each transfer and the accounts of each event.
+// An address may repeat.
 func (p *Payment) Parties() iter.Seq[common.Address] {
 	return func(yield func(common.Address) bool) {
 		if !yield(p.Sender) || p.Effects != nil && !yield(p.Effects.FeePayer) {
@@ -43,6 +44,13 @@ func (p *Payment) Parties() iter.Seq[common.Address] {
 		for _, transfer := range p.Transfers() {
 			if transfer.From != p.Sender && !yield(transfer.From) || !yield(transfer.To) {
 				return
+			}
+		}
+		for index := 0; p.Effects != nil && index < len(p.Effects.Events); index++ {
+			for account := range p.Effects.Events[index].Accounts() {
+				if !yield(account) {
+					return
+				}
 			}
 		}
 	}

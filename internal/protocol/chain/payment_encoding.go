@@ -9,6 +9,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/rlp"
 
+	"github.com/zamora-pay/zanzibar/internal/base/rlplist"
 	"github.com/zamora-pay/zanzibar/internal/protocol/effects"
 )
 
@@ -18,12 +19,7 @@ const (
 	maxIntegerBytes    = 32
 )
 
-var (
-	errTypedTransactionTooShort = errors.New("typed transaction too short")
-	errTooFewElements           = errors.New("rlp: too few elements")
-	errTooManyElements          = errors.New("rlp: input list has too many elements")
-	errIntegerTooLarge          = errors.New("rlp: value too large for uint256")
-)
+var errTypedTransactionTooShort = errors.New("typed transaction too short")
 
 // transactionFields locates the fields of a signed transaction. The slices point into its encoding,
 // and integers are big-endian with at most maxIntegerBytes.
@@ -63,25 +59,25 @@ func (f *transactionFields) decode(raw []byte) error {
 		return rlp.ErrMoreThanOneValue
 	}
 
-	reader := listReader{elements: elements}
+	reader := rlplist.NewReader(elements)
 	if f.transactionType != types.LegacyTxType {
-		f.chainID = reader.readInteger()
+		f.chainID = reader.ReadInteger()
 	}
-	f.nonce = reader.readUint64()
-	f.tipCap = reader.readInteger()
+	f.nonce = reader.ReadUint64()
+	f.tipCap = reader.ReadInteger()
 	f.feeCap = f.tipCap
 	if f.transactionType == types.DynamicFeeTxType {
-		f.feeCap = reader.readInteger()
+		f.feeCap = reader.ReadInteger()
 	}
-	f.gasLimit = reader.readUint64()
-	f.to, f.value, f.calldata = reader.readString(), reader.readInteger(), reader.readString()
+	f.gasLimit = reader.ReadUint64()
+	f.to, f.value, f.calldata = reader.ReadString(), reader.ReadInteger(), reader.ReadString()
 	f.memo = locateCalldata(whole, f.calldata)
 	if f.transactionType != types.LegacyTxType {
-		reader.recordError(f.countAccessList(reader.readList()))
+		reader.RecordError(f.countAccessList(reader.ReadList()))
 	}
-	f.unsigned = elements[:reader.offset]
-	f.v, f.r, f.s = reader.readInteger(), reader.readInteger(), reader.readInteger()
-	if err := reader.checkEnd(); err != nil {
+	f.unsigned = reader.GetConsumed()
+	f.v, f.r, f.s = reader.ReadInteger(), reader.ReadInteger(), reader.ReadInteger()
+	if err := reader.CheckEnd(); err != nil {
 		return err
 	}
 	if len(f.to) == 0 {
@@ -90,18 +86,18 @@ func (f *transactionFields) decode(raw []byte) error {
 	return checkStringLength("to", f.to, common.AddressLength)
 }
 
-func (f *transactionFields) countAccessList(tuples listReader) error {
-	for ; tuples.hasMore(); f.accessAddressCount++ {
-		tuple := tuples.readList()
-		tuple.recordError(checkStringLength("access list address", tuple.readString(), common.AddressLength))
-		keys := tuple.readList()
-		for ; keys.hasMore(); f.accessKeyCount++ {
-			keys.recordError(checkStringLength("access list key", keys.readString(), common.HashLength))
+func (f *transactionFields) countAccessList(tuples rlplist.Reader) error {
+	for ; tuples.HasMore(); f.accessAddressCount++ {
+		tuple := tuples.ReadList()
+		tuple.RecordError(checkStringLength("access list address", tuple.ReadString(), common.AddressLength))
+		keys := tuple.ReadList()
+		for ; keys.HasMore(); f.accessKeyCount++ {
+			keys.RecordError(checkStringLength("access list key", keys.ReadString(), common.HashLength))
 		}
-		tuple.recordError(keys.err)
-		tuples.recordError(tuple.checkEnd())
+		tuple.RecordError(keys.CheckEnd())
+		tuples.RecordError(tuple.CheckEnd())
 	}
-	return tuples.err
+	return tuples.CheckEnd()
 }
 
 func checkStringLength(field string, value []byte, expectedLength int) error {
@@ -111,84 +107,8 @@ func checkStringLength(field string, value []byte, expectedLength int) error {
 	return nil
 }
 
-// listReader reads the elements of an RLP list. It keeps the first error and is empty after it.
-type listReader struct {
-	elements []byte
-	offset   int
-	err      error
-}
-
-// The first bytes of an RLP string and list, and the longest content whose length is part of that byte.
-const stringTag, shortListTag, maxShortBytes = 0x80, 0xc0, 55
-
-func (r *listReader) hasMore() bool { return r.offset < len(r.elements) }
-
-func (r *listReader) recordError(err error) {
-	if err != nil && r.err == nil {
-		r.offset, r.err = len(r.elements), err
-	}
-}
-
-// advance moves to rest, or records the error of reading an element.
-func (r *listReader) advance(rest []byte, err error) {
-	if err == nil {
-		r.offset = len(r.elements) - len(rest)
-		return
-	}
-	if !r.hasMore() {
-		err = errTooFewElements
-	}
-	r.recordError(err)
-}
-
-// readString reads a short string, which nearly every field is, without the library's three calls.
-func (r *listReader) readString() []byte {
-	remaining := r.elements[r.offset:]
-	if len(remaining) > 0 {
-		length := int(remaining[0]) - stringTag
-		if length < 0 {
-			r.offset++
-			return remaining[:1]
-		}
-		// A single byte below stringTag must not have a header.
-		if length <= maxShortBytes && length < len(remaining) && (length != 1 || remaining[1] >= stringTag) {
-			r.offset += 1 + length
-			return remaining[1 : 1+length]
-		}
-	}
-	content, rest, err := rlp.SplitString(remaining)
-	r.advance(rest, err)
-	return content
-}
-
-func (r *listReader) readList() listReader {
-	content, rest, err := rlp.SplitList(r.elements[r.offset:])
-	r.advance(rest, err)
-	return listReader{elements: content}
-}
-
-func (r *listReader) readUint64() uint64 {
-	value, rest, err := rlp.SplitUint64(r.elements[r.offset:])
-	r.advance(rest, err)
-	return value
-}
-
-func (r *listReader) readInteger() []byte {
-	content := r.readString()
-	if len(content) > maxIntegerBytes {
-		r.recordError(errIntegerTooLarge)
-	} else if len(content) > 0 && content[0] == 0 {
-		r.recordError(rlp.ErrCanonInt)
-	}
-	return content
-}
-
-func (r *listReader) checkEnd() error {
-	if r.hasMore() {
-		return errTooManyElements
-	}
-	return r.err
-}
+// The first byte of an RLP list, and the longest content whose length is part of that byte.
+const shortListTag, maxShortBytes = 0xc0, 55
 
 // AppendListHeader appends the header of an RLP list whose elements take contentBytes.
 func AppendListHeader(buffer []byte, contentBytes int) []byte {

@@ -29,8 +29,12 @@ var (
 )
 
 // RecoverSender sets p.Sender from the signature in p.Raw, which must be for chainID. It uses libsecp256k1 and never
-// the vector lanes of CheckPayments, so an audit is independent of those.
+// the vector lanes of CheckPayments, so an audit is independent of those. For an envelope it also recovers the fee
+// payer, and has the effect of SetSigners.
 func (p *Payment) RecoverSender(chainID uint64) error {
+	if p.IsEnvelope() {
+		return p.recoverEnvelopeSigners(chainID)
+	}
 	var fields transactionFields
 	if err := fields.decode(p.Raw); err != nil {
 		return err
@@ -87,10 +91,14 @@ func (f *transactionFields) checkSignature(chainID uint64) (recoveryID byte, err
 	}
 	r.SetBytes(f.r)
 	s.SetBytes(f.s)
-	if v.GtUint64(1) || r.IsZero() || s.IsZero() || !r.Lt(curveOrder) || s.Gt(halfCurveOrder) {
+	if v.GtUint64(1) || !areCanonicalScalars(&r, &s) {
 		return 0, errInvalidSignature
 	}
 	return byte(v.Uint64()), nil
+}
+
+func areCanonicalScalars(r, s *uint256.Int) bool {
+	return !r.IsZero() && !s.IsZero() && r.Lt(curveOrder) && !s.Gt(halfCurveOrder)
 }
 
 // appendSigningPreimage appends the unsigned transaction, whose hash the sender signs.

@@ -6,6 +6,8 @@ import (
 	"math"
 
 	"github.com/holiman/uint256"
+
+	"github.com/zamora-pay/zanzibar/internal/protocol/envelope"
 )
 
 // Errors of the stateless checks. Clients match on the texts, which are go-ethereum's where it has the check.
@@ -26,29 +28,52 @@ var (
 // ParsePayment decodes a signed transaction and makes every check that needs neither the ledger nor
 // signature recovery. The payment keeps a reference to raw.
 func ParsePayment(genesis *Genesis, raw []byte) (*Payment, error) {
+	if envelope.IsEnvelope(raw) {
+		return parseEnvelope(genesis, raw)
+	}
 	var fields transactionFields
 	return fields.parsePayment(genesis, raw)
 }
 
 // ParseNewPayment is ParsePayment for a client's submission. It also refuses a payment whose gas limit exceeds
 // blockGasLimit, or whose greatest cost does not fit 256 bits, which Ethereum's tools cannot process.
-// Those are no rules
-// of the chain, whose blocks may hold such a payment.
+// Those are no rules of the chain, whose blocks may hold such a payment.
 func ParseNewPayment(genesis *Genesis, blockGasLimit uint64, raw []byte) (*Payment, error) {
+	if envelope.IsEnvelope(raw) {
+		payment, err := parseEnvelope(genesis, raw)
+		if err != nil {
+			return nil, err
+		}
+		return checkNewPayment(payment, payment.Envelope.Gas, payment.Envelope.MaxFee, blockGasLimit)
+	}
 	var fields transactionFields
 	payment, err := fields.parsePayment(genesis, raw)
 	if err != nil {
 		return nil, err
 	}
-	if fields.gasLimit > blockGasLimit {
-		return nil, fmt.Errorf("%w: gas %d, limit %d", ErrGasLimit, fields.gasLimit, blockGasLimit)
+	var feeCap uint256.Int
+	feeCap.SetBytes(fields.feeCap)
+	return checkNewPayment(payment, fields.gasLimit, feeCap, blockGasLimit)
+}
+
+// checkNewPayment returns payment if it passes the further checks of ParseNewPayment.
+func checkNewPayment(payment *Payment, gasLimit uint64, feeCap uint256.Int, blockGasLimit uint64) (*Payment, error) {
+	if gasLimit > blockGasLimit {
+		return nil, fmt.Errorf("%w: gas %d, limit %d", ErrGasLimit, gasLimit, blockGasLimit)
 	}
 	var cost uint256.Int
-	_, isFeeOverflow := cost.MulOverflow(cost.SetBytes(fields.feeCap), uint256.NewInt(fields.gasLimit))
+	_, isFeeOverflow := cost.MulOverflow(&feeCap, uint256.NewInt(gasLimit))
 	if _, isSumOverflow := cost.AddOverflow(&cost, &payment.Value); isFeeOverflow || isSumOverflow {
 		return nil, ErrCostOverflow
 	}
 	return payment, nil
+}
+
+func checkPaymentSize(raw []byte) error {
+	if len(raw) > MaxPaymentBytes {
+		return fmt.Errorf("%w: transaction size %d, limit %d", ErrOversizedData, len(raw), MaxPaymentBytes)
+	}
+	return nil
 }
 
 func (f *transactionFields) parsePayment(genesis *Genesis, raw []byte) (*Payment, error) {
@@ -61,8 +86,8 @@ func (f *transactionFields) parsePayment(genesis *Genesis, raw []byte) (*Payment
 }
 
 func (f *transactionFields) decodeAndCheck(genesis *Genesis, raw []byte) error {
-	if len(raw) > MaxPaymentBytes {
-		return fmt.Errorf("%w: transaction size %d, limit %d", ErrOversizedData, len(raw), MaxPaymentBytes)
+	if err := checkPaymentSize(raw); err != nil {
+		return err
 	}
 	if err := f.decode(raw); err != nil {
 		return err
@@ -76,7 +101,7 @@ func (f *transactionFields) decodeAndCheck(genesis *Genesis, raw []byte) error {
 	if err := f.checkGasLimit(); err != nil {
 		return err
 	}
-	return f.checkTipCap()
+	return checkTipCap(new(uint256.Int).SetBytes(f.tipCap), new(uint256.Int).SetBytes(f.feeCap))
 }
 
 func (f *transactionFields) checkGasLimit() error {
@@ -90,8 +115,8 @@ func (f *transactionFields) checkGasLimit() error {
 	return nil
 }
 
-func (f *transactionFields) checkTipCap() error {
-	if tipCap, feeCap := new(uint256.Int).SetBytes(f.tipCap), new(uint256.Int).SetBytes(f.feeCap); tipCap.Gt(feeCap) {
+func checkTipCap(tipCap, feeCap *uint256.Int) error {
+	if tipCap.Gt(feeCap) {
 		return fmt.Errorf("%w: maxPriorityFeePerGas: %s, maxFeePerGas: %s", ErrTipAboveFeeCap, tipCap.Dec(), feeCap.Dec())
 	}
 	return nil

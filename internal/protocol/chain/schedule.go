@@ -7,6 +7,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/holiman/uint256"
 	"github.com/oasisprotocol/curve25519-voi/curve"
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 
@@ -188,8 +189,10 @@ func (s Schedule) validateFields(change *ConfigChange) error {
 		return validateUnknownSetting(change)
 	}
 	valueBytes, indexCount := integerValueBytes, 1
-	if change.Setting == SettingFeeAccount {
+	if change.Setting.IsAddress() {
 		valueBytes = common.AddressLength
+	} else if change.Setting == SettingMinimumBalance {
+		valueBytes = maxIntegerBytes
 	} else if change.Setting.IsKey() {
 		valueBytes, indexCount = len(PublicKey{}), len(s.getGenesisKeys(change.Setting))
 	}
@@ -203,8 +206,13 @@ func (s Schedule) validateFields(change *ConfigChange) error {
 }
 
 func (s Schedule) validateValue(change *ConfigChange) error {
-	if change.Setting == SettingFeeAccount {
+	switch change.Setting {
+	case SettingFeeAccount:
 		return ValidateReceiver(common.Address(change.Value))
+	case SettingAuthority:
+		return nil
+	case SettingMinimumBalance:
+		return validateMinimumBalance(new(uint256.Int).SetBytes(change.Value))
 	}
 	if setting, isInteger := integerSettings[change.Setting]; isInteger {
 		return s.validateInteger(change, setting)

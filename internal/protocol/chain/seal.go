@@ -24,6 +24,8 @@ func (l *Lattice) StateRoot() common.Hash { return sha256.Sum256(l[:]) }
 type Roots struct {
 	Transactions common.Hash
 	Receipts     common.Hash
+	// Bloom is the union of the blooms of the receipts.
+	Bloom types.Bloom
 	// State covers all accounts after the block.
 	State Lattice
 }
@@ -89,6 +91,7 @@ func newBlockHeader(schedule Schedule, number uint64, roots *Roots) *types.Heade
 	return &types.Header{
 		UncleHash: types.EmptyUncleHash, Coinbase: schedule.GetFeeAccount(number),
 		Root: roots.State.StateRoot(), TxHash: roots.Transactions, ReceiptHash: roots.Receipts,
+		Bloom:      schedule.selectHeaderBloom(number, &roots.Bloom),
 		Difficulty: new(big.Int), Number: new(big.Int).SetUint64(number),
 		GasLimit: schedule.GetBlockGasLimit(number), BaseFee: new(big.Int).SetUint64(schedule.GetBaseFee(number)),
 	}

@@ -12,7 +12,9 @@ import (
 type PaymentCheck struct {
 	// The caller sets Payment.Raw, and Payment.Sender if a trusted node has recovered it.
 	Payment *Payment
-	Error   error
+	// FeePayer comes with a Sender from a trusted node.
+	FeePayer common.Address
+	Error    error
 }
 
 // senderBatch holds the buffers for up to ecrecover.BatchCount payments.
@@ -49,6 +51,9 @@ func CheckPayments(genesis *Genesis, checks []PaymentCheck) {
 func (b *senderBatch) addPayment(genesis *Genesis, check *PaymentCheck) error {
 	payment := check.Payment
 	raw, sender := payment.Raw, payment.Sender
+	if payment.IsEnvelope() {
+		return checkEnvelope(genesis, check)
+	}
 	var fields transactionFields
 	if err := fields.decodeAndCheck(genesis, raw); err != nil {
 		return err
@@ -68,6 +73,20 @@ func (b *senderBatch) addPayment(genesis *Genesis, check *PaymentCheck) error {
 	b.preimages = append(b.preimages, b.preimageBytes[start:])
 	b.requests = append(b.requests, request)
 	b.unrecovered = append(b.unrecovered, check)
+	return nil
+}
+
+func checkEnvelope(genesis *Genesis, check *PaymentCheck) error {
+	sender := check.Payment.Sender
+	parsed, err := parseEnvelope(genesis, check.Payment.Raw)
+	if err != nil {
+		return err
+	}
+	*check.Payment = *parsed
+	if sender == (common.Address{}) {
+		return check.Payment.RecoverSender(genesis.ChainID)
+	}
+	check.Payment.SetSigners(sender, check.FeePayer)
 	return nil
 }
 

@@ -19,6 +19,13 @@ const (
 	SettingProtocolVersion Setting = "protocolVersion"
 	SettingBlockGasLimit   Setting = "blockGasLimit"
 	SettingBlockByteLimit  Setting = "blockByteLimit"
+	// SettingAuthority is an address, or zero for none.
+	SettingAuthority Setting = "authority"
+	// SettingMinimumBalance is what the payer of a fee must have while the base fee is 0, as 32 big-endian bytes.
+	SettingMinimumBalance Setting = "minimumBalance"
+	// SettingExactBlooms is 1 if a header's bloom is the union of those of its receipts. With 0 it has all bits or none,
+	// so that it shows no address's activity.
+	SettingExactBlooms Setting = "exactBlooms"
 )
 
 const (
@@ -37,10 +44,11 @@ type integerSetting struct {
 }
 
 var integerSettings = map[Setting]integerSetting{
-	SettingBaseFee:         {"the base fee", 1, maxExactJSONInteger, ProtocolVersion1},
+	SettingBaseFee:         {"the base fee", 0, maxExactJSONInteger, ProtocolVersion1},
 	SettingProtocolVersion: {"the protocol version", uint64(ProtocolVersion1), math.MaxUint16, ProtocolVersion1},
 	SettingBlockGasLimit:   {"the block gas limit", MinBlockGasLimit, maxExactJSONInteger, ProtocolVersion2},
 	SettingBlockByteLimit:  {"the block byte limit", MinRecordByteLimit, MaxBlockByteLimit, ProtocolVersion2},
+	SettingExactBlooms:     {"the flag for exact blooms", 0, 1, ProtocolVersion1},
 }
 
 // EncodeInteger returns the Value of a change of the base fee, the protocol version or a limit.
@@ -51,9 +59,12 @@ func decodeInteger(value []byte) uint64 { return binary.BigEndian.Uint64(value) 
 // IsKey reports whether s is the signing key of a node.
 func (s Setting) IsKey() bool { return s == SettingProducerKey || s == SettingBrokerKey }
 
+// IsAddress reports whether the value of s is an address.
+func (s Setting) IsAddress() bool { return s == SettingFeeAccount || s == SettingAuthority }
+
 func (s Setting) isKnown() bool {
 	_, isInteger := integerSettings[s]
-	return isInteger || s.IsKey() || s == SettingFeeAccount
+	return isInteger || s.IsKey() || s.IsAddress() || s == SettingMinimumBalance
 }
 
 // validateUnknownSetting accepts a change of a later release unless it may alter who signs, which its name shows.
@@ -103,6 +114,9 @@ func (s Schedule) validateInteger(change *ConfigChange, setting integerSetting) 
 	value := decodeInteger(change.Value)
 	if value < setting.minimum || value > setting.maximum {
 		return fmt.Errorf("%s is %d, expected %d to %d", setting.description, value, setting.minimum, setting.maximum)
+	}
+	if change.Setting == SettingBaseFee && value == 0 {
+		return s.checkFreePayments(uint64(change.Height))
 	}
 	if change.Setting != SettingProtocolVersion {
 		return nil

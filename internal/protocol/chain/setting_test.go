@@ -53,7 +53,7 @@ func TestLimitsChangeFromProtocolVersion2On(t *testing.T) {
 
 func TestVerifiersAcceptALaterSettingUnlessItConcernsSigners(t *testing.T) {
 	initial := Schedule{Genesis: newTestGenesis()}
-	extended, err := extendSchedule(initial, 20, "authority", []byte{1})
+	extended, err := extendSchedule(initial, 20, "laterSetting", []byte{1})
 	require.NoError(t, err)
 	change := &extended.Changes[0]
 	require.ErrorContains(t, initial.CheckRecord(change, 1), "is unknown", "no node records it")

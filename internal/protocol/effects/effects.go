@@ -26,12 +26,18 @@ type Effects struct {
 	Transfers []Transfer
 	Writes    []Write `rlp:"optional"`
 	Events    []Event `rlp:"optional"`
+
+	// IntentID is the same for all transactions that carry one signed intent of Sender, of which a chain executes at
+	// most one. It is zero if only the transaction's hash names the intent.
+	IntentID common.Hash `rlp:"optional"`
+	// FirstLogIndex is the number of logs of the block before the payment, or 0 if the payment has none.
+	FirstLogIndex uint32 `rlp:"optional"`
 }
 
 // Transfer moves Value from one account to another. It is what listings, statements and streams show of a payment.
 type Transfer struct {
 	From, To common.Address
-	// Asset is the zero address for the native asset.
+	// Asset is the zero address for the native asset. Any other asset is minted from the zero address and burned to it.
 	Asset common.Address
 	Value uint256.Int
 	Memo  Span
@@ -42,20 +48,13 @@ type Span struct {
 	Offset, Length uint32
 }
 
-// Write sets one record of the state beside the accounts. Only the rule of a payment type interprets Key and Value.
-type Write struct {
-	Key []byte
-	// Value is empty to delete the record.
-	Value []byte
-	// ExpiresAt is the block timestamp from which the record no longer exists, or 0 if it never expires.
-	ExpiresAt uint64 `rlp:"optional"`
-}
-
 // Event is an Ethereum log that does not follow from a Transfer.
 type Event struct {
 	Address common.Address
 	Topics  []common.Hash
 	Data    []byte
+	// TransferCount is the number of the payment's transfers that precede the event.
+	TransferCount uint32
 }
 
 // SetPlainTransfer makes e the effects of a payment that uses the account nonce of its sender, who pays the fee. It
@@ -69,6 +68,8 @@ func (e *Effects) SetPlainTransfer(sender *common.Address, nonce, gasUsed uint64
 	e.Transfers[0].From = *sender
 	e.Writes = nil
 	e.Events = nil
+	e.IntentID = common.Hash{}
+	e.FirstLogIndex = 0
 	return &e.Transfers[0]
 }
 

@@ -16,7 +16,8 @@ var (
 	testSender   = common.Address{0x51}
 	testReceiver = common.Address{0x52}
 	testOther    = common.Address{0x53}
-	testAsset    = common.Address{0x20, 0xc0}
+	testAsset    = GetAssetAddress(1)
+	testKey      = Key{byte(FirstRuleKind), 1}
 )
 
 func listExamples() map[string]*Effects {
@@ -32,19 +33,21 @@ func listExamples() map[string]*Effects {
 		"sponsored transfer with an expiring nonce": {
 			Sender: testSender, FeePayer: testOther, GasUsed: 21_000,
 			Transfers: []Transfer{{From: testSender, To: testReceiver, Value: five}},
-			Writes:    []Write{{Key: []byte("replay ID"), Value: []byte{1}, ExpiresAt: 1_800_000_300}},
+			Writes:    []Write{{Key: testKey, Record: Record{Value: five, ExpiresAt: 1_800_000_300}}},
+			IntentID:  common.Hash{7},
 		},
 		"transfer of an asset that uses up an allowance": {
 			Sender: testSender, NextNonce: 7, FeePayer: testSender, GasUsed: 50_000,
-			Transfers: []Transfer{{From: testOther, To: testReceiver, Asset: testAsset, Value: five}},
-			Writes:    []Write{{Key: []byte("allowance"), Value: []byte{}}},
+			Transfers:     []Transfer{{From: testOther, To: testReceiver, Asset: testAsset, Value: five}},
+			Writes:        []Write{{Key: testKey}},
+			FirstLogIndex: 300,
 		},
 		"mint from the zero address": {
 			Sender: testSender, NextNonce: 2, FeePayer: testSender, GasUsed: 50_000,
-			Transfers: []Transfer{{To: testReceiver, Asset: testAsset, Value: five}},
+			Transfers: []Transfer{{To: testReceiver, Asset: testAsset, Value: five}, {From: testSender, To: testOther}},
 		},
 		"event without a transfer": {
-			Sender: testSender, NextNonce: 3, FeePayer: testSender, GasUsed: 30_000, Transfers: []Transfer{},
+			Sender: testSender, NextNonce: 3, FeePayer: testSender, GasUsed: 30_000,
 			Events: []Event{{Address: testAsset, Topics: []common.Hash{{1}, {2}}, Data: []byte{3}}},
 		},
 	}
@@ -55,6 +58,7 @@ func TestDecodeReturnsEncodedEffects(t *testing.T) {
 		decoded, err := Decode(expected.Encode(), testSender, testSignedBytes)
 		require.NoError(t, err, name)
 		require.Equal(t, expected, decoded, name)
+		require.Len(t, expected.Encode(), expected.CountEncodedBytes(), name)
 	}
 }
 
@@ -63,7 +67,7 @@ func TestEncodingOmitsSenderAndNativeAsset(t *testing.T) {
 	transfer := plain.SetPlainTransfer(&testSender, 0, 21_000)
 	transfer.To = testReceiver
 	transfer.Value.SetUint64(5)
-	expected := "dc" + "825208" + "01" + "d7" + "d6" + "9452" + strings.Repeat("00", 19) + "05"
+	expected := "00" + "88a401" + "01" + "00" + "01" + "00" + "52" + strings.Repeat("00", 19) + "0105" + "00" + "00"
 	require.Equal(t, expected, hex.EncodeToString(plain.Encode()))
 }
 
@@ -79,12 +83,12 @@ func TestSetPlainTransferAllocatesNothingAndClearsEarlierEffects(t *testing.T) {
 func TestDecodeRefusesMalformedEffects(t *testing.T) {
 	valid := new(Effects).Encode()
 	for message, data := range map[string][]byte{
-		"ends at byte 301":    (&Effects{Transfers: []Transfer{{Memo: Span{Offset: 1, Length: testSignedBytes}}}}).Encode(),
-		"empty key":           (&Effects{Writes: []Write{{Value: []byte{1}}}}).Encode(),
-		"5 topics":            (&Effects{Events: []Event{{Topics: make([]common.Hash, 5)}}}).Encode(),
-		"limit 131072":        (&Effects{Events: []Event{{Data: make([]byte, MaxEncodedBytes)}}}).Encode(),
-		"more than one value": append(valid, 0),
-		"EOF":                 nil,
+		"memo is 300":      (&Effects{Transfers: []Transfer{{Memo: Span{Offset: 1, Length: testSignedBytes}}}}).Encode(),
+		"key of kind 1":    (&Effects{Writes: []Write{{Key: Key{byte(KindBalance)}}}}).Encode(),
+		"topic count is 5": (&Effects{Events: []Event{{Topics: make([]common.Hash, 5)}}}).Encode(),
+		"limit 131072":     (&Effects{Events: []Event{{Data: make([]byte, MaxEncodedBytes)}}}).Encode(),
+		"1 bytes follow":   append(valid, 0),
+		"truncated":        nil,
 	} {
 		_, err := Decode(data, testSender, testSignedBytes)
 		require.ErrorIs(t, err, ErrMalformed, message)
@@ -108,6 +112,12 @@ func FuzzDecode(f *testing.F) {
 		}
 		encoded := decoded.Encode()
 		require.LessOrEqual(t, len(encoded), len(data))
+		require.Len(t, encoded, decoded.CountEncodedBytes())
+		logCount := 0
+		for range decoded.Logs(signed) {
+			logCount++
+		}
+		require.Equal(t, decoded.CountLogs(), logCount)
 		again, err := Decode(encoded, testSender, len(signed))
 		require.NoError(t, err)
 		require.Equal(t, decoded, again)

@@ -1,144 +1,301 @@
 package effects
 
 import (
+	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
+	"math/bits"
 
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/rlp"
 	"github.com/holiman/uint256"
 )
 
 // MaxEncodedBytes bounds the encoded effects of one payment.
 const MaxEncodedBytes = 128 << 10
 
-// maxTopicCount is Ethereum's limit for one log.
-const maxTopicCount = 4
+const (
+	// MaxTopicCount is Ethereum's limit for one log.
+	MaxTopicCount = 4
+	maxValueBytes = 32
+
+	// The least sizes of the elements of the three lists.
+	minTransferBytes = 1 + common.AddressLength + 1
+	minWriteBytes    = KeyBytes + 2
+	minEventBytes    = common.AddressLength + 3
+)
+
+// The flags in the first byte of the effects say which optional fields follow.
+const (
+	hasFeePayer = 1 << iota
+	hasIntentID
+	allEffectsFlags = 1<<iota - 1
+)
+
+// The flags in the first byte of a transfer.
+const (
+	hasFrom = 1 << iota
+	// hasAsset is set if the asset differs from that of the previous transfer, or for the first from the native one.
+	hasAsset
+	hasMemo
+	allTransferFlags = 1<<iota - 1
+)
 
 // ErrMalformed reports bytes that are not valid effects.
 var ErrMalformed = errors.New("malformed effects")
 
-// encodedEffects is the RLP form of Effects. An address that equals the sender is empty, and empty fields at the end
-// are omitted.
-type encodedEffects struct {
-	GasUsed   uint64
-	NextNonce uint64
-	Transfers []encodedTransfer
-	FeePayer  *common.Address `rlp:"nil,optional"`
-	Writes    []Write         `rlp:"optional"`
-	Events    []Event         `rlp:"optional"`
+// encoder appends to buffer, or with isCounting only adds to byteCount.
+type encoder struct {
+	buffer     []byte
+	byteCount  int
+	isCounting bool
 }
 
-type encodedTransfer struct {
-	To    common.Address
-	Value *uint256.Int
-	// Asset is empty for the native asset.
-	Asset      *common.Address `rlp:"nil,optional"`
-	MemoOffset uint32          `rlp:"optional"`
-	MemoLength uint32          `rlp:"optional"`
-	From       *common.Address `rlp:"nil,optional"`
-}
-
-func omitAddress(address *common.Address, implied common.Address) *common.Address {
-	if *address == implied {
-		return nil
+func (w *encoder) writeBytes(content []byte) {
+	if w.isCounting {
+		w.byteCount += len(content)
+		return
 	}
-	return address
+	w.buffer = append(w.buffer, content...)
 }
 
-func restoreAddress(address *common.Address, implied common.Address) common.Address {
-	if address == nil {
-		return implied
+func (w *encoder) writeVarint(value uint64) {
+	if w.isCounting {
+		w.byteCount += (bits.Len64(value|1) + 6) / 7
+		return
 	}
-	return *address
+	w.buffer = binary.AppendUvarint(w.buffer, value)
 }
 
-// omitEmpty returns nil for an empty list, because RLP omits an optional slice only if it is nil.
-func omitEmpty[Element any](list []Element) []Element {
-	if len(list) == 0 {
-		return nil
+func (w *encoder) writeValue(value *uint256.Int) {
+	length := value.ByteLen()
+	if w.isCounting {
+		w.byteCount += 1 + length
+		return
 	}
-	return list
+	padded := value.Bytes32()
+	w.buffer = append(append(w.buffer, byte(length)), padded[maxValueBytes-length:]...)
 }
 
-// Encode returns the encoding of e without Sender, which the record of the payment states. Equal effects have equal
-// encodings.
-func (e *Effects) Encode() []byte {
-	encoded := encodedEffects{
-		GasUsed:   e.GasUsed,
-		NextNonce: e.NextNonce,
-		Transfers: make([]encodedTransfer, len(e.Transfers)),
-		FeePayer:  omitAddress(&e.FeePayer, e.Sender),
-		Writes:    omitEmpty(e.Writes),
-		Events:    omitEmpty(e.Events),
+func selectFlag(isSet bool, flag uint64) uint64 {
+	if isSet {
+		return flag
 	}
+	return 0
+}
+
+// AppendEncoding appends the encoding of e without Sender, which the record of the payment states. Equal effects have
+// equal encodings.
+func (e *Effects) AppendEncoding(buffer []byte) []byte {
+	writer := encoder{buffer: buffer}
+	writer.writeEffects(e)
+	return writer.buffer
+}
+
+// Encode returns the result of AppendEncoding in new memory.
+func (e *Effects) Encode() []byte { return e.AppendEncoding(nil) }
+
+// CountEncodedBytes returns the length of the result of Encode, without allocating.
+func (e *Effects) CountEncodedBytes() int {
+	writer := encoder{isCounting: true}
+	writer.writeEffects(e)
+	return writer.byteCount
+}
+
+func (w *encoder) writeEffects(e *Effects) {
+	flags := selectFlag(e.FeePayer != e.Sender, hasFeePayer) | selectFlag(e.IntentID != common.Hash{}, hasIntentID)
+	w.writeVarint(flags)
+	w.writeVarint(e.GasUsed)
+	w.writeVarint(e.NextNonce)
+	w.writeVarint(uint64(e.FirstLogIndex))
+	if flags&hasFeePayer != 0 {
+		w.writeBytes(e.FeePayer[:])
+	}
+	if flags&hasIntentID != 0 {
+		w.writeBytes(e.IntentID[:])
+	}
+	w.writeVarint(uint64(len(e.Transfers)))
+	previousAsset := &common.Address{}
 	for index := range e.Transfers {
-		transfer := &e.Transfers[index]
-		encoded.Transfers[index] = encodedTransfer{
-			To:         transfer.To,
-			Value:      &transfer.Value,
-			Asset:      omitAddress(&transfer.Asset, common.Address{}),
-			MemoOffset: transfer.Memo.Offset,
-			MemoLength: transfer.Memo.Length,
-			From:       omitAddress(&transfer.From, e.Sender),
-		}
+		w.writeTransfer(&e.Transfers[index], &e.Sender, previousAsset)
+		previousAsset = &e.Transfers[index].Asset
 	}
-	result, err := rlp.EncodeToBytes(&encoded)
-	if err != nil {
-		panic(fmt.Errorf("encode effects: %w", err))
+	w.writeVarint(uint64(len(e.Writes)))
+	for index := range e.Writes {
+		write := &e.Writes[index]
+		w.writeBytes(write.Key[:])
+		w.writeValue(&write.Value)
+		w.writeVarint(uint64(write.ExpiresAt))
 	}
-	return result
+	w.writeVarint(uint64(len(e.Events)))
+	for index := range e.Events {
+		w.writeEvent(&e.Events[index])
+	}
 }
 
-// Decode returns the effects of a payment of sender whose signed transaction has signedBytes bytes.
+func (w *encoder) writeTransfer(transfer *Transfer, sender, previousAsset *common.Address) {
+	flags := selectFlag(transfer.From != *sender, hasFrom) |
+		selectFlag(transfer.Asset != *previousAsset, hasAsset) |
+		selectFlag(transfer.Memo != Span{}, hasMemo)
+	w.writeVarint(flags)
+	w.writeBytes(transfer.To[:])
+	w.writeValue(&transfer.Value)
+	if flags&hasFrom != 0 {
+		w.writeBytes(transfer.From[:])
+	}
+	if flags&hasAsset != 0 {
+		w.writeBytes(transfer.Asset[:])
+	}
+	if flags&hasMemo != 0 {
+		w.writeVarint(uint64(transfer.Memo.Offset))
+		w.writeVarint(uint64(transfer.Memo.Length))
+	}
+}
+
+func (w *encoder) writeEvent(event *Event) {
+	w.writeVarint(uint64(event.TransferCount))
+	w.writeBytes(event.Address[:])
+	w.writeVarint(uint64(len(event.Topics)))
+	for index := range event.Topics {
+		w.writeBytes(event.Topics[index][:])
+	}
+	w.writeVarint(uint64(len(event.Data)))
+	w.writeBytes(event.Data)
+}
+
+// decoder keeps its first error, and reads zeros after it.
+type decoder struct {
+	remaining []byte
+	err       error
+}
+
+func (r *decoder) recordError(format string, arguments ...any) {
+	if r.err == nil {
+		r.err = fmt.Errorf(format, arguments...)
+	}
+	r.remaining = nil
+}
+
+// readBytes returns nil after an error.
+func (r *decoder) readBytes(byteCount int) []byte {
+	if byteCount > len(r.remaining) {
+		r.recordError("a field of %d bytes, but %d remain", byteCount, len(r.remaining))
+		return nil
+	}
+	content := r.remaining[:byteCount]
+	r.remaining = r.remaining[byteCount:]
+	return content
+}
+
+func (r *decoder) readInto(field []byte) { copy(field, r.readBytes(len(field))) }
+
+func (r *decoder) readVarint(name string, maximum uint64) uint64 {
+	value, byteCount := binary.Uvarint(r.remaining)
+	if byteCount <= 0 {
+		r.recordError("%s is truncated or exceeds 64 bits", name)
+		return 0
+	}
+	if value > maximum {
+		r.recordError("%s is %d, expected at most %d", name, value, maximum)
+		return 0
+	}
+	r.remaining = r.remaining[byteCount:]
+	return value
+}
+
+func (r *decoder) readValue(value *uint256.Int) {
+	value.SetBytes(r.readBytes(int(r.readVarint("the length of a value", maxValueBytes))))
+}
+
+// makeList reads the length of a list, which the remaining bytes bound, and returns that many zero elements or nil.
+func makeList[Element any](r *decoder, name string, minElementBytes int) []Element {
+	count := r.readVarint(name, uint64(len(r.remaining)/minElementBytes))
+	if count == 0 {
+		return nil
+	}
+	return make([]Element, count)
+}
+
+// Decode returns the effects of a payment of sender whose signed transaction has signedBytes bytes. They share no
+// memory with data.
 func Decode(data []byte, sender common.Address, signedBytes int) (*Effects, error) {
 	if len(data) > MaxEncodedBytes {
 		return nil, fmt.Errorf("%w: %d bytes, limit %d", ErrMalformed, len(data), MaxEncodedBytes)
 	}
-	var encoded encodedEffects
-	if err := rlp.DecodeBytes(data, &encoded); err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrMalformed, err)
+	reader := decoder{remaining: data}
+	result := &Effects{Sender: sender, FeePayer: sender}
+	flags := reader.readVarint("the flags", allEffectsFlags)
+	result.GasUsed = reader.readVarint("gasUsed", math.MaxUint64)
+	result.NextNonce = reader.readVarint("nextNonce", math.MaxUint64)
+	result.FirstLogIndex = uint32(reader.readVarint("firstLogIndex", math.MaxUint32))
+	if flags&hasFeePayer != 0 {
+		reader.readInto(result.FeePayer[:])
 	}
-	result := &Effects{
-		Sender:    sender,
-		NextNonce: encoded.NextNonce,
-		FeePayer:  restoreAddress(encoded.FeePayer, sender),
-		GasUsed:   encoded.GasUsed,
-		Transfers: make([]Transfer, len(encoded.Transfers)),
-		Writes:    omitEmpty(encoded.Writes),
-		Events:    omitEmpty(encoded.Events),
+	if flags&hasIntentID != 0 {
+		reader.readInto(result.IntentID[:])
 	}
-	for index, transfer := range encoded.Transfers {
-		result.Transfers[index] = Transfer{
-			From:  restoreAddress(transfer.From, sender),
-			To:    transfer.To,
-			Asset: restoreAddress(transfer.Asset, common.Address{}),
-			Value: *transfer.Value,
-			Memo:  Span{Offset: transfer.MemoOffset, Length: transfer.MemoLength},
-		}
+	reader.readTransfers(result, uint64(signedBytes))
+	reader.readWrites(result)
+	reader.readEvents(result)
+	if len(reader.remaining) > 0 {
+		reader.recordError("%d bytes follow the events", len(reader.remaining))
 	}
-	if err := result.checkBounds(signedBytes); err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrMalformed, err)
+	if reader.err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrMalformed, reader.err)
 	}
 	return result, nil
 }
 
-func (e *Effects) checkBounds(signedBytes int) error {
-	for index := range e.Transfers {
-		memo := e.Transfers[index].Memo
-		if end := int(memo.Offset) + int(memo.Length); end > signedBytes {
-			return fmt.Errorf("the memo of transfer %d ends at byte %d of a transaction of %d", index, end, signedBytes)
+func (r *decoder) readTransfers(result *Effects, signedBytes uint64) {
+	result.Transfers = makeList[Transfer](r, "the transfer count", minTransferBytes)
+	var asset common.Address
+	for index := range result.Transfers {
+		transfer := &result.Transfers[index]
+		flags := r.readVarint("the flags of a transfer", allTransferFlags)
+		r.readInto(transfer.To[:])
+		r.readValue(&transfer.Value)
+		transfer.From = result.Sender
+		if flags&hasFrom != 0 {
+			r.readInto(transfer.From[:])
+		}
+		if flags&hasAsset != 0 {
+			r.readInto(asset[:])
+		}
+		transfer.Asset = asset
+		if flags&hasMemo != 0 {
+			offset := r.readVarint("the offset of a memo", signedBytes)
+			length := r.readVarint("the length of a memo", signedBytes-offset)
+			transfer.Memo = Span{Offset: uint32(offset), Length: uint32(length)}
 		}
 	}
-	for index, write := range e.Writes {
-		if len(write.Key) == 0 {
-			return fmt.Errorf("write %d has an empty key", index)
+}
+
+func (r *decoder) readWrites(result *Effects) {
+	result.Writes = makeList[Write](r, "the write count", minWriteBytes)
+	for index := range result.Writes {
+		write := &result.Writes[index]
+		r.readInto(write.Key[:])
+		r.readValue(&write.Value)
+		write.ExpiresAt = uint32(r.readVarint("expiresAt", math.MaxUint32))
+		if write.Key.GetKind() <= KindLogCount {
+			r.recordError("write %d has a key of kind %d", index, write.Key.GetKind())
 		}
 	}
-	for index, event := range e.Events {
-		if len(event.Topics) > maxTopicCount {
-			return fmt.Errorf("event %d has %d topics, limit %d", index, len(event.Topics), maxTopicCount)
+}
+
+func (r *decoder) readEvents(result *Effects) {
+	result.Events = makeList[Event](r, "the event count", minEventBytes)
+	for index := range result.Events {
+		event := &result.Events[index]
+		event.TransferCount = uint32(r.readVarint("the position of an event", uint64(len(result.Transfers))))
+		r.readInto(event.Address[:])
+		event.Topics = make([]common.Hash, r.readVarint("the topic count", MaxTopicCount))
+		for topicIndex := range event.Topics {
+			r.readInto(event.Topics[topicIndex][:])
+		}
+		if data := r.readBytes(int(r.readVarint("the length of an event's data", MaxEncodedBytes))); len(data) > 0 {
+			event.Data = bytes.Clone(data)
 		}
 	}
-	return nil
 }

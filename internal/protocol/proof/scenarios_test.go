@@ -137,9 +137,9 @@ func buildScenarios(t *testing.T) []scenario {
 		)},
 		{"a setting that concerns no signer passes, even if it is unknown", slices.Concat(
 			offerChanges(false, retired.network.DraftChange(20, "producerSet", 0, []byte{1}, 0, 2)),
-			offerChanges(false, retired.network.DraftChange(20, "authority", 0, []byte{1}, 0)),
+			offerChanges(false, retired.network.DraftChange(20, "laterSetting", 0, []byte{1}, 0)),
 			offerChanges(false, retired.network.DraftChange(20, chain.SettingBlockGasLimit, 0, chain.EncodeInteger(1), 0, 2)),
-			offerChanges(true, retired.network.DraftChange(20, "authority", 0, []byte{1}, 0, 2)),
+			offerChanges(true, retired.network.DraftChange(20, "laterSetting", 0, []byte{1}, 0, 2)),
 		)},
 		{"a proof carries the changes of other settings that precede a key change", upgraded.listProofSteps(
 			keyChangeHeight, upgraded.network.GetSchedule(), true,

@@ -7,6 +7,7 @@ import (
 	"github.com/holiman/uint256"
 
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/envelope"
 )
 
 const (
@@ -18,6 +19,8 @@ const (
 	// LargePaymentBytes is the size from which a payment is paced and has budgets of its own, so that a burst of large payments
 	// cannot fill the queues, links and disks ahead of small ones.
 	LargePaymentBytes = 4 << 10
+	// LargeEnvelopeBytes is that size for an envelope, which then has room for 80 transfers of an asset.
+	LargeEnvelopeBytes = 8 << 10
 	// TrackedExtraBytes estimates the memory of a payment at its origin, besides its transaction.
 	TrackedExtraBytes = 1024
 	// MaxParkedBytesPerOrigin bounds an origin's small payments, and separately its large ones, that wait at the leader for a nonce or
@@ -25,8 +28,10 @@ const (
 	MaxParkedBytesPerOrigin = 32 << 20
 )
 
-// IsLargePayment reports whether the transaction raw has LargePaymentBytes or more.
-func IsLargePayment(raw []byte) bool { return len(raw) >= LargePaymentBytes }
+// IsLargePayment reports whether the transaction raw has LargePaymentBytes or more, or LargeEnvelopeBytes.
+func IsLargePayment(raw []byte) bool {
+	return len(raw) >= LargePaymentBytes && (len(raw) >= LargeEnvelopeBytes || !envelope.IsEnvelope(raw))
+}
 
 // Probe asks a producer for a ProducerReport, or a broker for a BrokerReport.
 type Probe struct {
@@ -182,6 +187,10 @@ type Submission struct {
 	// FirstOrigin is recorded in place of the Submit's origin. It is set for a payment that a chain has held, or that a
 	// producer has delegated. A gateway is believed: a false value gives a call a success that it could fake itself.
 	FirstOrigin *chain.Origin `proto:"10,optional"`
+	// FeePayer is set like Sender, for an envelope.
+	FeePayer common.Address `proto:"11"`
+	// ExecutedHash goes with RejectIf. It is the final payment that has the same intent, or zero.
+	ExecutedHash common.Hash `proto:"12"`
 	// Payment is the decoded form. A producer sets it before its state machine sees the message.
 	Payment *chain.Payment `proto:"-"`
 }
@@ -195,7 +204,7 @@ const (
 	RefusalUnavailable RefusalCode = 1 + iota
 	// RefusalInvalid means that the payment is invalid in every state.
 	RefusalInvalid
-	// RefusalNonceTooLow is also the answer to a payment that is already in the chain.
+	// RefusalNonceTooLow is also the answer to a payment that is already in the chain, and to one that has expired.
 	RefusalNonceTooLow
 	RefusalNonceTooHigh
 	RefusalInsufficientFunds
@@ -203,6 +212,8 @@ const (
 	RefusalRejected
 	// RefusalFeeCapTooLow means that the payment does not cover the base fee of the open block.
 	RefusalFeeCapTooLow
+	// RefusalFailed is any other reason of package rule, which a later state may remove.
+	RefusalFailed
 )
 
 // ConfigProposal asks a producer to record an approved change when it leads.
@@ -255,6 +266,8 @@ type Refusal struct {
 	MergedCount uint32 `proto:"9"`
 	// IsEviction is set on a RefusalUnavailable after which the leader no longer has the payment parked.
 	IsEviction bool `proto:"10"`
+	// ValidBefore is set if the payment has expired. The verdict holds only once a final block has that timestamp.
+	ValidBefore uint64 `proto:"11"`
 }
 
 // Refusals carries refusals back to the origin of the payments.

@@ -27,7 +27,10 @@ const partCount = 2 + stateShardCount
 
 // NewBuilder returns a Builder at the start of a block whose parent has no accounts.
 func NewBuilder() *Builder {
-	b := &Builder{transactions: trieBuilder{appendValue: appendTransaction}, receipts: trieBuilder{appendValue: appendReceipt}}
+	b := &Builder{
+		transactions: trieBuilder{appendValue: appendTransaction},
+		receipts:     trieBuilder{appendValue: (*chain.ReceiptEncoder).AppendReceipt},
+	}
 	b.parts = []part{
 		{b.transactions.addEntry, func(saved *checkpoint) { saved.Transactions = b.transactions.clone() }},
 		{b.receipts.addEntry, func(saved *checkpoint) { saved.Receipts = b.receipts.clone() }},
@@ -93,5 +96,8 @@ func (b *Builder) Finish() chain.Roots {
 	for shard := range b.state {
 		state.addDifference(new(b.state[shard].computeLattice()), &zeroLattice)
 	}
-	return chain.Roots{Transactions: b.transactions.computeRoot(), Receipts: b.receipts.computeRoot(), State: state.computeLattice()}
+	return chain.Roots{
+		Transactions: b.transactions.computeRoot(), Receipts: b.receipts.computeRoot(), Bloom: b.receipts.Bloom,
+		State: state.computeLattice(),
+	}
 }

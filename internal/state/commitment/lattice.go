@@ -58,11 +58,11 @@ func computeElement(buffer *chain.Lattice, address *common.Address, account *led
 
 // ComputeLattice returns the lattice hash of the newest state of accounts, which must not change meanwhile.
 func ComputeLattice(accounts *ledger.Ledger) chain.Lattice {
-	accountCount := accounts.AccountCount()
+	accountCount := accounts.ElementCount()
 	sums := make([]accountSum, min(runtime.GOMAXPROCS(0), accountCount/minAccountsPerWorker+1))
 	addShard := func(shard int) {
 		for index := accountCount * shard / len(sums); index < accountCount*(shard+1)/len(sums); index++ {
-			address, account := accounts.GetAccountByIndex(index)
+			address, account := accounts.GetElement(index)
 			sums[shard].addChange(&ledger.Change{Address: address, After: account})
 		}
 	}

@@ -6,7 +6,6 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
-	"github.com/ethereum/go-ethereum/rlp"
 
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/state/ledger"
@@ -39,6 +38,8 @@ type trieState struct {
 	Levels [trieLevelCount][]common.Hash
 	// First and Last are the values of index 0 and of index Count-1. Only their leaves can have a path.
 	First, Last []byte
+	// Bloom is the union of the blooms of the values that are receipts.
+	Bloom types.Bloom `rlp:"optional"`
 }
 
 // countLevelHashes returns the length of Levels[level].
@@ -51,7 +52,7 @@ func (s *trieState) countLevelHashes(level int) int {
 }
 
 func (s *trieState) clone() trieState {
-	clone := trieState{Count: s.Count, First: slices.Clone(s.First), Last: slices.Clone(s.Last)}
+	clone := trieState{Count: s.Count, First: slices.Clone(s.First), Last: slices.Clone(s.Last), Bloom: s.Bloom}
 	for level := range s.Levels {
 		clone.Levels[level] = slices.Clone(s.Levels[level])
 	}
@@ -62,27 +63,14 @@ func (s *trieState) clone() trieState {
 // which chain.ComputeKeccaks does several at a time.
 type trieBuilder struct {
 	trieState
-	appendValue func([]byte, *chain.Payment) []byte
+	appendValue func(*chain.ReceiptEncoder, []byte, *chain.Payment) []byte
 	// isParallel permits goroutines, which end before addEntry returns.
 	isParallel bool
 	hashers    [maxLeafTaskCount]nodeHasher
 }
 
-func appendTransaction(buffer []byte, payment *chain.Payment) []byte {
+func appendTransaction(_ *chain.ReceiptEncoder, buffer []byte, payment *chain.Payment) []byte {
 	return append(buffer, payment.Raw...)
-}
-
-// emptyBloomAndLogs is the RLP of the last two fields of a receipt without logs.
-var emptyBloomAndLogs = append(chain.MustEncodeRLP(types.Bloom{}), rlp.EmptyList...)
-
-func appendReceipt(buffer []byte, payment *chain.Payment) []byte {
-	if payment.Type() != types.LegacyTxType {
-		buffer = append(buffer, payment.Type())
-	}
-	buffer = chain.AppendListHeader(buffer, 1+rlp.IntSize(payment.CumulativeGasUsed)+len(emptyBloomAndLogs))
-	buffer = rlp.AppendUint64(buffer, types.ReceiptStatusSuccessful)
-	buffer = rlp.AppendUint64(buffer, payment.CumulativeGasUsed)
-	return append(buffer, emptyBloomAndLogs...)
 }
 
 func (b *trieBuilder) addEntry(batch *chain.Entry, _ []ledger.Change) {
@@ -92,12 +80,15 @@ func (b *trieBuilder) addEntry(batch *chain.Entry, _ []ledger.Change) {
 	}
 	leaves := payments
 	if b.Count == 0 {
-		b.First = b.appendValue(nil, &payments[0])
+		b.First = b.appendValue(&b.hashers[0].receipts, nil, &payments[0])
 		leaves = payments[1:]
 	}
-	b.Last = b.appendValue(b.Last[:0], &payments[len(payments)-1])
+	b.Last = b.appendValue(&b.hashers[0].receipts, b.Last[:0], &payments[len(payments)-1])
 	b.Count += uint32(len(payments))
 	b.hashLeaves(leaves, b.extendLevel(0, len(leaves)))
+	for task := range b.hashers {
+		b.hashers[task].receipts.MoveBloom(&b.Bloom)
+	}
 	for level := 0; len(b.Levels[level]) >= 2*branchWidth-1; level++ {
 		children := b.Levels[level][branchWidth-1:]
 		parents := b.extendLevel(level+1, len(children)/branchWidth)
@@ -123,7 +114,7 @@ func (b *trieBuilder) hashLeaves(payments []chain.Payment, hashes []common.Hash)
 		hasher, first, end := &b.hashers[task], len(payments)*task/taskCount, len(payments)*(task+1)/taskCount
 		value := hasher.value
 		hasher.hashNodes(hashes[first:end], func(buffer []byte, index int) []byte {
-			value = b.appendValue(value[:0], &payments[first+index])
+			value = b.appendValue(&hasher.receipts, value[:0], &payments[first+index])
 			return appendShortNode(buffer, emptyLeafPath, value)
 		})
 		hasher.value = value
@@ -141,6 +132,7 @@ type nodeHasher struct {
 	// nodes holds the encoded nodes that wait for their hashes. They are parts of buffer.
 	nodes         [][]byte
 	buffer, value []byte
+	receipts      chain.ReceiptEncoder
 }
 
 // hashNodes sets each of hashes to the hash of the node that appendNode encodes for its index.

@@ -129,9 +129,7 @@ func (t *accountTable) advanceGrowth(mode growthMode) {
 		}
 		t.nextIndex = newAccountIndex(2*len(t.index.elements), mode)
 	}
-	if untouched := t.nextIndex.elements[t.touchedSlotCount:]; len(untouched) > 0 {
-		untouched[0] = 0
-		t.touchedSlotCount += min(touchedSlotsPerStep, len(untouched))
+	if t.touchNextSlots() {
 		return
 	}
 	for _, hash := range t.prefetchSlots(&t.nextIndex, t.movedCount, new([movedAccountsPerStep]uint64)[:]) {
@@ -139,14 +137,29 @@ func (t *accountTable) advanceGrowth(mode growthMode) {
 		t.movedCount++
 	}
 	if t.movedCount == t.count {
-		// Unmapping many small pages is slow, so forLatency leaves it to the mapping's cleanup.
-		if mode == forThroughput {
-			t.index.free()
-		}
-		t.nextIndex.adviseHugePages()
-		t.index, t.nextIndex, t.touchedSlotCount, t.movedCount = t.nextIndex, accountIndex{}, 0, 0
-		t.hasMoved = true
+		t.switchIndex(mode)
 	}
+}
+
+// touchNextSlots does one step of the page faults of nextIndex, and reports false if none is left.
+func (t *accountTable) touchNextSlots() bool {
+	untouched := t.nextIndex.elements[t.touchedSlotCount:]
+	if len(untouched) > 0 {
+		untouched[0] = 0
+		t.touchedSlotCount += min(touchedSlotsPerStep, len(untouched))
+	}
+	return len(untouched) > 0
+}
+
+// switchIndex replaces index with the complete nextIndex.
+func (t *accountTable) switchIndex(mode growthMode) {
+	// Unmapping many small pages is slow, so forLatency leaves it to the mapping's cleanup.
+	if mode == forThroughput {
+		t.index.free()
+	}
+	t.nextIndex.adviseHugePages()
+	t.index, t.nextIndex, t.touchedSlotCount, t.movedCount = t.nextIndex, accountIndex{}, 0, 0
+	t.hasMoved = true
 }
 
 func (t *accountTable) removeNewest() {

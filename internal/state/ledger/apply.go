@@ -14,7 +14,7 @@ import (
 
 // This file applies effects. It knows no payment type.
 
-// ErrInapplicableEffects reports effects that were not computed on this ledger's state, or that need a later version.
+// ErrInapplicableEffects reports effects that were not computed on this ledger's state.
 var ErrInapplicableEffects = errors.New("effects do not apply to the ledger")
 
 // ApplyEntry applies the effects or the notices of an entry of any kind, and returns the checkpoint after them.
@@ -35,7 +35,7 @@ func (l *Ledger) processEntry(entry *chain.Entry, processPayment func(*chain.Pay
 	if change := entry.ConfigChange(); change != nil {
 		return l.applyConfigChange(entry.Block, change)
 	}
-	l.SelectBlock(entry.Block)
+	l.SelectBlock(&entry.EntryHeader)
 	previousCheckpoint := l.checkpoint
 	start := l.Checkpoint()
 	payments := entry.Payments()
@@ -71,13 +71,10 @@ type accountUpdate struct {
 	exists bool
 }
 
-// applyEffects changes the accounts for one payment, for the leader, a replica, a replay and an audit alike. It checks
+// applyEffects changes the state for one payment, for the leader, a replica, a replay and an audit alike. It checks
 // only what shows that this ledger has diverged: the nonce, and that no balance becomes negative. After an error the
 // caller must revert or close the ledger.
 func (l *Ledger) applyEffects(applied *effects.Effects, hints accountHints) error {
-	if len(applied.Writes) > 0 {
-		return fmt.Errorf("%w: %d writes, and this version stores only accounts", ErrInapplicableEffects, len(applied.Writes))
-	}
 	// Most changes are the sender's, so its account is stored once, at the end.
 	sender := accountUpdate{address: &applied.Sender}
 	l.loadAccount(&sender, hints.sender)
@@ -88,15 +85,19 @@ func (l *Ledger) applyEffects(applied *effects.Effects, hints accountHints) erro
 		}
 		sender.Nonce = applied.NextNonce
 	}
-	fee := l.fees.computeFee(applied.GasUsed)
+	fee := l.block.ComputeFee(applied.GasUsed)
 	if err := l.debitAccount(&sender, &applied.FeePayer, &fee); err != nil {
 		return err
 	}
+	changesRecords := len(applied.Writes)+len(applied.Events) > 0
 	for index := range applied.Transfers {
 		transfer := &applied.Transfers[index]
 		if !isSameAddress(&transfer.Asset, &common.Address{}) {
-			return fmt.Errorf("%w: asset %s, and this version stores only the native one",
-				ErrInapplicableEffects, transfer.Asset)
+			if err := l.applyAssetTransfer(transfer); err != nil {
+				return err
+			}
+			changesRecords = true
+			continue
 		}
 		if err := l.debitAccount(&sender, &transfer.From, &transfer.Value); err != nil {
 			return err
@@ -109,6 +110,9 @@ func (l *Ledger) applyEffects(applied *effects.Effects, hints accountHints) erro
 	}
 	l.storeAccount(&sender)
 	l.collectFee(&fee)
+	if changesRecords {
+		l.applyWrites(applied)
+	}
 	return nil
 }
 

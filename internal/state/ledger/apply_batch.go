@@ -14,7 +14,7 @@ func (l *Ledger) applyBatch(batch *chain.Entry) (Version, error) {
 	if err != nil {
 		return 0, err
 	}
-	l.SelectBlock(batch.Block)
+	l.SelectBlock(&batch.EntryHeader)
 	previousCheckpoint := l.checkpoint
 	start := l.Checkpoint()
 	if l.omitsAccounts {

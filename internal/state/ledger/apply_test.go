@@ -37,12 +37,12 @@ func TestApplyEntryAppliesExplicitEffects(t *testing.T) {
 }
 
 func TestApplyEntryRefusesInapplicableEffectsAndChangesNothing(t *testing.T) {
-	withWrite := makeExplicitPayment(1, 1)
-	withWrite.Effects.Writes = []effects.Write{{Key: []byte{1}}}
 	withAsset := makeExplicitPayment(1, 1, effects.Transfer{Asset: common.Address{1}})
 	for message, payment := range map[string]*chain.Payment{
-		"1 writes":                withWrite,
-		"only the native one":     withAsset,
+		"not the address of an asset": withAsset,
+		"balance 0 of asset": makeExplicitPayment(1, 1, effects.Transfer{
+			From: makeAddress(1), Asset: effects.GetAssetAddress(1), Value: uint256.Int{1},
+		}),
 		"balance 0, debit 100":    makeExplicitPayment(1, 9),
 		"balance 5, debit 6":      makeExplicitPayment(1, 1, makeTransfer(1, 9, 5), makeTransfer(9, 1, 6)),
 		"has nonce 0, expected 1": makeExplicitPayment(0, 0),
@@ -63,7 +63,6 @@ func TestExecuteEntryRunsTheRuleThatApplyEntrySkips(t *testing.T) {
 	for expected, payment := range map[error]*chain.Payment{
 		chain.ErrFeeCapTooLow: underpriced,
 		ErrRejected:           rejected,
-		ErrUnknownPaymentType: makeExplicitPayment(0, 0, makeTransfer(1, 0, 5)),
 	} {
 		ledger := newFundedLedger(t, 2)
 		ledger.ApplyNotice(chain.Notice{Hash: rejected.Hash, Rejection: "nonce too low"})

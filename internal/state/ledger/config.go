@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/rule"
 )
 
 // configLog holds the recorded configuration changes. Its slices are replaced and never modified, so readers may keep them.
@@ -37,11 +38,11 @@ func (l *Ledger) GetScheduleAt(at Version) chain.Schedule {
 	return schedule
 }
 
-// SelectBlock makes Check and Execute use the fee of the block with that number. ApplyEntry selects the block of its
-// entry.
-func (l *Ledger) SelectBlock(number uint64) {
-	schedule := l.GetSchedule()
-	l.setFeeTerms(schedule.GetBaseFee(number), schedule.GetFeeAccount(number))
+// SelectBlock makes Check and Execute use the settings and the timestamp of the block of header. ApplyEntry selects the
+// block of its entry.
+func (l *Ledger) SelectBlock(header *chain.EntryHeader) {
+	l.block = rule.NewBlock(l.GetSchedule(), header.Block, header.Timestamp)
+	l.setFeeAccount(l.block.FeeAccount)
 }
 
 // applyConfigChange is ApplyEntry for an entry of block that records change.
@@ -58,8 +59,8 @@ func (l *Ledger) applyConfigChange(block uint64, change *chain.ConfigChange) (Ve
 	return l.Checkpoint(), nil
 }
 
-// loadConfigChanges sets the changes of a snapshot of block.
-func (l *Ledger) loadConfigChanges(block uint64, changes []chain.ConfigChange) {
+// loadConfigChanges sets the changes of a snapshot after seal.
+func (l *Ledger) loadConfigChanges(seal *chain.Entry, changes []chain.ConfigChange) {
 	l.notices.config = configLog{changes, make([]Version, len(changes))}
-	l.SelectBlock(block)
+	l.SelectBlock(&seal.EntryHeader)
 }

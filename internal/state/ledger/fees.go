@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"math"
-	"math/bits"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/holiman/uint256"
@@ -11,12 +10,11 @@ import (
 // noAccountIndex is the index of no account.
 const noAccountIndex = math.MaxUint32
 
-// blockFees holds the fee terms of the selected block, and the fees of the open group of changes.
+// blockFees holds the fee account of the selected block, and the fees of the open group of changes.
 //
 // The fee account is credited once for each group, or earlier if a payment reads or changes it. So every result, and
 // the order in which accounts are created, equals that of a credit after each payment.
 type blockFees struct {
-	baseFee uint64
 	account common.Address
 	// accountIndex is that of account, or noAccountIndex until a fee has been credited to it.
 	accountIndex uint32
@@ -24,14 +22,8 @@ type blockFees struct {
 	collected uint256.Int
 }
 
-func (f *blockFees) computeFee(gasUsed uint64) (fee uint256.Int) {
-	fee[1], fee[0] = bits.Mul64(f.baseFee, gasUsed)
-	return fee
-}
-
-func (l *Ledger) setFeeTerms(baseFee uint64, account common.Address) {
+func (l *Ledger) setFeeAccount(account common.Address) {
 	l.creditCollectedFees()
-	l.fees.baseFee = baseFee
 	if account != l.fees.account {
 		l.fees.account = account
 		l.fees.accountIndex = noAccountIndex

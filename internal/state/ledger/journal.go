@@ -21,7 +21,7 @@ const (
 // undoRecord is the value of an account before its first change after a checkpoint. It takes 64 bytes.
 type undoRecord struct {
 	before Account
-	// subject is the account index, possibly with createdFlag, or noticeSubject.
+	// subject is the account index, possibly with createdFlag; or a record's index with recordFlag; or noticeSubject.
 	subject uint32
 	// distances[n] leads back to the account's newest record in an earlier segment of level n, or is 0
 	// for none. So distances[0] leads to its previous record. A target may have been released.
@@ -81,9 +81,17 @@ func (j *undoJournal) findOldestUndo(index uint32, record *accountRecord, at Ver
 	return undo
 }
 
-// readAccount returns the value of an account at a readable version.
+// getSubject returns the account with that index, or the record if the index has recordFlag.
+func (l *Ledger) getSubject(index uint32) *accountRecord {
+	if index&recordFlag != 0 {
+		return l.records.table.getRecord(index &^ recordFlag)
+	}
+	return l.accounts.getRecord(index)
+}
+
+// readAccount returns the value of a subject at a readable version.
 func (l *Ledger) readAccount(index uint32, at Version) *Account {
-	record := l.accounts.getRecord(index)
+	record := l.getSubject(index)
 	if undo := l.journal.findOldestUndo(index, record, at); undo != nil {
 		return &undo.before
 	}
@@ -147,7 +155,7 @@ func (l *Ledger) finishUndo() {
 func (l *Ledger) Checkpoint() Version {
 	defer runtime.KeepAlive(l)
 	l.creditCollectedFees()
-	if l.accounts.hasMoved {
+	if l.accounts.hasMoved || l.records.table.hasMoved {
 		l.publishTables()
 	}
 	l.checkpoint = Version(l.journal.end)
@@ -174,7 +182,10 @@ func (l *Ledger) Revert(to Version) {
 		case undo.subject&createdFlag != 0:
 			l.accounts.removeNewest()
 		default:
-			record := l.accounts.getRecord(undo.subject)
+			if undo.subject&recordFlag != 0 {
+				l.records.indexChange(undo.subject&^recordFlag, &undo.before, to)
+			}
+			record := l.getSubject(undo.subject)
 			l.accounts.setAccount(record, &undo.before)
 			storeWord(&record.newestUndo, uint32(position)-undo.distances[0], l.accounts.isShared)
 		}
@@ -200,7 +211,7 @@ func (l *Ledger) Release(oldest Version) {
 	l.publishTables()
 }
 
-// GetChanges returns one Change for each account that was written between two checkpoints, in the order
+// GetChanges returns one Change for each account or record that was written between two checkpoints, in the order
 // of first write. It panics if either is released or in the future.
 func (l *Ledger) GetChanges(from, to Version) []Change {
 	defer runtime.KeepAlive(l)
@@ -220,8 +231,12 @@ func (l *Ledger) GetChanges(from, to Version) []Change {
 		}
 		index := undo.getAccountIndex()
 		changes = append(changes, Change{
-			Address: l.accounts.getRecord(index).address, Before: undo.before, After: *l.readAccount(index, to),
+			Address: l.getSubject(index).address, Before: undo.before, After: *l.readAccount(index, to),
 		})
+		if change := &changes[len(changes)-1]; index&recordFlag != 0 {
+			change.Before = clearDeletedRecord(change.Before)
+			change.After = clearDeletedRecord(change.After)
+		}
 	}
 	return changes
 }

@@ -1,4 +1,4 @@
-// Package ledger holds the accounts and notices of a chain, and executes payments on them.
+// Package ledger holds the accounts, records and notices of a chain, and executes payments on them.
 //
 // The newest state is a dense table that payments change in place. Before the first change of an
 // account after a checkpoint, its value is appended to an undo journal. A Version is a position in
@@ -24,6 +24,7 @@ import (
 
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/effects"
+	"github.com/zamora-pay/zanzibar/internal/protocol/rule"
 )
 
 // Errors of Fund.
@@ -42,7 +43,8 @@ type Account struct {
 	Nonce   uint64
 }
 
-// Change is the value of one account at two versions.
+// Change is the value of one account at two versions. The change of a record has the form that recordTable describes,
+// with the zero Account for a missing record, so the state root treats both alike.
 type Change struct {
 	Address       common.Address
 	Before, After Account
@@ -55,13 +57,16 @@ type Change struct {
 type Ledger struct {
 	genesis  *chain.Genesis
 	accounts accountTable
+	records  recordState
 	notices  noticeTable
 	journal  undoJournal
 	// checkpoint is the newest readable version. Later undo records belong to the open group of changes.
 	checkpoint Version
 	// totalSupply is the sum of all balances. Payments conserve it, so no balance can overflow.
 	totalSupply uint256.Int
-	fees        blockFees
+	// block is the result of the last SelectBlock.
+	block rule.Block
+	fees  blockFees
 	// isReplaying is set while a Replayer changes accounts without undo records.
 	isReplaying bool
 	// omitsAccounts is set by CloneWithoutAccounts.
@@ -74,12 +79,16 @@ type Ledger struct {
 
 	prefetched    prefetchedHints
 	effectsBuffer effects.Effects
+	executor      rule.Executor
 }
 
 // New returns a ledger with no accounts. It keeps a reference to genesis.
 func New(genesis *chain.Genesis) *Ledger {
-	fees := blockFees{baseFee: genesis.BaseFee, account: genesis.FeeAccount, accountIndex: noAccountIndex}
-	return &Ledger{genesis: genesis, fees: fees}
+	return &Ledger{
+		genesis: genesis,
+		block:   rule.NewBlock(chain.Schedule{Genesis: genesis}, 0, genesis.Timestamp),
+		fees:    blockFees{account: genesis.FeeAccount, accountIndex: noAccountIndex},
+	}
 }
 
 func (l *Ledger) getGrowthMode() growthMode {
@@ -113,6 +122,8 @@ func (l *Ledger) Clone() *Ledger {
 	return &Ledger{
 		genesis:       l.genesis,
 		accounts:      l.accounts.clone(),
+		records:       l.records.clone(),
+		block:         l.block,
 		notices:       l.notices.clone(),
 		journal:       undoJournal{l.journal.clone()},
 		checkpoint:    l.checkpoint,
@@ -137,6 +148,7 @@ func (l *Ledger) CloneWithoutAccounts() *Ledger {
 // Close frees the tables at once. No version is readable afterwards, and the ledger must not be changed.
 func (l *Ledger) Close() {
 	l.accounts.free()
+	l.records.table.free()
 	*l = Ledger{genesis: l.genesis, isClosed: true}
 }
 

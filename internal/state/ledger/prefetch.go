@@ -62,7 +62,7 @@ func (l *Ledger) loadNewestUndos(hints []accountHints) (sum uint32) {
 func (l *Ledger) loadJournaledRecords(first, end uint64) (sum uint32) {
 	for position := first; position < end; position++ {
 		if undo := l.journal.getElement(position); undo.subject != noticeSubject {
-			sum += l.accounts.getRecord(undo.getAccountIndex()).newestUndo
+			sum += l.getSubject(undo.getAccountIndex()).newestUndo
 		}
 	}
 	return sum

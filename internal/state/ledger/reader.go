@@ -37,8 +37,8 @@ type Reader struct {
 
 // sharedTables locates the memory of a ledger. It is immutable.
 type sharedTables struct {
-	// accounts has only pages and index. They hold every account of the checkpoints so far.
-	accounts accountTable
+	// accounts and records have only pages and index. They hold all of the checkpoints so far.
+	accounts, records accountTable
 	// journal has only chunks and start. Its end is journalEnd, which all tables between two reverts share.
 	journal    chunkList[undoRecord]
 	journalEnd *atomic.Uint64
@@ -50,6 +50,7 @@ func (l *Ledger) Share() *Reader {
 	if l.reader == nil {
 		l.reader = new(Reader)
 		l.accounts.isShared = true
+		l.records.table.isShared = true
 		l.resumeReads()
 	}
 	return l.reader
@@ -59,11 +60,13 @@ func (l *Ledger) Share() *Reader {
 func (l *Ledger) Unshare() {
 	l.reader = nil
 	l.accounts.isShared = false
+	l.records.table.isShared = false
 }
 
 func (l *Ledger) describeTables(journalEnd *atomic.Uint64) *sharedTables {
 	return &sharedTables{
 		accounts:   accountTable{pages: l.accounts.pages, index: l.accounts.index},
+		records:    accountTable{pages: l.records.table.pages, index: l.records.table.index},
 		journal:    chunkList[undoRecord]{chunks: l.journal.chunks, start: l.journal.start},
 		journalEnd: journalEnd,
 	}
@@ -73,6 +76,7 @@ func (l *Ledger) describeTables(journalEnd *atomic.Uint64) *sharedTables {
 // moved.
 func (l *Ledger) publishTables() {
 	l.accounts.hasMoved = false
+	l.records.table.hasMoved = false
 	if l.reader != nil {
 		l.reader.tables.Store(l.describeTables(l.sharedJournalEnd))
 	}
@@ -100,15 +104,18 @@ func (l *Ledger) isBeingRead() bool { return l.reader != nil && l.reader.activeC
 // checkpoint before the call returns, the result is undefined, and the caller must find that out and discard it.
 func (r *Reader) GetAccount(address common.Address, at Version) (Account, bool) {
 	var records [1]accountRecord
-	isReadable := r.readRecords(records[:], at, func(table *accountTable) (uint32, bool) {
+	isReadable := r.readRecords(records[:], 0, at, func(table *accountTable) (uint32, bool) {
 		return table.findSharedAccount(&address)
 	})
 	return records[0].Account, isReadable
 }
 
 // readRecords fills records with consecutive accounts at a checkpoint, and reports whether that is readable.
-// findFirst returns the index of the first, or false for accounts that do not exist.
-func (r *Reader) readRecords(records []accountRecord, at Version, findFirst func(*accountTable) (uint32, bool)) bool {
+// findFirst returns the index of the first, or false for accounts that do not exist. flag is 0, or recordFlag to
+// read the recordTable instead.
+func (r *Reader) readRecords(
+	records []accountRecord, flag uint32, at Version, findFirst func(*accountTable) (uint32, bool),
+) bool {
 	r.activeCount.Add(1)
 	defer r.activeCount.Add(-1)
 	for ; ; runtime.Gosched() {
@@ -116,10 +123,14 @@ func (r *Reader) readRecords(records []accountRecord, at Version, findFirst func
 		if tables == nil {
 			continue
 		}
-		first, exists := findFirst(&tables.accounts)
+		table := &tables.accounts
+		if flag == recordFlag {
+			table = &tables.records
+		}
+		first, exists := findFirst(table)
 		clear(records)
 		for offset := 0; exists && offset < len(records); offset++ {
-			tables.accounts.getRecord(first + uint32(offset)).loadShared(&records[offset])
+			table.getRecord(first + uint32(offset)).loadShared(&records[offset])
 		}
 		end := tables.journalEnd.Load()
 		newest := r.tables.Load()
@@ -133,7 +144,7 @@ func (r *Reader) readRecords(records []accountRecord, at Version, findFirst func
 		}
 		for offset := 0; exists && offset < len(records); offset++ {
 			record := &records[offset]
-			if undo := journal.findOldestUndo(first+uint32(offset), record, at); undo != nil {
+			if undo := journal.findOldestUndo((first+uint32(offset))|flag, record, at); undo != nil {
 				record.Account = undo.before
 			}
 		}

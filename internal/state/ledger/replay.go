@@ -103,7 +103,7 @@ func (r *Replayer) findHints(table *accountTable, first, end int) {
 }
 
 func (r *Replayer) replayBatch(l *Ledger, batch *chain.Entry) error {
-	l.SelectBlock(batch.Block)
+	l.SelectBlock(&batch.EntryHeader)
 	l.isReplaying = true
 	defer func() { l.isReplaying = false }()
 	for index := batch.FirstIndex; index < batch.Count; index++ {

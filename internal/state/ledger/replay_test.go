@@ -32,7 +32,7 @@ func makeUndecodedBlock(t testing.TB, number uint64, payments []*chain.Payment, 
 func TestReplayEqualsExecuteEntry(t *testing.T) {
 	const fundedCount, changeHeight = 300, 1 + chain.MinNoticeBlockCount
 	applied, random, nonces := newFundedLedger(t, fundedCount), rand.New(rand.NewPCG(1, 2)), map[uint64]uint64{}
-	applied.loadConfigChanges(0, []chain.ConfigChange{{Height: changeHeight, Setting: chain.SettingBaseFee, Value: chain.EncodeInteger(3)}})
+	applied.loadConfigChanges(new(chain.Entry), []chain.ConfigChange{{Height: changeHeight, Setting: chain.SettingBaseFee, Value: chain.EncodeInteger(3)}})
 	replayed := applied.Clone()
 	var replayer Replayer
 	for offset, batchLength := range []int{1, 7, 5000, 100} {

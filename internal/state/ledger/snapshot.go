@@ -45,6 +45,8 @@ type snapshotHeader struct {
 	Seal                      *chain.Entry
 	AccountCount, NoticeCount uint64
 	ConfigChanges             []chain.ConfigChange `rlp:"optional"`
+	// HasRecords says that frames of records follow the notices.
+	HasRecords bool `rlp:"optional"`
 }
 
 // AppendAccount appends the encoding of an account in snapshots and in the state commitment: the
@@ -76,6 +78,8 @@ type Snapshot struct {
 	at     Version
 	// notices may be read up to header.NoticeCount. The writer changes only later ones.
 	notices chunkList[noticeRecord]
+	// recordCount bounds the indexes of the records that exist at that version.
+	recordCount uint32
 }
 
 // PrepareSnapshot describes the state at a readable version, which is the state after seal. It copies no account.
@@ -87,8 +91,11 @@ func (l *Ledger) PrepareSnapshot(seal *chain.Entry, at Version) *Snapshot {
 		AccountCount:  uint64(l.countAccounts(at)),
 		NoticeCount:   uint64(l.notices.countNotices(at)),
 		ConfigChanges: l.GetScheduleAt(at).Changes,
+		HasRecords:    seal.GetProtocolVersion() > chain.ProtocolVersion1,
 	}
-	return &Snapshot{genesis: l.genesis, header: header, at: at, notices: l.notices.records}
+	return &Snapshot{
+		genesis: l.genesis, header: header, at: at, notices: l.notices.records, recordCount: l.records.table.count,
+	}
 }
 
 // Seal returns the seal after which the state is.
@@ -119,6 +126,9 @@ func (r *Reader) WriteSnapshot(writer io.Writer, snapshot *Snapshot) error {
 	if err == nil {
 		err = snapshot.writeNotices(frames)
 	}
+	if err == nil {
+		err = r.writeRecords(frames, snapshot)
+	}
 	if err != nil {
 		return fmt.Errorf("write snapshot: %w", err)
 	}
@@ -145,17 +155,11 @@ func (r *Reader) writeAccounts(frames *frameWriter, snapshot *Snapshot) error {
 	records := make([]accountRecord, min(accountsPerFrame, accountCount))
 	for first := uint32(0); first < accountCount; first += accountsPerFrame {
 		records = records[:min(accountsPerFrame, accountCount-first)]
-		if !r.readRecords(records, snapshot.at, func(*accountTable) (uint32, bool) { return first, true }) {
+		if !r.readRecords(records, 0, snapshot.at, func(*accountTable) (uint32, bool) { return first, true }) {
 			return fmt.Errorf("%w: version %d was released at account %d of %d",
 				ErrVersionUnavailable, snapshot.at, first, accountCount)
 		}
-		err := frames.writeFrame(func(buffer []byte) []byte {
-			for index := range records {
-				buffer = AppendAccount(buffer, &records[index].address, &records[index].Account)
-			}
-			return buffer
-		})
-		if err != nil {
+		if err := frames.writeAccountFrame(records); err != nil {
 			return err
 		}
 	}
@@ -192,11 +196,14 @@ func ReadSnapshot(reader io.Reader, genesis *chain.Genesis) (*Ledger, *chain.Ent
 	ledger := New(genesis)
 	header, err := readSnapshotHeader(frames, genesis)
 	if err == nil {
-		ledger.loadConfigChanges(header.Seal.Block, header.ConfigChanges)
+		ledger.loadConfigChanges(header.Seal, header.ConfigChanges)
 		err = ledger.readAccounts(frames, header.AccountCount)
 	}
 	if err == nil {
 		err = ledger.readNotices(frames, header.NoticeCount)
+	}
+	if err == nil {
+		err = readRecordFrames(frames, header, ledger.loadRecord)
 	}
 	if err != nil {
 		ledger.Close()

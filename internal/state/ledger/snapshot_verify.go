@@ -31,5 +31,5 @@ func VerifySnapshot(reader io.Reader, genesis *chain.Genesis) error {
 		}
 		noticeCount += uint64(count)
 	}
-	return nil
+	return readRecordFrames(frames, header, func(*accountRecord) error { return nil })
 }

@@ -1,0 +1,115 @@
+package effects
+
+import (
+	"iter"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/crypto"
+)
+
+// The first topics of the logs that follow from a Transfer: ERC-20's event, and TIP-20's with an indexed memo.
+var (
+	TransferTopic         = crypto.Keccak256Hash([]byte("Transfer(address,address,uint256)"))
+	TransferWithMemoTopic = crypto.Keccak256Hash([]byte("TransferWithMemo(address,address,uint256,bytes32)"))
+)
+
+// NoTransfer is the TransferIndex of the log of an Event.
+const NoTransfer = -1
+
+// Log is one Ethereum log of a payment.
+type Log struct {
+	Address common.Address
+	Topics  []common.Hash
+	Data    []byte
+	// TransferIndex is the index of the Transfer from which the log follows, or NoTransfer.
+	TransferIndex int
+}
+
+// Accounts yields the indexed arguments of the event that have the form of an address other than zero.
+func (e *Event) Accounts() iter.Seq[common.Address] {
+	return func(yield func(common.Address) bool) {
+		for index := 1; index < len(e.Topics); index++ {
+			address := common.BytesToAddress(e.Topics[index][:])
+			isAddress := address != common.Address{} && common.BytesToHash(address[:]) == e.Topics[index]
+			if isAddress && !yield(address) {
+				return
+			}
+		}
+	}
+}
+
+// hasMemoLog reports whether a transfer of an asset has a second log.
+func (t *Transfer) hasMemoLog() bool { return t.Memo.Length == common.HashLength }
+
+// CountLogs returns the number of logs that Logs yields.
+func (e *Effects) CountLogs() int {
+	count := len(e.Events)
+	for index := range e.Transfers {
+		transfer := &e.Transfers[index]
+		if transfer.IsNative() {
+			continue
+		}
+		count++
+		if transfer.hasMemoLog() {
+			count++
+		}
+	}
+	return count
+}
+
+// Logs yields the logs of the payment whose transaction is signed, in the order of its calls. A native transfer has
+// none. A transfer of an asset has a Transfer log, and with a memo a TransferWithMemo log after that.
+//
+// The Topics and Data of a log are valid only until the next one, and must not be modified.
+func (e *Effects) Logs(signed []byte) iter.Seq[Log] {
+	return func(yield func(Log) bool) {
+		var words *transferLogWords
+		events := e.Events
+		for index := 0; ; index++ {
+			for len(events) > 0 && (int(events[0].TransferCount) <= index || index == len(e.Transfers)) {
+				event := &events[0]
+				if !yield(Log{Address: event.Address, Topics: event.Topics, Data: event.Data, TransferIndex: NoTransfer}) {
+					return
+				}
+				events = events[1:]
+			}
+			if index == len(e.Transfers) {
+				return
+			}
+			if e.Transfers[index].IsNative() {
+				continue
+			}
+			if words == nil {
+				words = new(transferLogWords)
+			}
+			if !words.yieldLogs(&e.Transfers[index], index, signed, yield) {
+				return
+			}
+		}
+	}
+}
+
+// transferLogWords is the memory of the logs of one transfer.
+type transferLogWords struct {
+	topics [MaxTopicCount]common.Hash
+	data   [common.HashLength]byte
+}
+
+func (w *transferLogWords) yieldLogs(transfer *Transfer, index int, signed []byte, yield func(Log) bool) bool {
+	const paddingBytes = common.HashLength - common.AddressLength
+	w.topics[0] = TransferTopic
+	copy(w.topics[1][paddingBytes:], transfer.From[:])
+	copy(w.topics[2][paddingBytes:], transfer.To[:])
+	w.data = transfer.Value.Bytes32()
+	log := Log{Address: transfer.Asset, Topics: w.topics[:3], Data: w.data[:], TransferIndex: index}
+	if !yield(log) {
+		return false
+	}
+	if !transfer.hasMemoLog() {
+		return true
+	}
+	w.topics[0] = TransferWithMemoTopic
+	w.topics[3] = common.Hash(transfer.Memo.GetBytes(signed))
+	log.Topics = w.topics[:]
+	return yield(log)
+}

@@ -7,15 +7,15 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/producer/sequencer"
 )
 
-// A batch costs the cluster about as much CPU time as thirty payments do, whatever its size. So the
+// A batch costs the cluster about as much CPU time as a hundred payments do, whatever its size. So the
 // leader spaces its batches, further as the rate rises and further still when the log's nodes fall behind.
 // A payment that arrives at an idle leader waits for nothing. journal/batch-pacing.md has the measurements.
 const (
 	minBatchSpacing = time.Millisecond
 	maxBatchSpacing = 25 * time.Millisecond
 	// spacingPerPaymentRate is the spacing for each payment per second, up to maxRateSpacing.
-	spacingPerPaymentRate = 200 * time.Nanosecond
-	maxRateSpacing        = 5 * time.Millisecond
+	spacingPerPaymentRate = 1400 * time.Nanosecond
+	maxRateSpacing        = 4 * time.Millisecond
 )
 
 // getBatchSpacing returns the least time between two batches.

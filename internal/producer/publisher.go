@@ -12,9 +12,11 @@ import (
 const (
 	// heartbeatPeriod is the greatest time between two broadcasts of a leader. It scales with the interval.
 	heartbeatPeriod = 25 * time.Millisecond
-	// minBroadcastSpacing paces the heartbeats that reach every node. The gateways that wait for a
-	// position get theirs at once.
+	// The heartbeats that reach every node are batchesPerBroadcast batches apart, within the two bounds, but never
+	// closer than the batches. The gateways that wait for a position get theirs at once.
+	batchesPerBroadcast = 3
 	minBroadcastSpacing = 4 * time.Millisecond
+	maxBroadcastSpacing = 12 * time.Millisecond
 )
 
 // publisher decides who gets a heartbeat, and when.
@@ -43,7 +45,8 @@ func (m *Machine) buildHeartbeat(now monotime.Time) *wire.Heartbeat {
 // otherwise a little late, so that under load it shares each write with an entry.
 func (m *Machine) getBroadcastTime(now monotime.Time) monotime.Time {
 	batchSpacing := m.getBatchSpacing(now)
-	dueAt := m.publisher.broadcastAt + max(minBroadcastSpacing, batchSpacing)
+	spacing := max(minBroadcastSpacing, min(batchesPerBroadcast*batchSpacing, maxBroadcastSpacing), batchSpacing)
+	dueAt := m.publisher.broadcastAt + spacing
 	if m.cutAt == now {
 		return dueAt - batchSpacing/2
 	}

@@ -18,8 +18,6 @@ const (
 	// that the entries in memory reach maxArchiveLagBytes, as 15 blocks of 400,000 payments do.
 	maxArchiveLagBlocks = 30
 	maxArchiveLagBytes  = 2 << 30
-	// maxBatchesPerWrite bounds the work between two evaluations of the seal timer.
-	maxBatchesPerWrite = 2
 	// maxRefusalsPerMessage keeps a Refusals message small.
 	maxRefusalsPerMessage = 1024
 )
@@ -82,42 +80,6 @@ func (m *Machine) isArchiveFull() bool {
 	// The tree keeps RetainedFinalBlockCount blocks whether or not they are archived.
 	return m.environment.IsArchiveFull() ||
 		m.tree.ByteCount() >= maxArchiveLagBytes && m.tree.Final().Block > m.environment.GetArchivedHeight()+entrytree.RetainedFinalBlockCount
-}
-
-// cutEntries sequences the queued requests, unless a final block is sure to abandon them.
-func (m *Machine) cutEntries(now monotime.Time) {
-	if m.rotation.IsBehind() {
-		return
-	}
-	head := m.rotation.Head()
-	peerSequence, logSequence := head.Sequence, head.Sequence
-	if m.rotation.Role() == rotation.RoleLeader {
-		peerSequence = m.rotation.Committed().Sequence
-	}
-	// The acks of a distant log are late whatever the load, so a wait for them would relieve nothing.
-	if m.log.GetLeastRoundTrip() < sequencer.MaxLogHold {
-		logSequence = m.log.GetPacingSequence(now, head)
-	}
-	for range maxBatchesPerWrite {
-		m.sequencer.ObserveReplication(now, peerSequence, logSequence)
-		batch, requests := m.sequencer.CutBatch(now)
-		if batch == nil {
-			break
-		}
-		m.cutAt = now
-		m.counters.PaymentCount += uint64(len(requests))
-		var origin *client
-		for _, request := range requests {
-			if origin == nil || origin.address.Node != request.Origin {
-				origin = m.clients.get(request.Origin)
-			}
-			origin.await(batch.Sequence, request.NeedsAcceptance)
-		}
-		m.emitEntry(now, batch)
-	}
-	if entry := m.sequencer.CutNotices(); entry != nil {
-		m.emitEntry(now, entry)
-	}
 }
 
 func countAnswers(message *wire.Refusals) int {

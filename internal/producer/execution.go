@@ -25,6 +25,7 @@ func (p *preparation) HasPendingChange() bool {
 
 // moveToward moves the ledger by at most about stepPaymentCount payments.
 func (m *Machine) moveToward(target *chain.Entry) {
+	m.sequencer.DropDrafts()
 	m.chain.MoveTo(m.tree, m.chain.FindEntryStop(m.tree, target, m.stepPaymentCount))
 }
 

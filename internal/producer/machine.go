@@ -38,6 +38,11 @@ const (
 type Environment interface {
 	// Send reaches the embedded gateway at this producer's own ID on wire.LaneClient.
 	wire.Sender
+	// FlushMessages lets the messages of the step so far leave before its end.
+	FlushMessages()
+	// RunInBackground starts task beside the machine, and arranges a step after it. The machine may do the task's work
+	// itself first.
+	RunInBackground(task func())
 	groupcommit.Disk
 	entrytree.BlockSource
 	// Resubmit hands abandoned batches to the embedded gateway, which submits their payments again.
@@ -130,6 +135,8 @@ type Machine struct {
 	publishedSeal *chain.Entry
 	// cutAt is when the last batch was cut.
 	cutAt monotime.Time
+	// executedCount is the number of payments that this process has executed as a leader.
+	executedCount uint64
 	// peerMaxVersions holds the MaxProtocolVersion of each peer's newest status, or 0.
 	peerMaxVersions [membership.IndexLimit]chain.ProtocolVersion
 	// stepTime is the argument of the current Step.
@@ -248,8 +255,9 @@ func (m *Machine) Step(now monotime.Time) monotime.Time {
 	wakeAt := min(now+m.genesis.Scale(stepPeriod), m.rotation.GetDeadline())
 	var ownTip *chain.Entry
 	if m.rotation.Role() != rotation.RoleFollower {
-		if m.isBatchDue(now) {
-			m.cutEntries(now)
+		m.stepSequencer(now)
+		if m.isFullBatchDue() && m.cutAt == now {
+			wakeAt = now
 		}
 		if checkpoint := m.sequencer.CutCheckpoint(m.stepPaymentCount); checkpoint != nil {
 			m.sendToPeers(checkpoint)
@@ -261,12 +269,7 @@ func (m *Machine) Step(now monotime.Time) monotime.Time {
 			wakeAt = min(wakeAt, m.rotation.GetSealTime())
 		}
 	}
-	m.observeRecovery(now)
-	m.issueCertificates()
-	m.stepFinality()
-	m.startWrite(now)
-	m.publishHeartbeat(now)
-	m.sendStatuses(now)
+	m.publishProgress(now)
 	if ownTip == nil {
 		wakeAt = min(wakeAt, m.follow(now))
 	}
@@ -291,16 +294,27 @@ func (m *Machine) Step(now monotime.Time) monotime.Time {
 	if m.rotation.GetNewFinal() != nil {
 		wakeAt = now
 	}
-	m.pendingWork.recordStep(max(wakeAt, now+time.Microsecond), m.storage.queue.GetWriteStartTime(), m.counters.PaymentCount)
+	m.pendingWork.recordStep(max(wakeAt, now+time.Microsecond), m.storage.queue.GetWriteStartTime(), m.executedCount)
 	return m.pendingWork.wakeAt
+}
+
+// publishProgress starts the next write, and tells the other nodes what is durable, committed and certified.
+func (m *Machine) publishProgress(now monotime.Time) {
+	m.observeRecovery(now)
+	m.issueCertificates()
+	m.stepFinality()
+	m.startWrite(now)
+	m.publishHeartbeat(now)
+	m.sendStatuses(now)
 }
 
 func (m *Machine) performAction(now monotime.Time, action *rotation.Action) {
 	if action.Kind == rotation.ActionSeal {
-		m.cutEntries(now)
+		m.finishBlock(now)
 		m.sealBlock(now)
 		return
 	}
+	m.sequencer.DropDrafts()
 	m.chain.MoveTo(m.tree, action.Parent)
 	m.isSequencing = true
 	if action.ContestedBlock != 0 {
@@ -336,7 +350,7 @@ func (m *Machine) getObsoleteHeight() uint64 {
 
 // selectBlockTime returns the timestamp for a block at the time of the current step.
 func (m *Machine) selectBlockTime() uint64 {
-	hasPayments := m.counters.PaymentCount > 0 || m.sequencer.CountQueued() > 0
+	hasPayments := m.executedCount > 0 || m.sequencer.CountQueued() > 0
 	return m.rotation.SelectBlockTime(m.stepTime, hasPayments)
 }
 

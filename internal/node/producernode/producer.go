@@ -322,6 +322,17 @@ func (s *sealer) Send(to wire.Address, message wire.Message) {
 	}
 }
 
+// FlushMessages implements producer.Environment.
+func (s *sealer) FlushMessages() { s.outbox.FlushInBackground() }
+
+// RunInBackground implements producer.Environment.
+func (s *sealer) RunInBackground(task func()) {
+	go func() {
+		task()
+		s.loop.Poll()
+	}()
+}
+
 // sendPromptly sends a message without waiting for the end of a step.
 func (s *sealer) sendPromptly(to wire.Address, message wire.Message) {
 	if to.Node != s.ID {

@@ -47,7 +47,22 @@ func drawRequests(drawAccount func() uint64, nonces []uint32) []Request {
 	return requests
 }
 
-// BenchmarkLeader sequences and seals blocks as fast as the root pipeline allows. It reports the rate, and the time in CutBatch.
+// takeBatches leaves the newest draft to a goroutine, as a producer does, unless it is short or ends the block.
+func takeBatches(s *Sequencer, isLast bool) {
+	const longBatchLength = 1024
+	for s.HasDraft() {
+		if len(s.drafts) == 1 && !isLast {
+			if task := s.TakeBuildTask(longBatchLength); task != nil {
+				go task()
+				return
+			}
+		}
+		s.TakeBatch(0)
+	}
+}
+
+// BenchmarkLeader sequences and seals blocks as fast as the root pipeline allows. It reports the rate, and the time of
+// the serial loop.
 func BenchmarkLeader(b *testing.B) {
 	network, random, nonces := chainfixture.NewNetwork(1), rand.New(rand.NewPCG(1, 1)), make([]uint32, benchmarkAccountCount)
 	accounts, roots := ledger.New(network.Genesis), commitment.NewPipeline()
@@ -83,10 +98,11 @@ func BenchmarkLeader(b *testing.B) {
 					for index := range batchLength {
 						s.Add(&requests[index])
 					}
-					_, sequenced := s.CutBatch(0)
+					sequencedCount := s.ExecuteBatch(0)
+					takeBatches(s, len(requests) == batchLength)
 					s.CutCheckpoint(execution.DefaultStepPaymentCount)
 					cutDuration += time.Since(startedAt)
-					require.Equal(b, batchLength, len(sequenced))
+					require.Equal(b, batchLength, sequencedCount)
 				}
 				seal := s.Seal(s.chain.Head().Position())
 				seals = append(seals, seal)

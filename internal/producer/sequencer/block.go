@@ -18,7 +18,8 @@ type openBlock struct {
 	// accumulated is the newest entry that the roots and the fields below include.
 	accumulated chain.Position
 	accumulator chain.Accumulator
-	byteCount   int
+	// byteCount is the size of the records of the accumulated payments, and of the drafts, which have draftBytes.
+	byteCount, draftBytes int
 	// checkpointCount is the payment count of the newest checkpoint. begun is that checkpoint while it lacks its roots.
 	checkpointCount uint32
 	begun           *wire.RootCheckpoint
@@ -56,7 +57,7 @@ func (s *Sequencer) countUnaccumulated() int {
 
 // countPayments returns the number of accumulated payments.
 func (b *openBlock) countPayments() uint32 {
-	if b.byteCount == 0 {
+	if b.byteCount == b.draftBytes {
 		// accumulated may be the seal of the previous block.
 		return 0
 	}

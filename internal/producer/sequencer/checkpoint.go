@@ -18,7 +18,9 @@ const (
 func (s *Sequencer) CutCheckpoint(stepPaymentCount int) *wire.RootCheckpoint {
 	block := &s.block
 	if block.begun == nil && int(block.countPayments()-block.checkpointCount)*checkpointsPerStep >= stepPaymentCount {
-		block.begun = &wire.RootCheckpoint{At: block.accumulated, Accumulator: block.accumulator, ByteCount: uint64(block.byteCount)}
+		block.begun = &wire.RootCheckpoint{
+			At: block.accumulated, Accumulator: block.accumulator, ByteCount: uint64(block.byteCount - block.draftBytes),
+		}
 		block.checkpointCount = block.accumulated.Count
 		s.roots.BeginCheckpoint()
 	}

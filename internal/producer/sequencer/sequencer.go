@@ -25,7 +25,7 @@ const (
 	MaxLogHold = 40 * time.Millisecond
 	// expiryPeriod is the least time between two scans of the parking table.
 	expiryPeriod = 20 * time.Millisecond
-	// MaxBatchRequestCount bounds the work of one CutBatch, which a seal may have to wait for. Each request may have its own origin.
+	// MaxBatchRequestCount bounds the work of one batch, which a seal may have to wait for. Each request may have its own origin.
 	MaxBatchRequestCount = wire.MaxOriginCount
 	// maxBatchCallCount bounds that work for envelopes, whose calls run even if the last one then fails.
 	maxBatchCallCount = 16384
@@ -84,6 +84,8 @@ type Sequencer struct {
 	// dequeued is the result of TakeDequeued, and reported that of TakeParkingReport.
 	dequeued, reported []*Request
 	block              openBlock
+	// drafts are in the order of execution.
+	drafts []*draft
 	// checkpoints are in the order of arrival.
 	checkpoints []*wire.RootCheckpoint
 	// proposedChange is described at ProposeConfigChange.
@@ -94,7 +96,7 @@ type Sequencer struct {
 	finalVoids      []chain.Notice
 	queuedVoidCount int
 
-	// sequenced and payments are scratch space of CutBatch.
+	// sequenced and payments are scratch space of ExecuteBatch.
 	sequenced []*Request
 	payments  []*chain.Payment
 }
@@ -179,6 +181,7 @@ func (s *Sequencer) TakeRefused(now monotime.Time) []Refused {
 
 // StepDown drops the open block of a producer that no longer leads, and queues its parked requests for TakeForForwarding.
 func (s *Sequencer) StepDown(now monotime.Time) {
+	s.DropDrafts()
 	s.parking.resumeAll(now, &s.inbox)
 	for _, request := range s.rejections {
 		s.inbox.resume(request)
@@ -227,20 +230,19 @@ func (s *Sequencer) ObserveReplication(now monotime.Time, peerSequence, logSeque
 	s.isLargeHeld = isInFlight && s.largeSequence <= s.chain.Head().Sequence
 }
 
-// CutBatch executes queued requests and returns the batch of those that were valid, or nil, with their
-// requests. The slice is valid until the next call. The batch is cut by encoded bytes, so it is never
-// larger than the brokers' record limit.
-func (s *Sequencer) CutBatch(now monotime.Time) (*chain.Entry, []*Request) {
-	if s.roots.GetBacklogCount() >= maxRootBacklogCount {
-		return nil, nil
+// ExecuteBatch executes queued requests into a draft, and returns the number of its payments. The batch is cut by
+// encoded bytes, so it is never larger than the brokers' record limit.
+func (s *Sequencer) ExecuteBatch(now monotime.Time) (paymentCount int) {
+	if !s.CanExecute() {
+		return 0
 	}
 	for _, evicted := range s.parking.resumeExpired(now, &s.inbox) {
 		s.refuseEvicted(evicted, "payments of this sender time out behind a nonce gap; send all of them again, in nonce order")
 	}
 	s.reported = s.parking.appendReported(now, s.reported)
-	header := s.newHeader(chain.KindBatch)
+	header, previousBytes := s.getDraftHeader(), s.block.byteCount
 	if s.isTimestampStale(&header) {
-		return nil, nil
+		return 0
 	}
 	schedule := s.chain.Ledger().GetSchedule()
 	blockByteLimit, blockGasLimit := schedule.GetBlockByteLimit(header.Block), schedule.GetBlockGasLimit(header.Block)
@@ -291,22 +293,11 @@ func (s *Sequencer) CutBatch(now monotime.Time) (*chain.Entry, []*Request) {
 			s.sequenced, s.payments = append(s.sequenced, request), append(s.payments, request.Payment)
 		}
 	}
-	var batch *chain.Entry
 	if len(s.payments) > 0 {
-		batch = chain.NewBatch(header, s.payments, &s.block.accumulator, s.signer)
-		s.chain.Extend(batch)
-		if slices.ContainsFunc(s.sequenced, (*Request).isLarge) {
-			s.largeSequence, s.largeCutAt = batch.Sequence, now
-		}
-		s.roots.Add(batch, s.chain.GetChanges(batch))
-		s.block.accumulated = batch.Position()
+		s.addDraft(&header, s.block.byteCount-previousBytes)
 	}
-	for index := firstRefusal; index < len(s.refused); index++ {
-		if refusal := &s.refused[index].Refusal; refusal.Code != wire.RefusalUnavailable {
-			refusal.At = s.chain.Head().Position()
-		}
-	}
-	return batch, s.sequenced
+	s.placeVerdicts(firstRefusal)
+	return len(s.payments)
 }
 
 // prefetchAccounts overlaps the cache misses of the next small requests.
@@ -351,7 +342,13 @@ func (s *Sequencer) execute(now monotime.Time, request *Request) bool {
 	return false
 }
 
-// CutNotices returns the next entry of a proposed change or of pending voids and rejections, or nil.
+// hasNotices reports whether CutNotices may have work to do.
+func (s *Sequencer) hasNotices() bool {
+	return s.proposedChange != nil || len(s.voids)+len(s.rejections) > 0 || s.queuedVoidCount < len(s.finalVoids)
+}
+
+// CutNotices returns the next entry of a proposed change or of pending voids and rejections, or nil. There must be no
+// draft.
 func (s *Sequencer) CutNotices() *chain.Entry {
 	if entry := s.cutConfigChange(); entry != nil {
 		return entry

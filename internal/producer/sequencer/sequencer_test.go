@@ -43,6 +43,14 @@ func (l *leader) submitTransfer(sender, nonce uint64, memoBytes int) common.Hash
 	return l.submit(l.network.SignPayment(sender, nonce, common.Address{1}, 1, make([]byte, memoBytes)), 0)
 }
 
+// CutBatch executes and builds the next batch.
+func (s *Sequencer) CutBatch(now monotime.Time) (*chain.Entry, []*Request) {
+	if s.ExecuteBatch(now) == 0 {
+		return nil, nil
+	}
+	return s.TakeBatch(now)
+}
+
 // cutHashes returns the payments of the next batch.
 func (l *leader) cutHashes() (hashes []common.Hash) {
 	if batch, _ := l.CutBatch(l.now); batch != nil {

@@ -35,6 +35,17 @@ func GetBatchRecordBytes(payment *Payment) int {
 // accumulator holds the earlier payments of the block; NewBatch adds the new payments to both.
 // No payment may have Effects in a block of ProtocolVersion1.
 func NewBatch(header EntryHeader, payments []*Payment, accumulator *Accumulator, signer Signer) *Entry {
+	return BuildBatch(header, payments, accumulator).Sign(signer)
+}
+
+// UnsignedBatch is a batch that lacks only its signature.
+type UnsignedBatch struct{ entry *Entry }
+
+// Sign completes the batch. Call it once.
+func (u *UnsignedBatch) Sign(signer Signer) *Entry { return u.entry.appendSignature(signer) }
+
+// BuildBatch does all the work of NewBatch that needs no key.
+func BuildBatch(header EntryHeader, payments []*Payment, accumulator *Accumulator) *UnsignedBatch {
 	copies := make([]Payment, len(payments))
 	bodyBytes := 0
 	for index, payment := range payments {
@@ -69,10 +80,10 @@ func NewBatch(header EntryHeader, payments []*Payment, accumulator *Accumulator,
 	}
 	buffer = appendOptionalSection(buffer, sectionOrigins, origins)
 	buffer = appendOptionalSection(buffer, sectionSubtreeRoots, subtreeRoots)
-	entry := finishEntry(header, buffer, signer)
+	entry := newUnsignedEntry(header, buffer)
 	entry.decodeOnce.Do(func() { entry.payments = copies })
 	entry.hasPayments.Store(true)
-	return entry
+	return &UnsignedBatch{entry}
 }
 
 func appendEffects(buffer []byte, header *EntryHeader, recorded *effects.Effects) []byte {

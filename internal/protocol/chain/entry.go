@@ -72,10 +72,17 @@ func NewOpen(header EntryHeader, signer Signer) *Entry {
 
 // finishEntry hashes and signs the encoded header and body in unsigned.
 func finishEntry(header EntryHeader, unsigned []byte, signer Signer) *Entry {
-	entry := &Entry{EntryHeader: header, Hash: computeEntryHash(unsigned)}
-	signature := signer.Sign(DomainEntry, header.Block, entry.Hash[:])
-	entry.Encoded = append(unsigned, signature[:]...)
-	return entry
+	return newUnsignedEntry(header, unsigned).appendSignature(signer)
+}
+
+func newUnsignedEntry(header EntryHeader, unsigned []byte) *Entry {
+	return &Entry{EntryHeader: header, Hash: computeEntryHash(unsigned), Encoded: unsigned}
+}
+
+func (e *Entry) appendSignature(signer Signer) *Entry {
+	signature := signer.Sign(DomainEntry, e.Block, e.Hash[:])
+	e.Encoded = append(e.Encoded, signature[:]...)
+	return e
 }
 
 // DecodeEntry parses and hashes an entry, and keeps a reference to encoded. It checks neither the

@@ -19,6 +19,14 @@ func (p *Payment) GetEffects(buffer *effects.Effects) *effects.Effects {
 	return buffer
 }
 
+// GetExecutedGas returns the gas that the payment adds to its block once it has been executed.
+func (p *Payment) GetExecutedGas() uint64 {
+	if p.Effects != nil {
+		return p.Effects.GasUsed
+	}
+	return p.GasUsed
+}
+
 // Transfers yields each transfer of the payment's effects with its index. It allocates nothing.
 func (p *Payment) Transfers() iter.Seq2[int, effects.Transfer] {
 	return func(yield func(int, effects.Transfer) bool) {

@@ -88,16 +88,22 @@ func (c *Chain) GetChanges(entry *chain.Entry) []ledger.Change {
 }
 
 // Extend appends a child of Head whose effects the caller has already applied to the ledger.
-func (c *Chain) Extend(entry *chain.Entry) {
+func (c *Chain) Extend(entry *chain.Entry) { c.ExtendTo(entry, c.ledger.Checkpoint()) }
+
+// ExtendTo is Extend for a ledger that may be further ahead. version is its state after entry.
+func (c *Chain) ExtendTo(entry *chain.Entry, version ledger.Version) {
 	c.work.SequencedCount += countPayments(entry)
-	c.appendEntry(entry)
+	c.appendEntry(entry, version)
 	c.publish(nil)
 }
 
-func (c *Chain) appendEntry(entry *chain.Entry) {
+// RevertToHead undoes the changes of the ledger that no entry holds.
+func (c *Chain) RevertToHead() { c.ledger.Revert(c.checkpoints.getVersionAt(c.Head().Sequence)) }
+
+func (c *Chain) appendEntry(entry *chain.Entry, version ledger.Version) {
 	c.tail = append(c.tail, entry)
 	c.tailBytes += entry.EstimateMemory()
-	c.checkpoints.add(entry, c.ledger.Checkpoint())
+	c.checkpoints.add(entry, version)
 }
 
 // FindStop returns how far one step of an event loop moves toward target, an entry of tree at or after Final:
@@ -161,7 +167,7 @@ func (c *Chain) MoveTo(tree *entrytree.Tree, target *chain.Entry) (reverted, app
 			panic(fmt.Errorf("ledger diverged from the chain at %s: %w", entry.Position(), err))
 		}
 		c.work.AppliedCount += countPayments(entry)
-		c.appendEntry(entry)
+		c.appendEntry(entry, c.ledger.Checkpoint())
 	}
 	c.publish(nil)
 	return reverted, applied

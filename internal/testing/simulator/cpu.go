@@ -3,6 +3,7 @@ package simulator
 import (
 	"time"
 
+	"github.com/zamora-pay/zanzibar/internal/base/monotime"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 	"github.com/zamora-pay/zanzibar/internal/state/commitment"
@@ -15,6 +16,8 @@ const (
 	executeDuration = 600 * time.Nanosecond
 	revertDuration  = 200 * time.Nanosecond
 	hashDuration    = 3 * time.Microsecond
+	// maxBackgroundDuration bounds the building of a long batch.
+	maxBackgroundDuration = time.Millisecond
 	// maxBatchPaymentCount is the sequencer's bound on one batch, which so few simulated payments never reach.
 	maxBatchPaymentCount = wire.MaxOriginCount
 )
@@ -50,6 +53,16 @@ func (p *processor) runAfterWork(action func()) {
 			}
 		})
 	}
+}
+
+// FlushMessages implements producer.Environment. A message already leaves after the work before it.
+func (*sealer) FlushMessages() {}
+
+// RunInBackground implements producer.Environment. The task ends a random time after the work so far.
+func (s *sealer) RunInBackground(task func()) {
+	c := s.cluster
+	delay := s.processor.chargeWork() - c.now + time.Duration(c.random.Int64N(int64(maxBackgroundDuration)))
+	s.linkProcess.post(delay, func(monotime.Time) { task() })
 }
 
 // Reset implements sequencer.RootBuilder.

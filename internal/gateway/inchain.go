@@ -84,9 +84,7 @@ func (t *tracker) trackBatch(now monotime.Time, batch *chain.Entry) {
 		if p == nil || p.stage == stageInChain {
 			continue
 		}
-		sequenced := new(chain.Payment)
-		records.Decode(row, sequenced)
-		p.batch, p.sequenced, p.knownOrigin = batch, sequenced, sequenced.Origin
+		p.batch, p.row, p.knownOrigin = batch, row, records.GetOrigin(row)
 		t.enterChain(now, p, chain.Slot{Block: batch.Block, Index: records.GetIndex(row)})
 	}
 }
@@ -140,7 +138,14 @@ func (t *tracker) confirmPayment(now monotime.Time, p *payment, isPreconfirming 
 		if !t.isGoalReached(p, w.Goal, status) {
 			return false
 		}
-		record := t.buildRecord(p, status, isPreconfirming)
+		record, isInBatch := t.buildRecord(p, status)
+		if isInBatch {
+			t.completeSuccess(now, p, w, record)
+			completion := &t.completions[len(t.completions)-1]
+			completion.batch, completion.row = p.batch, p.row
+			return true
+		}
+		record, _ = t.replica.GetPayment(p.Hash, isPreconfirming)
 		if record.Payment != nil {
 			t.completeSuccess(now, p, w, record)
 		} else {
@@ -151,21 +156,19 @@ func (t *tracker) confirmPayment(now monotime.Time, p *payment, isPreconfirming 
 	})
 }
 
-// buildRecord returns the record of a payment of stageInChain with that status. It omits PaymentRecord.Voided.
-func (t *tracker) buildRecord(p *payment, status chainview.Status, isPreconfirming bool) chainview.PaymentRecord {
-	record := chainview.PaymentRecord{Status: status, Payment: p.sequenced, Slot: p.slot}
-	view := t.replica.View()
-	if p.sequenced != nil && p.slot.Block > view.Sealed().Block {
-		return record
+// buildRecord returns the record of a payment of stageInChain, without its Payment and Voided, and makes no lookup.
+// It fails unless the view still holds p.batch.
+func (t *tracker) buildRecord(p *payment, status chainview.Status) (_ chainview.PaymentRecord, isInBatch bool) {
+	record, view := chainview.PaymentRecord{Status: status, Slot: p.slot}, t.replica.View()
+	if p.slot.Block <= view.Sealed().Block {
+		entries := view.GetEntries(p.slot.Block)
+		if len(entries) == 0 {
+			return record, false
+		}
+		seal := entries[len(entries)-1].Seal()
+		record.BlockHash, record.BlockTime = seal.BlockHash, seal.Header.Time
 	}
-	entries := view.GetEntries(p.slot.Block)
-	if p.sequenced == nil || len(entries) == 0 {
-		record, _ = t.replica.GetPayment(p.Hash, isPreconfirming)
-		return record
-	}
-	seal := entries[len(entries)-1].Seal()
-	record.BlockHash, record.BlockTime = seal.BlockHash, seal.Header.Time
-	return record
+	return record, p.batch != nil
 }
 
 // isGoalReached judges a payment of stageInChain with that status.
@@ -225,7 +228,7 @@ func (t *tracker) displaceFrom(now monotime.Time, first chain.Slot) {
 	displace := func(p *payment) {
 		if p.stage == stageInChain && p.slot.Compare(first) >= 0 {
 			p.unansweredCount, p.firstRefusedAt, p.rejectIf = 0, 0, 0
-			p.batch, p.sequenced = nil, nil
+			p.batch = nil
 			t.setStage(now, p, stageDisplaced)
 			displaced = append(displaced, p)
 		}

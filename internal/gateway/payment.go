@@ -79,9 +79,10 @@ type payment struct {
 	firstWaiter [1]waiter
 	stage       stage
 	slot        chain.Slot
-	// batch holds sequenced at slot. Both are nil before stageInChain, and if the view held the payment before its call.
-	batch     *chain.Entry
-	sequenced *chain.Payment
+	// batch holds the payment at that row of its records. It is nil outside stageInChain, and if the view held the
+	// payment before its first call.
+	batch *chain.Entry
+	row   int
 	// byteCount is the estimated memory of the payment. Reading Raw instead would double the cache misses of a revert.
 	byteCount int
 	// order ascends with the arrival of the clients' payments, and with the former slots of abandoned ones.
@@ -148,20 +149,6 @@ func (p *payment) needsQuorum() bool {
 	return !p.isForwarded() && !slices.ContainsFunc(p.waiters, func(w waiter) bool { return w.AllowsSolo })
 }
 
-// Completion is a finished call. The owner runs it after it has published the view.
-type Completion struct {
-	Submission *chainview.Submission
-	Record     chainview.PaymentRecord
-	Error      error
-}
-
-// Counters count this gateway's calls by outcome since its start.
-type Counters struct {
-	AcceptedCount, PreconfirmedCount, FinalCount, ProvisionalCount uint64
-	InvalidCount, UnavailableCount, UnknownCount, UnconfirmedCount uint64
-	ResubmittedCount                                               uint64
-}
-
 // tracker follows each payment from its call to its outcome.
 //
 //  1. addCall starts a payment at stageQueued, and the router moves it to stageSent. A large one first waits in stageBuffered (large.go).
@@ -220,13 +207,6 @@ func newTracker(node *localNode, upstream *upstream) *tracker {
 	t.dependencies = dependencyIndex{byReceiver: map[common.Address][]uint64{}, byNonce: map[uint64][]uint64{}}
 	t.abandoned = abandonedQueue{localNode: node, upstream: upstream, tracker: t}
 	return t
-}
-
-// TakeCompletions returns the calls that have finished. The result is valid until the next call of another method.
-func (m *Machine) TakeCompletions() []Completion {
-	completions := m.tracker.completions
-	m.tracker.completions = completions[:0]
-	return completions
 }
 
 func (t *tracker) hasRoomForCall(p *payment) bool { return len(p.waiters) < maxWaiterCount }
@@ -394,11 +374,6 @@ func (t *tracker) finishPayment(now monotime.Time, p *payment, record chainview.
 	}
 	p.waiters = nil
 	t.setStage(now, p, stageDone)
-}
-
-func (t *tracker) completeCall(submission *chainview.Submission, record chainview.PaymentRecord, err error) {
-	t.counters.count(record.Status, err)
-	t.completions = append(t.completions, Completion{submission, record, err})
 }
 
 // The time between checks of the timers grows with the number of payments, which bounds their share of a core.

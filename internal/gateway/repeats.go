@@ -70,13 +70,13 @@ func (l *arrivalLog) getArrivalTime(now monotime.Time, slot chain.Slot) monotime
 func (t *tracker) completeSuccess(now monotime.Time, p *payment, w waiter, record chainview.PaymentRecord) {
 	if record.Payment != nil {
 		p.knownOrigin = record.Payment.Origin
-		// An earlier tracking of the payment, which has had the original call, ends only while the view holds it
-		// or once it is final.
-		p.hasOriginal = p.hasOriginal || record.Slot.Block <= p.finalHeightAtStart
 	}
+	// A payment that was final before this tracking may have had its original call in an earlier one.
+	hasSlot := record.Slot != chain.Slot{}
+	p.hasOriginal = p.hasOriginal || hasSlot && record.Slot.Block <= p.finalHeightAtStart
 	record.IsRepeat = p.hasOriginal || p.knownOrigin != t.origin || w.DelegatedOrigin != nil
 	p.hasOriginal = p.hasOriginal || !record.IsRepeat
-	if record.IsRepeat && record.Payment != nil {
+	if record.IsRepeat && hasSlot {
 		record.RepeatDelay = max(w.startedAt-t.arrivals.getArrivalTime(now, record.Slot), 0)
 	}
 	record.HasQuorum = t.upstream.liveLeader.IsClosed(now)

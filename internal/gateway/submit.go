@@ -156,24 +156,3 @@ func (t *tracker) handleLookup(now monotime.Time, hash common.Hash, record *chai
 		t.applyRefusal(now, p)
 	}
 }
-
-func (c *Counters) count(status chainview.Status, err error) {
-	switch {
-	case err == nil && status == chainview.StatusPreconfirmed:
-		c.PreconfirmedCount++
-	case errors.Is(err, chainview.ErrUnavailable):
-		c.UnavailableCount++
-	case errors.Is(err, chainview.ErrOutcomeUnknown):
-		c.UnknownCount++
-	case errors.Is(err, chainview.ErrNotConfirmed):
-		c.UnconfirmedCount++
-	case err != nil:
-		c.InvalidCount++
-	case status == chainview.StatusFinal:
-		c.FinalCount++
-	case status == chainview.StatusProvisional:
-		c.ProvisionalCount++
-	default:
-		c.AcceptedCount++
-	}
-}

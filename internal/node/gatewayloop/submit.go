@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"github.com/zamora-pay/zanzibar/internal/gateway"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 )
@@ -73,11 +74,12 @@ func (f *Loop) runCompletions(completions []gateway.Completion) {
 	if len(completions) == 0 {
 		return
 	}
+	var storage chain.Payment
 	now := f.Clock.Now()
 	for index := range completions {
 		completion := &completions[index]
 		f.Monitor.Observer.ObserveSubmission(completion.Submission, now, completion.Error)
-		completion.Submission.Done(completion.Record, completion.Error)
+		completion.Run(&storage)
 	}
 	clear(completions)
 }

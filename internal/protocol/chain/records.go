@@ -186,6 +186,9 @@ func (t *RecordTable) GetIndex(row int) uint32 {
 	return run.firstIndex + uint32(row-run.firstRow)
 }
 
+// GetOrigin returns the origin of a row's payment.
+func (t *RecordTable) GetOrigin(row int) Origin { return t.findRun(row).origin }
+
 // FindRow returns the row of the payment with that index in its block, if the table has it.
 func (t *RecordTable) FindRow(index uint32) (int, bool) {
 	next := sort.Search(len(t.runs), func(number int) bool { return t.runs[number].firstIndex > index })
@@ -236,7 +239,7 @@ func (t *RecordTable) Decode(row int, payment *Payment) {
 	record.fillPayment(payment)
 	payment.Hash = t.hashes[row]
 	payment.CumulativeGasUsed = t.rows[row].cumulativeGasUsed
-	payment.Origin = t.findRun(row).origin
+	payment.Origin = t.GetOrigin(row)
 }
 
 // AppendLeaves appends Payment.ComputeLeaf of each row.

@@ -104,8 +104,8 @@ type Submission struct {
 	// SubmittedAt is set by the Backend.
 	SubmittedAt monotime.Time
 	// Done is called exactly once, possibly before Submit returns and possibly on the node's event
-	// loop. It must neither block nor call the Backend. The error is an *InvalidPaymentError, or wraps
-	// ErrUnavailable, ErrOutcomeUnknown or ErrNotConfirmed.
+	// loop. It must neither block nor call the Backend, nor keep the record's Payment. The error is an
+	// *InvalidPaymentError, or wraps ErrUnavailable, ErrOutcomeUnknown or ErrNotConfirmed.
 	Done func(PaymentRecord, error)
 }
 

@@ -85,7 +85,7 @@ func (f *follower) step(now monotime.Time) monotime.Time {
 		c.checkProofs(f)
 	}
 	for _, completion := range f.machine.TakeCompletions() {
-		completion.Submission.Done(completion.Record, completion.Error)
+		completion.Run(new(chain.Payment))
 	}
 	if len(f.reads) > 0 {
 		f.reads = slices.DeleteFunc(f.reads, func(read barrierRead) bool { return c.tryFinishRead(f, now, &read) })

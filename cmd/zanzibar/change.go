@@ -13,6 +13,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/holiman/uint256"
 	"github.com/spf13/cobra"
 
 	"github.com/zamora-pay/zanzibar/client"
@@ -154,6 +155,7 @@ func (f *changeFlags) newKeyCommand() *cobra.Command {
 // proposeFlags name the setting, its value and its height.
 type proposeFlags struct {
 	nodeName, publicKey, feeAccount string
+	authority, minimumBalance       string
 	height, noticeBlockCount        uint64
 	// integerSetting is the setting of the one flag of integerFlags that was given, if any. integer is its value.
 	integerSetting chain.Setting
@@ -173,6 +175,7 @@ var integerFlags = []struct {
 		"new limit of the `bytes` of a block; a plain transfer has about 140",
 	},
 	{"protocol-version", chain.SettingProtocolVersion, "protocol `version` to activate; nodes cannot go back afterwards"},
+	{"exact-blooms", chain.SettingExactBlooms, "`1` to put the exact bloom into headers, which shows who is active, or 0"},
 }
 
 func (p *proposeFlags) buildChange(schedule chain.Schedule, height uint64) (*chain.ConfigChange, error) {
@@ -180,6 +183,15 @@ func (p *proposeFlags) buildChange(schedule chain.Schedule, height uint64) (*cha
 	case p.feeAccount != "":
 		address, err := chain.ParseAddress(p.feeAccount)
 		return schedule.NewChange(height, chain.SettingFeeAccount, 0, address[:]), err
+	case p.authority != "":
+		address, err := chain.ParseAddress(p.authority)
+		return schedule.NewChange(height, chain.SettingAuthority, 0, address[:]), err
+	case p.minimumBalance != "":
+		balance, err := uint256.FromDecimal(p.minimumBalance)
+		if err != nil {
+			return nil, fmt.Errorf("--minimum-balance is %.80q, expected a decimal integer: %w", p.minimumBalance, err)
+		}
+		return schedule.NewChange(height, chain.SettingMinimumBalance, 0, new(balance.Bytes32())[:]), nil
 	case p.nodeName != "":
 		node, err := parseSigningNode(p.nodeName, schedule.Genesis)
 		var key chain.PublicKey
@@ -192,12 +204,15 @@ func (p *proposeFlags) buildChange(schedule chain.Schedule, height uint64) (*cha
 	}
 }
 
-// refuseUnownedFeeAccount refuses the fee accounts that "init" does, unless the chain is a devnet.
-func (f *changeFlags) refuseUnownedFeeAccount(change *chain.ConfigChange) error {
-	if _, err := devnet.ReadManifest(f.target.directory); err == nil || change.Setting != chain.SettingFeeAccount {
+// refuseUnownedAccount refuses the fee accounts and authorities that "init" does, unless the chain is a devnet.
+func (f *changeFlags) refuseUnownedAccount(change *chain.ConfigChange) error {
+	if _, err := devnet.ReadManifest(f.target.directory); err == nil || !change.Setting.IsAddress() {
 		return nil
 	}
 	address := common.BytesToAddress(change.Value)
+	if change.Setting == chain.SettingAuthority {
+		return provision.RefuseDevnetWallet("--authority", address)
+	}
 	if address == chain.NewDefaultGenesis().FeeAccount {
 		return fmt.Errorf("--fee-account is %s, whose private key nobody has", address)
 	}
@@ -208,7 +223,8 @@ func (f *changeFlags) newProposeCommand() *cobra.Command {
 	var chosen proposeFlags
 	command := &cobra.Command{
 		Use: "propose FILE (--base-fee UNITS | --fee-account ADDRESS | --node NODE --public-key KEY |\n" +
-			"    --block-gas-limit GAS | --block-byte-limit BYTES | --protocol-version VERSION)",
+			"    --block-gas-limit GAS | --block-byte-limit BYTES | --protocol-version VERSION |\n" +
+			"    --authority ADDRESS | --minimum-balance UNITS | --exact-blooms 0|1)",
 		Short: "Write a new FILE with a change for the producers to approve",
 		Args:  cobra.ExactArgs(1),
 		RunE: f.withGenesis(func(command *cobra.Command, genesis *chain.Genesis, arguments []string) error {
@@ -232,7 +248,7 @@ func (f *changeFlags) newProposeCommand() *cobra.Command {
 					return err
 				}
 				err = errors.Join(schedule.ValidateProposal(change), schedule.CheckRecord(change, openBlock),
-					change.GetRequiredVersion().CheckSupport(uint64(change.Height)), f.refuseUnownedFeeAccount(change))
+					change.GetRequiredVersion().CheckSupport(uint64(change.Height)), f.refuseUnownedAccount(change))
 				if err != nil {
 					return err
 				}
@@ -248,12 +264,16 @@ func (f *changeFlags) newProposeCommand() *cobra.Command {
 		}),
 	}
 	flags := command.Flags()
-	settingFlags := []string{"fee-account", "node"}
+	settingFlags := []string{"fee-account", "node", "authority", "minimum-balance"}
 	for _, flag := range integerFlags {
 		flags.Uint64Var(&chosen.integer, flag.name, 0, flag.usage)
 		settingFlags = append(settingFlags, flag.name)
 	}
 	flags.StringVar(&chosen.feeAccount, "fee-account", "", "new `address` that receives the fees")
+	flags.StringVar(&chosen.authority, "authority", "",
+		"new `address` that may freeze accounts and create assets; the zero address for none")
+	flags.StringVar(&chosen.minimumBalance, "minimum-balance", "",
+		"`units` that the payer of a fee must have while the base fee is 0")
 	flags.StringVar(&chosen.nodeName, "node", "", "`name` of the producer or broker whose signing key is replaced")
 	flags.StringVar(&chosen.publicKey, "public-key", "", "its new public `key`")
 	flags.Uint64Var(&chosen.noticeBlockCount, "notice", defaultNoticeBlockCount, "number of `blocks` from now until the change takes effect")

@@ -5,6 +5,7 @@ import (
 
 	"github.com/zamora-pay/zanzibar/internal/base/monotime"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/rule"
 )
 
 const (
@@ -150,9 +151,10 @@ func (q *abandonedQueue) selectUnspent(batch abandonedBatch, finalNonces []uint6
 	unspent := abandonedBatch{payments: batch.payments[:0], number: batch.number, firstBlock: max(batch.firstBlock, final.Block+1)}
 	spent := abandonedBatch{number: batch.number, firstBlock: batch.firstBlock}
 	for index, content := range batch.payments {
-		if q.replica.GetRejection(content.Hash) != "" {
+		// The leader writes the expiry of a hold again by itself. An envelope needs its verdict: see intent.go.
+		if q.replica.GetRejection(content.Hash) != "" || rule.IsExpiry(content) {
 			q.resolve(batch.number)
-		} else if content.Nonce >= finalNonces[index] {
+		} else if content.IsEnvelope() || content.Nonce >= finalNonces[index] {
 			unspent.payments = append(unspent.payments, content)
 		} else {
 			spent.payments = append(spent.payments, content)

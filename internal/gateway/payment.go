@@ -135,6 +135,8 @@ type payment struct {
 	firstRefusedAt monotime.Time
 	expectedNonce  uint64
 	rejectIf       wire.RefusalCode
+	// executedHash is the final payment with the same intent, once a lookup has found one.
+	executedHash *common.Hash
 	// batchNumber and firstBlock are those of the abandonedBatch of an abandoned payment.
 	batchNumber, firstBlock uint64
 }
@@ -193,6 +195,8 @@ type tracker struct {
 	isConfirmDue, isForgetDue bool
 	wasPreconfirming          bool
 	lookupCount               int
+	// intentLookups holds the payments for which a lookup of each intent ID is in progress.
+	intentLookups map[common.Hash][]common.Hash
 	// refusedUntilFinal holds the refusals that wait for the next final block. In refused, they would delay the others.
 	refusedUntilFinal []*payment
 	// sentCounts holds the number of payments of stageSent for each next hop, and parkedCounts the number of those with a parkedAt.
@@ -204,6 +208,7 @@ type tracker struct {
 
 func newTracker(node *localNode, upstream *upstream) *tracker {
 	t := &tracker{localNode: node, upstream: upstream, byHash: map[common.Hash]*payment{}}
+	t.intentLookups = map[common.Hash][]common.Hash{}
 	t.dependencies = dependencyIndex{byReceiver: map[common.Address][]uint64{}, byNonce: map[uint64][]uint64{}}
 	t.abandoned = abandonedQueue{localNode: node, upstream: upstream, tracker: t}
 	return t
@@ -422,5 +427,5 @@ func (t *tracker) step(now monotime.Time) {
 	t.abandoned.step(now)
 	t.stepDisplaced(now)
 	t.releaseBuffered(now)
-	t.startLookups()
+	t.startLookups(now)
 }

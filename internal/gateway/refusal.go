@@ -6,6 +6,7 @@ import (
 
 	"github.com/zamora-pay/zanzibar/internal/base/monotime"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
+	"github.com/zamora-pay/zanzibar/internal/protocol/rule"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 )
 
@@ -71,6 +72,9 @@ func (t *tracker) tryResolveRefusal(now monotime.Time, p *payment) bool {
 	if !at.IsZero() && !t.replica.Contains(at) {
 		return false
 	}
+	if p.needsIntentLookup() {
+		return t.awaitFinalVerdict(now, p)
+	}
 	if !at.IsZero() && t.deferRefusal(now, p) {
 		return p.stage != stageRefused
 	}
@@ -135,6 +139,7 @@ func (t *tracker) applyRefusal(now monotime.Time, p *payment) {
 	}
 	var verdict error = &chainview.InvalidPaymentError{
 		Message: refusal.Message, IsNonceGap: refusal.Code == wire.RefusalNonceTooHigh, ExpectedNonce: refusal.ExpectedNonce,
+		ExecutedHash: rule.ParseExecutedHash(refusal.Message),
 	}
 	if refusal.Code == wire.RefusalUnavailable {
 		verdict = fmt.Errorf("%w: %s", chainview.ErrUnavailable, refusal.Message)

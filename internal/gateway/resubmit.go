@@ -7,7 +7,6 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
-	"github.com/zamora-pay/zanzibar/internal/state/ledger"
 )
 
 const (
@@ -83,7 +82,7 @@ func (t *tracker) requestNonceRejection(now monotime.Time, p *payment) {
 func (t *tracker) handleUsedNonce(now monotime.Time, p *payment) {
 	switch {
 	case t.id.Role != wire.RoleProducer:
-		t.finishPayment(now, p, chainview.PaymentRecord{}, &chainview.InvalidPaymentError{Message: ledger.ErrNonceTooLow.Error()})
+		t.finishPayment(now, p, chainview.PaymentRecord{}, p.describeUsedNonce())
 	case p.isAbandoned && p.uncertainLookupCount > 0 && p.firstBlock < t.environment.GetOldestHeight():
 		// The payment itself may have used the nonce, in a pruned block that no index covers.
 		t.finishPayment(now, p, chainview.PaymentRecord{}, chainview.ErrPaymentMaybePruned)

@@ -85,6 +85,9 @@ func (r *router) sendQueued(now monotime.Time) {
 			if p.knownOrigin != (chain.Origin{}) {
 				submission.FirstOrigin = new(p.knownOrigin)
 			}
+			if p.executedHash != nil {
+				submission.ExecutedHash = *p.executedHash
+			}
 			submission.IsResubmitted = p.isAccepted
 			if isAbandoned = p.isAbandoned; isAbandoned {
 				submission.Sender = p.Sender

@@ -65,7 +65,7 @@ func (s *nonceSearch) matchEntries() {
 		entries := s.unmatched[0]
 		for _, final := range chain.IteratePayments(entries[:1]) {
 			key := nonceKey{final.Sender, final.Nonce}
-			if _, isSearched := s.winners[key]; isSearched {
+			if _, isSearched := s.winners[key]; isSearched && final.UsesAccountNonce() {
 				s.winners[key] = final.Hash
 				s.missingCount--
 			}

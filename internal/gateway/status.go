@@ -13,8 +13,8 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
 	"github.com/zamora-pay/zanzibar/internal/protocol/membership"
+	"github.com/zamora-pay/zanzibar/internal/protocol/rule"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
-	"github.com/zamora-pay/zanzibar/internal/state/ledger"
 )
 
 // LocalStatus is what one node knows about a payment at one moment.
@@ -201,8 +201,9 @@ func (q *StatusQuery) RecordHistory(final *chainview.PaymentRecord, err error) {
 func ResolveStatus(query *StatusQuery) (StatusStep, chainview.PaymentRecord, error) {
 	local := &query.Local
 	record, isRejected := local.Record, local.Record.Status == chainview.StatusRejected
-	// The payment that used the nonce of a rejected payment may be that payment itself.
-	mayBeInHistory := !local.IsComplete || isRejected && local.UnindexedHeight > 0 && strings.HasPrefix(record.Reason, ledger.ErrNonceTooLow.Error())
+	// The payment that used the nonce of a rejected payment may be that payment itself, which has since expired.
+	isUnusable := strings.HasPrefix(record.Reason, rule.ErrNonceTooLow.Error()) || record.Reason == rule.ErrExpired.Error()
+	mayBeInHistory := !local.IsComplete || isRejected && local.UnindexedHeight > 0 && isUnusable
 	canSearchHistory := isRejected || query.barrierError == nil || query.HasLocalHistory
 	needsProducers, needsQuorum := query.NeedsReports(), query.isOpen() && record.Status == chainview.StatusUnknown
 	switch {

@@ -70,7 +70,7 @@ func (t *tracker) runTimers(now monotime.Time, p *payment) {
 	// A rejection comes first, or a call that waits only for acceptance would succeed.
 	if p.isAccepted && p.stage < stageInChain {
 		if reason := t.replica.GetRejection(p.Hash); reason != "" {
-			t.finishPayment(now, p, chainview.PaymentRecord{}, &chainview.InvalidPaymentError{Message: reason})
+			t.finishPayment(now, p, chainview.PaymentRecord{}, chainview.NewInvalidPaymentError(reason))
 			return
 		}
 	}
@@ -100,16 +100,22 @@ func (t *tracker) runTimers(now monotime.Time, p *payment) {
 	}
 }
 
-func (t *tracker) startLookups() {
-	t.lookups = t.startLookupsOf(t.lookups, maxLookupCount)
-	t.abandoned.lookups = t.startLookupsOf(t.abandoned.lookups, maxBackgroundLookupCount)
+func (t *tracker) startLookups(now monotime.Time) {
+	t.lookups = t.startLookupsOf(now, t.lookups, maxLookupCount)
+	t.abandoned.lookups = t.startLookupsOf(now, t.abandoned.lookups, maxBackgroundLookupCount)
 }
 
 // startLookupsOf starts lookups until lookupLimit are in progress, and returns the rest of waiting.
-func (t *tracker) startLookupsOf(waiting []*payment, lookupLimit int) []*payment {
+func (t *tracker) startLookupsOf(now monotime.Time, waiting []*payment, lookupLimit int) []*payment {
 	for ; len(waiting) > 0 && t.lookupCount < lookupLimit; waiting[0], waiting = nil, waiting[1:] {
-		if p := waiting[0]; p.stage == stageLookup {
-			t.lookupCount++
+		p := waiting[0]
+		if p.stage != stageLookup {
+			continue
+		}
+		t.lookupCount++
+		if p.needsIntentLookup() {
+			t.startIntentLookup(now, p)
+		} else {
 			t.environment.RequestLookup(p.Hash, t.replica.GetUnindexedHeight())
 		}
 	}
@@ -118,7 +124,7 @@ func (t *tracker) startLookupsOf(waiting []*payment, lookupLimit int) []*payment
 
 // HandleLookup records the answer to Environment.RequestLookup. record is nil if the history lacks the payment.
 func (m *Machine) HandleLookup(now monotime.Time, hash common.Hash, record *chainview.PaymentRecord, err error) {
-	m.tracker.handleLookup(now, hash, record, err)
+	m.tracker.handleLookup(now, m.tracker.takeLookupSubject(hash), record, err)
 }
 
 func (t *tracker) handleLookup(now monotime.Time, hash common.Hash, record *chainview.PaymentRecord, err error) {
@@ -126,6 +132,10 @@ func (t *tracker) handleLookup(now monotime.Time, hash common.Hash, record *chai
 	p := t.byHash[hash]
 	if p == nil || p.stage != stageLookup {
 		return
+	}
+	if record != nil && p.IsEnvelope() && record.Payment.Hash != hash {
+		p.recordOtherHash(record.Payment)
+		record = nil
 	}
 	// One producer's match answers a resend, also while another producer is down.
 	if match, isMatch := errors.AsType[*chainview.PrunedMatchError](err); isMatch && !p.isAccepted {

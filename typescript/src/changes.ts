@@ -32,7 +32,7 @@ const settingRules = new Map<string, SettingRule>([
   ["producerKey", { valueByteCount: 32, role: "producers" }],
   ["brokerKey", { valueByteCount: 32, role: "brokers" }],
   ["feeAccount", { valueByteCount: 20, range: [1n, 2n ** 160n - 1n] }],
-  ["baseFee", { valueByteCount: 8, range: [1n, maxSafeInteger] }],
+  ["baseFee", { valueByteCount: 8, range: [0n, maxSafeInteger] }],
   ["protocolVersion", { valueByteCount: 8, range: [1n, 2n ** 16n - 1n] }],
   ["blockGasLimit", { valueByteCount: 8, range: [30_000_000n, maxSafeInteger] }],
   ["blockByteLimit", { valueByteCount: 8, range: [2n ** 18n, 2n ** 28n] }],

@@ -44,7 +44,7 @@ func (s *senderFilter) check(payment *chain.Payment) error {
 		return nil
 	}
 	err := payment.RecoverSender(s.chainID)
-	if err == nil && !s.isUnfunded(payment.Sender) {
+	if err == nil && !s.isUnfunded(payment.GetFeePayer()) {
 		return nil
 	}
 	s.checkUntil.Store(number + filterRunLength)

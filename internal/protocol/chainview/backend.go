@@ -10,6 +10,7 @@ import (
 
 	"github.com/zamora-pay/zanzibar/internal/base/monotime"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/rule"
 )
 
 // Errors of Backend. They are wrapped with a message for the client.
@@ -30,6 +31,13 @@ type InvalidPaymentError struct {
 	// IsNonceGap is set if the payment is ahead of ExpectedNonce, the sender's next nonce.
 	IsNonceGap    bool
 	ExpectedNonce uint64
+	// ExecutedHash is the final payment that has the same intent and another hash, or zero.
+	ExecutedHash common.Hash
+}
+
+// NewInvalidPaymentError returns the verdict with the text of a refusal or a rejection that is no nonce gap.
+func NewInvalidPaymentError(message string) *InvalidPaymentError {
+	return &InvalidPaymentError{Message: message, ExecutedHash: rule.ParseExecutedHash(message)}
 }
 
 func (e *InvalidPaymentError) Error() string { return e.Message }

@@ -4,7 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"math/big"
+	"strings"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/holiman/uint256"
 )
 
@@ -36,8 +38,20 @@ var (
 var ErrDuplicateIntent = errors.New("already executed")
 
 // NewDuplicateIntentError returns the ErrDuplicateIntent that names the hash that executed.
-func NewDuplicateIntentError(executedHash [32]byte) error {
-	return fmt.Errorf("%w as transaction %#x; do not pay again", ErrDuplicateIntent, executedHash)
+func NewDuplicateIntentError(executedHash common.Hash) error {
+	return fmt.Errorf("%w%s%s; do not pay again", ErrDuplicateIntent, executedHashIntroduction, executedHash)
+}
+
+const executedHashIntroduction = " as transaction "
+
+// ParseExecutedHash returns the hash in a text that starts with that of NewDuplicateIntentError, or zero for any other.
+func ParseExecutedHash(message string) common.Hash {
+	rest, isDuplicate := strings.CutPrefix(message, ErrDuplicateIntent.Error()+executedHashIntroduction)
+	if !isDuplicate {
+		return common.Hash{}
+	}
+	hash, _, _ := strings.Cut(rest, ";")
+	return common.HexToHash(hash)
 }
 
 // RefusalError says why a payment cannot be executed on a state.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/zamora-pay/zanzibar/internal/node/config"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
+	"github.com/zamora-pay/zanzibar/internal/state/allocation"
 	"github.com/zamora-pay/zanzibar/internal/tools/provision"
 )
 
@@ -31,6 +32,7 @@ type layout struct {
 
 func newLayout(chosen settings, hasLinkFaults bool) (*layout, error) {
 	topology := provision.NewDefaultTopology()
+	topology.Genesis.Authority.Address = allocation.DeriveDevnetAddress(0)
 	topology.Producers = make([]provision.Machine, chosen.ProducerCount)
 	topology.Brokers = make([]provision.Machine, chosen.BrokerCount)
 	topology.Gateways = make([]provision.Machine, chosen.GatewayCount)

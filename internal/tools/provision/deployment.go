@@ -152,6 +152,9 @@ func refuseUnownedAddresses(topology *Topology, rows []allocation.Row) error {
 	if err := RefuseDevnetWallet("field genesis.fee_account", topology.Genesis.FeeAccount.Address); err != nil {
 		return err
 	}
+	if err := RefuseDevnetWallet("field genesis.authority", topology.Genesis.Authority.Address); err != nil {
+		return err
+	}
 	for _, row := range rows {
 		if err := chain.ValidateReceiver(row.Address); err != nil {
 			return fmt.Errorf("opening balances, line %d: %w", row.Line, err)

@@ -12,6 +12,8 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/holiman/uint256"
+
 	"github.com/zamora-pay/zanzibar/internal/api/access"
 	"github.com/zamora-pay/zanzibar/internal/api/jsonrpc"
 	"github.com/zamora-pay/zanzibar/internal/network/clusterca"
@@ -35,7 +37,8 @@ var (
 	// genesisFieldNames rewrites an error about the genesis file to name the topology's field.
 	genesisFieldNames = strings.NewReplacer(
 		"genesis field ", "field genesis.", "chainId", "chain_id", "blockIntervalMilliseconds", "block_interval_milliseconds",
-		"turnLength", "turn_length", "baseFee", "base_fee", "blockGasLimit", "block_gas_limit",
+		"turnLength", "turn_length", "baseFee", "base_fee", "minimumBalance", "minimum_balance",
+		"blockGasLimit", "block_gas_limit",
 		"blockByteLimit", "block_byte_limit", "recordByteLimit", "record_byte_limit")
 )
 
@@ -73,6 +76,10 @@ type GenesisParameters struct {
 	BlockGasLimit             uint64               `toml:"block_gas_limit"`
 	BlockByteLimit            uint64               `toml:"block_byte_limit"`
 	RecordByteLimit           uint64               `toml:"record_byte_limit"`
+	// Authority is zero for none.
+	Authority chain.CheckedAddress `toml:"authority,omitempty"`
+	// MinimumBalance is a decimal string, which a BaseFee of 0 needs.
+	MinimumBalance *uint256.Int `toml:"minimum_balance,omitempty"`
 }
 
 // Service holds the settings of the systemd units.
@@ -217,6 +224,9 @@ func (t *Topology) newGenesis() *chain.Genesis {
 	genesis.BlockIntervalMilliseconds, genesis.TurnLength = chosen.BlockIntervalMilliseconds, chosen.TurnLength
 	genesis.BaseFee, genesis.FeeAccount = chosen.BaseFee, chosen.FeeAccount.Address
 	genesis.BlockGasLimit, genesis.BlockByteLimit, genesis.RecordByteLimit = chosen.BlockGasLimit, chosen.BlockByteLimit, chosen.RecordByteLimit
+	genesis.Authority = chosen.Authority.Address
+	genesis.MinimumBalance = chosen.MinimumBalance
+	genesis.HasExactBlooms = t.ReadAccess == access.ModePublic
 	genesis.ProducerKeys = make([]chain.PublicKey, len(t.Producers))
 	genesis.BrokerKeys = make([]chain.PublicKey, len(t.Brokers))
 	return genesis

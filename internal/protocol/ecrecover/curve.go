@@ -1,6 +1,8 @@
 package ecrecover
 
 import (
+	"math/bits"
+
 	"github.com/consensys/gnark-crypto/ecc/secp256k1/fp"
 	"github.com/consensys/gnark-crypto/ecc/secp256k1/fr"
 	"github.com/holiman/uint256"
@@ -22,10 +24,13 @@ type jacobianPoint struct {
 	z field.Element
 }
 
-func (p *jacobianPoint) copyLane(lane int, source *affinePoint, z *field.Element) {
-	p.x.CopyLane(lane, &source.x, field.Plus)
-	p.y.CopyLane(lane, &source.y, field.Plus)
-	p.z.CopyLane(lane, z, field.Plus)
+func (p *jacobianPoint) copyLanes(lanes laneSet, source *affinePoint, z *field.Element) {
+	for ; lanes != 0; lanes &= lanes - 1 {
+		lane := bits.TrailingZeros64(uint64(lanes))
+		p.x.CopyLane(lane, &source.x, field.Plus)
+		p.y.CopyLane(lane, &source.y, field.Plus)
+		p.z.CopyLane(lane, z, field.Plus)
+	}
 }
 
 // doubleSum doubles w.sum. It negates both y and z of the usual formula, which saves a negation.
@@ -59,13 +64,13 @@ func (w *workspace) addToSum(x, y *field.Element) *field.Element {
 	return deltaX
 }
 
-// scalePoint multiplies p.x by factor^2 and p.y by factor^3.
-func (w *workspace) scalePoint(p *affinePoint, factor *field.Element) {
+// scalePoint multiplies x by factor^2 and y by factor^3.
+func (w *workspace) scalePoint(x, y, factor *field.Element) {
 	u, squared := &w.unit, &w.temporaries[0]
 	u.Square(squared, factor)
-	u.Multiply(&p.y, &p.y, factor)
-	u.Multiply(&p.x, &p.x, squared)
-	u.Multiply(&p.y, &p.y, squared)
+	u.Multiply(y, y, factor)
+	u.Multiply(x, x, squared)
+	u.Multiply(y, y, squared)
 }
 
 // computeYSquared sets result to x^3 + 7.

@@ -37,7 +37,25 @@ type pointDigit struct {
 	sign                    field.Sign
 }
 
-func (d *pointDigit) isZero() bool { return d.value == eisenstein{} }
+// laneSet has bit i set for lane i.
+type laneSet uint64
+
+// pointWindow holds one digit of each lane.
+type pointWindow struct {
+	// x and y select from a multipleTable. A zero digit selects any entry.
+	x, y      field.Selection
+	zeroLanes laneSet
+}
+
+// setDigit sets the digit of a lane that is not in p.zeroLanes.
+func (p *pointWindow) setDigit(lane int, digit *pointDigit) {
+	p.x.Indexes[lane] = digit.multipleIndex*rotationCount + digit.rotation
+	p.y.Indexes[lane] = digit.multipleIndex
+	p.y.Signs[lane] = digit.sign
+	if digit.value == (eisenstein{}) {
+		p.zeroLanes |= 1 << lane
+	}
+}
 
 var (
 	beta = uint256.MustFromHex("0x7ae96a2b657c07106e64479eac3434e99cf0497512f58995c1396c28719501ee")
@@ -110,7 +128,7 @@ func splitWords(integer *uint256.Int) [3]int64 {
 	}
 }
 
-// recodePointScalar sets lane of w.pointDigits, and reports whether the digits suffice for scalar.
+// recodePointScalar sets lane of w.pointWindows, and reports whether the digits suffice for scalar.
 func (w *workspace) recodePointScalar(lane int, scalar *uint256.Int) bool {
 	a, b := splitScalar(scalar)
 	wordsA, wordsB := splitWords(&a), splitWords(&b)
@@ -121,7 +139,7 @@ func (w *workspace) recodePointScalar(lane int, scalar *uint256.Int) bool {
 			carryA += bitsA & (pointRadix - 1)
 			carryB += bitsB & (pointRadix - 1)
 			digit := &digitsByResidue[getResidue(carryA, carryB)]
-			w.pointDigits[word*wordWindowCount+window][lane] = *digit
+			w.pointWindows[word*wordWindowCount+window].setDigit(lane, digit)
 			carryA = (carryA - int64(digit.value.a)) >> pointWindowBits
 			carryB = (carryB - int64(digit.value.b)) >> pointWindowBits
 			bitsA >>= pointWindowBits
@@ -129,7 +147,7 @@ func (w *workspace) recodePointScalar(lane int, scalar *uint256.Int) bool {
 		}
 	}
 	topA, topB := wordsA[2]+carryA, wordsB[2]+carryB
-	top := digitsByResidue[getResidue(topA, topB)]
-	w.pointDigits[pointWindowCount-1][lane] = top
+	top := &digitsByResidue[getResidue(topA, topB)]
+	w.pointWindows[pointWindowCount-1].setDigit(lane, top)
 	return topA == int64(top.value.a) && topB == int64(top.value.b)
 }

@@ -21,7 +21,7 @@ type workspace struct {
 	multiples             multipleTable
 	one, minusSeven, beta field.Element
 
-	pointDigits     [pointWindowCount][BatchCount]pointDigit
+	pointWindows    [pointWindowCount]pointWindow
 	generatorDigits [generatorWindowCount][BatchCount]generatorDigit
 	needsLibrary    [BatchCount]bool
 	keys            [BatchCount]publicKey
@@ -77,6 +77,7 @@ func (w *workspace) loadRequests(requests []Request) {
 		r[lane].SetBytes(request.Signature[:32])
 		w.point.x.SetLane(lane, new(field.NewNumber(&x)), field.Plus)
 	}
+	clear(w.pointWindows[:])
 	for lane, inverse := range fr.BatchInvert(r[:len(requests)]) {
 		// An element is in Montgomery form, so its product with a plain integer is a plain integer.
 		var pointScalar, generatorScalar fr.Element
@@ -122,7 +123,7 @@ func (w *workspace) storeKeys() {
 		w.sum.z.SetLane(lane, new(field.NewNumber(&integer)), field.Plus)
 	}
 	key := &w.sum.affinePoint
-	w.scalePoint(key, &w.sum.z)
+	w.scalePoint(&key.x, &key.y, &w.sum.z)
 	// No input fails this check. It keeps a fault of the compiler or the CPU from naming a wrong sender.
 	w.computeYSquared(&w.term.y, &key.x)
 	w.checkSquareRoot(&key.y, &w.term.y)

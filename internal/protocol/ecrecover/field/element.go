@@ -17,6 +17,7 @@ import (
 
 const (
 	groupLaneCount = 8
+	halfLaneCount  = groupLaneCount / 2
 	groupCount     = 4
 	// MaxLaneCount is the number of lanes in an Element.
 	MaxLaneCount = groupCount * groupLaneCount

@@ -96,6 +96,25 @@ func TestKernelsMatchBigIntegers(t *testing.T) {
 	}
 }
 
+func TestSelectCopiesEachLane(t *testing.T) {
+	if len(ListInstructionSets()) == 0 {
+		t.Skip("the lanes need AVX2 and GOEXPERIMENT=simd")
+	}
+	u := &Unit{LaneCount: MaxLaneCount}
+	u.Initialize(ListInstructionSets()[0])
+	random := rand.New(rand.NewPCG(7, 8))
+	table := []Element{*drawElement(random), *drawElement(random), *drawElement(random)}
+	var selection Selection
+	var expected, result Element
+	for lane := range MaxLaneCount {
+		selection.Indexes[lane] = uint8(random.IntN(len(table)))
+		selection.Signs[lane] = Sign(random.IntN(2))
+		expected.CopyLane(lane, &table[selection.Indexes[lane]], selection.Signs[lane])
+	}
+	u.Select(&result, table, &selection)
+	require.True(t, expected == result)
+}
+
 func requireCanonicalLanes(t *testing.T, element *Element) {
 	for lane := range MaxLaneCount {
 		expected := sumLimbs(t, element, lane)

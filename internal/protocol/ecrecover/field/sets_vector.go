@@ -14,13 +14,13 @@ type (
 
 // ListInstructionSets returns the usable instruction sets, the fastest first.
 func ListInstructionSets() (sets []*InstructionSet) {
+	if !archsimd.X86.AVX2() || !archsimd.X86.FMA() {
+		return nil
+	}
 	if archsimd.X86.AVX512() {
 		sets = append(sets, &InstructionSet{"AVX-512", kernelsAVX512})
 	}
-	if archsimd.X86.AVX2() && archsimd.X86.FMA() {
-		sets = append(sets, &InstructionSet{"AVX2", kernelsAVX2})
-	}
-	return sets
+	return append(sets, &InstructionSet{"AVX2", kernelsAVX2})
 }
 
 func (e *Element) getGroup(index uint) *group { return &e.groups[index] }
@@ -30,4 +30,31 @@ type halfGroup [2*limbCount - 1]lanes4
 
 func (e *Element) getHalfGroup(index uint) *halfGroup {
 	return (*halfGroup)(unsafe.Pointer(&e.groups[index/2][0][index%2*4]))
+}
+
+// Select sets each lane of result to that lane of the element of table that selection names, times its sign.
+// The indexes of all lanes must be within table. It needs only AVX2, because wider vectors would save no operation.
+func (u *Unit) Select(result *Element, table []Element, selection *Selection) {
+	for half := range u.countParts(halfLaneCount) {
+		var sum0, sum1, sum2, sum3, sum4, sum5 archsimd.Float64x4
+		for offset := range uint(halfLaneCount) {
+			lane := half*halfLaneCount + offset
+			source := table[selection.Indexes[lane]].getHalfGroup(half)
+			selector := archsimd.LoadFloat64x4(&u.selectors[selection.Signs[lane]&1][offset])
+			sum0 = archsimd.LoadFloat64x4(&source[0]).MulAdd(selector, sum0)
+			sum1 = archsimd.LoadFloat64x4(&source[2]).MulAdd(selector, sum1)
+			sum2 = archsimd.LoadFloat64x4(&source[4]).MulAdd(selector, sum2)
+			sum3 = archsimd.LoadFloat64x4(&source[6]).MulAdd(selector, sum3)
+			sum4 = archsimd.LoadFloat64x4(&source[8]).MulAdd(selector, sum4)
+			sum5 = archsimd.LoadFloat64x4(&source[10]).MulAdd(selector, sum5)
+		}
+		target := result.getHalfGroup(half)
+		sum0.Store(&target[0])
+		sum1.Store(&target[2])
+		sum2.Store(&target[4])
+		sum3.Store(&target[6])
+		sum4.Store(&target[8])
+		sum5.Store(&target[10])
+	}
+	archsimd.ClearAVXUpperBits()
 }

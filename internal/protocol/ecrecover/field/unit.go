@@ -11,6 +11,8 @@ type InstructionSet struct {
 type Unit struct {
 	constants [len(constants)][groupLaneCount]float64
 	spills    [spillCount][groupLaneCount]float64
+	// selectors holds, for each sign and lane of a half group, that sign in that lane and 0 in the others.
+	selectors [2][halfLaneCount][halfLaneCount]float64
 	// LaneCount is the number of lanes, from the first, that kernels must compute. They may overwrite the others.
 	LaneCount int
 	// Kernels reload spills through spillsAlias, or the compiler would keep them in registers. A store to barrier
@@ -30,6 +32,17 @@ func (u *Unit) Initialize(set *InstructionSet) {
 			u.constants[index][lane] = constant
 		}
 	}
+	for sign, factor := range signFactors {
+		for lane := range halfLaneCount {
+			u.selectors[sign][lane][lane] = factor
+		}
+	}
+}
+
+// Selection names an element of a table and a sign for each lane.
+type Selection struct {
+	Indexes [MaxLaneCount]uint8
+	Signs   [MaxLaneCount]Sign
 }
 
 // Copy sets result to a.

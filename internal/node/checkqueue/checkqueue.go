@@ -26,7 +26,7 @@ const (
 	batchCount = ecrecover.BatchCount
 	// queuedCountPerWorker is the backlog, about 1 ms of work, that justifies one more worker. Waking a locked thread
 	// costs as much as several checks, and fewer workers get fuller batches.
-	queuedCountPerWorker = 3 * batchCount
+	queuedCountPerWorker = 2 * batchCount
 	// maxInlineVerifyBytes is the estimated size of a Submit of about eight transfers, which share one vector.
 	maxInlineVerifyBytes = 1900
 	// Gateways stop sending to an overloaded producer. These two bound the queue if one does not.

@@ -115,10 +115,17 @@ func isCanonicalSignature(signature []byte, vOffset byte) bool {
 	return signature[crypto.RecoveryIDOffset]-vOffset <= 1 && areCanonicalScalars(&r, &s)
 }
 
-// recoverSigner returns the signer of digest, for a canonical signature whose v is vOffset for an even y.
-func recoverSigner(digest common.Hash, signature []byte, vOffset byte) (common.Address, error) {
-	request := ecrecover.Request{Digest: digest, Signature: [crypto.SignatureLength]byte(signature)}
+// newRecoveryRequest returns a request without a digest, for a canonical signature whose v is vOffset for an even y.
+func newRecoveryRequest(signature []byte, vOffset byte) ecrecover.Request {
+	request := ecrecover.Request{Signature: [crypto.SignatureLength]byte(signature)}
 	request.Signature[crypto.RecoveryIDOffset] -= vOffset
+	return request
+}
+
+// recoverSigner returns the signer of digest. The other parameters are those of newRecoveryRequest.
+func recoverSigner(digest common.Hash, signature []byte, vOffset byte) (common.Address, error) {
+	request := newRecoveryRequest(signature, vOffset)
+	request.Digest = digest
 	request.RecoverWithLibrary()
 	return request.Address, request.Error
 }

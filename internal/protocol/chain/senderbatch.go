@@ -6,6 +6,8 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/zamora-pay/zanzibar/internal/protocol/ecrecover"
+	"github.com/zamora-pay/zanzibar/internal/protocol/envelope"
+	"github.com/zamora-pay/zanzibar/internal/protocol/passkey"
 )
 
 // PaymentCheck is one element of a call of CheckPayments.
@@ -17,18 +19,65 @@ type PaymentCheck struct {
 	Error    error
 }
 
-// senderBatch holds the buffers for up to ecrecover.BatchCount payments.
+// hashList collects up to ecrecover.BatchCount messages, each for one check.
+type hashList struct {
+	checks   []*PaymentCheck
+	messages [][]byte
+	hashes   [ecrecover.BatchCount]common.Hash
+}
+
+func (l *hashList) addMessage(check *PaymentCheck, message []byte) {
+	l.checks = append(l.checks, check)
+	l.messages = append(l.messages, message)
+}
+
+// hashMessages passes each check and the hash of its message to handleHash, in order, and empties l.
+func (l *hashList) hashMessages(handleHash func(index int, check *PaymentCheck, hash common.Hash)) {
+	ComputeKeccaks(l.messages, l.hashes[:])
+	for index, check := range l.checks {
+		handleHash(index, check, l.hashes[index])
+	}
+	clear(l.checks)
+	clear(l.messages)
+	l.checks = l.checks[:0]
+	l.messages = l.messages[:0]
+}
+
+// signatureList collects up to ecrecover.BatchCount signatures with the messages that they sign.
+type signatureList struct {
+	hashList
+	requests []ecrecover.Request
+	// buffer holds the messages.
+	buffer []byte
+}
+
+// addSignature takes extendedBuffer, which is l.buffer with the signed message appended.
+func (l *signatureList) addSignature(check *PaymentCheck, request ecrecover.Request, extendedBuffer []byte) {
+	l.addMessage(check, extendedBuffer[len(l.buffer):])
+	l.buffer = extendedBuffer
+	l.requests = append(l.requests, request)
+}
+
+// recoverSigners passes each check and its finished request to handleSigner, and empties l.
+func (l *signatureList) recoverSigners(handleSigner func(*PaymentCheck, *ecrecover.Request)) {
+	var checks [ecrecover.BatchCount]*PaymentCheck
+	l.hashMessages(func(index int, check *PaymentCheck, digest common.Hash) {
+		checks[index] = check
+		l.requests[index].Digest = digest
+	})
+	ecrecover.RecoverAddresses(l.requests)
+	for index := range l.requests {
+		handleSigner(checks[index], &l.requests[index])
+	}
+	l.requests = l.requests[:0]
+	l.buffer = l.buffer[:0]
+}
+
+// senderBatch checks up to ecrecover.BatchCount payments. A fee payer signs the sender's address, so the fee payers
+// are recovered after the senders.
 type senderBatch struct {
-	// parsed are the payments that passed the checks of ParsePayment.
-	parsed []*Payment
-	// requests[i] is the signature of unrecovered[i], which signs the hash of preimages[i].
-	unrecovered []*PaymentCheck
-	requests    []ecrecover.Request
-	preimages   [][]byte
-	// preimageBytes holds the preimages.
-	preimageBytes []byte
-	messages      [2 * ecrecover.BatchCount][]byte
-	hashes        [2 * ecrecover.BatchCount]common.Hash
+	transactions       hashList
+	senders, feePayers signatureList
 }
 
 var senderBatches = sync.Pool{New: func() any { return new(senderBatch) }}
@@ -39,87 +88,81 @@ func CheckPayments(genesis *Genesis, checks []PaymentCheck) {
 	b := senderBatches.Get().(*senderBatch)
 	for start := 0; start < len(checks); start += ecrecover.BatchCount {
 		for index := start; index < min(start+ecrecover.BatchCount, len(checks)); index++ {
-			checks[index].Error = b.addPayment(genesis, &checks[index])
+			check := &checks[index]
+			if check.Payment.IsEnvelope() {
+				check.Error = b.addEnvelope(genesis, check)
+			} else {
+				check.Error = b.addTransaction(genesis, check)
+			}
 		}
-		b.computeHashes()
-		b.recoverSenders()
-		b.reset()
+		b.transactions.hashMessages(func(_ int, check *PaymentCheck, hash common.Hash) { check.Payment.Hash = hash })
+		b.senders.recoverSigners(b.handleSender)
+		b.feePayers.recoverSigners(handleFeePayer)
 	}
 	senderBatches.Put(b)
 }
 
-func (b *senderBatch) addPayment(genesis *Genesis, check *PaymentCheck) error {
+func (b *senderBatch) addTransaction(genesis *Genesis, check *PaymentCheck) error {
 	payment := check.Payment
 	raw, sender := payment.Raw, payment.Sender
-	if payment.IsEnvelope() {
-		return checkEnvelope(genesis, check)
-	}
 	var fields transactionFields
 	if err := fields.decodeAndCheck(genesis, raw); err != nil {
 		return err
 	}
 	payment.setFieldsExceptHash(raw, &fields)
-	payment.Sender = sender
-	b.parsed = append(b.parsed, payment)
+	b.transactions.addMessage(check, raw)
 	if sender != (common.Address{}) {
+		payment.Sender = sender
 		return nil
 	}
 	var request ecrecover.Request
 	if err := fields.extractSignature(genesis.ChainID, &request); err != nil {
 		return err
 	}
-	start := len(b.preimageBytes)
-	b.preimageBytes = fields.appendSigningPreimage(b.preimageBytes, genesis.ChainID)
-	b.preimages = append(b.preimages, b.preimageBytes[start:])
-	b.requests = append(b.requests, request)
-	b.unrecovered = append(b.unrecovered, check)
+	b.senders.addSignature(check, request, fields.appendSigningPreimage(b.senders.buffer, genesis.ChainID))
 	return nil
 }
 
-func checkEnvelope(genesis *Genesis, check *PaymentCheck) error {
-	sender := check.Payment.Sender
+func (b *senderBatch) addEnvelope(genesis *Genesis, check *PaymentCheck) error {
+	trustedSender := check.Payment.Sender
 	parsed, err := parseEnvelope(genesis, check.Payment.Raw)
 	if err != nil {
 		return err
 	}
 	*check.Payment = *parsed
-	if sender == (common.Address{}) {
-		return check.Payment.RecoverSender(genesis.ChainID)
+	content := parsed.Envelope.Envelope
+	switch {
+	case trustedSender != common.Address{}:
+		check.Payment.SetSigners(trustedSender, check.FeePayer)
+	case content.HasPasskey():
+		signer := ecrecover.Request{Digest: content.ComputeSenderDigest()}
+		signer.Address, signer.Error = passkey.Verify(content.SenderSignature, signer.Digest)
+		b.handleSender(check, &signer)
+		return check.Error
+	default:
+		request := newRecoveryRequest(content.SenderSignature, envelope.SenderVOffset)
+		b.senders.addSignature(check, request, content.AppendSenderMessage(b.senders.buffer))
 	}
-	check.Payment.SetSigners(sender, check.FeePayer)
 	return nil
 }
 
-// computeHashes sets the payments' hashes and the requests' digests.
-func (b *senderBatch) computeHashes() {
-	messages := append(b.messages[:0], b.preimages...)
-	for _, payment := range b.parsed {
-		messages = append(messages, payment.Raw)
+func (b *senderBatch) handleSender(check *PaymentCheck, signer *ecrecover.Request) {
+	payment := check.Payment
+	payment.Sender, check.Error = getSigner(signer)
+	if check.Error != nil || payment.Envelope == nil {
+		return
 	}
-	ComputeKeccaks(messages, b.hashes[:])
-	clear(messages)
-	for index := range b.requests {
-		b.requests[index].Digest = b.hashes[index]
-	}
-	for index, payment := range b.parsed {
-		payment.Hash = b.hashes[len(b.requests)+index]
+	content := payment.Envelope.Envelope
+	payment.setEnvelopeSigners(content, signer.Digest, payment.Sender, common.Address{})
+	if content.IsSponsored {
+		request := newRecoveryRequest(content.FeePayerSignature, 0)
+		b.feePayers.addSignature(check, request, content.AppendFeePayerMessage(b.feePayers.buffer, payment.Sender))
 	}
 }
 
-func (b *senderBatch) recoverSenders() {
-	ecrecover.RecoverAddresses(b.requests)
-	for index, check := range b.unrecovered {
-		check.Payment.Sender, check.Error = getSigner(&b.requests[index])
+func handleFeePayer(check *PaymentCheck, signer *ecrecover.Request) {
+	check.Payment.Envelope.FeePayer = signer.Address
+	if signer.Error != nil {
+		check.Error = errInvalidFeePayer
 	}
-}
-
-// reset empties b, and drops its references to the caller's memory.
-func (b *senderBatch) reset() {
-	clear(b.parsed)
-	clear(b.unrecovered)
-	b.parsed = b.parsed[:0]
-	b.unrecovered = b.unrecovered[:0]
-	b.requests = b.requests[:0]
-	b.preimages = b.preimages[:0]
-	b.preimageBytes = b.preimageBytes[:0]
 }

@@ -67,7 +67,7 @@ func (a *api) checkFeeCap(payment *chain.Payment) error {
 }
 
 // parsePayment refuses a gas limit only if no block has permitted it, so that a resend gets its original outcome.
-// A stale view may lack a raise, and refuses none.
+// A stale view may lack a raise, and refuses none. The payment may lack its Hash.
 func (a *api) parsePayment(raw []byte) (*chain.Payment, error) {
 	payment, err := chain.ParseNewPayment(a.genesis, a.genesis.BlockGasLimit, raw)
 	if !errors.Is(err, chain.ErrGasLimit) {

@@ -3,11 +3,14 @@ package walletapi
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/tidwall/gjson"
 
 	"github.com/zamora-pay/zanzibar/internal/api/jsonrpc"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
 )
 
@@ -50,7 +53,24 @@ func (a *api) submitPayments(calls []*jsonrpc.Call) {
 		submissions = append(submissions, &send.submission)
 	}
 	if len(submissions) > 0 {
+		setHashes(submissions)
 		a.backend.Submit(submissions...)
+	}
+}
+
+// setHashes hashes the payments in vector lanes.
+func setHashes(submissions []*chainview.Submission) {
+	const chunkLength = 32
+	var messages [chunkLength][]byte
+	var hashes [chunkLength]common.Hash
+	for chunk := range slices.Chunk(submissions, chunkLength) {
+		for index, submission := range chunk {
+			messages[index] = submission.Payment.Raw
+		}
+		chain.ComputeKeccaks(messages[:len(chunk)], hashes[:])
+		for index, submission := range chunk {
+			submission.Payment.Hash = hashes[index]
+		}
 	}
 }
 

@@ -32,12 +32,19 @@ func ParsePayment(genesis *Genesis, raw []byte) (*Payment, error) {
 		return parseEnvelope(genesis, raw)
 	}
 	var fields transactionFields
-	return fields.parsePayment(genesis, raw)
+	err := fields.decodeAndCheck(genesis, raw)
+	if err != nil {
+		return nil, err
+	}
+	payment := new(Payment)
+	payment.setFields(raw, &fields)
+	return payment, nil
 }
 
 // ParseNewPayment is ParsePayment for a client's submission. It also refuses a payment whose gas limit exceeds
 // blockGasLimit, or whose greatest cost does not fit 256 bits, which Ethereum's tools cannot process.
 // Those are no rules of the chain, whose blocks may hold such a payment.
+// It may leave Hash zero: the caller hashes many payments at once, with ComputeKeccaks.
 func ParseNewPayment(genesis *Genesis, blockGasLimit uint64, raw []byte) (*Payment, error) {
 	if envelope.IsEnvelope(raw) {
 		payment, err := parseEnvelope(genesis, raw)
@@ -47,10 +54,12 @@ func ParseNewPayment(genesis *Genesis, blockGasLimit uint64, raw []byte) (*Payme
 		return checkNewPayment(payment, payment.Envelope.Gas, payment.Envelope.MaxFee, blockGasLimit)
 	}
 	var fields transactionFields
-	payment, err := fields.parsePayment(genesis, raw)
+	err := fields.decodeAndCheck(genesis, raw)
 	if err != nil {
 		return nil, err
 	}
+	payment := new(Payment)
+	payment.setFieldsExceptHash(raw, &fields)
 	var feeCap uint256.Int
 	feeCap.SetBytes(fields.feeCap)
 	return checkNewPayment(payment, fields.gasLimit, feeCap, blockGasLimit)
@@ -74,15 +83,6 @@ func checkPaymentSize(raw []byte) error {
 		return fmt.Errorf("%w: transaction size %d, limit %d", ErrOversizedData, len(raw), MaxPaymentBytes)
 	}
 	return nil
-}
-
-func (f *transactionFields) parsePayment(genesis *Genesis, raw []byte) (*Payment, error) {
-	if err := f.decodeAndCheck(genesis, raw); err != nil {
-		return nil, err
-	}
-	payment := new(Payment)
-	payment.setFields(raw, f)
-	return payment, nil
 }
 
 func (f *transactionFields) decodeAndCheck(genesis *Genesis, raw []byte) error {

@@ -42,6 +42,7 @@ func newCheckUpgradeCommand() *cobra.Command {
 			return nil
 		},
 	}
-	command.Flags().StringVar(&directory, "dir", "cluster", "`directory` that \"zanzibar init\" wrote, or of a running devnet")
+	command.Flags().StringVar(&directory, "dir", "cluster",
+		"`directory` that \"zanzibar init\" wrote, or of a running devnet")
 	return command
 }

@@ -71,7 +71,8 @@ func newDevnetUpCommand(directory *string) *cobra.Command {
 	flags.IntVar(options.WalletCount, "wallets", devnet.DefaultWalletCount, "fund the wallets 0 to `N`-1")
 	flags.StringVar(&options.BalancesFile, "alloc", "", "also fund the rows of a CSV `file` with the header address,balance")
 	flags.IntVar(options.BasePort, "base-port", devnet.DefaultBasePort, "use ports `P` to P+999; gateway-0 serves JSON-RPC on P")
-	flags.IntVar(options.ProducerCount, "producers", membership.DefaultSize, "run `N` producers: 3, or 5 to survive the loss of two")
+	flags.IntVar(options.ProducerCount, "producers", membership.DefaultSize,
+		"run `N` producers: 3, or 5 to survive the loss of two")
 	flags.IntVar(options.GatewayCount, "gateways", devnet.DefaultGatewayCount, "run `N` gateways")
 	flags.IntVar(options.VerifierCount, "verifiers", 0, "run `N` verifiers, which check signatures for the producers under heavy load")
 	flags.IntVar(options.BrokerCount, "brokers", devnet.DefaultBrokerCount, "run `N` brokers")

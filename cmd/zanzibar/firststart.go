@@ -30,7 +30,8 @@ func newPrepareFirstStartCommand() *cobra.Command {
 		if err := provision.PrepareFirstStart(command.Context(), configuration, time.Now()); err != nil {
 			return fmt.Errorf("%s: %w", configuration.ID, err)
 		}
-		fmt.Fprintf(command.OutOrStdout(), "Prepared %s for the first start of %s. Prepare all producers before you start any.\n",
+		fmt.Fprintf(command.OutOrStdout(),
+			"Prepared %s for the first start of %s. Prepare all producers before you start any.\n",
 			configuration.DataDirectory, configuration.ID)
 		return nil
 	})

@@ -91,8 +91,8 @@ func startDevnet(t *testing.T) *devnetCluster {
 	})
 	c := &devnetCluster{ctx: t.Context(), parentDirectory: parent, directory: filepath.Join(parent, "devnet"), executable: filepath.Join(parent, "zanzibar"), urls: map[string]string{}}
 	require.NoError(t, runCommand(c.ctx, "go", "build", "-o", parent, "./cmd/audit", "../../cmd/zanzibar"))
-	command := exec.Command(c.executable, "devnet", "up", "--dir", c.directory, "--wallets", walletCount, "--gateways", "3",
-		"--producers", strconv.Itoa(*producerCount), "--faults", "--base-port", strconv.Itoa(reserveBasePort(t)))
+	command := exec.Command(c.executable, "devnet", "up", "--dir", c.directory, "--wallets", walletCount,
+		"--gateways", "3", "--producers", strconv.Itoa(*producerCount), "--faults", "--base-port", strconv.Itoa(reserveBasePort(t)))
 	command.Stderr = t.Output()
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM}
 	require.NoError(t, command.Start())

@@ -7,7 +7,7 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/storage/archive/archiveapi"
 )
 
-// LinkVersions says what a release speaks to other nodes. It is zero in the report of a release without rolling upgrades.
+// LinkVersions says what a release speaks to other nodes. A release without rolling upgrades reports none.
 type LinkVersions struct {
 	MinMessages int `json:"minMessages"`
 	MaxMessages int `json:"maxMessages"`
@@ -17,7 +17,9 @@ type LinkVersions struct {
 
 // GetLinkVersions returns the versions of this program.
 func GetLinkVersions() LinkVersions {
-	return LinkVersions{MinMessages: wire.MinFormatVersion, MaxMessages: wire.FormatVersion, Archive: archiveapi.PathPrefix}
+	return LinkVersions{
+		MinMessages: wire.MinFormatVersion, MaxMessages: wire.FormatVersion, Archive: archiveapi.PathPrefix,
+	}
 }
 
 // IsCompatibleWith reports whether nodes with v and with other work in one cluster.

@@ -43,7 +43,8 @@ func (m *Monitor) Collect(metrics chan<- prometheus.Metric) {
 	w.writeGauge("node_info", "The node's name, role and version.", 1, "name", report.Name, "role", m.options.Node.Role.String(), "version", report.Version)
 	w.writeFlag("ready", "1 while /readyz succeeds.", report.NotReadyReason == "")
 	w.writeGauge("block_interval_seconds", "The block interval of the genesis.", genesis.Interval().Seconds())
-	w.writeGauge("producer_quorum", "The number of producers that a commit needs.", float64(genesis.Members().QuorumSize()))
+	w.writeGauge("producer_quorum", "The number of producers that a commit needs.",
+		float64(genesis.Members().QuorumSize()))
 	w.writeGauge("broker_quorum", "The number of brokers that a preconfirmation needs.", float64(genesis.BrokerQuorum()))
 	for loop, age := range report.LoopAges {
 		w.writeGauge("event_loop_age_seconds", "Time since an event loop published its status.", age, "loop", loop)

@@ -175,7 +175,8 @@ func diagnoseProducer(report *monitoring.Report) Diagnosis {
 	case producer.Impairment != "":
 		return Diagnosis{SeverityWarning, "impaired", "Cannot vote: " + producer.Impairment + "."}
 	case producer.MissingBlockCount > 0:
-		return Diagnosis{SeverityWarning, stateBackfilling, fmt.Sprintf("Lacks %d older blocks, so keep its peers' disks.", producer.MissingBlockCount)}
+		return Diagnosis{SeverityWarning, stateBackfilling,
+			fmt.Sprintf("Lacks %d older blocks, so keep its peers' disks.", producer.MissingBlockCount)}
 	default:
 		return Diagnosis{SeverityOK, producer.Role, ""}
 	}

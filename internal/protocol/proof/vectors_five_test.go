@@ -41,7 +41,8 @@ func buildFiveProducerVectors(t *testing.T) vectorFile {
 	return vectorFile{
 		Genesis: c.encodeJSON(c.network.Genesis), GenesisHash: c.network.Genesis.ComputeHash(),
 		Valid: []vector{
-			c.newValidVector("preconfirmation: by producer 4", proof.PaymentProof{Preconfirmation: buildPreconfirmation()}),
+			c.newValidVector("preconfirmation: by producer 4",
+				proof.PaymentProof{Preconfirmation: buildPreconfirmation()}),
 			c.newValidVector("finality: three signatures", proof.PaymentProof{Finality: buildFinality()}),
 		},
 		Transfers: []vector{},

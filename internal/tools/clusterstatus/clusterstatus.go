@@ -71,7 +71,7 @@ type ChainStatus struct {
 // Status is the state of a cluster.
 type Status struct {
 	Nodes []NodeStatus `json:"nodes"`
-	// Placement says which further failures the cluster survives. It is empty unless Nodes has every producer and broker.
+	// Placement says which further failures the cluster survives. It needs every producer and broker in Nodes.
 	Placement []string `json:"placement,omitempty"`
 	// Cluster is the data of the status page. It is nil unless a metrics port answered.
 	Cluster *statuspage.Cluster `json:"-"`

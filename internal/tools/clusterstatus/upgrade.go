@@ -26,7 +26,8 @@ func CheckRollingUpgrade(cluster Status) error {
 	}
 	for _, node := range cluster.Nodes {
 		if node.Health != "" && !own.IsCompatibleWith(node.linkVersions) {
-			return fmt.Errorf("%w: %s has %s, and this program %s", ErrNoCommonVersion, node.Name, node.linkVersions, own)
+			return fmt.Errorf("%w: %s has %s, and this program %s",
+				ErrNoCommonVersion, node.Name, node.linkVersions, own)
 		}
 	}
 	for _, node := range cluster.Nodes {

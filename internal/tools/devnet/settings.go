@@ -89,7 +89,8 @@ func resolveSettings(options *Options, saved *settings, rows []allocation.Row) (
 		isInGenesis      bool
 	}{
 		{"--wallets", options.WalletCount, &chosen.WalletCount, 0, maxWalletCount, true},
-		{"--producers", options.ProducerCount, &chosen.ProducerCount, membership.DefaultSize, membership.LargeSize, true},
+		{"--producers", options.ProducerCount, &chosen.ProducerCount,
+			membership.DefaultSize, membership.LargeSize, true},
 		{"--brokers", options.BrokerCount, &chosen.BrokerCount, 1, chain.MaxBrokerCount, true},
 		{"--gateways", options.GatewayCount, &chosen.GatewayCount, 1, PortCount, false},
 		{"--verifiers", options.VerifierCount, &chosen.VerifierCount, 0, PortCount, false},

@@ -23,9 +23,9 @@ type outcome string
 
 const (
 	outcomePreconfirming outcome = "preconfirmations continue"
-	outcomeFinalOnly     outcome = "payments continue without preconfirmations, because no majority of the brokers remains"
+	outcomeFinalOnly     outcome = "payments continue without preconfirmations, because the brokers have no majority"
 	outcomeNoGateway     outcome = "only producers take payments, without preconfirmations, because no gateway remains"
-	outcomeProvisional   outcome = "payments stop and blocks are provisional, because no majority of the producers remains"
+	outcomeProvisional   outcome = "payments stop and blocks are provisional, because the producers have no majority"
 	outcomeStopped       outcome = "the chain stops, because no producer remains"
 )
 

@@ -15,7 +15,7 @@ func (t *Topology) validateSites() error {
 	}
 	for _, node := range nodes {
 		if site := t.GetMachine(node).Site; !hostNamePattern.MatchString(site) {
-			return fmt.Errorf("%s: field site is %q, expected a name of letters, digits and ._- on every node or on none",
+			return fmt.Errorf("%s: field site is %q, expected letters, digits and ._- on every node or on none",
 				node, site)
 		}
 	}

@@ -184,7 +184,8 @@ func TestFiveProducersLoseAtMostTwoDisks(t *testing.T) {
 	require.NoError(t, Validate(cluster, faults, options.Duration))
 	for _, kind := range []Kind{Wipe, Cut} {
 		assert.True(t, slices.ContainsFunc(faults, func(fault Fault) bool {
-			return fault.Kind == kind && len(fault.Nodes) == 2 && intersects(fault.Nodes, cluster.ListNames(record.Producer))
+			return fault.Kind == kind && len(fault.Nodes) == 2 &&
+				intersects(fault.Nodes, cluster.ListNames(record.Producer))
 		}), "no %s of two producers", kind)
 	}
 }

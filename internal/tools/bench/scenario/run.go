@@ -40,7 +40,7 @@ func (s *Scenario) Run(ctx context.Context, directory string, workload bench.Wor
 		return nil, nil, fmt.Errorf("scenario %s changes links: start the devnet with --faults", s.Name)
 	}
 	if count := len(manifest.ListNodes(checker.RoleProducer)); s.ProducerCount != 0 && s.ProducerCount != count {
-		return nil, nil, fmt.Errorf("scenario %s needs %d producers, but the devnet has %d: create one with --producers %[2]d",
+		return nil, nil, fmt.Errorf("scenario %s needs %d producers, but the devnet has %d: use --producers %[2]d",
 			s.Name, s.ProducerCount, count)
 	}
 	cluster, err := bench.LoadDevnet(directory)

@@ -247,7 +247,7 @@ func (s *sealer) runDisk(directory *datadir.Directory) error {
 
 // receive sorts a message into its mailbox. It blocks only for a peer.
 func (s *sealer) receive(from wire.Address, message wire.Message) {
-	if message = s.admitMessage(from, message); message == nil || !eventloop.DecodeBodies(message) {
+	if message = s.admitMessage(from, message); message == nil || !eventloop.ScanBodies(message) {
 		return
 	}
 	item, byteCount := eventloop.Envelope{From: from, Message: message}, wire.EstimateBytes(message)

@@ -17,12 +17,14 @@ type openBlock struct {
 	parent *chain.Seal
 	// accumulated is the newest entry that the roots and the fields below include.
 	accumulated chain.Position
-	accumulator chain.Accumulator
+	// accumulatedWork is chain.EntryHeader.EstimateBlockWork of the open block at accumulated.
+	accumulatedWork int
+	accumulator     chain.Accumulator
 	// byteCount is the size of the records of the accumulated payments, and of the drafts, which have draftBytes.
 	byteCount, draftBytes int
-	// checkpointCount is the payment count of the newest checkpoint. begun is that checkpoint while it lacks its roots.
-	checkpointCount uint32
-	begun           *wire.RootCheckpoint
+	// checkpointWork is accumulatedWork of the newest checkpoint. begun is that checkpoint while it lacks its roots.
+	checkpointWork int
+	begun          *wire.RootCheckpoint
 }
 
 // Open starts an epoch on the head of the chain, and returns its open entry. voided holds the entries
@@ -46,22 +48,19 @@ func (s *Sequencer) Follow(paymentCount int) (isPartial bool) {
 	return s.countUnaccumulated() > paymentCount
 }
 
-// countUnaccumulated returns the number of payments in the chain after block.accumulated, which must be in the open block.
+// countUnaccumulated returns the work of the payments in the chain after block.accumulated, which must be in the open
+// block.
 func (s *Sequencer) countUnaccumulated() int {
 	head := s.chain.Head()
 	if head.Kind == chain.KindSeal {
 		return 0
 	}
-	return int(head.Count - s.block.countPayments())
+	return head.EstimateBlockWork() - s.block.accumulatedWork
 }
 
-// countPayments returns the number of accumulated payments.
-func (b *openBlock) countPayments() uint32 {
-	if b.byteCount == b.draftBytes {
-		// accumulated may be the seal of the previous block.
-		return 0
-	}
-	return b.accumulated.Count
+func (b *openBlock) setAccumulated(entry *chain.Entry) {
+	b.accumulated = entry.Position()
+	b.accumulatedWork = entry.EstimateBlockWork()
 }
 
 // IsNearlyHashed reports whether an open on parent, an entry of tree, would add at most paymentCount payments to a backlog within its bound.
@@ -71,9 +70,10 @@ func (s *Sequencer) IsNearlyHashed(tree *entrytree.Tree, parent *chain.Entry, pa
 	}
 	accumulated := tree.Get(s.block.accumulated.Hash)
 	if accumulated == nil || accumulated.Block != parent.Block || !tree.Contains(parent, s.block.accumulated) {
-		return int(parent.Count) <= paymentCount
+		return parent.EstimateBlockWork() <= paymentCount
 	}
-	return int(parent.Count-accumulated.Count) <= paymentCount && s.roots.GetBacklogCount() < maxRootBacklogCount
+	missingWork := parent.EstimateBlockWork() - accumulated.EstimateBlockWork()
+	return missingWork <= paymentCount && s.roots.GetBacklogCount() < maxRootBacklogCount
 }
 
 // accumulate moves the open block toward the head of the chain, until it has added paymentCount payments.
@@ -93,10 +93,11 @@ func (s *Sequencer) accumulate(paymentCount int) {
 		if paymentCount <= 0 {
 			return
 		}
-		if s.block.accumulated = entry.Position(); entry.Kind != chain.KindBatch {
+		s.block.setAccumulated(entry)
+		if entry.Kind != chain.KindBatch {
 			continue
 		}
-		paymentCount -= int(entry.Count - entry.FirstIndex)
+		paymentCount -= entry.EstimateWork()
 		s.block.accumulator.AddPayments(entry.Payments())
 		for run := range entry.Runs() {
 			s.block.byteCount += len(run.Records)

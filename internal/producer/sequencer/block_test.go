@@ -88,3 +88,24 @@ func TestBatchesWaitForTheRoots(t *testing.T) {
 	roots.backlogCount--
 	l.requireBatch(t, hash)
 }
+
+func TestBoundsWeighPaymentsByTheirWork(t *testing.T) {
+	const stepPaymentCount, batchCount, memoBytes = 40, 8, 3800
+	l := newLeader()
+	checkpointCount := 0
+	for nonce := range uint64(batchCount) {
+		l.requireBatch(t, l.submitTransfer(0, nonce, memoBytes))
+		if l.CutCheckpoint(stepPaymentCount) != nil {
+			checkpointCount++
+		}
+	}
+	require.Positive(t, checkpointCount, "%d plain transfers would need no checkpoint", batchCount)
+
+	tree := entrytree.NewRooted(l.chain.Final())
+	for _, entry := range l.chain.Tail() {
+		tree.Insert(entry)
+	}
+	stop := execution.NewChain(l.network.CloneAccounts(), l.chain.Final()).
+		FindEntryStop(tree, l.chain.Head(), stepPaymentCount)
+	require.EqualValues(t, 2, stop.Count)
+}

@@ -17,11 +17,11 @@ const (
 // that a peer's Follow with the same stepPaymentCount has nothing to hash.
 func (s *Sequencer) CutCheckpoint(stepPaymentCount int) *wire.RootCheckpoint {
 	block := &s.block
-	if block.begun == nil && int(block.countPayments()-block.checkpointCount)*checkpointsPerStep >= stepPaymentCount {
+	if block.begun == nil && (block.accumulatedWork-block.checkpointWork)*checkpointsPerStep >= stepPaymentCount {
 		block.begun = &wire.RootCheckpoint{
 			At: block.accumulated, Accumulator: block.accumulator, ByteCount: uint64(block.byteCount - block.draftBytes),
 		}
-		block.checkpointCount = block.accumulated.Count
+		block.checkpointWork = block.accumulatedWork
 		s.roots.BeginCheckpoint()
 	}
 	checkpoint := block.begun
@@ -48,8 +48,11 @@ func (s *Sequencer) skipToCheckpoint() {
 		isAhead := checkpoint.At.Sequence > block.accumulated.Sequence && s.chain.Contains(checkpoint.At)
 		// A checkpoint only saves work, so one that does not decode is ignored.
 		if isAhead && s.roots.Restore(checkpoint.Roots) == nil {
-			block.accumulated, block.accumulator, block.byteCount = checkpoint.At, checkpoint.Accumulator, int(checkpoint.ByteCount)
-			block.begun, block.checkpointCount = nil, checkpoint.At.Count
+			block.setAccumulated(s.chain.Tail()[checkpoint.At.Sequence-s.chain.Final().Sequence-1])
+			block.accumulator = checkpoint.Accumulator
+			block.byteCount = int(checkpoint.ByteCount)
+			block.begun = nil
+			block.checkpointWork = block.accumulatedWork
 			return
 		}
 	}

@@ -135,7 +135,7 @@ func (s *Sequencer) TakeBatch(now monotime.Time) (*chain.Entry, []*Request) {
 	s.drafts = slices.Delete(s.drafts, 0, 1)
 	s.chain.ExtendTo(batch, first.version)
 	s.roots.Add(batch, first.changes)
-	s.block.accumulated = batch.Position()
+	s.block.setAccumulated(batch)
 	s.block.accumulator = first.accumulator
 	s.block.draftBytes -= first.byteCount
 	if first.hasLarge {

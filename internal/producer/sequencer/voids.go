@@ -16,14 +16,14 @@ const maxCheckedVoidCount = 8192
 func appendVoids(notices []chain.Notice, voided, kept []*chain.Entry) []chain.Notice {
 	paymentCount := 0
 	for _, entry := range voided {
-		paymentCount += len(entry.Payments())
+		paymentCount += entry.Records().Len()
 	}
 	notices = slices.Grow(notices, paymentCount)
 	for _, entry := range voided {
-		for index, payment := range chain.IteratePayments([]*chain.Entry{entry}) {
-			slot := chain.Slot{Block: entry.Block, Index: index}
-			if current := chain.FindPayment(kept, slot); current == nil || current.Hash != payment.Hash {
-				notices = append(notices, chain.Notice{Hash: payment.Hash, Voided: slot})
+		for row, hash := range entry.Records().Hashes() {
+			slot := chain.Slot{Block: entry.Block, Index: entry.FirstIndex + uint32(row)}
+			if current := chain.FindPayment(kept, slot); current == nil || current.Hash != hash {
+				notices = append(notices, chain.Notice{Hash: hash, Voided: slot})
 			}
 		}
 	}

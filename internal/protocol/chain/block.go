@@ -93,6 +93,34 @@ func IteratePayments(entries []*Entry) iter.Seq2[uint32, *Payment] {
 	}
 }
 
+// ScanPayments is Payments for a caller that keeps no payment: each is valid only until the next. It leaves no decoded
+// batch in memory.
+func (b *Block) ScanPayments() iter.Seq2[uint32, *Payment] {
+	return func(yield func(uint32, *Payment) bool) {
+		var scratch Payment
+		for _, entry := range b.Entries {
+			var count int
+			isDecoded := entry.hasPayments.Load()
+			if isDecoded {
+				count = len(entry.payments)
+			} else {
+				count = entry.Records().Len()
+			}
+			for row := range count {
+				payment := &scratch
+				if isDecoded {
+					payment = &entry.payments[row]
+				} else {
+					entry.records.Decode(row, payment)
+				}
+				if !yield(entry.FirstIndex+uint32(row), payment) {
+					return
+				}
+			}
+		}
+	}
+}
+
 // FindPayment returns the payment at slot in a run of consecutive entries, or nil.
 func FindPayment(entries []*Entry, slot Slot) *Payment {
 	index := sort.Search(len(entries), func(index int) bool {

@@ -219,3 +219,21 @@ func TestPositionsRankByEpochThenSequence(t *testing.T) {
 		}
 	}
 }
+
+func TestScanPaymentsEqualsPayments(t *testing.T) {
+	built, received := newSectionedBlock(t), new(Block)
+	for _, entry := range built.Entries {
+		decoded, err := DecodeEntry(entry.Encoded)
+		require.NoError(t, err)
+		received.Entries = append(received.Entries, decoded)
+	}
+	for _, block := range []*Block{&built.Block, received} {
+		var scanned []Payment
+		for index, payment := range block.ScanPayments() {
+			require.EqualValues(t, len(scanned), index)
+			scanned = append(scanned, *payment)
+		}
+		require.Equal(t, built.Entries[1].Payments(), scanned)
+	}
+	require.False(t, received.Entries[1].hasPayments.Load())
+}

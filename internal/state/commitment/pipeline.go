@@ -68,7 +68,7 @@ func (p *Pipeline) Add(batch *chain.Entry, changes []ledger.Change) {
 	}
 }
 
-// GetBacklogCount returns the number of payments that the slowest stage has not begun.
+// GetBacklogCount returns the work, in plain transfers, that the slowest stage has not begun.
 func (p *Pipeline) GetBacklogCount() (paymentCount int) {
 	for _, stage := range p.stages {
 		stage.mu.Lock()
@@ -112,11 +112,11 @@ type job struct {
 	saved   *checkpoint
 }
 
-func (j *job) countPayments() int {
+func (j *job) estimateWork() int {
 	if j.batch == nil {
 		return 0
 	}
-	return int(j.batch.Count - j.batch.FirstIndex)
+	return j.batch.EstimateWork()
 }
 
 // stage passes jobs to a part in order, on at most one goroutine at a time.
@@ -126,7 +126,7 @@ type stage struct {
 	mu     struct {
 		sync.Mutex
 		backlog []job
-		// paymentCount counts the payments of backlog.
+		// paymentCount is the work of backlog, in plain transfers.
 		paymentCount int
 		isRunning    bool
 	}
@@ -136,7 +136,7 @@ func (s *stage) enqueueJob(next job) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.mu.backlog = append(s.mu.backlog, next)
-	s.mu.paymentCount += next.countPayments()
+	s.mu.paymentCount += next.estimateWork()
 	if isDue := s.mu.paymentCount >= minPaymentsPerRun || next.saved != nil; isDue && !s.mu.isRunning {
 		s.mu.isRunning = true
 		s.worker.Go(s.drainBacklog)
@@ -163,6 +163,6 @@ func (s *stage) dequeueJob() (job, bool) {
 	}
 	next := s.mu.backlog[0]
 	s.mu.backlog[0] = job{}
-	s.mu.backlog, s.mu.paymentCount = s.mu.backlog[1:], s.mu.paymentCount-next.countPayments()
+	s.mu.backlog, s.mu.paymentCount = s.mu.backlog[1:], s.mu.paymentCount-next.estimateWork()
 	return next, true
 }

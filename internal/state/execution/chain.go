@@ -107,13 +107,14 @@ func (c *Chain) appendEntry(entry *chain.Entry, version ledger.Version) {
 }
 
 // FindStop returns how far one step of an event loop moves toward target, an entry of tree at or after Final:
-// to the first seal at which MoveTo has applied paymentCount payments, or else to target.
+// to the first seal at which MoveTo has done the work of paymentCount plain transfers, or else to target.
 func (c *Chain) FindStop(tree *entrytree.Tree, target *chain.Entry, paymentCount int) *chain.Entry {
 	if target.Block <= c.final.Block+1 || target == c.Head() {
 		return target
 	}
 	for _, entry := range tree.GetPath(tree.FindCommonAncestor(c.Head(), target).Sequence, target) {
-		if paymentCount -= countPayments(entry); paymentCount <= 0 && entry.Kind == chain.KindSeal {
+		paymentCount -= entry.EstimateWork()
+		if paymentCount <= 0 && entry.Kind == chain.KindSeal {
 			return entry
 		}
 	}
@@ -131,14 +132,14 @@ func (c *Chain) FindEntryStop(tree *entrytree.Tree, target *chain.Entry, payment
 		if paymentCount <= 0 {
 			return entry
 		}
-		paymentCount -= countPayments(entry)
+		paymentCount -= entry.EstimateWork()
 	}
 	stop := ancestor
 	for _, entry := range tree.GetPath(ancestor.Sequence, target) {
 		if paymentCount <= 0 && entry.Kind == chain.KindBatch {
 			break
 		}
-		stop, paymentCount = entry, paymentCount-countPayments(entry)
+		stop, paymentCount = entry, paymentCount-entry.EstimateWork()
 	}
 	return stop
 }

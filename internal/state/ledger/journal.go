@@ -221,8 +221,10 @@ func (l *Ledger) GetChanges(from, to Version) []Change {
 		return nil
 	}
 	changes := make([]Change, 0, to-from)
+	// The accounts of the newest changes are in the CPU's cache, and have their values at that version.
+	isNewest := uint64(to) == l.journal.end
 	for position := uint64(from); position < uint64(to); position++ {
-		if (position-uint64(from))%prefetchCount == 0 {
+		if !isNewest && (position-uint64(from))%prefetchCount == 0 {
 			l.loadJournaledRecords(position, min(position+prefetchCount, uint64(to)))
 		}
 		undo := l.journal.getElement(position)
@@ -230,10 +232,17 @@ func (l *Ledger) GetChanges(from, to Version) []Change {
 			continue
 		}
 		index := undo.getAccountIndex()
-		changes = append(changes, Change{
-			Address: l.getSubject(index).address, Before: undo.before, After: *l.readAccount(index, to),
-		})
-		if change := &changes[len(changes)-1]; index&recordFlag != 0 {
+		record := l.getSubject(index)
+		after := &record.Account
+		if !isNewest {
+			after = l.readAccount(index, to)
+		}
+		changes = changes[:len(changes)+1]
+		change := &changes[len(changes)-1]
+		change.Address = record.address
+		change.Before = undo.before
+		change.After = *after
+		if index&recordFlag != 0 {
 			change.Before = clearDeletedRecord(change.Before)
 			change.After = clearDeletedRecord(change.After)
 		}

@@ -116,7 +116,7 @@ func buildItems(block *chain.Block) []item {
 	if seal.Count > 0 {
 		items = append(items, item{hasSuffixesKey, blockSlot})
 	}
-	for index, payment := range block.Payments() {
+	for index, payment := range block.ScanPayments() {
 		slot := packSlot(chain.Slot{Block: seal.Block, Index: index})
 		items = append(items, item{GetPaymentKey(payment.Hash), slot}, item{getSuffixKey(payment.Hash), slot})
 		for address := range listIndexedAddresses(payment) {

@@ -1,7 +1,6 @@
 package access
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -10,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zamora-pay/zanzibar/internal/api/access"
-	"github.com/zamora-pay/zanzibar/internal/testing/knownbug"
 	"github.com/zamora-pay/zanzibar/internal/tools/devnet/devnettest"
 )
 
@@ -43,10 +41,5 @@ func TestReasonOfARejection(t *testing.T) {
 	require.Equal(t, "nonce too low", waitForReason(c.IssueToken(access.Scope{IsOperator: true}, time.Hour)))
 	assert.Empty(t, waitForReason(""))
 	assert.Empty(t, waitForReason(c.issueAddressToken(time.Hour, stranger)))
-	knownbug.ExpectFailure(t, "api-33", func() error {
-		if reason := waitForReason(c.issueAddressToken(time.Hour, sender)); reason != "nonce too low" {
-			return fmt.Errorf("the sender's token gets the reason %q", reason)
-		}
-		return nil
-	})
+	assert.Equal(t, "nonce too low", waitForReason(c.issueAddressToken(time.Hour, sender)))
 }

@@ -36,6 +36,14 @@ func (g *Grant) Covers(address common.Address) bool {
 	return g != nil && (g.isOperator || slices.Contains(g.addresses, address))
 }
 
+// ListAddresses returns the addresses of an address token, which must not be modified, or else nil.
+func (g *Grant) ListAddresses() []common.Address {
+	if g == nil || g.isOperator {
+		return nil
+	}
+	return g.addresses
+}
+
 // CheckValidity returns why the grant has ended at now, or nil.
 func (g *Grant) CheckValidity(now time.Time) error {
 	switch {

@@ -13,9 +13,6 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
 )
 
-// maxAccountAttempts bounds the reads of a state that the node drops between the view and the read.
-const maxAccountAttempts = 3
-
 // newlyFinalBlockCount is the number of blocks that may become final between two consecutive calls of a client.
 const newlyFinalBlockCount = 4
 
@@ -72,43 +69,29 @@ func (a *api) getNonceOfWaitingSender(address common.Address) (nonce uint64, isW
 	return final.Nonce, finalError == nil && headError == nil && (head.Nonce > earlier.Nonce || view.HasRevertedPaymentFrom(address))
 }
 
-func parseAccountParams(call *jsonrpc.Call) (address common.Address, selector blockSelector, err error) {
+func parseAddressAndBlock(call *jsonrpc.Call) (address common.Address, selector blockSelector, err error) {
 	var addressValue, blockValue gjson.Result
 	if err := call.ParseParams(1, &addressValue, &blockValue); err != nil {
 		return address, selector, err
 	}
 	address, addressError := parseAddress(addressValue)
 	selector, selectorError := parseBlockSelector(blockValue)
-	return address, selector, cmp.Or(addressError, selectorError, call.Authorize(address))
+	return address, selector, cmp.Or(addressError, selectorError)
 }
 
-func (a *api) getAccount(call *jsonrpc.Call, address common.Address, selector blockSelector) (chainview.Account, error) {
-	for range maxAccountAttempts {
-		reference, err := a.resolveBlock(call, selector)
-		if err != nil {
-			return chainview.Account{}, err
-		}
-		if reference == nil {
-			return chainview.Account{}, jsonrpc.Errorf(jsonrpc.CodeInvalidInput, "header not found")
-		}
-		if reference.number+uint64(len(reference.view.Blocks)) < reference.view.Final.Block {
-			return chainview.Account{}, newOldStateError(reference)
-		}
-		entry := reference.view.Head()
-		if reference.status != chainview.StatusAccepted {
-			if entry, err = a.loadReferencedSeal(newRequest(call), reference); err != nil {
-				return chainview.Account{}, err
-			}
-		}
-		account, err := a.backend.GetAccount(address, entry.Position())
-		if !errors.Is(err, chainview.ErrPruned) {
-			return account, err
-		}
-		if !selector.isTag() {
-			return chainview.Account{}, newOldStateError(reference)
-		}
-	}
-	return chainview.Account{}, fmt.Errorf("%w: the head changed during each of %d reads", chainview.ErrUnavailable, maxAccountAttempts)
+func parseAccountParams(call *jsonrpc.Call) (address common.Address, selector blockSelector, err error) {
+	address, selector, err = parseAddressAndBlock(call)
+	return address, selector, cmp.Or(err, call.Authorize(address))
+}
+
+func (a *api) getAccount(
+	call *jsonrpc.Call, address common.Address, selector blockSelector,
+) (account chainview.Account, err error) {
+	err = a.readState(call, selector, func(state *stateReader) error {
+		account.Balance, account.Nonce = state.GetAccount(address)
+		return nil
+	})
+	return account, err
 }
 
 // newOldStateError is permanent only for a block that no node serves. A node that has just started, or whose

@@ -41,6 +41,8 @@ type api struct {
 	blocks                 *blockCache
 	blockLoads, listings   *lookupguard.Queue
 	longVoidReads          *lookupguard.Queue
+	logQueries             *lookupguard.Queue
+	logIndexes             *logIndexCache
 	gasUsed                *gasUsedReader
 	heads                  *headFeed
 	proofs                 proof.Cache
@@ -59,6 +61,8 @@ func Register(server *jsonrpc.Server, backend chainview.Backend, options Options
 		backend: backend, genesis: backend.Genesis(), blocks: newBlockCache(options), heads: newHeadFeed(backend), gasUsed: newGasUsedReader(backend),
 		blockLoads:    lookupguard.NewQueue("reads of old blocks", maxLoadedBlockCount, maxLoadedBlockCount),
 		listings:      lookupguard.NewQueue("listings", maxListingCount, maxListingCount),
+		logQueries:    lookupguard.NewQueue("reads of logs", maxLogQueryCount, maxLogQueryCount/2),
+		logIndexes:    newLogIndexCache(),
 		longVoidReads: lookupguard.NewQueue("reads of long ranges of voids", maxLongVoidReadCount, maxLongVoidReadCount/2),
 		preconfirmationLatency: promauto.With(server.Registerer()).NewHistogram(prometheus.HistogramOpts{
 			Name: "zanzibar_preconfirmation_latency_seconds",

@@ -132,7 +132,7 @@ func (a *api) getTransactionByIndex(call *jsonrpc.Call) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return appendTransaction(nil, &record, baseFee)
+	return appendVisibleTransaction(nil, &record, baseFee, newVisibility(call.Grant(), record.Payment))
 }
 
 // loadPaymentAt returns a record without a payment if index is beyond the block. Of a block outside the view, it reads only that payment.
@@ -193,6 +193,7 @@ func (a *api) buildPendingBlock(reference *blockReference) *blockContents {
 	header := types.CopyHeader(parent.Header)
 	header.ParentHash, header.Extra, header.MixDigest, header.GasUsed = parent.BlockHash, nil, common.Hash{}, 0
 	header.Number.SetUint64(reference.number)
+	header.Bloom = types.Bloom{}
 	schedule := reference.view.GetSchedule(a.genesis)
 	header.BaseFee, header.Coinbase = new(big.Int).SetUint64(schedule.GetBaseFee(reference.number)), schedule.GetFeeAccount(reference.number)
 	header.Time = max(header.Time, uint64(time.Now().Unix()))

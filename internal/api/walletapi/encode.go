@@ -14,6 +14,7 @@ import (
 
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
+	"github.com/zamora-pay/zanzibar/internal/protocol/rule"
 )
 
 // The encoders append JSON by hand: a receipt is on the path of every payment, and a block holds up
@@ -107,6 +108,9 @@ func appendStatus(buffer []byte, record *chainview.PaymentRecord, finalTimestamp
 	if record.Status == chainview.StatusRejected && record.Reason != "" {
 		reason, _ := json.Marshal(record.Reason) // A string always encodes.
 		buffer = append(buffer, reason...)
+		if executedHash := rule.ParseExecutedHash(record.Reason); executedHash != (common.Hash{}) {
+			buffer = appendData(buffer, `,"executedHash":`, executedHash[:])
+		}
 	} else {
 		buffer = append(buffer, "null"...)
 	}
@@ -120,13 +124,9 @@ func appendStatus(buffer []byte, record *chainview.PaymentRecord, finalTimestamp
 	return append(buffer, "]}"...)
 }
 
-// appendTransaction encodes a payment that is not sealed as a pending transaction.
-func appendTransaction(buffer []byte, record *chainview.PaymentRecord, baseFee uint64) ([]byte, error) {
+// appendTransactionStart appends an object up to the field from. A payment that is not sealed is a pending transaction.
+func appendTransactionStart(buffer []byte, record *chainview.PaymentRecord) []byte {
 	payment := record.Payment
-	fields, err := payment.DecodeFields()
-	if err != nil {
-		return nil, err
-	}
 	buffer = appendData(buffer, `{"hash":`, payment.Hash[:])
 	if isSealed(record.Status) {
 		buffer = appendData(buffer, `,"blockHash":`, record.BlockHash[:])
@@ -136,7 +136,17 @@ func appendTransaction(buffer []byte, record *chainview.PaymentRecord, baseFee u
 	} else {
 		buffer = append(buffer, `,"blockHash":null,"blockNumber":null,"blockTimestamp":null,"transactionIndex":null`...)
 	}
-	buffer = appendData(buffer, `,"from":`, payment.Sender[:])
+	return appendData(buffer, `,"from":`, payment.Sender[:])
+}
+
+// appendTransaction encodes a plain transfer.
+func appendTransaction(buffer []byte, record *chainview.PaymentRecord, baseFee uint64) ([]byte, error) {
+	payment := record.Payment
+	fields, err := payment.DecodeFields()
+	if err != nil {
+		return nil, err
+	}
+	buffer = appendTransactionStart(buffer, record)
 	buffer = appendData(buffer, `,"to":`, payment.To[:])
 	buffer = appendWideQuantity(buffer, `,"value":`, &payment.Value)
 	buffer = appendQuantity(buffer, `,"nonce":`, payment.Nonce)
@@ -256,7 +266,8 @@ func (b *blockContents) encodeWithTransactions() (buffer []byte, err error) {
 	buffer = b.startBlock(transactionBytes)
 	for index, payment := range chain.IteratePayments(b.entries) {
 		record := b.buildRecord(index, payment)
-		if buffer, err = appendTransaction(appendSeparator(buffer), &record, b.header.BaseFee.Uint64()); err != nil {
+		buffer, err = appendVisibleTransaction(appendSeparator(buffer), &record, b.header.BaseFee.Uint64(), fullVisibility)
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -267,7 +278,7 @@ func (b *blockContents) encodeReceipts() ([]byte, error) {
 	buffer := append(make([]byte, 0, len("[]")+b.getPaymentCount()*receiptBytes), '[')
 	for index, payment := range chain.IteratePayments(b.entries) {
 		record := b.buildRecord(index, payment)
-		buffer = appendReceipt(appendSeparator(buffer), &record, b.header.BaseFee.Uint64())
+		buffer = appendVisibleReceipt(appendSeparator(buffer), &record, b.header.BaseFee.Uint64(), fullVisibility)
 	}
 	return append(buffer, ']'), nil
 }

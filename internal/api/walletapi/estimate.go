@@ -29,6 +29,9 @@ type callArguments struct {
 	GasPrice, MaxFeePerGas, MaxPriorityFeePerGas *hexutil.Big
 	// balanceOverride replaces the balance of From, unless it is nil.
 	balanceOverride *uint256.Int
+	block           blockSelector
+	// envelope is nil for a transaction of type 0 to 2.
+	envelope *envelopeArguments
 }
 
 // listPresence says whether a JSON array has an element. Decoding the elements would take many times the size of the request.
@@ -43,6 +46,7 @@ func (p *listPresence) UnmarshalJSON(encoded []byte) error {
 }
 
 // parseCallParams parses the parameters of eth_estimateGas and eth_call. It moves Data to Input.
+// The caller must authorize the call.
 func parseCallParams(call *jsonrpc.Call) (*callArguments, error) {
 	var transaction, block, stateOverrides, blockOverrides gjson.Result
 	if err := call.ParseParams(1, &transaction, &block, &stateOverrides, &blockOverrides); err != nil {
@@ -52,15 +56,16 @@ func parseCallParams(call *jsonrpc.Call) (*callArguments, error) {
 	if maxBytes := 8 * chain.MaxPaymentBytes; len(transaction.Raw)+len(stateOverrides.Raw) > maxBytes {
 		return nil, jsonrpc.Errorf(jsonrpc.CodeInvalidInput, "%v: parameters of %d bytes, limit %d", chain.ErrOversizedData, len(transaction.Raw)+len(stateOverrides.Raw), maxBytes)
 	}
-	_, blockError := parseBlockSelector(block)
+	selector, blockError := parseBlockSelector(block)
 	if err := errors.Join(
 		jsonrpc.ValidateKeyCase("transaction", transaction, "from", "to", "value", "input", "data", "accessList",
-			"authorizationList", "blobVersionedHashes", "gasPrice", "maxFeePerGas", "maxPriorityFeePerGas"),
+			"authorizationList", "blobVersionedHashes", "gasPrice", "maxFeePerGas", "maxPriorityFeePerGas",
+			"calls", "nonceKey", "validAfter", "validBefore", "feePayer"),
 		blockError, jsonrpc.ValidateOptions("blockOverrides", blockOverrides),
 	); err != nil {
 		return nil, err
 	}
-	arguments := new(callArguments)
+	arguments := &callArguments{block: selector}
 	if err := json.Unmarshal([]byte(transaction.Raw), arguments); err != nil {
 		return nil, jsonrpc.Errorf(jsonrpc.CodeInvalidParams, "invalid argument transaction: %v", err)
 	}
@@ -69,7 +74,9 @@ func parseCallParams(call *jsonrpc.Call) (*callArguments, error) {
 	} else if len(arguments.Data) > 0 && !bytes.Equal(arguments.Input, arguments.Data) {
 		return nil, newParamError("transaction", "input and data to be equal, or only one of them")
 	}
-	return arguments, cmp.Or(arguments.parseStateOverrides(stateOverrides), arguments.authorize(call))
+	var err error
+	arguments.envelope, err = parseEnvelopeArguments(transaction, arguments)
+	return arguments, cmp.Or(err, arguments.parseStateOverrides(stateOverrides))
 }
 
 // parseStateOverrides refuses overrides of code and storage, which the chain does not have. A nonce changes no answer.
@@ -113,10 +120,13 @@ func newInvalidInputError(format string, arguments ...any) error {
 	return jsonrpc.Errorf(jsonrpc.CodeInvalidInput, format, arguments...)
 }
 
-// estimateGas returns the exact gas of a transfer. As in go-ethereum, the fee counts only with a fee cap above 0.
+// estimateGas returns the exact gas of a payment. As in go-ethereum, the fee counts only with a fee cap above 0.
 func (a *api) estimateGas(call *jsonrpc.Call) ([]byte, error) {
 	arguments, err := parseCallParams(call)
 	if err != nil {
+		return nil, err
+	}
+	if err := arguments.authorize(call); err != nil {
 		return nil, err
 	}
 	chargesFee := arguments.getFeeCap() != nil && arguments.getFeeCap().Sign() > 0
@@ -126,6 +136,13 @@ func (a *api) estimateGas(call *jsonrpc.Call) ([]byte, error) {
 	gas, err := a.checkTransfer(arguments)
 	if err != nil {
 		return nil, err
+	}
+	if arguments.needsRule() && arguments.From != nil {
+		var feePayer *common.Address
+		if chargesFee {
+			feePayer = arguments.selectFeePayer(call)
+		}
+		return appendQuantity(nil, "", gas), a.findProvenRefusal(call, arguments, feePayer)
 	}
 	cost := arguments.getValue().ToBig()
 	if chargesFee {
@@ -143,25 +160,29 @@ func (a *api) estimateGas(call *jsonrpc.Call) ([]byte, error) {
 	return appendQuantity(nil, "", gas), err
 }
 
-// checkTransfer returns the gas of a transfer, or the error that its send would get from any account.
+// checkTransfer returns the gas of a payment, or the error that its send would get from any account.
 func (a *api) checkTransfer(arguments *callArguments) (gas uint64, err error) {
 	feeCap, tip, baseFee := arguments.getFeeCap(), arguments.MaxPriorityFeePerGas.ToInt(), a.getOpenBaseFee()
+	content, inputBytes := arguments.buildContent(), 0
+	for index := range content.Calls {
+		inputBytes += len(content.Calls[index].Input)
+	}
 	switch {
 	case arguments.To == nil && len(arguments.Input) > 0:
 		err = errNoRecipient
 	case bool(arguments.AuthorizationList || arguments.BlobVersionedHashes):
 		err = newInvalidInputError("%v: the transaction has authorizationList or blobVersionedHashes",
 			types.ErrTxTypeNotSupported)
-	case len(arguments.Input) > chain.MaxPaymentBytes:
+	case inputBytes > chain.MaxPaymentBytes:
 		err = newInvalidInputError("%v: input of %d bytes, limit %d",
-			chain.ErrOversizedData, len(arguments.Input), chain.MaxPaymentBytes)
+			chain.ErrOversizedData, inputBytes, chain.MaxPaymentBytes)
 	case feeCap != nil && tip != nil && tip.Cmp(feeCap) > 0:
 		err = newInvalidInputError("%v: maxPriorityFeePerGas: %v, maxFeePerGas: %v",
 			chain.ErrTipAboveFeeCap, tip, feeCap)
 	case feeCap != nil && feeCap.IsUint64() && feeCap.Uint64() < baseFee && a.backend.GetFreshness().Final:
 		err = newInvalidInputError("%v", chain.NewFeeCapError(feeCap.Uint64(), baseFee))
 	}
-	return chain.ComputeGasUsed(arguments.Input, len(arguments.AccessList), arguments.AccessList.StorageKeys()), err
+	return chain.ComputeEnvelopeGas(content), err
 }
 
 func (a *api) getOpenBaseFee() uint64 {

@@ -8,10 +8,12 @@ import (
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/holiman/uint256"
 	"github.com/tidwall/gjson"
 
 	"github.com/zamora-pay/zanzibar/internal/api/jsonrpc"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/envelope"
 )
 
 // fillArguments holds the fields of a transaction that only eth_fillTransaction reads.
@@ -32,16 +34,24 @@ func (a *api) fillTransaction(call *jsonrpc.Call) ([]byte, error) {
 	if filled.Gas != nil && uint64(*filled.Gas) < gas {
 		return nil, newInvalidInputError("%v: gas %d, minimum needed %d", chain.ErrIntrinsicGas, *filled.Gas, gas)
 	}
-	account, err := a.getAccount(call, *arguments.From, blockSelector{kind: selectPending})
-	if err != nil {
-		return nil, err
-	}
-	err = checkFunds(*arguments.From, &account.Balance, a.computeCost(arguments, gas))
-	if err != nil {
-		return nil, err
-	}
-	filled.Nonce = cmp.Or(filled.Nonce, new(hexutil.Uint64(account.Nonce)))
 	filled.Gas = cmp.Or(filled.Gas, new(hexutil.Uint64(gas)))
+	if arguments.envelope != nil {
+		return a.fillEnvelope(call, arguments, filled)
+	}
+	var nonce uint64
+	err = a.readState(call, blockSelector{kind: selectPending}, func(state *stateReader) error {
+		var balance uint256.Int
+		balance, nonce = state.GetAccount(*arguments.From)
+		err := checkFunds(*arguments.From, &balance, a.computeCost(arguments, gas))
+		if err == nil && arguments.needsRule() {
+			return arguments.dryRun(state, arguments.From)
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	filled.Nonce = cmp.Or(filled.Nonce, new(hexutil.Uint64(nonce)))
 	transaction := types.NewTx(a.buildTransaction(arguments, filled))
 	raw, err := transaction.MarshalBinary()
 	if err != nil {
@@ -75,6 +85,9 @@ func (a *api) parseFillParams(call *jsonrpc.Call) (*callArguments, fillArguments
 	if err != nil {
 		return nil, filled, err
 	}
+	if err := arguments.authorize(call); err != nil {
+		return nil, filled, err
+	}
 	if err := jsonrpc.ValidateKeyCase("transaction", transaction, "nonce", "gas", "type", "chainId"); err != nil {
 		return nil, filled, err
 	}
@@ -84,10 +97,14 @@ func (a *api) parseFillParams(call *jsonrpc.Call) (*callArguments, fillArguments
 		err = jsonrpc.Errorf(jsonrpc.CodeInvalidParams, "invalid argument transaction: %v", err)
 	case arguments.From == nil:
 		err = newParamError("transaction", "an object with from")
-	case arguments.To == nil:
+	case arguments.To == nil && arguments.envelope == nil:
 		err = errNoRecipient
 	case filled.ChainID != nil && uint64(*filled.ChainID) != a.genesis.ChainID:
 		err = newInvalidInputError("%v: have %d want %d", types.ErrInvalidChainId, *filled.ChainID, a.genesis.ChainID)
+	case arguments.envelope != nil:
+		if arguments.GasPrice != nil || filled.Type != nil && *filled.Type != envelope.Type {
+			err = newParamError("transaction", "only the fields of type 0x76")
+		}
 	case filled.Type != nil && *filled.Type > types.DynamicFeeTxType:
 		err = newInvalidInputError("%v: type %s", types.ErrTxTypeNotSupported, filled.Type)
 	default:

@@ -1,7 +1,6 @@
 package walletapi
 
 import (
-	"cmp"
 	"context"
 	"sync"
 	"sync/atomic"
@@ -25,7 +24,7 @@ const (
 	// outlasts any takeover, because stock clients do not all reconnect. It scales with the interval.
 	staleHeadsTimeout     = 3 * time.Second
 	freshnessPollInterval = 100 * time.Millisecond
-	staleHeadsReason      = "stale: this node has no fresh source for newHeads; subscribe on another node"
+	staleHeadsReason      = "stale: this node has no fresh source for newHeads or logs; subscribe on another node"
 )
 
 func (a *api) subscribe(call *jsonrpc.Call) ([]byte, error) {
@@ -40,11 +39,11 @@ func (a *api) subscribe(call *jsonrpc.Call) ([]byte, error) {
 		}
 		return call.Subscribe(ethNotificationMethod, a.newHeadStream(call.IsProvisional()).run)
 	case "logs":
-		if err := cmp.Or(validateLogFilter(filter), call.AuthorizeAll()); err != nil {
+		parsed, err := parseLogFilter(call, filter)
+		if err != nil {
 			return nil, err
 		}
-		// Payments emit no logs, so the subscription is complete without a notification.
-		return call.Subscribe(ethNotificationMethod, func(*jsonrpc.Subscription) {})
+		return call.Subscribe(ethNotificationMethod, a.newLogStream(parsed).run)
 	}
 	return nil, jsonrpc.Errorf(jsonrpc.CodeMethodNotFound, "no %.40q subscription in eth namespace: expected newHeads or logs", kind.Str)
 }

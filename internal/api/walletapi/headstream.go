@@ -9,12 +9,15 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
 )
 
-// headStream is one newHeads subscription. Each header after the first follows a header of its parent. After a provisional block is
+// headStream is one newHeads or logs subscription. Each header after the first follows a header of its parent. After a provisional block is
 // abandoned, the stream starts again after the last block that was final. At /provisional, a producer's own seal does not wait for a view.
 type headStream struct {
 	api           *api
 	subscription  *jsonrpc.Subscription
 	isProvisional bool
+	// name is that of the subscription, and notify sends what it has of one block.
+	name   string
+	notify func(seal *chain.Entry) error
 	// sentView is the view whose headers are sent. It may be of any age until hasFreshStart is set.
 	sentView      *chainview.View
 	hasFreshStart bool
@@ -28,7 +31,8 @@ type headStream struct {
 }
 
 func (a *api) newHeadStream(isProvisional bool) *headStream {
-	stream := &headStream{api: a, isProvisional: isProvisional}
+	stream := &headStream{api: a, isProvisional: isProvisional, name: "newHeads"}
+	stream.notify = func(seal *chain.Entry) error { return stream.subscription.Notify(a.heads.encodeHeader(seal.Seal())) }
 	stream.hasFreshStart = stream.isViewCurrent()
 	stream.sentView = a.getHeldView()
 	stream.published, _ = chainview.GetPublishedSeal(a.backend)
@@ -59,7 +63,7 @@ func (s *headStream) run(subscription *jsonrpc.Subscription) {
 		}
 		if err != nil {
 			if subscription.Context().Err() == nil {
-				subscription.Conn().Close("newHeads: " + err.Error())
+				subscription.Conn().Close(s.name + ": " + err.Error())
 			}
 			return
 		}
@@ -95,7 +99,7 @@ func (s *headStream) sendView(view *chainview.View) error {
 		next = max(next, s.firstBlock)
 	}
 	if latest.Block > next+maxHeadBacklog {
-		return fmt.Errorf("missed the headers %d to %d; read them, and subscribe again", next, latest.Block)
+		return fmt.Errorf("missed the blocks %d to %d; read them, and subscribe again", next, latest.Block)
 	}
 	s.sentView, s.hasFreshStart = view, true
 	for ; next <= latest.Block; next++ {
@@ -146,5 +150,5 @@ func (s *headStream) sendHeader(seal *chain.Entry) error {
 		s.firstBlock = seal.Block
 	}
 	s.last = seal
-	return s.subscription.Notify(s.api.heads.encodeHeader(seal.Seal()))
+	return s.notify(seal)
 }

@@ -29,10 +29,7 @@ func (a *api) registerMethods(server *jsonrpc.Server, version string) {
 		"eth_gasPrice":             {access.RulePublic, a.withStaleMark(a.requireLoadedState(a.getGasPrice))},
 		"eth_maxPriorityFeePerGas": {access.RulePublic, a.withStaleMark(a.requireLoadedState(a.getPriorityFee))},
 		"eth_coinbase":             {access.RulePublic, a.withStaleMark(a.requireLoadedState(a.getCoinbase))},
-		"eth_call":                 {access.RuleAddress, callContract},
-		"eth_getCode":              {access.RulePublic, getCode},
 		"eth_getStorageAt":         {access.RulePublic, getStorageAt},
-		"eth_getLogs":              {access.RuleAddress, getLogs},
 		"eth_syncing":              {access.RulePublic, a.withStaleMark(a.getSyncProgress)},
 		"eth_subscribe":            {access.RuleOperator, a.subscribe},
 		"eth_unsubscribe":          {access.RulePublic, jsonrpc.Unsubscribe},
@@ -43,6 +40,9 @@ func (a *api) registerMethods(server *jsonrpc.Server, version string) {
 	server.SetParamRule("eth_subscribe", 0, "newHeads", access.RulePublic)
 	server.SetParamRule("eth_subscribe", 0, "logs", access.RuleAddress)
 	for name, method := range map[string]method{
+		// An asset's metadata is public, so the handler decides.
+		"eth_call":                      {access.RulePublic, a.callContract},
+		"eth_getCode":                   {access.RulePublic, a.getCode},
 		"eth_getBalance":                {access.RuleAddress, a.getBalance},
 		"eth_getTransactionCount":       {access.RuleAddress, a.getNonce},
 		"eth_getTransactionReceipt":     {access.RuleAddressPoll, a.getReceipt},
@@ -56,6 +56,7 @@ func (a *api) registerMethods(server *jsonrpc.Server, version string) {
 		withReadErrors(a.withStaleMark(a.getBlockNumber)))
 	for name, method := range map[string]method{
 		"eth_fillTransaction":                     {access.RuleAddress, a.fillTransaction},
+		"eth_getLogs":                             {access.RuleAddress, a.getLogs},
 		"eth_feeHistory":                          {access.RulePublic, a.getFeeHistory},
 		"eth_getBlockByNumber":                    {access.RulePublicPoll, a.getBlock},
 		"eth_getBlockByHash":                      {access.RulePublic, a.getBlock},

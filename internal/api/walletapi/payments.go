@@ -78,7 +78,8 @@ func (a *api) getReceipt(call *jsonrpc.Call) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return appendReceipt(make([]byte, 0, receiptBytes), &record, baseFee), nil
+	shown := newVisibility(call.Grant(), record.Payment)
+	return appendVisibleReceipt(make([]byte, 0, receiptBytes), &record, baseFee, shown), nil
 }
 
 func (a *api) getTransactionByHash(call *jsonrpc.Call) ([]byte, error) {
@@ -90,7 +91,8 @@ func (a *api) getTransactionByHash(call *jsonrpc.Call) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return appendTransaction(make([]byte, 0, transactionBytes), &record, baseFee)
+	shown := newVisibility(call.Grant(), record.Payment)
+	return appendVisibleTransaction(make([]byte, 0, transactionBytes), &record, baseFee, shown)
 }
 
 func (a *api) getRawTransaction(call *jsonrpc.Call) ([]byte, error) {
@@ -116,6 +118,7 @@ func (a *api) getDetailedPayment(call *jsonrpc.Call, hash common.Hash, detail ch
 	request.Detail = detail
 	for range maxStatusAttempts {
 		record, err := a.backend.GetPayment(request, hash)
+		hideIntent(call.Grant(), hash, &record)
 		isPermanent := record.Status == chainview.StatusFinal || record.Status == chainview.StatusRejected
 		needsQuorum := slices.Contains(negativeStatuses, record.Status) && (detail != chainview.DetailContent || record.Unplaced == nil)
 		if err != nil || record.HasQuorum || isPermanent || call.IsProvisional() || !needsQuorum && !record.IsNewSoloView {

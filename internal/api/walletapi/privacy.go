@@ -1,6 +1,7 @@
 package walletapi
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/api/jsonrpc"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
+	"github.com/zamora-pay/zanzibar/internal/protocol/rule"
 )
 
 // authorizePayment returns an error unless the caller is a party to payment. A nil payment discloses nothing.
@@ -24,24 +26,15 @@ func authorizePayment(call *jsonrpc.Call, payment *chain.Payment) error {
 	return call.Authorize(payment.Sender, payment.To)
 }
 
-// visibility says what a party may read of one payment.
-type visibility struct {
-	grant *access.Grant
-	// showsAll is set if the caller may read the signed bytes. Those of a payment with explicit effects would show a
-	// receiver the transfers of the others, and their salts.
-	showsAll bool
-}
-
-func newVisibility(grant *access.Grant, payment *chain.Payment) visibility {
-	return visibility{grant: grant, showsAll: payment.Effects == nil || grant.Covers(payment.Sender)}
-}
-
-func (v visibility) showsAddress(address common.Address) bool {
-	return v.showsAll || v.grant.Covers(address)
-}
-
-func (v visibility) showsTransfer(from, to common.Address) bool {
-	return v.showsAddress(from) || v.showsAddress(to)
+// hideIntent makes record unknown if the lookup of key has found an intent ID, and the caller is not its sender. Unlike
+// a hash, an intent ID does not depend on a signature, so others could guess it.
+func hideIntent(grant *access.Grant, key common.Hash, record *chainview.PaymentRecord) {
+	found := cmp.Or(record.Payment, record.Unplaced)
+	if found != nil && found.Hash != key && !grant.Covers(found.Sender) {
+		*record = chainview.PaymentRecord{
+			Status: chainview.StatusUnknown, FinalHeight: record.FinalHeight, HasQuorum: record.HasQuorum,
+		}
+	}
 }
 
 // authorize returns an error unless the caller may read the account that the arguments name, if they name one.
@@ -83,6 +76,9 @@ func redactRefusal(message string) string {
 	if reason == chain.ErrFeeCapTooLow.Error() {
 		return message
 	}
+	if suffix := " (" + rule.ErrRejected.Error() + ")"; reason != message && strings.HasSuffix(message, suffix) {
+		return reason + suffix
+	}
 	return reason
 }
 
@@ -92,10 +88,10 @@ func (s *sendCall) coversSender(payment *chain.Payment) bool {
 }
 
 // redactReason removes the reason of a rejection, which is about the sender's account, unless grant covers the
-// sender. A node knows the sender of a rejected payment only while it holds the payment.
+// sender. A notice of protocol version 1 names no sender. Anybody may learn that the intent has executed.
 func redactReason(grant *access.Grant, record *chainview.PaymentRecord) {
-	isSender := record.Unplaced != nil && grant.Covers(record.Unplaced.Sender)
-	if !isSender && !grant.IsOperator() {
+	isSender := record.RejectedSender != common.Address{} && grant.Covers(record.RejectedSender)
+	if !isSender && !grant.IsOperator() && rule.ParseExecutedHash(record.Reason) == (common.Hash{}) {
 		record.Reason = ""
 	}
 }

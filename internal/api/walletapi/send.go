@@ -12,6 +12,7 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/api/jsonrpc"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
+	"github.com/zamora-pay/zanzibar/internal/protocol/rule"
 )
 
 const (
@@ -122,13 +123,17 @@ func deductProxyDelay(timeout, proxyDelay time.Duration) time.Duration {
 func (s *sendCall) finish(record chainview.PaymentRecord, err error) {
 	hash, isSync := s.submission.Payment.Hash, s.submission.Goal != chainview.GoalAccepted
 	invalid, isInvalid := errors.AsType[*chainview.InvalidPaymentError](err)
+	if !isInvalid && err == nil && record.Status == chainview.StatusRejected {
+		rejection := &rule.RefusalError{Reason: rule.ErrRejected, Rejection: record.Reason}
+		invalid, isInvalid = chainview.NewInvalidPaymentError(rejection.Error()), true
+	}
 	switch {
+	case isInvalid && invalid.ExecutedHash != common.Hash{}:
+		s.finishAsExecuted(invalid.ExecutedHash)
 	case isInvalid:
 		s.finishWithRefusal(convertRefusal(invalid, isSync))
 	case err != nil:
 		s.call.Finish(nil, convertSubmitError(err, hash))
-	case record.Status == chainview.StatusRejected:
-		s.finishWithRefusal(&jsonrpc.Error{Code: jsonrpc.CodeInvalidInput, Message: record.Reason})
 	case isSync:
 		if record.Status != chainview.StatusProvisional {
 			s.api.preconfirmationLatency.Observe(time.Since(s.call.ArrivalTime()).Seconds())
@@ -138,7 +143,8 @@ func (s *sendCall) finish(record chainview.PaymentRecord, err error) {
 			s.call.Finish(nil, convertSubmitError(fmt.Errorf("%w: %w", chainview.ErrOutcomeUnknown, err), hash))
 			return
 		}
-		receipt := appendReceipt(make([]byte, 0, receiptBytes), &record, baseFee)
+		shown := newSubmitterVisibility(s.call.Grant(), record.Payment)
+		receipt := appendVisibleReceipt(s.call.GetResultBuffer(), &record, baseFee, shown)
 		if record.IsRepeat {
 			receipt = append(receipt[:len(receipt)-len("}")], `,"duplicate":true}`...)
 		}

@@ -50,8 +50,11 @@ func avoidTipMarker(tip uint64) uint64 {
 
 func (q feeQuote) drawFilledTip() uint64 { return q.drawAddition()&^tipMarkerMask | filledTipMarker }
 
-// hasFilledTip reports whether eth_fillTransaction has chosen the fees of payment.
+// hasFilledTip reports whether eth_fillTransaction has chosen the fees of payment, or a random nonce keeps it apart.
 func hasFilledTip(payment *chain.Payment) bool {
+	if signed := payment.Envelope; signed != nil {
+		return signed.HasExpiringNonce() || signed.MaxPriorityFee.Uint64()&tipMarkerMask == filledTipMarker
+	}
 	fields, err := payment.DecodeFields()
 	return err == nil && fields.TipCap != fields.FeeCap && fields.TipCap.Uint64()&tipMarkerMask == filledTipMarker
 }

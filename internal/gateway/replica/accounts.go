@@ -8,6 +8,7 @@ import (
 
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
+	"github.com/zamora-pay/zanzibar/internal/protocol/effects"
 	"github.com/zamora-pay/zanzibar/internal/state/ledger"
 )
 
@@ -20,6 +21,7 @@ import (
 type AccountReader interface {
 	// GetAccount returns the state of address after the entry at position, or false if the reader does not contain that.
 	GetAccount(address common.Address, after chain.Position) (ledger.Account, bool)
+	GetRecord(key effects.Key, after chain.Position) (effects.Record, bool)
 	Contains(position chain.Position) bool
 	GetFinal() *chain.Entry
 	// Retain asks for the states from the entry with that sequence number on. It replaces the previous request.
@@ -28,38 +30,51 @@ type AccountReader interface {
 
 // GetAccount returns the state of address after the entry at position.
 func (r *Replica) GetAccount(address common.Address, after chain.Position) (chainview.Account, error) {
-	if account, isReadable := r.readAccount(address, after); isReadable {
-		return chainview.Account(account), nil
-	}
-	if after.Block > r.chain.Final().Block {
-		return chainview.Account{}, fmt.Errorf("%w: block %d was reorganized during the read",
-			chainview.ErrUnavailable, after.Block)
-	}
-	return chainview.Account{}, fmt.Errorf("%w: the state of block %d is no longer held", chainview.ErrPruned, after.Block)
+	account, err := readState(r, address, after, (*ledger.Ledger).GetAccount, AccountReader.GetAccount)
+	return chainview.Account(account), err
 }
 
-func (r *Replica) readAccount(address common.Address, after chain.Position) (ledger.Account, bool) {
-	version, isHeld := r.chain.GetVersion(after)
-	if !isHeld {
-		return ledger.Account{}, false
+// GetRecord is GetAccount for the state beside the accounts.
+func (r *Replica) GetRecord(key effects.Key, after chain.Position) (effects.Record, error) {
+	return readState(r, key, after, (*ledger.Ledger).GetRecord, AccountReader.GetRecord)
+}
+
+// readState reads key with readOwn from the replica's ledger, or with readShared from its AccountReader.
+func readState[Key, Value any](
+	r *Replica, key Key, after chain.Position,
+	readOwn func(*ledger.Ledger, Key, ledger.Version) (Value, bool),
+	readShared func(AccountReader, Key, chain.Position) (Value, bool),
+) (value Value, _ error) {
+	version, isReadable := r.chain.GetVersion(after)
+	if isReadable && r.accounts == nil {
+		value, isReadable = readOwn(r.chain.Ledger(), key, version)
+	} else if isReadable {
+		value, isReadable = readShared(r.accounts, key, r.findSharedPosition(after))
 	}
-	if r.accounts == nil {
-		return r.chain.Ledger().GetAccount(address, version)
+	switch {
+	case isReadable:
+		return value, nil
+	case after.Block > r.chain.Final().Block:
+		return *new(Value), fmt.Errorf("%w: block %d was reorganized during the read", chainview.ErrUnavailable, after.Block)
 	}
-	// Only a batch changes accounts. The reader may lack the other entries, such as those of an empty solo block.
+	return *new(Value), fmt.Errorf("%w: the state of block %d is no longer held", chainview.ErrPruned, after.Block)
+}
+
+// findSharedPosition returns a position with the same state as after, which the AccountReader contains if any does.
+// Only a batch changes the state. The reader may lack the other entries, such as those of an empty solo block.
+func (r *Replica) findSharedPosition(after chain.Position) chain.Position {
 	final, tail := r.chain.Final(), r.chain.Tail()
 	for after.Sequence > final.Sequence {
 		index := after.Sequence - final.Sequence - 1
-		account, isReadable := r.accounts.GetAccount(address, after)
-		if isReadable || tail[index].Kind == chain.KindBatch {
-			return account, isReadable
+		if tail[index].Kind == chain.KindBatch || r.accounts.Contains(after) {
+			break
 		}
 		after = final.Position()
 		if index > 0 {
 			after = tail[index-1].Position()
 		}
 	}
-	return r.accounts.GetAccount(address, after)
+	return after
 }
 
 // GetReachableFinalHeight returns the final height up to which downloaded blocks can advance the view.

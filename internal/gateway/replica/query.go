@@ -59,14 +59,16 @@ func (r *Replica) GetStatusAt(slot chain.Slot, isPreconfirming bool) chainview.S
 }
 
 // GetRejection returns the reason in a final rejection notice of a payment, or "".
-func (r *Replica) GetRejection(hash common.Hash) string {
+func (r *Replica) GetRejection(hash common.Hash) string { return r.findRejection(hash).Rejection }
+
+func (r *Replica) findRejection(hash common.Hash) chain.Notice {
 	version, _ := r.chain.GetVersion(r.chain.Final().Position())
 	for _, notice := range r.chain.Ledger().GetNotices(hash, version) {
 		if notice.Rejection != "" {
-			return notice.Rejection
+			return notice
 		}
 	}
-	return ""
+	return chain.Notice{}
 }
 
 // GetPayment returns the record of a payment. If isComplete is false, the payment may also be final in
@@ -86,7 +88,9 @@ func (r *Replica) GetPayment(hash common.Hash, isPreconfirming bool) (record cha
 	if record.Payment != nil {
 		return record, true
 	}
-	if record.Reason = r.GetRejection(hash); record.Reason != "" {
+	if notice := r.findRejection(hash); notice.Rejection != "" {
+		record.Reason = notice.Rejection
+		record.RejectedSender = notice.Sender
 		record.Status = chainview.StatusRejected
 		return record, true
 	}

@@ -1,6 +1,7 @@
 package gatewayloop
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -13,6 +14,7 @@ import (
 	"github.com/zamora-pay/zanzibar/internal/gateway/replica"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
+	"github.com/zamora-pay/zanzibar/internal/protocol/effects"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 	"github.com/zamora-pay/zanzibar/internal/storage/archive/archiveapi"
 )
@@ -99,6 +101,11 @@ func (b *backend) GetAccount(address common.Address, after chain.Position) (acco
 		return account, loadError
 	}
 	return account, err
+}
+
+func (b *backend) GetRecord(key effects.Key, after chain.Position) (record effects.Record, err error) {
+	loadError := b.readReplica(func(r *replica.Replica) { record, err = r.GetRecord(key, after) })
+	return record, cmp.Or(loadError, err)
 }
 
 // lookUpHistory calls lookUp, which may ask a producer, within the share of the request's connection.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/zamora-pay/zanzibar/internal/base/monotime"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/effects"
 	"github.com/zamora-pay/zanzibar/internal/protocol/rule"
 )
 
@@ -67,8 +68,9 @@ type PaymentRecord struct {
 	// BlockHash and BlockTime are set for StatusProvisional and StatusFinal.
 	BlockHash common.Hash
 	BlockTime uint64
-	// Reason is set for StatusRejected.
-	Reason string
+	// Reason is set for StatusRejected, and so is RejectedSender unless the notice is of protocol version 1.
+	Reason         string
+	RejectedSender common.Address
 	// Voided lists the slots that the payment had and that a void mark cancelled.
 	Voided []chain.Slot
 	// FinalHeight is the final height of the view that the record was read from. GetPayment sets it.
@@ -181,6 +183,8 @@ type Backend interface {
 	// GetAccount returns the state of address after an entry of a recent view: its Head, or a seal.
 	// It fails with ErrPruned if the node no longer holds that state.
 	GetAccount(address common.Address, after chain.Position) (Account, error)
+	// GetRecord is GetAccount for the state beside the accounts.
+	GetRecord(key effects.Key, after chain.Position) (effects.Record, error)
 	// GetPayment returns the current record of a payment. It waits for a barrier of any leader unless the payment is final or rejected.
 	// StatusUnknown needs the barrier of a quorum leader, and two producers that lack the payment. Request.Detail can relax that.
 	// If the barrier fails, the record that the stale view holds comes with the error.

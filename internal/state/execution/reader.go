@@ -10,6 +10,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/effects"
 	"github.com/zamora-pay/zanzibar/internal/state/ledger"
 )
 
@@ -115,16 +116,27 @@ func (r *Reader) Contains(position chain.Position) bool {
 
 // GetAccount returns the state of address after the entry at position, or false if that is not applied or is released.
 func (r *Reader) GetAccount(address common.Address, after chain.Position) (ledger.Account, bool) {
+	return readVersioned(r, address, after, (*ledger.Reader).GetAccount)
+}
+
+// GetRecord is GetAccount for the state beside the accounts.
+func (r *Reader) GetRecord(key effects.Key, after chain.Position) (effects.Record, bool) {
+	return readVersioned(r, key, after, (*ledger.Reader).GetRecord)
+}
+
+func readVersioned[Key, Value any](
+	r *Reader, key Key, after chain.Position, read func(*ledger.Reader, Key, ledger.Version) (Value, bool),
+) (Value, bool) {
 	for {
 		published := r.published.Load()
 		version, isApplied := published.checkpoints.getVersion(after)
 		if !isApplied {
-			return ledger.Account{}, false
+			return *new(Value), false
 		}
-		account, isReadable := r.accounts.GetAccount(address, version)
+		value, isReadable := read(r.accounts, key, version)
 		// After a revert, version may name the state of another entry.
 		if r.published.Load().revertCount == published.revertCount {
-			return account, isReadable
+			return value, isReadable
 		}
 	}
 }

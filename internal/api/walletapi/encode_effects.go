@@ -1,0 +1,92 @@
+package walletapi
+
+import (
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+
+	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
+	"github.com/zamora-pay/zanzibar/internal/protocol/effects"
+	"github.com/zamora-pay/zanzibar/internal/protocol/envelope"
+)
+
+// This file encodes the receipts and logs of payments that have explicit effects.
+
+// appendVisibleReceipt is appendReceipt for a payment of any type.
+func appendVisibleReceipt(buffer []byte, record *chainview.PaymentRecord, baseFee uint64, shown visibility) []byte {
+	payment := record.Payment
+	if payment.Effects == nil {
+		return appendReceipt(buffer, record, baseFee)
+	}
+	target := selectTarget(payment, shown)
+	buffer = appendData(buffer, `{"transactionHash":`, payment.Hash[:])
+	buffer = append(append(buffer, `,"confirmation":"`...), record.Status...)
+	buffer = appendSlot(append(buffer, `",`...), record.Slot)
+	buffer = appendData(buffer, `,"blockHash":`, record.BlockHash[:])
+	buffer = appendData(buffer, `,"from":`, payment.Sender[:])
+	buffer = appendData(buffer, `,"to":`, target.To[:])
+	buffer = appendQuantity(buffer, `,"type":`, uint64(payment.Type()))
+	buffer = appendQuantity(buffer, `,"gasUsed":`, payment.GasUsed)
+	buffer = appendQuantity(buffer, `,"cumulativeGasUsed":`, payment.CumulativeGasUsed)
+	buffer = appendQuantity(buffer, `,"effectiveGasPrice":`, baseFee)
+	buffer = appendData(buffer, `,"feePayer":`, payment.Effects.FeePayer[:])
+	buffer = append(buffer, `,"transfers":`...)
+	buffer = payment.Effects.AppendTransfersJSON(buffer, payment.Raw, shown.showsAddress)
+	buffer = append(buffer, `,"status":"0x1","contractAddress":null,"logs":[`...)
+	var bloom types.Bloom
+	for logIndex, log := range iterateVisibleLogs(payment, shown) {
+		buffer = appendLog(appendSeparator(buffer), record, logIndex, log)
+		bloom.Add(log.Address[:])
+		for _, topic := range log.Topics {
+			bloom.Add(topic[:])
+		}
+	}
+	return append(appendData(buffer, `],"logsBloom":`, bloom[:]), '}')
+}
+
+// selectTarget returns what the fields to, value and input show of a payment with explicit effects: its first call,
+// or for a caller who may not read that, the first transfer or log that the caller may read.
+func selectTarget(payment *chain.Payment, shown visibility) envelope.Call {
+	if shown.showsAll {
+		return decodeFirstCall(payment.Raw)
+	}
+	for _, transfer := range payment.Transfers() {
+		if transfer.IsNative() && shown.showsTransfer(transfer.From, transfer.To) {
+			return envelope.Call{To: transfer.To, Value: transfer.Value, Input: transfer.Memo.GetBytes(payment.Raw)}
+		}
+	}
+	for _, log := range iterateVisibleLogs(payment, shown) {
+		return envelope.Call{To: log.Address}
+	}
+	return envelope.Call{To: payment.Sender}
+}
+
+// decodeFirstCall returns the zero value for a type that this version does not know.
+func decodeFirstCall(raw []byte) envelope.Call {
+	var decoded envelope.Envelope
+	if envelope.IsEnvelope(raw) && decoded.Decode(raw) == nil && len(decoded.Calls) > 0 {
+		return decoded.Calls[0]
+	}
+	var plain chain.Payment
+	if plain.Decode(raw) != nil {
+		return envelope.Call{}
+	}
+	return envelope.Call{To: plain.To, Value: plain.Value, Input: plain.GetMemo()}
+}
+
+func appendLog(buffer []byte, record *chainview.PaymentRecord, logIndex uint32, log effects.Log) []byte {
+	buffer = appendData(buffer, `{"address":`, log.Address[:])
+	buffer = append(buffer, `,"topics":[`...)
+	for index := range log.Topics {
+		buffer = appendData(appendSeparator(buffer), "", log.Topics[index][:])
+	}
+	buffer = appendData(buffer, `],"data":`, log.Data)
+	buffer = appendSlot(append(buffer, ','), record.Slot)
+	buffer = appendData(buffer, `,"blockHash":`, record.BlockHash[:])
+	if record.BlockHash != (common.Hash{}) {
+		buffer = appendQuantity(buffer, `,"blockTimestamp":`, record.BlockTime)
+	}
+	buffer = appendData(buffer, `,"transactionHash":`, record.Payment.Hash[:])
+	buffer = appendQuantity(buffer, `,"logIndex":`, uint64(logIndex))
+	return append(buffer, `,"removed":false}`...)
+}

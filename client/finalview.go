@@ -6,13 +6,13 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math/big"
 	"math/rand/v2"
 	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
-	"github.com/ethereum/go-ethereum/core/types"
 
 	"github.com/zamora-pay/zanzibar/internal/base/ctxtime"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
@@ -199,23 +199,23 @@ func (v *FinalView) describeStall(cause error) error {
 	return fmt.Errorf("%w; no gateway has shown a final block after block %d", cause, v.block.Number)
 }
 
-// accountView is a FinalView with the nonce of one account after the view's block.
+// accountView is a FinalView with the next nonce of one sequence of an account after the view's block.
 type accountView struct {
 	*FinalView
-	address common.Address
-	nonce   uint64
+	address  common.Address
+	nonceKey *big.Int
+	nonce    uint64
 }
 
-// readAccount moves to a later block if the nodes no longer hold the state of the view's block.
-func (v *FinalView) readAccount(ctx context.Context, address common.Address) (*accountView, error) {
+// readSequence moves to a later block if the nodes no longer hold the state of the view's block.
+func (v *FinalView) readSequence(ctx context.Context, address common.Address, nonceKey *big.Int) (*accountView, error) {
 	for view := v; ; {
-		var nonce hexutil.Uint64
 		readContext, cancel := context.WithTimeout(ctx, 2*v.client.options.AttemptTimeout)
-		readError := view.Call(readContext, &nonce, "eth_getTransactionCount", address, view.block.Hash)
+		nonce, readError := readKeyedNonce(readContext, view.Call, address, nonceKey, view.block.Hash)
 		if cancel(); readError == nil {
 			signerView := *view
 			signerView.isSigner = true
-			return &accountView{FinalView: &signerView, address: address, nonce: uint64(nonce)}, nil
+			return &accountView{FinalView: &signerView, address: address, nonceKey: nonceKey, nonce: nonce}, nil
 		}
 		if errors.Is(readError, ErrUnauthorized) {
 			return nil, readError
@@ -227,13 +227,13 @@ func (v *FinalView) readAccount(ctx context.Context, address common.Address) (*a
 	}
 }
 
-// waitForAccountView is WaitForFinalView followed by readAccount.
+// waitForAccountView is WaitForFinalView followed by readSequence for the account's own nonce.
 func (c *Client) waitForAccountView(ctx context.Context, address common.Address) (*accountView, error) {
 	view, err := c.WaitForFinalView(ctx)
 	if err != nil {
 		return nil, err
 	}
-	return view.readAccount(ctx, address)
+	return view.readSequence(ctx, address, new(big.Int))
 }
 
 // waitForNextAccountView returns the account after a later block.
@@ -242,7 +242,7 @@ func (v *accountView) waitForNextAccountView(ctx context.Context) (*accountView,
 	if err != nil {
 		return nil, err
 	}
-	return next.readAccount(ctx, v.address)
+	return next.readSequence(ctx, v.address, v.nonceKey)
 }
 
 // getPaymentStatus returns a status that is permanent, or that covers all blocks up to the view's. It bypasses the
@@ -287,7 +287,7 @@ type finalOutcome struct {
 }
 
 // getOutcome takes a payment that was signed by the view's account.
-func (v *accountView) getOutcome(ctx context.Context, transaction *types.Transaction) (outcome finalOutcome, _ error) {
+func (v *accountView) getOutcome(ctx context.Context, transaction signedPayment) (outcome finalOutcome, _ error) {
 	isNonceUsed := transaction.Nonce() < v.nonce
 	switch status, err := v.getPaymentStatus(ctx, transaction.Hash()); {
 	case errors.Is(err, ErrPaymentPruned):

@@ -283,7 +283,11 @@ func (r *payoutRun) writeJournal() error {
 func (r *payoutRun) sendPayments(ctx context.Context, transactions []*types.Transaction) (sentCount int, refusal error) {
 	for failureCount := 0; sentCount < len(transactions); {
 		rest := transactions[sentCount:]
-		results := r.client.attemptSend(ctx, rest[:r.client.countRequestPayments(len(rest), func(index int) *types.Transaction { return rest[index] })])
+		request := make([]signedPayment, r.client.countRequestPayments(len(rest), func(index int) signedPayment { return rest[index] }))
+		for index := range request {
+			request[index] = rest[index]
+		}
+		results := r.client.attemptSend(ctx, request)
 		index := slices.IndexFunc(results, func(result sendResult) bool {
 			return result.err != nil && !isNonceTooLow(result.err) && !errors.Is(result.err, ErrOutcomeUnknown)
 		})

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
-	"github.com/ethereum/go-ethereum/core/types"
 
 	"github.com/zamora-pay/zanzibar/internal/base/ctxtime"
 )
@@ -45,14 +44,14 @@ func (w *Wallet) wakeSenderLocked() {
 }
 
 // dequeue takes the lowest nonces, because all others wait for them.
-func (w *Wallet) dequeue() (payments []*PendingPayment, transactions []*types.Transaction) {
+func (w *Wallet) dequeue() (payments []*PendingPayment, transactions []signedPayment) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	availableCount := len(w.mu.ready)
 	if time.Now().Before(w.mu.batchResumeTime) {
 		availableCount = min(availableCount, 1)
 	}
-	count := w.client.countRequestPayments(availableCount, func(index int) *types.Transaction { return w.mu.ready[index].Transaction })
+	count := w.client.countRequestPayments(availableCount, func(index int) signedPayment { return w.mu.ready[index].Transaction })
 	for _, payment := range w.mu.ready[:count] {
 		payments, transactions = append(payments, payment), append(transactions, cmp.Or(payment.cancellation, payment.Transaction))
 	}

@@ -81,14 +81,17 @@ func (p *Payment) ListTransfers() []PaymentTransfer {
 }
 
 // ComputeReceived returns what the payment has paid to receiver in asset, less what it has taken from receiver.
-// The fee does not count.
+// Neither the fee counts, nor money that enters or leaves a hold, since that stays the payer's.
 func (p *Payment) ComputeReceived(receiver, asset common.Address) *big.Int {
 	received := new(big.Int)
 	for _, transfer := range p.ListTransfers() {
-		if transfer.Asset == asset && transfer.To == receiver {
+		if transfer.Asset != asset || transfer.From == HoldsAddress || transfer.To == HoldsAddress {
+			continue
+		}
+		if transfer.To == receiver {
 			received.Add(received, transfer.Value)
 		}
-		if transfer.Asset == asset && transfer.From == receiver {
+		if transfer.From == receiver {
 			received.Sub(received, transfer.Value)
 		}
 	}

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,14 +13,44 @@ import (
 
 	"github.com/zamora-pay/zanzibar/internal/base/ctxtime"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
+	"github.com/zamora-pay/zanzibar/internal/protocol/contract"
 )
 
 // Receipt is a gateway's report that a payment is preconfirmed or final. A Preconfirmation proves it.
 type Receipt struct {
+	// Hash is that of the transaction that executed. For an envelope it may be another than that of the one sent.
 	Hash common.Hash
 	// Confirmation is StatusPreconfirmed or StatusFinal.
 	Confirmation Status
 	Position
+	// Logs is empty for a plain transfer, and in a receipt that a status has supplied.
+	Logs []Log
+}
+
+// Log is an event of a payment, in Ethereum's encoding.
+type Log struct {
+	Address common.Address
+	Topics  []common.Hash
+	Data    hexutil.Bytes
+}
+
+// ListCreatedAssets returns the addresses of the assets that the payment has created, in the order of its calls.
+func (r *Receipt) ListCreatedAssets() (assets []common.Address) {
+	for _, log := range r.Logs {
+		isCreation := len(log.Topics) == 2 && log.Topics[0] == contract.Authority.Events["AssetCreated"].ID
+		if isCreation && log.Address == contract.AuthorityAddress {
+			assets = append(assets, common.BytesToAddress(log.Topics[1][:]))
+		}
+	}
+	return assets
+}
+
+// signedPayment is a *types.Transaction or a *SignedEnvelope.
+type signedPayment interface {
+	Hash() common.Hash
+	Nonce() uint64
+	Size() uint64
+	MarshalBinary() ([]byte, error)
 }
 
 // sendResult is the answer to one transaction of one attempt.
@@ -39,7 +70,7 @@ func (c *Client) SendAndWait(ctx context.Context, transaction *types.Transaction
 	var refusals refusalCounter
 	mayBeForwarded := false
 	for failureCount := 0; ; failureCount++ {
-		result := c.attemptSend(ctx, []*types.Transaction{transaction})[0]
+		result := c.attemptSend(ctx, []signedPayment{transaction})[0]
 		denial := refusals.countAttempt(c, result.err)
 		switch {
 		case denial != nil && mayBeForwarded:
@@ -104,7 +135,7 @@ func (v *accountView) confirmRefusal(ctx context.Context, transaction *types.Tra
 }
 
 // countRequestPayments returns how many of the first of totalCount payments fit into one request.
-func (c *Client) countRequestPayments(totalCount int, getTransaction func(index int) *types.Transaction) (count int) {
+func (c *Client) countRequestPayments(totalCount int, getTransaction func(index int) signedPayment) (count int) {
 	maxCount := min(totalCount, c.getMaxBatchCalls())
 	for byteCount := uint64(0); count < maxCount && byteCount < maxRequestBytes; count++ {
 		byteCount += getTransaction(count).Size()
@@ -114,11 +145,14 @@ func (c *Client) countRequestPayments(totalCount int, getTransaction func(index 
 
 // attemptSend sends transactions to the current gateway in one request, and leaves that gateway
 // unless it answers all of them definitely.
-func (c *Client) attemptSend(ctx context.Context, transactions []*types.Transaction) []sendResult {
+func (c *Client) attemptSend(ctx context.Context, transactions []signedPayment) []sendResult {
 	type receiptJSON struct {
 		positionJSON
 		TransactionHash common.Hash
 		Confirmation    Status
+		Logs            []Log
+		// SentHash is set if the payment has executed with another hash.
+		SentHash common.Hash `json:"sentTransactionHash"`
 	}
 	answers := make([]receiptJSON, len(transactions))
 	calls := make([]*batchCall, len(transactions))
@@ -139,10 +173,15 @@ func (c *Client) attemptSend(ctx context.Context, transactions []*types.Transact
 			switch {
 			case calls[index].err != nil:
 				result.err = calls[index].err
-			case answer.TransactionHash != transactions[index].Hash():
+			case cmp.Or(answer.SentHash, answer.TransactionHash) != transactions[index].Hash():
 				result.err = errors.New("the receipt names another transaction")
 			default:
-				result.receipt = &Receipt{Hash: answer.TransactionHash, Confirmation: answer.Confirmation, Position: answer.convert()}
+				result.receipt = &Receipt{
+					Hash: answer.TransactionHash, Confirmation: answer.Confirmation, Position: answer.convert(),
+				}
+				if len(answer.Logs) > 0 {
+					result.receipt.Logs = answer.Logs
+				}
 			}
 			if getCode(result.err) == CodeExpired {
 				*result = resolvePrunedSend(transactions[index].Hash(), result.err)

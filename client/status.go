@@ -26,6 +26,8 @@ type PaymentStatus struct {
 	Position
 	// Reason is set for StatusRejected.
 	Reason string
+	// ExecutedHash is set for StatusRejected if the same envelope is final with that other hash. The payment is made.
+	ExecutedHash common.Hash
 	// Voided lists the earlier positions of the payment that a void cancelled.
 	Voided []Position
 	// FinalHeight is that of the node that answered. A payment with another status than StatusFinal is in no block up to it.
@@ -40,6 +42,7 @@ func ParsePaymentStatus(result []byte) (*PaymentStatus, error) {
 		Status                        Status
 		BlockNumber, TransactionIndex *hexutil.Uint64
 		Reason                        string
+		ExecutedHash                  common.Hash
 		Voided                        []positionJSON
 		FinalHeight                   hexutil.Uint64
 		HasQuorum                     bool
@@ -51,6 +54,7 @@ func ParsePaymentStatus(result []byte) (*PaymentStatus, error) {
 		return nil, fmt.Errorf("the answer %.100q has no status", result)
 	}
 	status := &PaymentStatus{Status: answer.Status, Reason: answer.Reason, FinalHeight: uint64(answer.FinalHeight), HasQuorum: answer.HasQuorum}
+	status.ExecutedHash = answer.ExecutedHash
 	if answer.BlockNumber != nil && answer.TransactionIndex != nil {
 		status.Position = positionJSON{*answer.BlockNumber, *answer.TransactionIndex}.convert()
 	}
@@ -211,6 +215,7 @@ func (c *Client) sampleStatuses(ctx context.Context, hash common.Hash, requestCo
 }
 
 // WaitForFinal waits until an accepted payment is final. It fails with ErrRejected if it never will be.
+// For an envelope that has executed with another hash, it returns the status of that one, with ExecutedHash.
 func (c *Client) WaitForFinal(ctx context.Context, hash common.Hash) (*PaymentStatus, error) {
 	genesis, err := c.getGenesis(ctx)
 	if err != nil {
@@ -221,6 +226,12 @@ func (c *Client) WaitForFinal(ctx context.Context, hash common.Hash) (*PaymentSt
 		switch {
 		case err != nil || status.Status == StatusFinal:
 			return status, err
+		case status.ExecutedHash != common.Hash{} && status.ExecutedHash != hash:
+			final, err := c.WaitForFinal(ctx, status.ExecutedHash)
+			if final != nil {
+				final.ExecutedHash = status.ExecutedHash
+			}
+			return final, err
 		case status.Status == StatusRejected:
 			return status, fmt.Errorf("%w: %s", ErrRejected, status.Reason)
 		case poller.wait(ctx, status.FinalHeight) != nil:

@@ -22,6 +22,7 @@ const finalViewTimeout = time.Minute
 type statementFlags struct {
 	target                         clusterTarget
 	from, to, timeZone, outputPath string
+	asset                          string
 	fromBlock, toBlock             uint64
 }
 
@@ -39,6 +40,7 @@ func newStatementCommand() *cobra.Command {
 		},
 	}
 	flags.target.addFlags(command)
+	addAssetFlag(command, &flags.asset)
 	command.Flags().StringVar(&flags.from, "from", "", "first `date`, as 2027-01-31, or an RFC 3339 time")
 	command.Flags().StringVar(&flags.to, "to", "", "last `date`, which is included, or an RFC 3339 time, which is excluded")
 	command.Flags().Uint64Var(&flags.fromBlock, "from-block", 0, "`number` of the first block")
@@ -86,6 +88,11 @@ func (f *statementFlags) writeStatement(command *cobra.Command, addressText stri
 	if err != nil {
 		return err
 	}
+	parser := new(argumentParser)
+	asset := parser.parseAsset(f.asset)
+	if parser.err != nil {
+		return parser.err
+	}
 	period, err := f.parsePeriod(command.Flags().Changed("to-block"))
 	if err != nil {
 		return err
@@ -101,7 +108,7 @@ func (f *statementFlags) writeStatement(command *cobra.Command, addressText stri
 	}
 	var summary statement.Summary
 	write := func(output io.Writer) (err error) {
-		summary, err = statement.Write(command.Context(), view, address, period, output)
+		summary, err = statement.Write(command.Context(), view, address, asset, period, output)
 		return err
 	}
 	if f.outputPath == "" {

@@ -104,7 +104,7 @@ func (t *till) handleEvent(ctx context.Context, event client.Event) (isComplete 
 // isSale reports whether payment has a transfer of the native asset to the merchant.
 func (t *till) isSale(payment *client.Payment) bool {
 	return slices.ContainsFunc(payment.ListTransfers(), func(transfer client.PaymentTransfer) bool {
-		return transfer.To == t.merchant && transfer.Asset == client.NativeAsset
+		return transfer.To == t.merchant && transfer.Asset == client.NativeAsset && transfer.From != client.HoldsAddress
 	})
 }
 

@@ -1,5 +1,5 @@
 // The parts of a viem chain that sign envelopes. The format is Tempo's transaction type 0x76, which viem implements.
-import { type Address, type Chain, maxUint256 } from "viem";
+import { type Address, type Chain, type Hex, maxUint256 } from "viem";
 import { readContract } from "viem/actions";
 import { Transaction } from "viem/tempo";
 import { tempoLocalnet } from "viem/tempo/chains";
@@ -28,6 +28,13 @@ const prepareRequest: PrepareHook[0] = async (request, options) => {
   }
   return prepareTempoRequest?.(request, options);
 };
+
+/** Returns false twice for bytes that are no envelope. */
+export function describeEnvelope(serializedTransaction: Hex): { hasExpiringNonce: boolean; isSponsored: boolean } {
+  if (!serializedTransaction.startsWith("0x76")) return { hasExpiringNonce: false, isSponsored: false };
+  const { nonceKey, feePayerSignature } = Transaction.deserialize(serializedTransaction as `0x76${string}`);
+  return { hasExpiringNonce: nonceKey === maxUint256, isSponsored: feePayerSignature !== undefined };
+}
 
 const { block, transaction, transactionRequest } = tempoLocalnet.formatters;
 

@@ -1,5 +1,8 @@
 export { defineZanzibarChain, type ReceiptExtension, type ZanzibarChain, type ZanzibarChainOptions } from "./chain.js";
 export { fetchConfigChanges, getConfigChanges, InvalidConfigChangeError, learnConfigChanges } from "./changes.js";
+export {
+  assetAbi, authorityAbi, authorityAddress, holdsAbi, holdsAddress, nonceAbi, nonceAddress,
+} from "./contracts.js";
 export type { HeartbeatEvent, PaymentEvent, PaymentsEvent, VoidEvent } from "./events.js";
 export { type FollowOptions, followPayments, SubscriptionError } from "./follow.js";
 export { type Genesis, parseGenesis } from "./genesis.js";

@@ -12,6 +12,7 @@ import {
 } from "viem";
 import { prepareTransactionRequest, sendRawTransactionSync } from "viem/actions";
 import type { ReceiptExtension } from "./chain.js";
+import { describeEnvelope } from "./envelope.js";
 
 export type PaymentReceipt = TransactionReceipt & ReceiptExtension;
 
@@ -50,6 +51,8 @@ export class OutcomeUnknownError extends Error {
 }
 
 const defaultTimeoutMilliseconds = 60_000;
+/** Ends within the default timeout, so that a refused payment with an expiring nonce gets its verdict. */
+const defaultValiditySeconds = 45;
 const retryDelayMilliseconds = 250;
 const envelopeFields = ["calls", "validAfter", "validBefore", "nonceKey", "feePayer"];
 const codeInvalid = -32000;
@@ -63,6 +66,9 @@ export async function sendPayment(
   const { account, chain } = client;
   if (chain.serializers?.transaction === undefined && envelopeFields.some((name) => name in payment)) {
     throw new TypeError("the client's chain would drop calls, validBefore and the like: use defineZanzibarChain");
+  }
+  if (payment.nonceKey === "expiring" || (payment.feePayer && payment.nonceKey === undefined)) {
+    payment.validBefore ??= Math.max(Math.floor(Date.now() / 1000), payment.validAfter ?? 0) + defaultValiditySeconds;
   }
   const request = await prepareTransactionRequest(client, { ...payment, nonceManager: account.nonceManager });
   const serializer = chain.serializers?.transaction;
@@ -85,23 +91,33 @@ export function sendSignedPayment(
 
 async function repeatSend(client: Client, serializedTransaction: Hex, options: SendOptions, wasSent: boolean) {
   const deadline = Date.now() + (options.timeoutMilliseconds ?? defaultTimeoutMilliseconds);
-  for (let mayBeHeld = wasSent; ; mayBeHeld = true) {
+  const { hasExpiringNonce, isSponsored } = describeEnvelope(serializedTransaction);
+  // A new payment takes the nonce of a refused one, which cancels that. An expiring nonce is cancelled only by time.
+  for (let mayExecuteLater = wasSent || hasExpiringNonce; ; mayExecuteLater = true) {
     try {
       return (await sendRawTransactionSync(client, { serializedTransaction })) as PaymentReceipt;
     } catch (error) {
-      if (isDeclined(error, mayBeHeld)) throw error;
+      if (isDeclined(error, mayExecuteLater, isSponsored)) throw error;
       if (Date.now() >= deadline) throw new OutcomeUnknownError(serializedTransaction, error);
     }
     await new Promise((resolve) => setTimeout(resolve, retryDelayMilliseconds * (1 + Math.random())));
   }
 }
 
-/** A lack of funds, a nonce gap or a low fee cap may end, and a producer that holds an earlier copy then executes it. */
-function isDeclined(error: unknown, mayBeHeld: boolean): boolean {
+/** These refusals hold in every later state. The last ones are about the bytes alone. */
+const permanentRefusal = new RegExp(`^(${[
+  "nonce too low", "expired", "invalid sender", "invalid envelope", "unsupported field", "intrinsic gas too low",
+  "insufficient gas for floor", "max priority fee per gas higher", "oversized data", "contract creation",
+  "only replay-protected", "nonce has max value", "rlp", "typed transaction too short",
+].join("|")})`);
+
+/** Any other refusal may end, such as a lack of funds or a freeze, and whoever holds a copy can then execute it. */
+function isDeclined(error: unknown, mayExecuteLater: boolean, isSponsored: boolean): boolean {
   const refusal = error instanceof BaseError ? error.walk((cause) => cause instanceof RpcRequestError) : null;
   if (!(refusal instanceof RpcRequestError) || (refusal.code !== codeInvalid && refusal.code !== codeNonceGap)) {
     return false;
   }
-  const isTemporary = /^(insufficient funds|nonce too high|max fee per gas less)/.test(refusal.details);
-  return !mayBeHeld || !isTemporary || refusal.details.includes("permanently rejected");
+  // A rejection bans one hash, and another sponsor could give the payment another.
+  const isRejected = refusal.details.includes("permanently rejected") && !isSponsored;
+  return !mayExecuteLater || isRejected || permanentRefusal.test(refusal.details);
 }

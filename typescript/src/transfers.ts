@@ -1,6 +1,7 @@
 // The transfers of a payment, as the APIs list them and as a proof discloses them.
 import { type Address, encodePacked, getAddress, type Hash, type Hex, isAddressEqual, sha256, zeroAddress } from "viem";
 
+import { holdsAddress } from "./contracts.js";
 import {
   createArrayDecoder, createBytesDecoder, createObjectDecoder, createOptionalDecoder, createQuantityDecoder,
   createStrictObjectDecoder, decodeAddress, decodeChecksumAddress, decodeHash, decodeMemo, decodeUint32,
@@ -41,7 +42,10 @@ export function describeTransfers(transfers: Transfer[]): PaymentContent {
   return { to: zeroAddress, value: 0n, memo: "0x", transfers };
 }
 
-/** Returns what a payment has paid to receiver in asset, by default the native one, less what it has taken from it. */
+/**
+ * Returns what a payment has paid to receiver in asset, by default the native one, less what it has taken from it.
+ * Money that enters or leaves a hold does not count, since it stays the payer's.
+ */
 export function computeReceived(
   { transfers }: Pick<PaymentContent, "transfers">,
   receiver: Address,
@@ -49,6 +53,7 @@ export function computeReceived(
 ): bigint {
   let received = 0n;
   for (const transfer of transfers.filter((candidate) => isAddressEqual(candidate.asset, asset))) {
+    if ([transfer.from, transfer.to].some((party) => isAddressEqual(party, holdsAddress))) continue;
     if (isAddressEqual(transfer.to, receiver)) received += transfer.value;
     if (isAddressEqual(transfer.from, receiver)) received -= transfer.value;
   }

@@ -58,10 +58,17 @@ test("only the fields of an envelope select its type, and a chain that would dro
   await assert.rejects(sendPayment(plainWallet, { to, value: 1n, validBefore: 1 }), /use defineZanzibarChain/);
 });
 
+test("a refused payment with an expiring nonce is declined only once it has expired", async () => {
+  const frozen = refuse(-32000, "account is frozen");
+  const { sent, wallet } = createWallet(frozen, unfunded, refuse(-32000, "expired: validBefore is 1"));
+  await assert.rejects(sendPayment(wallet, { to, value: 1n, nonceKey: "expiring" }), /expired: validBefore/);
+  assert.deepEqual(sent, [sent[0], sent[0], sent[0]]);
+});
+
 test("only a verdict that no copy can overturn declines a payment", async () => {
   await assert.rejects(sendPayment(createWallet(unfunded).wallet, { to, value: 1n }), /insufficient funds/);
   await assert.rejects(sendSignedPayment(createWallet(refuse(-32000, "nonce too low")).wallet, "0x01"), { code: -32000 });
-  for (const answer of [unfunded, refuse(-32005, "unavailable"), refuse(6, "nonce too high")]) {
+  for (const answer of [unfunded, refuse(-32000, "invalid hold"), refuse(-32005, "unavailable"), refuse(6, "nonce too high")]) {
     await assert.rejects(
       sendSignedPayment(createWallet(answer).wallet, "0x01", { timeoutMilliseconds: 0 }),
       (error) => error instanceof OutcomeUnknownError && error.serializedTransaction === "0x01",

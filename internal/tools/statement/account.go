@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/zamora-pay/zanzibar/client"
+	"github.com/zamora-pay/zanzibar/internal/protocol/contract"
 )
 
 const (
@@ -43,10 +44,10 @@ type header struct {
 
 func (h *header) getTime() time.Time { return time.Unix(int64(h.Timestamp), 0) }
 
-// account reads the history of one address.
+// account reads the history of one address in one asset.
 type account struct {
-	caller  Caller
-	address common.Address
+	caller         Caller
+	address, asset common.Address
 	// mayCollectFees makes visitMovements read every header.
 	mayCollectFees bool
 }
@@ -79,14 +80,34 @@ func (a *account) readAnchor(ctx context.Context) (*header, *big.Int, error) {
 		if err != nil {
 			return nil, nil, err
 		}
-		var balance hexutil.Big
-		if err = a.call(ctx, time.Duration(min(attempt, maxAnchorTimeoutFactor))*anchorTimeout, &balance, "eth_getBalance", a.address, anchor.Number); err == nil {
-			return anchor, balance.ToInt(), nil
+		balance, err := a.readBalance(ctx, time.Duration(min(attempt, maxAnchorTimeoutFactor))*anchorTimeout, anchor)
+		if err == nil {
+			return anchor, balance, nil
 		}
-		if attempt == maxAnchorAttempts {
+		nodeError, isNodeError := errors.AsType[*client.Error](err)
+		if attempt == maxAnchorAttempts || isNodeError && nodeError.Code == client.CodeInvalidPayment {
 			return nil, nil, errors.New("read the balance at a recent block: " + err.Error())
 		}
 	}
+}
+
+func (a *account) readBalance(ctx context.Context, timeout time.Duration, block *header) (*big.Int, error) {
+	if a.asset == client.NativeAsset {
+		var balance hexutil.Big
+		err := a.call(ctx, timeout, &balance, "eth_getBalance", a.address, block.Number)
+		return balance.ToInt(), err
+	}
+	input, err := contract.Asset.Pack("balanceOf", a.address)
+	if err != nil {
+		return nil, err
+	}
+	var output hexutil.Bytes
+	transaction := map[string]any{"to": a.asset, "input": hexutil.Bytes(input)}
+	err = a.call(ctx, timeout, &output, "eth_call", transaction, block.Number)
+	if err == nil && len(output) == 0 {
+		err = &client.Error{Code: client.CodeInvalidPayment, Message: a.asset.Hex() + " is no asset"}
+	}
+	return new(big.Int).SetBytes(output), err
 }
 
 func (a *account) iteratePayments(ctx context.Context, timeout time.Duration, first, last uint64) iter.Seq2[*client.Payment, error] {
@@ -164,7 +185,7 @@ func (a *account) visitMovements(ctx context.Context, first, last uint64, visit 
 		if err := visitIncomeThrough(payment.BlockNumber); err != nil {
 			return err
 		}
-		for _, row := range listPaymentMovements(a.address, payment) {
+		for _, row := range listPaymentMovements(a.address, a.asset, payment) {
 			if err := visit(row); err != nil {
 				return err
 			}

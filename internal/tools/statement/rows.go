@@ -1,6 +1,7 @@
 package statement
 
 import (
+	"bytes"
 	"encoding/csv"
 	"fmt"
 	"io"
@@ -46,9 +47,9 @@ type movement struct {
 	memo         []byte
 }
 
-// listPaymentMovements returns a movement for each transfer of the native asset from or to address. The first bears the
-// fee if address paid it. Without such a transfer, the fee has a movement of its own.
-func listPaymentMovements(address common.Address, payment *client.Payment) (movements []*movement) {
+// listPaymentMovements returns a movement for each transfer of asset from or to address. In the native asset the
+// first bears the fee if address paid it. Without such a transfer, the fee has a movement of its own.
+func listPaymentMovements(address, asset common.Address, payment *client.Payment) (movements []*movement) {
 	feePayer := payment.FeePayer
 	if payment.Transfers == nil {
 		feePayer = payment.From
@@ -61,11 +62,11 @@ func listPaymentMovements(address common.Address, payment *client.Payment) (move
 		return added
 	}
 	for _, transfer := range payment.ListTransfers() {
-		if transfer.Asset == (common.Address{}) && (transfer.From == address || transfer.To == address) {
+		if transfer.Asset == asset && (transfer.From == address || transfer.To == address) {
 			addMovement(kindSelf, address).setTransfer(address, &transfer)
 		}
 	}
-	if feePayer == address {
+	if feePayer == address && asset == client.NativeAsset {
 		if len(movements) == 0 {
 			addMovement(kindFee, payment.From)
 		}
@@ -100,6 +101,8 @@ func (m *movement) applyTo(balance *big.Int) {
 
 // formatMemo returns a cell that a spreadsheet takes neither for a formula nor for a number or a date.
 func formatMemo(memo []byte) string {
+	// The memo of an asset's transfer is padded with zeros.
+	memo = bytes.TrimRight(memo, "\x00")
 	if len(memo) == 0 {
 		return ""
 	}

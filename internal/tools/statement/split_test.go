@@ -20,7 +20,7 @@ func TestPaymentWithSeveralTransfersHasOneRowForEach(t *testing.T) {
 		{"index":"0x2","from":"%[3]s","to":"%[1]s","value":"0x2","memo":"0x"}]}`, sender, feePayer, seller, asset), &payment))
 
 	listRows := func(address common.Address) (rows []string) {
-		for _, row := range listPaymentMovements(address, &payment) {
+		for _, row := range listPaymentMovements(address, client.NativeAsset, &payment) {
 			rows = append(rows, fmt.Sprintf("%s +%s -%s fee %s %s", row.kind, &row.credit, &row.debit, &row.fee, row.memo))
 		}
 		return rows

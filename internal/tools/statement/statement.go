@@ -37,9 +37,11 @@ type Summary struct {
 	IsRangeOpen bool
 }
 
-// Write writes the statement of address as CSV. After an error, the output has no closing row.
-func Write(ctx context.Context, caller Caller, address common.Address, period Period, output io.Writer) (Summary, error) {
-	summary, err := (&account{caller: caller, address: address}).writeStatement(ctx, period, output)
+// Write writes the statement of address in asset as CSV. After an error, the output has no closing row.
+func Write(
+	ctx context.Context, caller Caller, address, asset common.Address, period Period, output io.Writer,
+) (Summary, error) {
+	summary, err := (&account{caller: caller, address: address, asset: asset}).writeStatement(ctx, period, output)
 	if isPruned(err) {
 		err = fmt.Errorf("%w: %w", ErrPruned, err)
 	}
@@ -114,13 +116,16 @@ func (a *account) sumMovements(ctx context.Context, first, last uint64) (movemen
 // collected a fee, and saves reading headerCount headers. It reads at most as many pages as those headers take rounds.
 // Those payments may be pruned or out of reach, which costs only that saving.
 func (a *account) checkForFeeIncome(ctx context.Context, anchorBlock uint64, balance *big.Int, headerCount uint64) (bool, error) {
+	if a.asset != client.NativeAsset {
+		return false, nil
+	}
 	net, remainingCount := new(big.Int), (headerCount/maxConcurrentHeaders+1)*pageSize
 	for payment, err := range a.iteratePayments(ctx, probeTimeout, 1, anchorBlock) {
 		if err != nil || remainingCount == 0 {
 			return true, ctx.Err()
 		}
 		remainingCount--
-		for _, row := range listPaymentMovements(a.address, payment) {
+		for _, row := range listPaymentMovements(a.address, a.asset, payment) {
 			row.applyTo(net)
 		}
 	}

@@ -130,7 +130,7 @@ func TestBalancesMatchTheLedgerAcrossAChangeOfTheFee(t *testing.T) {
 		for index, address := range modelAddresses {
 			chain.oldestBlock, chain.staleReadCount = test.oldestBlock, 2
 			var output strings.Builder
-			summary, err := Write(t.Context(), chain, address, test.period, &output)
+			summary, err := Write(t.Context(), chain, address, client.NativeAsset, test.period, &output)
 			require.NoError(t, err)
 			require.Equal(t, []uint64{test.first, test.last}, []uint64{summary.FirstBlock, summary.LastBlock})
 			rows, err := csv.NewReader(strings.NewReader(output.String())).ReadAll()
@@ -153,7 +153,7 @@ func TestPagesShrinkOnASlowLink(t *testing.T) {
 	var outputs [2]strings.Builder
 	for index := range outputs {
 		chain.maxTimelyLimit = 8 * index
-		_, err := Write(t.Context(), chain, modelAddresses[3], Period{}, &outputs[index])
+		_, err := Write(t.Context(), chain, modelAddresses[3], client.NativeAsset, Period{}, &outputs[index])
 		require.NoError(t, err)
 	}
 	require.Equal(t, outputs[0].String(), outputs[1].String())
@@ -166,12 +166,12 @@ func TestRetainedRangeNeedsNoAnswerAboutPrunedBlocks(t *testing.T) {
 		var outputs [2]strings.Builder
 		for index := range outputs {
 			chain.isProducerDown = index == 1
-			_, err := Write(t.Context(), chain, modelAddresses[2], period, &outputs[index])
+			_, err := Write(t.Context(), chain, modelAddresses[2], client.NativeAsset, period, &outputs[index])
 			require.NoError(t, err)
 		}
 		require.Equal(t, outputs[0].String(), outputs[1].String())
 	}
-	_, err := Write(t.Context(), chain, modelAddresses[2], Period{Start: getModelTime(500)}, io.Discard)
+	_, err := Write(t.Context(), chain, modelAddresses[2], client.NativeAsset, Period{Start: getModelTime(500)}, io.Discard)
 	require.ErrorIs(t, err, context.DeadlineExceeded, "an unread block must not shorten the range")
 }
 
@@ -191,7 +191,7 @@ func TestImpossibleRangesAreRefused(t *testing.T) {
 		{Period{Start: getModelTime(1e6)}, "after the newest final block"},
 	} {
 		var output strings.Builder
-		_, err := Write(t.Context(), chain, modelAddresses[0], test.period, &output)
+		_, err := Write(t.Context(), chain, modelAddresses[0], client.NativeAsset, test.period, &output)
 		require.ErrorContains(t, err, test.expected)
 		require.Empty(t, output.String())
 	}
@@ -200,7 +200,7 @@ func TestImpossibleRangesAreRefused(t *testing.T) {
 func TestWrongPaymentFailsTheReconciliation(t *testing.T) {
 	chain := newModelChain()
 	chain.payments[0].From, chain.payments[0].To, chain.payments[0].Value = modelAddresses[2], modelAddresses[3], big.NewInt(1e15)
-	_, err := Write(t.Context(), chain, modelAddresses[3], Period{}, io.Discard)
+	_, err := Write(t.Context(), chain, modelAddresses[3], client.NativeAsset, Period{}, io.Discard)
 	require.ErrorContains(t, err, "does not reconcile")
 }
 

@@ -1,0 +1,178 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/zamora-pay/zanzibar/internal/base/ctxtime"
+	"github.com/zamora-pay/zanzibar/internal/protocol/rule"
+)
+
+// Result says what has become of a signed envelope. Exactly one of IsPaid, MayExecute and IsSafeToSignAgain is set.
+type Result struct {
+	// IsPaid means that the payment is preconfirmed or final.
+	IsPaid  bool
+	Receipt *Receipt
+	// MayExecute means that the signed bytes are still valid, also if they were refused: funds can arrive, and an
+	// account can be unfrozen. Send them again, or call ResolveEnvelope. Sign no other payment for the same debt,
+	// except one with the same NonceKey and Nonce.
+	MayExecute bool
+	// IsSafeToSignAgain means that the payment has not executed and never will, with any sponsor or signature.
+	IsSafeToSignAgain bool
+	// Err is nil only if IsPaid is set. It is the *Error of a node's refusal, or wraps ErrRejected or
+	// ErrOutcomeUnknown.
+	Err error
+}
+
+func newOpenResult(signed *SignedEnvelope, cause error) Result {
+	return Result{MayExecute: true, Err: fmt.Errorf("%w: %s: %w", ErrOutcomeUnknown, signed.hash, cause)}
+}
+
+// SendEnvelope sends signed until it is preconfirmed or final, or is refused, or ctx ends. It is safe to call again,
+// also in another process and after the expiry: a payment that has executed gives its receipt.
+func (c *Client) SendEnvelope(ctx context.Context, signed *SignedEnvelope) Result {
+	result := c.repeatEnvelope(ctx, signed)
+	if !isPermanentRefusal(result.Err) {
+		return result
+	}
+	// The gateway may be on a chain that a restore has replaced.
+	view, err := c.WaitForFinalView(ctx)
+	if err != nil {
+		return newOpenResult(signed, fmt.Errorf("%s; and no final block confirmed that: %w", result.Err.Error(), err))
+	}
+	settled, err := view.findSettlement(ctx, signed)
+	if err != nil {
+		return newOpenResult(signed, fmt.Errorf("%s; and the check of that failed: %w", result.Err.Error(), err))
+	}
+	if settled == nil {
+		return result
+	}
+	if settled.IsSafeToSignAgain {
+		settled.Err = result.Err
+	}
+	return *settled
+}
+
+// ResolveEnvelope waits, without sending signed, until the payment is final or can never execute. After a refusal that
+// takes until ValidBefore, or until another payment uses the nonce. The Result has MayExecute if ctx ends first.
+func (c *Client) ResolveEnvelope(ctx context.Context, signed *SignedEnvelope) Result {
+	view, err := c.WaitForFinalView(ctx)
+	for ; err == nil; view, err = view.waitForNext(ctx) {
+		var settled *Result
+		settled, err = view.findSettlement(ctx, signed)
+		if settled != nil {
+			return *settled
+		}
+		if errors.Is(err, ErrOutcomeUnknown) || errors.Is(err, ErrUnauthorized) {
+			break
+		}
+	}
+	return newOpenResult(signed, err)
+}
+
+// repeatEnvelope returns a Result that has IsPaid or MayExecute.
+func (c *Client) repeatEnvelope(ctx context.Context, signed *SignedEnvelope) Result {
+	var lastError error
+	var refusals refusalCounter
+	for failureCount := 0; ; failureCount++ {
+		attempt := c.attemptSend(ctx, []signedPayment{signed})[0]
+		switch denial := refusals.countAttempt(c, attempt.err); {
+		case attempt.err == nil:
+			return Result{IsPaid: true, Receipt: attempt.receipt}
+		case denial != nil:
+			return newOpenResult(signed, denial)
+		case isDefinite(attempt.err) || errors.Is(attempt.err, ErrOutcomeUnknown):
+			c.learnBaseFee(attempt.err)
+			return Result{MayExecute: true, Err: attempt.err}
+		case ctx.Err() == nil:
+			lastError = attempt.err
+		}
+		if ctxtime.Sleep(ctx, computeRetryDelay(failureCount)) != nil {
+			return newOpenResult(signed, describeCancellation(ctx, lastError))
+		}
+	}
+}
+
+// isPermanentRefusal reports whether a node says that the bytes that it refused can never execute.
+func isPermanentRefusal(err error) bool {
+	if getCode(err) != CodeInvalidPayment {
+		return false
+	}
+	message := err.Error()
+	return isNonceTooLow(err) || strings.HasPrefix(message, rule.ErrExpired.Error()) ||
+		strings.Contains(message, rule.ErrRejected.Error())
+}
+
+// findSettlement returns the Result of signed that holds from the view's block on, or nil while it may execute.
+func (v *FinalView) findSettlement(ctx context.Context, signed *SignedEnvelope) (*Result, error) {
+	content := signed.content
+	var reason error
+	if content.ValidBefore != 0 && uint64(v.block.Timestamp) >= content.ValidBefore {
+		reason = rule.ErrExpired
+	} else if !content.HasExpiringNonce() {
+		account, err := v.readSequence(ctx, signed.sender, content.NonceKey.ToBig())
+		if err != nil {
+			return nil, err
+		}
+		v = account.FinalView
+		if account.nonce > content.Nonce {
+			reason = rule.ErrNonceTooLow
+		}
+	}
+	if reason == nil {
+		return v.lookUpHash(ctx, signed)
+	}
+	// The bytes can no longer execute, so a send only asks. Unlike a status, it finds the payment under any hash.
+	// A node gives a permanent refusal only once its own final block shows the reason.
+	for failureCount := 0; ; failureCount++ {
+		result := v.client.repeatEnvelope(ctx, signed)
+		switch {
+		case result.IsPaid && result.Receipt.Confirmation == StatusFinal:
+			return &result, nil
+		case errors.Is(result.Err, ErrOutcomeUnknown):
+			return nil, result.Err
+		case isPermanentRefusal(result.Err):
+			return v.confirmCancellation(ctx, signed, result.Err)
+		}
+		missing := fmt.Errorf("block %d shows %q, and the gateway does not", v.BlockNumber(), reason)
+		if err := v.client.waitAfterMissingAnswer(ctx, failureCount, missing); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// lookUpHash returns nil unless the status of the hash of signed settles the payment.
+func (v *FinalView) lookUpHash(ctx context.Context, signed *SignedEnvelope) (*Result, error) {
+	status, err := v.getPaymentStatus(ctx, signed.hash)
+	switch {
+	case errors.Is(err, ErrPaymentPruned):
+		return newFinalResult(signed.hash, Position{}), nil
+	case err != nil:
+		return nil, err
+	case status.Status == StatusFinal:
+		return newFinalResult(signed.hash, status.Position), nil
+	case status.ExecutedHash != common.Hash{}:
+		return newFinalResult(status.ExecutedHash, Position{}), nil
+	case status.Status == StatusRejected && !signed.content.IsSponsored:
+		// A rejection bans one hash, and another sponsor could give the payment another.
+		return &Result{IsSafeToSignAgain: true, Err: fmt.Errorf("%w: %s", ErrRejected, status.Reason)}, nil
+	}
+	return nil, nil
+}
+
+// confirmCancellation checks a permanent refusal against the status on the view's chain.
+func (v *FinalView) confirmCancellation(ctx context.Context, signed *SignedEnvelope, refusal error) (*Result, error) {
+	settled, err := v.lookUpHash(ctx, signed)
+	if settled != nil || err != nil {
+		return settled, err
+	}
+	return &Result{IsSafeToSignAgain: true, Err: refusal}, nil
+}
+
+func newFinalResult(hash common.Hash, position Position) *Result {
+	return &Result{IsPaid: true, Receipt: &Receipt{Hash: hash, Confirmation: StatusFinal, Position: position}}
+}

@@ -33,6 +33,15 @@ func (r *router) isSubmitDeferred(now monotime.Time) bool {
 	return len(r.tracker.queued) > 0 && now < r.routes.nextSubmitAt
 }
 
+// GetNextSubmitTime returns 0, or a time before which no new payment would be sent and by which the last Step has asked
+// for another. A call that arrives earlier needs no step of its own.
+func (m *Machine) GetNextSubmitTime(now monotime.Time) monotime.Time {
+	if !m.router.isSubmitDeferred(now) {
+		return 0
+	}
+	return m.router.routes.nextSubmitAt
+}
+
 // sendQueued sends the queued payments toward the leader.
 func (r *router) sendQueued(now monotime.Time) {
 	t := r.tracker

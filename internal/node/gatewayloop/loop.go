@@ -62,6 +62,9 @@ type Loop struct {
 	Loop        *eventloop.Loop
 	Messages    *eventloop.Mailbox[eventloop.Envelope]
 	submissions *eventloop.Mailbox[[]*chainview.Submission]
+	// nextSubmitAt is Machine.GetNextSubmitTime. A step clears it before it takes the submissions, so whoever reads another
+	// value after adding some knows that a later step is due.
+	nextSubmitAt atomic.Int64
 	// receivedBytes counts the messages since the last stepAfterReceive.
 	receivedBytes atomic.Int64
 	// barrierAt and reportsAt are the newest times for which a reader needs a barrier, and the reports of all producers.
@@ -162,6 +165,7 @@ func (f *Loop) ArchiveTailCertificates() {
 func (f *Loop) Run() { f.Loop.Run(f.Context, f.step) }
 
 func (f *Loop) step() monotime.Time {
+	f.nextSubmitAt.Store(0)
 	finished, received, submitted := f.Loop.Events.Take(), f.Messages.Take(), f.submissions.Take()
 	f.mutex.Lock()
 	f.Machine.RequestBarrier(monotime.Time(f.barrierAt.Load()))
@@ -184,6 +188,7 @@ func (f *Loop) step() monotime.Time {
 		f.soloSince.Store(int64(now))
 	}
 	f.proofs.Publish(proofs)
+	f.nextSubmitAt.Store(int64(f.Machine.GetNextSubmitTime(now)))
 	f.reportNewerGeneration()
 	f.mutex.Unlock()
 	f.flusher.FlushOutbox(f.Outbox, now, f.Clock.Now())

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"sync"
 
+	"github.com/zamora-pay/zanzibar/internal/base/monotime"
 	"github.com/zamora-pay/zanzibar/internal/gateway"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chainview"
@@ -47,9 +48,11 @@ func (b *backend) Submit(submissions ...*chainview.Submission) {
 			submission.Done(chainview.PaymentRecord{}, errSubmissionQueueFull)
 		}
 	}
-	if len(admitted) > maxInlineCallCount {
+	switch {
+	case now < monotime.Time(f.nextSubmitAt.Load()):
+	case len(admitted) > maxInlineCallCount:
 		f.Loop.Notify()
-	} else {
+	default:
 		f.Loop.Poll()
 	}
 }

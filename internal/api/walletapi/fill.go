@@ -60,21 +60,6 @@ func (a *api) fillTransaction(call *jsonrpc.Call) ([]byte, error) {
 	return encodeFilled(raw, transaction, a.genesis.ChainID)
 }
 
-// encodeFilled sets chainId itself, because an unsigned legacy transaction has none.
-func encodeFilled(raw []byte, transaction *types.Transaction, chainID uint64) ([]byte, error) {
-	encoded, err := transaction.MarshalJSON()
-	if err != nil {
-		return nil, err
-	}
-	var fields map[string]json.RawMessage
-	err = json.Unmarshal(encoded, &fields)
-	if err != nil {
-		return nil, err
-	}
-	fields["chainId"] = appendQuantity(nil, "", chainID)
-	return json.Marshal(map[string]any{"raw": hexutil.Bytes(raw), "tx": fields})
-}
-
 func (a *api) parseFillParams(call *jsonrpc.Call) (*callArguments, fillArguments, error) {
 	var transaction gjson.Result
 	var filled fillArguments

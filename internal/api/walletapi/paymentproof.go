@@ -41,7 +41,7 @@ func (a *api) getPaymentProof(call *jsonrpc.Call) ([]byte, error) {
 		if record.Status == chainview.StatusPreconfirmed {
 			var preconfirmation *proof.Preconfirmation
 			if preconfirmation, err = a.buildProof(call, &record); preconfirmation != nil {
-				return marshalInComputeSlot(call, preconfirmation)
+				return encodePreconfirmation(call, preconfirmation)
 			}
 		}
 		elapsed := time.Since(call.ArrivalTime())
@@ -59,7 +59,7 @@ func (a *api) encodeFinalPaymentProof(call *jsonrpc.Call, record *locatedPayment
 	}
 	if errors.Is(err, chainview.ErrUnavailable) {
 		if preconfirmation, _ := a.buildProof(call, record); preconfirmation != nil {
-			return marshalInComputeSlot(call, preconfirmation)
+			return encodePreconfirmation(call, preconfirmation)
 		}
 	}
 	return nil, err

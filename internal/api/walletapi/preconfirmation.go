@@ -33,7 +33,7 @@ func (a *api) getPreconfirmation(call *jsonrpc.Call) ([]byte, error) {
 		}
 		preconfirmation, err := a.buildProof(call, &record)
 		if preconfirmation != nil {
-			return marshalInComputeSlot(call, preconfirmation)
+			return encodePreconfirmation(call, preconfirmation)
 		}
 		isCertificateExpected := a.backend.GetFreshness().Preconfirming && record.Slot.Block >= a.getHeldView().Final.Block
 		if !isCertificateExpected || time.Since(call.ArrivalTime()) > maxCertificateWait {

@@ -21,6 +21,8 @@ type tree struct {
 	levels [32][]common.Hash
 	// innerNodes holds the nodes that have been computed inside a subtree, by the subtree's number.
 	innerNodes map[uint32]*subtreeNodes
+	// prefixRoots holds the roots that hasPrefix has computed, by leaf count. All proofs of a batch check the same ones.
+	prefixRoots map[uint32]common.Hash
 }
 
 // subtreeNodes is in the order of a binary heap: the children of node n are 2n and 2n+1. An unknown node is zero.
@@ -35,6 +37,7 @@ func (t *tree) clear() {
 		t.levels[level] = t.levels[level][:0]
 	}
 	clear(t.innerNodes)
+	clear(t.prefixRoots)
 }
 
 func (t *tree) addLeaf(leaf common.Hash) {
@@ -93,7 +96,18 @@ func (t *tree) update(entries []*chain.Entry, prefix chain.Prefix) {
 // hasPrefix reports whether the first leaves of t are the payments that prefix names.
 func (t *tree) hasPrefix(prefix chain.Prefix) bool {
 	count := prefix.Position.Count
-	return count > 0 && count <= t.getLeafCount() && t.computeRoot(0, count) == prefix.PaymentsRoot
+	if count == 0 || count > t.getLeafCount() {
+		return false
+	}
+	root, isKnown := t.prefixRoots[count]
+	if !isKnown {
+		if t.prefixRoots == nil {
+			t.prefixRoots = map[uint32]common.Hash{}
+		}
+		root = t.computeRoot(0, count)
+		t.prefixRoots[count] = root
+	}
+	return root == prefix.PaymentsRoot
 }
 
 // computeRoot returns the root of the subtree with the leaves from start up to end.

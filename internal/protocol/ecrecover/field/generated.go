@@ -37,50 +37,50 @@ type kernels struct {
 
 // Multiply sets result to a*b.
 func (u *Unit) Multiply(result, a, b *Element) {
-	u.kernels.Multiply(u, result, a, b)
+	u.set.kernels.Multiply(u, result, a, b)
 }
 
 // MultiplySubtract sets result to a*b - c.
 func (u *Unit) MultiplySubtract(result, a, b, c *Element) {
-	u.kernels.MultiplySubtract(u, result, a, b, c)
+	u.set.kernels.MultiplySubtract(u, result, a, b, c)
 }
 
 // MultiplyTimesMinus2 sets result to -2*a*b.
 func (u *Unit) MultiplyTimesMinus2(result, a, b *Element) {
-	u.kernels.MultiplyTimesMinus2(u, result, a, b)
+	u.set.kernels.MultiplyTimesMinus2(u, result, a, b)
 }
 
 // Square sets result to a^2.
 func (u *Unit) Square(result, a *Element) {
-	u.kernels.Square(u, result, a)
+	u.set.kernels.Square(u, result, a)
 }
 
 // SquareTimes2 sets result to 2*a^2.
 func (u *Unit) SquareTimes2(result, a *Element) {
-	u.kernels.SquareTimes2(u, result, a)
+	u.set.kernels.SquareTimes2(u, result, a)
 }
 
 // SquareTimes3 sets result to 3*a^2.
 func (u *Unit) SquareTimes3(result, a *Element) {
-	u.kernels.SquareTimes3(u, result, a)
+	u.set.kernels.SquareTimes3(u, result, a)
 }
 
 // ComputeDoubleX sets result to a^2 + 2*b.
 func (u *Unit) ComputeDoubleX(result, a, b *Element) {
-	u.kernels.ComputeDoubleX(u, result, a, b)
+	u.set.kernels.ComputeDoubleX(u, result, a, b)
 }
 
 // ComputeDoubleY sets result to a*(b + c) + 2*d^2.
 func (u *Unit) ComputeDoubleY(result, a, b, c, d *Element) {
-	u.kernels.ComputeDoubleY(u, result, a, b, c, d)
+	u.set.kernels.ComputeDoubleY(u, result, a, b, c, d)
 }
 
 // ComputeSumX sets result to a^2 - b - 2*c.
 func (u *Unit) ComputeSumX(result, a, b, c *Element) {
-	u.kernels.ComputeSumX(u, result, a, b, c)
+	u.set.kernels.ComputeSumX(u, result, a, b, c)
 }
 
 // ComputeSumY sets result to a*(b - c) - d*e.
 func (u *Unit) ComputeSumY(result, a, b, c, d, e *Element) {
-	u.kernels.ComputeSumY(u, result, a, b, c, d, e)
+	u.set.kernels.ComputeSumY(u, result, a, b, c, d, e)
 }

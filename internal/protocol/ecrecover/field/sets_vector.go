@@ -18,9 +18,9 @@ func ListInstructionSets() (sets []*InstructionSet) {
 		return nil
 	}
 	if archsimd.X86.AVX512() {
-		sets = append(sets, &InstructionSet{"AVX-512", kernelsAVX512})
+		sets = append(sets, &InstructionSet{"AVX-512", kernelsAVX512, (*Unit).selectLanesAVX2})
 	}
-	return append(sets, &InstructionSet{"AVX2", kernelsAVX2})
+	return append(sets, &InstructionSet{"AVX2", kernelsAVX2, (*Unit).selectLanesAVX2})
 }
 
 func (e *Element) getGroup(index uint) *group { return &e.groups[index] }
@@ -32,9 +32,8 @@ func (e *Element) getHalfGroup(index uint) *halfGroup {
 	return (*halfGroup)(unsafe.Pointer(&e.groups[index/2][0][index%2*4]))
 }
 
-// Select sets each lane of result to that lane of the element of table that selection names, times its sign.
-// The indexes of all lanes must be within table. It needs only AVX2, because wider vectors would save no operation.
-func (u *Unit) Select(result *Element, table []Element, selection *Selection) {
+// selectLanesAVX2 serves AVX-512 too, because wider vectors would save no operation.
+func (u *Unit) selectLanesAVX2(result *Element, table []Element, selection *Selection) {
 	for half := range u.countParts(halfLaneCount) {
 		var sum0, sum1, sum2, sum3, sum4, sum5 archsimd.Float64x4
 		for offset := range uint(halfLaneCount) {

@@ -2,8 +2,9 @@ package field
 
 // InstructionSet is a set of kernels that this build has and this CPU can run.
 type InstructionSet struct {
-	Name    string
-	kernels kernels
+	Name        string
+	kernels     kernels
+	selectLanes func(u *Unit, result *Element, table []Element, selection *Selection)
 }
 
 // Unit runs kernels for one goroutine. A kernel's result may be one of its inputs. Like an Element, a Unit is
@@ -19,14 +20,15 @@ type Unit struct {
 	// keeps it from merging two loads of one address.
 	spillsAlias *[spillCount][groupLaneCount]float64
 	barrier     int
-	kernels     *kernels
+	set         *InstructionSet
 	_           [4]uint64
 }
 
 // Initialize prepares u, which must not be copied afterwards.
 func (u *Unit) Initialize(set *InstructionSet) {
-	u.kernels = &set.kernels
+	u.set = set
 	u.spillsAlias = &u.spills
+	u.barrier = 0
 	for index, constant := range constants {
 		for lane := range groupLaneCount {
 			u.constants[index][lane] = constant
@@ -43,6 +45,12 @@ func (u *Unit) Initialize(set *InstructionSet) {
 type Selection struct {
 	Indexes [MaxLaneCount]uint8
 	Signs   [MaxLaneCount]Sign
+}
+
+// Select sets each lane of result to that lane of the element of table that selection names, times its sign.
+// The indexes of all lanes, used or not, must be within table.
+func (u *Unit) Select(result *Element, table []Element, selection *Selection) {
+	u.set.selectLanes(u, result, table, selection)
 }
 
 // Copy sets result to a.

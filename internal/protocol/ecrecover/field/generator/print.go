@@ -116,7 +116,8 @@ func (p *printer) printDeclarations(kernels []kernel, spillCount int) {
 	p.printLine("}")
 	for _, k := range kernels {
 		p.printLine("\n// %s sets result to %s.", k.name, k.text)
-		p.printLine("func (u *Unit) %[1]s(%[2]s *Element) {\nu.kernels.%[1]s(u, %[2]s)\n}", k.name, k.formatParameters())
+		p.printLine("func (u *Unit) %s(%s *Element) {", k.name, k.formatParameters())
+		p.printLine("u.set.kernels.%s(u, %s)\n}", k.name, k.formatParameters())
 	}
 }
 

@@ -1,12 +1,13 @@
 package chain
 
 import (
-	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
 	"math/bits"
 
 	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/zamora-pay/zanzibar/internal/base/sha256fast"
 )
 
 // Accumulator is an append-only Merkle tree over the payments of one block, shaped as in
@@ -49,7 +50,7 @@ func HashChildren(left, right common.Hash) common.Hash {
 	var buffer [2 * common.HashLength]byte
 	copy(buffer[:], left[:])
 	copy(buffer[common.HashLength:], right[:])
-	return sha256.Sum256(buffer[:])
+	return sha256fast.Sum256(buffer[:])
 }
 
 // Add appends one leaf.

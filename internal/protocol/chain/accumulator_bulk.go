@@ -5,7 +5,8 @@ import (
 	"unsafe"
 
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/prysmaticlabs/gohashtree"
+
+	"github.com/zamora-pay/zanzibar/internal/base/sha256fast"
 )
 
 const (
@@ -26,7 +27,7 @@ var levelBufferPool = sync.Pool{New: func() any { return new(levelBuffers) }}
 func HashPairs(parents, children []common.Hash) {
 	pairCount := len(children) / 2
 	if pairCount > 0 {
-		gohashtree.HashChunks(convertToArrays(parents[:pairCount]), convertToArrays(children[:2*pairCount]))
+		sha256fast.HashPairs(convertToArrays(parents[:pairCount]), convertToArrays(children[:2*pairCount]))
 	}
 }
 

@@ -1,13 +1,14 @@
 package chain
 
 import (
-	"crypto/sha256"
 	"slices"
 	"sync"
 
 	"github.com/ethereum/go-ethereum/common"
 	"lukechampine.com/blake3"
 	"lukechampine.com/blake3/guts"
+
+	"github.com/zamora-pay/zanzibar/internal/base/sha256fast"
 )
 
 // maxSerialHashBytes is the longest write that a blake3.Hasher handles without starting goroutines. A seal must not
@@ -20,7 +21,7 @@ var entryHasherPool = sync.Pool{New: func() any { return blake3.New(common.HashL
 // about four times as fast as SHA-256.
 func computeEntryHash(unsigned []byte) (hash common.Hash) {
 	if unsigned[0] < sectionedEntryFormat {
-		return sha256.Sum256(unsigned)
+		return sha256fast.Sum256(unsigned)
 	}
 	hasher := entryHasherPool.Get().(*blake3.Hasher)
 	defer entryHasherPool.Put(hasher)

@@ -1,12 +1,13 @@
 package chain
 
 import (
-	"crypto/sha256"
 	"encoding/binary"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/holiman/uint256"
+
+	"github.com/zamora-pay/zanzibar/internal/base/sha256fast"
 )
 
 // The prefixes of the hashed values. No input has the 64 bytes of an inner node.
@@ -29,20 +30,20 @@ type SaltedTransfer struct {
 // ComputeLeaf returns the leaf of t in the Accumulator of its payment's transfers.
 func (t *SaltedTransfer) ComputeLeaf() common.Hash {
 	value := t.Value.Bytes32()
-	return sha256.Sum256(
+	return sha256fast.Sum256(
 		slices.Concat([]byte(transferLeafTag), t.Salt[:], t.From[:], t.To[:], t.Asset[:], value[:], t.MemoHash[:]))
 }
 
 // ListSaltedTransfers returns the transfers of a payment that has Effects. Their salts follow from the signed bytes,
 // whose signature nobody can guess. Neither the payment's hash nor one salt reveals another salt.
 func (p *Payment) ListSaltedTransfers() []SaltedTransfer {
-	seed := sha256.Sum256(append([]byte(saltSeedTag), p.Raw...))
+	seed := sha256fast.Sum256(append([]byte(saltSeedTag), p.Raw...))
 	transfers := make([]SaltedTransfer, len(p.Effects.Transfers))
 	for index, transfer := range p.Effects.Transfers {
 		transfers[index] = SaltedTransfer{
-			Salt: sha256.Sum256(binary.BigEndian.AppendUint32(seed[:], uint32(index))),
+			Salt: sha256fast.Sum256(binary.BigEndian.AppendUint32(seed[:], uint32(index))),
 			From: transfer.From, To: transfer.To, Asset: transfer.Asset, Value: transfer.Value,
-			MemoHash: sha256.Sum256(transfer.Memo.GetBytes(p.Raw)),
+			MemoHash: sha256fast.Sum256(transfer.Memo.GetBytes(p.Raw)),
 		}
 	}
 	return transfers
@@ -52,7 +53,7 @@ func (p *Payment) ListSaltedTransfers() []SaltedTransfer {
 // leaves of its transferCount transfers. The count fixes the depth of each.
 func ComputePaymentLeaf(hash common.Hash, transferCount uint32, transfersRoot common.Hash) common.Hash {
 	count := binary.BigEndian.AppendUint32(nil, transferCount)
-	return sha256.Sum256(slices.Concat([]byte(paymentLeafTag), hash[:], count, transfersRoot[:]))
+	return sha256fast.Sum256(slices.Concat([]byte(paymentLeafTag), hash[:], count, transfersRoot[:]))
 }
 
 // ComputeLeaf returns the leaf of p in the Accumulator of its block. That of a plain transfer is Hash.

@@ -1,7 +1,6 @@
 package chain
 
 import (
-	"crypto/sha256"
 	"fmt"
 	"math"
 
@@ -10,6 +9,7 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/holiman/uint256"
 
+	"github.com/zamora-pay/zanzibar/internal/base/sha256fast"
 	"github.com/zamora-pay/zanzibar/internal/protocol/ecrecover"
 	"github.com/zamora-pay/zanzibar/internal/protocol/effects"
 	"github.com/zamora-pay/zanzibar/internal/protocol/envelope"
@@ -265,6 +265,6 @@ func (e *SignedEnvelope) computeNonceOwner(sender common.Address) common.Address
 		return common.Address(e.IntentID[:])
 	}
 	key := e.NonceKey.Bytes32()
-	hash := sha256.Sum256(append(append(make([]byte, 0, len(key)+len(sender)), key[:]...), sender[:]...))
+	hash := sha256fast.Sum256(append(append(make([]byte, 0, len(key)+len(sender)), key[:]...), sender[:]...))
 	return common.Address(hash[:])
 }

@@ -1,7 +1,6 @@
 package chain
 
 import (
-	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"math/big"
@@ -9,6 +8,8 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/rlp"
+
+	"github.com/zamora-pay/zanzibar/internal/base/sha256fast"
 )
 
 // LatticeBytes is the size of a Lattice: 1,024 little-endian 16-bit lanes.
@@ -18,7 +19,7 @@ const LatticeBytes = 2048
 type Lattice [LatticeBytes]byte
 
 // StateRoot returns the value of the header's stateRoot field.
-func (l *Lattice) StateRoot() common.Hash { return sha256.Sum256(l[:]) }
+func (l *Lattice) StateRoot() common.Hash { return sha256fast.Sum256(l[:]) }
 
 // Roots are the commitments of one block.
 type Roots struct {

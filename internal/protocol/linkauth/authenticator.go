@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/zamora-pay/zanzibar/internal/base/sha256fast"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/wire"
 )
@@ -137,7 +138,7 @@ type verifyFunction func(index uint8, domain chain.Domain, block uint64, stateme
 
 func (a *Authenticator) verify(check verifyFunction, index uint8, domain chain.Domain, block uint64, statement []byte, signature chain.Signature) bool {
 	var buffer [256]byte
-	key := sha256.Sum256(append(append(append(buffer[:0], index, byte(domain)), signature[:]...), statement...))
+	key := sha256fast.Sum256(append(append(append(buffer[:0], index, byte(domain)), signature[:]...), statement...))
 	slot := &a.cache[key[0]]
 	slot.mutex.Lock()
 	defer slot.mutex.Unlock()

@@ -1,8 +1,7 @@
 package rule
 
 import (
-	"crypto/sha256"
-
+	"github.com/zamora-pay/zanzibar/internal/base/sha256fast"
 	"github.com/zamora-pay/zanzibar/internal/protocol/effects"
 )
 
@@ -34,7 +33,7 @@ func hashKey(kind effects.Kind, parts ...[]byte) effects.Key {
 	for _, part := range parts {
 		input = append(input, part...)
 	}
-	hash := sha256.Sum256(input)
+	hash := sha256fast.Sum256(input)
 	return replaceKind(effects.Key(hash[:]), kind)
 }
 

@@ -1,12 +1,11 @@
 package wire
 
 import (
-	"crypto/sha256"
-
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/zamora-pay/zanzibar/internal/base/monotime"
 	"github.com/zamora-pay/zanzibar/internal/base/protostruct"
+	"github.com/zamora-pay/zanzibar/internal/base/sha256fast"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/protocol/membership"
 )
@@ -111,7 +110,7 @@ func (h *Heartbeat) GetBrokerClock(broker uint8, now monotime.Time) monotime.Tim
 // Statement returns the bytes that Signature covers: the statement in Signed, and the hash of TLSSignature.
 func (h *Heartbeat) Statement() []byte {
 	buffer := protostruct.Append(make([]byte, 0, heartbeatBufferBytes), &h.TLSSignature)
-	tlsHash := sha256.Sum256(buffer)
+	tlsHash := sha256fast.Sum256(buffer)
 	return append(protostruct.AppendStatement(buffer[:0], h), tlsHash[:]...)
 }
 

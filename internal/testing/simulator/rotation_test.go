@@ -58,11 +58,20 @@ func TestUnmarkedDivergenceDoesNotWin(t *testing.T) {
 	s.end()
 }
 
+// waitForEntryWrite runs until the disk of n is writing an entry, and not only a certificate.
+func (s scenario) waitForEntryWrite(n *node) {
+	s.t.Helper()
+	s.waitUntil("an entry is being written", time.Second, func() bool {
+		return n.disk.pending != nil && len(n.disk.pending.entries) > 0
+	})
+}
+
 // Two followers' acks commit nothing while the leader's own write is in progress.
 func TestCommitNeedsTheLeadersDisk(t *testing.T) {
 	t.Parallel()
 	s := newScenario(t, 1, nil)
 	leader, second, third := s.listByRole()
+	s.waitForEntryWrite(leader)
 	heal := leader.hangDisk()
 	s.advance(20 * millisecond)
 	committed := s.history.committed
@@ -200,6 +209,7 @@ func TestIntactDiskVotesOnOneAnswer(t *testing.T) {
 	t.Parallel()
 	s := newScenario(t, 1, nil)
 	leader, second, third := s.listByRole()
+	s.waitForEntryWrite(leader)
 	heal := leader.hangDisk()
 	s.advance(50 * millisecond)
 	leader.disk.pending = nil

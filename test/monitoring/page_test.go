@@ -193,7 +193,7 @@ func TestStatusPageThroughFaults(t *testing.T) {
 
 func TestStatusPageOfABrokerShowsOnlyWhatItKnows(t *testing.T) {
 	tab := &page{t, browsertest.OpenTab(t)}
-	cluster := devnettest.Start(t, devnettest.Options{GatewayCount: 1})
+	cluster := devnettest.Start(t, devnettest.Options{ProducerCount: 5, GatewayCount: 1})
 	openPage := func(name, host string) {
 		node := cluster.GetNode(name)
 		url := strings.Replace(node.GetMonitoringURL("/"), "127.0.0.1", host, 1)
@@ -204,6 +204,7 @@ func TestStatusPageOfABrokerShowsOnlyWhatItKnows(t *testing.T) {
 	t.Log("A page that was opened as localhost leaves a hung node.")
 	openPage("broker-0", "localhost")
 	tab.waitForText("#summary", "all nodes are healthy")
+	tab.waitForText("#rotation div", `^((Current|Next|Later) turn, producer-\d: .*\n?){5}$`)
 	tab.checkHungServerEndsTheGreenBanner(cluster, "broker-0")
 	tab.waitForText("#findings", "^Unreachable: broker-0$")
 	cluster.Fault("resume", "broker-0")

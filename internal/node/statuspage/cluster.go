@@ -18,13 +18,14 @@ import (
 
 // Cluster is all that the page shows. Times are in seconds.
 type Cluster struct {
-	ServedBy     string  `json:"servedBy"`
-	ChainID      uint64  `json:"chainId"`
-	Interval     float64 `json:"interval"`
-	GapLimit     float64 `json:"gapLimit"`
-	TurnLength   uint64  `json:"turnLength"`
-	BrokerQuorum int     `json:"brokerQuorum"`
-	members      membership.Configuration
+	ServedBy      string  `json:"servedBy"`
+	ChainID       uint64  `json:"chainId"`
+	Interval      float64 `json:"interval"`
+	GapLimit      float64 `json:"gapLimit"`
+	TurnLength    uint64  `json:"turnLength"`
+	ProducerCount int     `json:"producerCount"`
+	BrokerQuorum  int     `json:"brokerQuorum"`
+	members       membership.Configuration
 	// ProgressBound is the age of progress at which a breaker opens.
 	ProgressBound float64 `json:"progressBound"`
 
@@ -151,7 +152,7 @@ func buildCluster(genesis *chain.Genesis, nodes map[wire.NodeID]*Node, now time.
 	c := &Cluster{
 		ChainID: genesis.ChainID, Interval: interval, GapLimit: monitoring.MaxGapIntervals * interval,
 		TurnLength: genesis.TurnLength, BrokerQuorum: genesis.BrokerQuorum(), members: genesis.Members(),
-		ProgressBound: genesis.Scale(progressBound).Seconds(),
+		ProducerCount: genesis.Members().Size(), ProgressBound: genesis.Scale(progressBound).Seconds(),
 	}
 	lists := map[wire.Role]*[]*Node{wire.RoleProducer: &c.Producers, wire.RoleBroker: &c.Brokers, wire.RoleGateway: &c.Gateways, wire.RoleVerifier: &c.Verifiers}
 	for _, id := range slices.SortedFunc(maps.Keys(nodes), func(first, second wire.NodeID) int { return cmp.Compare(first.Index, second.Index) }) {

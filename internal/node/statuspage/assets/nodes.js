@@ -4,8 +4,6 @@ import { createElement, formatCount, formatDuration, renderInto } from "./dom.js
 
 /** @import { Cluster, ClusterNode } from "./types" */
 
-const producerCount = 3;
-
 /**
  * @param {ClusterNode} node
  * @param {HTMLElement[]} details
@@ -78,6 +76,7 @@ function describeBroker(node) {
 
 /** @param {Cluster} cluster */
 function renderRotation(cluster) {
+  const { producerCount } = cluster;
   const openTurn = Math.floor((cluster.sealedHeight + 1) / cluster.turnLength);
   const turns = Array.from({ length: producerCount }, (_, index) => {
     const turn = openTurn + ((index - (openTurn % producerCount) + producerCount) % producerCount);
@@ -85,7 +84,7 @@ function renderRotation(cluster) {
     const lastBlock = firstBlock + cluster.turnLength - 1;
     const blocks = cluster.turnLength > 1 ? `blocks ${formatCount(firstBlock)}–${formatCount(lastBlock)}` : `block ${formatCount(firstBlock)}`;
     const isTakenOver = turn === openTurn && cluster.leader && cluster.leader !== `producer-${index}`;
-    const label = ["Current turn", "Next turn", "Later turn"][turn - openTurn];
+    const label = ["Current turn", "Next turn"][turn - openTurn] ?? "Later turn";
     return createElement("div", turn === openTurn ? "current" : "", `${label}, producer-${index}: ${blocks}${isTakenOver ? `, led by ${cluster.leader}` : ""}`);
   });
   renderInto("rotation", ...(cluster.hasChain ? turns : []));

@@ -8,6 +8,7 @@ export interface Cluster {
   interval: number;
   gapLimit: number;
   turnLength: number;
+  producerCount: number;
   brokerQuorum: number;
   progressBound: number;
   severity: Severity;

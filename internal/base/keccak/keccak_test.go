@@ -29,7 +29,7 @@ func TestHashesMatchGoEthereum(t *testing.T) {
 			hashes := make([]common.Hash, len(messages))
 			computeHashes(messages, hashes)
 			for index, message := range messages {
-				require.Equal(t, crypto.Keccak256Hash(message), hashes[index], "message %d of %d bytes", index, len(message))
+				require.Equal(t, crypto.Keccak256Hash(message), hashes[index], "message %d", index)
 			}
 		}
 	})

@@ -3,6 +3,7 @@
 package sha256fast
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"simd/archsimd"
 	"testing"
@@ -19,6 +20,17 @@ func TestHashesEqualThoseOfTheStandardLibrary(t *testing.T) {
 	message := append(children[0][:], children[1][:]...)
 	require.Equal(t, sha256.Sum256(message), parents[0])
 	require.Equal(t, sha256.Sum256(message), Sum256(message))
+}
+
+func TestHasherEqualsThatOfTheStandardLibrary(t *testing.T) {
+	message := bytes.Repeat([]byte{1, 2, 3}, maxWriteBytes)
+	hasher := New()
+	for _, part := range [][]byte{nil, message[:5], message[5:]} {
+		byteCount, err := hasher.Write(part)
+		require.NoError(t, err)
+		require.Len(t, part, byteCount)
+	}
+	require.Equal(t, sha256.Sum256(message), [sha256.Size]byte(hasher.Sum(nil)))
 }
 
 func BenchmarkSumAfterVectorCode(b *testing.B) {

@@ -11,8 +11,8 @@ import (
 
 // Multiplying a point's x by beta, a cube root of 1 modulo the prime, multiplies the point by lambda, a cube root of
 // 1 modulo the order. So a scalar can be written as a + b*lambda, with a and b of 128 bits, and that number in radix 8
-// with digits of the same form. The six units ±1, ±lambda and ±lambda^2 cost nothing, so 11 multiples of a point cover
-// all 63 nonzero digits, and one addition serves three bits of both a and b.
+// with digits of the same form. The six units, which are 1, lambda, lambda^2 and their negations, need no addition.
+// So 11 multiples of a point cover all 63 nonzero digits, and one addition serves three bits of both a and b.
 const (
 	pointWindowBits  = 3
 	pointRadix       = 1 << pointWindowBits
@@ -77,7 +77,8 @@ func buildDigits() (digits [pointRadix * pointRadix]pointDigit) {
 	for index, factor := range multipleFactors {
 		for rotation := range uint8(rotationCount) {
 			for sign, value := range []eisenstein{field.Plus: factor, field.Minus: {-factor.a, -factor.b}} {
-				digits[getResidue(int64(value.a), int64(value.b))] = pointDigit{value, uint8(index), rotation, field.Sign(sign)}
+				residue := getResidue(int64(value.a), int64(value.b))
+				digits[residue] = pointDigit{value, uint8(index), rotation, field.Sign(sign)}
 			}
 			factor = eisenstein{-factor.b, factor.a - factor.b}
 		}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/holiman/uint256"
 	"github.com/stretchr/testify/require"
 )
 
@@ -181,13 +182,14 @@ func TestExceptionalAdditions(t *testing.T) {
 		random := rand.NewChaCha8([32]byte{5})
 		var requests []Request
 		nonce, generatorScalar := drawScalar(random), drawScalar(random)
-		w.recodeGeneratorScalar(0, toWords(generatorScalar))
+		w.recodeGeneratorScalar(0, *uint256.MustFromBig(generatorScalar))
+		inverseNonce := new(big.Int).ModInverse(nonce, bigOrder)
 		partialSum := new(big.Int)
 		for window, digits := range w.generatorDigits {
 			term := big.NewInt((2*int64(digits[0].index) + 1) * (1 - 2*int64(digits[0].sign)))
 			term.Lsh(term, uint(generatorWindowBits*window))
 			for _, target := range []*big.Int{term, new(big.Int).Neg(term)} {
-				scalar := multiplyScalars(new(big.Int).Sub(target, partialSum), new(big.Int).ModInverse(nonce, bigOrder))
+				scalar := multiplyScalars(new(big.Int).Sub(target, partialSum), inverseNonce)
 				requests = append(requests, newChosenRequest(nonce, scalar, generatorScalar))
 			}
 			partialSum.Add(partialSum, term)
@@ -195,13 +197,6 @@ func TestExceptionalAdditions(t *testing.T) {
 		require.Equal(t, generatorScalar, reduceScalar(partialSum))
 		require.Equal(t, len(requests), checkAmongValid(t, w, requests))
 	})
-}
-
-func toWords(scalar *big.Int) (words [4]uint64) {
-	for index, word := range scalar.Bits() {
-		words[index] = uint64(word)
-	}
-	return words
 }
 
 // The scalars are near the corners of the cell to which splitScalar reduces, where a and b are greatest.

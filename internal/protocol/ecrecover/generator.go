@@ -64,7 +64,8 @@ func (w *workspace) recodeGeneratorScalar(lane int, scalar uint256.Int) {
 		sign = field.Minus
 	}
 	// This is 2*m + 1.
-	words := [...]uint64{scalar[0], scalar[1], scalar[2], scalar[3], 1 << (generatorWindowBits*generatorWindowCount - 256)}
+	const topWord = 1 << (generatorWindowBits*generatorWindowCount - 256)
+	words := [...]uint64{scalar[0], scalar[1], scalar[2], scalar[3], topWord}
 	for window := range uint(generatorWindowCount) {
 		offset := 1 + generatorWindowBits*window
 		bits := words[offset/64]>>(offset%64) | words[offset/64+1]<<(64-offset%64)

@@ -20,6 +20,8 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/crypto"
+
+	"github.com/zamora-pay/zanzibar/internal/base/sha256fast"
 )
 
 // Type is the first byte of an encoded signature.
@@ -132,7 +134,7 @@ func (s *Signature) Verify(digest common.Hash) (common.Address, error) {
 		}
 		signedHash = computeAssertionHash(s.AuthenticatorData, s.ClientDataJSON)
 	} else if s.IsPrehashed {
-		signedHash = sha256.Sum256(digest[:])
+		signedHash = sha256fast.Sum256(digest[:])
 	}
 	encodedKey := slices.Concat([]byte{uncompressedKeyPrefix}, s.X[:], s.Y[:])
 	key, err := ecdsa.ParseUncompressedPublicKey(elliptic.P256(), encodedKey)
@@ -156,7 +158,8 @@ func Verify(encoded []byte, digest common.Hash) (common.Address, error) {
 
 // Encode returns the bytes that Parse reads.
 func (s *Signature) Encode() []byte {
-	encoded := slices.Concat([]byte{byte(s.Type)}, s.AuthenticatorData, s.ClientDataJSON, s.R[:], s.S[:], s.X[:], s.Y[:])
+	encoded := slices.Concat([]byte{byte(s.Type)}, s.AuthenticatorData, s.ClientDataJSON)
+	encoded = slices.Concat(encoded, s.R[:], s.S[:], s.X[:], s.Y[:])
 	switch {
 	case s.Type == TypeWebAuthn:
 		return encoded

@@ -8,6 +8,8 @@ import (
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/zamora-pay/zanzibar/internal/base/sha256fast"
 )
 
 const (
@@ -31,7 +33,8 @@ const (
 // The authenticator itself binds a key to its relying party.
 func (s *Signature) parseWebAuthn(encoded []byte) error {
 	if len(encoded) < minWebAuthnBytes || len(encoded) > MaxBytes {
-		return newInvalidError("a WebAuthn signature has %d to %d bytes, not %d", minWebAuthnBytes, MaxBytes, len(encoded))
+		return newInvalidError("a WebAuthn signature has %d to %d bytes, not %d",
+			minWebAuthnBytes, MaxBytes, len(encoded))
 	}
 	integersOffset := len(encoded) - integersBytes
 	s.AuthenticatorData = encoded[1 : 1+authenticatorDataBytes]
@@ -93,6 +96,6 @@ func decodeMembers(object []byte) (map[string]any, error) {
 
 // computeAssertionHash returns the hash that an authenticator signs.
 func computeAssertionHash(authenticatorData, clientDataJSON []byte) [sha256.Size]byte {
-	clientDataHash := sha256.Sum256(clientDataJSON)
-	return sha256.Sum256(slices.Concat(authenticatorData, clientDataHash[:]))
+	clientDataHash := sha256fast.Sum256(clientDataJSON)
+	return sha256fast.Sum256(slices.Concat(authenticatorData, clientDataHash[:]))
 }

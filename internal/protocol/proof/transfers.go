@@ -1,7 +1,6 @@
 package proof
 
 import (
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"math"
@@ -11,6 +10,7 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/holiman/uint256"
 
+	"github.com/zamora-pay/zanzibar/internal/base/sha256fast"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 )
 
@@ -107,7 +107,7 @@ func (d *DisclosedTransfer) verify(transfers *Transfers, minIndex hexutil.Uint64
 	}
 	salted := chain.SaltedTransfer{
 		Salt: d.Salt, From: d.From, To: d.To, Asset: d.Asset, Value: uint256.Int(*d.Value),
-		MemoHash: sha256.Sum256(d.Memo),
+		MemoHash: sha256fast.Sum256(d.Memo),
 	}
 	root, isDepthValid := foldPath(salted.ComputeLeaf(), uint32(d.Index), 0, uint32(transfers.Count), d.Siblings)
 	if !isDepthValid || root != transfers.Root {

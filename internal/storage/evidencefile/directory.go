@@ -1,7 +1,6 @@
 package evidencefile
 
 import (
-	"crypto/sha256"
 	"fmt"
 	"hash"
 	"io"
@@ -12,6 +11,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/zamora-pay/zanzibar/internal/base/diskio"
+	"github.com/zamora-pay/zanzibar/internal/base/sha256fast"
 	"github.com/zamora-pay/zanzibar/internal/protocol/chain"
 	"github.com/zamora-pay/zanzibar/internal/state/ledger"
 )
@@ -43,7 +43,7 @@ func Create(directory string, collect func(*Writer) (*Summary, error)) (name str
 		return "", err
 	}
 	defer file.Discard()
-	contents := sha256.New()
+	contents := sha256fast.New()
 	writer := NewWriter(io.MultiWriter(file, contents))
 	summary, err := collect(writer)
 	if err == nil {
@@ -122,7 +122,7 @@ func Open(directory, name string, genesis *chain.Genesis) (*File, error) {
 }
 
 func (f *File) load(name string, genesisHash common.Hash) (err error) {
-	contents := sha256.New()
+	contents := sha256fast.New()
 	certificateCount := 0
 	hasRoom := func() bool {
 		certificateCount++

@@ -84,7 +84,8 @@ func TestKernelsMatchBigIntegers(t *testing.T) {
 					multiply(1, a, b), subtract(multiply(1, a, b), c), multiply(-2, a, b),
 					multiply(1, a, a), multiply(2, a, a), multiply(3, a, a),
 					add(multiply(1, a, a), add(b, b)), add(multiply(1, a, add(b, c)), multiply(2, d, d)),
-					subtract(multiply(1, a, a), add(b, add(c, c))), add(multiply(1, a, subtract(b, c)), multiply(-1, d, e)),
+					subtract(multiply(1, a, a), add(b, add(c, c))),
+					add(multiply(1, a, subtract(b, c)), multiply(-1, d, e)),
 				} {
 					difference := subtract(sumLimbs(t, &out[index], lane), expected)
 					if difference.Mod(difference, prime).Sign() != 0 {

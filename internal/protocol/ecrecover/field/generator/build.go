@@ -197,7 +197,8 @@ func buildInstructions(f formula) []instruction {
 		if right == nil {
 			right = p.left
 		}
-		products = append(products, factors{b.newOperand(p.coefficient, p.left), b.newOperand(1, right), p.right == nil})
+		left := b.newOperand(p.coefficient, p.left)
+		products = append(products, factors{left: left, right: b.newOperand(1, right), isSquare: p.right == nil})
 	}
 	var limbs []value
 	if len(products) == 1 && !products[0].isSquare {

@@ -16,8 +16,10 @@ const (
 	executeDuration = 600 * time.Nanosecond
 	revertDuration  = 200 * time.Nanosecond
 	hashDuration    = 3 * time.Microsecond
-	// maxBackgroundDuration bounds the building of a long batch.
-	maxBackgroundDuration = time.Millisecond
+	// maxBackgroundDuration bounds the building of a long batch, unless its goroutine waits for a core.
+	maxBackgroundDuration        = time.Millisecond
+	maxStarvedBackgroundDuration = 30 * time.Millisecond
+	starvedBackgroundPercent     = 20
 	// maxBatchPaymentCount is the sequencer's bound on one batch, which so few simulated payments never reach.
 	maxBatchPaymentCount = wire.MaxOriginCount
 )
@@ -61,7 +63,11 @@ func (*sealer) FlushMessages() {}
 // RunInBackground implements producer.Environment. The task ends a random time after the work so far.
 func (s *sealer) RunInBackground(task func()) {
 	c := s.cluster
-	delay := s.processor.chargeWork() - c.now + time.Duration(c.random.Int64N(int64(maxBackgroundDuration)))
+	maxDuration := maxBackgroundDuration
+	if c.drawPercent(starvedBackgroundPercent) {
+		maxDuration = maxStarvedBackgroundDuration
+	}
+	delay := s.processor.chargeWork() - c.now + c.drawDuration(0, maxDuration)
 	s.linkProcess.post(delay, func(monotime.Time) { task() })
 }
 

@@ -90,8 +90,10 @@ func (g *Guard) addNewBlocks(ctx context.Context, source Source) {
 func (g *Guard) addBlock(block *chain.Block) {
 	for _, entry := range block.Entries {
 		hashes := entry.Records().Hashes()
+		intentIDs, _ := entry.Records().ListIntents()
 		g.mu.Lock()
 		g.mu.filter.addHashes(hashes)
+		g.mu.filter.addHashes(intentIDs)
 		g.mu.Unlock()
 	}
 	g.mu.Lock()

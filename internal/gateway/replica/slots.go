@@ -12,7 +12,7 @@ import (
 // indexedBatch is one batch of a batchList.
 type indexedBatch struct {
 	records *chain.RecordTable
-	// firstOrdinal is that of the first row in the list's index.
+	// firstOrdinal is that of the first row in the list's index. The intent IDs follow the last row.
 	firstOrdinal uint64
 	// height is what the batch expires by: its block, or the final height at its revert.
 	height uint64
@@ -20,6 +20,20 @@ type indexedBatch struct {
 
 func (b *indexedBatch) getSlot(row int) chain.Slot {
 	return chain.Slot{Block: b.records.Block(), Index: b.records.GetIndex(row)}
+}
+
+// matchName returns the row of the name at offset from firstOrdinal, and whether that name is hash. An offset past the
+// names belongs to a batch that removeFrom has removed.
+func (b *indexedBatch) matchName(offset int, hash *common.Hash) (row int, isMatch bool) {
+	if offset < b.records.Len() {
+		return offset, b.records.Hashes()[offset] == *hash
+	}
+	offset -= b.records.Len()
+	intentIDs, rows := b.records.ListIntents()
+	if offset >= len(intentIDs) {
+		return 0, false
+	}
+	return rows[offset], intentIDs[offset] == *hash
 }
 
 func (b *indexedBatch) estimateMemory() int {
@@ -39,9 +53,11 @@ func (l *batchList) add(records *chain.RecordTable, height uint64) {
 	}
 	l.batches = append(l.batches, indexedBatch{records: records, firstOrdinal: l.index.GetNextOrdinal(), height: height})
 	l.index.Add(records.Hashes())
+	intentIDs, _ := records.ListIntents()
+	l.index.Add(intentIDs)
 }
 
-// find returns the newest batch that has the payment with hash, or nil, and its row there.
+// find returns the newest batch that has the payment with that hash or intent ID, or nil, and its row there.
 func (l *batchList) find(hash *common.Hash) (found *indexedBatch, foundRow int) {
 	for ordinal := range l.index.IterateCandidates(hash) {
 		next := sort.Search(len(l.batches), func(index int) bool { return l.batches[index].firstOrdinal > ordinal })
@@ -49,9 +65,7 @@ func (l *batchList) find(hash *common.Hash) (found *indexedBatch, foundRow int) 
 			continue
 		}
 		batch := &l.batches[next-1]
-		// An ordinal past the batch belongs to one that removeFrom has removed.
-		row := int(ordinal - batch.firstOrdinal)
-		isMatch := row < batch.records.Len() && batch.records.Hashes()[row] == *hash
+		row, isMatch := batch.matchName(int(ordinal-batch.firstOrdinal), hash)
 		if isMatch && (found == nil || batch.firstOrdinal > found.firstOrdinal) {
 			found, foundRow = batch, row
 		}

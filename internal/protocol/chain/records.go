@@ -26,6 +26,11 @@ type RecordTable struct {
 	runs    []tableRun
 	// effectRows lists the rows whose payments have Effects.
 	effectRows []int
+	// intentIDs holds the intent ID of each of intentRows.
+	intentIDs  []common.Hash
+	intentRows []int
+	// firstGasUsed is the gas of the block before a whole batch.
+	firstGasUsed uint64
 }
 
 type recordRow struct {
@@ -109,8 +114,9 @@ func (e *Entry) locateRecords() (*RecordTable, error) {
 		offset += len(run.Records)
 	}
 	// The header has the block's gas after the batch, not before it.
+	table.firstGasUsed = e.GasUsed - gasUsed
 	for row := range table.rows {
-		table.rows[row].cumulativeGasUsed += e.GasUsed - gasUsed
+		table.rows[row].cumulativeGasUsed += table.firstGasUsed
 	}
 	return table, nil
 }
@@ -132,7 +138,7 @@ func (t *RecordTable) addRun(run Run, offset int, gasUsed uint64) (uint64, error
 				return 0, fmt.Errorf("payment %d: %w", run.FirstIndex+number, err)
 			}
 			if record.effects != nil {
-				t.effectRows = append(t.effectRows, len(t.rows)-1)
+				t.addEffectRow(len(t.rows)-1, record.effects)
 			}
 			gasUsed += record.getGasUsed()
 			records = rest
@@ -143,6 +149,14 @@ func (t *RecordTable) addRun(run Run, offset int, gasUsed uint64) (uint64, error
 		return 0, fmt.Errorf("%d bytes follow the last record of a run", len(records))
 	}
 	return gasUsed, nil
+}
+
+func (t *RecordTable) addEffectRow(row int, recorded *effects.Effects) {
+	t.effectRows = append(t.effectRows, row)
+	if recorded.IntentID != (common.Hash{}) {
+		t.intentIDs = append(t.intentIDs, recorded.IntentID)
+		t.intentRows = append(t.intentRows, row)
+	}
 }
 
 func (t *RecordTable) computeHashes() {
@@ -166,13 +180,13 @@ func (t *RecordTable) Block() uint64 { return t.header.Block }
 // Hashes returns the hash of each row's payment. The caller must not modify them.
 func (t *RecordTable) Hashes() []common.Hash { return t.hashes }
 
-// ListEffectRows returns the rows whose payments have Effects. The caller must not modify them.
-func (t *RecordTable) ListEffectRows() []int { return t.effectRows }
+// ListIntents returns each Payment.GetIntentID, and the row of its payment. The caller must not modify them.
+func (t *RecordTable) ListIntents() (ids []common.Hash, rows []int) { return t.intentIDs, t.intentRows }
 
 // EstimateMemory returns the approximate number of bytes that the table retains.
 func (t *RecordTable) EstimateMemory() int {
 	const rowBytes = common.HashLength + int(unsafe.Sizeof(recordRow{}))
-	return int(unsafe.Sizeof(*t)) + BatchOverheadBytes + len(t.encoded) + len(t.rows)*rowBytes +
+	return int(unsafe.Sizeof(*t)) + BatchOverheadBytes + len(t.encoded) + (len(t.rows)+len(t.intentRows))*rowBytes +
 		len(t.runs)*(RunBytes+int(unsafe.Sizeof(tableRun{})))
 }
 

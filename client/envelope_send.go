@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/crypto"
 
 	"github.com/zamora-pay/zanzibar/internal/base/ctxtime"
 	"github.com/zamora-pay/zanzibar/internal/protocol/rule"
@@ -59,6 +60,7 @@ func (c *Client) SendEnvelope(ctx context.Context, signed *SignedEnvelope) Resul
 
 // ResolveEnvelope waits, without sending signed, until the payment is final or can never execute. After a refusal that
 // takes until ValidBefore, or until another payment uses the nonce. The Result has MayExecute if ctx ends first.
+// It also serves a sender who has only its own signature of a sponsored envelope.
 func (c *Client) ResolveEnvelope(ctx context.Context, signed *SignedEnvelope) Result {
 	view, err := c.WaitForFinalView(ctx)
 	for ; err == nil; view, err = view.waitForNext(ctx) {
@@ -128,8 +130,12 @@ func (v *FinalView) findSettlement(ctx context.Context, signed *SignedEnvelope) 
 	}
 	// The bytes can no longer execute, so a send only asks. Unlike a status, it finds the payment under any hash.
 	// A node gives a permanent refusal only once its own final block shows the reason.
+	question, err := signed.completeSignatures()
+	if err != nil {
+		return nil, err
+	}
 	for failureCount := 0; ; failureCount++ {
-		result := v.client.repeatEnvelope(ctx, signed)
+		result := v.client.repeatEnvelope(ctx, question)
 		switch {
 		case result.IsPaid && result.Receipt.Confirmation == StatusFinal:
 			return &result, nil
@@ -143,6 +149,18 @@ func (v *FinalView) findSettlement(ctx context.Context, signed *SignedEnvelope) 
 			return nil, err
 		}
 	}
+}
+
+// completeSignatures adds a sponsor without funds to an envelope that awaits one, so that a node reads it.
+func (e *SignedEnvelope) completeSignatures() (*SignedEnvelope, error) {
+	if !e.content.IsSponsored || len(e.content.FeePayerSignature) > 0 {
+		return e, nil
+	}
+	key, err := crypto.GenerateKey()
+	if err != nil {
+		return nil, err
+	}
+	return e.Sponsor(key, e.content.ChainID)
 }
 
 // lookUpHash returns nil unless the status of the hash of signed settles the payment.

@@ -29,6 +29,8 @@ type plan struct {
 	payments  []checker.Payment
 	transfers []transfer
 	signed    []byte
+	// extraReceivers holds, for each payment in turn, the accounts of its calls after the first.
+	extraReceivers []uint32
 	// wallets holds the number of each devnet wallet that the plan names. An account is an index into it. All other
 	// tables are indexed by account, so that a wallet without a part in the run costs nothing.
 	wallets []uint32
@@ -228,4 +230,12 @@ func (p *planner) add(payment checker.Payment, transfer transfer, endpoint int) 
 	payment.PlannedNode = p.endpoints[transfer.endpoint]
 	payment.AnsweringNode = payment.PlannedNode
 	p.payments, p.transfers = append(p.payments, payment), append(p.transfers, transfer)
+	extraCount := max(0, p.workload.CallCount-1)
+	if transfer.isDuplicate {
+		p.extraReceivers = append(p.extraReceivers, p.extraReceivers[len(p.extraReceivers)-extraCount:]...)
+		return
+	}
+	for range extraCount {
+		p.extraReceivers = append(p.extraReceivers, p.resolveAccount(p.receivers.getWallet(p.receivers.drawRank())))
+	}
 }

@@ -69,6 +69,9 @@ func (r *run) prepare(ctx context.Context) error {
 			return fmt.Errorf("fund the senders: %w", err)
 		}
 	}
+	if err := r.preparePaymentTypes(ctx, terms); err != nil {
+		return err
+	}
 	firstNonces, err := r.fetchNonces(ctx, senders)
 	if err != nil {
 		return fmt.Errorf("fetch the senders' nonces: %w", err)
@@ -104,7 +107,8 @@ func (r *run) fetchChainParameters(ctx context.Context) (*feeTerms, error) {
 		}); err != nil {
 			return err
 		}
-		*terms = feeTerms{chainID.ToInt(), new(big.Int).Mul(gasPrice.ToInt(), big.NewInt(feeCapMultiple)), tipCap.ToInt()}
+		*terms = feeTerms{chainID: chainID.ToInt(), tipCap: tipCap.ToInt()}
+		terms.feeCap = new(big.Int).Mul(gasPrice.ToInt(), big.NewInt(feeCapMultiple))
 		genesis := new(chain.Genesis)
 		err := client.CallContext(ctx, genesis, "zanzibar_getGenesis")
 		if rpcError, isRPCError := errors.AsType[rpc.Error](err); isRPCError && rpcError.ErrorCode() == codeMethodNotFound {

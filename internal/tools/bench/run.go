@@ -116,6 +116,7 @@ func Run(ctx context.Context, cluster *Cluster, workload Workload, options Optio
 		r.history.Nodes = append(r.history.Nodes, node.Node)
 	}
 	r.history.Description = []string{fmt.Sprintf("%s, on %d CPUs (%s)", workload.describe(), runtime.NumCPU(), describeHardware())}
+	r.history.Description = append(r.history.Description, workload.describeTransfers()...)
 	if options.FloorDirectory != "" {
 		r.logf("timing a bare quorum write in %s", options.FloorDirectory)
 		if r.history.Floor, err = floor.Measure(ctx, options.FloorDirectory); err != nil {

@@ -32,6 +32,9 @@ const (
 // feeTerms are the fields that all transactions of a run share.
 type feeTerms struct {
 	chainID, feeCap, tipCap *big.Int
+	// asset is zero for the native asset, and callCount is 0 for type 2.
+	asset     common.Address
+	callCount int
 }
 
 func getGasLimit(memoBytes uint32) uint64 {
@@ -100,6 +103,7 @@ func (p *plan) sign(
 	ctx context.Context, keyring *allocation.DevnetKeyring, terms *feeTerms, addresses []common.Address, firstNonces []uint32, onProgress func(signedCount int),
 ) error {
 	overheadBytes := uint64(transferOverheadBytes + len(terms.chainID.Bytes()) + len(terms.feeCap.Bytes()) + len(terms.tipCap.Bytes()))
+	overheadBytes += terms.getCallBytes()
 	getMaxBytes := func(index int) uint64 {
 		byteCount := overheadBytes + uint64(p.transfers[index].memoBytes)
 		if p.payments[index].Flags&checker.FlagUnfunded != 0 {
@@ -116,13 +120,22 @@ func (p *plan) sign(
 	return runInChunks(ctx, len(p.payments), signingChunkSize, runtime.GOMAXPROCS(0), func(start, end int) error {
 		payments, transfers := p.payments[start:end], p.transfers[start:end]
 		var encoded []byte
+		calls, extraCount := newCallEncoder(terms), max(0, terms.callCount-1)
 		encode := func(offset int, signature *allocation.Signature) common.Hash {
 			payment, transfer := &payments[offset], &transfers[offset]
 			value := uint256.NewInt(uint64(transfer.value))
 			if payment.Flags&checker.FlagUnfunded != 0 {
 				value.Lsh(value, 8*unfundedValueExtraBytes)
 			}
-			encoded = terms.appendTransfer(encoded[:0], payment.Nonce, addresses[transfer.receiver], value, buildMemo(payment, transfer), signature)
+			if terms.getCallBytes() == 0 {
+				encoded = terms.appendTransfer(encoded[:0], payment.Nonce, addresses[transfer.receiver], value, buildMemo(payment, transfer), signature)
+				return chain.ComputeKeccak(encoded)
+			}
+			calls.setTransfer(0, addresses[transfer.receiver], value)
+			for index, receiver := range p.extraReceivers[(start+offset)*extraCount:][:extraCount] {
+				calls.setTransfer(1+index, addresses[receiver], value.SetUint64(uint64(transfer.value)))
+			}
+			encoded = calls.appendPayment(encoded[:0], payment.Nonce, signature)
 			return chain.ComputeKeccak(encoded)
 		}
 		senders, digests := make([]uint32, len(payments)), make([]common.Hash, len(payments))

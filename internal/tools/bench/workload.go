@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/spf13/pflag"
+
+	"github.com/zamora-pay/zanzibar/internal/protocol/envelope"
 )
 
 const (
@@ -42,6 +44,8 @@ type Workload struct {
 	DuplicateShare, ConflictShare    float64
 	UnfundedShare                    float64
 	MemoBytes                        int
+	CallCount                        int
+	UsesAsset                        bool
 
 	BurstCount, BurstMemoBytes int
 	BurstInterval              time.Duration
@@ -101,6 +105,8 @@ func (w *Workload) RegisterFlags(flags *pflag.FlagSet) {
 	flags.Float64Var(&w.ConflictShare, "conflicts", 0, "share of the payments that race another with the same nonce")
 	flags.Float64Var(&w.UnfundedShare, "unfunded", 0, "share of the payments that lack funds, and must be refused")
 	flags.IntVar(&w.MemoBytes, "memo-bytes", 0, "size of the memo of every payment")
+	flags.IntVar(&w.CallCount, "calls", 0, "send envelopes of this many transfers each, in place of type 2")
+	flags.BoolVar(&w.UsesAsset, "asset", false, "transfer a new asset, which devnet wallet 0 creates and mints")
 	flags.IntVar(&w.BurstCount, "burst", 0, "large payments in each burst; one more is over the size limit")
 	flags.IntVar(&w.BurstMemoBytes, "burst-memo-bytes", 120<<10, "size of the memo of a large payment")
 	flags.DurationVar(&w.BurstInterval, "burst-interval", 3*time.Second, "time between bursts")
@@ -155,6 +161,7 @@ func (w *Workload) Validate() error {
 		{"conflicts", w.ConflictShare, 0, 1 - w.DuplicateShare},
 		{"unfunded", w.UnfundedShare, 0, 1},
 		{"memo-bytes", float64(w.MemoBytes), 0, maxMemoBytes},
+		{"calls", float64(w.CallCount), 0, envelope.MaxCallCount},
 		{"burst", float64(w.BurstCount), 0, 10_000},
 		{"burst-memo-bytes", float64(w.BurstMemoBytes), 0, maxMemoBytes},
 		{"burst-interval (seconds)", w.BurstInterval.Seconds(), 0.01, million},
@@ -193,7 +200,7 @@ func (w *Workload) Validate() error {
 		return fmt.Errorf("--reader-protocol is %q, expected json or binary", w.ReaderProtocol)
 	}
 	_, err := parseReadKinds(w.ReadKinds)
-	return cmp.Or(err, w.validateWalletCalls())
+	return cmp.Or(err, w.validateWalletCalls(), w.validatePaymentTypes())
 }
 
 // validateWalletCalls refuses traffic that a stock wallet does not send.

@@ -73,6 +73,7 @@ func TestPrivateCluster(t *testing.T) {
 			"refusals":                c.testRefusals,
 			"bad tokens":              c.testBadTokens,
 			"expiry on a WebSocket":   c.testExpiryOnWebSocket,
+			"payment types":           c.testPaymentTypes,
 			"origins":                 c.testOrigins,
 			"commands":                c.testCommands,
 			"SDK renews its token":    c.testSDKRenewsToken,
